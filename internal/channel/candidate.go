@@ -33,6 +33,8 @@ type standing struct {
 	signed bool
 	// dead says that we have announced that it cannot.
 	dead bool
+	// forsaken says that we will not sign it while it could confirm, though it is kept for the peer.
+	forsaken bool
 }
 
 // sides says who has announced something that both must.

@@ -3,6 +3,7 @@ package channel_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/lab/rig"
@@ -183,6 +184,42 @@ func TestAnEndThatWasAwayItselfTriesThePeerBeforeItWithdraws(t *testing.T) {
 		w.Mine(3)
 		rig.Equal(w, "status", alice.Splice().Status, want)
 	}
+}
+
+func TestAnEndThatWasSuspendedOrCutOffTriesThePeerBeforeItWithdraws(t *testing.T) {
+	t.Parallel()
+	for name, away := range map[string]func(*rig.World, *rig.End){
+		"suspended":  func(w *rig.World, e *rig.End) { e.Blind(); w.Mine(150); w.Advance(time.Minute); e.Wake() },
+		"no network": func(w *rig.World, e *rig.End) { e.Lose(rig.Dead); w.Mine(150); w.Advance(time.Hour); e.See() },
+		"two starts": func(w *rig.World, e *rig.End) { e.Stop(); w.Mine(150); e.Restart(); w.Advance(time.Second); e.Crash() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, alice := halfSignedSpliceIn(t, rig.Options{Watchful: true})
+			away(w, alice)
+			w.Advance(time.Second)
+			reunite(w)
+			rig.Equal(w, "status", alice.Splice().Status, op.SpliceLocked)
+		})
+	}
+}
+
+func TestASpliceThatCannotConfirmIsNotPending(t *testing.T) {
+	t.Parallel()
+	for _, features := range []lnwire.Features{nil, rig.Standard()} {
+		w, alice := halfSignedSpliceIn(t, rig.Options{Features: features})
+		w.Mine(36)
+		rig.Equal(w, "pending", alice.View().Pending, 300_000)
+		rig.Ask[op.Splice](alice.Node, &op.CancelSplice{Channel: alice.Alias})
+		rig.Equal(w, "pending after a cancel", alice.View().Pending, 0)
+	}
+
+	w, alice, bob := standardPair(t)
+	joinAndSign(w, alice, bob)
+	alice.Wire.Cut()
+	spendOffered(w, bob)
+	w.Mine(2)
+	v := alice.View()
+	w.Must(v.Pending == 0 && len(v.Candidates) == 1, "nor is one whose input has been spent elsewhere", v)
 }
 
 func TestAnOldDiskDoesNotWithdrawASpliceThatHasBeenMined(t *testing.T) {

@@ -75,12 +75,9 @@ func (s *standardSplice) giveUpUnsigned() {
 	}
 }
 
-// overdue reports whether the peer has had its time to finish signing. If we were the ones away, it has until the next block.
+// overdue reports whether the peer has had its time to finish signing. That ends only with a block that we were there to see found.
 func (k *standardCandidate) overdue(env *Env) bool {
-	if k.loaded && env.Height < env.Tip {
-		k.loaded, k.awayUntil = false, env.Tip
-	}
-	return k.Height != 0 && env.Height >= k.Height+stuckBlocks && env.Height > k.awayUntil
+	return k.Height != 0 && env.Height >= k.Height+stuckBlocks && env.watched > 0 && env.missed == 0
 }
 
 // recall spends our coins back from a splice that we have signed, once the peer has long kept it from being mined: by

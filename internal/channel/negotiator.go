@@ -51,7 +51,7 @@ func (g *negotiator) obstacle(replace bool) error {
 	case open >= maxCandidates:
 		return errors.New("too many replacements are open")
 	}
-	if k, _ := c.likeliest(); replace && c.env.fate(k).ConfirmedAt != 0 {
+	if k, _ := c.likeliest(); replace && k != nil && c.env.fate(k).ConfirmedAt != 0 {
 		return errors.New("the splice is in a block")
 	}
 	return nil

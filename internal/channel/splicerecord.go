@@ -114,7 +114,6 @@ func (r *spliceRecord) standard(c *Channel) *standardSplice {
 	for _, stored := range r.Candidates {
 		k := &standardCandidate{candidate: stored.candidate, Tx: stored.Standard.Result, Coins: stored.Standard.Coins}
 		k.Vouched, k.Withdrawn, k.Aborted, k.FeeLimit = stored.Standard.Vouched, stored.Standard.Withdrawn, stored.Standard.Aborted, stored.Standard.FeeLimit
-		k.loaded = true
 		if stored.Standard.Complete {
 			k.Phase = inputsComplete
 		} else if stored.Signed {

@@ -53,9 +53,6 @@ type standardCandidate struct {
 	FeeLimit  ln.Sat
 	// uncleared says why the last try at that failed.
 	uncleared string
-	// loaded says that it came from the store, and awayUntil is the last block that the node then had to catch up with.
-	loaded    bool
-	awayUntil int32
 	// Aborted says that one end will not sign its inputs, though the peer keeps it. Commitments are still signed on it, but no pause waits for it.
 	Aborted bool
 	// disowned says that the wallet has been told that it is dead.
@@ -71,7 +68,8 @@ type standardCandidate struct {
 const witnessRest = time.Minute
 
 func (k *standardCandidate) standing() standing {
-	return standing{binding: true, signed: k.Phase != inputsUnsigned}
+	unsigned := k.Phase == inputsUnsigned
+	return standing{binding: true, signed: !unsigned, forsaken: unsigned && (k.Aborted || k.Withdrawn && k.Request == 0)}
 }
 
 func (k *standardCandidate) sharedInput() int {

@@ -67,13 +67,13 @@ func (c *Channel) View() *op.Channel {
 	return v
 }
 
-// likeliest returns the candidate that is in a block, or else the newest one that is not dead.
+// likeliest returns the candidate that is in a block, or else the newest one that can still be, or nil.
 func (c *Channel) likeliest() (best *candidate, stands standing) {
 	for k, is := range c.candidates {
 		if c.env.fate(k).ConfirmedAt != 0 {
 			return k, is
 		}
-		if !is.dead {
+		if !is.dead && !is.forsaken && !c.env.conflicted(k) {
 			best, stands = k, is
 		}
 	}
