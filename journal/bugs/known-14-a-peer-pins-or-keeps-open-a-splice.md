@@ -20,3 +20,6 @@ A peer that does this could as well refuse the close itself. `TestOpenBugAPeerKe
 Evicting a descendant takes one of its inputs, which are the peer's. A commitment on the old funding would have to outbid the whole family with a fee that was fixed when it was signed. A replacement needs the peer's signature,
 or changes a funding's txid. Version 3 transactions bound this, but BOLT 2 fixes a splice's version at 2, and their one child rules out a shared funding. To bound the payments beside every cheap splice would stop large
 payments during each patient splice-out, and gain nothing: the same peer can pin its own commitment ([spike-3](spike-3-a-pinned-commitment.md), whose test shows the pin). The close has an alarm after 4 blocks.
+
+**A second model tried to refute this**, by reading. A cooperative close beside the open splice would spend the funding, but needs the same peer's signature. Signing last is not ours to choose, since BOLT 2 has the side with less in inputs sign first.
+Both arguments stood. That an honest peer always gets a replacement did not: see [joints-1](joints-1-a-recall-stops-the-channel.md).

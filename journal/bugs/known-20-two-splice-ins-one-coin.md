@@ -11,7 +11,10 @@
 **A third fix.** A call that was held up for over 15 s between the wallet's yes and its channel outlived the promise. The channel's shard dates its own admission, which comes before the wallet's, and refuses the request as `busy` 10 s later.
 So no other machine's clock is needed, short of a failover. `TestASpliceInThatIsHeldUpDoesNotShareItsCoins` fails without that. A splice-in that waits out a failover of over 10 s must be repeated.
 
-**Still open.** The channel has accepted in time, and its earmark is held up past the promise's end, at least 5 s later, while the wallet answers another call: `TestOpenBugASpliceInWhoseEarmarkIsHeldUpSharesItsCoins`.
-One splice then waits, and fails with its reason. A promise with no end would keep the coins of every call whose machine died. The wallet could ask the channel before it lets one lapse, which was not built.
+**A fourth fix.** The channel had accepted in time, and its earmark was held up past the promise's end. No clock ends a promise now. After 15 s the wallet sends the channel's shard a letter, which the shard sends back.
+By then the channel no longer takes the request, and mail keeps its order, so the earmark has come first if there is one. Two more of the kind came up by reading: the late end of the channel's previous request
+ended the new promise, and so did a smaller call for the same channel. `TestASpliceInWhoseEarmarkIsHeldUpDoesNotShareItsCoins` fails without this.
+
+**Cost.** While a shard has no leader, the coins of a splice-in that it may have accepted stay `busy`.
 
 **Tests.** `TestTwoSpliceInsAtOnceDoNotShareCoins`, `TestAnAdmittedSpliceKeepsItsMoneyUntilItsEarmarkComes`.

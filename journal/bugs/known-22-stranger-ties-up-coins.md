@@ -4,15 +4,23 @@
 
 **Cause.** The hub publishes a funding before the payee has claimed anything, and node keys and refused payments are free. The channel was sized by what was paid, and the fee by what was ordered.
 
-**Fix.** Only in part. The channel is sized by the order, so the worst case is halved. `max_unpaid` and `token` still bound the rest.
+**Fix.** Only in part. The channel is sized by the order, which halves the worst case. And the control group now keeps the unpaid channels of the whole hub, each put down to the channel that its payment came in by (`control/unpaid.go`).
+They stop at `max_unpaid`, or at a quarter of the wallet. A payer that has one already gets only the first half of either. So one channel of a stranger's ties up an eighth of the wallet, where it could take all, and it keeps out no payer that has none unpaid.
+Each further unpaid channel takes another channel with the hub, which is not free. A new leader of a shard names its unpaid channels, so those of 5e3de31 count too.
 
-**Cost.** A first payment that is overpaid by more than the spare room is refused.
+**Wrong first.** The places were still dealt to the shards, and a payer that owed got half of a shard's. Seed 1 of the simulator's `first-payments` then kept an honest user out, beside two unpaid channels that had fallen on one shard of four places.
+The count is now the hub's, and 300 seeds pass.
 
-**Tests.** `TestOverpayingBuysNoLargerChannel`.
+**Cost.** A first payment that is overpaid by more than the spare room is refused. A hub that gets all payments through one node can have half as many unpaid. With a small wallet a crowd takes turns, in more transactions.
+One record and one letter for each sale, and a letter a second for each payment that waits.
+
+**Tests.** `TestOverpayingBuysNoLargerChannel`, `TestAStrangerKeepsNoOtherPayersNewUsersOut`, `TestUnpaidChannelsHoldOnlyAShareOfTheWallet`, `TestUnpaidChannelsThatAreNotOnRecordAreCountedAtAStart`.
+`TestNewUsersOfOnePayerTakeTurnsAtASmallWallet` guards the honest crowd.
 
 ## Given up
 
-No design was built. One model argued that none works, and a second tried to refute that; this is what stood. `TestOpenBugAStrangerHasChannelsOpenedAndKeepsNewUsersOut` shows the bug.
+The stranger still ties up its eighth for nothing, and keeps out the users who are paid through the same node: `TestOpenBugAStrangerHasChannelsOpenedAndKeepsNewUsersOut`. The tester's script, which wants nothing tied up, still fails.
+The bounds were built. The designs below were only reasoned about, by three models.
 
 Until the preimage comes, a stranger and a new user look the same: a fresh key, and a payment that may come over the same channel. A phone of 5e3de31, as any of bLIP 52, shows the preimage only for an HTLC in a channel whose
 funding txid is fixed. So the hub must name coins for it first, for free, and there are three things that it can do with them.
@@ -23,8 +31,8 @@ funding txid is fixed. So the hub must name coins for it first, for free, and th
 | Held for an unpublished funding | It can share nothing and have no child, so each waiting user holds a whole coin, and 16 held payments stop all sales. A short timeout does not help: the stranger starts the next for nothing, and a phone that claims late has shown its preimage for a channel that never comes |
 | Shared by unpublished fundings that conflict | A stranger holds nothing. But of two honest users who claim at once, one is paid in a channel that can never be mined, and has only the hub's word for another. That turns a denial of service into a risk to money in plain use |
 
-Other ideas do not reach the cause. Asking the payee first stops only an honest program. A quota for each payer's channel is passed with two, or with about six if half of the places are kept for channels that have none unpaid, and it starves
-the users behind the stranger's own upstream peer.
+Other ideas do not reach the cause. Asking the payee first stops only an honest program. So does holding the funding back for a few seconds: a first payment may be for a hold invoice, so one that is only held must be funded in the end,
+and the stranger refuses then. Closing the oldest unpaid channel to make room frees nothing for 720 blocks if its peer is away, and lets the stranger make the hub pay for two transactions as often as it likes.
 
 **What the second reading did refute** is that nothing at all could help. A phone already trusts the hub until 3 confirmations, so a new protocol could have it show the preimage before any channel exists. A stranger could not keep such
 phones out. That is a new feature, it cannot serve hold invoices, and it frees no coin while the hub still serves released phones, since the stranger would pose as one.

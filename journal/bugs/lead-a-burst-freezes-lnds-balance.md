@@ -10,3 +10,6 @@
 
 On a channel that 5e3de31 opened, lnd had to keep 71,000 sat afterwards. It was promised 483 HTLCs, and refusing them stops the channel. Once that commitment is signed, the bond is all that keeps it from costing us more than its holder loses.
 Nothing is lost: a cooperative close pays it out. `TestOpenBugABurstFreezesTheBalanceOfAPeerThatCannotSplice`.
+
+**A second model tried to refute this**, by reading. The revoked commitment is valid for as long as the funding is unspent, so a bond that lapses with time or in a cheap market only tells a cheat when to publish.
+Nor can we sign for a part of a burst: BOLT 2 puts every update that we have acknowledged into the peer's next commitment. The argument stood.

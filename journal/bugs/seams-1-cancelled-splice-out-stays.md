@@ -15,3 +15,6 @@ If the peer had joined, we owed its share of the fee too, though it brings that 
 
 In a market over what the limit pays for, the replacement waits in the mempool, and the money with it (`TestOpenBugACancelledSpliceOutHoldsItsMoneyInAMarketOverItsLimit`, and the script's `rise`). It ends when fees fall, or by `BumpSplice`.
 The peer has signed, so it must keep a commitment on the cancelled splice until the funding is spent, and that commitment cannot pay out money that the splice removes. To get the spend mined we would have to break the user's fee limit.
+
+**A second model tried to refute this**, by reading. The peer cannot drop the candidate on our word: we could sign it later, and all its commitments on it would be revoked. A cooperative close beside it would pay the market's rate, as `BumpSplice` does already.
+The argument stood. A splice-in meets the same limit in a steady market: [joints-2](joints-2-a-splice-in-withdrawn-at-its-quote.md).

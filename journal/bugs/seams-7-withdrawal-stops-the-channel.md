@@ -11,7 +11,12 @@ and abort if the peer has. So there is no pause, and the coin is free at once, w
 
 **Cost.** A phone that never runs while a block comes keeps the request until it is cancelled.
 
+**A second fix.** The argument for giving up on other peers was that to sign would carry out a request that had been reported as failed. A second model refuted that for the 144 blocks: nothing makes us report so early.
+The coins are spent back, and the request fails only once that is final. Until then a peer that returns gets our signatures, and the request goes with whichever transaction wins, or into the replacement.
+It fails 3 blocks later than it did, or more in a spike. `TestASpliceInWhoseCoinIsOnItsWayBackCanStillBeSigned`, `TestASpliceInCanBeCancelledWhileItsCoinIsOnItsWayBack`.
+See also [joints-1](joints-1-a-recall-stops-the-channel.md) and [joints-6](joints-6-a-suspended-phone-withdraws.md).
+
 ## Given up
 
-An older or foreign peer that was really away for 144 blocks (36, with a cancel), and returns before the coin's return is final, still finds the channel paused until then (`TestOpenBugAWithdrawnSpliceInPausesAnotherImplementation`).
-It has signed, so BOLT 2 gives it no abort, and it takes no update before our signatures. To give those while the splice can confirm would carry out a request that we have reported as failed.
+After a cancel, an older or foreign peer that returns before the coin's return is final still finds the channel paused until then (`TestOpenBugAWithdrawnSpliceInPausesAnotherImplementation`).
+It has signed, so BOLT 2 gives it no abort, and it takes no update before our signatures. To give those while the splice can confirm would carry out a request that we have answered as cancelled.

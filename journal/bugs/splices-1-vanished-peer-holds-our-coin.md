@@ -29,3 +29,6 @@ transactions that no answer had mentioned.
 A half-signed splice-out with an earlier release or another implementation still waits for the peer, with the alarm (`TestOpenBugAHalfSignedSpliceOutWaitsForItsPeer`). The peer signs first, and we cannot know whether it has.
 If so, BOLT 2 has it keep the splice until an input is spent, and 5e3de31 takes no replacement and no close before it has our signatures. The only input is the funding. So after reporting a failure we could only sign,
 which pays what we said was not paid, or force-close on a peer that has just come back. Waiting holds nothing that could be used: with the peer away the balance moves only by a force-close, and that ends the request.
+
+**A second model tried to refute this**, by reading. A coin of ours in every splice-out would let it be withdrawn as a splice-in is. But a phone may have none, every splice-out would pay for an input and change,
+and a peer that returns would find the pause of seams-7. The argument stood.

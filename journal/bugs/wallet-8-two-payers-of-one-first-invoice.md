@@ -6,8 +6,9 @@
 
 **Fix.** A payment is the parts up to the order's amount, and later ones wait their turn. A channel records what has been paid for it, and a resale charges the rest.
 
-**Left** by an earlier release, and in the known issues. A channel that 5e3de31 left half paid for has no such record, so its next order still pays a whole fee.
+**After an upgrade.** A channel that 5e3de31 left half paid for has no such record, but that release did book each part of the fee. A resale adds up those rows (`shard.resell`).
+It does not do so at the upgrade, since 5e3de31 may have sold the channel again, and what is owed plus what was paid is then more than its price.
 
 **Cost.** None.
 
-**Tests.** `TestTwoPayersOfOneFirstInvoicePayForOneChannel`, `TestAChannelThatIsHalfPaidForCostsTheOtherHalf`.
+**Tests.** `TestTwoPayersOfOneFirstInvoicePayForOneChannel`, `TestAChannelThatIsHalfPaidForCostsTheOtherHalf`, and with the released program `TestAChannelThatTheLastReleaseLeftHalfPaidForCostsTheOtherHalf`.

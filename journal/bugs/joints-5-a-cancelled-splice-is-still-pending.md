@@ -1,0 +1,11 @@
+# joints-5: a cancelled splice-in is still `pending_in_sat`, beside its coin
+
+**Found by** the model that tested splices, closes and connectors together. So the balance showed the money twice, and went on showing it after the coin was spent.
+
+**Cause.** The balance left out only a settlement's dead candidates. A standard one is kept for the peer until it is replaced.
+
+**Fix** (`Channel.likeliest`). It also leaves out one that we will never sign, and one whose input is spent for good.
+
+**Test.** `TestASpliceThatCannotConfirmIsNotPending`. **Cost.** None.
+
+**Not changed.** Such a candidate is listed with `dead` unset. That flag also says that no more commitments are signed on it, and here they are.
