@@ -56,7 +56,9 @@ func TestAChannelThatTheLastReleaseLeftHalfPaidForCostsTheOtherHalf(t *testing.T
 	for _, wait := range paying {
 		wait()
 	}
-	l.Until("half is paid", func() bool { return len(sold()) == 1 && sold()[0].OwedMsat == 1_000_000 && sold()[0].RemoteMsat == 49_000_000 })
+	l.Until("half is paid", func() bool {
+		return len(sold()) == 1 && sold()[0].OwedMsat == 1_000_000 && sold()[0].RemoteMsat == 49_000_000
+	})
 
 	hub.Stop(syscall.SIGTERM)
 	hub.Program = ""

@@ -71,7 +71,9 @@ func TestAStrangerKeepsNoOtherPayersNewUsersOut(t *testing.T) {
 	m.refuse(m.payer.Node, 30, firstAmount)
 	m.hub.Failover(m.hub.Control())
 	m.refuse(m.payer.Node, 10, firstAmount)
-	require.True(t, m.welcomes(honest) && m.welcomes(honest) && m.welcomes(m.hub))
+	for _, payer := range []*rig.Node{honest, honest, m.hub} {
+		require.True(t, m.welcomes(payer))
+	}
 	m.Advance(90 * time.Second)
 	require.True(t, slices.ContainsFunc(rig.Events[op.Shortfall](m.hub), func(e *op.Shortfall) bool { return e.Amount == firstAmount }), "the operator is told")
 }
