@@ -42,7 +42,7 @@ type Reader struct {
 
 	env      group.Env
 	source   chain.Source
-	at       chain.Cursor
+	at       place
 	stored   int32
 	storedAt time.Time
 	wait     *chain.Wait
@@ -66,7 +66,7 @@ type Reader struct {
 func Open(env group.Env, source chain.Source, birth int32) *Reader {
 	r := &Reader{env: env, source: source, opened: env.Now(), read: env.Now(), storedAt: env.Now()}
 	if data := env.Get(cursorKey); data != nil {
-		r.at = *codec.Stored[chain.Cursor](data)
+		r.at = *codec.Stored[place](data)
 		r.stored = r.at.Height
 		// With no hash it has acted on no block, so a birth that was set too late can be put right.
 		if birth > 0 && birth <= r.at.Height && r.at.Hash == (chainhash.Hash{}) {
@@ -74,9 +74,9 @@ func Open(env group.Env, source chain.Source, birth int32) *Reader {
 			r.store()
 		}
 	} else {
-		r.at = source.Tip()
+		r.at.Cursor = source.Tip()
 		if birth > 0 {
-			r.at = chain.Cursor{Height: birth - 1}
+			r.at.Cursor = chain.Cursor{Height: birth - 1}
 		}
 		r.store()
 	}
@@ -85,7 +85,7 @@ func Open(env group.Env, source chain.Source, birth int32) *Reader {
 	}
 	r.Look()
 	r.known = r.Tip()
-	r.next()
+	r.ask(r.at.Cursor)
 	return r
 }
 
@@ -94,10 +94,10 @@ func (r *Reader) store() {
 	r.stored, r.storedAt = r.at.Height, r.env.Now()
 }
 
-func (r *Reader) next() {
-	env, wait := r.env, r.source.Lookout().Await(r.at.Height+1)
+func (r *Reader) ask(after chain.Cursor) {
+	env, wait := r.env, r.source.Lookout().Await(after.Height+1)
 	r.wait = wait
-	r.source.Next(r.at, func(b *chain.Block) {
+	r.source.Next(after, func(b *chain.Block) {
 		wait.End(true)
 		env.Post(b)
 	})
@@ -180,19 +180,21 @@ func (r *Reader) noteDate(date time.Time) bool {
 // Done moves past b. changed says that the group has stored something because of it.
 func (r *Reader) Done(b *chain.Block, changed bool) {
 	r.known, r.read = max(r.known, b.Height), r.env.Now()
-	r.at = b.Cursor
+	r.at.moveTo(b)
 	// A run may be too short for storeEvery blocks, and must not leave the next with the same ones.
 	if changed || b.Height >= r.stored+storeEvery || r.Behind() && r.read.Sub(r.storedAt).Abs() >= storeAfter {
 		r.store()
 	}
-	r.next()
+	r.ask(r.at.Cursor)
 }
 
 // Deliver hands events to handle, and reports whether none has to wait. All but blocks wait while the group
 // catches up with the chain, since it must not act on coins or channels that are already spent.
 func (r *Reader) Deliver(events []any, handle func(event any)) (flowing bool) {
 	for _, event := range events {
-		if _, block := event.(*chain.Block); block || len(r.held) == 0 && !r.holding() {
+		if b, block := event.(*chain.Block); block {
+			r.offer(b, handle)
+		} else if len(r.held) == 0 && !r.holding() {
 			handle(event)
 		} else {
 			r.held = append(r.held, event)
@@ -208,6 +210,14 @@ func (r *Reader) Deliver(events []any, handle func(event any)) (flowing bool) {
 		handle(event)
 	}
 	return true
+}
+
+func (r *Reader) offer(b *chain.Block, handle func(event any)) {
+	if after, needed := r.at.detour(b); needed {
+		r.ask(after)
+	} else {
+		handle(b)
+	}
 }
 
 func (r *Reader) letGlance(handle func(event any)) {

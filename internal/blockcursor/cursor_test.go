@@ -17,10 +17,11 @@ const start = simchain.StartHeight
 // reader is a group that notes the heights that it is given, and 0 for any other event.
 type reader struct {
 	*grouptest.Group
-	t     *testing.T
-	world *grouptest.World
-	chain *simchain.Chain
-	seen  []int32
+	t      *testing.T
+	world  *grouptest.World
+	chain  *simchain.Chain
+	source chain.Source
+	seen   []int32
 	// matters is the height of a block that changes something.
 	matters int32
 	// stale has the heights at which it would have called its figures out of date.
@@ -31,8 +32,9 @@ type reader struct {
 func newReader(t *testing.T, birth int32) *reader {
 	r := &reader{t: t, world: grouptest.New(1)}
 	r.chain = simchain.New(r.world.Now())
+	r.source = r.chain.Source()
 	r.Group = r.world.NewNode().Add(0, func(env group.Env) group.App {
-		f := blockcursor.Open(env, r.chain.Source(), birth)
+		f := blockcursor.Open(env, r.source, birth)
 		return grouptest.Func(func(events []any) time.Time {
 			f.Look()
 			f.Deliver(events, func(event any) {

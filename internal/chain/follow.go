@@ -271,7 +271,7 @@ func (c *Client) forkHeight(ctx context.Context, from Cursor) (int32, error) {
 		var header wire.BlockHeader
 		raw, err := c.fetch(ctx, "getblockheader", at.Hash, false)
 		if HasCode(err, CodeNotFound) {
-			// Another server gave the reader that block. All that was not final may be lost with it.
+			// Another server gave the reader that block. All that was not final may be lost with it, or more, which only the reader can tell.
 			c.log.Warn("chain server never saw a block that we did; reading the last blocks again", "height", at.Height, "hash", at.Hash)
 			return max(0, min(c.tip.Height-1, at.Height-1, from.Height-(FinalDepth-1))), nil
 		}

@@ -29,7 +29,7 @@ type Source interface {
 	// Next delivers one block, the one that follows after, when there is one. If after has left
 	// the best chain it delivers the first block of the new branch, so a Height at or below
 	// after.Height means that all from that Height up is undone. With a zero Hash, the height is
-	// trusted.
+	// trusted. If no server knows after's branch the fork is a guess, which the reader must check.
 	Next(after Cursor, deliver func(*Block))
 	// Outputs looks outputs up, trying until it works. The answer is never older than a block
 	// that Next has delivered.

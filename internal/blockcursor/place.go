@@ -1,0 +1,53 @@
+package blockcursor
+
+import (
+	"encoding/binary"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+
+	"harborlane.example/spliced/internal/chain"
+)
+
+// trailLength is a day of blocks, as far back as the wallet can undo.
+const trailLength = 144
+
+// mark is enough of a block's hash to tell it from a rival. A match would take 2^32 blocks' work.
+type mark uint32
+
+func markOf(hash chainhash.Hash) mark { return mark(binary.LittleEndian.Uint32(hash[:])) }
+
+// place is the last block that a group has read, and the branch that led there. A server that never saw
+// that branch cannot say where it forked, so the group has to remember.
+type place struct {
+	chain.Cursor
+	// Trail has the blocks before it, oldest first. Formats 4 and 5 have none.
+	Trail []mark `cbor:",omitempty"`
+}
+
+// markAt is not known above the last block, nor below the trail.
+func (p *place) markAt(height int32) (m mark, known bool) {
+	switch back := int(p.Height - height); {
+	case back == 0:
+		return markOf(p.Hash), p.Hash != chainhash.Hash{}
+	case back < 0 || back > len(p.Trail):
+		return 0, false
+	default:
+		return p.Trail[len(p.Trail)-back], true
+	}
+}
+
+// detour says what to ask the source for instead, if b is not the first block that the group lacks.
+func (p *place) detour(b *chain.Block) (after chain.Cursor, needed bool) {
+	if m, known := p.markAt(b.Height); known && m == markOf(b.Hash) {
+		return b.Cursor, true
+	}
+	if m, known := p.markAt(b.Height - 1); known && m != markOf(b.Prev) {
+		return chain.Cursor{Height: b.Height - 2}, true
+	}
+	return after, false
+}
+
+func (p *place) moveTo(b *chain.Block) {
+	kept := p.Trail[:min(len(p.Trail), max(0, len(p.Trail)-int(p.Height-b.Height+1)))]
+	p.Cursor, p.Trail = b.Cursor, append(kept[max(0, len(kept)+1-trailLength):], markOf(b.Prev))
+}
