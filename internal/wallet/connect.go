@@ -35,6 +35,7 @@ func (w *Wallet) Connect(b *chain.Block) (changed bool) {
 	if b.Height >= w.source.Tip().Height {
 		w.rebroadcast()
 		w.watchPool()
+		w.seekHopeless()
 	}
 	refunded := w.followRefunds()
 	bumped := b.Height >= w.present() && w.chase()

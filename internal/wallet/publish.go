@@ -13,10 +13,6 @@ import (
 	"harborlane.example/spliced/internal/ln"
 )
 
-// giveUpAfter is two weeks of blocks, a mempool's own limit. It ends the wait for a transaction
-// whose fate was decided where the wallet cannot see: by a stranger's input, before it was published.
-const giveUpAfter = 2016
-
 // present is where a wait begins: past the blocks that a syncing server has yet to give.
 func (w *Wallet) present() int32 { return max(w.state.Height, chain.Present(w.source, w.env.Now())) }
 
@@ -192,7 +188,7 @@ func (w *Wallet) follow(b *chain.Block) (changed bool) {
 		switch final := p.Fate.Final(b.Height); {
 		case final && p.Fate.ConfirmedAt != 0:
 			won = append(won, p.id)
-		case final || p.Since != 0 && b.Height > p.Since+giveUpAfter && p.Fate == (chain.Fate{}) && w.hasForeignInput(p):
+		case final:
 			lost = append(lost, p.id)
 		}
 	}
@@ -203,12 +199,6 @@ func (w *Wallet) follow(b *chain.Block) (changed bool) {
 		w.Forget(id)
 	}
 	return changed || len(won)+len(lost) > 0
-}
-
-func (w *Wallet) hasForeignInput(p *published) bool {
-	return p.Own == nil && slices.ContainsFunc(p.tx.TxIn, func(in *wire.TxIn) bool {
-		return w.coins[in.PreviousOutPoint] == nil && !slices.Contains(p.Signed, in.PreviousOutPoint)
-	})
 }
 
 // live returns the unconfirmed transactions that nothing has beaten or superseded, oldest first.

@@ -33,10 +33,15 @@ func (w *Wallet) awaitRelay(p *published, call *group.Call) {
 
 // Hear must be shown every event of the wallet's group.
 func (w *Wallet) Hear(event any) {
-	e, ok := event.(*relayed)
-	if !ok {
-		return
+	switch e := event.(type) {
+	case *relayed:
+		w.hearRelay(e)
+	case *inputGone:
+		w.giveUp(e)
 	}
+}
+
+func (w *Wallet) hearRelay(e *relayed) {
 	if e.p.Close != nil {
 		w.closeRelayed(e.p, e.err != nil)
 		return

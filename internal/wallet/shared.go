@@ -24,10 +24,7 @@ func (w *Wallet) PublishShared(tx *wire.MsgTx, funding wire.OutPoint, shared *Sh
 // trusted returns the transaction's outputs, with those that may be a peer's emptied.
 func (w *Wallet) trusted(p *published) []*wire.TxOut {
 	// Formats 4 and 5 do not say whose the outputs are.
-	peerCoin := func(in *wire.TxIn) bool {
-		return w.coins[in.PreviousOutPoint] == nil && !slices.Contains(p.Signed, in.PreviousOutPoint)
-	}
-	if p.Shared == nil && (len(p.Signed) == 0 || !slices.ContainsFunc(p.tx.TxIn, peerCoin)) {
+	if p.Shared == nil && (len(p.Signed) == 0 || len(w.foreignInputs(p)) == 0) {
 		return p.tx.TxOut
 	}
 	outputs := slices.Repeat([]*wire.TxOut{{}}, len(p.tx.TxOut))
