@@ -199,6 +199,10 @@ func (c *Channel) needed() bool {
 	if e := roleAs[*memberSession](c); e != nil && !e.noticeDue.IsZero() || c.pause.Paused() || c.splice.locks() != (lock{}) {
 		return true
 	}
+	// The hub knows nothing of a standard splice until it begins, so it wakes nobody for one.
+	if r := c.Request.direct(); r != nil && r.Mode == op.SpliceNow && c.splice.candidateCount() == 0 {
+		return true
+	}
 	if s := as[*memberSplice](c); s != nil {
 		return s.inRound || s.announced(byUs) || s.announced(byPeer)
 	}
