@@ -51,6 +51,7 @@ func (c *Channel) Block(b *chain.Block) (touched bool) {
 	if c.Stage == onChain {
 		c.resolver.closer.Connect(b)
 		c.noteShortfalls(b)
+		c.keepMinedClose(b)
 		return true
 	}
 	c.forgetRetired(b.Height)

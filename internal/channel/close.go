@@ -53,6 +53,8 @@ type closing struct {
 	Closures []op.Closure `cbor:",omitempty"`
 	// Rescan is the block after which a channel from Recover began to follow the shard's. Others have none.
 	Rescan *chain.Cursor
+	// Mined is the cooperative close that a block has shown, until a reorg takes it out.
+	Mined []byte `cbor:",omitempty"`
 }
 
 // sealed reports whether we may have signed a closing transaction, an offer included. That signature pays out the

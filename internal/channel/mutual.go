@@ -269,9 +269,14 @@ func (n *mutualClose) agree(tx *wire.MsgTx, m *lnwire.ClosingSigned, limits *lnw
 		return
 	}
 	c.Closing.TxID, c.Closing.Fee = tx.TxHash(), m.Fee
-	paid := c.Funding.Capacity // which counts what is too small for an output
+	c.publishClose(tx, c.Funding)
+}
+
+func (c *Channel) publishClose(tx *wire.MsgTx, spent *funding) (paid ln.Sat) {
+	paid = spent.Capacity // which counts what is too small for an output
 	for _, out := range tx.TxOut {
 		paid -= ln.Sat(out.Value)
 	}
-	c.raise(&Publish{Tx: tx, Funding: c.Funding.OutPoint, Close: &wallet.Close{Fee: paid, Opener: c.Opener, FirstAt: c.Closing.SignedAt}})
+	c.raise(&Publish{Tx: tx, Funding: spent.OutPoint, Close: &wallet.Close{Fee: paid, Opener: c.Opener, FirstAt: c.Closing.SignedAt}})
+	return paid
 }

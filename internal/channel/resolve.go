@@ -2,6 +2,7 @@ package channel
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -135,6 +136,7 @@ func (r *resolver) advance() (wake time.Time) {
 		c.raise(&NeedCoins{Claims: true, Back: splice})
 	}
 	r.noteProgress(act.Status)
+	c.resumeClose()
 	r.noteOutdated()
 	return group.Sooner(wake, r.peek())
 }
@@ -236,6 +238,8 @@ func (r *resolver) noteProgress(s onchain.Status) {
 	if s.Height != 0 && s.TxID != before.TxID {
 		if reason := spentReasons[s.Kind]; reason != "" && (!cl.Forced || s.Kind == onchain.Revoked || s.Kind == onchain.Lost) {
 			cl.Reason = reason
+		} else if slices.Contains(slices.Collect(maps.Values(spentReasons)), cl.Reason) {
+			cl.Reason = cmp.Or(reason, "a reorg has replaced the close that was mined first")
 		}
 		if !cl.Forced {
 			cl.Agreed = cl.TxID

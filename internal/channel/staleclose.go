@@ -52,8 +52,18 @@ func (c *Channel) isStaleClose(tx *wire.MsgTx) bool {
 // contestStaleClose takes what the mempool has shown, and reports whether that was the answer to this watch.
 func (c *Channel) contestStaleClose(txs []*wire.MsgTx) (answered bool) {
 	answered, c.staleWatch = c.staleWatch.peeking, staleWatch{next: c.env.Now.Add(peekEvery)}
+	if c.outbidStaleClose(txs) {
+		return true
+	}
+	for _, tx := range txs {
+		c.recallClose(tx)
+	}
+	return answered
+}
+
+func (c *Channel) outbidStaleClose(txs []*wire.MsgTx) (found bool) {
 	if !c.mayHaveStaleClose() || !slices.ContainsFunc(txs, c.isStaleClose) {
-		return answered
+		return false
 	}
 	if cl := &c.Closing; c.closeSigned() { // or our own wallet would go on publishing it
 		c.raise(&Lost{TxIDs: []chainhash.Hash{cl.TxID}})

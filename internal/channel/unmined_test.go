@@ -1,0 +1,67 @@
+package channel_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
+)
+
+func TestACloseThatAReorgTakesOutIsCountedAndBumped(t *testing.T) {
+	for name, scene := range map[string]struct {
+		answered, oldDisk, earlierRelease bool
+		depth                             int
+	}{
+		"the answer never came":        {depth: 1},
+		"the disk has lost the close":  {depth: 1, oldDisk: true},
+		"an earlier release saw it":    {depth: 1, earlierRelease: true},
+		"the wallet took it for final": {depth: 4, answered: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w, alice, bob := standardPair(t)
+			w.Mine(1)
+			disk, had := alice.Backup(), alice.Wallet().Pending
+			if !scene.answered {
+				bob.Out.HoldAt(lnwire.TypeClosingSigned)
+			}
+			alice.Call(&op.Close{Channel: alice.Alias})
+			w.Run()
+			owed := rig.Half - rig.Last[*lnwire.ClosingSigned](alice.Out).Fee
+			bob.Stop()
+			if scene.oldDisk {
+				alice.Restore(disk)
+			}
+			w.Mine(scene.depth)
+			if alice.Crash(); scene.earlierRelease {
+				alice.Tamper(func(c *channel.Channel) { c.Closing.Guarded, c.Closing.Mined, c.Closing.SignedAt = false, nil, 0 })
+			}
+			w.Chain.SetFeeRate(ln.SatPerVByte(200))
+			w.Must(w.Chain.Reorg(w.Now(), scene.depth) == nil, "the close leaves the chain")
+			w.Advance(time.Minute)
+			rig.Equal(w, "what she is shown", alice.Wallet().Pending-had+alice.View().Recovering, owed)
+			w.Must(strings.Contains(alice.View().Alarm, "far below"), "the alarm names the fee", alice.View())
+			w.Chain.SetFeeRate(4 * market)
+			w.Mine(160)
+			w.Must(alice.View().Status == op.ChannelClosed, "her child has got it mined", alice.View())
+		})
+	}
+}
+
+func TestACloseThatLacksAPaymentIsOutbidOnceAReorgTakesItOut(t *testing.T) {
+	t.Parallel()
+	w, victim, stale := closingAtUpgrade(t, false, paySome)
+	victim.Mute, victim.NoMempool = false, true
+	pass(w, 10)
+	w.Must(w.Chain.Force(stale) == nil, "a miner has it")
+	w.Mine(1)
+	w.Chain.SetFeeRate(2 * market)
+	w.Must(w.Chain.Reorg(w.Now(), 1) == nil, "it leaves the chain")
+	w.Run()
+	rig.Equal(w, "the channel", victim.View().Status, op.ChannelForceClosing)
+}
