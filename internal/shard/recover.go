@@ -238,8 +238,7 @@ func (s *shard) standIn(c *stray.Commitment, found *onchain.Snapshot) *entry {
 	for _, lost := range s.search.leads.byHint[c.Number.Hint()] {
 		s.identify(e, lost)
 	}
-	e.remote.disowned = max(0, e.remote.disowned-1)
-	s.countOpen(e.remote, max(e.remote.disowned, s.search.leads.open(e.Peer)-1))
+	s.countClosed(e)
 	s.Log.Info("found money of a channel that this disk has no record of", "channel", e.Alias, "txid", c.TxID)
 	return e
 }
@@ -320,7 +319,7 @@ func (s *shard) doubts() (d op.Doubts) {
 	if slices.ContainsFunc(s.channels, func(e *entry) bool { return e.LostHTLCs() > 0 }) {
 		d |= op.DoubtHTLCs
 	}
-	if slices.ContainsFunc(s.channels, func(e *entry) bool { return e.Untraced() }) {
+	if slices.ContainsFunc(s.channels, func(e *entry) bool { return e.Untraced() || s.reopened(e) }) {
 		d |= op.DoubtOpen
 	}
 	if s.Birth == 0 {

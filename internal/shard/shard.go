@@ -175,6 +175,7 @@ func (s *shard) adopt(c *channel.Channel) *entry {
 }
 
 func (s *shard) remove(e *entry) {
+	s.undoStandIn(e)
 	same := func(other *entry) bool { return other == e }
 	s.channels, e.remote.channels = slices.DeleteFunc(s.channels, same), slices.DeleteFunc(e.remote.channels, same)
 	delete(s.byAlias, e.Alias)
