@@ -107,3 +107,12 @@ func TestOpenBugAPileThatIsHeldThroughARiseIsGivenUp(t *testing.T) {
 	}
 	openbugs.Expect(t, "ruses-4", claims(false) == pile || claims(true) == pile, "held payments are claimed after a slow rise")
 }
+
+// The close passes 200,000 sat at 36 sat/vB, and the payment in the blocks that an honest peer is given.
+func TestOpenBugARiseOutrunsAHeldPaymentBeforeItsEarlyClose(t *testing.T) {
+	t.Parallel()
+	w, ends := bloat(t, 1, 250_000, false)
+	climb(w, 15, 100)
+	w.Must(ends[0].View().Status != op.ChannelOpen, "it closes early")
+	openbugs.Expect(t, "guile-7", closeIsMined(w, ends[0]), "the close is mined while it can be paid for")
+}
