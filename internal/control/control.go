@@ -90,6 +90,7 @@ func Start(cfg Config) group.Start {
 		c.wallet.Log, c.wallet.AnchorReserve, c.wallet.Feed = cfg.Log, cfg.AnchorReserve, c.feed
 		c.wallet.Pool, c.wallet.Decided = cfg.Pool, c.decided
 		c.wallet.Gap, c.wallet.Restored = cfg.Gap, cfg.Birth != 0 || hasRun
+		c.wallet.FromSeed = cfg.Birth != 0
 		c.wallet.Resume(c.blocks.Height())
 		c.coordinator = settlement.Load(settlement.Config{
 			Env: env, Tell: c.tell, Wallet: c.wallet, Ring: cfg.Ring, Chain: cfg.Chain, Shards: cfg.Shards,

@@ -11,6 +11,7 @@ const (
 	DoubtOpen
 	DoubtHTLCs
 	DoubtOutput
+	DoubtUndone
 )
 
 var doubtTexts = [...]string{
@@ -20,6 +21,7 @@ var doubtTexts = [...]string{
 	"a peer has been asked to close a lost channel, and its commitment has not confirmed",
 	"a recovered channel had payments in flight, which the seed cannot claim",
 	"a recovered channel's close has an output that may be a payment in flight, until its peer says otherwise or spends it",
+	"a reorg has undone a payment to the wallet, which may be the close of a lost channel",
 }
 
 // Texts gives each reason in words.

@@ -31,6 +31,8 @@ type Wallet struct {
 	Stale string `cbor:",omitzero"`
 	// FreeCoins counts those in Spendable that could pay the fee of a small settlement.
 	FreeCoins int `cbor:",omitzero"`
+	// Doubts are in addition to the shards'.
+	Doubts Doubts `cbor:",omitzero"`
 }
 
 // Coin is one unspent output of the wallet.

@@ -103,6 +103,8 @@ type Wallet struct {
 	Gap uint32
 	// Restored says that the seed has been in use before. It may be set after Load.
 	Restored bool
+	// FromSeed says that the node has lost its records. It may be set after Load.
+	FromSeed bool
 	// Decided hears that a transaction from Send is final, or can never be mined. It may be set after Load.
 	Decided func(id chainhash.Hash, mined bool)
 	// Feed keeps its mined transactions. It may be set after Load.
@@ -205,7 +207,7 @@ const usefulWeight ln.Weight = 4000
 // View lists the wallet as it will be once its published transactions confirm: their inputs are
 // gone, and what they pay back is pending.
 func (w *Wallet) View() *op.Wallet {
-	view := &op.Wallet{Height: w.state.Height}
+	view := &op.Wallet{Height: w.state.Height, Doubts: w.doubts()}
 	if w.Stale != nil {
 		view.Stale = w.Stale()
 	}

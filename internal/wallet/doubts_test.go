@@ -1,0 +1,35 @@
+package wallet
+
+import (
+	"testing"
+
+	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/chain/chaintest"
+	"harborlane.example/spliced/internal/lab/simchain"
+	"harborlane.example/spliced/internal/op"
+)
+
+func TestARestoredWalletDoubtsWhileAReorgKeepsACoinOut(t *testing.T) {
+	for restored, want := range map[bool]op.Doubts{true: op.DoubtUndone, false: 0} {
+		r := newRig(t, simchain.New(epoch), func(w *Wallet) { w.FromSeed = restored })
+		funding := r.foreignCoin()
+		r.mine(1)
+		closing := chaintest.Spend(funding)
+		closing.AddTxOut(wire.NewTxOut(5000, r.address()))
+		require.NoError(t, r.chain.Force(closing))
+		r.mine(1)
+		require.Zero(t, r.view().Doubts)
+		r.chain.Hold(funding...)
+		r.reorg(1)
+		r.group.Crash()
+		r.mine(20)
+		r.shows(0, 0, 0)
+		require.Equal(t, want, r.view().Doubts)
+		r.chain.Release(funding...)
+		r.mine(1)
+		r.shows(0, 5000, 0)
+		require.Zero(t, r.view().Doubts)
+	}
+}
