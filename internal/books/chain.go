@@ -1,8 +1,6 @@
 package books
 
 import (
-	"time"
-
 	"github.com/btcsuite/btcd/chainhash/v2"
 
 	"harborlane.example/spliced/internal/group"
@@ -30,8 +28,6 @@ type account struct {
 	late []revision
 	// swept adds up the earlier ones, and windfall is what they brought beyond Expected, which has its rows.
 	swept, windfall ln.Msat
-	// sweptAt is when the wallet read the last of those.
-	sweptAt time.Time
 }
 
 // onChain matches the wallet's transactions with what the channels and settlements say that they did.

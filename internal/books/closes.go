@@ -8,7 +8,6 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
-	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -49,9 +48,6 @@ func (c *onChain) sweeps() {
 		if len(a.Closures) > 0 && tx.Height > a.Closures[0].Height {
 			a.late = append(a.late, revision{at: tx.At, change: a.Balance - before})
 		} else {
-			if len(a.Closures) > 0 { // Formats 4 and 5 have none, and their rows keep their dates.
-				a.sweptAt = later(a.sweptAt, tx.At)
-			}
 			c.enterWindfall(a, tx.At, sums.Wallet)
 		}
 		c.enter(Entry{At: tx.At, Kind: Sweep, Channel: a.Channel, Reference: tx.TxID.String(), Sums: sums})
@@ -83,8 +79,7 @@ type revision struct {
 // finish writes off what a closed channel never brought to the wallet, or else counts its balance. What has changed
 // since the close gets rows of its own, since the close may lie in a period that is over.
 func (c *onChain) finish(a *account) {
-	// A wallet that is behind the shard has yet to see the sweeps.
-	if a.ClosedAt.IsZero() || len(a.Closures) > 0 && chain.Depth(c.summary.Height, a.Closures[0].Height) > chain.FinalDepth {
+	if a.ClosedAt.IsZero() {
 		c.summary.Channels += a.Balance + a.windfall
 		return
 	}
@@ -137,7 +132,7 @@ func (c *onChain) enterLoss(a *account, at time.Time, lost ln.Msat) {
 }
 
 func (c *onChain) enterClose(a *account, at time.Time, kind Kind, sums Sums) {
-	c.enter(Entry{At: later(at, a.sweptAt), Kind: kind, Channel: a.Channel, Reference: a.ClosingTx.String(), Sums: sums})
+	c.enter(Entry{At: at, Kind: kind, Channel: a.Channel, Reference: a.ClosingTx.String(), Sums: sums})
 }
 
 func lossOrGain(lost ln.Msat) Kind {
@@ -145,12 +140,4 @@ func lossOrGain(lost ln.Msat) Kind {
 		return Gain
 	}
 	return Loss
-}
-
-// later dates a row that needs both a shard and the wallet, either of which may be behind.
-func later(a, b time.Time) time.Time {
-	if b.After(a) {
-		return b
-	}
-	return a
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/ln"
@@ -36,17 +37,25 @@ type export struct {
 	err     error
 }
 
+// ErrApart comes before any entry. A close that its shard has not read would pass for a deposit, and one that is
+// final before the wallet has read its sweeps for a loss.
+var ErrApart = op.Errorf(op.Unavailable, "the wallet and a shard have read the chain to different blocks")
+
 // Export passes every entry since the node began to write, grouped by their kind of record.
 func Export(source Source, write func(*Entry) error) (*Summary, error) {
 	x := &export{source: source, write: write, peers: map[ln.ShortID]ln.NodeID{}}
-	// The wallet goes first: a channel knows of a transaction before any block does.
+	// The wallet goes first, since a channel must know of each transaction that it has.
 	txs := x.wallet()
 	answers, err := source.AskShards(&op.GetBooks{})
-	if err != nil {
+	if err = cmp.Or(x.err, err); err != nil {
 		return nil, err
 	}
 	for _, answer := range answers {
-		x.shards = append(x.shards, answer.(*op.ShardBooks))
+		shard := answer.(*op.ShardBooks)
+		if len(txs) > 0 && txs[len(txs)-1].Height > shard.Height || shard.Height >= x.summary.Height+chain.FinalDepth {
+			return nil, ErrApart
+		}
+		x.shards = append(x.shards, shard)
 	}
 	x.chain(txs) // It learns the channels' peers.
 	x.payments()

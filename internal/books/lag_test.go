@@ -9,18 +9,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/books"
+	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/op"
 )
 
 // rowsBefore exports a period, also while the books do not reconcile.
-func (h *harbor) rowsBefore(n *rig.Node, until time.Time) (rows []books.Entry) {
-	_, err := books.Export(source{n, h.World}, func(e *books.Entry) error {
+func (h *harbor) rowsBefore(n *rig.Node, until time.Time) (rows []books.Entry, err error) {
+	_, err = books.Export(source{n, h.World}, func(e *books.Entry) error {
 		rows = append(rows, *e)
 		return nil
 	})
-	require.NoError(h.T, err)
-	return slices.DeleteFunc(rows, func(e books.Entry) bool { return !e.At.Before(until) })
+	return slices.DeleteFunc(rows, func(e books.Entry) bool { return !e.At.Before(until) }), err
 }
 
 func TestAPeriodThatEndsWhileTheWalletLagsDoesNotChange(t *testing.T) {
@@ -36,7 +36,7 @@ func TestAPeriodThatEndsWhileTheWalletLagsDoesNotChange(t *testing.T) {
 		},
 		"close": func(h *harbor) { h.hub.Call(&op.Close{Channel: h.phones[0].Far.Alias}) },
 	} {
-		for _, blocks := range []int{1, 3, 8} {
+		for _, blocks := range []int{1, 2, 3, 8} {
 			t.Run(fmt.Sprint(name, " ", blocks), func(t *testing.T) {
 				h := newHarbor(t, 1)
 				h.Fund([]*rig.Node{h.hub}, 2*rig.Capacity)
@@ -48,13 +48,42 @@ func TestAPeriodThatEndsWhileTheWalletLagsDoesNotChange(t *testing.T) {
 				h.Mine(blocks)
 				h.Advance(time.Second)
 				until := h.Now()
-				period := h.rowsBefore(h.hub, until)
+				period, err := h.rowsBefore(h.hub, until)
+				if blocks >= chain.FinalDepth {
+					require.ErrorIs(t, err, books.ErrApart)
+					require.Empty(t, period)
+					return
+				}
+				require.NoError(t, err)
 
 				catchUp()
 				h.Mine(8)
 				require.Greater(t, len(h.export(h.hub).entries), len(before))
-				require.ElementsMatch(t, period, h.rowsBefore(h.hub, until))
+				again, err := h.rowsBefore(h.hub, until)
+				require.NoError(t, err)
+				require.ElementsMatch(t, period, again)
 			})
 		}
 	}
+}
+
+// A shard that has not read the block takes its own commitment for the close.
+func TestNoRowIsMadeOfATransactionThatAShardHasYetToRead(t *testing.T) {
+	h := newHarbor(t, 1)
+	end := h.phones[0].Far
+	h.hub.Call(&op.Close{Channel: end.Alias})
+	h.Advance(time.Minute)
+	h.hub.Mute = true
+	h.hub.Call(&op.Close{Channel: end.Alias, Force: true})
+	h.Advance(time.Second)
+	deposits := h.export(h.hub).by[books.Deposit]
+	catchUp := h.hub.LagShards()
+	h.Mine(1)
+
+	_, err := books.Export(source{h.hub, h.World}, func(e *books.Entry) error { return fmt.Errorf("a row: %+v", e) })
+	require.ErrorIs(t, err, books.ErrApart)
+	catchUp()
+	x := h.export(h.hub)
+	require.Equal(t, deposits, x.by[books.Deposit])
+	require.Contains(t, x.by, books.Sweep)
 }

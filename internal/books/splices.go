@@ -49,7 +49,7 @@ func (c *onChain) splice(r *op.Resized) []Entry {
 	if i := slices.IndexFunc(tx.Deposits, func(p op.Paid) bool { return bytes.Equal(p.Script, r.Script) && p.Amount >= r.Sent }); i >= 0 && r.BookedAtLock {
 		tx.Deposits[i].Amount -= r.Sent
 		entries = append(entries, tx.deposit(op.Paid{Script: r.Script, Amount: r.Sent}))
-		entries[1].At = later(r.At, tx.At)
+		entries[1].At = r.At
 	}
 	if !r.BookedAtLock {
 		entries[0].At = tx.At

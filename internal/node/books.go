@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"harborlane.example/spliced/internal/books"
@@ -11,9 +12,22 @@ import (
 // readPatience is how long an export waits for each of its reads.
 const readPatience = time.Minute
 
+// apartWait is the time between its tries while the wallet and a shard are at different blocks.
+const apartWait = 250 * time.Millisecond
+
 // ExportBooks passes write each entry of the node's accounts, and then sets them against its balances.
 func (n *Node) ExportBooks(ctx context.Context, write func(*books.Entry) error) (*books.Summary, error) {
-	return books.Export(booksSource{ctx, n}, write)
+	for patience := time.Now().Add(readPatience); ; {
+		summary, err := books.Export(booksSource{ctx, n}, write)
+		if !errors.Is(err, books.ErrApart) || time.Now().After(patience) {
+			return summary, err
+		}
+		select {
+		case <-ctx.Done():
+			return nil, err
+		case <-time.After(apartWait):
+		}
+	}
 }
 
 type booksSource struct {

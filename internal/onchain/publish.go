@@ -148,8 +148,8 @@ func (t *turn) bump(funding int, d *draft) {
 		}
 	} else {
 		q.limit = max(q.limit, t.lastResort())
-		if q.racing = t.races(q, funding); q.racing { // Past twice MaxHeldUp, that race is lost.
-			q.limit = max(q.limit, min(t.saves(math.MaxInt32), 2*MaxHeldUp))
+		if q.racing = t.races(q, funding); q.racing { // A rise can double its price while it waits for coins.
+			q.limit = max(q.limit, min(t.saves(math.MaxInt32), 4*MaxHeldUp))
 		}
 		if !t.addArrears(&q, funding) {
 			return

@@ -7,13 +7,12 @@ Rank 3. **Found by** the model that tested the clients' record, twice in a rando
 **Cause.** A shard and the wallet each read a block in their own time. The row took the shard's date until the wallet had the transaction, and then the wallet's. answers-12 had mended only a `close` row's amount.
 
 **Fix** (`books/chain.go`). A channel that we opened has its row once the wallet has the funding, with the wallet's date. One that the peer opened goes by the shard alone.
-Two more rows need both, and appeared in a period that was over: a `close`, and the deposit of a splice-out to an address of ours. They now take the later of the two dates.
+Two more rows need both, and appeared in a period that was over: a `close`, and the deposit of a splice-out to an address of ours. Both take 3 blocks, so an export now waits while the wallet is that far behind, as in [census-4](census-4-a-close-is-called-a-deposit.md).
 
-**What remains.** A close that waits longest for a transaction of the peer's is dated by its shard. If the wallet is three blocks behind at a period's end, and the period is exported before it has caught up,
-that row comes late. It does not move or repeat. This is by reading: the export's first line shows the wallet's block.
+**What failed.** I first gave those two the later of the two dates. That missed a close whose last transaction is the peer's, of which the wallet has no date.
 
 **Cost.** None to speak of. A row of an earlier release changes its date only if the peer's funding also paid our wallet.
 
 **Wrong guess.** The rig's first lagging wallet held blocks back but knew the true tip, and so did not answer at all. A lagging server hides the tip too.
 
-**Test.** `TestAPeriodThatEndsWhileTheWalletLagsDoesNotChange`. Seven of its nine cases fail without the fix.
+**Test.** `TestAPeriodThatEndsWhileTheWalletLagsDoesNotChange`. Its `open` cases, and all with 3 blocks or more, fail without the fix.

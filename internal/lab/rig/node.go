@@ -103,8 +103,7 @@ type Node struct {
 	shard    shard.Config
 	wires    map[ln.NodeID]*Wire
 
-	walletAt     *chain.Cursor
-	walletMissed []func()
+	walletView, shardView *groupView
 }
 
 // Node starts a node whose seed follows from its name.
@@ -117,12 +116,13 @@ func (w *World) Node(name string, o Options) *Node {
 	n := &Node{Options: o, Name: name, ID: ring.NodeID(), Ring: ring, Mail: w.Sim.NewNode(), world: w, wires: map[ln.NodeID]*Wire{}}
 	n.Preferred, n.Learned = map[ln.NodeID]bool{}, map[ln.NodeID][]string{}
 	n.view = &view{Source: w.Chain.Source(), node: n}
+	n.walletView, n.shardView = &groupView{view: n.view}, &groupView{view: n.view}
 	if o.Watchful {
 		n.view.lookout = &chain.Lookout{Quorum: map[bool]int{true: 2}[o.Hub]}
 	}
 	log := slog.New(slog.NewTextHandler(&n.Log, nil))
 	n.shard = shard.Config{
-		Ring: ring, Params: &chaincfg.RegressionNetParams, Shards: o.Shards, Chain: n.view, Dialer: noDialer{}, Prefer: n.prefer,
+		Ring: ring, Params: &chaincfg.RegressionNetParams, Shards: o.Shards, Chain: n.shardView, Dialer: noDialer{}, Prefer: n.prefer,
 		Coordinator: o.Hub, Policy: Policy, HoldFor: o.HoldFor, Accept: o.Accept, Alone: o.Alone, Observer: n.observe, Log: log,
 		SettleEvery: o.SettleEvery, Sell: o.Sell, PhoneClaim: o.PhoneClaim, AlwaysOn: o.AlwaysOn,
 		Recall: func(_ ln.NodeID, _ []string, served string) { n.Recalled = served },
@@ -131,7 +131,7 @@ func (w *World) Node(name string, o Options) *Node {
 	}
 	n.Groups = append(n.Groups, n.Mail.Add(group.Control, func(env group.Env) group.App {
 		return control.Start(control.Config{
-			Ring: ring, Shards: o.Shards, Chain: walletView{n.view}, Coordinator: o.Hub, SettleEvery: o.SettleEvery, SettleWait: o.SettleWait,
+			Ring: ring, Shards: o.Shards, Chain: n.walletView, Coordinator: o.Hub, SettleEvery: o.SettleEvery, SettleWait: o.SettleWait,
 			MaxMembers: o.MaxMembers, Fees: o.Fees, Birth: n.shard.Birth, AnchorReserve: o.AnchorReserve, Pool: o.Pool, Observer: n.observe, Log: log,
 		})(env)
 	}))
