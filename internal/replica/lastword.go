@@ -34,7 +34,7 @@ func (h *Host) readLastWord(end wal.Position) (word *lastword.Word, err error) {
 		return nil, err
 	}
 	h.retirement.path = path + ".drained"
-	if word.WentBack {
+	if word.WentBack || h.dir.Founder && end == (wal.Position{}) {
 		err = h.retirement.refusal()
 	}
 	return word, err

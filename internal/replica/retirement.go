@@ -5,8 +5,8 @@ import (
 	"os"
 )
 
-// retirement is a file beside the last word, which is there while the machine is drained and holds nothing. The others
-// stop dialling such a machine, so nobody else would tell its old disk of the machines that have replaced it.
+// retirement is a file beside the last word, which is there from when the machine hears that it is drained. The others
+// will stop dialling it, so nobody else would tell its old disk of the machines that have replaced it.
 type retirement struct {
 	// path is empty on a host without such memory.
 	path           string
@@ -25,7 +25,7 @@ func (r *retirement) note(retired bool) {
 	}
 }
 
-// refusal is for a disk that has gone back.
+// refusal is for a disk that has gone back, if only to before its first start.
 func (r *retirement) refusal() error {
 	if _, err := os.Stat(r.path); err == nil {
 		return fmt.Errorf("this machine was drained, and its directory has gone back since, so it could run as a second hub; "+

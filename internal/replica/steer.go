@@ -25,7 +25,7 @@ func (h *Host) steer() {
 	for due := false; h.storeHearsay() == nil; {
 		members, groups := h.Members(), h.Status()
 		h.relist(members, groups)
-		h.retirement.note(!members[h.cfg.Self].Needed(Held(groups, h.cfg.Self)))
+		h.retirement.note(members[h.cfg.Self].Drained)
 		if h.copied && h.gossip.joined.Load() {
 			h.copied = false
 			h.workers[0].Background(h.noteImprint)

@@ -8,8 +8,8 @@ They were restored and started 14 s later. They warned, began a new era, and ans
 **Tried.** Dialling drained machines for ever mends the scene: the founders then hear of the new membership, and pass calls on. It was not kept. The hub would knock for good at addresses that have new owners, more often than every 3 s,
 and a founder that is restored at another address, or out of reach for those 3 s, would still go on alone.
 
-**Narrowed** by a second model, which refuted that nothing remembers (`replica/retirement.go`). A machine that is drained and holds nothing leaves a mark beside its last word. While that is there it refuses to start on a disk that has gone back,
-and names the file to delete if the backups are all that is left. An empty disk starts, so a new hub from the same seed is not held up.
+**Narrowed** by a second model, which refuted that nothing remembers (`replica/retirement.go`). A machine that hears of its drain leaves a mark beside its last word. While that is there it refuses to start on a disk that has gone back,
+and names the file to delete if the backups are all that is left. An empty disk starts. A founder's directory as `init` made it [does not](keels-3-drained-founders-start-as-new.md).
 
 **Test.** `TestADrainedMachineDoesNotStartOnAnOldDiskWhileItsHostRemembers`, which fails without it. In the finder's script the three founders now exit, and the live hub has all 200 invoices.
 The script counts any stopped machine as its bug, so it still says so. Its control passes.
@@ -18,5 +18,5 @@ The script counts any stopped machine as its bug, so it still says so. Its contr
 
 ## Given up
 
-The founders' hosts have rebooted, or the backups are started on others. That is the case of [known-6](known-6-records-dropped-unsaid.md) in which all of a group's disks go back: nothing on them says that other machines exist. The manual has a drained machine's directory destroyed.
+The founders' hosts have rebooted, or the backups are started on others, or the founders were down when they were drained. That is the case of [known-6](known-6-records-dropped-unsaid.md) in which all of a group's disks go back: nothing on them says that other machines exist. The manual has a drained machine's directory destroyed.
 `TestOpenBugDrainedFoundersThatAreRestoredBecomeASecondHub`.
