@@ -48,6 +48,8 @@ func (c *Channel) View() *op.Channel {
 	}
 	if c.Hint.Policy != (ln.Policy{}) {
 		v.Hint = c.Hint
+	} else {
+		v.HintDue = c.beingPaidFor()
 	}
 	locks, roll := c.splice.locks(), uint64(0)
 	if p := c.part(); p != nil {

@@ -56,6 +56,13 @@ func (c *Channel) Sell(order ln.ShortID, fee ln.Msat) {
 // that pay it, and the peer is not told our policy, so that its invoices do not name the channel.
 func (c *Channel) Unpaid() bool { return c.Opening.ZeroConf != nil && c.Opening.ZeroConf.Owed > 0 }
 
+// beingPaidFor reports whether we have claimed an HTLC that pays the peer for the channel, and that has not ended.
+func (c *Channel) beingPaidFor() bool {
+	return c.Opening.ZeroConf != nil && slices.ContainsFunc(c.commits.HTLCs(), func(h *commitments.HTLC) bool {
+		return h.Incoming && h.ExtraFee != 0 && h.Preimage != nil
+	})
+}
+
 // Offering reports whether an HTLC of ours is unfinished.
 func (c *Channel) Offering() bool {
 	return slices.ContainsFunc(c.commits.HTLCs(), func(h *commitments.HTLC) bool { return !h.Incoming })

@@ -172,6 +172,9 @@ func (n *Node) hints(ctx context.Context) (hints [][]ln.Hop, receivable ln.Msat,
 			hints, receivable = append(hints, []ln.Hop{c.Hint}), max(receivable, c.Receivable)
 		}
 	}
+	if len(hints) == 0 && slices.ContainsFunc(channels, func(c op.Channel) bool { return c.Status == op.ChannelOpen && c.HintDue }) {
+		return nil, 0, op.Errorf(op.Unavailable, "the hub has yet to send the fees of the new channel, which the invoice must name")
+	}
 	return hints, receivable, nil
 }
 

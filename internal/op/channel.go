@@ -151,6 +151,8 @@ type Channel struct {
 	Arriving ln.Msat `cbor:",omitzero"`
 	// Unproven says that the peer opened it and its funding is not mined, so that its amounts are only the peer's word.
 	Unproven bool `cbor:",omitzero"`
+	// HintDue says that a first payment has just paid for it, and the peer has yet to send what its Hint needs.
+	HintDue bool `cbor:",omitzero"`
 }
 
 // Candidate is a funding output that may replace the current one.
