@@ -1,9 +1,11 @@
 package main
 
 import (
+	"os"
 	"os/signal"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -17,6 +19,13 @@ func TestAHangupStopsANodeInGoodOrderAndIsLogged(t *testing.T) {
 	t.Parallel()
 	node := clitest.NewWorld(t).InitNode("node", 1)[0]
 	clitest.Start(node)
+	process, err := os.FindProcess(node.PID())
+	require.NoError(t, err)
+	go func() { // A closed terminal sends more than one.
+		for process.Signal(syscall.SIGHUP) == nil {
+			time.Sleep(100 * time.Microsecond)
+		}
+	}()
 	node.Stop(syscall.SIGHUP)
 	require.Contains(t, node.Logged(), `msg=stopping cause="hangup`)
 }

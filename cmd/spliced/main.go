@@ -19,7 +19,10 @@ func main() {
 		stops = append(stops, syscall.SIGHUP)
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), stops...)
-	// The first signal asks for a clean stop. A second gets the default, and ends the process.
-	context.AfterFunc(ctx, stop)
+	// The first signal asks for a clean stop. A second gets the default, and ends the process, but hangups come in pairs.
+	context.AfterFunc(ctx, func() {
+		signal.Ignore(syscall.SIGHUP)
+		stop()
+	})
 	os.Exit(cli.Main(ctx, os.Args[1:], os.Stdout, os.Stderr))
 }
