@@ -116,7 +116,5 @@ func dated(ctx context.Context, conn net.Conn) context.Context {
 	if !ok {
 		return ctx
 	}
-	// The clock is read second, so that a delay in between cannot make a later call look old.
-	quiet := d.socket.quiet()
-	return refusal.ArrivedBy(ctx, time.Now().Add(-quiet))
+	return refusal.ArrivedBy(ctx, d.socket.arrivedBy())
 }

@@ -63,7 +63,7 @@ func TestACallThatWaitedUnreadIsAsOldAsTheKernelSays(t *testing.T) {
 func TestACallThatCameJustBeforeARefusalIsDatedBeforeIt(t *testing.T) {
 	t.Parallel()
 	dated, refused := datedAfterAFreeze(t, 0, "")
-	require.Less(t, dated, refused)
+	require.Less(t, dated, refused.Round(0)) // by the wall clock, which is the stamp's
 }
 
 func TestOpenBugLaterInputOnItsConnectionHidesTheAgeOfACall(t *testing.T) {

@@ -119,15 +119,17 @@ func (c *pacedConn) noteArrival(by time.Time) {
 	}
 }
 
-// quiet returns a time for which the kernel has surely had all that has been read. Its stamps are exact, but
-// go by a clock that can be set, so one counts only if the coarse measure bears it out.
-func (c *pacedConn) quiet() time.Duration {
-	now := time.Now() // first, so that a delay cannot make a later call look old
-	exact, coarse := now.Sub(time.Unix(0, c.arrived.Load())), socket.Quiet(c.TCPConn)
-	if exact > coarse+socket.QuietSlack {
-		return coarse
+// clockSet is how much older than the coarse measure a stamp must be, to show that the clock has been set since.
+const clockSet = time.Second
+
+// arrivedBy returns a time by which the kernel had all that has been read.
+func (c *pacedConn) arrivedBy() time.Time {
+	// The clock is read second, so that a delay in between cannot make a later call look old.
+	quiet, now := socket.Quiet(c.TCPConn), time.Now()
+	if exact := now.Sub(time.Unix(0, c.arrived.Load())); exact < quiet+clockSet {
+		quiet = max(quiet, exact)
 	}
-	return max(exact, coarse)
+	return now.Add(-quiet)
 }
 
 func (c *pacedConn) endTurn() {

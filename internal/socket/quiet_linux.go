@@ -10,9 +10,6 @@ import (
 // longestTick is that of the kernel's clock.
 const longestTick = 10 * time.Millisecond
 
-// QuietSlack is the most by which Quiet falls short.
-const QuietSlack = 4 * longestTick
-
 // Quiet returns a time for which the kernel has surely had all that a connection has brought, read or not.
 func Quiet(conn net.Conn) (quiet time.Duration) {
 	switch c := conn.(type) {

@@ -32,6 +32,7 @@ in two (`sim/keyed.go`). A wrong guess on the way: the test rig copied an answer
 
 **A call that came under 20 ms before the refusal** hid in that allowance, and a caller that hedges sends just such calls. The API now reads with the kernel's exact stamps (`socket.ReadStamped`). They go by the wall clock, so one counts only
 if the coarse measure bears it out. `TestACallThatCameJustBeforeARefusalIsDatedBeforeIt` fails without them. The kernel then stamps every packet of the host.
+The first version took the age from one reading of the clock and subtracted it from a later one. That test failed once on a busy host, by 1.3 µs; there is now one reading.
 
 ## Given up
 
