@@ -122,6 +122,9 @@ func (r *Reader) Awake() time.Time { return r.sight.Awake }
 // Guessing is as in chain.Sight.
 func (r *Reader) Guessing() bool { return r.sight.Guessing }
 
+// Unpriced is as in chain.Sight.
+func (r *Reader) Unpriced() bool { return r.sight.Unpriced }
+
 // Blind says why the group cannot take what it has read for the present, or is empty if it can.
 func (r *Reader) Blind() string {
 	switch {

@@ -115,7 +115,7 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 	}
 	c := &Client{
 		rpc: rpc, log: log, poll: poll, paced: cfg.Paced, serversClock: cfg.ServersClock, fees: fees, feeRate: fees.initial,
-		lookout: &Lookout{MaxTipAge: cfg.MaxTipAge, Quorum: cfg.Quorum, Period: min(poll, maxBeat)},
+		lookout: &Lookout{MaxTipAge: cfg.MaxTipAge, Quorum: cfg.Quorum, Period: min(poll, maxBeat), Floating: fees.method != ""},
 		asked:   bell.New(), posted: bell.New(), peeked: bell.New(),
 		outputs: map[wire.OutPoint]remembered{}, best: map[int32]chainhash.Hash{},
 		blocks:  blockCache{byHash: map[chainhash.Hash]*Block{}},
@@ -150,9 +150,6 @@ func (c *Client) meet(ctx context.Context, offline *Offline) error {
 	err := c.greetAny(ctx)
 	if err == nil || errors.Is(err, errWrongNetwork) || errors.Is(err, errPassword) || HasCode(err, CodeNoMethod) {
 		return err
-	}
-	if c.fees.method != "" {
-		c.lookout.Unpriced()
 	}
 	if errors.Is(err, context.DeadlineExceeded) && offline.After < hangingFor {
 		c.lookout.Expected(began) // It may be only far away.

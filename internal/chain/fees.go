@@ -94,13 +94,17 @@ func (c *Client) readFees(ctx context.Context) error {
 	if errors.Is(err, context.Canceled) {
 		return err
 	}
+	last := c.feeRate
+	if now.Sub(c.feesRead) > rateMemory {
+		last = c.fees.initial
+	}
 	c.feesRead = now
 	if err != nil {
 		rate = c.estimateElsewhere(ctx)
 	}
 	market := &c.lookout.market
 	if had := market.own.Swap(int64(rate)) != 0; rate == 0 && (had || !c.greeted) {
-		c.log.Warn("no chain server has a fee estimate", "last_sat_per_vbyte", c.feeRate.SatPerVByte(), "error", err)
+		c.log.Warn("no chain server has a fee estimate", "last_sat_per_vbyte", last.SatPerVByte(), "error", err)
 	} else if rate != 0 && !had && c.greeted {
 		c.log.Info("there is a fee estimate again", "sat_per_vbyte", rate.SatPerVByte())
 	}
@@ -108,7 +112,7 @@ func (c *Client) readFees(ctx context.Context) error {
 	c.lookout.Guess(rate == 0)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.feeRate = cmp.Or(rate, c.prices.guess(c.tip.Height), c.feeRate)
+	c.feeRate = cmp.Or(rate, c.prices.guess(c.tip.Height), last)
 	return nil
 }
 

@@ -43,6 +43,8 @@ type Lookout struct {
 	Period time.Duration
 	// Quorum is the fewest peers whose word counts.
 	Quorum int
+	// Floating says that the Source's fee rate comes from its server.
+	Floating bool
 
 	market market
 
@@ -56,8 +58,8 @@ type Lookout struct {
 	// watched is the last such moment at which we were looking. The tip is no older, whatever our clock makes of its date.
 	watched time.Time
 	waking  bool
-	// unpriced counts until the first Report.
-	unpriced bool
+	// priced is when the server last answered with what can be taken for the present market.
+	priced time.Time
 
 	hunger hunger
 	missed int32
@@ -99,7 +101,7 @@ func (l *Lookout) Woke(now time.Time) {
 
 func (l *Lookout) wake(now time.Time) {
 	l.beat, l.awake, l.waking = now, now, true
-	l.open, l.failure = now, nil
+	l.open, l.failure, l.priced = now, nil, time.Time{}
 }
 
 // Asked says that the server is being asked for a Report. Answered or Failed follows, unless it hangs.
@@ -137,23 +139,6 @@ func (l *Lookout) Failed(err error) {
 	l.failure = err
 }
 
-// Unpriced says that the Source's fee rate is a guess until a server answers.
-func (l *Lookout) Unpriced() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.unpriced = true
-}
-
-// Priced reports whether a server has been asked for the market's rate, where one has to be.
-func (l *Lookout) Priced() bool {
-	if l == nil {
-		return true
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return !l.unpriced || l.report != Report{}
-}
-
 // Absent says that no server has ever answered, so that there is nothing to go on with meanwhile.
 func (l *Lookout) Absent(now time.Time, err error) {
 	l.mu.Lock()
@@ -187,6 +172,10 @@ func (l *Lookout) Answered(asked time.Time, r Report) {
 	l.report = r
 	if !asked.Before(l.awake) {
 		l.open, l.failure, l.waking = time.Time{}, nil, false
+		// A server's estimate is no newer than its blocks.
+		if lags, _ := l.judge(asked); lags == "" || lags == Starved || l.priced.IsZero() {
+			l.priced = asked
+		}
 	}
 	l.weigh(asked)
 	l.hunger.check(asked, l.awake, r.Height)
@@ -277,6 +266,7 @@ func (l *Lookout) Sight(now time.Time) Sight {
 	l.checkBeat(now)
 	s := Sight{Awake: l.awake, Missed: l.missed, Guessing: l.Guessing()}
 	s.Blind, s.Reason = l.judge(now)
+	s.Unpriced = l.Floating && (l.priced.IsZero() || now.Sub(l.priced) >= rateLife)
 	s.Waking = l.waking && s.Blind != Silent
 	if l.report.Headers-maxLag > l.report.Height && now.Sub(l.moved) < syncStall {
 		s.Coming = l.report.Headers

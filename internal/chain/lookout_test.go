@@ -147,3 +147,24 @@ func TestAnAnswerFromBeforeASuspensionIsNotThePresent(t *testing.T) {
 	w.mine(6, 0)
 	require.Equal(t, chain.Sight{Missed: 106, Awake: w.now}, w.Sight(w.now))
 }
+
+func TestARateIsUnknownAfterASleepOrOnceItIsOld(t *testing.T) {
+	w := newWatch(&chain.Lookout{Floating: true, MaxTipAge: time.Hour})
+	require.False(t, w.Sight(w.now.Add(9*time.Minute)).Unpriced)
+	require.True(t, w.Sight(w.now.Add(10*time.Minute)).Unpriced)
+
+	w.Woke(w.now.Add(time.Second))
+	w.Answered(w.now, w.report)
+	require.True(t, w.Sight(w.now.Add(time.Second)).Unpriced, "that answer is from before the sleep")
+	w.poll(time.Second)
+	require.False(t, w.Sight(w.now).Unpriced)
+
+	w.poll(2 * time.Hour)
+	require.True(t, w.Sight(w.now).Unpriced, "a stalled server's estimate is as old as its tip")
+	w.mine(1, time.Second)
+	require.False(t, w.Sight(w.now).Unpriced)
+
+	fixed := newWatch(&chain.Lookout{})
+	fixed.Woke(fixed.now)
+	require.False(t, fixed.Sight(fixed.now.Add(time.Hour)).Unpriced)
+}

@@ -3,6 +3,7 @@ package chain
 import (
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/btcsuite/btcd/chaincfg/v2"
 	"github.com/btcsuite/btcd/wire/v2"
@@ -18,6 +19,10 @@ const (
 	pricedBlocks = 3
 	// fullBlock is the weight from which a block has left transactions out.
 	fullBlock = 3_600_000
+	// rateLife is how long a rate is the market's with no word from a server: about a block.
+	rateLife = 10 * time.Minute
+	// rateMemory is the gap after which the last rate is no better a guess than the one that a node starts with.
+	rateMemory = 24 * time.Hour
 )
 
 // market is what a Lookout holds about fees.

@@ -26,6 +26,8 @@ var Blindnesses = []Blindness{Silent, Syncing, Starved, Behind, Stale}
 type Sight struct {
 	// Guessing says that the Source's fee rate rests on no server's estimate.
 	Guessing bool
+	// Unpriced says that it may be long out of date: no server has answered lately, or since a start or a suspension.
+	Unpriced bool
 	// Blind, if set, says that blocks may exist which we do not have, and Reason says so in words.
 	Blind  Blindness
 	Reason string

@@ -71,3 +71,24 @@ func TestTheFeesAreTodaysBeforeAWokenNodeGoesOn(t *testing.T) {
 	require.False(t, c.lookout.Sight(time.Now()).Waking)
 	require.Equal(t, ln.SatPerVByte(5), c.FeeRate())
 }
+
+func TestLastWeeksRateDoesNotStandInForAMissingEstimate(t *testing.T) {
+	var rate atomic.Int64
+	rate.Store(300)
+	c, err := Dial(t.Context(), Config{Poll: time.Minute, URL: serving(t, func(method string) any {
+		if method == "estimatesmartfee" {
+			return map[string]any{"feerate": float64(rate.Load()) / 1e5}
+		}
+		return nil
+	})})
+	require.NoError(t, err)
+	c.Close()
+	rate.Store(0)
+	after := func(sleep time.Duration) ln.FeeRate {
+		c.feesRead = c.feesRead.Add(-sleep)
+		require.NoError(t, c.moveTip(t.Context()))
+		return c.FeeRate()
+	}
+	require.Equal(t, ln.SatPerVByte(300), after(time.Hour))
+	require.Equal(t, ln.SatPerVByte(unknownFeeRate), after(7*24*time.Hour))
+}

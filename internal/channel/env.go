@@ -59,6 +59,8 @@ type Env struct {
 	FeeRate     ln.FeeRate
 	// Guessing says that no chain server vouches for FeeRate.
 	Guessing bool
+	// Unpriced says that it may be long out of date. What has no deadline waits for a server's answer.
+	Unpriced bool
 	Hearing  Hearing
 	// Signing is what this Step has signed on heavy channels. The shard empties it.
 	Signing Strain

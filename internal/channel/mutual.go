@@ -76,6 +76,9 @@ func (n *mutualClose) advance() (wake time.Time) {
 		return wake
 	}
 	if c.Opener && n.phase == noFeeOffered && n.ready() {
+		if c.env.Unpriced {
+			return now.Add(priceRetry)
+		}
 		fee, limits := n.fees()
 		n.offer(fee, &limits)
 	}

@@ -70,7 +70,7 @@ func (g *negotiator) plan() *negotiation {
 		if err == nil && s.bump.outrun(s.last()) {
 			err = errors.New("the peer has replaced the splice first")
 		}
-	case r != nil && r.Mode == op.SpliceNow && !r.rest.pending(c.env) && g.obstacle(false) == nil:
+	case r != nil && r.Mode == op.SpliceNow && !r.rest.pending(c.env) && !r.awaitsPrice() && g.obstacle(false) == nil:
 		rate = max(cmp.Or(r.FeeRate, c.env.FeeRate), ln.MinFeeRate)
 	case r != nil && r.Mode == op.SpliceJoin && !r.carried():
 		g.prefetch(r)

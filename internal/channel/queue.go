@@ -41,6 +41,13 @@ func (t *retry) later(env *Env) {
 
 func (t *retry) pending(env *Env) bool { return t.height == env.Height && env.Now.Before(t.at) }
 
+// priceRetry is how often what waits for the market's rate looks again.
+const priceRetry = time.Second
+
+func (r *request) awaitsPrice() bool {
+	return r.c.env.Unpriced && r.Mode == op.SpliceNow && r.FeeRate == 0
+}
+
 // kept is what the request keeps from other uses while it is queued.
 func (r *request) kept() ln.Sat {
 	return max(r.Amount, -r.Amount) + min(r.FeeLimit, feeHeadroom*r.FirstFee)
@@ -79,6 +86,9 @@ func (r *request) review() (wake time.Time) {
 	}
 	if r.rest.pending(c.env) {
 		wake = group.Sooner(wake, r.rest.at)
+	}
+	if r.awaitsPrice() {
+		wake = group.Sooner(wake, c.env.Now.Add(priceRetry))
 	}
 	return wake
 }

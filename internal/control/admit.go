@@ -30,7 +30,7 @@ func (c *control) checkRead(request any) *op.Error {
 	return nil
 }
 
-// checkPriced refuses to pay "the market's rate" before any server has been asked what that is.
+// checkPriced refuses to pay "the market's rate" while no server has lately said what that is.
 func (c *control) checkPriced(request any) *op.Error {
 	var atMarket bool
 	switch r := request.(type) {
@@ -40,8 +40,10 @@ func (c *control) checkPriced(request any) *op.Error {
 		atMarket = r.FeeRate == 0
 	case *op.BumpTx:
 		atMarket = r.FeeRate == 0
+	case *op.Settle:
+		atMarket = r.FeeRate == 0 && c.Coordinator
 	}
-	if atMarket && !c.Chain.Lookout().Priced() && !c.begun(request) {
+	if atMarket && c.blocks.Unpriced() && !c.begun(request) {
 		return op.Errorf(op.Unavailable, "the market's fee rate is unknown until a chain server answers; try again then, or give a rate")
 	}
 	return nil

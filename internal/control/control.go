@@ -96,7 +96,7 @@ func Start(cfg Config) group.Start {
 			Env: env, Tell: c.tell, Wallet: c.wallet, Ring: cfg.Ring, Chain: cfg.Chain, Shards: cfg.Shards,
 			Every: cfg.SettleEvery, Wait: cfg.SettleWait, MaxMembers: cmp.Or(cfg.MaxMembers, DefaultMaxMembers), Fees: cfg.Fees,
 			Owner:  func(alias ln.ShortID) string { return channelOwner(alias, false) },
-			Height: c.blocks.Height, Feed: c.feed, Observer: cfg.Observer, Log: cfg.Log,
+			Height: c.blocks.Height, Unpriced: c.blocks.Unpriced, Feed: c.feed, Observer: cfg.Observer, Log: cfg.Log,
 		})
 		c.loadUnpaid()
 		c.resumeOpens()

@@ -35,7 +35,9 @@ type Config struct {
 	// Owner is a channel's name in the wallet.
 	Owner func(ln.ShortID) string
 	// Height returns the last block that the group has seen.
-	Height   func() int32
+	Height func() int32
+	// Unpriced is as in chain.Sight.
+	Unpriced func() bool
 	Feed     *feed.Feed
 	Observer op.Observer
 	Log      *slog.Logger
@@ -247,7 +249,7 @@ func (c *Coordinator) tickTimer() time.Time {
 	now := c.Env.Now()
 	next := splice.Every(c.Every).Next(now)
 	if !c.head.Due.Equal(next) {
-		if !c.head.Due.IsZero() && !now.Before(c.head.Due) && c.waiting() > 0 {
+		if !c.head.Due.IsZero() && !now.Before(c.head.Due) && c.waiting() > 0 && !c.Unpriced() {
 			c.head.Mustering = true
 			c.musters = slices.DeleteFunc(c.musters, func(m *muster) bool { return !m.ordered && m.asks > 1 }) // this one asks its missing shards too
 			c.startMuster(&op.Settle{})

@@ -206,7 +206,7 @@ func (s *shard) touch(e *entry) {
 func (s *shard) Step(events []any) (wake time.Time) {
 	s.steps++
 	s.warmEvents(events)
-	s.shared.Now, s.shared.FeeRate = s.env.Now(), s.Chain.FeeRate()
+	s.shared.Now = s.env.Now()
 	s.shared.Epoch = s.epoch()
 	s.shared.Late = s.lateness.begin(s.shared.Now)
 	s.shared.Crowded = s.Crowded || s.load.crowded

@@ -25,7 +25,8 @@ func (s *shard) lookAtChain() {
 	awake := s.blocks.Awake()
 	s.blocks.Look()
 	s.shared.Tip, s.shared.Hearing.Blind = s.blocks.Tip(), s.blocks.Blind() != ""
-	s.shared.Guessing = s.blocks.Guessing()
+	s.shared.Guessing, s.shared.Unpriced = s.blocks.Guessing(), s.blocks.Unpriced()
+	s.shared.FeeRate = s.Chain.FeeRate() // after the look, so that it is no older
 	if s.blocks.Awake().After(awake) {
 		s.shared.BeginSpell()
 	}

@@ -118,7 +118,7 @@ func (w *World) Node(name string, o Options) *Node {
 	n.view = &view{Source: w.Chain.Source(), node: n}
 	n.walletView, n.shardView = &groupView{view: n.view}, &groupView{view: n.view}
 	if o.Watchful {
-		n.view.lookout = &chain.Lookout{Quorum: map[bool]int{true: 2}[o.Hub]}
+		n.view.lookout = &chain.Lookout{Quorum: map[bool]int{true: 2}[o.Hub], Floating: true}
 	}
 	log := slog.New(slog.NewTextHandler(&n.Log, nil))
 	n.shard = shard.Config{
