@@ -86,7 +86,31 @@ func (n *Node) makeInvoice(ctx context.Context, r *NewInvoice, arrived time.Time
 	} else if err == nil {
 		stored, err = call[op.Invoice](ctx, n, to, add)
 	}
+	if err == nil && r.Buy == nil && stored.Text != "" && stored.Text != add.Text {
+		warning = n.warnAgain(ctx, stored)
+	}
 	return stored, warning, err
+}
+
+// warnAgain is the warning for a repeat, whose invoice names the channels of its own day.
+func (n *Node) warnAgain(ctx context.Context, earlier *op.Invoice) string {
+	inv, err := invoice.Decode(earlier.Text)
+	if err != nil || n.cfg.Coordinator || earlier.Status != op.InvoiceOpen {
+		return ""
+	}
+	if len(inv.Hints) == 0 {
+		return unpayable(earlier.Amount, 0, false)
+	}
+	channels, err := n.openChannels(ctx)
+	if err != nil {
+		return "" // the invoice matters more
+	}
+	for _, c := range channels {
+		if slices.ContainsFunc(inv.Hints, func(hops []ln.Hop) bool { return hops[0].Channel == c.Hint.Channel }) {
+			return unpayable(earlier.Amount, c.Receivable, true)
+		}
+	}
+	return "none of the channels that this invoice names is open, so it cannot be paid through a hub; make another"
 }
 
 // writeInvoice gives add its text and the terms in that.
@@ -162,20 +186,26 @@ func (n *Node) hints(ctx context.Context) (hints [][]ln.Hop, receivable ln.Msat,
 	if n.cfg.Coordinator {
 		return nil, 0, nil
 	}
-	channels, err := n.ListChannels(ctx, &op.ListChannels{Live: true})
+	channels, err := n.openChannels(ctx)
 	if err != nil {
 		return nil, 0, err
 	}
-	slices.SortStableFunc(channels, func(a, b op.Channel) int { return cmp.Compare(b.Receivable, a.Receivable) })
 	for _, c := range channels {
-		if c.Status == op.ChannelOpen && c.Hint.Channel != 0 && len(hints) < invoiceHints {
+		if c.Hint.Channel != 0 && len(hints) < invoiceHints {
 			hints, receivable = append(hints, []ln.Hop{c.Hint}), max(receivable, c.Receivable)
 		}
 	}
-	if len(hints) == 0 && slices.ContainsFunc(channels, func(c op.Channel) bool { return c.Status == op.ChannelOpen && c.HintDue }) {
+	if len(hints) == 0 && slices.ContainsFunc(channels, func(c op.Channel) bool { return c.HintDue }) {
 		return nil, 0, op.Errorf(op.Unavailable, "the hub has yet to send the fees of the new channel, which the invoice must name")
 	}
 	return hints, receivable, nil
+}
+
+// openChannels puts first those that can receive the most.
+func (n *Node) openChannels(ctx context.Context) ([]op.Channel, error) {
+	channels, err := n.ListChannels(ctx, &op.ListChannels{Live: true})
+	slices.SortStableFunc(channels, func(a, b op.Channel) int { return cmp.Compare(b.Receivable, a.Receivable) })
+	return slices.DeleteFunc(channels, func(c op.Channel) bool { return c.Status != op.ChannelOpen }), err
 }
 
 func checkInvoice(amount ln.Msat, description string) error {

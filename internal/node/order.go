@@ -94,7 +94,7 @@ func (n *Node) onlyDialled(ctx context.Context) (ln.NodeID, error) {
 func unpayable(amount, receivable ln.Msat, hinted bool) string {
 	switch {
 	case receivable < max(amount, 1) && !hinted:
-		return "no channel is open that this invoice could name, so it cannot be paid through a hub, and never will be; make another once one is open"
+		return "no channel was open that this invoice could name, so it cannot be paid through a hub, and never will be; make another once one is open"
 	case receivable == 0:
 		return "no channel can receive anything, so this invoice cannot be paid yet"
 	case receivable < amount:

@@ -137,7 +137,7 @@ type Invoice struct {
 	OpeningFee ln.Msat `cbor:",omitempty"`
 	Key        string  `cbor:",omitempty"`
 	ExternalID string  `cbor:",omitempty"`
-	// Warning says why it cannot be paid now. Only a new one has it, and it is not stored.
+	// Warning says why it cannot be paid now. Only CreateInvoice gives it, and it is not stored.
 	Warning string `cbor:"-"`
 }
 
