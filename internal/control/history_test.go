@@ -3,6 +3,7 @@ package control_test
 import (
 	"testing"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/chain/chaintest"
@@ -55,4 +56,27 @@ func TestADepositIsAnnouncedOnce(t *testing.T) {
 	rig.Ask[op.Withdrawn](n, &op.Withdraw{Key: w.Key(), Script: chaintest.Anyone, Amount: 10_000})
 	w.Mine(6)
 	require.EqualValues(t, 1, events(), "neither a reorg, a restart nor change is a deposit")
+}
+
+func TestATransactionThatIsMinedBetweenTwoPagesIsListedOnce(t *testing.T) {
+	for before := 1; before < 5; before++ {
+		w := rig.New(t, 1)
+		n := w.Node("n", rig.Options{})
+		w.Fund([]*rig.Node{n}, rig.Coin)
+		var want, got []chainhash.Hash
+		for range 4 {
+			want = append(want, rig.Ask[op.Withdrawn](n, &op.Withdraw{Key: w.Key(), Script: chaintest.Anyone, Amount: 10_000}).TxID)
+		}
+		for request, more := (op.ListWalletTxs{Limit: 1}), true; more; {
+			if len(got) == before {
+				w.Mine(6)
+			}
+			page := rig.Ask[op.Rows](n, &request)
+			for _, r := range page.Rows {
+				got, request.After = append(got, codec.Stored[op.WalletTx](r.Value).TxID), r.Key
+			}
+			more = page.More
+		}
+		require.Equal(t, want, got[1:], "mined after page %d", before)
+	}
 }

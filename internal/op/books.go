@@ -35,6 +35,8 @@ type WalletTx struct {
 	Deposits []Paid `cbor:",omitempty"`
 	// To is that of the first other output, if Fee is known.
 	To []byte `cbor:",omitempty"`
+	// Order, if set, is the place that it had among the unconfirmed ones.
+	Order *uint64 `cbor:",omitempty"`
 	// Relay is for a listing of one that is not mined.
 	Relay Relay `cbor:",omitzero"`
 }

@@ -2,7 +2,9 @@ package wallet
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -10,6 +12,7 @@ import (
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/feed"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -29,6 +32,9 @@ func (w *Wallet) file(b *chain.Block) {
 	for _, tx := range slices.Compact(txs) {
 		row := w.describe(tx.ID, tx.MsgTx, map[wire.OutPoint]ln.Sat{})
 		row.Height, row.Index, row.At = b.Height, tx.Index, w.env.Now()
+		if p := w.find(tx.ID); p != nil {
+			row.Order = &p.Order
+		}
 		w.Feed.File(row)
 	}
 }
@@ -72,25 +78,51 @@ func (w *Wallet) describe(id chainhash.Hash, tx *wire.MsgTx, unmined map[wire.Ou
 	return row
 }
 
+// The key of an unconfirmed row is a byte with which no height begins, its Order, and then the height at which the listing came to such rows.
+const (
+	unminedMark = 0xff
+	orderEnd    = 1 + 8
+)
+
 // transactions gives both kinds in one answer, so that a block cannot hide one from a page.
 func (w *Wallet) transactions(r *op.ListWalletTxs) *op.Rows {
 	page := w.Feed.Rows(&op.ListRows{Table: op.WalletTable, After: r.After, Limit: r.Limit})
-	w.lookAhead()
-	unmined := map[wire.OutPoint]ln.Sat{}
-	for _, p := range w.expected() {
-		// No height begins with that byte.
-		row, key := w.describe(p.id, &wire.MsgTx{TxIn: p.tx.TxIn, TxOut: w.trusted(p)}, unmined), binary.BigEndian.AppendUint64([]byte{0xff}, p.Order)
-		if row.Spent+row.Received == 0 || bytes.Compare(key, r.After) <= 0 {
+	after, height := r.After, w.state.Height
+	if len(after) == orderEnd+4 && after[0] == unminedMark {
+		after, height = after[:orderEnd], int32(binary.BigEndian.Uint32(after[orderEnd:]))
+	}
+	for _, row := range w.unminedAt(height) {
+		place := binary.BigEndian.AppendUint64([]byte{unminedMark}, *row.Order)
+		if bytes.Compare(place, after) <= 0 {
 			continue
 		}
 		if len(page.Rows) == r.Limit {
 			page.More = true
 			break
 		}
-		row.Relay = *w.relayOf(p.id)
-		page.Rows = append(page.Rows, op.Row{Key: key, Value: codec.Marshal(row)})
+		page.Rows = append(page.Rows, op.Row{Key: binary.BigEndian.AppendUint32(place, uint32(height)), Value: codec.Marshal(row)})
 	}
 	return page
+}
+
+// unminedAt lists, as they are now, the published transactions that no block up to a height has. So one that is mined between two pages keeps its place.
+func (w *Wallet) unminedAt(height int32) (rows []*op.WalletTx) {
+	_, last := feed.Place(&op.WalletTx{Height: height, Index: math.MaxInt32})
+	for _, stored := range w.Feed.Rows(&op.ListRows{Table: op.WalletTable, After: last, Limit: math.MaxInt}).Rows {
+		if row := codec.Stored[op.WalletTx](stored.Value); row.Order != nil {
+			rows = append(rows, row)
+		}
+	}
+	w.lookAhead()
+	unmined := map[wire.OutPoint]ln.Sat{}
+	for _, p := range w.expected() {
+		if row := w.describe(p.id, &wire.MsgTx{TxIn: p.tx.TxIn, TxOut: w.trusted(p)}, unmined); row.Spent+row.Received > 0 {
+			row.Order, row.Relay = &p.Order, *w.relayOf(p.id)
+			rows = append(rows, row)
+		}
+	}
+	slices.SortStableFunc(rows, func(a, b *op.WalletTx) int { return cmp.Compare(*a.Order, *b.Order) })
+	return rows
 }
 
 func (w *Wallet) books() *op.WalletBooks {
