@@ -26,9 +26,10 @@ func (w *Wallet) Connect(b *chain.Block) (changed bool) {
 	w.state.Height = b.Height
 	received := w.receive(b)
 	spent := w.spend(b)
-	if received || spent {
+	if received || len(spent) > 0 {
 		w.file(b)
 	}
+	kept := w.keepMined(b, spent)
 	ripened := w.ripen()
 	decided := w.follow(b)
 	// While catching up, the blocks still to come may hold these transactions.
@@ -40,7 +41,7 @@ func (w *Wallet) Connect(b *chain.Block) (changed bool) {
 	refunded := w.followRefunds()
 	bumped := b.Height >= w.present() && w.chase()
 	lifted := b.Height >= w.present() && w.liftCloses()
-	changed = lifted || undone || received || spent || ripened || decided || refunded || bumped
+	changed = lifted || undone || received || len(spent) > 0 || kept || ripened || decided || refunded || bumped
 	if changed {
 		w.prune()
 		w.saveState()
@@ -62,7 +63,7 @@ func (w *Wallet) undo(from int32) bool {
 		w.saveCoin(c)
 	}
 	w.Feed.Truncate(&op.WalletTx{Height: from})
-	return len(coins) > 0
+	return w.revive(from) || len(coins) > 0
 }
 
 func (w *Wallet) receive(b *chain.Block) (changed bool) {
@@ -127,8 +128,7 @@ func (w *Wallet) addCoin(b *chain.Block, o wire.OutPoint) {
 }
 
 // spend walks the block's inputs or the wallet's coins, whichever are fewer.
-func (w *Wallet) spend(b *chain.Block) bool {
-	var spent []*coin
+func (w *Wallet) spend(b *chain.Block) (spent []*coin) {
 	if len(w.coins) <= b.Inputs() {
 		spent = w.coinsWhere(func(c *coin) bool { return b.Spender(c.OutPoint) != nil })
 	} else {
@@ -144,7 +144,7 @@ func (w *Wallet) spend(b *chain.Block) bool {
 		c.SpentAt, c.SpentBy = b.Height, b.Spender(c.OutPoint).ID
 		w.saveCoin(c)
 	}
-	return len(spent) > 0
+	return spent
 }
 
 // ripen counts a coin's becoming final as a change, so that no restart makes it young again.
@@ -169,6 +169,7 @@ func (w *Wallet) ripen() (changed bool) {
 // prune drops the records of coins that are long gone, and parents that no coin needs.
 func (w *Wallet) prune() {
 	old := w.state.Height - keepDepth
+	w.pruneMined(old)
 	for _, c := range w.coinsWhere(func(c *coin) bool {
 		// A spent coin is the sign that its owner's earmark has been served.
 		return c.SpentAt != 0 && c.SpentAt < old && w.state.Earmarks[c.Owner] == 0 || c.Height == 0 && c.RestsUntil < old && c.Owner == ""

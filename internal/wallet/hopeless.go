@@ -13,7 +13,7 @@ import (
 // be mined is kept however long it waits, since ours may be the only signed copy.
 const giveUpAfter = 2016
 
-// inputGone is posted when the chain that ends at tip lacks a stranger's input of a published transaction.
+// inputGone is posted when the chain that ends at tip lacks a stranger's input of a published transaction, or any of an undone one.
 type inputGone struct {
 	p   *published
 	tip int32
@@ -22,10 +22,18 @@ type inputGone struct {
 func (w *Wallet) seekHopeless() {
 	env, source := w.env, w.source
 	for _, p := range w.published {
-		if p.Since == 0 || w.state.Height <= p.Since+giveUpAfter || p.Fate != (chain.Fate{}) || !w.hasForeignInput(p) {
+		if p.Since == 0 || w.state.Height <= p.Since+giveUpAfter || p.Fate != (chain.Fate{}) || !p.Undone && !w.hasForeignInput(p) {
 			continue
 		}
-		source.Outputs(w.foreignInputs(p), func(outputs []chain.Output) {
+		var doubtful []wire.OutPoint
+		if p.Undone {
+			for _, in := range p.tx.TxIn {
+				doubtful = append(doubtful, in.PreviousOutPoint)
+			}
+		} else {
+			doubtful = w.foreignInputs(p)
+		}
+		source.Outputs(doubtful, func(outputs []chain.Output) {
 			if slices.ContainsFunc(outputs, func(out chain.Output) bool { return !out.Unspent }) {
 				env.Post(&inputGone{p, source.Tip().Height})
 			}

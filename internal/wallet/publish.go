@@ -28,6 +28,8 @@ type published struct {
 	Close  *Close  `cbor:",omitempty"`
 	// Own is set if the wallet built it from its coins alone.
 	Own *own `cbor:",omitempty"`
+	// Undone says that it was final once. The reorg may have taken the wallet's own inputs too.
+	Undone bool `cbor:",omitzero"`
 
 	tx *wire.MsgTx
 	id chainhash.Hash
@@ -38,15 +40,19 @@ type published struct {
 	heard *relayed
 }
 
+func storedPublished(value []byte) *published {
+	p := codec.Stored[published](value)
+	tx, err := chain.DecodeTx(p.Raw)
+	if err != nil {
+		panic(fmt.Errorf("stored transaction is unreadable: %w", err))
+	}
+	p.tx, p.id = tx, tx.TxHash()
+	return p
+}
+
 func (w *Wallet) loadPublished() {
 	w.env.Scan([]byte(publishedPrefix), nil, func(_, value []byte) bool {
-		p := codec.Stored[published](value)
-		tx, err := chain.DecodeTx(p.Raw)
-		if err != nil {
-			panic(fmt.Errorf("stored transaction is unreadable: %w", err))
-		}
-		p.tx, p.id = tx, tx.TxHash()
-		w.add(p)
+		w.add(storedPublished(value))
 		return true
 	})
 	slices.SortFunc(w.published, func(a, b *published) int { return cmp.Compare(a.Order, b.Order) })

@@ -82,6 +82,7 @@ const (
 	coinPrefix       = "wc"
 	parentPrefix     = "wt"
 	publishedPrefix  = "wp"
+	minedPrefix      = "wm"
 	withdrawalPrefix = "ww"
 )
 

@@ -1,0 +1,56 @@
+package wallet
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/chain/chaintest"
+	"harborlane.example/spliced/internal/op"
+)
+
+// A member signs for its coin in a settlement, which only the hub publishes.
+func TestADeepReorgFreesNoCoinOfAFinalTransaction(t *testing.T) {
+	for _, ours := range []bool{true, false} {
+		r := funded(t, 100_000)
+		theirs := r.foreignCoin()[0]
+		tx, fee := r.signed(10_000, market, theirs)
+		if ours {
+			r.publish(tx)
+		} else {
+			r.chain.Source().Broadcast(tx, func(err error) { require.NoError(t, err) })
+		}
+		r.mine(chain.FinalDepth + 2)
+		r.group.Crash()
+		r.chain.Hold(theirs)
+		r.reorg(chain.FinalDepth + 2)
+		r.mine(2 * keepDepth)
+		r.group.Crash()
+		r.mine(1)
+		require.Empty(t, r.reserve("a", Need{Amount: 1}))
+		r.shows(0, 90_000-fee, 0)
+
+		r.chain.Release(theirs)
+		r.mine(chain.FinalDepth)
+		r.shows(90_000-fee, 0, 0)
+		r.mine(keepDepth)
+		r.pay(1000)
+		r.mine(1)
+		require.Empty(t, r.group.Keys(minedPrefix))
+	}
+}
+
+func TestAnUndoneWithdrawalWhoseDepositIsGoneFreesItsOtherCoin(t *testing.T) {
+	r := funded(t, 100_000)
+	theirs := r.foreignCoin()
+	deposit := chaintest.Spend(theirs, 90_000)
+	deposit.TxOut[0].PkScript = r.address()
+	r.chain.Source().Broadcast(deposit, func(err error) { require.NoError(t, err) })
+	r.mine(chain.FinalDepth)
+	require.IsType(t, &op.Withdrawn{}, r.group.Ask(&op.Withdraw{Key: "k", Script: chaintest.Anyone, Amount: 150_000}))
+	r.mine(chain.FinalDepth)
+	r.reorg(2*chain.FinalDepth, chaintest.Spend(theirs, 80_000))
+	r.mine(giveUpAfter + 2)
+	r.shows(100_000, 0, 0)
+}
