@@ -68,6 +68,13 @@ func (w *Wallet) bump(r *op.BumpTx, call *group.Call) {
 		call.Reply(err)
 		return
 	} else {
+		var ancestors []*published // which the mempool may have lost
+		for _, in := range next.tx.TxIn {
+			ancestors = union(ancestors, b.lines[in.PreviousOutPoint.Hash])
+		}
+		for _, member := range ancestors {
+			w.broadcast(member)
+		}
 		payer = w.place(next, r.FeeRate != 0)
 	}
 	w.awaitRelay(payer, call)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/chain"
@@ -129,4 +130,29 @@ func TestWithdrawEverything(t *testing.T) {
 	require.True(t, r.mined(bumped.TxID))
 	require.Equal(t, all.Amount+all.Fee-bumped.Fee, ln.Sat(record.Tx.TxOut[0].Value))
 	r.shows(0, 0, 0)
+}
+
+// forgetful takes every transaction, and loses it.
+type forgetful struct{ chain.Source }
+
+func (forgetful) Broadcast(_ *wire.MsgTx, done func(error)) { done(nil) }
+
+func TestABumpBringsBackTheParentsThatTheMempoolHasLost(t *testing.T) {
+	r := funded(t, 9_000_000)
+	r.w.source = forgetful{r.w.source}
+	r.withdraw("first", 10_000, market)
+	second := r.withdraw("second", 10_000, market)
+	r.w.source = r.chain.Source()
+	r.bump(second.TxID, 10*market)
+}
+
+func TestNoDescendantOfABeatenTransactionIsCounted(t *testing.T) {
+	r := funded(t, 9_000_000)
+	rival, fee := r.signed(10_000, 100*market)
+	for _, key := range []string{"parent", "child", "grandchild"} {
+		r.withdraw(key, 10_000, market)
+	}
+	require.NoError(t, r.chain.Submit(rival))
+	r.mine(1)
+	r.shows(0, 8_990_000-fee, 0)
 }

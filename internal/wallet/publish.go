@@ -226,7 +226,7 @@ func (w *Wallet) live() []*published {
 	return live
 }
 
-// expected is live without the children of superseded transactions. Those are still broadcast, since
+// expected is live without the descendants of superseded transactions. Those are still broadcast, since
 // the mempool may have kept their parents, but their money is in the replacement too.
 func (w *Wallet) expected() []*published {
 	live := w.live()
@@ -235,7 +235,8 @@ func (w *Wallet) expected() []*published {
 		superseded[p.id] = p.Fate.ConfirmedAt == 0 && !slices.Contains(live, p)
 	}
 	return slices.DeleteFunc(live, func(p *published) bool {
-		return slices.ContainsFunc(p.tx.TxIn, func(in *wire.TxIn) bool { return superseded[in.PreviousOutPoint.Hash] })
+		superseded[p.id] = slices.ContainsFunc(p.tx.TxIn, func(in *wire.TxIn) bool { return superseded[in.PreviousOutPoint.Hash] })
+		return superseded[p.id]
 	})
 }
 
