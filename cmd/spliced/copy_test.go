@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
@@ -78,6 +79,15 @@ func TestACopyFromBeforeTheFirstStartFindsItsCoinsAfterAStartThatFails(t *testin
 
 func TestAClusterFromBeforeItsFirstStartSweepsItsChannels(t *testing.T) {
 	t.Parallel()
+	sweepsFromBeforeItsFirstStart(t, false)
+}
+
+func TestAClusterFromBeforeItsFirstStartSweepsItsChannelsThoughTheTipIsOlderThanInit(t *testing.T) {
+	t.Parallel()
+	sweepsFromBeforeItsFirstStart(t, true)
+}
+
+func sweepsFromBeforeItsFirstStart(t *testing.T, oldTip bool) {
 	w, addrs := clitest.NewWorld(t), clitest.FreeAddrs(3)
 	hubs, phone := w.InitNode("hub", 3, "--hub", "--shards", "2", "--listen", addrs), w.InitNode("phone", 1)[0]
 	hub := hubs[0]
@@ -96,6 +106,12 @@ func TestAClusterFromBeforeItsFirstStartSweepsItsChannels(t *testing.T) {
 	phone.Stop(syscall.SIGTERM)
 	for _, restore := range putBack {
 		restore()
+	}
+	if oldTip {
+		for _, m := range hubs {
+			made := fmt.Appendf(nil, "at = %s\n", time.Now().AddDate(1, 0, 0).UTC().Format(time.RFC3339))
+			require.NoError(t, os.WriteFile(filepath.Join(config.Dir(m.Dir).Data(), "made.toml"), made, 0o600))
+		}
 	}
 	clitest.Start(hubs...)
 	for _, m := range hubs { // the search must outlast the first run

@@ -39,6 +39,8 @@ var cursorKey = []byte("B")
 type Reader struct {
 	// Glances lets calls that only read through a catch-up that takes long.
 	Glances bool
+	// New says that the group had no cursor.
+	New bool
 
 	env      group.Env
 	source   chain.Source
@@ -74,6 +76,7 @@ func Open(env group.Env, source chain.Source, birth int32) *Reader {
 			r.store()
 		}
 	} else {
+		r.New = true
 		r.at.Cursor = source.Tip()
 		if birth > 0 {
 			r.at.Cursor = chain.Cursor{Height: birth - 1}

@@ -158,10 +158,14 @@ func (c *Channel) noteExpected() {
 	}
 }
 
-// mayYetPay adds up the offers that a late preimage would take out of the balance.
+// mayYetPay adds up the offers that a late preimage would take out of the balance after a penalty. Any other close
+// has left them out of what it pays us, or has decided them.
 func (r *resolver) mayYetPay() (sum ln.Msat) {
+	if r.closer.ClosedAs() != onchain.Revoked {
+		return 0
+	}
 	for _, f := range r.frozen.HTLCs {
-		if h := r.c.commits.Find(false, f.ID); f.Offered && (h == nil || h.Preimage == nil) {
+		if h := r.c.commits.Find(false, f.ID); f.Offered && h != nil && h.Preimage == nil {
 			sum += f.Amount
 		}
 	}

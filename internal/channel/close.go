@@ -43,7 +43,7 @@ type closing struct {
 	WrittenOff []uint64 `cbor:",omitempty"`
 	// Shortfalls are in the order of their blocks.
 	Shortfalls []shortfall `cbor:",omitempty"`
-	// Expected is our share, less all splices and offers, from when a close was mined that may pay more. It stays as it was, and so do the rows that rest on it.
+	// Expected is our share, less all splices and a penalty's offers, from when a close was mined that may pay more. It stays as it was, and so do the rows that rest on it.
 	Expected *ln.Msat `cbor:",omitempty"`
 	// Progress is the Closer's last word.
 	Progress onchain.Status

@@ -117,6 +117,7 @@ func (c *Channel) freeze() {
 		s.refuse("it is closing on chain", false)
 	}
 	c.Disconnect()
+	c.noteWake()
 	c.Stage, c.Closing.Wanted = onChain, true
 	c.resolver = &resolver{c: c}
 	if c.unsure {

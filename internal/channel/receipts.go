@@ -32,11 +32,13 @@ func (l *receiptList) Walk(w *codec.Walker) {
 	})
 }
 
-// fork is where a channel stood when it was loaded. A lost state may have gone on from there.
+// fork is where a channel stood when it was loaded or woken. A lost state may have gone on from there.
 type fork struct {
 	// Number is that of the peer's commitment, and HTLC the id of its next offer.
 	Number, HTLC uint64
 	Ours         ln.Msat
+	// spell is the Hearing's.
+	spell int
 }
 
 // unbacked says which receipts a close lacks: those since Surely, and perhaps those since Perhaps. Either may be nil.
@@ -48,13 +50,30 @@ func (c *Channel) noteFork() {
 	if !c.dormant && c.Wariness.Started == nil || c.Stage >= onChain {
 		return
 	}
-	w, here := &c.Wariness, &fork{Number: c.commits.AckedNumber(), HTLC: c.commits.NextIncoming(), Ours: c.commits.Paid().Ours}
-	if w.Started == nil || w.Started.HTLC != here.HTLC {
-		w.Started = here
-	}
+	c.moveStarted()
 	if c.Restored() {
-		w.Copied = here
+		c.Wariness.Copied = c.here()
 	}
+}
+
+// noteWake counts a suspension as a start, since the process may have been resumed from a snapshot of its memory.
+// Such a process must connect anew before it is paid.
+func (c *Channel) noteWake() {
+	if started := c.Wariness.Started; started != nil && started.spell != c.env.Hearing.spell {
+		c.moveStarted()
+	}
+}
+
+func (c *Channel) moveStarted() {
+	if w, here := &c.Wariness, c.here(); w.Started == nil || w.Started.HTLC != here.HTLC {
+		w.Started = here
+	} else {
+		w.Started.spell = here.spell // which spares a write
+	}
+}
+
+func (c *Channel) here() *fork {
+	return &fork{Number: c.commits.AckedNumber(), HTLC: c.commits.NextIncoming(), Ours: c.commits.Paid().Ours, spell: c.env.Hearing.spell}
 }
 
 func (c *Channel) keepReceipts(removed []*commitments.HTLC) {
@@ -83,14 +102,10 @@ func (c *Channel) receiptsSince(f *fork) iter.Seq[receipt] {
 }
 
 // unbackedBy takes a cooperative close that this state has not signed. It lacks what came since the last start. A sign of
-// a copy may be that of a move, with the real restore later, so what came since then is sure only if the amounts say so.
+// a copy may be that of a move, with the real restore later, so what came since then is only in doubt.
 func (c *Channel) unbackedBy(tx *chain.Tx) unbacked {
 	u, copied := unbacked{Surely: c.Wariness.Started}, c.Wariness.Copied
-	switch {
-	case copied == nil || copied.Number < c.Funding.Since:
-	case c.paysOut(tx, copied.Ours):
-		u.Surely = copied
-	case !c.paysOut(tx, c.commits.Paid().Ours):
+	if copied != nil && copied.Number >= c.Funding.Since && (c.paysOut(tx, copied.Ours) || !c.paysOut(tx, c.commits.Paid().Ours)) {
 		u.Perhaps = copied
 	}
 	return u

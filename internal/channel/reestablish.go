@@ -17,6 +17,7 @@ func foreign(peer *lnwire.Init) bool {
 
 // beginSession notes what the peer can do on a new connection.
 func (c *Channel) beginSession(conn *Conn) {
+	c.noteWake()
 	peer := conn.Init
 	c.Prepays, c.SharesFee = c.Prepays || peer.Has(lnwire.PrepaidClaims), peer.Has(lnwire.SharedFee)
 	c.Splices, c.Foreign = peer.Has(lnwire.Splice) && peer.Has(lnwire.Quiesce), foreign(peer)

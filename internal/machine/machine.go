@@ -205,22 +205,12 @@ func NodeConfig(c *config.Config, seed keys.Seed) node.Config {
 	return cfg
 }
 
-// firstHeight returns where a first start begins to read the chain. It may be that of a copy from before the real one.
-func (s Setup) firstHeight(ctx context.Context, m *Machine) int32 {
-	if !m.Host.FirstRun() {
-		return 0
-	}
-	made, fresh := s.Dir.Made()
-	if fresh {
-		return 0
-	}
-	return m.chain.HeightSince(ctx, made)
-}
-
 func (s Setup) startNode(ctx context.Context, m *Machine, log *slog.Logger, observer op.Observer) (*node.Node, error) {
 	c := s.Config
 	cfg := NodeConfig(c, s.seed)
-	cfg.FirstHeight = s.firstHeight(ctx, m)
+	if made, fresh := s.Dir.Made(); m.Host.FirstRun() && !fresh {
+		cfg.MayBeCopy, cfg.FirstHeight = true, m.chain.HeightSince(ctx, made)
+	}
 	cfg.Host, cfg.Chain, cfg.Observer, cfg.Log = m.Host, m.chain, observer, log
 	cfg.Glances = s.InApp
 	if c.Role == config.Hub {

@@ -107,13 +107,13 @@ func TestInvoicesThatAHeldBackCloseLacksAreReversed(t *testing.T) {
 
 func TestACopyKnowsWhatAHeldBackCloseLacksAfterARestart(t *testing.T) {
 	t.Parallel()
-	for _, want := range []op.InvoiceStatus{op.InvoiceReversed, op.InvoiceUnknown} {
-		t.Run(string(want), func(t *testing.T) {
+	for name, spent := range map[string]bool{"the close pays the copy's balance": false, "it pays another": true} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := newPhoneTown(t)
 			backed := w.paysPayee(stake / 4)
 			held := w.holdBackClose((*rig.Node).RestoreCopy, func() {
-				if want == op.InvoiceUnknown { // the close then pays no balance that this disk has had
+				if spent {
 					w.payee.Pay(w.payee.Far, 5_000_000).Succeeds()
 				}
 			})
@@ -123,7 +123,7 @@ func TestACopyKnowsWhatAHeldBackCloseLacksAfterARestart(t *testing.T) {
 			latest := w.paysPayee(stake / 8)
 			w.publish(held)
 			require.Equal(t, op.InvoicePaid, invoiceOf(w.payee, backed).Status)
-			require.Equal(t, want, invoiceOf(w.payee, earlier).Status)
+			require.Equal(t, op.InvoiceUnknown, invoiceOf(w.payee, earlier).Status)
 			require.Equal(t, op.InvoiceReversed, invoiceOf(w.payee, latest).Status)
 			w.exported(w.payee)
 		})
@@ -164,6 +164,46 @@ func TestAnHonestCloseLeavesAMovedPhonesInvoicesPaid(t *testing.T) {
 			require.Equal(t, op.ChannelClosed, w.payee.View().Status)
 			require.Equal(t, op.InvoicePaid, invoiceOf(w.payee, p).Status)
 			require.Zero(t, w.exported(w.payee)[books.Loss])
+		})
+	}
+}
+
+func TestAnInvoiceWhoseMoneyALostStateHasSpentIsNotReversed(t *testing.T) {
+	t.Parallel()
+	w := newPhoneTown(t)
+	w.payee.RestoreCopy(w.payee.Backup())
+	w.Heal()
+	p := w.paysPayee(stake)
+	disk := w.payee.Backup()
+	w.payee.Pay(w.payee.Far, stake.Msat()).Succeeds()
+	w.closeByAgreement()
+	w.payee.Restore(disk)
+	w.Mine(10)
+	require.Equal(t, op.InvoiceUnknown, invoiceOf(w.payee, p).Status)
+	require.Zero(t, w.exported(w.payee)[books.Loss])
+}
+
+func TestWhatCameBeforeASuspensionIsNotReversed(t *testing.T) {
+	t.Parallel()
+	for name, paidAgain := range map[string]bool{"it wakes to the close": false, "it is paid again first": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWatchfulTown(t)
+			held := w.holdBackClose((*rig.Node).Restore, nil)
+			before := w.paysPayee(stake / 2) // for all it knows, a snapshot of its memory was taken after this
+			suspend(w.payee)
+			w.Advance(time.Hour)
+			w.payee.Wake()
+			var after *rig.Payment
+			if paidAgain {
+				w.reconnect(w.payee)
+				after = w.paysPayee(stake / 4)
+			}
+			w.publish(held)
+			require.Equal(t, op.InvoicePaid, invoiceOf(w.payee, before).Status)
+			if paidAgain {
+				require.Equal(t, op.InvoiceReversed, invoiceOf(w.payee, after).Status)
+			}
 		})
 	}
 }

@@ -84,7 +84,7 @@ type ChannelBooks struct {
 	// Taken is what the close gave the peer that was ours to claim. Unrecorded says that it closed in a state that the disk has lost.
 	Taken      ln.Msat `cbor:",omitzero"`
 	Unrecorded bool    `cbor:",omitzero"`
-	// Expected is the Balance, less our offers in flight, from when a close was mined that may pay more. Formats 4 and 5 have none.
+	// Expected is the Balance, less a penalty's offers in flight, from when a close was mined that may pay more. Formats 4 and 5 have none.
 	Expected *ln.Msat `cbor:",omitempty"`
 	// Closures begins at ClosedAt, and ends with the present. Formats 4 and 5 have none.
 	Closures []Closure `cbor:",omitempty"`

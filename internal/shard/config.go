@@ -59,6 +59,8 @@ type Config struct {
 	Birth int32
 	// FirstHeight, if set, takes the place of that tip.
 	FirstHeight int32
+	// MayBeCopy says that a first start may be on a copy of the files from before the real one.
+	MayBeCopy bool
 	// Glances is as for a blockcursor.Reader.
 	Glances bool
 	// NoHistory leaves out the event log and the tables.

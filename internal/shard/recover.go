@@ -47,7 +47,7 @@ type progress struct {
 	// LostHTLCs outlasts the stand-in that had some.
 	LostHTLCs   bool          `cbor:",omitzero"`
 	Unexplained []unexplained `cbor:",omitempty"`
-	// Lasting says that the shard began before the tip, on files that may be a copy from before the real first start.
+	// Lasting says that the shard began on files that may be a copy from before the real first start.
 	Lasting bool `cbor:",omitzero"`
 }
 
@@ -72,7 +72,7 @@ func (s *shard) startSearch() {
 	}
 	stored := s.env.Get(searchKey)
 	height := s.blocks.Height()
-	lasting := height < s.FirstHeight || stored != nil && codec.Stored[progress](stored).Lasting
+	lasting := s.blocks.New && s.MayBeCopy || stored != nil && codec.Stored[progress](stored).Lasting
 	if s.Birth == 0 && !s.mayHaveGoneBack() && !lasting {
 		if stored != nil {
 			s.env.Delete(searchKey) // so that a later search reads the blocks that pass meanwhile

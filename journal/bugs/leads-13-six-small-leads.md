@@ -31,7 +31,7 @@ A row's lack of `Deposits` would not do as the sign: no row of format 5 has any,
 So the channel stores its balance when such a close is mined. What a sweep brings beyond that has a `close` row at once, and the last row has only the rest. Closes that were mined before the upgrade keep their rows.
 `TestAPenaltyNeverOverdrawsItsChannel` and `TestACloseThatPaysMoreThanAnOldDiskKnewOfNeverOverdrawsItsChannel` fail without it.
 
-A payment of ours whose preimage came between the sweep and the last row still took the sum below zero by its own amount. The stored balance now leaves out our offers in flight: `TestAPaymentThatSucceedsAfterAPenaltysSweepOverdrawsNothing` fails without that.
+A payment of ours whose preimage came between the sweep and the last row still took the sum below zero by its own amount. After a penalty the stored balance now leaves out our offers in flight: `TestAPaymentThatSucceedsAfterAPenaltysSweepOverdrawsNothing` fails without that.
 
 ## An export across a reorg
 

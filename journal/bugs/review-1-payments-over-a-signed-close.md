@@ -21,8 +21,8 @@ It is on no disk of ours and in no mempool, so the node takes payments over it. 
 **Fix** (`channel/receipts.go`). A channel keeps a receipt for each HTLC that pays an invoice, and notes where it stood at each start and at each sign of a copy. A close that this state has not signed lacks all that came since the last start.
 That goes for a newer commitment and a lost splice too. Those invoices are reversed at 3 confirmations, and the sum is a `loss` with an alarm.
 
-A sign of a copy may be that of a move or an upgrade, with a snapshot restored long after. So what came between the sign and the last start is reversed only if a cooperative close pays the balance of the sign's day.
-If it pays the present balance, nothing changes. If neither, those invoices are `unknown`.
+A sign of a copy may be that of a move or an upgrade, with a snapshot restored long after. So what came between the sign and the last start is only `unknown`, and only if a cooperative close pays another balance than the present one.
+The first version took too much for proof: [keels-2](keels-2-honest-invoices-are-reversed.md).
 
 **Tests.** `TestInvoicesThatAHeldBackCloseLacksAreReversed` and `TestACopyKnowsWhatAHeldBackCloseLacksAfterARestart` fail without it. `TestAnHonestCloseLeavesAMovedPhonesInvoicesPaid` and `TestAHeldBackCloseThatAReorgUndoesReversesNothing` guard the other side.
 
@@ -36,5 +36,5 @@ The receipts were first rows of the penalty history, where `TestHistoryIsPrunedI
 The money cannot be saved. A signature cannot expire, and the one witness is the cheat. Signing last, and so publishing at once, is open only to the end that did not open the channel. Closing every channel at a sign of a restore would close those of
 every phone that is moved or upgraded. A splice would void the close, but needs the cheat's signature.
 
-An invoice from before the last start stays `paid` after a snapshot, or if what is mined is a commitment or a splice: `TestOpenBugAnOldDiskIsPaidOverACloseThatItsPeerHoldsBack`, which now has that restart.
+An invoice from before the last start or suspension stays `paid` after a snapshot, or if what is mined is a commitment or a splice: `TestOpenBugAnOldDiskIsPaidOverACloseThatItsPeerHoldsBack`, which now has that restart.
 The node then has the same disk as one that was paid first and copied afterwards, and whose lost state spent the money and closed. There the invoices are rightly paid. The export's `close` row has the difference.
