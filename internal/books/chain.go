@@ -46,7 +46,7 @@ const walletReads = 4
 func (x *export) wallet() (txs []*mined) {
 	for range walletReads {
 		wallet := ask[op.WalletBooks](x, group.Control, &op.GetBooks{})
-		x.summary.Height, x.summary.Wallet, txs = wallet.Height, wallet.Held.Msat(), nil
+		x.summary.Height, x.summary.Wallet, x.connected, txs = wallet.Height, wallet.Held.Msat(), wallet.Tip > 0, nil
 		var sum ln.Msat
 		eachControlRow(x, rowsOf(op.WalletTable, pageRows), func(_ []byte, tx *op.WalletTx) {
 			if tx.Height <= wallet.Height {

@@ -1,6 +1,7 @@
 package books
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"slices"
@@ -35,6 +36,8 @@ type export struct {
 	peers   map[ln.ShortID]ln.NodeID
 	summary Summary
 	err     error
+	// connected says that the wallet has a chain server. Without one it stays where it resumed, and waiting is no use.
+	connected bool
 }
 
 // ErrApart comes before any entry. A close that its shard has not read would pass for a deposit, and one that is
@@ -52,7 +55,7 @@ func Export(source Source, write func(*Entry) error) (*Summary, error) {
 	}
 	for _, answer := range answers {
 		shard := answer.(*op.ShardBooks)
-		if len(txs) > 0 && txs[len(txs)-1].Height > shard.Height || shard.Height >= x.summary.Height+chain.FinalDepth {
+		if missesClose(shard, txs) || x.connected && shard.Height >= x.summary.Height+chain.FinalDepth {
 			return nil, ErrApart
 		}
 		x.shards = append(x.shards, shard)
@@ -62,6 +65,21 @@ func Export(source Source, write func(*Entry) error) (*Summary, error) {
 	x.pruned()
 	x.forwards()
 	return &x.summary, x.err
+}
+
+// missesClose reports whether a block that a shard has not read pays the address of one of its closes.
+func missesClose(shard *op.ShardBooks, txs []*mined) bool {
+	for _, tx := range slices.Backward(txs) {
+		if tx.Height <= shard.Height {
+			break
+		}
+		if slices.ContainsFunc(shard.Channels, func(b op.ChannelBooks) bool {
+			return len(b.Script) > 0 && b.ClosedAt.IsZero() && bytes.Equal(b.Script, tx.Script)
+		}) {
+			return true
+		}
+	}
+	return false
 }
 
 func (x *export) enter(e Entry) {

@@ -87,3 +87,27 @@ func TestNoRowIsMadeOfATransactionThatAShardHasYetToRead(t *testing.T) {
 	require.Equal(t, deposits, x.by[books.Deposit])
 	require.Contains(t, x.by, books.Sweep)
 }
+
+// A group stores its place in the chain only now and then, so two of them resume from different blocks.
+func TestAPhoneThatStartsWithNoChainServerCanExport(t *testing.T) {
+	for name, last := range map[string]func(h *harbor, phone *rig.End){
+		"a deposit": func(h *harbor, phone *rig.End) { h.Fund([]*rig.Node{phone.Node}, 100_000) },
+		"a new channel": func(h *harbor, phone *rig.End) {
+			shop := h.Node("shop", rig.Options{})
+			h.Fund([]*rig.Node{shop}, 2*rig.Capacity)
+			h.Connect(shop, phone.Node)
+			h.Open(shop, rig.Capacity, 0, phone.Node)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarbor(t, 1)
+			phone := h.phones[0]
+			last(h, phone)
+			before := h.export(phone.Node)
+			phone.Stop()
+			phone.Lag(h.Chain.Tip().Height)
+			phone.Restart()
+			require.ElementsMatch(t, before.entries, h.export(phone.Node).entries)
+		})
+	}
+}

@@ -15,6 +15,8 @@ type GetBooks struct{}
 type WalletBooks struct {
 	Height int32
 	Held   ln.Sat
+	// Tip is zero until a chain server has answered.
+	Tip int32
 }
 
 // WalletTx is a mined transaction that spends or makes coins of the wallet.

@@ -126,7 +126,7 @@ func (w *Wallet) unminedAt(height int32) (rows []*op.WalletTx) {
 }
 
 func (w *Wallet) books() *op.WalletBooks {
-	books := &op.WalletBooks{Height: w.state.Height}
+	books := &op.WalletBooks{Height: w.state.Height, Tip: w.source.Tip().Height}
 	for _, c := range w.coins {
 		if c.unspent() {
 			books.Held += c.Amount

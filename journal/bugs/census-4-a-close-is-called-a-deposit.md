@@ -7,7 +7,7 @@ An anchor's child on the peer's commitment was `unknown` in the same way.
 
 **Cause.** The export assumed that a channel knows of a transaction before any block has it. But only the block says which close was mined.
 
-**Fix** (`books/export.go`, `node/books.go`). The export makes no row while the wallet has a transaction from a block that a shard has not read. It tries again for a minute, and is then `unavailable`.
+**Fix** (`books/export.go`, `node/books.go`). The export makes no row while the wallet has a transaction that pays a closing channel's address, from a block that its shard has not read. It tries again for a minute, and is then `unavailable`.
 
 **Rejected.** Leaving those transactions out. They would later appear in a period that was over, which is [census-1](census-1-an-open-row-leaves-its-period.md).
 
