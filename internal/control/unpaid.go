@@ -81,13 +81,13 @@ func (c *control) expireUnpaid(height int32) {
 // checkUnpaid refuses another channel for as long as too many are unpaid. Those that are being opened count.
 func (c *control) checkUnpaid(sale *letters.Sale) *op.Error {
 	var spent, unspent ln.Sat
-	count, owes := len(c.unpaid), false
+	count, payers := len(c.unpaid), map[ln.ShortID]bool{}
 	for _, u := range c.unpaid {
-		spent, owes = spent+u.Capacity, owes || u.Payer == sale.Payer
+		spent, payers[u.Payer] = spent+u.Capacity, true
 	}
 	for _, o := range c.opens {
 		if u := o.sold(); u != nil {
-			count, unspent, owes = count+1, unspent+u.Capacity, owes || u.Payer == sale.Payer
+			count, unspent, payers[u.Payer] = count+1, unspent+u.Capacity, true
 		}
 	}
 	if count == 0 {
@@ -96,9 +96,10 @@ func (c *control) checkUnpaid(sale *letters.Sale) *op.Error {
 	w := c.wallet.View()
 	tied, limit := spent+unspent, (spent+w.Spendable+w.Pending+w.Reserved+w.AnchorReserve)/unpaidShare
 	switch {
-	case count >= sale.MaxUnpaid || tied >= limit:
+	// In a small wallet, one payer's last channel may reach into the half that is kept for the others.
+	case count >= sale.MaxUnpaid || tied >= limit && len(payers) > 1:
 		return op.Errorf(op.Busy, "too many new channels have not been paid for: %d, with %d sat", count, tied)
-	case owes && (2*count > sale.MaxUnpaid || 2*tied >= limit):
+	case payers[sale.Payer] && (2*count > sale.MaxUnpaid || 2*tied >= limit):
 		return op.Errorf(op.Busy, "too many new channels have not been paid for: %d, with %d sat, and the payer's channel brought some", count, tied)
 	}
 	return nil

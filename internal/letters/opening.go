@@ -27,7 +27,7 @@ type Sale struct {
 	MaxUnpaid int
 }
 
-// Unpaid says that a channel has yet to be paid for, or with no Capacity that it has been, or is gone.
+// Unpaid says that a channel has yet to be paid for, or with no Capacity that it has been, or is closed.
 type Unpaid struct {
 	Channel  ln.ShortID
 	Capacity ln.Sat

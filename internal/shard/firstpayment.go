@@ -257,7 +257,7 @@ func (s *shard) channelOpened(m *letters.ChannelOpened) {
 	if s.repaid(m) {
 		return
 	}
-	if e := s.byAlias[m.Channel]; m.Failure == nil && (e == nil || e.Gone()) {
+	if e := s.byAlias[m.Channel]; m.Failure == nil && (e == nil || e.Closed()) {
 		s.tell(&letters.Unpaid{Channel: m.Channel})
 	}
 	o := s.orders.byID[ln.ShortID(binary.BigEndian.Uint64(m.Tag[:]))]
@@ -291,15 +291,16 @@ func (s *shard) channelOpened(m *letters.ChannelOpened) {
 // tellUnpaid is for a new leader.
 func (s *shard) tellUnpaid() {
 	for _, e := range s.channels {
-		if e.Unpaid() {
+		if e.Unpaid() && !e.Closed() {
 			s.tell(&letters.Unpaid{Channel: e.Alias, Capacity: e.Funding.Capacity})
 		}
 	}
 }
 
-// endSale tells the control group when a channel that we opened for an order has been paid for, or is gone.
+// endSale tells the control group when a channel that we opened for an order has been paid for, or is closed.
 func (s *shard) endSale(e *entry) {
-	if e.Opener && e.Opening.ZeroConf != nil {
+	if e.Opener && e.Opening.ZeroConf != nil && !e.saleEnded {
+		e.saleEnded = true
 		s.tell(&letters.Unpaid{Channel: e.Alias})
 	}
 }

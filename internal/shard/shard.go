@@ -99,7 +99,7 @@ type entry struct {
 	*channel.Channel
 	remote                 *remote
 	isSplicing, isBackedUp bool
-	isRepeat               bool
+	isRepeat, saleEnded    bool
 	isReady, isTouched     bool
 	isWaiting, gone        bool
 	timer                  booking
@@ -335,7 +335,7 @@ func (s *shard) save() {
 		} else if e.Gone() {
 			s.vanished(e)
 		}
-		if e.Gone() {
+		if e.Closed() {
 			s.endSale(e)
 		}
 		if s.Saved != nil {

@@ -136,3 +136,29 @@ func TestUnpaidChannelsThatAreNotOnRecordAreCountedAtAStart(t *testing.T) {
 	m.refuse(m.hub, 2, firstAmount)
 	require.Len(t, m.sold(), 2)
 }
+
+func TestOnePayersLargeChannelsKeepNoOtherPayerOut(t *testing.T) {
+	for funds, amounts := range map[ln.Sat][]ln.Msat{2_000_000: {largestFirst}, 4_000_000: {firstAmount, largestFirst}} {
+		m := newMarket(t, roomy)
+		m.keep(funds)
+		for _, amount := range amounts {
+			m.refuse(m.payer.Node, 1, amount)
+		}
+		require.Greater(t, m.tied(), funds/4)
+		require.True(t, m.welcomes(m.hub))
+	}
+}
+
+func TestAnUnpaidChannelCountsNoLongerOnceItIsClosed(t *testing.T) {
+	m := newMarket(t, func(terms *lsps.Terms) { terms.MaxUnpaid = 1 })
+	m.refuse(m.payer.Node, 1, firstAmount)
+	m.Mine(3)
+	m.hub.Call(&op.Close{Channel: m.sold()[0].Alias})
+	m.Advance(time.Second)
+	m.Mine(3)
+	require.Equal(t, op.ChannelClosed, m.sold()[0].Status)
+	require.True(t, m.welcomes(m.payer.Node))
+	m.hub.Crash()
+	m.Heal()
+	require.True(t, m.welcomes(m.payer.Node))
+}
