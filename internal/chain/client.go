@@ -67,8 +67,10 @@ type Client struct {
 	asked, posted, peeked bell.Bell
 
 	// Only the following goroutine uses these.
-	outputs    map[wire.OutPoint]remembered
-	feesRead   time.Time
+	outputs  map[wire.OutPoint]remembered
+	feesRead time.Time
+	// feesAstray is since when requests for an estimate have had no answer, if the last had none.
+	feesAstray time.Time
 	estimation *estimation
 	prices     prices
 	inquiry    inquiry

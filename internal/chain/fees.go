@@ -22,6 +22,8 @@ const (
 	maxFeeRate = 10_000
 	// feePolls is the number of polls between estimates.
 	feePolls = 4
+	// estimatePatience is how long a request for one is repeated at every poll.
+	estimatePatience = time.Minute
 )
 
 // feeSource has no method if the rate is fixed.
@@ -98,11 +100,18 @@ func (c *Client) readFees(ctx context.Context) error {
 	if now.Sub(c.feesRead) > rateMemory {
 		last = c.fees.initial
 	}
-	c.feesRead = now
 	if err != nil {
 		rate = c.estimateElsewhere(ctx)
 	}
 	market := &c.lookout.market
+	if _, refused := errors.AsType[*RPCError](err); rate != 0 || market.others.Load() != 0 || refused || errors.Is(err, errNoEstimate) {
+		c.feesAstray = time.Time{}
+	} else {
+		c.feesAstray = cmp.Or(c.feesAstray, time.Now())
+	}
+	if !c.awaitsEstimate() {
+		c.feesRead = now
+	}
 	if had := market.own.Swap(int64(rate)) != 0; rate == 0 && (had || !c.greeted) {
 		c.log.Warn("no chain server has a fee estimate", "last_sat_per_vbyte", last.SatPerVByte(), "error", err)
 	} else if rate != 0 && !had && c.greeted {
@@ -114,6 +123,11 @@ func (c *Client) readFees(ctx context.Context) error {
 	defer c.mu.Unlock()
 	c.feeRate = cmp.Or(rate, c.prices.guess(c.tip.Height), last)
 	return nil
+}
+
+// awaitsEstimate reports whether it is too soon to conclude that a server which has not answered has none.
+func (c *Client) awaitsEstimate() bool {
+	return !c.feesAstray.IsZero() && time.Since(c.feesAstray) < estimatePatience
 }
 
 // estimateElsewhere returns zero if no other server has one either.

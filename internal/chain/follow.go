@@ -98,6 +98,7 @@ func (c *Client) moveTip(ctx context.Context) error {
 	c.lookout.Answered(asked, Report{
 		Height: c.tip.Height, Stamp: c.tipStamp(), Pace: c.dates.pace,
 		Headers: max(info.Headers, info.Blocks), Claimed: c.inquiry.height, Initial: info.InitialBlockDownload,
+		Unpriced: c.awaitsEstimate(),
 	})
 	c.peeked.Ring()
 	return nil

@@ -173,7 +173,7 @@ func (l *Lookout) Answered(asked time.Time, r Report) {
 	if !asked.Before(l.awake) {
 		l.open, l.failure, l.waking = time.Time{}, nil, false
 		// A server's estimate is no newer than its blocks.
-		if lags, _ := l.judge(asked); lags == "" || lags == Starved || l.priced.IsZero() {
+		if lags, _ := l.judge(asked); !r.Unpriced && (lags == "" || lags == Starved || l.priced.IsZero()) {
 			l.priced = asked
 		}
 	}

@@ -54,6 +54,8 @@ type Report struct {
 	Claimed int32
 	// Initial is bitcoind's initialblockdownload.
 	Initial bool
+	// Unpriced says that its fee estimate has yet to come.
+	Unpriced bool
 }
 
 // Present returns the best height that a Source has, or is about to have. A wait that is counted from

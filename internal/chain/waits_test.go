@@ -72,6 +72,41 @@ func TestTheFeesAreTodaysBeforeAWokenNodeGoesOn(t *testing.T) {
 	require.Equal(t, ln.SatPerVByte(5), c.FeeRate())
 }
 
+func TestAnEstimateThatGoesAstrayAtAWakeLeavesTheRateUnknown(t *testing.T) {
+	var rate atomic.Int64
+	rate.Store(300)
+	c, err := Dial(t.Context(), Config{Poll: time.Minute, URL: serving(t, func(method string) any {
+		if method != "estimatesmartfee" {
+			return nil
+		}
+		if rate.Load() == 0 {
+			panic(http.ErrAbortHandler)
+		}
+		return map[string]any{"feerate": float64(rate.Load()) / 1e5}
+	})})
+	require.NoError(t, err)
+	c.Close()
+	unpriced := func() bool {
+		require.NoError(t, c.moveTip(t.Context()))
+		return c.lookout.Sight(time.Now()).Unpriced
+	}
+	wake := func() {
+		rate.Store(0)
+		c.feesRead = c.feesRead.Add(-time.Hour)
+		c.lookout.Woke(time.Now())
+		require.True(t, unpriced())
+	}
+	wake()
+	rate.Store(5)
+	require.False(t, unpriced())
+	require.Equal(t, ln.SatPerVByte(5), c.FeeRate())
+
+	wake()
+	c.feesAstray = c.feesAstray.Add(-time.Hour)
+	require.False(t, unpriced(), "a server that never answers this call has no estimate")
+	require.True(t, c.lookout.Guessing())
+}
+
 func TestLastWeeksRateDoesNotStandInForAMissingEstimate(t *testing.T) {
 	var rate atomic.Int64
 	rate.Store(300)
