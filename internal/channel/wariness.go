@@ -21,6 +21,8 @@ type wariness struct {
 	Doubted []*htlc.Offer `cbor:",omitempty"`
 	// Inherited is above the id of each incoming HTLC that such a disk had yet to give to the switch.
 	Inherited uint64 `cbor:",omitzero"`
+	// Abandoned is above the id of each that was arriving as the node stopped. No later state forwards those.
+	Abandoned uint64 `cbor:",omitzero"`
 	// Unanswered has the incoming HTLCs that it had not answered. A later state may have, and otherwise than we do.
 	Unanswered []uint64 `cbor:",omitempty"`
 	// Started is the last load from such a disk, and Copied the last with a sign that it was old.
@@ -81,12 +83,27 @@ func (c *Channel) MayHaveLostState() bool {
 // Inherited reports whether an incoming HTLC was loaded from a disk that may be old.
 func (c *Channel) Inherited(id uint64) bool { return id < c.Wariness.Inherited }
 
+// Abandoned reports whether an incoming HTLC is not to be forwarded. One that is inherited may have been.
+func (c *Channel) Abandoned(id uint64) bool { return id < c.Wariness.Abandoned && !c.Inherited(id) }
+
+// AbandonArrivals is for a node that is about to stop. It reports whether any HTLC is arriving.
+func (c *Channel) AbandonArrivals() (some bool) {
+	for _, h := range c.commits.HTLCs() {
+		if h.Incoming && !c.commits.Committed(h) {
+			c.Wariness.Abandoned, some = max(c.Wariness.Abandoned, h.ID+1), true
+		}
+	}
+	return some
+}
+
 // noteInherited follows the rewinding of a loaded channel. A peer's numbers are the same before and after it
 // revokes, so they cannot show that a later state did not get that revocation, and forward these HTLCs.
 func (c *Channel) noteInherited() {
+	c.Wariness.Abandoned = min(c.Wariness.Abandoned, c.commits.NextIncoming()) // the ids of unsigned ones are used again
 	for _, h := range c.commits.HTLCs() {
 		switch w := &c.Wariness; {
 		case !c.dormant || !h.Incoming:
+		case !c.commits.Committed(h) && c.Abandoned(h.ID):
 		case !c.commits.Committed(h):
 			w.Inherited = max(w.Inherited, h.ID+1)
 		case h.Outcome() == nil && c.Stage == active && !slices.Contains(w.Unanswered, h.ID):

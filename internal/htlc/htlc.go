@@ -44,6 +44,8 @@ type Incoming struct {
 	OnTrust bool
 	// Inherited says that it was loaded from a disk that may be old, so a later state may have forwarded it.
 	Inherited bool
+	// Abandoned says that it came as the node stopped, and must not be forwarded.
+	Abandoned bool
 	// ExtraFee is what the peer says that it has kept of the amount in the onion.
 	ExtraFee ln.Msat
 }

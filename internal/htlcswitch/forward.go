@@ -61,6 +61,8 @@ func (sw *Switch) dispatch(from upstream, in *htlc.Incoming, layer onion.Layer) 
 		return new(blindFailure)
 	case layer.Next == nil:
 		return sw.arrive(from, in, p)
+	case in.Abandoned:
+		return &onion.Failure{Code: onion.TemporaryNodeFailure, Cause: onion.CauseBusy}
 	case p.Channel == nil:
 		return &onion.Failure{Code: onion.InvalidPayload}
 	case in.Amount-p.Amount < sw.cfg.Policy.Fee(p.Amount) && (in.Amount < p.Amount || !p.Channel.IsOrder()): // an order's payee pays

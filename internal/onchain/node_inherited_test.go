@@ -109,3 +109,48 @@ func TestADoubtedForwardWakesItsPayee(t *testing.T) {
 	w.Advance(2 * time.Hour)
 	require.Len(t, rig.Events[op.Wake](w.hub), before, "and no more once it has ended")
 }
+
+func (w *town) endHolds() {
+	for _, shard := range w.hub.Groups[1:] {
+		shard.Call(&op.EndHolds{})
+	}
+	w.Run()
+}
+
+func TestAForwardThatIsArrivingAsTheHubStopsFailsWithoutItsPayee(t *testing.T) {
+	t.Parallel()
+	for name, before := range map[string]bool{"it came before the notice": true, "it came after": false} {
+		t.Run(name, func(t *testing.T) {
+			w := newTownWith(t, rig.Options{Alone: true, HoldFor: 20 * time.Second}, rig.Options{})
+			if !before {
+				w.endHolds()
+			}
+			w.payer.Far.Out.Hold()
+			p := w.payer.Hold(w.payee, stake.Msat())
+			w.Run()
+			if before {
+				w.endHolds()
+			}
+			w.hub.Crash()
+			w.payer.Far.Out.Release()
+			w.payer.Wire.Connect()
+			w.Advance(time.Minute)
+			require.Equal(t, op.PaymentFailed, w.status(w.payer, p))
+			require.True(t, p.Failure().Code.Retryable())
+			w.Heal()
+			w.payer.Pay(w.payee, stake.Msat()).Succeeds()
+		})
+	}
+}
+
+func TestAStopRefundsNoForwardThatALostStateMayHavePassedOn(t *testing.T) {
+	t.Parallel()
+	w, p, old := copiedBeforeLockIn(t)
+	w.payer.Far.Out.Release()
+	w.Advance(3 * time.Second)
+	w.hub.RestoreCopy(old)
+	w.endHolds()
+	w.hub.Crash()
+	w.payer.Wire.Connect()
+	w.collects(p)
+}

@@ -172,3 +172,25 @@ func TestARestoredHubCollectsAFirstPaymentWhosePayerIsBackAfterTheClaim(t *testi
 		})
 	}
 }
+
+func TestALoneHubThatIsStoppedRefusesAFirstPaymentThatWaits(t *testing.T) {
+	for name, before := range map[string]bool{"it came before the notice": true, "it came after": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newFirstHold(t, true)
+			if before {
+				f.start()
+			}
+			for _, shard := range f.hub.Groups[1:] {
+				shard.Call(&op.EndHolds{})
+			}
+			f.Run()
+			if !before {
+				f.start()
+			}
+			f.hub.Crash()
+			f.payer.Wire.Connect()
+			f.Advance(time.Minute)
+			rig.Equal(f.World, "the payment", f.payment().Status, op.PaymentFailed)
+		})
+	}
+}

@@ -19,6 +19,9 @@ const reconnectTime = 10 * time.Second
 // collect acts on what the channels have raised, in the Step that stores its cause.
 func (s *shard) collect(channels []*entry) {
 	for _, e := range channels {
+		if s.lot.closed {
+			e.AbandonArrivals()
+		}
 		e.Drain(func(event channel.Event) { s.act(e, event) })
 	}
 	if len(s.committed) > 0 {
@@ -32,6 +35,7 @@ func (s *shard) act(e *entry, event channel.Event) {
 	case *channel.Committed:
 		ev.Refuse = ev.Refuse || !s.admits(e.remote)
 		ev.Inherited = e.Inherited(ev.ID)
+		ev.Abandoned = e.Abandoned(ev.ID) || s.lot.closed && !ev.Inherited
 		s.committed = append(s.committed, htlc.Incoming(*ev))
 	case *channel.Ended:
 		if ev.Unsigned != nil && ev.Unsigned.Bare() {

@@ -166,6 +166,8 @@ func (l *links) HoldForOrder(offer htlc.Offer) *op.Error {
 		return nil
 	case o == nil || offer.Peer != ln.NodeID{} && offer.Peer != o.Peer || !s.shared.Now.Before(o.Quote.Expires()):
 		return errNoChannel
+	case s.lot.closed:
+		return errAbsent(o.ID)
 	case offer.Amount < 2: // one to keep, and one to pass on
 		return op.Errorf(op.Invalid, "the payment is too small")
 	case len(o.Parts) >= maxOrderParts || b.parts >= maxHeldParts:

@@ -220,13 +220,21 @@ func (s *shard) expireParked() {
 	}
 }
 
-// endHolds refuses all that waits, and parks no more.
+// endHolds refuses all that waits, and has no more held or forwarded.
 func (s *shard) endHolds() {
 	s.lot.closed = true
 	for _, p := range slices.Concat(s.lot.probing, s.lot.held) {
 		if p.remote != nil {
 			o := s.unpark(p)
 			s.htlcSwitch.Resolved(o.Origin, htlc.Outcome{Local: errAbsent(o.Channel)})
+		}
+	}
+	for _, o := range s.orders.active {
+		s.refuseParts(o, errAbsent(o.ID), func(*orderPart) bool { return true })
+	}
+	for _, e := range s.channels {
+		if e.AbandonArrivals() {
+			s.touch(e)
 		}
 	}
 }
