@@ -30,7 +30,7 @@ func (c *Channel) noteRise() {
 			*since = c.env.Tip
 		}
 	}
-	note(&c.Rise.Outgrown, c.muchAtStake() && c.Local.MaxHTLCs > mostFixed && int(c.Allowed) > max(c.outputs().theirs, c.lapsedAllowance()))
+	note(&c.Rise.Outgrown, c.muchAtStake() && c.Local.MaxHTLCs > mostFixed && int(c.Allowed) > c.lapsedAllowance())
 	note(&c.Rise.Bloated, c.closeOutgrown())
 }
 

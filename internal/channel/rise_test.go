@@ -116,3 +116,33 @@ func TestOpenBugARiseOutrunsAHeldPaymentBeforeItsEarlyClose(t *testing.T) {
 	w.Must(ends[0].View().Status != op.ChannelOpen, "it closes early")
 	openbugs.Expect(t, "guile-7", closeIsMined(w, ends[0]), "the close is mined while it can be paid for")
 }
+
+// The cheat answers no cut. It fills its allowance with HTLCs that a new connection takes back, and adds them for good when fees have long been high.
+func TestHTLCsThatAreNeverSignedKeepNoAllowanceFromLapsing(t *testing.T) {
+	t.Parallel()
+	w, cheat := cheapPair(t, lnwire.Offered(), true)
+	hub := cheat.Far
+	paid := holdMany(w, cheat, 1, 800_000)[0]
+	reconnect := func() {
+		cheat.Wire.Reconnect()
+		rig.Replace(cheat.Out, func(*lnwire.AllowanceAck) []lnwire.Message { return nil })
+		rig.Edit(hub.Out, func(m *lnwire.ChannelReestablish) { m.Allowance = 0 })
+		rig.Replace(hub.Out, func(*lnwire.Allowance) []lnwire.Message { return nil })
+		w.Run()
+	}
+	reconnect()
+	for id := range uint64(482) {
+		cheat.Out.Inject(&lnwire.UpdateAddHTLC{On: cheat.On, HTLC: 1 + id, Amount: 354_000, Expiry: 1000, Onion: make([]byte, lnwire.OnionSize)})
+	}
+	w.Run()
+	rig.Equal(w, "HTLCs", hub.View().HTLCs, 483)
+	w.Chain.SetFeeRate(ln.SatPerVByte(50))
+	pass(w, 4)
+	reconnect()
+	for range 480 {
+		cheat.Hold(hub, 600_000)
+	}
+	w.Run()
+	w.Must(lackOf(hub, 50) <= 200_000, "the hub's commitment lacks 200,000 sat at most", lackOf(hub, 50))
+	w.Must(!robs(w, cheat, paid), "the payment can be enforced", hub.View())
+}
