@@ -148,3 +148,22 @@ func TestAPhoneWithNoCoinDoesNotCloseEarlyOnceTheMarketHasPassedIt(t *testing.T)
 	pass(w, 12)
 	rig.Equal(w, "status", hub.Far.View().Status, op.ChannelOpen)
 }
+
+// The commitment of so small a channel runs only an eighth ahead of the market.
+func TestASteadyMarketClosesNoChannelOfAPhoneWithNoCoin(t *testing.T) {
+	t.Parallel()
+	w := rig.New(t, 1)
+	nodes := []*rig.Node{w.Node("hub", rig.Options{Hub: true, Shards: 1}), w.Node("phone", rig.Options{})}
+	w.Fund(nodes[:1], rig.Coin)
+	w.Chain.SetFeeRate(ln.SatPerVByte(30))
+	hub := w.Open(nodes[0], 300_000, 0, nodes[1])[0]
+	w.Advance(2 * time.Second)
+	paid := holdMany(w, hub, 1, 120_000)[0]
+	vanish(hub)
+	paid.Settle()
+	pass(w, 12)
+	rig.Equal(w, "status", hub.Far.View().Status, op.ChannelOpen)
+	w.Chain.SetFeeRate(ln.SatPerVByte(33))
+	pass(w, 3)
+	w.Must(closeIsMined(w, hub.Far), "a rise closes it in time", hub.Far.View())
+}

@@ -1,6 +1,7 @@
 package channel
 
 import (
+	"cmp"
 	"fmt"
 
 	"harborlane.example/spliced/internal/channel/commitments"
@@ -16,6 +17,8 @@ const lapseBlocks = 2
 type rise struct {
 	// Outgrown is for an allowance whose cut the peer has not answered, and Bloated for the outputs that there are, or a splice.
 	Outgrown, Bloated int32
+	// From is the lowest market since a node with no reserve has had over maxSmall of settled payments unsigned.
+	From ln.FeeRate `cbor:",omitzero"`
 }
 
 func (c *Channel) noteRise() {
@@ -32,6 +35,11 @@ func (c *Channel) noteRise() {
 	}
 	note(&c.Rise.Outgrown, c.muchAtStake() && c.Local.MaxHTLCs > mostFixed && int(c.Allowed) > c.lapsedAllowance())
 	note(&c.Rise.Bloated, c.closeOutgrown())
+	if market := c.env.market(); c.needsPrepaid() && c.settledPassLimit(c.claimable) {
+		c.Rise.From = min(cmp.Or(c.Rise.From, market), market)
+	} else {
+		c.Rise.From = 0
+	}
 }
 
 // closeOutgrown reports whether a rise has taken a close past its limits, while it still has much to save.

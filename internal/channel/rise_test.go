@@ -146,3 +146,20 @@ func TestHTLCsThatAreNeverSignedKeepNoAllowanceFromLapsing(t *testing.T) {
 	w.Must(lackOf(hub, 50) <= 200_000, "the hub's commitment lacks 200,000 sat at most", lackOf(hub, 50))
 	w.Must(!robs(w, cheat, paid), "the payment can be enforced", hub.View())
 }
+
+func TestAPhoneWithACoinPaysForItsEarlyClose(t *testing.T) {
+	t.Parallel()
+	w := rig.New(t, 1)
+	phone := w.Node("phone", rig.Options{})
+	node := w.Node("cheat", rig.Options{Features: lnwire.Offered().Without(lnwire.PrepaidClaims), AnchorReserve: 400_000})
+	w.Fund([]*rig.Node{phone, node}, rig.Coin, 4*rig.Coin)
+	w.Chain.SetFeeRate(ln.MinFeeRate)
+	phone.Features, w.Burst = node.Features, true
+	cheat := w.Open(node, 16_000_000, 0, phone)[0]
+	paid := holdMany(w, cheat, 1, 380_000)[0]
+	rig.Equal(w, "small payments", len(holdMany(w, cheat, 120, 600)), 120)
+	vanish(cheat)
+	paid.Settle()
+	climb(w, 15, 100)
+	closedEarly(w, cheat.Far)
+}

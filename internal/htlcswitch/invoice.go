@@ -41,7 +41,7 @@ type invoice struct {
 
 func (inv *invoice) view() *op.Invoice {
 	return &op.Invoice{
-		Hash: inv.Hash, Amount: inv.Amount, Received: inv.Received, Reversed: inv.Reversed, Description: inv.Description,
+		Hash: inv.Hash, Amount: inv.Amount, Received: inv.Received, Reversed: max(0, inv.Reversed), Description: inv.Description,
 		Status: inv.Status, Keysend: inv.Keysend, Created: inv.Created, Expires: inv.Expires, Paid: inv.Paid, Text: inv.Text,
 		OpeningFee: inv.OpeningFee, Key: inv.Key, ExternalID: inv.ExternalID,
 	}
@@ -164,14 +164,14 @@ func (sw *Switch) Reverse(part *htlc.Reversal) {
 	if inv == nil {
 		return // It has been pruned. The export has the loss all the same.
 	}
-	if part.Amount < 0 && inv.Reversed == 0 {
-		return // A peer may say of any invoice that it pays it back.
-	}
-	inv.Reversed = max(0, inv.Reversed+part.Amount)
-	if inv.Reversed == 0 {
-		sw.setStatus(inv, op.InvoicePaid)
-	} else {
+	before := inv.Reversed
+	switch inv.Reversed += part.Amount; {
+	case inv.Reversed > 0:
 		sw.setStatus(inv, op.InvoiceReversed)
+	case before > 0:
+		sw.setStatus(inv, op.InvoicePaid)
+	case inv.Status == op.InvoicePaid: // A catch-up can show a repayment before its loss. A peer may name any other invoice too.
+		sw.env.Put(hashKey(invoicePrefix, inv.Hash), codec.Marshal(inv))
 	}
 }
 

@@ -233,3 +233,21 @@ func TestALeaderWhoseClockIsBehindWaitsNoLongerForASet(t *testing.T) {
 	n.pass(setTimeout)
 	expect(t, first, "mpp_timeout")
 }
+
+// A payee that catches up can learn of a repayment before it learns of the loss.
+func TestARepaymentAndItsLossCancelInEitherOrder(t *testing.T) {
+	for amounts, want := range map[[2]ln.Msat]string{{1e6, -1e6}: "[reversed 1000000 paid 0]", {-1e6, 1e6}: "[paid 0 paid 0]"} {
+		n, hub, a, _ := twoPhones(t)
+		pay, _ := hub.bill(nil)
+		expect(t, sendPart(a.far, pay, 1e6), "claimed")
+		var seen []any
+		for _, amount := range amounts {
+			hub.shard(pay.Hash[:]).Submit(func(s *testShard) { s.Reverse(&htlc.Reversal{Hash: pay.Hash, Amount: amount}) })
+			n.flow()
+			restart(hub)
+			invoice := hub.invoiceOf(pay.Hash)
+			seen = append(seen, invoice.Status, int64(invoice.Reversed))
+		}
+		expect(t, seen, want)
+	}
+}

@@ -106,10 +106,11 @@ const MaxHeldUp ln.Sat = 200_000
 // rise, so it cannot wait for its deadline to raise its limit, its rate or its claim to a coin.
 func (t *turn) races(q quote, funding int) bool {
 	added := t.FeeRate.Fee(q.parentWeight-bolt3.CommitmentWeight) - q.parentFee
-	if !t.SharesFunding {
+	// A phone closes early for no settlement.
+	if !t.SharesFunding && (t.KeepsReserve || t.snap.Fundings[funding].Outputs == 0) {
 		added += t.lacks(funding)
 	}
-	return t.KeepsReserve && added > MaxSmall/2 && t.saves(math.MaxInt32) > MaxSmall
+	return added > MaxSmall/2 && t.saves(math.MaxInt32) > MaxSmall
 }
 
 func (t *turn) firstOffer(id claimID) bool {

@@ -34,7 +34,7 @@ Nothing on the phone's disk enters into it, so a copy and an overwrite make no d
 The phone then closes when the market is within a quarter of its commitment's rate, while that can still be mined. Once the market is past, it waits, since only the peer can then help.
 `TestAPhoneWithNoCoinClosesBeforeARisingMarketPassesItsCommitment` fails without that. `TestAPhoneWithNoCoinDoesNotCloseEarlyOnceTheMarketHasPassedIt` has the other side.
 
-It costs a channel whose honest hub is away for an hour of rising fees just after such a payment. On a channel too small for its commitment to run ahead, the fees need not rise. And a snapshot from just that moment may publish sooner than in [known-4](known-4-an-old-disk-publishes.md).
+It costs a channel whose honest hub is away for an hour of rising fees just after such a payment. At first a small channel closed with no rise at all ([feints-3](feints-3-a-steady-market-closes-a-phone.md)). And a snapshot from just that moment may publish sooner than in [known-4](known-4-an-old-disk-publishes.md).
 A phone that has restarted still waits for its last call, unless the claims are an eighth of its balance or it has run in two spells with no answer.
 
 **The larger anchor was then tried,** in a copy of the tree: anchors of 20,000 sat, and a child with no coin. A payment taken at 5 sat/vB was enforced at 20, 40 and 50 sat/vB, and lost at 60 and 100. So 1% of the channel buys one more bound.
