@@ -78,7 +78,7 @@ func (r *resolver) advance() (wake time.Time) {
 	r.disownAnswers()
 	act := r.closer.Act(onchain.View{
 		Height: c.env.Height, Tip: c.env.Tip, FeeRate: c.env.FeeRate,
-		Hold: r.holding(), Unseen: r.unseen(), Void: c.void(), KeepsReserve: c.env.KeepsReserve, SharesFunding: c.isHub(), Stays: c.env.Stays,
+		Hold: r.holding(), Unseen: r.unseen(), Void: c.void(), KeepsReserve: c.env.KeepsReserve, SharesFunding: as[*hubSplice](c) != nil, Stays: c.env.Stays,
 		Held: c.heldIDs(),
 	})
 	if act.Look {

@@ -2,6 +2,7 @@ package channel_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"harborlane.example/spliced/internal/channel"
@@ -161,5 +162,19 @@ func TestAPhoneWithACoinPaysForItsEarlyClose(t *testing.T) {
 	vanish(cheat)
 	paid.Settle()
 	climb(w, 15, 100)
+	closedEarly(w, cheat.Far)
+}
+
+// Half of the payment would not pay for the splice. The cheat could take part in settlements, but this is none.
+func TestAHubPaysAtOnceForAMembersStandardSplice(t *testing.T) {
+	t.Parallel()
+	w, cheat := cheapPair(t, lnwire.Offered(), true)
+	for range 3 {
+		w.Fund([]*rig.Node{cheat.Node}, slices.Repeat([]ln.Sat{15_000}, 16)...)
+	}
+	spliceNow(w, cheat, cheat.Wallet().Spendable-20_000)
+	holdMany(w, cheat, 1, 160_000)
+	vanish(cheat)
+	climb(w, 5, 60)
 	closedEarly(w, cheat.Far)
 }

@@ -23,7 +23,8 @@ and a miner that ignores the claim can ignore that spend too.
 
 **The invoice** stayed `reversed` after that, though its payer had `succeeded`. The hub's word alone would not do, since it comes before any money, and nor would matching a push by its amount.
 So `open_channel` names the hashes that its push pays back (`channel/repaid.go`). The payee keeps as many as the push covers, and takes them off what was reversed once the funding is 3 deep. Anybody who pushes that money has paid the invoice, so the name needs no proof.
-A negative reversal used to make any invoice `paid`, which would have let a stranger do so to an open one. It now counts only against what was reversed.
+A negative reversal used to make any invoice `paid`, which would have let a stranger do so to an open one. It now counts only against what is reversed. On a paid invoice it is kept for a loss that a catch-up may show later
+(`TestARepaymentAndItsLossCancelInEitherOrder`). That order was a tester's lead, and its script did not bring it about on the real programs.
 
 `TestAnInvoiceIsPaidAgainOnceItsRepaymentIsFinal` fails without it, and replaces the test that was expected to fail. `TestAPeerIsBelievedOnlyForWhatItPaysBack` plays a hub that lies.
 The cost is one optional record in `open_channel`. The export keeps the `loss` and the new channel's balance, which cancel.
