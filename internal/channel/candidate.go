@@ -33,7 +33,7 @@ type standing struct {
 	signed bool
 	// dead says that we have announced that it cannot.
 	dead bool
-	// forsaken says that we will not sign it while it could confirm, though it is kept for the peer.
+	// forsaken says that we will not sign it, or are spending our coins in it elsewhere, though it is kept for the peer.
 	forsaken bool
 }
 

@@ -203,6 +203,16 @@ func TestAnEndThatWasSuspendedOrCutOffTriesThePeerBeforeItWithdraws(t *testing.T
 	}
 }
 
+func TestACoinOnItsWayBackIsNotAlsoSplicingIn(t *testing.T) {
+	t.Parallel()
+	w, alice := halfSignedSpliceIn(t, rig.Options{Features: rig.Standard()})
+	w.Mine(144)
+	w.Must(alice.Wallet().Pending > 0 && alice.View().Pending == 0, "the wallet alone shows it", alice.Wallet(), alice.View())
+	w.Heal()
+	w.Advance(rest)
+	rig.Equal(w, "pending once she has signed", alice.View().Pending, 0)
+}
+
 func TestASpliceThatCannotConfirmIsNotPending(t *testing.T) {
 	t.Parallel()
 	for _, features := range []lnwire.Features{nil, rig.Standard()} {

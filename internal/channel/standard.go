@@ -69,7 +69,7 @@ const witnessRest = time.Minute
 
 func (k *standardCandidate) standing() standing {
 	unsigned := k.Phase == inputsUnsigned
-	return standing{binding: true, signed: !unsigned, forsaken: unsigned && (k.Aborted || k.Withdrawn && k.Request == 0)}
+	return standing{binding: true, signed: !unsigned, forsaken: k.Withdrawn || unsigned && k.Aborted}
 }
 
 func (k *standardCandidate) sharedInput() int {

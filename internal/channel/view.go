@@ -69,7 +69,7 @@ func (c *Channel) View() *op.Channel {
 	return v
 }
 
-// likeliest returns the candidate that is in a block, or else the newest one that can still be, or nil.
+// likeliest returns the candidate that is in a block, or else the newest one that is expected to be, or nil.
 func (c *Channel) likeliest() (best *candidate, stands standing) {
 	for k, is := range c.candidates {
 		if c.env.fate(k).ConfirmedAt != 0 {

@@ -4,8 +4,8 @@
 
 **Cause.** The balance left out only a settlement's dead candidates. A standard one is kept for the peer until it is replaced.
 
-**Fix** (`Channel.likeliest`). It also leaves out one that we will never sign, and one whose input is spent for good.
+**Fix** (`Channel.likeliest`). It also leaves out one that we will never sign, and one whose input is spent for good. A second tester saw the money twice while our coin was on its way back, so that one is left out too until it is mined.
 
-**Test.** `TestASpliceThatCannotConfirmIsNotPending`. **Cost.** None.
+**Tests.** `TestASpliceThatCannotConfirmIsNotPending`, `TestACoinOnItsWayBackIsNotAlsoSplicingIn`. **Cost.** None.
 
 **Not changed.** Such a candidate is listed with `dead` unset. That flag also says that no more commitments are signed on it, and here they are.
