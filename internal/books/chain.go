@@ -1,8 +1,11 @@
 package books
 
 import (
+	"math"
+
 	"github.com/btcsuite/btcd/chainhash/v2"
 
+	"harborlane.example/spliced/internal/feed"
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -59,6 +62,16 @@ func (x *export) wallet() (txs []*mined) {
 		}
 	}
 	return txs
+}
+
+// walletUnchangedTo is the last block of which the wallet's reading is still true. So blocks that bring it nothing hold up no export, however fast they come.
+func (x *export) walletUnchangedTo() int32 {
+	height := ask[op.WalletBooks](x, group.Control, &op.GetBooks{}).Height
+	_, last := feed.Place(&op.WalletTx{Height: x.summary.Height, Index: math.MaxInt32})
+	if len(ask[op.Rows](x, group.Control, rowsOf(op.WalletTable, 1)(last)).Rows) > 0 {
+		return x.summary.Height
+	}
+	return height
 }
 
 func (x *export) chain(txs []*mined) {

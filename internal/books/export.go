@@ -53,10 +53,11 @@ func Export(source Source, write func(*Entry) error) (*Summary, error) {
 	if err = cmp.Or(x.err, err); err != nil {
 		return nil, err
 	}
+	height := x.walletUnchangedTo()
 	for _, answer := range answers {
 		shard := answer.(*op.ShardBooks)
-		if missesClose(shard, txs) || x.connected && shard.Height >= x.summary.Height+chain.FinalDepth {
-			return nil, ErrApart
+		if missesClose(shard, txs) || x.connected && shard.Height >= height+chain.FinalDepth {
+			return nil, cmp.Or[error](x.err, ErrApart)
 		}
 		x.shards = append(x.shards, shard)
 	}

@@ -111,3 +111,29 @@ func TestAPhoneThatStartsWithNoChainServerCanExport(t *testing.T) {
 		})
 	}
 }
+
+// busyChain mines between the export's reading of the wallet and of the shards.
+type busyChain struct {
+	source
+	mine func()
+}
+
+func (s busyChain) AskShards(request any) ([]any, error) {
+	if _, ok := request.(*op.GetBooks); ok {
+		s.mine()
+	}
+	return s.source.AskShards(request)
+}
+
+func TestBlocksHoldUpAnExportOnlyIfTheyChangeTheWallet(t *testing.T) {
+	h := newHarbor(t, 1)
+	export := func() error {
+		_, err := books.Export(busyChain{source{h.hub, h.World}, func() { h.Mine(chain.FinalDepth) }}, func(*books.Entry) error { return nil })
+		return err
+	}
+	require.NoError(t, export())
+	h.hub.Call(&op.Close{Channel: h.phones[0].Far.Alias})
+	h.Advance(time.Minute)
+	require.ErrorIs(t, export(), books.ErrApart)
+	require.NoError(t, export())
+}

@@ -1,6 +1,9 @@
 package sim
 
 import (
+	"errors"
+	"time"
+
 	"harborlane.example/spliced/internal/books"
 	"harborlane.example/spliced/internal/group"
 	"harborlane.example/spliced/internal/op"
@@ -24,11 +27,24 @@ func (n *node) AskShards(request any) (answers []any, err error) {
 	return answers, err
 }
 
+// export tries again for as long as a real node does, while its wallet and a shard are at different blocks.
+func (n *node) export(write func(*books.Entry) error) (summary *books.Summary) {
+	n.await(time.Minute, "an export must answer", func() string {
+		var err error
+		if summary, err = books.Export(n, write); errors.Is(err, books.ErrApart) {
+			return err.Error()
+		}
+		n.must(err)
+		return ""
+	})
+	return summary
+}
+
 // checkExports holds each sound node's export to its balances, and to what it was given.
 func (w *world) checkExports() {
 	for _, n := range where(w.nodes, (*node).sound) {
 		var deposits books.Sums
-		summary, err := books.Export(n, func(e *books.Entry) error {
+		summary := n.export(func(e *books.Entry) error {
 			switch e.Kind {
 			case books.Unknown:
 				w.fail("%v exports %+v", n, *e)
@@ -39,7 +55,6 @@ func (w *world) checkExports() {
 			}
 			return nil
 		})
-		n.must(err)
 		if !summary.Reconciled() || deposits.Amount != n.deposited.Msat() {
 			w.fail("%v was given %d sat, and exports deposits of %d msat and %+v", n, n.deposited, deposits.Amount, *summary)
 		}

@@ -66,8 +66,6 @@ func (w *world) end() {
 	w.await(time.Minute, "every payment must end with its channel", func() string { return w.unanswered(func(*request) bool { return false }) })
 	w.await(time.Minute, "a seed alone must find its balance", w.unrecovered)
 	w.await(time.Minute, "every wallet must come to rest", w.restlessWallet)
-	w.miner.gap = func() time.Duration { return calmGap } // An export waits while blocks come faster than its reads.
-	w.sleep(calmGap)
 	for _, p := range w.payments {
 		if p.tries > 0 {
 			p.checkOutcome()

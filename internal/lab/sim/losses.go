@@ -44,12 +44,11 @@ func (p *payment) isHonestForward() bool {
 // bookedLosses sums the export's losses for each payment hash, less those that it takes back.
 func (n *node) bookedLosses() map[string]ln.Msat {
 	lost := map[string]ln.Msat{}
-	_, err := books.Export(n, func(e *books.Entry) error {
+	n.export(func(e *books.Entry) error {
 		if e.Kind == books.Loss || e.Kind == books.Gain {
 			lost[e.Reference] -= e.Amount
 		}
 		return nil
 	})
-	n.must(err)
 	return lost
 }
