@@ -178,9 +178,10 @@ func TestAnEndThatWasAwayItselfTriesThePeerBeforeItWithdraws(t *testing.T) {
 		if peerIsThere {
 			w.Heal()
 			paysBothWays(alice)
+		} else {
+			w.Mine(1)
+			w.Must(len(w.Chain.Mempool()) == 1, "the next block begins the return of her coin")
 		}
-		w.Mine(1)
-		w.Must(peerIsThere || len(w.Chain.Mempool()) == 1, "the next block begins the return of her coin")
 		w.Mine(3)
 		rig.Equal(w, "status", alice.Splice().Status, want)
 	}
