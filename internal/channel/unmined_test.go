@@ -12,6 +12,11 @@ import (
 	"harborlane.example/spliced/internal/op"
 )
 
+// forgetMinedClose leaves what an earlier release stored of it.
+func forgetMinedClose(c *channel.Channel) {
+	c.Closing.Guarded, c.Closing.Mined, c.Closing.SignedAt = false, nil, 0
+}
+
 func TestACloseThatAReorgTakesOutIsCountedAndBumped(t *testing.T) {
 	for name, scene := range map[string]struct {
 		answered, oldDisk, earlierRelease bool
@@ -39,7 +44,7 @@ func TestACloseThatAReorgTakesOutIsCountedAndBumped(t *testing.T) {
 			}
 			w.Mine(scene.depth)
 			if alice.Crash(); scene.earlierRelease {
-				alice.Tamper(func(c *channel.Channel) { c.Closing.Guarded, c.Closing.Mined, c.Closing.SignedAt = false, nil, 0 })
+				alice.Tamper(forgetMinedClose)
 			}
 			w.Chain.SetFeeRate(ln.SatPerVByte(200))
 			w.Must(w.Chain.Reorg(w.Now(), scene.depth) == nil, "the close leaves the chain")

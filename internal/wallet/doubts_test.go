@@ -11,18 +11,24 @@ import (
 	"harborlane.example/spliced/internal/op"
 )
 
+// undoClose has a reorg take out a close that pays the wallet, and holds its funding.
+func (r *rig) undoClose() []wire.OutPoint {
+	funding := r.foreignCoin()
+	r.mine(1)
+	closing := chaintest.Spend(funding)
+	closing.AddTxOut(wire.NewTxOut(5000, r.address()))
+	require.NoError(r.t, r.chain.Force(closing))
+	r.mine(1)
+	require.Zero(r.t, r.view().Doubts)
+	r.chain.Hold(funding...)
+	r.reorg(1)
+	return funding
+}
+
 func TestARestoredWalletDoubtsWhileAReorgKeepsACoinOut(t *testing.T) {
 	for restored, want := range map[bool]op.Doubts{true: op.DoubtUndone, false: 0} {
 		r := newRig(t, simchain.New(epoch), func(w *Wallet) { w.FromSeed = restored })
-		funding := r.foreignCoin()
-		r.mine(1)
-		closing := chaintest.Spend(funding)
-		closing.AddTxOut(wire.NewTxOut(5000, r.address()))
-		require.NoError(t, r.chain.Force(closing))
-		r.mine(1)
-		require.Zero(t, r.view().Doubts)
-		r.chain.Hold(funding...)
-		r.reorg(1)
+		funding := r.undoClose()
 		r.group.Crash()
 		r.mine(20)
 		r.shows(0, 0, 0)

@@ -7,7 +7,9 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/lab/openbugs"
+	"harborlane.example/spliced/internal/lab/simchain"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -25,4 +27,27 @@ func TestOpenBugADroppedFundingUnderAnotherCannotBeBumped(t *testing.T) {
 	answer := r.group.Ask(&op.BumpTx{TxID: leaf, FeeRate: 4 * market})
 	_, bumped := answer.(*op.Bumped)
 	openbugs.Expect(t, "wallet-11", bumped, "a transaction with change can be bumped", answer)
+}
+
+func TestOpenBugARestoredWalletStopsDoubtingWhileItsCloseWaits(t *testing.T) {
+	r := newRig(t, simchain.New(epoch), func(w *Wallet) { w.FromSeed = true })
+	r.undoClose()
+	r.mine(2 * keepDepth)
+	require.Len(t, r.chain.Mempool(), 1)
+	r.shows(0, 0, 0)
+	openbugs.Expect(t, "pouch-3", r.view().Doubts != 0, "a balance that lacks a waiting close is incomplete")
+}
+
+func TestOpenBugADeepReorgFreesTheCoinOfWhatAnEarlierReleaseSawMined(t *testing.T) {
+	r := funded(t, 100_000)
+	theirs := r.foreignCoin()[0]
+	tx, _ := r.signed(10_000, market, theirs)
+	r.publish(tx)
+	r.mine(chain.FinalDepth + 2)
+	r.do(func() { r.w.pruneMined(r.chain.Tip().Height) }) // That release kept no copy.
+	r.chain.Hold(theirs)
+	r.reorg(chain.FinalDepth + 2)
+	r.mine(10)
+	require.Len(t, r.chain.Mempool(), 1)
+	openbugs.Expect(t, "pouch-6", len(r.reserve("a", Need{Amount: 1})) == 0, "the coin of an undone transaction is kept for it")
 }

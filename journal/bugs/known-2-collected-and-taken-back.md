@@ -32,4 +32,4 @@ The cost is one optional record in `open_channel`. The export keeps the `loss` a
 ## Given up
 
 The race itself stays. A second reading, by a model that had not written the above, found no way to take a signed timeout back. The money is made good only by a hub that is honest and can open a channel.
-A payee that is older, or is not spliced, gets the money and not the status, as do the invoices past the 100th of one close.
+A payee that is older, or is not spliced, gets the money and not the status, as do the invoices past the 100th of one close: `TestOpenBugOnlyAHundredInvoicesOfOneCloseArePaidAgain`.

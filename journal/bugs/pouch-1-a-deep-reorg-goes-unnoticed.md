@@ -13,6 +13,7 @@ and one that it has read already is skipped. So the fork is exact, and a reorg o
 
 **What remains.** Formats 4 and 5 have no trail, so it reaches back only to the upgrade. A node that 5e3de31 left on a wrong branch has no record of that, and needs a restore from its seed.
 A restored node's search, while it is behind its shard, still goes by the server's guess.
+`TestOpenBugAForkFromBeforeTheUpgradeIsOnlyGuessed` shows the first.
 
 **Cost.** About 720 bytes more in each write of a group's cursor, which is at most one a block.
 

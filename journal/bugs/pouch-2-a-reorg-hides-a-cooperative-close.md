@@ -8,7 +8,7 @@ Rank 3. **Found by** the model that tested the chain and the wallet.
 
 **Fix** (`channel/unmined.go`). The channel keeps the block's copy. Once it has caught up and the close is in no block, it gives that to the wallet, which sends, counts and bumps it.
 That also mends a close that an old disk has lost, and one that the wallet had dropped as final before a deep reorg. One that lacks a payment which an earlier release took is outbid instead.
-A channel that 5e3de31 left in this state takes the close from the mempool, if it is still there. Otherwise it needs a force-close.
+A channel that 5e3de31 left in this state takes the close from the mempool, if it is still there. Otherwise it needs a force-close: `TestOpenBugAnUndoneCloseThatAnEarlierReleaseSawIsInNoBalance`.
 
 **Not taken.** Publishing when the block is read needs no storage. But a wallet that is ahead, and has no output in the close, would never learn that it was mined, and would send it for ever.
 

@@ -10,7 +10,7 @@ Rank 3. **Found by** the model that tested the chain and the wallet.
 unexplained output is dropped. Two stand-ins for one funding lower the count once. The doubt is worked out from stored state, so an upgraded node has it at once.
 
 **A cooperative close** has no stand-in: it is only a coin of the wallet, and the finder saw the same silence once. So a restored wallet doubts while a coin that it did not send itself is undone (`wallet/doubts.go`,
-`TestARestoredWalletDoubtsWhileAReorgKeepsACoinOut`, which fails without it). It cannot see whether that payment was replaced, so the doubt ends after 144 blocks, even if the close still waits.
+`TestARestoredWalletDoubtsWhileAReorgKeepsACoinOut`, which fails without it). It cannot see whether that payment was replaced, so the doubt ends after 144 blocks, even if the close still waits: `TestOpenBugARestoredWalletStopsDoubtingWhileItsCloseWaits`.
 My first version went by `Wallet.Restored`, which is true after any restart.
 
 **Not taken.** Keeping the stand-in until its funding is spent. One from an earlier release may have missed that spend, and would doubt for ever.

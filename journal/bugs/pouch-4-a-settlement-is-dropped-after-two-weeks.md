@@ -9,6 +9,7 @@ Rank 3. **Found by** the model that tested the chain and the wallet.
 **Fix** (`wallet/hopeless.go`). From then on the wallet asks the chain about those inputs at each block, and forgets the transaction only if one is gone.
 
 **What remains.** A settlement that 5e3de31 has dropped cannot be sent again, since the hub erases the members' signatures at the release. It takes a replacement.
+`TestOpenBugASettlementThatTheLastReleaseDroppedIsNotSentAgain` plays that on the released program. With this one in its place, the settlement is mined.
 
 **Cost.** One look-up a block for each transaction that is that old.
 

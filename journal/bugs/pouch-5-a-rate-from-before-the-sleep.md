@@ -13,6 +13,6 @@ A server that answers but has no estimate also left the old rate in place. After
 **Not taken.** Refusing as soon as the server is silent: a rate that is seconds old is as good as any, and a withdrawal has always outlasted a server's restart.
 My first version asked the Lookout at the moment of the call. A stall inside a step would then have refused a call that should only wait, so it goes by the step's `Sight`.
 
-**Cost.** A node that has no server makes no cooperative close as the opener. A server's first answer after a wake counts even if that server lags, and one with no estimate leaves a rate of up to a day old (field-5).
+**Cost.** A node that has no server makes no cooperative close as the opener. A server's first answer after a wake counts even if that server lags (`TestOpenBugAStalledServerPricesAWakingNode`), and one with no estimate leaves a rate of up to a day old (field-5).
 
 **Tests.** `TestARateIsUnknownAfterASleepOrOnceItIsOld`, `TestAnOldRateIsNotTheMarkets`, `TestWhatHasNoDeadlineWaitsForTodaysRate`, `TestLastWeeksRateDoesNotStandInForAMissingEstimate`.

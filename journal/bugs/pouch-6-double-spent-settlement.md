@@ -10,6 +10,6 @@
 
 **What failed.** The first version would have kept a coin for good if the reorg had taken away a deposit that the same transaction spent. After 2,016 blocks the wallet now looks up all the inputs of such a transaction, and gives it up if one is missing.
 
-**Cost.** A day of the wallet's transactions in the store, and that wait of two weeks. A transaction that an earlier release saw mined has no copy.
+**Cost.** A day of the wallet's transactions in the store, and that wait of two weeks. A transaction that an earlier release saw mined has no copy: `TestOpenBugADeepReorgFreesTheCoinOfWhatAnEarlierReleaseSawMined`.
 
 **Tests.** `TestADeepReorgFreesNoCoinOfAFinalTransaction`, `TestAnUndoneWithdrawalWhoseDepositIsGoneFreesItsOtherCoin`.
