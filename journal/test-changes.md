@@ -302,6 +302,35 @@ Read up to c4b6893, by a model that wrote none of them.
 
 No test had covered withdrawing the last word at a snapshot. `TestALastWordVouchesForNoDiskFromBeforeASnapshot` does, and fails with that line taken out.
 
+### After c4b6893
+
+Read up to bc65632, by a model that wrote none of them.
+
+| Test | Verdict |
+| --- | --- |
+| The simulator mined more slowly before its exports | **Looser, and undone.** It hid [reader-1](bugs/reader-1-quick-blocks-starve-an-export.md), which is now fixed. An export that is told to wait is tried again for a minute, as a real node does |
+| `TestAnEndThatWasAwayItselfTriesThePeerBeforeItWithdraws` | Right for a peer that stays away: the request now fails once its coin's return is final. **The other case had gained a block too,** and has its 3 again |
+| review-1's open test | Its old scene is a stricter plain test. **It had lost the check that the channel has closed,** which is back |
+| closes-4's open test, now plain | Stricter by a lower bound, and **looser on time:** it waits for the wallet's answer to the channel, so the balance may count twice for that moment of the first start. Asserted at once it passed 12 of 12 runs, but would race on a starved host |
+| `TestAHalfSignedSpliceInIsWithdrawnWithoutThePeer`, with no cancel and an early peer | That case demanded seams-7's pause. Its successor wants payments at once, either winner, and one charge. That a cancelled splice is never signed is still asserted, twice |
+| The open tests of seams-7 and leads-7 | Right: each old scene is a plain test, and the open one has what is left |
+| known-2's open test | It wanted `paid` of a payee that was cut off and had not been paid back. Its successor wants `reversed` at each block until the money is final, and then `paid` |
+| known-20's open test; `TestAnAdmittedSpliceKeepsItsMoneyUntilItsEarmarkComes` | Stricter. A promise no longer ends by the clock, and `TestASpliceInThatIsHeldUpDoesNotShareItsCoins`, unchanged, still wants it to end |
+| `TestACopyKnowsWhatAHeldBackCloseLacksAfterARestart` wants `unknown` for `reversed` | Weaker, and right: an honest close can leave the same disk ([keels-2](bugs/keels-2-honest-invoices-are-reversed.md)). The new `TestWhatCameBeforeASuspensionIsNotReversed` wants `paid` of an invoice whose money is lost, which is review-1's open part |
+| The audit's commitment numbers | Looser only in a run that did not drain, and so fails anyway. Balances and funding are held as before, and two doctored records must be `wrong` |
+| `takeTurn` in the lab's tests | As strict. Under the race detector fewer tests share the host. Each keeps its limits, times, workload and seed |
+| `TestAnUpgradeInPlaceBeginsNoEra`, the hangup's test, `TestAPayeeGivesARestoredHubThePreimageThatItHasLost` | Stricter |
+| `datedAfterAFreeze`, the last word's run with no memory, the rig's views and floating rate, and helpers that were split off | Set-up only. The last word's run follows the product's new order, and the old cases keep their times |
+
+These testers' scripts cannot pass on a right fix. Each was run again on the real programs, at 9b62ea8.
+
+| Script | Verdict on its stand-in |
+| --- | --- |
+| census-3 | Right: the script mines nothing while `WaitUnneeded` waits for a block. Its copy, which passes, and `TestAPhoneIsNeededWhileItsStandardSpliceWaitsForACoin` want the wait to last until the splice is signed, which is stricter |
+| census-4, both | Right: they end the lag only after the export has answered. With the lag ended after 3 s, both pass. `TestNoRowIsMadeOfATransactionThatAShardHasYetToRead` is as strict for the close, but has neither the anchor's child nor the node's wait |
+| joints-4 | Right: the channel has closed before the script forces it. With that refusal allowed, it passes. `TestAnOldDiskWithNoCommitmentOnAMinedSpliceHasThePeerClose` also wants the alarm, but does not read the export |
+| heirs-2 | The script takes any stopped machine for its bug. The three founders refuse to start, and the live hub has all 200 invoices. `TestADrainedMachineDoesNotStartOnAnOldDiskWhileItsHostRemembers` wants just that. It stands in only for hosts that stayed up; the rest is open |
+
 ### Scripts that no longer set their scene
 
 Each stand-in here was seen to fail with its fix taken out.
