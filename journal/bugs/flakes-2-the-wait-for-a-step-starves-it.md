@@ -25,3 +25,9 @@ On two cores two tests ran at once, and the lab pinned both hubs to the same cor
 ## Given up
 
 A run that other programs leave too little processor still misses its times. Its processes and their timeouts go by the real clock, so only a longer limit would excuse that. No test shows it, since it would have to assert a speed.
+
+## Later
+
+In a race run beside eight other jobs, at a load of about 300 on 32 cores, `TestHostsPlayOneWorkloadAndItsFaults` missed its step again.
+Both network cases of `TestASlowMachineSaysSoAndGivesUpItsLeads` failed in that run too. A machine is slow only against the others, and probably every round trip was long; that is not proved.
+The same code passed three times at a load of 180. Neither test was changed.
