@@ -106,8 +106,8 @@ func (c *Client) readFees(ctx context.Context) error {
 	market := &c.lookout.market
 	if _, refused := errors.AsType[*RPCError](err); rate != 0 || market.others.Load() != 0 || refused || errors.Is(err, errNoEstimate) {
 		c.feesAstray = time.Time{}
-	} else {
-		c.feesAstray = cmp.Or(c.feesAstray, time.Now())
+	} else if at := time.Now(); c.feesAstray.IsZero() || c.feesAstray.Before(c.lookout.Sight(at).Awake) {
+		c.feesAstray = at
 	}
 	if !c.awaitsEstimate() {
 		c.feesRead = now

@@ -103,6 +103,10 @@ func TestAnEstimateThatGoesAstrayAtAWakeLeavesTheRateUnknown(t *testing.T) {
 
 	wake()
 	c.feesAstray = c.feesAstray.Add(-time.Hour)
+	wake() // The sleep is no part of the wait.
+
+	c.lookout.awake = time.Now().Add(-time.Hour)
+	c.feesAstray = c.feesAstray.Add(-estimatePatience)
 	require.False(t, unpriced(), "a server that never answers this call has no estimate")
 	require.True(t, c.lookout.Guessing())
 }
