@@ -2,7 +2,6 @@ package mesh
 
 import (
 	"bufio"
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -20,8 +19,11 @@ const (
 	passedOn
 )
 
-// trustedSize is the most memory that a message is given before its bytes have come.
-const trustedSize = 16 << 20
+const (
+	// A message of over longMessage is given its memory once a sixteenth of it has come, and each stride of it is reported.
+	longMessage = 4 << 20
+	stride      = 256 << 10
+)
 
 // route is how a message travels on a link.
 type route struct {
@@ -40,7 +42,7 @@ func (r route) appendFrame(data, message []byte) []byte {
 	return append(binary.AppendUvarint(data, uint64(len(message))), message...)
 }
 
-func readFrame(in *bufio.Reader) (r route, message []byte, err error) {
+func readFrame(in *bufio.Reader, advance func(route)) (r route, message []byte, err error) {
 	size, err := binary.ReadUvarint(in)
 	switch kind := frameKind(size); {
 	case err != nil:
@@ -55,7 +57,7 @@ func readFrame(in *bufio.Reader) (r route, message []byte, err error) {
 	if err != nil {
 		return r, nil, err
 	}
-	message, err = readMessage(in, size)
+	message, err = readMessage(in, size, func() { advance(r) })
 	return r, message, err
 }
 
@@ -67,16 +69,28 @@ func readMachine(in *bufio.Reader) (int, error) {
 	return int(machine), err
 }
 
-func readMessage(in *bufio.Reader, size uint64) ([]byte, error) {
+func readMessage(in *bufio.Reader, size uint64, advance func()) (message []byte, err error) {
 	if size > MaxMessage {
 		return nil, fmt.Errorf("a message of %d bytes is too large", size)
 	}
-	if size > trustedSize {
-		var message bytes.Buffer
-		_, err := io.CopyN(&message, in, int64(size))
-		return message.Bytes(), err
+	if size <= longMessage {
+		message = make([]byte, size)
+		_, err = io.ReadFull(in, message)
+		return message, err
 	}
-	message := make([]byte, size)
-	_, err := io.ReadFull(in, message)
-	return message, err
+	for have, total := 0, int(size); have < total; have = len(message) {
+		if have == cap(message) {
+			room := total
+			for room/16 > max(have, stride) {
+				room /= 16
+			}
+			message = append(make([]byte, 0, room), message...)
+		}
+		message = message[:have+min(stride, cap(message)-have)]
+		if _, err := io.ReadFull(in, message[have:]); err != nil {
+			return nil, err
+		}
+		advance()
+	}
+	return message, nil
 }

@@ -28,6 +28,7 @@ type link struct {
 	heard            atomic.Int64 // the mesh's age when the machine's last bytes came
 	hungUp           atomic.Bool  // the machine's connection to us has ended, and no other has come
 	refused          atomic.Bool  // of the last dial
+	advanced         atomic.Bool  // see Mesh.Advanced
 
 	mu         sync.Mutex
 	up         bool

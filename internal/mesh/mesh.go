@@ -147,6 +147,9 @@ func (m *Mesh) Silence(from int) time.Duration {
 	return time.Since(m.born) - time.Duration(m.link(from).heard.Load())
 }
 
+// Advanced reports whether a long message from a machine has come a stride further since the last call. All else from it waits behind that.
+func (m *Mesh) Advanced(from int) bool { return m.link(from).advanced.Swap(false) }
+
 // Close ends all links. Receive is not called after it returns.
 func (m *Mesh) Close() {
 	m.closing.Lock()
@@ -204,8 +207,14 @@ func (m *Mesh) serve(raw net.Conn, handshakes <-chan struct{}) {
 	l.replaceInbound(cancel)
 	in := &inbound{link: l, conn: conn}
 	m.running.Go(func() { in.echo(ctx) })
+	advance := func(r route) {
+		l.advanced.Store(true)
+		if r.kind == passedOn && r.machine != m.Self {
+			m.link(r.machine).advanced.Store(true)
+		}
+	}
 	for frames := bufio.NewReaderSize(in, 64<<10); ; {
-		r, message, err := readFrame(frames)
+		r, message, err := readFrame(frames, advance)
 		if err != nil {
 			l.loseInbound(ctx)
 			return

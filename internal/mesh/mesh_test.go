@@ -130,7 +130,7 @@ func TestQueueIsBounded(t *testing.T) {
 func FuzzMessage(f *testing.F) {
 	f.Add([]byte("\x02hi\xff"))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if _, message, err := readFrame(bufio.NewReader(bytes.NewReader(data))); err == nil {
+		if _, message, err := readFrame(bufio.NewReader(bytes.NewReader(data)), func(route) {}); err == nil {
 			require.True(t, bytes.Contains(data, message))
 		}
 	})

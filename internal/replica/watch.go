@@ -34,6 +34,7 @@ func (h *Host) watch() {
 		h.keepAlive()
 		for machine := range h.Members() {
 			h.watchMachine(machine, &lookouts[machine])
+			h.awaitLongMessage(machine)
 		}
 	}
 }
@@ -44,6 +45,24 @@ func (h *Host) keepAlive() {
 	for _, w := range h.workers {
 		if took := w.busyFor(); took >= watchEvery && took < longestTurn && !w.stuck() {
 			h.broadcast(w.keepalives())
+		}
+	}
+}
+
+// awaitLongMessage stands in for the heartbeats that wait behind a machine's long message, and for their answers. An election
+// would discard the record on its way, and the next leader's would take as long.
+func (h *Host) awaitLongMessage(from int) {
+	if !h.mesh.Advanced(from) {
+		return
+	}
+	for _, w := range h.workers {
+		if w.stuck() {
+			continue
+		}
+		packets := w.keepalives()
+		h.mesh.Send(from, packets)
+		for _, packet := range packets {
+			h.receive(from, packet)
 		}
 	}
 }
