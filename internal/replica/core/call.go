@@ -13,6 +13,9 @@ import (
 // its answer was lost. The leader ignores the repeat of a call that it still holds.
 const callPatience = 20
 
+// callBytesPerTick gives a long call time to travel, or its repeats would fill the link.
+const callBytesPerTick = 512 << 10
+
 // Call is a request from this machine to a group, wherever that leads. As an Input it is made, and
 // repeated to each new leader until it is answered or cancelled.
 type Call struct {
@@ -23,7 +26,7 @@ type Call struct {
 
 	// id names the one sending that counts, and term is that of the leader that it went to.
 	id, term uint64
-	sent     int // the tick
+	sent     int // the tick by which it should have left
 }
 
 // caller is what a leader knows of the calls from one life of another machine.
@@ -72,7 +75,9 @@ func (r *replica) dispatch(call *Call) {
 	if id := call.id; r.leader == r.core.Self {
 		r.leadership.serve(call.Request, func(answer any) { r.answered(id, answer) })
 	} else {
-		r.send(r.leader, callPacket, &exchange{Life: r.core.life, Term: call.term, ID: id, Body: codec.Pack(call.Request)})
+		body := codec.Pack(call.Request)
+		call.sent += len(body) / callBytesPerTick
+		r.send(r.leader, callPacket, &exchange{Life: r.core.life, Term: call.term, ID: id, Body: body})
 	}
 }
 
@@ -81,7 +86,7 @@ func (r *replica) repeatCalls(patience int) {
 	var late []*Call
 	r.oldestCall = r.ticks
 	for _, call := range r.calls {
-		if r.ticks-call.sent >= patience {
+		if max(r.ticks-call.sent, 0) >= patience {
 			late = append(late, call)
 		} else {
 			r.oldestCall = min(r.oldestCall, call.sent)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/replica/core"
 )
 
@@ -52,4 +53,23 @@ func TestOvertakenCallIsSentAnew(t *testing.T) {
 	require.True(t, w.run(time.Second, w.call(w.machines[1], w.groups[0], &write{1})))
 	require.False(t, first())
 	require.True(t, w.run(3*time.Second, first))
+}
+
+type longRequest struct{ Data []byte }
+
+func init() { codec.Register(60900, &longRequest{}) }
+
+func TestALongCallIsGivenTimeToTravel(t *testing.T) {
+	w, sent := running(t, 1, 1), 0
+	w.intercept = func(_, _ int, packet []byte) bool {
+		if core.IsCall(packet) {
+			sent++
+		}
+		return core.IsCall(packet)
+	}
+	w.call(w.machines[1], w.groups[0], &longRequest{make([]byte, 10<<20)})
+	w.run(1500*time.Millisecond, nil)
+	require.Equal(t, 1, sent)
+	w.run(time.Second, nil)
+	require.Equal(t, 2, sent)
 }
