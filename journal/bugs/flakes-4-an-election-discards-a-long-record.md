@@ -1,0 +1,31 @@
+# flakes-4: an election discards a record that is still on its way
+
+**Found by** the project's own full run, at a load of 450 on 32 cores.
+
+**How it showed.** `TestARecordOfAnySizeIsCommitted` went through 12 terms, and its 129 MiB were not committed in 60 s. On one core beside 8 spinners it failed 4 times of 4.
+
+**Cause.** Heartbeats wait behind a record on its link. If that took over 0.8 s, the followers elected one of themselves, the record was discarded, and the next leader's took as long.
+This needs no starved host: at 3 MB a second, a call with 6 MiB got no answer in 60 s and over 10 terms, 3 times of 3.
+
+Two things made it worse. A call to another machine was repeated whole each second, while its first copy was on its way. And a buffer that doubled took 512 MiB to read 129, a third of the 10 GB that a run allocated.
+
+**Fix.**
+
+- While a message of over 4 MiB advances by 256 KiB at a time, its receiver gives both ends the keepalives that a long Step gets (`replica/watch.go`). They move only timers. A link that trickles earns too few, and a worker that hangs takes no part.
+- A call waits a tick more for each 512 KiB before it is repeated (`core/call.go`).
+- A long message is given its exact size once a sixteenth has come (`mesh/frame.go`).
+
+**Tests.** `TestARecordThatTakesLongerToSendThanAnElectionIsCommitted` and `TestALongCallIsGivenTimeToTravel` failed before. `TestALongMessageIsReadWholeAndReportedOnItsWay` covers the reader.
+The first test is unchanged, and passed 4 times of 4 beside those 8 spinners, in 35 to 68 s with its setting up and closing.
+
+**Cost.** While a long message comes from a machine, a worker that hangs there keeps its leads. A long call that is lost is repeated later: 14 s for 129 MiB.
+
+**Wrong guesses.** The change to detours in e45c20d: of three machines only one can be a detour, and the code chooses it in the same cases as before. That was read, not measured.
+And that copying a long frame under its link's lock held up the pulse: copying outside it gained nothing in six starved runs each, and was dropped.
+
+## Given up
+
+The test still has to copy 129 MiB many times, for three machines in one process, within 60 s of a real clock. Beside 12 spinners on one core its call took 13 to 55 s, with up to two elections, and one run of the dropped variant missed the limit.
+No test shows that, since it would have to assert a speed.
+
+A record of under 4 MiB, or one on the first link of a detour, gets no keepalives at the follower, and one on a link of under about 0.5 MB a second gets too few. It must still cross within an election's time.
