@@ -304,7 +304,7 @@ No test had covered withdrawing the last word at a snapshot. `TestALastWordVouch
 
 ### After c4b6893
 
-Read up to bc65632, by a model that wrote none of them.
+Read up to b9fd56b, by a model that wrote none of them. Its own repairs, which the table names, have had no second reader.
 
 | Test | Verdict |
 | --- | --- |
@@ -319,7 +319,7 @@ Read up to bc65632, by a model that wrote none of them.
 | `TestACopyKnowsWhatAHeldBackCloseLacksAfterARestart` wants `unknown` for `reversed` | Weaker, and right: an honest close can leave the same disk ([keels-2](bugs/keels-2-honest-invoices-are-reversed.md)). The new `TestWhatCameBeforeASuspensionIsNotReversed` wants `paid` of an invoice whose money is lost, which is review-1's open part |
 | The audit's commitment numbers | Looser only in a run that did not drain, and so fails anyway. Balances and funding are held as before, and two doctored records must be `wrong` |
 | `takeTurn` in the lab's tests | As strict. Under the race detector fewer tests share the host. Each keeps its limits, times, workload and seed |
-| `TestAnUpgradeInPlaceBeginsNoEra`, the hangup's test, `TestAPayeeGivesARestoredHubThePreimageThatItHasLost` | Stricter |
+| `TestAnUpgradeInPlaceBeginsNoEra`, the hangup's test, `TestAnEstimateThatGoesAstrayAtAWakeLeavesTheRateUnknown`, `TestAPayeeGivesARestoredHubThePreimageThatItHasLost` | Stricter |
 | `datedAfterAFreeze`, the last word's run with no memory, the rig's views and floating rate, and helpers that were split off | Set-up only. The last word's run follows the product's new order, and the old cases keep their times |
 
 These testers' scripts cannot pass on a right fix. Each was run again on the real programs, at 9b62ea8.

@@ -21,4 +21,4 @@ See also [joints-1](joints-1-a-recall-stops-the-channel.md) and [joints-6](joint
 After a cancel, an older or foreign peer that returns before the coin's return is final still finds the channel paused until then (`TestOpenBugAWithdrawnSpliceInPausesAnotherImplementation`).
 It has signed, so BOLT 2 gives it no abort, and it takes no update before our signatures. To give those while the splice can confirm would carry out a request that we have answered as cancelled.
 
-A coin's return is a transaction of the wallet, outside the request's fee limit. If the peer returns and the request is carried out after all, the two fees together can pass that limit: a tester saw 5,072 sat against 5,000.
+A coin's return is a transaction of the wallet, outside the request's fee limit. If the peer returns and the request is carried out after all, the two fees together can pass that limit: a tester saw 5,072 sat against 5,000, and `TestOpenBugACoinsReturnIsOutsideItsSplicesFeeLimit` shows it.
