@@ -57,7 +57,7 @@ func (c *Channel) noteFork() {
 }
 
 // noteWake counts a suspension as a start, since the process may have been resumed from a snapshot of its memory.
-// Such a process must connect anew before it is paid.
+// It comes before each offer of the peer's, since a connection can outlast a short one.
 func (c *Channel) noteWake() {
 	if started := c.Wariness.Started; started != nil && started.spell != c.env.Hearing.spell {
 		c.moveStarted()

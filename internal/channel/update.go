@@ -148,6 +148,7 @@ func (c *Channel) receiveAdd(m *lnwire.UpdateAddHTLC) error {
 		return errors.New("HTLC expiry is not a block height")
 	}
 	c.session.traffic.note(c.env.Now)
+	c.noteWake()
 	add := commitments.Add{Amount: m.Amount, Hash: m.Hash, Expiry: m.Expiry, Onion: bytes.Clone(m.Onion), Fees: m.Fees, ExtraFee: m.ExtraFee}
 	if err := c.commits.ReceiveAdd(m.HTLC, add); err != nil || !c.HasOutput(m.Amount) {
 		return err

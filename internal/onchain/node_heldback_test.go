@@ -208,6 +208,23 @@ func TestWhatCameBeforeASuspensionIsNotReversed(t *testing.T) {
 	}
 }
 
+func TestWhatCameAfterANapOnTheSameConnectionIsReversed(t *testing.T) {
+	t.Parallel()
+	w := newWatchfulTown(t)
+	held := w.holdBackClose((*rig.Node).Restore, nil)
+	before := w.paysPayee(stake / 2)
+	suspend(w.payee)
+	w.Advance(4 * time.Second)
+	w.payee.Wake()
+	w.payee.Wire.Resume()
+	w.Advance(4 * time.Second)
+	after := w.paysPayee(stake / 4)
+	w.publish(held)
+	require.Equal(t, op.InvoicePaid, invoiceOf(w.payee, before).Status)
+	require.Equal(t, op.InvoiceReversed, invoiceOf(w.payee, after).Status)
+	require.Equal(t, -(stake / 4).Msat(), w.exported(w.payee)[books.Loss])
+}
+
 func TestAHeldBackCloseThatAReorgUndoesReversesNothing(t *testing.T) {
 	t.Parallel()
 	w := newPhoneTown(t)
