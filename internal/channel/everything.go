@@ -11,8 +11,9 @@ import (
 
 // Sized gives a request for everything its amount: the most that we could splice out at the present fee, if
 // every payment of ours in flight succeeds. With too little it asks for the least, which admission refuses.
+// So it does one that is left unsized, since the fee is unknown.
 func (c *Channel) Sized(request *op.RequestSplice) *op.RequestSplice {
-	if !request.All {
+	if !request.All || c.checkPriced(request) != nil {
 		return request
 	}
 	r := *request

@@ -32,6 +32,14 @@ type estimates struct {
 
 func (e *Env) market() ln.FeeRate { return max(e.FeeRate, ln.MinFeeRate) }
 
+// surely is what the market is known to cost: an old estimate may be far too high.
+func (e *Env) surely() ln.FeeRate {
+	if e.Unpriced {
+		return ln.MinFeeRate
+	}
+	return e.market()
+}
+
 // commitRate is the fee rate that an opener aims for if both ends have coins for a child.
 func (e *Env) commitRate() ln.FeeRate { return min(e.market(), maxCommitRate) }
 

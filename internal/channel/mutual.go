@@ -148,7 +148,7 @@ func (n *mutualClose) stall(reason string) {
 // it has a limit of its own. The other side sees only to it that the transaction has an output.
 func (n *mutualClose) fees() (ln.Sat, lnwire.FeeRange) {
 	c := n.c
-	rate, weight := c.env.market(), c.Closing.weight()
+	rate, weight := c.env.surely(), c.Closing.weight()
 	ours, most := c.Balance().Sat(), c.commits.Folded().Theirs.Sat()
 	switch {
 	case c.Opener:

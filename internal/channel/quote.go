@@ -52,7 +52,16 @@ func CheckFee(fee, limit ln.Sat) *op.Error {
 func (c *Channel) Quote(r *op.RequestSplice) (*op.PriceSplice, *op.Error) {
 	p := c.price(r)
 	_, err := c.admit(r, p)
-	return p, err
+	return p, cmp.Or(err, c.checkPriced(r))
+}
+
+// checkPriced refuses an answer that would rest on the market's rate while that is unknown.
+func (c *Channel) checkPriced(r *op.RequestSplice) *op.Error {
+	named := r.FeeRate != 0 && r.Mode != op.SpliceJoin && (r.Mode != op.SpliceAuto || !c.Settles)
+	if c.env.Unpriced && !named {
+		return op.Errorf(op.Unavailable, "the market's fee rate is unknown until a chain server answers; try again then")
+	}
+	return nil
 }
 
 // Admit is Quote for a request that is about to be made.
@@ -75,7 +84,7 @@ func (c *Channel) admitWithDefault(r *op.RequestSplice) (p *op.PriceSplice, fee 
 // rate itself waits for a rate that is within it, so the limit is no reason to refuse it now.
 func (c *Channel) price(r *op.RequestSplice) *op.PriceSplice {
 	p := &op.PriceSplice{Channel: c.Alias, Amount: r.Amount, Script: r.Script}
-	rate := c.env.FeeRate
+	rate := c.env.surely()
 	switch {
 	case r.Mode == op.SpliceAuto && c.Settles:
 		p.Quote.InSettlement, p.Common = true, splice.ChannelWeight
@@ -106,6 +115,8 @@ func (c *Channel) admit(r *op.RequestSplice, p *op.PriceSplice) (ln.Sat, *op.Err
 		return 0, op.Errorf(op.Conflict, "channel %v has an unfinished splice", c.Alias)
 	case r.Inbound != 0 && !c.isMember():
 		return 0, op.Errorf(op.Unsupported, "the peer of channel %v is not our hub", c.Alias)
+	case r.All: // it could not be Sized
+		return 0, c.checkPriced(r)
 	case max(r.Amount, -r.Amount, r.Inbound) < splice.MinOutput:
 		return 0, op.BadField("amount_sat", "a splice moves at least %d sat", splice.MinOutput)
 	case r.Amount < 0 && len(r.Script) > 0 && !splice.Relays(wire.TxOut{Value: int64(-r.Amount), PkScript: r.Script}):

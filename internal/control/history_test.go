@@ -2,6 +2,7 @@ package control_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/stretchr/testify/require"
@@ -79,4 +80,28 @@ func TestATransactionThatIsMinedBetweenTwoPagesIsListedOnce(t *testing.T) {
 		}
 		require.Equal(t, want, got[1:], "mined after page %d", before)
 	}
+}
+
+func TestACloseThatIsSignedAgainBetweenTwoPagesIsListedOnce(t *testing.T) {
+	w := rig.New(t, 1)
+	n, peer := w.Node("n", rig.Options{}), w.Node("peer", rig.Options{})
+	w.Fund([]*rig.Node{n}, rig.Coin)
+	ours := w.Open(n, 1_000_000, 0, peer)[0]
+	ours.Call(&op.Close{Channel: ours.Alias})
+	w.Advance(time.Minute)
+	closing, listed := w.Chain.Mempool()[0], 0
+	rig.Ask[op.Withdrawn](n, &op.Withdraw{Key: w.Key(), Script: chaintest.Anyone, Amount: 10_000})
+	for request, more := (op.ListWalletTxs{Limit: 1}), true; more; {
+		page := rig.Ask[op.Rows](n, &request)
+		request.After, more = page.Rows[0].Key, page.More
+		if codec.Stored[op.WalletTx](page.Rows[0].Value).TxID == closing {
+			listed++
+			peer.Crash()
+			w.Heal()
+			w.Advance(time.Minute)
+			require.True(t, ours.View().Online)
+			require.Equal(t, 1, listed)
+		}
+	}
+	require.Equal(t, 1, listed)
 }

@@ -249,9 +249,9 @@ func (c *Coordinator) tickTimer() time.Time {
 	now := c.Env.Now()
 	next := splice.Every(c.Every).Next(now)
 	if !c.head.Due.Equal(next) {
-		if !c.head.Due.IsZero() && !now.Before(c.head.Due) && c.waiting() > 0 && !c.Unpriced() {
+		if !c.head.Due.IsZero() && !now.Before(c.head.Due) && c.waiting() > 0 {
 			c.head.Mustering = true
-			c.musters = slices.DeleteFunc(c.musters, func(m *muster) bool { return !m.ordered && m.asks > 1 }) // this one asks its missing shards too
+			c.musters = slices.DeleteFunc(c.musters, func(m *muster) bool { return !m.ordered && (m.asks > 1 || m.rate == 0) }) // this one asks its missing shards too
 			c.startMuster(&op.Settle{})
 		}
 		c.head.Due = next

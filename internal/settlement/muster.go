@@ -20,13 +20,16 @@ const (
 	musterGap      = 2500 * time.Millisecond
 	musterAnswerBy = 10 * time.Second
 	musterLife     = 5 * time.Minute
+	// priceRetry is how often a muster that waits for the market's rate looks again.
+	priceRetry = time.Second
 )
 
 // muster finds the members for one order to settle. It is not stored: if the leader changes, the
 // caller repeats its request, and the next leader repeats the timer's.
 type muster struct {
-	id     uint64
-	key    string
+	id  uint64
+	key string
+	// rate is zero until the market's is known, and nobody is asked before that.
 	rate   ln.FeeRate
 	budget ln.Sat
 	// ordered is false for the timer's.
@@ -66,9 +69,17 @@ func (c *Coordinator) startMuster(r *op.Settle) {
 		shards[i] = i
 	}
 	c.musters = append(c.musters, &muster{
-		id: c.Env.Rand().Uint64(), key: r.Key, rate: max(cmp.Or(r.FeeRate, c.Chain.FeeRate()), ln.MinFeeRate),
+		id: c.Env.Rand().Uint64(), key: r.Key, rate: c.rateFor(r.FeeRate),
 		budget: cmp.Or(r.FeeBudget, c.Fees.Budget), began: now, next: now.Add(musterGrace), missing: shards, ids: []uint64{},
 	})
+}
+
+// rateFor returns zero if no rate is named and the market's is unknown.
+func (c *Coordinator) rateFor(named ln.FeeRate) ln.FeeRate {
+	if named == 0 && c.Unpriced() {
+		return 0
+	}
+	return max(cmp.Or(named, c.Chain.FeeRate()), ln.MinFeeRate)
 }
 
 // Mustered takes a shard's answer to a muster.
@@ -83,6 +94,12 @@ func (c *Coordinator) Mustered(answer *letters.Mustered) {
 func (c *Coordinator) tickMusters() (wake time.Time) {
 	now := c.Env.Now()
 	c.musters = slices.DeleteFunc(c.musters, func(m *muster) bool {
+		if m.rate == 0 {
+			if m.rate, m.began = c.rateFor(0), now; m.rate == 0 {
+				wake = group.Sooner(wake, now.Add(priceRetry))
+				return false
+			}
+		}
 		due, age := !now.Before(m.next), now.Sub(m.began)
 		over := m.asks > 0 && (len(m.missing) == 0 || age >= musterLife)
 		if over || due && m.asks > 0 {

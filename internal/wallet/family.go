@@ -60,7 +60,7 @@ func (w *Wallet) change() []*coin {
 	var change []*coin
 	doubtful := map[chainhash.Hash]bool{}
 	for _, p := range w.published {
-		doubtful[p.id] = p.Own == nil || p.Fate.ConflictAt != 0 || w.sweepsOut(p) && p.unmined() || slices.ContainsFunc(p.tx.TxIn, func(in *wire.TxIn) bool {
+		doubtful[p.id] = p.Own == nil || p.Fate.ConflictAt != 0 || w.sweepsOut(p) && p.unmined() || w.unfunded(p) || slices.ContainsFunc(p.tx.TxIn, func(in *wire.TxIn) bool {
 			return spenders[in.PreviousOutPoint] > 1 || doubtful[in.PreviousOutPoint.Hash]
 		})
 		if doubtful[p.id] {

@@ -50,12 +50,14 @@ func storedPublished(value []byte) *published {
 	return p
 }
 
+func byOrder(a, b *published) int { return cmp.Compare(a.Order, b.Order) }
+
 func (w *Wallet) loadPublished() {
 	w.env.Scan([]byte(publishedPrefix), nil, func(_, value []byte) bool {
 		w.add(storedPublished(value))
 		return true
 	})
-	slices.SortFunc(w.published, func(a, b *published) int { return cmp.Compare(a.Order, b.Order) })
+	slices.SortFunc(w.published, byOrder)
 	for _, p := range w.published {
 		w.recognise(p)
 	}
@@ -104,14 +106,29 @@ func (w *Wallet) publish(p *published, tx *wire.MsgTx) {
 		if old.Close != nil { // each connection signs it again
 			p.Since, p.Close = old.Since, old.Close
 		}
+		if !w.contested(old) { // a listing in pages goes by its place
+			p.Order = old.Order
+		}
 		w.drop(p.id)
 	}
 	w.building = slices.DeleteFunc(w.building, func(built *published) bool { return built.id == p.id })
 	w.add(p)
+	slices.SortStableFunc(w.published, byOrder)
 	w.savePublished(p)
 	if p.Fate == (chain.Fate{}) {
 		w.broadcast(p)
 	}
+}
+
+// contested reports whether a later transaction shares an input with p.
+func (w *Wallet) contested(p *published) bool {
+	inputs := map[wire.OutPoint]bool{}
+	for _, in := range p.tx.TxIn {
+		inputs[in.PreviousOutPoint] = true
+	}
+	return slices.ContainsFunc(w.published, func(other *published) bool {
+		return other.Order > p.Order && slices.ContainsFunc(other.tx.TxIn, func(in *wire.TxIn) bool { return inputs[in.PreviousOutPoint] })
+	})
 }
 
 // Forget stops broadcasting a transaction, and frees the unreserved coins that it spends. It is for
@@ -227,7 +244,7 @@ func (w *Wallet) live() []*published {
 }
 
 // expected is live without the descendants of superseded transactions. Those are still broadcast, since
-// the mempool may have kept their parents, but their money is in the replacement too.
+// the mempool may have kept their parents, but their money is in the replacement too. Nor has it the unfunded.
 func (w *Wallet) expected() []*published {
 	live := w.live()
 	superseded := map[chainhash.Hash]bool{}
@@ -235,7 +252,7 @@ func (w *Wallet) expected() []*published {
 		superseded[p.id] = p.Fate.ConfirmedAt == 0 && !slices.Contains(live, p)
 	}
 	return slices.DeleteFunc(live, func(p *published) bool {
-		superseded[p.id] = slices.ContainsFunc(p.tx.TxIn, func(in *wire.TxIn) bool { return superseded[in.PreviousOutPoint.Hash] })
+		superseded[p.id] = w.unfunded(p) || slices.ContainsFunc(p.tx.TxIn, func(in *wire.TxIn) bool { return superseded[in.PreviousOutPoint.Hash] })
 		return superseded[p.id]
 	})
 }

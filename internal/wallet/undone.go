@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/btcsuite/btcd/wire/v2"
+
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/codec"
 )
@@ -66,6 +68,15 @@ func (w *Wallet) revive(from int32) (changed bool) {
 		w.savePublished(p)
 	}
 	return true
+}
+
+// unfunded reports whether p spends a coin that a reorg has taken, and that nothing of ours makes again.
+func (w *Wallet) unfunded(p *published) bool {
+	return slices.ContainsFunc(p.tx.TxIn, func(in *wire.TxIn) bool {
+		c := w.coins[in.PreviousOutPoint]
+		taken := c != nil && c.Height == 0 || c == nil && p.Own != nil // its record lasts only keepDepth
+		return taken && w.find(in.PreviousOutPoint.Hash) == nil
+	})
 }
 
 // pruneMined drops the copies from below a height.

@@ -54,3 +54,26 @@ func TestAnUndoneWithdrawalWhoseDepositIsGoneFreesItsOtherCoin(t *testing.T) {
 	r.mine(giveUpAfter + 2)
 	r.shows(100_000, 0, 0)
 }
+
+func TestTheChangeOfADepositThatIsGoneIsNoMoney(t *testing.T) {
+	for _, depth := range []int{0, chain.FinalDepth} {
+		r := funded(t, 100_000)
+		theirs := r.foreignCoin()
+		deposit := chaintest.Spend(theirs, 90_000)
+		deposit.TxOut[0].PkScript = r.address()
+		r.chain.Source().Broadcast(deposit, func(err error) { require.NoError(t, err) })
+		r.mine(chain.FinalDepth)
+		require.IsType(t, &op.Withdrawn{}, r.group.Ask(&op.Withdraw{Key: "k", Script: chaintest.Anyone, Amount: 150_000}))
+		r.mine(depth)
+		r.reorg(chain.FinalDepth+depth, chaintest.Spend(theirs, 80_000))
+		for _, blocks := range []int{chain.FinalDepth, 2 * keepDepth} {
+			r.mine(blocks)
+			r.pay(1000) // which prunes
+			r.mine(chain.FinalDepth)
+			require.Zero(t, r.view().Pending)
+			refusal := r.group.Ask(&op.Withdraw{Key: "more", Script: chaintest.Anyone, Amount: 20_000})
+			require.IsType(t, &op.Error{}, refusal)
+			require.Equal(t, op.InsufficientFunds, refusal.(*op.Error).Code)
+		}
+	}
+}
