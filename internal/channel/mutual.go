@@ -231,6 +231,10 @@ func (n *mutualClose) receiveClosingSigned(m *lnwire.ClosingSigned) error {
 	if n.phase == feeAgreed {
 		return nil
 	}
+	// Core Lightning does not wait for us to repeat our shutdown, so this can come in the Step that re-establishes.
+	if n.shutdown == byPeer && n.c.Closing.sealed() {
+		n.c.advanceClosing()
+	}
 	if !n.ready() {
 		return errors.New("closing_signed before the channel is empty")
 	}

@@ -1,0 +1,40 @@
+package channel_test
+
+import (
+	"slices"
+	"testing"
+
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
+)
+
+// Core Lightning remembers our shutdown from the last connection, and a busy node reads all that it says in one Step.
+func TestAClosingOfferMayComeBeforeOurShutdownIsRepeated(t *testing.T) {
+	w := rig.New(t, 1)
+	hub, peer := w.Node("hub", rig.Options{Hub: true}), w.Node("peer", rig.Options{})
+	w.Fund([]*rig.Node{hub, peer}, 2*rig.Coin)
+	theirs := w.Open(peer, 1_000_000, 400_000_000, hub)[0]
+	var said []lnwire.Message
+	theirs.Out.Rewrite = func(m lnwire.Message) []lnwire.Message {
+		if m.Type() == lnwire.TypeShutdown || m.Type() == lnwire.TypeClosingSigned {
+			said = append(said, m)
+			return nil
+		}
+		return []lnwire.Message{m}
+	}
+	theirs.Far.Call(&op.Close{Channel: theirs.Far.Alias})
+	w.Run()
+	rig.Equal(w, "lost messages", len(said), 2)
+
+	theirs.Wire.Reconnect()
+	theirs.Out.Rewrite = func(m lnwire.Message) []lnwire.Message {
+		if m.Type() == lnwire.TypeChannelReestablish {
+			return slices.Concat([]lnwire.Message{m}, said)
+		}
+		return nil
+	}
+	w.Run()
+	w.Must(theirs.Wire.Up(), "the connection lasts")
+	rig.Equal(w, "closing transactions", len(w.Chain.Mempool()), 1)
+}
