@@ -76,8 +76,10 @@ func (e *Env) closeRoom(rate ln.FeeRate) int {
 // parkedRoom is closeRoom for a revoked commitment, which may pay any rate.
 func (e *Env) parkedRoom() int { return e.closeRoom(ln.MinFeeRate) }
 
-// lackRoom is one side's share of closeRoom.
-func (c *Channel) lackRoom(rate ln.FeeRate) int { return c.env.closeRoom(rate) / 2 }
+// lackRoom is what our own outputs leave of closeRoom. They may date from a cheaper day.
+func (c *Channel) lackRoom(rate ln.FeeRate) int {
+	return max(1, c.env.closeRoom(rate)-c.outputs().ours)
+}
 
 // feeRoom is how many outputs keep to the limit on fees at a rate.
 func (c *Channel) feeRoom(rate ln.FeeRate) int {
@@ -153,7 +155,7 @@ func (c *Channel) dueAllowance() uint16 {
 	if c.Opener { // we pay for both sides' outputs, and ours may date from a lower rate
 		room = max(1, min(room/2, room-c.outputs().ours))
 	}
-	return uint16(min(room, c.lackRoom(c.lowestRate()), maxHTLCs))
+	return uint16(min(room, c.env.closeRoom(c.lowestRate())/2, c.lackRoom(c.lowestRate()), maxHTLCs))
 }
 
 // nextAllowance leaves an eighth for small moves of the market, and rises only by much.

@@ -167,3 +167,14 @@ func TestASteadyMarketClosesNoChannelOfAPhoneWithNoCoin(t *testing.T) {
 	pass(w, 3)
 	w.Must(closeIsMined(w, hub.Far), "a rise closes it in time", hub.Far.View())
 }
+
+func TestAPhoneWithNoCoinClosesEarlyIfItsCommitmentHasNoMargin(t *testing.T) {
+	t.Parallel()
+	w, hub := coinlessPhone(t)
+	paid := holdMany(w, hub, 1, 800_000)[0]
+	vanish(hub)
+	w.Chain.SetFeeRate(hub.Far.View().CommitFeeRate)
+	paid.Settle()
+	pass(w, 8)
+	w.Must(closeIsMined(w, hub.Far), "it closes before the least rise", hub.Far.View())
+}

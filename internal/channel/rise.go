@@ -50,7 +50,7 @@ func (c *Channel) closeOutgrown() bool {
 // closeSaves reports whether the HTLCs that may be ours, and are worth claiming, come to more than a sum.
 func (c *Channel) closeSaves(sum ln.Sat) bool {
 	saved := func(h *commitments.HTLC) bool {
-		return c.letIn(h) && c.claimable(h.Amount) && (h.Incoming || h.Preimage == nil)
+		return c.letIn(h) && c.claimable(h.Amount) && c.hasDeadline(h.Incoming) && (h.Incoming || h.Preimage == nil)
 	}
 	return c.exposure(saved).staked > sum.Msat()
 }
@@ -73,26 +73,24 @@ func (c *Channel) bloated() bool {
 func (c *Channel) lasted(since, blocks int32) bool { return since != 0 && c.env.Height >= since+blocks }
 
 // lapsedAllowance is what is left of one that the market has outgrown.
-func (c *Channel) lapsedAllowance() int { return max(2*c.lackRoom(c.lowestRate()), fewOutputs) }
+func (c *Channel) lapsedAllowance() int { return max(c.lackRoom(c.lowestRate()), fewOutputs) }
 
 // overLapsedAllowance judges the peer's newest HTLC.
 func (c *Channel) overLapsedAllowance() bool {
 	return c.lasted(c.Rise.Outgrown, lapseBlocks) && c.outputs().theirs > c.lapsedAllowance() && c.muchAtStake()
 }
 
-// bloatedTooLong reports whether a node that forwards must close while it still can. The peer may hold the other end of a
-// forward too, and settle it when that is too late.
-func (c *Channel) bloatedTooLong() bool {
-	return !c.env.unreserved() && c.lasted(c.Rise.Bloated, slipGrace)
-}
+// bloatedTooLong reports whether we must close while we still can. The peer may hold the other end of a
+// forward too, and settle it when that is too late. So may an app with a payment that it holds.
+func (c *Channel) bloatedTooLong() bool { return c.lasted(c.Rise.Bloated, slipGrace) }
 
 // risesPast reports whether a node that keeps a reserve would lose an HTLC to the market by waiting for its last blocks.
 func (c *Channel) risesPast(h *commitments.HTLC) bool {
-	return c.bloatedTooLong() || !c.env.unreserved() && h.Preimage != nil && c.slipping(h)
+	return !c.env.unreserved() && (c.bloatedTooLong() || h.Preimage != nil && c.slipping(h))
 }
 
 func (c *Channel) bloatedAlarm() string {
-	if c.Stage != active || c.env.unreserved() || c.Rise.Bloated == 0 {
+	if c.Stage != active || c.Rise.Bloated == 0 {
 		return ""
 	}
 	return fmt.Sprintf("%s; it closes at height %d unless they end or fees fall", outgrownReason, c.Rise.Bloated+slipGrace)

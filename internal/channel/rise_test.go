@@ -148,8 +148,35 @@ func TestHTLCsThatAreNeverSignedKeepNoAllowanceFromLapsing(t *testing.T) {
 	w.Must(!robs(w, cheat, paid), "the payment can be enforced", hub.View())
 }
 
-func TestAPhoneWithACoinPaysForItsEarlyClose(t *testing.T) {
+func TestAPhoneWithACoinPaysForItsEarlyClose(t *testing.T) { phoneOutrunsARise(t, true) }
+
+func TestAPhoneThatHoldsAPaymentClosesBeforeARisePricesThatOut(t *testing.T) {
+	phoneOutrunsARise(t, false)
+}
+
+func TestOpenBugARestartedPhoneHoldsAPaymentThroughARise(t *testing.T) {
 	t.Parallel()
+	w, phone, paid := bloatedPhone(t)
+	phone.SetAlone(true)
+	phone.Crash()
+	climb(w, 15, 100)
+	safe := closeIsMined(w, phone) || rig.Ask[op.Invoice](phone.Node, &op.GetInvoice{Hash: paid.Preimage.Hash()}).Status != op.InvoiceHeld
+	openbugs.Expect(t, "ploys-2", safe, "a held payment is cancelled or can be enforced")
+}
+
+func phoneOutrunsARise(t *testing.T, settled bool) {
+	t.Parallel()
+	w, phone, paid := bloatedPhone(t)
+	if settled {
+		paid.Settle()
+	}
+	climb(w, 15, 100)
+	closedEarly(w, phone)
+}
+
+// bloatedPhone has a phone with coins hold a payment of a silent peer's, beside many cheap outputs.
+func bloatedPhone(t *testing.T) (*rig.World, *rig.End, *rig.Payment) {
+	t.Helper()
 	w := rig.New(t, 1)
 	phone := w.Node("phone", rig.Options{})
 	node := w.Node("cheat", rig.Options{Features: lnwire.Offered().Without(lnwire.PrepaidClaims), AnchorReserve: 400_000})
@@ -160,9 +187,7 @@ func TestAPhoneWithACoinPaysForItsEarlyClose(t *testing.T) {
 	paid := holdMany(w, cheat, 1, 380_000)[0]
 	rig.Equal(w, "small payments", len(holdMany(w, cheat, 120, 600)), 120)
 	vanish(cheat)
-	paid.Settle()
-	climb(w, 15, 100)
-	closedEarly(w, cheat.Far)
+	return w, cheat.Far, paid
 }
 
 // Half of the payment would not pay for the splice. The cheat could take part in settlements, but this is none.
@@ -177,4 +202,29 @@ func TestAHubPaysAtOnceForAMembersStandardSplice(t *testing.T) {
 	vanish(cheat)
 	climb(w, 5, 60)
 	closedEarly(w, cheat.Far)
+}
+
+// The hub's outputs date from a cheap day, and nearly fill a close at 60 sat/vB.
+func TestThePeersAllowanceLeavesRoomForOurOlderOutputs(t *testing.T) {
+	for _, answers := range []bool{true, false} {
+		t.Run(fmt.Sprint(answers), func(t *testing.T) {
+			t.Parallel()
+			w, cheat := cheapPair(t, lnwire.Offered(), true)
+			hub := cheat.Far
+			rig.Equal(w, "small payments", len(holdMany(w, hub, 56, 600)), 56)
+			holdMany(w, cheat, 1, 800_000)
+			if !answers {
+				rig.Replace(cheat.Out, func(*lnwire.AllowanceAck) []lnwire.Message { return nil })
+			}
+			moveMarket(w, 60)
+			pass(w, 3)
+			for range 60 {
+				hub.Out.HoldAt(lnwire.TypeUpdateFailHTLC)
+				cheat.Hold(hub, 600_000)
+				w.Run()
+			}
+			fee := childFee(w, hub)
+			w.Must(fee <= 200_000, "the close takes 200,000 sat at most", fee)
+		})
+	}
 }

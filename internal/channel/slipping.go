@@ -52,9 +52,10 @@ func (c *Channel) slipping(h *commitments.HTLC) bool {
 }
 
 // nearlyOutrun reports whether a close that has to pay its own way still does, and would not after a rise of a third.
-// A small channel never has that margin, so the market must have begun to rise.
+// A small channel never has that margin, so the market must have begun to rise, or have taken half of what there is.
 func (c *Channel) nearlyOutrun() bool {
-	if c.Rise.From == 0 || 16*c.env.market() <= 17*c.Rise.From || c.commits.HeldRate() < c.env.market() || c.backed() {
+	rising := 16*c.env.market() > 17*c.Rise.From || 2*c.env.market() >= c.Rise.From+c.commits.HeldRate()
+	if c.Rise.From == 0 || !rising || c.commits.HeldRate() < c.env.market() || c.backed() {
 		return false
 	}
 	soon := 4 * c.env.market() / 3
