@@ -183,7 +183,7 @@ func bloatedPhone(t *testing.T) (*rig.World, *rig.End, *rig.Payment) {
 	w.Fund([]*rig.Node{phone, node}, rig.Coin, 4*rig.Coin)
 	w.Chain.SetFeeRate(ln.MinFeeRate)
 	phone.Features, w.Burst = node.Features, true
-	cheat := w.Open(node, 16_000_000, 0, phone)[0]
+	cheat := w.Open(node, 16_000_000, 50_000_000, phone)[0] // with nothing to forfeit, it would not wait for its peer
 	paid := holdMany(w, cheat, 1, 380_000)[0]
 	rig.Equal(w, "small payments", len(holdMany(w, cheat, 120, 600)), 120)
 	vanish(cheat)
