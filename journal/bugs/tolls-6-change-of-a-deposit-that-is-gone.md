@@ -12,4 +12,4 @@
 
 **Left.** The record of such a coin lasts 144 blocks. After that the wallet can tell only for transactions that it built from its own coins alone, so a splice's change counts again until it is given up.
 
-**Test.** `TestTheChangeOfADepositThatIsGoneIsNoMoney`.
+**Tests.** `TestTheChangeOfADepositThatIsGoneIsNoMoney`, and for what is left `TestOpenBugASharedTransactionCountsADepositThatIsLongGone`.
