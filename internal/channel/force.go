@@ -212,8 +212,16 @@ func (r *resolver) receive(m lnwire.Message) {
 	case *lnwire.ChannelReestablish:
 		err := r.c.checkNumbers(m)
 		r.c.weigh(err)
-		r.remind(m, err)
+		r.hear(m, err)
 	}
+}
+
+// hear takes the peer's numbers and what checkNumbers made of them, in case either disk is old.
+func (r *resolver) hear(m *lnwire.ChannelReestablish, err error) {
+	if errors.Is(err, errBehind) || errors.Is(err, errUnsigned) {
+		r.closer.NameNewer(m.MyCurrentPoint)
+	}
+	r.remind(m, err)
 }
 
 // weigh notes what the result of checkNumbers says about our disk.

@@ -152,7 +152,7 @@ func (c *Channel) receiveReestablish(m *lnwire.ChannelReestablish) error {
 			c.failIfFunded(err.Error())
 		}
 		if c.resolver != nil {
-			c.resolver.remind(m, err)
+			c.resolver.hear(m, err)
 		}
 		return nil
 	}

@@ -109,6 +109,13 @@ func (c *Closer) Behind() bool { return c.state.Behind }
 // MarkBehind stops us from ever publishing our commitment.
 func (c *Closer) MarkBehind() { c.state.Behind = true }
 
+// NameNewer takes the peer's word for the point of a commitment that the snapshot lacks. A false one matches no script.
+func (c *Closer) NameNewer(point curve.Point) {
+	if curve.Valid(point) {
+		c.state.NewerPoint = point
+	}
+}
+
 // Back lets our child pay what an unconfirmed splice lacks.
 func (c *Closer) Back(splice chainhash.Hash) {
 	if !slices.Contains(c.state.Backs, splice) {

@@ -6,7 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/books"
+	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -35,4 +38,78 @@ func (w *town) hubIsShort(p *rig.Payment) bool {
 	w.Mine(320)
 	require.Equal(w.t, op.InvoicePaid, invoiceOf(w.payee, p).Status)
 	return w.worth(w.hub) < w.opening[w.hub]-stake/2
+}
+
+func TestARestoredHubCollectsAForwardFromItsPayersNewerCommitment(t *testing.T) {
+	t.Parallel()
+	for name, settle := range map[string]func(*town, *rig.Payment, rig.Disk){
+		"the payee settles first": func(w *town, p *rig.Payment, old rig.Disk) {
+			w.settlesUnheard(p, old)
+			w.Heal()
+		},
+		"it settles after the closes": func(w *town, p *rig.Payment, old rig.Disk) {
+			w.hub.RestoreCopy(old)
+			w.Heal()
+			w.Mine(5)
+			p.Settle()
+		},
+		"the hub restarts before the close is mined": func(w *town, p *rig.Payment, old rig.Disk) {
+			w.settlesUnheard(p, old)
+			w.Heal()
+			w.hub.Crash()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w, p, old := movedSinceACopy(t)
+			settle(w, p, old)
+			require.False(t, w.hubIsShort(p))
+			require.Equal(t, op.PaymentSucceeded, w.status(w.payer, p))
+			w.balance(gains{payer: -stake, payee: stake})
+			require.Zero(t, w.exported(w.payer.Far)[books.Loss])
+		})
+	}
+}
+
+func TestARestoredHubLeavesACancelledForwardToItsPayer(t *testing.T) {
+	t.Parallel()
+	w, p, old := movedSinceACopy(t)
+	w.hub.RestoreCopy(old)
+	p.Cancel()
+	w.Heal()
+	w.Mine(320)
+	require.Equal(t, op.PaymentFailed, w.status(w.payer, p))
+	require.InDelta(t, int64(w.opening[w.payer.Node]), int64(w.worth(w.payer.Node)+w.payer.View().Recovering), float64(feeSlack))
+	require.Zero(t, w.payer.Far.View().Recovering, "the output of the payer's timeout is not the hub's")
+}
+
+func TestARestoredHubThatMissesItsClaimOnANewerCommitmentBooksALoss(t *testing.T) {
+	t.Parallel()
+	w, p, old := movedSinceACopy(t)
+	w.hub.RestoreCopy(old)
+	w.Heal()
+	w.Mine(5)
+	w.hub.Stop()
+	p.Settle()
+	w.Mine(320)
+	w.Heal()
+	require.True(t, w.hubIsShort(p))
+	require.InDelta(t, int64(-stake.Msat()), int64(w.exported(w.payer.Far)[books.Loss]), float64(feeSlack.Msat()))
+}
+
+func TestAFalsePointCostsARestoredHubNoBalance(t *testing.T) {
+	t.Parallel()
+	for name, point := range map[string]curve.Point{"another": curve.Public(curve.Scalar{31: 1}), "off the curve": {0: 9}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w, p, old := movedSinceACopy(t)
+			w.settlesUnheard(p, old)
+			rig.Edit(w.payer.Out, func(m *lnwire.ChannelReestablish) { m.MyCurrentPoint = point })
+			w.payer.Wire.Connect()
+			w.payee.Wire.Connect()
+			w.Run()
+			w.Mine(320)
+			require.InDelta(t, int64(w.opening[w.hub]-stake), int64(w.worth(w.hub)), float64(feeSlack))
+		})
+	}
 }

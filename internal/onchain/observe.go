@@ -96,10 +96,10 @@ func (c *Closer) spent(o *output, tx *chain.Tx, height int32) {
 	// However many HTLC transactions were merged, SIGHASH_SINGLE keeps each output beside its input.
 	var next role
 	var delay uint16
-	switch c.state.Close.Kind {
-	case Ours, Unknown:
+	switch closed := &c.state.Close; {
+	case closed.Kind == Ours || closed.Kind == Unknown && !closed.Named:
 		next, delay = roleOurDelayed, c.snap.Us.Delay
-	case Revoked:
+	case closed.Kind == Revoked:
 		next, delay = roleTheirDelayed, c.snap.Them.Delay
 	default:
 		return

@@ -107,6 +107,9 @@ func (t *turn) closedWith(index int) bool {
 	if closed.Kind == Ours {
 		return slices.Contains(t.snap.Ours.HTLCs, index)
 	}
+	if closed.Named {
+		return slices.ContainsFunc(t.state.Outputs, func(o output) bool { return o.Role == roleHTLC && o.HTLC == index })
+	}
 	return closed.Kind == Theirs && slices.ContainsFunc(t.snap.Theirs, func(c Commitment) bool {
 		return c.Number == closed.Number && slices.Contains(c.HTLCs, index)
 	})

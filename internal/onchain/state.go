@@ -25,7 +25,7 @@ const (
 	Theirs
 	// Revoked is a commitment that the peer had promised not to publish.
 	Revoked
-	// Unknown is a commitment that the snapshot lacks. Our balance is recovered, but no HTLC.
+	// Unknown is a commitment that the snapshot lacks. Our balance is recovered, and received HTLCs if it is Named.
 	Unknown
 	// Lost is a splice that the snapshot lacks. The channel lives on where we cannot follow it, so
 	// we sweep whatever any commitment, this peer's or our own, pays us, and never finish.
@@ -70,6 +70,8 @@ type state struct {
 	Kept   htlcSet             `cbor:",omitempty"`
 	// Shown has the preimages in spends of a commitment that the snapshot lacks, for HTLCs that are added later.
 	Shown []ln.Preimage `cbor:",omitempty"`
+	// NewerPoint is the peer's word for the per-commitment point of its commitment, if the snapshot lacks that.
+	NewerPoint curve.Point `cbor:",omitzero"`
 	// Owing is what has yet to be reported as Result.Owed.
 	Owing []uint64 `cbor:",omitempty"`
 	// Forfeited has the offered HTLCs reported as that.
@@ -98,10 +100,12 @@ type closing struct {
 	TxID    chainhash.Hash
 	Height  int32
 	Funding int
-	// These describe a commitment. Of an Unknown one, Point and Keys are as if it were ours.
+	// These describe a commitment. Of an Unknown one, Point and Keys are as if it were ours, unless it is Named.
 	Number uint64
 	Point  curve.Point
 	Keys   bolt3.Keys
+	// Named says that an Unknown one is the peer's, and that NewerPoint has shown a received HTLC in it.
+	Named bool `cbor:",omitzero"`
 	// Search lasts while a Revoked one has outputs that the Past may yet explain.
 	Search *search `cbor:",omitempty"`
 }
