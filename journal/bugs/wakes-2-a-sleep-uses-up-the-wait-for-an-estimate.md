@@ -6,6 +6,8 @@ Rank 2. **Found by** the model that tested stops and restores. If the last reque
 
 **Wrong guess.** I had thought of this, and trusted the monotonic clock to stand still. It does when the device sleeps, but not when only the app is suspended.
 
-**Fix** (`chain/fees.go`). The minute begins again at each wake. That costs nothing more.
+**Fix** (`chain/fees.go`). The minute begins again at each wake.
+
+**Cost.** By reading, a phone that never runs for a minute, behind a proxy that bars the call, must name its rates.
 
 **Test.** `TestAnEstimateThatGoesAstrayAtAWakeLeavesTheRateUnknown` has that case, which fails without it. The finder's script passes, with its control.
