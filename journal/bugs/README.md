@@ -31,6 +31,12 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [apps-9](apps-9-short-runs-reread.md) | a wallet with short runs reads the same blocks for ever |
 | [apps-10](apps-10-bump-takes-a-splices-money.md) | an unasked bump spends what a queued splice-in keeps |
 | [apps-11](apps-11-offline-start-guesses-the-fee.md) | an offline `Start` forgets the market, and prices at 10 sat/vB as if it knew |
+| [census-1](census-1-an-open-row-leaves-its-period.md) | an `open` row moves out of a finished period |
+| [census-2](census-2-an-expired-invoice-answers-another-amount.md) | once its invoice has expired, a key says `succeeded` to another amount |
+| [census-3](census-3-unneeded-while-a-standard-splice-waits.md) | `WaitUnneeded` returns while a standard splice waits for the app |
+| [census-4](census-4-a-close-is-called-a-deposit.md) | while a shard is behind the wallet, the export invents deposits and still reconciles |
+| [census-5](census-5-mined-between-pages.md) | `ListTransactions` omits a transaction that is mined between two pages |
+| [census-6](census-6-warning-of-a-repeat.md) | a repeated `CreateInvoice` warns of an invoice that it does not return |
 | [clients-2](clients-2-waits-skip-a-closing-channel.md) | `Leave` and `WaitUnneeded` return at once on a closing channel |
 | [clients-3](clients-3-started-twice.md) | a second `phone.Start` by another path is let in |
 | [clients-4](clients-4-unneeded-before-the-hub-has-it.md) | `WaitUnneeded` returns though the hub never got the request |
@@ -82,11 +88,18 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [edges-8](edges-8-lnd-closes-to-an-older-address.md) | lnd's close to a P2SH address stops the channel |
 | [edges-9](edges-9-lnd-after-a-reorg-of-its-opening.md) | after a reorg of one block under the hub's opening, lnd cannot pay over the channel |
 | [edges-12](edges-12-core-lightning-locks-at-one-block.md) | a reorg of one block that swaps a splice for its replacement has Core Lightning fail the channel |
+| [exposure-1](exposure-1-the-bound-leaves-out-a-closes-base.md) | the bound of 200,000 sat leaves out the commitment's own weight, and its child's |
+| [exposure-2, ruses-5](exposure-2-a-restart-puts-off-an-early-close.md) | a restart puts off the close that a rise in fees calls for |
 | [faults-1](faults-1-a-copy-refunds-a-forward-not-yet-locked-in.md) | a restored hub refunds a forward that was not yet locked in when the copy was made |
 | [faults-2](faults-2-a-quick-rollback-refunds-a-parked-forward.md) | a quick rollback refunds a parked forward, though the payee has proved the disk old |
 | [faults-3](faults-3-a-doubted-forward-wakes-nobody.md) | after a plain restart, a doubted forward holds the payer's money and wakes nobody |
 | [faults-4](faults-4-thawed-machine-backdates.md) | a machine that thaws makes invoices that have already expired |
 | [faults-5](faults-5-one-error-ends-the-look.md) | one error ends the look into the mempool, and a restored phone forfeits its balance |
+| [feints-1](feints-1-unsigned-htlcs-keep-an-allowance.md) | HTLCs that are never signed keep a cheap day's allowance through any rise |
+| [feints-2](feints-2-a-phone-with-no-network-cannot-export.md) | a phone that starts with no network cannot export |
+| [feints-3](feints-3-a-steady-market-closes-a-phone.md) | a steady market closes the small channel of a phone whose hub is away for an hour |
+| [feints-4](feints-4-a-phones-early-close-is-not-paid-for.md) | a phone that has coins closes early, and does not pay for it |
+| [feints-5](feints-5-a-members-standard-splice-is-not-raced.md) | a hub does not pay at once for the standard splice of a peer that offers settlements |
 | [field-1](field-1-yesterdays-fee.md) | a woken phone claims at the rate of the day that it fell asleep |
 | [field-2](field-2-slow-block-never-arrives.md) | a block that takes over 30 s to download is never read |
 | [field-3](field-3-a-dear-commitment-stays.md) | after a spike an idle channel keeps its dear commitment for good |
@@ -99,6 +112,11 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [field-10](field-10-smaller-ones.md) | an invoice that can never be paid says "yet", dust stops a sweep and silences an alert, and a funding has no fee limit |
 | [flakes-1](flakes-1-a-host-is-lost-before-the-hub-is-back.md) | a test takes a host away before the hub is back from a blackout |
 | [flakes-2](flakes-2-the-wait-for-a-step-starves-it.md) | the lab's wait for a step starves the step, and runs through a blackout |
+| [flakes-3](flakes-3-core-lightning-is-not-dialled-again.md) | tests with Core Lightning wait for a link that nobody dials again |
+| [flakes-4](flakes-4-an-election-discards-a-long-record.md) | an election discards a record that is still on its way |
+| [grafts-1, grafts-2](grafts-1-an-orderly-stop-leaves-payments-waiting.md) | a lone hub's orderly stop leaves first payments, and those that are arriving, to wait for their payees |
+| [grafts-3](grafts-3-one-payer-keeps-all-out.md) | one payer keeps all new users out of a hub with a small wallet |
+| [grafts-4](grafts-4-closed-unpaid-channels-still-count.md) | closed unpaid channels keep new users out for 100 more blocks |
 | [guile-2](guile-2-a-bloated-revoked-commitment.md) | a payer parks a bloated revoked commitment, and takes back a forward |
 | [guile-3](guile-3-a-cheap-unrevoked-commitment.md) | a peer robs a phone with a cheap commitment that it has not revoked |
 | [guile-4](guile-4-each-side-gets-the-whole-limit.md) | the peer's outputs and ours each get the whole limit on fees |
@@ -113,7 +131,19 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [hazards-2](hazards-2-a-phone-with-a-coin-in-a-spike.md) | a phone with a coin cannot receive in a spike, and is told nothing true |
 | [heirs-1](heirs-1-a-dead-start-launders-an-old-disk.md) | a start that dies makes a rolled-back disk pass for intact |
 | [heirs-2](heirs-2-restored-founders-become-a-second-hub.md) | drained founders that are restored become a second hub |
+| [hint-1](hint-1-an-invoice-just-after-a-first-payment.md) | an invoice that is made just after a first payment can never be paid |
 | [interop](interop-lnds-node-key.md) | A test with lnd fails now and then with `no_route` |
+| [joints-1](joints-1-a-recall-stops-the-channel.md) | a phone that signed first recalls its coin, and its channel then carries nothing |
+| [joints-2](joints-2-a-splice-in-withdrawn-at-its-quote.md) | a withdrawn splice-in whose limit was its quote is never replaced, if its end has no balance |
+| [joints-3](joints-3-a-replacement-under-the-least-size.md) | `accept.min_channel_sat` refuses the replacement of a withdrawn splice |
+| [joints-4](joints-4-a-splice-with-no-commitment.md) | an old disk locks a splice on which it has no commitment |
+| [joints-5](joints-5-a-cancelled-splice-is-still-pending.md) | a cancelled splice-in is still `pending_in_sat`, beside its coin |
+| [joints-6](joints-6-a-suspended-phone-withdraws.md) | a phone that was suspended for a day withdraws its splice-in without trying the hub |
+| [keels-1](keels-1-an-old-tip-ends-the-search.md) | a cluster from its first directories sweeps nothing if its chain server is behind at the start |
+| [keels-2, keels-5](keels-2-honest-invoices-are-reversed.md) | invoices that an honest peer has paid become `reversed` |
+| [keels-3](keels-3-drained-founders-start-as-new.md) | drained founders start from the directories that `init` made |
+| [keels-4](keels-4-two-false-close-rows.md) | a restored hub's export has a gain that never was, and a second row that takes it back |
+| [keels-6](keels-6-a-second-hangup-kills.md) | a closed terminal's second hangup kills the node |
 | [known-1](known-1-keysend-preimage-after-a-restore.md) | after a restore, a reused keysend key sends an HTLC whose preimage the hub already knows |
 | [known-2](known-2-collected-and-taken-back.md) | a hub both collects an HTLC and takes it back, when neither a late claim nor its timeout is mined for 12 blocks |
 | [known-3](known-3-small-forward-booked-as-a-fee.md) | a forward that the hub pays for itself is booked as a close's fee |
@@ -144,6 +174,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [lab](lab-audit-after-an-unfinished-drain.md) | the audit says `wrong` after a drain that did not end |
 | [lead](lead-a-burst-freezes-lnds-balance.md) | A burst of payments from lnd leaves it a bond that only a close frees |
 | [lead](lead-a-hanging-estimate.md) | a server that hangs on its fee estimate alone holds up every block |
+| [lead](lead-a-hangup-ends-a-node-unsaid.md) | a hangup ends a node with no line in its log |
 | [lead](lead-a-lagging-server-hides-a-spend.md) | a look-up on a lagging server hides a double spend |
 | [lead](lead-a-link-that-trickles.md) | a link between machines that only trickles holds their messages for minutes |
 | [lead](lead-a-penalty-on-a-long-history.md) | a penalty on a channel with a long history stalls its shard |
@@ -214,6 +245,16 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [peer-6](peer-6-unfunded-channels-in-the-balance.md) | unfunded channels overflow the balance, and page the operator |
 | [peer-7](peer-7-warnings-fill-the-log.md) | a stranger writes 65 MB a second to the log |
 | [penalty-never-outbids-a-timeout](penalty-never-outbids-a-timeout.md) | A penalty never outbids the cheat's unmined timeout |
+| [ploys-1](ploys-1-no-margin-no-early-close.md) | an opener that pays just the market switches off a phone's early close |
+| [ploys-2](ploys-2-a-phone-holds-through-a-rise.md) | a phone that holds a payment through a slow rise loses it |
+| [ploys-3](ploys-3-both-sides-fill-the-close.md) | our outputs and the peer's allowance each fill the close |
+| [pouch-1](pouch-1-a-deep-reorg-goes-unnoticed.md) | a deep reorg goes unnoticed on a server that never saw the old branch |
+| [pouch-2](pouch-2-a-reorg-hides-a-cooperative-close.md) | after a reorg, a cooperative close is in no balance and is never bumped |
+| [pouch-3](pouch-3-a-reorg-hides-a-restored-balance.md) | after a reorg, a restored node shows nothing and has no doubt |
+| [pouch-4](pouch-4-a-settlement-is-dropped-after-two-weeks.md) | after 2,016 blocks a hub stops sending its signed settlement |
+| [pouch-5](pouch-5-a-rate-from-before-the-sleep.md) | a phone that wakes with no network withdraws at the rate of the day that it fell asleep |
+| [pouch-6](pouch-6-double-spent-settlement.md) | after a deep reorg the hub double-spends its own locked settlement |
+| [pouch-7](pouch-7-lost-parents-and-grandchildren.md) | a bump is refused as an orphan, and a beaten transaction's grandchild is counted |
 | [power-1](power-1-failed-flush-trusted-from-the-cache.md) | one failed write, a restart and a reboot, and the node never starts again |
 | [power-2](power-2-interrupted-init.md) | an interrupted `init` leaves a directory that can be neither made nor started |
 | [power-3](power-3-manifest-lost-in-a-start.md) | a power cut in a start can lose the store's manifest |
@@ -242,6 +283,8 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [raft-9](raft-9-add-waits-for-a-hung-disk.md) | `cluster add` and `cluster drain` hang while one machine's disk does |
 | [raft-10](raft-10-a-deaf-machine-is-recalled.md) | a machine that can send but not receive is recalled, and the next restart stops the hub |
 | [raft-11](raft-11-an-unused-override-lingers.md) | an override that came to nothing keeps the second machine from returning |
+| [rates-1](rates-1-closing-offer-before-our-shutdown.md) | a busy node refuses Core Lightning's closing offer after a reconnection |
+| [reader-1](reader-1-quick-blocks-starve-an-export.md) | an export never answers while empty blocks come quickly |
 | [record-4](record-4-splice-fails-if-the-phone-is-a-block-ahead.md) | a newcomer's splice fails for good if the phone reads a block first |
 | [record-7](record-7-abandoned-opening-has-no-last-event.md) | an abandoned opening has no last event |
 | [record-8](record-8-reorg-fails-a-queued-splice-in.md) | a reorg of one block fails an accepted splice-in |
@@ -255,6 +298,13 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [review-7](review-7-each-close-pays-the-settlement.md) | each close on an unmined settlement pays all its arrears again |
 | [review-8](review-8-a-dropped-feature-bit.md) | a hub that drops its feature bit gets HTLCs with no prepaid timeout |
 | [review-9](review-9-hindered-is-never-cleared.md) | two brief hindrances fail a request |
+| [ruses-1](ruses-1-an-opener-makes-the-jump-itself.md) | an opener makes the jump in fees itself, by `update_fee` |
+| [ruses-2](ruses-2-a-forfeit-hidden-in-an-htlc.md) | a payer hides its forfeit in an HTLC, and a parked commitment robs the hub again |
+| [ruses-3](ruses-3-a-held-forward-on-a-cheap-splice.md) | a held forward outlasts a slow rise on a cheap splice |
+| [ruses-4](ruses-4-a-held-pile-through-a-slow-rise.md) | many small forwards that are held through a slow rise are given up |
+| [ruses-6](ruses-6-an-early-close-is-not-paid-for.md) | the early close for a held forward is published, and never paid for |
+| [ruses-7](ruses-7-an-early-close-is-over-its-own-limit.md) | under about 450,000 sat, an early close already costs more than the hub will pay |
+| [ruses-8](ruses-8-early-closes-wait-for-coins.md) | many early closes wait for coins until the rise has passed them |
 | [seams-1](seams-1-cancelled-splice-out-stays.md) | a cancelled splice-out keeps its money if its replacement is over the fee limit |
 | [seams-2](seams-2-lnd-closes-to-dust.md) | lnd's close to a P2SH address never ends if it owns 354 to 539 sat |
 | [seams-3](seams-3-no-balance-to-clear-a-splice.md) | an end with nothing in the channel never clears its withdrawn splice-in |
@@ -296,6 +346,20 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [tally-1](tally-1-a-backup-from-before-the-upgrade.md) | a cluster restored from a backup made before the upgrade publishes a revoked commitment |
 | [tally-2](tally-2-every-failover-doubts-after-one-override.md) | after one override, every later failover holds a payment to a sleeping phone until it expires |
 | [tally-3](tally-3-a-cluster-never-finds-a-younger-channel.md) | after an override or a restore, a cluster never sweeps a channel that is younger than its records |
+| [tolls-1](tolls-1-one-failed-estimate-at-a-wake.md) | one failed estimate at a wake, and a phone pays yesterday's rate again |
+| [tolls-2](tolls-2-splices-and-closes-at-an-old-rate.md) | splices and a peer's closing offer are judged by the rate from before a sleep |
+| [tolls-3](tolls-3-a-settlement-is-skipped.md) | seconds without a chain server drop a period's settlement |
+| [tolls-4](tolls-4-a-resumed-muster-guesses-its-rate.md) | a resumed muster settles at the rate that a node starts with |
+| [tolls-5](tolls-5-a-close-is-listed-twice.md) | `ListTransactions` lists an unmined cooperative close twice |
+| [tolls-6](tolls-6-change-of-a-deposit-that-is-gone.md) | the change of a deposit that is gone counts as money |
+| [vault-1](vault-1-a-failed-first-start-forgets-the-past.md) | a first start that fails makes a restored node begin at the tip |
+| [vault-2](vault-2-a-cluster-from-init-sweeps-nothing.md) | a cluster that is restored from its directories as `init` made them has every phone close, and sweeps none |
+| [vault-3](vault-3-a-detour-that-trickles.md) | a detour whose second link trickles is never left |
+| [vault-4](vault-4-a-start-without-memory-launders-an-old-disk.md) | a start without shared memory makes a rolled-back disk pass for intact |
+| [vault-5](vault-5-a-crash-in-an-upgrade-costs-an-era.md) | a crash in an upgrade's first start costs an era |
+| [wakes-1](wakes-1-a-restored-hub-pays-for-forwards-in-flight.md) | a hub on an old disk pays alone for forwards in flight |
+| [wakes-2](wakes-2-a-sleep-uses-up-the-wait-for-an-estimate.md) | a sleep uses up the wait for an estimate |
+| [wakes-3](wakes-3-a-nap-before-a-payment.md) | a nap before a payment keeps its unbacked invoice from being reversed |
 | [wallet-1](wallet-1-each-branch-pays-for-the-parent.md) | each branch of a stuck transaction's change pays for it again |
 | [wallet-2](wallet-2-server-on-another-network.md) | a chain server that returns on another network is followed |
 | [wallet-3](wallet-3-peers-commitments-hold-every-coin.md) | peers' commitments that wait in the mempool hold every coin |
