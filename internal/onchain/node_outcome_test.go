@@ -94,6 +94,21 @@ func TestAPaymentNotWorthTakingBackIsUnknownUntilTheChainDecides(t *testing.T) {
 	}
 }
 
+func TestAPaymentWhoseOutputIsGivenUpInACheapMarketIsUnknown(t *testing.T) {
+	t.Parallel()
+	w := newTown(t)
+	hub := w.payee.Far
+	p := hub.Hold(w.payee, 576_000) // half of it pays for a claim, but is under the dust limit
+	w.Run()
+	w.Chain.SetFeeRate(ln.MinFeeRate)
+	w.hub.Stop()
+	w.forceClose(w.payee)
+	w.Mine(1400)
+	w.hub.Restart()
+	w.Mine(5)
+	require.Equal(t, op.PaymentUnknown, w.status(hub, p))
+}
+
 func TestAPaymentThatACloseGaveToTheMinersIsUnknown(t *testing.T) {
 	t.Parallel()
 	for name, byHub := range map[string]bool{"the hub closes": true, "the payer closes": false} {

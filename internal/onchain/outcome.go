@@ -91,7 +91,7 @@ func (t *turn) reportOffered(index int, o *output) {
 	switch failed := t.failed(h, o); {
 	case p.Preimage != nil || failed && (!h.Own || !t.trimmed(index, o)):
 		p.Reported = true
-	case p.Undecided || !failed && !t.hopeless(h):
+	case p.Undecided || !failed && !t.hopeless(h) && !t.givenUp(h, o):
 		return
 	case h.Own:
 		outcome.Undecided, p.Undecided = true, true
@@ -135,6 +135,15 @@ func (t *turn) hopeless(h *HTLC) bool {
 		due += patience
 	}
 	return t.reached(due) && (t.isDust(h) || !WorthClaiming(h.Amount, t.FeeRate))
+}
+
+// givenUp reports whether an HTLC is overdue, and has an output that we could spend and no longer try to.
+func (t *turn) givenUp(h *HTLC, o *output) bool {
+	if o == nil || o.SpentAt != 0 {
+		return false
+	}
+	p := t.path(o)
+	return p != nil && t.reached(max(h.deadline(), t.abandonAt(o, p)))
 }
 
 // isDust reports whether an HTLC has an output in no commitment.
