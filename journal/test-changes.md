@@ -304,12 +304,13 @@ No test had covered withdrawing the last word at a snapshot. `TestALastWordVouch
 
 ### After c4b6893
 
-Read up to b9fd56b, by a model that wrote none of them. Its own repairs, which the table names, have had no second reader.
+Read up to 50d5ebb, by a model that wrote none of them. Its own repairs, which the table names, have had no second reader.
 
 | Test | Verdict |
 | --- | --- |
 | The simulator mined more slowly before its exports | **Looser, and undone.** It hid [reader-1](bugs/reader-1-quick-blocks-starve-an-export.md), which is now fixed. An export that is told to wait is tried again for a minute, as a real node does |
 | `TestAnEndThatWasAwayItselfTriesThePeerBeforeItWithdraws` | Right for a peer that stays away: the request now fails once its coin's return is final. **The other case had gained a block too,** and has its 3 again |
+| `TestAPhoneWithACoinPaysForItsEarlyClose` | **Its phone had been given a balance,** for an open test that shares the scene. It has none again |
 | review-1's open test | Its old scene is a stricter plain test. **It had lost the check that the channel has closed,** which is back |
 | closes-4's open test, now plain | Stricter by a lower bound, and **looser on time:** it waits for the wallet's answer to the channel, so the balance may count twice for that moment of the first start. Asserted at once it passed 12 of 12 runs, but would race on a starved host |
 | `TestAHalfSignedSpliceInIsWithdrawnWithoutThePeer`, with no cancel and an early peer | That case demanded seams-7's pause. Its successor wants payments at once, either winner, and one charge. That a cancelled splice is never signed is still asserted, twice |

@@ -156,7 +156,7 @@ func TestAPhoneThatHoldsAPaymentClosesBeforeARisePricesThatOut(t *testing.T) {
 
 func TestOpenBugARestartedPhoneHoldsAPaymentThroughARise(t *testing.T) {
 	t.Parallel()
-	w, phone, paid := bloatedPhone(t)
+	w, phone, paid := bloatedPhone(t, 50_000_000) // with nothing to forfeit, it would not wait for its peer
 	phone.SetAlone(true)
 	phone.Crash()
 	climb(w, 15, 100)
@@ -166,7 +166,7 @@ func TestOpenBugARestartedPhoneHoldsAPaymentThroughARise(t *testing.T) {
 
 func phoneOutrunsARise(t *testing.T, settled bool) {
 	t.Parallel()
-	w, phone, paid := bloatedPhone(t)
+	w, phone, paid := bloatedPhone(t, 0)
 	if settled {
 		paid.Settle()
 	}
@@ -175,7 +175,7 @@ func phoneOutrunsARise(t *testing.T, settled bool) {
 }
 
 // bloatedPhone has a phone with coins hold a payment of a silent peer's, beside many cheap outputs.
-func bloatedPhone(t *testing.T) (*rig.World, *rig.End, *rig.Payment) {
+func bloatedPhone(t *testing.T, balance ln.Msat) (*rig.World, *rig.End, *rig.Payment) {
 	t.Helper()
 	w := rig.New(t, 1)
 	phone := w.Node("phone", rig.Options{})
@@ -183,7 +183,7 @@ func bloatedPhone(t *testing.T) (*rig.World, *rig.End, *rig.Payment) {
 	w.Fund([]*rig.Node{phone, node}, rig.Coin, 4*rig.Coin)
 	w.Chain.SetFeeRate(ln.MinFeeRate)
 	phone.Features, w.Burst = node.Features, true
-	cheat := w.Open(node, 16_000_000, 50_000_000, phone)[0] // with nothing to forfeit, it would not wait for its peer
+	cheat := w.Open(node, 16_000_000, balance, phone)[0]
 	paid := holdMany(w, cheat, 1, 380_000)[0]
 	rig.Equal(w, "small payments", len(holdMany(w, cheat, 120, 600)), 120)
 	vanish(cheat)
