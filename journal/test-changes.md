@@ -304,7 +304,7 @@ No test had covered withdrawing the last word at a snapshot. `TestALastWordVouch
 
 ### After c4b6893
 
-Read up to 50d5ebb, by a model that wrote none of them. Its own repairs, which the table names, have had no second reader.
+Read up to fdd6f6a, by a model that wrote none of them. Its own repairs, which the table names, have had no second reader.
 
 | Test | Verdict |
 | --- | --- |
