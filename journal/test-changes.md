@@ -346,3 +346,6 @@ Each stand-in here was seen to fail with its fix taken out.
 | peer-4, `reconnects_make_the_hub_sign_again.py` | It too needs 483 HTLCs on a new channel (from reading) | `TestAPeerThatHasUsSignAgainAndAgainWaits`, which counts the repeats |
 
 peer-4's `refused_opens_slow_the_hub.py` times payments, and ended in BROKEN once on a busy host, where 22 of 35 failed before its flood began. One further run passed, with a median of 62 ms against the control's 53. Load is the likely cause, and is not proved.
+
+The model that led these fixes read the second reader's own changes: the export's `walletUnchangedTo`, the simulator's restored pace and its retry of an export, and the three tests that were made strict again. None is looser than before.
+It had made the change to the simulator's pace itself, and was wrong to: that hid reader-1.

@@ -215,6 +215,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [money-4](money-4-cheap-splice-on-a-large-channel.md) | a cheap splice on a large channel still lets a payer take its HTLC back |
 | [money-5](money-5-small-rise-gives-up-payments.md) | a rise from 5 to 6 sat/vB gives up 1,140,000 sat |
 | [money-6](money-6-a-splice-in-lifts-the-limit-on-fees.md) | a splice-in lifts the limit on what a customer can burn |
+| [olddisk-1](olddisk-1-a-given-up-output-leaves-its-payment-pending.md) | a payment of about 580 sat stays pending for ever |
 | [operator-1](operator-1-add-beside-a-low-disk.md) | with one disk low, `cluster add` makes the hub refuse every payment |
 | [operator-2](operator-2-one-warming-server-stops-the-hub.md) | after a power cut, one chain server that is warming up stops the whole hub |
 | [operator-3](operator-3-a-copy-from-before-the-first-start.md) | a copy from before the first `run` restores as an empty node, with no warning |
