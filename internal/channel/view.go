@@ -55,16 +55,19 @@ func (c *Channel) View() *op.Channel {
 	if p := c.part(); p != nil {
 		roll = p.Roll
 	}
+	likeliest, _ := c.likeliest()
+	if likeliest != nil {
+		v.Pending = likeliest.Stake.LocalDelta
+	}
+	locking := likeliest != nil && c.env.confirmed(likeliest)
 	for k, is := range c.candidates {
-		id := k.OutPoint.Hash
+		// A death shows from the block that takes it out of Pending, though its announcement may have to wait.
+		id, dead := k.OutPoint.Hash, is.dead || !locking && c.env.conflicted(k)
 		v.Candidates = append(v.Candidates, op.Candidate{
 			Funding: k.OutPoint, Capacity: k.Capacity, LocalDelta: k.Stake.LocalDelta, RemoteDelta: k.Stake.RemoteDelta,
-			Settlement: roll, Signed: is.signed, Dead: is.dead, LockSent: locks.Sent == id, LockReceived: locks.Got == id,
+			Settlement: roll, Signed: is.signed, Dead: dead, LockSent: locks.Sent == id, LockReceived: locks.Got == id,
 			Confirmations: chain.Depth(c.env.Txs.Fate(id).ConfirmedAt, c.env.Height),
 		})
-	}
-	if k, _ := c.likeliest(); k != nil {
-		v.Pending = k.Stake.LocalDelta
 	}
 	return v
 }

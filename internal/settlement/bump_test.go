@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -138,6 +139,25 @@ func TestAReorgSwapsTheConfirmedCandidate(t *testing.T) {
 	h.Mine(1)
 	h.locked(h.phones...)
 	rig.Equal(h.World, "confirmed", h.last().Confirmed, ids[0])
+}
+
+// No death is announced between the two channel_reestablish messages.
+func TestACandidateShowsAsDeadOnceItIsNoLongerPending(t *testing.T) {
+	h := queued(t, 2)
+	p := h.phones[0]
+	h.settle(brief)
+	p.Wire.Cut()
+	h.bump(2*market, brief)
+	p.Out.HoldAt(lnwire.TypeChannelReestablish)
+	p.Far.Out.HoldAt(lnwire.TypeChannelReestablish)
+	p.Wire.Connect()
+	for depth := 1; depth <= chain.FinalDepth; depth++ {
+		h.Mine(1)
+		for _, v := range []op.Channel{p.View(), p.Far.View()} {
+			h.Must(len(v.Candidates) == 1 && v.Candidates[0].Dead == (depth == chain.FinalDepth), "it is dead when its rival is final", depth, v)
+		}
+		rig.Equal(h.World, "pending", p.View().Pending != 0, depth < chain.FinalDepth)
+	}
 }
 
 // Each side announces a death from its own chain, and signs for the candidate until both have.
