@@ -41,8 +41,14 @@ func (c *Channel) backed() bool { return c.Backing.Worth >= c.childPrice() }
 
 // askBacking follows a refusal for a slow commitment. A commitment that will soon be raised needs none.
 func (c *Channel) askBacking() {
+	if c.pricedOut() || c.mayBeParked() {
+		c.reserveBacking()
+	}
+}
+
+func (c *Channel) reserveBacking() {
 	b := &c.Backing
-	if b.Ticket != 0 || !c.pricedOut() && !c.mayBeParked() {
+	if b.Ticket != 0 || c.Stage != active {
 		return
 	}
 	b.Ticket, b.Until = c.serial(), c.env.Height+backingBlocks

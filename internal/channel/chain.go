@@ -60,7 +60,7 @@ func (c *Channel) Block(b *chain.Block) (touched bool) {
 		c.checkExpiries()
 	}
 	return c.Stage != active || c.splice.candidateCount() > 0 || c.Request.direct() != nil || c.slowChanged() || c.commits.Changed() ||
-		c.RegretsStaying() || c.backingIsSpare()
+		c.RegretsStaying() || c.backingIsSpare() || c.Rise.Bloated != 0
 }
 
 // spentIn reports whether the block spends any of our fundings other than by a splice of ours.

@@ -136,6 +136,8 @@ type Channel struct {
 	looking    bool
 	asking     asking
 	staleWatch staleWatch
+	// heldJudgedAt is the height of withdrawHeld's last look.
+	heldJudgedAt int32
 	// resolver is set from the stage onChain.
 	resolver *resolver
 	// ungreeted is a connection on which it waits for the peer to speak first.
@@ -338,6 +340,7 @@ func (c *Channel) Advance() (wake time.Time) {
 	if c.Stage == onChain {
 		wake = c.resolver.advance()
 	}
+	c.withdrawHeld()
 	wake = group.Sooner(wake, c.watchForStaleClose())
 	c.returnCoins()
 	if c.Request != nil {

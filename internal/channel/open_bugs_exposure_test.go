@@ -10,6 +10,7 @@ import (
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
 )
 
 // No claim could then pay for itself.
@@ -59,8 +60,28 @@ func TestOpenBugAJumpInFeesPricesOutACloseOnASplice(t *testing.T) {
 	moveMarket(w, 5)
 	spliceNow(w, cheat, cheat.Wallet().Spendable-20_000)
 	paid := holdMany(w, cheat, 1, 300_000)[0]
+	vanish(cheat)
+	settling(w, cheat.Far, paid)
+	rig.Equal(w, "the invoice", invoiceStatus(cheat.Far, paid), op.InvoicePaid)
 	w.Chain.SetFeeRate(ln.SatPerVByte(200))
 	openbugs.Expect(t, "money-4", !robs(w, cheat, paid), "a payment that is taken can be enforced")
+}
+
+// An honest burst that crosses the cut is the same messages at the same time.
+func TestOpenBugOutputsThatFollowAJumpAtOncePriceOutAClose(t *testing.T) {
+	t.Parallel()
+	w, cheat := cheapPair(t, lnwire.Offered(), true)
+	cheat.Far.Pay(cheat, cheat.Far.View().Spendable).Succeeds() // or the close would be paid for to free the hub's balance
+	paid := holdMany(w, cheat, 1, 300_000)[0]
+	rig.Replace(cheat.Out, func(*lnwire.AllowanceAck) []lnwire.Message { return nil })
+	moveMarket(w, 50)
+	settling(w, cheat.Far, paid)
+	rig.Equal(w, "the invoice", invoiceStatus(cheat.Far, paid), op.InvoicePaid)
+	for range 200 {
+		cheat.Hold(cheat.Far, 600_000)
+	}
+	w.Run()
+	openbugs.Expect(t, "guile-7", !robs(w, cheat, paid), "a payment that is taken can be enforced")
 }
 
 // The channel is as an earlier release opened it, with room for 483 HTLCs.

@@ -1,6 +1,7 @@
 package channel_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -169,12 +170,16 @@ func TestASteadyMarketClosesNoChannelOfAPhoneWithNoCoin(t *testing.T) {
 }
 
 func TestAPhoneWithNoCoinClosesEarlyIfItsCommitmentHasNoMargin(t *testing.T) {
-	t.Parallel()
-	w, hub := coinlessPhone(t)
-	paid := holdMany(w, hub, 1, 800_000)[0]
-	vanish(hub)
-	w.Chain.SetFeeRate(hub.Far.View().CommitFeeRate)
-	paid.Settle()
-	pass(w, 8)
-	w.Must(closeIsMined(w, hub.Far), "it closes before the least rise", hub.Far.View())
+	for _, margin := range []ln.FeeRate{0, 1, 200, 800} {
+		t.Run(fmt.Sprint(margin), func(t *testing.T) {
+			t.Parallel()
+			w, hub := coinlessPhone(t)
+			paid := holdMany(w, hub, 1, 800_000)[0]
+			vanish(hub)
+			w.Chain.SetFeeRate(hub.Far.View().CommitFeeRate - margin)
+			paid.Settle()
+			pass(w, 8)
+			w.Must(closeIsMined(w, hub.Far), "it closes before the least rise", hub.Far.View())
+		})
+	}
 }

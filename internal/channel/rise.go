@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"fmt"
 
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/onchain"
 )
 
 // A peer can keep much in flight for days, and wait for fees to rise. What was within the limits on its outputs then is not.
@@ -35,6 +37,9 @@ func (c *Channel) noteRise() {
 	}
 	note(&c.Rise.Outgrown, c.muchAtStake() && c.Local.MaxHTLCs > mostFixed && int(c.Allowed) > c.lapsedAllowance())
 	note(&c.Rise.Bloated, c.closeOutgrown())
+	if c.lasted(c.Rise.Bloated, 1) && c.nearlyOutpriced() { // the rest of the peer's time could lose it all
+		c.Rise.Bloated = min(c.Rise.Bloated, c.env.Height-slipGrace)
+	}
 	if market := c.env.market(); c.needsPrepaid() && c.settledPassLimit(c.claimable) {
 		c.Rise.From = min(cmp.Or(c.Rise.From, market), market)
 	} else {
@@ -53,6 +58,20 @@ func (c *Channel) closeSaves(sum ln.Sat) bool {
 		return c.letIn(h) && c.claimable(h.Amount) && c.hasDeadline(h.Incoming) && (h.Incoming || h.Preimage == nil)
 	}
 	return c.exposure(saved).staked > sum.Msat()
+}
+
+// closePrice is what a child pays for our commitment, or for what the peer would not forfeit of a parked one, and for a splice under it.
+func (c *Channel) closePrice(outputs int) ln.Sat {
+	market := c.env.market()
+	weight := bolt3.CommitmentWeight + ln.Weight(outputs)*bolt3.FundingOutputWeight
+	parked := -c.commits.ParkingSpare(c.letIn, market, 0).Sat()
+	return max(0, (market-c.commits.LowestRate()).Fee(weight), parked) + onchain.ChildFee(market) + c.arrears()
+}
+
+// nearlyOutpriced reports whether a close can still be paid for, and could not after a rise of a half.
+func (c *Channel) nearlyOutpriced() bool {
+	price := c.closePrice(c.outputs().all())
+	return c.closeSaves(price) && !c.closeSaves(3*price/2)
 }
 
 // spliceLags reports whether a standard splice under the commitment lacks more than it may, or could with other witnesses.
@@ -93,7 +112,7 @@ func (c *Channel) bloatedAlarm() string {
 	if c.Stage != active || c.Rise.Bloated == 0 {
 		return ""
 	}
-	return fmt.Sprintf("%s; it closes at height %d unless they end or fees fall", outgrownReason, c.Rise.Bloated+slipGrace)
+	return fmt.Sprintf("%s; it closes by height %d unless they end or fees fall", outgrownReason, c.Rise.Bloated+slipGrace)
 }
 
 const outgrownReason = "a rise in fees is making a close too dear for the payments in flight"

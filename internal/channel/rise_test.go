@@ -109,13 +109,12 @@ func TestOpenBugAPileThatIsHeldThroughARiseIsGivenUp(t *testing.T) {
 	openbugs.Expect(t, "ruses-4", claims(false) == pile || claims(true) == pile, "held payments are claimed after a slow rise")
 }
 
-// The close passes 200,000 sat at 36 sat/vB, and the payment in the blocks that an honest peer is given.
-func TestOpenBugARiseOutrunsAHeldPaymentBeforeItsEarlyClose(t *testing.T) {
+// The close passes 200,000 sat at 36 sat/vB, and the payment within 6 blocks of that.
+func TestARiseDoesNotOutrunAPaymentBeforeItsEarlyClose(t *testing.T) {
 	t.Parallel()
 	w, ends := bloat(t, 1, 250_000, false)
 	climb(w, 15, 100)
-	w.Must(ends[0].View().Status != op.ChannelOpen, "it closes early")
-	openbugs.Expect(t, "guile-7", closeIsMined(w, ends[0]), "the close is mined while it can be paid for")
+	closedEarly(w, ends[0])
 }
 
 // The cheat answers no cut. It fills its allowance with HTLCs that a new connection takes back, and adds them for good when fees have long been high.
@@ -154,14 +153,13 @@ func TestAPhoneThatHoldsAPaymentClosesBeforeARisePricesThatOut(t *testing.T) {
 	phoneOutrunsARise(t, false)
 }
 
-func TestOpenBugARestartedPhoneHoldsAPaymentThroughARise(t *testing.T) {
+func TestARestartedPhoneCancelsAPaymentThatARiseHasPricedOut(t *testing.T) {
 	t.Parallel()
 	w, phone, paid := bloatedPhone(t, 50_000_000) // with nothing to forfeit, it would not wait for its peer
 	phone.SetAlone(true)
 	phone.Crash()
 	climb(w, 15, 100)
-	safe := closeIsMined(w, phone) || rig.Ask[op.Invoice](phone.Node, &op.GetInvoice{Hash: paid.Preimage.Hash()}).Status != op.InvoiceHeld
-	openbugs.Expect(t, "ploys-2", safe, "a held payment is cancelled or can be enforced")
+	rig.Equal(w, "the invoice", invoiceStatus(phone, paid), op.InvoiceCancelled)
 }
 
 func phoneOutrunsARise(t *testing.T, settled bool) {
@@ -227,4 +225,37 @@ func TestThePeersAllowanceLeavesRoomForOurOlderOutputs(t *testing.T) {
 			w.Must(fee <= 200_000, "the close takes 200,000 sat at most", fee)
 		})
 	}
+}
+
+// The peer may always add 8, and the hub's outputs from a cheap day have left no room for them.
+func TestOpenBugThePeersFewOutputsComeOnTopOfAFullClose(t *testing.T) {
+	t.Parallel()
+	w, cheat := cheapPair(t, lnwire.Offered(), true)
+	hub := cheat.Far
+	rig.Equal(w, "small payments", len(holdMany(w, hub, 64, 600)), 64)
+	holdMany(w, cheat, 1, 800_000)
+	rig.Replace(cheat.Out, func(*lnwire.AllowanceAck) []lnwire.Message { return nil })
+	moveMarket(w, 60)
+	pass(w, 3)
+	rig.Equal(w, "the alarm before them", hub.View().Alarm, "")
+	hub.Out.HoldAt(lnwire.TypeUpdateFailHTLC)
+	for range 7 {
+		cheat.Hold(hub, 600_000)
+	}
+	w.Run()
+	fee := childFee(w, hub)
+	openbugs.Expect(t, "ploys-3", fee <= 200_000, "the close takes 200,000 sat at most", fee)
+}
+
+// It could forfeit its balance by publishing, so it waits for a word that never comes.
+func TestOpenBugARestartedPhoneWaitsWhileARisePricesOutItsClose(t *testing.T) {
+	t.Parallel()
+	w, phone, paid := bloatedPhone(t, 4_000_000_000)
+	paid.Settle()
+	w.Run()
+	phone.SetAlone(true)
+	phone.Crash()
+	climb(w, 15, 100)
+	rig.Equal(w, "the invoice", invoiceStatus(phone, paid), op.InvoicePaid)
+	openbugs.Expect(t, "exposure-2", closeIsMined(w, phone), "the close is mined while it can be paid for")
 }

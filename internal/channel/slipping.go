@@ -52,15 +52,20 @@ func (c *Channel) slipping(h *commitments.HTLC) bool {
 }
 
 // nearlyOutrun reports whether a close that has to pay its own way still does, and would not after a rise of a third.
-// A small channel never has that margin, so the market must have begun to rise, or have taken half of what there is.
+// A small channel never has that margin, so the market must have begun to rise, unless its next step would be too much.
 func (c *Channel) nearlyOutrun() bool {
-	rising := 16*c.env.market() > 17*c.Rise.From || 2*c.env.market() >= c.Rise.From+c.commits.HeldRate()
-	if c.Rise.From == 0 || !rising || c.commits.HeldRate() < c.env.market() || c.backed() {
+	market := c.env.market()
+	if c.Rise.From == 0 || c.commits.HeldRate() < market || c.backed() {
 		return false
 	}
-	soon := 4 * c.env.market() / 3
-	_, parks := c.commits.OutOfReach(soon)
-	return c.commits.HeldRate() < soon || parks
+	rising := 16*market > 17*c.Rise.From
+	return rising && c.outrunAt(4*market/3) || c.outrunAt(market+max(market/16, ln.SatPerVByte(1)))
+}
+
+// outrunAt reports whether a market would leave behind our commitment, or one that the peer could park.
+func (c *Channel) outrunAt(market ln.FeeRate) bool {
+	_, parks := c.commits.OutOfReach(market)
+	return c.commits.HeldRate() < market || parks
 }
 
 // slippedAlarm is for a market that has jumped past them between two blocks.

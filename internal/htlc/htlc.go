@@ -75,7 +75,7 @@ type Reversal struct {
 	Amount ln.Msat
 }
 
-// Unclaimable is an unanswered HTLC whose channel is closing in a way that would not bring us its money.
+// Unclaimable is an unanswered HTLC whose money a close of its channel would not bring us.
 type Unclaimable struct {
 	_       struct{} `cbor:",toarray"`
 	Channel ln.ShortID

@@ -136,12 +136,23 @@ func (sw *Switch) settle(inv *invoice, preimage ln.Preimage) *op.Error {
 	switch inv.Status {
 	case op.InvoicePaid:
 	case op.InvoiceHeld:
+		if err := sw.checkSettle(sw.sets[inv.Hash]); err != nil {
+			return err
+		}
 		inv.Preimage = &preimage
 		sw.claim(inv, sw.sets[inv.Hash])
 	default:
 		return op.Errorf(op.Conflict, "the invoice holds no payment: it is %s", inv.Status)
 	}
 	return nil
+}
+
+// checkSettle asks about every part, so that all their channels have a coin for the next try.
+func (sw *Switch) checkSettle(s *set) (err *op.Error) {
+	for _, p := range s.Parts {
+		err = cmp.Or(err, sw.channels.CheckSettle(p.From.HTLC.Channel, p.From.HTLC.ID))
+	}
+	return err
 }
 
 func (sw *Switch) cancel(inv *invoice) *op.Error {

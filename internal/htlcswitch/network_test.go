@@ -129,6 +129,8 @@ func (s *testShard) Resolve(channel ln.ShortID, id uint64, o htlc.Outcome) {
 	}
 }
 
+func (*testShard) CheckSettle(ln.ShortID, uint64) *op.Error { return nil }
+
 func (s *testShard) Unanswered(channel ln.ShortID, id uint64) (in htlc.Incoming, ok bool) {
 	e := s.end(channel, ln.NodeID{})
 	data := s.env.Get([]byte(e.key(arrived, id)))

@@ -59,6 +59,8 @@ type Channels interface {
 	Bars(channel ln.ShortID, peer ln.NodeID, retry bool) *op.Error
 	// Resolve durably settles or fails an incoming HTLC. The Outcome is never Local.
 	Resolve(channel ln.ShortID, id uint64, o htlc.Outcome)
+	// CheckSettle refuses with Unavailable while an incoming HTLC could not be enforced. It knows only this shard's channels.
+	CheckSettle(channel ln.ShortID, id uint64) *op.Error
 	// Unanswered returns an incoming HTLC that was given to Committed, as the store has it, unless it has
 	// since been resolved or its channel is gone.
 	Unanswered(channel ln.ShortID, id uint64) (htlc.Incoming, bool)

@@ -37,6 +37,7 @@ func (w *town) stranded(count int, o rig.Options, coin func(member int) bool) (m
 	for _, p := range payments {
 		p.Settle()
 	}
+	w.Run()
 	w.Chain.SetFeeRate(settlementSpike)
 	w.Mine(1)
 	return members

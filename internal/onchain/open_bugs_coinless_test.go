@@ -17,6 +17,7 @@ func minesItsCloseInTime(t *testing.T, market float64) bool {
 	w.hub.Stop()
 	w.payee.Wire.Cut()
 	p.Settle()
+	w.Run()
 	w.Chain.SetFeeRate(ln.SatPerVByte(market))
 	w.Mine(int(expiry - w.height()))
 	require.NotEmpty(t, published(w.payee.Node, funding))

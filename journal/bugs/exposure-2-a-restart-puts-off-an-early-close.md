@@ -12,3 +12,9 @@ until a claim's last blocks. Waiting costs nothing for other claims, but here it
 **Test.** `TestRestartsDoNotPutOffTheCloseOfABloatedChannel`. Three of its four cases fail without the fix. The fourth, a cluster with a settled payment, went by a stored height already.
 
 **Cost.** A hub of one machine on a snapshot, with such a channel and a peer that stays away, publishes sooner than [known-4](known-4-an-old-disk-publishes.md) says. With a sign of a restore it still waits, and the rise can still price the close out.
+
+## Given up
+
+A phone that has settled, restarts, and then runs without a break waits too, unless the claims are an eighth of its balance: `TestOpenBugARestartedPhoneWaitsWhileARisePricesOutItsClose`.
+A current disk and a snapshot hold the same bytes, and the silent peer is the only witness. Publishing from the snapshot forfeits over eight times what the close would save ([known-4](known-4-an-old-disk-publishes.md)), so no rule is right for both.
+A payment that is still held is [no longer settled](ploys-2-a-phone-holds-through-a-rise.md) in that state.

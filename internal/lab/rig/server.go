@@ -18,6 +18,8 @@ const (
 	Dead
 	// Pruned knows the tip, and gives no block.
 	Pruned
+	// Estimating has the tip, and has yet to give a fee estimate.
+	Estimating
 )
 
 // Lose is Blind for a Watchful node, whose server behaves as given until See.
@@ -54,7 +56,7 @@ func (v *view) Lookout() *chain.Lookout {
 		return nil
 	}
 	w := v.node.world
-	report := chain.Report{Height: v.Tip().Height, Stamp: w.Chain.Block(v.Tip().Height).Stamp}
+	report := chain.Report{Height: v.Tip().Height, Stamp: w.Chain.Block(v.Tip().Height).Stamp, Unpriced: v.is(Estimating)}
 	if v.is(Syncing) {
 		report.Headers = w.Chain.Tip().Height
 	}

@@ -1,0 +1,63 @@
+package channel
+
+import (
+	"harborlane.example/spliced/internal/onchain"
+	"harborlane.example/spliced/internal/op"
+)
+
+// A payment is judged when it arrives, but an app may hold it while fees rise. Its invoice must
+// not become paid once the payer could keep the money by falling silent.
+
+// awaitsClose reports whether the HTLCs still depend on a commitment that no block has.
+func (c *Channel) awaitsClose() bool {
+	return c.Stage == active || c.Stage == onChain && !c.Recovers() && c.Closing.Progress.Kind == onchain.Unspent
+}
+
+// signedOutputs leaves out the HTLCs that a new connection would take back.
+func (c *Channel) signedOutputs() (n int) {
+	ours, _ := c.commits.Unrevoked()
+	for _, i := range ours.HTLCs {
+		if c.HasOutput(c.commits.HTLCs()[i].Amount) {
+			n++
+		}
+	}
+	return n
+}
+
+// withdrawHeld has the held invoices cancelled, whichever shards they are on, once a close costs more than it saves. It looks once in a block.
+func (c *Channel) withdrawHeld() {
+	if c.Rise.Bloated == 0 && c.Stage == active || c.heldJudgedAt == c.env.Height || !c.env.seeing() || c.env.Unpriced || !c.awaitsClose() {
+		return
+	}
+	if c.heldJudgedAt = c.env.Height; !c.closeOutgrown() || c.closeSaves(c.closePrice(c.signedOutputs())) {
+		return
+	}
+	for _, h := range c.commits.HTLCs() {
+		if h.Incoming && c.commits.Committed(h) && h.Outcome() == nil {
+			c.raise(&Unclaimable{Channel: c.Alias, ID: h.ID, Hash: h.Hash})
+		}
+	}
+}
+
+// CheckSettle says why an incoming HTLC must not be settled just now.
+func (c *Channel) CheckSettle(id uint64) *op.Error {
+	h := c.commits.Find(true, id)
+	if h == nil || !c.awaitsClose() || !c.closeSaves(cloggedStake) {
+		return nil
+	}
+	var why string
+	switch phone := c.env.unreserved(); {
+	case phone && c.env.Unpriced:
+		why = "the market's fee rate is not known yet"
+	case c.closeOutgrown() && !c.closeSaves(c.closePrice(c.outputs().all())):
+		why = "a close would cost more than it saves"
+	case c.closeOutgrown() && c.unsure && (phone || c.Restored()):
+		why = "fees are rising, and it cannot close early until its peer has confirmed its state"
+	case c.needsPrepaid() && c.commits.HeldRate() < c.env.market() && !c.backed():
+		why = "its commitment pays less than the market, and no coin is held for it"
+		c.reserveBacking()
+	default:
+		return nil
+	}
+	return op.Errorf(op.Unavailable, "channel %v could not enforce the payment: %s", c.Alias, why)
+}

@@ -1,0 +1,14 @@
+package shard
+
+import (
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// CheckSettle implements htlcswitch.Channels.
+func (l *links) CheckSettle(alias ln.ShortID, id uint64) *op.Error {
+	if e := (*shard)(l).use(alias); e != nil {
+		return e.CheckSettle(id)
+	}
+	return nil
+}
