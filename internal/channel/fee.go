@@ -84,7 +84,7 @@ func (e *Env) openingRate(peer *lnwire.Init, capacity ln.Sat, push ln.Msat) ln.F
 	switch {
 	case peer.Has(lnwire.PrepaidClaims) && (e.unreserved() || !peer.Coordinator):
 		rate = e.selfPaidRate(capacity, 0)
-	case foreign(peer): // Core Lightning wants half of its estimate, though only at the opening
+	case foreign(peer): // Core Lightning wants half of its estimate at the opening
 		rate = max(rate, min(e.market(), rateWithin(capacity, selfPaidPercent)))
 	}
 	if checkFunds(capacity, push, rate) != nil {
@@ -138,7 +138,7 @@ func (c *Channel) raiseFeeFloor() {
 func (c *Channel) nextRate() (rate ln.FeeRate, stale bool) {
 	now := c.commits.Rate()
 	if !c.selfPaid() {
-		rate = c.env.commitRate()
+		rate = max(c.env.commitRate(), c.lowestCut(now))
 		if 4*max(rate-now, now-rate) <= now || rate > now && c.room(rate).Send < 0 || rate < now && (!c.mayLowerTo(rate) || c.shortAt(rate)) {
 			return now, false
 		}
@@ -156,6 +156,18 @@ func (c *Channel) nextRate() (rate ln.FeeRate, stale bool) {
 		return now / 2, true
 	}
 	return now, false
+}
+
+// lowestCut is how far the rate may fall from now. Core Lightning refuses a cut to under its mempool's minimum, which
+// may be as high as the market, and one that is signed comes again on every connection.
+func (c *Channel) lowestCut(now ln.FeeRate) ln.FeeRate {
+	switch {
+	case !c.Foreign:
+		return 0
+	case c.env.Unpriced:
+		return now
+	}
+	return min(now, c.env.market())
 }
 
 // mayLowerTo keeps a peer from making its outputs cheap, by saying that it has a reserve after all.

@@ -239,7 +239,11 @@ func TestAChannelToCoreLightningOpensAtTheMarketsRate(t *testing.T) {
 	rig.Edit(w.Connect(us, peer).From(us), func(m *lnwire.OpenChannel) { proposed = m.FeeRate })
 	ours := w.Open(us, rig.Capacity, half, peer)[0]
 	w.Must(proposed >= ln.SatPerVByte(25), "it is at least half of the peer's estimate", proposed)
-	rig.Equal(w, "the rate once it is open", ours.View().CommitFeeRate, ln.SatPerVByte(10))
+	for _, step := range []struct{ market, rate float64 }{{50, 50}, {30, 30}, {60, 30}, {4, 4}, {60, 10}} {
+		moveMarket(w, step.market)
+		ours.Pay(ours.Far, some).Succeeds()
+		rig.Equal(w, "the rate, which no cut takes under the market", ours.View().CommitFeeRate, ln.SatPerVByte(step.rate))
+	}
 }
 
 func TestARateThatWasSignedInASpikeIsTakenAfterIt(t *testing.T) {
