@@ -82,3 +82,33 @@ func TestABackloggedMachineTakesOnNoRecords(t *testing.T) {
 	leader.life.core.SetBacklogged(false)
 	require.True(t, w.run(time.Second, answered))
 }
+
+func TestAHandoverEndsOverSlowLinksUnderLoad(t *testing.T) {
+	for _, trip := range []time.Duration{1200 * time.Millisecond, 2500 * time.Millisecond} {
+		for seed := range uint64(10) {
+			w := running(t, seed, 1)
+			var oneWay time.Duration
+			w.intercept = func(from, to int, packet []byte) bool {
+				if from != 0 && to != 0 {
+					return false
+				}
+				w.after(oneWay, func() { w.deliver(from, to, packet) })
+				return true
+			}
+			load := func() {
+				w.call(w.machines[0], w.groups[0], &write{1})
+				w.run(50*time.Millisecond, nil)
+			}
+			for ; oneWay < trip/2; oneWay += 25 * time.Millisecond { // as a queue fills, so that no election is called
+				load()
+			}
+			require.Equal(t, 1, w.seen["leaderships"], "%v, seed %d", trip, seed)
+			for range 400 {
+				if load(); w.seen["leaderships"] == 1 {
+					w.steer(core.MoveLead, 0, 1)
+				}
+			}
+			require.Equal(t, 2, w.seen["leaderships"], "%v, seed %d", trip, seed)
+		}
+	}
+}

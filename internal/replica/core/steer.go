@@ -143,6 +143,7 @@ func (s *raftGroup) handOver(heir int) {
 }
 
 // handoverDeadline allows for a flush under way and the next, on the slowest disk that is needed for a majority.
+// The round trip is not known, so the rest doubles with each handover that has run out of time.
 func (s *raftGroup) handoverDeadline() int {
 	wait := s.membership.agreed(func(machine int) uint64 {
 		switch {
@@ -153,7 +154,7 @@ func (s *raftGroup) handoverDeadline() int {
 		}
 		return uint64(HungAfter)
 	})
-	return s.ticks + electionTicks + int(2*min(time.Duration(wait), HungAfter)/tickEvery)
+	return s.ticks + electionTicks<<min(s.leadership.overruns, mostDoublings) + int(2*min(time.Duration(wait), HungAfter)/tickEvery)
 }
 
 func (s *raftGroup) offerLead() {
@@ -173,6 +174,7 @@ func (s *raftGroup) invite(machine int) {
 func (s *raftGroup) watchHandover() {
 	if g := s.leadership; s.ticks >= g.handover.until {
 		g.ready, g.handover = true, nil
+		g.overruns++
 		s.schedule()
 	}
 }
