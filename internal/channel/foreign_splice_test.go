@@ -31,14 +31,14 @@ func TestCoreLightningsSpliceMayNotLeaveUsUnderOurReserveAsTheOpener(t *testing.
 
 func TestAnOpenerUnderItsReserveCutsNoFeeWithCoreLightning(t *testing.T) {
 	t.Parallel()
-	w, ours := withForeign(t, likeCLN, true, 2500, 988_000)
-	w.Chain.SetFeeRate(1800)
+	w, ours := withForeign(t, likeCLN, true, 12_500, 980_000)
+	w.Chain.SetFeeRate(2250)
 	w.Mine(1)
 	ours.Far.Pay(ours, 1000).Succeeds()
 	rig.Equal(w, "fee updates", len(rig.Sent[*lnwire.UpdateFee](ours.Out)), 0)
 	ours.Far.Pay(ours, 10*some).Succeeds()
 	ours.Far.Pay(ours, some).Succeeds()
-	rig.Equal(w, "the rate once it has more", ours.View().CommitFeeRate, 1800)
+	rig.Equal(w, "the rate once it has more", ours.View().CommitFeeRate, 9000)
 }
 
 func TestNothingIsSignedForCoreLightningsCoinsLateInAPause(t *testing.T) {

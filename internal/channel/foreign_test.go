@@ -239,10 +239,10 @@ func TestAChannelToCoreLightningOpensAtTheMarketsRate(t *testing.T) {
 	rig.Edit(w.Connect(us, peer).From(us), func(m *lnwire.OpenChannel) { proposed = m.FeeRate })
 	ours := w.Open(us, rig.Capacity, half, peer)[0]
 	w.Must(proposed >= ln.SatPerVByte(25), "it is at least half of the peer's estimate", proposed)
-	for _, step := range []struct{ market, rate float64 }{{50, 50}, {30, 30}, {60, 30}, {4, 4}, {60, 10}} {
+	for _, step := range []struct{ market, rate float64 }{{50, 50}, {30, 50}, {6, 24}, {60, 24}, {1, 10}, {1, 10}} {
 		moveMarket(w, step.market)
 		ours.Pay(ours.Far, some).Succeeds()
-		rig.Equal(w, "the rate, which no cut takes under the market", ours.View().CommitFeeRate, ln.SatPerVByte(step.rate))
+		rig.Equal(w, "the rate, which no cut takes near a mempool's minimum", ours.View().CommitFeeRate, ln.SatPerVByte(step.rate))
 	}
 }
 

@@ -95,12 +95,18 @@ func TestAFullChannelCanBeSpliced(t *testing.T) {
 }
 
 func spliceWhenFull(t *testing.T, features lnwire.Features) {
-	w, alice, bob := rig.Pair(t, rig.Options{Features: features, Roomy: true})
+	w, o := rig.New(t, 1), rig.Options{Features: features, Roomy: true}
+	w.Chain.SetFeeRate(ln.MinFeeRate) // at which the payments are worth claiming
+	a, b := w.Node("alice", o), w.Node("bob", o)
+	w.Fund([]*rig.Node{a, b}, rig.Coin, rig.Coin, rig.Coin)
+	alice := w.Open(a, rig.Capacity, rig.Half.Msat(), b)[0]
+	bob := alice.Far
 	w.Burst = true
-	w.Chain.SetFeeRate(ln.MinFeeRate) // at which these are worth claiming
 	var held []*rig.Payment
-	for range 483 {
-		held = append(held, alice.Hold(bob, 600_000), bob.Hold(alice, 600_000))
+	for i := range 483 {
+		if held = append(held, alice.Hold(bob, 600_000), bob.Hold(alice, 600_000)); i == 241 {
+			w.Run() // The other side may add only so many before the opener has seen them.
+		}
 	}
 	w.Run()
 	rig.Equal(w, "HTLCs", alice.View().HTLCs, 2*483)
@@ -117,7 +123,7 @@ func spliceWhenFull(t *testing.T, features lnwire.Features) {
 }
 
 func TestTheCommitmentFeeFollowsTheMarket(t *testing.T) {
-	w, alice, bob := standardPair(t)
+	w, alice, bob := rig.Pair(t, rig.Options{Features: likeLND})
 	w.Chain.SetFeeRate(300)
 	bob.Pay(alice, some).Succeeds()
 	rig.Equal(w, "rate after a payment", bob.View().CommitFeeRate, 300)
@@ -130,7 +136,7 @@ func TestTheCommitmentFeeFollowsTheMarket(t *testing.T) {
 }
 
 func TestHazard44NoFeeIsRaisedBeyondTheBalance(t *testing.T) {
-	w, alice, bob := standardPair(t)
+	w, alice, bob := rig.Pair(t, rig.Options{Features: likeLND})
 	w.Chain.SetFeeRate(300)
 	alice.Pay(bob, some).Succeeds()
 	alice.Pay(bob, alice.View().Spendable).Succeeds()
