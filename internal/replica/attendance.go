@@ -17,6 +17,9 @@ type attendance struct {
 	since        map[int]presence
 	last         time.Time
 	probations   map[int]probation
+	// late is by how much the last round came after its time, and stalled when each machine last stood still.
+	late    time.Duration
+	stalled map[int]time.Time
 }
 
 // presence is since when a machine has been reachable, or not.
@@ -35,7 +38,7 @@ func (a *attendance) take(now time.Time, members []Member, linked func(machine i
 	if alone || now.Sub(a.last) > warmUp/2 {
 		delete(a.since, a.self)
 	}
-	a.last = now
+	a.late, a.last = now.Sub(a.last)-roundEvery, now
 	standings := make([]balance.Standing, len(members))
 	for machine, m := range members {
 		p, known := a.since[machine]
@@ -51,6 +54,24 @@ func (a *attendance) take(now time.Time, members []Member, linked func(machine i
 		}
 	}
 	return standings
+}
+
+// A stall is long enough to lose a machine its leads, and may be too short to make it absent.
+const stall = time.Second
+
+// awaitSteadiness changes the standings that take has just given, so that a machine gets no lead for warmUp after a stall.
+func (a *attendance) awaitSteadiness(standings []balance.Standing, silence func(machine int) time.Duration) {
+	if a.stalled == nil {
+		a.stalled = map[int]time.Time{}
+	}
+	for machine, standing := range standings {
+		if machine == a.self && a.late >= stall || machine != a.self && silence(machine) >= stall {
+			a.stalled[machine] = a.last
+		}
+		if standing == balance.Ready && a.last.Sub(a.stalled[machine]) < warmUp {
+			standings[machine] = balance.Unfit
+		}
+	}
 }
 
 // A machine that was unfit gets no lead for warmUp, and for twice as long each time that it is unfit

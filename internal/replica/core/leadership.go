@@ -23,7 +23,7 @@ type leadership struct {
 	// Steps, except during a handover.
 	begun, ready bool
 	handover     *handover
-	overruns     int // handovers that have run out of time
+	overruns     int    // handovers that have run out of time
 	change       uint64 // the last entry that changes the membership
 	app          group.App
 	rand         *rand.ChaCha8
