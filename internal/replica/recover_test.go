@@ -88,6 +88,15 @@ func damages(t *testing.T, disk vfs.FS, dir string) map[string]func(vfs.FS) {
 	return all
 }
 
+// caughtUp waits until a machine has every record that any has applied so far.
+func (c *cluster) caughtUp(m int) {
+	for _, h := range c.hosts {
+		for g, theirs := range h.Status() {
+			eventually(c.t, "it has caught up", func() bool { return c.hosts[m].Status()[g].Last >= theirs.Applied })
+		}
+	}
+}
+
 // agedDisks returns machine 0's disk at several points of its life, each with how many keys it had confirmed.
 func agedDisks(t *testing.T, machines int) (*cluster, map[string]*vfs.MemFS, map[string]int) {
 	disk, released := vfs.NewCrashableMem(), make(chan struct{})
@@ -106,6 +115,8 @@ func agedDisks(t *testing.T, machines int) (*cluster, map[string]*vfs.MemFS, map
 	write := func(more int) {
 		c.fill(0, keys, keys+more)
 		keys += more
+		// If the others left it behind, it would need a snapshot, which a stalled store never takes.
+		c.caughtUp(0)
 	}
 	keep := func(age string) { disks[age], confirmed[age] = asKilled(disk), keys }
 	logFiles := func() int {
