@@ -24,8 +24,11 @@ type (
 	Broadcast struct{ Txs []*wire.MsgTx }
 	// Peek asks the mempool who spends some outputs. Overheard answers it.
 	Peek struct{ Outputs []wire.OutPoint }
-	// Lost names published transactions that another has beaten.
-	Lost struct{ TxIDs []chainhash.Hash }
+	// Lost names published transactions that another has beaten. By is that one, if it has closed the channel.
+	Lost struct {
+		TxIDs []chainhash.Hash
+		By    chainhash.Hash
+	}
 	// Spent says that a block has closed the channel.
 	Spent struct {
 		Kind onchain.Kind
@@ -245,7 +248,7 @@ func (r *resolver) noteProgress(s onchain.Status) {
 			cl.Agreed = cl.TxID
 		}
 		if cl.Agreed != s.TxID && cl.Agreed != (chainhash.Hash{}) {
-			c.raise(&Lost{TxIDs: []chainhash.Hash{cl.Agreed}})
+			c.raise(&Lost{TxIDs: []chainhash.Hash{cl.Agreed}, By: s.TxID})
 			cl.Agreed = chainhash.Hash{}
 		}
 		cl.TxID, cl.Forced = s.TxID, s.Kind != onchain.Mutual

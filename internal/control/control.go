@@ -197,7 +197,7 @@ func (c *control) letter(from group.Index, body any) {
 		c.wallet.PublishShared(m.Tx, m.Funding, m.Shared, m.Close)
 	case *letters.Forget:
 		for _, id := range m.TxIDs {
-			c.wallet.Forget(id)
+			c.wallet.Lost(id, m.By)
 		}
 	case *letters.FindClose:
 		if id, found := c.wallet.CloseOf(m.Funding); found {

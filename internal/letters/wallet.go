@@ -88,8 +88,11 @@ type (
 		Shared *wallet.Shared `cbor:",omitempty"`
 		Close  *wallet.Close  `cbor:",omitempty"`
 	}
-	// Forget names transactions that can never confirm.
-	Forget struct{ TxIDs []chainhash.Hash }
+	// Forget names transactions that can never confirm. By, if set, has beaten them.
+	Forget struct {
+		TxIDs []chainhash.Hash
+		By    chainhash.Hash `cbor:",omitzero"`
+	}
 	// FindClose asks for the wallet's unmined transaction on a funding. CloseFound answers, if there is one.
 	FindClose struct {
 		Channel ln.ShortID

@@ -113,7 +113,7 @@ func (s *shard) act(e *entry, event channel.Event) {
 		env, alias := s.env, e.Alias
 		s.Chain.Mempool(ev.Outputs, func(txs []*wire.MsgTx) { env.Post(&overheard{alias, txs}) })
 	case *channel.Lost:
-		s.tell(&letters.Forget{TxIDs: ev.TxIDs})
+		s.tell(&letters.Forget{TxIDs: ev.TxIDs, By: ev.By})
 	case *channel.FindClose:
 		s.tell(&letters.FindClose{Channel: e.Alias, Funding: ev.Funding})
 	case *channel.Owes:

@@ -9,11 +9,11 @@ import (
 )
 
 // giveUpAfter is two weeks of blocks, a mempool's own limit. From then on the wallet asks whether a transaction's
-// fate was decided where it cannot see: by a stranger's input, before it was published. One that can still
+// fate was decided where it cannot see: by a funding or a stranger's input, before it was published. One that can still
 // be mined is kept however long it waits, since ours may be the only signed copy.
 const giveUpAfter = 2016
 
-// inputGone is posted when the chain that ends at tip lacks a stranger's input of a published transaction, or any of an undone one.
+// inputGone is posted when the chain that ends at tip lacks a doubtful input of a published transaction.
 type inputGone struct {
 	p   *published
 	tip int32
@@ -22,16 +22,12 @@ type inputGone struct {
 func (w *Wallet) seekHopeless() {
 	env, source := w.env, w.source
 	for _, p := range w.published {
-		if p.Since == 0 || w.state.Height <= p.Since+giveUpAfter || p.Fate != (chain.Fate{}) || !p.Undone && !w.hasForeignInput(p) {
+		if p.Since == 0 || w.state.Height <= p.Since+giveUpAfter || p.Fate != (chain.Fate{}) {
 			continue
 		}
-		var doubtful []wire.OutPoint
-		if p.Undone {
-			for _, in := range p.tx.TxIn {
-				doubtful = append(doubtful, in.PreviousOutPoint)
-			}
-		} else {
-			doubtful = w.foreignInputs(p)
+		doubtful := w.doubtfulInputs(p)
+		if len(doubtful) == 0 {
+			continue
 		}
 		source.Outputs(doubtful, func(outputs []chain.Output) {
 			if slices.ContainsFunc(outputs, func(out chain.Output) bool { return !out.Unspent }) {
@@ -39,6 +35,17 @@ func (w *Wallet) seekHopeless() {
 			}
 		})
 	}
+}
+
+// doubtfulInputs returns those that the chain may lack for good. An output of another published transaction goes only with that.
+func (w *Wallet) doubtfulInputs(p *published) (inputs []wire.OutPoint) {
+	for _, in := range p.tx.TxIn {
+		o := in.PreviousOutPoint
+		if c := w.coins[o]; (p.Undone || p.Own == nil && (c == nil || c.Height == 0)) && w.find(o.Hash) == nil {
+			inputs = append(inputs, o)
+		}
+	}
+	return inputs
 }
 
 // giveUp leaves the matter to any block that is unread, which may hold the transaction itself.

@@ -111,6 +111,7 @@ func (w *Wallet) publish(p *published, tx *wire.MsgTx) {
 		}
 		w.drop(p.id)
 	}
+	w.findBeaten(p)
 	w.building = slices.DeleteFunc(w.building, func(built *published) bool { return built.id == p.id })
 	w.add(p)
 	slices.SortStableFunc(w.published, byOrder)
@@ -175,26 +176,6 @@ func (w *Wallet) drop(id chainhash.Hash) {
 	}
 	w.published = slices.Delete(w.published, i, i+1)
 	w.env.Delete(txKey(publishedPrefix, id))
-}
-
-// knownFate finds what earlier blocks did to a transaction, as far as the wallet's coins tell.
-func (w *Wallet) knownFate(p *published) chain.Fate {
-	for n := range p.tx.TxOut {
-		if c := w.coins[wire.OutPoint{Hash: p.id, Index: uint32(n)}]; c != nil && c.Height != 0 {
-			return chain.Fate{ConfirmedAt: c.Height}
-		}
-	}
-	var fate chain.Fate
-	for _, in := range p.tx.TxIn {
-		switch c := w.coins[in.PreviousOutPoint]; {
-		case c == nil || c.SpentAt == 0:
-		case c.SpentBy == p.id:
-			return chain.Fate{ConfirmedAt: c.SpentAt}
-		case fate.ConflictAt == 0 || c.SpentAt < fate.ConflictAt:
-			fate.ConflictAt = c.SpentAt
-		}
-	}
-	return fate
 }
 
 // follow applies a block to the published transactions, and drops those that are decided.

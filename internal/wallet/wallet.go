@@ -166,7 +166,10 @@ func Load(env group.Env, ring *keys.Ring, source chain.Source) *Wallet {
 
 // Resume tells a loaded wallet the height of its group's stored cursor. The wallet's own record may
 // be older, since blocks that do not concern it write nothing.
-func (w *Wallet) Resume(height int32) { w.state.Height = max(w.state.Height, height) }
+func (w *Wallet) Resume(height int32) {
+	w.state.Height = max(w.state.Height, height)
+	w.findBeaten(w.published...) // which an earlier release did not
+}
 
 // Height is that of the last block connected.
 func (w *Wallet) Height() int32 { return w.state.Height }
@@ -201,6 +204,19 @@ func (w *Wallet) OwnCoin(at wire.OutPoint, out *wire.TxOut) Coin {
 // PrevTx returns the transaction that made one of the wallet's coins, without witnesses, or nil.
 // The caller must not change it.
 func (w *Wallet) PrevTx(o wire.OutPoint) []byte { return w.env.Get(txKey(parentPrefix, o.Hash)) }
+
+// parentInputs returns what the transaction that made a coin has spent, or nil if there is no PrevTx.
+func (w *Wallet) parentInputs(c *coin) []wire.OutPoint {
+	var parent wire.MsgTx
+	if parent.DeserializeNoWitness(bytes.NewReader(w.PrevTx(c.OutPoint))) != nil {
+		return nil
+	}
+	spent := make([]wire.OutPoint, len(parent.TxIn))
+	for i, in := range parent.TxIn {
+		spent[i] = in.PreviousOutPoint
+	}
+	return spent
+}
 
 // usefulWeight is that of a small settlement. A coin that could not pay for one does not count as free.
 const usefulWeight ln.Weight = 4000
