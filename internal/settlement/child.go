@@ -77,6 +77,11 @@ func (s *settlement) mempoolSeen(txs []*wire.MsgTx) {
 		return
 	}
 	s.ChildDue, s.dirty = false, true
+	if s.unsent() {
+		if s.resend(txs); s.Phase != watching {
+			return
+		}
+	}
 	parent := s.newest()
 	for _, tx := range txs {
 		parent = cmp.Or(s.released(tx), parent)

@@ -131,7 +131,7 @@ func (s *settlement) build(members []*member) (d *draft, short ln.Sat) {
 	rate := cmp.Or(s.RoundRate, s.FeeRate)
 	fee := max(rate.Fee(weight), paid)
 	for _, old := range s.Released {
-		if old.Fate.ConflictAt == 0 {
+		if old.Fate.ConflictAt == 0 && !s.unopposed {
 			// It may be smaller than the one that it replaces, but must still pay more than that and its child.
 			fee = max(fee, old.Fee+old.Child.Fee+ln.MinFeeRate.Fee(weight), outbid(old.Fee, old.Weight, weight))
 		}

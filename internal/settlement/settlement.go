@@ -158,6 +158,10 @@ type settlement struct {
 	stepEnd        time.Time
 	check          *inputsChecked
 	dirty, seeking bool
+	// resendAt is the first height for another try at a transaction that the wallet lacks. unopposed says that
+	// this round is such a try, and has nothing in the mempool to outbid.
+	resendAt  int32
+	unopposed bool
 }
 
 // fundingBlocks is how long a settlement waits for the hub to have a free coin, while no other gets one either.
@@ -243,6 +247,7 @@ func (s *settlement) block(b *chain.Block) (changed bool) {
 	}
 	changed = s.loseChildCoins() || changed
 	changed = s.chase(b) || changed
+	changed = s.seekUnsent(b) || changed
 	s.dirty = s.dirty || changed
 	return changed
 }
@@ -369,7 +374,7 @@ func (s *settlement) replace() {
 			s.saveMember(m)
 		}
 	}
-	s.RoundRate, s.Rescuing, s.Hasty = s.FeeRate, s.newest().Fate.ConflictAt != 0, false
+	s.RoundRate, s.Rescuing, s.Hasty, s.unopposed = s.FeeRate, s.newest().Fate.ConflictAt != 0, false, false
 	s.enter(queued)
 }
 

@@ -143,6 +143,9 @@ func (w *Wallet) Forget(id chainhash.Hash) {
 	}
 }
 
+// Sends reports whether a transaction is published, and not yet dropped.
+func (w *Wallet) Sends(id chainhash.Hash) bool { return w.find(id) != nil }
+
 // find returns nil if no such transaction is published.
 func (w *Wallet) find(id chainhash.Hash) *published {
 	if i := slices.IndexFunc(w.published, func(p *published) bool { return p.id == id }); i >= 0 {

@@ -8,9 +8,13 @@ Rank 3. **Found by** the model that tested the chain and the wallet.
 
 **Fix** (`wallet/hopeless.go`). From then on the wallet asks the chain about those inputs at each block, and forgets the transaction only if one is gone.
 
-**What remains.** A settlement that 5e3de31 has dropped cannot be sent again, since the hub erases the members' signatures at the release. It takes a replacement.
-`TestOpenBugASettlementThatTheLastReleaseDroppedIsNotSentAgain` plays that on the released program. With this one in its place, the settlement is mined.
+**After an upgrade** (`settlement/resend.go`). A settlement that 5e3de31 has dropped has no signed copy on the hub, which erases the members' signatures at the release. So at a block the hub checks that its wallet has
+the newest transaction. If not, it takes the mempool's copy, or has the members sign again, every 12 blocks until they do. With nothing in the mempool the new one need not outbid the old, whose child may have used up the budget.
+
+**A test that failed now and then.** While this part was open, its test on the released program sometimes saw the settlement mined. The test's server refused the broadcast in a form that the program took for an outage,
+so it kept trying, and could get through between the mempool's opening and its own stop. The test now stops it first, and checks that the mempool is empty.
 
 **Cost.** One look-up a block for each transaction that is that old.
 
-**Tests.** `TestATransactionThatCanStillBeMinedIsNeverGivenUp` fails without the fix. `TestPublishAfterTheFact`, unchanged, shows that a hopeless one still goes. The finder's script and its control pass.
+**Tests.** `TestATransactionThatCanStillBeMinedIsNeverGivenUp` fails without the fix. `TestPublishAfterTheFact`, unchanged, shows that a hopeless one still goes. `TestASettlementThatTheWalletDroppedIsSignedAgain`,
+`TestASettlementThatTheWalletDroppedIsTakenFromTheMempool` and `TestASettlementThatTheLastReleaseDroppedIsSentAgain` fail without the second part. The finder's script and its control pass.

@@ -66,6 +66,11 @@ type Disk struct{ records map[string][]byte }
 // Put overwrites one record.
 func (d Disk) Put(key string, value []byte) { d.records[key] = value }
 
+// Drop deletes the records under a prefix.
+func (d Disk) Drop(prefix string) {
+	maps.DeleteFunc(d.records, func(key string, _ []byte) bool { return strings.HasPrefix(key, prefix) })
+}
+
 // Graft overwrites the records under a prefix with those that another Disk has.
 func (d Disk) Graft(from Disk, prefix string) {
 	for key, value := range from.records {

@@ -7,10 +7,12 @@ import (
 	"net/http/httptest"
 	"path/filepath"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"harborlane.example/spliced/internal/cli/clitest"
-	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/simchain"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
@@ -33,7 +35,7 @@ func fullMempool(w *clitest.World) (full *atomic.Bool) {
 	return full
 }
 
-func TestOpenBugASettlementThatTheLastReleaseDroppedIsNotSentAgain(t *testing.T) {
+func TestASettlementThatTheLastReleaseDroppedIsSentAgain(t *testing.T) {
 	old := filepath.Join(releasesDir(t), "5e3de31", "spliced")
 	t.Parallel()
 	v := newVillage(t)
@@ -48,12 +50,21 @@ func TestOpenBugASettlementThatTheLastReleaseDroppedIsNotSentAgain(t *testing.T)
 	})
 	v.hub.Text("settlement", "run")
 	v.alice.LastSplice(pb.SpliceStatus_SPLICE_STATUS_PENDING)
-	v.Mine(2020, v.hub, v.alice)
-	full.Store(false)
-	upgrade(v.hub)
-	for range 6 {
-		v.Mine(1, v.hub, v.alice)
+	for range 10 {
+		v.Mine(202, v.hub, v.alice)
 	}
-	status := clitest.Answer[pb.ListSplicesResponse](v.alice, "splice", "list").Splices[0].Status
-	openbugs.Expect(t, "pouch-4", status != pb.SpliceStatus_SPLICE_STATUS_PENDING, "a signed settlement is mined once there is room")
+	// It tries its first broadcast for as long as it runs, so the mempool has room only once it is gone.
+	v.hub.Stop(syscall.SIGTERM)
+	full.Store(false)
+	require.Empty(t, v.Mempool())
+
+	v.hub.Program = ""
+	clitest.Start(v.hub)
+	v.Until("the splice is locked", func() bool {
+		open := clitest.Answer[pb.ListSettlementsResponse](v.hub, "settlement", "list").Settlements[0]
+		if open.Status == pb.SettlementStatus_SETTLEMENT_STATUS_BROADCAST { // and not being signed
+			v.Mine(1, v.hub, v.alice)
+		}
+		return clitest.Answer[pb.ListSplicesResponse](v.alice, "splice", "list").Splices[0].Status == pb.SpliceStatus_SPLICE_STATUS_LOCKED
+	})
 }
