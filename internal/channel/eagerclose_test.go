@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/btcsuite/btcd/txscript/v2"
+
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
@@ -37,4 +39,26 @@ func TestAClosingOfferMayComeBeforeOurShutdownIsRepeated(t *testing.T) {
 	w.Run()
 	w.Must(theirs.Wire.Up(), "the connection lasts")
 	rig.Equal(w, "closing transactions", len(w.Chain.Mempool()), 1)
+}
+
+func TestAnEarlyClosingOfferIsNotSignedOnceItHasForcedTheClose(t *testing.T) {
+	const left = 450 // over the peer's dust limit, and under that of its second address
+	w, ours := withForeign(t, likeLND, true, market, left)
+	theirs := ours.Far
+	theirs.Out.HoldAt(lnwire.TypeClosingSigned)
+	theirs.Call(&op.Close{Channel: theirs.Alias})
+	w.Run()
+	shutdown := &lnwire.Shutdown{On: theirs.On, Script: slices.Concat([]byte{txscript.OP_HASH160, 20}, make([]byte, 20), []byte{txscript.OP_EQUAL})}
+	offer := signedClose(theirs, 900, payout(ours, 1_000_000-left-900))
+	theirs.Mute, ours.Mute = true, true
+	theirs.Wire.Reconnect()
+	theirs.Out.Rewrite = func(m lnwire.Message) []lnwire.Message {
+		if m.Type() == lnwire.TypeChannelReestablish {
+			return []lnwire.Message{m, shutdown, offer}
+		}
+		return nil
+	}
+	w.Run()
+	rig.Equal(w, "status", ours.View().Status, op.ChannelForceClosing)
+	rig.Equal(w, "what the wallet counts of a cooperative close", ours.Wallet().Pending, 0)
 }

@@ -233,7 +233,9 @@ func (n *mutualClose) receiveClosingSigned(m *lnwire.ClosingSigned) error {
 	}
 	// Core Lightning does not wait for us to repeat our shutdown, so this can come in the Step that re-establishes.
 	if n.shutdown == byPeer && n.c.Closing.sealed() {
-		n.c.advanceClosing()
+		if n.c.advanceClosing(); n.c.Closing.Forced {
+			return nil
+		}
 	}
 	if !n.ready() {
 		return errors.New("closing_signed before the channel is empty")
