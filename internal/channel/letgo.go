@@ -1,6 +1,7 @@
 package channel
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -76,8 +77,32 @@ func (s *standardSplice) giveUpUnsigned() {
 }
 
 // overdue reports whether the peer has had its time to finish signing. That ends only with a block that we were there to see found.
+// A phone may never see one, so it also ends once the peer has been tried in two spells, letGoAfter apart.
 func (k *standardCandidate) overdue(env *Env) bool {
-	return k.Height != 0 && env.Height >= k.Height+stuckBlocks && env.watched > 0 && env.missed == 0
+	switch {
+	case k.Height == 0 || env.Height < k.Height+stuckBlocks:
+		return false
+	case env.watched > 0 && env.missed == 0:
+		return true
+	case env.Coordinator || !env.triedPeers():
+		return false
+	}
+	k.TriedAt = cmp.Or(k.TriedAt, env.Height)
+	return env.Height >= k.TriedAt+letGoAfter
+}
+
+// triedPeers reports whether this spell has lasted long enough for a peer to answer. If not, it asks for another look.
+func (env *Env) triedPeers() bool {
+	due := env.Hearing.began().Add(briefAsk)
+	switch {
+	case !env.seeing():
+		env.recheckBy(env.Now.Add(blindRecheck))
+	case env.Now.Before(due):
+		env.recheckBy(due)
+	default:
+		return true
+	}
+	return false
 }
 
 // recall spends our coins back from a splice that we have signed, once the peer has long kept it from being mined: by

@@ -113,7 +113,7 @@ func (c *Channel) Reconsider() (touched bool) {
 		c.checkExpiries()
 		return true
 	}
-	return c.Stage == onChain
+	return c.Stage == onChain || !c.env.Coordinator && as[*standardSplice](c) != nil
 }
 
 // hearsFirst reports whether going on chain must wait for the Hearing, given the leeway that there was

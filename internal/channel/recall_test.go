@@ -214,3 +214,22 @@ func TestAPeerCannotNameTheFeeOfEndingADeadSplice(t *testing.T) {
 	}
 	w.Must(len(rig.Sent[*lnwire.TxInitRBF](alice.Out)) == 0 && alice.View().Alarm != "", "Alice leaves it to her operator", alice.View())
 }
+
+func TestAPhoneThatNeverSeesABlockFoundRecallsItsCoinInASecondSpell(t *testing.T) {
+	t.Parallel()
+	for name, away := range map[string]func(*rig.World, *rig.End){
+		"suspended": func(w *rig.World, e *rig.End) { e.Blind(); w.Mine(75); w.Starve(time.Hour); e.Wake() },
+		"stopped":   func(w *rig.World, e *rig.End) { e.Stop(); w.Mine(75); e.Restart() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, alice, bob := rig.Pair(t, rig.Options{Features: rig.Standard(), Watchful: true})
+			joinAndSign(w, alice, bob)
+			alice.Wire.Cut()
+			for _, want := range []int{0, 0, 1} {
+				away(w, alice)
+				w.Advance(5 * time.Second)
+				rig.Equal(w, "returns of her coin", len(w.Chain.Mempool()), want)
+			}
+		})
+	}
+}

@@ -39,6 +39,7 @@ type standardRecord struct {
 	Complete                    bool
 	Vouched, Withdrawn, Aborted bool   `cbor:",omitzero"`
 	FeeLimit                    ln.Sat `cbor:",omitzero"`
+	TriedAt                     int32  `cbor:",omitzero"`
 }
 
 type partRecord struct {
@@ -102,7 +103,7 @@ func (s *standardSplice) record(r *spliceRecord) {
 			candidate: k.candidate, Signed: k.Phase != inputsUnsigned,
 			Standard: &standardRecord{
 				Result: k.Tx, Coins: k.Coins, Complete: k.Phase == inputsComplete,
-				Vouched: k.Vouched, Withdrawn: k.Withdrawn, Aborted: k.Aborted, FeeLimit: k.FeeLimit,
+				Vouched: k.Vouched, Withdrawn: k.Withdrawn, Aborted: k.Aborted, FeeLimit: k.FeeLimit, TriedAt: k.TriedAt,
 			},
 		})
 	}
@@ -112,7 +113,7 @@ func (r *spliceRecord) standard(c *Channel) *standardSplice {
 	s := newStandardSplice(c)
 	s.Lock, s.Given, s.Owed = lock{Sent: r.LockSent, Got: r.LockGot}, r.Given, r.Owed
 	for _, stored := range r.Candidates {
-		k := &standardCandidate{candidate: stored.candidate, Tx: stored.Standard.Result, Coins: stored.Standard.Coins}
+		k := &standardCandidate{candidate: stored.candidate, Tx: stored.Standard.Result, Coins: stored.Standard.Coins, TriedAt: stored.Standard.TriedAt}
 		k.Vouched, k.Withdrawn, k.Aborted, k.FeeLimit = stored.Standard.Vouched, stored.Standard.Withdrawn, stored.Standard.Aborted, stored.Standard.FeeLimit
 		if stored.Standard.Complete {
 			k.Phase = inputsComplete

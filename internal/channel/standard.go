@@ -55,6 +55,8 @@ type standardCandidate struct {
 	uncleared string
 	// Aborted says that one end will not sign its inputs, though the peer keeps it. Commitments are still signed on it, but no pause waits for it.
 	Aborted bool
+	// TriedAt is the height of the first spell in which we found it overdue, and waited for the peer in vain.
+	TriedAt int32
 	// disowned says that the wallet has been told that it is dead.
 	disowned bool
 

@@ -9,7 +9,7 @@ and abort if the peer has. So there is no pause, and the coin is free at once, w
 
 **Tests.** `TestAnEndThatWasAwayItselfTriesThePeerBeforeItWithdraws`, `TestAWithdrawnSpliceInHoldsUpNoPayment`.
 
-**Cost.** A phone that never runs while a block comes keeps the request until it is cancelled.
+**Cost.** A phone that never runs while a block comes kept the request until it was cancelled, which [relics-5](relics-5-short-spells-never-recall-a-coin.md) mends.
 
 **A second fix.** The argument for giving up on other peers was that to sign would carry out a request that had been reported as failed. A second model refuted that for the 144 blocks: nothing makes us report so early.
 The coins are spent back, and the request fails only once that is final. Until then a peer that returns gets our signatures, and the request goes with whichever transaction wins, or into the replacement.
