@@ -37,6 +37,7 @@ func (w *Wallet) Connect(b *chain.Block) (changed bool) {
 		w.rebroadcast()
 		w.watchPool()
 		w.seekHopeless()
+		w.seekMissed()
 	}
 	refunded := w.followRefunds()
 	bumped := b.Height >= w.present() && w.chase()
@@ -120,7 +121,7 @@ func (w *Wallet) addCoin(b *chain.Block, o wire.OutPoint) {
 		w.coins[o], c.Owner = c, w.held[o]
 		delete(w.held, o)
 	}
-	c.Height = b.Height
+	c.Height, c.Abandoned = b.Height, false
 	w.saveCoin(c)
 	w.young = append(w.young, c)
 	branch := w.branch(a.path.Change)
@@ -171,8 +172,11 @@ func (w *Wallet) prune() {
 	old := w.state.Height - keepDepth
 	w.pruneMined(old)
 	for _, c := range w.coinsWhere(func(c *coin) bool {
+		if c.Height == 0 { // It is the sign that what spends it is unfunded, or that a close is missing.
+			return c.RestsUntil < old && c.Owner == "" && w.spends[c.OutPoint.Hash] == 0 && !w.missed(c)
+		}
 		// A spent coin is the sign that its owner's earmark has been served.
-		return c.SpentAt != 0 && c.SpentAt < old && w.state.Earmarks[c.Owner] == 0 || c.Height == 0 && c.RestsUntil < old && c.Owner == ""
+		return c.SpentAt != 0 && c.SpentAt < old && w.state.Earmarks[c.Owner] == 0
 	}) {
 		delete(w.coins, c.OutPoint)
 		w.env.Delete(coinKey(c.OutPoint))

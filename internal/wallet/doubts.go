@@ -1,16 +1,55 @@
 package wallet
 
-import "harborlane.example/spliced/internal/op"
+import (
+	"github.com/btcsuite/btcd/txscript/v2"
 
-// doubts is for a restored wallet, whose coin may be all that is left of a channel: its cooperative close.
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/op"
+)
+
+// A restored wallet's coin may be all that is left of a channel: its cooperative close. If a reorg takes
+// that out, the wallet doubts for keepDepth, and from then on for as long as the funding is unspent.
+
+// noClose is posted when the chain that ends at tip has no funding that a missed coin's transaction could spend.
+type noClose struct {
+	coin *coin
+	tip  int32
+}
+
+func (w *Wallet) missed(c *coin) bool {
+	return w.FromSeed && c.Height == 0 && !c.Abandoned && w.find(c.OutPoint.Hash) == nil
+}
+
 func (w *Wallet) doubts() op.Doubts {
-	if !w.FromSeed {
-		return 0
-	}
-	for _, c := range w.coins {
-		if c.Height == 0 && c.RestsUntil >= w.state.Height-keepDepth && w.find(c.OutPoint.Hash) == nil {
-			return op.DoubtUndone
-		}
+	if w.FromSeed && len(w.coinsWhere(w.missed)) > 0 {
+		return op.DoubtUndone
 	}
 	return 0
+}
+
+func (w *Wallet) seekMissed() {
+	if !w.FromSeed {
+		return
+	}
+	env, source := w.env, w.source
+	for _, c := range w.coinsWhere(func(c *coin) bool { return c.RestsUntil < w.state.Height-keepDepth && w.missed(c) }) {
+		inputs := w.parentInputs(c)
+		if len(inputs) != 1 {
+			env.Post(&noClose{coin: c})
+			continue
+		}
+		source.Outputs(inputs, func(outputs []chain.Output) {
+			if !outputs[0].Unspent || !txscript.IsPayToWitnessScriptHash(outputs[0].Script) {
+				env.Post(&noClose{c, source.Tip().Height})
+			}
+		})
+	}
+}
+
+// abandon leaves the matter to any block that is unread, which may hold the close.
+func (w *Wallet) abandon(e *noClose) {
+	if c := e.coin; w.state.Height >= e.tip && w.coins[c.OutPoint] == c && w.missed(c) {
+		c.Abandoned = true
+		w.saveCoin(c)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/chain/chaintest"
 	"harborlane.example/spliced/internal/lab/simchain"
 	"harborlane.example/spliced/internal/op"
@@ -38,4 +39,20 @@ func TestARestoredWalletDoubtsWhileAReorgKeepsACoinOut(t *testing.T) {
 		r.shows(0, 5000, 0)
 		require.Zero(t, r.view().Doubts)
 	}
+}
+
+func TestARestoredWalletDoubtsForAsLongAsItsCloseCanBeMined(t *testing.T) {
+	r := newRig(t, simchain.New(epoch), func(w *Wallet) { w.FromSeed = true })
+	funding := r.undoClose()
+	r.mine(2 * keepDepth)
+	r.pay(1000) // which prunes
+	r.mine(chain.FinalDepth)
+	require.Len(t, r.chain.Mempool(), 1)
+	require.Equal(t, op.DoubtUndone, r.view().Doubts)
+
+	r.chain.Release(funding...)
+	require.NoError(t, r.chain.Force(chaintest.Spend(funding, 90_000)))
+	r.mine(1)
+	r.group.Crash()
+	require.Zero(t, r.view().Doubts)
 }

@@ -38,6 +38,8 @@ func (w *Wallet) Hear(event any) {
 		w.hearRelay(e)
 	case *inputGone:
 		w.giveUp(e)
+	case *noClose:
+		w.abandon(e)
 	}
 }
 

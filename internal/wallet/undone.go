@@ -74,7 +74,7 @@ func (w *Wallet) revive(from int32) (changed bool) {
 func (w *Wallet) unfunded(p *published) bool {
 	return slices.ContainsFunc(p.tx.TxIn, func(in *wire.TxIn) bool {
 		c := w.coins[in.PreviousOutPoint]
-		taken := c != nil && c.Height == 0 || c == nil && p.Own != nil // its record lasts only keepDepth
+		taken := c != nil && c.Height == 0 || c == nil && p.Own != nil // an earlier release pruned its record
 		return taken && w.find(in.PreviousOutPoint.Hash) == nil
 	})
 }

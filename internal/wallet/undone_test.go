@@ -7,6 +7,7 @@ import (
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/chain/chaintest"
+	"harborlane.example/spliced/internal/lab/simchain"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -76,4 +77,24 @@ func TestTheChangeOfADepositThatIsGoneIsNoMoney(t *testing.T) {
 			require.Equal(t, op.InsufficientFunds, refusal.(*op.Error).Code)
 		}
 	}
+}
+
+func TestASharedTransactionNeverCountsADepositThatIsLongGone(t *testing.T) {
+	r := newRig(t, simchain.New(epoch))
+	other, theirs := r.foreignCoin()[0], r.foreignCoin()
+	deposit := chaintest.Spend(theirs, 90_000)
+	deposit.TxOut[0].PkScript = r.address()
+	r.chain.Source().Broadcast(deposit, func(err error) { require.NoError(t, err) })
+	r.mine(chain.FinalDepth)
+	tx, _ := r.signed(10_000, market, other)
+	r.publish(tx)
+	r.mine(chain.FinalDepth)
+	r.reorg(2*chain.FinalDepth, chaintest.Spend(theirs, 80_000))
+	r.shows(0, 0, 0)
+	r.mine(2 * keepDepth)
+	r.pay(1000) // which prunes
+	r.mine(chain.FinalDepth)
+	require.Zero(t, r.view().Pending)
+	r.mine(giveUpAfter)
+	require.Empty(t, r.group.Keys(publishedPrefix))
 }

@@ -54,6 +54,8 @@ type coin struct {
 	Claimant ln.ShortID `cbor:",omitzero"`
 	// Announced says that its Deposit has been raised.
 	Announced bool `cbor:",omitzero"`
+	// Abandoned says that it has long been undone, and is no longer waited for.
+	Abandoned bool `cbor:",omitzero"`
 }
 
 func (c *coin) unspent() bool { return c.Height != 0 && c.SpentAt == 0 }

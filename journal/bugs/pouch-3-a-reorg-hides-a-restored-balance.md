@@ -10,7 +10,8 @@ Rank 3. **Found by** the model that tested the chain and the wallet.
 unexplained output is dropped. Two stand-ins for one funding lower the count once. The doubt is worked out from stored state, so an upgraded node has it at once.
 
 **A cooperative close** has no stand-in: it is only a coin of the wallet, and the finder saw the same silence once. So a restored wallet doubts while a coin that it did not send itself is undone (`wallet/doubts.go`,
-`TestARestoredWalletDoubtsWhileAReorgKeepsACoinOut`, which fails without it). It cannot see whether that payment was replaced, so the doubt ends after 144 blocks, even if the close still waits: `TestOpenBugARestoredWalletStopsDoubtingWhileItsCloseWaits`.
+`TestARestoredWalletDoubtsWhileAReorgKeepsACoinOut`, which fails without it). At first that doubt ended after 144 blocks, even if the close still waited. From then on the wallet now asks the chain at each block,
+and doubts for as long as the coin's transaction has one input, and that is an unspent P2WSH output (`TestARestoredWalletDoubtsForAsLongAsItsCloseCanBeMined`). An undone deposit of that shape keeps the doubt too.
 My first version went by `Wallet.Restored`, which is true after any restart.
 
 **Not taken.** Keeping the stand-in until its funding is spent. One from an earlier release may have missed that spend, and would doubt for ever.

@@ -10,6 +10,6 @@
 
 **Cost.** If the deposit only waits in the mempool, the withdrawal too is missing from the balance and the list until the deposit is mined again.
 
-**Left.** The record of such a coin lasts 144 blocks. After that the wallet can tell only for transactions that it built from its own coins alone, so a splice's change counts again until it is given up.
+**A second fix.** The record of such a coin lasted 144 blocks, after which a splice's change counted again. It is now kept for as long as a published transaction spends it, and looked up after 2,016 blocks as a stranger's input is.
 
-**Tests.** `TestTheChangeOfADepositThatIsGoneIsNoMoney`, and for what is left `TestOpenBugASharedTransactionCountsADepositThatIsLongGone`.
+**Tests.** `TestTheChangeOfADepositThatIsGoneIsNoMoney`, `TestASharedTransactionNeverCountsADepositThatIsLongGone`.
