@@ -36,7 +36,7 @@ type export struct {
 	peers   map[ln.ShortID]ln.NodeID
 	summary Summary
 	err     error
-	// connected says that the wallet has a chain server. Without one it stays where it resumed, and waiting is no use.
+	// connected says that the wallet has a chain server. Without one it stays where it resumed, which matters only to a close.
 	connected bool
 }
 
@@ -56,7 +56,7 @@ func Export(source Source, write func(*Entry) error) (*Summary, error) {
 	height := x.walletUnchangedTo()
 	for _, answer := range answers {
 		shard := answer.(*op.ShardBooks)
-		if missesClose(shard, txs) || x.connected && shard.Height >= height+chain.FinalDepth {
+		if missesClose(shard, txs) || shard.Height >= height+chain.FinalDepth && (x.connected || mayHaveClosedPast(shard, height)) {
 			return nil, cmp.Or[error](x.err, ErrApart)
 		}
 		x.shards = append(x.shards, shard)
@@ -81,6 +81,16 @@ func missesClose(shard *op.ShardBooks, txs []*mined) bool {
 		}
 	}
 	return false
+}
+
+// archivedAfter is fewer blocks than a shard lists a channel for, once that has closed.
+const archivedAfter = 90
+
+// mayHaveClosedPast reports whether a shard may have ended a close whose sweeps are past a height.
+func mayHaveClosedPast(shard *op.ShardBooks, height int32) bool {
+	return shard.Height >= height+archivedAfter || slices.ContainsFunc(shard.Channels, func(b op.ChannelBooks) bool {
+		return len(b.Closures) > 0 && b.Closures[0].Height >= height+chain.FinalDepth
+	})
 }
 
 func (x *export) enter(e Entry) {

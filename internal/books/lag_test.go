@@ -137,3 +137,30 @@ func TestBlocksHoldUpAnExportOnlyIfTheyChangeTheWallet(t *testing.T) {
 	require.ErrorIs(t, export(), books.ErrApart)
 	require.NoError(t, export())
 }
+
+func TestNoPeriodIsExportedWithoutACloseThatTheWalletHasYetToRead(t *testing.T) {
+	for name, blocks := range map[string]int{"listed": 8, "archived": 120} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarbor(t, 1)
+			phone := h.phones[0]
+			h.hub.Call(&op.Close{Channel: phone.Far.Alias})
+			h.Advance(time.Minute)
+			catchUp := phone.LagWallet()
+			h.Mine(blocks)
+			phone.Stop()
+			phone.Lag(h.Chain.Tip().Height)
+			catchUp()
+			phone.Restart()
+			h.Advance(time.Second)
+			until := h.Now()
+			_, err := h.rowsBefore(phone.Node, until)
+			require.ErrorIs(t, err, books.ErrApart)
+
+			phone.See()
+			h.Mine(1)
+			period, err := h.rowsBefore(phone.Node, until)
+			require.NoError(t, err)
+			require.True(t, slices.ContainsFunc(period, func(e books.Entry) bool { return e.Kind == books.Close }))
+		})
+	}
+}
