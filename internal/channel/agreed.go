@@ -25,7 +25,7 @@ func (c *Channel) findAgreed() {
 
 // CloseFound answers FindClose.
 func (c *Channel) CloseFound(id chainhash.Hash) {
-	if c.Closing.mayLackAgreed() {
+	if c.Closing.mayLackAgreed() || c.staleWatch.mislaid && c.lacksUndoneClose() {
 		c.Closing.Agreed = id
 	}
 }

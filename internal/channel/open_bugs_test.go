@@ -64,24 +64,12 @@ func TestOpenBugACancelledSpliceOutHoldsItsMoneyInAMarketOverItsLimit(t *testing
 	openbugs.Expect(t, "seams-1", len(alice.View().Candidates) == 0, "a cancel frees the money in any market", alice.View().Alarm)
 }
 
-func TestOpenBugAnUndoneCloseThatAnEarlierReleaseSawIsInNoBalance(t *testing.T) {
+func TestOpenBugNothingReplacesAnUndoneCloseThatAnEarlierReleaseSaw(t *testing.T) {
 	t.Parallel()
-	w, alice, bob := standardPair(t)
-	w.Mine(1)
-	had := alice.Wallet().Pending
-	bob.Out.HoldAt(lnwire.TypeClosingSigned)
-	alice.Call(&op.Close{Channel: alice.Alias})
-	w.Run()
-	bob.Stop()
-	w.Mine(1)
-	alice.Crash()
-	alice.Tamper(forgetMinedClose)
-	alice.NoMempool = true // The lab's mempool drops nothing.
-	w.Chain.SetFeeRate(ln.SatPerVByte(200))
-	w.Must(w.Chain.Reorg(w.Now(), 1) == nil, "the close leaves the chain")
-	w.Advance(rest)
-	shown := alice.Wallet().Pending - had + alice.View().Recovering
-	openbugs.Expect(t, "pouch-2", shown > 0, "the close's money is in a balance", alice.View().Status)
+	w, alice, _ := mislaidClose(t, false)
+	alice.Broadcast = nil
+	w.Mine(160)
+	openbugs.Expect(t, "pouch-2", len(alice.Broadcast) > 0, "the node sends something that ends the channel", alice.View().Status)
 }
 
 func TestOpenBugACoinsReturnIsOutsideItsSplicesFeeLimit(t *testing.T) {

@@ -289,7 +289,7 @@ func (c *Channel) recovering() ln.Sat {
 	switch {
 	case c.Closing.Progress.Kind != onchain.Unspent:
 		return c.Closing.Progress.Pending
-	case c.Closing.Agreed != (chainhash.Hash{}) || !c.Closing.Forced && c.closeSigned():
+	case c.Closing.Agreed != (chainhash.Hash{}) || !c.Closing.Forced && c.closeSigned() && !c.staleWatch.mislaid:
 		return 0 // the wallet shows the closing transaction
 	}
 	v := c.commits.Newest()

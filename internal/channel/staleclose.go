@@ -1,6 +1,7 @@
 package channel
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -20,6 +21,8 @@ import (
 type staleWatch struct {
 	peeking bool
 	next    time.Time
+	// mislaid says that the last look did not find a close that a reorg has undone, and that only the wallet could have.
+	mislaid bool
 }
 
 // mayHaveStaleClose leaves out a channel with an offer of ours, which has not been empty since the close was asked for.
@@ -57,6 +60,10 @@ func (c *Channel) contestStaleClose(txs []*wire.MsgTx) (answered bool) {
 	}
 	for _, tx := range txs {
 		c.recallClose(tx)
+	}
+	if len(txs) == 0 && c.lacksUndoneClose() {
+		c.staleWatch.mislaid, c.Closing.SignedAt = true, cmp.Or(c.Closing.SignedAt, c.env.Height)
+		c.raise(&FindClose{Funding: c.Funding.OutPoint})
 	}
 	return answered
 }

@@ -24,9 +24,14 @@ func (c *Channel) keepMinedClose(b *chain.Block) {
 	}
 }
 
-// recallClose takes the mempool's copy, for a close that an earlier release saw mined and did not keep.
+// lacksUndoneClose reports whether a reorg has undone a close that an earlier release saw mined, and did not keep.
+func (c *Channel) lacksUndoneClose() bool {
+	return c.Stage == onChain && c.mayHaveStaleClose() && c.Closing.Agreed != c.Closing.TxID
+}
+
+// recallClose takes the mempool's copy of such a close.
 func (c *Channel) recallClose(tx *wire.MsgTx) {
-	if cl := &c.Closing; c.Stage == onChain && c.mayHaveStaleClose() && cl.Agreed != cl.TxID && tx.TxHash() == cl.TxID {
+	if cl := &c.Closing; c.lacksUndoneClose() && tx.TxHash() == cl.TxID {
 		cl.Mined, cl.SignedAt = chain.EncodeTx(tx), cmp.Or(cl.SignedAt, c.env.Height)
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
+
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
@@ -69,4 +71,40 @@ func TestACloseThatLacksAPaymentIsOutbidOnceAReorgTakesItOut(t *testing.T) {
 	w.Must(w.Chain.Reorg(w.Now(), 1) == nil, "it leaves the chain")
 	w.Run()
 	rig.Equal(w, "the channel", victim.View().Status, op.ChannelForceClosing)
+}
+
+// mislaidClose has a reorg undo a close that an earlier release saw mined, and the mempool drop it. Her wallet has it if it was answered.
+func mislaidClose(t *testing.T, answered bool) (w *rig.World, alice *rig.End, shown func() ln.Sat) {
+	t.Helper()
+	w, alice, bob := standardPair(t)
+	w.Mine(1)
+	had := alice.Wallet().Pending
+	if !answered {
+		bob.Out.HoldAt(lnwire.TypeClosingSigned)
+	}
+	alice.Call(&op.Close{Channel: alice.Alias})
+	w.Run()
+	bob.Stop()
+	w.Mine(1)
+	alice.Crash()
+	alice.Tamper(func(c *channel.Channel) { forgetMinedClose(c); c.Closing.Agreed = chainhash.Hash{} })
+	alice.EmptyMempool = true
+	w.Chain.Hold(alice.View().Funding)
+	w.Must(w.Chain.Reorg(w.Now(), 1) == nil, "the close leaves the chain")
+	w.Advance(time.Minute)
+	return w, alice, func() ln.Sat { return alice.Wallet().Pending - had + alice.View().Recovering }
+}
+
+func TestAnUndoneCloseThatNoMempoolHasIsCountedOnce(t *testing.T) {
+	t.Parallel()
+	for _, answered := range []bool{false, true} {
+		w, alice, shown := mislaidClose(t, answered)
+		for range 2 {
+			w.Must(shown() > rig.Half-2000 && shown() <= rig.Half, "she is shown her balance", answered, shown())
+			alice.Crash()
+			w.Advance(time.Second)
+		}
+		w.Mine(144)
+		w.Must(strings.Contains(alice.View().Alarm, "force-close"), "the alarm says what to do", alice.View())
+	}
 }

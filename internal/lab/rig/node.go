@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/btcsuite/btcd/chaincfg/v2"
+	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/chain"
@@ -88,6 +89,10 @@ type Node struct {
 	Mute      bool
 	// NoMempool leaves its looks into the mempool unanswered.
 	NoMempool bool
+	// EmptyMempool has those looks find nothing.
+	EmptyMempool bool
+	// Stranger gives it a server that never saw a losing branch, so that it guesses the fork as a chain.Client does.
+	Stranger bool
 	// Preferred holds the peers that its shards say are mid-splice.
 	Preferred map[ln.NodeID]bool
 	// Learned holds where its shards last said that each hub is.
@@ -378,6 +383,9 @@ func (v *view) Tip() chain.Cursor {
 }
 
 func (v *view) Next(after chain.Cursor, deliver func(*chain.Block)) {
+	if v.node.Stranger && after.Hash != (chainhash.Hash{}) && v.node.world.Chain.Block(after.Height).Hash != after.Hash {
+		after = chain.Cursor{Height: after.Height - (chain.FinalDepth - 1)}
+	}
 	v.Source.Next(after, func(b *chain.Block) { v.pass(b, deliver) })
 }
 
@@ -402,6 +410,9 @@ func (v *view) Outputs(outpoints []wire.OutPoint, done func([]chain.Output)) {
 }
 
 func (v *view) Mempool(outpoints []wire.OutPoint, done func([]*wire.MsgTx)) {
+	if v.node.EmptyMempool {
+		outpoints = nil
+	}
 	if !v.node.NoMempool {
 		v.whenSeeing(func() { v.Source.Mempool(outpoints, done) })
 	}
