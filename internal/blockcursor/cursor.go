@@ -44,7 +44,7 @@ type Reader struct {
 
 	env      group.Env
 	source   chain.Source
-	at       place
+	at       Place
 	stored   int32
 	storedAt time.Time
 	wait     *chain.Wait
@@ -68,7 +68,7 @@ type Reader struct {
 func Open(env group.Env, source chain.Source, birth int32) *Reader {
 	r := &Reader{env: env, source: source, opened: env.Now(), read: env.Now(), storedAt: env.Now()}
 	if data := env.Get(cursorKey); data != nil {
-		r.at = *codec.Stored[place](data)
+		r.at = *codec.Stored[Place](data)
 		r.stored = r.at.Height
 		// With no hash it has acted on no block, so a birth that was set too late can be put right.
 		if birth > 0 && birth <= r.at.Height && r.at.Hash == (chainhash.Hash{}) {
@@ -186,7 +186,7 @@ func (r *Reader) noteDate(date time.Time) bool {
 // Done moves past b. changed says that the group has stored something because of it.
 func (r *Reader) Done(b *chain.Block, changed bool) {
 	r.known, r.read = max(r.known, b.Height), r.env.Now()
-	r.at.moveTo(b)
+	r.at.MoveTo(b)
 	// A run may be too short for storeEvery blocks, and must not leave the next with the same ones.
 	if changed || b.Height >= r.stored+storeEvery || r.Behind() && r.read.Sub(r.storedAt).Abs() >= storeAfter {
 		r.store()
@@ -219,7 +219,7 @@ func (r *Reader) Deliver(events []any, handle func(event any)) (flowing bool) {
 }
 
 func (r *Reader) offer(b *chain.Block, handle func(event any)) {
-	if after, needed := r.at.detour(b); needed {
+	if after, needed := r.at.Detour(b); needed {
 		r.ask(after)
 	} else {
 		handle(b)

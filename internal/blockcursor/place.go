@@ -16,16 +16,16 @@ type mark uint32
 
 func markOf(hash chainhash.Hash) mark { return mark(binary.LittleEndian.Uint32(hash[:])) }
 
-// place is the last block that a group has read, and the branch that led there. A server that never saw
+// Place is the last block that a group has read, and the branch that led there. A server that never saw
 // that branch cannot say where it forked, so the group has to remember.
-type place struct {
+type Place struct {
 	chain.Cursor
 	// Trail has the blocks before it, oldest first. Formats 4 and 5 have none.
 	Trail []mark `cbor:",omitempty"`
 }
 
 // markAt is not known above the last block, nor below the trail.
-func (p *place) markAt(height int32) (m mark, known bool) {
+func (p *Place) markAt(height int32) (m mark, known bool) {
 	switch back := int(p.Height - height); {
 	case back == 0:
 		return markOf(p.Hash), p.Hash != chainhash.Hash{}
@@ -36,8 +36,8 @@ func (p *place) markAt(height int32) (m mark, known bool) {
 	}
 }
 
-// detour says what to ask the source for instead, if b is not the first block that the group lacks.
-func (p *place) detour(b *chain.Block) (after chain.Cursor, needed bool) {
+// Detour says what to ask the source for instead, if b is not the first block that the group lacks.
+func (p *Place) Detour(b *chain.Block) (after chain.Cursor, needed bool) {
 	if m, known := p.markAt(b.Height); known && m == markOf(b.Hash) {
 		return b.Cursor, true
 	}
@@ -47,7 +47,8 @@ func (p *place) detour(b *chain.Block) (after chain.Cursor, needed bool) {
 	return after, false
 }
 
-func (p *place) moveTo(b *chain.Block) {
+// MoveTo takes a block that needs no Detour.
+func (p *Place) MoveTo(b *chain.Block) {
 	kept := p.Trail[:min(len(p.Trail), max(0, len(p.Trail)-int(p.Height-b.Height+1)))]
 	p.Cursor, p.Trail = b.Cursor, append(kept[max(0, len(kept)+1-trailLength):], markOf(b.Prev))
 }

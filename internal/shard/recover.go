@@ -5,6 +5,7 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
+	"harborlane.example/spliced/internal/blockcursor"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/codec"
@@ -43,7 +44,7 @@ type progress struct {
 	// From is the first block that the index was given.
 	From int32
 	// Behind is the last, while it reads blocks that the shard had passed before the search began.
-	Behind *chain.Cursor `cbor:",omitempty"`
+	Behind *blockcursor.Place `cbor:",omitempty"`
 	// LostHTLCs outlasts the stand-in that had some.
 	LostHTLCs   bool          `cbor:",omitzero"`
 	Unexplained []unexplained `cbor:",omitempty"`
@@ -98,7 +99,7 @@ func (s *shard) startSearch() {
 	if stored == nil || from < x.From {
 		x.From, x.Behind, x.Lasting = from, nil, lasting
 		if from <= height {
-			x.Behind = &chain.Cursor{Height: from - 1}
+			x.Behind = &blockcursor.Place{Cursor: chain.Cursor{Height: from - 1}}
 		}
 		x.save(s.env)
 	}
@@ -106,15 +107,24 @@ func (s *shard) startSearch() {
 }
 
 func (s *shard) rescan() {
-	if env, behind := s.env, s.search.Behind; behind != nil {
-		s.Chain.Next(*behind, func(b *chain.Block) { env.Post(&rescanned{b}) })
+	if behind := s.search.Behind; behind != nil {
+		s.rescanAfter(behind.Cursor)
 	}
+}
+
+func (s *shard) rescanAfter(after chain.Cursor) {
+	env := s.env
+	s.Chain.Next(after, func(b *chain.Block) { env.Post(&rescanned{b}) })
 }
 
 func (s *shard) rescanned(b *chain.Block) {
 	x := s.search
+	if after, needed := x.Behind.Detour(b); needed {
+		s.rescanAfter(after)
+		return
+	}
 	changed := s.index(b)
-	x.Behind = new(b.Cursor)
+	x.Behind.MoveTo(b)
 	if b.Height >= s.shared.Height {
 		x.Behind = nil
 	}

@@ -12,8 +12,10 @@ and one that it has read already is skipped. So the fork is exact, and a reorg o
 **Not taken.** A sparse locator is smaller, but overshoots: it would undo final blocks that are on both branches, and raise alarms for them. Whole hashes would be 4.6 kB a write.
 
 **What remains.** Formats 4 and 5 have no trail, so it reaches back only to the upgrade. A node that 5e3de31 left on a wrong branch has no record of that, and needs a restore from its seed.
-A restored node's search, while it is behind its shard, still goes by the server's guess.
 `TestOpenBugAForkFromBeforeTheUpgradeIsOnlyGuessed` shows the first.
+
+**Of the same kind.** A restored node's search, while it was behind its shard, still went by the server's guess, and counted a commitment that was gone. It now keeps a trail too (`shard/recover.go`).
+`TestASearchFindsTheForkOnAServerThatNeverSawTheOldBranch` fails without that. My first two scenes showed nothing: a shard that starts from the seed reads from the birth height itself, so the search is behind only if that height is lowered later.
 
 **Cost.** About 720 bytes more in each write of a group's cursor, which is at most one a block.
 
