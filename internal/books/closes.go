@@ -118,7 +118,11 @@ func (c *onChain) finish(a *account) {
 
 // writeOff parts what is left of a closed channel into its loss and the rest.
 func (a *account) writeOff(left ln.Msat, k *op.Closure) (loss ln.Msat, rest Sums) {
-	if loss = max(0, left); !a.unfunded {
+	switch loss = max(0, left); {
+	case a.unfunded:
+	case k.Unrecorded: // the lost state may have had more than the books
+		loss = k.Taken
+	default:
 		loss = min(loss, k.Taken)
 	}
 	if left -= loss; left < 0 || k.Unrecorded {

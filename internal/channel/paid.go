@@ -22,6 +22,8 @@ type telling struct {
 	count int
 	// asked says that its own list is unanswered.
 	asked bool
+	// sought says that it has had one since we have lacked the point of its commitment.
+	sought bool
 	// forgotten has what the peer has paid since the state that it now has, once its numbers have been heard.
 	forgotten []lnwire.PaidHTLC
 	heard     bool
@@ -48,7 +50,8 @@ func (r *resolver) remind(m *lnwire.ChannelReestablish, err error) {
 // tellPaid sends our list once on each connection, when it changes, and in reply to the peer's.
 func (r *resolver) tellPaid() {
 	c, t := r.c, &r.telling
-	if len(c.commits.HTLCs())+len(t.forgotten) == 0 && !t.asked {
+	seek := !t.sought && r.closer.LacksPoint()
+	if len(c.commits.HTLCs())+len(t.forgotten) == 0 && !t.asked && !seek {
 		return
 	}
 	m := &lnwire.PaidHTLCs{On: c.on(), Reply: t.asked, HTLCs: slices.Clone(t.forgotten)}
@@ -57,8 +60,11 @@ func (r *resolver) tellPaid() {
 			m.HTLCs = append(m.HTLCs, lnwire.PaidHTLC{Offered: !h.Incoming, ID: h.ID, Preimage: *preimage})
 		}
 	}
-	if !t.sent || t.asked || t.count != len(m.HTLCs) {
-		t.sent, t.asked, t.count = true, false, len(m.HTLCs)
+	if !t.sent || t.asked || seek || t.count != len(m.HTLCs) {
+		t.sent, t.asked, t.sought, t.count = true, false, t.sought || seek, len(m.HTLCs)
+		if len(c.commits.HTLCs()) > 0 { // our numbers have it too, but are not sent once the close is final
+			m.Point, _ = c.commits.LocalPoints()
+		}
 		c.raise(&Tell{Message: m})
 	}
 }
@@ -83,6 +89,9 @@ func (r *resolver) receivePaid(m *lnwire.PaidHTLCs) {
 		} else {
 			r.learn(h.ID, h.Preimage)
 		}
+	}
+	if r.closer.Behind() {
+		r.closer.NameNewer(m.Point)
 	}
 	r.telling.asked = r.telling.asked || !m.Reply
 }

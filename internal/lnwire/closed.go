@@ -1,6 +1,9 @@
 package lnwire
 
-import "harborlane.example/spliced/internal/ln"
+import (
+	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/ln"
+)
 
 // PaidHTLCs lists the HTLCs that the sender counts as paid, on a channel that is closing on chain. The
 // chain cannot show that for one with no output, or whose output nobody spends.
@@ -9,6 +12,8 @@ type PaidHTLCs struct {
 	// Reply says that it answers the receiver's list, and needs no answer itself.
 	Reply bool
 	HTLCs []PaidHTLC
+	// Point, unless it is zero, is that of the sender's latest commitment, for a receiver that has lost its state.
+	Point curve.Point
 	Extension
 }
 
@@ -30,4 +35,7 @@ func (m *PaidHTLCs) layout(c *Coder) {
 		c.U64(&h.ID)
 		c.Fixed(h.Preimage[:])
 	})
+	if c.Record(1, m.Point != curve.Point{}) {
+		c.Fixed(m.Point[:])
+	}
 }

@@ -2,6 +2,7 @@ package onchain
 
 import (
 	"bytes"
+	"iter"
 	"slices"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -39,6 +40,8 @@ type Config struct {
 	// it returns false. It goes on from what its last call returned, which is nil at the end. Extra ones do no harm,
 	// and those in the snapshot may be left out. It may be nil.
 	Past func(number uint64, from []byte, visit func(PastHTLC) bool) (next []byte)
+	// Claims lists the HTLCs, of any channel, that recent blocks have spent with a preimage. It is nil unless the node forwards.
+	Claims iter.Seq2[wire.OutPoint, ln.Preimage]
 }
 
 // Closer resolves one channel on the chain. Its methods may wait on Config.Curve.
@@ -61,6 +64,8 @@ type Closer struct {
 	parked   map[int]*wire.MsgTx
 	// neighbours has the outputs on which it has shown other channels' commitments since then.
 	neighbours map[wire.OutPoint]bool
+	// tried says that nothing new can be read in an Unread commitment.
+	tried bool
 }
 
 // New starts a Closer, or resumes one from its last Result.State. It must then be given every block
@@ -108,13 +113,6 @@ func (c *Closer) Behind() bool { return c.state.Behind }
 
 // MarkBehind stops us from ever publishing our commitment.
 func (c *Closer) MarkBehind() { c.state.Behind = true }
-
-// NameNewer takes the peer's word for the point of a commitment that the snapshot lacks. A false one matches no script.
-func (c *Closer) NameNewer(point curve.Point) {
-	if curve.Valid(point) {
-		c.state.NewerPoint = point
-	}
-}
 
 // Back lets our child pay what an unconfirmed splice lacks.
 func (c *Closer) Back(splice chainhash.Hash) {
@@ -211,6 +209,7 @@ func (c *Closer) Act(view View) Result {
 
 func (t *turn) resolve() {
 	t.searchPast()
+	t.readUnread()
 	t.report()
 	if t.Height >= t.Tip {
 		if t.state.Close.Kind == Unspent {

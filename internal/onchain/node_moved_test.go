@@ -97,17 +97,25 @@ func TestARestoredHubThatMissesItsClaimOnANewerCommitmentBooksALoss(t *testing.T
 	require.InDelta(t, int64(-stake.Msat()), int64(w.exported(w.payer.Far)[books.Loss]), float64(feeSlack.Msat()))
 }
 
+var anotherPoint = curve.Public(curve.Scalar{31: 1})
+
+// payerNames connects both phones, and has the payer give that point for its commitment's.
+func (w *town) payerNames(point curve.Point) {
+	rig.Edit(w.payer.Out, func(m *lnwire.ChannelReestablish) { m.MyCurrentPoint = point })
+	rig.Edit(w.payer.Out, func(m *lnwire.PaidHTLCs) { m.Point = point })
+	w.payer.Wire.Connect()
+	w.payee.Wire.Connect()
+	w.Run()
+}
+
 func TestAFalsePointCostsARestoredHubNoBalance(t *testing.T) {
 	t.Parallel()
-	for name, point := range map[string]curve.Point{"another": curve.Public(curve.Scalar{31: 1}), "off the curve": {0: 9}} {
+	for name, point := range map[string]curve.Point{"another": anotherPoint, "off the curve": {0: 9}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w, p, old := movedSinceACopy(t)
 			w.settlesUnheard(p, old)
-			rig.Edit(w.payer.Out, func(m *lnwire.ChannelReestablish) { m.MyCurrentPoint = point })
-			w.payer.Wire.Connect()
-			w.payee.Wire.Connect()
-			w.Run()
+			w.payerNames(point)
 			w.Mine(320)
 			require.InDelta(t, int64(w.opening[w.hub]-stake), int64(w.worth(w.hub)), float64(feeSlack))
 		})

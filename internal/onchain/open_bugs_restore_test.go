@@ -69,23 +69,21 @@ func TestOpenBugAPaymentToASleepingPhoneOutlastsItsHoldWhenALoneHubRestarts(t *t
 	openbugs.Expect(t, "probe-4", w.status(w.payer, p) == op.PaymentFailed, "the payment fails once its hold is over")
 }
 
-func TestOpenBugAHubPaysAloneForAForwardThatIsYoungerThanItsDisk(t *testing.T) {
-	t.Parallel()
-	w := newTownWith(t, rig.Options{Alone: true}, rig.Options{})
-	old := w.hub.Backup()
-	p, _ := w.hold(stake)
-	w.Advance(3 * time.Second)
-	w.settlesUnheard(p, old)
-	w.Heal()
-	openbugs.Expect(t, "wakes-1", !w.hubIsShort(p), "the hub collects what its payee has claimed")
-}
-
-func TestOpenBugAHubPaysAloneIfItsPayersNewerCommitmentIsMinedBeforeTheyMeet(t *testing.T) {
+func TestOpenBugAHubOnAnOldDiskPaysAloneIfItsPayerHidesItsPoint(t *testing.T) {
 	t.Parallel()
 	w, p, old := movedSinceACopy(t)
 	w.settlesUnheard(p, old)
-	w.forceClose(w.payer)
-	w.Mine(1)
-	w.Heal()
+	w.payerNames(anotherPoint)
 	openbugs.Expect(t, "wakes-1", !w.hubIsShort(p), "the hub collects what its payee has claimed")
+}
+
+func TestOpenBugAHubOnAnOldDiskLeavesACancelledForwardInItsPayeesCommitment(t *testing.T) {
+	t.Parallel()
+	w, p, old := movedSinceACopy(t)
+	w.hub.RestoreCopy(old)
+	p.Cancel()
+	w.Heal()
+	w.Mine(320)
+	require.Equal(t, op.PaymentFailed, w.status(w.payer, p))
+	openbugs.Expect(t, "wakes-1", w.worth(w.hub) > w.opening[w.hub]-stake/2, "the hub takes back what it has offered")
 }

@@ -44,8 +44,8 @@ func (c *Closer) path(o *output) *path {
 		p.deadline = o.At + int32(s.Them.Delay) - 1
 	case roleHTLC:
 		return c.htlcPath(o, p)
-	default:
-		return nil
+	case roleOther:
+		return c.youngerPath(o, p)
 	}
 	return p
 }

@@ -33,10 +33,12 @@ func (t *turn) reportWrittenOff(index int, o *output) {
 	h, s := &t.snap.HTLCs[index], &t.state
 	switch before := s.WrittenOff.has(index); {
 	case !t.final(s.Close.Height):
-	case !before && t.closedWith(index) && (o == nil || o.SpentAt == 0 && t.leftUnspent(h, o)):
+	case !before && t.closedWith(index) && (o == nil || o.SpentAt == 0 && t.leftUnspent(h, o)),
+		!before && o == nil && t.mayBeUnread(index) && t.reached(int32(h.Expiry)+TimeoutWindow):
 		s.WrittenOff.add(index)
 		t.result.WrittenOff = append(t.result.WrittenOff, h.ID)
-	case before && o != nil && t.final(o.SpentAt) && !o.TimedOut:
+	case before && o != nil && t.final(o.SpentAt) && !o.TimedOut,
+		before && o == nil && s.unread() && !t.mayBeUnread(index): // the output was something else
 		s.WrittenOff = slices.DeleteFunc(s.WrittenOff, func(i int) bool { return i == index })
 		t.result.Collected = append(t.result.Collected, h.ID)
 	}
@@ -79,7 +81,7 @@ func (t *turn) lapsed(index int, o *output) bool {
 // whether it is one of the HTLCs that we count as received.
 func (c *Closer) nameUnread(o *output, witness wire.TxWitness) {
 	s := &c.state
-	if o.Role != roleOther || o.HTLC != noHTLC || s.Close.Kind != Unknown && s.Close.Kind != Lost || len(witness) == 0 {
+	if u := c.unreadAt(o); o.Role != roleOther || o.HTLC != noHTLC || !s.unread() || len(witness) == 0 || u != nil && u.Preimage != nil {
 		return
 	}
 	for i, h := range c.snap.HTLCs {
@@ -92,13 +94,33 @@ func (c *Closer) nameUnread(o *output, witness wire.TxWitness) {
 	}
 }
 
-// mayBeUnread reports whether a received HTLC that we count as paid may lie in such an output, unspent.
+// mayBeUnread reports whether a received HTLC that we count as paid may lie in such an output, unspent. Each output
+// stands for one HTLC of its amount.
 func (t *turn) mayBeUnread(index int) bool {
-	h := &t.snap.HTLCs[index]
-	return !h.Offered && t.state.HTLCs[index].Preimage != nil && t.state.Close.Kind == Unknown &&
-		slices.ContainsFunc(t.state.Outputs, func(o output) bool {
-			return o.Role == roleOther && o.Amount == h.Amount.Sat() && !t.final(o.SpentAt)
-		})
+	s, amount := &t.state, t.snap.HTLCs[index].Amount.Sat()
+	alike := func(i int) bool {
+		h := &t.snap.HTLCs[i]
+		return !h.Offered && s.HTLCs[i].Preimage != nil && h.Amount.Sat() == amount
+	}
+	if !s.unread() || s.Close.Named || !alike(index) {
+		return false
+	}
+	outputs := 0
+	for _, o := range s.Outputs {
+		switch {
+		case o.Role != roleOther || o.Amount != amount:
+		case o.HTLC == index:
+			return !t.final(o.SpentAt)
+		case o.HTLC != noHTLC && o.HTLC < index && alike(o.HTLC), o.HTLC == noHTLC && !t.final(o.SpentAt):
+			outputs++
+		}
+	}
+	for i := range index {
+		if alike(i) {
+			outputs--
+		}
+	}
+	return outputs > 0
 }
 
 // closedWith reports whether an unrevoked commitment that still holds an HTLC has confirmed.

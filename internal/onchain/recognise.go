@@ -84,30 +84,9 @@ func (r *reading) commitment() Kind {
 			return Theirs
 		}
 	}
-	r.takeNamed()
 	r.takeRest()
+	r.keepUnread(r.tx, closed.Height)
 	return Unknown
-}
-
-// takeNamed finds the received HTLCs that a newer commitment of the peer's still holds. We time out no offered one,
-// since the lost state may have been paid for it.
-func (r *reading) takeNamed() {
-	s, closed := r.snap, &r.state.Close
-	if r.state.NewerPoint == (curve.Point{}) {
-		return
-	}
-	var received []int
-	for i, h := range s.HTLCs {
-		if !h.Offered {
-			received = append(received, i)
-		}
-	}
-	asOurs, before := *closed, len(r.state.Outputs)
-	r.derive(&s.Them, &s.Us, r.state.NewerPoint)
-	r.takeLive(received)
-	if closed.Named = len(r.state.Outputs) > before; !closed.Named {
-		*closed = asOurs // which it may yet be, with neither balance
-	}
 }
 
 func (r *reading) derive(owner, other *bolt3.Party, point curve.Point) {

@@ -44,6 +44,7 @@ type state struct {
 	Outputs     []output
 	Forgotten   []forgotten
 	Trail       []lostSpend `cbor:",omitempty"`
+	Unread      *unread     `cbor:",omitempty"`
 
 	// What we have learned or done. A reorg leaves these alone.
 	Behind    bool
@@ -104,7 +105,7 @@ type closing struct {
 	Number uint64
 	Point  curve.Point
 	Keys   bolt3.Keys
-	// Named says that an Unknown one is the peer's, and that NewerPoint has shown a received HTLC in it.
+	// Named says that Point and Keys are those of the Unread commitment, which may also follow a Lost splice.
 	Named bool `cbor:",omitzero"`
 	// Search lasts while a Revoked one has outputs that the Past may yet explain.
 	Search *search `cbor:",omitempty"`
@@ -159,6 +160,9 @@ func (s *state) undo(height int32) {
 	}
 	if s.Close.Height >= height {
 		s.Close = closing{}
+	}
+	if s.Unread != nil && s.Unread.At >= height {
+		s.Unread, s.Close.Named = nil, false
 	}
 	s.Outputs = slices.DeleteFunc(s.Outputs, func(o output) bool { return o.At >= height })
 	s.Forgotten = slices.DeleteFunc(s.Forgotten, func(f forgotten) bool { return f.At >= height })

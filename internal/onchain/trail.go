@@ -70,6 +70,9 @@ func (c *Closer) followTrail(b *chain.Block) {
 					c.watch(tx, i, b.Height, roleOther)
 				}
 			}
+			if paying(tx.MsgTx, bolt3.RemoteScript(c.snap.Them.Payment)) < 0 { // or it is ours
+				c.keepUnread(tx, b.Height)
+			}
 		}
 	}
 }

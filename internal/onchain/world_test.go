@@ -2,6 +2,7 @@ package onchain
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -64,6 +65,7 @@ type node struct {
 	forgetful       bool                   // it restarts before everything that it does
 	censor          func(*wire.MsgTx) bool // true: the transaction never reaches the mempool
 	noHistory       bool
+	claims          map[wire.OutPoint]ln.Preimage
 	keepsReserve    bool
 
 	status   Status
@@ -126,7 +128,7 @@ func (n *node) watch(s *Snapshot) {
 }
 
 func (n *node) restart() {
-	cfg := Config{Ring: n.ring, Curve: n.curve}
+	cfg := Config{Ring: n.ring, Curve: n.curve, Claims: maps.All(n.claims)}
 	if !n.noHistory {
 		cfg.Past = func(_ uint64, _ []byte, visit func(PastHTLC) bool) []byte {
 			for _, p := range n.payments {

@@ -80,3 +80,5 @@ type Config struct {
 	// Saved, if set, is shown each channel as soon as it has been saved. It is for tests.
 	Saved func(*channel.Channel)
 }
+
+func (c *Config) forwards() bool { return c.Coordinator || c.AlwaysOn && c.KeepsReserve }

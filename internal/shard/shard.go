@@ -131,6 +131,9 @@ func Start(cfg Config) group.Start {
 		}
 		s.shared.Tip = s.blocks.Tip()
 		s.shared.FromSeed = cfg.Birth > 0
+		if cfg.forwards() {
+			s.shared.Claims = s.claims
+		}
 		s.shared.BeginSpell()
 		s.shared.Schedule = splice.Every(cfg.SettleEvery)
 		if !cfg.NoHistory {
@@ -141,7 +144,7 @@ func Start(cfg Config) group.Start {
 		}
 		s.htlcSwitch = htlcswitch.New(env, s.box, (*links)(s), htlcswitch.Config{
 			Ring: cfg.Ring, Shards: cfg.Shards, Chain: s.shared.Chain, Policy: cfg.Policy, FinalDelta: cfg.Deadlines.Claim, Observer: cfg.Observer, Log: cfg.Log,
-			Imprint: cfg.Imprint, Refusals: s.refusals, Feed: s.feed, Meter: s.meter, ShortOfSpace: cfg.ShortOfSpace, Forwards: cfg.Coordinator || cfg.AlwaysOn && cfg.KeepsReserve,
+			Imprint: cfg.Imprint, Refusals: s.refusals, Feed: s.feed, Meter: s.meter, ShortOfSpace: cfg.ShortOfSpace, Forwards: cfg.forwards(),
 		})
 		s.shared.Epoch = s.epoch()
 		s.loadPeers()

@@ -1,0 +1,153 @@
+package onchain_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/books"
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/op"
+)
+
+// youngerThanACopy returns a hub's disk from before a held forward.
+func youngerThanACopy(t *testing.T) (*town, *rig.Payment, rig.Disk) {
+	w := newTownWith(t, rig.Options{Alone: true}, rig.Options{})
+	old := w.hub.Backup()
+	p, _ := w.hold(stake)
+	w.Advance(3 * time.Second)
+	return w, p, old
+}
+
+var lostForwards = map[string]func(*testing.T) (*town, *rig.Payment, rig.Disk){"older": movedSinceACopy, "younger": youngerThanACopy}
+
+func (w *town) spliceThePayers() {
+	w.payer.Request(spliced, op.SpliceNow)
+	w.Advance(time.Second)
+	w.Mine(4)
+	require.Equal(w.t, op.SpliceLocked, w.payer.Splice().Status)
+}
+
+func TestARestoredHubCollectsAForwardWheneverItLearnsHow(t *testing.T) {
+	t.Parallel()
+	closedFor := func(blocks int) func(*town, *rig.Payment, rig.Disk) {
+		return func(w *town, p *rig.Payment, old rig.Disk) {
+			w.settlesUnheard(p, old)
+			w.forceClose(w.payer)
+			w.Mine(blocks)
+			w.hub.Crash()
+			w.Heal()
+		}
+	}
+	for name, scene := range map[string]func(*town, *rig.Payment, rig.Disk){
+		"both are there": func(w *town, p *rig.Payment, old rig.Disk) {
+			w.settlesUnheard(p, old)
+			w.Heal()
+		},
+		"the payee settles after the closes": func(w *town, p *rig.Payment, old rig.Disk) {
+			w.hub.RestoreCopy(old)
+			w.Heal()
+			w.Mine(5)
+			w.hub.Crash()
+			p.Settle()
+		},
+		"the payee has claimed before the payer is back": func(w *town, p *rig.Payment, old rig.Disk) {
+			w.settlesUnheard(p, old)
+			w.payee.Wire.Connect()
+			w.Mine(8)
+			w.hub.Crash()
+			w.Heal()
+		},
+		"the payer's close is mined before they meet": closedFor(1),
+		"it is final by then":                         closedFor(6),
+		"the hub reads it only after they have met": func(w *town, p *rig.Payment, old rig.Disk) {
+			w.hub.Stop()
+			w.forceClose(w.payer)
+			w.Mine(6)
+			w.settlesUnheard(p, old)
+			w.Heal()
+		},
+		"it is on a splice that the copy lacks": func(w *town, p *rig.Payment, old rig.Disk) {
+			w.spliceThePayers()
+			w.settlesUnheard(p, old)
+			w.Heal()
+		},
+		"a reorg moves it": func(w *town, p *rig.Payment, old rig.Disk) {
+			w.settlesUnheard(p, old)
+			w.Heal()
+			w.Mine(2)
+			require.NoError(w.t, w.Chain.Reorg(w.Now(), 2))
+		},
+	} {
+		for age, copied := range lostForwards {
+			t.Run(age+", "+name, func(t *testing.T) {
+				t.Parallel()
+				w, p, old := copied(t)
+				scene(w, p, old)
+				require.False(t, w.hubIsShort(p))
+				require.Equal(t, op.PaymentSucceeded, w.status(w.payer, p))
+				require.InDelta(t, int64(w.opening[w.hub]), int64(w.worth(w.hub)), float64(feeSlack))
+				require.Zero(t, w.exported(w.payer.Far)[books.Loss])
+			})
+		}
+	}
+}
+
+func TestARestoredHubNeedsNoWordToReadACommitmentThatOnlyASpliceHasChanged(t *testing.T) {
+	t.Parallel()
+	w := newTownWith(t, rig.Options{Alone: true}, rig.Options{})
+	p, _ := w.hold(stake)
+	w.Advance(3 * time.Second)
+	old := w.hub.Backup()
+	w.spliceThePayers()
+	w.settlesUnheard(p, old)
+	w.forceClose(w.payer)
+	w.payee.Wire.Connect()
+	require.False(t, w.hubIsShort(p))
+}
+
+func TestARestoredHubBooksAForwardThatItCannotCollectAsALoss(t *testing.T) {
+	t.Parallel()
+	for age, copied := range lostForwards {
+		t.Run(age, func(t *testing.T) {
+			t.Parallel()
+			w, p, old := copied(t)
+			w.settlesUnheard(p, old)
+			w.payerNames(anotherPoint)
+			w.mineUntil(320, func() bool { return w.payer.Far.View().Alarm != "" })
+			require.Regexp(t, "lost|ours to claim", w.payer.Far.View().Alarm)
+			require.True(t, w.hubIsShort(p))
+			require.InDelta(t, int64(-stake.Msat()), int64(w.exported(w.payer.Far)[books.Loss]), float64(feeSlack.Msat()))
+		})
+	}
+}
+
+func TestAWrittenOffForwardIsCollectedWhenItsPointComes(t *testing.T) {
+	t.Parallel()
+	w, p, old := movedSinceACopy(t)
+	w.settlesUnheard(p, old)
+	w.payerNames(anotherPoint)
+	require.True(t, w.hubIsShort(p))
+	unchanged := w.endPeriod(w.payer.Far)
+	w.payer.Out.Release()
+	w.reconnect(w.payer)
+	require.False(t, w.hubIsShort(p))
+	sums := w.exported(w.payer.Far)
+	require.Zero(t, sums[books.Loss]+sums[books.Gain])
+	unchanged()
+}
+
+func TestARestoredHubLeavesAYoungerForwardThatNobodyHasClaimedToItsPayer(t *testing.T) {
+	t.Parallel()
+	w, claimed, old := youngerThanACopy(t)
+	cancelled, _ := w.hold(stake)
+	w.settlesUnheard(claimed, old)
+	cancelled.Cancel()
+	w.Heal()
+	w.Mine(320)
+	require.Equal(t, op.PaymentSucceeded, w.status(w.payer, claimed))
+	require.Equal(t, op.PaymentFailed, w.status(w.payer, cancelled))
+	require.InDelta(t, int64(w.opening[w.payer.Node]-stake), int64(w.worth(w.payer.Node)+w.payer.View().Recovering), float64(feeSlack))
+	require.Zero(t, w.exported(w.payer.Far)[books.Loss])
+}
