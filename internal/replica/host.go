@@ -53,8 +53,9 @@ type Host struct {
 	founding bool
 	// copied is true until a copied directory has joined all its groups. From the start on, only steer uses it.
 	copied bool
-	// retirement is steer's too.
+	// These are steer's too.
 	retirement retirement
+	growth     growth
 	added      atomic.Bool // any group
 
 	space        atomic.Pointer[Space]

@@ -34,6 +34,10 @@ func (h *Host) readLastWord(end wal.Position) (word *lastword.Word, err error) {
 		return nil, err
 	}
 	h.retirement.path = path + ".drained"
+	h.growth.load(path + ".machines")
+	for _, w := range h.workers {
+		w.core.Remembered = h.growth.machines
+	}
 	if word.WentBack || h.dir.Founder && end == (wal.Position{}) {
 		err = h.retirement.refusal()
 	}

@@ -9,8 +9,7 @@ import (
 	"harborlane.example/spliced/internal/replica"
 )
 
-// replaceFounders backs up the three, has three added machines take their place, and stores a key that the backups lack.
-func (c *cluster) replaceFounders() (backups []string) {
+func (c *cluster) backUpFounders() (backups []string) {
 	c.fill(0, 0, 1)
 	c.allSettled()
 	backups = []string{c.t.TempDir(), c.t.TempDir(), c.t.TempDir()}
@@ -20,6 +19,12 @@ func (c *cluster) replaceFounders() (backups []string) {
 		c.start(m)
 		c.allSettled()
 	}
+	return backups
+}
+
+// replaceFounders backs up the three, has three added machines take their place, and stores a key that the backups lack.
+func (c *cluster) replaceFounders() (backups []string) {
+	backups = c.backUpFounders()
 	for range 3 {
 		c.add(1)
 	}

@@ -26,6 +26,7 @@ func (h *Host) steer() {
 		members, groups := h.Members(), h.Status()
 		h.relist(members, groups)
 		h.retirement.note(members[h.cfg.Self].Drained)
+		h.noteGrowth(len(members))
 		if h.copied && h.gossip.joined.Load() {
 			h.copied = false
 			h.workers[0].Background(h.noteImprint)

@@ -57,6 +57,8 @@ type polling struct {
 	nonce   uint64
 	reports map[int]*report // by machine
 	ticks   int
+	// forgetful is the last of them at which the Core knew fewer machines than its host remembers.
+	forgetful int
 }
 
 func (p *polling) floor() (floor uint64) {
@@ -64,6 +66,15 @@ func (p *polling) floor() (floor uint64) {
 		floor = max(floor, r.Floor)
 	}
 	return floor
+}
+
+func (p *polling) anyJoined() bool {
+	for _, r := range p.reports {
+		if r.Joined {
+			return true
+		}
+	}
+	return false
 }
 
 // bad reports whether the sender's disk is known to be empty or old.
@@ -159,9 +170,15 @@ func (s *raftGroup) doubtful() (machines []int) {
 }
 
 // hesitation keeps doubtful disks from a new era for a moment. The group may since have moved to machines that none of them knows
-// of, and which that era would overrule. Any packet from those corrects the membership.
+// of, and which that era would overrule. Any packet from those corrects the membership. If the host remembers such machines, it
+// waits until some machine has named them.
 func (s *raftGroup) hesitation() string {
-	if doubtful := s.doubtful(); len(doubtful) > 1 && s.membership.votes(s.core.Self) && s.polling.ticks < sidelineGraceTicks {
+	if c := s.core; c.known < c.Remembered && s.override == nil && !s.polling.anyJoined() {
+		s.polling.forgetful = s.polling.ticks
+		return fmt.Sprintf("this directory knows %d machines, and the hub that last ran on this host had %d; it waits to hear of the others, "+
+			"or it could run as a second hub. Destroy it if this machine was drained, and override only if the others are lost for good", c.known, c.Remembered)
+	}
+	if doubtful := s.doubtful(); len(doubtful) > 1 && s.membership.votes(s.core.Self) && s.polling.ticks-s.polling.forgetful < sidelineGraceTicks {
 		return fmt.Sprintf("machines %v started on copied disks, and listen for a machine that has newer records", doubtful)
 	}
 	return ""
