@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/wal"
 )
 
@@ -53,17 +54,39 @@ func copyOver(t *testing.T, from, to string, keepDates bool) {
 	}))
 }
 
+func own(t *testing.T, path string) bool {
+	d, err := Claim(vfs.Default, path, Label{Machines: 3})
+	require.NoError(t, err)
+	defer d.Close()
+	proved := d.LeftByEarlierRelease()
+	require.NoError(t, d.Upgrade())
+	require.False(t, d.LeftByEarlierRelease(), "once it is ours")
+	return proved
+}
+
+// linkAll makes a backup as cp -al does, once the file system's clock has moved on.
+func linkAll(t *testing.T, from string) {
+	time.Sleep(50 * time.Millisecond)
+	to := t.TempDir()
+	require.NoError(t, fs.WalkDir(os.DirFS(from), ".", func(name string, entry fs.DirEntry, err error) error {
+		require.NoError(t, err)
+		if entry.IsDir() {
+			return os.MkdirAll(filepath.Join(to, name), 0o700)
+		}
+		return os.Link(filepath.Join(from, name), filepath.Join(to, name))
+	}))
+}
+
+func TestOpenBugABackupByHardLinksMakesAnEarlierReleasesFilesLookLikeACopy(t *testing.T) {
+	t.Parallel()
+	path := t.TempDir()
+	runEarlierRelease(t, path)
+	linkAll(t, path)
+	openbugs.Expect(t, "vault-5", own(t, path), "the files on which the node last ran count as its own")
+}
+
 func TestAnEarlierReleasesOwnFilesAreToldFromTheirBackup(t *testing.T) {
 	t.Parallel()
-	own := func(t *testing.T, path string) bool {
-		d, err := Claim(vfs.Default, path, Label{Machines: 3})
-		require.NoError(t, err)
-		defer d.Close()
-		proved := d.LeftByEarlierRelease()
-		require.NoError(t, d.Upgrade())
-		require.False(t, d.LeftByEarlierRelease(), "once it is ours")
-		return proved
-	}
 	for name, c := range map[string]struct {
 		remove    string
 		keepDates bool
@@ -89,6 +112,15 @@ func TestAnEarlierReleasesOwnFilesAreToldFromTheirBackup(t *testing.T) {
 		copyOver(t, path, restored, true)
 		runEarlierRelease(t, restored)
 		require.False(t, own(t, restored))
+	})
+	t.Run("over the files, and then linked", func(t *testing.T) {
+		t.Parallel()
+		path, backup := t.TempDir(), t.TempDir()
+		runEarlierRelease(t, path)
+		copyOver(t, path, backup, true)
+		copyOver(t, backup, path, true)
+		linkAll(t, path)
+		require.False(t, own(t, path))
 	})
 	t.Run("that was only taken", func(t *testing.T) {
 		t.Parallel()
