@@ -177,7 +177,7 @@ func (p *Pruner) Tick(now time.Time) (wake time.Time) {
 
 func (p *Pruner) prune(c *chore) {
 	var keys [][]byte
-	for _, prefix := range [...]byte{historyPrefix, receiptPrefix} { // in the order of their keys
+	for _, prefix := range [...]byte{historyPrefix, receiptPrefix, startPrefix} { // in the order of their keys
 		if len(c.from) > 0 && c.from[0] > prefix {
 			continue
 		}

@@ -65,11 +65,15 @@ func (c *Channel) noteWake() {
 }
 
 func (c *Channel) moveStarted() {
-	if w, here := &c.Wariness, c.here(); w.Started == nil || w.Started.HTLC != here.HTLC {
-		w.Started = here
-	} else {
-		w.Started.spell = here.spell // which spares a write
+	last, here := c.Wariness.Started, c.here()
+	if last != nil && last.HTLC == here.HTLC && last.Ours == here.Ours {
+		last.spell = here.spell // which spares a write
+		return
 	}
+	if last != nil {
+		c.env.Store.Put(numberKey(startPrefix, c.Alias, last.Number), codec.Marshal(last))
+	}
+	c.Wariness.Started = here
 }
 
 func (c *Channel) here() *fork {
@@ -108,7 +112,25 @@ func (c *Channel) unbackedBy(tx *chain.Tx) unbacked {
 	if copied != nil && copied.Number >= c.Funding.Since && (c.paysOut(tx, copied.Ours) || !c.paysOut(tx, c.commits.Paid().Ours)) {
 		u.Perhaps = copied
 	}
+	if start := c.startPaidBy(tx); start != nil && (u.Perhaps == nil || start.HTLC < u.Perhaps.HTLC) {
+		u.Perhaps = start
+	}
 	return u
+}
+
+// startPaidBy returns the first of the earlier starts whose balance a cooperative close pays, unless the last start explains it.
+// A snapshot may have been restored there. But a lost state may also have spent just what has come since.
+func (c *Channel) startPaidBy(tx *chain.Tx) (start *fork) {
+	if last := c.Wariness.Started; last == nil || c.paysOut(tx, last.Ours) {
+		return nil
+	}
+	c.env.Store.Scan(aliasKey(startPrefix, c.Alias), numberKey(startPrefix, c.Alias, c.Funding.Since), func(_, value []byte) bool {
+		if f := codec.Stored[fork](value); c.paysOut(tx, f.Ours) {
+			start = f
+		}
+		return start == nil
+	})
+	return start
 }
 
 // paysOut reports whether a cooperative close has an output for that balance of ours. Only the lost state knew its address.

@@ -19,6 +19,7 @@ const (
 	livePrefix    = 'c' // then one of the kinds below
 	historyPrefix = 'H' // then the last commitment that could hold some HTLCs, and who offered them: pastRow
 	receiptPrefix = 'V' // then the same number: receiptList
+	startPrefix   = 'Y' // then its number: a fork that a later start has replaced
 	requestPrefix = 'r' // then the idempotency key: a finished op.Splice
 	closedPrefix  = 'z' // op.Channel
 	chorePrefix   = 'D' // chore

@@ -130,6 +130,30 @@ func TestACopyKnowsWhatAHeldBackCloseLacksAfterARestart(t *testing.T) {
 	}
 }
 
+func TestASnapshotDoubtsWhatCameSinceTheStartWhoseBalanceAHeldBackClosePays(t *testing.T) {
+	t.Parallel()
+	w := newPhoneTown(t)
+	restart := func() {
+		w.payee.Crash()
+		w.Heal()
+	}
+	backed := w.paysPayee(stake / 4)
+	restart()
+	w.payee.Pay(w.payee.Far, 5_000_000).Succeeds()
+	w.Advance(3 * time.Second)
+	held := w.holdBackClose((*rig.Node).Restore, nil)
+	var lost []*rig.Payment
+	for range 3 {
+		lost = append(lost, w.paysPayee(stake/8))
+		restart()
+	}
+	w.publish(held)
+	require.Equal(t, op.InvoicePaid, invoiceOf(w.payee, backed).Status)
+	for _, p := range lost {
+		require.Equal(t, op.InvoiceUnknown, invoiceOf(w.payee, p).Status)
+	}
+}
+
 func TestAnHonestCloseLeavesAMovedPhonesInvoicesPaid(t *testing.T) {
 	t.Parallel()
 	cases := map[string]func(w *town){
@@ -200,7 +224,7 @@ func TestWhatCameBeforeASuspensionIsNotReversed(t *testing.T) {
 				after = w.paysPayee(stake / 4)
 			}
 			w.publish(held)
-			require.Equal(t, op.InvoicePaid, invoiceOf(w.payee, before).Status)
+			require.Equal(t, op.InvoiceUnknown, invoiceOf(w.payee, before).Status)
 			if paidAgain {
 				require.Equal(t, op.InvoiceReversed, invoiceOf(w.payee, after).Status)
 			}
@@ -220,7 +244,7 @@ func TestWhatCameAfterANapOnTheSameConnectionIsReversed(t *testing.T) {
 	w.Advance(4 * time.Second)
 	after := w.paysPayee(stake / 4)
 	w.publish(held)
-	require.Equal(t, op.InvoicePaid, invoiceOf(w.payee, before).Status)
+	require.Equal(t, op.InvoiceUnknown, invoiceOf(w.payee, before).Status)
 	require.Equal(t, op.InvoiceReversed, invoiceOf(w.payee, after).Status)
 	require.Equal(t, -(stake / 4).Msat(), w.exported(w.payee)[books.Loss])
 }

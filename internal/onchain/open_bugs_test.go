@@ -32,7 +32,7 @@ func TestOpenBugAnOldDiskPublishesInAClaimsLastBlocks(t *testing.T) {
 func TestOpenBugAnOldDiskIsPaidOverACloseThatItsPeerHoldsBack(t *testing.T) {
 	t.Parallel()
 	w := newPhoneTown(t)
-	held := w.holdBackClose((*rig.Node).Restore, nil)
+	held := w.holdBackClose((*rig.Node).Restore, func() { w.payee.Pay(w.payee.Far, 5_000_000).Succeeds() })
 	p := w.paysPayee(stake)
 	w.payee.Crash()
 	w.publish(held)
