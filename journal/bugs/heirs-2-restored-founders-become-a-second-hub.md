@@ -18,5 +18,6 @@ The script counts any stopped machine as its bug, so it still says so. Its contr
 
 ## Given up
 
-The founders' hosts have rebooted, or the backups are started on others, or the founders were down when they were drained. That is the case of [known-6](known-6-records-dropped-unsaid.md) in which all of a group's disks go back: nothing on them says that other machines exist. The manual has a drained machine's directory destroyed.
+The founders' hosts have rebooted, or the backups are started on others, or the founders were down before their heirs were added. One that was down only for its drain [now waits](keels-3-drained-founders-start-as-new.md#a-founder-that-was-down).
+That is the case of [known-6](known-6-records-dropped-unsaid.md) in which all of a group's disks go back: nothing on them says that other machines exist. The manual has a drained machine's directory destroyed.
 `TestOpenBugDrainedFoundersThatAreRestoredBecomeASecondHub`.

@@ -15,7 +15,20 @@ It is now written when the drain begins: `TestADrainIsRememberedFromItsBeginning
 
 **Cost.** A machine whose disk goes back in the middle of its drain no longer catches up by itself. It is as one that is down, until its directory is emptied or the mark is deleted.
 
+## A founder that was down
+
+It never hears of its drain, so it leaves no mark.
+
+**Fix** (`replica/growth.go`, `hesitation` in `core/restart.go`). The host also remembers how many machines the hub has had, once one is added. A directory that knows fewer stays out of its groups until some machine names the others,
+a fellow member is found running, or the operator overrides. One member on an old disk hears that at once. Three drained founders never do, and their status says why they wait.
+The rule only delays a join, so it elects no leader that the old one could not. The 3 s of listening begin when the wait ends, or the founders would overrule the machine that they had just heard of.
+
+**Tests.** `TestRestoredFoundersWaitForTheMachinesThatTheirHostsRemember` fails without it. `TestOneFounderOnADiskFromBeforeAMachineWasAddedCatchesUp` guards the other side. The finder's cases `down` and `down init` pass, and so does the control.
+
+**Cost.** If the added machines are lost for good, founders that are restored on hosts which have stayed up need an override. So does a hub that is restored from its seed there.
+
+**Wrong guess.** The count was first kept beside a drain's mark. An operator who deleted the mark, as told, then met a second wait, which an existing test showed.
+
 ## Given up
 
-The finder's case `down`: a founder that is stopped before its drain never hears of it, so its host has nothing to remember. That stays with heirs-2, and the manual says so.
-The host could remember that machines had been added. But that is also true of one member on an old disk, which must start and catch up, so the choice would belong to the restart rule. That change to consensus was not tried, for a scene that takes three restores against the manual.
+A founder that was stopped before any machine was added knows nothing, on its disk or its host. That stays with heirs-2.

@@ -31,10 +31,25 @@ The first version took too much for proof: [keels-2](keels-2-honest-invoices-are
 **Wrong guesses.** Reversing the newest invoices up to what the close lacks: the shard cannot tell which output is ours, since only the lost state knew the address, and an honest lost state that had spent money would look the same.
 The receipts were first rows of the penalty history, where `TestHistoryIsPrunedInSmallRecords` showed that they doubled what a penalty reads.
 
+## After a restart or a sleep
+
+A snapshot leaves no sign, so what was paid before the last start stayed `paid`.
+
+**Fix.** A channel keeps each earlier start at which it stood otherwise. If an unsigned cooperative close pays the balance of one, and not that of the last, the invoices since then become `unknown`.
+They cannot be `reversed`: a lost state may have spent just that sum.
+
+**Tests.** `TestASnapshotDoubtsWhatCameSinceTheStartWhoseBalanceAHeldBackClosePays` fails without it. So do `TestWhatCameBeforeASuspensionIsNotReversed` and `TestWhatCameAfterANapOnTheSameConnectionIsReversed`, which had asserted the wrong `paid`.
+
+**Cost.** About 40 bytes for each start or wake that follows a payment, pruned with the receipts.
+
+**Tried.** Doubting everything since the first start, whenever such a close pays another balance, mends the open test below. It also turns rightly paid invoices to `unknown` after any honest restore that lacks one payment, back to the last splice.
+`TestAnHonestCloseLeavesAMovedPhonesInvoicesPaid` and two more cases failed. That is far more common than the cheat, so it was undone.
+
 ## Given up
 
 The money cannot be saved. A signature cannot expire, and the one witness is the cheat. Signing last, and so publishing at once, is open only to the end that did not open the channel. Closing every channel at a sign of a restore would close those of
 every phone that is moved or upgraded. A splice would void the close, but needs the cheat's signature.
 
-An invoice from before the last start or suspension stays `paid` after a snapshot, or if what is mined is a commitment or a splice: `TestOpenBugAnOldDiskIsPaidOverACloseThatItsPeerHoldsBack`, which now has that restart.
+An invoice from before the last start or suspension stays `paid` if the lost state had another payment before it signed and the disk is a snapshot, or if what is mined is a commitment or a splice:
+`TestOpenBugAnOldDiskIsPaidOverACloseThatItsPeerHoldsBack`, which has that restart and that payment.
 The node then has the same disk as one that was paid first and copied afterwards, and whose lost state spent the money and closed. There the invoices are rightly paid. The export's `close` row has the difference.

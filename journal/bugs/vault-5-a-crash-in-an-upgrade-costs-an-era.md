@@ -12,4 +12,9 @@
 
 **Cost.** Two small writes, once.
 
-**Left, as part of probe-4.** A backup by `cp -al` before the upgrade changes every file's time of change, so the proof is gone. A count of links above one cannot excuse that, since such a backup has it too when it is put back. The manual forbids hard links.
+## Given up
+
+A backup by `cp -al` before the upgrade changes every file's time of change, so the proof is gone, and the upgrade costs an era as in probe-4: `TestOpenBugABackupByHardLinksMakesAnEarlierReleasesFilesLookLikeACopy`.
+
+**Tried.** Excusing the time of change of a file with more than one link mends that test. But an old backup that was written over the files with its dates, and then linked, has the same times and counts, and passed for the machine's own.
+`TestAnEarlierReleasesOwnFilesAreToldFromTheirBackup` now has that case, and failed. A needless era loses nothing, and a missed one can forfeit channels, so it was undone. The manual forbids hard links.

@@ -7,24 +7,30 @@
 
 **Cause.** The payer closes with a commitment that the disk lacks, and the hub knew no HTLC's script in such a one.
 
-**Fix, for *moved*** (`onchain/recognise.go`, `channel/force.go`). A `channel_reestablish` that is ahead of the disk names the peer's current per-commitment point, and the Closer stores it.
-In an unknown commitment it derives the scripts of its received HTLCs from that point, and claims each match as on any commitment of the peer's. A false point matches nothing.
-If the peer's timeout wins, that is a `loss`. Offered HTLCs are left alone, since the lost state may have been paid for them.
+**Fix** (`onchain/unread.go`, `channel/paid.go`, `shard/shown.go`). The Closer keeps the scripts of a commitment that it cannot read, also on a splice that the disk lacks, and tries them after each block and each new point.
 
-**Tests.** `TestARestoredHubCollectsAForwardFromItsPayersNewerCommitment` fails without the fix. The others in `node_moved_test.go` guard a cancelled forward, a missed claim and a false point.
+- *The point* comes from a `channel_reestablish` that is ahead of the disk, or from the snapshot if only a splice lies between. A peer sends no numbers once its close is final, so `paid_htlcs` now carries the point too. A false one matches nothing.
+- *HTLCs that the disk has* are claimed as on any commitment of the peer's.
+- *Younger ones.* The script of a received HTLC needs only the point and the hash. A shard that forwards keeps the preimages that blocks show, as it did for first payments, and the Closer tries each. It claims one output for each claim in a block, so a second HTLC of that hash stays its payer's.
+- *The loss.* A forward that the disk has is written off 12 blocks after its expiry, if an unread output of its amount is unspent. That is undone if the output is claimed after all, or turns out to be something else.
+  A younger one is a loss when its payer's timeout shows a script with a hash that a block has revealed. The export had capped such a loss at what the old books still held, which was only the fees.
 
-**Cost.** 33 bytes in such a close's state. No message has changed.
+**Tests.** `TestARestoredHubCollectsAForwardWheneverItLearnsHow` has eight scenes for each age. It, `TestARestoredHubNeedsNoWordToReadACommitmentThatOnlyASpliceHasChanged`, `TestARestoredHubBooksAForwardThatItCannotCollectAsALoss`
+and `TestAWrittenOffForwardIsCollectedWhenItsPointComes` fail without the fix. `TestEachClaimInABlockCollectsOneYoungerHTLCOfItsHash` and `node_moved_test.go` guard the payer's side. The finder's script passes in all three cases.
 
-## Still open
+**Cost.** About 45 bytes for each output of such a close, and 33 in `paid_htlcs`, as an odd record. A lone hub, or a cluster after an override, keeps about 75 bytes in each shard for every HTLC that is claimed on chain, for as long as an HTLC can last.
+A channel that had read `closed` is `force_closing` again during a late claim.
 
-None of these has been tried, for lack of time.
+A block does not say whose channel a claim was on. So the hub can collect a younger HTLC that it never forwarded, if somebody else's payment of the same hash was claimed on chain. Its payer then has the preimage, as from any node that knows it.
 
-- *Younger*: `TestOpenBugAHubPaysAloneForAForwardThatIsYoungerThanItsDisk`. The hub has the point, and sees the preimage in the payee's claim (`Shown`). The script of a received HTLC needs only those two, so it could try each shown preimage
-  on the unread outputs of every such close. That crosses channels and shards. It must also rule out a payer's second HTLC of that hash, which was never forwarded.
-- The commitment is mined before the point is heard: `TestOpenBugAHubPaysAloneIfItsPayersNewerCommitmentIsMinedBeforeTheyMeet`. The Closer would have to keep the unread outputs' scripts and match them later,
-  and the peer would have to send its numbers also after its close is 3 deep.
-- The commitment is on a splice that the disk lacks. `findTheirs` could match the same scripts.
-- A peer names a false point, or none that is its own. No fix is possible: only it knows the key.
+**Not chosen.** Letters from the payee's shard would prove that the hub has paid. They can come after the payer's shard has read the timeout, and a channel that is younger than the disk sends none.
+Sending our numbers after the close is final would have fetched the point too, but a peer that has forgotten the channel answers those in a way that confirms the disk.
 
-In the last three the hub still shows the payer the preimage and books the forward, and the shortfall is only in the `close` row. It could enter a `loss` once the HTLC has expired with an unspent output of its amount (`mayBeUnread`),
-but that output may be the peer's balance.
+**Wrong guess.** The point was first sent only if `HasHTLCs`, which is false of every closing channel.
+
+## Given up
+
+- The peer names a false point, or is older or not spliced and first connects after its close is final. Only it knows the key: `TestOpenBugAHubOnAnOldDiskPaysAloneIfItsPayerHidesItsPoint`. That is booked as a loss.
+- A forward that its payee cancels stays in the payee's commitment: `TestOpenBugAHubOnAnOldDiskLeavesACancelledForwardInItsPayeesCommitment`. The model that made this fix found it in a test.
+  If it is younger, the hub has neither its hash nor its expiry, and cannot build the script. If it is older, the lost state may have collected it from the payer, and a timeout would then rob a payee that is asleep or has no coin.
+  Proof from the payer's channel could allow that timeout; it was not tried. A payee can also claim such an output after its payer has been refunded. If the forward is younger, either shows only in the `close` row.
