@@ -2,6 +2,7 @@ package channel
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 
 	"harborlane.example/spliced/internal/ln"
@@ -69,6 +70,17 @@ func (s *standardSplice) defaultLimit() ln.Sat {
 		moved.RemoteDelta = 0 // its coins may not exist
 	}
 	return DefaultFeeLimit(max(moved.LocalDelta, -moved.LocalDelta, moved.RemoteDelta, -moved.RemoteDelta, splice.MinOutput))
+}
+
+// checkKept refuses a bump that would only cancel the peer's sound splice, at our cost. Core Lightning puts nothing
+// into a replacement that it has not proposed. delta is what the peer puts into this one.
+func (s *standardSplice) checkKept(delta ln.Sat) error {
+	c, last := s.c, s.last()
+	sound := last.Phase == inputsComplete && !last.Aborted && !last.Withdrawn && !last.unvouched() && c.env.fate(&last.candidate).ConflictAt == 0
+	if c.Foreign && sound && delta == 0 && last.Stake.RemoteDelta != 0 && s.negotiation.request == 0 && !c.Closing.Wanted {
+		return errors.New("the peer leaves its part out, which would cancel the splice; bump it from the peer's end")
+	}
+	return nil
 }
 
 // errUnfinished is for a replacement that we have begun to sign, and so must finish if the peer does.

@@ -265,3 +265,19 @@ func signaturesAfterOurLock(t *testing.T, weSignFirst, lockIsLate bool) {
 	us.Agree(0)
 	rig.Equal(w, "funding", us.View().Funding.Hash, first)
 }
+
+func TestABumpDoesNotCancelThePeersSplice(t *testing.T) {
+	for _, amount := range []ln.Sat{200_000, -200_000} {
+		w, ours := withForeign(t, likeCLN, true, market, 500_000)
+		theirs := spliceNow(w, ours.Far, amount)
+		rig.Edit(ours.Far.Out, func(m *lnwire.TxAckRBF) { m.Contribution = nil })
+		call := orderBump(ours, 3*market)
+		w.Advance(rest)
+		refusal := rig.Answer[op.Error](w, call)
+		w.Must(refusal.Code == op.Rejected && strings.Contains(refusal.Message, "would cancel"), "the bump is refused, and says why", refusal)
+		rig.Equal(w, "inputs that we proposed for it", len(rig.Sent[*lnwire.TxAddInput](ours.Out)), 0)
+		confirm(w, theirs)
+		ours.Owns(500_000_000)
+		paysBothWays(ours)
+	}
+}

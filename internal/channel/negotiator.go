@@ -239,7 +239,9 @@ func (g *negotiator) receiveTurn(m lnwire.Message) error {
 		if !proposed || !replacing {
 			return errors.New("tx_ack_rbf in answer to nothing")
 		}
-		err = s.negotiation.build(orZero(m.Contribution), nil)
+		if err = s.checkKept(orZero(m.Contribution)); err == nil {
+			err = s.negotiation.build(orZero(m.Contribution), nil)
+		}
 	default:
 		if !s.negotiating() || proposed {
 			return fmt.Errorf("unexpected %v", m.Type())
