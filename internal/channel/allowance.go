@@ -86,6 +86,11 @@ func (c *Channel) feeRoom(rate ln.FeeRate) int {
 	return max(1, int((c.feeLimit()-bolt3.Cost(rate, 0))/rate.Fee(bolt3.FundingOutputWeight)))
 }
 
+// passesFeeLimit reports whether we would pay more than that limit for some outputs.
+func (c *Channel) passesFeeLimit(o outputs) bool {
+	return c.Opener && o.all() > c.feeRoom(c.commits.HighestRate())
+}
+
 // holdsUpClose reports whether a commitment that pays a rate would be too dear to get mined.
 func (c *Channel) holdsUpClose(o outputs, rate ln.FeeRate) bool {
 	return o.all() > c.env.closeRoom(rate)
@@ -134,7 +139,8 @@ func (c *Channel) checkOutputs() error {
 	case o.theirs <= max(int(c.Allowed), fewOutputs):
 	case c.Allowed > 0:
 		return errors.New("more HTLCs than its allowance")
-	case c.Opener && o.all() > c.feeRoom(c.commits.HighestRate()):
+	case c.Grace != judged:
+	case c.passesFeeLimit(o):
 		return errors.New("too many HTLCs for the commitment's fee rate")
 	case c.holdsUpClose(o, c.lowestRate()) && c.muchAtStake():
 		return errors.New("too many HTLCs for a close at the market's fee rate")
@@ -190,6 +196,7 @@ func (c *Channel) raiseAllowed(given uint16) {
 
 // openAllowance sets the limits of a new channel.
 func (c *Channel) openAllowance() {
+	c.Grace = judged
 	if !c.takesAllowance() {
 		c.Local.MaxHTLCs = c.fixedAllowance()
 		c.Allowed = c.Local.MaxHTLCs

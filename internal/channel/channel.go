@@ -60,6 +60,7 @@ type slowState struct {
 	// Allowed is the most outputs that the peer may have on offer by an allowance of ours, on any connection.
 	// It is zero only on a channel of an earlier release, until its peer takes one.
 	Allowed uint16 `cbor:",omitzero"`
+	Grace   grace  `cbor:",omitzero"`
 	Rise    rise   `cbor:",omitzero"`
 	// SplicedIn is what our own splices have added to the capacity, less what they have taken.
 	SplicedIn ln.Sat `cbor:",omitzero"`

@@ -112,6 +112,7 @@ func (c *Channel) acceptCommitment(offered []commitments.Signatures) error {
 	c.sendRevocation()
 	c.raiseFeeFloor()
 	c.shrinkAllowed()
+	c.noteCommitment()
 	return nil
 }
 

@@ -177,6 +177,7 @@ func (c *Channel) passOn(list []*commitments.HTLC) {
 		if !refuse {
 			spare -= h.Amount
 			c.noteWorth(h)
+			c.noteStake(h)
 		}
 		c.raise(c.env.slabs.committed.New(Committed{
 			Channel: c.Alias, ID: h.ID, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Onion: h.Onion,

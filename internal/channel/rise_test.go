@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/lab/openbugs"
@@ -162,6 +163,20 @@ func TestARestartedPhoneCancelsAPaymentThatARiseHasPricedOut(t *testing.T) {
 	rig.Equal(w, "the invoice", invoiceStatus(phone, paid), op.InvoiceCancelled)
 }
 
+// No spell lasts for a whole Hearing.
+func TestAPhoneThatNapsClosesEarlyForAPaymentThatItHolds(t *testing.T) {
+	t.Parallel()
+	w, phone, _ := bloatedPhoneWith(t, rig.Options{Watchful: true}, 0)
+	for rate := 30.0; rate < 70; rate *= 1.05 {
+		w.Chain.SetFeeRate(ln.SatPerVByte(rate))
+		phone.Blind()
+		w.Mine(1)
+		phone.Wake()
+		w.Advance(5 * time.Second)
+	}
+	closedEarly(w, phone)
+}
+
 func phoneOutrunsARise(t *testing.T, settled bool) {
 	t.Parallel()
 	w, phone, paid := bloatedPhone(t, 0)
@@ -175,8 +190,13 @@ func phoneOutrunsARise(t *testing.T, settled bool) {
 // bloatedPhone has a phone with coins hold a payment of a silent peer's, beside many cheap outputs.
 func bloatedPhone(t *testing.T, balance ln.Msat) (*rig.World, *rig.End, *rig.Payment) {
 	t.Helper()
+	return bloatedPhoneWith(t, rig.Options{}, balance)
+}
+
+func bloatedPhoneWith(t *testing.T, o rig.Options, balance ln.Msat) (*rig.World, *rig.End, *rig.Payment) {
+	t.Helper()
 	w := rig.New(t, 1)
-	phone := w.Node("phone", rig.Options{})
+	phone := w.Node("phone", o)
 	node := w.Node("cheat", rig.Options{Features: lnwire.Offered().Without(lnwire.PrepaidClaims), AnchorReserve: 400_000})
 	w.Fund([]*rig.Node{phone, node}, rig.Coin, 4*rig.Coin)
 	w.Chain.SetFeeRate(ln.MinFeeRate)

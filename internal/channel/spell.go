@@ -36,9 +36,11 @@ type asking struct {
 // seeing reports whether the channels have been given the chain's present.
 func (env *Env) seeing() bool { return env.Height >= env.Tip && !env.Hearing.Blind }
 
-// unheeded reports whether the peer has had time to take an HTLC's preimage, and still can.
+// unheeded reports whether the peer has had time to take an HTLC's preimage, and still can. One that we hold
+// counts too while a rise calls for an early close, unless the disk may be old.
 func (c *Channel) unheeded(h *commitments.HTLC) bool {
-	return h.Incoming && h.Preimage != nil && c.env.Height >= h.ClaimedAt+settleGrace && c.blocksLeft(h) > 0
+	claimed := h.Preimage != nil && c.env.Height >= h.ClaimedAt+settleGrace
+	return h.Incoming && c.blocksLeft(h) > 0 && (claimed || c.Rise.Bloated != 0 && !c.unsure)
 }
 
 // noteSpell comes before any look at the deadlines.

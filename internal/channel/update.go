@@ -54,6 +54,7 @@ func (c *Channel) Offer(o htlc.Offer) *op.Error {
 	c.session.traffic.note(c.env.Now)
 	h := c.commits.Offer(add, o.Origin)
 	c.noteWorth(h)
+	c.noteStake(h)
 	c.sendAdd(h)
 	return nil
 }

@@ -26,4 +26,4 @@ give up a forward (money-3). If we do not, the channel stops. An honest peer and
 Keeping the rate low enough for 483 beforehand means 7 sat/vB on 1,000,000 sat, with which a released phone cannot leave in any spike. Taking only 200,000 sat at a time from 10 sat/vB up would stop ordinary use.
 
 So the refusal stays, since it costs a close and the other costs money. It is narrowed: payments are failed from half of the limit, so it takes a burst of the other half within one round trip. Before, payments that were held one by one
-came to it too. Upgrading the peer ends it. Test: `TestOpenBugAnHonestPeerThatTakesNoAllowanceIsRefusedInASpike`.
+came to it too. Upgrading the peer prevents it, but does not restart a channel that has stopped. A burst from before our own upgrade is [tiller-1](tiller-1-a-burst-across-the-upgrade.md). Test: `TestOpenBugAnHonestPeerThatTakesNoAllowanceIsRefusedInASpike`.

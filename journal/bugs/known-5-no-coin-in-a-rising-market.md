@@ -39,6 +39,12 @@ A phone that has restarted still waits for its last call, unless the claims are 
 
 **The larger anchor was then tried,** in a copy of the tree: anchors of 20,000 sat, and a child with no coin. A payment taken at 5 sat/vB was enforced at 20, 40 and 50 sat/vB, and lost at 60 and 100. So 1% of the channel buys one more bound.
 With both ends off for 16 blocks after a close, a stranger took each anchor whole, and a hub can close whenever its phone is off. That is a loss in plain use, to narrow one that needs a cheat and a jump.
-An anchor with another script, on the phone's own commitment only, would avoid it. That is a new type of channel, with a bond for what a cheat keeps of it, and was not built.
+An anchor with another script, on the phone's own commitment only, would avoid it.
+
+**That script was tried too,** in a copy of the tree: anchors of 20,000 sat with no clause for strangers, and a child with no coin. The payment was again enforced at 20, 40 and 50 sat/vB, and lost at 60 and 100.
+A phone with it could not open a channel with a hub of 5e3de31: `the commitment signature ... is invalid`. The anchor is in the transaction that the peer signs, so no change of the phone's alone can do it, and no commitment that is signed today can gain it.
+It would take a negotiated type of channel, which is a feature, and a bond, since no penalty reaches an output that needs no delay. It would still be a bound, and would help no channel that is open and no older peer. It was undone.
+
+**A held payment is no longer settled** once the market has passed the commitment ([relics-2](relics-2-a-phone-with-no-coin-holds-through-a-rise.md)). What is left is a rise after the invoice was paid.
 
 So it stays open for a jump. `TestOpenBugAPhoneWithNoCoinLosesAPaymentWhenTheMarketQuadruples` shows it, and takes the place of a script.
