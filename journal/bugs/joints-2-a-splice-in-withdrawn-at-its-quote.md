@@ -12,3 +12,8 @@
 
 It does not end by itself (`TestOpenBugASpliceInThatIsWithdrawnAtItsQuoteIsNotReplaced`, and the tester's script). That would break the user's fee limit, by 4% or more. The only weight that can be left out is the change,
 which would put the whole coin into the channel unasked.
+
+**Tried, and undone.** The first splice paid 24/25 of the market, to leave room under the limit for its replacement. That harms plain use: an ordinary splice-in at its quote paid 1,195 sat for 1,247, and was still unmined after 20 blocks of the lab's chain.
+The bug's test showed it all the same, and at the least rate there is no room to leave.
+
+**Not built.** Two spliced ends could agree to drop a candidate whose coin has been spent back, as they do in a settlement. That is a change of protocol, for a case that the next splice-in ends.

@@ -20,7 +20,7 @@ One record and one letter for each sale, and a letter a second for each payment 
 ## Given up
 
 The stranger still ties up its eighth for nothing, and keeps out the users who are paid through the same node: `TestOpenBugAStrangerHasChannelsOpenedAndKeepsNewUsersOut`. The tester's script, which wants nothing tied up, still fails.
-The bounds were built. The designs below were only reasoned about, by three models.
+The bounds were built. The designs below were reasoned about by three models, and one was tried in part.
 
 Until the preimage comes, a stranger and a new user look the same: a fresh key, and a payment that may come over the same channel. A phone of 5e3de31, as any of bLIP 52, shows the preimage only for an HTLC in a channel whose
 funding txid is fixed. So the hub must name coins for it first, for free, and there are three things that it can do with them.
@@ -30,6 +30,9 @@ funding txid is fixed. So the hub must name coins for it first, for free, and th
 | Spent by a published funding, as now | A stranger ties them up for a day |
 | Held for an unpublished funding | It can share nothing and have no child, so each waiting user holds a whole coin, and 16 held payments stop all sales. A short timeout does not help: the stranger starts the next for nothing, and a phone that claims late has shown its preimage for a channel that never comes |
 | Shared by unpublished fundings that conflict | A stranger holds nothing. But of two honest users who claim at once, one is paid in a channel that can never be mined, and has only the hub's word for another. That turns a denial of service into a risk to money in plain use |
+
+The second row was then tried on the wallet alone, with a hub's 16 coins of 50,000,000 sat and fundings of 100,000. Published, 320 fundings fit between two blocks. Unpublished, the 17th was refused, and 1,600,000 sat of
+fundings had reserved all 800,000,000. That is worse than the bug, so the rest of it was not built.
 
 Other ideas do not reach the cause. Asking the payee first stops only an honest program. So does holding the funding back for a few seconds: a first payment may be for a hold invoice, so one that is only held must be funded in the end,
 and the stranger refuses then. Closing the oldest unpaid channel to make room frees nothing for 720 blocks if its peer is away, and lets the stranger make the hub pay for two transactions as often as it likes.
