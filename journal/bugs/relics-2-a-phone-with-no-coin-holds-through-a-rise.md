@@ -9,6 +9,10 @@ If nothing mends it, the invoice is cancelled with 14 blocks left, as any is. Th
 
 **Tests.** `TestAPhoneSettlesNothingLargeThatItsCommitmentCouldNotEnforce`, `TestAPhoneSettlesASmallPaymentInAnyMarket`.
 
-**Cost.** An app that wakes after fees have doubled must repeat its call once the hub has raised the rate.
+**Cost.** An app that wakes after fees have doubled must repeat its call once the hub has raised the rate. On a closing channel it waits for the block that mines the close.
+
+A tester (sieve-2) then showed a larger one between honest ends. A phone with no coin had opened its channel and spent its side, so its commitment stopped at 35 sat/vB. The market passed that while it held 300,000 sat.
+Settling was `unavailable` for 140 blocks, and the payer was refunded. Before the fix an honest hub would have paid. That is kept: the same payment would be `busy` if it arrived then, the alarm asks for a coin, and nobody loses money.
+Trusting a hub that is connected would bring the theft back, since a cheat looks the same until it has the preimage.
 
 **Not covered.** A revoked commitment that the peer could park is not counted, so that stays in [spike-2](spike-2-parked-commitment-robs-a-phone.md). An honest hub cannot mend that, and a channel that the phone opened has one as soon as the market doubles.
