@@ -74,8 +74,11 @@ func TestAMessageGoesRoundALinkThatCarriesOnlyEchoes(t *testing.T) {
 	t.Parallel()
 	var cut atomic.Bool
 	m := newCrew(t, func(conn net.Conn) net.Conn { return muffled{conn, &cut} }, nil, nil)
+	require.Eventually(t, func() bool { return m.machines[0].Connected(2) }, time.Minute, 10*time.Millisecond)
 	m.arrives(t, "before")
 	cut.Store(true)
+	// It is avoided for its lag at about the same time, and a message may go round for that alone.
+	require.Eventually(t, func() bool { return !m.machines[0].Connected(2) }, time.Minute, 10*time.Millisecond)
 	m.arrives(t, "during")
 	require.False(t, m.machines[0].Connected(2))
 	require.Nil(t, m.last[1].Load(), "the machine in between only passes it on")
