@@ -124,6 +124,7 @@ func (c *Channel) Warned(m *lnwire.Warning) {
 	}
 	if !c.session.conn.Init.Has(lnwire.Resets) {
 		c.noteDispute(reason).theirs++
+		c.session.negotiator.warned(reason)
 	}
 }
 

@@ -135,6 +135,15 @@ func (g *negotiator) refused(reason string) {
 	}
 }
 
+// warned takes a warning in answer to our proposal as its refusal. Each try costs the connection, so the next waits.
+func (g *negotiator) warned(reason string) {
+	s, r := as[*standardSplice](g.c), g.c.Request.direct()
+	if r != nil && s.negotiating() && s.negotiation.initiator && s.negotiation.builder == nil && !s.bumping() {
+		r.Tries = 0
+		r.waitForBlock(reason)
+	}
+}
+
 // busy reports whether the pause is in use.
 func (g *negotiator) busy() bool {
 	return g.c.part().attempting() || as[*standardSplice](g.c).negotiating()

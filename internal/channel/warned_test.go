@@ -1,0 +1,36 @@
+package channel_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
+)
+
+func TestASpliceThatThePeerHangsUpOnWaitsWithThePeersReason(t *testing.T) {
+	t.Parallel()
+	const words = "Splice feerate_perkw is too low"
+	w, ours := withForeign(t, likeCLN, true, market, 100_000)
+	theirs := ours.Far
+	ours.Out.HoldAt(lnwire.TypeSpliceInit)
+	ours.Request(-100_000, op.SpliceNow)
+	for range 5 {
+		w.Advance(time.Second)
+		w.Must(len(ours.Out.Take()) == 1, "it is proposed once in this block")
+		theirs.Out.Slip(&lnwire.Warning{On: theirs.On, Data: []byte(words)})
+		w.Run()
+		ours.Wire.Reconnect()
+		ours.Out.HoldAt(lnwire.TypeSpliceInit)
+		w.Advance(15 * time.Second)
+		w.Must(len(ours.Out.Take()) == 0, "it is not proposed again at once")
+		s := ours.Splice()
+		w.Must(s.Status == op.SpliceQueued && strings.Contains(s.Reason, words), "it waits, and says why", s)
+		ours.Pay(theirs, some).Succeeds()
+		w.Mine(1)
+	}
+	reunite(w)
+	rig.Equal(w, "status once the peer takes it", ours.Splice().Status, op.SpliceLocked)
+}
