@@ -8,7 +8,6 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
-	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -80,8 +79,7 @@ type revision struct {
 // finish writes off what a closed channel never brought to the wallet, or else counts its balance. What has changed
 // since the close gets rows of its own, since the close may lie in a period that is over.
 func (c *onChain) finish(a *account) {
-	// A wallet that stopped behind the shard, and has no chain server now, has yet to see the sweeps.
-	if a.ClosedAt.IsZero() || len(a.Closures) > 0 && a.Closures[0].Height >= c.summary.Height+chain.FinalDepth {
+	if a.ClosedAt.IsZero() {
 		c.summary.Channels += a.Balance + a.windfall
 		return
 	}
