@@ -19,7 +19,7 @@ const (
 	minSelfPaidRate                ln.FeeRate = 1250
 	maxSelfPaidRate                ln.FeeRate = 125_000
 	marginPercent, selfPaidPercent            = 3, 15
-	// cutMargin is how many times the market's rate a cut leaves with Core Lightning.
+	// cutMargin is how many times the market's rate a cut leaves with another implementation.
 	cutMargin = 4
 	// greetingWait is how long a new connection is given to bring a commitment that a fee update can ride on.
 	greetingWait = 1500 * time.Millisecond
@@ -165,7 +165,7 @@ func (c *Channel) nextRate() (rate ln.FeeRate, stale bool) {
 // none is made to save a few satoshis.
 func (c *Channel) lowestCut(now ln.FeeRate) ln.FeeRate {
 	switch {
-	case !c.Foreign || !c.Splices: // lnd does not splice, and takes any cut
+	case !c.Foreign:
 		return 0
 	case c.env.Unpriced:
 		return now

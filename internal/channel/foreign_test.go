@@ -231,18 +231,20 @@ func TestLNDGetsItsSignatureForAFeeBeforeItCloses(t *testing.T) {
 }
 
 func TestAChannelToCoreLightningOpensAtTheMarketsRate(t *testing.T) {
-	w := rig.New(t, 1)
-	us, peer := w.Node("us", rig.Options{Features: lowFees}), w.Node("peer", rig.Options{Features: likeCLN})
-	w.Fund([]*rig.Node{us}, rig.Coin)
-	w.Chain.SetFeeRate(ln.SatPerVByte(50))
-	var proposed ln.FeeRate
-	rig.Edit(w.Connect(us, peer).From(us), func(m *lnwire.OpenChannel) { proposed = m.FeeRate })
-	ours := w.Open(us, rig.Capacity, half, peer)[0]
-	w.Must(proposed >= ln.SatPerVByte(25), "it is at least half of the peer's estimate", proposed)
-	for _, step := range []struct{ market, rate float64 }{{50, 50}, {30, 50}, {6, 24}, {60, 24}, {1, 10}, {1, 10}} {
-		moveMarket(w, step.market)
-		ours.Pay(ours.Far, some).Succeeds()
-		rig.Equal(w, "the rate, which no cut takes near a mempool's minimum", ours.View().CommitFeeRate, ln.SatPerVByte(step.rate))
+	for _, features := range []lnwire.Features{likeCLN, likeCLN.Without(lnwire.Splice)} {
+		w := rig.New(t, 1)
+		us, peer := w.Node("us", rig.Options{Features: lowFees}), w.Node("peer", rig.Options{Features: features})
+		w.Fund([]*rig.Node{us}, rig.Coin)
+		w.Chain.SetFeeRate(ln.SatPerVByte(50))
+		var proposed ln.FeeRate
+		rig.Edit(w.Connect(us, peer).From(us), func(m *lnwire.OpenChannel) { proposed = m.FeeRate })
+		ours := w.Open(us, rig.Capacity, half, peer)[0]
+		w.Must(proposed >= ln.SatPerVByte(25), "it is at least half of the peer's estimate", proposed)
+		for _, step := range []struct{ market, rate float64 }{{50, 50}, {30, 50}, {6, 24}, {60, 24}, {1, 10}, {1, 10}} {
+			moveMarket(w, step.market)
+			ours.Pay(ours.Far, some).Succeeds()
+			rig.Equal(w, "the rate, which no cut takes near a mempool's minimum", ours.View().CommitFeeRate, ln.SatPerVByte(step.rate))
+		}
 	}
 }
 

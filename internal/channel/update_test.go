@@ -123,7 +123,7 @@ func spliceWhenFull(t *testing.T, features lnwire.Features) {
 }
 
 func TestTheCommitmentFeeFollowsTheMarket(t *testing.T) {
-	w, alice, bob := rig.Pair(t, rig.Options{Features: likeLND})
+	w, alice, bob := rig.Pair(t, rig.Options{Features: lowFees})
 	w.Chain.SetFeeRate(300)
 	bob.Pay(alice, some).Succeeds()
 	rig.Equal(w, "rate after a payment", bob.View().CommitFeeRate, 300)
@@ -136,7 +136,7 @@ func TestTheCommitmentFeeFollowsTheMarket(t *testing.T) {
 }
 
 func TestHazard44NoFeeIsRaisedBeyondTheBalance(t *testing.T) {
-	w, alice, bob := rig.Pair(t, rig.Options{Features: likeLND})
+	w, alice, bob := rig.Pair(t, rig.Options{Features: lowFees})
 	w.Chain.SetFeeRate(300)
 	alice.Pay(bob, some).Succeeds()
 	alice.Pay(bob, alice.View().Spendable).Succeeds()

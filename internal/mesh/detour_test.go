@@ -5,9 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"strings"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -115,59 +113,4 @@ func TestADetourWhoseSecondLinkTricklesIsLeftForASoundOne(t *testing.T) {
 	}, time.Minute, 10*time.Millisecond)
 	m.machines[1].Send(2, [][]byte{make([]byte, 20<<20)})
 	m.arrives(t, "behind three minutes of others")
-}
-
-// narrow fails at its first large write, as on a path that drops large packets: in silence, or with a reset.
-type narrow struct {
-	net.Conn
-	resets, stalled bool
-}
-
-func (c *narrow) Write(b []byte) (int, error) {
-	if c.stalled = c.stalled || len(b) > 8000; !c.stalled {
-		return c.Conn.Write(b)
-	}
-	if c.resets {
-		return 0, syscall.ECONNRESET
-	}
-	return len(b), nil
-}
-
-func TestALinkThatFailsEachTimeItIsUsedIsNotTrustedForComingUp(t *testing.T) {
-	for _, resets := range []bool{false, true} {
-		t.Run(fmt.Sprint("resets ", resets), func(t *testing.T) {
-			t.Parallel()
-			m := newCrew(t, func(conn net.Conn) net.Conn { return &narrow{Conn: conn, resets: resets} }, nil, nil)
-			for range 2 {
-				require.Eventually(t, func() bool { return m.machines[0].Connected(2) }, time.Minute, time.Millisecond)
-				l := m.machines[0].link(2)
-				since := l.upAt()
-				l.queue(route{}, [][]byte{make([]byte, 10_000)}, l.ready)
-				require.Eventually(t, func() bool { return l.upAt().After(since) }, time.Minute, time.Millisecond)
-			}
-			require.Eventually(t, func() bool {
-				through, ok := m.machines[0].Detour(2)
-				return m.machines[0].Connected(2) && ok && through == 1
-			}, time.Minute, 10*time.Millisecond)
-			m.arrives(t, strings.Repeat("large ", 2000))
-		})
-	}
-}
-
-func (l *link) upAt() time.Time {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.upSince
-}
-
-func TestALinkIsShunnedLongerEachTimeAndNotForOneFailure(t *testing.T) {
-	var f failures
-	now := time.Unix(0, 0)
-	for _, step := range []struct{ after, shunned time.Duration }{
-		{0, 0}, {avoidFor, 0}, {patience, avoidFor}, {avoidFor + patience, 2 * avoidFor}, {time.Second, 4 * avoidFor}, {5 * avoidFor, 0},
-	} {
-		now = now.Add(step.after)
-		f.note(now)
-		require.Equal(t, step.shunned, f.shun, "after %v", step.after)
-	}
 }

@@ -23,31 +23,6 @@ func (g *lag) acknowledge(frames uint64) {
 
 func (g *lag) avoided() bool { return !g.avoidUntil.IsZero() && time.Now().Before(g.avoidUntil) }
 
-// failures keeps a link from being trusted just because it connects: one that drops large packets always does.
-type failures struct {
-	last time.Time
-	// shun is how long after the last the link is avoided. One failure alone is likely the far machine's.
-	shun time.Duration
-}
-
-const longestShun = 16 * avoidFor
-
-func (f *failures) note(now time.Time) {
-	if now.Sub(f.last) < f.shun+avoidFor {
-		f.shun = min(max(2*f.shun, avoidFor), longestShun)
-	} else {
-		f.shun = 0
-	}
-	f.last = now
-}
-
-// forgive follows a refused dial, which shows that the far process was gone, and the link not at fault.
-func (l *link) forgive() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.failures = failures{}
-}
-
 // probe queues an alive frame, however full the queue is. It reports whether the link has just begun to be avoided.
 func (l *link) probe() (late bool) {
 	l.mu.Lock()
@@ -58,10 +33,7 @@ func (l *link) probe() (late bool) {
 	if g.sent++; g.since.IsZero() {
 		g.awaited, g.since = g.sent, now
 	} else if now.Sub(g.since) > patience {
-		late = !g.avoided()
-		if until := now.Add(avoidFor); until.After(g.avoidUntil) {
-			g.avoidUntil = until
-		}
+		late, g.avoidUntil = !g.avoided(), now.Add(avoidFor)
 	}
 	return late
 }

@@ -36,7 +36,6 @@ type link struct {
 	onward     []int // the machines that the far end has links to
 	promptly   []int // and those of them that it does not avoid
 	lag        lag
-	failures   failures
 	queued     []byte
 	wrote      time.Time // when the last write began
 	endInbound context.CancelFunc
@@ -135,13 +134,8 @@ func (l *link) idleFor(d time.Duration) bool {
 func (l *link) setUp(up bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.up, l.queued, l.lag = up, nil, (lag{}); !up {
-		l.failures.note(time.Now())
-		return
-	}
-	l.upSince = time.Now()
-	if f := l.failures; f.shun > 0 {
-		l.lag.avoidUntil = f.last.Add(f.shun)
+	if l.up, l.queued, l.lag = up, nil, (lag{}); up {
+		l.upSince = time.Now()
 	}
 }
 
@@ -173,9 +167,7 @@ func (l *link) connect(addr string) error {
 	defer silence.Stop()
 
 	dialled, err := m.Dial(ctx, addr)
-	if l.refused.Store(errors.Is(err, syscall.ECONNREFUSED)); l.refused.Load() {
-		l.forgive()
-	}
+	l.refused.Store(errors.Is(err, syscall.ECONNREFUSED))
 	if err != nil {
 		return err
 	}
