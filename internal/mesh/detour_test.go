@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -113,4 +115,48 @@ func TestADetourWhoseSecondLinkTricklesIsLeftForASoundOne(t *testing.T) {
 	}, time.Minute, 10*time.Millisecond)
 	m.machines[1].Send(2, [][]byte{make([]byte, 20<<20)})
 	m.arrives(t, "behind three minutes of others")
+}
+
+// narrow fails at its first large write, as on a path that drops large packets: in silence, or with a reset.
+type narrow struct {
+	net.Conn
+	resets, stalled bool
+	failures        *atomic.Int32
+}
+
+func (c *narrow) Write(b []byte) (int, error) {
+	if !c.stalled && len(b) < 8000 {
+		return c.Conn.Write(b)
+	}
+	if !c.stalled {
+		c.stalled = true
+		c.failures.Add(1)
+	}
+	if c.resets {
+		return 0, syscall.ECONNRESET
+	}
+	return len(b), nil
+}
+
+func TestAPathThatDropsLargePacketsIsNoLink(t *testing.T) {
+	for _, resets := range []bool{false, true} {
+		t.Run(fmt.Sprint("resets ", resets), func(t *testing.T) {
+			t.Parallel()
+			var failures atomic.Int32
+			m := newCrew(t, func(conn net.Conn) net.Conn { return &narrow{Conn: conn, resets: resets, failures: &failures} }, nil, nil)
+			for deadline := time.Now().Add(time.Minute); failures.Load() < 2; time.Sleep(time.Millisecond) {
+				require.False(t, m.machines[0].Connected(2))
+				require.True(t, time.Now().Before(deadline), "the path is tried again")
+			}
+			m.arrives(t, strings.Repeat("large ", 2000))
+		})
+	}
+}
+
+func TestAStallIsReportedAfterItHasEnded(t *testing.T) {
+	m := &Mesh{born: time.Now().Add(-Stall)}
+	l := &link{mesh: m}
+	m.links[1].Store(l)
+	l.hear()
+	require.True(t, m.Stalled(1))
 }

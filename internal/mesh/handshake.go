@@ -66,10 +66,14 @@ func newTLS(secret [32]byte) (*tls.Config, error) {
 
 // hello opens a link, and catches machines whose lists of addresses differ. A machine that is not
 // listed yet is heard, since it may be the only one that can tell this one of itself.
-type hello struct{ From, To, Machines uint16 }
+type hello struct {
+	From, To, Machines uint16
+	// This is more than a jumbo frame, so that a path which drops large packets never counts as a link.
+	_ [10_000]byte
+}
 
 func (m *Mesh) greet(conn *tls.Conn, to int) error {
-	return explain(binary.Write(conn, binary.BigEndian, hello{uint16(m.Self), uint16(to), uint16(len(m.Machines))}))
+	return explain(binary.Write(conn, binary.BigEndian, hello{From: uint16(m.Self), To: uint16(to), Machines: uint16(len(m.Machines))}))
 }
 
 func (m *Mesh) greeted(conn *tls.Conn) (from int, err error) {

@@ -29,6 +29,7 @@ type link struct {
 	hungUp           atomic.Bool  // the machine's connection to us has ended, and no other has come
 	refused          atomic.Bool  // of the last dial
 	advanced         atomic.Bool  // see Mesh.Advanced
+	stalled          atomic.Bool  // see Mesh.Stalled
 
 	mu         sync.Mutex
 	up         bool
@@ -117,7 +118,12 @@ func (in *inbound) echo(ctx context.Context) {
 	}
 }
 
-func (l *link) hear() { l.heard.Store(int64(time.Since(l.mesh.born))) }
+func (l *link) hear() {
+	now := int64(time.Since(l.mesh.born))
+	if time.Duration(now-l.heard.Swap(now)) >= Stall {
+		l.stalled.Store(true)
+	}
+}
 
 func (l *link) isUp() bool {
 	l.mu.Lock()

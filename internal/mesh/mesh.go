@@ -147,6 +147,14 @@ func (m *Mesh) Silence(from int) time.Duration {
 	return time.Since(m.born) - time.Duration(m.link(from).heard.Load())
 }
 
+// Stall is a silence that is long enough to lose a machine its leads.
+const Stall = 900 * time.Millisecond
+
+// Stalled reports whether a machine has been silent for a Stall, at any time since the last call.
+func (m *Mesh) Stalled(from int) bool {
+	return m.link(from).stalled.Swap(false) || m.Silence(from) >= Stall
+}
+
 // Advanced reports whether a long message from a machine has come a stride further since the last call. All else from it waits behind that.
 func (m *Mesh) Advanced(from int) bool { return m.link(from).advanced.Swap(false) }
 

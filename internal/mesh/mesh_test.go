@@ -86,12 +86,12 @@ func TestOnlyTheRightMachineIsHeard(t *testing.T) {
 		hello  hello
 		heard  bool
 	}{
-		"wrong secret":       {[32]byte{2}, hello{1, 0, 2}, false},
-		"wrong machine":      {[32]byte{1}, hello{0, 1, 2}, false},
-		"wrong cluster size": {[32]byte{1}, hello{1, 0, 3}, false},
-		"no such machine":    {[32]byte{1}, hello{MaxMachines, 0, 2}, false},
-		"a later machine":    {[32]byte{1}, hello{2, 0, 2}, true},
-		"all correct":        {[32]byte{1}, hello{1, 0, 2}, true},
+		"wrong secret":       {[32]byte{2}, hello{From: 1, To: 0, Machines: 2}, false},
+		"wrong machine":      {[32]byte{1}, hello{From: 0, To: 1, Machines: 2}, false},
+		"wrong cluster size": {[32]byte{1}, hello{From: 1, To: 0, Machines: 3}, false},
+		"no such machine":    {[32]byte{1}, hello{From: MaxMachines, To: 0, Machines: 2}, false},
+		"a later machine":    {[32]byte{1}, hello{From: 2, To: 0, Machines: 2}, true},
+		"all correct":        {[32]byte{1}, hello{From: 1, To: 0, Machines: 2}, true},
 	} {
 		config, err := newTLS(c.secret)
 		require.NoError(t, err)
@@ -140,6 +140,7 @@ func FuzzMessage(f *testing.F) {
 func FuzzHello(f *testing.F) {
 	for _, seed := range []string{"\x00\x02\x00\x01\x00\x03", "\x00\x01\x00\x01\x00\x03", "\xff\xff\x00\x01\x00\x03", "\x00"} {
 		f.Add([]byte(seed))
+		f.Add(append([]byte(seed), make([]byte, binary.Size(hello{}))...))
 	}
 	config, err := newTLS([32]byte{1})
 	require.NoError(f, err)
@@ -153,7 +154,7 @@ func FuzzHello(f *testing.F) {
 		}()
 		from, err := m.greeted(tls.Server(near, config))
 		greeter := MaxMachines
-		if len(data) >= 2 && bytes.HasPrefix(data[2:], []byte{0, 1, 0, 3}) {
+		if len(data) >= binary.Size(hello{}) && bytes.HasPrefix(data[2:], []byte{0, 1, 0, 3}) {
 			greeter = int(binary.BigEndian.Uint16(data))
 		}
 		require.Equal(t, greeter < MaxMachines && greeter != 1, err == nil, err)

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"harborlane.example/spliced/internal/mesh"
 	"harborlane.example/spliced/internal/replica/balance"
 )
 
@@ -56,16 +57,14 @@ func (a *attendance) take(now time.Time, members []Member, linked func(machine i
 	return standings
 }
 
-// A stall is long enough to lose a machine its leads, and may be too short to make it absent.
-const stall = time.Second
-
 // awaitSteadiness changes the standings that take has just given, so that a machine gets no lead for warmUp after a stall.
-func (a *attendance) awaitSteadiness(standings []balance.Standing, silence func(machine int) time.Duration) {
+// One of this machine's own may have begun just after a round.
+func (a *attendance) awaitSteadiness(standings []balance.Standing, stalled func(machine int) bool) {
 	if a.stalled == nil {
 		a.stalled = map[int]time.Time{}
 	}
 	for machine, standing := range standings {
-		if machine == a.self && a.late >= stall || machine != a.self && silence(machine) >= stall {
+		if machine == a.self && a.late >= mesh.Stall-roundEvery || machine != a.self && stalled(machine) {
 			a.stalled[machine] = a.last
 		}
 		if standing == balance.Ready && a.last.Sub(a.stalled[machine]) < warmUp {

@@ -54,29 +54,29 @@ func TestAMachineThatKeepsFallingUnfitWaitsLongerEachTime(t *testing.T) {
 func TestAMachineThatKeepsStallingGetsNoLeadBack(t *testing.T) {
 	for _, stalling := range []int{0, 1} { // this machine, and another
 		a, now := &attendance{replaceAfter: time.Hour, since: map[int]presence{}}, time.Unix(1000, 0)
-		round := func(after, silence time.Duration) []balance.Standing {
+		round := func(after time.Duration, stalled bool) []balance.Standing {
 			now = now.Add(after)
 			standings := a.take(now, make([]Member, 3), func(int) bool { return true })
-			a.awaitSteadiness(standings, func(machine int) time.Duration { return map[int]time.Duration{stalling: silence}[machine] })
+			a.awaitSteadiness(standings, func(machine int) bool { return stalled && machine == stalling })
 			return standings
 		}
 		for range 2 * warmUp / roundEvery {
-			round(roundEvery, 0)
+			round(roundEvery, false)
 		}
 		for range 3 {
 			if stalling == 0 {
-				round(1500*time.Millisecond, 0)
+				round(1100*time.Millisecond, false)
 			} else {
-				round(roundEvery, 1200*time.Millisecond)
+				round(roundEvery, true)
 			}
 			for range 7 {
-				standings := round(roundEvery, 0)
+				standings := round(roundEvery, false)
 				require.Equal(t, balance.Unfit, standings[stalling])
 				require.Equal(t, balance.Ready, standings[2])
 			}
 		}
-		round(roundEvery, 0)
-		round(roundEvery, 0)
-		require.Equal(t, balance.Ready, round(roundEvery, 0)[stalling])
+		round(roundEvery, false)
+		round(roundEvery, false)
+		require.Equal(t, balance.Ready, round(roundEvery, false)[stalling])
 	}
 }

@@ -47,7 +47,7 @@ func (h *Host) steer() {
 
 func (h *Host) weigh(members []Member, groups []GroupStatus, seen *attendance) {
 	standings := seen.take(time.Now(), members, h.working)
-	seen.awaitSteadiness(standings, h.mesh.Silence)
+	seen.awaitSteadiness(standings, h.mesh.Stalled)
 	seen.holdBack(standings, h.Unfit)
 	conditions := h.conditions(len(members))
 	if balance.Adviser(standings, conditions) != h.cfg.Self {

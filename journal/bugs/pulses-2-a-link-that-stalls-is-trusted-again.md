@@ -6,11 +6,8 @@
 
 **Cause.** A new connection was trusted at once. The handshake is small, so the link was back 0.1 s after each timeout, and took the traffic from the detour for 3 s more.
 
-**Fix** (`failures` in `mesh/lag.go`). A link that fails twice within 30 s, by a timeout or a reset, is avoided for 30 s. That doubles with each failure soon after, up to 8 minutes.
-An avoided link still serves if there is no other way. A refused dial clears the count, since the far process was gone.
+**Fix** (`hello` in `mesh/handshake.go`). The greeting is padded to 10 kB, so such a path never becomes a link, and counts as cut.
 
-**Not taken.** Avoiding a link after one failure. A paused machine causes that too, and a detour through a machine that then falls silent loses 3 s.
+**Tried, and undone.** Avoiding a link that fails twice in 30 s, for up to 8 minutes. A machine that freezes fails its links too, and that made sieve-1.
 
-**Tests.** `TestALinkThatFailsEachTimeItIsUsedIsNotTrustedForComingUp` and `TestALinkIsShunnedLongerEachTimeAndNotForOneFailure`.
-
-**Cost.** Each new trial of such a link loses its messages for 3 s. A link that has been mended can stay unused for 8 minutes.
+**Test.** `TestAPathThatDropsLargePacketsIsNoLink`. **Cost.** 10 kB for each connection between machines, so a link needs about 4 kB a second to come up.
