@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 )
@@ -39,6 +40,8 @@ func (e *end) checkNeed() {
 		}
 	}
 	switch {
+	case !due && e.nearlyOutrun() && recent(max(e.other().node.hindered.own, phone.hindered.link)):
+		e.count("closes ahead of a rise")
 	case !due:
 		e.fail("%v is force-closing, and nobody asked for that: %s", e, e.stored.Channel.CloseReason)
 	case late || recent(max(e.other().node.hindered.own, phone.hindered.link)) || pressing && (recent(n.hindered.own) || n.missed(tip-2, tip) > 0):
@@ -47,6 +50,21 @@ func (e *end) checkNeed() {
 		e.fail("%v is force-closing, and had only to wake its peer or wait for it: %s", e, e.stored.Channel.CloseReason)
 	}
 	e.closing, e.forcing = true, true
+}
+
+// nearlyOutrun is the manual's ground for an early close: over 100,000 sat on the way to a node with no coin, and a
+// market within a quarter of what its commitment pays.
+func (e *end) nearlyOutrun() bool {
+	amounts := map[uint64]ln.Msat{}
+	for _, u := range e.inFlight()[1-e.side] {
+		amounts[u.id] = u.amount
+	}
+	var owed ln.Msat
+	for _, amount := range amounts {
+		owed += amount
+	}
+	market, pays := e.chain.FeeRate(), e.stored.Channel.CommitFeeRate
+	return e.node.coinless && owed > 100_000_000 && market <= pays && 4*market >= 3*pays
 }
 
 // inFlight lists the HTLCs in the commitments that can still be published, by the side that offered them.
