@@ -151,3 +151,77 @@ func TestARestoredHubLeavesAYoungerForwardThatNobodyHasClaimedToItsPayer(t *test
 	require.InDelta(t, int64(w.opening[w.payer.Node]-stake), int64(w.worth(w.payer.Node)+w.payer.View().Recovering), float64(feeSlack))
 	require.Zero(t, w.exported(w.payer.Far)[books.Loss])
 }
+
+func TestARestoredHubTakesBackAForwardThatItsPayeeCancels(t *testing.T) {
+	t.Parallel()
+	for name, before := range map[string]func(*town){
+		"it is asked to close": func(*town) {},
+		"it has closed": func(w *town) {
+			w.closeUnheard(w.payee)
+			w.Mine(6)
+		},
+		"it has spliced": func(w *town) {
+			w.spliceIn(op.SpliceNow)
+			w.Mine(4)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w, p, old := movedSinceACopy(t)
+			before(w)
+			w.hub.RestoreCopy(old)
+			p.Cancel()
+			w.Heal()
+			w.Mine(320)
+			require.Equal(t, op.PaymentFailed, w.status(w.payer, p))
+			w.balance(gains{})
+			require.Zero(t, w.exported(w.payee.Far)[books.Loss])
+		})
+	}
+}
+
+func TestARestoredHubLeavesAForwardToAPayeeThatHasSettledItAndSleeps(t *testing.T) {
+	t.Parallel()
+	for name, heard := range map[string]bool{"they meet before its claim": true, "they meet after the expiry": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w, p, old := movedSinceACopy(t)
+			w.payee.Far.Out.Hold() // so that the HTLC stays in its commitment
+			p.Settle()
+			w.Advance(3 * time.Second)
+			p.Succeeds()
+			w.hub.RestoreCopy(old)
+			w.payee.Far.Out.Release()
+			if heard {
+				w.Heal()
+			} else {
+				w.forceClose(w.payee)
+			}
+			w.payee.Stop()
+			w.payer.Wire.Connect()
+			w.Mine(320)
+			w.payee.Mute = true
+			w.Heal()
+			w.Mine(5)
+			w.payee.Mute = false
+			w.Mine(10)
+			require.Equal(t, op.InvoicePaid, invoiceOf(w.payee, p).Status)
+			require.InDelta(t, int64(w.opening[w.hub]), int64(w.worth(w.hub)), float64(feeSlack), "it has neither taken it back nor paid alone")
+		})
+	}
+}
+
+func TestARestoredPhoneTakesBackAPaymentThatFails(t *testing.T) {
+	t.Parallel()
+	w := newPhoneTown(t)
+	p, _ := w.hold(stake)
+	w.Advance(3 * time.Second)
+	old := w.payer.Backup()
+	w.payer.Far.Pay(w.payer, 1000).Succeeds()
+	w.Advance(3 * time.Second)
+	w.payer.RestoreCopy(old)
+	w.Heal()
+	p.Cancel()
+	w.Mine(320)
+	w.balance(gains{})
+}

@@ -77,13 +77,13 @@ func TestOpenBugAHubOnAnOldDiskPaysAloneIfItsPayerHidesItsPoint(t *testing.T) {
 	openbugs.Expect(t, "wakes-1", !w.hubIsShort(p), "the hub collects what its payee has claimed")
 }
 
-func TestOpenBugAHubOnAnOldDiskLeavesACancelledForwardInItsPayeesCommitment(t *testing.T) {
+func TestOpenBugAHubOnAnOldDiskLeavesAYoungerForwardThatIsCancelledInItsPayeesCommitment(t *testing.T) {
 	t.Parallel()
-	w, p, old := movedSinceACopy(t)
+	w, p, old := youngerThanACopy(t)
 	w.hub.RestoreCopy(old)
 	p.Cancel()
 	w.Heal()
 	w.Mine(320)
 	require.Equal(t, op.PaymentFailed, w.status(w.payer, p))
-	openbugs.Expect(t, "wakes-1", w.worth(w.hub) > w.opening[w.hub]-stake/2, "the hub takes back what it has offered")
+	openbugs.Expect(t, "tiller-2", w.worth(w.hub) > w.opening[w.hub]-stake/2, "the hub takes back what it has offered")
 }

@@ -120,7 +120,7 @@ func (c *Closer) reopenUndecided() {
 // failed reports whether the chain has given its last word on an offered HTLC, and shown no preimage.
 func (t *turn) failed(h *HTLC, o *output) bool {
 	switch closed := &t.state.Close; {
-	case closed.Kind == Unknown || closed.Kind == Lost:
+	case t.state.unread() && o == nil:
 		return t.reached(h.deadline()) && t.final(closed.Height)
 	case o == nil:
 		return t.final(closed.Height)

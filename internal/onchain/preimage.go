@@ -114,9 +114,9 @@ func (c *Closer) conceded(index int) bool {
 }
 
 // readSpend gives accept each offered HTLC that a spend of an output claims, and reports whether that shows
-// a preimage. Only in an unrevoked commitment do we know for certain which HTLC an output is.
+// a preimage. Only in an unrevoked commitment that the snapshot has do we know for certain which HTLC an output is.
 func (c *Closer) readSpend(o *output, witness wire.TxWitness, accept func(int, ln.Preimage)) (found bool) {
-	certain := o.HTLC != noHTLC && c.state.Close.Kind != Revoked
+	certain := o.HTLC != noHTLC && c.state.Close.Kind != Revoked && !c.state.unread()
 	for _, item := range witness {
 		if len(item) != len(ln.Preimage{}) {
 			continue

@@ -25,7 +25,7 @@ const (
 	Theirs
 	// Revoked is a commitment that the peer had promised not to publish.
 	Revoked
-	// Unknown is a commitment that the snapshot lacks. Our balance is recovered, and received HTLCs if it is Named.
+	// Unknown is a commitment that the snapshot lacks. Our balance is recovered, and HTLCs if it is Named.
 	Unknown
 	// Lost is a splice that the snapshot lacks. The channel lives on where we cannot follow it, so
 	// we sweep whatever any commitment, this peer's or our own, pays us, and never finish.

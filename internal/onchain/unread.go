@@ -16,7 +16,7 @@ import (
 )
 
 // A commitment of the peer's that the snapshot lacks can be read once its point is known, which may be long after it
-// is mined. Only received HTLCs are sought in it. We time out no offered one, since the lost state may have been paid for it.
+// is mined.
 
 // unread is such a commitment, on any funding.
 type unread struct {
@@ -46,8 +46,8 @@ func (c *Closer) NameNewer(point curve.Point) {
 
 // LacksPoint reports whether NameNewer might yet bring us money.
 func (c *Closer) LacksPoint() bool {
-	received := slices.ContainsFunc(c.snap.HTLCs, func(h HTLC) bool { return !h.Offered })
-	return !c.state.Close.Named && c.hasUnread() && (received || c.cfg.Claims != nil)
+	closed := &c.state.Close
+	return (!closed.Named || closed.Point != c.state.NewerPoint) && c.hasUnread() && (len(c.snap.HTLCs) > 0 || c.cfg.Claims != nil)
 }
 
 // keepUnread follows the watching of the commitment's outputs.
@@ -100,6 +100,7 @@ func (t *turn) readUnread() {
 	if !t.state.Close.Named && !t.name(find, t.spareClaims()) {
 		return
 	}
+	t.takeKnown(find)
 	for preimage, spare := range t.spareClaims() {
 		for _, o := range find(receivedScript(&t.state.Close.Keys, preimage.Hash())) {
 			if spare > 0 && o.SpentAt == 0 && t.unexplained(o) {
@@ -127,34 +128,40 @@ func (t *turn) name(find func([]byte) []*output, claims map[ln.Preimage]int) boo
 	}
 	for _, point := range points {
 		keys := bolt3.DeriveKeys(t.cfg.Curve, &s.Them.Basepoints, &s.Us.Basepoints, point)
-		holds := func(hash ln.Hash) bool { return len(find(receivedScript(&keys, hash))) > 0 }
-		fits := len(find(keys.DelayedScript(s.Them.Delay))) > 0 || slices.ContainsFunc(s.HTLCs, func(h HTLC) bool { return holds(h.Hash) })
+		holds := func(h HTLC) bool { return len(find(keys.HTLCScript(h.terms(false)))) > 0 }
+		fits := len(find(keys.DelayedScript(s.Them.Delay))) > 0 || slices.ContainsFunc(s.HTLCs, holds)
 		for preimage := range claims {
-			fits = fits || holds(preimage.Hash())
+			fits = fits || holds(HTLC{Hash: preimage.Hash()})
 		}
 		if fits {
 			closed.Point, closed.Keys, closed.Named = point, keys, true
-			t.takeReceived(find)
 			return true
 		}
 	}
 	return false
 }
 
-// takeReceived finds the snapshot's HTLCs. One that a spend has named already keeps its output.
-func (t *turn) takeReceived(find func([]byte) []*output) {
+// takeKnown finds the snapshot's HTLCs. One that a spend has named already keeps its output.
+func (t *turn) takeKnown(find func([]byte) []*output) {
 	for i, named := range t.htlcOutputs() {
 		h := &t.snap.HTLCs[i]
-		if h.Offered {
+		if h.Offered && !t.mayTimeOut(i) {
 			continue
 		}
-		for _, o := range find(receivedScript(&t.state.Close.Keys, h.Hash)) {
+		for _, o := range find(t.state.Close.Keys.HTLCScript(h.terms(false))) {
 			if o == named || named == nil && t.unexplained(o) && o.Amount == h.Amount.Sat() {
 				o.Role, o.Terms, o.HTLC = roleHTLC, new(h.terms(false)), i
 				break
 			}
 		}
 	}
+}
+
+// mayTimeOut reports whether we may take back an offered HTLC, which the lost state may have been paid for. A peer that
+// names its point also gives the preimages that it has, or claims them on chain. They count only until the outcome is out.
+func (t *turn) mayTimeOut(index int) bool {
+	signed := slices.ContainsFunc(t.snap.Theirs, func(c Commitment) bool { return slices.Contains(c.HTLCs, index) })
+	return signed && t.state.Close.Point == t.state.NewerPoint && !t.state.HTLCs[index].Reported
 }
 
 // spareClaims counts the claims that blocks have shown on other commitments, less the HTLCs of that hash that we have
@@ -174,7 +181,7 @@ func (c *Closer) spareClaims() map[ln.Preimage]int {
 		o := &c.state.Outputs[i]
 		if u := c.unreadAt(o); u != nil && u.Preimage != nil {
 			found[u.Preimage.Hash()]++
-		} else if u != nil && o.HTLC != noHTLC {
+		} else if u != nil && o.HTLC != noHTLC && !c.snap.HTLCs[o.HTLC].Offered {
 			found[c.snap.HTLCs[o.HTLC].Hash]++
 		}
 	}

@@ -31,6 +31,4 @@ Sending our numbers after the close is final would have fetched the point too, b
 ## Given up
 
 - The peer names a false point, or is older or not spliced and first connects after its close is final. Only it knows the key: `TestOpenBugAHubOnAnOldDiskPaysAloneIfItsPayerHidesItsPoint`. That is booked as a loss.
-- A forward that its payee cancels stays in the payee's commitment: `TestOpenBugAHubOnAnOldDiskLeavesACancelledForwardInItsPayeesCommitment`. The model that made this fix found it in a test.
-  If it is younger, the hub has neither its hash nor its expiry, and cannot build the script. If it is older, the lost state may have collected it from the payer, and a timeout would then rob a payee that is asleep or has no coin.
-  Proof from the payer's channel could allow that timeout; it was not tried. A payee can also claim such an output after its payer has been refunded. If the forward is younger, either shows only in the `close` row.
+- A younger forward that its payee cancels, or claims only after its payer's refund: [tiller-2](tiller-2-a-restored-hub-loses-a-cancelled-forward.md).
