@@ -1,12 +1,10 @@
 package channel
 
 import (
-	"iter"
 	"math/rand/v2"
 	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
-	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/codec"
@@ -42,8 +40,8 @@ type Env struct {
 	Alone bool
 	// Epoch changes with each sign that the store has gone back.
 	Epoch uint64
-	// Claims is for onchain.Config.
-	Claims iter.Seq2[wire.OutPoint, ln.Preimage]
+	// LostForwards is for onchain.Config.
+	LostForwards func() []ln.Preimage
 	// FromSeed says that the node was restored from its seed.
 	FromSeed bool
 	// PaymentKeys are those that new channels draw from.

@@ -128,6 +128,7 @@ func (r *resolver) advance() (wake time.Time) {
 	for _, id := range act.Unclaimable {
 		c.raise(&Unclaimable{Channel: c.Alias, ID: id, Hash: c.commits.Find(true, id).Hash})
 	}
+	r.passYounger(&act)
 	r.tellPaid()
 	if len(act.Returned) > 0 {
 		c.raise(&ReleaseCoins{Claims: true, Only: act.Returned})

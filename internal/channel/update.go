@@ -89,6 +89,10 @@ func (c *Channel) sendRemoval(h *commitments.HTLC) {
 
 // Resolve settles or fails an incoming HTLC. It is stored at once, and sent when the channel can.
 func (c *Channel) Resolve(id uint64, o Outcome) {
+	if id >= youngerID && c.resolver != nil {
+		c.resolver.closer.CollectYounger(uint32(id-youngerID), *o.Preimage)
+		return
+	}
 	h := c.commits.Find(true, id)
 	c.settleRisk(id, o.Preimage != nil && (h == nil || h.RemovalSent()))
 	if h == nil || !c.commits.Committed(h) || o.Preimage != nil && o.Preimage.Hash() != h.Hash {

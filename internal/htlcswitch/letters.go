@@ -11,7 +11,7 @@ import (
 //sumtype:decl
 type Letter interface{ betweenSwitches() }
 
-// The letters are part, naming, the errands and these.
+// The letters are part, naming, lostForward, lostPayer, the errands and these.
 type (
 	// offer goes to the shard of the channel that is to carry it.
 	offer struct{ htlc.Offer }
@@ -51,12 +51,14 @@ func (*describe) betweenSwitches()    {}
 func (*untold) betweenSwitches()      {}
 func (*outdated) betweenSwitches()    {}
 func (*overridden) betweenSwitches()  {}
+func (*lostForward) betweenSwitches() {}
+func (*lostPayer) betweenSwitches()   {}
 func (*naming) betweenSwitches()      {}
 func (*reversal) betweenSwitches()    {}
 func (*unclaimable) betweenSwitches() {}
 
 func init() {
-	codec.Register(320, &offer{}, &part{}, &resolution{}, &result{}, &naming{}, &reversal{}, &unclaimable{}, &forwardStub{}, &void{}, &recall{}, &recalled{}, &unsealed{}, &describe{}, &untold{}, &outdated{}, &overridden{})
+	codec.Register(320, &offer{}, &part{}, &resolution{}, &result{}, &naming{}, &reversal{}, &unclaimable{}, &forwardStub{}, &void{}, &recall{}, &recalled{}, &unsealed{}, &describe{}, &untold{}, &outdated{}, &overridden{}, &lostForward{}, &lostPayer{})
 }
 
 // Receive handles a letter.
@@ -89,6 +91,10 @@ func (sw *Switch) Receive(letter Letter) {
 		sw.beginReview()
 	case *overridden:
 		sw.beginSeeking()
+	case *lostForward:
+		sw.keepLostForward(*l)
+	case *lostPayer:
+		sw.matchLostPayer(l)
 	case *result:
 		sw.attemptEnded(l.Attempt, l.Outcome)
 	}

@@ -11,18 +11,19 @@ import (
 
 // The beginnings of the Switch's keys.
 const (
-	paymentPrefix = "p"  // hash: the latest payment. hash, idempotency key: an earlier one that failed
-	invoicePrefix = "i"  // hash
-	bindingPrefix = "k"  // idempotency key: the digest of its request, and any salt
-	keyedPrefix   = "hk" // idempotency key: the hash of the invoice that was made under it
-	prunedPrefix  = "hp" // hash: a payment that succeeded, and whose record is gone
-	spentPrefix   = "hq" // hash: the last status of an invoice that was paid or had a key, and whose record is gone
-	setPrefix     = "hs" // hash
-	namePrefix    = "hn" // place in the chain: naming
-	expiryPrefix  = "hx" // milliseconds, hash: an invoice that is open until then
-	reviewKey     = "hr" // review
-	copyKey       = "hc" // lastCopy
-	orphansKey    = "ho" // orphanage
+	paymentPrefix     = "p"  // hash: the latest payment. hash, idempotency key: an earlier one that failed
+	invoicePrefix     = "i"  // hash
+	bindingPrefix     = "k"  // idempotency key: the digest of its request, and any salt
+	keyedPrefix       = "hk" // idempotency key: the hash of the invoice that was made under it
+	prunedPrefix      = "hp" // hash: a payment that succeeded, and whose record is gone
+	spentPrefix       = "hq" // hash: the last status of an invoice that was paid or had a key, and whose record is gone
+	setPrefix         = "hs" // hash
+	namePrefix        = "hn" // place in the chain: naming
+	expiryPrefix      = "hx" // milliseconds, hash: an invoice that is open until then
+	reviewKey         = "hr" // review
+	copyKey           = "hc" // lastCopy
+	orphansKey        = "ho" // orphanage
+	lostForwardPrefix = "hl" // number: lostForward
 )
 
 func hashKey(prefix string, hash ln.Hash) []byte {

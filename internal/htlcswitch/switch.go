@@ -119,6 +119,7 @@ type Switch struct {
 	review       *review
 	toldOutdated bool
 	orphanage    orphanage
+	lost         lostForwards
 
 	// errands wait for PeelAgain, within one Step.
 	errands []errand
@@ -150,6 +151,7 @@ func New(env group.Env, box *mail.Box, channels Channels, cfg Config) *Switch {
 	sw.loadSets()
 	_, sw.nextExpiry = sw.scanExpiries(0)
 	sw.noteOutset()
+	sw.loadLostForwards()
 	if stored := load[orphanage](env, []byte(orphansKey)); stored != nil {
 		sw.orphanage = *stored
 	}

@@ -2,7 +2,6 @@ package onchain
 
 import (
 	"bytes"
-	"iter"
 	"slices"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -40,8 +39,8 @@ type Config struct {
 	// it returns false. It goes on from what its last call returned, which is nil at the end. Extra ones do no harm,
 	// and those in the snapshot may be left out. It may be nil.
 	Past func(number uint64, from []byte, visit func(PastHTLC) bool) (next []byte)
-	// Claims lists the HTLCs, of any channel, that recent blocks have spent with a preimage. It is nil unless the node forwards.
-	Claims iter.Seq2[wire.OutPoint, ln.Preimage]
+	// LostForwards lists the PaidOut of all the node's channels, and only grows. It is nil unless the node forwards.
+	LostForwards func() []ln.Preimage
 }
 
 // Closer resolves one channel on the chain. Its methods may wait on Config.Curve.
@@ -64,8 +63,9 @@ type Closer struct {
 	parked   map[int]*wire.MsgTx
 	// neighbours has the outputs on which it has shown other channels' commitments since then.
 	neighbours map[wire.OutPoint]bool
-	// tried says that nothing new can be read in an Unread commitment.
-	tried bool
+	// tried says that nothing new can be read in an Unread commitment, but with the LostForwards from triedForwards on.
+	tried         bool
+	triedForwards int
 }
 
 // New starts a Closer, or resumes one from its last Result.State. It must then be given every block
@@ -169,6 +169,12 @@ type Result struct {
 	WrittenOff, Collected []uint64
 	// Unclaimable names, once each, the received HTLCs whose preimages would no longer bring us their money.
 	Unclaimable []uint64
+	// PaidOut has the preimage of each offered HTLC that the snapshot lacks and the peer has claimed, once.
+	PaidOut []ln.Preimage
+	// Younger names received HTLCs that the snapshot lacks, and that have the hash of one of the LostForwards.
+	Younger []Younger
+	// Missed adds up those that were given to CollectYounger, and that the peer has now taken back for good.
+	Missed ln.Sat
 	// Needs are for wallet.Lend, under one owner. Each must get exactly one Grant.
 	Needs []wallet.Need
 	// WouldBack names the splices that we would pay for, for wallet.Back. Back is the answer, unless another close pays.
@@ -210,6 +216,7 @@ func (c *Closer) Act(view View) Result {
 func (t *turn) resolve() {
 	t.searchPast()
 	t.readUnread()
+	t.reportYounger()
 	t.report()
 	if t.Height >= t.Tip {
 		if t.state.Close.Kind == Unspent {

@@ -4,7 +4,7 @@
 // is told of blocks, preimages and wallet coins, and does nothing by itself:
 //
 //	c := onchain.New(cfg, snapshot, saved) // saved is nil the first time
-//	c.Connect(block)                       // or Fulfil, Learn, Acknowledge, Overhear, Grant, MarkBehind, NameNewer
+//	c.Connect(block)                       // or Fulfil, Learn, Acknowledge, Overhear, Grant, MarkBehind, NameNewer, CollectYounger
 //	result := c.Act(view)                  // once, after any number of those
 //
 // The caller stores Result.State in one record with the effects of the rest of the Result, and

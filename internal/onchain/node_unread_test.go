@@ -1,6 +1,7 @@
 package onchain_test
 
 import (
+	"crypto/sha256"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"harborlane.example/spliced/internal/books"
 	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -224,4 +226,57 @@ func TestARestoredPhoneTakesBackAPaymentThatFails(t *testing.T) {
 	p.Cancel()
 	w.Mine(320)
 	w.balance(gains{})
+}
+
+func TestOneClaimByAPayeeCollectsFromOneOfSeveralPayers(t *testing.T) {
+	t.Parallel()
+	for name, late := range map[string]bool{"in time": false, "after their timeouts": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newTownWith(t, rig.Options{Alone: true}, rig.Options{})
+			payers := []*rig.End{w.payer}
+			for _, name := range []string{"second", "third", "fourth"} { // in both shards
+				phone := w.Node(name, rig.Options{})
+				w.Fund([]*rig.Node{phone}, rig.Coin, rig.Coin)
+				payers = append(payers, w.Open(w.hub, 4*stake, (2 * stake).Msat(), phone)[0].Far)
+			}
+			old := w.hub.Backup()
+			p, _ := w.hold(stake)
+			w.Advance(3 * time.Second)
+			w.payee.Far.Out.Hold()
+			for _, e := range payers[1:] {
+				e.Call(&op.Pay{
+					Key: w.Key(), Payee: w.payee.ID, Hash: p.Preimage.Hash(), Secret: sha256.Sum256(p.Preimage[1:]), Amount: stake.Msat(), Channel: e.Alias, FinalDelta: 200,
+					Hints: [][]ln.Hop{{{Node: w.hub.ID, Channel: w.payee.Far.Alias, Policy: rig.Policy}}},
+				})
+				w.Advance(time.Second)
+				require.Equal(t, 1, e.View().HTLCs)
+			}
+			if late {
+				w.hub.Stop()
+				p.Settle()
+				w.Mine(320)
+			}
+			w.settlesUnheard(p, old)
+			w.payee.Far.Out.Release()
+			w.Heal()
+			w.Mine(8)
+			w.hub.Crash()
+			w.Heal()
+			w.Mine(320)
+			paid := 0
+			for _, e := range payers {
+				if w.status(e, p) == op.PaymentSucceeded {
+					paid++
+				}
+			}
+			if lost := -w.exported(w.payer.Far)[books.Loss]; late {
+				require.Zero(t, paid)
+				require.InDelta(t, int64(stake), int64(lost.Sat()), float64(feeSlack))
+			} else {
+				require.Equal(t, 1, paid)
+				require.Zero(t, lost)
+			}
+		})
+	}
 }

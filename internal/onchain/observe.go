@@ -19,7 +19,7 @@ func (c *Closer) Connect(b *chain.Block) {
 	clear(c.offered)
 	clear(c.parked)
 	clear(c.neighbours)
-	c.watching, c.tried = false, false
+	c.watching = false
 	for i, f := range c.snap.Fundings {
 		if b.Tx(f.OutPoint.Hash) != nil {
 			s.ConfirmedAt[i] = b.Height
@@ -89,7 +89,7 @@ func (c *Closer) spent(o *output, tx *chain.Tx, height int32) {
 	o.TimedOut = !c.readSpend(o, tx.TxIn[input].Witness, c.accept)
 	c.forgetBid(o, tx)
 	c.nameUnread(o, tx.TxIn[input].Witness)
-	c.nameYounger(o, tx.TxIn[input].Witness)
+	c.readYounger(o, tx.TxIn[input].Witness)
 	if o.TimedOut && c.timesOut(o) {
 		c.state.TimingOut.add(o.HTLC) // our disk may be from before we sent it
 	}

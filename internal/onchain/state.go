@@ -73,6 +73,9 @@ type state struct {
 	Shown []ln.Preimage `cbor:",omitempty"`
 	// NewerPoint is the peer's word for the per-commitment point of its commitment, if the snapshot lacks that.
 	NewerPoint curve.Point `cbor:",omitzero"`
+	// PaidOut has the peer's claims of offered HTLCs in such a commitment. The first ToldPaidOut have been dealt with.
+	PaidOut     []paidOut `cbor:",omitempty"`
+	ToldPaidOut int       `cbor:",omitzero"`
 	// Owing is what has yet to be reported as Result.Owed.
 	Owing []uint64 `cbor:",omitempty"`
 	// Forfeited has the offered HTLCs reported as that.

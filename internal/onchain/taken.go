@@ -8,14 +8,11 @@ import (
 // ClosedAs is the kind of the transaction that ClosedBy names.
 func (c *Closer) ClosedAs() Kind { return c.state.Close.Kind }
 
-// TakenIn adds up the outputs that were ours to claim, and that the peer has spent in a block that Connect has been given: our
-// delayed ones by a penalty, its own on a revoked commitment before we could punish it, and forwards that the snapshot lacks.
+// TakenIn adds up the delayed outputs that were ours to claim, and that the peer has spent in a block that Connect has
+// been given: ours by a penalty, or its own on a revoked commitment before we could punish it.
 func (c *Closer) TakenIn(b *chain.Block) (taken ln.Sat) {
 	for i := range c.state.Outputs {
 		o := &c.state.Outputs[i]
-		if u := c.unreadAt(o); u != nil && u.Preimage != nil && o.SpentAt == b.Height && o.TimedOut {
-			taken += o.Amount
-		}
 		if o.SpentAt != b.Height || o.Role != roleOurDelayed && o.Role != roleTheirDelayed {
 			continue
 		}

@@ -1,22 +1,18 @@
 package onchain
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
-	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/curve"
-	"harborlane.example/spliced/internal/hashes"
 	"harborlane.example/spliced/internal/ln"
 )
 
-// A commitment of the peer's that the snapshot lacks can be read once its point is known, which may be long after it
-// is mined.
+// A commitment of the peer's that the snapshot lacks can be read once its point is known, which may be long after it is mined.
 
 // unread is such a commitment, on any funding.
 type unread struct {
@@ -29,13 +25,13 @@ type unread struct {
 type unreadOutput struct {
 	Index  uint32
 	Script []byte
-	// Preimage is set if it is a received HTLC that the snapshot lacks, and whose payee has claimed its forward.
+	// TimedOut is the RIPEMD-160 of its hash, if it is an HTLC that the peer has taken back.
+	TimedOut []byte `cbor:",omitempty"`
+	// Preimage is set if it is a received HTLC that the snapshot lacks, and ours to collect. Missed says that it was reported as that.
 	Preimage *ln.Preimage `cbor:",omitempty"`
 	Deadline int32        `cbor:",omitzero"`
+	Missed   bool         `cbor:",omitzero"`
 }
-
-// youngerWindow is how many blocks we allow the claim of such an HTLC, whose expiry is in no script that we can derive.
-const youngerWindow = 18
 
 // NameNewer takes the peer's word for the point of a commitment that the snapshot lacks. A false one matches no script.
 func (c *Closer) NameNewer(point curve.Point) {
@@ -47,7 +43,7 @@ func (c *Closer) NameNewer(point curve.Point) {
 // LacksPoint reports whether NameNewer might yet bring us money.
 func (c *Closer) LacksPoint() bool {
 	closed := &c.state.Close
-	return (!closed.Named || closed.Point != c.state.NewerPoint) && c.hasUnread() && (len(c.snap.HTLCs) > 0 || c.cfg.Claims != nil)
+	return (!closed.Named || closed.Point != c.state.NewerPoint) && c.hasUnread() && (len(c.snap.HTLCs) > 0 || c.cfg.LostForwards != nil)
 }
 
 // keepUnread follows the watching of the commitment's outputs.
@@ -58,7 +54,7 @@ func (c *Closer) keepUnread(tx *chain.Tx, height int32) {
 			u.Outputs = append(u.Outputs, unreadOutput{Index: o.OutPoint.Index, Script: tx.TxOut[o.OutPoint.Index].PkScript})
 		}
 	}
-	c.state.Unread = u
+	c.state.Unread, c.tried = u, false
 }
 
 // unreadAt returns nil for any other output.
@@ -83,12 +79,22 @@ func (c *Closer) hasUnread() bool {
 	return slices.ContainsFunc(c.state.Outputs, func(o output) bool { return o.SpentAt == 0 && c.unexplained(&o) })
 }
 
-// readUnread tries again after each block and each new point.
+// readUnread tries each point with each lost forward once.
 func (t *turn) readUnread() {
-	if t.tried || !t.hasUnread() {
+	if t.state.Unread == nil {
 		return
 	}
-	t.tried = true
+	var forwards []ln.Preimage
+	if t.cfg.LostForwards != nil {
+		forwards = t.cfg.LostForwards()
+	}
+	untried := forwards
+	if t.tried {
+		if untried = forwards[t.triedForwards:]; len(untried) == 0 {
+			return
+		}
+	}
+	t.tried, t.triedForwards = true, len(forwards)
 	byScript := map[string][]*output{}
 	for i := range t.state.Outputs {
 		if o := &t.state.Outputs[i]; t.unreadAt(o) != nil {
@@ -97,19 +103,10 @@ func (t *turn) readUnread() {
 		}
 	}
 	find := func(witnessScript []byte) []*output { return byScript[string(bolt3.ScriptOutput(witnessScript))] }
-	if !t.state.Close.Named && !t.name(find, t.spareClaims()) {
-		return
+	if t.state.Close.Named || t.hasUnread() && t.name(find, untried) {
+		t.takeKnown(find)
 	}
-	t.takeKnown(find)
-	for preimage, spare := range t.spareClaims() {
-		for _, o := range find(receivedScript(&t.state.Close.Keys, preimage.Hash())) {
-			if spare > 0 && o.SpentAt == 0 && t.unexplained(o) {
-				u := t.unreadAt(o)
-				u.Preimage, u.Deadline = &preimage, max(t.Height, t.Tip)+youngerWindow
-				spare--
-			}
-		}
-	}
+	t.findYounger(untried)
 }
 
 func receivedScript(keys *bolt3.Keys, hash ln.Hash) []byte {
@@ -117,7 +114,7 @@ func receivedScript(keys *bolt3.Keys, hash ln.Hash) []byte {
 }
 
 // name looks for a point that gives one of the scripts. A splice changes none, so the snapshot may have it.
-func (t *turn) name(find func([]byte) []*output, claims map[ln.Preimage]int) bool {
+func (t *turn) name(find func([]byte) []*output, forwards []ln.Preimage) bool {
 	s, closed := t.snap, &t.state.Close
 	var points []curve.Point
 	if t.state.NewerPoint != (curve.Point{}) {
@@ -130,7 +127,7 @@ func (t *turn) name(find func([]byte) []*output, claims map[ln.Preimage]int) boo
 		keys := bolt3.DeriveKeys(t.cfg.Curve, &s.Them.Basepoints, &s.Us.Basepoints, point)
 		holds := func(h HTLC) bool { return len(find(keys.HTLCScript(h.terms(false)))) > 0 }
 		fits := len(find(keys.DelayedScript(s.Them.Delay))) > 0 || slices.ContainsFunc(s.HTLCs, holds)
-		for preimage := range claims {
+		for _, preimage := range forwards {
 			fits = fits || holds(HTLC{Hash: preimage.Hash()})
 		}
 		if fits {
@@ -162,56 +159,4 @@ func (t *turn) takeKnown(find func([]byte) []*output) {
 func (t *turn) mayTimeOut(index int) bool {
 	signed := slices.ContainsFunc(t.snap.Theirs, func(c Commitment) bool { return slices.Contains(c.HTLCs, index) })
 	return signed && t.state.Close.Point == t.state.NewerPoint && !t.state.HTLCs[index].Reported
-}
-
-// spareClaims counts the claims that blocks have shown on other commitments, less the HTLCs of that hash that we have
-// found in this one. So a second HTLC of a hash, which no payee has claimed, is left to its payer.
-func (c *Closer) spareClaims() map[ln.Preimage]int {
-	if c.cfg.Claims == nil {
-		return nil
-	}
-	spare, seen, found := map[ln.Preimage]int{}, map[wire.OutPoint]bool{}, map[ln.Hash]int{}
-	for at, preimage := range c.cfg.Claims {
-		if at.Hash != c.state.Unread.TxID && !seen[at] {
-			seen[at] = true
-			spare[preimage]++
-		}
-	}
-	for i := range c.state.Outputs {
-		o := &c.state.Outputs[i]
-		if u := c.unreadAt(o); u != nil && u.Preimage != nil {
-			found[u.Preimage.Hash()]++
-		} else if u != nil && o.HTLC != noHTLC && !c.snap.HTLCs[o.HTLC].Offered {
-			found[c.snap.HTLCs[o.HTLC].Hash]++
-		}
-	}
-	for preimage := range spare {
-		spare[preimage] -= found[preimage.Hash()]
-	}
-	return spare
-}
-
-// youngerPath is path for an output with roleOther.
-func (c *Closer) youngerPath(o *output, p *path) *path {
-	u, closed := c.unreadAt(o), &c.state.Close
-	if u == nil || u.Preimage == nil || !closed.Named {
-		return nil
-	}
-	p.secret = bolt3.DeriveSecret(c.secrets.HTLC, c.snap.Us.HTLC, closed.Point)
-	p.witness, p.deadline = [][]byte{u.Preimage[:], receivedScript(&closed.Keys, u.Preimage.Hash())}, u.Deadline
-	return p
-}
-
-// nameYounger takes the spend of an output, and notes if the peer has taken back an HTLC whose payee has claimed it.
-// That needs no point, since the spend shows the script.
-func (c *Closer) nameYounger(o *output, witness wire.TxWitness) {
-	const timeoutItems = 5 // two signatures, with an empty item on either side, and the script
-	if !o.TimedOut || len(witness) != timeoutItems || !c.unexplained(o) {
-		return
-	}
-	for preimage, spare := range c.spareClaims() {
-		if short := hashes.RIPEMD160(preimage.Hash()); spare > 0 && bytes.Contains(witness[timeoutItems-1], short[:]) {
-			c.unreadAt(o).Preimage = &preimage
-		}
-	}
 }

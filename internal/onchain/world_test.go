@@ -2,7 +2,6 @@ package onchain
 
 import (
 	"bytes"
-	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -65,7 +64,8 @@ type node struct {
 	forgetful       bool                   // it restarts before everything that it does
 	censor          func(*wire.MsgTx) bool // true: the transaction never reaches the mempool
 	noHistory       bool
-	claims          map[wire.OutPoint]ln.Preimage
+	younger         []Younger
+	lostForwards    []ln.Preimage
 	keepsReserve    bool
 
 	status   Status
@@ -128,7 +128,7 @@ func (n *node) watch(s *Snapshot) {
 }
 
 func (n *node) restart() {
-	cfg := Config{Ring: n.ring, Curve: n.curve, Claims: maps.All(n.claims)}
+	cfg := Config{Ring: n.ring, Curve: n.curve, LostForwards: func() []ln.Preimage { return n.lostForwards }}
 	if !n.noHistory {
 		cfg.Past = func(_ uint64, _ []byte, visit func(PastHTLC) bool) []byte {
 			for _, p := range n.payments {
@@ -160,6 +160,7 @@ func (n *node) sync() {
 
 func (n *node) act() Result {
 	r := n.closer.Act(View{Height: n.cursor.Height, Tip: n.height(), FeeRate: n.chain.FeeRate(), Hold: n.hold, KeepsReserve: n.keepsReserve})
+	n.younger = append(n.younger, r.Younger...)
 	n.status = r.Status
 	if r.State != nil {
 		n.saved = r.State

@@ -55,6 +55,10 @@ func (s *shard) act(e *entry, event channel.Event) {
 		}
 	case *channel.Untold:
 		s.htlcSwitch.Disown((*htlc.Unclaimable)(ev))
+	case *channel.PaidOut:
+		s.htlcSwitch.PaidOut(ev.Preimage)
+	case *channel.FoundPayer:
+		s.htlcSwitch.FoundPayer((*htlc.Unclaimable)(ev))
 	case *channel.Paused:
 		s.meter.Paused(ev.Settlement, e.Alias, ev.End.Sub(ev.Start))
 		s.observe((*op.Pause)(ev))

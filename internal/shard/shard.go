@@ -131,9 +131,6 @@ func Start(cfg Config) group.Start {
 		}
 		s.shared.Tip = s.blocks.Tip()
 		s.shared.FromSeed = cfg.Birth > 0
-		if cfg.forwards() {
-			s.shared.Claims = s.claims
-		}
 		s.shared.BeginSpell()
 		s.shared.Schedule = splice.Every(cfg.SettleEvery)
 		if !cfg.NoHistory {
@@ -146,6 +143,9 @@ func Start(cfg Config) group.Start {
 			Ring: cfg.Ring, Shards: cfg.Shards, Chain: s.shared.Chain, Policy: cfg.Policy, FinalDelta: cfg.Deadlines.Claim, Observer: cfg.Observer, Log: cfg.Log,
 			Imprint: cfg.Imprint, Refusals: s.refusals, Feed: s.feed, Meter: s.meter, ShortOfSpace: cfg.ShortOfSpace, Forwards: cfg.forwards(),
 		})
+		if cfg.forwards() {
+			s.shared.LostForwards = s.htlcSwitch.LostForwards
+		}
 		s.shared.Epoch = s.epoch()
 		s.loadPeers()
 		for _, c := range channel.Load(&s.shared) {

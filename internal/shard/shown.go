@@ -4,9 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 
-	"github.com/btcsuite/btcd/chainhash/v2"
-	"github.com/btcsuite/btcd/wire/v2"
-
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/hashes"
 	"harborlane.example/spliced/internal/htlcswitch"
@@ -14,9 +11,9 @@ import (
 )
 
 // A doubted part comes to light only when its payer is back, which may be long after its payee has claimed it.
-// So does a forward that the disk lacks. So a shard that may get either keeps the preimages that blocks show, for as long as an HTLC can last.
+// So a shard that may get one keeps the preimages that blocks show, for as long as an HTLC can last.
 
-// shownPrefix is followed by a height and the output that was claimed, and holds the preimage.
+// shownPrefix is followed by a height and a hash, and holds the preimage.
 const shownPrefix = "Rv"
 
 func shownKey(height int32) []byte {
@@ -25,7 +22,7 @@ func shownKey(height int32) []byte {
 
 // keepShown takes a block, and reports whether it has stored anything.
 func (s *shard) keepShown(b *chain.Block) (changed bool) {
-	if len(s.orders.doubted) == 0 && (s.Sell == nil && !s.forwards() || !s.mayHaveGoneBack()) {
+	if len(s.orders.doubted) == 0 && (s.Sell == nil || !s.mayHaveGoneBack()) {
 		return false
 	}
 	var old [][]byte
@@ -43,8 +40,8 @@ func (s *shard) keepShown(b *chain.Block) (changed bool) {
 	for _, tx := range b.Txs {
 		for _, in := range tx.TxIn {
 			if preimage, ok := claimsWith(in.Witness); ok {
-				at := in.PreviousOutPoint
-				s.env.Put(binary.BigEndian.AppendUint32(append(shownKey(b.Height), at.Hash[:]...), at.Index), preimage[:])
+				hash := preimage.Hash()
+				s.env.Put(append(shownKey(b.Height), hash[:]...), preimage[:])
 				changed = true
 			}
 		}
@@ -63,18 +60,11 @@ func claimsWith(witness [][]byte) (preimage ln.Preimage, ok bool) {
 	return preimage, bytes.Contains(witness[n-1], short[:])
 }
 
-// claims lists what keepShown has kept.
-func (s *shard) claims(yield func(wire.OutPoint, ln.Preimage) bool) {
-	s.env.Scan([]byte(shownPrefix), nil, func(key, value []byte) bool {
-		at := key[len(shownKey(0)):]
-		return yield(wire.OutPoint{Hash: chainhash.Hash(at), Index: binary.BigEndian.Uint32(at[len(at)-4:])}, ln.Preimage(value))
-	})
-}
-
 func (s *shard) shownPreimages() map[ln.Hash]ln.Preimage {
 	shown := map[ln.Hash]ln.Preimage{}
-	for _, preimage := range s.claims {
-		shown[preimage.Hash()] = preimage
-	}
+	s.env.Scan([]byte(shownPrefix), nil, func(key, value []byte) bool {
+		shown[ln.Hash(key[len(key)-len(ln.Hash{}):])] = ln.Preimage(value)
+		return true
+	})
 	return shown
 }

@@ -7,24 +7,22 @@
 
 **Cause.** The payer closes with a commitment that the disk lacks, and the hub knew no HTLC's script in such a one.
 
-**Fix** (`onchain/unread.go`, `channel/paid.go`, `shard/shown.go`). The Closer keeps the scripts of a commitment that it cannot read, also on a splice that the disk lacks, and tries them after each block and each new point.
+**Fix** (`onchain/unread.go` and `younger.go`, `channel/paid.go`, `htlcswitch/lostforwards.go`). The Closer keeps the scripts of a commitment that it cannot read, also on a splice that the disk lacks, and tries them with each new point and preimage.
 
 - *The point* comes from a `channel_reestablish` that is ahead of the disk, or from the snapshot if only a splice lies between. A peer sends no numbers once its close is final, so `paid_htlcs` now carries the point too. A false one matches nothing.
 - *HTLCs that the disk has* are claimed as on any commitment of the peer's.
-- *Younger ones.* The script of a received HTLC needs only the point and the hash. A shard that forwards keeps the preimages that blocks show, as it did for first payments, and the Closer tries each. It claims one output for each claim in a block, so a second HTLC of that hash stays its payer's.
+- *Younger ones.* The script of a received HTLC needs only the point and the hash. The payee's claim goes to every shard, and the hash's shard lets one HTLC be collected for it.
+  The first version took preimages from whole blocks instead: [lantern-1](lantern-1-strangers-claims-stall-a-restored-hub.md), [lantern-2](lantern-2-one-claim-collects-from-two-payers.md).
 - *The loss.* A forward that the disk has is written off 12 blocks after its expiry, if an unread output of its amount is unspent. That is undone if the output is claimed after all, or turns out to be something else.
-  A younger one is a loss when its payer's timeout shows a script with a hash that a block has revealed. The export had capped such a loss at what the old books still held, which was only the fees.
+  A younger one is a loss when its payer's timeout shows a script with the hash of such a claim. The export had capped such a loss at what the old books still held, which was only the fees.
 
 **Tests.** `TestARestoredHubCollectsAForwardWheneverItLearnsHow` has eight scenes for each age. It, `TestARestoredHubNeedsNoWordToReadACommitmentThatOnlyASpliceHasChanged`, `TestARestoredHubBooksAForwardThatItCannotCollectAsALoss`
-and `TestAWrittenOffForwardIsCollectedWhenItsPointComes` fail without the fix. `TestEachClaimInABlockCollectsOneYoungerHTLCOfItsHash` and `node_moved_test.go` guard the payer's side. The finder's script passes in all three cases.
+and `TestAWrittenOffForwardIsCollectedWhenItsPointComes` fail without the fix. `TestOneClaimByAPayeeCollectsFromOneOfSeveralPayers` and `node_moved_test.go` guard the payer's side. The finder's script passes in all three cases.
 
-**Cost.** About 45 bytes for each output of such a close, and 33 in `paid_htlcs`, as an odd record. A lone hub, or a cluster after an override, keeps about 75 bytes in each shard for every HTLC that is claimed on chain, for as long as an HTLC can last.
+**Cost.** About 45 bytes for each output of such a close, and 33 in `paid_htlcs`, as an odd record.
 A channel that had read `closed` is `force_closing` again during a late claim.
 
-A block does not say whose channel a claim was on. So the hub can collect a younger HTLC that it never forwarded, if somebody else's payment of the same hash was claimed on chain. Its payer then has the preimage, as from any node that knows it.
-
-**Not chosen.** Letters from the payee's shard would prove that the hub has paid. They can come after the payer's shard has read the timeout, and a channel that is younger than the disk sends none.
-Sending our numbers after the close is final would have fetched the point too, but a peer that has forgotten the channel answers those in a way that confirms the disk.
+**Not chosen.** Sending our numbers after the close is final would have fetched the point too, but a peer that has forgotten the channel answers those in a way that confirms the disk.
 
 **Wrong guess.** The point was first sent only if `HasHTLCs`, which is false of every closing channel.
 
@@ -32,3 +30,4 @@ Sending our numbers after the close is final would have fetched the point too, b
 
 - The peer names a false point, or is older or not spliced and first connects after its close is final. Only it knows the key: `TestOpenBugAHubOnAnOldDiskPaysAloneIfItsPayerHidesItsPoint`. That is booked as a loss.
 - A younger forward that its payee cancels, or claims only after its payer's refund: [tiller-2](tiller-2-a-restored-hub-loses-a-cancelled-forward.md).
+- A forward whose payer's or payee's channel is itself younger than the disk. Those closes are swept as from the seed, with no keys for HTLCs. Reading a payee's claim from such a close was not tried.

@@ -1,0 +1,101 @@
+package htlcswitch
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/ln"
+)
+
+// A payee may claim an HTLC of ours that an old disk lacks. Every shard then gets its preimage, to look for the payer's HTLC
+// in the closes that it cannot read. Several may have that hash, so the hash's shard lets one be collected for each claim.
+
+type (
+	// lostForward is such a claim. It goes to the shard of its hash, and from there to the others, and is stored by each.
+	lostForward struct {
+		Preimage ln.Preimage
+		Height   int32
+		// Relayed says that the shard of its hash has it. Only that one knows Payer, which is zero until it has found one.
+		Relayed bool
+		Payer   htlcID
+	}
+	// lostPayer offers an incoming HTLC for one. The answer, if any, is a resolution.
+	lostPayer struct {
+		Hash ln.Hash
+		HTLC htlcID
+	}
+)
+
+// lostForwards are stored under lostForwardPrefix and their numbers, and forgotten together.
+type lostForwards struct {
+	all       []*lostForward
+	preimages []ln.Preimage
+}
+
+func lostForwardKey(i int) []byte {
+	return binary.BigEndian.AppendUint32([]byte(lostForwardPrefix), uint32(i))
+}
+
+// loadLostForwards forgets them once none can have an HTLC left.
+func (sw *Switch) loadLostForwards() {
+	var stored lostForwards
+	sw.env.Scan([]byte(lostForwardPrefix), nil, func(_, value []byte) bool {
+		stored.add(codec.Stored[lostForward](value))
+		return true
+	})
+	if slices.ContainsFunc(stored.all, func(f *lostForward) bool { return f.Height+MaxExpiry > sw.channels.Height() }) {
+		sw.lost = stored
+		return
+	}
+	for i := range stored.all {
+		sw.env.Delete(lostForwardKey(i))
+	}
+}
+
+func (l *lostForwards) add(f *lostForward) {
+	l.all, l.preimages = append(l.all, f), append(l.preimages, f.Preimage)
+}
+
+// PaidOut takes a payee's claim of an HTLC that the disk lacks, once.
+func (sw *Switch) PaidOut(preimage ln.Preimage) {
+	hash := preimage.Hash()
+	sw.deliver(sw.shardOf(hash[:]), &lostForward{Preimage: preimage, Height: sw.channels.Height()})
+}
+
+// LostForwards lists the preimages of those claims, from all shards. While the Switch lives, the list only grows.
+func (sw *Switch) LostForwards() []ln.Preimage { return sw.lost.preimages }
+
+// FoundPayer takes an incoming HTLC with the hash of one. It is resolved if that has no other. It may be repeated.
+func (sw *Switch) FoundPayer(h *htlc.Unclaimable) {
+	sw.deliver(sw.shardOf(h.Hash[:]), &lostPayer{Hash: h.Hash, HTLC: htlcID{Channel: h.Channel, ID: h.ID}})
+}
+
+func (sw *Switch) keepLostForward(f lostForward) {
+	if !f.Relayed {
+		f.Relayed = true
+		sw.tellAll(&f)
+		return
+	}
+	sw.env.Put(lostForwardKey(len(sw.lost.all)), codec.Marshal(&f))
+	sw.lost.add(&f)
+}
+
+func (sw *Switch) matchLostPayer(p *lostPayer) {
+	with := func(payer htlcID) int {
+		return slices.IndexFunc(sw.lost.all, func(f *lostForward) bool { return f.Payer == payer && f.Preimage.Hash() == p.Hash })
+	}
+	i := with(p.HTLC)
+	if i < 0 {
+		i = with(htlcID{})
+	}
+	to, ok := sw.shardOfAlias(p.HTLC.Channel)
+	if i < 0 || !ok {
+		return
+	}
+	f := sw.lost.all[i]
+	f.Payer = p.HTLC
+	sw.env.Put(lostForwardKey(i), codec.Marshal(f))
+	sw.deliver(to, &resolution{HTLC: p.HTLC, Outcome: htlc.Outcome{Preimage: &f.Preimage}})
+}

@@ -1,0 +1,141 @@
+package onchain
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/hashes"
+	"harborlane.example/spliced/internal/ln"
+)
+
+// A forward that is younger than the disk is in no snapshot. Its payee's claim shows its preimage, and
+// that and the point are all that the script of its payer's HTLC needs.
+
+// Younger is such a payer's HTLC, by its index in the commitment.
+type Younger struct {
+	Index uint32
+	Hash  ln.Hash
+}
+
+type paidOut struct {
+	Output   wire.OutPoint
+	Preimage ln.Preimage
+}
+
+// youngerWindow is how many blocks we allow the claim of such an HTLC, whose expiry is in no script that we can derive.
+const youngerWindow = 18
+
+// readYounger takes the spend of an HTLC output, or of what may be one.
+func (c *Closer) readYounger(o *output, witness wire.TxWitness) {
+	const direct, staged = 3, 5 // items in the witness of a spend by the other side, and by the commitment's owner
+	const afterHash = 7         // bytes of an offered HTLC's script
+	s, u, n := &c.state, c.unreadAt(o), len(witness)
+	byPeer := u != nil && n == staged || u == nil && n == direct
+	if !s.unread() || c.cfg.LostForwards == nil || !byPeer {
+		return
+	}
+	preimage, script := witness[n-2], witness[n-1]
+	switch end := len(script) - afterHash; {
+	case len(preimage) == len(ln.Preimage{}):
+		if !slices.ContainsFunc(s.PaidOut, func(p paidOut) bool { return p.Output == o.OutPoint }) {
+			s.PaidOut = append(s.PaidOut, paidOut{o.OutPoint, ln.Preimage(preimage)})
+		}
+	case u != nil && end >= 20:
+		u.TimedOut, c.tried = script[end-20:end], false
+	}
+}
+
+// findYounger needs no point for an HTLC that the peer has taken back.
+func (t *turn) findYounger(forwards []ln.Preimage) {
+	open := map[string][]uint32{} // by script, or by the short hash
+	for i := range t.state.Outputs {
+		switch o := &t.state.Outputs[i]; {
+		case !t.unexplained(o):
+		case o.SpentAt != 0 && t.unreadAt(o).TimedOut != nil:
+			key := string(t.unreadAt(o).TimedOut)
+			open[key] = append(open[key], o.OutPoint.Index)
+		case o.SpentAt == 0 && t.state.Close.Named:
+			key := string(t.unreadAt(o).Script)
+			open[key] = append(open[key], o.OutPoint.Index)
+		}
+	}
+	for i := 0; i < len(forwards) && len(open) > 0; i++ {
+		hash := forwards[i].Hash()
+		for _, mark := range t.marks(hash) {
+			for _, index := range open[string(mark)] {
+				t.result.Younger = append(t.result.Younger, Younger{index, hash})
+			}
+			delete(open, string(mark))
+		}
+	}
+}
+
+// marks returns the Script and the TimedOut that a received HTLC would have.
+func (c *Closer) marks(hash ln.Hash) [2][]byte {
+	short := hashes.RIPEMD160(hash)
+	return [2][]byte{bolt3.ScriptOutput(receivedScript(&c.state.Close.Keys, hash)), short[:]}
+}
+
+// CollectYounger lets us claim a Younger. If the peer takes it back, or has, it is Missed.
+func (c *Closer) CollectYounger(index uint32, preimage ln.Preimage) {
+	marks := c.marks(preimage.Hash())
+	for i := range c.state.Outputs {
+		if o := &c.state.Outputs[i]; o.OutPoint.Index == index && c.unexplained(o) {
+			if u := c.unreadAt(o); bytes.Equal(u.Script, marks[0]) || bytes.Equal(u.TimedOut, marks[1]) {
+				u.Preimage = &preimage
+			}
+		}
+	}
+}
+
+func (t *turn) reportYounger() {
+	s := &t.state
+	for ; s.ToldPaidOut < len(s.PaidOut); s.ToldPaidOut++ {
+		if preimage := s.PaidOut[s.ToldPaidOut].Preimage; t.exceedsKnown(s.PaidOut[:s.ToldPaidOut+1], preimage) {
+			t.result.PaidOut = append(t.result.PaidOut, preimage)
+		}
+	}
+	for i := range s.Outputs {
+		o := &s.Outputs[i]
+		u := t.unreadAt(o)
+		if u == nil || u.Preimage == nil {
+			continue
+		}
+		if u.Deadline == 0 {
+			u.Deadline = max(t.Height, t.Tip) + youngerWindow
+		}
+		if o.TimedOut && t.final(o.SpentAt) && !u.Missed {
+			u.Missed, t.result.Missed = true, t.result.Missed+o.Amount
+		}
+	}
+}
+
+// exceedsKnown reports whether a preimage has claimed more HTLCs than the snapshot has offered. Those have their own payers.
+func (c *Closer) exceedsKnown(claims []paidOut, preimage ln.Preimage) bool {
+	spare, hash := 0, preimage.Hash()
+	for _, p := range claims {
+		if p.Preimage == preimage {
+			spare++
+		}
+	}
+	for i := range c.snap.HTLCs {
+		if h := &c.snap.HTLCs[i]; h.Offered && h.Hash == hash {
+			spare--
+		}
+	}
+	return spare > 0
+}
+
+// youngerPath is path for an output with roleOther.
+func (c *Closer) youngerPath(o *output, p *path) *path {
+	u, closed := c.unreadAt(o), &c.state.Close
+	if u == nil || u.Preimage == nil || !closed.Named {
+		return nil
+	}
+	p.secret = bolt3.DeriveSecret(c.secrets.HTLC, c.snap.Us.HTLC, closed.Point)
+	p.witness, p.deadline = [][]byte{u.Preimage[:], receivedScript(&closed.Keys, u.Preimage.Hash())}, u.Deadline
+	return p
+}
