@@ -139,10 +139,9 @@ func (c *Channel) checkOutputs() error {
 	case o.theirs <= max(int(c.Allowed), fewOutputs):
 	case c.Allowed > 0:
 		return errors.New("more HTLCs than its allowance")
-	case c.Grace != judged:
-	case c.passesFeeLimit(o):
+	case c.passesFeeLimit(c.unexcused(o)):
 		return errors.New("too many HTLCs for the commitment's fee rate")
-	case c.holdsUpClose(o, c.lowestRate()) && c.muchAtStake():
+	case c.holdsUpClose(c.unexcused(o), c.lowestRate()) && c.muchAtStake():
 		return errors.New("too many HTLCs for a close at the market's fee rate")
 	}
 	return nil

@@ -3,7 +3,7 @@ package channel
 import "harborlane.example/spliced/internal/channel/commitments"
 
 // An earlier release let a peer have more outputs than checkOutputs does, and the peer can take back neither those nor
-// what it had signed at the upgrade. So it is refused nothing until they have gone, or we take on more that it could steal.
+// what it had signed at the upgrade. So it may have twice as many until they have gone, or we take on more that it could steal.
 
 // grace is how far a channel has come since its upgrade.
 type grace uint8
@@ -15,6 +15,14 @@ const (
 	crowded
 	judged
 )
+
+// unexcused is what counts toward a refusal. A cheat can send the same, so it is never less than half.
+func (c *Channel) unexcused(o outputs) outputs {
+	if c.Grace == judged {
+		return o
+	}
+	return outputs{theirs: (o.all() + 1) / 2}
+}
 
 // noteCommitment follows each that the peer signs.
 func (c *Channel) noteCommitment() {

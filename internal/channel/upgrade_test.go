@@ -1,11 +1,14 @@
 package channel_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -116,4 +119,40 @@ func TestAnUpgradeExcusesNoBurstOnceThereIsMoreToTake(t *testing.T) {
 			w.Must(strings.Contains(string(rig.Last[*lnwire.Warning](cheat.Far.Out).Data), "too many HTLCs"), "it is refused")
 		})
 	}
+}
+
+// burntAfterAnUpgrade has a phone that has kept quiet since the upgrade add outputs at its hub's expense. It returns what a commitment with those that the hub takes would pay.
+func burntAfterAnUpgrade(t *testing.T, outputs int) ln.Sat {
+	t.Helper()
+	w, hub, phone := reserved(t, ln.SatPerVByte(50))
+	phone.Features, hub.Roomy = released, true
+	cheat := w.Open(hub, 2_000_000, 300_000_000, phone)[0].Far
+	w.Advance(2 * time.Second)
+	upgrade(cheat.Far)
+	cheat.Wire.Reconnect()
+	w.Run()
+	for id := range uint64(outputs) {
+		cheat.Out.Inject(&lnwire.UpdateAddHTLC{On: cheat.On, HTLC: id, Amount: 600_000, Expiry: 1000, Onion: make([]byte, lnwire.OnionSize)})
+	}
+	w.Run()
+	v := cheat.Far.View()
+	return bolt3.Cost(v.CommitFeeRate, v.HTLCs)
+}
+
+// The limit on fees is 300,000 sat.
+func TestAnUpgradeExcusesAtMostTwiceTheLimitOnFees(t *testing.T) {
+	for _, outputs := range []int{120, 140, 300} {
+		t.Run(fmt.Sprint(outputs), func(t *testing.T) {
+			t.Parallel()
+			if fee := burntAfterAnUpgrade(t, outputs); fee > 600_000 {
+				t.Fatalf("the hub would sign for a fee of %d sat", fee)
+			}
+		})
+	}
+}
+
+func TestOpenBugAQuietPeerPassesTheLimitOnFeesOnceAfterAnUpgrade(t *testing.T) {
+	t.Parallel()
+	fee := burntAfterAnUpgrade(t, 120)
+	openbugs.Expect(t, "lantern-4", fee <= 300_000, "a commitment keeps to the limit on fees", fee)
 }
