@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/noise"
@@ -47,7 +48,11 @@ type machine struct {
 }
 
 func start(t testing.TB, key int, adjust ...func(*Config)) *machine {
-	listener, err := socket.Listen("127.0.0.1:0")
+	// All tests have the same keys, so the port of a machine that is closed must not go to another test's.
+	port, err := proc.ReservePort()
+	require.NoError(t, err)
+	t.Cleanup(func() { port.Close() })
+	listener, err := socket.Listen(port.Addr)
 	require.NoError(t, err)
 	m := &machine{t: t, addr: listener.Addr().String(), events: make(chan any, 1<<15)}
 	m.leader.Store(m)
