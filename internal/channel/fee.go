@@ -19,8 +19,6 @@ const (
 	minSelfPaidRate                ln.FeeRate = 1250
 	maxSelfPaidRate                ln.FeeRate = 125_000
 	marginPercent, selfPaidPercent            = 3, 15
-	// cutMargin is how many times the market's rate a cut leaves with another implementation.
-	cutMargin = 4
 	// greetingWait is how long a new connection is given to bring a commitment that a fee update can ride on.
 	greetingWait = 1500 * time.Millisecond
 )
@@ -161,16 +159,15 @@ func (c *Channel) nextRate() (rate ln.FeeRate, stale bool) {
 }
 
 // lowestCut is how far the rate may fall from now. Core Lightning refuses a cut to under its mempool's minimum, which
-// may be above our market, and one that is signed comes again on every connection. So a cut leaves a wide margin, and
-// none is made to save a few satoshis.
+// may be above our market, and one that is signed comes again on every connection. So a cut leaves a margin.
 func (c *Channel) lowestCut(now ln.FeeRate) ln.FeeRate {
 	switch {
-	case !c.Foreign:
+	case !c.Foreign || c.session.conn.Init.Has(lnwire.LNDLeases): // lnd takes any cut
 		return 0
 	case c.env.Unpriced:
 		return now
 	}
-	return min(now, max(cutMargin*c.env.market(), maxCommitRate))
+	return min(now, 5*c.env.market()/4+maxCommitRate)
 }
 
 // mayLowerTo keeps a peer from making its outputs cheap, by saying that it has a reserve after all.

@@ -32,7 +32,7 @@ func TestCoreLightningsSpliceMayNotLeaveUsUnderOurReserveAsTheOpener(t *testing.
 func TestAnOpenerUnderItsReserveCutsNoFeeWithCoreLightning(t *testing.T) {
 	t.Parallel()
 	w, ours := withForeign(t, likeCLN, true, 12_500, 980_000)
-	w.Chain.SetFeeRate(2250)
+	w.Chain.SetFeeRate(5200)
 	w.Mine(1)
 	ours.Far.Pay(ours, 1000).Succeeds()
 	rig.Equal(w, "fee updates", len(rig.Sent[*lnwire.UpdateFee](ours.Out)), 0)

@@ -240,12 +240,17 @@ func TestAChannelToCoreLightningOpensAtTheMarketsRate(t *testing.T) {
 		rig.Edit(w.Connect(us, peer).From(us), func(m *lnwire.OpenChannel) { proposed = m.FeeRate })
 		ours := w.Open(us, rig.Capacity, half, peer)[0]
 		w.Must(proposed >= ln.SatPerVByte(25), "it is at least half of the peer's estimate", proposed)
-		for _, step := range []struct{ market, rate float64 }{{50, 50}, {30, 50}, {6, 24}, {60, 24}, {1, 10}, {1, 10}} {
+		for _, step := range []struct{ market, rate float64 }{{50, 50}, {30, 50}, {16, 30}, {60, 30}, {4, 15}, {2, 15}} {
 			moveMarket(w, step.market)
 			ours.Pay(ours.Far, some).Succeeds()
 			rig.Equal(w, "the rate, which no cut takes near a mempool's minimum", ours.View().CommitFeeRate, ln.SatPerVByte(step.rate))
 		}
 	}
+}
+
+func TestAChannelToLNDComesDownFromTheMarketsRateAtOnce(t *testing.T) {
+	w, ours := withForeign(t, likeLND.Offer(lnwire.LNDLeases), true, ln.SatPerVByte(300), 400_000)
+	rig.Equal(w, "the rate once it is open", ours.View().CommitFeeRate, ln.SatPerVByte(10))
 }
 
 func TestARateThatWasSignedInASpikeIsTakenAfterIt(t *testing.T) {

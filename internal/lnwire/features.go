@@ -38,6 +38,8 @@ const (
 	PrepaidClaims Feature = 302
 	// SupportsLSPS marks another implementation that answers bLIP 50. Our hubs are known by their init.
 	SupportsLSPS Feature = 728
+	// LNDLeases is offered by lnd alone, and so marks it.
+	LNDLeases Feature = 2022
 )
 
 // Features is a big-endian bit field. Its methods never modify it.

@@ -63,8 +63,12 @@ func (a *attendance) awaitSteadiness(standings []balance.Standing, stalled func(
 	if a.stalled == nil {
 		a.stalled = map[int]time.Time{}
 	}
+	if a.late >= mesh.Stall-roundEvery {
+		a.stalled[a.self] = a.last
+	}
+	deaf := a.last.Sub(a.stalled[a.self]) < 2*roundEvery // To a machine that stalls, all others seem to have.
 	for machine, standing := range standings {
-		if machine == a.self && a.late >= mesh.Stall-roundEvery || machine != a.self && stalled(machine) {
+		if machine != a.self && stalled(machine) && !deaf {
 			a.stalled[machine] = a.last
 		}
 		if standing == balance.Ready && a.last.Sub(a.stalled[machine]) < warmUp {

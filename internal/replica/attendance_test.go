@@ -57,7 +57,7 @@ func TestAMachineThatKeepsStallingGetsNoLeadBack(t *testing.T) {
 		round := func(after time.Duration, stalled bool) []balance.Standing {
 			now = now.Add(after)
 			standings := a.take(now, make([]Member, 3), func(int) bool { return true })
-			a.awaitSteadiness(standings, func(machine int) bool { return stalled && machine == stalling })
+			a.awaitSteadiness(standings, func(machine int) bool { return stalled && (machine == stalling || stalling == 0) })
 			return standings
 		}
 		for range 2 * warmUp / roundEvery {
@@ -65,7 +65,7 @@ func TestAMachineThatKeepsStallingGetsNoLeadBack(t *testing.T) {
 		}
 		for range 3 {
 			if stalling == 0 {
-				round(1100*time.Millisecond, false)
+				round(1100*time.Millisecond, true)
 			} else {
 				round(roundEvery, true)
 			}
