@@ -72,7 +72,7 @@ func TestPaymentsNotWorthClaimingAreBoundedBothWays(t *testing.T) {
 }
 
 func TestASettledPaymentCountsUntilItsRemovalIsSigned(t *testing.T) {
-	w, alice, bob := standardPair(t)
+	w, alice, bob := rig.Pair(t, rig.Options{Features: lowFees})
 	w.Burst = true
 	alice.SetFeeRate(ln.MinFeeRate)
 	held := holdMany(w, alice, 66, 1500)

@@ -90,25 +90,31 @@ func TestThePeersLimitsAreKept(t *testing.T) {
 
 func TestAFullChannelCanBeSpliced(t *testing.T) {
 	t.Parallel()
-	t.Run("with our own kind", func(t *testing.T) { spliceWhenFull(t, rig.Released()) })
-	t.Run("with another implementation", func(t *testing.T) { spliceWhenFull(t, rig.Standard()) })
+	t.Run("with our own kind", func(t *testing.T) {
+		w, alice, _ := rig.Pair(t, rig.Options{Features: rig.Released(), Roomy: true})
+		spliceWhenFull(w, alice, 483)
+	})
+	t.Run("with another implementation", func(t *testing.T) {
+		w, o := rig.New(t, 1), rig.Options{Features: rig.Standard(), Roomy: true}
+		w.Chain.SetFeeRate(ln.MinFeeRate) // since no cut would go that low
+		a, b := w.Node("alice", o), w.Node("bob", o)
+		w.Fund([]*rig.Node{a, b}, rig.Coin, rig.Coin, rig.Coin)
+		// At that rate the other side may add only so many before the opener has seen them.
+		spliceWhenFull(w, w.Open(a, rig.Capacity, rig.Half.Msat(), b)[0], 242, 241)
+	})
 }
 
-func spliceWhenFull(t *testing.T, features lnwire.Features) {
-	w, o := rig.New(t, 1), rig.Options{Features: features, Roomy: true}
-	w.Chain.SetFeeRate(ln.MinFeeRate) // at which the payments are worth claiming
-	a, b := w.Node("alice", o), w.Node("bob", o)
-	w.Fund([]*rig.Node{a, b}, rig.Coin, rig.Coin, rig.Coin)
-	alice := w.Open(a, rig.Capacity, rig.Half.Msat(), b)[0]
+func spliceWhenFull(w *rig.World, alice *rig.End, bursts ...int) {
 	bob := alice.Far
 	w.Burst = true
+	w.Chain.SetFeeRate(ln.MinFeeRate) // at which these are worth claiming
 	var held []*rig.Payment
-	for i := range 483 {
-		if held = append(held, alice.Hold(bob, 600_000), bob.Hold(alice, 600_000)); i == 241 {
-			w.Run() // The other side may add only so many before the opener has seen them.
+	for _, burst := range bursts {
+		for range burst {
+			held = append(held, alice.Hold(bob, 600_000), bob.Hold(alice, 600_000))
 		}
+		w.Run()
 	}
-	w.Run()
 	rig.Equal(w, "HTLCs", alice.View().HTLCs, 2*483)
 	alice.Pay(bob, 600_000).Fails(op.Busy)
 	bob.Pay(alice, 600_000).Fails(op.Busy)
@@ -132,6 +138,17 @@ func TestTheCommitmentFeeFollowsTheMarket(t *testing.T) {
 	rig.Equal(w, "rate of an idle channel after a spike", bob.View().CommitFeeRate, 2000)
 	rig.Equal(w, "bob's fee updates", len(rig.Sent[*lnwire.UpdateFee](bob.Out)), 0)
 	rig.Equal(w, "alice's output", alice.Commitments()[0].ToLocal, rig.Half+some.Sat()-2248-660)
+	alice.Agree(0)
+}
+
+func TestNoFeeIsRaisedBeyondTheBalanceWithAnotherImplementation(t *testing.T) {
+	w, alice, bob := standardPair(t)
+	alice.Pay(bob, alice.View().Spendable).Succeeds()
+	rate := bob.View().CommitFeeRate
+	w.Chain.SetFeeRate(100_000)
+	w.Mine(1)
+	bob.Pay(alice, 1000).Succeeds()
+	rig.Equal(w, "rate", bob.View().CommitFeeRate, rate)
 	alice.Agree(0)
 }
 

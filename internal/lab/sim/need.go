@@ -52,12 +52,19 @@ func (e *end) checkNeed() {
 	e.closing, e.forcing = true, true
 }
 
-// nearlyOutrun is the manual's ground for an early close: over 100,000 sat on the way to a node with no coin, and a
-// market within a quarter of what its commitment pays.
+// nearlyOutrun is the manual's ground for an early close: a node with no coin has settled over 100,000 sat, which
+// has been on its way for 6 blocks, and the market is within a quarter of what its commitment pays.
 func (e *end) nearlyOutrun() bool {
+	const grace = 6
 	amounts := map[uint64]ln.Msat{}
 	for _, u := range e.inFlight()[1-e.side] {
-		amounts[u.id] = u.amount
+		p := e.byHash[u.hash]
+		if p == nil || len(p.orders) == 0 || p.orders[0].height+grace > e.chain.Tip().Height {
+			continue
+		}
+		if p.intent == accept || p.intent == keysend || p.released > 0 {
+			amounts[u.id] = u.amount
+		}
 	}
 	var owed ln.Msat
 	for _, amount := range amounts {
