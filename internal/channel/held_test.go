@@ -111,6 +111,20 @@ func TestAPhoneSettlesNothingLargeThatItsCommitmentCouldNotEnforce(t *testing.T)
 	}
 }
 
+// The market is only just past the commitment, and the app tries again in every block.
+func TestAHeldPaymentThatCannotBeEnforcedEndsCancelled(t *testing.T) {
+	t.Parallel()
+	w, hub := coinlessPhone(t)
+	paid := holdMany(w, hub, 1, 800_000)[0]
+	vanish(hub)
+	w.Chain.SetFeeRate(hub.Far.View().CommitFeeRate + ln.SatPerVByte(1))
+	for range blocksLeft(w, hub) {
+		pass(w, 1)
+		w.Must(settling(w, hub.Far, paid) != "", "settling is refused")
+	}
+	rig.Equal(w, "the invoice", invoiceStatus(hub.Far, paid), op.InvoiceCancelled)
+}
+
 func TestAPhoneSettlesASmallPaymentInAnyMarket(t *testing.T) {
 	t.Parallel()
 	w, hub := coinlessPhone(t)
