@@ -349,3 +349,27 @@ peer-4's `refused_opens_slow_the_hub.py` times payments, and ended in BROKEN onc
 
 The model that led these fixes read the second reader's own changes: the export's `walletUnchangedTo`, the simulator's restored pace and its retry of an export, and the three tests that were made strict again. None is looser than before.
 It had made the change to the simulator's pace itself, and was wrong to: that hid reader-1.
+
+### After 8b4d351
+
+Read up to 76ee017, by a model that wrote none of them. Its own repairs, in bold, have had no second reader. "Fails without" means that the fix was taken out and the test run.
+No change hid a bug. No rule of the outside check or the audit changed.
+
+| Test | Verdict |
+| --- | --- |
+| The simulator's close that nobody asked for | Right to allow the manual's early close of a node with no coin. **It also excused payments that were only held, or had just come.** They must now be settled and 6 blocks old. Seed 710217 still passes. It does not ask that the market has risen |
+| `TestAFullChannelCanBeSpliced` | Right for another implementation, which gets no such cut. At the low rate one burst stops at 942 HTLCs on 8b4d351 too. **The case of our own kind had been eased with it,** and has its cut and its one burst again |
+| Hazard 44, `TestTheCommitmentFeeFollowsTheMarket` | Right: they need a cut, so their peer is now spliced. **Hazard 44 had lost its foreign peer,** which has a test of its own again. That and hazard 44 fail without the guard |
+| `TestASettledPaymentCountsUntilItsRemovalIsSigned`, unchanged | It no longer got its cut. It passed with settled payments left out of the sum, on 8b4d351 too. **With a spliced peer it fails so** |
+| The two tests of a cut with Core Lightning | Right: one asserted bridges-1, and the other needs dearer rates to reach a cut. Each fails without its rule |
+| The open tests of ploys-2, guile-7 (the early close), feints-2, pouch-3, tolls-6 and pouch-4, now plain | As strict or stricter, and each fails without its fix. feints-2's is refused where it got a short export. pouch-4's wants the lock, but by the clock and not within 6 blocks |
+| pouch-2's open test | Right: a dropped close is an empty answer of the mempool, and the plain test fails without the fix. While the mempool gives no answer at all, as in the old scene, that money is still in no balance |
+| The open tests of wakes-1 and review-1 | Right: the old scenes no longer show the bugs, and plain tests have them. The open ones have what is left |
+| Two tests of a suspension want `unknown` for `paid` | Stricter: that money is lost. Both fail without the fix |
+| money-4's and known-5's open tests, and `stranded`, settle before the jump | Right: after it, settling is refused. A probe showed that no other test of `channel` or `onchain` meets that refusal unawares |
+| `TestEachClaimInABlockCollectsOneYoungerHTLCOfItsHash` | It asserted lantern-2's count for each channel. Its successors count across channels and shards |
+| `FuzzHello`; the tests of shunning a link | As strict: each seed is also padded to the new greeting. The others came and went with the shunning |
+| `agedDisks`, the test of a link that carries only echoes, package `peer`'s ports, and helpers that were split off | Set-up only. Each waits for its scene, and keeps its assertions |
+
+relics-2's script, `coinless_phone_holds.py`, is wrong after the fix: it takes the payer's timeout for theft, whatever the invoice says. On the real programs settling was `unavailable` and the invoice ended `cancelled`, and the control passed.
+Its stand-in, `TestAPhoneSettlesNothingLargeThatItsCommitmentCouldNotEnforce`, fails without the fix, **but lacked the script's ending,** in which nothing mends the commitment. `TestAHeldPaymentThatCannotBeEnforcedEndsCancelled` has it.
