@@ -164,3 +164,25 @@ func TestNoPeriodIsExportedWithoutACloseThatTheWalletHasYetToRead(t *testing.T) 
 		})
 	}
 }
+
+func TestAPhoneThatHasReadTheEndOfACloseExportsWithNoChainServer(t *testing.T) {
+	h := newHarbor(t, 1)
+	phone := h.phones[0]
+	held := phone.Hold(phone.Far, 100_000_000)
+	h.Run()
+	phone.Wire.Cut()
+	h.hub.Call(&op.Close{Channel: phone.Far.Alias, Force: true})
+	h.Advance(time.Minute)
+	h.Mine(7)
+	held.Settle()
+	for n := 0; phone.View().Status != op.ChannelClosed; n++ {
+		require.Less(t, n, 20)
+		h.Advance(time.Minute)
+		h.Mine(1)
+	}
+	before := h.export(phone.Node)
+	phone.Stop()
+	phone.Lag(h.Chain.Tip().Height)
+	phone.Restart()
+	require.ElementsMatch(t, before.entries, h.export(phone.Node).entries)
+}

@@ -9,7 +9,7 @@ Rank 4. **Found by** the model that tested the new fixes of exposure. The fix of
 **A second fix.** With no chain server, a close that was ahead of the wallet had no row, and got one later that was dated before such an export. It took a node that was killed while its groups were 3 blocks apart.
 The export is now `unavailable` in just that case: a shard has ended a close 3 blocks past the wallet, or is so far ahead that it may have archived one. `TestNoPeriodIsExportedWithoutACloseThatTheWalletHasYetToRead` fails without it.
 
-**Cost.** Such a node exports nothing until it has a chain server. Nor may one whose last close paid it nothing, since its wallet stored no place then.
+**Cost.** Such a node exports nothing until it has a chain server. See also [wicket-1](wicket-1-no-export-after-a-late-claim.md).
 
 **Wrong guess.** I took a group's height for the last block that it had ever read.
 
