@@ -33,6 +33,11 @@ func (s *settlement) resend(mempool []*wire.MsgTx) {
 			return
 		}
 	}
+	for _, d := range s.Released {
+		if !s.c.Wallet.Sends(d.TxID) {
+			s.c.Wallet.Forget(d.TxID) // for its children, which that release went on making
+		}
+	}
 	s.replace()
 	s.unopposed = len(mempool) == 0
 }

@@ -58,3 +58,28 @@ func TestASettlementThatTheWalletDroppedIsTakenFromTheMempool(t *testing.T) {
 	h.Mine(4)
 	h.locked(h.phones...)
 }
+
+func TestTheChildOfASettlementThatTheWalletDroppedIsNotCounted(t *testing.T) {
+	h := newHarbor(t, 2, rig.Options{Fees: settlement.Fees{Budget: 20_000, Deadline: 6}})
+	h.request(h.phones...)
+	had := h.hub.Wallet().Spendable
+	h.hub.Mute = true
+	h.settle(brief)
+	h.Chain.SetFeeRate(100 * market)
+	h.Mine(20)
+	parent := h.released(2)[0]
+	h.hub.Control().Stop()
+	disk := h.hub.Control().Disk()
+	disk.Drop("wp" + string(parent[:])) // That release went on making children.
+	h.hub.Control().SetDisk(disk)
+	h.hub.Control().Restart()
+	h.hub.Mute = false
+	for range 3 {
+		h.Mine(1)
+		h.Advance(long)
+	}
+	h.released(2, 2)
+	w := h.hub.Wallet()
+	h.Must(w.Spendable+w.Pending+w.Reserved < had, "its coin counts once", w, had)
+	rig.Equal(h.World, "the reason", h.last().Reason, "")
+}
