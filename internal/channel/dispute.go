@@ -122,7 +122,9 @@ func (c *Channel) Warned(m *lnwire.Warning) {
 	if n := &c.session.close; n.phase == feeOffered {
 		n.stall(reason)
 	}
-	if !c.session.conn.Init.Has(lnwire.Resets) {
+	// Our stfu may only have crossed its signature. The tries of a splice are bounded by themselves.
+	crossed := c.pause.Quiet() && !c.pause.PeerQuiet() && as[*standardSplice](c).unfinished() == nil
+	if !c.session.conn.Init.Has(lnwire.Resets) && !crossed {
 		c.noteDispute(reason).theirs++
 		c.session.negotiator.warned(reason)
 	}

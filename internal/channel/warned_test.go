@@ -34,3 +34,24 @@ func TestASpliceThatThePeerHangsUpOnWaitsWithThePeersReason(t *testing.T) {
 	reunite(w)
 	rig.Equal(w, "status once the peer takes it", ours.Splice().Status, op.SpliceLocked)
 }
+
+// Core Lightning warns and hangs up if our stfu crosses its commitment_signed.
+func TestWarningsThatOurStfuDrawsDoNotKeepTheChannelOffline(t *testing.T) {
+	t.Parallel()
+	w, ours := withForeign(t, likeCLN, true, market, 100_000)
+	theirs := ours.Far
+	ours.Request(-100_000, op.SpliceNow)
+	w.Advance(time.Minute)
+	for range 3 {
+		ours.Out.HoldAt(lnwire.TypeStfu)
+		ours.Call(&op.BumpSplice{Channel: ours.Alias, FeeRate: 2 * market})
+		w.Run()
+		w.Must(len(ours.Out.Take()) == 1, "we have gone quiet")
+		theirs.Out.Slip(&lnwire.Warning{On: theirs.On, Data: []byte("STFU but you still have updates pending?")})
+		w.Run()
+		ours.Wire.Reconnect()
+		w.Advance(5 * time.Second)
+		rig.Equal(w, "the alarm", ours.View().Alarm, "")
+		ours.Pay(theirs, some).Succeeds()
+	}
+}

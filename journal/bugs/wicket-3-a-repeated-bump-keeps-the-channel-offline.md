@@ -1,0 +1,13 @@
+# wicket-3: repeating a bump takes a busy Core Lightning channel offline for 30 s
+
+Rank 4. **Found by** the model that tested the last fixes of the wallet.
+
+**How it showed.** With payments flowing, our `stfu` crossed the peer's `commitment_signed` in 4 bumps of 5, and it warned and hung up. The second time within 10 s, the channel sat out 30 s with an alarm.
+
+**Cause.** Each warning counted as a dispute, which is for faults that come back at every connection. This one comes only when we ask for a pause.
+
+**Fix** (`Channel.Warned`). A warning that comes between our `stfu` and the peer's is no dispute. A request has three tries and then one in each block, and a bump has one for each call, so nothing loops.
+
+**Cost.** None.
+
+**Test.** `TestWarningsThatOurStfuDrawsDoNotKeepTheChannelOffline` fails without the fix.
