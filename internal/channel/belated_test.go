@@ -53,3 +53,28 @@ func TestAClosesRivalsAreNotCountedIfTheWalletHearsOfThemLate(t *testing.T) {
 		})
 	}
 }
+
+func TestNoEarlierCloseIsCountedOnceAReorgTakesOutTheCommitment(t *testing.T) {
+	t.Parallel()
+	w, alice, bob := standardPair(t)
+	w.Mine(chain.FinalDepth)
+	funding := alice.View().Funding
+	alice.Mute, bob.Mute = true, true
+	alice.Call(&op.Close{Channel: alice.Alias})
+	w.Run()
+	w.Chain.SetFeeRate(2 * market)
+	alice.Wire.Reconnect()
+	w.Run()
+	alice.Wire.Cut()
+	sent := len(bob.Broadcast)
+	bob.Call(&op.Close{Channel: bob.Alias, Force: true})
+	w.Run()
+	bob.Stop()
+	w.Must(w.Chain.Force(bob.Broadcast[sent]) == nil, "his commitment reaches a miner")
+	w.Mine(1)
+	w.Chain.Hold(funding)
+	w.Must(w.Chain.Reorg(w.Now(), 1) == nil, "it leaves the chain")
+	w.Advance(time.Minute)
+	shown := alice.Wallet().Pending + alice.View().Recovering
+	w.Must(shown > rig.Half*9/10 && shown <= rig.Half, "her balance counts once", shown)
+}

@@ -66,7 +66,7 @@ func (w *Wallet) findBeaten(all ...*published) {
 func (w *Wallet) Lost(id, by chainhash.Hash) {
 	if p := w.find(id); p != nil && p.Close != nil {
 		for _, earlier := range w.earlierCloses(p) {
-			if earlier.id != by && earlier.Fate == (chain.Fate{}) {
+			if earlier.id != by && earlier.Fate.ConfirmedAt == 0 {
 				w.Forget(earlier.id)
 			}
 		}
