@@ -1,7 +1,6 @@
 package channel
 
 import (
-	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onchain"
 )
@@ -9,9 +8,13 @@ import (
 // The events of a close that has forwards which are younger than the disk.
 type (
 	// PaidOut says that the peer has claimed the outgoing HTLC of one.
-	PaidOut struct{ Preimage ln.Preimage }
+	PaidOut onchain.PaidOut
 	// FoundPayer names an incoming HTLC with the hash of one. Resolve answers it, if it is to be collected.
-	FoundPayer htlc.Unclaimable
+	FoundPayer struct {
+		ID     uint64
+		Hash   ln.Hash
+		Amount ln.Sat
+	}
 )
 
 func (*PaidOut) event()    {}
@@ -22,11 +25,11 @@ const youngerID = 1 << 63
 
 func (r *resolver) passYounger(act *onchain.Result) {
 	c := r.c
-	for _, preimage := range act.PaidOut {
-		c.raise(&PaidOut{Preimage: preimage})
+	for i := range act.PaidOut {
+		c.raise((*PaidOut)(&act.PaidOut[i]))
 	}
 	for _, y := range act.Younger {
-		c.raise(&FoundPayer{Channel: c.Alias, ID: youngerID + uint64(y.Index), Hash: y.Hash})
+		c.raise(&FoundPayer{ID: youngerID + uint64(y.Index), Hash: y.Hash, Amount: y.Amount})
 	}
 	if act.Missed > 0 {
 		c.Closing.Shortfalls = append(c.Closing.Shortfalls, shortfall{Height: act.Status.Height, Amount: act.Missed.Msat()})

@@ -10,12 +10,13 @@ import (
 )
 
 // A payee may claim an HTLC of ours that an old disk lacks. Every shard then gets its preimage, to look for the payer's HTLC
-// in the closes that it cannot read. Several may have that hash, so the hash's shard lets one be collected for each claim.
+// in the closes that it cannot read. Several may have that hash, so the hash's shard lets one be collected for each claim, if its amount fits.
 
 type (
 	// lostForward is such a claim. It goes to the shard of its hash, and from there to the others, and is stored by each.
 	lostForward struct {
 		Preimage ln.Preimage
+		Amount   ln.Msat
 		Height   int32
 		// Relayed says that the shard of its hash has it. Only that one knows Payer, which is zero until it has found one.
 		Relayed bool
@@ -23,8 +24,9 @@ type (
 	}
 	// lostPayer offers an incoming HTLC for one. The answer, if any, is a resolution.
 	lostPayer struct {
-		Hash ln.Hash
-		HTLC htlcID
+		Hash   ln.Hash
+		HTLC   htlcID
+		Amount ln.Msat
 	}
 )
 
@@ -59,17 +61,17 @@ func (l *lostForwards) add(f *lostForward) {
 }
 
 // PaidOut takes a payee's claim of an HTLC that the disk lacks, once.
-func (sw *Switch) PaidOut(preimage ln.Preimage) {
+func (sw *Switch) PaidOut(preimage ln.Preimage, amount ln.Msat) {
 	hash := preimage.Hash()
-	sw.deliver(sw.shardOf(hash[:]), &lostForward{Preimage: preimage, Height: sw.channels.Height()})
+	sw.deliver(sw.shardOf(hash[:]), &lostForward{Preimage: preimage, Amount: amount, Height: sw.channels.Height()})
 }
 
 // LostForwards lists the preimages of those claims, from all shards. While the Switch lives, the list only grows.
 func (sw *Switch) LostForwards() []ln.Preimage { return sw.lost.preimages }
 
 // FoundPayer takes an incoming HTLC with the hash of one. It is resolved if that has no other. It may be repeated.
-func (sw *Switch) FoundPayer(h *htlc.Unclaimable) {
-	sw.deliver(sw.shardOf(h.Hash[:]), &lostPayer{Hash: h.Hash, HTLC: htlcID{Channel: h.Channel, ID: h.ID}})
+func (sw *Switch) FoundPayer(channel ln.ShortID, id uint64, hash ln.Hash, amount ln.Msat) {
+	sw.deliver(sw.shardOf(hash[:]), &lostPayer{Hash: hash, HTLC: htlcID{Channel: channel, ID: id}, Amount: amount})
 }
 
 func (sw *Switch) keepLostForward(f lostForward) {
@@ -82,9 +84,17 @@ func (sw *Switch) keepLostForward(f lostForward) {
 	sw.lost.add(&f)
 }
 
+// fits reports whether an incoming amount could have been forwarded as an outgoing one. It allows for a fee that has changed
+// or was overpaid, and for parts that are nearly equal to take each other's places.
+func (sw *Switch) fits(in, out ln.Msat) bool {
+	return max(in-out, out-in) <= 2*sw.cfg.Policy.Fee(out)+out/100
+}
+
 func (sw *Switch) matchLostPayer(p *lostPayer) {
 	with := func(payer htlcID) int {
-		return slices.IndexFunc(sw.lost.all, func(f *lostForward) bool { return f.Payer == payer && f.Preimage.Hash() == p.Hash })
+		return slices.IndexFunc(sw.lost.all, func(f *lostForward) bool {
+			return f.Payer == payer && sw.fits(p.Amount, f.Amount) && f.Preimage.Hash() == p.Hash
+		})
 	}
 	i := with(p.HTLC)
 	if i < 0 {

@@ -39,7 +39,7 @@ type Config struct {
 	// it returns false. It goes on from what its last call returned, which is nil at the end. Extra ones do no harm,
 	// and those in the snapshot may be left out. It may be nil.
 	Past func(number uint64, from []byte, visit func(PastHTLC) bool) (next []byte)
-	// LostForwards lists the PaidOut of all the node's channels, and only grows. It is nil unless the node forwards.
+	// LostForwards lists the preimages of the PaidOut of all the node's channels, and only grows. It is nil unless the node forwards.
 	LostForwards func() []ln.Preimage
 }
 
@@ -169,8 +169,8 @@ type Result struct {
 	WrittenOff, Collected []uint64
 	// Unclaimable names, once each, the received HTLCs whose preimages would no longer bring us their money.
 	Unclaimable []uint64
-	// PaidOut has the preimage of each offered HTLC that the snapshot lacks and the peer has claimed, once.
-	PaidOut []ln.Preimage
+	// PaidOut has each offered HTLC that the snapshot lacks and the peer has claimed, once.
+	PaidOut []PaidOut
 	// Younger names received HTLCs that the snapshot lacks, and that have the hash of one of the LostForwards.
 	Younger []Younger
 	// Missed adds up those that were given to CollectYounger, and that the peer has now taken back for good.

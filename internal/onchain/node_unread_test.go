@@ -228,6 +228,48 @@ func TestARestoredPhoneTakesBackAPaymentThatFails(t *testing.T) {
 	w.balance(gains{})
 }
 
+func (w *town) anotherPayer(name string) *rig.End {
+	phone := w.Node(name, rig.Options{})
+	w.Fund([]*rig.Node{phone}, rig.Coin, rig.Coin)
+	return w.Open(w.hub, 8*stake, (4 * stake).Msat(), phone)[0].Far
+}
+
+// payAgain sends the hub another HTLC for a payment's invoice.
+func (w *town) payAgain(e *rig.End, p *rig.Payment, amount ln.Sat) {
+	e.Call(&op.Pay{
+		Key: w.Key(), Payee: w.payee.ID, Hash: p.Preimage.Hash(), Secret: sha256.Sum256(p.Preimage[1:]), Amount: amount.Msat(), Channel: e.Alias, FinalDelta: 200,
+		Hints: [][]ln.Hop{{{Node: w.hub.ID, Channel: w.payee.Far.Alias, Policy: rig.Policy}}},
+	})
+	w.Advance(time.Second)
+	require.Equal(w.t, 1, e.View().HTLCs)
+}
+
+func TestAPayeesClaimCollectsNoHTLCOfAnotherAmount(t *testing.T) {
+	t.Parallel()
+	for name, amount := range map[string]ln.Sat{"smaller": stake / 4, "larger": 2 * stake} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newTownWith(t, rig.Options{Alone: true}, rig.Options{})
+			other := w.anotherPayer("other")
+			old := w.hub.Backup()
+			p, _ := w.hold(stake)
+			w.Advance(3 * time.Second)
+			w.payee.Far.Out.Hold()
+			w.payAgain(other, p, amount)
+			w.settlesUnheard(p, old)
+			w.payee.Far.Out.Release()
+			w.payee.Wire.Connect()
+			other.Wire.Connect()
+			w.Mine(10)
+			w.Heal()
+			w.Mine(320)
+			require.Equal(t, op.PaymentFailed, w.status(other, p))
+			require.Equal(t, op.PaymentSucceeded, w.status(w.payer, p))
+			require.Zero(t, w.exported(w.payer.Far)[books.Loss])
+		})
+	}
+}
+
 func TestOneClaimByAPayeeCollectsFromOneOfSeveralPayers(t *testing.T) {
 	t.Parallel()
 	for name, late := range map[string]bool{"in time": false, "after their timeouts": true} {
@@ -236,21 +278,14 @@ func TestOneClaimByAPayeeCollectsFromOneOfSeveralPayers(t *testing.T) {
 			w := newTownWith(t, rig.Options{Alone: true}, rig.Options{})
 			payers := []*rig.End{w.payer}
 			for _, name := range []string{"second", "third", "fourth"} { // in both shards
-				phone := w.Node(name, rig.Options{})
-				w.Fund([]*rig.Node{phone}, rig.Coin, rig.Coin)
-				payers = append(payers, w.Open(w.hub, 4*stake, (2 * stake).Msat(), phone)[0].Far)
+				payers = append(payers, w.anotherPayer(name))
 			}
 			old := w.hub.Backup()
 			p, _ := w.hold(stake)
 			w.Advance(3 * time.Second)
 			w.payee.Far.Out.Hold()
 			for _, e := range payers[1:] {
-				e.Call(&op.Pay{
-					Key: w.Key(), Payee: w.payee.ID, Hash: p.Preimage.Hash(), Secret: sha256.Sum256(p.Preimage[1:]), Amount: stake.Msat(), Channel: e.Alias, FinalDelta: 200,
-					Hints: [][]ln.Hop{{{Node: w.hub.ID, Channel: w.payee.Far.Alias, Policy: rig.Policy}}},
-				})
-				w.Advance(time.Second)
-				require.Equal(t, 1, e.View().HTLCs)
+				w.payAgain(e, p, stake)
 			}
 			if late {
 				w.hub.Stop()

@@ -74,7 +74,7 @@ type state struct {
 	// NewerPoint is the peer's word for the per-commitment point of its commitment, if the snapshot lacks that.
 	NewerPoint curve.Point `cbor:",omitzero"`
 	// PaidOut has the peer's claims of offered HTLCs in such a commitment. The first ToldPaidOut have been dealt with.
-	PaidOut     []paidOut `cbor:",omitempty"`
+	PaidOut     []PaidOut `cbor:",omitempty"`
 	ToldPaidOut int       `cbor:",omitzero"`
 	// Owing is what has yet to be reported as Result.Owed.
 	Owing []uint64 `cbor:",omitempty"`

@@ -16,12 +16,15 @@ import (
 
 // Younger is such a payer's HTLC, by its index in the commitment.
 type Younger struct {
-	Index uint32
-	Hash  ln.Hash
+	Index  uint32
+	Hash   ln.Hash
+	Amount ln.Sat
 }
 
-type paidOut struct {
+// PaidOut is such a payee's claim.
+type PaidOut struct {
 	Output   wire.OutPoint
+	Amount   ln.Sat
 	Preimage ln.Preimage
 }
 
@@ -40,8 +43,8 @@ func (c *Closer) readYounger(o *output, witness wire.TxWitness) {
 	preimage, script := witness[n-2], witness[n-1]
 	switch end := len(script) - afterHash; {
 	case len(preimage) == len(ln.Preimage{}):
-		if !slices.ContainsFunc(s.PaidOut, func(p paidOut) bool { return p.Output == o.OutPoint }) {
-			s.PaidOut = append(s.PaidOut, paidOut{o.OutPoint, ln.Preimage(preimage)})
+		if !slices.ContainsFunc(s.PaidOut, func(p PaidOut) bool { return p.Output == o.OutPoint }) {
+			s.PaidOut = append(s.PaidOut, PaidOut{o.OutPoint, o.Amount, ln.Preimage(preimage)})
 		}
 	case u != nil && end >= 20:
 		u.TimedOut, c.tried = script[end-20:end], false
@@ -50,23 +53,23 @@ func (c *Closer) readYounger(o *output, witness wire.TxWitness) {
 
 // findYounger needs no point for an HTLC that the peer has taken back.
 func (t *turn) findYounger(forwards []ln.Preimage) {
-	open := map[string][]uint32{} // by script, or by the short hash
+	open := map[string][]*output{} // by script, or by the short hash
 	for i := range t.state.Outputs {
 		switch o := &t.state.Outputs[i]; {
 		case !t.unexplained(o):
 		case o.SpentAt != 0 && t.unreadAt(o).TimedOut != nil:
 			key := string(t.unreadAt(o).TimedOut)
-			open[key] = append(open[key], o.OutPoint.Index)
+			open[key] = append(open[key], o)
 		case o.SpentAt == 0 && t.state.Close.Named:
 			key := string(t.unreadAt(o).Script)
-			open[key] = append(open[key], o.OutPoint.Index)
+			open[key] = append(open[key], o)
 		}
 	}
 	for i := 0; i < len(forwards) && len(open) > 0; i++ {
 		hash := forwards[i].Hash()
 		for _, mark := range t.marks(hash) {
-			for _, index := range open[string(mark)] {
-				t.result.Younger = append(t.result.Younger, Younger{index, hash})
+			for _, o := range open[string(mark)] {
+				t.result.Younger = append(t.result.Younger, Younger{o.OutPoint.Index, hash, o.Amount})
 			}
 			delete(open, string(mark))
 		}
@@ -94,8 +97,8 @@ func (c *Closer) CollectYounger(index uint32, preimage ln.Preimage) {
 func (t *turn) reportYounger() {
 	s := &t.state
 	for ; s.ToldPaidOut < len(s.PaidOut); s.ToldPaidOut++ {
-		if preimage := s.PaidOut[s.ToldPaidOut].Preimage; t.exceedsKnown(s.PaidOut[:s.ToldPaidOut+1], preimage) {
-			t.result.PaidOut = append(t.result.PaidOut, preimage)
+		if p := s.PaidOut[s.ToldPaidOut]; t.exceedsKnown(s.PaidOut[:s.ToldPaidOut+1], p.Preimage) {
+			t.result.PaidOut = append(t.result.PaidOut, p)
 		}
 	}
 	for i := range s.Outputs {
@@ -114,7 +117,7 @@ func (t *turn) reportYounger() {
 }
 
 // exceedsKnown reports whether a preimage has claimed more HTLCs than the snapshot has offered. Those have their own payers.
-func (c *Closer) exceedsKnown(claims []paidOut, preimage ln.Preimage) bool {
+func (c *Closer) exceedsKnown(claims []PaidOut, preimage ln.Preimage) bool {
 	spare, hash := 0, preimage.Hash()
 	for _, p := range claims {
 		if p.Preimage == preimage {

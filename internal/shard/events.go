@@ -56,9 +56,9 @@ func (s *shard) act(e *entry, event channel.Event) {
 	case *channel.Untold:
 		s.htlcSwitch.Disown((*htlc.Unclaimable)(ev))
 	case *channel.PaidOut:
-		s.htlcSwitch.PaidOut(ev.Preimage)
+		s.htlcSwitch.PaidOut(ev.Preimage, ev.Amount.Msat())
 	case *channel.FoundPayer:
-		s.htlcSwitch.FoundPayer((*htlc.Unclaimable)(ev))
+		s.htlcSwitch.FoundPayer(e.Alias, ev.ID, ev.Hash, ev.Amount.Msat())
 	case *channel.Paused:
 		s.meter.Paused(ev.Settlement, e.Alias, ev.End.Sub(ev.Start))
 		s.observe((*op.Pause)(ev))
