@@ -372,7 +372,9 @@ func punish(b *btcd, market float64) (gain int64) {
 	b.disconnect(phone, id)
 	phone.Kill()
 	data, backup := filepath.Join(phone.Dir, "data"), filepath.Join(b.Root, "backup")
-	require.NoError(b, os.CopyFS(backup, os.DirFS(data)))
+	// It goes on with the copy. The old files thus bear no sign of a restore, for which it would wait a minute more.
+	require.NoError(b, os.Rename(data, backup))
+	require.NoError(b, os.CopyFS(data, os.DirFS(backup)))
 	clitest.Start(phone)
 	b.connect(phone)
 	b.hub.Text("invoice", "settle", preimage)
