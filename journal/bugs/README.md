@@ -31,6 +31,10 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [apps-9](apps-9-short-runs-reread.md) | a wallet with short runs reads the same blocks for ever |
 | [apps-10](apps-10-bump-takes-a-splices-money.md) | an unasked bump spends what a queued splice-in keeps |
 | [apps-11](apps-11-offline-start-guesses-the-fee.md) | an offline `Start` forgets the market, and prices at 10 sat/vB as if it knew |
+| [bridges-1](bridges-1-a-cut-under-core-lightnings-floor.md) | in a full mempool, a channel that the hub opens to Core Lightning is dead at once |
+| [bridges-2](bridges-2-a-cut-rides-on-a-payment.md) | a small cut of the fee stops a channel with Core Lightning, with a payment in flight |
+| [bridges-3](bridges-3-a-bump-cancels-the-peers-splice.md) | a bump of Core Lightning's splice cancels it, at the hub's cost |
+| [bridges-4](bridges-4-a-cheap-splice-keeps-the-channel-offline.md) | a splice under Core Lightning's mempool minimum takes the channel offline for 90 s |
 | [census-1](census-1-an-open-row-leaves-its-period.md) | an `open` row moves out of a finished period |
 | [census-2](census-2-an-expired-invoice-answers-another-amount.md) | once its invoice has expired, a key says `succeeded` to another amount |
 | [census-3](census-3-unneeded-while-a-standard-splice-waits.md) | `WaitUnneeded` returns while a standard splice waits for the app |
@@ -114,6 +118,15 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [flakes-2](flakes-2-the-wait-for-a-step-starves-it.md) | the lab's wait for a step starves the step, and runs through a blackout |
 | [flakes-3](flakes-3-core-lightning-is-not-dialled-again.md) | tests with Core Lightning wait for a link that nobody dials again |
 | [flakes-4](flakes-4-an-election-discards-a-long-record.md) | an election discards a record that is still on its way |
+| [flakes-5](flakes-5-a-dead-candidate-shows-as-signed.md) | a candidate that is no longer pending still shows as signed |
+| [flakes-6](flakes-6-a-stalled-store-is-left-behind.md) | a test waits without end for a machine that needs a snapshot |
+| [flakes-7](flakes-7-a-message-goes-round-a-link-that-is-still-up.md) | a test takes a message that went round a link as proof that the link is down |
+| [flakes-8](flakes-8-another-test-takes-a-closed-port.md) | a phone dials a closed machine, and reaches another test's |
+| [flakes-9](flakes-9-the-simulations-starve-the-real-clock.md) | without the race detector, CI ran the real-clock tests beside the simulations |
+| [flakes-10](flakes-10-a-cheat-waits-as-long-as-its-test.md) | the tests of penalties on btcd fail now and then |
+| [gauze-1](gauze-1-a-stalling-adviser-blames-the-others.md) | while the adviser keeps stalling, no lead moves |
+| [gauze-2](gauze-2-a-spikes-rate-stays.md) | a channel that was opened to lnd in a spike keeps that rate, and carries one payment at a time |
+| [gauze-3](gauze-3-a-claim-collects-another-amount.md) | a payee's claim collects an HTLC of another amount |
 | [grafts-1, grafts-2](grafts-1-an-orderly-stop-leaves-payments-waiting.md) | a lone hub's orderly stop leaves first payments, and those that are arriving, to wait for their payees |
 | [grafts-3](grafts-3-one-payer-keeps-all-out.md) | one payer keeps all new users out of a hub with a small wallet |
 | [grafts-4](grafts-4-closed-unpaid-channels-still-count.md) | closed unpaid channels keep new users out for 100 more blocks |
@@ -172,6 +185,9 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [known-25](known-25-a-crowd-lies-about-the-height.md) | a crowd that holds most connected channels blinds a hub by lying about the height |
 | [known-26](known-26-tests-of-replication-fail-on-a-busy-host.md) | three tests of replication fail now and then under the race detector on a busy host |
 | [lab](lab-audit-after-an-unfinished-drain.md) | the audit says `wrong` after a drain that did not end |
+| [lantern-1](lantern-1-strangers-claims-stall-a-restored-hub.md) | strangers' claims stall a restored hub at every block |
+| [lantern-2, lantern-3](lantern-2-one-claim-collects-from-two-payers.md) | one claim collects from two payers, or books two losses |
+| [lantern-4](lantern-4-the-upgrade-excuses-any-burst.md) | the upgrade excuses a burst of any size |
 | [lead](lead-a-burst-freezes-lnds-balance.md) | A burst of payments from lnd leaves it a bond that only a close frees |
 | [lead](lead-a-hanging-estimate.md) | a server that hangs on its fee estimate alone holds up every block |
 | [lead](lead-a-hangup-ends-a-node-unsaid.md) | a hangup ends a node with no line in its log |
@@ -246,6 +262,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [peer-6](peer-6-unfunded-channels-in-the-balance.md) | unfunded channels overflow the balance, and page the operator |
 | [peer-7](peer-7-warnings-fill-the-log.md) | a stranger writes 65 MB a second to the log |
 | [penalty-never-outbids-a-timeout](penalty-never-outbids-a-timeout.md) | A penalty never outbids the cheat's unmined timeout |
+| [pending-1](pending-1-a-close-that-the-wallet-hears-of-late.md) | a close that the wallet hears of late stays pending for ever |
 | [ploys-1](ploys-1-no-margin-no-early-close.md) | an opener that pays just the market switches off a phone's early close |
 | [ploys-2](ploys-2-a-phone-holds-through-a-rise.md) | a phone that holds a payment through a slow rise loses it |
 | [ploys-3](ploys-3-both-sides-fill-the-close.md) | our outputs and the peer's allowance each fill the close |
@@ -268,6 +285,9 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [probe-4](probe-4-an-upgrade-counts-as-an-override.md) | a plain upgrade of a cluster holds a payment to a sleeping phone for 162 blocks |
 | [probe-5](probe-5-a-final-failure-paid-under-another-key.md) | on a disk that is proved old, a payment that was made under a second key reads `failed` |
 | [probe-6](probe-6-a-returned-payment-stays-unknown.md) | a hub's payment that came back stays `unknown` |
+| [pulses-1](pulses-1-a-far-machine-keeps-its-leads.md) | a machine whose links have become slow never gives up its leads |
+| [pulses-2](pulses-2-a-link-that-stalls-is-trusted-again.md) | a link that connects and then stalls is never avoided |
+| [pulses-3](pulses-3-a-stalling-machine-gets-its-leads-back.md) | a machine that keeps stalling gets its leads back each time |
 | [quorum-1](quorum-1-any-start-wipes-the-last-word.md) | any start wipes the last word |
 | [quorum-2](quorum-2-a-mute-machine-is-never-spared.md) | a machine that can be dialled and sends nothing is never spared |
 | [quorum-3](quorum-3-a-stop-withdraws-the-word.md) | a machine that stops itself withdraws its word |
@@ -290,6 +310,11 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [record-7](record-7-abandoned-opening-has-no-last-event.md) | an abandoned opening has no last event |
 | [record-8](record-8-reorg-fails-a-queued-splice-in.md) | a reorg of one block fails an accepted splice-in |
 | [record-9](record-9-standard-splice-never-fits-its-pause.md) | a standard splice-in of a few coins is accepted and never fits its pause |
+| [relics-1](relics-1-a-hair-of-margin.md) | a commitment 1 sat/kw over the market switches off a phone's early close |
+| [relics-2](relics-2-a-phone-with-no-coin-holds-through-a-rise.md) | a phone with no coin holds a payment while the market passes its commitment |
+| [relics-3](relics-3-a-forced-close-is-also-signed.md) | an early closing offer forces the close, and is then signed too |
+| [relics-4](relics-4-a-napping-phone-never-closes-early.md) | a phone that naps never makes the early close for a held payment |
+| [relics-5](relics-5-short-spells-never-recall-a-coin.md) | a phone that runs for seconds at a time never recalls its coin |
 | [restore-1](restore-1-a-pruned-keysend-is-taken-again.md) | a keysend whose invoice has been pruned is taken a second time |
 | [restore-2](restore-2-an-override-leaves-a-payment-pending.md) | after an override that lost records, a payment of the hub's stays pending for good |
 | [review-1](review-1-payments-over-a-signed-close.md) | a restored node takes payments over a close that it had signed |
@@ -314,6 +339,9 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [seams-6](seams-6-link-that-was-slow-once.md) | a link that was slow when it connected has its first standard splice refused |
 | [seams-7](seams-7-withdrawal-stops-the-channel.md) | a phone that wakes after a day withdraws its splice-in, and its channel then carries nothing |
 | [seams-8](seams-8-old-disk-cancels-a-mined-splice.md) | a node on an old disk reports a mined splice as cancelled or failed |
+| [sieve-1](sieve-1-a-sound-link-is-shunned.md) | after a machine has frozen a few times, its sound links are shunned |
+| [sieve-3](sieve-3-core-lightning-without-splices.md) | bridges-1 remains with a Core Lightning that does not splice |
+| [sieve-4](sieve-4-a-short-stall-is-missed.md) | pulses-3 remains for stalls of 1.1 s |
 | [sim-1](sim-1-an-uncollected-payment-is-booked-as-a-fee.md) | a payment that a close never brings in is booked as a fee, or as a gain |
 | [sim-2](sim-2-a-first-payment-fails-for-good-when-its-channel-closes.md) | a first payment fails for good when the channel that it waits on closes |
 | [sim](sim-a-copy-that-begins-again.md) | a copy that begins again at its source never ends |
@@ -347,6 +375,8 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [tally-1](tally-1-a-backup-from-before-the-upgrade.md) | a cluster restored from a backup made before the upgrade publishes a revoked commitment |
 | [tally-2](tally-2-every-failover-doubts-after-one-override.md) | after one override, every later failover holds a payment to a sleeping phone until it expires |
 | [tally-3](tally-3-a-cluster-never-finds-a-younger-channel.md) | after an override or a restore, a cluster never sweeps a channel that is younger than its records |
+| [tiller-1](tiller-1-a-burst-across-the-upgrade.md) | payments that are signed at the upgrade stop a channel for good |
+| [tiller-2](tiller-2-a-restored-hub-loses-a-cancelled-forward.md) | a hub on an old disk loses a forward that its payee cancels |
 | [tolls-1](tolls-1-one-failed-estimate-at-a-wake.md) | one failed estimate at a wake, and a phone pays yesterday's rate again |
 | [tolls-2](tolls-2-splices-and-closes-at-an-old-rate.md) | splices and a peer's closing offer are judged by the rate from before a sleep |
 | [tolls-3](tolls-3-a-settlement-is-skipped.md) | seconds without a chain server drop a period's settlement |
@@ -377,6 +407,10 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [wallet-14](wallet-14-bump-replaces-another-withdrawal.md) | `bump` of one withdrawal replaces another, and keys then answer wrongly |
 | [wallet-15](wallet-15-reorg-leaves-too-long-a-chain.md) | a reorg leaves a chain that is too long to bump |
 | [wallet-16](wallet-16-smaller-ones.md) | `NewAddress` repeats, `withdraw all` keeps no reserve, and two delays of first payments |
+| [wicket-1](wicket-1-no-export-after-a-late-claim.md) | after a force-close with a payment in flight, a phone with no network cannot export |
+| [wicket-2](wicket-2-a-dropped-settlements-child.md) | a settlement that is signed again counts the hub's coin twice |
+| [wicket-3](wicket-3-a-repeated-bump-keeps-the-channel-offline.md) | repeating a bump takes a busy Core Lightning channel offline for 30 s |
+| [wicket-4](wicket-4-an-earlier-close-outlives-a-reorg.md) | a close that was signed twice and then forced is counted twice after a reorg |
 | [wiles-1](wiles-1-spendable-leaves-out-a-parking-bond.md) | `spendable_msat` shows more than the peer will take, after a burst and a rise in fees |
 | [wiles-2](wiles-2-a-parked-commitment-after-a-slow-rise.md) | a revoked, bloated commitment still robs the hub if fees rise after the payment |
 | [wiles-3](wiles-3-an-early-close-gives-a-false-reason.md) | the early close for a rise comes unannounced, for nothing, and with a false reason |

@@ -6,4 +6,4 @@
 
 **Fix** (`lowestCut` in `channel/fee.go`). lnd is known by its feature for leases, and gets any cut, as before. With others the margin is a quarter and 10 sat/vB, so a channel follows the market down.
 
-**Tests.** `TestAChannelToLNDComesDownFromTheMarketsRateAtOnce` and `TestAChannelToCoreLightningOpensAtTheMarketsRate`. **Cost.** A narrower margin for bridges-2. What is left of it still takes room: in the same scene Core Lightning has two payments in flight, where a channel opened at the later rate has three.
+**Tests.** `TestAChannelToLNDComesDownFromTheMarketsRateAtOnce` and `TestAChannelToCoreLightningOpensAtTheMarketsRate`. **Cost.** A narrower margin for bridges-2. With Core Lightning my one run of the script took two payments of three. The tester saw that before these fixes too, so the margin may not be the cause; it was not traced.
