@@ -124,9 +124,8 @@ func (c *Channel) Warned(m *lnwire.Warning) {
 	}
 	// Our stfu may only have crossed its signature. The tries of a splice are bounded by themselves.
 	crossed := c.pause.Quiet() && !c.pause.PeerQuiet() && as[*standardSplice](c).unfinished() == nil
-	if !c.session.conn.Init.Has(lnwire.Resets) && !crossed {
+	if !c.session.conn.Init.Has(lnwire.Resets) && !crossed && !c.session.negotiator.warned(reason) {
 		c.noteDispute(reason).theirs++
-		c.session.negotiator.warned(reason)
 	}
 }
 

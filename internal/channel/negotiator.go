@@ -136,12 +136,14 @@ func (g *negotiator) refused(reason string) {
 }
 
 // warned takes a warning in answer to our proposal as its refusal. Each try costs the connection, so the next waits.
-func (g *negotiator) warned(reason string) {
+func (g *negotiator) warned(reason string) (refusal bool) {
 	s, r := as[*standardSplice](g.c), g.c.Request.direct()
-	if r != nil && s.negotiating() && s.negotiation.initiator && s.negotiation.builder == nil && !s.bumping() {
+	refusal = r != nil && s.negotiating() && s.negotiation.initiator && s.negotiation.builder == nil && !s.bumping()
+	if refusal {
 		r.Tries = 0
 		r.waitForBlock(reason)
 	}
+	return refusal
 }
 
 // busy reports whether the pause is in use.

@@ -55,3 +55,22 @@ func TestWarningsThatOurStfuDrawsDoNotKeepTheChannelOffline(t *testing.T) {
 		ours.Pay(theirs, some).Succeeds()
 	}
 }
+
+func TestQuickBlocksDoNotMakeADisputeOfARefusedSplice(t *testing.T) {
+	t.Parallel()
+	w, ours := withForeign(t, likeCLN, true, market, 100_000)
+	theirs := ours.Far
+	ours.Out.HoldAt(lnwire.TypeSpliceInit)
+	ours.Request(-100_000, op.SpliceNow)
+	for range 3 {
+		w.Advance(time.Second)
+		w.Must(len(ours.Out.Take()) == 1, "it is proposed once in this block")
+		theirs.Out.Slip(&lnwire.Warning{On: theirs.On, Data: []byte("Splice feerate_perkw is too low")})
+		w.Run()
+		ours.Wire.Reconnect()
+		ours.Out.HoldAt(lnwire.TypeSpliceInit)
+		w.Advance(5 * time.Second)
+		w.Must(ours.View().Online, "the channel is back at once")
+		w.Mine(1)
+	}
+}
