@@ -13,13 +13,19 @@ func Exclude(files vfs.FS, path string) (io.Closer, error) {
 	if err != nil {
 		return nil, err
 	}
-	if fd := folder.Fd(); fd != vfs.InvalidFd {
-		if err := flock(fd); err != nil {
-			return nil, errors.Join(err, folder.Close())
-		}
+	if folder.Fd() == vfs.InvalidFd {
+		return folder, nil
 	}
-	return folder, nil
+	if err := flock(folder.Fd()); err != nil {
+		return nil, errors.Join(err, folder.Close())
+	}
+	return excluded{folder}, nil
 }
+
+type excluded struct{ vfs.File }
+
+// Close unlocks first. A child that the process is just starting shares the descriptor, and would keep the lock.
+func (e excluded) Close() error { return errors.Join(unflock(e.Fd()), e.File.Close()) }
 
 // locks holds a directory twice. The lock on its file is seen by earlier releases and by other hosts. But that one lets its own
 // process in, and ends when any descriptor of the file is closed, as it is by an app that copies the directory.

@@ -124,9 +124,11 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [flakes-8](flakes-8-another-test-takes-a-closed-port.md) | a phone dials a closed machine, and reaches another test's |
 | [flakes-9](flakes-9-the-simulations-starve-the-real-clock.md) | without the race detector, CI ran the real-clock tests beside the simulations |
 | [flakes-10](flakes-10-a-cheat-waits-as-long-as-its-test.md) | the tests of penalties on btcd fail now and then |
+| [flakes-11](flakes-11-a-child-keeps-the-lock.md) | a phone that has just stopped cannot start again, if its app is starting another program |
 | [gauze-1](gauze-1-a-stalling-adviser-blames-the-others.md) | while the adviser keeps stalling, no lead moves |
 | [gauze-2](gauze-2-a-spikes-rate-stays.md) | a channel that was opened to lnd in a spike keeps that rate, and carries one payment at a time |
 | [gauze-3](gauze-3-a-claim-collects-another-amount.md) | a payee's claim collects an HTLC of another amount |
+| [gauze-4](gauze-4-quick-blocks-make-a-dispute.md) | with quick blocks, a splice that Core Lightning refuses still keeps the channel offline |
 | [grafts-1, grafts-2](grafts-1-an-orderly-stop-leaves-payments-waiting.md) | a lone hub's orderly stop leaves first payments, and those that are arriving, to wait for their payees |
 | [grafts-3](grafts-3-one-payer-keeps-all-out.md) | one payer keeps all new users out of a hub with a small wallet |
 | [grafts-4](grafts-4-closed-unpaid-channels-still-count.md) | closed unpaid channels keep new users out for 100 more blocks |
