@@ -16,6 +16,11 @@ import (
 // movedSinceACopy returns a hub's disk that has a held forward, and lacks the latest commitments of both its channels.
 func movedSinceACopy(t *testing.T) (*town, *rig.Payment, rig.Disk) {
 	w := newTownWith(t, rig.Options{Alone: true}, rig.Options{})
+	p, old := w.moveSinceACopy()
+	return w, p, old
+}
+
+func (w *town) moveSinceACopy() (*rig.Payment, rig.Disk) {
 	p, _ := w.hold(stake)
 	w.Advance(3 * time.Second)
 	old := w.hub.Backup()
@@ -23,7 +28,7 @@ func movedSinceACopy(t *testing.T) (*town, *rig.Payment, rig.Disk) {
 		e.Far.Pay(e, 1000).Succeeds()
 	}
 	w.Advance(3 * time.Second)
-	return w, p, old
+	return p, old
 }
 
 // settlesUnheard has the payee settle just after the hub's disk has gone back.

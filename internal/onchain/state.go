@@ -73,6 +73,8 @@ type state struct {
 	Shown []ln.Preimage `cbor:",omitempty"`
 	// NewerPoint is the peer's word for the per-commitment point of its commitment, if the snapshot lacks that.
 	NewerPoint curve.Point `cbor:",omitzero"`
+	// NewerMute is as in NameNewer.
+	NewerMute bool `cbor:",omitzero"`
 	// PaidOut has the peer's claims of offered HTLCs in such a commitment. The first ToldPaidOut have been dealt with.
 	PaidOut     []PaidOut `cbor:",omitempty"`
 	ToldPaidOut int       `cbor:",omitzero"`

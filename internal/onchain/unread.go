@@ -34,9 +34,10 @@ type unreadOutput struct {
 }
 
 // NameNewer takes the peer's word for the point of a commitment that the snapshot lacks. A false one matches no script.
-func (c *Closer) NameNewer(point curve.Point) {
-	if point != c.state.NewerPoint && curve.Valid(point) {
-		c.state.NewerPoint, c.tried = point, false
+// mute says that the peer sleeps as a phone does, and cannot tell us what it has settled.
+func (c *Closer) NameNewer(point curve.Point, mute bool) {
+	if (point != c.state.NewerPoint || c.state.NewerMute && !mute) && curve.Valid(point) {
+		c.state.NewerPoint, c.state.NewerMute, c.tried = point, mute, false
 	}
 }
 
@@ -155,8 +156,8 @@ func (t *turn) takeKnown(find func([]byte) []*output) {
 }
 
 // mayTimeOut reports whether we may take back an offered HTLC, which the lost state may have been paid for. A peer that
-// names its point also gives the preimages that it has, or claims them on chain. They count only until the outcome is out.
+// names its point, unless it is mute, also gives the preimages that it has, or claims them on chain. They count only until the outcome is out.
 func (t *turn) mayTimeOut(index int) bool {
 	signed := slices.ContainsFunc(t.snap.Theirs, func(c Commitment) bool { return slices.Contains(c.HTLCs, index) })
-	return signed && t.state.Close.Point == t.state.NewerPoint && !t.state.HTLCs[index].Reported
+	return signed && t.state.Close.Point == t.state.NewerPoint && !t.state.NewerMute && !t.state.HTLCs[index].Reported
 }

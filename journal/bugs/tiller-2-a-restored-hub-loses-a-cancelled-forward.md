@@ -17,4 +17,4 @@ A forward that is younger than the disk: `TestOpenBugAHubOnAnOldDiskLeavesAYoung
 The payer's timeout shows a hash, but only after the payee's HTLC has expired, and does not say which channel to search or whether the lost state was paid. Asking the payee for the terms would take a new message, which a cheat need not answer.
 Neither was tried. The loss shows only in the `close` row, since the hub cannot tell that output from its peer's balance or the peer's own payments.
 
-So it is if the payee first names its point after the HTLC has been failed upstream. The hub could then no longer act on its preimage.
+So it is if the payee runs c30e0fd, since [tailer-1](tailer-1-a-restored-hub-takes-back-what-an-old-phone-has-settled.md). So it is if the payee first names its point after the HTLC has been failed upstream. The hub could then no longer act on its preimage.
