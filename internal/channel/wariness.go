@@ -50,6 +50,13 @@ func (c *Channel) Restored() bool { return c.dormant && c.Wariness.Epoch != c.en
 
 // Doubt takes an offer from before the restart, unless the channel knows that it never carried it. Cleared or Ended follows.
 func (c *Channel) Doubt(o htlc.Offer) bool {
+	if c.Stage == active && c.Closing.sealed() && !htlc.IsForward(o.Origin) {
+		return false // No later state can have taken it.
+	}
+	return c.doubt(o)
+}
+
+func (c *Channel) doubt(o htlc.Offer) bool {
 	closing := c.ClosesUnsure() && htlc.IsForward(o.Origin)
 	if !closing && (!c.unsure || c.Stage != active) {
 		return false
@@ -145,7 +152,7 @@ func (r *resolver) disownAnswers() {
 // doubtUnsigned follows the rewinding of a loaded channel, which has taken back its unsigned offers.
 func (c *Channel) doubtUnsigned() {
 	c.Drain(func(event Event) {
-		if ended, ok := event.(*Ended); !ok || ended.Unsigned == nil || ended.Unsigned.Bare() || !c.Doubt(*ended.Unsigned) {
+		if ended, ok := event.(*Ended); !ok || ended.Unsigned == nil || ended.Unsigned.Bare() || !c.doubt(*ended.Unsigned) {
 			c.raise(event)
 		}
 	})

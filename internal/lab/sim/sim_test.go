@@ -186,3 +186,9 @@ func BenchmarkSeed(b *testing.B) {
 		Run(seed, Options{})
 	}
 }
+
+// A phone parks a payment, signs a cooperative close, and crashes before the answer. The close is mined meanwhile.
+func TestAPaymentThatWaitedBesideASignedCloseIsNotCalledUnknown(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, Run(860089, Options{Corner: "any"}).Err)
+}
