@@ -352,7 +352,7 @@ It had made the change to the simulator's pace itself, and was wrong to: that hi
 
 ### After 8b4d351
 
-Read up to f5b17f4, by a model that wrote none of them. Its own repairs, in bold, have had no second reader. "Fails without" means that the fix was taken out and the test run.
+Read up to b288890, by a model that wrote none of them. Its own repairs, in bold, have had no second reader. "Fails without" means that the fix was taken out and the test run.
 No change hid a bug. No rule of the outside check or the audit changed.
 
 | Test | Verdict |
@@ -371,6 +371,7 @@ No change hid a bug. No rule of the outside check or the audit changed.
 | `FuzzHello`; the tests of shunning a link | As strict: each seed is also padded to the new greeting. The others came and went with the shunning |
 | `TestAMachineThatKeepsStallingGetsNoLeadBack` | Stricter: to a machine that stalls, the others now seem silent. It fails without gauze-1's fix |
 | The cheat's disk in btcd's penalty tests; `.ci/run` | Set-up only. The cheat's old files no longer look like a copy. The same packages run, in two steps |
+| The new tests of the folder's lock, sim-3 and tailer-1 | They replace none. The first two fail without their fixes. The third was only read |
 | `agedDisks`, the test of a link that carries only echoes, package `peer`'s ports, and helpers that were split off | Set-up only. Each waits for its scene, and keeps its assertions |
 
 relics-2's script, `coinless_phone_holds.py`, is wrong after the fix: it takes the payer's timeout for theft, whatever the invoice says. On the real programs settling was `unavailable` and the invoice ended `cancelled`, and the control passed.
