@@ -342,8 +342,10 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [seams-7](seams-7-withdrawal-stops-the-channel.md) | a phone that wakes after a day withdraws its splice-in, and its channel then carries nothing |
 | [seams-8](seams-8-old-disk-cancels-a-mined-splice.md) | a node on an old disk reports a mined splice as cancelled or failed |
 | [sieve-1](sieve-1-a-sound-link-is-shunned.md) | after a machine has frozen a few times, its sound links are shunned |
+| [sieve-2](sieve-2-a-drained-opener-keeps-a-phone-from-settling.md) | a phone with no coin cannot settle a held payment, though its hub is honest and connected |
 | [sieve-3](sieve-3-core-lightning-without-splices.md) | bridges-1 remains with a Core Lightning that does not splice |
 | [sieve-4](sieve-4-a-short-stall-is-missed.md) | pulses-3 remains for stalls of 1.1 s |
+| [sieve-5](sieve-5-no-settling-while-a-close-is-unmined.md) | a phone with a coin cannot settle a held payment while its force-close is unmined |
 | [sim-1](sim-1-an-uncollected-payment-is-booked-as-a-fee.md) | a payment that a close never brings in is booked as a fee, or as a gain |
 | [sim-2](sim-2-a-first-payment-fails-for-good-when-its-channel-closes.md) | a first payment fails for good when the channel that it waits on closes |
 | [sim-3](sim-3-a-payment-beside-a-signed-close-is-unknown.md) | a payment that never left is called `unknown`, after a crash in a cooperative close |

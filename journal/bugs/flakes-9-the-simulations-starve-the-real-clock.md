@@ -10,3 +10,5 @@ CI can make such a load itself, since it began six packages that each take every
 **Cost.** About two minutes of CI.
 
 **Not mended.** A host that other programs starve still fails the lab's tests, and under the race detector `TestTwentyFourMachines`, which failed twice at a load of over 500.
+
+`TestASlowMachineSaysSoAndGivesUpItsLeads` also failed once under the race detector, at a load over 200: the slow machine had no lead left to hand over. Its groups were in terms up to 5, so elections probably took them. It passed 5 runs on the idle host, and was not changed.

@@ -1,0 +1,9 @@
+# sieve-5: a phone with a coin cannot settle a held payment while its force-close is unmined
+
+**Found** by the model that tested the fix of relics-2, which caused it. Rank 4. In a market over the commitment's rate, settling is `unavailable` until the close is mined.
+
+**Cause.** `reserveBacking` holds a coin only for an active channel, and the check does not count the child that the close already has.
+
+**Not fixed.** It delays a settle and loses nothing, and the fixes of higher ranks took the time. Counting that child was not tried.
+
+**Test.** `TestOpenBugAPhoneWithACoinCannotSettleWhileItsCloseIsUnmined`.
