@@ -25,7 +25,7 @@ linters:
     depguard:
       rules:
         node:
-          files: ["!$test", "!**/internal/lab/**", "!**/cmd/splicelab/**", "!**/internal/cli/clitest/**"]
+          files: ["!$test", "!**/internal/lab/**", "!**/cmd/splicelab/**", "!**/internal/app/cli/clitest/**"]
           deny:
             - pkg: harborlane.example/spliced/internal/lab
               desc: the node never imports the lab
@@ -36,12 +36,12 @@ linters:
               desc: a channel raises events, and shares types through htlc, letters and splice
             - pkg: harborlane.example/spliced/internal/settlement
               desc: a channel raises events, and shares types through htlc, letters and splice
-            - pkg: harborlane.example/spliced/internal/mail
+            - pkg: harborlane.example/spliced/internal/groups/mail
               desc: a channel raises events, and shares types through htlc, letters and splice
         shard:
-          files: ["**/internal/shard/*.go"]
+          files: ["**/internal/groups/shard/*.go"]
           deny:
-            - pkg: harborlane.example/spliced/internal/control
+            - pkg: harborlane.example/spliced/internal/groups/control
               desc: groups know each other only by their letters
             - pkg: harborlane.example/spliced/internal/settlement
               desc: groups know each other only by their letters

@@ -7,8 +7,8 @@ import (
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/machine"
-	"harborlane.example/spliced/internal/replica"
+	"harborlane.example/spliced/internal/app/machine"
+	"harborlane.example/spliced/internal/cluster/replica"
 )
 
 func TestAWaitOutlastsRetryableFailuresUntilThePhoneIsClosed(t *testing.T) {

@@ -9,8 +9,8 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/api"
-	"harborlane.example/spliced/internal/cli/clitest"
+	"harborlane.example/spliced/internal/app/api"
+	"harborlane.example/spliced/internal/app/cli/clitest"
 	"harborlane.example/spliced/phone"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )

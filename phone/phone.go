@@ -13,10 +13,10 @@ import (
 	"log/slog"
 	"sync/atomic"
 
-	"harborlane.example/spliced/internal/api"
-	"harborlane.example/spliced/internal/config"
+	"harborlane.example/spliced/internal/app/api"
+	"harborlane.example/spliced/internal/app/config"
+	"harborlane.example/spliced/internal/app/machine"
 	"harborlane.example/spliced/internal/keys"
-	"harborlane.example/spliced/internal/machine"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 	"harborlane.example/spliced/proto/spliced/v1/splicedv1connect"
 )

@@ -10,10 +10,10 @@ import (
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/api"
-	"harborlane.example/spliced/internal/cli"
-	"harborlane.example/spliced/internal/cli/clitest"
-	"harborlane.example/spliced/internal/config"
+	"harborlane.example/spliced/internal/app/api"
+	"harborlane.example/spliced/internal/app/cli"
+	"harborlane.example/spliced/internal/app/cli/clitest"
+	"harborlane.example/spliced/internal/app/config"
 	"harborlane.example/spliced/phone"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"harborlane.example/spliced/internal/api"
+	"harborlane.example/spliced/internal/app/api"
 	"harborlane.example/spliced/internal/ln"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )

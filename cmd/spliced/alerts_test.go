@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/cli/clitest"
+	"harborlane.example/spliced/internal/app/cli/clitest"
 )
 
 const alertRules = "../../monitoring/alerts.yml"

@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protojson"
 
-	"harborlane.example/spliced/internal/cli/clitest"
+	"harborlane.example/spliced/internal/app/cli/clitest"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 

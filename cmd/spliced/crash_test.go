@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/cli/clitest"
-	"harborlane.example/spliced/internal/config"
+	"harborlane.example/spliced/internal/app/cli/clitest"
+	"harborlane.example/spliced/internal/app/config"
 )
 
 // lastWord returns the file that a reboot takes from a machine.

@@ -18,7 +18,7 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/cli/clitest"
+	"harborlane.example/spliced/internal/app/cli/clitest"
 )
 
 // crowd opens connections to a machine's API, which each send the same bytes and then neither read nor hang up.

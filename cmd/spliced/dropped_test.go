@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/cli/clitest"
+	"harborlane.example/spliced/internal/app/cli/clitest"
 	"harborlane.example/spliced/internal/lab/simchain"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )

@@ -12,11 +12,11 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/app/cli/clitest"
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/cli/clitest"
+	"harborlane.example/spliced/internal/cluster/store"
 	"harborlane.example/spliced/internal/lab/simchain"
-	"harborlane.example/spliced/internal/store"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 

@@ -8,7 +8,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/cli/clitest"
+	"harborlane.example/spliced/internal/app/cli/clitest"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 

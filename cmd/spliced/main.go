@@ -7,7 +7,7 @@ import (
 	"os/signal"
 	"syscall"
 
-	"harborlane.example/spliced/internal/cli"
+	"harborlane.example/spliced/internal/app/cli"
 )
 
 func main() {

@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/cli/clitest"
-	"harborlane.example/spliced/internal/store"
+	"harborlane.example/spliced/internal/app/cli/clitest"
+	"harborlane.example/spliced/internal/cluster/store"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 

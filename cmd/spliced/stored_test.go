@@ -16,8 +16,8 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/app/cli/clitest"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/cli/clitest"
 	"harborlane.example/spliced/internal/lab/simchain"
 )
 

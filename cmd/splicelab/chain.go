@@ -13,7 +13,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/spf13/cobra"
 
-	"harborlane.example/spliced/internal/api"
+	"harborlane.example/spliced/internal/app/api"
 	"harborlane.example/spliced/internal/lab/simchain"
 	"harborlane.example/spliced/internal/ln"
 )

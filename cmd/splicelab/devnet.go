@@ -13,7 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"harborlane.example/spliced/internal/config"
+	"harborlane.example/spliced/internal/app/config"
 	"harborlane.example/spliced/internal/lab/devnet"
 	"harborlane.example/spliced/internal/lab/simchain"
 )

@@ -13,8 +13,8 @@ import (
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/hashes"
 	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/prefetch"
-	"harborlane.example/spliced/internal/slab"
+	"harborlane.example/spliced/internal/sys/prefetch"
+	"harborlane.example/spliced/internal/sys/slab"
 )
 
 const txVersion = 2

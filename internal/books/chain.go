@@ -5,8 +5,8 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
-	"harborlane.example/spliced/internal/feed"
-	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/groups/feed"
+	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )

@@ -8,7 +8,7 @@ import (
 
 	"harborlane.example/spliced/internal/books"
 	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"

@@ -13,8 +13,8 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/bell"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/sys/bell"
 )
 
 // Config says how to reach a bitcoind or btcd.

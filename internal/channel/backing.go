@@ -5,7 +5,7 @@ import (
 
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/channel/commitments"
-	"harborlane.example/spliced/internal/letters"
+	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/wallet"

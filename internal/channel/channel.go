@@ -11,7 +11,7 @@ import (
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/channel/quiesce"
 	"harborlane.example/spliced/internal/curve"
-	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"

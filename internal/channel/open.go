@@ -12,7 +12,7 @@ import (
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/curve"
-	"harborlane.example/spliced/internal/letters"
+	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"

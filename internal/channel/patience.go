@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/channel/commitments"
-	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 )

@@ -1,6 +1,6 @@
 package channel
 
-import "harborlane.example/spliced/internal/prefetch"
+import "harborlane.example/spliced/internal/sys/prefetch"
 
 // PrefetchParts starts to load what the Channel points to, and a payment will use.
 func (c *Channel) PrefetchParts() {

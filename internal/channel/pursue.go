@@ -5,7 +5,7 @@ import (
 	"strings"
 	"time"
 
-	"harborlane.example/spliced/internal/letters"
+	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/splice"

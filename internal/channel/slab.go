@@ -4,7 +4,7 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 
 	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/slab"
+	"harborlane.example/spliced/internal/sys/slab"
 )
 
 // slabs are for the messages and events of every payment.

@@ -7,7 +7,7 @@ import (
 
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/letters"
+	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/splice"
 	"harborlane.example/spliced/internal/wallet"

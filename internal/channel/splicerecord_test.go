@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/letters"
+	"harborlane.example/spliced/internal/groups/letters"
 )
 
 // phases puts a splice in the words of testdata/format4-splices.txt.

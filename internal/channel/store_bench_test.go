@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/cluster/store"
 	"harborlane.example/spliced/internal/lab/rig"
-	"harborlane.example/spliced/internal/store"
 )
 
 // BenchmarkLoad times what a new leader does first, on records that are in memory as after a failover,

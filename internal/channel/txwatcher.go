@@ -9,7 +9,7 @@ import (
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/groups/group"
 )
 
 // TxWatcher keeps a shard's unconfirmed splice transactions and follows them through blocks. A

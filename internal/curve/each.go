@@ -6,7 +6,7 @@ import (
 	"runtime/debug"
 	"sync"
 
-	"harborlane.example/spliced/internal/prefetch"
+	"harborlane.example/spliced/internal/sys/prefetch"
 )
 
 const (

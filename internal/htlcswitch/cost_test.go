@@ -7,12 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/curve"
-	"harborlane.example/spliced/internal/feed"
-	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/groups/feed"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/mail"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/mail"
 	"harborlane.example/spliced/internal/onion"
 	"harborlane.example/spliced/internal/op"
 )

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"harborlane.example/spliced/internal/group/grouptest"
+	"harborlane.example/spliced/internal/groups/group/grouptest"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onion"

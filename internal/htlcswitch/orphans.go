@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/feed"
-	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/groups/feed"
+	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/op"
 )

@@ -6,7 +6,7 @@ import (
 
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/curve"
-	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onion"

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/feed"
+	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )

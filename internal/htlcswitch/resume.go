@@ -2,9 +2,9 @@ package htlcswitch
 
 import (
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/mail"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/mail"
 	"harborlane.example/spliced/internal/onion"
 	"harborlane.example/spliced/internal/op"
 )

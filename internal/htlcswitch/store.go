@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/ln"
 )
 

@@ -13,15 +13,15 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 
 	"harborlane.example/spliced/internal/curve"
-	"harborlane.example/spliced/internal/feed"
-	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/groups/feed"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/mail"
+	"harborlane.example/spliced/internal/groups/refusal"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/mail"
 	"harborlane.example/spliced/internal/meter"
 	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/refusal"
 )
 
 // Limits on expiries, in blocks.

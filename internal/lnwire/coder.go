@@ -10,7 +10,7 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 
 	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/slab"
+	"harborlane.example/spliced/internal/sys/slab"
 )
 
 var (

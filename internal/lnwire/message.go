@@ -14,7 +14,7 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 
 	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/slab"
+	"harborlane.example/spliced/internal/sys/slab"
 )
 
 // MaxSize is the most bytes that the transport carries in one message, its type included.

@@ -5,7 +5,7 @@ import (
 
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/prefetch"
+	"harborlane.example/spliced/internal/sys/prefetch"
 )
 
 // The lengths of the onion in UpdateAddHTLC and in UpdateAddShort.

@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/groups/shard"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/shard"
 )
 
 // hearing is how long a peer has to speak after a gap in our running.

@@ -10,9 +10,9 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 
 	"harborlane.example/spliced/internal/curve"
-	"harborlane.example/spliced/internal/descriptors"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/sys/descriptors"
 )
 
 // Config describes one machine's part of a node.

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"harborlane.example/spliced/internal/bell"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/sys/bell"
 )
 
 const (

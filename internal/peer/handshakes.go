@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"harborlane.example/spliced/internal/bell"
+	"harborlane.example/spliced/internal/sys/bell"
 )
 
 const (

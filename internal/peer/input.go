@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/prefetch"
+	"harborlane.example/spliced/internal/sys/prefetch"
 )
 
 const (

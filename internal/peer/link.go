@@ -9,7 +9,7 @@ import (
 
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/socket"
+	"harborlane.example/spliced/internal/sys/socket"
 )
 
 // Link is one connection to a peer, after both sides' init. Links can be compared with ==.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/socket"
+	"harborlane.example/spliced/internal/sys/socket"
 )
 
 var (

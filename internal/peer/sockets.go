@@ -5,7 +5,7 @@ import (
 	"errors"
 	"net"
 
-	"harborlane.example/spliced/internal/socket"
+	"harborlane.example/spliced/internal/sys/socket"
 )
 
 var errFull = errors.New("this machine has too many connections")

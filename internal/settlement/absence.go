@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"time"
 
-	"harborlane.example/spliced/internal/group"
-	"harborlane.example/spliced/internal/letters"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/splice"
 )
 

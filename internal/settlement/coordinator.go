@@ -8,10 +8,10 @@ import (
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/feed"
-	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/groups/feed"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/keys"
-	"harborlane.example/spliced/internal/letters"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/splice"

@@ -3,7 +3,7 @@ package settlement
 import (
 	"slices"
 
-	"harborlane.example/spliced/internal/letters"
+	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/ln"
 )
 

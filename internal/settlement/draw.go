@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"harborlane.example/spliced/internal/group"
-	"harborlane.example/spliced/internal/letters"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/splice"

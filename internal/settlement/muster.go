@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/group"
-	"harborlane.example/spliced/internal/letters"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )

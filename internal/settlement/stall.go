@@ -3,8 +3,8 @@ package settlement
 import (
 	"time"
 
-	"harborlane.example/spliced/internal/group"
-	"harborlane.example/spliced/internal/letters"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/splice"
 )
 

@@ -12,7 +12,7 @@ import (
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/feed"
+	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )

@@ -10,7 +10,7 @@ import (
 
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/feed"
+	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )

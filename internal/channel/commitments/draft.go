@@ -8,7 +8,7 @@ import (
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/prefetch"
+	"harborlane.example/spliced/internal/sys/prefetch"
 )
 
 // draft is the working memory for one commitment. Other channels run while curve work is waited for, so

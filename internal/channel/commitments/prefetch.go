@@ -3,7 +3,7 @@ package commitments
 import (
 	"unsafe"
 
-	"harborlane.example/spliced/internal/prefetch"
+	"harborlane.example/spliced/internal/sys/prefetch"
 )
 
 // PrefetchParts starts to load what the State points to.

@@ -9,7 +9,7 @@ import (
 
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/curve"
-	"harborlane.example/spliced/internal/prefetch"
+	"harborlane.example/spliced/internal/sys/prefetch"
 )
 
 // Signatures are one side's for the other's commitment on the funding that a transaction makes.

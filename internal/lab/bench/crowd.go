@@ -10,12 +10,12 @@ import (
 	"slices"
 	"time"
 
+	"harborlane.example/spliced/internal/app/node"
 	"harborlane.example/spliced/internal/lab/audit"
 	"harborlane.example/spliced/internal/lab/peers"
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/node"
 )
 
 const (

@@ -9,12 +9,12 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"harborlane.example/spliced/internal/bell"
 	"harborlane.example/spliced/internal/lab/peers"
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/lab/workload"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/sys/bell"
 )
 
 // playFaults plays the peers' part in the workload's faults.

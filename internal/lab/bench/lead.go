@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"time"
 
-	"harborlane.example/spliced/internal/config"
+	"harborlane.example/spliced/internal/app/config"
 	"harborlane.example/spliced/internal/lab/audit"
 	"harborlane.example/spliced/internal/lab/miner"
 	"harborlane.example/spliced/internal/lab/peers"

@@ -11,7 +11,6 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/gctuner"
 	"harborlane.example/spliced/internal/lab/miner"
 	"harborlane.example/spliced/internal/lab/peers"
 	"harborlane.example/spliced/internal/lab/proc"
@@ -19,6 +18,7 @@ import (
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onion"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/sys/gctuner"
 )
 
 const (

@@ -10,15 +10,15 @@ import (
 	"sync"
 	"time"
 
-	"harborlane.example/spliced/internal/bell"
-	"harborlane.example/spliced/internal/config"
+	"harborlane.example/spliced/internal/app/config"
 	"harborlane.example/spliced/internal/curve"
-	"harborlane.example/spliced/internal/gctuner"
 	"harborlane.example/spliced/internal/lab/audit"
 	"harborlane.example/spliced/internal/lab/hub"
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/lab/workload"
+	"harborlane.example/spliced/internal/sys/bell"
+	"harborlane.example/spliced/internal/sys/gctuner"
 )
 
 // machine is a hub host: one part of the hub, across the lives of its process.

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"harborlane.example/spliced/internal/gctuner"
 	"harborlane.example/spliced/internal/lab/disk"
 	"harborlane.example/spliced/internal/lab/hub"
 	"harborlane.example/spliced/internal/lab/proc"
@@ -14,6 +13,7 @@ import (
 	"harborlane.example/spliced/internal/lab/workload"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/sys/gctuner"
 )
 
 const (

@@ -10,10 +10,10 @@ import (
 	"slices"
 	"strconv"
 
-	"harborlane.example/spliced/internal/config"
-	"harborlane.example/spliced/internal/descriptors"
+	"harborlane.example/spliced/internal/app/config"
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/workload"
+	"harborlane.example/spliced/internal/sys/descriptors"
 )
 
 // Role is a host's part in a run.

@@ -22,7 +22,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"harborlane.example/spliced/internal/wal"
+	"harborlane.example/spliced/internal/cluster/wal"
 )
 
 // inode is a file, or a directory if it has no pin.

@@ -11,7 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/wal"
+	"harborlane.example/spliced/internal/cluster/wal"
 )
 
 type bed struct {

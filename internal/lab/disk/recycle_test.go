@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/wal"
+	"harborlane.example/spliced/internal/cluster/wal"
 )
 
 func (b bed) replayed(image Image) (records []string) {

@@ -6,7 +6,7 @@ import (
 	"io"
 	"net/http"
 
-	"harborlane.example/spliced/internal/api"
+	"harborlane.example/spliced/internal/app/api"
 )
 
 // Access is the way to a machine's API, from its own host.

@@ -12,10 +12,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"harborlane.example/spliced/internal/app/daemon"
 	"harborlane.example/spliced/internal/books"
-	"harborlane.example/spliced/internal/daemon"
-	"harborlane.example/spliced/internal/gctuner"
-	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/cluster/replica"
+	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/lab/disk"
 	"harborlane.example/spliced/internal/lab/miner"
 	"harborlane.example/spliced/internal/lab/proc"
@@ -23,7 +23,7 @@ import (
 	"harborlane.example/spliced/internal/lab/wan"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/replica"
+	"harborlane.example/spliced/internal/sys/gctuner"
 )
 
 // Role names the process.

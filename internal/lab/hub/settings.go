@@ -3,7 +3,7 @@ package hub
 import (
 	"encoding/hex"
 
-	"harborlane.example/spliced/internal/config"
+	"harborlane.example/spliced/internal/app/config"
 	"harborlane.example/spliced/internal/lab/miner"
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/record"

@@ -17,8 +17,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/app/cli/clitest"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/cli/clitest"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/invoice"
 	pb "harborlane.example/spliced/proto/spliced/v1"

@@ -19,8 +19,8 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
-	"harborlane.example/spliced/internal/api"
-	"harborlane.example/spliced/internal/cli/clitest"
+	"harborlane.example/spliced/internal/app/api"
+	"harborlane.example/spliced/internal/app/cli/clitest"
 	"harborlane.example/spliced/internal/lab/proc"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )

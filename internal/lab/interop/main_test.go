@@ -11,9 +11,9 @@ import (
 	"strings"
 	"testing"
 
+	"harborlane.example/spliced/internal/app/cli"
+	"harborlane.example/spliced/internal/app/cli/clitest"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/cli"
-	"harborlane.example/spliced/internal/cli/clitest"
 )
 
 // cliName is the name under which the test binary stands in for bitcoin-cli.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/cli/clitest"
+	"harborlane.example/spliced/internal/app/cli/clitest"
 	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lnwire"
 	pb "harborlane.example/spliced/proto/spliced/v1"

@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/cli/clitest"
-	"harborlane.example/spliced/internal/config"
+	"harborlane.example/spliced/internal/app/cli/clitest"
+	"harborlane.example/spliced/internal/app/config"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/noise"

@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"harborlane.example/spliced/internal/api"
+	"harborlane.example/spliced/internal/app/api"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/lab/hub"
 	"harborlane.example/spliced/internal/op"

@@ -7,11 +7,11 @@ import (
 	"net"
 	"sync/atomic"
 
+	"harborlane.example/spliced/internal/app/node"
 	"harborlane.example/spliced/internal/books"
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/lab/wan"
 	"harborlane.example/spliced/internal/lab/workload"
-	"harborlane.example/spliced/internal/node"
 	"harborlane.example/spliced/internal/op"
 )
 

@@ -9,13 +9,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"harborlane.example/spliced/internal/bell"
+	"harborlane.example/spliced/internal/app/node"
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/lab/wan"
 	"harborlane.example/spliced/internal/lab/workload"
 	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/node"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/sys/bell"
 )
 
 const (

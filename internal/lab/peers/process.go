@@ -18,17 +18,17 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
-	"harborlane.example/spliced/internal/config"
+	"harborlane.example/spliced/internal/app/config"
+	"harborlane.example/spliced/internal/app/machine"
+	"harborlane.example/spliced/internal/app/node"
+	"harborlane.example/spliced/internal/cluster/replica"
 	"harborlane.example/spliced/internal/lab/miner"
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/lab/simchain"
 	"harborlane.example/spliced/internal/lab/workload"
 	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/machine"
-	"harborlane.example/spliced/internal/node"
 	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/replica"
 )
 
 // Role names the process.

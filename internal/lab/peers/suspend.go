@@ -6,10 +6,10 @@ import (
 	"sync"
 	"time"
 
+	"harborlane.example/spliced/internal/app/node"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/lab/wan"
-	"harborlane.example/spliced/internal/node"
 )
 
 // freezer stops one node among the many of a process, as its operating system would stop a phone's app.

@@ -12,8 +12,8 @@ import (
 	"strconv"
 	"sync"
 
-	"harborlane.example/spliced/internal/gctuner"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/sys/gctuner"
 )
 
 // Method names a call that takes A and answers R, both of which travel as gob.

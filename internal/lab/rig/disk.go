@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/group/grouptest"
+	"harborlane.example/spliced/internal/groups/group/grouptest"
 )
 
 // Disk is a copy of all that a node has stored.

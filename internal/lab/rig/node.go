@@ -14,16 +14,16 @@ import (
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/control"
-	"harborlane.example/spliced/internal/group"
-	"harborlane.example/spliced/internal/group/grouptest"
+	"harborlane.example/spliced/internal/groups/control"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/group/grouptest"
+	"harborlane.example/spliced/internal/groups/shard"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/lsps"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/settlement"
-	"harborlane.example/spliced/internal/shard"
 )
 
 // Policy is what every node charges to forward.

@@ -1,7 +1,7 @@
 package sim
 
 import (
-	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/op"
 )
 

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/groups/group"
 )
 
 // Once blocks pass by the hundred, a fault can rightly cost a channel or a payment. This file notes

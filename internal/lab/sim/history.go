@@ -4,10 +4,10 @@ import (
 	"slices"
 
 	lnchannel "harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/cluster/replica/core"
+	"harborlane.example/spliced/internal/cluster/store"
+	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/replica/core"
-	"harborlane.example/spliced/internal/store"
 )
 
 // position names an entry of a group's log.

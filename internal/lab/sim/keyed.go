@@ -3,8 +3,8 @@ package sim
 import (
 	"time"
 
+	"harborlane.example/spliced/internal/groups/refusal"
 	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/refusal"
 )
 
 // steadyClock is a monotonic one, which does not jump as the machines' own do.

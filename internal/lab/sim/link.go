@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"harborlane.example/spliced/internal/cluster/replica/core"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/peer"
-	"harborlane.example/spliced/internal/replica/core"
 )
 
 // conn is a connection between a peer and one of the hub's machines.

@@ -8,10 +8,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/cluster/replica/core"
+	"harborlane.example/spliced/internal/cluster/store"
+	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/replica/core"
-	"harborlane.example/spliced/internal/store"
 )
 
 // disk is what outlasts a crash: the flushed log, and the checkpoints in the real store.

@@ -11,14 +11,14 @@ import (
 	"github.com/btcsuite/btcd/chaincfg/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"harborlane.example/spliced/internal/control"
-	"harborlane.example/spliced/internal/group"
+	"harborlane.example/spliced/internal/cluster/replica/core"
+	"harborlane.example/spliced/internal/groups/control"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/refusal"
+	"harborlane.example/spliced/internal/groups/shard"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/refusal"
-	"harborlane.example/spliced/internal/replica/core"
-	"harborlane.example/spliced/internal/shard"
 	"harborlane.example/spliced/internal/wallet"
 )
 

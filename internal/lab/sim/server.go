@@ -9,8 +9,8 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/cluster/replica/core"
 	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/replica/core"
 )
 
 // ailment is what is wrong with a chain server.

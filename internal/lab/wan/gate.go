@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"harborlane.example/spliced/internal/socket"
+	"harborlane.example/spliced/internal/sys/socket"
 )
 
 var longAgo = time.Unix(1, 0)

@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"harborlane.example/spliced/internal/socket"
+	"harborlane.example/spliced/internal/sys/socket"
 )
 
 // window is how many bytes may be on their way in one direction before the sender has to wait.

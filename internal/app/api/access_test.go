@@ -1,0 +1,68 @@
+package api
+
+import (
+	"net/http"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/app/config"
+	"harborlane.example/spliced/internal/op"
+)
+
+func TestScopedTokensMoveNoMoney(t *testing.T) {
+	url, _ := serve(t)
+	invoices := []string{"CreateInvoice", "SettleInvoice", "CancelInvoice"}
+	both := []string{"GetInfo", "GetInvoice", "DecodeInvoice"}
+	reading := []string{"GetBalance", "GetCluster", "GetWallet", "GetPayment", "ListChannels", "ListPeers", "ListSplices", "ListSettlements", "ListSpliceRequests", "QuotePayment"}
+	admin := []string{
+		"Withdraw", "OpenChannels", "CloseChannel", "PayInvoice", "Keysend", "SpliceIn", "SpliceOut", "CancelSplice", "BumpSplice",
+		"RunSettlement", "BumpSettlement", "AddMachine", "DrainMachine", "OverrideRestart", "ConnectPeer", "DisconnectPeer", "NewAddress",
+		"BuyInbound", "SetForeground", "PruneHistory",
+	}
+	all := slices.Concat(invoices, both, reading, admin)
+	for scope, allowed := range map[config.Scope][]string{
+		config.Admin: all, config.InvoiceOnly: slices.Concat(invoices, both), config.ReadOnly: slices.Concat(both, reading),
+		config.Channels: slices.Concat(both, reading, []string{"ConnectPeer", "OpenChannels"}),
+	} {
+		for _, method := range all {
+			status, header, _ := post(t, url, "Bearer "+scope.Token(token), method, "{}")
+			require.NotEqual(t, http.StatusUnauthorized, status)
+			refused := status == http.StatusForbidden && header.Get("Spliced-Code") == "forbidden"
+			require.Equal(t, !slices.Contains(allowed, method), refused, "%s calls %s", scope, method)
+		}
+		status, _, _ := post(t, url, "Bearer "+scope.Token(token+"-old"), "GetInfo", "{}")
+		require.Equal(t, http.StatusUnauthorized, status, "a new admin token revokes the %s one", scope)
+	}
+}
+
+func TestTheInvoiceTokenBuysNoChannel(t *testing.T) {
+	url, _ := serve(t)
+	status, _, _ := post(t, url, "Bearer "+config.InvoiceOnly.Token(token), "CreateInvoice", `{"amount_msat": 1, "buy_channel": {"trust_unconfirmed": true}}`)
+	require.Equal(t, http.StatusForbidden, status)
+}
+
+func TestTheChannelsTokenGivesNothingAway(t *testing.T) {
+	url, _ := serve(t)
+	for _, request := range []string{`{"channels": [{"push_msat": 1}]}`, `{"fee_rate_sat_per_vbyte": 9000}`} {
+		status, _, _ := post(t, url, "Bearer "+config.Channels.Token(token), "OpenChannels", request)
+		require.Equal(t, http.StatusForbidden, status, request)
+	}
+}
+
+func TestEachTokenHasItsOwnRate(t *testing.T) {
+	a := newAccess(token)
+	call := func(scope config.Scope) *op.Error {
+		return a.admit(http.Header{"Authorization": {"Bearer " + scope.Token(token)}}, "GetInfo")
+	}
+	for _, g := range a {
+		g.pace.SetLimit(1e-6) // Nothing refills, however slow the test.
+	}
+	for range ScopedRate {
+		require.Nil(t, call(config.ReadOnly))
+	}
+	require.Equal(t, op.Busy, call(config.ReadOnly).Code)
+	require.Nil(t, call(config.InvoiceOnly))
+	require.Nil(t, call(config.Admin))
+}

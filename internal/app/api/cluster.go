@@ -1,0 +1,84 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"harborlane.example/spliced/internal/app/config"
+	"harborlane.example/spliced/internal/app/node"
+	"harborlane.example/spliced/internal/cluster/replica"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/op"
+	pb "harborlane.example/spliced/proto/spliced/v1"
+)
+
+func (s *service) GetCluster(context.Context, *pb.GetClusterRequest) (*pb.GetClusterResponse, error) {
+	c := s.node.Cluster()
+	return &pb.GetClusterResponse{
+		Machine: int32(c.Self), Machines: each(c.Machines, machineView), Groups: each(c.Groups, groupView), Unsettled: c.Unsettled,
+	}, nil
+}
+
+func (s *service) AddMachine(ctx context.Context, r *pb.AddMachineRequest) (*pb.AddMachineResponse, error) {
+	m := config.Machine{Mesh: strings.TrimSpace(r.MeshAddress), Peer: strings.TrimSpace(r.Address)}
+	if err := m.Check("mesh_address", "address"); err != nil {
+		return nil, err
+	}
+	number, err := s.node.AddMachine(ctx, m.Mesh, m.Peer)
+	if err != nil {
+		return nil, err
+	}
+	c := s.node.Cluster()
+	return &pb.AddMachineResponse{Machine: int32(number), Founders: int32(c.Founders), Machines: each(c.Machines, machineView)}, nil
+}
+
+func (s *service) DrainMachine(ctx context.Context, r *pb.DrainMachineRequest) (*pb.DrainMachineResponse, error) {
+	if r.Machine == nil {
+		return nil, op.BadField("machine", "is required")
+	}
+	if err := s.node.DrainMachine(ctx, int(*r.Machine)); err != nil {
+		return nil, err
+	}
+	return &pb.DrainMachineResponse{Machine: machineView(&s.node.Cluster().Machines[*r.Machine])}, nil
+}
+
+func (s *service) OverrideRestart(_ context.Context, r *pb.OverrideRestartRequest) (*pb.OverrideRestartResponse, error) {
+	if !r.ThisDiskIsCurrent {
+		return nil, op.BadField("this_disk_is_current", "must be set: going on from an old disk forfeits channels")
+	}
+	return &pb.OverrideRestartResponse{Groups: int32(s.node.OverrideRestart())}, nil
+}
+
+func machineView(m *node.Machine) *pb.Machine {
+	return &pb.Machine{
+		Index: int32(m.Number), Address: m.Peer, MeshAddress: m.Mesh, Reachable: m.Reachable, Drained: m.Drained,
+		Holds: int32(m.Holds), Leads: int32(m.Leads), Unfit: text(m.Unfit),
+		Slow: text(string(m.Speed.Slow)), HandicapPercent: int32(m.Speed.Handicap), HandicapReason: text(m.Speed.Why),
+	}
+}
+
+func groupView(g *replica.GroupStatus) *pb.Group {
+	view := &pb.Group{
+		Name: "control", Role: fmt.Sprint(g.Role), Term: g.Term, AppliedIndex: g.Applied, Waiting: text(g.Reason),
+		Machines: machineNumbers(slices.Compact(g.Membership.Members())), Behind: machineNumbers(g.Behind),
+	}
+	if g.ID.Index != group.Control {
+		view.Name = fmt.Sprintf("shard %d", g.ID.Index-group.Shard(0))
+	}
+	if machine := g.Membership.Sidelined(); machine >= 0 {
+		view.Sidelined = new(int32(machine))
+	}
+	if g.Leader >= 0 {
+		view.Leader = new(int32(g.Leader))
+	}
+	return view
+}
+
+func machineNumbers(machines []int) (numbers []int32) {
+	for _, machine := range machines {
+		numbers = append(numbers, int32(machine))
+	}
+	return numbers
+}

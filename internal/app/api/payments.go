@@ -1,0 +1,160 @@
+package api
+
+import (
+	"context"
+	"encoding/hex"
+	"time"
+
+	"harborlane.example/spliced/internal/app/config"
+	"harborlane.example/spliced/internal/app/node"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+	pb "harborlane.example/spliced/proto/spliced/v1"
+)
+
+func (s *service) CreateInvoice(ctx context.Context, r *pb.CreateInvoiceRequest) (*pb.CreateInvoiceResponse, error) {
+	p := s.parser()
+	request := &node.NewInvoice{
+		Amount: ln.Msat(r.AmountMsat), Description: r.Description, Expiry: time.Duration(r.ExpirySeconds) * time.Second,
+		Key: r.IdempotencyKey, ExternalID: r.ExternalId,
+	}
+	if r.PaymentHash != "" {
+		request.Hold = new(p.hash(r.PaymentHash))
+	}
+	if b := r.BuyChannel; b != nil {
+		// A peer that is trusted can make any invoice look paid.
+		if scope := visitOf(ctx).grant.scope; scope != config.Admin {
+			return nil, op.Errorf(Forbidden, "the %s token may not buy a channel", scope)
+		}
+		request.Buy = &node.Purchase{Peer: p.hub(b.NodeId), Token: b.Token, FeeLimit: ln.Msat(b.OpeningFeeLimitMsat), TrustUnconfirmed: b.TrustUnconfirmed}
+	}
+	return ask(ctx, p, s.node.CreateInvoice, request, func(i *op.Invoice) *pb.CreateInvoiceResponse {
+		return &pb.CreateInvoiceResponse{Invoice: invoiceView(i), Warning: i.Warning}
+	})
+}
+
+func (s *service) QuoteChannel(ctx context.Context, r *pb.QuoteChannelRequest) (*pb.QuoteChannelResponse, error) {
+	p := s.parser()
+	request := &op.OrderChannel{Peer: p.hub(r.NodeId), Token: r.Token, Amount: ln.Msat(r.AmountMsat)}
+	return ask(ctx, p, s.node.OrderChannel, request, func(o *op.ChannelOrder) *pb.QuoteChannelResponse {
+		return &pb.QuoteChannelResponse{NodeId: o.Peer.String(), OpeningFeeMsat: int64(o.Fee)}
+	})
+}
+
+func (s *service) SettleInvoice(ctx context.Context, r *pb.SettleInvoiceRequest) (*pb.SettleInvoiceResponse, error) {
+	p := s.parser()
+	request := &op.SettleInvoice{}
+	p.hex("preimage", r.Preimage, request.Preimage[:])
+	invoice, err := ask(ctx, p, s.node.SettleInvoice, request, invoiceView)
+	return &pb.SettleInvoiceResponse{Invoice: invoice}, err
+}
+
+func (s *service) CancelInvoice(ctx context.Context, r *pb.CancelInvoiceRequest) (*pb.CancelInvoiceResponse, error) {
+	p := s.parser()
+	invoice, err := ask(ctx, p, s.node.CancelInvoice, &op.CancelInvoice{Hash: p.hash(r.PaymentHash)}, invoiceView)
+	return &pb.CancelInvoiceResponse{Invoice: invoice}, err
+}
+
+func (s *service) GetInvoice(ctx context.Context, r *pb.GetInvoiceRequest) (*pb.GetInvoiceResponse, error) {
+	p := s.parser()
+	request := &op.GetInvoice{Key: r.IdempotencyKey}
+	if r.IdempotencyKey == "" {
+		request.Hash = p.hash(r.PaymentHash)
+	} else if r.PaymentHash != "" {
+		p.fail("idempotency_key", "cannot be given together with payment_hash")
+	}
+	invoice, err := ask(ctx, p, s.node.GetInvoice, request, invoiceView)
+	return &pb.GetInvoiceResponse{Invoice: invoice}, err
+}
+
+func (*service) DecodeInvoice(_ context.Context, r *pb.DecodeInvoiceRequest) (*pb.DecodeInvoiceResponse, error) {
+	inv, err := node.DecodeInvoice(r.Invoice)
+	if err != nil {
+		return nil, err
+	}
+	view := &pb.DecodeInvoiceResponse{
+		NodeId: inv.Payee.String(), PaymentHash: inv.Hash.String(), AmountMsat: int64(inv.Amount), Description: text(inv.Description),
+		CreatedAt: timestamp(inv.Created), ExpiresAt: timestamp(inv.Expires()), Network: inv.Network, FinalExpiryDeltaBlocks: inv.FinalDelta,
+		RouteHints: each(inv.Hints, func(hops *[]ln.Hop) *pb.RouteHint { return &pb.RouteHint{Hops: each(*hops, hintView)} }),
+	}
+	if inv.DescriptionHash != nil {
+		view.DescriptionHash = hex.EncodeToString(inv.DescriptionHash[:])
+	}
+	return view, nil
+}
+
+func (s *service) QuotePayment(ctx context.Context, r *pb.QuotePaymentRequest) (*pb.QuotePaymentResponse, error) {
+	p := s.parser()
+	request := &node.PayInvoice{Invoice: r.Invoice, Amount: ln.Msat(r.AmountMsat), Channel: p.optionalChannel(ctx, r.Channel)}
+	return ask(ctx, p, s.node.QuotePayment, request, func(q *node.PaymentQuote) *pb.QuotePaymentResponse {
+		return &pb.QuotePaymentResponse{AmountMsat: int64(q.Amount), FeeMsat: int64(q.Fee)}
+	})
+}
+
+func (s *service) PruneHistory(ctx context.Context, r *pb.PruneHistoryRequest) (*pb.PruneHistoryResponse, error) {
+	p := s.parser()
+	return ask(ctx, p, s.node.PruneHistory, new(p.time("before", r.Before)), func(c *node.PruneCounts) *pb.PruneHistoryResponse {
+		return &pb.PruneHistoryResponse{Payments: c.Payments, Invoices: c.Invoices, Events: c.Events}
+	})
+}
+
+func (s *service) PayInvoice(ctx context.Context, r *pb.PayInvoiceRequest) (*pb.PayInvoiceResponse, error) {
+	p := s.parser()
+	payment, err := ask(ctx, p, mustSucceed(s.node.PayInvoice), &node.PayInvoice{
+		Key: r.IdempotencyKey, Invoice: r.Invoice, Amount: ln.Msat(r.AmountMsat),
+		FeeLimit: ln.Msat(r.GetFeeLimitMsat()), NoFee: isZero(r.FeeLimitMsat), Channel: p.optionalChannel(ctx, r.Channel),
+	}, paymentView)
+	return &pb.PayInvoiceResponse{Payment: payment}, err
+}
+
+func (s *service) Keysend(ctx context.Context, r *pb.KeysendRequest) (*pb.KeysendResponse, error) {
+	p := s.parser()
+	payment, err := ask(ctx, p, mustSucceed(s.node.Keysend), &node.Keysend{
+		Key: p.key(r.IdempotencyKey), Payee: p.nodeID("node_id", r.NodeId), Amount: ln.Msat(r.AmountMsat), Hints: p.hints(r.Hints),
+		FeeLimit: ln.Msat(r.GetFeeLimitMsat()), NoFee: isZero(r.FeeLimitMsat), Channel: p.optionalChannel(ctx, r.Channel),
+	}, paymentView)
+	return &pb.KeysendResponse{Payment: payment}, err
+}
+
+func isZero(limit *int64) bool { return limit != nil && *limit == 0 }
+
+// mustSucceed turns a failed payment into a failed call, so that a caller who checks only the
+// call's status never takes one for paid.
+func mustSucceed[R any](pay method[R, op.Payment]) method[R, op.Payment] {
+	return func(ctx context.Context, request *R) (*op.Payment, error) {
+		payment, err := pay(ctx, request)
+		switch {
+		case err != nil || payment.Status == op.PaymentSucceeded:
+			return payment, err
+		case payment.Failure != nil:
+			return nil, payment.Failure
+		}
+		return nil, op.Errorf(NoAnswer, "payment %s is %s", payment.Hash, payment.Status)
+	}
+}
+
+func (s *service) GetPayment(ctx context.Context, r *pb.GetPaymentRequest) (*pb.GetPaymentResponse, error) {
+	p := s.parser()
+	request := &op.GetPayment{}
+	switch {
+	case r.IdempotencyKey == "":
+		request.Hash = p.hash(r.PaymentHash)
+	case r.PaymentHash == "":
+		payment, err := ask(ctx, p, s.node.GetKeysend, &op.FindKey{Key: r.IdempotencyKey}, paymentView)
+		return &pb.GetPaymentResponse{Payment: payment}, err
+	default:
+		p.fail("idempotency_key", "cannot be given together with payment_hash")
+	}
+	payment, err := ask(ctx, p, s.node.GetPayment, request, paymentView)
+	return &pb.GetPaymentResponse{Payment: payment}, err
+}
+
+func (s *service) ListInvoices(ctx context.Context, r *pb.ListInvoicesRequest) (*pb.ListInvoicesResponse, error) {
+	invoices, next, err := onePage(ctx, s.parser(), r, s.node.Invoices, invoiceView)
+	return &pb.ListInvoicesResponse{Invoices: invoices, NextPageToken: next}, err
+}
+
+func (s *service) ListPayments(ctx context.Context, r *pb.ListPaymentsRequest) (*pb.ListPaymentsResponse, error) {
+	payments, next, err := onePage(ctx, s.parser(), r, s.node.Payments, paymentView)
+	return &pb.ListPaymentsResponse{Payments: payments, NextPageToken: next}, err
+}

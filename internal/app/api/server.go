@@ -1,0 +1,145 @@
+// Package api serves a node over Connect, gRPC and gRPC-Web, and reaches one that is served.
+//
+// It only translates: text to types on the way in, and back on the way out. Package node holds the
+// rules for what a request may say.
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"harborlane.example/spliced/internal/app/node"
+	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/sys/descriptors"
+	"harborlane.example/spliced/proto/spliced/v1/splicedv1connect"
+)
+
+// Limits on calls.
+const (
+	// MaxRequestBytes is the largest request, after decompression.
+	MaxRequestBytes = 1 << 20
+	// MaxRequestValues is the most fields and list items in a request. Each takes far more memory than bytes.
+	MaxRequestValues = 8192
+	// RequestTimeout is how long a request may take to arrive, and AnswerTimeout its answer to be read.
+	RequestTimeout = 20 * time.Second
+	AnswerTimeout  = 30 * time.Second
+	// DefaultTimeout applies to a call that brings no deadline of its own.
+	DefaultTimeout = time.Minute
+	// MaxPageSize is the most items in one page.
+	MaxPageSize = 1000
+)
+
+// service implements splicedv1connect.NodeServiceHandler.
+type service struct{ node *node.Node }
+
+// NewServer returns a server for n that answers to the admin tokens and those derived from them. Cancelling ctx
+// ends the calls that are waiting, so that Shutdown need not wait for a held payment.
+func NewServer(ctx context.Context, n *node.Node, admins []string, log *slog.Logger, routes ...Route) *http.Server {
+	g := &guard{stop: ctx, log: log}
+	mux, tokens := http.NewServeMux(), newAccess(admins...)
+	for _, route := range routes {
+		mux.Handle(route.Pattern, tokens.protect(route))
+	}
+	mux.Handle(splicedv1connect.NewNodeServiceHandler(&service{n},
+		connect.WithRequestGate(tokens.gate),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(g.intercept), streamGuard{passCalls, g}),
+		connect.WithReadMaxBytes(MaxRequestBytes),
+		connect.WithCompressMinBytes(4096),
+		connect.WithCompression("gzip", func() connect.Decompressor { return &boundedGunzip{} }, quickGzip),
+		connect.WithCodec(binaryCodec{}),
+		connect.WithCodec(jsonCodec{"json"}),
+		connect.WithCodec(jsonCodec{"json; charset=utf-8"}),
+	))
+	// gRPC needs HTTP/2, which the server knows by its preface, since it sees no TLS.
+	protocols := new(http.Protocols)
+	protocols.SetHTTP1(true)
+	protocols.SetUnencryptedHTTP2(true)
+	conns := newConnections(descriptors.Ours().API)
+	return &http.Server{
+		Handler:           &front{tokens: tokens, connections: conns, next: mux},
+		ConnContext:       conns.opened,
+		ConnState:         conns.changed,
+		Protocols:         protocols,
+		ReadHeaderTimeout: 10 * time.Second,
+		ReadTimeout:       RequestTimeout,
+		IdleTimeout:       5 * time.Minute,
+		MaxHeaderBytes:    16 << 10,
+		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelDebug),
+		// A connection holds a frame and a window before any token is seen. By default each is 1 MiB.
+		HTTP2: &http.HTTP2Config{
+			MaxReadFrameSize: 16 << 10, MaxReceiveBufferPerConnection: 64 << 10, MaxReceiveBufferPerStream: 64 << 10,
+			WriteByteTimeout: AnswerTimeout,
+		},
+	}
+}
+
+// guard is what every call passes through.
+type guard struct {
+	stop context.Context
+	log  *slog.Logger
+}
+
+func (g *guard) intercept(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		if err := accept(ctx, request.Any()); err != nil {
+			return nil, err
+		}
+		deadline, ok := ctx.Deadline()
+		if !ok {
+			deadline = time.Now().Add(DefaultTimeout)
+		}
+		ctx, cancel := context.WithDeadline(ctx, deadline)
+		defer cancel()
+		defer context.AfterFunc(g.stop, cancel)()
+
+		if method := path.Base(request.Spec().Procedure); answersAtLength(method) {
+			if err := visitOf(ctx).awaitTurn(ctx, method); err != nil {
+				return nil, wireError(g.explain(request.Spec().Procedure, err))
+			}
+		}
+		response, err := next(ctx, request)
+		if err != nil {
+			return nil, wireError(g.explain(request.Spec().Procedure, err))
+		}
+		return response, nil
+	}
+}
+
+// accept takes a request from its codec.
+func accept(ctx context.Context, decoded any) error {
+	request := decoded.(proto.Message)
+	visitOf(ctx).decoded(proto.Size(request))
+	if fault := cmp.Or(decodingError(request), checkLengths(request.ProtoReflect())); fault != nil {
+		return wireError(fault)
+	}
+	return nil
+}
+
+// answersAtLength reports whether the memory behind a method's answer grows with the node.
+func answersAtLength(method string) bool {
+	return strings.HasPrefix(method, "List") || slices.Contains([]string{"GetBalance", "GetWallet", "GetSettlement", "GetCluster"}, method)
+}
+
+func (g *guard) explain(procedure string, err error) *op.Error {
+	if failure, ok := errors.AsType[*op.Error](err); ok {
+		return failure
+	}
+	switch {
+	case errors.Is(err, context.Canceled):
+		return op.Errorf(NoAnswer, "this machine is stopping; the request may still take effect")
+	case errors.Is(err, context.DeadlineExceeded):
+		return op.Errorf(NoAnswer, "no answer before the deadline; the request may still take effect")
+	}
+	g.log.Error("API call failed", "procedure", procedure, "err", err)
+	return op.Errorf(Internal, "%v", err)
+}

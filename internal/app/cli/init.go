@@ -1,0 +1,208 @@
+package cli
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"net"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"harborlane.example/spliced/internal/app/config"
+	"harborlane.example/spliced/internal/keys"
+	"harborlane.example/spliced/internal/op"
+)
+
+// The first ports of a new node. Machines that share a host take the ones that follow.
+const (
+	firstPeerPort = 9735
+	firstAPIPort  = 9835
+	firstMeshPort = 9935
+)
+
+var hostName = regexp.MustCompile(`^(\*\.)?[\w.-]+$`)
+
+// plan is what init was asked for.
+type plan struct {
+	hub, sell         bool
+	machines          int
+	shards            int
+	api, listen, mesh []string
+	tlsHosts          []string
+	chain             config.Chain
+	passwordFile      string
+	settleEvery       string
+	restore           string
+	restoreHeight     int64
+}
+
+func (a *app) initCommand() *cobra.Command {
+	c := command("init", "Make a new node: its seed, API token, settings and data directory")
+	c.Long = c.Short + ".\n\nWith --machines, the directory gets one folder per machine, to be moved to that machine.\n" +
+		"Address flags then take one address per machine, with commas between them."
+	c.Example = "  spliced init --dir alice --api 127.0.0.1:9801\n  spliced init --dir hub --hub --machines 3"
+	defaults := config.Default(config.Hub)
+	p := plan{chain: defaults.Chain}
+	flags := c.Flags()
+	flags.BoolVar(&p.hub, "hub", false, "make a hub, which coordinates settlements, instead of a phone")
+	flags.IntVar(&p.machines, "machines", 1, "how many machines run the node: 1, or at least 3")
+	flags.IntVar(&p.shards, "shards", 0, fmt.Sprintf("how many shards; fixed for good (default %d for a hub, 1 for a phone)", defaults.Shards))
+	flags.StringSliceVar(&p.api, "api", nil, fmt.Sprintf("the API's `address`; off loopback it gets a self-signed certificate (default 127.0.0.1:%d)", firstAPIPort))
+	flags.StringSliceVar(&p.tlsHosts, "tls-host", nil, "another `host` name or IP address for that certificate")
+	flags.StringSliceVar(&p.listen, "listen", nil, fmt.Sprintf("the `address` for peers (default 127.0.0.1:%d; none for a phone)", firstPeerPort))
+	flags.StringSliceVar(&p.mesh, "mesh", nil, fmt.Sprintf("the `address` for the other machines (default 127.0.0.1:%d)", firstMeshPort))
+	flags.StringVar(&p.chain.URL, "chain-url", p.chain.URL, "the JSON-RPC server of a Bitcoin node")
+	flags.StringVar(&p.chain.User, "chain-user", "", "the user for it")
+	flags.StringVar(&p.passwordFile, "chain-password-file", "", "a `file` that holds that user's password")
+	flags.StringVar(&p.chain.Fees, "chain-fees", p.chain.Fees, "estimatesmartfee, estimatefee, or a fixed rate in sat/vB")
+	flags.StringVar(&p.settleEvery, "settle-every", "", fmt.Sprintf("the `period` of a hub's settlement timer, or never (default %s)", defaults.Settlement.Every))
+	flags.BoolVar(&p.sell, "sell-liquidity", false, "have a hub sell channels and inbound capacity, at the prices in its settings")
+	flags.StringVar(&p.restore, "restore", "", "take the seed from this `file`, to get a lost node's money back; its channels will close")
+	flags.Int64Var(&p.restoreHeight, "restore-height", 0, "a block `height` from before that node's first coin or channel (default 1)")
+	c.RunE = func(*cobra.Command, []string) error { return a.initialize(&p) }
+	return c
+}
+
+func (a *app) initialize(p *plan) error {
+	root, err := a.dir()
+	if err != nil {
+		return err
+	}
+	configs, err := p.configs()
+	if err != nil {
+		return err
+	}
+	if err := root.CheckUnused(); err != nil {
+		return err
+	}
+	secrets := config.NewSecrets()
+	if p.restore != "" {
+		secrets.Seed, err = config.ReadSeed(p.restore)
+		if err != nil {
+			return op.BadField("--restore", "%v", err)
+		}
+	}
+	made := struct {
+		NodeID string       `json:"node_id"`
+		Dirs   []config.Dir `json:"dirs"`
+	}{NodeID: keys.NewRing(secrets.Seed).NodeID().String()}
+	if made.Dirs, err = root.CreateNode(configs, secrets, p.tlsHosts); err != nil {
+		return err
+	}
+	if a.json {
+		a.noteUnwritten(json.NewEncoder(a.stdout).Encode(made))
+		return nil
+	}
+	out := newPage(a.stdout)
+	out.row(fmt.Sprintf("Made %s %s.", configs[0].Role, made.NodeID))
+	out.row(fmt.Sprintf("Keep a copy of %s somewhere safe. To start:", made.Dirs[0].SeedPath()))
+	out.gap()
+	for _, dir := range made.Dirs {
+		out.row("  spliced run --dir " + string(dir))
+	}
+	a.noteUnwritten(out.flush())
+	return nil
+}
+
+// configs returns each machine's settings, all checked before anything is written.
+func (p *plan) configs() ([]*config.Config, error) {
+	base, err := p.base()
+	if err != nil {
+		return nil, err
+	}
+	api, err := p.perMachine("--api", p.api, firstAPIPort)
+	if err != nil {
+		return nil, err
+	}
+	listen, err := p.perMachine("--listen", p.listen, firstPeerPort)
+	if err != nil {
+		return nil, err
+	}
+	mesh, err := p.perMachine("--mesh", p.mesh, firstMeshPort)
+	if err != nil {
+		return nil, err
+	}
+	if p.machines > 1 {
+		for i := range p.machines {
+			base.Cluster.Machines = append(base.Cluster.Machines, config.Machine{Mesh: mesh[i], Peer: listen[i]})
+		}
+	}
+	configs := make([]*config.Config, p.machines)
+	for i := range configs {
+		c := *base
+		c.Cluster.Self, c.API = i, config.Secured(api[i])
+		if p.hub || p.machines > 1 || p.listen != nil {
+			c.Peer.Listen = listen[i]
+		}
+		c.Trim()
+		if err := c.Check(); err != nil {
+			return nil, err
+		}
+		configs[i] = &c
+	}
+	return configs, nil
+}
+
+// base returns the settings that the machines share.
+func (p *plan) base() (*config.Config, error) {
+	switch {
+	case p.machines != 1 && (p.machines < config.MinMachines || p.machines > config.MaxMachines):
+		return nil, op.BadField("--machines", "must be 1, or from %d to %d", config.MinMachines, config.MaxMachines)
+	case p.machines == 1 && p.mesh != nil:
+		return nil, op.BadField("--mesh", "is only for several --machines")
+	case !p.hub && p.settleEvery != "":
+		return nil, op.BadField("--settle-every", "is only for a --hub")
+	case !p.hub && p.sell:
+		return nil, op.BadField("--sell-liquidity", "is only for a --hub")
+	case p.restore == "" && p.restoreHeight != 0:
+		return nil, op.BadField("--restore-height", "is only for --restore")
+	}
+	for i, host := range p.tlsHosts {
+		p.tlsHosts[i] = strings.TrimSpace(host)
+		if net.ParseIP(p.tlsHosts[i]) == nil && !hostName.MatchString(p.tlsHosts[i]) {
+			return nil, op.BadField("--tls-host", "%q must be a host name or an IP address, with no port", host)
+		}
+	}
+	c := config.Default(config.Phone)
+	if p.hub {
+		c = config.Default(config.Hub)
+	}
+	c.Shards, c.Chain = cmp.Or(p.shards, c.Shards), p.chain
+	c.Settlement.Every = cmp.Or(config.Period(p.settleEvery), c.Settlement.Every)
+	c.Liquidity.Sell = p.sell
+	if p.restore != "" {
+		c.Wallet.RestoreHeight = cmp.Or(p.restoreHeight, 1)
+	}
+	// A password given as a flag would show in the process list and the shell's history.
+	if p.passwordFile != "" {
+		password, err := config.ReadWord(p.passwordFile)
+		if err != nil {
+			return nil, op.BadField("--chain-password-file", "%v", err)
+		}
+		if password == "" || strings.ContainsAny(password, "\r\n") {
+			return nil, op.BadField("--chain-password-file", "%s must hold the password, on one line", p.passwordFile)
+		}
+		c.Chain.Password = password
+	}
+	return c, nil
+}
+
+func (p *plan) perMachine(flag string, given []string, firstPort int) ([]string, error) {
+	if given != nil && len(given) != p.machines {
+		return nil, op.BadField(flag, "has %d addresses for %d machines", len(given), p.machines)
+	}
+	addrs := make([]string, p.machines)
+	for i := range addrs {
+		if given != nil {
+			addrs[i] = strings.TrimSpace(given[i])
+		} else {
+			addrs[i] = loopback(firstPort + i)
+		}
+	}
+	return addrs, nil
+}
+
+func loopback(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }

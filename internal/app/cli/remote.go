@@ -1,0 +1,181 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/x509"
+	"fmt"
+	"net"
+	"net/netip"
+	"net/url"
+	"os"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+	"google.golang.org/protobuf/proto"
+
+	"harborlane.example/spliced/internal/app/api"
+	"harborlane.example/spliced/internal/app/config"
+	"harborlane.example/spliced/internal/app/node"
+	"harborlane.example/spliced/internal/op"
+)
+
+// remote makes c a command that calls the node, and prints the answer as JSON or through show.
+func remote[A proto.Message](a *app, c *cobra.Command,
+	call func(ctx context.Context, node api.Client, args []string) (A, error), show func(*page, A),
+) *cobra.Command {
+	c.RunE = func(c *cobra.Command, args []string) error {
+		if err := cmp.Or(a.checkTimeout(), checkText(c, args)); err != nil {
+			return err
+		}
+		client, err := a.client()
+		if err != nil {
+			return err
+		}
+		// A key made here, unlike one made by the node, can be shown if no answer comes.
+		if c.Flags().Lookup("key") != nil && a.key == "" {
+			a.key = node.NewKey()
+		}
+		ctx, cancel := context.WithTimeout(c.Context(), a.timeout)
+		defer cancel()
+		answer, err := call(ctx, client, args)
+		if err != nil {
+			return err
+		}
+		if a.json {
+			err = writeJSON(a.stdout, answer)
+		} else {
+			p := newPage(a.stdout)
+			show(p, answer)
+			err = p.flush()
+		}
+		if wantedForItself(answer) {
+			return err
+		}
+		a.noteUnwritten(err)
+		return nil
+	}
+	return c
+}
+
+// noteUnwritten is for a receipt, whose loss fails no command: a script that took that for a failure would pay again.
+func (a *app) noteUnwritten(err error) {
+	if err != nil {
+		fmt.Fprintf(a.stderr, "spliced: done, but the answer could not be written: %v%s\n", err, a.keyAdvice("To see it"))
+	}
+}
+
+func (a *app) checkTimeout() error {
+	if a.timeout <= 0 {
+		return op.BadField("--timeout", "must be more than zero")
+	}
+	return nil
+}
+
+// wantedForItself reports whether a command is no use without this answer. The others have had their effect by then.
+func wantedForItself(answer proto.Message) bool {
+	name := string(answer.ProtoReflect().Descriptor().Name())
+	return slices.ContainsFunc([]string{"Get", "List", "Quote", "Decode", "NewAddress", "CreateInvoice", "Hint"}, func(prefix string) bool {
+		return strings.HasPrefix(name, prefix)
+	})
+}
+
+func (a *app) keyAdvice(purpose string) string {
+	if a.key == "" {
+		return ""
+	}
+	return fmt.Sprintf(". %s, and never do it twice, repeat the command with --key %q", purpose, a.key)
+}
+
+// checkText refuses what no request can hold. The client's failure to send it would look like a lost answer.
+func checkText(c *cobra.Command, args []string) (err error) {
+	if i := slices.IndexFunc(args, func(arg string) bool { return !utf8.ValidString(arg) }); i >= 0 {
+		return op.Errorf(op.Invalid, "argument %d is not UTF-8", i+1)
+	}
+	c.Flags().Visit(func(f *pflag.Flag) {
+		if f.Name != "dir" && !utf8.ValidString(f.Value.String()) {
+			err = op.BadField("--"+f.Name, "is not UTF-8")
+		}
+	})
+	return err
+}
+
+// keyed gives c an idempotency key.
+func (a *app) keyed(c *cobra.Command) *cobra.Command {
+	c.Flags().StringVar(&a.key, "key", "", "an idempotency key: repeating the command with it never does it twice (default: a new one)")
+	return c
+}
+
+func (a *app) client() (api.Client, error) {
+	dir, err := a.dir()
+	if err != nil {
+		return nil, err
+	}
+	cfg, err := dir.Config()
+	if err != nil {
+		return nil, err
+	}
+	token, err := dir.Token()
+	if err != nil {
+		return nil, err
+	}
+	target, err := apiURL(a.url, cfg.API)
+	if err != nil {
+		return nil, err
+	}
+	var roots *x509.CertPool
+	if cfg.API.TLSCert != "" {
+		if roots, err = trusting(dir.Path(cfg.API.TLSCert)); err != nil {
+			return nil, err
+		}
+	}
+	return api.NewClient(target, token, roots), nil
+}
+
+func apiURL(given string, settings config.API) (string, error) {
+	if given != "" {
+		u, err := url.Parse(given)
+		if err != nil || u.Host == "" || (u.Scheme != "https" && u.Scheme != "http") {
+			return "", op.BadField("--url", "must look like https://HOST:PORT")
+		}
+		if u.Scheme == "http" && !config.IsLoopback(u.Hostname()) {
+			return "", op.BadField("--url", "must be https, or the token would cross the network in the clear")
+		}
+		return given, nil
+	}
+	if settings.TLSCert == "" {
+		return "http://" + settings.Listen, nil
+	}
+	host, port, err := net.SplitHostPort(settings.Listen)
+	if ip, _ := netip.ParseAddr(host); host == "" || ip.IsUnspecified() {
+		host = "localhost"
+	}
+	return "https://" + net.JoinHostPort(host, port), err
+}
+
+// trusting returns the system's roots and the node's own certificate, which may be self-signed.
+func trusting(certFile string) (*x509.CertPool, error) {
+	roots, err := x509.SystemCertPool()
+	if err != nil {
+		return nil, err
+	}
+	pem, err := os.ReadFile(certFile)
+	if err != nil {
+		return nil, fmt.Errorf("api.tls_cert: %w", err)
+	}
+	if !roots.AppendCertsFromPEM(pem) {
+		return nil, fmt.Errorf("api.tls_cert: %s holds no PEM certificate", certFile)
+	}
+	return roots, nil
+}
+
+// send makes a call, unless an amount in its request did not parse.
+func send[R, A any](ctx context.Context, parsed amounts, call func(context.Context, *R) (*A, error), request *R) (*A, error) {
+	if parsed.err != nil {
+		return nil, parsed.err
+	}
+	return call(ctx, request)
+}

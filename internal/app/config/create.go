@@ -1,0 +1,186 @@
+package config
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"harborlane.example/spliced/internal/cluster/replica"
+	"harborlane.example/spliced/internal/cluster/store"
+	"harborlane.example/spliced/internal/cluster/wal"
+)
+
+const (
+	// unfinishedFile is the first thing in a new directory, and goes last. No node runs beside it, so all that is there can be made again.
+	unfinishedFile = "UNFINISHED"
+	// leftoversPrefix begins the name of a folder that holds what an interrupted making left.
+	leftoversPrefix = "interrupted-"
+	machinePrefix   = "machine"
+)
+
+// CheckUnused refuses a directory that holds anything but an interrupted making, so that no seed is ever overwritten.
+func (d Dir) CheckUnused() error {
+	entries, err := os.ReadDir(string(d))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if len(entries) > 0 && !d.unfinished() {
+		return fmt.Errorf("%s is not empty; a new node needs a new directory", d)
+	}
+	return nil
+}
+
+func (d Dir) unfinished() bool {
+	_, err := os.Lstat(d.Path(unfinishedFile))
+	return err == nil
+}
+
+// checkFinished refuses a directory whose making was interrupted, and each machine's folder in one.
+func (d Dir) checkFinished() error {
+	made := []Dir{d}
+	if path, err := filepath.Abs(string(d)); err == nil && strings.HasPrefix(filepath.Base(path), machinePrefix) {
+		made = append(made, Dir(filepath.Dir(path)))
+	}
+	if i := slices.IndexFunc(made, Dir.unfinished); i >= 0 {
+		return fmt.Errorf("the making of %s was interrupted, and it has never run; make it again in the same way", made[i])
+	}
+	return nil
+}
+
+// Create writes the files of a new node's machine, and formats its data directory.
+func (d Dir) Create(c *Config, secrets Secrets) error {
+	return d.make(func() error { return d.found(c, secrets) })
+}
+
+// CreateNode is Create for all the machines of a node, with their certificates. If there are several, each gets a folder.
+func (d Dir) CreateNode(configs []*Config, secrets Secrets, tlsHosts []string) (dirs []Dir, err error) {
+	err = d.make(func() error {
+		for i, c := range configs {
+			dir := d
+			if len(configs) > 1 {
+				dir = Dir(d.Path(fmt.Sprint(machinePrefix, i)))
+			}
+			if err := dir.found(c, secrets); err != nil {
+				return err
+			}
+			if err := dir.Certify(c, tlsHosts); err != nil {
+				return err
+			}
+			dirs = append(dirs, dir)
+		}
+		return nil
+	})
+	return dirs, err
+}
+
+// Join writes the files of a machine that is to copy its data from the others.
+func (d Dir) Join(c *Config, secrets Secrets) error {
+	return d.make(func() error { return d.writeFiles(c, secrets) })
+}
+
+// make has fill write an unused directory, which can be made again until that has succeeded.
+func (d Dir) make(fill func() error) error {
+	if err := store.MakeDurably(vfs.Default, filepath.Clean(string(d))); err != nil {
+		return err
+	}
+	lock, err := store.Exclude(vfs.Default, string(d))
+	if err != nil {
+		return fmt.Errorf("cannot lock %s; is another process making it? (%w)", d, err)
+	}
+	defer lock.Close()
+	if err := d.CheckUnused(); err != nil {
+		return err
+	}
+	if err := d.setLeftoversAside(); err != nil {
+		return err
+	}
+	if err := errors.Join(os.WriteFile(d.Path(unfinishedFile), nil, 0o600), syncDir(string(d))); err != nil {
+		return err
+	}
+	if err := fill(); err != nil {
+		return err
+	}
+	return errors.Join(os.Remove(d.Path(unfinishedFile)), syncDir(string(d)))
+}
+
+// setLeftoversAside deletes nothing, since somebody may have put a seed there meanwhile.
+func (d Dir) setLeftoversAside() error {
+	entries, err := os.ReadDir(string(d))
+	entries = slices.DeleteFunc(entries, func(e fs.DirEntry) bool {
+		return e.Name() == unfinishedFile || strings.HasPrefix(e.Name(), leftoversPrefix)
+	})
+	if err != nil || len(entries) == 0 {
+		return err
+	}
+	aside, err := os.MkdirTemp(string(d), leftoversPrefix)
+	if err != nil {
+		return err
+	}
+	for _, e := range entries {
+		if err := os.Rename(d.Path(e.Name()), filepath.Join(aside, e.Name())); err != nil {
+			return err
+		}
+	}
+	return syncDir(aside)
+}
+
+func (d Dir) found(c *Config, secrets Secrets) error {
+	if err := d.writeFiles(c, secrets); err != nil {
+		return err
+	}
+	if err := d.writeMade(); err != nil {
+		return err
+	}
+	return replica.Format(d.Replica(c, secrets.Seed))
+}
+
+// writeFiles lets only the owner read them.
+func (d Dir) writeFiles(c *Config, secrets Secrets) error {
+	text, err := c.Text()
+	if err != nil {
+		return err
+	}
+	if err := store.MakeDurably(vfs.Default, d.Data()); err != nil {
+		return err
+	}
+	files := [][2]string{{tokenFile, secrets.Token + "\n"}, {configFile, string(text)}}
+	if !secrets.KeptElsewhere {
+		files = append(files, [2]string{seedFile, hex.EncodeToString(secrets.Seed[:]) + "\n"})
+	}
+	for _, old := range secrets.OldTokens {
+		files = append(files, [2]string{oldTokenFile, old + "\n"})
+	}
+	for _, f := range files {
+		if err := writeFile(d.Path(f[0]), []byte(f[1])); err != nil {
+			return err
+		}
+	}
+	return d.writeIdentity(identityOf(c, secrets.Seed))
+}
+
+// writeFile makes a new file, whole or not at all, and flushes it: money may follow a seed at once.
+func writeFile(path string, content []byte) error {
+	f, err := os.CreateTemp(filepath.Dir(path), ".new-*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(f.Name())
+	_, err = f.Write(content)
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	// Unlike a rename, a link fails if another process got there first.
+	if err := os.Link(f.Name(), path); err != nil {
+		return err
+	}
+	return syncDir(filepath.Dir(path))
+}
+
+func syncDir(path string) error { return wal.SyncDir(vfs.Default, path) }

@@ -1,0 +1,201 @@
+package config
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+
+	"harborlane.example/spliced/internal/cluster/replica"
+	"harborlane.example/spliced/internal/cluster/replica/lastword"
+	"harborlane.example/spliced/internal/keys"
+)
+
+// Dir is the directory of one machine of a node.
+type Dir string
+
+const (
+	configFile = "spliced.toml"
+	seedFile   = "seed"
+	tokenFile  = "token"
+	// oldTokenFile is there during a rotation.
+	oldTokenFile = "token.old"
+	dataDir      = "data"
+
+	minTokenBytes = 16
+	maxWordBytes  = 64 << 10
+)
+
+// Secrets are what all the machines of a node share.
+type Secrets struct {
+	Seed  keys.Seed
+	Token string
+	// OldTokens has one during a rotation.
+	OldTokens []string
+	// KeptElsewhere leaves the seed out of the directory.
+	KeptElsewhere bool
+}
+
+// NewSecrets makes the secrets of a new node.
+func NewSecrets() Secrets {
+	s := Secrets{Token: rand.Text()}
+	rand.Read(s.Seed[:])
+	return s
+}
+
+// Path resolves a name that may be relative to the directory.
+func (d Dir) Path(name string) string {
+	if filepath.IsAbs(name) {
+		return name
+	}
+	return filepath.Join(string(d), name)
+}
+
+// Data returns the directory that holds all that the node writes while it runs.
+func (d Dir) Data() string { return d.Path(dataDir) }
+
+// Replica returns the settings of the Host that keeps this machine's records.
+func (d Dir) Replica(c *Config, seed keys.Seed) replica.Config {
+	// The key depends on the fixed settings, so that a machine which disagrees about them cannot join.
+	secret := keys.NewRing(seed).Secret("mesh", fmt.Appendf(nil, "%s %s %d", c.Network, c.Role, c.Shards))
+	return replica.Config{
+		Dir: d.records(), Self: c.Cluster.Self, Machines: c.meshAddrs(), Founders: c.Cluster.Founders, Secret: secret, Memory: lastword.Folder,
+	}
+}
+
+func (d Dir) records() string { return filepath.Join(d.Data(), "records") }
+
+// Config reads and checks the settings.
+func (d Dir) Config() (*Config, error) {
+	if err := d.checkFinished(); err != nil {
+		return nil, err
+	}
+	path := d.Path(configFile)
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		if _, err := os.Stat(filepath.Join(d.Path("machine0"), configFile)); err == nil {
+			return nil, fmt.Errorf("%s holds a folder for each machine; name one, as in --dir %s", d, d.Path("machine0"))
+		}
+		return nil, fmt.Errorf("%s does not exist; name a node's directory with --dir, or make one with `spliced init`", path)
+	}
+	if err != nil {
+		return nil, err
+	}
+	c, err := Parse(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return c, nil
+}
+
+// SeedPath names the file that holds the seed.
+func (d Dir) SeedPath() string { return d.Path(seedFile) }
+
+// Seed reads the seed.
+func (d Dir) Seed() (keys.Seed, error) {
+	text, err := d.readSecret(seedFile)
+	if err != nil {
+		return keys.Seed{}, err
+	}
+	return parseSeed(d.SeedPath(), text)
+}
+
+// ReadSeed reads a copy of a node's seed.
+func ReadSeed(path string) (keys.Seed, error) {
+	text, err := ReadWord(path)
+	if err != nil {
+		return keys.Seed{}, err
+	}
+	return parseSeed(path, text)
+}
+
+func parseSeed(path, text string) (keys.Seed, error) {
+	seed, err := hex.DecodeString(text)
+	if err != nil || len(seed) != len(keys.Seed{}) {
+		return keys.Seed{}, fmt.Errorf("%s must hold 64 hex digits", path)
+	}
+	return keys.Seed(seed), nil
+}
+
+// Token reads the API's token.
+func (d Dir) Token() (string, error) { return d.readToken(tokenFile) }
+
+// AdminTokens returns those that the API accepts: the present one, and during a rotation the one before.
+func (d Dir) AdminTokens() ([]string, error) {
+	token, err := d.ScopedToken(Admin)
+	if err != nil {
+		return nil, err
+	}
+	switch old, err := d.readToken(oldTokenFile); {
+	case errors.Is(err, fs.ErrNotExist):
+		return []string{token}, nil
+	case err != nil:
+		return nil, err
+	case scopeOf(old) != Admin:
+		return nil, fmt.Errorf("%s holds the %s token, and must hold the admin one", d.Path(oldTokenFile), scopeOf(old))
+	default:
+		return []string{token, old}, nil
+	}
+}
+
+func (d Dir) readToken(file string) (string, error) {
+	token, err := d.readSecret(file)
+	if err != nil {
+		return "", err
+	}
+	if len(token) < minTokenBytes || bytes.ContainsFunc([]byte(token), func(r rune) bool { return r <= ' ' || r > '~' }) {
+		return "", fmt.Errorf("%s must hold one word of at least %d ASCII characters", d.Path(file), minTokenBytes)
+	}
+	return token, nil
+}
+
+// ScopedToken derives a scope's token. It refuses if the directory's own token is of another narrow scope.
+func (d Dir) ScopedToken(scope Scope) (string, error) {
+	token, err := d.Token()
+	switch held := scopeOf(token); {
+	case err != nil || held == scope:
+		return token, err
+	case held != Admin:
+		return "", fmt.Errorf("%s holds the %s token, and this needs the %s one", d.Path(tokenFile), held, scope)
+	}
+	return scope.Token(token), nil
+}
+
+func (d Dir) readSecret(name string) (string, error) {
+	if err := checkPrivate(d.Path(name)); err != nil {
+		return "", err
+	}
+	return ReadWord(d.Path(name))
+}
+
+func checkPrivate(path string) error {
+	info, err := os.Stat(path)
+	if err == nil && info.Mode().Perm()&0o077 != 0 && runtime.GOOS != "windows" {
+		return fmt.Errorf("%s is open to other users; run: chmod 600 %s", path, path)
+	}
+	return err
+}
+
+// ReadWord reads a file that holds one value, without what an editor puts around it.
+func ReadWord(path string) (string, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	data, err := io.ReadAll(io.LimitReader(file, maxWordBytes+1))
+	if err != nil {
+		return "", err
+	}
+	if len(data) > maxWordBytes {
+		return "", fmt.Errorf("%s must hold one value, and is larger than %d bytes", path, maxWordBytes)
+	}
+	data, err = plainText(data)
+	return string(bytes.TrimSpace(data)), err
+}

@@ -1,0 +1,230 @@
+// Package machine starts the node that a directory describes, with its store and its chain client.
+package machine
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"harborlane.example/spliced/internal/app/config"
+	"harborlane.example/spliced/internal/app/node"
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/cluster/replica"
+	"harborlane.example/spliced/internal/keys"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/settlement"
+	"harborlane.example/spliced/internal/sys/gctuner"
+	"harborlane.example/spliced/internal/sys/socket"
+)
+
+// hubQuorum keeps any one peer from blinding a hub. A phone has only its hub to ask.
+const hubQuorum = 2
+
+// Setup is a directory that has been read and checked.
+type Setup struct {
+	Dir    config.Dir
+	Config *config.Config
+	// Hardware may be set before Start.
+	Hardware Hardware
+	// InApp may be too. The node then starts without its chain server, and shows what it has while it catches up.
+	InApp bool
+	seed  keys.Seed
+}
+
+// Hardware stands between a machine and its disk and network. What is left zero is the operating system's.
+type Hardware struct {
+	Disk vfs.FS
+	// Mesh and DialMesh reach the other machines.
+	Mesh     net.Listener
+	DialMesh func(ctx context.Context, addr string) (net.Conn, error)
+	// Door wraps the listener for peers.
+	Door func(net.Listener) net.Listener
+	// Workers is the most goroutines that share a turn. Zero suits the cores.
+	Workers int
+}
+
+// Load refuses a directory whose settings, seed and data do not belong together.
+func Load(dir config.Dir) (Setup, error) { return LoadWith(dir, dir.Seed) }
+
+// LoadWith is Load for a seed that is kept elsewhere.
+func LoadWith(dir config.Dir, seed func() (keys.Seed, error)) (s Setup, err error) {
+	s.Dir = dir
+	s.Config, err = dir.Config()
+	if err != nil {
+		return s, err
+	}
+	s.seed, err = seed()
+	if err != nil {
+		return s, err
+	}
+	return s, dir.Claim(s.Config, s.seed)
+}
+
+// Machine is one running machine of a node.
+type Machine struct {
+	Node  *node.Node
+	Host  *replica.Host
+	chain *chain.Client
+	// endWait stops what waits for the first start to be complete.
+	endWait func()
+}
+
+// Start does not wait for the node's groups to have leaders. ctx bounds only the start.
+func (s Setup) Start(ctx context.Context, log *slog.Logger, observer op.Observer) (*Machine, error) {
+	// The Host comes first, so that a second process hears of the directory's lock, not of a port.
+	settings := s.Dir.Replica(s.Config, s.seed)
+	hw := s.Hardware
+	settings.FS, settings.Listener, settings.Dial, settings.Workers, settings.Log = hw.Disk, hw.Mesh, hw.DialMesh, hw.Workers, log
+	host, err := replica.Open(settings)
+	if err != nil {
+		return nil, err
+	}
+	m := &Machine{Host: host}
+	m.chain, err = dialChain(ctx, s.Config, log, s.offline(host))
+	if err != nil {
+		host.Close()
+		return nil, err
+	}
+	m.Node, err = s.startNode(ctx, m, log, observer)
+	if err != nil {
+		m.chain.Close()
+		host.Close()
+		return nil, err
+	}
+	m.endWait = m.awaitFirstStart(log)
+	return m, nil
+}
+
+// awaitFirstStart ends the first run once every group has answered, and so has stored where it began to read the chain.
+func (m *Machine) awaitFirstStart(log *slog.Logger) (end func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var waiting sync.WaitGroup
+	if m.Host.FirstRun() {
+		waiting.Go(func() {
+			for m.Node.Ready(ctx) != nil {
+				select {
+				case <-ctx.Done():
+					return
+				case <-time.After(time.Second):
+				}
+			}
+			if err := m.Host.Started(); err != nil {
+				log.Warn("cannot note that the first start is complete", "error", err)
+			}
+		})
+	}
+	return func() {
+		cancel()
+		waiting.Wait()
+	}
+}
+
+// offline is patient at a first start, which has nothing to show yet, and without a tip must read the whole chain. A
+// cluster's machine does not wait for its server, since the others cannot restart until it reports.
+func (s Setup) offline(host *replica.Host) *chain.Offline {
+	var after time.Duration
+	switch {
+	case host.Machines() > 1 && !host.Founding():
+		after = 5 * time.Second
+	case !s.InApp:
+		return nil
+	case host.FirstRun():
+		after = 20 * time.Second
+	default:
+		after = time.Second
+	}
+	return &chain.Offline{Genesis: *s.Config.Params().GenesisHash, After: after}
+}
+
+// Close stops the machine.
+func (m *Machine) Close() error {
+	m.endWait()
+	m.Node.Close()
+	m.chain.Close()
+	return m.Host.Close()
+}
+
+// DialChain connects to the chain server that the settings name, and checks them against its chain.
+func DialChain(ctx context.Context, cfg *config.Config, log *slog.Logger) (*chain.Client, error) {
+	return dialChain(ctx, cfg, log, nil)
+}
+
+func dialChain(ctx context.Context, cfg *config.Config, log *slog.Logger, offline *chain.Offline) (*chain.Client, error) {
+	c := cfg.Chain
+	settings := chain.Config{
+		URL: c.URL, User: c.User, Password: c.Password, Fees: c.Fees, Poll: c.Poll.Duration(), Log: log,
+		MaxTipAge: c.MaxTipAge.Duration(), Paced: c.MaxTipAge == config.Auto, Offline: offline, ServersClock: cfg.Role != config.Hub,
+	}
+	for _, f := range c.Fallbacks {
+		settings.Fallbacks = append(settings.Fallbacks, chain.Server(f))
+	}
+	if cfg.Role == config.Hub {
+		settings.Quorum = hubQuorum
+	}
+	source, err := chain.Dial(ctx, settings)
+	if err != nil {
+		return nil, fmt.Errorf("chain.url: %w", err)
+	}
+	if genesis := source.Genesis(); genesis != *cfg.Params().GenesisHash {
+		source.Close()
+		return nil, fmt.Errorf("wrong network: chain.url does not serve %s; its first block is %s", cfg.Network, genesis)
+	}
+	// Such a node would read no block until then, and show an empty wallet as the truth.
+	sight := source.Lookout().Sight(time.Now())
+	if from, tip := cfg.Wallet.RestoreHeight, source.Tip().Height; from > int64(tip)+1 && sight.Blind == "" && !sight.Waking {
+		source.Close()
+		return nil, fmt.Errorf("wallet.restore_height %d is past the chain's tip, %d: set it from before the node's first coin or channel", from, tip)
+	}
+	return source, nil
+}
+
+// NodeConfig turns the settings into a node's. The caller adds what it runs on.
+func NodeConfig(c *config.Config, seed keys.Seed) node.Config {
+	cfg := node.Config{
+		Seed: seed, Params: c.Params(), Shards: c.Shards,
+		Policy: c.Policy(), PeerAddrs: c.PeerAddrs(), HoldFor: c.Forwarding.Hold(),
+		Onions: c.Peer.Onions, AlwaysOn: c.Peer.AlwaysOn, Birth: int32(c.Wallet.RestoreHeight), AnchorReserve: ln.Sat(c.Wallet.AnchorReserveSat),
+		Fees: settlement.Fees{Budget: ln.Sat(c.Settlement.FeeBudgetSat), Deadline: int32(c.Settlement.DeadlineBlocks)},
+		Accept: channel.Acceptance{
+			NoOpens: !c.Accept.Opens, OpensFrom: c.Accept.Peers(), NoStandardSplices: !c.Accept.StandardSplices,
+			MinCapacity: ln.Sat(c.Accept.MinChannelSat), MaxCapacity: ln.Sat(c.Accept.MaxChannelSat),
+		},
+	}
+	if c.Role == config.Hub {
+		cfg.Coordinator, cfg.SettleEvery, cfg.MaxMembers = true, c.Settlement.Every.Duration(), c.Settlement.MaxMembers
+		cfg.SettleWait, cfg.Sell = c.Settlement.Wait(), c.Liquidity.Terms()
+	}
+	return cfg
+}
+
+func (s Setup) startNode(ctx context.Context, m *Machine, log *slog.Logger, observer op.Observer) (*node.Node, error) {
+	c := s.Config
+	cfg := NodeConfig(c, s.seed)
+	if made, fresh := s.Dir.Made(); m.Host.FirstRun() && !fresh {
+		cfg.MayBeCopy, cfg.FirstHeight = true, m.chain.HeightSince(ctx, made)
+	}
+	cfg.Host, cfg.Chain, cfg.Observer, cfg.Log = m.Host, m.chain, observer, log
+	cfg.Glances = s.InApp
+	if c.Role == config.Hub {
+		gctuner.Keep(gctuner.ForHub(runtime.GOMAXPROCS(0)))
+	}
+	if c.Peer.Listen != "" {
+		var err error
+		cfg.Listener, err = socket.Listen(c.Peer.Listen)
+		if err != nil {
+			return nil, fmt.Errorf("peer.listen: %w", err)
+		}
+		if door := s.Hardware.Door; door != nil {
+			cfg.Listener = door(cfg.Listener)
+		}
+	}
+	return node.Start(cfg)
+}

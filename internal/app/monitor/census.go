@@ -1,0 +1,125 @@
+package monitor
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"harborlane.example/spliced/internal/app/node"
+	"harborlane.example/spliced/internal/ln"
+)
+
+const (
+	// A census looks at every channel, so scrapes share one for censusLife.
+	censusLife     = 15 * time.Second
+	censusPatience = time.Minute
+	// A scrape waits censusWait for a new one, and then makes do with the last.
+	censusWait = 500 * time.Millisecond
+)
+
+// censor is the collector of what holds for the whole node. Only the machine that leads the control group
+// reports it, so that nothing is counted twice.
+type censor struct {
+	node *node.Node
+
+	mu     sync.Mutex
+	last   *node.Census
+	tip    int32 // when the last began
+	taken  time.Time
+	taking chan struct{} // closed when the one under way ends
+}
+
+// Describe leaves the collector unchecked, since its metrics come and go with the lead.
+func (*censor) Describe(chan<- *prometheus.Desc) {}
+
+// refresh begins a census if one is due. The result is closed once none is under way.
+func (c *censor) refresh() <-chan struct{} {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.taking != nil {
+		return c.taking
+	}
+	done := make(chan struct{})
+	if time.Since(c.taken) < censusLife {
+		close(done)
+		return done
+	}
+	c.taking = done
+	go func() {
+		defer close(done)
+		ctx, cancel := context.WithTimeout(context.Background(), censusPatience)
+		defer cancel()
+		tip := c.node.Info().Height
+		census, err := c.node.Census(ctx)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.taking = nil
+		if err == nil { // A failure shows as the age of the last.
+			c.last, c.tip, c.taken = census, tip, time.Now()
+		}
+	}()
+	return done
+}
+
+func (c *censor) Collect(to chan<- prometheus.Metric) {
+	if !c.node.LeadsControl() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.last, c.taken = nil, time.Time{}
+		return
+	}
+	select {
+	case <-c.refresh():
+	case <-time.After(censusWait):
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.last != nil {
+		gauges(to).set("spliced_census_age_seconds", "How old the figures for the whole node are.", nil, time.Since(c.taken).Seconds())
+		collectMoney(to, c.last)
+		collectChannels(to, c.last, c.tip)
+	}
+}
+
+func collectMoney(to gauges, c *node.Census) {
+	for kind, amount := range map[string]ln.Msat{
+		"local": c.Local, "spendable": c.Spendable, "receivable": c.Receivable, "unconfirmed": c.Unconfirmed,
+		"in_flight": c.InFlight, "opening": c.Opening, "closing": c.Closing,
+	} {
+		to.set("spliced_channel_balance_sat", "Money in channels.", prometheus.Labels{"kind": kind}, float64(amount)/1000)
+	}
+	w := c.Wallet
+	for kind, amount := range map[string]ln.Sat{"spendable": w.Spendable, "pending": w.Pending, "reserved": w.Reserved, "anchor_reserve": w.AnchorReserve} {
+		to.set("spliced_wallet_balance_sat", "Money in the on-chain wallet.", prometheus.Labels{"kind": kind}, float64(amount))
+	}
+	to.set("spliced_wallet_free_coins", "Coins that are deep enough to spend, and that nothing holds.", nil, float64(w.FreeCoins))
+	to.set("spliced_anchor_reserve_wanted_sat", "What the wallet is set to keep for the fees of closes.", nil, float64(c.WantedReserve))
+}
+
+func collectChannels(to gauges, c *node.Census, tip int32) {
+	for status, n := range c.Channels {
+		to.set("spliced_channels", "Channels that are not closed.", prometheus.Labels{"status": string(status)}, float64(n))
+	}
+	to.set("spliced_channels_alarmed", "Channels with an alarm.", nil, float64(c.Alarmed))
+	to.set("spliced_peers_connected", "Peers that are connected.", nil, float64(c.ConnectedPeers))
+	to.set("spliced_blocks_behind", "Blocks of the chain server's that some group has not read.", nil, float64(max(tip-c.Height, 0)))
+	if c.Settlements == nil {
+		return
+	}
+	to.set("spliced_splices_waiting", "Splice requests that no settlement holds.", nil, float64(c.Settlements.Waiting))
+	ages := map[string]float64{"preparing": 0, "unconfirmed": 0, "confirmed": 0}
+	for _, s := range c.Settlements.Settlements {
+		stage := "confirmed"
+		if len(s.Released) == 0 {
+			stage = "preparing"
+		} else if s.Confirmations == 0 {
+			stage = "unconfirmed"
+		}
+		ages[stage] = max(ages[stage], time.Since(s.Created).Seconds())
+	}
+	for stage, age := range ages {
+		to.set("spliced_settlement_age_seconds", "The age of the oldest open settlement at that stage, or 0.", prometheus.Labels{"stage": stage}, age)
+	}
+}

@@ -1,0 +1,143 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"harborlane.example/spliced/internal/cluster/replica"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/refusal"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// caller is the part of a Host that carries requests.
+type caller interface {
+	Call(ctx context.Context, id replica.GroupID, request any) (any, error)
+}
+
+// maxFanOut bounds the goroutines of one request to every shard.
+const maxFanOut = 64
+
+// send returns a group's answer, which may be a refusal.
+func (n *Node) send(ctx context.Context, to group.Index, request any) (any, error) {
+	answer, err := n.host.Call(ctx, n.groupID(to), request)
+	if hasCode(err, op.Unavailable) {
+		// The Host stopped with the request in hand, so unlike after a refusal the outcome is unknown.
+		return nil, fmt.Errorf("%s: %w", err.Error(), context.Canceled)
+	}
+	if refused, ok := answer.(*op.Error); ok && refused.IsQueueFull() && movesMoney(request) {
+		return refusal.Unheard(refused), nil
+	}
+	return answer, err
+}
+
+// movesMoney names the requests without a key that can. One that a new leader has no room for may have been carried
+// out by the last.
+func movesMoney(request any) bool {
+	switch request.(type) {
+	case *op.SettleInvoice, *op.CancelInvoice, *op.Close, *op.CancelSplice, *op.BumpSplice, *op.BumpTx, *op.BumpSettlement:
+		return true
+	}
+	return false
+}
+
+// promptly runs do, and fails as unavailable if that takes longer than limit. It is for the reads of a stream, which has no deadline.
+func promptly[A any](ctx context.Context, limit time.Duration, do func(context.Context) (A, error)) (A, error) {
+	bounded, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	answer, err := do(bounded)
+	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		err = op.Errorf(op.Unavailable, "a part of the node has not answered this machine for %v; try again, at another machine if there is one", limit)
+	}
+	return answer, err
+}
+
+// ask asks one group. A refusal comes back as an error.
+func (n *Node) ask(ctx context.Context, to group.Index, request any) (any, error) {
+	answer, err := n.send(ctx, to, request)
+	if refused, ok := answer.(*op.Error); ok {
+		return nil, refused
+	}
+	return answer, err
+}
+
+// call asks one group, which answers with an A or an error.
+func call[A any](ctx context.Context, n *Node, to group.Index, request any) (*A, error) {
+	answer, err := n.send(ctx, to, request)
+	if err != nil {
+		return nil, err
+	}
+	return typed[A](to, request, answer)
+}
+
+func typed[A any](from group.Index, request, answer any) (*A, error) {
+	switch answer := answer.(type) {
+	case *op.Error:
+		return nil, answer
+	case *A:
+		return answer, nil
+	}
+	return nil, op.Errorf(op.Unsupported, "group %d answered %T with %T", from, request, answer)
+}
+
+// callShards asks every shard, and fails if any does: a partial listing would look complete.
+func callShards[A any](ctx context.Context, n *Node, request any) ([]*A, error) {
+	return callRange[A](ctx, n, group.Shard(0), group.Shard(n.cfg.Shards), request)
+}
+
+// callRange asks the groups from first, up to but without end.
+func callRange[A any](ctx context.Context, n *Node, first, end group.Index, request any) ([]*A, error) {
+	return fanOut(ctx, first, end, func(ctx context.Context, to group.Index) (*A, error) { return call[A](ctx, n, to, request) })
+}
+
+func fanOut[A any](ctx context.Context, first, end group.Index, ask func(context.Context, group.Index) (A, error)) ([]A, error) {
+	answers := make([]A, end-first)
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(maxFanOut)
+	for i := range answers {
+		calls.Go(func() (err error) {
+			answers[i], err = ask(ctx, first+group.Index(i))
+			return err
+		})
+	}
+	if err := calls.Wait(); err != nil {
+		return nil, err
+	}
+	return answers, nil
+}
+
+// callChannel asks the shard that an alias names.
+func callChannel[A any](ctx context.Context, n *Node, alias ln.ShortID, request any) (*A, error) {
+	to, err := n.shardOfAlias(alias)
+	if err != nil {
+		return nil, err
+	}
+	return call[A](ctx, n, to, request)
+}
+
+func (n *Node) shardOf(key []byte) group.Index { return group.Shard(ln.ShardOf(key, n.cfg.Shards)) }
+
+func (n *Node) shardOfAlias(alias ln.ShortID) (group.Index, error) {
+	if alias == 0 {
+		return 0, op.BadField("channel", "is required")
+	}
+	shard, ok := alias.Shard()
+	if !ok || shard >= n.cfg.Shards {
+		return 0, noChannel(alias.String())
+	}
+	return group.Shard(shard), nil
+}
+
+func noChannel(name string) error {
+	return &op.Error{Code: op.NotFound, Field: "channel", Message: "this node has no channel " + name}
+}
+
+func hasCode(err error, code op.Code) bool {
+	failure, ok := errors.AsType[*op.Error](err)
+	return ok && failure.Code == code
+}

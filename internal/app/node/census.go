@@ -1,0 +1,52 @@
+package node
+
+import (
+	"context"
+
+	"harborlane.example/spliced/internal/cluster/replica"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// Census is the state of the whole node, for monitoring.
+type Census struct {
+	*op.Census
+	Wallet *op.Wallet
+	// WantedReserve is what the wallet's AnchorReserve should be.
+	WantedReserve ln.Sat
+	// Settlements has the open ones. It is nil unless the node is a hub.
+	Settlements *op.Settlements
+}
+
+// Census asks one shard at a time, since all at once would make a long turn on every machine.
+func (n *Node) Census(ctx context.Context) (*Census, error) {
+	wallet, err := n.GetWallet(ctx, &op.GetWallet{})
+	if err != nil {
+		return nil, err
+	}
+	c := &Census{Census: op.NewCensus(wallet.Height), Wallet: wallet, WantedReserve: n.cfg.AnchorReserve}
+	for i := range n.cfg.Shards {
+		shard, err := call[op.Census](ctx, n, group.Shard(i), &op.GetCensus{})
+		if err != nil {
+			return nil, err
+		}
+		c.Add(shard)
+	}
+	if n.cfg.Coordinator {
+		c.Settlements, err = n.ListSettlements(ctx, &op.ListSettlements{OpenOnly: true})
+	}
+	return c, err
+}
+
+// LeadsControl reports whether this machine leads the control group, which one at most does for long.
+func (n *Node) LeadsControl() bool {
+	machine, ok := n.cfg.Host.Leader(replica.GroupID{Node: n.cfg.Tenant, Index: group.Control})
+	return ok && machine == n.cfg.Host.Self()
+}
+
+// Space describes this machine's disk.
+func (n *Node) Space() replica.Space { return n.cfg.Host.Space() }
+
+// ShortOfSpace reports whether this machine refuses new payments for want of disk space.
+func (n *Node) ShortOfSpace() bool { return n.cfg.Host.ShortOfSpace() }

@@ -1,0 +1,196 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/refusal"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// Connect keeps a connection to a peer, across restarts too.
+func (n *Node) Connect(ctx context.Context, r *op.Connect) error {
+	if err := cmp.Or(n.checkPeer("node_id", r.Peer), checkAddrs(r.Addrs)); err != nil {
+		return err
+	}
+	_, err := call[op.Done](ctx, n, n.shardOf(r.Peer[:]), r)
+	return err
+}
+
+// Disconnect closes the connection to a peer and stops dialling it.
+func (n *Node) Disconnect(ctx context.Context, r *op.Disconnect) error {
+	if err := n.checkPeer("node_id", r.Peer); err != nil {
+		return err
+	}
+	_, err := call[op.Done](ctx, n, n.shardOf(r.Peer[:]), r)
+	return err
+}
+
+// SetForeground says whether the node is sure to be told before it stops.
+func (n *Node) SetForeground(ctx context.Context, r *op.SetForeground) error {
+	_, err := callShards[op.Done](ctx, n, r)
+	return err
+}
+
+// Open funds channels to connected peers with one transaction.
+func (n *Node) Open(ctx context.Context, request *op.Open) (*op.Opened, error) {
+	return n.open(ctx, request, false)
+}
+
+// OpenScoped is Open for a caller that must not use up the admin's keys.
+func (n *Node) OpenScoped(ctx context.Context, request *op.Open) (*op.Opened, error) {
+	return n.open(ctx, request, true)
+}
+
+func (n *Node) open(ctx context.Context, request *op.Open, scoped bool) (*op.Opened, error) {
+	r, arrived := *request, n.arrival(ctx)
+	if err := cmp.Or(n.checkNewChannels(r.Channels), settleFeeRate(&r.FeeRate, false)); err != nil {
+		return nil, err
+	}
+	if err := n.bindOpen(ctx, &r, scoped); err != nil {
+		return nil, err
+	}
+	return callKeyed[op.Opened](ctx, n, arrived, group.Control, &r, nil)
+}
+
+func (n *Node) checkNewChannels(channels []op.NewChannel) error {
+	if len(channels) == 0 || len(channels) > MaxOpen {
+		return op.BadField("channels", "must hold 1 to %d channels", MaxOpen)
+	}
+	var total ln.Sat
+	for i, c := range channels {
+		at := fmt.Sprintf("channels[%d].", i)
+		err := cmp.Or(n.checkPeer(at+"node_id", c.Peer), checkAmount(at+"capacity_sat", c.Capacity, 1),
+			checkAmount(at+"push_msat", c.Push, 0))
+		if err != nil {
+			return err
+		}
+		if c.Push > c.Capacity.Msat() {
+			return op.BadField(at+"push_msat", "is more than the capacity")
+		}
+		total += c.Capacity
+	}
+	return checkAmount("channels", total, 1)
+}
+
+// CloseChannel starts to close a channel.
+func (n *Node) CloseChannel(ctx context.Context, r *op.Close) (*op.Channel, error) {
+	return callChannel[op.Channel](ctx, n, r.Channel, r)
+}
+
+// ListChannels lists matching channels in order of alias, asking only shards that can hold one.
+func (n *Node) ListChannels(ctx context.Context, r *op.ListChannels) ([]op.Channel, error) {
+	if r.Limit < 0 {
+		return nil, op.BadField("limit", "must not be negative")
+	}
+	switch {
+	case r.Alias != 0:
+		shard, ok := r.Alias.Shard()
+		if !ok || shard >= n.cfg.Shards {
+			return nil, nil
+		}
+		return n.shardChannels(ctx, group.Shard(shard), r)
+	case r.Peer != ln.NodeID{}:
+		return n.shardChannels(ctx, n.shardOf(r.Peer[:]), r)
+	case r.Limit > 0:
+		return n.channelPage(ctx, r)
+	}
+	answers, err := callShards[op.Channels](ctx, n, r)
+	if err != nil {
+		return nil, err
+	}
+	// An alias begins with its shard's number, so the answers are in order already.
+	var channels []op.Channel
+	for _, a := range answers {
+		channels = append(channels, a.Channels...)
+	}
+	return channels, nil
+}
+
+// channelPage walks the shards in order and stops when the page is full, so that a page costs the
+// same however many channels the node has. Where they hold few each, it asks many at once.
+func (n *Node) channelPage(ctx context.Context, r *op.ListChannels) ([]op.Channel, error) {
+	var page []op.Channel
+	first, _ := r.After.Shard()
+	for shard, width := max(first, 0), 1; shard < n.cfg.Shards && len(page) < r.Limit; {
+		rest, before, end := *r, len(page), min(shard+width, n.cfg.Shards)
+		rest.Limit -= before
+		answers, err := callRange[op.Channels](ctx, n, group.Shard(shard), group.Shard(end), &rest)
+		if err != nil {
+			return nil, err
+		}
+		for _, a := range answers {
+			page = append(page, a.Channels...)
+		}
+		// The end of the shard in which the last page stopped says nothing of the others' size.
+		if r.After == 0 || shard > first {
+			width = 1 + width*max(0, r.Limit-len(page))/(1+len(page)-before)
+		}
+		shard = end
+	}
+	return page[:min(len(page), r.Limit)], nil
+}
+
+func (n *Node) shardChannels(ctx context.Context, shard group.Index, r *op.ListChannels) ([]op.Channel, error) {
+	answer, err := call[op.Channels](ctx, n, shard, r)
+	if err != nil {
+		return nil, err
+	}
+	return answer.Channels, nil
+}
+
+// Channel returns the channel with the given alias.
+func (n *Node) Channel(ctx context.Context, alias ln.ShortID) (*op.Channel, error) {
+	if _, err := n.shardOfAlias(alias); err != nil {
+		return nil, err
+	}
+	return n.oneChannel(ctx, &op.ListChannels{Alias: alias}, alias)
+}
+
+// ChannelByID returns the channel that both ends know by the given id.
+func (n *Node) ChannelByID(ctx context.Context, id ln.ChannelID) (*op.Channel, error) {
+	if id == (ln.ChannelID{}) {
+		return nil, noChannel(id.String())
+	}
+	c, err := n.oneChannel(ctx, &op.ListChannels{ID: id}, id)
+	if failure, ok := errors.AsType[*op.Error](err); ok && failure.Code.Retryable() {
+		// The call that names the channel may be a repeat of one that has moved money.
+		return nil, refusal.Unheard(failure)
+	}
+	return c, err
+}
+
+func (n *Node) oneChannel(ctx context.Context, r *op.ListChannels, name fmt.Stringer) (*op.Channel, error) {
+	channels, err := n.ListChannels(ctx, r)
+	// The opener chooses the funding output, so a stranger can claim any id. But its channel can never be used, or funded.
+	channels = preferring(channels, func(c op.Channel) bool { return c.Opener || c.Status == op.ChannelOpen || c.LocalNumber > 0 })
+	channels = preferring(channels, func(c op.Channel) bool { return !c.Unproven })
+	switch {
+	case err != nil:
+		return nil, err
+	case len(channels) == 0:
+		return nil, noChannel(name.String())
+	case len(channels) > 1:
+		return nil, &op.Error{Code: op.Conflict, Field: "channel", Message: "several channels have this id; give an alias"}
+	}
+	return &channels[0], nil
+}
+
+// preferring keeps only the better channels, if there are any.
+func preferring(channels []op.Channel, better func(op.Channel) bool) []op.Channel {
+	if !slices.ContainsFunc(channels, better) {
+		return channels
+	}
+	return slices.DeleteFunc(channels, func(c op.Channel) bool { return !better(c) })
+}
+
+// ReadCommitments returns a channel's signed commitments, for audits. Publishing one after the
+// channel has moved on forfeits it.
+func (n *Node) ReadCommitments(ctx context.Context, r *op.ReadCommitments) (*op.Commitments, error) {
+	return callChannel[op.Commitments](ctx, n, r.Channel, r)
+}

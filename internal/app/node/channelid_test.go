@@ -1,0 +1,23 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+func TestAStrangerCannotTakeAChannelsID(t *testing.T) {
+	for _, customer := range []op.Channel{{Status: op.ChannelOpen}, {Status: op.ChannelOpening, Opener: true}, {Status: op.ChannelClosed, LocalNumber: 1}} {
+		customer.Alias = 2
+		n, _ := scripted(1, 1, func(group.Index, any) any {
+			return &op.Channels{Channels: []op.Channel{{Alias: 1, Status: op.ChannelOpening}, customer, {Alias: 3, Status: op.ChannelForceClosing}}}
+		})
+		found, err := n.ChannelByID(t.Context(), ln.ChannelID{1})
+		require.NoError(t, err)
+		require.Equal(t, customer, *found)
+	}
+}

@@ -1,0 +1,163 @@
+package node
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/sha512"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/refusal"
+	"harborlane.example/spliced/internal/op"
+)
+
+// NewKey returns an idempotency key that nobody has used.
+func NewKey() string { return rand.Text() }
+
+// bind makes request, whose Key field is *key, safe to repeat. A caller's key is tied to the
+// request, so that reusing it for another is refused. A missing key is made up, since the Host
+// repeats a request when a leader changes; nobody else knows that one, so it needs no record.
+func (n *Node) bind(ctx context.Context, key *string, request any) error {
+	if *key == "" {
+		*key = NewKey()
+		return nil
+	}
+	if err := checkKey(*key); err != nil {
+		return err
+	}
+	_, err := n.storeBinding(ctx, binding(*key, request))
+	return err
+}
+
+// bindOpen is bind for the one keyed call that two tokens share. Each has keys of its own, but the same request
+// under the same key is one call, whichever token repeats it. r.Key becomes the name under which it was first made.
+func (n *Node) bindOpen(ctx context.Context, r *op.Open, scoped bool) error {
+	if r.Key == "" || checkKey(r.Key) != nil {
+		return n.bind(ctx, &r.Key, r)
+	}
+	b := binding(r.Key, r)
+	// That is longer than any key, and begins unlike an invoice's.
+	b.Twin = fmt.Sprintf("\x01%x", sha512.Sum512([]byte(r.Key)))
+	if scoped {
+		b.Key, b.Twin = b.Twin, b.Key
+	}
+	bound, err := n.storeBindingOn(ctx, n.shardOf([]byte(r.Key)), b)
+	if err != nil {
+		return err
+	}
+	if r.Key = b.Key; bound.AsTwin {
+		r.Key = b.Twin
+	}
+	return nil
+}
+
+func binding(key string, request any) *op.BindKey {
+	return &op.BindKey{Key: key, Digest: sha256.Sum256(codec.Pack(request))}
+}
+
+func (n *Node) storeBinding(ctx context.Context, b *op.BindKey) (*op.Bound, error) {
+	return n.storeBindingOn(ctx, n.shardOf([]byte(b.Key)), b)
+}
+
+func (n *Node) storeBindingOn(ctx context.Context, shard group.Index, b *op.BindKey) (*op.Bound, error) {
+	bound, err := call[op.Bound](ctx, n, shard, b)
+	if failure, ok := errors.AsType[*op.Error](err); ok && failure.Code.Retryable() {
+		return nil, refusal.Unheard(failure)
+	}
+	return bound, err
+}
+
+// callKeyed is call for a request with a key, whose call arrived at the given time. obstacle is what went wrong in
+// preparing it, if anything. The group has the last word even then: the key may be done, or another call under way.
+func callKeyed[A any](ctx context.Context, n *Node, arrived time.Time, to group.Index, request any, obstacle error) (*A, error) {
+	return callKeyedUntil[A](ctx, n, arrived, time.Time{}, to, request, obstacle)
+}
+
+// callKeyedUntil is for a request that must begin by a time on its group's clock.
+func callKeyedUntil[A any](ctx context.Context, n *Node, arrived, until time.Time, to group.Index, request any, obstacle error) (*A, error) {
+	why, ok := errors.AsType[*op.Error](obstacle)
+	if obstacle != nil && !ok {
+		return nil, obstacle
+	}
+	c := n.refusals.Begin(request, arrived, why)
+	c.Expire(until)
+	for {
+		answer, err := n.send(ctx, to, c.Next(time.Now()))
+		if err != nil {
+			return nil, err
+		}
+		if answer = c.Take(answer, time.Now()); answer != nil {
+			return typed[A](to, request, answer)
+		}
+	}
+}
+
+const (
+	// A process that has not run for stall, though it looks every beat, has been frozen.
+	beat  = 50 * time.Millisecond
+	stall = 250 * time.Millisecond
+	// backlog is how long it may take to read the requests that came meanwhile.
+	backlog = time.Second
+)
+
+// arrivals dates the calls of a machine in a cluster. One that it reads just after a freeze may be as old as the
+// freeze, in which another machine may have refused its key.
+type arrivals struct {
+	mu sync.Mutex
+	// ran is zero on a lone machine.
+	ran time.Time
+	// running adds up the time between freezes, and freezes are those whose requests may be unread, oldest first.
+	running time.Duration
+	freezes []freeze
+}
+
+type freeze struct {
+	began  time.Time
+	readBy time.Duration
+}
+
+func (a *arrivals) watch(ctx context.Context) {
+	ticker := time.NewTicker(beat)
+	defer ticker.Stop()
+	a.mu.Lock()
+	a.ran = time.Now()
+	a.mu.Unlock()
+	for {
+		select {
+		case <-ticker.C:
+			a.earliest(time.Now())
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// earliest returns when a call that is read now may have arrived.
+func (a *arrivals) earliest(now time.Time) time.Time {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.ran.IsZero() {
+		return now
+	}
+	switch gap, last := refusal.Between(a.ran, now), len(a.freezes)-1; {
+	case gap <= stall:
+		a.running += max(gap, 0)
+	case last < 0 || a.freezes[last].readBy < a.running+backlog:
+		a.freezes = append(a.freezes, freeze{a.ran, a.running + backlog})
+	}
+	a.ran, a.freezes = now, slices.DeleteFunc(a.freezes, func(f freeze) bool { return f.readBy <= a.running })
+	if len(a.freezes) > 0 {
+		return a.freezes[0].began
+	}
+	return now
+}
+
+func (n *Node) arrival(ctx context.Context) time.Time {
+	return refusal.Arrival(ctx, n.arrivals.earliest(time.Now()))
+}

@@ -1,0 +1,273 @@
+// Package node assembles a Lightning node from its groups and connections, and is its typed front.
+//
+// Any machine of a node can answer any request: a method checks it, sends it to the group that owns
+// it, and merges the answers if that is every shard. Methods are safe for concurrent use and leave
+// their arguments unchanged. An error is an *op.Error or the context's. After the context's, the
+// request may still take effect; repeating it under the same idempotency key finds out.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/btcsuite/btcd/chaincfg/v2"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/cluster/replica"
+	"harborlane.example/spliced/internal/groups/control"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/refusal"
+	"harborlane.example/spliced/internal/groups/shard"
+	"harborlane.example/spliced/internal/keys"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lsps"
+	"harborlane.example/spliced/internal/meter"
+	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/peer"
+	"harborlane.example/spliced/internal/settlement"
+	"harborlane.example/spliced/internal/splice"
+	"harborlane.example/spliced/internal/wallet"
+)
+
+// Config describes one node on one machine. Every machine of a node must agree on all but Host,
+// Listener and the functions.
+type Config struct {
+	Seed   keys.Seed
+	Params *chaincfg.Params
+	// Glances has balances and lists answered while the node is still reading the chain.
+	Glances bool
+	// Host and Chain stay the caller's to close, and may be shared by many nodes.
+	Host  *replica.Host
+	Chain chain.Source
+	// Tenant tells apart the nodes that share a Host.
+	Tenant uint32
+	// Shards is 1 if zero. It can never change.
+	Shards int
+
+	// Coordinator makes the node a hub, which gathers its peers' splices into settlements.
+	Coordinator bool
+	// AlwaysOn says that the node is a server, and so starts as if in the foreground. A hub always does.
+	AlwaysOn bool
+	// SettleEvery is the period of the settlement timer. Zero means only on command.
+	SettleEvery time.Duration
+	// SettleWait is how long a settlement waits for a member that has to be woken. Zero means
+	// DefaultHold, and a negative time that none is.
+	SettleWait time.Duration
+	// MaxMembers is the most channels in one settlement. Zero means the default.
+	MaxMembers int
+	// Fees is what a hub spends on settlements, and Accept which of its peers' requests the node takes.
+	Fees   settlement.Fees
+	Accept channel.Acceptance
+	// Sell, if set, has a hub sell channels and inbound capacity.
+	Sell *lsps.Terms
+	// Policy is what the node charges to forward. A zero ExpiryDelta means DefaultExpiryDelta.
+	Policy ln.Policy
+	// HoldFor is how long a forwarded payment waits for a peer that is offline. Zero means DefaultHold
+	// on a hub, and a negative time that it is refused at once.
+	HoldFor time.Duration
+	// Onions is AutoOnions if empty.
+	Onions Onions
+	// Birth is for a node restored from its seed: a height from before its first coin or channel. It
+	// finds its coins from there, and its money in the commitments of each peer that it connects to.
+	Birth int32
+	// FirstHeight, if set, is where any other node's groups begin to read the chain. Otherwise they begin at its tip.
+	FirstHeight int32
+	// MayBeCopy is as in shard.Config.
+	MayBeCopy bool
+	// AnchorReserve is how much of the wallet only the fees of closes may use.
+	AnchorReserve ln.Sat
+	// NoHistory saves the writes behind SubscribeEvents and the paged lists of payments, invoices and
+	// splices, which then fail as unsupported.
+	NoHistory bool
+
+	// Listener, if set, accepts peers. The node closes it.
+	Listener net.Listener
+	// PeerAddrs holds the address at which peers reach each machine. Those added later may be left out.
+	PeerAddrs []string
+	// Dial reaches a peer. It is plain TCP if nil.
+	Dial func(ctx context.Context, addr string) (net.Conn, error)
+	// Tap, if set, wraps the decrypted messages of each connection.
+	Tap func(ln.NodeID, peer.Stream) peer.Stream
+	// TapGroup, if set, wraps each state machine, and TapTimer may hold up the timers of links. With
+	// both, a test can suspend one node among the many of a process.
+	TapGroup func(group.Start) group.Start
+	TapTimer func()
+	Observer op.Observer
+	Log      *slog.Logger
+}
+
+// DefaultExpiryDelta is the blocks that a node keeps for itself to claim a forwarded payment.
+const DefaultExpiryDelta = 80
+
+// DefaultHold gives a phone time to be woken and to connect.
+const DefaultHold = 20 * time.Second
+
+// Node is a running node, as seen from one of its machines.
+type Node struct {
+	cfg   Config
+	ring  *keys.Ring
+	host  caller
+	peers *peer.Manager
+	stop  context.CancelFunc
+	// meters has one for each shard of a hub.
+	meters   []meter.Meter
+	heirs    heirs
+	refusals refusal.Front
+	arrivals arrivals
+	// clustered says that the node has several machines, and groupsHeard when every group last answered a stream.
+	clustered   bool
+	groupsHeard atomic.Pointer[time.Time]
+}
+
+// Start adds the node's groups to the Host and begins to accept peers. It does not wait for the
+// groups to have leaders; Ready does.
+func Start(cfg Config) (*Node, error) {
+	cfg.Shards = cmp.Or(cfg.Shards, 1)
+	switch {
+	case cfg.Params == nil || cfg.Host == nil || cfg.Chain == nil:
+		return nil, errors.New("a node needs Params, Host and Chain")
+	case cfg.Seed == keys.Seed{}:
+		return nil, errors.New("a node needs a Seed")
+	case cfg.Shards < 1 || cfg.Shards > ln.MaxShards:
+		return nil, fmt.Errorf("a node has 1 to %d shards, not %d", ln.MaxShards, cfg.Shards)
+	}
+	cfg.Policy.ExpiryDelta = cmp.Or(cfg.Policy.ExpiryDelta, DefaultExpiryDelta)
+	if cfg.Coordinator {
+		cfg.HoldFor = cmp.Or(cfg.HoldFor, DefaultHold)
+	}
+	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
+	if cfg.Observer == nil {
+		cfg.Observer = func(any) {}
+	}
+
+	splice.Prepare()
+	n := &Node{cfg: cfg, ring: keys.NewRing(cfg.Seed), host: tabbed{cfg.Host}, clustered: cfg.Host.Machines() > 1}
+	if cfg.Coordinator {
+		n.meters = make([]meter.Meter, cfg.Shards)
+	}
+	n.peers = peer.NewManager(peer.Config{
+		Key: n.ring.NodeKey(), Chain: *cfg.Params.GenesisHash, Coordinator: cfg.Coordinator,
+		Locate: n.locate, Moved: n.moved, Heirs: n.heirsOf, Siblings: n.siblings(),
+		Deliver: n.deliver, Dial: cfg.Dial, Tap: cfg.Tap, TapTimer: cfg.TapTimer, Log: cfg.Log,
+	})
+	pool, gap := 0, uint32(wallet.PhoneGap)
+	if cfg.Coordinator {
+		pool = control.HubPool
+	}
+	if cfg.Coordinator || cfg.Birth != 0 {
+		gap = wallet.HubGap
+	}
+	n.add(group.Control, control.Start(control.Config{
+		Ring: n.ring, Shards: cfg.Shards, Chain: cfg.Chain, Coordinator: cfg.Coordinator,
+		SettleEvery: cfg.SettleEvery, SettleWait: max(0, cmp.Or(cfg.SettleWait, DefaultHold)),
+		MaxMembers: cfg.MaxMembers, Fees: cfg.Fees, Birth: cmp.Or(cfg.Birth, cfg.FirstHeight), AnchorReserve: cfg.AnchorReserve,
+		Pool: pool, Gap: gap, Clock: time.Now, Glances: cfg.Glances, Observer: cfg.Observer, Log: cfg.Log,
+	}))
+	startShard := shard.Start(shard.Config{
+		Ring: n.ring, Params: cfg.Params, Shards: cfg.Shards, Chain: cfg.Chain, Dialer: n.peers, Prefer: n.peers.Prefer, Learn: n.peers.Learn,
+		Recall: n.peers.Recall, Sell: cfg.Sell, Load: shard.NewLoad(), Clock: time.Now, AlwaysOn: cfg.AlwaysOn,
+		Coordinator: cfg.Coordinator, Policy: cfg.Policy, HoldFor: cfg.HoldFor, Birth: cfg.Birth, FirstHeight: cfg.FirstHeight, MayBeCopy: cfg.MayBeCopy, Alone: cfg.Host.Machines() == 1,
+		Imprint: cfg.Host.Imprint(), PhoneClaim: shard.PhoneDeadlines.Claim,
+		Deadlines: n.deadlines(), AskHeights: cfg.Chain.Lookout() != nil, ShortOfSpace: cfg.Host.ShortOfSpace, Glances: cfg.Glances,
+		SettleEvery: cfg.SettleEvery, KeepsReserve: cfg.AnchorReserve > 0, Accept: cfg.Accept, NoHistory: cfg.NoHistory, Observer: n.observe, Log: cfg.Log, Meters: n.meters,
+	})
+	for i := range cfg.Shards {
+		n.add(group.Shard(i), startShard)
+	}
+	running, stop := context.WithCancel(context.Background())
+	n.stop = stop
+	if n.clustered {
+		cfg.Host.Attach(door{n})
+		go n.compareViews(running)
+		go door{n}.knock(running)
+		go n.arrivals.watch(running)
+	}
+	if cfg.Listener != nil {
+		go n.serve()
+	}
+	return n, nil
+}
+
+func (n *Node) add(index group.Index, start group.Start) {
+	if n.cfg.TapGroup != nil {
+		start = n.cfg.TapGroup(start)
+	}
+	n.cfg.Host.Add(n.groupID(index), start)
+}
+
+func (n *Node) serve() {
+	if err := n.peers.Serve(n.cfg.Listener); err != nil && !errors.Is(err, net.ErrClosed) {
+		n.cfg.Log.Error("no longer accepting peers", "err", err)
+	}
+}
+
+// Close hands the groups that lead here to other machines, ends the node's connections and stops its
+// groups on this machine. Their records stay.
+func (n *Node) Close() {
+	n.stop()
+	if n.cfg.Listener != nil {
+		n.cfg.Listener.Close()
+	}
+	groups := []replica.GroupID{n.groupID(group.Control)}
+	for i := range n.cfg.Shards {
+		groups = append(groups, n.groupID(group.Shard(i)))
+	}
+	n.cfg.Host.HandOver(groups)
+	n.peers.Close()
+	for _, id := range groups {
+		n.cfg.Host.Remove(id)
+	}
+}
+
+// ID returns the node's public key.
+func (n *Node) ID() ln.NodeID { return n.ring.NodeID() }
+
+// Params returns the node's network.
+func (n *Node) Params() *chaincfg.Params { return n.cfg.Params }
+
+// Ready waits until every group has answered a request.
+func (n *Node) Ready(ctx context.Context) error {
+	if _, err := n.GetWallet(ctx, &op.GetWallet{}); err != nil {
+		return err
+	}
+	_, err := callShards[op.Channels](ctx, n, &op.ListChannels{Limit: 1})
+	return err
+}
+
+func (n *Node) groupID(index group.Index) replica.GroupID {
+	return replica.GroupID{Node: n.cfg.Tenant, Index: index}
+}
+
+// locate tells the front door where a peer's shard leads.
+func (n *Node) locate(id ln.NodeID) (here bool, addr string) {
+	machine, ok := n.cfg.Host.Leader(n.groupID(n.shardOf(id[:])))
+	switch {
+	case ok && machine == n.cfg.Host.Self():
+		return true, ""
+	case ok && !n.cfg.Host.Suspect(machine):
+		return false, n.peerAddr(machine)
+	}
+	return false, ""
+}
+
+// observe has the links watched closely while an invoice waits to be paid, or a payment for its outcome.
+func (n *Node) observe(event any) {
+	switch e := event.(type) {
+	case *op.Invoice:
+		n.peers.Expect(e.Hash, e.Status == op.InvoiceOpen)
+	case *op.Payment:
+		n.peers.Expect(e.Hash, e.Status == op.PaymentPending)
+	}
+	n.cfg.Observer(event)
+}
+
+func (n *Node) deliver(id ln.NodeID, event any) {
+	n.cfg.Host.Submit(n.groupID(n.shardOf(id[:])), event)
+}

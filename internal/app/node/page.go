@@ -1,0 +1,98 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/feed"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// Page asks for up to Size items, from after the one that After names.
+type Page struct {
+	After []byte
+	Size  int
+	// Filter is for payments and invoices.
+	Filter op.Filter
+}
+
+// Listing is one page. It may be short although more follow; Next is nil only on the last.
+type Listing[T any] struct {
+	Items []T
+	Next  []byte
+}
+
+// Peers lists peers in order of id.
+func (n *Node) Peers(ctx context.Context, p Page) (*Listing[op.Peer], error) {
+	return listTable[op.Peer](ctx, n, op.PeerTable, p)
+}
+
+// Payments lists the payments that this node has sent or tried to, newest first.
+func (n *Node) Payments(ctx context.Context, p Page) (*Listing[op.Payment], error) {
+	return listTable[op.Payment](ctx, n, op.PaymentTable, p)
+}
+
+// Invoices lists this node's invoices and the keysends that it has received, newest first.
+func (n *Node) Invoices(ctx context.Context, p Page) (*Listing[op.Invoice], error) {
+	return listTable[op.Invoice](ctx, n, op.InvoiceTable, p)
+}
+
+// Splices lists this node's requests on one channel, or on all if it is zero, oldest first.
+func (n *Node) Splices(ctx context.Context, channel ln.ShortID, p Page) (*Listing[op.Splice], error) {
+	if channel == 0 {
+		return listTable[op.Splice](ctx, n, op.SpliceTable, p)
+	}
+	all, err := n.ListSplices(ctx, &op.ListSplices{Channel: channel})
+	if err != nil {
+		return nil, err
+	}
+	rows := &op.Rows{}
+	for _, s := range all {
+		if _, key := feed.Place(&s); bytes.Compare(key, p.After) > 0 {
+			rows.Rows = append(rows.Rows, op.Row{Key: key, Value: codec.Marshal(&s)})
+		}
+	}
+	return merge[op.Splice]([]*op.Rows{rows}, p.Size), nil
+}
+
+// listTable asks each shard for a little over its share of a page, so that a page costs about the
+// same however many shards there are.
+func listTable[T any](ctx context.Context, n *Node, table op.Table, p Page) (*Listing[T], error) {
+	if p.Size < 1 {
+		return nil, op.BadField("page_size", "must be at least 1")
+	}
+	answers, err := callShards[op.Rows](ctx, n, &op.ListRows{Table: table, After: p.After, Filter: p.Filter, Limit: min(p.Size, 2*p.Size/n.cfg.Shards+16)})
+	if err != nil {
+		return nil, err
+	}
+	return merge[T](answers, p.Size), nil
+}
+
+// merge ends the page where the first group that has more left off, since past that it would have gaps.
+func merge[T any](answers []*op.Rows, size int) *Listing[T] {
+	var rows []op.Row
+	list := &Listing[T]{}
+	for _, a := range answers {
+		rows = append(rows, a.Rows...)
+		if a.More {
+			if last := a.Last(); list.Next == nil || bytes.Compare(last, list.Next) < 0 {
+				list.Next = last
+			}
+		}
+	}
+	slices.SortFunc(rows, func(a, b op.Row) int { return bytes.Compare(a.Key, b.Key) })
+	for i, row := range rows {
+		if list.Next != nil && bytes.Compare(row.Key, list.Next) > 0 {
+			break
+		}
+		if i == size {
+			list.Next = rows[i-1].Key
+			break
+		}
+		list.Items = append(list.Items, *codec.Stored[T](row.Value))
+	}
+	return list
+}

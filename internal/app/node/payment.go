@@ -1,0 +1,128 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"slices"
+	"time"
+
+	"harborlane.example/spliced/internal/groups/shard"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// Pay sends a payment and waits until it has succeeded or failed. A payment that was tried and
+// failed is not an error: its Status and Failure say so.
+func (n *Node) Pay(ctx context.Context, request *op.Pay) (*op.Payment, error) {
+	return n.pay(ctx, n.arrival(ctx), *request, nil)
+}
+
+// pay takes an obstacle as callKeyed does. That leaves the key unbound.
+func (n *Node) pay(ctx context.Context, arrived time.Time, r op.Pay, obstacle error) (*op.Payment, error) {
+	if err := n.checkPay(&r); err != nil {
+		return nil, err
+	}
+	to := n.shardOf(r.Hash[:])
+	r.Bind = nil
+	switch {
+	case r.Key == "":
+		r.Key = NewKey()
+	case obstacle != nil:
+	case n.shardOf([]byte(r.Key)) == to:
+		r.Bind = payBinding(&r)
+	default:
+		if _, err := n.storeBinding(ctx, payBinding(&r)); err != nil {
+			return nil, err
+		}
+	}
+	return callKeyed[op.Payment](ctx, n, arrived, to, &r, obstacle)
+}
+
+// payBinding has the key stand for who gets how much. A retry may bring new hints or another fee limit.
+func payBinding(r *op.Pay) *op.BindKey {
+	return binding(r.Key, &op.Pay{Payee: r.Payee, Hash: r.Hash, Amount: r.Amount})
+}
+
+// checkPay leaves the keys along the route to the switch, which finds a bad one for free when it
+// builds the onion.
+func (n *Node) checkPay(r *op.Pay) error {
+	switch {
+	case r.Payee == ln.NodeID{}:
+		return op.BadField("node_id", "is required")
+	case r.Payee == n.ID():
+		return op.Errorf(op.Invalid, "a node cannot pay itself")
+	case r.Keysend != nil && r.Keysend.Hash() != r.Hash:
+		return op.BadField("payment_hash", "is not the hash of the preimage")
+	}
+	if r.Channel != 0 {
+		if _, err := n.shardOfAlias(r.Channel); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(checkKey(r.Key), checkAmount("amount_msat", r.Amount, 1),
+		checkAmount("fee_limit_msat", r.FeeLimit, 0), checkHints(r.Hints))
+}
+
+// Keysend asks for a payment without an invoice. Its fields mean what they do in op.Pay.
+type Keysend struct {
+	Key      string
+	Payee    ln.NodeID
+	Amount   ln.Msat
+	Hints    [][]ln.Hop
+	FeeLimit ln.Msat
+	NoFee    bool
+	Channel  ln.ShortID
+}
+
+// Keysend pays without an invoice, as Pay does.
+func (n *Node) Keysend(ctx context.Context, r *Keysend) (*op.Payment, error) {
+	arrived := n.arrival(ctx)
+	pay := &op.Pay{
+		Key: cmp.Or(r.Key, NewKey()), Payee: r.Payee, Amount: r.Amount, Hints: r.Hints, FeeLimit: r.FeeLimit, NoFee: r.NoFee, Channel: r.Channel,
+		FinalDelta: shard.PhoneDeadlines.Claim, // no invoice says that the payee needs less
+	}
+	if err := n.checkPay(pay); err != nil {
+		return nil, err
+	}
+	pay.Hash = n.keysendPreimage(pay.Key, nil).Hash() // the digest cannot depend on the salt
+	b := payBinding(pay)
+	b.Salt = make([]byte, saltSize)
+	rand.Read(b.Salt)
+	bound, err := n.storeBinding(ctx, b)
+	if err != nil {
+		return nil, err
+	}
+	pay.Keysend = new(n.keysendPreimage(pay.Key, bound.Salt))
+	pay.Hash = pay.Keysend.Hash()
+	return callKeyed[op.Payment](ctx, n, arrived, n.shardOf(pay.Hash[:]), pay, nil)
+}
+
+const saltSize = 16
+
+// keysendPreimage is the same on every machine and after any crash, so a repeated keysend is a repeated hash, which
+// is never paid twice. The seed keeps it from anyone who guesses the key. The salt is stored with the key, so a node
+// that has forgotten a key never sends a preimage that its peer has seen. The keys of format 5 have none.
+func (n *Node) keysendPreimage(key string, salt []byte) ln.Preimage {
+	if len(salt) == 0 {
+		return n.ring.Secret("keysend preimage", []byte(key))
+	}
+	return n.ring.Secret("salted keysend preimage", slices.Concat(salt, []byte(key)))
+}
+
+// GetKeysend is GetPayment for the keysend with an idempotency key.
+func (n *Node) GetKeysend(ctx context.Context, r *op.FindKey) (*op.Payment, error) {
+	if err := checkKey(r.Key); err != nil {
+		return nil, err
+	}
+	bound, err := call[op.Bound](ctx, n, n.shardOf([]byte(r.Key)), r)
+	if err != nil {
+		return nil, err
+	}
+	return n.GetPayment(ctx, &op.GetPayment{Hash: n.keysendPreimage(r.Key, bound.Salt).Hash()})
+}
+
+// GetPayment returns a payment that this node sent, as it is now.
+func (n *Node) GetPayment(ctx context.Context, r *op.GetPayment) (*op.Payment, error) {
+	return call[op.Payment](ctx, n, n.shardOf(r.Hash[:]), r)
+}

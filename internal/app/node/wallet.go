@@ -1,0 +1,87 @@
+package node
+
+import (
+	"cmp"
+	"context"
+
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/splice"
+)
+
+// NewAddress returns an unused script of the on-chain wallet.
+func (n *Node) NewAddress(ctx context.Context, r *op.NewAddress) (*op.Address, error) {
+	if n.cfg.Birth != 0 {
+		if err := n.checkAddressesRead(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return call[op.Address](ctx, n, group.Control, r)
+}
+
+// checkAddressesRead is for a restored node, which knows only from the chain what its former self gave out.
+func (n *Node) checkAddressesRead(ctx context.Context) error {
+	// A Mark waits for the blocks that are on their way.
+	if _, err := n.ask(ctx, group.Control, &op.Mark{}); err != nil {
+		return err
+	}
+	w, err := n.GetWallet(ctx, &op.GetWallet{})
+	if err == nil && w.Stale != "" {
+		return op.Errorf(op.Unavailable, "a restored wallet cannot tell which addresses have been used until it has read the chain: %s", w.Stale)
+	}
+	return err
+}
+
+// GetWallet returns the node's money on chain.
+func (n *Node) GetWallet(ctx context.Context, r *op.GetWallet) (*op.Wallet, error) {
+	return call[op.Wallet](ctx, n, group.Control, r)
+}
+
+// Withdraw pays from the on-chain wallet.
+func (n *Node) Withdraw(ctx context.Context, request *op.Withdraw) (*op.Withdrawn, error) {
+	r, arrived := *request, n.arrival(ctx)
+	if err := cmp.Or(checkAll(r.All, r.Amount), checkOutput(r.Script, cmp.Or(r.Amount, leastOfAll(r.All))), settleFeeRate(&r.FeeRate, false)); err != nil {
+		return nil, err
+	}
+	if err := n.bind(ctx, &r.Key, &r); err != nil {
+		return nil, err
+	}
+	return callKeyed[op.Withdrawn](ctx, n, arrived, group.Control, &r, nil)
+}
+
+func checkAll(all bool, amount ln.Sat) error {
+	if all && amount != 0 {
+		return op.BadField("amount_sat", "must be left out with all")
+	}
+	return nil
+}
+
+// leastOfAll stands in for an amount that is not known yet, and is above every dust limit.
+func leastOfAll(all bool) ln.Sat {
+	if all {
+		return splice.MinOutput
+	}
+	return 0
+}
+
+// Transactions lists the wallet's transactions in the chain's order, and then the unconfirmed ones.
+func (n *Node) Transactions(ctx context.Context, p Page) (*Listing[op.WalletTx], error) {
+	if p.Size < 1 {
+		return nil, op.BadField("page_size", "must be at least 1")
+	}
+	rows, err := call[op.Rows](ctx, n, group.Control, &op.ListWalletTxs{After: p.After, Limit: p.Size})
+	if err != nil {
+		return nil, err
+	}
+	return merge[op.WalletTx]([]*op.Rows{rows}, p.Size), nil
+}
+
+// BumpTx brings an unconfirmed withdrawal or opening up to a fee rate.
+func (n *Node) BumpTx(ctx context.Context, request *op.BumpTx) (*op.Bumped, error) {
+	r := *request
+	if err := settleFeeRate(&r.FeeRate, false); err != nil {
+		return nil, err
+	}
+	return call[op.Bumped](ctx, n, group.Control, &r)
+}

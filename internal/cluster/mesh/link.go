@@ -1,0 +1,228 @@
+package mesh
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"harborlane.example/spliced/internal/sys/bell"
+	"harborlane.example/spliced/internal/sys/socket"
+)
+
+// keptBuffer is the largest buffer that is kept after a burst.
+const keptBuffer = 4 << 20
+
+// link is the connection to one other machine. All that queues during a write leaves in the next.
+type link struct {
+	mesh    *Mesh
+	machine int
+	addr    atomic.Pointer[string]
+	// ready is rung for messages that must leave at once, and gathering for those that may wait.
+	ready, gathering bell.Bell
+	heard            atomic.Int64 // the mesh's age when the machine's last bytes came
+	hungUp           atomic.Bool  // the machine's connection to us has ended, and no other has come
+	refused          atomic.Bool  // of the last dial
+	advanced         atomic.Bool  // see Mesh.Advanced
+	stalled          atomic.Bool  // see Mesh.Stalled
+
+	mu         sync.Mutex
+	up         bool
+	upSince    time.Time
+	onward     []int // the machines that the far end has links to
+	promptly   []int // and those of them that it does not avoid
+	lag        lag
+	queued     []byte
+	wrote      time.Time // when the last write began
+	endInbound context.CancelFunc
+}
+
+// queue rings under the lock, so that the write which takes the messages can silence the bell.
+func (l *link) queue(r route, messages [][]byte, b bell.Bell) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, message := range messages {
+		if len(message) > MaxMessage {
+			l.mesh.Log.Error("dropped a message that is too large for a cluster link", "bytes", len(message))
+		} else if l.up && len(l.queued) < maxQueued {
+			l.queued = r.appendFrame(l.queued, message)
+		}
+	}
+	b.Ring()
+}
+
+// take returns all that is queued, in exchange for the buffer of the last write.
+func (l *link) take(used []byte) (queued []byte) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.ready.Silence()
+	l.gathering.Silence()
+	queued, l.queued, l.wrote = l.queued, used[:0], time.Now()
+	return queued
+}
+
+// replaceInbound ends the machine's previous connection to us, which it has given up.
+func (l *link) replaceInbound(end context.CancelFunc) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.endInbound != nil {
+		l.endInbound()
+	}
+	l.endInbound = end
+	l.hungUp.Store(false)
+}
+
+// loseInbound follows the end of a connection from the machine, whose context tells if it was replaced.
+func (l *link) loseInbound(ctx context.Context) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if ctx.Err() == nil {
+		l.hungUp.Store(true)
+	}
+}
+
+// inbound is a connection from the machine. Part of a long message is a sign of life too.
+type inbound struct {
+	*link
+	conn  io.ReadWriter
+	fresh atomic.Bool // bytes have come since the last echo
+	// alive counts those frames.
+	alive atomic.Uint64
+}
+
+func (in *inbound) Read(p []byte) (int, error) {
+	n, err := in.conn.Read(p)
+	if n > 0 {
+		in.hear()
+		in.fresh.Store(true)
+	}
+	return n, err
+}
+
+// echo falls silent with the connection, so that the sender notices a cut in either direction.
+func (in *inbound) echo(ctx context.Context) {
+	for due := true; ; due = in.fresh.Swap(false) {
+		if due {
+			if _, err := in.conn.Write(in.mesh.appendEcho(nil, in.alive.Load())); err != nil {
+				return
+			}
+		}
+		if !sleep(ctx, echoEvery) {
+			return
+		}
+	}
+}
+
+func (l *link) hear() {
+	now := int64(time.Since(l.mesh.born))
+	if time.Duration(now-l.heard.Swap(now)) >= Stall {
+		l.stalled.Store(true)
+	}
+}
+
+func (l *link) isUp() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.up
+}
+
+func (l *link) idleFor(d time.Duration) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.up && len(l.queued) == 0 && time.Since(l.wrote) >= d
+}
+
+func (l *link) setUp(up bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.up, l.queued, l.lag = up, nil, (lag{}); up {
+		l.upSince = time.Now()
+	}
+}
+
+func (l *link) keep() {
+	m := l.mesh
+	var warned time.Time
+	for {
+		addr := *l.addr.Load()
+		var err error
+		if addr != "" {
+			err = l.connect(addr)
+		}
+		if !sleep(m.ctx, redialEvery) {
+			return
+		}
+		if err != nil && time.Since(warned) > 30*time.Second {
+			warned = time.Now()
+			m.Log.Warn("no link to a machine", "machine", l.machine, "address", addr, "error", err)
+		}
+	}
+}
+
+// connect dials, and then writes until the connection fails.
+func (l *link) connect(addr string) error {
+	m := l.mesh
+	ctx, cancel := context.WithCancelCause(m.ctx)
+	defer cancel(nil)
+	silence := time.AfterFunc(patience, func() { cancel(context.DeadlineExceeded) })
+	defer silence.Stop()
+
+	dialled, err := m.Dial(ctx, addr)
+	l.refused.Store(errors.Is(err, syscall.ECONNREFUSED))
+	if err != nil {
+		return err
+	}
+	raw := socket.AdoptExpress(dialled)
+	context.AfterFunc(ctx, func() { raw.Close() })
+	conn := tls.Client(raw, m.tls)
+	silence.Reset(patience) // Each stage takes a round trip.
+	if err := m.greet(conn, l.machine); err != nil {
+		return err
+	}
+	silence.Reset(patience)
+	echoes := bufio.NewReaderSize(conn, 64)
+	if err := l.readEcho(echoes); err != nil {
+		return err
+	}
+	l.setUp(true)
+	defer l.setUp(false)
+	var helpers sync.WaitGroup // They must not count toward the next connection's lag.
+	defer helpers.Wait()
+	defer cancel(nil)
+	helpers.Go(func() {
+		for ctx.Err() == nil {
+			silence.Reset(patience)
+			if err := l.readEcho(echoes); err != nil {
+				cancel(err)
+			}
+		}
+	})
+	helpers.Go(func() {
+		for sleep(ctx, echoEvery) {
+			if l.probe() {
+				go m.Log.Warn("the link to a machine is seconds behind; going round it if there is a way", "machine", l.machine)
+			}
+		}
+	})
+	m.Log.Info("linked to a machine", "machine", l.machine)
+
+	turn := time.NewTimer(0)
+	defer turn.Stop()
+	for buffer := []byte(nil); ; {
+		if err := l.awaitWrite(ctx, turn); err != nil {
+			return err
+		}
+		buffer = l.take(buffer)
+		if _, err := conn.Write(buffer); err != nil {
+			return err
+		}
+		if cap(buffer) > keptBuffer {
+			buffer = nil
+		}
+	}
+}

@@ -1,0 +1,246 @@
+// Package balance decides which replicas and leaders should move, from what any machine can see.
+//
+// Each machine's Judge says how fast it is. Plan keeps nothing between rounds, and its wishes are only
+// advice to each group's leader. So any machine can run it, and two that do at once cost time at worst.
+package balance
+
+import (
+	"slices"
+
+	"harborlane.example/spliced/internal/cluster/replica/core"
+)
+
+// Standing is what a machine may be given.
+type Standing uint8
+
+// The standings.
+const (
+	// Absent is a machine that is down or only just back. It keeps its replicas, and gains nothing.
+	Absent Standing = iota
+	// Ready is one that takes its share.
+	Ready
+	// Leaving is one that is drained, or has been down for long. Its replicas go to others.
+	Leaving
+	// Unfit is one that takes its share of the replicas, and no leads. It gives up those that it has by itself.
+	Unfit
+)
+
+// Present reports whether a machine takes replicas.
+func (s Standing) Present() bool { return s == Ready || s == Unfit }
+
+// maxArrivals is how many groups a machine copies at once.
+const maxArrivals = 4
+
+// Crowd is a machine's connections, and the most that it can have. The zero Crowd has no limit.
+type Crowd struct{ Open, Most int }
+
+// Full allows for the few places that peers have just left.
+func (c Crowd) Full() bool { return c.Most > 0 && c.Open >= c.Most-c.Most/100 }
+
+// Condition is what a machine says of itself.
+type Condition struct {
+	Crowd
+	Verdict
+	// Busy is as in its Vitals.
+	Busy float64
+	// Shaken is the adviser's own finding, that the machine's peers have just lost their links.
+	Shaken bool
+}
+
+// Adviser returns the machine that should run Plan: the first that is present, and not slow if any is not.
+func Adviser(standings []Standing, conditions []Condition) int {
+	for machine, standing := range standings {
+		if standing.Present() && conditions[machine].Slow == "" {
+			return machine
+		}
+	}
+	return slices.IndexFunc(standings, Standing.Present)
+}
+
+type machine struct {
+	Standing
+	Condition
+	// replicas counts moves under way as done.
+	replicas, arrivals int
+	leads, load        int
+	shards             int // among its leads
+	// mates counts the groups that it shares, or has been wished to, by machine.
+	mates map[int]int
+}
+
+type planner struct {
+	machines []machine
+	// groups has those that can still take a wish in this round.
+	groups []core.Status
+	wishes []core.Wish
+	// perShard is the connections that go with a shard's lead. A hash spreads peers evenly.
+	perShard int
+	// batch is how many leads move where one of usualShards would, so that peers move at the same pace
+	// however small the shards are.
+	batch int
+}
+
+const usualShards = 48
+
+// Plan returns the next moves, which are none once the cluster is even. The groups are as one
+// machine sees them, and standings and any conditions have the machines by number.
+func Plan(standings []Standing, groups []core.Status, conditions ...Condition) []core.Wish {
+	p := &planner{machines: make([]machine, len(standings)), batch: max(1, len(groups)/usualShards)}
+	for i, standing := range standings {
+		p.machines[i] = machine{Standing: standing, mates: map[int]int{}}
+	}
+	for _, g := range groups {
+		if max(slices.Max(g.Membership.Members()), g.Leader) >= len(standings) {
+			return nil // This machine's list is out of date.
+		}
+		p.count(g)
+	}
+	p.countPeers(conditions)
+	for _, g := range slices.Clone(p.groups) {
+		p.evacuate(g)
+	}
+	for p.levelReplicas() {
+	}
+	for _, from := range p.slowest() {
+		p.relieve(from)
+	}
+	for range p.batch {
+		for from := range p.machines {
+			p.shedLead(from)
+		}
+	}
+	if len(p.wishes) == 0 && len(p.groups) == len(groups) && !p.makeRoom() {
+		p.spreadHeirs()
+	}
+	return p.wishes
+}
+
+func (p *planner) count(g core.Status) {
+	for _, voter := range g.Membership.Goal() {
+		p.machines[voter].replicas++
+		p.machines[voter].meet(g.Membership.Goal(), voter)
+	}
+	if g.Membership.Moving() {
+		p.machines[g.Membership.In].arrivals++
+	}
+	if g.Leader == core.Nobody {
+		return
+	}
+	p.machines[g.Leader].leads++
+	p.machines[g.Leader].load += g.Load
+	if !pinned(g) {
+		p.machines[g.Leader].shards++
+	}
+	if !g.Membership.Moving() {
+		p.groups = append(p.groups, g)
+	} else if !g.Membership.Joint && !p.machines[g.Membership.In].Present() {
+		p.wish(g, core.Wish{Kind: core.CancelMove, From: g.Membership.Out, To: g.Membership.In})
+	}
+}
+
+func (p *planner) present() (n int) {
+	for _, m := range p.machines {
+		if m.Present() {
+			n++
+		}
+	}
+	return n
+}
+
+// countPeers counts those who have yet to follow their shard as if they had.
+func (p *planner) countPeers(conditions []Condition) {
+	var open, shards int
+	for i, c := range conditions {
+		open, shards = open+c.Open, shards+p.machines[i].shards
+	}
+	p.perShard = open / max(shards, 1)
+	for i, c := range conditions {
+		c.Open = max(c.Open, p.machines[i].shards*p.perShard)
+		p.machines[i].Condition = c
+	}
+}
+
+// hasRoom reports whether a machine can lead another shard and not be full.
+func (p *planner) hasRoom(m machine) bool { return !Crowd{m.Open + p.perShard, m.Most}.Full() }
+
+func (p *planner) wish(g core.Status, w core.Wish) {
+	w.Group, w.Epoch = g.ID, g.Membership.Epoch
+	p.wishes = append(p.wishes, w)
+	p.groups = slices.DeleteFunc(p.groups, func(other core.Status) bool { return other.ID == g.ID })
+}
+
+func (p *planner) moveReplica(g core.Status, from, to int) {
+	p.wish(g, core.Wish{Kind: core.MoveReplica, From: from, To: to})
+	p.machines[from].replicas--
+	p.machines[to].replicas++
+	p.machines[to].arrivals++
+	p.machines[to].meet(g.Membership.Voters, from)
+}
+
+func (m machine) meet(voters [core.Replicas]int, but int) {
+	for _, voter := range voters {
+		if voter != but {
+			m.mates[voter]++
+		}
+	}
+}
+
+// familiarity is how many groups a machine shares already with those that it would join.
+func (m machine) familiarity(voters [core.Replicas]int, but int) int {
+	return m.mates[voters[0]] + m.mates[voters[1]] + m.mates[voters[2]] - m.mates[but]
+}
+
+// emptiest returns the ready machine with the fewest replicas outside a group, if it can copy now.
+func (p *planner) emptiest(g core.Status) (to int, ok bool) {
+	to = core.Nobody
+	for i, m := range p.machines {
+		if m.Present() && !g.Membership.Has(i) && (to == core.Nobody || m.replicas < p.machines[to].replicas) {
+			to = i
+		}
+	}
+	return to, to != core.Nobody && p.machines[to].arrivals < maxArrivals
+}
+
+// evacuate moves a dead replica before a live one, which the group still needs for its majority.
+func (p *planner) evacuate(g core.Status) {
+	for _, from := range slices.Concat(g.Behind, g.Membership.Voters[:]) {
+		if g.Membership.Has(from) && p.machines[from].Standing == Leaving {
+			if to, ok := p.emptiest(g); ok {
+				p.moveReplica(g, from, to)
+			}
+			return
+		}
+	}
+}
+
+// levelReplicas makes the move that closes the widest gap, and reports whether there was one. Of
+// equal moves it takes the one that gives a machine new mates, so that its work has many heirs.
+func (p *planner) levelReplicas() bool {
+	var best core.Status
+	var bestFrom, bestTo, bestScore, leastFamiliar int
+	for _, g := range p.groups {
+		to, ok := p.emptiest(g)
+		if !ok || len(g.Behind) > 0 {
+			continue
+		}
+		for _, from := range g.Membership.Voters {
+			gap := p.machines[from].replicas - p.machines[to].replicas
+			score := 2 * gap
+			if from != g.Leader {
+				score++ // A follower's replica moves without a break in service.
+			} else if pinned(g) {
+				continue
+			}
+			if !p.machines[from].Present() || gap <= 1 || score < bestScore {
+				continue
+			}
+			if familiar := p.machines[to].familiarity(g.Membership.Voters, from); score > bestScore || familiar < leastFamiliar {
+				best, bestFrom, bestTo, bestScore, leastFamiliar = g, from, to, score, familiar
+			}
+		}
+	}
+	if bestScore > 0 {
+		p.moveReplica(best, bestFrom, bestTo)
+	}
+	return bestScore > 0
+}

@@ -1,0 +1,136 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"runtime"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"harborlane.example/spliced/internal/cluster/mesh"
+	"harborlane.example/spliced/internal/cluster/replica/core"
+	"harborlane.example/spliced/internal/cluster/store"
+)
+
+// Config describes one machine.
+type Config struct {
+	Dir string
+	// FS defaults to the operating system's.
+	FS vfs.FS
+	// Machines lists the mesh addresses of three or more machines, in the same order on each of them,
+	// and Self is this one's place in it. A node that has one machine leaves both out.
+	Self     int
+	Machines []string
+	// Founders is how many of them the node began with. The default is all. The list need not have
+	// those that were added after this one.
+	Founders int
+	// Secret is shared by the machines, and by nobody else.
+	Secret [32]byte
+	// Memory, if set, returns a folder that is only in the host's memory: see package lastword.
+	Memory func() (string, error)
+	// Listener, which the Host closes, defaults to listening on this machine's address.
+	Listener net.Listener
+	// Dial defaults to TCP.
+	Dial func(ctx context.Context, addr string) (net.Conn, error)
+	// Workers is the most goroutines that share a turn. Only as many do as it has work for. The default
+	// is one for each core in a cluster. On one machine it is two for every three, up to 16: sockets,
+	// the log and the collector need the third.
+	Workers int
+	// SegmentBytes is how much log is written between checkpoints, which bounds the time to restart.
+	// The default is 256 MiB in a cluster, and 16 MiB on one machine.
+	SegmentBytes int64
+	// SegmentLife is about how long a machine that writes less goes between checkpoints. The default is 2 minutes.
+	SegmentLife time.Duration
+	// CacheBytes is the size of the store's cache. The default is 128 MiB in a cluster, and 8 MiB on one machine.
+	CacheBytes int64
+	// RetainBytes is how much log each group keeps in memory for a machine that is away. Past it,
+	// that machine needs a copy of the group's state. The default is 16 MiB. A machine with more than 48
+	// replicas shares out what that many would have.
+	RetainBytes int
+	// ReplaceAfter is how long a machine may be unreachable before its replicas go to others, if there
+	// are any to take them. The default is 10 minutes.
+	ReplaceAfter time.Duration
+	Log          *slog.Logger
+}
+
+// MaxMachines is how many machines a node can have in its life.
+const MaxMachines = min(core.MaxMachines, mesh.MaxMachines)
+
+// machines counts the founders.
+func (c *Config) machines() int { return cmp.Or(c.Founders, len(c.Machines), 1) }
+
+func (c *Config) clustered() bool { return c.machines() > 1 }
+
+// cores counts the machine's Cores, each of which has a worker.
+func (c *Config) cores() int { return int(c.bySize(core.Replicas, int64(c.Workers))) }
+
+// bySize picks a default for a cluster's machine or for a single one, which may be a phone.
+func (c *Config) bySize(clustered, single int64) int64 {
+	if c.clustered() {
+		return clustered
+	}
+	return single
+}
+
+func (c *Config) complete() error {
+	switch n := max(1, len(c.Machines)); {
+	case c.Dir == "":
+		return errors.New("no data directory is set")
+	case n == 2 || n > MaxMachines:
+		return fmt.Errorf("machines: %d are listed, and a node has one, or from 3 to %d", n, MaxMachines)
+	case c.Self < 0 || c.Self >= n:
+		return fmt.Errorf("machine %d is not among the %d listed, which count from 0", c.Self, n)
+	case c.machines() < min(n, core.Replicas) || c.machines() > n:
+		return fmt.Errorf("%d of the %d machines cannot be the founders", c.Founders, n)
+	case c.Workers < 0 || c.SegmentBytes < 0 || c.SegmentLife < 0 || c.CacheBytes < 0 || c.RetainBytes < 0 || c.ReplaceAfter < 0:
+		return errors.New("workers, sizes and times cannot be negative")
+	}
+	if c.FS == nil {
+		c.FS = vfs.Default
+	}
+	if c.Dial == nil {
+		c.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", addr)
+		}
+	}
+	threads := int64(runtime.GOMAXPROCS(0))
+	c.Workers = cmp.Or(c.Workers, int(c.bySize(threads, min((2*threads+2)/3, 16))))
+	c.SegmentBytes = cmp.Or(c.SegmentBytes, c.bySize(256<<20, 16<<20))
+	c.SegmentLife = cmp.Or(c.SegmentLife, 2*time.Minute)
+	c.CacheBytes = cmp.Or(c.CacheBytes, c.bySize(128<<20, 8<<20))
+	c.RetainBytes = cmp.Or(c.RetainBytes, 16<<20)
+	c.ReplaceAfter = cmp.Or(c.ReplaceAfter, 10*time.Minute)
+	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
+	return nil
+}
+
+func (c *Config) claim(founder bool) (*store.Directory, error) {
+	if err := c.complete(); err != nil {
+		return nil, err
+	}
+	return store.Claim(c.FS, c.Dir, store.Label{Machine: c.Self, Machines: c.machines(), Founder: founder})
+}
+
+// ErrFormatted is Format's refusal of a directory that is already in use.
+var ErrFormatted = errors.New("the data directory already belongs to a node")
+
+// Format marks an empty directory as one of those that a new node starts from. A machine that is added
+// later, or has lost its disk, is not formatted: it is opened empty, and copies from the others.
+func Format(cfg Config) error {
+	if cfg.Founders > 0 && cfg.Self >= cfg.Founders {
+		return fmt.Errorf("machine %d is not one of the %d founders, so it starts from an empty directory", cfg.Self, cfg.Founders)
+	}
+	dir, err := cfg.claim(true)
+	if err != nil {
+		return err
+	}
+	if !dir.Fresh {
+		err = fmt.Errorf("%w: %s", ErrFormatted, cfg.Dir)
+	}
+	return errors.Join(err, dir.Close())
+}

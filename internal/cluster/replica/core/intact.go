@@ -1,0 +1,96 @@
+package core
+
+import "harborlane.example/spliced/internal/groups/group"
+
+// A process leaves word on its host of how far its log had got. If the next finds all that on the disk, it is of the same
+// lineage, and has forgotten nothing, unless a process of another lineage has joined in between, on some other host or disk.
+// While nobody is sidelined such a one has had to ask both others, so either can rule it out. The restart rule can then
+// do without the third. The argument is in journal/bugs/quorum-1-any-start-wipes-the-last-word.md.
+
+// spareTicks is how long an intact replica waits for the third, if that is not known to be gone.
+const spareTicks = int(SidelineAfter / tickEvery)
+
+// LastWord is memory that outlasts the process, and does not go back with the disk. No method may block.
+type LastWord interface {
+	// Lineage names a series of processes of which each found all that the last had flushed. It is not zero.
+	Lineage() uint64
+	// Intact returns what this lineage last noted of a group, or false.
+	Intact(group.Index) bool
+	// Note says whether the lineage has met the restart rule in the membership that it has, and its log shows all that it has stored since.
+	Note(g group.Index, intact bool)
+}
+
+// SetLastWord must come before any group is added.
+func (c *Core) SetLastWord(w LastWord) { c.lastWord = w }
+
+func (c *Core) lineage() uint64 {
+	if c.lastWord == nil {
+		return 0
+	}
+	return c.lastWord.Lineage()
+}
+
+// giveWord waits for a flush, since a copied state does not show in the log.
+func (s *raftGroup) giveWord() {
+	if w := s.core.lastWord; w != nil {
+		s.append(s.log.lastIndex(), nil, s.applied)
+		s.whenFlushed(s.still(func() { w.Note(s.id.Index, true) }))
+	}
+}
+
+func (s *raftGroup) withdrawWord() {
+	if w := s.core.lastWord; w != nil {
+		w.Note(s.id.Index, false)
+	}
+}
+
+// witness is what a replica can say of another machine's processes.
+type witness struct {
+	// lineage is the last that was heard, or zero for a process that leaves no word. changes counts those before it.
+	lineage, changes uint64
+	// proved says that a process of it had joined when it answered a question from after the last change. A late packet proves nothing.
+	proved bool
+}
+
+func (w *witness) meet(lineage uint64) {
+	if lineage != w.lineage {
+		*w = witness{lineage: lineage, changes: w.changes + 1}
+	}
+}
+
+// challenge is the nonce of a question that asks for proof.
+func (s *raftGroup) challenge(w *witness) uint64 { return s.core.life + w.changes }
+
+func (s *raftGroup) witnessReport(from int, r *report) {
+	w := &s.contact(from).witness
+	w.meet(r.Lineage)
+	w.proved = w.proved || r.Joined && r.Nonce == s.challenge(w)
+}
+
+// seekProof runs at each tick in Raft, so that this replica can vouch for a member by the time that it crashes.
+func (s *raftGroup) seekProof() {
+	if s.ticks%noticeTicks != 0 {
+		return
+	}
+	for _, machine := range s.membership.Voters {
+		if w := &s.contact(machine).witness; machine != s.core.Self && !w.proved && (w.lineage != 0 || s.core.lastWord != nil) {
+			s.question(machine, s.challenge(w))
+		}
+	}
+}
+
+// spared returns a silent member whose report an intact replica can do without, or Nobody.
+func (s *raftGroup) spared() int {
+	m, p := s.membership, s.polling
+	if w := s.core.lastWord; w == nil || !w.Intact(s.id.Index) || m.Moving() || !m.Has(s.core.Self) {
+		return Nobody
+	}
+	for _, machine := range m.Voters {
+		if r := p.reports[machine]; r != nil && machine != s.core.Self && r.Joined && r.Vouches {
+			if third := s.partner(machine); p.reports[third] == nil && (s.core.reach[third] == Gone || p.ticks >= spareTicks) {
+				return third
+			}
+		}
+	}
+	return Nobody
+}

@@ -1,0 +1,149 @@
+package core
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"harborlane.example/spliced/internal/cluster/store"
+	"harborlane.example/spliced/internal/codec"
+)
+
+// An override lets a replica that waits on the restart rule go on from the best log that can be had. It excuses
+// bad disks, and machines that are gone. It never passes over a disk that can be reached, however late its report.
+
+// overrideLeap puts an overridden group's term past any that the absent replica can have seen.
+// Otherwise a term could be used twice, and Raft would take two different logs for the same.
+const overrideLeap = 1 << 32
+
+// era counts the overrides that came before a term.
+func era(term uint64) uint32 { return uint32(term / overrideLeap) }
+
+// override lasts until the replica joins.
+type override struct {
+	// excused has the members that were silent when it was given, and have not reported since.
+	excused []int
+}
+
+// Override lets a group that waits on the restart rule, or for want of a sidelined machine's say, go on with the replicas that can be
+// reached. It reports whether the group was waiting. If their disks are old, confirmed records can be lost.
+func (c *Core) Override(id GroupID) bool {
+	r := c.groups[id]
+	if r == nil || r.raft == nil || !r.raft.membership.votes(c.Self) {
+		return false
+	}
+	s := r.raft
+	needsSidelined := s.state != outside && s.withoutSay() != Nobody && (s.leader == Nobody || s.stalled())
+	if s.polling == nil && !needsSidelined {
+		return false
+	}
+	c.Log.Warn("the operator has overridden the restart rule", "group", id, "reason", r.status().Reason)
+	if s.polling == nil {
+		s.waive()
+		return true
+	}
+	s.override = new(override)
+	for _, machine := range s.membership.Members() {
+		if reach := c.reach[machine]; machine != c.Self && (reach == Gone || reach == Doubtful && s.polling.reports[machine] == nil) {
+			delete(s.polling.reports, machine)
+			s.override.excused = append(s.override.excused, machine)
+		}
+	}
+	return true
+}
+
+func (o *override) reported(machine int) {
+	if o != nil {
+		o.excused = slices.DeleteFunc(o.excused, func(m int) bool { return m == machine })
+	}
+}
+
+// hindrance says what keeps a polling replica out, if anything does: the rule's obstacle, or after an override what is left of it.
+func (s *raftGroup) hindrance() string {
+	obstacle := s.obstacle()
+	if obstacle == "" {
+		return s.hesitation()
+	}
+	if s.override == nil || !s.membership.votes(s.core.Self) {
+		return obstacle
+	}
+	var silent, awaited, lost []int
+	var records bool
+	for _, machine := range s.membership.Members() {
+		if r := s.polling.reports[machine]; r != nil {
+			records = records || r.Last.Index > 0
+			continue
+		}
+		silent = append(silent, machine)
+		if s.core.reach[machine] != Gone {
+			awaited = append(awaited, machine)
+		} else if !slices.Contains(s.override.excused, machine) {
+			lost = append(lost, machine)
+		}
+	}
+	switch {
+	case len(silent) > 0 && !records:
+		return fmt.Sprintf("only machines %v can have the group's records, so no override goes on without them; start them, on empty disks if theirs are lost too", silent)
+	case len(awaited) > 0:
+		return fmt.Sprintf("the override waits until machines %v answer, or have been stopped for 10 s", awaited)
+	case len(lost) > 0:
+		return fmt.Sprintf("machines %v have fallen silent since the override, and may have the best log; bring them back, or override again", lost)
+	}
+	return ""
+}
+
+// A fork is the last entry of an era that the group went on from. The next era's first entry stores it, since a
+// machine that was left out may return when no log reaches back that far.
+func forkKey(era uint32) []byte { return binary.BigEndian.AppendUint32([]byte("\xfffork"), era) }
+
+// firstRecord is what a new leader's first entry writes.
+func (s *raftGroup) firstRecord() []byte {
+	last := s.log.last()
+	if era(last.Term) == era(s.term) {
+		return nil
+	}
+	d := store.NewDraft(s.data)
+	d.Put(forkKey(era(last.Term)), codec.Marshal(last))
+	return bytes.Clone(d.Seal())
+}
+
+// forkAfter returns the last entry that this replica's history has of a term's era and those before, or nil if it is in that era itself.
+func (s *raftGroup) forkAfter(term uint64) *position {
+	if era(s.log.at(s.applied).Term) <= era(term) {
+		return nil
+	}
+	for e := era(term); ; e-- {
+		if stored := s.data.Get(forkKey(e)); stored != nil {
+			return codec.Stored[position](stored)
+		} else if e == 0 {
+			return nil
+		}
+	}
+}
+
+var errDiverged = errors.New("this machine has confirmed records that the others went on without, after an override or two lost disks. " +
+	`Its data directory may be their only copy, so keep it, and see "A machine that was overruled" in the operations manual`)
+
+// contradicts reports whether a leader has a later term's entry in the place of one that is applied
+// here. Raft takes that to be impossible, and would acknowledge it.
+func (s *raftGroup) contradicts(m *raftMessage) bool {
+	if m.At.Index > s.applied {
+		return false
+	}
+	term := m.At.Term
+	if n := min(uint64(len(m.Entries)), s.applied-m.At.Index); n > 0 {
+		term = m.Entries[n-1].Term
+	}
+	return term > s.log.at(s.applied).Term
+}
+
+// forgo comes before the entries after an index give way to those of a term. Only an override can have passed over
+// confirmed ones, and a replica learns too late of its last ones that they were.
+func (s *raftGroup) forgo(after, term uint64) {
+	if last := s.log.last(); after < last.Index && era(last.Term) < era(term) {
+		s.core.Log.Warn("dropping the last records of a log that the others went on without; they may have been confirmed",
+			"group", s.id, "records", last.Index-after)
+	}
+}

@@ -1,0 +1,210 @@
+package core
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/group"
+)
+
+// A packet is its kind, its group, and a body, which is CBOR unless every payment sends it.
+// Those between replicas end with the sender's membership.
+type packetKind byte
+
+const packetHead = 7
+
+const (
+	raftPacket      packetKind = iota + 1 // raftMessage
+	messagePacket                         // see appendLetter
+	callPacket                            // exchange
+	answerPacket                          // exchange
+	noticePacket                          // notice
+	behindPacket                          // behind
+	pollPacket                            // question
+	reportPacket                          // report
+	fetchPacket                           // fetch
+	piecePacket                           // piece
+	wishPacket                            // Wish
+	keepalivePacket                       // nothing
+)
+
+// exchange is a call, or its answer. An answer has no Life or Term, and without a Body it says that
+// the call will not be served under that ID.
+type exchange struct {
+	_              struct{} `cbor:",toarray"`
+	Life, Term, ID uint64
+	Body           []byte
+}
+
+func appendHead(data []byte, kind packetKind, id GroupID) []byte {
+	data = binary.BigEndian.AppendUint32(append(data, byte(kind)), id.Node)
+	return binary.BigEndian.AppendUint16(data, uint16(id.Index))
+}
+
+func pack(kind packetKind, id GroupID, body any) []byte {
+	encoded := codec.Marshal(body)
+	return append(appendHead(make([]byte, 0, packetHead+len(encoded)+membershipBytes), kind, id), encoded...)
+}
+
+// appendLetter appends the packet of a message between groups: its sender u16, and the message.
+func appendLetter(data []byte, to GroupID, from group.Index, message any) []byte {
+	return codec.AppendPacked(binary.BigEndian.AppendUint16(appendHead(data, messagePacket, to), uint16(from)), message)
+}
+
+// PacketGroup returns the group that a packet is for.
+func PacketGroup(packet []byte) (id GroupID, ok bool) {
+	if len(packet) < packetHead {
+		return id, false
+	}
+	return GroupID{binary.BigEndian.Uint32(packet[1:]), group.Index(binary.BigEndian.Uint16(packet[5:]))}, true
+}
+
+// ForApp reports whether only an App's Step can act on a packet, so that it need not end a rest.
+func ForApp(packet []byte) bool { return packetKind(packet[0]) == messagePacket }
+
+// Pressing reports whether a packet must leave at once. Letters and notices go to every machine, so they may gather.
+func Pressing(packet []byte) bool { return !ForApp(packet) && packetKind(packet[0]) != noticePacket }
+
+func (r *replica) send(machine int, kind packetKind, body any) {
+	r.core.outbox.add(machine, pack(kind, r.id, body))
+}
+
+func (s *raftGroup) tell(machine int, kind packetKind, body any) {
+	s.core.outbox.add(machine, s.membership.appendTo(pack(kind, s.id, body)))
+}
+
+// Receive takes a packet from another machine. It may keep the packet, which must never change.
+func (c *Core) Receive(from int, packet []byte) {
+	id, ok := PacketGroup(packet)
+	r := c.groups[id]
+	if !ok || r == nil || r.start == nil {
+		return
+	}
+	if r.isAway() && !ForApp(packet) {
+		r.putOff(func() { c.Receive(from, packet) })
+		return
+	}
+	if err := r.receive(from, packetKind(packet[0]), packet[packetHead:]); err != nil {
+		c.Log.Error("dropped a bad packet", "machine", from, "group", id, "error", err)
+	}
+}
+
+func handle[T any](from int, body []byte, handler func(from int, body *T) error) error {
+	decoded := new(T)
+	if err := codec.Unmarshal(body, decoded); err != nil {
+		return err
+	}
+	return handler(from, decoded)
+}
+
+func (r *replica) receive(from int, kind packetKind, body []byte) error {
+	switch kind {
+	case messagePacket:
+		return r.onLetter(body)
+	case callPacket:
+		return handle(from, body, r.onCall)
+	case answerPacket:
+		return handle(from, body, r.onAnswer)
+	case keepalivePacket:
+		if r.raft != nil {
+			r.raft.noteSpoken(from)
+			r.raft.onKeepalive(from)
+		}
+		return nil
+	}
+	end := len(body) - membershipBytes
+	if r.raft == nil || end < 0 {
+		return fmt.Errorf("kind %d is not for one machine, or is cut short", kind)
+	}
+	r.warm()
+	r.raft.noteSpoken(from)
+	if err := r.raft.hear(body[end:]); err != nil {
+		return err
+	}
+	if stampEpoch(body[end:]) == r.raft.membership.Epoch && r.raft.membership.Has(from) {
+		r.raft.unfinished = nil
+	}
+	if membership := r.raft.membership; kind == raftPacket && membership.learning() && from == membership.In && stampEpoch(body[end:]) < membership.Epoch {
+		return nil // It may be from an earlier time in the group, and acknowledge what has since been erased.
+	}
+	return r.raft.receive(from, kind, body[:end])
+}
+
+func stampEpoch(stamp []byte) uint32 { return binary.BigEndian.Uint32(stamp) }
+
+// hear takes the stamp on a packet.
+func (s *raftGroup) hear(stamp []byte) error {
+	if stampEpoch(stamp) <= s.membership.Epoch {
+		return nil
+	}
+	err := s.note(decodeMembership(stamp))
+	s.adopt()
+	return err
+}
+
+func (s *raftGroup) receive(from int, kind packetKind, body []byte) error {
+	switch {
+	case kind == pollPacket: // The answer's stamp corrects a machine that asks the wrong membership.
+		return handle(from, body, s.onQuestion)
+	case kind == wishPacket:
+		return handle(from, body, s.onWish)
+	case !s.membership.Has(from):
+		return nil
+	case kind == noticePacket:
+		return s.onNotice(from, body)
+	case !s.member():
+		if kind == raftPacket || kind == fetchPacket { // This machine may be the only one to know that it has left, and it is waited for.
+			s.tell(from, reportPacket, s.report(0))
+		}
+		return nil
+	}
+	switch kind {
+	case raftPacket:
+		return s.onRaft(from, body)
+	case behindPacket:
+		return handle(from, body, s.onBehind)
+	case reportPacket:
+		return handle(from, body, s.onReport)
+	case fetchPacket:
+		return handle(from, body, s.onFetch)
+	case piecePacket:
+		return handle(from, body, s.onPiece)
+	}
+	return fmt.Errorf("unknown kind %d", kind)
+}
+
+func (r *replica) onLetter(letter []byte) error {
+	if len(letter) < 2 {
+		return errors.New("the letter has no sender")
+	}
+	body, err := codec.Unpack(letter[2:])
+	if err == nil && r.leadership != nil {
+		r.deliver(&group.Message{From: group.Index(binary.BigEndian.Uint16(letter)), Body: body})
+	}
+	return err
+}
+
+func (r *replica) onCall(from int, e *exchange) error {
+	request, err := codec.Unpack(e.Body)
+	if err == nil && r.leadership != nil && r.leadership.term == e.Term {
+		r.leadership.serveRemote(from, e, request)
+	}
+	return err
+}
+
+func (r *replica) onAnswer(_ int, e *exchange) error {
+	if len(e.Body) == 0 {
+		if call := r.calls[e.ID]; call != nil {
+			r.renumber(call)
+			r.dispatch(call)
+		}
+		return nil
+	}
+	answer, err := codec.Unpack(e.Body)
+	if err == nil {
+		r.answered(e.ID, answer)
+	}
+	return err
+}

@@ -1,0 +1,226 @@
+package core
+
+import (
+	"container/heap"
+	"slices"
+	"time"
+
+	"harborlane.example/spliced/internal/groups/group"
+)
+
+const (
+	// An App gets no Step while this much of what it has done is not committed.
+	maxBacklogSteps = 1024
+	maxBacklogBytes = 16 << 20
+	// maxInbox is how many events may wait before those that can be refused or lost are.
+	maxInbox = 1 << 16
+	// A Step gets this many events at most, and a turn takes on no further App once it has as many for
+	// each thread, so that acknowledgements and heartbeats never wait long.
+	maxTurnEvents = 512
+	// A replicated turn is also full at about turnTime. Its effects wait for it and for the next, so when
+	// there is more to do than that, several short turns answer sooner than a long one.
+	turnTime = 8 * time.Millisecond
+)
+
+// Submit queues an event for a group's App if it leads here, and drops it otherwise.
+func (c *Core) Submit(id GroupID, event any) {
+	if r := c.groups[id]; r != nil && r.leadership != nil {
+		r.deliver(event)
+	} else {
+		Drop(event)
+	}
+}
+
+func (r *replica) deliver(event any) {
+	g := r.leadership
+	if len(g.inbox) >= maxInbox {
+		// Any other event ends something that the App began or accepted, which bounds their number.
+		switch event.(type) {
+		case *group.Message, group.Droppable:
+			Drop(event)
+			return
+		}
+	}
+	g.inbox = append(g.inbox, event)
+	r.schedule()
+}
+
+func (r *replica) wantsStep() bool {
+	g := r.leadership
+	return g != nil && !g.away && g.ready && (g.due || len(g.inbox) > 0) && g.backlogBytes < maxBacklogBytes &&
+		g.proposed-r.committed() < maxBacklogSteps && len(g.gate.held) < maxBacklogSteps
+}
+
+func (r *replica) schedule() {
+	if !r.queued && r.wantsStep() {
+		r.queued = true
+		r.core.runnable.add(r)
+	}
+}
+
+func (c *Core) resumeStalled() {
+	stalled := c.stalled
+	c.stalled = nil
+	for _, r := range stalled {
+		r.queued = false
+		r.schedule()
+	}
+}
+
+// stepApps gives a Step to the Apps that have waited longest.
+func (c *Core) stepApps() {
+	for len(c.alarms) > 0 && (!c.alarms[0].wake.After(c.now) || group.Outslept(c.alarms[0].wake, c.now)) {
+		g := c.alarms[0]
+		c.alarms.set(g, time.Time{})
+		g.due = true
+		g.replica.schedule()
+	}
+	if c.overloaded() {
+		c.stalled, c.runnable = slices.Concat(c.stalled, c.runnable.hurried, c.runnable.others), runQueue{}
+	}
+	free := c.Threads - c.running()
+	turn, events := c.nextTurn(free)
+	if len(turn) == 0 || c.Err() != nil {
+		return
+	}
+	c.pace.took(c.now, events)
+	c.pace.full = !c.runnable.empty() || slices.ContainsFunc(turn, func(g *leadership) bool { return len(g.inbox) > maxTurnEvents })
+	if c.pace.full {
+		c.pace.rest = 0
+	}
+	shares := c.deal(turn, c.cost.within(shareTime), free, (*leadership).work)
+	if len(c.errands) == 0 {
+		c.gathered = c.now
+	}
+	// A light turn is not worth the waking of a thread.
+	here := c.Go == nil || c.Threads == 1 || len(shares) == 1 && len(c.errands) == 0 && !c.pace.full
+	for _, s := range shares {
+		if e, outside := c.newErrand(s), c.Outside; !here {
+			c.Go(func() {
+				e.run()
+				outside.Resume(e)
+			})
+		}
+	}
+	if here {
+		c.recall()
+	}
+}
+
+// nextTurn takes Apps from the queue until so many threads have enough to do.
+func (c *Core) nextTurn(threads int) (turn []*leadership, events int) {
+	perThread := maxTurnEvents
+	if !c.alone() {
+		perThread = min(c.cost.within(turnTime), perThread)
+	}
+	for load := 0; !c.runnable.empty() && load < threads*perThread; {
+		r := c.runnable.next()
+		r.queued = false
+		if !r.wantsStep() {
+			continue
+		}
+		g := r.leadership
+		turn = append(turn, g)
+		taken := min(len(g.inbox), maxTurnEvents)
+		c.runnable.charge(g.hurried, max(1, taken))
+		load, events = load+min(g.work(), perThread), events+taken // A Step takes one thread, however long.
+	}
+	return turn, events
+}
+
+// runQueue holds the groups that want a Step. While both kinds wait, each gets half of the events.
+type runQueue struct {
+	hurried, others []*replica
+	// ahead is how many more events the hurried have had.
+	ahead int
+}
+
+func (q *runQueue) empty() bool { return len(q.hurried)+len(q.others) == 0 }
+
+func (q *runQueue) add(r *replica) {
+	if r.leadership.hurried {
+		q.hurried = append(q.hurried, r)
+	} else {
+		q.others = append(q.others, r)
+	}
+}
+
+func (q *runQueue) next() *replica {
+	if len(q.hurried) == 0 || len(q.others) == 0 {
+		q.ahead = 0
+	}
+	from := &q.others
+	if len(q.hurried) > 0 && q.ahead <= 0 {
+		from = &q.hurried
+	}
+	r := (*from)[0]
+	*from = (*from)[1:]
+	return r
+}
+
+func (q *runQueue) charge(hurried bool, events int) {
+	if hurried {
+		q.ahead += events
+	} else {
+		q.ahead -= events
+	}
+}
+
+// loads reports whether the next Step begins by loading a replicated group, which is slow.
+func (g *leadership) loads() bool { return g.app == nil && g.replica.raft != nil }
+
+// beginStep gives the next Step its events. From here on the group is away.
+func (g *leadership) beginStep() {
+	g.events, g.inbox = g.inbox, g.events
+	if len(g.events) > maxTurnEvents {
+		g.events, g.inbox = g.events[:maxTurnEvents:maxTurnEvents], g.events[maxTurnEvents:]
+	}
+	g.away, g.due, g.now = true, false, g.replica.core.now
+}
+
+func (g *leadership) step() {
+	if r := g.replica; g.app == nil {
+		g.app = r.start(g)
+		r.core.Outside.SetLeader(r.id, r.core.Self)
+	}
+	g.next = g.app.Step(g.events)
+	g.behind = !g.next.IsZero() && !g.next.After(g.Now())
+	app, ok := g.app.(group.Hurried)
+	g.hurried = ok && app.Hurried()
+}
+
+// alarms is a heap of the Apps that want to be woken.
+type alarms []*leadership
+
+func (a *alarms) set(g *leadership, wake time.Time) {
+	if wake.Equal(g.wake) {
+		return
+	}
+	if !g.wake.IsZero() {
+		heap.Remove(a, g.alarm)
+	}
+	g.wake = wake
+	if !wake.IsZero() {
+		heap.Push(a, g)
+	}
+}
+
+func (a alarms) Len() int           { return len(a) }
+func (a alarms) Less(i, j int) bool { return a[i].wake.Before(a[j].wake) }
+
+func (a alarms) Swap(i, j int) {
+	a[i], a[j] = a[j], a[i]
+	a[i].alarm, a[j].alarm = i, j
+}
+
+func (a *alarms) Push(x any) {
+	g := x.(*leadership)
+	g.alarm, *a = len(*a), append(*a, g)
+}
+
+func (a *alarms) Pop() any {
+	last := len(*a) - 1
+	g := (*a)[last]
+	(*a)[last], *a = nil, (*a)[:last]
+	return g
+}

@@ -1,0 +1,243 @@
+package core
+
+import "harborlane.example/spliced/internal/cluster/store"
+
+// A replica that is behind copies another's log outside Raft, with a snapshot in front if that log
+// no longer reaches back far enough. It asks for one piece at a time, and for the next only when
+// the last is stored. Unless they are brief, only a few copies run at once. So they take what the network, the disk and
+// both Cores have to spare. Nothing of the replica's own changes until it has the whole copy.
+
+const (
+	// maxLongCopies is how many a Core receives at once.
+	maxLongCopies = 2
+	// A fetch is repeated after refetchTicks, and then after twice as long each time, up to slowestRefetchTicks.
+	refetchTicks, slowestRefetchTicks = 20, 160
+	// A copy is broken off after this much silence, unless its source's machine answers.
+	transferTicks = 60
+)
+
+// behind tells a follower that the leader's log begins after Base.
+type behind struct {
+	Term uint64
+	Base position
+}
+
+type fetch struct {
+	Nonce         uint64
+	Piece         int
+	Last, Applied position
+	// Brief asks for the copy only if it is one small piece, and Hold only that the source keep it.
+	Brief, Hold bool
+}
+
+type piece struct {
+	// Nonce is the asker's name for the copy, and Origin the source's.
+	Nonce, Origin uint64
+	Number        int
+	// Refused says that the copy is not brief, or that the source no longer has it.
+	Refused bool
+	// Fork is set if the group was overridden after what the asker has applied.
+	Fork     *position
+	Snapshot bool
+	Records  [][]byte
+	Entries  []entry
+	// The Final piece says where the entries begin, which is also what a snapshot has applied.
+	Final  bool
+	After  position
+	Commit uint64
+}
+
+// copying is the receiving end.
+type copying struct {
+	from   int
+	fetch  fetch
+	origin uint64
+	// The restart rule's findings: the copy must reach atLeast, and the replica then starts at term.
+	atLeast position
+	term    uint64
+	eager   bool
+	// A long copy is queued until it has a turn.
+	queued, hasTurn bool
+
+	state   *store.Replacement
+	entries []entry
+	bytes   int
+	storing bool
+	// idle counts the ticks since the last piece, and the fetch is repeated at refetchAt.
+	idle, refetchAt int
+}
+
+// onBehind leaves a replica in Raft, where its vote is of use, until it can have a turn.
+func (s *raftGroup) onBehind(from int, b *behind) error {
+	if s.state == outside || b.Term < s.term {
+		return nil
+	}
+	if s.applied < b.Base.Index && !s.log.holds(b.Base) && s.core.longCopies < maxLongCopies {
+		s.copyFrom(from, position{})
+	}
+	return nil
+}
+
+func (s *raftGroup) copyFrom(machine int, atLeast position) {
+	s.leave()
+	last, applied := s.log.last(), s.log.at(s.applied)
+	c := s.interrupted
+	if c == nil || c.from != machine || c.fetch.Last != last || c.fetch.Applied != applied {
+		c = &copying{from: machine, fetch: fetch{Nonce: s.core.rand.Uint64(), Last: last, Applied: applied, Brief: !s.trusted}}
+	}
+	s.copying, s.interrupted, c.atLeast, c.idle = c, nil, atLeast, 0
+	if c.fetch.Brief {
+		s.fetchPiece()
+	} else {
+		s.queueCopy()
+	}
+}
+
+func (s *raftGroup) queueCopy() {
+	s.copying.queued, s.copying.fetch.Brief = true, false
+	s.core.dealTurns()
+}
+
+func (c *Core) dealTurns() {
+	for _, r := range c.ticking {
+		if c.longCopies == maxLongCopies {
+			return
+		}
+		if next := r.raft.copying; next != nil && next.queued {
+			next.queued, next.hasTurn = false, true
+			c.longCopies++
+			r.raft.fetchPiece()
+		}
+	}
+}
+
+// endCopy passes its turn on.
+func (s *raftGroup) endCopy() {
+	c := s.copying
+	if s.copying = nil; c != nil && c.hasTurn {
+		c.hasTurn = false
+		s.core.longCopies--
+		s.core.dealTurns()
+	}
+}
+
+func (s *raftGroup) fetchPiece() {
+	c := s.copying
+	c.idle, c.refetchAt = 0, refetchTicks
+	s.tell(c.from, fetchPacket, &c.fetch)
+}
+
+func (s *raftGroup) tickCopy() {
+	c := s.copying
+	c.idle++
+	switch {
+	case c.storing:
+		if c.idle%refetchTicks == 0 {
+			s.tell(c.from, fetchPacket, &fetch{Nonce: c.fetch.Nonce, Piece: c.fetch.Piece, Hold: true})
+		}
+	case !s.membership.Has(c.from):
+		s.abandonCopy()
+	case c.idle > transferTicks && s.core.reach[c.from] != Answering:
+		s.interrupted = c
+		s.abandonCopy()
+	case !c.queued && c.idle >= c.refetchAt:
+		c.refetchAt += min(c.refetchAt, slowestRefetchTicks)
+		s.tell(c.from, fetchPacket, &c.fetch)
+	}
+}
+
+func (s *raftGroup) abandonCopy() {
+	if s.trusted {
+		s.join(false)
+	} else {
+		s.poll()
+	}
+}
+
+func (s *raftGroup) onPiece(_ int, p *piece) error {
+	c := s.copying
+	if c == nil || c.storing || c.queued || p.Nonce != c.fetch.Nonce || p.Number != c.fetch.Piece {
+		return nil
+	}
+	switch {
+	case p.Refused && p.Number == 0:
+		if c.fetch.Brief {
+			s.queueCopy()
+		}
+		return nil
+	case p.Refused || p.Number > 0 && p.Origin != c.origin: // A repeated first request can make the source start again.
+		s.abandonCopy()
+		return nil
+	case p.Fork != nil && c.fetch.Applied.compare(*p.Fork) > 0:
+		s.core.fail(s.id, errDiverged)
+		return nil
+	}
+	c.origin, c.idle, c.entries = p.Origin, 0, append(c.entries, p.Entries...)
+	c.fetch.Piece++
+	proceed := func() {
+		c.storing = false
+		if p.Final {
+			s.install(p)
+		} else {
+			s.fetchPiece()
+		}
+	}
+	if !p.Snapshot || c.state != nil && len(p.Records) == 0 {
+		proceed()
+		return nil
+	}
+	if c.state == nil {
+		c.state = s.data.Replace()
+	}
+	for _, record := range p.Records {
+		c.bytes += len(record)
+	}
+	c.storing = true
+	s.core.background(func() error { return c.state.Write(p.Records...) }, s.still(proceed))
+	return nil
+}
+
+// install takes the copy in place of the replica's own log, if it is ahead of that. A log that is
+// ahead, by Raft's order, holds every committed entry that the other does.
+func (s *raftGroup) install(final *piece) {
+	c, after := s.copying, final.After
+	last := after
+	if n := len(c.entries); n > 0 {
+		last = position{Term: c.entries[n-1].Term, Index: after.Index + uint64(n)}
+	}
+	if last.compare(s.log.last()) <= 0 || last.compare(c.atLeast) < 0 {
+		s.abandonCopy()
+		return
+	}
+	if after.Index < s.applied || !final.Snapshot && !s.log.holds(after) {
+		s.core.fail(s.id, errDiverged)
+		return
+	}
+	if final.Fork != nil {
+		s.forgo(final.Fork.Index, last.Term)
+	}
+	s.leave()
+	s.term = max(s.term, c.term, last.Term)
+	join := s.still(func() { s.join(c.eager) })
+	if final.Snapshot {
+		s.core.Log.Info("copied a group's state", "group", s.id, "from", c.from, "bytes", c.bytes)
+		s.replaceState(c.state, after, c.entries, join)
+		return
+	}
+	s.append(after.Index, c.entries, final.Commit)
+	s.applyTo(final.Commit)
+	s.whenFlushed(join)
+	s.adopt()
+}
+
+// replaceState switches to a state that has been written in full, and calls then once that is durable.
+func (s *raftGroup) replaceState(state *store.Replacement, applied position, entries []entry, then func()) {
+	s.withdrawWord()
+	s.reset(applied, entries)
+	s.replacing = true
+	s.core.background(s.data.Adopt(state, s.mark()), func() {
+		s.replacing = false
+		s.storeMembership()
+		then()
+	})
+}

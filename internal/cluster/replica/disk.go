@@ -1,0 +1,113 @@
+package replica
+
+import (
+	"time"
+
+	"harborlane.example/spliced/internal/cluster/replica/core"
+	"harborlane.example/spliced/internal/sys/bell"
+)
+
+// until calls work at each ring, until it fails or the Host stops.
+func (h *Host) until(s bell.Bell, work func() error) {
+	for {
+		select {
+		case <-s:
+		case <-h.stopping:
+			return
+		}
+		if err := work(); err != nil {
+			h.stop(err)
+			return
+		}
+	}
+}
+
+// flushLog is the group commit: whatever is appended during one flush goes out in the next.
+func (h *Host) flushLog() {
+	// Replicas log the same bytes, and would otherwise all be busy with a checkpoint at once.
+	third := int64(h.cfg.Self % 3)
+	h.log.Shorten(h.cfg.SegmentBytes * third / 3)
+	began, life := time.Now(), h.cfg.SegmentLife+h.cfg.SegmentLife*time.Duration(third)/10
+	h.until(h.appended, func() error {
+		// What a burst left in memory would otherwise stay there for as long as the machine is quiet.
+		if time.Since(began) >= life {
+			h.log.Shorten(h.cfg.SegmentBytes)
+		}
+		segment := h.log.Segment()
+		err := h.fitness.flushes.time(h.log.Flush)
+		if h.log.Segment() != segment {
+			began = time.Now()
+			h.rotated.Ring()
+		}
+		return err
+	})
+}
+
+// Logged counts the bytes of records that this machine has logged since it started.
+func (h *Host) Logged() int64 { return h.log.Logged() }
+
+func (h *Host) runJobs() {
+	h.until(h.jobs.ready, func() error {
+		for _, job := range h.jobs.take(nil) {
+			if err := job(); err != nil {
+				return err
+			}
+			h.chores.Add(-1)
+		}
+		return nil
+	})
+}
+
+// saving says where the log was when a checkpoint began.
+type saving struct {
+	segment uint64
+	logged  int64
+}
+
+// urgency has a checkpoint done well before the next is due, and at once if other work waits behind it.
+func (h *Host) urgency() float64 {
+	s := h.saving.Load()
+	if s == nil || h.chores.Load() > 1 || h.log.Segment() != s.segment || h.stopped() {
+		return 1
+	}
+	return float64(h.log.Logged()-s.logged) / (0.75 * float64(h.cfg.SegmentBytes))
+}
+
+// leastBacklog keeps a log of small segments from stopping for every checkpoint.
+const leastBacklog = 64 << 20
+
+// backlogged reports whether the log has run too far ahead of the checkpoint under way, which is paced to take half as long.
+func (h *Host) backlogged() bool {
+	s := h.saving.Load()
+	return s != nil && h.log.Logged()-s.logged > max(h.cfg.SegmentBytes*3/2, leastBacklog)
+}
+
+// checkpoint moves what the closed segments hold into the DB, and then deletes them.
+func (h *Host) checkpoint() error {
+	segment := h.log.Segment()
+	h.saving.Store(&saving{segment, h.log.Logged()})
+	defer func() {
+		h.saving.Store(nil)
+		for _, w := range h.workers {
+			w.inputs.ready.Ring() // It may have been backlogged.
+		}
+	}()
+	for _, w := range h.workers {
+		saved := bell.New()
+		w.Resume(core.Do(func(c *core.Core) { c.Checkpoint(saved.Ring) }))
+		select {
+		case <-saved:
+		case <-h.stopping:
+			return nil
+		}
+	}
+	h.chores.Add(1)
+	defer h.chores.Add(-1)
+	if err := h.db.SetLogStart(segment); err != nil {
+		return err
+	}
+	if err := h.db.Sync(); err != nil {
+		return err
+	}
+	return h.log.DropBefore(segment)
+}

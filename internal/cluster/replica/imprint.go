@@ -1,0 +1,77 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"harborlane.example/spliced/internal/cluster/store"
+)
+
+// imprintFile holds the directory's imprint from when a cluster's machine last took part in all its groups.
+const imprintFile = "IMPRINT"
+
+// upgradeFile stands in for the label during an upgrade, which changes the label's imprint and voids an earlier release's proof.
+const upgradeFile = "UPGRADE"
+
+// Imprint is the directory's, on a node of one machine. In a cluster the other replicas tell an old disk.
+func (h *Host) Imprint() uint64 {
+	if h.Machines() > 1 {
+		return 0
+	}
+	return h.dir.Imprint()
+}
+
+// tracksCopies is false of files that are not the operating system's own, which have no imprint.
+func (h *Host) tracksCopies() bool { return h.cfg.clustered() && h.disk.FS == vfs.Default }
+
+// wasCopied reports whether the directory may be a copy of the one that the machine last ran on. It comes before any write.
+// Earlier releases stored no imprint, so their directories need another proof.
+func (h *Host) wasCopied() bool {
+	var last uint64
+	if err := h.dir.Load(imprintFile, &last); errors.Is(err, fs.ErrNotExist) && h.dir.Unused || h.dir.LeftByEarlierRelease() {
+		return false
+	}
+	upgrading := h.dir.Version == store.FormatVersion && last != 0 && last == store.Imprint(h.upgradePath())
+	return h.tracksCopies() && last != h.dir.Imprint() && !upgrading
+}
+
+func (h *Host) upgradePath() string { return filepath.Join(h.cfg.Dir, upgradeFile) }
+
+// upgrade raises the format, so that a start which ends before noteImprint does not make the directory look like a copy.
+func (h *Host) upgrade() error {
+	if h.dir.Version < store.FormatVersion && h.tracksCopies() && !h.copied {
+		if err := h.dir.Save(upgradeFile, h.dir.Version); err != nil {
+			return err
+		}
+		if err := h.dir.Save(imprintFile, store.Imprint(h.upgradePath())); err != nil {
+			return err
+		}
+	}
+	return h.dir.Upgrade()
+}
+
+// noteImprint makes the directory count as the machine's own.
+func (h *Host) noteImprint() error {
+	if !h.tracksCopies() {
+		return nil
+	}
+	if err := h.dir.Save(imprintFile, h.dir.Imprint()); err != nil {
+		return fmt.Errorf("writing in %s: %w", h.cfg.Dir, err)
+	}
+	return os.RemoveAll(h.upgradePath())
+}
+
+// disown makes the directory count as a copy until it has joined its groups. It comes before the workers run.
+func (h *Host) disown() error {
+	h.cfg.Log.Warn("this machine's disk has gone back since it last ran on this host")
+	h.copied = true
+	for _, w := range h.workers {
+		w.core.Copied = true
+	}
+	return h.dir.Save(imprintFile, 0)
+}

@@ -1,0 +1,68 @@
+package replica
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"harborlane.example/spliced/internal/cluster/replica/core"
+	"harborlane.example/spliced/internal/cluster/replica/lastword"
+	"harborlane.example/spliced/internal/cluster/wal"
+)
+
+// LastWordPath returns where the machine leaves word for its next process on this host.
+func (c *Config) LastWordPath() (string, error) {
+	folder, err := c.Memory()
+	name := sha256.Sum256(append([]byte("last word"), c.Secret[:]...))
+	return filepath.Join(folder, fmt.Sprintf("%x-%d", name[:16], c.Self)), err
+}
+
+// readLastWord goes without where it must. Every start is then as one after a reboot.
+func (h *Host) readLastWord(end wal.Position) (word *lastword.Word, err error) {
+	if h.cfg.Memory == nil || !h.tracksCopies() {
+		return nil, nil
+	}
+	path, err := h.cfg.LastWordPath()
+	if err != nil {
+		h.lacksMemory(err)
+		return nil, lastword.Forgo(h.dir)
+	}
+	if word, err = lastword.Read(vfs.Default, path, h.dir, end); err != nil {
+		return nil, err
+	}
+	h.retirement.path = path + ".drained"
+	h.growth.load(path + ".machines")
+	for _, w := range h.workers {
+		w.core.Remembered = h.growth.machines
+	}
+	if word.WentBack || h.dir.Founder && end == (wal.Position{}) {
+		err = h.retirement.refusal()
+	}
+	return word, err
+}
+
+// beginLastWord takes a nil word.
+func (h *Host) beginLastWord(word *lastword.Word) error {
+	if word == nil {
+		return nil
+	}
+	if word.WentBack {
+		if err := h.disown(); err != nil {
+			return err
+		}
+	}
+	if err := word.Begin(h.log, rand.Uint64()|1, h.stop); err != nil {
+		h.lacksMemory(err)
+		return nil
+	}
+	h.lastWord = word
+	h.tellCores(func(c *core.Core) { c.SetLastWord(word) })
+	return nil
+}
+
+func (h *Host) lacksMemory(err error) {
+	h.cfg.Log.Info("no shared memory, so a restart after a crash needs both other machines", "error", err)
+}

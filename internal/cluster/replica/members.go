@@ -1,0 +1,162 @@
+package replica
+
+import (
+	"context"
+	"time"
+
+	"harborlane.example/spliced/internal/cluster/replica/core"
+	"harborlane.example/spliced/internal/op"
+)
+
+// Member is a machine that the node has, or has had. Its number is never used again.
+type Member struct {
+	// Mesh is where the other machines reach it. Peer is where its peers do, if it was added later.
+	Mesh, Peer string
+	// Drained says that it is to hold nothing. Its replicas may still be on their way.
+	Drained bool
+}
+
+// Needed is true of a drained machine too, for as long as a group cannot do without it.
+func (m Member) Needed(replicas int) bool { return !m.Drained || replicas > 0 }
+
+// Members lists the machines by number.
+func (h *Host) Members() []Member { return h.members(h.roster()) }
+
+// members lets this machine's settings overrule the roster, so that an address can be changed
+// while no group has a leader.
+func (h *Host) members(r roster) []Member {
+	count := max(1, len(h.cfg.Machines))
+	for machine := range r {
+		count = max(count, machine+1)
+	}
+	all := make([]Member, count)
+	for machine := range all {
+		all[machine] = Member(r[machine])
+		if machine < len(h.cfg.Machines) {
+			all[machine].Mesh = h.cfg.Machines[machine]
+		}
+	}
+	return all
+}
+
+// Held counts the groups that a machine holds, or is copying.
+func Held(groups []GroupStatus, machine int) (replicas int) {
+	for _, g := range groups {
+		if g.Membership.Has(machine) {
+			replicas++
+		}
+	}
+	return replicas
+}
+
+func errAlone() error {
+	return op.Errorf(op.Unsupported, "this node was made with one machine, and cannot have more or fewer")
+}
+
+// AddMember gives a number to a new machine, which takes its share once it runs with that number and
+// an empty directory. If one that is still needed has that mesh address, it returns that one's.
+func (h *Host) AddMember(ctx context.Context, mesh, peer string) (machine int, err error) {
+	if !h.cfg.clustered() {
+		return 0, errAlone()
+	}
+	all, groups := h.Members(), h.Status()
+	for machine, m := range all {
+		if m.Mesh == mesh && m.Needed(Held(groups, machine)) {
+			return machine, nil
+		}
+	}
+	if h.lead(all, groups) <= 0 {
+		return 0, op.Errorf(op.Busy, "a machine can be added only while most of the others are reachable")
+	}
+	machine, given, err := h.claimNumber(ctx, &claim{Mesh: mesh, Peer: peer, From: len(all)})
+	if err != nil {
+		return 0, err
+	}
+	// All the listings, since an earlier caller may have died before it passed its own on.
+	if err := h.amend(func(roster) (roster, error) { return given, nil }); err != nil {
+		return 0, err
+	}
+	if listed := given[machine].Peer; listed != peer {
+		return 0, op.Errorf(op.Conflict, "machine %d is listed at %s and %s; give both, or neither", machine, mesh, listed)
+	}
+	return machine, h.spread(ctx, given)
+}
+
+// DrainMember has all of a machine's replicas moved to others, for good. The machine may be dead.
+func (h *Host) DrainMember(ctx context.Context, machine int) error {
+	if !h.cfg.clustered() {
+		return errAlone()
+	}
+	known := h.roster()
+	request := &drain{Machine: machine, Machines: len(h.members(known)), Known: known}
+	if machine < 0 || machine >= request.Machines {
+		return &op.Error{Code: op.NotFound, Field: "machine", Message: "this node has no machine with that number"}
+	}
+	drained, refusal := request.apply(nil)
+	if refusal != nil {
+		return refusal
+	}
+	if !known[machine].Drained {
+		agreed, err := h.claimDrain(ctx, request)
+		if err != nil {
+			return err
+		}
+		drained = drained.merge(agreed)
+	}
+	if err := h.amend(func(roster) (roster, error) { return drained, nil }); err != nil {
+		return err
+	}
+	return h.spread(ctx, drained)
+}
+
+// spare reports whether a machine is out of reach while most others, and enough for a group, are within it. However
+// many such are drained at once, those remain.
+func (h *Host) spare(machine int) bool {
+	all, reached := h.Members(), 0
+	for other, m := range all {
+		if !m.Drained && h.reaches(other) {
+			reached++
+		}
+	}
+	return !h.reaches(machine) && reached >= core.Replicas && h.lead(all, h.Status()) > 0
+}
+
+// spread waits until all the machines that are working have stored some listings.
+func (h *Host) spread(ctx context.Context, change roster) error {
+	return h.await(ctx, func() bool {
+		for other := range h.Members() {
+			if other != h.cfg.Self && h.working(other) && !h.heard(other).Roster.knows(change) {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// lead is how many more of the needed machines this one reaches than it does not. It leaves out added ones that it has never heard.
+func (h *Host) lead(all []Member, groups []GroupStatus) (lead int) {
+	for machine, m := range all {
+		switch {
+		case !m.Needed(Held(groups, machine)):
+		case h.reaches(machine):
+			lead++
+		case !m.Drained && (machine < h.Machines() || !h.heard(machine).at.IsZero()):
+			lead--
+		}
+	}
+	return lead
+}
+
+// await polls, for the rare waits on other machines.
+func (h *Host) await(ctx context.Context, done func() bool) error {
+	for !done() {
+		select {
+		case <-time.After(10 * time.Millisecond):
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-h.stopping:
+			return errStopped()
+		}
+	}
+	return nil
+}

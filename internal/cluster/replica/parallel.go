@@ -1,0 +1,50 @@
+package replica
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"harborlane.example/spliced/internal/sys/socket"
+)
+
+// parallel returns a core.Config.Parallel that uses up to so many goroutines, the caller's included.
+// Each takes the next task when it is free, so the caller never waits for one that found no core.
+func parallel(threads int) func(n int, task func(i int)) time.Duration {
+	return func(n int, task func(i int)) time.Duration {
+		var (
+			next, took atomic.Int64
+			left       sync.WaitGroup
+		)
+		work := func() {
+			for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
+				began := time.Now()
+				task(i)
+				took.Add(int64(time.Since(began)))
+				left.Done()
+			}
+		}
+		left.Add(n)
+		for range min(n, threads) - 1 {
+			go work()
+		}
+		work()
+		left.Wait()
+		return time.Duration(took.Load())
+	}
+}
+
+// yielder gives others up to half of a thread, so that a crowd of handshakes cannot get in ahead of every pass.
+func yielder() func() {
+	resumes := time.Now()
+	return func() {
+		began := time.Now()
+		if began.Before(resumes) {
+			return
+		}
+		socket.Nudge()
+		runtime.Gosched()
+		resumes = resumes.Add(2 * time.Since(began))
+	}
+}

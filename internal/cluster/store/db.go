@@ -1,0 +1,174 @@
+// Package store holds the keys and values of a machine's groups.
+//
+// Applied records stay in memory, and each key's last value reaches pebble at a checkpoint. The write-ahead
+// log covers the time between, so pebble's own is off, and a key that is created and deleted
+// between two checkpoints never reaches it.
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"harborlane.example/spliced/internal/sys/descriptors"
+)
+
+// DB is the checkpointed state of all groups. It is safe for concurrent use.
+//
+// Reads return no errors, because state machines could do nothing with them. A failed read breaks
+// the DB instead, and the caller must check Err before it acts on what it has read.
+type DB struct {
+	pebble *pebble.DB
+	dir    string
+
+	once   sync.Once
+	err    error
+	broken chan struct{}
+
+	checkpointUrgency atomic.Pointer[Urgency]
+	// sublevels is how many of pebble's level 0 waited for compaction at the last Sync.
+	sublevels atomic.Int32
+	bytes     atomic.Int64
+}
+
+// Open opens or creates the DB, with a block cache that may grow to cacheBytes.
+func Open(fs vfs.FS, dir string, cacheBytes int64) (*DB, error) {
+	return openDB(fs, dir, cacheBytes, false)
+}
+
+func openDB(fs vfs.FS, dir string, cacheBytes int64, readOnly bool) (*DB, error) {
+	db := &DB{dir: dir, broken: make(chan struct{})}
+	options := &pebble.Options{
+		FS:                 pacedFS{orderedFS{fs, db}, db},
+		ReadOnly:           readOnly,
+		DisableWAL:         true,
+		FormatMajorVersion: pebble.FormatTableFormatV6,
+		CacheSize:          cacheBytes,
+		MemTableSize:       uint64(cacheBytes / 4),
+		MaxOpenFiles:       descriptors.Ours().Store,
+		// Every compaction costs flushes that the log would have to queue behind.
+		L0CompactionThreshold: 8,
+		L0StopWritesThreshold: 64,
+		Logger:                pebbleLogger{db},
+		EventListener: &pebble.EventListener{
+			BackgroundError: db.abandon,
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { db.fail(info.Details) },
+		},
+	}
+	// Keys, hashes and signatures do not compress.
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	return db, db.await(func() (err error) {
+		db.pebble, err = pebble.Open(dir, options)
+		return err
+	})
+}
+
+func (db *DB) fail(err error) {
+	db.once.Do(func() {
+		db.err = fmt.Errorf("stored state in %s: %w", db.dir, err)
+		close(db.broken)
+	})
+}
+
+// abandon parks one of pebble's goroutines for good. If it returned, pebble would retry a full
+// disk without end, or carry on after an error that it calls fatal.
+func (db *DB) abandon(err error) {
+	db.fail(err)
+	select {}
+}
+
+// await runs work, which may never return once pebble has been abandoned.
+func (db *DB) await(work func() error) error {
+	if err := db.Err(); err != nil {
+		return err
+	}
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		if err := work(); err != nil {
+			db.fail(err)
+		}
+	}()
+	select {
+	case <-done:
+	case <-db.broken:
+	}
+	return db.Err()
+}
+
+// Broken is closed at the first failure.
+func (db *DB) Broken() <-chan struct{} { return db.broken }
+
+// Err returns the first failure, if there has been one.
+func (db *DB) Err() error {
+	select {
+	case <-db.broken:
+		return db.err
+	default:
+		return nil
+	}
+}
+
+// Sync makes everything that has been saved durable.
+func (db *DB) Sync() error {
+	return db.await(func() error {
+		err := db.pebble.Flush()
+		metrics := db.pebble.Metrics()
+		db.sublevels.Store(metrics.Levels[0].Sublevels)
+		db.bytes.Store(int64(metrics.DiskSpaceUsage()))
+		return err
+	})
+}
+
+// Bytes returns how much of the disk the DB took at the last Sync.
+func (db *DB) Bytes() int64 { return db.bytes.Load() }
+
+// Close drops what has been saved since the last Sync. A broken DB is left as it is.
+func (db *DB) Close() error {
+	db.checkpointUrgency.Store(nil) // Pebble waits for its compactions.
+	return db.await(db.pebble.Close)
+}
+
+// get does not use pebble's Get, which skips the filters of the lowest level. Each new payment and invoice asks for keys that
+// are absent, and would read a block for each. See journal/own-payments.md.
+func (db *DB) get(key []byte) (value []byte) {
+	stored, err := db.pebble.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	if err == nil {
+		if stored.SeekPrefixGE(key) { // A key's prefix is all of it.
+			value = bytes.Clone(stored.Value())
+		}
+		err = stored.Close()
+	}
+	if err != nil {
+		db.fail(err)
+		return nil
+	}
+	return value
+}
+
+// write commits one batch, all or nothing.
+func (db *DB) write(fill func(*pebble.Batch) error) error {
+	return db.await(func() error {
+		b := db.pebble.NewBatch()
+		defer b.Close()
+		if err := errors.Join(fill(b), db.Err()); err != nil {
+			return err
+		}
+		return b.Commit(pebble.NoSync)
+	})
+}
+
+type pebbleLogger struct{ db *DB }
+
+func (pebbleLogger) Infof(string, ...any)  {}
+func (pebbleLogger) Errorf(string, ...any) {} // Those that matter also reach the EventListener.
+func (l pebbleLogger) Fatalf(format string, args ...any) {
+	l.db.abandon(fmt.Errorf(format, args...))
+}

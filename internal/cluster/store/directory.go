@@ -1,0 +1,196 @@
+package store
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"harborlane.example/spliced/internal/cluster/wal"
+)
+
+// FormatVersion covers the layout of the directory and every record in it. Upgrade rewrites no record, so
+// a directory of this version may hold those of any since oldestFormat.
+const (
+	FormatVersion = 6
+	oldestFormat  = 4
+)
+
+const (
+	labelName = "FORMAT"
+	lockName  = "LOCK"
+	logName   = "log"
+	stateName = "state"
+	// startingName is apart from the label, whose imprint would change.
+	startingName = "STARTING"
+)
+
+// Label says whose directory this is.
+type Label struct {
+	Version  int `json:"version"`
+	Machine  int `json:"machine"`
+	Machines int `json:"machines"`
+	// Founder is set if the directory was formatted on purpose, and not just found empty.
+	Founder bool `json:"founder"`
+}
+
+// use is the part of the label that says what the directory must hold. It is zero in one that was last
+// opened by a release from before it.
+type use struct {
+	// New says that no record has been written.
+	New bool `json:"new,omitempty"`
+	// LogStart is where the log began when it was first opened, and holds until the state says otherwise.
+	LogStart uint64 `json:"log_start,omitempty"`
+}
+
+type labelFile struct {
+	Label
+	use
+}
+
+// Directory is a data directory that this process has to itself.
+type Directory struct {
+	Label
+	// Fresh says that the directory held nothing until now, and Unused that it held no log.
+	Fresh, Unused bool
+	// Log and State are the folders of the write-ahead log and of the DB.
+	Log, State string
+	use        use
+	lock       io.Closer
+	files      vfs.FS
+	path       string
+}
+
+// Claim locks a directory. It gives an empty one the label, and checks any other against it.
+func Claim(files vfs.FS, path string, label Label) (*Directory, error) {
+	label.Version = FormatVersion
+	if err := MakeDurably(files, path); err != nil {
+		return nil, fmt.Errorf("creating the data directory: %w", err)
+	}
+	lock, err := lockDirectory(files, path)
+	if err != nil {
+		return nil, fmt.Errorf("cannot lock the data directory %s; is another process using it? (%w)", path, err)
+	}
+	d := &Directory{Log: files.PathJoin(path, logName), State: files.PathJoin(path, stateName), lock: lock, files: files, path: path}
+	if err = d.prepare(files, path, label); err == nil {
+		err = renewImprint(files.PathJoin(path, labelName), d.Log)
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("data directory %s: %w", path, err), lock.Close())
+	}
+	d.Unused = d.use.New
+	return d, nil
+}
+
+// MakeDurably makes a directory and those above it, so that a power cut cannot take one with all that it holds.
+func MakeDurably(files vfs.FS, path string) error {
+	parent := files.PathDir(path)
+	if _, err := files.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
+		return files.MkdirAll(path, 0o700)
+	}
+	if err := MakeDurably(files, parent); err != nil {
+		return err
+	}
+	if err := files.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return wal.SyncDir(files, parent)
+}
+
+func (d *Directory) prepare(files vfs.FS, path string, want Label) error {
+	var stored labelFile
+	err := d.Load(labelName, &stored)
+	d.Label, d.use = stored.Label, stored.use
+	if errors.Is(err, fs.ErrNotExist) {
+		if HoldsRecords(files, path) {
+			return fmt.Errorf("%w: its %s file is gone", wal.ErrCorrupt, labelName)
+		}
+		d.Label, d.Fresh, d.use.New = want, true, true
+		err = errors.Join(d.saveLabel(), wal.SyncDir(files, files.PathDir(path)))
+	}
+	switch {
+	case err != nil:
+		return err
+	case d.Version > FormatVersion:
+		return fmt.Errorf("it has format version %d, and this program reads up to version %d; run the newer release that last opened it",
+			d.Version, FormatVersion)
+	case d.Version < oldestFormat:
+		return fmt.Errorf("it has format version %d, and this program reads versions %d to %d", d.Version, oldestFormat, FormatVersion)
+	case d.Machine != want.Machine || d.Machines != want.Machines:
+		return fmt.Errorf("it belongs to machine %d of %d, and this is machine %d of %d",
+			d.Machine, d.Machines, want.Machine, want.Machines)
+	}
+	if _, err := files.Stat(d.Log); !d.use.New && errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %s is gone", wal.ErrCorrupt, d.Log)
+	}
+	return errors.Join(files.MkdirAll(d.Log, 0o700), files.MkdirAll(d.State, 0o700), wal.SyncDir(files, path))
+}
+
+// Upgrade raises the format version, after which earlier releases refuse the directory. It must come before
+// any other write, and after Verify, so that a directory which is refused stays as it was.
+func (d *Directory) Upgrade() error {
+	if d.Version == FormatVersion {
+		return nil
+	}
+	d.Version = FormatVersion
+	return d.saveLabel()
+}
+
+func (d *Directory) saveLabel() error { return d.Save(labelName, labelFile{d.Label, d.use}) }
+
+// Labelled reports whether a directory has been claimed before, as far as its label goes.
+func Labelled(files vfs.FS, path string) (bool, error) {
+	_, err := files.Stat(files.PathJoin(path, labelName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// Imprint is that of the label, which only a first start, an upgrade or a log that was put back changes.
+func (d *Directory) Imprint() uint64 { return Imprint(d.files.PathJoin(d.path, labelName)) }
+
+// LeftByEarlierRelease reports whether these are provably the very files on which an earlier release last ran, and no copy.
+// It is false after Upgrade, since a run of ours on a copy would leave the same proof.
+func (d *Directory) LeftByEarlierRelease() bool {
+	return d.Version < FormatVersion && writtenInPlace(d.files.PathJoin(d.path, labelName), d.Log, d.State)
+}
+
+// HoldsRecords reports whether a directory has a log or a state, whatever its label.
+func HoldsRecords(files vfs.FS, path string) bool {
+	held, _ := files.List(path)
+	return slices.Contains(held, logName) || slices.Contains(held, stateName)
+}
+
+// Load reads a small file that Save wrote.
+func (d *Directory) Load(name string, into any) error {
+	f, err := d.files.Open(d.files.PathJoin(d.path, name))
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	if err := json.NewDecoder(io.LimitReader(f, 1<<20)).Decode(into); err != nil {
+		return fmt.Errorf("%w: its %s file is unreadable: %w", wal.ErrCorrupt, name, err)
+	}
+	return nil
+}
+
+// Save replaces a small file with a value in JSON, durably, and whole or not at all.
+func (d *Directory) Save(name string, value any) error {
+	name = d.files.PathJoin(d.path, name)
+	f, err := d.files.Create(name+".new", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(json.NewEncoder(f).Encode(value), f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	return errors.Join(d.files.Rename(name+".new", name), wal.SyncDir(d.files, d.path))
+}
+
+// Close releases the lock.
+func (d *Directory) Close() error { return d.lock.Close() }

@@ -1,0 +1,273 @@
+// Package blockcursor feeds a group the chain's blocks, one at a time, from where it last left off, and tells
+// it how current they are.
+package blockcursor
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/op"
+)
+
+const (
+	// storeEvery bounds the blocks that are replayed after a restart. A block that changed nothing is
+	// safe to replay, so most blocks cost a group no write.
+	storeEvery = 16
+	storeAfter = time.Second
+	// holdFor is how long events wait for a group that has fallen behind while it ran.
+	holdFor = 5 * time.Second
+	// lookEvery is the time between looks while events wait, since a server that fails sends no event.
+	lookEvery = 50 * time.Millisecond
+	// glanceAfter is long enough for the few blocks that most starts have to read.
+	glanceAfter = 500 * time.Millisecond
+	// syncPace is the most that a server takes for each block when it catches up.
+	syncPace = time.Second
+	// Blocks are new if their dates have stayed within stepSlack of our clock's pace for stepProof.
+	stepSlack, stepProof = 2 * time.Second, 10 * time.Second
+)
+
+var cursorKey = []byte("B")
+
+// Reader posts each *chain.Block to its group, and asks for the next when told that it is Done.
+// Each Step begins with Look.
+type Reader struct {
+	// Glances lets calls that only read through a catch-up that takes long.
+	Glances bool
+	// New says that the group had no cursor.
+	New bool
+
+	env      group.Env
+	source   chain.Source
+	at       Place
+	stored   int32
+	storedAt time.Time
+	wait     *chain.Wait
+
+	sight chain.Sight
+	tip   int32
+	// opened is when the group started, read when it was given its last block, and lagging since when it
+	// has been too far behind.
+	opened, read, lagging time.Time
+	// step is the date of the block since which dates have kept step with our clock, and when that was read.
+	step struct{ date, read time.Time }
+	// known is the best height that is no news: it has been read, or was found while we were not looking.
+	known    int32
+	caughtUp bool
+	held     []any
+	// holdBegan is zero while events flow.
+	holdBegan time.Time
+}
+
+// Open starts from the stored cursor. A new group starts at birth, or at the tip if that is zero.
+func Open(env group.Env, source chain.Source, birth int32) *Reader {
+	r := &Reader{env: env, source: source, opened: env.Now(), read: env.Now(), storedAt: env.Now()}
+	if data := env.Get(cursorKey); data != nil {
+		r.at = *codec.Stored[Place](data)
+		r.stored = r.at.Height
+		// With no hash it has acted on no block, so a birth that was set too late can be put right.
+		if birth > 0 && birth <= r.at.Height && r.at.Hash == (chainhash.Hash{}) {
+			r.at.Height = birth - 1
+			r.store()
+		}
+	} else {
+		r.New = true
+		r.at.Cursor = source.Tip()
+		if birth > 0 {
+			r.at.Cursor = chain.Cursor{Height: birth - 1}
+		}
+		r.store()
+	}
+	if r.at.Height > source.Tip().Height {
+		source.Lookout().Witness(env.Now(), "this node's records", r.at.Height)
+	}
+	r.Look()
+	r.known = r.Tip()
+	r.ask(r.at.Cursor)
+	return r
+}
+
+func (r *Reader) store() {
+	r.env.Put(cursorKey, codec.Marshal(&r.at))
+	r.stored, r.storedAt = r.at.Height, r.env.Now()
+}
+
+func (r *Reader) ask(after chain.Cursor) {
+	env, wait := r.env, r.source.Lookout().Await(after.Height+1)
+	r.wait = wait
+	r.source.Next(after, func(b *chain.Block) {
+		wait.End(true)
+		env.Post(b)
+	})
+}
+
+// Look asks the source where the chain is.
+func (r *Reader) Look() {
+	r.sight = r.source.Lookout().Sight(r.env.Now())
+	r.tip = r.source.Tip().Height
+	r.known = max(r.known, r.sight.Missed)
+}
+
+// Height is that of the last block that is Done.
+func (r *Reader) Height() int32 { return r.at.Height }
+
+// Tip is the best height that the group knows of, and can expect to be given.
+func (r *Reader) Tip() int32 { return max(r.at.Height, r.tip, r.sight.Coming) }
+
+// Awake is when the process was last suspended, if that is known.
+func (r *Reader) Awake() time.Time { return r.sight.Awake }
+
+// Guessing is as in chain.Sight.
+func (r *Reader) Guessing() bool { return r.sight.Guessing }
+
+// Unpriced is as in chain.Sight.
+func (r *Reader) Unpriced() bool { return r.sight.Unpriced }
+
+// Blind says why the group cannot take what it has read for the present, or is empty if it can.
+func (r *Reader) Blind() string {
+	switch {
+	case r.sight.Blind != "":
+		return r.sight.Reason
+	case r.sight.Waking:
+		return "the node has been started or suspended, and has yet to hear from its chain server"
+	case r.Behind():
+		return r.progress()
+	}
+	return ""
+}
+
+// Stale says why what the group shows may be out of date, or is empty. A glance can come before the last blocks of a catch-up.
+func (r *Reader) Stale() string {
+	switch blind := r.Blind(); {
+	case blind != "":
+		return blind
+	case r.at.Height-r.tip >= chain.FinalDepth:
+		return fmt.Sprintf("the chain server is at block %d, and this node's records at %d", r.tip, r.at.Height)
+	case r.at.Height < r.known:
+		return r.progress()
+	}
+	return ""
+}
+
+func (r *Reader) progress() string {
+	return fmt.Sprintf("the node has read block %d of %d", r.at.Height, r.tip)
+}
+
+// Behind reports whether the blocks that are not read yet could hold something final.
+func (r *Reader) Behind() bool { return r.tip-r.at.Height >= chain.FinalDepth }
+
+// News reports whether a block was found while the group was running and could see. Only such blocks
+// measure the time that a peer has had. It is asked once, before the block is Done.
+func (r *Reader) News(b *chain.Block) bool {
+	// A server that was stalled gives no other sign than the dates. But a test chain may date all its
+	// blocks in the past, so one that comes by itself counts whatever it says.
+	alone := b.Height >= r.tip && r.env.Now().Sub(r.read) >= syncPace
+	inStep := r.noteDate(b.Stamp)
+	if !alone && !inStep && b.Stamp.Before(r.opened.Truncate(time.Second)) {
+		r.known = max(r.known, r.tip)
+	}
+	return b.Height > r.known
+}
+
+// noteDate reports whether blocks come as they are found, however wrong our clock is. A backlog's dates run ahead of it.
+func (r *Reader) noteDate(date time.Time) bool {
+	now := r.env.Now()
+	if r.step.read.IsZero() || (date.Sub(r.step.date)-now.Sub(r.step.read)).Abs() > stepSlack {
+		r.step.date, r.step.read = date, now
+	}
+	return now.Sub(r.step.read) >= stepProof
+}
+
+// Done moves past b. changed says that the group has stored something because of it.
+func (r *Reader) Done(b *chain.Block, changed bool) {
+	r.known, r.read = max(r.known, b.Height), r.env.Now()
+	r.at.MoveTo(b)
+	// A run may be too short for storeEvery blocks, and must not leave the next with the same ones.
+	if changed || b.Height >= r.stored+storeEvery || r.Behind() && r.read.Sub(r.storedAt).Abs() >= storeAfter {
+		r.store()
+	}
+	r.ask(r.at.Cursor)
+}
+
+// Deliver hands events to handle, and reports whether none has to wait. All but blocks wait while the group
+// catches up with the chain, since it must not act on coins or channels that are already spent.
+func (r *Reader) Deliver(events []any, handle func(event any)) (flowing bool) {
+	for _, event := range events {
+		if b, block := event.(*chain.Block); block {
+			r.offer(b, handle)
+		} else if len(r.held) == 0 && !r.holding() {
+			handle(event)
+		} else {
+			r.held = append(r.held, event)
+		}
+	}
+	if r.holding() {
+		r.letGlance(handle)
+		return false
+	}
+	held := r.held
+	r.held, r.holdBegan = nil, time.Time{}
+	for _, event := range held {
+		handle(event)
+	}
+	return true
+}
+
+func (r *Reader) offer(b *chain.Block, handle func(event any)) {
+	if after, needed := r.at.Detour(b); needed {
+		r.ask(after)
+	} else {
+		handle(b)
+	}
+}
+
+func (r *Reader) letGlance(handle func(event any)) {
+	if r.holdBegan.IsZero() {
+		r.holdBegan = r.env.Now()
+	}
+	if !r.Glances || r.env.Now().Sub(r.holdBegan).Abs() < glanceAfter {
+		return
+	}
+	r.held = slices.DeleteFunc(r.held, func(event any) bool {
+		call, ok := event.(*group.Call)
+		if !ok || !op.Glances(call.Request) {
+			return false
+		}
+		handle(call)
+		return true
+	})
+}
+
+// holding reports whether blocks are on their way that events should wait for. Without a server that
+// gives them, the group goes on blind: it can still hear preimages, and say what is wrong.
+func (r *Reader) holding() bool {
+	// A source that has yet to hear its server has no tip to catch up with.
+	r.caughtUp = r.caughtUp || r.at.Height >= r.tip && r.sight.Blind != chain.Silent && !r.sight.Waking
+	if !r.Behind() {
+		r.lagging = time.Time{}
+	} else if r.lagging.IsZero() || r.lagging.Before(r.sight.Awake) {
+		r.lagging = r.env.Now()
+	}
+	if r.sight.Blind == chain.Silent || r.sight.Blind == chain.Starved {
+		return false
+	}
+	return !r.caughtUp || r.sight.Waking || r.Behind() && r.env.Now().Sub(r.lagging) < holdFor
+}
+
+// Retry is when to Step again after Deliver has reported that events wait.
+func (r *Reader) Retry() time.Time { return r.env.Now().Add(lookEvery) }
+
+// Stop drops the events that were still waiting.
+func (r *Reader) Stop() {
+	r.wait.End(false)
+	for _, event := range r.held {
+		if d, ok := event.(group.Droppable); ok {
+			d.Dropped()
+		}
+	}
+}

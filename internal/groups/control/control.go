@@ -1,0 +1,271 @@
+// Package control is the group that owns what a node has only one of: the on-chain wallet, the
+// funding transactions of new channels, and the settlement coordinator. No payment passes through it.
+package control
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/groups/blockcursor"
+	"harborlane.example/spliced/internal/groups/feed"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/letters"
+	"harborlane.example/spliced/internal/groups/mail"
+	"harborlane.example/spliced/internal/groups/refusal"
+	"harborlane.example/spliced/internal/keys"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/settlement"
+	"harborlane.example/spliced/internal/wallet"
+)
+
+// DefaultMaxMembers is how many channels a settlement holds unless configured otherwise.
+const DefaultMaxMembers = 300
+
+// HubPool is a hub's Pool.
+const HubPool = 16
+
+// Config describes the control group. Observer and Log may be nil.
+type Config struct {
+	Ring   *keys.Ring
+	Shards int
+	Chain  chain.Source
+	// Coordinator turns settlements on.
+	Coordinator bool
+	// SettleEvery is the period of the settlement timer. Zero means only on command.
+	SettleEvery time.Duration
+	// SettleWait is how long a settlement waits for a member that has to be woken. With zero, none is.
+	SettleWait time.Duration
+	MaxMembers int
+	Fees       settlement.Fees
+	// AnchorReserve is how much of the wallet only the fees of closes may use.
+	AnchorReserve ln.Sat
+	// Pool is how many coins the wallet keeps, for openings and settlements.
+	Pool int
+	// Gap is the wallet's.
+	Gap uint32
+	// Glances is as for a blockcursor.Reader.
+	Glances bool
+	// Clock is as for a refusal.Ledger.
+	Clock func() time.Time
+	// Birth is the height to scan from. Zero means the tip at the first start.
+	Birth    int32
+	Observer op.Observer
+	Log      *slog.Logger
+}
+
+type control struct {
+	Config
+	env         group.Env
+	box         *mail.Box
+	blocks      *blockcursor.Reader
+	feed        *feed.Feed
+	wallet      *wallet.Wallet
+	coordinator *settlement.Coordinator
+	refusals    *refusal.Ledger
+	opener
+}
+
+// Start returns the control group's state machine.
+func Start(cfg Config) group.Start {
+	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
+	if !cfg.Coordinator {
+		cfg.SettleEvery = 0
+	}
+	return func(env group.Env) group.App {
+		hasRun := false
+		env.Scan(nil, nil, func(_, _ []byte) bool {
+			hasRun = true
+			return false
+		})
+		c := &control{Config: cfg, env: env, box: mail.Open(env), feed: feed.Open(env), wallet: wallet.Load(env, cfg.Ring, cfg.Chain)}
+		c.refusals = refusal.Open(env, cfg.Clock)
+		c.blocks = blockcursor.Open(env, cfg.Chain, cfg.Birth)
+		c.blocks.Glances, c.wallet.Stale = cfg.Glances, c.blocks.Stale
+		c.wallet.Log, c.wallet.AnchorReserve, c.wallet.Feed = cfg.Log, cfg.AnchorReserve, c.feed
+		c.wallet.Pool, c.wallet.Decided = cfg.Pool, c.decided
+		c.wallet.Gap, c.wallet.Restored = cfg.Gap, cfg.Birth != 0 || hasRun
+		c.wallet.FromSeed = cfg.Birth != 0
+		c.wallet.Resume(c.blocks.Height())
+		c.coordinator = settlement.Load(settlement.Config{
+			Env: env, Tell: c.tell, Wallet: c.wallet, Ring: cfg.Ring, Chain: cfg.Chain, Shards: cfg.Shards,
+			Every: cfg.SettleEvery, Wait: cfg.SettleWait, MaxMembers: cmp.Or(cfg.MaxMembers, DefaultMaxMembers), Fees: cfg.Fees,
+			Owner:  func(alias ln.ShortID) string { return channelOwner(alias, false) },
+			Height: c.blocks.Height, Unpriced: c.blocks.Unpriced, Feed: c.feed, Observer: cfg.Observer, Log: cfg.Log,
+		})
+		c.loadUnpaid()
+		c.resumeOpens()
+		return c
+	}
+}
+
+// Step implements group.App.
+func (c *control) Step(events []any) (wake time.Time) {
+	c.blocks.Look()
+	if !c.blocks.Deliver(events, c.handle) {
+		wake = c.blocks.Retry()
+	} else {
+		wake = group.Sooner(c.coordinator.Tick(), group.Sooner(c.tickOpens(), c.wallet.Tick()))
+		wake = group.Sooner(wake, group.Sooner(c.wallet.CutForCloses(), c.wallet.Overdue(c.askLapse)))
+	}
+	return group.Sooner(wake, c.box.Flush())
+}
+
+// Hurried implements group.Hurried. The group reads one block a step, and calls wait while it is behind.
+func (c *control) Hurried() bool { return c.blocks.Behind() }
+
+// Stop implements group.App.
+func (c *control) Stop() { c.blocks.Stop() }
+
+func (c *control) handle(event any) {
+	c.wallet.Hear(event)
+	switch e := event.(type) {
+	case *chain.Block:
+		inWallet, inSettlements := c.wallet.Connect(e), c.coordinator.Block(e)
+		c.uncrowd()
+		c.expireUnpaid(e.Height)
+		c.wallet.CutForCloses()
+		if inWallet {
+			c.tellSpends(e.Height)
+		}
+		// A phone may start again with no chain server, and its export must then know that the wallet has read each close.
+		c.blocks.Done(e, inWallet || inSettlements || !c.Coordinator && e.Height >= c.blocks.Tip())
+	case *group.Message:
+		c.box.Receive(e, c.letter)
+	case *group.Call:
+		if call := c.refusals.Admit(e, c.begun); call != nil {
+			c.call(call)
+		}
+	case *wallet.Refused:
+		c.wallet.Outbid(e)
+		c.coordinator.Event(e)
+	default:
+		c.coordinator.Event(e)
+	}
+}
+
+func (c *control) call(call *group.Call) {
+	if err := cmp.Or(c.checkRead(call.Request), c.checkPriced(call.Request)); err != nil {
+		call.Reply(err)
+		return
+	}
+	switch r := call.Request.(type) {
+	case *op.Open:
+		c.open(r, call)
+		return
+	case *op.PriceSplice:
+		call.Reply(c.price(r))
+		return
+	case *op.Settle:
+		if !c.Coordinator {
+			call.Reply(op.Errorf(op.Unsupported, "only a hub runs settlements"))
+			return
+		}
+	}
+	if !c.wallet.Call(call) && !c.coordinator.Call(call) && !c.feed.Call(call) {
+		call.Reply(op.Errorf(op.Unsupported, "%T is not a request for the control group", call.Request))
+	}
+}
+
+func (c *control) tell(shard group.Index, letter letters.ToShard) { c.box.Send(shard, letter) }
+
+func (c *control) letter(from group.Index, body any) {
+	switch m := body.(letters.ToControl).(type) {
+	case *letters.OpenChannel:
+		c.openFor(from, m)
+	case *letters.Unpaid:
+		c.hearUnpaid(m)
+	case *letters.Opening:
+		c.opening(m)
+	case *letters.NeedCoins:
+		if splice := m.Need.Back; splice == (chainhash.Hash{}) {
+			c.tell(from, &letters.Granted{Channel: m.Channel, Grant: c.grant(m.Channel, m.Need)})
+		} else if c.wallet.Back(splice) {
+			c.tell(from, &letters.Granted{Channel: m.Channel, Grant: letters.Grant{Back: splice}})
+		}
+	case *letters.ReleaseCoins:
+		c.release(m)
+	case *letters.Earmark:
+		c.wallet.Earmark(channelOwner(m.Channel, false), m.Amount)
+	case *letters.Lapse:
+		c.wallet.Lapsed(m.Owner, m.Until)
+	case *letters.Publish:
+		c.wallet.PublishShared(m.Tx, m.Funding, m.Shared, m.Close)
+	case *letters.Forget:
+		for _, id := range m.TxIDs {
+			c.wallet.Lost(id, m.By)
+		}
+	case *letters.FindClose:
+		if id, found := c.wallet.CloseOf(m.Funding); found {
+			c.tell(from, &letters.CloseFound{Channel: m.Channel, TxID: id})
+		}
+	case *letters.Waiting:
+		c.coordinator.Waiting(from, m.Count)
+	case *letters.Mustered:
+		c.coordinator.Mustered(m)
+	case *letters.Report:
+		c.coordinator.Report(m)
+	}
+}
+
+func (c *control) release(m *letters.ReleaseCoins) {
+	owner := channelOwner(m.Channel, m.Claims)
+	if len(m.Only) > 0 {
+		c.wallet.TakeBack(owner, m.Only, m.Height)
+		return
+	}
+	if len(m.Signed) > 0 {
+		c.wallet.Refund(m.Signed, 0, 0)
+	}
+	c.wallet.ReleaseAt(owner, m.Height)
+}
+
+// tellSpends is for a shard that read a block before it got a coin which that block spends, as a
+// transaction that an old disk has forgotten can.
+func (c *control) tellSpends(height int32) {
+	c.wallet.SpentUnderClaims(func(alias ln.ShortID, coin wire.OutPoint) {
+		shard, _ := alias.Shard()
+		c.tell(group.Shard(shard), &letters.CoinSpent{Channel: alias, Coin: coin, Height: height})
+	})
+}
+
+func channelOwner(alias ln.ShortID, claims bool) string {
+	if claims {
+		return "close of channel " + alias.String()
+	}
+	return "channel " + alias.String()
+}
+
+func (c *control) grant(alias ln.ShortID, n letters.CoinRequest) letters.Grant {
+	g := letters.Grant{Ticket: n.Ticket, Claims: n.Claims}
+	if n.Script {
+		g.Script = c.wallet.NewScript(true)
+	}
+	if n.Need.Amount <= 0 {
+		return g
+	}
+	reserve := c.wallet.Reserve
+	if n.Claims {
+		n.Need.Claimant, reserve = alias, c.wallet.Lend
+	}
+	coins, err := reserve(channelOwner(alias, n.Claims), n.Need)
+	if err != nil {
+		g.Refusal = err.Message
+		if !n.Claims {
+			g.Passing = c.wallet.MayPass(channelOwner(alias, false), n.Need)
+		}
+		return g
+	}
+	g.Coins = coins
+	if n.Need.WithPrevTx {
+		for _, coin := range coins {
+			g.Parents = append(g.Parents, c.wallet.PrevTx(coin.OutPoint))
+		}
+	}
+	return g
+}

@@ -1,0 +1,214 @@
+package control
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/letters"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/wallet"
+)
+
+const (
+	// signTimeout is how long a peer may keep other requests waiting for its signature.
+	signTimeout = 5 * time.Second
+	// maxOutputs is the most channels that requests put together in a transaction.
+	maxOutputs = 1000
+	// With pacedFrom transactions unconfirmed, the next waits for company: for minGap, or for longer if that
+	// is what makes the wallet's room last for horizon.
+	pacedFrom = 4
+	minGap    = time.Second
+	horizon   = time.Minute
+
+	fundingOwner = "opening"
+)
+
+// funding is a transaction in the making. It is signed only when we hold a commitment for every one of its
+// channels, since an output without one could never be taken back.
+type funding struct {
+	opens []*open
+	tx    *wire.MsgTx
+	coins []wallet.Coin
+	fee   ln.Sat
+	began time.Time
+	// spoilt says that a request has dropped out. The others still answer, which shows who can be relied on.
+	spoilt bool
+}
+
+func (f *funding) drop(o *open) {
+	f.opens, f.spoilt = slices.DeleteFunc(f.opens, func(other *open) bool { return other == o }), true
+}
+
+func (o *open) ready() bool { return !o.funded && o.waiting == 0 && !o.crowded }
+
+func (o *open) capacity() (sum ln.Sat) {
+	for _, ch := range o.Request.Channels {
+		sum += ch.Capacity
+	}
+	return sum
+}
+
+// crowd has a request that would not relay wait for the next block, with those that would fare no better.
+func (c *control) crowd(first *open) {
+	for _, o := range c.opens {
+		if o.ready() && o.Request.FeeRate == first.Request.FeeRate && o.capacity() >= first.capacity() && len(o.outputs) >= len(first.outputs) {
+			o.crowded = true
+		}
+	}
+}
+
+func (c *control) uncrowd() {
+	for _, o := range c.opens {
+		o.crowded = false
+	}
+}
+
+func (c *control) tickFunding() (wake time.Time) {
+	if c.funding != nil {
+		c.collect()
+	}
+	for c.funding == nil && slices.ContainsFunc(c.opens, (*open).ready) {
+		if used, _ := c.wallet.Room(); used >= pacedFrom && c.env.Now().Before(c.nextFunding) && !c.fillsTransaction() {
+			return c.nextFunding
+		}
+		c.fund(c.batch())
+	}
+	if c.funding != nil {
+		wake = c.signBy()
+	}
+	return wake
+}
+
+// fillsTransaction reports whether so many channels are ready that waiting could bring them no more company.
+func (c *control) fillsTransaction() bool {
+	outputs := 0
+	for _, o := range c.opens {
+		if o.ready() {
+			outputs += len(o.outputs)
+		}
+	}
+	return outputs >= maxOutputs
+}
+
+// signBy is when the peers that have not signed are given up. A request that holds up no other has its full time.
+func (c *control) signBy() time.Time {
+	f := c.funding
+	by := f.began.Add(signTimeout)
+	if len(f.opens) == 1 && !slices.ContainsFunc(c.opens, (*open).ready) && f.opens[0].deadline.After(by) {
+		return f.opens[0].deadline
+	}
+	return by
+}
+
+// batch chooses the requests for a transaction. Those that have signed before go first and by themselves, so that
+// a stream of peers which never sign cannot spoil every transaction.
+func (c *control) batch() (batch []*open) {
+	ready := slices.DeleteFunc(slices.Clone(c.opens), func(o *open) bool { return !o.ready() })
+	first := slices.MaxFunc(ready, func(a, b *open) int { return cmp.Compare(a.signed, b.signed) })
+	outputs := 0
+	for _, o := range ready {
+		if o.signed == first.signed && o.Request.FeeRate == first.Request.FeeRate && (o == first || outputs+len(o.outputs) <= maxOutputs) {
+			batch, outputs = append(batch, o), outputs+len(o.outputs)
+		}
+	}
+	return batch
+}
+
+// fund sends out a transaction for as much of a batch as the wallet can pay, or else deals with its first request.
+func (c *control) fund(batch []*open) {
+	var outputs []*wire.TxOut
+	rate := cmp.Or(batch[0].Request.FeeRate, c.Chain.FeeRate())
+	for _, o := range batch {
+		if err := letters.CheckUnasked(rate, o.capacity()); err != nil && o.Asker != nil {
+			c.failOpen(o, err)
+			return
+		}
+		outputs = append(outputs, o.outputs...)
+	}
+	tx, coins, fee, err := c.wallet.Build(fundingOwner, outputs, rate)
+	switch {
+	case err == nil:
+	case len(batch) > 1:
+		c.fund(batch[:len(batch)/2])
+		return
+	case err.Code == op.Busy:
+		c.crowd(batch[0])
+		return
+	default:
+		c.failOpen(batch[0], err)
+		return
+	}
+	c.funding = &funding{opens: slices.Clone(batch), tx: tx, coins: coins, fee: fee, began: c.env.Now()}
+	at := wire.OutPoint{Hash: tx.TxHash()}
+	for _, o := range batch {
+		o.funded, o.waiting = true, len(o.aliases)
+		for i, ch := range o.Request.Channels {
+			c.tell(c.shardOf(ch.Peer), &letters.Fund{Channel: o.aliases[i], At: at})
+			at.Index++
+		}
+	}
+}
+
+// collect ends the funding once every peer has answered or run out of time.
+func (c *control) collect() {
+	f := c.funding
+	late := slices.DeleteFunc(slices.Clone(f.opens), func(o *open) bool { return o.waiting == 0 })
+	if len(late) > 0 && c.env.Now().Before(c.signBy()) {
+		return
+	}
+	for _, o := range late {
+		c.failOpen(o, op.Errorf(op.Unavailable, "%d of the peers did not sign in time", o.waiting))
+	}
+	if f.spoilt {
+		for _, o := range f.opens {
+			o.funded, o.signed = false, o.signed+1
+			c.retry(o)
+		}
+	} else {
+		c.publish(f)
+	}
+	c.wallet.Release(fundingOwner)
+	c.funding = nil
+}
+
+// publish shares the fee among the requests by their channels.
+func (c *control) publish(f *funding) {
+	c.wallet.Send(f.tx, f.coins, f.opens[0].Request.FeeRate != 0)
+	_, room := c.wallet.Room()
+	c.nextFunding = c.env.Now().Add(max(minGap, horizon/time.Duration(max(room, 4))))
+	id, channels := f.tx.TxHash(), 0
+	var ifLost []letters.Abandon
+	for _, o := range f.opens {
+		channels += len(o.aliases)
+		ifLost = append(ifLost, o.abandonment("another transaction has spent the funding's coins")...)
+	}
+	c.env.Put(publishedKey(id), codec.Marshal(&ifLost))
+	for _, o := range f.opens {
+		share := f.fee * ln.Sat(len(o.aliases)) / ln.Sat(channels)
+		f.fee, channels = f.fee-share, channels-len(o.aliases)
+		c.succeed(o, &op.Opened{TxID: id, Fee: share, Channels: o.aliases})
+	}
+}
+
+// publishedKey holds, until a funding is final, the letters that drop its channels.
+func publishedKey(id chainhash.Hash) []byte { return append([]byte("Op"), id[:]...) }
+
+// decided drops the channels of a funding that has lost a coin: to an older copy of this node, or another
+// wallet with its seed.
+func (c *control) decided(id chainhash.Hash, mined bool) {
+	data := c.env.Get(publishedKey(id))
+	if data == nil {
+		return
+	}
+	if !mined {
+		c.Log.Error("a funding transaction can never be mined, since another has spent its coins", "txid", id)
+		c.dropChannels(*codec.Stored[[]letters.Abandon](data))
+	}
+	c.env.Delete(publishedKey(id))
+}

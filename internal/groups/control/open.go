@@ -1,0 +1,236 @@
+package control
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/letters"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+const (
+	// openTimeout is how long one try has, from its proposals to its last signature.
+	openTimeout = 30 * time.Second
+	// maxTries bounds how often a request is proposed, when others spoil its transactions.
+	maxTries = 8
+)
+
+var (
+	openPrefix   = []byte("Oo") // then the id: openRecord, until the transaction is signed
+	openedPrefix = []byte("Ok") // then the idempotency key: op.Opened
+)
+
+// opener is the requests for channels that are under way. It is rebuilt from their records.
+type opener struct {
+	// opens is in order of arrival.
+	opens []*open
+	// funding is the one transaction that is out for signatures, or nil.
+	funding *funding
+	// nextFunding is when another may begin.
+	nextFunding time.Time
+	// unpaid holds the channels that have been opened for first payments and not paid for.
+	unpaid map[ln.ShortID]*unpaid
+}
+
+// openRecord is enough for the next leader to abandon a try. A caller then repeats its request, and a
+// shard's is tried again.
+type openRecord struct {
+	// ID names one try, so that answers to an earlier one are ignored.
+	ID      uint64
+	Request op.Open
+	Asker   *asker `cbor:",omitempty"`
+}
+
+// asker is the shard that wants a channel.
+type asker struct {
+	Shard group.Index
+	Tag   ln.Hash
+	Sale  *letters.Sale `cbor:",omitempty"`
+}
+
+// open is one request. All its channels are in one transaction, which it may share with others.
+type open struct {
+	openRecord
+	calls    []*group.Call
+	tries    int
+	deadline time.Time
+	aliases  []ln.ShortID
+	outputs  []*wire.TxOut
+	// waiting counts the answers that it lacks: acceptances, and once funded, signatures.
+	waiting int
+	funded  bool
+	// crowded says that its transaction would not relay before the next block.
+	crowded bool
+	// signed counts the spoilt transactions that its peers did sign.
+	signed int
+}
+
+func (r *openRecord) key() []byte {
+	return binary.BigEndian.AppendUint64(slices.Clone(openPrefix), r.ID)
+}
+
+func openedKey(key string) []byte { return append(slices.Clone(openedPrefix), key...) }
+
+func (c *control) shardOf(peer ln.NodeID) group.Index {
+	return group.Shard(ln.ShardOf(peer[:], c.Shards))
+}
+
+func (c *control) open(r *op.Open, call *group.Call) {
+	if data := c.env.Get(openedKey(r.Key)); data != nil {
+		call.Reply(codec.Stored[op.Opened](data))
+		return
+	}
+	if o := c.openUnder(r.Key); o != nil {
+		o.calls = append(o.calls, call)
+		return
+	}
+	c.begin(&open{openRecord: openRecord{Request: *r}, calls: []*group.Call{call}})
+}
+
+// openUnder returns the request that is under way for a caller's key, or nil.
+func (c *control) openUnder(key string) *open {
+	if i := slices.IndexFunc(c.opens, func(o *open) bool { return o.Asker == nil && o.Request.Key == key }); i >= 0 {
+		return c.opens[i]
+	}
+	return nil
+}
+
+func (c *control) openFor(shard group.Index, m *letters.OpenChannel) {
+	if m.Sale != nil {
+		if err := c.checkUnpaid(m.Sale); err != nil {
+			c.tell(shard, &letters.ChannelOpened{Tag: m.Tag, Peer: m.Channel.Peer, Failure: err, Withheld: true})
+			return
+		}
+	}
+	c.begin(&open{openRecord: openRecord{Request: op.Open{Channels: []op.NewChannel{m.Channel}}, Asker: &asker{shard, m.Tag, m.Sale}}})
+}
+
+func (c *control) begin(o *open) {
+	c.opens = append(c.opens, o)
+	c.propose(o)
+}
+
+func (c *control) propose(o *open) {
+	n := len(o.Request.Channels)
+	o.ID, o.tries, o.deadline = c.env.Rand().Uint64(), o.tries+1, c.env.Now().Add(openTimeout)
+	o.aliases, o.outputs, o.waiting, o.funded = make([]ln.ShortID, n), make([]*wire.TxOut, n), n, false
+	c.env.Put(o.key(), codec.Marshal(&o.openRecord))
+	for i, ch := range o.Request.Channels {
+		c.tell(c.shardOf(ch.Peer), &letters.Propose{Ticket: letters.Ticket{Open: o.ID, Index: i}, Channel: ch})
+	}
+}
+
+func (c *control) opening(m *letters.Opening) {
+	i := slices.IndexFunc(c.opens, func(o *open) bool { return o.ID == m.Ticket.Open })
+	if i < 0 {
+		if m.Failure != nil {
+			c.wallet.Release(channelOwner(m.Channel, true)) // it may have been force-closed before it was dropped
+		}
+		return
+	}
+	o := c.opens[i]
+	if m.Failure != nil {
+		c.failOpen(o, &op.Error{Code: m.Failure.Code, Field: fmt.Sprintf("channels[%d]", m.Ticket.Index), Message: m.Failure.Message})
+		return
+	}
+	if m.Output != nil {
+		o.aliases[m.Ticket.Index], o.outputs[m.Ticket.Index] = m.Channel, m.Output
+	}
+	o.waiting--
+}
+
+// abandon ends a try. BOLT 2 has no way to give a channel another funding, so the next begins afresh.
+func (c *control) abandon(o *open) {
+	c.env.Delete(o.key())
+	c.dropChannels(o.abandonment("the funding transaction was abandoned"))
+}
+
+func (o *open) abandonment(reason string) (all []letters.Abandon) {
+	for i, ch := range o.Request.Channels {
+		all = append(all, letters.Abandon{Ticket: letters.Ticket{Open: o.ID, Index: i}, Peer: ch.Peer, Reason: reason})
+	}
+	return all
+}
+
+func (c *control) dropChannels(all []letters.Abandon) {
+	for _, m := range all {
+		c.tell(c.shardOf(m.Peer), &m)
+	}
+}
+
+func (c *control) retry(o *open) {
+	if o.tries == maxTries {
+		c.failOpen(o, op.Errorf(op.Unavailable, "other peers spoilt %d funding transactions in a row", maxTries))
+		return
+	}
+	c.abandon(o)
+	c.propose(o)
+}
+
+func (c *control) failOpen(o *open, err *op.Error) {
+	c.abandon(o)
+	if o.funded {
+		c.funding.drop(o)
+	}
+	c.endOpen(o, err, letters.ChannelOpened{Failure: err})
+}
+
+func (c *control) succeed(o *open, opened *op.Opened) {
+	c.env.Delete(o.key())
+	if o.Asker == nil {
+		c.env.Put(openedKey(o.Request.Key), codec.Marshal(opened))
+	}
+	if u := o.sold(); u != nil {
+		c.addUnpaid(u)
+	}
+	c.endOpen(o, opened, letters.ChannelOpened{Channel: opened.Channels[0], TxID: opened.TxID})
+}
+
+func (c *control) endOpen(o *open, answer any, letter letters.ChannelOpened) {
+	c.opens = slices.DeleteFunc(c.opens, func(other *open) bool { return other == o })
+	for _, call := range o.calls {
+		call.Reply(answer)
+	}
+	if o.Asker != nil {
+		letter.Tag, letter.Peer = o.Asker.Tag, o.Request.Channels[0].Peer
+		c.tell(o.Asker.Shard, &letter)
+	}
+}
+
+func (c *control) resumeOpens() {
+	c.wallet.Release(fundingOwner)
+	for _, r := range group.All[openRecord](c.env, openPrefix) {
+		c.wallet.Release(fmt.Sprintf("opening %x", r.ID)) // its name in format 4
+		o := &open{openRecord: *r}
+		c.abandon(o)
+		if o.Asker != nil {
+			c.begin(o)
+		}
+	}
+}
+
+func (c *control) tickOpens() (wake time.Time) {
+	if len(c.opens) == 0 && c.funding == nil {
+		return wake
+	}
+	wake = c.tickFunding()
+	for _, o := range slices.Clone(c.opens) {
+		switch {
+		case o.funded:
+		case c.env.Now().Before(o.deadline):
+			wake = group.Sooner(wake, o.deadline)
+		case o.waiting > 0:
+			c.failOpen(o, op.Errorf(op.Unavailable, "%d of the peers did not answer within %v", o.waiting, openTimeout))
+		default:
+			c.failOpen(o, op.Errorf(op.Busy, "the wallet could not start another transaction within %v; try again after the next block", openTimeout))
+		}
+	}
+	return wake
+}

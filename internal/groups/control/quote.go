@@ -1,0 +1,38 @@
+package control
+
+import (
+	"time"
+
+	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/letters"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// price plans a splice as its channel would, with the coins that the wallet would give it.
+func (c *control) price(r *op.PriceSplice) any {
+	share, need := channel.Plan(r, nil)
+	if need != nil {
+		coins, err := c.wallet.Foresee(channelOwner(r.Channel, false), *need)
+		if err != nil {
+			return &op.Error{Code: err.Code, Field: "amount_sat", Message: err.Message}
+		}
+		share, _ = channel.Plan(r, coins)
+	}
+	if err := channel.CheckFee(share.Fee, r.FeeLimit); err != nil {
+		return err
+	}
+	if r.Admit && need != nil {
+		c.wallet.Promise(channelOwner(r.Channel, false), r.Channel, need.Amount)
+	}
+	quote := r.Quote
+	quote.Fee, quote.Delta = share.Fee, share.Delta
+	return &quote
+}
+
+// askLapse is for a promise whose earmark has not come in time.
+func (c *control) askLapse(owner string, alias ln.ShortID, until time.Time) {
+	shard, _ := alias.Shard()
+	c.tell(group.Shard(shard), &letters.Lapse{Owner: owner, Until: until})
+}

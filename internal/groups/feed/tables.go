@@ -1,0 +1,124 @@
+package feed
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+func number(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n) }
+
+func oldestFirst(t time.Time) []byte { return number(uint64(t.UnixNano())) }
+
+func newestFirst(t time.Time) []byte { return number(^uint64(t.UnixNano())) }
+
+// Place returns the table and key of a value, or a nil key if it is in no table.
+func Place(value any) (op.Table, []byte) {
+	switch v := value.(type) {
+	case *op.Payment:
+		return op.PaymentTable, slices.Concat(newestFirst(v.Created), v.Hash[:], []byte(v.Key))
+	case *op.Invoice:
+		return op.InvoiceTable, slices.Concat(newestFirst(v.Created), v.Hash[:])
+	case *op.Splice:
+		return op.SpliceTable, slices.Concat(oldestFirst(v.Created), number(uint64(v.Channel)), []byte(v.Key))
+	case *op.Resized:
+		return op.ResizeTable, slices.Concat(oldestFirst(v.At), number(uint64(v.Channel)), v.TxID[:])
+	case *op.Forwards:
+		return op.ForwardTable, oldestFirst(v.Hour)
+	case *op.Pruned:
+		return op.PrunedTable, oldestFirst(v.Day)
+	case *op.Loss:
+		return op.LossTable, slices.Concat(oldestFirst(v.At), number(uint64(v.Channel)), number(v.HTLC), number(uint64(v.Amount)))
+	case *op.OpeningFee:
+		return op.FeeTable, slices.Concat(oldestFirst(v.At), number(uint64(v.Channel)), number(v.HTLC))
+	case *op.ChannelBooks:
+		return op.ClosedTable, number(uint64(v.Channel))
+	case *op.WalletTx:
+		return op.WalletTable, number(uint64(v.Height)<<32 | uint64(v.Index))
+	}
+	return 0, nil
+}
+
+func prefixOf(table op.Table) []byte { return append([]byte(tablePrefix), byte(table)) }
+
+// rowKey returns nil for a value that is in no table.
+func rowKey(value any) []byte {
+	if table, key := Place(value); key != nil {
+		return append(prefixOf(table), key...)
+	}
+	return nil
+}
+
+// File adds or replaces a row, and logs no event.
+func (f *Feed) File(value any) {
+	if f == nil {
+		return
+	}
+	if key := rowKey(value); key != nil {
+		f.env.Put(key, codec.Marshal(brief(value)))
+	}
+}
+
+// Truncate deletes the rows of a table from where value would stand.
+func (f *Feed) Truncate(value any) {
+	if f == nil {
+		return
+	}
+	var keys [][]byte
+	table, _ := Place(value)
+	f.env.Scan(prefixOf(table), rowKey(value), func(key, _ []byte) bool {
+		keys = append(keys, bytes.Clone(key))
+		return true
+	})
+	for _, key := range keys {
+		f.env.Delete(key)
+	}
+}
+
+// FeesKept adds up the opening fees of a channel. It reads the whole table.
+func (f *Feed) FeesKept(channel ln.ShortID) (sum ln.Msat) {
+	if f == nil {
+		return 0
+	}
+	for _, fee := range group.All[op.OpeningFee](f.env, prefixOf(op.FeeTable)) {
+		if fee.Channel == channel {
+			sum += fee.Amount
+		}
+	}
+	return sum
+}
+
+// Rows reads a page of a table.
+func (f *Feed) Rows(r *op.ListRows) *op.Rows {
+	var answer *op.Rows
+	if r.Filter == (op.Filter{}) {
+		answer = Page(f.env, prefixOf(r.Table), r.After, r.Limit)
+	} else {
+		answer = f.filter(r)
+	}
+	if r.Table == op.InvoiceTable && !r.Brief {
+		for i, row := range answer.Rows {
+			answer.Rows[i].Value = codec.Marshal(f.whole(codec.Stored[op.Invoice](row.Value)))
+		}
+	}
+	return answer
+}
+
+// Page reads up to limit of the keys that begin with prefix and go on with more than after.
+func Page(store group.Store, prefix, after []byte, limit int) *op.Rows {
+	answer := &op.Rows{}
+	store.Scan(prefix, slices.Concat(prefix, after, []byte{0}), func(key, value []byte) bool {
+		answer.More = len(answer.Rows) == limit
+		if !answer.More {
+			answer.Rows = append(answer.Rows, op.Row{Key: bytes.Clone(key[len(prefix):]), Value: bytes.Clone(value)})
+		}
+		return !answer.More
+	})
+	return answer
+}

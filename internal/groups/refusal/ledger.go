@@ -1,0 +1,190 @@
+// Package refusal makes a refusal binding: once a key has been refused, no call with it that had already reached a
+// machine takes effect. The group that owns a request counts its key's refusals in a Ledger. A Call names the count
+// as it stood when the call arrived, which it works out from spans of time, and never by comparing two clocks.
+package refusal
+
+import (
+	"bytes"
+	"encoding/binary"
+	"time"
+
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// prefix, and then a name, holds a count. It leaps to the time of each refusal, in seconds, so that it tells
+// its age, and so that one which was forgotten never comes back.
+const prefix = "Rf"
+
+const (
+	keepFor = 30 * 24 * time.Hour
+	// One refusal in sweepEvery has sweepSize counts looked at, so old ones go faster than new ones come.
+	sweepEvery, sweepSize = 32, 128
+)
+
+func stamp(t time.Time) uint64 { return uint64(max(t.Unix(), 0)) }
+
+func readCount(value []byte) uint64 {
+	n, _ := binary.Uvarint(value)
+	return n
+}
+
+// nameOf names what a request's refusals are counted under. For a payment that is the hash, since its key may be left out.
+func nameOf(request any) string {
+	switch r := request.(type) {
+	case *op.Pay:
+		return paymentName(r.Hash)
+	case *op.AddInvoice:
+		return "i" + r.Key
+	case *op.RequestSplice:
+		return "k" + r.Key
+	case *op.Withdraw:
+		return "k" + r.Key
+	case *op.Open:
+		return "k" + r.Key
+	case *op.Settle:
+		return "k" + r.Key
+	}
+	panic("not a keyed request")
+}
+
+func paymentName(hash ln.Hash) string { return "p" + string(hash[:]) }
+
+// Ledger belongs to a group's App.
+type Ledger struct {
+	env   group.Env
+	clock func() time.Time
+	last  recent[*entry]
+	// forgotten left no earlier than any refusal that last lacks.
+	forgotten *entry
+	added     int
+	// cursor is the key from which the next sweep goes on.
+	cursor []byte
+}
+
+// entry is a refusal of this leadership's. Only effects touch left.
+type entry struct {
+	err  *op.Error
+	left time.Time
+}
+
+// Open returns a group's Ledger. Only effects read the clock. With none, they go by the time of their Step.
+func Open(env group.Env, clock func() time.Time) *Ledger {
+	l := &Ledger{env: env, clock: clock}
+	l.forgotten = l.leaving(nil)
+	return l
+}
+
+func (l *Ledger) atGate(effect func(now time.Time)) {
+	now, clock := l.env.Now(), l.clock
+	l.env.After(func() {
+		if clock != nil {
+			now = clock()
+		}
+		effect(now)
+	})
+}
+
+func (l *Ledger) leaving(err *op.Error) *entry {
+	e := &entry{err: err}
+	l.atGate(func(now time.Time) { e.left = now })
+	return e
+}
+
+func (l *Ledger) count(name string) uint64 { return readCount(l.env.Get([]byte(prefix + name))) }
+
+func (l *Ledger) add(name string, err *op.Error) uint64 {
+	if l.added%sweepEvery == 0 {
+		l.sweep()
+	}
+	l.added++
+	n, e := max(l.count(name)+1, stamp(l.env.Now())), l.leaving(err)
+	l.env.Put([]byte(prefix+name), binary.AppendUvarint(nil, n))
+	if dropped, ok := l.last.put(name, e); ok {
+		l.forgotten = dropped
+	}
+	return n
+}
+
+// Admit returns the call to carry out, or nil if it has been answered. begun says whether a request's key is at
+// work or done, so that carrying it out would begin nothing.
+func (l *Ledger) Admit(call *group.Call, begun func(request any) bool) *group.Call {
+	k, ok := call.Request.(*op.Keyed)
+	if !ok {
+		return call
+	}
+	name := nameOf(k.Request)
+	inner := &group.Call{Request: k.Request, Reply: func(answer any) {
+		if refused := refusalIn(answer); refused != nil {
+			refused.Refusals, answer = l.add(name, refused.Error), refused
+		}
+		call.Reply(answer)
+	}}
+	refusal := k.Refusal
+	if refusal == nil && !k.Until.IsZero() && l.env.Now().After(k.Until) {
+		refusal = op.Errorf(op.Busy, "the request was held up for too long after it was checked; repeat it")
+	}
+	switch count := l.count(name); {
+	case refusal == nil && k.Refusals == count, begun(k.Request):
+		return inner
+	case refusal != nil:
+		inner.Reply(refusal)
+	default:
+		call.Reply(l.overtaken(name, count))
+	}
+	return nil
+}
+
+func refusalIn(answer any) *op.Refused {
+	switch a := answer.(type) {
+	case *op.Error:
+		return &op.Refused{Error: a}
+	case *op.Payment:
+		if a.Status == op.PaymentFailed {
+			return &op.Refused{Error: a.Failure, Payment: a}
+		}
+	}
+	return nil
+}
+
+// overtaken returns an answer that is finished at the gate.
+func (l *Ledger) overtaken(name string, count uint64) *op.Overtaken {
+	o := &op.Overtaken{Refusals: count}
+	e, ok := l.last.get(name)
+	if ok {
+		o.Last = e.err
+	} else {
+		e = l.forgotten
+	}
+	l.atGate(func(now time.Time) { o.Age = now.Sub(e.left) })
+	return o
+}
+
+// Failed counts a payment's failure that no call waited for. An event or a look-up still reports it. l may be nil.
+func (l *Ledger) Failed(hash ln.Hash, err *op.Error) {
+	if l != nil {
+		l.add(paymentName(hash), err)
+	}
+}
+
+// sweep looks at the next few counts, and forgets those that are older than any call can be.
+func (l *Ledger) sweep() {
+	var old [][]byte
+	from, left, before := l.cursor, sweepSize, stamp(l.env.Now().Add(-keepFor))
+	l.cursor = nil
+	l.env.Scan([]byte(prefix), from, func(key, value []byte) bool {
+		if left--; left < 0 {
+			l.cursor = bytes.Clone(key)
+			return false
+		}
+		// This leader's own are recent, whatever its clock has done since.
+		if _, recent := l.last.get(string(key[len(prefix):])); !recent && readCount(value) < before {
+			old = append(old, bytes.Clone(key))
+		}
+		return true
+	})
+	for _, key := range old {
+		l.env.Delete(key)
+	}
+}

@@ -1,0 +1,114 @@
+package shard
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/letters"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
+)
+
+// This file pays a peer back, as the balance of a new channel: what it held in one whose funding was double-spent, or a
+// forward that we collected from its payer and that our timeout then took back.
+
+// debtPrefix is followed by the lost channel's alias, and holds the debt.
+const debtPrefix = "Rd"
+
+// repayAfter paces the tries.
+const repayAfter = time.Minute
+
+type debt struct {
+	Lost   ln.ShortID
+	Peer   ln.NodeID
+	Amount ln.Msat
+	// Parts are the forwards that it is for, if any.
+	Parts []lnwire.Repayment `cbor:",omitempty"`
+	// Asked says that the control group has yet to answer. Channel is then the new one, until its funding is mined.
+	Asked   bool       `cbor:",omitzero"`
+	Channel ln.ShortID `cbor:",omitzero"`
+
+	retryAt time.Time
+}
+
+func (d *debt) key() []byte { return binary.BigEndian.AppendUint64([]byte(debtPrefix), uint64(d.Lost)) }
+
+// tag differs from every order's, since no order has a channel's alias for its id.
+func (d *debt) tag() ln.Hash { return tagOf(d.Lost) }
+
+func (s *shard) saveDebt(d *debt) { s.env.Put(d.key(), codec.Marshal(d)) }
+
+// channelEnded is shown each listed channel as it goes.
+func (s *shard) channelEnded(e *entry) {
+	s.discharge(e.Alias)
+	if owed := e.OwedToPeer(); owed > 0 {
+		s.owe(e, owed, nil)
+	}
+}
+
+// owe enters a channel's one debt.
+func (s *shard) owe(e *entry, amount ln.Msat, parts []lnwire.Repayment) {
+	d := &debt{Lost: e.Alias, Peer: e.Peer, Amount: amount, Parts: parts}
+	s.orders.debts = append(s.orders.debts, d)
+	s.orders.repayAt = s.shared.Now
+	s.saveDebt(d)
+}
+
+func (s *shard) partsOwed(lost ln.ShortID) []lnwire.Repayment {
+	if i := slices.IndexFunc(s.orders.debts, func(d *debt) bool { return d.Lost == lost }); i >= 0 {
+		return s.orders.debts[i].Parts
+	}
+	return nil
+}
+
+// discharge ends the debt that a channel has paid, if any.
+func (s *shard) discharge(channel ln.ShortID) {
+	s.orders.debts = slices.DeleteFunc(s.orders.debts, func(d *debt) bool {
+		if d.Channel == channel {
+			s.env.Delete(d.key())
+		}
+		return d.Channel == channel
+	})
+}
+
+func (s *shard) tickDebts() {
+	now := s.shared.Now
+	s.orders.repayAt = time.Time{}
+	for _, d := range slices.Clone(s.orders.debts) {
+		e, r := s.byAlias[d.Channel], s.peers[d.Peer]
+		switch {
+		case e != nil && !e.Unfunded():
+			s.discharge(d.Channel)
+		case e != nil || d.Asked || r == nil || r.conn == nil:
+		case now.Before(d.retryAt):
+			s.orders.repayAt = group.Sooner(s.orders.repayAt, d.retryAt)
+		default:
+			size := d.Amount.Sat() + 1
+			if s.Sell != nil {
+				size += s.Sell.Spare
+			}
+			s.tell(&letters.OpenChannel{Tag: d.tag(), Channel: op.NewChannel{Peer: d.Peer, Capacity: s.capacityFor(size), Push: d.Amount, Repays: d.Lost}})
+			d.Asked, d.Channel = true, 0
+			s.saveDebt(d)
+		}
+	}
+}
+
+// repaid reports whether the control group's answer is for a debt, and takes it if so.
+func (s *shard) repaid(m *letters.ChannelOpened) bool {
+	i := slices.IndexFunc(s.orders.debts, func(d *debt) bool { return d.tag() == m.Tag })
+	if i < 0 {
+		return false
+	}
+	d := s.orders.debts[i]
+	d.Asked, d.Channel, d.retryAt = false, m.Channel, s.shared.Now.Add(repayAfter)
+	s.saveDebt(d)
+	if m.Failure != nil {
+		s.Log.Warn("could not pay a peer back; trying again", "channel", d.Lost, "owed_msat", d.Amount, "reason", m.Failure.Message)
+	}
+	return true
+}

@@ -1,0 +1,230 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/groups/letters"
+	"harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
+)
+
+// reconnectTime is how long a shard's peers may take to find its new leader.
+const reconnectTime = 10 * time.Second
+
+// collect acts on what the channels have raised, in the Step that stores its cause.
+func (s *shard) collect(channels []*entry) {
+	for _, e := range channels {
+		if s.lot.closed {
+			e.AbandonArrivals()
+		}
+		e.Drain(func(event channel.Event) { s.act(e, event) })
+	}
+	if len(s.committed) > 0 {
+		s.htlcSwitch.Committed(s.committed)
+		s.committed = emptied(s.committed)
+	}
+}
+
+func (s *shard) act(e *entry, event channel.Event) {
+	switch ev := event.(type) {
+	case *channel.Committed:
+		ev.Refuse = ev.Refuse || !s.admits(e.remote)
+		ev.Inherited = e.Inherited(ev.ID)
+		ev.Abandoned = e.Abandoned(ev.ID) || s.lot.closed && !ev.Inherited
+		s.committed = append(s.committed, htlc.Incoming(*ev))
+	case *channel.Ended:
+		if ev.Unsigned != nil && ev.Unsigned.Bare() {
+			s.htlcSwitch.Describe(ev.Origin)
+		} else if ev.Unsigned == nil || !s.awaitReconnection(e.remote, *ev.Unsigned) {
+			s.htlcSwitch.Resolved(ev.Origin, ev.Outcome)
+		}
+	case *channel.Cleared:
+		s.cleared(e, htlc.Offer(*ev))
+	case *channel.Reversed:
+		s.htlcSwitch.Reverse((*htlc.Reversal)(ev))
+	case *channel.Unclaimable:
+		s.htlcSwitch.Withdraw((*htlc.Unclaimable)(ev))
+	case *channel.Outdated:
+		if s.Alone { // An override takes back one group, and says nothing of the others.
+			s.htlcSwitch.Outdated()
+		}
+	case *channel.Untold:
+		s.htlcSwitch.Disown((*htlc.Unclaimable)(ev))
+	case *channel.PaidOut:
+		s.htlcSwitch.PaidOut(ev.Preimage, ev.Amount.Msat())
+	case *channel.FoundPayer:
+		s.htlcSwitch.FoundPayer(e.Alias, ev.ID, ev.Hash, ev.Amount.Msat())
+	case *channel.Paused:
+		s.meter.Paused(ev.Settlement, e.Alias, ev.End.Sub(ev.Start))
+		s.observe((*op.Pause)(ev))
+	case *channel.SpliceChanged:
+		s.report((*op.Splice)(ev))
+	case *channel.Resized:
+		s.report((*op.Resized)(ev))
+	case *channel.Wake:
+		s.wake(e, op.Wake(*ev))
+	case *channel.Loss:
+		s.feed.File((*op.Loss)(ev))
+	case *channel.FeeKept:
+		s.feed.File((*op.OpeningFee)(ev))
+		if !e.Unpaid() {
+			s.endSale(e)
+		}
+	case *channel.Report:
+		ev.Failover = ev.Offline && s.shared.Now.Before(s.started.Add(reconnectTime))
+		s.tell((*letters.Report)(ev))
+	case *channel.NeedCoins:
+		s.tell(&letters.NeedCoins{Channel: e.Alias, Need: letters.CoinRequest(*ev)})
+	case *channel.ReleaseCoins:
+		s.tell(&letters.ReleaseCoins{Channel: e.Alias, Claims: ev.Claims, Height: s.shared.Height, Only: ev.Only, Signed: ev.Signed})
+	case *channel.Earmark:
+		s.tell(&letters.Earmark{Channel: e.Alias, Amount: ev.Amount})
+	case *channel.Publish:
+		s.tell(&letters.Publish{Tx: ev.Tx, Funding: ev.Funding, Shared: ev.Shared, Close: ev.Close})
+	case *channel.Accepted:
+		s.tell(&letters.Opening{Ticket: e.Opening.Ticket, Channel: e.Alias, Output: &ev.Output})
+	case *channel.FundingSigned:
+		s.tell(&letters.Opening{Ticket: e.Opening.Ticket, Channel: e.Alias})
+	case *channel.OpenFailed:
+		s.tell(&letters.Opening{Ticket: e.Opening.Ticket, Channel: e.Alias, Failure: ev.Err})
+	case *channel.CheckInputs:
+		s.lookUp(e.Alias, ev)
+	case *channel.CameBack:
+		s.env.Fence() // as for a new link
+	case *channel.Placed:
+		s.htlcSwitch.Name(ev.ShortID, e.Alias)
+	case *channel.Bumped:
+		var answer any = ev.Err
+		if ev.Err == nil {
+			answer = e.View()
+		}
+		for _, call := range e.bumps {
+			call.Reply(answer)
+		}
+		e.bumps = nil
+	case *channel.Broadcast:
+		s.broadcastClose(e.Alias, ev.Txs)
+	case *channel.Tell:
+		if conn := e.remote.conn; conn != nil && conn.Init.Has(lnwire.Settlements) {
+			conn.Out = append(conn.Out, ev.Message)
+		}
+	case *channel.Peek:
+		env, alias := s.env, e.Alias
+		s.Chain.Mempool(ev.Outputs, func(txs []*wire.MsgTx) { env.Post(&overheard{alias, txs}) })
+	case *channel.Lost:
+		s.tell(&letters.Forget{TxIDs: ev.TxIDs, By: ev.By})
+	case *channel.FindClose:
+		s.tell(&letters.FindClose{Channel: e.Alias, Funding: ev.Funding})
+	case *channel.Owes:
+		s.owe(e, ev.Amount(), ev.Parts)
+	case *channel.Spent:
+		s.fundingSpent(e, ev)
+	}
+}
+
+// links is the shard as the switch sees it.
+type links shard
+
+// Height implements htlcswitch.Channels.
+func (l *links) Height() int32 { return l.blocks.Tip() }
+
+// Blind implements htlcswitch.Channels.
+func (l *links) Blind() string { return l.blocks.Blind() }
+
+// Resolve implements htlcswitch.Channels.
+func (l *links) Resolve(alias ln.ShortID, id uint64, o htlc.Outcome) {
+	if e := (*shard)(l).use(alias); e != nil {
+		e.Resolve(id, o)
+	}
+}
+
+// Unanswered implements htlcswitch.Channels.
+func (l *links) Unanswered(alias ln.ShortID, id uint64) (in htlc.Incoming, ok bool) {
+	if e := l.byAlias[alias]; e != nil {
+		return e.Unanswered(id)
+	}
+	return in, false
+}
+
+var errNoChannel = op.Errorf(op.NotFound, "there is no such channel")
+
+// choices lists the channels that an Offer may use.
+func (l *links) choices(channel ln.ShortID, peer ln.NodeID) []*entry {
+	if e := l.byAlias[channel]; e != nil && (peer == ln.NodeID{} || peer == e.Peer) {
+		return []*entry{e}
+	}
+	if r := l.peers[peer]; r != nil && channel == 0 {
+		return r.channels
+	}
+	return nil
+}
+
+// Offer implements htlcswitch.Channels. Of several refusals, it reports the one most worth telling.
+// A payment waits only for the channel that said so.
+func (l *links) Offer(o htlc.Offer) (refusal *op.Error) {
+	choices := l.choices(o.Channel, o.Peer)
+	if len(choices) == 0 {
+		return errNoChannel
+	}
+	if o.Doubtful {
+		if carries(choices[0], o) || (*shard)(l).doubt(choices, o) {
+			return nil
+		}
+		return errInterrupted
+	}
+	hasty, refusal := (*shard)(l).judgeExpiry(choices[0], &o)
+	if refusal != nil {
+		return refusal
+	}
+	if e := (*shard)(l).doubted(choices, o, hasty); e != nil {
+		return (*shard)(l).awaitAnswer(e, o)
+	}
+	var refuser *entry
+	for _, e := range choices {
+		err := e.Offer(o)
+		if err == nil || e.RegretsStaying() {
+			(*shard)(l).touch(e)
+		}
+		if err == nil {
+			if hasty {
+				e.remote.haste.count++
+			}
+			return nil
+		}
+		if refusal == nil || worthTelling(err) > worthTelling(refusal) {
+			refusal, refuser = err, e
+		}
+	}
+	if refusal.Code == op.Rejected && o.ExtraFee != 0 { // Its invoice names an order, which may yet get another channel.
+		return op.Errorf(op.Unavailable, "%s", refusal.Message)
+	}
+	if refusal.Code == op.InsufficientFunds && htlc.IsForward(o.Origin) {
+		(*shard)(l).shortfall(choices[0].Peer, choices[0].Alias, o.Amount, refusal.Message)
+	}
+	if refusal.Code == op.PeerOffline && ((*shard)(l).awaitReconnection(refuser.remote, o) || (*shard)(l).hold(refuser, o)) {
+		return nil
+	}
+	return refusal
+}
+
+// worthTelling ranks a channel's refusal by what the payer can do about it. That a channel has ended says nothing of the others.
+func worthTelling(refusal *op.Error) int {
+	switch code := refusal.Code; {
+	case code == op.NotFound:
+		return 0
+	case code == op.Rejected:
+		return 1
+	case code == op.Unsupported: // a full onion may do
+		return 3
+	case code == op.PeerOffline:
+		return 4
+	case code.Retryable():
+		return 5
+	}
+	return 2
+}

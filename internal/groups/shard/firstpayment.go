@@ -1,0 +1,331 @@
+package shard
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math/bits"
+	"slices"
+	"time"
+
+	"harborlane.example/spliced/internal/groups/letters"
+	"harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/htlcswitch"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// This file takes a payment from an order to the order's peer. Each review looks only at what is stored and
+// at the peer's channels, so a new leader goes on from anywhere. See journal/first-payment.md.
+
+const (
+	// reopenAfter paces the tries at one order's channel.
+	reopenAfter = time.Second
+	// asksPerReview bounds the work that the orders which it refuses make for the control group.
+	asksPerReview = 10
+	// fundingMargin and a fiftieth of the rest pay for our reserve and the commitment's fee.
+	fundingMargin ln.Sat = 30_000
+	leastCapacity ln.Sat = 100_000
+	// In a dear market those are the fees of these weights: what the opener keeps back for a rising commitment,
+	// and the capacity within whose limit on fees a commitment can pay the market.
+	marginWeight   ln.Weight = 6500
+	capacityWeight ln.Weight = 10_000
+	// roomPatience is how long a payment waits for another to pay for a channel. That one may be held for days.
+	roomPatience = 5 * time.Second
+)
+
+// firstPayment is the parts of one hash that add up to an order's amount. Any that came later are another payer's, and
+// the payee would not claim them.
+type firstPayment struct {
+	hash       ln.Hash
+	amount     ln.Msat
+	parts      int
+	until      time.Time
+	openingFee ln.Msat
+}
+
+// members returns a match for its parts, which must be shown the order's in turn.
+func (f *firstPayment) members() func(*orderPart) bool {
+	seen := 0
+	return func(p *orderPart) bool {
+		if p.Hash == f.hash {
+			seen++
+		}
+		return p.Hash == f.hash && seen <= f.parts
+	}
+}
+
+// complete returns nil while every payment lacks a part.
+func (o *order) complete() *firstPayment {
+	for _, first := range o.Parts {
+		f := &firstPayment{hash: first.Hash, until: first.Until}
+		for _, p := range o.Parts {
+			if p.Hash == f.hash && (f.parts == 0 || f.amount < o.Amount) {
+				f.amount, f.parts = f.amount+p.Amount, f.parts+1
+			}
+		}
+		if f.amount >= o.Amount {
+			return f
+		}
+	}
+	return nil
+}
+
+// payer is the channel that brought the largest part of a payment, so that a token part cannot put it down to another.
+func (o *order) payer(f *firstPayment) ln.ShortID {
+	var largest orderPart
+	member := f.members()
+	for _, p := range o.Parts {
+		if member(&p) && p.Amount > largest.Amount {
+			largest = p
+		}
+	}
+	return htlc.CameBy(largest.Origin)
+}
+
+// pursue takes from asks if it asks for a channel.
+func (s *shard) pursue(o *order, asks *int) {
+	now, tip := s.shared.Now, int64(s.blocks.Tip())
+	if o.Opening == 0 && !o.Opened && !now.Before(o.Quote.Expires()) {
+		s.refuseParts(o, errNoChannel, func(*orderPart) bool { return true })
+	}
+	f := o.complete()
+	if f != nil && !now.Before(f.until) && o.withheld != "" {
+		s.shortfall(o.Peer, o.ID, f.amount, o.withheld)
+	}
+	// No payee would take an HTLC with fewer blocks left, and its channel would have been opened for nothing.
+	r, late := s.peers[o.Peer], errAbsent(o.ID)
+	if r != nil && r.link != nil && !o.woken && f != nil {
+		late = op.Errorf(op.Unavailable, "no channel could be opened in time")
+	}
+	s.refuseParts(o, late, func(p *orderPart) bool {
+		return !now.Before(p.Until) || int64(p.Expiry)-tip < htlcswitch.MinFinalDelta
+	})
+	f = o.complete()
+	if f == nil || s.blocks.Blind() != "" {
+		o.hindered = time.Time{}
+		return
+	}
+	ordered := cmp.Or(o.Amount, f.amount)
+	fee, err := o.Quote.Fee(ordered)
+	// The fee is for the order's amount, so no more may come than BOLT 4 lets a payee take: twice that.
+	if err != nil || f.amount > 2*ordered || f.amount-fee < ln.Msat(f.parts) {
+		s.refuseParts(o, errNoChannel, f.members())
+		return
+	}
+	f.openingFee = fee
+	paid, unpaid := s.channelsFor(r, o, f)
+	// A channel that was opened for the order would never be paid for if its payment went another way.
+	if o.Opening != 0 || o.Opened && unpaid != nil {
+		paid = nil
+	}
+	switch {
+	case paid != nil:
+		s.deliver(o, f, paid, min(fee, s.Policy.Fee(f.amount)))
+	case s.orders.opening[o.Peer]:
+		s.rouse(r, o, f)
+	case unpaid == nil && o.Opened:
+		s.refuseParts(o, errNoChannel, f.members())
+	case !s.rouse(r, o, f):
+	case unpaid != nil:
+		if unpaid.Online() && unpaid.Status() != op.ChannelOpening && !unpaid.Offering() {
+			s.deliver(o, f, unpaid, s.resell(unpaid, o, fee))
+		} else if unpaid.Offering() {
+			o.hinder(now)
+		}
+	case s.awaitsRoom(r, o, f):
+		o.hinder(now)
+	case *asks > 0 && s.Sell != nil && !now.Before(o.retryAt):
+		*asks--
+		s.openFor(o, f, ordered)
+	}
+}
+
+func (o *order) hinder(now time.Time) {
+	if o.hindered.IsZero() {
+		o.hindered = now
+	}
+}
+
+// outwaited reports whether an order has waited long enough for the HTLC with which another pays for a channel.
+func (s *shard) outwaited(o *order, e *entry) bool {
+	return e.Offering() && e.Opening.ZeroConf.Order != o.ID && !o.hindered.IsZero() && s.shared.Now.Sub(o.hindered) >= roomPatience
+}
+
+// resell has an order pay for a channel, and returns what is still owed. If that was opened for another, the other may have a new one.
+func (s *shard) resell(e *entry, o *order, fee ln.Msat) ln.Msat {
+	if before := s.orders.byID[e.Opening.ZeroConf.Order]; before != nil {
+		before.Opened = false
+		s.saveOrder(before)
+	}
+	o.Opened = true
+	s.saveOrder(o)
+	z := e.Opening.ZeroConf
+	// Format 5 kept what had been paid only in the books. It can be all of a smaller order's fee, which then pays what is owed.
+	if z.Paid == 0 && e.View().Remote > 0 {
+		if z.Paid = s.feed.FeesKept(e.Alias); z.Paid >= fee {
+			z.Paid = fee - z.Owed
+		}
+	}
+	e.Sell(o.ID, fee)
+	s.touch(e)
+	return z.Owed
+}
+
+// channelsFor returns a channel that can carry a payment, and one that could if the order paid for it. None is
+// sold for less than it is owed, or a peer would refuse a large payment and then take a small one. It takes a nil remote.
+func (s *shard) channelsFor(r *remote, o *order, f *firstPayment) (paid, unpaid *entry) {
+	if r == nil {
+		return nil, nil
+	}
+	for _, e := range r.channels {
+		switch {
+		case e.Closing.Wanted || !e.Stored() || e.Gone():
+		case e.Unpaid():
+			z := e.Opening.ZeroConf
+			if f.openingFee >= z.Owed+z.Paid && !s.outwaited(o, e) && (z.Order == o.ID || !o.Opened && e.Funding.Capacity >= s.capacityFor(f.amount.Sat())) {
+				unpaid = e
+			}
+		case e.SoonSpendable() >= f.amount && !e.PeerMayRefuse(f.amount):
+			paid = e
+		}
+	}
+	return paid, unpaid
+}
+
+// awaitsRoom reports whether another order is about to pay for a channel that may then carry this payment too.
+func (s *shard) awaitsRoom(r *remote, o *order, f *firstPayment) bool {
+	return slices.ContainsFunc(r.channels, func(e *entry) bool {
+		if !e.Unpaid() || e.Closing.Wanted || e.Gone() || e.Funding.Capacity < s.capacityFor(f.amount.Sat()) || s.outwaited(o, e) {
+			return false
+		}
+		buyer := s.orders.byID[e.Opening.ZeroConf.Order]
+		return e.Offering() || buyer != nil && buyer.complete() != nil
+	})
+}
+
+// rouse reports whether an order's peer is running, and has it woken if it is not.
+func (s *shard) rouse(r *remote, o *order, f *firstPayment) bool {
+	if r != nil && r.link != nil {
+		if s.heardLately(r) {
+			return true
+		}
+		s.probe(r)
+		if !s.silent(r) {
+			return false
+		}
+	}
+	if !o.woken {
+		o.woken = true
+		s.report(&op.Wake{Reason: op.WakePayment, Peer: o.Peer, Channel: o.ID, Hash: f.hash, Amount: f.amount, Until: f.until})
+	}
+	return false
+}
+
+// capacityFor is the size of a channel over which we can send that much, in the present market.
+func (s *shard) capacityFor(amount ln.Sat) ln.Sat {
+	market := s.Chain.FeeRate()
+	return max(amount+amount/50+max(fundingMargin, market.Fee(marginWeight)), leastCapacity, market.Fee(capacityWeight))
+}
+
+func tagOf(id ln.ShortID) (tag ln.Hash) {
+	binary.BigEndian.PutUint64(tag[:], uint64(id))
+	return tag
+}
+
+// openFor sizes the channel by the amount that its fee is for. Overpaying uses up the spare room, and buys no more.
+func (s *shard) openFor(o *order, f *firstPayment, ordered ln.Msat) {
+	size := min(f.amount, ordered+ordered/100).Sat() + s.Sell.Spare
+	if f.amount.Sat() > size {
+		s.refuseParts(o, errNoChannel, f.members())
+		return
+	}
+	if err := letters.CheckUnasked(s.Chain.FeeRate(), max(size, leastCapacity)); err != nil {
+		s.shortfall(o.Peer, o.ID, f.amount, err.Message)
+		s.refuseParts(o, err, f.members())
+		return
+	}
+	s.tell(&letters.OpenChannel{
+		Tag: tagOf(o.ID), Channel: op.NewChannel{Peer: o.Peer, Capacity: s.capacityFor(size), ZeroConf: true},
+		Sale: &letters.Sale{Payer: o.payer(f), MaxUnpaid: s.Sell.MaxUnpaid},
+	})
+	o.Opening, s.orders.opening[o.Peer] = f.openingFee, true
+	s.saveOrder(o)
+}
+
+// channelOpened takes the control group's one answer to an OpenChannel.
+func (s *shard) channelOpened(m *letters.ChannelOpened) {
+	if s.repaid(m) {
+		return
+	}
+	if e := s.byAlias[m.Channel]; m.Failure == nil && (e == nil || e.Closed()) {
+		s.tell(&letters.Unpaid{Channel: m.Channel})
+	}
+	o := s.orders.byID[ln.ShortID(binary.BigEndian.Uint64(m.Tag[:]))]
+	if o == nil { // an override has lost it, and the channel is closed as unpaid
+		return
+	}
+	fee, all := o.Opening, func(*orderPart) bool { return true }
+	delete(s.orders.opening, o.Peer)
+	o.Opening, o.Opened, o.retryAt = 0, m.Failure == nil, s.shared.Now.Add(reopenAfter)
+	o.withheld = ""
+	s.saveOrder(o)
+	switch {
+	case m.Withheld:
+		o.withheld = m.Failure.Message
+	case m.Failure == nil:
+		if e := s.use(m.Channel); e != nil {
+			e.Sell(o.ID, fee)
+		}
+	case m.Failure.Code.Retryable():
+	case m.Failure.Code == op.InsufficientFunds:
+		if f := o.complete(); f != nil {
+			s.shortfall(o.Peer, o.ID, f.amount, "the wallet cannot fund a channel: "+m.Failure.Message)
+		}
+		s.refuseParts(o, op.Errorf(op.Unavailable, "the wallet cannot fund a channel"), all)
+	default:
+		s.Log.Warn("could not open a channel for a first payment", "peer", o.Peer, "reason", m.Failure.Message)
+		s.refuseParts(o, errNoChannel, all)
+	}
+}
+
+// tellUnpaid is for a new leader.
+func (s *shard) tellUnpaid() {
+	for _, e := range s.channels {
+		if e.Unpaid() && !e.Closed() {
+			s.tell(&letters.Unpaid{Channel: e.Alias, Capacity: e.Funding.Capacity})
+		}
+	}
+}
+
+// endSale tells the control group when a channel that we opened for an order has been paid for, or is closed.
+func (s *shard) endSale(e *entry) {
+	if e.Opener && e.Opening.ZeroConf != nil && !e.saleEnded {
+		e.saleEnded = true
+		s.tell(&letters.Unpaid{Channel: e.Alias})
+	}
+}
+
+// deliver offers a payment less a fee. Each part pays its share, since the peer may claim some and fail the rest.
+func (s *shard) deliver(o *order, f *firstPayment, e *entry, fee ln.Msat) {
+	parts := s.takeParts(o, f.members())
+	if !e.Unpaid() && !htlc.IsForward(parts[0].Origin) {
+		fee = 0
+	}
+	left := f.amount
+	for i := range parts {
+		p, later := &parts[i], ln.Msat(len(parts)-1-i)
+		// Each part passes on something and pays something, since an unpaid channel takes no other.
+		least := max(1, fee-(left-p.Amount-later))
+		p.ExtraFee = max(0, min(max(least, shareOf(fee, p.Amount, left)), p.Amount-1, fee-later))
+		fee, left = fee-p.ExtraFee, left-p.Amount
+		p.Channel, p.Amount = e.Alias, p.Amount-p.ExtraFee
+		s.htlcSwitch.Offer(p)
+	}
+}
+
+// shareOf returns fee * part / whole, rounded down.
+func shareOf(fee, part, whole ln.Msat) ln.Msat {
+	hi, lo := bits.Mul64(uint64(fee), uint64(part))
+	share, _ := bits.Div64(hi, lo, uint64(whole))
+	return ln.Msat(share)
+}

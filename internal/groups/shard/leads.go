@@ -1,0 +1,129 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+
+	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/onchain"
+	"harborlane.example/spliced/internal/stray"
+)
+
+// leadPrefix is followed by a node id, and holds a lead.
+const leadPrefix = 'Q'
+
+// maxHearsay bounds a node's leads that rest on a peer's word alone. The oldest gives way to the
+// newest, and its money is then found when that peer next connects.
+const maxHearsay = 200_000
+
+// lead is a peer whose closes we look out for, even while it is away.
+type lead struct {
+	Peer ln.NodeID
+	// Payout is the script of its keys.ByPeer.
+	Payout stray.Script
+	// Lost holds the channels in its backup that we have no record of. With none, the lead is hearsay.
+	Lost   []*lostChannel `cbor:",omitempty"`
+	Serial uint64
+	// Open counts the lost channels that a peer whom we dial has been asked to close, and that have not been found closed.
+	Open int `cbor:",omitzero"`
+}
+
+type lostChannel struct {
+	Backup onchain.Backup
+	First  bolt3.Obscured
+	peer   ln.NodeID
+}
+
+// leads finds them by what a commitment shows.
+type leads struct {
+	store    group.Store
+	byPeer   map[ln.NodeID]*lead
+	byPayout map[stray.Script]*lead
+	byHint   map[bolt3.Hint][]*lostChannel
+	// hearsay is oldest first, and holds at most room.
+	hearsay []*lead
+	room    int
+	serial  uint64
+}
+
+func leadKey(id ln.NodeID) []byte { return append([]byte{leadPrefix}, id[:]...) }
+
+func loadLeads(store group.Store, room int) *leads {
+	l := &leads{store: store, room: room, byPeer: map[ln.NodeID]*lead{}, byPayout: map[stray.Script]*lead{}, byHint: map[bolt3.Hint][]*lostChannel{}}
+	all := group.All[lead](store, []byte{leadPrefix})
+	slices.SortFunc(all, func(a, b *lead) int { return cmp.Compare(a.Serial, b.Serial) })
+	for _, d := range all {
+		l.link(d)
+	}
+	return l
+}
+
+func (l *leads) link(d *lead) {
+	l.byPeer[d.Peer], l.byPayout[d.Payout], l.serial = d, d, d.Serial
+	l.hint(d.Peer, d.Lost)
+	if len(d.Lost) == 0 {
+		l.hearsay = append(l.hearsay, d)
+	}
+}
+
+func (l *leads) hint(peer ln.NodeID, channels []*lostChannel) {
+	for _, lost := range channels {
+		hint := lost.First.Hint()
+		lost.peer, l.byHint[hint] = peer, append(l.byHint[hint], lost)
+	}
+}
+
+// suspect makes a peer a lead on its own word.
+func (l *leads) suspect(peer ln.NodeID, payout stray.Script) {
+	if l.byPeer[peer] != nil {
+		return
+	}
+	if len(l.hearsay) >= l.room {
+		oldest := l.hearsay[0]
+		l.hearsay = l.hearsay[1:]
+		delete(l.byPeer, oldest.Peer)
+		delete(l.byPayout, oldest.Payout)
+		l.store.Delete(leadKey(oldest.Peer))
+	}
+	d := &lead{Peer: peer, Payout: payout, Serial: l.serial + 1}
+	l.link(d)
+	l.store.Put(leadKey(peer), codec.Marshal(d))
+}
+
+// lost returns what a peer's backups have shown so far.
+func (l *leads) lost(peer ln.NodeID) []*lostChannel {
+	if d := l.byPeer[peer]; d != nil {
+		return d.Lost
+	}
+	return nil
+}
+
+func (l *leads) open(peer ln.NodeID) int {
+	if d := l.byPeer[peer]; d != nil {
+		return d.Open
+	}
+	return 0
+}
+
+func (l *leads) setOpen(peer ln.NodeID, count int) {
+	if d := l.byPeer[peer]; d != nil && d.Open != count {
+		d.Open = count
+		l.store.Put(leadKey(peer), codec.Marshal(d))
+	}
+}
+
+// add takes channels from a peer's backup.
+func (l *leads) add(peer ln.NodeID, payout stray.Script, channels []*lostChannel) {
+	d := l.byPeer[peer]
+	if d == nil {
+		d = &lead{Peer: peer, Payout: payout, Serial: l.serial}
+	} else if len(d.Lost) == 0 {
+		l.hearsay = slices.DeleteFunc(l.hearsay, func(other *lead) bool { return other == d })
+	}
+	l.byPeer[peer], l.byPayout[payout], d.Lost = d, d, append(d.Lost, channels...)
+	l.hint(peer, channels)
+	l.store.Put(leadKey(peer), codec.Marshal(d))
+}

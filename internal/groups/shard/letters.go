@@ -1,0 +1,101 @@
+package shard
+
+import (
+	"fmt"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/letters"
+	"harborlane.example/spliced/internal/htlcswitch"
+	"harborlane.example/spliced/internal/op"
+)
+
+// letter handles mail from the control group and from other shards.
+func (s *shard) letter(from group.Index, body any) {
+	if from != group.Control {
+		s.htlcSwitch.Receive(body.(htlcswitch.Letter))
+		return
+	}
+	switch m := body.(letters.ToShard).(type) {
+	case *letters.Propose:
+		s.propose(m)
+	case *letters.Fund:
+		// A proposal that is gone has reported that, unless a new leader lost it. The open then times out.
+		if e := s.use(m.Channel); e != nil {
+			e.Fund(m.At)
+		}
+	case *letters.Abandon:
+		if r := s.peers[m.Peer]; r != nil {
+			for _, e := range r.channels {
+				if e.Opener && e.Opening.Ticket == m.Ticket && !e.Gone() {
+					s.touch(e)
+					e.LoseFunding(m.Reason)
+				}
+			}
+		}
+	case *letters.ChannelOpened:
+		s.channelOpened(m)
+	case *letters.Granted:
+		if e := s.use(m.Channel); e != nil {
+			e.Granted(&m.Grant)
+		}
+	case *letters.CoinSpent:
+		if e := s.use(m.Channel); e != nil {
+			e.CoinSpent(m.Coin, m.Height)
+		}
+	case *letters.CloseFound:
+		if e := s.use(m.Channel); e != nil {
+			e.CloseFound(m.TxID)
+		}
+	case *letters.Lapse:
+		s.tell(m)
+	case *letters.Muster:
+		s.musters = append(s.musters, m)
+	case *letters.Forewarn:
+		for _, e := range s.channels {
+			// Connected ones too: any may have been suspended.
+			if e.Waiting() && e.WorthWaking() {
+				s.wake(e, op.Wake{Reason: op.WakeSettlement, Until: s.shared.Now.Add(m.Wait)})
+			}
+		}
+	case *letters.Order:
+		s.obey(m)
+	}
+}
+
+func (s *shard) tell(letter letters.ToControl) { s.box.Send(group.Control, letter) }
+
+func (s *shard) propose(m *letters.Propose) {
+	failure := op.Errorf(op.PeerOffline, "peer %v is not connected", m.Channel.Peer)
+	if r := s.peers[m.Channel.Peer]; r != nil && r.conn != nil {
+		c, err := channel.Propose(&s.shared, r.conn, s.newAlias(), m.Ticket, m.Channel, s.partsOwed(m.Channel.Repays))
+		if err == nil {
+			s.adopt(c)
+			return
+		}
+		failure = op.Errorf(op.Invalid, "%v", err)
+	}
+	s.tell(&letters.Opening{Ticket: m.Ticket, Failure: failure})
+}
+
+func (s *shard) obey(o *letters.Order) {
+	if o.Step == letters.Echo {
+		s.tell(&letters.Report{Step: o.Step, Roll: o.Roll, Channel: o.Channels[0]})
+		return
+	}
+	if o.Step == letters.Draft {
+		tx, err := chain.DecodeTx(o.Tx)
+		if err != nil {
+			panic(fmt.Errorf("the coordinator's draft: %w", err))
+		}
+		s.shared.Txs.Watch(tx)
+	}
+	for _, alias := range o.Channels {
+		if e := s.use(alias); e != nil {
+			e.Obey(o)
+		} else if o.Step <= letters.Ask {
+			s.tell(channel.Refusal(o, alias, "it is closed"))
+		}
+	}
+}

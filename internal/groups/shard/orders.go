@@ -1,0 +1,243 @@
+package shard
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lsps"
+	"harborlane.example/spliced/internal/op"
+)
+
+// Node keys cost nothing, so only the bounds for a shard hold against a stranger.
+const (
+	maxOrdersPerPeer = 64
+	maxOrders        = 8192
+	maxOrderParts    = 32
+	maxHeldParts     = 2048
+)
+
+const (
+	// orderHold is how long a payment waits for its other parts, its payee and its channel, as bLIP 52 asks.
+	orderHold = 90 * time.Second
+	// reviewEvery is how often the orders that hold payments are looked at. Hooks in the paths of peers and
+	// channels would be sooner, and would cost every other payment.
+	reviewEvery = 100 * time.Millisecond
+)
+
+// orderPrefix is followed by an order's id, and holds the order.
+const orderPrefix = 'J'
+
+// order is a peer's purchase of a channel, which is opened when a payment names the order's id.
+type order struct {
+	ID    ln.ShortID
+	Peer  ln.NodeID
+	Quote lsps.Quote
+	// Amount is zero if the first HTLC is the whole payment.
+	Amount ln.Msat     `cbor:",omitzero"`
+	Parts  []orderPart `cbor:",omitempty"`
+	// Opening is the fee of the channel that the control group has been asked for, until it answers.
+	Opening ln.Msat `cbor:",omitzero"`
+	// Opened says that the order has had its one channel, and that no other order has taken that over.
+	Opened bool `cbor:",omitzero"`
+	// Epoch is the shard's when the order was taken.
+	Epoch uint64 `cbor:",omitzero"`
+
+	expires, retryAt time.Time
+	// hindered is since when its payment has waited for another order's.
+	hindered        time.Time
+	woken, isActive bool
+	// withheld is why the control group would open no channel at the last try, if a bound was the reason.
+	withheld string
+}
+
+// orderPart is an HTLC that waits, until then at the latest.
+type orderPart struct {
+	htlc.Offer
+	Until time.Time
+}
+
+func (o *order) key() []byte { return binary.BigEndian.AppendUint64([]byte{orderPrefix}, uint64(o.ID)) }
+
+// orderBook holds a shard's orders.
+type orderBook struct {
+	byID    map[ln.ShortID]*order
+	perPeer map[ln.NodeID]int
+	// opening holds the peers for which a channel is being opened.
+	opening map[ln.NodeID]bool
+	// all is in order of expiry, and active lists those that hold payments.
+	all, active []*order
+	parts       int
+	review      time.Time
+	// debts are looked at in every Step, and repayAt asks for one.
+	debts   []*debt
+	repayAt time.Time
+	doubted []*doubtedPart
+	// newlyDoubted says that one of those has yet to be compared with the preimages that have been shown.
+	newlyDoubted bool
+}
+
+func (s *shard) loadOrders(old bool) {
+	b := &s.orders
+	b.byID, b.perPeer, b.opening = map[ln.ShortID]*order{}, map[ln.NodeID]int{}, map[ln.NodeID]bool{}
+	b.debts = group.All[debt](s.env, []byte(debtPrefix))
+	b.doubted = group.All[doubtedPart](s.env, []byte(doubtedPrefix))
+	for _, o := range group.All[order](s.env, []byte{orderPrefix}) {
+		o.expires = o.Quote.Expires()
+		b.add(o)
+		if old {
+			s.doubtParts(o)
+		}
+		for i := range o.Parts {
+			// The last leader's clock may have been ahead.
+			o.Parts[i].Until = group.Sooner(o.Parts[i].Until, s.shared.Now.Add(orderHold))
+		}
+		if o.Opening != 0 {
+			b.opening[o.Peer] = true
+		}
+		if len(o.Parts) > 0 {
+			b.parts += len(o.Parts)
+			b.activate(o, s.shared.Now)
+		}
+	}
+}
+
+func (b *orderBook) add(o *order) {
+	b.byID[o.ID] = o
+	b.perPeer[o.Peer]++
+	b.enqueue(o)
+}
+
+func (b *orderBook) enqueue(o *order) {
+	at, _ := slices.BinarySearchFunc(b.all, o.expires, func(o *order, t time.Time) int { return o.expires.Compare(t) })
+	b.all = slices.Insert(b.all, at, o)
+}
+
+func (b *orderBook) activate(o *order, now time.Time) {
+	if !o.isActive {
+		o.isActive, b.active = true, append(b.active, o)
+	}
+	b.review = group.Sooner(b.review, now.Add(reviewEvery/10))
+}
+
+func (b *orderBook) due() time.Time {
+	due := group.Sooner(b.review, b.repayAt)
+	if len(b.all) == 0 {
+		return due
+	}
+	return group.Sooner(due, b.all[0].expires)
+}
+
+func (s *shard) saveOrder(o *order) { s.env.Put(o.key(), codec.Marshal(o)) }
+
+// takeOrder answers lsps2.buy.
+func (s *shard) takeOrder(buyer ln.NodeID, p *lsps.BuyParams) (*lsps.Bought, *lsps.Error) {
+	b := &s.orders
+	if err := p.Check(s.Ring, buyer, s.shared.Now); err != nil {
+		return nil, err
+	}
+	if s.Sell == nil || b.perPeer[buyer] >= maxOrdersPerPeer || len(b.all) >= maxOrders {
+		return nil, &lsps.Error{Code: lsps.ClientRejected, Message: "no more orders are taken for now"}
+	}
+	o := &order{Peer: buyer, Quote: p.Quote, Epoch: s.shared.Epoch, expires: p.Quote.Expires()}
+	o.Quote.Promise = ""
+	if p.Amount != nil {
+		o.Amount = p.Amount.Msat()
+	}
+	for o.ID == 0 || b.byID[o.ID] != nil {
+		o.ID = ln.NewOrderID(int(s.env.Self()-group.Shard(0)), s.env.Rand().Uint64())
+	}
+	b.add(o)
+	s.saveOrder(o)
+	return &lsps.Bought{Order: lsps.ShortID(o.ID), ExpiryDelta: s.Policy.ExpiryDelta}, nil
+}
+
+// HoldForOrder implements htlcswitch.Channels.
+func (l *links) HoldForOrder(offer htlc.Offer) *op.Error {
+	s, b := (*shard)(l), &l.orders
+	o := b.byID[offer.Channel]
+	switch {
+	case offer.Doubtful:
+		s.doubtPart(o, offer)
+		return nil
+	case o == nil || offer.Peer != ln.NodeID{} && offer.Peer != o.Peer || !s.shared.Now.Before(o.Quote.Expires()):
+		return errNoChannel
+	case s.lot.closed:
+		return errAbsent(o.ID)
+	case offer.Amount < 2: // one to keep, and one to pass on
+		return op.Errorf(op.Invalid, "the payment is too small")
+	case len(o.Parts) >= maxOrderParts || b.parts >= maxHeldParts:
+		return op.Errorf(op.Busy, "too many payments are waiting for new channels")
+	}
+	o.Parts, o.woken = append(o.Parts, orderPart{Offer: offer, Until: s.shared.Now.Add(orderHold)}), false
+	b.parts++
+	b.activate(o, s.shared.Now)
+	s.saveOrder(o)
+	return nil
+}
+
+// takeParts removes the parts that match from an order.
+func (s *shard) takeParts(o *order, match func(*orderPart) bool) (taken []htlc.Offer) {
+	o.Parts = slices.DeleteFunc(o.Parts, func(p orderPart) bool {
+		if !match(&p) {
+			return false
+		}
+		taken = append(taken, p.Offer)
+		return true
+	})
+	if len(taken) > 0 {
+		s.orders.parts -= len(taken)
+		o.hindered = time.Time{}
+		s.saveOrder(o)
+	}
+	return taken
+}
+
+func (s *shard) refuseParts(o *order, why *op.Error, match func(*orderPart) bool) {
+	for _, offer := range s.takeParts(o, match) {
+		s.htlcSwitch.Resolved(offer.Origin, htlc.Outcome{Local: why})
+	}
+}
+
+// tickOrders moves the waiting payments on, and forgets the orders whose time is up.
+func (s *shard) tickOrders() {
+	b, now := &s.orders, s.shared.Now
+	s.tickDebts()
+	if b.newlyDoubted {
+		s.endDoubtedParts(func(*htlc.Offer) *htlc.Outcome { return nil })
+	}
+	if due := b.due(); due.IsZero() || now.Before(due) {
+		return
+	}
+	active := b.active
+	b.active, b.review = nil, time.Time{}
+	asks := asksPerReview
+	// Orders that are refused again and again must not take the turn of one that has had no try.
+	slices.SortStableFunc(active, func(a, b *order) int { return a.retryAt.Compare(b.retryAt) })
+	for _, o := range active {
+		s.pursue(o, &asks)
+		o.isActive = len(o.Parts) > 0
+		if o.isActive {
+			b.active, b.review = append(b.active, o), now.Add(reviewEvery)
+		}
+	}
+	for len(b.all) > 0 && !now.Before(b.all[0].expires) {
+		o := b.all[0]
+		b.all[0], b.all = nil, b.all[1:]
+		if o.isActive || o.Opening != 0 {
+			o.expires = now.Add(orderHold)
+			b.enqueue(o)
+			continue
+		}
+		s.env.Delete(o.key())
+		delete(b.byID, o.ID)
+		b.perPeer[o.Peer]--
+		if b.perPeer[o.Peer] == 0 {
+			delete(b.perPeer, o.Peer)
+		}
+	}
+}

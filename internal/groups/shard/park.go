@@ -1,0 +1,261 @@
+package shard
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// The most payments that wait for one channel, and in one shard. Further ones are refused at once.
+const (
+	maxParkedOnChannel = 64
+	// maxProbingOnChannel is all that a channel can carry, since most probes are answered.
+	maxProbingOnChannel = 483
+	maxParked           = 16_384
+)
+
+// leastHold is for a connected peer of a node that holds nothing: its answer may only be slow.
+const leastHold = 5 * time.Second
+
+// parkedPrefix is followed by a serial number, and holds a parked.
+const parkedPrefix = 'W'
+
+// parked is a payment that waits for its payee: to answer a probe, or else to be woken.
+type parked struct {
+	serial uint64
+	// until ends the hold. It is zero during the probe.
+	until time.Time
+	offer htlc.Offer
+
+	due    time.Time
+	remote *remote // nil once it is gone
+}
+
+func (p *parked) Walk(w *codec.Walker) {
+	codec.Number(w, &p.serial)
+	w.Time(&p.until)
+	p.offer.Walk(w)
+}
+
+func (p *parked) key() []byte { return binary.BigEndian.AppendUint64([]byte{parkedPrefix}, p.serial) }
+
+// lot holds a shard's parked payments.
+type lot struct {
+	// Each queue is in order of due. Those that are gone leave it when they reach its head.
+	probing, held []*parked
+	count         int
+	next          uint64
+	// releasing says that what is offered now has waited for its payee's answer.
+	releasing bool
+	// closed says that the node is about to stop.
+	closed bool
+}
+
+func (s *shard) addParked(p *parked, r *remote) {
+	l := &s.lot
+	if p.until.IsZero() {
+		p.due, l.probing = s.shared.Now.Add(answerWithin), append(l.probing, p)
+	} else {
+		p.due, l.held = p.until, append(l.held, p)
+	}
+	p.remote, r.parked = r, append(r.parked, p)
+	l.count, l.next = l.count+1, p.serial+1
+}
+
+// loadParked follows the loading of the channels. old is as enterEpoch says.
+func (s *shard) loadParked(old bool) {
+	for _, p := range group.All[parked](s.env, []byte{parkedPrefix}) {
+		r := new(remote) // for one whose channel has closed
+		if choices := (*links)(s).choices(p.offer.Channel, p.offer.Peer); old && s.doubt(choices, p.offer) {
+			s.env.Delete(p.key())
+			continue
+		} else if len(choices) > 0 {
+			r = choices[0].remote
+		}
+		// The last leader's clock may have been far ahead of ours.
+		if latest := s.holdEnds(); p.until.After(latest) {
+			p.until = latest
+		}
+		s.addParked(p, r)
+	}
+}
+
+// holdEnds is for a hold that begins now.
+func (s *shard) holdEnds() time.Time {
+	if s.HoldFor <= 0 {
+		return s.shared.Now.Add(leastHold)
+	}
+	return s.shared.Now.Add(s.HoldFor)
+}
+
+// park stores a payment, unless that would make more than most for its channel.
+func (s *shard) park(r *remote, o htlc.Offer, until time.Time, most int) bool {
+	for _, p := range r.parked {
+		if p.offer.Channel == o.Channel {
+			most--
+		}
+	}
+	if most <= 0 || s.lot.closed || s.lot.count >= maxParked {
+		return false
+	}
+	p := &parked{serial: s.lot.next, until: until, offer: o}
+	stored := *p
+	stored.offer.Origin, stored.offer.Onion = htlc.ToStore(o.Origin, o.Onion)
+	s.env.Create(p.key(), codec.Marshal(&stored))
+	s.addParked(p, r)
+	return true
+}
+
+// doubted returns a channel that would take a payment although its peer may be suspended, or nil. A phone
+// takes its hub on trust: the link finds out about a silent machine, and each payment would pay for the probe.
+func (s *shard) doubted(choices []*entry, o htlc.Offer, hasty bool) *entry {
+	r := choices[0].remote
+	if !s.Coordinator && !htlc.IsForward(o.Origin) || r.link == nil || s.heardLately(r) && (!hasty || s.lot.releasing) {
+		return nil
+	}
+	for _, e := range choices {
+		if e.Online() && e.Status() == op.ChannelOpen {
+			return e
+		}
+	}
+	return nil
+}
+
+// awaitAnswer keeps a payment from being signed to a quiet peer, since it could not be taken back.
+func (s *shard) awaitAnswer(e *entry, o htlc.Offer) *op.Error {
+	s.probe(e.remote)
+	switch {
+	case s.silent(e.remote) && !s.hold(e, o):
+		return errAbsent(e.Alias)
+	case !s.silent(e.remote) && !s.park(e.remote, o, time.Time{}, maxProbingOnChannel):
+		return op.Errorf(op.Busy, "too many payments are waiting for channel %v", e.Alias)
+	}
+	return nil
+}
+
+// hold keeps a payment for a peer that is asleep and raises a wake, if it may. A payer that retried
+// instead would cost us a whole round of commitments each time.
+func (s *shard) hold(e *entry, o htlc.Offer) bool {
+	if e.Status() != op.ChannelOpen || !e.Online() && (s.HoldFor <= 0 || !htlc.IsForward(o.Origin)) || s.heldElsewhere(e.remote, o) {
+		return false
+	}
+	until := s.holdEnds()
+	if !s.park(e.remote, o, until, maxParkedOnChannel) {
+		return false
+	}
+	s.wake(e, op.Wake{Reason: op.WakePayment, Hash: o.Hash, Amount: o.Amount, Until: until})
+	return true
+}
+
+// lapse is a hold that has run out.
+type lapse struct {
+	hash    ln.Hash
+	channel ln.ShortID
+	at      time.Time
+}
+
+// nextRouteWithin is how soon a payer whose payment has lapsed has tried the payee's other channels.
+const nextRouteWithin = 10 * time.Second
+
+// heldElsewhere reports whether a payment has just had its wait, for another channel of the same peer. A new
+// attempt begins with the same channel, and waits again.
+func (s *shard) heldElsewhere(r *remote, o htlc.Offer) bool {
+	s.forgetLapses(r)
+	return slices.ContainsFunc(r.lapses, func(l lapse) bool { return l.hash == o.Hash && l.channel != o.Channel })
+}
+
+func (s *shard) forgetLapses(r *remote) {
+	r.lapses = slices.DeleteFunc(r.lapses, func(l lapse) bool { return s.shared.Now.Sub(l.at).Abs() > nextRouteWithin })
+}
+
+func errAbsent(channel ln.ShortID) *op.Error {
+	return op.Errorf(op.PeerOffline, "the peer of channel %v is offline or does not answer", channel)
+}
+
+func (s *shard) unpark(p *parked) *htlc.Offer {
+	o, r := p.offer, p.remote
+	s.env.Delete(p.key())
+	r.parked = slices.DeleteFunc(r.parked, func(q *parked) bool { return q == p })
+	s.lot.count--
+	*p = parked{due: p.due}
+	return &o
+}
+
+// releaseParked offers again the payments of the given channels whose peers are awake. One that
+// was loaded waits for its onion too.
+func (s *shard) releaseParked(channels []*entry) {
+	s.lot.releasing = true
+	defer func() { s.lot.releasing = false }()
+	for _, e := range channels {
+		if len(e.remote.parked) == 0 || !s.awake(e) {
+			continue
+		}
+		for _, p := range slices.Clone(e.remote.parked) {
+			if p.offer.Onion != nil && (p.offer.Channel == e.Alias || p.offer.Channel == 0) {
+				s.htlcSwitch.Offer(s.unpark(p))
+			}
+		}
+	}
+}
+
+// expireParked offers again the payments whose probe is unanswered, which has them held, and refuses
+// those that have been held long enough.
+func (s *shard) expireParked() {
+	for p := s.overdue(&s.lot.probing); p != nil; p = s.overdue(&s.lot.probing) {
+		s.htlcSwitch.Offer(s.unpark(p))
+	}
+	for p := s.overdue(&s.lot.held); p != nil; p = s.overdue(&s.lot.held) {
+		r := p.remote
+		o := s.unpark(p)
+		if s.forgetLapses(r); len(r.channels) > 1 {
+			r.lapses = append(r.lapses, lapse{o.Hash, o.Channel, s.shared.Now})
+		}
+		s.htlcSwitch.Resolved(o.Origin, htlc.Outcome{Local: errAbsent(o.Channel)})
+	}
+}
+
+// endHolds refuses all that waits, and has no more held or forwarded.
+func (s *shard) endHolds() {
+	s.lot.closed = true
+	for _, p := range slices.Concat(s.lot.probing, s.lot.held) {
+		if p.remote != nil {
+			o := s.unpark(p)
+			s.htlcSwitch.Resolved(o.Origin, htlc.Outcome{Local: errAbsent(o.Channel)})
+		}
+	}
+	for _, o := range s.orders.active {
+		s.refuseParts(o, errAbsent(o.ID), func(*orderPart) bool { return true })
+	}
+	for _, e := range s.channels {
+		if e.AbandonArrivals() {
+			s.touch(e)
+		}
+	}
+}
+
+// overdue returns the head of a queue if it is due.
+func (s *shard) overdue(queue *[]*parked) *parked {
+	for len(*queue) > 0 && (*queue)[0].remote == nil {
+		*queue = (*queue)[1:]
+	}
+	if len(*queue) == 0 || s.shared.Now.Before((*queue)[0].due) {
+		return nil
+	}
+	return (*queue)[0]
+}
+
+// due returns when the next payment has waited long enough.
+func (l *lot) due() (at time.Time) {
+	for _, queue := range [...][]*parked{l.probing, l.held} {
+		if len(queue) > 0 {
+			at = group.Sooner(at, queue[0].due)
+		}
+	}
+	return at
+}

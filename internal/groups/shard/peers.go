@@ -1,0 +1,240 @@
+package shard
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/peer"
+	"harborlane.example/spliced/internal/stray"
+)
+
+// connectTimeout is how long a Connect waits for its connection. Dialling goes on afterwards.
+const connectTimeout = 15 * time.Second
+
+// peerPrefix is followed by a node id, and holds the op.Connect of a peer that we dial.
+const peerPrefix = 'P'
+
+// remote is a peer that is connected, dialled, or has a channel.
+type remote struct {
+	id       ln.NodeID
+	addrs    []string
+	channels []*entry
+	splicing int // how many of them are mid-splice
+	// payout is the script of its keys.ByPeer, once that has been needed.
+	payout *stray.Script
+	// disowned counts the channels of its last connection that we have no record of, and have not found closed.
+	disowned int
+	custody  custody
+	blob     blobCopy
+	// quota counts its blobs, and sent ours.
+	quota, sent blobQuota
+	// deferredBlob is its latest, while that may not be stored yet.
+	deferredBlob []byte
+	followUp     *followUp
+	// link and conn are nil while it is not connected.
+	link    peer.Link
+	conn    *channel.Conn
+	vouched bool // for the link
+	unread  []*peer.Received
+	// readTo counts the messages of the first of those that have been read.
+	readTo int
+	pace   pace
+	// lines paces what it has us log. It is nil until the first.
+	lines *rate.Limiter
+	presence
+	// dialled is where we reached it, if the last link was our call.
+	dialled string
+	// graceUntil is when payments stop waiting for it to reconnect.
+	graceUntil time.Time
+	// parked holds the payments that wait for it.
+	parked []*parked
+	lapses []lapse
+	haste  haste
+	// throttling is nil unless one end has lately rationed the other.
+	throttling *throttling
+	// fellShort is when the last Shortfall about it was reported.
+	fellShort time.Time
+	// room is what unread and channels usually point to.
+	room struct {
+		unread   [4]*peer.Received
+		channels [2]*entry
+	}
+}
+
+// connecting is a Connect that waits.
+type connecting struct {
+	peer     ln.NodeID
+	call     *group.Call
+	deadline time.Time
+}
+
+func peerKey(id ln.NodeID) []byte { return append([]byte{peerPrefix}, id[:]...) }
+
+func (s *shard) remote(id ln.NodeID) *remote {
+	r := s.peers[id]
+	if r == nil {
+		r = &remote{id: id}
+		r.channels = r.room.channels[:0]
+		s.peers[id] = r
+	}
+	return r
+}
+
+// tidy forgets a peer that we have nothing to do with.
+func (s *shard) tidy(r *remote) {
+	if r.link == nil && len(r.addrs) == 0 && len(r.channels) == 0 {
+		delete(s.peers, r.id)
+	}
+}
+
+// peerIDs leaves out the zero id, which holds the recovered channels whose peers are unknown.
+func (s *shard) peerIDs() []ln.NodeID {
+	ids := slices.SortedFunc(maps.Keys(s.peers), func(a, b ln.NodeID) int { return bytes.Compare(a[:], b[:]) })
+	return slices.DeleteFunc(ids, func(id ln.NodeID) bool { return id == ln.NodeID{} })
+}
+
+func (s *shard) loadPeers() {
+	for _, c := range group.All[op.Connect](s.env, []byte{peerPrefix}) {
+		s.dial(c)
+	}
+}
+
+func (s *shard) dial(c *op.Connect) {
+	s.remote(c.Peer).addrs = c.Addrs
+	s.recallMachine(s.peers[c.Peer])
+	s.env.After(func() { s.Dialer.Keep(c.Peer, c.Addrs) })
+	s.recallAddresses(s.peers[c.Peer])
+}
+
+func (s *shard) connect(c *op.Connect, call *group.Call) {
+	s.env.Put(peerKey(c.Peer), codec.Marshal(c))
+	s.dial(c)
+	s.claimFrom(s.peers[c.Peer])
+	if c.Wait {
+		s.connecting = append(s.connecting, &connecting{peer: c.Peer, call: call, deadline: s.shared.Now.Add(connectTimeout)})
+	} else {
+		call.Reply(&op.Done{})
+	}
+}
+
+func (s *shard) tickConnecting() (wake time.Time) {
+	s.connecting = slices.DeleteFunc(s.connecting, func(c *connecting) bool {
+		switch r := s.peers[c.peer]; {
+		case r != nil && r.link != nil:
+			c.call.Reply(&op.Done{})
+		case !s.shared.Now.Before(c.deadline):
+			c.call.Reply(op.Errorf(op.PeerOffline, "no connection within %v; still trying", connectTimeout))
+		default:
+			wake = group.Sooner(wake, c.deadline)
+			return false
+		}
+		return true
+	})
+	return wake
+}
+
+func (s *shard) disconnect(id ln.NodeID) {
+	s.env.Delete(peerKey(id))
+	s.env.After(func() { s.Dialer.Forget(id) })
+	r := s.remote(id)
+	r.addrs = nil
+	if len(r.channels) == 0 {
+		s.forgetAddresses(r)
+	}
+	s.hangUp(r)
+}
+
+func (s *shard) up(link peer.Link, dialled string) {
+	if r := s.peers[link.Peer()]; r != nil {
+		s.noteLoss(r)
+		s.hangUp(r)
+	}
+	r := s.remote(link.Peer())
+	r.link, r.dialled, r.conn = link, dialled, &channel.Conn{Init: s.shareInit(link.Init()), Link: link}
+	r.throttling.reconnected()
+	// A deposed leader's channel_reestablish would be out of date, and could close the channel.
+	s.env.Fence()
+	r.disowned, r.vouched = 0, false
+	if len(r.addrs) > 0 {
+		s.vouch(r)
+	}
+	if s.search != nil && s.search.leads.open(r.id) > 0 {
+		s.followUp(r)
+	}
+	s.returnBlob(r)
+	s.claimFrom(r)
+	for _, e := range r.channels {
+		s.touch(e)
+		e.Connect(r.conn)
+	}
+	s.askDoubtedPayee(r)
+}
+
+// linked returns the peer whose current link this is, or nil.
+func (s *shard) linked(link peer.Link) *remote {
+	if r := s.peers[link.Peer()]; r != nil && r.link == link {
+		return r
+	}
+	return nil
+}
+
+func (s *shard) down(link peer.Link) {
+	if r := s.linked(link); r != nil {
+		s.noteLoss(r)
+		s.hangUp(r)
+	}
+	s.leaving = slices.DeleteFunc(s.leaving, func(l peer.Link) bool { return l == link })
+}
+
+// hangUp ends a peer's connection, after reading what has come and sending what is waiting.
+func (s *shard) hangUp(r *remote) {
+	if link := r.link; link != nil {
+		s.readLast(r)
+		if why := r.conn.HangUp; why != "" {
+			s.complain(r, "disconnecting", "reason", why)
+		}
+		s.flush(r)
+		r.conn.HangUp = "it has ended" // for the channels that are sitting out on it
+		s.env.After(link.Close)
+		s.leaving = append(s.leaving, link)
+		r.link, r.conn, r.probed = nil, nil, time.Time{}
+		for _, e := range r.channels {
+			s.touch(e)
+			e.Disconnect()
+		}
+	}
+	s.tidy(r)
+}
+
+func (s *shard) hangUpIfAsked(r *remote) {
+	if r.conn != nil && r.conn.HangUp != "" {
+		s.hangUp(r)
+	}
+}
+
+func (s *shard) listPeers() *op.Peers {
+	list := &op.Peers{}
+	for _, id := range s.peerIDs() {
+		list.Peers = append(list.Peers, s.peers[id].view())
+	}
+	return list
+}
+
+func (r *remote) view() op.Peer {
+	p := op.Peer{ID: r.id, Addrs: r.addrs, Connected: r.link != nil}
+	for _, e := range r.channels {
+		if !e.Recovers() && !e.Closed() {
+			p.Channels++
+		}
+	}
+	return p
+}

@@ -1,0 +1,364 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/blockcursor"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/keys"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/onchain"
+	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/stray"
+)
+
+// searchKey holds a search's progress.
+var searchKey = []byte("N")
+
+// smallPool is the part of the pool that a node uses if it is no hub. It has few channels to tell apart,
+// and derives all of its part whenever it starts.
+const smallPool = 64
+
+// search looks for our money in channels that the store has no record of. Only a node that was restored
+// from its seed has one, or one whose records may have gone back.
+//
+// It knows a stray commitment for ours by a payment key from the pool, by the payment key that an older
+// channel derives from its peer's id, or by a backup that a peer has given back.
+type search struct {
+	progress
+	strays *stray.Index
+	leads  *leads
+	// pool is made when it is first needed.
+	pool map[stray.Script]keys.PaymentKey
+	// due says that the index has changed, or a peer has come, since they were last compared.
+	due bool
+}
+
+type progress struct {
+	// From is the first block that the index was given.
+	From int32
+	// Behind is the last, while it reads blocks that the shard had passed before the search began.
+	Behind *blockcursor.Place `cbor:",omitempty"`
+	// LostHTLCs outlasts the stand-in that had some.
+	LostHTLCs   bool          `cbor:",omitzero"`
+	Unexplained []unexplained `cbor:",omitempty"`
+	// Lasting says that the shard began on files that may be a copy from before the real first start.
+	Lasting bool `cbor:",omitzero"`
+}
+
+func (p *progress) save(store group.Store) { store.Put(searchKey, codec.Marshal(p)) }
+
+// rescanned is the event that brings a search that is behind its next block.
+type rescanned struct{ block *chain.Block }
+
+// paymentKeys returns the shard's part of the whole pool, or of the small one.
+func (s *shard) paymentKeys(whole bool) channel.PaymentKeys {
+	size := smallPool
+	if whole {
+		size = keys.PoolSize
+	}
+	shard := int(s.env.Self() - group.Shard(0))
+	return channel.PaymentKeys{Shard: shard, Shards: s.Shards, Count: max(1, (size-shard+s.Shards-1)/s.Shards)}
+}
+
+func (s *shard) startSearch() {
+	if !s.KeysByPeer {
+		s.shared.PaymentKeys = s.paymentKeys(s.Coordinator)
+	}
+	stored := s.env.Get(searchKey)
+	height := s.blocks.Height()
+	lasting := s.blocks.New && s.MayBeCopy || stored != nil && codec.Stored[progress](stored).Lasting
+	if s.Birth == 0 && !s.mayHaveGoneBack() && !lasting {
+		if stored != nil {
+			s.env.Delete(searchKey) // so that a later search reads the blocks that pass meanwhile
+		}
+		return
+	}
+	x := &search{strays: stray.Open(s.env, height), leads: loadLeads(s.env, maxHearsay/s.Shards), due: true}
+	s.search = x
+	from := height + 1
+	if s.Birth > 0 {
+		from = s.Birth
+	}
+	if stored != nil {
+		x.progress = *codec.Stored[progress](stored)
+	} else {
+		// Format 4's stand-ins read the chain by themselves. The search goes on from where they had got to.
+		for _, e := range s.channels {
+			if e.Recovers() {
+				from = min(from, e.Closing.Rescan.Height+1)
+			}
+		}
+	}
+	if stored == nil || from < x.From {
+		x.From, x.Behind, x.Lasting = from, nil, lasting
+		if from <= height {
+			x.Behind = &blockcursor.Place{Cursor: chain.Cursor{Height: from - 1}}
+		}
+		x.save(s.env)
+	}
+	s.rescan()
+}
+
+func (s *shard) rescan() {
+	if behind := s.search.Behind; behind != nil {
+		s.rescanAfter(behind.Cursor)
+	}
+}
+
+func (s *shard) rescanAfter(after chain.Cursor) {
+	env := s.env
+	s.Chain.Next(after, func(b *chain.Block) { env.Post(&rescanned{b}) })
+}
+
+func (s *shard) rescanned(b *chain.Block) {
+	x := s.search
+	if after, needed := x.Behind.Detour(b); needed {
+		s.rescanAfter(after)
+		return
+	}
+	changed := s.index(b)
+	x.Behind.MoveTo(b)
+	if b.Height >= s.shared.Height {
+		x.Behind = nil
+	}
+	if changed || x.Behind == nil || b.Height%1000 == 0 {
+		x.save(s.env)
+	}
+	s.rescan()
+}
+
+// findStrays takes a block that the channels have been given, and reports whether it stored anything.
+func (s *shard) findStrays(b *chain.Block) bool {
+	return s.search != nil && s.search.Behind == nil && s.index(b)
+}
+
+func (s *shard) index(b *chain.Block) (changed bool) {
+	var known map[chainhash.Hash]bool
+	changed = s.search.strays.Connect(b, func(id chainhash.Hash) bool {
+		if known == nil {
+			known = map[chainhash.Hash]bool{}
+			for _, e := range s.channels {
+				e.Accounts(func(id chainhash.Hash) { known[id] = true })
+			}
+		}
+		return known[id]
+	})
+	s.search.due = s.search.due || changed
+	return s.explainBy(b) || changed
+}
+
+// searchIsCurrent is false while an output that looks unspent may have been swept by our former self.
+func (s *shard) searchIsCurrent() bool {
+	return s.search.Behind == nil && s.shared.Height >= s.shared.Tip
+}
+
+// claimStrays compares what is new in the index with all that we know.
+func (s *shard) claimStrays() {
+	x := s.search
+	if x == nil || !x.due || !s.searchIsCurrent() {
+		return
+	}
+	x.due = false
+	for _, c := range x.strays.News() {
+		s.claim(c)
+	}
+	if !x.strays.Empty() {
+		for _, id := range s.peerIDs() {
+			s.claimFrom(s.peers[id])
+		}
+	}
+}
+
+// claimFrom is all that a stranger's connection costs the search: one key, and one look-up.
+func (s *shard) claimFrom(r *remote) {
+	switch x := s.search; {
+	case x == nil || r.id == ln.NodeID{}:
+	case !s.searchIsCurrent():
+		x.due = true
+	case !x.strays.Empty():
+		for _, c := range x.strays.Paying(s.payout(r)) {
+			if c.Owes(s.payout(r)) {
+				s.standIn(c, onchain.FindTheirs(r.id, keys.ByPeer, c))
+			}
+		}
+	}
+}
+
+func (s *shard) deriving() onchain.Config { return onchain.Config{Ring: s.Ring, Curve: s.shared.Curve} }
+
+func (s *shard) payout(r *remote) stray.Script {
+	if r.payout == nil {
+		r.payout = new(onchain.Payout(s.Ring, r.id, keys.ByPeer))
+	}
+	return *r.payout
+}
+
+func (s *shard) pool() map[stray.Script]keys.PaymentKey {
+	if x := s.search; x.pool == nil {
+		own := s.paymentKeys(s.Coordinator || s.Birth > 0)
+		x.pool = make(map[stray.Script]keys.PaymentKey, own.Count)
+		for n := range own.Count {
+			x.pool[onchain.Payout(s.Ring, ln.NodeID{}, own.Key(n))] = own.Key(n)
+		}
+	}
+	return s.search.pool
+}
+
+// claim makes a stand-in for a commitment, if it owes us anything.
+func (s *shard) claim(c *stray.Commitment) {
+	leads, cfg := s.search.leads, s.deriving()
+	for _, o := range c.Outputs {
+		if o.SpentAt != 0 {
+			continue
+		}
+		if key, ours := s.pool()[o.Script]; ours {
+			s.standIn(c, onchain.FindTheirs(ln.NodeID{}, key, c))
+			return
+		}
+		if d := leads.byPayout[o.Script]; d != nil {
+			s.standIn(c, onchain.FindTheirs(d.Peer, keys.ByPeer, c))
+			return
+		}
+	}
+	for _, lost := range leads.byHint[c.Number.Hint()] {
+		if found := onchain.FindOurs(cfg, lost.peer, &lost.Backup, c); found != nil {
+			e := s.standIn(c, found)
+			e.Identify(lost.peer, lost.Backup.ID) // this backup is certain
+			s.noteYounger(e)
+			return
+		}
+	}
+}
+
+func (s *shard) standIn(c *stray.Commitment, found *onchain.Snapshot) *entry {
+	s.search.strays.Remove(c)
+	e := s.adopt(channel.Recover(&s.shared, s.newAlias(), found))
+	if e.LostHTLCs() > 0 {
+		s.search.LostHTLCs = true
+		s.search.save(s.env)
+	}
+	s.noteOthers(e, found)
+	for _, lost := range s.search.leads.byHint[c.Number.Hint()] {
+		s.identify(e, lost)
+	}
+	s.countClosed(e)
+	s.Log.Info("found money of a channel that this disk has no record of", "channel", e.Alias, "txid", c.TxID)
+	return e
+}
+
+// identify gives a stand-in its peer and id, which the chain does not show.
+func (s *shard) identify(e *entry, lost *lostChannel) {
+	from := e.remote
+	if e.ID != (ln.ChannelID{}) || e.Peer != lost.peer && e.Peer != (ln.NodeID{}) || !e.MayBe(&lost.Backup, lost.First) {
+		return
+	}
+	e.Identify(lost.peer, lost.Backup.ID)
+	from.channels = slices.DeleteFunc(from.channels, func(other *entry) bool { return other == e })
+	e.remote = s.remote(lost.peer)
+	e.remote.channels = append(e.remote.channels, e)
+	s.tidy(from)
+	s.touch(e)
+	s.nameUnexplained(e)
+	s.noteYounger(e)
+}
+
+// learnOfLost takes the channels in a backup of ours that a peer has given back.
+func (s *shard) learnOfLost(r *remote, backups []onchain.Backup) {
+	x := s.search
+	if x == nil {
+		return
+	}
+	for _, u := range x.Unexplained {
+		s.askAbout(r, u)
+	}
+	var news []*lostChannel
+	for _, k := range backups {
+		if !r.has(&k) && !slices.ContainsFunc(x.leads.lost(r.id), func(lost *lostChannel) bool { return lost.Backup.Salt == k.Salt }) {
+			news = append(news, &lostChannel{Backup: k, First: k.First(s.deriving(), r.id)})
+		}
+	}
+	if len(news) == 0 {
+		return
+	}
+	x.leads.add(r.id, s.payout(r), news)
+	x.due = true
+	for _, lost := range news {
+		x.strays.Revisit(lost.First.Hint())
+		for _, holder := range []*remote{r, s.peers[ln.NodeID{}]} {
+			if holder != nil {
+				for _, e := range slices.Clone(holder.channels) {
+					s.identify(e, lost)
+				}
+			}
+		}
+	}
+}
+
+// disown answers channel_reestablish for a channel that we have no record of.
+func (s *shard) disown(r *remote, m *lnwire.ChannelReestablish) {
+	answer := channel.Disown(&s.shared, m)
+	if answer == nil {
+		return
+	}
+	r.conn.Out = append(r.conn.Out, answer...)
+	if !slices.ContainsFunc(r.channels, func(e *entry) bool { return e.Recovers() && e.ID == m.ID }) {
+		r.disowned++
+	}
+	if s.search != nil {
+		s.search.leads.suspect(r.id, s.payout(r))
+		s.countOpen(r, max(r.disowned, s.search.leads.open(r.id)))
+	}
+}
+
+// countOpen stores how many lost channels a peer has yet to close. A new connection lowers that only at its follow-up.
+func (s *shard) countOpen(r *remote, count int) {
+	if s.search != nil && s.Birth > 0 && (len(r.addrs) > 0 || count == 0) {
+		s.search.leads.setOpen(r.id, min(count, maxBackups))
+	}
+}
+
+// doubts says why a restored node may have money that its balance lacks.
+func (s *shard) doubts() (d op.Doubts) {
+	if slices.ContainsFunc(s.channels, func(e *entry) bool { return e.LostHTLCs() > 0 }) {
+		d |= op.DoubtHTLCs
+	}
+	if slices.ContainsFunc(s.channels, func(e *entry) bool { return e.Untraced() || s.reopened(e) }) {
+		d |= op.DoubtOpen
+	}
+	if s.Birth == 0 {
+		return d
+	}
+	if s.search.LostHTLCs {
+		d |= op.DoubtHTLCs
+	}
+	if len(s.search.Unexplained) > 0 && d&op.DoubtHTLCs == 0 {
+		d |= op.DoubtOutput
+	}
+	if !s.searchIsCurrent() {
+		d |= op.DoubtUnread
+	}
+	dials := false
+	for _, r := range s.peers {
+		if len(r.addrs) == 0 {
+			continue
+		}
+		dials = true
+		if len(s.search.leads.lost(r.id)) == 0 {
+			d |= op.DoubtBackup
+		}
+		if r.disowned > 0 || s.search.leads.open(r.id) > 0 {
+			d |= op.DoubtOpen
+		}
+	}
+	if s.Coordinator || !dials {
+		d |= op.DoubtPeers
+	}
+	return d
+}

@@ -1,0 +1,92 @@
+package shard
+
+import (
+	"time"
+
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
+)
+
+// A chain server that has lost its own peers looks like a chain with no new block. So a node asks some of
+// its peers where they are. It chooses whom to ask, among those that have money in a channel, so a peer gains
+// no weight by talking or by making up node ids.
+const (
+	// surveySize is about how many peers a node asks each time, over all its shards.
+	surveySize = 32
+	// surveyReach bounds the channels that a shard looks through for them.
+	surveyReach = 1024
+)
+
+// rhythm is the time between questions: in doubt, which is while no block comes, and otherwise.
+type rhythm struct{ inDoubt, otherwise time.Duration }
+
+// A hub asks more often than its peers, of whom there are thousands.
+var (
+	hubRhythm  = rhythm{4 * time.Second, 12 * time.Second}
+	peerRhythm = rhythm{20 * time.Second, 10 * time.Minute}
+)
+
+// survey is a shard's latest question to its peers.
+type survey struct {
+	asked time.Time
+	// moved is when the shard first saw this tip.
+	tip   int32
+	moved time.Time
+	// open holds the peers that have yet to answer.
+	open map[*remote]bool
+}
+
+// askHeights returns when to do so next.
+func (s *shard) askHeights() (wake time.Time) {
+	if !s.AskHeights || len(s.channels) == 0 {
+		return wake
+	}
+	v, now, every := &s.survey, s.shared.Now, peerRhythm
+	if s.Coordinator {
+		every = hubRhythm
+	}
+	if v.tip != s.shared.Tip {
+		v.tip, v.moved = s.shared.Tip, now
+	}
+	if v.asked.IsZero() || v.asked.After(now) {
+		v.asked = now
+	}
+	due := v.asked.Add(every.inDoubt)
+	if v.moved.After(v.asked) && s.blocks.Blind() == "" {
+		due = group.Sooner(v.moved.Add(every.inDoubt), v.asked.Add(every.otherwise))
+	}
+	if now.Before(due) {
+		return due
+	}
+	v.asked, v.open = now, map[*remote]bool{}
+	s.askSome()
+	return now.Add(every.inDoubt)
+}
+
+func (s *shard) askSome() {
+	size, first := max(2, surveySize/s.Shards), int(s.env.Rand().Uint64()%uint64(len(s.channels)))
+	for i := 0; i < min(len(s.channels), surveyReach) && len(s.survey.open) < size; i++ {
+		e := s.channels[(first+i)%len(s.channels)]
+		if r := e.remote; e.Online() && e.Status() == op.ChannelOpen && !s.survey.open[r] && r.conn.Init.Has(lnwire.Settlements) {
+			s.survey.open[r] = true
+			// Until it answers it counts against those who do, or a few could speak for many that cannot.
+			s.Chain.Lookout().Hearsay(s.shared.Now, r.id, 0)
+			r.conn.Out = append(r.conn.Out, &lnwire.AskHeight{})
+			s.flush(r)
+		}
+	}
+}
+
+// tellHeight answers only with what the shard has read, so that nodes cannot talk each other into blocks
+// that do not exist.
+func (s *shard) tellHeight(r *remote) {
+	r.conn.Out = append(r.conn.Out, &lnwire.Height{Height: uint32(s.shared.Height)})
+}
+
+func (s *shard) heardHeight(r *remote, m *lnwire.Height) {
+	if s.survey.open[r] {
+		delete(s.survey.open, r)
+		s.Chain.Lookout().Hearsay(s.shared.Now, r.id, int32(m.Height))
+	}
+}
