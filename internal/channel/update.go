@@ -47,6 +47,7 @@ func (c *Channel) Offer(o htlc.Offer) *op.Error {
 	}
 	room := c.room(c.commits.Rate())
 	add := commitments.Add{Amount: o.Amount, Hash: o.Hash, Expiry: o.Expiry, Onion: o.Onion, Fees: c.claimFees(o.Amount, room.Send), ExtraFee: o.ExtraFee}
+	add.Windowed = commitments.FormatFor(c.session.conn.Init).HasWindow()
 	if err := cmp.Or(c.canOffer(&add, &room), c.checkBond(&o, &room)); err != nil {
 		c.session.traffic.pressed = c.session.traffic.pressed || err.Code == op.Busy
 		return err
@@ -61,7 +62,7 @@ func (c *Channel) Offer(o htlc.Offer) *op.Error {
 
 func (c *Channel) sendAdd(h *commitments.HTLC) {
 	m := c.env.slabs.adds.New(lnwire.UpdateAddShort{UpdateAddHTLC: lnwire.UpdateAddHTLC{
-		On: c.on(), HTLC: h.ID, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Onion: h.Onion, Fees: h.Fees, ExtraFee: h.ExtraFee,
+		On: c.on(), HTLC: h.ID, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Onion: h.Onion, Fees: h.Fees, Windowed: h.Windowed, ExtraFee: h.ExtraFee,
 	}})
 	if h.Onion == nil {
 		m.Onion = htlc.LostOnion
@@ -154,7 +155,7 @@ func (c *Channel) receiveAdd(m *lnwire.UpdateAddHTLC) error {
 	}
 	c.session.traffic.note(c.env.Now)
 	c.noteWake()
-	add := commitments.Add{Amount: m.Amount, Hash: m.Hash, Expiry: m.Expiry, Onion: bytes.Clone(m.Onion), Fees: m.Fees, ExtraFee: m.ExtraFee}
+	add := commitments.Add{Amount: m.Amount, Hash: m.Hash, Expiry: m.Expiry, Onion: bytes.Clone(m.Onion), Fees: m.Fees, Windowed: m.Windowed, ExtraFee: m.ExtraFee}
 	if err := c.commits.ReceiveAdd(m.HTLC, add); err != nil || !c.HasOutput(m.Amount) {
 		return err
 	}

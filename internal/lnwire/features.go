@@ -34,6 +34,8 @@ const (
 	Allowances Feature = 316
 	// Withdrawals lets the end that has signed no input of a splice abort it, and replace it, after the other has.
 	Withdrawals Feature = 318
+	// ClaimWindow keeps an HTLC from timing out until its commitment has been mined for a day.
+	ClaimWindow Feature = 320
 	// PrepaidClaims is our extension for an end with no coin: HTLC transactions and commitments that pay their own fee.
 	PrepaidClaims Feature = 302
 	// SupportsLSPS marks another implementation that answers bLIP 50. Our hubs are known by their init.

@@ -14,6 +14,9 @@ const (
 	ShortOnionSize = 266
 )
 
+// windowRecord is even, since a receiver that skipped it would build other transactions than the sender signs.
+const windowRecord = 41060
+
 // UpdateAddHTLC offers an HTLC.
 type UpdateAddHTLC struct {
 	On
@@ -23,6 +26,8 @@ type UpdateAddHTLC struct {
 	Expiry uint32
 	Onion  []byte
 	Fees   ClaimFees // our extension
+	// Windowed gives the HTLC a claim window. It needs ClaimWindow.
+	Windowed bool
 	// ExtraFee is what the sender has kept of the amount in the onion.
 	ExtraFee ln.Msat
 	Extension
@@ -43,6 +48,7 @@ func (m *UpdateAddHTLC) withOnion(c *Coder, size int) {
 	c.U32(&m.Expiry)
 	c.Sized(&m.Onion, size)
 	m.Fees.code(c)
+	c.Flag(windowRecord, &m.Windowed)
 	codeExtraFee(c, &m.ExtraFee)
 }
 

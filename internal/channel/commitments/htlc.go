@@ -18,6 +18,8 @@ type Add struct {
 	Onion  []byte
 	Expiry uint32
 	Fees   lnwire.ClaimFees
+	// Windowed says that it has a claim window. Otherwise it is plain, as in BOLT 3.
+	Windowed bool
 	// ExtraFee is what the offerer has kept of the amount in the onion.
 	ExtraFee ln.Msat
 	Hash     ln.Hash

@@ -22,6 +22,8 @@ type Terms struct {
 	// Opener says that we opened the channel, and so pay for its commitments.
 	Opener        bool
 	Local, Remote Side
+	// Format is the latest that the peer has ever offered.
+	Format Format `cbor:",omitzero"`
 	// SharesFee says that the other side's balance makes up what the opener lacks for a commitment that relays.
 	SharesFee bool `cbor:",omitzero"`
 	// Splices says that the peer could splice when it last connected, and Foreign that it was of another implementation.

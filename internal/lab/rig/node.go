@@ -72,6 +72,9 @@ func Released() lnwire.Features {
 	return Standard().Offer(lnwire.BasicMPP, lnwire.Keysend, lnwire.Settlements)
 }
 
+// Plain returns the features of a node that lacks only the claim window, as release 3576d47a does.
+func Plain() lnwire.Features { return lnwire.Offered().Without(lnwire.ClaimWindow) }
+
 // Node is a control group and its shards.
 type Node struct {
 	Options

@@ -75,11 +75,13 @@ type link struct {
 func (l *link) Peer() ln.NodeID { return l.lane.to.ID }
 func (l *link) Close()          { l.closed = true }
 
-// Init hides allowances from a node that plays one which has none, or it would give some and wait for the answer.
+// Init hides from a node the features that it plays at lacking, where it would otherwise use them on the peer's word.
 func (l *link) Init() *lnwire.Init {
 	init := l.lane.to.init()
-	if !l.lane.from.Features.Has(lnwire.Allowances) {
-		init.Features = init.Features.Without(lnwire.Allowances)
+	for _, feature := range []lnwire.Feature{lnwire.Allowances, lnwire.ClaimWindow} {
+		if !l.lane.from.Features.Has(feature) {
+			init.Features = init.Features.Without(feature)
+		}
 	}
 	return init
 }
