@@ -24,8 +24,8 @@ const (
 	giveUpAhead = 1
 )
 
-// Block takes in the next block, and reports whether the channel must be advanced. For a channel
-// with nothing going on it is one look-up.
+// Block takes in the next block, and reports whether the channel must be advanced. An idle
+// channel is given only the blocks that its Due asks for.
 func (c *Channel) Block(b *chain.Block) (touched bool) {
 	if !c.Stored() || c.Gone() {
 		return false
@@ -106,9 +106,17 @@ func (c *Channel) uprooted() bool {
 	return c.Funding.ConfirmedAt == 0 && c.Opening.ReadySent && !c.Unconfirmed()
 }
 
+// forgetAt is the height at which the oldest replaced funding is too deep for any reorg.
+func forgetAt(fundings []*retired) int32 {
+	if len(fundings) == 0 {
+		return Never
+	}
+	return fundings[0].Height + keepRetired
+}
+
 // forgetRetired drops a replaced funding that no reorg will bring back, with the history that only it needed.
 func (c *Channel) forgetRetired(height int32) {
-	if len(c.Retired) == 0 || c.Retired[0].Height+keepRetired > height || c.uprooted() {
+	if height < forgetAt(c.Retired) || c.uprooted() {
 		return
 	}
 	c.commits.Drop(&c.Retired[0].Funding)

@@ -146,7 +146,9 @@ type Channel struct {
 	// checking says that a CheckInputs is unanswered.
 	checking bool
 	reminder *reminder
-	unsaved  unsaved
+	// wake is what Advance last returned.
+	wake    time.Time
+	unsaved unsaved
 	// savedSlow is for the slow state and the splice that the store has.
 	savedSlow digests
 	events    []Event
@@ -347,5 +349,6 @@ func (c *Channel) Advance() (wake time.Time) {
 	if c.Request != nil {
 		c.Request.noteStatus()
 	}
-	return group.Sooner(wake, retry)
+	c.wake = group.Sooner(wake, retry)
+	return c.wake
 }

@@ -13,8 +13,9 @@ type agenda struct {
 	queue appointments
 	// stale counts the appointments that a sooner one has replaced.
 	stale int
-	// now is the time of the last take.
-	now time.Time
+	// now is the time of the last take, and taken its result.
+	now   time.Time
+	taken []*entry
 }
 
 // booking is a channel's place on one agenda. at is zero if it has none.
@@ -57,8 +58,9 @@ func (a *agenda) next() (at time.Time) {
 	return at
 }
 
-// take ends the appointments that are due or from before a sleep, and appends their channels to list.
-func (a *agenda) take(list []*entry, now time.Time) []*entry {
+// take ends the appointments that are due or from before a sleep, and lists their channels until the next call.
+func (a *agenda) take(now time.Time) []*entry {
+	a.taken = emptied(a.taken)
 	for a.now = now; len(a.queue) > 0 && (!now.Before(a.queue[0].at) || group.Outslept(a.queue[0].at, now)); {
 		first, last := a.queue[0], len(a.queue)-1
 		a.queue.Swap(0, last)
@@ -67,10 +69,10 @@ func (a *agenda) take(list []*entry, now time.Time) []*entry {
 		if first.isStale() {
 			a.stale--
 		} else {
-			first.current.at, list = time.Time{}, append(list, first.entry)
+			first.current.at, a.taken = time.Time{}, append(a.taken, first.entry)
 		}
 	}
-	return list
+	return a.taken
 }
 
 // appointments is a heap.

@@ -22,7 +22,7 @@ func TestAnAgendaGivesEachChannelOnceAtItsSoonestTime(t *testing.T) {
 		}
 		require.LessOrEqual(t, len(a.queue), 2*len(entries)+1)
 		now = now.Add(time.Duration(random.IntN(2)))
-		for _, e := range a.take(nil, now) {
+		for _, e := range a.take(now) {
 			at, booked := want[e]
 			require.True(t, booked && !at.After(now))
 			delete(want, e)
@@ -41,9 +41,9 @@ func TestNoChannelsDateWaitsBehindATimerFromBeforeASleep(t *testing.T) {
 	a.book(&timed, &timed.timer, timer)
 	a.book(&dated, &dated.timer, now.Round(0).Add(2*time.Hour))
 	now = grouptest.Slept(t, now, 3*time.Hour)
-	require.Contains(t, a.take(nil, now), &dated)
+	require.Contains(t, a.take(now), &dated)
 
 	a.book(&timed, &timed.timer, timer)
-	require.Empty(t, a.take(nil, now), "it is not due at every step")
-	require.Equal(t, []*entry{&timed}, a.take(nil, now.Add(time.Minute)), "its timer may hide a date of its own")
+	require.Empty(t, a.take(now), "it is not due at every step")
+	require.Equal(t, []*entry{&timed}, a.take(now.Add(time.Minute)), "its timer may hide a date of its own")
 }

@@ -118,9 +118,7 @@ func (s *shard) returnBlob(r *remote) {
 func (s *shard) noteCustody(r *remote) {
 	if !r.custody.known {
 		r.custody.known = true
-		for _, e := range r.channels {
-			s.touch(e)
-		}
+		s.table.UseAll(r)
 	}
 }
 

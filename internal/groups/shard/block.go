@@ -14,16 +14,24 @@ func (s *shard) block(b *chain.Block) {
 	s.shared.Pass(b.Height, s.blocks.News(b))
 	changed := s.shared.Txs.Connect(b)
 	feeUpdates := 0
-	for e := range warmed(s.channels) {
+	for e := range warmed(s.table.Concerned(b, s.shared.Estimate())) {
 		s.vigilSeesBlock(e)
 		if e.Block(b) {
 			changed = true
-			s.touch(e)
+			s.table.Touch(e)
 		} else if feeUpdates < feeUpdatesPerBlock && e.FeeIsStale() {
 			feeUpdates++
-			s.touch(e)
+			s.table.Touch(e)
 		}
 	}
+	if s.Skipped != nil {
+		for e := range s.table.All() {
+			if !e.isActive {
+				s.Skipped(e.Channel, b)
+			}
+		}
+	}
+	s.table.RetireIdle()
 	changed = s.makeRoom() || changed
 	s.sweep()
 	s.reviewBlobs()
@@ -36,7 +44,7 @@ func (s *shard) block(b *chain.Block) {
 
 func (s *shard) sweep() {
 	s.shared.Txs.Sweep(func(keep func(chainhash.Hash)) {
-		for _, e := range s.channels {
+		for _, e := range s.table.Active() {
 			e.Watching(keep)
 		}
 	})

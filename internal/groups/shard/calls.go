@@ -118,23 +118,23 @@ func (s *shard) begun(request any) bool {
 	if !ok {
 		return s.htlcSwitch.Begun(request)
 	}
-	e := s.use(r.Channel)
+	e := s.table.Use(r.Channel)
 	return e != nil && e.Request != nil && e.Request.Key == r.Key || channel.FinishedSplice(s.env, r.Channel, r.Key) != nil
 }
 
 // setForeground is not stored, since an app that restarts may be in the background.
 func (s *shard) setForeground(foreground bool) {
 	s.shared.Stays = foreground || s.Coordinator
-	for _, e := range s.channels {
+	for _, e := range s.table.Active() {
 		if e.HasHTLCs() {
-			s.touch(e)
+			s.table.Touch(e)
 		}
 	}
 }
 
 // onChannel replies with what do returns, unless that is nothing because the answer comes later.
 func (s *shard) onChannel(call *group.Call, alias ln.ShortID, do func(*entry) (any, *op.Error)) {
-	e := s.use(alias)
+	e := s.table.Use(alias)
 	if e == nil || !e.Stored() || e.Closed() || e.Recovers() {
 		call.Reply(&op.Error{Code: op.NotFound, Field: "channel", Message: "there is no such channel, or it is closed"})
 	} else if answer, err := do(e); err != nil {
@@ -149,8 +149,7 @@ func (s *shard) listChannels(r *op.ListChannels) *op.Channels {
 		return alias > r.After && cmp.Or(r.Alias, alias) == alias && cmp.Or(r.ID, id) == id && cmp.Or(r.Peer, peer) == peer
 	}
 	var list []op.Channel
-	from, _ := slices.BinarySearchFunc(s.channels, max(r.After, r.Alias), byAlias)
-	for _, e := range s.channels[from:] {
+	for e := range s.table.From(max(r.After, r.Alias)) {
 		if r.Limit > 0 && len(list) == r.Limit || r.Alias != 0 && e.Alias != r.Alias {
 			break
 		}
@@ -181,7 +180,7 @@ func (s *shard) listSplices(r *op.ListSplices) *op.Splices {
 	for _, v := range channel.FinishedSplices(s.env, r.Channel) {
 		list.Splices = append(list.Splices, *v)
 	}
-	for _, e := range s.channels {
+	for _, e := range s.table.Active() {
 		if e.Request != nil && cmp.Or(r.Channel, e.Alias) == e.Alias {
 			list.Splices = append(list.Splices, *e.Splice())
 		}

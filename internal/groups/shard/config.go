@@ -79,6 +79,8 @@ type Config struct {
 	Crowded bool
 	// Saved, if set, is shown each channel as soon as it has been saved. It is for tests.
 	Saved func(*channel.Channel)
+	// Skipped, if set, is shown each channel that is not given a block. It is for tests.
+	Skipped func(*channel.Channel, *chain.Block)
 }
 
 func (c *Config) forwards() bool { return c.Coordinator || c.AlwaysOn && c.KeepsReserve }

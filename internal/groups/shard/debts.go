@@ -79,7 +79,7 @@ func (s *shard) tickDebts() {
 	now := s.shared.Now
 	s.orders.repayAt = time.Time{}
 	for _, d := range slices.Clone(s.orders.debts) {
-		e, r := s.byAlias[d.Channel], s.peers[d.Peer]
+		e, r := s.table.Get(d.Channel), s.peers[d.Peer]
 		switch {
 		case e != nil && !e.Unfunded():
 			s.discharge(d.Channel)

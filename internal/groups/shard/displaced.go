@@ -24,7 +24,7 @@ func (e *entry) isDisplaced() bool {
 // reopened leaves out a stand-in that may be a stranger's gift, as LostHTLCs does, and one whose rival is mined.
 func (s *shard) reopened(e *entry) bool {
 	return e.isDisplaced() && (s.Birth > 0 || e.ID != ln.ChannelID{}) &&
-		!slices.ContainsFunc(s.channels, func(other *entry) bool { return rivals(e, other) && !other.isDisplaced() })
+		!slices.ContainsFunc(s.table.Active(), func(other *entry) bool { return rivals(e, other) && !other.isDisplaced() })
 }
 
 // countClosed takes a new stand-in's channel from its peer's open ones, unless a rival has done so.
@@ -36,7 +36,7 @@ func (s *shard) countClosed(e *entry) {
 }
 
 func (s *shard) hasRival(e *entry) bool {
-	return slices.ContainsFunc(s.channels, func(other *entry) bool { return rivals(e, other) })
+	return slices.ContainsFunc(s.table.Active(), func(other *entry) bool { return rivals(e, other) })
 }
 
 // undoStandIn is for one that has waited in vain. If its commitment is mined after all, it is a stray again.

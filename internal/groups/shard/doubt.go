@@ -61,7 +61,7 @@ func (s *shard) noteYounger(e *entry) {
 func (s *shard) doubt(choices []*entry, o htlc.Offer) bool {
 	for _, e := range choices {
 		if e.Doubt(o) {
-			s.touch(e)
+			s.table.Touch(e)
 			return true
 		}
 	}

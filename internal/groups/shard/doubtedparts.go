@@ -96,7 +96,7 @@ func (s *shard) noteGreeted(r *remote, height int32) {
 
 // noteLostChannels leaves to the chain the parts that may have gone by a channel which this disk lacks.
 func (s *shard) noteLostChannels() {
-	found := slices.ContainsFunc(s.channels, (*entry).Recovers)
+	found := slices.ContainsFunc(s.table.Active(), (*entry).Recovers)
 	for _, p := range s.orders.doubted {
 		if r := s.peers[p.Offer.Peer]; p.Offer.Peer != (ln.NodeID{}) && (found || r != nil && r.disowned > 0) {
 			p.Offer.Peer = ln.NodeID{}

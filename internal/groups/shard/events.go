@@ -138,14 +138,14 @@ func (l *links) Blind() string { return l.blocks.Blind() }
 
 // Resolve implements htlcswitch.Channels.
 func (l *links) Resolve(alias ln.ShortID, id uint64, o htlc.Outcome) {
-	if e := (*shard)(l).use(alias); e != nil {
+	if e := l.table.Use(alias); e != nil {
 		e.Resolve(id, o)
 	}
 }
 
 // Unanswered implements htlcswitch.Channels.
 func (l *links) Unanswered(alias ln.ShortID, id uint64) (in htlc.Incoming, ok bool) {
-	if e := l.byAlias[alias]; e != nil {
+	if e := l.table.Get(alias); e != nil {
 		return e.Unanswered(id)
 	}
 	return in, false
@@ -155,7 +155,7 @@ var errNoChannel = op.Errorf(op.NotFound, "there is no such channel")
 
 // choices lists the channels that an Offer may use.
 func (l *links) choices(channel ln.ShortID, peer ln.NodeID) []*entry {
-	if e := l.byAlias[channel]; e != nil && (peer == ln.NodeID{} || peer == e.Peer) {
+	if e := l.table.Get(channel); e != nil && (peer == ln.NodeID{} || peer == e.Peer) {
 		return []*entry{e}
 	}
 	if r := l.peers[peer]; r != nil && channel == 0 {
@@ -188,7 +188,7 @@ func (l *links) Offer(o htlc.Offer) (refusal *op.Error) {
 	for _, e := range choices {
 		err := e.Offer(o)
 		if err == nil || e.RegretsStaying() {
-			(*shard)(l).touch(e)
+			l.table.Touch(e)
 		}
 		if err == nil {
 			if hasty {

@@ -167,7 +167,7 @@ func (s *shard) resell(e *entry, o *order, fee ln.Msat) ln.Msat {
 		}
 	}
 	e.Sell(o.ID, fee)
-	s.touch(e)
+	s.table.Touch(e)
 	return z.Owed
 }
 
@@ -257,7 +257,7 @@ func (s *shard) channelOpened(m *letters.ChannelOpened) {
 	if s.repaid(m) {
 		return
 	}
-	if e := s.byAlias[m.Channel]; m.Failure == nil && (e == nil || e.Closed()) {
+	if e := s.table.Get(m.Channel); m.Failure == nil && (e == nil || e.Closed()) {
 		s.tell(&letters.Unpaid{Channel: m.Channel})
 	}
 	o := s.orders.byID[ln.ShortID(binary.BigEndian.Uint64(m.Tag[:]))]
@@ -273,7 +273,7 @@ func (s *shard) channelOpened(m *letters.ChannelOpened) {
 	case m.Withheld:
 		o.withheld = m.Failure.Message
 	case m.Failure == nil:
-		if e := s.use(m.Channel); e != nil {
+		if e := s.table.Use(m.Channel); e != nil {
 			e.Sell(o.ID, fee)
 		}
 	case m.Failure.Code.Retryable():
@@ -290,7 +290,7 @@ func (s *shard) channelOpened(m *letters.ChannelOpened) {
 
 // tellUnpaid is for a new leader.
 func (s *shard) tellUnpaid() {
-	for _, e := range s.channels {
+	for _, e := range s.table.Active() {
 		if e.Unpaid() && !e.Closed() {
 			s.tell(&letters.Unpaid{Channel: e.Alias, Capacity: e.Funding.Capacity})
 		}

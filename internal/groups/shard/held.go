@@ -7,7 +7,7 @@ import (
 
 // CheckSettle implements htlcswitch.Channels.
 func (l *links) CheckSettle(alias ln.ShortID, id uint64) *op.Error {
-	if e := (*shard)(l).use(alias); e != nil {
+	if e := l.table.Use(alias); e != nil {
 		return e.CheckSettle(id)
 	}
 	return nil

@@ -48,7 +48,7 @@ func (s *shard) list(call *group.Call) bool {
 	switch r := call.Request.(type) {
 	case *op.GetTotals:
 		totals := &op.Totals{Doubts: s.doubts(), Stale: s.blocks.Stale()}
-		for _, e := range s.channels {
+		for e := range s.table.All() {
 			if e.Listed() {
 				totals.Count(e.View())
 			}
@@ -74,7 +74,7 @@ func (s *shard) list(call *group.Call) bool {
 
 func (s *shard) books() *op.ShardBooks {
 	books := &op.ShardBooks{Forwards: s.feed.Forwards(), Height: s.blocks.Height()}
-	for _, e := range s.channels {
+	for e := range s.table.All() {
 		if e.Listed() {
 			books.Channels = append(books.Channels, *e.Books())
 		}
@@ -99,7 +99,7 @@ func (s *shard) peerRows(r *op.ListRows) *op.Rows {
 
 func (s *shard) census() *op.Census {
 	c := op.NewCensus(s.blocks.Height())
-	for _, e := range s.channels {
+	for e := range s.table.All() {
 		if e.Listed() {
 			c.Count(e.View())
 		}

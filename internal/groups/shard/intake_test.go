@@ -51,7 +51,7 @@ func TestProposalsWalkTheChannelsOnceInAStep(t *testing.T) {
 	s := &shard{intake: newIntake()}
 	propose := func() { s.noRoom(new(remote), 0) }
 	propose()
-	s.channels = []*entry{nil} // which no walk survives
+	s.table.active = []*entry{nil} // which no walk survives
 	require.NotPanics(t, propose)
 	s.intake.take(time.Unix(1, 0))
 	require.Panics(t, propose)

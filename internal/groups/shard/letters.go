@@ -22,14 +22,14 @@ func (s *shard) letter(from group.Index, body any) {
 		s.propose(m)
 	case *letters.Fund:
 		// A proposal that is gone has reported that, unless a new leader lost it. The open then times out.
-		if e := s.use(m.Channel); e != nil {
+		if e := s.table.Use(m.Channel); e != nil {
 			e.Fund(m.At)
 		}
 	case *letters.Abandon:
 		if r := s.peers[m.Peer]; r != nil {
 			for _, e := range r.channels {
 				if e.Opener && e.Opening.Ticket == m.Ticket && !e.Gone() {
-					s.touch(e)
+					s.table.Touch(e)
 					e.LoseFunding(m.Reason)
 				}
 			}
@@ -37,15 +37,15 @@ func (s *shard) letter(from group.Index, body any) {
 	case *letters.ChannelOpened:
 		s.channelOpened(m)
 	case *letters.Granted:
-		if e := s.use(m.Channel); e != nil {
+		if e := s.table.Use(m.Channel); e != nil {
 			e.Granted(&m.Grant)
 		}
 	case *letters.CoinSpent:
-		if e := s.use(m.Channel); e != nil {
+		if e := s.table.Use(m.Channel); e != nil {
 			e.CoinSpent(m.Coin, m.Height)
 		}
 	case *letters.CloseFound:
-		if e := s.use(m.Channel); e != nil {
+		if e := s.table.Use(m.Channel); e != nil {
 			e.CloseFound(m.TxID)
 		}
 	case *letters.Lapse:
@@ -53,7 +53,7 @@ func (s *shard) letter(from group.Index, body any) {
 	case *letters.Muster:
 		s.musters = append(s.musters, m)
 	case *letters.Forewarn:
-		for _, e := range s.channels {
+		for _, e := range s.table.Active() {
 			// Connected ones too: any may have been suspended.
 			if e.Waiting() && e.WorthWaking() {
 				s.wake(e, op.Wake{Reason: op.WakeSettlement, Until: s.shared.Now.Add(m.Wait)})
@@ -92,7 +92,7 @@ func (s *shard) obey(o *letters.Order) {
 		s.shared.Txs.Watch(tx)
 	}
 	for _, alias := range o.Channels {
-		if e := s.use(alias); e != nil {
+		if e := s.table.Use(alias); e != nil {
 			e.Obey(o)
 		} else if o.Step <= letters.Ask {
 			s.tell(channel.Refusal(o, alias, "it is closed"))

@@ -15,12 +15,12 @@ func (s *shard) answerMusters() (wake time.Time) {
 		return wake
 	}
 	until := s.started.Add(reconnectGrace)
-	if s.shared.Now.Before(until) && slices.ContainsFunc(s.channels, func(e *entry) bool { return e.Waiting() && !e.Online() }) {
+	if s.shared.Now.Before(until) && slices.ContainsFunc(s.table.Active(), func(e *entry) bool { return e.Waiting() && !e.Online() }) {
 		return until
 	}
 	for _, m := range s.musters {
 		answer := &letters.Mustered{ID: m.ID, Shard: int(s.env.Self() - group.Shard(0))}
-		for _, e := range s.channels {
+		for _, e := range s.table.Active() {
 			if e.Waiting() && (e.Online() || m.Sleepers && e.WorthWaitingFor()) {
 				answer.Channels = append(answer.Channels, letters.Waiter{Channel: e.Alias, Peer: e.Peer, Asleep: !e.Online()})
 			}

@@ -232,9 +232,9 @@ func (s *shard) endHolds() {
 	for _, o := range s.orders.active {
 		s.refuseParts(o, errAbsent(o.ID), func(*orderPart) bool { return true })
 	}
-	for _, e := range s.channels {
+	for _, e := range s.table.Active() {
 		if e.AbandonArrivals() {
-			s.touch(e)
+			s.table.Touch(e)
 		}
 	}
 }

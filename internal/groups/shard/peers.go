@@ -44,6 +44,7 @@ type remote struct {
 	link    peer.Link
 	conn    *channel.Conn
 	vouched bool // for the link
+	place   int  // in the list of connected peers
 	unread  []*peer.Received
 	// readTo counts the messages of the first of those that have been read.
 	readTo int
@@ -160,6 +161,7 @@ func (s *shard) up(link peer.Link, dialled string) {
 	}
 	r := s.remote(link.Peer())
 	r.link, r.dialled, r.conn = link, dialled, &channel.Conn{Init: s.shareInit(link.Init()), Link: link}
+	r.place, s.connected = len(s.connected), append(s.connected, r)
 	r.throttling.reconnected()
 	// A deposed leader's channel_reestablish would be out of date, and could close the channel.
 	s.env.Fence()
@@ -172,8 +174,7 @@ func (s *shard) up(link peer.Link, dialled string) {
 	}
 	s.returnBlob(r)
 	s.claimFrom(r)
-	for _, e := range r.channels {
-		s.touch(e)
+	for _, e := range s.table.UseAll(r) {
 		e.Connect(r.conn)
 	}
 	s.askDoubtedPayee(r)
@@ -206,9 +207,11 @@ func (s *shard) hangUp(r *remote) {
 		r.conn.HangUp = "it has ended" // for the channels that are sitting out on it
 		s.env.After(link.Close)
 		s.leaving = append(s.leaving, link)
+		last := len(s.connected) - 1
+		s.connected[last].place, s.connected[r.place] = r.place, s.connected[last]
+		s.connected = slices.Delete(s.connected, last, last+1)
 		r.link, r.conn, r.probed = nil, nil, time.Time{}
-		for _, e := range r.channels {
-			s.touch(e)
+		for _, e := range s.table.UseAll(r) {
 			e.Disconnect()
 		}
 	}

@@ -117,8 +117,7 @@ func (r *remote) refuse(id ln.ChannelID, reason string) {
 func (s *shard) dispatch(r *remote, message lnwire.Message) error {
 	switch m := message.(type) {
 	case *lnwire.ChannelUpdate:
-		for _, e := range r.channels {
-			s.touch(e)
+		for _, e := range s.table.UseAll(r) {
 			e.ReceivePolicy(m)
 		}
 		return nil
@@ -155,7 +154,7 @@ func (s *shard) dispatch(r *remote, message lnwire.Message) error {
 	case *lnwire.Warning:
 		s.complain(r, "warning from peer", "text", fmt.Sprintf("%.200q", m.Data))
 		if e := r.find(m.ID); e != nil {
-			s.touch(e)
+			s.table.Touch(e)
 			e.Warned(m)
 		}
 		return nil
@@ -163,7 +162,7 @@ func (s *shard) dispatch(r *remote, message lnwire.Message) error {
 		s.noteCustody(r)
 		for _, e := range r.channels {
 			if m.ID == (ln.ChannelID{}) || e.Named(m.ID) {
-				s.touch(e)
+				s.table.Touch(e)
 				e.PeerErred(m)
 			}
 		}
@@ -187,7 +186,7 @@ func (s *shard) dispatch(r *remote, message lnwire.Message) error {
 		r.refuse(m.Channel(), "unknown channel")
 		return nil
 	}
-	s.touch(e)
+	s.table.Touch(e)
 	if err := e.Receive(m); err != nil {
 		s.complain(r, "refused a message", "channel", e.Alias.String(), "type", m.Type(), "reason", err)
 	}

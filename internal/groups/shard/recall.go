@@ -8,7 +8,7 @@ import (
 
 // recallOnions asks for the onions of the forwards that were loaded and may yet be sent.
 func (s *shard) recallOnions() {
-	for _, e := range s.channels {
+	for _, e := range s.table.Active() {
 		for origin := range e.LostOnions() {
 			s.htlcSwitch.Recall(e.Alias, origin)
 		}
@@ -24,7 +24,7 @@ func (s *shard) recallOnions() {
 
 // Recalled implements htlcswitch.Channels.
 func (l *links) Recalled(r *htlc.Recalled) {
-	e := (*shard)(l).use(r.Channel)
+	e := l.table.Use(r.Channel)
 	if e == nil {
 		return
 	}

@@ -90,7 +90,7 @@ func (s *shard) startSearch() {
 		x.progress = *codec.Stored[progress](stored)
 	} else {
 		// Format 4's stand-ins read the chain by themselves. The search goes on from where they had got to.
-		for _, e := range s.channels {
+		for _, e := range s.table.Active() {
 			if e.Recovers() {
 				from = min(from, e.Closing.Rescan.Height+1)
 			}
@@ -144,7 +144,7 @@ func (s *shard) index(b *chain.Block) (changed bool) {
 	changed = s.search.strays.Connect(b, func(id chainhash.Hash) bool {
 		if known == nil {
 			known = map[chainhash.Hash]bool{}
-			for _, e := range s.channels {
+			for _, e := range s.table.Active() {
 				e.Accounts(func(id chainhash.Hash) { known[id] = true })
 			}
 		}
@@ -260,11 +260,8 @@ func (s *shard) identify(e *entry, lost *lostChannel) {
 		return
 	}
 	e.Identify(lost.peer, lost.Backup.ID)
-	from.channels = slices.DeleteFunc(from.channels, func(other *entry) bool { return other == e })
-	e.remote = s.remote(lost.peer)
-	e.remote.channels = append(e.remote.channels, e)
+	s.table.Reassign(e, s.remote(lost.peer))
 	s.tidy(from)
-	s.touch(e)
 	s.nameUnexplained(e)
 	s.noteYounger(e)
 }
@@ -326,10 +323,10 @@ func (s *shard) countOpen(r *remote, count int) {
 
 // doubts says why a restored node may have money that its balance lacks.
 func (s *shard) doubts() (d op.Doubts) {
-	if slices.ContainsFunc(s.channels, func(e *entry) bool { return e.LostHTLCs() > 0 }) {
+	if slices.ContainsFunc(s.table.Active(), func(e *entry) bool { return e.LostHTLCs() > 0 }) {
 		d |= op.DoubtHTLCs
 	}
-	if slices.ContainsFunc(s.channels, func(e *entry) bool { return e.Untraced() || s.reopened(e) }) {
+	if slices.ContainsFunc(s.table.Active(), func(e *entry) bool { return e.Untraced() || s.reopened(e) }) {
 		d |= op.DoubtOpen
 	}
 	if s.Birth == 0 {

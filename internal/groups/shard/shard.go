@@ -9,7 +9,6 @@ package shard
 import (
 	"cmp"
 	"log/slog"
-	"slices"
 	"time"
 
 	"harborlane.example/spliced/internal/chain"
@@ -25,7 +24,6 @@ import (
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/meter"
-	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/peer"
 	"harborlane.example/spliced/internal/splice"
 )
@@ -44,15 +42,14 @@ type shard struct {
 	steps      uint64
 
 	peers map[ln.NodeID]*remote
-	// channels is in order of alias, and byAlias finds the same.
-	channels []*entry
-	byAlias  map[ln.ShortID]*entry
+	// connected lists those that have a link, in no order.
+	connected []*remote
+	table     table
 	// usualInit is the latest peer's.
 	usualInit *lnwire.Init
 
-	// The work of this Step: peers with unread messages, channels to advance, and all to save.
-	reading        []*remote
-	ready, touched []*entry
+	// reading holds the peers whose messages this Step reads.
+	reading []*remote
 	// advancing is room for the channels that are being advanced, while others become ready.
 	advancing []*entry
 	// warming is room for a list of channels that are about to be looked at.
@@ -63,8 +60,6 @@ type shard struct {
 	outbox *outbox
 	// committed gathers incoming HTLCs for the switch, which peels their onions in one batch.
 	committed []htlc.Incoming
-	// timers has the channels that have a wake time, which may since have moved later.
-	timers agenda
 
 	// leaving holds the links that we have hung up on and that are not down yet. Their Close waits at
 	// the gate, and is discarded with it if leadership ends.
@@ -94,35 +89,19 @@ type shard struct {
 	musters []*letters.Muster
 }
 
-// entry is a channel with the shard's notes on it.
-type entry struct {
-	*channel.Channel
-	remote                 *remote
-	isSplicing, isBackedUp bool
-	isRepeat, saleEnded    bool
-	isReady, isTouched     bool
-	isWaiting, gone        bool
-	timer                  booking
-	wake                   time.Time
-	bumps                  []*group.Call
-	// logged is the status in its last event.
-	logged op.ChannelStatus
-	vigil  vigil
-}
-
 // Start returns a shard's state machine.
 func Start(cfg Config) group.Start {
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	return func(env group.Env) group.App {
 		s := &shard{
 			Config: cfg, env: env, box: mail.Open(env), blocks: blockcursor.Open(env, cfg.Chain, cmp.Or(cfg.Birth, cfg.FirstHeight)),
-			peers: map[ln.NodeID]*remote{}, byAlias: map[ln.ShortID]*entry{}, told: -1, started: env.Now(), intake: newIntake(),
+			peers: map[ln.NodeID]*remote{}, table: newTable(), told: -1, started: env.Now(), intake: newIntake(),
 			shortfalls: newShortfalls(), refusals: refusal.Open(env, cfg.Clock),
 		}
 		s.startGauge()
 		s.blocks.Glances = cfg.Glances
 		s.readOne = func(i int) { s.readPeer(s.reading[i]) }
-		s.advanceOne = func(i int) { s.advancing[i].wake = s.advancing[i].Advance() }
+		s.advanceOne = func(i int) { s.advancing[i].due.Time = s.advancing[i].Advance() }
 		s.shared = channel.Env{
 			KeepsReserve: cfg.KeepsReserve, Store: env, Curve: env.Curve(), Rand: env.Rand(), Ring: cfg.Ring, Txs: channel.LoadTxWatcher(env),
 			Chain: *cfg.Params.GenesisHash, Coordinator: cfg.Coordinator, Policy: cfg.Policy, Now: env.Now(), Height: s.blocks.Height(),
@@ -166,42 +145,20 @@ func Start(cfg Config) group.Start {
 	}
 }
 
-func byAlias(e *entry, alias ln.ShortID) int { return cmp.Compare(e.Alias, alias) }
-
-func (s *shard) adopt(c *channel.Channel) *entry {
-	e := &entry{Channel: c, remote: s.remote(c.Peer)}
-	at, _ := slices.BinarySearchFunc(s.channels, c.Alias, byAlias)
-	s.channels, s.byAlias[c.Alias] = slices.Insert(s.channels, at, e), e
-	e.remote.channels = append(e.remote.channels, e)
-	s.touch(e)
-	return e
-}
+func (s *shard) adopt(c *channel.Channel) *entry { return s.table.Add(c, s.remote(c.Peer)) }
 
 func (s *shard) remove(e *entry) {
 	s.undoStandIn(e)
-	same := func(other *entry) bool { return other == e }
-	s.channels, e.remote.channels = slices.DeleteFunc(s.channels, same), slices.DeleteFunc(e.remote.channels, same)
-	delete(s.byAlias, e.Alias)
-	e.gone = true
+	s.table.Remove(e)
 	s.reviewBlob(e)
 	s.tidy(e.remote)
 }
 
 func (s *shard) newAlias() ln.ShortID {
 	for {
-		if alias := ln.NewAlias(int(s.env.Self()-group.Shard(0)), s.env.Rand().Uint64()); s.byAlias[alias] == nil {
+		if alias := ln.NewAlias(int(s.env.Self()-group.Shard(0)), s.env.Rand().Uint64()); s.table.Get(alias) == nil {
 			return alias
 		}
-	}
-}
-
-// touch has a channel advanced and saved in this Step.
-func (s *shard) touch(e *entry) {
-	if !e.isReady {
-		e.isReady, s.ready = true, append(s.ready, e)
-	}
-	if !e.isTouched {
-		e.isTouched, s.touched = true, append(s.touched, e)
 	}
 }
 
@@ -218,11 +175,11 @@ func (s *shard) Step(events []any) (wake time.Time) {
 	s.holding = !caughtUp
 	s.read()
 	s.claimStrays()
-	s.wakeDue()
-	warm(s.ready)
-	s.collect(s.ready)
+	s.table.wakeDue(s.shared.Now)
+	warm(s.table.ready)
+	s.collect(s.table.ready)
 	if caughtUp {
-		s.releaseParked(s.ready)
+		s.releaseParked(s.table.ready)
 		s.expireParked()
 		s.tickOrders()
 		wake = group.Sooner(s.htlcSwitch.Tick(), group.Sooner(s.tickConnecting(), s.tickInquiries()))
@@ -230,7 +187,7 @@ func (s *shard) Step(events []any) (wake time.Time) {
 	}
 	wake = group.Sooner(wake, s.tickSight(caughtUp))
 	s.htlcSwitch.PeelAgain()
-	for len(s.ready) > 0 {
+	for len(s.table.ready) > 0 {
 		s.advance()
 		s.htlcSwitch.PeelAgain()
 	}
@@ -253,7 +210,7 @@ func (s *shard) Step(events []any) (wake time.Time) {
 		s.sweep()
 	}
 	wake = group.Sooner(wake, group.Sooner(s.shared.Hearing.Wake(), s.intake.wake()))
-	s.lateness.asked = group.Sooner(group.Sooner(wake, s.timers.next()), s.box.Flush())
+	s.lateness.asked = group.Sooner(group.Sooner(wake, s.table.timers.next()), s.box.Flush())
 	s.outbox = nil
 	return s.lateness.asked
 }
@@ -278,28 +235,19 @@ func (s *shard) handle(event any) {
 	case *rescanned:
 		s.rescanned(e.block)
 	case *overheard:
-		if c := s.use(e.channel); c != nil {
+		if c := s.table.Use(e.channel); c != nil {
 			c.Overheard(e.txs)
 		}
 	case *inputsChecked:
-		if c := s.use(e.channel); c != nil {
+		if c := s.table.Use(e.channel); c != nil {
 			c.InputsChecked(e.id, e.outputs)
 		}
 	}
 }
 
-// use returns a channel that is about to be given an input, or nil.
-func (s *shard) use(alias ln.ShortID) *entry {
-	e := s.byAlias[alias]
-	if e != nil {
-		s.touch(e)
-	}
-	return e
-}
-
 func (s *shard) advance() {
-	batch := s.ready
-	s.ready, s.advancing = s.advancing, batch
+	batch := s.table.ready
+	s.table.ready, s.advancing = s.advancing, batch
 	for _, e := range batch {
 		e.isReady = false
 	}
@@ -307,28 +255,14 @@ func (s *shard) advance() {
 	warm(batch)
 	for _, e := range batch {
 		s.hangUpIfAsked(e.remote)
-		s.timers.book(e, &e.timer, e.wake)
+		s.table.timers.book(e, &e.timer, e.due.Time)
 	}
 	s.collect(batch)
 	s.advancing = emptied(batch)
 }
 
-func (s *shard) wakeDue() {
-	due := s.timers.take(s.warming, s.shared.Now)
-	for _, e := range due {
-		switch {
-		case e.gone || e.wake.IsZero():
-		case e.wake.After(s.shared.Now) && !group.Outslept(e.wake, s.shared.Now):
-			s.timers.book(e, &e.timer, e.wake)
-		default:
-			s.touch(e)
-		}
-	}
-	s.warming = emptied(due)
-}
-
 func (s *shard) save() {
-	for _, e := range s.touched {
+	for _, e := range s.table.touched {
 		e.isTouched = false
 		if !e.isBackedUp {
 			s.backUp(e)
@@ -361,7 +295,7 @@ func (s *shard) save() {
 			s.remove(e)
 		}
 	}
-	s.touched = emptied(s.touched)
+	s.table.touched = emptied(s.table.touched)
 	if s.Coordinator && s.told != s.waiting {
 		s.told = s.waiting
 		s.tell(&letters.Waiting{Count: s.waiting})
@@ -377,7 +311,7 @@ func (s *shard) observe(event any) {
 // Stop implements group.App.
 func (s *shard) Stop() {
 	s.blocks.Stop()
-	for _, e := range s.channels {
+	for _, e := range s.table.Active() {
 		s.noteSplicing(e, false)
 	}
 	for _, link := range s.leaving {

@@ -35,9 +35,9 @@ func (s *shard) lookAtChain() {
 // tickSight returns when the shard's view of the chain next calls for a Step.
 func (s *shard) tickSight(flowing bool) (wake time.Time) {
 	if s.shared.HearingEnds() {
-		for _, e := range s.channels {
+		for _, e := range s.table.Active() {
 			if e.Reconsider() {
-				s.touch(e)
+				s.table.Touch(e)
 			}
 		}
 	}

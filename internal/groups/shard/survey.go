@@ -39,7 +39,7 @@ type survey struct {
 
 // askHeights returns when to do so next.
 func (s *shard) askHeights() (wake time.Time) {
-	if !s.AskHeights || len(s.channels) == 0 {
+	if !s.AskHeights || s.table.Len() == 0 {
 		return wake
 	}
 	v, now, every := &s.survey, s.shared.Now, peerRhythm
@@ -65,9 +65,10 @@ func (s *shard) askHeights() (wake time.Time) {
 }
 
 func (s *shard) askSome() {
-	size, first := max(2, surveySize/s.Shards), int(s.env.Rand().Uint64()%uint64(len(s.channels)))
-	for i := 0; i < min(len(s.channels), surveyReach) && len(s.survey.open) < size; i++ {
-		e := s.channels[(first+i)%len(s.channels)]
+	for e := range s.table.Sample(s.env.Rand().Uint64(), surveyReach) {
+		if len(s.survey.open) >= max(2, surveySize/s.Shards) {
+			return
+		}
 		if r := e.remote; e.Online() && e.Status() == op.ChannelOpen && !s.survey.open[r] && r.conn.Init.Has(lnwire.Settlements) {
 			s.survey.open[r] = true
 			// Until it answers it counts against those who do, or a few could speak for many that cannot.

@@ -96,7 +96,7 @@ func (t *throttling) reconnected() {
 	}
 }
 
-// tour is a pass over all channels, to advise their peers.
+// tour is a pass over the connected peers, to advise them.
 type tour struct {
 	next int
 	due  time.Time
@@ -171,31 +171,26 @@ func (s *shard) shedLoad() (wake time.Time) {
 	}
 	// A Step that comes late does the slices that it has missed.
 	slices := 1 + int(min(now.Sub(tour.due).Abs(), tourTakes)/(tourTakes/adviceSlices))
-	if tour.next >= len(s.channels) {
+	if tour.next >= len(s.connected) {
 		tour.next = 0
 	}
-	part := s.channels[tour.next:min(tour.next+slices*len(s.channels)/adviceSlices+1, len(s.channels))]
+	part := s.connected[tour.next:min(tour.next+slices*len(s.connected)/adviceSlices+1, len(s.connected))]
 	s.adviseAll(part)
 	tour.next, tour.due = tour.next+len(part), now.Add(tourTakes/adviceSlices)
 	return tour.due
 }
 
 // adviseAll runs when there is no time to spare, and most of these peers are in no cache.
-func (s *shard) adviseAll(list []*entry) {
-	for _, e := range list {
-		prefetch.Value(e)
+func (s *shard) adviseAll(list []*remote) {
+	for _, r := range list {
+		prefetch.Value(r)
 	}
-	for _, e := range list {
-		prefetch.Value(e.remote)
+	for _, r := range list {
+		prefetch.Value(r.conn)
+		prefetch.Value(r.throttling)
 	}
-	for _, e := range list {
-		if r := e.remote; r.conn != nil {
-			prefetch.Value(r.conn)
-			prefetch.Value(r.throttling)
-		}
-	}
-	for _, e := range list {
-		if r := e.remote; r.conn != nil {
+	for _, r := range list {
+		if len(r.channels) > 0 {
 			s.advise(r)
 			s.flush(r)
 		}

@@ -36,10 +36,10 @@ func (u *unfunded) count(channels ...*entry) *unfunded {
 	return u
 }
 
-// unfundedNow walks the shard's channels once in a Step at most, however many proposals come.
+// unfundedNow walks the active channels once in a Step at most, however many proposals come.
 func (s *shard) unfundedNow() *unfunded {
 	if s.intake.unfunded == nil {
-		s.intake.unfunded = new(unfunded).count(s.channels...)
+		s.intake.unfunded = new(unfunded).count(s.table.Active()...)
 	}
 	return s.intake.unfunded
 }
@@ -65,15 +65,15 @@ func (s *shard) noRoom(r *remote, push ln.Msat) string {
 // makeRoom has a crowded shard give up the old unfunded channels that hold nothing of ours.
 func (s *shard) makeRoom() (changed bool) {
 	// A block that we have yet to read may hold their fundings.
-	if len(s.channels) < crowded || s.shared.Height < s.shared.Tip {
+	if len(s.table.Active()) < crowded || s.shared.Height < s.shared.Tip {
 		return false
 	}
-	if new(unfunded).count(s.channels...).all < crowded {
+	if new(unfunded).count(s.table.Active()...).all < crowded {
 		return false
 	}
-	for _, e := range s.channels {
+	for _, e := range s.table.Active() {
 		if e.Unproven() && e.Balance() == 0 && len(e.remote.addrs) == 0 && s.shared.Height >= e.Opening.Since+crowdedBlocks {
-			s.touch(e)
+			s.table.Touch(e)
 			e.Abandon("the funding transaction did not confirm, and others are waiting")
 			changed = true
 		}

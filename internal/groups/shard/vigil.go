@@ -74,12 +74,12 @@ func (s *shard) lookIn() {
 	if all.due.IsZero() || now.Before(all.due) {
 		return
 	}
-	due := slices.DeleteFunc(all.watched.take(s.warming, now), func(e *entry) bool { return !e.vigil.needed })
+	due := slices.DeleteFunc(all.watched.take(now), func(e *entry) bool { return !e.vigil.needed })
 	warm(due)
 	for _, e := range due {
 		all.watched.book(e, &e.vigil.due, s.look(e))
 	}
-	s.warming, all.due = emptied(due), all.watched.next()
+	all.due = all.watched.next()
 	if soonest := now.Add(vigilEvery); !all.due.IsZero() && all.due.Before(soonest) {
 		all.due = soonest
 	}

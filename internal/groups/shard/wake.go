@@ -77,9 +77,7 @@ func (s *shard) hear(r *remote) {
 			return
 		}
 		r.answeredAfter = s.blocks.Awake()
-		for _, e := range r.channels {
-			s.touch(e)
-		}
+		s.table.UseAll(r)
 		if !s.holding {
 			arrived = now // or a hub that is behind would find every answer stale
 		}

@@ -134,7 +134,7 @@ func (w *World) Node(name string, o Options) *Node {
 		Coordinator: o.Hub, Policy: Policy, HoldFor: o.HoldFor, Accept: o.Accept, Alone: o.Alone, Observer: n.observe, Log: log,
 		SettleEvery: o.SettleEvery, Sell: o.Sell, PhoneClaim: o.PhoneClaim, AlwaysOn: o.AlwaysOn,
 		Recall: func(_ ln.NodeID, _ []string, served string) { n.Recalled = served },
-		Learn:  func(id ln.NodeID, addrs []string) { n.Learned[id] = addrs }, Saved: n.checkSaved, KeepsReserve: o.AnchorReserve > 0,
+		Learn:  func(id ln.NodeID, addrs []string) { n.Learned[id] = addrs }, Saved: n.checkSaved, Skipped: n.checkSkipped, KeepsReserve: o.AnchorReserve > 0,
 		AskHeights: o.Watchful, KeysByPeer: o.KeysByPeer, Crowded: o.Crowded, Deadlines: o.Deadlines,
 	}
 	n.Groups = append(n.Groups, n.Mail.Add(group.Control, func(env group.Env) group.App {
@@ -322,6 +322,13 @@ func (n *Node) checkSaved(c *channel.Channel) {
 	n.checkBurns(c)
 	if n.world.roomy && c.Unfunded() && c.Stored() && c.Local.MaxHTLCs < 483 {
 		c.Local.MaxHTLCs, c.Remote.MaxHTLCs, c.Allowed = 483, 483, 0
+	}
+}
+
+// checkSkipped finds a block that a channel was not given, and needed.
+func (n *Node) checkSkipped(c *channel.Channel, b *chain.Block) {
+	if err := channel.CheckSkipped(c, b); err != nil && !n.world.T.Failed() {
+		n.world.T.Errorf("%s: %v", n.Name, err)
 	}
 }
 

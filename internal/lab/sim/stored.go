@@ -24,6 +24,13 @@ func (l *life) checkSaved(c *lnchannel.Channel) {
 	}
 }
 
+// checkSkipped finds a block that a channel was not given, and needed.
+func (l *life) checkSkipped(c *lnchannel.Channel, b *chain.Block) {
+	if err := lnchannel.CheckSkipped(c, b); err != nil {
+		l.fail("%v: %v", l, err)
+	}
+}
+
 // checkStored judges a channel as a node's disks now hold it. stored is nil if they no longer do.
 func (n *node) checkStored(alias ln.ShortID, stored *op.Commitments) {
 	var e *end

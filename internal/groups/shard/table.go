@@ -1,0 +1,169 @@
+package shard
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"time"
+
+	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// entry is a channel with the shard's notes on it.
+type entry struct {
+	*channel.Channel
+	remote                 *remote
+	isSplicing, isBackedUp bool
+	isRepeat, saleEnded    bool
+	isReady, isTouched     bool
+	isWaiting, gone        bool
+	isActive               bool
+	timer                  booking
+	summary
+	bumps []*group.Call
+	// logged is the status in its last event.
+	logged op.ChannelStatus
+	vigil  vigil
+}
+
+// table is the only way to a shard's channels. It finds them by alias, by peer (in remote.channels, which only it
+// changes), by funding outpoint and by channel.Due.
+//
+// A channel is active from the moment that it is used until a block finds it idle. Whatever a channel can have under
+// way keeps it active, so recurring work looks only at Active, and costs nothing for the channels that are idle.
+type table struct {
+	// ordered is in order of alias.
+	ordered []*entry
+	byAlias map[ln.ShortID]*entry
+	// active is in order of alias up to sorted.
+	active []*entry
+	sorted int
+	idle   idleIndex
+	// timers has the channels that are due at a time, which may since have moved later.
+	timers agenda
+	// ready holds the channels to advance in this Step, and touched all that it must save.
+	ready, touched []*entry
+}
+
+func newTable() table { return table{byAlias: map[ln.ShortID]*entry{}, idle: newIdleIndex()} }
+
+func compareAlias(e *entry, alias ln.ShortID) int { return cmp.Compare(e.Alias, alias) }
+
+func without(list []*entry, e *entry) []*entry {
+	return slices.DeleteFunc(list, func(other *entry) bool { return other == e })
+}
+
+// Add enters a channel of a peer, and touches it.
+func (t *table) Add(c *channel.Channel, r *remote) *entry {
+	e := &entry{Channel: c, remote: r}
+	at, _ := slices.BinarySearchFunc(t.ordered, c.Alias, compareAlias)
+	t.ordered, t.byAlias[c.Alias] = slices.Insert(t.ordered, at, e), e
+	r.channels = append(r.channels, e)
+	t.Touch(e)
+	return e
+}
+
+// Reassign gives a channel to the peer that has turned out to be its own.
+func (t *table) Reassign(e *entry, r *remote) {
+	e.remote.channels = without(e.remote.channels, e)
+	e.remote, r.channels = r, append(r.channels, e)
+	t.Touch(e)
+}
+
+// Remove forgets a channel that is Gone.
+func (t *table) Remove(e *entry) {
+	t.active = without(t.Active(), e)
+	t.sorted = len(t.active)
+	t.ordered, e.remote.channels = without(t.ordered, e), without(e.remote.channels, e)
+	delete(t.byAlias, e.Alias)
+	t.idle.remove(e)
+	e.gone = true
+}
+
+// Len counts the channels.
+func (t *table) Len() int { return len(t.ordered) }
+
+// Get returns a channel that the caller will only read, or nil.
+func (t *table) Get(alias ln.ShortID) *entry { return t.byAlias[alias] }
+
+// Use returns a channel that is about to be given an input, or nil.
+func (t *table) Use(alias ln.ShortID) *entry {
+	e := t.byAlias[alias]
+	if e != nil {
+		t.Touch(e)
+	}
+	return e
+}
+
+// UseAll is Use for every channel of a peer.
+func (t *table) UseAll(r *remote) []*entry {
+	for _, e := range r.channels {
+		t.Touch(e)
+	}
+	return r.channels
+}
+
+// Touch has a channel advanced and saved in this Step, and given the next block. It must go with every change to one.
+func (t *table) Touch(e *entry) {
+	if !e.isReady {
+		e.isReady, t.ready = true, append(t.ready, e)
+	}
+	if !e.isTouched {
+		e.isTouched, t.touched = true, append(t.touched, e)
+		t.activate(e)
+	}
+}
+
+func (t *table) activate(e *entry) {
+	if !e.isActive && !e.gone {
+		e.isActive, t.active = true, append(t.active, e)
+	}
+}
+
+// Active lists, in order of alias, every channel that is opening or closing, or has an HTLC, a splice or a doubted
+// payment. It also has those that were used since the last block. The caller must not keep the list.
+func (t *table) Active() []*entry {
+	if t.sorted < len(t.active) {
+		// A caller further up may be ranging over the old list.
+		t.active = slices.SortedFunc(slices.Values(t.active), func(a, b *entry) int { return compareAlias(a, b.Alias) })
+		t.sorted = len(t.active)
+	}
+	return t.active
+}
+
+// From visits the channels in order, from an alias on. Idle ones are among them, so it is only for a new leader
+// and for the operator's questions.
+func (t *table) From(alias ln.ShortID) iter.Seq[*entry] {
+	from, _ := slices.BinarySearchFunc(t.ordered, alias, compareAlias)
+	return slices.Values(t.ordered[from:])
+}
+
+// All is From the start.
+func (t *table) All() iter.Seq[*entry] { return t.From(0) }
+
+// Sample visits at most n channels, from the place that a random number picks.
+func (t *table) Sample(random uint64, n int) iter.Seq[*entry] {
+	return func(yield func(*entry) bool) {
+		for i := range min(n, t.Len()) {
+			if !yield(t.ordered[(int(random%uint64(t.Len()))+i)%t.Len()]) {
+				return
+			}
+		}
+	}
+}
+
+// wakeDue touches the channels whose time has come.
+func (t *table) wakeDue(now time.Time) {
+	for _, e := range t.timers.take(now) {
+		switch at := e.due.Time; {
+		case e.gone || at.IsZero():
+		case at.After(now) && !group.Outslept(at, now):
+			t.timers.book(e, &e.timer, at)
+		default:
+			t.Touch(e)
+		}
+	}
+}
