@@ -13,6 +13,7 @@ import (
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/lab/simchain"
+	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
@@ -58,16 +59,16 @@ func newHarbor(t *testing.T, phones int) *harbor {
 // export is one node's entries, and their sums by kind.
 type export struct {
 	*books.Summary
-	entries []books.Entry
-	by      map[books.Kind]books.Sums
+	entries []ledger.Entry
+	by      map[ledger.Kind]ledger.Sums
 }
 
 // export fails the test unless the node's books reconcile.
 func (h *harbor) export(n *rig.Node) export {
 	h.T.Helper()
-	x := export{by: map[books.Kind]books.Sums{}}
+	x := export{by: map[ledger.Kind]ledger.Sums{}}
 	var err error
-	x.Summary, err = books.Export(source{n, h.World}, func(e *books.Entry) error {
+	x.Summary, err = books.Export(source{n, h.World}, func(e *ledger.Entry) error {
 		require.Equal(h.T, e.Amount-e.Fee, e.Wallet+e.Channels, "%+v", e)
 		sums := x.by[e.Kind]
 		sums.Add(e.Sums)
@@ -76,7 +77,7 @@ func (h *harbor) export(n *rig.Node) export {
 	})
 	require.NoError(h.T, err)
 	require.True(h.T, x.Reconciled(), "%s: %+v", n.Name, x)
-	require.NotContains(h.T, x.by, books.Unknown)
+	require.NotContains(h.T, x.by, ledger.Unknown)
 	return x
 }
 
@@ -118,7 +119,7 @@ func (h *harbor) audit(abandoned ln.Sat) {
 		}
 		require.Equal(h.T, []ln.Msat{coins, channels}, []ln.Msat{x.Entries.Wallet, x.Entries.Channels}, n.Name)
 		// What one node pays for a route, the hub earns.
-		paid += x.Entries.Fee - x.by[books.Forwarding].Amount - x.by[books.Close].Amount
+		paid += x.Entries.Fee - x.by[ledger.Forwarding].Amount - x.by[ledger.Close].Amount
 	}
 	require.Equal(h.T, (h.minersGot() + abandoned).Msat(), paid)
 }
@@ -170,11 +171,11 @@ func TestEveryKindOfMovementReconciles(t *testing.T) {
 	held.Fails(op.Rejected)
 	h.audit(0)
 	hub := h.export(h.hub)
-	require.Equal(t, rig.Policy.Fee(123_456_789)+rig.Policy.Fee(7_001)+rig.Policy.Fee(50_000_001), hub.by[books.Forwarding].Amount)
-	hours := slices.DeleteFunc(hub.entries, func(e books.Entry) bool { return e.Kind != books.Forwarding })
+	require.Equal(t, rig.Policy.Fee(123_456_789)+rig.Policy.Fee(7_001)+rig.Policy.Fee(50_000_001), hub.by[ledger.Forwarding].Amount)
+	hours := slices.DeleteFunc(hub.entries, func(e ledger.Entry) bool { return e.Kind != ledger.Forwarding })
 	require.Len(t, hours, 2)
 	require.Equal(t, []int64{2, 123_463_790, 1}, []int64{hours[0].Forwards, int64(hours[0].Forwarded), hours[1].Forwards})
-	require.Equal(t, []ln.Msat{9_999, -1_234_567}, []ln.Msat{hub.by[books.Receipt].Amount, hub.by[books.Payment].Amount})
+	require.Equal(t, []ln.Msat{9_999, -1_234_567}, []ln.Msat{hub.by[ledger.Receipt].Amount, hub.by[ledger.Payment].Amount})
 
 	// A settlement with the hub's own money in it too, replaced and then given a child.
 	a.Request(300_000, op.SpliceAuto)
@@ -195,9 +196,9 @@ func TestEveryKindOfMovementReconciles(t *testing.T) {
 	require.Equal(t, 5, winner.Members)
 	require.Positive(t, winner.ChildFee)
 	require.Equal(t, []ln.Msat{winner.HubFee.Msat(), (d.Far.Splice().Fee + e.Far.Splice().Fee).Msat()},
-		[]ln.Msat{hub.by[books.SettlementFee].Fee, hub.by[books.Splice].Fee})
-	require.Equal(t, books.Sums{Channels: -(150_000 + c.Splice().Fee).Msat(), Amount: -150_000_000, Fee: c.Splice().Fee.Msat()}, h.export(c.Node).by[books.Splice])
-	require.Zero(t, h.export(b.Node).by[books.Splice].Amount, "it went to her own wallet")
+		[]ln.Msat{hub.by[ledger.SettlementFee].Fee, hub.by[ledger.Splice].Fee})
+	require.Equal(t, ledger.Sums{Channels: -(150_000 + c.Splice().Fee).Msat(), Amount: -150_000_000, Fee: c.Splice().Fee.Msat()}, h.export(c.Node).by[ledger.Splice])
+	require.Zero(t, h.export(b.Node).by[ledger.Splice].Amount, "it went to her own wallet")
 
 	// A standard splice that the other end replaces, and a withdrawal.
 	a.Request(50_000, op.SpliceNow)
@@ -206,7 +207,7 @@ func TestEveryKindOfMovementReconciles(t *testing.T) {
 	h.order(b.Node, &op.Withdraw{Key: h.Key(), Script: outside, Amount: 77_777})
 	h.mine(4)
 	h.audit(0)
-	require.Equal(t, ln.Msat(-77_777_000), h.export(b.Node).by[books.Withdrawal].Amount)
+	require.Equal(t, ln.Msat(-77_777_000), h.export(b.Node).by[ledger.Withdrawal].Amount)
 
 	// Two cooperative closes, and a forced one with a payment each way that is decided on chain.
 	h.order(a.Node, &op.Close{Channel: a.Alias})
@@ -235,7 +236,7 @@ func TestEveryKindOfMovementReconciles(t *testing.T) {
 	h.Heal()
 	require.ElementsMatch(t, before.entries, h.export(h.hub).entries)
 	for _, n := range h.nodes()[1:] {
-		require.Equal(t, (2 * rig.Coin).Msat(), h.export(n).by[books.Deposit].Amount)
+		require.Equal(t, (2 * rig.Coin).Msat(), h.export(n).by[ledger.Deposit].Amount)
 	}
 }
 
@@ -267,9 +268,9 @@ func TestClosesThatShareAnAddressKeepTheirOwnEntries(t *testing.T) {
 	sweeps := map[ln.ShortID]int{}
 	for _, e := range hub.entries {
 		switch e.Kind {
-		case books.Sweep:
+		case ledger.Sweep:
 			sweeps[e.Channel]++
-		case books.Close:
+		case ledger.Close:
 			require.Zero(t, e.Amount)
 			require.Less(t, e.Fee, ln.Sat(5000).Msat())
 		}
@@ -277,18 +278,18 @@ func TestClosesThatShareAnAddressKeepTheirOwnEntries(t *testing.T) {
 	for _, p := range h.phones {
 		require.Equal(t, 1, sweeps[p.Far.Alias])
 	}
-	require.Equal(t, ln.Msat(-3*77_777_000), hub.by[books.Withdrawal].Amount)
+	require.Equal(t, ln.Msat(-3*77_777_000), hub.by[ledger.Withdrawal].Amount)
 }
 
 func TestAReorgTakesItsEntriesBack(t *testing.T) {
 	h := newHarbor(t, 1)
 	h.order(h.hub, &op.Withdraw{Key: h.Key(), Script: outside, Amount: 50_000})
 	h.mine(1)
-	require.Contains(t, h.export(h.hub).by, books.Withdrawal)
+	require.Contains(t, h.export(h.hub).by, ledger.Withdrawal)
 	h.Chain.Hold(h.hub.Broadcast[len(h.hub.Broadcast)-1].TxIn[0].PreviousOutPoint)
 	require.NoError(t, h.Chain.Reorg(h.Now(), 1))
 	h.Run()
-	require.NotContains(t, h.export(h.hub).by, books.Withdrawal)
+	require.NotContains(t, h.export(h.hub).by, ledger.Withdrawal)
 }
 
 func TestAPaymentThatIsGivenBackAfterItsPreimageIsAGain(t *testing.T) {
@@ -301,7 +302,7 @@ func TestAPaymentThatIsGivenBackAfterItsPreimageIsAGain(t *testing.T) {
 	phone.Wire.Reconnect()
 	p.Cancel()
 	h.Run()
-	require.Equal(t, ln.Msat(5_000_000), h.export(h.hub).by[books.Gain].Amount)
+	require.Equal(t, ln.Msat(5_000_000), h.export(h.hub).by[ledger.Gain].Amount)
 	h.audit(0)
 }
 
@@ -324,7 +325,7 @@ func TestAForwardThatIsPaidAfterItWasGivenUpIsALoss(t *testing.T) {
 	h.hub.Mute, to.Mute = true, false
 	h.Chain.Release(funding)
 	h.mine(6)
-	require.Equal(t, -amount-rig.Policy.Fee(amount), h.export(h.hub).by[books.Loss].Amount)
+	require.Equal(t, -amount-rig.Policy.Fee(amount), h.export(h.hub).by[ledger.Loss].Amount)
 	require.Equal(t, op.ChannelOpen, from.Far.View().Status)
 	require.Contains(t, from.Far.View().Alarm, "have been lost")
 	h.Mine(100)

@@ -7,6 +7,7 @@ import (
 
 	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -140,13 +141,13 @@ func (c *onChain) deposits() {
 	}
 }
 
-func (tx *mined) deposit(paid op.Paid) Entry {
+func (tx *mined) deposit(paid op.Paid) ledger.Entry {
 	amount := paid.Amount.Msat()
-	return Entry{At: tx.At, Kind: Deposit, Reference: tx.TxID.String(), Script: paid.Script, Sums: Sums{Wallet: amount, Amount: amount}}
+	return ledger.Entry{At: tx.At, Kind: ledger.Deposit, Reference: tx.TxID.String(), Script: paid.Script, Sums: ledger.Move(amount, ledger.Others, ledger.Wallet)}
 }
 
 // fund enters a channel's part in a transaction.
-func (c *onChain) fund(id chainhash.Hash, e Entry) {
+func (c *onChain) fund(id chainhash.Hash, e ledger.Entry) {
 	if tx := c.byID[id]; tx != nil {
 		tx.left, tx.funds, e.At = tx.left-e.Wallet, true, tx.At
 	}
@@ -161,10 +162,10 @@ func (c *onChain) open(b *op.ChannelBooks) {
 	a := &account{ChannelBooks: *b}
 	c.accounts, c.byAlias[b.Channel], c.peers[b.Channel] = append(c.accounts, a), a, b.Peer
 	// The wallet and the shard read a block at different times. Only one of them may date the row, or it would move.
-	e := Entry{At: b.Start.At, Kind: Open, Channel: b.Channel, Reference: b.Start.TxID.String(), Sums: Sums{Channels: b.Start.Share, Amount: b.Start.Share}}
+	e := ledger.Entry{At: b.Start.At, Kind: ledger.Open, Channel: b.Channel, Reference: b.Start.TxID.String(), Sums: ledger.Move(b.Start.Share, ledger.Others, ledger.Channels)}
 	switch {
 	case b.Opener && c.byID[b.Start.TxID] != nil:
-		e.Add(Sums{Wallet: -b.Start.Capacity.Msat(), Amount: -b.Start.Capacity.Msat()})
+		e.Add(ledger.Move(b.Start.Capacity.Msat(), ledger.Wallet, ledger.Others))
 		c.fund(b.Start.TxID, e)
 	case !b.Opener && b.Funded:
 		c.enter(e)
@@ -179,7 +180,7 @@ func (c *onChain) settlements() {
 		for _, s := range page.Settlements {
 			for _, tx := range s.Released {
 				if c.byID[tx.TxID] != nil {
-					c.fund(tx.TxID, Entry{Kind: SettlementFee, Sums: Sums{Wallet: -tx.HubFee.Msat(), Fee: tx.HubFee.Msat()}})
+					c.fund(tx.TxID, ledger.Entry{Kind: ledger.SettlementFee, Sums: ledger.Move(tx.HubFee.Msat(), ledger.Wallet, ledger.Fees)})
 				}
 			}
 			after = s.ID
@@ -190,18 +191,19 @@ func (c *onChain) settlements() {
 
 // remainder enters what a transaction did besides its work for channels.
 func (c *onChain) remainder(tx *mined) {
-	e := Entry{At: tx.At, Reference: tx.TxID.String(), Sums: Sums{Wallet: tx.left, Amount: tx.left + tx.Fee.Msat(), Fee: tx.Fee.Msat()}}
+	sums := ledger.Move(tx.left+tx.Fee.Msat(), ledger.Others, ledger.Wallet).And(tx.Fee.Msat(), ledger.Wallet, ledger.Fees)
+	e := ledger.Entry{At: tx.At, Reference: tx.TxID.String(), Sums: sums}
 	switch {
-	case e.Sums == Sums{}:
+	case e.Sums == ledger.Sums{}:
 		return
 	case e.Amount > 0:
-		e.Kind, e.Script = Deposit, tx.Script
+		e.Kind, e.Script = ledger.Deposit, tx.Script
 	case e.Amount == 0:
-		e.Kind = ChainFee
+		e.Kind = ledger.ChainFee
 	case tx.Parent == chainhash.Hash{}:
-		e.Kind, e.Script, e.Key = Withdrawal, tx.To, tx.key
+		e.Kind, e.Script, e.Key = ledger.Withdrawal, tx.To, tx.key
 	default:
-		e.Kind = Unknown
+		e.Kind = ledger.Unknown
 	}
 	c.enter(e)
 }

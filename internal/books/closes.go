@@ -8,6 +8,7 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
+	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -41,16 +42,16 @@ func (c *onChain) sweeps() {
 		before := a.Balance
 		if recovered(a) && tx.left > 0 {
 			a.Balance += tx.left
-			c.enter(Entry{At: tx.At, Kind: Close, Channel: a.Channel, Reference: a.ClosingTx.String(), Sums: Sums{Channels: tx.left, Amount: tx.left}})
+			c.enter(ledger.Entry{At: tx.At, Kind: ledger.Close, Channel: a.Channel, Reference: a.ClosingTx.String(), Sums: ledger.Move(tx.left, ledger.Others, ledger.Channels)})
 		}
-		sums := Sums{Wallet: tx.left, Channels: -tx.left}
+		sums := ledger.Move(tx.left, ledger.Channels, ledger.Wallet)
 		a.Balance, tx.left = a.Balance-tx.left, 0
 		if len(a.Closures) > 0 && tx.Height > a.Closures[0].Height {
 			a.late = append(a.late, revision{at: tx.At, change: a.Balance - before})
 		} else {
 			c.enterWindfall(a, tx.At, sums.Wallet)
 		}
-		c.enter(Entry{At: tx.At, Kind: Sweep, Channel: a.Channel, Reference: tx.TxID.String(), Sums: sums})
+		c.enter(ledger.Entry{At: tx.At, Kind: ledger.Sweep, Channel: a.Channel, Reference: tx.TxID.String(), Sums: sums})
 	}
 }
 
@@ -61,7 +62,7 @@ func (c *onChain) enterWindfall(a *account, at time.Time, swept ln.Msat) {
 	}
 	if more := a.swept - *a.Expected - a.windfall; more > 0 {
 		a.windfall += more
-		c.enterClose(a, at, Close, Sums{Channels: more, Amount: more})
+		c.enterClose(a, at, ledger.Close, ledger.Move(more, ledger.Others, ledger.Channels))
 	}
 }
 
@@ -98,24 +99,23 @@ func (c *onChain) finish(a *account) {
 	}
 	loss, rest := a.writeOff(left, &stood)
 	c.enterLoss(a, stood.At, loss)
-	unexplained := rest
-	unexplained.Add(Sums{Channels: -a.windfall, Amount: -a.windfall})
-	if unexplained != (Sums{}) || a.windfall == 0 && (!recovered(a) || left != 0) {
-		c.enterClose(a, stood.At, Close, unexplained)
+	unexplained := rest.And(a.windfall, ledger.Channels, ledger.Others)
+	if unexplained != (ledger.Sums{}) || a.windfall == 0 && (!recovered(a) || left != 0) {
+		c.enterClose(a, stood.At, ledger.Close, unexplained)
 	}
 	for _, r := range a.late {
 		left, stood = left+r.change, *cmp.Or(r.closure, &stood)
 		newLoss, newRest := a.writeOff(left, &stood)
 		c.enterLoss(a, r.at, newLoss-loss)
 		if newRest != rest {
-			c.enterClose(a, r.at, Close, Sums{Channels: newRest.Channels - rest.Channels, Amount: newRest.Amount - rest.Amount, Fee: newRest.Fee - rest.Fee})
+			c.enterClose(a, r.at, ledger.Close, newRest.Minus(rest))
 		}
 		loss, rest = newLoss, newRest
 	}
 }
 
 // writeOff parts what is left of a closed channel into its loss and the rest.
-func (a *account) writeOff(left ln.Msat, k *op.Closure) (loss ln.Msat, rest Sums) {
+func (a *account) writeOff(left ln.Msat, k *op.Closure) (loss ln.Msat, rest ledger.Sums) {
 	switch loss = max(0, left); {
 	case a.unfunded:
 	case k.Unrecorded: // the lost state may have had more than the books
@@ -124,24 +124,17 @@ func (a *account) writeOff(left ln.Msat, k *op.Closure) (loss ln.Msat, rest Sums
 		loss = min(loss, k.Taken)
 	}
 	if left -= loss; left < 0 || k.Unrecorded {
-		return loss, Sums{Channels: -left, Amount: -left}
+		return loss, ledger.Move(left, ledger.Channels, ledger.Others)
 	}
-	return loss, Sums{Channels: -left, Fee: left}
+	return loss, ledger.Move(left, ledger.Channels, ledger.Fees)
 }
 
 func (c *onChain) enterLoss(a *account, at time.Time, lost ln.Msat) {
 	if lost != 0 {
-		c.enterClose(a, at, lossOrGain(lost), Sums{Channels: -lost, Amount: -lost})
+		c.enterClose(a, at, ledger.LossOrGain(lost), ledger.Move(lost, ledger.Channels, ledger.Others))
 	}
 }
 
-func (c *onChain) enterClose(a *account, at time.Time, kind Kind, sums Sums) {
-	c.enter(Entry{At: at, Kind: kind, Channel: a.Channel, Reference: a.ClosingTx.String(), Sums: sums})
-}
-
-func lossOrGain(lost ln.Msat) Kind {
-	if lost < 0 {
-		return Gain
-	}
-	return Loss
+func (c *onChain) enterClose(a *account, at time.Time, kind ledger.Kind, sums ledger.Sums) {
+	c.enter(ledger.Entry{At: at, Kind: kind, Channel: a.Channel, Reference: a.ClosingTx.String(), Sums: sums})
 }

@@ -7,17 +7,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/books"
 	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/op"
 )
 
 const day = 24 * time.Hour
 
 // only returns the one entry of a kind.
-func (x export) only(t *testing.T, kind books.Kind) books.Entry {
+func (x export) only(t *testing.T, kind ledger.Kind) ledger.Entry {
 	t.Helper()
-	found := slices.DeleteFunc(slices.Clone(x.entries), func(e books.Entry) bool { return e.Kind != kind })
+	found := slices.DeleteFunc(slices.Clone(x.entries), func(e ledger.Entry) bool { return e.Kind != kind })
 	require.Len(t, found, 1)
 	return found[0]
 }
@@ -30,12 +30,12 @@ func TestAPaymentIsBookedWhenItSucceeds(t *testing.T) {
 	boundary := h.Now()
 	held.Settle()
 	held.Succeeds()
-	at := h.export(alice.Node).only(t, books.Payment).At
+	at := h.export(alice.Node).only(t, ledger.Payment).At
 	require.False(t, at.Before(boundary))
 
 	h.Advance(time.Second)
 	h.prune(alice.Node, h.Now())
-	require.WithinDuration(t, at.Truncate(day), h.export(alice.Node).only(t, books.PrunedPayments).At, 0)
+	require.WithinDuration(t, at.Truncate(day), h.export(alice.Node).only(t, ledger.PrunedPayments).At, 0)
 }
 
 func TestAPushIsBookedWhenItsFundingIsMined(t *testing.T) {
@@ -49,11 +49,11 @@ func TestAPushIsBookedWhenItsFundingIsMined(t *testing.T) {
 	require.Empty(t, h.export(shop).entries)
 	boundary := h.Now()
 	h.Mine(1)
-	at := h.export(shop).only(t, books.Open).At
+	at := h.export(shop).only(t, ledger.Open).At
 	require.False(t, at.Before(boundary))
 
 	h.Advance(time.Minute)
 	shop.Crash()
 	h.Mine(6)
-	require.WithinDuration(t, at, h.export(shop).only(t, books.Open).At, 0)
+	require.WithinDuration(t, at, h.export(shop).only(t, ledger.Open).At, 0)
 }

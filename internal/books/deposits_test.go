@@ -6,9 +6,9 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/books"
 	"harborlane.example/spliced/internal/chain/chaintest"
 	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -22,7 +22,7 @@ func TestEachAddressOfABatchHasItsOwnDeposit(t *testing.T) {
 	h.Mine(3)
 	got := map[string]ln.Msat{}
 	for _, e := range h.export(shop).entries {
-		require.Equal(t, books.Deposit, e.Kind)
+		require.Equal(t, ledger.Deposit, e.Kind)
 		got[string(e.Script)] += e.Amount
 	}
 	require.Equal(t, map[string]ln.Msat{string(a): 31_000_000, string(b): 70_000_000}, got)
@@ -40,7 +40,7 @@ func TestBumpedSweepsToOneAddressKeepTheirKeys(t *testing.T) {
 	}
 	var keys []string
 	for _, e := range h.export(shop).entries {
-		if e.Kind == books.Withdrawal {
+		if e.Kind == ledger.Withdrawal {
 			keys = append(keys, e.Key)
 		}
 	}

@@ -5,11 +5,11 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"time"
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -31,7 +31,7 @@ const (
 // export is one run of Export. After its first error it reads and writes no more.
 type export struct {
 	source  Source
-	write   func(*Entry) error
+	write   func(*ledger.Entry) error
 	shards  []*op.ShardBooks
 	peers   map[ln.ShortID]ln.NodeID
 	summary Summary
@@ -45,7 +45,7 @@ type export struct {
 var ErrApart = op.Errorf(op.Unavailable, "the wallet and a shard have read the chain to different blocks")
 
 // Export passes every entry since the node began to write, grouped by their kind of record.
-func Export(source Source, write func(*Entry) error) (*Summary, error) {
+func Export(source Source, write func(*ledger.Entry) error) (*Summary, error) {
 	x := &export{source: source, write: write, peers: map[ln.ShortID]ln.NodeID{}}
 	// The wallet goes first, since a channel must know of each transaction that it has.
 	txs := x.wallet()
@@ -93,7 +93,7 @@ func mayHaveClosedPast(shard *op.ShardBooks, height int32) bool {
 	})
 }
 
-func (x *export) enter(e Entry) {
+func (x *export) enter(e ledger.Entry) {
 	if x.err == nil {
 		e.Peer = cmp.Or(e.Peer, x.peers[e.Channel])
 		x.summary.Entries.Add(e.Sums)
@@ -153,21 +153,16 @@ func readOn[T any](x *export, from group.Index, page *op.Rows, request pager, vi
 
 func (x *export) payments() {
 	eachShardRow(x, op.PaymentTable, func(_ int, p *op.Payment) {
-		if p.Status == op.PaymentSucceeded {
-			sums := Sums{Channels: -p.Amount - p.Fee, Amount: -p.Amount, Fee: p.Fee}
-			x.enter(Entry{At: p.BookedAt(), Kind: Payment, Reference: p.Hash.String(), Sums: sums, Peer: p.Payee, Key: p.Key})
+		if e, moved := ledger.OfPayment(p); moved {
+			x.enter(e)
 		}
 	})
-	eachShardRow(x, op.LossTable, func(_ int, l *op.Loss) {
-		x.enter(Entry{At: l.At, Kind: lossOrGain(l.Amount), Channel: l.Channel, Reference: l.Hash.String(), Sums: Sums{Channels: -l.Amount, Amount: -l.Amount}})
-	})
-	eachShardRow(x, op.FeeTable, func(_ int, f *op.OpeningFee) {
-		x.enter(Entry{At: f.At, Kind: OpeningFee, Channel: f.Channel, Reference: f.Hash.String(), Sums: Sums{Channels: f.Amount, Amount: f.Amount}})
-	})
+	eachShardRow(x, op.LedgerTable, func(_ int, p *ledger.Posting) { x.enter(p.Entry()) })
+	eachShardRow(x, op.LossTable, func(_ int, l *op.Loss) { x.enter(ledger.Lost(l.At, l.Channel, l.Hash, l.Amount).Entry()) })
+	eachShardRow(x, op.FeeTable, func(_ int, f *op.OpeningFee) { x.enter(ledger.FeeKept(f.At, f.Channel, f.Hash, f.Amount).Entry()) })
 	eachShardRow(x, op.InvoiceTable, func(_ int, inv *op.Invoice) {
-		if inv.Status == op.InvoicePaid || inv.Status == op.InvoiceReversed || inv.Status == op.InvoiceUnknown && inv.Received > 0 { // what went back is a Loss
-			sums := Sums{Channels: inv.Received, Amount: inv.Received}
-			x.enter(Entry{At: inv.Paid, Kind: Receipt, Reference: inv.Hash.String(), Sums: sums, Key: inv.Key, ExternalID: inv.ExternalID})
+		if e, moved := ledger.OfInvoice(inv); moved {
+			x.enter(e)
 		}
 	})
 }
@@ -176,28 +171,22 @@ func (x *export) payments() {
 func (x *export) pruned() {
 	days := map[int64]op.Pruned{}
 	eachShardRow(x, op.PrunedTable, func(_ int, p *op.Pruned) {
-		sum := days[p.Day.Unix()]
-		days[p.Day.Unix()] = op.Pruned{Day: p.Day, Paid: sum.Paid + p.Paid, Fees: sum.Fees + p.Fees, Received: sum.Received + p.Received}
+		p.Add(days[p.Day.Unix()])
+		days[p.Day.Unix()] = *p
 	})
 	for _, day := range slices.Sorted(maps.Keys(days)) {
-		p := days[day]
-		if p.Paid > 0 {
-			x.enter(Entry{At: p.Day, Kind: PrunedPayments, Sums: Sums{Channels: -p.Paid - p.Fees, Amount: -p.Paid, Fee: p.Fees}})
-		}
-		if p.Received > 0 {
-			x.enter(Entry{At: p.Day, Kind: PrunedReceipts, Sums: Sums{Channels: p.Received, Amount: p.Received}})
+		for _, e := range ledger.OfPruned(new(days[day])) {
+			x.enter(e)
 		}
 	}
 }
 
 // forwards joins the shards' rows into one entry an hour.
 func (x *export) forwards() {
-	hours := map[int64]Entry{}
+	hours := map[int64]op.Forwards{}
 	add := func(f *op.Forwards) {
-		e := hours[f.Hour.Unix()]
-		e.Add(Sums{Channels: f.Fees, Amount: f.Fees})
-		e.Forwards, e.Forwarded = e.Forwards+f.Count, e.Forwarded+f.Amount
-		hours[f.Hour.Unix()] = e
+		sum := hours[f.Hour.Unix()]
+		hours[f.Hour.Unix()] = op.Forwards{Hour: f.Hour, Count: sum.Count + f.Count, Amount: sum.Amount + f.Amount, Fees: sum.Fees + f.Fees}
 	}
 	for _, shard := range x.shards {
 		// The present hour's row has grown since the balances were read.
@@ -209,9 +198,8 @@ func (x *export) forwards() {
 		}
 	})
 	for _, hour := range slices.Sorted(maps.Keys(hours)) {
-		if e := hours[hour]; e.Forwards > 0 {
-			e.At, e.Kind = time.Unix(hour, 0), Forwarding
-			x.enter(e)
+		if f := hours[hour]; f.Count > 0 {
+			x.enter(ledger.OfForwards(&f))
 		}
 	}
 }

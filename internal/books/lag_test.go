@@ -11,16 +11,17 @@ import (
 	"harborlane.example/spliced/internal/books"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/op"
 )
 
 // rowsBefore exports a period, also while the books do not reconcile.
-func (h *harbor) rowsBefore(n *rig.Node, until time.Time) (rows []books.Entry, err error) {
-	_, err = books.Export(source{n, h.World}, func(e *books.Entry) error {
+func (h *harbor) rowsBefore(n *rig.Node, until time.Time) (rows []ledger.Entry, err error) {
+	_, err = books.Export(source{n, h.World}, func(e *ledger.Entry) error {
 		rows = append(rows, *e)
 		return nil
 	})
-	return slices.DeleteFunc(rows, func(e books.Entry) bool { return !e.At.Before(until) }), err
+	return slices.DeleteFunc(rows, func(e ledger.Entry) bool { return !e.At.Before(until) }), err
 }
 
 func TestAPeriodThatEndsWhileTheWalletLagsDoesNotChange(t *testing.T) {
@@ -76,16 +77,16 @@ func TestNoRowIsMadeOfATransactionThatAShardHasYetToRead(t *testing.T) {
 	h.hub.Mute = true
 	h.hub.Call(&op.Close{Channel: end.Alias, Force: true})
 	h.Advance(time.Second)
-	deposits := h.export(h.hub).by[books.Deposit]
+	deposits := h.export(h.hub).by[ledger.Deposit]
 	catchUp := h.hub.LagShards()
 	h.Mine(1)
 
-	_, err := books.Export(source{h.hub, h.World}, func(e *books.Entry) error { return fmt.Errorf("a row: %+v", e) })
+	_, err := books.Export(source{h.hub, h.World}, func(e *ledger.Entry) error { return fmt.Errorf("a row: %+v", e) })
 	require.ErrorIs(t, err, books.ErrApart)
 	catchUp()
 	x := h.export(h.hub)
-	require.Equal(t, deposits, x.by[books.Deposit])
-	require.Contains(t, x.by, books.Sweep)
+	require.Equal(t, deposits, x.by[ledger.Deposit])
+	require.Contains(t, x.by, ledger.Sweep)
 }
 
 // A group stores its place in the chain only now and then, so two of them resume from different blocks.
@@ -128,7 +129,7 @@ func (s busyChain) AskShards(request any) ([]any, error) {
 func TestBlocksHoldUpAnExportOnlyIfTheyChangeTheWallet(t *testing.T) {
 	h := newHarbor(t, 1)
 	export := func() error {
-		_, err := books.Export(busyChain{source{h.hub, h.World}, func() { h.Mine(chain.FinalDepth) }}, func(*books.Entry) error { return nil })
+		_, err := books.Export(busyChain{source{h.hub, h.World}, func() { h.Mine(chain.FinalDepth) }}, func(*ledger.Entry) error { return nil })
 		return err
 	}
 	require.NoError(t, export())
@@ -160,7 +161,7 @@ func TestNoPeriodIsExportedWithoutACloseThatTheWalletHasYetToRead(t *testing.T) 
 			h.Mine(1)
 			period, err := h.rowsBefore(phone.Node, until)
 			require.NoError(t, err)
-			require.True(t, slices.ContainsFunc(period, func(e books.Entry) bool { return e.Kind == books.Close }))
+			require.True(t, slices.ContainsFunc(period, func(e ledger.Entry) bool { return e.Kind == ledger.Close }))
 		})
 	}
 }

@@ -8,10 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/bolt3"
-	"harborlane.example/spliced/internal/books"
 	"harborlane.example/spliced/internal/chain/chaintest"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lsps"
 	"harborlane.example/spliced/internal/op"
@@ -36,9 +36,15 @@ func newcomer(t *testing.T, mute bool) (*harbor, *rig.Node) {
 	return h, phone
 }
 
+func TestABuyersExportShowsItsSaleAndTheOpeningFee(t *testing.T) {
+	h, phone := newcomer(t, false)
+	want := ledger.Sums{Channels: firstAmount - openingFee, Amount: firstAmount, Fee: openingFee}
+	require.Equal(t, want, h.export(phone).by[ledger.Receipt])
+}
+
 func TestWhatAHubSellsReconcilesAtEveryBlock(t *testing.T) {
 	h, phone := newcomer(t, false)
-	require.Equal(t, openingFee, h.export(h.hub).by[books.OpeningFee].Amount)
+	require.Equal(t, openingFee, h.export(h.hub).by[ledger.OpeningFee].Amount)
 	require.Equal(t, firstAmount-openingFee, h.export(phone).Channels)
 
 	h.phones = append(h.phones, h.Ends(phone, h.hub, phone.Channels()[0].Funding))
@@ -48,8 +54,8 @@ func TestWhatAHubSellsReconcilesAtEveryBlock(t *testing.T) {
 	h.hub.Call(&op.Settle{Key: h.Key()})
 	h.Advance(3 * time.Second)
 	h.mine(4)
-	require.Equal(t, openingFee, h.export(h.hub).by[books.Splice].Amount)
-	require.Equal(t, -openingFee, h.export(phone).by[books.Splice].Amount)
+	require.Equal(t, openingFee, h.export(h.hub).by[ledger.Splice].Amount)
+	require.Equal(t, -openingFee, h.export(phone).by[ledger.Splice].Amount)
 }
 
 func TestAChannelInUseWhoseFundingIsDoubleSpentEndsAtBothEnds(t *testing.T) {
@@ -72,16 +78,16 @@ func TestAChannelInUseWhoseFundingIsDoubleSpentEndsAtBothEnds(t *testing.T) {
 	require.Equal(t, firstAmount-openingFee, atHub.Remote, "what the hub owes")
 	require.Contains(t, atHub.CloseReason, "owed")
 	require.NotNil(t, toPhone.Failure(), "its payer has the money back")
-	require.Equal(t, firstAmount-openingFee, h.export(h.hub).by[books.Close].Amount)
+	require.Equal(t, firstAmount-openingFee, h.export(h.hub).by[ledger.Close].Amount)
 	require.Equal(t, op.ChannelForceClosing, end.View().Status)
 	require.Contains(t, end.View().CloseReason, "spent the funding's coins")
 
 	h.Mine(2016)
 	require.Equal(t, op.ChannelClosed, end.View().Status)
 	require.Equal(t, op.OutcomeUnknown, fromPhone.Failure().Code)
-	require.Equal(t, openingFee-firstAmount, h.export(phone).by[books.Loss].Amount)
+	require.Equal(t, openingFee-firstAmount, h.export(phone).by[ledger.Loss].Amount)
 	require.Contains(t, end.View().Alarm, "have been lost")
-	require.Zero(t, h.export(phone).by[books.Close], "no miner got any of it")
+	require.Zero(t, h.export(phone).by[ledger.Close], "no miner got any of it")
 	require.Zero(t, h.export(phone).Channels)
 }
 

@@ -10,6 +10,7 @@ import (
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -42,8 +43,8 @@ func TestASpliceCountsOnlyOnceBothEndsHaveLockedIt(t *testing.T) {
 				boundary := h.Now()
 				h.Heal()
 				after := h.export(phone.Node)
-				require.Contains(t, after.by, books.Splice)
-				var earlier []books.Entry
+				require.Contains(t, after.by, ledger.Splice)
+				var earlier []ledger.Entry
 				for _, e := range after.entries {
 					if e.At.Before(boundary) {
 						earlier = append(earlier, e)
@@ -82,8 +83,8 @@ func TestASpliceOfAnEarlierReleaseKeepsItsDate(t *testing.T) {
 	boundary := h.Now()
 	h.Mine(2)
 	var at time.Time
-	summary, err := books.Export(asFormat5{source{phone.Node, h.World}}, func(e *books.Entry) error {
-		if e.Kind == books.Splice {
+	summary, err := books.Export(asFormat5{source{phone.Node, h.World}}, func(e *ledger.Entry) error {
+		if e.Kind == ledger.Splice {
 			at = e.At
 		}
 		return nil
@@ -120,7 +121,7 @@ func (c *crowd) AskShards(request any) (answers []any, _ error) {
 func TestAnExportThatIsNotReadHoldsFewRows(t *testing.T) {
 	for _, shards := range []int{1, 48, ln.MaxShards} {
 		c := &crowd{shards: shards}
-		_, err := books.Export(c, func(*books.Entry) error { return nil })
+		_, err := books.Export(c, func(*ledger.Entry) error { return nil })
 		require.NoError(t, err)
 		require.GreaterOrEqual(t, c.held, shards)
 		require.Less(t, c.held, 10_000)

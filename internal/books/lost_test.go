@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/books"
 	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -24,7 +24,7 @@ func TestTheSweepOfALostStateBelongsToItsClose(t *testing.T) {
 	rig.Ask[op.Channel](h.hub, &op.Close{Channel: phone.Far.Alias, Force: true})
 	h.Mine(8)
 	want := h.export(phone.Node).by
-	require.Contains(t, want, books.Sweep)
+	require.Contains(t, want, ledger.Sweep)
 	phone.Restore(old)
 	h.Mine(8)
 	require.Equal(t, want, h.export(phone.Node).by)
@@ -40,6 +40,6 @@ func TestARecoveredChannelIsNeverOverdrawn(t *testing.T) {
 		require.Zero(t, h.export(phone.Node).Channels)
 	}
 	x := h.export(phone.Node)
-	require.InDelta(t, int64(rig.Half), int64(x.only(t, books.Close).Amount.Sat()), 2000)
-	require.Equal(t, x.only(t, books.Sweep).At, x.only(t, books.Close).At)
+	require.InDelta(t, int64(rig.Half), int64(x.only(t, ledger.Close).Amount.Sat()), 2000)
+	require.Equal(t, x.only(t, ledger.Sweep).At, x.only(t, ledger.Close).At)
 }

@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/books"
 	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -21,13 +21,13 @@ func TestAWithdrawalToAnAddressOfOursIsAlsoADeposit(t *testing.T) {
 		h.Mine(3)
 
 		x := h.export(shop)
-		out := x.only(t, books.Withdrawal)
-		require.Equal(t, books.Sums{Wallet: -(sent.Amount + sent.Fee).Msat(), Amount: -sent.Amount.Msat(), Fee: sent.Fee.Msat()}, out.Sums)
+		out := x.only(t, ledger.Withdrawal)
+		require.Equal(t, ledger.Sums{Wallet: -(sent.Amount + sent.Fee).Msat(), Amount: -sent.Amount.Msat(), Fee: sent.Fee.Msat()}, out.Sums)
 		require.Equal(t, request.Key, out.Key)
 		require.Equal(t, request.Script, out.Script)
-		require.Contains(t, x.entries, books.Entry{
-			At: out.At, Kind: books.Deposit, Reference: out.Reference, Script: request.Script,
-			Sums: books.Sums{Wallet: sent.Amount.Msat(), Amount: sent.Amount.Msat()},
+		require.Contains(t, x.entries, ledger.Entry{
+			At: out.At, Kind: ledger.Deposit, Reference: out.Reference, Script: request.Script,
+			Sums: ledger.Sums{Wallet: sent.Amount.Msat(), Amount: sent.Amount.Msat()},
 		})
 		require.Len(t, x.entries, 3)
 	}

@@ -6,10 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/books"
 	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -47,7 +47,7 @@ func TestPruningKeepsTheSumsAndWhatIsUnfinished(t *testing.T) {
 		first = alice.Pay(bob, 1000)
 		first.Succeeds()
 	}
-	sent := h.export(alice.Node).by[books.Payment]
+	sent := h.export(alice.Node).by[ledger.Payment]
 	held, paidLater := alice.Hold(bob, 5000), alice.Hold(bob, 6000)
 	h.Advance(time.Second)
 	before := h.Now()
@@ -64,8 +64,8 @@ func TestPruningKeepsTheSumsAndWhatIsUnfinished(t *testing.T) {
 	require.Less(t, left-empty, (full-empty)/5)
 
 	alice.Restart()
-	require.Equal(t, sent, h.export(alice.Node).by[books.PrunedPayments])
-	require.EqualValues(t, count*1000, h.export(bob.Node).by[books.PrunedReceipts].Amount)
+	require.Equal(t, sent, h.export(alice.Node).by[ledger.PrunedPayments])
+	require.EqualValues(t, count*1000, h.export(bob.Node).by[ledger.PrunedReceipts].Amount)
 	for _, request := range []any{first.Request, &op.GetPayment{Hash: first.Preimage.Hash()}} {
 		require.Equal(t, op.Conflict, h.askShard(alice.Node, request).(*op.Error).Code)
 	}
@@ -75,7 +75,7 @@ func TestPruningKeepsTheSumsAndWhatIsUnfinished(t *testing.T) {
 
 	held.Settle()
 	h.Advance(10 * time.Second)
-	require.EqualValues(t, -11_000, h.export(alice.Node).by[books.Payment].Amount)
+	require.EqualValues(t, -11_000, h.export(alice.Node).by[ledger.Payment].Amount)
 }
 
 func TestAPrunedInvoiceIsNeitherUnknownNorMadeAgain(t *testing.T) {

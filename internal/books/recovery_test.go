@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/books"
 	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
@@ -41,7 +41,7 @@ func TestTheSearchForLostChannelsLeavesAKnownOneAlone(t *testing.T) {
 				rig.Ask[op.Done](phone.Node, &op.Connect{Peer: h.hub.ID, Addrs: []string{"hub"}})
 				phone.Far.Out.Inject(&lnwire.ChannelReestablish{On: lnwire.On{ID: ln.ChannelID{1}}, NextCommitment: 1, MyCurrentPoint: h.hub.ID})
 				h.Run()
-				before := h.export(phone.Node).by[books.Deposit]
+				before := h.export(phone.Node).by[ledger.Deposit]
 
 				phone.Wire.Cut()
 				phone.Broadcast = nil
@@ -55,8 +55,8 @@ func TestTheSearchForLostChannelsLeavesAKnownOneAlone(t *testing.T) {
 					require.Equal(t, phone.Broadcast[0].TxHash(), tx.TxHash(), "two sweeps compete")
 				}
 				after := h.export(phone.Node)
-				require.Equal(t, before, after.by[books.Deposit])
-				require.InDelta(t, int64(rig.Half), int64(after.by[books.Sweep].Wallet.Sat()), 2000)
+				require.Equal(t, before, after.by[ledger.Deposit])
+				require.InDelta(t, int64(rig.Half), int64(after.by[ledger.Sweep].Wallet.Sat()), 2000)
 				require.Len(t, phone.Channels(), 1)
 				require.NotContains(t, phone.Log.String(), "found money")
 			})

@@ -8,6 +8,7 @@ import (
 	"harborlane.example/spliced/internal/books"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -30,8 +31,8 @@ func TestAWalletThatChangesUnderTheExportIsReadAgain(t *testing.T) {
 	h := newHarbor(t, 1)
 	want := h.export(h.hub).entries
 	for times, reconciles := range map[int]bool{1: true, 1000: false} {
-		var got []books.Entry
-		summary, err := books.Export(&overtaken{source{h.hub, h.World}, times}, func(e *books.Entry) error {
+		var got []ledger.Entry
+		summary, err := books.Export(&overtaken{source{h.hub, h.World}, times}, func(e *ledger.Entry) error {
 			got = append(got, *e)
 			return nil
 		})

@@ -7,8 +7,8 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/books"
 	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -24,8 +24,8 @@ func (h *harbor) lost(t *testing.T, e *rig.End, amount ln.Msat) {
 	t.Helper()
 	require.Equal(t, op.ChannelClosed, e.View().Status)
 	x := h.export(e.Node)
-	require.InDelta(t, int64(-amount), int64(x.only(t, books.Loss).Amount), someFees)
-	require.Less(t, int64(x.by[books.Close].Fee), int64(someFees))
+	require.InDelta(t, int64(-amount), int64(x.only(t, ledger.Loss).Amount), someFees)
+	require.Less(t, int64(x.by[ledger.Close].Fee), int64(someFees))
 	require.Contains(t, e.View().Alarm, "given the peer")
 }
 
@@ -60,7 +60,7 @@ func TestWhatACheatGetsAwayWithIsALoss(t *testing.T) {
 	phone.Stop()
 	require.NoError(t, h.Chain.Submit(revoked))
 	h.Mine(10)
-	require.NotContains(t, h.export(h.hub).by, books.Loss)
+	require.NotContains(t, h.export(h.hub).by, ledger.Loss)
 	require.Empty(t, phone.Far.View().Alarm)
 }
 
@@ -96,7 +96,7 @@ func TestWhatALostStatePaidIsNoFee(t *testing.T) {
 		h.Mine(8)
 		phone.Restore(old)
 		h.Mine(8)
-		closing := h.export(phone.Node).only(t, books.Close)
+		closing := h.export(phone.Node).only(t, ledger.Close)
 		require.InDelta(t, int64(-moved), int64(closing.Amount), someFees)
 		require.Zero(t, closing.Fee)
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -37,11 +38,8 @@ func (c *onChain) enterSplice(r *op.Resized) {
 }
 
 // splice returns a splice's entry, and the deposit of what it sent to an address of our own. They explain that much of its transaction.
-func (c *onChain) splice(r *op.Resized) []Entry {
-	entries := []Entry{{
-		At: r.At, Kind: Splice, Channel: r.Channel, Reference: r.TxID.String(), PeerChange: r.RemoteDelta, Peer: r.Peer, Key: r.Key, Script: r.Script,
-		Sums: Sums{Wallet: -(r.LocalDelta + r.Fee + r.Sent).Msat(), Channels: r.LocalDelta.Msat(), Amount: -r.Sent.Msat(), Fee: r.Fee.Msat()},
-	}}
+func (c *onChain) splice(r *op.Resized) []ledger.Entry {
+	entries := []ledger.Entry{ledger.OfSplice(r)}
 	tx := c.byID[r.TxID]
 	if tx == nil {
 		return entries

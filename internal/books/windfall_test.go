@@ -5,20 +5,20 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/books"
 	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/op"
 )
 
 // neverOverdrawn mines until a close has settled, and returns the sums of its close rows.
-func (h *harbor) neverOverdrawn(t *testing.T, n *rig.Node) books.Sums {
+func (h *harbor) neverOverdrawn(t *testing.T, n *rig.Node) ledger.Sums {
 	for range 10 {
 		h.Mine(1)
 		require.GreaterOrEqual(t, int64(h.export(n).Channels), int64(0))
 	}
 	x := h.export(n)
 	require.Zero(t, x.Channels)
-	return x.by[books.Close]
+	return x.by[ledger.Close]
 }
 
 func TestAPenaltyNeverOverdrawsItsChannel(t *testing.T) {
@@ -53,7 +53,7 @@ func TestAPaymentThatSucceedsAfterAPenaltysSweepOverdrawsNothing(t *testing.T) {
 	phone.Mute = true
 	require.NoError(t, h.Chain.Submit(revoked))
 	h.Mine(2)
-	require.Positive(t, int64(h.export(h.hub).by[books.Sweep].Wallet))
+	require.Positive(t, int64(h.export(h.hub).by[ledger.Sweep].Wallet))
 	h.Heal()
 	p.Succeeds()
 	require.GreaterOrEqual(t, int64(h.export(h.hub).Channels), int64(0))

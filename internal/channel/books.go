@@ -5,18 +5,27 @@ import (
 	"slices"
 
 	"harborlane.example/spliced/internal/channel/commitments"
+	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/op"
 )
 
-// loss describes an HTLC that ended on this channel otherwise than the switch was told.
+// loss describes an incoming HTLC that we have given back before the switch has decided it.
 func (c *Channel) loss(h *commitments.HTLC) *op.Loss {
-	l := &op.Loss{Channel: c.Alias, HTLC: h.ID, Hash: h.Hash, Amount: h.Amount, At: c.env.Now}
-	if !h.Incoming {
-		l.Amount = -l.Amount
-	}
-	return l
+	return &op.Loss{Channel: c.Alias, HTLC: h.ID, Hash: h.Hash, Amount: h.Amount, At: c.env.Now}
+}
+
+// bookLoss posts the difference between what a payment was booked at and what became of its money, and keeps the alarm
+// in step. A negative amount is a gain.
+func (c *Channel) bookLoss(hash ln.Hash, amount ln.Msat) {
+	c.raise((*Booked)(ledger.Lost(c.env.Now, c.Alias, hash, amount)))
+	c.noteLoss(amount)
+}
+
+// bookUncollected posts the gain of an offer that came back although its peer had shown the preimage. It makes no loss good.
+func (c *Channel) bookUncollected(h *commitments.HTLC) {
+	c.raise((*Booked)(ledger.Lost(c.env.Now, c.Alias, h.Hash, -h.Amount)))
 }
 
 // settleRisk takes the switch's word on an incoming HTLC. lost says that it brought a preimage too late.
@@ -26,9 +35,7 @@ func (c *Channel) settleRisk(id uint64, lost bool) {
 		return
 	}
 	if lost {
-		c.Risks[i].At = c.env.Now
-		c.raise((*Loss)(c.Risks[i]))
-		c.noteLoss(c.Risks[i].Amount)
+		c.bookLoss(c.Risks[i].Hash, c.Risks[i].Amount)
 	}
 	c.Risks = slices.Delete(c.Risks, i, i+1)
 }
@@ -54,24 +61,48 @@ func (c *Channel) heldIDs() (ids []uint64) {
 	return ids
 }
 
-// lapse takes back what the books and the switch were told of an incoming HTLC that a close has lost.
-func (r *resolver) lapse(h *commitments.HTLC) {
-	if h.Preimage != nil { // or we had failed it before its preimage came
+// revise brings the ledger, the balance and the invoice into line with what the chain has made of an HTLC.
+func (r *resolver) revise(v onchain.Revision) {
+	c := r.c
+	h, lost := c.commits.Find(!v.Offered, v.ID), v.Now.Lost-v.Was.Lost
+	switch {
+	case v.Offered && lost < 0:
 		h.Preimage = nil
-		r.rebook(h, h.Amount)
+		c.bookUncollected(h)
+		return
+	case v.Offered:
+		c.Closing.Forfeited += lost
+	case h.Outcome() == nil || h.Outcome().Preimage == nil:
+		return // We had failed it before its preimage came, so it was never in the balance.
+	default:
+		r.reviseReceived(h, v)
+	}
+	if lost != 0 {
+		c.bookLoss(h.Hash, lost)
 	}
 }
 
-// keep enters the gain of an outgoing HTLC that was counted as paid, and that the chain has given back.
-func (r *resolver) keep(h *commitments.HTLC) {
-	h.Preimage = nil
-	r.c.raise((*Loss)(r.c.loss(h)))
-}
-
-// forfeit enters the loss of an outgoing HTLC that was counted as failed, and that the peer has claimed on chain.
-func (r *resolver) forfeit(h *commitments.HTLC) {
-	r.c.Closing.Forfeited += h.Amount
-	r.enter(h, h.Amount)
+// reviseReceived takes a lost HTLC out of the booked balance: by its preimage if its payer is refunded, and else as written off.
+func (r *resolver) reviseReceived(h *commitments.HTLC, v onchain.Revision) {
+	c, o := r.c, h.Outcome()
+	c.Closing.WrittenOff = slices.DeleteFunc(c.Closing.WrittenOff, func(id uint64) bool { return id == h.ID })
+	h.Preimage = o.Preimage
+	if v.Now.Payer == onchain.PayerRefunded {
+		h.Preimage = nil
+	} else if v.Now.Lost > 0 {
+		c.Closing.WrittenOff = append(c.Closing.WrittenOff, h.ID)
+	}
+	switch {
+	case !o.Invoiced || v.Now.Payer == v.Was.Payer:
+	case v.Now.Payer == onchain.PayerRefunded:
+		c.raise(&Reversed{Hash: h.Hash, Amount: h.Amount})
+	case v.Was.Payer == onchain.PayerRefunded:
+		c.raise(&Reversed{Hash: h.Hash, Amount: -h.Amount})
+	case v.Now.Payer == onchain.PayerUnsure:
+		c.raise(&Untold{Channel: c.Alias, ID: h.ID, Hash: h.Hash})
+	default:
+		c.raise(&Reversed{Hash: h.Hash})
+	}
 }
 
 // bookPaid takes an offer of ours out of the balance. A doubted one is in no commitment that could show that.
@@ -80,47 +111,6 @@ func (r *resolver) bookPaid(id uint64, preimage *ln.Preimage) {
 		r.c.claimed(h, preimage)
 	} else if i := slices.IndexFunc(r.frozen.HTLCs, func(h onchain.HTLC) bool { return h.Offered && h.ID == id }); i >= 0 {
 		r.c.Closing.Forfeited += r.frozen.HTLCs[i].Amount
-	}
-}
-
-// writeOff enters the loss of an incoming HTLC that the close does not bring us. Its payer may have paid all the same.
-func (r *resolver) writeOff(h *commitments.HTLC) {
-	r.c.Closing.WrittenOff = append(r.c.Closing.WrittenOff, h.ID)
-	if h.Preimage != nil {
-		r.enter(h, h.Amount)
-	}
-}
-
-// collect undoes writeOff.
-func (r *resolver) collect(h *commitments.HTLC) {
-	r.c.Closing.WrittenOff = slices.DeleteFunc(r.c.Closing.WrittenOff, func(id uint64) bool { return id == h.ID })
-	if h.Preimage != nil {
-		r.enter(h, -h.Amount)
-	}
-}
-
-func (r *resolver) enter(h *commitments.HTLC, lost ln.Msat) {
-	loss := r.c.loss(h)
-	loss.Amount = lost
-	r.c.raise((*Loss)(loss))
-	r.c.noteLoss(lost)
-}
-
-// regain undoes lapse.
-func (r *resolver) regain(h *commitments.HTLC) {
-	if preimage := h.Outcome().Preimage; preimage != nil {
-		h.Preimage = preimage
-		r.rebook(h, -h.Amount)
-	}
-}
-
-func (r *resolver) rebook(h *commitments.HTLC, lost ln.Msat) {
-	c := r.c
-	if !slices.Contains(c.Closing.WrittenOff, h.ID) {
-		r.enter(h, lost)
-	}
-	if h.Outcome().Invoiced {
-		c.raise(&Reversed{Hash: h.Hash, Amount: lost})
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/wallet"
@@ -76,10 +77,8 @@ type (
 	SpliceChanged op.Splice
 	// Resized says that a splice has locked.
 	Resized op.Resized
-	// Loss is for the books.
-	Loss op.Loss
-	// FeeKept is for the books too.
-	FeeKept op.OpeningFee
+	// Booked is a movement of money for the ledger.
+	Booked ledger.Posting
 )
 
 func (*Committed) event()     {}
@@ -101,8 +100,7 @@ func (*Wake) event()          {}
 func (*Paused) event()        {}
 func (*SpliceChanged) event() {}
 func (*Resized) event()       {}
-func (*Loss) event()          {}
-func (*FeeKept) event()       {}
+func (*Booked) event()        {}
 func (*CameBack) event()      {}
 func (*Tell) event()          {}
 func (*Broadcast) event()     {}

@@ -106,25 +106,10 @@ func (r *resolver) advance() (wake time.Time) {
 		}
 		c.raise(&Ended{Origin: o.Origin, Outcome: r.outcome(o)})
 	}
-	for _, id := range act.WrittenOff {
-		r.writeOff(c.commits.Find(true, id))
-	}
-	for _, id := range act.Collected {
-		r.collect(c.commits.Find(true, id))
-	}
-	for _, id := range act.Lapsed {
-		r.lapse(c.commits.Find(true, id))
-	}
-	for _, id := range act.Regained {
-		r.regain(c.commits.Find(true, id))
-	}
-	for _, id := range act.Kept {
-		r.keep(c.commits.Find(false, id))
+	for _, v := range act.Revisions {
+		r.revise(v)
 	}
 	r.owe(act.Owed)
-	for _, id := range act.Forfeited {
-		r.forfeit(c.commits.Find(false, id))
-	}
 	for _, id := range act.Unclaimable {
 		c.raise(&Unclaimable{Channel: c.Alias, ID: id, Hash: c.commits.Find(true, id).Hash})
 	}

@@ -188,16 +188,18 @@ func (c *Channel) retire(h *commitments.HTLC) {
 	case h.Preimage == nil:
 		c.raise(&Ended{Origin: h.Origin, Outcome: *o})
 	default:
-		c.raise((*Loss)(c.loss(h)))
+		c.bookUncollected(h)
 	}
 }
 
 // takeBack ends an HTLC that we offered, and had not signed when the connection ended.
 func (c *Channel) takeBack(h *commitments.HTLC) {
-	if h.Preimage == nil {
-		c.raise(&Ended{
-			Origin: h.Origin, Outcome: Outcome{Local: op.Errorf(op.PeerOffline, "channel %v went offline", c.Alias)},
-			Unsigned: &htlc.Offer{Channel: c.Alias, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Onion: h.Onion, Origin: h.Origin},
-		})
+	if h.Preimage != nil {
+		c.bookUncollected(h)
+		return
 	}
+	c.raise(&Ended{
+		Origin: h.Origin, Outcome: Outcome{Local: op.Errorf(op.PeerOffline, "channel %v went offline", c.Alias)},
+		Unsigned: &htlc.Offer{Channel: c.Alias, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Onion: h.Onion, Origin: h.Origin},
+	})
 }

@@ -5,6 +5,7 @@ import (
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel/commitments"
+	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lsps"
 )
@@ -79,7 +80,7 @@ func (c *Channel) PromisedFor() int {
 // claimed notes the preimage of an HTLC of ours.
 func (c *Channel) claimed(h *commitments.HTLC, preimage *ln.Preimage) {
 	if h.ExtraFee != 0 && h.Preimage == nil {
-		c.raise(&FeeKept{Channel: c.Alias, HTLC: h.ID, Hash: h.Hash, Amount: h.ExtraFee, At: c.env.Now})
+		c.raise((*Booked)(ledger.FeeKept(c.env.Now, c.Alias, h.Hash, h.ExtraFee)))
 		if c.Unpaid() {
 			z := c.Opening.ZeroConf
 			paid := min(h.ExtraFee, z.Owed)

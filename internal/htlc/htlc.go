@@ -68,7 +68,8 @@ type Outcome struct {
 	Split bool `cbor:"-"`
 }
 
-// Reversal is a part of a paid invoice that a close has lost. A negative Amount says that it was paid after all.
+// Reversal is a part of a paid invoice that a close has lost. A negative Amount says that it was paid after all,
+// and zero says that of a part that was only in doubt.
 type Reversal struct {
 	_      struct{} `cbor:",toarray"`
 	Hash   ln.Hash

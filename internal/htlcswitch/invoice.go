@@ -26,10 +26,11 @@ type invoice struct {
 	Secret           [32]byte
 	Amount, Received ln.Msat
 	Reversed         ln.Msat
-	OpeningFee       ln.Msat
-	FinalDelta       uint32
-	Status           op.InvoiceStatus
-	Keysend          bool
+	// OpeningFee is what the last hop may keep, and FeeKept what it has.
+	OpeningFee, FeeKept ln.Msat
+	FinalDelta          uint32
+	Status              op.InvoiceStatus
+	Keysend             bool
 	// Inherited says that it expired in a later run than it was made in, so that it may have been open on a copy.
 	Inherited bool
 	// Expires is zero for never.
@@ -43,7 +44,7 @@ func (inv *invoice) view() *op.Invoice {
 	return &op.Invoice{
 		Hash: inv.Hash, Amount: inv.Amount, Received: inv.Received, Reversed: max(0, inv.Reversed), Description: inv.Description,
 		Status: inv.Status, Keysend: inv.Keysend, Created: inv.Created, Expires: inv.Expires, Paid: inv.Paid, Text: inv.Text,
-		OpeningFee: inv.OpeningFee, Key: inv.Key, ExternalID: inv.ExternalID,
+		OpeningFee: inv.OpeningFee, FeeKept: inv.FeeKept, Key: inv.Key, ExternalID: inv.ExternalID,
 	}
 }
 
@@ -179,7 +180,7 @@ func (sw *Switch) Reverse(part *htlc.Reversal) {
 	switch inv.Reversed += part.Amount; {
 	case inv.Reversed > 0:
 		sw.setStatus(inv, op.InvoiceReversed)
-	case before > 0:
+	case before > 0 || part.Amount == 0 && inv.Status == op.InvoiceUnknown && inv.Received > 0:
 		sw.setStatus(inv, op.InvoicePaid)
 	case inv.Status == op.InvoicePaid: // A catch-up can show a repayment before its loss. A peer may name any other invoice too.
 		sw.env.Put(hashKey(invoicePrefix, inv.Hash), codec.Marshal(inv))

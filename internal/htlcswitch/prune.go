@@ -103,7 +103,7 @@ func (sw *Switch) pruneInvoice(row *op.Invoice, before time.Time) bool {
 		sw.mark(hashKey(spentPrefix, row.Hash), []byte(row.Status))
 	}
 	sw.env.Delete(hashKey(invoicePrefix, row.Hash))
-	sw.cfg.Feed.Fold(row, row.Paid, op.Pruned{Received: row.Received})
+	sw.cfg.Feed.Fold(row, row.Paid, op.Pruned{Received: row.Received, FeesKept: row.FeeKept})
 	return true
 }
 

@@ -170,7 +170,7 @@ func (sw *Switch) claim(inv *invoice, s *set) {
 	}
 	sw.forget(s)
 	_, inv.Received = s.sum()
-	inv.Paid = sw.env.Now()
+	inv.Paid, inv.FeeKept = sw.env.Now(), s.kept()
 	sw.setStatus(inv, op.InvoicePaid)
 }
 

@@ -73,4 +73,7 @@ func (inv *invoice) Walk(w *codec.Walker) {
 	w.Time(&inv.Paid)
 	codec.Bytes(w, &inv.Description)
 	codec.Bytes(w, &inv.Text)
+	if w.More(inv.FeeKept != 0) {
+		codec.Number(w, &inv.FeeKept)
+	}
 }

@@ -42,6 +42,7 @@ func (t *turn) claim() {
 			} else {
 				priced = append(priced, t.purseFor(spend{o, p}))
 			}
+		case t.onlyReveals(spend{o, p}, min(budget(o.Amount), o.Amount-bolt3.DustLimit(t.snap.Sweep))):
 		case t.mustLook(spend{o, p}):
 			t.result.Look = true
 		default:
@@ -78,6 +79,16 @@ func (t *turn) claim() {
 		t.claimWithAnchor(slices.MaxFunc(unpaid, func(a, b spend) int { return cmp.Compare(a.Amount, b.Amount) }))
 	}
 	t.forgetBids(func(p purse) bool { return p.Use != forAnchor && !slices.Contains(kept, p) })
+}
+
+// onlyReveals reports whether a claim that can pay that fee would give the payer its proof of payment, and probably bring us
+// nothing. That is so if the HTLC is not worth a claim even in a calm market, and the fee is less than today's. It waits for a dip.
+func (t *turn) onlyReveals(s spend, fee ln.Sat) bool {
+	if s.Role != roleHTLC || s.HTLC == noHTLC || t.state.Close.Kind == Revoked || t.timesOut(s.output) {
+		return false
+	}
+	small := !t.pays(wallet.CalmRate, s.output, s.path) && !t.piledUp(s.HTLC)
+	return small && fee < t.FeeRate.Fee(bolt3.TxBaseWeight+s.weight()) && !t.acknowledged(s.HTLC) && !t.state.Revealed.has(s.HTLC)
 }
 
 // mustLook reports whether a spend is a timeout that has to wait for a look into the mempool.

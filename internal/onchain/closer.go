@@ -155,18 +155,10 @@ type Result struct {
 	// Outcomes has one entry, over the Closer's life, for each offered HTLC not yet Reported. Only one
 	// that is Undecided may be followed by another.
 	Outcomes []Outcome
-	// Lapsed names the received HTLCs that the peer took back, or counts as failed, although we had their
-	// preimages. Regained names those of them that turn out to be paid after all.
-	Lapsed, Regained []uint64
-	// Kept names the offered HTLCs that were reported as paid, and have come back to us all the same.
-	Kept []uint64
-	// Owed names the forwards among them. Their payers have paid, so the money is the peer's.
+	// Revisions has the HTLCs whose Resolution has changed.
+	Revisions []Revision
+	// Owed names the forwards that were reported as paid, and have come back to us all the same. The money is the peer's.
 	Owed []uint64
-	// Forfeited names those that were reported as failed, and that the peer has claimed all the same.
-	Forfeited []uint64
-	// WrittenOff names the received HTLCs whose preimages we have and whose money the close does not bring us,
-	// whether or not their payer gets it back. Collected names those of them that we have claimed after all.
-	WrittenOff, Collected []uint64
 	// Unclaimable names, once each, the received HTLCs whose preimages would no longer bring us their money.
 	Unclaimable []uint64
 	// PaidOut has each offered HTLC that the snapshot lacks and the peer has claimed, once.
@@ -223,7 +215,7 @@ func (t *turn) resolve() {
 			t.publish()
 		} else if t.snap.Sweep != nil {
 			t.claim()
-			t.noteTimeouts()
+			t.notePublished()
 		}
 		if !t.result.Look { // or a claim has yet to say which coins it needs
 			t.returnCoins()

@@ -20,7 +20,7 @@ func (t *turn) claimWithoutCoins(p purse, spends []spend) (unpaid []spend) {
 	var sent bid
 	for _, s := range spends {
 		switch sig, worth := d.htlcs[s.Sig].PrepaidSig, t.worth(s.Amount, s.weight()); {
-		case sig != 0 && (unfunded || !worth) && !t.spurns(s):
+		case sig != 0 && (unfunded || !worth) && !t.spurns(s) && !t.onlyReveals(s, s.Terms.Fee):
 			t.claimPrepaid(s, sig)
 			sent.Fee, sent.Weight = sent.Fee+s.Terms.Fee, sent.Weight+bolt3.TxBaseWeight+s.weight()
 		case denied && worth && !s.Terms.Offered:

@@ -9,8 +9,8 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/books"
 	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
@@ -151,7 +151,7 @@ func TestAPayerThatLearnsThePreimageAfterTheCloseTakesNothingBack(t *testing.T) 
 // 300 sat has no output, and 500 has one that is worth nobody's fee.
 func TestBothEndsAgreeOnASmallPaymentAfterAClose(t *testing.T) {
 	t.Parallel()
-	for _, amount := range []ln.Sat{300, 500} {
+	for _, amount := range []ln.Sat{300, 500, 550, 600} {
 		for _, heard := range []bool{false, true} {
 			for name, returnsAfter := range map[string]int{"at once": 0, "much later": 500} {
 				t.Run(fmt.Sprintf("%d sat, heard %t, back %s", amount, heard, name), func(t *testing.T) {
@@ -174,18 +174,41 @@ func TestBothEndsAgreeOnASmallPaymentAfterAClose(t *testing.T) {
 						w.reconnect(w.payee)
 						w.Mine(delay + 10)
 						// A payee that has yet to hear of the close sends its claim again.
-						paid := heard || returnsAfter == 0 && (amount == 500 || closer != w.payee)
+						paid := heard || returnsAfter == 0 && (amount >= 500 || closer != w.payee)
 						w.agree(p, paid)
 						// Paid or not, the payee never gets the money.
 						w.Mine(200)
 						sums := w.exported(w.payee)
-						require.Equal(w.t, -amount.Msat(), sums[books.Loss])
-						require.Zero(w.t, sums[books.Gain])
+						require.Equal(w.t, -amount.Msat(), sums[ledger.Loss])
+						require.Zero(w.t, sums[ledger.Gain])
 					})
 				})
 			}
 		}
 	}
+}
+
+func TestAClaimThatIsPublishedAndNeverMinedReversesNoInvoice(t *testing.T) {
+	t.Parallel()
+	w := newTown(t)
+	const amount = 6000
+	p, expiry := w.hold(amount)
+	w.unheard(p)
+	w.payee.Mute = true
+	w.forceClose(w.payee.Far)
+	w.Mine(1)
+	w.Chain.Hold(w.outputOf(w.closedBy(w.payee.Far), amount))
+	w.payee.Mute = false
+	w.Mine(1)
+	w.Advance(peekTime)
+	p.Succeeds()
+
+	w.Chain.SetFeeRate(100_000)
+	w.Mine(int(expiry-w.height()) + 200)
+	require.Equal(t, op.InvoiceUnknown, invoiceOf(w.payee, p).Status, "the payee cannot tell whether the hub saw its claim")
+	w.reconnect(w.payee)
+	w.Mine(1)
+	w.agree(p, true)
 }
 
 func TestASmallKeysendThatACloseLostIsReversed(t *testing.T) {

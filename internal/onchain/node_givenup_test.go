@@ -7,8 +7,8 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/books"
 	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
@@ -100,7 +100,7 @@ func TestNoChannelClosesForAnHTLCThatIsNotWorthClaiming(t *testing.T) {
 		require.Equal(t, op.ChannelOpen, w.payer.Far.View().Status)
 		return w, func() {
 			p.Succeeds()
-			require.Zero(t, w.exported(w.payer.Far)[books.Loss])
+			require.Zero(t, w.exported(w.payer.Far)[ledger.Loss])
 		}
 	}
 	t.Run("its payer comes back", func(t *testing.T) {

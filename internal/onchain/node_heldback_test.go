@@ -7,8 +7,8 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/books"
 	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -99,7 +99,7 @@ func TestInvoicesThatAHeldBackCloseLacksAreReversed(t *testing.T) {
 					require.Equal(t, op.InvoiceReversed, invoice.Status)
 					require.Equal(t, invoice.Received, invoice.Reversed)
 				}
-				require.Equal(t, -(stake/2 + 10).Msat(), w.exported(w.payee)[books.Loss])
+				require.Equal(t, -(stake/2 + 10).Msat(), w.exported(w.payee)[ledger.Loss])
 			})
 		}
 	}
@@ -187,7 +187,7 @@ func TestAnHonestCloseLeavesAMovedPhonesInvoicesPaid(t *testing.T) {
 			w.Mine(10)
 			require.Equal(t, op.ChannelClosed, w.payee.View().Status)
 			require.Equal(t, op.InvoicePaid, invoiceOf(w.payee, p).Status)
-			require.Zero(t, w.exported(w.payee)[books.Loss])
+			require.Zero(t, w.exported(w.payee)[ledger.Loss])
 		})
 	}
 }
@@ -204,7 +204,7 @@ func TestAnInvoiceWhoseMoneyALostStateHasSpentIsNotReversed(t *testing.T) {
 	w.payee.Restore(disk)
 	w.Mine(10)
 	require.Equal(t, op.InvoiceUnknown, invoiceOf(w.payee, p).Status)
-	require.Zero(t, w.exported(w.payee)[books.Loss])
+	require.Zero(t, w.exported(w.payee)[ledger.Loss])
 }
 
 func TestWhatCameBeforeASuspensionIsNotReversed(t *testing.T) {
@@ -246,7 +246,7 @@ func TestWhatCameAfterANapOnTheSameConnectionIsReversed(t *testing.T) {
 	w.publish(held)
 	require.Equal(t, op.InvoiceUnknown, invoiceOf(w.payee, before).Status)
 	require.Equal(t, op.InvoiceReversed, invoiceOf(w.payee, after).Status)
-	require.Equal(t, -(stake / 4).Msat(), w.exported(w.payee)[books.Loss])
+	require.Equal(t, -(stake / 4).Msat(), w.exported(w.payee)[ledger.Loss])
 }
 
 func TestAHeldBackCloseThatAReorgUndoesReversesNothing(t *testing.T) {
@@ -261,5 +261,5 @@ func TestAHeldBackCloseThatAReorgUndoesReversesNothing(t *testing.T) {
 	require.NoError(t, w.Chain.Reorg(w.Now(), 1, signed[len(signed)-1]))
 	w.Mine(10)
 	require.Equal(t, op.InvoicePaid, invoiceOf(w.payee, p).Status)
-	require.Zero(t, w.exported(w.payee)[books.Loss])
+	require.Zero(t, w.exported(w.payee)[ledger.Loss])
 }

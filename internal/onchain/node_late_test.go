@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/books"
 	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/op"
@@ -32,7 +32,7 @@ func TestAForwardThatOutlastsAPenaltyIsInTheBooks(t *testing.T) {
 	w.payer.Stop()
 	w.force(cheat)
 	w.claimLate(p)
-	require.Zero(t, w.exported(w.payee.Far)[books.Loss])
+	require.Zero(t, w.exported(w.payee.Far)[ledger.Loss])
 }
 
 func TestAForwardThatOutlastsTheCloseThatLostItIsInTheBooks(t *testing.T) {
@@ -44,7 +44,7 @@ func TestAForwardThatOutlastsTheCloseThatLostItIsInTheBooks(t *testing.T) {
 	w.forceClose(w.payer)
 	w.claimLate(p)
 	before := w.exported(w.payee.Far)
-	require.Equal(t, -dust.Msat()-rig.Policy.Fee(dust.Msat()), before[books.Loss])
+	require.Equal(t, -dust.Msat()-rig.Policy.Fee(dust.Msat()), before[ledger.Loss])
 	w.reconnect(w.payer)
 	w.agree(p, true)
 	require.Equal(t, before, w.exported(w.payee.Far), "the miners have it, whatever its payer learns")
@@ -67,5 +67,5 @@ func TestASmallForwardThatItsPayerTakesBackIsTheHubsLoss(t *testing.T) {
 	p.Fails(op.Rejected)
 	require.Equal(t, op.InvoicePaid, invoiceOf(w.payee, p).Status)
 	require.Empty(t, w.Chain.Spenders(w.outputOf(w.closedBy(w.payee), small)), "the output stays the payee's")
-	require.LessOrEqual(t, w.exported(w.payee.Far)[books.Loss], -small.Msat())
+	require.LessOrEqual(t, w.exported(w.payee.Far)[ledger.Loss], -small.Msat())
 }

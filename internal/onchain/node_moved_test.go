@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/books"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 )
@@ -71,7 +71,7 @@ func TestARestoredHubCollectsAForwardFromItsPayersNewerCommitment(t *testing.T) 
 			require.False(t, w.hubIsShort(p))
 			require.Equal(t, op.PaymentSucceeded, w.status(w.payer, p))
 			w.balance(gains{payer: -stake, payee: stake})
-			require.Zero(t, w.exported(w.payer.Far)[books.Loss])
+			require.Zero(t, w.exported(w.payer.Far)[ledger.Loss])
 		})
 	}
 }
@@ -99,7 +99,7 @@ func TestARestoredHubThatMissesItsClaimOnANewerCommitmentBooksALoss(t *testing.T
 	w.Mine(320)
 	w.Heal()
 	require.True(t, w.hubIsShort(p))
-	require.InDelta(t, int64(-stake.Msat()), int64(w.exported(w.payer.Far)[books.Loss]), float64(feeSlack.Msat()))
+	require.InDelta(t, int64(-stake.Msat()), int64(w.exported(w.payer.Far)[ledger.Loss]), float64(feeSlack.Msat()))
 }
 
 var anotherPoint = curve.Public(curve.Scalar{31: 1})

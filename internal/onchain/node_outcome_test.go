@@ -8,6 +8,7 @@ import (
 	"harborlane.example/spliced/internal/books"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -45,10 +46,10 @@ func (n bookkeeper) AskShards(request any) (answers []any, err error) {
 }
 
 // exported adds up a node's export by kind. It must reconcile.
-func (w *town) exported(e *rig.End) map[books.Kind]ln.Msat {
+func (w *town) exported(e *rig.End) map[ledger.Kind]ln.Msat {
 	w.t.Helper()
-	sums := map[books.Kind]ln.Msat{}
-	summary, err := books.Export(bookkeeper{w.World, e.Node}, func(entry *books.Entry) error {
+	sums := map[ledger.Kind]ln.Msat{}
+	summary, err := books.Export(bookkeeper{w.World, e.Node}, func(entry *ledger.Entry) error {
 		sums[entry.Kind] += entry.Amount
 		return nil
 	})
@@ -171,8 +172,8 @@ func TestAnInvoiceWhoseMoneyWentBackIsReversed(t *testing.T) {
 	w.Run()
 	require.Equal(t, op.Conflict, rig.Answer[op.Error](w.World, cancel).Code, "its preimage is out")
 	sums := w.exported(w.payee)
-	require.Equal(t, stake.Msat(), sums[books.Receipt])
-	require.Equal(t, -stake.Msat(), sums[books.Loss])
+	require.Equal(t, stake.Msat(), sums[ledger.Receipt])
+	require.Equal(t, -stake.Msat(), sums[ledger.Loss])
 }
 
 func TestALostForwardReversesNoInvoiceOfTheSameHash(t *testing.T) {

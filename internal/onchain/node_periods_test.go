@@ -9,6 +9,7 @@ import (
 
 	"harborlane.example/spliced/internal/books"
 	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/op"
@@ -19,8 +20,8 @@ func (w *town) endPeriod(e *rig.End) (unchanged func()) {
 	require.Equal(w.t, op.ChannelClosed, e.View().Status)
 	until := w.Now().Truncate(time.Hour).Add(time.Hour)
 	w.Advance(until.Sub(w.Now()))
-	rows := func() (rows []books.Entry) {
-		summary, err := books.Export(bookkeeper{w.World, e.Node}, func(entry *books.Entry) error {
+	rows := func() (rows []ledger.Entry) {
+		summary, err := books.Export(bookkeeper{w.World, e.Node}, func(entry *ledger.Entry) error {
 			if entry.At.Before(until) {
 				rows = append(rows, *entry)
 			}
@@ -31,7 +32,7 @@ func (w *town) endPeriod(e *rig.End) (unchanged func()) {
 		return rows
 	}
 	before := rows()
-	require.True(w.t, slices.ContainsFunc(before, func(e books.Entry) bool { return e.Kind == books.Close }))
+	require.True(w.t, slices.ContainsFunc(before, func(e ledger.Entry) bool { return e.Kind == ledger.Close }))
 	return func() {
 		require.ElementsMatch(w.t, before, rows())
 		w.Mine(2200) // and once the channel is archived
@@ -62,7 +63,7 @@ func TestALateSweepChangesNoRowOfAClosedPeriod(t *testing.T) {
 	w.payee.Wire.Cut()
 	unchanged := w.endPeriod(w.payee.Far)
 	r.finish(true)
-	require.Equal(t, stake.Msat(), w.exported(w.payee.Far)[books.Gain])
+	require.Equal(t, stake.Msat(), w.exported(w.payee.Far)[ledger.Gain])
 	unchanged()
 }
 
@@ -83,7 +84,7 @@ func TestALostPaymentRaisesAnAlarmForAHundredBlocks(t *testing.T) {
 	w.Mine(95) // The close is about to be archived.
 	require.Zero(t, alarmed())
 	w.payee.Restart()
-	w.mineUntil(10, func() bool { return w.exported(hub)[books.Loss] != 0 })
+	w.mineUntil(10, func() bool { return w.exported(hub)[ledger.Loss] != 0 })
 	w.hub.Crash()
 	w.Mine(onchain.ForgetDepth - 1)
 	require.Contains(t, hub.View().Alarm, "1500000 msat have been lost")

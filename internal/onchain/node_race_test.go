@@ -7,9 +7,9 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/books"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/onchain"
@@ -149,7 +149,7 @@ func TestAForwardWhoseRaceNoBlockDecidesIsCollectedInTime(t *testing.T) {
 				}
 				w.hub.Crash()
 				w.balance(want)
-				require.Equal(w.t, gain, w.exported(w.payee.Far)[books.Gain])
+				require.Equal(w.t, gain, w.exported(w.payee.Far)[ledger.Gain])
 			})
 		})
 	}

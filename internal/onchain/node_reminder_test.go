@@ -8,6 +8,7 @@ import (
 
 	"harborlane.example/spliced/internal/books"
 	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 )
@@ -56,8 +57,8 @@ func TestAPayeeGivesARestoredHubThePreimageThatItHasLost(t *testing.T) {
 				w.Advance(time.Minute)
 				require.Equal(t, op.PaymentSucceeded, w.status(w.payer, p))
 				w.balance(gains{payer: -stake, payee: stake})
-				_, err := books.Export(bookkeeper{w.World, w.hub}, func(e *books.Entry) error {
-					require.False(t, e.Kind == books.Close && e.Amount > 0, "the close has brought a gain: %+v", e)
+				_, err := books.Export(bookkeeper{w.World, w.hub}, func(e *ledger.Entry) error {
+					require.False(t, e.Kind == ledger.Close && e.Amount > 0, "the close has brought a gain: %+v", e)
 					return nil
 				})
 				require.NoError(t, err)

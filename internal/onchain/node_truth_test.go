@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/books"
 	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -28,7 +28,7 @@ func TestAForwardThatItsPayeeClaimsAfterItWasGivenUpIsALoss(t *testing.T) {
 		w.Mine(1)
 		w.hub.Crash()
 	}
-	require.Equal(t, -small.Msat(), w.exported(w.payee.Far)[books.Loss])
+	require.Equal(t, -small.Msat(), w.exported(w.payee.Far)[ledger.Loss])
 }
 
 func TestAClosedChannelStaysClosedWhenThePeerTakesWhatIsItsOwn(t *testing.T) {
@@ -92,9 +92,9 @@ func TestAnOldDiskFollowsLostSplicesToTheirClose(t *testing.T) {
 	require.Equal(t, op.ChannelClosed, w.payee.View().Status)
 	require.Zero(t, w.doubts(w.payee.Node))
 	sums := w.exported(w.payee)
-	require.Equal(t, (3 * rig.Coin).Msat(), sums[books.Deposit])
-	require.Zero(t, sums[books.Unknown])
-	require.Equal(t, ln.Msat(-2_441_000), sums[books.Close], "the fees of the lost splices, which this disk cannot tell from payments")
+	require.Equal(t, (3 * rig.Coin).Msat(), sums[ledger.Deposit])
+	require.Zero(t, sums[ledger.Unknown])
+	require.Equal(t, ln.Msat(-2_441_000), sums[ledger.Close], "the fees of the lost splices, which this disk cannot tell from payments")
 }
 
 func TestALostSpliceDoesNotTakeASiblingsCloseForItsOwn(t *testing.T) {

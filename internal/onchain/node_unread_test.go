@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/books"
 	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
@@ -91,7 +91,7 @@ func TestARestoredHubCollectsAForwardWheneverItLearnsHow(t *testing.T) {
 				require.False(t, w.hubIsShort(p))
 				require.Equal(t, op.PaymentSucceeded, w.status(w.payer, p))
 				require.InDelta(t, int64(w.opening[w.hub]), int64(w.worth(w.hub)), float64(feeSlack))
-				require.Zero(t, w.exported(w.payer.Far)[books.Loss])
+				require.Zero(t, w.exported(w.payer.Far)[ledger.Loss])
 			})
 		}
 	}
@@ -121,7 +121,7 @@ func TestARestoredHubBooksAForwardThatItCannotCollectAsALoss(t *testing.T) {
 			w.mineUntil(320, func() bool { return w.payer.Far.View().Alarm != "" })
 			require.Regexp(t, "lost|ours to claim", w.payer.Far.View().Alarm)
 			require.True(t, w.hubIsShort(p))
-			require.InDelta(t, int64(-stake.Msat()), int64(w.exported(w.payer.Far)[books.Loss]), float64(feeSlack.Msat()))
+			require.InDelta(t, int64(-stake.Msat()), int64(w.exported(w.payer.Far)[ledger.Loss]), float64(feeSlack.Msat()))
 		})
 	}
 }
@@ -137,7 +137,7 @@ func TestAWrittenOffForwardIsCollectedWhenItsPointComes(t *testing.T) {
 	w.reconnect(w.payer)
 	require.False(t, w.hubIsShort(p))
 	sums := w.exported(w.payer.Far)
-	require.Zero(t, sums[books.Loss]+sums[books.Gain])
+	require.Zero(t, sums[ledger.Loss]+sums[ledger.Gain])
 	unchanged()
 }
 
@@ -152,7 +152,7 @@ func TestARestoredHubLeavesAYoungerForwardThatNobodyHasClaimedToItsPayer(t *test
 	require.Equal(t, op.PaymentSucceeded, w.status(w.payer, claimed))
 	require.Equal(t, op.PaymentFailed, w.status(w.payer, cancelled))
 	require.InDelta(t, int64(w.opening[w.payer.Node]-stake), int64(w.worth(w.payer.Node)+w.payer.View().Recovering), float64(feeSlack))
-	require.Zero(t, w.exported(w.payer.Far)[books.Loss])
+	require.Zero(t, w.exported(w.payer.Far)[ledger.Loss])
 }
 
 func TestARestoredHubTakesBackAForwardThatItsPayeeCancels(t *testing.T) {
@@ -178,7 +178,7 @@ func TestARestoredHubTakesBackAForwardThatItsPayeeCancels(t *testing.T) {
 			w.Mine(320)
 			require.Equal(t, op.PaymentFailed, w.status(w.payer, p))
 			w.balance(gains{})
-			require.Zero(t, w.exported(w.payee.Far)[books.Loss])
+			require.Zero(t, w.exported(w.payee.Far)[ledger.Loss])
 		})
 	}
 }
@@ -290,7 +290,7 @@ func TestAPayeesClaimCollectsNoHTLCOfAnotherAmount(t *testing.T) {
 			w.Mine(320)
 			require.Equal(t, op.PaymentFailed, w.status(other, p))
 			require.Equal(t, op.PaymentSucceeded, w.status(w.payer, p))
-			require.Zero(t, w.exported(w.payer.Far)[books.Loss])
+			require.Zero(t, w.exported(w.payer.Far)[ledger.Loss])
 		})
 	}
 }
@@ -330,7 +330,7 @@ func TestOneClaimByAPayeeCollectsFromOneOfSeveralPayers(t *testing.T) {
 					paid++
 				}
 			}
-			if lost := -w.exported(w.payer.Far)[books.Loss]; late {
+			if lost := -w.exported(w.payer.Far)[ledger.Loss]; late {
 				require.Zero(t, paid)
 				require.InDelta(t, int64(stake), int64(lost.Sat()), float64(feeSlack))
 			} else {

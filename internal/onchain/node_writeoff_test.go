@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/books"
+	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -22,12 +22,12 @@ func TestAPaymentLeftInACloseIsALossUntilItIsCollected(t *testing.T) {
 	w.reconnect(w.payee)
 	w.Mine(int(expiry-w.height()) + 20)
 	w.agree(p, true)
-	require.Equal(t, -amount.Msat(), w.exported(w.payee)[books.Loss])
+	require.Equal(t, -amount.Msat(), w.exported(w.payee)[ledger.Loss])
 
 	w.payee.Crash()
 	w.Chain.SetFeeRate(ln.MinFeeRate)
 	w.mineUntil(3000, func() bool { return w.payee.View().Status == op.ChannelClosed })
 	w.agree(p, true)
 	sums := w.exported(w.payee)
-	require.Equal(t, []ln.Msat{-amount.Msat(), amount.Msat()}, []ln.Msat{sums[books.Loss], sums[books.Gain]})
+	require.Equal(t, []ln.Msat{-amount.Msat(), amount.Msat()}, []ln.Msat{sums[ledger.Loss], sums[ledger.Gain]})
 }

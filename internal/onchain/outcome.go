@@ -31,8 +31,9 @@ const worthWaitingFor ln.Msat = 10_000_000
 // report gives each HTLC its outcome as soon as that is known.
 func (t *turn) report() {
 	for i, o := range t.htlcOutputs() {
+		h, was := &t.snap.HTLCs[i], t.resolution(i)
 		switch {
-		case !t.snap.HTLCs[i].Offered:
+		case !h.Offered:
 			t.reportReceived(i, o)
 		case !t.state.HTLCs[i].Reported:
 			t.endRace(i, o)
@@ -40,6 +41,9 @@ func (t *turn) report() {
 		default:
 			t.reportKept(i, o)
 			t.reportForfeited(i, o)
+		}
+		if now := t.resolution(i); now != was {
+			t.result.Revisions = append(t.result.Revisions, Revision{Offered: h.Offered, ID: h.ID, Was: was, Now: now})
 		}
 	}
 }
@@ -49,7 +53,6 @@ func (t *turn) reportKept(index int, o *output) {
 	back := o != nil && o.TimedOut && t.final(o.SpentAt) && t.timesOut(o)
 	if back && t.state.HTLCs[index].Preimage != nil && !t.state.Kept.has(index) {
 		t.state.Kept.add(index)
-		t.result.Kept = append(t.result.Kept, t.snap.HTLCs[index].ID)
 		if !t.snap.HTLCs[index].Own && !t.state.Behind {
 			t.state.Owing = append(t.state.Owing, t.snap.HTLCs[index].ID)
 		}
@@ -67,9 +70,8 @@ func (t *turn) reportOwed() {
 // reportForfeited finds an offered HTLC that was given up as too small, and that its payee has claimed since.
 func (t *turn) reportForfeited(index int, o *output) {
 	claimed := o != nil && !o.TimedOut && t.final(o.SpentAt) && t.timesOut(o)
-	if claimed && t.state.HTLCs[index].Preimage == nil && !t.state.Forfeited.has(index) {
+	if claimed && t.state.HTLCs[index].Preimage == nil {
 		t.state.Forfeited.add(index)
-		t.result.Forfeited = append(t.result.Forfeited, t.snap.HTLCs[index].ID)
 	}
 }
 

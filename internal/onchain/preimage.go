@@ -143,9 +143,9 @@ func (s *state) mayBeAsked() bool {
 	return s.unread() && (len(s.Shown) > 0 || slices.ContainsFunc(s.Outputs, func(o output) bool { return o.Role == roleOther && o.SpentAt == 0 }))
 }
 
-// noteTimeouts records the offered HTLCs that this turn's transactions take back. The record is durable
+// notePublished records the HTLCs that this turn's transactions take back or claim. The record is durable
 // before they leave.
-func (t *turn) noteTimeouts() {
+func (t *turn) notePublished() {
 	spent := map[wire.OutPoint]bool{}
 	for _, tx := range t.result.Broadcast {
 		for _, in := range tx.TxIn {
@@ -153,8 +153,12 @@ func (t *turn) noteTimeouts() {
 		}
 	}
 	for _, o := range t.state.Outputs {
-		if spent[o.OutPoint] && t.timesOut(&o) {
+		switch {
+		case !spent[o.OutPoint] || o.HTLC == noHTLC || t.state.Close.Kind == Revoked:
+		case t.timesOut(&o):
 			t.state.TimingOut.add(o.HTLC)
+		default:
+			t.state.Revealed.add(o.HTLC)
 		}
 	}
 }

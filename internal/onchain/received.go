@@ -20,12 +20,9 @@ func (t *turn) reportReceived(index int, o *output) {
 		return
 	}
 	t.reportWrittenOff(index, o)
-	switch lapsed := t.lapsed(index, o); {
-	case lapsed && !p.Reported:
-		t.result.Lapsed, p.Reported = append(t.result.Lapsed, h.ID), true
-	case !lapsed && p.Reported:
-		t.result.Regained, p.Reported = append(t.result.Regained, h.ID), false
-	}
+	payer := t.payerView(index, o)
+	p.Reported = payer == PayerRefunded
+	t.state.Unsure.put(index, payer == PayerUnsure)
 }
 
 // reportWrittenOff decides for a received HTLC whose preimage we have.
@@ -36,11 +33,9 @@ func (t *turn) reportWrittenOff(index int, o *output) {
 	case !before && t.closedWith(index) && (o == nil || o.SpentAt == 0 && t.leftUnspent(h, o)),
 		!before && o == nil && t.mayBeUnread(index) && t.reached(int32(h.Expiry)+TimeoutWindow):
 		s.WrittenOff.add(index)
-		t.result.WrittenOff = append(t.result.WrittenOff, h.ID)
 	case before && o != nil && t.final(o.SpentAt) && !o.TimedOut,
 		before && o == nil && s.unread() && !t.mayBeUnread(index): // the output was something else
-		s.WrittenOff = slices.DeleteFunc(s.WrittenOff, func(i int) bool { return i == index })
-		t.result.Collected = append(t.result.Collected, h.ID)
+		s.WrittenOff.put(index, false)
 	}
 }
 
@@ -57,24 +52,35 @@ func (t *turn) claimable(h *HTLC, o *output) bool {
 	return !t.state.Behind && WorthClaiming(h.Amount, t.FeeRate)
 }
 
-// lapsed reports whether a received HTLC whose preimage we have is, as far as we can tell, failed at its payer.
-func (t *turn) lapsed(index int, o *output) bool {
-	h, before := &t.snap.HTLCs[index], t.state.HTLCs[index].Reported
+// payerView decides for a received HTLC whose preimage we have.
+func (t *turn) payerView(index int, o *output) PayerView {
+	h, before := &t.snap.HTLCs[index], t.resolution(index).Payer
 	switch {
 	case !t.final(t.state.Close.Height) || o != nil && o.SpentAt != 0 && !t.final(o.SpentAt):
 		return before
 	case o != nil && o.Role == roleOther:
-		return o.SpentAt != 0 && o.TimedOut
+		return refundedIf(o.SpentAt != 0 && o.TimedOut)
 	case !t.closedWith(index):
-		return false
+		return PayerPaid
 	case o != nil && o.SpentAt != 0:
-		return o.TimedOut
+		return refundedIf(o.TimedOut)
 	case t.acknowledged(index):
-		return false
+		return PayerPaid
+	case before != PayerPaid:
+		return before
 	case o == nil: // the miners have it, and the peer fails it now
-		return before || t.Height >= t.Tip
+		return refundedIf(t.Height >= t.Tip)
+	case t.leftUnspent(h, o) && t.state.Revealed.has(index):
+		return PayerUnsure
 	}
-	return before || t.leftUnspent(h, o) // the peer fails it as it lies
+	return refundedIf(t.leftUnspent(h, o)) // the peer fails it as it lies
+}
+
+func refundedIf(refunded bool) PayerView {
+	if refunded {
+		return PayerRefunded
+	}
+	return PayerPaid
 }
 
 // nameUnread takes the spend of an output of a commitment that our state lacks. Only then does its script show

@@ -66,7 +66,7 @@ type state struct {
 	// has those that the peer counts as paid, and Unclaimable those reported as that.
 	TimingOut, Acknowledged, Unclaimable htlcSet `cbor:",omitempty"`
 	// Racing has the preimages of forwards that the peer has claimed in the mempool, against a timeout of ours.
-	// Kept has the offered HTLCs reported as that.
+	// Kept has the offered HTLCs that were reported as paid, and have come back to us all the same.
 	Racing map[int]ln.Preimage `cbor:",omitempty"`
 	Kept   htlcSet             `cbor:",omitempty"`
 	// Shown has the preimages in spends of a commitment that the snapshot lacks, for HTLCs that are added later.
@@ -80,10 +80,12 @@ type state struct {
 	ToldPaidOut int       `cbor:",omitzero"`
 	// Owing is what has yet to be reported as Result.Owed.
 	Owing []uint64 `cbor:",omitempty"`
-	// Forfeited has the offered HTLCs reported as that.
+	// Forfeited has the offered HTLCs that were reported as failed, and that the peer has claimed all the same.
 	Forfeited htlcSet `cbor:",omitempty"`
-	// WrittenOff has the received HTLCs reported as that.
+	// WrittenOff has the received HTLCs whose preimages we have, and whose money the close does not bring us.
 	WrittenOff htlcSet `cbor:",omitempty"`
+	// Revealed has the received HTLCs whose claims we have published, and Unsure those that stand as PayerUnsure.
+	Revealed, Unsure htlcSet `cbor:",omitempty"`
 }
 
 // htlcSet holds indexes into Snapshot.HTLCs, in order.
@@ -97,6 +99,15 @@ func (s htlcSet) has(index int) bool {
 func (s *htlcSet) add(index int) {
 	if at, found := slices.BinarySearch(*s, index); !found {
 		*s = slices.Insert(*s, at, index)
+	}
+}
+
+// put adds an index or takes it out.
+func (s *htlcSet) put(index int, in bool) {
+	if in {
+		s.add(index)
+	} else {
+		*s = slices.DeleteFunc(*s, func(i int) bool { return i == index })
 	}
 }
 

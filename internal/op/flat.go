@@ -86,6 +86,9 @@ func (i *Invoice) Walk(w *codec.Walker) {
 	codec.Number(w, &i.OpeningFee)
 	codec.Bytes(w, &i.Key)
 	codec.Bytes(w, &i.ExternalID)
+	if w.More(i.FeeKept != 0) {
+		codec.Number(w, &i.FeeKept)
+	}
 }
 
 // Walk implements codec.Flat.

@@ -59,6 +59,7 @@ const (
 	SpliceTable  Table = 's' // Splice, oldest first
 	ResizeTable  Table = 'r' // Resized, oldest first
 	ForwardTable Table = 'f' // Forwards, oldest first
+	LedgerTable  Table = 'g' // ledger.Posting, oldest first
 	LossTable    Table = 'l' // Loss, oldest first
 	FeeTable     Table = 'o' // OpeningFee, oldest first
 	ClosedTable  Table = 'c' // ChannelBooks of the archived channels, by alias
@@ -101,6 +102,13 @@ type Pruning struct {
 type Pruned struct {
 	Day                  time.Time
 	Paid, Fees, Received ln.Msat
+	// FeesKept adds up the FeeKept of the invoices.
+	FeesKept ln.Msat `cbor:",omitzero"`
+}
+
+// Add adds the sums of another row.
+func (p *Pruned) Add(o Pruned) {
+	p.Paid, p.Fees, p.Received, p.FeesKept = p.Paid+o.Paid, p.Fees+o.Fees, p.Received+o.Received, p.FeesKept+o.FeesKept
 }
 
 // Rows answers ListRows.

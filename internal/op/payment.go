@@ -135,6 +135,8 @@ type Invoice struct {
 	Reversed ln.Msat `cbor:",omitempty"`
 	// OpeningFee is how much of the payment the hub may keep for a channel.
 	OpeningFee ln.Msat `cbor:",omitempty"`
+	// FeeKept is what it has kept, besides Received.
+	FeeKept    ln.Msat `cbor:",omitempty"`
 	Key        string  `cbor:",omitempty"`
 	ExternalID string  `cbor:",omitempty"`
 	// Warning says why it cannot be paid now. Only CreateInvoice gives it, and it is not stored.

@@ -5,7 +5,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"harborlane.example/spliced/internal/books"
+	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/op"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
@@ -22,9 +22,9 @@ func (s *service) ExportBooks(ctx context.Context, r *pb.ExportBooksRequest, str
 	if visitOf(ctx).awaitTurn(waiting, "ExportBooks") != nil {
 		return op.Errorf(op.Busy, "a token may have %d exports in progress", maxTurns)
 	}
-	var opening, closing books.Sums
+	var opening, closing ledger.Sums
 	batch := &pb.ExportBooksResponse{}
-	summary, err := s.node.ExportBooks(ctx, func(e *books.Entry) error {
+	summary, err := s.node.ExportBooks(ctx, func(e *ledger.Entry) error {
 		if !span.Until.IsZero() && !e.At.Before(span.Until) {
 			return nil
 		}
@@ -54,7 +54,7 @@ func (s *service) ExportBooks(ctx context.Context, r *pb.ExportBooksRequest, str
 	return stream.Send(batch)
 }
 
-func (s *service) entryView(e *books.Entry) *pb.Entry {
+func (s *service) entryView(e *ledger.Entry) *pb.Entry {
 	view := &pb.Entry{
 		At: timestamp(e.At), Kind: status[pb.EntryKind](e.Kind), Reference: e.Reference,
 		WalletMsat: int64(e.Wallet), ChannelsMsat: int64(e.Channels), AmountMsat: int64(e.Amount), FeeMsat: int64(e.Fee),

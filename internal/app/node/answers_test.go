@@ -10,10 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/bolt3"
-	"harborlane.example/spliced/internal/books"
 	"harborlane.example/spliced/internal/cluster/replica"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -48,7 +48,7 @@ func TestAStreamEndsAtAMachineThatIsCutOff(t *testing.T) {
 
 			ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 			defer cancel()
-			require.True(t, hasCode(errOf(n.ExportBooks(ctx, func(*books.Entry) error { return nil })), op.Unavailable))
+			require.True(t, hasCode(errOf(n.ExportBooks(ctx, func(*ledger.Entry) error { return nil })), op.Unavailable))
 		})
 	}
 }

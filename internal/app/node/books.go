@@ -7,6 +7,7 @@ import (
 
 	"harborlane.example/spliced/internal/books"
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/ledger"
 )
 
 // readPatience is how long an export waits for each of its reads.
@@ -16,7 +17,7 @@ const readPatience = time.Minute
 const apartWait = 250 * time.Millisecond
 
 // ExportBooks passes write each entry of the node's accounts, and then sets them against its balances.
-func (n *Node) ExportBooks(ctx context.Context, write func(*books.Entry) error) (*books.Summary, error) {
+func (n *Node) ExportBooks(ctx context.Context, write func(*ledger.Entry) error) (*books.Summary, error) {
 	for patience := time.Now().Add(readPatience); ; {
 		summary, err := books.Export(booksSource{ctx, n}, write)
 		if !errors.Is(err, books.ErrApart) || time.Now().After(patience) {

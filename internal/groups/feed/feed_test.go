@@ -10,6 +10,7 @@ import (
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/group/grouptest"
+	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -118,4 +119,13 @@ func TestEachHoursForwardsOutliveTheirLeader(t *testing.T) {
 	forward(4)
 	forward(8)
 	require.Equal(t, []ln.Msat{3, 12}, totals())
+}
+
+func TestLikePostingsOfOneStepAreAllKept(t *testing.T) {
+	env := memory{records: map[string][]byte{}}
+	f := Open(env)
+	for range 3 {
+		f.Post(ledger.Lost(env.Now(), 1, ln.Hash{1}, 5000))
+	}
+	require.Len(t, env.records, 3)
 }

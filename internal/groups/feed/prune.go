@@ -41,8 +41,7 @@ func (f *Feed) Fold(value any, at time.Time, moved op.Pruned) {
 	}
 	moved.Day = at.UTC().Truncate(24 * time.Hour)
 	if data := f.env.Get(rowKey(&moved)); data != nil {
-		sum := codec.Stored[op.Pruned](data)
-		moved.Paid, moved.Fees, moved.Received = moved.Paid+sum.Paid, moved.Fees+sum.Fees, moved.Received+sum.Received
+		moved.Add(*codec.Stored[op.Pruned](data))
 	}
 	f.File(&moved)
 }

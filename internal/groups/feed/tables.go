@@ -8,6 +8,7 @@ import (
 
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -33,10 +34,6 @@ func Place(value any) (op.Table, []byte) {
 		return op.ForwardTable, oldestFirst(v.Hour)
 	case *op.Pruned:
 		return op.PrunedTable, oldestFirst(v.Day)
-	case *op.Loss:
-		return op.LossTable, slices.Concat(oldestFirst(v.At), number(uint64(v.Channel)), number(v.HTLC), number(uint64(v.Amount)))
-	case *op.OpeningFee:
-		return op.FeeTable, slices.Concat(oldestFirst(v.At), number(uint64(v.Channel)), number(v.HTLC))
 	case *op.ChannelBooks:
 		return op.ClosedTable, number(uint64(v.Channel))
 	case *op.WalletTx:
@@ -62,6 +59,20 @@ func (f *Feed) File(value any) {
 	}
 	if key := rowKey(value); key != nil {
 		f.env.Put(key, codec.Marshal(brief(value)))
+	}
+}
+
+// Post adds a row to the ledger. It never replaces one, however alike the two are.
+func (f *Feed) Post(p *ledger.Posting) {
+	if f == nil {
+		return
+	}
+	alike := slices.Concat(prefixOf(op.LedgerTable), oldestFirst(p.At), number(uint64(p.Channel)), p.Hash[:])
+	for n := uint64(0); ; n++ {
+		if key := slices.Concat(alike, number(n)); f.env.Get(key) == nil {
+			f.env.Put(key, codec.Marshal(p))
+			return
+		}
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
@@ -68,10 +69,8 @@ func (s *shard) act(e *entry, event channel.Event) {
 		s.report((*op.Resized)(ev))
 	case *channel.Wake:
 		s.wake(e, op.Wake(*ev))
-	case *channel.Loss:
-		s.feed.File((*op.Loss)(ev))
-	case *channel.FeeKept:
-		s.feed.File((*op.OpeningFee)(ev))
+	case *channel.Booked:
+		s.feed.Post((*ledger.Posting)(ev))
 		if !e.Unpaid() {
 			s.endSale(e)
 		}

@@ -88,7 +88,7 @@ func (m *market) paidOnce() {
 	sold := m.sold()
 	m.Must(len(sold) == 1 && sold[0].Owed == 0 && sold[0].Remote == firstAmount-openingFee, "one channel is paid for once", sold)
 	rig.Equal(m.World, "the phone's balance", m.totals().Local, firstAmount-openingFee)
-	fees := m.hub.ShardOf(m.phone.ID[:]).Ask(&op.ListRows{Table: op.FeeTable, Limit: 10}).(*op.Rows)
+	fees := m.hub.ShardOf(m.phone.ID[:]).Ask(&op.ListRows{Table: op.LedgerTable, Limit: 10}).(*op.Rows)
 	rig.Equal(m.World, "fees in the books", len(fees.Rows), 1)
 }
 

@@ -5,9 +5,9 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
-	export "harborlane.example/spliced/internal/books"
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/lab/workload"
+	export "harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -96,8 +96,8 @@ func (a *auditor) checkFirstPayment(n workload.Newcomer, r *record.Newcomer, kep
 		a.fail("The invoice of new user %d is %s with %d msat, not paid with %d", n.Number, r.Invoice.Status, r.Invoice.Received, amount-fee)
 	case len(kept) != 1 || kept[0].Amount != fee:
 		a.fail("The hub does not export one opening fee of %d msat for new user %d", fee, n.Number)
-	case !r.Export.Reconciled() || r.Export.Channels != amount-fee || len(rows) != 1 || rows[0].Amount != amount-fee:
-		a.fail("The export of new user %d does not come to one receipt of %d msat", n.Number, amount-fee)
+	case !r.Export.Reconciled() || r.Export.Channels != amount-fee || len(rows) != 1 || rows[0].Amount != amount || rows[0].Fee != fee:
+		a.fail("The export of new user %d does not come to one receipt of %d msat with a fee of %d", n.Number, amount, fee)
 	}
 }
 

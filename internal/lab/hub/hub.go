@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/app/daemon"
-	"harborlane.example/spliced/internal/books"
 	"harborlane.example/spliced/internal/cluster/replica"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/lab/disk"
@@ -21,6 +20,7 @@ import (
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/lab/wan"
+	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/sys/gctuner"
@@ -156,7 +156,7 @@ func Register(s *proc.Server) {
 			})
 		})
 		Export.Handle(s, func(ctx context.Context, _ proc.None) (record.Export, error) {
-			return record.ReadExport(ctx, n.ExportBooks, books.OpeningFee)
+			return record.ReadExport(ctx, n.ExportBooks, ledger.OpeningFee)
 		})
 		Settle.Handle(s, n.Settle)
 		BumpSettlement.Handle(s, n.BumpSettlement)

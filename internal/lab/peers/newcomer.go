@@ -8,10 +8,10 @@ import (
 	"sync/atomic"
 
 	"harborlane.example/spliced/internal/app/node"
-	"harborlane.example/spliced/internal/books"
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/lab/wan"
 	"harborlane.example/spliced/internal/lab/workload"
+	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -119,7 +119,7 @@ func (p *process) readNewcomers(ctx context.Context) (all []record.Newcomer, err
 			payment, paymentErr := n.payer.node().GetPayment(ctx, &op.GetPayment{Hash: r.Invoice.Hash})
 			invoice, invoiceErr := self.GetInvoice(ctx, &op.GetInvoice{Hash: r.Invoice.Hash})
 			channels, channelsErr := self.ListChannels(ctx, &op.ListChannels{})
-			export, exportErr := record.ReadExport(ctx, self.ExportBooks, books.Receipt)
+			export, exportErr := record.ReadExport(ctx, self.ExportBooks, ledger.Receipt)
 			if err := errors.Join(paymentErr, invoiceErr, channelsErr, exportErr); err != nil {
 				return nil, fmt.Errorf("newcomer %d: %s", n.Number, err.Error())
 			}

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"harborlane.example/spliced/internal/books"
+	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -31,13 +32,13 @@ type Onboarding struct {
 
 // Export is a node's books, with the rows of one kind.
 type Export struct {
-	Rows []books.Entry
+	Rows []ledger.Entry
 	books.Summary
 }
 
 // ReadExport reads the whole of a node's export.
-func ReadExport(ctx context.Context, export func(context.Context, func(*books.Entry) error) (*books.Summary, error), kind books.Kind) (x Export, err error) {
-	summary, err := export(ctx, func(e *books.Entry) error {
+func ReadExport(ctx context.Context, export func(context.Context, func(*ledger.Entry) error) (*books.Summary, error), kind ledger.Kind) (x Export, err error) {
+	summary, err := export(ctx, func(e *ledger.Entry) error {
 		if e.Kind == kind {
 			x.Rows = append(x.Rows, *e)
 		}

@@ -6,6 +6,7 @@ import (
 
 	"harborlane.example/spliced/internal/books"
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -28,7 +29,7 @@ func (n *node) AskShards(request any) (answers []any, err error) {
 }
 
 // export tries again for as long as a real node does, while its wallet and a shard are at different blocks.
-func (n *node) export(write func(*books.Entry) error) (summary *books.Summary) {
+func (n *node) export(write func(*ledger.Entry) error) (summary *books.Summary) {
 	n.await(time.Minute, "an export must answer", func() string {
 		var err error
 		if summary, err = books.Export(n, write); errors.Is(err, books.ErrApart) {
@@ -43,14 +44,14 @@ func (n *node) export(write func(*books.Entry) error) (summary *books.Summary) {
 // checkExports holds each sound node's export to its balances, and to what it was given.
 func (w *world) checkExports() {
 	for _, n := range where(w.nodes, (*node).sound) {
-		var deposits books.Sums
-		summary := n.export(func(e *books.Entry) error {
+		var deposits ledger.Sums
+		summary := n.export(func(e *ledger.Entry) error {
 			switch e.Kind {
-			case books.Unknown:
+			case ledger.Unknown:
 				w.fail("%v exports %+v", n, *e)
-			case books.Deposit:
+			case ledger.Deposit:
 				deposits.Add(e.Sums)
-			case books.Loss:
+			case ledger.Loss:
 				w.count("losses exported")
 			}
 			return nil

@@ -1,7 +1,7 @@
 package sim
 
 import (
-	"harborlane.example/spliced/internal/books"
+	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -44,8 +44,8 @@ func (p *payment) isHonestForward() bool {
 // bookedLosses sums the export's losses for each payment hash, less those that it takes back.
 func (n *node) bookedLosses() map[string]ln.Msat {
 	lost := map[string]ln.Msat{}
-	n.export(func(e *books.Entry) error {
-		if e.Kind == books.Loss || e.Kind == books.Gain {
+	n.export(func(e *ledger.Entry) error {
+		if e.Kind == ledger.Loss || e.Kind == ledger.Gain {
 			lost[e.Reference] -= e.Amount
 		}
 		return nil
