@@ -7,6 +7,7 @@ import (
 	"reflect"
 
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/keyspace"
 )
 
 // CompareWithStore returns an error unless a restart would find the channel as it is. That must hold
@@ -19,7 +20,7 @@ func (c *Channel) CompareWithStore() error {
 }
 
 func (c *Channel) compareWithStore() error {
-	loaded := load(c.env, aliasKey(livePrefix, c.Alias))
+	loaded := load(c.env, aliasKey(keyspace.Channels, c.Alias))
 	if live := c.Stored() && !c.Gone(); live != (len(loaded) == 1) {
 		return errors.New("its stage")
 	} else if !live {

@@ -6,6 +6,7 @@ import (
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
@@ -53,7 +54,7 @@ func (c *Channel) newFunding() funding {
 // restoreFundings gives the commitments of a channel that was just loaded what the slow state holds for them.
 func (c *Channel) restoreFundings() {
 	c.firstFunding, c.Funding = *c.Funding, &c.firstFunding
-	c.commits.Restore(&c.Terms, (*host)(c), &c.Funding.Funding, c.env.Store.Get, c.prefix(livePrefix))
+	c.commits.Restore(&c.Terms, (*host)(c), &c.Funding.Funding, c.env.Store.Get, c.prefix(keyspace.Channels))
 	for k, is := range c.candidates {
 		c.commits.AddCandidate(&k.Funding)
 		if is.dead {

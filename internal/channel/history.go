@@ -10,6 +10,7 @@ import (
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/hashes"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onchain"
@@ -17,10 +18,10 @@ import (
 
 // historyKey is where the HTLCs begin that left the peer's commitments by that number.
 func historyKey(alias ln.ShortID, number uint64) []byte {
-	return numberKey(historyPrefix, alias, number)
+	return numberKey(keyspace.PenaltyHistory, alias, number)
 }
 
-func numberKey(prefix byte, alias ln.ShortID, number uint64) []byte {
+func numberKey(prefix string, alias ln.ShortID, number uint64) []byte {
 	return binary.BigEndian.AppendUint64(aliasKey(prefix, alias), number)
 }
 
@@ -86,7 +87,7 @@ func (c *Channel) remember(list []*commitments.HTLC) {
 			}
 		}
 		if len(row.htlcs) > 0 {
-			key := binary.BigEndian.AppendUint64(c.prefix(historyPrefix), number)
+			key := binary.BigEndian.AppendUint64(c.prefix(keyspace.PenaltyHistory), number)
 			c.env.Store.Create(append(key, kind), c.env.record.Flatten(row))
 		}
 	}
@@ -113,7 +114,7 @@ const (
 // past is the Closer's Past: the finished HTLCs that the peer's commitment with that number may have held.
 func (r *resolver) past(number uint64, from []byte, visit func(onchain.PastHTLC) bool) (next []byte) {
 	c := r.c
-	prefix, left := aliasKey(historyPrefix, c.Alias), pastSlice
+	prefix, left := aliasKey(keyspace.PenaltyHistory, c.Alias), pastSlice
 	if from == nil {
 		from = historyKey(c.Alias, number)
 	}
@@ -154,13 +155,13 @@ type chore struct {
 
 // LoadPruner reads what a shard's Pruner has left to do.
 func LoadPruner(store group.Store) *Pruner {
-	return &Pruner{store: store, chores: group.All[chore](store, []byte{chorePrefix})}
+	return &Pruner{store: store, chores: group.All[chore](store, []byte(keyspace.HistoryPruning))}
 }
 
 func (p *Pruner) add(alias ln.ShortID, below uint64) {
 	c := &chore{Alias: alias, Below: below}
 	p.chores = append(slices.DeleteFunc(p.chores, func(old *chore) bool { return old.Alias == alias }), c)
-	p.store.Put(aliasKey(chorePrefix, alias), codec.Marshal(c))
+	p.store.Put(aliasKey(keyspace.HistoryPruning, alias), codec.Marshal(c))
 }
 
 // Tick deletes a batch if one is due, and returns when it must be called again, or the zero time.
@@ -177,8 +178,8 @@ func (p *Pruner) Tick(now time.Time) (wake time.Time) {
 
 func (p *Pruner) prune(c *chore) {
 	var keys [][]byte
-	for _, prefix := range [...]byte{historyPrefix, receiptPrefix, startPrefix} { // in the order of their keys
-		if len(c.from) > 0 && c.from[0] > prefix {
+	for _, prefix := range [...]string{keyspace.PenaltyHistory, keyspace.Receipts, keyspace.Forks} { // in the order of their keys
+		if len(c.from) > 0 && c.from[0] > prefix[0] {
 			continue
 		}
 		all, end := aliasKey(prefix, c.Alias), numberKey(prefix, c.Alias, c.Below)
@@ -195,7 +196,7 @@ func (p *Pruner) prune(c *chore) {
 		c.from = key
 	}
 	if len(keys) < pruneBatch {
-		p.store.Delete(aliasKey(chorePrefix, c.Alias))
+		p.store.Delete(aliasKey(keyspace.HistoryPruning, c.Alias))
 		p.chores = slices.Delete(p.chores, 0, 1)
 	}
 }

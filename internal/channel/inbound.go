@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/splice"
@@ -50,10 +51,7 @@ func (c *Channel) peerRequestDue() bool {
 	return c.Request.Sale != nil && !c.Request.Sale.withdrawn(c)
 }
 
-// admittedPrefix is followed by a node id, and holds the digest of the token that the peer last showed.
-const admittedPrefix = "Rt"
-
-func admittedKey(peer ln.NodeID) []byte { return append([]byte(admittedPrefix), peer[:]...) }
+func admittedKey(peer ln.NodeID) []byte { return append([]byte(keyspace.AdmittedPeers), peer[:]...) }
 
 // Admit notes that a peer has shown the seller's token, as it does for the price before each purchase. The request has no room for one.
 func (e *Env) Admit(peer ln.NodeID) {

@@ -3,6 +3,7 @@ package channel
 import (
 	"encoding/binary"
 
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -10,7 +11,7 @@ import (
 // Commitments rebuilds our commitments from the stored records alone.
 func (c *Channel) Commitments() *op.Commitments {
 	c.Save()
-	return load(c.env, aliasKey(livePrefix, c.Alias))[0].commitments()
+	return load(c.env, aliasKey(keyspace.Channels, c.Alias))[0].commitments()
 }
 
 func (c *Channel) commitments() *op.Commitments {
@@ -25,7 +26,7 @@ func (c *Channel) commitments() *op.Commitments {
 
 // Inspect returns what a restart on env's store would hold for a channel, or nil if it is closed or unknown.
 func Inspect(env *Env, alias ln.ShortID) *op.Commitments {
-	for _, c := range load(env, aliasKey(livePrefix, alias)) {
+	for _, c := range load(env, aliasKey(keyspace.Channels, alias)) {
 		if !c.Recovers() {
 			c.forgetSession()
 			return c.commitments()
@@ -36,7 +37,7 @@ func Inspect(env *Env, alias ln.ShortID) *op.Commitments {
 
 // AliasOfKey returns the channel, if any, whose Inspect a write to that key can change.
 func AliasOfKey(key []byte) (alias ln.ShortID, ok bool) {
-	if key[0] != livePrefix {
+	if key[0] != keyspace.Channels[0] {
 		return 0, false
 	}
 	return ln.ShortID(binary.BigEndian.Uint64(key[1:])), true

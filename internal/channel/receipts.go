@@ -8,6 +8,7 @@ import (
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -71,7 +72,7 @@ func (c *Channel) moveStarted() {
 		return
 	}
 	if last != nil {
-		c.env.Store.Put(numberKey(startPrefix, c.Alias, last.Number), codec.Marshal(last))
+		c.env.Store.Put(numberKey(keyspace.Forks, c.Alias, last.Number), codec.Marshal(last))
 	}
 	c.Wariness.Started = here
 }
@@ -88,7 +89,7 @@ func (c *Channel) keepReceipts(removed []*commitments.HTLC) {
 		}
 	}
 	if len(list) > 0 {
-		key := binary.BigEndian.AppendUint64(c.prefix(receiptPrefix), c.commits.AckedNumber())
+		key := binary.BigEndian.AppendUint64(c.prefix(keyspace.Receipts), c.commits.AckedNumber())
 		c.env.Store.Create(key, c.env.record.Flatten(&list))
 	}
 }
@@ -99,7 +100,7 @@ func (c *Channel) receiptsSince(f *fork) iter.Seq[receipt] {
 		if f == nil {
 			return
 		}
-		c.env.Store.Scan(aliasKey(receiptPrefix, c.Alias), numberKey(receiptPrefix, c.Alias, f.Number), func(_, value []byte) bool {
+		c.env.Store.Scan(aliasKey(keyspace.Receipts, c.Alias), numberKey(keyspace.Receipts, c.Alias, f.Number), func(_, value []byte) bool {
 			return !slices.ContainsFunc(*codec.Stored[receiptList](value), func(r receipt) bool { return r.ID >= f.HTLC && !yield(r) })
 		})
 	}
@@ -124,7 +125,7 @@ func (c *Channel) startPaidBy(tx *chain.Tx) (start *fork) {
 	if last := c.Wariness.Started; last == nil || c.paysOut(tx, last.Ours) {
 		return nil
 	}
-	c.env.Store.Scan(aliasKey(startPrefix, c.Alias), numberKey(startPrefix, c.Alias, c.Funding.Since), func(_, value []byte) bool {
+	c.env.Store.Scan(aliasKey(keyspace.Forks, c.Alias), numberKey(keyspace.Forks, c.Alias, c.Funding.Since), func(_, value []byte) bool {
 		if f := codec.Stored[fork](value); c.paysOut(tx, f.Ours) {
 			start = f
 		}

@@ -9,30 +9,18 @@ import (
 
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/op"
-)
-
-// First bytes of keys. All but the TxWatcher's go on with the channel's alias.
-const (
-	livePrefix    = 'c' // then one of the kinds below
-	historyPrefix = 'H' // then the last commitment that could hold some HTLCs, and who offered them: pastRow
-	receiptPrefix = 'V' // then the same number: receiptList
-	startPrefix   = 'Y' // then its number: a fork that a later start has replaced
-	requestPrefix = 'r' // then the idempotency key: a finished op.Splice
-	closedPrefix  = 'z' // op.Channel
-	chorePrefix   = 'D' // chore
-	txPrefix      = 't'
-	fatePrefix    = 'f'
 )
 
 // The records of a channel that is not closed. Those of its commitments sort after the first two.
 const (
 	slowKind   = 'b'
 	spliceKind = 'c'
-	frozenKind = 'x' // onchain.Snapshot
-	closerKind = 'y'
+	frozenKind = 'x'
+	closerKind = onchain.StateKind
 )
 
 // unsaved lists what has changed since the last Save, besides the slow state and the commitments.
@@ -56,16 +44,16 @@ func (c *Channel) storesSplice() bool { return c.part() != nil || c.splice.candi
 
 func (c *Channel) slowChanged() bool { return c.digest() != c.savedSlow }
 
-func aliasKey(prefix byte, alias ln.ShortID) []byte {
-	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 32), prefix), uint64(alias))
+func aliasKey(prefix string, alias ln.ShortID) []byte {
+	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 32), prefix...), uint64(alias))
 }
 
 // prefix begins the keys of the channel's records. It is valid until the next is made, by any channel.
-func (c *Channel) prefix(first byte) []byte {
-	return binary.BigEndian.AppendUint64(append(c.env.key[:0], first), uint64(c.Alias))
+func (c *Channel) prefix(table string) []byte {
+	return binary.BigEndian.AppendUint64(append(c.env.key[:0], table...), uint64(c.Alias))
 }
 
-func (c *Channel) key(kind byte) []byte { return append(c.prefix(livePrefix), kind) }
+func (c *Channel) key(kind byte) []byte { return append(c.prefix(keyspace.Channels), kind) }
 
 // Save writes what has changed. It reports whether anything but a payment changed the View.
 func (c *Channel) Save() (viewChanged bool) {
@@ -92,7 +80,7 @@ func (c *Channel) Save() (viewChanged bool) {
 	default:
 		store.Delete(c.key(spliceKind))
 	}
-	c.commits.Save(&c.env.writer, store, c.prefix(livePrefix))
+	c.commits.Save(&c.env.writer, store, c.prefix(keyspace.Channels))
 	if c.resolver != nil {
 		c.resolver.save()
 	}
@@ -103,7 +91,7 @@ func (c *Channel) Save() (viewChanged bool) {
 func (c *Channel) archive() {
 	store := c.env.Store
 	var keys [][]byte
-	store.Scan(aliasKey(livePrefix, c.Alias), nil, func(key, _ []byte) bool {
+	store.Scan(aliasKey(keyspace.Channels, c.Alias), nil, func(key, _ []byte) bool {
 		keys = append(keys, bytes.Clone(key))
 		return true
 	})
@@ -112,14 +100,14 @@ func (c *Channel) archive() {
 	}
 	if c.Stage == closed {
 		c.env.Pruner.add(c.Alias, allHistory)
-		store.Put(aliasKey(closedPrefix, c.Alias), codec.Marshal(c.View()))
+		store.Put(aliasKey(keyspace.ClosedChannels, c.Alias), codec.Marshal(c.View()))
 	}
 }
 
 // Load reads a shard's channels in order of alias, offline. Each must then be advanced and saved,
 // since it has dropped what the last connection left unsigned.
 func Load(env *Env) []*Channel {
-	channels := load(env, []byte{livePrefix})
+	channels := load(env, []byte(keyspace.Channels))
 	for _, c := range channels {
 		c.dormant = env.Alone || c.Wariness.Epoch != env.Epoch
 		c.unsure = c.dormant && (env.Alone || c.Wariness.Confirmed != env.Epoch || c.Closing.LeftToPeer)
@@ -166,7 +154,7 @@ func load(env *Env, prefix []byte) (channels []*Channel) {
 // Closed lists a shard's archived channels in order, from an alias on.
 func Closed(store group.Store, from ln.ShortID) iter.Seq[*op.Channel] {
 	return func(yield func(*op.Channel) bool) {
-		store.Scan([]byte{closedPrefix}, aliasKey(closedPrefix, from), func(_, value []byte) bool {
+		store.Scan([]byte(keyspace.ClosedChannels), aliasKey(keyspace.ClosedChannels, from), func(_, value []byte) bool {
 			return yield(codec.Stored[op.Channel](value))
 		})
 	}
@@ -174,9 +162,9 @@ func Closed(store group.Store, from ln.ShortID) iter.Seq[*op.Channel] {
 
 // FinishedSplices lists the finished requests of one channel, or of all if alias is zero, oldest first.
 func FinishedSplices(store group.Store, alias ln.ShortID) []*op.Splice {
-	prefix := []byte{requestPrefix}
+	prefix := []byte(keyspace.FinishedSplices)
 	if alias != 0 {
-		prefix = aliasKey(requestPrefix, alias)
+		prefix = aliasKey(keyspace.FinishedSplices, alias)
 	}
 	list := group.All[op.Splice](store, prefix)
 	slices.SortStableFunc(list, func(a, b *op.Splice) int {
@@ -194,5 +182,5 @@ func FinishedSplice(store group.Store, alias ln.ShortID, key string) *op.Splice 
 }
 
 func requestKey(alias ln.ShortID, key string) []byte {
-	return append(aliasKey(requestPrefix, alias), key...)
+	return append(aliasKey(keyspace.FinishedSplices, alias), key...)
 }

@@ -10,6 +10,7 @@ import (
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/keyspace"
 )
 
 // TxWatcher keeps a shard's unconfirmed splice transactions and follows them through blocks. A
@@ -37,12 +38,12 @@ type watched struct {
 	askedAt int32
 }
 
-func watchKey(kind byte, id chainhash.Hash) []byte { return append([]byte{kind}, id[:]...) }
+func watchKey(prefix string, id chainhash.Hash) []byte { return append([]byte(prefix), id[:]...) }
 
 // LoadTxWatcher reads a shard's TxWatcher.
 func LoadTxWatcher(store group.Store) *TxWatcher {
 	t := &TxWatcher{store: store}
-	store.Scan([]byte{txPrefix}, nil, func(key, value []byte) bool {
+	store.Scan([]byte(keyspace.WatchedTxs), nil, func(key, value []byte) bool {
 		tx, err := chain.DecodeTx(value)
 		if err != nil {
 			panic(fmt.Errorf("stored splice transaction %x: %w", key, err))
@@ -51,7 +52,7 @@ func LoadTxWatcher(store group.Store) *TxWatcher {
 		return true
 	})
 	for _, w := range t.order {
-		if data := store.Get(watchKey(fatePrefix, w.id)); data != nil {
+		if data := store.Get(watchKey(keyspace.WatchedFates, w.id)); data != nil {
 			w.fate = *codec.Stored[chain.Fate](data)
 		}
 	}
@@ -70,7 +71,7 @@ func (t *TxWatcher) Watch(tx *wire.MsgTx) chainhash.Hash {
 	id := tx.TxHash()
 	if t.txs[id] == nil {
 		t.add(&watched{id: id, tx: tx})
-		t.store.Put(watchKey(txPrefix, id), chain.EncodeTx(tx))
+		t.store.Put(watchKey(keyspace.WatchedTxs, id), chain.EncodeTx(tx))
 	}
 	return id
 }
@@ -110,7 +111,7 @@ func (t *TxWatcher) Connect(b *chain.Block) (changed bool) {
 			w.fate.ConflictAt, news = b.Height, true
 		}
 		if news {
-			t.store.Put(watchKey(fatePrefix, w.id), codec.Marshal(w.fate))
+			t.store.Put(watchKey(keyspace.WatchedFates, w.id), codec.Marshal(w.fate))
 			changed = true
 		}
 	}
@@ -134,8 +135,8 @@ func (t *TxWatcher) Sweep(mark func(keep func(chainhash.Hash))) {
 		if wanted[w.id] {
 			t.add(w)
 		} else {
-			t.store.Delete(watchKey(txPrefix, w.id))
-			t.store.Delete(watchKey(fatePrefix, w.id))
+			t.store.Delete(watchKey(keyspace.WatchedTxs, w.id))
+			t.store.Delete(watchKey(keyspace.WatchedFates, w.id))
 		}
 	}
 	t.kept = len(t.order)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"iter"
 
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/htlc"
 )
 
@@ -13,7 +14,7 @@ func (c *Channel) Unanswered(id uint64) (in htlc.Incoming, ok bool) {
 	if h == nil || h.Outcome() != nil {
 		return in, false
 	}
-	onion := h.StoredOnion(c.env.Store.Get, c.prefix(livePrefix))
+	onion := h.StoredOnion(c.env.Store.Get, c.prefix(keyspace.Channels))
 	return htlc.Incoming{Channel: c.Alias, ID: id, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Onion: onion}, true
 }
 

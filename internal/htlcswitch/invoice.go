@@ -6,6 +6,7 @@ import (
 
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -98,7 +99,7 @@ func (sw *Switch) getInvoice(get *op.GetInvoice) any {
 }
 
 func (sw *Switch) invoiceText(hash ln.Hash) string {
-	if inv := load[invoice](sw.env, hashKey(invoicePrefix, hash)); inv != nil {
+	if inv := load[invoice](sw.env, hashKey(keyspace.Invoices, hash)); inv != nil {
 		return inv.Text
 	}
 	return ""
@@ -106,7 +107,7 @@ func (sw *Switch) invoiceText(hash ln.Hash) string {
 
 // invoice returns nil if there is none. It never returns an open invoice whose time is up.
 func (sw *Switch) invoice(hash ln.Hash) *invoice {
-	inv := load[invoice](sw.env, hashKey(invoicePrefix, hash))
+	inv := load[invoice](sw.env, hashKey(keyspace.Invoices, hash))
 	if inv != nil && inv.Status == op.InvoiceOpen && !inv.Expires.IsZero() && !inv.Expires.After(sw.env.Now()) {
 		inv.Inherited = inv.Created.Before(sw.outset.At)
 		sw.withdraw(inv, op.InvoiceExpired)
@@ -183,7 +184,7 @@ func (sw *Switch) Reverse(part *htlc.Reversal) {
 	case before > 0 || part.Amount == 0 && inv.Status == op.InvoiceUnknown && inv.Received > 0:
 		sw.setStatus(inv, op.InvoicePaid)
 	case inv.Status == op.InvoicePaid: // A catch-up can show a repayment before its loss. A peer may name any other invoice too.
-		sw.env.Put(hashKey(invoicePrefix, inv.Hash), codec.Marshal(inv))
+		sw.env.Put(hashKey(keyspace.Invoices, inv.Hash), codec.Marshal(inv))
 	}
 }
 
@@ -207,7 +208,7 @@ func (sw *Switch) setStatus(inv *invoice, status op.InvoiceStatus) {
 		}
 	}
 	inv.Status = status
-	sw.env.Put(hashKey(invoicePrefix, inv.Hash), codec.Marshal(inv))
+	sw.env.Put(hashKey(keyspace.Invoices, inv.Hash), codec.Marshal(inv))
 	sw.announce(inv.view())
 }
 
@@ -229,7 +230,7 @@ func (sw *Switch) scanExpiries(limit int) (due []ln.Hash, next time.Time) {
 		// Starting here spares the store a walk over the entries that were deleted before it.
 		from = expiryKey(sw.nextExpiry, ln.Hash{})
 	}
-	sw.env.Scan([]byte(expiryPrefix), from, func(key, _ []byte) bool {
+	sw.env.Scan([]byte(keyspace.InvoiceExpiries), from, func(key, _ []byte) bool {
 		at, hash := parseExpiryKey(key)
 		if len(due) == limit || at.After(sw.env.Now()) {
 			next = at

@@ -5,10 +5,11 @@ import (
 	"crypto/sha256"
 	"slices"
 
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/op"
 )
 
-func bindingKey(key string) []byte { return append([]byte(bindingPrefix), key...) }
+func bindingKey(key string) []byte { return append([]byte(keyspace.Bindings), key...) }
 
 func (sw *Switch) bindKey(b *op.BindKey) any {
 	if b.Twin != "" && bytes.HasPrefix(sw.env.Get(bindingKey(b.Twin)), b.Digest[:]) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 )
@@ -30,20 +31,20 @@ type (
 	}
 )
 
-// lostForwards are stored under lostForwardPrefix and their numbers, and forgotten together.
+// lostForwards are stored under keyspace.LostForwards and their numbers, and forgotten together.
 type lostForwards struct {
 	all       []*lostForward
 	preimages []ln.Preimage
 }
 
 func lostForwardKey(i int) []byte {
-	return binary.BigEndian.AppendUint32([]byte(lostForwardPrefix), uint32(i))
+	return binary.BigEndian.AppendUint32([]byte(keyspace.LostForwards), uint32(i))
 }
 
 // loadLostForwards forgets them once none can have an HTLC left.
 func (sw *Switch) loadLostForwards() {
 	var stored lostForwards
-	sw.env.Scan([]byte(lostForwardPrefix), nil, func(_, value []byte) bool {
+	sw.env.Scan([]byte(keyspace.LostForwards), nil, func(_, value []byte) bool {
 		stored.add(codec.Stored[lostForward](value))
 		return true
 	})

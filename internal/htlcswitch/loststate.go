@@ -7,6 +7,7 @@ import (
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/op"
 )
@@ -23,22 +24,22 @@ type outset struct {
 	FirstExpiry time.Time
 }
 
-// lastCopy is stored under copyKey by the first start on a set of files.
+// lastCopy is stored under keyspace.LastCopy by the first start on a set of files.
 type lastCopy struct {
 	Imprint     uint64
 	FirstExpiry time.Time
 }
 
 func (sw *Switch) noteOutset() {
-	last := cmp.Or(load[lastCopy](sw.env, []byte(copyKey)), &lastCopy{})
+	last := cmp.Or(load[lastCopy](sw.env, []byte(keyspace.LastCopy)), &lastCopy{})
 	if last.Imprint != sw.cfg.Imprint {
 		last = &lastCopy{sw.cfg.Imprint, group.Sooner(sw.nextExpiry, expiryTime(sw.env.Now()))}
-		sw.env.Put([]byte(copyKey), codec.Marshal(last))
+		sw.env.Put([]byte(keyspace.LastCopy), codec.Marshal(last))
 	}
-	sw.outset, sw.review = outset{sw.env.Now(), last.FirstExpiry}, load[review](sw.env, []byte(reviewKey))
+	sw.outset, sw.review = outset{sw.env.Now(), last.FirstExpiry}, load[review](sw.env, []byte(keyspace.Review))
 }
 
-// review goes through the payments and invoices from before an outset. It is stored under reviewKey.
+// review goes through the payments and invoices from before an outset. It is stored under keyspace.Review.
 type review struct {
 	outset
 	// Table is zero once it is done.
@@ -71,7 +72,7 @@ func (sw *Switch) beginReview() {
 		next.FirstExpiry = sw.review.FirstExpiry
 	}
 	sw.review = next
-	sw.env.Put([]byte(reviewKey), codec.Marshal(next))
+	sw.env.Put([]byte(keyspace.Review), codec.Marshal(next))
 }
 
 func (sw *Switch) reviewing() bool { return sw.review != nil && sw.review.Table != 0 }
@@ -98,7 +99,7 @@ func (sw *Switch) reviewSome() {
 	default:
 		r.Table, r.After = 0, nil
 	}
-	sw.env.Put([]byte(reviewKey), codec.Marshal(r))
+	sw.env.Put([]byte(keyspace.Review), codec.Marshal(r))
 }
 
 // mayBeRepeated reports whether a lost state may have repeated a payment that has failed here, under its key or another.
@@ -118,7 +119,7 @@ func (sw *Switch) reviewPayment(row *op.Payment) {
 	if rival != nil {
 		sw.setAside(p)
 	} else {
-		sw.env.Put(hashKey(paymentPrefix, p.Hash), codec.Marshal(p))
+		sw.env.Put(hashKey(keyspace.Payments, p.Hash), codec.Marshal(p))
 	}
 	sw.announce(p.view())
 }

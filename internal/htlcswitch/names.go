@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -17,7 +18,7 @@ type naming struct {
 }
 
 func nameKey(place ln.ShortID) []byte {
-	return binary.BigEndian.AppendUint64([]byte(namePrefix), uint64(place))
+	return binary.BigEndian.AppendUint64([]byte(keyspace.ShortIDs), uint64(place))
 }
 
 // shardOfPlace also takes the id of an order, which is no alias either.

@@ -6,6 +6,7 @@ import (
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/op"
 )
@@ -18,7 +19,7 @@ const orphanAfter = 144
 
 var errOrphaned = op.Errorf(op.OutcomeUnknown, "the hub lost records while this payment was in flight, and it is long overdue")
 
-// orphanage is stored under orphansKey.
+// orphanage is stored under keyspace.Orphans.
 type orphanage struct {
 	// Seeking says that the payments' rows have been read only up to After.
 	Seeking bool
@@ -47,7 +48,7 @@ func (sw *Switch) beginSeeking() {
 	}
 }
 
-func (sw *Switch) saveOrphans() { sw.env.Put([]byte(orphansKey), codec.Marshal(&sw.orphanage)) }
+func (sw *Switch) saveOrphans() { sw.env.Put([]byte(keyspace.Orphans), codec.Marshal(&sw.orphanage)) }
 
 // seekOrphans takes one batch.
 func (sw *Switch) seekOrphans() {
@@ -58,7 +59,7 @@ func (sw *Switch) seekOrphans() {
 	page := sw.cfg.Feed.Rows(&op.ListRows{Table: op.PaymentTable, After: o.After, Limit: feed.PruneBatch, Filter: op.Filter{Status: string(op.PaymentPending)}})
 	for _, row := range page.Rows {
 		hash := codec.Stored[op.Payment](row.Value).Hash
-		if p := load[payment](sw.env, hashKey(paymentPrefix, hash)); p != nil && p.Flight != nil {
+		if p := load[payment](sw.env, hashKey(keyspace.Payments, hash)); p != nil && p.Flight != nil {
 			o.Orphans = append(o.Orphans, orphan{p.attempt(), int64(p.Flight.FinalExpiry) + orphanAfter})
 		}
 	}
@@ -75,7 +76,7 @@ func (sw *Switch) giveUpOrphans(height int32) {
 		if int64(height) < o.Until {
 			return false
 		}
-		if p := load[payment](sw.env, hashKey(paymentPrefix, o.Attempt.Hash)); p != nil && p.Flight != nil && p.attempt() == o.Attempt {
+		if p := load[payment](sw.env, hashKey(keyspace.Payments, o.Attempt.Hash)); p != nil && p.Flight != nil && p.attempt() == o.Attempt {
 			p.Failure, p.Orphaned = errOrphaned, p.Flight
 			sw.finish(p, op.PaymentUnknown)
 		}

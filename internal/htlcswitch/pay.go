@@ -7,6 +7,7 @@ import (
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onion"
@@ -70,7 +71,7 @@ func (p *payment) final() bool {
 }
 
 func (sw *Switch) getPayment(hash ln.Hash) any {
-	if p := load[payment](sw.env, hashKey(paymentPrefix, hash)); p != nil {
+	if p := load[payment](sw.env, hashKey(keyspace.Payments, hash)); p != nil {
 		return p.view()
 	}
 	if err := sw.prunedPayment(hash); err != nil {
@@ -134,7 +135,7 @@ func (sw *Switch) pay(c *group.Call, pay *op.Pay) {
 // paymentFor returns the payment that a request repeats, or a new one that has no Status yet. The
 // rival is the hash's latest payment, if that is another key's.
 func (sw *Switch) paymentFor(pay *op.Pay) (p, rival *payment) {
-	rival = load[payment](sw.env, hashKey(paymentPrefix, pay.Hash))
+	rival = load[payment](sw.env, hashKey(keyspace.Payments, pay.Hash))
 	if rival != nil && rival.Key == pay.Key {
 		return rival, nil
 	}
@@ -170,7 +171,7 @@ func (sw *Switch) tryRoutes(p *payment, routes []route) {
 		} else if err = sw.offer(offer); err != nil {
 			p.refused(routes, err)
 		} else {
-			sw.env.Put(hashKey(paymentPrefix, p.Hash), codec.Marshal(p))
+			sw.env.Put(hashKey(keyspace.Payments, p.Hash), codec.Marshal(p))
 			return
 		}
 	}
@@ -235,7 +236,7 @@ func (p *payment) refused(routes []route, err *op.Error) {
 }
 
 func (sw *Switch) attemptEnded(a attemptID, o htlc.Outcome) {
-	p := load[payment](sw.env, hashKey(paymentPrefix, a.Hash))
+	p := load[payment](sw.env, hashKey(keyspace.Payments, a.Hash))
 	if p != nil && o.Preimage != nil && p.Status != op.PaymentSucceeded {
 		// Whatever else is believed about the payment, a preimage means that the money has gone.
 		p.Preimage, p.Failure = *o.Preimage, nil
@@ -279,7 +280,7 @@ func (sw *Switch) finish(p *payment, status op.PaymentStatus) {
 			sw.cfg.Refusals.Failed(p.Hash, p.Failure)
 		}
 	}
-	sw.env.Put(hashKey(paymentPrefix, p.Hash), codec.Marshal(p))
+	sw.env.Put(hashKey(keyspace.Payments, p.Hash), codec.Marshal(p))
 	view := p.view()
 	for _, c := range sw.waiting[p.Hash] {
 		c.Reply(view)

@@ -5,6 +5,7 @@ import (
 
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/feed"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -43,7 +44,7 @@ func (sw *Switch) prunePayment(row *op.Payment, before time.Time) bool {
 		return false
 	}
 	p, rival := sw.paymentFor(&op.Pay{Hash: row.Hash, Key: row.Key})
-	key := hashKey(paymentPrefix, row.Hash)
+	key := hashKey(keyspace.Payments, row.Hash)
 	if rival != nil {
 		key = earlierPaymentKey(row.Hash, row.Key)
 	}
@@ -61,7 +62,7 @@ func (sw *Switch) prunePayment(row *op.Payment, before time.Time) bool {
 	var moved op.Pruned
 	if row.Status == op.PaymentSucceeded {
 		moved.Paid, moved.Fees = row.Amount, row.Fee
-		sw.mark(hashKey(prunedPrefix, row.Hash), []byte{0})
+		sw.mark(hashKey(keyspace.PrunedPayments, row.Hash), []byte{0})
 	} else if p.final() {
 		sw.mark(earlierPaymentKey(row.Hash, row.Key), codec.Marshal(p))
 	}
@@ -77,13 +78,13 @@ func (sw *Switch) mark(key, value []byte) {
 func (sw *Switch) notePruned() {
 	if !sw.hasPruned {
 		sw.hasPruned = true
-		sw.env.Put([]byte(prunedPrefix), []byte{0})
+		sw.env.Put([]byte(keyspace.PrunedPayments), []byte{0})
 	}
 }
 
 // prunedPayment is not not_found, which would say that the money never went.
 func (sw *Switch) prunedPayment(hash ln.Hash) *op.Error {
-	if sw.hasPruned && sw.env.Get(hashKey(prunedPrefix, hash)) != nil {
+	if sw.hasPruned && sw.env.Get(hashKey(keyspace.PrunedPayments, hash)) != nil {
 		return &op.Error{Code: op.Conflict, Field: "payment_hash", Message: "this payment succeeded, and its record has been pruned"}
 	}
 	return nil
@@ -100,9 +101,9 @@ func (sw *Switch) pruneInvoice(row *op.Invoice, before time.Time) bool {
 		return false
 	}
 	if row.Received > 0 || row.Key != "" {
-		sw.mark(hashKey(spentPrefix, row.Hash), []byte(row.Status))
+		sw.mark(hashKey(keyspace.PrunedInvoices, row.Hash), []byte(row.Status))
 	}
-	sw.env.Delete(hashKey(invoicePrefix, row.Hash))
+	sw.env.Delete(hashKey(keyspace.Invoices, row.Hash))
 	sw.cfg.Feed.Fold(row, row.Paid, op.Pruned{Received: row.Received, FeesKept: row.FeeKept})
 	return true
 }
@@ -112,7 +113,7 @@ func (sw *Switch) prunedInvoice(hash ln.Hash) *op.Error {
 	if !sw.hasPruned {
 		return nil
 	}
-	if status := sw.env.Get(hashKey(spentPrefix, hash)); status != nil {
+	if status := sw.env.Get(hashKey(keyspace.PrunedInvoices, hash)); status != nil {
 		return &op.Error{Code: op.Conflict, Field: "payment_hash", Message: "this invoice was " + string(status) + ", and its record has been pruned"}
 	}
 	return nil

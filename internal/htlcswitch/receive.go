@@ -8,6 +8,7 @@ import (
 
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onion"
@@ -77,7 +78,7 @@ func (s *set) due(height int32) bool {
 }
 
 func (sw *Switch) loadSets() {
-	sw.env.Scan([]byte(setPrefix), nil, func(_, value []byte) bool {
+	sw.env.Scan([]byte(keyspace.InvoiceParts), nil, func(_, value []byte) bool {
 		s := codec.Stored[set](value)
 		// The last leader's clock may have been far ahead of ours.
 		s.Deadline = group.Sooner(s.Deadline, sw.env.Now().Add(setTimeout))
@@ -141,7 +142,7 @@ func (sw *Switch) receive(p *part) {
 		sw.incomplete = append(sw.incomplete, s)
 	}
 	sw.sets[p.Hash] = s
-	sw.env.Put(hashKey(setPrefix, p.Hash), codec.Marshal(s))
+	sw.env.Put(hashKey(keyspace.InvoiceParts, p.Hash), codec.Marshal(s))
 }
 
 // keysendInvoice makes up the invoice for a part that brings its own preimage and is the whole
@@ -184,7 +185,7 @@ func (sw *Switch) giveBack(s *set, why func(*part) onion.Failure) {
 func (sw *Switch) forget(s *set) {
 	if sw.sets[s.hash()] == s {
 		delete(sw.sets, s.hash())
-		sw.env.Delete(hashKey(setPrefix, s.hash()))
+		sw.env.Delete(hashKey(keyspace.InvoiceParts, s.hash()))
 	}
 }
 

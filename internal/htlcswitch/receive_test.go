@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onion"
@@ -116,7 +117,7 @@ func TestAPaymentHasAtMost128Parts(t *testing.T) {
 		for _, part := range append(parts, sendPart(a.far, pay, pay.Amount-ln.Msat(count-1)*1000)) {
 			expect(t, part, want)
 		}
-		expect(t, hub.shard(pay.Hash[:]).Keys(setPrefix), "[]")
+		expect(t, hub.shard(pay.Hash[:]).Keys(keyspace.InvoiceParts), "[]")
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/groups/mail"
 	"harborlane.example/spliced/internal/groups/refusal"
 	"harborlane.example/spliced/internal/htlc"
@@ -147,12 +148,12 @@ func New(env group.Env, box *mail.Box, channels Channels, cfg Config) *Switch {
 	if cfg.Feed != nil {
 		cfg.Feed.InvoiceText = sw.invoiceText
 	}
-	sw.hasPruned = env.Get([]byte(prunedPrefix)) != nil
+	sw.hasPruned = env.Get([]byte(keyspace.PrunedPayments)) != nil
 	sw.loadSets()
 	_, sw.nextExpiry = sw.scanExpiries(0)
 	sw.noteOutset()
 	sw.loadLostForwards()
-	if stored := load[orphanage](env, []byte(orphansKey)); stored != nil {
+	if stored := load[orphanage](env, []byte(keyspace.Orphans)); stored != nil {
 		sw.orphanage = *stored
 	}
 	return sw

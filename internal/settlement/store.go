@@ -12,37 +12,30 @@ import (
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
 
-// Keys begin with 's' and one of these. The wallet has 'r'.
-const (
-	openKind     = 'o' // id: record
-	memberKind   = 'm' // id, alias: member
-	txKind       = 't' // id, txid: an unsigned transaction
-	finishedKind = 'f' // id: op.Settlement
-	orderKind    = 'k' // idempotency key: the ids that it began
-	suspectKind  = 'x' // alias: nothing
-)
+var headKey = []byte(keyspace.Coordinator)
 
-var headKey = []byte("sh")
-
-func key(kind byte, id uint64) []byte { return binary.BigEndian.AppendUint64([]byte{'s', kind}, id) }
+func key(prefix string, id uint64) []byte { return binary.BigEndian.AppendUint64([]byte(prefix), id) }
 
 func memberKey(id uint64, channel ln.ShortID) []byte {
-	return binary.BigEndian.AppendUint64(key(memberKind, id), uint64(channel))
+	return binary.BigEndian.AppendUint64(key(keyspace.SettlementMembers, id), uint64(channel))
 }
 
-func txKey(id uint64, tx chainhash.Hash) []byte { return append(key(txKind, id), tx[:]...) }
+func txKey(id uint64, tx chainhash.Hash) []byte {
+	return append(key(keyspace.SettlementDrafts, id), tx[:]...)
+}
 
-func suspectKey(channel ln.ShortID) []byte { return key(suspectKind, uint64(channel)) }
+func suspectKey(channel ln.ShortID) []byte { return key(keyspace.SuspectMembers, uint64(channel)) }
 
-func orderKey(name string) []byte { return append([]byte{'s', orderKind}, name...) }
+func orderKey(name string) []byte { return append([]byte(keyspace.SettlementKeys), name...) }
 
 func (c *Coordinator) loadOpen() {
-	for _, r := range group.All[record](c.Env, []byte{'s', openKind}) {
-		s := c.adopt(*r, group.All[member](c.Env, key(memberKind, r.ID)))
+	for _, r := range group.All[record](c.Env, []byte(keyspace.Settlements)) {
+		s := c.adopt(*r, group.All[member](c.Env, key(keyspace.SettlementMembers, r.ID)))
 		for _, d := range s.drafts() {
 			d.tx = new(wire.MsgTx)
 			if err := d.tx.DeserializeNoWitness(bytes.NewReader(c.Env.Get(txKey(s.ID, d.TxID)))); err != nil {
@@ -81,11 +74,11 @@ func (s *settlement) save() {
 		env.After(func() { observe(view) })
 	}
 	if s.Phase != finished {
-		env.Put(key(openKind, s.ID), codec.Marshal(&s.record))
+		env.Put(key(keyspace.Settlements, s.ID), codec.Marshal(&s.record))
 		return
 	}
-	env.Put(key(finishedKind, s.ID), codec.Marshal(view))
-	env.Delete(key(openKind, s.ID))
+	env.Put(key(keyspace.FinishedSettlements, s.ID), codec.Marshal(view))
+	env.Delete(key(keyspace.Settlements, s.ID))
 	for _, m := range s.members {
 		env.Delete(memberKey(s.ID, m.Channel))
 	}
@@ -99,7 +92,7 @@ func (c *Coordinator) view(id uint64) *op.Settlement {
 	if s := c.find(id); s != nil {
 		return s.view()
 	}
-	if data := c.Env.Get(key(finishedKind, id)); data != nil {
+	if data := c.Env.Get(key(keyspace.FinishedSettlements, id)); data != nil {
 		return codec.Stored[op.Settlement](data)
 	}
 	return nil

@@ -14,12 +14,11 @@ import (
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/ln"
 )
 
 const (
-	// prefix is followed by a txid, and holds a Commitment.
-	prefix = 'U'
 	// keepSpent is how many blocks a commitment outlasts its outputs, in case of a reorg.
 	keepSpent = 12
 )
@@ -77,13 +76,13 @@ func Open(store group.Store, height int32) *Index {
 		store: store, height: height, byOutput: map[wire.OutPoint]*Commitment{}, byScript: map[Script][]*Commitment{},
 		byHint: map[bolt3.Hint][]*Commitment{}, news: map[*Commitment]bool{},
 	}
-	for _, c := range group.All[Commitment](store, []byte{prefix}) {
+	for _, c := range group.All[Commitment](store, []byte(keyspace.StrayCommitments)) {
 		x.link(c)
 	}
 	return x
 }
 
-func key(c *Commitment) []byte { return append([]byte{prefix}, c.TxID[:]...) }
+func key(c *Commitment) []byte { return append([]byte(keyspace.StrayCommitments), c.TxID[:]...) }
 
 func (x *Index) link(c *Commitment) {
 	for _, o := range c.Outputs {

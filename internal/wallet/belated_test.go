@@ -8,6 +8,7 @@ import (
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/chain/chaintest"
+	"harborlane.example/spliced/internal/groups/keyspace"
 )
 
 func paying(funding []wire.OutPoint, amount int64, script []byte) *wire.MsgTx {
@@ -28,7 +29,7 @@ func TestAStartFindsTheBeatenCloseThatAnEarlierReleaseKept(t *testing.T) {
 	r.group.Crash()
 	r.shows(90_000, 0, 0)
 	r.mine(1)
-	require.Empty(t, r.group.Keys(publishedPrefix))
+	require.Empty(t, r.group.Keys(keyspace.PublishedTxs))
 }
 
 func TestACloseIsGivenUpOnlyIfItsFundingIsGone(t *testing.T) {

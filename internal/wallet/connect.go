@@ -8,6 +8,7 @@ import (
 
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -76,7 +77,7 @@ func (w *Wallet) receive(b *chain.Block) (changed bool) {
 		for _, o := range found {
 			w.addCoin(b, o)
 			if !stored[o.Hash] {
-				w.env.Put(txKey(parentPrefix, o.Hash), b.Tx(o.Hash).Stripped())
+				w.env.Put(txKey(keyspace.CoinParents, o.Hash), b.Tx(o.Hash).Stripped())
 				stored[o.Hash] = true
 			}
 		}
@@ -181,12 +182,12 @@ func (w *Wallet) prune() {
 		delete(w.coins, c.OutPoint)
 		w.env.Delete(coinKey(c.OutPoint))
 		needed := false
-		w.env.Scan(txKey(coinPrefix, c.OutPoint.Hash), nil, func(_, _ []byte) bool {
+		w.env.Scan(txKey(keyspace.Coins, c.OutPoint.Hash), nil, func(_, _ []byte) bool {
 			needed = true
 			return false
 		})
 		if !needed {
-			w.env.Delete(txKey(parentPrefix, c.OutPoint.Hash))
+			w.env.Delete(txKey(keyspace.CoinParents, c.OutPoint.Hash))
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/groups/keyspace"
 )
 
 func TestATransactionThatCanStillBeMinedIsNeverGivenUp(t *testing.T) {
@@ -18,7 +19,7 @@ func TestATransactionThatCanStillBeMinedIsNeverGivenUp(t *testing.T) {
 	r.mine(giveUpAfter + 10)
 	r.group.Crash()
 	r.mine(1)
-	require.Len(t, r.group.Keys(publishedPrefix), 1)
+	require.Len(t, r.group.Keys(keyspace.PublishedTxs), 1)
 	r.shows(0, 90_000-fee, 0)
 	r.chain.Release(theirs)
 	r.mine(chain.FinalDepth)

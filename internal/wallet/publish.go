@@ -10,6 +10,7 @@ import (
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -53,7 +54,7 @@ func storedPublished(value []byte) *published {
 func byOrder(a, b *published) int { return cmp.Compare(a.Order, b.Order) }
 
 func (w *Wallet) loadPublished() {
-	w.env.Scan([]byte(publishedPrefix), nil, func(_, value []byte) bool {
+	w.env.Scan([]byte(keyspace.PublishedTxs), nil, func(_, value []byte) bool {
 		w.add(storedPublished(value))
 		return true
 	})
@@ -80,7 +81,7 @@ func (w *Wallet) recognise(p *published) {
 }
 
 func (w *Wallet) savePublished(p *published) {
-	w.env.Put(txKey(publishedPrefix, p.id), codec.Marshal(p))
+	w.env.Put(txKey(keyspace.PublishedTxs, p.id), codec.Marshal(p))
 }
 
 // Publish stores a signed transaction and broadcasts it through the gate, and again after each
@@ -178,7 +179,7 @@ func (w *Wallet) drop(id chainhash.Hash) {
 		}
 	}
 	w.published = slices.Delete(w.published, i, i+1)
-	w.env.Delete(txKey(publishedPrefix, id))
+	w.env.Delete(txKey(keyspace.PublishedTxs, id))
 }
 
 // follow applies a block to the published transactions, and drops those that are decided.

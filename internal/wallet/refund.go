@@ -10,11 +10,9 @@ import (
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/ln"
 )
-
-// refundPrefix is a settlement's, since format 4 has their refunds there.
-const refundPrefix = "sr"
 
 // refund pays coins back to the wallet. It follows the market within a limit, and lasts until each is spent for good.
 type refund struct {
@@ -40,7 +38,7 @@ func (w *Wallet) Refund(coins []Coin, rate ln.FeeRate, limit ln.Sat) {
 }
 
 func (w *Wallet) startRefund(r *refund, rate ln.FeeRate) {
-	r.Change, r.Since, r.key = w.NewScript(true), w.present(), append([]byte(refundPrefix), coinKey(r.Coins[0].OutPoint)...)
+	r.Change, r.Since, r.key = w.NewScript(true), w.present(), append([]byte(keyspace.Refunds), coinKey(r.Coins[0].OutPoint)...)
 	w.refunds = append(w.refunds, r)
 	w.renew(r, rate.Fee(r.weight(len(r.Coins))))
 	w.saveRefund(r)
@@ -86,7 +84,7 @@ func (w *Wallet) Outbid(refused *Refused) {
 }
 
 func (w *Wallet) loadRefunds() {
-	w.env.Scan([]byte(refundPrefix), nil, func(key, value []byte) bool {
+	w.env.Scan([]byte(keyspace.Refunds), nil, func(key, value []byte) bool {
 		r := codec.Stored[refund](value)
 		r.key = bytes.Clone(key)
 		w.refunds = append(w.refunds, r)

@@ -9,13 +9,14 @@ import (
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/keyspace"
 )
 
 // A reorg deeper than expected can return a final transaction to the mempool. Others rely on it, as a settlement's
 // members do, so it must be sent again, and its coins must not go to another. Hence a copy is kept for keepDepth.
 
 func minedKey(height int32, index int) []byte {
-	return binary.BigEndian.AppendUint64([]byte(minedPrefix), uint64(height)<<32|uint64(index))
+	return binary.BigEndian.AppendUint64([]byte(keyspace.MinedTxs), uint64(height)<<32|uint64(index))
 }
 
 // keepMined stores a block's transactions that the wallet has published, or has signed for somebody else to.
@@ -44,7 +45,7 @@ func (w *Wallet) keepMined(b *chain.Block, spent []*coin) (changed bool) {
 func (w *Wallet) revive(from int32) (changed bool) {
 	var keys [][]byte
 	var undone []*published
-	w.env.Scan([]byte(minedPrefix), minedKey(from, 0), func(key, value []byte) bool {
+	w.env.Scan([]byte(keyspace.MinedTxs), minedKey(from, 0), func(key, value []byte) bool {
 		keys = append(keys, bytes.Clone(key))
 		if p := storedPublished(value); p.Fate.Final(w.state.Height) && w.find(p.id) == nil {
 			undone = append(undone, p)
@@ -83,7 +84,7 @@ func (w *Wallet) unfunded(p *published) bool {
 func (w *Wallet) pruneMined(below int32) {
 	var keys [][]byte
 	end := minedKey(max(below, 0), 0)
-	w.env.Scan([]byte(minedPrefix), nil, func(key, _ []byte) bool {
+	w.env.Scan([]byte(keyspace.MinedTxs), nil, func(key, _ []byte) bool {
 		old := bytes.Compare(key, end) < 0
 		if old {
 			keys = append(keys, bytes.Clone(key))

@@ -7,6 +7,7 @@ import (
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/chain/chaintest"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/lab/simchain"
 	"harborlane.example/spliced/internal/op"
 )
@@ -38,7 +39,7 @@ func TestADeepReorgFreesNoCoinOfAFinalTransaction(t *testing.T) {
 		r.mine(keepDepth)
 		r.pay(1000)
 		r.mine(1)
-		require.Empty(t, r.group.Keys(minedPrefix))
+		require.Empty(t, r.group.Keys(keyspace.MinedTxs))
 	}
 }
 
@@ -96,5 +97,5 @@ func TestASharedTransactionNeverCountsADepositThatIsLongGone(t *testing.T) {
 	r.mine(chain.FinalDepth)
 	require.Zero(t, r.view().Pending)
 	r.mine(giveUpAfter)
-	require.Empty(t, r.group.Keys(publishedPrefix))
+	require.Empty(t, r.group.Keys(keyspace.PublishedTxs))
 }

@@ -18,6 +18,7 @@ import (
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -78,18 +79,8 @@ type state struct {
 	Promises map[string]promise `cbor:",omitempty"`
 }
 
-// Prefixes of the store's keys.
-const (
-	stateKey         = "ws"
-	coinPrefix       = "wc"
-	parentPrefix     = "wt"
-	publishedPrefix  = "wp"
-	minedPrefix      = "wm"
-	withdrawalPrefix = "ww"
-)
-
 func coinKey(o wire.OutPoint) []byte {
-	return binary.BigEndian.AppendUint32(txKey(coinPrefix, o.Hash), o.Index)
+	return binary.BigEndian.AppendUint32(txKey(keyspace.Coins, o.Hash), o.Index)
 }
 
 func txKey(prefix string, id chainhash.Hash) []byte { return append([]byte(prefix), id[:]...) }
@@ -149,10 +140,10 @@ func Load(env group.Env, ring *keys.Ring, source chain.Source) *Wallet {
 		coins: map[wire.OutPoint]*coin{}, held: map[wire.OutPoint]string{}, scripts: map[string]*address{}, spends: map[chainhash.Hash]int{},
 		relay: relay{map[chainhash.Hash]bool{}, map[chainhash.Hash][]*group.Call{}},
 	}
-	if data := env.Get([]byte(stateKey)); data != nil {
+	if data := env.Get([]byte(keyspace.Wallet)); data != nil {
 		w.state, w.inherited = *codec.Stored[state](data), true
 	}
-	env.Scan([]byte(coinPrefix), nil, func(_, value []byte) bool {
+	env.Scan([]byte(keyspace.Coins), nil, func(_, value []byte) bool {
 		c := codec.Stored[coin](value)
 		w.coins[c.OutPoint] = c
 		if chain.Depth(c.Height, w.state.Height) < chain.FinalDepth {
@@ -176,7 +167,7 @@ func (w *Wallet) Resume(height int32) {
 // Height is that of the last block connected.
 func (w *Wallet) Height() int32 { return w.state.Height }
 
-func (w *Wallet) saveState() { w.env.Put([]byte(stateKey), codec.Marshal(&w.state)) }
+func (w *Wallet) saveState() { w.env.Put([]byte(keyspace.Wallet), codec.Marshal(&w.state)) }
 
 func (w *Wallet) saveCoin(c *coin) { w.env.Put(coinKey(c.OutPoint), codec.Marshal(c)) }
 
@@ -205,7 +196,9 @@ func (w *Wallet) OwnCoin(at wire.OutPoint, out *wire.TxOut) Coin {
 
 // PrevTx returns the transaction that made one of the wallet's coins, without witnesses, or nil.
 // The caller must not change it.
-func (w *Wallet) PrevTx(o wire.OutPoint) []byte { return w.env.Get(txKey(parentPrefix, o.Hash)) }
+func (w *Wallet) PrevTx(o wire.OutPoint) []byte {
+	return w.env.Get(txKey(keyspace.CoinParents, o.Hash))
+}
 
 // parentInputs returns what the transaction that made a coin has spent, or nil if there is no PrevTx.
 func (w *Wallet) parentInputs(c *coin) []wire.OutPoint {

@@ -15,6 +15,7 @@ import (
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/group/grouptest"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/lab/simchain"
 	"harborlane.example/spliced/internal/ln"
@@ -270,7 +271,7 @@ func TestWithdraw(t *testing.T) {
 	require.Equal(t, done, r.group.Ask(&request))
 	request.Amount++
 	require.Equal(t, op.Conflict, r.group.Ask(&request).(*op.Error).Code)
-	require.Empty(t, r.group.Keys(publishedPrefix))
+	require.Empty(t, r.group.Keys(keyspace.PublishedTxs))
 }
 
 func TestReleasedCoinStaysSpent(t *testing.T) {
@@ -292,8 +293,8 @@ func TestReleasedCoinStaysSpent(t *testing.T) {
 
 	r.pay(1000)
 	r.mine(1)
-	require.Len(t, r.group.Keys(coinPrefix), 1, "the old record is pruned")
-	require.Len(t, r.group.Keys(parentPrefix), 1)
+	require.Len(t, r.group.Keys(keyspace.Coins), 1, "the old record is pruned")
+	require.Len(t, r.group.Keys(keyspace.CoinParents), 1)
 }
 
 func TestReorgTakesAPaymentBack(t *testing.T) {
@@ -328,7 +329,7 @@ func TestHazard38InputsComeBackOnceTheConflictIsFinal(t *testing.T) {
 		r.mine(1)
 	}
 	r.shows(300_000, 0, 0)
-	require.Empty(t, r.group.Keys(publishedPrefix))
+	require.Empty(t, r.group.Keys(keyspace.PublishedTxs))
 }
 
 func TestSupersededTransactionReturnsIfItsSuccessorDies(t *testing.T) {
@@ -386,7 +387,7 @@ func TestPublishAfterTheFact(t *testing.T) {
 	r.publish(loser)
 	r.shows(0, 90_000-fee, 0)
 	r.mine(2)
-	require.Empty(t, r.group.Keys(publishedPrefix))
+	require.Empty(t, r.group.Keys(keyspace.PublishedTxs))
 
 	hopeless, _ := r.signed(10_000, market, wire.OutPoint{Index: 1})
 	r.publish(hopeless)

@@ -11,6 +11,7 @@ import (
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/feed"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -21,7 +22,7 @@ const (
 	maxSwept = 1450
 )
 
-func withdrawalKey(key string) []byte { return []byte(withdrawalPrefix + key) }
+func withdrawalKey(key string) []byte { return []byte(keyspace.Withdrawals + key) }
 
 // Withdrew reports whether a withdrawal has been made under a key.
 func (w *Wallet) Withdrew(key string) bool { return w.env.Get(withdrawalKey(key)) != nil }
@@ -109,10 +110,10 @@ func (w *Wallet) keyOf(sweep *published) string {
 	if key != "" {
 		return key
 	}
-	w.env.Scan([]byte(withdrawalPrefix), nil, func(stored, value []byte) bool {
+	w.env.Scan([]byte(keyspace.Withdrawals), nil, func(stored, value []byte) bool {
 		first := w.find(codec.Stored[op.Withdrawal](value).Answer.TxID)
 		if first != nil && first.Own != nil && first.Own.Coins[0] == sweep.Own.Coins[0] {
-			key = string(stored[len(withdrawalPrefix):])
+			key = string(stored[len(keyspace.Withdrawals):])
 			first.Own.Key = key
 			w.savePublished(first)
 		}
@@ -142,5 +143,5 @@ func (w *Wallet) amend(p *published, change func(*op.Withdrawal)) {
 }
 
 func (w *Wallet) withdrawals(r *op.ListWithdrawals) *op.Rows {
-	return feed.Page(w.env, []byte(withdrawalPrefix), r.After, r.Limit)
+	return feed.Page(w.env, []byte(keyspace.Withdrawals), r.After, r.Limit)
 }

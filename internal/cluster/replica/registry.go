@@ -9,6 +9,7 @@ import (
 	"harborlane.example/spliced/internal/cluster/replica/core"
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -16,7 +17,7 @@ import (
 // Drains are decided there too, or several at once could leave too few machines.
 var (
 	registryGroup = GroupID{Index: group.Control}
-	registryKey   = []byte("\xffmachines")
+	registryKey   = []byte(keyspace.Machines)
 )
 
 // claimPatience allows for an election.

@@ -12,6 +12,7 @@ import (
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -32,7 +33,7 @@ const (
 	stepSlack, stepProof = 2 * time.Second, 10 * time.Second
 )
 
-var cursorKey = []byte("B")
+var cursorKey = []byte(keyspace.BlockCursor)
 
 // Reader posts each *chain.Block to its group, and asks for the next when told that it is Done.
 // Each Step begins with Look.

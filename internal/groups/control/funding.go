@@ -9,6 +9,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -197,7 +198,9 @@ func (c *control) publish(f *funding) {
 }
 
 // publishedKey holds, until a funding is final, the letters that drop its channels.
-func publishedKey(id chainhash.Hash) []byte { return append([]byte("Op"), id[:]...) }
+func publishedKey(id chainhash.Hash) []byte {
+	return append([]byte(keyspace.PublishedFundings), id[:]...)
+}
 
 // decided drops the channels of a funding that has lost a coin: to an older copy of this node, or another
 // wallet with its seed.

@@ -10,6 +10,7 @@ import (
 
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -23,8 +24,8 @@ const (
 )
 
 var (
-	openPrefix   = []byte("Oo") // then the id: openRecord, until the transaction is signed
-	openedPrefix = []byte("Ok") // then the idempotency key: op.Opened
+	openPrefix   = []byte(keyspace.Openings)
+	openedPrefix = []byte(keyspace.OpeningKeys)
 )
 
 // opener is the requests for channels that are under way. It is rebuilt from their records.

@@ -5,6 +5,7 @@ import (
 
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -20,9 +21,6 @@ const (
 	unpaidLasts = 3000
 )
 
-// unpaidPrefix is followed by a channel's alias, and holds an unpaid.
-const unpaidPrefix = "Ou"
-
 type unpaid struct {
 	Channel, Payer ln.ShortID
 	Capacity       ln.Sat
@@ -30,7 +28,7 @@ type unpaid struct {
 }
 
 func unpaidKey(alias ln.ShortID) []byte {
-	return binary.BigEndian.AppendUint64([]byte(unpaidPrefix), uint64(alias))
+	return binary.BigEndian.AppendUint64([]byte(keyspace.UnpaidChannels), uint64(alias))
 }
 
 // sold returns nil unless a first payment is to pay for the request's channel.
@@ -43,7 +41,7 @@ func (o *open) sold() *unpaid {
 
 func (c *control) loadUnpaid() {
 	c.unpaid = map[ln.ShortID]*unpaid{}
-	for _, u := range group.All[unpaid](c.env, []byte(unpaidPrefix)) {
+	for _, u := range group.All[unpaid](c.env, []byte(keyspace.UnpaidChannels)) {
 		c.unpaid[u.Channel] = u
 	}
 }
@@ -71,7 +69,7 @@ func (c *control) hearUnpaid(m *letters.Unpaid) {
 
 // expireUnpaid reads the store, for its order.
 func (c *control) expireUnpaid(height int32) {
-	for _, u := range group.All[unpaid](c.env, []byte(unpaidPrefix)) {
+	for _, u := range group.All[unpaid](c.env, []byte(keyspace.UnpaidChannels)) {
 		if height-u.Since > unpaidLasts {
 			c.dropUnpaid(u.Channel)
 		}

@@ -10,6 +10,7 @@ import (
 
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -25,15 +26,13 @@ const (
 	maxWaiting = 1024
 )
 
-const (
-	eventPrefix = "Ee" // number: op.Event
-	tablePrefix = "Et" // table, row key: its value
-)
+// tablePrefix and an op.Table make the prefix of a listing, such as keyspace.PaymentRows.
+const tablePrefix = "Et"
 
-var firstKey, nextKey = []byte("Eo"), []byte("En")
+var firstKey, nextKey = []byte(keyspace.FirstEvent), []byte(keyspace.NextEvent)
 
 func eventKey(number uint64) []byte {
-	return binary.BigEndian.AppendUint64([]byte(eventPrefix), number)
+	return binary.BigEndian.AppendUint64([]byte(keyspace.Events), number)
 }
 
 // Feed belongs to its group's App. A nil Feed records nothing.

@@ -4,13 +4,14 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
 
 // runningKey holds the latest hour's row. Every Step that forwards rewrites it, so it is small, and goes into
 // the table only when its hour is over or the table is read.
-var runningKey = []byte("Ef")
+var runningKey = []byte(keyspace.RunningForwards)
 
 type running op.Forwards
 

@@ -15,6 +15,7 @@ import (
 
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/sys/prefetch"
 )
 
@@ -25,15 +26,13 @@ const pruneDelay = 2 * time.Second
 // keptBytes is the most room that a Box keeps for encoding the next bundle.
 const keptBytes = 64 << 10
 
-const keyPrefix, counterKind, pastKind, letterKind = 'm', 'c', 'e', 'l'
-
 // key is good until the next is made.
-func (b *Box) key(kind byte, peer group.Index) []byte {
-	return binary.BigEndian.AppendUint16(append(b.keyRoom[:0], keyPrefix, kind), uint16(peer))
+func (b *Box) key(prefix string, peer group.Index) []byte {
+	return binary.BigEndian.AppendUint16(append(b.keyRoom[:0], prefix...), uint16(peer))
 }
 
 func (b *Box) letterKey(peer group.Index, number uint64) []byte {
-	return binary.BigEndian.AppendUint64(b.key(letterKind, peer), number)
+	return binary.BigEndian.AppendUint64(b.key(keyspace.MailLetters, peer), number)
 }
 
 // counters is the stored state of a link, apart from its letters.
@@ -85,14 +84,14 @@ type errand struct {
 // Open loads a group's unacknowledged letters. The next Flush repeats them.
 func Open(env group.Env) *Box {
 	b := &Box{env: env}
-	// Counters sort before letters.
-	env.Scan([]byte{keyPrefix}, nil, func(key, value []byte) bool {
+	// The three tables share their first byte, and counters sort before letters.
+	env.Scan([]byte(keyspace.MailCounters[:1]), nil, func(key, value []byte) bool {
 		l := b.touch(group.Index(binary.BigEndian.Uint16(key[2:])))
-		if key[1] == pastKind {
+		if string(key[:2]) == keyspace.MailOverrides {
 			l.past.stored = *codec.Stored[overrides](value)
 			return true
 		}
-		if key[1] == letterKind {
+		if string(key[:2]) == keyspace.MailLetters {
 			l.queue = append(l.queue, *codec.Stored[bundle](value)...)
 			l.bundles, l.bundled = append(l.bundles, l.bundled), l.end()
 			return true
@@ -262,7 +261,7 @@ func (b *Box) retire(i int) {
 func (b *Box) save(l *link) {
 	if l.past.unsaved {
 		l.past.unsaved = false
-		b.env.Put(b.key(pastKind, l.peer), codec.Marshal(&l.past.stored))
+		b.env.Put(b.key(keyspace.MailOverrides, l.peer), codec.Marshal(&l.past.stored))
 	}
 	if len(l.unsaved) > 0 {
 		value := b.record.Flatten(&l.unsaved)
@@ -281,7 +280,7 @@ func (b *Box) save(l *link) {
 	l.bundles, l.pruneAt = slices.Delete(l.bundles, 0, pruned), time.Time{}
 	if current != l.stored {
 		l.stored = current
-		b.env.Put(b.key(counterKind, l.peer), b.record.Flatten(&l.stored))
+		b.env.Put(b.key(keyspace.MailCounters, l.peer), b.record.Flatten(&l.stored))
 	}
 }
 

@@ -9,13 +9,10 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
-
-// prefix, and then a name, holds a count. It leaps to the time of each refusal, in seconds, so that it tells
-// its age, and so that one which was forgotten never comes back.
-const prefix = "Rf"
 
 const (
 	keepFor = 30 * 24 * time.Hour
@@ -23,6 +20,7 @@ const (
 	sweepEvery, sweepSize = 32, 128
 )
 
+// stamp is what a count leaps to at each refusal, so that it tells its age, and so that one which was forgotten never comes back.
 func stamp(t time.Time) uint64 { return uint64(max(t.Unix(), 0)) }
 
 func readCount(value []byte) uint64 {
@@ -92,7 +90,9 @@ func (l *Ledger) leaving(err *op.Error) *entry {
 	return e
 }
 
-func (l *Ledger) count(name string) uint64 { return readCount(l.env.Get([]byte(prefix + name))) }
+func (l *Ledger) count(name string) uint64 {
+	return readCount(l.env.Get([]byte(keyspace.Refusals + name)))
+}
 
 func (l *Ledger) add(name string, err *op.Error) uint64 {
 	if l.added%sweepEvery == 0 {
@@ -100,7 +100,7 @@ func (l *Ledger) add(name string, err *op.Error) uint64 {
 	}
 	l.added++
 	n, e := max(l.count(name)+1, stamp(l.env.Now())), l.leaving(err)
-	l.env.Put([]byte(prefix+name), binary.AppendUvarint(nil, n))
+	l.env.Put([]byte(keyspace.Refusals+name), binary.AppendUvarint(nil, n))
 	if dropped, ok := l.last.put(name, e); ok {
 		l.forgotten = dropped
 	}
@@ -173,13 +173,13 @@ func (l *Ledger) sweep() {
 	var old [][]byte
 	from, left, before := l.cursor, sweepSize, stamp(l.env.Now().Add(-keepFor))
 	l.cursor = nil
-	l.env.Scan([]byte(prefix), from, func(key, value []byte) bool {
+	l.env.Scan([]byte(keyspace.Refusals), from, func(key, value []byte) bool {
 		if left--; left < 0 {
 			l.cursor = bytes.Clone(key)
 			return false
 		}
 		// This leader's own are recent, whatever its clock has done since.
-		if _, recent := l.last.get(string(key[len(prefix):])); !recent && readCount(value) < before {
+		if _, recent := l.last.get(string(key[len(keyspace.Refusals):])); !recent && readCount(value) < before {
 			old = append(old, bytes.Clone(key))
 		}
 		return true

@@ -4,11 +4,9 @@ import (
 	"slices"
 
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/ln"
 )
-
-// addressesPrefix is followed by a hub's node id, and holds its whereabouts.
-const addressesPrefix = 'A'
 
 // whereabouts is where a hub last said its machines were. It outlasts a disconnection, so that a phone
 // finds a hub whose first machines are all gone. Given is what we dialled the hub with at that time.
@@ -18,7 +16,7 @@ type whereabouts struct {
 	Served string `cbor:",omitzero"`
 }
 
-func addressesKey(id ln.NodeID) []byte { return append([]byte{addressesPrefix}, id[:]...) }
+func addressesKey(id ln.NodeID) []byte { return append([]byte(keyspace.PeerAddresses), id[:]...) }
 
 func (s *shard) whereabouts(r *remote) *whereabouts {
 	if stored := s.env.Get(addressesKey(r.id)); stored != nil {

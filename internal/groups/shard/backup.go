@@ -5,15 +5,13 @@ import (
 	"slices"
 
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/onchain"
 )
 
 // This file is BOLT 1's peer storage, both ways: we leave a backup of our channels with each peer, and keep the peer's blob.
-
-// blobPrefix is followed by a node id, and holds a keptBlob.
-const blobPrefix = 'S'
 
 const (
 	// maxBackups is how many of a peer's newest channels fit in a blob.
@@ -41,7 +39,7 @@ type custody struct {
 	repeatAt int32
 }
 
-// blobCopy is a peer's record under blobPrefix, unless that is large. Every connection begins with the
+// blobCopy is a peer's record under keyspace.PeerBlobs, unless that is large. Every connection begins with the
 // blob, and one read from the store makes a leader index all that it has written since its last checkpoint.
 type blobCopy struct {
 	// known says that stored is the record, or nil if there is none.
@@ -62,14 +60,14 @@ type blobQuota struct {
 	used   int
 }
 
-func blobKey(id ln.NodeID) []byte { return append([]byte{blobPrefix}, id[:]...) }
+func blobKey(id ln.NodeID) []byte { return append([]byte(keyspace.PeerBlobs), id[:]...) }
 
 // loadBlobs comes after the peers and their channels are loaded.
 func (s *shard) loadBlobs() {
 	for _, r := range s.peers {
 		r.blob = copyOf(nil)
 	}
-	s.env.Scan([]byte{blobPrefix}, nil, func(key, stored []byte) bool {
+	s.env.Scan([]byte(keyspace.PeerBlobs), nil, func(key, stored []byte) bool {
 		if r := s.peers[ln.NodeID(key[1:])]; r != nil {
 			r.blob = copyOf(stored)
 		}

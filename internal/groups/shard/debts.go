@@ -7,6 +7,7 @@ import (
 
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -15,9 +16,6 @@ import (
 
 // This file pays a peer back, as the balance of a new channel: what it held in one whose funding was double-spent, or a
 // forward that we collected from its payer and that our timeout then took back.
-
-// debtPrefix is followed by the lost channel's alias, and holds the debt.
-const debtPrefix = "Rd"
 
 // repayAfter paces the tries.
 const repayAfter = time.Minute
@@ -35,7 +33,9 @@ type debt struct {
 	retryAt time.Time
 }
 
-func (d *debt) key() []byte { return binary.BigEndian.AppendUint64([]byte(debtPrefix), uint64(d.Lost)) }
+func (d *debt) key() []byte {
+	return binary.BigEndian.AppendUint64([]byte(keyspace.Debts), uint64(d.Lost))
+}
 
 // tag differs from every order's, since no order has a channel's alias for its id.
 func (d *debt) tag() ln.Hash { return tagOf(d.Lost) }

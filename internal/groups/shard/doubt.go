@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -28,7 +29,7 @@ func (s *shard) epoch() uint64 {
 func (s *shard) mayHaveGoneBack() bool { return s.Alone || s.shared.Epoch != 0 }
 
 // epochKey holds the epoch of the last leader of a cluster's shard.
-var epochKey = []byte("Re")
+var epochKey = []byte(keyspace.RecoveryEpoch)
 
 // enterEpoch reports whether what waits in the store may be from before a loss. A cluster's first leader
 // of an epoch deals with all of that, so a later one finds only what has come since.

@@ -5,6 +5,7 @@ import (
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -15,16 +16,13 @@ import (
 // A state that we have lost may have passed a first payment on, by a channel that this disk has never heard of.
 // So no channel can take care of its parts, and the shard looks for their preimages in whole blocks.
 
-// doubtedPrefix is followed by the origin of a doubtedPart.
-const doubtedPrefix = "Ru"
-
 // doubtedPart is a part of a first payment from before the restart.
 type doubtedPart struct {
 	// Offer has as its Peer the one who can show that it was never made, or none.
 	Offer htlc.Offer
 }
 
-func (p *doubtedPart) key() []byte { return append([]byte(doubtedPrefix), p.Offer.Origin...) }
+func (p *doubtedPart) key() []byte { return append([]byte(keyspace.DoubtedParts), p.Offer.Origin...) }
 
 func (s *shard) doubtsOrder(o *order) bool { return s.Alone || o.Epoch != s.shared.Epoch }
 

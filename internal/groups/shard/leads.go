@@ -7,13 +7,11 @@ import (
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/stray"
 )
-
-// leadPrefix is followed by a node id, and holds a lead.
-const leadPrefix = 'Q'
 
 // maxHearsay bounds a node's leads that rest on a peer's word alone. The oldest gives way to the
 // newest, and its money is then found when that peer next connects.
@@ -49,11 +47,11 @@ type leads struct {
 	serial  uint64
 }
 
-func leadKey(id ln.NodeID) []byte { return append([]byte{leadPrefix}, id[:]...) }
+func leadKey(id ln.NodeID) []byte { return append([]byte(keyspace.PeerLeads), id[:]...) }
 
 func loadLeads(store group.Store, room int) *leads {
 	l := &leads{store: store, room: room, byPeer: map[ln.NodeID]*lead{}, byPayout: map[stray.Script]*lead{}, byHint: map[bolt3.Hint][]*lostChannel{}}
-	all := group.All[lead](store, []byte{leadPrefix})
+	all := group.All[lead](store, []byte(keyspace.PeerLeads))
 	slices.SortFunc(all, func(a, b *lead) int { return cmp.Compare(a.Serial, b.Serial) })
 	for _, d := range all {
 		l.link(d)

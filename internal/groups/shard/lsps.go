@@ -9,6 +9,7 @@ import (
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/lsps"
@@ -54,10 +55,7 @@ func (s *shard) serve(buyer *remote, r *lsps.Request) (any, *lsps.Error) {
 	return nil, &lsps.Error{Code: lsps.MethodNotFound, Message: "method not found"}
 }
 
-// trustPrefix is followed by a node id, and holds the time until which that peer's channels need no confirmation.
-const trustPrefix = 'T'
-
-func trustKey(id ln.NodeID) []byte { return append([]byte{trustPrefix}, id[:]...) }
+func trustKey(id ln.NodeID) []byte { return append([]byte(keyspace.TrustedPeers), id[:]...) }
 
 func (s *shard) trustedUntil(id ln.NodeID) (until time.Time) {
 	if data := s.env.Get(trustKey(id)); data != nil {

@@ -7,6 +7,7 @@ import (
 
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lsps"
@@ -28,9 +29,6 @@ const (
 	// channels would be sooner, and would cost every other payment.
 	reviewEvery = 100 * time.Millisecond
 )
-
-// orderPrefix is followed by an order's id, and holds the order.
-const orderPrefix = 'J'
 
 // order is a peer's purchase of a channel, which is opened when a payment names the order's id.
 type order struct {
@@ -61,7 +59,9 @@ type orderPart struct {
 	Until time.Time
 }
 
-func (o *order) key() []byte { return binary.BigEndian.AppendUint64([]byte{orderPrefix}, uint64(o.ID)) }
+func (o *order) key() []byte {
+	return binary.BigEndian.AppendUint64([]byte(keyspace.Orders), uint64(o.ID))
+}
 
 // orderBook holds a shard's orders.
 type orderBook struct {
@@ -84,9 +84,9 @@ type orderBook struct {
 func (s *shard) loadOrders(old bool) {
 	b := &s.orders
 	b.byID, b.perPeer, b.opening = map[ln.ShortID]*order{}, map[ln.NodeID]int{}, map[ln.NodeID]bool{}
-	b.debts = group.All[debt](s.env, []byte(debtPrefix))
-	b.doubted = group.All[doubtedPart](s.env, []byte(doubtedPrefix))
-	for _, o := range group.All[order](s.env, []byte{orderPrefix}) {
+	b.debts = group.All[debt](s.env, []byte(keyspace.Debts))
+	b.doubted = group.All[doubtedPart](s.env, []byte(keyspace.DoubtedParts))
+	for _, o := range group.All[order](s.env, []byte(keyspace.Orders)) {
 		o.expires = o.Quote.Expires()
 		b.add(o)
 		if old {

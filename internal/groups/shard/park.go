@@ -7,6 +7,7 @@ import (
 
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -22,9 +23,6 @@ const (
 
 // leastHold is for a connected peer of a node that holds nothing: its answer may only be slow.
 const leastHold = 5 * time.Second
-
-// parkedPrefix is followed by a serial number, and holds a parked.
-const parkedPrefix = 'W'
 
 // parked is a payment that waits for its payee: to answer a probe, or else to be woken.
 type parked struct {
@@ -43,7 +41,9 @@ func (p *parked) Walk(w *codec.Walker) {
 	p.offer.Walk(w)
 }
 
-func (p *parked) key() []byte { return binary.BigEndian.AppendUint64([]byte{parkedPrefix}, p.serial) }
+func (p *parked) key() []byte {
+	return binary.BigEndian.AppendUint64([]byte(keyspace.Parked), p.serial)
+}
 
 // lot holds a shard's parked payments.
 type lot struct {
@@ -70,7 +70,7 @@ func (s *shard) addParked(p *parked, r *remote) {
 
 // loadParked follows the loading of the channels. old is as enterEpoch says.
 func (s *shard) loadParked(old bool) {
-	for _, p := range group.All[parked](s.env, []byte{parkedPrefix}) {
+	for _, p := range group.All[parked](s.env, []byte(keyspace.Parked)) {
 		r := new(remote) // for one whose channel has closed
 		if choices := (*links)(s).choices(p.offer.Channel, p.offer.Peer); old && s.doubt(choices, p.offer) {
 			s.env.Delete(p.key())

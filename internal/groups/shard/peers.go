@@ -11,6 +11,7 @@ import (
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/peer"
@@ -19,9 +20,6 @@ import (
 
 // connectTimeout is how long a Connect waits for its connection. Dialling goes on afterwards.
 const connectTimeout = 15 * time.Second
-
-// peerPrefix is followed by a node id, and holds the op.Connect of a peer that we dial.
-const peerPrefix = 'P'
 
 // remote is a peer that is connected, dialled, or has a channel.
 type remote struct {
@@ -78,7 +76,7 @@ type connecting struct {
 	deadline time.Time
 }
 
-func peerKey(id ln.NodeID) []byte { return append([]byte{peerPrefix}, id[:]...) }
+func peerKey(id ln.NodeID) []byte { return append([]byte(keyspace.DialledPeers), id[:]...) }
 
 func (s *shard) remote(id ln.NodeID) *remote {
 	r := s.peers[id]
@@ -104,7 +102,7 @@ func (s *shard) peerIDs() []ln.NodeID {
 }
 
 func (s *shard) loadPeers() {
-	for _, c := range group.All[op.Connect](s.env, []byte{peerPrefix}) {
+	for _, c := range group.All[op.Connect](s.env, []byte(keyspace.DialledPeers)) {
 		s.dial(c)
 	}
 }

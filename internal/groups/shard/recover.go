@@ -10,6 +10,7 @@ import (
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/blockcursor"
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -19,7 +20,7 @@ import (
 )
 
 // searchKey holds a search's progress.
-var searchKey = []byte("N")
+var searchKey = []byte(keyspace.RecoverySearch)
 
 // smallPool is the part of the pool that a node uses if it is no hub. It has few channels to tell apart,
 // and derives all of its part whenever it starts.

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/hashes"
 	"harborlane.example/spliced/internal/htlcswitch"
 	"harborlane.example/spliced/internal/ln"
@@ -13,11 +14,8 @@ import (
 // A doubted part comes to light only when its payer is back, which may be long after its payee has claimed it.
 // So a shard that may get one keeps the preimages that blocks show, for as long as an HTLC can last.
 
-// shownPrefix is followed by a height and a hash, and holds the preimage.
-const shownPrefix = "Rv"
-
 func shownKey(height int32) []byte {
-	return binary.BigEndian.AppendUint32([]byte(shownPrefix), uint32(max(height, 0)))
+	return binary.BigEndian.AppendUint32([]byte(keyspace.ShownPreimages), uint32(max(height, 0)))
 }
 
 // keepShown takes a block, and reports whether it has stored anything.
@@ -27,7 +25,7 @@ func (s *shard) keepShown(b *chain.Block) (changed bool) {
 	}
 	var old [][]byte
 	end := shownKey(b.Height - htlcswitch.MaxExpiry)
-	s.env.Scan([]byte(shownPrefix), nil, func(key, _ []byte) bool {
+	s.env.Scan([]byte(keyspace.ShownPreimages), nil, func(key, _ []byte) bool {
 		over := bytes.Compare(key, end) < 0
 		if over {
 			old = append(old, bytes.Clone(key))
@@ -62,7 +60,7 @@ func claimsWith(witness [][]byte) (preimage ln.Preimage, ok bool) {
 
 func (s *shard) shownPreimages() map[ln.Hash]ln.Preimage {
 	shown := map[ln.Hash]ln.Preimage{}
-	s.env.Scan([]byte(shownPrefix), nil, func(key, value []byte) bool {
+	s.env.Scan([]byte(keyspace.ShownPreimages), nil, func(key, value []byte) bool {
 		shown[ln.Hash(key[len(key)-len(ln.Hash{}):])] = ln.Preimage(value)
 		return true
 	})

@@ -9,6 +9,7 @@ import (
 
 	"harborlane.example/spliced/internal/cluster/store"
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/keyspace"
 )
 
 // An override lets a replica that waits on the restart rule go on from the best log that can be had. It excuses
@@ -96,7 +97,9 @@ func (s *raftGroup) hindrance() string {
 
 // A fork is the last entry of an era that the group went on from. The next era's first entry stores it, since a
 // machine that was left out may return when no log reaches back that far.
-func forkKey(era uint32) []byte { return binary.BigEndian.AppendUint32([]byte("\xfffork"), era) }
+func forkKey(era uint32) []byte {
+	return binary.BigEndian.AppendUint32([]byte(keyspace.RaftForks), era)
+}
 
 // firstRecord is what a new leader's first entry writes.
 func (s *raftGroup) firstRecord() []byte {

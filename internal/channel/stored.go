@@ -1,0 +1,23 @@
+package channel
+
+import (
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/onchain"
+	"harborlane.example/spliced/internal/op"
+)
+
+func init() {
+	keyspace.DeclareKind(keyspace.Channels, slowKind, new(slowState))
+	keyspace.DeclareKind(keyspace.Channels, spliceKind, new(spliceRecord))
+	keyspace.DeclareKind(keyspace.Channels, frozenKind, new(onchain.Snapshot))
+	keyspace.Declare(keyspace.ClosedChannels, new(op.Channel))
+	keyspace.Declare(keyspace.FinishedSplices, new(op.Splice))
+	keyspace.Declare(keyspace.PenaltyHistory, new(pastRow))
+	keyspace.Declare(keyspace.Receipts, new(receiptList))
+	keyspace.Declare(keyspace.Forks, new(fork))
+	keyspace.Declare(keyspace.HistoryPruning, new(chore))
+	keyspace.Declare(keyspace.WatchedTxs, keyspace.Bytes("a transaction"))
+	keyspace.Declare(keyspace.WatchedFates, new(chain.Fate))
+	keyspace.Declare(keyspace.AdmittedPeers, keyspace.Bytes("the digest of the token that the peer showed"))
+}

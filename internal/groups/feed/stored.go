@@ -1,0 +1,23 @@
+package feed
+
+import (
+	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/op"
+)
+
+func init() {
+	keyspace.Declare(keyspace.Events, new(op.Event))
+	keyspace.Declare(keyspace.FirstEvent, keyspace.Bytes("a big-endian uint64"))
+	keyspace.Declare(keyspace.NextEvent, keyspace.Bytes("a big-endian uint64"))
+	keyspace.Declare(keyspace.RunningForwards, new(running))
+	keyspace.Declare(keyspace.PaymentRows, new(op.Payment))
+	keyspace.Declare(keyspace.InvoiceRows, new(op.Invoice))
+	keyspace.Declare(keyspace.SpliceRows, new(op.Splice))
+	keyspace.Declare(keyspace.ResizeRows, new(op.Resized))
+	keyspace.Declare(keyspace.LossRows, new(op.Loss))
+	keyspace.Declare(keyspace.OpeningFeeRows, new(op.OpeningFee))
+	keyspace.Declare(keyspace.ClosedRows, new(op.ChannelBooks))
+	keyspace.Declare(keyspace.ForwardRows, new(op.Forwards))
+	keyspace.Declare(keyspace.PrunedRows, new(op.Pruned))
+	keyspace.Declare(keyspace.WalletRows, new(op.WalletTx))
+}

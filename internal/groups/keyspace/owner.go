@@ -1,0 +1,54 @@
+package keyspace
+
+import (
+	"encoding/binary"
+
+	"harborlane.example/spliced/internal/ln"
+)
+
+const aliasSize = 8
+
+// Owner is the part of an owned key from which its slot derives. One of the two fields is set.
+type Owner struct {
+	// Alias is a channel's alias or an order's id, which names its place.
+	Alias ln.ShortID
+	// Hashed is placed by its hash: a node id, a payment hash or an idempotency key.
+	Hashed []byte
+}
+
+// An ownerRule finds the Owner in a key whose prefix has that length.
+type ownerRule func(key []byte, prefix int) Owner
+
+func aliasAt(offset int) ownerRule {
+	return func(key []byte, prefix int) Owner {
+		return Owner{Alias: ln.ShortID(binary.BigEndian.Uint64(key[prefix+offset:]))}
+	}
+}
+
+func hashAt(offset int) ownerRule {
+	return func(key []byte, prefix int) Owner { return Owner{Hashed: key[prefix+offset:][:len(ln.Hash{})]} }
+}
+
+func hashOfRest(key []byte, prefix int) Owner { return Owner{Hashed: key[prefix:]} }
+
+func hashOfKey(key []byte, _ int) Owner { return Owner{Hashed: key} }
+
+// Owner returns false for a key that no slot owns. A key that is only the prefix of an owned table is shared.
+func (t *Table) Owner(key []byte) (_ Owner, ok bool) {
+	if t.Class != Owned || len(key) == len(t.Prefix) {
+		return Owner{}, false
+	}
+	return t.owner(key, len(t.Prefix)), true
+}
+
+// Shard returns the shard that has the Owner's slot, of so many that the node was founded with.
+func (o Owner) Shard(shards int) int {
+	if o.Hashed != nil {
+		return ln.ShardOf(o.Hashed, shards)
+	}
+	if shard, ok := o.Alias.OrderShard(); ok {
+		return shard
+	}
+	shard, _ := o.Alias.Shard()
+	return shard
+}

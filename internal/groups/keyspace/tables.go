@@ -1,0 +1,117 @@
+package keyspace
+
+// The prefixes of all keys, each with what follows it. Numbers in keys are big-endian. A prefix that a release
+// has used keeps its meaning for good, unless a step in package migrate moves its rows.
+
+// Channels.
+var (
+	Channels        = owned("c", aliasAt(0))  // alias, kind of row, and for some kinds an HTLC's id or an index
+	ClosedChannels  = owned("z", aliasAt(0))  // alias
+	FinishedSplices = owned("r", aliasAt(0))  // alias, idempotency key
+	PenaltyHistory  = owned("H", aliasAt(0))  // alias, the last commitment that could hold the HTLCs, who offered them
+	Receipts        = owned("V", aliasAt(0))  // alias, commitment number
+	Forks           = owned("Y", aliasAt(0))  // alias, commitment number
+	HistoryPruning  = owned("D", aliasAt(0))  // alias
+	Orders          = owned("J", aliasAt(0))  // the order's id
+	Debts           = owned("Rd", aliasAt(0)) // the alias of the lost channel
+	WatchedTxs      = shared("t")             // txid
+	WatchedFates    = shared("f")             // txid
+)
+
+// Peers.
+var (
+	PeerAddresses = owned("A", hashOfRest)  // node id
+	DialledPeers  = owned("P", hashOfRest)  // node id
+	PeerLeads     = owned("Q", hashOfRest)  // node id
+	PeerBlobs     = owned("S", hashOfRest)  // node id
+	TrustedPeers  = owned("T", hashOfRest)  // node id
+	AdmittedPeers = owned("Rt", hashOfRest) // node id
+)
+
+// Payments and invoices.
+var (
+	Payments        = owned("p", hashAt(0))   // hash, and for an earlier payment that failed ':' and its idempotency key
+	Invoices        = owned("i", hashAt(0))   // hash
+	InvoiceKeys     = owned("hk", hashOfRest) // idempotency key
+	InvoiceExpiries = owned("hx", hashAt(8))  // time in milliseconds, hash
+	InvoiceParts    = owned("hs", hashAt(0))  // hash
+	PrunedPayments  = owned("hp", hashAt(0))  // hash. The prefix alone is a shared flag, set by the first pruning
+	PrunedInvoices  = owned("hq", hashAt(0))  // hash
+	ShortIDs        = owned("hn", hashOfKey)  // the short channel id of a confirmed funding
+	Parked          = shared("W")             // serial number
+)
+
+// Idempotency.
+var (
+	Bindings        = owned("k", hashOfRest)  // idempotency key
+	TwinBindings    = shared("k\x01")         // SHA-512 of an idempotency key, in hex
+	Refusals        = shared("Rf")            // 'i' or 'k', idempotency key
+	PaymentRefusals = owned("Rfp", hashAt(0)) // hash
+)
+
+// The chain, and recovery from lost state.
+var (
+	BlockCursor      = shared("B")
+	RecoveryEpoch    = shared("Re")
+	RecoverySearch   = shared("N")
+	StrayCommitments = shared("U")  // txid
+	ShownPreimages   = shared("Rv") // height, hash
+	DoubtedParts     = shared("Ru") // origin
+	LostForwards     = shared("hl") // number
+	LastCopy         = shared("hc")
+	Orphans          = shared("ho")
+	Review           = shared("hr")
+)
+
+// Events, and the listings of the API. A listing's prefix is "Et" and its op.Table. Times are in nanoseconds.
+var (
+	Events          = local("Ee") // number
+	FirstEvent      = local("Eo")
+	NextEvent       = local("En")
+	RunningForwards = local("Ef")
+	PaymentRows     = owned("Etp", hashAt(8))  // inverted time, hash, idempotency key
+	InvoiceRows     = owned("Eti", hashAt(8))  // inverted time, hash
+	SpliceRows      = owned("Ets", aliasAt(8)) // time, alias, idempotency key
+	ResizeRows      = owned("Etr", aliasAt(8)) // time, alias, txid
+	LossRows        = owned("Etl", aliasAt(8)) // time, alias, HTLC id, amount
+	OpeningFeeRows  = owned("Eto", aliasAt(8)) // time, alias, HTLC id
+	ClosedRows      = owned("Etc", aliasAt(0)) // alias
+	ForwardRows     = local("Etf")             // hour
+	PrunedRows      = local("Etu")             // day
+	WalletRows      = local("Etw")             // height, index in the block
+)
+
+// The control group, which is never divided.
+var (
+	Openings          = local("Oo") // id
+	OpeningKeys       = local("Ok") // idempotency key
+	PublishedFundings = local("Op") // txid
+	UnpaidChannels    = local("Ou") // alias
+
+	Coordinator         = local("sh")
+	Settlements         = local("so") // id
+	SettlementMembers   = local("sm") // id, alias
+	SettlementDrafts    = local("st") // id, txid
+	FinishedSettlements = local("sf") // id
+	SettlementKeys      = local("sk") // idempotency key
+	SuspectMembers      = local("sx") // alias
+
+	Wallet       = local("ws")
+	Coins        = local("wc") // outpoint
+	CoinParents  = local("wt") // txid
+	PublishedTxs = local("wp") // txid
+	MinedTxs     = local("wm") // height, index in the block
+	Withdrawals  = local("ww") // idempotency key
+	Refunds      = local("sr") // the key of its first coin
+)
+
+// Each group's own machinery.
+var (
+	MailCounters  = local("mc") // the other group
+	MailOverrides = local("me") // the other group
+	MailLetters   = local("ml") // the other group, the number of the first letter
+
+	Version   = local("\xffversion")
+	Machines  = local("\xffmachines")
+	RaftForks = local("\xfffork") // era
+)

@@ -1,0 +1,11 @@
+package mail
+
+import (
+	"harborlane.example/spliced/internal/groups/keyspace"
+)
+
+func init() {
+	keyspace.Declare(keyspace.MailCounters, new(counters))
+	keyspace.Declare(keyspace.MailOverrides, new(overrides))
+	keyspace.Declare(keyspace.MailLetters, new(bundle))
+}

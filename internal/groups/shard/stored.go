@@ -1,0 +1,23 @@
+package shard
+
+import (
+	"time"
+
+	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/op"
+)
+
+func init() {
+	keyspace.Declare(keyspace.PeerAddresses, new(whereabouts))
+	keyspace.Declare(keyspace.DialledPeers, new(op.Connect))
+	keyspace.Declare(keyspace.TrustedPeers, new(time.Time))
+	keyspace.Declare(keyspace.Orders, new(order))
+	keyspace.Declare(keyspace.Parked, new(parked))
+	keyspace.Declare(keyspace.PeerBlobs, new(keptBlob))
+	keyspace.Declare(keyspace.Debts, new(debt))
+	keyspace.Declare(keyspace.PeerLeads, new(lead))
+	keyspace.Declare(keyspace.RecoveryEpoch, keyspace.Bytes("a uvarint"))
+	keyspace.Declare(keyspace.RecoverySearch, new(progress))
+	keyspace.Declare(keyspace.DoubtedParts, new(doubtedPart))
+	keyspace.Declare(keyspace.ShownPreimages, keyspace.Bytes("a preimage"))
+}
