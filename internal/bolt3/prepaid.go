@@ -41,18 +41,16 @@ func (t *Template) numberPrepaid() {
 	}
 }
 
-var htlcSequenceHash = hashes.Double(le.AppendUint32(nil, HTLCSequence))
-
 func (t *Template) prepaidDigest(h *htlcOutput, at wire.OutPoint) [32]byte {
 	all := covered{
 		version:   txVersion,
 		prevouts:  hashes.Double(appendOutPoint(make([]byte, 0, 36), at)),
-		sequences: htlcSequenceHash,
+		sequences: h.sequenceHash(),
 		outputs:   t.secondOutputs(h.amount - h.fee),
 		lockTime:  h.lockTime,
 		hashType:  txscript.SigHashAll,
 	}
-	return all.digest(at, HTLCSequence, h.witnessScript, h.amount)
+	return all.digest(at, h.sequence, h.witnessScript, h.amount)
 }
 
 // PrepaidTx returns the owner's unsigned prepaid transaction for the HTLC at that output.

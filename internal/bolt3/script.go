@@ -37,8 +37,8 @@ func (s script) number(n uint32) script {
 	return s
 }
 
-// maxScript is the length of the longest witness script, that of a received HTLC.
-const maxScript = 146
+// maxScript is the length of the longest witness script, that of a received HTLC with a window.
+const maxScript = 150
 
 // scriptRoom keeps a script on the stack, when only its hash is wanted.
 type scriptRoom [maxScript]byte
@@ -141,7 +141,12 @@ func (s script) htlc(k *Keys, revocationHash [20]byte, h *HTLC) script {
 			op(txscript.OP_ELSE).reveal(h)
 	} else {
 		s = s.op(txscript.OP_IF).reveal(h).bothSign(k.OwnerHTLC).
-			op(txscript.OP_ELSE, txscript.OP_DROP).number(h.Expiry).op(txscript.OP_CHECKLOCKTIMEVERIFY, txscript.OP_DROP)
+			op(txscript.OP_ELSE, txscript.OP_DROP).number(h.Expiry).op(txscript.OP_CHECKLOCKTIMEVERIFY)
+		if h.Windowed { // one OP_2DROP keeps the claim within BOLT 3's SuccessWeight
+			s = s.number(ClaimWindow).op(txscript.OP_CHECKSEQUENCEVERIFY, txscript.OP_2DROP)
+		} else {
+			s = s.op(txscript.OP_DROP)
+		}
 	}
 	return s.op(txscript.OP_CHECKSIG, txscript.OP_ENDIF,
 		txscript.OP_1, txscript.OP_CHECKSEQUENCEVERIFY, txscript.OP_DROP, txscript.OP_ENDIF)

@@ -15,7 +15,7 @@ const (
 	// HTLCHashType is what the other side's signature covers of an HTLC transaction. It leaves the
 	// owner free to add inputs and outputs, which is how the fee gets paid.
 	HTLCHashType = txscript.SigHashSingle | txscript.SigHashAnyOneCanPay
-	// HTLCSequence is the sequence of every input that spends an HTLC or to_remote output.
+	// HTLCSequence is the sequence of every input that spends an HTLC or to_remote output, but for a windowed timeout.
 	HTLCSequence = 1
 )
 
@@ -52,7 +52,7 @@ func (t *Template) digests(f *Funding, l *layout, visit func(htlc int, hash [32]
 	for i := range t.htlcs {
 		h, at := &t.htlcs[i], wire.OutPoint{Hash: txid, Index: l.htlcAt[i]}
 		second := covered{version: txVersion, outputs: h.secondOutputs, lockTime: h.lockTime, hashType: HTLCHashType}
-		visit(i, second.digest(at, HTLCSequence, h.witnessScript, h.amount))
+		visit(i, second.digest(at, h.sequence, h.witnessScript, h.amount))
 		if h.prepaidSig != 0 {
 			visit(h.prepaidSig, t.prepaidDigest(h, at))
 		}
@@ -148,7 +148,7 @@ func (t *Template) Signed(b *curve.Batch, f Funding, fundingKey curve.Scalar, th
 func (k *Keys) HTLCTx(h HTLC, at wire.OutPoint, delay uint16) *wire.MsgTx {
 	return &wire.MsgTx{
 		Version:  txVersion,
-		TxIn:     []*wire.TxIn{{PreviousOutPoint: at, Sequence: HTLCSequence}},
+		TxIn:     []*wire.TxIn{{PreviousOutPoint: at, Sequence: h.sequence()}},
 		TxOut:    []*wire.TxOut{wire.NewTxOut(int64(h.Amount.Sat()), ScriptOutput(k.DelayedScript(delay)))},
 		LockTime: h.LockTime(),
 	}

@@ -36,6 +36,8 @@ type HTLC struct {
 	Amount  ln.Msat
 	Hash    ln.Hash
 	Expiry  uint32
+	// Windowed says that its timeout waits for the ClaimWindow.
+	Windowed bool `cbor:",omitzero"`
 	// Fee is that of its prepaid transaction, or zero if it has none.
 	Fee ln.Sat `cbor:",omitzero"`
 	// ShortHash, if set, takes the place of Hash. It is its RIPEMD-160, which is all that the script holds.
@@ -124,6 +126,7 @@ type htlcOutput struct {
 	output
 	index            int // in Spec.HTLCs
 	expiry, lockTime uint32
+	sequence         uint32
 	witnessScript    []byte
 	secondOutputs    [32]byte // hashed, of the HTLC transaction
 	fee              ln.Sat
@@ -197,13 +200,15 @@ func (t *Template) addHTLCs(htlcs []HTLC, untrimmed int) {
 			index:         i,
 			expiry:        h.Expiry,
 			lockTime:      h.LockTime(),
+			sequence:      h.sequence(),
 			fee:           h.Fee,
 			witnessScript: t.scripts[start:],
 			secondOutputs: t.secondOutputs(h.Amount.Sat()),
 		})
 	}
 	slices.SortFunc(t.htlcs, func(a, b htlcOutput) int {
-		return cmp.Or(a.compare(&b.output), cmp.Compare(a.expiry, b.expiry), cmp.Compare(a.fee, b.fee), cmp.Compare(a.index, b.index))
+		return cmp.Or(a.compare(&b.output), cmp.Compare(a.expiry, b.expiry), cmp.Compare(a.sequence, b.sequence),
+			cmp.Compare(a.fee, b.fee), cmp.Compare(a.index, b.index))
 	})
 	t.numberPrepaid()
 }

@@ -6,12 +6,13 @@ import (
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/onion"
+	"harborlane.example/spliced/internal/risk"
 )
 
 // Times of HTLCs, in blocks.
 const (
-	// claimAhead is what is left of an incoming HTLC when we claim it on chain, as BOLT 2 suggests.
-	claimAhead = 18
+	// claimAhead is what is left of an incoming HTLC when we claim it on chain.
+	claimAhead = risk.ClaimMargin
 	// A payment may arrive with no more than that, so the peer has settleGrace to take our preimage,
 	// unless only claimLatest is left.
 	settleGrace = 2
@@ -128,14 +129,16 @@ func (c *Channel) checkExpiries() {
 	c.noteSpell()
 	c.noteRise()
 	c.expireDoubted()
+	window := claimWindow{c}
 	for _, h := range c.commits.HTLCs() {
 		if c.due(h) {
 			c.fail(c.closeReason(h))
 			return
 		}
-		// Its forward is stuck on chain. The sender can now take the money back whatever we do, and
-		// would close this channel to get it.
-		if h.Incoming && h.Outcome() == nil && c.Online() && c.blocksLeft(h) <= giveUpAhead && !c.justResumed() {
+		window.seekCoin(h)
+		// Its forward is stuck on chain. Unless it has a window, the sender can now take the money back whatever
+		// we do, and would close this channel to get it.
+		if h.Incoming && h.Outcome() == nil && c.Online() && c.blocksLeft(h) <= giveUpAhead && !c.justResumed() && !window.outwaits(h) {
 			c.Resolve(h.ID, Outcome{Reason: c.unreadableFailure()})
 			c.Risks = append(c.Risks, c.loss(h))
 		}
@@ -151,11 +154,16 @@ func (c *Channel) unreadableFailure() []byte {
 
 func (c *Channel) blocksLeft(h *commitments.HTLC) int64 { return int64(h.Expiry) - int64(c.env.Height) }
 
-// overdue reports whether an HTLC calls for the chain. An incoming one that has no output there does
+// overdue reports whether an HTLC should take the channel on chain, once the peer has been heard.
+func (c *Channel) overdue(h *commitments.HTLC) bool {
+	return callsForClose(c, h) && !claimWindow{c}.defersClose(h)
+}
+
+// callsForClose goes by an HTLC's expiry and the market alone. An incoming one that has no output there does
 // not, since closing would give it to the miners, nor one that we would not claim at today's fees, since
 // closing would give it back to a payer that may yet settle. Nor does an outgoing one whose preimage we have:
 // the money is the peer's, and closing would take it from a payee that has only gone to sleep.
-func (c *Channel) overdue(h *commitments.HTLC) bool {
+func callsForClose(c *Channel, h *commitments.HTLC) bool {
 	left := c.blocksLeft(h)
 	switch {
 	case c.bloatedTooLong():

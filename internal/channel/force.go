@@ -155,7 +155,7 @@ func (r *resolver) snapshot() *onchain.Snapshot {
 	}
 	for _, h := range c.commits.HTLCs() {
 		s.HTLCs = append(s.HTLCs, onchain.HTLC{
-			Offered: !h.Incoming, ID: h.ID, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Origin: h.Origin, Fee: h.FeeOn(true),
+			Offered: !h.Incoming, ID: h.ID, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Windowed: h.Windowed, Origin: h.Origin, Fee: h.FeeOn(true),
 			Preimage: h.Preimage, Reported: !h.Incoming && h.Preimage != nil, Own: !h.Incoming && !htlc.IsForward(h.Origin),
 		})
 	}

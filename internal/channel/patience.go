@@ -1,6 +1,7 @@
 package channel
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/risk"
 )
 
 // Two things make a channel wait for its peer before it goes on chain. After any gap in running, the peer
@@ -147,9 +149,16 @@ func (c *Channel) leeway(h *commitments.HTLC) int64 {
 	case !htlc.IsForward(h.Origin):
 		return ample
 	}
-	// The close and the timeout must be mined before the incoming side expires.
-	left += int64(c.env.Policy.ExpiryDelta)
+	left = int64(c.env.forward(h).CommitmentBy() - c.env.Hearing.height)
 	return min(left, max(1, left-claimAhead))
+}
+
+// forward returns the deadlines of an outgoing HTLC that is one. Formats 4 and 5 did not store its slack.
+func (env *Env) forward(h *commitments.HTLC) risk.Forward {
+	return risk.Forward{
+		Timelock: risk.Timelock{Expiry: h.Expiry, Windowed: h.Windowed},
+		Slack:    cmp.Or(htlc.Slack(h.Origin), int32(env.Policy.ExpiryDelta)),
+	}
 }
 
 // due reports whether an HTLC must take the channel on chain now.
@@ -162,17 +171,17 @@ func (c *Channel) due(h *commitments.HTLC) bool {
 // an old disk would show, so it calls for no haste either.
 func (c *Channel) urgent(h *commitments.HTLC) bool {
 	// An HTLC that looks urgent in the middle of a catch-up may have expired long ago.
-	switch left := int64(h.Expiry) - int64(max(c.env.Height, c.env.Tip)); {
+	switch tip := max(c.env.Height, c.env.Tip); {
 	case c.env.watched < askBriefly:
 		return false
 	case h.Incoming:
-		return left > 0 && (c.atLastCall(h) || !c.Restored() && (c.claimsAreLarge() || c.risesPast(h)))
+		return tip < int32(h.Expiry) && (c.atLastCall(h) || !c.Restored() && (c.claimsAreLarge() || c.risesPast(h)))
 	case !htlc.IsForward(h.Origin):
 		return false
-	case left+int64(c.env.Policy.ExpiryDelta) <= 0:
+	case tip >= c.env.forward(h).TimeoutBy(), c.Restored() && tip >= c.env.forward(h).CommitmentBy():
 		return c.env.watched >= askPatience
 	default:
-		return !c.Restored() || left+int64(c.env.Policy.ExpiryDelta) <= claimAhead
+		return !c.Restored() || c.env.forward(h).CommitmentBy()-tip <= claimAhead
 	}
 }
 

@@ -21,7 +21,7 @@ func (c *Channel) announcePolicy() {
 	}
 	s := c.session
 	most := ln.Msat(min(uint64(c.Funding.Capacity.Msat()), c.Remote.MaxInFlight))
-	terms := Terms{Policy: c.env.Policy, Min: min(max(1, c.Remote.MinHTLC), most), Max: most}
+	terms := Terms{Policy: c.env.PolicyToward(s.conn.Init), Min: min(max(1, c.Remote.MinHTLC), most), Max: most}
 	if c.Told.Terms != terms {
 		c.Told, s.told = told{Terms: terms, Round: c.commits.RemoteNumber()}, false
 	}

@@ -40,7 +40,14 @@ func (env *Env) seeing() bool { return env.Height >= env.Tip && !env.Hearing.Bli
 // counts too while a rise calls for an early close, unless the disk may be old.
 func (c *Channel) unheeded(h *commitments.HTLC) bool {
 	claimed := h.Preimage != nil && c.env.Height >= h.ClaimedAt+settleGrace
-	return h.Incoming && c.blocksLeft(h) > 0 && (claimed || c.Rise.Bloated != 0 && !c.unsure)
+	open := c.blocksLeft(h) > 0 || h.Windowed && c.Wariness.Spell.sawDue(h, c.env.Epoch)
+	return h.Incoming && open && (claimed || c.Rise.Bloated != 0 && !c.unsure)
+}
+
+// sawDue reports whether we were running, unanswered, when a claim fell due. If it has a window it can then still be
+// enforced after its expiry. Any other HTLC that has expired is just what an old disk would show. It takes a nil spell.
+func (s *spell) sawDue(h *commitments.HTLC, epoch uint64) bool {
+	return s != nil && s.Epoch == epoch && s.Height >= int32(h.Expiry)-claimAhead
 }
 
 // noteSpell comes before any look at the deadlines.

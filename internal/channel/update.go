@@ -44,6 +44,8 @@ func (c *Channel) Offer(o htlc.Offer) *op.Error {
 		return op.Errorf(op.Unsupported, "the peer of channel %v takes no short onions", c.Alias)
 	case o.Expiry >= txscript.LockTimeThreshold:
 		return op.Errorf(op.Invalid, "the expiry is not a block height")
+	case !c.env.CoversDelta(c.session.conn.Init, &o):
+		return ErrShortDelta
 	}
 	room := c.room(c.commits.Rate())
 	add := commitments.Add{Amount: o.Amount, Hash: o.Hash, Expiry: o.Expiry, Onion: o.Onion, Fees: c.claimFees(o.Amount, room.Send), ExtraFee: o.ExtraFee}

@@ -8,6 +8,7 @@ import (
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/risk"
 )
 
 // wariness is what a channel stores because its disk may be old.
@@ -173,7 +174,7 @@ func (c *Channel) confirm() {
 // expireDoubted gives up the forwards of a peer that has stayed away, when a close would. A payment of ours can wait.
 func (c *Channel) expireDoubted() {
 	c.Wariness.Doubted = slices.DeleteFunc(c.Wariness.Doubted, func(o *htlc.Offer) bool {
-		over := htlc.IsForward(o.Origin) && int64(c.env.Height) >= int64(o.Expiry)+onchain.TimeoutWindow && !c.justResumed()
+		over := htlc.IsForward(o.Origin) && c.env.Height >= risk.UnrecordedForward(o.Expiry, htlc.Slack(o.Origin)).GiveUpAt() && !c.justResumed()
 		if over {
 			c.raise(&Ended{Origin: o.Origin, Outcome: Outcome{Local: op.Errorf(op.PeerOffline, "channel %v has been offline since a restart", c.Alias)}})
 		}
@@ -186,6 +187,7 @@ func (c *Channel) freezeDoubted(list []onchain.HTLC) []onchain.HTLC {
 	for _, o := range c.Wariness.Doubted {
 		list = append(list, onchain.HTLC{
 			Offered: true, ID: doubtedID + uint64(len(list)), Amount: o.Amount, Hash: o.Hash, Expiry: o.Expiry, Origin: o.Origin, Own: !htlc.IsForward(o.Origin),
+			Windowed: risk.UnrecordedForward(o.Expiry, htlc.Slack(o.Origin)).Windowed,
 		})
 	}
 	c.Wariness.Doubted = nil

@@ -18,6 +18,8 @@ func failureFor(refusal *op.Error, amount ln.Msat) onion.Failure {
 		f.Code = onion.PermanentChannelFailure
 	case op.Invalid:
 		f.Code, f.Amount = onion.AmountBelowMinimum, uint64(amount)
+	case op.NoRoute: // the channel asks for a larger delta than the node's least
+		f.Code = onion.IncorrectExpiry
 	case op.Paused:
 		f.Cause = onion.CausePaused
 	case op.PeerOffline:

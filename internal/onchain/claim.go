@@ -51,7 +51,9 @@ func (t *turn) claim() {
 	}
 
 	// The most urgent get the first choice of coins.
-	slices.SortStableFunc(presigned, func(a, b spend) int { return cmp.Compare(a.deadline, b.deadline) })
+	slices.SortStableFunc(presigned, func(a, b spend) int {
+		return cmp.Or(cmp.Compare(a.deadline, b.deadline), cmp.Compare(a.lockTime, b.lockTime))
+	})
 	var purses []purse
 	batches := map[purse][]spend{}
 	for _, s := range presigned {
@@ -141,14 +143,14 @@ func (t *turn) spendAlone(s spend, q quote) {
 }
 
 // purseFor sorts our HTLC transactions into as few batches as is safe, since each batch takes a coin.
-// Timeouts can share only with the same lock time. Successes all share, until they expire and the
+// Timeouts can share only with the same lock time. Successes all share, until the
 // peer can contest them.
 func (t *turn) purseFor(s spend) purse {
 	switch h := s.Terms; {
 	case h.Offered:
 		return purse{Use: forTimeouts, Expiry: h.Expiry}
-	case t.Height >= int32(h.Expiry):
-		return purse{Use: forSuccesses, Expiry: h.Expiry}
+	case t.Height >= s.lastSafeBlock():
+		return purse{Use: forSuccesses, Expiry: uint32(s.lastSafeBlock())}
 	}
 	return purse{Use: forSuccesses}
 }
@@ -163,7 +165,7 @@ func (c *Closer) forgetBid(o *output, tx *chain.Tx) {
 	if c.state.Close.Kind != Ours || o.HTLC == noHTLC || c.state.HTLCs[o.HTLC].Preimage == nil || o.Terms.Offered {
 		return
 	}
-	purses := []purse{{Use: forSuccesses, Expiry: o.Terms.Expiry}}
+	purses := []purse{{Use: forSuccesses, Expiry: uint32(o.lastSafeBlock())}}
 	if _, moved := c.state.Bids[c.batchID(purses[0])]; !moved {
 		purses = append(purses, purse{Use: forSuccesses})
 	}

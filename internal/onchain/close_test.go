@@ -9,6 +9,7 @@ import (
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/risk"
 )
 
 // busy is an HTLC of every fate, each way.
@@ -213,7 +214,7 @@ func TestHazard45SmallHTLCsFailInTimeWhenNothingConfirms(t *testing.T) {
 	dust, small, large := w.alice.offer(300, 10), w.alice.offer(2000, 10), w.alice.offer(50_000, 10)
 	w.chain.Hold(w.fundings[0].at)
 	w.alice.close()
-	w.mineTo(int32(dust.expiry) + TimeoutWindow - 1)
+	w.mineTo(int32(dust.expiry) + risk.TimeoutMargin - 1)
 	require.Empty(t, w.alice.outcomes)
 	w.mine(10)
 	w.alice.expectFailed(dust, small)
@@ -294,7 +295,7 @@ func TestHazard50BlocksMissedWhileDown(t *testing.T) {
 	w.alice.watch(w.alice.latest())
 	w.bob.close()
 	w.alice.offline = true
-	w.mine(5 + TimeoutWindow + 2)
+	w.mine(5 + risk.TimeoutMargin + 2)
 	paid.reveal() // late, and after the point at which alice would have given up on so small an HTLC
 	w.mine(10)
 	w.alice.offline = false
@@ -382,6 +383,6 @@ func TestAPinnedHTLCHoldsUpNoOtherTimeout(t *testing.T) {
 	w.alice.closer.Overhear(&wire.MsgTx{TxIn: []*wire.TxIn{claim}})
 	w.mine(1 + chain.FinalDepth)
 	w.alice.expectFailed(other)
-	w.mineTo(int32(pinned.expiry) + TimeoutWindow)
+	w.mineTo(int32(pinned.expiry) + risk.TimeoutMargin)
 	w.alice.expectPaid(pinned)
 }

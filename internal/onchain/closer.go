@@ -17,9 +17,6 @@ import (
 
 // Times, in blocks.
 const (
-	// TimeoutWindow is how long after an offered HTLC expires we aim to have taken it back. A
-	// forwarding node's expiry delta must exceed it by chain.FinalDepth and a margin.
-	TimeoutWindow = 12
 	// ForgetDepth is the depth at which BOLT 5 lets a node stop watching.
 	ForgetDepth = 100
 	// wordPatience is how long a close stays on record for a peer that has yet to learn, or to say, what

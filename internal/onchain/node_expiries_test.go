@@ -9,7 +9,7 @@ import (
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/onchain"
+	"harborlane.example/spliced/internal/risk"
 )
 
 // Timeouts of different expiries cannot share a transaction, so each takes a coin.
@@ -20,13 +20,13 @@ func TestManyExpiriesThatFallDueAtOnceAreTakenBackInTime(t *testing.T) {
 		amount   ln.Sat = 12_000
 	)
 	// The reserve is too small for a piece each, so some of its coins serve twice.
-	for name, within := range map[string]int{"with large coins": onchain.TimeoutWindow, "with only the reserve": 18} {
+	for name, within := range map[string]int{"with large coins": risk.TimeoutMargin, "with only the reserve": 18} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := newTown(t)
 			crowd := w.crowd(8, 1_000_000, 0)
 			w.Fund([]*rig.Node{w.hub}, 100_000_000)
-			if within > onchain.TimeoutWindow {
+			if within > risk.TimeoutMargin {
 				w.keepOnlyReserve()
 			}
 			for i := range ln.Sat(expiries) {

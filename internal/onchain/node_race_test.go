@@ -12,8 +12,8 @@ import (
 	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/risk"
 )
 
 // race is an expired HTLC on chain, whose claim is in the hub's mempool and whose timeout is in some miner's.
@@ -99,7 +99,7 @@ func TestABlockDecidesBetweenALateClaimAndOurTimeout(t *testing.T) {
 			t.Parallel()
 			eachCloser(t, func(w *town, closer *rig.End) {
 				r := w.startRace(w.payer, closer)
-				w.Mine(onchain.TimeoutWindow - 1) // the winner is not yet final when the deadline comes
+				w.Mine(risk.TimeoutMargin - 1) // the winner is not yet final when the deadline comes
 				r.finish(timeoutWins)
 				if timeoutWins {
 					w.balance(gains{})

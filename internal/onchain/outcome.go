@@ -25,8 +25,8 @@ type Outcome struct {
 	Undecided bool
 }
 
-// worthWaitingFor is the least HTLC for which a spike in fees is waited out, at the risk of the incoming channel.
-const worthWaitingFor ln.Msat = 10_000_000
+// WorthWaitingFor is the least HTLC for which a spike in fees is waited out, at the risk of the incoming channel.
+const WorthWaitingFor ln.Msat = 10_000_000
 
 // report gives each HTLC its outcome as soon as that is known.
 func (t *turn) report() {
@@ -123,7 +123,7 @@ func (c *Closer) reopenUndecided() {
 func (t *turn) failed(h *HTLC, o *output) bool {
 	switch closed := &t.state.Close; {
 	case t.state.unread() && o == nil:
-		return t.reached(h.deadline()) && t.final(closed.Height)
+		return t.reached(t.timeoutTarget(h)) && t.final(closed.Height)
 	case o == nil:
 		return t.final(closed.Height)
 	}
@@ -132,8 +132,8 @@ func (t *turn) failed(h *HTLC, o *output) bool {
 
 // hopeless reports whether an HTLC is overdue, and too small for its budget to buy the chain's answer.
 func (t *turn) hopeless(h *HTLC) bool {
-	due := h.deadline()
-	if h.Amount >= worthWaitingFor {
+	due := t.timeoutTarget(h)
+	if h.Amount >= WorthWaitingFor {
 		due += patience
 	}
 	return t.reached(due) && (t.isDust(h) || !WorthClaiming(h.Amount, t.FeeRate))
@@ -145,7 +145,7 @@ func (t *turn) givenUp(h *HTLC, o *output) bool {
 		return false
 	}
 	p := t.path(o)
-	return p != nil && t.reached(max(h.deadline(), t.abandonAt(o, p)))
+	return p != nil && t.reached(max(t.timeoutTarget(h), t.abandonAt(o, p)))
 }
 
 // isDust reports whether an HTLC has an output in no commitment.
@@ -267,7 +267,7 @@ func (t *turn) leftAt(o *output, p *path) int32 {
 	case p != nil:
 		return p.from(o) + patience
 	case o.Role == roleHTLC && !t.snap.HTLCs[o.HTLC].Offered: // its preimage may yet come
-		return int32(o.Terms.Expiry)
+		return o.lastSafeBlock()
 	case t.state.Close.Kind == Revoked: // the peer may yet move it to where we can punish it
 		return o.At + patience
 	}

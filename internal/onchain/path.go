@@ -60,7 +60,7 @@ func (c *Closer) htlcPath(o *output, p *path) *path {
 		// transaction may pay too little to be mined, and enough to keep ours out.
 		p.share = max(penaltyPool/c.htlcCount(), wallet.CalmRate.Fee(p.weightAlone(c.snap.Sweep)))
 		if o.HTLC != noHTLC && c.snap.HTLCs[o.HTLC].Offered && !c.conceded(o.HTLC) && !c.state.HTLCs[o.HTLC].Reported {
-			p.deadline = c.snap.HTLCs[o.HTLC].deadline()
+			p.deadline = c.snap.HTLCs[o.HTLC].target()
 		}
 		return p
 	}
@@ -69,13 +69,14 @@ func (c *Closer) htlcPath(o *output, p *path) *path {
 	switch {
 	case h.Offered && !c.conceded(o.HTLC):
 		p.witness, p.lockTime = [][]byte{nil, script}, h.Expiry
+		p.sequence, p.deadline = o.Terms.TimeoutSequence(), h.timelock().TimeoutTarget(o.At)
 	case !h.Offered && preimage != nil:
-		p.witness = [][]byte{preimage[:], script}
+		p.witness, p.deadline = [][]byte{preimage[:], script}, h.timelock().ClaimTarget(o.At)
 	default: // the money is the peer's, however long it sleeps or waits for a coin
 		return nil
 	}
 	p.secret = bolt3.DeriveSecret(c.secrets.HTLC, c.snap.Us.HTLC, closed.Point)
-	p.presigned, p.deadline = closed.Kind == Ours, h.deadline()
+	p.presigned = closed.Kind == Ours
 	return p
 }
 

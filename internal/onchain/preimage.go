@@ -5,7 +5,6 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -102,7 +101,7 @@ func (t *turn) endRace(index int, o *output) {
 	if !racing || o == nil || o.SpentAt != 0 {
 		return
 	}
-	if h := &t.snap.HTLCs[index]; t.hopeless(h) || t.reached(max(h.deadline(), int32(h.Expiry)+htlc.Slack(h.Origin)-collectAhead)) {
+	if h := &t.snap.HTLCs[index]; t.hopeless(h) || t.reached(max(h.target(), h.upstreamExpiry()-collectAhead)) {
 		t.accept(index, preimage)
 	}
 }

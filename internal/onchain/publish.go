@@ -80,7 +80,8 @@ func (t *turn) atStake(yield func(*HTLC) bool) {
 
 func (t *turn) stake(q quote) quote {
 	for h := range t.atStake {
-		q.add(h.Amount.Sat(), h.deadline()-commitmentLead, t.Height)
+		q.add(h.Amount.Sat(), h.target()-commitmentLead, t.Height)
+		q.pressing = q.pressing || t.Height >= h.target() && t.Height <= h.upstreamExpiry()
 	}
 	return q
 }
@@ -92,7 +93,7 @@ func (t *turn) lastResort() ln.Sat { return t.saves(2 * commitmentLead) }
 // saves is what the close recovers of the HTLCs whose deadlines are within some blocks.
 func (t *turn) saves(within int32) (saved ln.Sat) {
 	for h := range t.atStake {
-		if left := h.deadline() - t.Height; !h.Own && left <= within && left >= -pressingAfter {
+		if left := h.target() - t.Height; h.lostByDelay() && left <= within && left >= -pressingAfter {
 			saved += max(0, h.Amount.Sat()-ClaimFee(t.FeeRate))
 		}
 	}

@@ -31,7 +31,7 @@ func (t *turn) reportWrittenOff(index int, o *output) {
 	switch before := s.WrittenOff.has(index); {
 	case !t.final(s.Close.Height):
 	case !before && t.closedWith(index) && (o == nil || o.SpentAt == 0 && t.leftUnspent(h, o)),
-		!before && o == nil && t.mayBeUnread(index) && t.reached(int32(h.Expiry)+TimeoutWindow):
+		!before && o == nil && t.mayBeUnread(index) && t.reached(t.timeoutTarget(h)):
 		s.WrittenOff.add(index)
 	case before && o != nil && t.final(o.SpentAt) && !o.TimedOut,
 		before && o == nil && s.unread() && !t.mayBeUnread(index): // the output was something else
@@ -41,7 +41,7 @@ func (t *turn) reportWrittenOff(index int, o *output) {
 
 // leftUnspent reports whether a received HTLC has long expired, and is worth neither our claim nor the peer's timeout.
 func (t *turn) leftUnspent(h *HTLC, o *output) bool {
-	return t.reached(int32(h.Expiry)+TimeoutWindow) && t.hopeless(h) && !t.pays(t.FeeRate, o, t.path(o))
+	return t.hopeless(h) && !t.pays(t.FeeRate, o, t.path(o))
 }
 
 // claimable reports whether a received HTLC's preimage would still bring us its money.

@@ -127,8 +127,11 @@ func (r *reading) htlcFinder() func(bolt3.HTLC) []int {
 
 // takeLive finds the outputs of the snapshot's HTLCs with the given indexes, which it reorders.
 func (r *reading) takeLive(htlcs []int) {
-	// Outputs that look alike are in order of expiry.
-	slices.SortStableFunc(htlcs, func(a, b int) int { return cmp.Compare(r.snap.HTLCs[a].Expiry, r.snap.HTLCs[b].Expiry) })
+	// Outputs that look alike are in the order in which they can time out. To mix them up would leave us the one that goes first.
+	slices.SortStableFunc(htlcs, func(i, j int) int {
+		a, b := r.snap.HTLCs[i].terms(false), r.snap.HTLCs[j].terms(false)
+		return cmp.Or(cmp.Compare(a.Expiry, b.Expiry), cmp.Compare(a.TimeoutSequence(), b.TimeoutSequence()))
+	})
 	find := r.htlcFinder()
 	for _, i := range htlcs {
 		terms := r.snap.HTLCs[i].terms(false)

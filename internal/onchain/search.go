@@ -43,8 +43,7 @@ func (t *turn) searchPast() {
 	for _, o := range s.Outputs {
 		wanted[string(o.Script)] = append(wanted[string(o.Script)], o.Index)
 	}
-	s.From = t.cfg.Past(closed.Number, s.From, func(h PastHTLC) bool {
-		terms := bolt3.HTLC{Offered: !h.Offered, ShortHash: new(h.ShortHash), Expiry: h.Expiry}
+	try := func(terms bolt3.HTLC) {
 		script := string(bolt3.ScriptOutput(closed.Keys.HTLCScript(terms)))
 		for _, index := range wanted[script] {
 			at := wire.OutPoint{Hash: closed.TxID, Index: index}
@@ -52,6 +51,14 @@ func (t *turn) searchPast() {
 			o.Role, o.Terms = roleHTLC, &terms
 		}
 		delete(wanted, script)
+	}
+	s.From = t.cfg.Past(closed.Number, s.From, func(h PastHTLC) bool {
+		terms := bolt3.HTLC{Offered: !h.Offered, ShortHash: new(h.ShortHash), Expiry: h.Expiry}
+		try(terms)
+		if h.Offered { // the history does not say whether it had a window, which only this script shows
+			terms.Windowed = true
+			try(terms)
+		}
 		return len(wanted) > 0
 	})
 	s.Outputs = slices.DeleteFunc(s.Outputs, func(o unexplained) bool { return wanted[string(o.Script)] == nil })

@@ -82,6 +82,8 @@ type HTLC struct {
 	Amount  ln.Msat
 	Hash    ln.Hash
 	Expiry  uint32
+	// Windowed says that it has a claim window.
+	Windowed bool `cbor:",omitzero"`
 	// Fee is that of its prepaid transaction on our commitment, or zero if it has none.
 	Fee ln.Sat `cbor:",omitzero"`
 	// Origin comes back in the Outcome of an offered HTLC.
@@ -106,18 +108,9 @@ type PastHTLC struct {
 
 // terms returns the HTLC as it appears in our commitment or in theirs.
 func (h *HTLC) terms(ours bool) bolt3.HTLC {
-	terms := bolt3.HTLC{Offered: h.Offered == ours, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry}
+	terms := bolt3.HTLC{Offered: h.Offered == ours, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Windowed: h.Windowed}
 	if ours {
 		terms.Fee = h.Fee
 	}
 	return terms
-}
-
-// deadline is the last block in which our claim is on time. From the one after its expiry, the peer
-// can take back an HTLC that it offered.
-func (h *HTLC) deadline() int32 {
-	if h.Offered {
-		return int32(h.Expiry) + TimeoutWindow
-	}
-	return int32(h.Expiry)
 }

@@ -9,8 +9,8 @@ import (
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/risk"
 )
 
 // A state that we have lost may have passed a first payment on, by a channel that this disk has never heard of.
@@ -112,7 +112,7 @@ func (s *shard) reviewDoubtedParts(b *chain.Block) bool {
 	current := b.Height >= s.shared.Tip
 	s.endDoubtedParts(func(o *htlc.Offer) *htlc.Outcome {
 		switch {
-		case !current || int64(b.Height) < int64(o.Expiry)+onchain.TimeoutWindow:
+		case !current || b.Height < risk.UnrecordedForward(o.Expiry, htlc.Slack(o.Origin)).GiveUpAt():
 			return nil
 		case htlc.IsForward(o.Origin):
 			return &htlc.Outcome{Local: errInterrupted}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/htlcswitch"
@@ -100,6 +101,9 @@ func (s *shard) pursue(o *order, asks *int) {
 	s.refuseParts(o, late, func(p *orderPart) bool {
 		return !now.Before(p.Until) || int64(p.Expiry)-tip < htlcswitch.MinFinalDelta
 	})
+	if r != nil && r.conn != nil {
+		s.refuseParts(o, channel.ErrShortDelta, func(p *orderPart) bool { return !s.shared.CoversDelta(r.conn.Init, &p.Offer) })
+	}
 	f = o.complete()
 	if f == nil || s.blocks.Blind() != "" {
 		o.hindered = time.Time{}

@@ -50,7 +50,7 @@ func (s *shard) serve(buyer *remote, r *lsps.Request) (any, *lsps.Error) {
 		if err := r.Bind(&p, "opening_fee_params", "payment_size_msat"); err != nil {
 			return nil, err
 		}
-		return s.takeOrder(buyer.id, &p)
+		return s.takeOrder(buyer.id, buyer.conn.Init, &p)
 	}
 	return nil, &lsps.Error{Code: lsps.MethodNotFound, Message: "method not found"}
 }

@@ -10,6 +10,7 @@ import (
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/lsps"
 	"harborlane.example/spliced/internal/op"
 )
@@ -135,7 +136,7 @@ func (b *orderBook) due() time.Time {
 func (s *shard) saveOrder(o *order) { s.env.Put(o.key(), codec.Marshal(o)) }
 
 // takeOrder answers lsps2.buy.
-func (s *shard) takeOrder(buyer ln.NodeID, p *lsps.BuyParams) (*lsps.Bought, *lsps.Error) {
+func (s *shard) takeOrder(buyer ln.NodeID, features *lnwire.Init, p *lsps.BuyParams) (*lsps.Bought, *lsps.Error) {
 	b := &s.orders
 	if err := p.Check(s.Ring, buyer, s.shared.Now); err != nil {
 		return nil, err
@@ -153,7 +154,7 @@ func (s *shard) takeOrder(buyer ln.NodeID, p *lsps.BuyParams) (*lsps.Bought, *ls
 	}
 	b.add(o)
 	s.saveOrder(o)
-	return &lsps.Bought{Order: lsps.ShortID(o.ID), ExpiryDelta: s.Policy.ExpiryDelta}, nil
+	return &lsps.Bought{Order: lsps.ShortID(o.ID), ExpiryDelta: s.shared.PolicyToward(features).ExpiryDelta}, nil
 }
 
 // HoldForOrder implements htlcswitch.Channels.
