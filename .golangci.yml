@@ -39,7 +39,7 @@ linters:
             - pkg: harborlane.example/spliced/internal/groups/mail
               desc: a channel raises events, and shares types through htlc, letters and splice
         shard:
-          files: ["**/internal/groups/shard/*.go"]
+          files: ["**/internal/groups/shard/*.go", "**/internal/groups/shard/**/*.go"]
           deny:
             - pkg: harborlane.example/spliced/internal/groups/control
               desc: groups know each other only by their letters

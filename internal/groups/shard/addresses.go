@@ -18,7 +18,7 @@ type whereabouts struct {
 
 func addressesKey(id ln.NodeID) []byte { return append([]byte(keyspace.PeerAddresses), id[:]...) }
 
-func (s *shard) whereabouts(r *remote) *whereabouts {
+func (s *dialer) whereabouts(r *remote) *whereabouts {
 	if stored := s.env.Get(addressesKey(r.id)); stored != nil {
 		return codec.Stored[whereabouts](stored)
 	}
@@ -26,7 +26,7 @@ func (s *shard) whereabouts(r *remote) *whereabouts {
 }
 
 // learnAddresses listens only to a peer that we dial.
-func (s *shard) learnAddresses(r *remote, told []string) {
+func (s *dialer) learnAddresses(r *remote, told []string) {
 	if w := s.whereabouts(r); len(r.addrs) > 0 && (w == nil || !slices.Equal(w.Told, told) || w.Served != r.dialled) {
 		s.env.Put(addressesKey(r.id), codec.Marshal(whereabouts{r.addrs, told, r.dialled}))
 		s.passOnAddresses(r, told)
@@ -34,14 +34,14 @@ func (s *shard) learnAddresses(r *remote, told []string) {
 }
 
 // recallMachine comes before the Dialer is told to keep the peer.
-func (s *shard) recallMachine(r *remote) {
+func (s *dialer) recallMachine(r *remote) {
 	if w := s.whereabouts(r); w != nil && w.Served != "" && s.Recall != nil {
 		s.env.After(func() { s.Recall(r.id, w.Given, w.Served) })
 	}
 }
 
 // recallAddresses lets new addresses from our user overrule what the hub once said.
-func (s *shard) recallAddresses(r *remote) {
+func (s *dialer) recallAddresses(r *remote) {
 	switch w := s.whereabouts(r); {
 	case w == nil:
 	case slices.Equal(w.Given, r.addrs):
@@ -51,14 +51,14 @@ func (s *shard) recallAddresses(r *remote) {
 	}
 }
 
-func (s *shard) forgetAddresses(r *remote) {
+func (s *dialer) forgetAddresses(r *remote) {
 	if s.whereabouts(r) != nil {
 		s.env.Delete(addressesKey(r.id))
 		s.passOnAddresses(r, nil)
 	}
 }
 
-func (s *shard) passOnAddresses(r *remote, told []string) {
+func (s *dialer) passOnAddresses(r *remote, told []string) {
 	if s.Learn != nil {
 		s.env.After(func() { s.Learn(r.id, told) })
 	}

@@ -6,12 +6,27 @@ import (
 
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/groups/shard/service"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/onchain"
 )
 
-// This file is BOLT 1's peer storage, both ways: we leave a backup of our channels with each peer, and keep the peer's blob.
+// peerStorage is the service for BOLT 1's peer storage, both ways: we leave a backup of our channels with each peer, and keep the peer's blob.
+type peerStorage struct {
+	*host
+	// learnOfLost is shown the channels in each backup that a peer gives back.
+	learnOfLost func(*remote, []onchain.Backup)
+	// deferred and repeating hold the peers whose blobs need a look at each block.
+	deferred, repeating []*remote
+}
+
+func (s *peerStorage) start(r *service.Registry) {
+	s.loadBlobs()
+	service.OnMessage(r, func(from ln.NodeID, m *lnwire.PeerStorage) { s.keepBlob(s.peers[from], m.Blob) })
+	service.OnMessage(r, func(from ln.NodeID, m *lnwire.PeerStorageRetrieval) { s.retrieved(s.peers[from], m.Blob) })
+	r.OnBlock(s.reviewBlobs)
+}
 
 const (
 	// maxBackups is how many of a peer's newest channels fit in a blob.
@@ -63,7 +78,7 @@ type blobQuota struct {
 func blobKey(id ln.NodeID) []byte { return append([]byte(keyspace.PeerBlobs), id[:]...) }
 
 // loadBlobs comes after the peers and their channels are loaded.
-func (s *shard) loadBlobs() {
+func (s *peerStorage) loadBlobs() {
 	for _, r := range s.peers {
 		r.blob = copyOf(nil)
 	}
@@ -75,7 +90,7 @@ func (s *shard) loadBlobs() {
 	})
 }
 
-func (s *shard) keptBlob(r *remote) *keptBlob {
+func (s *peerStorage) keptBlob(r *remote) *keptBlob {
 	stored := r.blob.stored
 	if !r.blob.known {
 		stored = s.env.Get(blobKey(r.id))
@@ -87,14 +102,14 @@ func (s *shard) keptBlob(r *remote) *keptBlob {
 	return codec.Stored[keptBlob](stored)
 }
 
-func (s *shard) putBlob(r *remote, kept *keptBlob) {
+func (s *peerStorage) putBlob(r *remote, kept *keptBlob) {
 	stored := codec.Marshal(kept)
 	s.env.Put(blobKey(r.id), stored)
 	r.blob = copyOf(stored)
 }
 
 // returnBlob starts a connection.
-func (s *shard) returnBlob(r *remote) {
+func (s *peerStorage) returnBlob(r *remote) {
 	r.custody = custody{}
 	for _, e := range r.channels {
 		e.isBackedUp = false
@@ -113,7 +128,7 @@ func (s *shard) returnBlob(r *remote) {
 }
 
 // noteCustody takes a message that a peer sends only after any blob of ours.
-func (s *shard) noteCustody(r *remote) {
+func (s *peerStorage) noteCustody(r *remote) {
 	if !r.custody.known {
 		r.custody.known = true
 		s.table.UseAll(r)
@@ -127,7 +142,7 @@ func (e *entry) isVouched() bool {
 	return e.isReal() && (e.Opener || !e.Unfunded() || len(e.remote.addrs) > 0)
 }
 
-func (s *shard) keepBlob(r *remote, blob []byte) {
+func (s *peerStorage) keepBlob(r *remote, blob []byte) {
 	if r.quota.height != s.shared.Height {
 		r.quota = blobQuota{height: s.shared.Height}
 	}
@@ -150,7 +165,7 @@ func (s *shard) keepBlob(r *remote, blob []byte) {
 }
 
 // reviewBlob follows the removal of a channel.
-func (s *shard) reviewBlob(e *entry) {
+func (s *peerStorage) reviewBlob(e *entry) {
 	if !e.isReal() {
 		return
 	}
@@ -165,7 +180,7 @@ func (s *shard) reviewBlob(e *entry) {
 }
 
 // retrieved reads our own blob. A peer can withhold it or give an old one, but cannot make one up.
-func (s *shard) retrieved(r *remote, blob []byte) {
+func (s *peerStorage) retrieved(r *remote, blob []byte) {
 	if r.custody.known {
 		return
 	}
@@ -180,7 +195,7 @@ func (s *shard) retrieved(r *remote, blob []byte) {
 
 // backUp has the peer hold a channel's backup. It only ever adds to what the peer has given back, so a
 // node with an old or empty disk does not wipe out the channels that it has forgotten.
-func (s *shard) backUp(e *entry) {
+func (s *peerStorage) backUp(e *entry) {
 	r := e.remote
 	if r.conn == nil || !r.custody.known && !e.Online() || !e.isVouched() || e.Gone() {
 		return
@@ -206,7 +221,7 @@ func (s *shard) backUp(e *entry) {
 	}
 }
 
-func (s *shard) sealBackups(r *remote) []byte {
+func (s *peerStorage) sealBackups(r *remote) []byte {
 	return s.Ring.Seal(r.id, codec.Marshal(r.custody.held), s.env.Rand())
 }
 

@@ -15,7 +15,6 @@ func (s *shard) block(b *chain.Block) {
 	changed := s.shared.Txs.Connect(b)
 	feeUpdates := 0
 	for e := range warmed(s.table.Concerned(b, s.shared.Estimate())) {
-		s.vigilSeesBlock(e)
 		if e.Block(b) {
 			changed = true
 			s.table.Touch(e)
@@ -34,10 +33,7 @@ func (s *shard) block(b *chain.Block) {
 	s.table.RetireIdle()
 	changed = s.makeRoom() || changed
 	s.sweep()
-	s.reviewBlobs()
-	changed = s.findStrays(b) || changed
-	changed = s.keepShown(b) || changed
-	changed = s.reviewDoubtedParts(b) || changed
+	changed = s.services.Block(b) || changed
 	s.htlcSwitch.Block(b.Height)
 	s.blocks.Done(b, changed)
 }

@@ -1,9 +1,6 @@
 package shard
 
 import (
-	"cmp"
-	"slices"
-
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/ln"
@@ -13,33 +10,16 @@ import (
 
 // call answers a request from outside the groups.
 func (s *shard) call(call *group.Call) {
-	if call = s.refusals.Admit(call, s.begun); call == nil || s.htlcSwitch.Call(call) || s.list(call) {
+	if call = s.refusals.Admit(call, s.begun); call == nil || s.htlcSwitch.Call(call) || s.services.Call(call) || s.feed.Call(call) {
 		return
 	}
 	switch r := call.Request.(type) {
-	case *op.Connect:
-		if err := s.checkDialled(r); err != nil {
-			call.Reply(err)
-			return
-		}
-		s.connect(r, call)
-	case *op.Disconnect:
-		s.disconnect(r.Peer)
-		call.Reply(&op.Done{})
 	case *op.SetForeground:
 		s.setForeground(r.Foreground)
 		call.Reply(&op.Done{})
 	case *op.EndHolds:
 		s.endHolds()
 		call.Reply(&op.Done{})
-	case *op.OrderChannel:
-		s.inquire(r, call)
-	case *op.ListPeers:
-		call.Reply(s.listPeers())
-	case *op.ListChannels:
-		call.Reply(s.listChannels(r))
-	case *op.ListSplices:
-		call.Reply(s.listSplices(r))
 	case *meter.Read:
 		call.Reply(s.meter.Read(r, s.env.Now()))
 	case *op.Close:
@@ -89,27 +69,8 @@ func (s *shard) call(call *group.Call) {
 			return nil, nil
 		})
 	default:
-		call.Reply(op.Errorf(op.Unsupported, "%T is not a request for a shard", r))
+		call.Reply(errUnsupported(r))
 	}
-}
-
-// A node dials so many peers that have no channel for a lesser token, and each shard at least minIdleDialled. Each is stored, and dialled for ever.
-const maxIdleDialled, minIdleDialled = 2048, 64
-
-func (s *shard) checkDialled(c *op.Connect) *op.Error {
-	if r := s.peers[c.Peer]; !c.Scoped || r != nil && (len(r.addrs) > 0 || len(r.channels) > 0) {
-		return nil
-	}
-	idle := 0
-	for _, r := range s.peers {
-		if len(r.addrs) > 0 && len(r.channels) == 0 {
-			idle++
-		}
-	}
-	if idle >= max(minIdleDialled, maxIdleDialled/s.Shards) {
-		return op.Errorf(op.Rejected, "this peer's shard dials %d peers that have no channel; open theirs, or have the admin disconnect some", idle)
-	}
-	return nil
 }
 
 // begun is for the ledger of refusals.
@@ -144,46 +105,18 @@ func (s *shard) onChannel(call *group.Call, alias ln.ShortID, do func(*entry) (a
 	}
 }
 
-func (s *shard) listChannels(r *op.ListChannels) *op.Channels {
-	match := func(alias ln.ShortID, id ln.ChannelID, peer ln.NodeID) bool {
-		return alias > r.After && cmp.Or(r.Alias, alias) == alias && cmp.Or(r.ID, id) == id && cmp.Or(r.Peer, peer) == peer
-	}
-	var list []op.Channel
-	for e := range s.table.From(max(r.After, r.Alias)) {
-		if r.Limit > 0 && len(list) == r.Limit || r.Alias != 0 && e.Alias != r.Alias {
-			break
-		}
-		if e.Listed() && match(e.Alias, e.ID, e.Peer) && (!r.Requesting || e.PeerRequest != nil && e.Status() == op.ChannelOpen) {
-			list = append(list, *e.View())
-		}
-	}
-	if !r.Live && !r.Requesting && (r.Alias == 0 || len(list) == 0) {
-		live := len(list)
-		for v := range channel.Closed(s.env, max(r.After, r.Alias)) {
-			if r.Limit > 0 && len(list)-live == r.Limit || r.Alias != 0 && v.Alias != r.Alias {
-				break
-			}
-			if match(v.Alias, v.ID, v.Peer) {
-				list = append(list, *v)
-			}
-		}
-	}
-	slices.SortFunc(list, func(a, b op.Channel) int { return cmp.Compare(a.Alias, b.Alias) })
-	if r.Limit > 0 {
-		list = list[:min(len(list), r.Limit)]
-	}
-	return &op.Channels{Channels: list}
+func errUnsupported(request any) *op.Error {
+	return op.Errorf(op.Unsupported, "%T is not a request for a shard", request)
 }
 
-func (s *shard) listSplices(r *op.ListSplices) *op.Splices {
-	list := &op.Splices{}
-	for _, v := range channel.FinishedSplices(s.env, r.Channel) {
-		list.Splices = append(list.Splices, *v)
-	}
+// endHolds refuses all that waits, and has no more held or forwarded.
+func (s *shard) endHolds() {
+	s.stopping = true
+	s.parking.close()
+	s.seller.Close()
 	for _, e := range s.table.Active() {
-		if e.Request != nil && cmp.Or(r.Channel, e.Alias) == e.Alias {
-			list.Splices = append(list.Splices, *e.Splice())
+		if e.AbandonArrivals() {
+			s.table.Touch(e)
 		}
 	}
-	return list
 }

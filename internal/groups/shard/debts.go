@@ -9,13 +9,27 @@ import (
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/groups/letters"
+	"harborlane.example/spliced/internal/groups/shard/liquidity"
+	"harborlane.example/spliced/internal/groups/shard/service"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 )
 
-// This file pays a peer back, as the balance of a new channel: what it held in one whose funding was double-spent, or a
+// repayments is the service that pays a peer back, as the balance of a new channel: what it held in one whose funding was double-spent, or a
 // forward that we collected from its payer and that our timeout then took back.
+type repayments struct {
+	*host
+	// debts are looked at in every Step, and repayAt asks for one.
+	debts   []*debt
+	repayAt time.Time
+}
+
+func (s *repayments) start(r *service.Registry) {
+	s.debts = group.All[debt](s.env, []byte(keyspace.Debts))
+	r.OnStep(service.Prepare, s.tickDebts)
+	r.OnStep(service.Review, func() time.Time { return s.repayAt })
+}
 
 // repayAfter paces the tries.
 const repayAfter = time.Minute
@@ -38,12 +52,12 @@ func (d *debt) key() []byte {
 }
 
 // tag differs from every order's, since no order has a channel's alias for its id.
-func (d *debt) tag() ln.Hash { return tagOf(d.Lost) }
+func (d *debt) tag() ln.Hash { return liquidity.Tag(d.Lost) }
 
-func (s *shard) saveDebt(d *debt) { s.env.Put(d.key(), codec.Marshal(d)) }
+func (s *repayments) saveDebt(d *debt) { s.env.Put(d.key(), codec.Marshal(d)) }
 
 // channelEnded is shown each listed channel as it goes.
-func (s *shard) channelEnded(e *entry) {
+func (s *repayments) channelEnded(e *entry) {
 	s.discharge(e.Alias)
 	if owed := e.OwedToPeer(); owed > 0 {
 		s.owe(e, owed, nil)
@@ -51,23 +65,23 @@ func (s *shard) channelEnded(e *entry) {
 }
 
 // owe enters a channel's one debt.
-func (s *shard) owe(e *entry, amount ln.Msat, parts []lnwire.Repayment) {
+func (s *repayments) owe(e *entry, amount ln.Msat, parts []lnwire.Repayment) {
 	d := &debt{Lost: e.Alias, Peer: e.Peer, Amount: amount, Parts: parts}
-	s.orders.debts = append(s.orders.debts, d)
-	s.orders.repayAt = s.shared.Now
+	s.debts = append(s.debts, d)
+	s.repayAt = s.shared.Now
 	s.saveDebt(d)
 }
 
-func (s *shard) partsOwed(lost ln.ShortID) []lnwire.Repayment {
-	if i := slices.IndexFunc(s.orders.debts, func(d *debt) bool { return d.Lost == lost }); i >= 0 {
-		return s.orders.debts[i].Parts
+func (s *repayments) partsOwed(lost ln.ShortID) []lnwire.Repayment {
+	if i := slices.IndexFunc(s.debts, func(d *debt) bool { return d.Lost == lost }); i >= 0 {
+		return s.debts[i].Parts
 	}
 	return nil
 }
 
 // discharge ends the debt that a channel has paid, if any.
-func (s *shard) discharge(channel ln.ShortID) {
-	s.orders.debts = slices.DeleteFunc(s.orders.debts, func(d *debt) bool {
+func (s *repayments) discharge(channel ln.ShortID) {
+	s.debts = slices.DeleteFunc(s.debts, func(d *debt) bool {
 		if d.Channel == channel {
 			s.env.Delete(d.key())
 		}
@@ -75,36 +89,37 @@ func (s *shard) discharge(channel ln.ShortID) {
 	})
 }
 
-func (s *shard) tickDebts() {
+func (s *repayments) tickDebts() (due time.Time) {
 	now := s.shared.Now
-	s.orders.repayAt = time.Time{}
-	for _, d := range slices.Clone(s.orders.debts) {
+	s.repayAt = time.Time{}
+	for _, d := range slices.Clone(s.debts) {
 		e, r := s.table.Get(d.Channel), s.peers[d.Peer]
 		switch {
 		case e != nil && !e.Unfunded():
 			s.discharge(d.Channel)
 		case e != nil || d.Asked || r == nil || r.conn == nil:
 		case now.Before(d.retryAt):
-			s.orders.repayAt = group.Sooner(s.orders.repayAt, d.retryAt)
+			s.repayAt = group.Sooner(s.repayAt, d.retryAt)
 		default:
 			size := d.Amount.Sat() + 1
 			if s.Sell != nil {
 				size += s.Sell.Spare
 			}
-			s.tell(&letters.OpenChannel{Tag: d.tag(), Channel: op.NewChannel{Peer: d.Peer, Capacity: s.capacityFor(size), Push: d.Amount, Repays: d.Lost}})
+			s.tell(&letters.OpenChannel{Tag: d.tag(), Channel: op.NewChannel{Peer: d.Peer, Capacity: liquidity.CapacityFor(size, s.Chain.FeeRate()), Push: d.Amount, Repays: d.Lost}})
 			d.Asked, d.Channel = true, 0
 			s.saveDebt(d)
 		}
 	}
+	return s.repayAt
 }
 
 // repaid reports whether the control group's answer is for a debt, and takes it if so.
-func (s *shard) repaid(m *letters.ChannelOpened) bool {
-	i := slices.IndexFunc(s.orders.debts, func(d *debt) bool { return d.tag() == m.Tag })
+func (s *repayments) repaid(m *letters.ChannelOpened) bool {
+	i := slices.IndexFunc(s.debts, func(d *debt) bool { return d.tag() == m.Tag })
 	if i < 0 {
 		return false
 	}
-	d := s.orders.debts[i]
+	d := s.debts[i]
 	d.Asked, d.Channel, d.retryAt = false, m.Channel, s.shared.Now.Add(repayAfter)
 	s.saveDebt(d)
 	if m.Failure != nil {

@@ -76,8 +76,8 @@ func carries(e *entry, o htlc.Offer) bool {
 
 // MayBeOld implements htlcswitch.Channels.
 func (l *links) MayBeOld(channel ln.ShortID, peer ln.NodeID) bool {
-	if o := l.orders.byID[channel]; o != nil {
-		return (*shard)(l).doubtsOrder(o)
+	if _, epoch, ok := l.seller.Order(channel); ok {
+		return l.Alone || epoch != l.shared.Epoch
 	}
 	return l.Alone || slices.ContainsFunc(l.choices(channel, peer), (*entry).Restored)
 }

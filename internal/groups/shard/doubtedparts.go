@@ -2,9 +2,11 @@ package shard
 
 import (
 	"slices"
+	"time"
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
@@ -24,29 +26,27 @@ type doubtedPart struct {
 
 func (p *doubtedPart) key() []byte { return append([]byte(keyspace.DoubtedParts), p.Offer.Origin...) }
 
-func (s *shard) doubtsOrder(o *order) bool { return s.Alone || o.Epoch != s.shared.Epoch }
-
-// doubtParts follows the loading of an order from records that may be old.
-func (s *shard) doubtParts(o *order) {
-	if len(o.Parts) == 0 {
-		return
+// loadDoubtedParts follows the loading of the orders. old is as enterEpoch says.
+func (s *shard) loadDoubtedParts(old bool) {
+	s.doubtedParts = group.All[doubtedPart](s.env, []byte(keyspace.DoubtedParts))
+	if old {
+		s.seller.Surrender(s.doubtPart)
 	}
-	for _, p := range o.Parts {
-		s.doubtPart(o, p.Offer)
-	}
-	o.Parts = nil
-	s.saveOrder(o)
 }
 
-// doubtPart takes a nil order if that has been forgotten.
-func (s *shard) doubtPart(o *order, offer htlc.Offer) {
-	offer.Origin, _ = htlc.ToStore(offer.Origin, nil)
-	offer.Onion, offer.Peer = nil, ln.NodeID{}
-	if o != nil {
-		offer.Peer = o.Peer
+func (s *shard) tickDoubtedParts() (due time.Time) {
+	if s.newlyDoubted {
+		s.endDoubtedParts(func(*htlc.Offer) *htlc.Outcome { return nil })
 	}
+	return due
+}
+
+// doubtPart takes no payee if the order has been forgotten.
+func (s *shard) doubtPart(payee ln.NodeID, offer htlc.Offer) {
+	offer.Origin, _ = htlc.ToStore(offer.Origin, nil)
+	offer.Onion, offer.Peer = nil, payee
 	p := &doubtedPart{offer}
-	s.orders.doubted, s.orders.newlyDoubted = append(s.orders.doubted, p), true
+	s.doubtedParts, s.newlyDoubted = append(s.doubtedParts, p), true
 	s.env.Put(p.key(), codec.Marshal(p))
 	s.seekPayee(p)
 }
@@ -63,7 +63,7 @@ func (s *shard) seekPayee(p *doubtedPart) {
 }
 
 func (s *shard) isDoubtedPayee(r *remote) bool {
-	return slices.ContainsFunc(s.orders.doubted, func(p *doubtedPart) bool { return p.Offer.Peer == r.id })
+	return slices.ContainsFunc(s.doubtedParts, func(p *doubtedPart) bool { return p.Offer.Peer == r.id })
 }
 
 // askDoubtedPayee asks such a peer for its height. The answer comes after its word on every channel that it has with us.
@@ -95,7 +95,7 @@ func (s *shard) noteGreeted(r *remote, height int32) {
 // noteLostChannels leaves to the chain the parts that may have gone by a channel which this disk lacks.
 func (s *shard) noteLostChannels() {
 	found := slices.ContainsFunc(s.table.Active(), (*entry).Recovers)
-	for _, p := range s.orders.doubted {
+	for _, p := range s.doubtedParts {
 		if r := s.peers[p.Offer.Peer]; p.Offer.Peer != (ln.NodeID{}) && (found || r != nil && r.disowned > 0) {
 			p.Offer.Peer = ln.NodeID{}
 			s.env.Put(p.key(), codec.Marshal(p))
@@ -105,7 +105,7 @@ func (s *shard) noteLostChannels() {
 
 // reviewDoubtedParts takes a block, and reports whether it may have stored anything.
 func (s *shard) reviewDoubtedParts(b *chain.Block) bool {
-	if len(s.orders.doubted) == 0 {
+	if len(s.doubtedParts) == 0 {
 		return false
 	}
 	s.noteLostChannels()
@@ -119,16 +119,16 @@ func (s *shard) reviewDoubtedParts(b *chain.Block) bool {
 		}
 		return &htlc.Outcome{OnChain: true, Local: errMayBeMade}
 	})
-	for i := 0; current && i < len(s.orders.doubted); i++ {
-		s.seekPayee(s.orders.doubted[i])
+	for i := 0; current && i < len(s.doubtedParts); i++ {
+		s.seekPayee(s.doubtedParts[i])
 	}
 	return true
 }
 
 // endDoubtedParts ends those whose preimage has been shown, and the others that have a failure.
 func (s *shard) endDoubtedParts(failure func(*htlc.Offer) *htlc.Outcome) {
-	parts, shown := s.orders.doubted, s.shownPreimages()
-	s.orders.doubted, s.orders.newlyDoubted = nil, false
+	parts, shown := s.doubtedParts, s.shownPreimages()
+	s.doubtedParts, s.newlyDoubted = nil, false
 	for _, p := range parts {
 		o := failure(&p.Offer)
 		if preimage, ok := shown[p.Offer.Hash]; ok {
@@ -138,7 +138,7 @@ func (s *shard) endDoubtedParts(failure func(*htlc.Offer) *htlc.Outcome) {
 			s.env.Delete(p.key())
 			s.htlcSwitch.Resolved(p.Offer.Origin, *o)
 		} else {
-			s.orders.doubted = append(s.orders.doubted, p)
+			s.doubtedParts = append(s.doubtedParts, p)
 		}
 	}
 }

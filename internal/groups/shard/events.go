@@ -20,7 +20,7 @@ const reconnectTime = 10 * time.Second
 // collect acts on what the channels have raised, in the Step that stores its cause.
 func (s *shard) collect(channels []*entry) {
 	for _, e := range channels {
-		if s.lot.closed {
+		if s.stopping {
 			e.AbandonArrivals()
 		}
 		e.Drain(func(event channel.Event) { s.act(e, event) })
@@ -34,14 +34,14 @@ func (s *shard) collect(channels []*entry) {
 func (s *shard) act(e *entry, event channel.Event) {
 	switch ev := event.(type) {
 	case *channel.Committed:
-		ev.Refuse = ev.Refuse || !s.admits(e.remote)
+		ev.Refuse = ev.Refuse || !s.throttle.admits(e.remote)
 		ev.Inherited = e.Inherited(ev.ID)
-		ev.Abandoned = e.Abandoned(ev.ID) || s.lot.closed && !ev.Inherited
+		ev.Abandoned = e.Abandoned(ev.ID) || s.stopping && !ev.Inherited
 		s.committed = append(s.committed, htlc.Incoming(*ev))
 	case *channel.Ended:
 		if ev.Unsigned != nil && ev.Unsigned.Bare() {
 			s.htlcSwitch.Describe(ev.Origin)
-		} else if ev.Unsigned == nil || !s.awaitReconnection(e.remote, *ev.Unsigned) {
+		} else if ev.Unsigned == nil || !s.parking.awaitReconnection(e.remote, *ev.Unsigned) {
 			s.htlcSwitch.Resolved(ev.Origin, ev.Outcome)
 		}
 	case *channel.Cleared:
@@ -72,7 +72,7 @@ func (s *shard) act(e *entry, event channel.Event) {
 	case *channel.Booked:
 		s.feed.Post((*ledger.Posting)(ev))
 		if !e.Unpaid() {
-			s.endSale(e)
+			s.market.endSale(e)
 		}
 	case *channel.Report:
 		ev.Failover = ev.Offline && s.shared.Now.Before(s.started.Add(reconnectTime))
@@ -120,7 +120,7 @@ func (s *shard) act(e *entry, event channel.Event) {
 	case *channel.FindClose:
 		s.tell(&letters.FindClose{Channel: e.Alias, Funding: ev.Funding})
 	case *channel.Owes:
-		s.owe(e, ev.Amount(), ev.Parts)
+		s.repayments.owe(e, ev.Amount(), ev.Parts)
 	case *channel.Spent:
 		s.fundingSpent(e, ev)
 	}
@@ -150,25 +150,12 @@ func (l *links) Unanswered(alias ln.ShortID, id uint64) (in htlc.Incoming, ok bo
 	return in, false
 }
 
-var errNoChannel = op.Errorf(op.NotFound, "there is no such channel")
-
-// choices lists the channels that an Offer may use.
-func (l *links) choices(channel ln.ShortID, peer ln.NodeID) []*entry {
-	if e := l.table.Get(channel); e != nil && (peer == ln.NodeID{} || peer == e.Peer) {
-		return []*entry{e}
-	}
-	if r := l.peers[peer]; r != nil && channel == 0 {
-		return r.channels
-	}
-	return nil
-}
-
 // Offer implements htlcswitch.Channels. Of several refusals, it reports the one most worth telling.
 // A payment waits only for the channel that said so.
 func (l *links) Offer(o htlc.Offer) (refusal *op.Error) {
 	choices := l.choices(o.Channel, o.Peer)
 	if len(choices) == 0 {
-		return errNoChannel
+		return htlc.ErrNoChannel
 	}
 	if o.Doubtful {
 		if carries(choices[0], o) || (*shard)(l).doubt(choices, o) {
@@ -180,8 +167,8 @@ func (l *links) Offer(o htlc.Offer) (refusal *op.Error) {
 	if refusal != nil {
 		return refusal
 	}
-	if e := (*shard)(l).doubted(choices, o, hasty); e != nil {
-		return (*shard)(l).awaitAnswer(e, o)
+	if e := l.parking.doubted(choices, o, hasty); e != nil {
+		return l.parking.awaitAnswer(e, o)
 	}
 	var refuser *entry
 	for _, e := range choices {
@@ -203,9 +190,9 @@ func (l *links) Offer(o htlc.Offer) (refusal *op.Error) {
 		return op.Errorf(op.Unavailable, "%s", refusal.Message)
 	}
 	if refusal.Code == op.InsufficientFunds && htlc.IsForward(o.Origin) {
-		(*shard)(l).shortfall(choices[0].Peer, choices[0].Alias, o.Amount, refusal.Message)
+		l.shortfalls.note(choices[0].Peer, choices[0].Alias, o.Amount, refusal.Message)
 	}
-	if refusal.Code == op.PeerOffline && ((*shard)(l).awaitReconnection(refuser.remote, o) || (*shard)(l).hold(refuser, o)) {
+	if refusal.Code == op.PeerOffline && (l.parking.awaitReconnection(refuser.remote, o) || l.parking.hold(refuser, o)) {
 		return nil
 	}
 	return refusal

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/mail"
@@ -62,14 +60,13 @@ type intake struct {
 	spent int
 	began time.Time
 	// strain is what this Step's messages have cost on heavy channels.
-	strain     channel.Strain
-	complaints complaints
+	strain channel.Strain
 	// unfunded is nil until a proposal in this Step has needed it.
 	unfunded *unfunded
 }
 
 func newIntake() intake {
-	return intake{quota: mostQuota, complaints: complaints{all: rate.NewLimiter(rate.Every(lineEvery), linesOfAll)}}
+	return intake{quota: mostQuota}
 }
 
 // add queues a peer that had nothing unread, or that a Step has read only in part.

@@ -10,13 +10,13 @@ import (
 	"harborlane.example/spliced/internal/peer"
 )
 
-func sender(messages ...lnwire.Message) arrival {
+func arrivalOf(messages ...lnwire.Message) arrival {
 	return arrival{peer: &remote{unread: []*peer.Received{{Messages: messages}}}}
 }
 
 func crowd(n int, m lnwire.Message) (all []arrival) {
 	for range n {
-		all = append(all, sender(m))
+		all = append(all, arrivalOf(m))
 	}
 	return all
 }

@@ -35,7 +35,9 @@ func (s *shard) letter(from group.Index, body any) {
 			}
 		}
 	case *letters.ChannelOpened:
-		s.channelOpened(m)
+		if !s.repayments.repaid(m) {
+			s.seller.ChannelOpened(m)
+		}
 	case *letters.Granted:
 		if e := s.table.Use(m.Channel); e != nil {
 			e.Granted(&m.Grant)
@@ -51,25 +53,18 @@ func (s *shard) letter(from group.Index, body any) {
 	case *letters.Lapse:
 		s.tell(m)
 	case *letters.Muster:
-		s.musters = append(s.musters, m)
+		s.waitlist.muster(m)
 	case *letters.Forewarn:
-		for _, e := range s.table.Active() {
-			// Connected ones too: any may have been suspended.
-			if e.Waiting() && e.WorthWaking() {
-				s.wake(e, op.Wake{Reason: op.WakeSettlement, Until: s.shared.Now.Add(m.Wait)})
-			}
-		}
+		s.waitlist.forewarn(m)
 	case *letters.Order:
 		s.obey(m)
 	}
 }
 
-func (s *shard) tell(letter letters.ToControl) { s.box.Send(group.Control, letter) }
-
 func (s *shard) propose(m *letters.Propose) {
 	failure := op.Errorf(op.PeerOffline, "peer %v is not connected", m.Channel.Peer)
 	if r := s.peers[m.Channel.Peer]; r != nil && r.conn != nil {
-		c, err := channel.Propose(&s.shared, r.conn, s.newAlias(), m.Ticket, m.Channel, s.partsOwed(m.Channel.Repays))
+		c, err := channel.Propose(&s.shared, r.conn, s.newAlias(), m.Ticket, m.Channel, s.repayments.partsOwed(m.Channel.Repays))
 		if err == nil {
 			s.adopt(c)
 			return

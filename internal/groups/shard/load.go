@@ -207,15 +207,8 @@ type gauge struct {
 	probed, reported time.Time
 }
 
-func (s *shard) startGauge() {
-	if s.Load == nil {
-		s.Load = NewLoad()
-	}
-	s.load.ration = wholeRation
-}
-
 // sendProbe is for a Step that has read from peers, so that an idle shard stays idle.
-func (s *shard) sendProbe() {
+func (s *throttle) sendProbe() {
 	if g, now := &s.load, s.shared.Now; s.Coordinator && now.Sub(g.probed).Abs() >= probeEvery {
 		g.probed = now
 		s.env.Post(&probe{now})
@@ -223,14 +216,14 @@ func (s *shard) sendProbe() {
 }
 
 // probeReturned adds how long a payment would then wait in the intake.
-func (s *shard) probeReturned(p *probe) {
+func (s *throttle) probeReturned(p *probe) {
 	now := s.shared.Now
 	s.load.sample.waited += max(0, now.Sub(p.sent)) + s.intake.wait(now)
 	s.load.sample.probes++
 }
 
 // reportLoad takes the machine's lock only when there is news, or may be.
-func (s *shard) reportLoad() {
+func (s *throttle) reportLoad() {
 	if g, now := &s.load, s.shared.Now; g.sample.probes > 0 || now.Sub(g.reported).Abs() >= probeEvery {
 		g.ration = s.Load.report(now, g.sample)
 		g.sample, g.reported = loadSample{}, now

@@ -96,7 +96,16 @@ func (o *outbox) effected() {
 	}
 }
 
-func (s *shard) stepOutbox() *outbox {
+// sender writes to a shard's peers.
+type sender struct {
+	gate interface{ After(func()) }
+	// piggyback may add to a write that is going anyway.
+	piggyback func(*remote)
+	// outbox is nil until the Step writes to a peer.
+	outbox *outbox
+}
+
+func (s *sender) stepOutbox() *outbox {
 	if s.outbox == nil {
 		s.outbox = newOutbox()
 	}
@@ -104,27 +113,27 @@ func (s *shard) stepOutbox() *outbox {
 }
 
 // finish gives input back to its link. That waits at the gate, so that a slow disk slows the peers and does not fill memory.
-func (s *shard) finish(e *peer.Received) {
+func (s *sender) finish(e *peer.Received) {
 	o := s.stepOutbox()
 	if len(o.read) == 0 {
 		o.effects++
-		s.env.After(o.giveBack)
+		s.gate.After(o.giveBack)
 	}
 	o.read = append(o.read, e)
 }
 
 // flush is the only place where messages leave, and they leave through the gate: once this Step's
 // record, which holds the state that they rest on, is durable.
-func (s *shard) flush(r *remote) {
+func (s *sender) flush(r *remote) {
 	if r.conn == nil || !r.conn.Urgent() {
 		return
 	}
-	s.advise(r)
+	s.piggyback(r)
 	o, out := s.stepOutbox(), r.conn.Out
 	o.writes = append(o.writes, write{r.link, len(o.messages), len(o.messages) + len(out)})
 	o.messages = append(o.messages, out...)
 	o.effects++
-	s.env.After(o.next)
+	s.gate.After(o.next)
 	r.conn.Sent()
 }
 

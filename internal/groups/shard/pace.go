@@ -68,9 +68,13 @@ type complaints struct {
 	omitted int
 }
 
+func newComplaints() complaints {
+	return complaints{all: rate.NewLimiter(rate.Every(lineEvery), linesOfAll)}
+}
+
 // complain logs something that a peer can cause at will.
-func (s *shard) complain(r *remote, text string, args ...any) {
-	c, now := &s.intake.complaints, s.shared.Now
+func (s *host) complain(r *remote, text string, args ...any) {
+	c, now := &s.complaints, s.shared.Now
 	if r.lines == nil {
 		r.lines = rate.NewLimiter(rate.Every(peerLineEvery), linesOfAPeer)
 	}

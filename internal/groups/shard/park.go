@@ -8,6 +8,7 @@ import (
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/groups/shard/service"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -45,8 +46,11 @@ func (p *parked) key() []byte {
 	return binary.BigEndian.AppendUint64([]byte(keyspace.Parked), p.serial)
 }
 
-// lot holds a shard's parked payments.
-type lot struct {
+// parking is the service that holds a payment, and does not offer it, while its payee may be asleep.
+type parking struct {
+	*host
+	liveness   *liveness
+	htlcSwitch htlc.Router
 	// Each queue is in order of due. Those that are gone leave it when they reach its head.
 	probing, held []*parked
 	count         int
@@ -57,22 +61,27 @@ type lot struct {
 	closed bool
 }
 
-func (s *shard) addParked(p *parked, r *remote) {
-	l := &s.lot
+func (s *parking) addParked(p *parked, r *remote) {
 	if p.until.IsZero() {
-		p.due, l.probing = s.shared.Now.Add(answerWithin), append(l.probing, p)
+		p.due, s.probing = s.shared.Now.Add(answerWithin), append(s.probing, p)
 	} else {
-		p.due, l.held = p.until, append(l.held, p)
+		p.due, s.held = p.until, append(s.held, p)
 	}
 	p.remote, r.parked = r, append(r.parked, p)
-	l.count, l.next = l.count+1, p.serial+1
+	s.count, s.next = s.count+1, p.serial+1
 }
 
-// loadParked follows the loading of the channels. old is as enterEpoch says.
-func (s *shard) loadParked(old bool) {
+// start follows the loading of the channels. doubt takes over the payments that may have been made in a state that we have lost.
+func (s *parking) start(registry *service.Registry, doubt func([]*entry, htlc.Offer) bool) {
+	registry.OnStep(service.Prepare, func() (due time.Time) {
+		s.releaseParked(s.table.ready)
+		s.expireParked()
+		return due
+	})
+	registry.OnStep(service.Review, s.due)
 	for _, p := range group.All[parked](s.env, []byte(keyspace.Parked)) {
 		r := new(remote) // for one whose channel has closed
-		if choices := (*links)(s).choices(p.offer.Channel, p.offer.Peer); old && s.doubt(choices, p.offer) {
+		if choices := s.choices(p.offer.Channel, p.offer.Peer); doubt(choices, p.offer) {
 			s.env.Delete(p.key())
 			continue
 		} else if len(choices) > 0 {
@@ -87,7 +96,7 @@ func (s *shard) loadParked(old bool) {
 }
 
 // holdEnds is for a hold that begins now.
-func (s *shard) holdEnds() time.Time {
+func (s *parking) holdEnds() time.Time {
 	if s.HoldFor <= 0 {
 		return s.shared.Now.Add(leastHold)
 	}
@@ -95,16 +104,16 @@ func (s *shard) holdEnds() time.Time {
 }
 
 // park stores a payment, unless that would make more than most for its channel.
-func (s *shard) park(r *remote, o htlc.Offer, until time.Time, most int) bool {
+func (s *parking) park(r *remote, o htlc.Offer, until time.Time, most int) bool {
 	for _, p := range r.parked {
 		if p.offer.Channel == o.Channel {
 			most--
 		}
 	}
-	if most <= 0 || s.lot.closed || s.lot.count >= maxParked {
+	if most <= 0 || s.closed || s.count >= maxParked {
 		return false
 	}
-	p := &parked{serial: s.lot.next, until: until, offer: o}
+	p := &parked{serial: s.next, until: until, offer: o}
 	stored := *p
 	stored.offer.Origin, stored.offer.Onion = htlc.ToStore(o.Origin, o.Onion)
 	s.env.Create(p.key(), codec.Marshal(&stored))
@@ -114,9 +123,9 @@ func (s *shard) park(r *remote, o htlc.Offer, until time.Time, most int) bool {
 
 // doubted returns a channel that would take a payment although its peer may be suspended, or nil. A phone
 // takes its hub on trust: the link finds out about a silent machine, and each payment would pay for the probe.
-func (s *shard) doubted(choices []*entry, o htlc.Offer, hasty bool) *entry {
+func (s *parking) doubted(choices []*entry, o htlc.Offer, hasty bool) *entry {
 	r := choices[0].remote
-	if !s.Coordinator && !htlc.IsForward(o.Origin) || r.link == nil || s.heardLately(r) && (!hasty || s.lot.releasing) {
+	if !s.Coordinator && !htlc.IsForward(o.Origin) || r.link == nil || s.liveness.heardLately(r) && (!hasty || s.releasing) {
 		return nil
 	}
 	for _, e := range choices {
@@ -128,12 +137,12 @@ func (s *shard) doubted(choices []*entry, o htlc.Offer, hasty bool) *entry {
 }
 
 // awaitAnswer keeps a payment from being signed to a quiet peer, since it could not be taken back.
-func (s *shard) awaitAnswer(e *entry, o htlc.Offer) *op.Error {
-	s.probe(e.remote)
+func (s *parking) awaitAnswer(e *entry, o htlc.Offer) *op.Error {
+	s.liveness.probe(e.remote)
 	switch {
-	case s.silent(e.remote) && !s.hold(e, o):
-		return errAbsent(e.Alias)
-	case !s.silent(e.remote) && !s.park(e.remote, o, time.Time{}, maxProbingOnChannel):
+	case s.liveness.silent(e.remote) && !s.hold(e, o):
+		return htlc.ErrAbsent(e.Alias)
+	case !s.liveness.silent(e.remote) && !s.park(e.remote, o, time.Time{}, maxProbingOnChannel):
 		return op.Errorf(op.Busy, "too many payments are waiting for channel %v", e.Alias)
 	}
 	return nil
@@ -141,7 +150,7 @@ func (s *shard) awaitAnswer(e *entry, o htlc.Offer) *op.Error {
 
 // hold keeps a payment for a peer that is asleep and raises a wake, if it may. A payer that retried
 // instead would cost us a whole round of commitments each time.
-func (s *shard) hold(e *entry, o htlc.Offer) bool {
+func (s *parking) hold(e *entry, o htlc.Offer) bool {
 	if e.Status() != op.ChannelOpen || !e.Online() && (s.HoldFor <= 0 || !htlc.IsForward(o.Origin)) || s.heldElsewhere(e.remote, o) {
 		return false
 	}
@@ -165,35 +174,31 @@ const nextRouteWithin = 10 * time.Second
 
 // heldElsewhere reports whether a payment has just had its wait, for another channel of the same peer. A new
 // attempt begins with the same channel, and waits again.
-func (s *shard) heldElsewhere(r *remote, o htlc.Offer) bool {
+func (s *parking) heldElsewhere(r *remote, o htlc.Offer) bool {
 	s.forgetLapses(r)
 	return slices.ContainsFunc(r.lapses, func(l lapse) bool { return l.hash == o.Hash && l.channel != o.Channel })
 }
 
-func (s *shard) forgetLapses(r *remote) {
+func (s *parking) forgetLapses(r *remote) {
 	r.lapses = slices.DeleteFunc(r.lapses, func(l lapse) bool { return s.shared.Now.Sub(l.at).Abs() > nextRouteWithin })
 }
 
-func errAbsent(channel ln.ShortID) *op.Error {
-	return op.Errorf(op.PeerOffline, "the peer of channel %v is offline or does not answer", channel)
-}
-
-func (s *shard) unpark(p *parked) *htlc.Offer {
+func (s *parking) unpark(p *parked) *htlc.Offer {
 	o, r := p.offer, p.remote
 	s.env.Delete(p.key())
 	r.parked = slices.DeleteFunc(r.parked, func(q *parked) bool { return q == p })
-	s.lot.count--
+	s.count--
 	*p = parked{due: p.due}
 	return &o
 }
 
 // releaseParked offers again the payments of the given channels whose peers are awake. One that
 // was loaded waits for its onion too.
-func (s *shard) releaseParked(channels []*entry) {
-	s.lot.releasing = true
-	defer func() { s.lot.releasing = false }()
+func (s *parking) releaseParked(channels []*entry) {
+	s.releasing = true
+	defer func() { s.releasing = false }()
 	for _, e := range channels {
-		if len(e.remote.parked) == 0 || !s.awake(e) {
+		if len(e.remote.parked) == 0 || !s.liveness.awake(e) {
 			continue
 		}
 		for _, p := range slices.Clone(e.remote.parked) {
@@ -206,41 +211,33 @@ func (s *shard) releaseParked(channels []*entry) {
 
 // expireParked offers again the payments whose probe is unanswered, which has them held, and refuses
 // those that have been held long enough.
-func (s *shard) expireParked() {
-	for p := s.overdue(&s.lot.probing); p != nil; p = s.overdue(&s.lot.probing) {
+func (s *parking) expireParked() {
+	for p := s.overdue(&s.probing); p != nil; p = s.overdue(&s.probing) {
 		s.htlcSwitch.Offer(s.unpark(p))
 	}
-	for p := s.overdue(&s.lot.held); p != nil; p = s.overdue(&s.lot.held) {
+	for p := s.overdue(&s.held); p != nil; p = s.overdue(&s.held) {
 		r := p.remote
 		o := s.unpark(p)
 		if s.forgetLapses(r); len(r.channels) > 1 {
 			r.lapses = append(r.lapses, lapse{o.Hash, o.Channel, s.shared.Now})
 		}
-		s.htlcSwitch.Resolved(o.Origin, htlc.Outcome{Local: errAbsent(o.Channel)})
+		s.htlcSwitch.Resolved(o.Origin, htlc.Outcome{Local: htlc.ErrAbsent(o.Channel)})
 	}
 }
 
-// endHolds refuses all that waits, and has no more held or forwarded.
-func (s *shard) endHolds() {
-	s.lot.closed = true
-	for _, p := range slices.Concat(s.lot.probing, s.lot.held) {
+// close refuses all that waits, and holds no more.
+func (s *parking) close() {
+	s.closed = true
+	for _, p := range s.all() {
 		if p.remote != nil {
 			o := s.unpark(p)
-			s.htlcSwitch.Resolved(o.Origin, htlc.Outcome{Local: errAbsent(o.Channel)})
-		}
-	}
-	for _, o := range s.orders.active {
-		s.refuseParts(o, errAbsent(o.ID), func(*orderPart) bool { return true })
-	}
-	for _, e := range s.table.Active() {
-		if e.AbandonArrivals() {
-			s.table.Touch(e)
+			s.htlcSwitch.Resolved(o.Origin, htlc.Outcome{Local: htlc.ErrAbsent(o.Channel)})
 		}
 	}
 }
 
 // overdue returns the head of a queue if it is due.
-func (s *shard) overdue(queue *[]*parked) *parked {
+func (s *parking) overdue(queue *[]*parked) *parked {
 	for len(*queue) > 0 && (*queue)[0].remote == nil {
 		*queue = (*queue)[1:]
 	}
@@ -251,11 +248,13 @@ func (s *shard) overdue(queue *[]*parked) *parked {
 }
 
 // due returns when the next payment has waited long enough.
-func (l *lot) due() (at time.Time) {
-	for _, queue := range [...][]*parked{l.probing, l.held} {
+func (s *parking) due() (at time.Time) {
+	for _, queue := range [...][]*parked{s.probing, s.held} {
 		if len(queue) > 0 {
 			at = group.Sooner(at, queue[0].due)
 		}
 	}
 	return at
 }
+
+func (s *parking) all() []*parked { return slices.Concat(s.probing, s.held) }

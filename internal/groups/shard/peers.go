@@ -9,17 +9,10 @@ import (
 	"golang.org/x/time/rate"
 
 	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/peer"
 	"harborlane.example/spliced/internal/stray"
 )
-
-// connectTimeout is how long a Connect waits for its connection. Dialling goes on afterwards.
-const connectTimeout = 15 * time.Second
 
 // remote is a peer that is connected, dialled, or has a channel.
 type remote struct {
@@ -42,7 +35,7 @@ type remote struct {
 	link    peer.Link
 	conn    *channel.Conn
 	vouched bool // for the link
-	place   int  // in the list of connected peers
+	place   int  // in the throttle's list
 	unread  []*peer.Received
 	// readTo counts the messages of the first of those that have been read.
 	readTo int
@@ -69,98 +62,41 @@ type remote struct {
 	}
 }
 
-// connecting is a Connect that waits.
-type connecting struct {
-	peer     ln.NodeID
-	call     *group.Call
-	deadline time.Time
-}
+// peerSet holds a shard's peers.
+type peerSet map[ln.NodeID]*remote
 
-func peerKey(id ln.NodeID) []byte { return append([]byte(keyspace.DialledPeers), id[:]...) }
-
-func (s *shard) remote(id ln.NodeID) *remote {
-	r := s.peers[id]
+// enter returns a peer, which it adds if need be.
+func (peers peerSet) enter(id ln.NodeID) *remote {
+	r := peers[id]
 	if r == nil {
 		r = &remote{id: id}
 		r.channels = r.room.channels[:0]
-		s.peers[id] = r
+		peers[id] = r
 	}
 	return r
 }
 
 // tidy forgets a peer that we have nothing to do with.
-func (s *shard) tidy(r *remote) {
+func (peers peerSet) tidy(r *remote) {
 	if r.link == nil && len(r.addrs) == 0 && len(r.channels) == 0 {
-		delete(s.peers, r.id)
+		delete(peers, r.id)
 	}
 }
 
-// peerIDs leaves out the zero id, which holds the recovered channels whose peers are unknown.
-func (s *shard) peerIDs() []ln.NodeID {
-	ids := slices.SortedFunc(maps.Keys(s.peers), func(a, b ln.NodeID) int { return bytes.Compare(a[:], b[:]) })
+// ids leaves out the zero id, which holds the recovered channels whose peers are unknown.
+func (peers peerSet) ids() []ln.NodeID {
+	ids := slices.SortedFunc(maps.Keys(peers), func(a, b ln.NodeID) int { return bytes.Compare(a[:], b[:]) })
 	return slices.DeleteFunc(ids, func(id ln.NodeID) bool { return id == ln.NodeID{} })
-}
-
-func (s *shard) loadPeers() {
-	for _, c := range group.All[op.Connect](s.env, []byte(keyspace.DialledPeers)) {
-		s.dial(c)
-	}
-}
-
-func (s *shard) dial(c *op.Connect) {
-	s.remote(c.Peer).addrs = c.Addrs
-	s.recallMachine(s.peers[c.Peer])
-	s.env.After(func() { s.Dialer.Keep(c.Peer, c.Addrs) })
-	s.recallAddresses(s.peers[c.Peer])
-}
-
-func (s *shard) connect(c *op.Connect, call *group.Call) {
-	s.env.Put(peerKey(c.Peer), codec.Marshal(c))
-	s.dial(c)
-	s.claimFrom(s.peers[c.Peer])
-	if c.Wait {
-		s.connecting = append(s.connecting, &connecting{peer: c.Peer, call: call, deadline: s.shared.Now.Add(connectTimeout)})
-	} else {
-		call.Reply(&op.Done{})
-	}
-}
-
-func (s *shard) tickConnecting() (wake time.Time) {
-	s.connecting = slices.DeleteFunc(s.connecting, func(c *connecting) bool {
-		switch r := s.peers[c.peer]; {
-		case r != nil && r.link != nil:
-			c.call.Reply(&op.Done{})
-		case !s.shared.Now.Before(c.deadline):
-			c.call.Reply(op.Errorf(op.PeerOffline, "no connection within %v; still trying", connectTimeout))
-		default:
-			wake = group.Sooner(wake, c.deadline)
-			return false
-		}
-		return true
-	})
-	return wake
-}
-
-func (s *shard) disconnect(id ln.NodeID) {
-	s.env.Delete(peerKey(id))
-	s.env.After(func() { s.Dialer.Forget(id) })
-	r := s.remote(id)
-	r.addrs = nil
-	if len(r.channels) == 0 {
-		s.forgetAddresses(r)
-	}
-	s.hangUp(r)
 }
 
 func (s *shard) up(link peer.Link, dialled string) {
 	if r := s.peers[link.Peer()]; r != nil {
-		s.noteLoss(r)
+		s.parking.noteLoss(r)
 		s.hangUp(r)
 	}
-	r := s.remote(link.Peer())
+	r := s.peers.enter(link.Peer())
 	r.link, r.dialled, r.conn = link, dialled, &channel.Conn{Init: s.shareInit(link.Init()), Link: link}
-	r.place, s.connected = len(s.connected), append(s.connected, r)
-	r.throttling.reconnected()
+	s.throttle.connect(r)
 	// A deposed leader's channel_reestablish would be out of date, and could close the channel.
 	s.env.Fence()
 	r.disowned, r.vouched = 0, false
@@ -170,7 +106,7 @@ func (s *shard) up(link peer.Link, dialled string) {
 	if s.search != nil && s.search.leads.open(r.id) > 0 {
 		s.followUp(r)
 	}
-	s.returnBlob(r)
+	s.storage.returnBlob(r)
 	s.claimFrom(r)
 	for _, e := range s.table.UseAll(r) {
 		e.Connect(r.conn)
@@ -188,7 +124,7 @@ func (s *shard) linked(link peer.Link) *remote {
 
 func (s *shard) down(link peer.Link) {
 	if r := s.linked(link); r != nil {
-		s.noteLoss(r)
+		s.parking.noteLoss(r)
 		s.hangUp(r)
 	}
 	s.leaving = slices.DeleteFunc(s.leaving, func(l peer.Link) bool { return l == link })
@@ -205,37 +141,17 @@ func (s *shard) hangUp(r *remote) {
 		r.conn.HangUp = "it has ended" // for the channels that are sitting out on it
 		s.env.After(link.Close)
 		s.leaving = append(s.leaving, link)
-		last := len(s.connected) - 1
-		s.connected[last].place, s.connected[r.place] = r.place, s.connected[last]
-		s.connected = slices.Delete(s.connected, last, last+1)
+		s.throttle.disconnect(r)
 		r.link, r.conn, r.probed = nil, nil, time.Time{}
 		for _, e := range s.table.UseAll(r) {
 			e.Disconnect()
 		}
 	}
-	s.tidy(r)
+	s.peers.tidy(r)
 }
 
 func (s *shard) hangUpIfAsked(r *remote) {
 	if r.conn != nil && r.conn.HangUp != "" {
 		s.hangUp(r)
 	}
-}
-
-func (s *shard) listPeers() *op.Peers {
-	list := &op.Peers{}
-	for _, id := range s.peerIDs() {
-		list.Peers = append(list.Peers, s.peers[id].view())
-	}
-	return list
-}
-
-func (r *remote) view() op.Peer {
-	p := op.Peer{ID: r.id, Addrs: r.addrs, Connected: r.link != nil}
-	for _, e := range r.channels {
-		if !e.Recovers() && !e.Closed() {
-			p.Channels++
-		}
-	}
-	return p
 }

@@ -16,7 +16,7 @@ import (
 func (s *shard) received(e *peer.Received) {
 	r := s.linked(e.Link)
 	if r != nil {
-		s.hear(r)
+		s.liveness.hear(r)
 	}
 	if r == nil || len(e.Messages) == 0 {
 		s.finish(e)
@@ -41,7 +41,7 @@ func (s *shard) read() {
 		}
 	}
 	if len(s.reading) > 0 {
-		s.sendProbe()
+		s.throttle.sendProbe()
 	}
 	s.shared.Curve.Each(len(s.reading), s.readOne)
 	for _, r := range s.reading {
@@ -121,34 +121,16 @@ func (s *shard) dispatch(r *remote, message lnwire.Message) error {
 			e.ReceivePolicy(m)
 		}
 		return nil
-	case *lnwire.Addresses:
-		s.learnAddresses(r, m.Addrs)
-		return nil
-	case *lnwire.Throttle:
-		r.throttled().allowed = termsOf(m, s.shared.Now)
-		return nil
-	case *lnwire.PeerStorage:
-		s.keepBlob(r, m.Blob)
-		return nil
-	case *lnwire.PeerStorageRetrieval:
-		s.retrieved(r, m.Blob)
-		return nil
 	case *lnwire.ChannelReestablish:
-		s.noteCustody(r)
+		s.storage.noteCustody(r)
 		if e := r.find(m.ID); e == nil || e.NeedsPeerToClose(m) {
 			s.insist(r, m.ID)
 		}
 	case *lnwire.PaidHTLCs:
 		s.heardOfHTLCs(r, m)
-	case *lnwire.LSPS:
-		s.receiveLSPS(r, m.JSON)
-		return nil
-	case *lnwire.AskHeight:
-		s.tellHeight(r)
-		return nil
 	case *lnwire.Height:
-		s.noteCustody(r)
-		s.heardHeight(r, m)
+		s.storage.noteCustody(r)
+		s.survey.heardHeight(r, m)
 		s.noteGreeted(r, int32(m.Height))
 		return nil
 	case *lnwire.Warning:
@@ -159,7 +141,7 @@ func (s *shard) dispatch(r *remote, message lnwire.Message) error {
 		}
 		return nil
 	case *lnwire.Error:
-		s.noteCustody(r)
+		s.storage.noteCustody(r)
 		for _, e := range r.channels {
 			if m.ID == (ln.ChannelID{}) || e.Named(m.ID) {
 				s.table.Touch(e)
@@ -176,6 +158,9 @@ func (s *shard) dispatch(r *remote, message lnwire.Message) error {
 	}
 	m, ok := message.(lnwire.ChannelMessage)
 	if !ok {
+		if s.services.Message(r.id, message) {
+			return nil
+		}
 		return fmt.Errorf("unexpected %v", message.Type())
 	}
 	e := r.find(m.Channel())
@@ -201,7 +186,7 @@ func (s *shard) accept(r *remote, m *lnwire.OpenChannel) error {
 		r.refuse(m.ID, why)
 		return nil
 	}
-	if c, err := channel.Accept(&s.shared, r.conn, s.newAlias(), r.id, m, s.shared.Now.Before(s.trustedUntil(r.id))); err != nil {
+	if c, err := channel.Accept(&s.shared, r.conn, s.newAlias(), r.id, m, s.buyer.Trusts(r.id)); err != nil {
 		r.refuse(m.ID, err.Error())
 	} else {
 		s.unfundedNow().count(s.adopt(c))

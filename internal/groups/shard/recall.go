@@ -13,11 +13,9 @@ func (s *shard) recallOnions() {
 			s.htlcSwitch.Recall(e.Alias, origin)
 		}
 	}
-	for _, queue := range [...][]*parked{s.lot.probing, s.lot.held} {
-		for _, p := range queue {
-			if p.offer.Onion == nil {
-				s.htlcSwitch.Recall(p.offer.Channel, p.offer.Origin)
-			}
+	for _, p := range s.parking.all() {
+		if p.offer.Onion == nil {
+			s.htlcSwitch.Recall(p.offer.Channel, p.offer.Origin)
 		}
 	}
 }

@@ -11,7 +11,7 @@ import (
 const reconnectGrace = 2 * time.Second
 
 // noteLoss comes before the end of a link that we did not end ourselves.
-func (s *shard) noteLoss(r *remote) {
+func (s *parking) noteLoss(r *remote) {
 	if r.link != nil && r.link.Init().Coordinator {
 		r.graceUntil = s.shared.Now.Add(reconnectGrace)
 	}
@@ -19,7 +19,7 @@ func (s *shard) noteLoss(r *remote) {
 
 // awaitReconnection parks a payment for a hub that should be back in a moment, if this is one. It takes no
 // forward, which the hub could keep waiting until it expired by hanging up again and again.
-func (s *shard) awaitReconnection(r *remote, o htlc.Offer) bool {
+func (s *parking) awaitReconnection(r *remote, o htlc.Offer) bool {
 	left := r.graceUntil.Sub(s.shared.Now)
 	if len(r.addrs) == 0 || left <= 0 || left > reconnectGrace || htlc.IsForward(o.Origin) {
 		return false

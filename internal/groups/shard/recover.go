@@ -171,7 +171,7 @@ func (s *shard) claimStrays() {
 		s.claim(c)
 	}
 	if !x.strays.Empty() {
-		for _, id := range s.peerIDs() {
+		for _, id := range s.peers.ids() {
 			s.claimFrom(s.peers[id])
 		}
 	}
@@ -261,8 +261,8 @@ func (s *shard) identify(e *entry, lost *lostChannel) {
 		return
 	}
 	e.Identify(lost.peer, lost.Backup.ID)
-	s.table.Reassign(e, s.remote(lost.peer))
-	s.tidy(from)
+	s.table.Reassign(e, s.peers.enter(lost.peer))
+	s.peers.tidy(from)
 	s.nameUnexplained(e)
 	s.noteYounger(e)
 }

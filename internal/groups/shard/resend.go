@@ -14,11 +14,8 @@ import (
 // maxDeferred is how many blobs a shard puts by. Peers with no funded channel get half of the places.
 const maxDeferred = 64
 
-// backlog holds the peers whose blobs need a look at each block.
-type backlog struct{ deferred, repeating []*remote }
-
-func (s *shard) deferBlob(r *remote, blob []byte, funded bool) {
-	list := &s.blobs.deferred
+func (s *peerStorage) deferBlob(r *remote, blob []byte, funded bool) {
+	list := &s.deferred
 	switch {
 	case slices.Contains(*list, r):
 	case len(*list) < maxDeferred/2 || funded && len(*list) < maxDeferred:
@@ -30,7 +27,7 @@ func (s *shard) deferBlob(r *remote, blob []byte, funded bool) {
 }
 
 // noteSent follows the sending of a blob. The peer's view of the chain may trail ours by a few blocks.
-func (s *shard) noteSent(r *remote, size int) {
+func (s *peerStorage) noteSent(r *remote, size int) {
 	if s.shared.Height >= r.sent.height+chain.FinalDepth {
 		r.sent.used = 0
 	}
@@ -41,21 +38,21 @@ func (s *shard) noteSent(r *remote, size int) {
 		return
 	}
 	r.custody.repeatAt = s.shared.Height + chain.FinalDepth
-	if !slices.Contains(s.blobs.repeating, r) {
-		s.blobs.repeating = append(s.blobs.repeating, r)
+	if !slices.Contains(s.repeating, r) {
+		s.repeating = append(s.repeating, r)
 	}
 }
 
 // reviewBlobs follows each block.
-func (s *shard) reviewBlobs() {
-	deferred := s.blobs.deferred
-	s.blobs.deferred = nil
+func (s *peerStorage) reviewBlobs(*chain.Block) (changed bool) {
+	deferred := s.deferred
+	s.deferred = nil
 	for _, r := range deferred {
 		if blob := r.deferredBlob; blob != nil {
 			s.keepBlob(r, blob)
 		}
 	}
-	s.blobs.repeating = slices.DeleteFunc(s.blobs.repeating, func(r *remote) bool {
+	s.repeating = slices.DeleteFunc(s.repeating, func(r *remote) bool {
 		switch at := r.custody.repeatAt; {
 		case r.conn == nil || at == 0 || len(r.channels) == 0: // the next connection shows what it holds
 			return true
@@ -68,8 +65,9 @@ func (s *shard) reviewBlobs() {
 		s.flush(r)
 		return true
 	})
+	return false
 }
 
-func (s *shard) isMined(e *entry) bool {
+func (s *peerStorage) isMined(e *entry) bool {
 	return e.Opening.Height != 0 && chain.Depth(e.Opening.Height, s.shared.Height) >= chain.FinalDepth
 }

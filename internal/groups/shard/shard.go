@@ -4,6 +4,8 @@
 // the switch what became irrevocable; and then advances every channel that was touched, so that
 // whatever is waiting goes into one commitment and one socket write. Reading and advancing run all
 // the channels side by side on one curve batch. Last, it saves them and hands their messages to the gate.
+//
+// Channels are reached only through the table. All other jobs are services, which services.go lists.
 package shard
 
 import (
@@ -16,9 +18,9 @@ import (
 	"harborlane.example/spliced/internal/groups/blockcursor"
 	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/groups/mail"
 	"harborlane.example/spliced/internal/groups/refusal"
+	"harborlane.example/spliced/internal/groups/shard/service"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/htlcswitch"
 	"harborlane.example/spliced/internal/ln"
@@ -29,25 +31,13 @@ import (
 )
 
 type shard struct {
-	Config
-	env        group.Env
-	shared     channel.Env
-	box        *mail.Box
-	blocks     *blockcursor.Reader
+	host
 	htlcSwitch *htlcswitch.Switch
 	refusals   *refusal.Ledger
 	meter      *meter.Meter
-	feed       *feed.Feed
-	started    time.Time
-	steps      uint64
 
-	peers map[ln.NodeID]*remote
-	// connected lists those that have a link, in no order.
-	connected []*remote
-	table     table
-	// usualInit is the latest peer's.
-	usualInit *lnwire.Init
-
+	intake   intake
+	lateness lateness
 	// reading holds the peers whose messages this Step reads.
 	reading []*remote
 	// advancing is room for the channels that are being advanced, while others become ready.
@@ -56,49 +46,38 @@ type shard struct {
 	warming []*entry
 	// readOne and advanceOne take an index into reading and advancing.
 	readOne, advanceOne func(int)
-	// outbox is nil until the Step writes to a peer.
-	outbox *outbox
 	// committed gathers incoming HTLCs for the switch, which peels their onions in one batch.
 	committed []htlc.Incoming
 
 	// leaving holds the links that we have hung up on and that are not down yet. Their Close waits at
 	// the gate, and is discarded with it if leadership ends.
-	leaving    []peer.Link
-	connecting []*connecting
-	inquiries  []*inquiry
-	// waiting counts the channels that wait for a settlement, and told is what the coordinator knows.
-	waiting, told int
+	leaving []peer.Link
+	// usualInit is the latest peer's.
+	usualInit *lnwire.Init
 	// splicing counts the channels that are mid-splice.
 	splicing int
+	// stopping says that the node is about to stop.
+	stopping bool
 
-	lot        lot
-	vigils     vigils
-	intake     intake
-	lateness   lateness
-	load       gauge
-	tour       tour
-	survey     survey
-	search     *search
-	orders     orderBook
-	shortfalls shortfalls
-	blobs      backlog
-	followUps  []*followUp
-	// holding says that the last Step left events waiting for the chain.
-	holding bool
-	// musters have yet to be answered.
-	musters []*letters.Muster
+	services service.Registry
+	sideJobs
+
+	search       *search
+	followUps    []*followUp
+	doubtedParts []*doubtedPart
+	// newlyDoubted says that one of those has yet to be compared with the preimages that have been shown.
+	newlyDoubted bool
 }
 
 // Start returns a shard's state machine.
 func Start(cfg Config) group.Start {
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	return func(env group.Env) group.App {
-		s := &shard{
+		s := &shard{intake: newIntake(), host: host{
 			Config: cfg, env: env, box: mail.Open(env), blocks: blockcursor.Open(env, cfg.Chain, cmp.Or(cfg.Birth, cfg.FirstHeight)),
-			peers: map[ln.NodeID]*remote{}, table: newTable(), told: -1, started: env.Now(), intake: newIntake(),
-			shortfalls: newShortfalls(), refusals: refusal.Open(env, cfg.Clock),
-		}
-		s.startGauge()
+			peers: peerSet{}, table: newTable(), started: env.Now(), complaints: newComplaints(),
+		}}
+		s.refusals = refusal.Open(env, cfg.Clock)
 		s.blocks.Glances = cfg.Glances
 		s.readOne = func(i int) { s.readPeer(s.reading[i]) }
 		s.advanceOne = func(i int) { s.advancing[i].due.Time = s.advancing[i].Advance() }
@@ -126,32 +105,30 @@ func Start(cfg Config) group.Start {
 			s.shared.LostForwards = s.htlcSwitch.LostForwards
 		}
 		s.shared.Epoch = s.epoch()
-		s.loadPeers()
+		s.makeServices()
+		s.dialer.start(&s.services)
 		for _, c := range channel.Load(&s.shared) {
 			s.adopt(c).logged = c.Status()
 		}
-		s.loadBlobs()
 		s.htlcSwitch.Resume()
 		old := s.enterEpoch()
 		if old && !s.Alone {
 			s.htlcSwitch.Overridden()
 		}
-		s.loadParked(old)
-		s.loadOrders(old)
-		s.tellUnpaid()
+		s.startServices(old)
 		s.recallOnions()
 		s.startSearch()
 		return s
 	}
 }
 
-func (s *shard) adopt(c *channel.Channel) *entry { return s.table.Add(c, s.remote(c.Peer)) }
+func (s *shard) adopt(c *channel.Channel) *entry { return s.table.Add(c, s.peers.enter(c.Peer)) }
 
 func (s *shard) remove(e *entry) {
 	s.undoStandIn(e)
 	s.table.Remove(e)
-	s.reviewBlob(e)
-	s.tidy(e.remote)
+	s.storage.reviewBlob(e)
+	s.peers.tidy(e.remote)
 }
 
 func (s *shard) newAlias() ln.ShortID {
@@ -164,47 +141,41 @@ func (s *shard) newAlias() ln.ShortID {
 
 // Step implements group.App.
 func (s *shard) Step(events []any) (wake time.Time) {
-	s.steps++
+	s.liveness.steps++
 	s.warmEvents(events)
 	s.shared.Now = s.env.Now()
 	s.shared.Epoch = s.epoch()
 	s.shared.Late = s.lateness.begin(s.shared.Now)
-	s.shared.Crowded = s.Crowded || s.load.crowded
+	s.shared.Crowded = s.Crowded || s.throttle.load.crowded
 	s.lookAtChain()
 	caughtUp := s.blocks.Deliver(events, s.handle)
-	s.holding = !caughtUp
+	s.liveness.holding = !caughtUp
 	s.read()
 	s.claimStrays()
 	s.table.wakeDue(s.shared.Now)
 	warm(s.table.ready)
 	s.collect(s.table.ready)
 	if caughtUp {
-		s.releaseParked(s.table.ready)
-		s.expireParked()
-		s.tickOrders()
-		wake = group.Sooner(s.htlcSwitch.Tick(), group.Sooner(s.tickConnecting(), s.tickInquiries()))
-		wake = group.Sooner(wake, s.tickFollowUps())
+		wake = s.services.Tick(service.Prepare)
+	} else {
+		wake = s.blocks.Retry()
 	}
-	wake = group.Sooner(wake, s.tickSight(caughtUp))
+	s.reconsider()
 	s.htlcSwitch.PeelAgain()
 	for len(s.table.ready) > 0 {
 		s.advance()
 		s.htlcSwitch.PeelAgain()
 	}
-	wake = group.Sooner(wake, s.answerMusters())
+	wake = group.Sooner(wake, s.services.Tick(service.Advanced))
 	s.save()
 	if caughtUp {
-		s.lookIn()
-		wake = group.Sooner(wake, group.Sooner(s.lot.due(), s.vigils.due))
-		wake = group.Sooner(wake, s.orders.due())
+		wake = group.Sooner(wake, s.services.Tick(service.Review))
 		if s.htlcSwitch.Behind() {
 			wake = s.shared.Now
 		}
 	}
 	s.feed.Flush()
-	if s.Coordinator {
-		wake = group.Sooner(wake, s.shedLoad())
-	}
+	wake = group.Sooner(wake, s.services.Tick(service.Finish))
 	wake = group.Sooner(wake, s.shared.Pruner.Tick(s.shared.Now))
 	if s.shared.Txs.Cluttered() {
 		s.sweep()
@@ -230,10 +201,6 @@ func (s *shard) handle(event any) {
 		s.call(e)
 	case *chain.Block:
 		s.block(e)
-	case *probe:
-		s.probeReturned(e)
-	case *rescanned:
-		s.rescanned(e.block)
 	case *overheard:
 		if c := s.table.Use(e.channel); c != nil {
 			c.Overheard(e.txs)
@@ -242,6 +209,8 @@ func (s *shard) handle(event any) {
 		if c := s.table.Use(e.channel); c != nil {
 			c.InputsChecked(e.id, e.outputs)
 		}
+	default:
+		s.services.Event(e)
 	}
 }
 
@@ -265,27 +234,20 @@ func (s *shard) save() {
 	for _, e := range s.table.touched {
 		e.isTouched = false
 		if !e.isBackedUp {
-			s.backUp(e)
+			s.storage.backUp(e)
 		}
-		if s.saveWatched(e) && e.Listed() {
+		if s.waker.saveWatched(e) && e.Listed() {
 			s.viewChanged(e)
 		} else if e.Gone() {
 			s.vanished(e)
 		}
 		if e.Closed() {
-			s.endSale(e)
+			s.market.endSale(e)
 		}
 		if s.Saved != nil {
 			s.Saved(e.Channel)
 		}
-		if waiting := e.Waiting(); waiting != e.isWaiting {
-			e.isWaiting = waiting
-			if waiting {
-				s.waiting++
-			} else {
-				s.waiting--
-			}
-		}
+		s.waitlist.note(e)
 		s.noteSplicing(e, e.Splicing())
 		if !e.remote.vouched && !e.Unproven() && !e.Closed() {
 			s.vouch(e.remote)
@@ -296,16 +258,6 @@ func (s *shard) save() {
 		}
 	}
 	s.table.touched = emptied(s.table.touched)
-	if s.Coordinator && s.told != s.waiting {
-		s.told = s.waiting
-		s.tell(&letters.Waiting{Count: s.waiting})
-	}
-}
-
-func (s *shard) observe(event any) {
-	if s.Observer != nil {
-		s.env.After(func() { s.Observer(event) })
-	}
 }
 
 // Stop implements group.App.
@@ -317,7 +269,7 @@ func (s *shard) Stop() {
 	for _, link := range s.leaving {
 		link.Close()
 	}
-	for _, id := range s.peerIDs() {
+	for _, id := range s.peers.ids() {
 		if link := s.peers[id].link; link != nil {
 			link.Close()
 		}

@@ -19,24 +19,25 @@ const (
 
 // shortfalls paces a shard's Shortfall events.
 type shortfalls struct {
+	*host
 	pace       *rate.Limiter
 	unreported int
 }
 
-func newShortfalls() shortfalls {
-	return shortfalls{pace: rate.NewLimiter(shortfallsPerSecond, shortfallBurst)}
+func newShortfalls(h *host) shortfalls {
+	return shortfalls{host: h, pace: rate.NewLimiter(shortfallsPerSecond, shortfallBurst)}
 }
 
-// shortfall tells the operator that a forward lacked capacity.
-func (s *shard) shortfall(peer ln.NodeID, channel ln.ShortID, amount ln.Msat, reason string) {
+// note tells the operator that a forward lacked capacity.
+func (s *shortfalls) note(peer ln.NodeID, channel ln.ShortID, amount ln.Msat, reason string) {
 	r, now := s.peers[peer], s.shared.Now
-	if r != nil && now.Sub(r.fellShort).Abs() < shortfallGap || !s.shortfalls.pace.AllowN(now, 1) {
-		s.shortfalls.unreported++
+	if r != nil && now.Sub(r.fellShort).Abs() < shortfallGap || !s.pace.AllowN(now, 1) {
+		s.unreported++
 		return
 	}
 	if r != nil {
 		r.fellShort = now
 	}
-	s.report(&op.Shortfall{Peer: peer, Channel: channel, Amount: amount, Reason: reason, Unreported: s.shortfalls.unreported})
-	s.shortfalls.unreported = 0
+	s.report(&op.Shortfall{Peer: peer, Channel: channel, Amount: amount, Reason: reason, Unreported: s.unreported})
+	s.unreported = 0
 }

@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"time"
-
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/htlcswitch"
 )
@@ -32,17 +30,14 @@ func (s *shard) lookAtChain() {
 	}
 }
 
-// tickSight returns when the shard's view of the chain next calls for a Step.
-func (s *shard) tickSight(flowing bool) (wake time.Time) {
-	if s.shared.HearingEnds() {
-		for _, e := range s.table.Active() {
-			if e.Reconsider() {
-				s.table.Touch(e)
-			}
+// reconsider has the channels do what they had put off until their peers could be heard.
+func (s *shard) reconsider() {
+	if !s.shared.HearingEnds() {
+		return
+	}
+	for _, e := range s.table.Active() {
+		if e.Reconsider() {
+			s.table.Touch(e)
 		}
 	}
-	if !flowing {
-		return s.blocks.Retry()
-	}
-	return s.askHeights()
 }

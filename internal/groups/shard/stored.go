@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"time"
-
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/op"
 )
@@ -10,8 +8,6 @@ import (
 func init() {
 	keyspace.Declare(keyspace.PeerAddresses, new(whereabouts))
 	keyspace.Declare(keyspace.DialledPeers, new(op.Connect))
-	keyspace.Declare(keyspace.TrustedPeers, new(time.Time))
-	keyspace.Declare(keyspace.Orders, new(order))
 	keyspace.Declare(keyspace.Parked, new(parked))
 	keyspace.Declare(keyspace.PeerBlobs, new(keptBlob))
 	keyspace.Declare(keyspace.Debts, new(debt))

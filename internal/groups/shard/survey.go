@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/shard/service"
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 )
@@ -27,8 +29,9 @@ var (
 	peerRhythm = rhythm{20 * time.Second, 10 * time.Minute}
 )
 
-// survey is a shard's latest question to its peers.
+// survey is the service that asks peers for their block height.
 type survey struct {
+	*host
 	asked time.Time
 	// moved is when the shard first saw this tip.
 	tip   int32
@@ -37,40 +40,45 @@ type survey struct {
 	open map[*remote]bool
 }
 
+func (s *survey) start(r *service.Registry) {
+	service.OnMessage(r, func(from ln.NodeID, _ *lnwire.AskHeight) { s.tellHeight(s.peers[from]) })
+	r.OnStep(service.Prepare, s.askHeights)
+}
+
 // askHeights returns when to do so next.
-func (s *shard) askHeights() (wake time.Time) {
+func (s *survey) askHeights() (wake time.Time) {
 	if !s.AskHeights || s.table.Len() == 0 {
 		return wake
 	}
-	v, now, every := &s.survey, s.shared.Now, peerRhythm
+	now, every := s.shared.Now, peerRhythm
 	if s.Coordinator {
 		every = hubRhythm
 	}
-	if v.tip != s.shared.Tip {
-		v.tip, v.moved = s.shared.Tip, now
+	if s.tip != s.shared.Tip {
+		s.tip, s.moved = s.shared.Tip, now
 	}
-	if v.asked.IsZero() || v.asked.After(now) {
-		v.asked = now
+	if s.asked.IsZero() || s.asked.After(now) {
+		s.asked = now
 	}
-	due := v.asked.Add(every.inDoubt)
-	if v.moved.After(v.asked) && s.blocks.Blind() == "" {
-		due = group.Sooner(v.moved.Add(every.inDoubt), v.asked.Add(every.otherwise))
+	due := s.asked.Add(every.inDoubt)
+	if s.moved.After(s.asked) && s.blocks.Blind() == "" {
+		due = group.Sooner(s.moved.Add(every.inDoubt), s.asked.Add(every.otherwise))
 	}
 	if now.Before(due) {
 		return due
 	}
-	v.asked, v.open = now, map[*remote]bool{}
+	s.asked, s.open = now, map[*remote]bool{}
 	s.askSome()
 	return now.Add(every.inDoubt)
 }
 
-func (s *shard) askSome() {
+func (s *survey) askSome() {
 	for e := range s.table.Sample(s.env.Rand().Uint64(), surveyReach) {
-		if len(s.survey.open) >= max(2, surveySize/s.Shards) {
+		if len(s.open) >= max(2, surveySize/s.Shards) {
 			return
 		}
-		if r := e.remote; e.Online() && e.Status() == op.ChannelOpen && !s.survey.open[r] && r.conn.Init.Has(lnwire.Settlements) {
-			s.survey.open[r] = true
+		if r := e.remote; e.Online() && e.Status() == op.ChannelOpen && !s.open[r] && r.conn.Init.Has(lnwire.Settlements) {
+			s.open[r] = true
 			// Until it answers it counts against those who do, or a few could speak for many that cannot.
 			s.Chain.Lookout().Hearsay(s.shared.Now, r.id, 0)
 			r.conn.Out = append(r.conn.Out, &lnwire.AskHeight{})
@@ -81,13 +89,13 @@ func (s *shard) askSome() {
 
 // tellHeight answers only with what the shard has read, so that nodes cannot talk each other into blocks
 // that do not exist.
-func (s *shard) tellHeight(r *remote) {
+func (s *survey) tellHeight(r *remote) {
 	r.conn.Out = append(r.conn.Out, &lnwire.Height{Height: uint32(s.shared.Height)})
 }
 
-func (s *shard) heardHeight(r *remote, m *lnwire.Height) {
-	if s.survey.open[r] {
-		delete(s.survey.open, r)
+func (s *survey) heardHeight(r *remote, m *lnwire.Height) {
+	if s.open[r] {
+		delete(s.open, r)
 		s.Chain.Lookout().Hearsay(s.shared.Now, r.id, int32(m.Height))
 	}
 }

@@ -26,7 +26,7 @@ type entry struct {
 	bumps []*group.Call
 	// logged is the status in its last event.
 	logged op.ChannelStatus
-	vigil  vigil
+	watch  watch
 }
 
 // table is the only way to a shard's channels. It finds them by alias, by peer (in remote.channels, which only it

@@ -3,8 +3,11 @@ package shard
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 	"time"
 
+	"harborlane.example/spliced/internal/groups/shard/service"
+	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
@@ -96,6 +99,42 @@ func (t *throttling) reconnected() {
 	}
 }
 
+// throttle is the service that limits the rate of payments: those that an overloaded hub takes, and those that we send to one.
+type throttle struct {
+	*host
+	// intake tells how long input waits to be read.
+	intake interface {
+		wait(now time.Time) time.Duration
+	}
+	load gauge
+	tour tour
+	// connected lists the peers that have a link, in no order.
+	connected []*remote
+}
+
+func (s *throttle) start(r *service.Registry) {
+	if s.Load == nil {
+		s.Load = NewLoad()
+	}
+	s.load.ration = wholeRation
+	service.OnEvent(r, s.probeReturned)
+	service.OnMessage(r, func(from ln.NodeID, m *lnwire.Throttle) { s.peers[from].throttled().allowed = termsOf(m, s.shared.Now) })
+	if s.Coordinator {
+		r.OnStep(service.Finish, s.shedLoad)
+	}
+}
+
+func (s *throttle) connect(r *remote) {
+	r.place, s.connected = len(s.connected), append(s.connected, r)
+	r.throttling.reconnected()
+}
+
+func (s *throttle) disconnect(r *remote) {
+	last := len(s.connected) - 1
+	s.connected[last].place, s.connected[r.place] = r.place, s.connected[last]
+	s.connected = slices.Delete(s.connected, last, last+1)
+}
+
 // tour is a pass over the connected peers, to advise them.
 type tour struct {
 	next int
@@ -138,7 +177,7 @@ func (r *remote) luck(now time.Time) float64 {
 func (r *remote) takesAdvice() bool { return r.conn != nil && r.conn.Init.Has(lnwire.Settlements) }
 
 // advise queues a peer's terms, if they have changed or will soon lapse.
-func (s *shard) advise(r *remote) {
+func (s *throttle) advise(r *remote) {
 	if s.load.whole() && r.throttling == nil || !s.Coordinator || !r.takesAdvice() {
 		return
 	}
@@ -160,7 +199,7 @@ func (s *shard) advise(r *remote) {
 }
 
 // shedLoad learns the ration, and tells the next slice of peers. It returns when to do so again.
-func (s *shard) shedLoad() (wake time.Time) {
+func (s *throttle) shedLoad() (wake time.Time) {
 	now, tour := s.shared.Now, &s.tour
 	s.reportLoad()
 	if s.load.whole() && !now.Before(tour.until) {
@@ -181,7 +220,7 @@ func (s *shard) shedLoad() (wake time.Time) {
 }
 
 // adviseAll runs when there is no time to spare, and most of these peers are in no cache.
-func (s *shard) adviseAll(list []*remote) {
+func (s *throttle) adviseAll(list []*remote) {
 	for _, r := range list {
 		prefetch.Value(r)
 	}
@@ -198,12 +237,12 @@ func (s *shard) adviseAll(list []*remote) {
 }
 
 // within draws whether a payment is among a share of them.
-func (s *shard) within(share float64) bool {
+func (s *throttle) within(share float64) bool {
 	return share >= 1 || float64(s.env.Rand().Uint64()) < share*math.MaxUint64
 }
 
 // admits reports whether a payment that a peer has sent us may go on.
-func (s *shard) admits(r *remote) bool {
+func (s *throttle) admits(r *remote) bool {
 	if !s.load.whole() && !s.withinRation(r) {
 		return false
 	}
@@ -212,7 +251,7 @@ func (s *shard) admits(r *remote) bool {
 }
 
 // withinRation holds every peer to its rate. One that takes advice has already refused its part of the share.
-func (s *shard) withinRation(r *remote) bool {
+func (s *throttle) withinRation(r *remote) bool {
 	now, t := s.shared.Now, r.throttled()
 	rate, share := s.load.perPeer(s.load.spare), s.load.share
 	if r.takesAdvice() {
@@ -242,9 +281,14 @@ func (r *remote) resting(now time.Time) bool {
 func (l *links) Bars(channel ln.ShortID, peer ln.NodeID, retry bool) *op.Error {
 	choices := l.choices(channel, peer)
 	if len(choices) == 0 {
-		return errNoChannel
+		return htlc.ErrNoChannel
 	}
-	s, now, t := (*shard)(l), l.shared.Now, choices[0].remote.throttling
+	return l.throttle.bars(choices[0].remote, retry)
+}
+
+// bars refuses a payment of ours that is past what its peer has asked for.
+func (s *throttle) bars(r *remote, retry bool) *op.Error {
+	now, t := s.shared.Now, r.throttling
 	if t == nil || !t.allowed.bind(now) {
 		return nil
 	}

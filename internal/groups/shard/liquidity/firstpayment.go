@@ -1,4 +1,4 @@
-package shard
+package liquidity
 
 import (
 	"cmp"
@@ -84,28 +84,28 @@ func (o *order) payer(f *firstPayment) ln.ShortID {
 }
 
 // pursue takes from asks if it asks for a channel.
-func (s *shard) pursue(o *order, asks *int) {
-	now, tip := s.shared.Now, int64(s.blocks.Tip())
+func (s *Seller) pursue(o *order, asks *int) {
+	now, tip := s.shared.Now, int64(s.chain.Tip())
 	if o.Opening == 0 && !o.Opened && !now.Before(o.Quote.Expires()) {
-		s.refuseParts(o, errNoChannel, func(*orderPart) bool { return true })
+		s.refuseParts(o, htlc.ErrNoChannel, func(*orderPart) bool { return true })
 	}
 	f := o.complete()
 	if f != nil && !now.Before(f.until) && o.withheld != "" {
-		s.shortfall(o.Peer, o.ID, f.amount, o.withheld)
+		s.shard.Shortfall(o.Peer, o.ID, f.amount, o.withheld)
 	}
 	// No payee would take an HTLC with fewer blocks left, and its channel would have been opened for nothing.
-	r, late := s.peers[o.Peer], errAbsent(o.ID)
-	if r != nil && r.link != nil && !o.woken && f != nil {
+	late := htlc.ErrAbsent(o.ID)
+	if s.shard.Conn(o.Peer) != nil && !o.woken && f != nil {
 		late = op.Errorf(op.Unavailable, "no channel could be opened in time")
 	}
 	s.refuseParts(o, late, func(p *orderPart) bool {
 		return !now.Before(p.Until) || int64(p.Expiry)-tip < htlcswitch.MinFinalDelta
 	})
-	if r != nil && r.conn != nil {
-		s.refuseParts(o, channel.ErrShortDelta, func(p *orderPart) bool { return !s.shared.CoversDelta(r.conn.Init, &p.Offer) })
+	if conn := s.shard.Conn(o.Peer); conn != nil {
+		s.refuseParts(o, channel.ErrShortDelta, func(p *orderPart) bool { return !s.shared.CoversDelta(conn.Init, &p.Offer) })
 	}
 	f = o.complete()
-	if f == nil || s.blocks.Blind() != "" {
+	if f == nil || s.chain.Blind() != "" {
 		o.hindered = time.Time{}
 		return
 	}
@@ -113,32 +113,32 @@ func (s *shard) pursue(o *order, asks *int) {
 	fee, err := o.Quote.Fee(ordered)
 	// The fee is for the order's amount, so no more may come than BOLT 4 lets a payee take: twice that.
 	if err != nil || f.amount > 2*ordered || f.amount-fee < ln.Msat(f.parts) {
-		s.refuseParts(o, errNoChannel, f.members())
+		s.refuseParts(o, htlc.ErrNoChannel, f.members())
 		return
 	}
 	f.openingFee = fee
-	paid, unpaid := s.channelsFor(r, o, f)
+	paid, unpaid := s.channelsFor(o, f)
 	// A channel that was opened for the order would never be paid for if its payment went another way.
 	if o.Opening != 0 || o.Opened && unpaid != nil {
 		paid = nil
 	}
 	switch {
 	case paid != nil:
-		s.deliver(o, f, paid, min(fee, s.Policy.Fee(f.amount)))
+		s.deliver(o, f, paid, min(fee, s.shared.Policy.Fee(f.amount)))
 	case s.orders.opening[o.Peer]:
-		s.rouse(r, o, f)
+		s.rouse(o, f)
 	case unpaid == nil && o.Opened:
-		s.refuseParts(o, errNoChannel, f.members())
-	case !s.rouse(r, o, f):
+		s.refuseParts(o, htlc.ErrNoChannel, f.members())
+	case !s.rouse(o, f):
 	case unpaid != nil:
 		if unpaid.Online() && unpaid.Status() != op.ChannelOpening && !unpaid.Offering() {
 			s.deliver(o, f, unpaid, s.resell(unpaid, o, fee))
 		} else if unpaid.Offering() {
 			o.hinder(now)
 		}
-	case s.awaitsRoom(r, o, f):
+	case s.awaitsRoom(o, f):
 		o.hinder(now)
-	case *asks > 0 && s.Sell != nil && !now.Before(o.retryAt):
+	case *asks > 0 && s.shared.Sell != nil && !now.Before(o.retryAt):
 		*asks--
 		s.openFor(o, f, ordered)
 	}
@@ -151,12 +151,12 @@ func (o *order) hinder(now time.Time) {
 }
 
 // outwaited reports whether an order has waited long enough for the HTLC with which another pays for a channel.
-func (s *shard) outwaited(o *order, e *entry) bool {
+func (s *Seller) outwaited(o *order, e *channel.Channel) bool {
 	return e.Offering() && e.Opening.ZeroConf.Order != o.ID && !o.hindered.IsZero() && s.shared.Now.Sub(o.hindered) >= roomPatience
 }
 
 // resell has an order pay for a channel, and returns what is still owed. If that was opened for another, the other may have a new one.
-func (s *shard) resell(e *entry, o *order, fee ln.Msat) ln.Msat {
+func (s *Seller) resell(e *channel.Channel, o *order, fee ln.Msat) ln.Msat {
 	if before := s.orders.byID[e.Opening.ZeroConf.Order]; before != nil {
 		before.Opened = false
 		s.saveOrder(before)
@@ -170,18 +170,14 @@ func (s *shard) resell(e *entry, o *order, fee ln.Msat) ln.Msat {
 			z.Paid = fee - z.Owed
 		}
 	}
-	e.Sell(o.ID, fee)
-	s.table.Touch(e)
+	s.shard.Use(e.Alias).Sell(o.ID, fee)
 	return z.Owed
 }
 
 // channelsFor returns a channel that can carry a payment, and one that could if the order paid for it. None is
-// sold for less than it is owed, or a peer would refuse a large payment and then take a small one. It takes a nil remote.
-func (s *shard) channelsFor(r *remote, o *order, f *firstPayment) (paid, unpaid *entry) {
-	if r == nil {
-		return nil, nil
-	}
-	for _, e := range r.channels {
+// sold for less than it is owed, or a peer would refuse a large payment and then take a small one.
+func (s *Seller) channelsFor(o *order, f *firstPayment) (paid, unpaid *channel.Channel) {
+	for _, e := range s.shard.ChannelsOf(o.Peer) {
 		switch {
 		case e.Closing.Wanted || !e.Stored() || e.Gone():
 		case e.Unpaid():
@@ -197,8 +193,8 @@ func (s *shard) channelsFor(r *remote, o *order, f *firstPayment) (paid, unpaid 
 }
 
 // awaitsRoom reports whether another order is about to pay for a channel that may then carry this payment too.
-func (s *shard) awaitsRoom(r *remote, o *order, f *firstPayment) bool {
-	return slices.ContainsFunc(r.channels, func(e *entry) bool {
+func (s *Seller) awaitsRoom(o *order, f *firstPayment) bool {
+	return slices.ContainsFunc(s.shard.ChannelsOf(o.Peer), func(e *channel.Channel) bool {
 		if !e.Unpaid() || e.Closing.Wanted || e.Gone() || e.Funding.Capacity < s.capacityFor(f.amount.Sat()) || s.outwaited(o, e) {
 			return false
 		}
@@ -208,67 +204,58 @@ func (s *shard) awaitsRoom(r *remote, o *order, f *firstPayment) bool {
 }
 
 // rouse reports whether an order's peer is running, and has it woken if it is not.
-func (s *shard) rouse(r *remote, o *order, f *firstPayment) bool {
-	if r != nil && r.link != nil {
-		if s.heardLately(r) {
-			return true
-		}
-		s.probe(r)
-		if !s.silent(r) {
-			return false
-		}
-	}
-	if !o.woken {
+func (s *Seller) rouse(o *order, f *firstPayment) bool {
+	presence := s.shard.Probe(o.Peer)
+	if presence == Absent && !o.woken {
 		o.woken = true
-		s.report(&op.Wake{Reason: op.WakePayment, Peer: o.Peer, Channel: o.ID, Hash: f.hash, Amount: f.amount, Until: f.until})
+		s.shard.Wake(&op.Wake{Reason: op.WakePayment, Peer: o.Peer, Channel: o.ID, Hash: f.hash, Amount: f.amount, Until: f.until})
 	}
-	return false
+	return presence == Running
 }
 
-// capacityFor is the size of a channel over which we can send that much, in the present market.
-func (s *shard) capacityFor(amount ln.Sat) ln.Sat {
-	market := s.Chain.FeeRate()
+func (s *Seller) capacityFor(amount ln.Sat) ln.Sat { return CapacityFor(amount, s.chain.FeeRate()) }
+
+// CapacityFor is the size of a channel over which its opener can send an amount, at a feerate.
+func CapacityFor(amount ln.Sat, market ln.FeeRate) ln.Sat {
 	return max(amount+amount/50+max(fundingMargin, market.Fee(marginWeight)), leastCapacity, market.Fee(capacityWeight))
 }
 
-func tagOf(id ln.ShortID) (tag ln.Hash) {
+// Tag names an order, or another reason for a channel, in the request to open it.
+func Tag(id ln.ShortID) (tag ln.Hash) {
 	binary.BigEndian.PutUint64(tag[:], uint64(id))
 	return tag
 }
 
 // openFor sizes the channel by the amount that its fee is for. Overpaying uses up the spare room, and buys no more.
-func (s *shard) openFor(o *order, f *firstPayment, ordered ln.Msat) {
-	size := min(f.amount, ordered+ordered/100).Sat() + s.Sell.Spare
+func (s *Seller) openFor(o *order, f *firstPayment, ordered ln.Msat) {
+	size := min(f.amount, ordered+ordered/100).Sat() + s.shared.Sell.Spare
 	if f.amount.Sat() > size {
-		s.refuseParts(o, errNoChannel, f.members())
+		s.refuseParts(o, htlc.ErrNoChannel, f.members())
 		return
 	}
-	if err := letters.CheckUnasked(s.Chain.FeeRate(), max(size, leastCapacity)); err != nil {
-		s.shortfall(o.Peer, o.ID, f.amount, err.Message)
+	if err := letters.CheckUnasked(s.chain.FeeRate(), max(size, leastCapacity)); err != nil {
+		s.shard.Shortfall(o.Peer, o.ID, f.amount, err.Message)
 		s.refuseParts(o, err, f.members())
 		return
 	}
-	s.tell(&letters.OpenChannel{
-		Tag: tagOf(o.ID), Channel: op.NewChannel{Peer: o.Peer, Capacity: s.capacityFor(size), ZeroConf: true},
-		Sale: &letters.Sale{Payer: o.payer(f), MaxUnpaid: s.Sell.MaxUnpaid},
+	s.shard.Tell(&letters.OpenChannel{
+		Tag: Tag(o.ID), Channel: op.NewChannel{Peer: o.Peer, Capacity: s.capacityFor(size), ZeroConf: true},
+		Sale: &letters.Sale{Payer: o.payer(f), MaxUnpaid: s.shared.Sell.MaxUnpaid},
 	})
 	o.Opening, s.orders.opening[o.Peer] = f.openingFee, true
 	s.saveOrder(o)
 }
 
-// channelOpened takes the control group's one answer to an OpenChannel.
-func (s *shard) channelOpened(m *letters.ChannelOpened) {
-	if s.repaid(m) {
-		return
-	}
-	if e := s.table.Get(m.Channel); m.Failure == nil && (e == nil || e.Closed()) {
-		s.tell(&letters.Unpaid{Channel: m.Channel})
+// ChannelOpened takes the control group's one answer to an OpenChannel.
+func (s *Seller) ChannelOpened(m *letters.ChannelOpened) {
+	if e := s.shard.Get(m.Channel); m.Failure == nil && (e == nil || e.Closed()) {
+		s.shard.Tell(&letters.Unpaid{Channel: m.Channel})
 	}
 	o := s.orders.byID[ln.ShortID(binary.BigEndian.Uint64(m.Tag[:]))]
 	if o == nil { // an override has lost it, and the channel is closed as unpaid
 		return
 	}
-	fee, all := o.Opening, func(*orderPart) bool { return true }
+	fee := o.Opening
 	delete(s.orders.opening, o.Peer)
 	o.Opening, o.Opened, o.retryAt = 0, m.Failure == nil, s.shared.Now.Add(reopenAfter)
 	o.withheld = ""
@@ -277,40 +264,23 @@ func (s *shard) channelOpened(m *letters.ChannelOpened) {
 	case m.Withheld:
 		o.withheld = m.Failure.Message
 	case m.Failure == nil:
-		if e := s.table.Use(m.Channel); e != nil {
+		if e := s.shard.Use(m.Channel); e != nil {
 			e.Sell(o.ID, fee)
 		}
 	case m.Failure.Code.Retryable():
 	case m.Failure.Code == op.InsufficientFunds:
 		if f := o.complete(); f != nil {
-			s.shortfall(o.Peer, o.ID, f.amount, "the wallet cannot fund a channel: "+m.Failure.Message)
+			s.shard.Shortfall(o.Peer, o.ID, f.amount, "the wallet cannot fund a channel: "+m.Failure.Message)
 		}
-		s.refuseParts(o, op.Errorf(op.Unavailable, "the wallet cannot fund a channel"), all)
+		s.refuseParts(o, op.Errorf(op.Unavailable, "the wallet cannot fund a channel"), everyPart)
 	default:
-		s.Log.Warn("could not open a channel for a first payment", "peer", o.Peer, "reason", m.Failure.Message)
-		s.refuseParts(o, errNoChannel, all)
-	}
-}
-
-// tellUnpaid is for a new leader.
-func (s *shard) tellUnpaid() {
-	for _, e := range s.table.Active() {
-		if e.Unpaid() && !e.Closed() {
-			s.tell(&letters.Unpaid{Channel: e.Alias, Capacity: e.Funding.Capacity})
-		}
-	}
-}
-
-// endSale tells the control group when a channel that we opened for an order has been paid for, or is closed.
-func (s *shard) endSale(e *entry) {
-	if e.Opener && e.Opening.ZeroConf != nil && !e.saleEnded {
-		e.saleEnded = true
-		s.tell(&letters.Unpaid{Channel: e.Alias})
+		s.log.Warn("could not open a channel for a first payment", "peer", o.Peer, "reason", m.Failure.Message)
+		s.refuseParts(o, htlc.ErrNoChannel, everyPart)
 	}
 }
 
 // deliver offers a payment less a fee. Each part pays its share, since the peer may claim some and fail the rest.
-func (s *shard) deliver(o *order, f *firstPayment, e *entry, fee ln.Msat) {
+func (s *Seller) deliver(o *order, f *firstPayment, e *channel.Channel, fee ln.Msat) {
 	parts := s.takeParts(o, f.members())
 	if !e.Unpaid() && !htlc.IsForward(parts[0].Origin) {
 		fee = 0

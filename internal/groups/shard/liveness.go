@@ -2,8 +2,6 @@ package shard
 
 import (
 	"time"
-
-	"harborlane.example/spliced/internal/op"
 )
 
 // A suspended phone keeps its socket open, so a link says only that the peer once ran. journal/awake.md
@@ -28,29 +26,31 @@ type presence struct {
 	answeredAfter time.Time
 }
 
-// wake asks the operator to start the app of a channel's peer.
-func (s *shard) wake(e *entry, w op.Wake) {
-	w.Peer, w.Channel = e.Peer, e.Alias
-	s.report(&w)
+// liveness tells the peers that are running from those that only have a socket open, and pings those in doubt.
+type liveness struct {
+	*host
+	steps uint64
+	// holding says that the last Step left events waiting for the chain.
+	holding bool
 }
 
 // awake reports whether a channel is online and its peer is known to be running.
-func (s *shard) awake(e *entry) bool { return e.Online() && s.heardLately(e.remote) }
+func (s *liveness) awake(e *entry) bool { return e.Online() && s.heardLately(e.remote) }
 
 // heardLately spares a busy peer the look at its link, which also knows of pings.
-func (s *shard) heardLately(r *remote) bool {
+func (s *liveness) heardLately(r *remote) bool {
 	return r.link != nil && r.probed.IsZero() && !s.shadowed(r) &&
 		(s.shared.Now.Sub(r.heard).Abs() < heardWithin || r.link.Silence() < heardWithin)
 }
 
 // shadowed reports whether a peer's last word may have waited in its socket while we were not running.
-func (s *shard) shadowed(r *remote) bool {
+func (s *liveness) shadowed(r *remote) bool {
 	awake := s.blocks.Awake()
 	return !awake.Equal(r.answeredAfter) && s.shared.Now.Sub(awake).Abs() < gapShadow
 }
 
 // probe asks a connected peer for a sign of life. Its channels are touched when one comes.
-func (s *shard) probe(r *remote) {
+func (s *liveness) probe(r *remote) {
 	if r.link != nil && r.probed.IsZero() {
 		r.probed, r.probedIn = s.shared.Now, s.steps
 		s.env.After(r.link.Probe)
@@ -58,11 +58,11 @@ func (s *shard) probe(r *remote) {
 }
 
 // silent reports whether a peer has left a probe unanswered for too long.
-func (s *shard) silent(r *remote) bool {
+func (s *liveness) silent(r *remote) bool {
 	return !r.probed.IsZero() && s.shared.Now.Sub(r.probed).Abs() >= answerWithin
 }
 
-func (s *shard) hear(r *remote) {
+func (s *liveness) hear(r *remote) {
 	now, arrived := s.shared.Now, s.shared.Now
 	if s.holding || !r.probed.IsZero() || now.Sub(r.heard).Abs() >= datedAfter {
 		// This input may have waited for the chain or through a stall, and its sender been suspended since.

@@ -1,4 +1,4 @@
-package shard
+package liquidity
 
 import (
 	"encoding/binary"
@@ -74,25 +74,14 @@ type orderBook struct {
 	all, active []*order
 	parts       int
 	review      time.Time
-	// debts are looked at in every Step, and repayAt asks for one.
-	debts   []*debt
-	repayAt time.Time
-	doubted []*doubtedPart
-	// newlyDoubted says that one of those has yet to be compared with the preimages that have been shown.
-	newlyDoubted bool
 }
 
-func (s *shard) loadOrders(old bool) {
+func (s *Seller) loadOrders() {
 	b := &s.orders
 	b.byID, b.perPeer, b.opening = map[ln.ShortID]*order{}, map[ln.NodeID]int{}, map[ln.NodeID]bool{}
-	b.debts = group.All[debt](s.env, []byte(keyspace.Debts))
-	b.doubted = group.All[doubtedPart](s.env, []byte(keyspace.DoubtedParts))
 	for _, o := range group.All[order](s.env, []byte(keyspace.Orders)) {
 		o.expires = o.Quote.Expires()
 		b.add(o)
-		if old {
-			s.doubtParts(o)
-		}
 		for i := range o.Parts {
 			// The last leader's clock may have been ahead.
 			o.Parts[i].Until = group.Sooner(o.Parts[i].Until, s.shared.Now.Add(orderHold))
@@ -126,22 +115,21 @@ func (b *orderBook) activate(o *order, now time.Time) {
 }
 
 func (b *orderBook) due() time.Time {
-	due := group.Sooner(b.review, b.repayAt)
 	if len(b.all) == 0 {
-		return due
+		return b.review
 	}
-	return group.Sooner(due, b.all[0].expires)
+	return group.Sooner(b.review, b.all[0].expires)
 }
 
-func (s *shard) saveOrder(o *order) { s.env.Put(o.key(), codec.Marshal(o)) }
+func (s *Seller) saveOrder(o *order) { s.env.Put(o.key(), codec.Marshal(o)) }
 
 // takeOrder answers lsps2.buy.
-func (s *shard) takeOrder(buyer ln.NodeID, features *lnwire.Init, p *lsps.BuyParams) (*lsps.Bought, *lsps.Error) {
+func (s *Seller) takeOrder(buyer ln.NodeID, features *lnwire.Init, p *lsps.BuyParams) (*lsps.Bought, *lsps.Error) {
 	b := &s.orders
-	if err := p.Check(s.Ring, buyer, s.shared.Now); err != nil {
+	if err := p.Check(s.shared.Ring, buyer, s.shared.Now); err != nil {
 		return nil, err
 	}
-	if s.Sell == nil || b.perPeer[buyer] >= maxOrdersPerPeer || len(b.all) >= maxOrders {
+	if s.shared.Sell == nil || b.perPeer[buyer] >= maxOrdersPerPeer || len(b.all) >= maxOrders {
 		return nil, &lsps.Error{Code: lsps.ClientRejected, Message: "no more orders are taken for now"}
 	}
 	o := &order{Peer: buyer, Quote: p.Quote, Epoch: s.shared.Epoch, expires: p.Quote.Expires()}
@@ -157,18 +145,15 @@ func (s *shard) takeOrder(buyer ln.NodeID, features *lnwire.Init, p *lsps.BuyPar
 	return &lsps.Bought{Order: lsps.ShortID(o.ID), ExpiryDelta: s.shared.PolicyToward(features).ExpiryDelta}, nil
 }
 
-// HoldForOrder implements htlcswitch.Channels.
-func (l *links) HoldForOrder(offer htlc.Offer) *op.Error {
-	s, b := (*shard)(l), &l.orders
+// Hold takes a payment, or a part of one, that names an order.
+func (s *Seller) Hold(offer htlc.Offer) *op.Error {
+	b := &s.orders
 	o := b.byID[offer.Channel]
 	switch {
-	case offer.Doubtful:
-		s.doubtPart(o, offer)
-		return nil
 	case o == nil || offer.Peer != ln.NodeID{} && offer.Peer != o.Peer || !s.shared.Now.Before(o.Quote.Expires()):
-		return errNoChannel
-	case s.lot.closed:
-		return errAbsent(o.ID)
+		return htlc.ErrNoChannel
+	case s.closed:
+		return htlc.ErrAbsent(o.ID)
 	case offer.Amount < 2: // one to keep, and one to pass on
 		return op.Errorf(op.Invalid, "the payment is too small")
 	case len(o.Parts) >= maxOrderParts || b.parts >= maxHeldParts:
@@ -182,7 +167,7 @@ func (l *links) HoldForOrder(offer htlc.Offer) *op.Error {
 }
 
 // takeParts removes the parts that match from an order.
-func (s *shard) takeParts(o *order, match func(*orderPart) bool) (taken []htlc.Offer) {
+func (s *Seller) takeParts(o *order, match func(*orderPart) bool) (taken []htlc.Offer) {
 	o.Parts = slices.DeleteFunc(o.Parts, func(p orderPart) bool {
 		if !match(&p) {
 			return false
@@ -198,19 +183,15 @@ func (s *shard) takeParts(o *order, match func(*orderPart) bool) (taken []htlc.O
 	return taken
 }
 
-func (s *shard) refuseParts(o *order, why *op.Error, match func(*orderPart) bool) {
+func (s *Seller) refuseParts(o *order, why *op.Error, match func(*orderPart) bool) {
 	for _, offer := range s.takeParts(o, match) {
 		s.htlcSwitch.Resolved(offer.Origin, htlc.Outcome{Local: why})
 	}
 }
 
 // tickOrders moves the waiting payments on, and forgets the orders whose time is up.
-func (s *shard) tickOrders() {
+func (s *Seller) tickOrders() {
 	b, now := &s.orders, s.shared.Now
-	s.tickDebts()
-	if b.newlyDoubted {
-		s.endDoubtedParts(func(*htlc.Offer) *htlc.Outcome { return nil })
-	}
 	if due := b.due(); due.IsZero() || now.Before(due) {
 		return
 	}

@@ -1,4 +1,4 @@
-package shard
+package liquidity
 
 import (
 	"encoding/hex"
@@ -10,59 +10,46 @@ import (
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/groups/shard/service"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/lsps"
 	"harborlane.example/spliced/internal/op"
 )
 
-// This file is bLIP 52's talk before a first payment, from both ends. A hub answers, and any other node asks.
-
-func (s *shard) receiveLSPS(r *remote, data []byte) {
-	if !s.Coordinator {
-		s.receiveAnswer(r, data)
-		return
-	}
-	request, refusal := lsps.ParseRequest(data)
-	var result any
-	if refusal == nil {
-		result, refusal = s.serve(r, &request)
-	}
-	r.conn.Out = append(r.conn.Out, &lnwire.LSPS{JSON: request.Answer(result, refusal)})
+// Buyer asks a hub for its prices, and orders channels from it.
+type Buyer struct {
+	env       group.Env
+	shared    *channel.Env
+	peers     Peers
+	inquiries []*inquiry
 }
 
-func (s *shard) serve(buyer *remote, r *lsps.Request) (any, *lsps.Error) {
-	switch r.Method {
-	case lsps.ListProtocols:
-		return lsps.Protocols{Protocols: []int{2}}, r.Bind(&struct{}{})
-	case lsps.GetInfo:
-		var p lsps.InfoParams
-		if err := r.Bind(&p, "token"); err != nil {
-			return nil, err
-		}
-		menu, refusal := s.Sell.Menu(s.Ring, buyer.id, p.Token, s.shared.Now)
-		if refusal == nil && len(buyer.channels) > 0 {
-			s.shared.Admit(buyer.id)
-		}
-		return menu, refusal
-	case lsps.Buy:
-		var p lsps.BuyParams
-		if err := r.Bind(&p, "opening_fee_params", "payment_size_msat"); err != nil {
-			return nil, err
-		}
-		return s.takeOrder(buyer.id, buyer.conn.Init, &p)
+// StartBuyer returns a shard's Buyer. A hub's refuses every request.
+func StartBuyer(r *service.Registry, env group.Env, shared *channel.Env, peers Peers) *Buyer {
+	s := &Buyer{env: env, shared: shared, peers: peers}
+	service.OnCall(r, s.inquire)
+	if !shared.Coordinator {
+		service.OnMessage(r, s.receiveAnswer)
+		r.OnStep(service.Prepare, s.tickInquiries)
 	}
-	return nil, &lsps.Error{Code: lsps.MethodNotFound, Message: "method not found"}
+	return s
 }
+
+// Trusts reports whether we have ordered a channel from a peer, and so use its channels before they are confirmed.
+func (s *Buyer) Trusts(peer ln.NodeID) bool { return s.shared.Now.Before(s.trustedUntil(peer)) }
 
 func trustKey(id ln.NodeID) []byte { return append([]byte(keyspace.TrustedPeers), id[:]...) }
 
-func (s *shard) trustedUntil(id ln.NodeID) (until time.Time) {
+func (s *Buyer) trustedUntil(id ln.NodeID) (until time.Time) {
 	if data := s.env.Get(trustKey(id)); data != nil {
 		codec.StoredIn(data, &until)
 	}
 	return until
 }
+
+// answerTimeout is how long a caller waits for the hub to connect and answer.
+const answerTimeout = 15 * time.Second
 
 // maxInquiries bounds the callers that wait for a peer's answer.
 const maxInquiries = 1024
@@ -86,28 +73,28 @@ func (q *inquiry) reply(answer any) {
 	q.done = true
 }
 
-func (s *shard) inquire(r *op.OrderChannel, call *group.Call) {
+func (s *Buyer) inquire(r *op.OrderChannel, call *group.Call) {
 	switch {
-	case s.Coordinator:
+	case s.shared.Coordinator:
 		call.Reply(op.Errorf(op.Unsupported, "a hub buys no channels"))
 	case len(s.inquiries) >= maxInquiries:
 		call.Reply(op.Errorf(op.Busy, "too many requests are waiting for the hub"))
 	default:
-		s.inquiries = append(s.inquiries, &inquiry{OrderChannel: r, call: call, deadline: s.shared.Now.Add(connectTimeout)})
+		s.inquiries = append(s.inquiries, &inquiry{OrderChannel: r, call: call, deadline: s.shared.Now.Add(answerTimeout)})
 	}
 }
 
-func (s *shard) tickInquiries() (wake time.Time) {
+func (s *Buyer) tickInquiries() (wake time.Time) {
 	s.inquiries = slices.DeleteFunc(s.inquiries, func(q *inquiry) bool {
-		switch r := s.peers[q.Peer]; {
+		switch conn := s.peers.Conn(q.Peer); {
 		case q.done:
 		case !s.shared.Now.Before(q.deadline):
-			q.reply(op.Errorf(op.PeerOffline, "the hub did not answer within %v", connectTimeout))
-		case r == nil || r.conn == nil:
-		case !r.conn.Init.Has(lnwire.ZeroConf) || !r.conn.Init.Coordinator && !r.conn.Init.Has(lnwire.SupportsLSPS):
+			q.reply(op.Errorf(op.PeerOffline, "the hub did not answer within %v", answerTimeout))
+		case conn == nil:
+		case !conn.Init.Has(lnwire.ZeroConf) || !conn.Init.Coordinator && !conn.Init.Has(lnwire.SupportsLSPS):
 			q.reply(errNoSale)
-		case q.conn != r.conn:
-			s.ask(r, q)
+		case q.conn != conn:
+			s.ask(conn, q)
 		}
 		if !q.done {
 			wake = group.Sooner(wake, q.deadline)
@@ -119,31 +106,31 @@ func (s *shard) tickInquiries() (wake time.Time) {
 
 var errNoSale = op.Errorf(op.Unsupported, "the peer sells no channels and no capacity")
 
-func (s *shard) ask(r *remote, q *inquiry) {
+func (s *Buyer) ask(conn *channel.Conn, q *inquiry) {
 	var id [16]byte
 	_, _ = s.env.Rand().Read(id[:]) // it cannot fail
-	q.id, q.conn = hex.EncodeToString(id[:]), r.conn
+	q.id, q.conn = hex.EncodeToString(id[:]), conn
 	m := &lnwire.LSPS{JSON: lsps.Ask(q.id, lsps.GetInfo, lsps.InfoParams{Token: q.Token})}
 	if q.quote != nil {
 		m.JSON = lsps.Ask(q.id, lsps.Buy, lsps.BuyParams{Quote: *q.quote, Amount: new(lsps.Amount(q.Amount))})
 	}
-	r.conn.Out = append(r.conn.Out, m)
-	s.flush(r)
+	conn.Out = append(conn.Out, m)
+	s.peers.Flush(q.Peer)
 }
 
-func (s *shard) receiveAnswer(r *remote, data []byte) {
-	i := slices.IndexFunc(s.inquiries, func(q *inquiry) bool { return q.Peer == r.id })
+func (s *Buyer) receiveAnswer(from ln.NodeID, m *lnwire.LSPS) {
+	i := slices.IndexFunc(s.inquiries, func(q *inquiry) bool { return q.Peer == from })
 	if i < 0 {
 		return
 	}
-	answer, err := lsps.ParseResponse(data)
+	answer, err := lsps.ParseResponse(m.JSON)
 	if err != nil {
-		s.complain(r, "ignoring an LSPS message", "reason", err)
+		s.peers.Complain(from, "ignoring an LSPS message", "reason", err)
 		return
 	}
 	for _, q := range s.inquiries[i:] {
 		switch {
-		case q.done || q.conn != r.conn || !answer.Answers(q.id):
+		case q.done || q.conn != s.peers.Conn(from) || !answer.Answers(q.id):
 		case q.quote == nil:
 			s.takeMenu(q, answer)
 		default:
@@ -152,7 +139,7 @@ func (s *shard) receiveAnswer(r *remote, data []byte) {
 	}
 }
 
-func (s *shard) takeMenu(q *inquiry, answer *lsps.Response) {
+func (s *Buyer) takeMenu(q *inquiry, answer *lsps.Response) {
 	var menu lsps.Menu
 	if err := answer.Bind(&menu); err != nil {
 		q.reply(refusedBy(err))
@@ -182,7 +169,7 @@ func (s *shard) takeMenu(q *inquiry, answer *lsps.Response) {
 	}
 }
 
-func (s *shard) takeBought(q *inquiry, answer *lsps.Response) {
+func (s *Buyer) takeBought(q *inquiry, answer *lsps.Response) {
 	var bought lsps.Bought
 	switch err := answer.Bind(&bought); {
 	case err != nil:

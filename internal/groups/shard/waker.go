@@ -5,15 +5,17 @@ import (
 	"slices"
 	"time"
 
+	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/shard/service"
 	"harborlane.example/spliced/internal/op"
 )
 
 // A hub watches each channel that has HTLCs, because one that expires on a sleeping phone closes it.
 const (
-	// vigilEvery batches the looks, so that payments cause no Steps of their own.
-	vigilEvery = 250 * time.Millisecond
+	// lookEvery batches the looks, so that payments cause no Steps of their own.
+	lookEvery = 250 * time.Millisecond
 	// quietFor is the silence that earns a probe. Once the preimage is known nobody waits, and either end may linger.
 	quietFor        = time.Second
 	quietForSettled = 3 * time.Second
@@ -24,8 +26,8 @@ const (
 	lastRewake    = time.Hour
 )
 
-// vigil is the watch over one channel. It is not stored: a new leader starts afresh.
-type vigil struct {
+// watch is the waker's note on one channel. It is not stored: a new leader starts afresh.
+type watch struct {
 	// since is when the channel last changed, and woken when it last raised a wake.
 	since, woken time.Time
 	// The next look is at due, which is zero if it is not watched, or at the block height.
@@ -35,27 +37,35 @@ type vigil struct {
 	needed bool
 }
 
-type vigils struct {
-	watched agenda
-	due     time.Time
+// waker is the service that pings the peers whose HTLCs are unfinished, and has them woken if they do not answer.
+type waker struct {
+	*host
+	liveness *liveness
+	watched  agenda
+	due      time.Time
+}
+
+func (s *waker) start(r *service.Registry) {
+	r.OnBlock(s.block)
+	r.OnStep(service.Review, s.lookIn)
 }
 
 // saveWatched saves a channel, and watches it afresh if it has HTLCs and has changed. It returns what Save does.
-func (s *shard) saveWatched(e *entry) (viewChanged bool) {
-	e.vigil.needed = s.Coordinator && e.NeedsPeer()
-	if !e.vigil.needed {
+func (s *waker) saveWatched(e *entry) (viewChanged bool) {
+	e.watch.needed = s.Coordinator && e.NeedsPeer()
+	if !e.watch.needed {
 		return e.Save()
 	}
-	stirred := e.vigil.due.at.IsZero() || e.PaymentsChanged()
+	stirred := e.watch.due.at.IsZero() || e.PaymentsChanged()
 	viewChanged = e.Save()
 	if stirred || viewChanged {
-		s.keepVigil(e)
+		s.watchAfresh(e)
 	}
 	return viewChanged
 }
 
-func (s *shard) keepVigil(e *entry) {
-	v, now := &e.vigil, s.shared.Now
+func (s *waker) watchAfresh(e *entry) {
+	v, now := &e.watch, s.shared.Now
 	if v.due.at.IsZero() {
 		v.height = math.MaxInt32
 	}
@@ -63,37 +73,38 @@ func (s *shard) keepVigil(e *entry) {
 	s.lookBy(e, now.Add(quietFor))
 }
 
-func (s *shard) lookBy(e *entry, at time.Time) {
-	s.vigils.watched.book(e, &e.vigil.due, at)
-	s.vigils.due = group.Sooner(s.vigils.due, at)
+func (s *waker) lookBy(e *entry, at time.Time) {
+	s.watched.book(e, &e.watch.due, at)
+	s.due = group.Sooner(s.due, at)
 }
 
 // lookIn visits the channels that are due.
-func (s *shard) lookIn() {
-	all, now := &s.vigils, s.shared.Now
-	if all.due.IsZero() || now.Before(all.due) {
-		return
+func (s *waker) lookIn() (next time.Time) {
+	now := s.shared.Now
+	if s.due.IsZero() || now.Before(s.due) {
+		return s.due
 	}
-	due := slices.DeleteFunc(all.watched.take(now), func(e *entry) bool { return !e.vigil.needed })
+	due := slices.DeleteFunc(s.watched.take(now), func(e *entry) bool { return !e.watch.needed })
 	warm(due)
 	for _, e := range due {
-		all.watched.book(e, &e.vigil.due, s.look(e))
+		s.watched.book(e, &e.watch.due, s.look(e))
 	}
-	all.due = all.watched.next()
-	if soonest := now.Add(vigilEvery); !all.due.IsZero() && all.due.Before(soonest) {
-		all.due = soonest
+	s.due = s.watched.next()
+	if soonest := now.Add(lookEvery); !s.due.IsZero() && s.due.Before(soonest) {
+		s.due = soonest
 	}
+	return s.due
 }
 
 // look probes a quiet peer, and wakes one that is silent or offline. It returns when to look again.
-func (s *shard) look(e *entry) (next time.Time) {
-	v, r, now := &e.vigil, e.remote, s.shared.Now
+func (s *waker) look(e *entry) (next time.Time) {
+	v, r, now := &e.watch, e.remote, s.shared.Now
 	h, age := e.Unfinished(), now.Sub(v.since)
 	switch {
 	case h.Settled && now.Before(h.RestsUntil):
 		s.lookAgainBefore(v, h)
 		return h.RestsUntil.Add(quietFor)
-	case e.Online() && !s.silent(r):
+	case e.Online() && !s.liveness.silent(r):
 		patience := quietFor
 		if h.Settled {
 			patience = quietForSettled
@@ -102,8 +113,8 @@ func (s *shard) look(e *entry) (next time.Time) {
 			s.lookAgainBefore(v, h)
 			return now.Add(max(patience-silence, min(2*(age-patience), lastRewake)))
 		}
-		s.probe(r)
-		return now.Add(vigilEvery)
+		s.liveness.probe(r)
+		return now.Add(lookEvery)
 	case !e.Online() && now.Before(s.started.Add(reconnectTime)):
 		return s.started.Add(reconnectTime)
 	case s.shared.Height < v.height && r.heard.Before(v.woken) && now.Before(v.woken.Add(soonestRewake)):
@@ -117,16 +128,19 @@ func (s *shard) look(e *entry) (next time.Time) {
 
 // lookAgainBefore asks for a look when half the blocks to the deadline are gone, however fast they come.
 // After the deadline each block may be the peer's last chance.
-func (s *shard) lookAgainBefore(v *vigil, h channel.Unfinished) {
+func (s *waker) lookAgainBefore(v *watch, h channel.Unfinished) {
 	v.height = math.MaxInt32
 	if h.Threatens {
 		v.height = s.shared.Height + max(h.Left/2, 1)
 	}
 }
 
-// vigilSeesBlock has the next lookIn visit a channel whose height has come.
-func (s *shard) vigilSeesBlock(e *entry) {
-	if v := &e.vigil; !v.due.at.IsZero() && s.shared.Height >= v.height {
-		s.lookBy(e, s.shared.Now)
+// block has the next lookIn visit the channels whose height has come.
+func (s *waker) block(b *chain.Block) (changed bool) {
+	for _, e := range s.table.Active() {
+		if !e.watch.due.at.IsZero() && b.Height >= e.watch.height {
+			s.lookBy(e, s.shared.Now)
+		}
 	}
+	return false
 }

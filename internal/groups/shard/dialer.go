@@ -1,0 +1,118 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/groups/shard/service"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
+)
+
+// connectTimeout is how long a Connect waits for its connection. Dialling goes on afterwards.
+const connectTimeout = 15 * time.Second
+
+// dialer is the service that keeps us connected to the peers that our user has named, and remembers their addresses.
+type dialer struct {
+	*host
+	// named is told of each such peer, and hangUp ends a connection.
+	named, hangUp func(*remote)
+	connecting    []*connecting
+}
+
+func (s *dialer) start(r *service.Registry) {
+	s.loadPeers()
+	service.OnCall(r, s.connect)
+	service.Answer(r, s.disconnect)
+	service.OnMessage(r, func(from ln.NodeID, m *lnwire.Addresses) { s.learnAddresses(s.peers[from], m.Addrs) })
+	r.OnStep(service.Prepare, s.tickConnecting)
+}
+
+// connecting is a Connect that waits.
+type connecting struct {
+	peer     ln.NodeID
+	call     *group.Call
+	deadline time.Time
+}
+
+func peerKey(id ln.NodeID) []byte { return append([]byte(keyspace.DialledPeers), id[:]...) }
+
+func (s *dialer) loadPeers() {
+	for _, c := range group.All[op.Connect](s.env, []byte(keyspace.DialledPeers)) {
+		s.dial(c)
+	}
+}
+
+func (s *dialer) dial(c *op.Connect) {
+	s.peers.enter(c.Peer).addrs = c.Addrs
+	s.recallMachine(s.peers[c.Peer])
+	s.env.After(func() { s.Dialer.Keep(c.Peer, c.Addrs) })
+	s.recallAddresses(s.peers[c.Peer])
+}
+
+func (s *dialer) connect(c *op.Connect, call *group.Call) {
+	if err := s.checkDialled(c); err != nil {
+		call.Reply(err)
+		return
+	}
+	s.env.Put(peerKey(c.Peer), codec.Marshal(c))
+	s.dial(c)
+	s.named(s.peers[c.Peer])
+	if c.Wait {
+		s.connecting = append(s.connecting, &connecting{peer: c.Peer, call: call, deadline: s.shared.Now.Add(connectTimeout)})
+	} else {
+		call.Reply(&op.Done{})
+	}
+}
+
+func (s *dialer) tickConnecting() (wake time.Time) {
+	s.connecting = slices.DeleteFunc(s.connecting, func(c *connecting) bool {
+		switch r := s.peers[c.peer]; {
+		case r != nil && r.link != nil:
+			c.call.Reply(&op.Done{})
+		case !s.shared.Now.Before(c.deadline):
+			c.call.Reply(op.Errorf(op.PeerOffline, "no connection within %v; still trying", connectTimeout))
+		default:
+			wake = group.Sooner(wake, c.deadline)
+			return false
+		}
+		return true
+	})
+	return wake
+}
+
+func (s *dialer) disconnect(request *op.Disconnect) *op.Done {
+	id := request.Peer
+	s.env.Delete(peerKey(id))
+	s.env.After(func() { s.Dialer.Forget(id) })
+	r := s.peers.enter(id)
+	r.addrs = nil
+	if len(r.channels) == 0 {
+		s.forgetAddresses(r)
+	}
+	s.hangUp(r)
+	return &op.Done{}
+}
+
+// A node dials so many peers that have no channel for a lesser token, and each shard at least minIdleDialled. Each is stored, and dialled for ever.
+const maxIdleDialled, minIdleDialled = 2048, 64
+
+func (s *dialer) checkDialled(c *op.Connect) *op.Error {
+	if r := s.peers[c.Peer]; !c.Scoped || r != nil && (len(r.addrs) > 0 || len(r.channels) > 0) {
+		return nil
+	}
+	idle := 0
+	for _, r := range s.peers {
+		if len(r.addrs) > 0 && len(r.channels) == 0 {
+			idle++
+		}
+	}
+	if idle >= max(minIdleDialled, maxIdleDialled/s.Shards) {
+		return op.Errorf(op.Rejected, "this peer's shard dials %d peers that have no channel; open theirs, or have the admin disconnect some", idle)
+	}
+	return nil
+}

@@ -1,0 +1,62 @@
+package shard
+
+import (
+	"time"
+
+	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/groups/blockcursor"
+	"harborlane.example/spliced/internal/groups/feed"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/letters"
+	"harborlane.example/spliced/internal/groups/mail"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// host is what the shard shares with the services of this package: the store, the time, the chain, the channels and
+// the ways out. It holds no service's state. A service that needs another is given that one by name, in makeServices.
+type host struct {
+	Config
+	env    group.Env
+	shared channel.Env
+	blocks *blockcursor.Reader
+	box    *mail.Box
+	feed   *feed.Feed
+	table  table
+	peers  peerSet
+	sender
+	complaints complaints
+	// started is when this leader took over.
+	started time.Time
+}
+
+func (s *host) tell(letter letters.ToControl) { s.box.Send(group.Control, letter) }
+
+// report stores an event for the API's stream, and tells the Observer.
+func (s *host) report(event any) {
+	s.feed.Add(event)
+	s.observe(event)
+}
+
+func (s *host) observe(event any) {
+	if s.Observer != nil {
+		s.env.After(func() { s.Observer(event) })
+	}
+}
+
+// wake asks the operator to start the app of a channel's peer.
+func (s *host) wake(e *entry, w op.Wake) {
+	w.Peer, w.Channel = e.Peer, e.Alias
+	s.report(&w)
+}
+
+// choices lists the channels that an Offer may use.
+func (s *host) choices(channel ln.ShortID, peer ln.NodeID) []*entry {
+	if e := s.table.Get(channel); e != nil && (peer == ln.NodeID{} || peer == e.Peer) {
+		return []*entry{e}
+	}
+	if r := s.peers[peer]; r != nil && channel == 0 {
+		return r.channels
+	}
+	return nil
+}

@@ -1,0 +1,58 @@
+// Package liquidity sells and buys just-in-time channels, as in bLIP 52 (LSPS2).
+//
+// A Buyer orders a channel from its hub, and puts the order's id in an invoice. The hub's Seller holds the payment that names
+// that id, opens a zero-conf channel, and forwards the payment less the opening fee. Both are services of a shard.
+package liquidity
+
+import (
+	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/groups/letters"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// Peers is a shard's connections.
+type Peers interface {
+	// Conn returns nil for a peer that is not connected.
+	Conn(ln.NodeID) *channel.Conn
+	// Flush sends what is queued for a connected peer.
+	Flush(ln.NodeID)
+	// Complain logs something that a connected peer can cause at will.
+	Complain(peer ln.NodeID, text string, args ...any)
+}
+
+// Shard is all that a Seller can do to its shard.
+type Shard interface {
+	Peers
+	// Get returns a channel to read, and Use one to change. Both return nil if there is none.
+	Get(alias ln.ShortID) *channel.Channel
+	Use(alias ln.ShortID) *channel.Channel
+	// ChannelsOf returns a peer's channels to read.
+	ChannelsOf(ln.NodeID) []*channel.Channel
+	// Probe pings a peer if it may have been suspended.
+	Probe(ln.NodeID) Presence
+	// Tell mails the control group.
+	Tell(letters.ToControl)
+	// Wake asks the operator to start a peer's app.
+	Wake(*op.Wake)
+	// Shortfall tells the operator that an order could not be given a channel.
+	Shortfall(peer ln.NodeID, order ln.ShortID, amount ln.Msat, reason string)
+}
+
+// Presence is what is known of whether a peer is running.
+type Presence uint8
+
+// A peer is Absent if it is not connected, or has left a ping unanswered.
+const (
+	Absent Presence = iota
+	Pinged
+	Running
+)
+
+// Chain is a shard's view of the chain.
+type Chain interface {
+	Tip() int32
+	// Blind says why the tip may not be the chain's, or nothing.
+	Blind() string
+	FeeRate() ln.FeeRate
+}

@@ -1,0 +1,119 @@
+package shard
+
+import (
+	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/groups/letters"
+	"harborlane.example/spliced/internal/groups/shard/liquidity"
+	"harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// market is the shard as the sellers and buyers of channels see it.
+type market struct {
+	*host
+	liveness   *liveness
+	shortfalls *shortfalls
+}
+
+func (e *entry) orNil() *channel.Channel {
+	if e == nil {
+		return nil
+	}
+	return e.Channel
+}
+
+// Get implements liquidity.Shard.
+func (m *market) Get(alias ln.ShortID) *channel.Channel { return m.table.Get(alias).orNil() }
+
+// Use implements liquidity.Shard.
+func (m *market) Use(alias ln.ShortID) *channel.Channel { return m.table.Use(alias).orNil() }
+
+// ChannelsOf implements liquidity.Shard.
+func (m *market) ChannelsOf(id ln.NodeID) (list []*channel.Channel) {
+	if r := m.peers[id]; r != nil {
+		for _, e := range r.channels {
+			list = append(list, e.Channel)
+		}
+	}
+	return list
+}
+
+// Conn implements liquidity.Peers.
+func (m *market) Conn(id ln.NodeID) *channel.Conn {
+	if r := m.peers[id]; r != nil {
+		return r.conn
+	}
+	return nil
+}
+
+// Flush implements liquidity.Peers.
+func (m *market) Flush(id ln.NodeID) { m.flush(m.peers[id]) }
+
+// Complain implements liquidity.Peers.
+func (m *market) Complain(id ln.NodeID, text string, args ...any) {
+	m.complain(m.peers[id], text, args...)
+}
+
+// Probe implements liquidity.Shard.
+func (m *market) Probe(id ln.NodeID) liquidity.Presence {
+	r := m.peers[id]
+	switch {
+	case r == nil || r.link == nil:
+		return liquidity.Absent
+	case m.liveness.heardLately(r):
+		return liquidity.Running
+	}
+	m.liveness.probe(r)
+	if m.liveness.silent(r) {
+		return liquidity.Absent
+	}
+	return liquidity.Pinged
+}
+
+// Tell implements liquidity.Shard.
+func (m *market) Tell(letter letters.ToControl) { m.tell(letter) }
+
+// Wake implements liquidity.Shard.
+func (m *market) Wake(w *op.Wake) { m.report(w) }
+
+// Shortfall implements liquidity.Shard.
+func (m *market) Shortfall(id ln.NodeID, order ln.ShortID, amount ln.Msat, reason string) {
+	m.shortfalls.note(id, order, amount, reason)
+}
+
+// Tip implements liquidity.Chain.
+func (m *market) Tip() int32 { return m.blocks.Tip() }
+
+// Blind implements liquidity.Chain.
+func (m *market) Blind() string { return m.blocks.Blind() }
+
+// FeeRate implements liquidity.Chain.
+func (m *market) FeeRate() ln.FeeRate { return m.Chain.FeeRate() }
+
+// HoldForOrder implements htlcswitch.Channels.
+func (l *links) HoldForOrder(offer htlc.Offer) *op.Error {
+	if !offer.Doubtful {
+		return l.seller.Hold(offer)
+	}
+	payee, _, _ := l.seller.Order(offer.Channel)
+	(*shard)(l).doubtPart(payee, offer)
+	return nil
+}
+
+// tellUnpaid is for a new leader.
+func (m *market) tellUnpaid() {
+	for _, e := range m.table.Active() {
+		if e.Unpaid() && !e.Closed() {
+			m.tell(&letters.Unpaid{Channel: e.Alias, Capacity: e.Funding.Capacity})
+		}
+	}
+}
+
+// endSale tells the control group when a channel that we opened for an order has been paid for, or is closed.
+func (m *market) endSale(e *entry) {
+	if e.Opener && e.Opening.ZeroConf != nil && !e.saleEnded {
+		e.saleEnded = true
+		m.tell(&letters.Unpaid{Channel: e.Alias})
+	}
+}

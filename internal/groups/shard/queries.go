@@ -1,0 +1,153 @@
+package shard
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/shard/service"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// queries is the service that answers the requests which read many things and change none.
+type queries struct {
+	*host
+	// doubts says why the balance may be incomplete.
+	doubts func() op.Doubts
+}
+
+func (s *queries) start(r *service.Registry) {
+	service.Answer(r, s.totals)
+	service.Answer(r, s.census)
+	service.Answer(r, s.listPeers)
+	service.Answer(r, s.listChannels)
+	service.Answer(r, s.listSplices)
+	service.OnCall(r, s.listRows)
+	if s.feed != nil {
+		service.Answer(r, s.books)
+	}
+}
+
+func (s *queries) totals(*op.GetTotals) *op.Totals {
+	totals := &op.Totals{Doubts: s.doubts(), Stale: s.blocks.Stale()}
+	for e := range s.table.All() {
+		if e.Listed() {
+			totals.Count(e.View())
+		}
+	}
+	return totals
+}
+
+func (s *queries) listRows(r *op.ListRows, call *group.Call) {
+	if r.Table == op.PeerTable {
+		call.Reply(s.peerRows(r))
+	} else if !s.feed.Call(call) {
+		call.Reply(errUnsupported(r))
+	}
+}
+
+func (s *queries) peerRows(r *op.ListRows) *op.Rows {
+	answer := &op.Rows{}
+	for _, id := range s.peers.ids() {
+		if bytes.Compare(id[:], r.After) <= 0 {
+			continue
+		}
+		answer.More = len(answer.Rows) == r.Limit
+		if answer.More {
+			break
+		}
+		answer.Rows = append(answer.Rows, op.Row{Key: id[:], Value: codec.Marshal(new(s.peers[id].view()))})
+	}
+	return answer
+}
+
+func (s *queries) books(*op.GetBooks) *op.ShardBooks {
+	books := &op.ShardBooks{Forwards: s.feed.Forwards(), Height: s.blocks.Height()}
+	for e := range s.table.All() {
+		if e.Listed() {
+			books.Channels = append(books.Channels, *e.Books())
+		}
+	}
+	return books
+}
+
+func (s *queries) census(*op.GetCensus) *op.Census {
+	c := op.NewCensus(s.blocks.Height())
+	for e := range s.table.All() {
+		if e.Listed() {
+			c.Count(e.View())
+		}
+	}
+	for _, r := range s.peers {
+		if r.link != nil {
+			c.ConnectedPeers++
+		}
+	}
+	return c
+}
+
+func (s *queries) listPeers(*op.ListPeers) *op.Peers {
+	list := &op.Peers{}
+	for _, id := range s.peers.ids() {
+		list.Peers = append(list.Peers, s.peers[id].view())
+	}
+	return list
+}
+
+func (r *remote) view() op.Peer {
+	p := op.Peer{ID: r.id, Addrs: r.addrs, Connected: r.link != nil}
+	for _, e := range r.channels {
+		if !e.Recovers() && !e.Closed() {
+			p.Channels++
+		}
+	}
+	return p
+}
+
+func (s *queries) listChannels(r *op.ListChannels) *op.Channels {
+	match := func(alias ln.ShortID, id ln.ChannelID, peer ln.NodeID) bool {
+		return alias > r.After && cmp.Or(r.Alias, alias) == alias && cmp.Or(r.ID, id) == id && cmp.Or(r.Peer, peer) == peer
+	}
+	var list []op.Channel
+	for e := range s.table.From(max(r.After, r.Alias)) {
+		if r.Limit > 0 && len(list) == r.Limit || r.Alias != 0 && e.Alias != r.Alias {
+			break
+		}
+		if e.Listed() && match(e.Alias, e.ID, e.Peer) && (!r.Requesting || e.PeerRequest != nil && e.Status() == op.ChannelOpen) {
+			list = append(list, *e.View())
+		}
+	}
+	if !r.Live && !r.Requesting && (r.Alias == 0 || len(list) == 0) {
+		live := len(list)
+		for v := range channel.Closed(s.env, max(r.After, r.Alias)) {
+			if r.Limit > 0 && len(list)-live == r.Limit || r.Alias != 0 && v.Alias != r.Alias {
+				break
+			}
+			if match(v.Alias, v.ID, v.Peer) {
+				list = append(list, *v)
+			}
+		}
+	}
+	slices.SortFunc(list, func(a, b op.Channel) int { return cmp.Compare(a.Alias, b.Alias) })
+	if r.Limit > 0 {
+		list = list[:min(len(list), r.Limit)]
+	}
+	return &op.Channels{Channels: list}
+}
+
+func (s *queries) listSplices(r *op.ListSplices) *op.Splices {
+	list := &op.Splices{}
+	for _, v := range channel.FinishedSplices(s.env, r.Channel) {
+		list.Splices = append(list.Splices, *v)
+	}
+	for _, e := range s.table.Active() {
+		if e.Request != nil && cmp.Or(r.Channel, e.Alias) == e.Alias {
+			list.Splices = append(list.Splices, *e.Splice())
+		}
+	}
+	return list
+}

@@ -1,0 +1,22 @@
+package htlc
+
+import (
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// ErrNoChannel refuses an Offer that names no channel of ours.
+var ErrNoChannel = op.Errorf(op.NotFound, "there is no such channel")
+
+// ErrAbsent refuses an Offer whose payee has not come in time.
+func ErrAbsent(channel ln.ShortID) *op.Error {
+	return op.Errorf(op.PeerOffline, "the peer of channel %v is offline or does not answer", channel)
+}
+
+// Router is the switch as it is seen by whoever has held an Offer back.
+type Router interface {
+	// Offer tries it again.
+	Offer(*Offer)
+	// Resolved ends it.
+	Resolved(origin []byte, o Outcome)
+}
