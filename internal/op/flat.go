@@ -77,7 +77,8 @@ func (i *Invoice) Walk(w *codec.Walker) {
 	codec.Number(w, &i.Received)
 	codec.Bytes(w, &i.Description)
 	codec.Bytes(w, &i.Status)
-	w.Flags(&i.Keysend)
+	kept := i.FeeKept != 0
+	w.Flags(&i.Keysend, &kept)
 	w.Time(&i.Created)
 	w.Time(&i.Expires)
 	w.Time(&i.Paid)
@@ -86,7 +87,7 @@ func (i *Invoice) Walk(w *codec.Walker) {
 	codec.Number(w, &i.OpeningFee)
 	codec.Bytes(w, &i.Key)
 	codec.Bytes(w, &i.ExternalID)
-	if w.More(i.FeeKept != 0) {
+	if kept {
 		codec.Number(w, &i.FeeKept)
 	}
 }
