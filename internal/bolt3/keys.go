@@ -12,7 +12,12 @@ import (
 )
 
 // Basepoints are the public keys from which one side's per-commitment keys derive.
-type Basepoints struct{ Revocation, Payment, Delayed, HTLC curve.Point }
+type Basepoints struct {
+	Revocation curve.Point `cbor:"1,keyasint"`
+	Payment    curve.Point `cbor:"2,keyasint"`
+	Delayed    curve.Point `cbor:"3,keyasint"`
+	HTLC       curve.Point `cbor:"4,keyasint"`
+}
 
 // Secrets are the private keys behind Basepoints, and the seed of the per-commitment secrets.
 type Secrets struct {
@@ -32,7 +37,12 @@ func (s *Secrets) Basepoints(b *curve.Batch) Basepoints {
 }
 
 // Keys are the public keys in one commitment's scripts.
-type Keys struct{ Revocation, Delayed, OwnerHTLC, OtherHTLC curve.Point }
+type Keys struct {
+	Revocation curve.Point `cbor:"1,keyasint"`
+	Delayed    curve.Point `cbor:"2,keyasint"`
+	OwnerHTLC  curve.Point `cbor:"3,keyasint"`
+	OtherHTLC  curve.Point `cbor:"4,keyasint"`
+}
 
 // DeriveKeys returns all the keys of the commitment with the given per-commitment point. It waits on b.
 func DeriveKeys(b *curve.Batch, owner, other *Basepoints, point curve.Point) Keys {

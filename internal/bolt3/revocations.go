@@ -52,12 +52,14 @@ func descend(secret curve.Scalar, levels int, number uint64) curve.Scalar {
 
 // Revocations holds every secret that the peer has revealed, in at most 49 slots. The secret in
 // slot i yields those of the 2^i commitments that end with it.
-type Revocations struct{ Slots []Slot }
+type Revocations struct {
+	Slots []Slot `cbor:"1,keyasint"`
+}
 
 // Slot is one stored secret.
 type Slot struct {
-	Number uint64
-	Secret curve.Scalar
+	Number uint64       `cbor:"1,keyasint"`
+	Secret curve.Scalar `cbor:"2,keyasint"`
 }
 
 // Count returns how many commitments are revoked, which is also the number of the next.

@@ -21,10 +21,10 @@ const txVersion = 2
 
 // Party is what one side fixed when the channel opened.
 type Party struct {
-	Basepoints
-	DustLimit ln.Sat
+	Basepoints `cbor:"1,keyasint"`
+	DustLimit  ln.Sat `cbor:"2,keyasint"`
 	// Delay is how many blocks this side waits for its own money after publishing.
-	Delay uint16
+	Delay uint16 `cbor:"3,keyasint"`
 }
 
 // Trims reports whether an amount is too small for an output in this side's commitment.
@@ -32,16 +32,16 @@ func (p *Party) Trims(amount ln.Msat) bool { return amount.Sat() < p.DustLimit }
 
 // HTLC is a payment in a commitment.
 type HTLC struct {
-	Offered bool // by the owner
-	Amount  ln.Msat
-	Hash    ln.Hash
-	Expiry  uint32
+	Offered bool    `cbor:"1,keyasint"` // by the owner
+	Amount  ln.Msat `cbor:"2,keyasint"`
+	Hash    ln.Hash `cbor:"3,keyasint"`
+	Expiry  uint32  `cbor:"4,keyasint"`
 	// Windowed says that its timeout waits for the ClaimWindow.
-	Windowed bool `cbor:",omitzero"`
+	Windowed bool `cbor:"7,keyasint,omitzero"`
 	// Fee is that of its prepaid transaction, or zero if it has none.
-	Fee ln.Sat `cbor:",omitzero"`
+	Fee ln.Sat `cbor:"5,keyasint,omitzero"`
 	// ShortHash, if set, takes the place of Hash. It is its RIPEMD-160, which is all that the script holds.
-	ShortHash *[20]byte `cbor:",omitzero"`
+	ShortHash *[20]byte `cbor:"6,keyasint,omitzero"`
 }
 
 // Spec is the part of a commitment that is the same on every funding.

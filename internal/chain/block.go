@@ -14,8 +14,8 @@ import (
 
 // Cursor names a block.
 type Cursor struct {
-	Height int32
-	Hash   chainhash.Hash
+	Height int32          `cbor:"1,keyasint"`
+	Hash   chainhash.Hash `cbor:"2,keyasint"`
 }
 
 // Tx is a transaction of a block.

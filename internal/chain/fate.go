@@ -22,9 +22,9 @@ func Depth(at, tip int32) int {
 
 // Fate follows one transaction through blocks. Heights are 0 for what has not happened.
 type Fate struct {
-	ConfirmedAt int32
+	ConfirmedAt int32 `cbor:"1,keyasint"`
 	// ConflictAt is the first height at which another transaction spent one of its inputs.
-	ConflictAt int32
+	ConflictAt int32 `cbor:"2,keyasint"`
 }
 
 // Apply takes in the next block from a Source, first undoing what that block displaces.

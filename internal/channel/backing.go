@@ -23,11 +23,11 @@ const (
 // backing is what the wallet holds for a close that has not begun.
 type backing struct {
 	// Ticket names the answer that we are waiting for, if any.
-	Ticket uint64
+	Ticket uint64 `cbor:"1,keyasint"`
 	// Worth is what the coins bring.
-	Worth ln.Sat
+	Worth ln.Sat `cbor:"2,keyasint"`
 	// Until is the height from which they go back, unless a payment rests on them. Zero means that we have not asked.
-	Until int32
+	Until int32 `cbor:"3,keyasint"`
 }
 
 // childPrice is what a child pays at the market's rate, for itself, for our commitment or a larger one that is parked, and for a splice under that.

@@ -15,12 +15,12 @@ import (
 
 // candidate is a funding that may replace the current one. Each kind of splice adds its own phases.
 type candidate struct {
-	funding
+	funding `cbor:"1,keyasint"`
 	// Height is that at which it was made.
-	Height int32 `cbor:",omitzero"`
+	Height int32 `cbor:"2,keyasint,omitzero"`
 	// Request is the one of ours that it carries out, at a cost to us of Fee.
-	Request uint64 `cbor:",omitzero"`
-	Fee     ln.Sat `cbor:",omitzero"`
+	Request uint64 `cbor:"3,keyasint,omitzero"`
+	Fee     ln.Sat `cbor:"4,keyasint,omitzero"`
 }
 
 func (k *candidate) base() *candidate { return k }

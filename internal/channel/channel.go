@@ -36,54 +36,54 @@ const (
 
 // slowState is the stored state that payments do not change.
 type slowState struct {
-	Alias ln.ShortID
-	ID    ln.ChannelID
-	Peer  ln.NodeID
-	Salt  [32]byte
-	Stage stage
+	Alias ln.ShortID   `cbor:"1,keyasint"`
+	ID    ln.ChannelID `cbor:"2,keyasint"`
+	Peer  ln.NodeID    `cbor:"3,keyasint"`
+	Salt  [32]byte     `cbor:"4,keyasint"`
+	Stage stage        `cbor:"5,keyasint"`
 	// PaymentKey is what the peer's commitments pay us to.
-	PaymentKey keys.PaymentKey `cbor:",omitzero"`
+	PaymentKey keys.PaymentKey `cbor:"6,keyasint,omitzero"`
 
-	commitments.Terms
-	Opening opening
+	commitments.Terms `cbor:"7,keyasint"`
+	Opening           opening `cbor:"8,keyasint"`
 	// Hint is the peer's alias and policy for this channel.
-	Hint ln.Hop
-	Told told
+	Hint ln.Hop `cbor:"9,keyasint"`
+	Told told   `cbor:"10,keyasint"`
 	// Settles says that the peer could take part in settlements when it last connected.
-	Settles bool
+	Settles bool `cbor:"11,keyasint"`
 	// Withdraws says that it had Withdrawals then.
-	Withdraws bool `cbor:",omitzero"`
+	Withdraws bool `cbor:"12,keyasint,omitzero"`
 	// Prepays says that it has ever offered prepaid transactions, so that it cannot pass for one that has none.
-	Prepays bool `cbor:",omitzero"`
+	Prepays bool `cbor:"13,keyasint,omitzero"`
 	// FeeFloor is a market rate that we have told the opener. It may lower the commitment's to no less than half of it.
-	FeeFloor ln.FeeRate `cbor:",omitzero"`
+	FeeFloor ln.FeeRate `cbor:"14,keyasint,omitzero"`
 	// Allowed is the most outputs that the peer may have on offer by an allowance of ours, on any connection.
 	// It is zero only on a channel of an earlier release, until its peer takes one.
-	Allowed uint16 `cbor:",omitzero"`
-	Grace   grace  `cbor:",omitzero"`
-	Rise    rise   `cbor:",omitzero"`
+	Allowed uint16 `cbor:"15,keyasint,omitzero"`
+	Grace   grace  `cbor:"16,keyasint,omitzero"`
+	Rise    rise   `cbor:"17,keyasint,omitzero"`
 	// SplicedIn is what our own splices have added to the capacity, less what they have taken.
-	SplicedIn ln.Sat `cbor:",omitzero"`
+	SplicedIn ln.Sat `cbor:"18,keyasint,omitzero"`
 
-	Funding *funding
-	Retired []*retired `cbor:",omitzero"`
+	Funding *funding   `cbor:"19,keyasint"`
+	Retired []*retired `cbor:"20,keyasint,omitzero"`
 	// Serial numbers funding keys, requests and wallet tickets.
-	Serial uint64
+	Serial uint64 `cbor:"21,keyasint"`
 
-	Request *request `cbor:",omitzero"`
-	Purse   purse    `cbor:",omitzero"`
-	Backing backing  `cbor:",omitzero"`
-	Closing closing  `cbor:",omitzero"`
+	Request *request `cbor:"22,keyasint,omitzero"`
+	Purse   purse    `cbor:"23,keyasint,omitzero"`
+	Backing backing  `cbor:"24,keyasint,omitzero"`
+	Closing closing  `cbor:"25,keyasint,omitzero"`
 	// PeerRequest and Missed are a hub's notes on the member.
-	PeerRequest *peerRequest `cbor:",omitzero"`
-	Missed      missed       `cbor:",omitzero"`
+	PeerRequest *peerRequest `cbor:"26,keyasint,omitzero"`
+	Missed      missed       `cbor:"27,keyasint,omitzero"`
 	// Schedule is the hub's, as last told. The hub repeats it until the member holds commitment NoticeUntil.
-	Schedule    splice.Schedule `cbor:",omitzero"`
-	NoticeUntil uint64          `cbor:",omitzero"`
+	Schedule    splice.Schedule `cbor:"28,keyasint,omitzero"`
+	NoticeUntil uint64          `cbor:"29,keyasint,omitzero"`
 	// Risks are the incoming HTLCs that we have failed while their forwards are undecided.
-	Risks    []*op.Loss `cbor:",omitempty"`
-	Lately   recentLoss `cbor:",omitzero"`
-	Wariness wariness   `cbor:",omitzero"`
+	Risks    []*op.Loss `cbor:"30,keyasint,omitempty"`
+	Lately   recentLoss `cbor:"31,keyasint,omitzero"`
+	Wariness wariness   `cbor:"32,keyasint,omitzero"`
 }
 
 // session is what a channel forgets when its connection ends.

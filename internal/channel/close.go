@@ -17,44 +17,45 @@ import (
 // closing is the stored state of a channel's end.
 type closing struct {
 	// Wanted says that one side has asked to close. No new HTLC is offered from then on.
-	Wanted                    bool
-	LocalScript, RemoteScript []byte
+	Wanted       bool   `cbor:"1,keyasint"`
+	LocalScript  []byte `cbor:"2,keyasint"`
+	RemoteScript []byte `cbor:"3,keyasint"`
 	// Guarded says that no payment has been taken since LocalScript was set. Earlier releases did not see to that.
-	Guarded bool `cbor:",omitzero"`
+	Guarded bool `cbor:"4,keyasint,omitzero"`
 	// Forced says that a commitment is closing the channel.
-	Forced bool
+	Forced bool `cbor:"5,keyasint"`
 	// Behind says that the peer has proved our state old, so that publishing it would forfeit everything.
-	Behind bool
-	Reason string
+	Behind bool   `cbor:"6,keyasint"`
+	Reason string `cbor:"7,keyasint"`
 	// AskUntil, if not zero, is the height up to which our commitment waits for the peer to confirm it.
-	AskUntil int32
+	AskUntil int32 `cbor:"8,keyasint"`
 	// LeftToPeer says that the peer asked for the close while our disk was unproven, so its word does not end that wait.
-	LeftToPeer bool
+	LeftToPeer bool `cbor:"9,keyasint"`
 	// TxID is the closing transaction or commitment.
-	TxID chainhash.Hash
+	TxID chainhash.Hash `cbor:"10,keyasint"`
 	// Agreed is the closing transaction that the wallet broadcasts and counts, also once the close is Forced.
-	Agreed chainhash.Hash `cbor:",omitzero"`
+	Agreed chainhash.Hash `cbor:"11,keyasint,omitzero"`
 	// Fee is that of the last closing transaction that both ends signed, and SignedAt the height of the first.
-	Fee      ln.Sat `cbor:",omitzero"`
-	SignedAt int32  `cbor:",omitzero"`
+	Fee      ln.Sat `cbor:"12,keyasint,omitzero"`
+	SignedAt int32  `cbor:"13,keyasint,omitzero"`
 	// Forfeited adds up what the peer has been paid outside our commitments: forwards that we failed, and doubted offers.
-	Forfeited ln.Msat `cbor:",omitzero"`
+	Forfeited ln.Msat `cbor:"14,keyasint,omitzero"`
 	// WrittenOff has the incoming HTLCs that are a loss in the books even if they count as paid.
-	WrittenOff []uint64 `cbor:",omitempty"`
+	WrittenOff []uint64 `cbor:"15,keyasint,omitempty"`
 	// Shortfalls are in the order of their blocks.
-	Shortfalls []shortfall `cbor:",omitempty"`
+	Shortfalls []shortfall `cbor:"16,keyasint,omitempty"`
 	// Expected is our share, less all splices and a penalty's offers, from when a close was mined that may pay more. It stays as it was, and so do the rows that rest on it.
-	Expected *ln.Msat `cbor:",omitempty"`
+	Expected *ln.Msat `cbor:"17,keyasint,omitempty"`
 	// Progress is the Closer's last word.
-	Progress onchain.Status
+	Progress onchain.Status `cbor:"18,keyasint"`
 	// SettledAt is zero unless that is Settled.
-	SettledAt time.Time
+	SettledAt time.Time `cbor:"19,keyasint"`
 	// Closures outlasts Settled, so that money which is claimed after all changes no row of the past.
-	Closures []op.Closure `cbor:",omitempty"`
+	Closures []op.Closure `cbor:"20,keyasint,omitempty"`
 	// Rescan is the block after which a channel from Recover began to follow the shard's. Others have none.
-	Rescan *chain.Cursor
+	Rescan *chain.Cursor `cbor:"21,keyasint"`
 	// Mined is the cooperative close that a block has shown, until a reorg takes it out.
-	Mined []byte `cbor:",omitempty"`
+	Mined []byte `cbor:"22,keyasint,omitempty"`
 }
 
 // sealed reports whether we may have signed a closing transaction, an offer included. That signature pays out the

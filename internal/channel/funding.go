@@ -16,21 +16,21 @@ type stake = commitments.Stake
 
 // funding is an output that commitments spend.
 type funding struct {
-	commitments.Funding
+	commitments.Funding `cbor:"1,keyasint"`
 	// ShortID is where a splice was last mined, if payments may name the channel so.
-	ShortID ln.ShortID `cbor:",omitzero"`
+	ShortID ln.ShortID `cbor:"2,keyasint,omitzero"`
 	// Since is the first of the peer's commitments that we may have signed on it.
-	Since uint64 `cbor:",omitzero"`
+	Since uint64 `cbor:"3,keyasint,omitzero"`
 	// ConfirmedAt is kept from the lock on. Until then the TxWatcher knows.
-	ConfirmedAt int32 `cbor:",omitzero"`
+	ConfirmedAt int32 `cbor:"4,keyasint,omitzero"`
 	// Signatures are ours for the standard splice that made it, in case the peer asks again.
-	Signatures *lnwire.TxSignatures `cbor:",omitzero"`
+	Signatures *lnwire.TxSignatures `cbor:"5,keyasint,omitzero"`
 }
 
 // retired is a funding that a lock replaced at Height.
 type retired struct {
-	funding
-	Height int32
+	funding `cbor:"1,keyasint"`
+	Height  int32 `cbor:"2,keyasint"`
 }
 
 func (f *funding) output() wire.TxOut {

@@ -18,15 +18,15 @@ const maxGiven = 4 * maxCandidates
 // their funding keys, so the same txid can come again with our money counted as the peer's, or the other way round.
 // Other splices, and each roll call of a settlement, have a fresh key of ours, and so txids of their own.
 type givenCommitments struct {
-	List []givenCommitment
+	List []givenCommitment `cbor:"1,keyasint"`
 	// Whole is false for a splice that began under format 4 or 5, which kept no list.
-	Whole bool
+	Whole bool `cbor:"2,keyasint"`
 }
 
 type givenCommitment struct {
-	TxID chainhash.Hash
+	TxID chainhash.Hash `cbor:"1,keyasint"`
 	// Delta is what it adds to our balance.
-	Delta ln.Sat
+	Delta ln.Sat `cbor:"2,keyasint"`
 }
 
 // admit enters a commitment that we are about to sign, unless the peer may hold another with other balances.

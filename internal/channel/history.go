@@ -147,8 +147,8 @@ type Pruner struct {
 
 // chore is the stored intention to delete a channel's history below a commitment number.
 type chore struct {
-	Alias ln.ShortID
-	Below uint64
+	Alias ln.ShortID `cbor:"1,keyasint"`
+	Below uint64     `cbor:"2,keyasint"`
 	// from spares the next batch a walk over what was just deleted.
 	from []byte
 }

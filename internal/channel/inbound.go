@@ -16,8 +16,9 @@ import (
 
 // sale ties a hub's request to the member's. Its methods take a nil one.
 type sale struct {
-	Request        uint64
-	Inbound, Price ln.Sat
+	Request uint64 `cbor:"1,keyasint"`
+	Inbound ln.Sat `cbor:"2,keyasint"`
+	Price   ln.Sat `cbor:"3,keyasint"`
 }
 
 func saleFor(r *peerRequest) sale { return sale{Request: r.ID, Inbound: r.Inbound, Price: -r.Amount} }

@@ -19,10 +19,10 @@ const trustBlocks = 36
 // pace is what a member knows of how soon its settlement can be mined.
 type pace struct {
 	// Market and Since are those of the roll call.
-	Market ln.FeeRate
-	Since  int32
+	Market ln.FeeRate `cbor:"1,keyasint"`
+	Since  int32      `cbor:"2,keyasint"`
 	// Lowest is the least that a candidate pays. The hub may publish any of them.
-	Lowest ln.FeeRate
+	Lowest ln.FeeRate `cbor:"3,keyasint"`
 }
 
 var errLags = errors.New("it pays under half of the market's rate, and could hold up a close with the payments in flight")

@@ -11,9 +11,9 @@ import (
 
 // recentLoss keeps the alarm up for a while after a loss, and a closed channel where monitoring sees it.
 type recentLoss struct {
-	Until int32
+	Until int32 `cbor:"1,keyasint"`
 	// Amount leaves out the shortfalls of a close, which a reorg can take back.
-	Amount ln.Msat
+	Amount ln.Msat `cbor:"2,keyasint"`
 }
 
 func (c *Channel) lostLately() bool { return c.env.Height < c.Lately.Until }

@@ -24,24 +24,26 @@ const smallChannel ln.Sat = 1 << 24
 // opening takes the channel from open_channel to channel_ready, and is then kept as the record of how it began.
 type opening struct {
 	// Ticket is the opener's name for the request that made it.
-	Ticket letters.Ticket
-	TempID ln.ChannelID
-	Start  op.Start
+	Ticket letters.Ticket `cbor:"1,keyasint"`
+	TempID ln.ChannelID   `cbor:"2,keyasint"`
+	Start  op.Start       `cbor:"3,keyasint"`
 	// Since is the height at which it began, and Height that at which its funding was mined.
-	Since, Height int32
+	Since  int32 `cbor:"4,keyasint"`
+	Height int32 `cbor:"5,keyasint"`
 	// Undated says that it began while we could not see the chain, so that Since may be far too low.
-	Undated             bool `cbor:",omitzero"`
-	Depth               uint32
-	ShortID             ln.ShortID
-	ReadySent, ReadyGot bool
+	Undated   bool       `cbor:"6,keyasint,omitzero"`
+	Depth     uint32     `cbor:"7,keyasint"`
+	ShortID   ln.ShortID `cbor:"8,keyasint"`
+	ReadySent bool       `cbor:"9,keyasint"`
+	ReadyGot  bool       `cbor:"10,keyasint"`
 	// ZeroConf is set if the channel's type has option_zeroconf.
-	ZeroConf *zeroConf `cbor:",omitzero"`
+	ZeroConf *zeroConf `cbor:"11,keyasint,omitzero"`
 	// Aliased says that the channel's type has option_scid_alias.
-	Aliased bool
+	Aliased bool `cbor:"12,keyasint"`
 	// GivenUp, if not empty, is why the channel closes as soon as its funding is mined.
-	GivenUp string
+	GivenUp string `cbor:"13,keyasint"`
 	// Repays is what the peer's push pays back, until the funding is final.
-	Repays []lnwire.Repayment `cbor:",omitempty"`
+	Repays []lnwire.Repayment `cbor:"14,keyasint,omitempty"`
 
 	c *Channel
 }

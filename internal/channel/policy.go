@@ -8,9 +8,9 @@ import (
 
 // told is the last channel_update that we made for the peer.
 type told struct {
-	Terms
+	Terms `cbor:"1,keyasint"`
 	// Round is the last commitment that we had signed. The peer has the update once it holds a later one.
-	Round uint64
+	Round uint64 `cbor:"2,keyasint"`
 }
 
 // announcePolicy keeps the peer's route hints right. Our failures carry no channel_update, so a

@@ -19,16 +19,16 @@ import (
 // purse is what the wallet, which lives in another group, has given the channel.
 type purse struct {
 	// Ticket names the answer that we are waiting for, if any.
-	Ticket uint64
-	Coins  []wallet.Coin
+	Ticket uint64        `cbor:"1,keyasint"`
+	Coins  []wallet.Coin `cbor:"2,keyasint"`
 	// Parents holds the transaction behind each coin, if the splice is a standard one.
-	Parents [][]byte
+	Parents [][]byte `cbor:"3,keyasint"`
 	// Script takes change, a splice-out or our side of a close.
-	Script  []byte
-	Refusal string
-	Passing bool `cbor:",omitzero"`
+	Script  []byte `cbor:"4,keyasint"`
+	Refusal string `cbor:"5,keyasint"`
+	Passing bool   `cbor:"6,keyasint,omitzero"`
 	// Roll is the settlement that was asked to pay for a hub's splice-in.
-	Roll uint64 `cbor:",omitzero"`
+	Roll uint64 `cbor:"7,keyasint,omitzero"`
 }
 
 // Granted takes the wallet's answer. A stale one was followed by our ReleaseCoins, so it holds nothing.

@@ -36,14 +36,18 @@ func (l *receiptList) Walk(w *codec.Walker) {
 // fork is where a channel stood when it was loaded or woken. A lost state may have gone on from there.
 type fork struct {
 	// Number is that of the peer's commitment, and HTLC the id of its next offer.
-	Number, HTLC uint64
-	Ours         ln.Msat
+	Number uint64  `cbor:"1,keyasint"`
+	HTLC   uint64  `cbor:"2,keyasint"`
+	Ours   ln.Msat `cbor:"3,keyasint"`
 	// spell is the Hearing's.
 	spell int
 }
 
 // unbacked says which receipts a close lacks: those since Surely, and perhaps those since Perhaps. Either may be nil.
-type unbacked struct{ Surely, Perhaps *fork }
+type unbacked struct {
+	Surely  *fork `cbor:"1,keyasint"`
+	Perhaps *fork `cbor:"2,keyasint"`
+}
 
 // noteFork follows the rewinding of a loaded channel. Once a cluster has gone back, its failovers count as starts too,
 // so that a later loss that leaves no sign cannot reverse all that came between.

@@ -11,22 +11,22 @@ import (
 // request is our unfinished wish to resize the channel. Every candidate that carries it out spends
 // the same funding, so it happens at most once. The methods that only ask, or give a reason, take a nil one.
 type request struct {
-	op.Splice
-	ID      uint64
-	Script  []byte
-	FeeRate ln.FeeRate
+	op.Splice `cbor:"1,keyasint"`
+	ID        uint64     `cbor:"2,keyasint"`
+	Script    []byte     `cbor:"3,keyasint"`
+	FeeRate   ln.FeeRate `cbor:"4,keyasint"`
 	// Mode is SpliceAuto only if it waits for a settlement.
-	Mode op.SpliceMode
+	Mode op.SpliceMode `cbor:"5,keyasint"`
 	// Tries counts the pauses that it has begun for a standard splice.
-	Tries int
+	Tries int `cbor:"6,keyasint"`
 	// FirstFee is what it would have paid when it was made.
-	FirstFee ln.Sat `cbor:",omitzero"`
+	FirstFee ln.Sat `cbor:"7,keyasint,omitzero"`
 	// Hindered is the height since which it could not be carried out.
-	Hindered int32 `cbor:",omitzero"`
+	Hindered int32 `cbor:"8,keyasint,omitzero"`
 	// Sale is set on a hub's request that adds what the member has bought.
-	Sale *sale `cbor:",omitzero"`
+	Sale *sale `cbor:"9,keyasint,omitzero"`
 	// Clears is set on one that is made only to pay for replacing a withdrawn splice.
-	Clears bool `cbor:",omitzero"`
+	Clears bool `cbor:"10,keyasint,omitzero"`
 
 	c     *Channel
 	retry retry

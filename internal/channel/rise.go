@@ -18,9 +18,10 @@ const lapseBlocks = 2
 // rise has the heights since which that has been so, or zeros.
 type rise struct {
 	// Outgrown is for an allowance whose cut the peer has not answered, and Bloated for the outputs that there are, or a splice.
-	Outgrown, Bloated int32
+	Outgrown int32 `cbor:"1,keyasint"`
+	Bloated  int32 `cbor:"2,keyasint"`
 	// From is the lowest market since a node with no reserve has had over maxSmall of settled payments unsigned.
-	From ln.FeeRate `cbor:",omitzero"`
+	From ln.FeeRate `cbor:"3,keyasint,omitzero"`
 }
 
 func (c *Channel) noteRise() {

@@ -11,12 +11,12 @@ import (
 
 // shortfall is what a block of a close gave the peer of our money, which is no fee.
 type shortfall struct {
-	Height int32
-	Amount ln.Msat
+	Height int32   `cbor:"1,keyasint"`
+	Amount ln.Msat `cbor:"2,keyasint"`
 	// Unrecorded marks a cooperative close from a state that this disk has lost. What it should have paid is unknown.
-	Unrecorded bool `cbor:",omitzero"`
+	Unrecorded bool `cbor:"3,keyasint,omitzero"`
 	// Unbacked is kept until the invoices have been told.
-	Unbacked unbacked `cbor:",omitzero"`
+	Unbacked unbacked `cbor:"4,keyasint,omitzero"`
 }
 
 // noteShortfalls follows the Closer's Connect.

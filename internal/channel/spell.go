@@ -20,11 +20,12 @@ const (
 // spell is the latest stretch of our running in which a claim went unanswered.
 type spell struct {
 	// Epoch is the Env's. A spell from before a restore says nothing of the peer today.
-	Epoch uint64
+	Epoch uint64 `cbor:"1,keyasint"`
 	// Since is the height of the first such spell, and Height that of this one.
-	Since, Height int32
+	Since  int32 `cbor:"2,keyasint"`
+	Height int32 `cbor:"3,keyasint"`
 	// Lasted is rounded down to a power of two seconds, so that it costs few writes.
-	Lasted time.Duration
+	Lasted time.Duration `cbor:"4,keyasint"`
 }
 
 // asking is a channel's part in the present spell.

@@ -16,53 +16,54 @@ import (
 // spliceRecord is the splice as it is stored. Its flags could say what no spliceState can,
 // so nothing but this file reads them.
 type spliceRecord struct {
-	Candidates        []*candidateRecord `cbor:",omitzero"`
-	LockSent, LockGot chainhash.Hash     `cbor:",omitzero"`
-	Part              *partRecord        `cbor:",omitzero"`
-	Given             givenCommitments   `cbor:",omitzero"`
-	Owed              commitments.Past   `cbor:",omitzero"`
+	Candidates []*candidateRecord `cbor:"1,keyasint,omitzero"`
+	LockSent   chainhash.Hash     `cbor:"2,keyasint,omitzero"`
+	LockGot    chainhash.Hash     `cbor:"3,keyasint,omitzero"`
+	Part       *partRecord        `cbor:"4,keyasint,omitzero"`
+	Given      givenCommitments   `cbor:"5,keyasint,omitzero"`
+	Owed       commitments.Past   `cbor:"6,keyasint,omitzero"`
 }
 
 type candidateRecord struct {
-	candidate
-	Signed bool
+	candidate `cbor:"1,keyasint"`
+	Signed    bool `cbor:"2,keyasint"`
 	// Standard is nil for a candidate of a settlement, which uses the rest.
-	Standard          *standardRecord `cbor:",omitzero"`
-	Roll              uint64
-	Asked             bool
-	DeadSent, DeadGot bool `cbor:",omitzero"`
+	Standard *standardRecord `cbor:"3,keyasint,omitzero"`
+	Roll     uint64          `cbor:"4,keyasint"`
+	Asked    bool            `cbor:"5,keyasint"`
+	DeadSent bool            `cbor:"6,keyasint,omitzero"`
+	DeadGot  bool            `cbor:"7,keyasint,omitzero"`
 }
 
 type standardRecord struct {
-	splice.Result
-	Coins                       []wallet.Coin
-	Complete                    bool
-	Vouched, Withdrawn, Aborted bool   `cbor:",omitzero"`
-	FeeLimit                    ln.Sat `cbor:",omitzero"`
-	TriedAt                     int32  `cbor:",omitzero"`
+	splice.Result `cbor:"1,keyasint"`
+	Coins         []wallet.Coin `cbor:"2,keyasint"`
+	Complete      bool          `cbor:"3,keyasint"`
+	Vouched       bool          `cbor:"4,keyasint,omitzero"`
+	Withdrawn     bool          `cbor:"5,keyasint,omitzero"`
+	Aborted       bool          `cbor:"6,keyasint,omitzero"`
+	FeeLimit      ln.Sat        `cbor:"7,keyasint,omitzero"`
+	TriedAt       int32         `cbor:"8,keyasint,omitzero"`
 }
 
 type partRecord struct {
-	funding
-	Roll                 uint64
-	Rate                 ln.FeeRate
-	Request, PeerRequest uint64
-	Member, Hub          splice.Share
-	Planned, Agreed      bool
-	Draft                chainhash.Hash
-	Step                 letters.Step
-	Held                 bool      `cbor:",omitzero"`
-	Until                time.Time `cbor:",omitzero"`
-	Dropped              bool      `cbor:",omitzero"`
-	Over                 bool      `cbor:",omitzero"`
-	DraftedAt            int32     `cbor:",omitzero"`
-	Pace                 pace      `cbor:",omitzero"`
-}
-
-// slowRecord is what is read from under slowKind. Only format 4 has the splice there.
-type slowRecord struct {
-	slowState
-	spliceRecord
+	funding     `cbor:"1,keyasint"`
+	Roll        uint64         `cbor:"2,keyasint"`
+	Rate        ln.FeeRate     `cbor:"3,keyasint"`
+	Request     uint64         `cbor:"4,keyasint"`
+	PeerRequest uint64         `cbor:"5,keyasint"`
+	Member      splice.Share   `cbor:"6,keyasint"`
+	Hub         splice.Share   `cbor:"7,keyasint"`
+	Planned     bool           `cbor:"8,keyasint"`
+	Agreed      bool           `cbor:"9,keyasint"`
+	Draft       chainhash.Hash `cbor:"10,keyasint"`
+	Step        letters.Step   `cbor:"11,keyasint"`
+	Held        bool           `cbor:"12,keyasint,omitzero"`
+	Until       time.Time      `cbor:"13,keyasint,omitzero"`
+	Dropped     bool           `cbor:"14,keyasint,omitzero"`
+	Over        bool           `cbor:"15,keyasint,omitzero"`
+	DraftedAt   int32          `cbor:"16,keyasint,omitzero"`
+	Pace        pace           `cbor:"17,keyasint,omitzero"`
 }
 
 // encodeSplice returns what is stored under spliceKind, or nil.
@@ -73,15 +74,6 @@ func (c *Channel) encodeSplice() []byte {
 	var r spliceRecord
 	c.splice.record(&r)
 	return codec.Marshal(&r)
-}
-
-func (r *slowRecord) channel(env *Env) *Channel {
-	c := &Channel{slowState: r.slowState, env: env}
-	c.splice, c.Opening.c = r.splice(c), c
-	if c.Request != nil {
-		c.Request.c = c
-	}
-	return c
 }
 
 func (r *spliceRecord) splice(c *Channel) spliceState {

@@ -13,7 +13,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/group/grouptest"
 	"harborlane.example/spliced/internal/groups/letters"
+	"harborlane.example/spliced/internal/migrate"
 )
 
 // phases puts a splice in the words of testdata/format4-splices.txt.
@@ -61,7 +63,7 @@ func meaning(t *testing.T, data []byte) any {
 		case map[any]any:
 			for key, field := range v {
 				v[key] = prune(field)
-				if f := reflect.ValueOf(v[key]); !f.IsValid() || f.IsZero() || f.Kind() == reflect.Slice && f.Len() == 0 {
+				if f := reflect.ValueOf(v[key]); !f.IsValid() || f.IsZero() || (f.Kind() == reflect.Slice || f.Kind() == reflect.Map) && f.Len() == 0 {
 					delete(v, key)
 				}
 			}
@@ -92,7 +94,15 @@ func TestFormat4SplicesOpenAtEveryPhase(t *testing.T) {
 		t.Run(node+" "+want, func(t *testing.T) {
 			data, err := base64.StdEncoding.DecodeString(fields[2])
 			require.NoError(t, err)
-			c := codec.Stored[slowRecord](data).channel(&Env{Coordinator: node == "hub"})
+			c := &Channel{env: &Env{Coordinator: node == "hub"}, splice: noSplice{}}
+			store := grouptest.Store{string(c.key(slowKind)): data}
+			require.NoError(t, migrate.Finish(store))
+			data = store.Get(c.key(spliceKind))
+			if data == nil {
+				require.Equal(t, want, phases(c))
+				return
+			}
+			c.splice = codec.Stored[spliceRecord](data).splice(c)
 			require.Equal(t, want, phases(c))
 			var again spliceRecord
 			c.splice.record(&again)

@@ -126,10 +126,7 @@ func load(env *Env, prefix []byte) (channels []*Channel) {
 	env.Store.Scan(prefix, nil, func(key, value []byte) bool {
 		switch key[9] {
 		case slowKind: // sorts first
-			c = codec.Stored[slowRecord](value).channel(env)
-			if !c.storesSplice() { // else it is format 4's, and the next Save parts the two
-				c.savedSlow = c.digest()
-			}
+			c = readChannel(env, value)
 			channels = append(channels, c)
 		case spliceKind:
 			c.splice = codec.Stored[spliceRecord](value).splice(c)
@@ -149,6 +146,18 @@ func load(env *Env, prefix []byte) (channels []*Channel) {
 		c.restoreFundings()
 	}
 	return channels
+}
+
+// readChannel begins a Channel with the row of its slow state.
+func readChannel(env *Env, row []byte) *Channel {
+	c := &Channel{env: env, splice: noSplice{}}
+	codec.StoredIn(row, &c.slowState)
+	c.Opening.c = c
+	if c.Request != nil {
+		c.Request.c = c
+	}
+	c.savedSlow = c.digest()
+	return c
 }
 
 // Closed lists a shard's archived channels in order, from an alias on.

@@ -14,8 +14,9 @@ import (
 
 // Terms are what we charge to forward over a channel, and the HTLCs that it can carry.
 type Terms struct {
-	Policy   ln.Policy
-	Min, Max ln.Msat
+	Policy ln.Policy `cbor:"1,keyasint"`
+	Min    ln.Msat   `cbor:"2,keyasint"`
+	Max    ln.Msat   `cbor:"3,keyasint"`
 }
 
 // ChannelUpdate returns the signed, private statement of what we charge to forward to peer, from

@@ -20,20 +20,21 @@ const (
 // peerRequest is the hub's copy of the member's request. The member's own is the one that counts: it
 // confirms or withdraws this one on each connection.
 type peerRequest struct {
-	ID               uint64
-	Amount, FeeLimit ln.Sat
-	Inbound          ln.Sat `cbor:",omitzero"`
-	Received         time.Time
+	ID       uint64    `cbor:"1,keyasint"`
+	Amount   ln.Sat    `cbor:"2,keyasint"`
+	FeeLimit ln.Sat    `cbor:"3,keyasint"`
+	Inbound  ln.Sat    `cbor:"4,keyasint,omitzero"`
+	Received time.Time `cbor:"5,keyasint"`
 	// Unadmitted says that it buys capacity, from a peer that had not shown the token.
-	Unadmitted bool `cbor:",omitzero"`
+	Unadmitted bool `cbor:"6,keyasint,omitzero"`
 	// LeftOut says why its last settlement, or replacement, went on without it.
-	LeftOut string `cbor:",omitzero"`
+	LeftOut string `cbor:"7,keyasint,omitzero"`
 }
 
 // missed counts the settlements that a member has slept through since it was last heard.
 type missed struct {
-	Count int
-	Since time.Time
+	Count int       `cbor:"1,keyasint"`
+	Since time.Time `cbor:"2,keyasint"`
 }
 
 // Waiting reports whether the channel has a request for the hub's next settlement.

@@ -14,20 +14,21 @@ import (
 // wariness is what a channel stores because its disk may be old.
 type wariness struct {
 	// Epoch is the Env's when the channel was made, or last revoked a commitment.
-	Epoch uint64 `cbor:",omitzero"`
+	Epoch uint64 `cbor:"1,keyasint,omitzero"`
 	// Confirmed is the last in which the peer agreed with a cluster's channel that had revoked none.
-	Confirmed uint64 `cbor:",omitzero"`
-	Spell     *spell `cbor:",omitzero"`
+	Confirmed uint64 `cbor:"2,keyasint,omitzero"`
+	Spell     *spell `cbor:"3,keyasint,omitzero"`
 	// Doubted are offers that this disk has not signed, and that a later state, if we have lost one, may have.
-	Doubted []*htlc.Offer `cbor:",omitempty"`
+	Doubted []*htlc.Offer `cbor:"4,keyasint,omitempty"`
 	// Inherited is above the id of each incoming HTLC that such a disk had yet to give to the switch.
-	Inherited uint64 `cbor:",omitzero"`
+	Inherited uint64 `cbor:"5,keyasint,omitzero"`
 	// Abandoned is above the id of each that was arriving as the node stopped. No later state forwards those.
-	Abandoned uint64 `cbor:",omitzero"`
+	Abandoned uint64 `cbor:"6,keyasint,omitzero"`
 	// Unanswered has the incoming HTLCs that it had not answered. A later state may have, and otherwise than we do.
-	Unanswered []uint64 `cbor:",omitempty"`
+	Unanswered []uint64 `cbor:"7,keyasint,omitempty"`
 	// Started is the last load from such a disk, and Copied the last with a sign that it was old.
-	Started, Copied *fork `cbor:",omitzero"`
+	Started *fork `cbor:"8,keyasint,omitzero"`
+	Copied  *fork `cbor:"9,keyasint,omitzero"`
 }
 
 // doubtedID is the first of the ids that a Closer knows those by. No peer counts so far.

@@ -23,15 +23,15 @@ const (
 // zeroConf is kept by a channel of that type.
 type zeroConf struct {
 	// Deep says that the funding has been as deep as any other channel's must be.
-	Deep bool `cbor:",omitzero"`
+	Deep bool `cbor:"1,keyasint,omitzero"`
 	// Owed is what the peer has yet to pay us for the channel, under Order. Until the opener has set
 	// that, it may abandon the funding.
-	Owed  ln.Msat    `cbor:",omitzero"`
-	Order ln.ShortID `cbor:",omitzero"`
+	Owed  ln.Msat    `cbor:"2,keyasint,omitzero"`
+	Order ln.ShortID `cbor:"3,keyasint,omitzero"`
 	// Paid is what it has paid, under any order.
-	Paid ln.Msat `cbor:",omitzero"`
+	Paid ln.Msat `cbor:"4,keyasint,omitzero"`
 	// Beaten says that another transaction has spent the funding's coins for good. Only the opener can know.
-	Beaten bool `cbor:",omitzero"`
+	Beaten bool `cbor:"5,keyasint,omitzero"`
 }
 
 // Unconfirmed reports whether the channel rests on the opener's word that its funding will be mined.

@@ -1,5 +1,6 @@
 // Package codec encodes stored records and the messages between a node's machines: as CBOR,
-// unless the type is Flat.
+// unless the type is Flat. A struct's fields are numbered by tags such as `cbor:"3,keyasint"`, so no name is
+// stored, and a field that the reader does not know is an error. docs/storage.md has the rules for changing a type.
 package codec
 
 import (
@@ -7,6 +8,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"reflect"
 
 	"github.com/fxamacker/cbor/v2"
@@ -16,7 +18,10 @@ var (
 	// Sorted maps make equal values encode alike, which replays and digests rely on.
 	encoder = must(cbor.EncOptions{Sort: cbor.SortCoreDeterministic, Time: cbor.TimeRFC3339NanoUTC}.UserBufferEncMode())
 	// Text from peers and users is stored as it came, valid UTF-8 or not.
-	decoder = must(cbor.DecOptions{MaxArrayElements: 1 << 24, UTF8: cbor.UTF8DecodeInvalid}.DecMode())
+	decoder = must(cbor.DecOptions{
+		MaxArrayElements: 1 << 24, UTF8: cbor.UTF8DecodeInvalid,
+		ExtraReturnErrors: cbor.ExtraDecErrorUnknownField, DupMapKey: cbor.DupMapKeyEnforcedAPF,
+	}.DecMode())
 )
 
 func must[T any](v T, err error) T {
@@ -70,17 +75,23 @@ var (
 	typeOf = map[uint16]reflect.Type{}
 )
 
-// Register numbers the given pointer types from first upward, for Pack. The numbers are stored, so
-// a list may only grow at its end. Call it from init.
-func Register(first uint16, pointers ...any) {
-	for i, p := range pointers {
-		tag, t := first+uint16(i), reflect.TypeOf(p)
-		if typeOf[tag] != nil || t.Kind() != reflect.Pointer {
+// Messages gives pointer types their numbers. Letters and events are stored under theirs, so a number that a
+// release has used is never given to another type.
+type Messages map[uint16]any
+
+// Register makes messages known to Pack and Unpack. Call it from init.
+func Register(messages Messages) {
+	for tag, pointer := range messages {
+		t := reflect.TypeOf(pointer)
+		if _, known := tagOf[t]; known || typeOf[tag] != nil || t.Kind() != reflect.Pointer {
 			panic(fmt.Sprintf("cannot register %v as message %d", t, tag))
 		}
 		tagOf[t], typeOf[tag] = tag, t.Elem()
 	}
 }
+
+// Registered returns the type of each message by its number.
+func Registered() map[uint16]reflect.Type { return maps.Clone(typeOf) }
 
 // Pack encodes a pointer of a registered type, with its number in front.
 func Pack(v any) []byte {

@@ -67,17 +67,8 @@ func (w *Walker) end() error {
 // Reading reports whether the fields are being filled in.
 func (w *Walker) Reading() bool { return w.reading }
 
-// WasCBOR begins the Walk of a struct that a release stored as CBOR. If it finds that form, it reads it into v and
-// reports true. A CBOR map never begins with the zero that marks the flat form.
-func (w *Walker) WasCBOR(v any) bool {
-	if w.reading && len(w.data) > 0 && w.data[0] != 0 {
-		w.data, w.broken = nil, decoder.Unmarshal(w.data, v) != nil
-		return true
-	}
-	var mark uint8
-	Number(w, &mark)
-	return false
-}
+// Zero walks a byte that is always zero.
+func (w *Walker) Zero() { w.Flags() }
 
 // SkipRest has a reader ignore the remaining fields.
 func (w *Walker) SkipRest() { w.data = nil }
@@ -115,7 +106,7 @@ func Number[T ~int | ~int32 | ~int64 | ~uint8 | ~uint16 | ~uint32 | ~uint64](w *
 	w.data = w.data[size:]
 }
 
-// Flags walks up to 64 booleans.
+// Flags walks up to 64 booleans. A flag that the reader does not know is an error.
 func (w *Walker) Flags(fields ...*bool) {
 	var bits uint64
 	for i, field := range fields {
@@ -125,6 +116,7 @@ func (w *Walker) Flags(fields ...*bool) {
 	}
 	Number(w, &bits)
 	if w.reading {
+		w.broken = w.broken || bits>>len(fields) != 0
 		for i, field := range fields {
 			*field = bits>>i&1 == 1
 		}

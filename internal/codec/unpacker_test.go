@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func init() { Register(60001, &sample{}) }
+func init() { Register(Messages{60001: &sample{}}) }
 
 func TestAnUnpackerKeepsNothingOfTheLastMessage(t *testing.T) {
 	var u Unpacker

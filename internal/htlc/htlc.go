@@ -11,20 +11,20 @@ type Offer struct {
 	// Channel is our alias, or a place in the chain that was given to the switch. A channel only sees aliases.
 	// If it is zero, any usable channel of Peer will do. If both are set, the
 	// channel must be that peer's.
-	Channel ln.ShortID
-	Peer    ln.NodeID
-	Amount  ln.Msat
-	Hash    ln.Hash
-	Expiry  uint32
-	Onion   []byte
+	Channel ln.ShortID `cbor:"1,keyasint"`
+	Peer    ln.NodeID  `cbor:"2,keyasint"`
+	Amount  ln.Msat    `cbor:"3,keyasint"`
+	Hash    ln.Hash    `cbor:"4,keyasint"`
+	Expiry  uint32     `cbor:"5,keyasint"`
+	Onion   []byte     `cbor:"6,keyasint"`
 	// ExtraFee is what we keep of the amount in the onion. Amount is without it.
-	ExtraFee ln.Msat `cbor:",omitzero"`
+	ExtraFee ln.Msat `cbor:"7,keyasint,omitzero"`
 	// Resumed says that an earlier leader left it in the mail.
-	Resumed bool `cbor:",omitzero"`
+	Resumed bool `cbor:"8,keyasint,omitzero"`
 	// Doubtful says that a state which we have lost may have made it. It is never made, so it has no onion.
-	Doubtful bool `cbor:",omitzero"`
+	Doubtful bool `cbor:"9,keyasint,omitzero"`
 	// Origin is handed back with the Outcome: whole, or as ToStore cut it.
-	Origin []byte
+	Origin []byte `cbor:"10,keyasint"`
 }
 
 // Bare reports whether it is an unsigned forward as format 5 stored them, with nothing but its origin.
@@ -71,15 +71,13 @@ type Outcome struct {
 // Reversal is a part of a paid invoice that a close has lost. A negative Amount says that it was paid after all,
 // and zero says that of a part that was only in doubt.
 type Reversal struct {
-	_      struct{} `cbor:",toarray"`
-	Hash   ln.Hash
-	Amount ln.Msat
+	Hash   ln.Hash `cbor:"1,keyasint"`
+	Amount ln.Msat `cbor:"2,keyasint"`
 }
 
 // Unclaimable is an unanswered HTLC whose money a close of its channel would not bring us.
 type Unclaimable struct {
-	_       struct{} `cbor:",toarray"`
-	Channel ln.ShortID
-	ID      uint64
-	Hash    ln.Hash
+	Channel ln.ShortID `cbor:"1,keyasint"`
+	ID      uint64     `cbor:"2,keyasint"`
+	Hash    ln.Hash    `cbor:"3,keyasint"`
 }

@@ -64,11 +64,10 @@ func SameOrigin(a, b []byte) bool {
 
 // Recalled is the onion of a forward, peeled again for a leader that found the forward without it.
 type Recalled struct {
-	_       struct{} `cbor:",toarray"`
-	Channel ln.ShortID
+	Channel ln.ShortID `cbor:"1,keyasint"`
 	// Origin is as it was stored.
-	Origin []byte
-	Onion  []byte
+	Origin []byte `cbor:"2,keyasint"`
+	Onion  []byte `cbor:"3,keyasint"`
 }
 
 // LostOnion stands in for an onion that must be sent again before it is Recalled. No signature covers an

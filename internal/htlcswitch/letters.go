@@ -58,7 +58,26 @@ func (*reversal) betweenSwitches()    {}
 func (*unclaimable) betweenSwitches() {}
 
 func init() {
-	codec.Register(320, &offer{}, &part{}, &resolution{}, &result{}, &naming{}, &reversal{}, &unclaimable{}, &forwardStub{}, &void{}, &recall{}, &recalled{}, &unsealed{}, &describe{}, &untold{}, &outdated{}, &overridden{}, &lostForward{}, &lostPayer{})
+	codec.Register(codec.Messages{
+		320: &offer{},
+		321: &part{},
+		322: &resolution{},
+		323: &result{},
+		324: &naming{},
+		325: &reversal{},
+		326: &unclaimable{},
+		327: &forwardStub{},
+		328: &void{},
+		329: &recall{},
+		330: &recalled{},
+		331: &unsealed{},
+		332: &describe{},
+		333: &untold{},
+		334: &outdated{},
+		335: &overridden{},
+		336: &lostForward{},
+		337: &lostPayer{},
+	})
 }
 
 // Receive handles a letter.

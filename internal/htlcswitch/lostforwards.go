@@ -16,18 +16,18 @@ import (
 type (
 	// lostForward is such a claim. It goes to the shard of its hash, and from there to the others, and is stored by each.
 	lostForward struct {
-		Preimage ln.Preimage
-		Amount   ln.Msat
-		Height   int32
+		Preimage ln.Preimage `cbor:"1,keyasint"`
+		Amount   ln.Msat     `cbor:"2,keyasint"`
+		Height   int32       `cbor:"3,keyasint"`
 		// Relayed says that the shard of its hash has it. Only that one knows Payer, which is zero until it has found one.
-		Relayed bool
-		Payer   htlcID
+		Relayed bool   `cbor:"4,keyasint"`
+		Payer   htlcID `cbor:"5,keyasint"`
 	}
 	// lostPayer offers an incoming HTLC for one. The answer, if any, is a resolution.
 	lostPayer struct {
-		Hash   ln.Hash
-		HTLC   htlcID
-		Amount ln.Msat
+		Hash   ln.Hash `cbor:"1,keyasint"`
+		HTLC   htlcID  `cbor:"2,keyasint"`
+		Amount ln.Msat `cbor:"3,keyasint"`
 	}
 )
 

@@ -19,15 +19,15 @@ var errMayBeRepeated = op.Errorf(op.OutcomeUnknown, "this payment had failed, an
 
 // outset is what a Switch began with.
 type outset struct {
-	At time.Time
+	At time.Time `cbor:"1,keyasint"`
 	// FirstExpiry is the lastCopy's. An invoice that expired before it was no longer open on that copy.
-	FirstExpiry time.Time
+	FirstExpiry time.Time `cbor:"2,keyasint"`
 }
 
 // lastCopy is stored under keyspace.LastCopy by the first start on a set of files.
 type lastCopy struct {
-	Imprint     uint64
-	FirstExpiry time.Time
+	Imprint     uint64    `cbor:"1,keyasint"`
+	FirstExpiry time.Time `cbor:"2,keyasint"`
 }
 
 func (sw *Switch) noteOutset() {
@@ -41,10 +41,10 @@ func (sw *Switch) noteOutset() {
 
 // review goes through the payments and invoices from before an outset. It is stored under keyspace.Review.
 type review struct {
-	outset
+	outset `cbor:"1,keyasint"`
 	// Table is zero once it is done.
-	Table op.Table
-	After []byte
+	Table op.Table `cbor:"2,keyasint"`
+	After []byte   `cbor:"3,keyasint"`
 }
 
 // Outdated says that the node's one disk has proved old.

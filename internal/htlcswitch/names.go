@@ -13,8 +13,8 @@ import (
 // naming says which channel a place in the chain stands for. A place does not name its shard as an
 // alias does, so the shard of its hash keeps this, and passes offers on.
 type naming struct {
-	_            struct{} `cbor:",toarray"`
-	Place, Alias ln.ShortID
+	Place ln.ShortID `cbor:"1,keyasint"`
+	Alias ln.ShortID `cbor:"2,keyasint"`
 }
 
 func nameKey(place ln.ShortID) []byte {

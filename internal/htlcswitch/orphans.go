@@ -22,14 +22,14 @@ var errOrphaned = op.Errorf(op.OutcomeUnknown, "the hub lost records while this 
 // orphanage is stored under keyspace.Orphans.
 type orphanage struct {
 	// Seeking says that the payments' rows have been read only up to After.
-	Seeking bool
-	After   []byte
-	Orphans []orphan
+	Seeking bool     `cbor:"1,keyasint"`
+	After   []byte   `cbor:"2,keyasint"`
+	Orphans []orphan `cbor:"3,keyasint"`
 }
 
 type orphan struct {
-	Attempt attemptID
-	Until   int64
+	Attempt attemptID `cbor:"1,keyasint"`
+	Until   int64     `cbor:"2,keyasint"`
 }
 
 // Overridden says that this shard's group has begun a new era.

@@ -97,21 +97,18 @@ type errand interface {
 type (
 	// recall asks for the onion to pass on. It changes nothing that is stored, so it may be repeated.
 	recall struct {
-		_       struct{} `cbor:",toarray"`
-		Channel ln.ShortID
-		Origin  []byte
+		Channel ln.ShortID `cbor:"1,keyasint"`
+		Origin  []byte     `cbor:"2,keyasint"`
 	}
 	// unsealed takes the place of a resolution whose failure has yet to be encrypted for the payer.
 	unsealed struct {
-		_       struct{} `cbor:",toarray"`
-		HTLC    htlcID
-		Amount  ln.Msat
-		Outcome htlc.Outcome
+		HTLC    htlcID       `cbor:"1,keyasint"`
+		Amount  ln.Msat      `cbor:"2,keyasint"`
+		Outcome htlc.Outcome `cbor:"3,keyasint"`
 	}
 	// describe asks for a forward once more, as a doubtful offer.
 	describe struct {
-		_    struct{} `cbor:",toarray"`
-		HTLC htlcID
+		HTLC htlcID `cbor:"1,keyasint"`
 	}
 )
 

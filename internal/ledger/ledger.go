@@ -68,12 +68,13 @@ func (s Sums) Minus(o Sums) Sums {
 
 // Posting is a movement of an HTLC's money that no other row records.
 type Posting struct {
-	At       time.Time
-	Kind     Kind
-	Channel  ln.ShortID
-	Hash     ln.Hash
-	From, To Account
-	Amount   ln.Msat
+	At      time.Time  `cbor:"1,keyasint"`
+	Kind    Kind       `cbor:"2,keyasint"`
+	Channel ln.ShortID `cbor:"3,keyasint"`
+	Hash    ln.Hash    `cbor:"4,keyasint"`
+	From    Account    `cbor:"5,keyasint"`
+	To      Account    `cbor:"6,keyasint"`
+	Amount  ln.Msat    `cbor:"7,keyasint"`
 }
 
 // Lost books an HTLC that has left a channel with less than its payment, invoice or forward was booked at.

@@ -109,9 +109,9 @@ func ShardOf(key []byte, shards int) int {
 
 // Policy is what a node charges to forward over a channel.
 type Policy struct {
-	BaseFee     Msat
-	FeePPM      uint32
-	ExpiryDelta uint16
+	BaseFee     Msat   `cbor:"1,keyasint"`
+	FeePPM      uint32 `cbor:"2,keyasint"`
+	ExpiryDelta uint16 `cbor:"3,keyasint"`
 }
 
 // Fee is the charge for forwarding amount.
@@ -123,7 +123,7 @@ func (p Policy) Fee(amount Msat) Msat {
 
 // Hop is one step of a route hint: Node forwards over Channel.
 type Hop struct {
-	Node    NodeID
-	Channel ShortID
-	Policy  Policy
+	Node    NodeID  `cbor:"1,keyasint"`
+	Channel ShortID `cbor:"2,keyasint"`
+	Policy  Policy  `cbor:"3,keyasint"`
 }

@@ -34,7 +34,9 @@ type ChannelMessage interface {
 }
 
 // On names a message's channel. Until funding_signed it holds the temporary id.
-type On struct{ ID ln.ChannelID }
+type On struct {
+	ID ln.ChannelID `cbor:"1,keyasint"`
+}
 
 // Channel returns the id.
 func (o On) Channel() ln.ChannelID { return o.ID }
@@ -42,7 +44,9 @@ func (o On) Channel() ln.ChannelID { return o.ID }
 func (o *On) code(c *Coder) { c.Fixed(o.ID[:]) }
 
 // Extension keeps a message's unknown odd TLV records, in increasing order.
-type Extension struct{ Extra []Record }
+type Extension struct {
+	Extra []Record `cbor:"1,keyasint"`
+}
 
 func (e *Extension) extension() *Extension { return e }
 

@@ -7,8 +7,8 @@ const repaysRecord = 41115
 
 // Repayment is an HTLC that the sender collected from its payer, and then took back from the receiver on chain.
 type Repayment struct {
-	Hash   ln.Hash
-	Amount ln.Msat
+	Hash   ln.Hash `cbor:"1,keyasint"`
+	Amount ln.Msat `cbor:"2,keyasint"`
 }
 
 func codeRepayments(c *Coder, list *[]Repayment) {

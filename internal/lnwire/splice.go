@@ -144,11 +144,11 @@ func (m *TxComplete) layout(c *Coder) { m.code(c) }
 
 // TxSignatures signs the sender's inputs, in order of serial id.
 type TxSignatures struct {
-	On
-	TxID            chainhash.Hash
-	Witnesses       []wire.TxWitness
-	SharedSignature *curve.Signature
-	Extension
+	On              `cbor:"1,keyasint"`
+	TxID            chainhash.Hash   `cbor:"2,keyasint"`
+	Witnesses       []wire.TxWitness `cbor:"3,keyasint"`
+	SharedSignature *curve.Signature `cbor:"4,keyasint"`
+	Extension       `cbor:"5,keyasint"`
 }
 
 func (m *TxSignatures) layout(c *Coder) {

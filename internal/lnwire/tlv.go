@@ -7,8 +7,8 @@ import (
 
 // Record is a TLV record that the layout does not know.
 type Record struct {
-	Type  uint64
-	Value []byte
+	Type  uint64 `cbor:"1,keyasint"`
+	Value []byte `cbor:"2,keyasint"`
 }
 
 // recordState is a Coder's place in the TLV stream that ends its data.

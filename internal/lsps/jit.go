@@ -46,16 +46,16 @@ type (
 
 // Quote is bLIP 52's opening_fee_params: a price that the seller keeps to until ValidUntil.
 type Quote struct {
-	MinFee     Amount `json:"min_fee_msat"`
-	FeePPM     uint32 `json:"proportional"`
-	ValidUntil string `json:"valid_until"`
+	MinFee     Amount `cbor:"1,keyasint" json:"min_fee_msat"`
+	FeePPM     uint32 `cbor:"2,keyasint" json:"proportional"`
+	ValidUntil string `cbor:"3,keyasint" json:"valid_until"`
 	// MinLifetime is the confirmations before which the seller will not close a channel that was paid for.
-	MinLifetime uint32 `json:"min_lifetime"`
-	MaxDelay    uint32 `json:"max_client_to_self_delay"`
-	MinPayment  Amount `json:"min_payment_size_msat"`
-	MaxPayment  Amount `json:"max_payment_size_msat"`
+	MinLifetime uint32 `cbor:"4,keyasint" json:"min_lifetime"`
+	MaxDelay    uint32 `cbor:"5,keyasint" json:"max_client_to_self_delay"`
+	MinPayment  Amount `cbor:"6,keyasint" json:"min_payment_size_msat"`
+	MaxPayment  Amount `cbor:"7,keyasint" json:"max_payment_size_msat"`
 	// Promise lets the seller recognise a quote without having stored it.
-	Promise string `json:"promise"`
+	Promise string `cbor:"8,keyasint" json:"promise"`
 }
 
 const (

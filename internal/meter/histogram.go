@@ -16,9 +16,9 @@ var Bounds = [...]time.Duration{
 
 // Histogram counts lengths of time.
 type Histogram struct {
-	Counts [len(Bounds) + 1]uint64
+	Counts [len(Bounds) + 1]uint64 `cbor:"1,keyasint"`
 	// Seconds is their sum, which would overflow a Duration within days on a busy hub.
-	Seconds float64
+	Seconds float64 `cbor:"2,keyasint"`
 }
 
 func (h *Histogram) observe(d time.Duration) {

@@ -22,9 +22,10 @@ const (
 
 // Forwards counts forwarded payments that have ended.
 type Forwards struct {
-	Settled, Failed uint64
+	Settled uint64 `cbor:"1,keyasint"`
+	Failed  uint64 `cbor:"2,keyasint"`
 	// Latency runs from the offer on the outgoing channel to the preimage.
-	Latency Histogram
+	Latency Histogram `cbor:"3,keyasint"`
 }
 
 // Add adds other to f.
@@ -36,8 +37,8 @@ func (f *Forwards) Add(other *Forwards) {
 
 // Pauses is how one settlement has paused one channel.
 type Pauses struct {
-	Count   int
-	Longest time.Duration
+	Count   int           `cbor:"1,keyasint"`
+	Longest time.Duration `cbor:"2,keyasint"`
 }
 
 // Meter is safe for concurrent use. A nil one counts nothing.
@@ -136,17 +137,24 @@ func (m *Meter) Total() *Forwards {
 }
 
 // Read asks a shard for a Reading, with the pauses of one settlement.
-type Read struct{ Settlement uint64 }
+type Read struct {
+	Settlement uint64 `cbor:"1,keyasint"`
+}
 
 // Reading is the last minute, without the second that is under way.
 type Reading struct {
-	Forwards
+	Forwards `cbor:"1,keyasint"`
 	// PerSecond counts settled payments, oldest first.
-	PerSecond [History]uint64
-	Pauses    map[ln.ShortID]Pauses
+	PerSecond [History]uint64       `cbor:"2,keyasint"`
+	Pauses    map[ln.ShortID]Pauses `cbor:"3,keyasint"`
 }
 
-func init() { codec.Register(500, &Read{}, &Reading{}) }
+func init() {
+	codec.Register(codec.Messages{
+		500: &Read{},
+		501: &Reading{},
+	})
+}
 
 // Read answers a Read.
 func (m *Meter) Read(request *Read, now time.Time) *Reading {

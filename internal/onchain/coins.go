@@ -38,16 +38,17 @@ type purse struct {
 }
 
 type heldCoin struct {
-	Coin    wallet.Coin
-	Purse   purse
-	SpentAt int32
+	Coin    wallet.Coin `cbor:"1,keyasint"`
+	Purse   purse       `cbor:"2,keyasint"`
+	SpentAt int32       `cbor:"3,keyasint"`
 	// Beside has the first input of each transaction that it has been signed into.
-	Beside []wire.OutPoint `cbor:",omitempty"`
+	Beside []wire.OutPoint `cbor:"4,keyasint,omitempty"`
 	// Fee and Weight describe the claim that it was last taken from.
-	Fee    ln.Sat    `cbor:",omitzero"`
-	Weight ln.Weight `cbor:",omitzero"`
+	Fee    ln.Sat    `cbor:"5,keyasint,omitzero"`
+	Weight ln.Weight `cbor:"6,keyasint,omitzero"`
 	// UsedAt is when its purse could last pay the market. Tries counts those blocks, while that was not pressing.
-	UsedAt, Tries int32 `cbor:",omitzero"`
+	UsedAt int32 `cbor:"7,keyasint,omitzero"`
+	Tries  int32 `cbor:"8,keyasint,omitzero"`
 }
 
 // shortage is what a purse lacks.

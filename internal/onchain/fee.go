@@ -20,14 +20,13 @@ type claimID struct {
 
 // bid is the last offer made for a claim.
 type bid struct {
-	_ struct{} `cbor:",toarray"`
 	// Rate is what we aimed for, parent included, and Height is when it last rose.
-	Rate   ln.FeeRate
-	Height int32
+	Rate   ln.FeeRate `cbor:"1,keyasint"`
+	Height int32      `cbor:"2,keyasint"`
 	// These describe the transaction. Fee is 0 if there was none.
-	Fee    ln.Sat
-	Weight ln.Weight
-	Claims int
+	Fee    ln.Sat    `cbor:"3,keyasint"`
+	Weight ln.Weight `cbor:"4,keyasint"`
+	Claims int       `cbor:"5,keyasint"`
 }
 
 const noDeadline = math.MaxInt32

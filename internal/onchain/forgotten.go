@@ -14,11 +14,11 @@ import (
 // forgotten is a commitment of ours on a funding that the snapshot lacks. Only one is real, but the
 // peer knows our points and can pay a lookalike, so none takes the place of another.
 type forgotten struct {
-	At    int32
-	Point curve.Point
+	At    int32       `cbor:"1,keyasint"`
+	Point curve.Point `cbor:"2,keyasint"`
 	// Script is the witness script of Outputs: our balance, and what its HTLC transactions made.
-	Script  []byte
-	Outputs []wire.OutPoint
+	Script  []byte          `cbor:"3,keyasint"`
+	Outputs []wire.OutPoint `cbor:"4,keyasint"`
 }
 
 // lostSplice reports whether the channel lives on, on a funding that we do not know.

@@ -40,13 +40,13 @@ func (k *Backup) First(cfg Config, peer ln.NodeID) bolt3.Obscured {
 
 // Found is a commitment that pays us, of a channel that we have no record of.
 type Found struct {
-	stray.Commitment
+	stray.Commitment `cbor:"1,keyasint"`
 	// Ours says that we published it. Only then does it have a Point and Keys.
-	Ours  bool
-	Point curve.Point
-	Keys  bolt3.Keys
+	Ours  bool        `cbor:"2,keyasint"`
+	Point curve.Point `cbor:"3,keyasint"`
+	Keys  bolt3.Keys  `cbor:"4,keyasint"`
 	// HTLCs counts the outputs that surely are HTLCs, but for those of ours that were spent. We can claim none of them.
-	HTLCs int
+	HTLCs int `cbor:"5,keyasint"`
 }
 
 // FindOurs returns the snapshot that sweeps a commitment, if it is ours in the channel of the backup and

@@ -158,31 +158,32 @@ func (t *turn) reached(height int32) bool { return t.Height >= height && t.Heigh
 
 // Status is how far a close has come. A reorg can take it back.
 type Status struct {
-	Kind Kind
+	Kind Kind `cbor:"1,keyasint"`
 	// TxID spent Funding at Height. They are zero while Kind is Unspent.
-	TxID    chainhash.Hash
-	Funding wire.OutPoint
-	Height  int32
+	TxID    chainhash.Hash `cbor:"2,keyasint"`
+	Funding wire.OutPoint  `cbor:"3,keyasint"`
+	Height  int32          `cbor:"4,keyasint"`
 	// EndedBy is the transaction that closed the channel after a Lost splice, or zero.
-	EndedBy chainhash.Hash `cbor:",omitzero"`
+	EndedBy chainhash.Hash `cbor:"5,keyasint,omitzero"`
 
 	// Pending is what confirmed outputs hold that we can claim, now or later. Swept has reached the wallet.
-	Pending, Swept ln.Sat
+	Pending ln.Sat `cbor:"6,keyasint"`
+	Swept   ln.Sat `cbor:"7,keyasint"`
 	// NeedsCoins says that a claim is held back, or pays too little, for want of wallet coins.
-	NeedsCoins bool
+	NeedsCoins bool `cbor:"8,keyasint"`
 	// Outpriced says that a deadline is near, and that getting the commitment mined would cost too much of what is at stake.
-	Outpriced bool `cbor:",omitzero"`
+	Outpriced bool `cbor:"9,keyasint,omitzero"`
 	// HeldUp says that blocks pass over every commitment, with a deadline near or long after a splice should have been mined,
 	// or long over a penalty.
-	HeldUp bool `cbor:",omitzero"`
+	HeldUp bool `cbor:"10,keyasint,omitzero"`
 
 	// Final says that the close is chain.FinalDepth deep. Candidates that do not lead to Funding are
 	// then dead, and their wallet inputs are free.
-	Final bool
+	Final bool `cbor:"11,keyasint"`
 	// Settled says that every output and HTLC is resolved to that depth too.
-	Settled bool
+	Settled bool `cbor:"12,keyasint"`
 	// Finished says that they are resolved to ForgetDepth. The Closer and its records can go.
-	Finished bool
+	Finished bool `cbor:"13,keyasint"`
 }
 
 func (t *turn) status() Status {

@@ -13,14 +13,13 @@ import (
 
 // search is for the HTLCs behind the outputs of a revoked commitment. They are watched as roleOther meanwhile.
 type search struct {
-	Outputs []unexplained
-	From    []byte
+	Outputs []unexplained `cbor:"1,keyasint"`
+	From    []byte        `cbor:"2,keyasint"`
 }
 
 type unexplained struct {
-	_      struct{} `cbor:",toarray"`
-	Index  uint32
-	Script []byte
+	Index  uint32 `cbor:"1,keyasint"`
+	Script []byte `cbor:"2,keyasint"`
 }
 
 func (r *reading) beginSearch() {

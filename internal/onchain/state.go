@@ -39,53 +39,56 @@ func (k Kind) String() string {
 // state is all that a Closer stores. A height of 0 means "has not happened".
 type state struct {
 	// What the chain shows. A reorg takes these back.
-	ConfirmedAt []int32 // by funding
-	Close       closing
-	Outputs     []output
-	Forgotten   []forgotten
-	Trail       []lostSpend `cbor:",omitempty"`
-	Unread      *unread     `cbor:",omitempty"`
+	ConfirmedAt []int32     `cbor:"1,keyasint"` // by funding
+	Close       closing     `cbor:"2,keyasint"`
+	Outputs     []output    `cbor:"3,keyasint"`
+	Forgotten   []forgotten `cbor:"4,keyasint"`
+	Trail       []lostSpend `cbor:"5,keyasint,omitempty"`
+	Unread      *unread     `cbor:"6,keyasint,omitempty"`
 
 	// What we have learned or done. A reorg leaves these alone.
-	Behind    bool
-	HTLCs     []progress // as in the snapshot
-	Bids      map[claimID]bid
-	Coins     []heldCoin
-	Asking    int   // Needs without a Grant
-	RefusedAt int32 // when the wallet last had no coins for us
-	AskedAt   int32 `cbor:",omitzero"`
+	Behind    bool            `cbor:"7,keyasint"`
+	HTLCs     []progress      `cbor:"8,keyasint"` // as in the snapshot
+	Bids      map[claimID]bid `cbor:"9,keyasint"`
+	Coins     []heldCoin      `cbor:"10,keyasint"`
+	Asking    int             `cbor:"11,keyasint"` // Needs without a Grant
+	RefusedAt int32           `cbor:"12,keyasint"` // when the wallet last had no coins for us
+	AskedAt   int32           `cbor:"13,keyasint,omitzero"`
 	// PublishedAt is when we first published our commitment.
-	PublishedAt int32 `cbor:",omitzero"`
+	PublishedAt int32 `cbor:"14,keyasint,omitzero"`
 	// Backs has the unconfirmed splices that this close has been chosen to pay for.
-	Backs []chainhash.Hash `cbor:",omitempty"`
+	Backs []chainhash.Hash `cbor:"15,keyasint,omitempty"`
 	// Resting has the height until which a purse whose loan came to nothing takes no other, unless it is pressing.
-	Resting map[purse]int32 `cbor:",omitempty"`
+	Resting map[purse]int32 `cbor:"16,keyasint,omitempty"`
 	// Waiting has the height since which we have put off the spend of an output, for a dear market, an unmined funding or another member.
-	Waiting map[wire.OutPoint]int32 `cbor:",omitempty"`
+	Waiting map[wire.OutPoint]int32 `cbor:"17,keyasint,omitempty"`
 	// TimingOut has the offered HTLCs whose timeouts we have published. Of the received ones, Acknowledged
 	// has those that the peer counts as paid, and Unclaimable those reported as that.
-	TimingOut, Acknowledged, Unclaimable htlcSet `cbor:",omitempty"`
+	TimingOut    htlcSet `cbor:"18,keyasint,omitempty"`
+	Acknowledged htlcSet `cbor:"19,keyasint,omitempty"`
+	Unclaimable  htlcSet `cbor:"20,keyasint,omitempty"`
 	// Racing has the preimages of forwards that the peer has claimed in the mempool, against a timeout of ours.
 	// Kept has the offered HTLCs that were reported as paid, and have come back to us all the same.
-	Racing map[int]ln.Preimage `cbor:",omitempty"`
-	Kept   htlcSet             `cbor:",omitempty"`
+	Racing map[int]ln.Preimage `cbor:"21,keyasint,omitempty"`
+	Kept   htlcSet             `cbor:"22,keyasint,omitempty"`
 	// Shown has the preimages in spends of a commitment that the snapshot lacks, for HTLCs that are added later.
-	Shown []ln.Preimage `cbor:",omitempty"`
+	Shown []ln.Preimage `cbor:"23,keyasint,omitempty"`
 	// NewerPoint is the peer's word for the per-commitment point of its commitment, if the snapshot lacks that.
-	NewerPoint curve.Point `cbor:",omitzero"`
+	NewerPoint curve.Point `cbor:"24,keyasint,omitzero"`
 	// NewerMute is as in NameNewer.
-	NewerMute bool `cbor:",omitzero"`
+	NewerMute bool `cbor:"25,keyasint,omitzero"`
 	// PaidOut has the peer's claims of offered HTLCs in such a commitment. The first ToldPaidOut have been dealt with.
-	PaidOut     []PaidOut `cbor:",omitempty"`
-	ToldPaidOut int       `cbor:",omitzero"`
+	PaidOut     []PaidOut `cbor:"26,keyasint,omitempty"`
+	ToldPaidOut int       `cbor:"27,keyasint,omitzero"`
 	// Owing is what has yet to be reported as Result.Owed.
-	Owing []uint64 `cbor:",omitempty"`
+	Owing []uint64 `cbor:"28,keyasint,omitempty"`
 	// Forfeited has the offered HTLCs that were reported as failed, and that the peer has claimed all the same.
-	Forfeited htlcSet `cbor:",omitempty"`
+	Forfeited htlcSet `cbor:"29,keyasint,omitempty"`
 	// WrittenOff has the received HTLCs whose preimages we have, and whose money the close does not bring us.
-	WrittenOff htlcSet `cbor:",omitempty"`
+	WrittenOff htlcSet `cbor:"30,keyasint,omitempty"`
 	// Revealed has the received HTLCs whose claims we have published, and Unsure those that stand as PayerUnsure.
-	Revealed, Unsure htlcSet `cbor:",omitempty"`
+	Revealed htlcSet `cbor:"31,keyasint,omitempty"`
+	Unsure   htlcSet `cbor:"32,keyasint,omitempty"`
 }
 
 // htlcSet holds indexes into Snapshot.HTLCs, in order.
@@ -113,27 +116,26 @@ func (s *htlcSet) put(index int, in bool) {
 
 // closing is the transaction that spent the funding.
 type closing struct {
-	Kind    Kind
-	TxID    chainhash.Hash
-	Height  int32
-	Funding int
+	Kind    Kind           `cbor:"1,keyasint"`
+	TxID    chainhash.Hash `cbor:"2,keyasint"`
+	Height  int32          `cbor:"3,keyasint"`
+	Funding int            `cbor:"4,keyasint"`
 	// These describe a commitment. Of an Unknown one, Point and Keys are as if it were ours, unless it is Named.
-	Number uint64
-	Point  curve.Point
-	Keys   bolt3.Keys
+	Number uint64      `cbor:"5,keyasint"`
+	Point  curve.Point `cbor:"6,keyasint"`
+	Keys   bolt3.Keys  `cbor:"7,keyasint"`
 	// Named says that Point and Keys are those of the Unread commitment, which may also follow a Lost splice.
-	Named bool `cbor:",omitzero"`
+	Named bool `cbor:"8,keyasint,omitzero"`
 	// Search lasts while a Revoked one has outputs that the Past may yet explain.
-	Search *search `cbor:",omitempty"`
+	Search *search `cbor:"9,keyasint,omitempty"`
 }
 
 type progress struct {
-	_        struct{} `cbor:",toarray"`
-	Preimage *ln.Preimage
+	Preimage *ln.Preimage `cbor:"1,keyasint"`
 	// Reported says that an offered HTLC has had its last outcome, or that a received one stands as lapsed.
-	Reported bool
+	Reported bool `cbor:"2,keyasint"`
 	// Undecided says that a payment of ours was reported as that, and is still watched.
-	Undecided bool
+	Undecided bool `cbor:"3,keyasint"`
 }
 
 // role says what an output is to us. The numbers are stored.
@@ -152,16 +154,16 @@ const noHTLC = -1
 
 // output is a confirmed output that we watch.
 type output struct {
-	_           struct{} `cbor:",toarray"`
-	OutPoint    wire.OutPoint
-	Amount      ln.Sat
-	Role        role
-	At, SpentAt int32
-	Swept       ln.Sat      // what its spend paid to our wallet
-	TimedOut    bool        // its spend showed no preimage
-	Terms       *bolt3.HTLC // for roleHTLC
-	HTLC        int         // index in the snapshot
-	Sig         int         // on our commitment, the index of the peer's HTLC signature
+	OutPoint wire.OutPoint `cbor:"1,keyasint"`
+	Amount   ln.Sat        `cbor:"2,keyasint"`
+	Role     role          `cbor:"3,keyasint"`
+	At       int32         `cbor:"4,keyasint"`
+	SpentAt  int32         `cbor:"5,keyasint"`
+	Swept    ln.Sat        `cbor:"6,keyasint"`  // what its spend paid to our wallet
+	TimedOut bool          `cbor:"7,keyasint"`  // its spend showed no preimage
+	Terms    *bolt3.HTLC   `cbor:"8,keyasint"`  // for roleHTLC
+	HTLC     int           `cbor:"9,keyasint"`  // index in the snapshot
+	Sig      int           `cbor:"10,keyasint"` // on our commitment, the index of the peer's HTLC signature
 }
 
 // undo forgets the blocks from height up.

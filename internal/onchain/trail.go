@@ -21,10 +21,10 @@ const (
 
 // lostSpend is a transaction that spent a funding which the snapshot lacks.
 type lostSpend struct {
-	TxID chainhash.Hash
-	At   int32
+	TxID chainhash.Hash `cbor:"1,keyasint"`
+	At   int32          `cbor:"2,keyasint"`
 	// Closes says that it is no splice.
-	Closes bool
+	Closes bool `cbor:"3,keyasint"`
 }
 
 // lostEnd returns the close that followed the lost splices, or nil.

@@ -16,21 +16,21 @@ import (
 
 // unread is such a commitment, on any funding.
 type unread struct {
-	TxID chainhash.Hash
-	At   int32
+	TxID chainhash.Hash `cbor:"1,keyasint"`
+	At   int32          `cbor:"2,keyasint"`
 	// Outputs leaves out our balance and the anchors.
-	Outputs []unreadOutput
+	Outputs []unreadOutput `cbor:"3,keyasint"`
 }
 
 type unreadOutput struct {
-	Index  uint32
-	Script []byte
+	Index  uint32 `cbor:"1,keyasint"`
+	Script []byte `cbor:"2,keyasint"`
 	// TimedOut is the RIPEMD-160 of its hash, if it is an HTLC that the peer has taken back.
-	TimedOut []byte `cbor:",omitempty"`
+	TimedOut []byte `cbor:"3,keyasint,omitempty"`
 	// Preimage is set if it is a received HTLC that the snapshot lacks, and ours to collect. Missed says that it was reported as that.
-	Preimage *ln.Preimage `cbor:",omitempty"`
-	Deadline int32        `cbor:",omitzero"`
-	Missed   bool         `cbor:",omitzero"`
+	Preimage *ln.Preimage `cbor:"4,keyasint,omitempty"`
+	Deadline int32        `cbor:"5,keyasint,omitzero"`
+	Missed   bool         `cbor:"6,keyasint,omitzero"`
 }
 
 // NameNewer takes the peer's word for the point of a commitment that the snapshot lacks. A false one matches no script.

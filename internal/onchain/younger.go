@@ -23,9 +23,9 @@ type Younger struct {
 
 // PaidOut is such a payee's claim.
 type PaidOut struct {
-	Output   wire.OutPoint
-	Amount   ln.Sat
-	Preimage ln.Preimage
+	Output   wire.OutPoint `cbor:"1,keyasint"`
+	Amount   ln.Sat        `cbor:"2,keyasint"`
+	Preimage ln.Preimage   `cbor:"3,keyasint"`
 }
 
 // youngerWindow is how many blocks we allow the claim of such an HTLC, whose expiry is in no script that we can derive.

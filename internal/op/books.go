@@ -13,127 +13,130 @@ type GetBooks struct{}
 
 // WalletBooks is what the wallet's coins are worth in the blocks up to Height.
 type WalletBooks struct {
-	Height int32
-	Held   ln.Sat
+	Height int32  `cbor:"1,keyasint"`
+	Held   ln.Sat `cbor:"2,keyasint"`
 	// Tip is zero until a chain server has answered.
-	Tip int32
+	Tip int32 `cbor:"3,keyasint"`
 }
 
 // WalletTx is a mined transaction that spends or makes coins of the wallet.
 type WalletTx struct {
-	TxID            chainhash.Hash
-	Height          int32
-	Index           int
-	At              time.Time
-	Spent, Received ln.Sat
+	TxID     chainhash.Hash `cbor:"1,keyasint"`
+	Height   int32          `cbor:"2,keyasint"`
+	Index    int            `cbor:"3,keyasint"`
+	At       time.Time      `cbor:"4,keyasint"`
+	Spent    ln.Sat         `cbor:"5,keyasint"`
+	Received ln.Sat         `cbor:"6,keyasint"`
 	// Parent made the first input that is not the wallet's. If there is none, Fee is known.
-	Parent chainhash.Hash
-	Fee    ln.Sat
+	Parent chainhash.Hash `cbor:"7,keyasint"`
+	Fee    ln.Sat         `cbor:"8,keyasint"`
 	// Script is that of one of the wallet's outputs, and of its own change if there is any.
-	Script []byte
+	Script []byte `cbor:"9,keyasint"`
 	// Change says that Script is a change address, which no payer is given. The rows of format 5 do not say.
-	Change bool `cbor:",omitzero"`
+	Change bool `cbor:"10,keyasint,omitzero"`
 	// Deposits is what each address from NewAddress got, from us too. The rows of format 5 have none.
-	Deposits []Paid `cbor:",omitempty"`
+	Deposits []Paid `cbor:"11,keyasint,omitempty"`
 	// To is that of the first other output, if Fee is known.
-	To []byte `cbor:",omitempty"`
+	To []byte `cbor:"12,keyasint,omitempty"`
 	// Order, if set, is the place that it had among the unconfirmed ones.
-	Order *uint64 `cbor:",omitempty"`
+	Order *uint64 `cbor:"13,keyasint,omitempty"`
 	// Relay is for a listing of one that is not mined.
-	Relay Relay `cbor:",omitzero"`
+	Relay Relay `cbor:"14,keyasint,omitzero"`
 }
 
 // Paid is an amount that went to a script.
 type Paid struct {
-	Script []byte
-	Amount ln.Sat
+	Script []byte `cbor:"1,keyasint"`
+	Amount ln.Sat `cbor:"2,keyasint"`
 }
 
 // ShardBooks is one moment of a shard. Forwards are those of the present hour.
 type ShardBooks struct {
-	Channels []ChannelBooks
-	Forwards Forwards
+	Channels []ChannelBooks `cbor:"1,keyasint"`
+	Forwards Forwards       `cbor:"2,keyasint"`
 	// Height is the last block that it has read.
-	Height int32
+	Height int32 `cbor:"3,keyasint"`
 }
 
 // Forwards adds up the payments that one shard sent on, with success, in one hour.
 type Forwards struct {
-	_            struct{} `cbor:",toarray"`
-	Hour         time.Time
-	Count        int64
-	Amount, Fees ln.Msat
+	Hour   time.Time `cbor:"1,keyasint"`
+	Count  int64     `cbor:"2,keyasint"`
+	Amount ln.Msat   `cbor:"3,keyasint"`
+	Fees   ln.Msat   `cbor:"4,keyasint"`
 }
 
 // ChannelBooks is what an export needs of a channel.
 type ChannelBooks struct {
-	Channel        ln.ShortID
-	Peer           ln.NodeID `cbor:",omitzero"`
-	Opener, Funded bool
-	Start          Start
+	Channel ln.ShortID `cbor:"1,keyasint"`
+	Peer    ln.NodeID  `cbor:"2,keyasint,omitzero"`
+	Opener  bool       `cbor:"3,keyasint"`
+	Funded  bool       `cbor:"4,keyasint"`
+	Start   Start      `cbor:"5,keyasint"`
 	// Balance is our share on the locked funding. A payment counts from when its preimage is known.
-	Balance ln.Msat
+	Balance ln.Msat `cbor:"6,keyasint"`
 	// Candidates would change it.
-	Candidates []Resized
+	Candidates []Resized `cbor:"7,keyasint"`
 	// ClosingTx, and claims on the outputs of the transactions in Claimed, pay us at Script. ClosedAt is
 	// zero until they all have.
-	ClosingTx chainhash.Hash
-	Claimed   []chainhash.Hash
+	ClosingTx chainhash.Hash   `cbor:"8,keyasint"`
+	Claimed   []chainhash.Hash `cbor:"9,keyasint"`
 	// Lost has the splices that its disk had no record of.
-	Lost     []chainhash.Hash `cbor:",omitempty"`
-	Script   []byte
-	ClosedAt time.Time
+	Lost     []chainhash.Hash `cbor:"10,keyasint,omitempty"`
+	Script   []byte           `cbor:"11,keyasint"`
+	ClosedAt time.Time        `cbor:"12,keyasint"`
 	// Taken is what the close gave the peer that was ours to claim. Unrecorded says that it closed in a state that the disk has lost.
-	Taken      ln.Msat `cbor:",omitzero"`
-	Unrecorded bool    `cbor:",omitzero"`
+	Taken      ln.Msat `cbor:"13,keyasint,omitzero"`
+	Unrecorded bool    `cbor:"14,keyasint,omitzero"`
 	// Expected is the Balance, less a penalty's offers in flight, from when a close was mined that may pay more. Formats 4 and 5 have none.
-	Expected *ln.Msat `cbor:",omitempty"`
+	Expected *ln.Msat `cbor:"15,keyasint,omitempty"`
 	// Closures begins at ClosedAt, and ends with the present. Formats 4 and 5 have none.
-	Closures []Closure `cbor:",omitempty"`
+	Closures []Closure `cbor:"16,keyasint,omitempty"`
 }
 
 // Closure is how the books of a closed channel stood from some moment on. A late preimage or claim makes another.
 type Closure struct {
-	_              struct{} `cbor:",toarray"`
-	At             time.Time
-	Height         int32
-	Balance, Taken ln.Msat
-	Unrecorded     bool
+	At         time.Time `cbor:"1,keyasint"`
+	Height     int32     `cbor:"2,keyasint"`
+	Balance    ln.Msat   `cbor:"3,keyasint"`
+	Taken      ln.Msat   `cbor:"4,keyasint"`
+	Unrecorded bool      `cbor:"5,keyasint"`
 }
 
 // Start is a channel's first funding, and our share of it. At is when its block was read, or else when it was signed.
 type Start struct {
-	_        struct{} `cbor:",toarray"`
-	TxID     chainhash.Hash
-	Capacity ln.Sat
-	Share    ln.Msat
-	At       time.Time
+	TxID     chainhash.Hash `cbor:"1,keyasint"`
+	Capacity ln.Sat         `cbor:"2,keyasint"`
+	Share    ln.Msat        `cbor:"3,keyasint"`
+	At       time.Time      `cbor:"4,keyasint"`
 }
 
 // Loss is an incoming payment that went back to the peer, although we had claimed it or its next hop was
 // paid. Its Amount is negative for an outgoing one that came back, although the peer had shown the preimage.
 type Loss struct {
-	Channel ln.ShortID
-	HTLC    uint64
-	Hash    ln.Hash
-	Amount  ln.Msat
-	At      time.Time
+	Channel ln.ShortID `cbor:"1,keyasint"`
+	HTLC    uint64     `cbor:"2,keyasint"`
+	Hash    ln.Hash    `cbor:"3,keyasint"`
+	Amount  ln.Msat    `cbor:"4,keyasint"`
+	At      time.Time  `cbor:"5,keyasint"`
 }
 
 // Resized says that a splice has locked, whichever end asked for it.
 type Resized struct {
-	Channel  ln.ShortID
-	Peer     ln.NodeID
-	TxID     chainhash.Hash
-	Capacity ln.Sat
+	Channel  ln.ShortID     `cbor:"1,keyasint"`
+	Peer     ln.NodeID      `cbor:"2,keyasint"`
+	TxID     chainhash.Hash `cbor:"3,keyasint"`
+	Capacity ln.Sat         `cbor:"4,keyasint"`
 	// Fee is what our own part of the splice paid.
-	LocalDelta, RemoteDelta, Fee ln.Sat
+	LocalDelta  ln.Sat `cbor:"5,keyasint"`
+	RemoteDelta ln.Sat `cbor:"6,keyasint"`
+	Fee         ln.Sat `cbor:"7,keyasint"`
 	// Sent is what it paid to an address that our request gave, or for inbound capacity. For its seller that is negative.
-	Sent ln.Sat
-	At   time.Time
+	Sent ln.Sat    `cbor:"8,keyasint"`
+	At   time.Time `cbor:"9,keyasint"`
 	// Key and Script are those of our request.
-	Key    string `cbor:",omitempty"`
-	Script []byte `cbor:",omitempty"`
+	Key    string `cbor:"10,keyasint,omitempty"`
+	Script []byte `cbor:"11,keyasint,omitempty"`
 	// BookedAtLock is false in formats 4 and 5, whose exports dated a splice by its block if it touched the wallet.
-	BookedAtLock bool `cbor:",omitzero"`
+	BookedAtLock bool `cbor:"12,keyasint,omitzero"`
 }

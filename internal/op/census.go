@@ -5,13 +5,13 @@ type GetCensus struct{}
 
 // Census is what monitoring wants to know of channels and peers.
 type Census struct {
-	Totals
+	Totals `cbor:"1,keyasint"`
 	// Channels counts those that are not closed. Alarmed counts those with an Alarm, closed too until they are archived.
-	Channels       map[ChannelStatus]int
-	Alarmed        int
-	ConnectedPeers int
+	Channels       map[ChannelStatus]int `cbor:"2,keyasint"`
+	Alarmed        int                   `cbor:"3,keyasint"`
+	ConnectedPeers int                   `cbor:"4,keyasint"`
 	// Height is the last block that has been read: of several shards, by all of them.
-	Height int32
+	Height int32 `cbor:"5,keyasint"`
 }
 
 // NewCensus returns one that has counted nothing.

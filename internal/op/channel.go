@@ -13,79 +13,85 @@ import (
 // Connect makes the peer's shard keep a connection to it, across restarts too. It answers Done at
 // once; Wait makes it answer only when the connection is up.
 type Connect struct {
-	Peer  ln.NodeID
-	Addrs []string
-	Wait  bool
+	Peer  ln.NodeID `cbor:"1,keyasint"`
+	Addrs []string  `cbor:"2,keyasint"`
+	Wait  bool      `cbor:"3,keyasint"`
 	// Scoped says that the caller may not have the node dial any number of peers.
-	Scoped bool `cbor:",omitzero"`
+	Scoped bool `cbor:"4,keyasint,omitzero"`
 }
 
 // Disconnect closes the connection and stops dialling. It answers Done.
-type Disconnect struct{ Peer ln.NodeID }
+type Disconnect struct {
+	Peer ln.NodeID `cbor:"1,keyasint"`
+}
 
 // ListPeers asks one shard for its Peers.
 type ListPeers struct{}
 
 // Peers answers ListPeers.
-type Peers struct{ Peers []Peer }
+type Peers struct {
+	Peers []Peer `cbor:"1,keyasint"`
+}
 
 // Peer is a node that we are connected to, dial, or share a channel with.
 type Peer struct {
-	ID        ln.NodeID
-	Addrs     []string
-	Connected bool
-	Channels  int
+	ID        ln.NodeID `cbor:"1,keyasint"`
+	Addrs     []string  `cbor:"2,keyasint"`
+	Connected bool      `cbor:"3,keyasint"`
+	Channels  int       `cbor:"4,keyasint"`
 }
 
 // Open asks the control group to open channels to connected peers with one transaction. It answers
 // Opened once that is signed and stored. Either all the channels open or none does.
 type Open struct {
-	Key      string
-	Channels []NewChannel
+	Key      string       `cbor:"1,keyasint"`
+	Channels []NewChannel `cbor:"2,keyasint"`
 	// FeeRate is the market's if zero.
-	FeeRate ln.FeeRate
+	FeeRate ln.FeeRate `cbor:"3,keyasint"`
 }
 
 // NewChannel is one channel of an Open.
 type NewChannel struct {
-	Peer     ln.NodeID
-	Capacity ln.Sat
-	Push     ln.Msat
+	Peer     ln.NodeID `cbor:"1,keyasint"`
+	Capacity ln.Sat    `cbor:"2,keyasint"`
+	Push     ln.Msat   `cbor:"3,keyasint"`
 	// ZeroConf proposes a channel for an order, which is used before it confirms.
-	ZeroConf bool `cbor:",omitzero"`
+	ZeroConf bool `cbor:"4,keyasint,omitzero"`
 	// Repays names the lost channel whose debt the push is.
-	Repays ln.ShortID `cbor:",omitzero"`
+	Repays ln.ShortID `cbor:"5,keyasint,omitzero"`
 }
 
 // Opened lists the channels in the order of the request.
 type Opened struct {
-	TxID     chainhash.Hash
-	Fee      ln.Sat
-	Channels []ln.ShortID
+	TxID     chainhash.Hash `cbor:"1,keyasint"`
+	Fee      ln.Sat         `cbor:"2,keyasint"`
+	Channels []ln.ShortID   `cbor:"3,keyasint"`
 }
 
 // Close starts to close a channel and answers with the Channel.
 type Close struct {
-	Channel ln.ShortID
+	Channel ln.ShortID `cbor:"1,keyasint"`
 	// Force publishes our commitment instead of negotiating.
-	Force bool
+	Force bool `cbor:"2,keyasint"`
 }
 
 // ListChannels asks one shard for its Channels, in order of alias. Zero fields match all.
 type ListChannels struct {
-	Alias ln.ShortID
-	ID    ln.ChannelID
-	Peer  ln.NodeID
-	After ln.ShortID
-	Limit int
+	Alias ln.ShortID   `cbor:"1,keyasint"`
+	ID    ln.ChannelID `cbor:"2,keyasint"`
+	Peer  ln.NodeID    `cbor:"3,keyasint"`
+	After ln.ShortID   `cbor:"4,keyasint"`
+	Limit int          `cbor:"5,keyasint"`
 	// Live leaves out the archive of closed channels, whose scan walks every recent write of the shard.
-	Live bool
+	Live bool `cbor:"6,keyasint"`
 	// Requesting leaves out all but the open channels that have a PeerSplice.
-	Requesting bool `cbor:",omitzero"`
+	Requesting bool `cbor:"7,keyasint,omitzero"`
 }
 
 // Channels answers ListChannels.
-type Channels struct{ Channels []Channel }
+type Channels struct {
+	Channels []Channel `cbor:"1,keyasint"`
+}
 
 // ChannelStatus is where a channel is in its life.
 type ChannelStatus string
@@ -102,101 +108,127 @@ const (
 // Channel is one channel as its local end sees it.
 type Channel struct {
 	// Alias is our handle for the channel. It never changes.
-	Alias  ln.ShortID
-	ID     ln.ChannelID
-	Peer   ln.NodeID
-	Status ChannelStatus
-	Opener bool
+	Alias  ln.ShortID    `cbor:"1,keyasint"`
+	ID     ln.ChannelID  `cbor:"2,keyasint"`
+	Peer   ln.NodeID     `cbor:"3,keyasint"`
+	Status ChannelStatus `cbor:"4,keyasint"`
+	Opener bool          `cbor:"5,keyasint"`
 	// Online means connected and reestablished. Synced means that, in addition, every commitment
 	// signed before this connection has been acknowledged.
-	Online, Synced, Paused bool
+	Online bool `cbor:"6,keyasint"`
+	Synced bool `cbor:"7,keyasint"`
+	Paused bool `cbor:"8,keyasint"`
 	// Unconfirmed says that it may be used before its funding is 3 blocks deep, and that is not so yet.
-	Unconfirmed bool `cbor:",omitzero"`
+	Unconfirmed bool `cbor:"9,keyasint,omitzero"`
 	// Owed is the opening fee that the peer has yet to pay.
-	Owed ln.Msat `cbor:",omitzero"`
+	Owed ln.Msat `cbor:"10,keyasint,omitzero"`
 
-	Funding  wire.OutPoint
-	Capacity ln.Sat
+	Funding  wire.OutPoint `cbor:"11,keyasint"`
+	Capacity ln.Sat        `cbor:"12,keyasint"`
 	// Local, Remote and InFlight add up to Capacity. The opener's share includes the commitment fee.
-	Local, Remote, InFlight ln.Msat
+	Local    ln.Msat `cbor:"13,keyasint"`
+	Remote   ln.Msat `cbor:"14,keyasint"`
+	InFlight ln.Msat `cbor:"15,keyasint"`
 	// Spendable and Receivable allow for reserves, fees and every candidate.
-	Spendable, Receivable ln.Msat
+	Spendable  ln.Msat `cbor:"16,keyasint"`
+	Receivable ln.Msat `cbor:"17,keyasint"`
 	// Pending is what the newest candidate will add to Local when it locks; negative for a splice-out.
-	Pending ln.Sat
+	Pending ln.Sat `cbor:"18,keyasint"`
 	// Queued is the same for our request while it has no candidate.
-	Queued ln.Sat `cbor:",omitzero"`
-	HTLCs  int
+	Queued ln.Sat `cbor:"19,keyasint,omitzero"`
+	HTLCs  int    `cbor:"20,keyasint"`
 	// Settled means that both commitments hold every update and no revocation is awaited.
-	Settled                   bool
-	LocalNumber, RemoteNumber uint64
-	CommitFeeRate             ln.FeeRate
-	Candidates                []Candidate
+	Settled       bool        `cbor:"21,keyasint"`
+	LocalNumber   uint64      `cbor:"22,keyasint"`
+	RemoteNumber  uint64      `cbor:"23,keyasint"`
+	CommitFeeRate ln.FeeRate  `cbor:"24,keyasint"`
+	Candidates    []Candidate `cbor:"25,keyasint"`
 	// Hint is how a payer reaches us over this channel. Its Channel is zero until the peer has told us.
-	Hint ln.Hop
+	Hint ln.Hop `cbor:"26,keyasint"`
 
 	// NextSettlement is when the hub's timer next fires, if it has one.
-	NextSettlement time.Time `cbor:",omitzero"`
+	NextSettlement time.Time `cbor:"27,keyasint,omitzero"`
 	// Needed says that a splice would have to wait for this node if it stopped now. A hub never sets it.
-	Needed bool `cbor:",omitzero"`
+	Needed bool `cbor:"28,keyasint,omitzero"`
 	// PeerSplice is the member's request, on a hub.
-	PeerSplice *PeerSplice `cbor:",omitzero"`
+	PeerSplice *PeerSplice `cbor:"29,keyasint,omitzero"`
 
-	ClosingTx   chainhash.Hash
-	CloseReason string
+	ClosingTx   chainhash.Hash `cbor:"30,keyasint"`
+	CloseReason string         `cbor:"31,keyasint"`
 	// Recovering is what a closing channel has yet to bring to the wallet, before fees.
-	Recovering ln.Sat
+	Recovering ln.Sat `cbor:"32,keyasint"`
 	// Alarm, if not empty, says what needs the operator's attention.
-	Alarm string
+	Alarm string `cbor:"33,keyasint"`
 	// Arriving is what Spendable will gain once the payments that we have settled are signed for.
-	Arriving ln.Msat `cbor:",omitzero"`
+	Arriving ln.Msat `cbor:"34,keyasint,omitzero"`
 	// Unproven says that the peer opened it and its funding is not mined, so that its amounts are only the peer's word.
-	Unproven bool `cbor:",omitzero"`
+	Unproven bool `cbor:"35,keyasint,omitzero"`
 	// HintDue says that a first payment has just paid for it, and the peer has yet to send what its Hint needs.
-	HintDue bool `cbor:",omitzero"`
+	HintDue bool `cbor:"36,keyasint,omitzero"`
 }
 
 // Candidate is a funding output that may replace the current one.
 type Candidate struct {
-	Funding                 wire.OutPoint
-	Capacity                ln.Sat
-	LocalDelta, RemoteDelta ln.Sat
+	Funding     wire.OutPoint `cbor:"1,keyasint"`
+	Capacity    ln.Sat        `cbor:"2,keyasint"`
+	LocalDelta  ln.Sat        `cbor:"3,keyasint"`
+	RemoteDelta ln.Sat        `cbor:"4,keyasint"`
 	// Settlement is zero for a standard splice.
-	Settlement uint64
+	Settlement uint64 `cbor:"5,keyasint"`
 	// Signed means that input signatures are recorded, so that only a lock or death removes it.
-	Signed                 bool
-	Confirmations          int
-	LockSent, LockReceived bool
-	Dead                   bool
+	Signed        bool `cbor:"6,keyasint"`
+	Confirmations int  `cbor:"7,keyasint"`
+	LockSent      bool `cbor:"8,keyasint"`
+	LockReceived  bool `cbor:"9,keyasint"`
+	Dead          bool `cbor:"10,keyasint"`
 }
 
 // ReadCommitments rebuilds a channel from its stored records and answers with Commitments. It is for
 // audits in the same process. The API never offers it, because publishing one later forfeits the channel.
-type ReadCommitments struct{ Channel ln.ShortID }
+type ReadCommitments struct {
+	Channel ln.ShortID `cbor:"1,keyasint"`
+}
 
 // Commitments holds our commitment on the current funding, then on each candidate.
 type Commitments struct {
-	Channel     Channel
-	Commitments []Commitment
+	Channel     Channel      `cbor:"1,keyasint"`
+	Commitments []Commitment `cbor:"2,keyasint"`
 }
 
 // Commitment is fully signed.
 type Commitment struct {
-	Funding       wire.OutPoint
-	FundingOutput wire.TxOut
-	Tx            *wire.MsgTx
+	Funding       wire.OutPoint `cbor:"1,keyasint"`
+	FundingOutput wire.TxOut    `cbor:"2,keyasint"`
+	Tx            *wire.MsgTx   `cbor:"3,keyasint"`
 	// ToLocal is the value of our own output.
-	ToLocal ln.Sat
+	ToLocal ln.Sat `cbor:"4,keyasint"`
 }
 
 // SetForeground says whether the node is sure to be told before it stops. While it is, settled payments
 // may stay in its channels until the next one. It goes to every shard, and is answered with Done.
-type SetForeground struct{ Foreground bool }
+type SetForeground struct {
+	Foreground bool `cbor:"1,keyasint"`
+}
 
 // EndHolds is for a node of one machine that is about to stop. It refuses the payments that wait for their payees, which
 // the next start could not do before each payee was back. It goes to every shard, and is answered with Done.
 type EndHolds struct{}
 
 func init() {
-	codec.Register(110, &Connect{}, &Disconnect{}, &ListPeers{}, &Peers{}, &Open{}, &Opened{}, &Close{},
-		&ListChannels{}, &Channels{}, &Channel{}, &ReadCommitments{}, &Commitments{}, &SetForeground{}, &EndHolds{})
+	codec.Register(codec.Messages{
+		110: &Connect{},
+		111: &Disconnect{},
+		112: &ListPeers{},
+		113: &Peers{},
+		114: &Open{},
+		115: &Opened{},
+		116: &Close{},
+		117: &ListChannels{},
+		118: &Channels{},
+		119: &Channel{},
+		120: &ReadCommitments{},
+		121: &Commitments{},
+		122: &SetForeground{},
+		123: &EndHolds{},
+	})
 }

@@ -44,12 +44,12 @@ func (c Code) Retryable() bool {
 
 // Error is the answer to any request that failed.
 type Error struct {
-	Code Code
+	Code Code `cbor:"1,keyasint"`
 	// Field names the part of the request that is at fault, if one is, as the API spells it.
-	Field   string
-	Message string
+	Field   string `cbor:"2,keyasint"`
+	Message string `cbor:"3,keyasint"`
 	// RetryAfter is how long to wait before a retry, if more is known than the Code says.
-	RetryAfter time.Duration `cbor:",omitzero"`
+	RetryAfter time.Duration `cbor:"4,keyasint,omitzero"`
 }
 
 // Errorf makes an Error that blames no field.
@@ -80,4 +80,9 @@ func (e *Error) Error() string {
 // Done is the answer to a request that has nothing to report.
 type Done struct{}
 
-func init() { codec.Register(100, &Error{}, &Done{}) }
+func init() {
+	codec.Register(codec.Messages{
+		100: &Error{},
+		101: &Done{},
+	})
+}

@@ -29,15 +29,15 @@ type Pause struct {
 
 // Wake asks for a peer's app to be started, because something waits for it.
 type Wake struct {
-	Peer    ln.NodeID
-	Channel ln.ShortID
+	Peer    ln.NodeID  `cbor:"1,keyasint"`
+	Channel ln.ShortID `cbor:"2,keyasint"`
 	// Hash and Amount are zero for a settlement.
-	Hash   ln.Hash
-	Amount ln.Msat
+	Hash   ln.Hash `cbor:"3,keyasint"`
+	Amount ln.Msat `cbor:"4,keyasint"`
 	// Until is when the waiting ends. It is zero for an HTLC, which has an Expiry instead.
-	Until  time.Time
-	Reason WakeReason `cbor:",omitzero"`
-	Expiry uint32     `cbor:",omitzero"`
+	Until  time.Time  `cbor:"5,keyasint"`
+	Reason WakeReason `cbor:"6,keyasint,omitzero"`
+	Expiry uint32     `cbor:"7,keyasint,omitzero"`
 }
 
 // WakeReason says what waits for a peer.

@@ -45,9 +45,7 @@ func walkHop(h *ln.Hop, w *codec.Walker) {
 
 // Walk implements codec.Flat.
 func (p *Payment) Walk(w *codec.Walker) {
-	if w.WasCBOR(p) {
-		return
-	}
+	w.Zero()
 	codec.Bytes(w, &p.Key)
 	w.Array(p.Hash[:])
 	w.Array(p.Payee[:])
@@ -69,9 +67,7 @@ func (p *Payment) Walk(w *codec.Walker) {
 
 // Walk implements codec.Flat.
 func (i *Invoice) Walk(w *codec.Walker) {
-	if w.WasCBOR(i) {
-		return
-	}
+	w.Zero()
 	w.Array(i.Hash[:])
 	codec.Number(w, &i.Amount)
 	codec.Number(w, &i.Received)
@@ -94,9 +90,7 @@ func (i *Invoice) Walk(w *codec.Walker) {
 
 // Walk implements codec.Flat.
 func (e *Event) Walk(w *codec.Walker) {
-	if w.WasCBOR(e) {
-		return
-	}
+	w.Zero()
 	w.Time(&e.At)
 	codec.Bytes(w, &e.Body)
 }

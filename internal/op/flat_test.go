@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/codec"
@@ -19,12 +18,10 @@ func requireFull(t *testing.T, pointer any) {
 	}
 }
 
-func TestRowsAndEventsReadBackFromEitherForm(t *testing.T) {
+func TestRowsAndEventsReadBack(t *testing.T) {
 	at := time.Unix(1_800_000_000, 5).UTC()
 	failure := &Error{Code: Busy, Field: "field", Message: "message", RetryAfter: time.Second}
 	requireFull(t, failure)
-	released, err := cbor.EncOptions{Time: cbor.TimeRFC3339NanoUTC}.EncMode()
-	require.NoError(t, err)
 	for _, sample := range []any{
 		&Payment{
 			Key: "key", Hash: ln.Hash{1}, Payee: ln.NodeID{2}, Amount: 3, Fee: 4, Status: PaymentFailed, Preimage: ln.Preimage{5},
@@ -32,18 +29,15 @@ func TestRowsAndEventsReadBackFromEitherForm(t *testing.T) {
 		},
 		&Invoice{
 			Hash: ln.Hash{1}, Amount: 2, Received: 3, Description: "tea", Status: InvoicePaid, Keysend: true, Created: at,
-			Expires: at.Add(1), Paid: at.Add(2), Text: "text", Reversed: 4, OpeningFee: 5, FeeKept: 3, Key: "key", ExternalID: "order",
+			Expires: at.Add(1), Paid: at.Add(2), Text: "text", Reversed: 4, OpeningFee: 5, FeeKept: 300, Key: "key", ExternalID: "order",
 		},
 		&Event{At: at, Body: []byte{1, 2}},
 	} {
 		requireFull(t, sample)
-		old, err := released.Marshal(sample)
-		require.NoError(t, err)
-		for _, data := range [][]byte{old, codec.Marshal(sample)} {
-			read := reflect.New(reflect.TypeOf(sample).Elem()).Interface()
-			require.NoError(t, codec.Unmarshal(data, read))
-			require.Equal(t, sample, read)
-			require.Error(t, codec.Unmarshal(data[:len(data)-1], read))
-		}
+		data := codec.Marshal(sample)
+		read := reflect.New(reflect.TypeOf(sample).Elem()).Interface()
+		require.NoError(t, codec.Unmarshal(data, read))
+		require.Equal(t, sample, read)
+		require.Error(t, codec.Unmarshal(data[:len(data)-1], read))
 	}
 }

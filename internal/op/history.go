@@ -10,25 +10,25 @@ import (
 // ReadEvents asks one group for Events. Each group numbers its own from 0, without gaps.
 type ReadEvents struct {
 	// From is the first one wanted. If it has yet to happen, the answer waits for it.
-	From uint64
+	From uint64 `cbor:"1,keyasint"`
 	// After, if set, is the Stamp that the reader saw on the event before From.
-	After uint32
+	After uint32 `cbor:"2,keyasint"`
 	// Most, if set, is the most events wanted.
-	Most int
+	Most int `cbor:"3,keyasint"`
 }
 
 // Events answers ReadEvents with at least one event, unless too many readers wait.
 type Events struct {
-	Events []Event
+	Events []Event `cbor:"1,keyasint"`
 	// Left counts the events after those.
-	Left int
+	Left int `cbor:"2,keyasint"`
 }
 
 // Event is a stored change.
 type Event struct {
-	At time.Time
+	At time.Time `cbor:"1,keyasint"`
 	// Body is a packed *Channel, *Splice, *Resized, *Settlement, *Invoice, *Payment, *Wake, *Deposit or *Shortfall.
-	Body []byte
+	Body []byte `cbor:"2,keyasint"`
 }
 
 // Mark does nothing. Its Done shows that a group has taken all that came before it, and is not catching up with the chain.
@@ -40,9 +40,10 @@ type GetEventSpan struct{}
 // EventSpan says that a group keeps its events from Oldest, up to but without Next. It has some older ones, so that Oldest
 // can still be read a moment later.
 type EventSpan struct {
-	Oldest, Next uint64
+	Oldest uint64 `cbor:"1,keyasint"`
+	Next   uint64 `cbor:"2,keyasint"`
 	// Last is the Stamp of the event before Next, or zero.
-	Last uint32
+	Last uint32 `cbor:"3,keyasint"`
 }
 
 // Stamp tells an event at that time from one that has the same number after a restore. It is not zero.
@@ -69,41 +70,45 @@ const (
 
 // ListRows asks one group for up to Limit Rows whose keys are above After.
 type ListRows struct {
-	Table Table
-	After []byte
-	Limit int
+	Table Table  `cbor:"1,keyasint"`
+	After []byte `cbor:"2,keyasint"`
+	Limit int    `cbor:"3,keyasint"`
 	// Brief leaves out the text of invoices, which takes a read for each.
-	Brief bool `cbor:",omitzero"`
+	Brief bool `cbor:"4,keyasint,omitzero"`
 	// Filter is for payments and invoices.
-	Filter Filter `cbor:",omitzero"`
+	Filter Filter `cbor:"5,keyasint,omitzero"`
 }
 
 // Filter narrows a list by each field that is set. From is in the span, and Until is not.
 type Filter struct {
-	From, Until        time.Time
-	Status, ExternalID string
+	From       time.Time `cbor:"1,keyasint"`
+	Until      time.Time `cbor:"2,keyasint"`
+	Status     string    `cbor:"3,keyasint"`
+	ExternalID string    `cbor:"4,keyasint"`
 }
 
 // Prune asks one group to delete some of its history from before a time. It answers Pruning.
 type Prune struct {
-	Before time.Time
+	Before time.Time `cbor:"1,keyasint"`
 	// Table is PaymentTable or InvoiceTable, or zero for the events. After is the last answer's Next.
-	Table Table
-	After []byte
+	Table Table  `cbor:"2,keyasint"`
+	After []byte `cbor:"3,keyasint"`
 }
 
 // Pruning counts what went. Next is nil once nothing is left.
 type Pruning struct {
-	Count int64
-	Next  []byte
+	Count int64  `cbor:"1,keyasint"`
+	Next  []byte `cbor:"2,keyasint"`
 }
 
 // Pruned adds up what one shard has pruned of one day's payments and receipts.
 type Pruned struct {
-	Day                  time.Time
-	Paid, Fees, Received ln.Msat
+	Day      time.Time `cbor:"1,keyasint"`
+	Paid     ln.Msat   `cbor:"2,keyasint"`
+	Fees     ln.Msat   `cbor:"3,keyasint"`
+	Received ln.Msat   `cbor:"4,keyasint"`
 	// FeesKept adds up the FeeKept of the invoices.
-	FeesKept ln.Msat `cbor:",omitzero"`
+	FeesKept ln.Msat `cbor:"5,keyasint,omitzero"`
 }
 
 // Add adds the sums of another row.
@@ -113,10 +118,10 @@ func (p *Pruned) Add(o Pruned) {
 
 // Rows answers ListRows.
 type Rows struct {
-	Rows []Row
-	More bool
+	Rows []Row `cbor:"1,keyasint"`
+	More bool  `cbor:"2,keyasint"`
 	// Passed, if set, is the key up to which a Filter has looked, which may be past the last row.
-	Passed []byte `cbor:",omitzero"`
+	Passed []byte `cbor:"3,keyasint,omitzero"`
 }
 
 // Last returns the key after which the rest follow, if there are More.
@@ -134,7 +139,28 @@ type Row struct {
 }
 
 func init() {
-	codec.Register(220, &ReadEvents{}, &Events{}, &GetEventSpan{}, &EventSpan{}, &ListRows{}, &Rows{}, &Wake{}, &Resized{},
-		&GetTotals{}, &Totals{}, &QuoteSplice{}, &SpliceQuote{}, &PriceSplice{}, &GetBooks{}, &WalletBooks{}, &ShardBooks{},
-		&GetCensus{}, &Census{}, &Prune{}, &Pruning{}, &ListWithdrawals{}, &Mark{})
+	codec.Register(codec.Messages{
+		220: &ReadEvents{},
+		221: &Events{},
+		222: &GetEventSpan{},
+		223: &EventSpan{},
+		224: &ListRows{},
+		225: &Rows{},
+		226: &Wake{},
+		227: &Resized{},
+		228: &GetTotals{},
+		229: &Totals{},
+		230: &QuoteSplice{},
+		231: &SpliceQuote{},
+		232: &PriceSplice{},
+		233: &GetBooks{},
+		234: &WalletBooks{},
+		235: &ShardBooks{},
+		236: &GetCensus{},
+		237: &Census{},
+		238: &Prune{},
+		239: &Pruning{},
+		240: &ListWithdrawals{},
+		241: &Mark{},
+	})
 }

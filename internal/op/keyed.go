@@ -20,19 +20,19 @@ type Keyed struct {
 
 // Overtaken says that a Keyed named the wrong number of refusals, and did nothing.
 type Overtaken struct {
-	Refusals uint64
+	Refusals uint64 `cbor:"1,keyasint"`
 	// Age is the least time that has passed since the last of them left its group.
-	Age time.Duration
+	Age time.Duration `cbor:"2,keyasint"`
 	// Last is nil if the leader does not remember it.
-	Last *Error
+	Last *Error `cbor:"3,keyasint"`
 }
 
 // Refused is a refusal that has been counted.
 type Refused struct {
-	Refusals uint64
-	Error    *Error
+	Refusals uint64 `cbor:"1,keyasint"`
+	Error    *Error `cbor:"2,keyasint"`
 	// Payment is set if the refusal is its failure.
-	Payment *Payment `cbor:",omitzero"`
+	Payment *Payment `cbor:"3,keyasint,omitzero"`
 }
 
 // Walk implements codec.Flat.
@@ -51,24 +51,34 @@ func (k *Keyed) Walk(w *codec.Walker) {
 // BindKey ties an idempotency key to the digest of a request, on the key's shard. It answers Bound,
 // or Conflict if the key was used for another request.
 type BindKey struct {
-	Key    string
-	Digest [32]byte
+	Key    string   `cbor:"1,keyasint"`
+	Digest [32]byte `cbor:"2,keyasint"`
 	// Former, if set, is the digest that format 5 made of the same request.
-	Former [32]byte `cbor:",omitzero"`
+	Former [32]byte `cbor:"3,keyasint,omitzero"`
 	// Salt is kept with a key that is new.
-	Salt []byte `cbor:",omitzero"`
+	Salt []byte `cbor:"4,keyasint,omitzero"`
 	// Twin, if set, is another token's name for the key. If that stands for the same request, nothing is bound.
-	Twin string `cbor:",omitzero"`
+	Twin string `cbor:"5,keyasint,omitzero"`
 }
 
 // FindKey answers with the key's Bound, which is empty if there is no such key.
-type FindKey struct{ Key string }
+type FindKey struct {
+	Key string `cbor:"1,keyasint"`
+}
 
 // Bound has the Salt that a key was first bound with.
 type Bound struct {
-	Salt []byte `cbor:",omitzero"`
+	Salt []byte `cbor:"1,keyasint,omitzero"`
 	// AsTwin says that the request has been made under the BindKey's Twin.
-	AsTwin bool `cbor:",omitzero"`
+	AsTwin bool `cbor:"2,keyasint,omitzero"`
 }
 
-func init() { codec.Register(280, &Keyed{}, &Overtaken{}, &Refused{}, &FindKey{}, &Bound{}) }
+func init() {
+	codec.Register(codec.Messages{
+		280: &Keyed{},
+		281: &Overtaken{},
+		282: &Refused{},
+		283: &FindKey{},
+		284: &Bound{},
+	})
+}

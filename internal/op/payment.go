@@ -34,7 +34,9 @@ type Pay struct {
 }
 
 // GetPayment answers with the Payment as it is now.
-type GetPayment struct{ Hash ln.Hash }
+type GetPayment struct {
+	Hash ln.Hash `cbor:"1,keyasint"`
+}
 
 // PaymentStatus is where a payment is in its life.
 type PaymentStatus string
@@ -50,17 +52,18 @@ const (
 
 // Payment is one that we sent.
 type Payment struct {
-	Key         string
-	Hash        ln.Hash
-	Payee       ln.NodeID
-	Amount, Fee ln.Msat
-	Status      PaymentStatus
-	Preimage    ln.Preimage
-	Failure     *Error
-	Attempts    int
-	Created     time.Time
+	Key      string        `cbor:"1,keyasint"`
+	Hash     ln.Hash       `cbor:"2,keyasint"`
+	Payee    ln.NodeID     `cbor:"3,keyasint"`
+	Amount   ln.Msat       `cbor:"4,keyasint"`
+	Fee      ln.Msat       `cbor:"5,keyasint"`
+	Status   PaymentStatus `cbor:"6,keyasint"`
+	Preimage ln.Preimage   `cbor:"7,keyasint"`
+	Failure  *Error        `cbor:"8,keyasint"`
+	Attempts int           `cbor:"9,keyasint"`
+	Created  time.Time     `cbor:"10,keyasint"`
 	// Ended is when it got a Status other than pending. It is zero in the records of format 5.
-	Ended time.Time `cbor:",omitzero"`
+	Ended time.Time `cbor:"11,keyasint,omitzero"`
 }
 
 // BookedAt is when a payment that succeeded took effect, as nearly as its record says.
@@ -73,35 +76,39 @@ func (p *Payment) BookedAt() time.Time {
 
 // AddInvoice goes to the shard of Hash, and answers with the Invoice.
 type AddInvoice struct {
-	Hash ln.Hash
+	Hash ln.Hash `cbor:"1,keyasint"`
 	// Preimage is nil for an invoice that holds the payment until SettleInvoice or CancelInvoice.
-	Preimage *ln.Preimage
-	Secret   [32]byte
+	Preimage *ln.Preimage `cbor:"2,keyasint"`
+	Secret   [32]byte     `cbor:"3,keyasint"`
 	// Amount is zero if the payer chooses.
-	Amount      ln.Msat
-	Description string
-	Expires     time.Time
-	FinalDelta  uint32
+	Amount      ln.Msat   `cbor:"4,keyasint"`
+	Description string    `cbor:"5,keyasint"`
+	Expires     time.Time `cbor:"6,keyasint"`
+	FinalDelta  uint32    `cbor:"7,keyasint"`
 	// Text is the BOLT 11 form, if one was made.
-	Text string
+	Text string `cbor:"8,keyasint"`
 	// OpeningFee is how much of the payment the last hop may keep.
-	OpeningFee ln.Msat `cbor:",omitzero"`
+	OpeningFee ln.Msat `cbor:"9,keyasint,omitzero"`
 	// Key, if set, has a repeat get the first invoice. With a Preimage, Hash must be on the shard of Key.
-	Key        string `cbor:",omitzero"`
-	ExternalID string `cbor:",omitzero"`
+	Key        string `cbor:"10,keyasint,omitzero"`
+	ExternalID string `cbor:"11,keyasint,omitzero"`
 }
 
 // SettleInvoice accepts a held payment, and answers with the Invoice.
-type SettleInvoice struct{ Preimage ln.Preimage }
+type SettleInvoice struct {
+	Preimage ln.Preimage `cbor:"1,keyasint"`
+}
 
 // CancelInvoice turns down held and future payments, and answers with the Invoice.
-type CancelInvoice struct{ Hash ln.Hash }
+type CancelInvoice struct {
+	Hash ln.Hash `cbor:"1,keyasint"`
+}
 
 // GetInvoice answers with the Invoice.
 type GetInvoice struct {
-	Hash ln.Hash
+	Hash ln.Hash `cbor:"1,keyasint"`
 	// Key, if set, names it in place of Hash.
-	Key string `cbor:",omitzero"`
+	Key string `cbor:"2,keyasint,omitzero"`
 }
 
 // InvoiceStatus is where an invoice is in its life.
@@ -144,6 +151,15 @@ type Invoice struct {
 }
 
 func init() {
-	codec.Register(170, &BindKey{}, &Pay{}, &GetPayment{}, &Payment{}, &AddInvoice{}, &SettleInvoice{},
-		&CancelInvoice{}, &GetInvoice{}, &Invoice{})
+	codec.Register(codec.Messages{
+		170: &BindKey{},
+		171: &Pay{},
+		172: &GetPayment{},
+		173: &Payment{},
+		174: &AddInvoice{},
+		175: &SettleInvoice{},
+		176: &CancelInvoice{},
+		177: &GetInvoice{},
+		178: &Invoice{},
+	})
 }

@@ -12,20 +12,25 @@ type GetTotals struct{}
 // Totals adds up channels.
 type Totals struct {
 	// Local is our share of the open channels. Spendable is the part of it that payments can use.
-	Local, Spendable, Receivable ln.Msat
+	Local      ln.Msat `cbor:"1,keyasint"`
+	Spendable  ln.Msat `cbor:"2,keyasint"`
+	Receivable ln.Msat `cbor:"3,keyasint"`
 	// Unconfirmed is the part of Local that a peer could take back, by never funding its channel.
-	Unconfirmed ln.Msat `cbor:",omitzero"`
+	Unconfirmed ln.Msat `cbor:"4,keyasint,omitzero"`
 	// InFlight is held by unfinished payments, in either direction.
-	InFlight ln.Msat
+	InFlight ln.Msat `cbor:"5,keyasint"`
 	// PendingIn and PendingOut are what splices will add to and take from Local when they lock.
-	PendingIn, PendingOut ln.Sat
+	PendingIn  ln.Sat `cbor:"6,keyasint"`
+	PendingOut ln.Sat `cbor:"7,keyasint"`
 	// QueuedIn and QueuedOut are the same for requests that have no candidate yet.
-	QueuedIn, QueuedOut ln.Sat
+	QueuedIn  ln.Sat `cbor:"8,keyasint"`
+	QueuedOut ln.Sat `cbor:"9,keyasint"`
 	// Opening and Closing are our share of the channels that are not yet, or no longer, open.
-	Opening, Closing ln.Msat
-	Doubts           Doubts
+	Opening ln.Msat `cbor:"10,keyasint"`
+	Closing ln.Msat `cbor:"11,keyasint"`
+	Doubts  Doubts  `cbor:"12,keyasint"`
 	// Stale says why they may not be current.
-	Stale string `cbor:",omitzero"`
+	Stale string `cbor:"13,keyasint,omitzero"`
 }
 
 // Count adds one channel.

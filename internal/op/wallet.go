@@ -12,7 +12,9 @@ import (
 type NewAddress struct{}
 
 // Address is an unused P2WPKH script of the wallet.
-type Address struct{ Script []byte }
+type Address struct {
+	Script []byte `cbor:"1,keyasint"`
+}
 
 // GetWallet asks the control group for the Wallet.
 type GetWallet struct{}
@@ -20,100 +22,116 @@ type GetWallet struct{}
 // Wallet is the node's money on chain. The three amounts do not overlap.
 type Wallet struct {
 	// Height is the last block that the wallet has seen.
-	Height int32
+	Height int32 `cbor:"1,keyasint"`
 	// Spendable coins are deep enough to use, Pending ones are not yet, and Reserved ones are
 	// promised to a transaction.
-	Spendable, Pending, Reserved ln.Sat
+	Spendable ln.Sat `cbor:"2,keyasint"`
+	Pending   ln.Sat `cbor:"3,keyasint"`
+	Reserved  ln.Sat `cbor:"4,keyasint"`
 	// AnchorReserve is in none of those. Only the fees of a force-close may use it.
-	AnchorReserve ln.Sat
-	Coins         []Coin
+	AnchorReserve ln.Sat `cbor:"5,keyasint"`
+	Coins         []Coin `cbor:"6,keyasint"`
 	// Stale says why it may not be current.
-	Stale string `cbor:",omitzero"`
+	Stale string `cbor:"7,keyasint,omitzero"`
 	// FreeCoins counts those in Spendable that could pay the fee of a small settlement.
-	FreeCoins int `cbor:",omitzero"`
+	FreeCoins int `cbor:"8,keyasint,omitzero"`
 	// Doubts are in addition to the shards'.
-	Doubts Doubts `cbor:",omitzero"`
+	Doubts Doubts `cbor:"9,keyasint,omitzero"`
 }
 
 // Coin is one unspent output of the wallet.
 type Coin struct {
-	OutPoint      wire.OutPoint
-	Amount        ln.Sat
-	Confirmations int
+	OutPoint      wire.OutPoint `cbor:"1,keyasint"`
+	Amount        ln.Sat        `cbor:"2,keyasint"`
+	Confirmations int           `cbor:"3,keyasint"`
 	// ReservedBy says what holds the coin, or is empty.
-	ReservedBy string
+	ReservedBy string `cbor:"4,keyasint"`
 }
 
 // Withdraw pays from the wallet, and answers Withdrawn once the transaction is stored.
 type Withdraw struct {
-	Key    string
-	Script []byte
-	Amount ln.Sat
+	Key    string `cbor:"1,keyasint"`
+	Script []byte `cbor:"2,keyasint"`
+	Amount ln.Sat `cbor:"3,keyasint"`
 	// FeeRate is the market's if zero.
-	FeeRate ln.FeeRate
+	FeeRate ln.FeeRate `cbor:"4,keyasint"`
 	// All sends every free coin, less the fee, in place of an Amount.
-	All bool `cbor:",omitzero"`
+	All bool `cbor:"5,keyasint,omitzero"`
 }
 
 // Withdrawn answers Withdraw.
 type Withdrawn struct {
-	TxID   chainhash.Hash
-	Fee    ln.Sat
-	Amount ln.Sat `cbor:",omitzero"`
+	TxID   chainhash.Hash `cbor:"1,keyasint"`
+	Fee    ln.Sat         `cbor:"2,keyasint"`
+	Amount ln.Sat         `cbor:"3,keyasint,omitzero"`
 }
 
 // GetRelay asks what the chain server has said of one of the wallet's own transactions.
-type GetRelay struct{ TxID chainhash.Hash }
+type GetRelay struct {
+	TxID chainhash.Hash `cbor:"1,keyasint"`
+}
 
 // Relay answers GetRelay. It is empty for a transaction that the server or a block has taken, or that the wallet no longer sends.
 type Relay struct {
-	Unanswered bool
-	Refusal    string
+	Unanswered bool   `cbor:"1,keyasint"`
+	Refusal    string `cbor:"2,keyasint"`
 }
 
 // BumpTx brings an unconfirmed withdrawal or funding transaction up to a fee rate. Repeating it does nothing more.
 type BumpTx struct {
-	TxID chainhash.Hash
+	TxID chainhash.Hash `cbor:"1,keyasint"`
 	// FeeRate is the market's if zero.
-	FeeRate ln.FeeRate
+	FeeRate ln.FeeRate `cbor:"2,keyasint"`
 }
 
 // Bumped names the transaction that pays for a bump, and its whole fee.
 type Bumped struct {
-	TxID chainhash.Hash
-	Fee  ln.Sat
+	TxID chainhash.Hash `cbor:"1,keyasint"`
+	Fee  ln.Sat         `cbor:"2,keyasint"`
 }
 
 // ListWalletTxs asks the control group for Rows of WalletTx: the WalletTable's, and then the unconfirmed ones.
 type ListWalletTxs struct {
-	After []byte
-	Limit int
+	After []byte `cbor:"1,keyasint"`
+	Limit int    `cbor:"2,keyasint"`
 }
 
 // ListWithdrawals asks for Rows of Withdrawal, in order of key.
 type ListWithdrawals struct {
-	After []byte
-	Limit int
+	After []byte `cbor:"1,keyasint"`
+	Limit int    `cbor:"2,keyasint"`
 }
 
 // Withdrawal is the stored answer to a Withdraw, which makes repeating it safe. Its Amount is zero for All.
 type Withdrawal struct {
-	Script []byte
-	Amount ln.Sat
-	Answer Withdrawn
+	Script []byte    `cbor:"1,keyasint"`
+	Amount ln.Sat    `cbor:"2,keyasint"`
+	Answer Withdrawn `cbor:"3,keyasint"`
 	// Lost says that the transaction can never be mined.
-	Lost bool `cbor:",omitzero"`
+	Lost bool `cbor:"4,keyasint,omitzero"`
 }
 
 // Deposit is the event that a coin on an address from NewAddress has three confirmations.
 type Deposit struct {
-	OutPoint wire.OutPoint
-	Script   []byte
-	Amount   ln.Sat
-	Height   int32
+	OutPoint wire.OutPoint `cbor:"1,keyasint"`
+	Script   []byte        `cbor:"2,keyasint"`
+	Amount   ln.Sat        `cbor:"3,keyasint"`
+	Height   int32         `cbor:"4,keyasint"`
 }
 
 func init() {
-	codec.Register(200, &NewAddress{}, &Address{}, &GetWallet{}, &Wallet{}, &Withdraw{}, &Withdrawn{}, &BumpTx{}, &Bumped{},
-		&ListWalletTxs{}, &Deposit{}, &GetRelay{}, &Relay{})
+	codec.Register(codec.Messages{
+		200: &NewAddress{},
+		201: &Address{},
+		202: &GetWallet{},
+		203: &Wallet{},
+		204: &Withdraw{},
+		205: &Withdrawn{},
+		206: &BumpTx{},
+		207: &Bumped{},
+		208: &ListWalletTxs{},
+		209: &Deposit{},
+		210: &GetRelay{},
+		211: &Relay{},
+	})
 }

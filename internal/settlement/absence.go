@@ -30,7 +30,7 @@ const (
 // it, and takes the step as soon as it is back.
 type absence struct {
 	// Reason is empty while it may only be slow.
-	Reason  string
+	Reason  string `cbor:"1,keyasint"`
 	offline bool
 	// grace is set if the hub itself may have cut it off.
 	grace time.Time

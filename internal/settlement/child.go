@@ -15,12 +15,12 @@ import (
 
 // child is the hub's latest spend of a released transaction's change, which pays for both.
 type child struct {
-	TxID chainhash.Hash
+	TxID chainhash.Hash `cbor:"1,keyasint"`
 	// FeeRate is that of the two together.
-	FeeRate ln.FeeRate
-	Fee     ln.Sat
+	FeeRate ln.FeeRate `cbor:"2,keyasint"`
+	Fee     ln.Sat     `cbor:"3,keyasint"`
 	// Weight is zero in formats 4 and 5.
-	Weight ln.Weight `cbor:",omitzero"`
+	Weight ln.Weight `cbor:"4,keyasint,omitzero"`
 }
 
 // mempoolSeen is the event that says which of a settlement's transactions the mempool holds.

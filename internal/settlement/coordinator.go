@@ -57,17 +57,17 @@ type Coordinator struct {
 
 // head is the coordinator's own record.
 type head struct {
-	LastID uint64
+	LastID uint64 `cbor:"1,keyasint"`
 	// Due is when the timer next fires. It is stored so that a failover does not put it off.
-	Due time.Time
+	Due time.Time `cbor:"2,keyasint"`
 	// Forewarned is the last Due ahead of which members were woken.
-	Forewarned time.Time `cbor:",omitzero"`
+	Forewarned time.Time `cbor:"3,keyasint,omitzero"`
 	// FundedAt is the height at which a settlement last got its coin.
-	FundedAt int32 `cbor:",omitzero"`
+	FundedAt int32 `cbor:"4,keyasint,omitzero"`
 	// Mustering says that the timer has fired and its muster has not ended.
-	Mustering bool
+	Mustering bool `cbor:"5,keyasint"`
 	// Waiting counts each shard's waiting channels.
-	Waiting map[group.Index]int
+	Waiting map[group.Index]int `cbor:"6,keyasint"`
 }
 
 // Load resumes the settlements that were open.

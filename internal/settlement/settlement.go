@@ -35,68 +35,72 @@ const (
 
 // record is the stored state of a settlement, apart from its members and transactions.
 type record struct {
-	ID, Roll uint64
-	Created  time.Time
-	Phase    phase
+	ID      uint64    `cbor:"1,keyasint"`
+	Roll    uint64    `cbor:"2,keyasint"`
+	Created time.Time `cbor:"3,keyasint"`
+	Phase   phase     `cbor:"4,keyasint"`
 	// Quoted is the members' rate. FeeRate is the highest that has been ordered.
-	Quoted, FeeRate ln.FeeRate
+	Quoted  ln.FeeRate `cbor:"5,keyasint"`
+	FeeRate ln.FeeRate `cbor:"6,keyasint"`
 	// RoundRate is that of the replacement under way. A later bump gets a transaction of its own.
-	RoundRate ln.FeeRate `cbor:",omitzero"`
+	RoundRate ln.FeeRate `cbor:"7,keyasint,omitzero"`
 	// Coins are the hub's. Every round spends them all, so every round conflicts with every other.
-	Coins  []wallet.Coin
-	Change []byte
+	Coins  []wallet.Coin `cbor:"8,keyasint"`
+	Change []byte        `cbor:"9,keyasint"`
 	// PoolShort is how many coins the wallet lacked of poolSize at the first draft.
-	PoolShort int
+	PoolShort int `cbor:"10,keyasint"`
 	// Each round cuts Anchors coins of AnchorCoin from the change, for the wallet's anchor reserve.
-	Anchors    int
-	AnchorCoin ln.Sat
+	Anchors    int    `cbor:"11,keyasint"`
+	AnchorCoin ln.Sat `cbor:"12,keyasint"`
 	// ChildRate is the highest that has been ordered by child, and ChildDue says that one may be needed.
 	// ChildCoins pay for it when the change cannot.
-	ChildRate  ln.FeeRate
-	ChildDue   bool
-	ChildCoins []wallet.Coin
+	ChildRate  ln.FeeRate    `cbor:"13,keyasint"`
+	ChildDue   bool          `cbor:"14,keyasint"`
+	ChildCoins []wallet.Coin `cbor:"15,keyasint"`
 	// Budget is the most that the hub pays, unless it is zero. ReleasedAt is the tip at the first release.
-	Budget     ln.Sat
-	ReleasedAt int32
+	Budget     ln.Sat `cbor:"16,keyasint"`
+	ReleasedAt int32  `cbor:"17,keyasint"`
 	// FundingSince is the height at which the wait for a coin began.
-	FundingSince int32
+	FundingSince int32 `cbor:"18,keyasint"`
 	// Rounds counts the drafts, and Failures those that lost a member after channels had paused.
-	Rounds, Failures uint32
+	Rounds   uint32 `cbor:"19,keyasint"`
+	Failures uint32 `cbor:"20,keyasint"`
 	// TakeUps counts the replacements that were made only for members that came Back.
-	TakeUps int `cbor:",omitzero"`
+	TakeUps int `cbor:"21,keyasint,omitzero"`
 	// Rescuing says that the last round began because a block had beaten the newest transaction.
-	Rescuing bool `cbor:",omitzero"`
+	Rescuing bool `cbor:"22,keyasint,omitzero"`
 	// Hasty says that the last replacement ran out of time for a member that was connected.
-	Hasty bool `cbor:",omitzero"`
+	Hasty bool `cbor:"23,keyasint,omitzero"`
 	// Refusal says what the mempool has refused since the last block.
-	Refusal string `cbor:",omitzero"`
+	Refusal string `cbor:"24,keyasint,omitzero"`
 	// Asks counts the rounds that have asked for input signatures, also those of the settlement that it was split from.
-	Asks int `cbor:",omitzero"`
+	Asks int `cbor:"25,keyasint,omitzero"`
 	// Waited is how long this step is known to have waited, under all its leaders.
-	Waited time.Duration `cbor:",omitzero"`
+	Waited time.Duration `cbor:"26,keyasint,omitzero"`
 	// Asked is set once any member may hold a signed candidate.
-	Asked    bool
-	Draft    *draft
-	Released []*draft
-	Reason   string
+	Asked    bool     `cbor:"27,keyasint"`
+	Draft    *draft   `cbor:"28,keyasint"`
+	Released []*draft `cbor:"29,keyasint"`
+	Reason   string   `cbor:"30,keyasint"`
 	// Logged is the status in its last event.
-	Logged op.SettlementStatus
+	Logged op.SettlementStatus `cbor:"31,keyasint"`
 }
 
 // draft is one round's transaction.
 type draft struct {
-	TxID    chainhash.Hash
-	Members int
-	FeeRate ln.FeeRate
+	TxID    chainhash.Hash `cbor:"1,keyasint"`
+	Members int            `cbor:"2,keyasint"`
+	FeeRate ln.FeeRate     `cbor:"3,keyasint"`
 	// HubFee is the part of Fee that no splice pays for.
-	Fee, HubFee ln.Sat
-	Weight      ln.Weight
+	Fee    ln.Sat    `cbor:"4,keyasint"`
+	HubFee ln.Sat    `cbor:"5,keyasint"`
+	Weight ln.Weight `cbor:"6,keyasint"`
 	// Height is the tip at which its inputs were looked up.
-	Height int32 `cbor:",omitzero"`
+	Height int32 `cbor:"7,keyasint,omitzero"`
 	// At and Fate are set once it is released.
-	At    time.Time
-	Fate  chain.Fate
-	Child child
+	At    time.Time  `cbor:"8,keyasint"`
+	Fate  chain.Fate `cbor:"9,keyasint"`
+	Child child      `cbor:"10,keyasint"`
 	tx    *wire.MsgTx
 }
 
@@ -106,32 +110,34 @@ func (d *draft) holds(m *member) bool {
 
 // member is the stored state of one channel in a settlement.
 type member struct {
-	letters.Waiter
-	Part *splice.Part
+	letters.Waiter `cbor:"1,keyasint"`
+	Part           *splice.Part `cbor:"2,keyasint"`
 	// Draws is what the hub's share takes from the settlement's coins.
-	Draws ln.Sat `cbor:",omitzero"`
+	Draws ln.Sat `cbor:"3,keyasint,omitzero"`
 	// Done is the last step that it has taken in this round.
-	Done      letters.Step
-	Witnesses []wire.TxWitness
+	Done      letters.Step     `cbor:"4,keyasint"`
+	Witnesses []wire.TxWitness `cbor:"5,keyasint"`
 	// LeftOut says why it is not in this round. It comes back for a later bump if it was only Offline.
-	LeftOut string
-	Offline bool
-	Absence *absence `cbor:",omitzero"`
+	LeftOut string   `cbor:"6,keyasint"`
+	Offline bool     `cbor:"7,keyasint"`
+	Absence *absence `cbor:"8,keyasint,omitzero"`
 	// Missed says that it was waited for in vain, and has taken no step since.
-	Missed bool `cbor:",omitzero"`
+	Missed bool `cbor:"9,keyasint,omitzero"`
 	// Slept says that it has come when woken. Hurried says that it was left out with no time to, and Back
 	// that it has come since.
-	Slept, Hurried, Back bool `cbor:",omitzero"`
+	Slept   bool `cbor:"10,keyasint,omitzero"`
+	Hurried bool `cbor:"11,keyasint,omitzero"`
+	Back    bool `cbor:"12,keyasint,omitzero"`
 	// Came says that it has taken a step for which it had to be woken, connected or not.
-	Came bool `cbor:",omitzero"`
+	Came bool `cbor:"13,keyasint,omitzero"`
 	// Recalled says that Part is newer than the draft. Recalls counts the rounds in which it was.
-	Recalled bool `cbor:",omitzero"`
-	Recalls  int  `cbor:",omitzero"`
+	Recalled bool `cbor:"14,keyasint,omitzero"`
+	Recalls  int  `cbor:"15,keyasint,omitzero"`
 	// Objection is its complaint about this draft. Objections counts those that we could not confirm.
-	Objection  string
-	Objections int
+	Objection  string `cbor:"16,keyasint"`
+	Objections int    `cbor:"17,keyasint"`
 	// Released says that it is in a transaction that has been broadcast.
-	Released bool
+	Released bool `cbor:"18,keyasint"`
 
 	// heard is when it last took a step for this transaction. prompt says that it gets no time to be woken in this one.
 	heard  time.Time

@@ -26,13 +26,13 @@ const MaxPrevTx = lnwire.MaxSize - 52
 
 // Input is one input of the transaction under construction.
 type Input struct {
-	Serial   uint64
-	OutPoint wire.OutPoint
-	Sequence uint32
-	Spends   wire.TxOut
-	Ours     bool
+	Serial   uint64        `cbor:"1,keyasint"`
+	OutPoint wire.OutPoint `cbor:"2,keyasint"`
+	Sequence uint32        `cbor:"3,keyasint"`
+	Spends   wire.TxOut    `cbor:"4,keyasint"`
+	Ours     bool          `cbor:"5,keyasint"`
 	// Shared marks the channel's current funding output.
-	Shared bool
+	Shared bool `cbor:"6,keyasint"`
 }
 
 // Output is one output of the transaction under construction.

@@ -29,14 +29,14 @@ type Terms struct {
 
 // Result is a checked splice transaction.
 type Result struct {
-	FundingIndex uint32
-	Inputs       []Input
+	FundingIndex uint32  `cbor:"1,keyasint"`
+	Inputs       []Input `cbor:"2,keyasint"`
 	// Ours lists the outputs that we added. Formats 4 and 5 have none.
-	Ours    []int `cbor:",omitempty"`
-	FeeRate ln.FeeRate
-	Fee     ln.Sat
+	Ours    []int      `cbor:"3,keyasint,omitempty"`
+	FeeRate ln.FeeRate `cbor:"4,keyasint"`
+	Fee     ln.Sat     `cbor:"5,keyasint"`
 	// SignFirst says that we send tx_signatures without waiting for the peer's.
-	SignFirst bool
+	SignFirst bool `cbor:"6,keyasint"`
 }
 
 // leastWeight is the lightest that an input can be once signed.

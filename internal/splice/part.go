@@ -27,11 +27,12 @@ const MaxCandidates = 16
 // Part is what one channel adds to a settlement. A member's own copy leaves out the hub's share.
 type Part struct {
 	// Spends is the channel's current funding, and Capacity its amount.
-	Spends   wire.OutPoint
-	Capacity ln.Sat
+	Spends   wire.OutPoint `cbor:"1,keyasint"`
+	Capacity ln.Sat        `cbor:"2,keyasint"`
 	// Funding is the new funding output.
-	Funding     wire.TxOut
-	Member, Hub Share
+	Funding wire.TxOut `cbor:"3,keyasint"`
+	Member  Share      `cbor:"4,keyasint"`
+	Hub     Share      `cbor:"5,keyasint"`
 }
 
 // Coins returns the inputs besides the funding, in the order that they appear.

@@ -11,7 +11,10 @@ const (
 
 // Schedule says when a hub settles: at Unix time Offset, and at every Period from it. The zero value
 // means only on command.
-type Schedule struct{ Period, Offset time.Duration }
+type Schedule struct {
+	Period time.Duration `cbor:"1,keyasint"`
+	Offset time.Duration `cbor:"2,keyasint"`
+}
 
 // Every returns the schedule of a timer with that period.
 func Every(period time.Duration) Schedule {

@@ -26,12 +26,12 @@ const (
 // Share is what one side brings to a splice.
 type Share struct {
 	// Delta is the change in that side's channel balance.
-	Delta   ln.Sat
-	Coins   []wallet.Coin
-	Outputs []wire.TxOut
-	Fee     ln.Sat
+	Delta   ln.Sat        `cbor:"1,keyasint"`
+	Coins   []wallet.Coin `cbor:"2,keyasint"`
+	Outputs []wire.TxOut  `cbor:"3,keyasint"`
+	Fee     ln.Sat        `cbor:"4,keyasint"`
 	// Drawn is what a hub's share takes from the settlement's own coins, in place of bringing any.
-	Drawn ln.Sat `cbor:",omitzero"`
+	Drawn ln.Sat `cbor:"5,keyasint,omitzero"`
 }
 
 // Received is what the side's balance gains from the other's, and not from its own coins.

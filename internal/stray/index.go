@@ -31,22 +31,21 @@ func ScriptOf(witnessScript []byte) Script { return Script(bolt3.ScriptOutput(wi
 
 // Commitment is a confirmed transaction that is shaped like one.
 type Commitment struct {
-	_       struct{} `cbor:",toarray"`
-	TxID    chainhash.Hash
-	Funding wire.OutPoint
-	Height  int32
-	Number  bolt3.Obscured
+	TxID    chainhash.Hash `cbor:"1,keyasint"`
+	Funding wire.OutPoint  `cbor:"2,keyasint"`
+	Height  int32          `cbor:"3,keyasint"`
+	Number  bolt3.Obscured `cbor:"4,keyasint"`
 	// Outputs are its own but for the anchors, and then those of its HTLC transactions.
-	Outputs []Output
+	Outputs []Output `cbor:"5,keyasint"`
 }
 
 // Output is a confirmed output. SpentAt is 0 while it is unspent.
 type Output struct {
-	_           struct{} `cbor:",toarray"`
-	OutPoint    wire.OutPoint
-	Amount      ln.Sat
-	Script      Script
-	At, SpentAt int32
+	OutPoint wire.OutPoint `cbor:"1,keyasint"`
+	Amount   ln.Sat        `cbor:"2,keyasint"`
+	Script   Script        `cbor:"3,keyasint"`
+	At       int32         `cbor:"4,keyasint"`
+	SpentAt  int32         `cbor:"5,keyasint"`
 }
 
 // Owes reports whether one of the outputs pays to the script, and is unspent.

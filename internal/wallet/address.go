@@ -13,11 +13,12 @@ const gapLimit = 20
 
 // branch counts the receiving or the change addresses. Each count is one past the highest index.
 type branch struct {
-	Issued uint32
+	Issued uint32 `cbor:"1,keyasint"`
 	// Seen counts those that a block has paid, and Used those for which that is final.
-	Seen, Used uint32
+	Seen uint32 `cbor:"2,keyasint"`
+	Used uint32 `cbor:"3,keyasint"`
 	// Repeats counts the addresses handed out a second time.
-	Repeats uint32
+	Repeats uint32 `cbor:"4,keyasint"`
 
 	derived []*address
 }

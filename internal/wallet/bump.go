@@ -20,15 +20,15 @@ const (
 
 // own is what the wallet knows of a transaction that it built.
 type own struct {
-	Coins []Coin
-	Fee   ln.Sat
+	Coins []Coin `cbor:"1,keyasint"`
+	Fee   ln.Sat `cbor:"2,keyasint"`
 	// BumpAt is the height from which it is bumped unasked. It is zero in a withdrawal of everything, and in the bumps of format 5.
-	BumpAt int32 `cbor:",omitzero"`
+	BumpAt int32 `cbor:"3,keyasint,omitzero"`
 	// Sweep says that its first output is whatever the fee leaves, so a replacement can take more.
 	// No other transaction is ever replaced: a peer may be relying on a funding's txid.
-	Sweep bool `cbor:",omitzero"`
+	Sweep bool `cbor:"4,keyasint,omitzero"`
 	// Key is that of the withdrawal that it carries out.
-	Key string `cbor:",omitzero"`
+	Key string `cbor:"5,keyasint,omitzero"`
 }
 
 func (w *Wallet) bumpAt(patient bool) int32 {

@@ -35,9 +35,9 @@ func (w *Wallet) Earmark(owner string, amount ln.Sat) {
 // promise stands in for an earmark, from when its request is admitted until its channel has stored that and written.
 // No clock ends it, since the earmark may be on its way. At Until the channel's shard is asked.
 type promise struct {
-	Amount  ln.Sat
-	Until   time.Time
-	Channel ln.ShortID `cbor:",omitzero"`
+	Amount  ln.Sat     `cbor:"1,keyasint"`
+	Until   time.Time  `cbor:"2,keyasint"`
+	Channel ln.ShortID `cbor:"3,keyasint,omitzero"`
 
 	asked bool
 }

@@ -14,16 +14,16 @@ import (
 
 // Returned is a coin that a close has no more use for.
 type Returned struct {
-	Coin Coin
+	Coin Coin `cbor:"1,keyasint"`
 	// Rival is nil unless a claim that was given up could still spend it.
-	Rival *Rival `cbor:",omitempty"`
+	Rival *Rival `cbor:"2,keyasint,omitempty"`
 }
 
 // Rival is a signed claim, known by its first input. Its Fee may be zero if that is forgotten.
 type Rival struct {
-	Spends wire.OutPoint
-	Fee    ln.Sat
-	Weight ln.Weight
+	Spends wire.OutPoint `cbor:"1,keyasint"`
+	Fee    ln.Sat        `cbor:"2,keyasint"`
+	Weight ln.Weight     `cbor:"3,keyasint"`
 }
 
 // Lend is Reserve for the fee of a close. Closes that can wait leave coins for those that cannot.

@@ -24,14 +24,14 @@ const (
 
 // Close describes a cooperative close.
 type Close struct {
-	Fee    ln.Sat
-	Opener bool `cbor:",omitzero"`
+	Fee    ln.Sat `cbor:"1,keyasint"`
+	Opener bool   `cbor:"2,keyasint,omitzero"`
 	// FirstAt, if set, is when an earlier one was signed, which this replaces.
-	FirstAt int32 `cbor:",omitzero"`
+	FirstAt int32 `cbor:"3,keyasint,omitzero"`
 	// ChildFee is that of our last child.
-	ChildFee ln.Sat `cbor:",omitzero"`
+	ChildFee ln.Sat `cbor:"4,keyasint,omitzero"`
 	// Refused is the mempool's last answer.
-	Refused bool `cbor:",omitzero"`
+	Refused bool `cbor:"5,keyasint,omitzero"`
 }
 
 // earlierCloses returns those that p was signed to replace, oldest first. A child of either end's may keep one in the mempool.

@@ -19,18 +19,18 @@ func (w *Wallet) present() int32 { return max(w.state.Height, chain.Present(w.so
 
 // published is the stored record of a transaction that the wallet keeps broadcasting.
 type published struct {
-	Raw   []byte
-	Order uint64
-	Since int32
-	Fate  chain.Fate
+	Raw   []byte     `cbor:"1,keyasint"`
+	Order uint64     `cbor:"2,keyasint"`
+	Since int32      `cbor:"3,keyasint"`
+	Fate  chain.Fate `cbor:"4,keyasint"`
 	// Signed lists the inputs that need our signature and are not the wallet's coins.
-	Signed []wire.OutPoint
-	Shared *Shared `cbor:",omitempty"`
-	Close  *Close  `cbor:",omitempty"`
+	Signed []wire.OutPoint `cbor:"5,keyasint"`
+	Shared *Shared         `cbor:"6,keyasint,omitempty"`
+	Close  *Close          `cbor:"7,keyasint,omitempty"`
 	// Own is set if the wallet built it from its coins alone.
-	Own *own `cbor:",omitempty"`
+	Own *own `cbor:"8,keyasint,omitempty"`
 	// Undone says that it was final once. The reorg may have taken the wallet's own inputs too.
-	Undone bool `cbor:",omitzero"`
+	Undone bool `cbor:"9,keyasint,omitzero"`
 
 	tx *wire.MsgTx
 	id chainhash.Hash

@@ -16,16 +16,16 @@ import (
 
 // refund pays coins back to the wallet. It follows the market within a limit, and lasts until each is spent for good.
 type refund struct {
-	Coins  []Coin
-	Change []byte
+	Coins  []Coin `cbor:"1,keyasint"`
+	Change []byte `cbor:"2,keyasint"`
 	// Fee is that of the latest transaction, and Without has the coins that others had spent before it.
-	Fee     ln.Sat
-	Without []wire.OutPoint `cbor:",omitempty"`
+	Fee     ln.Sat          `cbor:"3,keyasint"`
+	Without []wire.OutPoint `cbor:"4,keyasint,omitempty"`
 	// Since is the height at which it began. Limit, unless it is zero, is the most that it pays.
-	Since int32  `cbor:",omitzero"`
-	Limit ln.Sat `cbor:",omitzero"`
+	Since int32  `cbor:"5,keyasint,omitzero"`
+	Limit ln.Sat `cbor:"6,keyasint,omitzero"`
 	// Rival is set if it ends a claim.
-	Rival *Rival `cbor:",omitempty"`
+	Rival *Rival `cbor:"7,keyasint,omitempty"`
 
 	key []byte
 }

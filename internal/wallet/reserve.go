@@ -17,21 +17,22 @@ const maxCoins = 252
 
 // Need says what coins must be worth.
 type Need struct {
-	Amount ln.Sat
+	Amount ln.Sat `cbor:"1,keyasint"`
 	// FeeRate is what the coins must pay for their own weight, on top of Amount.
-	FeeRate ln.FeeRate
+	FeeRate ln.FeeRate `cbor:"2,keyasint"`
 	// MaxCoins is 252 if zero.
-	MaxCoins int
+	MaxCoins int `cbor:"3,keyasint"`
 	// WithPrevTx leaves out coins whose transaction is too large for a tx_add_input message.
-	WithPrevTx bool
+	WithPrevTx bool `cbor:"4,keyasint"`
 	// ForClose allows the coins of the anchor reserve.
-	ForClose bool
+	ForClose bool `cbor:"5,keyasint"`
 	// Pressing says that a close's deadline is near, and Further that the close has a coin for another claim.
-	Pressing, Further bool `cbor:",omitzero"`
+	Pressing bool `cbor:"6,keyasint,omitzero"`
+	Further  bool `cbor:"7,keyasint,omitzero"`
 	// Behind is how many more claims of that close wait for coins.
-	Behind int `cbor:",omitzero"`
+	Behind int `cbor:"8,keyasint,omitzero"`
 	// Claimant names the channel that SpentUnderClaims is to report, if any.
-	Claimant ln.ShortID `cbor:",omitzero"`
+	Claimant ln.ShortID `cbor:"9,keyasint,omitzero"`
 }
 
 // Reserve sets final coins aside for owner, which must not be empty, until Release. It adds to what

@@ -10,7 +10,7 @@ import (
 // transaction out of blocks. So what it pays to our addresses counts, like any deposit, only once it is mined.
 type Shared struct {
 	// Ours lists the outputs that we added.
-	Ours []int
+	Ours []int `cbor:"1,keyasint"`
 }
 
 // PublishShared is Publish for the spend of a channel's funding. shared is set for a splice, and closes for a cooperative close.

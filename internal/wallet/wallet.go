@@ -26,37 +26,37 @@ import (
 
 // Path says which of the seed's keys owns a coin.
 type Path struct {
-	Change bool
-	Index  uint32
+	Change bool   `cbor:"1,keyasint"`
+	Index  uint32 `cbor:"2,keyasint"`
 }
 
 // Coin is a P2WPKH output of the wallet.
 type Coin struct {
-	OutPoint wire.OutPoint
-	Amount   ln.Sat
-	Path     Path
-	Key      curve.Point
+	OutPoint wire.OutPoint `cbor:"1,keyasint"`
+	Amount   ln.Sat        `cbor:"2,keyasint"`
+	Path     Path          `cbor:"3,keyasint"`
+	Key      curve.Point   `cbor:"4,keyasint"`
 }
 
 // coin is the stored record of a Coin. It outlives its spend, so that a reorg can bring it back.
 type coin struct {
-	Coin
+	Coin `cbor:"1,keyasint"`
 	// Height is 0 if the block that made it was undone.
-	Height   int32
-	Coinbase bool
+	Height   int32 `cbor:"2,keyasint"`
+	Coinbase bool  `cbor:"3,keyasint"`
 	// BigParent says that its transaction does not fit a tx_add_input message.
-	BigParent bool
-	SpentAt   int32
-	SpentBy   chainhash.Hash
+	BigParent bool           `cbor:"4,keyasint"`
+	SpentAt   int32          `cbor:"5,keyasint"`
+	SpentBy   chainhash.Hash `cbor:"6,keyasint"`
 	// RestsUntil is the height up to which a reorg may yet settle what happened to it.
-	RestsUntil int32
-	Owner      string
+	RestsUntil int32  `cbor:"7,keyasint"`
+	Owner      string `cbor:"8,keyasint"`
 	// Claimant is the channel whose claims it pays for, if that is what Owner holds it for.
-	Claimant ln.ShortID `cbor:",omitzero"`
+	Claimant ln.ShortID `cbor:"9,keyasint,omitzero"`
 	// Announced says that its Deposit has been raised.
-	Announced bool `cbor:",omitzero"`
+	Announced bool `cbor:"10,keyasint,omitzero"`
 	// Abandoned says that it has long been undone, and is no longer waited for.
-	Abandoned bool `cbor:",omitzero"`
+	Abandoned bool `cbor:"11,keyasint,omitzero"`
 }
 
 func (c *coin) unspent() bool { return c.Height != 0 && c.SpentAt == 0 }
@@ -71,12 +71,13 @@ func (c *coin) ripe(tip int32) bool {
 
 // state is the record of all that is not a coin or a transaction.
 type state struct {
-	Height          int32
-	Receive, Change branch
+	Height  int32  `cbor:"1,keyasint"`
+	Receive branch `cbor:"2,keyasint"`
+	Change  branch `cbor:"3,keyasint"`
 	// Earmarks holds what each owner will need.
-	Earmarks map[string]ln.Sat `cbor:",omitempty"`
+	Earmarks map[string]ln.Sat `cbor:"4,keyasint,omitempty"`
 	// Promises are earmarks that have yet to arrive.
-	Promises map[string]promise `cbor:",omitempty"`
+	Promises map[string]promise `cbor:"5,keyasint,omitempty"`
 }
 
 func coinKey(o wire.OutPoint) []byte {

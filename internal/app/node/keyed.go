@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"crypto/rand"
-	"crypto/sha256"
 	"crypto/sha512"
 	"errors"
 	"fmt"
@@ -11,9 +10,9 @@ import (
 	"sync"
 	"time"
 
-	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/refusal"
+	"harborlane.example/spliced/internal/migrate"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -58,7 +57,7 @@ func (n *Node) bindOpen(ctx context.Context, r *op.Open, scoped bool) error {
 }
 
 func binding(key string, request any) *op.BindKey {
-	return &op.BindKey{Key: key, Digest: sha256.Sum256(codec.Pack(request))}
+	return &op.BindKey{Key: key, Digest: migrate.RequestDigest(request)}
 }
 
 func (n *Node) storeBinding(ctx context.Context, b *op.BindKey) (*op.Bound, error) {

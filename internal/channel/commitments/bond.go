@@ -26,13 +26,16 @@ const (
 // Past is the worst of the commitments that have been signed on a funding.
 type Past struct {
 	// LocalBond and RemoteBond are what each side must keep because of its own.
-	LocalBond, RemoteBond ln.Sat `cbor:",omitzero"`
+	LocalBond  ln.Sat `cbor:"1,keyasint,omitzero"`
+	RemoteBond ln.Sat `cbor:"2,keyasint,omitzero"`
 	// LocalPeak and RemotePeak are about the most HTLC outputs that one of each side's has had.
-	LocalPeak, RemotePeak int `cbor:",omitzero"`
+	LocalPeak  int `cbor:"3,keyasint,omitzero"`
+	RemotePeak int `cbor:"4,keyasint,omitzero"`
 	// RemoteOffered is the same for those that the peer offered, and that a penalty could spend more than punishPrice on.
-	RemoteOffered int `cbor:",omitzero"`
+	RemoteOffered int `cbor:"5,keyasint,omitzero"`
 	// LocalReach and RemoteReach are the least reach of each side's, or zero for no limit.
-	LocalReach, RemoteReach ln.FeeRate `cbor:",omitzero"`
+	LocalReach  ln.FeeRate `cbor:"6,keyasint,omitzero"`
+	RemoteReach ln.FeeRate `cbor:"7,keyasint,omitzero"`
 }
 
 // Join takes in what else has been signed.

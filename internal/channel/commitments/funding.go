@@ -12,23 +12,26 @@ import (
 
 // Stake is how a funding differs from the current one in who owns what.
 type Stake struct {
-	_                       struct{} `cbor:",toarray"`
-	LocalDelta, RemoteDelta ln.Sat
+	LocalDelta  ln.Sat `cbor:"1,keyasint"`
+	RemoteDelta ln.Sat `cbor:"2,keyasint"`
 	// What each side must keep.
-	LocalReserve, RemoteReserve ln.Sat
+	LocalReserve  ln.Sat `cbor:"3,keyasint"`
+	RemoteReserve ln.Sat `cbor:"4,keyasint"`
 }
 
 // Funding is an output that commitments spend. A State knows it by its address.
 type Funding struct {
-	OutPoint            wire.OutPoint
-	Capacity            ln.Sat
-	Stake               Stake
-	KeyIndex            uint64
-	LocalKey, RemoteKey curve.Point
+	OutPoint  wire.OutPoint `cbor:"1,keyasint"`
+	Capacity  ln.Sat        `cbor:"2,keyasint"`
+	Stake     Stake         `cbor:"3,keyasint"`
+	KeyIndex  uint64        `cbor:"4,keyasint"`
+	LocalKey  curve.Point   `cbor:"5,keyasint"`
+	RemoteKey curve.Point   `cbor:"6,keyasint"`
 	// Sent and Got say that a first commitment signature has gone each way. The State sets them.
-	Sent, Got bool `cbor:",omitzero"`
+	Sent bool `cbor:"7,keyasint,omitzero"`
+	Got  bool `cbor:"8,keyasint,omitzero"`
 	// The State sets this too.
-	Past
+	Past `cbor:"9,keyasint"`
 
 	waived bool
 	secret curve.Scalar

@@ -8,27 +8,27 @@ import (
 
 // Side is what one end fixed when the channel opened. The limits apply to HTLCs offered to it.
 type Side struct {
-	_ struct{} `cbor:",toarray"`
-	bolt3.Party
-	MaxInFlight uint64
-	MaxHTLCs    uint16
-	MinHTLC     ln.Msat
+	bolt3.Party `cbor:"1,keyasint"`
+	MaxInFlight uint64  `cbor:"2,keyasint"`
+	MaxHTLCs    uint16  `cbor:"3,keyasint"`
+	MinHTLC     ln.Msat `cbor:"4,keyasint"`
 	// Reserve is what this side was asked to keep.
-	Reserve ln.Sat
+	Reserve ln.Sat `cbor:"5,keyasint"`
 }
 
 // Terms are what the two ends have agreed.
 type Terms struct {
 	// Opener says that we opened the channel, and so pay for its commitments.
-	Opener        bool
-	Local, Remote Side
+	Opener bool `cbor:"1,keyasint"`
+	Local  Side `cbor:"2,keyasint"`
+	Remote Side `cbor:"3,keyasint"`
 	// Format is the latest that the peer has ever offered.
-	Format Format `cbor:",omitzero"`
+	Format Format `cbor:"7,keyasint,omitzero"`
 	// SharesFee says that the other side's balance makes up what the opener lacks for a commitment that relays.
-	SharesFee bool `cbor:",omitzero"`
+	SharesFee bool `cbor:"4,keyasint,omitzero"`
 	// Splices says that the peer could splice when it last connected, and Foreign that it was of another implementation.
-	Splices bool
-	Foreign bool `cbor:",omitzero"`
+	Splices bool `cbor:"5,keyasint"`
+	Foreign bool `cbor:"6,keyasint,omitzero"`
 }
 
 // IsDust reports whether an HTLC is too small for an output in either commitment.

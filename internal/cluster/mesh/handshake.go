@@ -16,7 +16,7 @@ import (
 
 // protocol is negotiated by TLS, so machines that speak different versions never exchange a message.
 // Raise it in each release that changes what machines send each other, records included.
-const protocol = "spliced-mesh/3"
+const protocol = "spliced-mesh/4"
 
 var (
 	errStranger = errors.New("the other machine does not hold this cluster's secret")

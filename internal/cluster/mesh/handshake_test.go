@@ -30,7 +30,7 @@ func TestMachinesOfDifferentReleasesDoNotLink(t *testing.T) {
 	dialled, accepted := link(ours, ours)
 	require.NoError(t, dialled)
 	require.NoError(t, accepted)
-	for _, protocols := range [][]string{{"spliced-mesh/1"}, {"spliced-mesh/2"}, {"spliced-mesh/999"}, nil} {
+	for _, protocols := range [][]string{{"spliced-mesh/1"}, {"spliced-mesh/3"}, {"spliced-mesh/999"}, nil} {
 		theirs := ours.Clone()
 		theirs.NextProtos, theirs.VerifyConnection = protocols, nil
 		dialled, _ = link(ours, theirs)

@@ -31,7 +31,14 @@ type (
 	value struct{ Value []byte }
 )
 
-func init() { codec.Register(60000, &put{}, &get{}, &tell{}, &value{}) }
+func init() {
+	codec.Register(codec.Messages{
+		60000: &put{},
+		60001: &get{},
+		60002: &tell{},
+		60003: &value{},
+	})
+}
 
 // dictionary is an App that stores what it is told to.
 type dictionary struct{ env group.Env }

@@ -48,27 +48,28 @@ type gossip struct {
 // report is what a machine tells the others in each round.
 type report struct {
 	// Roster is as it is on the disk.
-	Roster   roster
-	Crowd    balance.Crowd
-	Unfit    string
-	Height   int32
-	Estimate ln.FeeRate
-	DiskHung bool
-	DiskLow  bool
-	Health   health
+	Roster   roster        `cbor:"1,keyasint"`
+	Crowd    balance.Crowd `cbor:"2,keyasint"`
+	Unfit    string        `cbor:"3,keyasint"`
+	Height   int32         `cbor:"4,keyasint"`
+	Estimate ln.FeeRate    `cbor:"5,keyasint"`
+	DiskHung bool          `cbor:"6,keyasint"`
+	DiskLow  bool          `cbor:"7,keyasint"`
+	Health   health        `cbor:"8,keyasint"`
 	// RunsGroups and Joined are as in presence.go. Unlinked has the active machines to which its own link is down.
-	RunsGroups, Joined bool
-	Unlinked           []int
+	RunsGroups bool  `cbor:"9,keyasint"`
+	Joined     bool  `cbor:"10,keyasint"`
+	Unlinked   []int `cbor:"11,keyasint"`
 	// Referred and Deserted are as in arrivals.go.
-	Referred []int
-	Deserted bool
+	Referred []int `cbor:"12,keyasint"`
+	Deserted bool  `cbor:"13,keyasint"`
 	// Date is by the sender's own clock, and DateCredit as in clock.go.
-	Date       time.Time
-	DateCredit credit
+	Date       time.Time `cbor:"14,keyasint"`
+	DateCredit credit    `cbor:"15,keyasint"`
 	// Sent is the sender's age. Echoes has, by machine, the Sent of its last report plus the time for which
 	// the sender has held that. What a machine's age exceeds its echo by is a round trip.
-	Sent   time.Duration
-	Echoes map[int]time.Duration
+	Sent   time.Duration         `cbor:"16,keyasint"`
+	Echoes map[int]time.Duration `cbor:"17,keyasint"`
 }
 
 // hearsay is another machine's last report.

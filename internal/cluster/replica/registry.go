@@ -26,22 +26,30 @@ const claimPatience = 5 * time.Second
 type (
 	// claim asks for a number that is at least From, the first that the caller has not seen in use.
 	claim struct {
-		Mesh, Peer string
-		From       int
+		Mesh string `cbor:"1,keyasint"`
+		Peer string `cbor:"2,keyasint"`
+		From int    `cbor:"3,keyasint"`
 	}
 	// drain asks that a machine be drained. The caller has a roster, and knows of so many Machines.
 	drain struct {
-		Machine, Machines int
-		Known             roster
+		Machine  int    `cbor:"1,keyasint"`
+		Machines int    `cbor:"2,keyasint"`
+		Known    roster `cbor:"3,keyasint"`
 	}
 	// grant has the machine's number, and all listings that were ever given.
 	grant struct {
-		Machine int
-		Given   roster
+		Machine int    `cbor:"1,keyasint"`
+		Given   roster `cbor:"2,keyasint"`
 	}
 )
 
-func init() { codec.Register(90, &claim{}, &grant{}, &drain{}) }
+func init() {
+	codec.Register(codec.Messages{
+		90: &claim{},
+		91: &grant{},
+		92: &drain{},
+	})
+}
 
 func (h *Host) claimNumber(ctx context.Context, c *claim) (machine int, given roster, err error) {
 	brief, cancel := context.WithTimeout(ctx, claimPatience)

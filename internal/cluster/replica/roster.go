@@ -8,9 +8,9 @@ import (
 // listing is what the operator has said about a machine since the node began.
 type listing struct {
 	// Mesh and Peer are empty for a founder, whose addresses are in every machine's settings.
-	Mesh    string `json:"mesh,omitempty"`
-	Peer    string `json:"peer,omitempty"`
-	Drained bool   `json:"drained,omitempty"`
+	Mesh    string `cbor:"1,keyasint,omitempty" json:"mesh,omitempty"`
+	Peer    string `cbor:"2,keyasint,omitempty" json:"peer,omitempty"`
+	Drained bool   `cbor:"3,keyasint,omitempty" json:"drained,omitempty"`
 }
 
 // merge has no addresses to choose between, since the registry gives a number once. It still prefers the

@@ -21,8 +21,8 @@ const (
 
 // health is a machine's figures of the last round, and what it makes of them.
 type health struct {
-	Vitals  balance.Vitals
-	Verdict balance.Verdict
+	Vitals  balance.Vitals  `cbor:"1,keyasint"`
+	Verdict balance.Verdict `cbor:"2,keyasint"`
 }
 
 // flushTimer times the log's flushes.

@@ -14,9 +14,9 @@ import (
 )
 
 // FormatVersion covers the layout of the directory and every record in it. Upgrade rewrites no record, so
-// a directory of this version may hold those of any since oldestFormat.
+// a directory of this version holds those of any since oldestFormat until their group's leader has migrated them.
 const (
-	FormatVersion = 6
+	FormatVersion = 7
 	oldestFormat  = 4
 )
 

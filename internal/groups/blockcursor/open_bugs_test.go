@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/blockcursor"
 	"harborlane.example/spliced/internal/lab/openbugs"
 )
 
@@ -17,7 +18,7 @@ func TestOpenBugAForkFromBeforeTheUpgradeIsOnlyGuessed(t *testing.T) {
 	r.world.Run()
 	r.Stop()
 	disk := r.Disk()
-	disk.Put("B", codec.Marshal(new(r.chain.Tip()))) // as formats 4 and 5 have it
+	disk.Put("B", codec.Marshal(&blockcursor.Place{Cursor: r.chain.Tip()})) // as formats 4 and 5 have it
 	r.SetDisk(disk)
 	require.NoError(t, r.chain.Reorg(r.world.Now(), depth))
 	r.source, r.seen = stranger{r.source, r.chain}, nil

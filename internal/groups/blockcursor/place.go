@@ -19,9 +19,9 @@ func markOf(hash chainhash.Hash) mark { return mark(binary.LittleEndian.Uint32(h
 // Place is the last block that a group has read, and the branch that led there. A server that never saw
 // that branch cannot say where it forked, so the group has to remember.
 type Place struct {
-	chain.Cursor
+	chain.Cursor `cbor:"1,keyasint"`
 	// Trail has the blocks before it, oldest first. Formats 4 and 5 have none.
-	Trail []mark `cbor:",omitempty"`
+	Trail []mark `cbor:"2,keyasint,omitempty"`
 }
 
 // markAt is not known above the last block, nor below the trail.

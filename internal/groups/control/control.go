@@ -19,6 +19,7 @@ import (
 	"harborlane.example/spliced/internal/groups/refusal"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/migrate"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/settlement"
 	"harborlane.example/spliced/internal/wallet"
@@ -77,7 +78,7 @@ func Start(cfg Config) group.Start {
 	if !cfg.Coordinator {
 		cfg.SettleEvery = 0
 	}
-	return func(env group.Env) group.App {
+	return migrate.Before(cfg.Log, func(env group.Env) group.App {
 		hasRun := false
 		env.Scan(nil, nil, func(_, _ []byte) bool {
 			hasRun = true
@@ -101,7 +102,7 @@ func Start(cfg Config) group.Start {
 		c.loadUnpaid()
 		c.resumeOpens()
 		return c
-	}
+	})
 }
 
 // Step implements group.App.

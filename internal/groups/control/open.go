@@ -44,16 +44,16 @@ type opener struct {
 // shard's is tried again.
 type openRecord struct {
 	// ID names one try, so that answers to an earlier one are ignored.
-	ID      uint64
-	Request op.Open
-	Asker   *asker `cbor:",omitempty"`
+	ID      uint64  `cbor:"1,keyasint"`
+	Request op.Open `cbor:"2,keyasint"`
+	Asker   *asker  `cbor:"3,keyasint,omitempty"`
 }
 
 // asker is the shard that wants a channel.
 type asker struct {
-	Shard group.Index
-	Tag   ln.Hash
-	Sale  *letters.Sale `cbor:",omitempty"`
+	Shard group.Index   `cbor:"1,keyasint"`
+	Tag   ln.Hash       `cbor:"2,keyasint"`
+	Sale  *letters.Sale `cbor:"3,keyasint,omitempty"`
 }
 
 // open is one request. All its channels are in one transaction, which it may share with others.

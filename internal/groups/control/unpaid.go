@@ -22,9 +22,10 @@ const (
 )
 
 type unpaid struct {
-	Channel, Payer ln.ShortID
-	Capacity       ln.Sat
-	Since          int32
+	Channel  ln.ShortID `cbor:"1,keyasint"`
+	Payer    ln.ShortID `cbor:"2,keyasint"`
+	Capacity ln.Sat     `cbor:"3,keyasint"`
+	Since    int32      `cbor:"4,keyasint"`
 }
 
 func unpaidKey(alias ln.ShortID) []byte {

@@ -13,35 +13,35 @@ import (
 // be abandoned and proposed again, because another peer of its funding transaction did not sign.
 type OpenChannel struct {
 	// Tag is the shard's own name for the request.
-	Tag     ln.Hash
-	Channel op.NewChannel
+	Tag     ln.Hash       `cbor:"1,keyasint"`
+	Channel op.NewChannel `cbor:"2,keyasint"`
 	// Sale is set if a first payment is to pay for the channel. It then counts as unpaid until an Unpaid says otherwise.
-	Sale *Sale `cbor:",omitempty"`
+	Sale *Sale `cbor:"3,keyasint,omitempty"`
 }
 
 // Sale is what the bounds on unpaid channels need to know of one.
 type Sale struct {
 	// Payer is the channel that the payment came in by, or zero if it is our own.
-	Payer ln.ShortID
+	Payer ln.ShortID `cbor:"1,keyasint"`
 	// MaxUnpaid is the seller's.
-	MaxUnpaid int
+	MaxUnpaid int `cbor:"2,keyasint"`
 }
 
 // Unpaid says that a channel has yet to be paid for, or with no Capacity that it has been, or is closed.
 type Unpaid struct {
-	Channel  ln.ShortID
-	Capacity ln.Sat
+	Channel  ln.ShortID `cbor:"1,keyasint"`
+	Capacity ln.Sat     `cbor:"2,keyasint"`
 }
 
 // ChannelOpened says that the funding transaction is stored and will never be replaced, or that there is none.
 type ChannelOpened struct {
-	Tag     ln.Hash
-	Peer    ln.NodeID
-	Channel ln.ShortID
-	TxID    chainhash.Hash
-	Failure *op.Error
+	Tag     ln.Hash        `cbor:"1,keyasint"`
+	Peer    ln.NodeID      `cbor:"2,keyasint"`
+	Channel ln.ShortID     `cbor:"3,keyasint"`
+	TxID    chainhash.Hash `cbor:"4,keyasint"`
+	Failure *op.Error      `cbor:"5,keyasint"`
 	// Withheld says that the failure is a bound on unpaid channels.
-	Withheld bool `cbor:",omitzero"`
+	Withheld bool `cbor:"6,keyasint,omitzero"`
 }
 
 func (*OpenChannel) toControl() {}
@@ -57,4 +57,10 @@ func CheckUnasked(market ln.FeeRate, size ln.Sat) *op.Error {
 	return nil
 }
 
-func init() { codec.Register(460, &OpenChannel{}, &ChannelOpened{}, &Unpaid{}) }
+func init() {
+	codec.Register(codec.Messages{
+		460: &OpenChannel{},
+		461: &ChannelOpened{},
+		462: &Unpaid{},
+	})
+}

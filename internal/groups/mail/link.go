@@ -57,7 +57,11 @@ func (p *packet) Walk(w *codec.Walker) {
 	}
 }
 
-func init() { codec.Register(300, &packet{}) }
+func init() {
+	codec.Register(codec.Messages{
+		300: &packet{},
+	})
+}
 
 // link is the traffic with one group, both ways.
 type link struct {

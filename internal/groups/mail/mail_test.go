@@ -18,7 +18,11 @@ type note struct {
 	Bulk   []byte
 }
 
-func init() { codec.Register(319, &note{}) }
+func init() {
+	codec.Register(codec.Messages{
+		319: &note{},
+	})
+}
 
 // write is the event that has a group send notes.
 type write struct {

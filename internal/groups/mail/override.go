@@ -14,17 +14,17 @@ import (
 
 // cut says that the letters from a number on were written in that era or later.
 type cut struct {
-	Era  uint64
-	From uint64
+	Era  uint64 `cbor:"1,keyasint"`
+	From uint64 `cbor:"2,keyasint"`
 }
 
 // overrides is what a link stores of them.
 type overrides struct {
 	// Count is the group's, at the last cut.
-	Count uint32
-	Cuts  []cut
+	Count uint32 `cbor:"1,keyasint"`
+	Cuts  []cut  `cbor:"2,keyasint"`
 	// Theirs is the peer's era that the expected number belongs to.
-	Theirs uint64
+	Theirs uint64 `cbor:"3,keyasint"`
 }
 
 // past is a link's knowledge of overrides.

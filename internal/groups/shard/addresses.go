@@ -11,9 +11,10 @@ import (
 // whereabouts is where a hub last said its machines were. It outlasts a disconnection, so that a phone
 // finds a hub whose first machines are all gone. Given is what we dialled the hub with at that time.
 type whereabouts struct {
-	Given, Told []string
+	Given []string `cbor:"1,keyasint"`
+	Told  []string `cbor:"2,keyasint"`
 	// Served is the address of the machine that served us then.
-	Served string `cbor:",omitzero"`
+	Served string `cbor:"3,keyasint,omitzero"`
 }
 
 func addressesKey(id ln.NodeID) []byte { return append([]byte(keyspace.PeerAddresses), id[:]...) }

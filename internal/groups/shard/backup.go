@@ -41,8 +41,8 @@ const (
 
 // keptBlob outlasts the peer's channels if one was Funded: it may need the blob long after we have our share.
 type keptBlob struct {
-	Blob   []byte
-	Funded bool
+	Blob   []byte `cbor:"1,keyasint"`
+	Funded bool   `cbor:"2,keyasint"`
 }
 
 // custody is what we know, on one connection, of the backup that the peer holds.

@@ -35,14 +35,14 @@ func (s *repayments) start(r *service.Registry) {
 const repayAfter = time.Minute
 
 type debt struct {
-	Lost   ln.ShortID
-	Peer   ln.NodeID
-	Amount ln.Msat
+	Lost   ln.ShortID `cbor:"1,keyasint"`
+	Peer   ln.NodeID  `cbor:"2,keyasint"`
+	Amount ln.Msat    `cbor:"3,keyasint"`
 	// Parts are the forwards that it is for, if any.
-	Parts []lnwire.Repayment `cbor:",omitempty"`
+	Parts []lnwire.Repayment `cbor:"4,keyasint,omitempty"`
 	// Asked says that the control group has yet to answer. Channel is then the new one, until its funding is mined.
-	Asked   bool       `cbor:",omitzero"`
-	Channel ln.ShortID `cbor:",omitzero"`
+	Asked   bool       `cbor:"5,keyasint,omitzero"`
+	Channel ln.ShortID `cbor:"6,keyasint,omitzero"`
 
 	retryAt time.Time
 }

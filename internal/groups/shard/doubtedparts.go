@@ -21,7 +21,7 @@ import (
 // doubtedPart is a part of a first payment from before the restart.
 type doubtedPart struct {
 	// Offer has as its Peer the one who can show that it was never made, or none.
-	Offer htlc.Offer
+	Offer htlc.Offer `cbor:"1,keyasint"`
 }
 
 func (p *doubtedPart) key() []byte { return append([]byte(keyspace.DoubtedParts), p.Offer.Origin...) }

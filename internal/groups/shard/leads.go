@@ -19,19 +19,19 @@ const maxHearsay = 200_000
 
 // lead is a peer whose closes we look out for, even while it is away.
 type lead struct {
-	Peer ln.NodeID
+	Peer ln.NodeID `cbor:"1,keyasint"`
 	// Payout is the script of its keys.ByPeer.
-	Payout stray.Script
+	Payout stray.Script `cbor:"2,keyasint"`
 	// Lost holds the channels in its backup that we have no record of. With none, the lead is hearsay.
-	Lost   []*lostChannel `cbor:",omitempty"`
-	Serial uint64
+	Lost   []*lostChannel `cbor:"3,keyasint,omitempty"`
+	Serial uint64         `cbor:"4,keyasint"`
 	// Open counts the lost channels that a peer whom we dial has been asked to close, and that have not been found closed.
-	Open int `cbor:",omitzero"`
+	Open int `cbor:"5,keyasint,omitzero"`
 }
 
 type lostChannel struct {
-	Backup onchain.Backup
-	First  bolt3.Obscured
+	Backup onchain.Backup `cbor:"1,keyasint"`
+	First  bolt3.Obscured `cbor:"2,keyasint"`
 	peer   ln.NodeID
 }
 

@@ -43,14 +43,14 @@ type search struct {
 
 type progress struct {
 	// From is the first block that the index was given.
-	From int32
+	From int32 `cbor:"1,keyasint"`
 	// Behind is the last, while it reads blocks that the shard had passed before the search began.
-	Behind *blockcursor.Place `cbor:",omitempty"`
+	Behind *blockcursor.Place `cbor:"2,keyasint,omitempty"`
 	// LostHTLCs outlasts the stand-in that had some.
-	LostHTLCs   bool          `cbor:",omitzero"`
-	Unexplained []unexplained `cbor:",omitempty"`
+	LostHTLCs   bool          `cbor:"3,keyasint,omitzero"`
+	Unexplained []unexplained `cbor:"4,keyasint,omitempty"`
 	// Lasting says that the shard began on files that may be a copy from before the real first start.
-	Lasting bool `cbor:",omitzero"`
+	Lasting bool `cbor:"5,keyasint,omitzero"`
 }
 
 func (p *progress) save(store group.Store) { store.Put(searchKey, codec.Marshal(p)) }

@@ -26,6 +26,7 @@ import (
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/meter"
+	"harborlane.example/spliced/internal/migrate"
 	"harborlane.example/spliced/internal/peer"
 	"harborlane.example/spliced/internal/splice"
 )
@@ -72,7 +73,7 @@ type shard struct {
 // Start returns a shard's state machine.
 func Start(cfg Config) group.Start {
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
-	return func(env group.Env) group.App {
+	return migrate.Before(cfg.Log, func(env group.Env) group.App {
 		s := &shard{intake: newIntake(), host: host{
 			Config: cfg, env: env, box: mail.Open(env), blocks: blockcursor.Open(env, cfg.Chain, cmp.Or(cfg.Birth, cfg.FirstHeight)),
 			peers: peerSet{}, table: newTable(), started: env.Now(), complaints: newComplaints(),
@@ -119,7 +120,7 @@ func Start(cfg Config) group.Start {
 		s.recallOnions()
 		s.startSearch()
 		return s
-	}
+	})
 }
 
 func (s *shard) adopt(c *channel.Channel) *entry { return s.table.Add(c, s.peers.enter(c.Peer)) }

@@ -19,11 +19,11 @@ import (
 const maxUnexplained = 512
 
 type unexplained struct {
-	Output wire.OutPoint
+	Output wire.OutPoint `cbor:"1,keyasint"`
 	// Channel is the stand-in's alias. Its Peer and ID are zero until a backup has given them.
-	Channel ln.ShortID
-	Peer    ln.NodeID
-	ID      ln.ChannelID
+	Channel ln.ShortID   `cbor:"2,keyasint"`
+	Peer    ln.NodeID    `cbor:"3,keyasint"`
+	ID      ln.ChannelID `cbor:"4,keyasint"`
 }
 
 // noteOthers looks at what else a new stand-in's commitment holds. A hub has a doubt that covers this.

@@ -32,7 +32,10 @@ func (s Standing) Present() bool { return s == Ready || s == Unfit }
 const maxArrivals = 4
 
 // Crowd is a machine's connections, and the most that it can have. The zero Crowd has no limit.
-type Crowd struct{ Open, Most int }
+type Crowd struct {
+	Open int `cbor:"1,keyasint"`
+	Most int `cbor:"2,keyasint"`
+}
 
 // Full allows for the few places that peers have just left.
 func (c Crowd) Full() bool { return c.Most > 0 && c.Open >= c.Most-c.Most/100 }

@@ -23,13 +23,13 @@ const (
 // Verdict is what a machine says of its own speed. The zero value is that it is as fast as the others.
 type Verdict struct {
 	// Slow is the part for which it must give up its leads, if any is.
-	Slow Part
+	Slow Part `cbor:"1,keyasint"`
 	// Wary says that it was slow lately, and is getting its leads back.
-	Wary bool
+	Wary bool `cbor:"2,keyasint"`
 	// Handicap is the percentage of an even share of the leads that it goes without.
-	Handicap int
+	Handicap int `cbor:"3,keyasint"`
 	// Why explains any other value than the zero one.
-	Why string
+	Why string `cbor:"4,keyasint"`
 }
 
 // Judge is a machine's memory of how it has compared with the others. Each judges only itself and tells

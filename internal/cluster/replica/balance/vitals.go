@@ -10,15 +10,16 @@ import (
 // Vitals is what a machine has measured of itself in one round. A zero time was not measured.
 type Vitals struct {
 	// Lateness is how long after its time a timer ran, on average.
-	Lateness time.Duration
+	Lateness time.Duration `cbor:"1,keyasint"`
 	// EventCost is the time that Steps took for an event, and Busy the part of its threads' time that was.
-	EventCost time.Duration
-	Busy      float64
+	EventCost time.Duration `cbor:"2,keyasint"`
+	Busy      float64       `cbor:"3,keyasint"`
 	// Flush is how long the log took over those that ended, and Flushing the age of one that has not. That
 	// only excuses the others: a disk that hangs makes its machine unfit, and not slow.
-	Flush, Flushing time.Duration
+	Flush    time.Duration `cbor:"4,keyasint"`
+	Flushing time.Duration `cbor:"5,keyasint"`
 	// RoundTrip is the median of those to the other machines.
-	RoundTrip time.Duration
+	RoundTrip time.Duration `cbor:"6,keyasint"`
 }
 
 // Part is what makes a machine slow.

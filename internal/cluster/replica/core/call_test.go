@@ -57,7 +57,11 @@ func TestOvertakenCallIsSentAnew(t *testing.T) {
 
 type longRequest struct{ Data []byte }
 
-func init() { codec.Register(60900, &longRequest{}) }
+func init() {
+	codec.Register(codec.Messages{
+		60900: &longRequest{},
+	})
+}
 
 func TestALongCallIsGivenTimeToTravel(t *testing.T) {
 	w, sent := running(t, 1, 1), 0

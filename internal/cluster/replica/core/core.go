@@ -20,8 +20,8 @@ import (
 // GroupID names a group on a Host.
 type GroupID struct {
 	// Node tells apart nodes that share a Host.
-	Node  uint32
-	Index group.Index
+	Node  uint32      `cbor:"1,keyasint"`
+	Index group.Index `cbor:"2,keyasint"`
 }
 
 func (id GroupID) String() string { return fmt.Sprintf("%d/%d", id.Node, id.Index) }

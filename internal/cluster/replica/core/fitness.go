@@ -31,9 +31,9 @@ const (
 
 // condition is what speaks against a machine as a leader. The zero value is nothing.
 type condition struct {
-	Unfit    bool
-	DiskWait time.Duration
-	Slow     bool
+	Unfit    bool          `cbor:"1,keyasint"`
+	DiskWait time.Duration `cbor:"2,keyasint"`
+	Slow     bool          `cbor:"3,keyasint"`
 }
 
 // fitness is what a Core has been told about its own machine.

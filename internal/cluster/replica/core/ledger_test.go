@@ -18,7 +18,13 @@ type (
 	read  struct{}
 )
 
-func init() { codec.Register(60000, &head{}, &write{}, &read{}) }
+func init() {
+	codec.Register(codec.Messages{
+		60000: &head{},
+		60001: &write{},
+		60002: &read{},
+	})
+}
 
 // truth is all that a group has ever let through its gate, on any machine.
 type truth struct {

@@ -19,38 +19,40 @@ const (
 
 type question struct {
 	// Nonce keeps out answers from before the restart.
-	Nonce uint64
+	Nonce uint64 `cbor:"1,keyasint"`
 	// KnowsSideline is always set, except by a release from before there was one.
-	KnowsSideline bool
+	KnowsSideline bool `cbor:"2,keyasint"`
 	// Lineage is as in LastWord, or zero.
-	Lineage uint64
+	Lineage uint64 `cbor:"3,keyasint"`
 }
 
 type report struct {
-	Nonce, Term uint64
+	Nonce uint64 `cbor:"1,keyasint"`
+	Term  uint64 `cbor:"2,keyasint"`
 	// Last counts unflushed entries too, since a leader sends entries before it has flushed them.
-	Last position
+	Last position `cbor:"3,keyasint"`
 	// Blank says that the disk was found empty, so that its ignorance proves nothing.
-	Blank bool
+	Blank bool `cbor:"4,keyasint"`
 	// Copied is as in Config.
-	Copied bool
+	Copied bool `cbor:"5,keyasint"`
 	// Floor is an entry that every member is known to have flushed. One that lacks it, and has not
 	// Joined since it started, has an old disk.
-	Floor  uint64
-	Joined bool
-	Led    bool
+	Floor  uint64 `cbor:"6,keyasint"`
+	Joined bool   `cbor:"7,keyasint"`
+	Led    bool   `cbor:"8,keyasint"`
 	// Settled says that the sender leads, and that no change of membership is under way in its log.
-	Settled   bool
-	Condition condition
+	Settled   bool      `cbor:"9,keyasint"`
+	Condition condition `cbor:"10,keyasint"`
 	// Retiring says that the sender is about to stop.
-	Retiring bool
+	Retiring bool `cbor:"11,keyasint"`
 	// Heard has the replicas that the sender has heard lately.
-	Heard []int
+	Heard []int `cbor:"12,keyasint"`
 	// DoubtsSideline says that the sidelined machine may have been recalled. KnowsSideline is as in a question.
-	DoubtsSideline, KnowsSideline bool
+	DoubtsSideline bool `cbor:"13,keyasint"`
+	KnowsSideline  bool `cbor:"14,keyasint"`
 	// Lineage is as in a question. Vouches says that the sender has heard no other lineage of the asker's machine since the asker's was in Raft.
-	Lineage uint64
-	Vouches bool
+	Lineage uint64 `cbor:"15,keyasint"`
+	Vouches bool   `cbor:"16,keyasint"`
 }
 
 type polling struct {

@@ -21,12 +21,13 @@ const (
 // Wish is advice to a group's leader, who follows it if it is safe and the membership is still at Epoch.
 // No wish can lose a record, however wrong, late or repeated.
 type Wish struct {
-	Group    GroupID
-	Epoch    uint32
-	Kind     WishKind
-	From, To int
+	Group GroupID  `cbor:"1,keyasint"`
+	Epoch uint32   `cbor:"2,keyasint"`
+	Kind  WishKind `cbor:"3,keyasint"`
+	From  int      `cbor:"4,keyasint"`
+	To    int      `cbor:"5,keyasint"`
 	// Slow says that a lead is to move because From is slower than the others.
-	Slow bool
+	Slow bool `cbor:"6,keyasint"`
 }
 
 // Steer passes a wish to the group's leader. It may be lost.

@@ -18,33 +18,36 @@ const (
 
 // behind tells a follower that the leader's log begins after Base.
 type behind struct {
-	Term uint64
-	Base position
+	Term uint64   `cbor:"1,keyasint"`
+	Base position `cbor:"2,keyasint"`
 }
 
 type fetch struct {
-	Nonce         uint64
-	Piece         int
-	Last, Applied position
+	Nonce   uint64   `cbor:"1,keyasint"`
+	Piece   int      `cbor:"2,keyasint"`
+	Last    position `cbor:"3,keyasint"`
+	Applied position `cbor:"4,keyasint"`
 	// Brief asks for the copy only if it is one small piece, and Hold only that the source keep it.
-	Brief, Hold bool
+	Brief bool `cbor:"5,keyasint"`
+	Hold  bool `cbor:"6,keyasint"`
 }
 
 type piece struct {
 	// Nonce is the asker's name for the copy, and Origin the source's.
-	Nonce, Origin uint64
-	Number        int
+	Nonce  uint64 `cbor:"1,keyasint"`
+	Origin uint64 `cbor:"2,keyasint"`
+	Number int    `cbor:"3,keyasint"`
 	// Refused says that the copy is not brief, or that the source no longer has it.
-	Refused bool
+	Refused bool `cbor:"4,keyasint"`
 	// Fork is set if the group was overridden after what the asker has applied.
-	Fork     *position
-	Snapshot bool
-	Records  [][]byte
-	Entries  []entry
+	Fork     *position `cbor:"5,keyasint"`
+	Snapshot bool      `cbor:"6,keyasint"`
+	Records  [][]byte  `cbor:"7,keyasint"`
+	Entries  []entry   `cbor:"8,keyasint"`
 	// The Final piece says where the entries begin, which is also what a snapshot has applied.
-	Final  bool
-	After  position
-	Commit uint64
+	Final  bool     `cbor:"9,keyasint"`
+	After  position `cbor:"10,keyasint"`
+	Commit uint64   `cbor:"11,keyasint"`
 }
 
 // copying is the receiving end.

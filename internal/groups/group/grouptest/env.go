@@ -73,19 +73,7 @@ func (e *env) write(key, value []byte) {
 func (e *env) Scan(prefix, from []byte, visit func(key, value []byte) bool) {
 	e.scanning++
 	defer func() { e.scanning-- }()
-	for _, key := range sortedKeys(e.store, string(prefix)) {
-		if key < string(from) {
-			continue
-		}
-		k, v := []byte(key), slices.Clone(e.store[key])
-		more := visit(k, v)
-		// A real store reuses these buffers, so a visitor that keeps them must not get away with it.
-		clear(k)
-		clear(v)
-		if !more {
-			return
-		}
-	}
+	Store(e.store).Scan(prefix, from, visit)
 }
 
 func (e *env) Send(to group.Index, message any) {

@@ -33,18 +33,18 @@ const (
 
 // order is a peer's purchase of a channel, which is opened when a payment names the order's id.
 type order struct {
-	ID    ln.ShortID
-	Peer  ln.NodeID
-	Quote lsps.Quote
+	ID    ln.ShortID `cbor:"1,keyasint"`
+	Peer  ln.NodeID  `cbor:"2,keyasint"`
+	Quote lsps.Quote `cbor:"3,keyasint"`
 	// Amount is zero if the first HTLC is the whole payment.
-	Amount ln.Msat     `cbor:",omitzero"`
-	Parts  []orderPart `cbor:",omitempty"`
+	Amount ln.Msat     `cbor:"4,keyasint,omitzero"`
+	Parts  []orderPart `cbor:"5,keyasint,omitempty"`
 	// Opening is the fee of the channel that the control group has been asked for, until it answers.
-	Opening ln.Msat `cbor:",omitzero"`
+	Opening ln.Msat `cbor:"6,keyasint,omitzero"`
 	// Opened says that the order has had its one channel, and that no other order has taken that over.
-	Opened bool `cbor:",omitzero"`
+	Opened bool `cbor:"7,keyasint,omitzero"`
 	// Epoch is the shard's when the order was taken.
-	Epoch uint64 `cbor:",omitzero"`
+	Epoch uint64 `cbor:"8,keyasint,omitzero"`
 
 	expires, retryAt time.Time
 	// hindered is since when its payment has waited for another order's.
@@ -56,8 +56,8 @@ type order struct {
 
 // orderPart is an HTLC that waits, until then at the latest.
 type orderPart struct {
-	htlc.Offer
-	Until time.Time
+	htlc.Offer `cbor:"1,keyasint"`
+	Until      time.Time `cbor:"2,keyasint"`
 }
 
 func (o *order) key() []byte {

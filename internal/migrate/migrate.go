@@ -1,0 +1,129 @@
+// Package migrate brings a group's rows from any released format to the present one. It has all the readers of
+// the old formats, and knows them only by frozen descriptions, so that live types can be renamed and regrouped freely.
+//
+// A migration runs on the group's leader before its App starts, and writes ordinary replicated records. Each
+// record holds a batch of rewritten rows and the place to go on from, so a crash or a new leader loses nothing.
+package migrate
+
+import (
+	"bytes"
+	"fmt"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/keyspace"
+)
+
+// A step rewrites the rows of some tables.
+type step struct {
+	name string
+	// prefixes are in order, and none begins another. They are spelled out, because the live ones may change.
+	prefixes []string
+	// rewrite is called once for each row. It may read and write others, but must not write one that the step
+	// has yet to visit and would rewrite.
+	rewrite func(s group.Store, key, value []byte) error
+}
+
+// steps are indexed by the version that they start from. Once released, a step never changes.
+var steps = [...]step{
+	// Formats 4, 5 and 6 are all at version 0. The roster is read outside the App, so it goes in the first batch.
+	0: {"number the roster's fields", []string{"\xffmachines"}, rewriteValue(numbered("map:replica.listing"))},
+	1: {"split the channels of format 4", []string{"c"}, splitChannel4},
+	2: {"number all fields", namedPrefixes(), numberRow},
+}
+
+// version is a group's row in keyspace.Version.
+type version struct {
+	// Steps counts those that are done.
+	Steps int `cbor:"1,keyasint"`
+	// From is the first key that the next step has yet to rewrite.
+	From []byte `cbor:"2,keyasint,omitempty"`
+}
+
+var versionKey = []byte(keyspace.Version)
+
+func init() { keyspace.Declare(keyspace.Version, new(version)) }
+
+// batchBytes bounds what one record rewrites, so that the worker's other groups and Raft's timers go on meanwhile.
+// A row counts for rowCost more than its own bytes.
+const (
+	batchBytes = 256 << 10
+	rowCost    = 64
+)
+
+// Finish runs all the steps that a store lacks, at once.
+func Finish(s group.Store) error {
+	for {
+		if done, err := advance(s, batchBytes); done || err != nil {
+			return err
+		}
+	}
+}
+
+// advance rewrites about budget bytes, and stores how far it got.
+func advance(s group.Store, budget int) (done bool, err error) {
+	var v version
+	if stored := s.Get(versionKey); stored != nil {
+		codec.StoredIn(stored, &v)
+	}
+	if v.Steps > len(steps) {
+		return false, fmt.Errorf("its rows are at version %d, and this program reads up to version %d", v.Steps, len(steps))
+	}
+	if v.Steps == len(steps) {
+		return true, nil
+	}
+	for v.Steps < len(steps) && budget > 0 {
+		step := &steps[v.Steps]
+		rows, next := step.read(s, v.From, &budget)
+		for _, r := range rows {
+			if err := step.rewrite(s, r.key, r.value); err != nil {
+				return false, fmt.Errorf("step %d (%s) cannot rewrite the row %q: %w", v.Steps, step.name, r.key, err)
+			}
+		}
+		v.From = next
+		if next == nil {
+			v.Steps++
+		}
+	}
+	s.Put(versionKey, codec.Marshal(&v))
+	return v.Steps == len(steps), nil
+}
+
+type row struct{ key, value []byte }
+
+// read spends budget on the step's rows from a key on. next is nil if there are no more.
+func (p *step) read(s group.Store, from []byte, budget *int) (rows []row, next []byte) {
+	for _, prefix := range p.prefixes {
+		start := max(prefix, string(from))
+		if start[:min(len(start), len(prefix))] != prefix {
+			continue
+		}
+		s.Scan([]byte(prefix), []byte(start), func(key, value []byte) bool {
+			if *budget <= 0 {
+				next = bytes.Clone(key)
+				return false
+			}
+			*budget -= rowCost + len(value)
+			rows = append(rows, row{bytes.Clone(key), bytes.Clone(value)})
+			return true
+		})
+		if next != nil {
+			break
+		}
+	}
+	return rows, next
+}
+
+// A conversion returns the new form of a value.
+type conversion func(old []byte) ([]byte, error)
+
+// rewriteValue writes only the rows that convert changes.
+func rewriteValue(convert conversion) func(group.Store, []byte, []byte) error {
+	return func(s group.Store, key, old []byte) error {
+		value, err := convert(old)
+		if err == nil && !bytes.Equal(value, old) {
+			s.Put(key, value)
+		}
+		return err
+	}
+}
