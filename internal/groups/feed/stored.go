@@ -2,6 +2,7 @@ package feed
 
 import (
 	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -17,6 +18,7 @@ func init() {
 	keyspace.Declare(keyspace.LossRows, new(op.Loss))
 	keyspace.Declare(keyspace.OpeningFeeRows, new(op.OpeningFee))
 	keyspace.Declare(keyspace.ClosedRows, new(op.ChannelBooks))
+	keyspace.Declare(keyspace.LedgerRows, new(ledger.Posting))
 	keyspace.Declare(keyspace.ForwardRows, new(op.Forwards))
 	keyspace.Declare(keyspace.PrunedRows, new(op.Pruned))
 	keyspace.Declare(keyspace.WalletRows, new(op.WalletTx))

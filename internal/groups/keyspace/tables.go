@@ -76,6 +76,7 @@ var (
 	LossRows        = owned("Etl", aliasAt(8)) // time, alias, HTLC id, amount
 	OpeningFeeRows  = owned("Eto", aliasAt(8)) // time, alias, HTLC id
 	ClosedRows      = owned("Etc", aliasAt(0)) // alias
+	LedgerRows      = owned("Etg", aliasAt(8)) // time, alias
 	ForwardRows     = local("Etf")             // hour
 	PrunedRows      = local("Etu")             // day
 	WalletRows      = local("Etw")             // height, index in the block
