@@ -138,7 +138,7 @@ func (c *Channel) checkExpiries() {
 		window.seekCoin(h)
 		// Its forward is stuck on chain. Unless it has a window, the sender can now take the money back whatever
 		// we do, and would close this channel to get it.
-		if h.Incoming && h.Outcome() == nil && c.Online() && c.blocksLeft(h) <= giveUpAhead && !c.justResumed() && !window.outwaits(h) {
+		if c.withSwitch(h) && c.Online() && c.blocksLeft(h) <= giveUpAhead && !c.justResumed() && !window.outwaits(h) {
 			c.Resolve(h.ID, Outcome{Reason: c.unreadableFailure()})
 			c.Risks = append(c.Risks, c.loss(h))
 		}

@@ -349,6 +349,9 @@ func (c *Channel) Advance() (wake time.Time) {
 	if c.Request != nil {
 		c.Request.noteStatus()
 	}
+	if c.session == nil {
+		c.releaseConn()
+	}
 	c.wake = group.Sooner(wake, retry)
 	return c.wake
 }

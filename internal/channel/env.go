@@ -94,6 +94,8 @@ type Conn struct {
 	room   [8]lnwire.Message
 }
 
+func (c *Conn) ended() bool { return c != nil && c.HangUp != "" }
+
 // Sent empties Out.
 func (c *Conn) Sent() {
 	clear(c.room[:])

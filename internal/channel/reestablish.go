@@ -97,6 +97,18 @@ func (c *Channel) Disconnect() {
 	}
 }
 
+// releaseConn lets go of a connection that has ended, which would keep its socket and buffers in memory for as long
+// as the peer is away. Disconnect cannot do that, since its callers may still be using the session.
+func (c *Channel) releaseConn() {
+	c.inline.session = session{}
+	if d := c.dispute; d != nil && d.conn.ended() {
+		d.conn, d.hello = nil, nil
+	}
+	if c.ungreeted.ended() {
+		c.ungreeted = nil
+	}
+}
+
 // forgetSession drops what does not outlive a connection. A restart does the same, so the two need
 // no separate thought.
 func (c *Channel) forgetSession() {

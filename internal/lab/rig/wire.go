@@ -2,9 +2,11 @@ package rig
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
+	"weak"
 
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -390,3 +392,12 @@ func (l *Lane) Said(names ...string) {
 
 // Machine is where every link says that it was dialled.
 const Machine = "machine.example:9735"
+
+// Freed returns a test of whether the sender's handle on the present connection has become garbage.
+func (l *Lane) Freed() func() bool {
+	handle := weak.Make(l.link)
+	return func() bool {
+		runtime.GC()
+		return handle.Value() == nil
+	}
+}

@@ -153,7 +153,7 @@ func (g *Group) commitOne() {
 
 func (g *Group) flushOne() (effects []func()) {
 	r := g.uncommitted[0]
-	g.uncommitted = g.uncommitted[1:]
+	g.uncommitted = slices.Delete(g.uncommitted, 0, 1)
 	for key, value := range r.writes {
 		apply(g.disk, key, value)
 	}
