@@ -24,7 +24,7 @@ func (c *Channel) View() *op.Channel {
 	v.Local, v.Remote, v.CommitFeeRate = now.Ours, now.Theirs, now.Rate
 	v.InFlight = v.Capacity.Msat() - v.Local - v.Remote
 	if v.Online {
-		v.Synced, v.Paused = c.session.synced, c.pause.Paused()
+		v.Synced, v.Paused, v.FeeUpdateDue = c.session.synced, c.pause.Paused(), c.FeeIsStale()
 	}
 	if v.Status == op.ChannelOpen {
 		if r := c.Request; r != nil && !r.carried() {

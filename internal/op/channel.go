@@ -165,6 +165,8 @@ type Channel struct {
 	Unproven bool `cbor:"35,keyasint,omitzero"`
 	// HintDue says that a first payment has just paid for it, and the peer has yet to send what its Hint needs.
 	HintDue bool `cbor:"36,keyasint,omitzero"`
+	// FeeUpdateDue says that the commitment's feerate is too far from the estimate, and this end will soon see to that.
+	FeeUpdateDue bool `cbor:"37,keyasint,omitzero"`
 }
 
 // Candidate is a funding output that may replace the current one.

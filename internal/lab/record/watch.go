@@ -127,5 +127,6 @@ func (w *Watcher) Take(c Clock) Watched {
 
 // Idle reports whether an end of a channel is connected and has nothing under way.
 func Idle(c op.Channel) bool {
-	return c.Status == op.ChannelOpen && c.Online && c.Synced && c.Settled && !c.Paused && !c.Unconfirmed && c.HTLCs == 0 && len(c.Candidates) == 0
+	return c.Status == op.ChannelOpen && c.Online && c.Synced && c.Settled && !c.FeeUpdateDue &&
+		!c.Paused && !c.Unconfirmed && c.HTLCs == 0 && len(c.Candidates) == 0
 }
