@@ -75,21 +75,37 @@ type Phone struct {
 // reads the chain, reconnects to its peers and goes on with whatever was under way. ctx bounds only the
 // start, and log may be nil.
 func Start(ctx context.Context, dir string, log *slog.Logger) (*Phone, error) {
-	return start(ctx, dir, config.Dir(dir).Seed, log)
+	return Options{Log: log}.Start(ctx, dir)
 }
 
 // StartWith is Start for a seed that the app keeps. It refuses another node's.
 func StartWith(ctx context.Context, dir string, seed Seed, log *slog.Logger) (*Phone, error) {
-	return start(ctx, dir, func() (keys.Seed, error) { return keys.Seed(seed), nil }, log)
+	return Options{Seed: &seed, Log: log}.Start(ctx, dir)
 }
 
-func start(ctx context.Context, dir string, seed func() (keys.Seed, error), log *slog.Logger) (*Phone, error) {
-	log = cmp.Or(log, slog.New(slog.DiscardHandler))
+// Options are all the ways to start a node. Each may be left out.
+type Options struct {
+	// Seed is for an app that keeps the seed itself.
+	Seed *Seed
+	// StateDir is a persistent folder that the system never backs up or restores, such as Android's noBackupFilesDir. The node keeps
+	// a freshness mark there, by which it knows when its own directory has been restored from a stale backup. The default is that
+	// of the setting state_dir. Android and iOS have none, so an app should always set it.
+	StateDir string
+	Log      *slog.Logger
+}
+
+// Start is the function [Start] with these options.
+func (o Options) Start(ctx context.Context, dir string) (*Phone, error) {
+	log, seed := cmp.Or(o.Log, slog.New(slog.DiscardHandler)), config.Dir(dir).Seed
+	if o.Seed != nil {
+		seed = func() (keys.Seed, error) { return keys.Seed(*o.Seed), nil }
+	}
 	setup, err := machine.LoadWith(config.Dir(dir), seed)
 	if err != nil {
 		return nil, err
 	}
 	setup.InApp = true
+	setup.Config.StateDir = cmp.Or(o.StateDir, setup.Config.StateDir)
 	m, err := setup.Start(ctx, log, nil)
 	if err != nil {
 		return nil, err

@@ -51,6 +51,12 @@ func (p *Process) Start() error {
 	}
 	defer log.Close()
 	cmd := exec.Command(p.command[0], p.command[1:]...)
+	// The nodes' freshness marks stay with the run, and out of the user's home.
+	state, err := filepath.Abs(filepath.Join(filepath.Dir(p.log), "host-state"))
+	if err != nil {
+		return err
+	}
+	cmd.Env = append(os.Environ(), "XDG_STATE_HOME="+state)
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	if err := cmd.Start(); err != nil {

@@ -6,6 +6,7 @@ import (
 	"math"
 	"net"
 	"net/netip"
+	"path/filepath"
 	"strconv"
 	"time"
 
@@ -35,6 +36,7 @@ func (c *Config) Check() error {
 		expect(c.Role == Hub || c.Role == Phone, "role", "is %q, but must be %q or %q", c.Role, Hub, Phone),
 		within("shards", c.Shards, 1, ln.MaxShards),
 		expect(knownLevel, "log_level", "is %q, but must be debug, info, warn or error", c.LogLevel),
+		expect(c.StateDir == "" || filepath.IsAbs(c.StateDir), "state_dir", "is %q, but must be an absolute path", c.StateDir),
 		c.API.check(),
 		c.Peer.check(),
 		c.Chain.check(),

@@ -37,6 +37,7 @@ type Config struct {
 	Role       Role       `toml:"role"`
 	Shards     int        `toml:"shards"`
 	LogLevel   string     `toml:"log_level"`
+	StateDir   string     `toml:"state_dir"`
 	API        API        `toml:"api"`
 	Peer       Peer       `toml:"peer"`
 	Chain      Chain      `toml:"chain"`
@@ -151,7 +152,7 @@ func Parse(data []byte) (*Config, error) {
 // Trim drops the spaces that come with a pasted value. A password may really have them.
 func (c *Config) Trim() {
 	values := []*string{
-		&c.Network, &c.LogLevel, &c.API.Listen, &c.API.TLSCert, &c.API.TLSKey, &c.Peer.Listen, &c.Chain.URL, &c.Chain.User, &c.Chain.Fees,
+		&c.Network, &c.LogLevel, &c.StateDir, &c.API.Listen, &c.API.TLSCert, &c.API.TLSKey, &c.Peer.Listen, &c.Chain.URL, &c.Chain.User, &c.Chain.Fees,
 		(*string)(&c.Role), (*string)(&c.Peer.Onions), (*string)(&c.Chain.Poll), (*string)(&c.Forwarding.HoldFor), (*string)(&c.Settlement.Every),
 		(*string)(&c.Settlement.WaitFor),
 	}

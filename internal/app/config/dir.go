@@ -2,6 +2,7 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/rand"
 	"encoding/hex"
 	"errors"
@@ -66,7 +67,28 @@ func (d Dir) Replica(c *Config, seed keys.Seed) replica.Config {
 	secret := keys.NewRing(seed).Secret("mesh", fmt.Appendf(nil, "%s %s %d", c.Network, c.Role, c.Shards))
 	return replica.Config{
 		Dir: d.records(), Self: c.Cluster.Self, Machines: c.meshAddrs(), Founders: c.Cluster.Founders, Secret: secret, Memory: lastword.Folder,
+		StateDir: cmp.Or(c.StateDir, hostStateDir()), FromSeed: c.Wallet.RestoreHeight != 0,
 	}
+}
+
+// hostStateDir follows the XDG Base Directory Specification. It is empty for a user who has no home.
+func hostStateDir() string {
+	if state := os.Getenv("XDG_STATE_HOME"); filepath.IsAbs(state) {
+		return filepath.Join(state, "spliced")
+	}
+	home, err := os.UserHomeDir()
+	// On a phone Go names a home that is not the app's own.
+	if err != nil || runtime.GOOS == "android" || runtime.GOOS == "ios" {
+		return ""
+	}
+	return filepath.Join(home, ".local", "state", "spliced")
+}
+
+// Contains reports whether a path lies in the directory, and so would be backed up with it.
+func (d Dir) Contains(path string) bool {
+	root, err := filepath.Abs(string(d))
+	inside, outside := filepath.Rel(root, path)
+	return err == nil && outside == nil && filepath.IsLocal(inside)
 }
 
 func (d Dir) records() string { return filepath.Join(d.Data(), "records") }

@@ -41,7 +41,8 @@ type Setup struct {
 
 // Hardware stands between a machine and its disk and network. What is left zero is the operating system's.
 type Hardware struct {
-	Disk vfs.FS
+	// Disk holds the data directory, and StateDisk the freshness mark.
+	Disk, StateDisk vfs.FS
 	// Mesh and DialMesh reach the other machines.
 	Mesh     net.Listener
 	DialMesh func(ctx context.Context, addr string) (net.Conn, error)
@@ -83,6 +84,10 @@ func (s Setup) Start(ctx context.Context, log *slog.Logger, observer op.Observer
 	settings := s.Dir.Replica(s.Config, s.seed)
 	hw := s.Hardware
 	settings.FS, settings.Listener, settings.Dial, settings.Workers, settings.Log = hw.Disk, hw.Mesh, hw.DialMesh, hw.Workers, log
+	settings.StateFS = hw.StateDisk
+	if s.Dir.Contains(settings.StateDir) {
+		log.Warn("state_dir is inside the node's directory, so the freshness mark cannot show a restore of all of it", "state_dir", settings.StateDir)
+	}
 	host, err := replica.Open(settings)
 	if err != nil {
 		return nil, err

@@ -33,6 +33,12 @@ type Config struct {
 	Secret [32]byte
 	// Memory, if set, returns a folder that is only in the host's memory: see package lastword.
 	Memory func() (string, error)
+	// StateDir is a folder outside Dir for the freshness mark: see package freshness. Without it, none is kept.
+	// StateFS, which holds it, defaults to the operating system's.
+	StateDir string
+	StateFS  vfs.FS
+	// FromSeed says that the node was made again from its seed, and so knows that it has lost its records.
+	FromSeed bool
 	// Listener, which the Host closes, defaults to listening on this machine's address.
 	Listener net.Listener
 	// Dial defaults to TCP.

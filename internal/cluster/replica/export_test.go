@@ -1,9 +1,20 @@
 package replica
 
-import "context"
+import (
+	"context"
+
+	"harborlane.example/spliced/internal/cluster/freshness"
+)
 
 // OwnsItsDirectory reports whether a restart would take the directory for the machine's own.
 func (h *Host) OwnsItsDirectory() bool { return !h.wasCopied() }
+
+// ToBeMarked returns what a stop would now leave in the freshness mark.
+func (h *Host) ToBeMarked() freshness.Cluster {
+	h.marker.mu.Lock()
+	defer h.marker.mu.Unlock()
+	return h.marker.state.cluster
+}
 
 // ClaimAndDie is an AddMember that gets no further than the control group's log.
 func (h *Host) ClaimAndDie(ctx context.Context, mesh, peer string) error {

@@ -18,6 +18,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"harborlane.example/spliced/internal/cluster/freshness"
 	"harborlane.example/spliced/internal/cluster/mesh"
 	"harborlane.example/spliced/internal/cluster/replica/core"
 	"harborlane.example/spliced/internal/cluster/replica/lastword"
@@ -44,6 +45,8 @@ type Host struct {
 	db       *store.DB
 	log      *wal.Log
 	lastWord *lastword.Word // may be nil
+	mark     *freshness.Mark
+	marker   *markWriter // nil on a single machine
 	mesh     *mesh.Mesh
 	workers  []*worker
 	leaders  sync.Map // GroupID to machine
@@ -53,10 +56,9 @@ type Host struct {
 	founding bool
 	// copied is true until a copied directory has joined all its groups. From the start on, only steer uses it.
 	copied bool
-	// These are steer's too.
-	retirement retirement
-	growth     growth
-	added      atomic.Bool // any group
+	// imprintShift is what upgrades have changed in the imprint of a single machine.
+	imprintShift uint64
+	added        atomic.Bool // any group
 
 	space        atomic.Pointer[Space]
 	shortOfSpace atomic.Bool
@@ -161,7 +163,10 @@ func (h *Host) open() (err error) {
 	var word *lastword.Word
 	judge := func(end wal.Position) (err error) {
 		word, err = h.readLastWord(end)
-		return err
+		if err != nil {
+			return err
+		}
+		return h.openMark(end, word != nil && word.Short)
 	}
 	if err := h.openLog(judge); err != nil || !cfg.clustered() {
 		return err
@@ -169,12 +174,13 @@ func (h *Host) open() (err error) {
 	if err := h.beginLastWord(word); err != nil {
 		return err
 	}
+	h.founding = h.dir.Founder && !h.worker(registryGroup).core.Begun(registryGroup)
+	h.heedMark()
 	if !h.copied {
 		if err := h.noteImprint(); err != nil {
 			return err
 		}
 	}
-	h.founding = h.dir.Founder && !h.worker(registryGroup).core.Begun(registryGroup)
 	if err := h.loadRoster(); err != nil {
 		return fmt.Errorf("data directory %s: %w", cfg.Dir, err)
 	}
@@ -268,6 +274,11 @@ func (h *Host) closeFiles() (err error) {
 	defer h.gossip.writing.Unlock()
 	if h.log != nil {
 		err = h.log.Close()
+	}
+	if h.marker != nil {
+		h.marker.close()
+	} else if h.mark != nil {
+		err = errors.Join(err, h.mark.Close())
 	}
 	if h.lastWord != nil {
 		err = errors.Join(err, h.lastWord.Close())

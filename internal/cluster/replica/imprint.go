@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"harborlane.example/spliced/internal/cluster/store"
+	"harborlane.example/spliced/internal/recovery"
 )
 
 // imprintFile holds the directory's imprint from when a cluster's machine last took part in all its groups.
@@ -18,12 +19,16 @@ const imprintFile = "IMPRINT"
 // upgradeFile stands in for the label during an upgrade, which changes the label's imprint and voids an earlier release's proof.
 const upgradeFile = "UPGRADE"
 
-// Imprint is the directory's, on a node of one machine. In a cluster the other replicas tell an old disk.
-func (h *Host) Imprint() uint64 {
-	if h.Machines() > 1 {
-		return 0
+// shiftFile keeps a single machine's imprint the same through an upgrade.
+const shiftFile = "IMPRINT.shift"
+
+// Disk returns what the start found out about a single machine's directory. A cluster's groups learn of old disks from their Env.
+func (h *Host) Disk() recovery.Disk {
+	if h.cfg.clustered() {
+		return recovery.Disk{}
 	}
-	return h.dir.Imprint()
+	found := h.mark.Found
+	return recovery.Disk{Alone: true, Imprint: h.dir.Imprint() ^ h.imprintShift ^ found.Missing ^ found.Stale, Rollback: found.Stale}
 }
 
 // tracksCopies is false of files that are not the operating system's own, which have no imprint.
@@ -44,6 +49,9 @@ func (h *Host) upgradePath() string { return filepath.Join(h.cfg.Dir, upgradeFil
 
 // upgrade raises the format, so that a start which ends before noteImprint does not make the directory look like a copy.
 func (h *Host) upgrade() error {
+	if !h.cfg.clustered() {
+		return h.upgradeAlone()
+	}
 	if h.dir.Version < store.FormatVersion && h.tracksCopies() && !h.copied {
 		if err := h.dir.Save(upgradeFile, h.dir.Version); err != nil {
 			return err
@@ -53,6 +61,19 @@ func (h *Host) upgrade() error {
 		}
 	}
 	return h.dir.Upgrade()
+}
+
+// upgradeAlone can be cut between its two writes, which only leaves a sign of a restore.
+func (h *Host) upgradeAlone() error {
+	if err := h.dir.Load(shiftFile, &h.imprintShift); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	before := h.dir.Imprint()
+	if err := h.dir.Upgrade(); err != nil || h.dir.Imprint() == before {
+		return err
+	}
+	h.imprintShift ^= before ^ h.dir.Imprint()
+	return h.dir.Save(shiftFile, h.imprintShift)
 }
 
 // noteImprint makes the directory count as the machine's own.

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"crypto/sha256"
-	"fmt"
 	"math/rand/v2"
 	"path/filepath"
 
@@ -16,12 +14,11 @@ import (
 // LastWordPath returns where the machine leaves word for its next process on this host.
 func (c *Config) LastWordPath() (string, error) {
 	folder, err := c.Memory()
-	name := sha256.Sum256(append([]byte("last word"), c.Secret[:]...))
-	return filepath.Join(folder, fmt.Sprintf("%x-%d", name[:16], c.Self)), err
+	return filepath.Join(folder, c.hostName("last word")), err
 }
 
 // readLastWord goes without where it must. Every start is then as one after a reboot.
-func (h *Host) readLastWord(end wal.Position) (word *lastword.Word, err error) {
+func (h *Host) readLastWord(end wal.Position) (*lastword.Word, error) {
 	if h.cfg.Memory == nil || !h.tracksCopies() {
 		return nil, nil
 	}
@@ -30,18 +27,7 @@ func (h *Host) readLastWord(end wal.Position) (word *lastword.Word, err error) {
 		h.lacksMemory(err)
 		return nil, lastword.Forgo(h.dir)
 	}
-	if word, err = lastword.Read(vfs.Default, path, h.dir, end); err != nil {
-		return nil, err
-	}
-	h.retirement.path = path + ".drained"
-	h.growth.load(path + ".machines")
-	for _, w := range h.workers {
-		w.core.Remembered = h.growth.machines
-	}
-	if word.WentBack || h.dir.Founder && end == (wal.Position{}) {
-		err = h.retirement.refusal()
-	}
-	return word, err
+	return lastword.Read(vfs.Default, path, h.dir, end)
 }
 
 // beginLastWord takes a nil word.

@@ -39,8 +39,10 @@ func (h *Host) openLog(judge func(end wal.Position) error) (err error) {
 	}
 	if h.cfg.clustered() {
 		h.log.Recycle()
+		h.marker = startMarkWriter(h.mark, h.log)
 	} else {
 		h.log.GiveReceipts()
+		h.log.Witness(h.mark.Advance)
 	}
 	return h.dir.Begin()
 }

@@ -2,10 +2,12 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"harborlane.example/spliced/internal/cluster/freshness"
 	"harborlane.example/spliced/internal/cluster/replica/balance"
 	"harborlane.example/spliced/internal/cluster/replica/core"
 )
@@ -25,11 +27,10 @@ func (h *Host) steer() {
 	for due := false; h.storeHearsay() == nil; {
 		members, groups := h.Members(), h.Status()
 		h.relist(members, groups)
-		h.retirement.note(members[h.cfg.Self].Drained)
-		h.noteGrowth(len(members))
+		h.marker.noteCluster(freshness.Cluster{Machines: len(members), Drained: members[h.cfg.Self].Drained}, h.gossip.joined.Load())
 		if h.copied && h.gossip.joined.Load() {
 			h.copied = false
-			h.workers[0].Background(h.noteImprint)
+			h.workers[0].Background(func() error { return errors.Join(freshness.Clear(h.dir), h.noteImprint()) })
 		}
 		if due {
 			h.weigh(members, groups, seen)

@@ -46,7 +46,8 @@ type Log struct {
 	offset int64
 	failed error
 
-	reached func(Position)
+	watchers []func(Position)
+	witness  func(Position) (durable bool)
 
 	receipts   vfs.File
 	receipt    [receiptSize]byte
@@ -314,8 +315,8 @@ func (l *Log) Flush() error {
 		if err != nil {
 			return l.fail(err)
 		}
-		if l.reached != nil {
-			l.reached(l.position())
+		for _, reached := range l.watchers {
+			reached(l.position())
 		}
 	}
 	for _, flushed := range b.flushed {

@@ -15,6 +15,6 @@ func (l *Log) position() Position { return Position{l.current.Load(), l.offset} 
 
 // Watch tells how far the log has got, at once and then at each flush, before those who wait for that are told. It must come before the first.
 func (l *Log) Watch(reached func(Position)) {
-	l.reached = reached
+	l.watchers = append(l.watchers, reached)
 	reached(l.position())
 }

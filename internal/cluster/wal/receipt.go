@@ -30,11 +30,22 @@ func receiptSum(length []byte, number uint64) uint32 { return checksum(length) ^
 // Close does, which is enough for a replica: it takes its log for an old one at every start.
 func (l *Log) GiveReceipts() { l.everyFlush = true }
 
+// Witness tells how far a log that gives receipts has got, at once and then with each receipt. While the witness makes that
+// durable it stands in for the receipt's own sync, so that a flush takes no more syncs than without it.
+func (l *Log) Witness(witness func(Position) (durable bool)) {
+	l.witness = witness
+	witness(l.position())
+}
+
 func (l *Log) writeReceipt() error {
 	length := le.AppendUint64(l.receipt[:0], uint64(l.offset))
 	_, err := l.receipts.Write(le.AppendUint32(length, receiptSum(length, l.current.Load())))
 	if err != nil || !l.everyFlush {
 		return err
+	}
+	witnessed := l.witness != nil && l.witness(l.position())
+	if witnessed {
+		return nil
 	}
 	if err := l.receipts.SyncData(); err != nil || l.receiptsNamed {
 		return err

@@ -48,6 +48,8 @@ type Env interface {
 	// It never falls, and stays the same for one App's life. What an App stored under a lower
 	// count may be older than what the node had told its peers.
 	Overrides() uint32
+	// Rollbacks counts those of the Overrides in which a freshness mark had proved one of the disks stale.
+	Rollbacks() uint32
 	// Now is the time at which this Step began.
 	Now() time.Time
 	// Rand is good enough for keys.

@@ -131,7 +131,7 @@ func (m *machine) powerOff(ctx context.Context, f fault) (unflushed int64, err e
 	}
 	// Only the process knows what it has flushed and what it has seen, so a frozen one wakes to say.
 	child.Freeze(false)
-	var left disk.Image
+	var left hub.Remains
 	if f.Kind != workload.Sigkill {
 		if left, err = hub.Cut.Call(ctx, child, proc.None{}); err != nil {
 			return 0, err
@@ -148,7 +148,7 @@ func (m *machine) powerOff(ctx context.Context, f fault) (unflushed int64, err e
 	})
 	m.kill(child)
 
-	next := left
+	next := left.Data
 	switch {
 	case f.Kind == workload.Sigkill:
 		return 0, nil
@@ -159,7 +159,8 @@ func (m *machine) powerOff(ctx context.Context, f fault) (unflushed int64, err e
 			next = m.images[0].Image
 		}
 	}
-	return left.Unflushed, errors.Join(err, next.Restore(m.config.Dir.Data()), left.Discard())
+	err = errors.Join(err, left.State.Restore(m.config.StateDir()), left.State.Discard())
+	return left.Data.Unflushed, errors.Join(err, next.Restore(m.config.Dir.Data()), left.Data.Discard())
 }
 
 // powerOn starts the machine again.

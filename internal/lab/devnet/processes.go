@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"syscall"
 	"time"
 
@@ -47,6 +48,7 @@ func (p *processes) launch(dir, logPath string) error {
 	}
 	defer log.Close()
 	c := exec.Command(p.program, "run", "--dir", dir)
+	c.Env = append(os.Environ(), "XDG_STATE_HOME="+filepath.Join(filepath.Dir(logPath), "host-state"))
 	c.Stderr, c.SysProcAttr = log, proc.ChildAttributes()
 	if err := c.Start(); err != nil {
 		return err

@@ -6,6 +6,8 @@
 //
 // The log's recycled segments are written over an old file, from its start. A power cut leaves such a file
 // its old size, with part of what was not flushed, and rubbish behind that.
+//
+// A freshness mark is small, and is written over in place. A power cut leaves it what it held when its last completed flush began.
 package disk
 
 import (
@@ -22,6 +24,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"harborlane.example/spliced/internal/cluster/freshness"
 	"harborlane.example/spliced/internal/cluster/wal"
 )
 
@@ -34,6 +37,8 @@ type inode struct {
 	oldSize int64
 	// shared says that an image may have a link to it, so that it must not be written over.
 	shared bool
+	// durable is nil, except in a freshness mark.
+	durable []byte
 }
 
 // Disk is a vfs.FS for the paths under one directory.
@@ -143,10 +148,13 @@ func (d *Disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, er
 	return f, nil
 }
 
-// OpenReadWrite implements vfs.FS, for a file that exists. Unless it is recycled, it cannot be changed.
+// OpenReadWrite implements vfs.FS, for a freshness mark or a file that exists. Unless that is recycled, it cannot be changed.
 func (d *Disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if category == freshness.Category {
+		return d.openMark(name)
+	}
 	if d.named[name] == nil {
 		return nil, &fs.PathError{Op: "open", Path: name, Err: fs.ErrNotExist}
 	}
@@ -158,6 +166,25 @@ func (d *Disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts .
 		return nil, err
 	}
 	return &file{File: f, disk: d, inode: d.named[name], inPlace: category == wal.Recycled, rewritten: category == wal.Rewritten}, nil
+}
+
+// openMark needs mu.
+func (d *Disk) openMark(name string) (vfs.File, error) {
+	f, err := d.FS.OpenReadWrite(name, freshness.Category)
+	if err != nil {
+		return nil, err
+	}
+	n := d.named[name]
+	if n == nil {
+		n, err = d.track(name, 0)
+	}
+	if err == nil && n.durable == nil {
+		n.durable, err = os.ReadFile(n.pin)
+	}
+	if err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return &markFile{File: f, disk: d, inode: n}, nil
 }
 
 // recycle needs mu.

@@ -74,6 +74,26 @@ func (f *file) flush(real func() error) error {
 	})
 }
 
+// markFile keeps a copy of itself at each flush.
+type markFile struct {
+	vfs.File
+	disk  *Disk
+	inode *inode
+}
+
+func (f *markFile) Sync() error { return f.SyncData() }
+
+func (f *markFile) SyncData() error {
+	held, err := os.ReadFile(f.inode.pin)
+	if err != nil {
+		return err
+	}
+	return f.disk.flush(f.File.SyncData, func() error {
+		f.inode.durable = held
+		return nil
+	})
+}
+
 type directory struct {
 	vfs.File
 	disk *Disk

@@ -48,6 +48,9 @@ func (d *Disk) Snapshot() (Image, error) {
 		case name == "." || image.Lengths[filepath.Dir(name)] != isDir:
 		case n.pin == "":
 			image.Lengths[name], err = isDir, errors.Join(err, os.Mkdir(filepath.Join(dir, name), 0o700))
+		case n.durable != nil:
+			image.Lengths[name], err = int64(len(n.durable)), errors.Join(err, os.WriteFile(filepath.Join(dir, name), n.durable, 0o600))
+			kept[n] = n.written
 		default:
 			image.Lengths[name], err = n.flushed, errors.Join(err, os.Link(n.pin, filepath.Join(dir, name)))
 			kept[n], n.shared = n.flushed, true

@@ -60,6 +60,9 @@ type Arrears struct {
 	Blocked bool
 }
 
+// Remains is what a power cut leaves of a machine's data directory and of its state directory.
+type Remains struct{ Data, State disk.Image }
+
 // Reading names channels by the hub's aliases.
 type Reading struct {
 	Clock    record.Clock
@@ -68,9 +71,10 @@ type Reading struct {
 
 // machine is the hardware under the node.
 type machine struct {
-	config     Config
-	setup      daemon.Setup
-	disk       *disk.Disk
+	config Config
+	setup  daemon.Setup
+	// disk holds the data directory, and root the freshness mark.
+	disk, root *disk.Disk
 	mesh, door wan.Gate
 	lag        wan.Lag
 	// relay is nil unless its chain server may stall.
@@ -88,7 +92,7 @@ const (
 	Set proc.Method[Conditions, proc.None] = "set"
 	// Snapshot answers with what is durable. Cut also lets no flush complete from then on.
 	Snapshot proc.Method[proc.None, disk.Image] = "snapshot"
-	Cut      proc.Method[proc.None, disk.Image] = "cut"
+	Cut      proc.Method[proc.None, Remains]    = "cut"
 	// Watch looks at the machine. Its events wait until the clock has been set.
 	Watch proc.Method[record.Clock, Sight] = "watch"
 
@@ -133,7 +137,7 @@ func Register(s *proc.Server) {
 		return proc.None{}, m.relay.Stall(c.Blind)
 	})
 	Snapshot.Handle(s, func(context.Context, proc.None) (disk.Image, error) { return m.disk.Snapshot() })
-	Cut.Handle(s, func(context.Context, proc.None) (disk.Image, error) { return m.disk.Cut() })
+	Cut.Handle(s, m.cut)
 	Watch.Handle(s, m.watch)
 	Start.Handle(s, func(ctx context.Context, _ proc.None) (Access, error) {
 		d, err := m.start(ctx)
@@ -164,6 +168,16 @@ func Register(s *proc.Server) {
 		m.host.Store(host)
 		return Access{"http://" + d.Addr().String(), m.config.secrets().Token}, nil
 	})
+}
+
+// cut takes the data's disk first, which is the order in which a mark that was written too soon would get ahead of it.
+func (m *machine) cut(context.Context, proc.None) (left Remains, err error) {
+	left.Data, err = m.disk.Cut()
+	if err != nil {
+		return left, err
+	}
+	left.State, err = m.root.Cut()
+	return left, err
 }
 
 func (m *machine) watch(_ context.Context, c record.Clock) (Sight, error) {
@@ -197,7 +211,7 @@ func behind(host *replica.Host) (lag Arrears) {
 // the lab's disk under its data.
 func (m *machine) mount(ctx context.Context, cfg Config) (_ proc.None, err error) {
 	if cfg.Format {
-		if err := cmp.Or(os.RemoveAll(string(cfg.Dir)), cfg.Dir.Create(cfg.settings(), cfg.secrets())); err != nil {
+		if err := cmp.Or(os.RemoveAll(string(cfg.Dir)), os.RemoveAll(cfg.StateDir()), cfg.Dir.Create(cfg.settings(), cfg.secrets())); err != nil {
 			return proc.None{}, err
 		}
 	}
@@ -214,6 +228,10 @@ func (m *machine) mount(ctx context.Context, cfg Config) (_ proc.None, err error
 	}
 	m.config, m.watcher.Machine = cfg, cfg.Self
 	m.disk, err = disk.Mount(cfg.Dir.Data())
+	if err != nil {
+		return proc.None{}, err
+	}
+	m.root, err = disk.Mount(cfg.StateDir())
 	return proc.None{}, err
 }
 
@@ -223,6 +241,8 @@ func (m *machine) start(ctx context.Context) (*daemon.Daemon, error) {
 	setup.Config.API.Listen = "127.0.0.1:0"
 	hw := &setup.Hardware
 	hw.Disk, hw.DialMesh, hw.Door, hw.Workers = m.disk, m.mesh.Dial, m.door.Door, cfg.Workers
+	hw.StateDisk = m.root
+	setup.Config.StateDir = cfg.StateDir()
 	if len(cfg.MeshAddrs) > 1 {
 		listener, err := net.Listen("tcp", proc.ListenAddr(cfg.MeshAddrs[cfg.Self]))
 		if err != nil {

@@ -27,6 +27,9 @@ type Config struct {
 	Sell bool
 }
 
+// StateDir stands for the state directory of the machine's host. It is on a disk of its own, which no rollback touches.
+func (c Config) StateDir() string { return string(c.Dir) + ".state" }
+
 // settings are those of `spliced init --hub`, but for where things are. docs/lab.md lists the overrides.
 func (c Config) settings() *config.Config {
 	s := config.Default(config.Hub)

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
+	"harborlane.example/spliced/internal/app/config"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
@@ -28,7 +29,13 @@ func Main(m *testing.M, program func()) {
 	if os.Getenv(asProgram) != "" {
 		program()
 	}
-	os.Exit(m.Run())
+	// Nodes that run in the test's own process must not leave their marks in the user's home.
+	state, err := os.MkdirTemp("", "spliced-state-")
+	if err := errors.Join(err, os.Setenv("XDG_STATE_HOME", state)); err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(state)
+	m.Run()
 }
 
 // Machine is one directory, and the process that runs it.
@@ -46,9 +53,26 @@ type Machine struct {
 
 func (m *Machine) command(args ...string) *exec.Cmd {
 	c := exec.CommandContext(m.Context(), cmp.Or(m.Program, os.Args[0]), append([]string{"--dir", m.Dir}, args...)...)
-	c.Env = append(os.Environ(), asProgram+"=1", "GORACE=atexit_sleep_ms=0")
+	c.Env = append(os.Environ(), asProgram+"=1", "GORACE=atexit_sleep_ms=0", "XDG_STATE_HOME="+m.StateDir())
 	return c
 }
+
+// StateDir is the state directory of the host that the World's machines run on.
+func (w *World) StateDir() string { return filepath.Join(w.Root, "host-state") }
+
+// MarkPath returns the file of the machine's freshness mark.
+func (m *Machine) MarkPath() string {
+	dir := config.Dir(m.Dir)
+	cfg, err := dir.Config()
+	require.NoError(m, err)
+	seed, err := dir.Seed()
+	require.NoError(m, err)
+	cfg.StateDir = cmp.Or(cfg.StateDir, filepath.Join(m.StateDir(), "spliced"))
+	return new(dir.Replica(cfg, seed)).MarkPath()
+}
+
+// LoseMark makes the machine's next start one on a new host.
+func (m *Machine) LoseMark() { require.NoError(m, os.RemoveAll(m.MarkPath())) }
 
 func (m *Machine) logPath() string { return m.Dir + ".log" }
 

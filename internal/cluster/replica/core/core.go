@@ -82,8 +82,12 @@ type Config struct {
 	Founder bool
 	// Copied says that the disk is a copy of the one that the machine last ran on, and so may be older.
 	Copied bool
+	// Stale says that it is proved to lack records which the machine had flushed.
+	Stale bool
 	// Remembered is how many machines the host knows the node to have had, whatever the disk says. It may be zero.
+	// Drained says that the host knows this machine to have been drained.
 	Remembered int
+	Drained    bool
 	// Seed must be secret, and new at every start.
 	Seed [32]byte
 	// Beat, if set, is a time on which the ticks fall. Cores that share one wake together, and their

@@ -147,7 +147,8 @@ func (g *leadership) release() {
 }
 
 func (g *leadership) Self() group.Index   { return g.replica.id.Index }
-func (g *leadership) Overrides() uint32   { return era(g.term) }
+func (g *leadership) Overrides() uint32   { return overrides(g.term) }
+func (g *leadership) Rollbacks() uint32   { return rollbacks(g.term) }
 func (g *leadership) Now() time.Time      { return g.now }
 func (g *leadership) Rand() *rand.ChaCha8 { return g.rand }
 func (g *leadership) Curve() *curve.Batch { return &g.curve }

@@ -29,13 +29,13 @@ func init() {
 // truth is all that a group has ever let through its gate, on any machine.
 type truth struct {
 	*world
-	id          core.GroupID
-	history     map[uint64]uint64
-	longest     uint64
-	leaders     map[uint64]int             // by term
-	overrides   uint32                     // as the newest App was told
-	memberships map[uint32]core.Membership // by epoch
-	membership  core.Membership            // the newest
+	id                   core.GroupID
+	history              map[uint64]uint64
+	longest              uint64
+	leaders              map[uint64]int             // by term
+	overrides, rollbacks uint32                     // as the newest App was told
+	memberships          map[uint32]core.Membership // by epoch
+	membership           core.Membership            // the newest
 }
 
 func (tr *truth) sawMembership(membership core.Membership) {
@@ -82,7 +82,7 @@ func (tr *truth) start(env group.Env) group.App {
 		tr.t.Fatalf("group %v starts at record %d with the wrong keys", tr.id, h.Length)
 	}
 	tr.seen["leaderships"]++
-	tr.overrides = env.Overrides()
+	tr.overrides, tr.rollbacks = env.Overrides(), env.Rollbacks()
 	return l
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/cluster/freshness"
 	"harborlane.example/spliced/internal/cluster/replica/core"
 	"harborlane.example/spliced/internal/cluster/replica/lastword"
 	"harborlane.example/spliced/internal/cluster/store"
@@ -25,6 +26,8 @@ type machine struct {
 	copied bool
 	// memory, if set, is the host's. It outlasts a crash, which is then the process's alone.
 	memory *vfs.MemFS
+	// state, if set, is the host's state directory, which holds the freshness mark.
+	state  *vfs.MemFS
 	flush  time.Duration // the longest that a flush takes
 	job    time.Duration // and a job of the store, if not 50 ms
 	frozen time.Time     // until when
@@ -38,6 +41,7 @@ type life struct {
 	dir           *store.Directory
 	db            *store.DB
 	log           *wal.Log
+	mark          *freshness.Mark
 	leaders       map[core.GroupID]int
 	inputs        []core.Input
 	wake          time.Time
@@ -83,12 +87,18 @@ func (m *machine) start() {
 		require.NoError(m.t, err)
 		return l.core.Replay(change)
 	}, func(end wal.Position) (err error) {
+		if m.state != nil {
+			l.openMark(end)
+		}
 		if m.memory != nil {
 			word, err = lastword.Read(m.memory, "/word", l.dir, end)
 		}
 		return err
 	})
 	require.NoError(m.t, err)
+	if l.mark != nil {
+		l.log.Watch(func(end wal.Position) { l.mark.Advance(end) })
+	}
 	if word != nil {
 		require.NoError(m.t, word.Begin(l.log, m.rand.Uint64()|1, func(err error) { m.t.Fatal(err) }))
 		l.core.SetLastWord(word)
@@ -99,10 +109,22 @@ func (m *machine) start() {
 	l.wakeAt(m.now)
 }
 
+func (l *life) openMark(end wal.Position) {
+	var err error
+	cfg := freshness.Config{Files: l.state, Path: "/mark", KnownEmpty: !l.dir.Founder, Random: l.rand.Uint64, Log: slog.New(slog.DiscardHandler)}
+	l.mark, err = freshness.Open(cfg, l.dir, end)
+	require.NoError(l.t, err)
+	l.core.Stale = l.mark.Found.Stale != 0
+	l.core.Copied = l.core.Copied || l.mark.Found != freshness.Findings{}
+}
+
 // crash cuts the power.
 func (m *machine) crash() {
 	if l := m.life; l != nil {
 		m.disk, m.life = m.disk.CrashClone(vfs.CrashCloneCfg{}), nil
+		if m.state != nil {
+			m.state = m.state.CrashClone(vfs.CrashCloneCfg{})
+		}
 		l.core.SetLastWord(nil) // A crash writes nothing more.
 		l.core.Close()
 		require.NoError(m.t, l.db.Close())

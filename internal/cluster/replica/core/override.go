@@ -19,8 +19,23 @@ import (
 // Otherwise a term could be used twice, and Raft would take two different logs for the same.
 const overrideLeap = 1 << 32
 
-// era counts the overrides that came before a term.
+// rollbackLeap takes its place if a disk was proved stale. The term thus carries that to every replica and every later leader.
+const rollbackLeap = 1 << 44
+
+// era names the stretch of terms between two leaps.
 func era(term uint64) uint32 { return uint32(term / overrideLeap) }
+
+// rollbacks counts the leaps over stale disks that came before a term, and overrides those of both kinds.
+func rollbacks(term uint64) uint32 { return uint32(term / rollbackLeap) }
+func overrides(term uint64) uint32 { return rollbacks(term) + era(term%rollbackLeap) }
+
+// leap is what a polling replica adds to the term if the group may have lost records.
+func (s *raftGroup) leap() uint64 {
+	if len(s.votersWhose(func(r *report) bool { return r.Stale })) > 0 {
+		return rollbackLeap
+	}
+	return overrideLeap
+}
 
 // override lasts until the replica joins.
 type override struct {

@@ -48,6 +48,8 @@ type raftGroup struct {
 	override    *override
 	// trusted says that the restart rule has been met since this process started.
 	trusted bool
+	// caughtUp is like trusted, but lasts through a later poll.
+	caughtUp bool
 	// replacing says that a snapshot is not durable yet, so that no Change may build on it.
 	replacing bool
 	erasing   bool
@@ -116,6 +118,7 @@ func (s *raftGroup) join(eager bool) {
 	// This term's vote may have been cast before, so it counts as spent.
 	s.state, s.vote, s.trusted, s.waited = following, s.core.Self, true, 0
 	s.proposed, s.override, s.fruitless = s.proposedMembership(), nil, 0
+	s.caughtUp = true
 	s.rewind(electionTicks)
 	s.giveWord()
 	if eager && s.mayLead() {

@@ -1,6 +1,9 @@
 package core
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // The restart rule. Raft assumes that a disk never goes back in time, and a replica cannot tell
 // whether its own has. But whatever it once acknowledged or voted for, it did to another member of
@@ -33,8 +36,9 @@ type report struct {
 	Last position `cbor:"3,keyasint"`
 	// Blank says that the disk was found empty, so that its ignorance proves nothing.
 	Blank bool `cbor:"4,keyasint"`
-	// Copied is as in Config.
+	// Copied and Stale are as in Config. Stale ends once the sender has caught up.
 	Copied bool `cbor:"5,keyasint"`
+	Stale  bool `cbor:"17,keyasint,omitzero"`
 	// Floor is an entry that every member is known to have flushed. One that lacks it, and has not
 	// Joined since it started, has an old disk.
 	Floor  uint64 `cbor:"6,keyasint"`
@@ -80,7 +84,31 @@ func (p *polling) anyJoined() bool {
 }
 
 // bad reports whether the sender's disk is known to be empty or old.
-func (r *report) bad(floor uint64) bool { return r.Blank || !r.Joined && r.Last.Index < floor }
+func (r *report) bad(floor uint64) bool { return r.Stale || r.short(floor) }
+
+// short reports whether the logs alone show that.
+func (r *report) short(floor uint64) bool { return r.Blank || !r.Joined && r.Last.Index < floor }
+
+// votersWhose lists the voters that have reported something.
+func (s *raftGroup) votersWhose(is func(*report) bool) (machines []int) {
+	for _, machine := range s.membership.Members() {
+		if r := s.polling.reports[machine]; r != nil && s.membership.votes(machine) && is(r) {
+			machines = append(machines, machine)
+		}
+	}
+	return machines
+}
+
+// restored reports whether the whole group has been restored from one backup. No better disk is left to wait for, and a group
+// that waits does not watch the chain. So it goes on, and its App is told that its records are stale.
+func (s *raftGroup) restored() bool {
+	doubtful := s.doubtful()
+	return !slices.ContainsFunc(s.membership.Members(), func(machine int) bool {
+		r := s.polling.reports[machine]
+		wentFirst := r != nil && rollbacks(r.Term) > rollbacks(r.Last.Term)
+		return s.membership.votes(machine) && !slices.Contains(doubtful, machine) && !wentFirst
+	})
+}
 
 func (s *raftGroup) poll() {
 	s.leave()
@@ -103,7 +131,8 @@ func (s *raftGroup) question(machine int, nonce uint64) {
 func (s *raftGroup) report(nonce uint64) *report {
 	return &report{
 		Nonce: nonce, Term: s.term, Last: s.log.last(), Blank: s.term == 0 && !s.core.Founder,
-		Copied: s.core.Copied, Floor: s.floor, Joined: s.trusted, Led: s.leader != Nobody, Settled: s.settled(), Condition: s.core.fitness.condition(),
+		Copied: s.core.Copied, Stale: s.core.Stale && !s.caughtUp,
+		Floor: s.floor, Joined: s.trusted, Led: s.leader != Nobody, Settled: s.settled(), Condition: s.core.fitness.condition(),
 		Retiring: s.retiring, Heard: s.heard(), DoubtsSideline: s.doubtsSideline(), KnowsSideline: true, Lineage: s.core.lineage(),
 	}
 }
@@ -139,6 +168,7 @@ func (s *raftGroup) obstacle() string {
 	}
 	floor := p.floor()
 	var silent, bad []int
+	var short int
 	dispensable := s.dispensable()
 	for _, machine := range s.membership.Members() {
 		if machine == dispensable {
@@ -148,12 +178,15 @@ func (s *raftGroup) obstacle() string {
 			silent = append(silent, machine)
 		} else if s.membership.votes(machine) && r.bad(floor) {
 			bad = append(bad, machine)
+			if r.short(floor) {
+				short++
+			}
 		}
 	}
 	switch {
 	case len(silent) > 0:
 		return fmt.Sprintf("this machine has just started, and cannot tell whether its disk is current until machines %v answer", silent)
-	case len(bad) > 1:
+	case short > 1 || len(bad) > 1 && !s.restored():
 		return fmt.Sprintf("machines %v started with old or empty disks, so records may have been lost", bad)
 	}
 	return ""
@@ -161,22 +194,21 @@ func (s *raftGroup) obstacle() string {
 
 // doubtful lists the voters whose disks may lack their last records. Where nothing proves that, the group cannot wait: the disks
 // may only have been moved. If they are a majority it goes on as after an override, so that its App doubts what it has.
-func (s *raftGroup) doubtful() (machines []int) {
+func (s *raftGroup) doubtful() []int {
 	floor := s.polling.floor()
-	for _, machine := range s.membership.Members() {
-		if r := s.polling.reports[machine]; r != nil && s.membership.votes(machine) && (r.bad(floor) || r.Copied && !r.Joined) {
-			machines = append(machines, machine)
-		}
-	}
-	return machines
+	return s.votersWhose(func(r *report) bool { return r.bad(floor) || r.Copied && !r.Joined })
 }
 
 // hesitation keeps doubtful disks from a new era for a moment. The group may since have moved to machines that none of them knows
 // of, and which that era would overrule. Any packet from those corrects the membership. If the host remembers such machines, it
 // waits until some machine has named them.
 func (s *raftGroup) hesitation() string {
-	if c := s.core; c.known < c.Remembered && s.override == nil && !s.polling.anyJoined() {
+	if c := s.core; (c.known < c.Remembered || c.Drained) && s.override == nil && !s.polling.anyJoined() && !s.caughtUp {
 		s.polling.forgetful = s.polling.ticks
+		if c.Drained {
+			return "this machine was drained, and its directory has been restored since; it waits to hear of the others, " +
+				"or it could run as a second hub. Destroy it, and override only if the others are lost for good"
+		}
 		return fmt.Sprintf("this directory knows %d machines, and the hub that last ran on this host had %d; it waits to hear of the others, "+
 			"or it could run as a second hub. Destroy it if this machine was drained, and override only if the others are lost for good", c.known, c.Remembered)
 	}
@@ -232,12 +264,12 @@ func (s *raftGroup) decide() {
 		}
 	}
 	if s.obstacle() != "" {
-		term += overrideLeap
+		term += s.leap()
 		s.waive()
 	} else if doubtful := s.doubtful(); len(doubtful) > 1 && s.membership.votes(s.core.Self) {
 		s.core.Log.Warn("several machines have started on copied or empty disks, or on files that an upgrade cannot tell from a copy; if those are old, confirmed records are lost",
 			"group", s.id, "machines", doubtful)
-		term += overrideLeap
+		term += s.leap()
 	}
 	if source != s.core.Self {
 		s.copyFrom(source, best)

@@ -36,6 +36,8 @@ var le = binary.LittleEndian
 type Word struct {
 	// WentBack says that the disk has a log, and not the one that the last process on this host left.
 	WentBack bool
+	// Short says that it is that very log, without some of what the process had flushed.
+	Short bool
 
 	files vfs.FS
 	path  string
@@ -59,7 +61,9 @@ func Read(memory vfs.FS, path string, dir *store.Directory, end wal.Position) (*
 		return w, Forgo(dir)
 	}
 	reached := wal.Position{Segment: le.Uint64(page[reachedAt:]), Offset: int64(le.Uint64(page[reachedAt+8:]))}
-	w.heir = dir.Load(lifeFile, &w.id) == nil && w.id.Lineage != 0 && w.id.Lineage == le.Uint64(page[:]) && !end.Before(reached)
+	same := dir.Load(lifeFile, &w.id) == nil && w.id.Lineage != 0 && w.id.Lineage == le.Uint64(page[:])
+	w.Short = same && end.Before(reached)
+	w.heir = same && !w.Short
 	w.WentBack = !w.heir && end != wal.Position{}
 	if !w.heir {
 		return w, w.void()

@@ -15,8 +15,8 @@ type Group struct {
 	Stalled bool
 	// Records counts the committed Steps that wrote or fenced, each of which would cost a flush.
 	Records int
-	// Overrides is what the App is told. Raise it only while the group is stopped.
-	Overrides uint32
+	// Overrides and Rollbacks are what the App is told. Raise them only while the group is stopped.
+	Overrides, Rollbacks uint32
 
 	node        *Node
 	index       group.Index

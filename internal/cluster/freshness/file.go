@@ -1,0 +1,127 @@
+package freshness
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"harborlane.example/spliced/internal/cluster/store"
+	"harborlane.example/spliced/internal/cluster/wal"
+)
+
+// The mark's file has two slots, in blocks of their own, which are written in turn. A power cut can tear one write,
+// and the other slot then holds the record before it.
+//
+//	slot:  sequence u64, point, superseded point, machines u32, drained u8, checksum u32
+//	point: lineage u64, segment u64, offset u64
+const (
+	slots      = 2
+	slotStride = 4096
+	slotSize   = 65
+
+	// Category is the one in which the file is opened. Unlike others, it is overwritten in place.
+	Category vfs.DiskWriteCategory = "freshness-mark"
+)
+
+var le = binary.LittleEndian
+
+// record is what a slot holds.
+type record struct {
+	sequence uint64
+	point
+	// superseded is the mark that proved the running directory stale, until the node has gone on from that directory for good.
+	superseded point
+	cluster    Cluster
+}
+
+func (r *record) appendTo(b []byte) []byte {
+	b = appendPoint(appendPoint(le.AppendUint64(b, r.sequence), r.point), r.superseded)
+	b = append(le.AppendUint32(b, uint32(r.cluster.Machines)), 0)
+	if r.cluster.Drained {
+		b[len(b)-1] = 1
+	}
+	return le.AppendUint32(b, crc32.ChecksumIEEE(b))
+}
+
+func appendPoint(b []byte, p point) []byte {
+	return le.AppendUint64(le.AppendUint64(le.AppendUint64(b, p.Lineage), p.End.Segment), uint64(p.End.Offset))
+}
+
+func parsePoint(b []byte) point {
+	return point{le.Uint64(b), wal.Position{Segment: le.Uint64(b[8:]), Offset: int64(le.Uint64(b[16:]))}}
+}
+
+func parseSlot(b *[slotSize]byte) (r record, whole bool) {
+	r = record{le.Uint64(b[:]), parsePoint(b[8:]), parsePoint(b[32:]), Cluster{Machines: int(le.Uint32(b[56:])), Drained: b[60] != 0}}
+	return r, le.Uint32(b[61:]) == crc32.ChecksumIEEE(b[:61])
+}
+
+// readRecord returns the newest whole record, or the zero record if there is none.
+func readRecord(files vfs.FS, path string) (newest record, err error) {
+	f, err := files.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return record{}, nil
+	} else if err != nil {
+		return record{}, err
+	}
+	defer f.Close()
+	for i := range int64(slots) {
+		var slot [slotSize]byte
+		if _, err := f.ReadAt(slot[:], i*slotStride); err != nil && !errors.Is(err, io.EOF) {
+			return record{}, err
+		}
+		if r, whole := parseSlot(&slot); whole && r.sequence > newest.sequence {
+			newest = r
+		}
+	}
+	return newest, nil
+}
+
+// file is a mark that only this process writes.
+type file struct {
+	vfs.File
+	lock io.Closer
+	// sequence is that of the last record that is known to be durable.
+	sequence uint64
+	slot     [slotSize]byte
+}
+
+// openFile takes a lock, so that a copy which is started beside the running node cannot take the mark from it.
+func openFile(files vfs.FS, path string) (*file, error) {
+	folder := files.PathDir(path)
+	if err := store.MakeDurably(files, folder); err != nil {
+		return nil, err
+	}
+	lock, err := files.Lock(path + ".lock")
+	if err != nil {
+		return nil, &fs.PathError{Op: "lock", Path: path, Err: err}
+	}
+	opened, err := files.OpenReadWrite(path, Category)
+	if err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	f := &file{File: opened, lock: lock}
+	if err := wal.SyncDir(files, folder); err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return f, nil
+}
+
+// put makes a record durable. After a failure it uses the same slot again, so that the other stays whole.
+func (f *file) put(r record) error {
+	r.sequence = f.sequence + 1
+	if _, err := f.WriteAt(r.appendTo(f.slot[:0]), int64(r.sequence%slots)*slotStride); err != nil {
+		return err
+	}
+	if err := f.SyncData(); err != nil {
+		return err
+	}
+	f.sequence++
+	return nil
+}
+
+func (f *file) Close() error { return errors.Join(f.File.Close(), f.lock.Close()) }

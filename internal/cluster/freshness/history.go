@@ -1,0 +1,68 @@
+package freshness
+
+import (
+	"slices"
+
+	"harborlane.example/spliced/internal/cluster/wal"
+)
+
+const (
+	// historyFile is in the data directory, and so is restored with it.
+	historyFile = "HISTORY"
+	// maxPast bounds that file on a host that loses its state directory at every start.
+	maxPast = 1000
+)
+
+// point is a position of the log within a lineage: a series of runs of which each began where the last had ended.
+// Positions compare only within one, since a restored log grows past the positions that it has lost.
+type point struct {
+	// Lineage is random, or zero for none.
+	Lineage uint64
+	End     wal.Position
+}
+
+// history is the data directory's half of the mark.
+type history struct {
+	Lineage uint64
+	// Marked says that a mark of this lineage has been written. Until then, none can be missing.
+	Marked bool
+	// Past has the ends of the lineages that the directory has left, and the marks that it has been judged by. A host that it
+	// once ran on still has such a mark, which says nothing new.
+	Past []point
+	Findings
+}
+
+type verdict int
+
+const (
+	unremarkable verdict = iota
+	missing
+	stale
+)
+
+// judge compares the end of the log with the mark, which is zero if the host has none.
+func (h *history) judge(end wal.Position, mark *record) verdict {
+	reaches := func(p point) bool { return p.Lineage != 0 && p.Lineage == h.Lineage && !end.Before(p.End) }
+	switch absent := h.accountsFor(mark.point); {
+	case absent && h.Marked, reaches(mark.superseded):
+		return missing
+	case absent, reaches(mark.point):
+		return unremarkable
+	}
+	return stale
+}
+
+func (h *history) accountsFor(mark point) bool {
+	return mark.Lineage == 0 || slices.ContainsFunc(h.Past, func(p point) bool { return p.Lineage == mark.Lineage && !p.End.Before(mark.End) })
+}
+
+// branch begins a new lineage at the end of the log.
+func (h *history) branch(lineage uint64, end wal.Position, mark point) {
+	for _, p := range []point{mark, {h.Lineage, end}} {
+		if !h.accountsFor(p) {
+			h.Past = append(h.Past, p)
+		}
+	}
+	h.Past = h.Past[max(0, len(h.Past)-maxPast):]
+	h.Lineage, h.Marked = lineage, false
+}

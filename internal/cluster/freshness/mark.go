@@ -1,0 +1,200 @@
+// Package freshness finds out whether a data directory is stale, that is, restored from a backup or snapshot.
+//
+// No disk can show that it is old, so a machine records how far its log has got in a mark outside the directory. A mark
+// that is ahead of the log, or that another copy of the directory wrote, proves the directory stale. A missing mark is
+// only a sign of a restore. A mark that matches proves nothing, since a snapshot of the whole host has one.
+//
+// The mark is always written after what it speaks of is durable, so no crash can make a sound directory look stale.
+// A mark that cannot be read or written stops nothing. See journal/freshness-mark.md.
+package freshness
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"harborlane.example/spliced/internal/cluster/store"
+	"harborlane.example/spliced/internal/cluster/wal"
+)
+
+// Findings is what the starts on a directory have found. Each number is zero at first, takes a new random value at each
+// start that makes the finding, and keeps it at the others. So a crash just after a finding does not lose it.
+type Findings struct {
+	// Stale changes when the directory is proved stale, and Missing when its mark is not there.
+	Stale, Missing uint64
+}
+
+// Cluster is what the mark remembers of the other machines, since a stale directory may not know that they exist.
+type Cluster struct {
+	// Machines is how many the node has had.
+	Machines int
+	// Drained says that the operator has begun to move this machine's groups to others.
+	Drained bool
+}
+
+// Config says where the mark is, and what else is known at a start.
+type Config struct {
+	Files vfs.FS
+	// Path is empty on a host that has no place for a mark.
+	Path string
+	// KnownEmpty says that a directory with no log is no surprise, because it will be rebuilt from the seed or from other machines.
+	KnownEmpty bool
+	// KnownStale says that another witness has proved the directory stale.
+	KnownStale bool
+	Random     func() uint64
+	Log        *slog.Logger
+}
+
+// Mark is one machine's.
+type Mark struct {
+	// Found is as the start left it.
+	Found Findings
+	// Remembered is what the mark said at the start.
+	Remembered Cluster
+
+	mu      sync.Mutex
+	log     *slog.Logger
+	file    *file // nil if no mark can be kept
+	last    record
+	failing bool
+}
+
+var errNoPlace = errors.New("this host has no state directory; set state_dir")
+
+// Open judges a directory by its mark, stores the finding in the directory, and only then makes the mark agree. The
+// log must not have begun a new segment, which would pass for progress if this start died. Only the directory can make it fail.
+func Open(cfg Config, dir *store.Directory, end wal.Position) (*Mark, error) {
+	var h history
+	if err := dir.Load(historyFile, &h); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	m := &Mark{log: cfg.Log}
+	if err := m.open(cfg); err != nil {
+		m.fail(err)
+	}
+	if err := m.reconcile(cfg, dir, &h, end); err != nil {
+		return nil, errors.Join(err, m.Close())
+	}
+	m.Found, m.Remembered = h.Findings, m.last.cluster
+	return m, nil
+}
+
+// open reads the mark even if it cannot be written.
+func (m *Mark) open(cfg Config) (err error) {
+	if cfg.Path == "" {
+		return errNoPlace
+	}
+	f, unwritable := openFile(cfg.Files, cfg.Path)
+	m.last, err = readRecord(cfg.Files, cfg.Path)
+	switch {
+	case unwritable != nil:
+		return unwritable
+	case err != nil:
+		return errors.Join(err, f.Close())
+	}
+	m.file, f.sequence = f, m.last.sequence
+	return nil
+}
+
+func (m *Mark) reconcile(cfg Config, dir *store.Directory, h *history, end wal.Position) error {
+	found := h.judge(end, &m.last)
+	excused := cfg.KnownEmpty && end == wal.Position{}
+	byThisMark := found == stale && !excused
+	switch {
+	case excused:
+	case byThisMark || cfg.KnownStale:
+		found, h.Stale = stale, cfg.Random()|1
+		m.log.Error("the data directory is stale: this machine has run on a newer copy of it", "mark", cfg.Path)
+	case found == missing:
+		h.Missing = cfg.Random() | 1
+		m.log.Warn("this host has no freshness mark for the data directory, so that has been moved or restored", "mark", cfg.Path)
+	}
+	// A run that leaves no mark could otherwise carry an old copy of the lineage past the mark of the true one.
+	unwitnessed := h.Marked && m.file == nil
+	if found != unremarkable || h.Lineage == 0 || unwitnessed {
+		h.branch(cfg.Random()|1, end, m.last.point)
+		if err := dir.Save(historyFile, h); err != nil {
+			return err
+		}
+	}
+	if byThisMark {
+		m.last.superseded = cmp.Or(m.last.superseded, m.last.point)
+	} else if m.last.Lineage != h.Lineage {
+		m.last.superseded = point{}
+	}
+	m.last.Lineage = h.Lineage
+	written := m.Advance(end)
+	if h.Marked || !written {
+		return nil
+	}
+	h.Marked = true
+	return dir.Save(historyFile, h)
+}
+
+// Advance records that the log is durable up to a position, and reports whether the mark now is.
+func (m *Mark) Advance(end wal.Position) (durable bool) {
+	return m.update(func(r *record) { r.End = end }) == nil
+}
+
+// Write is Advance for a machine of a cluster. Once that has joined its groups, it does the work of Accept too.
+func (m *Mark) Write(end wal.Position, cluster Cluster, joined bool) (durable bool) {
+	return m.update(func(r *record) {
+		r.End, r.cluster = end, cluster
+		if joined {
+			r.superseded = point{}
+		}
+	}) == nil
+}
+
+// Accept must succeed before a node signs anything on a stale directory. Until then the directory that
+// it displaced is still current, and if that is put back it only counts as moved.
+func (m *Mark) Accept() error {
+	if m.file == nil {
+		return nil
+	}
+	return m.update(func(r *record) { r.superseded = point{} })
+}
+
+func (m *Mark) update(change func(*record)) error {
+	if m.file == nil {
+		return errNoPlace
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	change(&m.last)
+	if err := m.file.put(m.last); err != nil {
+		m.fail(err)
+		return err
+	}
+	m.failing = false
+	return nil
+}
+
+func (m *Mark) fail(err error) {
+	if !m.failing {
+		m.log.Warn("cannot keep the freshness mark, so a later restore from a stale backup may go unproved", "error", err)
+	}
+	m.failing = true
+}
+
+// Close leaves the mark for the next start.
+func (m *Mark) Close() error {
+	if m.file == nil {
+		return nil
+	}
+	return m.file.Close()
+}
+
+// Clear drops a directory's findings, once it has caught up from other machines.
+func Clear(dir *store.Directory) error {
+	var h history
+	if err := dir.Load(historyFile, &h); err != nil || h.Findings == (Findings{}) {
+		return err
+	}
+	h.Findings = Findings{}
+	return dir.Save(historyFile, h)
+}

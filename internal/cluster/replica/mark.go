@@ -1,0 +1,141 @@
+package replica
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"harborlane.example/spliced/internal/cluster/freshness"
+	"harborlane.example/spliced/internal/cluster/wal"
+)
+
+// hostName is the name of what the machine keeps on its host. It is the same for every copy of the directory.
+func (c *Config) hostName(purpose string) string {
+	name := sha256.Sum256(append([]byte(purpose), c.Secret[:]...))
+	return fmt.Sprintf("%x-%d", name[:16], c.Self)
+}
+
+// MarkPath returns where the machine keeps its freshness mark, or nothing if it has no StateDir.
+func (c *Config) MarkPath() string {
+	if c.StateDir == "" {
+		return ""
+	}
+	return filepath.Join(c.StateDir, c.hostName("freshness mark")+".mark")
+}
+
+func (h *Host) openMark(end wal.Position, knownStale bool) (err error) {
+	cfg := &h.cfg
+	h.mark, err = freshness.Open(freshness.Config{
+		Files: cmp.Or(cfg.StateFS, vfs.Default), Path: cfg.MarkPath(), Random: rand.Uint64, Log: cfg.Log,
+		KnownEmpty: cfg.FromSeed || cfg.clustered() && !h.dir.Founder, KnownStale: knownStale,
+	}, h.dir, end)
+	return err
+}
+
+// AcceptDisk must succeed before a single machine signs anything on a stale directory: see [freshness.Mark.Accept].
+// A cluster's machine accepts its own when it has joined its groups.
+func (h *Host) AcceptDisk() error {
+	if h.cfg.clustered() {
+		return nil
+	}
+	return h.mark.Accept()
+}
+
+// heedMark tells a cluster's Cores what the mark has found. It comes before the workers run.
+func (h *Host) heedMark() {
+	stale := h.mark.Found.Stale != 0
+	h.copied = h.copied || h.mark.Found != freshness.Findings{}
+	for _, w := range h.workers {
+		w.core.Copied, w.core.Stale = h.copied, stale
+		if stale || h.founding {
+			w.core.Remembered, w.core.Drained = h.mark.Remembered.Machines, h.mark.Remembered.Drained
+		}
+	}
+}
+
+const (
+	// markEvery is how much of the log a cluster's mark can miss after a power cut.
+	markEvery = time.Second
+	// markPatience bounds a stop's wait for the state directory.
+	markPatience = 5 * time.Second
+)
+
+// markWriter keeps a cluster's mark in the background, so that a slow or full state directory delays no payment.
+type markWriter struct {
+	mu    sync.Mutex
+	state markState
+
+	stopping, done chan struct{}
+}
+
+type markState struct {
+	end     wal.Position
+	cluster freshness.Cluster
+	// joined says that the machine has, at some time in this run, been in all its groups.
+	joined bool
+}
+
+// startMarkWriter takes over the mark, and closes it in the end.
+func startMarkWriter(mark *freshness.Mark, log *wal.Log) *markWriter {
+	w := &markWriter{state: markState{cluster: mark.Remembered}, stopping: make(chan struct{}), done: make(chan struct{})}
+	log.Watch(w.noteFlush)
+	// Any backup from before this start is then known to be stale, however soon the power fails.
+	mark.Advance(w.state.end)
+	go w.run(mark)
+	return w
+}
+
+func (w *markWriter) noteFlush(end wal.Position) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.state.end = end
+}
+
+// noteCluster forgets nothing until the machine has joined its groups. If it then knows less, the operator has overridden the wait.
+func (w *markWriter) noteCluster(known freshness.Cluster, joined bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if before := w.state.cluster; !joined {
+		known = freshness.Cluster{Machines: max(known.Machines, before.Machines), Drained: known.Drained || before.Drained}
+	}
+	w.state.cluster, w.state.joined = known, w.state.joined || joined
+}
+
+func (w *markWriter) run(mark *freshness.Mark) {
+	defer close(w.done)
+	defer mark.Close()
+	due := time.NewTicker(markEvery)
+	defer due.Stop()
+	var written markState
+	for last := false; !last; {
+		select {
+		case <-due.C:
+		case <-w.stopping:
+			last = true
+		}
+		w.mu.Lock()
+		state := w.state
+		w.mu.Unlock()
+		if state == written {
+			continue
+		}
+		durable := mark.Write(state.end, state.cluster, state.joined)
+		if durable {
+			written = state
+		}
+	}
+}
+
+func (w *markWriter) close() {
+	close(w.stopping)
+	select {
+	case <-w.done:
+	case <-time.After(markPatience):
+	}
+}

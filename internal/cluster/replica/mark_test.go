@@ -1,0 +1,108 @@
+package replica_test
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/cluster/replica"
+	"harborlane.example/spliced/internal/lab/disk"
+	"harborlane.example/spliced/internal/recovery"
+)
+
+func (c *cluster) copyOf(dir string) string {
+	copied := c.t.TempDir()
+	require.NoError(c.t, os.CopyFS(copied, os.DirFS(dir)))
+	return copied
+}
+
+func TestASingleMachineReportsWhatItsMarkShows(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1, marked(t))
+	cfg := &c.configs[0]
+	restart := func(meanwhile func()) recovery.Disk {
+		c.fill(0, 0, 1)
+		c.stop(0)
+		meanwhile()
+		c.start(0)
+		return c.hosts[0].Disk()
+	}
+	var backup string
+	sound := c.hosts[0].Disk()
+	require.Zero(t, sound.Rollback)
+	require.Equal(t, sound, restart(func() { backup = c.copyOf(cfg.Dir) }))
+
+	unmarked := restart(func() { require.NoError(t, os.Remove(cfg.MarkPath())) })
+	require.Zero(t, unmarked.Rollback)
+	require.NotEqual(t, sound.Imprint, unmarked.Imprint)
+	require.Equal(t, unmarked, restart(func() {}))
+
+	stale := restart(func() { cfg.Dir = backup })
+	require.NotZero(t, stale.Rollback)
+	require.Equal(t, stale, restart(func() {}))
+}
+
+func TestAStaleMachineCountsAsBadOnlyUntilItHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, marked(t))
+	backups := c.backUpFounders()
+	restore := func(machines ...int) {
+		for m := range c.hosts {
+			c.stop(m)
+		}
+		for _, m := range machines {
+			c.configs[m].Dir = c.copyOf(backups[m])
+		}
+		c.restartFounders()
+	}
+	for m := range backups {
+		restore(m)
+		c.allSettled()
+		eventually(t, "it has noted that it caught up", c.hosts[m].OwnsItsDirectory)
+		require.Zero(t, c.settled(m)[0].Term>>32, "no record can have been lost")
+	}
+	current := []string{c.configs[0].Dir, c.configs[1].Dir}
+	restore(0, 1)
+	c.waitsFor(2, "old or empty disks")
+
+	c.configs[0].Dir, c.configs[1].Dir = current[0], current[1]
+	c.restartFounders()
+	require.Zero(t, c.settled(2)[0].Term>>44, "with the right disks put back, nothing counts as stale")
+}
+
+func TestAStateDirectoryThatHangsHoldsUpNoCluster(t *testing.T) {
+	t.Parallel()
+	state := t.TempDir() + "/state"
+	root, err := disk.Mount(state)
+	require.NoError(t, err)
+	c := newCluster(t, 3, 1, func(cfg *replica.Config) { cfg.StateDir, cfg.StateFS = state, root })
+	root.Hang(true)
+	defer root.Hang(false)
+	c.fill(0, 0, 50)
+	c.allSettled()
+	c.stop(0) // Its wait for the mark gives the others time to hang too.
+	c.fill(1, 50, 100)
+	c.check(1, 100)
+}
+
+func TestAClustersMarkOutlastsAPowerCut(t *testing.T) {
+	t.Parallel()
+	state := t.TempDir() + "/state"
+	root, err := disk.Mount(state)
+	require.NoError(t, err)
+	c := newCluster(t, 3, 1, func(cfg *replica.Config) { cfg.StateDir, cfg.StateFS = state, root })
+	afterCut := func() string {
+		image, err := root.Snapshot()
+		require.NoError(t, err)
+		cfg := c.configs[0]
+		cfg.StateDir = image.Dir
+		mark, err := os.ReadFile(cfg.MarkPath())
+		require.NoError(t, err)
+		return string(mark)
+	}
+	before := afterCut()
+	require.NotEmpty(t, before)
+	c.fill(0, 0, 1)
+	eventually(t, "the mark follows the log without a stop", func() bool { return afterCut() != before })
+}
