@@ -35,7 +35,7 @@ func (c *Channel) Block(b *chain.Block) (touched bool) {
 		c.resolver.closer.Connect(b)
 		return true
 	}
-	c.extendAsking()
+	c.Guard.Missed(c.env.missed)
 	if c.Opening.ReadySent && !c.Unconfirmed() {
 		c.checkFunding(b)
 	} else {

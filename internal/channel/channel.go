@@ -17,6 +17,7 @@ import (
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/recovery"
 	"harborlane.example/spliced/internal/splice"
 )
 
@@ -81,9 +82,10 @@ type slowState struct {
 	Schedule    splice.Schedule `cbor:"28,keyasint,omitzero"`
 	NoticeUntil uint64          `cbor:"29,keyasint,omitzero"`
 	// Risks are the incoming HTLCs that we have failed while their forwards are undecided.
-	Risks    []*op.Loss `cbor:"30,keyasint,omitempty"`
-	Lately   recentLoss `cbor:"31,keyasint,omitzero"`
-	Wariness wariness   `cbor:"32,keyasint,omitzero"`
+	Risks    []*op.Loss     `cbor:"30,keyasint,omitempty"`
+	Lately   recentLoss     `cbor:"31,keyasint,omitzero"`
+	Wariness wariness       `cbor:"32,keyasint,omitzero"`
+	Guard    recovery.Guard `cbor:"40,keyasint"`
 }
 
 // session is what a channel forgets when its connection ends.
@@ -93,8 +95,6 @@ type session struct {
 	live bool
 	// afterReset says that it is not the first on its connection.
 	afterReset bool
-	// deaf says that it has dropped messages while the channel was looking.
-	deaf bool
 	// owed is the number of the last commitment that we signed before this connection.
 	owed uint64
 	// repeating says that the peer's updates may be ones that it signed before this connection.
@@ -129,20 +129,13 @@ type Channel struct {
 	// firstFunding is where Funding points until a lock, so that a payment finds it in the cache.
 	firstFunding funding
 	dispute      *dispute
-	// unsure says that the channel came from a disk that may be old, and the peer has not said otherwise.
-	unsure bool
-	// dormant says that, besides, we have revoked nothing since the restart.
-	dormant bool
-	// looking says that the mempool has yet to show whether we had closed the channel.
-	looking    bool
-	asking     asking
-	staleWatch staleWatch
+	asking       asking
+	staleWatch   staleWatch
 	// heldJudgedAt is the height of withdrawHeld's last look.
 	heldJudgedAt int32
 	// resolver is set from the stage onChain.
 	resolver *resolver
-	// ungreeted is a connection on which it waits for the peer to speak first.
-	ungreeted *Conn
+	greeting greeting
 	// checking says that a CheckInputs is unanswered.
 	checking bool
 	reminder *reminder
@@ -213,15 +206,12 @@ func (c *Channel) receive(m lnwire.Message) error {
 	s := c.session
 	switch _, signature := m.(*lnwire.CommitmentSigned); {
 	case c.Stage == onChain:
-		if m.Type() == lnwire.TypeChannelReestablish {
-			c.greetBack()
-		}
 		c.resolver.receive(m)
 		return nil
 	case s == nil || c.Gone() || m.Type() == lnwire.TypePaidHTLCs: // it is repeated when we have seen the close too
 		return nil
-	case s.deaf || c.looking && signature && s.live: // to revoke could forfeit a commitment that we have published
-		s.deaf = true
+	case c.Guard.Interrupted() || signature && s.live && !c.Guard.MayRevoke():
+		c.Guard.Interrupt()
 		return nil
 	case s.batch != nil && !signature:
 		return fmt.Errorf("%v inside a batch", m.Type())

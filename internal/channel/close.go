@@ -23,14 +23,8 @@ type closing struct {
 	// Guarded says that no payment has been taken since LocalScript was set. Earlier releases did not see to that.
 	Guarded bool `cbor:"4,keyasint,omitzero"`
 	// Forced says that a commitment is closing the channel.
-	Forced bool `cbor:"5,keyasint"`
-	// Behind says that the peer has proved our state old, so that publishing it would forfeit everything.
-	Behind bool   `cbor:"6,keyasint"`
+	Forced bool   `cbor:"5,keyasint"`
 	Reason string `cbor:"7,keyasint"`
-	// AskUntil, if not zero, is the height up to which our commitment waits for the peer to confirm it.
-	AskUntil int32 `cbor:"8,keyasint"`
-	// LeftToPeer says that the peer asked for the close while our disk was unproven, so its word does not end that wait.
-	LeftToPeer bool `cbor:"9,keyasint"`
 	// TxID is the closing transaction or commitment.
 	TxID chainhash.Hash `cbor:"10,keyasint"`
 	// Agreed is the closing transaction that the wallet broadcasts and counts, also once the close is Forced.

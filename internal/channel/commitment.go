@@ -108,7 +108,8 @@ func (c *Channel) acceptCommitment(offered []commitments.Signatures) error {
 	if err := c.commits.Accept(offered); err != nil {
 		return err
 	}
-	c.dormant, c.session.repeating = false, false
+	c.Guard.Revoked()
+	c.session.repeating = false
 	c.sendRevocation()
 	c.raiseFeeFloor()
 	c.shrinkAllowed()

@@ -14,6 +14,7 @@ import (
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/lsps"
+	"harborlane.example/spliced/internal/recovery"
 	"harborlane.example/spliced/internal/splice"
 )
 
@@ -36,10 +37,8 @@ type Env struct {
 	KeepsReserve bool
 	// Schedule says when.
 	Schedule splice.Schedule
-	// Alone says that no other replica can tell whether the store is current.
-	Alone bool
-	// Epoch changes with each sign that the store has gone back.
-	Epoch uint64
+	// Trust says whether the Store may be stale.
+	Trust *recovery.Trust
 	// LostForwards is for onchain.Config.
 	LostForwards func() []ln.Preimage
 	// FromSeed says that the node was restored from its seed.

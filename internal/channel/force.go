@@ -1,8 +1,8 @@
 package channel
 
 import (
-	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -15,10 +15,27 @@ import (
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/recovery"
 )
 
-// ForceClose puts the channel on chain.
-func (c *Channel) ForceClose() { c.fail("force-closed by the operator") }
+// ForceClose puts the channel on chain. acceptRisk has it publish a commitment that the peer has not confirmed as the latest.
+func (c *Channel) ForceClose(acceptRisk bool) *op.Error {
+	if c.Closing.Progress.Kind != onchain.Unspent {
+		return nil
+	}
+	switch err := c.Guard.CheckOrder(c.Stage == onChain, acceptRisk); {
+	case errors.Is(err, recovery.ErrRevoked):
+		return op.Errorf(op.Conflict, "%v, and publishing it would give the peer the whole channel; only the peer can close it, and is asked to on each connection", err)
+	case err != nil:
+		return op.Errorf(op.Conflict, "%v, because this disk is or may be a restored backup. If it is revoked, the peer takes all that we own in the channel: "+
+			"%d sat as this disk has it. Wait for the peer to connect, or add accept_risk (--accept-risk) to publish it all the same", err, c.recovering())
+	}
+	c.fail("force-closed by the operator")
+	if acceptRisk {
+		c.Guard.AcceptRisk()
+	}
+	return nil
+}
 
 // PeerFailed takes the peer's error, which asks us to put the channel on chain.
 func (c *Channel) PeerFailed(m *lnwire.Error) {
@@ -30,7 +47,7 @@ func (c *Channel) PeerFailed(m *lnwire.Error) {
 	case c.closeSigned(): // it has forgotten a close that we have both signed
 		c.freeze()
 	default:
-		c.leaveToPeer()
+		c.Guard.LeaveToPeer()
 		c.Disconnect()
 		c.failIfFunded(reason)
 	}
@@ -39,49 +56,42 @@ func (c *Channel) PeerFailed(m *lnwire.Error) {
 // closeSigned reports whether both ends have signed a cooperative close, for a channel that is not yet on chain.
 func (c *Channel) closeSigned() bool { return c.Closing.TxID != (chainhash.Hash{}) }
 
-// leaveToPeer keeps a commitment from a disk that may be old unpublished. The peer's numbers say only
-// that it has not counted a later revocation of ours, which may still have been sent.
-func (c *Channel) leaveToPeer() {
-	if c.dormant {
-		c.unsure, c.Closing.LeftToPeer = true, true
-	}
-}
-
 // lookForOwnClose guards against a disk from just before a close or a splice. The peer's numbers agree with such
 // a disk. The next payment would revoke a commitment that is waiting to be mined, or be undone by what is.
 func (c *Channel) lookForOwnClose() {
-	if !c.dormant || c.Stage >= onChain {
+	if !c.Guard.MayHaveForked() || c.Stage >= onChain {
 		return
 	}
 	var fundings []wire.OutPoint
 	for _, f := range c.lineage()[len(c.Retired):] {
 		fundings = append(fundings, f.OutPoint)
 	}
-	c.looking = true
+	c.Guard.CheckMempool()
 	c.raise(&Peek{Outputs: fundings})
 }
 
 // awaitsLook reports whether the channel stays offline until the mempool has been seen, which a blind node may not do
 // for long. It could not revoke, so a payment that the peer signed would hang. One with HTLCs needs its peer for preimages.
 func (c *Channel) awaitsLook() bool {
-	return c.looking && c.env.Hearing.Blind && c.Stage == active && len(c.commits.HTLCs()) == 0
+	return !c.Guard.MayRevoke() && c.env.Hearing.Blind && c.Stage == active && len(c.commits.HTLCs()) == 0
 }
 
 // stopIfClosing takes the transactions in the mempool that spend a funding.
 func (c *Channel) stopIfClosing(txs []*wire.MsgTx) {
-	c.looking = false
+	interrupted := c.Guard.Interrupted()
+	c.Guard.MempoolChecked()
 	for _, tx := range txs {
 		id := tx.TxHash()
 		known := slices.ContainsFunc(c.lineage(), func(f *funding) bool { return f.OutPoint.Hash == id })
 		if _, isCommitment := bolt3.ObscuredNumber(tx); isCommitment {
-			c.leaveToPeer()
+			c.Guard.LeaveToPeer()
 			c.fail("a commitment of this channel has been published")
 		} else if !known && !c.Closing.Wanted { // one that is closing takes no payment
-			c.leaveToPeer()
+			c.Guard.LeaveToPeer()
 			c.fail("a close or a splice that our state lacks has been published")
 		}
 	}
-	if s := c.session; s != nil && s.deaf {
+	if interrupted && c.session != nil {
 		c.restart("the node had yet to look into the mempool")
 	}
 }
@@ -120,9 +130,7 @@ func (c *Channel) freeze() {
 	c.noteWake()
 	c.Stage, c.Closing.Wanted = onChain, true
 	c.resolver = &resolver{c: c}
-	if c.unsure {
-		c.resolver.startAsking()
-	}
+	c.Guard.Freeze(c.env.Height, c.env.watched)
 	c.resolver.start(c.resolver.snapshot())
 }
 
@@ -134,7 +142,7 @@ func (r *resolver) snapshot() *onchain.Snapshot {
 	c := r.c
 	s := &onchain.Snapshot{
 		Peer: c.Peer, Salt: c.Salt, PaymentKey: c.PaymentKey, Us: c.Local.Party, Them: c.Remote.Party, WeOpened: c.Opener,
-		Revocations: *c.commits.Revocations(), Behind: c.Closing.Behind, Sweep: c.Closing.LocalScript,
+		Revocations: *c.commits.Revocations(), Behind: c.Guard.Proved, Sweep: c.Closing.LocalScript,
 	}
 	for i, f := range c.lineage() {
 		frozen := onchain.Funding{
@@ -188,20 +196,6 @@ func frozenCommitment(at commitments.Commitment) onchain.Commitment {
 	return onchain.Commitment{Number: at.Number, Point: at.Point, FeeRate: at.Rate, ToUs: at.Ours, ToThem: at.Theirs, HTLCs: at.HTLCs}
 }
 
-// greet asks the peer to close too. Our numbers go first, so that a peer with an old disk
-// learns that before our error tempts it to publish.
-func (r *resolver) greet(conn *Conn) {
-	c := r.c
-	r.telling = telling{}
-	if c.Closing.Forced && !c.Recovers() && (!c.Closing.Progress.Final || c.Closing.Progress.Kind == onchain.Lost) {
-		conn.Out = append(conn.Out, c.numbers(), &lnwire.Error{On: c.on(), Data: []byte(cmp.Or(c.Closing.Reason, "the channel is closed"))})
-		// A splice changes no number, so a peer that has just started would take ours for current, and leave the close to us.
-		if c.onlyPeerCanClose() && conn.Init.Has(lnwire.Settlements) {
-			conn.Out = append(conn.Out, Disown(c.env, c.numbers())...)
-		}
-	}
-}
-
 // receive takes from a message what still matters: a preimage, or word on our own state.
 func (r *resolver) receive(m lnwire.Message) {
 	switch m := m.(type) {
@@ -212,6 +206,8 @@ func (r *resolver) receive(m lnwire.Message) {
 	case *lnwire.ChannelReestablish:
 		err := r.c.checkNumbers(m)
 		r.c.weigh(err)
+		r.c.greeting.hear(err)
+		r.greet()
 		r.hear(m, err)
 	}
 }
@@ -226,29 +222,56 @@ func (r *resolver) hear(m *lnwire.ChannelReestablish, err error) {
 
 // weigh notes what the result of checkNumbers says about our disk.
 func (c *Channel) weigh(err error) {
+	word := recovery.Disputes
 	switch {
+	case err == nil:
+		word = recovery.Agrees
+	case errors.Is(err, errPeerBehind):
+		word = recovery.PeerIsBehind
 	case errors.Is(err, errBehind):
-		c.Closing.Behind, c.Closing.Reason = true, err.Error()
+		word, c.Closing.Reason = recovery.ProvesStale, err.Error()
 		if c.resolver != nil {
 			c.resolver.closer.MarkBehind()
 		}
-	case errors.Is(err, errWrongSecret), errors.Is(err, errUnsigned): // neither says that our state is current
-	case errors.Is(err, errPeerBehind) && c.env.Hearing.Blind: // only the chain can say which of us has forgotten
-	case c.Closing.LeftToPeer && err == nil:
-	case c.Closing.AskUntil != 0:
-		c.Closing.AskUntil = 0
-		fallthrough
-	default:
-		c.confirm()
+	}
+	confirmed := c.Guard.Hear(word, c.env.Hearing.Blind)
+	if confirmed {
+		c.clearDoubts()
+	}
+}
+
+// reviewHold tells the Guard what may release a commitment that it withholds.
+func (r *resolver) reviewHold() {
+	c := r.c
+	if c.env.Height >= c.env.Tip {
+		c.Guard.Reach(c.env.Height)
+	}
+	if !c.Guard.Withholds() || c.Guard.Freshness() == recovery.Stale {
+		return
+	}
+	c.noteSpell()
+	if slices.ContainsFunc(c.commits.HTLCs(), c.due) {
+		c.Guard.Urge()
 	}
 }
 
 // holding reports whether our commitment must stay unpublished for now: because a cooperative close
-// is signed, or because the peer has yet to say that our disk is current.
-func (r *resolver) holding() bool {
-	c := r.c
-	if c.Closing.AskUntil != 0 && r.askedEnough() {
-		c.Closing.AskUntil = 0
+// is signed, or because it may be revoked.
+func (r *resolver) holding() bool { return !r.c.Closing.Forced || !r.c.Guard.MayPublish() }
+
+// holdAlarm says why a forced close has published nothing, and when it will.
+func (r *resolver) holdAlarm() string {
+	const lastResort = "If the peer never returns, `close --force --accept-risk` publishes it, at the risk of all %d sat"
+	switch g := &r.c.Guard; {
+	case g.Proved:
+		return "our state of this channel is out of date, so only the peer can close it"
+	case r.awaitsRecovery():
+		return "the disk is a stale backup, so the channel is frozen; `spliced recover` asks the peer to close it"
+	case g.RolledBack():
+		return fmt.Sprintf("the disk was a stale backup, so our commitment may be revoked, and the peer is asked to close. "+lastResort, r.c.recovering())
+	case g.Restored():
+		return fmt.Sprintf("the disk may be a restored backup, so the commitment waits until the peer confirms it, or an HTLC would be lost. "+lastResort, r.c.recovering())
 	}
-	return !c.Closing.Forced || c.Closing.AskUntil != 0
+	return fmt.Sprintf("the node has restarted, so the commitment waits for the peer to confirm that it is the latest. "+
+		"It is published without that after block %d, or if an HTLC would be lost", r.c.Guard.AskUntil)
 }

@@ -51,7 +51,7 @@ func (c *Channel) CheckSettle(id uint64) *op.Error {
 		why = "the market's fee rate is not known yet"
 	case c.closeOutgrown() && !c.closeSaves(c.closePrice(c.outputs().all())):
 		why = "a close would cost more than it saves"
-	case c.closeOutgrown() && c.unsure && (phone || c.Restored()):
+	case c.closeOutgrown() && c.Guard.InDoubt() && (phone || c.Guard.Restored()):
 		why = "fees are rising, and it cannot close early until its peer has confirmed its state"
 	case c.needsPrepaid() && c.commits.HeldRate() < c.env.market() && !c.backed():
 		why = "its commitment pays less than the market, and no coin is held for it"

@@ -201,7 +201,7 @@ func (n *mutualClose) offer(fee ln.Sat, limits *lnwire.FeeRange) {
 func (n *mutualClose) failOnDust(tx *wire.MsgTx) (dusty bool) {
 	dusty = slices.ContainsFunc(tx.TxOut, func(out *wire.TxOut) bool { return ln.Sat(out.Value) < bolt3.DustLimit(out.PkScript) })
 	if c := n.c; dusty && !c.closeSigned() {
-		c.leaveToPeer()
+		c.Guard.LeaveToPeer()
 		c.fail("the peer's balance is too small for its closing address")
 	}
 	return dusty

@@ -76,7 +76,7 @@ func (r *resolver) proof(h *commitments.HTLC) *ln.Preimage {
 		return h.Preimage
 	}
 	o := h.Outcome()
-	if o.Invoiced && !o.Split && (h.Preimage == nil || r.c.IsDust(h.Amount) || r.c.Closing.Behind) {
+	if o.Invoiced && !o.Split && (h.Preimage == nil || r.c.IsDust(h.Amount) || r.c.Guard.Proved) {
 		return nil
 	}
 	return o.Preimage

@@ -2,14 +2,13 @@ package channel
 
 import (
 	"cmp"
-	"math"
-	"slices"
 	"time"
 
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/recovery"
 	"harborlane.example/spliced/internal/risk"
 )
 
@@ -24,8 +23,6 @@ const (
 	// lateHearing is the blocks that it may take when the deadline has passed during the gap.
 	lateHearing = 6
 
-	// askPatience is how many blocks a node that may have an old disk waits for its peer's word.
-	askPatience = 144
 	// askBriefly applies while waiting would lose an HTLC.
 	askBriefly = 2
 	// lastCall is what is left of a claim that waits for as long as it can. A hub may have many at once, and leaves claimLatest.
@@ -34,7 +31,7 @@ const (
 	worthTheRisk = 8
 
 	// ample is the leeway of a wait that loses nothing.
-	ample = hearingShare * askPatience
+	ample = hearingShare * recovery.Patience
 )
 
 // Hearing is the time that peers have to speak after a gap in our running.
@@ -163,7 +160,7 @@ func (env *Env) forward(h *commitments.HTLC) risk.Forward {
 
 // due reports whether an HTLC must take the channel on chain now.
 func (c *Channel) due(h *commitments.HTLC) bool {
-	return c.overdue(h) && (c.cannotWait(h) || (!c.unsure || c.urgent(h)) && !c.hearsFirst(c.leeway(h)))
+	return c.overdue(h) && (c.cannotWait(h) || (!c.Guard.InDoubt() || c.urgent(h)) && !c.hearsFirst(c.leeway(h)))
 }
 
 // urgent reports whether an overdue HTLC is worth the risk of publishing a state that the peer has not
@@ -175,13 +172,13 @@ func (c *Channel) urgent(h *commitments.HTLC) bool {
 	case c.env.watched < askBriefly:
 		return false
 	case h.Incoming:
-		return tip < int32(h.Expiry) && (c.atLastCall(h) || !c.Restored() && (c.claimsAreLarge() || c.risesPast(h)))
+		return tip < int32(h.Expiry) && (c.atLastCall(h) || !c.Guard.Restored() && (c.claimsAreLarge() || c.risesPast(h)))
 	case !htlc.IsForward(h.Origin):
 		return false
-	case tip >= c.env.forward(h).TimeoutBy(), c.Restored() && tip >= c.env.forward(h).CommitmentBy():
-		return c.env.watched >= askPatience
+	case tip >= c.env.forward(h).TimeoutBy(), c.Guard.Restored() && tip >= c.env.forward(h).CommitmentBy():
+		return !c.Guard.Restored() && c.env.watched >= recovery.Patience
 	default:
-		return !c.Restored() || c.env.forward(h).CommitmentBy()-tip <= claimAhead
+		return !c.Guard.Restored() || c.env.forward(h).CommitmentBy()-tip <= claimAhead
 	}
 }
 
@@ -203,28 +200,4 @@ func (c *Channel) claimsAreLarge() bool {
 		}
 	}
 	return claims*worthTheRisk >= c.commits.Paid().Ours
-}
-
-// startAsking has our commitment wait for the rest of askPatience.
-func (r *resolver) startAsking() {
-	c := r.c
-	c.Closing.AskUntil = max(1, c.env.Height+askPatience-c.env.watched)
-}
-
-// extendAsking makes up for a block that the peer could not have used to answer.
-func (c *Channel) extendAsking() {
-	if c.Closing.AskUntil != 0 && c.env.missed > 0 {
-		c.Closing.AskUntil += c.env.missed
-	}
-}
-
-// askedEnough reports whether our commitment may go out without the peer's word.
-func (r *resolver) askedEnough() bool {
-	c := r.c
-	// Blocks can come in a burst, which gives the peer no time.
-	if c.env.Height >= max(c.Closing.AskUntil, c.env.Tip) && (!c.Restored() || !c.hearsFirst(math.MaxInt32)) {
-		return true
-	}
-	c.noteSpell()
-	return slices.ContainsFunc(c.commits.HTLCs(), c.due)
 }

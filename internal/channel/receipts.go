@@ -52,11 +52,11 @@ type unbacked struct {
 // noteFork follows the rewinding of a loaded channel. Once a cluster has gone back, its failovers count as starts too,
 // so that a later loss that leaves no sign cannot reverse all that came between.
 func (c *Channel) noteFork() {
-	if !c.dormant && c.Wariness.Started == nil || c.Stage >= onChain {
+	if !c.Guard.MayHaveForked() && c.Wariness.Started == nil || c.Stage >= onChain {
 		return
 	}
 	c.moveStarted()
-	if c.Restored() {
+	if c.Guard.Restored() {
 		c.Wariness.Copied = c.here()
 	}
 }

@@ -21,7 +21,8 @@ func Recover(env *Env, alias ln.ShortID, s *onchain.Snapshot) *Channel {
 	c.Alias, c.Peer, c.PaymentKey, c.Stage, c.Funding = alias, s.Peer, s.PaymentKey, onChain, &funding{}
 	c.Funding.OutPoint = s.Found.Funding
 	c.restoreFundings()
-	c.Closing = closing{Wanted: true, Forced: true, Behind: true, Reason: "recovered from the seed", Rescan: &chain.Cursor{Height: env.Height}}
+	c.Closing = closing{Wanted: true, Forced: true, Reason: "recovered from the seed", Rescan: &chain.Cursor{Height: env.Height}}
+	c.Guard.Prove()
 	c.resolver = &resolver{c: c}
 	c.resolver.start(s)
 	return c

@@ -40,17 +40,16 @@ func (c *Channel) beginSession(conn *Conn) {
 
 // greet starts a session, and sends channel_reestablish.
 func (c *Channel) greet(conn *Conn) {
+	c.greeting = greeting{}
 	if c.Stage >= onChain {
-		switch c.ungreeted = nil; {
-		case c.resolver == nil:
-		case foreign(conn.Init):
-			c.ungreeted = conn
-		default:
-			c.resolver.greet(conn)
+		if c.resolver != nil {
+			c.greeting.conn, c.resolver.telling = conn, telling{}
+			c.resolver.greet()
 		}
 		return
 	}
 	if c.Opening.GivenUp != "" {
+		c.greeting.conn = conn
 		return // Core Lightning hangs up on a channel that it does not know, so it could never stay connected
 	}
 	c.beginSession(conn)
@@ -63,15 +62,6 @@ func (c *Channel) greet(conn *Conn) {
 	}
 	c.splice.greet(m)
 	c.send(m)
-}
-
-// greetBack speaks of a closing channel to a peer of another implementation, once its channel_reestablish has shown
-// that it takes the channel for open. Core Lightning hangs up on any word about one that it knows to be closing.
-func (c *Channel) greetBack() {
-	if conn := c.ungreeted; conn != nil {
-		c.ungreeted = nil
-		c.resolver.greet(conn)
-	}
 }
 
 // numbers returns the part of channel_reestablish that compares histories.
@@ -91,6 +81,7 @@ func (c *Channel) Disconnect() {
 		c.forget(op.Errorf(op.PeerOffline, "the peer disconnected"))
 	} else if c.session != nil {
 		c.session.close.hungUp()
+		c.Guard.Disconnected()
 		c.resume()
 		c.session, c.unsaved.view = nil, true
 		c.forgetSession()
@@ -104,8 +95,8 @@ func (c *Channel) releaseConn() {
 	if d := c.dispute; d != nil && d.conn.ended() {
 		d.conn, d.hello = nil, nil
 	}
-	if c.ungreeted.ended() {
-		c.ungreeted = nil
+	if c.greeting.conn.ended() {
+		c.greeting.conn = nil
 	}
 }
 

@@ -78,7 +78,9 @@ func (r *resolver) advance() (wake time.Time) {
 	if r.frozen.Sweep == nil {
 		wake = r.findSweep()
 	}
+	r.greet()
 	r.disownAnswers()
+	r.reviewHold()
 	act := r.closer.Act(onchain.View{
 		Height: c.env.Height, Tip: c.env.Tip, FeeRate: c.env.FeeRate,
 		Hold: r.holding(), Unseen: r.unseen(), Void: c.void(), KeepsReserve: c.env.KeepsReserve, SharesFunding: as[*hubSplice](c) != nil, Stays: c.env.Stays,
@@ -323,9 +325,9 @@ func (c *Channel) alarm() string {
 		return "an HTLC's deadline is near, and getting the close mined would cost more than its limit"
 	case c.Closing.Progress.HeldUp || c.forcedInVain():
 		return "the close is not being mined: it may be pinned in the mempool, or wait for a cheap transaction. Any HTLC in it is at risk"
-	case c.Closing.AskUntil != 0 && c.Closing.Forced && !c.Closing.Behind && c.Closing.Progress.Kind == onchain.Unspent:
-		return "the node has restarted, so the commitment waits until the peer confirms that it is the latest"
-	case c.Stage == active && c.unsure && slices.ContainsFunc(c.commits.HTLCs(), c.overdue):
+	case c.Closing.Forced && !c.Guard.MayPublish() && !c.Recovers() && !c.Closed() && c.Closing.Progress.Kind == onchain.Unspent:
+		return c.resolver.holdAlarm()
+	case c.Stage == active && c.Guard.InDoubt() && slices.ContainsFunc(c.commits.HTLCs(), c.overdue):
 		return "an HTLC is overdue, and the peer has not answered since the node restarted; force-close only if this disk is current"
 	}
 	return cmp.Or(c.disputeAlarm(), claimWindow{c}.alarm(), c.stuck(), c.slippedAlarm(), c.bloatedAlarm())

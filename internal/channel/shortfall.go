@@ -45,7 +45,7 @@ func (c *Channel) weighMutual(tx *chain.Tx, s *shortfall) {
 	if cl.RemoteScript == nil || c.withheldBy(tx) > 0 {
 		s.Unbacked = c.unbackedBy(tx)
 	}
-	if s.Unrecorded = cl.RemoteScript == nil || cl.Behind || c.HasHTLCs(); s.Unrecorded {
+	if s.Unrecorded = cl.RemoteScript == nil || c.Guard.Proved || c.HasHTLCs(); s.Unrecorded {
 		s.Amount = c.receivedSince(s.Unbacked.Surely)
 	} else {
 		s.Amount = c.withheldBy(tx)

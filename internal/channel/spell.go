@@ -41,8 +41,8 @@ func (env *Env) seeing() bool { return env.Height >= env.Tip && !env.Hearing.Bli
 // counts too while a rise calls for an early close, unless the disk may be old.
 func (c *Channel) unheeded(h *commitments.HTLC) bool {
 	claimed := h.Preimage != nil && c.env.Height >= h.ClaimedAt+settleGrace
-	open := c.blocksLeft(h) > 0 || h.Windowed && c.Wariness.Spell.sawDue(h, c.env.Epoch)
-	return h.Incoming && open && (claimed || c.Rise.Bloated != 0 && !c.unsure)
+	open := c.blocksLeft(h) > 0 || h.Windowed && c.Wariness.Spell.sawDue(h, c.env.Trust.Epoch())
+	return h.Incoming && open && (claimed || c.Rise.Bloated != 0 && !c.Guard.InDoubt())
 }
 
 // sawDue reports whether we were running, unanswered, when a claim fell due. If it has a window it can then still be
@@ -63,8 +63,8 @@ func (c *Channel) noteSpell() {
 		return
 	case c.asking.number != env.Hearing.spell:
 		c.asking = asking{number: env.Hearing.spell}
-		now := &spell{Epoch: env.Epoch, Since: env.Height}
-		if before := *stored; before != nil && before.Epoch == env.Epoch {
+		now := &spell{Epoch: env.Trust.Epoch(), Since: env.Height}
+		if before := *stored; before != nil && before.Epoch == env.Trust.Epoch() {
 			c.asking.earlier, now.Since = before, before.Since
 		}
 		*stored = now
@@ -83,7 +83,7 @@ func (c *Channel) noteSpell() {
 func (c *Channel) cannotWait(h *commitments.HTLC) bool {
 	env, earlier, last := c.env, c.asking.earlier, c.atLastCall(h)
 	if !c.unheeded(h) || env.Coordinator || !env.seeing() ||
-		!last && (c.Restored() || earlier == nil || env.Height < earlier.Since+askBriefly) {
+		!last && (c.Guard.Restored() || earlier == nil || env.Height < earlier.Since+askBriefly) {
 		return false
 	}
 	wait := hearingTime
@@ -94,7 +94,7 @@ func (c *Channel) cannotWait(h *commitments.HTLC) bool {
 		}
 		wait = max(earlier.Lasted/2, least)
 	}
-	if last && !c.Restored() {
+	if last && !c.Guard.Restored() {
 		wait = min(wait, briefAsk)
 	}
 	due := env.Hearing.began().Add(wait)

@@ -34,7 +34,7 @@ func (c *Channel) mayHaveStaleClose() bool {
 
 func (c *Channel) watchForStaleClose() (wake time.Time) {
 	switch w := &c.staleWatch; {
-	case !c.mayHaveStaleClose() || w.peeking || c.looking:
+	case !c.mayHaveStaleClose() || w.peeking || !c.Guard.MayRevoke():
 	case c.env.Now.Before(w.next):
 		return w.next
 	default:
@@ -49,7 +49,7 @@ func (c *Channel) isStaleClose(tx *wire.MsgTx) bool {
 	if _, isCommitment := bolt3.ObscuredNumber(tx); isCommitment || tx.TxIn[0].PreviousOutPoint != c.Funding.OutPoint {
 		return false
 	}
-	return c.withheldBy(&chain.Tx{MsgTx: tx}) > 0 || (c.closeSigned() || !c.unsure) && slices.ContainsFunc(c.commits.HTLCs(), c.letIn)
+	return c.withheldBy(&chain.Tx{MsgTx: tx}) > 0 || (c.closeSigned() || !c.Guard.InDoubt()) && slices.ContainsFunc(c.commits.HTLCs(), c.letIn)
 }
 
 // contestStaleClose takes what the mempool has shown, and reports whether that was the answer to this watch.
@@ -77,6 +77,6 @@ func (c *Channel) outbidStaleClose(txs []*wire.MsgTx) (found bool) {
 		cl.Agreed = chainhash.Hash{}
 	}
 	c.fail("a cooperative close from before the last payments has been published")
-	c.Closing.AskUntil = 0 // the one who could confirm our disk is the cheat
+	c.Guard.Urge() // the one who could confirm our disk is the cheat
 	return true
 }

@@ -60,9 +60,7 @@ func (c *Channel) Save() (viewChanged bool) {
 	if c.Stage < confirming {
 		return false
 	}
-	if !c.dormant {
-		c.Wariness.Epoch = c.env.Epoch
-	}
+	c.Guard.Stamp(c.env.Trust)
 	u, store, digest := c.unsaved, c.env.Store, c.digest()
 	was, slowChanged := c.savedSlow, digest != c.savedSlow
 	c.unsaved, c.savedSlow = unsaved{}, digest
@@ -109,12 +107,12 @@ func (c *Channel) archive() {
 func Load(env *Env) []*Channel {
 	channels := load(env, []byte(keyspace.Channels))
 	for _, c := range channels {
-		c.dormant = env.Alone || c.Wariness.Epoch != env.Epoch
-		c.unsure = c.dormant && (env.Alone || c.Wariness.Confirmed != env.Epoch || c.Closing.LeftToPeer)
+		c.Guard.Load(env.Trust)
 		c.forgetSession()
 		c.doubtUnsigned()
 		c.noteInherited()
 		c.noteFork()
+		c.freezeIfRolledBack()
 		c.lookForOwnClose()
 		c.findAgreed()
 	}

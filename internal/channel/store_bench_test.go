@@ -11,6 +11,7 @@ import (
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/cluster/store"
 	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/recovery"
 )
 
 // BenchmarkLoad times what a new leader does first, on records that are in memory as after a failover,
@@ -25,7 +26,7 @@ func BenchmarkLoad(b *testing.B) {
 		load := func(b *testing.B) {
 			b.ReportAllocs()
 			for b.Loop() {
-				require.Len(b, channel.Load(&channel.Env{Store: store.NewDraft(g)}), channels)
+				require.Len(b, channel.Load(&channel.Env{Trust: new(recovery.Trust), Store: store.NewDraft(g)}), channels)
 			}
 		}
 		b.Run(fmt.Sprintf("%d HTLCs/failover", htlcs), load)

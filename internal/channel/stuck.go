@@ -49,5 +49,5 @@ func (c *Channel) unlocked(at int32) string {
 // forcedInVain reports whether a commitment has failed to replace a cooperative close that is long overdue.
 func (c *Channel) forcedInVain() bool {
 	cl := &c.Closing
-	return cl.Forced && cl.AskUntil == 0 && cl.SignedAt != 0 && cl.Progress.Kind == onchain.Unspent && c.env.Height >= cl.SignedAt+stuckBlocks
+	return cl.Forced && c.Guard.MayPublish() && cl.SignedAt != 0 && cl.Progress.Kind == onchain.Unspent && c.env.Height >= cl.SignedAt+stuckBlocks
 }

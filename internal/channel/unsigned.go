@@ -22,12 +22,13 @@ func (c *Channel) lacksCommitment() bool {
 
 func (c *Channel) failWithoutCommitment() {
 	if c.Stage == active && c.lacksCommitment() {
-		c.Closing.Behind = true
+		c.Guard.Prove()
 		c.fail(noCommitment)
 	}
 }
 
-// onlyPeerCanClose reports whether the channel lives on a splice for which we have no commitment.
+// onlyPeerCanClose reports whether we have no commitment that we may publish, although our numbers may not show it.
 func (c *Channel) onlyPeerCanClose() bool {
-	return c.Closing.Progress.Kind == onchain.Lost || c.lacksCommitment()
+	kind := c.Closing.Progress.Kind
+	return kind == onchain.Lost || c.lacksCommitment() || kind == onchain.Unspent && c.Guard.RolledBack() && c.Guard.Withholds() && !c.Guard.Proved
 }

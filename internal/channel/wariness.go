@@ -13,11 +13,7 @@ import (
 
 // wariness is what a channel stores because its disk may be old.
 type wariness struct {
-	// Epoch is the Env's when the channel was made, or last revoked a commitment.
-	Epoch uint64 `cbor:"1,keyasint,omitzero"`
-	// Confirmed is the last in which the peer agreed with a cluster's channel that had revoked none.
-	Confirmed uint64 `cbor:"2,keyasint,omitzero"`
-	Spell     *spell `cbor:"3,keyasint,omitzero"`
+	Spell *spell `cbor:"3,keyasint,omitzero"`
 	// Doubted are offers that this disk has not signed, and that a later state, if we have lost one, may have.
 	Doubted []*htlc.Offer `cbor:"4,keyasint,omitempty"`
 	// Inherited is above the id of each incoming HTLC that such a disk had yet to give to the switch.
@@ -47,9 +43,6 @@ func (*Outdated) event() {}
 func (*Cleared) event()  {}
 func (*Untold) event()   {}
 
-// Restored reports whether there is a sign that the channel's records are old, and none since that they are not.
-func (c *Channel) Restored() bool { return c.dormant && c.Wariness.Epoch != c.env.Epoch }
-
 // Doubt takes an offer from before the restart, unless the channel knows that it never carried it. Cleared or Ended follows.
 func (c *Channel) Doubt(o htlc.Offer) bool {
 	if c.Stage == active && c.Closing.sealed() && !htlc.IsForward(o.Origin) {
@@ -60,7 +53,7 @@ func (c *Channel) Doubt(o htlc.Offer) bool {
 
 func (c *Channel) doubt(o htlc.Offer) bool {
 	closing := c.ClosesUnsure() && htlc.IsForward(o.Origin)
-	if !closing && (!c.unsure || c.Stage != active) {
+	if !closing && (!c.Guard.InDoubt() || c.Stage != active) {
 		return false
 	}
 	o.Origin, o.Onion = htlc.ToStore(o.Origin, nil)
@@ -81,12 +74,12 @@ func (c *Channel) Carries(origin []byte) bool {
 }
 
 // ClosesUnsure reports whether the channel has gone on chain with a state that is old, or may be.
-func (c *Channel) ClosesUnsure() bool { return c.Stage == onChain && (c.unsure || c.Closing.Behind) }
+func (c *Channel) ClosesUnsure() bool { return c.Stage == onChain && c.Guard.InDoubt() }
 
 // MayHaveLostState reports whether the channel may carry, or have closed with, HTLCs that this disk lacks.
 func (c *Channel) MayHaveLostState() bool {
 	kind := c.Closing.Progress.Kind
-	return kind == onchain.Unknown || kind == onchain.Lost || kind == onchain.Unspent && c.unsure
+	return kind == onchain.Unknown || kind == onchain.Lost || kind == onchain.Unspent && c.Guard.InDoubt()
 }
 
 // Inherited reports whether an incoming HTLC was loaded from a disk that may be old.
@@ -111,7 +104,7 @@ func (c *Channel) noteInherited() {
 	c.Wariness.Abandoned = min(c.Wariness.Abandoned, c.commits.NextIncoming()) // the ids of unsigned ones are used again
 	for _, h := range c.commits.HTLCs() {
 		switch w := &c.Wariness; {
-		case !c.dormant || !h.Incoming:
+		case !c.Guard.MayHaveForked() || !h.Incoming:
 		case !c.commits.Committed(h) && c.Abandoned(h.ID):
 		case !c.commits.Committed(h):
 			w.Inherited = max(w.Inherited, h.ID+1)
@@ -126,7 +119,7 @@ func (c *Channel) noteInherited() {
 func (c *Channel) provedOld() bool {
 	cl, kind := &c.Closing, c.Closing.Progress.Kind
 	unrecorded := kind == onchain.Unknown || kind == onchain.Lost || kind == onchain.Mutual && cl.RemoteScript == nil
-	return cl.Behind || unrecorded && c.Opening.Height != 0
+	return c.Guard.Proved || unrecorded && c.Opening.Height != 0
 }
 
 // noteOutdated follows each Act.
@@ -140,7 +133,7 @@ func (r *resolver) noteOutdated() {
 // disownAnswers says, once the disk is proved old, whose fate it cannot know.
 func (r *resolver) disownAnswers() {
 	c := r.c
-	if !r.closer.Behind() {
+	if !r.closer.Behind() && !c.Guard.RolledBack() {
 		return
 	}
 	for _, id := range c.Wariness.Unanswered {
@@ -160,12 +153,8 @@ func (c *Channel) doubtUnsigned() {
 	})
 }
 
-// confirm takes the peer's word that our state is current. A cluster loses no records within an epoch, so there it outlasts a failover.
-func (c *Channel) confirm() {
-	c.unsure = false
-	if c.Restored() && !c.env.Alone {
-		c.Wariness.Confirmed = c.env.Epoch
-	}
+// clearDoubts follows the peer's word that our state is current.
+func (c *Channel) clearDoubts() {
 	for _, o := range c.Wariness.Doubted {
 		c.raise((*Cleared)(o))
 	}

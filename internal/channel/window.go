@@ -44,7 +44,7 @@ func (w claimWindow) missing(h *commitments.HTLC) bool { return w.c.Format.HasWi
 // defersClose reports whether closing for an HTLC would risk more than waiting. A commitment from a restored disk may
 // be revoked. One that we cannot pay for lets the payer start the window at a time when our claim cannot be mined.
 func (w claimWindow) defersClose(h *commitments.HTLC) bool {
-	return h.Incoming && h.Windowed && (w.c.Restored() || w.lacksCoin(h))
+	return h.Incoming && h.Windowed && (w.c.Guard.Restored() || w.lacksCoin(h))
 }
 
 // lacksCoin reports whether our commitment or the HTLC's prepaid claim pays under the market, with no coin to add.
@@ -61,7 +61,7 @@ func (w claimWindow) reliedOn(h *commitments.HTLC) bool {
 // seekCoin asks the wallet, once in a block, for the coin that would let a deferred close go ahead.
 func (w claimWindow) seekCoin(h *commitments.HTLC) {
 	c := w.c
-	if c.Backing.Until < c.env.Height+backingBlocks && c.Backing.Ticket == 0 && w.reliedOn(h) && !c.Restored() {
+	if c.Backing.Until < c.env.Height+backingBlocks && c.Backing.Ticket == 0 && w.reliedOn(h) && !c.Guard.Restored() {
 		c.reserveBacking()
 		c.env.recheckBy(c.env.Now.Add(blindRecheck)) // a phone may not be running at the next block
 	}
@@ -79,7 +79,7 @@ func (w claimWindow) alarm() string {
 		return ""
 	}
 	why := "cannot pay for a close until fees fall or the wallet has a confirmed coin"
-	if c.Restored() {
+	if c.Guard.Restored() {
 		why = "will not close from a disk that may be old"
 	}
 	return fmt.Sprintf("the peer has not signed for a payment, and this node %s; keep it running, or start it well within every %d blocks", why, bolt3.ClaimWindow)

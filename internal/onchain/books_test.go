@@ -84,6 +84,11 @@ func (w *town) mineUntil(limit int, done func() bool) {
 	}
 }
 
+func (w *town) closeAtRisk(e *rig.End) {
+	rig.Ask[op.Channel](e.Node, &op.Close{Channel: e.Alias, Force: true, AcceptRisk: true})
+	w.Run()
+}
+
 func (w *town) forceClose(e *rig.End) {
 	rig.Ask[op.Channel](e.Node, &op.Close{Channel: e.Alias, Force: true})
 	w.Run()

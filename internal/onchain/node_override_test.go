@@ -113,7 +113,8 @@ func TestAPeersWordAfterAnOverrideOutlastsAFailoverButNoOverride(t *testing.T) {
 				w.hub.Override(w.hub.Backup())
 			}
 			w.hub.Crash()
-			w.forceClose(w.payee.Far)
+			w.hub.Call(&op.Close{Channel: w.payee.Far.Alias, Force: true})
+			w.Run()
 			require.Equal(t, again, len(published(w.hub, funding)) == 0)
 		})
 	}

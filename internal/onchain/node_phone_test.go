@@ -55,7 +55,8 @@ func TestOldPhoneNeverPublishes(t *testing.T) {
 			provoke(w)
 			w.Run()
 			w.payee.Crash()
-			w.forceClose(w.payee)
+			refusal := rig.Ask[op.Error](w.payee.Node, &op.Close{Channel: w.payee.Alias, Force: true, AcceptRisk: true})
+			require.Equal(t, op.Conflict, refusal.Code)
 			w.Mine(2 * patience)
 			require.Contains(t, w.payee.View().CloseReason, "older than the peer's")
 			w.hub.Mute = false

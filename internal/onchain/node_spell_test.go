@@ -110,15 +110,19 @@ func TestAnOldDiskGivesItsPeerUntilTheLastCall(t *testing.T) {
 	}
 }
 
-func TestABurstOfBlocksDoesNotUseUpTheWaitOfACopy(t *testing.T) {
+func TestTimeAloneNeverPublishesTheCommitmentOfACopy(t *testing.T) {
 	t.Parallel()
 	w := newPhoneTown(t)
 	funding := w.payee.View().Funding
-	w.payee.RestoreCopy(w.payee.Backup())
+	w.payee.Crash()
 	w.forceClose(w.payee)
+	w.payee.RestoreCopy(w.payee.Backup())
 	w.Mine(2 * patience)
-	require.Empty(t, published(w.payee.Node, funding))
 	w.Advance(hearing)
+	w.Mine(1)
+	require.Empty(t, published(w.payee.Node, funding))
+	require.Contains(t, w.payee.View().Alarm, "--accept-risk")
+	w.closeAtRisk(w.payee)
 	require.NotEmpty(t, published(w.payee.Node, funding))
 }
 

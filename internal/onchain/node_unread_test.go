@@ -118,6 +118,7 @@ func TestARestoredHubBooksAForwardThatItCannotCollectAsALoss(t *testing.T) {
 			w, p, old := copied(t)
 			w.settlesUnheard(p, old)
 			w.payerNames(anotherPoint)
+			w.Mine(1)
 			w.mineUntil(320, func() bool { return w.payer.Far.View().Alarm != "" })
 			require.Regexp(t, "lost|ours to claim", w.payer.Far.View().Alarm)
 			require.True(t, w.hubIsShort(p))

@@ -73,6 +73,8 @@ type Close struct {
 	Channel ln.ShortID `cbor:"1,keyasint"`
 	// Force publishes our commitment instead of negotiating.
 	Force bool `cbor:"2,keyasint"`
+	// AcceptRisk has Force publish at once a commitment that the peer has not confirmed, and that may be revoked.
+	AcceptRisk bool `cbor:"3,keyasint,omitzero"`
 }
 
 // ListChannels asks one shard for its Channels, in order of alias. Zero fields match all.

@@ -53,6 +53,7 @@ var (
 var (
 	BlockCursor      = shared("B")
 	RecoveryEpoch    = shared("Re")
+	RecoveryHistory  = shared("Rh")
 	RecoverySearch   = shared("N")
 	StrayCommitments = shared("U")  // txid
 	ShownPreimages   = shared("Rv") // height, hash

@@ -26,7 +26,8 @@ func (s *shard) call(call *group.Call) {
 		s.onChannel(call, r.Channel, func(e *entry) (any, *op.Error) {
 			switch promised := e.PromisedFor(); {
 			case r.Force:
-				e.ForceClose()
+				err := e.ForceClose(r.AcceptRisk)
+				return e.View(), err
 			case promised > 0 && !e.Closing.Wanted:
 				return nil, op.Errorf(op.Conflict, "the peer has bought this channel, and was promised it for %d more blocks", promised)
 			default:

@@ -14,6 +14,7 @@ import (
 	"harborlane.example/spliced/internal/meter"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/peer"
+	"harborlane.example/spliced/internal/recovery"
 )
 
 // Config is the same for all of a node's shards. Observer and Log may be nil.
@@ -37,12 +38,10 @@ type Config struct {
 	KeepsReserve bool
 	// SettleEvery is the period of their timer, if it has one.
 	SettleEvery time.Duration
-	// Alone says that the node has one machine, so that nothing would notice an old disk.
-	Alone bool
-	// Imprint, on such a node, differs between its files and any copy of them.
-	Imprint uint64
-	Policy  ln.Policy
-	Accept  channel.Acceptance
+	// Disk is what the machine has found out about its data directory.
+	Disk   recovery.Disk
+	Policy ln.Policy
+	Accept channel.Acceptance
 	// Sell, if set, has a hub sell channels and inbound capacity.
 	Sell *lsps.Terms
 	// HoldFor is how long a forwarded payment waits for a peer that is offline.

@@ -20,24 +20,16 @@ var (
 	errMayBeMade   = op.Errorf(op.OutcomeUnknown, "a channel's state was lost, and this payment may have been made in that state")
 )
 
-// epoch changes with each sign that the shard's records have gone back. One channel's proof is a sign for the others.
-func (s *shard) epoch() uint64 {
-	return s.Imprint + uint64(s.env.Overrides()) + s.htlcSwitch.Proofs()
-}
-
-// mayHaveGoneBack is true for good once it is true.
-func (s *shard) mayHaveGoneBack() bool { return s.Alone || s.shared.Epoch != 0 }
-
 // epochKey holds the epoch of the last leader of a cluster's shard.
 var epochKey = []byte(keyspace.RecoveryEpoch)
 
 // enterEpoch reports whether what waits in the store may be from before a loss. A cluster's first leader
 // of an epoch deals with all of that, so a later one finds only what has come since.
 func (s *shard) enterEpoch() (old bool) {
-	if s.Alone || !s.mayHaveGoneBack() {
-		return s.Alone
+	if s.trust.Alone || !s.trust.MayHaveLostRecords() {
+		return s.trust.Alone
 	}
-	epoch := binary.AppendUvarint(nil, s.shared.Epoch)
+	epoch := binary.AppendUvarint(nil, s.trust.Epoch())
 	if old = !bytes.Equal(s.env.Get(epochKey), epoch); old {
 		s.env.Put(epochKey, epoch)
 	}
@@ -47,7 +39,7 @@ func (s *shard) enterEpoch() (old bool) {
 // noteYounger takes a stand-in that a backup of our own has identified. If this disk never had that channel, the disk is old.
 // A peer can pay us in the shape of one that it did have.
 func (s *shard) noteYounger(e *entry) {
-	if !s.Alone || s.Birth > 0 {
+	if !s.trust.Alone || s.Birth > 0 {
 		return
 	}
 	for closed := range channel.Closed(s.env, 0) {
@@ -77,9 +69,9 @@ func carries(e *entry, o htlc.Offer) bool {
 // MayBeOld implements htlcswitch.Channels.
 func (l *links) MayBeOld(channel ln.ShortID, peer ln.NodeID) bool {
 	if _, epoch, ok := l.seller.Order(channel); ok {
-		return l.Alone || epoch != l.shared.Epoch
+		return l.trust.Doubts(epoch)
 	}
-	return l.Alone || slices.ContainsFunc(l.choices(channel, peer), (*entry).Restored)
+	return l.trust.Alone || slices.ContainsFunc(l.choices(channel, peer), func(e *entry) bool { return e.Guard.Restored() })
 }
 
 // cleared takes an offer back from a channel that never carried it. A payment of ours may have gone by any of the peer's.
@@ -87,7 +79,7 @@ func (s *shard) cleared(e *entry, o htlc.Offer) {
 	own, others := !htlc.IsForward(o.Origin), e.remote.channels
 	switch {
 	case own && s.doubt(others, o):
-	case own && slices.ContainsFunc(others, func(e *entry) bool { return e.Closing.Behind && !e.Closing.Progress.Settled }):
+	case own && slices.ContainsFunc(others, func(e *entry) bool { return e.Guard.Proved && !e.Closing.Progress.Settled }):
 		s.htlcSwitch.Resolved(o.Origin, htlc.Outcome{OnChain: true, Local: errMayBeMade})
 	default:
 		s.htlcSwitch.Resolved(o.Origin, htlc.Outcome{Local: errInterrupted})

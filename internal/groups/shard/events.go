@@ -51,7 +51,7 @@ func (s *shard) act(e *entry, event channel.Event) {
 	case *channel.Unclaimable:
 		s.htlcSwitch.Withdraw((*htlc.Unclaimable)(ev))
 	case *channel.Outdated:
-		if s.Alone { // An override takes back one group, and says nothing of the others.
+		if s.trust.Alone { // An override takes back one group, and says nothing of the others.
 			s.htlcSwitch.Outdated()
 		}
 	case *channel.Untold:

@@ -75,7 +75,7 @@ func (s *shard) startSearch() {
 	stored := s.env.Get(searchKey)
 	height := s.blocks.Height()
 	lasting := s.blocks.New && s.MayBeCopy || stored != nil && codec.Stored[progress](stored).Lasting
-	if s.Birth == 0 && !s.mayHaveGoneBack() && !lasting {
+	if s.Birth == 0 && !s.trust.MayHaveLostRecords() && !lasting {
 		if stored != nil {
 			s.env.Delete(searchKey) // so that a later search reads the blocks that pass meanwhile
 		}

@@ -18,6 +18,7 @@ import (
 	"harborlane.example/spliced/internal/groups/blockcursor"
 	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/halt"
 	"harborlane.example/spliced/internal/groups/mail"
 	"harborlane.example/spliced/internal/groups/refusal"
 	"harborlane.example/spliced/internal/groups/shard/service"
@@ -35,6 +36,7 @@ type shard struct {
 	host
 	htlcSwitch *htlcswitch.Switch
 	refusals   *refusal.Ledger
+	trust      halt.Gate
 	meter      *meter.Meter
 
 	intake   intake
@@ -79,13 +81,14 @@ func Start(cfg Config) group.Start {
 			peers: peerSet{}, table: newTable(), started: env.Now(), complaints: newComplaints(),
 		}}
 		s.refusals = refusal.Open(env, cfg.Clock)
+		s.trust = halt.Open(env, cfg.Disk, cfg.Log)
 		s.blocks.Glances = cfg.Glances
 		s.readOne = func(i int) { s.readPeer(s.reading[i]) }
 		s.advanceOne = func(i int) { s.advancing[i].due.Time = s.advancing[i].Advance() }
 		s.shared = channel.Env{
 			KeepsReserve: cfg.KeepsReserve, Store: env, Curve: env.Curve(), Rand: env.Rand(), Ring: cfg.Ring, Txs: channel.LoadTxWatcher(env),
 			Chain: *cfg.Params.GenesisHash, Coordinator: cfg.Coordinator, Policy: cfg.Policy, Now: env.Now(), Height: s.blocks.Height(),
-			Pruner: channel.LoadPruner(env), Accept: cfg.Accept, Sell: cfg.Sell, Alone: cfg.Alone, Delay: cfg.Deadlines.Punish,
+			Pruner: channel.LoadPruner(env), Accept: cfg.Accept, Sell: cfg.Sell, Trust: s.trust.Trust, Delay: cfg.Deadlines.Punish,
 			Stays: cfg.Coordinator || cfg.AlwaysOn,
 		}
 		s.shared.Tip = s.blocks.Tip()
@@ -100,12 +103,12 @@ func Start(cfg Config) group.Start {
 		}
 		s.htlcSwitch = htlcswitch.New(env, s.box, (*links)(s), htlcswitch.Config{
 			Ring: cfg.Ring, Shards: cfg.Shards, Chain: s.shared.Chain, Policy: cfg.Policy, FinalDelta: cfg.Deadlines.Claim, Observer: cfg.Observer, Log: cfg.Log,
-			Imprint: cfg.Imprint, Refusals: s.refusals, Feed: s.feed, Meter: s.meter, ShortOfSpace: cfg.ShortOfSpace, Forwards: cfg.forwards(),
+			Imprint: cfg.Disk.Imprint, Refusals: s.refusals, Feed: s.feed, Meter: s.meter, ShortOfSpace: cfg.ShortOfSpace, Forwards: cfg.forwards(),
 		})
 		if cfg.forwards() {
 			s.shared.LostForwards = s.htlcSwitch.LostForwards
 		}
-		s.shared.Epoch = s.epoch()
+		s.trust.NoteProofs(s.htlcSwitch.Proofs())
 		s.makeServices()
 		s.dialer.start(&s.services)
 		for _, c := range channel.Load(&s.shared) {
@@ -113,7 +116,7 @@ func Start(cfg Config) group.Start {
 		}
 		s.htlcSwitch.Resume()
 		old := s.enterEpoch()
-		if old && !s.Alone {
+		if old && !s.trust.Alone {
 			s.htlcSwitch.Overridden()
 		}
 		s.startServices(old)
@@ -145,7 +148,7 @@ func (s *shard) Step(events []any) (wake time.Time) {
 	s.liveness.steps++
 	s.warmEvents(events)
 	s.shared.Now = s.env.Now()
-	s.shared.Epoch = s.epoch()
+	s.trust.NoteProofs(s.htlcSwitch.Proofs())
 	s.shared.Late = s.lateness.begin(s.shared.Now)
 	s.shared.Crowded = s.Crowded || s.throttle.load.crowded
 	s.lookAtChain()

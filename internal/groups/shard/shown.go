@@ -20,7 +20,7 @@ func shownKey(height int32) []byte {
 
 // keepShown takes a block, and reports whether it has stored anything.
 func (s *shard) keepShown(b *chain.Block) (changed bool) {
-	if len(s.doubtedParts) == 0 && (s.Sell == nil || !s.mayHaveGoneBack()) {
+	if len(s.doubtedParts) == 0 && (s.Sell == nil || !s.trust.MayHaveLostRecords()) {
 		return false
 	}
 	var old [][]byte

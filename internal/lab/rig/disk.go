@@ -44,7 +44,7 @@ func (n *Node) RestoreSeed(birth int32) {
 
 // RestoreCopy is Restore by copying files, which the node can tell from a restart.
 func (n *Node) RestoreCopy(d Disk) {
-	n.shard.Imprint++
+	n.shard.Disk.Imprint++
 	n.Restore(d)
 }
 
@@ -77,4 +77,4 @@ func (n *Node) Tamper(edit func(*channel.Channel)) {
 }
 
 // SetAlone changes Options.Alone, as of the node's next start.
-func (n *Node) SetAlone(alone bool) { n.Alone, n.shard.Alone = alone, alone }
+func (n *Node) SetAlone(alone bool) { n.Alone, n.shard.Disk.Alone = alone, alone }

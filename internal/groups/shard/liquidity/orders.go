@@ -132,7 +132,7 @@ func (s *Seller) takeOrder(buyer ln.NodeID, features *lnwire.Init, p *lsps.BuyPa
 	if s.shared.Sell == nil || b.perPeer[buyer] >= maxOrdersPerPeer || len(b.all) >= maxOrders {
 		return nil, &lsps.Error{Code: lsps.ClientRejected, Message: "no more orders are taken for now"}
 	}
-	o := &order{Peer: buyer, Quote: p.Quote, Epoch: s.shared.Epoch, expires: p.Quote.Expires()}
+	o := &order{Peer: buyer, Quote: p.Quote, Epoch: s.shared.Trust.Epoch(), expires: p.Quote.Expires()}
 	o.Quote.Promise = ""
 	if p.Amount != nil {
 		o.Amount = p.Amount.Msat()

@@ -1,0 +1,61 @@
+package channel
+
+import (
+	"cmp"
+
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/onchain"
+)
+
+// freezeIfRolledBack follows the loading of a channel. One from a stale disk never signs again, even if its peer
+// says that nothing has changed: the peer may hold a later revocation, or a close that the lost state signed.
+func (c *Channel) freezeIfRolledBack() {
+	switch {
+	case !c.Guard.RolledBack() || c.Stage >= onChain:
+	case c.closeSigned():
+		c.freeze()
+	default:
+		c.failIfFunded("the node was restored from a stale backup: waiting for the peer to close")
+	}
+}
+
+// greeting is a connection on which a closing channel has yet to speak.
+type greeting struct {
+	conn *Conn
+	// heard says that the peer's channel_reestablish has come, and differs that its numbers do not fit ours.
+	heard, differs bool
+}
+
+func (g *greeting) hear(err error) { g.heard, g.differs = true, err != nil }
+
+// awaitsRecovery reports whether the peer is left alone until the operator orders the recovery. Where no HTLC has a
+// deadline, the operator chooses when all those closes are paid for.
+func (r *resolver) awaitsRecovery() bool {
+	c := r.c
+	return c.env.Trust.Halted && c.Guard.Withholds() && !c.greeting.differs && !r.closer.Behind() && len(r.frozen.HTLCs) == 0
+}
+
+// greet asks the peer to close too, once on each connection. Our numbers go first, so that a peer with an old disk
+// learns that before our error tempts it to publish.
+func (r *resolver) greet() {
+	c, conn := r.c, r.c.greeting.conn
+	// Core Lightning hangs up on any word about a channel that it knows to be closing, so it must speak first.
+	if conn == nil || foreign(conn.Init) && !c.greeting.heard || r.awaitsRecovery() {
+		return
+	}
+	c.greeting.conn = nil
+	if !c.Closing.Forced || c.Recovers() || c.Closing.Progress.Final && c.Closing.Progress.Kind != onchain.Lost {
+		return
+	}
+	numbers, failure := c.numbers(), &lnwire.Error{On: c.on(), Data: []byte(cmp.Or(c.Closing.Reason, "the channel is closed"))}
+	switch {
+	case !c.onlyPeerCanClose():
+		conn.Out = append(conn.Out, numbers, failure)
+	case !foreign(conn.Init): // If it has just started, and our numbers agree, it would leave the close to us.
+		conn.Out = append(append(conn.Out, numbers, failure), Disown(c.env, numbers)...)
+	case c.Guard.RolledBack() && !c.greeting.differs:
+		conn.Out = append(append(conn.Out, Disown(c.env, numbers)...), failure)
+	default:
+		conn.Out = append(conn.Out, numbers, failure)
+	}
+}

@@ -1,0 +1,71 @@
+// Package halt stops a group whose disk is stale from beginning anything, until the operator orders the recovery.
+//
+// Such a group has forgotten the idempotency keys since its backup, so it would take the repeat of a finished
+// call for a new one. It still follows the chain, and answers from what it has.
+package halt
+
+import (
+	"log/slog"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/recovery"
+)
+
+func init() { keyspace.Declare(keyspace.RecoveryHistory, new(recovery.History)) }
+
+// Gate keeps one group's Trust.
+type Gate struct {
+	*recovery.Trust
+	store group.Store
+}
+
+// Open comes first in the start of a group.
+func Open(env group.Env, disk recovery.Disk, log *slog.Logger) Gate {
+	var stored recovery.History
+	if data := env.Get([]byte(keyspace.RecoveryHistory)); data != nil {
+		stored = *codec.Stored[recovery.History](data)
+	}
+	g := Gate{recovery.Assess(recovery.Evidence{Disk: disk, Overrides: env.Overrides()}, stored), env}
+	if g.RolledBack {
+		g.save()
+	}
+	if g.Halted {
+		log.Error("the data directory is a stale backup, so its channels are frozen and nothing new is begun; see `spliced recover --help`", "group", env.Self())
+	}
+	return g
+}
+
+func (g Gate) save() { g.store.Put([]byte(keyspace.RecoveryHistory), codec.Marshal(&g.History)) }
+
+// Lift carries out the operator's order.
+func (g Gate) Lift() {
+	if g.Halted {
+		g.Halted = false
+		g.save()
+	}
+}
+
+var errHalted = op.Errorf(op.OutcomeUnknown,
+	"the node runs on a stale backup, and may have carried out this request in the records that it lacks; it begins nothing until `spliced recover`")
+
+// Check returns the refusal of a request, or nil. begun reports whether a keyed one would be answered from the records.
+func (g Gate) Check(request any, begun func(request any) bool) *op.Error {
+	if !g.Halted {
+		return nil
+	}
+	if keyed, ok := request.(*op.Keyed); ok {
+		request = keyed.Request
+	}
+	switch request.(type) {
+	case *op.Pay, *op.AddInvoice, *op.Open, *op.Withdraw, *op.RequestSplice, *op.Settle:
+		if !begun(request) {
+			return errHalted
+		}
+	case *op.OrderChannel, *op.CancelSplice, *op.BumpSplice, *op.BumpSettlement:
+		return errHalted
+	}
+	return nil
+}
