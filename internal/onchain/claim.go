@@ -9,8 +9,8 @@ import (
 
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/feebump"
 	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/wallet"
 )
 
 // spend is an output that we can claim now.
@@ -42,7 +42,7 @@ func (t *turn) claim() {
 			} else {
 				priced = append(priced, t.purseFor(spend{o, p}))
 			}
-		case t.onlyReveals(spend{o, p}, min(budget(o.Amount), o.Amount-bolt3.DustLimit(t.snap.Sweep))):
+		case t.onlyReveals(spend{o, p}, min(feebump.ClaimBudget(o.Amount), o.Amount-bolt3.DustLimit(t.snap.Sweep))):
 		case t.mustLook(spend{o, p}):
 			t.result.Look = true
 		default:
@@ -89,7 +89,7 @@ func (t *turn) onlyReveals(s spend, fee ln.Sat) bool {
 	if s.Role != roleHTLC || s.HTLC == noHTLC || t.state.Close.Kind == Revoked || t.timesOut(s.output) {
 		return false
 	}
-	small := !t.pays(wallet.CalmRate, s.output, s.path) && !t.piledUp(s.HTLC)
+	small := !t.pays(feebump.CalmRate, s.output, s.path) && !t.piledUp(s.HTLC)
 	return small && fee < t.FeeRate.Fee(bolt3.TxBaseWeight+s.weight()) && !t.acknowledged(s.HTLC) && !t.state.Revealed.has(s.HTLC)
 }
 
@@ -110,7 +110,7 @@ func (t *turn) sweep(s spend, patient ln.Sat) {
 	t.heldUp = t.heldUp || s.share > 0 && t.Height >= s.At+penaltyPatience
 	switch {
 	case s.deadline != noDeadline:
-	case t.state.Bids[q.id].Fee == 0 && !t.worth(s.Amount, q.weight) && !t.pays(wallet.CalmRate, s.output, s.path):
+	case t.state.Bids[q.id].Fee == 0 && !t.worth(s.Amount, q.weight) && !t.pays(feebump.CalmRate, s.output, s.path):
 		return // it can wait for a cheaper day
 	default:
 		q.limit = max(patient, min(s.share, q.limit))
@@ -128,7 +128,7 @@ func (t *turn) spendAlone(s spend, q quote) {
 		return
 	}
 	if s.deadline == noDeadline { // a spike that it did not follow must not price it later
-		next.Rate = min(next.Rate, rateOf(next.Fee, next.Weight))
+		next.Rate = min(next.Rate, next.paid().Rate())
 	}
 	t.state.Bids[q.id] = next
 	tx := &wire.MsgTx{

@@ -6,8 +6,8 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/feebump"
 	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/wallet"
 )
 
 // claimWithoutCoins falls back on what the channel itself can pay, for those of a purse's spends that no coin pays
@@ -37,7 +37,7 @@ func (t *turn) claimWithoutCoins(p purse, spends []spend) (unpaid []spend) {
 const prepaidMargin = 5
 
 func (t *turn) fairPrepaid() ln.Sat {
-	return prepaidMargin * max(t.FeeRate, wallet.CalmRate).Fee(bolt3.SuccessWeight)
+	return prepaidMargin * max(t.FeeRate, feebump.CalmRate).Fee(bolt3.SuccessWeight)
 }
 
 // spurns reports whether a prepaid transaction, whose fee the peer may have chosen, must wait for the last blocks.

@@ -93,7 +93,7 @@ func (t *turn) final(at int32) bool { return chain.Depth(at, t.Height) >= chain.
 // fund adds wallet coins and change to tx, whose own inputs exceed its outputs by surplus, and signs
 // the coins. It returns nil if there is nothing to publish now.
 func (t *turn) fund(tx *wire.MsgTx, q quote, surplus ln.Sat) *bolt3.Hasher {
-	if b := t.raise(q, q.weightWith(1)); b.Rate == q.parentRate() && b.Fee == 0 && q.arrears == 0 {
+	if b := t.raise(q, q.weightWith(1)); b.Rate == q.parent().Rate() && b.Fee == 0 && q.arrears == 0 {
 		t.state.Bids[q.id] = b // the parent's own fee is the bid
 		return nil
 	}
@@ -160,7 +160,7 @@ func (t *turn) gather(q quote, surplus ln.Sat) (coins []wallet.Coin, total ln.Sa
 
 // need asks for no more coins than the limit can carry at the market's rate.
 func (t *turn) need(q quote, next bid, lacks ln.Sat) wallet.Need {
-	n := wallet.Need{Amount: lacks, FeeRate: min(next.Rate, rateOf(next.Fee, next.Weight)), MaxCoins: 1, ForClose: true, Pressing: q.pressing || q.racing}
+	n := wallet.Need{Amount: lacks, FeeRate: min(next.Rate, next.paid().Rate()), MaxCoins: 1, ForClose: true, Pressing: q.pressing || q.racing}
 	for n.MaxCoins < maxCoinsPerNeed && t.marketFee(q, q.weightWith(n.MaxCoins+1)) <= q.limit {
 		n.MaxCoins++
 	}

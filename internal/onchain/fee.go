@@ -7,8 +7,8 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/feebump"
 	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/wallet"
 )
 
 // claimID names a series of transactions, each replacing the last.
@@ -29,14 +29,12 @@ type bid struct {
 	Claims int       `cbor:"5,keyasint"`
 }
 
+func (b bid) paid() feebump.Bid { return feebump.Bid{Fee: b.Fee, Weight: b.Weight} }
+
 const noDeadline = math.MaxInt32
 
-// budget is the most that we pay in one transaction to recover an amount. It is half, because an
-// HTLC may have to be fought for twice: with the anchor, and with its own claim.
-func budget(amount ln.Sat) ln.Sat { return amount / 2 }
-
 func (t *turn) worth(amount ln.Sat, weight ln.Weight) bool {
-	return t.FeeRate.Fee(weight) <= budget(amount)
+	return t.FeeRate.Fee(weight) <= feebump.ClaimBudget(amount)
 }
 
 const (
@@ -58,16 +56,12 @@ func ClaimFee(market ln.FeeRate) ln.Sat { return market.Fee(claimWeight) }
 
 // WorthClaiming reports whether an HTLC's budget pays for its claim. One that does not may be left to the peer.
 func WorthClaiming(amount ln.Msat, market ln.FeeRate) bool {
-	return ClaimFee(market) <= budget(amount.Sat())
+	return ClaimFee(market) <= feebump.ClaimBudget(amount.Sat())
 }
 
 // WorthBatching is WorthClaiming for an HTLC that shares its coin and change with many others.
 func WorthBatching(amount ln.Msat, market ln.FeeRate) bool {
-	return market.Fee(htlcWeight) <= budget(amount.Sat())
-}
-
-func rateOf(fee ln.Sat, weight ln.Weight) ln.FeeRate {
-	return ln.FeeRate(int64(fee) * 1000 / int64(weight))
+	return market.Fee(htlcWeight) <= feebump.ClaimBudget(amount.Sat())
 }
 
 // quote describes a transaction whose fee is to be chosen.
@@ -91,12 +85,11 @@ type quote struct {
 	parentFee, arrears ln.Sat
 }
 
-// add counts an amount at stake. Its whole budget is due for the deadline's block, and half as much
-// for each block before.
+// add counts an amount at stake.
 func (q *quote) add(amount ln.Sat, deadline, height int32) {
 	q.deadline = min(cmp.Or(q.deadline, noDeadline), deadline)
-	q.limit += budget(amount)
-	q.due += budget(amount) >> max(0, int64(deadline)-int64(height)-1)
+	q.limit += feebump.ClaimBudget(amount)
+	q.due += feebump.Due(amount, deadline, height)
 	q.pressing = q.pressing || deadline <= height+pressingAhead && deadline >= height-pressingAfter
 }
 
@@ -109,7 +102,7 @@ const (
 
 // marketFee is what a transaction of that weight must pay to be mined, with its ancestors.
 func (t *turn) marketFee(q quote, weight ln.Weight) ln.Sat {
-	return t.FeeRate.Fee(weight+q.parentWeight) - q.parentFee + q.arrears
+	return q.tx(weight).Needs(t.FeeRate)
 }
 
 // affordable reports whether a transaction's limit pays the market, once it has a coin.
@@ -117,12 +110,12 @@ func (t *turn) affordable(q quote) bool { return t.marketFee(q, q.weightWith(1))
 
 // patientFee is the limit for spending an output when there is no deadline. It notes whether the market is over that.
 func (t *turn) patientFee(at wire.OutPoint, amount ln.Sat, weight ln.Weight) ln.Sat {
-	if t.FeeRate.Fee(weight) <= wallet.PatientFee(amount, weight, 0) {
+	if t.FeeRate.Fee(weight) <= feebump.PatientFee(amount, weight, 0) {
 		delete(t.state.Waiting, at)
 	} else {
 		t.wait(at)
 	}
-	return wallet.PatientFee(amount, weight, t.Height-t.waitingSince(at))
+	return feebump.PatientFee(amount, weight, t.Height-t.waitingSince(at))
 }
 
 func (t *turn) wait(at wire.OutPoint) {
@@ -139,12 +132,10 @@ func (t *turn) waitingSince(at wire.OutPoint) int32 { return cmp.Or(t.state.Wait
 // however late it is. After each block that passes it over, the rate may double toward what is due.
 func (t *turn) raise(q quote, weight ln.Weight) bid {
 	b := t.state.Bids[q.id]
-	rate := max(b.Rate, t.FeeRate, q.parentRate())
-	if b.Rate > 0 && t.Height > b.Height && q.due > 0 {
-		rate = max(rate, min(2*b.Rate, rateOf(q.due+q.parentFee, weight+q.parentWeight)))
-	}
-	if b.Rate > 0 && t.Height > b.Height && q.racing { // or a market that rises in every block would stay ahead of it
-		rate = max(rate, t.FeeRate*5/4)
+	tx := q.tx(weight)
+	rate := max(b.Rate, t.FeeRate, tx.Parent.Rate())
+	if b.Rate > 0 && t.Height > b.Height {
+		rate = max(rate, feebump.ClaimRate(b.Rate, t.FeeRate, tx.Reaches(q.due), q.racing))
 	}
 	if rate > b.Rate {
 		b.Rate, b.Height = rate, t.Height
@@ -152,32 +143,21 @@ func (t *turn) raise(q quote, weight ln.Weight) bid {
 	return b
 }
 
-func (q *quote) parentRate() ln.FeeRate {
-	if q.parentWeight == 0 {
-		return 0
-	}
-	return rateOf(q.parentFee, q.parentWeight)
+func (q *quote) parent() feebump.Bid { return feebump.Bid{Fee: q.parentFee, Weight: q.parentWeight} }
+
+func (q *quote) tx(weight ln.Weight) feebump.Tx {
+	return feebump.Tx{Weight: weight, Parent: q.parent(), Arrears: q.arrears}
 }
 
 // nextBid prices the transaction at the given weight, paying at most available. Its Fee is 0 if
 // that is too little to relay.
 func (t *turn) nextBid(q quote, weight ln.Weight, available ln.Sat) bid {
-	b := t.raise(q, weight)
-	relay := ln.MinFeeRate.Fee(weight)
-	fee := max(b.Rate.Fee(weight+q.parentWeight)-q.parentFee+q.arrears, relay)
-	most := min(q.limit, available)
-	if b.Fee > 0 {
-		// A replacement must beat the old fee and feerate, and pay for its own relay on top.
-		replacing := max(b.Fee, rateOf(b.Fee, b.Weight).Fee(weight)) + relay
-		if weight == b.Weight && (fee <= b.Fee || replacing > most) {
-			fee = b.Fee // the same transaction again
-		} else {
-			fee = max(fee, replacing)
-		}
+	b, tx, most := t.raise(q, weight), q.tx(weight), min(q.limit, available)
+	tx.Replaces = b.paid()
+	fee, raised := tx.Next(tx.Needs(b.Rate), most)
+	if !raised && b.Fee > 0 && weight == b.Weight {
+		fee, _ = q.tx(weight).Next(b.Fee, most) // the same transaction again
 	}
-	b.Fee, b.Weight, b.Claims = min(fee, most), weight, q.claims
-	if b.Fee < relay {
-		b.Fee = 0
-	}
+	b.Fee, b.Weight, b.Claims = fee, weight, q.claims
 	return b
 }

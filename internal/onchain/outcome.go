@@ -8,8 +8,8 @@ import (
 
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/feebump"
 	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/wallet"
 )
 
 // Outcome is the end of an HTLC that we offered.
@@ -237,7 +237,7 @@ func (t *turn) awaitsWord() bool {
 
 // pays reports whether an output is worth a transaction of its own, at some rate.
 func (t *turn) pays(rate ln.FeeRate, o *output, p *path) bool {
-	return max(rate.Fee(p.weightAlone(t.snap.Sweep)), bolt3.DustLimit(t.snap.Sweep)) <= budget(o.Amount)
+	return max(rate.Fee(p.weightAlone(t.snap.Sweep)), bolt3.DustLimit(t.snap.Sweep)) <= feebump.ClaimBudget(o.Amount)
 }
 
 // resolvedAt is the height at which a spent output stopped keeping the close open. The peer may take its time over
@@ -261,7 +261,7 @@ func (t *turn) abandonAt(o *output, p *path) int32 {
 // leftAt is abandonAt, unless the market falls.
 func (t *turn) leftAt(o *output, p *path) int32 {
 	switch {
-	case p != nil && t.pays(wallet.CalmRate, o, p):
+	case p != nil && t.pays(feebump.CalmRate, o, p):
 		return noDeadline
 	case p != nil && t.pays(ln.MinFeeRate, o, p):
 		return max(p.from(o), t.waitingSince(o.OutPoint)) + patience

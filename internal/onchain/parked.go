@@ -7,6 +7,7 @@ import (
 
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/feebump"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -76,7 +77,7 @@ func (t *turn) punishParked(funding int, d *draft, revealed curve.Scalar) (enoug
 	q := t.stake(quote{id: claimID{Output: o.OutPoint}, weight: p.weightAlone(s.Sweep), parentWeight: d.weight, parentFee: d.fee})
 	// Of that output, the cheat has since paid us all but its forfeit. So more would cost us more than the HTLCs save.
 	q.limit, q.racing = min(o.Amount-bolt3.DustLimit(s.Sweep), d.forfeit+2*q.limit), t.races(q, funding)
-	q.due = min(q.due, budget(o.Amount))
+	q.due = min(q.due, feebump.ClaimBudget(o.Amount))
 	q.arrears = t.lacks(funding)
 	enough = t.marketFee(q, q.weight) <= q.limit
 	if enough || paying(d.tx, d.anchor) < 0 {

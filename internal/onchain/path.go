@@ -3,8 +3,8 @@ package onchain
 import (
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/feebump"
 	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/wallet"
 )
 
 // path is how we spend one output.
@@ -58,7 +58,7 @@ func (c *Closer) htlcPath(o *output, p *path) *path {
 		p.secret, p.witness = c.revocationSecret(), [][]byte{key[:], script}
 		// The peer can only move it to an output that we also punish, so the one hurry is upstream's. But its
 		// transaction may pay too little to be mined, and enough to keep ours out.
-		p.share = max(penaltyPool/c.htlcCount(), wallet.CalmRate.Fee(p.weightAlone(c.snap.Sweep)))
+		p.share = max(penaltyPool/c.htlcCount(), feebump.CalmRate.Fee(p.weightAlone(c.snap.Sweep)))
 		if o.HTLC != noHTLC && c.snap.HTLCs[o.HTLC].Offered && !c.conceded(o.HTLC) && !c.state.HTLCs[o.HTLC].Reported {
 			p.deadline = c.snap.HTLCs[o.HTLC].target()
 		}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/feebump"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -68,6 +69,6 @@ func (t *turn) worthSpending(s spend) bool { return t.worth(s.Amount, s.weight()
 func (t *turn) addSpend(q *quote, s spend) {
 	q.add(s.Amount, s.deadline, t.Height)
 	if t.piledUp(s.HTLC) {
-		q.limit += s.Amount - budget(s.Amount)
+		q.limit += s.Amount - feebump.ClaimBudget(s.Amount)
 	}
 }

@@ -157,7 +157,7 @@ func (t *turn) bump(funding int, d *draft) {
 			return
 		}
 		q.limit += t.patientFee(q.id.Output, d.balance, q.weightWith(1)+q.parentWeight) + d.forfeit // the balance is in no hurry
-		t.outpriced = t.outpriced || q.pressing && t.FeeRate > q.parentRate() && !t.affordable(q)
+		t.outpriced = t.outpriced || q.pressing && t.FeeRate > q.parent().Rate() && !t.affordable(q)
 	}
 
 	tx := &wire.MsgTx{Version: txVersion, TxIn: []*wire.TxIn{{PreviousOutPoint: q.id.Output, Sequence: replaceable}}}
@@ -190,7 +190,7 @@ func (t *turn) limitPatiently(q *quote, funding int, balance ln.Sat) bool {
 
 // leftToOthers reports whether another close keeps such a commitment out of the mempool. That can wait for whoever published it.
 func (t *turn) leftToOthers(funding int, q quote) bool {
-	if t.FeeRate <= q.parentRate() && q.arrears == 0 || !t.affordable(q) {
+	if t.FeeRate <= q.parent().Rate() && q.arrears == 0 || !t.affordable(q) {
 		return false
 	}
 	t.look()

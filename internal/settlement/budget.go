@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/feebump"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/splice"
@@ -19,9 +20,6 @@ type Fees struct {
 	Deadline int32
 }
 
-// maxOverMarket bounds automatic bumps. What does not confirm at that rate is not short of a fee.
-const maxOverMarket = 4
-
 func (s *settlement) overBudget(cost ln.Sat) bool { return s.Budget != 0 && cost > s.Budget }
 
 // affordable returns the highest rate to which a budget can bring the newest transaction.
@@ -34,7 +32,7 @@ func (s *settlement) affordable(budget ln.Sat, method op.BumpMethod) ln.FeeRate 
 	if method == op.BumpChild {
 		weight += s.childWeight(len(s.ChildCoins) + 2) // the change may need one more coin
 	}
-	return ln.FeeRate((budget + d.Fee - d.HubFee) * 1000 / ln.Sat(weight))
+	return feebump.Bid{Fee: budget + d.Fee - d.HubFee, Weight: weight}.Rate()
 }
 
 // checkBudget refuses a bump that would cost more than the budget that it brings, or else the settlement's.
@@ -56,11 +54,8 @@ func (s *settlement) chase(b *chain.Block) (changed bool) {
 		s.confirmed() != nil || s.newest().Fate.ConflictAt != 0 {
 		return false
 	}
-	market := s.c.Chain.FeeRate()
-	least, rate := splice.ReplacingFeeRate(s.highest()), market
-	if 2*(b.Height-s.ReleasedAt) >= s.c.Fees.Deadline {
-		rate = max(rate, min(max(s.highest()*3/2, least), maxOverMarket*market))
-	}
+	least := splice.ReplacingFeeRate(s.highest())
+	rate := feebump.SettlementRate(s.highest(), least, s.c.Chain.FeeRate(), b.Height-s.ReleasedAt, s.c.Fees.Deadline)
 	rate = min(rate, s.affordable(s.Budget, op.BumpChild))
 	if rate < least {
 		return false

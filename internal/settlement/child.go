@@ -8,6 +8,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/feebump"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/splice"
 	"harborlane.example/spliced/internal/wallet"
@@ -114,8 +115,11 @@ func (s *settlement) buildChild(parent *draft) (tx *wire.MsgTx, coins []wallet.C
 	last := len(parent.tx.TxOut) - 1
 	coins = append(coins, s.c.Wallet.OwnCoin(wire.OutPoint{Hash: parent.TxID, Index: uint32(last)}, parent.tx.TxOut[last]))
 	coins = append(coins, s.ChildCoins...)
-	weight := s.childWeight(len(coins))
-	fee = max(s.highest().Fee(parent.Weight+weight)-parent.Fee, outbid(parent.Child.Fee, cmp.Or(parent.Child.Weight, s.childWeight(1)), weight))
+	fee = feebump.Tx{
+		Weight:   s.childWeight(len(coins)),
+		Parent:   feebump.Bid{Fee: parent.Fee, Weight: parent.Weight},
+		Replaces: feebump.Bid{Fee: parent.Child.Fee, Weight: cmp.Or(parent.Child.Weight, s.childWeight(1))},
+	}.Fee(s.highest())
 	change := wallet.Sum(coins) - fee
 	if change < splice.MinOutput {
 		return nil, nil, 0, splice.MinOutput - change
@@ -123,11 +127,6 @@ func (s *settlement) buildChild(parent *draft) (tx *wire.MsgTx, coins []wallet.C
 	tx = spend(coins)
 	tx.AddTxOut(wire.NewTxOut(int64(change), s.Change))
 	return tx, coins, fee, 0
-}
-
-// outbid is the least for which mempools take a transaction in place of another: more in all, and more for its weight.
-func outbid(oldFee ln.Sat, oldWeight, weight ln.Weight) ln.Sat {
-	return max(oldFee, oldFee*ln.Sat(weight)/ln.Sat(oldWeight)) + ln.MinFeeRate.Fee(weight)
 }
 
 func (s *settlement) childWeight(coins int) ln.Weight {

@@ -7,6 +7,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/feebump"
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -133,7 +134,8 @@ func (s *settlement) build(members []*member) (d *draft, short ln.Sat) {
 	for _, old := range s.Released {
 		if old.Fate.ConflictAt == 0 && !s.unopposed {
 			// It may be smaller than the one that it replaces, but must still pay more than that and its child.
-			fee = max(fee, old.Fee+old.Child.Fee+ln.MinFeeRate.Fee(weight), outbid(old.Fee, old.Weight, weight))
+			alone, withChild := feebump.Bid{Fee: old.Fee, Weight: old.Weight}, feebump.Bid{Fee: old.Fee + old.Child.Fee}
+			fee = max(fee, alone.Outbid(weight), withChild.Outbid(weight))
 		}
 	}
 	change := funds + paid - fee - ln.Sat(s.Anchors)*s.AnchorCoin

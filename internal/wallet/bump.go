@@ -7,6 +7,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/feebump"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -158,7 +159,7 @@ func (w *Wallet) budget(f *family) (budget ln.Sat) {
 			}
 		}
 	}
-	return budget + paidOut/10 + change/100
+	return budget + feebump.WalletBudget(paidOut, change)
 }
 
 // raise is a bump that is not yet signed.
@@ -242,7 +243,7 @@ func (w *Wallet) child(f *family, b *bill, targets []*published, outputs []Coin)
 		coins = append(coins, plain(more)...)
 	}
 	d.addInputs(coins)
-	return d.sweep(coins, anyKeyScript, debt.due+d.rate.Fee(d.weight), nil)
+	return d.sweep(coins, anyKeyScript, feebump.Tx{Weight: d.weight, Arrears: debt.due}.Fee(d.rate), nil)
 }
 
 func (w *Wallet) replacement(old *published, rate ln.FeeRate) (*raise, *op.Error) {
@@ -252,7 +253,8 @@ func (w *Wallet) replacement(old *published, rate ln.FeeRate) (*raise, *op.Error
 	}
 	d.addInputs(old.Own.Coins)
 	due := w.billAt(rate, old).debtOf(old.Own.Coins, nil).due
-	return d.sweep(old.Own.Coins, old.tx.TxOut[0].PkScript, max(due+d.rate.Fee(d.weight), old.Own.Fee+ln.MinFeeRate.Fee(d.weight)), old)
+	next := feebump.Tx{Weight: d.weight, Arrears: due, Replaces: feebump.Bid{Fee: old.Own.Fee, Weight: d.weight}}
+	return d.sweep(old.Own.Coins, old.tx.TxOut[0].PkScript, next.Fee(d.rate), old)
 }
 
 // sweep gives script all that is left after the fee. A replacement keeps the other outputs of the old.

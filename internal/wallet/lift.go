@@ -9,6 +9,7 @@ import (
 
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/feebump"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -101,9 +102,10 @@ func (w *Wallet) lift(p *published) bool {
 	}
 	coin, rate := w.OwnCoin(wire.OutPoint{Hash: p.id, Index: uint32(n)}, p.tx.TxOut[n]), w.source.FeeRate()
 	own := bolt3.TxBaseWeight + bolt3.KeyInputWeight + changeWeight
-	fee := rate.Fee(p.weight()+own) - p.Close.Fee
-	if rate.Fee(p.weight()) <= p.Close.Fee || fee < p.Close.ChildFee+ln.MinFeeRate.Fee(own) ||
-		fee > min(PatientFee(coin.Amount, p.weight()+own, waited), coin.Amount-changeDust) {
+	next := feebump.Tx{Weight: own, Parent: feebump.Bid{Fee: p.Close.Fee, Weight: p.weight()}, Replaces: feebump.Bid{Fee: p.Close.ChildFee, Weight: own}}
+	fee := next.Needs(rate)
+	if rate.Fee(p.weight()) <= p.Close.Fee || fee < next.Least() ||
+		fee > min(feebump.PatientFee(coin.Amount, p.weight()+own, waited), coin.Amount-changeDust) {
 		return false
 	}
 	child := &wire.MsgTx{

@@ -10,6 +10,7 @@ import (
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/feebump"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/ln"
 )
@@ -55,10 +56,9 @@ func (r *refund) weight(coins int) ln.Weight {
 	return bolt3.TxBaseWeight + ln.Weight(coins)*bolt3.KeyInputWeight + bolt3.OutputWeight(r.Change)
 }
 
-// limit is the most that it pays. It recovers nothing, so no wait makes it worth more than a small part of the coins.
+// limit is the most that it pays.
 func (r *refund) limit(amount ln.Sat, weight ln.Weight, height int32) ln.Sat {
-	patient := min(PatientFee(amount, weight, height-r.Since), max(CalmRate.Fee(weight), amount/spikeShare))
-	return min(cmp.Or(r.Limit, patient), amount-bolt3.DustLimit(r.Change))
+	return min(cmp.Or(r.Limit, feebump.RefundBudget(amount, weight, height-r.Since)), amount-bolt3.DustLimit(r.Change))
 }
 
 // Outbid takes the mempool's refusal of a transaction. If that is a refund, and its rival pays too little to be
@@ -78,7 +78,8 @@ func (w *Wallet) Outbid(refused *Refused) {
 	}
 	// A dear rival is left to be mined or dropped: what it recovers would have to be paid for again.
 	weight := r.weight(len(r.Coins))
-	if fee := r.Rival.Fee + ln.MinFeeRate.Fee(weight); fee <= PatientFee(Sum(r.Coins), weight, 0) && w.renew(r, fee) {
+	fee := feebump.Bid{Fee: r.Rival.Fee, Weight: r.Rival.Weight}.Outbid(weight)
+	if fee <= feebump.PatientFee(Sum(r.Coins), weight, 0) && w.renew(r, fee) {
 		w.saveRefund(r)
 	}
 }
@@ -116,19 +117,18 @@ func (w *Wallet) renew(r *refund, wanted ln.Sat) (renewed bool) {
 		}
 	}
 	weight := r.weight(len(coins))
-	limit := r.limit(Sum(coins), weight, w.state.Height)
-	fee, least := min(max(w.source.FeeRate().Fee(weight), wanted), limit), ln.MinFeeRate.Fee(weight)
+	next := feebump.Tx{Weight: weight}
 	if r.Fee != 0 && slices.Equal(without, r.Without) {
-		// A block that we have yet to read may hold the last.
-		if fee <= r.Fee || w.state.Height < w.present() {
-			return false
+		if w.state.Height < w.present() {
+			return false // A block that we have yet to read may hold the last.
 		}
-		least += r.Fee
+		next.Replaces = feebump.Bid{Fee: r.Fee, Weight: weight}
 	}
-	if least > limit {
+	fee, ok := next.Next(max(next.Needs(w.source.FeeRate()), wanted), r.limit(Sum(coins), weight, w.state.Height))
+	if !ok {
 		return false
 	}
-	r.Fee, r.Without = max(fee, least), without
+	r.Fee, r.Without = fee, without
 	tx := &wire.MsgTx{Version: 2, TxOut: []*wire.TxOut{wire.NewTxOut(int64(Sum(coins)-r.Fee), r.Change)}}
 	for _, c := range coins {
 		tx.AddTxIn(&wire.TxIn{PreviousOutPoint: c.OutPoint, Sequence: wire.MaxTxInSequenceNum - 2})

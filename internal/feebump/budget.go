@@ -1,4 +1,4 @@
-package wallet
+package feebump
 
 import "harborlane.example/spliced/internal/ln"
 
@@ -22,3 +22,17 @@ func PatientFee(amount ln.Sat, weight ln.Weight, waited int32) ln.Sat {
 	}
 	return min(fee, amount/2)
 }
+
+// ClaimBudget is the most that we pay in one transaction to recover an amount. It is half, because an
+// HTLC may have to be fought for twice: with the anchor, and with its own claim.
+func ClaimBudget(amount ln.Sat) ln.Sat { return amount / 2 }
+
+// RefundBudget is for a transaction that spends our own coins only to invalidate another. It recovers nothing, so no
+// wait makes it worth more than a small part of them.
+func RefundBudget(amount ln.Sat, weight ln.Weight, waited int32) ln.Sat {
+	return min(PatientFee(amount, weight, waited), max(CalmRate.Fee(weight), amount/spikeShare))
+}
+
+// WalletBudget is what related transactions of the wallet may cost in all, unless the operator asks for more: a tenth of
+// what they pay out, and a hundredth of the change that waits with them.
+func WalletBudget(paidOut, change ln.Sat) ln.Sat { return paidOut/10 + change/100 }
