@@ -158,8 +158,6 @@ func (x *export) payments() {
 		}
 	})
 	eachShardRow(x, op.LedgerTable, func(_ int, p *ledger.Posting) { x.enter(p.Entry()) })
-	eachShardRow(x, op.LossTable, func(_ int, l *op.Loss) { x.enter(ledger.Lost(l.At, l.Channel, l.Hash, l.Amount).Entry()) })
-	eachShardRow(x, op.FeeTable, func(_ int, f *op.OpeningFee) { x.enter(ledger.FeeKept(f.At, f.Channel, f.Hash, f.Amount).Entry()) })
 	eachShardRow(x, op.InvoiceTable, func(_ int, inv *op.Invoice) {
 		if e, moved := ledger.OfInvoice(inv); moved {
 			x.enter(e)

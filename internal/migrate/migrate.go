@@ -30,6 +30,7 @@ var steps = [...]step{
 	0: {"number the roster's fields", []string{"\xffmachines"}, rewriteValue(numbered("map:replica.listing"))},
 	1: {"split the channels of format 4", []string{"c"}, splitChannel4},
 	2: {"number all fields", namedPrefixes(), numberRow},
+	3: {"post losses and opening fees to the ledger", []string{"Etl", "Eto"}, postToLedger},
 }
 
 // version is a group's row in keyspace.Version.

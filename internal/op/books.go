@@ -111,8 +111,7 @@ type Start struct {
 	At       time.Time      `cbor:"4,keyasint"`
 }
 
-// Loss is an incoming payment that went back to the peer, although we had claimed it or its next hop was
-// paid. Its Amount is negative for an outgoing one that came back, although the peer had shown the preimage.
+// Loss is an incoming HTLC that has gone back to the peer, and that is lost if its next hop turns out to be paid.
 type Loss struct {
 	Channel ln.ShortID `cbor:"1,keyasint"`
 	HTLC    uint64     `cbor:"2,keyasint"`

@@ -61,8 +61,6 @@ const (
 	ResizeTable  Table = 'r' // Resized, oldest first
 	ForwardTable Table = 'f' // Forwards, oldest first
 	LedgerTable  Table = 'g' // ledger.Posting, oldest first
-	LossTable    Table = 'l' // Loss, oldest first
-	FeeTable     Table = 'o' // OpeningFee, oldest first
 	ClosedTable  Table = 'c' // ChannelBooks of the archived channels, by alias
 	PrunedTable  Table = 'u' // Pruned, oldest first
 	WalletTable  Table = 'w' // WalletTx, in the chain's order; the control group's alone

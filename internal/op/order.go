@@ -27,15 +27,6 @@ type ChannelOrder struct {
 	Hint ln.Hop `cbor:"4,keyasint"`
 }
 
-// OpeningFee is what we kept of a payment to an order, once its payee has claimed the rest.
-type OpeningFee struct {
-	Channel ln.ShortID `cbor:"1,keyasint"`
-	HTLC    uint64     `cbor:"2,keyasint"`
-	Hash    ln.Hash    `cbor:"3,keyasint"`
-	Amount  ln.Msat    `cbor:"4,keyasint"`
-	At      time.Time  `cbor:"5,keyasint"`
-}
-
 // Shortfall says that a forward failed for lack of capacity toward a peer.
 type Shortfall struct {
 	Peer ln.NodeID `cbor:"1,keyasint"`

@@ -97,8 +97,8 @@ func (f *Feed) FeesKept(channel ln.ShortID) (sum ln.Msat) {
 	if f == nil {
 		return 0
 	}
-	for _, fee := range group.All[op.OpeningFee](f.env, prefixOf(op.FeeTable)) {
-		if fee.Channel == channel {
+	for _, fee := range group.All[ledger.Posting](f.env, prefixOf(op.LedgerTable)) {
+		if fee.Kind == ledger.OpeningFee && fee.Channel == channel {
 			sum += fee.Amount
 		}
 	}

@@ -74,10 +74,8 @@ var (
 	InvoiceRows     = owned("Eti", hashAt(8))  // inverted time, hash
 	SpliceRows      = owned("Ets", aliasAt(8)) // time, alias, idempotency key
 	ResizeRows      = owned("Etr", aliasAt(8)) // time, alias, txid
-	LossRows        = owned("Etl", aliasAt(8)) // time, alias, HTLC id, amount
-	OpeningFeeRows  = owned("Eto", aliasAt(8)) // time, alias, HTLC id
 	ClosedRows      = owned("Etc", aliasAt(0)) // alias
-	LedgerRows      = owned("Etg", aliasAt(8)) // time, alias
+	LedgerRows      = owned("Etg", aliasAt(8)) // time, alias, hash, a suffix that keeps like rows apart
 	ForwardRows     = local("Etf")             // hour
 	PrunedRows      = local("Etu")             // day
 	WalletRows      = local("Etw")             // height, index in the block
