@@ -16,4 +16,5 @@ not kept current; [the manual](../README.md#manual) is.
 | Scale | [Fewer packets](gathering.md), [the large runs](large-runs.md) |
 | Interfaces | [The API](api.md), [what its callers hold](api-bounds.md), [operators and wallets](operators.md), [alerts](alerts.md), [keys, lists and pruning](integrators.md) |
 | Checks | [The hazards](hazards.md), [the simulator](simulator.md) and [its deadlines](simulating-deadlines.md), [the lab](lab.md), [its many hosts](many-hosts.md), [its hub as shipped](lab-as-it-ships.md), [its suspended phones](suspending-phones.md), [the outside check](independent-check.md) and [its new promises](outside-the-new-promises.md), [other implementations](interop.md), [the sources](sources.md), [the simulator's corners](dwelling-on-corners.md) and [large sweeps](large-sweeps.md) |
-| Checks of the checks | [Can the tests fail?](breaking-it.md), [flaky tests](flaky-tests.md), [reviews of changed tests](test-changes.md) |
+| Accounts and fees | [One ledger](ledger.md), [raising a fee](fee-bumps.md) |
+| Checks of the checks | [CI side by side](ci.md), [Can the tests fail?](breaking-it.md), [flaky tests](flaky-tests.md), [reviews of changed tests](test-changes.md) |
