@@ -54,8 +54,9 @@ moves a deadline or delays a close: only the server's own headers do, and only w
   caught a held invoice being refused there. The check is now made for each event.
 - *Give up the leads when blind.* A handover takes 2.5 s from there, and in `gray.toml` the machine refused 238 payments meanwhile, which failed the run.
   A machine now calls itself unfit 3.5 s before it would be blind, and the two graces grew from 2 s and 3 s to 4 s to make room. The same run then refused none for that.
-- *`initialblockdownload` means syncing.* On a test chain it also means a start on a tip that is a day old. That one case is excused. This is from
-  bitcoind's documented behaviour, and was not run against it.
+- *`initialblockdownload` means syncing.* On a test chain it also means a start on a tip that is a day old. That case was excused at first, and so was the pace of
+  such a chain. But a real server that starts after a day and has no peer looks the same: a hub that was 150 blocks behind took a payment. Both excuses are gone, and a test chain
+  needs one new block. This is from bitcoind's documented behaviour, and was not run against it.
 
 ## What is left
 

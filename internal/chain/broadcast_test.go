@@ -20,6 +20,7 @@ import (
 type crowded struct {
 	*rig
 	cheap *wire.MsgTx
+	floor string
 }
 
 func (c crowded) ServeHTTP(w http.ResponseWriter, req *http.Request) {
@@ -37,14 +38,14 @@ func (c crowded) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 		cheap, _ := chain.Hex(chain.EncodeTx(c.cheap)).MarshalText()
 		switch sends := call.Method == "sendrawtransaction"; {
 		case sends && call.Params[0] == string(cheap):
-			err = &chain.RPCError{Code: chain.CodeRejected, Message: "mempool min fee not met, 200 < 2000"}
+			err = &chain.RPCError{Code: chain.CodeRejected, Message: c.floor + ", 200 < 2000"}
 		case (sends || call.Method == "submitpackage") && (len(call.Params) < 2 || call.Params[1] != 0.0):
 			err = &chain.RPCError{Code: chain.CodeVerify, Message: "Fee exceeds maximum configured by user (e.g. -maxtxfee, maxfeerate)"}
 		case call.Method == "submitpackage":
 			result = map[string]string{"package_msg": "success"}
 			for _, raw := range call.Params[0].([]any) {
-				if rpc.Call(req.Context(), nil, "sendrawtransaction", raw) != nil {
-					result = map[string]string{"package_msg": "transaction failed"}
+				if err := rpc.Call(req.Context(), nil, "sendrawtransaction", raw); err != nil {
+					result = map[string]any{"package_msg": "transaction failed", "tx-results": map[string]any{"wtxid": map[string]string{"error": err.Error()}}}
 				}
 			}
 		default:
@@ -57,8 +58,8 @@ func (c crowded) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 	_ = json.NewEncoder(w).Encode(replies)
 }
 
-func dialCrowded(t *testing.T, r *rig, cheap *wire.MsgTx) *chain.Client {
-	s := httptest.NewServer(crowded{r, cheap})
+func dialCrowded(t *testing.T, r *rig, cheap *wire.MsgTx, floor string) *chain.Client {
+	s := httptest.NewServer(crowded{r, cheap, floor})
 	t.Cleanup(s.Close)
 	return dial(t, chain.Config{URL: s.URL})
 }
@@ -66,20 +67,28 @@ func dialCrowded(t *testing.T, r *rig, cheap *wire.MsgTx) *chain.Client {
 // The child of a large parent pays for both, which can be over 10,000 sat/vB of its own size.
 func TestNoBroadcastIsRefusedForPayingTooMuch(t *testing.T) {
 	r := newRig(t, 2)
-	c := dialCrowded(t, r, chaintest.Spend(r.coins[:1], worth-200))
+	c := dialCrowded(t, r, chaintest.Spend(r.coins[:1], worth-200), "mempool full")
 	require.NoError(t, broadcast(t, c, chaintest.Spend(r.coins[1:], 1000)))
 }
 
 func TestAChildCarriesItsParentIntoAFullMempool(t *testing.T) {
+	childCarriesParent(t, "mempool min fee not met")
+}
+
+func TestAChildCarriesItsParentOverARaisedRelayFloor(t *testing.T) {
+	childCarriesParent(t, "min relay fee not met")
+}
+
+func childCarriesParent(t *testing.T, floor string) {
 	r := newRig(t, 1)
 	parent := chaintest.Spend(r.coins, worth-200)
 	anchor := wire.OutPoint{Hash: parent.TxHash()}
-	c := dialCrowded(t, r, parent)
-	require.ErrorContains(t, broadcast(t, c, parent), "mempool min fee not met")
+	c := dialCrowded(t, r, parent, floor)
+	require.ErrorContains(t, broadcast(t, c, parent), floor)
 	require.ErrorContains(t, broadcast(t, c, chaintest.Spend([]wire.OutPoint{{Hash: chainhash.Hash{1}}}, 1000)), "missing")
 	require.Empty(t, r.Mempool())
 
 	require.NoError(t, broadcast(t, c, chaintest.Spend([]wire.OutPoint{anchor}, worth-50_000)))
 	require.Len(t, r.Mempool(), 2)
-	require.ErrorContains(t, broadcast(t, c, chaintest.Spend([]wire.OutPoint{{Hash: anchor.Hash, Index: 1}}, 1000)), "transaction failed")
+	require.ErrorContains(t, broadcast(t, c, chaintest.Spend([]wire.OutPoint{{Hash: anchor.Hash, Index: 1}}, 1000)), "transaction failed; sendrawtransaction")
 }

@@ -79,6 +79,7 @@ type Client struct {
 	work Hex
 	// window is how many blocks to ask for at once.
 	window   int32
+	corrupt  corruptBlock
 	refusing bool
 	greeted  bool
 	// Only the broadcasting goroutine uses these.

@@ -1,10 +1,8 @@
 package chain
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -22,6 +20,8 @@ const (
 	windowBytes = 4 << 20
 	// slowestDownload is how long arriving bytes count as the server's answer. The tip is not polled meanwhile.
 	slowestDownload = 2 * time.Minute
+	// longestRetry bounds the pause before a corrupt block is asked for again.
+	longestRetry = 20 * time.Second
 )
 
 // blockCache drops its oldest download first. Nodes read blocks in order, so that is also the one
@@ -51,34 +51,48 @@ func (c *blockCache) trim(now time.Time) {
 	}
 }
 
+// corruptBlock is the last block of which no server had a sound copy. A full block is too large to ask for at every poll.
+type corruptBlock struct {
+	hash chainhash.Hash
+	err  error
+	// It is asked for again at retry, after twice the last pause.
+	retry time.Time
+	pause time.Duration
+}
+
 func (c *Client) block(ctx context.Context, at Cursor) (*Block, error) {
 	if b := c.blocks.byHash[at.Hash]; b != nil {
 		return b, nil
 	}
-	raw, err := c.fetch(ctx, "getblock", at.Hash, 0)
+	var last corruptBlock
+	if c.corrupt.hash == at.Hash {
+		last = c.corrupt
+	}
+	if time.Now().Before(last.retry) {
+		return nil, last.err
+	}
+	msg, err := fetch(ctx, c, verifyBlock, "getblock", at.Hash, 0)
+	if errors.Is(err, errCorrupt) {
+		pause := min(max(2*last.pause, c.poll), longestRetry)
+		c.corrupt = corruptBlock{at.Hash, err, time.Now().Add(pause), pause}
+	}
 	if err != nil {
 		return nil, err
 	}
-	c.fitWindow(1, len(raw))
-	return c.keep(at, raw)
+	c.fitWindow(1, msg.SerializeSize())
+	return c.keep(at.Height, msg), nil
 }
 
-func (c *Client) keep(at Cursor, raw []byte) (*Block, error) {
-	var msg wire.MsgBlock
-	if err := msg.Deserialize(bytes.NewReader(raw)); err != nil {
-		return nil, fmt.Errorf("block %v: %w", at.Hash, err)
-	}
-	b := NewBlock(at.Height, &msg)
-	if b.Hash != at.Hash {
-		return nil, fmt.Errorf("asked for block %v and got %v", at.Hash, b.Hash)
-	}
-	if at.Height > c.tip.Height-pricedBlocks {
-		c.prices.note(at.Height, &msg)
+// keep takes a block from verifyBlock.
+func (c *Client) keep(height int32, msg *wire.MsgBlock) *Block {
+	b, size := NewBlock(height, msg), msg.SerializeSize()
+	if height > c.tip.Height-pricedBlocks {
+		c.prices.note(height, msg)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.blocks.add(b, len(raw))
-	return b, nil
+	c.blocks.add(b, size)
+	return b
 }
 
 // fitWindow leaves room for blocks that are twice the size of the last ones, in hexadecimal.
@@ -87,7 +101,7 @@ func (c *Client) fitWindow(blocks, size int) {
 }
 
 // readAhead caches the blocks from a height on, if that one is not cached and the last were small. What the
-// server refuses is left for block to ask for by itself.
+// server refuses or corrupts is left for block to ask for by itself.
 func (c *Client) readAhead(ctx context.Context, from int32) error {
 	count := min(c.window, c.tip.Height-from+1)
 	if count < 2 || c.blocks.byHash[c.best[from]] != nil {
@@ -103,20 +117,19 @@ func (c *Client) readAhead(ctx context.Context, from int32) error {
 		return err
 	}
 	c.window = 0
-	if err := c.download(ctx, exchange{calls: byHash, most: windowBytes}); errors.Is(err, errTooLong) {
+	if err := c.download(ctx, exchange{calls: byHash, most: windowBytes}); errors.Is(err, errTooLong) || errors.Is(err, errForbidden) {
 		return nil
 	} else if err != nil {
 		return err
 	}
 	size := 0
 	for i, raw := range raws {
-		if len(raw) == 0 { // refused
+		at := Cursor{from + int32(i), hashes[i]}
+		msg, _ := verifyBlock(at.Hash, raw)
+		if msg == nil {
 			return nil
 		}
-		at := Cursor{from + int32(i), hashes[i]}
-		if _, err := c.keep(at, raw); err != nil {
-			return err
-		}
+		c.keep(at.Height, msg)
 		c.mu.Lock()
 		c.noteBest(at)
 		c.mu.Unlock()
@@ -126,16 +139,38 @@ func (c *Client) readAhead(ctx context.Context, from int32) error {
 	return nil
 }
 
-// fetch asks for something by its hash, which comes in hexadecimal. That proves itself, so what the active server
-// refuses, as it does a block that it has pruned, may come from any other.
-func (c *Client) fetch(ctx context.Context, method string, params ...any) ([]byte, error) {
+// fetch asks for something in hexadecimal, by its hash. verify proves the answer, so what the active server
+// refuses or corrupts may come from any other. If none has it, the error is the active server's.
+func fetch[T any](ctx context.Context, c *Client, verify func(chainhash.Hash, []byte) (*T, error), method string, hash chainhash.Hash, terse any) (*T, error) {
 	var raw Hex
-	one := newCall(&raw, method, params...)
-	err := c.download(ctx, exchange{calls: []*call{one}})
-	if err == nil && one.err != nil {
-		err = c.rpc.elsewhere(ctx, one)
+	one := newCall(&raw, method, hash, terse)
+	if err := c.download(ctx, exchange{calls: []*call{one}}); errors.Is(err, errForbidden) {
+		one.err = err
+	} else if err != nil {
+		return nil, err
 	}
-	return raw, err
+	if one.err == nil {
+		sound, err := verify(hash, raw)
+		if err == nil {
+			return sound, nil
+		}
+		c.log.Warn("chain server gave corrupt data; asking again", "error", err)
+		one.err = err
+	}
+	for _, other := range c.rpc.standby() {
+		if other.Call(ctx, &raw, method, hash, terse) != nil {
+			continue
+		}
+		if sound, err := verify(hash, raw); err == nil {
+			return sound, nil
+		}
+	}
+	return nil, one.err
+}
+
+// withheld reports whether err is about one thing that the server cannot give, and not about the server as a whole.
+func withheld(err error) bool {
+	return errors.As(err, new(*RPCError)) || errors.Is(err, errCorrupt) || errors.Is(err, errForbidden)
 }
 
 func (c *Client) download(ctx context.Context, x exchange) error {

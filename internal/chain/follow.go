@@ -1,7 +1,6 @@
 package chain
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -78,7 +77,7 @@ func (c *Client) moveTip(ctx context.Context) error {
 	if err := c.rpc.batch(ctx, calls...); err != nil {
 		return err
 	}
-	// The first may fail alone, on a server whose whitelist lacks it. The other evidence must do then.
+	// The first may fail alone, as it does for btcd's limited user. The other evidence must do then.
 	if err := calls[1].err; err != nil {
 		return err
 	}
@@ -143,10 +142,10 @@ func (c *Client) adopt(ctx context.Context, hash chainhash.Hash) error {
 	tip, extends := Cursor{header.Height, hash}, header.Prev == c.tip.Hash
 	if extends && len(c.outputs) > 0 {
 		b, err := c.block(ctx, tip)
-		if err != nil {
+		if err != nil && !withheld(err) { // Whoever waits for a withheld block hears why.
 			return err
 		}
-		maps.DeleteFunc(c.outputs, func(o wire.OutPoint, r remembered) bool { return !r.Unspent || b.Spender(o) != nil })
+		maps.DeleteFunc(c.outputs, func(o wire.OutPoint, r remembered) bool { return b == nil || !r.Unspent || b.Spender(o) != nil })
 	} else {
 		clear(c.outputs)
 	}
@@ -196,7 +195,7 @@ func (c *Client) serveBlocks(ctx context.Context) error {
 	c.mu.Unlock()
 	for _, after := range cursors {
 		b, err := c.following(ctx, after)
-		if err != nil && !errors.As(err, new(*RPCError)) {
+		if err != nil && !withheld(err) {
 			return err
 		}
 		if b == nil {
@@ -269,15 +268,11 @@ func (c *Client) forkHeight(ctx context.Context, from Cursor) (int32, error) {
 			at = Cursor{at.Height - 1, b.Prev}
 			continue
 		}
-		var header wire.BlockHeader
-		raw, err := c.fetch(ctx, "getblockheader", at.Hash, false)
+		header, err := fetch(ctx, c, verifyHeader, "getblockheader", at.Hash, false)
 		if HasCode(err, CodeNotFound) {
 			// Another server gave the reader that block. All that was not final may be lost with it, or more, which only the reader can tell.
 			c.log.Warn("chain server never saw a block that we did; reading the last blocks again", "height", at.Height, "hash", at.Hash)
 			return max(0, min(c.tip.Height-1, at.Height-1, from.Height-(FinalDepth-1))), nil
-		}
-		if err == nil {
-			err = header.Deserialize(bytes.NewReader(raw))
 		}
 		if err != nil {
 			return 0, err

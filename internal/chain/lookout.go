@@ -30,8 +30,6 @@ const (
 	hearsayLife = 30 * time.Second
 	// rumourGaps is how many blocks must be overdue, on a chain that keeps a pace, before peers are believed.
 	rumourGaps = 5
-	// bitcoind reports an initial download whenever it starts on a tip that is older than idleTip.
-	idleTip = 24 * time.Hour
 )
 
 // Lookout weighs all that is known about how current a Source's tip is. It has no clock of its own,
@@ -170,14 +168,16 @@ func (l *Lookout) Answered(asked time.Time, r Report) {
 		}
 	}
 	l.report = r
+	l.weigh(asked)
 	if !asked.Before(l.awake) {
 		l.open, l.failure, l.waking = time.Time{}, nil, false
 		// A server's estimate is no newer than its blocks.
-		if lags, _ := l.judge(asked); !r.Unpriced && (lags == "" || lags == Starved || l.priced.IsZero()) {
+		if lags, _ := l.judge(asked); lags != "" && lags != Starved {
+			l.priced = time.Time{}
+		} else if !r.Unpriced {
 			l.priced = asked
 		}
 	}
-	l.weigh(asked)
 	l.hunger.check(asked, l.awake, r.Height)
 }
 
@@ -299,8 +299,8 @@ func (l *Lookout) judge(now time.Time) (Blindness, string) {
 		return Syncing, fmt.Sprintf("the chain server is syncing: it has block %d of %d", r.Height, r.Headers)
 	case r.Claimed-maxLag > r.Height && l.overdue(now):
 		return Syncing, fmt.Sprintf("the chain server is syncing: it has block %d, and its peers %d", r.Height, r.Claimed)
-	case r.Initial && (l.MaxTipAge > 0 || age < idleTip):
-		return Syncing, fmt.Sprintf("the chain server is in its initial download, at block %d", r.Height)
+	case r.Initial:
+		return Syncing, fmt.Sprintf("the chain server is in its initial download, at block %d; an idle test chain needs a new block", r.Height)
 	case l.hunger.starving(now):
 		return Starved, l.hunger.reason
 	case l.doubt.who != "" && now.Sub(l.doubt.at) >= catchUpTime:

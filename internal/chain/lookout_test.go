@@ -52,13 +52,20 @@ func TestAServerIsSilentOnlyAfterAWhile(t *testing.T) {
 	require.Equal(t, chain.Sight{Missed: 107}, w.Sight(w.now))
 }
 
-func TestAnIdleTestChainIsNotBlind(t *testing.T) {
+// bitcoind says so when it starts after a day or more, and has yet to find a peer.
+func TestAnInitialDownloadBlindsHoweverOldTheTip(t *testing.T) {
 	w := newWatch(&chain.Lookout{})
 	w.report.Initial = true
 	w.poll(0)
 	require.Equal(t, chain.Syncing, w.blind())
 	w.poll(48 * time.Hour)
-	require.Empty(t, w.blind(), "bitcoind calls any start on an old tip an initial download")
+	require.Equal(t, chain.Syncing, w.blind())
+}
+
+func TestAnIdleTestChainIsNotBlind(t *testing.T) {
+	w := newWatch(&chain.Lookout{})
+	w.poll(48 * time.Hour)
+	require.Empty(t, w.blind())
 
 	w = newWatch(&chain.Lookout{MaxTipAge: 2 * time.Hour})
 	w.poll(2 * time.Hour)
@@ -167,4 +174,23 @@ func TestARateIsUnknownAfterASleepOrOnceItIsOld(t *testing.T) {
 	fixed := newWatch(&chain.Lookout{})
 	fixed.Woke(fixed.now)
 	require.False(t, fixed.Sight(fixed.now.Add(time.Hour)).Unpriced)
+}
+
+func TestAStalledServerDoesNotPriceAWakingNode(t *testing.T) {
+	w := newWatch(&chain.Lookout{Floating: true, MaxTipAge: time.Hour})
+	w.now = w.now.Add(7 * 24 * time.Hour)
+	w.Woke(w.now)
+	w.poll(time.Second)
+	require.NotEmpty(t, w.blind())
+	require.True(t, w.Sight(w.now).Unpriced)
+}
+
+func TestAnEstimateStopsCountingOnceItsServerProvesToBeBehind(t *testing.T) {
+	w := newWatch(&chain.Lookout{Floating: true})
+	w.Witness(w.now, "machine 1", w.report.Height+1000)
+	w.poll(4 * time.Second)
+	require.Equal(t, chain.Behind, w.blind())
+	require.True(t, w.Sight(w.now).Unpriced)
+	w.mine(1000, time.Second)
+	require.False(t, w.Sight(w.now).Unpriced)
 }

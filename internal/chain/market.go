@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/btcsuite/btcd/chaincfg/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/ln"
@@ -71,7 +70,7 @@ func (p *prices) note(height int32, b *wire.MsgBlock) {
 	if weight < fullBlock {
 		return
 	}
-	fees := -(int64(50e8) >> (height / chaincfg.RegressionNetParams.SubsidyReductionInterval))
+	fees := -(int64(50e8) >> (height / network.SubsidyReductionInterval))
 	for _, out := range b.Transactions[0].TxOut {
 		fees += out.Value
 	}

@@ -72,7 +72,7 @@ func (c *Client) cannotSay(err error) bool {
 	return HasCode(err, CodeNoMethod) || now.Sub(c.peeksFail) > peekPatience
 }
 
-// readSpenders turns to the other servers if the active one fails.
+// readSpenders turns to the other servers if the active one fails. If all do, it returns what that one gave before failing.
 func (c *Client) readSpenders(ctx context.Context, outpoints []wire.OutPoint) (map[wire.OutPoint]*wire.MsgTx, error) {
 	spenders, err := c.readSpendersAt(ctx, c.rpc, outpoints)
 	if err == nil {
@@ -86,7 +86,7 @@ func (c *Client) readSpenders(ctx context.Context, outpoints []wire.OutPoint) (m
 			return spenders, nil
 		}
 	}
-	return nil, err
+	return spenders, err
 }
 
 func (c *Client) readSpendersAt(ctx context.Context, at batcher, outpoints []wire.OutPoint) (map[wire.OutPoint]*wire.MsgTx, error) {
@@ -142,8 +142,9 @@ func askSpenders(ctx context.Context, at batcher, outpoints []wire.OutPoint) (id
 // txsPerCall keeps an answer within maxReply, if each is of the largest standard size.
 const txsPerCall = 64
 
-// readTxs skips those that have left the mempool.
+// readTxs skips those that have left the mempool. It fails for one that is corrupt, but only after it has found the rest.
 func readTxs(ctx context.Context, at batcher, ids []chainhash.Hash, found func(chainhash.Hash, *wire.MsgTx)) error {
+	var corruption error
 	for ids := range slices.Chunk(ids, txsPerCall) {
 		raw, calls := make([]Hex, len(ids)), make([]*call, len(ids))
 		for i, id := range ids {
@@ -153,13 +154,17 @@ func readTxs(ctx context.Context, at batcher, ids []chainhash.Hash, found func(c
 			return err
 		}
 		for i, c := range calls {
-			if c.err != nil && !HasCode(c.err, CodeNotFound) {
+			if HasCode(c.err, CodeNotFound) {
+				continue
+			} else if c.err != nil {
 				return c.err
 			}
-			if tx, err := DecodeTx(raw[i]); err == nil {
+			if tx, err := verifyTx(ids[i], raw[i]); err != nil {
+				corruption = err
+			} else {
 				found(ids[i], tx)
 			}
 		}
 	}
-	return nil
+	return corruption
 }

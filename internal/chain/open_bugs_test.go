@@ -39,12 +39,3 @@ func TestOpenBugARiseThatNeitherAServerNorABlockShowsIsMissed(t *testing.T) {
 	}
 	openbugs.Expect(t, "field-5", c.FeeRate() >= r.FeeRate(), "the node's rate follows the market", c.FeeRate())
 }
-
-func TestOpenBugAStalledServerPricesAWakingNode(t *testing.T) {
-	w := newWatch(&chain.Lookout{Floating: true, MaxTipAge: time.Hour})
-	w.now = w.now.Add(7 * 24 * time.Hour)
-	w.Woke(w.now)
-	w.poll(time.Second)
-	require.NotEmpty(t, w.blind())
-	openbugs.Expect(t, "pouch-5", w.Sight(w.now).Unpriced, "the estimate of a server that is a week behind is not the market's")
-}

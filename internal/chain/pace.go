@@ -62,11 +62,10 @@ func (c *Client) tipStamp() time.Time {
 	return c.dates.stamp
 }
 
-// readPace does so once for a tip, when that is old enough, or in enough doubt, for it to matter. One that is older than idleTip
-// when first seen belongs to a test chain that has been put aside, or whose dates are made up.
+// readPace does so once for a tip, when that is old enough, or in enough doubt, for it to matter.
 func (c *Client) readPace(ctx context.Context) error {
 	age := time.Since(c.tipStamp())
-	if !c.paced || c.dates.read || age < minStall && !c.lookout.rumoured() || age > idleTip || c.tip.Height <= steadyGaps {
+	if !c.paced || c.dates.read || age < minStall && !c.lookout.rumoured() || c.tip.Height <= steadyGaps {
 		return nil
 	}
 	hashes, headers := make([]chainhash.Hash, steadyGaps+1), make([]struct{ Time int64 }, steadyGaps+1)

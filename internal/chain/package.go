@@ -3,6 +3,8 @@ package chain
 import (
 	"context"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 )
@@ -10,7 +12,7 @@ import (
 // maxCheapBytes bounds the transactions that wait for a child. Each is sent again in the next block.
 const maxCheapBytes = 32 << 20
 
-// cheapTxs holds the transactions that a full mempool refused for their own fee.
+// cheapTxs holds the transactions that the mempool refused for their own fee.
 type cheapTxs struct {
 	byID  map[chainhash.Hash]Hex
 	bytes int
@@ -24,10 +26,15 @@ func (c *cheapTxs) add(id chainhash.Hash, raw Hex) {
 	c.byID[id] = raw
 }
 
-// sendWithParent takes a refused transaction. A commitment cannot raise its fee, so in a full mempool
+// belowFloor reports whether a transaction was refused for its own feerate: by a full mempool, or by the server's -minrelaytxfee.
+func belowFloor(refusal error) bool {
+	return says(refusal, "mempool min fee not met", "mempool full", "min relay fee not met")
+}
+
+// sendWithParent takes a refused transaction. A commitment cannot raise its fee, so below the mempool's floor
 // it gets in only together with its child. The result replaces the refusal.
 func (c *Client) sendWithParent(ctx context.Context, out *outgoing, refusal error) error {
-	if says(refusal, "mempool min fee not met", "mempool full") {
+	if belowFloor(refusal) {
 		c.cheap.add(out.id, out.raw)
 		return refusal
 	}
@@ -38,14 +45,30 @@ func (c *Client) sendWithParent(ctx context.Context, out *outgoing, refusal erro
 	if parent == nil {
 		return refusal
 	}
-	var result struct {
-		Message string `json:"package_msg"`
-	}
+	var result packageResult
 	if err := c.rpc.Call(ctx, &result, "submitpackage", []Hex{parent, out.raw}, anyFeeRate); err != nil {
 		return err
 	}
-	if result.Message != "success" {
-		return fmt.Errorf("submitpackage: %q", result.Message)
+	return result.err()
+}
+
+// packageResult is the part of submitpackage's answer that we read.
+type packageResult struct {
+	Message string `json:"package_msg"`
+	// ByWTxID has the reasons, since Message says only "transaction failed".
+	ByWTxID map[string]struct{ Error string } `json:"tx-results"`
+}
+
+func (r *packageResult) err() error {
+	if r.Message == "success" {
+		return nil
 	}
-	return nil
+	reasons := []string{r.Message}
+	for _, tx := range r.ByWTxID {
+		if tx.Error != "" {
+			reasons = append(reasons, tx.Error)
+		}
+	}
+	slices.Sort(reasons[1:])
+	return fmt.Errorf("submitpackage: %q", strings.Join(reasons, "; "))
 }

@@ -11,14 +11,17 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 )
 
 var (
-	errPassword = errors.New("the chain server refused the user name or password")
-	errSilence  = errors.New("the chain server has stopped answering")
-	errTooLong  = errors.New("the chain server's answer is too long")
+	errPassword  = errors.New("the chain server refused the user name or password")
+	errSilence   = errors.New("the chain server has stopped answering")
+	errTooLong   = errors.New("the chain server's answer is too long")
+	errForbidden = errors.New("the chain server forbids this user to call")
 )
 
 // The error codes of bitcoind, which btcd shares.
@@ -153,7 +156,29 @@ func (r *RPC) run(ctx context.Context, x exchange) error {
 	if named, ok := errors.AsType[*url.Error](err); ok {
 		return named.Err
 	}
+	if errors.Is(err, errForbidden) {
+		return fmt.Errorf("%w %s (HTTP status 403); check its rpcwhitelist", err, strings.Join(r.forbidden(ctx, x.calls), " and "))
+	}
 	return err
+}
+
+// forbidden finds the methods for which a batch was refused. bitcoind refuses all of a batch, and does not say for which.
+func (r *RPC) forbidden(ctx context.Context, calls []*call) []string {
+	var all, refused []string
+	for _, c := range calls {
+		if slices.Contains(all, c.method) {
+			continue
+		}
+		all = append(all, c.method)
+		// Without its parameters a call does nothing.
+		if len(calls) > 1 && errors.Is(r.post(ctx, []*call{newCall(nil, c.method)}, maxRefusal, func() {}), errForbidden) {
+			refused = append(refused, c.method)
+		}
+	}
+	if refused == nil {
+		return all
+	}
+	return refused
 }
 
 func (r *RPC) post(ctx context.Context, calls []*call, most int, heard func()) error {
@@ -192,6 +217,8 @@ func (r *RPC) post(ctx context.Context, calls []*call, most int, heard func()) e
 	case http.StatusOK:
 	case http.StatusUnauthorized:
 		return errPassword
+	case http.StatusForbidden:
+		return errForbidden
 	default:
 		// A server may refuse a whole batch in the way that it does a single call.
 		var reply struct{ Error *RPCError }

@@ -140,16 +140,6 @@ func (s *servers) Call(ctx context.Context, result any, method string, params ..
 	return callAt(ctx, s, result, method, params...)
 }
 
-// elsewhere asks the other servers for what the active one has refused, and returns that refusal if they all do.
-func (s *servers) elsewhere(ctx context.Context, refused *call) error {
-	for _, other := range s.standby() {
-		if other.Call(ctx, refused.result, refused.method, refused.params...) == nil {
-			return nil
-		}
-	}
-	return refused.err
-}
-
 func (s *servers) standby() (answering []*server) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

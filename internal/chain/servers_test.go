@@ -53,10 +53,13 @@ func TestTheClientNoticesWhatIsWrongWithItsServer(t *testing.T) {
 		want         chain.Blindness
 		wantInReason string
 	}{
-		"down":       {chaintest.Fault{Down: true}, chain.Silent, "fails"},
-		"warming up": {chaintest.Fault{WarmingUp: true}, chain.Silent, "Loading block index"},
-		"syncing":    {chaintest.Fault{Syncing: true}, chain.Syncing, "syncing"},
-		"pruned":     {chaintest.Fault{Pruned: true}, chain.Starved, "pruned data"},
+		"down":                    {chaintest.Fault{Down: true}, chain.Silent, "fails"},
+		"warming up":              {chaintest.Fault{WarmingUp: true}, chain.Silent, "Loading block index"},
+		"syncing":                 {chaintest.Fault{Syncing: true}, chain.Syncing, "syncing"},
+		"pruned":                  {chaintest.Fault{Pruned: true}, chain.Starved, "pruned data"},
+		"corrupt":                 {chaintest.Fault{Corrupt: flipLastBit}, chain.Starved, "is corrupt"},
+		"forbids blocks":          {chaintest.Fault{Forbids: "getblock"}, chain.Starved, "to call getblock (HTTP status 403)"},
+		"forbids part of a batch": {chaintest.Fault{Forbids: "getblockchaininfo"}, chain.Silent, "to call getblockchaininfo (HTTP status 403)"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -92,6 +95,7 @@ func TestAFallbackTakesOver(t *testing.T) {
 		"down":    func(chain.Cursor) chaintest.Fault { return chaintest.Fault{Down: true} },
 		"hung":    func(chain.Cursor) chaintest.Fault { return chaintest.Fault{Hung: true} },
 		"pruned":  func(chain.Cursor) chaintest.Fault { return chaintest.Fault{Pruned: true} },
+		"corrupt": func(chain.Cursor) chaintest.Fault { return chaintest.Fault{Corrupt: flipLastBit} },
 		"stalled": func(tip chain.Cursor) chaintest.Fault { return chaintest.Fault{StuckAt: tip} },
 		"syncing": func(tip chain.Cursor) chaintest.Fault { return chaintest.Fault{StuckAt: tip, Syncing: true} },
 	} {
@@ -123,7 +127,7 @@ func TestDialNeedsOnlyOneServer(t *testing.T) {
 
 // All that a stalled server says is true of some moment, also to a node that has only just started.
 func TestAChainThatKeptAPaceMayNotStop(t *testing.T) {
-	for stopped, want := range map[time.Duration]chain.Blindness{0: "", 2 * time.Minute: chain.Stale, 48 * time.Hour: ""} {
+	for stopped, want := range map[time.Duration]chain.Blindness{0: "", 2 * time.Minute: chain.Stale, 48 * time.Hour: chain.Stale} {
 		r := newRig(t, 1)
 		for i := range 40 {
 			r.Mine(time.Now().Add(time.Duration(i-39)*3*time.Second - stopped))

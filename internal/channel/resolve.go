@@ -324,7 +324,7 @@ func (c *Channel) alarm() string {
 	case c.Closing.Progress.Outpriced:
 		return "an HTLC's deadline is near, and getting the close mined would cost more than its limit"
 	case c.Closing.Progress.HeldUp || c.forcedInVain():
-		return "the close is not being mined: it may be pinned in the mempool, or wait for a cheap transaction. Any HTLC in it is at risk"
+		return "the close is not being mined: it may be below the mempool's minimum feerate, be pinned, or wait for a cheap transaction. Any HTLC in it is at risk"
 	case c.Closing.Forced && !c.Guard.MayPublish() && !c.Recovers() && !c.Closed() && c.Closing.Progress.Kind == onchain.Unspent:
 		return c.resolver.holdAlarm()
 	case c.Stage == active && c.Guard.InDoubt() && slices.ContainsFunc(c.commits.HTLCs(), c.overdue):

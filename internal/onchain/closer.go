@@ -58,6 +58,8 @@ type Closer struct {
 	// has the closes other than ours that do, by funding.
 	watching bool
 	parked   map[int]*wire.MsgTx
+	// pooled says that it has shown any close since then. unrelayed says that the last complete look showed none.
+	pooled, unrelayed bool
 	// neighbours has the outputs on which it has shown other channels' commitments since then.
 	neighbours map[wire.OutPoint]bool
 	// tried says that nothing new can be read in an Unread commitment, but with the LostForwards from triedForwards on.

@@ -19,7 +19,7 @@ func (c *Closer) Connect(b *chain.Block) {
 	clear(c.offered)
 	clear(c.parked)
 	clear(c.neighbours)
-	c.watching = false
+	c.watching, c.pooled = false, false
 	for i, f := range c.snap.Fundings {
 		if b.Tx(f.OutPoint.Hash) != nil {
 			s.ConfirmedAt[i] = b.Height

@@ -23,9 +23,27 @@ func (c *Closer) notePark(tx *wire.MsgTx) {
 	if funding < 0 {
 		return
 	}
-	if id := tx.TxHash(); !c.isFunding(id) && id != c.draft(funding, &c.snap.Ours).id {
+	id := tx.TxHash()
+	if c.isFunding(id) {
+		return
+	}
+	c.pooled = true
+	if id != c.draft(funding, &c.snap.Ours).id {
 		c.parked[funding] = tx
 	}
+}
+
+// checkRelay raises the alarm for a close that is in neither a block nor the mempool, some blocks after it was published.
+// Refusals cannot tell that, since they are normal for commitments that exclude each other.
+func (t *turn) checkRelay() {
+	if t.state.PublishedAt == 0 || !t.passedOver(heldUpAfter) {
+		return
+	}
+	t.look()
+	if !t.Unseen {
+		t.unrelayed = !t.pooled
+	}
+	t.heldUp = t.heldUp || t.unrelayed
 }
 
 // bumpParked pays for a revoked commitment that the mempool has shown. The unrevoked ones are paid for unseen.

@@ -1,6 +1,7 @@
 package onchain
 
 import (
+	"cmp"
 	"testing"
 
 	"github.com/btcsuite/btcd/wire/v2"
@@ -38,6 +39,20 @@ func pin(t *testing.T) (*world, *payment) {
 	w.bob.censor = func(tx *wire.MsgTx) bool { return w.chain.Submit(tx) != nil }
 	w.bob.close()
 	return w, p
+}
+
+func TestACloseThatTheMempoolRefusesHasAnAlarm(t *testing.T) {
+	w := newWorld(t)
+	var commitment *wire.MsgTx
+	w.bob.censor = func(tx *wire.MsgTx) bool { commitment = cmp.Or(commitment, tx); return true }
+	w.bob.close()
+	w.mine(heldUpAfter - 1)
+	require.False(t, w.bob.status.HeldUp)
+	w.mine(1)
+	require.True(t, w.bob.status.HeldUp)
+	w.bob.closer.Overhear(commitment)
+	w.sync()
+	require.False(t, w.bob.status.HeldUp, "it only waits to be mined")
 }
 
 func TestACloseThatIsHeldUpHasAnAlarm(t *testing.T) {

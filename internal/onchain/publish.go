@@ -47,6 +47,7 @@ func (t *turn) publish() {
 			t.bumpParked(i)
 		}
 	}
+	t.checkRelay()
 }
 
 // heldUpAfter is how many blocks may pass over a close that HTLCs wait for, before the operator hears of it.

@@ -6,13 +6,13 @@
 
 **Cause.** `Lookout.Priced` was true for good after the first answer. field-1 mended only the wake at which the server answers.
 
-**Fix.** `Sight.Unpriced` holds from a start or a suspension until a server answers, and once the last answer is 10 minutes old. The answers of a server that is known to lag do not renew it.
+**Fix.** `Sight.Unpriced` holds from a start or a suspension until a server answers, and once the last answer is 10 minutes old. The answers of a server that is known to lag do not count, and void its earlier ones. At first they did count after a wake (`TestAStalledServerDoesNotPriceAWakingNode`).
 The same mistake was in four more places, which had no guard at all: `RunSettlement` is refused, a scheduled settlement is skipped, and a standard splice and the opener's closing offer wait.
 A server that answers but has no estimate also left the old rate in place. After a gap of a day the node now takes the rate that it would start with.
 
 **Not taken.** Refusing as soon as the server is silent: a rate that is seconds old is as good as any, and a withdrawal has always outlasted a server's restart.
 My first version asked the Lookout at the moment of the call. A stall inside a step would then have refused a call that should only wait, so it goes by the step's `Sight`.
 
-**Cost.** A node that has no server makes no cooperative close as the opener. A server's first answer after a wake counts even if that server lags (`TestOpenBugAStalledServerPricesAWakingNode`), and one with no estimate leaves a rate of up to a day old (field-5).
+**Cost.** A node that has no server makes no cooperative close as the opener. A server with no estimate leaves a rate of up to a day old (field-5).
 
 **Tests.** `TestARateIsUnknownAfterASleepOrOnceItIsOld`, `TestAnOldRateIsNotTheMarkets`, `TestWhatHasNoDeadlineWaitsForTodaysRate`, `TestLastWeeksRateDoesNotStandInForAMissingEstimate`.

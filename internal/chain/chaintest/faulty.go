@@ -2,6 +2,7 @@ package chaintest
 
 import (
 	"bytes"
+	"encoding/hex"
 	"encoding/json"
 	"io"
 	"log"
@@ -28,8 +29,10 @@ type Fault struct {
 	// StuckAt, if set, is its tip. With Syncing it admits to the headers past that.
 	StuckAt chain.Cursor
 	Syncing bool
-	// HangsOn, Refuses and Lacks name a call.
-	HangsOn, Refuses, Lacks string
+	// HangsOn, Refuses and Lacks name a call. So does Forbids, which refuses its whole batch as bitcoind's rpcwhitelist does.
+	HangsOn, Refuses, Lacks, Forbids string
+	// Corrupt, if set, returns what to give for the bytes of a block, header or transaction.
+	Corrupt func(method string, raw []byte) []byte
 	// Genesis, if set, is its first block.
 	Genesis chainhash.Hash
 	// PeersAt, if set, makes it btcd with peers at that height: it gives no work, and admits to no header past its tip.
@@ -74,6 +77,10 @@ func (f *Faulty) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if hung || fault.Down {
 		panic(http.ErrAbortHandler)
 	}
+	if fault.Forbids != "" && bytes.Contains(body, []byte(strconv.Quote(fault.Forbids))) {
+		w.WriteHeader(http.StatusForbidden)
+		return
+	}
 	r.Body = io.NopCloser(bytes.NewReader(body))
 	answer := httptest.NewRecorder()
 	f.real.ServeHTTP(answer, r)
@@ -95,7 +102,10 @@ func (f *Faulty) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (f *Fault) spoil(method string, params []any, reply map[string]any) {
-	switch {
+	switch text, isText := reply["result"].(string); {
+	case f.Corrupt != nil && isText && (method == "getblock" || method == "getblockheader" || method == "getrawtransaction"):
+		raw, _ := hex.DecodeString(text) // the real server's
+		reply["result"] = chain.Hex(f.Corrupt(method, raw))
 	case f.WarmingUp:
 		reply["result"], reply["error"] = nil, chain.RPCError{Code: chain.CodeWarmingUp, Message: "Loading block index…"}
 	case f.Pruned && method == "getblock":
