@@ -1,6 +1,7 @@
 package invoice
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -9,13 +10,33 @@ import (
 	"strings"
 	"time"
 	"unicode"
-	"unicode/utf8"
 
 	"github.com/btcsuite/btcd/address/v2/bech32"
 
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/ln"
 )
+
+// UnsupportedError names a kind of payment request that is not BOLT 11's.
+type UnsupportedError struct{ Kind string }
+
+func (e *UnsupportedError) Error() string {
+	return "it is " + e.Kind + ", and this node pays only BOLT 11 invoices"
+}
+
+// otherKinds has those requests by the part before their separator.
+var otherKinds = map[string]string{
+	"lno": "a BOLT 12 offer", "lnr": "a BOLT 12 invoice request", "lni": "a BOLT 12 invoice", "lnurl": "an LNURL",
+}
+
+// UnpayableError is about an invoice that can be read and is signed, but that BOLT 11 forbids to pay. The rules
+// have grown stricter, so a payment of it may exist, which Invoice helps to find.
+type UnpayableError struct {
+	Invoice *Invoice
+	Flaw    error
+}
+
+func (e *UnpayableError) Error() string { return e.Flaw.Error() }
 
 // Decode reads an invoice and checks its signature. It takes what people paste: capitals, a
 // "lightning:" prefix, and space around it. The caller checks Network and Expires.
@@ -24,7 +45,10 @@ func Decode(text string) (*Invoice, error) {
 	if scheme, rest, ok := strings.Cut(text, ":"); ok && strings.EqualFold(scheme, "lightning") {
 		text = strings.TrimPrefix(rest, "//")
 	}
-	switch {
+	start, _, separated := strings.Cut(text[:min(len(text), len("lnurl1"))], "1")
+	switch kind := otherKinds[strings.ToLower(start)]; {
+	case separated && kind != "":
+		return nil, &UnsupportedError{kind}
 	case len(text) > MaxLength:
 		return nil, fmt.Errorf("longer than the limit of %d characters", MaxLength)
 	case len(text) < 2 || !strings.EqualFold(text[:2], "ln"):
@@ -54,10 +78,11 @@ func parse(prefix string, words []byte) (*Invoice, error) {
 	}
 	words, signature := words[:len(words)-signatureWords], toBytes(words[len(words)-signatureWords:])
 	inv.Created = time.Unix(int64(toNumber(words[:timeWords])), 0).UTC()
-	seen, err := inv.readFields(words[timeWords:])
-	switch {
-	case err != nil:
+	var found survey
+	if err := inv.readFields(words[timeWords:], &found); err != nil {
 		return nil, err
+	}
+	switch seen := &found.seen; {
 	case !seen[tagHash]:
 		return nil, errors.New("the payment hash is missing")
 	case !seen[tagSecret]:
@@ -65,19 +90,29 @@ func parse(prefix string, words []byte) (*Invoice, error) {
 	case seen[tagDescription] == seen[tagDescriptionHash]:
 		return nil, errors.New("it must have either a description or a description hash")
 	}
+	if err := inv.checkSignature(signedHash(prefix, words), signature, found.seen[tagPayee]); err != nil {
+		return nil, err
+	}
+	if found.flaw != nil {
+		return nil, &UnpayableError{inv, found.flaw}
+	}
+	return inv, nil
+}
 
-	hash, sig := signedHash(prefix, words), curve.Signature(signature)
-	if seen[tagPayee] {
+// checkSignature recovers the payee, unless the invoice has named it.
+func (inv *Invoice) checkSignature(hash [32]byte, signature []byte, named bool) (err error) {
+	sig := curve.Signature(signature)
+	if named {
 		if !curve.Verify(inv.Payee, hash, sig) {
-			return nil, errors.New("the signature is not the payee's")
+			return errors.New("the signature is not the payee's")
 		}
-		return inv, nil
+		return nil
 	}
 	inv.Payee, err = curve.Recover(hash, sig, signature[len(sig)])
 	if err != nil {
-		return nil, fmt.Errorf("the signature is invalid: %w", err)
+		return fmt.Errorf("the signature is invalid: %w", err)
 	}
-	return inv, nil
+	return nil
 }
 
 func (inv *Invoice) readPrefix(prefix string) (err error) {
@@ -91,23 +126,51 @@ func (inv *Invoice) readPrefix(prefix string) (err error) {
 	return err
 }
 
+// survey has the kinds of field that an invoice holds, and the first reason not to pay it.
+type survey struct {
+	seen [32]bool
+	flaw error
+}
+
+func (s *survey) note(tag byte, words []byte) {
+	s.flaw, s.seen[tag] = cmp.Or(s.flaw, flawOf(tag, words, s.seen[tag])), true
+}
+
+// flawOf refuses what two readers could take differently. One that looks a payment up by the other hash would pay again.
+func flawOf(tag byte, words []byte, repeated bool) error {
+	switch {
+	case tag == tagHash && repeated:
+		return errors.New("it has more than one payment hash")
+	case tag == tagSecret && repeated:
+		return errors.New("it has more than one payment secret")
+	case (tag == tagExpiry || tag == tagFinalDelta || tag == tagFeatures) && len(words) > 0 && words[0] == 0:
+		return errors.New("its expiry, final CLTV delta or features have leading zeros")
+	case tag == tagDescription:
+		if err := CheckDescription(string(toBytes(words))); err != nil {
+			return fmt.Errorf("the description %w", err)
+		}
+	}
+	return nil
+}
+
 // readFields keeps the first field of each kind, which is the payee's preference, and every hint.
-func (inv *Invoice) readFields(words []byte) (seen [32]bool, err error) {
+func (inv *Invoice) readFields(words []byte, found *survey) error {
 	for len(words) > 0 {
 		if len(words) < 3 || toNumber(words[1:3]) > uint64(len(words)-3) {
-			return seen, errors.New("a field runs past the end")
+			return errors.New("a field runs past the end")
 		}
 		tag, end := words[0], 3+toNumber(words[1:3])
 		into := inv
-		if seen[tag] && tag != tagHint {
+		if found.seen[tag] && tag != tagHint {
 			into = new(Invoice)
 		}
 		if err := into.readField(tag, words[3:end]); err != nil {
-			return seen, err
+			return err
 		}
-		seen[tag], words = true, words[end:]
+		found.note(tag, words[3:end])
+		words = words[end:]
 	}
-	return seen, nil
+	return nil
 }
 
 func (inv *Invoice) readField(tag byte, words []byte) error {
@@ -123,9 +186,6 @@ func (inv *Invoice) readField(tag byte, words []byte) error {
 		return readFixed(inv.DescriptionHash[:], words, "description hash")
 	case tagDescription:
 		inv.Description = string(toBytes(words))
-		if !utf8.ValidString(inv.Description) {
-			return errors.New("the description is not UTF-8")
-		}
 	case tagMetadata:
 		inv.Metadata = toBytes(words)
 	case tagExpiry:

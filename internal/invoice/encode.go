@@ -9,7 +9,6 @@ import (
 	"math/bits"
 	"slices"
 	"time"
-	"unicode/utf8"
 
 	"github.com/btcsuite/btcd/address/v2/bech32"
 
@@ -65,6 +64,9 @@ func sign(prefix string, words []byte, key, entropy curve.Scalar) (string, error
 }
 
 func (inv *Invoice) check() error {
+	if err := CheckDescription(inv.Description); err != nil {
+		return fmt.Errorf("description %w", err)
+	}
 	switch {
 	case !slices.Contains(networks, inv.Network):
 		return fmt.Errorf("network %q is unknown", inv.Network)
@@ -74,10 +76,6 @@ func (inv *Invoice) check() error {
 		return fmt.Errorf("creation time %v is out of range", inv.Created)
 	case inv.Expiry != 0 && inv.Expiry < time.Second:
 		return errors.New("expiry is under a second")
-	case len(inv.Description) > MaxDescription:
-		return fmt.Errorf("description has %d bytes, and the limit is %d", len(inv.Description), MaxDescription)
-	case !utf8.ValidString(inv.Description):
-		return errors.New("description is not UTF-8")
 	case inv.Description != "" && inv.DescriptionHash != nil:
 		return errors.New("description and description hash are both set")
 	case len(inv.Metadata) > MaxDescription:

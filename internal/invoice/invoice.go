@@ -83,8 +83,7 @@ type Invoice struct {
 	Payee  ln.NodeID
 	Hash   ln.Hash
 	Secret [32]byte
-	// Description comes from the payee, and may hold control characters. It is empty if
-	// DescriptionHash is set.
+	// Description comes from the payee. It is empty if DescriptionHash is set.
 	Description     string
 	DescriptionHash *[32]byte
 	Metadata        []byte

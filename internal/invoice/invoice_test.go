@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"reflect"
 	"regexp"
@@ -110,13 +111,52 @@ func TestVectors(t *testing.T) {
 	}
 }
 
+func TestValidityVectors(t *testing.T) {
+	var vectors []struct {
+		Description, Invoice string
+		Valid                bool
+	}
+	if err := json.Unmarshal(sharedtest.Read(t, "vectors/network/bolt11/invoice-test.json"), &vectors); err != nil || len(vectors) == 0 {
+		t.Fatal("no vectors", err)
+	}
+	for _, v := range vectors {
+		if _, err := Decode(v.Invoice); (err == nil) != v.Valid {
+			t.Errorf("%s: got %v", v.Description, err)
+		}
+	}
+}
+
+func TestAnInvoiceThatReadersCouldTakeDifferentlyIsRefused(t *testing.T) {
+	check := func(want string, add func(*writer)) {
+		t.Helper()
+		prefix, words, _ := bech32.DecodeNoLimit(encode(t, example()))
+		w := writer(slices.Clone(words[:timeWords]))
+		add(&w)
+		text, _ := sign(prefix, append(w, words[timeWords:len(words)-signatureWords]...), testKey, curve.Scalar{})
+		_, err := Decode(text)
+		if errors.As(err, new(*UnpayableError)) != (want != "") || err != nil && !strings.Contains(err.Error(), cmp.Or(want, "no error")) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+	check("more than one payment hash", func(w *writer) { w.bytes(tagHash, make([]byte, 32)) })
+	check("more than one payment secret", func(w *writer) { w.bytes(tagSecret, make([]byte, 32)) })
+	for _, tag := range []byte{tagExpiry, tagFinalDelta, tagFeatures} {
+		check("leading zeros", func(w *writer) { w.field(tag, []byte{0, 2}) })
+		check("", func(w *writer) { w.field(tag, []byte{2}) })
+	}
+	for _, r := range "\x00\t\n\u0085\u200d\u200f\u2028\u2029\ue000" {
+		check(fmt.Sprintf("%U", r), func(w *writer) { w.bytes(tagDescription, []byte("tea"+string(r))) })
+	}
+	check("", func(w *writer) { w.bytes(tagDescription, []byte("thé\u00a0€3 🍵 ❤\ufe0f \U0001fae9")) })
+}
+
 var testKey = curve.Scalar{31: 7}
 
 func example() *Invoice {
 	hop := ln.Hop{Node: curve.Public(curve.Scalar{31: 8}), Channel: ln.NewAlias(3, 99), Policy: ln.Policy{BaseFee: 1000, FeePPM: 100, ExpiryDelta: 80}}
 	return &Invoice{
 		Network: "bcrt", Amount: 1_234_567, Created: time.Unix(1_800_000_000, 0).UTC(), Expiry: time.Minute,
-		Payee: curve.Public(testKey), Hash: ln.Hash{1}, Secret: [32]byte{2}, Description: "café\n", Metadata: []byte{3},
+		Payee: curve.Public(testKey), Hash: ln.Hash{1}, Secret: [32]byte{2}, Description: "café", Metadata: []byte{3},
 		FinalDelta: 500, Hints: [][]ln.Hop{{hop}, {hop, hop}}, Features: []int{8, 14, 17},
 	}
 }
@@ -141,10 +181,14 @@ func TestPastedForms(t *testing.T) {
 	for form, want := range map[string]string{
 		"":                             "not a Lightning invoice",
 		"bcrt1qw508d6qejxtdg4y5r3zarv": "not a Lightning invoice",
-		text[:len(text)-5]:             "checksum",
-		text[:80] + "\n" + text[80:]:   "line break",
-		text + "\x1b":                  "printable",
-		strings.Repeat(text, 20):       "limit",
+		"lno1pgx9getnwss8vetrw3hhyuc":  "a BOLT 12 offer",
+		"lightning:LNO1PGX9GETNW+ SS8VETRW3HHYUC": "a BOLT 12 offer",
+		"lni1qqs":                    "a BOLT 12 invoice",
+		"LNURL1DP68GURN8GHJ7":        "an LNURL",
+		text[:len(text)-5]:           "checksum",
+		text[:80] + "\n" + text[80:]: "line break",
+		text + "\x1b":                "printable",
+		strings.Repeat(text, 20):     "limit",
 	} {
 		if _, err := Decode(form); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%.20q: got %v, want %q", form, err, want)
@@ -167,14 +211,15 @@ func TestAmounts(t *testing.T) {
 
 func TestEncodeNamesTheBadField(t *testing.T) {
 	for want, spoil := range map[string]func(*Invoice){
-		"network":         func(inv *Invoice) { inv.Network = "" },
-		"amount":          func(inv *Invoice) { inv.Amount = -1 },
-		"creation time":   func(inv *Invoice) { inv.Created = time.Time{} },
-		"expiry":          func(inv *Invoice) { inv.Expiry = -time.Hour },
-		"description has": func(inv *Invoice) { inv.Description = strings.Repeat("a", MaxDescription+1) },
-		"UTF-8":           func(inv *Invoice) { inv.Description = "\xff" },
-		"route hints":     func(inv *Invoice) { inv.Hints = slices.Repeat(inv.Hints, MaxHints) },
-		"base fee":        func(inv *Invoice) { inv.Hints[0][0].Policy.BaseFee = 1 << 32 },
+		"network":       func(inv *Invoice) { inv.Network = "" },
+		"amount":        func(inv *Invoice) { inv.Amount = -1 },
+		"creation time": func(inv *Invoice) { inv.Created = time.Time{} },
+		"expiry":        func(inv *Invoice) { inv.Expiry = -time.Hour },
+		"U+000A":        func(inv *Invoice) { inv.Description = "2 teas\n1 bun" },
+		"is longer":     func(inv *Invoice) { inv.Description = strings.Repeat("a", MaxDescription+1) },
+		"UTF-8":         func(inv *Invoice) { inv.Description = "\xff" },
+		"route hints":   func(inv *Invoice) { inv.Hints = slices.Repeat(inv.Hints, MaxHints) },
+		"base fee":      func(inv *Invoice) { inv.Hints[0][0].Policy.BaseFee = 1 << 32 },
 	} {
 		inv := example()
 		spoil(inv)

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strconv"
 	"time"
-	"unicode/utf8"
 
 	"harborlane.example/spliced/internal/invoice"
 	"harborlane.example/spliced/internal/ln"
@@ -209,11 +208,8 @@ func (n *Node) openChannels(ctx context.Context) ([]op.Channel, error) {
 }
 
 func checkInvoice(amount ln.Msat, description string) error {
-	switch {
-	case len(description) > invoice.MaxDescription:
-		return op.BadField("description", "is longer than %d bytes", invoice.MaxDescription)
-	case !utf8.ValidString(description):
-		return op.BadField("description", "is not UTF-8")
+	if err := invoice.CheckDescription(description); err != nil {
+		return op.BadField("description", "%v", err)
 	}
 	return checkAmount("amount_msat", amount, 0)
 }

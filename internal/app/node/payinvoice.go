@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"harborlane.example/spliced/internal/htlcswitch"
@@ -24,14 +25,30 @@ type PayInvoice struct {
 
 // DecodeInvoice reads an invoice of any network's.
 func DecodeInvoice(text string) (*invoice.Invoice, error) {
+	inv, err := decodeInvoice(text)
+	if err != nil {
+		return nil, err
+	}
+	return inv, nil
+}
+
+// decodeInvoice returns the invoice even with an error, if it can be read.
+func decodeInvoice(text string) (*invoice.Invoice, error) {
 	if text == "" {
 		return nil, op.BadField("invoice", "is required")
 	}
 	inv, err := invoice.Decode(text)
-	if err != nil {
-		return nil, op.BadField("invoice", "%v", err)
+	if err == nil {
+		return inv, nil
 	}
-	return inv, nil
+	refusal := op.BadField("invoice", "%v", err)
+	if unpayable, ok := errors.AsType[*invoice.UnpayableError](err); ok {
+		return unpayable.Invoice, refusal
+	}
+	if errors.As(err, new(*invoice.UnsupportedError)) {
+		refusal.Code = op.Unsupported
+	}
+	return nil, refusal
 }
 
 // PayInvoice pays an invoice, as Pay does.
@@ -84,9 +101,9 @@ func (n *Node) QuotePayment(ctx context.Context, r *PayInvoice) (*PaymentQuote, 
 // payFor returns the payment even with an error, unless the request is malformed. A late retry must hear the truth, and
 // not that the invoice has expired, or its caller would pay again another way.
 func (n *Node) payFor(ctx context.Context, r *PayInvoice) (*op.Pay, error) {
-	inv, err := DecodeInvoice(r.Invoice)
+	inv, err := decodeInvoice(r.Invoice)
 	switch {
-	case err != nil:
+	case inv == nil:
 		return nil, err
 	case inv.Network != invoice.Network(n.cfg.Params):
 		return nil, op.BadField("invoice", "is for another network than %s", n.cfg.Params.Name)
@@ -98,6 +115,9 @@ func (n *Node) payFor(ctx context.Context, r *PayInvoice) (*op.Pay, error) {
 	pay := &op.Pay{
 		Key: r.Key, Payee: inv.Payee, Hash: inv.Hash, Amount: cmp.Or(inv.Amount, r.Amount), Secret: inv.Secret,
 		Metadata: inv.Metadata, FinalDelta: inv.FinalDelta, Hints: inv.Hints, FeeLimit: r.FeeLimit, NoFee: r.NoFee, Channel: r.Channel,
+	}
+	if err != nil {
+		return pay, err
 	}
 	if n.date().After(inv.Expires()) {
 		return pay, op.BadField("invoice", "expired at %s", inv.Expires().UTC().Format(time.RFC3339))
