@@ -28,7 +28,9 @@ type Env struct {
 	Pruner *Pruner
 	Chain  chainhash.Hash
 	Policy ln.Policy
-	Accept Acceptance
+	// LeastExpiryDelta is Policy's, or that of a former one which is still honoured.
+	LeastExpiryDelta func() uint16
+	Accept           Acceptance
 	// Sell is nil unless we sell inbound capacity.
 	Sell *lsps.Terms
 	// Coordinator says that this node runs settlements.

@@ -25,13 +25,13 @@ func (env *Env) PolicyToward(peer *lnwire.Init) ln.Policy {
 // ErrShortDelta refuses a forward that CoversDelta does not pass.
 var ErrShortDelta = op.Errorf(op.NoRoute, "the payment's expiries leave too few blocks for the claim window")
 
-// CoversDelta reports whether an offer to a peer leaves the blocks of PolicyToward. Our own payments need none.
+// CoversDelta reports whether an offer to a peer leaves our delta and any window. Our own payments need none.
 func (env *Env) CoversDelta(peer *lnwire.Init, o *htlc.Offer) bool {
 	// The switch has checked the delta without the window, by the policy of the day on which the forward came.
 	if !htlc.IsForward(o.Origin) || !commitments.FormatFor(peer).HasWindow() {
 		return true
 	}
-	return htlc.Slack(o.Origin) >= int32(env.PolicyToward(peer).ExpiryDelta)
+	return htlc.Slack(o.Origin) >= int32(env.LeastExpiryDelta())+bolt3.ClaimWindow
 }
 
 // claimWindow decides when a channel relies on the window of an incoming HTLC. It does so as little as it can:

@@ -49,16 +49,36 @@ func causeOf(f *onion.Failure) op.Code {
 	return op.Invalid
 }
 
-// explain turns the failure of a payment's current attempt into an error for the payer. stop says
-// that the payee itself refused, so that no other route would do better.
-func (p *payment) explain(rt route, o htlc.Outcome) (err *op.Error, stop bool) {
+// setback is what a payer learns from a failed HTLC.
+type setback struct {
+	err *op.Error
+	// final says that the payee itself refused, so that no other route would do better.
+	final bool
+	// terms, if set, are those that a hop of the route has asked for instead of the hint's.
+	terms *ln.Policy
+	hop   int
+}
+
+// explain reads the failure of a payment's current attempt.
+func (p *payment) explain(rt route, o htlc.Outcome) setback {
 	if o.Malformed != 0 {
-		return op.Errorf(op.NoRoute, "peer %v could not read the payment (%v)", rt.node(0), onion.Code(o.Malformed)), false
+		return setback{err: op.Errorf(op.NoRoute, "peer %v could not read the payment (%v)", rt.node(0), onion.Code(o.Malformed))}
 	}
 	hop, f, unreadable := onion.Unwrap(p.Flight.Secrets, o.Reason)
 	if unreadable != nil {
-		return op.Errorf(op.Unavailable, "the payment was turned down, but %v", unreadable), false
+		return setback{err: op.Errorf(op.Unavailable, "the payment was turned down, but %v", unreadable)}
 	}
+	s := setback{hop: hop}
+	s.err, s.final = p.describe(rt, hop, f)
+	// The failure's MAC shows that the update is that hop's, so its signature needs no check.
+	if f.Update != nil && (f.Code == onion.FeeInsufficient || f.Code == onion.IncorrectExpiry) {
+		s.terms = &f.Update.Policy
+	}
+	return s
+}
+
+// describe turns a hop's failure into an error for the payer.
+func (p *payment) describe(rt route, hop int, f onion.Failure) (err *op.Error, final bool) {
 	node, payee := rt.node(hop), hop == len(rt.hops)
 	switch {
 	case f.Code == onion.IncorrectDetails && payee && int64(f.Height)+int64(finalDelta(p.Flight.Request)) > int64(p.Flight.FinalExpiry):

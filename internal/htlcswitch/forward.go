@@ -24,11 +24,12 @@ func (sw *Switch) Committed(htlcs []htlc.Incoming) {
 			sw.answer(from, htlc.Outcome{Malformed: uint16(code), OnionHash: sha256.Sum256(in.Onion)})
 			continue
 		}
-		if f := sw.dispatch(from, in, layer); f != nil {
+		p, _ := onion.DecodePayload(layer.Payload)
+		if f := sw.dispatch(from, in, layer, p); f != nil {
 			if layer.Next != nil {
 				sw.cfg.Meter.Failed(causeOf(f), sw.env.Now())
 			}
-			sw.fail(from, *f)
+			sw.refuse(from, p, *f)
 		}
 	}
 }
@@ -48,10 +49,9 @@ func (sw *Switch) peel(htlcs []htlc.Incoming) []peeling {
 }
 
 // dispatch passes an HTLC on, or returns why not. Only the onion decides whether it is for us: the
-// hash of a forwarded HTLC is never looked up among our invoices.
-func (sw *Switch) dispatch(from upstream, in *htlc.Incoming, layer onion.Layer) *onion.Failure {
-	p, err := onion.DecodePayload(layer.Payload)
-	if err != nil {
+// hash of a forwarded HTLC is never looked up among our invoices. p is nil if it could not be read.
+func (sw *Switch) dispatch(from upstream, in *htlc.Incoming, layer onion.Layer, p *onion.Payload) *onion.Failure {
+	if p == nil {
 		return &onion.Failure{Code: onion.InvalidPayload}
 	}
 	// What stands in a forward's way today need not have stopped a state that we have lost.
@@ -65,9 +65,9 @@ func (sw *Switch) dispatch(from upstream, in *htlc.Incoming, layer onion.Layer) 
 		return &onion.Failure{Code: onion.TemporaryNodeFailure, Cause: onion.CauseBusy}
 	case p.Channel == nil:
 		return &onion.Failure{Code: onion.InvalidPayload}
-	case in.Amount-p.Amount < sw.cfg.Policy.Fee(p.Amount) && (in.Amount < p.Amount || !p.Channel.IsOrder()): // an order's payee pays
+	case in.Amount-p.Amount < sw.leastFee(p.Amount) && (in.Amount < p.Amount || !p.Channel.IsOrder()): // an order's payee pays
 		return &onion.Failure{Code: onion.FeeInsufficient, Amount: uint64(in.Amount)}
-	case int64(in.Expiry)-int64(p.Expiry) < int64(sw.cfg.Policy.ExpiryDelta):
+	case int64(in.Expiry)-int64(p.Expiry) < int64(sw.LeastExpiryDelta()):
 		return &onion.Failure{Code: onion.IncorrectExpiry, Height: p.Expiry}
 	case sw.blocksLeft(p.Expiry) < minOfferDelta && !doubtful:
 		return &onion.Failure{Code: onion.ExpiryTooSoon}
@@ -184,22 +184,22 @@ func (sw *Switch) forwardEnded(f forwarded, o htlc.Outcome) {
 	case o.Preimage != nil:
 		sw.answer(upstream{HTLC: f.htlc}, htlc.Outcome{Preimage: o.Preimage})
 		sw.cfg.Feed.Forwarded(f.amount, f.fee)
-	case len(f.secret) == 0:
+	case len(f.secret) == 0, o.Local != nil && carriesUpdate(failureFor(o.Local, f.amount).Code): // only the onion names the payer's channel
 		sw.sendErrand(&unsealed{HTLC: f.htlc, Amount: f.amount, Outcome: o})
 	default:
-		sw.failForward(upstream{HTLC: f.htlc, Secret: onion.Secret(f.secret)}, f.amount, o)
+		sw.failForward(upstream{HTLC: f.htlc, Secret: onion.Secret(f.secret)}, nil, f.amount, o)
 	}
 }
 
 var lostOnionHash = sha256.Sum256(htlc.LostOnion)
 
-// failForward tells the payer how the outgoing HTLC failed.
-func (sw *Switch) failForward(from upstream, amount ln.Msat, o htlc.Outcome) {
+// failForward tells the payer how the outgoing HTLC failed. p may be nil.
+func (sw *Switch) failForward(from upstream, p *onion.Payload, amount ln.Msat, o htlc.Outcome) {
 	switch {
 	case o.OnionHash == lostOnionHash:
 		sw.fail(from, onion.Failure{Code: onion.TemporaryChannelFailure, Cause: onion.CauseOffline})
 	case o.Local != nil:
-		sw.fail(from, failureFor(o.Local, amount))
+		sw.refuse(from, p, failureFor(o.Local, amount))
 	case onion.Code(o.Malformed).Malformed():
 		sw.fail(from, onion.Failure{Code: onion.Code(o.Malformed), OnionHash: o.OnionHash})
 	case len(o.Reason) > 0:
@@ -207,6 +207,14 @@ func (sw *Switch) failForward(from upstream, amount ln.Msat, o htlc.Outcome) {
 	default:
 		sw.fail(from, onion.Failure{Code: onion.TemporaryChannelFailure})
 	}
+}
+
+// refuse is fail for an HTLC whose payload, unless that is nil, may have named a channel to say our terms for.
+func (sw *Switch) refuse(from upstream, p *onion.Payload, f onion.Failure) {
+	if carriesUpdate(f.Code) && p != nil && p.Channel != nil {
+		f.Update, f.Height = sw.updateFor(*p.Channel), p.Expiry
+	}
+	sw.fail(from, f)
 }
 
 func (sw *Switch) fail(from upstream, f onion.Failure) {

@@ -2,6 +2,7 @@ package htlcswitch
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/group/grouptest"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/groups/mail"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/keys"
@@ -365,4 +367,9 @@ func expect(t *testing.T, got any, want string) {
 	if text := fmt.Sprint(got); text != want {
 		t.Fatalf("got %s, want %s", text, want)
 	}
+}
+
+// leftovers lists the keys of a shard's Switch, but for the one that it always has.
+func leftovers(g *grouptest.Group) []string {
+	return slices.DeleteFunc(g.Keys("h"), func(key string) bool { return key == keyspace.Policies })
 }

@@ -94,7 +94,7 @@ func (sw *Switch) orphanFailed(p payment, a attemptID, o htlc.Outcome) bool {
 		return false
 	}
 	if p.Failure = o.Local; o.Local == nil {
-		p.Failure, _ = p.explain(sw.routes(p.Flight.Request)[a.Route], o)
+		p.Failure = p.explain(sw.routes(p.Flight.Request)[a.Route], o).err
 	}
 	sw.tryRoutes(&p, nil)
 	return true

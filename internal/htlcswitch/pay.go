@@ -262,10 +262,13 @@ func (sw *Switch) attemptEnded(a attemptID, o htlc.Outcome) {
 	routes := sw.routes(p.Flight.Request)
 	if o.Local != nil {
 		p.refused(routes, o.Local)
-	} else if err, stop := p.explain(routes[a.Route], o); stop {
-		p.Failure, routes = err, nil
+	} else if s := p.explain(routes[a.Route], o); s.final {
+		p.Failure, routes = s.err, nil
+	} else if hints := routes[a.Route].corrected(p.Flight.Request.Hints, s); hints != nil {
+		p.Flight.Request.Hints, p.Flight.Route = hints, a.Route+1
+		routes = sw.routes(p.Flight.Request)
 	} else {
-		p.skip(err)
+		p.skip(s.err)
 	}
 	sw.tryRoutes(p, routes)
 }

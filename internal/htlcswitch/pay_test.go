@@ -33,7 +33,7 @@ func TestPayThroughTheHub(t *testing.T) {
 
 	n.pass(time.Minute)
 	for _, g := range hub.shards {
-		if left := append(g.Keys("ml"), append(g.Keys("h"), g.Keys("p")...)...); len(left) > 0 || !g.Wake().IsZero() {
+		if left := append(g.Keys("ml"), append(leftovers(g), g.Keys("p")...)...); len(left) > 0 || !g.Wake().IsZero() {
 			t.Fatalf("the hub keeps %q of a finished forward", left)
 		}
 	}

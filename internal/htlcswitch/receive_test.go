@@ -102,7 +102,7 @@ func TestIncompleteSetIsGivenBack(t *testing.T) {
 
 	first, second = sendPart(a.far, pay, 400_000), sendPart(b.far, pay, 600_000)
 	expect(t, []injected{first, second}, "[claimed claimed]")
-	expect(t, hub.shard(pay.Hash[:]).Keys("h"), "[]")
+	expect(t, leftovers(hub.shard(pay.Hash[:])), "[]")
 }
 
 func TestAPaymentHasAtMost128Parts(t *testing.T) {

@@ -124,7 +124,9 @@ func (l *recall) run(sw *Switch, r *repeeled) {
 }
 
 // An HTLC that is over has no secret, and sends nothing more, but its channel waits for the word.
-func (l *unsealed) run(sw *Switch, r *repeeled) { sw.failForward(r.from, l.Amount, l.Outcome) }
+func (l *unsealed) run(sw *Switch, r *repeeled) {
+	sw.failForward(r.from, r.payload, l.Amount, l.Outcome)
+}
 
 func (l *describe) run(sw *Switch, r *repeeled) {
 	refusal := op.Errorf(op.PeerOffline, "the payment was waiting for its channel when the node stopped")
@@ -132,7 +134,7 @@ func (l *describe) run(sw *Switch, r *repeeled) {
 		refusal = sw.offerDoubtful(onward(r.from, &r.in, r.layer, r.payload, nil))
 	}
 	if refusal != nil {
-		sw.failForward(r.from, 0, htlc.Outcome{Local: refusal})
+		sw.failForward(r.from, r.payload, 0, htlc.Outcome{Local: refusal})
 	}
 }
 

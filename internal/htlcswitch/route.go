@@ -33,6 +33,8 @@ type route struct {
 	channel ln.ShortID
 	hops    []ln.Hop
 	payee   ln.NodeID
+	// hint is the index of the route hint that hops are from.
+	hint int
 }
 
 // node counts from our peer, at 0.
@@ -50,16 +52,38 @@ func (sw *Switch) routes(pay *op.Pay) []route { return routesFrom(sw.id, pay) }
 
 func routesFrom(self ln.NodeID, pay *op.Pay) []route {
 	var ours, others []route
-	for _, hint := range pay.Hints {
+	for n, hint := range pay.Hints {
 		i := slices.IndexFunc(hint, func(hop ln.Hop) bool { return hop.Node == self })
 		if i >= 0 {
-			ours = append(ours, route{cmp.Or(pay.Channel, hint[i].Channel), hint[i+1:], pay.Payee})
+			ours = append(ours, route{cmp.Or(pay.Channel, hint[i].Channel), hint[i+1:], pay.Payee, n})
 		}
 		if i < 0 && len(hint) > 0 {
-			others = append(others, route{pay.Channel, hint, pay.Payee})
+			others = append(others, route{pay.Channel, hint, pay.Payee, n})
 		}
 	}
-	return append(append(ours, others...), route{pay.Channel, nil, pay.Payee})
+	return append(append(ours, others...), route{channel: pay.Channel, payee: pay.Payee})
+}
+
+// maxCorrections bounds the tries that a node can cause by changing its terms. Machines of one hub may differ for a moment.
+const maxCorrections = 2
+
+// corrected returns a payment's hints with a copy of the route's right after it, which has the terms that a hop has
+// asked for. It returns nil if there is nothing new to try.
+func (rt route) corrected(hints [][]ln.Hop, s setback) [][]ln.Hop {
+	if s.terms == nil || s.hop >= len(rt.hops) || *s.terms == rt.hops[s.hop].Policy {
+		return nil
+	}
+	hint, tries := slices.Clone(hints[rt.hint]), 0
+	for _, other := range hints {
+		if slices.EqualFunc(hint, other, func(a, b ln.Hop) bool { return a.Node == b.Node && a.Channel == b.Channel }) {
+			tries++
+		}
+	}
+	if tries > maxCorrections {
+		return nil
+	}
+	hint[len(hint)-len(rt.hops)+s.hop].Policy = *s.terms
+	return slices.Insert(slices.Clone(hints), rt.hint+1, hint)
 }
 
 // plan is a route with its amounts and expiries worked out.

@@ -17,6 +17,7 @@ func init() {
 	keyspace.Declare(keyspace.InvoiceExpiries, keyspace.Bytes("a zero"))
 	keyspace.Declare(keyspace.Review, new(review))
 	keyspace.Declare(keyspace.LastCopy, new(lastCopy))
+	keyspace.Declare(keyspace.Policies, new(policies))
 	keyspace.Declare(keyspace.Orphans, new(orphanage))
 	keyspace.Declare(keyspace.LostForwards, new(lostForward))
 }

@@ -101,6 +101,7 @@ type Switch struct {
 	cfg      Config
 	key      curve.Scalar
 	id       ln.NodeID
+	policies policies
 
 	// waiting holds the Pay calls that await each pending payment.
 	waiting map[ln.Hash][]*group.Call
@@ -149,6 +150,7 @@ func New(env group.Env, box *mail.Box, channels Channels, cfg Config) *Switch {
 		cfg.Feed.InvoiceText = sw.invoiceText
 	}
 	sw.hasPruned = env.Get([]byte(keyspace.PrunedPayments)) != nil
+	sw.policies = loadPolicies(env, cfg.Policy)
 	sw.loadSets()
 	_, sw.nextExpiry = sw.scanExpiries(0)
 	sw.noteOutset()

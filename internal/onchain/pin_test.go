@@ -51,7 +51,7 @@ func TestACloseThatTheMempoolRefusesHasAnAlarm(t *testing.T) {
 	w.mine(1)
 	require.True(t, w.bob.status.HeldUp)
 	w.bob.closer.Overhear(commitment)
-	w.sync()
+	w.bob.act()
 	require.False(t, w.bob.status.HeldUp, "it only waits to be mined")
 }
 

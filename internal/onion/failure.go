@@ -28,7 +28,6 @@ const (
 )
 
 // Failure is why a hop turned a payment down. Each Code carries only the fields that BOLT 4 gives it.
-// The channel_update that some have room for is optional: it is left empty, and skipped when read.
 type Failure struct {
 	Code Code
 	// Amount is in millisatoshis.
@@ -37,6 +36,8 @@ type Failure struct {
 	Height    uint32
 	OnionHash [32]byte
 	Cause     Cause
+	// Update is optional even for the Codes that have room for it.
+	Update *lnwire.ChannelUpdate
 }
 
 func (f *Failure) layout(c *lnwire.Coder) {
@@ -59,7 +60,15 @@ func (f *Failure) layout(c *lnwire.Coder) {
 		c.Fixed(f.OnionHash[:])
 	}
 	if f.Code&flagUpdate != 0 {
-		c.Var(new([]byte))
+		var update []byte
+		if f.Update != nil {
+			update = lnwire.Encode(nil, f.Update)
+		}
+		c.Var(&update)
+		if f.Update == nil && len(update) > 0 {
+			m, _ := lnwire.Decode(update) // one that cannot be read is as good as none
+			f.Update, _ = m.(*lnwire.ChannelUpdate)
+		}
 	}
 	if c.Record(causeRecord, f.Cause != 0) {
 		c.U8((*uint8)(&f.Cause))

@@ -60,6 +60,7 @@ var (
 	DoubtedParts     = shared("Ru") // origin
 	LostForwards     = shared("hl") // number
 	LastCopy         = shared("hc")
+	Policies         = shared("hf")
 	Orphans          = shared("ho")
 	Review           = shared("hr")
 )

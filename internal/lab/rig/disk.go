@@ -5,6 +5,7 @@ import (
 
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/groups/group/grouptest"
+	"harborlane.example/spliced/internal/ln"
 )
 
 // Disk is a copy of all that a node has stored.
@@ -75,6 +76,9 @@ func (n *Node) Tamper(edit func(*channel.Channel)) {
 	n.shard.Saved = n.checkSaved
 	n.Restore(n.Backup())
 }
+
+// SetPolicy changes what the node charges to forward, as of its next start.
+func (n *Node) SetPolicy(p ln.Policy) { n.shard.Policy = p }
 
 // SetAlone changes Options.Alone, as of the node's next start.
 func (n *Node) SetAlone(alone bool) { n.Alone, n.shard.Disk.Alone = alone, alone }

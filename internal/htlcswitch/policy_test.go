@@ -1,0 +1,50 @@
+package htlcswitch
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/onion"
+	"harborlane.example/spliced/internal/op"
+)
+
+func TestARefusalStatesOurSignedTerms(t *testing.T) {
+	_, hub, a, b := twoPhones(t)
+	want := testPolicy
+	want.ExpiryDelta += bolt3.ClaimWindow
+	b.far.refusal = op.Invalid
+	for code, edit := range map[onion.Code]func(*htlc.Incoming, *onion.Payload){
+		onion.FeeInsufficient:    func(in *htlc.Incoming, _ *onion.Payload) { in.Amount-- },
+		onion.IncorrectExpiry:    func(in *htlc.Incoming, _ *onion.Payload) { in.Expiry-- },
+		onion.ExpiryTooSoon:      func(_ *htlc.Incoming, p *onion.Payload) { p.Expiry = 1003 },
+		onion.AmountBelowMinimum: unchanged, // which the channel's shard says
+	} {
+		h := forward(a, b, edit)
+		_, f, err := onion.Unwrap(h.secrets, h.to.outcome(h.id).Reason)
+		require.NoError(t, err)
+		require.Equal(t, code, f.Code)
+		require.NotNil(t, f.Update, code)
+		require.Equal(t, ln.Hop{Channel: b.far.alias, Policy: want}, ln.Hop{Channel: f.Update.ShortID, Policy: f.Update.Policy})
+		require.True(t, curve.Verify(hub.id, f.Update.SigHash(), f.Update.Signature))
+	}
+}
+
+func TestAHopCanCorrectItsTermsOnlyTwice(t *testing.T) {
+	self, hub := ln.Hop{Node: ln.NodeID{1}, Channel: 1}, ln.Hop{Node: ln.NodeID{2}, Channel: 2}
+	pay := &op.Pay{Hints: [][]ln.Hop{{{Node: hub.Node, Channel: 3}}, {self, hub}}}
+	for i := range maxCorrections + 1 {
+		hub.Policy.FeePPM++
+		hints := routesFrom(self.Node, pay)[i].corrected(pay.Hints, setback{terms: &hub.Policy})
+		if i == maxCorrections {
+			require.Nil(t, hints)
+			break
+		}
+		pay.Hints = hints
+		require.Equal(t, []ln.Hop{hub}, routesFrom(self.Node, pay)[i+1].hops)
+	}
+}

@@ -1,0 +1,21 @@
+# Invoices that outlive a change of fees
+
+**The problem.** A hub restarted with 101 ppm for 100 refused every open invoice with a final `no_route`. A larger delta also voided channels that it had sold. lnd could not read
+the failure, which had no `channel_update`, and avoided the whole hub for about half an hour.
+
+| Option | Verdict |
+| --- | --- |
+| Accept the former policy for 10 minutes, as BOLT 7 asks | That is for gossip. A hint is never updated, and an order lasts 70 minutes |
+| Accept it for as long as any invoice can last | That is a year. An operator raises the delta for safety, and a thief would choose the old one all that time |
+| Only send a `channel_update` | Payers of 3576d47a do not act on it, and an order would not be kept on the terms of its sale |
+| Both: 7 days, and then an update | Chosen. Seven days is Core Lightning's default expiry, the longest of the common ones |
+
+Each shard stores the policies that its leaders have run with, in one row. A forward pays nothing for that while there is no former one.
+
+**The update is made where the HTLC came in,** since that shard checks the fee and has the onion. It does not know the outgoing channel, so it states the delta with the
+claim window, which is enough for any channel, and leaves the direction bit unset. Exact terms would need a letter to the other shard and back for each refusal.
+`temporary_channel_failure` gets no update: an overloaded hub would sign one for each payment that it sheds.
+
+**The payer** inserts a corrected copy of the hint after the one that failed. Trying the same route again would have given two HTLCs one attempt id.
+
+**Tests.** `TestAFormerPolicyIsHonouredAndThenCorrected`, `TestAFormerDeltaNeverWaivesTheClaimWindow`, `TestASoldChannelOutlivesALargerDelta`, `TestARefusalStatesOurSignedTerms`, `TestAHopCanCorrectItsTermsOnlyTwice`.
