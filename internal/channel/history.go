@@ -13,6 +13,7 @@ import (
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/hashes"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/migrate"
 	"harborlane.example/spliced/internal/onchain"
 )
 
@@ -61,19 +62,6 @@ func (r *pastRow) Walk(w *codec.Walker) {
 	}
 }
 
-// oldPastRow is format 4's, of one HTLC.
-type oldPastRow struct {
-	hash   ln.Hash
-	expiry uint32
-	since  uint64
-}
-
-func (r *oldPastRow) Walk(w *codec.Walker) {
-	w.Array(r.hash[:])
-	codec.Number(w, &r.expiry)
-	codec.Number(w, &r.since)
-}
-
 // remember keeps the HTLCs that have left the peer's commitments, for punishing those that held them. Each
 // direction has one list at most for a number: ours go with the peer's revocation, and its own with the next signature.
 func (c *Channel) remember(list []*commitments.HTLC) {
@@ -96,8 +84,8 @@ func (c *Channel) remember(list []*commitments.HTLC) {
 // readPast returns a row's HTLCs, and the first commitment that could hold one. name is its key after the alias.
 func readPast(name, value []byte) (list []onchain.PastHTLC, since uint64) {
 	if kind := name[8]; kind == oldOfferedRow || kind == oldReceivedRow {
-		r := codec.Stored[oldPastRow](value)
-		return []onchain.PastHTLC{{Offered: kind == oldOfferedRow, ShortHash: hashes.RIPEMD160(r.hash), Expiry: r.expiry}}, r.since
+		r := codec.Stored[migrate.PastHTLC4](value)
+		return []onchain.PastHTLC{{Offered: kind == oldOfferedRow, ShortHash: hashes.RIPEMD160(r.Hash), Expiry: r.Expiry}}, r.Since
 	}
 	r := pastRow{offered: name[8] == offeredRow}
 	codec.StoredIn(value, &r)

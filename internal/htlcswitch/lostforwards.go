@@ -31,14 +31,21 @@ type (
 	}
 )
 
-// lostForwards are stored under keyspace.LostForwards and their numbers, and forgotten together.
+// lostForwards are stored in keyspace.LostForwards, and forgotten together.
 type lostForwards struct {
 	all       []*lostForward
 	preimages []ln.Preimage
 }
 
-func lostForwardKey(i int) []byte {
-	return binary.BigEndian.AppendUint32([]byte(keyspace.LostForwards), uint32(i))
+// key tells a claim from the earlier ones that have its hash.
+func (l *lostForwards) key(i int) []byte {
+	var earlier uint32
+	for _, preimage := range l.preimages[:i] {
+		if preimage == l.preimages[i] {
+			earlier++
+		}
+	}
+	return binary.BigEndian.AppendUint32(hashKey(keyspace.LostForwards, l.preimages[i].Hash()), earlier)
 }
 
 // loadLostForwards forgets them once none can have an HTLC left.
@@ -53,7 +60,7 @@ func (sw *Switch) loadLostForwards() {
 		return
 	}
 	for i := range stored.all {
-		sw.env.Delete(lostForwardKey(i))
+		sw.env.Delete(stored.key(i))
 	}
 }
 
@@ -81,8 +88,8 @@ func (sw *Switch) keepLostForward(f lostForward) {
 		sw.tellAll(&f)
 		return
 	}
-	sw.env.Put(lostForwardKey(len(sw.lost.all)), codec.Marshal(&f))
 	sw.lost.add(&f)
+	sw.env.Put(sw.lost.key(len(sw.lost.all)-1), codec.Marshal(&f))
 }
 
 // fits reports whether an incoming amount could have been forwarded as an outgoing one. It allows for a fee that has changed
@@ -107,6 +114,6 @@ func (sw *Switch) matchLostPayer(p *lostPayer) {
 	}
 	f := sw.lost.all[i]
 	f.Payer = p.HTLC
-	sw.env.Put(lostForwardKey(i), codec.Marshal(f))
+	sw.env.Put(sw.lost.key(i), codec.Marshal(f))
 	sw.deliver(to, &resolution{HTLC: p.HTLC, Outcome: htlc.Outcome{Preimage: &f.Preimage}})
 }

@@ -9,8 +9,11 @@ import (
 
 // splitChannel4 gives a channel of format 4 the rows that it has in formats 5 and 6.
 func splitChannel4(s group.Store, key, value []byte) error {
-	if key[kindAt] == 'b' {
+	switch key[kindAt] {
+	case 'b':
 		return splitSplice4(s, key, value)
+	case 'r':
+		return splitCommitments4(s, key, value)
 	}
 	return nil
 }

@@ -12,7 +12,7 @@ import (
 // below, which must therefore never be renamed. Their Walk methods are the flat form of formats 6 and 7. That
 // begins with a zero, which no CBOR map does.
 
-// lenient ignores the fields that format 6 dropped.
+// lenient ignores the fields that a struct lacks.
 var lenient, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid}.DecMode()
 
 func isFlat(value []byte) bool { return len(value) > 0 && value[0] == 0 }

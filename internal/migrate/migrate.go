@@ -31,6 +31,7 @@ var steps = [...]step{
 	1: {"split the channels of format 4", []string{"c"}, splitChannel4},
 	2: {"number all fields", namedPrefixes(), numberRow},
 	3: {"post losses and opening fees to the ledger", []string{"Etl", "Eto"}, postToLedger},
+	4: {"name owners in keys", []string{"R", "W", "hl"}, nameOwner},
 }
 
 // version is a group's row in keyspace.Version.

@@ -5,6 +5,8 @@ import (
 	"maps"
 
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/group/grouptest"
+	"harborlane.example/spliced/internal/migrate"
 )
 
 // downgrade replaces the node's records with those that format 4 had for the same state, which held
@@ -46,6 +48,23 @@ func (n *node) downgrade() {
 		}
 		old[string(binary.BigEndian.AppendUint64([]byte{'h', byte(bit(h.Incoming))}, h.ID))] = r
 	}
+}
+
+// migrate gives the records a channel to belong to, and migrates them.
+func (n *node) migrate() {
+	const prefix = "can.alias"
+	store := grouptest.Store{prefix + "b": codec.Marshal(map[string]bool{"Opener": n.terms.Opener})}
+	for key, value := range n.store.records {
+		store[prefix+key] = value
+	}
+	if err := migrate.Finish(store); err != nil {
+		panic(err)
+	}
+	clear(n.store.records)
+	store.Scan([]byte(prefix), append([]byte(prefix), progressKind), func(key, value []byte) bool {
+		n.store.records.Put(key[len(prefix):], value)
+		return true
+	})
 }
 
 func numbers(record []byte, list ...uint64) []byte {

@@ -37,7 +37,7 @@ func (s *State) Read(key, value []byte) {
 	case slotKind:
 		s.readSlot(value)
 	default:
-		s.readFormat4(key, value)
+		panic(fmt.Sprintf("stored record %q is of no known kind", key))
 	}
 }
 
@@ -55,7 +55,6 @@ func (s *State) readSlot(value []byte) {
 	s.revocations.Slots = append(s.revocations.Slots, r.Slot) // slots fill from the lowest
 	s.readRider(r.rider)
 	switch {
-	case s.saved.old != nil:
 	case r.Number >= s.saved.revoked:
 		s.remote, s.saved.revoked = points{current: s.remote.next, next: r.point}, r.Number+1
 	case r.Number+2 == s.saved.revoked:
@@ -67,13 +66,10 @@ func (s *State) readSlot(value []byte) {
 // repeats AddCandidate and Waive, and calls Rewind.
 func (s *State) Restore(terms *Terms, host Host, current *Funding, get func(key []byte) []byte, prefix []byte) {
 	s.terms, s.host, s.funding = terms, host, current
-	if r := &s.saved.progress; s.saved.old != nil {
-		s.migrate()
-	} else {
-		s.progress, s.fees = r.progress, r.fees
-		if r.acked.number < 2 {
-			s.remote = r.first
-		}
+	r := &s.saved.progress
+	s.progress, s.fees = r.progress, r.fees
+	if r.acked.number < 2 {
+		s.remote = r.first
 	}
 	s.next, s.nextIDs, s.saved.next, s.saved.sigs = s.signed(), s.signedIDs, s.signed(), s.sigsEdition()
 	slices.SortFunc(s.htlcs, func(a, b *HTLC) int { return cmp.Or(cmp.Compare(a.since, b.since), cmp.Compare(a.addSeq, b.addSeq)) })
@@ -95,9 +91,6 @@ func (h *HTLC) StoredOnion(get func(key []byte) []byte, prefix []byte) []byte {
 // Compare returns an error unless a State that was restored from the store is the same as s in all
 // that is stored. That must hold after every Save. It is slow, and for tests.
 func (s *State) Compare(restored *State) error {
-	if len(restored.saved.stale) > 0 {
-		return fmt.Errorf("the deletion of its records %q", restored.saved.stale)
-	}
 	want, got := s.records(), restored.records()
 	for _, key := range slices.Concat(slices.Sorted(maps.Keys(want)), slices.Sorted(maps.Keys(got))) {
 		if !bytes.Equal(want[key], got[key]) {

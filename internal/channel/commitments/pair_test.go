@@ -281,6 +281,7 @@ func (n *node) disconnect(how outage) {
 		n.State = *n.load()
 	case upgrade:
 		n.downgrade()
+		n.migrate()
 		n.State = *n.load()
 	default:
 	}

@@ -36,11 +36,8 @@ type saved struct {
 	// revoked counts the revocations.
 	revoked uint64
 	sigs    sigsEdition
-	// gone are the HTLCs that have records and are no longer listed, and stale the keys of an older format.
-	gone  []goneHTLC
-	stale [][]byte
-	// old holds what Read has found of that format.
-	old *format4
+	// gone are the HTLCs that have records and are no longer listed.
+	gone []goneHTLC
 }
 
 type savedHTLC struct {
@@ -116,10 +113,7 @@ func (s *State) Changed() bool {
 // may use the spare capacity of prefix.
 func (s *State) Save(w *Writer, store Store, prefix []byte) {
 	w.store, w.prefix = store, prefix
-	for _, key := range s.saved.stale {
-		store.Delete(append(prefix, key...))
-	}
-	s.saved.stale, s.saved.next = nil, s.next
+	s.saved.next = s.next
 	s.saveHTLCs(w)
 	s.saveProgress(w)
 }

@@ -29,6 +29,16 @@ func hashAt(offset int) ownerRule {
 	return func(key []byte, prefix int) Owner { return Owner{Hashed: key[prefix+offset:][:len(ln.Hash{})]} }
 }
 
+// aliasOrNodeAt is for a key that ends in either.
+func aliasOrNodeAt(offset int) ownerRule {
+	return func(key []byte, prefix int) Owner {
+		if rest := key[prefix+offset:]; len(rest) != aliasSize {
+			return Owner{Hashed: rest}
+		}
+		return aliasAt(offset)(key, prefix)
+	}
+}
+
 func hashOfRest(key []byte, prefix int) Owner { return Owner{Hashed: key[prefix:]} }
 
 func hashOfKey(key []byte, _ int) Owner { return Owner{Hashed: key} }

@@ -30,15 +30,15 @@ var (
 
 // Payments and invoices.
 var (
-	Payments        = owned("p", hashAt(0))   // hash, and for an earlier payment that failed ':' and its idempotency key
-	Invoices        = owned("i", hashAt(0))   // hash
-	InvoiceKeys     = owned("hk", hashOfRest) // idempotency key
-	InvoiceExpiries = owned("hx", hashAt(8))  // time in milliseconds, hash
-	InvoiceParts    = owned("hs", hashAt(0))  // hash
-	PrunedPayments  = owned("hp", hashAt(0))  // hash. The prefix alone is a shared flag, set by the first pruning
-	PrunedInvoices  = owned("hq", hashAt(0))  // hash
-	ShortIDs        = owned("hn", hashOfKey)  // the short channel id of a confirmed funding
-	Parked          = shared("W")             // serial number
+	Payments        = owned("p", hashAt(0))        // hash, and for an earlier payment that failed ':' and its idempotency key
+	Invoices        = owned("i", hashAt(0))        // hash
+	InvoiceKeys     = owned("hk", hashOfRest)      // idempotency key
+	InvoiceExpiries = owned("hx", hashAt(8))       // time in milliseconds, hash
+	InvoiceParts    = owned("hs", hashAt(0))       // hash
+	PrunedPayments  = owned("hp", hashAt(0))       // hash. The prefix alone is a shared flag, set by the first pruning
+	PrunedInvoices  = owned("hq", hashAt(0))       // hash
+	ShortIDs        = owned("hn", hashOfKey)       // the short channel id of a confirmed funding
+	Parked          = owned("W", aliasOrNodeAt(8)) // serial number, and the alias or else the node id that it is for
 )
 
 // Idempotency.
@@ -55,10 +55,10 @@ var (
 	RecoveryEpoch    = shared("Re")
 	RecoveryHistory  = shared("Rh")
 	RecoverySearch   = shared("N")
-	StrayCommitments = shared("U")  // txid
-	ShownPreimages   = shared("Rv") // height, hash
-	DoubtedParts     = shared("Ru") // origin
-	LostForwards     = shared("hl") // number
+	StrayCommitments = shared("U")             // txid
+	ShownPreimages   = shared("Rv")            // height, hash
+	DoubtedParts     = owned("Ru", aliasAt(0)) // the order's id, origin
+	LostForwards     = shared("hl")            // hash, a number among those of that hash. The hash's owner has the deciding copy
 	LastCopy         = shared("hc")
 	Policies         = shared("hf")
 	Orphans          = shared("ho")

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -24,7 +25,9 @@ type doubtedPart struct {
 	Offer htlc.Offer `cbor:"1,keyasint"`
 }
 
-func (p *doubtedPart) key() []byte { return append([]byte(keyspace.DoubtedParts), p.Offer.Origin...) }
+func (p *doubtedPart) key() []byte {
+	return append(binary.BigEndian.AppendUint64([]byte(keyspace.DoubtedParts), uint64(p.Offer.Channel)), p.Offer.Origin...)
+}
 
 // loadDoubtedParts follows the loading of the orders. old is as enterEpoch says.
 func (s *shard) loadDoubtedParts(old bool) {

@@ -43,7 +43,11 @@ func (p *parked) Walk(w *codec.Walker) {
 }
 
 func (p *parked) key() []byte {
-	return binary.BigEndian.AppendUint64([]byte(keyspace.Parked), p.serial)
+	key := binary.BigEndian.AppendUint64(append(make([]byte, 0, 48), keyspace.Parked...), p.serial)
+	if p.offer.Channel == 0 {
+		return append(key, p.offer.Peer[:]...)
+	}
+	return binary.BigEndian.AppendUint64(key, uint64(p.offer.Channel))
 }
 
 // parking is the service that holds a payment, and does not offer it, while its payee may be asleep.
