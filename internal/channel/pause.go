@@ -10,6 +10,9 @@ const outOfTime = "the pause ran out of time"
 
 func (env *Env) clock() quiesce.Clock { return quiesce.Clock{Now: env.Now, Late: env.Late} }
 
+// Paused reports whether the channel refuses new payments for a splice.
+func (c *Channel) Paused() bool { return c.pause.Paused() }
+
 // Negotiating reports whether a pause or a settlement's round waits for the peer's next messages.
 func (c *Channel) Negotiating() bool {
 	h := as[*hubSplice](c)

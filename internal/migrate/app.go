@@ -82,9 +82,14 @@ func (m *migration) Step(events []any) time.Time {
 	return m.app.Step(events)
 }
 
-func (m *migration) Hurried() bool {
-	app, ok := m.app.(group.Hurried)
-	return m.app == nil || ok && app.Hurried()
+func (m *migration) Priority() group.Priority {
+	if app, ok := m.app.(group.Prioritized); ok {
+		return app.Priority()
+	}
+	if m.app == nil {
+		return group.Hurried
+	}
+	return group.Normal
 }
 
 func (m *migration) Stop() {

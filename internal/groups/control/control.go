@@ -117,8 +117,13 @@ func (c *control) Step(events []any) (wake time.Time) {
 	return group.Sooner(wake, c.box.Flush())
 }
 
-// Hurried implements group.Hurried. The group reads one block a step, and calls wait while it is behind.
-func (c *control) Hurried() bool { return c.blocks.Behind() }
+// Priority implements group.Prioritized. The group reads one block a step, and calls wait while it is behind.
+func (c *control) Priority() group.Priority {
+	if c.blocks.Behind() {
+		return group.Hurried
+	}
+	return group.Normal
+}
 
 // Stop implements group.App.
 func (c *control) Stop() { c.blocks.Stop() }

@@ -76,10 +76,21 @@ type App interface {
 	Stop()
 }
 
-// Hurried is an App that can have deadlines of a second or so, or blocks to catch up on. It is asked
-// after each Step, and while it says yes it goes before the Apps that share its worker.
-type Hurried interface {
-	Hurried() bool
+// Priority says how soon an App needs its Steps, when it shares a busy worker with others.
+type Priority uint8
+
+const (
+	// Normal is that of an App which is not Prioritized.
+	Normal Priority = iota
+	// Hurried is for deadlines of some seconds, and for catching up with the chain.
+	Hurried
+	// Urgent is for a channel's pause, which must end within 2 s of its start.
+	Urgent
+)
+
+// Prioritized is an App that is asked for its Priority after each Step.
+type Prioritized interface {
+	Priority() Priority
 }
 
 // Start builds an App from its stored records. The first Step follows at once, and commits

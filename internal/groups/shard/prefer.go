@@ -1,6 +1,9 @@
 package shard
 
-import "harborlane.example/spliced/internal/peer"
+import (
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/peer"
+)
 
 // vouch keeps a full machine from closing a peer's link to make room. It waits at the gate, since a relay is told.
 func (s *shard) vouch(r *remote) {
@@ -27,5 +30,24 @@ func (s *shard) noteSplicing(e *entry, splicing bool) {
 	}
 }
 
-// Hurried implements group.Hurried. A shard reads one block a step, and takes no payment until it has caught up.
-func (s *shard) Hurried() bool { return s.splicing > 0 || s.blocks.Behind() }
+// notePause counts the channels that are paused.
+func (s *shard) notePause(e *entry) {
+	switch paused := e.Paused(); {
+	case paused == e.isPaused:
+	case paused:
+		e.isPaused, s.paused = true, s.paused+1
+	default:
+		e.isPaused, s.paused = false, s.paused-1
+	}
+}
+
+// Priority implements group.Prioritized. A shard reads one block a step, and takes no payment until it has caught up.
+func (s *shard) Priority() group.Priority {
+	switch {
+	case s.paused > 0:
+		return group.Urgent
+	case s.splicing > 0 || s.blocks.Behind():
+		return group.Hurried
+	}
+	return group.Normal
+}

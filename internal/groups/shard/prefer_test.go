@@ -15,13 +15,13 @@ func TestAGroupHurriesWhileItCatchesUpWithTheChain(t *testing.T) {
 	const missed = 20
 	w := rig.New(t, 1)
 	hub := w.Node("hub", rig.Options{Hub: true})
-	requireHurried := func(want bool) {
+	requirePriority := func(want group.Priority) {
 		for index, g := range hub.Groups {
-			require.Equal(t, want, g.App().(group.Hurried).Hurried(), "group %d", index)
+			require.Equal(t, want, g.App().(group.Prioritized).Priority(), "group %d", index)
 		}
 	}
 	w.Mine(1)
-	requireHurried(false)
+	requirePriority(group.Normal)
 
 	hub.Stop()
 	w.Mine(missed)
@@ -29,10 +29,27 @@ func TestAGroupHurriesWhileItCatchesUpWithTheChain(t *testing.T) {
 		g.Restart()
 		g.Step()
 	}
-	requireHurried(true)
+	requirePriority(group.Hurried)
 
 	w.Run()
-	requireHurried(false)
+	requirePriority(group.Normal)
 	books := hub.ShardOf([]byte("any")).Ask(&op.GetBooks{}).(*op.ShardBooks)
 	require.Equal(t, w.Chain.Tip().Height, books.Height)
+}
+
+func TestAShardIsUrgentForJustAsLongAsAPause(t *testing.T) {
+	w, alice, bob := rig.Pair(t, rig.Options{})
+	priority := func(e *rig.End) group.Priority { return e.Shard().App().(group.Prioritized).Priority() }
+	bob.Out.Hold()
+	alice.Request(-100_000, op.SpliceNow)
+	w.Run()
+	require.Equal(t, group.Urgent, priority(alice))
+	require.Equal(t, group.Urgent, priority(bob))
+
+	bob.Out.Release()
+	w.Run()
+	alice.Agree(1)
+	require.Equal(t, group.Hurried, priority(alice))
+	w.Mine(3)
+	require.Equal(t, group.Normal, priority(bob))
 }

@@ -57,8 +57,8 @@ type shard struct {
 	leaving []peer.Link
 	// usualInit is the latest peer's.
 	usualInit *lnwire.Init
-	// splicing counts the channels that are mid-splice.
-	splicing int
+	// splicing counts the channels that are mid-splice, and paused those that are quiescent or becoming so.
+	splicing, paused int
 	// stopping says that the node is about to stop.
 	stopping bool
 
@@ -254,6 +254,7 @@ func (s *shard) save() {
 		}
 		s.waitlist.note(e)
 		s.noteSplicing(e, e.Splicing())
+		s.notePause(e)
 		if !e.remote.vouched && !e.Unproven() && !e.Closed() {
 			s.vouch(e.remote)
 		}

@@ -20,7 +20,7 @@ type entry struct {
 	isRepeat, saleEnded    bool
 	isReady, isTouched     bool
 	isWaiting, gone        bool
-	isActive               bool
+	isActive, isPaused     bool
 	timer                  booking
 	summary
 	bumps []*group.Call

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/groups/group"
 )
 
 // A busy Core does not wait for its Steps. It sends each share away to another thread, and goes on with Raft,
@@ -95,7 +96,7 @@ func (c *Core) gather() {
 		done.work += took
 		for _, g := range e.leaderships {
 			done.events += len(g.events)
-			hurried, behind = hurried || g.hurried, behind || g.behind
+			hurried, behind = hurried || g.priority != group.Normal, behind || g.behind
 			done.records += g.comeBack()
 		}
 		return true

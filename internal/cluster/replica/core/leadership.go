@@ -29,13 +29,13 @@ type leadership struct {
 	rand         *rand.ChaCha8
 	curve        curve.Batch // joined to that of its share, in each turn
 
-	inbox   []any
-	hurried bool               // as the App said after its last Step
-	behind  bool               // its last Step asked for the next at once
-	due     bool               // wants a Step even without events
-	wake    time.Time          // zero unless it is in Core.alarms
-	alarm   int                // its place there
-	callers map[uint64]*caller // by life
+	inbox    []any
+	priority group.Priority     // as the App said after its last Step
+	behind   bool               // its last Step asked for the next at once
+	due      bool               // wants a Step even without events
+	wake     time.Time          // zero unless it is in Core.alarms
+	alarm    int                // its place there
+	callers  map[uint64]*caller // by life
 
 	// While the group is away, its Step has these events and this time, and all else for it is put off.
 	away, tickDue bool

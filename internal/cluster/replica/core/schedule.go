@@ -76,7 +76,7 @@ func (c *Core) stepApps() {
 		g.replica.schedule()
 	}
 	if c.overloaded() {
-		c.stalled, c.runnable = slices.Concat(c.stalled, c.runnable.hurried, c.runnable.others), runQueue{}
+		c.stalled = append(c.stalled, c.runnable.drain()...)
 	}
 	free := c.Threads - c.running()
 	turn, events := c.nextTurn(free)
@@ -122,48 +122,10 @@ func (c *Core) nextTurn(threads int) (turn []*leadership, events int) {
 		g := r.leadership
 		turn = append(turn, g)
 		taken := min(len(g.inbox), maxTurnEvents)
-		c.runnable.charge(g.hurried, max(1, taken))
+		c.runnable.charge(g.priority, max(1, taken))
 		load, events = load+min(g.work(), perThread), events+taken // A Step takes one thread, however long.
 	}
 	return turn, events
-}
-
-// runQueue holds the groups that want a Step. While both kinds wait, each gets half of the events.
-type runQueue struct {
-	hurried, others []*replica
-	// ahead is how many more events the hurried have had.
-	ahead int
-}
-
-func (q *runQueue) empty() bool { return len(q.hurried)+len(q.others) == 0 }
-
-func (q *runQueue) add(r *replica) {
-	if r.leadership.hurried {
-		q.hurried = append(q.hurried, r)
-	} else {
-		q.others = append(q.others, r)
-	}
-}
-
-func (q *runQueue) next() *replica {
-	if len(q.hurried) == 0 || len(q.others) == 0 {
-		q.ahead = 0
-	}
-	from := &q.others
-	if len(q.hurried) > 0 && q.ahead <= 0 {
-		from = &q.hurried
-	}
-	r := (*from)[0]
-	*from = (*from)[1:]
-	return r
-}
-
-func (q *runQueue) charge(hurried bool, events int) {
-	if hurried {
-		q.ahead += events
-	} else {
-		q.ahead -= events
-	}
 }
 
 // loads reports whether the next Step begins by loading a replicated group, which is slow.
@@ -185,8 +147,9 @@ func (g *leadership) step() {
 	}
 	g.next = g.app.Step(g.events)
 	g.behind = !g.next.IsZero() && !g.next.After(g.Now())
-	app, ok := g.app.(group.Hurried)
-	g.hurried = ok && app.Hurried()
+	if app, ok := g.app.(group.Prioritized); ok {
+		g.priority = app.Priority()
+	}
 }
 
 // alarms is a heap of the Apps that want to be woken.
