@@ -7,7 +7,6 @@ import (
 	"reflect"
 
 	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/groups/keyspace"
 )
 
 // CompareWithStore returns an error unless a restart would find the channel as it is. That must hold
@@ -20,8 +19,8 @@ func (c *Channel) CompareWithStore() error {
 }
 
 func (c *Channel) compareWithStore() error {
-	loaded := load(c.env, aliasKey(keyspace.Channels, c.Alias))
-	if live := c.Stored() && !c.Gone(); live != (len(loaded) == 1) {
+	loaded := Decode(c.env, c.Alias)
+	if live := c.Stored() && !c.Gone(); live != (loaded != nil) {
 		return errors.New("its stage")
 	} else if !live {
 		return nil
@@ -32,7 +31,7 @@ func (c *Channel) compareWithStore() error {
 	}
 	switch store := c.env.Store; {
 	case !bytes.Equal(store.Get(c.key(slowKind)), codec.Marshal(&c.slowState)):
-		return errors.New(describeChange(&c.slowState, &loaded[0].slowState))
+		return errors.New(describeChange(&c.slowState, &loaded.slowState))
 	case !bytes.Equal(store.Get(c.key(spliceKind)), c.encodeSplice()):
 		return errors.New("its splice")
 	case !bytes.Equal(store.Get(c.key(frozenKind)), frozen):
@@ -40,7 +39,7 @@ func (c *Channel) compareWithStore() error {
 	case !bytes.Equal(store.Get(c.key(closerKind)), closer):
 		return errors.New("its closer")
 	}
-	return c.commits.Compare(&loaded[0].commits)
+	return c.commits.Compare(&loaded.commits)
 }
 
 func describeChange(a, b *slowState) string {

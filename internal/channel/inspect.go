@@ -11,7 +11,7 @@ import (
 // Commitments rebuilds our commitments from the stored records alone.
 func (c *Channel) Commitments() *op.Commitments {
 	c.Save()
-	return load(c.env, aliasKey(keyspace.Channels, c.Alias))[0].commitments()
+	return Decode(c.env, c.Alias).commitments()
 }
 
 func (c *Channel) commitments() *op.Commitments {
@@ -26,13 +26,12 @@ func (c *Channel) commitments() *op.Commitments {
 
 // Inspect returns what a restart on env's store would hold for a channel, or nil if it is closed or unknown.
 func Inspect(env *Env, alias ln.ShortID) *op.Commitments {
-	for _, c := range load(env, aliasKey(keyspace.Channels, alias)) {
-		if !c.Recovers() {
-			c.forgetSession()
-			return c.commitments()
-		}
+	c := Decode(env, alias)
+	if c == nil || c.Recovers() {
+		return nil
 	}
-	return nil
+	c.forgetSession()
+	return c.commitments()
 }
 
 // AliasOfKey returns the channel, if any, whose Inspect a write to that key can change.

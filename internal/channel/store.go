@@ -102,24 +102,19 @@ func (c *Channel) archive() {
 	}
 }
 
-// Load reads a shard's channels in order of alias, offline. Each must then be advanced and saved,
-// since it has dropped what the last connection left unsigned.
-func Load(env *Env) []*Channel {
-	channels := load(env, []byte(keyspace.Channels))
-	for _, c := range channels {
-		c.Guard.Load(env.Trust)
-		c.forgetSession()
-		c.doubtUnsigned()
-		c.noteInherited()
-		c.noteFork()
-		c.freezeIfRolledBack()
-		c.lookForOwnClose()
-		c.findAgreed()
+// DecodeAll reads a shard's channels in order of alias. See Decode.
+func DecodeAll(env *Env) []*Channel { return decode(env, []byte(keyspace.Channels)) }
+
+// Decode reads a channel as it was last saved, or returns nil if it is closed or unknown. It draws no conclusions,
+// changes nothing and raises no event. A new leader must follow it with Restart.
+func Decode(env *Env, alias ln.ShortID) *Channel {
+	if found := decode(env, aliasKey(keyspace.Channels, alias)); len(found) > 0 {
+		return found[0]
 	}
-	return channels
+	return nil
 }
 
-func load(env *Env, prefix []byte) (channels []*Channel) {
+func decode(env *Env, prefix []byte) (channels []*Channel) {
 	var c *Channel
 	env.Store.Scan(prefix, nil, func(key, value []byte) bool {
 		switch key[9] {

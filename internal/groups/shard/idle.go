@@ -7,12 +7,14 @@ import (
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/ln"
 )
 
 // This file is the part of the table that finds the idle channels which a block concerns.
 
 // summary is all that the table needs to know of an idle channel.
 type summary struct {
+	alias ln.ShortID
 	// due is as of the last block at which the channel was idle, except that its Time is always current.
 	due     channel.Due
 	watched []wire.OutPoint

@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"cmp"
+	"iter"
 	"slices"
 
 	"harborlane.example/spliced/internal/channel"
@@ -113,7 +114,7 @@ func (s *queries) listChannels(r *op.ListChannels) *op.Channels {
 		return alias > r.After && cmp.Or(r.Alias, alias) == alias && cmp.Or(r.ID, id) == id && cmp.Or(r.Peer, peer) == peer
 	}
 	var list []op.Channel
-	for e := range s.table.From(max(r.After, r.Alias)) {
+	for e := range s.candidates(r) {
 		if r.Limit > 0 && len(list) == r.Limit || r.Alias != 0 && e.Alias != r.Alias {
 			break
 		}
@@ -137,6 +138,20 @@ func (s *queries) listChannels(r *op.ListChannels) *op.Channels {
 		list = list[:min(len(list), r.Limit)]
 	}
 	return &op.Channels{Channels: list}
+}
+
+// candidates visits, in order of alias, the fewest live channels among which a request's are sure to be.
+func (s *queries) candidates(r *op.ListChannels) iter.Seq[*entry] {
+	var list []*entry
+	switch peer := s.peers[r.Peer]; {
+	case r.Alias != 0 || !r.Requesting && r.Peer == ln.NodeID{}:
+		return s.table.From(max(r.After, r.Alias))
+	case r.Requesting:
+		list = s.table.Active()
+	case peer != nil:
+		list = inOrder(peer.channels)
+	}
+	return slices.Values(list)
 }
 
 func (s *queries) listSplices(r *op.ListSplices) *op.Splices {

@@ -112,7 +112,8 @@ func Start(cfg Config) group.Start {
 		s.trust.NoteProofs(s.htlcSwitch.Proofs())
 		s.makeServices()
 		s.dialer.start(&s.services)
-		for _, c := range channel.Load(&s.shared) {
+		for _, c := range channel.DecodeAll(&s.shared) {
+			channel.Restart(c)
 			s.adopt(c).logged = c.Status()
 		}
 		s.htlcSwitch.Resume()

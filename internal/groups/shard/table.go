@@ -50,7 +50,14 @@ type table struct {
 
 func newTable() table { return table{byAlias: map[ln.ShortID]*entry{}, idle: newIdleIndex()} }
 
-func compareAlias(e *entry, alias ln.ShortID) int { return cmp.Compare(e.Alias, alias) }
+func compareAlias(e *entry, alias ln.ShortID) int { return cmp.Compare(e.alias, alias) }
+
+// inOrder returns a copy of a list, sorted by alias.
+func inOrder(list []*entry) []*entry {
+	list = slices.Clone(list)
+	slices.SortFunc(list, func(a, b *entry) int { return compareAlias(a, b.alias) })
+	return list
+}
 
 func without(list []*entry, e *entry) []*entry {
 	return slices.DeleteFunc(list, func(other *entry) bool { return other == e })
@@ -58,7 +65,7 @@ func without(list []*entry, e *entry) []*entry {
 
 // Add enters a channel of a peer, and touches it.
 func (t *table) Add(c *channel.Channel, r *remote) *entry {
-	e := &entry{Channel: c, remote: r}
+	e := &entry{Channel: c, remote: r, summary: summary{alias: c.Alias}}
 	at, _ := slices.BinarySearchFunc(t.ordered, c.Alias, compareAlias)
 	t.ordered, t.byAlias[c.Alias] = slices.Insert(t.ordered, at, e), e
 	r.channels = append(r.channels, e)
@@ -128,7 +135,7 @@ func (t *table) activate(e *entry) {
 func (t *table) Active() []*entry {
 	if t.sorted < len(t.active) {
 		// A caller further up may be ranging over the old list.
-		t.active = slices.SortedFunc(slices.Values(t.active), func(a, b *entry) int { return compareAlias(a, b.Alias) })
+		t.active = inOrder(t.active)
 		t.sorted = len(t.active)
 	}
 	return t.active

@@ -97,6 +97,8 @@ type Node struct {
 	EmptyMempool bool
 	// Stranger gives it a server that never saw a losing branch, so that it guesses the fork as a chain.Client does.
 	Stranger bool
+	// Skipped counts the times that an idle channel has not been given a block.
+	Skipped int
 	// Preferred holds the peers that its shards say are mid-splice.
 	Preferred map[ln.NodeID]bool
 	// Learned holds where its shards last said that each hub is.
@@ -328,6 +330,7 @@ func (n *Node) checkSaved(c *channel.Channel) {
 
 // checkSkipped finds a block that a channel was not given, and needed.
 func (n *Node) checkSkipped(c *channel.Channel, b *chain.Block) {
+	n.Skipped++
 	if err := channel.CheckSkipped(c, b); err != nil && !n.world.T.Failed() {
 		n.world.T.Errorf("%s: %v", n.Name, err)
 	}

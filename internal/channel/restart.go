@@ -1,0 +1,14 @@
+package channel
+
+// Restart prepares a decoded channel for a new leader. The last one may have stopped at any point, and the store may be
+// a stale backup. The channel must then be advanced and saved, since it drops what the last connection left unsigned.
+func Restart(c *Channel) {
+	c.Guard.Load(c.env.Trust)
+	c.forgetSession()
+	c.doubtUnsigned()
+	c.noteInherited()
+	c.noteFork()
+	c.freezeIfRolledBack()
+	c.lookForOwnClose()
+	c.findAgreed()
+}
