@@ -72,7 +72,7 @@ func (p *payment) final() bool {
 
 func (sw *Switch) getPayment(hash ln.Hash) any {
 	if p := load[payment](sw.env, hashKey(keyspace.Payments, hash)); p != nil {
-		return p.view()
+		return sw.cfg.Refusals.WithToken(p.view())
 	}
 	if err := sw.prunedPayment(hash); err != nil {
 		return err
@@ -289,5 +289,5 @@ func (sw *Switch) finish(p *payment, status op.PaymentStatus) {
 		c.Reply(view)
 	}
 	delete(sw.waiting, p.Hash)
-	sw.announce(view)
+	sw.announce(sw.cfg.Refusals.WithToken(view))
 }

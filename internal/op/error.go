@@ -37,9 +37,12 @@ const OutcomeUnknown Code = "outcome_unknown"
 // NoAnswer says that the outcome is unknown. Repeating the call under its key finds it out.
 const NoAnswer Code = "no_answer"
 
+// StaleAttempt says that a call did nothing, because its request had been refused since its attempt token was given.
+const StaleAttempt Code = "stale_attempt"
+
 // Retryable reports whether the same request may succeed later.
 func (c Code) Retryable() bool {
-	return c == Paused || c == PeerOffline || c == Busy || c == Unavailable
+	return c == Paused || c == PeerOffline || c == Busy || c == Unavailable || c == StaleAttempt
 }
 
 // Error is the answer to any request that failed.
@@ -50,6 +53,10 @@ type Error struct {
 	Message string `cbor:"3,keyasint"`
 	// RetryAfter is how long to wait before a retry, if more is known than the Code says.
 	RetryAfter time.Duration `cbor:"4,keyasint,omitzero"`
+	// Refusals is the count that the request's next attempt must name, or zero if this failure was not counted.
+	Refusals uint64 `cbor:"5,keyasint,omitzero"`
+	// RefusedAgo, for StaleAttempt, is the least age of the refusal that the call had missed.
+	RefusedAgo time.Duration `cbor:"6,keyasint,omitzero"`
 }
 
 // Errorf makes an Error that blames no field.

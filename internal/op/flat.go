@@ -59,9 +59,13 @@ func (p *Payment) Walk(w *codec.Walker) {
 	}
 	codec.Number(w, &p.Attempts)
 	w.Time(&p.Created)
-	ended := !p.Ended.IsZero()
-	if w.Flags(new(bool), &ended); ended { // the first is unused
+	ended, counted := !p.Ended.IsZero(), p.Failure != nil && p.Failure.Refusals != 0
+	w.Flags(new(bool), &ended, &counted) // the first is unused
+	if ended {
 		w.Time(&p.Ended)
+	}
+	if counted && p.Failure != nil {
+		codec.Number(w, &p.Failure.Refusals)
 	}
 }
 

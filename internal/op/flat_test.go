@@ -20,8 +20,9 @@ func requireFull(t *testing.T, pointer any) {
 
 func TestRowsAndEventsReadBack(t *testing.T) {
 	at := time.Unix(1_800_000_000, 5).UTC()
-	failure := &Error{Code: Busy, Field: "field", Message: "message", RetryAfter: time.Second}
+	failure := &Error{Code: Busy, Field: "field", Message: "message", RetryAfter: time.Second, Refusals: 7, RefusedAgo: time.Minute}
 	requireFull(t, failure)
+	failure.RefusedAgo = 0 // Only the answer to a call has it, and never a payment.
 	for _, sample := range []any{
 		&Payment{
 			Key: "key", Hash: ln.Hash{1}, Payee: ln.NodeID{2}, Amount: 3, Fee: 4, Status: PaymentFailed, Preimage: ln.Preimage{5},

@@ -12,6 +12,8 @@ type Keyed struct {
 	Request any
 	// Refusals is how often the key had been refused when the call arrived. The request begins only if that is still so.
 	Refusals uint64
+	// Named says that the caller gave that count. A wrong one is then refused as StaleAttempt, and never Overtaken.
+	Named bool
 	// Refusal, if set, is the answer unless the key is already at work or done.
 	Refusal *Error
 	// Until, if set, is the last moment by the group's own clock at which the request may begin.
@@ -43,8 +45,9 @@ func (k *Keyed) Walk(w *codec.Walker) {
 		k.Refusal.Walk(w)
 		codec.Number(w, &k.Refusal.RetryAfter)
 	}
-	if w.More(!k.Until.IsZero()) {
+	if w.More(!k.Until.IsZero() || k.Named) {
 		w.Time(&k.Until)
+		w.Flags(&k.Named)
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/groups/refusal"
-	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/sys/socket"
 )
 
@@ -30,8 +29,8 @@ func awaitStamps(t *testing.T, listener *net.TCPListener) {
 }
 
 // datedAfterAFreeze has a call wait unread, for too short a time to be noticed. It comes so far ahead of
-// a refusal, and more follows it just before the thaw.
-func datedAfterAFreeze(t *testing.T, ahead time.Duration, more string) (dated, refused time.Time) {
+// a refusal.
+func datedAfterAFreeze(t *testing.T, ahead time.Duration) (dated, refused time.Time) {
 	listener, err := Listen("127.0.0.1:0", nil)
 	require.NoError(t, err)
 	awaitStamps(t, listener.(pacedListener).TCPListener)
@@ -43,8 +42,6 @@ func datedAfterAFreeze(t *testing.T, ahead time.Duration, more string) (dated, r
 	time.Sleep(ahead)
 	refused = time.Now()
 	time.Sleep(200*time.Millisecond - ahead)
-	_, err = io.WriteString(conn, more)
-	require.NoError(t, err)
 
 	dates, conns := make(chan time.Time, 1), newConnections(4)
 	next := http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { dates <- refusal.Arrival(r.Context(), time.Now()) })
@@ -56,18 +53,12 @@ func datedAfterAFreeze(t *testing.T, ahead time.Duration, more string) (dated, r
 
 func TestACallThatWaitedUnreadIsAsOldAsTheKernelSays(t *testing.T) {
 	t.Parallel()
-	dated, refused := datedAfterAFreeze(t, 200*time.Millisecond, "")
+	dated, refused := datedAfterAFreeze(t, 200*time.Millisecond)
 	require.Less(t, dated, refused)
 }
 
 func TestACallThatCameJustBeforeARefusalIsDatedBeforeIt(t *testing.T) {
 	t.Parallel()
-	dated, refused := datedAfterAFreeze(t, 0, "")
+	dated, refused := datedAfterAFreeze(t, 0)
 	require.Less(t, dated, refused.Round(0)) // by the wall clock, which is the stamp's
-}
-
-func TestOpenBugLaterInputOnItsConnectionHidesTheAgeOfACall(t *testing.T) {
-	t.Parallel()
-	dated, refused := datedAfterAFreeze(t, 200*time.Millisecond, "GET")
-	openbugs.Expect(t, "payments-4", dated.Before(refused), "a call is dated before a refusal that came while it waited")
 }

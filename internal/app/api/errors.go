@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
 
+	"harborlane.example/spliced/internal/groups/refusal"
 	"harborlane.example/spliced/internal/op"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
@@ -36,6 +38,7 @@ var statusOf = map[op.Code]connect.Code{
 	op.Paused:            connect.CodeUnavailable,
 	op.PeerOffline:       connect.CodeUnavailable,
 	op.Unavailable:       connect.CodeUnavailable,
+	op.StaleAttempt:      connect.CodeAborted,
 	op.Busy:              connect.CodeResourceExhausted,
 	Unauthenticated:      connect.CodeUnauthenticated,
 	Forbidden:            connect.CodePermissionDenied,
@@ -52,10 +55,17 @@ func errorMessage(e *op.Error) *pb.Error {
 	if e == nil {
 		return nil
 	}
-	return &pb.Error{
+	message := &pb.Error{
 		Code: string(e.Code), Field: text(e.Field), Message: text(e.Message),
 		Retryable: e.Code.Retryable() || e.Code == NoAnswer, RetryAfterMs: int32(cmp.Or(e.RetryAfter, retryAfter[e.Code]).Milliseconds()),
 	}
+	if e.Refusals != 0 {
+		message.AttemptToken = refusal.Token(e.Refusals)
+	}
+	if e.Code == op.StaleAttempt {
+		message.RefusedAgo = durationpb.New(e.RefusedAgo)
+	}
+	return message
 }
 
 // wireError carries e as a typed detail, and in headers for callers that have no protobuf.
@@ -71,6 +81,9 @@ func wireError(e *op.Error) *connect.Error {
 	}
 	err.Meta().Set("Spliced-Code", message.Code)
 	err.Meta().Set("Spliced-Retryable", strconv.FormatBool(message.Retryable))
+	if message.AttemptToken != "" {
+		err.Meta().Set("Spliced-Attempt-Token", message.AttemptToken)
+	}
 	if message.Retryable {
 		err.Meta().Set("Retry-After", strconv.Itoa(int(message.RetryAfterMs+999)/1000))
 	}

@@ -94,6 +94,10 @@ func (g *guard) intercept(next connect.UnaryFunc) connect.UnaryFunc {
 		if err := accept(ctx, request.Any()); err != nil {
 			return nil, err
 		}
+		ctx, fault := withAttempt(ctx, request.Any())
+		if fault != nil {
+			return nil, wireError(fault)
+		}
 		deadline, ok := ctx.Deadline()
 		if !ok {
 			deadline = time.Now().Add(DefaultTimeout)

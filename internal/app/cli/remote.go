@@ -132,7 +132,7 @@ func (a *app) client() (api.Client, error) {
 			return nil, err
 		}
 	}
-	return api.NewClient(target, token, roots), nil
+	return api.WithAttemptTokens(api.NewClient(target, token, roots)), nil
 }
 
 func apiURL(given string, settings config.API) (string, error) {

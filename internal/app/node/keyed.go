@@ -86,6 +86,9 @@ func callKeyedUntil[A any](ctx context.Context, n *Node, arrived, until time.Tim
 	}
 	c := n.refusals.Begin(request, arrived, why)
 	c.Expire(until)
+	if refusals, named := refusal.Attempt(ctx); named {
+		c.Name(refusals)
+	}
 	for {
 		answer, err := n.send(ctx, to, c.Next(time.Now()))
 		if err != nil {

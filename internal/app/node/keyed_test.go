@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -13,6 +14,7 @@ import (
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/cluster/replica"
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/refusal"
 	"harborlane.example/spliced/internal/invoice"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
@@ -103,8 +105,10 @@ type keyedCall struct {
 	lift func()
 }
 
-func keyedCalls() map[string]func(s *stage) keyedCall {
-	ctx, outside := context.Background(), bolt3.KeyOutput(other.NodeID())
+func keyedCalls() map[string]func(s *stage) keyedCall { return keyedCallsIn(context.Background()) }
+
+func keyedCallsIn(ctx context.Context) map[string]func(s *stage) keyedCall {
+	outside := bolt3.KeyOutput(other.NodeID())
 	offline := func(s *stage, call func(m *machine) error) keyedCall {
 		s.phone.Wire.Cut()
 		s.wait(10 * time.Second)
@@ -181,6 +185,40 @@ func TestAHeldCallDoesNothingOnceItsKeyHasBeenRefused(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// The call reaches its machine only after the refusal, so that nothing but its token can show its age.
+func TestACallFromBeforeARefusalDoesNothingHoweverLateItArrives(t *testing.T) {
+	ctx := new(struct{ context.Context })
+	for name, prepare := range keyedCallsIn(ctx) {
+		for _, failover := range []bool{false, true} {
+			onStage(t, func(s *stage) {
+				c := prepare(s)
+				call := func(refusals uint64) *op.Error {
+					ctx.Context = refusal.WithAttempt(context.Background(), refusals)
+					err := c.call(s.machine())
+					failure, refused := errors.AsType[*op.Error](err)
+					require.Equal(s.t, err != nil, refused)
+					return failure
+				}
+				require.NotEqual(s.t, op.StaleAttempt, call(0).Code, name)
+				c.lift()
+				if failover {
+					s.hub.Crash()
+					s.phone.Wire.Reconnect()
+				}
+				s.wait(time.Minute)
+				late := call(0)
+				require.NotNil(s.t, late, name)
+				require.Equal(s.t, op.StaleAttempt, late.Code, name)
+				require.GreaterOrEqual(s.t, late.RefusedAgo, time.Minute, name)
+				require.Nil(s.t, call(late.Refusals), name)
+				if name != "PayInvoice with no key" {
+					require.Nil(s.t, call(0), "%s: a stale call hears of the success", name)
+				}
+			})
+		}
 	}
 }
 

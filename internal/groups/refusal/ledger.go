@@ -1,6 +1,7 @@
 // Package refusal makes a refusal binding: once a key has been refused, no call with it that had already reached a
 // machine takes effect. The group that owns a request counts its key's refusals in a Ledger. A Call names the count
 // as it stood when the call arrived, which it works out from spans of time, and never by comparing two clocks.
+// A caller that sends an attempt token names the count itself, which also covers a call that is still in the network.
 package refusal
 
 import (
@@ -130,6 +131,8 @@ func (l *Ledger) Admit(call *group.Call, begun func(request any) bool) *group.Ca
 		return inner
 	case refusal != nil:
 		inner.Reply(refusal)
+	case k.Named:
+		inner.Reply(l.staleAttempt(name))
 	default:
 		call.Reply(l.overtaken(name, count))
 	}
@@ -151,14 +154,40 @@ func refusalIn(answer any) *op.Refused {
 // overtaken returns an answer that is finished at the gate.
 func (l *Ledger) overtaken(name string, count uint64) *op.Overtaken {
 	o := &op.Overtaken{Refusals: count}
-	e, ok := l.last.get(name)
-	if ok {
+	if e, ok := l.last.get(name); ok {
 		o.Last = e.err
-	} else {
+	}
+	l.dateLast(name, &o.Age)
+	return o
+}
+
+// staleAttempt does too. It is counted like any refusal, since its caller may give up on it.
+func (l *Ledger) staleAttempt(name string) *op.Error {
+	err := &op.Error{
+		Code: op.StaleAttempt, Field: "attempt_token",
+		Message: "is from before this request's last failure, so the call was not carried out; to try again, send the token of this answer",
+	}
+	l.dateLast(name, &err.RefusedAgo)
+	return err
+}
+
+// dateLast has the gate fill in the least age of what is now the last refusal.
+func (l *Ledger) dateLast(name string, age *time.Duration) {
+	e, ok := l.last.get(name)
+	if !ok {
 		e = l.forgotten
 	}
-	l.atGate(func(now time.Time) { o.Age = now.Sub(e.left) })
-	return o
+	l.atGate(func(now time.Time) { *age = now.Sub(e.left) })
+}
+
+// WithToken gives a new view of a failed payment the count that its next attempt must name. l may be nil.
+func (l *Ledger) WithToken(view *op.Payment) *op.Payment {
+	if l == nil || view.Status != op.PaymentFailed {
+		return view
+	}
+	failed := *view
+	failed.Failure = counted(view.Failure, l.count(paymentName(view.Hash)))
+	return &failed
 }
 
 // Failed counts a payment's failure that no call waited for. An event or a look-up still reports it. l may be nil.

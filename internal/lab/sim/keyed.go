@@ -46,6 +46,10 @@ func (p *payment) release(held *refusal.Call) {
 			return
 		}
 		payer.count("calls held up until after a failure")
+		if p.preimage[1]%4 == 3 { // This one was held up in the network, so only its attempt token shows its age.
+			held = p.arrive()
+			held.Name(0)
+		}
 		p.call(held, func(answer any) {
 			if got, ok := answer.(*op.Payment); payer.sound() && (!ok || got.Attempts != failed.Attempts) {
 				payer.fail("%v was tried again by a call from before its failure: %v", p, answer)

@@ -821,7 +821,9 @@ type WithdrawRequest struct {
 	AmountSat          int64                  `protobuf:"varint,3,opt,name=amount_sat,json=amountSat,proto3" json:"amount_sat,omitempty"`
 	FeeRateSatPerVbyte float64                `protobuf:"fixed64,4,opt,name=fee_rate_sat_per_vbyte,json=feeRateSatPerVbyte,proto3" json:"fee_rate_sat_per_vbyte,omitempty"`
 	// In place of amount_sat: every free coin, less the fee. The anchor reserve stays.
-	All           bool `protobuf:"varint,5,opt,name=all,proto3" json:"all,omitempty"`
+	All bool `protobuf:"varint,5,opt,name=all,proto3" json:"all,omitempty"`
+	// Optional: "first", or the attempt_token of this request's last failure.
+	AttemptToken  string `protobuf:"bytes,6,opt,name=attempt_token,json=attemptToken,proto3" json:"attempt_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -889,6 +891,13 @@ func (x *WithdrawRequest) GetAll() bool {
 		return x.All
 	}
 	return false
+}
+
+func (x *WithdrawRequest) GetAttemptToken() string {
+	if x != nil {
+		return x.AttemptToken
+	}
+	return ""
 }
 
 type WithdrawResponse struct {
@@ -1175,8 +1184,10 @@ type OpenChannelsRequest struct {
 	IdempotencyKey     string                 `protobuf:"bytes,1,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	Channels           []*NewChannel          `protobuf:"bytes,2,rep,name=channels,proto3" json:"channels,omitempty"`
 	FeeRateSatPerVbyte float64                `protobuf:"fixed64,3,opt,name=fee_rate_sat_per_vbyte,json=feeRateSatPerVbyte,proto3" json:"fee_rate_sat_per_vbyte,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Optional: "first", or the attempt_token of this request's last failure.
+	AttemptToken  string `protobuf:"bytes,4,opt,name=attempt_token,json=attemptToken,proto3" json:"attempt_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OpenChannelsRequest) Reset() {
@@ -1228,6 +1239,13 @@ func (x *OpenChannelsRequest) GetFeeRateSatPerVbyte() float64 {
 		return x.FeeRateSatPerVbyte
 	}
 	return 0
+}
+
+func (x *OpenChannelsRequest) GetAttemptToken() string {
+	if x != nil {
+		return x.AttemptToken
+	}
+	return ""
 }
 
 type NewChannel struct {
@@ -1863,7 +1881,9 @@ type CreateInvoiceRequest struct {
 	// A repeat gets the first call's invoice. Invoices' keys are apart from those of other calls.
 	IdempotencyKey string `protobuf:"bytes,6,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// The caller's own name for it, such as an order number, of up to 128 bytes. The payer does not see it.
-	ExternalId    string `protobuf:"bytes,7,opt,name=external_id,json=externalId,proto3" json:"external_id,omitempty"`
+	ExternalId string `protobuf:"bytes,7,opt,name=external_id,json=externalId,proto3" json:"external_id,omitempty"`
+	// Optional: "first", or the attempt_token of this request's last failure.
+	AttemptToken  string `protobuf:"bytes,8,opt,name=attempt_token,json=attemptToken,proto3" json:"attempt_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1943,6 +1963,13 @@ func (x *CreateInvoiceRequest) GetIdempotencyKey() string {
 func (x *CreateInvoiceRequest) GetExternalId() string {
 	if x != nil {
 		return x.ExternalId
+	}
+	return ""
+}
+
+func (x *CreateInvoiceRequest) GetAttemptToken() string {
+	if x != nil {
+		return x.AttemptToken
 	}
 	return ""
 }
@@ -2713,7 +2740,9 @@ type PayInvoiceRequest struct {
 	// The most that the route may charge, which may be 0. If left out, 1% of the amount or 10 sat, whichever is more.
 	FeeLimitMsat *int64 `protobuf:"varint,4,opt,name=fee_limit_msat,json=feeLimitMsat,proto3,oneof" json:"fee_limit_msat,omitempty"`
 	// The only one of our channels to use, if set.
-	Channel       string `protobuf:"bytes,5,opt,name=channel,proto3" json:"channel,omitempty"`
+	Channel string `protobuf:"bytes,5,opt,name=channel,proto3" json:"channel,omitempty"`
+	// Optional: "first", or the attempt_token of this request's last failure.
+	AttemptToken  string `protobuf:"bytes,6,opt,name=attempt_token,json=attemptToken,proto3" json:"attempt_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2783,6 +2812,13 @@ func (x *PayInvoiceRequest) GetChannel() string {
 	return ""
 }
 
+func (x *PayInvoiceRequest) GetAttemptToken() string {
+	if x != nil {
+		return x.AttemptToken
+	}
+	return ""
+}
+
 type PayInvoiceResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Payment       *Payment               `protobuf:"bytes,1,opt,name=payment,proto3" json:"payment,omitempty"`
@@ -2837,7 +2873,9 @@ type KeysendRequest struct {
 	// The most that the route may charge, which may be 0. If left out, 1% of the amount or 10 sat, whichever is more.
 	FeeLimitMsat *int64 `protobuf:"varint,5,opt,name=fee_limit_msat,json=feeLimitMsat,proto3,oneof" json:"fee_limit_msat,omitempty"`
 	// The only one of our channels to use, if set.
-	Channel       string `protobuf:"bytes,6,opt,name=channel,proto3" json:"channel,omitempty"`
+	Channel string `protobuf:"bytes,6,opt,name=channel,proto3" json:"channel,omitempty"`
+	// Optional: "first", or the attempt_token of this request's last failure.
+	AttemptToken  string `protobuf:"bytes,7,opt,name=attempt_token,json=attemptToken,proto3" json:"attempt_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2910,6 +2948,13 @@ func (x *KeysendRequest) GetFeeLimitMsat() int64 {
 func (x *KeysendRequest) GetChannel() string {
 	if x != nil {
 		return x.Channel
+	}
+	return ""
+}
+
+func (x *KeysendRequest) GetAttemptToken() string {
+	if x != nil {
+		return x.AttemptToken
 	}
 	return ""
 }
@@ -3065,8 +3110,10 @@ type SpliceInRequest struct {
 	// For a standard splice that this node starts.
 	FeeRateSatPerVbyte float64    `protobuf:"fixed64,5,opt,name=fee_rate_sat_per_vbyte,json=feeRateSatPerVbyte,proto3" json:"fee_rate_sat_per_vbyte,omitempty"`
 	Mode               SpliceMode `protobuf:"varint,6,opt,name=mode,proto3,enum=spliced.v1.SpliceMode" json:"mode,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Optional: "first", or the attempt_token of this request's last failure.
+	AttemptToken  string `protobuf:"bytes,7,opt,name=attempt_token,json=attemptToken,proto3" json:"attempt_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SpliceInRequest) Reset() {
@@ -3141,6 +3188,13 @@ func (x *SpliceInRequest) GetMode() SpliceMode {
 	return SpliceMode_SPLICE_MODE_UNSPECIFIED
 }
 
+func (x *SpliceInRequest) GetAttemptToken() string {
+	if x != nil {
+		return x.AttemptToken
+	}
+	return ""
+}
+
 type SpliceInResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Splice        *Splice                `protobuf:"bytes,1,opt,name=splice,proto3" json:"splice,omitempty"`
@@ -3197,7 +3251,9 @@ type SpliceOutRequest struct {
 	// A segwit address. One of our own wallet if empty.
 	Address string `protobuf:"bytes,7,opt,name=address,proto3" json:"address,omitempty"`
 	// In place of amount_sat: the most that the channel can pay now, after its reserve and the fee.
-	All           bool `protobuf:"varint,8,opt,name=all,proto3" json:"all,omitempty"`
+	All bool `protobuf:"varint,8,opt,name=all,proto3" json:"all,omitempty"`
+	// Optional: "first", or the attempt_token of this request's last failure.
+	AttemptToken  string `protobuf:"bytes,9,opt,name=attempt_token,json=attemptToken,proto3" json:"attempt_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3286,6 +3342,13 @@ func (x *SpliceOutRequest) GetAll() bool {
 		return x.All
 	}
 	return false
+}
+
+func (x *SpliceOutRequest) GetAttemptToken() string {
+	if x != nil {
+		return x.AttemptToken
+	}
+	return ""
 }
 
 type SpliceOutResponse struct {
@@ -3653,7 +3716,9 @@ type RunSettlementRequest struct {
 	IdempotencyKey     string                 `protobuf:"bytes,1,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	FeeRateSatPerVbyte float64                `protobuf:"fixed64,2,opt,name=fee_rate_sat_per_vbyte,json=feeRateSatPerVbyte,proto3" json:"fee_rate_sat_per_vbyte,omitempty"`
 	// The most that each settlement may cost the hub, with all its bumps. Zero means the setting.
-	FeeBudgetSat  int64 `protobuf:"varint,3,opt,name=fee_budget_sat,json=feeBudgetSat,proto3" json:"fee_budget_sat,omitempty"`
+	FeeBudgetSat int64 `protobuf:"varint,3,opt,name=fee_budget_sat,json=feeBudgetSat,proto3" json:"fee_budget_sat,omitempty"`
+	// Optional: "first", or the attempt_token of this request's last failure.
+	AttemptToken  string `protobuf:"bytes,4,opt,name=attempt_token,json=attemptToken,proto3" json:"attempt_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3707,6 +3772,13 @@ func (x *RunSettlementRequest) GetFeeBudgetSat() int64 {
 		return x.FeeBudgetSat
 	}
 	return 0
+}
+
+func (x *RunSettlementRequest) GetAttemptToken() string {
+	if x != nil {
+		return x.AttemptToken
+	}
+	return ""
 }
 
 type RunSettlementResponse struct {
@@ -4474,7 +4546,9 @@ type BuyInboundRequest struct {
 	PriceLimitSat int64 `protobuf:"varint,4,opt,name=price_limit_sat,json=priceLimitSat,proto3" json:"price_limit_sat,omitempty"`
 	FeeLimitSat   int64 `protobuf:"varint,5,opt,name=fee_limit_sat,json=feeLimitSat,proto3" json:"fee_limit_sat,omitempty"`
 	// As in QuoteChannelRequest.
-	Token         string `protobuf:"bytes,6,opt,name=token,proto3" json:"token,omitempty"`
+	Token string `protobuf:"bytes,6,opt,name=token,proto3" json:"token,omitempty"`
+	// Optional: "first", or the attempt_token of this request's last failure.
+	AttemptToken  string `protobuf:"bytes,7,opt,name=attempt_token,json=attemptToken,proto3" json:"attempt_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4547,6 +4621,13 @@ func (x *BuyInboundRequest) GetFeeLimitSat() int64 {
 func (x *BuyInboundRequest) GetToken() string {
 	if x != nil {
 		return x.Token
+	}
+	return ""
+}
+
+func (x *BuyInboundRequest) GetAttemptToken() string {
+	if x != nil {
+		return x.AttemptToken
 	}
 	return ""
 }
@@ -4908,14 +4989,15 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\x11GetWalletResponse\x12!\n" +
 	"\fblock_height\x18\x01 \x01(\x05R\vblockHeight\x123\n" +
 	"\abalance\x18\x02 \x01(\v2\x19.spliced.v1.WalletBalanceR\abalance\x12&\n" +
-	"\x05coins\x18\x03 \x03(\v2\x10.spliced.v1.CoinR\x05coins\"\xb9\x01\n" +
+	"\x05coins\x18\x03 \x03(\v2\x10.spliced.v1.CoinR\x05coins\"\xde\x01\n" +
 	"\x0fWithdrawRequest\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
 	"amount_sat\x18\x03 \x01(\x03R\tamountSat\x122\n" +
 	"\x16fee_rate_sat_per_vbyte\x18\x04 \x01(\x01R\x12feeRateSatPerVbyte\x12\x10\n" +
-	"\x03all\x18\x05 \x01(\bR\x03all\"x\n" +
+	"\x03all\x18\x05 \x01(\bR\x03all\x12#\n" +
+	"\rattempt_token\x18\x06 \x01(\tR\fattemptToken\"x\n" +
 	"\x10WithdrawResponse\x12\x12\n" +
 	"\x04txid\x18\x01 \x01(\tR\x04txid\x12\x17\n" +
 	"\afee_sat\x18\x02 \x01(\x03R\x06feeSat\x12\x1d\n" +
@@ -4934,11 +5016,12 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\x16fee_rate_sat_per_vbyte\x18\x02 \x01(\x01R\x12feeRateSatPerVbyte\"F\n" +
 	"\x17BumpTransactionResponse\x12\x12\n" +
 	"\x04txid\x18\x01 \x01(\tR\x04txid\x12\x17\n" +
-	"\afee_sat\x18\x02 \x01(\x03R\x06feeSat\"\xa6\x01\n" +
+	"\afee_sat\x18\x02 \x01(\x03R\x06feeSat\"\xcb\x01\n" +
 	"\x13OpenChannelsRequest\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x122\n" +
 	"\bchannels\x18\x02 \x03(\v2\x16.spliced.v1.NewChannelR\bchannels\x122\n" +
-	"\x16fee_rate_sat_per_vbyte\x18\x03 \x01(\x01R\x12feeRateSatPerVbyte\"e\n" +
+	"\x16fee_rate_sat_per_vbyte\x18\x03 \x01(\x01R\x12feeRateSatPerVbyte\x12#\n" +
+	"\rattempt_token\x18\x04 \x01(\tR\fattemptToken\"e\n" +
 	"\n" +
 	"NewChannel\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12!\n" +
@@ -4979,7 +5062,7 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\x16opening_fee_limit_msat\x18\x01 \x01(\x03R\x13openingFeeLimitMsat\x12+\n" +
 	"\x11trust_unconfirmed\x18\x02 \x01(\bR\x10trustUnconfirmed\x12\x17\n" +
 	"\anode_id\x18\x03 \x01(\tR\x06nodeId\x12\x14\n" +
-	"\x05token\x18\x04 \x01(\tR\x05token\"\xa6\x02\n" +
+	"\x05token\x18\x04 \x01(\tR\x05token\"\xcb\x02\n" +
 	"\x14CreateInvoiceRequest\x12\x1f\n" +
 	"\vamount_msat\x18\x01 \x01(\x03R\n" +
 	"amountMsat\x12 \n" +
@@ -4990,7 +5073,8 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"buyChannel\x12'\n" +
 	"\x0fidempotency_key\x18\x06 \x01(\tR\x0eidempotencyKey\x12\x1f\n" +
 	"\vexternal_id\x18\a \x01(\tR\n" +
-	"externalId\"`\n" +
+	"externalId\x12#\n" +
+	"\rattempt_token\x18\b \x01(\tR\fattemptToken\"`\n" +
 	"\x15CreateInvoiceResponse\x12-\n" +
 	"\ainvoice\x18\x01 \x01(\v2\x13.spliced.v1.InvoiceR\ainvoice\x12\x18\n" +
 	"\awarning\x18\x02 \x01(\tR\awarning\"2\n" +
@@ -5041,17 +5125,18 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\binvoices\x18\x02 \x01(\x03R\binvoices\x12\x16\n" +
 	"\x06events\x18\x03 \x01(\x03R\x06events\"C\n" +
 	"\x12GetInvoiceResponse\x12-\n" +
-	"\ainvoice\x18\x01 \x01(\v2\x13.spliced.v1.InvoiceR\ainvoice\"\xcf\x01\n" +
+	"\ainvoice\x18\x01 \x01(\v2\x13.spliced.v1.InvoiceR\ainvoice\"\xf4\x01\n" +
 	"\x11PayInvoiceRequest\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x18\n" +
 	"\ainvoice\x18\x02 \x01(\tR\ainvoice\x12\x1f\n" +
 	"\vamount_msat\x18\x03 \x01(\x03R\n" +
 	"amountMsat\x12)\n" +
 	"\x0efee_limit_msat\x18\x04 \x01(\x03H\x00R\ffeeLimitMsat\x88\x01\x01\x12\x18\n" +
-	"\achannel\x18\x05 \x01(\tR\achannelB\x11\n" +
+	"\achannel\x18\x05 \x01(\tR\achannel\x12#\n" +
+	"\rattempt_token\x18\x06 \x01(\tR\fattemptTokenB\x11\n" +
 	"\x0f_fee_limit_msat\"C\n" +
 	"\x12PayInvoiceResponse\x12-\n" +
-	"\apayment\x18\x01 \x01(\v2\x13.spliced.v1.PaymentR\apayment\"\xf3\x01\n" +
+	"\apayment\x18\x01 \x01(\v2\x13.spliced.v1.PaymentR\apayment\"\x98\x02\n" +
 	"\x0eKeysendRequest\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\tR\x06nodeId\x12\x1f\n" +
@@ -5059,7 +5144,8 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"amountMsat\x12&\n" +
 	"\x05hints\x18\x04 \x03(\v2\x10.spliced.v1.HintR\x05hints\x12)\n" +
 	"\x0efee_limit_msat\x18\x05 \x01(\x03H\x00R\ffeeLimitMsat\x88\x01\x01\x12\x18\n" +
-	"\achannel\x18\x06 \x01(\tR\achannelB\x11\n" +
+	"\achannel\x18\x06 \x01(\tR\achannel\x12#\n" +
+	"\rattempt_token\x18\a \x01(\tR\fattemptTokenB\x11\n" +
 	"\x0f_fee_limit_msat\"@\n" +
 	"\x0fKeysendResponse\x12-\n" +
 	"\apayment\x18\x01 \x01(\v2\x13.spliced.v1.PaymentR\apayment\"_\n" +
@@ -5067,7 +5153,7 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\fpayment_hash\x18\x01 \x01(\tR\vpaymentHash\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\"C\n" +
 	"\x12GetPaymentResponse\x12-\n" +
-	"\apayment\x18\x01 \x01(\v2\x13.spliced.v1.PaymentR\apayment\"\xf7\x01\n" +
+	"\apayment\x18\x01 \x01(\v2\x13.spliced.v1.PaymentR\apayment\"\x9c\x02\n" +
 	"\x0fSpliceInRequest\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x18\n" +
 	"\achannel\x18\x02 \x01(\tR\achannel\x12\x1d\n" +
@@ -5075,9 +5161,10 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"amount_sat\x18\x03 \x01(\x03R\tamountSat\x12\"\n" +
 	"\rfee_limit_sat\x18\x04 \x01(\x03R\vfeeLimitSat\x122\n" +
 	"\x16fee_rate_sat_per_vbyte\x18\x05 \x01(\x01R\x12feeRateSatPerVbyte\x12*\n" +
-	"\x04mode\x18\x06 \x01(\x0e2\x16.spliced.v1.SpliceModeR\x04mode\">\n" +
+	"\x04mode\x18\x06 \x01(\x0e2\x16.spliced.v1.SpliceModeR\x04mode\x12#\n" +
+	"\rattempt_token\x18\a \x01(\tR\fattemptToken\">\n" +
 	"\x10SpliceInResponse\x12*\n" +
-	"\x06splice\x18\x01 \x01(\v2\x12.spliced.v1.SpliceR\x06splice\"\xa4\x02\n" +
+	"\x06splice\x18\x01 \x01(\v2\x12.spliced.v1.SpliceR\x06splice\"\xc9\x02\n" +
 	"\x10SpliceOutRequest\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x18\n" +
 	"\achannel\x18\x02 \x01(\tR\achannel\x12\x1d\n" +
@@ -5087,7 +5174,8 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\x16fee_rate_sat_per_vbyte\x18\x05 \x01(\x01R\x12feeRateSatPerVbyte\x12*\n" +
 	"\x04mode\x18\x06 \x01(\x0e2\x16.spliced.v1.SpliceModeR\x04mode\x12\x18\n" +
 	"\aaddress\x18\a \x01(\tR\aaddress\x12\x10\n" +
-	"\x03all\x18\b \x01(\bR\x03all\"?\n" +
+	"\x03all\x18\b \x01(\bR\x03all\x12#\n" +
+	"\rattempt_token\x18\t \x01(\tR\fattemptToken\"?\n" +
 	"\x11SpliceOutResponse\x12*\n" +
 	"\x06splice\x18\x01 \x01(\v2\x12.spliced.v1.SpliceR\x06splice\"N\n" +
 	"\x13CancelSpliceRequest\x12\x18\n" +
@@ -5109,11 +5197,12 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"page_token\x18\x03 \x01(\tR\tpageToken\"k\n" +
 	"\x13ListSplicesResponse\x12,\n" +
 	"\asplices\x18\x01 \x03(\v2\x12.spliced.v1.SpliceR\asplices\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x99\x01\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xbe\x01\n" +
 	"\x14RunSettlementRequest\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x122\n" +
 	"\x16fee_rate_sat_per_vbyte\x18\x02 \x01(\x01R\x12feeRateSatPerVbyte\x12$\n" +
-	"\x0efee_budget_sat\x18\x03 \x01(\x03R\ffeeBudgetSat\"k\n" +
+	"\x0efee_budget_sat\x18\x03 \x01(\x03R\ffeeBudgetSat\x12#\n" +
+	"\rattempt_token\x18\x04 \x01(\tR\fattemptToken\"k\n" +
 	"\x15RunSettlementResponse\x128\n" +
 	"\vsettlements\x18\x01 \x03(\v2\x16.spliced.v1.SettlementR\vsettlements\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\x05R\awaiting\"\xac\x01\n" +
@@ -5170,7 +5259,7 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\x06status\x18\x05 \x01(\x0e2\x19.spliced.v1.PaymentStatusR\x06status\"o\n" +
 	"\x14ListPaymentsResponse\x12/\n" +
 	"\bpayments\x18\x01 \x03(\v2\x13.spliced.v1.PaymentR\bpayments\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xd7\x01\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xfc\x01\n" +
 	"\x11BuyInboundRequest\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x18\n" +
 	"\achannel\x18\x02 \x01(\tR\achannel\x12\x1d\n" +
@@ -5178,7 +5267,8 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"amount_sat\x18\x03 \x01(\x03R\tamountSat\x12&\n" +
 	"\x0fprice_limit_sat\x18\x04 \x01(\x03R\rpriceLimitSat\x12\"\n" +
 	"\rfee_limit_sat\x18\x05 \x01(\x03R\vfeeLimitSat\x12\x14\n" +
-	"\x05token\x18\x06 \x01(\tR\x05token\"@\n" +
+	"\x05token\x18\x06 \x01(\tR\x05token\x12#\n" +
+	"\rattempt_token\x18\a \x01(\tR\fattemptToken\"@\n" +
 	"\x12BuyInboundResponse\x12*\n" +
 	"\x06splice\x18\x01 \x01(\v2\x12.spliced.v1.SpliceR\x06splice\"\x9a\x01\n" +
 	"\x12QuoteSpliceRequest\x12:\n" +

@@ -9,6 +9,7 @@ package splicedv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
@@ -455,7 +456,12 @@ type Error struct {
 	// Whether the same request, under the same idempotency key, may succeed later.
 	Retryable bool `protobuf:"varint,4,opt,name=retryable,proto3" json:"retryable,omitempty"`
 	// How long to wait first, if it is retryable.
-	RetryAfterMs  int32 `protobuf:"varint,5,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	RetryAfterMs int32 `protobuf:"varint,5,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	// The token for the next attempt, if the node has recorded this failure. A call that names a token
+	// begins work only if its request has not failed since. If this is empty, keep the token that you have.
+	AttemptToken string `protobuf:"bytes,6,opt,name=attempt_token,json=attemptToken,proto3" json:"attempt_token,omitempty"`
+	// With the code "stale_attempt": the least time that had passed since the failure which the call had missed.
+	RefusedAgo    *durationpb.Duration `protobuf:"bytes,7,opt,name=refused_ago,json=refusedAgo,proto3" json:"refused_ago,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -523,6 +529,20 @@ func (x *Error) GetRetryAfterMs() int32 {
 		return x.RetryAfterMs
 	}
 	return 0
+}
+
+func (x *Error) GetAttemptToken() string {
+	if x != nil {
+		return x.AttemptToken
+	}
+	return ""
+}
+
+func (x *Error) GetRefusedAgo() *durationpb.Duration {
+	if x != nil {
+		return x.RefusedAgo
+	}
+	return nil
 }
 
 // ChannelBalance adds up a node's channels.
@@ -2876,13 +2896,16 @@ var File_spliced_v1_types_proto protoreflect.FileDescriptor
 const file_spliced_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"\x16spliced/v1/types.proto\x12\n" +
-	"spliced.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x8f\x01\n" +
+	"spliced.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xf0\x01\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x14\n" +
 	"\x05field\x18\x02 \x01(\tR\x05field\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12\x1c\n" +
 	"\tretryable\x18\x04 \x01(\bR\tretryable\x12$\n" +
-	"\x0eretry_after_ms\x18\x05 \x01(\x05R\fretryAfterMs\"\xae\x03\n" +
+	"\x0eretry_after_ms\x18\x05 \x01(\x05R\fretryAfterMs\x12#\n" +
+	"\rattempt_token\x18\x06 \x01(\tR\fattemptToken\x12:\n" +
+	"\vrefused_ago\x18\a \x01(\v2\x19.google.protobuf.DurationR\n" +
+	"refusedAgo\"\xae\x03\n" +
 	"\x0eChannelBalance\x12\x1d\n" +
 	"\n" +
 	"local_msat\x18\x01 \x01(\x03R\tlocalMsat\x12%\n" +
@@ -3219,48 +3242,50 @@ var file_spliced_v1_types_proto_goTypes = []any{
 	(*Resized)(nil),               // 26: spliced.v1.Resized
 	(*Shortfall)(nil),             // 27: spliced.v1.Shortfall
 	(*Wake)(nil),                  // 28: spliced.v1.Wake
-	(*timestamppb.Timestamp)(nil), // 29: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 29: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 30: google.protobuf.Timestamp
 }
 var file_spliced_v1_types_proto_depIdxs = []int32{
-	29, // 0: spliced.v1.Transaction.confirmed_at:type_name -> google.protobuf.Timestamp
-	14, // 1: spliced.v1.Hint.policy:type_name -> spliced.v1.Policy
-	0,  // 2: spliced.v1.Channel.status:type_name -> spliced.v1.ChannelStatus
-	18, // 3: spliced.v1.Channel.candidates:type_name -> spliced.v1.Candidate
-	15, // 4: spliced.v1.Channel.hint:type_name -> spliced.v1.Hint
-	29, // 5: spliced.v1.Channel.next_settlement_at:type_name -> google.protobuf.Timestamp
-	4,  // 6: spliced.v1.SpliceRequest.status:type_name -> spliced.v1.SpliceStatus
-	29, // 7: spliced.v1.SpliceRequest.received_at:type_name -> google.protobuf.Timestamp
-	1,  // 8: spliced.v1.Invoice.status:type_name -> spliced.v1.InvoiceStatus
-	29, // 9: spliced.v1.Invoice.created_at:type_name -> google.protobuf.Timestamp
-	29, // 10: spliced.v1.Invoice.expires_at:type_name -> google.protobuf.Timestamp
-	29, // 11: spliced.v1.Invoice.paid_at:type_name -> google.protobuf.Timestamp
-	2,  // 12: spliced.v1.Payment.status:type_name -> spliced.v1.PaymentStatus
-	7,  // 13: spliced.v1.Payment.failure:type_name -> spliced.v1.Error
-	29, // 14: spliced.v1.Payment.created_at:type_name -> google.protobuf.Timestamp
-	4,  // 15: spliced.v1.Splice.status:type_name -> spliced.v1.SpliceStatus
-	29, // 16: spliced.v1.Splice.created_at:type_name -> google.protobuf.Timestamp
-	5,  // 17: spliced.v1.Settlement.status:type_name -> spliced.v1.SettlementStatus
-	23, // 18: spliced.v1.Settlement.members:type_name -> spliced.v1.Member
-	24, // 19: spliced.v1.Settlement.transactions:type_name -> spliced.v1.SettlementTransaction
-	29, // 20: spliced.v1.Settlement.created_at:type_name -> google.protobuf.Timestamp
-	29, // 21: spliced.v1.SettlementTransaction.released_at:type_name -> google.protobuf.Timestamp
-	29, // 22: spliced.v1.Event.at:type_name -> google.protobuf.Timestamp
-	16, // 23: spliced.v1.Event.channel:type_name -> spliced.v1.Channel
-	21, // 24: spliced.v1.Event.splice:type_name -> spliced.v1.Splice
-	22, // 25: spliced.v1.Event.settlement:type_name -> spliced.v1.Settlement
-	19, // 26: spliced.v1.Event.invoice:type_name -> spliced.v1.Invoice
-	20, // 27: spliced.v1.Event.payment:type_name -> spliced.v1.Payment
-	26, // 28: spliced.v1.Event.resized:type_name -> spliced.v1.Resized
-	28, // 29: spliced.v1.Event.wake:type_name -> spliced.v1.Wake
-	12, // 30: spliced.v1.Event.deposit:type_name -> spliced.v1.Deposit
-	27, // 31: spliced.v1.Event.shortfall:type_name -> spliced.v1.Shortfall
-	29, // 32: spliced.v1.Wake.until:type_name -> google.protobuf.Timestamp
-	6,  // 33: spliced.v1.Wake.reason:type_name -> spliced.v1.WakeReason
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	29, // 0: spliced.v1.Error.refused_ago:type_name -> google.protobuf.Duration
+	30, // 1: spliced.v1.Transaction.confirmed_at:type_name -> google.protobuf.Timestamp
+	14, // 2: spliced.v1.Hint.policy:type_name -> spliced.v1.Policy
+	0,  // 3: spliced.v1.Channel.status:type_name -> spliced.v1.ChannelStatus
+	18, // 4: spliced.v1.Channel.candidates:type_name -> spliced.v1.Candidate
+	15, // 5: spliced.v1.Channel.hint:type_name -> spliced.v1.Hint
+	30, // 6: spliced.v1.Channel.next_settlement_at:type_name -> google.protobuf.Timestamp
+	4,  // 7: spliced.v1.SpliceRequest.status:type_name -> spliced.v1.SpliceStatus
+	30, // 8: spliced.v1.SpliceRequest.received_at:type_name -> google.protobuf.Timestamp
+	1,  // 9: spliced.v1.Invoice.status:type_name -> spliced.v1.InvoiceStatus
+	30, // 10: spliced.v1.Invoice.created_at:type_name -> google.protobuf.Timestamp
+	30, // 11: spliced.v1.Invoice.expires_at:type_name -> google.protobuf.Timestamp
+	30, // 12: spliced.v1.Invoice.paid_at:type_name -> google.protobuf.Timestamp
+	2,  // 13: spliced.v1.Payment.status:type_name -> spliced.v1.PaymentStatus
+	7,  // 14: spliced.v1.Payment.failure:type_name -> spliced.v1.Error
+	30, // 15: spliced.v1.Payment.created_at:type_name -> google.protobuf.Timestamp
+	4,  // 16: spliced.v1.Splice.status:type_name -> spliced.v1.SpliceStatus
+	30, // 17: spliced.v1.Splice.created_at:type_name -> google.protobuf.Timestamp
+	5,  // 18: spliced.v1.Settlement.status:type_name -> spliced.v1.SettlementStatus
+	23, // 19: spliced.v1.Settlement.members:type_name -> spliced.v1.Member
+	24, // 20: spliced.v1.Settlement.transactions:type_name -> spliced.v1.SettlementTransaction
+	30, // 21: spliced.v1.Settlement.created_at:type_name -> google.protobuf.Timestamp
+	30, // 22: spliced.v1.SettlementTransaction.released_at:type_name -> google.protobuf.Timestamp
+	30, // 23: spliced.v1.Event.at:type_name -> google.protobuf.Timestamp
+	16, // 24: spliced.v1.Event.channel:type_name -> spliced.v1.Channel
+	21, // 25: spliced.v1.Event.splice:type_name -> spliced.v1.Splice
+	22, // 26: spliced.v1.Event.settlement:type_name -> spliced.v1.Settlement
+	19, // 27: spliced.v1.Event.invoice:type_name -> spliced.v1.Invoice
+	20, // 28: spliced.v1.Event.payment:type_name -> spliced.v1.Payment
+	26, // 29: spliced.v1.Event.resized:type_name -> spliced.v1.Resized
+	28, // 30: spliced.v1.Event.wake:type_name -> spliced.v1.Wake
+	12, // 31: spliced.v1.Event.deposit:type_name -> spliced.v1.Deposit
+	27, // 32: spliced.v1.Event.shortfall:type_name -> spliced.v1.Shortfall
+	30, // 33: spliced.v1.Wake.until:type_name -> google.protobuf.Timestamp
+	6,  // 34: spliced.v1.Wake.reason:type_name -> spliced.v1.WakeReason
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_spliced_v1_types_proto_init() }
