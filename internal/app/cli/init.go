@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/btcsuite/btcd/chaincfg/v2"
 	"github.com/spf13/cobra"
 
 	"harborlane.example/spliced/internal/app/config"
@@ -27,7 +28,7 @@ var hostName = regexp.MustCompile(`^(\*\.)?[\w.-]+$`)
 
 // plan is what init was asked for.
 type plan struct {
-	hub, sell         bool
+	hub, sell, lone   bool
 	machines          int
 	shards            int
 	api, listen, mesh []string
@@ -49,6 +50,7 @@ func (a *app) initCommand() *cobra.Command {
 	flags := c.Flags()
 	flags.BoolVar(&p.hub, "hub", false, "make a hub, which coordinates settlements, instead of a phone")
 	flags.IntVar(&p.machines, "machines", 1, "how many machines run the node: 1, or at least 3")
+	flags.BoolVar(&p.lone, "lone-hub", false, "make a hub of one machine, which can lose forwarded payments with its disk; outside regtest --hub needs 3")
 	flags.IntVar(&p.shards, "shards", 0, fmt.Sprintf("how many shards; fixed for good (default %d for a hub, 1 for a phone)", defaults.Shards))
 	flags.StringSliceVar(&p.api, "api", nil, fmt.Sprintf("the API's `address`; off loopback it gets a self-signed certificate (default 127.0.0.1:%d)", firstAPIPort))
 	flags.StringSliceVar(&p.tlsHosts, "tls-host", nil, "another `host` name or IP address for that certificate")
@@ -148,6 +150,7 @@ func (p *plan) configs() ([]*config.Config, error) {
 
 // base returns the settings that the machines share.
 func (p *plan) base() (*config.Config, error) {
+	p.hub = p.hub || p.lone
 	switch {
 	case p.machines != 1 && (p.machines < config.MinMachines || p.machines > config.MaxMachines):
 		return nil, op.BadField("--machines", "must be 1, or from %d to %d", config.MinMachines, config.MaxMachines)
@@ -170,6 +173,9 @@ func (p *plan) base() (*config.Config, error) {
 	if p.hub {
 		c = config.Default(config.Hub)
 	}
+	if err := p.checkReplication(c.Network); err != nil {
+		return nil, err
+	}
 	c.Shards, c.Chain = cmp.Or(p.shards, c.Shards), p.chain
 	c.Settlement.Every = cmp.Or(config.Period(p.settleEvery), c.Settlement.Every)
 	c.Liquidity.Sell = p.sell
@@ -188,6 +194,18 @@ func (p *plan) base() (*config.Config, error) {
 		c.Chain.Password = password
 	}
 	return c, nil
+}
+
+// checkReplication keeps real money off a hub of one machine by default. No backup holds the forwards since it was taken,
+// and such a hub cannot become a cluster later.
+func (p *plan) checkReplication(network string) error {
+	switch {
+	case p.lone && p.machines != 1:
+		return op.BadField("--lone-hub", "is only for one machine")
+	case p.hub && !p.lone && p.machines == 1 && network != chaincfg.RegressionNetParams.Name:
+		return op.BadField("--machines", "must be at least %d for a hub on %s; to risk one machine all the same, use --lone-hub", config.MinMachines, network)
+	}
+	return nil
 }
 
 func (p *plan) perMachine(flag string, given []string, firstPort int) ([]string, error) {

@@ -23,11 +23,13 @@ const (
 	// leftoversPrefix begins the name of a folder that holds what an interrupted making left.
 	leftoversPrefix = "interrupted-"
 	machinePrefix   = "machine"
+	// lostAndFound is what mkfs leaves at the root of a new volume. It belongs to the file system.
+	lostAndFound = "lost+found"
 )
 
 // CheckUnused refuses a directory that holds anything but an interrupted making, so that no seed is ever overwritten.
 func (d Dir) CheckUnused() error {
-	entries, err := os.ReadDir(string(d))
+	entries, err := d.contents()
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -35,6 +37,11 @@ func (d Dir) CheckUnused() error {
 		return fmt.Errorf("%s is not empty; a new node needs a new directory", d)
 	}
 	return nil
+}
+
+func (d Dir) contents() ([]fs.DirEntry, error) {
+	entries, err := os.ReadDir(string(d))
+	return slices.DeleteFunc(entries, func(e fs.DirEntry) bool { return e.IsDir() && e.Name() == lostAndFound }), err
 }
 
 func (d Dir) unfinished() bool {
@@ -112,7 +119,7 @@ func (d Dir) make(fill func() error) error {
 
 // setLeftoversAside deletes nothing, since somebody may have put a seed there meanwhile.
 func (d Dir) setLeftoversAside() error {
-	entries, err := os.ReadDir(string(d))
+	entries, err := d.contents()
 	entries = slices.DeleteFunc(entries, func(e fs.DirEntry) bool {
 		return e.Name() == unfinishedFile || strings.HasPrefix(e.Name(), leftoversPrefix)
 	})

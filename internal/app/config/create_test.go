@@ -37,6 +37,14 @@ func TestAnInterruptedMakingCannotRunAndCanBeRepeated(t *testing.T) {
 	require.ErrorIs(t, err, os.ErrNotExist)
 }
 
+func TestANodeCanBeMadeAtTheRootOfANewVolume(t *testing.T) {
+	volume := Dir(t.TempDir())
+	require.NoError(t, os.Mkdir(volume.Path("lost+found"), 0o700))
+	require.NoError(t, volume.Create(Default(Phone), NewSecrets()))
+	require.DirExists(t, volume.Path("lost+found"))
+	require.ErrorContains(t, volume.Create(Default(Phone), NewSecrets()), "is not empty")
+}
+
 func TestAMachineThatJoinsDuringARotationAcceptsTheOldToken(t *testing.T) {
 	d, secrets := Dir(t.TempDir()), NewSecrets()
 	secrets.OldTokens = []string{NewSecrets().Token}

@@ -111,7 +111,7 @@ func (d Dir) claimEmpty(id identity) error {
 	}
 	for _, e := range entries {
 		// A fresh file system comes with lost+found, and a crash just here leaves a dot file.
-		if e.Name() != "lost+found" && e.Name()[0] != '.' {
+		if e.Name() != lostAndFound && e.Name()[0] != '.' {
 			return d.lostIdentity(id, errors.New("is missing"))
 		}
 	}
