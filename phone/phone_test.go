@@ -2,8 +2,10 @@ package phone_test
 
 import (
 	"context"
+	"log/slog"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -180,4 +182,26 @@ func TestANewPhoneIsPaid(t *testing.T) {
 		requests := clitest.Answer[pb.ListSpliceRequestsResponse](hub, "settlement", "requests").Requests
 		return len(requests) == 1 && requests[0].InboundSat == 500_000
 	})
+}
+
+func TestTheFreshnessMarkIsKeptWhereTheAppSays(t *testing.T) {
+	w, log := clitest.NewWorld(t), filepath.Join(t.TempDir(), "log")
+	dir, backup := filepath.Join(w.Root, "phone"), filepath.Join(w.Root, "backup")
+	file, err := os.Create(log)
+	require.NoError(t, err)
+	defer file.Close()
+	options := phone.Options{Seed: &phone.Seed{7}, StateDir: t.TempDir(), Log: slog.New(slog.NewTextHandler(file, nil))}
+	require.NoError(t, phone.CreateWith(dir, phone.Chain{URL: w.Server.URL, User: w.Server.User, Password: w.Server.Password}, *options.Seed))
+	run := func(dir string) (logged string) {
+		p, err := options.Start(t.Context(), dir)
+		require.NoError(t, err)
+		require.NoError(t, p.Close())
+		text, err := os.ReadFile(log)
+		require.NoError(t, err)
+		return string(text)
+	}
+	run(dir)
+	require.NoError(t, os.CopyFS(backup, os.DirFS(dir)))
+	require.NotContains(t, run(dir), "directory is stale")
+	require.Regexp(t, "directory is stale.*"+regexp.QuoteMeta(options.StateDir), run(backup))
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -185,7 +186,12 @@ func (l *life) turn() {
 		l.crash()
 		return
 	}
-	l.observe(l.number, l.core.Status())
+	all := l.core.Status()
+	l.observe(l.number, all)
+	if l.mark != nil && l.mark.Found != (freshness.Findings{}) && !slices.ContainsFunc(all, outsideRaft) {
+		require.NoError(l.t, freshness.Clear(l.dir))
+		l.mark.Found = freshness.Findings{}
+	}
 }
 
 func (l *life) Resume(input core.Input) {

@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -106,6 +107,22 @@ func TestAGroupThatIsRestoredWholeGoesOnAndKnowsIt(t *testing.T) {
 				}
 				require.NotNil(t, w.readHead(0), "seed %d: %s", seed, w.machines[0].status().Reason)
 				require.Positive(t, w.groups[0].rollbacks, "seed %d", seed)
+			}
+		})
+	}
+}
+
+// A storm spoils one disk at a time, so no group may take its records for stale.
+func TestStormsOnHostsWithMarks(t *testing.T) {
+	for seed := range uint64(*seeds) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, seed, 3+int(seed%2), 2)
+			for _, m := range w.machines {
+				m.state = vfs.NewCrashableMem()
+			}
+			for _, tr := range w.endure().groups {
+				require.Zero(t, tr.overrides)
 			}
 		})
 	}
