@@ -108,7 +108,7 @@ func (sw *Switch) invoiceText(hash ln.Hash) string {
 // invoice returns nil if there is none. It never returns an open invoice whose time is up.
 func (sw *Switch) invoice(hash ln.Hash) *invoice {
 	inv := load[invoice](sw.env, hashKey(keyspace.Invoices, hash))
-	if inv != nil && inv.Status == op.InvoiceOpen && !inv.Expires.IsZero() && !inv.Expires.After(sw.env.Now()) {
+	if inv != nil && inv.Status == op.InvoiceOpen && sw.hasPassed(inv.Expires) {
 		inv.Inherited = inv.Created.Before(sw.outset.At)
 		sw.withdraw(inv, op.InvoiceExpired)
 	}
@@ -213,7 +213,7 @@ func (sw *Switch) setStatus(inv *invoice, status op.InvoiceStatus) {
 }
 
 func (sw *Switch) expireInvoices() {
-	if sw.nextExpiry.IsZero() || sw.nextExpiry.After(sw.env.Now()) {
+	if !sw.hasPassed(sw.nextExpiry) {
 		return
 	}
 	var due []ln.Hash
@@ -221,6 +221,21 @@ func (sw *Switch) expireInvoices() {
 	for _, hash := range due {
 		sw.invoice(hash)
 	}
+}
+
+// hasPassed reports whether an expiry, which is zero for never, has surely come.
+func (sw *Switch) hasPassed(expiry time.Time) bool {
+	return !expiry.IsZero() && !expiry.After(sw.env.Now()) && !sw.dateUnknown()
+}
+
+func (sw *Switch) dateUnknown() bool { return sw.cfg.DateUnknown != nil && sw.cfg.DateUnknown() }
+
+// expiryWake looks again every second at an expiry that waits for the date to be known.
+func (sw *Switch) expiryWake() time.Time {
+	if !sw.nextExpiry.IsZero() && !sw.nextExpiry.After(sw.env.Now()) && sw.dateUnknown() {
+		return sw.env.Now().Add(time.Second)
+	}
+	return sw.nextExpiry
 }
 
 // scanExpiries returns up to limit invoices whose time is up, and the expiry of the one after them.

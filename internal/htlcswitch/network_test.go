@@ -34,6 +34,7 @@ type network struct {
 
 type node struct {
 	shortOfSpace bool
+	dateUnknown  bool
 	*grouptest.Node
 	net    *network
 	id     ln.NodeID
@@ -181,6 +182,7 @@ func (n *network) newNode(shards int) *node {
 	ring := keys.NewRing(keys.Seed{byte(len(n.nodes) + 1)})
 	nd := &node{Node: n.NewNode(), net: n, id: ring.NodeID()}
 	cfg := Config{Ring: ring, Shards: shards, Policy: testPolicy, Forwards: true, Observer: func(event any) { nd.events = append(nd.events, event) }}
+	cfg.DateUnknown = func() bool { return nd.dateUnknown }
 	cfg.ShortOfSpace = func() bool { return nd.shortOfSpace }
 	for i := range shards {
 		nd.shards = append(nd.shards, nd.Add(group.Shard(i), func(env group.Env) group.App {

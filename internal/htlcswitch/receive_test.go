@@ -186,6 +186,21 @@ func TestInvoicesExpire(t *testing.T) {
 	expect(t, []injected{early, sendPart(a, pay, 1e6), sendPart(a, lasting, 1e6)}, "["+rejected+" "+rejected+" claimed]")
 }
 
+func TestNoInvoiceExpiresWhileTheDateIsUnknown(t *testing.T) {
+	n := newNetwork(t, 1)
+	a := n.connect(n.newNode(1), n.newNode(1))
+	pay, _ := a.node.bill(nil)
+	a.node.bill(nil)
+	a.node.dateUnknown = true
+	n.pass(2 * time.Hour)
+	expect(t, []injected{sendPart(a, pay, 1e6)}, "[claimed]")
+	a.node.dateUnknown, a.node.events = false, nil
+	n.pass(2 * time.Second)
+	if len(a.node.events) != 1 || verdict(a.node.events[0]) != "expired" {
+		t.Fatalf("once the date is known the other expires, but the events are %v", a.node.events)
+	}
+}
+
 func TestAddInvoice(t *testing.T) {
 	nd := newNetwork(t, 1).newNode(1)
 	for _, test := range []struct {

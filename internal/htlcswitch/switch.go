@@ -84,6 +84,8 @@ type Config struct {
 	Imprint uint64
 	// FinalDelta is that of an invoice which names none. Zero means DefaultFinalDelta.
 	FinalDelta uint32
+	// DateUnknown, if set, says that the clock may be far off, so that no invoice may expire.
+	DateUnknown func() bool
 	// Refusals, ShortOfSpace, Feed, Meter, Observer and Log may be nil.
 	Refusals     *refusal.Ledger
 	ShortOfSpace func() bool
@@ -193,7 +195,7 @@ func (sw *Switch) Tick() (wake time.Time) {
 	sw.expireInvoices()
 	sw.reviewSome()
 	sw.seekOrphans()
-	return group.Sooner(sw.timeOutSets(), sw.nextExpiry)
+	return group.Sooner(sw.timeOutSets(), sw.expiryWake())
 }
 
 // Behind reports whether Tick has more to do at once.

@@ -93,11 +93,16 @@ func (n *Node) Cluster() Cluster {
 }
 
 // date is the time of day by which invoices are made and judged. A Node that is only a front has no Host to ask.
-func (n *Node) date() time.Time {
-	if n.cfg.Host == nil {
-		return time.Now()
+// With an error it is only this machine's opinion.
+func (n *Node) date() (time.Time, error) {
+	switch host := n.cfg.Host; {
+	case host == nil:
+		return time.Now(), nil
+	case host.DateUnknown():
+		return host.Date(), op.Errorf(op.Unavailable, "the clocks of this node's machines differ, so it does not know the date")
+	default:
+		return host.Date(), nil
 	}
-	return n.cfg.Host.Date()
 }
 
 // Meter counts this machine's elections and handovers.

@@ -122,9 +122,13 @@ func (n *Node) writeInvoice(ctx context.Context, r *NewInvoice, add *op.AddInvoi
 	if err != nil {
 		return "", err
 	}
+	now, err := n.date()
+	if err != nil {
+		return "", err
+	}
 	inv := invoice.Invoice{
 		Network: invoice.Network(n.cfg.Params), Payee: n.ID(), Amount: r.Amount, Description: r.Description,
-		Hash: add.Hash, Secret: add.Secret, Created: n.date().Truncate(time.Second), Expiry: r.expiry().Truncate(time.Second),
+		Hash: add.Hash, Secret: add.Secret, Created: now.Truncate(time.Second), Expiry: r.expiry().Truncate(time.Second),
 		FinalDelta: n.deadlines().Claim, Hints: hints, Features: invoice.OwnFeatures(short),
 	}
 	add.FinalDelta = inv.FinalDelta

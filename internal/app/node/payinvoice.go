@@ -119,7 +119,10 @@ func (n *Node) payFor(ctx context.Context, r *PayInvoice) (*op.Pay, error) {
 	if err != nil {
 		return pay, err
 	}
-	if n.date().After(inv.Expires()) {
+	if now, unsure := n.date(); now.After(inv.Expires()) {
+		if unsure != nil {
+			return pay, unsure
+		}
 		return pay, op.BadField("invoice", "expired at %s", inv.Expires().UTC().Format(time.RFC3339))
 	}
 	if inv.TakesShortOnions() {

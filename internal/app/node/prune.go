@@ -17,7 +17,11 @@ type PruneCounts struct{ Payments, Invoices, Events int64 }
 // PruneHistory deletes finished payments and invoices, and events, from before a time. It works a batch at a
 // time, so that payments go on.
 func (n *Node) PruneHistory(ctx context.Context, before *time.Time) (*PruneCounts, error) {
-	if before.IsZero() || n.date().Sub(*before) < keptAtLeast {
+	now, err := n.date()
+	if err != nil {
+		return nil, err
+	}
+	if before.IsZero() || now.Sub(*before) < keptAtLeast {
 		return nil, op.BadField("before", "must be at least 30 days ago")
 	}
 	groups, err := fanOut(ctx, group.Control, group.Shard(n.cfg.Shards), func(ctx context.Context, to group.Index) (*PruneCounts, error) {

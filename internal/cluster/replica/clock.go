@@ -8,19 +8,21 @@ import (
 )
 
 // Invoices and quotes are dated on one machine and expire on another. So a machine whose clock is outvoted
-// goes by the others', and is unfit to lead.
+// goes by the others', and is unfit to lead. If the clocks differ and none is outvoted, the date is unknown.
 
 // clockTolerance is well over the time that a report takes to arrive.
 const clockTolerance = 30 * time.Second
 
+const clocksDiffer = "the machines' clocks differ and none is outvoted, so no invoice is made or expires until they are set"
+
 // clock is what a machine knows of the time beside its own. It is empty while the others do not agree among themselves.
 type clock struct {
-	// passed is a date that this machine's clock showed in an earlier run. It is set before the first comparison.
-	passed time.Time
 	agreed atomic.Pointer[reading]
 	// sound is the last of this machine's readings that was near theirs.
 	sound atomic.Pointer[time.Time]
 	wrong atomic.Bool
+	// disputed says that another clock differs from this one, and that nothing shows which is right.
+	disputed atomic.Bool
 	// earned is the credit that the last comparisons have left it.
 	earned atomic.Uint32
 	// met has, by machine, this one's age at its first packet, and then a negative number once their clocks are compared.
@@ -40,7 +42,8 @@ const (
 	// unproven is a clock that no other has agreed with since it started, jumped or was outvoted.
 	unproven credit = iota
 	confirmed
-	// contested is one that was confirmed, and has since differed from another that was. It neither outvotes nor gives way.
+	// contested is one that was confirmed, and has since differed from another that was, or had none to compare
+	// with: a pause of a virtual machine shows no jump. It neither outvotes nor gives way.
 	contested
 )
 
@@ -72,35 +75,37 @@ func (c *clock) credit(now time.Time) credit {
 	return credit(c.earned.Load())
 }
 
-// wasReset reports whether this clock is behind its own past, as after a power cut with a flat battery, and another is not.
-func (c *clock) wasReset(now time.Time, other reading) bool {
-	return c.passed.Sub(now) > clockTolerance && other.date.After(c.passed)
-}
-
 // compare takes the other machines' readings. The median of them counts if most of all the clocks are near it, and else one that
-// is near this clock on the same terms. Of just two clocks that differ, a confirmed one outvotes an unproven one, and any other one that was reset.
+// is near this clock on the same terms. Of just two clocks that differ, a confirmed one outvotes an unproven one.
 func (c *clock) compare(now time.Time, others []reading) {
 	slices.SortFunc(others, func(a, b reading) int { return cmp.Compare(a.ahead(now), b.ahead(now)) })
 	near := func(ahead time.Duration) []reading {
 		return slices.DeleteFunc(slices.Clone(others), func(r reading) bool { return (r.ahead(now) - ahead).Abs() > clockTolerance/2 })
 	}
 	var agreed *reading
+	var disputed bool
 	switch mine, allies, all := c.credit(now), near(0), len(others)+1; {
 	case len(others) == 0:
+		c.earned.CompareAndSwap(uint32(confirmed), uint32(contested))
 	case 2*len(near(others[len(others)/2].ahead(now))) > all:
 		agreed = &others[len(others)/2]
 	case 2*(len(allies)+1) > all:
 		agreed = &allies[0]
 	case len(others) > 1:
-	case mine == unproven && (others[0].credit == confirmed || c.wasReset(now, others[0])):
+		disputed = true
+	case mine == unproven && others[0].credit == confirmed:
 		agreed = &others[0]
 	case mine != unproven && others[0].credit != unproven:
 		c.earned.Store(uint32(contested))
+		disputed = true
+	default:
+		disputed = mine != confirmed
 	}
 	if agreed == nil && c.wrong.Load() && c.skew(now) != 0 {
 		return // It is no less wrong for the others' absence.
 	}
 	c.agreed.Store(agreed)
+	c.disputed.Store(disputed)
 	wrong := c.skew(now) != 0
 	if c.wrong.Store(wrong); wrong {
 		c.earned.Store(uint32(unproven))
@@ -115,6 +120,9 @@ func (h *Host) Date() time.Time {
 	now := time.Now()
 	return now.Round(0).Add(-h.clock.skew(now))
 }
+
+// DateUnknown reports whether the machines' clocks differ, with no way to tell which is right. Nothing that lasts may then go by the date.
+func (h *Host) DateUnknown() bool { return h.clock.disputed.Load() }
 
 // meetingTakes is how long a machine's first packets may be dropped for want of its date.
 const meetingTakes = time.Second
@@ -137,6 +145,8 @@ func (h *Host) meetClock(machine int) {
 		h.compareClocks()
 		met.Store(-1)
 		h.gossip.due.Ring() // It needs an echo too.
+	} else if h.clock.credit(time.Now()) != confirmed {
+		h.compareClocks() // That machine may have restarted, and its vote may make this one lead.
 	}
 }
 
@@ -148,8 +158,12 @@ func (h *Host) compareClocks() {
 			others = append(others, reading{theirs.Date, theirs.at, theirs.DateCredit})
 		}
 	}
-	was, now := h.clock.wrong.Load(), time.Now()
-	if h.clock.compare(now, others); !was && h.clock.wrong.Load() {
+	wasWrong, wasUnknown, now := h.clock.wrong.Load(), h.DateUnknown(), time.Now()
+	h.clock.compare(now, others)
+	if !wasUnknown && h.DateUnknown() {
+		h.cfg.Log.Warn(clocksDiffer)
+	}
+	if !wasWrong && h.clock.wrong.Load() {
 		h.cfg.Log.Warn("this machine's clock is far from the others'", "ahead_by", h.clock.skew(now).Round(time.Second))
 	}
 }

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"log/slog"
-	"os"
 	"testing"
 	"time"
 
@@ -68,27 +67,39 @@ func TestOfTwoClocksTheOneThatWasConfirmedIsBelieved(t *testing.T) {
 	require.Zero(t, steady.skew(now), "neither has jumped")
 }
 
-func TestAClockThatIsBehindItsOwnDiskGivesWayToOneThatIsNot(t *testing.T) {
-	const day = 24 * time.Hour
-	for _, c := range []struct{ disk, other, skew time.Duration }{ // The first two are ahead of this clock by so much.
-		{day, 2 * day, -2 * day},
-		{-day, 2 * day, 0},
-		{day, -day, 0},
-		{2 * day, day, 0},
-	} {
-		cfg := Config{Dir: t.TempDir()}
-		run := func() *Host {
-			h, err := Open(cfg)
-			require.NoError(t, err)
-			require.NoError(t, h.Close())
-			return h
-		}
-		require.NoError(t, os.Chtimes(run().dir.Log, time.Time{}, time.Now().Add(c.disk)))
-		h, now := run(), time.Now()
-		h.clock.compare(now, []reading{{date: now.Round(0).Add(c.other), at: now}})
-		require.Equal(t, c.skew, h.clock.skew(now), "%+v", c)
-		require.Equal(t, c.skew != 0, h.clock.wrong.Load())
+// One machine is down, and the clocks of the other two are hours apart.
+func TestOfTwoClocksThatDifferOneGivesWayOrNeitherIsBelieved(t *testing.T) {
+	now := time.Now()
+	judge := func(mine, theirs credit, ahead time.Duration) *Host {
+		h := new(Host)
+		h.clock.sound.Store(&now)
+		h.clock.earned.Store(uint32(mine))
+		h.clock.compare(now, []reading{{date: now.Round(0).Add(-ahead), at: now, credit: theirs}})
+		return h
 	}
+	for first := range contested + 1 {
+		for second := range contested + 1 {
+			fast, slow := judge(first, second, 2*time.Hour), judge(second, first, -2*time.Hour)
+			decided := first == confirmed && second == unproven || first == unproven && second == confirmed
+			require.Equal(t, decided, fast.clock.wrong.Load() != slow.clock.wrong.Load())
+			require.Equal(t, !decided, fast.DateUnknown())
+			require.Equal(t, !decided, slow.DateUnknown())
+
+			fast.clock.compare(now, []reading{{date: now.Round(0), at: now}})
+			require.False(t, fast.DateUnknown(), "once the other has been set")
+		}
+	}
+}
+
+// Its virtual machine may have been paused meanwhile.
+func TestAClockThatHasBeenAloneOutvotesNoOther(t *testing.T) {
+	now, alone, started := time.Now(), new(Host), new(Host)
+	alone.clock.compare(now, []reading{{date: now.Round(0), at: now}})
+	alone.clock.compare(now, nil)
+	require.False(t, alone.DateUnknown())
+	started.clock.compare(now, []reading{{date: now.Round(0).Add(-time.Hour), at: now, credit: alone.clock.credit(now)}})
+	require.False(t, started.clock.wrong.Load())
+	require.True(t, started.DateUnknown())
 }
 
 func TestAStartingMachineComparesClocksBeforeItHearsOfGroups(t *testing.T) {

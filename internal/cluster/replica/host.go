@@ -134,9 +134,6 @@ func (h *Host) open() (err error) {
 		return err
 	}
 	h.copied = h.wasCopied()
-	if log, err := cfg.FS.Stat(h.dir.Log); err == nil {
-		h.clock.passed = log.ModTime().Round(0)
-	}
 	if err := h.upgrade(); err != nil {
 		return err
 	}

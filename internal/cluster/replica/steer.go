@@ -75,6 +75,9 @@ func (h *Host) shaken(machine int) bool {
 func (h *Host) Unsettled(groups []GroupStatus) string {
 	members := h.Members()
 	standings, conditions := make([]balance.Standing, len(members)), h.conditions(len(members))
+	if h.DateUnknown() {
+		return clocksDiffer
+	}
 	if machine := slices.IndexFunc(conditions, balance.Condition.Full); machine >= 0 {
 		return fmt.Sprintf("machine %d is full and refuses peers, with %d of %d connections; add a machine, or raise the limit on open files",
 			machine, conditions[machine].Open, conditions[machine].Most)

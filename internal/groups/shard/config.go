@@ -52,6 +52,8 @@ type Config struct {
 	PhoneClaim uint32
 	// ShortOfSpace, if set, says whether to refuse new payments before a disk fills.
 	ShortOfSpace func() bool
+	// DateUnknown, if set, says whether the machines' clocks disagree, so that no invoice may expire.
+	DateUnknown func() bool
 	// AskHeights has the shard check its chain server against its peers.
 	AskHeights bool
 	// Birth is the height to scan from, for a node restored from its seed. Zero means the tip at the first start.
