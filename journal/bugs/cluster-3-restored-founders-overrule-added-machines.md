@@ -18,3 +18,7 @@ The change only delays a join, and every condition for one stands. So it can ele
 
 **Left, as part of known-6.** A group that only founders held has no other copy: with one added machine, 18 of 60 invoices were still lost, with a warning. An added machine that is stopped or out of reach during the 3 s is overruled as before,
 and keeps its records. The founders' disks do not know that it exists, so they cannot wait for it.
+
+## Since then
+
+The [freshness mark](../freshness-mark.md) outlasts a reboot, and has replaced the notes in shared memory about added and drained machines. Its entry has the tests, and what is left.

@@ -27,3 +27,13 @@ Two machines start with clocks that differ, while the third is down, and the wro
 since a test chain may be idle for any time.
 
 A confirmed clock that falls behind while it hears no other stays confirmed, and the first machine to return believes it, until the third is back. That machine sees just what it would had it started with a wrong clock itself.
+
+## Fixed by not choosing
+
+No rule can pick the right clock, but none has to. When the clocks differ and none is outvoted, the date is unknown: the hub makes no invoice, expires none and prunes nothing.
+The rule about the log's date is gone. A clock that has run alone no longer outvotes another, which covers the one that fell behind unseen.
+
+The price is availability. If one machine is down and another restarts with a wrong clock after some seconds, the survivor used to outvote it, and now invoices wait for the operator.
+Dating invoices by the later clock and expiring them by the earlier would keep them coming, but a clock that is a year ahead would then make them payable for a year.
+
+Tests: `TestOfTwoClocksThatDifferOneGivesWayOrNeitherIsBelieved`, `TestAClockThatHasBeenAloneOutvotesNoOther` and `TestNoInvoiceExpiresWhileTheDateIsUnknown`.

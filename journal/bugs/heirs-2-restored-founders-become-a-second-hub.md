@@ -21,3 +21,7 @@ The script counts any stopped machine as its bug, so it still says so. Its contr
 The founders' hosts have rebooted, or the backups are started on others, or the founders were down before their heirs were added. One that was down only for its drain [now waits](keels-3-drained-founders-start-as-new.md#a-founder-that-was-down).
 That is the case of [known-6](known-6-records-dropped-unsaid.md) in which all of a group's disks go back: nothing on them says that other machines exist. The manual has a drained machine's directory destroyed.
 `TestOpenBugDrainedFoundersThatAreRestoredBecomeASecondHub`.
+
+## Since then
+
+The [freshness mark](../freshness-mark.md) outlasts a reboot, and has replaced the notes in shared memory about added and drained machines. Its entry has the tests, and what is left.

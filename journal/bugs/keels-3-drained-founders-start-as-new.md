@@ -32,3 +32,7 @@ The rule only delays a join, so it elects no leader that the old one could not. 
 ## Given up
 
 A founder that was stopped before any machine was added knows nothing, on its disk or its host. That stays with heirs-2.
+
+## Since then
+
+The [freshness mark](../freshness-mark.md) outlasts a reboot, and has replaced the notes in shared memory about added and drained machines. Its entry has the tests, and what is left.

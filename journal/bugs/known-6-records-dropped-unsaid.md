@@ -46,3 +46,7 @@ All three founders may also go back to before a group moved to added machines. T
 
 A second model tried to refute this with a third witness: confirm a record only once every machine that is not sidelined has it. Two old disks would then be noticed, but one slow or dead machine would stop all payments until it was sidelined.
 A mark outside the data directory needs a second flush for each, and goes back with a snapshot of the whole host. It built neither.
+
+## Since then
+
+The [freshness mark](../freshness-mark.md) outlasts a reboot, and has replaced the notes in shared memory about added and drained machines. Its entry has the tests, and what is left.

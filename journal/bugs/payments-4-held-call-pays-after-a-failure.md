@@ -45,3 +45,7 @@ A short freeze still hides a call whose connection has brought more since: `Test
 
 By argument only: a lower limit for a freeze takes a busy machine for a frozen one, and holding a refusal back only moves the gap. A full fix needs the caller to number its attempts, which programs written for the released API do not.
 A refusal at the API's door reaches no group, and speaks of that one call.
+
+## Since then
+
+A caller that sends an [attempt token](../attempt-tokens.md) has no such gap, and that test has given way to one with a token.

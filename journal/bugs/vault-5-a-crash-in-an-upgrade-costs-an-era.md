@@ -18,3 +18,8 @@ A backup by `cp -al` before the upgrade changes every file's time of change, so 
 
 **Tried.** Excusing the time of change of a file with more than one link mends that test. But an old backup that was written over the files with its dates, and then linked, has the same times and counts, and passed for the machine's own.
 `TestAnEarlierReleasesOwnFilesAreToldFromTheirBackup` now has that case, and failed. A needless era loses nothing, and a missed one can forfeit channels, so it was undone. The manual forbids hard links.
+
+## Since then
+
+The excuse for linked files is back: `TestABackupByHardLinksLeavesAnEarlierReleasesFilesItsOwn`. A backup that is put back after the upgrade is now proved stale by the
+[freshness mark](../freshness-mark.md). What passes unseen is a backup of format 4 or 5 that was written over the files with its dates, and then linked, before the upgrade's first start.
