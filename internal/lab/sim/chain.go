@@ -20,15 +20,25 @@ type miner struct {
 }
 
 func (w *world) mine() {
+	if pause := w.advancePlot(); pause > 0 {
+		w.mineAfter(pause)
+		return
+	}
+	w.applyCensorship()
+	for _, n := range w.nodes {
+		n.noteEstimates(w.chain.Tip().Height + 1)
+	}
 	w.noteBlock(w.chain.Mine(epoch.Add(w.now)))
 	w.nextBlock()
 }
 
 // nextBlock draws the time of the next block, in place of any that was drawn before.
-func (w *world) nextBlock() {
+func (w *world) nextBlock() { w.mineAfter(w.miner.gap()) }
+
+func (w *world) mineAfter(d time.Duration) {
 	w.draws++
 	draw := w.draws
-	w.after(w.miner.gap(), func() {
+	w.after(d, func() {
 		if w.draws == draw {
 			w.mine()
 		}

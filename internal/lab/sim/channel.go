@@ -7,6 +7,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -34,6 +35,9 @@ type channel struct {
 	flooded bool
 	// wanted has the inbound capacities that its phone has offered the right price for.
 	wanted []ln.Sat
+	// censored has the blocks that its fundings' spends were kept out of, and censoredUntil is the last that will be.
+	censored      map[int32]bool
+	censoredUntil int32
 }
 
 // funding is an output that a channel's commitments spend.
@@ -63,6 +67,12 @@ type end struct {
 	// revoked counts the revocations that it has sent, and numbers gives each commitment that it has held.
 	revoked uint64
 	numbers map[chainhash.Hash]uint64
+	// latest is the number of the last commitment that it has stored.
+	latest uint64
+	// revealed has each secret that it has sent, by the number of the commitment that took the revoked one's place.
+	revealed map[uint64]curve.Scalar
+	// loot is set if it is a thief's end of a channel that is being robbed.
+	loot *loot
 	// old holds those commitments to cheat with, and revokedTx is the one that it has used.
 	old       []*wire.MsgTx
 	revokedTx *wire.MsgTx
@@ -83,6 +93,9 @@ func (e *end) other() *end { return e.ends[1-e.side] }
 
 // sound reports whether both ends are honest and remember all that they have stored.
 func (c *channel) sound() bool { return c.ends[0].node.sound() && c.ends[1].node.sound() }
+
+// windowed goes by what the ends have agreed, and not by the flags of their HTLCs, which a thief could leave out.
+func (c *channel) windowed() bool { return c.ends[0].node.hasWindow() && c.ends[1].node.hasWindow() }
 
 func (c *channel) endOf(n *node) *end {
 	for _, e := range c.ends {
@@ -125,11 +138,11 @@ func (w *world) endsOf(n *node) []*end {
 func (k *link) addChannel(proposal *lnwire.OpenChannel, at wire.OutPoint) *channel {
 	first := &funding{at: at, balances: [2]ln.Msat{proposal.Funding.Msat() - proposal.Push, proposal.Push}}
 	c := &channel{world: k.world, id: ln.NewChannelID(at), proposal: proposal, first: first, fundings: map[chainhash.Hash]*funding{at.Hash: first}}
-	c.since = k.other.knownTip()
+	c.since, c.censored = k.other.knownTip(), map[int32]bool{}
 	for side, n := range []*node{k.node, k.other.node} {
 		c.ends[side] = &end{
 			channel: c, node: n, side: side, contents: map[uint64]content{0: {}}, numbers: map[chainhash.Hash]uint64{},
-			offered: map[ln.Hash]update{}, held: map[*funding]bool{}, heard: map[chainhash.Hash]bool{},
+			revealed: map[uint64]curve.Scalar{}, offered: map[ln.Hash]update{}, held: map[*funding]bool{}, heard: map[chainhash.Hash]bool{},
 		}
 	}
 	k.channels, k.byID[c.id], k.byFunding[at] = append(k.channels, c), c, c

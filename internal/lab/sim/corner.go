@@ -23,6 +23,8 @@ type corner struct {
 	small bool
 	// newcomers has phones buy channels for their first payments.
 	newcomers bool
+	// thieves, if there are any, stage a theft in place of the storm.
+	thieves thieves
 }
 
 // AnyCorner has each seed draw its own corner.
@@ -39,6 +41,8 @@ var corners = []corner{
 	{name: "clocks", often: []string{"clock-jump", "clock-jump", "crash", "isolate", "suspend"}},
 	{name: "first-payments", newcomers: true, often: []string{"reorg"}},
 	{name: "swarm"},
+	{name: "thieving-hub", thieves: theHub},
+	{name: "thieving-peers", thieves: somePeers},
 }
 
 // Corners returns the values that Options.Corner may have.
@@ -58,6 +62,11 @@ func (w *world) drawCorner() {
 	if i := slices.IndexFunc(corners, func(c corner) bool { return c.name == w.Corner }); i >= 0 {
 		w.corner = corners[i]
 	}
+	w.count("seeds in corner " + w.corner.name)
+	if w.corner.thieves != nobody {
+		w.policy.ExpiryDelta = defaultExpiryDelta
+		return
+	}
 	extras := w.rand.IntN(3)
 	if w.corner.often == nil {
 		w.corner.long, w.corner.late, extras = w.oneIn(2), w.oneIn(2), extras+3
@@ -69,7 +78,6 @@ func (w *world) drawCorner() {
 		}
 	}
 	w.say("script", "THE CORNER IS %+v", w.corner)
-	w.count("seeds in corner " + w.corner.name)
 }
 
 func (w *world) dwellsOn(name string) bool { return slices.Contains(w.corner.often, name) }
@@ -88,7 +96,7 @@ func (w *world) untilDeadline() time.Duration {
 	}
 	left := int64(p.height + int32(p.order.FinalDelta) - w.chain.Tip().Height)
 	if len(p.order.Hints) > 0 && w.oneIn(4) {
-		left += int64(policy.ExpiryDelta)
+		left += int64(p.expiryDelta())
 	}
 	return max(0, w.blocks(left)+pick(w, w.between(w.blocks(-20), w.blocks(14)), w.between(w.blocks(-3), w.blocks(3))))
 }

@@ -50,6 +50,7 @@ var longFaults = []fault{
 	{"force-close", 20 * time.Second, (*world).closeAmidPayments},
 	{"old-phone", 50 * time.Second, (*world).restoreAndClose},
 	{"long-death", 50 * time.Second, (*world).killForLong},
+	{"censor", 30 * time.Second, (*world).censorClose},
 }
 
 // Faults returns the names of the kinds of fault.
@@ -59,7 +60,7 @@ func Faults() (names []string) {
 			names = append(names, f.name)
 		}
 	}
-	return append(names, "sleeping-members", "no-coin", "foreground", "crowded", "long-storm")
+	return append(names, "sleeping-members", "no-coin", "foreground", "crowded", "estimates", "long-storm")
 }
 
 func (w *world) has(fault string) bool { return !slices.Contains(w.Without, fault) }
@@ -354,11 +355,15 @@ func (w *world) reorg() {
 	if tx := w.rival(); tx != nil && w.oneIn(2) {
 		rivals = append(rivals, tx)
 	}
+	w.applyCensorship()
 	if w.chain.Reorg(epoch.Add(w.now), depth, rivals...) != nil {
 		return // the rival is beaten for good
 	}
 	w.say("chain", "REORG of %d blocks", depth)
 	w.count("reorgs")
+	for _, n := range w.nodes {
+		n.noteEstimates(w.chain.Tip().Height)
+	}
 	w.noteBlock(w.chain.Block(w.chain.Tip().Height))
 }
 

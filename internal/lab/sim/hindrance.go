@@ -18,7 +18,9 @@ type hindrances struct {
 	// its groups last had leaders.
 	stirred, led time.Duration
 	// idle holds the heights at which it could not have acted on the chain.
-	idle []int32
+	idle map[int32]bool
+	// ranBefore holds those of them just before which it ran undisturbed for some seconds.
+	ranBefore map[int32]bool
 }
 
 const (
@@ -85,7 +87,7 @@ func (n *node) led(fit func(*machine) bool) bool {
 func (w *world) surveyBlock(height int32) {
 	for _, n := range w.nodes {
 		if n.asleep() || n.disabled() {
-			n.hindered.idle = append(n.hindered.idle, height)
+			n.hindered.idle[height] = true
 		}
 		if l := n.machines[0].life; l != nil && n.asleep() {
 			l.slept++
@@ -117,7 +119,7 @@ func (n *node) cutFromHub() bool {
 
 // missed counts the blocks from one height to another in which the node could not have acted.
 func (n *node) missed(from, to int32) int {
-	return len(where(n.hindered.idle, func(height int32) bool { return from <= height && height <= to }))
+	return countBlocks(from, to, func(height int32) bool { return n.hindered.idle[height] })
 }
 
 // knownBlind reports whether the process, by its own means, had to know from some time on that it does

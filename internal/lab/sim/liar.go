@@ -113,16 +113,8 @@ func (w *world) cheat() {
 		if e == nil || !w.storming {
 			return
 		}
-		// Only a revocation that the hub has stored counts. Until then the commitment is as good as the next.
-		hub := e.other().stored
-		tx := pick(w, where(e.old, func(tx *wire.MsgTx) bool {
-			at := tx.TxIn[0].PreviousOutPoint
-			r, _ := w.chain.Lookup(at.Hash)
-			return hub != nil && e.numbers[tx.TxHash()]+1 < hub.Channel.RemoteNumber && (r.InMempool || w.chain.Output(at).Unspent)
-		})...)
-		if tx != nil && w.chain.Force(tx) == nil {
-			w.describe(e.node, "CHEATS with", tx)
-			e.revokedTx, e.node.liar = tx, true
+		if e.publishRevoked() {
+			e.node.liar = true
 			e.node.leave()
 		}
 	})

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -38,12 +39,17 @@ type link struct {
 	probed bool
 	talks  map[*channel]*talk
 	sent   [][]byte // by a liar, to repeat out of place
+	// silenced is set on a thief's end that the simulator plays. The thief's node never hears of it.
+	silenced *silence
 }
 
 func (k *link) Peer() ln.NodeID { return k.other.ring.NodeID() }
 
 func (k *link) Init() *lnwire.Init {
 	features := lnwire.Offered()
+	if k.plain || k.other.plain || k.thief && (k.downgraded || k.other.downgraded) {
+		features = features.Without(lnwire.ClaimWindow)
+	}
 	if k.older || k.other.older {
 		features = lnwire.Features(nil).Offer(lnwire.LargeChannels, lnwire.Anchors, lnwire.Quiesce, lnwire.ScidAlias, lnwire.Splice)
 		if !k.standard && !k.other.standard {
@@ -131,6 +137,10 @@ func (k *link) receive(batch [][]byte) {
 		switch m.(type) {
 		case *lnwire.Init, *lnwire.Ping, *lnwire.Pong, *lnwire.Redirect, *lnwire.Relay, *lnwire.Unknown: // package peer's own
 		default:
+			if k.silenced != nil {
+				k.impersonate(m)
+				continue
+			}
 			k.noteReceived(m)
 			messages = append(messages, m)
 		}
@@ -141,7 +151,11 @@ func (k *link) receive(batch [][]byte) {
 	k.heard, k.probed = k.now, false
 }
 
-func (k *link) deliver(event any) { k.Submit(core.GroupID{Index: k.shardOfPeer(k.other.node)}, event) }
+func (k *link) deliver(event any) {
+	if k.silenced == nil {
+		k.Submit(core.GroupID{Index: k.shardOfPeer(k.other.node)}, event)
+	}
+}
 
 func (k *link) Close() {
 	if !k.closed && k.alive() {
@@ -243,6 +257,9 @@ func (l *life) dial(to *node) bool {
 			old.Close()
 		}
 		k.links[k.other.node], k.talks = k, map[*channel]*talk{}
+		if k.thief {
+			k.silenced = cmp.Or(k.silence, k.other.silence)
+		}
 		k.deliver(&peer.Up{Link: k})
 	}
 	return true

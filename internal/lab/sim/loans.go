@@ -50,7 +50,7 @@ func (l *life) noteLoans(tx *wire.MsgTx) {
 	for _, out := range tx.TxOut {
 		fee -= out.Value
 	}
-	weight := int64(3*tx.SerializeSizeStripped() + tx.SerializeSize())
+	weight := int64(weightOf(tx))
 	for _, coin := range coins {
 		l.loans = append(l.loans, &loan{node: l.node, coin: coin, claims: tx.TxIn[0].PreviousOutPoint, rate: ln.FeeRate(fee * 1000 / weight)})
 	}
@@ -64,7 +64,7 @@ func (w *world) checkLoans(height int32) {
 	})
 	for _, l := range w.loans {
 		_, beaten := w.spender(l.claims)
-		if l.idle++; beaten == 0 && l.rate >= w.market[height] || l.node.missed(height, height) > 0 {
+		if l.idle++; beaten == 0 && l.rate >= min(w.market[height], l.node.estimated[height].low) || l.node.missed(height, height) > 0 {
 			l.idle = 0
 		}
 		switch {

@@ -8,37 +8,47 @@ import (
 // mostUnclaimed is the limit of docs/exposure.md on what one channel's payments that are not worth claiming can cost.
 const mostUnclaimed ln.Sat = 100_000
 
-// checkLosses judges the forwards that the hub paid for and did not collect, whatever excuse the other rules have for each.
-// Every one is a loss in its export, and those of one channel keep to the limit unless the hub was away.
+// checkLosses judges the forwards that the hub paid for and did not collect. Every one needs an excuse and is a
+// loss in its export, and the small ones of a channel keep to their limit.
 func (w *world) checkLosses() {
+	if !w.hub.sound() {
+		return
+	}
 	booked := w.hub.bookedLosses()
 	borne := map[*channel]ln.Msat{}
-	for _, p := range where(w.payments, (*payment).isHonestForward) {
-		in, first := p.from.fateOf(p.order.Hash)
-		out, last := p.to.other().fateOf(p.order.Hash)
-		if out != delivered || in == delivered {
-			continue
+	for _, p := range where(w.payments, (*payment).lostByHub) {
+		in, out := p.legs()
+		why := forwardExcuse(in, out)
+		if why == inexcusable {
+			w.fail("%v was paid by the hub, which was running: it got %v, and gave %v", p, in, out)
 		}
-		w.count("forwards that the hub lost")
-		if lost := booked[p.order.Hash.String()]; lost < last.amount {
-			w.fail("the hub paid %d msat for %v, whose payer's HTLC was %s, and exports a loss of %d", last.amount, p, in, lost)
+		w.count("forwards lost: " + string(why))
+		if lost := booked[p.order.Hash.String()]; lost < out.amount {
+			w.fail("the hub paid %d msat for %v, whose payer's HTLC was %s, and exports a loss of %d", out.amount, p, in.fate, lost)
 		}
-		if w.hub.missed(last.expiry-claimAhead, first.expiry) >= claimAhead {
+		// The limit goes by the market when each payment was taken.
+		if why == wasAway || why == heldUp || countBlocks(p.height, in.deadline(), w.hub.spiked) > 0 {
 			continue
 		}
 		c := p.from.channel
-		if p.claimedLate(last) {
+		if out.claimedLate() {
 			c = p.to.channel
 		}
-		if borne[c] += last.amount; borne[c] > mostUnclaimed.Msat() {
+		borne[c] += out.amount
+		if borne[c] > mostUnclaimed.Msat() {
 			w.fail("%v cost the hub %d msat in forwards, and it was running", c, borne[c])
 		}
 	}
 }
 
-// isHonestForward reports whether the wire can be believed on both of a payment's channels.
-func (p *payment) isHonestForward() bool {
-	return p.from.channel != p.to.channel && p.to.proposal != nil && !p.from.node.liar && !p.to.node.liar
+// lostByHub reports whether the hub paid for a forward and did not collect it. A liar's wire cannot tell, and a
+// penalty takes the payer's HTLC with all the rest.
+func (p *payment) lostByHub() bool {
+	if !p.forwarded() || p.to.proposal == nil || p.from.node.liar || p.to.node.liar || p.from.cheat() != nil {
+		return false
+	}
+	in, out := p.legs()
+	return out.fate == delivered && in.fate != delivered
 }
 
 // bookedLosses sums the export's losses for each payment hash, less those that it takes back.

@@ -31,6 +31,7 @@ type machine struct {
 	backup, ancient *disk
 	life            *life // nil while it is down
 	server          server
+	estimator       estimator
 
 	flush  time.Duration // the longest that a flush takes
 	skew   time.Duration // its clock's error

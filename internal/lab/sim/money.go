@@ -64,7 +64,7 @@ func (w *world) countMoney() {
 		if p.sent {
 			due[p.from.node] -= amount
 			if len(p.order.Hints) > 0 && p.purchase == nil {
-				due[p.from.node] -= policy.Fee(amount)
+				due[p.from.node] -= w.policy.Fee(amount)
 			}
 		}
 		if p.received {
@@ -162,11 +162,8 @@ func (c *channel) chargeClose(due map[*node]ln.Msat) {
 	}
 	c.count("forced closes")
 	id := tx.TxHash()
-	// An old disk may publish a commitment whose revocation was lost on the way. Nobody can punish that.
-	cheat := slices.IndexFunc(c.ends[:], func(e *end) bool {
-		return e.revokedTx != nil && e.revokedTx.TxHash() == id && e.numbers[id] < e.other().secrets
-	})
-	if cheat >= 0 {
+	cheat := c.cheat()
+	if cheat != nil {
 		c.count("penalties")
 	}
 	// What an end may leave unclaimed has a limit in sum, to which its anchors add.
@@ -178,11 +175,11 @@ func (c *channel) chargeClose(due map[*node]ln.Msat) {
 				for _, u := range offered {
 					p, to := c.byHash[u.hash], c.ends[1-side]
 					switch {
-					case p == nil:
-					case p.to == to && p.lostByAbsence(), p.from == to.other() && p.lostByHub(u):
+					case p == nil || p.followed:
+					case p.to == to && p.lostByPayee():
 						due[to.node] -= u.amount
-					case p.from == to.other() && p.leftByHub(u):
-						left[to.node] += u.amount
+					case p.from == to.other():
+						p.allowHubLoss(due, left)
 					}
 				}
 			}
@@ -197,7 +194,7 @@ func (c *channel) chargeClose(due map[*node]ln.Msat) {
 		case !c.chain.Output(wire.OutPoint{Hash: id, Index: uint32(i)}).Unspent:
 		case f == c.first && amount == c.proposal.Push.Sat() && c.fundedLate():
 			due[c.ends[1].node] -= c.proposal.Push
-		case c.sound() || cheat >= 0:
+		case c.sound() || cheat != nil:
 			c.fail("output %d of %v, which closed %v, holds %d sat that nobody has claimed", i, id, c, amount)
 		}
 	}
@@ -206,40 +203,34 @@ func (c *channel) chargeClose(due map[*node]ln.Msat) {
 	}
 }
 
-// lostByHub reports whether the hub paid for a forward, and was away for all the time in which to collect it.
-func (p *payment) lostByHub(u update) bool {
-	if p.followed || p.from.channel == p.to.channel || p.to.proposal == nil {
-		return false
-	}
-	in, _ := p.from.fateOf(u.hash)
-	out, _ := p.to.other().fateOf(u.hash)
-	// A payee that has lost its disk no longer knows that it was paid.
-	return (p.received || out == delivered) && in == returned &&
-		p.from.hub.missed(u.expiry-claimAhead, u.expiry) >= claimAhead
-}
-
-// leftByHub reports whether the hub paid for a forward that was not worth collecting, or that it had given up at its own
-// risk. checkAgreement judges those between sound nodes, and outputs that are uneconomic at any price are allowed for already.
-func (p *payment) leftByHub(u update) bool {
-	if p.followed || p.from.channel == p.to.channel || p.to.proposal == nil || u.amount.Sat() <= uneconomic {
-		return false
-	}
-	in, _ := p.from.fateOf(u.hash)
-	out, last := p.to.other().fateOf(u.hash)
-	if out != delivered || in == delivered {
-		return false
-	}
-	return p.from.other().pricedOut(u.amount, u.expiry, 0) || p.order.Amount.Sat() <= unenforced && p.claimedLate(last)
-}
-
 // fundedLate reports whether the funding was mined only when the side that did not open had leave to forget it.
 func (c *channel) fundedLate() bool {
 	r, _ := c.chain.Lookup(c.first.at.Hash)
 	return r.Height > c.ends[1].since+2016
 }
 
-// lostByAbsence reports whether a payment that the count has given its payee never reached it, with good cause.
-func (p *payment) lostByAbsence() bool {
-	out, _ := p.to.other().fateOf(p.order.Hash)
-	return !p.followed && p.received && (out == returned || out == burnt) && (p.payeeWasAway() || p.pricedOut())
+// lostByPayee reports whether a payment that the count has given its payee never reached it, with an excuse.
+// Outputs that are uneconomic at any price are allowed for already.
+func (p *payment) lostByPayee() bool {
+	_, out := p.legs()
+	return p.received && out.fate == returned && out.amount.Sat() > uneconomic && out.payeeExcuse(p.releasedAt) != inexcusable
+}
+
+// allowHubLoss allows for a forward with an unsound end that the hub paid for and did not collect, with an excuse.
+func (p *payment) allowHubLoss(due, left map[*node]ln.Msat) {
+	if !p.forwarded() || p.to.proposal == nil {
+		return
+	}
+	in, out := p.legs()
+	// A liar's wire may not show that it was paid.
+	if !p.received && out.fate != delivered || in.fate == delivered || in.amount.Sat() <= uneconomic {
+		return
+	}
+	switch forwardExcuse(in, out) {
+	case inexcusable:
+	case tooSmall:
+		left[p.from.hub] += in.amount
+	default:
+		due[p.from.hub] -= in.amount
+	}
 }

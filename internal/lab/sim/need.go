@@ -22,12 +22,15 @@ func (e *end) checkNeed() {
 	n, tip := e.node, e.chain.Tip().Height
 	recent := func(at time.Duration) bool { return at > 0 && e.now-at < recovery }
 	phone := e.endOf(e.hub).other().node
-	due, pressing := false, false
+	due, pressing, late := false, false, false
 	for _, u := range append(e.inFlight()[e.side], e.unsent()...) {
 		due = due || u.expiry <= tip
-		pressing = pressing || n == e.hub && u.expiry+int32(policy.ExpiryDelta)-2*claimAhead <= tip
+		pressing = pressing || n == e.hub && u.expiry+int32(e.policy.ExpiryDelta)-2*claimAhead <= tip
+		// The hub rests on the window of a forward that the chain has yet to decide, and lets its payer close.
+		if p := e.byHash[u.hash]; p != nil && p.from == e && p.forwarded() && u.expiry <= tip {
+			late = late || e.windowed() && (p.to.forcing || !p.to.sound())
+		}
 	}
-	late := false
 	for _, u := range e.inFlight()[1-e.side] {
 		if u.expiry-tip > claimAhead+spliceLead {
 			continue
@@ -93,8 +96,8 @@ func (e *end) unsent() (offers []update) {
 	}
 	for _, p := range e.payments {
 		expiry := p.height + int32(p.order.FinalDelta)
-		if p.from == e && p.to.channel != e.channel {
-			expiry += int32(policy.ExpiryDelta)
+		if p.from == e {
+			expiry += p.expiryDelta()
 		}
 		if p.tries > 0 && p.answer == nil && (p.from == e || p.to.other() == e) {
 			offers = append(offers, update{hash: p.order.Hash, expiry: expiry})
@@ -102,7 +105,7 @@ func (e *end) unsent() (offers []update) {
 		// A payer that has lost its disk may have answered its client, though the hub still holds its HTLC.
 		if p.from.node.amnesiac && p.to.other() == e && p.from.channel != e.channel {
 			for _, u := range where(p.from.inFlight()[p.from.side], func(u update) bool { return u.hash == p.order.Hash }) {
-				offers = append(offers, update{hash: u.hash, expiry: u.expiry - int32(policy.ExpiryDelta)})
+				offers = append(offers, update{hash: u.hash, expiry: u.expiry - p.expiryDelta()})
 			}
 		}
 	}

@@ -192,7 +192,9 @@ func (w *world) checkPurchases() {
 		}
 	}
 	for _, c := range w.channels {
-		dear := where(w.firstPayments, func(p *payment) bool { return p.to.channel == c && p.received && p.kept() > policy.Fee(p.order.Amount) })
+		dear := where(w.firstPayments, func(p *payment) bool {
+			return p.to.channel == c && p.received && p.kept() > w.policy.Fee(p.order.Amount)
+		})
 		switch {
 		case len(dear) > 1 && c.sound() || len(dear) > 0 && !c.zeroConf():
 			w.fail("%v was paid for %d times", c, len(dear))

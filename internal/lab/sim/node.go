@@ -18,12 +18,16 @@ import (
 	"harborlane.example/spliced/internal/groups/shard"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 	lnrecovery "harborlane.example/spliced/internal/recovery"
 	"harborlane.example/spliced/internal/wallet"
 )
 
-var policy = ln.Policy{BaseFee: 1001, FeePPM: 500, ExpiryDelta: 80}
+// stormPolicy has a short expiry delta, so that a long storm can outlast both HTLCs of a forward. A theft has the default.
+var stormPolicy = ln.Policy{BaseFee: 1001, FeePPM: 500, ExpiryDelta: 80}
+
+const defaultExpiryDelta = 144
 
 // node is the hub or one of its peers.
 type node struct {
@@ -39,22 +43,29 @@ type node struct {
 	// standard makes it a peer that knows only BOLT 2's splices. An older one, which every standard one
 	// is, has none of our features but settlements.
 	standard, older bool
-	holdFor         time.Duration
-	deadlines       shard.Deadlines
-	settleEvery     time.Duration
-	settleWait      time.Duration
-	anchorReserve   ln.Sat
-	pool            int
-	maxMembers      int
-	latency         time.Duration // one way, to the hub
-	sluggish        time.Duration // the longest that an input waits for a turn
-	deposited       ln.Sat
-	birth           int32                  // set once it is restored from its seed
-	addresses       map[string]wallet.Coin // by script, derived when it first double-spends
+	// plain makes it a peer that lacks only the claim window.
+	plain         bool
+	holdFor       time.Duration
+	deadlines     shard.Deadlines
+	settleEvery   time.Duration
+	settleWait    time.Duration
+	anchorReserve ln.Sat
+	pool          int
+	maxMembers    int
+	latency       time.Duration // one way, to the hub
+	sluggish      time.Duration // the longest that an input waits for a turn
+	deposited     ln.Sat
+	birth         int32                  // set once it is restored from its seed
+	addresses     map[string]wallet.Coin // by script, derived when it first double-spends
 
 	// A liar's node is the real one, with its messages changed on their way. An amnesiac has lost
 	// flushed writes. The promises are made to neither.
 	liar, amnesiac bool
+	// thief makes it steal in a theft. silence is set on a peer once it or the hub has begun to. downgraded says
+	// that whichever is the thief agrees to the claim window, and then offers its HTLCs without one.
+	thief, downgraded bool
+	silence           *silence
+	estimated         map[int32]estimates
 	// gone keeps it down until the run is nearly over.
 	gone, wasGone bool
 	// pocket is set while a phone is put away, and offline is until when it cannot reach the hub.
@@ -72,7 +83,11 @@ type node struct {
 
 func (n *node) String() string { return n.name }
 
-func (n *node) sound() bool { return !n.liar && !n.amnesiac }
+func (n *node) sound() bool { return !n.liar && !n.amnesiac && !n.thief }
+
+func (n *node) hasWindow() bool {
+	return !n.older && !n.plain && lnwire.Offered().Has(lnwire.ClaimWindow)
+}
 
 func (n *node) shardOf(key []byte) group.Index { return group.Shard(ln.ShardOf(key, n.shards)) }
 
@@ -97,9 +112,9 @@ func (w *world) populate() {
 	// Waiting out a delay is much of a run's cost, and a long storm ends in many.
 	var phones shard.Deadlines
 	switch {
-	case w.oneIn(12):
+	case w.oneIn(12) && w.corner.thieves == nobody:
 		phones = shard.PhoneDeadlines
-	case w.long:
+	case w.long || w.corner.thieves != nobody:
 		phones.Punish, w.hub.deadlines.Punish = 288, 288
 	}
 	for i := range 3 + w.rand.IntN(2) {
@@ -107,14 +122,18 @@ func (w *world) populate() {
 		n.standard, n.latency = i > 1 && w.oneIn(3), pick(w, ms, 10*ms, 30*ms, 90*ms)
 		n.deadlines = phones
 		n.older = n.standard || w.oneIn(4)
-		if w.has("no-coin") && (w.long && w.oneIn(2) || w.oneIn(8)) {
+		n.plain = w.oneIn(6)
+		if w.has("no-coin") && ((w.long || w.corner.thieves != nobody) && w.oneIn(2) || w.oneIn(8)) {
 			n.coinless, n.anchorReserve = true, 0
 		}
 	}
+	w.drawEstimators()
+	w.castThieves()
 }
 
 func (w *world) addNode(name string, machines, shards int) *node {
 	n := &node{world: w, name: name, ring: keys.NewRing(w.secret()), shards: shards, sluggish: pick(w, ms/10, ms, 4*ms)}
+	n.estimated, n.hindered.idle, n.hindered.ranBefore = map[int32]estimates{}, map[int32]bool{}, map[int32]bool{}
 	n.anchorReserve, w.nodes = pick[ln.Sat](w, 0, 100_000), append(w.nodes, n)
 	for range shards + 1 {
 		n.histories = append(n.histories, newHistory(n))
@@ -139,7 +158,7 @@ func (l *life) app(index group.Index) group.Start {
 	}
 	return shard.Start(shard.Config{
 		Ring: l.ring, Params: &chaincfg.RegressionNetParams, Shards: l.shards, Chain: source{l}, Dialer: l,
-		Coordinator: hub, AlwaysOn: l.claimsForeground(), Disk: lnrecovery.Disk{Alone: !hub}, Policy: policy, HoldFor: l.holdFor, Birth: l.birth, Observer: l.observe, Log: log,
+		Coordinator: hub, AlwaysOn: l.claimsForeground(), Disk: lnrecovery.Disk{Alone: !hub}, Policy: l.policy, HoldFor: l.holdFor, Birth: l.birth, Observer: l.observe, Log: log,
 		Crowded: hub && l.has("crowded") && l.ring.NodeID()[4]%2 == 0, // in one run of two
 		Sell:    terms, SettleEvery: l.settleEvery, KeepsReserve: l.anchorReserve > 0, AskHeights: true, Deadlines: l.deadlines, Saved: l.checkSaved, Skipped: l.checkSkipped, Clock: l.steadyClock,
 	})

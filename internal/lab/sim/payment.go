@@ -60,8 +60,8 @@ type moment struct {
 func (p *payment) orderedFor(e *end, expiry int32) time.Duration {
 	const slack = 6 // blocks that a payer adds
 	routedAt := expiry - int32(p.order.FinalDelta) - slack
-	if e == p.from && p.to.channel != p.from.channel {
-		routedAt -= int32(policy.ExpiryDelta)
+	if e == p.from {
+		routedAt -= p.expiryDelta()
 	}
 	for i, next := range p.orders[1:] {
 		if routedAt <= next.height {
@@ -69,6 +69,14 @@ func (p *payment) orderedFor(e *end, expiry int32) time.Duration {
 		}
 	}
 	return p.launched
+}
+
+// expiryDelta is what the payee's hint asks for the hub, or zero for a payment over one channel.
+func (p *payment) expiryDelta() int32 {
+	if len(p.order.Hints) == 0 {
+		return 0
+	}
+	return int32(p.order.Hints[0][0].Policy.ExpiryDelta)
 }
 
 func (p *payment) String() string {
@@ -88,6 +96,9 @@ func (w *world) start(from, to *end, amount ln.Msat, intent intent) {
 	finalDelta, hold := uint32(120), 8*time.Second
 	if w.long {
 		finalDelta, hold = pick[uint32](w, 24, 24, 40, 40, 144), pick(w, hold, hold, w.blocks(40))
+	}
+	if w.corner.thieves != nobody {
+		finalDelta = w.plot.finalDelta
 	}
 	p.order = &op.Pay{
 		Key: w.newKey(), Payee: to.node.ring.NodeID(), Hash: p.preimage.Hash(), Amount: amount, Secret: w.secret(),
@@ -110,7 +121,11 @@ func (w *world) start(from, to *end, amount ln.Msat, intent intent) {
 	}
 	p.askPayee(invoice, func(any) {
 		p.send()
-		if invoice.Preimage == nil {
+		switch {
+		case invoice.Preimage != nil:
+		case w.corner.thieves != nobody:
+			w.after(holdInTheft, p.endHold)
+		default:
 			w.after(w.upTo(hold), p.endHold)
 		}
 	})
@@ -218,6 +233,8 @@ func (p *payment) checkOutcome() {
 		payer.count("payments made")
 	}
 	switch {
+	case payer.thief || payee.thief || payer.hub.thief:
+		p.checkAmongThieves(stored, status)
 	case !payer.sound():
 	case stored == nil || stored.Status == op.PaymentPending || stored.Status != p.answer.Status && p.answer.Status != op.PaymentUnknown:
 		payer.fail("%v was reported %s, and its record is %+v", p, p.answer.Status, stored)
@@ -240,8 +257,7 @@ func (p *payment) checkOutcome() {
 	}
 }
 
-// checkReversal lets only the chain take a claim back, and only from a payee that stayed away or
-// could not claim it with a profit.
+// checkReversal lets only the chain take a claim back, and only from a payee that has an excuse.
 func (p *payment) checkReversal(invoice *op.Invoice) {
 	payee := p.to.node
 	payee.count("invoices reversed")
@@ -251,8 +267,13 @@ func (p *payment) checkReversal(invoice *op.Invoice) {
 		payee.fail("%v was reversed, and its channel was not forced closed", p)
 	case invoice.Reversed != invoice.Received:
 		payee.fail("%v brought %d msat in one part, and %d went back", p, invoice.Received, invoice.Reversed)
-	case !p.payeeWasAway() && invoice.Reversed.Sat() > uneconomic && !p.pricedOut():
-		payee.fail("%v was claimed, and then taken back", p)
+	default:
+		_, out := p.legs()
+		why := out.payeeExcuse(p.releasedAt)
+		if why == inexcusable {
+			payee.fail("%v was claimed, and then taken back: it got %v", p, out)
+		}
+		payee.count("claims lost: " + string(why))
 	}
 }
 
@@ -271,55 +292,4 @@ func (p *payment) checkWire(fee ln.Msat) {
 func (e *end) sheet() sheet {
 	f, _ := e.current()
 	return e.contents[uint64(len(e.contents)-1)].sheet(f.balances, e.proposal.FeeRate)
-}
-
-// payeeWasAway reports whether the payee could not have enforced its claim before the HTLC expired.
-func (p *payment) payeeWasAway() bool {
-	payee, expiry := p.to.node, p.to.other().offered[p.order.Hash].expiry
-	return payee.wasGone || payee.missed(expiry-claimAhead, expiry) > claimAhead/3 || payee.coinless && (payee.older || p.outbid(expiry))
-}
-
-// pricedOut reports whether the claim, on the payee's own commitment, would have cost more than half of the
-// payment in each of its last blocks. Those begin once it has the preimage and, if the channel is still open,
-// has given its peer 3 blocks to settle.
-func (p *payment) pricedOut() bool {
-	return p.to.pricedOut(p.order.Amount, p.to.other().offered[p.order.Hash].expiry, p.releasedAt)
-}
-
-func (e *end) pricedOut(amount ln.Msat, expiry, preimageAt int32) bool {
-	const claimWeight ln.Weight = 1000 // an HTLC transaction with a coin for its fee weighs a little more
-	_, tx := e.current()
-	if tx == nil {
-		return false
-	}
-	_, own := e.numbers[tx.TxHash()]
-	_, depth := e.spender(tx.TxIn[0].PreviousOutPoint)
-	closedAfter := e.chain.Tip().Height - int32(depth)
-	from := max(expiry-claimAhead, preimageAt, min(preimageAt+3, closedAfter))
-	for height := min(from, expiry); height <= expiry; height++ {
-		if e.market[height].Fee(claimWeight) <= amount.Sat()/2 {
-			return false
-		}
-	}
-	return own || closedAfter >= expiry // the peer's came too late to be of use
-}
-
-// outbid reports whether the market has left behind the fees that were signed for a payee with no coin:
-// twice the market's rate at the time, and 5 sat/vB at least for a payment that can afford that.
-func (p *payment) outbid(expiry int32) bool {
-	market := p.to.market
-	signed := 2 * market[p.height]
-	for height := p.height; height <= expiry; height++ {
-		signed = min(signed, 2*market[height])
-	}
-	if p.order.Amount.Sat() >= 10_000 {
-		signed = max(signed, 1250)
-	}
-	dear := 0
-	for height := expiry - claimAhead; height <= expiry; height++ {
-		if market[height] > signed {
-			dear++
-		}
-	}
-	return dear > claimAhead/3
 }

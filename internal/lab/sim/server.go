@@ -210,7 +210,7 @@ func (s source) Tip() chain.Cursor {
 	return s.watch.tip
 }
 
-func (s source) FeeRate() ln.FeeRate { return s.chain.Source().FeeRate() }
+func (s source) FeeRate() ln.FeeRate { return s.estimate() }
 
 func (s source) Next(after chain.Cursor, deliver func(*chain.Block)) {
 	var lag time.Duration
@@ -234,7 +234,8 @@ func (s source) Outputs(outpoints []wire.OutPoint, done func([]chain.Output)) {
 
 func (s source) Mempool(outpoints []wire.OutPoint, done func([]*wire.MsgTx)) {
 	s.later(s.upTo(30*ms), func() {
-		if s.server.ailment == well {
+		// A preimage in the mempool would make a thief's node give up its timeout.
+		if s.server.ailment == well && !s.thief {
 			s.chain.Source().Mempool(outpoints, done)
 		} else {
 			done(nil)
@@ -248,6 +249,12 @@ func (s source) Broadcast(tx *wire.MsgTx, done func(error)) {
 	}
 	s.readDisks()
 	s.checkBroadcast(tx)
+	if s.intercept(tx) {
+		if done != nil {
+			done(nil)
+		}
+		return
+	}
 	s.whenServed(func() {
 		s.chain.Source().Broadcast(tx, func(err error) {
 			if err != nil && s.sound() && neverValid(err) {

@@ -56,7 +56,11 @@ func Run(seed uint64, options Options) (result Result) {
 		options.sabotage(w)
 	}
 	w.setUp()
-	w.storm()
+	if w.corner.thieves == nobody {
+		w.storm()
+	} else {
+		w.theft()
+	}
 	w.end()
 	return result
 }

@@ -45,6 +45,7 @@ func (n *node) checkStored(alias ln.ShortID, stored *op.Commitments) {
 	before := e.stored
 	e.alias, e.stored = alias, stored
 	if stored != nil {
+		e.latest = max(e.latest, stored.Channel.LocalNumber)
 		e.describeStored(before)
 		e.noteFundings(before)
 		e.checkStatus()

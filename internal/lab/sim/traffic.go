@@ -22,6 +22,8 @@ const (
 func (w *world) drawClimate() {
 	w.pace, w.blockGap = 1, pick(w, time.Second, 2*time.Second, 4*time.Second)
 	switch draw := w.rand.IntN(8); {
+	case w.corner.thieves != nobody:
+		w.blockGap = 4 * time.Second // Blocks pause while a phone runs, and no node may take that for a stalled server.
 	case draw == 0 && !w.corner.long || w.corner.slow: // Its outages outlast the protocol's longest timers, of 30 and 60 s.
 		w.pace, w.blockGap = 6, 8*time.Second
 	case draw <= 3 || w.corner.long:
@@ -89,6 +91,10 @@ func (w *world) age() {
 
 func (w *world) newChannel(to *node) op.NewChannel {
 	capacity := pick[ln.Sat](w, 100_000, 300_000, 1_000_000, 3_000_000)
+	if w.corner.thieves != nobody && !w.oneIn(4) { // most have much to steal, either way
+		capacity = max(capacity, 1_000_000)
+		return op.NewChannel{Peer: to.ring.NodeID(), Capacity: capacity, Push: capacity.Msat() / 2}
+	}
 	return op.NewChannel{Peer: to.ring.NodeID(), Capacity: capacity, Push: pick(w, 0, capacity.Msat()/3+1, capacity.Msat()/2, capacity.Msat()/2)}
 }
 
@@ -272,8 +278,11 @@ func (w *world) pickWinner() {
 	}
 }
 
+// usualRates are those that the market moves between in a storm. A theft has spikes far beyond them.
+var usualRates = []ln.FeeRate{253, 500, 1250, 3000}
+
 func (w *world) moveMarket() {
-	rate := pick[ln.FeeRate](w, 253, 500, 1250, 3000)
+	rate := pick(w, usualRates...)
 	w.say("chain", "the market moves to %d sat/kw", rate)
 	w.chain.SetFeeRate(rate)
 }

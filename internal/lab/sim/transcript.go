@@ -18,6 +18,8 @@ type update struct {
 	hash   ln.Hash
 	expiry int32
 	rate   ln.FeeRate
+	// prepaid is the fee of the claim that an HTLC's receiver can make with no coin.
+	prepaid ln.Sat
 }
 
 // content is the updates that a commitment holds, by the side that proposed them.
@@ -81,6 +83,7 @@ func (k *link) transcribe(e *end, message lnwire.Message) {
 	switch m := message.(type) {
 	case *lnwire.UpdateAddHTLC:
 		u.id, u.amount, u.hash, u.expiry = m.HTLC, m.Amount, m.Hash, int32(m.Expiry)
+		u.prepaid = ln.Sat(m.Fees.Success)
 		e.offered[u.hash] = u
 		e.noteFirstPayment(m)
 		// A leader that has been replaced can store no new order, but may still send what it had for an earlier one.
@@ -106,6 +109,7 @@ func (k *link) transcribe(e *end, message lnwire.Message) {
 		return
 	case *lnwire.RevokeAndAck:
 		t.holds++
+		e.revealed[t.holds] = m.Secret
 		e.checkRevocation(t.holds)
 		return
 	case *lnwire.StartBatch:

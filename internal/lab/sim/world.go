@@ -62,6 +62,8 @@ type world struct {
 	requests int
 	storming bool
 	corner   corner
+	plot     plot
+	policy   ln.Policy
 	// pace stretches the storm, which ends at calmAt.
 	pace int64
 	// long says that it lasts for long enough, in blocks, for HTLCs to expire.
@@ -73,7 +75,7 @@ type world struct {
 
 func newWorld(seed uint64, options Options) *world {
 	return &world{
-		Options: options, rand: rand.New(rand.NewPCG(seed, 0x5b11ced)), curve: curve.NewBatchFrom(rand.NewChaCha8([32]byte{})),
+		Options: options, policy: stormPolicy, rand: rand.New(rand.NewPCG(seed, 0x5b11ced)), curve: curve.NewBatchFrom(rand.NewChaCha8([32]byte{})),
 		counts: map[string]int{}, chain: simchain.New(epoch), market: map[int32]ln.FeeRate{}, minedAt: map[int32]time.Duration{}, byHash: map[ln.Hash]*payment{},
 		byID: map[ln.ChannelID]*channel{}, byFunding: map[wire.OutPoint]*channel{},
 		txs: map[chainhash.Hash]*wire.MsgTx{}, publishers: map[chainhash.Hash][]*node{},

@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"slices"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// lostInClose reports whether the payee has seen its channel close for good, with no output left for the payment.
+func (p *payment) lostInClose() bool {
+	e, tip := p.to, p.to.chain.Tip().Height
+	f, _ := e.current()
+	if _, depth := e.spender(f.at); depth <= chain.FinalDepth || !e.sound() || e.node.missed(tip-chain.FinalDepth, tip) > 0 {
+		return false
+	}
+	out := e.other().legOf(p.order.Hash).fate
+	return out == burnt || out == returned
+}
+
+// checkAgreement is the rule for a payment among honest nodes whose channels have been closed: what each
+// end reports is what became of the money, the two agree, and the hub gains only its fee.
+func (p *payment) checkAgreement(status op.PaymentStatus, invoice op.InvoiceStatus) {
+	w, forwarded := p.from.world, p.forwarded()
+	first, last := p.legs()
+	in, out := first.fate, last.fate
+	payee := p.to.node
+	story := func(what string) {
+		w.fail("%v, of %d msat, %s: it is %s and its invoice %q; the payer's HTLC was %s, and the payee's %s", p, p.order.Amount, what, status, invoice, in, out)
+	}
+	// What the chain cannot show, the ends of a closed channel tell each other, unless one is older or stays away.
+	told := !slices.ContainsFunc([]*node{p.from.node, payee}, func(n *node) bool { return n.older || n.wasGone })
+	switch {
+	case status == op.PaymentFailed && in == delivered:
+		story("cost its payer the money")
+	case invoice == op.InvoicePaid && out == returned, invoice != op.InvoicePaid && out == delivered:
+		story("is misreported to its payee")
+	case forwarded && invoice == op.InvoicePaid && out == unclaimed && in == returned && p.writtenOff():
+		w.count("forwards at the hub's cost")
+	case invoice == op.InvoicePaid && out != delivered && status == op.PaymentFailed:
+		story("is paid at one end and failed at the other")
+	case forwarded && in == delivered && out == returned:
+		story("stayed with the hub")
+	case told && (status == op.PaymentUnknown && invoice == op.InvoicePaid && !(forwarded && last.claimedLate()) || status == op.PaymentSucceeded && invoice != op.InvoicePaid):
+		story("is paid at one end only, though both have heard from the hub since")
+	case forwarded && out == delivered && in != delivered:
+		w.count("forwards at the hub's cost") // checkLosses judges those
+	case invoice == op.InvoicePaid && status == op.PaymentFailed:
+		story("is paid at one end and failed at the other")
+	}
+	if in == burnt || out == burnt {
+		w.count("payments left to the miners")
+	}
+	p.follow(first, last)
+}
+
+// follow enters where the money went in what each node is due.
+func (p *payment) follow(in, out leg) {
+	p.owe(p.from.node, -in.amount, in.fate != returned)
+	p.owe(p.to.node, out.amount, out.fate == delivered)
+	if p.forwarded() {
+		p.owe(p.from.hub, in.amount, in.fate == delivered)
+		p.owe(p.from.hub, -out.amount, out.fate != returned)
+	}
+	p.followed = true
+}
+
+// writtenOff reports whether the hub has borne a forward that it could not collect: one not worth a claim,
+// on a closed channel, from a payer that cannot be told of the preimage.
+func (p *payment) writtenOff() bool {
+	return p.from.forcing && p.from.node.older && p.order.Amount.Sat() <= uneconomic && p.from.hub.bookedLosses()[p.order.Hash.String()] > 0
+}
+
+func (p *payment) owe(n *node, amount ln.Msat, moved bool) {
+	if moved {
+		n.earned += amount
+	}
+}

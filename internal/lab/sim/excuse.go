@@ -1,0 +1,222 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/ln"
+)
+
+// excuse is a reason for which no Lightning node could have kept an HTLC's money. A loss without one fails the run.
+// Each is worked out from the chain, the market and the faults, and never from what a node says.
+type excuse string
+
+const (
+	inexcusable excuse = ""
+	tooSmall    excuse = "not worth its claim"
+	wasAway     excuse = "the node was away"
+	heldUp      excuse = "the close was held up"
+	feesRose    excuse = "fees outran it"
+)
+
+const (
+	// claimWeight is a little less than that of an HTLC transaction with a coin for its fee, and childWeight a
+	// little more than that of a commitment's child.
+	claimWeight, childWeight ln.Weight = 1000, 800
+	// successWeight is BOLT 3's for an HTLC-success transaction, and dearestClaim adds a coin and its change.
+	successWeight, dearestClaim ln.Weight = 706, 1200
+
+	// unenforced is the most that a hub does not go on chain for: twice the fee of a close, in the dearest usual market.
+	unenforced ln.Sat = 12_000
+	// givenUpAfter is how long after its timeout became valid the hub may refund such a forward.
+	givenUpAfter = 12
+)
+
+// payeeExcuse says why the receiver of an HTLC, which had the preimage from a height on, did not get the money.
+func (l leg) payeeExcuse(preimageAt int32) excuse {
+	switch {
+	case l.amount.Sat() <= uneconomic:
+		return tooSmall
+	case l.payee().node.wasGone:
+		return wasAway
+	case l.payer.windowed():
+		return l.windowedExcuse(preimageAt)
+	}
+	return l.plainExcuse(preimageAt)
+}
+
+// plainExcuse looks at the HTLC's last 18 blocks, in which a close and a claim must be mined. A third may be lost.
+func (l leg) plainExcuse(preimageAt int32) excuse {
+	n, from := l.payee().node, l.expiry-claimAhead
+	idle := func(h int32) bool { return n.hindered.idle[h] }
+	censored := func(h int32) bool { return idle(h) || l.payer.censored[h] && h < l.closedAt }
+	spiked := func(h int32) bool {
+		return censored(h) || n.spiked(h) && (!l.canClaim(h, l.owner) || h < l.closedAt && !(l.canClose(l.payee(), h) && l.canClaim(h, l.payee())))
+	}
+	switch {
+	case countBlocks(from, l.expiry, idle) > claimAhead/3:
+		return wasAway
+	case countBlocks(from, l.expiry, censored) > claimAhead/3:
+		return heldUp
+	case countBlocks(from, l.expiry, spiked) > claimAhead/3, n.coinless && (n.older || l.outbid()):
+		return feesRose
+	case l.pricedOut(preimageAt):
+		return tooSmall
+	}
+	return inexcusable
+}
+
+// windowedExcuse holds a payee to both of its chances. It must close as it would without the window, and it must
+// claim within the window, however late the commitment was mined. So a close that was held up is no excuse.
+func (l leg) windowedExcuse(preimageAt int32) excuse {
+	// The blocks that it takes to close, to claim, and to claim when the first fee was too low.
+	const toClose, toClaim, toOutbid = 24, 6, 18
+	n := l.payee().node
+	couldClose := func(h int32) bool {
+		return !n.hindered.idle[h] && !l.payer.censored[h] && l.canClose(l.payee(), h) && l.canClaim(h, l.payee())
+	}
+	bidsEnough := func(h int32) bool { return l.canClaim(h, l.owner) && n.estimated[h].low >= n.market[h] }
+	running := func(h int32) bool { return !n.hindered.idle[h] }
+	from, to := max(l.closedAt, preimageAt)+1, l.deadline()
+	switch {
+	case l.closedAt == 0,
+		hasRun(max(l.expiry-claimAhead, preimageAt), l.closedAt-1, toClose, couldClose),
+		hasRun(from, to, 1, func(h int32) bool { return n.hindered.ranBefore[h] && bidsEnough(h) }),
+		hasRun(from, to, toClaim, func(h int32) bool { return running(h) && bidsEnough(h) }),
+		hasRun(from, to, toOutbid, func(h int32) bool { return running(h) && l.canClaim(h, l.owner) }):
+		return inexcusable
+	case countBlocks(from, to, func(h int32) bool { return !l.canClaim(h, l.owner) }) > 0:
+		return feesRose
+	}
+	return wasAway
+}
+
+// forwardExcuse says why the hub paid for a forward and did not collect it.
+func forwardExcuse(in, out leg) excuse {
+	hub := in.payer.hub
+	preimageAt := min(out.spentAt, in.deadline()-claimAhead)
+	switch {
+	case hub.missed(out.expiry-claimAhead, in.expiry) >= claimAhead:
+		return wasAway
+	case out.amount.Sat() <= unenforced && out.claimedLate():
+		return tooSmall
+	}
+	if why := undecidedExcuse(in, out); why != inexcusable || in.closedAt == 0 {
+		return why
+	}
+	return in.payeeExcuse(preimageAt)
+}
+
+// undecidedExcuse says why the outgoing HTLC was still open when the incoming one ran out. The hub must have lost
+// nearly all the blocks that it has for that: its expiry delta, and what the incoming HTLC's window adds.
+func undecidedExcuse(in, out leg) excuse {
+	// What it takes with nothing in the way: to close, to time out, and to enforce the incoming HTLC.
+	const needed = 12 + claimAhead
+	hub := in.payer.hub
+	deadline := in.deadline()
+	if in.payer.windowed() && in.closedAt == 0 && in.amount.Sat() > unenforced {
+		deadline += claimWindow - 1 // It has refunded the payer, and could have held on.
+	}
+	spare := int(hub.policy.ExpiryDelta) + int(min(deadline-in.expiry, claimWindow)) - needed
+	censored := func(h int32) bool { return out.payer.censored[h] && h < out.closedAt }
+	tooDear := func(h int32) bool {
+		worthTimeout := hub.priceAt(h).Fee(dearestClaim) <= out.amount.Sat()/2
+		return h < out.closedAt && !(out.canClose(out.payer, h) && worthTimeout) || h > out.deadline() && !worthTimeout
+	}
+	switch {
+	case countBlocks(out.expiry, deadline, censored) >= spare:
+		return heldUp
+	case countBlocks(out.expiry, deadline, func(h int32) bool { return censored(h) || tooDear(h) }) >= spare:
+		return feesRose
+	}
+	return inexcusable
+}
+
+// claimedLate reports whether the payee took an HTLC on chain only after the hub may have given it up.
+func (l leg) claimedLate() bool { return l.fate == delivered && l.spentAt > l.deadline()+givenUpAfter }
+
+// spiked reports whether fees at a block were beyond those of a usual storm, or seemed so to the node.
+func (n *node) spiked(height int32) bool { return n.priceAt(height) > slices.Max(usualRates) }
+
+// canClaim reports whether the payee could pay for a claim in a block, on one end's commitment, with half of the HTLC.
+func (l leg) canClaim(height int32, owner *end) bool {
+	n := l.payee().node
+	if n.coinless && owner == l.payee() && l.prepaid < n.priceAt(height).Fee(successWeight) {
+		return false
+	}
+	return n.priceAt(height).Fee(dearestClaim) <= l.amount.Sat()/2
+}
+
+// canClose reports whether an end could get its commitment into a block, with the splice beneath it if that was
+// still unmined. Either they pay for themselves, or it has a coin and a child costs at most half of the HTLC.
+func (l leg) canClose(e *end, height int32) bool {
+	f, _ := e.current()
+	rate, s := e.node.priceAt(height), e.contents[e.latest].sheet(f.balances, e.proposal.FeeRate)
+	weight := ln.Weight(commitmentWeight + htlcWeight*(len(s.open[0])+len(s.open[1])))
+	lacks := max(0, rate.Fee(weight)-s.rate.Fee(weight))
+	var spliceLacks ln.Sat
+	for _, f := range e.fundings {
+		if r, known := e.chain.Lookup(f.at.Hash); known && f.parent != nil && !e.spentBefore(f.parent.at, height) {
+			spliceLacks = max(spliceLacks, rate.Fee(weightOf(r.Tx))-r.Fee)
+		}
+	}
+	lacks += spliceLacks
+	return lacks == 0 || !e.node.coinless && lacks+rate.Fee(childWeight) <= l.amount.Sat()/2
+}
+
+func (w *world) spentBefore(o wire.OutPoint, height int32) bool {
+	tx, depth := w.spender(o)
+	return tx != nil && w.chain.Tip().Height+1-int32(depth) < height
+}
+
+func weightOf(tx *wire.MsgTx) ln.Weight {
+	return ln.Weight(3*tx.SerializeSizeStripped() + tx.SerializeSize())
+}
+
+// pricedOut reports whether the claim, on the payee's own commitment, would have cost more than half of the
+// payment in each of its last blocks. Those begin once it has the preimage and, if the channel is still open,
+// has given its peer 3 blocks to settle.
+func (l leg) pricedOut(preimageAt int32) bool {
+	from := min(max(l.expiry-claimAhead, preimageAt, min(preimageAt+3, l.closedAt-1)), l.expiry)
+	affordable := func(h int32) bool { return l.payee().node.priceAt(h).Fee(claimWeight) <= l.amount.Sat()/2 }
+	// The payer's commitment may have come too late to be of use.
+	return countBlocks(from, l.expiry, affordable) == 0 && (l.owner == l.payee() || l.closedAt > l.expiry)
+}
+
+// outbid reports whether the market has left behind the fees that were signed for a payee with no coin:
+// twice the market's rate at the time, and 5 sat/vB at least for a payment that can afford that.
+func (l leg) outbid() bool {
+	n := l.payee().node
+	signed := 2 * n.market[l.payer.byHash[l.hash].height]
+	for h := l.payer.byHash[l.hash].height; h <= l.expiry; h++ {
+		signed = min(signed, 2*n.market[h], 2*n.estimated[h].low)
+	}
+	if l.amount.Sat() >= 10_000 {
+		signed = max(signed, 1250)
+	}
+	return countBlocks(l.expiry-claimAhead, l.expiry, func(h int32) bool { return n.market[h] > signed }) > claimAhead/3
+}
+
+// countBlocks counts the heights from one to another, inclusive, that match.
+func countBlocks(from, to int32, match func(int32) bool) (count int) {
+	for h := from; h <= to; h++ {
+		if match(h) {
+			count++
+		}
+	}
+	return count
+}
+
+// hasRun reports whether so many heights in a row match.
+func hasRun(from, to int32, length int, match func(int32) bool) bool {
+	for h, run := from, 0; h <= to; h++ {
+		run++
+		if !match(h) {
+			run = 0
+		} else if run == length {
+			return true
+		}
+	}
+	return false
+}
