@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 
 	"harborlane.example/spliced/internal/chain"
@@ -59,6 +60,9 @@ func (p *payment) checkAgreement(status op.PaymentStatus, invoice op.InvoiceStat
 func (p *payment) follow(in, out leg) {
 	p.owe(p.from.node, -in.amount, in.fate != returned)
 	p.owe(p.to.node, out.amount, out.fate == delivered)
+	if p.forwarded() && out.closedAt > 0 {
+		p.from.count(fmt.Sprintf("forwards decided on chain, %s to %s", p.from.kind(), p.to.kind()))
+	}
 	if p.forwarded() {
 		p.owe(p.from.hub, in.amount, in.fate == delivered)
 		p.owe(p.from.hub, -out.amount, out.fate != returned)

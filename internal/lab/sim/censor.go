@@ -11,18 +11,24 @@ func (c *channel) censor(until int32) {
 // applyCensorship runs before each block, so that it covers the newest splice candidates too.
 func (w *world) applyCensorship() {
 	next := w.chain.Tip().Height + 1
-	for _, c := range w.channels {
-		if c.censoredUntil == 0 {
-			continue
-		}
+	targets := where(w.channels, func(c *channel) bool { return c.censoredUntil > 0 })
+	if len(targets) == 0 {
+		return
+	}
+	for _, c := range targets {
 		apply := w.chain.Hold
-		if w.storming && next <= c.censoredUntil {
-			c.censored[next] = true
-		} else {
+		if !w.storming || next > c.censoredUntil {
 			apply, c.censoredUntil = w.chain.Release, 0
 		}
 		for _, f := range c.fundings {
 			apply(f.at)
+		}
+	}
+	for _, c := range w.channels {
+		c.censored[next] = c.censoredUntil > 0
+		// A settlement that is held up for one channel holds up the closes of all its members.
+		for id := range c.fundings {
+			c.censored[next] = c.censored[next] || w.chain.Held(id)
 		}
 	}
 }

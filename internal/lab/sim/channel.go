@@ -97,6 +97,13 @@ func (c *channel) sound() bool { return c.ends[0].node.sound() && c.ends[1].node
 // windowed goes by what the ends have agreed, and not by the flags of their HTLCs, which a thief could leave out.
 func (c *channel) windowed() bool { return c.ends[0].node.hasWindow() && c.ends[1].node.hasWindow() }
 
+func (c *channel) kind() string {
+	if c.windowed() {
+		return "windowed"
+	}
+	return "plain"
+}
+
 func (c *channel) endOf(n *node) *end {
 	for _, e := range c.ends {
 		if e.node == n {

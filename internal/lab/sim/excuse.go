@@ -18,14 +18,13 @@ const (
 	wasAway     excuse = "the node was away"
 	heldUp      excuse = "the close was held up"
 	feesRose    excuse = "fees outran it"
+	underbid    excuse = "its estimate was too low"
 )
 
 const (
-	// claimWeight is a little less than that of an HTLC transaction with a coin for its fee, and childWeight a
-	// little more than that of a commitment's child.
-	claimWeight, childWeight ln.Weight = 1000, 800
-	// successWeight is BOLT 3's for an HTLC-success transaction, and dearestClaim adds a coin and its change.
-	successWeight, dearestClaim ln.Weight = 706, 1200
+	// successWeight is BOLT 3's for an HTLC-success transaction. claimWeight adds a coin and its change, and is
+	// the 280 vB of docs/exposure.md. childWeight is a little more than that of a commitment's CPFP child.
+	successWeight, claimWeight, childWeight ln.Weight = 706, 1120, 800
 
 	// unenforced is the most that a hub does not go on chain for: twice the fee of a close, in the dearest usual market.
 	unenforced ln.Sat = 12_000
@@ -86,6 +85,8 @@ func (l leg) windowedExcuse(preimageAt int32) excuse {
 		hasRun(from, to, toClaim, func(h int32) bool { return running(h) && bidsEnough(h) }),
 		hasRun(from, to, toOutbid, func(h int32) bool { return running(h) && l.canClaim(h, l.owner) }):
 		return inexcusable
+	case countBlocks(from, to, func(h int32) bool { return n.hindered.ranBefore[h] && l.canClaim(h, l.owner) }) > 0:
+		return underbid
 	case countBlocks(from, to, func(h int32) bool { return !l.canClaim(h, l.owner) }) > 0:
 		return feesRose
 	}
@@ -121,7 +122,7 @@ func undecidedExcuse(in, out leg) excuse {
 	spare := int(hub.policy.ExpiryDelta) + int(min(deadline-in.expiry, claimWindow)) - needed
 	censored := func(h int32) bool { return out.payer.censored[h] && h < out.closedAt }
 	tooDear := func(h int32) bool {
-		worthTimeout := hub.priceAt(h).Fee(dearestClaim) <= out.amount.Sat()/2
+		worthTimeout := hub.priceAt(h).Fee(claimWeight) <= out.amount.Sat()/2
 		return h < out.closedAt && !(out.canClose(out.payer, h) && worthTimeout) || h > out.deadline() && !worthTimeout
 	}
 	switch {
@@ -145,7 +146,7 @@ func (l leg) canClaim(height int32, owner *end) bool {
 	if n.coinless && owner == l.payee() && l.prepaid < n.priceAt(height).Fee(successWeight) {
 		return false
 	}
-	return n.priceAt(height).Fee(dearestClaim) <= l.amount.Sat()/2
+	return n.priceAt(height).Fee(claimWeight) <= l.amount.Sat()/2
 }
 
 // canClose reports whether an end could get its commitment into a block, with the splice beneath it if that was

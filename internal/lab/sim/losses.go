@@ -22,6 +22,7 @@ func (w *world) checkLosses() {
 		if why == inexcusable {
 			w.fail("%v was paid by the hub, which was running: it got %v, and gave %v", p, in, out)
 		}
+		w.say(w.hub, "LOST %v, %v for %v: %s", p, in, out, why)
 		w.count("forwards lost: " + string(why))
 		if lost := booked[p.order.Hash.String()]; lost < out.amount {
 			w.fail("the hub paid %d msat for %v, whose payer's HTLC was %s, and exports a loss of %d", out.amount, p, in.fate, lost)

@@ -18,7 +18,6 @@ import (
 	"harborlane.example/spliced/internal/groups/shard"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 	lnrecovery "harborlane.example/spliced/internal/recovery"
 	"harborlane.example/spliced/internal/wallet"
@@ -86,7 +85,7 @@ func (n *node) String() string { return n.name }
 func (n *node) sound() bool { return !n.liar && !n.amnesiac && !n.thief }
 
 func (n *node) hasWindow() bool {
-	return !n.older && !n.plain && lnwire.Offered().Has(lnwire.ClaimWindow)
+	return !n.older && !n.plain
 }
 
 func (n *node) shardOf(key []byte) group.Index { return group.Shard(ln.ShardOf(key, n.shards)) }
@@ -114,7 +113,7 @@ func (w *world) populate() {
 	switch {
 	case w.oneIn(12) && w.corner.thieves == nobody:
 		phones = shard.PhoneDeadlines
-	case w.long || w.corner.thieves != nobody:
+	case w.long:
 		phones.Punish, w.hub.deadlines.Punish = 288, 288
 	}
 	for i := range 3 + w.rand.IntN(2) {

@@ -273,7 +273,8 @@ func (p *payment) checkReversal(invoice *op.Invoice) {
 		if why == inexcusable {
 			payee.fail("%v was claimed, and then taken back: it got %v", p, out)
 		}
-		payee.count("claims lost: " + string(why))
+		payee.say(payee, "LOST %v, %v: %s", p, out, why)
+		payee.count(fmt.Sprintf("%s claims lost: %s", p.to.kind(), why))
 	}
 }
 

@@ -183,6 +183,14 @@ func (c *Chain) Release(outpoints ...wire.OutPoint) {
 	}
 }
 
+// Held reports whether Hold keeps a transaction of the mempool out of blocks, itself or through an ancestor.
+func (c *Chain) Held(id chainhash.Hash) bool {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	e := c.pool.byID[id]
+	return e != nil && slices.ContainsFunc(append(c.pool.ancestors(e, nil), e), c.isHeld)
+}
+
 // Mine adds one block.
 func (c *Chain) Mine(now time.Time) *chain.Block {
 	defer c.notify()
