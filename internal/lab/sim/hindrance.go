@@ -25,9 +25,9 @@ type hindrances struct {
 
 const (
 	surveyEvery = 250 * ms
-	// recovery is enough, after a fault has ended, to be woken, connect again and sign. A new leader
+	// reconnectWithin is enough, after a fault has ended, to be woken, connect again and sign. A new leader
 	// gives phones 10 s to come by themselves before it wakes them.
-	recovery = 15 * time.Second
+	reconnectWithin = 15 * time.Second
 )
 
 func (w *world) survey() {

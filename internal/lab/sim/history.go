@@ -8,6 +8,7 @@ import (
 	"harborlane.example/spliced/internal/cluster/store"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/recovery"
 )
 
 // position names an entry of a group's log.
@@ -118,7 +119,7 @@ func (h *history) apply(record []byte) {
 		draft := store.NewDraft(&h.state)
 		stored := lnchannel.Inspect(&lnchannel.Env{
 			Store: draft, Curve: h.curve, Ring: h.ring, Txs: lnchannel.LoadTxWatcher(draft),
-			Coordinator: h.node == h.hub, Height: h.chain.Tip().Height,
+			Coordinator: h.node == h.hub, Trust: &recovery.Trust{}, Height: h.chain.Tip().Height,
 		}, alias)
 		h.checkStored(alias, stored)
 	}

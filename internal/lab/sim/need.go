@@ -20,7 +20,7 @@ const (
 // must have been out of reach. The closer's own absence is no cause, unless waiting would lose the HTLC.
 func (e *end) checkNeed() {
 	n, tip := e.node, e.chain.Tip().Height
-	recent := func(at time.Duration) bool { return at > 0 && e.now-at < recovery }
+	recent := func(at time.Duration) bool { return at > 0 && e.now-at < reconnectWithin }
 	phone := e.endOf(e.hub).other().node
 	due, pressing, late := false, false, false
 	for _, u := range append(e.inFlight()[e.side], e.unsent()...) {
@@ -170,7 +170,7 @@ func (e *end) mayRisk(number uint64) bool {
 	tip, l := e.chain.Tip().Height, e.node.machines[0].life
 	hub := e.other().stored
 	asked := e.ordered || hub == nil || hub.Channel.Status == op.ChannelForceClosing || hub.Channel.Status == op.ChannelClosed
-	return asked && tip >= l.startHeight+l.slept+askPatience || e.now-max(e.node.hindered.link, e.hub.hindered.own) < recovery &&
+	return asked && tip >= l.startHeight+l.slept+askPatience || e.now-max(e.node.hindered.link, e.hub.hindered.own) < reconnectWithin &&
 		slices.ContainsFunc(e.contents[number].sheet(e.first.balances, 0).open[1-e.side], func(u update) bool {
 			return tip < u.expiry && u.expiry-tip <= claimAhead+spliceLead
 		})

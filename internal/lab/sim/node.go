@@ -19,7 +19,7 @@ import (
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
-	lnrecovery "harborlane.example/spliced/internal/recovery"
+	"harborlane.example/spliced/internal/recovery"
 	"harborlane.example/spliced/internal/wallet"
 )
 
@@ -157,7 +157,7 @@ func (l *life) app(index group.Index) group.Start {
 	}
 	return shard.Start(shard.Config{
 		Ring: l.ring, Params: &chaincfg.RegressionNetParams, Shards: l.shards, Chain: source{l}, Dialer: l,
-		Coordinator: hub, AlwaysOn: l.claimsForeground(), Disk: lnrecovery.Disk{Alone: !hub}, Policy: l.policy, HoldFor: l.holdFor, Birth: l.birth, Observer: l.observe, Log: log,
+		Coordinator: hub, AlwaysOn: l.claimsForeground(), Disk: recovery.Disk{Alone: !hub}, Policy: l.policy, HoldFor: l.holdFor, Birth: l.birth, Observer: l.observe, Log: log,
 		Crowded: hub && l.has("crowded") && l.ring.NodeID()[4]%2 == 0, // in one run of two
 		Sell:    terms, SettleEvery: l.settleEvery, KeepsReserve: l.anchorReserve > 0, AskHeights: true, Deadlines: l.deadlines, Saved: l.checkSaved, Skipped: l.checkSkipped, Clock: l.steadyClock,
 	})

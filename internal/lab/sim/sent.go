@@ -157,7 +157,7 @@ func (l *life) checkBroadcast(tx *wire.MsgTx) {
 			told, asked := l.told[e]
 			switch number, own := e.numbers[id]; {
 			case !own || number >= e.revoked:
-			case told.revokedSince || told.current > number && l.now-told.at > recovery:
+			case told.revokedSince || told.current > number && l.now-told.at > reconnectWithin:
 				l.fail("%v broadcast commitment %d, which it knew to be revoked", e, number)
 			case l.amnesiac && e.ordered && asked && told.current == number:
 				// The revocation was lost both on the way and with the disk, so nobody has it.
