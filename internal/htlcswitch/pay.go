@@ -47,7 +47,7 @@ type flight struct {
 	Secrets     []onion.Secret
 	FinalExpiry uint32
 	// Retry says that the last round was refused as busy.
-	Retry bool `cbor:",omitzero"`
+	Retry bool
 }
 
 func (p *payment) attempt() attemptID {

@@ -3,6 +3,7 @@ package htlcswitch
 import (
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/onion"
+	"harborlane.example/spliced/internal/op"
 )
 
 // The layouts of the letters and records that every payment writes.
@@ -38,7 +39,12 @@ func (p *payment) Walk(w *codec.Walker) {
 }
 
 func (f *flight) Walk(w *codec.Walker) {
-	if codec.Present(w, &f.Request) {
+	requested := f.Request != nil
+	w.Flags(&requested, &f.Retry)
+	if requested && w.Reading() {
+		f.Request = new(op.Pay)
+	}
+	if requested {
 		f.Request.Walk(w)
 	}
 	codec.Number(w, &f.Route)
