@@ -101,8 +101,9 @@ func TestAFirstPaymentIsNotHeldForALeadersFastClock(t *testing.T) {
 	call := m.payer.Call(pay)
 	m.Advance(time.Second)
 	key := shard.Keys("J")[0]
-	stored := *codec.Stored[map[string]any](shard.Committed(key))
-	stored["Parts"].([]any)[0].(map[any]any)["Until"] = m.Now().Add(10 * time.Minute)
+	stored := *codec.Stored[map[int]any](shard.Committed(key))
+	const parts, until = 5, uint64(2)
+	stored[parts].([]any)[0].(map[any]any)[until] = m.Now().Add(10 * time.Minute)
 	shard.Env().Put([]byte(key), codec.Marshal(stored))
 	shard.Step()
 	shard.Commit()

@@ -61,20 +61,6 @@ func SamplePackets(body []byte) [][]byte {
 	}
 }
 
-// BeforeTheSideline returns a packet as a release that had no sideline would send it.
-func BeforeTheSideline(packet []byte) []byte {
-	kind := packetKind(packet[0])
-	if kind != pollPacket && kind != reportPacket {
-		return packet
-	}
-	end := len(packet) - membershipBytes
-	fields := *codec.Stored[map[string]any](packet[packetHead:end])
-	for _, name := range []string{"KnowsSideline", "DoubtsSideline", "Heard", "Condition"} {
-		delete(fields, name)
-	}
-	return slices.Concat(packet[:packetHead], codec.Marshal(fields), packet[end:])
-}
-
 // LogBytes is what all groups hold in memory.
 func (c *Core) LogBytes() (bytes int) {
 	for _, r := range c.groups {

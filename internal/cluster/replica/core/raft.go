@@ -93,8 +93,6 @@ type contact struct {
 	missedFrom, reported int
 	report               *report
 	witness              witness
-	// predatesSideline says that it runs a release which could not read a membership that has one.
-	predatesSideline bool
 }
 
 func (s *raftGroup) contact(machine int) *contact {

@@ -23,8 +23,6 @@ const (
 type question struct {
 	// Nonce keeps out answers from before the restart.
 	Nonce uint64 `cbor:"1,keyasint"`
-	// KnowsSideline is always set, except by a release from before there was one.
-	KnowsSideline bool `cbor:"2,keyasint"`
 	// Lineage is as in LastWord, or zero.
 	Lineage uint64 `cbor:"3,keyasint"`
 }
@@ -51,9 +49,8 @@ type report struct {
 	Retiring bool `cbor:"11,keyasint"`
 	// Heard has the replicas that the sender has heard lately.
 	Heard []int `cbor:"12,keyasint"`
-	// DoubtsSideline says that the sidelined machine may have been recalled. KnowsSideline is as in a question.
+	// DoubtsSideline says that the sidelined machine may have been recalled.
 	DoubtsSideline bool `cbor:"13,keyasint"`
-	KnowsSideline  bool `cbor:"14,keyasint"`
 	// Lineage is as in a question. Vouches says that the sender has heard no other lineage of the asker's machine since the asker's was in Raft.
 	Lineage uint64 `cbor:"15,keyasint"`
 	Vouches bool   `cbor:"16,keyasint"`
@@ -125,7 +122,7 @@ func (s *raftGroup) ask() {
 }
 
 func (s *raftGroup) question(machine int, nonce uint64) {
-	s.tell(machine, pollPacket, &question{Nonce: nonce, KnowsSideline: true, Lineage: s.core.lineage()})
+	s.tell(machine, pollPacket, &question{Nonce: nonce, Lineage: s.core.lineage()})
 }
 
 func (s *raftGroup) report(nonce uint64) *report {
@@ -133,14 +130,13 @@ func (s *raftGroup) report(nonce uint64) *report {
 		Nonce: nonce, Term: s.term, Last: s.log.last(), Blank: s.term == 0 && !s.core.Founder,
 		Copied: s.core.Copied, Stale: s.core.Stale && !s.caughtUp,
 		Floor: s.floor, Joined: s.trusted, Led: s.leader != Nobody, Settled: s.settled(), Condition: s.core.fitness.condition(),
-		Retiring: s.retiring, Heard: s.heard(), DoubtsSideline: s.doubtsSideline(), KnowsSideline: true, Lineage: s.core.lineage(),
+		Retiring: s.retiring, Heard: s.heard(), DoubtsSideline: s.doubtsSideline(), Lineage: s.core.lineage(),
 	}
 }
 
 func (s *raftGroup) onQuestion(from int, q *question) error {
 	r := s.report(q.Nonce)
 	c := s.contact(from)
-	c.predatesSideline = !q.KnowsSideline
 	c.witness.meet(q.Lineage)
 	r.Vouches = c.witness.proved
 	s.tell(from, reportPacket, r)
@@ -149,7 +145,7 @@ func (s *raftGroup) onQuestion(from int, q *question) error {
 
 func (s *raftGroup) onReport(from int, r *report) error {
 	c := s.contact(from)
-	c.report, c.reported, c.predatesSideline = r, s.ticks, !r.KnowsSideline
+	c.report, c.reported = r, s.ticks
 	s.witnessReport(from, r)
 	if p := s.polling; p != nil && p.nonce == r.Nonce {
 		p.reports[from] = r

@@ -141,7 +141,7 @@ func (s *raftGroup) mindSideline() {
 			patience = sidelineStoppedAfter
 		}
 		silence := time.Duration(min(s.silentTicks(machine), s.ticks-s.leadership.since)) * tickEvery
-		if machine != s.core.Self && silence >= patience && !s.contact(machine).predatesSideline {
+		if machine != s.core.Self && silence >= patience {
 			s.considerSideline(machine)
 			return
 		}
@@ -158,7 +158,7 @@ func (s *raftGroup) partnerRetires(other int) bool {
 func (s *raftGroup) considerSideline(absent int) {
 	partner := s.partner(absent)
 	r := s.enquire(partner)
-	if r == nil || !r.KnowsSideline || slices.Contains(r.Heard, absent) {
+	if r == nil || slices.Contains(r.Heard, absent) {
 		return
 	}
 	if !s.inStep(partner) || s.core.fitness.hung() || r.Condition.DiskWait >= HungAfter {

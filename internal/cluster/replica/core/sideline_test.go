@@ -241,21 +241,6 @@ func TestAMachineThatHasLeftSaysSo(t *testing.T) {
 	}
 }
 
-func TestNobodyIsSidelinedBesideAnOlderRelease(t *testing.T) {
-	for old := 1; old <= 2; old++ {
-		w := newWorld(t, 1, 3, 1)
-		w.intercept = func(from, to int, packet []byte) bool {
-			if from == old {
-				w.after(time.Millisecond, func() { w.deliver(from, to, core.BeforeTheSideline(packet)) })
-			}
-			return from == old
-		}
-		require.True(t, w.run(10*time.Second, w.whole))
-		w.machines[2].crash()
-		require.False(t, w.run(3*core.SidelineAfter, w.sidelined(2)))
-	}
-}
-
 // exile keeps a machine away for long enough to be sidelined, and meanwhile restarts the others.
 func (u *upheaval) exile() {
 	m, lasts := u.anyMachine(), time.Second+u.upTo(7*time.Second)
