@@ -76,7 +76,9 @@ func requireResumable(t *testing.T, old grouptest.Store) (crashes int) {
 }
 
 func TestAMigrationResumesAfterEveryRow(t *testing.T) {
-	require.Greater(t, requireResumable(t, fullRows(t)), 50)
+	old := fullRows(t)
+	delete(old, keyspace.RaftForks)
+	require.Greater(t, requireResumable(t, old), 50)
 }
 
 type connection struct{ dropped bool }

@@ -22,8 +22,8 @@ import (
 
 // leftOut matches the exported fields that a Walk method omits on purpose.
 var leftOut = regexp.MustCompile(strings.Join([]string{
-	// Advice on when to retry is walked only by the answers that carry it.
-	`\.RetryAfter$`,
+	// Advice on how to retry is walked only by the answers that carry it.
+	`\.(RetryAfter|Refusals|RefusedAgo)$`,
 	// A binding that rides with its payment has only a key and a digest.
 	`\.Bind\.(Former|Salt|Twin)`,
 	// An HTLC is divided between a key and two rows. ClaimedAt and Sound last only until a restart.

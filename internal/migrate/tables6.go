@@ -39,6 +39,7 @@ var namedTables = map[string]conversion{
 	"Ru":  numbered("shard.doubtedPart"),
 	"S":   numbered("shard.keptBlob"),
 	"U":   numbered("stray.Commitment"),
+	"Y":   numbered("channel.fork"),
 	"f":   numbered("chain.Fate"),
 	"hc":  numbered("htlcswitch.lastCopy"),
 	"hl":  numbered("htlcswitch.lostForward"),
