@@ -158,7 +158,9 @@ type addRecord HTLC
 func (h *addRecord) Walk(w *codec.Walker) {
 	if w.Reading() {
 		h.walkToOnion(w, &h.Origin)
-		codec.Bytes(w, &h.Onion)
+		if h.saved.add == whole {
+			codec.Bytes(w, &h.Onion)
+		}
 		return
 	}
 	origin, onion := htlc.ToStore(h.Origin, h.Onion)
