@@ -162,6 +162,14 @@ func Closed(store group.Store, from ln.ShortID) iter.Seq[*op.Channel] {
 	}
 }
 
+// PeerOfClosed returns the peer of an archived channel, or zero if none has that alias.
+func PeerOfClosed(store group.Store, alias ln.ShortID) ln.NodeID {
+	if data := store.Get(aliasKey(keyspace.ClosedChannels, alias)); data != nil {
+		return codec.Stored[op.Channel](data).Peer
+	}
+	return ln.NodeID{}
+}
+
 // FinishedSplices lists the finished requests of one channel, or of all if alias is zero, oldest first.
 func FinishedSplices(store group.Store, alias ln.ShortID) []*op.Splice {
 	prefix := []byte(keyspace.FinishedSplices)

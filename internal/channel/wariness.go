@@ -66,6 +66,18 @@ func (c *Channel) doubt(o htlc.Offer) bool {
 	return true
 }
 
+// MayHavePaid reports whether a channel was given an offer to Doubt, and has not ruled out that the peer is paid for it.
+func MayHavePaid(c *Channel, origin []byte) bool {
+	if r := c.resolver; r != nil {
+		for i, h := range r.frozen.HTLCs {
+			if h.ID >= doubtedID && h.Offered && htlc.SameOrigin(h.Origin, origin) && !r.closer.Failed(i) {
+				return true
+			}
+		}
+	}
+	return slices.ContainsFunc(c.Wariness.Doubted, func(o *htlc.Offer) bool { return htlc.SameOrigin(o.Origin, origin) })
+}
+
 // Carries reports whether the channel has an offer with that origin, and has yet to say how it ended.
 func (c *Channel) Carries(origin []byte) bool {
 	return slices.ContainsFunc(c.commits.HTLCs(), func(h *commitments.HTLC) bool {

@@ -107,6 +107,12 @@ func (c *Closer) Extend() {
 	}
 }
 
+// Failed reports whether the snapshot's offered HTLC with that index has had its last outcome, and no preimage.
+func (c *Closer) Failed(index int) bool {
+	p := &c.state.HTLCs[index]
+	return p.Reported && p.Preimage == nil
+}
+
 // Behind reports whether our state is known to be old.
 func (c *Closer) Behind() bool { return c.state.Behind }
 

@@ -31,6 +31,9 @@ type Totals struct {
 	Doubts  Doubts  `cbor:"12,keyasint"`
 	// Stale says why they may not be current.
 	Stale string `cbor:"13,keyasint,omitzero"`
+	// A payment has one part, so it can be no larger than what one channel can send or receive.
+	LargestSpendable  ln.Msat `cbor:"14,keyasint,omitzero"`
+	LargestReceivable ln.Msat `cbor:"15,keyasint,omitzero"`
 }
 
 // Count adds one channel.
@@ -49,6 +52,8 @@ func (t *Totals) Count(c *Channel) {
 		}
 		t.Spendable += c.Spendable
 		t.Receivable += c.Receivable
+		t.LargestSpendable = max(t.LargestSpendable, c.Spendable)
+		t.LargestReceivable = max(t.LargestReceivable, c.Receivable)
 		t.PendingIn += max(c.Pending, 0)
 		t.PendingOut += max(-c.Pending, 0)
 		t.QueuedIn += max(c.Queued, 0)
@@ -68,6 +73,8 @@ func (t *Totals) Add(o *Totals) {
 	t.Unconfirmed += o.Unconfirmed
 	t.Spendable += o.Spendable
 	t.Receivable += o.Receivable
+	t.LargestSpendable = max(t.LargestSpendable, o.LargestSpendable)
+	t.LargestReceivable = max(t.LargestReceivable, o.LargestReceivable)
 	t.InFlight += o.InFlight
 	t.PendingIn += o.PendingIn
 	t.PendingOut += o.PendingOut

@@ -2,6 +2,7 @@ package wallet
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/btcsuite/btcd/wire/v2"
@@ -68,7 +69,14 @@ func (w *Wallet) pickFrom(coins []*coin, n Need) ([]*coin, *op.Error) {
 		n.MaxCoins = maxCoins
 	}
 	cost := n.FeeRate.Fee(bolt3.KeyInputWeight)
-	coins = slices.DeleteFunc(coins, func(c *coin) bool { return c.Amount <= cost || n.WithPrevTx && c.BigParent })
+	tooBig := func(c *coin) bool { return n.WithPrevTx && c.BigParent }
+	var leftOut ln.Sat
+	for _, c := range coins {
+		if tooBig(c) {
+			leftOut += c.Amount
+		}
+	}
+	coins = slices.DeleteFunc(coins, func(c *coin) bool { return c.Amount <= cost || tooBig(c) })
 	chosen, worth := choose(coins, n.Amount, cost, n.MaxCoins)
 	if chosen != nil {
 		return chosen, nil
@@ -76,6 +84,10 @@ func (w *Wallet) pickFrom(coins []*coin, n Need) ([]*coin, *op.Error) {
 	err := op.Errorf(op.InsufficientFunds,
 		"need %d sat, and the wallet's %d largest spendable coins give %d sat after their own fees",
 		n.Amount, min(len(coins), n.MaxCoins), worth)
+	if leftOut > 0 {
+		err.Message = fmt.Sprintf("coins of %d sat come from transactions that are too large for a standard splice, so use a settlement or first "+
+			"withdraw them to this wallet; it needs %d sat, and the other coins give %d", leftOut, n.Amount, worth)
+	}
 	if !n.ForClose && len(w.reserve(w.promised())) > 0 {
 		err.Message += "; more is kept for force-closes, by the setting wallet.anchor_reserve_sat"
 	}

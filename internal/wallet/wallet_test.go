@@ -220,7 +220,9 @@ func TestLargeParentsAreKeptFromSplices(t *testing.T) {
 	tx.AddTxOut(wire.NewTxOut(70_000, r.address()))
 	require.NoError(t, r.chain.Force(tx))
 	r.mine(chain.FinalDepth)
-	require.Nil(t, r.reserve("a", Need{WithPrevTx: true}))
+	var refusal *op.Error
+	r.do(func() { _, refusal = r.w.Reserve("a", Need{WithPrevTx: true}) })
+	require.Contains(t, refusal.Message, "coins of 70000 sat come from transactions that are too large")
 	require.NotNil(t, r.reserve("a", Need{}))
 }
 

@@ -23,7 +23,7 @@ func (s *service) GetBalance(ctx context.Context, _ *pb.GetBalanceRequest) (*pb.
 	return &pb.GetBalanceResponse{
 		Wallet: walletView(&b.Wallet), Incomplete: (b.Doubts | b.Wallet.Doubts).Texts(), Stale: text(b.Stale),
 		Channels: &pb.ChannelBalance{
-			LocalMsat: int64(b.Local), SpendableMsat: int64(b.Spendable), ReceivableMsat: int64(b.Receivable),
+			LocalMsat: int64(b.Local), SpendableMsat: int64(b.LargestSpendable), ReceivableMsat: int64(b.LargestReceivable),
 			InFlightMsat: int64(b.InFlight), PendingInSat: int64(b.PendingIn), PendingOutSat: int64(b.PendingOut),
 			QueuedInSat: int64(b.QueuedIn), QueuedOutSat: int64(b.QueuedOut),
 			OpeningMsat: int64(b.Opening), ClosingMsat: int64(b.Closing), UnconfirmedMsat: int64(b.Unconfirmed),

@@ -105,11 +105,11 @@ func (n *Node) warnAgain(ctx context.Context, earlier *op.Invoice) string {
 		return "" // the invoice matters more
 	}
 	for _, c := range channels {
-		if slices.ContainsFunc(inv.Hints, func(hops []ln.Hop) bool { return hops[0].Channel == c.Hint.Channel }) {
+		if slices.ContainsFunc(inv.Hints, func(hops []ln.Hop) bool { return hops[0].Node == c.Peer }) {
 			return unpayable(earlier.Amount, c.Receivable, true)
 		}
 	}
-	return "none of the channels that this invoice names is open, so it cannot be paid through a hub; make another"
+	return "no channel is open with a hub that this invoice names, so it cannot be paid through one; make another"
 }
 
 // writeInvoice gives add its text and the terms in that.

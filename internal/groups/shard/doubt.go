@@ -50,15 +50,27 @@ func (s *shard) noteYounger(e *entry) {
 	s.htlcSwitch.Outdated()
 }
 
-// doubt reports whether one of the channels has taken the offer into its care.
-func (s *shard) doubt(choices []*entry, o htlc.Offer) bool {
+// doubt reports whether any of the channels has taken the offer into its care. A forward goes to all of them at
+// once, since each must watch for its preimage before the incoming HTLC expires.
+func (s *shard) doubt(choices []*entry, o htlc.Offer) (taken bool) {
 	for _, e := range choices {
+		if taken && !htlc.IsForward(o.Origin) {
+			break
+		}
 		if e.Doubt(o) {
 			s.table.Touch(e)
-			return true
+			taken = true
 		}
 	}
-	return false
+	return taken
+}
+
+// ended passes on how an offer ended in one channel. The failure of a doubted forward waits for the peer's others.
+func (s *shard) ended(e *entry, origin []byte, o htlc.Outcome) {
+	elsewhere := func(other *entry) bool { return other != e && channel.MayHavePaid(other.Channel, origin) }
+	if o.Preimage != nil || !htlc.IsForward(origin) || !slices.ContainsFunc(e.remote.channels, elsewhere) {
+		s.htlcSwitch.Resolved(origin, o)
+	}
 }
 
 // carries reports whether a forward is under way here already: an override has taken back only its payer's shard.
@@ -82,6 +94,6 @@ func (s *shard) cleared(e *entry, o htlc.Offer) {
 	case own && slices.ContainsFunc(others, func(e *entry) bool { return e.Guard.Proved && !e.Closing.Progress.Settled }):
 		s.htlcSwitch.Resolved(o.Origin, htlc.Outcome{OnChain: true, Local: errMayBeMade})
 	default:
-		s.htlcSwitch.Resolved(o.Origin, htlc.Outcome{Local: errInterrupted})
+		s.ended(e, o.Origin, htlc.Outcome{Local: errInterrupted})
 	}
 }

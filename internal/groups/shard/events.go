@@ -42,7 +42,7 @@ func (s *shard) act(e *entry, event channel.Event) {
 		if ev.Unsigned != nil && ev.Unsigned.Bare() {
 			s.htlcSwitch.Describe(ev.Origin)
 		} else if ev.Unsigned == nil || !s.parking.awaitReconnection(e.remote, *ev.Unsigned) {
-			s.htlcSwitch.Resolved(ev.Origin, ev.Outcome)
+			s.ended(e, ev.Origin, ev.Outcome)
 		}
 	case *channel.Cleared:
 		s.cleared(e, htlc.Offer(*ev))
@@ -148,69 +148,4 @@ func (l *links) Unanswered(alias ln.ShortID, id uint64) (in htlc.Incoming, ok bo
 		return e.Unanswered(id)
 	}
 	return in, false
-}
-
-// Offer implements htlcswitch.Channels. Of several refusals, it reports the one most worth telling.
-// A payment waits only for the channel that said so.
-func (l *links) Offer(o htlc.Offer) (refusal *op.Error) {
-	choices := l.choices(o.Channel, o.Peer)
-	if len(choices) == 0 {
-		return htlc.ErrNoChannel
-	}
-	if o.Doubtful {
-		if carries(choices[0], o) || (*shard)(l).doubt(choices, o) {
-			return nil
-		}
-		return errInterrupted
-	}
-	hasty, refusal := (*shard)(l).judgeExpiry(choices[0], &o)
-	if refusal != nil {
-		return refusal
-	}
-	if e := l.parking.doubted(choices, o, hasty); e != nil {
-		return l.parking.awaitAnswer(e, o)
-	}
-	var refuser *entry
-	for _, e := range choices {
-		err := e.Offer(o)
-		if err == nil || e.RegretsStaying() {
-			l.table.Touch(e)
-		}
-		if err == nil {
-			if hasty {
-				e.remote.haste.count++
-			}
-			return nil
-		}
-		if refusal == nil || worthTelling(err) > worthTelling(refusal) {
-			refusal, refuser = err, e
-		}
-	}
-	if refusal.Code == op.Rejected && o.ExtraFee != 0 { // Its invoice names an order, which may yet get another channel.
-		return op.Errorf(op.Unavailable, "%s", refusal.Message)
-	}
-	if refusal.Code == op.InsufficientFunds && htlc.IsForward(o.Origin) {
-		l.shortfalls.note(choices[0].Peer, choices[0].Alias, o.Amount, refusal.Message)
-	}
-	if refusal.Code == op.PeerOffline && (l.parking.awaitReconnection(refuser.remote, o) || l.parking.hold(refuser, o)) {
-		return nil
-	}
-	return refusal
-}
-
-// worthTelling ranks a channel's refusal by what the payer can do about it. That a channel has ended says nothing of the others.
-func worthTelling(refusal *op.Error) int {
-	switch code := refusal.Code; {
-	case code == op.NotFound:
-		return 0
-	case code == op.Rejected:
-		return 1
-	case code == op.Unsupported: // a full onion may do
-		return 3
-	case code == op.PeerOffline:
-		return 4
-	case code.Retryable():
-		return 5
-	}
-	return 2
 }

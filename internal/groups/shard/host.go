@@ -9,7 +9,6 @@ import (
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/groups/mail"
-	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -48,15 +47,4 @@ func (s *host) observe(event any) {
 func (s *host) wake(e *entry, w op.Wake) {
 	w.Peer, w.Channel = e.Peer, e.Alias
 	s.report(&w)
-}
-
-// choices lists the channels that an Offer may use.
-func (s *host) choices(channel ln.ShortID, peer ln.NodeID) []*entry {
-	if e := s.table.Get(channel); e != nil && (peer == ln.NodeID{} || peer == e.Peer) {
-		return []*entry{e}
-	}
-	if r := s.peers[peer]; r != nil && channel == 0 {
-		return r.channels
-	}
-	return nil
 }

@@ -550,7 +550,7 @@ type ChannelBalance struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Our share of the open channels.
 	LocalMsat int64 `protobuf:"varint,1,opt,name=local_msat,json=localMsat,proto3" json:"local_msat,omitempty"`
-	// What payments can use now, after reserves, fees and pending splice-outs.
+	// The most that one payment can use now, routing fee included: that of the best channel.
 	SpendableMsat  int64 `protobuf:"varint,2,opt,name=spendable_msat,json=spendableMsat,proto3" json:"spendable_msat,omitempty"`
 	ReceivableMsat int64 `protobuf:"varint,3,opt,name=receivable_msat,json=receivableMsat,proto3" json:"receivable_msat,omitempty"`
 	// Held by unfinished payments, in either direction.

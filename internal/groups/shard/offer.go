@@ -1,0 +1,122 @@
+package shard
+
+import (
+	"slices"
+
+	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// choices lists the channels that an Offer may use, or may have used. A payment of ours names its peer, and keeps to
+// any channel that it names. A forward names only a channel, from an invoice that may be older than the peer's
+// others. So those follow it, as BOLT 4's non-strict forwarding allows.
+func (s *host) choices(alias ln.ShortID, peer ln.NodeID) []*entry {
+	named, forward := s.table.Get(alias), peer == ln.NodeID{}
+	switch {
+	case named == nil:
+	case !forward && peer != named.Peer:
+		return nil
+	case len(named.remote.channels) == 1:
+		return named.remote.channels
+	case forward:
+		return slices.Insert(without(slices.Clone(named.remote.channels), named), 0, named)
+	default:
+		return []*entry{named}
+	}
+	if forward {
+		peer = channel.PeerOfClosed(s.env, alias)
+	}
+	if r := s.peers[peer]; r != nil && (forward || alias == 0) {
+		return r.channels
+	}
+	return nil
+}
+
+// usable leaves out of a forward's choices those that cannot stand in for the channel that it names. A first
+// payment takes no other, since its fee may be that channel's price.
+func usable(choices []*entry, o *htlc.Offer) []*entry {
+	unfit := func(e *entry) bool {
+		return o.Channel != 0 && e.Alias != o.Channel && (o.ExtraFee != 0 || e.Status() != op.ChannelOpen)
+	}
+	if slices.ContainsFunc(choices, unfit) {
+		return slices.DeleteFunc(slices.Clone(choices), unfit)
+	}
+	return choices
+}
+
+// waitingFor has an offer name the channel that it will wait for, unless it names none.
+func waitingFor(e *entry, o htlc.Offer) htlc.Offer {
+	if o.Channel != 0 {
+		o.Channel = e.Alias
+	}
+	return o
+}
+
+// Offer implements htlcswitch.Channels. Of several refusals, it reports the one most worth telling.
+// A payment waits only for the channel that said so.
+func (l *links) Offer(o htlc.Offer) (refusal *op.Error) {
+	choices := l.choices(o.Channel, o.Peer)
+	if o.Doubtful && len(choices) > 0 {
+		if slices.ContainsFunc(choices, func(e *entry) bool { return carries(e, o) }) || (*shard)(l).doubt(choices, o) {
+			return nil
+		}
+		return errInterrupted
+	}
+	choices = usable(choices, &o)
+	if len(choices) == 0 {
+		return htlc.ErrNoChannel
+	}
+	hasty, refusal := (*shard)(l).judgeExpiry(choices[0], &o)
+	if refusal != nil {
+		return refusal
+	}
+	if e := l.parking.doubted(choices, o, hasty); e != nil {
+		return l.parking.awaitAnswer(e, waitingFor(e, o))
+	}
+	var refuser *entry
+	for _, e := range choices {
+		err := e.Offer(o)
+		if err == nil || e.RegretsStaying() {
+			l.table.Touch(e)
+		}
+		if err == nil {
+			if hasty {
+				e.remote.haste.count++
+			}
+			return nil
+		}
+		if refusal == nil || worthTelling(err) > worthTelling(refusal) ||
+			err.Code == op.InsufficientFunds && refusal.Code == err.Code && e.SoonSpendable() > refuser.SoonSpendable() {
+			refusal, refuser = err, e
+		}
+	}
+	if refusal.Code == op.Rejected && o.ExtraFee != 0 { // Its invoice names an order, which may yet get another channel.
+		return op.Errorf(op.Unavailable, "%s", refusal.Message)
+	}
+	if refusal.Code == op.InsufficientFunds && htlc.IsForward(o.Origin) {
+		l.shortfalls.note(refuser.Peer, refuser.Alias, o.Amount, refusal.Message)
+	}
+	if refusal.Code == op.PeerOffline && (l.parking.awaitReconnection(refuser.remote, o) || l.parking.hold(refuser, waitingFor(refuser, o))) {
+		return nil
+	}
+	return refusal
+}
+
+// worthTelling ranks a channel's refusal by what the payer can do about it. That a channel has ended says nothing of the others.
+func worthTelling(refusal *op.Error) int {
+	switch code := refusal.Code; {
+	case code == op.NotFound:
+		return 0
+	case code == op.Rejected:
+		return 1
+	case code == op.Unsupported: // a full onion may do
+		return 3
+	case code == op.PeerOffline:
+		return 4
+	case code.Retryable():
+		return 5
+	}
+	return 2
+}
