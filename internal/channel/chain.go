@@ -57,6 +57,9 @@ func (c *Channel) Block(b *chain.Block) (touched bool) {
 	}
 	c.forgetRetired(b.Height)
 	c.placeCandidates(b)
+	if c.Request != nil {
+		c.Request.Returns.connect(b)
+	}
 	if c.Stage == active {
 		c.checkExpiries()
 	}

@@ -122,16 +122,17 @@ func (s *standardSplice) recall() {
 		}
 		held = append(held, k)
 	}
-	for _, k := range held {
-		k.Withdrawn, k.FeeLimit = true, r.FeeLimit
-	}
 	if len(held) > 0 {
 		s.spendBack(c.Purse.Coins)
+	}
+	for _, k := range held {
+		k.Withdrawn, k.FeeLimit = true, r.feeLeft()
 	}
 }
 
 func (s *standardSplice) spendBack(coins []wallet.Coin) {
 	s.c.Purse = purse{Script: s.c.Purse.Script}
+	s.c.Request.Returns.add(coins, s.c.env.FeeRate)
 	s.c.raise(&ReleaseCoins{Signed: coins})
 }
 
@@ -163,7 +164,7 @@ func (s *standardSplice) takeCoinsBack(k *standardCandidate) {
 	if !k.Withdrawn && len(k.Coins) > 0 {
 		s.spendBack(k.Coins)
 	}
-	k.Withdrawn, k.FeeLimit = true, s.c.Request.FeeLimit
+	k.Withdrawn, k.FeeLimit = true, s.c.Request.feeLeft()
 }
 
 // release frees a request that is to be cancelled from its candidates, as far as it can.

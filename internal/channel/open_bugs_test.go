@@ -71,22 +71,3 @@ func TestOpenBugNothingReplacesAnUndoneCloseThatAnEarlierReleaseSaw(t *testing.T
 	w.Mine(160)
 	openbugs.Expect(t, "pouch-2", len(alice.Broadcast) > 0, "the node sends something that ends the channel", alice.View().Status)
 }
-
-func TestOpenBugACoinsReturnIsOutsideItsSplicesFeeLimit(t *testing.T) {
-	t.Parallel()
-	w, alice, bob := standardPair(t)
-	before := alice.Wallet().Spendable
-	request := op.RequestSplice{Key: w.Key(), Channel: alice.Alias, Amount: 300_000, Mode: op.SpliceNow}
-	request.FeeLimit = 5 * rig.Ask[op.SpliceQuote](alice.Node, rig.Ask[op.PriceSplice](alice.Node, &op.QuoteSplice{Request: request})).Fee / 4
-	bob.Out.HoldAt(lnwire.TypeTxSignatures)
-	rig.Ask[op.Splice](alice.Node, &request)
-	w.Run()
-	alice.Wire.Cut()
-	w.Mine(145) // The return is mined, and not final.
-	for range 3 {
-		reunite(w)
-	}
-	rig.Equal(w, "status", alice.Splice().Status, op.SpliceLocked)
-	paid := before - alice.Wallet().Spendable - request.Amount
-	openbugs.Expect(t, "seams-7", paid <= request.FeeLimit, "a splice-in costs no more than its limit", paid, request.FeeLimit)
-}

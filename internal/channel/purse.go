@@ -131,8 +131,14 @@ func (r *request) checkFee(s splice.Share) error {
 	if err := CheckFee(s.Fee, r.FeeLimit); err != nil {
 		return errors.New(err.Message)
 	}
+	if len(r.Returns) > 0 && s.Fee > r.feeLeft() {
+		return fmt.Errorf("its fee of %d sat, with the %d that the return of its coins has cost, is above the limit of %d", s.Fee, r.Returns.fees(), r.FeeLimit)
+	}
 	return nil
 }
+
+// feeLeft is what the returns of its coins have left of its limit. It is never zero, which would mean no limit.
+func (r *request) feeLeft() ln.Sat { return max(1, r.FeeLimit-r.Returns.fees()) }
 
 // draws reports whether the request is a hub's splice-in in a settlement. With coins of their own, a settlement
 // could hold only as many of those as the hub has coins.

@@ -26,7 +26,8 @@ type request struct {
 	// Sale is set on a hub's request that adds what the member has bought.
 	Sale *sale `cbor:"9,keyasint,omitzero"`
 	// Clears is set on one that is made only to pay for replacing a withdrawn splice.
-	Clears bool `cbor:"10,keyasint,omitzero"`
+	Clears  bool        `cbor:"10,keyasint,omitzero"`
+	Returns coinReturns `cbor:"11,keyasint,omitzero"`
 
 	c     *Channel
 	retry retry

@@ -39,3 +39,10 @@ and the stranger refuses then. Closing the oldest unpaid channel to make room fr
 
 **What the second reading did refute** is that nothing at all could help. A phone already trusts the hub until 3 confirmations, so a new protocol could have it show the preimage before any channel exists. A stranger could not keep such
 phones out. That is a new feature, it cannot serve hold invoices, and it frees no coin while the hub still serves released phones, since the stranger would pose as one.
+
+## A bound on the fees
+
+The bounds above limit what is tied up at one time, and a stranger could repeat that every day at the hub's expense. The control group now nets the fees of channels that closed unpaid against the
+opening fees earned, by days, and stops selling at a loss of 100,000 sat in two weeks (`control/salelosses.go`, `TestChannelsThatAreNeverPaidForCostABoundedSum`). One limit for all would let one stranger stop
+all sales cheaply, so a payer that has brought a loss is stopped at half. Channels that are still unpaid do not count: an honest crowd of 480 would reach the bound before its first payment ended.
+So one large batch can pass both limits, and then stops sales for two weeks. The lock-out stays open, for the reasons above.

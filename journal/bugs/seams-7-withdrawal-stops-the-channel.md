@@ -21,4 +21,10 @@ See also [joints-1](joints-1-a-recall-stops-the-channel.md) and [joints-6](joint
 After a cancel, an older or foreign peer that returns before the coin's return is final still finds the channel paused until then (`TestOpenBugAWithdrawnSpliceInPausesAnotherImplementation`).
 It has signed, so BOLT 2 gives it no abort, and it takes no update before our signatures. To give those while the splice can confirm would carry out a request that we have answered as cancelled.
 
-A coin's return is a transaction of the wallet, outside the request's fee limit. If the peer returns and the request is carried out after all, the two fees together can pass that limit: a tester saw 5,072 sat against 5,000, and `TestOpenBugACoinsReturnIsOutsideItsSplicesFeeLimit` shows it.
+## The return's fee
+
+A coin's return was outside the request's fee limit, and a tester saw 5,072 sat paid against 5,000. The request now stores each return, at an estimate until a block shows its fee, and
+may spend only the rest (`TestACoinsReturnCountsTowardItsSplicesFeeLimit`).
+
+The plan was to fail a request that has too little left. That saves nothing: BOLT 2 ends the dead candidate only by a replacement, which must pay as much with or without the request.
+So the request stays queued with an alarm, and one bump with a higher limit does both.

@@ -38,6 +38,7 @@ type opener struct {
 	nextFunding time.Time
 	// unpaid holds the channels that have been opened for first payments and not paid for.
 	unpaid map[ln.ShortID]*unpaid
+	sales  *saleResults
 }
 
 // openRecord is enough for the next leader to abandon a try. A caller then repeats its request, and a
@@ -189,6 +190,7 @@ func (c *control) succeed(o *open, opened *op.Opened) {
 		c.env.Put(openedKey(o.Request.Key), codec.Marshal(opened))
 	}
 	if u := o.sold(); u != nil {
+		u.FundingFee = opened.Fee
 		c.addUnpaid(u)
 	}
 	c.endOpen(o, opened, letters.ChannelOpened{Channel: opened.Channels[0], TxID: opened.TxID})

@@ -26,6 +26,8 @@ type unpaid struct {
 	Payer    ln.ShortID `cbor:"2,keyasint"`
 	Capacity ln.Sat     `cbor:"3,keyasint"`
 	Since    int32      `cbor:"4,keyasint"`
+	// FundingFee is the channel's share of its funding transaction's.
+	FundingFee ln.Sat `cbor:"5,keyasint,omitzero"`
 }
 
 func unpaidKey(alias ln.ShortID) []byte {
@@ -41,7 +43,7 @@ func (o *open) sold() *unpaid {
 }
 
 func (c *control) loadUnpaid() {
-	c.unpaid = map[ln.ShortID]*unpaid{}
+	c.unpaid, c.sales = map[ln.ShortID]*unpaid{}, loadSaleResults(c.env)
 	for _, u := range group.All[unpaid](c.env, []byte(keyspace.UnpaidChannels)) {
 		c.unpaid[u.Channel] = u
 	}
@@ -61,10 +63,16 @@ func (c *control) dropUnpaid(alias ln.ShortID) {
 
 // hearUnpaid also learns of the channels that format 5 or an override has left uncounted. They are put down to no payer.
 func (c *control) hearUnpaid(m *letters.Unpaid) {
-	if m.Capacity == 0 {
-		c.dropUnpaid(m.Channel)
-	} else if c.unpaid[m.Channel] == nil {
+	switch u, ended := c.unpaid[m.Channel], m.Capacity == 0; {
+	case u == nil && !ended:
 		c.addUnpaid(&unpaid{Channel: m.Channel, Payer: m.Channel, Capacity: m.Capacity})
+	case u != nil && ended:
+		net := m.Paid
+		if m.CloseFee > 0 {
+			net -= u.FundingFee + m.CloseFee
+		}
+		c.sales.add(c.env, c.blocks.Height(), u.Payer, net)
+		c.dropUnpaid(m.Channel)
 	}
 }
 
@@ -79,6 +87,9 @@ func (c *control) expireUnpaid(height int32) {
 
 // checkUnpaid refuses another channel for as long as too many are unpaid. Those that are being opened count.
 func (c *control) checkUnpaid(sale *letters.Sale) *op.Error {
+	if err := c.sales.check(c.blocks.Height(), sale.Payer); err != nil {
+		return err
+	}
 	var spent, unspent ln.Sat
 	count, payers := len(c.unpaid), map[ln.ShortID]bool{}
 	for _, u := range c.unpaid {

@@ -87,6 +87,7 @@ var (
 	Openings          = local("Oo") // id
 	OpeningKeys       = local("Ok") // idempotency key
 	PublishedFundings = local("Op") // txid
+	SaleResults       = local("Os")
 	UnpaidChannels    = local("Ou") // alias
 
 	Coordinator         = local("sh")

@@ -31,6 +31,9 @@ type Sale struct {
 type Unpaid struct {
 	Channel  ln.ShortID `cbor:"1,keyasint"`
 	Capacity ln.Sat     `cbor:"2,keyasint"`
+	// Paid is then what came of its opening fee. CloseFee is set if it was closed unpaid.
+	Paid     ln.Sat `cbor:"3,keyasint,omitzero"`
+	CloseFee ln.Sat `cbor:"4,keyasint,omitzero"`
 }
 
 // ChannelOpened says that the funding transaction is stored and will never be replaced, or that there is none.

@@ -6,6 +6,7 @@ import (
 	"harborlane.example/spliced/internal/groups/shard/liquidity"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -114,6 +115,17 @@ func (m *market) tellUnpaid() {
 func (m *market) endSale(e *entry) {
 	if e.Opener && e.Opening.ZeroConf != nil && !e.saleEnded {
 		e.saleEnded = true
-		m.tell(&letters.Unpaid{Channel: e.Alias})
+		m.tell(&letters.Unpaid{Channel: e.Alias, Paid: e.Opening.ZeroConf.Paid.Sat(), CloseFee: unpaidCloseFee(e)})
 	}
+}
+
+// unpaidCloseFee is what closing a channel that was never paid for has taken of its capacity, or zero for any other.
+func unpaidCloseFee(e *entry) ln.Sat {
+	switch progress := &e.Closing.Progress; {
+	case !e.Unpaid():
+		return 0
+	case progress.Kind == onchain.Ours || progress.Kind == onchain.Theirs:
+		return e.Funding.Capacity - e.View().Remote.Sat() - progress.Swept
+	}
+	return e.Closing.Fee
 }
