@@ -105,7 +105,7 @@ func (n *Node) warnAgain(ctx context.Context, earlier *op.Invoice) string {
 		return "" // the invoice matters more
 	}
 	for _, c := range channels {
-		if slices.ContainsFunc(inv.Hints, func(hops []ln.Hop) bool { return hops[0].Node == c.Peer }) {
+		if slices.ContainsFunc(inv.Hints, func(hops []ln.Hop) bool { return hops[0].Node == c.Hint.Node }) {
 			return unpayable(earlier.Amount, c.Receivable, true)
 		}
 	}

@@ -137,7 +137,9 @@ func TestBalanceKeepsPendingApart(t *testing.T) {
 		shard.Count(&c)
 		b.Add(&shard)
 	}
-	require.Equal(t, op.Totals{Local: 30, Spendable: 12, Receivable: 4, InFlight: 1, PendingIn: 100, PendingOut: 30, Opening: 40, Closing: 7000}, b.Totals)
+	require.Equal(t, op.Totals{
+		Local: 30, Spendable: 12, Receivable: 4, LargestSpendable: 7, LargestReceivable: 4, InFlight: 1, PendingIn: 100, PendingOut: 30, Opening: 40, Closing: 7000,
+	}, b.Totals)
 }
 
 func TestCancelNamesTheRequestThatItMeans(t *testing.T) {

@@ -39,7 +39,8 @@ func TestARepeatWarnsOfTheInvoiceThatItReturns(t *testing.T) {
 		warning   string
 	}{
 		"it names no channel":    {nil, []op.Channel{channel(1, 5000)}, op.InvoiceOpen, "never"},
-		"its channel has closed": {[]op.Channel{channel(1, 5000)}, []op.Channel{channel(2, 5000)}, op.InvoiceOpen, "cannot be paid"},
+		"its channel has closed": {[]op.Channel{channel(1, 5000)}, []op.Channel{}, op.InvoiceOpen, "cannot be paid"},
+		"its hub has another":    {[]op.Channel{channel(1, 5000)}, []op.Channel{channel(2, 5000)}, op.InvoiceOpen, ""},
 		"its channel has room":   {[]op.Channel{channel(1, 0)}, []op.Channel{channel(1, 5000)}, op.InvoiceOpen, ""},
 		"it took all the room":   {[]op.Channel{channel(1, 1000)}, []op.Channel{channel(1, 0)}, op.InvoicePaid, ""},
 	} {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"time"
+	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
 	"golang.org/x/text/encoding/unicode"
@@ -43,7 +44,11 @@ func Parse(file []byte) (*Workload, error) {
 			line, column := syntax.Position()
 			// The line is shown in ASCII, since the cause may be a no-break space or a bare carriage return.
 			lines := bytes.Split(file, []byte("\n"))
-			return nil, fmt.Errorf("line %d, column %d, in %+.60q: %q", line, column, lines[min(line, len(lines))-1], err.Error())
+			text, cause := lines[min(line, len(lines))-1], err.Error()
+			if r, _ := utf8.DecodeRune(text[min(column-1, len(text)):]); r >= utf8.RuneSelf && r != utf8.RuneError { // The library names its first byte.
+				cause = fmt.Sprintf("%U may have come with pasted text; retype it", r)
+			}
+			return nil, fmt.Errorf("line %d, column %d, in %+.60q: %q", line, column, text, cause)
 		}
 		return nil, fmt.Errorf("the file is not TOML: %q", err.Error())
 	}
