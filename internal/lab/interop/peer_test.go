@@ -69,8 +69,8 @@ func (s *scene) refusedPayments() {
 	require.ErrorContains(s, s.them.sendPart(lost), "UNKNOWN_NEXT_PEER")
 	cheap := s.part(s.decode(invoiceOf(s.phone, unit)), s.theirs[0], 1, unit)
 	cheap.hops[0].msat--
-	// lnd insists on the channel_update that BOLT 4 has made optional, so it only learns who refused.
-	require.Regexp(s, "FEE_INSUFFICIENT|UNKNOWN_FAILURE failure_source_index:1", s.them.sendPart(cheap))
+	// lnd insists on the channel_update that BOLT 4 has made optional.
+	require.ErrorContains(s, s.them.sendPart(cheap), "FEE_INSUFFICIENT")
 
 	// A temporary failure carries a record of our own, which they must skip.
 	away := s.part(s.decode(invoiceOf(s.phone, unit)), s.theirs[0], 1, unit)

@@ -65,7 +65,7 @@ func TestBadFilesAreRefusedByKey(t *testing.T) {
 	wave, fault := smallest+"[[splice]]\nat_s = 20\n", smallest+"[[fault]]\nat_s = 20\n"
 	for file, want := range map[string]string{
 		"":                                         "seed: is required",
-		"seed =\u00a01":                            `"seed =\u00a01"`,
+		"seed =\u00a01":                            `"seed =\u00a01": "U+00A0 may`,
 		"seed = \n":                                "line 1",
 		strings.Repeat(" ", MaxFileBytes+1):        "larger than",
 		"colour = 1\n" + smallest:                  "colour: is not a known key",
