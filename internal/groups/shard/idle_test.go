@@ -108,3 +108,20 @@ func TestAPeersChannelsAreListedByItsIndex(t *testing.T) {
 	require.Equal(t, max(phone.Far.Alias, second.Alias), rest[0].Alias)
 	require.Empty(t, list(&op.ListChannels{Peer: h.hub.ID}))
 }
+
+func TestOnlyAReorgOfItsFundingConcernsAnIdleChannel(t *testing.T) {
+	h := newIdleHub(t)
+	before := h.hub.Skipped
+	require.NoError(t, h.Chain.Reorg(h.Now(), 2))
+	h.Run()
+	require.Equal(t, 3*idlers, h.hub.Skipped-before)
+
+	h.Chain.SetFeeRate(1_000_000) // so that the funding is not mined again
+	for _, phone := range h.phones {
+		phone.Wire.Cut()
+	}
+	h.rest()
+	require.NoError(t, h.Chain.Reorg(h.Now(), 7))
+	h.Run()
+	require.Contains(t, h.phones[0].Far.View().Alarm, "deep reorg")
+}

@@ -1,0 +1,66 @@
+# The shard's table and services
+
+## The problem
+
+At 3576d47a `shard` had 229 methods and 45 fields. It walked its list of channels in 27 places, several of them at every block. With a million
+channels a block that concerned none cost 1,560 ms of CPU, and no channel could ever be left on disk. Selling channels, holding payments, shedding load
+and keeping backups were all methods of the same type, so each could reach the state of every other.
+
+## Which channels a block visits
+
+| Option | Verdict |
+| --- | --- |
+| Each channel computes the height of its next deadline | Not built. That is a second list of deadlines beside the code that acts on them. An earlier prototype did it, and missed one |
+| Compute `Due` at every save | Not built. A payment saves its channels several times, and would update three maps each time |
+| A used channel is active until the next block, and computes `Due` then. Anything under way means every block | **Chosen.** A payment pays for one flag. The only height in a `Due` comes from the function that acts on it |
+
+The price is that a channel with one HTLC is visited at every block, however far off its expiry is. There are only as many of those as payments in flight.
+
+For fees we wanted a band of estimates within which a channel can sleep. But `nextRate` is not monotonic in the estimate, since it depends on what the opener can
+afford, so a band would have been a second copy of that function. `Due` holds the very estimate that was found good instead. Any change visits the online channels, and never the offline ones.
+
+An idle channel stays in the indexes while it is active, so waking it changes no map. Two channels that claim one funding outpoint cannot both be indexed, so the second stays active.
+
+Measured in the rig with its checks off, in three runs each on a busy host. Each commit is compared with its parent.
+
+| | Before the table | With it (3f923ecb) | With services too (f604be69) |
+| --- | --- | --- | --- |
+| An empty block, with 4,000 offline channels | 4.2 to 5.9 ms | 27 to 36 us | 32 to 80 us; its parent 25 to 54 |
+| Allocations for one payment between two phones, in all three nodes and the rig | 758 | 758 | 758 |
+
+The time for a payment varied twofold between runs of one program, so it shows nothing either way.
+
+### The check
+
+The rig and the simulator give each skipped channel the block after all. It must not ask to be advanced, raise an event, send a message or change its `Due`. We removed
+each rule in turn, and counted the simulator's failures by that check in the same 40 seeds. Four of them ended early, on an unrelated fault of the simulator.
+
+| Removed | Seeds that failed the check |
+| --- | --- |
+| Nothing | 0 |
+| HTLCs keep a channel active | 24 |
+| A new estimate wakes an online channel | 14 |
+| An unconfirmed or unpaid zero-conf channel stays active | 6 |
+| A spend of its funding wakes it | 5 |
+| Its height wakes it | 4 |
+
+The rule for deep reorgs was tried in the rig: without it `TestOnlyAReorgOfItsFundingConcernsAnIdleChannel` fails the same check.
+
+## Services
+
+`shard` has 105 methods after this change. Nearly half of those are the search for lost channels and payments.
+
+The seller and buyer of channels became a package, which sees the shard through an interface of ten methods. Parking, waking and throttling are on a payment's path, and keep
+their state inside the shard's record of each peer or channel. In packages of their own they would each need a map by peer, and so a look-up for each payment. They are types in
+the shard's package instead. They share a `host`, which has no service's state, and are given any other service by name.
+
+Calls, peer messages and posted events are registered by type. Letters and channel events are not: they are sealed interfaces, and the linter fails a switch that lacks a case. A registry would turn that into an error at run time.
+
+The tour that advises peers of their ration used to walk all channels four times a second. It now walks the connected peers.
+
+## What paging still needs
+
+- `channel.Decode` reads a channel and concludes nothing, and `channel.Restart` does what a restart calls for. But a channel's `recovery.Guard` gets its
+  trust in `Restart`, and does not store whether the peer has confirmed the disk since. An evicted channel must keep that in its summary. Its count of refused messages is not stored either.
+- Balances, metrics and exports still build a view of every channel. A running total is not exact yet, because what a channel can spend and receive changes with the feerate estimate, and its alarms with time.
+- A look-up by channel id, and each page of peers, still walk everything.
