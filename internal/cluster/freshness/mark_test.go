@@ -246,3 +246,17 @@ func TestTheCurrentDirectoryCanBePutBackUntilAStaleOneIsAccepted(t *testing.T) {
 		require.NotZero(t, host{before, h.state}.run(t).Stale, "it can be put back only once")
 	}
 }
+
+func TestRunsThatCannotWriteTheMarkHideNoStaleCopy(t *testing.T) {
+	h := newHost()
+	h.run(t)
+	twin := durable(h.data)
+	lock, err := h.state.Lock("/state/mark.lock")
+	require.NoError(t, err)
+	for range 3 {
+		require.Zero(t, host{twin, h.state}.run(t))
+	}
+	require.NoError(t, lock.Close())
+	h.run(t)
+	require.NotZero(t, host{twin, h.state}.run(t).Stale)
+}

@@ -9,6 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"harborlane.example/spliced/internal/cluster/store"
+	"harborlane.example/spliced/internal/recovery"
 )
 
 func TestAnUpgradeInPlaceBeginsNoEra(t *testing.T) {
@@ -72,5 +75,25 @@ func asFormat5(t *testing.T, dir string) {
 	require.NoError(t, err)
 	require.NoError(t, os.Remove(path))
 	require.NoError(t, os.WriteFile(path, text, 0o600))
-	require.NoError(t, os.Remove(filepath.Join(dir, "IMPRINT")))
+	require.NoError(t, os.RemoveAll(filepath.Join(dir, "IMPRINT")))
+}
+
+func TestAnUpgradeIsNoSignOfARestoreOnASingleMachine(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1, nil)
+	c.stop(0)
+	cfg := &c.configs[0]
+	asFormat5(t, cfg.Dir)
+	require.NoError(t, os.Remove(filepath.Join(cfg.Dir, "HISTORY")))
+	want := recovery.Disk{Alone: true, Imprint: store.Imprint(filepath.Join(cfg.Dir, "FORMAT"))}
+	backup := c.copyOf(cfg.Dir)
+	marked(t)(cfg)
+	for range 2 {
+		c.start(0)
+		require.Equal(t, want, c.hosts[0].Disk())
+		c.stop(0)
+	}
+	cfg.Dir = backup
+	c.start(0)
+	require.NotZero(t, c.hosts[0].Disk().Rollback, "a directory with no mark is trusted only once")
 }
