@@ -47,7 +47,7 @@ func (v *village) mineUntilClosed() {
 }
 
 func TestOpenBugACopyThatAReleaseHasStartedEmptyStaysEmpty(t *testing.T) {
-	eachRelease(t, func(t *testing.T, old release) {
+	withLastRelease(t, func(t *testing.T, old release) {
 		w := clitest.NewWorld(t)
 		w.Release = old.program
 		m := w.InitNode("alice", 1)[0]
@@ -64,7 +64,7 @@ func TestOpenBugACopyThatAReleaseHasStartedEmptyStaysEmpty(t *testing.T) {
 }
 
 func TestOpenBugALostSplicesCloseThatAReleaseHasReadPastNeverEnds(t *testing.T) {
-	eachRelease(t, func(t *testing.T, old release) {
+	withLastRelease(t, func(t *testing.T, old release) {
 		v, restore := old.copiedVillage(t)
 		v.alice.Text("splice", "out", v.channels[0], "100000sat", "--mode", "now")
 		v.Broadcast(v.alice.LastSplice(pb.SpliceStatus_SPLICE_STATUS_PENDING).Txid)
@@ -86,7 +86,7 @@ func TestOpenBugALostSplicesCloseThatAReleaseHasReadPastNeverEnds(t *testing.T) 
 }
 
 func TestOpenBugASweepThatAReleaseHasBookedAsADepositStaysOne(t *testing.T) {
-	eachRelease(t, func(t *testing.T, old release) {
+	withLastRelease(t, func(t *testing.T, old release) {
 		v, restore := old.copiedVillage(t)
 		v.hub.Text("close", v.channels[0], "--force")
 		v.Until("the close is published", func() bool { return len(v.Mempool()) > 0 })

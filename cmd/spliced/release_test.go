@@ -21,7 +21,10 @@ type release struct {
 	format  int
 }
 
-var releasedFormats = map[string]int{"c30e0fd": 4, "5e3de31": 5}
+var releasedFormats = map[string]int{"c30e0fd": 4, "5e3de31": 5, lastRelease: 6}
+
+// lastRelease is the only one whose program this one talks to.
+const lastRelease = "3576d47a"
 
 func pinnedData(format int) string { return fmt.Sprint("testdata/format", format) }
 
@@ -33,16 +36,29 @@ func releasesDir(t *testing.T) string {
 	return dir
 }
 
-// eachRelease runs a test with the program of every release.
-func eachRelease(t *testing.T, test func(*testing.T, release)) {
+// withLastRelease runs a test with that program.
+func withLastRelease(t *testing.T, test func(*testing.T, release)) {
 	dir := releasesDir(t)
 	t.Parallel()
-	for commit, format := range releasedFormats {
-		t.Run(commit, func(t *testing.T) {
-			t.Parallel()
-			test(t, release{filepath.Join(dir, commit, "spliced"), format})
-		})
-	}
+	test(t, release{filepath.Join(dir, lastRelease, "spliced"), releasedFormats[lastRelease]})
+}
+
+func TestAnOlderPhoneIsToldToUpgrade(t *testing.T) {
+	dir := releasesDir(t)
+	t.Parallel()
+	w := clitest.NewWorld(t)
+	hub := w.InitNode("hub", 1, "--hub", "--shards", "1", "--listen", clitest.FreeAddrs(1))[0]
+	w.Release = filepath.Join(dir, "5e3de31", "spliced")
+	old := w.InitNode("phone", 1)[0]
+	clitest.Start(hub, old)
+	info := clitest.Answer[pb.GetInfoResponse](hub, "info")
+	address := info.NodeId + "@" + info.Addresses[0]
+	require.Contains(t, old.Try("connect", address).Stderr, "upgrade it to release "+lastRelease)
+
+	old.Stop(syscall.SIGTERM)
+	old.Program = ""
+	clitest.Start(old)
+	old.Text("connect", address)
 }
 
 // mixed runs a test with the release at one end and this code at the other, both ways round.
@@ -56,7 +72,7 @@ func (r release) mixed(t *testing.T, test func(t *testing.T, hubProgram, phonePr
 }
 
 func TestReleasesFinishWhatWasUnderWay(t *testing.T) {
-	eachRelease(t, func(t *testing.T, old release) {
+	withLastRelease(t, func(t *testing.T, old release) {
 		old.mixed(t, func(t *testing.T, hubProgram, phoneProgram string) {
 			newMidway(t, hubProgram, phoneProgram).finish(pinnedData(old.format))
 		})
@@ -64,7 +80,7 @@ func TestReleasesFinishWhatWasUnderWay(t *testing.T) {
 }
 
 func TestReleasesShareAChannelFromOpenToClose(t *testing.T) {
-	eachRelease(t, func(t *testing.T, old release) {
+	withLastRelease(t, func(t *testing.T, old release) {
 		old.mixed(t, func(t *testing.T, hubProgram, phoneProgram string) {
 			l := beginMixed(t, hubProgram, phoneProgram)
 			l.run(l.payInvoices, l.keysend, l.holdInvoices, l.wake, l.standardSplice, l.orderedSettlement, l.close, l.withdraw)
@@ -74,7 +90,7 @@ func TestReleasesShareAChannelFromOpenToClose(t *testing.T) {
 
 // The hub is upgraded as CHANGELOG.md says, and also one machine at a time, which stops it until the last.
 func TestARunningHubIsUpgraded(t *testing.T) {
-	eachRelease(t, func(t *testing.T, old release) {
+	withLastRelease(t, func(t *testing.T, old release) {
 		for name, upgrade := range map[string]func(*life){"all at once": (*life).upgradeAtOnce, "one at a time": (*life).upgradeInTurn} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()

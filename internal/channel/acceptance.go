@@ -2,11 +2,10 @@ package channel
 
 import (
 	"errors"
-	"fmt"
 	"slices"
-	"strings"
 
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
 )
 
 // Acceptance says which of a peer's opens and splices we take. The zero value takes all. It never
@@ -19,16 +18,6 @@ type Acceptance struct {
 	MinCapacity, MaxCapacity ln.Sat
 	// NoStandardSplices leaves peers only settlements.
 	NoStandardSplices bool
-}
-
-// The words of a refusal by these settings. A peer that is told them does not try again.
-const (
-	noSuchChannel   = "we take no channel "
-	onlySettlements = "we take splices only in settlements"
-)
-
-func ruledOut(reason string) bool {
-	return strings.HasPrefix(reason, noSuchChannel) || reason == onlySettlements
 }
 
 func (a *Acceptance) checkOpen(peer ln.NodeID, capacity ln.Sat) error {
@@ -45,9 +34,9 @@ func (a *Acceptance) checkOpen(peer ln.NodeID, capacity ln.Sat) error {
 func (a *Acceptance) checkSize(capacity, peerDelta ln.Sat) error {
 	switch {
 	case peerDelta < 0 && capacity < a.MinCapacity:
-		return fmt.Errorf(noSuchChannel+"below %d sat", a.MinCapacity)
+		return lnwire.AbortPolicy.Errorf("we take no channel below %d sat", a.MinCapacity)
 	case peerDelta > 0 && a.MaxCapacity != 0 && capacity > a.MaxCapacity:
-		return fmt.Errorf(noSuchChannel+"above %d sat", a.MaxCapacity)
+		return lnwire.AbortPolicy.Errorf("we take no channel above %d sat", a.MaxCapacity)
 	}
 	return nil
 }

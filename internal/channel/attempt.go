@@ -62,7 +62,7 @@ func (p *part) signAttempt() {
 		return
 	}
 	if err := p.listAttempt(); err != nil {
-		p.abortAttempt(err.Error())
+		p.abortAttempt(err)
 		return
 	}
 	sigs := c.commits.SignFirst(&k.Funding)
@@ -95,11 +95,11 @@ func (p *part) receiveAttemptSigned(m *lnwire.AttemptSigned) error {
 	case k.Got || !c.pause.PeerQuiet():
 		return errors.New("attempt_signed out of order")
 	case !c.commits.AllHeld():
-		p.abortAttempt("the signature came before the channel had drained")
+		p.abortAttempt(errors.New("the signature came before the channel had drained"))
 		return nil
 	}
 	if err := p.listAttempt(); err != nil {
-		p.abortAttempt(err.Error())
+		p.abortAttempt(err)
 		return nil
 	}
 	if err := c.commits.AcceptFirst(&k.Funding, bolt3.Sigs{Commit: m.Signature, HTLCs: m.HTLCSignatures}); err != nil {
@@ -118,14 +118,14 @@ func (p *part) finishAttempt() {
 }
 
 // abortAttempt aborts the one that is running, if any. It takes a nil part.
-func (p *part) abortAttempt(reason string) {
+func (p *part) abortAttempt(reason error) {
 	if p.attempting() {
 		p.abort(p.attempt.attempt, reason)
 	}
 }
 
 // abortUnasked aborts the matching candidates that we are still free to abort.
-func (p *part) abortUnasked(match func(*settlementCandidate) bool, reason string) {
+func (p *part) abortUnasked(match func(*settlementCandidate) bool, reason error) {
 	for _, k := range slices.Clone(p.Candidates) {
 		if k.attempt != 0 && k.Phase == unasked && match(k) {
 			p.abort(k.attempt, reason)
@@ -133,14 +133,16 @@ func (p *part) abortUnasked(match func(*settlementCandidate) bool, reason string
 	}
 }
 
-func (p *part) abort(number uint32, reason string) {
-	p.c.send(&lnwire.AttemptAbort{On: p.c.on(), Attempt: number, Reason: reason})
+func (p *part) abort(number uint32, reason error) {
+	if c := p.c; c.session != nil {
+		c.send(c.session.conn.attemptAbort(c.on(), number, reason))
+	}
 	p.endAttempt(number, reason)
 }
 
 // endAttempt matches by number, never by txid: it ends only that attempt's pause, and removes only
 // the unsigned candidate that it made.
-func (p *part) endAttempt(number uint32, reason string) {
+func (p *part) endAttempt(number uint32, reason error) {
 	if number == 0 {
 		return
 	}

@@ -156,7 +156,7 @@ func TestABondOutlastsTheAbortOfASettlementsAttempt(t *testing.T) {
 	for _, l := range []*rig.Lane{theirs.Out, theirs.Far.Out} {
 		l.Take()
 		l.Release()
-		l.Inject(&lnwire.AttemptAbort{On: theirs.On, Attempt: 1, Reason: "the pause ran out of time"})
+		l.Inject(&lnwire.AttemptAbort{On: theirs.On, Attempt: 1, Code: lnwire.AbortTimeout})
 	}
 	for _, p := range held {
 		p.Cancel()

@@ -51,8 +51,6 @@ func (s sides) has(who sides) bool { return s&who == who }
 // lock names the candidate that each side has announced in splice_locked, until both name the same.
 type lock struct{ Sent, Got chainhash.Hash }
 
-const overtaken = "an earlier transaction of the splice has confirmed"
-
 // rivals are the candidates of one splice. All spend the same funding, so one at most can lock.
 type rivals[K interface{ base() *candidate }] struct {
 	Candidates []K

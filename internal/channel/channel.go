@@ -327,7 +327,7 @@ func (c *Channel) Advance() (wake time.Time) {
 		wake = group.Sooner(wake, c.remind())
 	}
 	if e := roleAs[*memberSession](c); e != nil {
-		wake = group.Sooner(wake, e.announceRequest())
+		e.announceRequest()
 	}
 	c.returnBacking()
 	if c.Stage == onChain {

@@ -156,7 +156,7 @@ func (s *standardSplice) expireLookUp() (wake time.Time) {
 
 // giveUpLookUp keeps a slow chain server from holding the channel paused. Its client remembers the answer for the next try.
 func (s *standardSplice) giveUpLookUp() {
-	s.abortUnsigned(s.unfinished(), errSlowLookUp.Error())
+	s.abortUnsigned(s.unfinished(), errSlowLookUp)
 	s.c.session.negotiator.refused(errSlowLookUp.Error())
 }
 

@@ -1,6 +1,7 @@
 package channel
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -66,7 +67,7 @@ func (c *Channel) Close() {
 func (c *Channel) wantClose(reason string) {
 	c.Closing.Wanted, c.Closing.Reason = true, reason
 	if p := c.part(); p != nil {
-		p.leave("the channel is closing")
+		p.leave(errors.New("the channel is closing"))
 	}
 }
 
@@ -79,7 +80,7 @@ func (c *Channel) advanceClosing() (wake time.Time) {
 		c.Closing.SignedAt = c.env.Height
 	}
 	if r := c.Request; r != nil && !r.carried() && !r.Clears {
-		as[*standardSplice](c).abortNegotiation("the channel is closing")
+		as[*standardSplice](c).abortNegotiation(errors.New("the channel is closing"))
 		r.finish(op.SpliceFailed, "the channel is closing")
 	}
 	// Until it is mined, a peer's funding is only a claim, and could name a coin of our own wallet.

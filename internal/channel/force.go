@@ -215,7 +215,7 @@ func (r *resolver) receive(m lnwire.Message) {
 // hear takes the peer's numbers and what checkNumbers made of them, in case either disk is old.
 func (r *resolver) hear(m *lnwire.ChannelReestablish, err error) {
 	if errors.Is(err, errBehind) || errors.Is(err, errUnsigned) {
-		r.closer.NameNewer(m.MyCurrentPoint, !r.c.Foreign && !r.c.SharesFee) // the first release has no paid_htlcs
+		r.closer.NameNewer(m.MyCurrentPoint)
 	}
 	r.remind(m, err)
 }

@@ -124,7 +124,7 @@ func (s *hubSplice) obey(o *letters.Order) {
 	case letters.Call, letters.Draft, letters.Commit, letters.Ask:
 		s.step(o)
 	case letters.Abort:
-		const why = "the settlement is changing its transaction"
+		why := errors.New("the settlement is changing its transaction")
 		s.Step = 0
 		s.abortAttempt(why)
 		s.abortUnasked(func(k *settlementCandidate) bool { return k.OutPoint.Hash == o.TxID }, why)
@@ -136,7 +136,7 @@ func (s *hubSplice) obey(o *letters.Order) {
 		}
 	case letters.End:
 		s.Step = 0
-		s.leave(o.Reason)
+		s.leave(errors.New(o.Reason))
 		if o.Missed {
 			s.Place, c.Missed = dropped, missed{Count: c.Missed.Count + 1, Since: cmp.Or(c.Missed.Since, c.env.Now)}
 			if !s.absent && c.Online() {
@@ -175,7 +175,7 @@ func (s *hubSplice) step(o *letters.Order) {
 	case wasAbsent:
 		s.reportAbsent(peerSilent)
 	case s.draft == draftLapsed:
-		s.reportAbsent(notAsked)
+		s.reportAbsent(errNotAsked.Error())
 	case o.Step == letters.Call && s.Phase == agreed:
 		s.report(&letters.Report{Part: s.layout()})
 	}
@@ -214,25 +214,25 @@ func (s *hubSplice) callAgain() {
 		s.PeerRequest = c.PeerRequest.ID
 	}
 	if s.Request == 0 && s.PeerRequest == 0 {
-		s.leave(requestCancelled)
+		s.leave(errRequestCancelled)
 	}
 }
 
 // callForOne follows a roll call that came to nothing, and reports whether it has begun another. A refusal does not say
 // which of two requests it is for, so each is then called alone, ours first.
-func (s *hubSplice) callForOne(reason string) bool {
+func (s *hubSplice) callForOne(reason error) bool {
 	r := s.request()
 	switch {
 	case r == nil || r.Sale != nil:
 		return false
-	case ruledOut(reason):
-		r.finish(op.SpliceFailed, "the peer refuses it: "+reason)
+	case errors.Is(reason, lnwire.AbortPolicy):
+		r.finish(op.SpliceFailed, "the peer refuses it: "+reason.Error())
 		s.without = byUs
 	case s.PeerRequest != 0:
-		s.noteLeftOut(reason)
+		s.noteLeftOut(reason.Error())
 		s.without = byPeer
 	case s.without == byPeer:
-		r.hinder(reason)
+		r.hinder(reason.Error())
 		s.without = byUs
 	default:
 		return false
@@ -259,7 +259,7 @@ func (s *hubSplice) callRoll() {
 		s.ask(&lnwire.RollCall{On: s.c.on(), Settlement: s.Roll, FeeRate: s.Rate, Request: s.PeerRequest, HubDelta: s.Own.Delta, FundingKey: s.Planned.LocalKey})
 	case errors.Is(err, errWaiting):
 	case r == nil || s.PeerRequest == 0:
-		s.leave(err.Error())
+		s.leave(err)
 	default: // the hub's own wish must not cost the member its place
 		s.Request, s.Planned.Stake = 0, stake{}
 		s.callRoll()
@@ -269,12 +269,12 @@ func (s *hubSplice) callRoll() {
 func (s *hubSplice) receiveRollAnswer(m *lnwire.RollAnswer) {
 	s.keepAlive()
 	// The end of the member's last part can cross a call and pass for its refusal, so that we have called again.
-	if s.Phase != called || m.Call != nil && *m.Call != s.Planned.LocalKey {
+	if s.Phase != called || m.Call == nil || *m.Call != s.Planned.LocalKey {
 		return
 	}
 	if err := s.takeAnswer(m); err != nil {
-		if reason := answerRefused + err.Error(); s.PeerRequest != 0 && s.callForOne(reason) {
-			s.c.send(&lnwire.RollEnd{On: s.c.on(), Settlement: s.Roll, Reason: reason})
+		if reason := lnwire.AbortAnswerRefused.Errorf("its answer was refused: %v", err); s.PeerRequest != 0 && s.callForOne(reason) {
+			s.c.send(s.c.session.conn.rollEnd(s.c.on(), s.Roll, reason))
 		} else {
 			s.leave(reason)
 		}

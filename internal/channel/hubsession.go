@@ -30,7 +30,7 @@ func (e *hubSession) receive(m lnwire.Message) error {
 		}
 	case *lnwire.RollEnd:
 		if s != nil && s.Roll == m.Settlement {
-			e.receiveRollEnd(s, peerText(m.Reason))
+			e.receiveRollEnd(s, e.c.session.conn.readAbort(m.Code, m.Reason))
 		}
 	case *lnwire.DraftAck:
 		if s != nil {
@@ -56,13 +56,10 @@ func (e *hubSession) receiveRequest(m *lnwire.SpliceRequest) {
 	e.sendNotice()
 }
 
-func (e *hubSession) receiveRollEnd(s *hubSplice, reason string) {
-	switch r := e.c.PeerRequest; {
-	case s.Phase == agreed || r == nil:
-	case r.ID != e.request:
-		// A member that takes no notices withdraws a request by not repeating it.
-		e.c.withdraw(r.ID)
-	case r.ID != s.PeerRequest && s.without != byPeer && e.c.peerRequestDue(): // it has a newer one than it was called for
+func (e *hubSession) receiveRollEnd(s *hubSplice, reason error) {
+	r := e.c.PeerRequest
+	newer := r != nil && r.ID == e.request && r.ID != s.PeerRequest // than the one that the member was called for
+	if newer && s.Phase != agreed && s.without != byPeer && e.c.peerRequestDue() {
 		s.keepAlive()
 		s.callAgain()
 		return

@@ -2,6 +2,7 @@ package channel
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -34,7 +35,7 @@ func (p *part) letGo(dead func(*candidate) bool) {
 	if p.Over || len(p.Candidates) == 0 || slices.ContainsFunc(p.Candidates, alive) {
 		return
 	}
-	p.leave(cannotConfirm)
+	p.leave(errors.New(cannotConfirm))
 	r := p.request()
 	p.Over, p.Request, p.Own, p.Planned.Stake = true, 0, splice.Share{}, stake{}
 	for _, k := range p.Candidates {

@@ -53,9 +53,9 @@ func (s *memberSplice) fixes(request uint64) bool { return s.Phase == answered &
 func (s *memberSplice) leaving(string) { s.setInRound(false) }
 
 // The hub decides what follows an attempt.
-func (s *memberSplice) attemptSigned()                        {}
-func (s *memberSplice) attemptFailed(string, attemptProgress) {}
-func (s *memberSplice) locked()                               {}
+func (s *memberSplice) attemptSigned()                       {}
+func (s *memberSplice) attemptFailed(error, attemptProgress) {}
+func (s *memberSplice) locked()                              {}
 
 func (s *memberSplice) forgetSession() {
 	s.part.forgetSession()
@@ -80,7 +80,7 @@ func (s *memberSplice) answerRoll() {
 	}
 	if err := s.plan(r, common); err != nil {
 		if !errors.Is(err, errWaiting) {
-			s.leave(err.Error())
+			s.leave(err)
 		}
 		return
 	}
@@ -109,7 +109,7 @@ func (s *memberSplice) takeDraft(tx *wire.MsgTx) error {
 	if tx.Version != 2 || int64(tx.LockTime) > int64(c.env.Height) {
 		return errors.New("a draft must be of version 2, and final")
 	}
-	s.abortAttempt("a new draft has come")
+	s.abortAttempt(errors.New("a new draft has come"))
 	// Watching starts before the look-up, so that no spend of an input can fall between the two.
 	s.Draft, s.accepted = c.env.Txs.Watch(tx), false
 	s.setInRound(true)
@@ -162,7 +162,7 @@ func (s *memberSplice) receiveAsk(id chainhash.Hash) {
 
 func (s *memberSplice) expire() (wake time.Time) {
 	now := s.c.env.Now
-	s.abortUnasked(func(k *settlementCandidate) bool { return !now.Before(k.made.Add(askTimeout)) }, notAsked)
+	s.abortUnasked(func(k *settlementCandidate) bool { return !now.Before(k.made.Add(askTimeout)) }, errNotAsked)
 	for _, k := range s.Candidates {
 		if k.Phase != memberSigned {
 			wake = group.Sooner(wake, k.made.Add(askTimeout))

@@ -1,6 +1,7 @@
 package channel
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -18,9 +19,9 @@ const callDelay = 5 * time.Second
 // memberSession is a member's end of settlements on one connection, whether or not it is in one.
 type memberSession struct {
 	c *Channel
-	// request is the last that we have sent. noticeDue is set while we wait for the hub to confirm it.
-	request   uint64
-	noticeDue time.Time
+	// request is the last that we have sent. awaitsNotice is set while we wait for the hub to confirm it.
+	request      uint64
+	awaitsNotice bool
 	// call is the attempt that we have not answered yet.
 	call        *lnwire.AttemptStart
 	lastAttempt uint32
@@ -53,26 +54,20 @@ func (e *memberSession) receive(m lnwire.Message) error {
 	return nil
 }
 
-// announceRequest keeps the hub's copy of our request current. It returns when to stop waiting for a hub
-// that never confirms that.
-func (e *memberSession) announceRequest() (wake time.Time) {
+// announceRequest keeps the hub's copy of our request current.
+func (e *memberSession) announceRequest() {
 	c, r := e.c, e.c.Request.settling()
 	switch {
 	case r != nil && e.request != r.ID:
-		e.request, e.noticeDue, c.unsaved.view = r.ID, c.env.Now.Add(callDelay), true
+		e.request, e.awaitsNotice, c.unsaved.view = r.ID, true, true
 		c.send(&lnwire.SpliceRequest{On: c.on(), Request: r.ID, Amount: r.Amount, FeeLimit: r.FeeLimit, Inbound: r.Inbound})
 	case r == nil && e.request != 0:
 		c.send(&lnwire.SpliceCancel{On: c.on(), Request: e.request})
 		e.request = 0
 	}
-	confirms := c.session.conn.Init.Has(lnwire.Resets) // which came in the same release as notices
-	if !e.noticeDue.IsZero() && (r == nil || !confirms && !c.env.Now.Before(e.noticeDue)) {
-		e.noticeDue, c.unsaved.view = time.Time{}, true
+	if e.awaitsNotice && r == nil {
+		e.awaitsNotice, c.unsaved.view = false, true
 	}
-	if confirms {
-		return wake
-	}
-	return e.noticeDue
 }
 
 func (e *memberSession) receiveNotice(m *lnwire.SettlementNotice) {
@@ -89,26 +84,28 @@ func (e *memberSession) receiveNotice(m *lnwire.SettlementNotice) {
 	case m.Refusal != "" && c.part() == nil:
 		r.finish(op.SpliceFailed, "the hub refuses it: "+peerText(m.Refusal))
 	default:
-		e.noticeDue, c.unsaved.view = time.Time{}, true
+		e.awaitsNotice, c.unsaved.view = false, true
 	}
 }
 
 // receiveRollCall begins a memberSplice, also in place of one that has no candidate.
 func (e *memberSession) receiveRollCall(m *lnwire.RollCall) {
 	c := e.c
-	refusal := c.cannotJoin()
+	var refusal error
 	if r := c.Request.settling(); m.Request != 0 && (r == nil || r.ID != m.Request) {
-		refusal = requestCancelled
+		refusal = errRequestCancelled
 	} else if m.Request != 0 && r.Inbound != 0 && m.HubDelta < r.Inbound-r.Amount {
-		refusal = "the hub does not add the capacity that was bought"
-		r.hinder(refusal)
+		refusal = errors.New("the hub does not add the capacity that was bought")
+		r.hinder(refusal.Error())
 	} else if !curve.Valid(m.FundingKey) || m.FeeRate < ln.MinFeeRate {
-		refusal = "the roll call has a bad key or fee rate"
+		refusal = errors.New("the roll call has a bad key or fee rate")
 	} else if err := c.env.Accept.checkSize(c.Funding.Capacity+m.HubDelta, m.HubDelta-r.bought(m.Request)); err != nil {
-		refusal = err.Error()
+		refusal = err
+	} else if why := c.cannotJoin(); why != "" {
+		refusal = errors.New(why)
 	}
-	if refusal != "" {
-		c.send(&lnwire.RollEnd{On: c.on(), Settlement: m.Settlement, Reason: refusal})
+	if refusal != nil {
+		c.send(c.session.conn.rollEnd(c.on(), m.Settlement, refusal))
 		return
 	}
 	s := newMemberSplice(c)
@@ -124,10 +121,10 @@ func (e *memberSession) receiveRollEnd(m *lnwire.RollEnd) {
 	if s == nil || s.Roll != m.Settlement {
 		return
 	}
-	reason := peerText(m.Reason)
+	reason := e.c.session.conn.readAbort(m.Code, m.Reason)
 	s.peerLeft(reason, s.Phase == answered)
-	if reason != "" {
-		e.c.Request.explain("the settlement went on without it: " + reason)
+	if reason.Text != "" {
+		e.c.Request.explain("the settlement went on without it: " + reason.Text)
 	}
 }
 
@@ -196,7 +193,7 @@ func (c *Channel) needed() bool {
 	if closing && !c.HasHTLCs() && !c.Splicing() {
 		return true
 	}
-	if e := roleAs[*memberSession](c); e != nil && !e.noticeDue.IsZero() || c.pause.Paused() || c.splice.locks() != (lock{}) {
+	if e := roleAs[*memberSession](c); e != nil && e.awaitsNotice || c.pause.Paused() || c.splice.locks() != (lock{}) {
 		return true
 	}
 	// The hub knows nothing of a standard splice until it begins, so it wakes nobody for one.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"harborlane.example/spliced/internal/curve"
@@ -25,12 +24,6 @@ type negotiator struct {
 	// peerLags says that the peer has refused our height as a lock time. That only guards against fee sniping.
 	peerLags bool
 }
-
-// Refusals of a proposal that the peer acts on. With the first, it may be only our chain server that is behind.
-const (
-	lockedAhead = "the lock time is in the future"
-	rateTooLow  = "the fee rate is too low"
-)
 
 // obstacle says why no standard splice, or replacement, can be negotiated now.
 func (g *negotiator) obstacle(replace bool) error {
@@ -171,7 +164,7 @@ func (g *negotiator) advance() (wake time.Time) {
 		n.begin()
 		n.propose()
 	} else {
-		g.abort("the splice is no longer wanted")
+		g.abort(errors.New("the splice is no longer wanted"))
 	}
 	return wake
 }
@@ -217,7 +210,7 @@ func (g *negotiator) receive(m lnwire.Message) error {
 	c := g.c
 	switch m := m.(type) {
 	case *lnwire.Stfu:
-		c.part().abortAttempt("the peer wants a standard splice")
+		c.part().abortAttempt(errors.New("the peer wants a standard splice"))
 		return c.pause.ReceiveStfu(m.Initiator, c.Opener, c.env.clock())
 	case *lnwire.TxAbort:
 		g.receiveAbort(m)
@@ -267,7 +260,7 @@ func (g *negotiator) receiveTurn(m lnwire.Message) error {
 		}
 	}
 	if err != nil {
-		g.abort(err.Error())
+		g.abort(err)
 		if n.initiator && errors.Is(err, errPassing) {
 			g.refused(err.Error())
 		} else if n.initiator { // the same would only come up again
@@ -292,7 +285,7 @@ func (g *negotiator) receiveProposal(n *negotiation, delta ln.Sat, key *curve.Po
 	}
 	switch {
 	case err != nil:
-		g.abort(err.Error())
+		g.abort(err)
 	case key == nil:
 		c.send(&lnwire.TxAckRBF{On: c.on(), Contribution: new(n.share.Delta)})
 	default:
@@ -308,11 +301,11 @@ func (g *negotiator) consider(n *negotiation, replace bool) error {
 	case err != nil:
 		return err
 	case !replace && c.env.Accept.NoStandardSplices:
-		return errors.New(onlySettlements)
+		return errOnlySettlements
 	case n.rate < ln.MinFeeRate || replace && n.rate < splice.NextFeeRate(as[*standardSplice](c).last().Tx.FeeRate):
-		return errors.New(rateTooLow)
+		return errRateTooLow
 	case int64(n.lockTime) > int64(c.env.Height)+maxLockAhead:
-		return errors.New(lockedAhead)
+		return errLockedAhead
 	}
 	if r := c.Request.direct(); r != nil {
 		// What we put in an earlier candidate is carried over, or the replacement is refused.
@@ -325,13 +318,13 @@ func (g *negotiator) consider(n *negotiation, replace bool) error {
 }
 
 // abort ends the pause at once: whatever we send next reaches the peer after the tx_abort.
-func (g *negotiator) abort(reason string) {
+func (g *negotiator) abort(reason error) {
 	g.sendAbort(reason)
 	g.c.resume()
 }
 
-func (g *negotiator) sendAbort(reason string) {
-	g.c.send(&lnwire.TxAbort{On: g.c.on(), Data: []byte(reason)})
+func (g *negotiator) sendAbort(reason error) {
+	g.c.send(g.c.session.conn.txAbort(g.c.on(), reason))
 	g.abortSent = true
 }
 
@@ -353,18 +346,18 @@ func (g *negotiator) receiveAbort(m *lnwire.TxAbort) {
 	}
 	refused := s.negotiating() && s.negotiation.initiator || k != nil && c.pause.Initiator()
 	// A refusal of the transaction would only come again. One of the proposal is for the peer's state, which changes.
-	why := peerText(m.Data)
-	passing := strings.HasPrefix(why, errPassing.Error()) ||
-		refused && (why == requestCancelled || s.negotiating() && s.negotiation.builder == nil && !ruledOut(why) && why != rateTooLow)
+	why := c.session.conn.readAbort(m.Code, string(m.Data))
+	passing := why.Code == lnwire.AbortWaiting ||
+		refused && (why.Code == lnwire.AbortCancelled || s.negotiating() && s.negotiation.builder == nil && why.Code != lnwire.AbortPolicy && why.Code != lnwire.AbortFeeRate)
 	c.send(&lnwire.TxAbort{On: c.on()})
 	if k != nil {
-		s.peerAborts(k, why)
+		s.peerAborts(k, why.Text)
 	}
 	c.resume()
-	lags := why == lockedAhead
+	lags := why.Code == lnwire.AbortLockTime // it may be only the peer's chain server that is behind
 	g.peerLags = g.peerLags || lags
-	switch reason := peerAborted + why; {
-	case lags || why == outOfTime || !refused && !passing:
+	switch reason := peerAborted(why).Error(); {
+	case lags || why.Code == lnwire.AbortTimeout || !refused && !passing:
 		c.Request.requeue(reason)
 	case passing:
 		g.refused(reason)
@@ -395,7 +388,7 @@ func (g *negotiator) reestablish(m *lnwire.ChannelReestablish) {
 	switch resent := s != nil && s.resend(m); {
 	case resent:
 	case m.NextFunding.TxID != c.Funding.OutPoint.Hash:
-		g.sendAbort("we have no such transaction")
+		g.sendAbort(errors.New("we have no such transaction"))
 	case c.Funding.Signatures != nil:
 		c.send(c.Funding.Signatures)
 	}

@@ -91,7 +91,7 @@ func (r *resolver) receivePaid(m *lnwire.PaidHTLCs) {
 		}
 	}
 	if r.closer.Behind() {
-		r.closer.NameNewer(m.Point, false)
+		r.closer.NameNewer(m.Point)
 	}
 	r.telling.asked = r.telling.asked || !m.Reply
 }

@@ -14,16 +14,6 @@ import (
 	"harborlane.example/spliced/internal/splice"
 )
 
-// Reasons that the other end acts on, so their words are part of the protocol.
-const (
-	// answerRefused begins that of a hub that will not take a member's part as it is.
-	answerRefused = "its answer was refused: "
-	// notAsked is a member's for dropping a candidate after askTimeout.
-	notAsked = "the hub did not ask for signatures"
-)
-
-const peerAborted = "the peer aborted: "
-
 // part is the channel's place in one settlement, from the roll call until none of its candidates is
 // left. It reserves our coins and the balance that we take out. It is what a memberSplice and a hubSplice
 // have in common.
@@ -56,7 +46,7 @@ type partEnd interface {
 	locked()
 	// attemptSigned and attemptFailed end an attempt on the current draft.
 	attemptSigned()
-	attemptFailed(reason string, got attemptProgress)
+	attemptFailed(reason error, got attemptProgress)
 }
 
 // settlementPhase is how far the signing of a settlement candidate's inputs has got.
@@ -156,32 +146,32 @@ func (p *part) fixCapacity() {
 }
 
 // leave takes the channel out of the settlement's remaining rounds, and tells the peer. What is signed stays.
-func (p *part) leave(reason string) {
+func (p *part) leave(reason error) {
 	p.quit(reason)
 	if c := p.c; c.Online() {
-		c.send(&lnwire.RollEnd{On: c.on(), Settlement: p.Roll, Reason: reason})
+		c.send(c.session.conn.rollEnd(c.on(), p.Roll, reason))
 	}
 }
 
-func (p *part) quit(reason string) {
+func (p *part) quit(reason error) {
 	c := p.c
-	p.end.leaving(reason)
+	p.end.leaving(reason.Error())
 	p.abortAttempt(reason)
 	p.abortUnasked(func(*settlementCandidate) bool { return true }, reason)
 	p.expires = time.Time{}
 	if len(p.Candidates) == 0 {
 		c.splice = noSplice{}
 		if p.Request != 0 {
-			c.Request.requeue(reason)
+			c.Request.requeue(reason.Error())
 		}
 	}
 }
 
 // peerLeft takes the peer's roll_end. agreed says that both shares had been fixed.
-func (p *part) peerLeft(reason string, agreed bool) {
+func (p *part) peerLeft(reason error, agreed bool) {
 	p.quit(reason)
-	if !agreed || strings.HasPrefix(reason, answerRefused) {
-		p.request().hinder(reason)
+	if !agreed || errors.Is(reason, lnwire.AbortAnswerRefused) {
+		p.request().hinder(reason.Error())
 	}
 }
 
@@ -191,7 +181,7 @@ func (p *part) expire() (wake time.Time) {
 	case p.c.env.Now.Before(p.expires):
 		return p.expires
 	default:
-		p.leave("its settlement went on without it")
+		p.leave(errors.New("its settlement went on without it"))
 	}
 	return wake
 }
@@ -208,7 +198,7 @@ func (p *part) followChain() {
 		return
 	}
 	if winner := p.winner(); winner != nil {
-		p.abortAttempt(overtaken)
+		p.abortAttempt(errOvertaken)
 		p.closedOn(winner.OutPoint.Hash)
 		c.answerTo(winner.ShortID)
 	}
@@ -246,7 +236,7 @@ func (p *part) receiveDeath(id chainhash.Hash) {
 func (p *part) bury() {
 	dead := func(k *settlementCandidate) bool { return k.Dead == byBoth }
 	if p.attempting() && dead(p.attempt) {
-		p.abortAttempt("the transaction can no longer confirm")
+		p.abortAttempt(errors.New("the transaction can no longer confirm"))
 	}
 	if slices.ContainsFunc(p.Candidates, dead) {
 		p.drop(dead)
@@ -324,7 +314,7 @@ func (c *Channel) receiveSettlement(m lnwire.Message) error {
 			e.forgetCall(m.Attempt)
 		}
 		if p != nil {
-			p.endAttempt(m.Attempt, peerAborted+peerText(m.Reason))
+			p.endAttempt(m.Attempt, peerAborted(c.session.conn.readAbort(m.Code, m.Reason)))
 		}
 	case *lnwire.CandidateDead:
 		if p != nil {

@@ -5,9 +5,6 @@ import (
 	"harborlane.example/spliced/internal/op"
 )
 
-// outOfTime is a reason for an abort after which trying the same again makes sense.
-const outOfTime = "the pause ran out of time"
-
 func (env *Env) clock() quiesce.Clock { return quiesce.Clock{Now: env.Now, Late: env.Late} }
 
 // Paused reports whether the channel refuses new payments for a splice.
@@ -40,13 +37,13 @@ func (c *Channel) endOverduePause() {
 	}
 	switch p, s := c.part(), as[*standardSplice](c); {
 	case p.attempting():
-		p.abortAttempt(outOfTime)
+		p.abortAttempt(errOutOfTime)
 	case s.negotiating():
-		s.abortNegotiation(outOfTime)
-		c.Request.requeue(outOfTime)
+		s.abortNegotiation(errOutOfTime)
+		c.Request.requeue(errOutOfTime.Error())
 	case c.pause.Quiet() || c.pause.PeerQuiet():
 		// BOLT 2 has no other way out before a negotiation, and none that is safe after our signature.
-		c.restart(outOfTime)
+		c.restart(errOutOfTime.Error())
 	default:
 		c.resume()
 	}

@@ -2,7 +2,7 @@ package channel
 
 import (
 	"bytes"
-	"strings"
+	"errors"
 	"time"
 
 	"harborlane.example/spliced/internal/groups/letters"
@@ -139,22 +139,22 @@ func (s *hubSplice) attemptSigned() {
 	}
 }
 
-func (s *hubSplice) attemptFailed(reason string, got attemptProgress) {
+func (s *hubSplice) attemptFailed(reason error, got attemptProgress) {
 	// Either end's pause may have run out, also while our signature waited for our disks.
-	late := strings.TrimPrefix(reason, peerAborted) == outOfTime
+	late := errors.Is(reason, lnwire.AbortTimeout)
 	mayBeSuspended := got == attemptFinished && s.c.env.Now.Before(s.Until)
 	switch {
-	case reason == peerAborted+notAsked && s.Step == letters.Commit && s.tries < maxAttempts:
+	case errors.Is(reason, lnwire.AbortNotAsked) && s.Step == letters.Commit && s.tries < maxAttempts:
 		s.draft = draftLapsed
 	case got == attemptDraining && s.tries < 2:
 		// A member that answered and then ran late gets one more try on the same transaction.
-	case (late || mayBeSuspended || reason == peerAborted+notAsked) && s.tries < maxAttempts:
+	case (late || mayBeSuspended || errors.Is(reason, lnwire.AbortNotAsked)) && s.tries < maxAttempts:
 		s.draft = draftDue // its answer will show that it runs again
-		s.reportAbsent(reason)
+		s.reportAbsent(reason.Error())
 	case late:
-		s.report(&letters.Report{Refusal: reason, Late: true})
+		s.report(&letters.Report{Refusal: reason.Error(), Late: true})
 	default:
-		s.refuse(reason, false)
+		s.refuse(reason.Error(), false)
 	}
 }
 

@@ -21,9 +21,6 @@ const (
 	quickRefusals, slowRetry = 3, time.Hour
 )
 
-// errPassing marks a reason that a request may outlast.
-var errPassing = errors.New("waiting")
-
 // retry paces a request's calls on a wallet that is short for now.
 type retry struct {
 	height int32
@@ -117,7 +114,7 @@ func (r *request) waitForBlock(reason string) {
 func (r *request) fail(reason string) {
 	p, h := r.c.part(), as[*hubSplice](r.c)
 	if p != nil && p.holds(r.ID) && (h == nil || h.PeerRequest == 0) {
-		p.leave(reason)
+		p.leave(errors.New(reason))
 	}
 	r.finish(op.SpliceFailed, reason)
 }

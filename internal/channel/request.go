@@ -153,9 +153,9 @@ func (c *Channel) CancelSplice(key string) (*op.Splice, *op.Error) {
 	if c.splice.holds(r.ID) {
 		switch s := c.splice.(type) {
 		case *standardSplice:
-			s.abortNegotiation(requestCancelled)
+			s.abortNegotiation(errRequestCancelled)
 		case *memberSplice, *hubSplice:
-			c.part().leave(requestCancelled)
+			c.part().leave(errRequestCancelled)
 		case noSplice:
 		}
 	}

@@ -118,7 +118,7 @@ func (s *standardSplice) holds(request uint64) bool {
 
 func (s *standardSplice) fixes(request uint64) bool { return s.holds(request) }
 
-func (s *standardSplice) abortNegotiation(reason string) {
+func (s *standardSplice) abortNegotiation(reason error) {
 	if s.negotiating() {
 		s.c.session.negotiator.abort(reason)
 	}
@@ -189,7 +189,7 @@ func (s *standardSplice) signFirst() {
 		if err := s.checkClog(k); errors.Is(err, errWaiting) {
 			return
 		} else if err != nil {
-			s.abortUnsigned(k, err.Error())
+			s.abortUnsigned(k, err)
 			s.c.Request.direct().refused(err.Error())
 			return
 		}
@@ -198,9 +198,9 @@ func (s *standardSplice) signFirst() {
 	switch {
 	case !k.Got || !k.Tx.SignFirst:
 	case s.beaten(k):
-		s.abortUnsigned(k, overtaken)
+		s.abortUnsigned(k, errOvertaken)
 	case k.Withdrawn:
-		s.abortUnsigned(k, requestCancelled)
+		s.abortUnsigned(k, errRequestCancelled)
 	default:
 		s.sendTxSignatures(k)
 	}
@@ -217,7 +217,7 @@ func (s *standardSplice) receiveCommitment(k *standardCandidate, m *lnwire.Commi
 		return
 	}
 	if err := s.c.commits.AcceptFirst(&k.Funding, bolt3.Sigs{Commit: m.Signature, HTLCs: m.HTLCSignatures}); err != nil {
-		s.abortUnsigned(k, "commitment_signed for the splice: "+err.Error())
+		s.abortUnsigned(k, fmt.Errorf("commitment_signed for the splice: %w", err))
 		return
 	}
 	s.signFirst()
@@ -252,7 +252,7 @@ func (s *standardSplice) dropForgotten(offered []commitments.Signatures) {
 	}
 }
 
-func (s *standardSplice) abortUnsigned(k *standardCandidate, reason string) {
+func (s *standardSplice) abortUnsigned(k *standardCandidate, reason error) {
 	s.dropUnsigned(k)
 	s.c.session.negotiator.abort(reason)
 }
@@ -273,7 +273,7 @@ func (s *standardSplice) receiveTxSignatures(m *lnwire.TxSignatures) error {
 		return errors.New("tx_signatures before commitment_signed")
 	case k.Withdrawn && k.Phase == inputsUnsigned && len(k.Coins) == 0:
 		k.Aborted = true
-		c.session.negotiator.abort(requestCancelled)
+		c.session.negotiator.abort(errRequestCancelled)
 		return nil
 	case k.Withdrawn && k.Phase == inputsUnsigned && k.Request == 0 && !c.env.conflicted(&k.candidate):
 		return nil // it repeats them when the pause has run out
@@ -291,7 +291,7 @@ func (s *standardSplice) receiveTxSignatures(m *lnwire.TxSignatures) error {
 		k.restsUntil = c.env.Now.Add(witnessRest)
 		return fmt.Errorf("the splice stays open, since we have signed it: %w", err)
 	} else if err != nil {
-		s.abortUnsigned(k, err.Error())
+		s.abortUnsigned(k, err)
 		return nil
 	}
 	if k.Phase == inputsUnsigned {
@@ -339,7 +339,7 @@ func (s *standardSplice) resend(m *lnwire.ChannelReestablish) bool {
 	if k.Phase != inputsUnsigned {
 		s.sendTxSignatures(k)
 	} else if k.Aborted {
-		s.c.session.negotiator.sendAbort(requestCancelled)
+		s.c.session.negotiator.sendAbort(errRequestCancelled)
 	}
 	return true
 }
@@ -358,10 +358,10 @@ func (s *standardSplice) followChain() {
 	if winner == nil {
 		return
 	}
-	s.abortNegotiation(overtaken)
-	s.endBump(op.Errorf(op.Conflict, overtaken))
+	s.abortNegotiation(errOvertaken)
+	s.endBump(op.Errorf(op.Conflict, "%v", errOvertaken))
 	if k := s.unfinished(); k != nil && k.Phase == inputsUnsigned && c.Online() {
-		c.session.negotiator.abort(overtaken) // the peer's commitment_signed for it may be on its way
+		c.session.negotiator.abort(errOvertaken) // the peer's commitment_signed for it may be on its way
 	} else if k != nil {
 		c.resume()
 	}

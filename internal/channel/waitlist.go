@@ -13,8 +13,6 @@ const (
 	// after the first, it is still woken ahead of the timer's.
 	maxMissed = 3
 	wakeFor   = 7 * 24 * time.Hour
-
-	requestCancelled = "the request was cancelled"
 )
 
 // peerRequest is the hub's copy of the member's request. The member's own is the one that counts: it

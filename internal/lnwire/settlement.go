@@ -198,7 +198,7 @@ type RollAnswer struct {
 	FundingKey curve.Point
 	Inputs     []ProvenInput
 	Outputs    []wire.TxOut
-	// Call is the FundingKey of the RollCall that it answers. Earlier releases leave it out.
+	// Call is the FundingKey of the RollCall that it answers. An answer without it is ignored.
 	Call *curve.Point
 	Extension
 }
@@ -220,6 +220,7 @@ type RollEnd struct {
 	On
 	Settlement uint64
 	Reason     string
+	Code       AbortCode
 	Extension
 }
 
@@ -227,6 +228,7 @@ func (m *RollEnd) layout(c *Coder) {
 	m.code(c)
 	c.U64(&m.Settlement)
 	c.Text(&m.Reason)
+	m.Code.code(c)
 }
 
 // Draft carries a settlement's unsigned transaction, to be checked before any pause.
@@ -309,6 +311,7 @@ type AttemptAbort struct {
 	On
 	Attempt uint32
 	Reason  string
+	Code    AbortCode
 	Extension
 }
 
@@ -316,6 +319,7 @@ func (m *AttemptAbort) layout(c *Coder) {
 	m.code(c)
 	c.U32(&m.Attempt)
 	c.Text(&m.Reason)
+	m.Code.code(c)
 }
 
 // AskSignatures asks for the member's TxSignatures.

@@ -8,7 +8,8 @@ type Init struct {
 	Features       Features
 	Networks       *[]chainhash.Hash
 	RemoteAddr     *[]byte
-	Coordinator    bool // the sender runs settlements
+	Coordinator    bool    // the sender runs settlements
+	Version        Version // the sender's newest, which Version1 does not send
 	Extension
 }
 
@@ -22,6 +23,9 @@ func (m *Init) layout(c *Coder) {
 		c.Rest(m.RemoteAddr)
 	}
 	c.Flag(extensionRecord, &m.Coordinator)
+	if c.Record(extensionRecord+2, m.Version != 0) {
+		c.U16((*uint16)(&m.Version))
+	}
 }
 
 // Has reports whether the sender offers or requires a feature.

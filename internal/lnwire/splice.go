@@ -200,12 +200,14 @@ func (m *TxAckRBF) layout(c *Coder) {
 type TxAbort struct {
 	On
 	Data []byte
+	Code AbortCode
 	Extension
 }
 
 func (m *TxAbort) layout(c *Coder) {
 	m.code(c)
 	c.Var(&m.Data)
+	m.Code.code(c)
 }
 
 // codeWitness codes a stack in Bitcoin's own form, after a 16-bit length.

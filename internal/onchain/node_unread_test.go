@@ -10,7 +10,6 @@ import (
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -213,30 +212,6 @@ func TestARestoredHubLeavesAForwardToAPayeeThatHasSettledItAndSleeps(t *testing.
 			require.InDelta(t, int64(w.opening[w.hub]), int64(w.worth(w.hub)), float64(feeSlack), "it has neither taken it back nor paid alone")
 		})
 	}
-}
-
-func TestARestoredHubLeavesAForwardToASleepingPayeeThatCannotSayItHasSettled(t *testing.T) {
-	t.Parallel()
-	w := newTownWith(t, rig.Options{Alone: true}, rig.Options{Features: lnwire.Offered().Without(lnwire.SharedFee)})
-	p, old := w.moveSinceACopy()
-	w.payee.Far.Out.Hold() // so that the HTLC stays in its commitment
-	p.Settle()
-	w.Advance(3 * time.Second)
-	p.Succeeds()
-	w.hub.RestoreCopy(old)
-	w.payee.Far.Out.Release()
-	rig.Replace(w.payee.Out, func(*lnwire.PaidHTLCs) []lnwire.Message { return nil }) // c30e0fd sends none
-	w.payer.Wire.Connect()
-	w.payee.Wire.Connect()
-	w.Run()
-	w.payee.Stop()
-	w.Mine(320)
-	w.payee.Mute = true
-	w.Heal()
-	w.Mine(5)
-	w.payee.Mute = false
-	w.Mine(10)
-	require.Equal(t, op.InvoicePaid, invoiceOf(w.payee, p).Status)
 }
 
 func TestARestoredPhoneTakesBackAPaymentThatFails(t *testing.T) {

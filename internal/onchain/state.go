@@ -75,7 +75,7 @@ type state struct {
 	Shown []ln.Preimage `cbor:"23,keyasint,omitempty"`
 	// NewerPoint is the peer's word for the per-commitment point of its commitment, if the snapshot lacks that.
 	NewerPoint curve.Point `cbor:"24,keyasint,omitzero"`
-	// NewerMute is as in NameNewer.
+	// NewerMute is set only by format 6. It says that the peer that named the point could not tell us what it had settled.
 	NewerMute bool `cbor:"25,keyasint,omitzero"`
 	// PaidOut has the peer's claims of offered HTLCs in such a commitment. The first ToldPaidOut have been dealt with.
 	PaidOut     []PaidOut `cbor:"26,keyasint,omitempty"`

@@ -34,10 +34,9 @@ type unreadOutput struct {
 }
 
 // NameNewer takes the peer's word for the point of a commitment that the snapshot lacks. A false one matches no script.
-// mute says that the peer sleeps as a phone does, and cannot tell us what it has settled.
-func (c *Closer) NameNewer(point curve.Point, mute bool) {
-	if (point != c.state.NewerPoint || c.state.NewerMute && !mute) && curve.Valid(point) {
-		c.state.NewerPoint, c.state.NewerMute, c.tried = point, mute, false
+func (c *Closer) NameNewer(point curve.Point) {
+	if (point != c.state.NewerPoint || c.state.NewerMute) && curve.Valid(point) {
+		c.state.NewerPoint, c.state.NewerMute, c.tried = point, false, false
 	}
 }
 

@@ -21,7 +21,7 @@ func TestAYoungerHTLCIsSoughtOnceAndClaimedOnlyWithLeave(t *testing.T) {
 	w.mine(1)
 	require.Empty(t, w.bob.younger)
 	require.True(t, w.bob.closer.LacksPoint())
-	w.bob.closer.NameNewer(w.alice.point(w.number()), false)
+	w.bob.closer.NameNewer(w.alice.point(w.number()))
 	w.mine(5)
 	both := w.bob.younger
 	require.Len(t, both, 2, "a block is no reason to try them again")

@@ -131,7 +131,7 @@ func (m *Manager) open(ctx context.Context, addr string, peer ln.NodeID, timeout
 }
 
 func initFor(cfg *Config) *lnwire.Init {
-	return &lnwire.Init{Features: offered, Networks: &[]chainhash.Hash{cfg.Chain}, Coordinator: cfg.Coordinator}
+	return &lnwire.Init{Features: offered, Networks: &[]chainhash.Hash{cfg.Chain}, Coordinator: cfg.Coordinator, Version: lnwire.OurVersion}
 }
 
 // checkInit accepts a connection's first message if it is an init that we can work with.
@@ -150,6 +150,9 @@ func (m *Manager) checkInit(c *conn, first lnwire.Message) (*lnwire.Init, error)
 		if bit, found := features.Unsupported(offered); found {
 			return nil, c.refuse(fmt.Errorf("init: required feature %d is not supported", bit))
 		}
+	}
+	if err := init.CheckVersion(); err != nil {
+		return nil, c.refuse(fmt.Errorf("init: %w", err))
 	}
 	return init, nil
 }

@@ -362,17 +362,13 @@ func TestAWokenPhoneKnowsHowLongItIsNeeded(t *testing.T) {
 }
 
 func TestAPhoneIsNeededUntilTheHubHasStoredItsRequest(t *testing.T) {
-	h, unanswered := requestUnanswered(t, nil)
+	h, unanswered := requestUnanswered(t)
 	h.Advance(time.Minute)
 	h.Must(unanswered.View().Needed, "no wait stands in for the hub's answer")
-
-	h, unanswered = requestUnanswered(t, rig.Released())
-	h.Advance(5 * time.Second)
-	h.Must(!unanswered.View().Needed, "a hub that takes requests in silence keeps no phone awake")
 }
 
-func requestUnanswered(t *testing.T, hub lnwire.Features) (*harbor, *rig.End) {
-	h := newHarbor(t, 2, rig.Options{SettleWait: wait, Features: hub})
+func requestUnanswered(t *testing.T) (*harbor, *rig.End) {
+	h := newHarbor(t, 2, rig.Options{SettleWait: wait})
 	p, unanswered := h.phones[0], h.phones[1]
 	unanswered.Far.Out.Hold()
 	h.request(unanswered)

@@ -156,8 +156,7 @@ func (n *Node) startOf(ctx context.Context, w Watch) ([]place, error) {
 	return next, err
 }
 
-// A cursor begins with some of the node's id, so that another node's is refused. Then come the numbers, and then
-// the stamps, which those of earlier releases lack.
+// A cursor begins with some of the node's id, so that another node's is refused. Then come the numbers, and then the stamps.
 func (n *Node) cursor(next []place) []byte {
 	id := n.ID()
 	cursor := bytes.Clone(id[1:5])
@@ -177,10 +176,10 @@ func (n *Node) parseCursor(cursor []byte) ([]place, error) {
 		number, size := binary.Uvarint(rest)
 		next[i].number, rest, ok = number, rest[max(0, size):], size > 0
 	}
-	if !ok || len(rest) != 0 && len(rest) != 4*len(next) {
+	if !ok || len(rest) != 4*len(next) {
 		return nil, op.BadField("cursor", "is not one that this node gave")
 	}
-	for i := range len(rest) / 4 {
+	for i := range next {
 		next[i].after = binary.BigEndian.Uint32(rest[4*i:])
 	}
 	return next, nil

@@ -14,7 +14,7 @@ import (
 
 // spareForCrossing is the most that an opener may offer, on one funding, to a peer that neither shares
 // the fee nor holds back: it keeps the fee for every HTLC that the peer could add.
-// An earlier release needs that only to relay. Other implementations need it at the agreed rate, and above the reserve.
+// Other implementations need that at the agreed rate, and above the reserve.
 func (s *State) spareForCrossing(stake *Stake, r *Room, rate ln.FeeRate) ln.Msat {
 	if s.terms.SharesFee {
 		return ln.MaxMoney.Msat()
@@ -22,12 +22,7 @@ func (s *State) spareForCrossing(stake *Stake, r *Room, rate ln.FeeRate) ln.Msat
 	local := &s.terms.Local
 	peerCanSpend := s.Folded().Theirs + r.InFlight + (stake.RemoteDelta - stake.RemoteReserve).Msat()
 	theirs := int(min(max(0, peerCanSpend.Sat()/local.DustLimit), ln.Sat(local.MaxHTLCs)))
-	spare := r.ours + stake.LocalDelta.Msat()
-	if !s.terms.Foreign {
-		rate = ln.MinFeeRate
-	} else {
-		spare -= stake.LocalReserve.Msat()
-	}
+	spare := r.ours + (stake.LocalDelta - stake.LocalReserve).Msat()
 	return spare - bolt3.Cost(rate, r.Offered+1+theirs).Msat()
 }
 

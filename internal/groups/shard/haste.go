@@ -32,9 +32,8 @@ func (s *shard) judgeExpiry(e *entry, o *htlc.Offer) (hasty bool, refusal *op.Er
 	if tip-h.since >= int32(s.PhoneClaim) {
 		*h = haste{since: tip}
 	}
-	// A phone from before prepaid transactions asks for no more than a server does.
-	if left < int64(ServerDeadlines.Claim) || e.Prepays && h.count >= maxHasty {
+	if left < int64(ServerDeadlines.Claim) || h.count >= maxHasty {
 		return false, op.Errorf(op.Unavailable, "the payment leaves the phone of channel %v too few blocks", e.Alias)
 	}
-	return e.Prepays, nil
+	return true, nil
 }

@@ -34,16 +34,6 @@ func TestAPeerKeepsToItsRation(t *testing.T) {
 	phone.Agree(0)
 }
 
-func TestAnOldHubsShareIsKeptTo(t *testing.T) {
-	w, _, phones := rig.Star(t, 1, 1, rig.Options{})
-	phone := phones[0]
-	for share, want := range map[uint16]int{0: 50, lnwire.WholeShare: 0} {
-		phone.Far.Out.Inject(&lnwire.Throttle{Share: share})
-		w.Run()
-		rig.Equal(w, "refusals", refused(w, phone), want)
-	}
-}
-
 func TestAGreedyPeerCannotTakeTheOthersShare(t *testing.T) {
 	for name, features := range map[string]rig.Options{"deaf": {}, "standard": {Features: rig.Standard()}} {
 		t.Run(name, func(t *testing.T) {

@@ -46,15 +46,12 @@ func (t *terms) bind(now time.Time) bool {
 	return !t.given.IsZero() && now.Sub(t.given).Abs() < adviceLasts
 }
 
-// termsOf reads a throttle. A hub that sends no Ration treats retries like the rest, and all peers alike.
+// termsOf reads a throttle. One without a Ration ends it.
 func termsOf(m *lnwire.Throttle, now time.Time) terms {
-	switch {
-	case m.Ration != nil:
-		return terms{*m.Ration, m.Share, now}
-	case m.Share < lnwire.WholeShare:
-		return terms{lnwire.Ration{RetryShare: lnwire.WholeShare}, m.Share, now}
+	if m.Ration == nil {
+		return terms{}
 	}
-	return terms{}
+	return terms{*m.Ration, m.Share, now}
 }
 
 // bucket counts a peer's payments against a rate. It lets a second's worth come at once.

@@ -168,7 +168,9 @@ func (n *Node) prefer(id ln.NodeID, preferred bool) {
 	}
 }
 
-func (n *Node) init() *lnwire.Init { return &lnwire.Init{Features: n.Features, Coordinator: n.Hub} }
+func (n *Node) init() *lnwire.Init {
+	return &lnwire.Init{Features: n.Features, Coordinator: n.Hub, Version: lnwire.OurVersion}
+}
 
 func (n *Node) observe(event any) {
 	n.Events = append(n.Events, event)

@@ -56,7 +56,7 @@ func (k *link) Init() *lnwire.Init {
 			features = features.Offer(lnwire.Settlements)
 		}
 	}
-	return &lnwire.Init{Features: features, Coordinator: k.other.node == k.hub}
+	return &lnwire.Init{Features: features, Coordinator: k.other.node == k.hub, Version: lnwire.OurVersion}
 }
 
 // Send is where messages leave a node, and so where they are checked and where faults lie in wait.
