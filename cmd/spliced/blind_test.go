@@ -84,8 +84,12 @@ type village struct {
 	channels        []string
 }
 
-func newVillage(t *testing.T) *village {
+func newVillage(t *testing.T) *village { return villageOn(t, "") }
+
+// villageOn has all its nodes run a released program.
+func villageOn(t *testing.T, program string) *village {
 	w, addr := clitest.NewWorld(t), clitest.FreeAddrs(1)
+	w.Release = program
 	hub := w.InitNode("hub", 1, "--hub", "--shards", "2", "--listen", addr)[0]
 	return &village{World: w, hub: hub, alice: w.InitNode("alice", 1)[0], bob: w.InitNode("bob", 1)[0], addr: addr}
 }

@@ -35,12 +35,11 @@ func fullMempool(w *clitest.World) (full *atomic.Bool) {
 	return full
 }
 
-func TestASettlementThatTheLastReleaseDroppedIsSentAgain(t *testing.T) {
+func TestASettlementThatAnEarlierReleaseDroppedIsSentAgain(t *testing.T) {
 	old := filepath.Join(releasesDir(t), "5e3de31", "spliced")
 	t.Parallel()
-	v := newVillage(t)
+	v := villageOn(t, old)
 	full := fullMempool(v.World)
-	v.Release = old
 	v.hub = v.InitNode("old", 1, "--hub", "--shards", "2", "--settle-every", "never", "--listen", v.addr)[0]
 	v.open()
 	full.Store(true)
@@ -58,8 +57,9 @@ func TestASettlementThatTheLastReleaseDroppedIsSentAgain(t *testing.T) {
 	full.Store(false)
 	require.Empty(t, v.Mempool())
 
-	v.hub.Program = ""
-	clitest.Start(v.hub)
+	v.alice.Stop(syscall.SIGTERM)
+	v.hub.Program, v.alice.Program = "", ""
+	clitest.Start(v.hub, v.alice)
 	v.Until("the splice is locked", func() bool {
 		open := clitest.Answer[pb.ListSettlementsResponse](v.hub, "settlement", "list").Settlements[0]
 		if open.Status == pb.SettlementStatus_SETTLEMENT_STATUS_BROADCAST { // and not being signed

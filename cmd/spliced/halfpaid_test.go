@@ -11,7 +11,7 @@ import (
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
-func TestAChannelThatTheLastReleaseLeftHalfPaidForCostsTheOtherHalf(t *testing.T) {
+func TestAChannelThatAnEarlierReleaseLeftHalfPaidForCostsTheOtherHalf(t *testing.T) {
 	old := filepath.Join(releasesDir(t), "5e3de31", "spliced")
 	t.Parallel()
 	l := &life{World: clitest.NewWorld(t)}
@@ -61,8 +61,9 @@ func TestAChannelThatTheLastReleaseLeftHalfPaidForCostsTheOtherHalf(t *testing.T
 	})
 
 	hub.Stop(syscall.SIGTERM)
-	hub.Program = ""
-	clitest.Start(hub)
+	payee.Stop(syscall.SIGTERM)
+	hub.Program, payee.Program = "", ""
+	clitest.Start(hub, payee.Machine)
 	l.Until("the phone is back", func() bool { return sold()[0].Online })
 	hub.Text("pay", buy(payee, "10000sat"))
 	l.Until("the payment has ended", func() bool { return sold()[0].OwedMsat == 0 && clitest.AtRest(sold()[0]) })

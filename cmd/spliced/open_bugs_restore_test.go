@@ -13,6 +13,20 @@ import (
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
+// withEarlierReleases runs a test with each program from before the last release.
+func withEarlierReleases(t *testing.T, test func(*testing.T, release)) {
+	dir := releasesDir(t)
+	t.Parallel()
+	for commit, format := range releasedFormats {
+		if commit != lastRelease {
+			t.Run(commit, func(t *testing.T) {
+				t.Parallel()
+				test(t, release{filepath.Join(dir, commit, "spliced"), format})
+			})
+		}
+	}
+}
+
 // upgrade moves a machine from a release to this code, and lets it read some blocks.
 func upgrade(m *clitest.Machine) {
 	m.Stop(syscall.SIGTERM)
@@ -23,9 +37,7 @@ func upgrade(m *clitest.Machine) {
 
 // copiedVillage has a phone on a release, and returns what puts back a copy of its data from when its channel was new.
 func (r release) copiedVillage(t *testing.T) (v *village, restore func()) {
-	v = newVillage(t)
-	v.Release = r.program
-	v.alice = v.InitNode("old", 1)[0]
+	v = villageOn(t, r.program)
 	v.open()
 	v.channels[0] = v.hub.Channel(v.channels[0]).ChannelId // the name that both ends know
 	v.alice.Stop(syscall.SIGTERM)
@@ -47,7 +59,7 @@ func (v *village) mineUntilClosed() {
 }
 
 func TestOpenBugACopyThatAReleaseHasStartedEmptyStaysEmpty(t *testing.T) {
-	withLastRelease(t, func(t *testing.T, old release) {
+	withEarlierReleases(t, func(t *testing.T, old release) {
 		w := clitest.NewWorld(t)
 		w.Release = old.program
 		m := w.InitNode("alice", 1)[0]
@@ -64,7 +76,7 @@ func TestOpenBugACopyThatAReleaseHasStartedEmptyStaysEmpty(t *testing.T) {
 }
 
 func TestOpenBugALostSplicesCloseThatAReleaseHasReadPastNeverEnds(t *testing.T) {
-	withLastRelease(t, func(t *testing.T, old release) {
+	withEarlierReleases(t, func(t *testing.T, old release) {
 		v, restore := old.copiedVillage(t)
 		v.alice.Text("splice", "out", v.channels[0], "100000sat", "--mode", "now")
 		v.Broadcast(v.alice.LastSplice(pb.SpliceStatus_SPLICE_STATUS_PENDING).Txid)
@@ -80,13 +92,14 @@ func TestOpenBugALostSplicesCloseThatAReleaseHasReadPastNeverEnds(t *testing.T) 
 		for range 10 { // one by one, so that its shard keeps up with its wallet
 			v.Mine(1, v.alice)
 		}
+		upgrade(v.hub)
 		upgrade(v.alice)
 		openbugs.Expect(t, "closes-6", v.aliceHasClosed(), "the upgrade ends the channel")
 	})
 }
 
 func TestOpenBugASweepThatAReleaseHasBookedAsADepositStaysOne(t *testing.T) {
-	withLastRelease(t, func(t *testing.T, old release) {
+	withEarlierReleases(t, func(t *testing.T, old release) {
 		v, restore := old.copiedVillage(t)
 		v.hub.Text("close", v.channels[0], "--force")
 		v.Until("the close is published", func() bool { return len(v.Mempool()) > 0 })
@@ -94,6 +107,7 @@ func TestOpenBugASweepThatAReleaseHasBookedAsADepositStaysOne(t *testing.T) {
 		require.Positive(t, balanceOf(v.alice).Wallet.SpendableSat)
 		restore()
 		v.Mine(10, v.alice)
+		upgrade(v.hub)
 		upgrade(v.alice)
 		openbugs.Expect(t, "leads-13", !strings.Contains(v.alice.Text("export"), ",deposit,"), "a phone that had no deposit exports none")
 	})
@@ -119,6 +133,7 @@ func TestOpenBugASmallPaymentThatTheFirstReleaseArchivedStaysUnknown(t *testing.
 		return clitest.Answer[pb.GetPaymentResponse](v.alice, "payment", invoice.PaymentHash).Payment.Status
 	}
 	require.Equal(t, pb.PaymentStatus_PAYMENT_STATUS_UNKNOWN, status())
+	upgrade(v.hub)
 	upgrade(v.alice)
 	openbugs.Expect(t, "leads-13", status() != pb.PaymentStatus_PAYMENT_STATUS_UNKNOWN, "the upgrade decides the payment")
 }

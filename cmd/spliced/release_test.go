@@ -53,12 +53,15 @@ func TestAnOlderPhoneIsToldToUpgrade(t *testing.T) {
 	clitest.Start(hub, old)
 	info := clitest.Answer[pb.GetInfoResponse](hub, "info")
 	address := info.NodeId + "@" + info.Addresses[0]
-	require.Contains(t, old.Try("connect", address).Stderr, "upgrade it to release "+lastRelease)
+	old.Try("connect", address)
+	w.Until("the phone has been told", func() bool { return strings.Contains(old.Logged(), "upgrade it to release "+lastRelease) })
+	require.NotContains(t, hub.Text("peers"), " yes ")
 
 	old.Stop(syscall.SIGTERM)
 	old.Program = ""
 	clitest.Start(old)
 	old.Text("connect", address)
+	w.Until("the hub has the phone", func() bool { return strings.Contains(hub.Text("peers"), " yes ") })
 }
 
 // mixed runs a test with the release at one end and this code at the other, both ways round.

@@ -68,7 +68,8 @@ func signedClose(alice *rig.End, fee ln.Sat, outputs ...*wire.TxOut) *lnwire.Clo
 func closeToSign(alice *rig.End, outputs ...*wire.TxOut) (curve.Scalar, [32]byte) {
 	key := func(e *rig.End) curve.Scalar {
 		record := e.Shard().Committed(string(binary.BigEndian.AppendUint64([]byte("c"), uint64(e.Alias))) + "b")
-		return e.Ring.Funding(codec.Stored[struct{ Salt [32]byte }](record).Salt, 1)
+		const salt = 4
+		return e.Ring.Funding([32]byte((*codec.Stored[map[int]any](record))[salt].([]byte)), 1)
 	}
 	v, script := alice.View(), bolt3.FundingScript(curve.Public(key(alice)), curve.Public(key(alice.Far)))
 	return key(alice), bolt3.NewHasher(bolt3.ClosingTx(v.Funding, outputs...)).SigHash(0, script, v.Capacity)
