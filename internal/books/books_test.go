@@ -308,7 +308,8 @@ func TestAPaymentThatIsGivenBackAfterItsPreimageIsAGain(t *testing.T) {
 
 func TestAForwardThatIsPaidAfterItWasGivenUpIsALoss(t *testing.T) {
 	const amount = 90_000_000
-	h := newHarbor(t, 2)
+	h := &harbor{} // with a claim window the hub would not give it up
+	h.World, h.hub, h.phones = rig.Star(t, 1, 2, rig.Options{Shards: 3, Features: rig.Plain()})
 	from, to := h.phones[0], h.phones[1]
 	p := from.Hold(to, amount)
 	h.Run()

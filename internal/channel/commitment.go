@@ -109,7 +109,7 @@ func (c *Channel) acceptCommitment(offered []commitments.Signatures) error {
 		return err
 	}
 	c.Guard.Revoked()
-	c.session.repeating = false
+	c.session.repeating, c.PlainBelow = false, min(c.PlainBelow, c.commits.NextIncoming())
 	c.sendRevocation()
 	c.raiseFeeFloor()
 	c.shrinkAllowed()

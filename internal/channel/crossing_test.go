@@ -111,7 +111,7 @@ func TestCrossingPaymentsOnADrainedChannelComeToRest(t *testing.T) {
 // thinks that the fee is shared.
 func TestOneEndAloneKeepsACrossingSafe(t *testing.T) {
 	for _, openerIsReleased := range []bool{false, true} {
-		w, alice, bob := small(t, lowFees, ln.MinFeeRate, 100_000, 50_000)
+		w, alice, bob := small(t, lowFees.Without(lnwire.ClaimWindow), ln.MinFeeRate, 100_000, 50_000)
 		released := bob
 		if openerIsReleased {
 			released = alice

@@ -65,14 +65,14 @@ func closedEarly(w *rig.World, hub *rig.End) {
 }
 
 // bloat has each of some cheats pay a hub that has one coin and no balance, add outputs, and fall silent.
-func bloat(t *testing.T, cheats int, amount ln.Sat, settled bool) (w *rig.World, ends []*rig.End) {
+func bloat(t *testing.T, features lnwire.Features, cheats int, amount ln.Sat, settled bool) (w *rig.World, ends []*rig.End) {
 	w = rig.New(t, 1)
 	hub := w.Node("hub", rig.Options{Hub: true, Shards: 1, AnchorReserve: 400_000})
 	w.Fund([]*rig.Node{hub}, 5*rig.Coin)
 	w.Chain.SetFeeRate(ln.MinFeeRate)
 	w.Burst = true
 	for i := range cheats {
-		n := w.Node(fmt.Sprint("cheat", i), rig.Options{AnchorReserve: 400_000})
+		n := w.Node(fmt.Sprint("cheat", i), rig.Options{Features: features, AnchorReserve: 400_000})
 		w.Fund([]*rig.Node{n}, 5*rig.Coin)
 		n.SetFeeRate(ln.MinFeeRate)
 		w.Connect(hub, n)
@@ -96,7 +96,7 @@ func TestAnEarlyCloseIsPaidFor(t *testing.T) {
 		for _, settled := range []bool{false, true} {
 			t.Run(fmt.Sprint(amount, settled), func(t *testing.T) {
 				t.Parallel()
-				w, ends := bloat(t, 1, amount, settled)
+				w, ends := bloat(t, rig.Plain(), 1, amount, settled)
 				climb(w, 15, 100)
 				closedEarly(w, ends[0])
 			})
@@ -106,7 +106,7 @@ func TestAnEarlyCloseIsPaidFor(t *testing.T) {
 
 func TestEarlyClosesThatOutnumberTheCoinsAreAllPaidFor(t *testing.T) {
 	t.Parallel()
-	w, ends := bloat(t, 8, 800_000, true)
+	w, ends := bloat(t, lnwire.Offered(), 8, 800_000, true)
 	climb(w, 15, 100)
 	for _, end := range ends {
 		closedEarly(w, end)

@@ -168,7 +168,7 @@ func (c *Channel) passOn(list []*commitments.HTLC) {
 	earlier := func(h *commitments.HTLC) bool { return atStake(h) && (!h.Incoming || h.ID < list[0].ID) }
 	e, spare := c.exposure(earlier), c.commits.PeerSpare(earlier, c.env.market())
 	for _, h := range list {
-		refuse := c.Closing.sealed() || c.uprooted() || claimWindow{c}.missing(h) || c.unenforceable(h) || h.Amount > spare
+		refuse := c.Closing.sealed() || c.uprooted() || c.LacksWindow(h) || c.unenforceable(h) || h.Amount > spare
 		if !refuse && c.tooSlowFor(h) {
 			refuse = true
 			c.askBacking()

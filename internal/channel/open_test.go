@@ -37,7 +37,7 @@ func TestOpen(t *testing.T) {
 	alice.Far.Out.Said("channel_ready")
 	alice.Agree(0)
 	alice.Far.Owns(300_000_500)
-	rig.Equal(w, "bob's hint", alice.Far.View().Hint, ln.Hop{Node: a.ID, Channel: alice.Alias, Policy: rig.Policy})
+	rig.Equal(w, "bob's hint", alice.Far.View().Hint, alice.Far.Hint())
 	rig.Equal(w, "alice's coins", a.Wallet().Spendable, 3*rig.Coin-rig.Capacity-opened.Fee)
 	// BOLT 3: 1,124 weight units, and two anchors.
 	rig.Equal(w, "alice's output", alice.Commitments()[0].ToLocal, 1_699_999-1405-660)
@@ -119,7 +119,7 @@ func TestChannelReadyIsNeverLost(t *testing.T) {
 		calm(w)
 		alice.Wire.Civil()
 		paysBothWays(alice)
-		w.Must(alice.View().Hint.Policy == rig.Policy && alice.Far.View().Hint.Policy == rig.Policy, "each knows the other's policy")
+		w.Must(alice.View().Hint.Policy == alice.Hint().Policy && alice.Far.View().Hint.Policy == alice.Far.Hint().Policy, "each knows the other's policy")
 	})
 }
 

@@ -22,7 +22,7 @@ func (c *Channel) beginSession(conn *Conn) {
 	peer := conn.Init
 	c.Prepays, c.SharesFee = c.Prepays || peer.Has(lnwire.PrepaidClaims), peer.Has(lnwire.SharedFee)
 	c.Splices, c.Foreign = peer.Has(lnwire.Splice) && peer.Has(lnwire.Quiesce), foreign(peer)
-	c.Format = max(c.Format, commitments.FormatFor(peer))
+	c.Upgrade(commitments.FormatFor(peer), c.Stored())
 	c.Withdraws = peer.Has(lnwire.Withdrawals)
 	c.Settles = c.Splices && peer.Has(lnwire.Settlements) && peer.Coordinator != c.env.Coordinator
 	if c.Splices {

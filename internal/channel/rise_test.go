@@ -113,7 +113,7 @@ func TestOpenBugAPileThatIsHeldThroughARiseIsGivenUp(t *testing.T) {
 // The close passes 200,000 sat at 36 sat/vB, and the payment within 6 blocks of that.
 func TestARiseDoesNotOutrunAPaymentBeforeItsEarlyClose(t *testing.T) {
 	t.Parallel()
-	w, ends := bloat(t, 1, 250_000, false)
+	w, ends := bloat(t, rig.Plain(), 1, 250_000, false)
 	climb(w, 15, 100)
 	closedEarly(w, ends[0])
 }
@@ -166,7 +166,7 @@ func TestARestartedPhoneCancelsAPaymentThatARiseHasPricedOut(t *testing.T) {
 // No spell lasts for a whole Hearing.
 func TestAPhoneThatNapsClosesEarlyForAPaymentThatItHolds(t *testing.T) {
 	t.Parallel()
-	w, phone, _ := bloatedPhoneWith(t, rig.Options{Watchful: true}, 0)
+	w, phone, _ := bloatedPhoneWith(t, rig.Options{Watchful: true, Features: rig.Plain()}, 0)
 	for rate := 30.0; rate < 70; rate *= 1.05 {
 		w.Chain.SetFeeRate(ln.SatPerVByte(rate))
 		phone.Blind()
@@ -179,7 +179,7 @@ func TestAPhoneThatNapsClosesEarlyForAPaymentThatItHolds(t *testing.T) {
 
 func phoneOutrunsARise(t *testing.T, settled bool) {
 	t.Parallel()
-	w, phone, paid := bloatedPhone(t, 0)
+	w, phone, paid := bloatedPhoneWith(t, rig.Options{Features: rig.Plain()}, 0)
 	if settled {
 		paid.Settle()
 	}
@@ -190,14 +190,14 @@ func phoneOutrunsARise(t *testing.T, settled bool) {
 // bloatedPhone has a phone with coins hold a payment of a silent peer's, beside many cheap outputs.
 func bloatedPhone(t *testing.T, balance ln.Msat) (*rig.World, *rig.End, *rig.Payment) {
 	t.Helper()
-	return bloatedPhoneWith(t, rig.Options{}, balance)
+	return bloatedPhoneWith(t, rig.Options{Features: lnwire.Offered()}, balance)
 }
 
 func bloatedPhoneWith(t *testing.T, o rig.Options, balance ln.Msat) (*rig.World, *rig.End, *rig.Payment) {
 	t.Helper()
 	w := rig.New(t, 1)
 	phone := w.Node("phone", o)
-	node := w.Node("cheat", rig.Options{Features: lnwire.Offered().Without(lnwire.PrepaidClaims), AnchorReserve: 400_000})
+	node := w.Node("cheat", rig.Options{Features: o.Features.Without(lnwire.PrepaidClaims), AnchorReserve: 400_000})
 	w.Fund([]*rig.Node{phone, node}, rig.Coin, 4*rig.Coin)
 	w.Chain.SetFeeRate(ln.MinFeeRate)
 	phone.Features, w.Burst = node.Features, true
@@ -211,7 +211,7 @@ func bloatedPhoneWith(t *testing.T, o rig.Options, balance ln.Msat) (*rig.World,
 // Half of the payment would not pay for the splice. The cheat could take part in settlements, but this is none.
 func TestAHubPaysAtOnceForAMembersStandardSplice(t *testing.T) {
 	t.Parallel()
-	w, cheat := cheapPair(t, lnwire.Offered(), true)
+	w, cheat := cheapPair(t, rig.Plain(), true)
 	for range 3 {
 		w.Fund([]*rig.Node{cheat.Node}, slices.Repeat([]ln.Sat{15_000}, 16)...)
 	}

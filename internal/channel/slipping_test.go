@@ -9,11 +9,13 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/lab/simchain"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/risk"
 )
 
 // pile is how many payments of 2,850 sat are in flight. At 5 sat/vB they are just worth claiming.
@@ -109,7 +111,7 @@ func TestAPileOfForwardsIsTakenBackAfterASmallRise(t *testing.T) {
 	payee.Stop()
 	payee.Wire.Cut()
 	w.Chain.SetFeeRate(ln.SatPerVByte(7))
-	pass(w, left+12)
+	pass(w, left+bolt3.ClaimWindow-forwards+risk.TimeoutMargin+4) // the first expiry closes the channel
 	rig.Equal(w, "timeouts", claimed(w, payee.Far), forwards)
 }
 

@@ -38,9 +38,6 @@ func (env *Env) CoversDelta(peer *lnwire.Init, o *htlc.Offer) bool {
 // while it does, the node must run at least once in every window, for as long as the payer likes.
 type claimWindow struct{ c *Channel }
 
-// missing reports whether the payer has left out a window that it owes. A thief must not get to choose.
-func (w claimWindow) missing(h *commitments.HTLC) bool { return w.c.Format.HasWindow() && !h.Windowed }
-
 // defersClose reports whether closing for an HTLC would risk more than waiting. A commitment from a restored disk may
 // be revoked. One that we cannot pay for lets the payer start the window at a time when our claim cannot be mined.
 func (w claimWindow) defersClose(h *commitments.HTLC) bool {

@@ -51,7 +51,7 @@ type Features []byte
 func Offered() Features {
 	return Features(nil).
 		Require(DataLossProtect, VarOnion, StaticRemoteKey, PaymentSecret, ChannelType).
-		Offer(BasicMPP, LargeChannels, Anchors, AnySegwit, Quiesce, ProvideStorage, ScidAlias, ZeroConf, Keysend, Splice, Settlements, PrepaidClaims, SharedFee, Resets, Lingering, Allowances, Withdrawals)
+		Offer(BasicMPP, LargeChannels, Anchors, AnySegwit, Quiesce, ProvideStorage, ScidAlias, ZeroConf, Keysend, Splice, Settlements, PrepaidClaims, SharedFee, Resets, Lingering, Allowances, Withdrawals, ClaimWindow)
 }
 
 // AnchorChannel returns the channel_type that we use. Add ScidAlias to it with Require.

@@ -47,7 +47,7 @@ func newTownOf(t *testing.T, phone rig.Options) *town { return newTownWith(t, ri
 func newTownWith(t *testing.T, hub, phone rig.Options) *town {
 	hub.Hub, hub.Shards, hub.AnchorReserve = true, 2, anchorReserve
 	w := &town{World: rig.New(t, 1), t: t, opening: map[*rig.Node]ln.Sat{}}
-	w.hub = w.Node("hub", hub)
+	w.hub = w.Node("hub", withFormat(t, hub))
 	phones := []*rig.Node{w.Node("payer", phone), w.Node("payee", phone)}
 	w.Fund([]*rig.Node{w.hub}, 3*rig.Capacity, rig.Coin, rig.Coin, rig.Coin, rig.Coin)
 	w.Fund(phones, rig.Coin, rig.Coin, rig.Coin)

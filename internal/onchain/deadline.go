@@ -53,5 +53,8 @@ func (t *turn) minedAt() int32 {
 func (t *turn) timeoutTarget(h *HTLC) int32 {
 	lock := h.timelock()
 	lock.Windowed = lock.Windowed && !t.isDust(h)
+	if h.Own && t.state.Close.Height == 0 { // it is only reported as undecided, and its sender should not wait for ever
+		return lock.TimeoutTarget(int32(h.Expiry) + 1)
+	}
 	return lock.TimeoutTarget(t.minedAt())
 }

@@ -219,7 +219,7 @@ func TestASmallKeysendThatACloseLostIsReversed(t *testing.T) {
 	w.Run()
 	require.Equal(t, op.InvoicePaid, invoiceOf(w.payee, p).Status)
 	w.payee.Wire.Cut()
-	w.mineUntil(300, func() bool { return p.Answer != nil })
+	w.mineUntil(300+2*w.window(), func() bool { return p.Answer != nil })
 	w.agree(p, false)
 }
 
@@ -262,7 +262,7 @@ func TestAPayerLearnsWhatBecameOfASmallPayment(t *testing.T) {
 	w.payer.Wire.Cut()
 	p.Settle()
 	w.forceClose(w.payer.Far)
-	w.Mine(500)
+	w.Mine(500 + 2*w.window())
 	p.Fails(op.OutcomeUnknown)
 	w.reconnect(w.payer)
 	w.agree(p, true)

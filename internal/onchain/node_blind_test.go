@@ -79,7 +79,7 @@ func TestAHubWithAStaleTipForwardsNothingThatHasExpired(t *testing.T) {
 			w.hub.Lose(fault)
 			w.payer.Blind()
 			w.payee.Blind()
-			w.Mine(300)
+			w.Mine(300 + 2*w.window())
 			w.hub.Crash() // a restart does not help
 			w.Heal()
 			w.outwait(w.hub)

@@ -24,7 +24,7 @@ func coinless(t *testing.T, rate ln.FeeRate) *town {
 func coinlessOf(t *testing.T, rate ln.FeeRate, hub, phone rig.Options) *town {
 	w := &town{World: rig.New(t, 1), t: t, opening: map[*rig.Node]ln.Sat{}}
 	hub.Hub, hub.Shards, hub.AnchorReserve = true, 2, anchorReserve
-	w.hub = w.Node("hub", hub)
+	w.hub = w.Node("hub", withFormat(t, hub))
 	phones := []*rig.Node{w.Node("payer", phone), w.Node("payee", phone)}
 	w.Fund([]*rig.Node{w.hub}, 3*rig.Capacity, rig.Coin, rig.Coin, rig.Coin, rig.Coin)
 	w.Chain.SetFeeRate(rate)
@@ -182,7 +182,7 @@ func TestAPhoneWithNoCoinTakesItsPaymentsBack(t *testing.T) {
 			p, _ := w.hold(amount)
 			expiry := int32(rig.Last[*lnwire.UpdateAddHTLC](w.payer.Out).Expiry)
 			w.hub.Stop()
-			w.Mine(int(expiry-w.height()) + wait)
+			w.Mine(int(expiry-w.height()) + max(wait, w.window()+10))
 			p.Fails(op.Rejected)
 			w.Mine(delay + 10)
 			require.Greater(t, w.worth(w.payer.Node), rig.Half-feeSlack)

@@ -145,8 +145,10 @@ func TestAParkedForwardEndsAfterAQuickRestartThoughItsPayeeStaysAway(t *testing.
 	w.hub.Crash()
 	w.payer.Wire.Connect()
 	w.Advance(2 * hearing)
-	expiry := int32(rig.Last[*lnwire.UpdateAddHTLC](w.payer.Out).Expiry) - int32(rig.Policy.ExpiryDelta)
-	w.Mine(int(expiry + 12 - w.height()))
+	expiry := int32(rig.Last[*lnwire.UpdateAddHTLC](w.payer.Out).Expiry) - w.delta()
+	w.Mine(int(expiry+11-w.height()) + w.window())
+	require.Nil(t, p.Answer, "its payee could yet claim it")
+	w.Mine(1)
 	require.NotNil(t, p.Failure())
 	w.payer.Agree(0)
 }
@@ -173,7 +175,7 @@ func TestARestoredPayerCallsNoPaymentFailedThatItMayHaveMade(t *testing.T) {
 			w.Advance(time.Minute)
 			require.Equal(t, op.PaymentPending, w.status(w.payer, p))
 			w.Heal()
-			w.Mine(320)
+			w.Mine(320 + 2*w.window())
 			require.Equal(t, c.want, w.status(w.payer, p))
 		})
 	}

@@ -46,6 +46,7 @@ func TestManyExpiriesThatFallDueAtOnceAreTakenBackInTime(t *testing.T) {
 			for _, e := range crowd {
 				w.forceClose(e.Far)
 			}
+			w.Mine(max(0, w.window()-1))
 			for range within {
 				w.Advance(2 * time.Second)
 				w.Mine(1)

@@ -31,7 +31,7 @@ func TestCatchingUpDoesNotUseUpAnOldPhonesWait(t *testing.T) {
 		"on a server that is syncing slowly": func(w *town, old rig.Disk) {
 			from := w.height()
 			w.payee.Lose(rig.Syncing)
-			w.Mine(300)
+			w.Mine(300 + 2*w.window())
 			w.payee.Restore(old)
 			w.forceClose(w.payee)
 			w.catchUp(w.payee.Node, from, 2*time.Second)
@@ -39,7 +39,7 @@ func TestCatchingUpDoesNotUseUpAnOldPhonesWait(t *testing.T) {
 		"on one that does not know that it is behind": func(w *town, old rig.Disk) {
 			from := w.height()
 			w.payee.Lose(rig.Stalled)
-			w.Mine(300)
+			w.Mine(300 + 2*w.window())
 			w.Advance(time.Hour)
 			w.payee.Restore(old)
 			w.forceClose(w.payee)
@@ -47,7 +47,7 @@ func TestCatchingUpDoesNotUseUpAnOldPhonesWait(t *testing.T) {
 		},
 		"with the order given after catching up": func(w *town, old rig.Disk) {
 			w.payee.Lose(rig.Syncing)
-			w.Mine(300)
+			w.Mine(300 + 2*w.window())
 			w.payee.Restore(old)
 			w.Run()
 			w.payee.See()
@@ -57,14 +57,14 @@ func TestCatchingUpDoesNotUseUpAnOldPhonesWait(t *testing.T) {
 			w.payee.Restore(old)
 			w.forceClose(w.payee)
 			w.payee.Stop()
-			w.Mine(300)
+			w.Mine(300 + 2*w.window())
 			w.payee.Restart()
 		},
 		"and is then suspended": func(w *town, old rig.Disk) {
 			w.payee.Restore(old)
 			w.forceClose(w.payee)
 			w.payee.Blind()
-			w.Mine(300)
+			w.Mine(300 + 2*w.window())
 			w.Advance(time.Minute)
 			w.payee.Wake()
 		},
@@ -73,7 +73,7 @@ func TestCatchingUpDoesNotUseUpAnOldPhonesWait(t *testing.T) {
 			w.forceClose(w.payee)
 			w.payee.Lose(rig.Dead)
 			w.Advance(time.Minute)
-			w.Mine(300)
+			w.Mine(300 + 2*w.window())
 			w.payee.See()
 		},
 	} {
@@ -99,7 +99,7 @@ func TestAPhoneWhosePeerIsGoneStillClosesAfterCatchingUp(t *testing.T) {
 	w := newWatchfulTown(t)
 	funding, from := w.payee.View().Funding, w.height()
 	w.payee.Lose(rig.Syncing)
-	w.Mine(300)
+	w.Mine(300 + 2*w.window())
 	w.payee.Crash()
 	w.forceClose(w.payee)
 	w.catchUp(w.payee.Node, from, 0)
@@ -122,7 +122,7 @@ func TestAnOldPhoneIsNotRushedWhileItsServerSyncs(t *testing.T) {
 	p.Succeeds()
 	from := w.height()
 	w.payee.Lose(rig.Syncing)
-	w.Mine(300)
+	w.Mine(300 + 2*w.window())
 	w.payee.Restore(old)
 	w.catchUp(w.payee.Node, from, 2*time.Second)
 	w.Advance(2 * hearing)
@@ -144,7 +144,7 @@ func TestAWakingPayerHearsItsPeerFirst(t *testing.T) {
 			p, _ := w.hold(stake)
 			suspend(w.payer)
 			p.Cancel()
-			w.Mine(400)
+			w.Mine(400 + 2*w.window())
 			w.Advance(time.Hour)
 			wake(w.payer.Node)
 			w.Advance(hearing / 2)
@@ -208,7 +208,7 @@ func TestAHearingEnds(t *testing.T) {
 		w.hold(stake)
 		suspend(w.payer)
 		w.hub.Stop()
-		w.Mine(400)
+		w.Mine(400 + 2*w.window())
 		w.Advance(time.Hour)
 		w.payer.Wake()
 		w.Advance(hearing - time.Second)
@@ -267,7 +267,7 @@ func TestAHearingMissesNoDeadline(t *testing.T) {
 			w.hub.Wake()
 			w.Run()
 		}
-		w.Mine(8)
+		w.Mine(8 + w.window())
 		require.NotNil(t, p.Failure())
 		w.payer.Agree(0)
 	})

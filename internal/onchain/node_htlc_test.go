@@ -55,12 +55,12 @@ func TestHazard45FailureWaitsForTheChainAndSparesTheIncomingChannel(t *testing.T
 
 func TestStuckForwardIsFailedAtTheLastMoment(t *testing.T) {
 	t.Parallel()
-	w := newTown(t)
+	w := newTownOf(t, rig.Options{Features: rig.Plain()})
 	p, expiry := w.hold(stake)
 	w.payee.Stop()
 	w.payee.Wire.Cut()
 	w.hub.Mute = true
-	w.Mine(int(expiry + int32(rig.Policy.ExpiryDelta) - 2 - w.height()))
+	w.Mine(int(expiry + w.delta() - 2 - w.height()))
 	require.Nil(t, p.Answer)
 	w.Mine(1)
 	require.NotNil(t, p.Failure())
@@ -195,7 +195,7 @@ func TestHazard50DeadlinesRunWhileThePeerIsSilent(t *testing.T) {
 		p, expiry := w.hold(stake)
 		w.payer.Out.Hold()
 		p.Settle()
-		w.Mine(int(expiry + int32(rig.Policy.ExpiryDelta) - 19 - w.height()))
+		w.Mine(int(expiry + w.delta() - 19 - w.height()))
 		require.Equal(t, op.ChannelOpen, w.payer.Far.View().Status)
 		w.Mine(1)
 		require.Equal(t, op.ChannelForceClosing, w.payer.Far.View().Status)
@@ -247,7 +247,7 @@ func TestHazard50DeadlinesRunWhileThePeerIsSilent(t *testing.T) {
 		w.payer.Stop()
 		w.payer.Wire.Cut()
 		p.Settle()
-		w.Mine(300)
+		w.Mine(300 + 2*w.window())
 		require.Equal(t, op.ChannelOpen, w.payer.Far.View().Status)
 	})
 }
@@ -289,7 +289,7 @@ func TestASmallPaymentIsNotReportedFailedWhileItsPayeeCanClaimIt(t *testing.T) {
 		w.Run()
 		w.payee.Mute, w.hub.Mute = true, true
 		w.Chain.SetFeeRate(20_000)
-		w.Mine(300)
+		w.Mine(300 + 2*w.window())
 		require.Nil(t, p.Answer)
 		if claims {
 			w.Chain.SetFeeRate(ln.MinFeeRate)

@@ -142,7 +142,7 @@ func TestThePayeesWordCollectsEveryDoubtedPartOfItsHash(t *testing.T) {
 	hash := p.Preimage.Hash()
 	other := second.Call(&op.Pay{
 		Key: w.Key(), Payee: w.payee.ID, Hash: hash, Amount: stake.Msat(), FinalDelta: 200,
-		Hints: [][]ln.Hop{{{Node: w.hub.ID, Channel: w.payee.Far.Alias, Policy: rig.Policy}}},
+		Hints: [][]ln.Hop{{w.payee.Hint()}},
 	})
 	w.Run()
 	w.hub.Crash()

@@ -40,7 +40,7 @@ func (w *town) settlesUnheard(p *rig.Payment, old rig.Disk) {
 
 // hubIsShort mines past every deadline, and reports whether the hub has paid the payee without collecting from the payer.
 func (w *town) hubIsShort(p *rig.Payment) bool {
-	w.Mine(320)
+	w.Mine(320 + 2*w.window())
 	require.Equal(w.t, op.InvoicePaid, invoiceOf(w.payee, p).Status)
 	return w.worth(w.hub) < w.opening[w.hub]-stake/2
 }
@@ -82,7 +82,7 @@ func TestARestoredHubLeavesACancelledForwardToItsPayer(t *testing.T) {
 	w.hub.RestoreCopy(old)
 	p.Cancel()
 	w.Heal()
-	w.Mine(320)
+	w.Mine(320 + 2*w.window())
 	require.Equal(t, op.PaymentFailed, w.status(w.payer, p))
 	require.InDelta(t, int64(w.opening[w.payer.Node]), int64(w.worth(w.payer.Node)+w.payer.View().Recovering), float64(feeSlack))
 	require.Zero(t, w.payer.Far.View().Recovering, "the output of the payer's timeout is not the hub's")
@@ -96,7 +96,7 @@ func TestARestoredHubThatMissesItsClaimOnANewerCommitmentBooksALoss(t *testing.T
 	w.Mine(5)
 	w.hub.Stop()
 	p.Settle()
-	w.Mine(320)
+	w.Mine(320 + 2*w.window())
 	w.Heal()
 	require.True(t, w.hubIsShort(p))
 	require.InDelta(t, int64(-stake.Msat()), int64(w.exported(w.payer.Far)[ledger.Loss]), float64(feeSlack.Msat()))
@@ -121,7 +121,7 @@ func TestAFalsePointCostsARestoredHubNoBalance(t *testing.T) {
 			w, p, old := movedSinceACopy(t)
 			w.settlesUnheard(p, old)
 			w.payerNames(point)
-			w.Mine(320)
+			w.Mine(320 + 2*w.window())
 			require.InDelta(t, int64(w.opening[w.hub]-stake), int64(w.worth(w.hub)), float64(feeSlack))
 		})
 	}

@@ -71,7 +71,7 @@ func TestAPaymentNotWorthTakingBackIsUnknownUntilTheChainDecides(t *testing.T) {
 			w.forceClose(hub)
 			w.payee.Mute, w.hub.Mute = true, true
 			w.Chain.SetFeeRate(20_000)
-			w.mineUntil(300, func() bool { return p.Answer != nil })
+			w.mineUntil(300+2*w.window(), func() bool { return p.Answer != nil })
 			p.Fails(op.OutcomeUnknown)
 			w.hub.Crash()
 			require.Equal(t, op.PaymentUnknown, w.repeat(hub, p).Status)
@@ -85,7 +85,7 @@ func TestAPaymentNotWorthTakingBackIsUnknownUntilTheChainDecides(t *testing.T) {
 			if want != op.PaymentUnknown {
 				w.Chain.SetFeeRate(ln.MinFeeRate)
 				w.payee.Mute, w.hub.Mute = want != op.PaymentSucceeded, want != op.PaymentFailed
-				w.Mine(10)
+				w.Mine(10 + w.window())
 			} else {
 				w.hub.Mute = false
 				w.mineUntil(2000, func() bool { return hub.View().Status == op.ChannelClosed })
@@ -158,7 +158,7 @@ func TestAnInvoiceWhoseMoneyWentBackIsReversed(t *testing.T) {
 	w.Run()
 	require.Equal(t, op.InvoicePaid, invoiceOf(w.payee, p).Status)
 	w.payee.Stop()
-	w.Mine(int(expiry + 20 - w.height()))
+	w.Mine(int(expiry+20-w.height()) + w.window())
 	require.NotNil(t, p.Failure())
 	w.payee.Restart()
 	w.Mine(1)
@@ -185,7 +185,7 @@ func TestALostForwardReversesNoInvoiceOfTheSameHash(t *testing.T) {
 	p.Settle()
 	w.Run()
 	w.hub.Mute = true
-	w.Mine(int(expiry + int32(rig.Policy.ExpiryDelta) + 20 - w.height()))
+	w.Mine(int(expiry+w.delta()+20-w.height()) + w.window())
 	require.NotNil(t, p.Failure())
 	require.Equal(t, op.InvoiceOpen, invoiceOf(w.payer.Far, p).Status)
 }

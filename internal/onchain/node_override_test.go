@@ -151,7 +151,7 @@ func TestAPaymentOfTheHubsThatAnOverrideHasCutInTwoEnds(t *testing.T) {
 			require.Equal(t, op.PaymentPending, w.status(hub, p))
 			w.hub.Crash()
 			w.Heal()
-			w.Mine(250)
+			w.Mine(250 + 2*w.window())
 			require.Equal(t, op.PaymentUnknown, w.status(hub, p))
 		})
 	}
@@ -165,7 +165,7 @@ func TestAnOverduePaymentFailsWhenItsPayeeGivesItBackAfterAnOverride(t *testing.
 	w.Advance(time.Minute)
 	w.payee.Stop()
 	w.hub.OverrideOne(hub.Shard(), w.hub.Backup())
-	w.Mine(350)
+	w.Mine(350 + 2*w.window())
 	require.Equal(t, op.PaymentUnknown, w.status(hub, p))
 	w.payee.Restart()
 	w.Heal()

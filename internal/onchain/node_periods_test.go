@@ -58,7 +58,7 @@ func TestALateSweepChangesNoRowOfAClosedPeriod(t *testing.T) {
 	w := newTown(t)
 	r := w.startRace(w.payer, w.payee)
 	require.NoError(t, w.Chain.Submit(r.timeout))
-	w.Mine(int(rig.Policy.ExpiryDelta) - 22)
+	w.Mine(int(w.delta()) - 22)
 	w.Mine(3)
 	w.payee.Wire.Cut()
 	unchanged := w.endPeriod(w.payee.Far)
@@ -80,7 +80,7 @@ func TestALostPaymentRaisesAnAlarmForAHundredBlocks(t *testing.T) {
 	p, _ := w.hold(small)
 	w.unheard(p)
 	w.payee.Stop()
-	w.mineUntil(300, func() bool { return p.Answer != nil })
+	w.mineUntil(300+2*w.window(), func() bool { return p.Answer != nil })
 	w.Mine(95) // The close is about to be archived.
 	require.Zero(t, alarmed())
 	w.payee.Restart()

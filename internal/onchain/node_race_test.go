@@ -137,7 +137,7 @@ func TestAForwardWhoseRaceNoBlockDecidesIsCollectedInTime(t *testing.T) {
 				w.hub.Broadcast = nil
 				w.hub.Crash()
 				w.reconnect(w.payer)
-				w.Mine(int(rig.Policy.ExpiryDelta) - 23)
+				w.Mine(int(w.delta()) - 23)
 				require.Nil(w.t, r.payment.Answer, "a block may yet decide")
 				w.Mine(1)
 				r.payment.Succeeds()

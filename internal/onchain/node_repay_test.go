@@ -19,7 +19,7 @@ func TestAForwardThatIsCollectedAndTakenBackIsPaidBackOnce(t *testing.T) {
 	eachCloser(t, func(w *town, closer *rig.End) {
 		r := w.startRace(w.payer, closer)
 		require.NoError(w.t, w.Chain.Submit(r.timeout))
-		w.Mine(int(rig.Policy.ExpiryDelta) - 22)
+		w.Mine(int(w.delta()) - 22)
 		r.payment.Succeeds()
 		w.payee.Wire.Cut()
 		r.finish(true)
@@ -44,7 +44,7 @@ func TestAForwardThatIsCollectedAndTakenBackIsPaidBackOnce(t *testing.T) {
 func takenBack(w *town) *rig.Payment {
 	r := w.startRace(w.payer, w.payee)
 	require.NoError(w.t, w.Chain.Submit(r.timeout))
-	w.Mine(int(rig.Policy.ExpiryDelta) - 22)
+	w.Mine(int(w.delta()) - 22)
 	r.payment.Succeeds()
 	w.payee.Wire.Cut()
 	r.finish(true)

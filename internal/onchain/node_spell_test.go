@@ -58,8 +58,8 @@ func TestAPhoneThatRunsInShortSpellsEnforcesItsClaims(t *testing.T) {
 			})
 		}
 	}
-	t.Run("also after it was moved", func(t *testing.T) {
-		w := newWatchfulTown(t)
+	t.Run("also after it was moved, if the HTLC is plain", func(t *testing.T) {
+		w := newTownWith(t, rig.Options{Watchful: true, Features: rig.Plain()}, rig.Options{Watchful: true, Alone: true})
 		_, expiry := w.claimUnheard(stake / 10)
 		w.payee.RestoreCopy(w.payee.Backup())
 		for funding := w.payee.View().Funding; len(published(w.payee.Node, funding)) == 0; w.Advance(time.Second) {
@@ -159,7 +159,7 @@ func TestAfterAnOverrideAHubDoubtsItsDisk(t *testing.T) {
 		w.payee.Stop()
 		w.payer.Wire.Connect()
 		w.Advance(2 * hearing)
-		w.Mine(int(expiry + int32(rig.Policy.ExpiryDelta) - 5 - w.height()))
+		w.Mine(int(expiry + w.delta() - 5 - w.height()))
 		require.NotNil(t, p.Failure())
 		w.payer.Agree(0)
 	})

@@ -21,7 +21,7 @@ func TestAForwardThatItsPayeeClaimsAfterItWasGivenUpIsALoss(t *testing.T) {
 	p, _ := w.hold(small)
 	w.unheard(p)
 	w.payee.Stop()
-	w.mineUntil(300, func() bool { return p.Answer != nil })
+	w.mineUntil(300+2*w.window(), func() bool { return p.Answer != nil })
 	require.NotNil(t, p.Failure())
 	w.payee.Restart()
 	for range 6 {

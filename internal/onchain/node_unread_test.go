@@ -118,7 +118,7 @@ func TestARestoredHubBooksAForwardThatItCannotCollectAsALoss(t *testing.T) {
 			w.settlesUnheard(p, old)
 			w.payerNames(anotherPoint)
 			w.Mine(1)
-			w.mineUntil(320, func() bool { return w.payer.Far.View().Alarm != "" })
+			w.mineUntil(320+2*w.window(), func() bool { return w.payer.Far.View().Alarm != "" })
 			require.Regexp(t, "lost|ours to claim", w.payer.Far.View().Alarm)
 			require.True(t, w.hubIsShort(p))
 			require.InDelta(t, int64(-stake.Msat()), int64(w.exported(w.payer.Far)[ledger.Loss]), float64(feeSlack.Msat()))
@@ -148,7 +148,7 @@ func TestARestoredHubLeavesAYoungerForwardThatNobodyHasClaimedToItsPayer(t *test
 	w.settlesUnheard(claimed, old)
 	cancelled.Cancel()
 	w.Heal()
-	w.Mine(320)
+	w.Mine(320 + 2*w.window())
 	require.Equal(t, op.PaymentSucceeded, w.status(w.payer, claimed))
 	require.Equal(t, op.PaymentFailed, w.status(w.payer, cancelled))
 	require.InDelta(t, int64(w.opening[w.payer.Node]-stake), int64(w.worth(w.payer.Node)+w.payer.View().Recovering), float64(feeSlack))
@@ -175,7 +175,7 @@ func TestARestoredHubTakesBackAForwardThatItsPayeeCancels(t *testing.T) {
 			w.hub.RestoreCopy(old)
 			p.Cancel()
 			w.Heal()
-			w.Mine(320)
+			w.Mine(320 + 2*w.window())
 			require.Equal(t, op.PaymentFailed, w.status(w.payer, p))
 			w.balance(gains{})
 			require.Zero(t, w.exported(w.payee.Far)[ledger.Loss])
@@ -202,7 +202,7 @@ func TestARestoredHubLeavesAForwardToAPayeeThatHasSettledItAndSleeps(t *testing.
 			}
 			w.payee.Stop()
 			w.payer.Wire.Connect()
-			w.Mine(320)
+			w.Mine(320 + 2*w.window())
 			w.payee.Mute = true
 			w.Heal()
 			w.Mine(5)
@@ -225,7 +225,7 @@ func TestARestoredPhoneTakesBackAPaymentThatFails(t *testing.T) {
 	w.payer.RestoreCopy(old)
 	w.Heal()
 	p.Cancel()
-	w.Mine(320)
+	w.Mine(320 + 2*w.window())
 	w.balance(gains{})
 }
 
@@ -239,7 +239,7 @@ func (w *town) anotherPayer(name string) *rig.End {
 func (w *town) payAgain(e *rig.End, p *rig.Payment, amount ln.Sat) {
 	e.Call(&op.Pay{
 		Key: w.Key(), Payee: w.payee.ID, Hash: p.Preimage.Hash(), Secret: sha256.Sum256(p.Preimage[1:]), Amount: amount.Msat(), Channel: e.Alias, FinalDelta: 200,
-		Hints: [][]ln.Hop{{{Node: w.hub.ID, Channel: w.payee.Far.Alias, Policy: rig.Policy}}},
+		Hints: [][]ln.Hop{{w.payee.Hint()}},
 	})
 	w.Advance(time.Second)
 	require.Equal(w.t, 1, e.View().HTLCs)
@@ -263,7 +263,7 @@ func TestAPayeesClaimCollectsNoHTLCOfAnotherAmount(t *testing.T) {
 			other.Wire.Connect()
 			w.Mine(10)
 			w.Heal()
-			w.Mine(320)
+			w.Mine(320 + 2*w.window())
 			require.Equal(t, op.PaymentFailed, w.status(other, p))
 			require.Equal(t, op.PaymentSucceeded, w.status(w.payer, p))
 			require.Zero(t, w.exported(w.payer.Far)[ledger.Loss])
@@ -291,7 +291,7 @@ func TestOneClaimByAPayeeCollectsFromOneOfSeveralPayers(t *testing.T) {
 			if late {
 				w.hub.Stop()
 				p.Settle()
-				w.Mine(320)
+				w.Mine(320 + 2*w.window())
 			}
 			w.settlesUnheard(p, old)
 			w.payee.Far.Out.Release()
@@ -299,7 +299,7 @@ func TestOneClaimByAPayeeCollectsFromOneOfSeveralPayers(t *testing.T) {
 			w.Mine(8)
 			w.hub.Crash()
 			w.Heal()
-			w.Mine(320)
+			w.Mine(320 + 2*w.window())
 			paid := 0
 			for _, e := range payers {
 				if w.status(e, p) == op.PaymentSucceeded {

@@ -6,12 +6,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/lab/openbugs"
+	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 )
 
 // minesItsCloseInTime has a phone with no coin, paid at 5 sat/vB, claim from a silent hub in another market.
 func minesItsCloseInTime(t *testing.T, market float64) bool {
-	w := coinless(t, ln.SatPerVByte(5))
+	w := coinlessOf(t, ln.SatPerVByte(5), rig.Options{Features: rig.Plain()}, rig.Options{})
 	funding := w.payee.View().Funding
 	p, expiry := w.hold(stake)
 	w.hub.Stop()

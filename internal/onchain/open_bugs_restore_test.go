@@ -16,7 +16,7 @@ func TestOpenBugACopyRefundsAForwardWhosePreimageOnlyTheLostStateHad(t *testing.
 	w, p, old := settledAfterACopy(t, rig.Options{Alone: true}, "parked")
 	w.hub.RestoreCopy(old)
 	w.payer.Wire.Connect() // and the payee stays away
-	w.Mine(320)
+	w.Mine(320 + 2*w.window())
 	openbugs.Expect(t, "leads-7", w.status(w.payer, p) != op.PaymentFailed, "a forward that its payee was paid is not refunded")
 }
 
@@ -83,7 +83,7 @@ func TestOpenBugAHubOnAnOldDiskLeavesAYoungerForwardThatIsCancelledInItsPayeesCo
 	w.hub.RestoreCopy(old)
 	p.Cancel()
 	w.Heal()
-	w.Mine(320)
+	w.Mine(320 + 2*w.window())
 	require.Equal(t, op.PaymentFailed, w.status(w.payer, p))
 	openbugs.Expect(t, "tiller-2", w.worth(w.hub) > w.opening[w.hub]-stake/2, "the hub takes back what it has offered")
 }

@@ -15,7 +15,7 @@ import (
 
 func TestOpenBugAnOldDiskPublishesInAClaimsLastBlocks(t *testing.T) {
 	t.Parallel()
-	w := newWatchfulTown(t)
+	w := newTownWith(t, rig.Options{Watchful: true, Features: rig.Plain()}, rig.Options{Watchful: true, Alone: true})
 	p, expiry := w.claimUnheard(stake)
 	funding, old := w.payee.View().Funding, w.payee.Backup()
 	w.Heal()
@@ -85,7 +85,7 @@ func TestOpenBugOnlyAHundredInvoicesOfOneCloseArePaidAgain(t *testing.T) {
 		require.NoError(t, w.Chain.Submit(claim))
 	}
 	w.Advance(peekTime)
-	w.Mine(int(rig.Policy.ExpiryDelta) - 22)
+	w.Mine(int(w.delta()) - 22)
 	for timeout := range timeouts {
 		require.NoError(t, w.Chain.Force(timeout))
 	}

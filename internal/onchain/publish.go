@@ -89,12 +89,12 @@ func (t *turn) stake(q quote) quote {
 
 // lastResort is all that the close would save of the HTLCs that are about to be lost. The peer chooses what a commitment
 // weighs and pays, and must gain nothing by making it dearer than their budget.
-func (t *turn) lastResort() ln.Sat { return t.saves(2 * commitmentLead) }
+func (t *turn) lastResort() ln.Sat { return t.saves(2*commitmentLead, (*HTLC).lostByDelay) }
 
-// saves is what the close recovers of the HTLCs whose deadlines are within some blocks.
-func (t *turn) saves(within int32) (saved ln.Sat) {
+// saves is what the close recovers of the HTLCs that match, and whose deadlines are within some blocks.
+func (t *turn) saves(within int32, match func(*HTLC) bool) (saved ln.Sat) {
 	for h := range t.atStake {
-		if left := h.target() - t.Height; h.lostByDelay() && left <= within && left >= -pressingAfter {
+		if left := h.target() - t.Height; match(h) && left <= within && left >= -pressingAfter {
 			saved += max(0, h.Amount.Sat()-ClaimFee(t.FeeRate))
 		}
 	}
@@ -112,7 +112,7 @@ func (t *turn) races(q quote, funding int) bool {
 	if !t.SharesFunding && (t.KeepsReserve || t.snap.Fundings[funding].Outputs == 0) {
 		added += t.lacks(funding)
 	}
-	return added > MaxSmall/2 && t.saves(math.MaxInt32) > MaxSmall
+	return added > MaxSmall/2 && t.saves(math.MaxInt32, func(h *HTLC) bool { return !h.Own }) > MaxSmall
 }
 
 func (t *turn) firstOffer(id claimID) bool {
@@ -152,7 +152,7 @@ func (t *turn) bump(funding int, d *draft) {
 	} else {
 		q.limit = max(q.limit, t.lastResort())
 		if q.racing = t.races(q, funding); q.racing { // A rise can double its price while it waits for coins.
-			q.limit = max(q.limit, min(t.saves(math.MaxInt32), 4*MaxHeldUp))
+			q.limit = max(q.limit, min(t.saves(math.MaxInt32, (*HTLC).lostByDelay), 4*MaxHeldUp))
 		}
 		if !t.addArrears(&q, funding) {
 			return

@@ -12,14 +12,13 @@ import (
 
 	"harborlane.example/spliced/internal/app/node"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/risk"
 	"harborlane.example/spliced/internal/splice"
 )
 
 const (
 	// maxMembers keeps a settlement within the weight that relays.
 	maxMembers = 300
-	// minExpiryDelta is the least that BOLT 2 recommends: it is the time to claim on chain.
-	minExpiryDelta = 34
 	// minAnchorReserve keeps each of its coins large enough to pay for something.
 	minAnchorReserve = 80_000
 	// minFeeBudget pays for the hub's own input and change.
@@ -43,7 +42,7 @@ func (c *Config) Check() error {
 		c.Wallet.check(),
 		within("forwarding.base_fee_msat", c.Forwarding.BaseFeeMsat, 0, math.MaxUint32),
 		within("forwarding.fee_ppm", c.Forwarding.FeePPM, 0, 1_000_000),
-		within("forwarding.expiry_delta_blocks", c.Forwarding.ExpiryDeltaBlocks, minExpiryDelta, 1008),
+		within("forwarding.expiry_delta_blocks", c.Forwarding.ExpiryDeltaBlocks, risk.MinExpiryDelta, 1008),
 		c.Forwarding.checkHold(),
 		c.Accept.check(),
 		c.Settlement.check(),

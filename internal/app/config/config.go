@@ -20,6 +20,7 @@ import (
 
 	"harborlane.example/spliced/internal/app/node"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/risk"
 )
 
 // Role is what a node is for.
@@ -116,7 +117,7 @@ func Default(role Role) *Config {
 		API:        API{Listen: "127.0.0.1:9835"},
 		Peer:       Peer{Onions: node.AutoOnions},
 		Chain:      Chain{URL: "http://127.0.0.1:18443", Fees: "estimatesmartfee", Poll: "250ms", MaxTipAge: Auto},
-		Forwarding: Forwarding{BaseFeeMsat: 1000, FeePPM: 100, ExpiryDeltaBlocks: 80, HoldFor: Never},
+		Forwarding: Forwarding{BaseFeeMsat: 1000, FeePPM: 100, ExpiryDeltaBlocks: risk.DefaultExpiryDelta, HoldFor: Never},
 		Accept:     Accept{Opens: true, OpensFrom: []string{}, StandardSplices: true},
 		Settlement: Settlement{Every: "1h", WaitFor: Period(node.DefaultHold.String()), MaxMembers: maxMembers, FeeBudgetSat: 2_000_000, DeadlineBlocks: 6},
 		Liquidity:  Liquidity{MinFeeMsat: 2_000_000, FeePPM: 10_000, MaxAmountSat: 2_000_000, SpareSat: 200_000, MaxUnpaid: 480},

@@ -32,6 +32,7 @@ import (
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/peer"
 	"harborlane.example/spliced/internal/recovery"
+	"harborlane.example/spliced/internal/risk"
 	"harborlane.example/spliced/internal/settlement"
 	"harborlane.example/spliced/internal/splice"
 	"harborlane.example/spliced/internal/wallet"
@@ -68,7 +69,7 @@ type Config struct {
 	Accept channel.Acceptance
 	// Sell, if set, has a hub sell channels and inbound capacity.
 	Sell *lsps.Terms
-	// Policy is what the node charges to forward. A zero ExpiryDelta means DefaultExpiryDelta.
+	// Policy is what the node charges to forward. A zero ExpiryDelta means risk.DefaultExpiryDelta.
 	Policy ln.Policy
 	// HoldFor is how long a forwarded payment waits for a peer that is offline. Zero means DefaultHold
 	// on a hub, and a negative time that it is refused at once.
@@ -104,9 +105,6 @@ type Config struct {
 	Log      *slog.Logger
 }
 
-// DefaultExpiryDelta is the blocks that a node keeps for itself to claim a forwarded payment.
-const DefaultExpiryDelta = 80
-
 // DefaultHold gives a phone time to be woken and to connect.
 const DefaultHold = 20 * time.Second
 
@@ -139,7 +137,7 @@ func Start(cfg Config) (*Node, error) {
 	case cfg.Shards < 1 || cfg.Shards > ln.MaxShards:
 		return nil, fmt.Errorf("a node has 1 to %d shards, not %d", ln.MaxShards, cfg.Shards)
 	}
-	cfg.Policy.ExpiryDelta = cmp.Or(cfg.Policy.ExpiryDelta, DefaultExpiryDelta)
+	cfg.Policy.ExpiryDelta = cmp.Or(cfg.Policy.ExpiryDelta, risk.DefaultExpiryDelta)
 	if cfg.Coordinator {
 		cfg.HoldFor = cmp.Or(cfg.HoldFor, DefaultHold)
 	}

@@ -1,6 +1,10 @@
 package commitments
 
-import "harborlane.example/spliced/internal/lnwire"
+import (
+	"math"
+
+	"harborlane.example/spliced/internal/lnwire"
+)
 
 // Format is the set of rules by which a channel builds its commitments. Each includes those before it. A channel
 // moves to a later one when both ends offer it, with no splice, and never moves back.
@@ -25,3 +29,17 @@ func FormatFor(peer *lnwire.Init) Format {
 // HasWindow reports whether the peer's new HTLCs must have a claim window. Those from before the channel took
 // this format may lack one, so deadlines go by Add.Windowed.
 func (f Format) HasWindow() bool { return f >= Windowed }
+
+// Upgrade moves the channel to a format, unless it has a later one. inUse says that the peer may have signed
+// HTLCs that have not reached us. It must repeat those as they were, with its next signature.
+func (t *Terms) Upgrade(to Format, inUse bool) {
+	if inUse && to.HasWindow() && !t.Format.HasWindow() {
+		t.PlainBelow = math.MaxUint64
+	}
+	t.Format = max(t.Format, to)
+}
+
+// LacksWindow reports whether the peer has left out a window that it owes. A thief must not get to choose.
+func (t *Terms) LacksWindow(h *HTLC) bool {
+	return h.Incoming && !h.Windowed && t.Format.HasWindow() && h.ID >= t.PlainBelow
+}

@@ -24,6 +24,8 @@ type Terms struct {
 	Remote Side `cbor:"3,keyasint"`
 	// Format is the latest that the peer has ever offered.
 	Format Format `cbor:"7,keyasint,omitzero"`
+	// PlainBelow is above the id of each HTLC that the peer may have signed before the channel had a claim window.
+	PlainBelow uint64 `cbor:"8,keyasint,omitzero"`
 	// SharesFee says that the other side's balance makes up what the opener lacks for a commitment that relays.
 	SharesFee bool `cbor:"4,keyasint,omitzero"`
 	// Splices says that the peer could splice when it last connected, and Foreign that it was of another implementation.

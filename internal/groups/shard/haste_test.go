@@ -18,7 +18,7 @@ func keysend(w *rig.World, from, to *rig.End, blocks uint32) *op.Payment {
 	preimage := ln.Preimage(sha256.Sum256([]byte(key)))
 	call := from.Call(&op.Pay{
 		Key: key, Payee: to.ID, Hash: preimage.Hash(), Keysend: &preimage, Amount: some, FinalDelta: blocks - slack,
-		Hints: [][]ln.Hop{{{Node: to.Far.ID, Channel: to.Far.Alias, Policy: rig.Policy}}},
+		Hints: [][]ln.Hop{{to.Hint()}},
 	})
 	w.Advance(2 * holdFor)
 	payment, _ := call.Answer.(*op.Payment)

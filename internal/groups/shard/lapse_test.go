@@ -18,7 +18,7 @@ func TestAPaymentWaitsOnceForAPayeeWithSeveralChannels(t *testing.T) {
 	pay := &op.Pay{Key: "k", Payee: b.ID, Hash: preimage.Hash(), Keysend: &preimage, Amount: some}
 	more := w.Open(hub, rig.Capacity, 0, b.Node, b.Node)
 	for _, e := range append(more, b.Far) {
-		pay.Hints = append(pay.Hints, []ln.Hop{{Node: hub.ID, Channel: e.Alias, Policy: rig.Policy}})
+		pay.Hints = append(pay.Hints, []ln.Hop{e.Far.Hint()})
 	}
 	more[0].Wire.Cut()
 	for attempt := 1; attempt <= 2; attempt++ {

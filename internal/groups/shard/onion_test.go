@@ -20,11 +20,11 @@ func TestShortOnionsGoOnlyWhereTheyAreUnderstood(t *testing.T) {
 		"a payload that is long": {metadata: 200},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w, hub, phones := rig.Star(t, 1, 2, rig.Options{Features: c.hub})
+			w, _, phones := rig.Star(t, 1, 2, rig.Options{Features: c.hub})
 			a, b, preimage := phones[0], phones[1], ln.Preimage{1}
 			call := a.Call(&op.Pay{
 				Key: "k", Payee: b.ID, Hash: preimage.Hash(), Keysend: &preimage, Amount: some, Metadata: make([]byte, c.metadata),
-				Hints: [][]ln.Hop{{{Node: hub.ID, Channel: b.Far.Alias, Policy: rig.Policy}}}, ShortOnion: true,
+				Hints: [][]ln.Hop{{b.Hint()}}, ShortOnion: true,
 			})
 			w.Run()
 			rig.Equal(w, "status", rig.Answer[op.Payment](w, call).Status, op.PaymentSucceeded)

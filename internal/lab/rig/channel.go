@@ -10,6 +10,7 @@ import (
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/groups/group/grouptest"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -139,10 +140,24 @@ func (e *End) pay(to *End, amount ln.Msat, hold bool) *Payment {
 		pay.Keysend = &p.Preimage
 	}
 	if to != e.Far {
-		pay.Hints = [][]ln.Hop{{{Node: to.Far.ID, Channel: to.Far.Alias, Policy: Policy}}}
+		pay.Hints = [][]ln.Hop{{to.Hint()}}
 	}
 	p.Call = e.Call(pay)
 	return p
+}
+
+// Windowed reports whether both ends offer the claim window.
+func (e *End) Windowed() bool {
+	return e.Features.Has(lnwire.ClaimWindow) && e.Far.Features.Has(lnwire.ClaimWindow)
+}
+
+// Hint is the route hint that leads to this end through its peer.
+func (e *End) Hint() ln.Hop {
+	hop := ln.Hop{Node: e.Far.ID, Channel: e.Far.Alias, Policy: Policy}
+	if e.Windowed() {
+		hop.Policy.ExpiryDelta += bolt3.ClaimWindow
+	}
+	return hop
 }
 
 // Settle has the payee accept a held payment. It runs nothing.
