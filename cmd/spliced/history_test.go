@@ -34,7 +34,7 @@ func (l *life) history() {
 	require.Equal(l, 2, strings.Count(alice.Text("splice", "list"), "locked"))
 	require.Equal(l, 2, strings.Count(alice.Text("payments"), "failed"))
 	require.Contains(l, alice.Text("payments", "--page-size", "1"), "--page-token=")
-	require.Contains(l, l.bob.Text("invoice", "list"), `tea\x1b[2J`)
+	require.Contains(l, l.bob.Text("invoice", "list"), `tea`)
 	require.Contains(l, alice.Text("completion", "bash"), "__start_spliced")
 	require.Equal(l, "cursor", alice.Refusal("events", "--cursor="+l.cursor).Field, "it is another node's")
 

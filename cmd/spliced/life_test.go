@@ -208,7 +208,8 @@ func (l *life) pay(from, to *phone, amount int64) {
 
 func (l *life) payInvoices() {
 	alice, bob := l.alice.Machine, l.bob.Machine
-	invoice := clitest.Answer[pb.CreateInvoiceResponse](bob, "invoice", "create", "50000sat", "-m", "tea\x1b[2J").Invoice
+	require.Equal(l, "description", bob.Refusal("invoice", "create", "50000sat", "-m", "tea\x1b[2J").Field)
+	invoice := clitest.Answer[pb.CreateInvoiceResponse](bob, "invoice", "create", "50000sat", "-m", "tea", "--external-id", "tea\x1b[2J").Invoice
 	require.Equal(l, "no_route", alice.Refusal("pay", invoice.Text, "--fee-limit", "1sat").Code)
 	pasted := " LIGHTNING:" + strings.ToUpper(invoice.Text) + "\n"
 	l.paid(l.alice, l.bob, 50_000_000, clitest.Answer[pb.PayInvoiceResponse](alice, "pay", pasted, "--key", "tea").Payment)

@@ -41,6 +41,14 @@ func (rs coinReturns) connect(b *chain.Block) {
 	}
 }
 
+// countReplacement takes a candidate that has locked. A return leaves a dead candidate, so what we have paid to replace
+// that without the request is part of its cost. It takes a nil request.
+func (r *request) countReplacement(k *candidate) {
+	if r != nil && len(r.Returns) > 0 && k.Request != r.ID && k.Fee > 0 {
+		r.Returns = append(r.Returns, coinReturn{Fee: k.Fee})
+	}
+}
+
 func (rs coinReturns) fees() (sum ln.Sat) {
 	for _, r := range rs {
 		sum += r.Fee

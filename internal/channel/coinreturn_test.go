@@ -11,7 +11,8 @@ import (
 
 func TestACoinsReturnCountsTowardItsSplicesFeeLimit(t *testing.T) {
 	t.Parallel()
-	for quarters, want := range map[ln.Sat]op.SpliceStatus{5: op.SpliceQueued, 8: op.SpliceLocked} {
+	// The return costs about half the quote, and the replacement of the dead candidate as much as the quote.
+	for quarters, want := range map[ln.Sat]op.SpliceStatus{5: op.SpliceQueued, 8: op.SpliceFailed, 12: op.SpliceLocked} {
 		w, alice, bob := standardPair(t)
 		funds := func() ln.Sat { return alice.Wallet().Spendable + alice.View().Local.Sat() }
 		before := funds()
@@ -34,7 +35,6 @@ func TestACoinsReturnCountsTowardItsSplicesFeeLimit(t *testing.T) {
 			reunite(w)
 			reunite(w)
 		}
-		rig.Equal(w, "status", alice.Splice().Status, op.SpliceLocked)
 		alice.Agree(0)
 	}
 }

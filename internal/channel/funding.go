@@ -79,6 +79,7 @@ func (c *Channel) adopt(k *candidate) {
 	c.commits.Lock(&k.Funding)
 	c.Funding = &k.funding
 
+	c.Request.countReplacement(k)
 	if r := c.Request; r != nil && r.ID == k.Request {
 		r.Fee, r.TxID = k.Fee, k.OutPoint.Hash
 		r.finish(op.SpliceLocked, "")

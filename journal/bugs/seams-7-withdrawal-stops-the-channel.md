@@ -26,5 +26,5 @@ It has signed, so BOLT 2 gives it no abort, and it takes no update before our si
 A coin's return was outside the request's fee limit, and a tester saw 5,072 sat paid against 5,000. The request now stores each return, at an estimate until a block shows its fee, and
 may spend only the rest (`TestACoinsReturnCountsTowardItsSplicesFeeLimit`).
 
-The plan was to fail a request that has too little left. That saves nothing: BOLT 2 ends the dead candidate only by a replacement, which must pay as much with or without the request.
-So the request stays queued with an alarm, and one bump with a higher limit does both.
+**Wrong first.** That still paid 3,043 sat against a limit of 2,494. BOLT 2 ends the dead candidate only by a replacement, which the channel's balance paid for, and the old test had looked only at the wallet.
+That fee counts too. If the limit cannot pay for the replacement, the channel has an alarm until it is bumped. If it pays for that and not for the splice, the request fails.

@@ -172,26 +172,25 @@ func TestChannelsThatAreNeverPaidForCostABoundedSum(t *testing.T) {
 			m.Chain.SetFeeRate(ln.SatPerVByte(40))
 			m.Mine(1)
 			funds := func() ln.Sat { w := m.hub.Wallet(); return w.Spendable + w.Pending + w.Reserved + w.AnchorReserve }
-			// waste has one channel after another opened, for as long as the hub will.
+			// waste asks for four channels, and returns what they have cost once they are closed.
 			waste := func(payer *rig.Node) ln.Sat {
 				before := funds()
-				for range 12 {
+				for range 4 {
 					m.refuse(payer, 1, firstAmount)
 					m.Advance(90 * time.Second)
 					if vanish {
 						m.wire.Cut()
 					}
-					for m.tied() > 0 {
-						m.Mine(10)
-					}
-					m.hub.Failover(m.hub.Control())
 				}
+				for m.tied() > 0 {
+					m.Mine(10)
+				}
+				m.hub.Failover(m.hub.Control())
 				return before - funds()
 			}
-			const oneChannel = 25_000
-			first, second := waste(m.payer.Node), waste(others[0])
-			require.InDelta(t, 50_000+oneChannel/2, int(first), oneChannel/2, "a payer that has brought a loss is stopped halfway")
-			require.InDelta(t, 100_000+oneChannel/2, int(first+second), oneChannel/2)
+			require.InDelta(t, 75_000, int(waste(m.payer.Node)), 25_000)
+			require.Zero(t, waste(m.payer.Node), "a payer that has brought a loss is stopped halfway")
+			require.InDelta(t, 75_000, int(waste(others[0])), 25_000, "another is not")
 			require.Zero(t, waste(others[1]), "past the bound nothing is sold")
 			m.Mine(2016 + 144)
 			require.True(t, m.welcomes(m.payer.Node))

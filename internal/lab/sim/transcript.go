@@ -71,6 +71,19 @@ func (t *talk) noteReset() {
 	}
 }
 
+// noteOtherChannel follows a forward that the hub sends by another channel of its payee than the hint's.
+func (e *end) noteOtherChannel(m *lnwire.UpdateAddHTLC) {
+	p := e.byHash[m.Hash]
+	if p == nil || e.node != e.hub || !p.forwarded() || p.to == e.other() || p.to.node != e.other().node {
+		return
+	}
+	p.to = e.other()
+	e.count("forwards by another channel")
+	if !slices.Contains(e.payments, p) {
+		e.payments = append(e.payments, p)
+	}
+}
+
 // transcribe takes in a message that e sends.
 func (k *link) transcribe(e *end, message lnwire.Message) {
 	if short, ok := message.(*lnwire.UpdateAddShort); ok {
@@ -86,6 +99,7 @@ func (k *link) transcribe(e *end, message lnwire.Message) {
 		u.prepaid = ln.Sat(m.Fees.Success)
 		e.offered[u.hash] = u
 		e.noteFirstPayment(m)
+		e.noteOtherChannel(m)
 		// A leader that has been replaced can store no new order, but may still send what it had for an earlier one.
 		if p := e.byHash[u.hash]; p != nil && p.from.node == e.node && (p.tries == 1 || !k.replaced(e.shard())) {
 			p.launched = p.ordered
