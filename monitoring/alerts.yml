@@ -32,6 +32,10 @@ groups:
         for: 10m
         labels: { severity: page }
         annotations: { summary: "The node has not read the latest blocks" }
+      - alert: SplicedRecoveryNeeded
+        expr: max by (job) (spliced_recovery_needed) > 0
+        labels: { severity: page }
+        annotations: { summary: "The node runs on a stale backup, and has stopped its payments" }
       - alert: SplicedChannelAlarm
         expr: max by (job) (spliced_channels_alarmed) > 0
         for: 1m

@@ -12,6 +12,7 @@ tests:
       - { series: 'spliced_machine_unfit{job="spliced",instance="a",machine="1"}', values: 0x60 1x180 }
       - { series: 'spliced_chain_blind{job="spliced",instance="a",reason="stale"}', values: 0x60 1x180 }
       - { series: 'spliced_blocks_behind{job="spliced",instance="a"}', values: 1x60 3x180 }
+      - { series: 'spliced_recovery_needed{job="spliced",instance="a"}', values: 0x60 1x180 }
       - { series: 'spliced_channels_alarmed{job="spliced",instance="a"}', values: 0x60 1x180 }
       - { series: 'spliced_channels{job="spliced",instance="a",status="open"}', values: 50000x240 }
       - { series: 'spliced_channels{job="spliced",instance="a",status="force_closing"}', values: 40x60 400x180 }
@@ -37,4 +38,4 @@ tests:
         exp_samples: [{ labels: "{}", value: 0 }]
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 230m
-        exp_samples: [{ labels: "{}", value: 18 }]
+        exp_samples: [{ labels: "{}", value: 19 }]

@@ -63,6 +63,10 @@ func create(dir string, chain Chain, secrets config.Secrets, restoreHeight int32
 	return config.Dir(dir).Create(c, secrets)
 }
 
+// DeclareStale says that dir has been restored from a backup, which a new device cannot find out by itself. Call it
+// before [Start]. The node then freezes its channels, and has them closed once the app calls Recover.
+func DeclareStale(dir string) error { return config.Dir(dir).DeclareStale() }
+
 // Phone is a running node. It is safe for concurrent use.
 type Phone struct {
 	splicedv1connect.NodeServiceClient

@@ -75,6 +75,8 @@ func (p *Phone) WaitLocked(ctx context.Context, splice *pb.Splice) (*pb.Splice, 
 			return nil, fmt.Errorf("splice %q was cancelled", s.IdempotencyKey)
 		case pb.SpliceStatus_SPLICE_STATUS_FAILED:
 			return nil, fmt.Errorf("splice %q failed: %s", s.IdempotencyKey, s.Reason)
+		case pb.SpliceStatus_SPLICE_STATUS_UNKNOWN:
+			return nil, fmt.Errorf("splice %q is unknown, because the node was restored from a stale backup", s.IdempotencyKey)
 		}
 		return nil, err
 	})

@@ -227,10 +227,10 @@ func TestAnOldPhoneOnASyncingServerWaitsForItsPeer(t *testing.T) {
 	v.Mine(300)
 	clitest.Start(v.bob)
 	name := clitest.Answer[pb.ListChannelsResponse](v.bob, "channels").Channels[0].ChannelId
-	v.bob.Text("close", name, "--force")
+	require.Contains(t, v.bob.Refusal("close", name, "--force").Message, "--accept-risk")
 	own.Set(chaintest.Fault{})
 	v.Mine(143, v.bob)
-	require.Contains(t, v.bob.Channel(name).Alarm, "waits")
+	require.Contains(t, v.bob.Channel(name).Alarm, "stale backup")
 	clitest.Start(v.hub)
 	v.Until("the phone knows that its disk is old", func() bool { return strings.Contains(v.bob.Channel(name).CloseReason, "older") })
 	v.Until("the hub closes", func() bool { return len(v.Mempool()) > 0 })

@@ -72,6 +72,8 @@ func (r *resolver) revise(v onchain.Revision) {
 		return
 	case v.Offered:
 		c.Closing.Forfeited += lost
+		c.bookLoss(r.offer(v.ID).Hash, lost)
+		return
 	case h.Outcome() == nil || h.Outcome().Preimage == nil:
 		return // We had failed it before its preimage came, so it was never in the balance.
 	default:
@@ -109,9 +111,14 @@ func (r *resolver) reviseReceived(h *commitments.HTLC, v onchain.Revision) {
 func (r *resolver) bookPaid(id uint64, preimage *ln.Preimage) {
 	if h := r.c.commits.Find(false, id); h != nil {
 		r.c.claimed(h, preimage)
-	} else if i := slices.IndexFunc(r.frozen.HTLCs, func(h onchain.HTLC) bool { return h.Offered && h.ID == id }); i >= 0 {
-		r.c.Closing.Forfeited += r.frozen.HTLCs[i].Amount
+	} else {
+		r.c.Closing.Forfeited += r.offer(id).Amount
 	}
+}
+
+// offer finds one of the snapshot's, which also has those that are in no commitment.
+func (r *resolver) offer(id uint64) *onchain.HTLC {
+	return &r.frozen.HTLCs[slices.IndexFunc(r.frozen.HTLCs, func(h onchain.HTLC) bool { return h.Offered && h.ID == id })]
 }
 
 // resized says what a candidate does when it locks.
@@ -143,7 +150,7 @@ func (c *Channel) booked() ln.Msat {
 // noteExpected is for a close that has just been mined. Only a commitment that we know pays no more than our books have.
 func (c *Channel) noteExpected() {
 	cl := &c.Closing
-	if cl.Expected = nil; cl.Progress.Kind != onchain.Ours && cl.Progress.Kind != onchain.Theirs {
+	if cl.Expected = nil; cl.Progress.Kind != onchain.Ours && cl.Progress.Kind != onchain.Theirs || c.Guard.RolledBack() {
 		cl.Expected = new(max(0, c.booked()-c.resolver.mayYetPay()) - c.SplicedIn.Msat())
 	}
 }

@@ -224,6 +224,7 @@ func (r *resolver) hear(m *lnwire.ChannelReestablish, err error) {
 func (c *Channel) weigh(err error) {
 	word := recovery.Disputes
 	switch {
+	case c.resolver != nil && c.resolver.closer.Behind() && !errors.Is(err, errBehind): // whatever the peer says
 	case err == nil:
 		word = recovery.Agrees
 	case errors.Is(err, errPeerBehind):

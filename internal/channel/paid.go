@@ -7,6 +7,7 @@ import (
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/onchain"
 )
 
 // A close can leave each end with half of what became of a payment: a preimage that the other never got,
@@ -24,40 +25,63 @@ type telling struct {
 	asked bool
 	// sought says that it has had one since we have lacked the point of its commitment.
 	sought bool
-	// forgotten has what the peer has paid since the state that it now has, once its numbers have been heard.
-	forgotten []lnwire.PaidHTLC
-	heard     bool
+	// reminded says that it has had the receipts since the state that it now has.
+	reminded bool
 }
 
-// maxForgotten is more than a channel has in flight, and fits in one message with all of those.
-const maxForgotten = 600
+// maxReminded is more than a channel has in flight, and fits in one message.
+const maxReminded = 600
 
-// remind takes the peer's numbers and what checkNumbers made of them. On an old disk it may hold the incoming HTLCs of
+// remind takes the peer's numbers and what checkNumbers made of them. On a stale disk it may hold the incoming HTLCs of
 // forwards that we have settled. It is told only preimages that it has paid for and been given, so a feigned loss gains nothing.
+//
+// If there are many, the first matter, which were in flight in its backup, and the last, which were when it stopped.
 func (r *resolver) remind(m *lnwire.ChannelReestablish, err error) {
-	t := &r.telling
-	if !errors.Is(err, errPeerBehind) || m.NextCommitment == 0 || t.heard {
+	c := r.c
+	if !errors.Is(err, errPeerBehind) || m.NextCommitment == 0 || r.telling.reminded {
 		return
 	}
-	t.heard = true
-	for paid := range r.c.receiptsSince(&fork{Number: m.NextCommitment - 1}) {
-		if t.forgotten = append(t.forgotten, lnwire.PaidHTLC{ID: paid.ID, Preimage: paid.Preimage}); len(t.forgotten) == maxForgotten {
-			return
+	r.telling.reminded = true
+	since := m.NextCommitment - 1
+	var first []receipt
+	for paid := range c.receiptsSince(&fork{Number: since}) {
+		if len(first) == maxReminded {
+			recent := max(since+maxReminded, c.commits.AckedNumber()) - maxReminded
+			last := slices.Collect(c.receiptsSince(&fork{Number: recent}))
+			r.tellReceipts(last[max(0, len(last)-maxReminded):])
+			break
 		}
+		first = append(first, paid)
 	}
+	r.tellReceipts(first)
+}
+
+func (r *resolver) tellReceipts(receipts []receipt) {
+	if len(receipts) == 0 {
+		return
+	}
+	m := &lnwire.PaidHTLCs{On: r.c.on(), Reply: true}
+	for _, paid := range receipts {
+		m.HTLCs = append(m.HTLCs, lnwire.PaidHTLC{ID: paid.ID, Preimage: paid.Preimage})
+		m.Received = append(m.Received, lnwire.HTLCTerms{ID: paid.ID, Amount: paid.Amount, Hash: paid.Preimage.Hash()})
+	}
+	r.c.raise(&Tell{Message: m})
 }
 
 // tellPaid sends our list once on each connection, when it changes, and in reply to the peer's.
 func (r *resolver) tellPaid() {
 	c, t := r.c, &r.telling
 	seek := !t.sought && r.closer.LacksPoint()
-	if len(c.commits.HTLCs())+len(t.forgotten) == 0 && !t.asked && !seek {
+	if len(c.commits.HTLCs()) == 0 && !t.asked && !seek {
 		return
 	}
-	m := &lnwire.PaidHTLCs{On: c.on(), Reply: t.asked, HTLCs: slices.Clone(t.forgotten)}
+	m := &lnwire.PaidHTLCs{On: c.on(), Reply: t.asked}
 	for _, h := range c.commits.HTLCs() {
 		if preimage := r.proof(h); preimage != nil {
 			m.HTLCs = append(m.HTLCs, lnwire.PaidHTLC{Offered: !h.Incoming, ID: h.ID, Preimage: *preimage})
+		}
+		if h.Incoming {
+			m.Received = append(m.Received, lnwire.HTLCTerms{ID: h.ID, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry})
 		}
 	}
 	if !t.sent || t.asked || seek || t.count != len(m.HTLCs) {
@@ -83,6 +107,9 @@ func (r *resolver) proof(h *commitments.HTLC) *ln.Preimage {
 }
 
 func (r *resolver) receivePaid(m *lnwire.PaidHTLCs) {
+	if r.c.Guard.MayHaveForked() || r.closer.Behind() {
+		r.takeTestimony(m)
+	}
 	for _, h := range m.HTLCs {
 		if h.Offered {
 			r.closer.Acknowledge(h.ID, h.Preimage)
@@ -94,4 +121,18 @@ func (r *resolver) receivePaid(m *lnwire.PaidHTLCs) {
 		r.closer.NameNewer(m.Point)
 	}
 	r.telling.asked = r.telling.asked || !m.Reply
+}
+
+// takeTestimony keeps what the peer says of HTLCs that our state may lack, or may lack the end of.
+func (r *resolver) takeTestimony(m *lnwire.PaidHTLCs) {
+	for _, h := range m.Received {
+		r.closer.Hear(onchain.Testimony{Offered: true, ID: h.ID, Hash: h.Hash, Amount: h.Amount, Expiry: h.Expiry})
+	}
+	for _, h := range m.HTLCs {
+		r.closer.Hear(onchain.Testimony{Offered: !h.Offered, ID: h.ID, Hash: h.Preimage.Hash(), Preimage: &h.Preimage})
+		// The loss of an unsigned update_fulfill_htlc shows neither in the peer's numbers nor on the chain.
+		if h.Offered && r.c.Guard.RolledBack() {
+			r.closer.Fulfil(h.ID, h.Preimage)
+		}
+	}
 }

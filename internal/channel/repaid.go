@@ -9,8 +9,8 @@ import (
 // A forward that its hub has collected and then taken back is paid back as the push of a new channel, which names it.
 // The peer's word counts only for as much as it pushes, and only once that money is ours.
 
-// maxRepays bounds what a stranger's proposal can have us store.
-const maxRepays = 100
+// maxRepays is the most HTLCs that one commitment can hold in one direction. It bounds what a stranger's proposal can have us store.
+const maxRepays = 483
 
 // Owes says that the close has left us money of the peer's.
 type Owes struct{ Parts []lnwire.Repayment }

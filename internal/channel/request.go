@@ -6,6 +6,7 @@ import (
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/recovery"
 )
 
 // request is our unfinished wish to resize the channel. Every candidate that carries it out spends
@@ -43,6 +44,9 @@ func (c *Channel) RequestSplice(r *op.RequestSplice) (*op.Splice, *op.Error) {
 	}
 	if done := FinishedSplice(c.env.Store, c.Alias, r.Key); done != nil {
 		return done, nil
+	}
+	if c.Guard.Freshness() == recovery.Stale {
+		return nil, errSpliceForgotten
 	}
 	_, fee, err := c.admitWithDefault(r)
 	if err != nil {
@@ -120,6 +124,9 @@ func (r *request) describe() op.Splice {
 			}
 		}
 	}
+	if r.c.Guard.Freshness() == recovery.Stale {
+		v.Status = op.SpliceUnknown
+	}
 	return v
 }
 
@@ -145,6 +152,9 @@ func (r *request) noteStatus() {
 func (c *Channel) CancelSplice(key string) (*op.Splice, *op.Error) {
 	if c.Request == nil || key != "" && key != c.Request.Key {
 		return nil, op.Errorf(op.NotFound, "channel %v has no unfinished splice to cancel", c.Alias)
+	}
+	if c.Guard.Freshness() == recovery.Stale {
+		return nil, errSpliceForgotten
 	}
 	r := c.Request
 	if r.release(); r.bound() {

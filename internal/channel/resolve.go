@@ -266,7 +266,7 @@ func (r *resolver) endSplices(s onchain.Status) {
 	switch {
 	case c.Request == nil:
 	case s.Kind == onchain.Lost:
-		c.Request.finish(op.SpliceFailed, "the channel's state was lost, and this request may have been carried out in that state")
+		c.Request.finish(op.SpliceUnknown, errSpliceForgotten.Message)
 	default:
 		c.Request.finish(op.SpliceFailed, "the channel closed")
 	}
@@ -325,7 +325,7 @@ func (c *Channel) alarm() string {
 		return "an HTLC's deadline is near, and getting the close mined would cost more than its limit"
 	case c.Closing.Progress.HeldUp || c.forcedInVain():
 		return "the close is not being mined: it may be below the mempool's minimum feerate, be pinned, or wait for a cheap transaction. Any HTLC in it is at risk"
-	case c.Closing.Forced && !c.Guard.MayPublish() && !c.Recovers() && !c.Closed() && c.Closing.Progress.Kind == onchain.Unspent:
+	case c.resolver != nil && c.Closing.Forced && !c.Guard.MayPublish() && !c.Recovers() && !c.Closed() && c.Closing.Progress.Kind == onchain.Unspent:
 		return c.resolver.holdAlarm()
 	case c.Stage == active && c.Guard.InDoubt() && slices.ContainsFunc(c.commits.HTLCs(), c.overdue):
 		return "an HTLC is overdue, and the peer has not answered since the node restarted; force-close only if this disk is current"

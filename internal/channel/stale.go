@@ -3,9 +3,14 @@ package channel
 import (
 	"cmp"
 
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/onchain"
+	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/recovery"
 )
+
+var errSpliceForgotten = op.Errorf(op.OutcomeUnknown, "the channel's state was lost, and this request may have been carried out in that state")
 
 // freezeIfRolledBack follows the loading of a channel. One from a stale disk never signs again, even if its peer
 // says that nothing has changed: the peer may hold a later revocation, or a close that the lost state signed.
@@ -44,11 +49,15 @@ func (r *resolver) greet() {
 		return
 	}
 	c.greeting.conn = nil
-	if !c.Closing.Forced || c.Recovers() || c.Closing.Progress.Final && c.Closing.Progress.Kind != onchain.Lost {
+	if c.Recovers() {
 		return
 	}
 	numbers, failure := c.numbers(), &lnwire.Error{On: c.on(), Data: []byte(cmp.Or(c.Closing.Reason, "the channel is closed"))}
-	switch {
+	switch p := &c.Closing.Progress; {
+	case !c.Closing.Forced || p.Final && p.Kind != onchain.Lost:
+		if r.closer.Behind() && c.env.LostForwards != nil && !foreign(conn.Init) {
+			conn.Out = append(conn.Out, numbers) // for the preimages of what we have paid it since
+		}
 	case !c.onlyPeerCanClose():
 		conn.Out = append(conn.Out, numbers, failure)
 	case !foreign(conn.Init): // If it has just started, and our numbers agree, it would leave the close to us.
@@ -58,4 +67,13 @@ func (r *resolver) greet() {
 	default:
 		conn.Out = append(conn.Out, numbers, failure)
 	}
+}
+
+// StaleBalance returns our share of a Stale channel as the disk has it, until its close is mined.
+func StaleBalance(c *Channel) (balance ln.Sat, stale bool) {
+	unmined := c.Closing.Progress.Kind == onchain.Unspent || c.Untraced()
+	if c.Guard.Freshness() != recovery.Stale || !unmined || !c.Listed() || c.Recovers() || c.Closed() {
+		return 0, false
+	}
+	return c.commits.Paid().Ours.Sat(), true
 }

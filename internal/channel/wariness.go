@@ -16,6 +16,8 @@ type wariness struct {
 	Spell *spell `cbor:"3,keyasint,omitzero"`
 	// Doubted are offers that this disk has not signed, and that a later state, if we have lost one, may have.
 	Doubted []*htlc.Offer `cbor:"4,keyasint,omitempty"`
+	// Refunded are the forwards among them that have been given up, and are a loss if they were made.
+	Refunded []*htlc.Offer `cbor:"10,keyasint,omitempty"`
 	// Inherited is above the id of each incoming HTLC that such a disk had yet to give to the switch.
 	Inherited uint64 `cbor:"5,keyasint,omitzero"`
 	// Abandoned is above the id of each that was arriving as the node stopped. No later state forwards those.
@@ -26,9 +28,6 @@ type wariness struct {
 	Started *fork `cbor:"8,keyasint,omitzero"`
 	Copied  *fork `cbor:"9,keyasint,omitzero"`
 }
-
-// doubtedID is the first of the ids that a Closer knows those by. No peer counts so far.
-const doubtedID = 1 << 63
 
 // Cleared gives back a doubted offer, now that the peer's numbers show that it was never signed.
 type Cleared htlc.Offer
@@ -70,7 +69,7 @@ func (c *Channel) doubt(o htlc.Offer) bool {
 func MayHavePaid(c *Channel, origin []byte) bool {
 	if r := c.resolver; r != nil {
 		for i, h := range r.frozen.HTLCs {
-			if h.ID >= doubtedID && h.Offered && htlc.SameOrigin(h.Origin, origin) && !r.closer.Failed(i) {
+			if h.ID >= onchain.UnrecordedID && h.Offered && htlc.SameOrigin(h.Origin, origin) && !r.closer.Failed(i) {
 				return true
 			}
 		}
@@ -136,7 +135,7 @@ func (c *Channel) provedOld() bool {
 
 // noteOutdated follows each Act.
 func (r *resolver) noteOutdated() {
-	if c := r.c; !r.outdated && c.provedOld() && !c.Recovers() {
+	if c := r.c; !r.outdated && c.provedOld() && !c.Recovers() && !c.Guard.RolledBack() {
 		r.outdated = true
 		c.raise(&Outdated{})
 	}
@@ -170,7 +169,7 @@ func (c *Channel) clearDoubts() {
 	for _, o := range c.Wariness.Doubted {
 		c.raise((*Cleared)(o))
 	}
-	c.Wariness.Doubted, c.Wariness.Unanswered = nil, nil
+	c.Wariness.Doubted, c.Wariness.Refunded, c.Wariness.Unanswered = nil, nil, nil
 }
 
 // expireDoubted gives up the forwards of a peer that has stayed away, when a close would. A payment of ours can wait.
@@ -178,6 +177,7 @@ func (c *Channel) expireDoubted() {
 	c.Wariness.Doubted = slices.DeleteFunc(c.Wariness.Doubted, func(o *htlc.Offer) bool {
 		over := htlc.IsForward(o.Origin) && c.env.Height >= risk.UnrecordedForward(o.Expiry, htlc.Slack(o.Origin)).GiveUpAt() && !c.justResumed()
 		if over {
+			c.Wariness.Refunded = append(c.Wariness.Refunded, o)
 			c.raise(&Ended{Origin: o.Origin, Outcome: Outcome{Local: op.Errorf(op.PeerOffline, "channel %v has been offline since a restart", c.Alias)}})
 		}
 		return over
@@ -186,13 +186,13 @@ func (c *Channel) expireDoubted() {
 
 // freezeDoubted adds the doubted offers to a Closer's list, as HTLCs that are in none of the commitments that we know.
 func (c *Channel) freezeDoubted(list []onchain.HTLC) []onchain.HTLC {
-	for _, o := range c.Wariness.Doubted {
+	for i, o := range slices.Concat(c.Wariness.Doubted, c.Wariness.Refunded) {
 		list = append(list, onchain.HTLC{
-			Offered: true, ID: doubtedID + uint64(len(list)), Amount: o.Amount, Hash: o.Hash, Expiry: o.Expiry, Origin: o.Origin, Own: !htlc.IsForward(o.Origin),
-			Windowed: risk.UnrecordedForward(o.Expiry, htlc.Slack(o.Origin)).Windowed,
+			Offered: true, ID: onchain.UnrecordedID + uint64(len(list)), Amount: o.Amount, Hash: o.Hash, Expiry: o.Expiry, Origin: o.Origin, Own: !htlc.IsForward(o.Origin),
+			Windowed: risk.UnrecordedForward(o.Expiry, htlc.Slack(o.Origin)).Windowed, Reported: i >= len(c.Wariness.Doubted),
 		})
 	}
-	c.Wariness.Doubted = nil
+	c.Wariness.Doubted, c.Wariness.Refunded = nil, nil
 	return list
 }
 
@@ -201,7 +201,7 @@ func (r *resolver) learn(id uint64, preimage ln.Preimage) {
 	if r.c.commits.Find(false, id) == nil {
 		hash := preimage.Hash()
 		for _, h := range r.frozen.HTLCs {
-			if h.ID >= doubtedID && h.Hash == hash {
+			if h.ID >= onchain.UnrecordedID && h.Hash == hash {
 				r.closer.Learn(h.ID, preimage)
 			}
 		}

@@ -91,7 +91,7 @@ func (sw *Switch) getInvoice(get *op.GetInvoice) any {
 	if get.Key != "" {
 		stored := sw.env.Get(invoiceKeyKey(get.Key))
 		if stored == nil {
-			return &op.Error{Code: op.NotFound, Field: "idempotency_key", Message: "no invoice has this key"}
+			return sw.missing("idempotency_key", "no invoice has this key")
 		}
 		hash = ln.Hash(stored)
 	}
@@ -108,6 +108,7 @@ func (sw *Switch) invoiceText(hash ln.Hash) string {
 // invoice returns nil if there is none. It never returns an open invoice whose time is up.
 func (sw *Switch) invoice(hash ln.Hash) *invoice {
 	inv := load[invoice](sw.env, hashKey(keyspace.Invoices, hash))
+	sw.doubtInvoice(inv)
 	if inv != nil && inv.Status == op.InvoiceOpen && sw.hasPassed(inv.Expires) {
 		inv.Inherited = inv.Created.Before(sw.outset.At)
 		sw.withdraw(inv, op.InvoiceExpired)
@@ -119,7 +120,7 @@ func (sw *Switch) invoice(hash ln.Hash) *invoice {
 func (sw *Switch) withInvoice(hash ln.Hash, act func(*invoice) *op.Error) any {
 	inv := sw.invoice(hash)
 	if inv == nil {
-		return cmp.Or(sw.prunedInvoice(hash), &op.Error{Code: op.NotFound, Field: "payment_hash", Message: "no invoice has this hash"})
+		return cmp.Or(sw.prunedInvoice(hash), sw.missing("payment_hash", "no invoice has this hash"))
 	}
 	if err := act(inv); err != nil {
 		return err
@@ -137,6 +138,8 @@ func (sw *Switch) settle(inv *invoice, preimage ln.Preimage) *op.Error {
 	}
 	switch inv.Status {
 	case op.InvoicePaid:
+	case op.InvoiceUnknown:
+		return sw.settleUnknown(inv, preimage)
 	case op.InvoiceHeld:
 		if err := sw.checkSettle(sw.sets[inv.Hash]); err != nil {
 			return err

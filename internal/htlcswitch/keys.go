@@ -47,7 +47,7 @@ func (sw *Switch) Begun(request any) bool {
 	switch r := request.(type) {
 	case *op.Pay:
 		p, rival := sw.paymentFor(r)
-		return p.final() || p.Status == op.PaymentPending || rival != nil && rival.Status != op.PaymentFailed || sw.prunedPayment(r.Hash) != nil
+		return p.final() || p.Status == op.PaymentPending || rival != nil && rival.Status != op.PaymentFailed || sw.prunedPayment(r.Hash) != nil || sw.mayHavePaid(r)
 	case *op.AddInvoice:
 		return r.Preimage != nil && sw.env.Get(invoiceKeyKey(r.Key)) != nil || sw.invoice(r.Hash) != nil || sw.prunedInvoice(r.Hash) != nil
 	}

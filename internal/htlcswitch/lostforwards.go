@@ -68,9 +68,16 @@ func (l *lostForwards) add(f *lostForward) {
 	l.all, l.preimages = append(l.all, f), append(l.preimages, f.Preimage)
 }
 
-// PaidOut takes a payee's claim of an HTLC that the disk lacks, once.
-func (sw *Switch) PaidOut(preimage ln.Preimage, amount ln.Msat) {
+// maxTold bounds the list, for claims that are not on chain. Those cost a peer nothing to make up, and each is
+// tried on every unread close that has an HTLC.
+const maxTold = 50_000
+
+// PaidOut takes a payee's claim of an HTLC that the disk lacks, once. amount is zero if the payee has not given it.
+func (sw *Switch) PaidOut(preimage ln.Preimage, amount ln.Msat, onChain bool) {
 	hash := preimage.Hash()
+	if !onChain && len(sw.lost.all) >= maxTold {
+		return
+	}
 	sw.deliver(sw.shardOf(hash[:]), &lostForward{Preimage: preimage, Amount: amount, Height: sw.channels.Height()})
 }
 
@@ -95,7 +102,7 @@ func (sw *Switch) keepLostForward(f lostForward) {
 // fits reports whether an incoming amount could have been forwarded as an outgoing one. It allows for a fee that has changed
 // or was overpaid, and for parts that are nearly equal to take each other's places.
 func (sw *Switch) fits(in, out ln.Msat) bool {
-	return max(in-out, out-in) <= 2*sw.cfg.Policy.Fee(out)+out/100
+	return out == 0 || max(in-out, out-in) <= 2*sw.cfg.Policy.Fee(out)+out/100
 }
 
 func (sw *Switch) matchLostPayer(p *lostPayer) {

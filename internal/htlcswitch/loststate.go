@@ -9,13 +9,22 @@ import (
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
 
 // A state that we have lost may have paid whatever this disk left payable, and nothing keeps a finished HTLC. So once
 // the disk has proved old, such payments and invoices are unknown, which also keeps them from being paid twice.
 
-var errMayBeRepeated = op.Errorf(op.OutcomeUnknown, "this payment had failed, and a state that the node has lost may have repeated it")
+var (
+	errMayBeRepeated = op.Errorf(op.OutcomeUnknown, "this payment had failed, and a state that the node has lost may have repeated it")
+	errMayBeFinished = op.Errorf(op.OutcomeUnknown, "this payment was in flight in a stale backup, and may have ended either way since")
+	errForgotten     = op.Errorf(op.OutcomeUnknown, "the node has no record of this, but was restored from a stale backup, and may have lost one")
+	errReviewing     = op.Errorf(op.Unavailable, "the node is going through the payments and invoices of a stale backup")
+)
+
+// forgetfulFor is how long after a restore a missing record is not taken to mean that nothing happened.
+const forgetfulFor = 30 * 24 * time.Hour
 
 // outset is what a Switch began with.
 type outset struct {
@@ -39,12 +48,17 @@ func (sw *Switch) noteOutset() {
 	sw.outset, sw.review = outset{sw.env.Now(), last.FirstExpiry}, load[review](sw.env, []byte(keyspace.Review))
 }
 
+// RolledBack says, before the first call, that this start has found the disk stale.
+func (sw *Switch) RolledBack() { sw.replaceReview(true) }
+
 // review goes through the payments and invoices from before an outset. It is stored under keyspace.Review.
 type review struct {
 	outset `cbor:"1,keyasint"`
 	// Table is zero once it is done.
 	Table op.Table `cbor:"2,keyasint"`
 	After []byte   `cbor:"3,keyasint"`
+	// Frozen says that no channel has worked since the outset, so that whatever is in flight is the stale disk's.
+	Frozen bool `cbor:"4,keyasint,omitzero"`
 }
 
 // Outdated says that the node's one disk has proved old.
@@ -64,10 +78,16 @@ func (sw *Switch) Proofs() uint64 {
 }
 
 func (sw *Switch) beginReview() {
-	if sw.cfg.Feed == nil || sw.review != nil && sw.review.At.Equal(sw.outset.At) {
+	if sw.review == nil || !sw.review.At.Equal(sw.outset.At) {
+		sw.replaceReview(sw.reviewing() && sw.review.Frozen)
+	}
+}
+
+func (sw *Switch) replaceReview(frozen bool) {
+	if sw.cfg.Feed == nil {
 		return
 	}
-	next := &review{outset: sw.outset, Table: op.PaymentTable}
+	next := &review{outset: sw.outset, Table: op.PaymentTable, Frozen: frozen}
 	if sw.reviewing() && sw.review.FirstExpiry.Before(next.FirstExpiry) {
 		next.FirstExpiry = sw.review.FirstExpiry
 	}
@@ -76,6 +96,19 @@ func (sw *Switch) beginReview() {
 }
 
 func (sw *Switch) reviewing() bool { return sw.review != nil && sw.review.Table != 0 }
+
+// withholdRows refuses a listing that would show a stale disk's statuses, and reports whether it has.
+func (sw *Switch) withholdRows(c *group.Call, table op.Table) bool {
+	if table != op.PaymentTable && table != op.InvoiceTable {
+		return false
+	}
+	sw.reviewSome() // A batch of each table is all that a small node has.
+	sw.reviewSome()
+	if sw.reviewing() {
+		c.Reply(errReviewing)
+	}
+	return sw.reviewing()
+}
 
 // reviewSome takes one batch.
 func (sw *Switch) reviewSome() {
@@ -107,31 +140,92 @@ func (sw *Switch) mayBeRepeated(p *payment) bool {
 	return sw.review != nil && p.Status == op.PaymentFailed && !p.Created.After(sw.review.At)
 }
 
+// doubtPayment makes a payment that has been read unknown, if a lost state may have made it. It stores nothing.
+func (sw *Switch) doubtPayment(p *payment) (changed bool) {
+	switch {
+	case p == nil || !sw.reviewing():
+		return false
+	case sw.mayBeRepeated(p):
+		p.Failure = errMayBeRepeated
+	case p.Status == op.PaymentPending && sw.review.Frozen && !p.Created.After(sw.review.At):
+		p.Failure, p.Ended, p.Flight, p.Orphaned = errMayBeFinished, sw.review.At, nil, p.Flight
+	default:
+		return false
+	}
+	p.Status = op.PaymentUnknown
+	return true
+}
+
+// payment reads one as the review will leave it, or returns nil.
+func (sw *Switch) payment(key []byte) *payment {
+	p := load[payment](sw.env, key)
+	sw.doubtPayment(p)
+	return p
+}
+
 func (sw *Switch) reviewPayment(row *op.Payment) {
-	if row.Status != op.PaymentFailed {
+	if row.Status != op.PaymentFailed && row.Status != op.PaymentPending {
 		return
 	}
-	p, rival := sw.paymentFor(&op.Pay{Hash: row.Hash, Key: row.Key})
-	if !sw.mayBeRepeated(p) || rival != nil && rival.Status == op.PaymentSucceeded {
-		return
+	key := hashKey(keyspace.Payments, row.Hash)
+	p := load[payment](sw.env, key)
+	if p == nil || p.Key != row.Key {
+		if p != nil && p.Status == op.PaymentSucceeded {
+			return
+		}
+		key = earlierPaymentKey(row.Hash, row.Key)
+		p = load[payment](sw.env, key)
 	}
-	p.Status, p.Failure = op.PaymentUnknown, errMayBeRepeated
-	if rival != nil {
-		sw.setAside(p)
-	} else {
-		sw.env.Put(hashKey(keyspace.Payments, p.Hash), codec.Marshal(p))
+	changed := sw.doubtPayment(p)
+	if changed {
+		sw.env.Put(key, codec.Marshal(p))
+		sw.announce(p.view())
 	}
-	sw.announce(p.view())
 }
 
 func (sw *Switch) reviewInvoice(row *op.Invoice) {
-	expiredSince := row.Status == op.InvoiceExpired && !expiryTime(row.Expires).Before(sw.review.FirstExpiry)
-	if row.Status != op.InvoiceOpen && !expiredSince {
-		return
+	if row.Status == op.InvoiceOpen || row.Status == op.InvoiceHeld || row.Status == op.InvoiceExpired {
+		sw.invoice(row.Hash)
 	}
-	if inv := sw.invoice(row.Hash); inv.Status == op.InvoiceOpen || inv.Status == op.InvoiceExpired && inv.Inherited {
+}
+
+// doubtInvoice makes an invoice unknown if the review would, since a lost state may have been paid for it.
+func (sw *Switch) doubtInvoice(inv *invoice) {
+	switch r := sw.review; {
+	case inv == nil || !sw.reviewing() || inv.Created.After(r.At):
+	case inv.Status == op.InvoiceOpen, inv.Status == op.InvoiceExpired && inv.Inherited && !expiryTime(inv.Expires).Before(r.FirstExpiry):
 		sw.withdraw(inv, op.InvoiceUnknown)
+	case inv.Status == op.InvoiceHeld && r.Frozen:
+		sw.doubtHeld(inv)
 	}
+}
+
+// doubtHeld keeps the payment, since the app may have settled it in the lost state, and can still have it claimed.
+func (sw *Switch) doubtHeld(inv *invoice) {
+	inv.Received = 0
+	sw.setStatus(inv, op.InvoiceUnknown)
+}
+
+// settleUnknown claims whatever is left of such a payment. That does not tell what became of the rest.
+func (sw *Switch) settleUnknown(inv *invoice, preimage ln.Preimage) *op.Error {
+	if s := sw.sets[inv.Hash]; s != nil {
+		inv.Preimage = &preimage
+		sw.claim(inv, s)
+	}
+	return op.Errorf(op.OutcomeUnknown, "a state that the node has lost may have settled or cancelled this invoice; any payment that it still holds is claimed on chain")
+}
+
+// missing returns the answer for a payment or an invoice of which there is no record.
+func (sw *Switch) missing(field, message string) *op.Error {
+	if sw.review != nil && sw.env.Now().Sub(sw.review.At) < forgetfulFor {
+		return errForgotten
+	}
+	return &op.Error{Code: op.NotFound, Field: field, Message: message}
+}
+
+// mayHavePaid reports whether an invoice that we have no record of paying is old enough for a lost state to have paid it.
+func (sw *Switch) mayHavePaid(pay *op.Pay) bool {
+	return sw.review != nil && pay.Issued != 0 && pay.Issued <= sw.review.At.Unix() && sw.env.Get(hashKey(keyspace.Payments, pay.Hash)) == nil
 }
 
 // Disown takes an HTLC that was unanswered on a disk which has proved old. Whatever has been done about its
@@ -143,9 +237,19 @@ func (sw *Switch) Disown(h *htlc.Unclaimable) {
 	}
 	switch inv := sw.invoice(h.Hash); {
 	case inv == nil:
-	case sw.holds(h):
+	case sw.holds(h) && inv.Status == op.InvoiceHeld:
+		sw.doubtHeld(inv)
+	case sw.holds(h) && inv.Status == op.InvoiceOpen:
 		sw.withdraw(inv, op.InvoiceUnknown)
 	case inv.Status == op.InvoicePaid || inv.Status == op.InvoiceCancelled:
 		sw.setStatus(inv, op.InvoiceUnknown)
 	}
+}
+
+// unlessUnknown keeps that status, since nothing that we do about a payment now says what a lost state did.
+func (inv *invoice) unlessUnknown(status op.InvoiceStatus) op.InvoiceStatus {
+	if inv.Status == op.InvoiceUnknown {
+		return inv.Status
+	}
+	return status
 }

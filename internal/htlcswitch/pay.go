@@ -71,13 +71,13 @@ func (p *payment) final() bool {
 }
 
 func (sw *Switch) getPayment(hash ln.Hash) any {
-	if p := load[payment](sw.env, hashKey(keyspace.Payments, hash)); p != nil {
+	if p := sw.payment(hashKey(keyspace.Payments, hash)); p != nil {
 		return sw.cfg.Refusals.WithToken(p.view())
 	}
 	if err := sw.prunedPayment(hash); err != nil {
 		return err
 	}
-	return &op.Error{Code: op.NotFound, Field: "payment_hash", Message: "no payment has this hash"}
+	return sw.missing("payment_hash", "no payment has this hash")
 }
 
 func checkPay(pay *op.Pay) *op.Error {
@@ -96,6 +96,9 @@ func checkPay(pay *op.Pay) *op.Error {
 
 func (sw *Switch) pay(c *group.Call, pay *op.Pay) {
 	err := cmp.Or(checkPay(pay), sw.prunedPayment(pay.Hash))
+	if err == nil && sw.mayHavePaid(pay) {
+		err = errForgotten
+	}
 	if err == nil && pay.Bind != nil {
 		err = sw.bind(pay.Bind)
 	}
@@ -121,7 +124,7 @@ func (sw *Switch) pay(c *group.Call, pay *op.Pay) {
 		}
 		sw.await(p, c)
 		request := *pay
-		request.Key, request.Bind = "", nil
+		request.Key, request.Bind, request.Issued = "", nil, 0
 		retry := p.Failure != nil && p.Failure.Code == op.Busy
 		p.Status, p.Failure, p.Ended, p.Flight = op.PaymentPending, nil, time.Time{}, &flight{Request: &request, Retry: retry}
 		p.Rounds++
@@ -135,12 +138,12 @@ func (sw *Switch) pay(c *group.Call, pay *op.Pay) {
 // paymentFor returns the payment that a request repeats, or a new one that has no Status yet. The
 // rival is the hash's latest payment, if that is another key's.
 func (sw *Switch) paymentFor(pay *op.Pay) (p, rival *payment) {
-	rival = load[payment](sw.env, hashKey(keyspace.Payments, pay.Hash))
+	rival = sw.payment(hashKey(keyspace.Payments, pay.Hash))
 	if rival != nil && rival.Key == pay.Key {
 		return rival, nil
 	}
 	if rival != nil || sw.hasPruned {
-		if p = load[payment](sw.env, earlierPaymentKey(pay.Hash, pay.Key)); p != nil {
+		if p = sw.payment(earlierPaymentKey(pay.Hash, pay.Key)); p != nil {
 			return p, rival
 		}
 	}

@@ -172,7 +172,7 @@ func (sw *Switch) claim(inv *invoice, s *set) {
 	sw.forget(s)
 	_, inv.Received = s.sum()
 	inv.Paid, inv.FeeKept = sw.env.Now(), s.kept()
-	sw.setStatus(inv, op.InvoicePaid)
+	sw.setStatus(inv, inv.unlessUnknown(op.InvoicePaid))
 }
 
 func (sw *Switch) giveBack(s *set, why func(*part) onion.Failure) {
@@ -225,7 +225,7 @@ func (sw *Switch) Withdraw(h *htlc.Unclaimable) {
 		sw.box.Send(to, (*unclaimable)(h))
 		return
 	}
-	if sw.holds(h) {
+	if sw.holds(h) && sw.invoice(h.Hash).Status != op.InvoiceUnknown {
 		sw.abandon(sw.sets[h.Hash])
 	}
 }
@@ -238,7 +238,8 @@ func (sw *Switch) holds(h *htlc.Unclaimable) bool {
 // abandon gives back a set that we can no longer claim whole.
 func (sw *Switch) abandon(s *set) {
 	if s.complete() {
-		sw.withdraw(sw.invoice(s.hash()), op.InvoiceCancelled)
+		inv := sw.invoice(s.hash())
+		sw.withdraw(inv, inv.unlessUnknown(op.InvoiceCancelled))
 	} else {
 		sw.giveBack(s, (*part).timeout)
 	}

@@ -178,6 +178,8 @@ func (sw *Switch) Call(c *group.Call) bool {
 		c.Reply(sw.addInvoice(request))
 	case *op.GetInvoice:
 		c.Reply(sw.getInvoice(request))
+	case *op.ListRows:
+		return sw.withholdRows(c, request.Table)
 	case *op.Prune:
 		c.Reply(sw.prune(request))
 	case *op.SettleInvoice:

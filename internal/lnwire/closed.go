@@ -14,6 +14,8 @@ type PaidHTLCs struct {
 	HTLCs []PaidHTLC
 	// Point, unless it is zero, is that of the sender's latest commitment, for a receiver that has lost its state.
 	Point curve.Point
+	// Received describes HTLCs that the receiver has offered, for the same.
+	Received []HTLCTerms
 	Extension
 }
 
@@ -22,6 +24,15 @@ type PaidHTLC struct {
 	Offered  bool // by the sender
 	ID       uint64
 	Preimage ln.Preimage
+}
+
+// HTLCTerms is what it takes to find an HTLC in a commitment.
+type HTLCTerms struct {
+	ID     uint64
+	Amount ln.Msat
+	Hash   ln.Hash
+	// Expiry is zero for one that has left the commitments.
+	Expiry uint32
 }
 
 // Type implements Message.
@@ -37,5 +48,13 @@ func (m *PaidHTLCs) layout(c *Coder) {
 	})
 	if c.Record(1, m.Point != curve.Point{}) {
 		c.Fixed(m.Point[:])
+	}
+	if c.Record(3, len(m.Received) > 0) {
+		List(c, &m.Received, 8+8+len(ln.Hash{})+4, func(c *Coder, h *HTLCTerms) {
+			c.U64(&h.ID)
+			c.Msat("amount_msat", &h.Amount)
+			c.Fixed(h.Hash[:])
+			c.U32(&h.Expiry)
+		})
 	}
 }

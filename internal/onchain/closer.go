@@ -212,6 +212,7 @@ func (c *Closer) Act(view View) Result {
 
 func (t *turn) resolve() {
 	t.searchPast()
+	t.usePreimages()
 	t.readUnread()
 	t.reportYounger()
 	t.report()

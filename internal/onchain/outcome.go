@@ -67,9 +67,9 @@ func (t *turn) reportOwed() {
 	}
 }
 
-// reportForfeited finds an offered HTLC that was given up as too small, and that its payee has claimed since.
+// reportForfeited finds an offered HTLC that was given up, and that its payee has been paid for all the same.
 func (t *turn) reportForfeited(index int, o *output) {
-	claimed := o != nil && !o.TimedOut && t.final(o.SpentAt) && t.timesOut(o)
+	claimed := o != nil && !o.TimedOut && t.final(o.SpentAt) && t.timesOut(o) || o == nil && t.paidInLostState(index)
 	if claimed && t.state.HTLCs[index].Preimage == nil {
 		t.state.Forfeited.add(index)
 	}
@@ -232,7 +232,7 @@ func (t *turn) awaitsWord() bool {
 			return true
 		}
 	}
-	return t.state.mayBeAsked()
+	return t.mayBeAsked()
 }
 
 // pays reports whether an output is worth a transaction of its own, at some rate.

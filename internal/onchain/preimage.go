@@ -32,7 +32,7 @@ func (c *Closer) Acknowledge(id uint64, preimage ln.Preimage) {
 // Learn takes the peer's word that it claims the offered HTLC with that id, unless we are taking that back
 // already. Another of the same hash may be a second payment, which the peer will never claim.
 func (c *Closer) Learn(id uint64, preimage ln.Preimage) {
-	if i := c.find(true, id, preimage); i != noHTLC && !c.state.TimingOut.has(i) {
+	if i := c.find(true, id, preimage); i != noHTLC && !c.state.TimingOut.has(i) && !c.takingBack(preimage.Hash()) {
 		c.accept(i, preimage)
 	}
 }
@@ -137,9 +137,12 @@ func (c *Closer) readSpend(o *output, witness wire.TxWitness, accept func(int, l
 // unread reports whether the channel was closed from a state that the snapshot lacks.
 func (s *state) unread() bool { return s.Close.Kind == Unknown || s.Close.Kind == Lost }
 
-// mayBeAsked reports whether such a close has shown a preimage, or still may. Its forward can come to light much later.
-func (s *state) mayBeAsked() bool {
-	return s.unread() && (len(s.Shown) > 0 || slices.ContainsFunc(s.Outputs, func(o output) bool { return o.Role == roleOther && o.SpentAt == 0 }))
+// mayBeAsked reports whether such a close has shown a preimage, or still may. On a node that forwards, the peer may
+// also tell of one, or another channel's peer may show that an HTLC here was lost.
+func (c *Closer) mayBeAsked() bool {
+	s := &c.state
+	return s.unread() && (c.cfg.LostForwards != nil || len(s.Shown) > 0 ||
+		slices.ContainsFunc(s.Outputs, func(o output) bool { return o.Role == roleOther && o.SpentAt == 0 }))
 }
 
 // notePublished records the HTLCs that this turn's transactions take back or claim. The record is durable
@@ -153,6 +156,10 @@ func (t *turn) notePublished() {
 	}
 	for _, o := range t.state.Outputs {
 		switch {
+		case spent[o.OutPoint] && t.timesOutUnread(t.unreadAt(&o)):
+			if hash := t.unreadAt(&o).Terms.Hash; !t.takingBack(hash) {
+				t.state.TakingBack = append(t.state.TakingBack, hash)
+			}
 		case !spent[o.OutPoint] || o.HTLC == noHTLC || t.state.Close.Kind == Revoked:
 		case t.timesOut(&o):
 			t.state.TimingOut.add(o.HTLC)

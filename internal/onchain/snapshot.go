@@ -100,6 +100,9 @@ type HTLC struct {
 	Reported bool `cbor:"10,keyasint"`
 }
 
+// UnrecordedID is the first of the ids of offers that only a lost state can have made. No peer counts so far.
+const UnrecordedID = 1 << 63
+
 // PastHTLC is what it takes to punish an HTLC output of a revoked commitment.
 type PastHTLC struct {
 	Offered bool // by us

@@ -89,6 +89,9 @@ type state struct {
 	// Revealed has the received HTLCs whose claims we have published, and Unsure those that stand as PayerUnsure.
 	Revealed htlcSet `cbor:"31,keyasint,omitempty"`
 	Unsure   htlcSet `cbor:"32,keyasint,omitempty"`
+	// Testimony is in the order in which it was heard. TakingBack has the hashes of those whose timeouts we have published.
+	Testimony  []Testimony `cbor:"40,keyasint,omitempty"`
+	TakingBack []ln.Hash   `cbor:"41,keyasint,omitempty"`
 }
 
 // htlcSet holds indexes into Snapshot.HTLCs, in order.

@@ -31,6 +31,9 @@ type unreadOutput struct {
 	Preimage *ln.Preimage `cbor:"4,keyasint,omitempty"`
 	Deadline int32        `cbor:"5,keyasint,omitzero"`
 	Missed   bool         `cbor:"6,keyasint,omitzero"`
+	// Terms is set if it was found by the peer's Testimony with that index.
+	Terms     *bolt3.HTLC `cbor:"7,keyasint,omitzero"`
+	Testimony int         `cbor:"8,keyasint,omitzero"`
 }
 
 // NameNewer takes the peer's word for the point of a commitment that the snapshot lacks. A false one matches no script.
@@ -72,7 +75,7 @@ func (c *Closer) unreadAt(o *output) *unreadOutput {
 // unexplained reports whether an output of that commitment is no HTLC as far as we know.
 func (c *Closer) unexplained(o *output) bool {
 	u := c.unreadAt(o)
-	return u != nil && u.Preimage == nil && o.HTLC == noHTLC
+	return u != nil && u.Preimage == nil && u.Terms == nil && o.HTLC == noHTLC
 }
 
 func (c *Closer) hasUnread() bool {
@@ -105,6 +108,7 @@ func (t *turn) readUnread() {
 	find := func(witnessScript []byte) []*output { return byScript[string(bolt3.ScriptOutput(witnessScript))] }
 	if t.state.Close.Named || t.hasUnread() && t.name(find, untried) {
 		t.takeKnown(find)
+		t.takeTestified(find)
 	}
 	t.findYounger(untried)
 }
@@ -129,6 +133,9 @@ func (t *turn) name(find func([]byte) []*output, forwards []ln.Preimage) bool {
 		fits := len(find(keys.DelayedScript(s.Them.Delay))) > 0 || slices.ContainsFunc(s.HTLCs, holds)
 		for _, preimage := range forwards {
 			fits = fits || holds(HTLC{Hash: preimage.Hash()})
+		}
+		for _, word := range t.state.Testimony {
+			fits = fits || slices.ContainsFunc(word.scripts(), func(h bolt3.HTLC) bool { return len(find(keys.HTLCScript(h))) > 0 })
 		}
 		if fits {
 			closed.Point, closed.Keys, closed.Named = point, keys, true

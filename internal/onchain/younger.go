@@ -9,9 +9,10 @@ import (
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/hashes"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/risk"
 )
 
-// A forward that is younger than the disk is in no snapshot. Its payee's claim shows its preimage, and
+// A forward that is younger than the disk is in no snapshot. Its payee's claim or Testimony shows its preimage, and
 // that and the point are all that the script of its payer's HTLC needs.
 
 // Younger is such a payer's HTLC, by its index in the commitment.
@@ -21,7 +22,7 @@ type Younger struct {
 	Amount ln.Sat
 }
 
-// PaidOut is such a payee's claim.
+// PaidOut is such a payee's claim. One that it has only told us of has no Output, and may have no Amount.
 type PaidOut struct {
 	Output   wire.OutPoint `cbor:"1,keyasint"`
 	Amount   ln.Sat        `cbor:"2,keyasint"`
@@ -65,6 +66,9 @@ func (t *turn) findYounger(forwards []ln.Preimage) {
 			open[key] = append(open[key], o)
 		}
 	}
+	if closed := &t.state.Close; closed.Named {
+		delete(open, string(bolt3.ScriptOutput(closed.Keys.DelayedScript(t.snap.Them.Delay))))
+	}
 	for i := 0; i < len(forwards) && len(open) > 0; i++ {
 		hash := forwards[i].Hash()
 		for _, mark := range t.marks(hash) {
@@ -96,10 +100,8 @@ func (c *Closer) CollectYounger(index uint32, preimage ln.Preimage) {
 
 func (t *turn) reportYounger() {
 	s := &t.state
-	for ; s.ToldPaidOut < len(s.PaidOut); s.ToldPaidOut++ {
-		if p := s.PaidOut[s.ToldPaidOut]; t.exceedsKnown(s.PaidOut[:s.ToldPaidOut+1], p.Preimage) {
-			t.result.PaidOut = append(t.result.PaidOut, p)
-		}
+	for s.ToldPaidOut < len(s.PaidOut) {
+		t.notePaidOut(s.PaidOut[s.ToldPaidOut], func() { s.ToldPaidOut++ })
 	}
 	for i := range s.Outputs {
 		o := &s.Outputs[i]
@@ -116,29 +118,52 @@ func (t *turn) reportYounger() {
 	}
 }
 
-// exceedsKnown reports whether a preimage has claimed more HTLCs than the snapshot has offered. Those have their own payers.
-func (c *Closer) exceedsKnown(claims []PaidOut, preimage ln.Preimage) bool {
-	spare, hash := 0, preimage.Hash()
-	for _, p := range claims {
-		if p.Preimage == preimage {
-			spare++
-		}
+// notePaidOut reports a payment to the peer, unless count, which has it counted, shows it to be one that we knew of.
+func (t *turn) notePaidOut(p PaidOut, count func()) {
+	before := t.paidOut(p.Preimage)
+	count()
+	if t.paidOut(p.Preimage) > before {
+		t.result.PaidOut = append(t.result.PaidOut, p)
 	}
+}
+
+// paidOut counts the HTLCs of one hash that we are known to have offered. The snapshot, the peer's word and
+// its claims on chain may all tell of the same ones.
+func (c *Closer) paidOut(preimage ln.Preimage) int {
+	s, hash := &c.state, preimage.Hash()
+	var recorded, told, claimed int
 	for i := range c.snap.HTLCs {
 		if h := &c.snap.HTLCs[i]; h.Offered && h.Hash == hash {
-			spare--
+			recorded++
 		}
 	}
-	return spare > 0
+	for i := range s.Testimony {
+		if word := &s.Testimony[i]; word.Offered && word.Used && word.Hash == hash {
+			told++
+		}
+	}
+	for _, p := range s.PaidOut[:s.ToldPaidOut] {
+		if p.Preimage == preimage {
+			claimed++
+		}
+	}
+	return max(recorded, told, claimed)
 }
 
 // youngerPath is path for an output with roleOther.
 func (c *Closer) youngerPath(o *output, p *path) *path {
 	u, closed := c.unreadAt(o), &c.state.Close
-	if u == nil || u.Preimage == nil || !closed.Named {
+	switch {
+	case u == nil || !closed.Named:
+		return nil
+	case u.Preimage != nil:
+		p.witness, p.deadline = [][]byte{u.Preimage[:], receivedScript(&closed.Keys, u.Preimage.Hash())}, u.Deadline
+	case c.timesOutUnread(u):
+		p.witness, p.lockTime, p.sequence = [][]byte{nil, closed.Keys.HTLCScript(*u.Terms)}, u.Terms.Expiry, u.Terms.TimeoutSequence()
+		p.deadline = risk.Timelock{Expiry: u.Terms.Expiry, Windowed: u.Terms.Windowed}.TimeoutTarget(o.At)
+	default:
 		return nil
 	}
 	p.secret = bolt3.DeriveSecret(c.secrets.HTLC, c.snap.Us.HTLC, closed.Point)
-	p.witness, p.deadline = [][]byte{u.Preimage[:], receivedScript(&closed.Keys, u.Preimage.Hash())}, u.Deadline
 	return p
 }

@@ -12,6 +12,7 @@ const (
 	DoubtHTLCs
 	DoubtOutput
 	DoubtUndone
+	DoubtStale
 )
 
 var doubtTexts = [...]string{
@@ -22,6 +23,7 @@ var doubtTexts = [...]string{
 	"a recovered channel had payments in flight, which the seed cannot claim",
 	"a recovered channel's close has an output that may be a payment in flight, until its peer says otherwise or spends it",
 	"a reorg has undone a payment to the wallet, which may be the close of a lost channel",
+	"a channel's balance is that of a stale backup until its close has confirmed; see `spliced recover --status`",
 }
 
 // Texts gives each reason in words.

@@ -32,7 +32,7 @@ func (p *Pay) Walk(w *codec.Walker) {
 	codec.List(w, &p.Hints, func(hint *[]ln.Hop, w *codec.Walker) { codec.List(w, hint, walkHop) })
 	codec.Number(w, &p.FeeLimit)
 	codec.Number(w, &p.Channel)
-	codec.Number(w, new(int)) // unused, but stored and in the digests of keys
+	codec.Number(w, &p.Issued)
 }
 
 func walkHop(h *ln.Hop, w *codec.Walker) {

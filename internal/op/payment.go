@@ -31,6 +31,8 @@ type Pay struct {
 	NoFee    bool
 	// Channel, if set, is the only one of ours to use.
 	Channel ln.ShortID
+	// Issued is the invoice's date in Unix seconds, or zero.
+	Issued int64
 }
 
 // GetPayment answers with the Payment as it is now.

@@ -122,6 +122,8 @@ const (
 	SpliceLocked      SpliceStatus = "locked"
 	SpliceCancelled   SpliceStatus = "cancelled"
 	SpliceFailed      SpliceStatus = "failed"
+	// SpliceUnknown is for a request that a state which the node has lost may have carried out.
+	SpliceUnknown SpliceStatus = "unknown"
 )
 
 // Splice is one request of ours.

@@ -107,6 +107,6 @@ func (s *service) GetChannel(ctx context.Context, r *pb.GetChannelRequest) (*pb.
 
 func (s *service) CloseChannel(ctx context.Context, r *pb.CloseChannelRequest) (*pb.CloseChannelResponse, error) {
 	p := s.parser()
-	channel, err := ask(ctx, p, s.node.CloseChannel, &op.Close{Channel: p.channel(ctx, r.Channel), Force: r.Force}, channelView)
+	channel, err := ask(ctx, p, s.node.CloseChannel, &op.Close{Channel: p.channel(ctx, r.Channel), Force: r.Force, AcceptRisk: r.AcceptRisk}, channelView)
 	return &pb.CloseChannelResponse{Channel: channel}, err
 }

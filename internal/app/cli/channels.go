@@ -191,8 +191,9 @@ func showChannel[A interface{ GetChannel() *pb.Channel }](p *page, answer A) {
 func (a *app) closeCommand() *cobra.Command {
 	c := command("close CHANNEL", "Begin to close a channel")
 	force := c.Flags().Bool("force", false, "publish our commitment without the peer; it costs more, and our money waits out a delay")
+	risk := c.Flags().Bool("accept-risk", false, "with --force, publish even if this disk may be a stale backup; if the commitment is revoked, the peer takes the whole channel")
 	return remote(a, c,
 		func(ctx context.Context, node api.Client, args []string) (*pb.CloseChannelResponse, error) {
-			return node.CloseChannel(ctx, &pb.CloseChannelRequest{Channel: args[0], Force: *force})
+			return node.CloseChannel(ctx, &pb.CloseChannelRequest{Channel: args[0], Force: *force, AcceptRisk: *risk})
 		}, showChannel)
 }

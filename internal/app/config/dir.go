@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"runtime"
 
+	"harborlane.example/spliced/internal/cluster/freshness"
 	"harborlane.example/spliced/internal/cluster/replica"
 	"harborlane.example/spliced/internal/cluster/replica/lastword"
 	"harborlane.example/spliced/internal/keys"
@@ -90,6 +91,9 @@ func (d Dir) Contains(path string) bool {
 	inside, outside := filepath.Rel(root, path)
 	return err == nil && outside == nil && filepath.IsLocal(inside)
 }
+
+// DeclareStale tells a stopped machine that its data has been restored from a backup.
+func (d Dir) DeclareStale() error { return freshness.Declare(d.records()) }
 
 func (d Dir) records() string { return filepath.Join(d.Data(), "records") }
 

@@ -103,6 +103,7 @@ func collectChannels(to gauges, c *node.Census, tip int32) {
 		to.set("spliced_channels", "Channels that are not closed.", prometheus.Labels{"status": string(status)}, float64(n))
 	}
 	to.set("spliced_channels_alarmed", "Channels with an alarm.", nil, float64(c.Alarmed))
+	to.set("spliced_recovery_needed", "1 while the node runs on a stale backup, and waits for `spliced recover`.", nil, float64(count(c.Recovery.Halted)))
 	to.set("spliced_peers_connected", "Peers that are connected.", nil, float64(c.ConnectedPeers))
 	to.set("spliced_blocks_behind", "Blocks of the chain server's that some group has not read.", nil, float64(max(tip-c.Height, 0)))
 	if c.Settlements == nil {

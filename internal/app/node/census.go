@@ -12,7 +12,8 @@ import (
 // Census is the state of the whole node, for monitoring.
 type Census struct {
 	*op.Census
-	Wallet *op.Wallet
+	Wallet   *op.Wallet
+	Recovery *op.Recovery
 	// WantedReserve is what the wallet's AnchorReserve should be.
 	WantedReserve ln.Sat
 	// Settlements has the open ones. It is nil unless the node is a hub.
@@ -32,6 +33,9 @@ func (n *Node) Census(ctx context.Context) (*Census, error) {
 			return nil, err
 		}
 		c.Add(shard)
+	}
+	if c.Recovery, err = n.Recovery(ctx); err != nil {
+		return nil, err
 	}
 	if n.cfg.Coordinator {
 		c.Settlements, err = n.ListSettlements(ctx, &op.ListSettlements{OpenOnly: true})

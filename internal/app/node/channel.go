@@ -80,6 +80,9 @@ func (n *Node) checkNewChannels(channels []op.NewChannel) error {
 
 // CloseChannel starts to close a channel.
 func (n *Node) CloseChannel(ctx context.Context, r *op.Close) (*op.Channel, error) {
+	if r.AcceptRisk && !r.Force {
+		return nil, op.BadField("accept_risk", "applies only to a forced close")
+	}
 	return callChannel[op.Channel](ctx, n, r.Channel, r)
 }
 

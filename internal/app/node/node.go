@@ -31,7 +31,6 @@ import (
 	"harborlane.example/spliced/internal/meter"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/peer"
-	"harborlane.example/spliced/internal/recovery"
 	"harborlane.example/spliced/internal/risk"
 	"harborlane.example/spliced/internal/settlement"
 	"harborlane.example/spliced/internal/splice"
@@ -167,13 +166,13 @@ func Start(cfg Config) (*Node, error) {
 		Ring: n.ring, Shards: cfg.Shards, Chain: cfg.Chain, Coordinator: cfg.Coordinator,
 		SettleEvery: cfg.SettleEvery, SettleWait: max(0, cmp.Or(cfg.SettleWait, DefaultHold)),
 		MaxMembers: cfg.MaxMembers, Fees: cfg.Fees, Birth: cmp.Or(cfg.Birth, cfg.FirstHeight), AnchorReserve: cfg.AnchorReserve,
-		Pool: pool, Gap: gap, Clock: time.Now, Glances: cfg.Glances, Observer: cfg.Observer, Log: cfg.Log,
+		Disk: cfg.Host.Disk(), Pool: pool, Gap: gap, Clock: time.Now, Glances: cfg.Glances, Observer: cfg.Observer, Log: cfg.Log,
 	}))
 	startShard := shard.Start(shard.Config{
 		Ring: n.ring, Params: cfg.Params, Shards: cfg.Shards, Chain: cfg.Chain, Dialer: n.peers, Prefer: n.peers.Prefer, Learn: n.peers.Learn,
 		Recall: n.peers.Recall, Sell: cfg.Sell, Load: shard.NewLoad(), Clock: time.Now, AlwaysOn: cfg.AlwaysOn,
 		Coordinator: cfg.Coordinator, Policy: cfg.Policy, HoldFor: cfg.HoldFor, Birth: cfg.Birth, FirstHeight: cfg.FirstHeight, MayBeCopy: cfg.MayBeCopy,
-		Disk: recovery.Disk{Alone: cfg.Host.Machines() == 1, Imprint: cfg.Host.Disk().Imprint}, PhoneClaim: shard.PhoneDeadlines.Claim,
+		Disk: cfg.Host.Disk(), PhoneClaim: shard.PhoneDeadlines.Claim,
 		Deadlines: n.deadlines(), AskHeights: cfg.Chain.Lookout() != nil, ShortOfSpace: cfg.Host.ShortOfSpace, DateUnknown: cfg.Host.DateUnknown, Glances: cfg.Glances,
 		SettleEvery: cfg.SettleEvery, KeepsReserve: cfg.AnchorReserve > 0, Accept: cfg.Accept, NoHistory: cfg.NoHistory, Observer: n.observe, Log: cfg.Log, Meters: n.meters,
 	})

@@ -115,6 +115,7 @@ func (n *Node) payFor(ctx context.Context, r *PayInvoice) (*op.Pay, error) {
 	pay := &op.Pay{
 		Key: r.Key, Payee: inv.Payee, Hash: inv.Hash, Amount: cmp.Or(inv.Amount, r.Amount), Secret: inv.Secret,
 		Metadata: inv.Metadata, FinalDelta: inv.FinalDelta, Hints: inv.Hints, FeeLimit: r.FeeLimit, NoFee: r.NoFee, Channel: r.Channel,
+		Issued: inv.Created.Unix(),
 	}
 	if err != nil {
 		return pay, err

@@ -72,12 +72,22 @@ func Open(cfg Config, dir *store.Directory, end wal.Position) (*Mark, error) {
 	if err := dir.Load(historyFile, &h); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
+	var declared bool
+	if err := dir.Load(declaredFile, &declared); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	cfg.KnownStale = cfg.KnownStale || declared
 	m := &Mark{log: cfg.Log}
 	if err := m.open(cfg); err != nil {
 		m.fail(err)
 	}
 	if err := m.reconcile(cfg, dir, &h, end); err != nil {
 		return nil, errors.Join(err, m.Close())
+	}
+	if declared {
+		if err := dir.Save(declaredFile, false); err != nil {
+			return nil, errors.Join(err, m.Close())
+		}
 	}
 	m.Found, m.Remembered = h.Findings, m.last.cluster
 	return m, nil

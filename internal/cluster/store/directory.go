@@ -65,22 +65,30 @@ type Directory struct {
 	path       string
 }
 
+// LockDirectory takes a directory as it is, for Load and Save.
+func LockDirectory(files vfs.FS, path string) (*Directory, error) {
+	lock, err := lockDirectory(files, path)
+	if err != nil {
+		return nil, fmt.Errorf("cannot lock the data directory %s; is another process using it? (%w)", path, err)
+	}
+	return &Directory{Log: files.PathJoin(path, logName), State: files.PathJoin(path, stateName), lock: lock, files: files, path: path}, nil
+}
+
 // Claim locks a directory. It gives an empty one the label, and checks any other against it.
 func Claim(files vfs.FS, path string, label Label) (*Directory, error) {
 	label.Version = FormatVersion
 	if err := MakeDurably(files, path); err != nil {
 		return nil, fmt.Errorf("creating the data directory: %w", err)
 	}
-	lock, err := lockDirectory(files, path)
+	d, err := LockDirectory(files, path)
 	if err != nil {
-		return nil, fmt.Errorf("cannot lock the data directory %s; is another process using it? (%w)", path, err)
+		return nil, err
 	}
-	d := &Directory{Log: files.PathJoin(path, logName), State: files.PathJoin(path, stateName), lock: lock, files: files, path: path}
 	if err = d.prepare(files, path, label); err == nil {
 		err = renewImprint(files.PathJoin(path, labelName), d.Log)
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("data directory %s: %w", path, err), lock.Close())
+		return nil, errors.Join(fmt.Errorf("data directory %s: %w", path, err), d.Close())
 	}
 	d.Unused = d.use.New
 	return d, nil

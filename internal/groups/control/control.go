@@ -14,6 +14,7 @@ import (
 	"harborlane.example/spliced/internal/groups/blockcursor"
 	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/halt"
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/groups/mail"
 	"harborlane.example/spliced/internal/groups/refusal"
@@ -21,6 +22,7 @@ import (
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/migrate"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/recovery"
 	"harborlane.example/spliced/internal/settlement"
 	"harborlane.example/spliced/internal/wallet"
 )
@@ -54,6 +56,8 @@ type Config struct {
 	Glances bool
 	// Clock is as for a refusal.Ledger.
 	Clock func() time.Time
+	// Disk is what the machine has found out about its data directory.
+	Disk recovery.Disk
 	// Birth is the height to scan from. Zero means the tip at the first start.
 	Birth    int32
 	Observer op.Observer
@@ -69,6 +73,7 @@ type control struct {
 	wallet      *wallet.Wallet
 	coordinator *settlement.Coordinator
 	refusals    *refusal.Ledger
+	trust       halt.Gate
 	opener
 }
 
@@ -86,6 +91,7 @@ func Start(cfg Config) group.Start {
 		})
 		c := &control{Config: cfg, env: env, box: mail.Open(env), feed: feed.Open(env), wallet: wallet.Load(env, cfg.Ring, cfg.Chain)}
 		c.refusals = refusal.Open(env, cfg.Clock)
+		c.trust = halt.Open(env, cfg.Disk, cfg.Log)
 		c.blocks = blockcursor.Open(env, cfg.Chain, cfg.Birth)
 		c.blocks.Glances, c.wallet.Stale = cfg.Glances, c.blocks.Stale
 		c.wallet.Log, c.wallet.AnchorReserve, c.wallet.Feed = cfg.Log, cfg.AnchorReserve, c.feed
@@ -144,7 +150,9 @@ func (c *control) handle(event any) {
 	case *group.Message:
 		c.box.Receive(e, c.letter)
 	case *group.Call:
-		if call := c.refusals.Admit(e, c.begun); call != nil {
+		if err := c.trust.Check(e.Request, c.begun); err != nil {
+			e.Reply(err)
+		} else if call := c.refusals.Admit(e, c.begun); call != nil {
 			c.call(call)
 		}
 	case *wallet.Refused:
@@ -163,6 +171,13 @@ func (c *control) call(call *group.Call) {
 	switch r := call.Request.(type) {
 	case *op.Open:
 		c.open(r, call)
+		return
+	case *op.Recover:
+		c.trust.Lift()
+		call.Reply(&op.Recovery{})
+		return
+	case *op.GetRecovery:
+		call.Reply(&op.Recovery{Halted: c.trust.Halted})
 		return
 	case *op.PriceSplice:
 		call.Reply(c.price(r))

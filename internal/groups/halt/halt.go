@@ -28,7 +28,7 @@ func Open(env group.Env, disk recovery.Disk, log *slog.Logger) Gate {
 	if data := env.Get([]byte(keyspace.RecoveryHistory)); data != nil {
 		stored = *codec.Stored[recovery.History](data)
 	}
-	g := Gate{recovery.Assess(recovery.Evidence{Disk: disk, Overrides: env.Overrides()}, stored), env}
+	g := Gate{recovery.Assess(recovery.Evidence{Disk: disk, Overrides: env.Overrides(), Rollbacks: env.Rollbacks()}, stored), env}
 	if g.RolledBack {
 		g.save()
 	}

@@ -10,6 +10,10 @@ import (
 
 // call answers a request from outside the groups.
 func (s *shard) call(call *group.Call) {
+	if err := s.trust.Check(call.Request, s.begun); err != nil {
+		call.Reply(err)
+		return
+	}
 	if call = s.refusals.Admit(call, s.begun); call == nil || s.htlcSwitch.Call(call) || s.services.Call(call) || s.feed.Call(call) {
 		return
 	}

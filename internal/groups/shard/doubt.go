@@ -39,7 +39,7 @@ func (s *shard) enterEpoch() (old bool) {
 // noteYounger takes a stand-in that a backup of our own has identified. If this disk never had that channel, the disk is old.
 // A peer can pay us in the shape of one that it did have.
 func (s *shard) noteYounger(e *entry) {
-	if !s.trust.Alone || s.Birth > 0 {
+	if !s.trust.Alone || s.Birth > 0 || s.trust.Rollbacks > 0 { // which explains it already
 		return
 	}
 	for closed := range channel.Closed(s.env, 0) {

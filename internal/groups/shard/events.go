@@ -57,7 +57,7 @@ func (s *shard) act(e *entry, event channel.Event) {
 	case *channel.Untold:
 		s.htlcSwitch.Disown((*htlc.Unclaimable)(ev))
 	case *channel.PaidOut:
-		s.htlcSwitch.PaidOut(ev.Preimage, ev.Amount.Msat())
+		s.htlcSwitch.PaidOut(ev.Preimage, ev.Amount.Msat(), ev.Output != wire.OutPoint{})
 	case *channel.FoundPayer:
 		s.htlcSwitch.FoundPayer(e.Alias, ev.ID, ev.Hash, ev.Amount.Msat())
 	case *channel.Paused:

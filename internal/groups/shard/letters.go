@@ -63,7 +63,9 @@ func (s *shard) letter(from group.Index, body any) {
 
 func (s *shard) propose(m *letters.Propose) {
 	failure := op.Errorf(op.PeerOffline, "peer %v is not connected", m.Channel.Peer)
-	if r := s.peers[m.Channel.Peer]; r != nil && r.conn != nil {
+	if r := s.peers[m.Channel.Peer]; s.trust.Halted {
+		failure = errHalted
+	} else if r != nil && r.conn != nil {
 		c, err := channel.Propose(&s.shared, r.conn, s.newAlias(), m.Ticket, m.Channel, s.repayments.partsOwed(m.Channel.Repays))
 		if err == nil {
 			s.adopt(c)

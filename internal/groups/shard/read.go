@@ -182,6 +182,10 @@ func (s *shard) accept(r *remote, m *lnwire.OpenChannel) error {
 	if m.ID == (ln.ChannelID{}) || r.find(m.ID) != nil {
 		return errors.New("temporary_channel_id is in use")
 	}
+	if s.trust.Halted {
+		r.refuse(m.ID, errHalted.Message)
+		return nil
+	}
 	if why := s.noRoom(r, m.Push); why != "" {
 		r.refuse(m.ID, why)
 		return nil

@@ -324,6 +324,9 @@ func (s *shard) countOpen(r *remote, count int) {
 
 // doubts says why a restored node may have money that its balance lacks.
 func (s *shard) doubts() (d op.Doubts) {
+	if r := (staleChannels{&s.host, s.trust}).progress(); r.Halted || r.Channels > 0 {
+		d |= op.DoubtStale
+	}
 	if slices.ContainsFunc(s.table.Active(), func(e *entry) bool { return e.LostHTLCs() > 0 }) {
 		d |= op.DoubtHTLCs
 	}

@@ -52,6 +52,7 @@ func (s *shard) startServices(old bool) {
 	s.repayments.start(r)
 
 	r.OnStep(service.Prepare, s.tickDoubtedParts)
+	staleChannels{&s.host, s.trust}.start(r)
 	r.OnBlock(s.findStrays)
 	r.OnBlock(s.keepShown)
 	r.OnBlock(s.reviewDoubtedParts)

@@ -109,6 +109,9 @@ func Start(cfg Config) group.Start {
 		if cfg.forwards() {
 			s.shared.LostForwards = s.htlcSwitch.LostForwards
 		}
+		if s.trust.RolledBack {
+			s.htlcSwitch.RolledBack()
+		}
 		s.trust.NoteProofs(s.htlcSwitch.Proofs())
 		s.makeServices()
 		s.dialer.start(&s.services)

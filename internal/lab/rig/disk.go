@@ -6,6 +6,7 @@ import (
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/groups/group/grouptest"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
 )
 
 // Disk is a copy of all that a node has stored.
@@ -47,6 +48,29 @@ func (n *Node) RestoreSeed(birth int32) {
 func (n *Node) RestoreCopy(d Disk) {
 	n.shard.Disk.Imprint++
 	n.Restore(d)
+}
+
+// RollBack is RestoreCopy on hosts that have kept their freshness marks, so that the node knows its disks to be stale.
+func (n *Node) RollBack(d Disk) {
+	if n.Alone {
+		n.shard.Disk.Rollback++
+		n.RestoreCopy(d)
+		return
+	}
+	for _, g := range n.Groups {
+		g.Rollbacks++
+	}
+	n.Override(d)
+}
+
+// Recover is the operator's order to go on after a RollBack.
+func (n *Node) Recover() (sum op.Recovery) {
+	for _, g := range n.Groups {
+		call := g.Call(&op.Recover{})
+		n.world.Run()
+		sum.Add(Answer[op.Recovery](n.world, call))
+	}
+	return sum
 }
 
 // OverrideOne is Override for one group, while the others keep what they have.

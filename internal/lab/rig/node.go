@@ -143,7 +143,7 @@ func (w *World) Node(name string, o Options) *Node {
 	n.Groups = append(n.Groups, n.Mail.Add(group.Control, func(env group.Env) group.App {
 		return control.Start(control.Config{
 			Ring: ring, Shards: o.Shards, Chain: n.walletView, Coordinator: o.Hub, SettleEvery: o.SettleEvery, SettleWait: o.SettleWait,
-			MaxMembers: o.MaxMembers, Fees: o.Fees, Birth: n.shard.Birth, AnchorReserve: o.AnchorReserve, Pool: o.Pool, Observer: n.observe, Log: log,
+			MaxMembers: o.MaxMembers, Fees: o.Fees, Birth: n.shard.Birth, Disk: n.shard.Disk, AnchorReserve: o.AnchorReserve, Pool: o.Pool, Observer: n.observe, Log: log,
 		})(env)
 	}))
 	for i := range o.Shards {

@@ -1587,7 +1587,10 @@ type CloseChannelRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Channel string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
 	// Publish our commitment instead of negotiating.
-	Force         bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
+	Force bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
+	// With force, publish at once even if the node's disk may be a stale backup. If that commitment has been
+	// revoked, the peer takes the whole channel.
+	AcceptRisk    bool `protobuf:"varint,3,opt,name=accept_risk,json=acceptRisk,proto3" json:"accept_risk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1632,6 +1635,13 @@ func (x *CloseChannelRequest) GetChannel() string {
 func (x *CloseChannelRequest) GetForce() bool {
 	if x != nil {
 		return x.Force
+	}
+	return false
+}
+
+func (x *CloseChannelRequest) GetAcceptRisk() bool {
+	if x != nil {
+		return x.AcceptRisk
 	}
 	return false
 }
@@ -4942,7 +4952,7 @@ var File_spliced_v1_service_proto protoreflect.FileDescriptor
 const file_spliced_v1_service_proto_rawDesc = "" +
 	"\n" +
 	"\x18spliced/v1/service.proto\x12\n" +
-	"spliced.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16spliced/v1/books.proto\x1a\x18spliced/v1/cluster.proto\x1a\x16spliced/v1/types.proto\"\x10\n" +
+	"spliced.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16spliced/v1/books.proto\x1a\x18spliced/v1/cluster.proto\x1a\x19spliced/v1/recovery.proto\x1a\x16spliced/v1/types.proto\"\x10\n" +
 	"\x0eGetInfoRequest\"\xa5\x02\n" +
 	"\x0fGetInfoResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x18\n" +
@@ -5043,10 +5053,12 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\x11GetChannelRequest\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\"C\n" +
 	"\x12GetChannelResponse\x12-\n" +
-	"\achannel\x18\x01 \x01(\v2\x13.spliced.v1.ChannelR\achannel\"E\n" +
+	"\achannel\x18\x01 \x01(\v2\x13.spliced.v1.ChannelR\achannel\"f\n" +
 	"\x13CloseChannelRequest\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x14\n" +
-	"\x05force\x18\x02 \x01(\bR\x05force\"E\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\x12\x1f\n" +
+	"\vaccept_risk\x18\x03 \x01(\bR\n" +
+	"acceptRisk\"E\n" +
 	"\x14CloseChannelResponse\x12-\n" +
 	"\achannel\x18\x01 \x01(\v2\x13.spliced.v1.ChannelR\achannel\"e\n" +
 	"\x13QuoteChannelRequest\x12\x1f\n" +
@@ -5287,7 +5299,7 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"from_start\x18\x02 \x01(\bR\tfromStart\"\\\n" +
 	"\x17SubscribeEventsResponse\x12)\n" +
 	"\x06events\x18\x01 \x03(\v2\x11.spliced.v1.EventR\x06events\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor2\xc5\x1d\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor2\xd9\x1e\n" +
 	"\vNodeService\x12B\n" +
 	"\aGetInfo\x12\x1a.spliced.v1.GetInfoRequest\x1a\x1b.spliced.v1.GetInfoResponse\x12K\n" +
 	"\n" +
@@ -5295,7 +5307,9 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\n" +
 	"AddMachine\x12\x1d.spliced.v1.AddMachineRequest\x1a\x1e.spliced.v1.AddMachineResponse\x12Q\n" +
 	"\fDrainMachine\x12\x1f.spliced.v1.DrainMachineRequest\x1a .spliced.v1.DrainMachineResponse\x12Z\n" +
-	"\x0fOverrideRestart\x12\".spliced.v1.OverrideRestartRequest\x1a#.spliced.v1.OverrideRestartResponse\x12K\n" +
+	"\x0fOverrideRestart\x12\".spliced.v1.OverrideRestartRequest\x1a#.spliced.v1.OverrideRestartResponse\x12N\n" +
+	"\vGetRecovery\x12\x1e.spliced.v1.GetRecoveryRequest\x1a\x1f.spliced.v1.GetRecoveryResponse\x12B\n" +
+	"\aRecover\x12\x1a.spliced.v1.RecoverRequest\x1a\x1b.spliced.v1.RecoverResponse\x12K\n" +
 	"\n" +
 	"GetBalance\x12\x1d.spliced.v1.GetBalanceRequest\x1a\x1e.spliced.v1.GetBalanceResponse\x12\\\n" +
 	"\x0fSubscribeEvents\x12\".spliced.v1.SubscribeEventsRequest\x1a#.spliced.v1.SubscribeEventsResponse0\x01\x12P\n" +
@@ -5467,12 +5481,16 @@ var file_spliced_v1_service_proto_goTypes = []any{
 	(*AddMachineRequest)(nil),          // 104: spliced.v1.AddMachineRequest
 	(*DrainMachineRequest)(nil),        // 105: spliced.v1.DrainMachineRequest
 	(*OverrideRestartRequest)(nil),     // 106: spliced.v1.OverrideRestartRequest
-	(*ExportBooksRequest)(nil),         // 107: spliced.v1.ExportBooksRequest
-	(*GetClusterResponse)(nil),         // 108: spliced.v1.GetClusterResponse
-	(*AddMachineResponse)(nil),         // 109: spliced.v1.AddMachineResponse
-	(*DrainMachineResponse)(nil),       // 110: spliced.v1.DrainMachineResponse
-	(*OverrideRestartResponse)(nil),    // 111: spliced.v1.OverrideRestartResponse
-	(*ExportBooksResponse)(nil),        // 112: spliced.v1.ExportBooksResponse
+	(*GetRecoveryRequest)(nil),         // 107: spliced.v1.GetRecoveryRequest
+	(*RecoverRequest)(nil),             // 108: spliced.v1.RecoverRequest
+	(*ExportBooksRequest)(nil),         // 109: spliced.v1.ExportBooksRequest
+	(*GetClusterResponse)(nil),         // 110: spliced.v1.GetClusterResponse
+	(*AddMachineResponse)(nil),         // 111: spliced.v1.AddMachineResponse
+	(*DrainMachineResponse)(nil),       // 112: spliced.v1.DrainMachineResponse
+	(*OverrideRestartResponse)(nil),    // 113: spliced.v1.OverrideRestartResponse
+	(*GetRecoveryResponse)(nil),        // 114: spliced.v1.GetRecoveryResponse
+	(*RecoverResponse)(nil),            // 115: spliced.v1.RecoverResponse
+	(*ExportBooksResponse)(nil),        // 116: spliced.v1.ExportBooksResponse
 }
 var file_spliced_v1_service_proto_depIdxs = []int32{
 	85,  // 0: spliced.v1.GetInfoResponse.policy:type_name -> spliced.v1.Policy
@@ -5530,95 +5548,99 @@ var file_spliced_v1_service_proto_depIdxs = []int32{
 	104, // 52: spliced.v1.NodeService.AddMachine:input_type -> spliced.v1.AddMachineRequest
 	105, // 53: spliced.v1.NodeService.DrainMachine:input_type -> spliced.v1.DrainMachineRequest
 	106, // 54: spliced.v1.NodeService.OverrideRestart:input_type -> spliced.v1.OverrideRestartRequest
-	2,   // 55: spliced.v1.NodeService.GetBalance:input_type -> spliced.v1.GetBalanceRequest
-	83,  // 56: spliced.v1.NodeService.SubscribeEvents:input_type -> spliced.v1.SubscribeEventsRequest
-	107, // 57: spliced.v1.NodeService.ExportBooks:input_type -> spliced.v1.ExportBooksRequest
-	4,   // 58: spliced.v1.NodeService.ConnectPeer:input_type -> spliced.v1.ConnectPeerRequest
-	6,   // 59: spliced.v1.NodeService.DisconnectPeer:input_type -> spliced.v1.DisconnectPeerRequest
-	8,   // 60: spliced.v1.NodeService.SetForeground:input_type -> spliced.v1.SetForegroundRequest
-	10,  // 61: spliced.v1.NodeService.ListPeers:input_type -> spliced.v1.ListPeersRequest
-	12,  // 62: spliced.v1.NodeService.NewAddress:input_type -> spliced.v1.NewAddressRequest
-	14,  // 63: spliced.v1.NodeService.GetWallet:input_type -> spliced.v1.GetWalletRequest
-	16,  // 64: spliced.v1.NodeService.Withdraw:input_type -> spliced.v1.WithdrawRequest
-	18,  // 65: spliced.v1.NodeService.ListTransactions:input_type -> spliced.v1.ListTransactionsRequest
-	20,  // 66: spliced.v1.NodeService.BumpTransaction:input_type -> spliced.v1.BumpTransactionRequest
-	22,  // 67: spliced.v1.NodeService.OpenChannels:input_type -> spliced.v1.OpenChannelsRequest
-	25,  // 68: spliced.v1.NodeService.ListChannels:input_type -> spliced.v1.ListChannelsRequest
-	27,  // 69: spliced.v1.NodeService.GetChannel:input_type -> spliced.v1.GetChannelRequest
-	29,  // 70: spliced.v1.NodeService.CloseChannel:input_type -> spliced.v1.CloseChannelRequest
-	31,  // 71: spliced.v1.NodeService.QuoteChannel:input_type -> spliced.v1.QuoteChannelRequest
-	34,  // 72: spliced.v1.NodeService.CreateInvoice:input_type -> spliced.v1.CreateInvoiceRequest
-	36,  // 73: spliced.v1.NodeService.SettleInvoice:input_type -> spliced.v1.SettleInvoiceRequest
-	38,  // 74: spliced.v1.NodeService.CancelInvoice:input_type -> spliced.v1.CancelInvoiceRequest
-	40,  // 75: spliced.v1.NodeService.GetInvoice:input_type -> spliced.v1.GetInvoiceRequest
-	75,  // 76: spliced.v1.NodeService.ListInvoices:input_type -> spliced.v1.ListInvoicesRequest
-	41,  // 77: spliced.v1.NodeService.DecodeInvoice:input_type -> spliced.v1.DecodeInvoiceRequest
-	44,  // 78: spliced.v1.NodeService.QuotePayment:input_type -> spliced.v1.QuotePaymentRequest
-	49,  // 79: spliced.v1.NodeService.PayInvoice:input_type -> spliced.v1.PayInvoiceRequest
-	51,  // 80: spliced.v1.NodeService.Keysend:input_type -> spliced.v1.KeysendRequest
-	53,  // 81: spliced.v1.NodeService.GetPayment:input_type -> spliced.v1.GetPaymentRequest
-	77,  // 82: spliced.v1.NodeService.ListPayments:input_type -> spliced.v1.ListPaymentsRequest
-	46,  // 83: spliced.v1.NodeService.PruneHistory:input_type -> spliced.v1.PruneHistoryRequest
-	81,  // 84: spliced.v1.NodeService.QuoteSplice:input_type -> spliced.v1.QuoteSpliceRequest
-	55,  // 85: spliced.v1.NodeService.SpliceIn:input_type -> spliced.v1.SpliceInRequest
-	57,  // 86: spliced.v1.NodeService.SpliceOut:input_type -> spliced.v1.SpliceOutRequest
-	79,  // 87: spliced.v1.NodeService.BuyInbound:input_type -> spliced.v1.BuyInboundRequest
-	59,  // 88: spliced.v1.NodeService.CancelSplice:input_type -> spliced.v1.CancelSpliceRequest
-	61,  // 89: spliced.v1.NodeService.BumpSplice:input_type -> spliced.v1.BumpSpliceRequest
-	63,  // 90: spliced.v1.NodeService.ListSplices:input_type -> spliced.v1.ListSplicesRequest
-	65,  // 91: spliced.v1.NodeService.RunSettlement:input_type -> spliced.v1.RunSettlementRequest
-	67,  // 92: spliced.v1.NodeService.BumpSettlement:input_type -> spliced.v1.BumpSettlementRequest
-	69,  // 93: spliced.v1.NodeService.ListSettlements:input_type -> spliced.v1.ListSettlementsRequest
-	73,  // 94: spliced.v1.NodeService.GetSettlement:input_type -> spliced.v1.GetSettlementRequest
-	71,  // 95: spliced.v1.NodeService.ListSpliceRequests:input_type -> spliced.v1.ListSpliceRequestsRequest
-	1,   // 96: spliced.v1.NodeService.GetInfo:output_type -> spliced.v1.GetInfoResponse
-	108, // 97: spliced.v1.NodeService.GetCluster:output_type -> spliced.v1.GetClusterResponse
-	109, // 98: spliced.v1.NodeService.AddMachine:output_type -> spliced.v1.AddMachineResponse
-	110, // 99: spliced.v1.NodeService.DrainMachine:output_type -> spliced.v1.DrainMachineResponse
-	111, // 100: spliced.v1.NodeService.OverrideRestart:output_type -> spliced.v1.OverrideRestartResponse
-	3,   // 101: spliced.v1.NodeService.GetBalance:output_type -> spliced.v1.GetBalanceResponse
-	84,  // 102: spliced.v1.NodeService.SubscribeEvents:output_type -> spliced.v1.SubscribeEventsResponse
-	112, // 103: spliced.v1.NodeService.ExportBooks:output_type -> spliced.v1.ExportBooksResponse
-	5,   // 104: spliced.v1.NodeService.ConnectPeer:output_type -> spliced.v1.ConnectPeerResponse
-	7,   // 105: spliced.v1.NodeService.DisconnectPeer:output_type -> spliced.v1.DisconnectPeerResponse
-	9,   // 106: spliced.v1.NodeService.SetForeground:output_type -> spliced.v1.SetForegroundResponse
-	11,  // 107: spliced.v1.NodeService.ListPeers:output_type -> spliced.v1.ListPeersResponse
-	13,  // 108: spliced.v1.NodeService.NewAddress:output_type -> spliced.v1.NewAddressResponse
-	15,  // 109: spliced.v1.NodeService.GetWallet:output_type -> spliced.v1.GetWalletResponse
-	17,  // 110: spliced.v1.NodeService.Withdraw:output_type -> spliced.v1.WithdrawResponse
-	19,  // 111: spliced.v1.NodeService.ListTransactions:output_type -> spliced.v1.ListTransactionsResponse
-	21,  // 112: spliced.v1.NodeService.BumpTransaction:output_type -> spliced.v1.BumpTransactionResponse
-	24,  // 113: spliced.v1.NodeService.OpenChannels:output_type -> spliced.v1.OpenChannelsResponse
-	26,  // 114: spliced.v1.NodeService.ListChannels:output_type -> spliced.v1.ListChannelsResponse
-	28,  // 115: spliced.v1.NodeService.GetChannel:output_type -> spliced.v1.GetChannelResponse
-	30,  // 116: spliced.v1.NodeService.CloseChannel:output_type -> spliced.v1.CloseChannelResponse
-	32,  // 117: spliced.v1.NodeService.QuoteChannel:output_type -> spliced.v1.QuoteChannelResponse
-	35,  // 118: spliced.v1.NodeService.CreateInvoice:output_type -> spliced.v1.CreateInvoiceResponse
-	37,  // 119: spliced.v1.NodeService.SettleInvoice:output_type -> spliced.v1.SettleInvoiceResponse
-	39,  // 120: spliced.v1.NodeService.CancelInvoice:output_type -> spliced.v1.CancelInvoiceResponse
-	48,  // 121: spliced.v1.NodeService.GetInvoice:output_type -> spliced.v1.GetInvoiceResponse
-	76,  // 122: spliced.v1.NodeService.ListInvoices:output_type -> spliced.v1.ListInvoicesResponse
-	42,  // 123: spliced.v1.NodeService.DecodeInvoice:output_type -> spliced.v1.DecodeInvoiceResponse
-	45,  // 124: spliced.v1.NodeService.QuotePayment:output_type -> spliced.v1.QuotePaymentResponse
-	50,  // 125: spliced.v1.NodeService.PayInvoice:output_type -> spliced.v1.PayInvoiceResponse
-	52,  // 126: spliced.v1.NodeService.Keysend:output_type -> spliced.v1.KeysendResponse
-	54,  // 127: spliced.v1.NodeService.GetPayment:output_type -> spliced.v1.GetPaymentResponse
-	78,  // 128: spliced.v1.NodeService.ListPayments:output_type -> spliced.v1.ListPaymentsResponse
-	47,  // 129: spliced.v1.NodeService.PruneHistory:output_type -> spliced.v1.PruneHistoryResponse
-	82,  // 130: spliced.v1.NodeService.QuoteSplice:output_type -> spliced.v1.QuoteSpliceResponse
-	56,  // 131: spliced.v1.NodeService.SpliceIn:output_type -> spliced.v1.SpliceInResponse
-	58,  // 132: spliced.v1.NodeService.SpliceOut:output_type -> spliced.v1.SpliceOutResponse
-	80,  // 133: spliced.v1.NodeService.BuyInbound:output_type -> spliced.v1.BuyInboundResponse
-	60,  // 134: spliced.v1.NodeService.CancelSplice:output_type -> spliced.v1.CancelSpliceResponse
-	62,  // 135: spliced.v1.NodeService.BumpSplice:output_type -> spliced.v1.BumpSpliceResponse
-	64,  // 136: spliced.v1.NodeService.ListSplices:output_type -> spliced.v1.ListSplicesResponse
-	66,  // 137: spliced.v1.NodeService.RunSettlement:output_type -> spliced.v1.RunSettlementResponse
-	68,  // 138: spliced.v1.NodeService.BumpSettlement:output_type -> spliced.v1.BumpSettlementResponse
-	70,  // 139: spliced.v1.NodeService.ListSettlements:output_type -> spliced.v1.ListSettlementsResponse
-	74,  // 140: spliced.v1.NodeService.GetSettlement:output_type -> spliced.v1.GetSettlementResponse
-	72,  // 141: spliced.v1.NodeService.ListSpliceRequests:output_type -> spliced.v1.ListSpliceRequestsResponse
-	96,  // [96:142] is the sub-list for method output_type
-	50,  // [50:96] is the sub-list for method input_type
+	107, // 55: spliced.v1.NodeService.GetRecovery:input_type -> spliced.v1.GetRecoveryRequest
+	108, // 56: spliced.v1.NodeService.Recover:input_type -> spliced.v1.RecoverRequest
+	2,   // 57: spliced.v1.NodeService.GetBalance:input_type -> spliced.v1.GetBalanceRequest
+	83,  // 58: spliced.v1.NodeService.SubscribeEvents:input_type -> spliced.v1.SubscribeEventsRequest
+	109, // 59: spliced.v1.NodeService.ExportBooks:input_type -> spliced.v1.ExportBooksRequest
+	4,   // 60: spliced.v1.NodeService.ConnectPeer:input_type -> spliced.v1.ConnectPeerRequest
+	6,   // 61: spliced.v1.NodeService.DisconnectPeer:input_type -> spliced.v1.DisconnectPeerRequest
+	8,   // 62: spliced.v1.NodeService.SetForeground:input_type -> spliced.v1.SetForegroundRequest
+	10,  // 63: spliced.v1.NodeService.ListPeers:input_type -> spliced.v1.ListPeersRequest
+	12,  // 64: spliced.v1.NodeService.NewAddress:input_type -> spliced.v1.NewAddressRequest
+	14,  // 65: spliced.v1.NodeService.GetWallet:input_type -> spliced.v1.GetWalletRequest
+	16,  // 66: spliced.v1.NodeService.Withdraw:input_type -> spliced.v1.WithdrawRequest
+	18,  // 67: spliced.v1.NodeService.ListTransactions:input_type -> spliced.v1.ListTransactionsRequest
+	20,  // 68: spliced.v1.NodeService.BumpTransaction:input_type -> spliced.v1.BumpTransactionRequest
+	22,  // 69: spliced.v1.NodeService.OpenChannels:input_type -> spliced.v1.OpenChannelsRequest
+	25,  // 70: spliced.v1.NodeService.ListChannels:input_type -> spliced.v1.ListChannelsRequest
+	27,  // 71: spliced.v1.NodeService.GetChannel:input_type -> spliced.v1.GetChannelRequest
+	29,  // 72: spliced.v1.NodeService.CloseChannel:input_type -> spliced.v1.CloseChannelRequest
+	31,  // 73: spliced.v1.NodeService.QuoteChannel:input_type -> spliced.v1.QuoteChannelRequest
+	34,  // 74: spliced.v1.NodeService.CreateInvoice:input_type -> spliced.v1.CreateInvoiceRequest
+	36,  // 75: spliced.v1.NodeService.SettleInvoice:input_type -> spliced.v1.SettleInvoiceRequest
+	38,  // 76: spliced.v1.NodeService.CancelInvoice:input_type -> spliced.v1.CancelInvoiceRequest
+	40,  // 77: spliced.v1.NodeService.GetInvoice:input_type -> spliced.v1.GetInvoiceRequest
+	75,  // 78: spliced.v1.NodeService.ListInvoices:input_type -> spliced.v1.ListInvoicesRequest
+	41,  // 79: spliced.v1.NodeService.DecodeInvoice:input_type -> spliced.v1.DecodeInvoiceRequest
+	44,  // 80: spliced.v1.NodeService.QuotePayment:input_type -> spliced.v1.QuotePaymentRequest
+	49,  // 81: spliced.v1.NodeService.PayInvoice:input_type -> spliced.v1.PayInvoiceRequest
+	51,  // 82: spliced.v1.NodeService.Keysend:input_type -> spliced.v1.KeysendRequest
+	53,  // 83: spliced.v1.NodeService.GetPayment:input_type -> spliced.v1.GetPaymentRequest
+	77,  // 84: spliced.v1.NodeService.ListPayments:input_type -> spliced.v1.ListPaymentsRequest
+	46,  // 85: spliced.v1.NodeService.PruneHistory:input_type -> spliced.v1.PruneHistoryRequest
+	81,  // 86: spliced.v1.NodeService.QuoteSplice:input_type -> spliced.v1.QuoteSpliceRequest
+	55,  // 87: spliced.v1.NodeService.SpliceIn:input_type -> spliced.v1.SpliceInRequest
+	57,  // 88: spliced.v1.NodeService.SpliceOut:input_type -> spliced.v1.SpliceOutRequest
+	79,  // 89: spliced.v1.NodeService.BuyInbound:input_type -> spliced.v1.BuyInboundRequest
+	59,  // 90: spliced.v1.NodeService.CancelSplice:input_type -> spliced.v1.CancelSpliceRequest
+	61,  // 91: spliced.v1.NodeService.BumpSplice:input_type -> spliced.v1.BumpSpliceRequest
+	63,  // 92: spliced.v1.NodeService.ListSplices:input_type -> spliced.v1.ListSplicesRequest
+	65,  // 93: spliced.v1.NodeService.RunSettlement:input_type -> spliced.v1.RunSettlementRequest
+	67,  // 94: spliced.v1.NodeService.BumpSettlement:input_type -> spliced.v1.BumpSettlementRequest
+	69,  // 95: spliced.v1.NodeService.ListSettlements:input_type -> spliced.v1.ListSettlementsRequest
+	73,  // 96: spliced.v1.NodeService.GetSettlement:input_type -> spliced.v1.GetSettlementRequest
+	71,  // 97: spliced.v1.NodeService.ListSpliceRequests:input_type -> spliced.v1.ListSpliceRequestsRequest
+	1,   // 98: spliced.v1.NodeService.GetInfo:output_type -> spliced.v1.GetInfoResponse
+	110, // 99: spliced.v1.NodeService.GetCluster:output_type -> spliced.v1.GetClusterResponse
+	111, // 100: spliced.v1.NodeService.AddMachine:output_type -> spliced.v1.AddMachineResponse
+	112, // 101: spliced.v1.NodeService.DrainMachine:output_type -> spliced.v1.DrainMachineResponse
+	113, // 102: spliced.v1.NodeService.OverrideRestart:output_type -> spliced.v1.OverrideRestartResponse
+	114, // 103: spliced.v1.NodeService.GetRecovery:output_type -> spliced.v1.GetRecoveryResponse
+	115, // 104: spliced.v1.NodeService.Recover:output_type -> spliced.v1.RecoverResponse
+	3,   // 105: spliced.v1.NodeService.GetBalance:output_type -> spliced.v1.GetBalanceResponse
+	84,  // 106: spliced.v1.NodeService.SubscribeEvents:output_type -> spliced.v1.SubscribeEventsResponse
+	116, // 107: spliced.v1.NodeService.ExportBooks:output_type -> spliced.v1.ExportBooksResponse
+	5,   // 108: spliced.v1.NodeService.ConnectPeer:output_type -> spliced.v1.ConnectPeerResponse
+	7,   // 109: spliced.v1.NodeService.DisconnectPeer:output_type -> spliced.v1.DisconnectPeerResponse
+	9,   // 110: spliced.v1.NodeService.SetForeground:output_type -> spliced.v1.SetForegroundResponse
+	11,  // 111: spliced.v1.NodeService.ListPeers:output_type -> spliced.v1.ListPeersResponse
+	13,  // 112: spliced.v1.NodeService.NewAddress:output_type -> spliced.v1.NewAddressResponse
+	15,  // 113: spliced.v1.NodeService.GetWallet:output_type -> spliced.v1.GetWalletResponse
+	17,  // 114: spliced.v1.NodeService.Withdraw:output_type -> spliced.v1.WithdrawResponse
+	19,  // 115: spliced.v1.NodeService.ListTransactions:output_type -> spliced.v1.ListTransactionsResponse
+	21,  // 116: spliced.v1.NodeService.BumpTransaction:output_type -> spliced.v1.BumpTransactionResponse
+	24,  // 117: spliced.v1.NodeService.OpenChannels:output_type -> spliced.v1.OpenChannelsResponse
+	26,  // 118: spliced.v1.NodeService.ListChannels:output_type -> spliced.v1.ListChannelsResponse
+	28,  // 119: spliced.v1.NodeService.GetChannel:output_type -> spliced.v1.GetChannelResponse
+	30,  // 120: spliced.v1.NodeService.CloseChannel:output_type -> spliced.v1.CloseChannelResponse
+	32,  // 121: spliced.v1.NodeService.QuoteChannel:output_type -> spliced.v1.QuoteChannelResponse
+	35,  // 122: spliced.v1.NodeService.CreateInvoice:output_type -> spliced.v1.CreateInvoiceResponse
+	37,  // 123: spliced.v1.NodeService.SettleInvoice:output_type -> spliced.v1.SettleInvoiceResponse
+	39,  // 124: spliced.v1.NodeService.CancelInvoice:output_type -> spliced.v1.CancelInvoiceResponse
+	48,  // 125: spliced.v1.NodeService.GetInvoice:output_type -> spliced.v1.GetInvoiceResponse
+	76,  // 126: spliced.v1.NodeService.ListInvoices:output_type -> spliced.v1.ListInvoicesResponse
+	42,  // 127: spliced.v1.NodeService.DecodeInvoice:output_type -> spliced.v1.DecodeInvoiceResponse
+	45,  // 128: spliced.v1.NodeService.QuotePayment:output_type -> spliced.v1.QuotePaymentResponse
+	50,  // 129: spliced.v1.NodeService.PayInvoice:output_type -> spliced.v1.PayInvoiceResponse
+	52,  // 130: spliced.v1.NodeService.Keysend:output_type -> spliced.v1.KeysendResponse
+	54,  // 131: spliced.v1.NodeService.GetPayment:output_type -> spliced.v1.GetPaymentResponse
+	78,  // 132: spliced.v1.NodeService.ListPayments:output_type -> spliced.v1.ListPaymentsResponse
+	47,  // 133: spliced.v1.NodeService.PruneHistory:output_type -> spliced.v1.PruneHistoryResponse
+	82,  // 134: spliced.v1.NodeService.QuoteSplice:output_type -> spliced.v1.QuoteSpliceResponse
+	56,  // 135: spliced.v1.NodeService.SpliceIn:output_type -> spliced.v1.SpliceInResponse
+	58,  // 136: spliced.v1.NodeService.SpliceOut:output_type -> spliced.v1.SpliceOutResponse
+	80,  // 137: spliced.v1.NodeService.BuyInbound:output_type -> spliced.v1.BuyInboundResponse
+	60,  // 138: spliced.v1.NodeService.CancelSplice:output_type -> spliced.v1.CancelSpliceResponse
+	62,  // 139: spliced.v1.NodeService.BumpSplice:output_type -> spliced.v1.BumpSpliceResponse
+	64,  // 140: spliced.v1.NodeService.ListSplices:output_type -> spliced.v1.ListSplicesResponse
+	66,  // 141: spliced.v1.NodeService.RunSettlement:output_type -> spliced.v1.RunSettlementResponse
+	68,  // 142: spliced.v1.NodeService.BumpSettlement:output_type -> spliced.v1.BumpSettlementResponse
+	70,  // 143: spliced.v1.NodeService.ListSettlements:output_type -> spliced.v1.ListSettlementsResponse
+	74,  // 144: spliced.v1.NodeService.GetSettlement:output_type -> spliced.v1.GetSettlementResponse
+	72,  // 145: spliced.v1.NodeService.ListSpliceRequests:output_type -> spliced.v1.ListSpliceRequestsResponse
+	98,  // [98:146] is the sub-list for method output_type
+	50,  // [50:98] is the sub-list for method input_type
 	50,  // [50:50] is the sub-list for extension type_name
 	50,  // [50:50] is the sub-list for extension extendee
 	0,   // [0:50] is the sub-list for field type_name
@@ -5631,6 +5653,7 @@ func file_spliced_v1_service_proto_init() {
 	}
 	file_spliced_v1_books_proto_init()
 	file_spliced_v1_cluster_proto_init()
+	file_spliced_v1_recovery_proto_init()
 	file_spliced_v1_types_proto_init()
 	file_spliced_v1_service_proto_msgTypes[49].OneofWrappers = []any{}
 	file_spliced_v1_service_proto_msgTypes[51].OneofWrappers = []any{}

@@ -268,6 +268,8 @@ const (
 	SpliceStatus_SPLICE_STATUS_LOCKED    SpliceStatus = 4
 	SpliceStatus_SPLICE_STATUS_CANCELLED SpliceStatus = 5
 	SpliceStatus_SPLICE_STATUS_FAILED    SpliceStatus = 6
+	// The node was restored from a stale backup, and may have carried it out since that was made.
+	SpliceStatus_SPLICE_STATUS_UNKNOWN SpliceStatus = 7
 )
 
 // Enum value maps for SpliceStatus.
@@ -280,6 +282,7 @@ var (
 		4: "SPLICE_STATUS_LOCKED",
 		5: "SPLICE_STATUS_CANCELLED",
 		6: "SPLICE_STATUS_FAILED",
+		7: "SPLICE_STATUS_UNKNOWN",
 	}
 	SpliceStatus_value = map[string]int32{
 		"SPLICE_STATUS_UNSPECIFIED": 0,
@@ -289,6 +292,7 @@ var (
 		"SPLICE_STATUS_LOCKED":      4,
 		"SPLICE_STATUS_CANCELLED":   5,
 		"SPLICE_STATUS_FAILED":      6,
+		"SPLICE_STATUS_UNKNOWN":     7,
 	}
 )
 
@@ -3172,7 +3176,7 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"SpliceMode\x12\x1b\n" +
 	"\x17SPLICE_MODE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fSPLICE_MODE_NOW\x10\x01\x12\x14\n" +
-	"\x10SPLICE_MODE_JOIN\x10\x02*\xd2\x01\n" +
+	"\x10SPLICE_MODE_JOIN\x10\x02*\xed\x01\n" +
 	"\fSpliceStatus\x12\x1d\n" +
 	"\x19SPLICE_STATUS_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14SPLICE_STATUS_QUEUED\x10\x01\x12\x1d\n" +
@@ -3180,7 +3184,8 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\x15SPLICE_STATUS_PENDING\x10\x03\x12\x18\n" +
 	"\x14SPLICE_STATUS_LOCKED\x10\x04\x12\x1b\n" +
 	"\x17SPLICE_STATUS_CANCELLED\x10\x05\x12\x18\n" +
-	"\x14SPLICE_STATUS_FAILED\x10\x06*\x97\x02\n" +
+	"\x14SPLICE_STATUS_FAILED\x10\x06\x12\x19\n" +
+	"\x15SPLICE_STATUS_UNKNOWN\x10\a*\x97\x02\n" +
 	"\x10SettlementStatus\x12!\n" +
 	"\x1dSETTLEMENT_STATUS_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bSETTLEMENT_STATUS_ROLL_CALL\x10\x01\x12\x1e\n" +

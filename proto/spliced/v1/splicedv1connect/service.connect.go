@@ -45,6 +45,10 @@ const (
 	// NodeServiceOverrideRestartProcedure is the fully-qualified name of the NodeService's
 	// OverrideRestart RPC.
 	NodeServiceOverrideRestartProcedure = "/spliced.v1.NodeService/OverrideRestart"
+	// NodeServiceGetRecoveryProcedure is the fully-qualified name of the NodeService's GetRecovery RPC.
+	NodeServiceGetRecoveryProcedure = "/spliced.v1.NodeService/GetRecovery"
+	// NodeServiceRecoverProcedure is the fully-qualified name of the NodeService's Recover RPC.
+	NodeServiceRecoverProcedure = "/spliced.v1.NodeService/Recover"
 	// NodeServiceGetBalanceProcedure is the fully-qualified name of the NodeService's GetBalance RPC.
 	NodeServiceGetBalanceProcedure = "/spliced.v1.NodeService/GetBalance"
 	// NodeServiceSubscribeEventsProcedure is the fully-qualified name of the NodeService's
@@ -167,6 +171,10 @@ type NodeServiceClient interface {
 	// OverrideRestart lets this machine's waiting groups go on with the replicas that answer. If
 	// their disks are old, confirmed records are lost, and with them the money in those channels.
 	OverrideRestart(context.Context, *v1.OverrideRestartRequest) (*v1.OverrideRestartResponse, error)
+	GetRecovery(context.Context, *v1.GetRecoveryRequest) (*v1.GetRecoveryResponse, error)
+	// Recover has a node go on from a stale backup: it asks its peers to close the old channels, and takes new requests.
+	// On any other node it does nothing.
+	Recover(context.Context, *v1.RecoverRequest) (*v1.RecoverResponse, error)
 	GetBalance(context.Context, *v1.GetBalanceRequest) (*v1.GetBalanceResponse, error)
 	// SubscribeEvents streams changes once they are durable. Any machine resumes from a cursor.
 	SubscribeEvents(context.Context, *v1.SubscribeEventsRequest) (*connect.ServerStreamForClient[v1.SubscribeEventsResponse], error)
@@ -286,6 +294,18 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+NodeServiceOverrideRestartProcedure,
 			connect.WithSchema(nodeServiceMethods.ByName("OverrideRestart")),
+			connect.WithClientOptions(opts...),
+		),
+		getRecovery: connect.NewClient[v1.GetRecoveryRequest, v1.GetRecoveryResponse](
+			httpClient,
+			baseURL+NodeServiceGetRecoveryProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("GetRecovery")),
+			connect.WithClientOptions(opts...),
+		),
+		recover: connect.NewClient[v1.RecoverRequest, v1.RecoverResponse](
+			httpClient,
+			baseURL+NodeServiceRecoverProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("Recover")),
 			connect.WithClientOptions(opts...),
 		),
 		getBalance: connect.NewClient[v1.GetBalanceRequest, v1.GetBalanceResponse](
@@ -544,6 +564,8 @@ type nodeServiceClient struct {
 	addMachine         *connect.Client[v1.AddMachineRequest, v1.AddMachineResponse]
 	drainMachine       *connect.Client[v1.DrainMachineRequest, v1.DrainMachineResponse]
 	overrideRestart    *connect.Client[v1.OverrideRestartRequest, v1.OverrideRestartResponse]
+	getRecovery        *connect.Client[v1.GetRecoveryRequest, v1.GetRecoveryResponse]
+	recover            *connect.Client[v1.RecoverRequest, v1.RecoverResponse]
 	getBalance         *connect.Client[v1.GetBalanceRequest, v1.GetBalanceResponse]
 	subscribeEvents    *connect.Client[v1.SubscribeEventsRequest, v1.SubscribeEventsResponse]
 	exportBooks        *connect.Client[v1.ExportBooksRequest, v1.ExportBooksResponse]
@@ -626,6 +648,24 @@ func (c *nodeServiceClient) DrainMachine(ctx context.Context, req *v1.DrainMachi
 // OverrideRestart calls spliced.v1.NodeService.OverrideRestart.
 func (c *nodeServiceClient) OverrideRestart(ctx context.Context, req *v1.OverrideRestartRequest) (*v1.OverrideRestartResponse, error) {
 	response, err := c.overrideRestart.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetRecovery calls spliced.v1.NodeService.GetRecovery.
+func (c *nodeServiceClient) GetRecovery(ctx context.Context, req *v1.GetRecoveryRequest) (*v1.GetRecoveryResponse, error) {
+	response, err := c.getRecovery.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Recover calls spliced.v1.NodeService.Recover.
+func (c *nodeServiceClient) Recover(ctx context.Context, req *v1.RecoverRequest) (*v1.RecoverResponse, error) {
+	response, err := c.recover.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1008,6 +1048,10 @@ type NodeServiceHandler interface {
 	// OverrideRestart lets this machine's waiting groups go on with the replicas that answer. If
 	// their disks are old, confirmed records are lost, and with them the money in those channels.
 	OverrideRestart(context.Context, *v1.OverrideRestartRequest) (*v1.OverrideRestartResponse, error)
+	GetRecovery(context.Context, *v1.GetRecoveryRequest) (*v1.GetRecoveryResponse, error)
+	// Recover has a node go on from a stale backup: it asks its peers to close the old channels, and takes new requests.
+	// On any other node it does nothing.
+	Recover(context.Context, *v1.RecoverRequest) (*v1.RecoverResponse, error)
 	GetBalance(context.Context, *v1.GetBalanceRequest) (*v1.GetBalanceResponse, error)
 	// SubscribeEvents streams changes once they are durable. Any machine resumes from a cursor.
 	SubscribeEvents(context.Context, *v1.SubscribeEventsRequest, *connect.ServerStream[v1.SubscribeEventsResponse]) error
@@ -1123,6 +1167,18 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		NodeServiceOverrideRestartProcedure,
 		svc.OverrideRestart,
 		connect.WithSchema(nodeServiceMethods.ByName("OverrideRestart")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServiceGetRecoveryHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceGetRecoveryProcedure,
+		svc.GetRecovery,
+		connect.WithSchema(nodeServiceMethods.ByName("GetRecovery")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServiceRecoverHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceRecoverProcedure,
+		svc.Recover,
+		connect.WithSchema(nodeServiceMethods.ByName("Recover")),
 		connect.WithHandlerOptions(opts...),
 	)
 	nodeServiceGetBalanceHandler := connect.NewUnaryHandlerSimple(
@@ -1383,6 +1439,10 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServiceDrainMachineHandler.ServeHTTP(w, r)
 		case NodeServiceOverrideRestartProcedure:
 			nodeServiceOverrideRestartHandler.ServeHTTP(w, r)
+		case NodeServiceGetRecoveryProcedure:
+			nodeServiceGetRecoveryHandler.ServeHTTP(w, r)
+		case NodeServiceRecoverProcedure:
+			nodeServiceRecoverHandler.ServeHTTP(w, r)
 		case NodeServiceGetBalanceProcedure:
 			nodeServiceGetBalanceHandler.ServeHTTP(w, r)
 		case NodeServiceSubscribeEventsProcedure:
@@ -1492,6 +1552,14 @@ func (UnimplementedNodeServiceHandler) DrainMachine(context.Context, *v1.DrainMa
 
 func (UnimplementedNodeServiceHandler) OverrideRestart(context.Context, *v1.OverrideRestartRequest) (*v1.OverrideRestartResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.OverrideRestart is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) GetRecovery(context.Context, *v1.GetRecoveryRequest) (*v1.GetRecoveryResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.GetRecovery is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) Recover(context.Context, *v1.RecoverRequest) (*v1.RecoverResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.Recover is not implemented"))
 }
 
 func (UnimplementedNodeServiceHandler) GetBalance(context.Context, *v1.GetBalanceRequest) (*v1.GetBalanceResponse, error) {

@@ -1,0 +1,43 @@
+package shard
+
+import (
+	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/groups/halt"
+	"harborlane.example/spliced/internal/groups/shard/service"
+	"harborlane.example/spliced/internal/op"
+)
+
+// errHalted refuses a new channel.
+var errHalted = op.Errorf(op.Unavailable, "the node opens no channels just now")
+
+// staleChannels is the operator's view of the channels that come from a stale backup.
+type staleChannels struct {
+	*host
+	gate halt.Gate
+}
+
+func (s staleChannels) start(r *service.Registry) {
+	service.Answer(r, func(*op.GetRecovery) *op.Recovery { return s.progress() })
+	service.Answer(r, s.recover)
+}
+
+// recover has each of them ask its peer to close.
+func (s staleChannels) recover(*op.Recover) *op.Recovery {
+	if s.gate.Halted {
+		s.gate.Lift()
+		for e := range s.table.All() {
+			s.table.Touch(e)
+		}
+	}
+	return s.progress()
+}
+
+func (s staleChannels) progress() *op.Recovery {
+	r := &op.Recovery{Halted: s.gate.Halted}
+	for _, e := range s.table.Active() {
+		if balance, stale := channel.StaleBalance(e.Channel); stale {
+			r.Add(&op.Recovery{Channels: 1, Balance: balance})
+		}
+	}
+	return r
+}

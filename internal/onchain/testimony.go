@@ -1,0 +1,104 @@
+package onchain
+
+import (
+	"slices"
+
+	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/ln"
+)
+
+// Testimony is the peer's word on one HTLC, for when our state turns out to be stale. A false one costs us nothing:
+// terms must give a script of the commitment, and a preimage only ever lets us collect.
+type Testimony struct {
+	Offered bool    `cbor:"1,keyasint,omitzero"` // by us
+	ID      uint64  `cbor:"2,keyasint"`
+	Hash    ln.Hash `cbor:"3,keyasint"`
+	// Preimage is set if the peer counts it as paid.
+	Preimage *ln.Preimage `cbor:"4,keyasint,omitzero"`
+	// Amount and Expiry are zero unless the peer has given them.
+	Amount ln.Msat `cbor:"5,keyasint,omitzero"`
+	Expiry uint32  `cbor:"6,keyasint,omitzero"`
+	// Used says that the preimage has been acted on.
+	Used bool `cbor:"7,keyasint,omitzero"`
+}
+
+// maxTestimony has room for a full commitment, and for the receipts that an honest peer adds.
+const maxTestimony = 2400
+
+// Hear adds to what the peer has said of an HTLC. Nothing comes of it until our state is Behind.
+func (c *Closer) Hear(word Testimony) {
+	all := &c.state.Testimony
+	i := slices.IndexFunc(*all, func(t Testimony) bool { return t.ID == word.ID && t.Offered == word.Offered })
+	switch {
+	case word.Offered && word.Preimage != nil && c.takingBack(word.Hash): // only a block can now say who is paid
+	case i < 0 && len(*all) < maxTestimony:
+		*all, c.tried = append(*all, word), false
+	case i >= 0 && word.Preimage != nil && (*all)[i].Preimage == nil && (*all)[i].Hash == word.Hash:
+		(*all)[i].Preimage, c.tried = word.Preimage, false
+	}
+}
+
+// usePreimages acts on those that need no output of an unread commitment.
+func (t *turn) usePreimages() {
+	s := &t.state
+	if !s.Behind {
+		return
+	}
+	for i := range s.Testimony {
+		switch word := &s.Testimony[i]; {
+		case word.Used || word.Preimage == nil:
+		case !word.Offered:
+			word.Used = t.Fulfil(word.ID, *word.Preimage)
+		case t.cfg.LostForwards != nil:
+			t.notePaidOut(PaidOut{Amount: word.Amount.Sat(), Preimage: *word.Preimage}, func() { word.Used = true })
+		}
+	}
+}
+
+// scripts returns the terms that an HTLC could have in the peer's commitment, if it is ours to spend there.
+func (word *Testimony) scripts() []bolt3.HTLC {
+	switch {
+	case !word.Offered && !word.Used:
+		return []bolt3.HTLC{{Offered: true, Hash: word.Hash}}
+	case word.Offered && word.Preimage == nil:
+		return []bolt3.HTLC{{Hash: word.Hash, Expiry: word.Expiry}, {Hash: word.Hash, Expiry: word.Expiry, Windowed: true}}
+	}
+	return nil
+}
+
+// takeTestified finds one output for each of those.
+func (t *turn) takeTestified(find func([]byte) []*output) {
+	s := &t.state
+	for i := range s.Testimony {
+		word := &s.Testimony[i]
+		for _, terms := range word.scripts() {
+			outputs := find(s.Close.Keys.HTLCScript(terms))
+			at := slices.IndexFunc(outputs, t.unexplained)
+			if at < 0 || slices.ContainsFunc(s.Unread.Outputs, func(u unreadOutput) bool { return u.Terms != nil && u.Testimony == i }) {
+				continue
+			}
+			u := t.unreadAt(outputs[at])
+			u.Terms, u.Testimony, u.Preimage = &terms, i, word.Preimage
+		}
+	}
+}
+
+// timesOutUnread reports whether an output is an HTLC of ours that the snapshot lacks, and that the peer has not been paid for.
+func (c *Closer) timesOutUnread(u *unreadOutput) bool {
+	return u != nil && u.Terms != nil && c.state.Testimony[u.Testimony].Preimage == nil
+}
+
+// takingBack reports whether we have published the timeout of such an HTLC.
+func (c *Closer) takingBack(hash ln.Hash) bool { return slices.Contains(c.state.TakingBack, hash) }
+
+// paidInLostState reports whether the peer has shown the preimage of a forward that its newer commitment no longer holds.
+func (c *Closer) paidInLostState(index int) bool {
+	h := &c.snap.HTLCs[index]
+	alike := func(other HTLC) bool { return other.Offered && other.Hash == h.Hash }
+	if !c.state.unread() || h.Own || slices.IndexFunc(c.snap.HTLCs, alike) != index {
+		return false
+	}
+	return slices.ContainsFunc(c.state.Testimony, func(word Testimony) bool {
+		return word.Offered && word.Preimage != nil && word.Hash == h.Hash && (word.ID == h.ID || h.ID >= UnrecordedID)
+	})
+}
