@@ -95,3 +95,13 @@ Each of these was broken on purpose:
 | The payment secret is not checked | `TestHazard49PreimageGoesOnlyToAProperPayment` |
 | Parts of a payment are not stored | `TestHazard32PartsAreClaimedTogetherOverTwoRestarts` |
 | The height is not checked again on arrival | `TestHazard50ForwardThatWaitedTooLongIsNotOffered` |
+
+## Any channel of the payee
+
+An invoice failed with the channel in its hint, though the payee had another with room for 982,000 sat. A forward now tries the hinted channel, and then the peer's other open ones. For an archived
+channel, its last view names the peer. A peer with one channel pays nothing for this.
+
+The hard part is a stale disk. A forward that was waiting on the copy may since have gone by any of those channels. Our own payments are doubted by one channel after another, but that is too slow here: a channel
+that has proved stale keeps the forward until it expires, while the preimage shows in the other's close. So all of them doubt it at once, and it fails only when the last has ruled it out.
+With either half removed, `TestARestoredHubRefundsNoForwardThatMayHaveGoneByAnotherChannel` fails. A channel that is younger than the copy cannot take part. That matters only if it opened within
+the seconds that the forward waited.

@@ -13,12 +13,10 @@ import (
 // The hub pays to open and to close a channel that is never paid for, and a stranger can ask for another as soon as
 // one has closed. This file bounds what that costs over time.
 
-const (
-	// maxSaleLoss is by how much those fees may pass the opening fees earned, within saleLossDays.
-	maxSaleLoss  ln.Sat = 100_000
-	saleLossDays        = 14
-	blocksPerDay        = 144
-)
+// maxSaleLoss is by how much those fees may pass the opening fees earned, within saleLossDays.
+const maxSaleLoss ln.Sat = 100_000
+
+const saleLossDays, blocksPerDay = 14, 144
 
 // saleResults has what sales have earned and lost lately.
 type saleResults struct {

@@ -93,7 +93,7 @@ func TestARestoredHubRefundsNoForwardThatMayHaveGoneByAnotherChannel(t *testing.
 				w.Heal()
 				w.Advance(time.Minute)
 				w.Mine(12)
-				w.Must(p.Call.Answer == nil, "the payer is not refunded", p.Call.Answer)
+				w.Must(p.Answer == nil, "the payer is not refunded", p.Answer)
 				p.Settle()
 				w.Mine(12)
 				p.Succeeds()
