@@ -52,7 +52,7 @@ func TestALongKeyIsRefused(t *testing.T) {
 }
 
 func TestNothingIsAllocated(t *testing.T) {
-	require.Zero(t, testing.AllocsPerRun(10, func() {
+	require.Zero(t, testing.AllocsPerRun(1000, func() {
 		var data [200]byte
 		Double(data[:])
 		Hash160(data[:])
@@ -77,7 +77,6 @@ func BenchmarkHashes(b *testing.B) {
 	}
 	var key [32]byte
 	run("ripemd", func() { RIPEMD160(key) })
-	run("ripemd/library", func() { libraryRIPEMD(key) })
 	run("hmac", func() { HMAC(key[:], key[:]) })
 	run("hmac/library", func() { mac := hmac.New(sha256.New, key[:]); mac.Write(key[:]); mac.Sum(nil) })
 }

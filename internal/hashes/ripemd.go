@@ -1,19 +1,26 @@
 package hashes
 
-import "encoding/binary"
+import (
+	"hash"
+	"sync"
 
-//go:generate go run ./gen
+	"golang.org/x/crypto/ripemd160" //nolint:staticcheck // It is deprecated for new uses, and Bitcoin's scripts are defined with it.
+)
+
+// ripemd has room for the input and output, since whatever is passed to a hash.Hash escapes to the heap.
+type ripemd struct {
+	hash.Hash
+	room [32]byte
+}
+
+var ripemds = sync.Pool{New: func() any { return &ripemd{Hash: ripemd160.New()} }}
 
 // RIPEMD160 hashes a SHA-256 digest, which is all that Bitcoin ever gives it.
-func RIPEMD160(digest [32]byte) (sum [20]byte) {
-	var words [8]uint32
-	for i := range words {
-		words[i] = binary.LittleEndian.Uint32(digest[4*i:])
-	}
-	state := [5]uint32{0x67452301, 0xefcdab89, 0x98badcfe, 0x10325476, 0xc3d2e1f0}
-	ripemdBlock(&state, &words)
-	for i, word := range state {
-		binary.LittleEndian.PutUint32(sum[4*i:], word)
-	}
-	return sum
+func RIPEMD160(digest [32]byte) [20]byte {
+	h := ripemds.Get().(*ripemd)
+	defer ripemds.Put(h)
+	h.Reset()
+	h.room = digest
+	h.Write(h.room[:])
+	return [20]byte(h.Sum(h.room[:0]))
 }

@@ -20,7 +20,7 @@ type cipherState struct {
 	key   [32]byte
 	uses  uint32
 	chain [32]byte
-	aead  cipher.AEAD // nil until the library is needed
+	aead  cipher.AEAD // nil until the key is first used
 	nonce [chacha20poly1305.NonceSize]byte
 }
 

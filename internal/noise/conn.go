@@ -40,7 +40,6 @@ type Conn struct {
 	lent    *[maxFrame]byte // replaces idle while a message is incomplete
 	unread  []byte          // within idle or lent
 	frame   int             // the next frame's size, or 0 until its header is decrypted
-	opened  bool            // its message is decrypted too
 	err     error
 }
 
@@ -87,7 +86,7 @@ func (c *Conn) writeAfter(socket io.Writer, prefix []byte, messages [][]byte) er
 // Ready reports whether Read would return without waiting for the socket.
 func (c *Conn) Ready() bool {
 	if c.err == nil && c.frame == 0 && len(c.unread) >= headerSize {
-		c.frame, c.opened, c.err = c.receive.openHeader(c.unread)
+		c.frame, c.err = c.receive.openHeader(c.unread)
 	}
 	return c.err != nil || c.frame > 0 && len(c.unread) >= c.frame
 }
@@ -107,12 +106,9 @@ func (c *Conn) Next() ([]byte, error) {
 		return nil, c.err
 	}
 	sealed := c.unread[headerSize:c.frame]
-	message := sealed[:len(sealed)-tagSize]
-	if !c.opened {
-		message, c.err = c.receive.open(sealed[:0], sealed, nil)
-	}
-	c.unread, c.frame = c.unread[c.frame:], 0
-	return message, c.err
+	message, err := c.receive.open(sealed[:0], sealed, nil)
+	c.unread, c.frame, c.err = c.unread[c.frame:], 0, err
+	return message, err
 }
 
 // Poll is Ready after one call of read, which takes what the socket has without waiting.
