@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/splice"
@@ -77,7 +78,8 @@ func (s *standardSplice) defaultLimit() ln.Sat {
 func (s *standardSplice) checkKept(delta ln.Sat) error {
 	c, last := s.c, s.last()
 	sound := last.Phase == inputsComplete && !last.Aborted && !last.Withdrawn && !last.unvouched() && c.env.fate(&last.candidate).ConflictAt == 0
-	if c.Foreign && sound && delta == 0 && last.Stake.RemoteDelta != 0 && s.negotiation.request == 0 && !c.Closing.Wanted {
+	dropped := c.Profile().Has(commitments.DropsItsPartOnRBF) && delta == 0 && last.Stake.RemoteDelta != 0
+	if dropped && sound && s.negotiation.request == 0 && !c.Closing.Wanted {
 		return errors.New("the peer leaves its part out, which would cancel the splice; bump it from the peer's end")
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 )
@@ -162,7 +163,7 @@ func (c *Channel) nextRate() (rate ln.FeeRate, stale bool) {
 // may be above our market, and one that is signed comes again on every connection. So a cut leaves a margin.
 func (c *Channel) lowestCut(now ln.FeeRate) ln.FeeRate {
 	switch {
-	case !c.Foreign || c.session.conn.Init.Has(lnwire.LNDLeases): // lnd takes any cut
+	case !c.Profile().Has(commitments.RefusesDeepFeeCuts) || c.session.conn.Init.Has(lnwire.LNDLeases): // lnd takes any cut
 		return 0
 	case c.env.Unpriced:
 		return now

@@ -10,6 +10,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -57,7 +58,7 @@ const (
 
 func (n *mutualClose) advance() (wake time.Time) {
 	c, now := n.c, n.c.env.Now
-	switch first := c.Foreign && !c.Splices && n.shutdown == 0; {
+	switch first := c.Profile().Has(commitments.MishandlesEarlyShutdown) && n.shutdown == 0; {
 	case first && c.Stage < active:
 	case first && now.Before(n.notBefore):
 		return n.notBefore
@@ -65,7 +66,7 @@ func (n *mutualClose) advance() (wake time.Time) {
 		n.shutdown, n.answerBy = n.shutdown|byUs, now.Add(shutdownWait)
 		c.send(&lnwire.Shutdown{On: c.on(), Script: c.Closing.LocalScript})
 	}
-	if c.Foreign && n.shutdown == byUs {
+	if c.Profile().Has(commitments.MayIgnoreShutdown) && n.shutdown == byUs {
 		if c.HasHTLCs() { // some answer only when those have ended
 			n.answerBy = now.Add(shutdownWait)
 		}
@@ -89,7 +90,7 @@ func (n *mutualClose) advance() (wake time.Time) {
 // Core Lightning then goes on to that at once, and our signature would end its negotiation. lnd waits for the signature.
 func (n *mutualClose) peerMaySkipFee() bool {
 	c := n.c
-	return c.Foreign && !c.Opener && c.Closing.sealed() && !c.HasHTLCs() && c.commits.RateMoving()
+	return c.Profile().Has(commitments.ClosesOverFeeUpdate) && !c.Opener && c.Closing.sealed() && !c.HasHTLCs() && c.commits.RateMoving()
 }
 
 // holdsSignature reports whether we keep back the signature for such an update, and until when if not for good.
@@ -209,7 +210,7 @@ func (n *mutualClose) failOnDust(tx *wire.MsgTx) (dusty bool) {
 
 // hungUp counts a connection that ends with our offer unanswered as a refusal, since lnd gives no other sign of one.
 func (n *mutualClose) hungUp() {
-	if c := n.c; c.Foreign && n.phase == feeOffered && n.alarm == "" && !c.closeSigned() {
+	if c := n.c; c.Profile().Has(commitments.HangsUpOnClosingFee) && n.phase == feeOffered && n.alarm == "" && !c.closeSigned() {
 		c.noteDispute("the peer hangs up on our closing offer; force-close if that lasts").theirs++
 	}
 }

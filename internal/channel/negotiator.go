@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -365,7 +366,7 @@ func (g *negotiator) receiveAbort(m *lnwire.TxAbort) {
 		g.giveUp(reason)
 	}
 	// Core Lightning's abort of a next_funding ends its channel_reestablish: it repeats nothing, and drops what we have.
-	if k != nil && k.Aborted && c.Foreign && !c.commits.Settled() {
+	if k != nil && k.Aborted && c.Profile().Has(commitments.AbortEndsReestablish) && !c.commits.Settled() {
 		c.restart("the peer has aborted a splice instead of resuming payments")
 	}
 }

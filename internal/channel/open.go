@@ -358,7 +358,7 @@ func (o *opening) advance() {
 // peerListens reports whether channel_ready may go. lnd sends no channel_reestablish for a pending channel until it has that.
 func (o *opening) peerListens() bool {
 	c := o.c
-	return c.Online() || c.session != nil && c.Foreign && o.ReadyGot
+	return c.Online() || c.session != nil && c.Profile().Has(commitments.AwaitsChannelReady) && o.ReadyGot
 }
 
 func (o *opening) sendReady() {

@@ -15,7 +15,7 @@ func (c *Channel) checkOwnDelta(delta ln.Sat, v commitments.View, inSettlement b
 	if delta > 0 && !inSettlement && c.peerMovesReserves() && v.Ours.Sat()+delta < s.LocalReserve {
 		return fmt.Errorf("our balance would still be below its reserve of %d sat", s.LocalReserve)
 	}
-	if delta < 0 && c.Foreign && c.Opener { // or Core Lightning would pay us nothing
+	if delta < 0 && c.Profile().Has(commitments.NeedsOpenerAboveReserve) && c.Opener { // or Core Lightning would pay us nothing
 		s.LocalReserve += bolt3.Cost(v.Rate, spareHTLCs) - bolt3.Cost(v.Rate, 0)
 	}
 	return c.commits.CheckStakeIn(v, s)
@@ -51,7 +51,7 @@ func (c *Channel) standardStake(local, remote ln.Sat) stake {
 // It would then take no commitment of ours, and send no payment. Others bear that, and unlike it they change their key in a splice.
 func (c *Channel) checkOpenerStays(f *funding) error {
 	s := f.Stake
-	if !c.Foreign || f.RemoteKey != c.Funding.RemoteKey || !c.Opener || s.LocalReserve <= c.Funding.Stake.LocalReserve {
+	if !c.Profile().Has(commitments.NeedsOpenerAboveReserve) || f.RemoteKey != c.Funding.RemoteKey || !c.Opener || s.LocalReserve <= c.Funding.Stake.LocalReserve {
 		return nil
 	}
 	v := c.commits.Newest()
@@ -63,7 +63,7 @@ func (c *Channel) checkOpenerStays(f *funding) error {
 
 // shortAt reports whether Core Lightning would refuse even a cut to that rate, since the fee would still take our reserve.
 func (c *Channel) shortAt(rate ln.FeeRate) bool {
-	return c.Foreign && c.Splices && c.commits.Newest().Ours.Sat() < c.Funding.Stake.LocalReserve+bolt3.Cost(rate, len(c.commits.HTLCs()))
+	return c.Profile().Has(commitments.NeedsOpenerAboveReserve) && c.Splices && c.commits.Newest().Ours.Sat() < c.Funding.Stake.LocalReserve+bolt3.Cost(rate, len(c.commits.HTLCs()))
 }
 
 // spareHTLCs is how many more an opener must be able to pay for above its reserve, so that it can still be paid.

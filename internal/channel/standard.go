@@ -158,7 +158,7 @@ func (s *standardSplice) signCommitment(n *negotiation) error {
 		return err
 	}
 	// A pause that runs out after our signature ends the connection. Core Lightning then never signs its coins.
-	if c.Foreign && slices.ContainsFunc(result.Inputs, isPeerCoin) && !n.hasTimeFor(signingTurns) {
+	if c.Profile().Has(commitments.ForgetsUnsignedSplice) && slices.ContainsFunc(result.Inputs, isPeerCoin) && !n.hasTimeFor(signingTurns) {
 		return errTooLate
 	}
 	k := &standardCandidate{candidate: candidate{funding: n.funding, Request: n.request, Fee: n.share.Fee}, Tx: *result, Coins: n.share.Coins}

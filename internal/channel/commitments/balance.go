@@ -133,7 +133,7 @@ func (s *State) count(r *Room, h *HTLC) {
 
 // fit narrows r to what one funding allows.
 func (s *State) fit(r *Room, stake *Stake, rate ln.FeeRate) {
-	if s.terms.Foreign && stake.LocalReserve < s.funding.Stake.LocalReserve {
+	if s.terms.Profile().Has(ChecksOnlyCurrentReserve) && stake.LocalReserve < s.funding.Stake.LocalReserve {
 		held := *stake // Core Lightning holds us to the present reserve on every candidate
 		held.LocalReserve = s.funding.Stake.LocalReserve
 		stake = &held
@@ -195,7 +195,9 @@ func (s *State) checkPeerBalance(v View, reserve bool) error {
 
 // overlooks reports whether the peer may leave a funding out when it checks its reserve, as Core Lightning does its
 // candidates. To refuse what it has signed would stop the channel, so PeerSpare holds it to that reserve.
-func (s *State) overlooks(f *Funding) bool { return s.terms.Foreign && f != s.funding }
+func (s *State) overlooks(f *Funding) bool {
+	return s.terms.Profile().Has(ChecksOnlyCurrentReserve) && f != s.funding
+}
 
 // CheckStake checks a new funding against the Newest view.
 func (s *State) CheckStake(stake Stake) error { return s.CheckStakeIn(s.Newest(), stake) }

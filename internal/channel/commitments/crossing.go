@@ -26,15 +26,13 @@ func (s *State) spareForCrossing(stake *Stake, r *Room, rate ln.FeeRate) ln.Msat
 	return spare - bolt3.Cost(rate, r.Offered+1+theirs).Msat()
 }
 
-// reserveIsStrict reports whether an opening peer may fail the channel for a commitment whose fee takes it below
-// its reserve, as lnd does. Splicing makes that unavoidable, so a peer that splices has to bear it.
-func (s *State) reserveIsStrict() bool { return s.terms.Foreign && !s.terms.Splices }
-
 // bufferHTLCs is how many outputs the buffer pays for that BOLT 2 has an opener keep: a second commitment, with one HTLC more.
 const bufferHTLCs = int(bolt3.CommitmentWeight/bolt3.FundingOutputWeight) + 2
 
 // outrunsBuffer reports whether one more HTLC of ours could take such an opener below its reserve, if it spends all that it may meanwhile.
-func (s *State) outrunsBuffer(r *Room) bool { return s.reserveIsStrict() && r.crossed >= bufferHTLCs }
+func (s *State) outrunsBuffer(r *Room) bool {
+	return s.terms.Profile().Has(StrictReserve) && r.crossed >= bufferHTLCs
+}
 
 // worstShortfall is what an opening peer could lack, on one funding, if we offer one more HTLC while
 // it spends all that it may.
