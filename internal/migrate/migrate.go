@@ -49,7 +49,7 @@ func init() { keyspace.Declare(keyspace.Version, new(version)) }
 // batchBytes bounds what one record rewrites, so that the worker's other groups and Raft's timers go on meanwhile.
 // A row counts for rowCost more than its own bytes.
 const (
-	batchBytes = 256 << 10
+	batchBytes = 64 << 10
 	rowCost    = 64
 )
 
