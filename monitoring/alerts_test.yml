@@ -18,6 +18,8 @@ tests:
       - { series: 'spliced_channels{job="spliced",instance="a",status="force_closing"}', values: 40x60 400x180 }
       - { series: 'spliced_anchor_reserve_wanted_sat{job="spliced",instance="a"}', values: 1000000x240 }
       - { series: 'spliced_wallet_balance_sat{job="spliced",instance="a",kind="anchor_reserve"}', values: 1000000x60 400000x180 }
+      - { series: 'spliced_stranger_limit_sat{job="spliced",instance="a"}', values: 10000000x240 }
+      - { series: 'spliced_stranger_stake_sat{job="spliced",instance="a"}', values: 7000000x60 9000000x180 }
       - { series: 'spliced_wallet_free_coins{job="spliced",instance="a"}', values: 16x60 0x180 }
       - { series: 'spliced_settlement_age_seconds{job="spliced",instance="a",stage="preparing"}', values: 20x60 0x180 }
       - { series: 'spliced_settlement_age_seconds{job="spliced",instance="a",stage="unconfirmed"}', values: 1200+60x240 }

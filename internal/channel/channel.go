@@ -131,6 +131,7 @@ type Channel struct {
 	dispute      *dispute
 	asking       asking
 	staleWatch   staleWatch
+	stranger     strangerStake
 	// heldJudgedAt is the height of withdrawHeld's last look.
 	heldJudgedAt int32
 	// resolver is set from the stage onChain.
@@ -334,6 +335,7 @@ func (c *Channel) Advance() (wake time.Time) {
 		wake = c.resolver.advance()
 	}
 	c.withdrawHeld()
+	wake = group.Sooner(wake, c.stranger.expire(c))
 	wake = group.Sooner(wake, c.watchForStaleClose())
 	c.returnCoins()
 	if c.Request != nil {

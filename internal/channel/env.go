@@ -31,6 +31,8 @@ type Env struct {
 	// LeastExpiryDelta is Policy's, or that of a former one which is still honoured.
 	LeastExpiryDelta func() uint16
 	Accept           Acceptance
+	// Strangers is nil if the node has no limit on them.
+	Strangers Strangers
 	// Sell is nil unless we sell inbound capacity.
 	Sell *lsps.Terms
 	// Coordinator says that this node runs settlements.

@@ -10,6 +10,7 @@ import (
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/risk"
 )
 
 // A peer can close at any time, and what the close cannot recover is then lost. That sum is bounded here, for
@@ -167,6 +168,7 @@ func (c *Channel) checkExposure(add *commitments.Add) *op.Error {
 func (c *Channel) passOn(list []*commitments.HTLC) {
 	earlier := func(h *commitments.HTLC) bool { return atStake(h) && (!h.Incoming || h.ID < list[0].ID) }
 	e, spare := c.exposure(earlier), c.commits.PeerSpare(earlier, c.env.market())
+	c.stranger.release(c, earlier)
 	for _, h := range list {
 		refuse := c.Closing.sealed() || c.uprooted() || c.LacksWindow(h) || c.unenforceable(h) || h.Amount > spare
 		if !refuse && c.tooSlowFor(h) {
@@ -174,6 +176,7 @@ func (c *Channel) passOn(list []*commitments.HTLC) {
 			c.askBacking()
 		}
 		refuse = refuse || e.admit(h.Amount, h.Fees, true) != nil
+		refuse = refuse || !h.Windowed && c.stranger.take(c, h.Amount) != risk.Fits
 		if !refuse {
 			spare -= h.Amount
 			c.noteWorth(h)

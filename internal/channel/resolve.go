@@ -251,7 +251,7 @@ func (r *resolver) noteProgress(s onchain.Status) {
 		c.reverseUnbacked()
 	}
 	c.noteClosure()
-	if s.Finished && !c.awaitsSwitch() && !c.lostLately() {
+	if s.Finished && !c.awaitsSwitch() && !c.lostLately() && !c.stranger.holdsLoss(c) {
 		c.Stage = closed
 		if c.Recovers() && !c.Listed() {
 			c.Stage = forgotten

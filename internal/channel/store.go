@@ -60,6 +60,7 @@ func (c *Channel) Save() (viewChanged bool) {
 	if c.Stage < confirming {
 		return false
 	}
+	c.stranger.update(c)
 	c.Guard.Stamp(c.env.Trust)
 	u, store, digest := c.unsaved, c.env.Store, c.digest()
 	was, slowChanged := c.savedSlow, digest != c.savedSlow

@@ -54,6 +54,10 @@ func (c *Channel) Offer(o htlc.Offer) *op.Error {
 		c.session.traffic.pressed = c.session.traffic.pressed || err.Code == op.Busy
 		return err
 	}
+	refusal := c.stranger.admitOffer(c, &add, o.Origin)
+	if refusal != nil {
+		return refusal
+	}
 	c.session.traffic.note(c.env.Now)
 	h := c.commits.Offer(add, o.Origin)
 	c.noteWorth(h)
@@ -130,6 +134,7 @@ func (c *Channel) sendUpdates() (until time.Time) {
 	}
 	switch {
 	case !lingers.IsZero() || !c.commits.CanSign():
+	case !c.stranger.reserve(c):
 	case c.env.Signing.Admits(c.signingWork()):
 		c.signNext()
 	default:

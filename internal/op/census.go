@@ -1,5 +1,7 @@
 package op
 
+import "harborlane.example/spliced/internal/ln"
+
 // GetCensus asks one shard for its Census.
 type GetCensus struct{}
 
@@ -12,6 +14,8 @@ type Census struct {
 	ConnectedPeers int                   `cbor:"4,keyasint"`
 	// Height is the last block that has been read: of several shards, by all of them.
 	Height int32 `cbor:"5,keyasint"`
+	// StrangerStake is what counts toward the limit on strangers with no claim window.
+	StrangerStake ln.Msat `cbor:"6,keyasint,omitzero"`
 }
 
 // NewCensus returns one that has counted nothing.
@@ -37,6 +41,7 @@ func (c *Census) Add(o *Census) {
 		c.Channels[status] += n
 	}
 	c.Alarmed += o.Alarmed
+	c.StrangerStake += o.StrangerStake
 	c.ConnectedPeers += o.ConnectedPeers
 	c.Height = min(c.Height, o.Height)
 }

@@ -19,8 +19,11 @@ type Accept struct {
 }
 
 // Peers returns the ids in OpensFrom, up to the first that Check would refuse.
-func (a Accept) Peers() (ids []ln.NodeID) {
-	for _, text := range a.OpensFrom {
+func (a Accept) Peers() []ln.NodeID { return nodeIDs(a.OpensFrom) }
+
+// nodeIDs parses a list up to its first entry that is no node id.
+func nodeIDs(list []string) (ids []ln.NodeID) {
+	for _, text := range list {
 		raw, err := hex.DecodeString(strings.TrimSpace(text))
 		if err != nil || len(raw) != len(ln.NodeID{}) || !curve.Valid(ln.NodeID(raw)) {
 			break

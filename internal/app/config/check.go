@@ -45,6 +45,7 @@ func (c *Config) Check() error {
 		within("forwarding.expiry_delta_blocks", c.Forwarding.ExpiryDeltaBlocks, risk.MinExpiryDelta, 1008),
 		c.Forwarding.checkHold(),
 		c.Accept.check(),
+		c.Risk.check(),
 		c.Settlement.check(),
 		c.Liquidity.check(c.Role),
 		c.checkCluster(),

@@ -45,6 +45,7 @@ type Config struct {
 	Wallet     Wallet     `toml:"wallet"`
 	Forwarding Forwarding `toml:"forwarding"`
 	Accept     Accept     `toml:"accept"`
+	Risk       Risk       `toml:"risk"`
 	Settlement Settlement `toml:"settlement"`
 	Liquidity  Liquidity  `toml:"liquidity"`
 	Cluster    Cluster    `toml:"cluster"`
@@ -119,6 +120,7 @@ func Default(role Role) *Config {
 		Chain:      Chain{URL: "http://127.0.0.1:18443", Fees: "estimatesmartfee", Poll: "250ms", MaxTipAge: Auto},
 		Forwarding: Forwarding{BaseFeeMsat: 1000, FeePPM: 100, ExpiryDeltaBlocks: risk.DefaultExpiryDelta, HoldFor: Never},
 		Accept:     Accept{Opens: true, OpensFrom: []string{}, StandardSplices: true},
+		Risk:       Risk{StrangerLimitSat: int64(risk.DefaultStrangerLimit), TrustedPeers: []string{}},
 		Settlement: Settlement{Every: "1h", WaitFor: Period(node.DefaultHold.String()), MaxMembers: maxMembers, FeeBudgetSat: 2_000_000, DeadlineBlocks: 6},
 		Liquidity:  Liquidity{MinFeeMsat: 2_000_000, FeePPM: 10_000, MaxAmountSat: 2_000_000, SpareSat: 200_000, MaxUnpaid: 480},
 	}

@@ -16,6 +16,8 @@ type Census struct {
 	Recovery *op.Recovery
 	// WantedReserve is what the wallet's AnchorReserve should be.
 	WantedReserve ln.Sat
+	// StrangerLimit is the most that StrangerStake may grow to.
+	StrangerLimit ln.Sat
 	// Settlements has the open ones. It is nil unless the node is a hub.
 	Settlements *op.Settlements
 }
@@ -26,7 +28,7 @@ func (n *Node) Census(ctx context.Context) (*Census, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Census{Census: op.NewCensus(wallet.Height), Wallet: wallet, WantedReserve: n.cfg.AnchorReserve}
+	c := &Census{Census: op.NewCensus(wallet.Height), Wallet: wallet, WantedReserve: n.cfg.AnchorReserve, StrangerLimit: n.cfg.Strangers.Most()}
 	for i := range n.cfg.Shards {
 		shard, err := call[op.Census](ctx, n, group.Shard(i), &op.GetCensus{})
 		if err != nil {

@@ -66,6 +66,8 @@ type Config struct {
 	// Fees is what a hub spends on settlements, and Accept which of its peers' requests the node takes.
 	Fees   settlement.Fees
 	Accept channel.Acceptance
+	// Strangers bounds what peers with no claim window can cost a node that forwards.
+	Strangers risk.Strangers
 	// Sell, if set, has a hub sell channels and inbound capacity.
 	Sell *lsps.Terms
 	// Policy is what the node charges to forward. A zero ExpiryDelta means risk.DefaultExpiryDelta.
@@ -166,11 +168,11 @@ func Start(cfg Config) (*Node, error) {
 		Ring: n.ring, Shards: cfg.Shards, Chain: cfg.Chain, Coordinator: cfg.Coordinator,
 		SettleEvery: cfg.SettleEvery, SettleWait: max(0, cmp.Or(cfg.SettleWait, DefaultHold)),
 		MaxMembers: cfg.MaxMembers, Fees: cfg.Fees, Birth: cmp.Or(cfg.Birth, cfg.FirstHeight), AnchorReserve: cfg.AnchorReserve,
-		Disk: cfg.Host.Disk(), Pool: pool, Gap: gap, Clock: time.Now, Glances: cfg.Glances, Observer: cfg.Observer, Log: cfg.Log,
+		Disk: cfg.Host.Disk(), Pool: pool, Gap: gap, Strangers: cfg.Strangers, Clock: time.Now, Glances: cfg.Glances, Observer: cfg.Observer, Log: cfg.Log,
 	}))
 	startShard := shard.Start(shard.Config{
 		Ring: n.ring, Params: cfg.Params, Shards: cfg.Shards, Chain: cfg.Chain, Dialer: n.peers, Prefer: n.peers.Prefer, Learn: n.peers.Learn,
-		Recall: n.peers.Recall, Sell: cfg.Sell, Load: shard.NewLoad(), Clock: time.Now, AlwaysOn: cfg.AlwaysOn,
+		Recall: n.peers.Recall, Strangers: cfg.Strangers, Sell: cfg.Sell, Load: shard.NewLoad(), Clock: time.Now, AlwaysOn: cfg.AlwaysOn,
 		Coordinator: cfg.Coordinator, Policy: cfg.Policy, HoldFor: cfg.HoldFor, Birth: cfg.Birth, FirstHeight: cfg.FirstHeight, MayBeCopy: cfg.MayBeCopy,
 		Disk: cfg.Host.Disk(), PhoneClaim: shard.PhoneDeadlines.Claim,
 		Deadlines: n.deadlines(), AskHeights: cfg.Chain.Lookout() != nil, ShortOfSpace: cfg.Host.ShortOfSpace, DateUnknown: cfg.Host.DateUnknown, Glances: cfg.Glances,

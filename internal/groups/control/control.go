@@ -23,6 +23,7 @@ import (
 	"harborlane.example/spliced/internal/migrate"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/recovery"
+	"harborlane.example/spliced/internal/risk"
 	"harborlane.example/spliced/internal/settlement"
 	"harborlane.example/spliced/internal/wallet"
 )
@@ -48,6 +49,8 @@ type Config struct {
 	Fees       settlement.Fees
 	// AnchorReserve is how much of the wallet only the fees of closes may use.
 	AnchorReserve ln.Sat
+	// Strangers is the same as the shards'.
+	Strangers risk.Strangers
 	// Pool is how many coins the wallet keeps, for openings and settlements.
 	Pool int
 	// Gap is the wallet's.
@@ -201,6 +204,8 @@ func (c *control) letter(from group.Index, body any) {
 		c.openFor(from, m)
 	case *letters.Unpaid:
 		c.hearUnpaid(m)
+	case *letters.LeaseReport:
+		lender{c.env, c.box, c.Shards, c.Strangers.Most()}.hear(from, risk.Report(*m))
 	case *letters.Opening:
 		c.opening(m)
 	case *letters.NeedCoins:

@@ -89,6 +89,7 @@ var (
 	PublishedFundings = local("Op") // txid
 	SaleResults       = local("Os")
 	UnpaidChannels    = local("Ou") // alias
+	StrangerPool      = local("Ol")
 
 	Coordinator         = local("sh")
 	Settlements         = local("so") // id

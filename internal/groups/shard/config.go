@@ -15,6 +15,7 @@ import (
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/peer"
 	"harborlane.example/spliced/internal/recovery"
+	"harborlane.example/spliced/internal/risk"
 )
 
 // Config is the same for all of a node's shards. Observer and Log may be nil.
@@ -42,6 +43,8 @@ type Config struct {
 	Disk   recovery.Disk
 	Policy ln.Policy
 	Accept channel.Acceptance
+	// Strangers binds only a node that forwards.
+	Strangers risk.Strangers
 	// Sell, if set, has a hub sell channels and inbound capacity.
 	Sell *lsps.Terms
 	// HoldFor is how long a forwarded payment waits for a peer that is offline.

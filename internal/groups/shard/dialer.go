@@ -49,15 +49,31 @@ func (s *dialer) loadPeers() {
 
 func (s *dialer) dial(c *op.Connect) {
 	s.peers.enter(c.Peer).addrs = c.Addrs
+	s.trust(s.peers[c.Peer], !c.Scoped)
 	s.recallMachine(s.peers[c.Peer])
 	s.env.After(func() { s.Dialer.Keep(c.Peer, c.Addrs) })
 	s.recallAddresses(s.peers[c.Peer])
+}
+
+// trust takes a peer out of the limit on strangers, or puts it back.
+func (s *dialer) trust(r *remote, trusted bool) {
+	if r.trusted == trusted {
+		return
+	}
+	r.trusted = trusted
+	for _, e := range s.table.UseAll(r) {
+		e.CountStake()
+	}
 }
 
 func (s *dialer) connect(c *op.Connect, call *group.Call) {
 	if err := s.checkDialled(c); err != nil {
 		call.Reply(err)
 		return
+	}
+	if s.peers.enter(c.Peer).trusted { // a narrow token can neither give trust nor take it away
+		c = new(*c)
+		c.Scoped = false
 	}
 	s.env.Put(peerKey(c.Peer), codec.Marshal(c))
 	s.dial(c)
@@ -91,6 +107,7 @@ func (s *dialer) disconnect(request *op.Disconnect) *op.Done {
 	s.env.After(func() { s.Dialer.Forget(id) })
 	r := s.peers.enter(id)
 	r.addrs = nil
+	s.trust(r, false)
 	if len(r.channels) == 0 {
 		s.forgetAddresses(r)
 	}

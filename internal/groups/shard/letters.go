@@ -9,6 +9,7 @@ import (
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/htlcswitch"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/risk"
 )
 
 // letter handles mail from the control group and from other shards.
@@ -50,6 +51,10 @@ func (s *shard) letter(from group.Index, body any) {
 		if e := s.table.Use(m.Channel); e != nil {
 			e.CloseFound(m.TxID)
 		}
+	case *letters.LeaseGrant:
+		s.strangers.lease.Granted(risk.Grant(*m))
+	case *letters.LeaseRecall:
+		s.strangers.lease.Recalled(risk.Recall(*m))
 	case *letters.Lapse:
 		s.tell(m)
 	case *letters.Muster:

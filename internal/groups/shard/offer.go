@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"errors"
 	"slices"
+	"time"
 
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/htlc"
@@ -85,6 +87,9 @@ func (l *links) Offer(o htlc.Offer) (refusal *op.Error) {
 			if hasty {
 				e.remote.haste.count++
 			}
+			return nil
+		}
+		if errors.Is(err, channel.ErrAwaitsLease) && l.parking.park(e.remote, waitingFor(e, o), time.Time{}, maxProbingOnChannel) {
 			return nil
 		}
 		if refusal == nil || worthTelling(err) > worthTelling(refusal) ||

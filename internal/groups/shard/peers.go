@@ -11,6 +11,7 @@ import (
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/peer"
+	"harborlane.example/spliced/internal/risk"
 	"harborlane.example/spliced/internal/stray"
 )
 
@@ -20,6 +21,9 @@ type remote struct {
 	addrs    []string
 	channels []*entry
 	splicing int // how many of them are mid-splice
+	// trusted says that the operator has had us dial it. account is nil until it has been a stranger with a plain HTLC.
+	trusted bool
+	account *risk.Account
 	// payout is the script of its keys.ByPeer, once that has been needed.
 	payout *stray.Script
 	// disowned counts the channels of its last connection that we have no record of, and have not found closed.

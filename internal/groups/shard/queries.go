@@ -17,6 +17,7 @@ import (
 // queries is the service that answers the requests which read many things and change none.
 type queries struct {
 	*host
+	strangers *strangers
 	// doubts says why the balance may be incomplete.
 	doubts func() op.Doubts
 }
@@ -78,6 +79,7 @@ func (s *queries) books(*op.GetBooks) *op.ShardBooks {
 
 func (s *queries) census(*op.GetCensus) *op.Census {
 	c := op.NewCensus(s.blocks.Height())
+	c.StrangerStake = s.strangers.lease.Used()
 	for e := range s.table.All() {
 		if e.Listed() {
 			c.Count(e.View())

@@ -11,6 +11,7 @@ type sideJobs struct {
 	throttle   throttle
 	liveness   liveness
 	parking    parking
+	strangers  strangers
 	waker      waker
 	waitlist   waitlist
 	storage    peerStorage
@@ -31,6 +32,7 @@ func (s *shard) makeServices() {
 		throttle:   throttle{host: h, intake: &s.intake},
 		liveness:   liveness{host: h},
 		parking:    parking{host: h, liveness: &s.liveness, htlcSwitch: s.htlcSwitch},
+		strangers:  strangers{host: h},
 		waker:      waker{host: h, liveness: &s.liveness},
 		waitlist:   waitlist{host: h},
 		storage:    peerStorage{host: h, learnOfLost: s.learnOfLost},
@@ -38,7 +40,7 @@ func (s *shard) makeServices() {
 		survey:     survey{host: h},
 		repayments: repayments{host: h},
 		shortfalls: newShortfalls(h),
-		queries:    queries{host: h, doubts: s.doubts},
+		queries:    queries{host: h, doubts: s.doubts, strangers: &s.strangers},
 		market:     market{host: h, liveness: &s.liveness, shortfalls: &s.shortfalls},
 	}
 	s.sender = sender{gate: s.env, piggyback: s.throttle.advise}
@@ -47,6 +49,7 @@ func (s *shard) makeServices() {
 // startServices follows the loading of the channels. Within a phase, services run in this order. old is as enterEpoch says.
 func (s *shard) startServices(old bool) {
 	r := &s.services
+	s.strangers.start(r)
 	s.storage.start(r)
 	s.parking.start(r, func(choices []*entry, o htlc.Offer) bool { return old && s.doubt(choices, o) })
 	s.repayments.start(r)

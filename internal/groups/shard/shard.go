@@ -162,6 +162,7 @@ func (s *shard) Step(events []any) (wake time.Time) {
 	s.read()
 	s.claimStrays()
 	s.table.wakeDue(s.shared.Now)
+	s.strangers.retry()
 	warm(s.table.ready)
 	s.collect(s.table.ready)
 	if caughtUp {

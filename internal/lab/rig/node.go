@@ -24,6 +24,7 @@ import (
 	"harborlane.example/spliced/internal/lsps"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/recovery"
+	"harborlane.example/spliced/internal/risk"
 	"harborlane.example/spliced/internal/settlement"
 )
 
@@ -42,6 +43,7 @@ type Options struct {
 	Fees        settlement.Fees
 	Accept      channel.Acceptance
 	Sell        *lsps.Terms
+	Strangers   risk.Strangers
 	// Alone makes it a node of one machine, which doubts its disk after a restart.
 	Alone         bool
 	AnchorReserve ln.Sat
@@ -135,7 +137,7 @@ func (w *World) Node(name string, o Options) *Node {
 	n.shard = shard.Config{
 		Ring: ring, Params: &chaincfg.RegressionNetParams, Shards: o.Shards, Chain: n.shardView, Dialer: noDialer{}, Prefer: n.prefer,
 		Coordinator: o.Hub, Policy: Policy, HoldFor: o.HoldFor, Accept: o.Accept, Disk: recovery.Disk{Alone: o.Alone}, Observer: n.observe, Log: log,
-		SettleEvery: o.SettleEvery, Sell: o.Sell, PhoneClaim: o.PhoneClaim, AlwaysOn: o.AlwaysOn,
+		SettleEvery: o.SettleEvery, Sell: o.Sell, Strangers: o.Strangers, PhoneClaim: o.PhoneClaim, AlwaysOn: o.AlwaysOn,
 		Recall: func(_ ln.NodeID, _ []string, served string) { n.Recalled = served },
 		Learn:  func(id ln.NodeID, addrs []string) { n.Learned[id] = addrs }, Saved: n.checkSaved, Skipped: n.checkSkipped, KeepsReserve: o.AnchorReserve > 0,
 		AskHeights: o.Watchful, KeysByPeer: o.KeysByPeer, Crowded: o.Crowded, Deadlines: o.Deadlines,
@@ -143,7 +145,7 @@ func (w *World) Node(name string, o Options) *Node {
 	n.Groups = append(n.Groups, n.Mail.Add(group.Control, func(env group.Env) group.App {
 		return control.Start(control.Config{
 			Ring: ring, Shards: o.Shards, Chain: n.walletView, Coordinator: o.Hub, SettleEvery: o.SettleEvery, SettleWait: o.SettleWait,
-			MaxMembers: o.MaxMembers, Fees: o.Fees, Birth: n.shard.Birth, Disk: n.shard.Disk, AnchorReserve: o.AnchorReserve, Pool: o.Pool, Observer: n.observe, Log: log,
+			Strangers: o.Strangers, MaxMembers: o.MaxMembers, Fees: o.Fees, Birth: n.shard.Birth, Disk: n.shard.Disk, AnchorReserve: o.AnchorReserve, Pool: o.Pool, Observer: n.observe, Log: log,
 		})(env)
 	}))
 	for i := range o.Shards {

@@ -1,0 +1,194 @@
+package channel
+
+import (
+	"time"
+
+	"harborlane.example/spliced/internal/channel/commitments"
+	"harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/risk"
+)
+
+// This file counts a channel's HTLCs toward the limit that all strangers share. See risk.Strangers.
+
+const (
+	// reserveFor is how long room is kept for incoming HTLCs that lack only the peer's revocation.
+	reserveFor = 10 * time.Second
+	// lossBlocks is how long after a close the HTLCs that it lost still count, so that a theft cannot simply be repeated.
+	lossBlocks = 2016
+)
+
+// Strangers is the shard's side of the limit.
+type Strangers interface {
+	// Account returns nil for a peer that is outside the limit.
+	Account(peer ln.NodeID) *risk.Account
+	// Await has a channel advanced at the lease's next Retry.
+	Await(alias ln.ShortID)
+}
+
+// ErrAwaitsLease refuses a forward that should be offered again when its channel is next advanced.
+var ErrAwaitsLease = op.Errorf(op.Busy, "too many payments wait for room within the limit on strangers")
+
+var errStrangersFull = op.Errorf(op.Busy, "the payments in flight with strangers that have no claim window are at their limit")
+
+// strangerStake is what one channel counts toward the limit. It is not stored.
+type strangerStake struct {
+	account *risk.Account
+	// counted includes reserved, which is for HTLCs that the peer's next revocation will commit.
+	counted, reserved ln.Msat
+	reservedAt        time.Time
+}
+
+// CountStake must be called for a channel that has been loaded, or whose peer has become named or unnamed.
+func (c *Channel) CountStake() {
+	s := &c.stranger
+	s.recount(c, c.letIn)
+	if arriving := plainArriving(c); arriving > 0 && s.open(c) {
+		s.account.Judge(min(arriving, s.account.Most())) // only to have the lease by the time that the peer is back
+	}
+}
+
+// open reports whether the peer is within the limit, and finds its account.
+func (s *strangerStake) open(c *Channel) bool {
+	var account *risk.Account
+	if c.env.Strangers != nil {
+		account = c.env.Strangers.Account(c.Peer)
+	}
+	if account != s.account {
+		s.set(0)
+		*s = strangerStake{account: account}
+	}
+	return account != nil
+}
+
+func (s *strangerStake) set(stake ln.Msat) {
+	if stake != s.counted {
+		s.account.Count(stake - s.counted)
+		s.counted = stake
+	}
+}
+
+// update follows every change to the channel. It costs nothing where every HTLC has a claim window.
+func (s *strangerStake) update(c *Channel) {
+	if s.counted > 0 || !c.Format.HasWindow() {
+		s.recount(c, c.letIn)
+	}
+}
+
+// recount leaves out the incoming HTLCs that do not match.
+func (s *strangerStake) recount(c *Channel, match func(*commitments.HTLC) bool) {
+	if s.counted == 0 && len(c.commits.HTLCs()) == 0 || !s.open(c) {
+		return
+	}
+	if c.Stage != active {
+		s.reserved = 0
+	}
+	stake := s.reserved
+	for _, h := range c.commits.HTLCs() {
+		if !h.Windowed && !c.Gone() && mayBeLost(c, h, match) {
+			stake += h.Amount
+		}
+	}
+	s.set(stake)
+}
+
+// mayBeLost reports whether an HTLC could cost us its amount if the peer delayed a close, or has done so. An incoming
+// one can until the peer has signed for its removal. A payment of our own cannot, since no other HTLC expires behind it.
+func mayBeLost(c *Channel, h *commitments.HTLC, match func(*commitments.HTLC) bool) bool {
+	switch {
+	case h.Incoming && c.resolver == nil:
+		return match(h)
+	case h.Incoming:
+		o := h.Outcome()
+		return (match(h) || o != nil && o.Preimage != nil) && !c.resolver.closer.Collected(h.ID, c.env.Height)
+	case !htlc.IsForward(h.Origin):
+		return false
+	case c.resolver == nil:
+		return h.Preimage == nil
+	}
+	return !c.resolver.closer.Decided(h.ID, int32(h.Expiry)+htlc.Slack(h.Origin)-giveUpAhead, c.env.Height)
+}
+
+func plainArriving(c *Channel) (sum ln.Msat) {
+	for _, h := range c.commits.HTLCs() {
+		if h.Incoming && !h.Windowed && !c.commits.Committed(h) {
+			sum += h.Amount
+		}
+	}
+	return sum
+}
+
+// take counts a new HTLC if it fits.
+func (s *strangerStake) take(c *Channel, amount ln.Msat) risk.Verdict {
+	if !s.open(c) {
+		return risk.Fits
+	}
+	verdict := s.account.Judge(amount)
+	if verdict == risk.Fits {
+		s.set(s.counted + amount)
+	}
+	return verdict
+}
+
+// admitOffer is the last check of an HTLC that we offer.
+func (s *strangerStake) admitOffer(c *Channel, add *commitments.Add, origin []byte) *op.Error {
+	if add.Windowed || !htlc.IsForward(origin) {
+		return nil
+	}
+	switch s.take(c, add.Amount) {
+	case risk.Wait:
+		c.env.Strangers.Await(c.Alias)
+		return ErrAwaitsLease
+	case risk.Full:
+		return errStrangersFull
+	default:
+		return nil
+	}
+}
+
+// reserve comes before our signature, and reports whether that may be sent. An incoming HTLC must be forwarded or
+// failed in the Step that commits it, so this is its last chance to wait for a larger lease.
+func (s *strangerStake) reserve(c *Channel) bool {
+	if c.Format.HasWindow() {
+		return true
+	}
+	arriving := plainArriving(c)
+	if arriving == 0 || !s.open(c) {
+		return true
+	}
+	s.release(c, c.letIn)
+	arriving = min(arriving, s.account.Most())
+	if s.account.Judge(arriving) == risk.Wait && !c.pause.Paused() {
+		c.env.Strangers.Await(c.Alias)
+		return false
+	}
+	s.reserved, s.reservedAt = min(arriving, s.account.Room()), c.env.Now
+	s.set(s.counted + s.reserved)
+	return true
+}
+
+// release ends a reservation, so that its HTLCs can take its place.
+func (s *strangerStake) release(c *Channel, match func(*commitments.HTLC) bool) {
+	s.reserved = 0
+	if s.counted > 0 {
+		s.recount(c, match)
+	}
+}
+
+// expire keeps a peer from holding a reservation for good. It returns when it is next due, or the zero time.
+func (s *strangerStake) expire(c *Channel) (wake time.Time) {
+	if s.reserved == 0 {
+		return wake
+	}
+	if c.env.Now.Sub(s.reservedAt).Abs() < reserveFor {
+		return s.reservedAt.Add(reserveFor)
+	}
+	s.release(c, c.letIn)
+	return wake
+}
+
+// holdsLoss reports whether a close that is finished must stay loaded, for what it has lost.
+func (s *strangerStake) holdsLoss(c *Channel) bool {
+	return s.counted > 0 && c.env.Height < c.Closing.Progress.Height+lossBlocks
+}

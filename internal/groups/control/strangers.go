@@ -1,0 +1,44 @@
+package control
+
+import (
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/groups/letters"
+	"harborlane.example/spliced/internal/groups/mail"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/risk"
+)
+
+func init() { keyspace.Declare(keyspace.StrangerPool, new(risk.Pool)) }
+
+// lender shares the limit on strangers out among the shards. A node that has no such peers never uses it.
+type lender struct {
+	env    group.Env
+	box    *mail.Box
+	shards int
+	limit  ln.Sat
+}
+
+func (l lender) hear(from group.Index, report risk.Report) {
+	key := []byte(keyspace.StrangerPool)
+	var pool *risk.Pool
+	if stored := l.env.Get(key); stored != nil {
+		pool = codec.Stored[risk.Pool](stored)
+	}
+	if pool == nil || pool.Overrides != l.env.Overrides() {
+		pool = risk.NewPool(l.shards, l.env.Overrides(), l)
+	}
+	pool.Hear(int(from-group.Shard(0)), report, l.limit, l)
+	l.env.Put(key, codec.Marshal(pool))
+}
+
+// Grant implements risk.Shards.
+func (l lender) Grant(shard int, g risk.Grant) {
+	l.box.Send(group.Shard(shard), (*letters.LeaseGrant)(&g))
+}
+
+// Recall implements risk.Shards.
+func (l lender) Recall(shard int, r risk.Recall) {
+	l.box.Send(group.Shard(shard), (*letters.LeaseRecall)(&r))
+}

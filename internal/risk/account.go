@@ -1,0 +1,32 @@
+package risk
+
+import "harborlane.example/spliced/internal/ln"
+
+// Account is what one stranger has at stake, on all its channels.
+type Account struct {
+	lease *Lease
+	stake ln.Msat
+}
+
+// NewAccount returns an empty Account that draws on the lease.
+func (l *Lease) NewAccount() *Account { return &Account{lease: l} }
+
+// Most is the most that the peer may add. It is held to half of the limit, so that one slow payee cannot stop the others.
+func (a *Account) Most() ln.Msat { return max(0, a.lease.limit/2-a.stake) }
+
+// Room is what it can add without a Grant.
+func (a *Account) Room() ln.Msat { return min(a.Most(), a.lease.room()) }
+
+// Judge decides whether it may add an amount now. If only the lease is too small, the next Report asks for more.
+func (a *Account) Judge(amount ln.Msat) Verdict {
+	if amount > a.Most() {
+		return Full
+	}
+	return a.lease.judge(amount)
+}
+
+// Count adds to what is at stake, or takes from it. A new payment needs the verdict Fits first.
+func (a *Account) Count(change ln.Msat) {
+	a.stake += change
+	a.lease.used += change
+}

@@ -1,0 +1,108 @@
+package risk
+
+import (
+	"slices"
+
+	"harborlane.example/spliced/internal/ln"
+)
+
+// Pool is the control group's account of the limit on strangers. It never records less for a shard than that shard
+// holds, and grants nothing that would take the sum past the limit. All of it is stored.
+type Pool struct {
+	// Overrides is the control group's count of them. After another, the loans may be out of date.
+	Overrides uint32 `cbor:"1,keyasint,omitzero"`
+	// Loans is indexed by shard.
+	Loans []Loan `cbor:"2,keyasint"`
+}
+
+// Loan is the Pool's side of one shard's Lease.
+type Loan struct {
+	Last  Report    `cbor:"1,keyasint,omitzero"`
+	State LoanState `cbor:"2,keyasint,omitzero"`
+}
+
+// LoanState says whether a shard may hold more than it uses. The numbers are stored.
+type LoanState uint8
+
+const (
+	// exact: the shard reports whatever it stops using, so a Recall would gain nothing.
+	exact LoanState = iota
+	// roomy: the shard keeps its last Grant for further payments.
+	roomy
+	// recalled: a Recall is unanswered.
+	recalled
+	// unknown: a Recall with Recount is unanswered.
+	unknown
+)
+
+// Shards carries a Pool's messages.
+type Shards interface {
+	Grant(shard int, g Grant)
+	Recall(shard int, r Recall)
+}
+
+// NewPool returns a Pool that grants nothing until every shard has said what it holds. They may have HTLCs from
+// before the limit, or leases that a lost record gave them.
+func NewPool(shards int, overrides uint32, out Shards) *Pool {
+	p := &Pool{Overrides: overrides, Loans: make([]Loan, shards)}
+	for i := range p.Loans {
+		p.Loans[i].State = unknown
+		out.Recall(i, Recall{Recount: true})
+	}
+	return p
+}
+
+// Hear takes a shard's Report, and answers every request that can now be decided.
+func (p *Pool) Hear(shard int, r Report, limit ln.Sat, out Shards) {
+	loan := &p.Loans[shard]
+	loan.Last = r
+	if loan.State != unknown || r.Recounted {
+		loan.State = exact
+	}
+	if p.any(unknown) {
+		return
+	}
+	for i := range p.Loans {
+		if p.Loans[i].Last.Wants > 0 {
+			p.serve(i, limit.Msat(), out)
+		}
+	}
+}
+
+// serve gives a shard less than it wants only when no other shard has anything to give back.
+func (p *Pool) serve(shard int, limit ln.Msat, out Shards) {
+	loan := &p.Loans[shard]
+	lacks, free := loan.Last.Wants-loan.Last.Holds, max(0, limit-p.Lent())
+	if lacks > free {
+		p.recall(out)
+		if p.any(recalled) {
+			return
+		}
+	}
+	// The headroom spares the shard a request for each small payment.
+	headroom := limit / ln.Msat(2*len(p.Loans))
+	loan.Last.Holds += min(lacks+headroom, free)
+	loan.Last.Wants, loan.State = 0, roomy
+	out.Grant(shard, Grant{Ticket: loan.Last.Ticket, Lease: loan.Last.Holds})
+}
+
+func (p *Pool) recall(out Shards) {
+	for i := range p.Loans {
+		if p.Loans[i].State == roomy {
+			p.Loans[i].State = recalled
+			out.Recall(i, Recall{})
+		}
+	}
+}
+
+func (p *Pool) any(state LoanState) bool {
+	return slices.ContainsFunc(p.Loans, func(l Loan) bool { return l.State == state })
+}
+
+// Lent is the sum of the leases.
+func (p *Pool) Lent() (sum ln.Msat) {
+	for _, l := range p.Loans {
+		sum += l.Last.Holds
+	}
+	return sum
+}

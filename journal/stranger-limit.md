@@ -1,0 +1,42 @@
+# One limit for strangers with no claim window
+
+**Problem.** A payer can take back a plain HTLC by keeping a close out of blocks until it expires: with a pin, with many outputs, with a cheap splice,
+or by waiting for fees to jump. The claim window ends that between spliced nodes, but a thief can pose as lnd. Every other limit is for one
+channel, and node ids are free, so the hub's loss had no bound.
+
+**Options.** Only the last was built. The others fail by arithmetic.
+
+| Option | Why not |
+| --- | --- |
+| A fixed share for each shard | 10,000,000 sat over 48 shards is 208,000 each, so a larger payment could never pass |
+| A floor for each shard that fits a payment | 2,000,000 sat on 48 shards is a bound of 96,000,000 |
+| A counter for each machine | Leads move, so the sum is not bounded across a failover |
+| Ask the control group for every payment | Three more commits for each payment of an old phone, and none passes while that group elects |
+| One pool for all unnamed peers | Anybody could stop the hub's customers with one held payment |
+| **Leases from the control group** | |
+
+**Design.** The control group's `risk.Pool` never records less than a shard holds. A shard's report states what it holds and wants as absolute sums, with
+a random ticket, and only the grant for its latest ticket counts. So repeated, crossed and lost letters need no special case. A shard stores nothing:
+a new leader holds what its channels have at stake. A shard keeps its grant until the pool runs short and recalls it, so small payments need no letters.
+After an override, and at first use, the pool grants nothing until every shard has reported.
+
+A forward that lacks room is parked. An incoming HTLC cannot be, since it must be forwarded or failed in the step that commits it. So the channel
+holds back the signature that would lead there, and reserves the room when it signs. A reservation ends after 10 s, because an HTLC that is never
+committed never expires.
+
+**Losses keep counting.** If a lost HTLC freed its room, a thief could take the whole limit again at each expiry. It counts for 2,016 blocks from
+the close, which leaves an operator time to notice. To count every force-closed HTLC that long would be simpler, but one honest close could then block half of the limit.
+
+**Result.** In `TestManyStrangersTogetherStealNoMoreThanTheLimit`, eight strangers on six shards pay an accomplice and fall silent. The hub's loss, in sat:
+
+| Theft | No limit | A limit of 1,000,000 |
+| --- | --- | --- |
+| Closes are kept out of blocks, as by a pin | 2,400,000 | 900,000 |
+| A commitment with many outputs, and a jump in fees | 2,400,000 | 900,000 |
+| A large, cheap splice, and a jump | 2,400,000 | 900,000 |
+| 40 payments of 4,000 sat each, and fees rise fivefold | 1,200,000 | 996,000 |
+
+Our first version forgot a closed channel's losses at a restart, because it skipped channels for which `HasHTLCs` is false, and that is false for every closed one.
+
+**Left open.** Two strangers can fill the limit for as long as their HTLCs last, and so stop old phones. A stranger that has the window can still
+delay the close of a channel on which it is the payee. Counting that would let anybody stop the hub's customers.
