@@ -2,6 +2,7 @@ package channel_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -150,4 +151,38 @@ func TestAPhoneSettlesNothingLargeByAnOldRate(t *testing.T) {
 	w.Advance(time.Second)
 	settling(w, ours.Far, paid)
 	paid.Succeeds()
+}
+
+func TestAHubChecksAHeldPaymentOnTheShardOfItsChannel(t *testing.T) {
+	t.Parallel()
+	w := rig.New(t, 1)
+	hub := w.Node("hub", rig.Options{Hub: true, Shards: 8, AnchorReserve: 400_000})
+	node := w.Node("cheat", rig.Options{AnchorReserve: 400_000, Features: rig.Plain()})
+	w.Fund([]*rig.Node{hub, node}, 5*rig.Coin)
+	w.Chain.SetFeeRate(ln.MinFeeRate)
+	w.Burst = true
+	cheat := w.Open(node, 16_000_000, 0, hub)[0]
+	held := slices.DeleteFunc(holdMany(w, cheat, 4, 100_000), func(p *rig.Payment) bool {
+		hash := p.Preimage.Hash()
+		return hub.ShardOf(hash[:]) == cheat.Far.Shard()
+	})
+	holdMany(w, cheat, 120, 600)
+	w.Chain.SetFeeRate(ln.SatPerVByte(100))
+	for _, p := range held {
+		rig.Equal(w, "the refusal in a spike", settling(w, cheat.Far, p), op.Unavailable)
+	}
+	w.Chain.SetFeeRate(ln.MinFeeRate)
+
+	cheat.Far.Shard().Stop()
+	call := hub.Call(&op.SettleInvoice{Preimage: held[0].Preimage})
+	w.Advance(5 * time.Second)
+	rig.Equal(w, "the refusal while that shard is down", rig.Answer[op.Error](w, call).Code, op.Unavailable)
+	cheat.Wire.Cut()
+	w.Heal()
+	w.Advance(5 * time.Second)
+	rig.Equal(w, "the invoice after a late answer", invoiceStatus(cheat.Far, held[0]), op.InvoiceHeld)
+	for _, p := range held {
+		p.Settle()
+		p.Succeeds()
+	}
 }

@@ -128,38 +128,6 @@ func (sw *Switch) withInvoice(hash ln.Hash, act func(*invoice) *op.Error) any {
 	return inv.view()
 }
 
-func (sw *Switch) settle(inv *invoice, preimage ln.Preimage) *op.Error {
-	if err := sw.blind(); err != nil && inv.Status == op.InvoiceHeld {
-		return err // the payer may have taken the money back already
-	}
-	// A node that has just woken knows the tip before Block is told of it.
-	if inv.Status == op.InvoiceHeld && sw.sets[inv.Hash].due(sw.channels.Height()) {
-		sw.withdraw(inv, op.InvoiceCancelled)
-	}
-	switch inv.Status {
-	case op.InvoicePaid:
-	case op.InvoiceUnknown:
-		return sw.settleUnknown(inv, preimage)
-	case op.InvoiceHeld:
-		if err := sw.checkSettle(sw.sets[inv.Hash]); err != nil {
-			return err
-		}
-		inv.Preimage = &preimage
-		sw.claim(inv, sw.sets[inv.Hash])
-	default:
-		return op.Errorf(op.Conflict, "the invoice holds no payment: it is %s", inv.Status)
-	}
-	return nil
-}
-
-// checkSettle asks about every part, so that all their channels have a coin for the next try.
-func (sw *Switch) checkSettle(s *set) (err *op.Error) {
-	for _, p := range s.Parts {
-		err = cmp.Or(err, sw.channels.CheckSettle(p.From.HTLC.Channel, p.From.HTLC.ID))
-	}
-	return err
-}
-
 func (sw *Switch) cancel(inv *invoice) *op.Error {
 	switch inv.Status {
 	case op.InvoicePaid, op.InvoiceReversed, op.InvoiceUnknown:

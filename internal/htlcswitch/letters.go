@@ -102,6 +102,10 @@ func (sw *Switch) Receive(letter Letter) {
 		sw.channels.Recalled((*htlc.Recalled)(l))
 	case *reversal:
 		sw.Reverse((*htlc.Reversal)(l))
+	case *settleCheck:
+		sw.giveVerdict(l)
+	case *settleVerdict:
+		sw.takeVerdict(l)
 	case *unclaimable:
 		sw.Withdraw((*htlc.Unclaimable)(l))
 	case *untold:

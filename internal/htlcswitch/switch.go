@@ -60,7 +60,7 @@ type Channels interface {
 	Bars(channel ln.ShortID, peer ln.NodeID, retry bool) *op.Error
 	// Resolve durably settles or fails an incoming HTLC. The Outcome is never Local.
 	Resolve(channel ln.ShortID, id uint64, o htlc.Outcome)
-	// CheckSettle refuses with Unavailable while an incoming HTLC could not be enforced. It knows only this shard's channels.
+	// CheckSettle refuses with Unavailable while an incoming HTLC could not be enforced.
 	CheckSettle(channel ln.ShortID, id uint64) *op.Error
 	// Unanswered returns an incoming HTLC that was given to Committed, as the store has it, unless it has
 	// since been resolved or its channel is gone.
@@ -110,6 +110,7 @@ type Switch struct {
 	sets    map[ln.Hash]*set
 	// incomplete lists the sets that may still time out, the oldest first.
 	incomplete []*set
+	settlings  settlings
 	// nextExpiry is no later than that of any open invoice, and zero if there is none.
 	nextExpiry time.Time
 	// offeredAt times the forwards in flight, for the Meter.
@@ -146,7 +147,8 @@ func New(env group.Env, box *mail.Box, channels Channels, cfg Config) *Switch {
 	}
 	sw := &Switch{
 		env: env, box: box, channels: channels, cfg: cfg, key: cfg.Ring.NodeKey(), id: cfg.Ring.NodeID(),
-		waiting: map[ln.Hash][]*group.Call{}, sets: map[ln.Hash]*set{}, offeredAt: map[htlcID]time.Time{},
+		settlings: settlings{byHash: map[ln.Hash]*settling{}},
+		waiting:   map[ln.Hash][]*group.Call{}, sets: map[ln.Hash]*set{}, offeredAt: map[htlcID]time.Time{},
 	}
 	if cfg.Feed != nil {
 		cfg.Feed.InvoiceText = sw.invoiceText
@@ -183,7 +185,7 @@ func (sw *Switch) Call(c *group.Call) bool {
 	case *op.Prune:
 		c.Reply(sw.prune(request))
 	case *op.SettleInvoice:
-		c.Reply(sw.withInvoice(request.Preimage.Hash(), func(inv *invoice) *op.Error { return sw.settle(inv, request.Preimage) }))
+		sw.settle(c, request.Preimage)
 	case *op.CancelInvoice:
 		c.Reply(sw.withInvoice(request.Hash, sw.cancel))
 	default:
@@ -197,7 +199,7 @@ func (sw *Switch) Tick() (wake time.Time) {
 	sw.expireInvoices()
 	sw.reviewSome()
 	sw.seekOrphans()
-	return group.Sooner(sw.timeOutSets(), sw.expiryWake())
+	return group.Sooner(group.Sooner(sw.timeOutSets(), sw.timeOutSettlings()), sw.expiryWake())
 }
 
 // Behind reports whether Tick has more to do at once.
