@@ -42,7 +42,7 @@ func (c *Channel) canOffer(add *commitments.Add, r *commitments.Room) *op.Error 
 		return op.Errorf(op.InsufficientFunds, "channel %v carries no more than %d msat", c.Alias, c.Remote.MaxInFlight)
 	case r.Offered >= int(c.Remote.MaxHTLCs) || uint64(r.InFlight+amount) > c.Remote.MaxInFlight:
 		return op.Errorf(op.Busy, "channel %v has too many payments in flight", c.Alias)
-	case !r.PeerCanPay && c.HasOutput(amount), amount > r.Spare:
+	case !r.PeerCanPay && c.HasOutput(amount):
 		return op.Errorf(op.Busy, "the peer of channel %v cannot pay the fee for another payment", c.Alias)
 	}
 	if err := c.checkSignatures(add); err != nil {

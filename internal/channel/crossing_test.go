@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -73,6 +75,30 @@ func cross(w *rig.World, alice *rig.End, n int) (payments []*rig.Payment) {
 	return payments
 }
 
+// crossRashly is cross for a bob that counts on making up the fee, as release 3576d47a does. It is played by
+// one that overrates alice's reserve while it offers.
+func crossRashly(w *rig.World, alice *rig.End, n int) []*rig.Payment {
+	var bob *channel.Channel
+	alice.Far.OnSave = func(c *channel.Channel) { bob = c }
+	alice.Wire.Reconnect()
+	w.Run()
+	bob.Funding.Stake.RemoteReserve += 20_000
+	defer func() { bob.Funding.Stake.RemoteReserve -= 20_000 }()
+	return cross(w, alice, n)
+}
+
+func TestAPeerThatMakesUpTheFeeHasAllItsPaymentsTaken(t *testing.T) {
+	t.Parallel()
+	for _, n := range []int{40, 122} {
+		w, alice, _ := smallAndRoomy(t, rig.Plain(), ln.MinFeeRate, 100_000, 50_000)
+		payments := crossRashly(w, alice, n)
+		w.Heal()
+		paid := finishes(w, alice, payments)
+		w.Must(paid > min(n, 110), "they are paid", paid)
+		alice.Wire.Civil()
+	}
+}
+
 // finishes settles the payments, and checks that each is paid or may be tried again. It returns how many were paid.
 func finishes(w *rig.World, alice *rig.End, payments []*rig.Payment) (paid int) {
 	w.T.Helper()
@@ -99,8 +125,10 @@ func TestCrossingPaymentsOnADrainedChannelComeToRest(t *testing.T) {
 				w, alice, _ := smallAndRoomy(t, features, ln.MinFeeRate, 100_000, 50_000)
 				payments := cross(w, alice, n)
 				w.Heal()
+				v := alice.View()
+				rig.Equal(w, "what bob would pay of a close", bolt3.Shortfall(v.Local.Sat(), v.HTLCs), 0)
 				paid := finishes(w, alice, payments)
-				w.Must(paid > min(n, 110) || !features.Has(lnwire.SharedFee) && paid > 20, "only a peer that shares no fee is sent much fewer", paid)
+				w.Must(paid > 20, "many are paid", paid)
 				alice.Wire.Civil()
 			})
 		}
@@ -130,7 +158,7 @@ func TestOneEndAloneKeepsACrossingSafe(t *testing.T) {
 // stuck returns two ends of which one has signed a commitment that the other refuses, as released nodes could.
 func stuck(t *testing.T) (w *rig.World, alice *rig.End, payments []*rig.Payment) {
 	w, alice, bob := small(t, lowFees, ln.MinFeeRate, 400_000, 100_000)
-	payments = cross(w, alice, 200)
+	payments = crossRashly(w, alice, 200)
 	w.BeforeMessage = func(*rig.Packet) {
 		if len(rig.Sent[*lnwire.CommitmentSigned](bob.Out)) == 2 {
 			w.BeforeMessage = nil
@@ -165,7 +193,7 @@ func TestAStuckChannelGetsOutOnceBothEndsShareTheFee(t *testing.T) {
 func TestACommitmentWithASharedFeeCanBePublished(t *testing.T) {
 	for _, byOpener := range []bool{true, false} {
 		w, alice, bob := small(t, lowFees, ln.MinFeeRate, 100_000, 50_000)
-		cross(w, alice, 110)
+		crossRashly(w, alice, 110)
 		w.Heal()
 		closer := bob
 		if byOpener {

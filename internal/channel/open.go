@@ -156,6 +156,7 @@ func Propose(env *Env, conn *Conn, alias ln.ShortID, ticket letters.Ticket, n op
 	c := newChannel(env, conn, n.Peer, alias, n.Capacity, n.Capacity.Msat()-n.Push, rate)
 	_, _ = env.Rand.Read(c.ID[:])
 	c.Opener, c.Opening.Ticket, c.Opening.TempID = true, ticket, c.ID
+	c.Opening.Start.Capacity = n.Capacity // the allowance follows it
 	c.openAllowance()
 	if n.ZeroConf {
 		c.Opening.ZeroConf = new(zeroConf)

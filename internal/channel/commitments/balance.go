@@ -78,8 +78,6 @@ type Room struct {
 	Send, Receive ln.Msat
 	// PeerCanPay says whether an opening peer can pay the fee for one more output.
 	PeerCanPay bool
-	// Spare is what we can offer and still make up for such a peer's shortfall.
-	Spare ln.Msat
 	// Offered and InFlight are the number and the sum of our HTLCs.
 	Offered  int
 	InFlight ln.Msat
@@ -98,7 +96,7 @@ type Room struct {
 func (s *State) Room(rate ln.FeeRate, planned ...*Stake) Room {
 	rate = s.orPending(rate)
 	all, folded := ln.MaxMoney.Msat(), s.Folded()
-	r := Room{Send: all, Receive: all, Spare: all, PeerCanPay: true, ours: folded.Ours, theirs: folded.Theirs}
+	r := Room{Send: all, Receive: all, PeerCanPay: true, ours: folded.Ours, theirs: folded.Theirs}
 	for _, h := range s.htlcs {
 		s.count(&r, h)
 	}
@@ -147,11 +145,7 @@ func (s *State) fit(r *Room, stake *Stake, rate ln.FeeRate) {
 	} else {
 		cost := bolt3.Cost(rate, r.outputs+1).Msat()
 		dips := s.terms.Splices && r.outputs < dipHTLCs && receive+stake.RemoteReserve.Msat() >= cost
-		shortfall := s.worstShortfall(stake, r)
-		r.PeerCanPay = r.PeerCanPay && (receive >= cost || dips) && (shortfall == 0 || s.terms.SharesFee) && !s.outrunsBuffer(r)
-		if s.terms.SharesFee {
-			r.Spare = min(r.Spare, r.ours+(stake.LocalDelta-shortfall).Msat())
-		}
+		r.PeerCanPay = r.PeerCanPay && (receive >= cost || dips) && s.worstShortfall(stake, r) == 0 && !s.outrunsBuffer(r)
 		receive -= buffer
 	}
 	r.Send, r.Receive = min(r.Send, send), min(r.Receive, receive)

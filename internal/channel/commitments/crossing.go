@@ -10,7 +10,8 @@ import (
 // The opener can spend down to its reserve while the other side's HTLCs, whose fee it also pays, are
 // on their way. Neither end can take back what it has signed, so a commitment that one of them refuses
 // stops the channel for good. These rules keep every commitment that can come about one that relays.
-// With SharesFee the other side's balance counts toward that. See journal/crossing-updates.md.
+// We never offer more than the opener could pay for. A peer with SharesFee may, and its own balance then makes up the rest.
+// See journal/crossing-updates.md.
 
 // spareForCrossing is the most that an opener may offer, on one funding, to a peer that neither shares
 // the fee nor holds back: it keeps the fee for every HTLC that the peer could add.

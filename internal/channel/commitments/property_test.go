@@ -49,7 +49,7 @@ func (w *walk) step(n *node) {
 		// Dust for both, for one and for neither, and all that there is.
 		r := n.Room(n.Rate())
 		amount := []ln.Msat{1000, 400_000, some, some + w.amount(), r.Send}[w.IntN(5)]
-		if amount > 0 && amount <= min(r.Send, r.Spare) && r.PeerCanPay {
+		if amount > 0 && amount <= r.Send && r.PeerCanPay {
 			w.amounts[n.offer(amount).Hash] = amount
 		}
 	case choice < 30:

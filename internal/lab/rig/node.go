@@ -107,6 +107,8 @@ type Node struct {
 	Learned map[ln.NodeID][]string
 	// Recalled is the machine that they last said had served it.
 	Recalled string
+	// OnSave, if set, is shown each live channel that has been saved.
+	OnSave func(*channel.Channel)
 	// Lookups, if set, is given the chain's answer to each look-up, to pass on late or changed.
 	Lookups func(outputs []chain.Output, done func([]chain.Output))
 
@@ -327,6 +329,9 @@ func (n *Node) checkSaved(c *channel.Channel) {
 		n.world.T.Errorf("%s: %v", n.Name, err)
 	}
 	n.checkBurns(c)
+	if n.OnSave != nil {
+		n.OnSave(c)
+	}
 	if n.world.roomy && c.Unfunded() && c.Stored() && c.Local.MaxHTLCs < 483 {
 		c.Local.MaxHTLCs, c.Remote.MaxHTLCs, c.Allowed = 483, 483, 0
 	}
