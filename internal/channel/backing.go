@@ -3,11 +3,10 @@ package channel
 import (
 	"slices"
 
-	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/onchain"
+	"harborlane.example/spliced/internal/risk"
 	"harborlane.example/spliced/internal/wallet"
 )
 
@@ -30,30 +29,14 @@ type backing struct {
 	Until int32 `cbor:"3,keyasint"`
 }
 
-// childPrice is what a child pays at the market's rate, for itself, for our commitment or a larger one that is parked, and for a splice under that.
-func (c *Channel) childPrice() ln.Sat {
-	market := c.env.market()
-	parked, _ := c.commits.OutOfReach(market)
-	return bolt3.Cost(market, max(len(c.commits.HTLCs()), parked)) + onchain.ClaimFee(market) + c.arrears()
-}
-
-func (c *Channel) backed() bool { return c.Backing.Worth >= c.childPrice() }
-
-// askBacking follows a refusal for a slow commitment. A commitment that will soon be raised needs none.
-func (c *Channel) askBacking() {
-	if c.pricedOut() || c.mayBeParked() {
-		c.reserveBacking()
-	}
-}
-
-func (c *Channel) reserveBacking() {
+func (c *Channel) reserveBacking(p *risk.Position) {
 	b := &c.Backing
 	if b.Ticket != 0 || c.Stage != active {
 		return
 	}
 	b.Ticket, b.Until = c.serial(), c.env.Height+backingBlocks
 	// Half as much again allows for more payments, and for a rise.
-	need := wallet.Need{Amount: 3*c.childPrice()/2 - b.Worth, FeeRate: c.env.market(), MaxCoins: backingCoins}
+	need := wallet.Need{Amount: 3*p.CoinsNeeded()/2 - b.Worth, FeeRate: c.env.market(), MaxCoins: backingCoins}
 	c.raise(&NeedCoins{Ticket: b.Ticket, Need: need, Claims: true})
 }
 
@@ -73,7 +56,7 @@ func (c *Channel) backingIsSpare() bool {
 	case c.Stage > active:
 		return true
 	default:
-		ahead := 2*c.commits.HeldRate() >= 3*c.env.market() && !c.mayBeParked()
+		ahead := 2*c.commits.HeldRate() >= 3*c.env.market() && !c.position().MayBePinned()
 		return c.env.Height >= b.Until && (ahead || !slices.ContainsFunc(c.commits.HTLCs(), needsIt))
 	}
 }

@@ -12,16 +12,6 @@ func (c *Channel) room(rate ln.FeeRate) commitments.Room {
 	return c.commits.Room(rate, inPart, queued)
 }
 
-// parkingLimits are the most that each end takes from the other, in view of the commitments that it could park.
-func (c *Channel) parkingLimits(r *commitments.Room) (send, receive ln.Msat) {
-	e := c.exposure(atStake)
-	free := max(0, maxHeldUp.Msat()-e.staked)
-	if send = ln.MaxMoney.Msat(); c.SharesFee { // only a spliced peer has this rule
-		send = c.commits.OurParkingSpare(r, e.market, c.env.parkedRoom())
-	}
-	return max(send, free), max(e.spare, free)
-}
-
 // plannedStakes returns those of a settlement's part and of a queued request. Either may be nil.
 func (c *Channel) plannedStakes() (inPart, queued *stake) {
 	if p := c.part(); p != nil {
@@ -45,10 +35,7 @@ func (c *Channel) canOffer(add *commitments.Add, r *commitments.Room) *op.Error 
 	case !r.PeerCanPay && c.HasOutput(amount):
 		return op.Errorf(op.Busy, "the peer of channel %v cannot pay the fee for another payment", c.Alias)
 	}
-	if err := c.checkSignatures(add); err != nil {
-		return err
-	}
-	return c.checkExposure(add)
+	return c.checkSignatures(add)
 }
 
 // Balance is ours on the current funding, by the updates that are irrevocable.

@@ -169,7 +169,7 @@ func (c *Channel) overdue(h *commitments.HTLC) bool {
 func callsForClose(c *Channel, h *commitments.HTLC) bool {
 	left := c.blocksLeft(h)
 	switch {
-	case c.bloatedTooLong():
+	case c.Rise.over(c.env):
 		return true
 	case !h.Incoming:
 		return h.Preimage == nil && left <= -timeoutGrace
@@ -179,5 +179,5 @@ func callsForClose(c *Channel, h *commitments.HTLC) bool {
 		left -= spliceLead
 	}
 	due := left <= claimLatest || left <= claimAhead && c.env.Height >= h.ClaimedAt+settleGrace
-	return due && c.worthClosingFor(h) || c.slipping(h)
+	return due && limits.WorthClosingFor(c.position(), h.Amount) || c.slipping(h)
 }

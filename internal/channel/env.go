@@ -15,6 +15,7 @@ import (
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/lsps"
 	"harborlane.example/spliced/internal/recovery"
+	"harborlane.example/spliced/internal/risk"
 	"harborlane.example/spliced/internal/splice"
 )
 
@@ -79,6 +80,7 @@ type Env struct {
 	writer   commitments.Writer
 	digester codec.Digester
 	slabs    slabs
+	position risk.Position
 }
 
 // Conn is one connection to a peer, shared by all its channels.

@@ -9,6 +9,7 @@ import (
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/risk"
 )
 
 // An end with no reserve of coins cannot give its commitment a child, so that has to pay its own way. Such an
@@ -19,7 +20,7 @@ const (
 	// marginPercent of its capacity, and keeps up with it within selfPaidPercent.
 	minSelfPaidRate                ln.FeeRate = 1250
 	maxSelfPaidRate                ln.FeeRate = 125_000
-	marginPercent, selfPaidPercent            = 3, 15
+	marginPercent, selfPaidPercent            = 3, risk.FeePercent
 	// greetingWait is how long a new connection is given to bring a commitment that a fee update can ride on.
 	greetingWait = 1500 * time.Millisecond
 )
@@ -173,7 +174,8 @@ func (c *Channel) lowestCut(now ln.FeeRate) ln.FeeRate {
 
 // mayLowerTo keeps a peer from making its outputs cheap, by saying that it has a reserve after all.
 func (c *Channel) mayLowerTo(rate ln.FeeRate) bool {
-	return !c.mayHoldUpClose(c.outputs(), int(c.Allowed), rate) || !c.muchAtStake()
+	p := c.position()
+	return !limits.MayHoldUp(&p.Commitments, rate) || !limits.MuchAtStake(p)
 }
 
 // affordable is the rate to rise to. That is aim if the opener can then still send. Otherwise it is as much of least as
@@ -182,7 +184,28 @@ func (c *Channel) affordable(aim, least ln.FeeRate) ln.FeeRate {
 	if c.room(aim).Send < 0 {
 		aim = min(least, c.commits.PayableRate(c.plannedStakes()))
 	}
-	return min(aim, c.dearestRate())
+	p := c.position()
+	outputs := p.PaidFor()
+	if c.takesAllowance() { // a cut will follow
+		outputs = p.Outputs.All()
+	}
+	if outputs <= 1 {
+		return min(aim, maxSelfPaidRate)
+	}
+	return min(aim, bolt3.RateFor(limits.FeeLimit(&p.Commitments)-p.Pending().Prepaid, outputs))
+}
+
+// leftBehind reports whether our commitment pays under the market, and its opener cannot raise it so far.
+func (c *Channel) leftBehind() bool {
+	market := c.env.market()
+	if c.commits.HeldRate() >= market {
+		return false
+	}
+	balance := c.commits.Folded().Theirs
+	if c.Opener {
+		balance = c.Balance()
+	}
+	return min(rateWithin(c.Funding.Capacity, selfPaidPercent), bolt3.RateFor(balance.Sat(), 1)) < market
 }
 
 // setsFee reports whether we may send update_fee. BOLT 2 allows none once a closing channel is empty.
@@ -241,7 +264,7 @@ func (c *Channel) receiveFee(m *lnwire.UpdateFee) error {
 		return fmt.Errorf("commitment fee rate of %d sat/kw, with the market at %d", m.FeeRate, c.FeeFloor)
 	case m.FeeRate < before && c.FeeFloor != 0 && c.commits.MayClaim():
 		return errors.New("a lower commitment fee rate while we may have to claim an HTLC")
-	case m.FeeRate < before && c.holdsUpClose(c.outputs(), m.FeeRate) && c.muchAtStake():
+	case m.FeeRate < before && limits.HoldsUp(c.position(), m.FeeRate):
 		return errors.New("a lower commitment fee rate would make a close too dear for the payments in flight")
 	}
 	return c.commits.ReceiveRate(m.FeeRate)

@@ -1,8 +1,11 @@
 package channel
 
 import (
+	"slices"
+
 	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/risk"
 )
 
 // A payment is judged when it arrives, but an app may hold it while fees rise. Its invoice must
@@ -13,23 +16,17 @@ func (c *Channel) awaitsClose() bool {
 	return c.Stage == active || c.Stage == onChain && !c.Recovers() && c.Closing.Progress.Kind == onchain.Unspent
 }
 
-// signedOutputs leaves out the HTLCs that a new connection would take back.
-func (c *Channel) signedOutputs() (n int) {
-	ours, _ := c.commits.Unrevoked()
-	for _, i := range ours.HTLCs {
-		if c.HasOutput(c.commits.HTLCs()[i].Amount) {
-			n++
-		}
-	}
-	return n
-}
-
 // withdrawHeld has the held invoices cancelled, whichever shards they are on, once a close costs more than it saves. It looks once in a block.
 func (c *Channel) withdrawHeld() {
 	if c.Rise.Bloated == 0 && c.Stage == active || c.heldJudgedAt == c.env.Height || !c.env.seeing() || c.env.Unpriced || !c.awaitsClose() {
 		return
 	}
-	if c.heldJudgedAt = c.env.Height; !c.closeOutgrown() || c.closeSaves(c.closePrice(c.signedOutputs())) {
+	c.heldJudgedAt = c.env.Height
+	p := c.position()
+	// A new connection would take back the HTLCs that are not in our commitment.
+	ours, _ := c.commits.Unrevoked()
+	signed := slices.DeleteFunc(ours.HTLCs, func(i int) bool { return !p.HTLCs[i].Output })
+	if limits.Review(risk.AssessWith(p, len(signed))) != risk.GiveBack {
 		return
 	}
 	for _, h := range c.commits.HTLCs() {
@@ -42,20 +39,23 @@ func (c *Channel) withdrawHeld() {
 // CheckSettle says why an incoming HTLC must not be settled just now.
 func (c *Channel) CheckSettle(id uint64) *op.Error {
 	h := c.commits.Find(true, id)
-	if h == nil || !c.awaitsClose() || !c.closeSaves(cloggedStake) {
+	if h == nil || !c.awaitsClose() {
 		return nil
 	}
-	var why string
-	switch phone := c.env.unreserved(); {
+	p, why := c.position(), ""
+	assessment := risk.Assess(p)
+	switch action, phone := limits.Review(assessment), c.env.unreserved(); {
+	case assessment.AtStake <= limits.MaxAtRisk.Msat():
+		return nil
 	case phone && c.env.Unpriced:
 		why = "the market's fee rate is not known yet"
-	case c.closeOutgrown() && !c.closeSaves(c.closePrice(c.outputs().all())):
+	case action == risk.GiveBack:
 		why = "a close would cost more than it saves"
-	case c.closeOutgrown() && c.Guard.InDoubt() && (phone || c.Guard.Restored()):
+	case action != risk.CarryOn && c.Guard.InDoubt() && (phone || c.Guard.Restored()):
 		why = "fees are rising, and it cannot close early until its peer has confirmed its state"
-	case c.needsPrepaid() && c.commits.HeldRate() < c.env.market() && !c.backed():
+	case p.Stuck():
 		why = "its commitment pays less than the market, and no coin is held for it"
-		c.reserveBacking()
+		c.reserveBacking(p)
 	default:
 		return nil
 	}

@@ -9,6 +9,7 @@ import (
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/risk"
 )
 
 // A settlement can hold up a member's close as a standard splice can. But any rise in fees leaves a large one far behind,
@@ -36,26 +37,26 @@ func (s *memberSplice) priceDraft(inputs []chain.Output) {
 	for _, out := range s.c.env.Txs.Tx(s.Draft).TxOut {
 		fee -= ln.Sat(out.Value)
 	}
-	s.draftRate = max(1, ln.FeeRate(1000*int64(fee)/int64(s.c.spliceWeight(s.Draft))))
+	s.draftRate = max(1, ln.FeeRate(1000*int64(fee)/int64(s.c.env.spliceWeight(s.Draft))))
 }
 
-func (s *memberSplice) lagsAt(id chainhash.Hash, rate ln.FeeRate) bool {
+func (s *memberSplice) lagsAt(p *risk.Position, id chainhash.Hash, rate ln.FeeRate) bool {
 	c := s.c
 	market := c.env.market()
 	owed := market
 	if c.env.Height < s.Pace.Since+trustBlocks {
 		owed = min(owed, s.Pace.Market)
 	}
-	return 2*rate < owed && (market-rate).Fee(c.spliceWeight(id)) > c.maxLack()
+	return 2*rate < owed && (market-rate).Fee(c.env.spliceWeight(id)) > limits.MaxArrears(p)
 }
 
 // lags reports whether a close could have to wait for a candidate that lags. It takes a nil part.
-func (s *memberSplice) lags() bool {
+func (s *memberSplice) lags(p *risk.Position) bool {
 	if s == nil || slices.ContainsFunc(s.Candidates, func(k *settlementCandidate) bool { return s.c.env.fate(&k.candidate).ConfirmedAt != 0 }) {
 		return false
 	}
 	return slices.ContainsFunc(s.Candidates, func(k *settlementCandidate) bool {
-		return s.lagsAt(k.OutPoint.Hash, cmp.Or(s.Pace.Lowest, s.Rate)) && !s.c.env.conflicted(&k.candidate)
+		return s.lagsAt(p, k.OutPoint.Hash, cmp.Or(s.Pace.Lowest, s.Rate)) && !s.c.env.conflicted(&k.candidate)
 	})
 }
 
@@ -64,7 +65,7 @@ func (s *memberSplice) admitDraft() error {
 	if s == nil || len(s.Candidates) > 0 && s.draftRate >= cmp.Or(s.Pace.Lowest, s.Rate) {
 		return nil
 	}
-	if s.lagsAt(s.Draft, s.draftRate) && s.c.exposure(atStake).urgent > cloggedStake.Msat() {
+	if p := s.c.position(); s.lagsAt(p, s.Draft, s.draftRate) && p.Pending().Urgent > limits.MaxAtRisk.Msat() {
 		return errLags
 	}
 	s.Pace.Lowest = s.draftRate

@@ -330,5 +330,5 @@ func (c *Channel) alarm() string {
 	case c.Stage == active && c.Guard.InDoubt() && slices.ContainsFunc(c.commits.HTLCs(), c.overdue):
 		return "an HTLC is overdue, and the peer has not answered since the node restarted; force-close only if this disk is current"
 	}
-	return cmp.Or(c.disputeAlarm(), claimWindow{c}.alarm(), c.stuck(), c.slippedAlarm(), c.bloatedAlarm())
+	return cmp.Or(c.disputeAlarm(), claimWindow{c}.alarm(), c.stuck(), c.riseAlarm())
 }

@@ -40,7 +40,7 @@ func (c *Channel) crowdsOut(more int, last uint64) bool {
 			incoming += h.Amount
 		}
 	}
-	return room < 0 && incoming > maxSmall.Msat()
+	return room < 0 && incoming > limits.MaxSmall.Msat()
 }
 
 // checkSignatures says why we cannot offer an HTLC now.

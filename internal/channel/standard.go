@@ -163,7 +163,7 @@ func (s *standardSplice) signCommitment(n *negotiation) error {
 	}
 	k := &standardCandidate{candidate: candidate{funding: n.funding, Request: n.request, Fee: n.share.Fee}, Tx: *result, Coins: n.share.Coins}
 	k.OutPoint = wire.OutPoint{Hash: c.env.Txs.Watch(tx), Index: result.FundingIndex}
-	if err := s.checkClog(k); errors.Is(err, errClogs) {
+	if err := s.checkAsParent(k); errors.Is(err, errHoldsUpClose) {
 		return err
 	}
 	if s.find(k.OutPoint.Hash) != nil {
@@ -186,7 +186,7 @@ func (s *standardSplice) signFirst() {
 		return
 	}
 	if !k.Sent {
-		if err := s.checkClog(k); errors.Is(err, errWaiting) {
+		if err := s.checkAsParent(k); errors.Is(err, errWaiting) {
 			return
 		} else if err != nil {
 			s.abortUnsigned(k, err)

@@ -50,18 +50,17 @@ func (c *Channel) Offer(o htlc.Offer) *op.Error {
 	room := c.room(c.commits.Rate())
 	add := commitments.Add{Amount: o.Amount, Hash: o.Hash, Expiry: o.Expiry, Onion: o.Onion, Fees: c.claimFees(o.Amount, room.Send), ExtraFee: o.ExtraFee}
 	add.Windowed = commitments.FormatFor(c.session.conn.Init).HasWindow()
-	if err := cmp.Or(c.canOffer(&add, &room), c.checkBond(&o, &room)); err != nil {
-		c.session.traffic.pressed = c.session.traffic.pressed || err.Code == op.Busy
-		return err
+	sound, refusal := false, c.canOffer(&add, &room)
+	if refusal == nil {
+		sound, refusal = c.admitOffer(&add, o.Origin, &room)
 	}
-	refusal := c.stranger.admitOffer(c, &add, o.Origin)
 	if refusal != nil {
+		c.session.traffic.pressed = c.session.traffic.pressed || refusal.Code == op.Busy
 		return refusal
 	}
 	c.session.traffic.note(c.env.Now)
 	h := c.commits.Offer(add, o.Origin)
-	c.noteWorth(h)
-	c.noteStake(h)
+	h.Sound = sound
 	c.sendAdd(h)
 	return nil
 }

@@ -1,6 +1,6 @@
 package channel
 
-import "harborlane.example/spliced/internal/channel/commitments"
+import "harborlane.example/spliced/internal/risk"
 
 // An earlier release let a peer have more outputs than checkOutputs does, and the peer can take back neither those nor
 // what it had signed at the upgrade. So it may have twice as many until they have gone, or we take on more that it could steal.
@@ -17,11 +17,11 @@ const (
 )
 
 // unexcused is what counts toward a refusal. A cheat can send the same, so it is never less than half.
-func (c *Channel) unexcused(o outputs) outputs {
-	if c.Grace == judged {
-		return o
+func (g grace) unexcused(o risk.Outputs) int {
+	if g == judged {
+		return o.All()
 	}
-	return outputs{theirs: (o.all() + 1) / 2}
+	return (o.All() + 1) / 2
 }
 
 // noteCommitment follows each that the peer signs.
@@ -30,14 +30,16 @@ func (c *Channel) noteCommitment() {
 		return
 	}
 	c.Grace = judged
-	if o := c.outputs().withAllowed(0); c.Allowed == 0 && (c.passesFeeLimit(o) || c.holdsUpClose(o, c.lowestRate())) {
+	o := c.outline()
+	outputs := o.Outputs.WithAllowed(0).All()
+	if c.Allowed == 0 && (c.Opener && outputs > limits.FeeRoom(&o, o.Highest) || outputs > limits.CloseRoom(o.Floor, o.Market)) {
 		c.Grace = crowded
 	}
 }
 
-// noteStake follows each payment that we offer or take. While the peer is unheard, all of its own date from before the upgrade.
-func (c *Channel) noteStake(h *commitments.HTLC) {
-	if (c.Grace == crowded || c.Grace == unheard && !h.Incoming) && c.HasOutput(h.Amount) && c.muchAtStake() {
-		c.Grace = judged
+// admitted follows each payment that we offer or take. While the peer is unheard, all of its own date from before the upgrade.
+func (g *grace) admitted(h risk.HTLC, s risk.Stake) {
+	if (*g == crowded || *g == unheard && !h.Incoming) && h.Output && s.Total > limits.MaxHeldUp.Msat() {
+		*g = judged
 	}
 }

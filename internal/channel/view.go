@@ -34,10 +34,7 @@ func (c *Channel) View() *op.Channel {
 		r := c.room(c.commits.Rate())
 		v.Spendable, v.Receivable = max(0, r.Send), max(0, r.Receive)
 		v.Arriving = max(0, r.Send+c.lingering()) - v.Spendable
-		most, alarm := c.coinlessLimit()
-		v.Receivable, v.Alarm = min(v.Receivable, most, max(0, c.commits.PeerSpare(atStake, c.env.market()))), cmp.Or(v.Alarm, alarm)
-		send, receive := c.parkingLimits(&r)
-		v.Spendable, v.Receivable = min(v.Spendable, send), min(v.Receivable, receive)
+		v.Alarm = cmp.Or(v.Alarm, c.limitView(v))
 		if c.Unpaid() {
 			v.Spendable, v.Arriving = 0, 0
 		}

@@ -46,8 +46,11 @@ func (w claimWindow) defersClose(h *commitments.HTLC) bool {
 
 // lacksCoin reports whether our commitment or the HTLC's prepaid claim pays under the market, with no coin to add.
 func (w claimWindow) lacksCoin(h *commitments.HTLC) bool {
-	c := w.c
-	return c.needsPrepaid() && (c.commits.HeldRate() < c.env.market() || c.underpaid(h.Fees)) && !c.backed()
+	if !w.c.needsPrepaid() {
+		return false
+	}
+	p := w.c.position()
+	return p.Stuck() || p.Underpaid(w.c.commits.Describe(h)) && !p.Backed()
 }
 
 // reliedOn reports whether an HTLC would have closed the channel, but for its window.
@@ -59,7 +62,7 @@ func (w claimWindow) reliedOn(h *commitments.HTLC) bool {
 func (w claimWindow) seekCoin(h *commitments.HTLC) {
 	c := w.c
 	if c.Backing.Until < c.env.Height+backingBlocks && c.Backing.Ticket == 0 && w.reliedOn(h) && !c.Guard.Restored() {
-		c.reserveBacking()
+		c.reserveBacking(c.position())
 		c.env.recheckBy(c.env.Now.Add(blindRecheck)) // a phone may not be running at the next block
 	}
 }
@@ -67,7 +70,7 @@ func (w claimWindow) seekCoin(h *commitments.HTLC) {
 // outwaits reports whether to keep an incoming HTLC past its expiry, while its forward is undecided. The payer
 // then closes the channel, which starts the window.
 func (w claimWindow) outwaits(h *commitments.HTLC) bool {
-	return h.Windowed && !w.c.IsDust(h.Amount) && (h.Amount >= onchain.WorthWaitingFor || w.c.claimable(h.Amount))
+	return h.Windowed && !w.c.IsDust(h.Amount) && (h.Amount >= onchain.WorthWaitingFor || w.c.env.claimable(h.Amount))
 }
 
 func (w claimWindow) alarm() string {

@@ -11,6 +11,7 @@ import (
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/feebump"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/risk"
 )
 
 // spend is an output that we can claim now.
@@ -188,7 +189,7 @@ func (c *Closer) forgetBid(o *output, tx *chain.Tx) {
 // way keeps it under the standard size.
 func (t *turn) claimHTLCs(p purse, spends []spend) {
 	closed := &t.state.Close
-	q := quote{id: t.batchID(p), weight: batchWeight}
+	q := quote{id: t.batchID(p), weight: risk.BatchWeight}
 	tx := &wire.MsgTx{Version: txVersion, LockTime: spends[0].lockTime}
 	for _, s := range spends {
 		alone := closed.Keys.HTLCTx(*s.Terms, s.OutPoint, t.snap.Us.Delay)
@@ -223,8 +224,6 @@ func (t *turn) signHTLCs(tx *wire.MsgTx, h *bolt3.Hasher, spends ...spend) {
 }
 
 const (
-	// longCountsWeight allows for more than 252 inputs and outputs.
-	longCountsWeight ln.Weight = 2 * 2 * 4
 	// lastBlocks is how close to its deadline a claim cannot wait for another block.
 	lastBlocks = 3
 )

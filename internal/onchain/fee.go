@@ -6,7 +6,6 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/feebump"
 	"harborlane.example/spliced/internal/ln"
 )
@@ -35,33 +34,6 @@ const noDeadline = math.MaxInt32
 
 func (t *turn) worth(amount ln.Sat, weight ln.Weight) bool {
 	return t.FeeRate.Fee(weight) <= feebump.ClaimBudget(amount)
-}
-
-const (
-	// batchWeight is what a batch of HTLC transactions weighs besides them and its coins: its frame, and P2WPKH change.
-	batchWeight = bolt3.TxBaseWeight + longCountsWeight + 4*(8+1+22)
-	// htlcWeight is the most that one of them adds.
-	htlcWeight = bolt3.SuccessWeight - bolt3.TxBaseWeight
-	// claimWeight is the most that it takes to claim one HTLC: a success on our own commitment, with a coin.
-	claimWeight = batchWeight + htlcWeight + bolt3.KeyInputWeight
-	// childWeight is the most that the child of a commitment weighs with one coin. An anchor's script has 40 bytes.
-	childWeight = bolt3.TxBaseWeight + bolt3.InputWeight + 1 + bolt3.SignatureWeight + 1 + 40 + bolt3.KeyInputWeight + bolt3.FundingOutputWeight
-)
-
-// ChildFee is what the child of a commitment pays for its own weight.
-func ChildFee(market ln.FeeRate) ln.Sat { return market.Fee(childWeight) }
-
-// ClaimFee prices the claim of one HTLC, in either direction and on whichever commitment confirms.
-func ClaimFee(market ln.FeeRate) ln.Sat { return market.Fee(claimWeight) }
-
-// WorthClaiming reports whether an HTLC's budget pays for its claim. One that does not may be left to the peer.
-func WorthClaiming(amount ln.Msat, market ln.FeeRate) bool {
-	return ClaimFee(market) <= feebump.ClaimBudget(amount.Sat())
-}
-
-// WorthBatching is WorthClaiming for an HTLC that shares its coin and change with many others.
-func WorthBatching(amount ln.Msat, market ln.FeeRate) bool {
-	return market.Fee(htlcWeight) <= feebump.ClaimBudget(amount.Sat())
 }
 
 // quote describes a transaction whose fee is to be chosen.

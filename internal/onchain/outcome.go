@@ -10,6 +10,7 @@ import (
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/feebump"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/risk"
 )
 
 // Outcome is the end of an HTLC that we offered.
@@ -136,7 +137,7 @@ func (t *turn) hopeless(h *HTLC) bool {
 	if h.Amount >= WorthWaitingFor {
 		due += patience
 	}
-	return t.reached(due) && (t.isDust(h) || !WorthClaiming(h.Amount, t.FeeRate))
+	return t.reached(due) && (t.isDust(h) || !risk.WorthClaiming(h.Amount, t.FeeRate))
 }
 
 // givenUp reports whether an HTLC is overdue, and has an output that we could spend and no longer try to.

@@ -5,6 +5,7 @@ import (
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/feebump"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/risk"
 )
 
 // path is how we spend one output.
@@ -112,7 +113,7 @@ func (p *path) weight() ln.Weight {
 // weightAlone is the weight of a transaction that claims nothing else.
 func (p *path) weightAlone(sweep []byte) ln.Weight {
 	if p.presigned {
-		return claimWeight
+		return risk.ClaimWeight
 	}
 	return bolt3.TxBaseWeight + p.weight() + bolt3.OutputWeight(sweep)
 }

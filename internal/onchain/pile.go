@@ -3,26 +3,13 @@ package onchain
 import (
 	"slices"
 
-	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/feebump"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/risk"
 )
 
 // A peer can choose many amounts that the least rise in fees makes not WorthClaiming. Left alone they would all be its
 // own. So once they pile up to more than MaxSmall, each is claimed for as long as it pays for that at all.
-
-// MaxSmall is how much a channel may give up in HTLCs that are not WorthClaiming.
-const MaxSmall ln.Sat = 100_000
-
-// Marginal reports whether an HTLC is not WorthClaiming, but is worth more than its output and its claim. Successes
-// share a coin. Timeouts cannot, if their expiries differ.
-func Marginal(amount ln.Msat, offered bool, market ln.FeeRate) bool {
-	weight := htlcWeight
-	if offered {
-		weight = claimWeight
-	}
-	return !WorthClaiming(amount, market) && market.Fee(weight+bolt3.FundingOutputWeight) < amount.Sat()
-}
 
 // undecided reports whether the HTLC at an index of the snapshot may be ours if we claim it in time, and is else the peer's.
 func (t *turn) undecided(index int) bool {
@@ -42,7 +29,7 @@ func (t *turn) peersOwn(index int) bool {
 
 func (t *turn) marginal(index int) bool {
 	h := &t.snap.HTLCs[index]
-	return !h.Own && t.undecided(index) && Marginal(h.Amount, h.Offered, t.FeeRate)
+	return !h.Own && t.undecided(index) && risk.Marginal(h.Amount, h.Offered, t.FeeRate)
 }
 
 // piledUp reports whether an HTLC may pay all of itself to be claimed.
@@ -55,7 +42,7 @@ func (t *turn) piledUp(index int) bool {
 		if t.marginal(i) {
 			pile += t.snap.HTLCs[i].Amount
 		}
-		if pile > MaxSmall.Msat() {
+		if pile > risk.Default.MaxSmall.Msat() {
 			return true
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/risk"
 )
 
 // publish works to get a close confirmed, while none is.
@@ -73,7 +74,7 @@ func (t *turn) awaitsFunding() bool {
 func (t *turn) atStake(yield func(*HTLC) bool) {
 	for i := range t.snap.HTLCs {
 		h := &t.snap.HTLCs[i]
-		if t.undecided(i) && (t.worth(h.Amount.Sat(), htlcWeight) || t.piledUp(i)) && !yield(h) {
+		if t.undecided(i) && (risk.WorthBatching(h.Amount, t.FeeRate) || t.piledUp(i)) && !yield(h) {
 			return
 		}
 	}
@@ -95,24 +96,20 @@ func (t *turn) lastResort() ln.Sat { return t.saves(2*commitmentLead, (*HTLC).lo
 func (t *turn) saves(within int32, match func(*HTLC) bool) (saved ln.Sat) {
 	for h := range t.atStake {
 		if left := h.target() - t.Height; match(h) && left <= within && left >= -pressingAfter {
-			saved += max(0, h.Amount.Sat()-ClaimFee(t.FeeRate))
+			saved += max(0, h.Amount.Sat()-risk.ClaimFee(t.FeeRate))
 		}
 	}
 	return saved
 }
 
-// MaxHeldUp is the most that a peer's outputs may make a close cost, while more than that is in flight.
-const MaxHeldUp ln.Sat = 200_000
-
-// races reports whether outputs or a splice have made a close dear. Such a channel is closed to get ahead of a
-// rise, so it cannot wait for its deadline to raise its limit, its rate or its claim to a coin.
+// races is as risk.Policy.Races.
 func (t *turn) races(q quote, funding int) bool {
-	added := t.FeeRate.Fee(q.parentWeight-bolt3.CommitmentWeight) - q.parentFee
+	commitment := risk.CloseOf(q.parentWeight, q.parentFee)
 	// A phone closes early for no settlement.
 	if !t.SharesFunding && (t.KeepsReserve || t.snap.Fundings[funding].Outputs == 0) {
-		added += t.lacks(funding)
+		commitment.Arrears = t.lacks(funding)
 	}
-	return added > MaxSmall/2 && t.saves(math.MaxInt32, func(h *HTLC) bool { return !h.Own }) > MaxSmall
+	return risk.Default.Races(commitment, t.FeeRate, t.saves(math.MaxInt32, func(h *HTLC) bool { return !h.Own }))
 }
 
 func (t *turn) firstOffer(id claimID) bool {
@@ -152,7 +149,7 @@ func (t *turn) bump(funding int, d *draft) {
 	} else {
 		q.limit = max(q.limit, t.lastResort())
 		if q.racing = t.races(q, funding); q.racing { // A rise can double its price while it waits for coins.
-			q.limit = max(q.limit, min(t.saves(math.MaxInt32, (*HTLC).lostByDelay), 4*MaxHeldUp))
+			q.limit = max(q.limit, risk.Default.RaceBudget(t.saves(math.MaxInt32, (*HTLC).lostByDelay)))
 		}
 		if !t.addArrears(&q, funding) {
 			return

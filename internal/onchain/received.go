@@ -7,6 +7,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/hashes"
+	"harborlane.example/spliced/internal/risk"
 )
 
 // reportReceived decides for the HTLC at an index of the snapshot. o is its output, if it has one.
@@ -49,7 +50,7 @@ func (t *turn) claimable(h *HTLC, o *output) bool {
 	if t.state.Close.Height != 0 && (o == nil || o.SpentAt != 0) {
 		return false
 	}
-	return !t.state.Behind && WorthClaiming(h.Amount, t.FeeRate)
+	return !t.state.Behind && risk.WorthClaiming(h.Amount, t.FeeRate)
 }
 
 // payerView decides for a received HTLC whose preimage we have.

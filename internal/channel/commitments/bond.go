@@ -1,8 +1,11 @@
 package commitments
 
 import (
+	"cmp"
+
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/risk"
 )
 
 // A penalty takes a revoked commitment's outputs, but not what that commitment burns: its fee, its dust, its prepaid
@@ -46,6 +49,9 @@ func (p *Past) Join(other Past) {
 	p.LocalReach, p.RemoteReach = shorter(p.LocalReach, other.LocalReach), shorter(p.RemoteReach, other.RemoteReach)
 }
 
+// shorter takes zero for no limit.
+func shorter(a, b ln.FeeRate) ln.FeeRate { return min(cmp.Or(a, b), cmp.Or(b, a)) }
+
 func bondFor(burn ln.Sat) ln.Sat { return (max(0, burn-maxBurn) + bondStep - 1) / bondStep * bondStep }
 
 // burn is what an HTLC adds to that of our commitment or the peer's, besides the fee for its output.
@@ -83,13 +89,13 @@ func (s *State) raiseBonds(local bool, at cut, fundings []*Funding) {
 		if local {
 			f.Join(Past{
 				LocalBond: bond, LocalPeak: all / peakStep * peakStep,
-				LocalReach: reach(v.Rate, v.Ours.Sat()+f.Stake.LocalDelta-owner.DustLimit, all, s.terms.Opener),
+				LocalReach: risk.Close{Outputs: all, Rate: v.Rate}.Reach(v.Ours.Sat()+f.Stake.LocalDelta-owner.DustLimit, s.terms.Opener),
 			})
 			continue
 		}
 		f.Join(Past{
 			RemoteBond: bond, RemotePeak: all / peakStep * peakStep, RemoteOffered: offered / peakStep * peakStep,
-			RemoteReach: reach(v.Rate, v.Theirs.Sat()+f.Stake.RemoteDelta-owner.DustLimit, all, !s.terms.Opener),
+			RemoteReach: risk.Close{Outputs: all, Rate: v.Rate}.Reach(v.Theirs.Sat()+f.Stake.RemoteDelta-owner.DustLimit, !s.terms.Opener),
 		})
 	}
 }
@@ -107,7 +113,7 @@ func (s *State) peerKeeps(match func(*HTLC) bool) ln.Msat {
 
 // remoteBondIn is the peer's bond in a market where a penalty may cost more than punishPrice.
 func (p *Past) remoteBondIn(market ln.FeeRate) ln.Sat {
-	each, outputs := max(punishPrice, market.Fee(penaltyWeight)), ln.Sat(p.RemoteOffered)
+	each, outputs := max(punishPrice, market.Fee(risk.PenaltyWeight)), ln.Sat(p.RemoteOffered)
 	if p.RemoteBond == 0 {
 		return bondFor(outputs * each)
 	}

@@ -1,0 +1,108 @@
+package channel
+
+import (
+	"errors"
+
+	"harborlane.example/spliced/internal/channel/commitments"
+	"harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/risk"
+)
+
+// This file applies risk.Policy to new HTLCs. For what revoked commitments can burn, see commitments.Past.
+
+// forwardedBondShare is the part of a channel that forwards may tie up in a bond. Any stranger can cause those, for nothing.
+const forwardedBondShare = 50
+
+// admitOffer says why we cannot offer an HTLC that the balances have room for. sound is as in risk.HTLC.
+func (c *Channel) admitOffer(add *commitments.Add, origin []byte, r *commitments.Room) (sound bool, refusal *op.Error) {
+	p, h := c.position(), c.commits.DescribeOffer(add)
+	if h.Output {
+		p.Outputs.Ours++
+		if p.Outputs.Ours > c.session.allowances.ours() {
+			return false, op.Errorf(op.Busy, "channel %v has as many payments in flight as its peer allows", c.Alias)
+		}
+	}
+	if c.takesAllowance() {
+		p.Allowed = min(p.Allowed, int(c.dueAllowance())) // we sign only when the peer has answered a cut
+	}
+	stake, err := limits.Admit(p, p.Pending(), h)
+	if err != nil {
+		return false, op.Errorf(op.Busy, "channel %v %v", c.Alias, err)
+	}
+	if r.NextBond > c.Funding.Capacity/forwardedBondShare && r.Offered > 0 && h.Output && htlc.IsForward(origin) {
+		return false, op.Errorf(op.Busy, "channel %v has too many payments in flight for its size", c.Alias)
+	}
+	refusal = c.stranger.admitOffer(c, add, origin)
+	if refusal == nil {
+		c.Grace.admitted(h, stake)
+	}
+	return !p.Small(h), refusal
+}
+
+// passOn hands the switch the incoming HTLCs that have just become irrevocable, oldest first. It is too
+// late to keep them out of a commitment, but one that we fail costs us only its output.
+func (c *Channel) passOn(list []*commitments.HTLC) {
+	earlier := func(h *commitments.HTLC) bool { return atStake(h) && (!h.Incoming || h.ID < list[0].ID) }
+	c.stranger.release(c, earlier)
+	p := c.position()
+	for i, h := range c.commits.HTLCs() {
+		if h.Incoming && h.ID >= list[0].ID {
+			p.HTLCs[i].State = risk.Arriving
+		}
+	}
+	stake, spare := p.Admitted(), c.commits.PeerSpare(earlier, p.Market)
+	admit := func(h *commitments.HTLC) bool {
+		if c.Closing.sealed() || c.uprooted() || c.LacksWindow(h) || c.unenforceable(h) || h.Amount > spare {
+			return false
+		}
+		described := c.commits.Describe(h)
+		next, err := limits.Admit(p, stake, described)
+		// A commitment that will soon be raised needs no coin.
+		if errors.Is(err, risk.ErrNeedsCoin) && (c.leftBehind() || p.MayBePinned()) {
+			c.reserveBacking(p)
+		}
+		if err != nil || !h.Windowed && c.stranger.take(c, h.Amount) != risk.Fits {
+			return false
+		}
+		stake, spare, h.Sound = next, spare-h.Amount, !p.Small(described)
+		c.Grace.admitted(described, stake)
+		return true
+	}
+	for _, h := range list {
+		admitted := admit(h)
+		c.raise(c.env.slabs.committed.New(Committed{
+			Channel: c.Alias, ID: h.ID, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Onion: h.Onion,
+			ExtraFee: h.ExtraFee, OnTrust: c.Unconfirmed() && !c.Opener, Refuse: !admitted,
+		}))
+	}
+}
+
+// limitView lowers what a view shows as spendable and receivable to what would be admitted, and gives any alarm for that.
+func (c *Channel) limitView(v *op.Channel) (alarm string) {
+	p := c.position()
+	pricedOut := p.Coinless && c.leftBehind()
+	v.Receivable = min(v.Receivable, limits.Receivable(p, pricedOut), max(0, c.commits.PeerSpare(atStake, p.Market)))
+	if c.SharesFee { // only a spliced peer has these limits
+		v.Spendable = min(v.Spendable, limits.Sendable(p, c.commits.OurRivals(make(risk.Rivals, 0, 4))))
+	}
+	switch {
+	case p.Backed():
+	case pricedOut:
+		return pricedOutAlarm
+	case p.MayBePinned() && c.Backing.Until != 0: // a payment has been refused
+		return pinnedAlarm
+	}
+	return ""
+}
+
+const pricedOutAlarm = "the commitment cannot pay the market's fee rate, so until fees fall the channel receives large payments only if the wallet has a free confirmed coin"
+
+const pinnedAlarm = "an old commitment of the peer's could hold up a close in this market, so until fees fall or the channel is spliced it receives over 100,000 sat at a time only if the wallet has a free confirmed coin"
+
+// PeerMayRefuse reports whether a peer with no coin would fail a payment of that size, for what our commitments can pay.
+func (c *Channel) PeerMayRefuse(amount ln.Msat) bool {
+	_, pins := c.commits.OurRivals(nil).OutOfReach(c.env.market())
+	return c.Prepays && amount > c.position().LargestOnTrust() && (c.leftBehind() || pins && amount > limits.MaxAtRisk.Msat())
+}

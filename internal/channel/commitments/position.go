@@ -1,0 +1,45 @@
+package commitments
+
+import "harborlane.example/spliced/internal/risk"
+
+// PeerRivals appends the worst commitments that the peer has held, one for each funding.
+func (s *State) PeerRivals(rivals risk.Rivals) risk.Rivals {
+	for f := range s.fundings {
+		rivals = append(rivals, risk.Rival{Outputs: f.RemotePeak, Reach: f.RemoteReach, Balance: s.Folded().Theirs + f.Stake.RemoteDelta.Msat()})
+	}
+	return rivals
+}
+
+// OurRivals is the peer's PeerRivals.
+func (s *State) OurRivals(rivals risk.Rivals) risk.Rivals {
+	for f := range s.fundings {
+		rivals = append(rivals, risk.Rival{Outputs: f.LocalPeak, Reach: f.LocalReach, Balance: s.ours + f.Stake.LocalDelta.Msat()})
+	}
+	return rivals
+}
+
+// Refused reports whether it is an incoming HTLC that we have failed.
+func (h *HTLC) Refused() bool { return h.Incoming && h.removal != notRemoved && h.Preimage == nil }
+
+// DescribeOffer is Describe for an HTLC that we have yet to offer.
+func (s *State) DescribeOffer(a *Add) risk.HTLC {
+	return risk.HTLC{
+		Amount: a.Amount, SuccessFee: a.Fees.Success, TimeoutFee: a.Fees.Timeout,
+		Dust: s.terms.IsDust(a.Amount), Output: s.terms.HasOutput(a.Amount),
+	}
+}
+
+// Describe returns what package risk needs to know of an HTLC.
+func (s *State) Describe(h *HTLC) risk.HTLC {
+	d := s.DescribeOffer(&h.Add)
+	d.Incoming, d.Sound = h.Incoming, h.Sound
+	switch {
+	case h.Preimage != nil:
+		d.State = risk.Settled
+	case h.Refused():
+		d.State = risk.Failed
+	case h.Incoming && !s.Committed(h):
+		d.State = risk.Arriving
+	}
+	return d
+}

@@ -1,0 +1,64 @@
+package channel
+
+import (
+	"harborlane.example/spliced/internal/channel/commitments"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/risk"
+)
+
+// limits are those of every channel. This file describes a channel to them.
+var limits = risk.Default
+
+// outline is the part of the position that the peer's allowance needs.
+func (c *Channel) outline() risk.Commitments {
+	o := risk.Commitments{
+		Market: c.env.market(), Opener: c.Opener, Capacity: c.Funding.Capacity, Allowed: int(c.Allowed),
+		Held: c.commits.HeldRate(), Lowest: c.commits.LowestRate(), Highest: c.commits.HighestRate(),
+	}
+	o.Floor = o.Lowest
+	for k := range c.candidates {
+		o.Capacity = min(o.Capacity, k.Capacity)
+	}
+	if c.Opener { // It pays the fee alone, and so leaves out what its peer has spliced in, and would get back.
+		o.Capacity = min(o.Capacity, c.Opening.Start.Capacity+max(0, c.SplicedIn))
+	} else {
+		o.Floor = min(o.Floor, max(c.FeeFloor/2, ln.MinFeeRate))
+	}
+	for _, h := range c.commits.HTLCs() {
+		switch {
+		case !c.HasOutput(h.Amount):
+		case h.Incoming:
+			o.Outputs.Theirs++
+		default:
+			o.Outputs.Ours++
+		}
+	}
+	return o
+}
+
+// position is valid until the next is made, by any channel of the shard. So a payment allocates none.
+func (c *Channel) position() *risk.Position {
+	p := &c.env.position
+	*p = risk.Position{
+		Commitments: c.outline(), Forwards: !c.env.unreserved(), Coinless: c.needsPrepaid(), Coins: c.Backing.Worth,
+		DustLimit: c.Local.DustLimit, HTLCs: p.HTLCs[:0], Parents: p.Parents[:0], Rivals: c.commits.PeerRivals(p.Rivals[:0]),
+	}
+	for _, h := range c.commits.HTLCs() {
+		p.HTLCs = append(p.HTLCs, c.commits.Describe(h))
+	}
+	for k := range as[*standardSplice](c).unmined {
+		p.Parents = append(p.Parents, k.asParent(c.env))
+	}
+	p.SlowSettlement = as[*memberSplice](c).lags(p)
+	return p
+}
+
+// atStake leaves out the incoming HTLCs that we have failed.
+func atStake(h *commitments.HTLC) bool { return !h.Refused() }
+
+// letIn also leaves out those that we have yet to admit.
+func (c *Channel) letIn(h *commitments.HTLC) bool {
+	return atStake(h) && (!h.Incoming || c.commits.Committed(h))
+}
+
+func (e *Env) claimable(amount ln.Msat) bool { return risk.WorthClaiming(amount, e.market()) }
