@@ -38,13 +38,17 @@ type strangerStake struct {
 	// counted includes reserved, which is for HTLCs that the peer's next revocation will commit.
 	counted, reserved ln.Msat
 	reservedAt        time.Time
+	// sawPlain says that an incoming HTLC with no window may have yet to be committed.
+	sawPlain bool
 }
 
 // CountStake must be called for a channel that has been loaded, or whose peer has become named or unnamed.
 func (c *Channel) CountStake() {
 	s := &c.stranger
 	s.recount(c, c.letIn)
-	if arriving := plainArriving(c); arriving > 0 && s.open(c) {
+	arriving := plainArriving(c)
+	s.sawPlain = arriving > 0
+	if s.sawPlain && s.open(c) {
 		s.account.Judge(min(arriving, s.account.Most())) // only to have the lease by the time that the peer is back
 	}
 }
@@ -150,10 +154,11 @@ func (s *strangerStake) admitOffer(c *Channel, add *commitments.Add, origin []by
 // reserve comes before our signature, and reports whether that may be sent. An incoming HTLC must be forwarded or
 // failed in the Step that commits it, so this is its last chance to wait for a larger lease.
 func (s *strangerStake) reserve(c *Channel) bool {
-	if c.Format.HasWindow() {
+	if !s.sawPlain {
 		return true
 	}
 	arriving := plainArriving(c)
+	s.sawPlain = arriving > 0
 	if arriving == 0 || !s.open(c) {
 		return true
 	}

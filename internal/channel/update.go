@@ -161,6 +161,7 @@ func (c *Channel) receiveAdd(m *lnwire.UpdateAddHTLC) error {
 	}
 	c.session.traffic.note(c.env.Now)
 	c.noteWake()
+	c.stranger.sawPlain = c.stranger.sawPlain || !m.Windowed
 	add := commitments.Add{Amount: m.Amount, Hash: m.Hash, Expiry: m.Expiry, Onion: bytes.Clone(m.Onion), Fees: m.Fees, Windowed: m.Windowed, ExtraFee: m.ExtraFee}
 	if err := c.commits.ReceiveAdd(m.HTLC, add); err != nil || !c.HasOutput(m.Amount) {
 		return err
