@@ -9,7 +9,7 @@ import (
 )
 
 // A payment is judged when it arrives, but an app may hold it while fees rise. Its invoice must
-// not become paid once the payer could keep the money by falling silent.
+// not become paid once the payer could keep the money by falling silent. With a claim window silence gains it nothing.
 
 // awaitsClose reports whether the HTLCs still depend on a commitment that no block has.
 func (c *Channel) awaitsClose() bool {
@@ -30,7 +30,7 @@ func (c *Channel) withdrawHeld() {
 		return
 	}
 	for _, h := range c.commits.HTLCs() {
-		if h.Incoming && c.commits.Committed(h) && h.Outcome() == nil {
+		if h.Incoming && !h.Windowed && c.commits.Committed(h) && h.Outcome() == nil {
 			c.raise(&Unclaimable{Channel: c.Alias, ID: h.ID, Hash: h.Hash})
 		}
 	}
@@ -46,6 +46,11 @@ func (c *Channel) CheckSettle(id uint64) *op.Error {
 	assessment := risk.Assess(p)
 	switch action, phone := limits.Review(assessment), c.env.unreserved(); {
 	case assessment.AtStake <= limits.MaxAtRisk.Msat():
+		return nil
+	// A claim on the payer's commitment pays for itself. One on ours may need a coin, so we publish ours only with one.
+	case h.Windowed && c.Stage == onChain && p.Underpaid(c.commits.Describe(h)) && !p.Backed():
+		why = "it is closing, its claim pays less than the market, and no coin is held for it"
+	case h.Windowed:
 		return nil
 	case phone && c.env.Unpriced:
 		why = "the market's fee rate is not known yet"

@@ -182,3 +182,50 @@ func TestAHubChecksAHeldPaymentOnTheShardOfItsChannel(t *testing.T) {
 	w.Chain.SetFeeRate(ln.SatPerVByte(100))
 	w.Must(settling(w, cheat.Far, held[1]) != "", "a payment that a spike has priced out is not settled")
 }
+
+func TestAPhoneWhoseCloseIsUnminedSettlesIfItHasACoin(t *testing.T) {
+	t.Parallel()
+	for _, coin := range []bool{true, false} {
+		w, hub := coinlessPhone(t)
+		paid := holdMany(w, hub, 1, 800_000)[0]
+		if coin {
+			w.Fund([]*rig.Node{hub.Far.Node}, 200_000)
+		}
+		vanish(hub)
+		w.Chain.SetFeeRate(ln.SatPerVByte(100))
+		hub.Far.Call(&op.Close{Channel: hub.Far.Alias, Force: true})
+		w.Run()
+		w.Must(len(w.Chain.Mempool()) > 0, "the close is out")
+		rig.Equal(w, "it settles", settling(w, hub.Far, paid) == "", coin)
+	}
+}
+
+// The hub has spent its side, so the commitment cannot follow the market.
+func TestAPhoneWithNoCoinSettlesAWindowedPaymentInASpike(t *testing.T) {
+	t.Parallel()
+	for _, honest := range []bool{true, false} {
+		w := rig.New(t, 1)
+		hub, phone := w.Node("hub", rig.Options{Hub: true, AnchorReserve: 400_000}), w.Node("phone", rig.Options{})
+		w.Fund([]*rig.Node{hub}, 3*rig.Coin, rig.Coin)
+		w.Chain.SetFeeRate(ln.SatPerVByte(2))
+		opener := w.Open(hub, 200_000, 0, phone)[0]
+		amount := opener.View().Spendable
+		paid := opener.Hold(opener.Far, amount)
+		w.Run()
+		moveMarket(w, 60)
+		if honest {
+			rig.Equal(w, "the refusal", settling(w, opener.Far, paid), "")
+			paid.Succeeds()
+			continue
+		}
+		left := blocksLeft(w, opener)
+		opener.Wire.Cut()
+		rig.Equal(w, "the refusal", settling(w, opener.Far, paid), "")
+		pass(w, left+50)
+		w.Chain.SetFeeRate(ln.SatPerVByte(5))
+		pass(w, 20)
+		got := phone.Wallet().Spendable + opener.Far.View().Recovering
+		w.Must(closeIsMined(w, opener.Far) && got > 9*amount.Sat()/10, "a silent hub cannot take it back", got)
+		paid.Succeeds()
+	}
+}

@@ -200,3 +200,13 @@ func (t *turn) denied(p purse) bool {
 	return (s.RefusedAt == t.Height || s.Asking > 0 && s.AskedAt+1 < t.Height) &&
 		slices.ContainsFunc(t.shortages, func(short shortage) bool { return short.purse == p })
 }
+
+// Coins is what the wallet has lent to this close, and no block has spent.
+func (c *Closer) Coins() (sum ln.Sat) {
+	for _, held := range c.state.Coins {
+		if held.SpentAt == 0 {
+			sum += held.Coin.Amount
+		}
+	}
+	return sum
+}
