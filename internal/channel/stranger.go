@@ -61,7 +61,7 @@ func (s *strangerStake) open(c *Channel) bool {
 	}
 	if account != s.account {
 		s.set(0)
-		*s = strangerStake{account: account}
+		s.account, s.reserved = account, 0
 	}
 	return account != nil
 }
