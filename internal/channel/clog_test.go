@@ -88,8 +88,13 @@ func TestASpliceOverLargePaymentsWaitsOnlyForTheLookUp(t *testing.T) {
 // coinlessPhone returns a hub's end of a channel in a market of 30 sat/vB.
 func coinlessPhone(t *testing.T) (*rig.World, *rig.End) {
 	t.Helper()
+	return coinlessPhoneWith(t, lnwire.Offered())
+}
+
+func coinlessPhoneWith(t *testing.T, hubs lnwire.Features) (*rig.World, *rig.End) {
+	t.Helper()
 	w := rig.New(t, 1)
-	hub, phone := w.Node("hub", rig.Options{Hub: true, Shards: 1}), w.Node("phone", rig.Options{})
+	hub, phone := w.Node("hub", rig.Options{Hub: true, Shards: 1, Features: hubs}), w.Node("phone", rig.Options{})
 	w.Fund([]*rig.Node{hub}, 2_100_000)
 	w.Chain.SetFeeRate(ln.SatPerVByte(30))
 	ours := w.Open(hub, 2_000_000, 0, phone)[0]

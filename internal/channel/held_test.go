@@ -29,7 +29,7 @@ func settling(w *rig.World, payee *rig.End, p *rig.Payment) (code op.Code) {
 // No block has shown the jump yet, and it is over before the next.
 func TestAHeldPaymentIsNotSettledWhileItsCloseCostsMoreThanItSaves(t *testing.T) {
 	t.Parallel()
-	w, phone, paid := bloatedPhone(t, 0)
+	w, phone, paid := bloatedPhoneWith(t, rig.Options{Features: rig.Plain()}, 0)
 	w.Chain.SetFeeRate(ln.SatPerVByte(100))
 	rig.Equal(w, "the refusal", settling(w, phone, paid), op.Unavailable)
 	w.Chain.SetFeeRate(ln.SatPerVByte(50))
@@ -40,7 +40,7 @@ func TestAHeldPaymentIsNotSettledWhileItsCloseCostsMoreThanItSaves(t *testing.T)
 // A close could still be paid for, but the phone would not make one.
 func TestARestartedPhoneSettlesNothingInARiseUntilItHasHeardItsPeer(t *testing.T) {
 	t.Parallel()
-	w, phone, paid := bloatedPhone(t, 4_000_000_000)
+	w, phone, paid := bloatedPhoneWith(t, rig.Options{Features: rig.Plain()}, 4_000_000_000)
 	phone.SetAlone(true)
 	phone.Crash()
 	moveMarket(w, 40)
@@ -58,7 +58,7 @@ func TestAHubCancelsThePaymentsThatAJumpHasPricedOut(t *testing.T) {
 		t.Run(fmt.Sprint(closing), func(t *testing.T) {
 			t.Parallel()
 			w := rig.New(t, 1)
-			hub, node := w.Node("hub", rig.Options{Hub: true, Shards: 4, AnchorReserve: 400_000}), w.Node("cheat", rig.Options{AnchorReserve: 400_000})
+			hub, node := w.Node("hub", rig.Options{Hub: true, Shards: 4, AnchorReserve: 400_000}), w.Node("cheat", rig.Options{AnchorReserve: 400_000, Features: rig.Plain()})
 			w.Fund([]*rig.Node{hub, node}, 5*rig.Coin)
 			w.Chain.SetFeeRate(ln.MinFeeRate)
 			w.Burst = true
@@ -99,7 +99,7 @@ func TestAPhoneSettlesNothingLargeThatItsCommitmentCouldNotEnforce(t *testing.T)
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w, hub := coinlessPhone(t)
+			w, hub := coinlessPhoneWith(t, rig.Plain())
 			paid := holdMany(w, hub, 1, 800_000)[0]
 			vanish(hub)
 			climb(w, 30, 80)
@@ -115,7 +115,7 @@ func TestAPhoneSettlesNothingLargeThatItsCommitmentCouldNotEnforce(t *testing.T)
 // The market is only just past the commitment, and the app tries again in every block.
 func TestAHeldPaymentThatCannotBeEnforcedEndsCancelled(t *testing.T) {
 	t.Parallel()
-	w, hub := coinlessPhone(t)
+	w, hub := coinlessPhoneWith(t, rig.Plain())
 	paid := holdMany(w, hub, 1, 800_000)[0]
 	vanish(hub)
 	w.Chain.SetFeeRate(hub.Far.View().CommitFeeRate + ln.SatPerVByte(1))
@@ -128,7 +128,7 @@ func TestAHeldPaymentThatCannotBeEnforcedEndsCancelled(t *testing.T) {
 
 func TestAPhoneSettlesASmallPaymentInAnyMarket(t *testing.T) {
 	t.Parallel()
-	w, hub := coinlessPhone(t)
+	w, hub := coinlessPhoneWith(t, rig.Plain())
 	paid := holdMany(w, hub, 1, 90_000)[0]
 	hub.Out.HoldAt(lnwire.TypeUpdateFee)
 	moveMarket(w, 80)
@@ -139,7 +139,7 @@ func TestAPhoneSettlesASmallPaymentInAnyMarket(t *testing.T) {
 func TestAPhoneSettlesNothingLargeByAnOldRate(t *testing.T) {
 	t.Parallel()
 	w := rig.New(t, 1)
-	hub, phone := w.Node("hub", rig.Options{Hub: true}), w.Node("phone", rig.Options{Watchful: true})
+	hub, phone := w.Node("hub", rig.Options{Hub: true, Features: rig.Plain()}), w.Node("phone", rig.Options{Watchful: true})
 	w.Fund([]*rig.Node{hub}, rig.Coin)
 	ours := w.Open(hub, 2_000_000, 0, phone)[0]
 	paid := holdMany(w, ours, 1, 800_000)[0]

@@ -156,7 +156,7 @@ func TestAPhoneThatHoldsAPaymentClosesBeforeARisePricesThatOut(t *testing.T) {
 
 func TestARestartedPhoneCancelsAPaymentThatARiseHasPricedOut(t *testing.T) {
 	t.Parallel()
-	w, phone, paid := bloatedPhone(t, 50_000_000) // with nothing to forfeit, it would not wait for its peer
+	w, phone, paid := bloatedPhoneWith(t, rig.Options{Features: rig.Plain()}, 50_000_000) // with nothing to forfeit, it would not wait for its peer
 	phone.SetAlone(true)
 	phone.Crash()
 	climb(w, 15, 100)
