@@ -3,6 +3,7 @@ package channel_test
 import (
 	"testing"
 
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
@@ -57,8 +58,14 @@ func spendableIsExact(t *testing.T, features lnwire.Features) {
 			payer, payee = payee, payer
 		}
 		most := payer.View().Spendable
-		rig.Equal(w, "what the other end can receive", payee.View().Receivable, most)
-		w.Must(most <= half-20_000_000 && most > half-26_000_000, "a reserve of 1% and little else is kept", most)
+		receivable := payee.View().Receivable
+		w.Must(receivable <= half-20_000_000 && receivable > half-26_000_000, "a reserve of 1% and little else is kept", receivable)
+		if opener {
+			fee := bolt3.Cost(payer.View().CommitFeeRate, 1+30)
+			rig.Equal(w, "what is left beside the fee for another implementation's 30 HTLCs", most, half-20_000_000-fee.Msat())
+		} else {
+			rig.Equal(w, "what the other end can receive", receivable, most)
+		}
 		payer.Pay(payee, most+1).Fails(op.InsufficientFunds)
 		payer.Out.Said()
 		payer.Pay(payee, most).Succeeds()
