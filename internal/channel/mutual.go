@@ -58,7 +58,7 @@ const (
 
 func (n *mutualClose) advance() (wake time.Time) {
 	c, now := n.c, n.c.env.Now
-	switch first := c.Profile().Has(commitments.MishandlesEarlyShutdown) && n.shutdown == 0; {
+	switch first := c.Profile().Has(commitments.IgnoresEarlyShutdown) && n.shutdown == 0; {
 	case first && c.Stage < active:
 	case first && now.Before(n.notBefore):
 		return n.notBefore

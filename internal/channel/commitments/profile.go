@@ -26,8 +26,8 @@ const (
 
 	// StrictReserve may fail the channel for a commitment whose fee takes it, as the opener, below its reserve.
 	StrictReserve
-	// MishandlesEarlyShutdown ignores a shutdown that comes before its channel is in use.
-	MishandlesEarlyShutdown
+	// IgnoresEarlyShutdown ignores a shutdown that comes before its channel is in use.
+	IgnoresEarlyShutdown
 	// MayIgnoreShutdown can leave our shutdown unanswered until the next connection.
 	MayIgnoreShutdown
 	// HangsUpOnClosingFee gives no other sign that it refuses a closing fee.
@@ -43,7 +43,7 @@ func (t *Terms) Profile() PeerProfile {
 	case !t.Foreign:
 		return 0
 	case t.Splices: // so it is not lnd
-		return all &^ (StrictReserve | MishandlesEarlyShutdown)
+		return all &^ (StrictReserve | IgnoresEarlyShutdown)
 	}
 	return all
 }
