@@ -93,7 +93,7 @@ func (n pinnedNode) run(t *testing.T, wrap func(group.Start) group.Start, before
 		}
 	}
 	for _, cfg := range configs {
-		cfg.Machines = addrs
+		cfg.Machines, cfg.StateDir, cfg.StateFS = addrs, "marks", cfg.FS
 		host, err := replica.Open(cfg)
 		require.NoError(t, err)
 		defer func() { require.NoError(t, host.Close()) }()
