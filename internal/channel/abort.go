@@ -22,23 +22,3 @@ var (
 var errOvertaken = errors.New("an earlier transaction of the splice has confirmed")
 
 func peerAborted(reason error) error { return fmt.Errorf("the peer aborted: %w", reason) }
-
-// readAbort returns the reason in a message from the peer.
-func (conn *Conn) readAbort(code lnwire.AbortCode, text string) lnwire.Abort {
-	return conn.Init.AgreedVersion().ReadAbort(code, peerText(text))
-}
-
-func (conn *Conn) txAbort(on lnwire.On, reason error) *lnwire.TxAbort {
-	code, text := conn.Init.AgreedVersion().WriteAbort(reason)
-	return &lnwire.TxAbort{On: on, Data: []byte(text), Code: code}
-}
-
-func (conn *Conn) attemptAbort(on lnwire.On, attempt uint32, reason error) *lnwire.AttemptAbort {
-	code, text := conn.Init.AgreedVersion().WriteAbort(reason)
-	return &lnwire.AttemptAbort{On: on, Attempt: attempt, Reason: text, Code: code}
-}
-
-func (conn *Conn) rollEnd(on lnwire.On, settlement uint64, reason error) *lnwire.RollEnd {
-	code, text := conn.Init.AgreedVersion().WriteAbort(reason)
-	return &lnwire.RollEnd{On: on, Settlement: settlement, Reason: text, Code: code}
-}

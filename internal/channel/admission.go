@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"harborlane.example/spliced/internal/channel/commitments"
+	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -72,7 +73,7 @@ func (c *Channel) passOn(list []*commitments.HTLC) {
 	}
 	for _, h := range list {
 		admitted := admit(h)
-		c.raise(c.env.slabs.committed.New(Committed{
+		c.raise(c.env.slabs.committed.New(events.Committed{
 			Channel: c.Alias, ID: h.ID, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Onion: h.Onion,
 			ExtraFee: h.ExtraFee, OnTrust: c.Unconfirmed() && !c.Opener, Refuse: !admitted,
 		}))
@@ -103,6 +104,6 @@ const pinnedAlarm = "an old commitment of the peer's could hold up a close in th
 
 // PeerMayRefuse reports whether a peer with no coin would fail a payment of that size, for what our commitments can pay.
 func (c *Channel) PeerMayRefuse(amount ln.Msat) bool {
-	_, pins := c.commits.OurRivals(nil).OutOfReach(c.env.market())
+	_, pins := c.commits.OurRivals(nil).OutOfReach(c.env.Market())
 	return c.Prepays && amount > c.position().LargestOnTrust() && (c.leftBehind() || pins && amount > limits.MaxAtRisk.Msat())
 }

@@ -2,15 +2,12 @@ package channel
 
 import (
 	"github.com/btcsuite/btcd/chainhash/v2"
-	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/onchain"
 )
 
 // An earlier release forgot the txid of a cooperative close that it forced. The wallet still has that close, and counts it.
-
-// FindClose asks the wallet for it. CloseFound answers, if there is one.
-type FindClose struct{ Funding wire.OutPoint }
 
 func (cl *closing) mayLackAgreed() bool {
 	return cl.Forced && !cl.Guarded && cl.RemoteScript != nil && cl.Agreed == chainhash.Hash{} && cl.Progress.Kind == onchain.Unspent
@@ -19,7 +16,7 @@ func (cl *closing) mayLackAgreed() bool {
 // findAgreed leaves out a channel with a candidate, which signs no close.
 func (c *Channel) findAgreed() {
 	if c.Closing.mayLackAgreed() && c.splice.candidateCount() == 0 {
-		c.raise(&FindClose{Funding: c.Funding.OutPoint})
+		c.raise(&events.FindClose{Funding: c.Funding.OutPoint})
 	}
 }
 

@@ -49,9 +49,9 @@ func (p *part) obstacle() string {
 func (p *part) startAttempt(number uint32) {
 	c := p.c
 	at, _ := p.end.layout().Locate(c.env.Txs.Tx(p.Draft)) // the member checked it, and the hub built it
-	p.attempt = &settlementCandidate{candidate: candidate{funding: p.Planned, Request: p.Request, Fee: p.Own.Fee}, attempt: number}
+	p.attempt = &settlementCandidate{candidate: candidate{FundingOutput: p.Planned, Request: p.Request, Fee: p.Own.Fee}, attempt: number}
 	p.attempt.OutPoint = wire.OutPoint{Hash: p.Draft, Index: at.Output}
-	c.pause.GoQuiet(c.env.clock())
+	c.pause.GoQuiet(c.env.Clock())
 }
 
 // signAttempt signs once we have drained: the last commitment that we signed holds every update. No
@@ -135,7 +135,7 @@ func (p *part) abortUnasked(match func(*settlementCandidate) bool, reason error)
 
 func (p *part) abort(number uint32, reason error) {
 	if c := p.c; c.session != nil {
-		c.send(c.session.conn.attemptAbort(c.on(), number, reason))
+		c.send(c.session.conn.AttemptAbort(c.on(), number, reason))
 	}
 	p.endAttempt(number, reason)
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"harborlane.example/spliced/internal/channel/commitments"
+	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/risk"
@@ -36,8 +37,8 @@ func (c *Channel) reserveBacking(p *risk.Position) {
 	}
 	b.Ticket, b.Until = c.serial(), c.env.Height+backingBlocks
 	// Half as much again allows for more payments, and for a rise.
-	need := wallet.Need{Amount: 3*p.CoinsNeeded()/2 - b.Worth, FeeRate: c.env.market(), MaxCoins: backingCoins}
-	c.raise(&NeedCoins{Ticket: b.Ticket, Need: need, Claims: true})
+	need := wallet.Need{Amount: 3*p.CoinsNeeded()/2 - b.Worth, FeeRate: c.env.Market(), MaxCoins: backingCoins}
+	c.raise(&events.NeedCoins{Ticket: b.Ticket, Need: need, Claims: true})
 }
 
 // granted takes the wallet's answer. A stale one was followed by our ReleaseCoins.
@@ -56,7 +57,7 @@ func (c *Channel) backingIsSpare() bool {
 	case c.Stage > active:
 		return true
 	default:
-		ahead := 2*c.commits.HeldRate() >= 3*c.env.market() && !c.position().MayBePinned()
+		ahead := 2*c.commits.HeldRate() >= 3*c.env.Market() && !c.position().MayBePinned()
 		return c.env.Height >= b.Until && (ahead || !slices.ContainsFunc(c.commits.HTLCs(), needsIt))
 	}
 }
@@ -64,6 +65,6 @@ func (c *Channel) backingIsSpare() bool {
 func (c *Channel) returnBacking() {
 	if c.backingIsSpare() {
 		c.Backing = backing{}
-		c.raise(&ReleaseCoins{Claims: true})
+		c.raise(&events.ReleaseCoins{Claims: true})
 	}
 }

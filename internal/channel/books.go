@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"harborlane.example/spliced/internal/channel/commitments"
+	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onchain"
@@ -19,13 +20,13 @@ func (c *Channel) loss(h *commitments.HTLC) *op.Loss {
 // bookLoss posts the difference between what a payment was booked at and what became of its money, and keeps the alarm
 // in step. A negative amount is a gain.
 func (c *Channel) bookLoss(hash ln.Hash, amount ln.Msat) {
-	c.raise((*Booked)(ledger.Lost(c.env.Now, c.Alias, hash, amount)))
+	c.raise((*events.Booked)(ledger.Lost(c.env.Now, c.Alias, hash, amount)))
 	c.noteLoss(amount)
 }
 
 // bookUncollected posts the gain of an offer that came back although its peer had shown the preimage. It makes no loss good.
 func (c *Channel) bookUncollected(h *commitments.HTLC) {
-	c.raise((*Booked)(ledger.Lost(c.env.Now, c.Alias, h.Hash, -h.Amount)))
+	c.raise((*events.Booked)(ledger.Lost(c.env.Now, c.Alias, h.Hash, -h.Amount)))
 }
 
 // settleRisk takes the switch's word on an incoming HTLC. lost says that it brought a preimage too late.
@@ -97,13 +98,13 @@ func (r *resolver) reviseReceived(h *commitments.HTLC, v onchain.Revision) {
 	switch {
 	case !o.Invoiced || v.Now.Payer == v.Was.Payer:
 	case v.Now.Payer == onchain.PayerRefunded:
-		c.raise(&Reversed{Hash: h.Hash, Amount: h.Amount})
+		c.raise(&events.Reversed{Hash: h.Hash, Amount: h.Amount})
 	case v.Was.Payer == onchain.PayerRefunded:
-		c.raise(&Reversed{Hash: h.Hash, Amount: -h.Amount})
+		c.raise(&events.Reversed{Hash: h.Hash, Amount: -h.Amount})
 	case v.Now.Payer == onchain.PayerUnsure:
-		c.raise(&Untold{Channel: c.Alias, ID: h.ID, Hash: h.Hash})
+		c.raise(&events.Untold{Channel: c.Alias, ID: h.ID, Hash: h.Hash})
 	default:
-		c.raise(&Reversed{Hash: h.Hash})
+		c.raise(&events.Reversed{Hash: h.Hash})
 	}
 }
 

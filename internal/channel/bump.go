@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"harborlane.example/spliced/internal/channel/commitments"
+	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/splice"
@@ -101,6 +102,6 @@ func (s *standardSplice) endBump(err *op.Error) {
 			s.notCleared(err.Message)
 		}
 		s.bump = nil
-		s.c.raise(&Bumped{Err: err})
+		s.c.raise(&events.Bumped{Err: err})
 	}
 }

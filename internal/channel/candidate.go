@@ -7,7 +7,9 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/channel/base"
 	"harborlane.example/spliced/internal/channel/commitments"
+	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/wallet"
@@ -15,7 +17,7 @@ import (
 
 // candidate is a funding that may replace the current one. Each kind of splice adds its own phases.
 type candidate struct {
-	funding `cbor:"1,keyasint"`
+	base.FundingOutput `cbor:"1,keyasint"`
 	// Height is that at which it was made.
 	Height int32 `cbor:"2,keyasint,omitzero"`
 	// Request is the one of ours that it carries out, at a cost to us of Fee.
@@ -36,17 +38,6 @@ type standing struct {
 	// forsaken says that we will not sign it, or are spending our coins in it elsewhere, though it is kept for the peer.
 	forsaken bool
 }
-
-// sides says who has announced something that both must.
-type sides uint8
-
-const (
-	byUs sides = 1 << iota
-	byPeer
-	byBoth = byUs | byPeer
-)
-
-func (s sides) has(who sides) bool { return s&who == who }
 
 // lock names the candidate that each side has announced in splice_locked, until both name the same.
 type lock struct{ Sent, Got chainhash.Hash }
@@ -155,7 +146,7 @@ func (r *rivals[K]) winner() (k K) {
 // decide ends the splice, and makes the winner the funding if it is a candidate. It names the others to
 // the wallet, which cannot see for itself that a transaction had lost before it was published.
 func (r *rivals[K]) decide(winner chainhash.Hash) (locked bool) {
-	c, lost := r.c, &Lost{}
+	c, lost := r.c, &events.Lost{}
 	loses := func(k K) bool { return k.base().OutPoint.Hash != winner }
 	for _, k := range r.Candidates {
 		if loses(k) {
@@ -184,7 +175,7 @@ func (r *rivals[K]) signable(k *candidate) bool {
 func (r *rivals[K]) signInputs(id chainhash.Hash, shared int, inputs []int, coins []wallet.Coin) *lnwire.TxSignatures {
 	c := r.c
 	hasher := c.env.Txs.Hasher(id)
-	sig := c.sign(c.fundingKey(c.Funding), c.Funding.spendHash(hasher, shared))
+	sig := c.env.Sign(c.fundingKey(c.Funding), c.Funding.SpendHash(hasher, shared))
 	m := &lnwire.TxSignatures{On: c.on(), TxID: id, SharedSignature: &sig}
 	for i, coin := range coins {
 		m.Witnesses = append(m.Witnesses, wallet.Sign(c.env.Curve, c.env.Ring, hasher, inputs[i], coin))
@@ -195,7 +186,7 @@ func (r *rivals[K]) signInputs(id chainhash.Hash, shared int, inputs []int, coin
 // verifyShared checks the peer's signature for spending the channel's funding.
 func (r *rivals[K]) verifyShared(m *lnwire.TxSignatures, input int) error {
 	c := r.c
-	if m.SharedSignature == nil || !c.verify(c.Funding.RemoteKey, c.Funding.spendHash(c.env.Txs.Hasher(m.TxID), input), *m.SharedSignature) {
+	if m.SharedSignature == nil || !c.env.Verify(c.Funding.RemoteKey, c.Funding.SpendHash(c.env.Txs.Hasher(m.TxID), input), *m.SharedSignature) {
 		return errors.New("tx_signatures has no valid signature for the channel's funding")
 	}
 	return nil
@@ -203,9 +194,6 @@ func (r *rivals[K]) verifyShared(m *lnwire.TxSignatures, input int) error {
 
 func (env *Env) fate(k *candidate) chain.Fate { return env.Txs.Fate(k.OutPoint.Hash) }
 
-// final reports whether something mined at that height is past any reorg that we allow for.
-func (env *Env) final(height int32) bool { return chain.Depth(height, env.Height) >= chain.FinalDepth }
-
 // confirmed reports whether k is final, and conflicted whether another spend of one of its inputs is.
-func (env *Env) confirmed(k *candidate) bool  { return env.final(env.fate(k).ConfirmedAt) }
-func (env *Env) conflicted(k *candidate) bool { return env.final(env.fate(k).ConflictAt) }
+func (env *Env) confirmed(k *candidate) bool  { return env.Final(env.fate(k).ConfirmedAt) }
+func (env *Env) conflicted(k *candidate) bool { return env.Final(env.fate(k).ConflictAt) }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/channel/base"
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/onion"
 	"harborlane.example/spliced/internal/risk"
@@ -73,22 +74,22 @@ func (c *Channel) spentIn(b *chain.Block) bool {
 		return false
 	}
 	all := c.lineage()
-	return slices.ContainsFunc(all, func(f *funding) bool {
+	return slices.ContainsFunc(all, func(f *base.FundingOutput) bool {
 		tx := b.Spender(f.OutPoint)
-		return tx != nil && !slices.ContainsFunc(all, func(next *funding) bool { return next.OutPoint.Hash == tx.ID })
+		return tx != nil && !slices.ContainsFunc(all, func(next *base.FundingOutput) bool { return next.OutPoint.Hash == tx.ID })
 	})
 }
 
 // lineage lists every funding that a commitment could spend: the retired ones, oldest first, then the
 // current one, then the candidates.
-func (c *Channel) lineage() []*funding {
-	all := make([]*funding, 0, 4)
+func (c *Channel) lineage() []*base.FundingOutput {
+	all := make([]*base.FundingOutput, 0, 4)
 	for _, old := range c.Retired {
-		all = append(all, &old.funding)
+		all = append(all, &old.FundingOutput)
 	}
 	all = append(all, c.Funding)
 	for k := range c.candidates {
-		all = append(all, &k.funding)
+		all = append(all, &k.FundingOutput)
 	}
 	return all
 }

@@ -8,9 +8,10 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 
 	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/channel/base"
 	"harborlane.example/spliced/internal/channel/commitments"
+	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/channel/quiesce"
-	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/keys"
@@ -66,15 +67,15 @@ type slowState struct {
 	// SplicedIn is what our own splices have added to the capacity, less what they have taken.
 	SplicedIn ln.Sat `cbor:"18,keyasint,omitzero"`
 
-	Funding *funding   `cbor:"19,keyasint"`
-	Retired []*retired `cbor:"20,keyasint,omitzero"`
+	Funding *base.FundingOutput `cbor:"19,keyasint"`
+	Retired []*retired          `cbor:"20,keyasint,omitzero"`
 	// Serial numbers funding keys, requests and wallet tickets.
 	Serial uint64 `cbor:"21,keyasint"`
 
-	Request *request `cbor:"22,keyasint,omitzero"`
-	Purse   purse    `cbor:"23,keyasint,omitzero"`
-	Backing backing  `cbor:"24,keyasint,omitzero"`
-	Closing closing  `cbor:"25,keyasint,omitzero"`
+	Request *request   `cbor:"22,keyasint,omitzero"`
+	Purse   base.Purse `cbor:"23,keyasint,omitzero"`
+	Backing backing    `cbor:"24,keyasint,omitzero"`
+	Closing closing    `cbor:"25,keyasint,omitzero"`
 	// PeerRequest and Missed are a hub's notes on the member.
 	PeerRequest *peerRequest `cbor:"26,keyasint,omitzero"`
 	Missed      missed       `cbor:"27,keyasint,omitzero"`
@@ -127,7 +128,7 @@ type Channel struct {
 	keys    bolt3.Secrets
 	session *session
 	// firstFunding is where Funding points until a lock, so that a payment finds it in the cache.
-	firstFunding funding
+	firstFunding base.FundingOutput
 	dispute      *dispute
 	asking       asking
 	staleWatch   staleWatch
@@ -145,14 +146,14 @@ type Channel struct {
 	unsaved unsaved
 	// savedSlow is for the slow state and the splice that the store has.
 	savedSlow digests
-	events    []Event
+	events    []events.Event
 	// inline is what session, its role and events usually point to. Each allocation of their own would be
 	// another page for a payment to wait for.
 	inline struct {
 		session session
 		hub     hubSession
 		member  memberSession
-		events  [keptEvents]Event
+		events  [keptEvents]events.Event
 	}
 }
 
@@ -167,24 +168,6 @@ func (c *Channel) secrets() *bolt3.Secrets {
 func (c *Channel) serial() uint64 {
 	c.Serial++
 	return c.Serial
-}
-
-func (c *Channel) public(secret curve.Scalar) (p curve.Point) {
-	c.env.Curve.Public(secret, &p)
-	c.env.Curve.Wait()
-	return p
-}
-
-func (c *Channel) sign(secret curve.Scalar, hash [32]byte) (sig curve.Signature) {
-	c.env.Curve.Sign(secret, hash, &sig)
-	c.env.Curve.Wait()
-	return sig
-}
-
-func (c *Channel) verify(key curve.Point, hash [32]byte, sig curve.Signature) (ok bool) {
-	c.env.Curve.Verify(key, hash, sig, &ok)
-	c.env.Curve.Wait()
-	return ok
 }
 
 func (c *Channel) on() lnwire.On { return lnwire.On{ID: c.ID} }
@@ -346,4 +329,28 @@ func (c *Channel) Advance() (wake time.Time) {
 	}
 	c.wake = group.Sooner(wake, retry)
 	return c.wake
+}
+
+// keptEvents is the room that a channel has for its events.
+const keptEvents = 4
+
+func (c *Channel) raise(event events.Event) {
+	if c.events == nil {
+		c.events = c.inline.events[:0]
+	}
+	c.events = append(c.events, event)
+}
+
+// Drain hands over what the channel has raised. What act makes it raise waits for the next call.
+func (c *Channel) Drain(act func(events.Event)) {
+	raised := len(c.events)
+	if raised == 0 {
+		return
+	}
+	for i := range raised {
+		act(c.events[i])
+	}
+	later := c.events[raised:]
+	c.events = append(c.inline.events[:0], later...)
+	clear(c.inline.events[min(len(later), keptEvents):])
 }

@@ -103,7 +103,7 @@ func (c *Channel) noteAgreed() {
 func (c *Channel) slowCloseAlarm() string {
 	switch cl := &c.Closing; {
 	case !c.closeSigned() || cl.Forced || cl.Progress.Kind != onchain.Unspent:
-	case cl.Fee != 0 && cl.Fee < (c.env.surely()/slowShare).Fee(cl.weight()):
+	case cl.Fee != 0 && cl.Fee < (c.env.Surely()/slowShare).Fee(cl.weight()):
 		return fmt.Sprintf("the closing transaction pays %d sat, far below our estimate of the market; force-close if it is not mined", cl.Fee)
 	case cl.SignedAt != 0 && c.env.Height >= cl.SignedAt+stuckBlocks:
 		return fmt.Sprintf("the closing transaction has not been mined in %d blocks; force-close to replace it", stuckBlocks)

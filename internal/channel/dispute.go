@@ -3,6 +3,8 @@ package channel
 import (
 	"time"
 
+	"harborlane.example/spliced/internal/channel/base"
+	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 )
@@ -29,9 +31,6 @@ type dispute struct {
 	conn  *Conn
 	hello *lnwire.ChannelReestablish
 }
-
-// CameBack is raised when a channel sends channel_reestablish on a connection that is not new.
-type CameBack struct{}
 
 func (d *dispute) tries() int { return max(d.ours, d.theirs) }
 
@@ -63,7 +62,7 @@ func (c *Channel) Receive(m lnwire.Message) error {
 	case isReset:
 		// If we are not online, it has crossed our own.
 		if c.Online() && c.Stage >= confirming && c.session.conn.Init.Has(lnwire.Resets) {
-			c.noteDispute("the peer says: "+peerText(reset.Reason)).theirs++
+			c.noteDispute("the peer says: "+base.PeerText(reset.Reason)).theirs++
 			c.sitOut()
 		}
 		return nil
@@ -118,7 +117,7 @@ func (c *Channel) Warned(m *lnwire.Warning) {
 	if c.session == nil {
 		return
 	}
-	reason := "the peer says: " + peerText(m.Data)
+	reason := "the peer says: " + base.PeerText(m.Data)
 	if n := &c.session.close; n.phase == feeOffered {
 		n.stall(reason)
 	}
@@ -191,7 +190,7 @@ func (c *Channel) advanceDispute() (wake time.Time) {
 func (c *Channel) comeBack(d *dispute) {
 	conn, hello := d.conn, d.hello
 	d.conn, d.hello = nil, nil
-	c.raise(&CameBack{})
+	c.raise(&events.CameBack{})
 	c.greet(conn)
 	if c.session != nil {
 		c.session.afterReset = true

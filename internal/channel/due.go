@@ -37,7 +37,7 @@ type Estimate struct {
 }
 
 // Estimate is never zero.
-func (env *Env) Estimate() Estimate { return Estimate{env.market(), env.Guessing, env.Unpriced} }
+func (env *Env) Estimate() Estimate { return Estimate{env.Market(), env.Guessing, env.Unpriced} }
 
 // Due holds after Advance and Save, and after a Block that has not asked for those.
 //

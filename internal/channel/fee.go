@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/channel/base"
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -32,18 +33,8 @@ type estimates struct {
 	idleFrom time.Time
 }
 
-func (e *Env) market() ln.FeeRate { return max(e.FeeRate, ln.MinFeeRate) }
-
-// surely is what the market is known to cost: an old estimate may be far too high.
-func (e *Env) surely() ln.FeeRate {
-	if e.Unpriced {
-		return ln.MinFeeRate
-	}
-	return e.market()
-}
-
 // commitRate is the fee rate that an opener aims for if both ends have coins for a child.
-func (e *Env) commitRate() ln.FeeRate { return min(e.market(), maxCommitRate) }
+func (e *Env) commitRate() ln.FeeRate { return min(e.Market(), maxCommitRate) }
 
 // unreserved reports whether we may have no coin when a channel closes.
 func (e *Env) unreserved() bool { return !e.Coordinator && !e.KeepsReserve }
@@ -66,7 +57,7 @@ func rateWithin(capacity ln.Sat, percent int64) ln.FeeRate {
 
 // selfPaidRate is the fee rate that an opener aims for if either end has no reserve. peer is its peer's estimate.
 func (e *Env) selfPaidRate(capacity ln.Sat, peer ln.FeeRate) ln.FeeRate {
-	ahead := max(min(max(2*e.market(), minSelfPaidRate), rateWithin(capacity, marginPercent)), aheadOf(peer, capacity))
+	ahead := max(min(max(2*e.Market(), minSelfPaidRate), rateWithin(capacity, marginPercent)), aheadOf(peer, capacity))
 	// The eighth spares a round at each small rise.
 	level := min(9*e.believed(peer)/8, rateWithin(capacity, selfPaidPercent))
 	return max(e.commitRate(), ahead, level)
@@ -78,7 +69,7 @@ func aheadOf(estimate ln.FeeRate, capacity ln.Sat) ln.FeeRate {
 }
 
 // believed is the market's rate, or as much of a peer's higher estimate as could be honest.
-func (e *Env) believed(peer ln.FeeRate) ln.FeeRate { return max(e.market(), min(peer, 3*e.market()/2)) }
+func (e *Env) believed(peer ln.FeeRate) ln.FeeRate { return max(e.Market(), min(peer, 3*e.Market()/2)) }
 
 // openingRate guesses that a peer which is no hub has no reserve. It says so only when the channel is ready.
 func (e *Env) openingRate(peer *lnwire.Init, capacity ln.Sat, push ln.Msat) ln.FeeRate {
@@ -87,7 +78,7 @@ func (e *Env) openingRate(peer *lnwire.Init, capacity ln.Sat, push ln.Msat) ln.F
 	case peer.Has(lnwire.PrepaidClaims) && (e.unreserved() || !peer.Coordinator):
 		rate = e.selfPaidRate(capacity, 0)
 	case foreign(peer): // Core Lightning wants half of its estimate at the opening
-		rate = max(rate, min(e.market(), rateWithin(capacity, selfPaidPercent)))
+		rate = max(rate, min(e.Market(), rateWithin(capacity, selfPaidPercent)))
 	}
 	if checkFunds(capacity, push, rate) != nil {
 		return e.commitRate()
@@ -101,7 +92,7 @@ func (c *Channel) selfPaid() bool { return c.session.estimates.ours+c.session.es
 func (c *Channel) tellEstimate() ln.FeeRate {
 	s := c.session
 	if c.needsPrepaid() {
-		s.estimates.ours = c.env.market()
+		s.estimates.ours = c.env.Market()
 	}
 	c.FeeFloor = min(c.FeeFloor, s.estimates.ours)
 	return s.estimates.ours
@@ -110,10 +101,10 @@ func (c *Channel) tellEstimate() ln.FeeRate {
 // estimateIsStale reports whether the market has left the commitment behind, or has halved, since we told the peer.
 func (c *Channel) estimateIsStale() bool {
 	told := c.session.estimates.ours
-	return told != 0 && c.env.market() > max(c.commits.Rate(), told) || c.estimateHasHalved()
+	return told != 0 && c.env.Market() > max(c.commits.Rate(), told) || c.estimateHasHalved()
 }
 
-func (c *Channel) estimateHasHalved() bool { return 2*c.env.market() < c.session.estimates.ours }
+func (c *Channel) estimateHasHalved() bool { return 2*c.env.Market() < c.session.estimates.ours }
 
 func (c *Channel) receiveEstimate(rate ln.FeeRate) {
 	if c.session != nil && c.session.conn.Init.Has(lnwire.PrepaidClaims) {
@@ -169,7 +160,7 @@ func (c *Channel) lowestCut(now ln.FeeRate) ln.FeeRate {
 	case c.env.Unpriced:
 		return now
 	}
-	return min(now, 5*c.env.market()/4+maxCommitRate)
+	return min(now, 5*c.env.Market()/4+maxCommitRate)
 }
 
 // mayLowerTo keeps a peer from making its outputs cheap, by saying that it has a reserve after all.
@@ -197,7 +188,7 @@ func (c *Channel) affordable(aim, least ln.FeeRate) ln.FeeRate {
 
 // leftBehind reports whether our commitment pays under the market, and its opener cannot raise it so far.
 func (c *Channel) leftBehind() bool {
-	market := c.env.market()
+	market := c.env.Market()
 	if c.commits.HeldRate() >= market {
 		return false
 	}
@@ -216,7 +207,7 @@ func (c *Channel) setsFee() bool {
 	for range c.commits.InFlight() {
 		return true
 	}
-	return !c.Closing.sealed() && !c.session.close.shutdown.has(byPeer)
+	return !c.Closing.sealed() && !c.session.close.shutdown.Has(base.ByPeer)
 }
 
 // FeeIsStale reports whether an idle channel should spend a round, or a message, on following the market.

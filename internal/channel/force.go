@@ -9,7 +9,9 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/channel/base"
 	"harborlane.example/spliced/internal/channel/commitments"
+	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -39,7 +41,7 @@ func (c *Channel) ForceClose(acceptRisk bool) *op.Error {
 
 // PeerFailed takes the peer's error, which asks us to put the channel on chain.
 func (c *Channel) PeerFailed(m *lnwire.Error) {
-	reason := "the peer failed the channel: " + peerText(m.Data)
+	reason := "the peer failed the channel: " + base.PeerText(m.Data)
 	switch {
 	case c.Stage >= onChain:
 	case !c.Stored():
@@ -67,7 +69,7 @@ func (c *Channel) lookForOwnClose() {
 		fundings = append(fundings, f.OutPoint)
 	}
 	c.Guard.CheckMempool()
-	c.raise(&Peek{Outputs: fundings})
+	c.raise(&events.Peek{Outputs: fundings})
 }
 
 // awaitsLook reports whether the channel stays offline until the mempool has been seen, which a blind node may not do
@@ -82,7 +84,7 @@ func (c *Channel) stopIfClosing(txs []*wire.MsgTx) {
 	c.Guard.MempoolChecked()
 	for _, tx := range txs {
 		id := tx.TxHash()
-		known := slices.ContainsFunc(c.lineage(), func(f *funding) bool { return f.OutPoint.Hash == id })
+		known := slices.ContainsFunc(c.lineage(), func(f *base.FundingOutput) bool { return f.OutPoint.Hash == id })
 		if _, isCommitment := bolt3.ObscuredNumber(tx); isCommitment {
 			c.Guard.LeaveToPeer()
 			c.fail("a commitment of this channel has been published")

@@ -1,53 +1,30 @@
 package channel
 
 import (
-	"github.com/btcsuite/btcd/wire/v2"
-
-	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/channel/base"
 	"harborlane.example/spliced/internal/channel/commitments"
+	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/groups/keyspace"
-	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 )
 
 type stake = commitments.Stake
 
-// funding is an output that commitments spend.
-type funding struct {
-	commitments.Funding `cbor:"1,keyasint"`
-	// ShortID is where a splice was last mined, if payments may name the channel so.
-	ShortID ln.ShortID `cbor:"2,keyasint,omitzero"`
-	// Since is the first of the peer's commitments that we may have signed on it.
-	Since uint64 `cbor:"3,keyasint,omitzero"`
-	// ConfirmedAt is kept from the lock on. Until then the TxWatcher knows.
-	ConfirmedAt int32 `cbor:"4,keyasint,omitzero"`
-	// Signatures are ours for the standard splice that made it, in case the peer asks again.
-	Signatures *lnwire.TxSignatures `cbor:"5,keyasint,omitzero"`
-}
-
 // retired is a funding that a lock replaced at Height.
 type retired struct {
-	funding `cbor:"1,keyasint"`
-	Height  int32 `cbor:"2,keyasint"`
+	base.FundingOutput `cbor:"1,keyasint"`
+	Height             int32 `cbor:"2,keyasint"`
 }
 
-func (f *funding) output() wire.TxOut {
-	return wire.TxOut{Value: int64(f.Capacity), PkScript: bolt3.FundingOutput(f.LocalKey, f.RemoteKey)}
+func (c *Channel) fundingKey(f *base.FundingOutput) curve.Scalar {
+	return c.commits.FundingKey(&f.Funding)
 }
-
-// spendHash is what both sides sign to spend f in a splice or a close.
-func (f *funding) spendHash(h *bolt3.Hasher, input int) [32]byte {
-	return h.SigHash(input, bolt3.FundingScript(f.LocalKey, f.RemoteKey), f.Capacity)
-}
-
-func (c *Channel) fundingKey(f *funding) curve.Scalar { return c.commits.FundingKey(&f.Funding) }
 
 // newFunding starts a funding with a fresh key of ours.
-func (c *Channel) newFunding() funding {
-	f := funding{Funding: commitments.Funding{KeyIndex: c.serial()}, Since: c.commits.AckedNumber()}
-	f.LocalKey = c.public(c.fundingKey(&f))
+func (c *Channel) newFunding() base.FundingOutput {
+	f := base.FundingOutput{Funding: commitments.Funding{KeyIndex: c.serial()}, Since: c.commits.AckedNumber()}
+	f.LocalKey = c.env.Public(c.fundingKey(&f))
 	return f
 }
 
@@ -68,16 +45,16 @@ func (c *Channel) restoreFundings() {
 func (c *Channel) adopt(k *candidate) {
 	k.ConfirmedAt = c.env.fate(k).ConfirmedAt
 
-	c.raise((*Resized)(c.resized(k)))
+	c.raise((*events.Resized)(c.resized(k)))
 	moved := k.Stake
 	c.SplicedIn += moved.LocalDelta
-	c.Retired = append(c.Retired, &retired{funding: *c.Funding, Height: c.env.Height})
+	c.Retired = append(c.Retired, &retired{FundingOutput: *c.Funding, Height: c.env.Height})
 	for _, old := range c.Retired {
 		old.Stake.LocalDelta -= moved.LocalDelta
 		old.Stake.RemoteDelta -= moved.RemoteDelta
 	}
 	c.commits.Lock(&k.Funding)
-	c.Funding = &k.funding
+	c.Funding = &k.FundingOutput
 
 	c.Request.countReplacement(k)
 	if r := c.Request; r != nil && r.ID == k.Request {

@@ -3,6 +3,7 @@ package channel
 import (
 	"slices"
 
+	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/risk"
@@ -31,7 +32,7 @@ func (c *Channel) withdrawHeld() {
 	}
 	for _, h := range c.commits.HTLCs() {
 		if h.Incoming && !h.Windowed && c.commits.Committed(h) && h.Outcome() == nil {
-			c.raise(&Unclaimable{Channel: c.Alias, ID: h.ID, Hash: h.Hash})
+			c.raise(&events.Unclaimable{Channel: c.Alias, ID: h.ID, Hash: h.Hash})
 		}
 	}
 }

@@ -11,6 +11,8 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/channel/base"
+	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/ln"
@@ -107,7 +109,7 @@ func (c *Channel) Obey(o *letters.Order) {
 	if s := as[*hubSplice](c); s != nil && s.Roll == o.Roll && c.Stage == active && !s.Over {
 		s.obey(o)
 	} else if o.Step <= letters.Ask {
-		c.raise((*Report)(Refusal(o, c.Alias, "it has left the settlement, or is offline")))
+		c.raise((*events.Report)(Refusal(o, c.Alias, "it has left the settlement, or is offline")))
 	}
 }
 
@@ -152,13 +154,13 @@ func (s *hubSplice) step(o *letters.Order) {
 	c := s.c
 	switch {
 	case c.Closing.Wanted:
-		c.raise((*Report)(Refusal(o, c.Alias, "it is closing")))
+		c.raise((*events.Report)(Refusal(o, c.Alias, "it is closing")))
 		return
 	case o.Step == letters.Draft:
 		s.Draft, s.raw, s.draft, s.tries = o.TxID, o.Tx, draftDue, 0
 		s.DraftedAt = max(s.DraftedAt, o.Height)
 	case o.Step != letters.Call && (s.Step != o.Step-1 || s.Draft != o.TxID):
-		c.raise((*Report)(Refusal(o, c.Alias, "it lost its place in the round")))
+		c.raise((*events.Report)(Refusal(o, c.Alias, "it lost its place in the round")))
 		return
 	}
 	s.Step, s.Place, s.Until = o.Step, held, time.Time{}
@@ -190,7 +192,7 @@ func (s *hubSplice) report(r *letters.Report) {
 		return
 	}
 	r.Step, r.Roll, r.Channel, r.TxID = s.Step, s.Roll, s.c.Alias, s.Draft
-	s.c.raise((*Report)(r))
+	s.c.raise((*events.Report)(r))
 	s.answerDue = time.Time{}
 	if r.Refusal != "" || r.Witnesses != nil {
 		s.Step = 0
@@ -204,13 +206,13 @@ func (s *hubSplice) refuse(reason string, offline bool) {
 // callAgain starts the part afresh, with the requests as they are now.
 func (s *hubSplice) callAgain() {
 	c := s.c
-	s.Phase, s.Planned, s.Member, s.Own, s.draft = planning, funding{}, splice.Share{}, splice.Share{}, draftDue
+	s.Phase, s.Planned, s.Member, s.Own, s.draft = planning, base.FundingOutput{}, splice.Share{}, splice.Share{}, draftDue
 	s.Request, s.PeerRequest = 0, 0
 	c.prepareSale()
-	if c.ownRequestDue() && (s.without != byUs || c.Request.Sale != nil) {
+	if c.ownRequestDue() && (s.without != base.ByUs || c.Request.Sale != nil) {
 		s.Request = c.Request.ID
 	}
-	if c.peerRequestDue() && s.without != byPeer {
+	if c.peerRequestDue() && s.without != base.ByPeer {
 		s.PeerRequest = c.PeerRequest.ID
 	}
 	if s.Request == 0 && s.PeerRequest == 0 {
@@ -227,17 +229,17 @@ func (s *hubSplice) callForOne(reason error) bool {
 		return false
 	case errors.Is(reason, lnwire.AbortPolicy):
 		r.finish(op.SpliceFailed, "the peer refuses it: "+reason.Error())
-		s.without = byUs
+		s.without = base.ByUs
 	case s.PeerRequest != 0:
 		s.noteLeftOut(reason.Error())
-		s.without = byPeer
-	case s.without == byPeer:
+		s.without = base.ByPeer
+	case s.without == base.ByPeer:
 		r.hinder(reason.Error())
-		s.without = byUs
+		s.without = base.ByUs
 	default:
 		return false
 	}
-	if s.without == byUs && !s.c.peerRequestDue() {
+	if s.without == base.ByUs && !s.c.peerRequestDue() {
 		return false
 	}
 	s.keepAlive()
@@ -274,7 +276,7 @@ func (s *hubSplice) receiveRollAnswer(m *lnwire.RollAnswer) {
 	}
 	if err := s.takeAnswer(m); err != nil {
 		if reason := lnwire.AbortAnswerRefused.Errorf("its answer was refused: %v", err); s.PeerRequest != 0 && s.callForOne(reason) {
-			s.c.send(s.c.session.conn.rollEnd(s.c.on(), s.Roll, reason))
+			s.c.send(s.c.session.conn.RollEnd(s.c.on(), s.Roll, reason))
 		} else {
 			s.leave(reason)
 		}
@@ -298,7 +300,7 @@ func (s *hubSplice) takeAnswer(m *lnwire.RollAnswer) (err error) {
 		return err
 	}
 	for _, in := range m.Inputs {
-		if !c.verify(in.Key, splice.ProofHash(c.ID, s.Roll, in.OutPoint), in.Proof) {
+		if !c.env.Verify(in.Key, splice.ProofHash(c.ID, s.Roll, in.OutPoint), in.Proof) {
 			return errors.New("a coin has no proof of ownership")
 		}
 	}
@@ -314,7 +316,7 @@ func (s *hubSplice) takeAnswer(m *lnwire.RollAnswer) (err error) {
 	if r := s.request(); r != nil && r.Sale != nil {
 		moved += r.Sale.Inbound + r.Sale.Price // it is the member that grows the channel
 	}
-	return c.env.Accept.checkSize(c.Funding.Capacity+s.Planned.Stake.LocalDelta+m.Delta, moved)
+	return c.env.Accept.CheckSize(c.Funding.Capacity+s.Planned.Stake.LocalDelta+m.Delta, moved)
 }
 
 // receiveTxSignatures records that the candidate can now confirm, and passes the channel's witnesses to
@@ -335,7 +337,7 @@ func (s *hubSplice) receiveTxSignatures(m *lnwire.TxSignatures) error {
 	for i, coin := range s.Member.Coins {
 		hash := c.env.Txs.Hasher(m.TxID).SigHash(at.Coins[i], bolt3.KeyScriptCode(coin.Key), coin.Amount)
 		sig, ok := keySignature(m.Witnesses[i])
-		if !ok || !c.verify(coin.Key, hash, sig) {
+		if !ok || !c.env.Verify(coin.Key, hash, sig) {
 			return fmt.Errorf("witness %d does not spend its coin with SIGHASH_ALL", i)
 		}
 		m.Witnesses[i] = bolt3.KeyWitness(coin.Key, sig)

@@ -3,6 +3,7 @@ package channel
 import (
 	"fmt"
 
+	"harborlane.example/spliced/internal/channel/base"
 	"harborlane.example/spliced/internal/lnwire"
 )
 
@@ -30,7 +31,7 @@ func (e *hubSession) receive(m lnwire.Message) error {
 		}
 	case *lnwire.RollEnd:
 		if s != nil && s.Roll == m.Settlement {
-			e.receiveRollEnd(s, e.c.session.conn.readAbort(m.Code, m.Reason))
+			e.receiveRollEnd(s, e.c.session.conn.ReadAbort(m.Code, m.Reason))
 		}
 	case *lnwire.DraftAck:
 		if s != nil {
@@ -38,7 +39,7 @@ func (e *hubSession) receive(m lnwire.Message) error {
 		}
 	case *lnwire.AttemptQuiet:
 		if p := c.part(); p.attempting() && p.attempt.attempt == m.Attempt {
-			c.pause.PeerGoesQuiet(c.env.clock())
+			c.pause.PeerGoesQuiet(c.env.Clock())
 		}
 	default:
 		return fmt.Errorf("%v from a member", m.Type())
@@ -59,7 +60,7 @@ func (e *hubSession) receiveRequest(m *lnwire.SpliceRequest) {
 func (e *hubSession) receiveRollEnd(s *hubSplice, reason error) {
 	r := e.c.PeerRequest
 	newer := r != nil && r.ID == e.request && r.ID != s.PeerRequest // than the one that the member was called for
-	if newer && s.Phase != agreed && s.without != byPeer && e.c.peerRequestDue() {
+	if newer && s.Phase != agreed && s.without != base.ByPeer && e.c.peerRequestDue() {
 		s.keepAlive()
 		s.callAgain()
 		return
@@ -75,7 +76,7 @@ func (e *hubSession) objection(r *peerRequest) string {
 		if err := c.checkSale(r); err != nil {
 			return err.Error()
 		}
-		if err := c.env.Accept.checkSize(c.Funding.Capacity+r.Amount, r.Amount); err != nil && r.Inbound == 0 {
+		if err := c.env.Accept.CheckSize(c.Funding.Capacity+r.Amount, r.Amount); err != nil && r.Inbound == 0 {
 			return err.Error()
 		}
 	}

@@ -87,7 +87,7 @@ func (c *Channel) checkSale(r *peerRequest) error {
 	case (-r.Amount).Msat() > c.commits.Paid().Theirs:
 		return errors.New("its balance cannot pay for that capacity")
 	}
-	return c.env.Accept.checkSize(c.Funding.Capacity+r.Inbound, 1)
+	return c.env.Accept.CheckSize(c.Funding.Capacity+r.Inbound, 1)
 }
 
 // prepareSale makes the hub's request when the roll is called. Until then the wallet keeps nothing for it, since

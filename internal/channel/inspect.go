@@ -18,7 +18,7 @@ func (c *Channel) commitments() *op.Commitments {
 	list := &op.Commitments{Channel: *c.View()}
 	for _, f := range c.lineage()[len(c.Retired):] {
 		if tx, toLocal := c.commits.Signed(&f.Funding); tx != nil {
-			list.Commitments = append(list.Commitments, op.Commitment{Funding: f.OutPoint, FundingOutput: f.output(), Tx: tx, ToLocal: toLocal})
+			list.Commitments = append(list.Commitments, op.Commitment{Funding: f.OutPoint, FundingOutput: f.TxOut(), Tx: tx, ToLocal: toLocal})
 		}
 	}
 	return list

@@ -42,7 +42,7 @@ func (s *memberSplice) priceDraft(inputs []chain.Output) {
 
 func (s *memberSplice) lagsAt(p *risk.Position, id chainhash.Hash, rate ln.FeeRate) bool {
 	c := s.c
-	market := c.env.market()
+	market := c.env.Market()
 	owed := market
 	if c.env.Height < s.Pace.Since+trustBlocks {
 		owed = min(owed, s.Pace.Market)

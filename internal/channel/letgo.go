@@ -8,6 +8,8 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/channel/base"
+	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/splice"
 	"harborlane.example/spliced/internal/wallet"
@@ -31,7 +33,7 @@ const cannotConfirm = "its transaction can no longer confirm"
 
 // letGo ends the part, but for its candidates, if they are all dead.
 func (p *part) letGo(dead func(*candidate) bool) {
-	alive := func(k *settlementCandidate) bool { return !k.Dead.has(byUs) || !dead(&k.candidate) }
+	alive := func(k *settlementCandidate) bool { return !k.Dead.Has(base.ByUs) || !dead(&k.candidate) }
 	if p.Over || len(p.Candidates) == 0 || slices.ContainsFunc(p.Candidates, alive) {
 		return
 	}
@@ -52,7 +54,7 @@ func (s *standardSplice) letGo() {
 		// The wallet misses a spend of the peer's coin from before it was given the transaction.
 		if k.Phase == inputsComplete && !k.disowned && c.env.conflicted(&k.candidate) {
 			k.disowned = true
-			c.raise(&Lost{TxIDs: []chainhash.Hash{k.OutPoint.Hash}})
+			c.raise(&events.Lost{TxIDs: []chainhash.Hash{k.OutPoint.Hash}})
 		}
 		if k.Request != 0 && c.env.longDead(&k.candidate) {
 			k.Request = 0
@@ -132,9 +134,9 @@ func (s *standardSplice) recall() {
 }
 
 func (s *standardSplice) spendBack(coins []wallet.Coin) {
-	s.c.Purse = purse{Script: s.c.Purse.Script}
+	s.c.Purse = base.Purse{Script: s.c.Purse.Script}
 	s.c.Request.Returns.add(coins, s.c.env.FeeRate)
-	s.c.raise(&ReleaseCoins{Signed: coins})
+	s.c.raise(&events.ReleaseCoins{Signed: coins})
 }
 
 // withdrawable returns the candidate whose inputs we have yet to sign, if no other carries our request. One

@@ -89,7 +89,7 @@ func (s *memberSplice) answerRoll() {
 	m := &lnwire.RollAnswer{On: c.on(), Settlement: s.Roll, Delta: s.Own.Delta, FundingKey: s.Planned.LocalKey, Outputs: s.Own.Outputs}
 	m.Call = new(s.Planned.RemoteKey)
 	for _, coin := range s.Own.Coins {
-		proof := c.sign(c.env.Ring.Wallet(coin.Path.Change, coin.Path.Index), splice.ProofHash(c.ID, s.Roll, coin.OutPoint))
+		proof := c.env.Sign(c.env.Ring.Wallet(coin.Path.Change, coin.Path.Index), splice.ProofHash(c.ID, s.Roll, coin.OutPoint))
 		m.Inputs = append(m.Inputs, lnwire.ProvenInput{OutPoint: coin.OutPoint, Amount: coin.Amount, Key: coin.Key, Proof: proof})
 	}
 	c.send(m)
@@ -124,7 +124,7 @@ func (s *memberSplice) checkInputs() {
 	if c.checking {
 		return
 	}
-	c.lookUp(s.Draft, c.env.Txs.inputs(s.Draft))
+	c.lookUp(s.Draft, c.env.Txs.Inputs(s.Draft))
 }
 
 // inputsChecked answers the draft. Every input must be segwit, or its owner could change the txid

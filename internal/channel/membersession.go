@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/channel/base"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -82,7 +83,7 @@ func (e *memberSession) receiveNotice(m *lnwire.SettlementNotice) {
 	case r == nil || r.ID != m.Request:
 		c.send(&lnwire.SpliceCancel{On: c.on(), Request: m.Request})
 	case m.Refusal != "" && c.part() == nil:
-		r.finish(op.SpliceFailed, "the hub refuses it: "+peerText(m.Refusal))
+		r.finish(op.SpliceFailed, "the hub refuses it: "+base.PeerText(m.Refusal))
 	default:
 		e.awaitsNotice, c.unsaved.view = false, true
 	}
@@ -99,18 +100,18 @@ func (e *memberSession) receiveRollCall(m *lnwire.RollCall) {
 		r.hinder(refusal.Error())
 	} else if !curve.Valid(m.FundingKey) || m.FeeRate < ln.MinFeeRate {
 		refusal = errors.New("the roll call has a bad key or fee rate")
-	} else if err := c.env.Accept.checkSize(c.Funding.Capacity+m.HubDelta, m.HubDelta-r.bought(m.Request)); err != nil {
+	} else if err := c.env.Accept.CheckSize(c.Funding.Capacity+m.HubDelta, m.HubDelta-r.bought(m.Request)); err != nil {
 		refusal = err
 	} else if why := c.cannotJoin(); why != "" {
 		refusal = errors.New(why)
 	}
 	if refusal != nil {
-		c.send(c.session.conn.rollEnd(c.on(), m.Settlement, refusal))
+		c.send(c.session.conn.RollEnd(c.on(), m.Settlement, refusal))
 		return
 	}
 	s := newMemberSplice(c)
 	s.join(m.Settlement, m.FeeRate)
-	s.Pace = pace{Market: c.env.market(), Since: c.env.Height}
+	s.Pace = pace{Market: c.env.Market(), Since: c.env.Height}
 	s.Request, s.Planned.RemoteKey, s.Planned.Stake.RemoteDelta = m.Request, m.FundingKey, m.HubDelta
 	s.setInRound(true)
 	c.splice = s
@@ -121,7 +122,7 @@ func (e *memberSession) receiveRollEnd(m *lnwire.RollEnd) {
 	if s == nil || s.Roll != m.Settlement {
 		return
 	}
-	reason := e.c.session.conn.readAbort(m.Code, m.Reason)
+	reason := e.c.session.conn.ReadAbort(m.Code, m.Reason)
 	s.peerLeft(reason, s.Phase == answered)
 	if reason.Text != "" {
 		e.c.Request.explain("the settlement went on without it: " + reason.Text)
@@ -173,7 +174,7 @@ func (e *memberSession) answerCall() (wake time.Time) {
 		return wake
 	}
 	s.startAttempt(m.Attempt)
-	c.pause.PeerGoesQuiet(c.env.clock())
+	c.pause.PeerGoesQuiet(c.env.Clock())
 	c.send(&lnwire.AttemptQuiet{On: c.on(), Attempt: m.Attempt})
 	return wake
 }
@@ -201,7 +202,7 @@ func (c *Channel) needed() bool {
 		return true
 	}
 	if s := as[*memberSplice](c); s != nil {
-		return s.inRound || s.announced(byUs) || s.announced(byPeer)
+		return s.inRound || s.announced(base.ByUs) || s.announced(base.ByPeer)
 	}
 	next := c.Schedule.Next(c.env.Now.Add(-callDelay))
 	return c.Request.settling() != nil && !next.IsZero() && next.Sub(c.env.Now) <= splice.MaxWait

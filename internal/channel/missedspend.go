@@ -31,25 +31,26 @@ func (s *hubSplice) seekMissedSpends() {
 		if since == 0 {
 			since = k.Height + assumedLag
 		}
-		w := c.env.Txs.txs[k.OutPoint.Hash]
-		if c.checking || w.checked || w.askedAt == c.env.Height || w.fate != (chain.Fate{}) || c.env.Height <= since {
+		id := k.OutPoint.Hash
+		if c.checking || c.env.Height <= since || !c.env.Txs.NeedsLookUp(id, c.env.Height) {
 			continue
 		}
-		w.askedAt = c.env.Height
+		c.env.Txs.LookingUp(id, c.env.Height)
 		// Ours goes last, in case a block comes between the answers.
-		others := slices.DeleteFunc(c.env.Txs.inputs(w.id), func(o wire.OutPoint) bool { return o == c.Funding.OutPoint })
-		c.lookUp(w.id, append(others, c.Funding.OutPoint))
+		others := slices.DeleteFunc(c.env.Txs.Inputs(id), func(o wire.OutPoint) bool { return o == c.Funding.OutPoint })
+		c.lookUp(id, append(others, c.Funding.OutPoint))
 	}
 }
 
 // inputsChecked takes a missing input for a conflict only if our funding is unspent, since the candidate itself
 // would have spent that too. The answer may be a little ahead of our Tip.
 func (s *hubSplice) inputsChecked(id chainhash.Hash, outputs []chain.Output) {
-	w := s.c.env.Txs.txs[id]
-	if w == nil || w.askedAt == 0 || missing(outputs[len(outputs)-1]) {
+	if missing(outputs[len(outputs)-1]) {
 		return
 	}
-	if w.checked = true; slices.ContainsFunc(outputs, missing) {
-		w.beatenBy = max(s.c.env.Height, s.c.env.Tip) + 2
+	var beatenBy int32
+	if slices.ContainsFunc(outputs, missing) {
+		beatenBy = max(s.c.env.Height, s.c.env.Tip) + 2
 	}
+	s.c.env.Txs.LookedUp(id, beatenBy)
 }

@@ -10,7 +10,9 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/channel/base"
 	"harborlane.example/spliced/internal/channel/commitments"
+	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -21,7 +23,7 @@ import (
 type mutualClose struct {
 	c *Channel
 	// shutdown says who has sent that. Fees are offered once both have, and the channel is empty.
-	shutdown sides
+	shutdown base.Sides
 	phase    closePhase
 	// fee is our last offer.
 	fee ln.Sat
@@ -62,11 +64,11 @@ func (n *mutualClose) advance() (wake time.Time) {
 	case first && c.Stage < active:
 	case first && now.Before(n.notBefore):
 		return n.notBefore
-	case !n.shutdown.has(byUs) && c.commits.OwnSigned():
-		n.shutdown, n.answerBy = n.shutdown|byUs, now.Add(shutdownWait)
+	case !n.shutdown.Has(base.ByUs) && c.commits.OwnSigned():
+		n.shutdown, n.answerBy = n.shutdown|base.ByUs, now.Add(shutdownWait)
 		c.send(&lnwire.Shutdown{On: c.on(), Script: c.Closing.LocalScript})
 	}
-	if c.Profile().Has(commitments.MayIgnoreShutdown) && n.shutdown == byUs {
+	if c.Profile().Has(commitments.MayIgnoreShutdown) && n.shutdown == base.ByUs {
 		if c.HasHTLCs() { // some answer only when those have ended
 			n.answerBy = now.Add(shutdownWait)
 		}
@@ -78,7 +80,7 @@ func (n *mutualClose) advance() (wake time.Time) {
 	}
 	if c.Opener && n.phase == noFeeOffered && n.ready() {
 		if c.env.Unpriced {
-			return now.Add(priceRetry)
+			return now.Add(base.PriceRetry)
 		}
 		fee, limits := n.fees()
 		n.offer(fee, &limits)
@@ -124,13 +126,13 @@ func (n *mutualClose) receiveShutdown(m *lnwire.Shutdown) error {
 	if !c.Closing.Wanted {
 		c.wantClose("closed at the peer's request")
 	}
-	n.shutdown |= byPeer
+	n.shutdown |= base.ByPeer
 	c.Closing.RemoteScript = append([]byte{}, m.Script...)
 	return nil
 }
 
 func (n *mutualClose) ready() bool {
-	return n.shutdown == byBoth && !n.c.HasHTLCs() && (n.c.commits.Settled() || n.peerMaySkipFee())
+	return n.shutdown == base.ByBoth && !n.c.HasHTLCs() && (n.c.commits.Settled() || n.peerMaySkipFee())
 }
 
 // dust is the higher of the two limits, since a peer may take no closing transaction with an output under its own.
@@ -149,7 +151,7 @@ func (n *mutualClose) stall(reason string) {
 // it has a limit of its own. The other side sees only to it that the transaction has an output.
 func (n *mutualClose) fees() (ln.Sat, lnwire.FeeRange) {
 	c := n.c
-	rate, weight := c.env.surely(), c.Closing.weight()
+	rate, weight := c.env.Surely(), c.Closing.weight()
 	ours, most := c.Balance().Sat(), c.commits.Folded().Theirs.Sat()
 	switch {
 	case c.Opener:
@@ -181,11 +183,11 @@ func (n *mutualClose) tx(fee, dust ln.Sat, withoutPeer bool) *wire.MsgTx {
 }
 
 func (n *mutualClose) hash(tx *wire.MsgTx) [32]byte {
-	return n.c.Funding.spendHash(bolt3.NewHasher(tx), 0)
+	return n.c.Funding.SpendHash(bolt3.NewHasher(tx), 0)
 }
 
 func (n *mutualClose) sign(tx *wire.MsgTx) curve.Signature {
-	return n.c.sign(n.c.fundingKey(n.c.Funding), n.hash(tx))
+	return n.c.env.Sign(n.c.fundingKey(n.c.Funding), n.hash(tx))
 }
 
 func (n *mutualClose) offer(fee ln.Sat, limits *lnwire.FeeRange) {
@@ -221,7 +223,7 @@ func (n *mutualClose) offered(fee ln.Sat) bool { return n.phase == feeOffered &&
 func (n *mutualClose) signedByPeer(m *lnwire.ClosingSigned) *wire.MsgTx {
 	c := n.c
 	for _, tx := range []*wire.MsgTx{n.tx(m.Fee, c.Remote.DustLimit, false), n.tx(m.Fee, c.Local.DustLimit, false), n.tx(m.Fee, c.Remote.DustLimit, true)} {
-		if c.verify(c.Funding.RemoteKey, n.hash(tx), m.Signature) {
+		if c.env.Verify(c.Funding.RemoteKey, n.hash(tx), m.Signature) {
 			return tx
 		}
 	}
@@ -233,7 +235,7 @@ func (n *mutualClose) receiveClosingSigned(m *lnwire.ClosingSigned) error {
 		return nil
 	}
 	// Core Lightning does not wait for us to repeat our shutdown, so this can come in the Step that re-establishes.
-	if n.shutdown == byPeer && n.c.Closing.sealed() {
+	if n.shutdown == base.ByPeer && n.c.Closing.sealed() {
 		if n.c.advanceClosing(); n.c.Closing.Forced {
 			return nil
 		}
@@ -282,11 +284,11 @@ func (n *mutualClose) agree(tx *wire.MsgTx, m *lnwire.ClosingSigned, limits *lnw
 	c.publishClose(tx, c.Funding)
 }
 
-func (c *Channel) publishClose(tx *wire.MsgTx, spent *funding) (paid ln.Sat) {
+func (c *Channel) publishClose(tx *wire.MsgTx, spent *base.FundingOutput) (paid ln.Sat) {
 	paid = spent.Capacity // which counts what is too small for an output
 	for _, out := range tx.TxOut {
 		paid -= ln.Sat(out.Value)
 	}
-	c.raise(&Publish{Tx: tx, Funding: spent.OutPoint, Close: &wallet.Close{Fee: paid, Opener: c.Opener, FirstAt: c.Closing.SignedAt}})
+	c.raise(&events.Publish{Tx: tx, Funding: spent.OutPoint, Close: &wallet.Close{Fee: paid, Opener: c.Opener, FirstAt: c.Closing.SignedAt}})
 	return paid
 }

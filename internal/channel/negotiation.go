@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/channel/base"
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/ln"
@@ -28,7 +29,7 @@ type negotiation struct {
 	share   splice.Share
 	request uint64
 	// funding is the new one, once both sides have spoken.
-	funding funding
+	funding base.FundingOutput
 	// builder is nil until the initiator has its answer.
 	builder *splice.Builder
 	// The peer has taken so many turns since it began.
@@ -63,7 +64,7 @@ func (n *negotiation) contribute(r *request, common ln.Weight) error {
 func (n *negotiation) begin() {
 	s := as[*standardSplice](n.c)
 	if last := s.last(); last != nil {
-		n.funding = funding{Funding: commitments.Funding{KeyIndex: last.KeyIndex, LocalKey: last.LocalKey, RemoteKey: last.RemoteKey}, Since: last.Since}
+		n.funding = base.FundingOutput{Funding: commitments.Funding{KeyIndex: last.KeyIndex, LocalKey: last.LocalKey, RemoteKey: last.RemoteKey}, Since: last.Since}
 	} else {
 		n.funding, s = n.c.newFunding(), newStandardSplice(n.c)
 	}
@@ -91,7 +92,7 @@ func (n *negotiation) build(delta ln.Sat, key *curve.Point) error {
 	if err := cmp.Or(c.commits.CheckStake(f.Stake), c.checkOpenerStays(f), n.checkSize(delta)); err != nil {
 		return err
 	}
-	n.builder = splice.NewBuilder(c.ID, n.initiator, c.Funding.OutPoint, c.Funding.output())
+	n.builder = splice.NewBuilder(c.ID, n.initiator, c.Funding.OutPoint, c.Funding.TxOut())
 	if n.initiator {
 		n.builder.AddShared()
 	}
@@ -101,7 +102,7 @@ func (n *negotiation) build(delta ln.Sat, key *curve.Point) error {
 		}
 	}
 	if n.initiator {
-		n.builder.AddOutput(f.output())
+		n.builder.AddOutput(f.TxOut())
 	}
 	for _, out := range n.share.Outputs {
 		n.builder.AddOutput(out)
@@ -109,12 +110,12 @@ func (n *negotiation) build(delta ln.Sat, key *curve.Point) error {
 	return nil
 }
 
-// checkSize holds the peer's contribution to our bounds, unless it only pays for an empty replacement. Nothing else ends a withdrawn splice.
+// CheckSize holds the peer's contribution to our bounds, unless it only pays for an empty replacement. Nothing else ends a withdrawn splice.
 func (n *negotiation) checkSize(delta ln.Sat) error {
 	if !n.initiator && n.c.splice.candidateCount() > 0 && delta < 0 && -delta <= n.rate.Fee(initiatorWeight) {
 		return nil
 	}
-	return n.c.env.Accept.checkSize(n.funding.Capacity, delta)
+	return n.c.env.Accept.CheckSize(n.funding.Capacity, delta)
 }
 
 func (n *negotiation) takeTurn() {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"harborlane.example/spliced/internal/channel/base"
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/ln"
@@ -30,7 +31,7 @@ type negotiator struct {
 func (g *negotiator) obstacle(replace bool) error {
 	c := g.c
 	switch open := c.splice.candidateCount(); {
-	case c.Closing.Wanted && (!replace || c.session.close.shutdown.has(byPeer)):
+	case c.Closing.Wanted && (!replace || c.session.close.shutdown.Has(base.ByPeer)):
 		return errors.New("the channel is closing")
 	case c.Unconfirmed():
 		return errors.New("the channel's funding is not confirmed yet")
@@ -179,7 +180,7 @@ func (g *negotiator) askForQuiet() {
 		g.giveUp(fmt.Sprintf("it did not finish in %d pauses of under 2 s: the peer or the link is too slow", maxTries))
 	case s.bumping():
 		s.bump.tries++
-		c.pause.Ask(c.env.clock())
+		c.pause.Ask(c.env.Clock())
 	case slow != nil:
 		c.Request.waitForBlock(slow.Message)
 	case c.Request.Tries >= maxTries:
@@ -187,7 +188,7 @@ func (g *negotiator) askForQuiet() {
 		c.Request.waitForBlock("it has not finished in a pause of 2 s; if that lasts, " + c.wayRound())
 	default:
 		c.Request.Tries++
-		c.pause.Ask(c.env.clock())
+		c.pause.Ask(c.env.Clock())
 	}
 }
 
@@ -199,7 +200,7 @@ func (g *negotiator) sendStfu() {
 	case !c.commits.OwnCommitted():
 		c.hurry()
 	default:
-		c.pause.GoQuiet(c.env.clock())
+		c.pause.GoQuiet(c.env.Clock())
 		c.send(&lnwire.Stfu{On: c.on(), Initiator: c.pause.Initiator()})
 	}
 }
@@ -212,7 +213,7 @@ func (g *negotiator) receive(m lnwire.Message) error {
 	switch m := m.(type) {
 	case *lnwire.Stfu:
 		c.part().abortAttempt(errors.New("the peer wants a standard splice"))
-		return c.pause.ReceiveStfu(m.Initiator, c.Opener, c.env.clock())
+		return c.pause.ReceiveStfu(m.Initiator, c.Opener, c.env.Clock())
 	case *lnwire.TxAbort:
 		g.receiveAbort(m)
 		return nil
@@ -325,7 +326,7 @@ func (g *negotiator) abort(reason error) {
 }
 
 func (g *negotiator) sendAbort(reason error) {
-	g.c.send(g.c.session.conn.txAbort(g.c.on(), reason))
+	g.c.send(g.c.session.conn.TxAbort(g.c.on(), reason))
 	g.abortSent = true
 }
 
@@ -347,7 +348,7 @@ func (g *negotiator) receiveAbort(m *lnwire.TxAbort) {
 	}
 	refused := s.negotiating() && s.negotiation.initiator || k != nil && c.pause.Initiator()
 	// A refusal of the transaction would only come again. One of the proposal is for the peer's state, which changes.
-	why := c.session.conn.readAbort(m.Code, string(m.Data))
+	why := c.session.conn.ReadAbort(m.Code, string(m.Data))
 	passing := why.Code == lnwire.AbortWaiting ||
 		refused && (why.Code == lnwire.AbortCancelled || s.negotiating() && s.negotiation.builder == nil && why.Code != lnwire.AbortPolicy && why.Code != lnwire.AbortFeeRate)
 	c.send(&lnwire.TxAbort{On: c.on()})
@@ -381,7 +382,7 @@ func (g *negotiator) reestablish(m *lnwire.ChannelReestablish) {
 	}
 	if s.unfinished() != nil {
 		// No update may come between the two sides' signatures. The peer, though, may have finished.
-		c.pause.GoQuiet(c.env.clock())
+		c.pause.GoQuiet(c.env.Clock())
 	}
 	if m.NextFunding == nil {
 		return

@@ -11,6 +11,7 @@ import (
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel/commitments"
+	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/ln"
@@ -185,7 +186,7 @@ func Accept(env *Env, conn *Conn, alias ln.ShortID, peer ln.NodeID, m *lnwire.Op
 	case err != nil:
 		return nil, err
 	}
-	if err := env.Accept.checkOpen(peer, m.Funding); err != nil && !zero {
+	if err := env.Accept.CheckOpen(peer, m.Funding); err != nil && !zero {
 		return nil, err
 	}
 	c := newChannel(env, conn, peer, alias, m.Funding, m.Push, m.FeeRate)
@@ -238,7 +239,7 @@ func (o *opening) receive(m lnwire.Message) error {
 		if c.Stage == created {
 			err = o.begin(m.Signature)
 			if err == nil {
-				c.raise(&FundingSigned{})
+				c.raise(&events.FundingSigned{})
 			}
 		}
 	}
@@ -263,7 +264,7 @@ func (o *opening) receiveAccept(m *lnwire.AcceptChannel) error {
 		return err
 	}
 	o.Depth, c.Stage = max(o.Depth, m.MinimumDepth), accepted
-	c.raise(&Accepted{Output: c.Funding.output()})
+	c.raise(&events.Accepted{Output: c.Funding.TxOut()})
 	return nil
 }
 
@@ -315,7 +316,7 @@ func (c *Channel) Abandon(reason string) {
 
 func (c *Channel) forget(why *op.Error) {
 	if c.Opener {
-		c.raise(&OpenFailed{Err: why})
+		c.raise(&events.OpenFailed{Err: why})
 	}
 	c.Stage, c.Closing.Reason, c.session = forgotten, why.Message, nil
 }
@@ -330,7 +331,7 @@ func (o *opening) findFunding(b *chain.Block) {
 		o.Height = 0
 	}
 	if tx := b.Tx(at.Hash); tx != nil && tx.Index > 0 && int(at.Index) < len(tx.TxOut) {
-		if got, want := tx.TxOut[at.Index], c.Funding.output(); got.Value == want.Value && string(got.PkScript) == string(want.PkScript) {
+		if got, want := tx.TxOut[at.Index], c.Funding.TxOut(); got.Value == want.Value && string(got.PkScript) == string(want.PkScript) {
 			o.Height, o.ShortID = b.Height, ln.NewShortID(uint32(b.Height), uint32(tx.Index), uint16(at.Index))
 			if !readBefore {
 				o.Start.At = c.env.Now

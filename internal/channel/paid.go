@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"harborlane.example/spliced/internal/channel/commitments"
+	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/onchain"
@@ -12,9 +13,6 @@ import (
 
 // A close can leave each end with half of what became of a payment: a preimage that the other never got,
 // or no way to know whether it did. So both ends of a closing channel say which HTLCs they count as paid.
-
-// Tell hands over a message for the peer of a closing channel, if that is connected and has our extension.
-type Tell struct{ Message lnwire.Message }
 
 // telling is what the peer's connection has been told.
 type telling struct {
@@ -65,7 +63,7 @@ func (r *resolver) tellReceipts(receipts []receipt) {
 		m.HTLCs = append(m.HTLCs, lnwire.PaidHTLC{ID: paid.ID, Preimage: paid.Preimage})
 		m.Received = append(m.Received, lnwire.HTLCTerms{ID: paid.ID, Amount: paid.Amount, Hash: paid.Preimage.Hash()})
 	}
-	r.c.raise(&Tell{Message: m})
+	r.c.raise(&events.Tell{Message: m})
 }
 
 // tellPaid sends our list once on each connection, when it changes, and in reply to the peer's.
@@ -89,7 +87,7 @@ func (r *resolver) tellPaid() {
 		if len(c.commits.HTLCs()) > 0 { // our numbers have it too, but are not sent once the close is final
 			m.Point, _ = c.commits.LocalPoints()
 		}
-		c.raise(&Tell{Message: m})
+		c.raise(&events.Tell{Message: m})
 	}
 }
 

@@ -3,11 +3,11 @@ package channel
 import (
 	"errors"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
+	"harborlane.example/spliced/internal/channel/base"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
@@ -20,7 +20,7 @@ import (
 type part struct {
 	rivals[*settlementCandidate]
 	// Planned is what every candidate will be, but for its outpoint.
-	Planned funding
+	Planned base.FundingOutput
 	Roll    uint64
 	Rate    ln.FeeRate
 	// Own is what we bring, to carry out Request.
@@ -65,7 +65,7 @@ type settlementCandidate struct {
 	candidate
 	Phase settlementPhase
 	// Dead says who has sent candidate_dead.
-	Dead sides
+	Dead base.Sides
 
 	// attempt is the one that made it, if that was on this connection.
 	attempt uint32
@@ -73,7 +73,7 @@ type settlementCandidate struct {
 }
 
 func (k *settlementCandidate) standing() standing {
-	return standing{binding: k.Phase != unasked, signed: k.Phase == memberSigned, dead: k.Dead.has(byUs)}
+	return standing{binding: k.Phase != unasked, signed: k.Phase == memberSigned, dead: k.Dead.Has(base.ByUs)}
 }
 
 func (c *Channel) isHub() bool    { return c.Settles && c.env.Coordinator }
@@ -112,7 +112,7 @@ func (p *part) request() *request {
 
 func (p *part) layoutWith(member, hub splice.Share) *splice.Part {
 	f := p.c.Funding
-	return &splice.Part{Spends: f.OutPoint, Capacity: f.Capacity, Funding: p.Planned.output(), Member: member, Hub: hub}
+	return &splice.Part{Spends: f.OutPoint, Capacity: f.Capacity, Funding: p.Planned.TxOut(), Member: member, Hub: hub}
 }
 
 // plan fixes our share and our new key, or returns errWaiting until the wallet has given us coins. After
@@ -149,7 +149,7 @@ func (p *part) fixCapacity() {
 func (p *part) leave(reason error) {
 	p.quit(reason)
 	if c := p.c; c.Online() {
-		c.send(c.session.conn.rollEnd(c.on(), p.Roll, reason))
+		c.send(c.session.conn.RollEnd(c.on(), p.Roll, reason))
 	}
 }
 
@@ -188,7 +188,7 @@ func (p *part) expire() (wake time.Time) {
 
 // inputsSignable reports whether input signatures for k, which may be nil, may be made or accepted.
 func (p *part) inputsSignable(k *settlementCandidate) bool {
-	return k != nil && !k.Dead.has(byUs) && p.signable(&k.candidate)
+	return k != nil && !k.Dead.Has(base.ByUs) && p.signable(&k.candidate)
 }
 
 func (p *part) followChain() {
@@ -213,8 +213,8 @@ func (p *part) closedOn(funding chainhash.Hash) {
 func (p *part) announceDeaths() {
 	c := p.c
 	for _, k := range p.Candidates {
-		if !k.Dead.has(byUs) && c.env.conflicted(&k.candidate) {
-			k.Dead |= byUs
+		if !k.Dead.Has(base.ByUs) && c.env.conflicted(&k.candidate) {
+			k.Dead |= base.ByUs
 			c.commits.Waive(&k.Funding)
 			c.send(&lnwire.CandidateDead{On: c.on(), TxID: k.OutPoint.Hash})
 		}
@@ -226,15 +226,15 @@ func (p *part) announceDeaths() {
 }
 
 func (p *part) receiveDeath(id chainhash.Hash) {
-	if k := p.find(id); k != nil && !k.Dead.has(byPeer) {
-		k.Dead |= byPeer
+	if k := p.find(id); k != nil && !k.Dead.Has(base.ByPeer) {
+		k.Dead |= base.ByPeer
 		p.bury()
 	}
 }
 
 // bury drops the candidates that both sides have announced dead.
 func (p *part) bury() {
-	dead := func(k *settlementCandidate) bool { return k.Dead == byBoth }
+	dead := func(k *settlementCandidate) bool { return k.Dead == base.ByBoth }
 	if p.attempting() && dead(p.attempt) {
 		p.abortAttempt(errors.New("the transaction can no longer confirm"))
 	}
@@ -245,7 +245,7 @@ func (p *part) bury() {
 }
 
 // announced reports whether there is a candidate that just these sides have called dead. It takes a nil part.
-func (p *part) announced(dead sides) bool {
+func (p *part) announced(dead base.Sides) bool {
 	return p != nil && slices.ContainsFunc(p.Candidates, func(k *settlementCandidate) bool { return k.Dead == dead })
 }
 
@@ -259,7 +259,7 @@ func (p *part) forgetSession() {
 
 func (p *part) greet(m *lnwire.ChannelReestablish) {
 	for _, k := range p.Candidates {
-		m.Candidates = append(m.Candidates, lnwire.HeldCandidate{TxID: k.OutPoint.Hash, Dead: k.Dead.has(byUs)})
+		m.Candidates = append(m.Candidates, lnwire.HeldCandidate{TxID: k.OutPoint.Hash, Dead: k.Dead.Has(base.ByUs)})
 	}
 }
 
@@ -274,9 +274,9 @@ func (p *part) reconcile(m *lnwire.ChannelReestablish) {
 		}
 		i := slices.IndexFunc(m.Candidates, func(held lnwire.HeldCandidate) bool { return held.TxID == id })
 		if i < 0 || m.Candidates[i].Dead {
-			k.Dead |= byPeer
+			k.Dead |= base.ByPeer
 		}
-		if i >= 0 && k.Phase != memberSigned && !k.Dead.has(byUs) {
+		if i >= 0 && k.Phase != memberSigned && !k.Dead.Has(base.ByUs) {
 			c.send(&lnwire.AskSignatures{On: c.on(), TxID: id})
 		}
 		return i < 0 && k.Phase != memberSigned
@@ -314,7 +314,7 @@ func (c *Channel) receiveSettlement(m lnwire.Message) error {
 			e.forgetCall(m.Attempt)
 		}
 		if p != nil {
-			p.endAttempt(m.Attempt, peerAborted(c.session.conn.readAbort(m.Code, m.Reason)))
+			p.endAttempt(m.Attempt, peerAborted(c.session.conn.ReadAbort(m.Code, m.Reason)))
 		}
 	case *lnwire.CandidateDead:
 		if p != nil {
@@ -324,15 +324,4 @@ func (c *Channel) receiveSettlement(m lnwire.Message) error {
 		return c.session.role.receive(m)
 	}
 	return nil
-}
-
-// peerText makes a peer's words safe to store and show.
-func peerText[T string | []byte](text T) string {
-	const limit = 200
-	return strings.Map(func(r rune) rune {
-		if r < ' ' || r > '~' {
-			return '?'
-		}
-		return r
-	}, string(text[:min(len(text), limit)]))
 }

@@ -1,11 +1,10 @@
 package channel
 
 import (
+	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/channel/quiesce"
 	"harborlane.example/spliced/internal/op"
 )
-
-func (env *Env) clock() quiesce.Clock { return quiesce.Clock{Now: env.Now, Late: env.Late} }
 
 // Paused reports whether the channel refuses new payments for a splice.
 func (c *Channel) Paused() bool { return c.pause.Paused() }
@@ -26,7 +25,7 @@ func (c *Channel) resume() {
 		ended.Settlement = p.Roll
 	}
 	ended.Start = c.pause.Resume(c.env.Now)
-	c.raise((*Paused)(ended))
+	c.raise((*events.Paused)(ended))
 	c.splice.pauseEnded()
 }
 

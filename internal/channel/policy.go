@@ -2,6 +2,7 @@ package channel
 
 import (
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 )
@@ -55,6 +56,6 @@ func (c *Channel) placeCandidates(b *chain.Block) {
 // when the channel's type has aliases, since it would let anyone probe for the funding output.
 func (c *Channel) answerTo(id ln.ShortID) {
 	if !c.Opening.Aliased {
-		c.raise(&Placed{ShortID: id})
+		c.raise(&events.Placed{ShortID: id})
 	}
 }

@@ -12,7 +12,7 @@ var limits = risk.Default
 // outline is the part of the position that the peer's allowance needs.
 func (c *Channel) outline() risk.Commitments {
 	o := risk.Commitments{
-		Market: c.env.market(), Opener: c.Opener, Capacity: c.Funding.Capacity, Allowed: int(c.Allowed),
+		Market: c.env.Market(), Opener: c.Opener, Capacity: c.Funding.Capacity, Allowed: int(c.Allowed),
 		Held: c.commits.HeldRate(), Lowest: c.commits.LowestRate(), Highest: c.commits.HighestRate(),
 	}
 	o.Floor = o.Lowest
@@ -64,4 +64,4 @@ func (c *Channel) letIn(h *commitments.HTLC) bool {
 	return atStake(h) && (!h.Incoming || c.commits.Committed(h))
 }
 
-func (e *Env) claimable(amount ln.Msat) bool { return risk.WorthClaiming(amount, e.market()) }
+func (e *Env) claimable(amount ln.Msat) bool { return risk.WorthClaiming(amount, e.Market()) }

@@ -27,7 +27,7 @@ func (c *Channel) claimFees(amount, spendable ln.Msat) (fees lnwire.ClaimFees) {
 	told := c.session.estimates
 	if told.theirs != 0 {
 		modest := max(minClaimRate, 3*c.peerEstimate()/2, c.commits.Rate())
-		own := min(claimMargin*c.env.market(), max(5*max(c.peerEstimate(), maxCommitRate), c.commits.Rate())) // as much as it takes
+		own := min(claimMargin*c.env.Market(), max(5*max(c.peerEstimate(), maxCommitRate), c.commits.Rate())) // as much as it takes
 		if c.env.Guessing {
 			// The peer's estimate is the only one. The limit on fees bounds what a false one can burn.
 			own = max(own, 3*c.peerEstimate()/2)
@@ -36,7 +36,7 @@ func (c *Channel) claimFees(amount, spendable ln.Msat) (fees lnwire.ClaimFees) {
 	}
 	// A timeout of our own has no deadline, so it can wait until our balance is out of the channel and pay from that.
 	if told.ours != 0 && (amount >= largeSum || spendable-amount < largeSum) {
-		rate := max(claimMargin*c.env.market(), minClaimRate)
+		rate := max(claimMargin*c.env.Market(), minClaimRate)
 		fees.Timeout = claimFee(&c.Local.Party, amount, min(rate.Fee(bolt3.TimeoutWeight), bolt3.MaxTimeoutFee(amount)))
 	}
 	return fees
@@ -71,7 +71,7 @@ func (c *Channel) checkClaimFees(m *lnwire.UpdateAddHTLC) error {
 // unenforceable reports whether an incoming HTLC's preimage must stay secret, because its offerer could take
 // that and then keep the money, or have it burnt. A peer that has never offered prepaid transactions is trusted as before.
 func (c *Channel) unenforceable(h *commitments.HTLC) bool {
-	market, fee := c.env.market(), h.FeeOn(true)
+	market, fee := c.env.Market(), h.FeeOn(true)
 	switch {
 	case fee > max(c.env.maxPeerRate(), c.commits.Rate()).Fee(bolt3.SuccessWeight):
 		return true

@@ -8,6 +8,8 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/channel/base"
+	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/ln"
@@ -16,22 +18,7 @@ import (
 	"harborlane.example/spliced/internal/wallet"
 )
 
-// purse is what the wallet, which lives in another group, has given the channel.
-type purse struct {
-	// Ticket names the answer that we are waiting for, if any.
-	Ticket uint64        `cbor:"1,keyasint"`
-	Coins  []wallet.Coin `cbor:"2,keyasint"`
-	// Parents holds the transaction behind each coin, if the splice is a standard one.
-	Parents [][]byte `cbor:"3,keyasint"`
-	// Script takes change, a splice-out or our side of a close.
-	Script  []byte `cbor:"4,keyasint"`
-	Refusal string `cbor:"5,keyasint"`
-	Passing bool   `cbor:"6,keyasint,omitzero"`
-	// Roll is the settlement that was asked to pay for a hub's splice-in.
-	Roll uint64 `cbor:"7,keyasint,omitzero"`
-}
-
-// Granted takes the wallet's answer. A stale one was followed by our ReleaseCoins, so it holds nothing.
+// Granted takes the wallet's answer.
 func (c *Channel) Granted(g *letters.Grant) {
 	if g.Back != (chainhash.Hash{}) {
 		if c.resolver != nil {
@@ -47,15 +34,7 @@ func (c *Channel) Granted(g *letters.Grant) {
 		c.resolver.closer.Grant(g.Coins, c.env.Height)
 		return
 	}
-	p := &c.Purse
-	if g.Ticket != p.Ticket {
-		return
-	}
-	p.Ticket, p.Refusal, p.Passing = 0, g.Refusal, g.Passing
-	p.Coins, p.Parents = append(p.Coins, g.Coins...), append(p.Parents, g.Parents...)
-	if g.Script != nil {
-		p.Script = g.Script
-	}
+	c.Purse.Take(g)
 }
 
 // CoinSpent says that a block has spent a coin of the channel's claims. One that is still to come speaks for itself.
@@ -67,8 +46,7 @@ func (c *Channel) CoinSpent(coin wire.OutPoint, height int32) {
 
 func (c *Channel) askWallet(need wallet.Need) {
 	if c.Purse.Ticket == 0 {
-		c.Purse.Ticket = c.serial()
-		c.raise(&NeedCoins{Ticket: c.Purse.Ticket, Need: need, Script: c.Purse.Script == nil})
+		c.raise(c.Purse.Ask(c.serial(), need))
 	}
 }
 
@@ -106,7 +84,7 @@ func (r *request) share(rate ln.FeeRate, common ln.Weight) (splice.Share, error)
 		if p.Passing && !inSettlement {
 			r.retry.later(c.env)
 		}
-		return s, p.takeRefusal()
+		return s, takeRefusal(p)
 	case need != nil && r.retry.pending(c.env):
 		return s, errUnripe
 	case need != nil:
@@ -119,7 +97,7 @@ func (r *request) share(rate ln.FeeRate, common ln.Weight) (splice.Share, error)
 	return s, r.checkFee(s)
 }
 
-func (p *purse) takeRefusal() error {
+func takeRefusal(p *base.Purse) error {
 	refusal := p.Refusal
 	if p.Refusal, p.Roll = "", 0; p.Passing {
 		return errUnripe
@@ -152,12 +130,12 @@ func (r *request) draw(roll uint64, s splice.Share) (splice.Share, error) {
 		return s, err
 	case p.Roll != roll:
 		p.Roll, p.Ticket, p.Refusal = roll, c.serial(), ""
-		c.raise(&Report{Roll: roll, Channel: c.Alias, Draw: s.Drawn, Ticket: p.Ticket})
+		c.raise(&events.Report{Roll: roll, Channel: c.Alias, Draw: s.Drawn, Ticket: p.Ticket})
 		return s, errWaiting
 	case p.Ticket != 0:
 		return s, errWaiting
 	case p.Refusal != "":
-		return s, p.takeRefusal()
+		return s, takeRefusal(p)
 	}
 	s.Delta += r.Sale.price()
 	return s, nil
@@ -173,7 +151,7 @@ func (c *Channel) returnCoins() {
 	standard := r != nil && r.Mode != op.SpliceAuto && c.Online()
 	closing := c.Closing.Wanted && p.Ticket != 0 && !c.Gone()
 	if !inSettlement && !standard && !closing && !r.carried() {
-		*p = purse{Script: p.Script}
-		c.raise(&ReleaseCoins{})
+		*p = base.Purse{Script: p.Script}
+		c.raise(&events.ReleaseCoins{})
 	}
 }

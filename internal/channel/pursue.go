@@ -5,6 +5,8 @@ import (
 	"errors"
 	"time"
 
+	"harborlane.example/spliced/internal/channel/base"
+	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
@@ -33,7 +35,7 @@ type pursuit struct {
 	// lapsed says that a connection has ended, and with it the member's side of the part, unless it holds a candidate.
 	lapsed bool
 	// without says whose request the roll call leaves out, since one with both was refused.
-	without sides
+	without base.Sides
 }
 
 type draftProgress uint8
@@ -105,7 +107,7 @@ func (s *hubSplice) receiveDraftAck(m *lnwire.DraftAck) {
 	}
 	s.draft = draftAnswered
 	if s.Step == letters.Draft || m.Refusal != "" {
-		s.report(&letters.Report{Objection: peerText(m.Refusal)})
+		s.report(&letters.Report{Objection: base.PeerText(m.Refusal)})
 	}
 	if s.Step > letters.Draft && m.Refusal != "" {
 		s.Step = 0 // it was catching up, and another round follows
@@ -209,10 +211,10 @@ func (s *hubSplice) reportAbsent(reason string) {
 		return
 	}
 	if !s.absent && !s.Until.IsZero() {
-		c.raise(&Wake{Reason: op.WakeSettlement, Until: s.Until})
+		c.raise(&events.Wake{Reason: op.WakeSettlement, Until: s.Until})
 	}
 	s.absent, s.answerDue = true, time.Time{}
-	c.raise(&Report{Step: s.Step, Roll: s.Roll, Channel: c.Alias, TxID: s.Draft, Absent: true, Offline: !c.Online(), Refusal: reason})
+	c.raise(&events.Report{Step: s.Step, Roll: s.Roll, Channel: c.Alias, TxID: s.Draft, Absent: true, Offline: !c.Online(), Refusal: reason})
 }
 
 // reportBack tells the coordinator, if it wants to know, that the member is running.
@@ -224,5 +226,5 @@ func (s *hubSplice) reportBack() {
 	if s.Place == dropped {
 		s.Place = released
 	}
-	s.c.raise(&Report{Roll: s.Roll, Channel: s.c.Alias, Back: true})
+	s.c.raise(&events.Report{Roll: s.Roll, Channel: s.c.Alias, Back: true})
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"harborlane.example/spliced/internal/channel/base"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -37,9 +38,6 @@ func (t *retry) later(env *Env) {
 }
 
 func (t *retry) pending(env *Env) bool { return t.height == env.Height && env.Now.Before(t.at) }
-
-// priceRetry is how often what waits for the market's rate looks again.
-const priceRetry = time.Second
 
 func (r *request) awaitsPrice() bool {
 	return r.c.env.Unpriced && r.Mode == op.SpliceNow && r.FeeRate == 0
@@ -85,7 +83,7 @@ func (r *request) review() (wake time.Time) {
 		wake = group.Sooner(wake, r.rest.at)
 	}
 	if r.awaitsPrice() {
-		wake = group.Sooner(wake, c.env.Now.Add(priceRetry))
+		wake = group.Sooner(wake, c.env.Now.Add(base.PriceRetry))
 	}
 	return wake
 }

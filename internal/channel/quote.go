@@ -84,7 +84,7 @@ func (c *Channel) admitWithDefault(r *op.RequestSplice) (p *op.PriceSplice, fee 
 // rate itself waits for a rate that is within it, so the limit is no reason to refuse it now.
 func (c *Channel) price(r *op.RequestSplice) *op.PriceSplice {
 	p := &op.PriceSplice{Channel: c.Alias, Amount: r.Amount, Script: r.Script}
-	rate := c.env.surely()
+	rate := c.env.Surely()
 	switch {
 	case r.Mode == op.SpliceAuto && c.Settles:
 		p.Quote.InSettlement, p.Common = true, splice.ChannelWeight

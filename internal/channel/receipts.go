@@ -7,6 +7,7 @@ import (
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel/commitments"
+	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/ln"
@@ -168,11 +169,11 @@ func (c *Channel) reverseUnbacked() {
 		}
 		for r := range c.receiptsSince(u.Perhaps) {
 			if r.ID < u.Surely.HTLC {
-				c.raise(&Untold{Channel: c.Alias, ID: r.ID, Hash: r.Preimage.Hash()})
+				c.raise(&events.Untold{Channel: c.Alias, ID: r.ID, Hash: r.Preimage.Hash()})
 			}
 		}
 		for r := range c.receiptsSince(u.Surely) {
-			c.raise(&Reversed{Hash: r.Preimage.Hash(), Amount: r.Amount})
+			c.raise(&events.Reversed{Hash: r.Preimage.Hash(), Amount: r.Amount})
 		}
 		*u, c.Wariness.Started, c.Wariness.Copied = unbacked{}, nil, nil
 	}

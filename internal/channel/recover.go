@@ -8,6 +8,7 @@ import (
 
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/channel/base"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -18,7 +19,7 @@ import (
 // the snapshot has found, and ends like any other close.
 func Recover(env *Env, alias ln.ShortID, s *onchain.Snapshot) *Channel {
 	c := &Channel{env: env, splice: noSplice{}}
-	c.Alias, c.Peer, c.PaymentKey, c.Stage, c.Funding = alias, s.Peer, s.PaymentKey, onChain, &funding{}
+	c.Alias, c.Peer, c.PaymentKey, c.Stage, c.Funding = alias, s.Peer, s.PaymentKey, onChain, &base.FundingOutput{}
 	c.Funding.OutPoint = s.Found.Funding
 	c.restoreFundings()
 	c.Closing = closing{Wanted: true, Forced: true, Reason: "recovered from the seed", Rescan: &chain.Cursor{Height: env.Height}}

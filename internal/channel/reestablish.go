@@ -92,10 +92,10 @@ func (c *Channel) Disconnect() {
 // as the peer is away. Disconnect cannot do that, since its callers may still be using the session.
 func (c *Channel) releaseConn() {
 	c.inline.session = session{}
-	if d := c.dispute; d != nil && d.conn.ended() {
+	if d := c.dispute; d != nil && d.conn.Ended() {
 		d.conn, d.hello = nil, nil
 	}
-	if c.greeting.conn.ended() {
+	if c.greeting.conn.Ended() {
 		c.greeting.conn = nil
 	}
 }

@@ -5,6 +5,8 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
+	"harborlane.example/spliced/internal/channel/base"
+	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -31,7 +33,7 @@ func (c *Channel) remind() (wake time.Time) {
 		c.reminder = &reminder{at: c.env.Now.Add(lockPatience)}
 	}
 	if r := c.reminder; !c.env.Now.Before(r.at) || r.gap == 0 && c.session == nil {
-		c.raise(&Wake{Reason: op.WakeSplice})
+		c.raise(&events.Wake{Reason: op.WakeSplice})
 		r.gap = min(max(2*r.gap, firstReminder), lastReminder)
 		r.at = c.env.Now.Add(r.gap)
 	}
@@ -42,5 +44,5 @@ func (c *Channel) awaitsPeer() bool {
 	if c.splice.candidateCount() == 0 {
 		return c.Request != nil && c.Request.Mode == op.SpliceNow && (!c.Online() || c.session.negotiator.abortSent)
 	}
-	return c.splice.locks().Sent != (chainhash.Hash{}) || c.part().announced(byUs) || as[*standardSplice](c).unfinished() != nil && !c.Online()
+	return c.splice.locks().Sent != (chainhash.Hash{}) || c.part().announced(base.ByUs) || as[*standardSplice](c).unfinished() != nil && !c.Online()
 }

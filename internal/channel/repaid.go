@@ -2,6 +2,7 @@ package channel
 
 import (
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 )
@@ -12,22 +13,11 @@ import (
 // maxRepays is the most HTLCs that one commitment can hold in one direction. It bounds what a stranger's proposal can have us store.
 const maxRepays = 483
 
-// Owes says that the close has left us money of the peer's.
-type Owes struct{ Parts []lnwire.Repayment }
-
-// Amount is the sum of the parts.
-func (o *Owes) Amount() (sum ln.Msat) {
-	for _, part := range o.Parts {
-		sum += part.Amount
-	}
-	return sum
-}
-
 func (r *resolver) owe(ids []uint64) {
 	if len(ids) == 0 {
 		return
 	}
-	owes := new(Owes)
+	owes := new(events.Owes)
 	for _, id := range ids {
 		h := r.c.commits.Find(false, id)
 		owes.Parts = append(owes.Parts, lnwire.Repayment{Hash: h.Hash, Amount: h.Amount})
@@ -52,7 +42,7 @@ func (o *opening) noteRepaid(b *chain.Block) {
 		return
 	}
 	for _, part := range o.Repays {
-		o.c.raise(&Reversed{Hash: part.Hash, Amount: -part.Amount})
+		o.c.raise(&events.Reversed{Hash: part.Hash, Amount: -part.Amount})
 	}
 	o.Repays = nil
 }

@@ -3,6 +3,7 @@ package channel
 import (
 	"cmp"
 
+	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -64,7 +65,7 @@ func (c *Channel) RequestSplice(r *op.RequestSplice) (*op.Splice, *op.Error) {
 		c.Request.Mode = op.SpliceNow
 	}
 	if r.Amount > 0 {
-		c.raise(&Earmark{Amount: c.Request.kept()})
+		c.raise(&events.Earmark{Amount: c.Request.kept()})
 	}
 	return c.Splice(), nil
 }
@@ -138,12 +139,12 @@ func (r *request) noteStatus() {
 	if v := r.describe(); v.Status != r.Status {
 		// The wallet cannot see that a settlement's transaction has taken the money that it keeps for us.
 		if r.draws() && r.Sale == nil && v.Status == op.SplicePending {
-			r.c.raise(&Earmark{})
+			r.c.raise(&events.Earmark{})
 		} else if r.draws() && r.Sale == nil && r.Status == op.SplicePending {
-			r.c.raise(&Earmark{Amount: r.kept()})
+			r.c.raise(&events.Earmark{Amount: r.kept()})
 		}
 		r.Status = v.Status
-		r.c.raise(new(SpliceChanged(v)))
+		r.c.raise(new(events.SpliceChanged(v)))
 	}
 }
 
@@ -177,13 +178,13 @@ func (r *request) finish(status op.SpliceStatus, reason string) *op.Splice {
 	v.Status, v.Reason = status, reason
 	c.env.Store.Put(requestKey(c.Alias, v.Key), codec.Marshal(&v))
 	if v.Amount > 0 {
-		c.raise(&Earmark{})
+		c.raise(&events.Earmark{})
 	}
 	c.Request = nil
 	if status == op.SpliceLocked {
 		c.Purse.Script = nil
 	}
-	c.raise((*SpliceChanged)(&v))
+	c.raise((*events.SpliceChanged)(&v))
 	return &v
 }
 

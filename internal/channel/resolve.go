@@ -10,30 +10,13 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/op"
-)
-
-// The events of a channel that is closing on chain.
-type (
-	// Broadcast hands over transactions to be sent once, in order, by a replica that still leads.
-	Broadcast struct{ Txs []*wire.MsgTx }
-	// Peek asks the mempool who spends some outputs. Overheard answers it.
-	Peek struct{ Outputs []wire.OutPoint }
-	// Lost names published transactions that another has beaten. By is that one, if it has closed the channel.
-	Lost struct {
-		TxIDs []chainhash.Hash
-		By    chainhash.Hash
-	}
-	// Spent says that a block has closed the channel.
-	Spent struct {
-		Kind onchain.Kind
-		TxID chainhash.Hash
-	}
 )
 
 // resolver takes a channel from the stage onChain to its end. It passes on what its Closer decides.
@@ -97,7 +80,7 @@ func (r *resolver) advance() (wake time.Time) {
 		r.unsavedState = act.State
 	}
 	if len(act.Broadcast) > 0 {
-		c.raise(&Broadcast{Txs: act.Broadcast})
+		c.raise(&events.Broadcast{Txs: act.Broadcast})
 		if act.Status.Kind == onchain.Unspent && c.Closing.TxID == (chainhash.Hash{}) {
 			c.Closing.TxID = act.Broadcast[0].TxHash()
 		}
@@ -106,25 +89,25 @@ func (r *resolver) advance() (wake time.Time) {
 		if o.Preimage != nil {
 			r.bookPaid(o.ID, o.Preimage)
 		}
-		c.raise(&Ended{Origin: o.Origin, Outcome: r.outcome(o)})
+		c.raise(&events.Ended{Origin: o.Origin, Outcome: r.outcome(o)})
 	}
 	for _, v := range act.Revisions {
 		r.revise(v)
 	}
 	r.owe(act.Owed)
 	for _, id := range act.Unclaimable {
-		c.raise(&Unclaimable{Channel: c.Alias, ID: id, Hash: c.commits.Find(true, id).Hash})
+		c.raise(&events.Unclaimable{Channel: c.Alias, ID: id, Hash: c.commits.Find(true, id).Hash})
 	}
 	r.passYounger(&act)
 	r.tellPaid()
 	if len(act.Returned) > 0 {
-		c.raise(&ReleaseCoins{Claims: true, Only: act.Returned})
+		c.raise(&events.ReleaseCoins{Claims: true, Only: act.Returned})
 	}
 	for _, need := range act.Needs {
-		c.raise(&NeedCoins{Need: need, Claims: true})
+		c.raise(&events.NeedCoins{Need: need, Claims: true})
 	}
 	for _, splice := range act.WouldBack {
-		c.raise(&NeedCoins{Claims: true, Back: splice})
+		c.raise(&events.NeedCoins{Claims: true, Back: splice})
 	}
 	r.noteProgress(act.Status)
 	c.resumeClose()
@@ -165,7 +148,7 @@ func (r *resolver) peek() (wake time.Time) {
 		return r.nextPeek
 	default:
 		r.peeking, r.peekedAt = true, env.Height
-		r.c.raise(&Peek{Outputs: outputs})
+		r.c.raise(&events.Peek{Outputs: outputs})
 	}
 	return wake
 }
@@ -236,12 +219,12 @@ func (r *resolver) noteProgress(s onchain.Status) {
 			cl.Agreed = cl.TxID
 		}
 		if cl.Agreed != s.TxID && cl.Agreed != (chainhash.Hash{}) {
-			c.raise(&Lost{TxIDs: []chainhash.Hash{cl.Agreed}, By: s.TxID})
+			c.raise(&events.Lost{TxIDs: []chainhash.Hash{cl.Agreed}, By: s.TxID})
 			cl.Agreed = chainhash.Hash{}
 		}
 		cl.TxID, cl.Forced = s.TxID, s.Kind != onchain.Mutual
 		c.noteExpected()
-		c.raise(&Spent{Kind: s.Kind, TxID: s.TxID})
+		c.raise(&events.Spent{Kind: s.Kind, TxID: s.TxID})
 	}
 	if c.void() {
 		cl.TxID = chainhash.Hash{}

@@ -25,5 +25,5 @@ func (c *Channel) mayRide() bool {
 func (c *Channel) endRound() {
 	s := c.session
 	s.rounds.near = s.rounds.near || c.env.Now.Sub(s.rounds.began).Abs() < nearRound
-	s.conn.riding = 0
+	s.conn.Riding = 0
 }

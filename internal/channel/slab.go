@@ -3,6 +3,7 @@ package channel
 import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 
+	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/sys/slab"
 )
@@ -14,6 +15,6 @@ type slabs struct {
 	signatures  slab.Of[lnwire.CommitmentSigned]
 	txids       slab.Of[chainhash.Hash]
 	revocations slab.Of[lnwire.RevokeAndAck]
-	committed   slab.Of[Committed]
-	ended       slab.Of[Ended]
+	committed   slab.Of[events.Committed]
+	ended       slab.Of[events.Ended]
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/lnwire"
 )
@@ -135,7 +136,7 @@ func (c *Channel) receiveTxSignatures(m *lnwire.TxSignatures) error {
 // lookUp asks the chain about a transaction's inputs. Only one look-up is under way at a time.
 func (c *Channel) lookUp(id chainhash.Hash, inputs []wire.OutPoint) {
 	c.checking = true
-	c.raise(&CheckInputs{TxID: id, Inputs: inputs})
+	c.raise(&events.CheckInputs{TxID: id, Inputs: inputs})
 }
 
 // InputsChecked answers CheckInputs.

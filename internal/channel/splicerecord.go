@@ -5,6 +5,7 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
+	"harborlane.example/spliced/internal/channel/base"
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/letters"
@@ -47,23 +48,23 @@ type standardRecord struct {
 }
 
 type partRecord struct {
-	funding     `cbor:"1,keyasint"`
-	Roll        uint64         `cbor:"2,keyasint"`
-	Rate        ln.FeeRate     `cbor:"3,keyasint"`
-	Request     uint64         `cbor:"4,keyasint"`
-	PeerRequest uint64         `cbor:"5,keyasint"`
-	Member      splice.Share   `cbor:"6,keyasint"`
-	Hub         splice.Share   `cbor:"7,keyasint"`
-	Planned     bool           `cbor:"8,keyasint"`
-	Agreed      bool           `cbor:"9,keyasint"`
-	Draft       chainhash.Hash `cbor:"10,keyasint"`
-	Step        letters.Step   `cbor:"11,keyasint"`
-	Held        bool           `cbor:"12,keyasint,omitzero"`
-	Until       time.Time      `cbor:"13,keyasint,omitzero"`
-	Dropped     bool           `cbor:"14,keyasint,omitzero"`
-	Over        bool           `cbor:"15,keyasint,omitzero"`
-	DraftedAt   int32          `cbor:"16,keyasint,omitzero"`
-	Pace        pace           `cbor:"17,keyasint,omitzero"`
+	base.FundingOutput `cbor:"1,keyasint"`
+	Roll               uint64         `cbor:"2,keyasint"`
+	Rate               ln.FeeRate     `cbor:"3,keyasint"`
+	Request            uint64         `cbor:"4,keyasint"`
+	PeerRequest        uint64         `cbor:"5,keyasint"`
+	Member             splice.Share   `cbor:"6,keyasint"`
+	Hub                splice.Share   `cbor:"7,keyasint"`
+	Planned            bool           `cbor:"8,keyasint"`
+	Agreed             bool           `cbor:"9,keyasint"`
+	Draft              chainhash.Hash `cbor:"10,keyasint"`
+	Step               letters.Step   `cbor:"11,keyasint"`
+	Held               bool           `cbor:"12,keyasint,omitzero"`
+	Until              time.Time      `cbor:"13,keyasint,omitzero"`
+	Dropped            bool           `cbor:"14,keyasint,omitzero"`
+	Over               bool           `cbor:"15,keyasint,omitzero"`
+	DraftedAt          int32          `cbor:"16,keyasint,omitzero"`
+	Pace               pace           `cbor:"17,keyasint,omitzero"`
 }
 
 // encodeSplice returns what is stored under spliceKind, or nil.
@@ -119,18 +120,18 @@ func (r *spliceRecord) standard(c *Channel) *standardSplice {
 
 func (r *spliceRecord) putPart(p *part) {
 	r.LockSent, r.LockGot, r.Owed = p.Lock.Sent, p.Lock.Got, p.Owed
-	r.Part = &partRecord{funding: p.Planned, Roll: p.Roll, Rate: p.Rate, Request: p.Request, Draft: p.Draft, Over: p.Over}
+	r.Part = &partRecord{FundingOutput: p.Planned, Roll: p.Roll, Rate: p.Rate, Request: p.Request, Draft: p.Draft, Over: p.Over}
 	for _, k := range p.Candidates {
 		r.Candidates = append(r.Candidates, &candidateRecord{
 			candidate: k.candidate, Roll: p.Roll, Asked: k.Phase == asked, Signed: k.Phase == memberSigned,
-			DeadSent: k.Dead.has(byUs), DeadGot: k.Dead.has(byPeer),
+			DeadSent: k.Dead.Has(base.ByUs), DeadGot: k.Dead.Has(base.ByPeer),
 		})
 	}
 }
 
 func (r *spliceRecord) getPart(p *part) {
 	p.Lock, p.Owed = lock{Sent: r.LockSent, Got: r.LockGot}, r.Owed
-	p.Planned, p.Roll, p.Rate, p.Request, p.Draft = r.Part.funding, r.Part.Roll, r.Part.Rate, r.Part.Request, r.Part.Draft
+	p.Planned, p.Roll, p.Rate, p.Request, p.Draft = r.Part.FundingOutput, r.Part.Roll, r.Part.Rate, r.Part.Request, r.Part.Draft
 	p.Over = r.Part.Over
 	for _, stored := range r.Candidates {
 		k := &settlementCandidate{candidate: stored.candidate}
@@ -140,10 +141,10 @@ func (r *spliceRecord) getPart(p *part) {
 			k.Phase = asked
 		}
 		if stored.DeadSent {
-			k.Dead |= byUs
+			k.Dead |= base.ByUs
 		}
 		if stored.DeadGot {
-			k.Dead |= byPeer
+			k.Dead |= base.ByPeer
 		}
 		p.Candidates = append(p.Candidates, k)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/channel/base"
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group/grouptest"
 	"harborlane.example/spliced/internal/groups/letters"
@@ -94,7 +95,7 @@ func TestFormat4SplicesOpenAtEveryPhase(t *testing.T) {
 		t.Run(node+" "+want, func(t *testing.T) {
 			data, err := base64.StdEncoding.DecodeString(fields[2])
 			require.NoError(t, err)
-			c := &Channel{env: &Env{Coordinator: node == "hub"}, splice: noSplice{}}
+			c := &Channel{env: &Env{Node: base.Node{Coordinator: node == "hub"}}, splice: noSplice{}}
 			store := grouptest.Store{string(c.key(slowKind)): data}
 			require.NoError(t, migrate.Finish(store))
 			data = store.Get(c.key(spliceKind))
@@ -115,7 +116,7 @@ func TestFormat4SplicesOpenAtEveryPhase(t *testing.T) {
 // Format 4 has no Place and no Until, so the test above cannot show that those are kept.
 func TestEveryHubPhaseIsStored(t *testing.T) {
 	t.Parallel()
-	env := &Env{Coordinator: true}
+	env := &Env{Node: base.Node{Coordinator: true}}
 	for _, phase := range []hubPhase{planning, called, agreed} {
 		for _, at := range []place{released, held, dropped} {
 			c := &Channel{env: env}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/channel/base"
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -49,7 +50,7 @@ func (c *Channel) standardStake(local, remote ln.Sat) stake {
 
 // checkOpenerStays refuses a splice with Core Lightning that raises our reserve beyond what we have, if we opened the channel.
 // It would then take no commitment of ours, and send no payment. Others bear that, and unlike it they change their key in a splice.
-func (c *Channel) checkOpenerStays(f *funding) error {
+func (c *Channel) checkOpenerStays(f *base.FundingOutput) error {
 	s := f.Stake
 	if !c.Profile().Has(commitments.NeedsOpenerAboveReserve) || f.RemoteKey != c.Funding.RemoteKey || !c.Opener || s.LocalReserve <= c.Funding.Stake.LocalReserve {
 		return nil

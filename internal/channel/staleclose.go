@@ -11,6 +11,7 @@ import (
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel/commitments"
+	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/onchain"
 )
 
@@ -39,7 +40,7 @@ func (c *Channel) watchForStaleClose() (wake time.Time) {
 		return w.next
 	default:
 		w.peeking = true
-		c.raise(&Peek{Outputs: []wire.OutPoint{c.Funding.OutPoint}})
+		c.raise(&events.Peek{Outputs: []wire.OutPoint{c.Funding.OutPoint}})
 	}
 	return wake
 }
@@ -63,7 +64,7 @@ func (c *Channel) contestStaleClose(txs []*wire.MsgTx) (answered bool) {
 	}
 	if len(txs) == 0 && c.lacksUndoneClose() {
 		c.staleWatch.mislaid, c.Closing.SignedAt = true, cmp.Or(c.Closing.SignedAt, c.env.Height)
-		c.raise(&FindClose{Funding: c.Funding.OutPoint})
+		c.raise(&events.FindClose{Funding: c.Funding.OutPoint})
 	}
 	return answered
 }
@@ -73,7 +74,7 @@ func (c *Channel) outbidStaleClose(txs []*wire.MsgTx) (found bool) {
 		return false
 	}
 	if cl := &c.Closing; c.closeSigned() { // or our own wallet would go on publishing it
-		c.raise(&Lost{TxIDs: []chainhash.Hash{cl.TxID}})
+		c.raise(&events.Lost{TxIDs: []chainhash.Hash{cl.TxID}})
 		cl.Agreed = chainhash.Hash{}
 	}
 	c.fail("a cooperative close from before the last payments has been published")

@@ -11,6 +11,7 @@ import (
 
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/channel/commitments"
+	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
@@ -147,7 +148,7 @@ func (s *standardSplice) signCommitment(n *negotiation) error {
 	c := s.c
 	self := c.env.Ring.NodeID()
 	terms := splice.Terms{
-		FeeRate: n.rate, LockTime: n.lockTime, Funding: n.funding.output(), PeerDelta: n.funding.Stake.RemoteDelta,
+		FeeRate: n.rate, LockTime: n.lockTime, Funding: n.funding.TxOut(), PeerDelta: n.funding.Stake.RemoteDelta,
 		LowerID: string(self[:]) < string(c.Peer[:]),
 	}
 	if last := s.last(); last != nil {
@@ -161,7 +162,7 @@ func (s *standardSplice) signCommitment(n *negotiation) error {
 	if c.Profile().Has(commitments.ForgetsUnsignedSplice) && slices.ContainsFunc(result.Inputs, isPeerCoin) && !n.hasTimeFor(signingTurns) {
 		return errTooLate
 	}
-	k := &standardCandidate{candidate: candidate{funding: n.funding, Request: n.request, Fee: n.share.Fee}, Tx: *result, Coins: n.share.Coins}
+	k := &standardCandidate{candidate: candidate{FundingOutput: n.funding, Request: n.request, Fee: n.share.Fee}, Tx: *result, Coins: n.share.Coins}
 	k.OutPoint = wire.OutPoint{Hash: c.env.Txs.Watch(tx), Index: result.FundingIndex}
 	if err := s.checkAsParent(k); errors.Is(err, errHoldsUpClose) {
 		return err
@@ -303,7 +304,7 @@ func (s *standardSplice) receiveTxSignatures(m *lnwire.TxSignatures) error {
 		tx.TxIn[i].Witness = ours.Witnesses[n]
 	}
 	if !k.Withdrawn {
-		c.raise(&Publish{Tx: tx, Funding: c.Funding.OutPoint, Shared: &wallet.Shared{Ours: k.Tx.Ours}})
+		c.raise(&events.Publish{Tx: tx, Funding: c.Funding.OutPoint, Shared: &wallet.Shared{Ours: k.Tx.Ours}})
 	}
 	s.complete(k)
 	return nil

@@ -9,7 +9,9 @@ import (
 
 	"github.com/btcsuite/btcd/txscript/v2"
 
+	"harborlane.example/spliced/internal/channel/base"
 	"harborlane.example/spliced/internal/channel/commitments"
+	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/lnwire"
@@ -84,7 +86,7 @@ func (c *Channel) sendRemoval(h *commitments.HTLC) {
 	case o.Preimage != nil:
 		c.send(c.env.slabs.fulfils.New(lnwire.UpdateFulfillHTLC{On: c.on(), HTLC: h.ID, Preimage: *o.Preimage}))
 		if c.mayRide() {
-			c.session.conn.riding++
+			c.session.conn.Riding++
 		}
 	case o.Malformed != 0:
 		c.send(&lnwire.UpdateFailMalformedHTLC{On: c.on(), HTLC: h.ID, OnionHash: o.OnionHash, Code: o.Malformed})
@@ -154,7 +156,7 @@ func (c *Channel) receiveAdd(m *lnwire.UpdateAddHTLC) error {
 	switch err := cmp.Or(c.mayUpdate(), c.checkClaimFees(m)); {
 	case err != nil:
 		return err
-	case c.session.close.shutdown.has(byPeer):
+	case c.session.close.shutdown.Has(base.ByPeer):
 		return errors.New("update_add_htlc after shutdown")
 	case m.Expiry >= txscript.LockTimeThreshold:
 		return errors.New("HTLC expiry is not a block height")
@@ -180,7 +182,7 @@ func (c *Channel) receiveRemoval(id uint64, o Outcome) error {
 	case h.Preimage == nil:
 		// Even from a message that breaks the rules, since the peer could claim with it on chain.
 		c.claimed(h, o.Preimage)
-		c.raise(c.env.slabs.ended.New(Ended{Origin: h.Origin, Outcome: o}))
+		c.raise(c.env.slabs.ended.New(events.Ended{Origin: h.Origin, Outcome: o}))
 	}
 	if err := c.mayUpdate(); err != nil {
 		return err
@@ -193,7 +195,7 @@ func (c *Channel) retire(h *commitments.HTLC) {
 	switch o := h.Outcome(); {
 	case h.Incoming || o.Preimage != nil:
 	case h.Preimage == nil:
-		c.raise(&Ended{Origin: h.Origin, Outcome: *o})
+		c.raise(&events.Ended{Origin: h.Origin, Outcome: *o})
 	default:
 		c.bookUncollected(h)
 	}
@@ -205,7 +207,7 @@ func (c *Channel) takeBack(h *commitments.HTLC) {
 		c.bookUncollected(h)
 		return
 	}
-	c.raise(&Ended{
+	c.raise(&events.Ended{
 		Origin: h.Origin, Outcome: Outcome{Local: op.Errorf(op.PeerOffline, "channel %v went offline", c.Alias)},
 		Unsigned: &htlc.Offer{Channel: c.Alias, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Onion: h.Onion, Origin: h.Origin},
 	})

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"harborlane.example/spliced/internal/channel/commitments"
+	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onchain"
@@ -28,19 +29,6 @@ type wariness struct {
 	Started *fork `cbor:"8,keyasint,omitzero"`
 	Copied  *fork `cbor:"9,keyasint,omitzero"`
 }
-
-// Cleared gives back a doubted offer, now that the peer's numbers show that it was never signed.
-type Cleared htlc.Offer
-
-// Untold names an incoming HTLC that a state which we have lost may have answered.
-type Untold htlc.Unclaimable
-
-// Outdated says that the channel has turned out to have had a later state than this disk's.
-type Outdated struct{}
-
-func (*Outdated) event() {}
-func (*Cleared) event()  {}
-func (*Untold) event()   {}
 
 // Doubt takes an offer from before the restart, unless the channel knows that it never carried it. Cleared or Ended follows.
 func (c *Channel) Doubt(o htlc.Offer) bool {
@@ -137,7 +125,7 @@ func (c *Channel) provedOld() bool {
 func (r *resolver) noteOutdated() {
 	if c := r.c; !r.outdated && c.provedOld() && !c.Recovers() && !c.Guard.RolledBack() {
 		r.outdated = true
-		c.raise(&Outdated{})
+		c.raise(&events.Outdated{})
 	}
 }
 
@@ -149,7 +137,7 @@ func (r *resolver) disownAnswers() {
 	}
 	for _, id := range c.Wariness.Unanswered {
 		if h := c.commits.Find(true, id); h != nil {
-			c.raise(&Untold{Channel: c.Alias, ID: id, Hash: h.Hash})
+			c.raise(&events.Untold{Channel: c.Alias, ID: id, Hash: h.Hash})
 		}
 	}
 	c.Wariness.Unanswered = nil
@@ -157,8 +145,8 @@ func (r *resolver) disownAnswers() {
 
 // doubtUnsigned follows the rewinding of a loaded channel, which has taken back its unsigned offers.
 func (c *Channel) doubtUnsigned() {
-	c.Drain(func(event Event) {
-		if ended, ok := event.(*Ended); !ok || ended.Unsigned == nil || ended.Unsigned.Bare() || !c.doubt(*ended.Unsigned) {
+	c.Drain(func(event events.Event) {
+		if ended, ok := event.(*events.Ended); !ok || ended.Unsigned == nil || ended.Unsigned.Bare() || !c.doubt(*ended.Unsigned) {
 			c.raise(event)
 		}
 	})
@@ -167,7 +155,7 @@ func (c *Channel) doubtUnsigned() {
 // clearDoubts follows the peer's word that our state is current.
 func (c *Channel) clearDoubts() {
 	for _, o := range c.Wariness.Doubted {
-		c.raise((*Cleared)(o))
+		c.raise((*events.Cleared)(o))
 	}
 	c.Wariness.Doubted, c.Wariness.Refunded, c.Wariness.Unanswered = nil, nil, nil
 }
@@ -178,7 +166,7 @@ func (c *Channel) expireDoubted() {
 		over := htlc.IsForward(o.Origin) && c.env.Height >= risk.UnrecordedForward(o.Expiry, htlc.Slack(o.Origin)).GiveUpAt() && !c.justResumed()
 		if over {
 			c.Wariness.Refunded = append(c.Wariness.Refunded, o)
-			c.raise(&Ended{Origin: o.Origin, Outcome: Outcome{Local: op.Errorf(op.PeerOffline, "channel %v has been offline since a restart", c.Alias)}})
+			c.raise(&events.Ended{Origin: o.Origin, Outcome: Outcome{Local: op.Errorf(op.PeerOffline, "channel %v has been offline since a restart", c.Alias)}})
 		}
 		return over
 	})

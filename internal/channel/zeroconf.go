@@ -5,6 +5,7 @@ import (
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel/commitments"
+	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lsps"
@@ -80,7 +81,7 @@ func (c *Channel) PromisedFor() int {
 // claimed notes the preimage of an HTLC of ours.
 func (c *Channel) claimed(h *commitments.HTLC, preimage *ln.Preimage) {
 	if h.ExtraFee != 0 && h.Preimage == nil {
-		c.raise((*Booked)(ledger.FeeKept(c.env.Now, c.Alias, h.Hash, h.ExtraFee)))
+		c.raise((*events.Booked)(ledger.FeeKept(c.env.Now, c.Alias, h.Hash, h.ExtraFee)))
 		if c.Unpaid() {
 			z := c.Opening.ZeroConf
 			paid := min(h.ExtraFee, z.Owed)
@@ -92,7 +93,7 @@ func (c *Channel) claimed(h *commitments.HTLC, preimage *ln.Preimage) {
 
 // followZeroConf takes in a block, after the funding has been looked for in it.
 func (c *Channel) followZeroConf() {
-	if c.env.final(c.Opening.Height) {
+	if c.env.Final(c.Opening.Height) {
 		c.Opening.ZeroConf.Deep = true
 	}
 	const reason = "the channel was never paid for"

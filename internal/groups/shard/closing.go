@@ -7,7 +7,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onchain"
 )
@@ -33,7 +33,7 @@ func (s *shard) broadcastClose(alias ln.ShortID, txs []*wire.MsgTx) {
 	})
 }
 
-func (s *shard) fundingSpent(e *entry, ev *channel.Spent) {
+func (s *shard) fundingSpent(e *entry, ev *events.Spent) {
 	// Only the peer can close it now, and the start of a connection is where it is asked to.
 	if ev.Kind == onchain.Lost && e.remote.conn != nil {
 		s.hangUp(e.remote)

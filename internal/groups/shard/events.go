@@ -5,7 +5,7 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ledger"
@@ -23,7 +23,7 @@ func (s *shard) collect(channels []*entry) {
 		if s.stopping {
 			e.AbandonArrivals()
 		}
-		e.Drain(func(event channel.Event) { s.act(e, event) })
+		e.Drain(func(event events.Event) { s.act(e, event) })
 	}
 	if len(s.committed) > 0 {
 		s.htlcSwitch.Committed(s.committed)
@@ -31,73 +31,73 @@ func (s *shard) collect(channels []*entry) {
 	}
 }
 
-func (s *shard) act(e *entry, event channel.Event) {
+func (s *shard) act(e *entry, event events.Event) {
 	switch ev := event.(type) {
-	case *channel.Committed:
+	case *events.Committed:
 		ev.Refuse = ev.Refuse || !s.throttle.admits(e.remote)
 		ev.Inherited = e.Inherited(ev.ID)
 		ev.Abandoned = e.Abandoned(ev.ID) || s.stopping && !ev.Inherited
 		s.committed = append(s.committed, htlc.Incoming(*ev))
-	case *channel.Ended:
+	case *events.Ended:
 		if ev.Unsigned != nil && ev.Unsigned.Bare() {
 			s.htlcSwitch.Describe(ev.Origin)
 		} else if ev.Unsigned == nil || !s.parking.awaitReconnection(e.remote, *ev.Unsigned) {
 			s.ended(e, ev.Origin, ev.Outcome)
 		}
-	case *channel.Cleared:
+	case *events.Cleared:
 		s.cleared(e, htlc.Offer(*ev))
-	case *channel.Reversed:
+	case *events.Reversed:
 		s.htlcSwitch.Reverse((*htlc.Reversal)(ev))
-	case *channel.Unclaimable:
+	case *events.Unclaimable:
 		s.htlcSwitch.Withdraw((*htlc.Unclaimable)(ev))
-	case *channel.Outdated:
+	case *events.Outdated:
 		if s.trust.Alone { // An override takes back one group, and says nothing of the others.
 			s.htlcSwitch.Outdated()
 		}
-	case *channel.Untold:
+	case *events.Untold:
 		s.htlcSwitch.Disown((*htlc.Unclaimable)(ev))
-	case *channel.PaidOut:
+	case *events.PaidOut:
 		s.htlcSwitch.PaidOut(ev.Preimage, ev.Amount.Msat(), ev.Output != wire.OutPoint{})
-	case *channel.FoundPayer:
+	case *events.FoundPayer:
 		s.htlcSwitch.FoundPayer(e.Alias, ev.ID, ev.Hash, ev.Amount.Msat())
-	case *channel.Paused:
+	case *events.Paused:
 		s.meter.Paused(ev.Settlement, e.Alias, ev.End.Sub(ev.Start))
 		s.observe((*op.Pause)(ev))
-	case *channel.SpliceChanged:
+	case *events.SpliceChanged:
 		s.report((*op.Splice)(ev))
-	case *channel.Resized:
+	case *events.Resized:
 		s.report((*op.Resized)(ev))
-	case *channel.Wake:
+	case *events.Wake:
 		s.wake(e, op.Wake(*ev))
-	case *channel.Booked:
+	case *events.Booked:
 		s.feed.Post((*ledger.Posting)(ev))
 		if !e.Unpaid() {
 			s.market.endSale(e)
 		}
-	case *channel.Report:
+	case *events.Report:
 		ev.Failover = ev.Offline && s.shared.Now.Before(s.started.Add(reconnectTime))
 		s.tell((*letters.Report)(ev))
-	case *channel.NeedCoins:
+	case *events.NeedCoins:
 		s.tell(&letters.NeedCoins{Channel: e.Alias, Need: letters.CoinRequest(*ev)})
-	case *channel.ReleaseCoins:
+	case *events.ReleaseCoins:
 		s.tell(&letters.ReleaseCoins{Channel: e.Alias, Claims: ev.Claims, Height: s.shared.Height, Only: ev.Only, Signed: ev.Signed})
-	case *channel.Earmark:
+	case *events.Earmark:
 		s.tell(&letters.Earmark{Channel: e.Alias, Amount: ev.Amount})
-	case *channel.Publish:
+	case *events.Publish:
 		s.tell(&letters.Publish{Tx: ev.Tx, Funding: ev.Funding, Shared: ev.Shared, Close: ev.Close})
-	case *channel.Accepted:
+	case *events.Accepted:
 		s.tell(&letters.Opening{Ticket: e.Opening.Ticket, Channel: e.Alias, Output: &ev.Output})
-	case *channel.FundingSigned:
+	case *events.FundingSigned:
 		s.tell(&letters.Opening{Ticket: e.Opening.Ticket, Channel: e.Alias})
-	case *channel.OpenFailed:
+	case *events.OpenFailed:
 		s.tell(&letters.Opening{Ticket: e.Opening.Ticket, Channel: e.Alias, Failure: ev.Err})
-	case *channel.CheckInputs:
+	case *events.CheckInputs:
 		s.lookUp(e.Alias, ev)
-	case *channel.CameBack:
+	case *events.CameBack:
 		s.env.Fence() // as for a new link
-	case *channel.Placed:
+	case *events.Placed:
 		s.htlcSwitch.Name(ev.ShortID, e.Alias)
-	case *channel.Bumped:
+	case *events.Bumped:
 		var answer any = ev.Err
 		if ev.Err == nil {
 			answer = e.View()
@@ -106,22 +106,22 @@ func (s *shard) act(e *entry, event channel.Event) {
 			call.Reply(answer)
 		}
 		e.bumps = nil
-	case *channel.Broadcast:
+	case *events.Broadcast:
 		s.broadcastClose(e.Alias, ev.Txs)
-	case *channel.Tell:
+	case *events.Tell:
 		if conn := e.remote.conn; conn != nil && conn.Init.Has(lnwire.Settlements) {
 			conn.Out = append(conn.Out, ev.Message)
 		}
-	case *channel.Peek:
+	case *events.Peek:
 		env, alias := s.env, e.Alias
 		s.Chain.Mempool(ev.Outputs, func(txs []*wire.MsgTx) { env.Post(&overheard{alias, txs}) })
-	case *channel.Lost:
+	case *events.Lost:
 		s.tell(&letters.Forget{TxIDs: ev.TxIDs, By: ev.By})
-	case *channel.FindClose:
+	case *events.FindClose:
 		s.tell(&letters.FindClose{Channel: e.Alias, Funding: ev.Funding})
-	case *channel.Owes:
+	case *events.Owes:
 		s.repayments.owe(e, ev.Amount(), ev.Parts)
-	case *channel.Spent:
+	case *events.Spent:
 		s.fundingSpent(e, ev)
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -16,7 +16,7 @@ type inputsChecked struct {
 }
 
 // lookUp waits for a server that is behind an earlier leader's. A spend could be in neither its answer nor a block to come.
-func (s *shard) lookUp(alias ln.ShortID, check *channel.CheckInputs) {
+func (s *shard) lookUp(alias ln.ShortID, check *events.CheckInputs) {
 	env, source := s.env, s.Chain
 	ask := func(*chain.Block) {
 		source.Outputs(check.Inputs, func(outputs []chain.Output) {

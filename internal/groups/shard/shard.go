@@ -15,6 +15,7 @@ import (
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/channel/base"
 	"harborlane.example/spliced/internal/groups/blockcursor"
 	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/groups/group"
@@ -86,10 +87,12 @@ func Start(cfg Config) group.Start {
 		s.readOne = func(i int) { s.readPeer(s.reading[i]) }
 		s.advanceOne = func(i int) { s.advancing[i].due.Time = s.advancing[i].Advance() }
 		s.shared = channel.Env{
-			KeepsReserve: cfg.KeepsReserve, Store: env, Curve: env.Curve(), Rand: env.Rand(), Ring: cfg.Ring, Txs: channel.LoadTxWatcher(env),
-			Chain: *cfg.Params.GenesisHash, Coordinator: cfg.Coordinator, Policy: cfg.Policy, Now: env.Now(), Height: s.blocks.Height(),
-			Pruner: channel.LoadPruner(env), Accept: cfg.Accept, Sell: cfg.Sell, Trust: s.trust.Trust, Delay: cfg.Deadlines.Punish,
-			Stays: cfg.Coordinator || cfg.AlwaysOn,
+			KeepsReserve: cfg.KeepsReserve, Chain: *cfg.Params.GenesisHash, Policy: cfg.Policy,
+			Pruner: channel.LoadPruner(env), Trust: s.trust.Trust, Delay: cfg.Deadlines.Punish,
+			Node: base.Node{
+				Store: env, Curve: env.Curve(), Rand: env.Rand(), Ring: cfg.Ring, Txs: base.LoadTxWatcher(env), Accept: cfg.Accept, Sell: cfg.Sell,
+				Coordinator: cfg.Coordinator, Stays: cfg.Coordinator || cfg.AlwaysOn, Now: env.Now(), Height: s.blocks.Height(),
+			},
 		}
 		s.shared.Tip = s.blocks.Tip()
 		s.shared.FromSeed = cfg.Birth > 0

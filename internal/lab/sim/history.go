@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	lnchannel "harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/channel/base"
 	"harborlane.example/spliced/internal/cluster/replica/core"
 	"harborlane.example/spliced/internal/cluster/store"
 	"harborlane.example/spliced/internal/groups/group"
@@ -118,8 +119,8 @@ func (h *history) apply(record []byte) {
 	for _, alias := range changed {
 		draft := store.NewDraft(&h.state)
 		stored := lnchannel.Inspect(&lnchannel.Env{
-			Store: draft, Curve: h.curve, Ring: h.ring, Txs: lnchannel.LoadTxWatcher(draft),
-			Coordinator: h.node == h.hub, Trust: &recovery.Trust{}, Height: h.chain.Tip().Height,
+			Node:  base.Node{Store: draft, Curve: h.curve, Ring: h.ring, Txs: base.LoadTxWatcher(draft), Coordinator: h.node == h.hub, Height: h.chain.Tip().Height},
+			Trust: &recovery.Trust{},
 		}, alias)
 		h.checkStored(alias, stored)
 	}

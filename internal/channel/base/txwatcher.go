@@ -1,6 +1,7 @@
-package channel
+package base
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -11,6 +12,7 @@ import (
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/splice"
 )
 
 // TxWatcher keeps a shard's unconfirmed splice transactions and follows them through blocks. A
@@ -79,7 +81,7 @@ func (t *TxWatcher) Watch(tx *wire.MsgTx) chainhash.Hash {
 // Tx returns a watched transaction, which the caller must not change.
 func (t *TxWatcher) Tx(id chainhash.Hash) *wire.MsgTx { return t.txs[id].tx }
 
-func (t *TxWatcher) inputs(id chainhash.Hash) (inputs []wire.OutPoint) {
+func (t *TxWatcher) Inputs(id chainhash.Hash) (inputs []wire.OutPoint) {
 	for _, in := range t.Tx(id).TxIn {
 		inputs = append(inputs, in.PreviousOutPoint)
 	}
@@ -120,7 +122,7 @@ func (t *TxWatcher) Connect(b *chain.Block) (changed bool) {
 
 // Cluttered reports whether a Sweep should not wait for the next block. Aborted negotiations cost a
 // peer nothing, so what they leave behind must be bounded.
-func (t *TxWatcher) Cluttered() bool { return len(t.order) > t.kept+maxCandidates }
+func (t *TxWatcher) Cluttered() bool { return len(t.order) > t.kept+splice.MaxCandidates }
 
 // Sweep forgets the transactions that mark does not keep.
 func (t *TxWatcher) Sweep(mark func(keep func(chainhash.Hash))) {
@@ -140,4 +142,20 @@ func (t *TxWatcher) Sweep(mark func(keep func(chainhash.Hash))) {
 		}
 	}
 	t.kept = len(t.order)
+}
+
+// NeedsLookUp reports whether an input of the transaction may have been spent before it was watched.
+func (t *TxWatcher) NeedsLookUp(id chainhash.Hash, height int32) bool {
+	w := t.txs[id]
+	return !w.checked && w.askedAt != height && w.fate == chain.Fate{}
+}
+
+// LookingUp notes that the chain server is being asked about its inputs, so that no other channel asks in this block.
+func (t *TxWatcher) LookingUp(id chainhash.Hash, height int32) { t.txs[id].askedAt = height }
+
+// LookedUp takes the answer. If an input was spent, beatenBy is a height by which we will have read that block.
+func (t *TxWatcher) LookedUp(id chainhash.Hash, beatenBy int32) {
+	if w := t.txs[id]; w != nil && w.askedAt != 0 {
+		w.checked, w.beatenBy = true, cmp.Or(beatenBy, w.beatenBy)
+	}
 }

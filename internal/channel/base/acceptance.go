@@ -1,4 +1,4 @@
-package channel
+package base
 
 import (
 	"errors"
@@ -20,18 +20,18 @@ type Acceptance struct {
 	NoStandardSplices bool
 }
 
-func (a *Acceptance) checkOpen(peer ln.NodeID, capacity ln.Sat) error {
+func (a *Acceptance) CheckOpen(peer ln.NodeID, capacity ln.Sat) error {
 	if a.NoOpens && !slices.Contains(a.OpensFrom, peer) {
 		return errors.New("we take no channels from this peer")
 	}
-	if err := a.checkSize(capacity, -1); err != nil {
+	if err := a.CheckSize(capacity, -1); err != nil {
 		return err
 	}
-	return a.checkSize(capacity, 1)
+	return a.CheckSize(capacity, 1)
 }
 
-// checkSize looks only the way that the peer moves the capacity, so it can always come nearer the bounds.
-func (a *Acceptance) checkSize(capacity, peerDelta ln.Sat) error {
+// CheckSize looks only the way that the peer moves the capacity, so it can always come nearer the bounds.
+func (a *Acceptance) CheckSize(capacity, peerDelta ln.Sat) error {
 	switch {
 	case peerDelta < 0 && capacity < a.MinCapacity:
 		return lnwire.AbortPolicy.Errorf("we take no channel below %d sat", a.MinCapacity)

@@ -1,4 +1,5 @@
-package channel
+// Package events lists what a channel can tell its shard, or ask of it. The channel and its parts all raise them.
+package events
 
 import (
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -8,6 +9,8 @@ import (
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/wallet"
 )
@@ -18,7 +21,7 @@ import (
 //sumtype:decl
 type Event interface{ event() }
 
-// The events, besides those that are declared with the code that raises them.
+// The events of payments, openings and splices.
 type (
 	// Committed says that an incoming HTLC is irrevocably in both commitments.
 	Committed htlc.Incoming
@@ -29,7 +32,7 @@ type (
 	// Ended says what became of an HTLC that we offered: once, or again after op.OutcomeUnknown.
 	Ended struct {
 		Origin  []byte
-		Outcome Outcome
+		Outcome htlc.Outcome
 		// Unsigned is set if a disconnection took it back, so that it may be offered again instead.
 		Unsigned *htlc.Offer
 	}
@@ -81,55 +84,95 @@ type (
 	Booked ledger.Posting
 )
 
-func (*Committed) event()     {}
-func (*Ended) event()         {}
-func (*Reversed) event()      {}
-func (*Unclaimable) event()   {}
-func (*NeedCoins) event()     {}
-func (*ReleaseCoins) event()  {}
-func (*Earmark) event()       {}
-func (*CheckInputs) event()   {}
-func (*Publish) event()       {}
+// The events of a channel that is closing on chain.
+type (
+	// Broadcast hands over transactions to be sent once, in order, by a replica that still leads.
+	Broadcast struct{ Txs []*wire.MsgTx }
+	// Peek asks the mempool who spends some outputs. Overheard answers it.
+	Peek struct{ Outputs []wire.OutPoint }
+	// Lost names published transactions that another has beaten. By is that one, if it has closed the channel.
+	Lost struct {
+		TxIDs []chainhash.Hash
+		By    chainhash.Hash
+	}
+	// Spent says that a block has closed the channel.
+	Spent struct {
+		Kind onchain.Kind
+		TxID chainhash.Hash
+	}
+)
+
+// The events of a close that has forwards which are younger than the disk.
+type (
+	// PaidOut says that the peer has claimed the outgoing HTLC of one.
+	PaidOut onchain.PaidOut
+	// FoundPayer names an incoming HTLC with the hash of one. Resolve answers it, if it is to be collected.
+	FoundPayer struct {
+		ID     uint64
+		Hash   ln.Hash
+		Amount ln.Sat
+	}
+)
+
+// CameBack is raised when a channel sends channel_reestablish on a connection that is not new.
+type CameBack struct{}
+
+// Tell hands over a message for the peer of a closing channel, if that is connected and has our extension.
+type Tell struct{ Message lnwire.Message }
+
+// FindClose asks the wallet for it. CloseFound answers, if there is one.
+type FindClose struct{ Funding wire.OutPoint }
+
+// Owes says that the close has left us money of the peer's.
+type Owes struct{ Parts []lnwire.Repayment }
+
+// Outdated says that the channel has turned out to have had a later state than this disk's.
+type Outdated struct{}
+
+// Cleared gives back a doubted offer, now that the peer's numbers show that it was never signed.
+type Cleared htlc.Offer
+
+// Untold names an incoming HTLC that a state which we have lost may have answered.
+type Untold htlc.Unclaimable
+
+// Amount is the sum of the parts.
+func (o *Owes) Amount() (sum ln.Msat) {
+	for _, part := range o.Parts {
+		sum += part.Amount
+	}
+	return sum
+}
+
 func (*Accepted) event()      {}
-func (*OpenFailed) event()    {}
-func (*FundingSigned) event() {}
-func (*Placed) event()        {}
-func (*Bumped) event()        {}
-func (*Report) event()        {}
-func (*Wake) event()          {}
-func (*Paused) event()        {}
-func (*SpliceChanged) event() {}
-func (*Resized) event()       {}
 func (*Booked) event()        {}
-func (*CameBack) event()      {}
-func (*Tell) event()          {}
 func (*Broadcast) event()     {}
-func (*Peek) event()          {}
+func (*Bumped) event()        {}
+func (*CameBack) event()      {}
+func (*CheckInputs) event()   {}
+func (*Cleared) event()       {}
+func (*Committed) event()     {}
+func (*Earmark) event()       {}
+func (*Ended) event()         {}
 func (*FindClose) event()     {}
+func (*FoundPayer) event()    {}
+func (*FundingSigned) event() {}
 func (*Lost) event()          {}
+func (*NeedCoins) event()     {}
+func (*OpenFailed) event()    {}
+func (*Outdated) event()      {}
 func (*Owes) event()          {}
+func (*PaidOut) event()       {}
+func (*Paused) event()        {}
+func (*Peek) event()          {}
+func (*Placed) event()        {}
+func (*Publish) event()       {}
+func (*ReleaseCoins) event()  {}
+func (*Report) event()        {}
+func (*Resized) event()       {}
+func (*Reversed) event()      {}
 func (*Spent) event()         {}
-
-// keptEvents is the room that a channel has for its events.
-const keptEvents = 4
-
-func (c *Channel) raise(event Event) {
-	if c.events == nil {
-		c.events = c.inline.events[:0]
-	}
-	c.events = append(c.events, event)
-}
-
-// Drain hands over what the channel has raised. What act makes it raise waits for the next call.
-func (c *Channel) Drain(act func(Event)) {
-	raised := len(c.events)
-	if raised == 0 {
-		return
-	}
-	for i := range raised {
-		act(c.events[i])
-	}
-	later := c.events[raised:]
-	c.events = append(c.inline.events[:0], later...)
-	clear(c.inline.events[min(len(later), keptEvents):])
-}
+func (*SpliceChanged) event() {}
+func (*Tell) event()          {}
+func (*Unclaimable) event()   {}
+func (*Untold) event()        {}
+func (*Wake) event()          {}

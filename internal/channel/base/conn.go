@@ -1,0 +1,78 @@
+package base
+
+import (
+	"strings"
+	"time"
+
+	"harborlane.example/spliced/internal/lnwire"
+)
+
+// Conn is one connection to a peer, shared by all its channels.
+type Conn struct {
+	// Init has only the peer's features and Coordinator, and other connections may share it.
+	Init *lnwire.Init
+	// Link is asked how slow the connection is.
+	Link interface{ RoundTrip() time.Duration }
+	// Out holds the messages to send, in order.
+	Out []lnwire.Message
+	// HangUp, once set, says why the connection must end after Out is sent.
+	HangUp string
+	// Riding counts the preimages in Out that wait for a revocation.
+	Riding int
+	// room is what Out usually points to.
+	room [8]lnwire.Message
+}
+
+func (c *Conn) Ended() bool { return c != nil && c.HangUp != "" }
+
+// Sent empties Out.
+func (c *Conn) Sent() {
+	clear(c.room[:])
+	c.Out, c.Riding = c.room[:0], 0
+}
+
+// Urgent reports whether Out holds anything but new HTLCs and riding preimages. The HTLCs are of no use to the
+// peer until the signature that follows them, so they can share its socket write.
+func (c *Conn) Urgent() bool {
+	others := 0
+	for _, m := range c.Out {
+		if t := m.Type(); t != lnwire.TypeUpdateAddHTLC && t != lnwire.TypeUpdateAddShort {
+			others++
+		}
+		if others > c.Riding {
+			return true
+		}
+	}
+	return false
+}
+
+// ReadAbort returns the reason in a message from the peer.
+func (conn *Conn) ReadAbort(code lnwire.AbortCode, text string) lnwire.Abort {
+	return conn.Init.AgreedVersion().ReadAbort(code, PeerText(text))
+}
+
+func (conn *Conn) TxAbort(on lnwire.On, reason error) *lnwire.TxAbort {
+	code, text := conn.Init.AgreedVersion().WriteAbort(reason)
+	return &lnwire.TxAbort{On: on, Data: []byte(text), Code: code}
+}
+
+func (conn *Conn) AttemptAbort(on lnwire.On, attempt uint32, reason error) *lnwire.AttemptAbort {
+	code, text := conn.Init.AgreedVersion().WriteAbort(reason)
+	return &lnwire.AttemptAbort{On: on, Attempt: attempt, Reason: text, Code: code}
+}
+
+func (conn *Conn) RollEnd(on lnwire.On, settlement uint64, reason error) *lnwire.RollEnd {
+	code, text := conn.Init.AgreedVersion().WriteAbort(reason)
+	return &lnwire.RollEnd{On: on, Settlement: settlement, Reason: text, Code: code}
+}
+
+// PeerText makes a peer's words safe to store and show.
+func PeerText[T string | []byte](text T) string {
+	const limit = 200
+	return strings.Map(func(r rune) rune {
+		if r < ' ' || r > '~' {
+			return '?'
+		}
+		return r
+	}, string(text[:min(len(text), limit)]))
+}

@@ -1,0 +1,83 @@
+package base
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/channel/quiesce"
+	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/keys"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lsps"
+	"harborlane.example/spliced/internal/splice"
+)
+
+// Node is what the parts of a channel know of the node that it belongs to. The shard keeps the time, the heights
+// and the feerate current.
+type Node struct {
+	Store  group.Store
+	Curve  *curve.Batch
+	Rand   *rand.ChaCha8
+	Ring   *keys.Ring
+	Txs    *TxWatcher
+	Accept Acceptance
+	// Sell is nil unless we sell inbound capacity.
+	Sell *lsps.Terms
+	// Coordinator says that this node runs settlements.
+	Coordinator bool
+	// Schedule says when it does.
+	Schedule splice.Schedule
+
+	Now time.Time
+	// Stays says that the node will not stop without notice.
+	Stays bool
+	// Crowded says that the machine has so many payments that its packets hold each other up.
+	Crowded bool
+	// Late is how long a Step has recently had to wait past its time.
+	Late time.Duration
+	// Height is the last block that the channels were given, and Tip the best one known.
+	Height, Tip int32
+	FeeRate     ln.FeeRate
+	// Guessing says that no chain server vouches for FeeRate.
+	Guessing bool
+	// Unpriced says that it may be long out of date. What has no deadline waits for a server's answer.
+	Unpriced bool
+}
+
+func (n *Node) Market() ln.FeeRate { return max(n.FeeRate, ln.MinFeeRate) }
+
+// Surely is what the market is known to cost: an old estimate may be far too high.
+func (n *Node) Surely() ln.FeeRate {
+	if n.Unpriced {
+		return ln.MinFeeRate
+	}
+	return n.Market()
+}
+
+// Final reports whether something mined at that height is past any reorg that we allow for.
+func (n *Node) Final(height int32) bool { return chain.Depth(height, n.Height) >= chain.FinalDepth }
+
+func (n *Node) Clock() quiesce.Clock { return quiesce.Clock{Now: n.Now, Late: n.Late} }
+
+func (n *Node) Public(secret curve.Scalar) (p curve.Point) {
+	n.Curve.Public(secret, &p)
+	n.Curve.Wait()
+	return p
+}
+
+func (n *Node) Sign(secret curve.Scalar, hash [32]byte) (sig curve.Signature) {
+	n.Curve.Sign(secret, hash, &sig)
+	n.Curve.Wait()
+	return sig
+}
+
+func (n *Node) Verify(key curve.Point, hash [32]byte, sig curve.Signature) (ok bool) {
+	n.Curve.Verify(key, hash, sig, &ok)
+	n.Curve.Wait()
+	return ok
+}
+
+// PriceRetry is how often what waits for the market's rate looks again.
+const PriceRetry = time.Second

@@ -1,0 +1,40 @@
+package base
+
+import (
+	"harborlane.example/spliced/internal/channel/events"
+	"harborlane.example/spliced/internal/groups/letters"
+	"harborlane.example/spliced/internal/wallet"
+)
+
+// Purse is what the wallet, which lives in another group, has given the channel.
+type Purse struct {
+	// Ticket names the answer that we are waiting for, if any.
+	Ticket uint64        `cbor:"1,keyasint"`
+	Coins  []wallet.Coin `cbor:"2,keyasint"`
+	// Parents holds the transaction behind each coin, if the splice is a standard one.
+	Parents [][]byte `cbor:"3,keyasint"`
+	// Script takes change, a splice-out or our side of a close.
+	Script  []byte `cbor:"4,keyasint"`
+	Refusal string `cbor:"5,keyasint"`
+	Passing bool   `cbor:"6,keyasint,omitzero"`
+	// Roll is the settlement that was asked to pay for a hub's splice-in.
+	Roll uint64 `cbor:"7,keyasint,omitzero"`
+}
+
+// Ask returns the request for what the purse lacks. The wallet's answer will bear the ticket.
+func (p *Purse) Ask(ticket uint64, need wallet.Need) *events.NeedCoins {
+	p.Ticket = ticket
+	return &events.NeedCoins{Ticket: ticket, Need: need, Script: p.Script == nil}
+}
+
+// Take takes the wallet's answer. A stale one was followed by our ReleaseCoins, so it holds nothing.
+func (p *Purse) Take(g *letters.Grant) {
+	if g.Ticket != p.Ticket {
+		return
+	}
+	p.Ticket, p.Refusal, p.Passing = 0, g.Refusal, g.Passing
+	p.Coins, p.Parents = append(p.Coins, g.Coins...), append(p.Parents, g.Parents...)
+	if g.Script != nil {
+		p.Script = g.Script
+	}
+}
