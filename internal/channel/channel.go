@@ -83,10 +83,11 @@ type slowState struct {
 	Schedule    splice.Schedule `cbor:"28,keyasint,omitzero"`
 	NoticeUntil uint64          `cbor:"29,keyasint,omitzero"`
 	// Risks are the incoming HTLCs that we have failed while their forwards are undecided.
-	Risks    []*op.Loss     `cbor:"30,keyasint,omitempty"`
-	Lately   recentLoss     `cbor:"31,keyasint,omitzero"`
-	Wariness wariness       `cbor:"32,keyasint,omitzero"`
-	Guard    recovery.Guard `cbor:"40,keyasint"`
+	Risks  []*op.Loss      `cbor:"30,keyasint,omitempty"`
+	Lately recentLoss      `cbor:"31,keyasint,omitzero"`
+	Doubts recovery.Doubts `cbor:"32,keyasint,omitzero"`
+	Spell  *spell          `cbor:"41,keyasint,omitzero"`
+	Guard  recovery.Guard  `cbor:"40,keyasint"`
 }
 
 // session is what a channel forgets when its connection ends.

@@ -169,7 +169,7 @@ func (r *resolver) snapshot() *onchain.Snapshot {
 			Preimage: h.Preimage, Reported: !h.Incoming && h.Preimage != nil, Own: !h.Incoming && !htlc.IsForward(h.Origin),
 		})
 	}
-	s.HTLCs = c.freezeDoubted(s.HTLCs)
+	s.HTLCs = freezeDoubted(s.HTLCs, &c.Doubts)
 	ours, theirs := c.commits.Unrevoked()
 	s.Ours = frozenCommitment(ours)
 	for _, at := range theirs {
@@ -239,7 +239,9 @@ func (c *Channel) weigh(err error) {
 	}
 	confirmed := c.Guard.Hear(word, c.env.Hearing.Blind)
 	if confirmed {
-		c.clearDoubts()
+		for _, o := range c.Doubts.Clear() {
+			c.raise((*events.Cleared)(o))
+		}
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"harborlane.example/spliced/internal/channel/base"
 	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/recovery"
 	"harborlane.example/spliced/internal/splice"
 	"harborlane.example/spliced/internal/wallet"
 )
@@ -147,7 +148,7 @@ func (s *standardSplice) withdrawable() *standardCandidate {
 		r.carriedBy(func(is standing) bool { return is.signed }) {
 		return nil
 	}
-	if s.c.env.fate(&k.candidate).ConfirmedAt != 0 { // a state that we have lost has signed it
+	if s.c.env.fate(&k.candidate).ConfirmedAt != 0 || s.c.Guard.Freshness() >= recovery.Suspect { // a lost state has signed it, or may have
 		return nil
 	}
 	return k

@@ -9,6 +9,7 @@ import (
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/onchain"
+	"harborlane.example/spliced/internal/recovery"
 )
 
 // A close can leave each end with half of what became of a payment: a preimage that the other never got,
@@ -42,10 +43,10 @@ func (r *resolver) remind(m *lnwire.ChannelReestablish, err error) {
 	r.telling.reminded = true
 	since := m.NextCommitment - 1
 	var first []receipt
-	for paid := range c.receiptsSince(&fork{Number: since}) {
+	for paid := range receiptsOf(c).since(&recovery.Fork{Number: since}) {
 		if len(first) == maxReminded {
 			recent := max(since+maxReminded, c.commits.AckedNumber()) - maxReminded
-			last := slices.Collect(c.receiptsSince(&fork{Number: recent}))
+			last := slices.Collect(receiptsOf(c).since(&recovery.Fork{Number: recent}))
 			r.tellReceipts(last[max(0, len(last)-maxReminded):])
 			break
 		}

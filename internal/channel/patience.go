@@ -23,8 +23,6 @@ const (
 	// lateHearing is the blocks that it may take when the deadline has passed during the gap.
 	lateHearing = 6
 
-	// askBriefly applies while waiting would lose an HTLC.
-	askBriefly = 2
 	// lastCall is what is left of a claim that waits for as long as it can. A hub may have many at once, and leaves claimLatest.
 	lastCall = 6
 	// worthTheRisk is the part of our balance from which claims do not wait so long: an eighth.
@@ -163,23 +161,18 @@ func (c *Channel) due(h *commitments.HTLC) bool {
 	return c.overdue(h) && (c.cannotWait(h) || (!c.Guard.InDoubt() || c.urgent(h)) && !c.hearsFirst(c.leeway(h)))
 }
 
-// urgent reports whether an overdue HTLC is worth the risk of publishing a state that the peer has not
-// confirmed. A payment of our own loses nothing by waiting. A deadline that has passed is just what
-// an old disk would show, so it calls for no haste either.
+// urgent reports whether an overdue HTLC is worth the risk of publishing a state that the peer has not confirmed.
 func (c *Channel) urgent(h *commitments.HTLC) bool {
 	// An HTLC that looks urgent in the middle of a catch-up may have expired long ago.
 	switch tip := max(c.env.Height, c.env.Tip); {
-	case c.env.watched < askBriefly:
-		return false
 	case h.Incoming:
-		return tip < int32(h.Expiry) && (c.atLastCall(h) || !c.Guard.Restored() && (c.claimsAreLarge() || c.risesPast(h)))
-	case !htlc.IsForward(h.Origin):
-		return false
-	case tip >= c.env.forward(h).TimeoutBy(), c.Guard.Restored() && tip >= c.env.forward(h).CommitmentBy():
-		return !c.Guard.Restored() && c.env.watched >= recovery.Patience
-	default:
-		return !c.Guard.Restored() || c.env.forward(h).CommitmentBy()-tip <= claimAhead
+		claim := recovery.Claim{Expired: tip >= int32(h.Expiry), LastCall: c.atLastCall(h), Costly: c.claimsAreLarge() || c.risesPast(h)}
+		return c.Guard.RisksClaim(claim, c.env.watched)
+	case htlc.IsForward(h.Origin):
+		f := c.env.forward(h)
+		return c.Guard.RisksForward(recovery.Forward{ToCommit: f.CommitmentBy() - tip, ToTimeOut: f.TimeoutBy() - tip}, c.env.watched)
 	}
+	return false
 }
 
 // atLastCall reports whether a claim has only the blocks left that it takes to enforce it.

@@ -5,9 +5,7 @@ package channel
 func Restart(c *Channel) {
 	c.Guard.Load(c.env.Trust)
 	c.forgetSession()
-	c.doubtUnsigned()
-	c.noteInherited()
-	c.noteFork()
+	c.noteDoubts()
 	c.freezeIfRolledBack()
 	c.lookForOwnClose()
 	c.findAgreed()

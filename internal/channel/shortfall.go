@@ -7,6 +7,7 @@ import (
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onchain"
+	"harborlane.example/spliced/internal/recovery"
 )
 
 // shortfall is what a block of a close gave the peer of our money, which is no fee.
@@ -16,7 +17,7 @@ type shortfall struct {
 	// Unrecorded marks a cooperative close from a state that this disk has lost. What it should have paid is unknown.
 	Unrecorded bool `cbor:"3,keyasint,omitzero"`
 	// Unbacked is kept until the invoices have been told.
-	Unbacked unbacked `cbor:"4,keyasint,omitzero"`
+	Unbacked recovery.Unbacked `cbor:"4,keyasint,omitzero"`
 }
 
 // noteShortfalls follows the Closer's Connect.
@@ -29,8 +30,8 @@ func (c *Channel) noteShortfalls(b *chain.Block) {
 	case kind == onchain.Mutual:
 		c.weighMutual(tx, &s)
 	case kind == onchain.Unknown || kind == onchain.Lost:
-		s.Unbacked.Surely = c.Wariness.Started
-		s.Amount += c.receivedSince(s.Unbacked.Surely)
+		s.Unbacked.Surely = c.Doubts.Started
+		s.Amount += receiptsOf(c).sumSince(s.Unbacked.Surely)
 	}
 	if s.Amount > 0 || s.Unrecorded {
 		cl.Shortfalls = append(cl.Shortfalls, s)
@@ -43,10 +44,13 @@ func (c *Channel) noteShortfalls(b *chain.Block) {
 func (c *Channel) weighMutual(tx *chain.Tx, s *shortfall) {
 	cl := &c.Closing
 	if cl.RemoteScript == nil || c.withheldBy(tx) > 0 {
-		s.Unbacked = c.unbackedBy(tx)
+		s.Unbacked = c.Doubts.UnbackedBy(recovery.UnsignedClose{
+			Pays:    func(balance ln.Msat) bool { return c.paysOut(tx, balance) },
+			Balance: c.commits.Paid().Ours, Since: c.Funding.Since, Earlier: receiptsOf(c).forks(c.Funding.Since),
+		})
 	}
 	if s.Unrecorded = cl.RemoteScript == nil || c.Guard.Proved || c.HasHTLCs(); s.Unrecorded {
-		s.Amount = c.receivedSince(s.Unbacked.Surely)
+		s.Amount = receiptsOf(c).sumSince(s.Unbacked.Surely)
 	} else {
 		s.Amount = c.withheldBy(tx)
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/channel/commitments"
+	"harborlane.example/spliced/internal/recovery"
 )
 
 // A phone runs in spells of seconds, so it may never see a Hearing end, or a block being found. While a claim
@@ -41,7 +42,7 @@ func (env *Env) seeing() bool { return env.Height >= env.Tip && !env.Hearing.Bli
 // counts too while a rise calls for an early close, unless the disk may be old.
 func (c *Channel) unheeded(h *commitments.HTLC) bool {
 	claimed := h.Preimage != nil && c.env.Height >= h.ClaimedAt+settleGrace
-	open := c.blocksLeft(h) > 0 || h.Windowed && c.Wariness.Spell.sawDue(h, c.env.Trust.Epoch())
+	open := c.blocksLeft(h) > 0 || h.Windowed && c.Spell.sawDue(h, c.env.Trust.Epoch())
 	return h.Incoming && open && (claimed || c.Rise.Bloated != 0 && !c.Guard.InDoubt())
 }
 
@@ -53,7 +54,7 @@ func (s *spell) sawDue(h *commitments.HTLC, epoch uint64) bool {
 
 // noteSpell comes before any look at the deadlines.
 func (c *Channel) noteSpell() {
-	env, stored := c.env, &c.Wariness.Spell
+	env, stored := c.env, &c.Spell
 	switch {
 	case env.Coordinator || !slices.ContainsFunc(c.commits.HTLCs(), c.unheeded):
 		*stored, c.asking = nil, asking{}
@@ -83,7 +84,7 @@ func (c *Channel) noteSpell() {
 func (c *Channel) cannotWait(h *commitments.HTLC) bool {
 	env, earlier, last := c.env, c.asking.earlier, c.atLastCall(h)
 	if !c.unheeded(h) || env.Coordinator || !env.seeing() ||
-		!last && (c.Guard.Restored() || earlier == nil || env.Height < earlier.Since+askBriefly) {
+		!last && (c.Guard.Restored() || earlier == nil || env.Height < earlier.Since+recovery.BriefWait) {
 		return false
 	}
 	wait := hearingTime

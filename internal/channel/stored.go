@@ -5,6 +5,7 @@ import (
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/recovery"
 )
 
 func init() {
@@ -15,7 +16,7 @@ func init() {
 	keyspace.Declare(keyspace.FinishedSplices, new(op.Splice))
 	keyspace.Declare(keyspace.PenaltyHistory, new(pastRow))
 	keyspace.Declare(keyspace.Receipts, new(receiptList))
-	keyspace.Declare(keyspace.Forks, new(fork))
+	keyspace.Declare(keyspace.Forks, new(recovery.Fork))
 	keyspace.Declare(keyspace.HistoryPruning, new(chore))
 	keyspace.Declare(keyspace.WatchedTxs, keyspace.Bytes("a transaction"))
 	keyspace.Declare(keyspace.WatchedFates, new(chain.Fate))

@@ -29,13 +29,13 @@ func (c *Channel) PaymentsChanged() bool { return c.commits.Changed() }
 
 // NeedsPeer reports whether a payment waits for the peer: an HTLC, or an offer that is doubted until it connects.
 func (c *Channel) NeedsPeer() bool {
-	return c.HasHTLCs() || c.Stage == active && len(c.Wariness.Doubted) > 0
+	return c.HasHTLCs() || c.Stage == active && len(c.Doubts.Offers) > 0
 }
 
 // Unfinished is for a channel that NeedsPeer.
 func (c *Channel) Unfinished() Unfinished {
 	if len(c.commits.HTLCs()) == 0 {
-		o := c.Wariness.Doubted[0]
+		o := c.Doubts.Offers[0]
 		return Unfinished{Hash: o.Hash, Amount: o.Amount, Expiry: o.Expiry}
 	}
 	first, least, threatens, settled := c.commits.HTLCs()[0], int64(0), false, true

@@ -5,6 +5,8 @@
 package halt
 
 import (
+	"bytes"
+	"encoding/binary"
 	"log/slog"
 
 	"harborlane.example/spliced/internal/codec"
@@ -68,4 +70,18 @@ func (g Gate) Check(request any, begun func(request any) bool) *op.Error {
 		return errHalted
 	}
 	return nil
+}
+
+// EnterEpoch reports whether what waits in the store may be from before a loss. A cluster's first leader
+// of an epoch deals with all of that, so a later one finds only what has come since.
+func (g Gate) EnterEpoch() (old bool) {
+	if g.Alone || !g.MayHaveLostRecords() {
+		return g.Alone
+	}
+	key, epoch := []byte(keyspace.RecoveryEpoch), binary.AppendUvarint(nil, g.Epoch())
+	if bytes.Equal(g.store.Get(key), epoch) {
+		return false
+	}
+	g.store.Put(key, epoch)
+	return true
 }

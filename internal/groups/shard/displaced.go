@@ -22,25 +22,25 @@ func (e *entry) isDisplaced() bool {
 }
 
 // reopened leaves out a stand-in that may be a stranger's gift, as LostHTLCs does, and one whose rival is mined.
-func (s *shard) reopened(e *entry) bool {
+func (s *lostChannels) reopened(e *entry) bool {
 	return e.isDisplaced() && (s.Birth > 0 || e.ID != ln.ChannelID{}) &&
 		!slices.ContainsFunc(s.table.Active(), func(other *entry) bool { return rivals(e, other) && !other.isDisplaced() })
 }
 
 // countClosed takes a new stand-in's channel from its peer's open ones, unless a rival has done so.
-func (s *shard) countClosed(e *entry) {
+func (s *lostChannels) countClosed(e *entry) {
 	if !s.hasRival(e) {
 		e.remote.disowned = max(0, e.remote.disowned-1)
 		s.countOpen(e.remote, max(e.remote.disowned, s.search.leads.open(e.Peer)-1))
 	}
 }
 
-func (s *shard) hasRival(e *entry) bool {
+func (s *lostChannels) hasRival(e *entry) bool {
 	return slices.ContainsFunc(s.table.Active(), func(other *entry) bool { return rivals(e, other) })
 }
 
 // undoStandIn is for one that has waited in vain. If its commitment is mined after all, it is a stray again.
-func (s *shard) undoStandIn(e *entry) {
+func (s *lostChannels) undoStandIn(e *entry) {
 	if s.search == nil || !e.isDisplaced() {
 		return
 	}

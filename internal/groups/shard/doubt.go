@@ -1,12 +1,9 @@
 package shard
 
 import (
-	"bytes"
-	"encoding/binary"
 	"slices"
 
 	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -19,36 +16,6 @@ var (
 	errInterrupted = op.Errorf(op.PeerOffline, "the payment was waiting for its channel when the node stopped")
 	errMayBeMade   = op.Errorf(op.OutcomeUnknown, "a channel's state was lost, and this payment may have been made in that state")
 )
-
-// epochKey holds the epoch of the last leader of a cluster's shard.
-var epochKey = []byte(keyspace.RecoveryEpoch)
-
-// enterEpoch reports whether what waits in the store may be from before a loss. A cluster's first leader
-// of an epoch deals with all of that, so a later one finds only what has come since.
-func (s *shard) enterEpoch() (old bool) {
-	if s.trust.Alone || !s.trust.MayHaveLostRecords() {
-		return s.trust.Alone
-	}
-	epoch := binary.AppendUvarint(nil, s.trust.Epoch())
-	if old = !bytes.Equal(s.env.Get(epochKey), epoch); old {
-		s.env.Put(epochKey, epoch)
-	}
-	return old
-}
-
-// noteYounger takes a stand-in that a backup of our own has identified. If this disk never had that channel, the disk is old.
-// A peer can pay us in the shape of one that it did have.
-func (s *shard) noteYounger(e *entry) {
-	if !s.trust.Alone || s.Birth > 0 || s.trust.Rollbacks > 0 { // which explains it already
-		return
-	}
-	for closed := range channel.Closed(s.env, 0) {
-		if closed.ID == e.ID {
-			return
-		}
-	}
-	s.htlcSwitch.Outdated()
-}
 
 // doubt reports whether any of the channels has taken the offer into its care. A forward goes to all of them at
 // once, since each must watch for its preimage before the incoming HTLC expires.

@@ -9,7 +9,9 @@ import (
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/groups/shard/service"
 	"harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/htlcswitch"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
@@ -29,15 +31,24 @@ func (p *doubtedPart) key() []byte {
 	return append(binary.BigEndian.AppendUint64([]byte(keyspace.DoubtedParts), uint64(p.Offer.Channel)), p.Offer.Origin...)
 }
 
-// loadDoubtedParts follows the loading of the orders. old is as enterEpoch says.
-func (s *shard) loadDoubtedParts(old bool) {
-	s.doubtedParts = group.All[doubtedPart](s.env, []byte(keyspace.DoubtedParts))
-	if old {
-		s.seller.Surrender(s.doubtPart)
-	}
+// doubtedParts is the service that decides them.
+type doubtedParts struct {
+	*host
+	htlcSwitch *htlcswitch.Switch
+	lost       *lostChannels
+	parts      []*doubtedPart
+	// newlyDoubted says that one of those has yet to be compared with the preimages that have been shown.
+	newlyDoubted bool
 }
 
-func (s *shard) tickDoubtedParts() (due time.Time) {
+func (s *doubtedParts) start(r *service.Registry) {
+	s.parts = group.All[doubtedPart](s.env, []byte(keyspace.DoubtedParts))
+	r.OnStep(service.Prepare, s.tickDoubtedParts)
+	r.OnBlock(s.keepShown)
+	r.OnBlock(s.reviewDoubtedParts)
+}
+
+func (s *doubtedParts) tickDoubtedParts() (due time.Time) {
 	if s.newlyDoubted {
 		s.endDoubtedParts(func(*htlc.Offer) *htlc.Outcome { return nil })
 	}
@@ -45,16 +56,16 @@ func (s *shard) tickDoubtedParts() (due time.Time) {
 }
 
 // doubtPart takes no payee if the order has been forgotten.
-func (s *shard) doubtPart(payee ln.NodeID, offer htlc.Offer) {
+func (s *doubtedParts) doubtPart(payee ln.NodeID, offer htlc.Offer) {
 	offer.Origin, _ = htlc.ToStore(offer.Origin, nil)
 	offer.Onion, offer.Peer = nil, payee
 	p := &doubtedPart{offer}
-	s.doubtedParts, s.newlyDoubted = append(s.doubtedParts, p), true
+	s.parts, s.newlyDoubted = append(s.parts, p), true
 	s.env.Put(p.key(), codec.Marshal(p))
 	s.seekPayee(p)
 }
 
-func (s *shard) seekPayee(p *doubtedPart) {
+func (s *doubtedParts) seekPayee(p *doubtedPart) {
 	o := &p.Offer
 	if o.Peer == (ln.NodeID{}) {
 		return
@@ -65,12 +76,12 @@ func (s *shard) seekPayee(p *doubtedPart) {
 	s.report(&op.Wake{Reason: op.WakeHTLC, Peer: o.Peer, Channel: o.Channel, Hash: o.Hash, Amount: o.Amount, Expiry: o.Expiry})
 }
 
-func (s *shard) isDoubtedPayee(r *remote) bool {
-	return slices.ContainsFunc(s.doubtedParts, func(p *doubtedPart) bool { return p.Offer.Peer == r.id })
+func (s *doubtedParts) isDoubtedPayee(r *remote) bool {
+	return slices.ContainsFunc(s.parts, func(p *doubtedPart) bool { return p.Offer.Peer == r.id })
 }
 
 // askDoubtedPayee asks such a peer for its height. The answer comes after its word on every channel that it has with us.
-func (s *shard) askDoubtedPayee(r *remote) {
+func (s *doubtedParts) askDoubtedPayee(r *remote) {
 	if r.conn != nil && r.conn.Init.Has(lnwire.Settlements) && s.isDoubtedPayee(r) {
 		r.conn.Out = append(r.conn.Out, &lnwire.AskHeight{})
 		s.flush(r)
@@ -79,12 +90,12 @@ func (s *shard) askDoubtedPayee(r *remote) {
 
 // noteGreeted refuses the parts for a peer that has no state with us but what we know. It is silent about a channel
 // whose close is final, so we must have searched the chain as far as it has read.
-func (s *shard) noteGreeted(r *remote, height int32) {
+func (s *doubtedParts) noteGreeted(r *remote, height int32) {
 	if !s.isDoubtedPayee(r) {
 		return
 	}
 	s.noteLostChannels()
-	if s.search == nil || !s.searchIsCurrent() || s.search.due || height > s.shared.Height || slices.ContainsFunc(r.channels, (*entry).MayHaveLostState) {
+	if !s.lost.foundAll(height) || slices.ContainsFunc(r.channels, (*entry).MayHaveLostState) {
 		return
 	}
 	s.endDoubtedParts(func(o *htlc.Offer) *htlc.Outcome {
@@ -96,9 +107,9 @@ func (s *shard) noteGreeted(r *remote, height int32) {
 }
 
 // noteLostChannels leaves to the chain the parts that may have gone by a channel which this disk lacks.
-func (s *shard) noteLostChannels() {
+func (s *doubtedParts) noteLostChannels() {
 	found := slices.ContainsFunc(s.table.Active(), (*entry).Recovers)
-	for _, p := range s.doubtedParts {
+	for _, p := range s.parts {
 		if r := s.peers[p.Offer.Peer]; p.Offer.Peer != (ln.NodeID{}) && (found || r != nil && r.disowned > 0) {
 			p.Offer.Peer = ln.NodeID{}
 			s.env.Put(p.key(), codec.Marshal(p))
@@ -107,8 +118,8 @@ func (s *shard) noteLostChannels() {
 }
 
 // reviewDoubtedParts takes a block, and reports whether it may have stored anything.
-func (s *shard) reviewDoubtedParts(b *chain.Block) bool {
-	if len(s.doubtedParts) == 0 {
+func (s *doubtedParts) reviewDoubtedParts(b *chain.Block) bool {
+	if len(s.parts) == 0 {
 		return false
 	}
 	s.noteLostChannels()
@@ -122,16 +133,16 @@ func (s *shard) reviewDoubtedParts(b *chain.Block) bool {
 		}
 		return &htlc.Outcome{OnChain: true, Local: errMayBeMade}
 	})
-	for i := 0; current && i < len(s.doubtedParts); i++ {
-		s.seekPayee(s.doubtedParts[i])
+	for i := 0; current && i < len(s.parts); i++ {
+		s.seekPayee(s.parts[i])
 	}
 	return true
 }
 
 // endDoubtedParts ends those whose preimage has been shown, and the others that have a failure.
-func (s *shard) endDoubtedParts(failure func(*htlc.Offer) *htlc.Outcome) {
-	parts, shown := s.doubtedParts, s.shownPreimages()
-	s.doubtedParts, s.newlyDoubted = nil, false
+func (s *doubtedParts) endDoubtedParts(failure func(*htlc.Offer) *htlc.Outcome) {
+	parts, shown := s.parts, s.shownPreimages()
+	s.parts, s.newlyDoubted = nil, false
 	for _, p := range parts {
 		o := failure(&p.Offer)
 		if preimage, ok := shown[p.Offer.Hash]; ok {
@@ -141,7 +152,7 @@ func (s *shard) endDoubtedParts(failure func(*htlc.Offer) *htlc.Outcome) {
 			s.env.Delete(p.key())
 			s.htlcSwitch.Resolved(p.Offer.Origin, *o)
 		} else {
-			s.doubtedParts = append(s.doubtedParts, p)
+			s.parts = append(s.parts, p)
 		}
 	}
 }

@@ -35,8 +35,8 @@ func (s *shard) act(e *entry, event events.Event) {
 	switch ev := event.(type) {
 	case *events.Committed:
 		ev.Refuse = ev.Refuse || !s.throttle.admits(e.remote)
-		ev.Inherited = e.Inherited(ev.ID)
-		ev.Abandoned = e.Abandoned(ev.ID) || s.stopping && !ev.Inherited
+		ev.Inherited = e.Doubts.Inherited(ev.ID)
+		ev.Abandoned = e.Doubts.Abandoned(ev.ID) || s.stopping && !ev.Inherited
 		s.committed = append(s.committed, htlc.Incoming(*ev))
 	case *events.Ended:
 		if ev.Unsigned != nil && ev.Unsigned.Bare() {

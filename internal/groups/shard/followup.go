@@ -23,7 +23,7 @@ type followUp struct {
 	insist []ln.ChannelID
 }
 
-func (s *shard) followUp(r *remote) *followUp {
+func (s *lostChannels) followUp(r *remote) *followUp {
 	if r.followUp == nil || r.followUp.conn != r.conn {
 		r.followUp = &followUp{remote: r, conn: r.conn, due: s.shared.Now.Add(followUpAfter)}
 		s.followUps = append(s.followUps, r.followUp)
@@ -33,7 +33,7 @@ func (s *shard) followUp(r *remote) *followUp {
 
 // insist repeats our error a little later. Core Lightning ends a channel's process over our old numbers, and
 // drops the error that came with them.
-func (s *shard) insist(r *remote, id ln.ChannelID) {
+func (s *lostChannels) insist(r *remote, id ln.ChannelID) {
 	if r.conn.Init.Has(lnwire.Settlements) {
 		return
 	}
@@ -43,7 +43,7 @@ func (s *shard) insist(r *remote, id ln.ChannelID) {
 }
 
 // tickFollowUps returns when the next is due.
-func (s *shard) tickFollowUps() (wake time.Time) {
+func (s *lostChannels) tickFollowUps() (wake time.Time) {
 	for ; len(s.followUps) > 0; s.followUps = s.followUps[1:] {
 		f := s.followUps[0]
 		if left := f.due.Sub(s.shared.Now); left > 0 && left <= followUpAfter {

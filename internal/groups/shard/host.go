@@ -7,8 +7,10 @@ import (
 	"harborlane.example/spliced/internal/groups/blockcursor"
 	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/halt"
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/groups/mail"
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -18,6 +20,7 @@ type host struct {
 	Config
 	env    group.Env
 	shared channel.Env
+	trust  halt.Gate
 	blocks *blockcursor.Reader
 	box    *mail.Box
 	feed   *feed.Feed
@@ -47,4 +50,14 @@ func (s *host) observe(event any) {
 func (s *host) wake(e *entry, w op.Wake) {
 	w.Peer, w.Channel = e.Peer, e.Alias
 	s.report(&w)
+}
+
+func (s *host) adopt(c *channel.Channel) *entry { return s.table.Add(c, s.peers.enter(c.Peer)) }
+
+func (s *host) newAlias() ln.ShortID {
+	for {
+		if alias := ln.NewAlias(int(s.env.Self()-group.Shard(0)), s.env.Rand().Uint64()); s.table.Get(alias) == nil {
+			return alias
+		}
+	}
 }

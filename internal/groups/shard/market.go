@@ -98,7 +98,7 @@ func (l *links) HoldForOrder(offer htlc.Offer) *op.Error {
 		return l.seller.Hold(offer)
 	}
 	payee, _, _ := l.seller.Order(offer.Channel)
-	(*shard)(l).doubtPart(payee, offer)
+	l.doubted.doubtPart(payee, offer)
 	return nil
 }
 

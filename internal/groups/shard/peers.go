@@ -107,15 +107,12 @@ func (s *shard) up(link peer.Link, dialled string) {
 	if len(r.addrs) > 0 {
 		s.vouch(r)
 	}
-	if s.search != nil && s.search.leads.open(r.id) > 0 {
-		s.followUp(r)
-	}
 	s.storage.returnBlob(r)
-	s.claimFrom(r)
+	s.lost.connected(r)
 	for _, e := range s.table.UseAll(r) {
 		e.Connect(r.conn)
 	}
-	s.askDoubtedPayee(r)
+	s.doubted.askDoubtedPayee(r)
 }
 
 // linked returns the peer whose current link this is, or nil.

@@ -124,14 +124,14 @@ func (s *shard) dispatch(r *remote, message lnwire.Message) error {
 	case *lnwire.ChannelReestablish:
 		s.storage.noteCustody(r)
 		if e := r.find(m.ID); e == nil || e.NeedsPeerToClose(m) {
-			s.insist(r, m.ID)
+			s.lost.insist(r, m.ID)
 		}
 	case *lnwire.PaidHTLCs:
-		s.heardOfHTLCs(r, m)
+		s.lost.heardOfHTLCs(r, m)
 	case *lnwire.Height:
 		s.storage.noteCustody(r)
 		s.survey.heardHeight(r, m)
-		s.noteGreeted(r, int32(m.Height))
+		s.doubted.noteGreeted(r, int32(m.Height))
 		return nil
 	case *lnwire.Warning:
 		s.complain(r, "warning from peer", "text", fmt.Sprintf("%.200q", m.Data))
@@ -166,7 +166,7 @@ func (s *shard) dispatch(r *remote, message lnwire.Message) error {
 	e := r.find(m.Channel())
 	if e == nil {
 		if m, ok := m.(*lnwire.ChannelReestablish); ok {
-			s.disown(r, m)
+			s.lost.disown(r, m)
 		}
 		r.refuse(m.Channel(), "unknown channel")
 		return nil

@@ -21,6 +21,8 @@ type sideJobs struct {
 	shortfalls shortfalls
 	queries    queries
 	market     market
+	lost       lostChannels
+	doubted    doubtedParts
 	seller     *liquidity.Seller
 	buyer      *liquidity.Buyer
 }
@@ -35,18 +37,20 @@ func (s *shard) makeServices() {
 		strangers:  strangers{host: h},
 		waker:      waker{host: h, liveness: &s.liveness},
 		waitlist:   waitlist{host: h},
-		storage:    peerStorage{host: h, learnOfLost: s.learnOfLost},
-		dialer:     dialer{host: h, named: s.claimFrom, hangUp: s.hangUp},
+		storage:    peerStorage{host: h, learnOfLost: s.lost.learnOfLost},
+		dialer:     dialer{host: h, named: s.lost.claimFrom, hangUp: s.hangUp},
 		survey:     survey{host: h},
 		repayments: repayments{host: h},
 		shortfalls: newShortfalls(h),
-		queries:    queries{host: h, doubts: s.doubts, strangers: &s.strangers},
+		lost:       lostChannels{host: h, htlcSwitch: s.htlcSwitch},
+		doubted:    doubtedParts{host: h, htlcSwitch: s.htlcSwitch, lost: &s.lost},
+		queries:    queries{host: h, doubts: s.lost.doubts, strangers: &s.strangers},
 		market:     market{host: h, liveness: &s.liveness, shortfalls: &s.shortfalls},
 	}
 	s.sender = sender{gate: s.env, piggyback: s.throttle.advise}
 }
 
-// startServices follows the loading of the channels. Within a phase, services run in this order. old is as enterEpoch says.
+// startServices follows the loading of the channels. Within a phase, services run in this order. old is as EnterEpoch says.
 func (s *shard) startServices(old bool) {
 	r := &s.services
 	s.strangers.start(r)
@@ -54,21 +58,19 @@ func (s *shard) startServices(old bool) {
 	s.parking.start(r, func(choices []*entry, o htlc.Offer) bool { return old && s.doubt(choices, o) })
 	s.repayments.start(r)
 
-	r.OnStep(service.Prepare, s.tickDoubtedParts)
-	staleChannels{&s.host, s.trust}.start(r)
-	r.OnBlock(s.findStrays)
-	r.OnBlock(s.keepShown)
-	r.OnBlock(s.reviewDoubtedParts)
-	service.OnEvent(r, func(e *rescanned) { s.rescanned(e.block) })
+	staleChannels{&s.host}.start(r)
+	s.lost.start(r)
+	s.doubted.start(r)
 
 	s.seller = liquidity.StartSeller(r, liquidity.SellerConfig{
 		Env: s.env, Shared: &s.shared, Chain: &s.market, Shard: &s.market, Switch: s.htlcSwitch, Feed: s.feed, Log: s.Log,
 	})
-	s.loadDoubtedParts(old)
+	if old {
+		s.seller.Surrender(s.doubted.doubtPart)
+	}
 	s.market.tellUnpaid()
 	r.OnStep(service.Prepare, s.htlcSwitch.Tick)
 	s.buyer = liquidity.StartBuyer(r, s.env, &s.shared, &s.market)
-	r.OnStep(service.Prepare, s.tickFollowUps)
 	s.survey.start(r)
 	s.waitlist.start(r)
 	s.waker.start(r)

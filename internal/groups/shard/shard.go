@@ -25,7 +25,6 @@ import (
 	"harborlane.example/spliced/internal/groups/shard/service"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/htlcswitch"
-	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/meter"
 	"harborlane.example/spliced/internal/migrate"
@@ -37,7 +36,6 @@ type shard struct {
 	host
 	htlcSwitch *htlcswitch.Switch
 	refusals   *refusal.Ledger
-	trust      halt.Gate
 	meter      *meter.Meter
 
 	intake   intake
@@ -65,12 +63,6 @@ type shard struct {
 
 	services service.Registry
 	sideJobs
-
-	search       *search
-	followUps    []*followUp
-	doubtedParts []*doubtedPart
-	// newlyDoubted says that one of those has yet to be compared with the preimages that have been shown.
-	newlyDoubted bool
 }
 
 // Start returns a shard's state machine.
@@ -123,32 +115,21 @@ func Start(cfg Config) group.Start {
 			s.adopt(c).logged = c.Status()
 		}
 		s.htlcSwitch.Resume()
-		old := s.enterEpoch()
+		old := s.trust.EnterEpoch()
 		if old && !s.trust.Alone {
 			s.htlcSwitch.Overridden()
 		}
 		s.startServices(old)
 		s.recallOnions()
-		s.startSearch()
 		return s
 	})
 }
 
-func (s *shard) adopt(c *channel.Channel) *entry { return s.table.Add(c, s.peers.enter(c.Peer)) }
-
 func (s *shard) remove(e *entry) {
-	s.undoStandIn(e)
+	s.lost.undoStandIn(e)
 	s.table.Remove(e)
 	s.storage.reviewBlob(e)
 	s.peers.tidy(e.remote)
-}
-
-func (s *shard) newAlias() ln.ShortID {
-	for {
-		if alias := ln.NewAlias(int(s.env.Self()-group.Shard(0)), s.env.Rand().Uint64()); s.table.Get(alias) == nil {
-			return alias
-		}
-	}
 }
 
 // Step implements group.App.
@@ -163,7 +144,7 @@ func (s *shard) Step(events []any) (wake time.Time) {
 	caughtUp := s.blocks.Deliver(events, s.handle)
 	s.liveness.holding = !caughtUp
 	s.read()
-	s.claimStrays()
+	s.lost.claimStrays()
 	s.table.wakeDue(s.shared.Now)
 	s.strangers.retry()
 	warm(s.table.ready)

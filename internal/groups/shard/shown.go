@@ -19,8 +19,8 @@ func shownKey(height int32) []byte {
 }
 
 // keepShown takes a block, and reports whether it has stored anything.
-func (s *shard) keepShown(b *chain.Block) (changed bool) {
-	if len(s.doubtedParts) == 0 && (s.Sell == nil || !s.trust.MayHaveLostRecords()) {
+func (s *doubtedParts) keepShown(b *chain.Block) (changed bool) {
+	if len(s.parts) == 0 && (s.Sell == nil || !s.trust.MayHaveLostRecords()) {
 		return false
 	}
 	var old [][]byte
@@ -58,7 +58,7 @@ func claimsWith(witness [][]byte) (preimage ln.Preimage, ok bool) {
 	return preimage, bytes.Contains(witness[n-1], short[:])
 }
 
-func (s *shard) shownPreimages() map[ln.Hash]ln.Preimage {
+func (s *doubtedParts) shownPreimages() map[ln.Hash]ln.Preimage {
 	shown := map[ln.Hash]ln.Preimage{}
 	s.env.Scan([]byte(keyspace.ShownPreimages), nil, func(key, value []byte) bool {
 		shown[ln.Hash(key[len(key)-len(ln.Hash{}):])] = ln.Preimage(value)

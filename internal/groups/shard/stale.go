@@ -2,7 +2,6 @@ package shard
 
 import (
 	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/groups/halt"
 	"harborlane.example/spliced/internal/groups/shard/service"
 	"harborlane.example/spliced/internal/op"
 )
@@ -11,10 +10,7 @@ import (
 var errHalted = op.Errorf(op.Unavailable, "the node opens no channels just now")
 
 // staleChannels is the operator's view of the channels that come from a stale backup.
-type staleChannels struct {
-	*host
-	gate halt.Gate
-}
+type staleChannels struct{ *host }
 
 func (s staleChannels) start(r *service.Registry) {
 	service.Answer(r, func(*op.GetRecovery) *op.Recovery { return s.progress() })
@@ -23,8 +19,8 @@ func (s staleChannels) start(r *service.Registry) {
 
 // recover has each of them ask its peer to close.
 func (s staleChannels) recover(*op.Recover) *op.Recovery {
-	if s.gate.Halted {
-		s.gate.Lift()
+	if s.trust.Halted {
+		s.trust.Lift()
 		for e := range s.table.All() {
 			s.table.Touch(e)
 		}
@@ -33,7 +29,7 @@ func (s staleChannels) recover(*op.Recover) *op.Recovery {
 }
 
 func (s staleChannels) progress() *op.Recovery {
-	r := &op.Recovery{Halted: s.gate.Halted}
+	r := &op.Recovery{Halted: s.trust.Halted}
 	for _, e := range s.table.Active() {
 		if balance, stale := channel.StaleBalance(e.Channel); stale {
 			r.Add(&op.Recovery{Channels: 1, Balance: balance})

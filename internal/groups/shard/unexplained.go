@@ -27,7 +27,7 @@ type unexplained struct {
 }
 
 // noteOthers looks at what else a new stand-in's commitment holds. A hub has a doubt that covers this.
-func (s *shard) noteOthers(e *entry, found *onchain.Snapshot) {
+func (s *lostChannels) noteOthers(e *entry, found *onchain.Snapshot) {
 	x, f := s.search, found.Found
 	if s.Birth == 0 || s.Coordinator || f.Ours || f.HTLCs > 0 {
 		return
@@ -44,7 +44,7 @@ func (s *shard) noteOthers(e *entry, found *onchain.Snapshot) {
 	x.save(s.env)
 }
 
-func (s *shard) explain(match func(unexplained) bool) (changed bool) {
+func (s *lostChannels) explain(match func(unexplained) bool) (changed bool) {
 	x := s.search
 	before := len(x.Unexplained)
 	if x.Unexplained = slices.DeleteFunc(x.Unexplained, match); len(x.Unexplained) == before {
@@ -55,7 +55,7 @@ func (s *shard) explain(match func(unexplained) bool) (changed bool) {
 }
 
 // explainBy reports whether a block has settled any doubt.
-func (s *shard) explainBy(b *chain.Block) bool {
+func (s *lostChannels) explainBy(b *chain.Block) bool {
 	return s.explain(func(u unexplained) bool {
 		tx := b.Spender(u.Output)
 		if tx != nil && slices.ContainsFunc(tx.TxIn, func(in *wire.TxIn) bool { return in.PreviousOutPoint == u.Output && stray.SpendsHTLC(in) }) {
@@ -66,7 +66,7 @@ func (s *shard) explainBy(b *chain.Block) bool {
 }
 
 // nameUnexplained follows the identification of a stand-in.
-func (s *shard) nameUnexplained(e *entry) {
+func (s *lostChannels) nameUnexplained(e *entry) {
 	x := s.search
 	if i := slices.IndexFunc(x.Unexplained, func(u unexplained) bool { return u.Channel == e.Alias }); i >= 0 {
 		x.Unexplained[i].Peer, x.Unexplained[i].ID = e.Peer, e.ID
@@ -77,14 +77,14 @@ func (s *shard) nameUnexplained(e *entry) {
 
 // askAbout sends our list of paid HTLCs, which a spliced peer answers while it has the channel. One whose close holds
 // any has sent its own by then, unasked. custody says that its greeting is out, so that the two are not one message.
-func (s *shard) askAbout(r *remote, u unexplained) {
+func (s *lostChannels) askAbout(r *remote, u unexplained) {
 	if u.Peer == r.id && r.conn != nil && r.custody.known && r.conn.Init.Has(lnwire.Settlements) {
 		r.conn.Out = append(r.conn.Out, &lnwire.PaidHTLCs{On: lnwire.On{ID: u.ID}})
 	}
 }
 
 // heardOfHTLCs takes a peer's list, for a channel that we have lost.
-func (s *shard) heardOfHTLCs(r *remote, m *lnwire.PaidHTLCs) {
+func (s *lostChannels) heardOfHTLCs(r *remote, m *lnwire.PaidHTLCs) {
 	x := s.search
 	switch {
 	case x == nil || s.Birth == 0 || !slices.ContainsFunc(x.leads.lost(r.id), func(lost *lostChannel) bool { return lost.Backup.ID == m.ID }):

@@ -11,6 +11,8 @@ import (
 	"harborlane.example/spliced/internal/groups/blockcursor"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/groups/shard/service"
+	"harborlane.example/spliced/internal/htlcswitch"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -25,6 +27,34 @@ var searchKey = []byte(keyspace.RecoverySearch)
 // smallPool is the part of the pool that a node uses if it is no hub. It has few channels to tell apart,
 // and derives all of its part whenever it starts.
 const smallPool = 64
+
+// lostChannels is the service that finds the closes of channels which the store has no record of, and has their peers close the rest.
+type lostChannels struct {
+	*host
+	htlcSwitch *htlcswitch.Switch
+	search     *search
+	followUps  []*followUp
+}
+
+func (s *lostChannels) start(r *service.Registry) {
+	r.OnBlock(s.findStrays)
+	r.OnStep(service.Prepare, s.tickFollowUps)
+	service.OnEvent(r, func(e *rescanned) { s.rescanned(e.block) })
+	s.startSearch()
+}
+
+// connected takes a peer's new connection.
+func (s *lostChannels) connected(r *remote) {
+	if s.search != nil && s.search.leads.open(r.id) > 0 {
+		s.followUp(r)
+	}
+	s.claimFrom(r)
+}
+
+// foundAll reports whether every close up to a height has been looked at.
+func (s *lostChannels) foundAll(height int32) bool {
+	return s.search != nil && s.searchIsCurrent() && !s.search.due && height <= s.shared.Height
+}
 
 // search looks for our money in channels that the store has no record of. Only a node that was restored
 // from its seed has one, or one whose records may have gone back.
@@ -59,7 +89,7 @@ func (p *progress) save(store group.Store) { store.Put(searchKey, codec.Marshal(
 type rescanned struct{ block *chain.Block }
 
 // paymentKeys returns the shard's part of the whole pool, or of the small one.
-func (s *shard) paymentKeys(whole bool) channel.PaymentKeys {
+func (s *lostChannels) paymentKeys(whole bool) channel.PaymentKeys {
 	size := smallPool
 	if whole {
 		size = keys.PoolSize
@@ -68,7 +98,7 @@ func (s *shard) paymentKeys(whole bool) channel.PaymentKeys {
 	return channel.PaymentKeys{Shard: shard, Shards: s.Shards, Count: max(1, (size-shard+s.Shards-1)/s.Shards)}
 }
 
-func (s *shard) startSearch() {
+func (s *lostChannels) startSearch() {
 	if !s.KeysByPeer {
 		s.shared.PaymentKeys = s.paymentKeys(s.Coordinator)
 	}
@@ -107,18 +137,18 @@ func (s *shard) startSearch() {
 	s.rescan()
 }
 
-func (s *shard) rescan() {
+func (s *lostChannels) rescan() {
 	if behind := s.search.Behind; behind != nil {
 		s.rescanAfter(behind.Cursor)
 	}
 }
 
-func (s *shard) rescanAfter(after chain.Cursor) {
+func (s *lostChannels) rescanAfter(after chain.Cursor) {
 	env := s.env
 	s.Chain.Next(after, func(b *chain.Block) { env.Post(&rescanned{b}) })
 }
 
-func (s *shard) rescanned(b *chain.Block) {
+func (s *lostChannels) rescanned(b *chain.Block) {
 	x := s.search
 	if after, needed := x.Behind.Detour(b); needed {
 		s.rescanAfter(after)
@@ -136,11 +166,11 @@ func (s *shard) rescanned(b *chain.Block) {
 }
 
 // findStrays takes a block that the channels have been given, and reports whether it stored anything.
-func (s *shard) findStrays(b *chain.Block) bool {
+func (s *lostChannels) findStrays(b *chain.Block) bool {
 	return s.search != nil && s.search.Behind == nil && s.index(b)
 }
 
-func (s *shard) index(b *chain.Block) (changed bool) {
+func (s *lostChannels) index(b *chain.Block) (changed bool) {
 	var known map[chainhash.Hash]bool
 	changed = s.search.strays.Connect(b, func(id chainhash.Hash) bool {
 		if known == nil {
@@ -156,12 +186,12 @@ func (s *shard) index(b *chain.Block) (changed bool) {
 }
 
 // searchIsCurrent is false while an output that looks unspent may have been swept by our former self.
-func (s *shard) searchIsCurrent() bool {
+func (s *lostChannels) searchIsCurrent() bool {
 	return s.search.Behind == nil && s.shared.Height >= s.shared.Tip
 }
 
 // claimStrays compares what is new in the index with all that we know.
-func (s *shard) claimStrays() {
+func (s *lostChannels) claimStrays() {
 	x := s.search
 	if x == nil || !x.due || !s.searchIsCurrent() {
 		return
@@ -178,7 +208,7 @@ func (s *shard) claimStrays() {
 }
 
 // claimFrom is all that a stranger's connection costs the search: one key, and one look-up.
-func (s *shard) claimFrom(r *remote) {
+func (s *lostChannels) claimFrom(r *remote) {
 	switch x := s.search; {
 	case x == nil || r.id == ln.NodeID{}:
 	case !s.searchIsCurrent():
@@ -192,16 +222,18 @@ func (s *shard) claimFrom(r *remote) {
 	}
 }
 
-func (s *shard) deriving() onchain.Config { return onchain.Config{Ring: s.Ring, Curve: s.shared.Curve} }
+func (s *lostChannels) deriving() onchain.Config {
+	return onchain.Config{Ring: s.Ring, Curve: s.shared.Curve}
+}
 
-func (s *shard) payout(r *remote) stray.Script {
+func (s *lostChannels) payout(r *remote) stray.Script {
 	if r.payout == nil {
 		r.payout = new(onchain.Payout(s.Ring, r.id, keys.ByPeer))
 	}
 	return *r.payout
 }
 
-func (s *shard) pool() map[stray.Script]keys.PaymentKey {
+func (s *lostChannels) pool() map[stray.Script]keys.PaymentKey {
 	if x := s.search; x.pool == nil {
 		own := s.paymentKeys(s.Coordinator || s.Birth > 0)
 		x.pool = make(map[stray.Script]keys.PaymentKey, own.Count)
@@ -213,7 +245,7 @@ func (s *shard) pool() map[stray.Script]keys.PaymentKey {
 }
 
 // claim makes a stand-in for a commitment, if it owes us anything.
-func (s *shard) claim(c *stray.Commitment) {
+func (s *lostChannels) claim(c *stray.Commitment) {
 	leads, cfg := s.search.leads, s.deriving()
 	for _, o := range c.Outputs {
 		if o.SpentAt != 0 {
@@ -238,7 +270,7 @@ func (s *shard) claim(c *stray.Commitment) {
 	}
 }
 
-func (s *shard) standIn(c *stray.Commitment, found *onchain.Snapshot) *entry {
+func (s *lostChannels) standIn(c *stray.Commitment, found *onchain.Snapshot) *entry {
 	s.search.strays.Remove(c)
 	e := s.adopt(channel.Recover(&s.shared, s.newAlias(), found))
 	if e.LostHTLCs() > 0 {
@@ -255,7 +287,7 @@ func (s *shard) standIn(c *stray.Commitment, found *onchain.Snapshot) *entry {
 }
 
 // identify gives a stand-in its peer and id, which the chain does not show.
-func (s *shard) identify(e *entry, lost *lostChannel) {
+func (s *lostChannels) identify(e *entry, lost *lostChannel) {
 	from := e.remote
 	if e.ID != (ln.ChannelID{}) || e.Peer != lost.peer && e.Peer != (ln.NodeID{}) || !e.MayBe(&lost.Backup, lost.First) {
 		return
@@ -268,7 +300,7 @@ func (s *shard) identify(e *entry, lost *lostChannel) {
 }
 
 // learnOfLost takes the channels in a backup of ours that a peer has given back.
-func (s *shard) learnOfLost(r *remote, backups []onchain.Backup) {
+func (s *lostChannels) learnOfLost(r *remote, backups []onchain.Backup) {
 	x := s.search
 	if x == nil {
 		return
@@ -300,7 +332,7 @@ func (s *shard) learnOfLost(r *remote, backups []onchain.Backup) {
 }
 
 // disown answers channel_reestablish for a channel that we have no record of.
-func (s *shard) disown(r *remote, m *lnwire.ChannelReestablish) {
+func (s *lostChannels) disown(r *remote, m *lnwire.ChannelReestablish) {
 	answer := channel.Disown(&s.shared, m)
 	if answer == nil {
 		return
@@ -316,15 +348,15 @@ func (s *shard) disown(r *remote, m *lnwire.ChannelReestablish) {
 }
 
 // countOpen stores how many lost channels a peer has yet to close. A new connection lowers that only at its follow-up.
-func (s *shard) countOpen(r *remote, count int) {
+func (s *lostChannels) countOpen(r *remote, count int) {
 	if s.search != nil && s.Birth > 0 && (len(r.addrs) > 0 || count == 0) {
 		s.search.leads.setOpen(r.id, min(count, maxBackups))
 	}
 }
 
 // doubts says why a restored node may have money that its balance lacks.
-func (s *shard) doubts() (d op.Doubts) {
-	if r := (staleChannels{&s.host, s.trust}).progress(); r.Halted || r.Channels > 0 {
+func (s *lostChannels) doubts() (d op.Doubts) {
+	if r := (staleChannels{s.host}).progress(); r.Halted || r.Channels > 0 {
 		d |= op.DoubtStale
 	}
 	if slices.ContainsFunc(s.table.Active(), func(e *entry) bool { return e.LostHTLCs() > 0 }) {
@@ -362,4 +394,18 @@ func (s *shard) doubts() (d op.Doubts) {
 		d |= op.DoubtPeers
 	}
 	return d
+}
+
+// noteYounger takes a stand-in that a backup of our own has identified. If this disk never had that channel, the disk is old.
+// A peer can pay us in the shape of one that it did have.
+func (s *lostChannels) noteYounger(e *entry) {
+	if !s.trust.Alone || s.Birth > 0 || s.trust.Rollbacks > 0 { // which explains it already
+		return
+	}
+	for closed := range channel.Closed(s.env, 0) {
+		if closed.ID == e.ID {
+			return
+		}
+	}
+	s.htlcSwitch.Outdated()
 }

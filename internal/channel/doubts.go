@@ -1,0 +1,180 @@
+package channel
+
+import (
+	"slices"
+
+	"harborlane.example/spliced/internal/channel/commitments"
+	"harborlane.example/spliced/internal/channel/events"
+	"harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/onchain"
+	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/recovery"
+	"harborlane.example/spliced/internal/risk"
+)
+
+// Doubt takes an offer from before the restart, unless the channel knows that it never carried it. Cleared or Ended follows.
+func (c *Channel) Doubt(o htlc.Offer) bool {
+	if c.Stage == active && c.Closing.sealed() && !htlc.IsForward(o.Origin) {
+		return false // No later state can have taken it.
+	}
+	return c.doubt(o)
+}
+
+func (c *Channel) doubt(o htlc.Offer) bool {
+	closing := c.Stage == onChain && c.Guard.InDoubt() && htlc.IsForward(o.Origin)
+	if !closing && (!c.Guard.InDoubt() || c.Stage != active) {
+		return false
+	}
+	c.Doubts.AddOffer(o)
+	if closing {
+		r := c.resolver
+		r.frozen.HTLCs, r.unsavedFrozen = freezeDoubted(r.frozen.HTLCs, &c.Doubts), true
+		r.closer.Extend()
+	}
+	return true
+}
+
+// MayHavePaid reports whether a channel was given an offer to Doubt, and has not ruled out that the peer is paid for it.
+func MayHavePaid(c *Channel, origin []byte) bool {
+	if r := c.resolver; r != nil {
+		for i, h := range r.frozen.HTLCs {
+			if h.ID >= onchain.UnrecordedID && h.Offered && htlc.SameOrigin(h.Origin, origin) && !r.closer.Failed(i) {
+				return true
+			}
+		}
+	}
+	return c.Doubts.HasOffer(origin)
+}
+
+// Carries reports whether the channel has an offer with that origin, and has yet to say how it ended.
+func (c *Channel) Carries(origin []byte) bool {
+	return slices.ContainsFunc(c.commits.HTLCs(), func(h *commitments.HTLC) bool {
+		return !h.Incoming && h.Preimage == nil && htlc.SameOrigin(h.Origin, origin)
+	})
+}
+
+// MayHaveLostState reports whether the channel may carry, or have closed with, HTLCs that this disk lacks.
+func (c *Channel) MayHaveLostState() bool {
+	kind := c.Closing.Progress.Kind
+	return kind == onchain.Unknown || kind == onchain.Lost || kind == onchain.Unspent && c.Guard.InDoubt()
+}
+
+// AbandonArrivals is for a node that is about to stop. It reports whether any HTLC is arriving.
+func (c *Channel) AbandonArrivals() (some bool) {
+	for _, h := range c.commits.HTLCs() {
+		if h.Incoming && !c.commits.Committed(h) {
+			c.Doubts.Abandon(h.ID)
+			some = true
+		}
+	}
+	return some
+}
+
+// noteDoubts follows the rewinding of a loaded channel, which has taken back its unsigned offers.
+func (c *Channel) noteDoubts() {
+	c.Drain(func(event events.Event) {
+		ended, _ := event.(*events.Ended)
+		taken := ended != nil && ended.Unsigned != nil && !ended.Unsigned.Bare() && c.doubt(*ended.Unsigned)
+		if !taken {
+			c.raise(event)
+		}
+	})
+	d := &c.Doubts
+	d.Rewind(c.commits.NextIncoming())
+	for _, h := range c.commits.HTLCs() {
+		switch {
+		case !c.Guard.MayHaveForked() || !h.Incoming:
+		case !c.commits.Committed(h):
+			d.Inherit(h.ID)
+		case h.Outcome() == nil && c.Stage == active:
+			d.AddUnanswered(h.ID)
+		}
+	}
+	// Once a cluster has gone back, its failovers count as starts too, so that a later loss that leaves no sign cannot reverse all that came between.
+	if c.Stage < onChain && (c.Guard.MayHaveForked() || d.Started != nil) {
+		here := c.noteStart()
+		if c.Guard.Restored() {
+			d.Copied = &here
+		}
+	}
+}
+
+// noteWake comes before each offer of the peer's, since a connection can outlast a short suspension.
+func (c *Channel) noteWake() {
+	if c.Doubts.Slept(c.env.Hearing.spell) {
+		c.noteStart()
+	}
+}
+
+func (c *Channel) noteStart() recovery.Fork {
+	here := recovery.Fork{Number: c.commits.AckedNumber(), HTLC: c.commits.NextIncoming(), Ours: c.commits.Paid().Ours}
+	earlier := c.Doubts.Start(here, c.env.Hearing.spell)
+	if earlier != nil {
+		receiptsOf(c).keepFork(earlier)
+	}
+	return here
+}
+
+// provedOld takes only what a peer cannot bring about on a current disk. A close that lacks HTLCs is not that,
+// nor the spend of a funding that was never seen to need our signature.
+func (c *Channel) provedOld() bool {
+	cl, kind := &c.Closing, c.Closing.Progress.Kind
+	unrecorded := kind == onchain.Unknown || kind == onchain.Lost || kind == onchain.Mutual && cl.RemoteScript == nil
+	return c.Guard.Proved || unrecorded && c.Opening.Height != 0
+}
+
+// noteOutdated follows each Act.
+func (r *resolver) noteOutdated() {
+	if c := r.c; !r.outdated && c.provedOld() && !c.Recovers() && !c.Guard.RolledBack() {
+		r.outdated = true
+		c.raise(&events.Outdated{})
+	}
+}
+
+// disownAnswers says, once the disk is proved old, whose fate it cannot know.
+func (r *resolver) disownAnswers() {
+	c := r.c
+	if !r.closer.Behind() && !c.Guard.RolledBack() {
+		return
+	}
+	for _, id := range c.Doubts.TakeUnanswered() {
+		if h := c.commits.Find(true, id); h != nil {
+			c.raise(&events.Untold{Channel: c.Alias, ID: id, Hash: h.Hash})
+		}
+	}
+}
+
+func (c *Channel) expireDoubted() {
+	if c.justResumed() {
+		return
+	}
+	for _, o := range c.Doubts.Expire(c.env.Height) {
+		c.raise(&events.Ended{Origin: o.Origin, Outcome: Outcome{Local: op.Errorf(op.PeerOffline, "channel %v has been offline since a restart", c.Alias)}})
+	}
+}
+
+// freezeDoubted adds the doubted offers to a Closer's list, as HTLCs that are in none of the commitments that we know.
+func freezeDoubted(list []onchain.HTLC, d *recovery.Doubts) []onchain.HTLC {
+	open, refunded := d.TakeOffers()
+	for i, o := range slices.Concat(open, refunded) {
+		list = append(list, onchain.HTLC{
+			Offered: true, ID: onchain.UnrecordedID + uint64(len(list)), Amount: o.Amount, Hash: o.Hash, Expiry: o.Expiry, Origin: o.Origin, Own: !htlc.IsForward(o.Origin),
+			Windowed: risk.UnrecordedForward(o.Expiry, htlc.Slack(o.Origin)).Windowed, Reported: i >= len(open),
+		})
+	}
+	return list
+}
+
+// learn takes the peer's word that it claims an HTLC of ours. Only the lost state knew the id of a doubted one.
+func (r *resolver) learn(id uint64, preimage ln.Preimage) {
+	if r.c.commits.Find(false, id) == nil {
+		hash := preimage.Hash()
+		for _, h := range r.frozen.HTLCs {
+			if h.ID >= onchain.UnrecordedID && h.Hash == hash {
+				r.closer.Learn(h.ID, preimage)
+			}
+		}
+	}
+	r.closer.Learn(id, preimage)
+}
