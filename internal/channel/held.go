@@ -43,7 +43,8 @@ func (c *Channel) CheckSettle(id uint64) *op.Error {
 	if h == nil || !c.awaitsClose() {
 		return nil
 	}
-	p, why := c.position(), ""
+	var why string
+	p := c.position()
 	assessment := risk.Assess(p)
 	switch action, phone := limits.Review(assessment), c.env.unreserved(); {
 	case assessment.AtStake <= limits.MaxAtRisk.Msat():

@@ -107,7 +107,8 @@ func (l *Lease) Due() (at time.Time) {
 // mail. Only then is a stalled request made again, so that no letters pile up during an outage.
 func (l *Lease) EndStep(now time.Time, heard bool, tickets rand.Source) (r Report, due bool) {
 	l.short = false
-	if l.asking() && !l.owed && !(l.stalled && heard && l.wanted > 0) {
+	askAgain := l.stalled && heard && l.wanted > 0
+	if l.asking() && !l.owed && !askAgain {
 		return r, false
 	}
 	// HTLCs that were never judged, such as those from before the limit, can take used past held.

@@ -4,6 +4,6 @@
 
 **Cause.** `reserveBacking` holds a coin only for an active channel, and the check does not count the child that the close already has.
 
-**Not fixed.** It delays a settle and loses nothing, and the fixes of higher ranks took the time. Counting that child was not tried.
+**Fix.** A closing channel counts the coins that its close holds.
 
-**Test.** `TestOpenBugAPhoneWithACoinCannotSettleWhileItsCloseIsUnmined`.
+**Test.** `TestAPhoneWhoseCloseIsUnminedSettlesIfItHasACoin`.
