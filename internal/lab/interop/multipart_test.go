@@ -22,7 +22,7 @@ func (s *scene) decode(inv *pb.Invoice) *invoice.Invoice {
 func (s *scene) part(inv *invoice.Invoice, over *book, number int, msat int64) part {
 	blocks := int32(inv.FinalDelta) + 3
 	return part{hash: inv.Hash[:], secret: inv.Secret[:], total: int64(inv.Amount), number: number, hops: []hop{
-		{s.them.channels()[over.id].route, s.hub.ID, msat + s.fee(msat), blocks + int32(s.info.Policy.ExpiryDeltaBlocks)},
+		{s.them.channels()[over.id].route, s.hub.ID, msat + s.fee(msat), blocks + int32(inv.Hints[0][0].Policy.ExpiryDelta)},
 		{inv.Hints[0][0].Channel.String(), s.phone.ID, msat, blocks},
 	}}
 }
