@@ -38,6 +38,11 @@ linters:
               desc: a channel raises events, and shares types through htlc, letters and splice
             - pkg: harborlane.example/spliced/internal/groups/mail
               desc: a channel raises events, and shares types through htlc, letters and splice
+        recovery:
+          files: ["**/internal/recovery/*.go"]
+          deny:
+            - pkg: harborlane.example/spliced/internal/channel
+              desc: it takes values, and returns decisions
         shard:
           files: ["**/internal/groups/shard/*.go", "**/internal/groups/shard/**/*.go"]
           deny:

@@ -22,11 +22,11 @@ func isNarrowed[T proto.Message](part, whole []T, wanted func(T) bool) bool {
 	return slices.EqualFunc(part, due, func(a, b T) bool { return proto.Equal(a, b) })
 }
 
-// withoutAdvice drops a failure's time to wait, which was for the call that got it.
+// withoutAdvice drops a failure's time to wait, which was for the call that got it, and its attempt token, which a list lacks.
 func withoutAdvice(m proto.Message) proto.Message {
 	if p, ok := m.(*pb.Payment); ok && p.Failure != nil {
 		p = proto.CloneOf(p)
-		p.Failure.RetryAfterMs = 0
+		p.Failure.RetryAfterMs, p.Failure.AttemptToken = 0, ""
 		return p
 	}
 	return m

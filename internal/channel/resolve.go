@@ -204,6 +204,9 @@ func (r *resolver) noteProgress(s onchain.Status) {
 	cl := &c.Closing
 	before := cl.Progress
 	cl.Progress = s
+	if s.Unaccounted > before.Unaccounted {
+		c.prolongAlarm()
+	}
 	if !s.Settled {
 		cl.SettledAt = time.Time{}
 	} else if !before.Settled {

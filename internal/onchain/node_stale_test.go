@@ -126,6 +126,7 @@ func TestAStaleNodeGivesNoFalseStatus(t *testing.T) {
 		if i == 0 {
 			open = invoice.Hash
 		}
+		phone.Call(&op.Pay{Key: w.Key(), Payee: w.payee.ID, Hash: invoice.Hash, Amount: 1000}) // It has no route.
 		w.Advance(time.Millisecond)
 	}
 	failed, old := w.retriedAfterACopy()

@@ -188,3 +188,14 @@ func TestAForwardWhosePayeeReturnsTooLateIsALoss(t *testing.T) {
 		})
 	})
 }
+
+func TestAnHTLCThatARestoredHubCannotAccountForRaisesAnAlarm(t *testing.T) {
+	t.Parallel()
+	w, p, old := youngerThanACopy(t)
+	w.hub.RollBack(old)
+	p.Cancel()
+	rig.Edit(w.payee.Out, func(m *lnwire.PaidHTLCs) { m.Received = nil })
+	w.payee.Wire.Connect()
+	w.Mine(5)
+	require.Contains(t, w.payee.Far.View().Alarm, "200000 sat in HTLCs")
+}

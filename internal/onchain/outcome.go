@@ -185,6 +185,9 @@ type Status struct {
 	Settled bool `cbor:"12,keyasint"`
 	// Finished says that they are resolved to ForgetDepth. The Closer and its records can go.
 	Finished bool `cbor:"13,keyasint"`
+
+	// Unaccounted adds up the HTLCs of a Final close that the snapshot lacks, and that the peer has taken back or we cannot spend.
+	Unaccounted ln.Sat `cbor:"30,keyasint,omitzero"`
 }
 
 func (t *turn) status() Status {
@@ -212,6 +215,9 @@ func (t *turn) status() Status {
 			status.Pending += o.Amount
 		}
 		last = max(last, t.abandonAt(o, p))
+	}
+	if status.Final {
+		status.Unaccounted = t.unaccounted()
 	}
 	status.Settled = t.final(last) && (closed.Kind != Lost || len(s.Outputs) > 0 || s.lostEnd() != nil)
 	for i, h := range t.snap.HTLCs {

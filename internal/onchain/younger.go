@@ -66,8 +66,8 @@ func (t *turn) findYounger(forwards []ln.Preimage) {
 			open[key] = append(open[key], o)
 		}
 	}
-	if closed := &t.state.Close; closed.Named {
-		delete(open, string(bolt3.ScriptOutput(closed.Keys.DelayedScript(t.snap.Them.Delay))))
+	if t.state.Close.Named {
+		delete(open, string(t.peersBalance()))
 	}
 	for i := 0; i < len(forwards) && len(open) > 0; i++ {
 		hash := forwards[i].Hash()
@@ -78,6 +78,24 @@ func (t *turn) findYounger(forwards []ln.Preimage) {
 			delete(open, string(mark))
 		}
 	}
+}
+
+// peersBalance returns the script of that output in a Named commitment.
+func (c *Closer) peersBalance() []byte {
+	return bolt3.ScriptOutput(c.state.Close.Keys.DelayedScript(c.snap.Them.Delay))
+}
+
+func (c *Closer) unaccounted() (sum ln.Sat) {
+	for i := range c.state.Outputs {
+		o := &c.state.Outputs[i]
+		if !c.unexplained(o) {
+			continue
+		}
+		if u := c.unreadAt(o); u.TimedOut != nil || o.SpentAt == 0 && c.state.Close.Named && !bytes.Equal(u.Script, c.peersBalance()) {
+			sum += o.Amount
+		}
+	}
+	return sum
 }
 
 // marks returns the Script and the TimedOut that a received HTLC would have.

@@ -156,5 +156,10 @@ func (s *service) ListInvoices(ctx context.Context, r *pb.ListInvoicesRequest) (
 
 func (s *service) ListPayments(ctx context.Context, r *pb.ListPaymentsRequest) (*pb.ListPaymentsResponse, error) {
 	payments, next, err := onePage(ctx, s.parser(), r, s.node.Payments, paymentView)
+	for _, p := range payments {
+		if p.Failure != nil {
+			p.Failure.AttemptToken = "" // a later refusal may have replaced the one in the row
+		}
+	}
 	return &pb.ListPaymentsResponse{Payments: payments, NextPageToken: next}, err
 }
