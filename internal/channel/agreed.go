@@ -15,7 +15,7 @@ func (cl *closing) mayLackAgreed() bool {
 
 // findAgreed leaves out a channel with a candidate, which signs no close.
 func (c *Channel) findAgreed() {
-	if c.Closing.mayLackAgreed() && c.splice.candidateCount() == 0 {
+	if c.Closing.mayLackAgreed() && c.Splicer.CandidateCount() == 0 {
 		c.raise(&events.FindClose{Funding: c.Funding.OutPoint})
 	}
 }

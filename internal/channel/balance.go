@@ -6,20 +6,6 @@ import (
 	"harborlane.example/spliced/internal/op"
 )
 
-// room is what is left for one more HTLC. It must also fit the fundings that are only planned.
-func (c *Channel) room(rate ln.FeeRate) commitments.Room {
-	inPart, queued := c.plannedStakes()
-	return c.commits.Room(rate, inPart, queued)
-}
-
-// plannedStakes returns those of a settlement's part and of a queued request. Either may be nil.
-func (c *Channel) plannedStakes() (inPart, queued *stake) {
-	if p := c.part(); p != nil {
-		inPart = &p.Planned.Stake
-	}
-	return inPart, c.Request.queuedStake()
-}
-
 func (c *Channel) canOffer(add *commitments.Add, r *commitments.Room) *op.Error {
 	switch amount := add.Amount; {
 	case amount < max(1, c.Remote.MinHTLC):

@@ -122,21 +122,6 @@ func (r *resolver) offer(id uint64) *onchain.HTLC {
 	return &r.frozen.HTLCs[slices.IndexFunc(r.frozen.HTLCs, func(h onchain.HTLC) bool { return h.Offered && h.ID == id })]
 }
 
-// resized says what a candidate does when it locks.
-func (c *Channel) resized(k *candidate) *op.Resized {
-	change := &op.Resized{
-		Channel: c.Alias, Peer: c.Peer, TxID: k.OutPoint.Hash, Capacity: k.Capacity,
-		LocalDelta: k.Stake.LocalDelta, RemoteDelta: k.Stake.RemoteDelta, Fee: k.Fee, At: c.env.Now, BookedAtLock: true,
-	}
-	if r := c.Request; r != nil && r.ID == k.Request {
-		change.Sent, change.Key, change.Script = -r.Sale.price(), r.Key, r.Script
-		if len(r.Script) > 0 || r.Inbound != 0 {
-			change.Sent = -r.Amount
-		}
-	}
-	return change
-}
-
 // booked is our share as the export counts it.
 func (c *Channel) booked() ln.Msat {
 	balance := c.commits.Paid().Ours - c.Closing.Forfeited
@@ -207,8 +192,8 @@ func (c *Channel) Books() *op.ChannelBooks {
 	if c.resolver != nil {
 		b.Claimed, b.Lost = c.resolver.closer.Claimed(), c.resolver.closer.LostSplices()
 	}
-	for k := range c.candidates {
-		b.Candidates = append(b.Candidates, *c.resized(k))
+	for k := range c.Splicer.Candidates {
+		b.Candidates = append(b.Candidates, *c.Splicer.Resized(k))
 	}
 	return b
 }

@@ -57,14 +57,11 @@ func (c *Channel) Block(b *chain.Block) (touched bool) {
 		return true
 	}
 	c.forgetRetired(b.Height)
-	c.placeCandidates(b)
-	if c.Request != nil {
-		c.Request.Returns.connect(b)
-	}
+	c.Splicer.Block(b, c.Opening.Aliased)
 	if c.Stage == active {
 		c.checkExpiries()
 	}
-	return c.Stage != active || c.splice.candidateCount() > 0 || c.Request.direct() != nil || c.slowChanged() || c.commits.Changed() ||
+	return c.Stage != active || c.Splicer.FollowsBlocks() || c.slowChanged() || c.commits.Changed() ||
 		c.RegretsStaying() || c.backingIsSpare() || c.Rise.Bloated != 0
 }
 
@@ -88,7 +85,7 @@ func (c *Channel) lineage() []*base.FundingOutput {
 		all = append(all, &old.FundingOutput)
 	}
 	all = append(all, c.Funding)
-	for k := range c.candidates {
+	for k := range c.Splicer.Candidates {
 		all = append(all, &k.FundingOutput)
 	}
 	return all
@@ -176,7 +173,7 @@ func callsForClose(c *Channel, h *commitments.HTLC) bool {
 		return h.Preimage == nil && left <= -timeoutGrace
 	case h.Preimage == nil || c.Local.Trims(h.Amount):
 		return false
-	case c.splice.candidateCount() > 0:
+	case c.Splicer.CandidateCount() > 0:
 		left -= spliceLead
 	}
 	due := left <= claimLatest || left <= claimAhead && c.env.Height >= h.ClaimedAt+settleGrace

@@ -5,13 +5,12 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/btcsuite/btcd/chainhash/v2"
-
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/channel/base"
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/channel/quiesce"
+	"harborlane.example/spliced/internal/channel/splicing"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/keys"
@@ -19,7 +18,6 @@ import (
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/recovery"
-	"harborlane.example/spliced/internal/splice"
 )
 
 // stage is where a channel is in its life.
@@ -51,10 +49,6 @@ type slowState struct {
 	// Hint is the peer's alias and policy for this channel.
 	Hint ln.Hop `cbor:"9,keyasint"`
 	Told told   `cbor:"10,keyasint"`
-	// Settles says that the peer could take part in settlements when it last connected.
-	Settles bool `cbor:"11,keyasint"`
-	// Withdraws says that it had Withdrawals then.
-	Withdraws bool `cbor:"12,keyasint,omitzero"`
 	// Prepays says that it has ever offered prepaid transactions, so that it cannot pass for one that has none.
 	Prepays bool `cbor:"13,keyasint,omitzero"`
 	// FeeFloor is a market rate that we have told the opener. It may lower the commitment's to no less than half of it.
@@ -72,22 +66,17 @@ type slowState struct {
 	// Serial numbers funding keys, requests and wallet tickets.
 	Serial uint64 `cbor:"21,keyasint"`
 
-	Request *request   `cbor:"22,keyasint,omitzero"`
 	Purse   base.Purse `cbor:"23,keyasint,omitzero"`
 	Backing backing    `cbor:"24,keyasint,omitzero"`
 	Closing closing    `cbor:"25,keyasint,omitzero"`
-	// PeerRequest and Missed are a hub's notes on the member.
-	PeerRequest *peerRequest `cbor:"26,keyasint,omitzero"`
-	Missed      missed       `cbor:"27,keyasint,omitzero"`
-	// Schedule is the hub's, as last told. The hub repeats it until the member holds commitment NoticeUntil.
-	Schedule    splice.Schedule `cbor:"28,keyasint,omitzero"`
-	NoticeUntil uint64          `cbor:"29,keyasint,omitzero"`
 	// Risks are the incoming HTLCs that we have failed while their forwards are undecided.
 	Risks  []*op.Loss      `cbor:"30,keyasint,omitempty"`
 	Lately recentLoss      `cbor:"31,keyasint,omitzero"`
 	Doubts recovery.Doubts `cbor:"32,keyasint,omitzero"`
 	Spell  *spell          `cbor:"41,keyasint,omitzero"`
 	Guard  recovery.Guard  `cbor:"40,keyasint"`
+
+	splicing.State `cbor:"50,keyasint"`
 }
 
 // session is what a channel forgets when its connection ends.
@@ -107,22 +96,17 @@ type session struct {
 	rounds     rounds
 	estimates  estimates
 	allowances allowances
-	// announced is the funding that we last told the peer is locked.
-	announced chainhash.Hash
 	// told says that our latest channel_update has been sent.
 	told bool
 
-	negotiator negotiator
-	close      mutualClose
-	// role is nil unless the channel takes part in settlements.
-	role role
+	close mutualClose
 }
 
 // Channel is one channel. It is not safe for concurrent use.
 type Channel struct {
 	slowState
 	commits commitments.State
-	splice  spliceState
+	Splicer splicing.Splicer
 	pause   quiesce.Quiescer
 
 	env     *Env
@@ -139,21 +123,16 @@ type Channel struct {
 	// resolver is set from the stage onChain.
 	resolver *resolver
 	greeting greeting
-	// checking says that a CheckInputs is unanswered.
-	checking bool
-	reminder *reminder
 	// wake is what Advance last returned.
 	wake    time.Time
 	unsaved unsaved
 	// savedSlow is for the slow state and the splice that the store has.
 	savedSlow digests
 	events    []events.Event
-	// inline is what session, its role and events usually point to. Each allocation of their own would be
+	// inline is what session and events usually point to. Each allocation of their own would be
 	// another page for a payment to wait for.
 	inline struct {
 		session session
-		hub     hubSession
-		member  memberSession
 		events  [keptEvents]events.Event
 	}
 }
@@ -221,7 +200,7 @@ func (c *Channel) receive(m lnwire.Message) error {
 	if c.Stage != active {
 		return fmt.Errorf("%v before channel_ready", m.Type())
 	}
-	c.lockIfDue()
+	c.Splicer.LockIfDue()
 	return c.receiveActive(m)
 }
 
@@ -259,61 +238,39 @@ func (c *Channel) receiveActive(m lnwire.Message) error {
 	case *lnwire.RevokeAndAck:
 		c.endRound()
 		return c.commits.Revoke(m.Secret, m.NextPoint)
-	case *lnwire.SpliceLocked:
-		c.splice.receiveLock(m.TxID)
-		c.lockIfDue()
-		return nil
-	case *lnwire.TxSignatures:
-		return c.receiveTxSignatures(m)
 	}
-	switch {
-	case m.Type() < lnwire.TypeRedirect:
-		return c.session.negotiator.receive(m)
-	case c.session.role != nil:
-		return c.receiveSettlement(m)
-	}
-	return fmt.Errorf("%v on a channel that has no settlements", m.Type())
+	return c.Splicer.Receive(m)
 }
 
 // Advance does all that the channel's inputs so far have made possible. It returns the time at
 // which it must be called again even without input, or the zero time.
 func (c *Channel) Advance() (wake time.Time) {
-	c.endOverduePause()
+	c.Splicer.EndOverduePause()
 	retry := c.advanceDispute()
 	if c.Stage == confirming {
 		c.Opening.advance()
 	}
 	c.failWithoutCommitment()
 	if c.Stage == active {
-		c.announceFates()
-		wake = c.expireSettlement()
+		wake = c.Splicer.FollowChain()
 	}
 	if c.Stage == active && c.Online() {
 		c.announcePolicy()
-		if e := roleAs[*hubSession](c); e != nil {
-			e.announceSchedule()
-		}
-		c.prepareSplice()
+		c.Splicer.Prepare()
 		c.sendUpdates()
-		wake = group.Sooner(wake, c.advanceSplice())
+		wake = group.Sooner(wake, c.Splicer.Advance())
 		// Ending a pause releases the removals that it held.
 		wake = group.Sooner(wake, c.sendUpdates())
 		c.noteSynced()
-		if s := as[*hubSplice](c); s != nil {
-			wake = group.Sooner(wake, s.noteSilence())
-		}
-		wake = group.Sooner(wake, c.pause.Deadline())
+		wake = group.Sooner(wake, c.Splicer.AwaitPeer())
 	}
 	if c.Stage == confirming || c.Stage == active {
 		wake = group.Sooner(wake, c.advanceClosing())
 	}
 	if c.Stage == active {
-		wake = group.Sooner(wake, c.Request.review())
-		wake = group.Sooner(wake, c.remind())
+		wake = group.Sooner(wake, c.Splicer.Review())
 	}
-	if e := roleAs[*memberSession](c); e != nil {
-		e.announceRequest()
-	}
+	c.Splicer.AnnounceRequest()
 	c.returnBacking()
 	if c.Stage == onChain {
 		wake = c.resolver.advance()
@@ -321,10 +278,7 @@ func (c *Channel) Advance() (wake time.Time) {
 	c.withdrawHeld()
 	wake = group.Sooner(wake, c.stranger.expire(c))
 	wake = group.Sooner(wake, c.watchForStaleClose())
-	c.returnCoins()
-	if c.Request != nil {
-		c.Request.noteStatus()
-	}
+	c.Splicer.Conclude()
 	if c.session == nil {
 		c.releaseConn()
 	}
@@ -354,4 +308,12 @@ func (c *Channel) Drain(act func(events.Event)) {
 	later := c.events[raised:]
 	c.events = append(c.inline.events[:0], later...)
 	clear(c.inline.events[min(len(later), keptEvents):])
+}
+
+// Paused reports whether the channel refuses new payments for a splice.
+func (c *Channel) Paused() bool { return c.pause.Paused() }
+
+// Splicing reports whether a settlement or a candidate is open.
+func (c *Channel) Splicing() bool {
+	return c.Stage < onChain && c.Splicer.Open()
 }

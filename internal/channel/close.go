@@ -1,7 +1,6 @@
 package channel
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
@@ -9,6 +8,7 @@ import (
 
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/channel/base"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/op"
@@ -66,9 +66,7 @@ func (c *Channel) Close() {
 
 func (c *Channel) wantClose(reason string) {
 	c.Closing.Wanted, c.Closing.Reason = true, reason
-	if p := c.part(); p != nil {
-		p.leave(errors.New("the channel is closing"))
-	}
+	c.Splicer.LeaveSettlement()
 }
 
 func (c *Channel) advanceClosing() (wake time.Time) {
@@ -79,12 +77,9 @@ func (c *Channel) advanceClosing() (wake time.Time) {
 	if c.closeSigned() && c.Closing.SignedAt == 0 {
 		c.Closing.SignedAt = c.env.Height
 	}
-	if r := c.Request; r != nil && !r.carried() && !r.Clears {
-		as[*standardSplice](c).abortNegotiation(errors.New("the channel is closing"))
-		r.finish(op.SpliceFailed, "the channel is closing")
-	}
+	c.Splicer.FailQueued()
 	// Until it is mined, a peer's funding is only a claim, and could name a coin of our own wallet.
-	if c.splice.candidateCount() > 0 || !c.Opener && c.Opening.Height == 0 || !c.haveScript() {
+	if c.Splicer.CandidateCount() > 0 || !c.Opener && c.Opening.Height == 0 || !c.haveScript() {
 		return wake
 	}
 	if c.Online() && !c.pause.Paused() {
@@ -105,8 +100,8 @@ func (c *Channel) slowCloseAlarm() string {
 	case !c.closeSigned() || cl.Forced || cl.Progress.Kind != onchain.Unspent:
 	case cl.Fee != 0 && cl.Fee < (c.env.Surely()/slowShare).Fee(cl.weight()):
 		return fmt.Sprintf("the closing transaction pays %d sat, far below our estimate of the market; force-close if it is not mined", cl.Fee)
-	case cl.SignedAt != 0 && c.env.Height >= cl.SignedAt+stuckBlocks:
-		return fmt.Sprintf("the closing transaction has not been mined in %d blocks; force-close to replace it", stuckBlocks)
+	case cl.SignedAt != 0 && c.env.Height >= cl.SignedAt+base.StuckBlocks:
+		return fmt.Sprintf("the closing transaction has not been mined in %d blocks; force-close to replace it", base.StuckBlocks)
 	}
 	return ""
 }
@@ -119,10 +114,16 @@ func (cl *closing) weight() ln.Weight {
 func (c *Channel) haveScript() bool {
 	if c.Closing.LocalScript == nil {
 		if c.Purse.Script == nil {
-			c.askWallet(wallet.Need{})
+			c.Purse.Ask((*host)(c), wallet.Need{})
 			return false
 		}
 		c.Closing.LocalScript, c.Closing.Guarded = c.Purse.Script, true
 	}
 	return true
+}
+
+// forcedInVain reports whether a commitment has failed to replace a cooperative close that is long overdue.
+func (c *Channel) forcedInVain() bool {
+	cl := &c.Closing
+	return cl.Forced && c.Guard.MayPublish() && cl.SignedAt != 0 && cl.Progress.Kind == onchain.Unspent && c.env.Height >= cl.SignedAt+base.StuckBlocks
 }

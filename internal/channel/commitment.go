@@ -8,7 +8,6 @@ import (
 
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/channel/commitments"
-	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/lnwire"
 )
 
@@ -19,24 +18,6 @@ const maxBatch = 20
 type batch struct {
 	size int
 	sigs []commitments.Signatures
-}
-
-// host is a Channel as its commitments see it.
-type host Channel
-
-func (h *host) Curve() *curve.Batch                  { return h.env.Curve }
-func (h *host) Secrets() *bolt3.Secrets              { return (*Channel)(h).secrets() }
-func (h *host) FundingKey(index uint64) curve.Scalar { return h.env.Ring.Funding(h.Salt, index) }
-
-func (h *host) Committed(list []*commitments.HTLC) { (*Channel)(h).passOn(list) }
-func (h *host) Withdrawn(x *commitments.HTLC)      { (*Channel)(h).takeBack(x) }
-
-func (h *host) Removed(list []*commitments.HTLC) {
-	for _, x := range list {
-		(*Channel)(h).retire(x)
-	}
-	(*Channel)(h).remember(list)
-	(*Channel)(h).keepReceipts(list)
 }
 
 // signNext signs all waiting updates in one commitment. It needs CanSign.
@@ -80,12 +61,8 @@ func (c *Channel) receiveCommitmentSigned(m *lnwire.CommitmentSigned) error {
 	c.session.traffic.hear(m)
 	b := c.session.batch
 	if b == nil {
-		if k := as[*standardSplice](c).unfinished(); k != nil && (m.FundingTxID == nil || got.TxID == k.OutPoint.Hash) {
-			as[*standardSplice](c).receiveCommitment(k, m)
+		if c.Splicer.TakeCommitment(m, got.TxID) {
 			return nil
-		}
-		if got.TxID != c.Funding.OutPoint.Hash && c.session.negotiator.abortSent {
-			return nil // for the splice that we have just aborted
 		}
 		return c.acceptCommitment([]commitments.Signatures{got})
 	}
@@ -101,10 +78,9 @@ func (c *Channel) receiveCommitmentSigned(m *lnwire.CommitmentSigned) error {
 }
 
 func (c *Channel) acceptCommitment(offered []commitments.Signatures) error {
-	if k := as[*standardSplice](c).unfinished(); k != nil && !k.Got {
-		return errors.New("a new commitment before the splice is signed")
+	if err := c.Splicer.BeforeCommitment(offered); err != nil {
+		return err
 	}
-	as[*standardSplice](c).dropForgotten(offered)
 	if err := c.commits.Accept(offered); err != nil {
 		return err
 	}

@@ -32,7 +32,7 @@ func (c *Channel) compareWithStore() error {
 	switch store := c.env.Store; {
 	case !bytes.Equal(store.Get(c.key(slowKind)), codec.Marshal(&c.slowState)):
 		return errors.New(describeChange(&c.slowState, &loaded.slowState))
-	case !bytes.Equal(store.Get(c.key(spliceKind)), c.encodeSplice()):
+	case !bytes.Equal(store.Get(c.key(spliceKind)), c.Splicer.Encode()):
 		return errors.New("its splice")
 	case !bytes.Equal(store.Get(c.key(frozenKind)), frozen):
 		return errors.New("its snapshot")

@@ -122,8 +122,8 @@ func (c *Channel) Warned(m *lnwire.Warning) {
 		n.stall(reason)
 	}
 	// Our stfu may only have crossed its signature. The tries of a splice are bounded by themselves.
-	crossed := c.pause.Quiet() && !c.pause.PeerQuiet() && as[*standardSplice](c).unfinished() == nil
-	if !c.session.conn.Init.Has(lnwire.Resets) && !crossed && !c.session.negotiator.warned(reason) {
+	crossed := c.pause.Quiet() && !c.pause.PeerQuiet() && !c.Splicer.Signing()
+	if !c.session.conn.Init.Has(lnwire.Resets) && !crossed && !c.Splicer.Warned(reason) {
 		c.noteDispute(reason).theirs++
 	}
 }

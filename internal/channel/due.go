@@ -46,7 +46,7 @@ func (c *Channel) Due() Due {
 	due := Due{Time: c.wake}
 	underWay := c.Stage != active || c.Unconfirmed() || c.Unpaid() || c.uprooted() || // opening, or on chain
 		c.NeedsPeer() || !c.commits.Settled() || c.Backing.Until != 0 || c.FeeIsStale() || // payments and fees
-		c.Splicing() || c.Request != nil || c.PeerRequest != nil || as[*standardSplice](c) != nil || c.pause.Paused() ||
+		!c.Splicer.Idle() || c.pause.Paused() ||
 		c.Closing.Wanted || c.Guard.Withholds() || c.Guard.Proved
 	if underWay {
 		return due

@@ -132,7 +132,7 @@ func (c *Channel) nextRate() (rate ln.FeeRate, stale bool) {
 	now := c.commits.Rate()
 	if !c.selfPaid() {
 		rate = max(c.env.commitRate(), c.lowestCut(now))
-		if 4*max(rate-now, now-rate) <= now || rate > now && c.room(rate).Send < 0 || rate < now && (!c.mayLowerTo(rate) || c.shortAt(rate)) {
+		if 4*max(rate-now, now-rate) <= now || rate > now && c.Splicer.Room(rate).Send < 0 || rate < now && (!c.mayLowerTo(rate) || c.shortAt(rate)) {
 			return now, false
 		}
 		return rate, rate > 2*now || now > maxCommitRate
@@ -172,8 +172,8 @@ func (c *Channel) mayLowerTo(rate ln.FeeRate) bool {
 // affordable is the rate to rise to. That is aim if the opener can then still send. Otherwise it is as much of least as
 // the opener has the money for: the buffer is kept for just such a rise, and a reserve is no use in a commitment that is never mined.
 func (c *Channel) affordable(aim, least ln.FeeRate) ln.FeeRate {
-	if c.room(aim).Send < 0 {
-		aim = min(least, c.commits.PayableRate(c.plannedStakes()))
+	if c.Splicer.Room(aim).Send < 0 {
+		aim = min(least, c.commits.PayableRate(c.Splicer.PlannedStakes()))
 	}
 	p := c.position()
 	outputs := p.PaidFor()
@@ -259,4 +259,9 @@ func (c *Channel) receiveFee(m *lnwire.UpdateFee) error {
 		return errors.New("a lower commitment fee rate would make a close too dear for the payments in flight")
 	}
 	return c.commits.ReceiveRate(m.FeeRate)
+}
+
+// shortAt reports whether Core Lightning would refuse even a cut to that rate, since the fee would still take our reserve.
+func (c *Channel) shortAt(rate ln.FeeRate) bool {
+	return c.Profile().Has(commitments.NeedsOpenerAboveReserve) && c.Splices && c.commits.Newest().Ours.Sat() < c.Funding.Stake.LocalReserve+bolt3.Cost(rate, len(c.commits.HTLCs()))
 }

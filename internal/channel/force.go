@@ -12,8 +12,8 @@ import (
 	"harborlane.example/spliced/internal/channel/base"
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/channel/events"
+	"harborlane.example/spliced/internal/channel/splicing"
 	"harborlane.example/spliced/internal/htlc"
-	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/op"
@@ -125,9 +125,7 @@ func (c *Channel) fail(reason string) {
 
 // freeze ends all signing and revoking, and hands the channel to a Closer.
 func (c *Channel) freeze() {
-	if s := as[*hubSplice](c); s != nil {
-		s.refuse("it is closing on chain", false)
-	}
+	c.Splicer.Freeze()
 	c.Disconnect()
 	c.noteWake()
 	c.Stage, c.Closing.Wanted = onChain, true
@@ -156,8 +154,8 @@ func (r *resolver) snapshot() *onchain.Snapshot {
 		}
 		if i > len(c.Retired) { // a candidate
 			frozen.ConfirmedAt = c.env.Txs.Fate(f.OutPoint.Hash).ConfirmedAt
-			frozen.Weight, frozen.Fee = r.estimate(f.OutPoint.Hash)
-			if as[*memberSplice](c) != nil {
+			frozen.Weight, frozen.Fee = c.Splicer.Estimate(f.OutPoint.Hash)
+			if c.Splicer.Kind() == splicing.AsMember {
 				frozen.Outputs = uint32(len(c.env.Txs.Tx(f.OutPoint.Hash).TxOut))
 			}
 		}
@@ -176,22 +174,6 @@ func (r *resolver) snapshot() *onchain.Snapshot {
 		s.Theirs = append(s.Theirs, frozenCommitment(at))
 	}
 	return s
-}
-
-// estimate returns about what a candidate's transaction weighs and pays. A member knows neither the
-// other inputs' witnesses nor the hub's bumps, so this errs toward a parent that needs more help.
-func (r *resolver) estimate(id chainhash.Hash) (ln.Weight, ln.Sat) {
-	c := r.c
-	tx := c.env.Txs.Tx(id)
-	weight := ln.Weight(4*tx.SerializeSizeStripped()) + ln.Weight(len(tx.TxIn))*(bolt3.FundingInputWeight-bolt3.InputWeight)
-	switch s := c.splice.(type) {
-	case *standardSplice:
-		return weight, s.find(id).Tx.FeeRate.Fee(weight)
-	case *memberSplice, *hubSplice:
-		return weight, c.part().Rate.Fee(weight)
-	case noSplice:
-	}
-	return 0, 0
 }
 
 func frozenCommitment(at commitments.Commitment) onchain.Commitment {

@@ -1,8 +1,6 @@
 package channel
 
 import (
-	"time"
-
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/splice"
 )
@@ -32,17 +30,5 @@ const (
 // An anchor commitment needs only to get into mempools, since its child pays for the rest.
 const maxCommitRate ln.FeeRate = 2500
 
-// Splices.
-const (
-	maxCandidates = splice.MaxCandidates
-	// askTimeout is how long a member signs for a candidate that it has not been asked to complete.
-	askTimeout = 30 * time.Second
-	// partTimeout is how long coins stay promised to a settlement that has gone quiet.
-	partTimeout = 60 * time.Second
-	// maxTries bounds the pauses in a row that one standard splice or bump may cause by timing out.
-	maxTries = 3
-	// maxLockAhead allows for a peer that has seen a few more blocks than we have.
-	maxLockAhead = 6
-	// keepRetired is how many blocks a replaced funding is remembered for, in case of a deep reorg.
-	keepRetired = 100
-)
+// keepRetired is how many blocks a replaced funding is remembered for, in case of a deep reorg.
+const keepRetired = 100

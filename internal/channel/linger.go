@@ -71,7 +71,7 @@ func (c *Channel) hasTime() bool {
 	t := &c.session.traffic
 	nearExpiry := func(h *commitments.HTLC) bool { return c.blocksLeft(h) < stayBlocks }
 	// A splice pauses many channels at once, and each would have to end its wait within the pause.
-	splicing := c.Request != nil || c.splice.candidateCount() > 0
+	splicing := c.Request != nil || c.Splicer.CandidateCount() > 0
 	return c.env.Stays && !t.pressed && !c.env.Now.Before(t.last) && c.unhurried() && !splicing &&
 		!slices.ContainsFunc(c.commits.HTLCs(), nearExpiry)
 }

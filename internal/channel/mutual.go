@@ -187,7 +187,7 @@ func (n *mutualClose) hash(tx *wire.MsgTx) [32]byte {
 }
 
 func (n *mutualClose) sign(tx *wire.MsgTx) curve.Signature {
-	return n.c.env.Sign(n.c.fundingKey(n.c.Funding), n.hash(tx))
+	return n.c.env.Sign(n.c.commits.FundingKey(&n.c.Funding.Funding), n.hash(tx))
 }
 
 func (n *mutualClose) offer(fee ln.Sat, limits *lnwire.FeeRange) {

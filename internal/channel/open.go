@@ -10,6 +10,7 @@ import (
 
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/channel/base"
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/curve"
@@ -50,7 +51,8 @@ type opening struct {
 }
 
 func newChannel(env *Env, conn *Conn, peer ln.NodeID, alias ln.ShortID, capacity ln.Sat, ours ln.Msat, rate ln.FeeRate) *Channel {
-	c := &Channel{env: env, splice: noSplice{}}
+	c := &Channel{env: env}
+	c.attach()
 	c.Alias, c.Peer, c.Hint.Node = alias, peer, peer
 	c.Opening = opening{Since: max(env.Height, env.Tip), Depth: chain.FinalDepth, c: c}
 	c.beginSession(conn)
@@ -59,7 +61,7 @@ func newChannel(env *Env, conn *Conn, peer ln.NodeID, alias ln.ShortID, capacity
 	c.PaymentKey = env.PaymentKeys.draw(env)
 	c.Funding = &c.firstFunding
 	c.commits.Open(&c.Terms, (*host)(c), &c.Funding.Funding, ours, rate)
-	*c.Funding = c.newFunding()
+	*c.Funding = base.NewFunding(&env.Node, &c.commits, c.serial())
 	c.Funding.Capacity = capacity
 	c.Local = commitments.Side{
 		Party:       bolt3.Party{Basepoints: c.secrets().Basepoints(env.Curve), DustLimit: dustLimit},
@@ -120,7 +122,7 @@ func (o *opening) takeTerms(t lnwire.ChannelTerms, k lnwire.ChannelKeys) error {
 	r.Basepoints = bolt3.Basepoints{Revocation: k.RevocationBasepoint, Payment: k.PaymentBasepoint, Delayed: k.DelayedBasepoint, HTLC: k.HTLCBasepoint}
 	r.DustLimit, r.MaxInFlight, r.MaxHTLCs, r.MinHTLC = t.DustLimit, t.MaxInFlight, t.MaxAcceptedHTLCs, t.HTLCMinimum
 	c.Local.Delay, c.Local.Reserve = t.ToSelfDelay, t.Reserve
-	c.Funding.RemoteKey, c.Funding.Stake = k.FundingKey, stake{LocalReserve: t.Reserve, RemoteReserve: r.Reserve}
+	c.Funding.RemoteKey, c.Funding.Stake = k.FundingKey, commitments.Stake{LocalReserve: t.Reserve, RemoteReserve: r.Reserve}
 	c.commits.SetFirstPoint(k.FirstPoint)
 	o.Aliased = t.ChannelType.Has(lnwire.ScidAlias)
 	return nil

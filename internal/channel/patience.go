@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/channel/commitments"
+	"harborlane.example/spliced/internal/channel/splicing"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
@@ -110,7 +111,7 @@ func (c *Channel) Reconsider() (touched bool) {
 		c.checkExpiries()
 		return true
 	}
-	return c.Stage == onChain || !c.env.Coordinator && as[*standardSplice](c) != nil
+	return c.Stage == onChain || !c.env.Coordinator && c.Splicer.Kind() == splicing.Standard
 }
 
 // hearsFirst reports whether going on chain must wait for the Hearing, given the leeway that there was
@@ -178,7 +179,7 @@ func (c *Channel) urgent(h *commitments.HTLC) bool {
 // atLastCall reports whether a claim has only the blocks left that it takes to enforce it.
 func (c *Channel) atLastCall(h *commitments.HTLC) bool {
 	left := c.blocksLeft(h)
-	if c.splice.candidateCount() > 0 {
+	if c.Splicer.CandidateCount() > 0 {
 		left -= spliceLead
 	}
 	return left <= lastCall || c.env.Coordinator && left <= claimLatest

@@ -1,7 +1,6 @@
 package channel
 
 import (
-	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -40,15 +39,6 @@ func (c *Channel) ReceivePolicy(m *lnwire.ChannelUpdate) {
 	named := m.ShortID == c.Alias || m.ShortID == c.Hint.Channel || m.ShortID == c.Opening.ShortID || m.ShortID == c.Funding.ShortID
 	if named && (m.ChannelFlags&lnwire.UpdateFromSecondNode != 0) == peerIsSecond && c.Hint.Policy != m.Policy {
 		c.Hint.Policy = m.Policy
-	}
-}
-
-// placeCandidates notes where in a block a candidate is, unless the channel goes by its alias alone.
-func (c *Channel) placeCandidates(b *chain.Block) {
-	for k := range c.candidates {
-		if tx := b.Tx(k.OutPoint.Hash); tx != nil && !c.Opening.Aliased {
-			k.ShortID = ln.NewShortID(uint32(b.Height), uint32(tx.Index), uint16(k.OutPoint.Index))
-		}
 	}
 }
 

@@ -16,7 +16,7 @@ func (c *Channel) outline() risk.Commitments {
 		Held: c.commits.HeldRate(), Lowest: c.commits.LowestRate(), Highest: c.commits.HighestRate(),
 	}
 	o.Floor = o.Lowest
-	for k := range c.candidates {
+	for k := range c.Splicer.Candidates {
 		o.Capacity = min(o.Capacity, k.Capacity)
 	}
 	if c.Opener { // It pays the fee alone, and so leaves out what its peer has spliced in, and would get back.
@@ -49,10 +49,7 @@ func (c *Channel) position() *risk.Position {
 	for _, h := range c.commits.HTLCs() {
 		p.HTLCs = append(p.HTLCs, c.commits.Describe(h))
 	}
-	for k := range as[*standardSplice](c).unmined {
-		p.Parents = append(p.Parents, k.asParent(c.env))
-	}
-	p.SlowSettlement = as[*memberSplice](c).lags(p)
+	c.Splicer.AddTo(p)
 	return p
 }
 

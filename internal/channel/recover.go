@@ -18,7 +18,8 @@ import (
 // Recover returns a stand-in for a channel that we have no record of. It sweeps the commitment that
 // the snapshot has found, and ends like any other close.
 func Recover(env *Env, alias ln.ShortID, s *onchain.Snapshot) *Channel {
-	c := &Channel{env: env, splice: noSplice{}}
+	c := &Channel{env: env}
+	c.attach()
 	c.Alias, c.Peer, c.PaymentKey, c.Stage, c.Funding = alias, s.Peer, s.PaymentKey, onChain, &base.FundingOutput{}
 	c.Funding.OutPoint = s.Found.Funding
 	c.restoreFundings()

@@ -1,7 +1,6 @@
 package channel
 
 import (
-	"cmp"
 	"errors"
 
 	"harborlane.example/spliced/internal/bolt3"
@@ -23,19 +22,10 @@ func (c *Channel) beginSession(conn *Conn) {
 	c.Prepays, c.SharesFee = c.Prepays || peer.Has(lnwire.PrepaidClaims), peer.Has(lnwire.SharedFee)
 	c.Splices, c.Foreign = peer.Has(lnwire.Splice) && peer.Has(lnwire.Quiesce), foreign(peer)
 	c.Upgrade(commitments.FormatFor(peer), c.Stored())
-	c.Withdraws = peer.Has(lnwire.Withdrawals)
-	c.Settles = c.Splices && peer.Has(lnwire.Settlements) && peer.Coordinator != c.env.Coordinator
-	if c.Splices {
-		conn.Link.RoundTrip() // so that it is known when a splice is asked for
-	}
+	c.Splicer.BeginSession(conn)
 	in := &c.inline
-	in.session = session{conn: conn, owed: c.commits.RemoteNumber(), negotiator: negotiator{c: c}, close: mutualClose{c: c}}
-	in.hub, in.member, c.session = hubSession{c: c}, memberSession{c: c}, &in.session
-	if c.isHub() {
-		c.session.role = &in.hub
-	} else if c.isMember() {
-		c.session.role = &in.member
-	}
+	in.session = session{conn: conn, owed: c.commits.RemoteNumber(), close: mutualClose{c: c}}
+	c.session = &in.session
 }
 
 // greet starts a session, and sends channel_reestablish.
@@ -56,11 +46,7 @@ func (c *Channel) greet(conn *Conn) {
 	m := c.numbers()
 	m.Estimate = c.tellEstimate()
 	m.Allowance = c.greetAllowance()
-	if c.Splices && c.Opening.ReadySent {
-		c.session.announced = cmp.Or(c.splice.locks().Sent, c.Funding.OutPoint.Hash)
-		m.FundingLocked = &lnwire.FundingRef{TxID: c.session.announced}
-	}
-	c.splice.greet(m)
+	c.Splicer.Greet(m, c.Opening.ReadySent)
 	c.send(m)
 }
 
@@ -82,7 +68,7 @@ func (c *Channel) Disconnect() {
 	} else if c.session != nil {
 		c.session.close.hungUp()
 		c.Guard.Disconnected()
-		c.resume()
+		c.Splicer.Resume()
 		c.session, c.unsaved.view = nil, true
 		c.forgetSession()
 	}
@@ -104,7 +90,7 @@ func (c *Channel) releaseConn() {
 // no separate thought.
 func (c *Channel) forgetSession() {
 	c.commits.Rewind()
-	c.splice.forgetSession()
+	c.Splicer.ForgetSession()
 }
 
 // errBehind is returned when the peer proves that we have lost state.
@@ -168,8 +154,8 @@ func (c *Channel) receiveReestablish(m *lnwire.ChannelReestablish) error {
 	if c.dispute != nil {
 		c.dispute.at = c.env.Now
 	}
-	c.memberHeard()
-	if c.Opening.ReadySent && c.commits.LocalNumber() == 0 && m.NextCommitment == 1 && c.splice.candidateCount()+len(c.Retired) == 0 {
+	c.Splicer.MemberHeard()
+	if c.Opening.ReadySent && c.commits.LocalNumber() == 0 && m.NextCommitment == 1 && c.Splicer.CandidateCount()+len(c.Retired) == 0 {
 		c.Opening.sendReady()
 	}
 	if c.Stage == active {
@@ -177,17 +163,7 @@ func (c *Channel) receiveReestablish(m *lnwire.ChannelReestablish) error {
 	}
 
 	// Fundings come first, so that what is sent again is signed for those that are open now.
-	s.negotiator.reestablish(m)
-	if p := c.part(); p != nil {
-		p.reconcile(m)
-	}
-	if m.FundingLocked != nil {
-		c.splice.receiveLock(m.FundingLocked.TxID)
-		c.lockIfDue()
-	}
-	if p := c.part(); p != nil {
-		p.bury()
-	}
+	c.Splicer.Reestablish(m)
 
 	revoke := m.NextRevocation < c.commits.LocalNumber()
 	if revoke && !c.commits.RevokedLast() {
@@ -207,7 +183,7 @@ func (c *Channel) receiveReestablish(m *lnwire.ChannelReestablish) error {
 
 // noteSynced notices when the last connection's unfinished business is done.
 func (c *Channel) noteSynced() {
-	if s := c.session; s != nil && !s.synced && c.commits.AckedNumber() >= s.owed && as[*standardSplice](c).unfinished() == nil {
+	if s := c.session; s != nil && !s.synced && c.commits.AckedNumber() >= s.owed && !c.Splicer.Signing() {
 		s.synced, c.unsaved.view = true, true
 	}
 }

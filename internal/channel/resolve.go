@@ -11,6 +11,7 @@ import (
 
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/channel/events"
+	"harborlane.example/spliced/internal/channel/splicing"
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/groups/group"
@@ -66,7 +67,7 @@ func (r *resolver) advance() (wake time.Time) {
 	r.reviewHold()
 	act := r.closer.Act(onchain.View{
 		Height: c.env.Height, Tip: c.env.Tip, FeeRate: c.env.FeeRate,
-		Hold: r.holding(), Unseen: r.unseen(), Void: c.void(), KeepsReserve: c.env.KeepsReserve, SharesFunding: as[*hubSplice](c) != nil, Stays: c.env.Stays,
+		Hold: r.holding(), Unseen: r.unseen(), Void: c.void(), KeepsReserve: c.env.KeepsReserve, SharesFunding: c.Splicer.Kind() == splicing.AsHub, Stays: c.env.Stays,
 		Held: c.heldIDs(),
 	})
 	if act.Look {
@@ -233,7 +234,7 @@ func (r *resolver) noteProgress(s onchain.Status) {
 		cl.TxID = chainhash.Hash{}
 	}
 	if s.Final {
-		r.endSplices(s)
+		c.Splicer.Closed(s.Funding.Hash, s.Kind == onchain.Lost)
 		c.reverseUnbacked()
 	}
 	c.noteClosure()
@@ -242,19 +243,6 @@ func (r *resolver) noteProgress(s onchain.Status) {
 		if c.Recovers() && !c.Listed() {
 			c.Stage = forgotten
 		}
-	}
-}
-
-// endSplices settles the candidates once the close is final. Ending the request frees its coins.
-func (r *resolver) endSplices(s onchain.Status) {
-	c := r.c
-	c.splice.closedOn(s.Funding.Hash)
-	switch {
-	case c.Request == nil:
-	case s.Kind == onchain.Lost:
-		c.Request.finish(op.SpliceUnknown, errSpliceForgotten.Message)
-	default:
-		c.Request.finish(op.SpliceFailed, "the channel closed")
 	}
 }
 
@@ -272,22 +260,7 @@ func (c *Channel) recovering() ln.Sat {
 			v.Ours += h.Amount
 		}
 	}
-	if k, is := c.likeliest(); is.signed && c.walletShows(k) {
-		v.Ours += k.Stake.LocalDelta.Msat()
-	}
-	return v.Ours.Sat()
-}
-
-// walletShows reports whether the wallet counts what a signed candidate takes and pays. Until it has the whole
-// transaction, which a settlement's member never does, it counts the coins as its own.
-func (c *Channel) walletShows(k *candidate) bool {
-	if c.env.fate(k).ConfirmedAt != 0 {
-		return true
-	}
-	if s := as[*standardSplice](c); s != nil {
-		return s.find(k.OutPoint.Hash).Phase == inputsComplete
-	}
-	return c.isHub()
+	return (v.Ours + c.Splicer.PendingDelta().Msat()).Sat()
 }
 
 // Untraced reports whether the channel lives on, on a splice that our state lacks, so that its money is in no balance.
@@ -316,5 +289,5 @@ func (c *Channel) alarm() string {
 	case c.Stage == active && c.Guard.InDoubt() && slices.ContainsFunc(c.commits.HTLCs(), c.overdue):
 		return "an HTLC is overdue, and the peer has not answered since the node restarted; force-close only if this disk is current"
 	}
-	return cmp.Or(c.disputeAlarm(), claimWindow{c}.alarm(), c.stuck(), c.riseAlarm())
+	return cmp.Or(c.disputeAlarm(), claimWindow{c}.alarm(), c.Splicer.Stuck(), c.riseAlarm())
 }

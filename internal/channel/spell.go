@@ -105,3 +105,17 @@ func (c *Channel) cannotWait(h *commitments.HTLC) bool {
 	}
 	return true
 }
+
+// triedPeers reports whether this spell has lasted long enough for a peer to answer. If not, it asks for another look.
+func (env *Env) triedPeers() bool {
+	due := env.Hearing.began().Add(briefAsk)
+	switch {
+	case !env.seeing():
+		env.recheckBy(env.Now.Add(blindRecheck))
+	case env.Now.Before(due):
+		env.recheckBy(due)
+	default:
+		return true
+	}
+	return false
+}

@@ -6,11 +6,8 @@ import (
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/onchain"
-	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/recovery"
 )
-
-var errSpliceForgotten = op.Errorf(op.OutcomeUnknown, "the channel's state was lost, and this request may have been carried out in that state")
 
 // freezeIfRolledBack follows the loading of a channel. One from a stale disk never signs again, even if its peer
 // says that nothing has changed: the peer may hold a later revocation, or a close that the lost state signed.

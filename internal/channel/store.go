@@ -2,7 +2,6 @@ package channel
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"iter"
 	"slices"
@@ -33,14 +32,8 @@ type unsaved struct {
 type digests struct{ slow, splice uint64 }
 
 func (c *Channel) digest() digests {
-	d := digests{slow: c.env.digester.Digest(&c.slowState)}
-	if c.storesSplice() {
-		d.splice = c.env.digester.Digest(c.splice)
-	}
-	return d
+	return digests{slow: c.env.digester.Digest(&c.slowState), splice: c.Splicer.Digest(&c.env.digester)}
 }
-
-func (c *Channel) storesSplice() bool { return c.part() != nil || c.splice.candidateCount() > 0 }
 
 func (c *Channel) slowChanged() bool { return c.digest() != c.savedSlow }
 
@@ -74,8 +67,8 @@ func (c *Channel) Save() (viewChanged bool) {
 	}
 	switch {
 	case digest.splice == was.splice:
-	case c.storesSplice():
-		store.Put(c.key(spliceKind), c.encodeSplice())
+	case c.Splicer.Open():
+		store.Put(c.key(spliceKind), c.Splicer.Encode())
 	default:
 		store.Delete(c.key(spliceKind))
 	}
@@ -123,7 +116,7 @@ func decode(env *Env, prefix []byte) (channels []*Channel) {
 			c = readChannel(env, value)
 			channels = append(channels, c)
 		case spliceKind:
-			c.splice = codec.Stored[spliceRecord](value).splice(c)
+			c.Splicer.Decode(value)
 			c.savedSlow = c.digest()
 		case frozenKind: // sorts before the Closer's state
 			c.resolver = &resolver{c: c, frozen: codec.Stored[onchain.Snapshot](value)}
@@ -144,12 +137,10 @@ func decode(env *Env, prefix []byte) (channels []*Channel) {
 
 // readChannel begins a Channel with the row of its slow state.
 func readChannel(env *Env, row []byte) *Channel {
-	c := &Channel{env: env, splice: noSplice{}}
+	c := &Channel{env: env}
 	codec.StoredIn(row, &c.slowState)
 	c.Opening.c = c
-	if c.Request != nil {
-		c.Request.c = c
-	}
+	c.attach()
 	c.savedSlow = c.digest()
 	return c
 }
@@ -169,29 +160,4 @@ func PeerOfClosed(store group.Store, alias ln.ShortID) ln.NodeID {
 		return codec.Stored[op.Channel](data).Peer
 	}
 	return ln.NodeID{}
-}
-
-// FinishedSplices lists the finished requests of one channel, or of all if alias is zero, oldest first.
-func FinishedSplices(store group.Store, alias ln.ShortID) []*op.Splice {
-	prefix := []byte(keyspace.FinishedSplices)
-	if alias != 0 {
-		prefix = aliasKey(keyspace.FinishedSplices, alias)
-	}
-	list := group.All[op.Splice](store, prefix)
-	slices.SortStableFunc(list, func(a, b *op.Splice) int {
-		return cmp.Or(cmp.Compare(a.Channel, b.Channel), a.Created.Compare(b.Created))
-	})
-	return list
-}
-
-// FinishedSplice returns the ended request that has a key, or nil. It outlives its channel.
-func FinishedSplice(store group.Store, alias ln.ShortID, key string) *op.Splice {
-	if data := store.Get(requestKey(alias, key)); data != nil {
-		return codec.Stored[op.Splice](data)
-	}
-	return nil
-}
-
-func requestKey(alias ln.ShortID, key string) []byte {
-	return append(aliasKey(keyspace.FinishedSplices, alias), key...)
 }

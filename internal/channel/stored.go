@@ -2,6 +2,7 @@ package channel
 
 import (
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/channel/splicing"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/op"
@@ -10,10 +11,9 @@ import (
 
 func init() {
 	keyspace.DeclareKind(keyspace.Channels, slowKind, new(slowState))
-	keyspace.DeclareKind(keyspace.Channels, spliceKind, new(spliceRecord))
+	keyspace.DeclareKind(keyspace.Channels, spliceKind, new(splicing.Record))
 	keyspace.DeclareKind(keyspace.Channels, frozenKind, new(onchain.Snapshot))
 	keyspace.Declare(keyspace.ClosedChannels, new(op.Channel))
-	keyspace.Declare(keyspace.FinishedSplices, new(op.Splice))
 	keyspace.Declare(keyspace.PenaltyHistory, new(pastRow))
 	keyspace.Declare(keyspace.Receipts, new(receiptList))
 	keyspace.Declare(keyspace.Forks, new(recovery.Fork))

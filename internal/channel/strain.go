@@ -26,7 +26,7 @@ func (s *Strain) Admits(work int) bool {
 	return true
 }
 
-func (c *Channel) signingWork() int { return len(c.commits.HTLCs()) * (1 + c.splice.candidateCount()) }
+func (c *Channel) signingWork() int { return len(c.commits.HTLCs()) * (1 + c.Splicer.CandidateCount()) }
 
 // Work is what a message may cost, beyond reading it.
 func (c *Channel) Work(m lnwire.Message) int {

@@ -1,29 +1,25 @@
 package channel
 
-import "harborlane.example/spliced/internal/onchain"
+import (
+	"harborlane.example/spliced/internal/channel/splicing"
+	"harborlane.example/spliced/internal/onchain"
+)
 
 // We sign a splice only while we hold the peer's signature on our commitment for it. So one that is mined without that
 // proves the disk old, and leaves it nothing to publish. The peer's numbers do not show this, since a splice changes none.
-
-const noCommitment = "a splice has been mined on which our state has no commitment: waiting for the peer to close"
 
 // lacksCommitment also covers such a splice that an earlier release has locked.
 func (c *Channel) lacksCommitment() bool {
 	if c.Stage != active && c.Stage != onChain || c.Recovers() || c.Opening.Height == 0 || c.Closing.Progress.Kind != onchain.Unspent {
 		return false
 	}
-	for k := range c.candidates {
-		if !k.Got && c.env.fate(k).ConfirmedAt != 0 {
-			return true
-		}
-	}
-	return !c.commits.SignedOn(&c.Funding.Funding)
+	return c.Splicer.MinedUnsigned() || !c.commits.SignedOn(&c.Funding.Funding)
 }
 
 func (c *Channel) failWithoutCommitment() {
 	if c.Stage == active && c.lacksCommitment() {
 		c.Guard.Prove()
-		c.fail(noCommitment)
+		c.fail(splicing.NoCommitment)
 	}
 }
 

@@ -26,7 +26,7 @@ const badOnion = 0x8000
 
 // Offer adds an HTLC, or says why not. Exactly one Ended follows an offer that is taken.
 func (c *Channel) Offer(o htlc.Offer) *op.Error {
-	c.endOverduePause() // A Step that comes late has its calls before its timers.
+	c.Splicer.EndOverduePause() // A Step that comes late has its calls before its timers.
 	switch {
 	case c.Closed() || c.Recovers():
 		return op.Errorf(op.NotFound, "channel %v is closed", c.Alias)
@@ -49,7 +49,7 @@ func (c *Channel) Offer(o htlc.Offer) *op.Error {
 	case !c.env.CoversDelta(c.session.conn.Init, &o):
 		return ErrShortDelta
 	}
-	room := c.room(c.commits.Rate())
+	room := c.Splicer.Room(c.commits.Rate())
 	add := commitments.Add{Amount: o.Amount, Hash: o.Hash, Expiry: o.Expiry, Onion: o.Onion, Fees: c.claimFees(o.Amount, room.Send), ExtraFee: o.ExtraFee}
 	add.Windowed = commitments.FormatFor(c.session.conn.Init).HasWindow()
 	sound, refusal := false, c.canOffer(&add, &room)

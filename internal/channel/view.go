@@ -3,7 +3,6 @@ package channel
 import (
 	"cmp"
 
-	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -15,7 +14,7 @@ func (c *Channel) View() *op.Channel {
 		Online: c.Online(), Funding: c.Funding.OutPoint, Capacity: c.Funding.Capacity,
 		HTLCs: len(c.commits.HTLCs()), Settled: c.commits.Settled(), LocalNumber: c.commits.LocalNumber(), RemoteNumber: c.commits.RemoteNumber(),
 		ClosingTx: c.Closing.TxID, CloseReason: c.Closing.Reason, Alarm: c.alarm(), Unproven: c.Unproven(),
-		Needed: c.needed(), PeerSplice: c.peerSplice(), Unconfirmed: c.Unconfirmed() && !c.Closed(),
+		Needed: c.needed(), Unconfirmed: c.Unconfirmed() && !c.Closed(),
 	}
 	if c.Unpaid() {
 		v.Owed = c.Opening.ZeroConf.Owed
@@ -27,11 +26,7 @@ func (c *Channel) View() *op.Channel {
 		v.Synced, v.Paused, v.FeeUpdateDue = c.session.synced, c.pause.Paused(), c.FeeIsStale()
 	}
 	if v.Status == op.ChannelOpen {
-		if r := c.Request; r != nil && !r.carried() {
-			v.Queued = r.Amount
-		}
-		v.NextSettlement = c.nextSettlement()
-		r := c.room(c.commits.Rate())
+		r := c.Splicer.Room(c.commits.Rate())
 		v.Spendable, v.Receivable = max(0, r.Send), max(0, r.Receive)
 		v.Arriving = max(0, r.Send+c.lingering()) - v.Spendable
 		v.Alarm = cmp.Or(v.Alarm, c.limitView(v))
@@ -48,38 +43,8 @@ func (c *Channel) View() *op.Channel {
 	} else {
 		v.HintDue = c.beingPaidFor()
 	}
-	locks, roll := c.splice.locks(), uint64(0)
-	if p := c.part(); p != nil {
-		roll = p.Roll
-	}
-	likeliest, _ := c.likeliest()
-	if likeliest != nil {
-		v.Pending = likeliest.Stake.LocalDelta
-	}
-	locking := likeliest != nil && c.env.confirmed(likeliest)
-	for k, is := range c.candidates {
-		// A death shows from the block that takes it out of Pending, though its announcement may have to wait.
-		id, dead := k.OutPoint.Hash, is.dead || !locking && c.env.conflicted(k)
-		v.Candidates = append(v.Candidates, op.Candidate{
-			Funding: k.OutPoint, Capacity: k.Capacity, LocalDelta: k.Stake.LocalDelta, RemoteDelta: k.Stake.RemoteDelta,
-			Settlement: roll, Signed: is.signed, Dead: dead, LockSent: locks.Sent == id, LockReceived: locks.Got == id,
-			Confirmations: chain.Depth(c.env.Txs.Fate(id).ConfirmedAt, c.env.Height),
-		})
-	}
+	c.Splicer.Describe(v)
 	return v
-}
-
-// likeliest returns the candidate that is in a block, or else the newest one that is expected to be, or nil.
-func (c *Channel) likeliest() (best *candidate, stands standing) {
-	for k, is := range c.candidates {
-		if c.env.fate(k).ConfirmedAt != 0 {
-			return k, is
-		}
-		if !is.dead && !is.forsaken && !c.env.conflicted(k) {
-			best, stands = k, is
-		}
-	}
-	return best, stands
 }
 
 // Closed reports whether all the channel's money is in the wallet for good. It is still watched for a while.
@@ -98,4 +63,13 @@ func (c *Channel) Status() op.ChannelStatus {
 		return op.ChannelOpen
 	}
 	return op.ChannelOpening
+}
+
+// needed reports whether a splice or a cooperative close would wait for us if we stopped running now.
+func (c *Channel) needed() bool {
+	closing := c.Status() == op.ChannelClosing && !c.closeSigned()
+	if !c.Online() || c.env.Coordinator || c.Status() != op.ChannelOpen && !closing {
+		return false
+	}
+	return closing && !c.HasHTLCs() && !c.Splicing() || c.Splicer.Needed()
 }

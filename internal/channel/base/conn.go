@@ -47,22 +47,22 @@ func (c *Conn) Urgent() bool {
 }
 
 // ReadAbort returns the reason in a message from the peer.
-func (conn *Conn) ReadAbort(code lnwire.AbortCode, text string) lnwire.Abort {
-	return conn.Init.AgreedVersion().ReadAbort(code, PeerText(text))
+func (c *Conn) ReadAbort(code lnwire.AbortCode, text string) lnwire.Abort {
+	return c.Init.AgreedVersion().ReadAbort(code, PeerText(text))
 }
 
-func (conn *Conn) TxAbort(on lnwire.On, reason error) *lnwire.TxAbort {
-	code, text := conn.Init.AgreedVersion().WriteAbort(reason)
+func (c *Conn) TxAbort(on lnwire.On, reason error) *lnwire.TxAbort {
+	code, text := c.Init.AgreedVersion().WriteAbort(reason)
 	return &lnwire.TxAbort{On: on, Data: []byte(text), Code: code}
 }
 
-func (conn *Conn) AttemptAbort(on lnwire.On, attempt uint32, reason error) *lnwire.AttemptAbort {
-	code, text := conn.Init.AgreedVersion().WriteAbort(reason)
+func (c *Conn) AttemptAbort(on lnwire.On, attempt uint32, reason error) *lnwire.AttemptAbort {
+	code, text := c.Init.AgreedVersion().WriteAbort(reason)
 	return &lnwire.AttemptAbort{On: on, Attempt: attempt, Reason: text, Code: code}
 }
 
-func (conn *Conn) RollEnd(on lnwire.On, settlement uint64, reason error) *lnwire.RollEnd {
-	code, text := conn.Init.AgreedVersion().WriteAbort(reason)
+func (c *Conn) RollEnd(on lnwire.On, settlement uint64, reason error) *lnwire.RollEnd {
+	code, text := c.Init.AgreedVersion().WriteAbort(reason)
 	return &lnwire.RollEnd{On: on, Settlement: settlement, Reason: text, Code: code}
 }
 
@@ -75,4 +75,11 @@ func PeerText[T string | []byte](text T) string {
 		}
 		return r
 	}, string(text[:min(len(text), limit)]))
+}
+
+// Send queues messages, unless c is nil. What matters is repeated on the next connection.
+func (c *Conn) Send(messages ...lnwire.Message) {
+	if c != nil {
+		c.Out = append(c.Out, messages...)
+	}
 }

@@ -30,3 +30,10 @@ func (f *FundingOutput) TxOut() wire.TxOut {
 func (f *FundingOutput) SpendHash(h *bolt3.Hasher, input int) [32]byte {
 	return h.SigHash(input, bolt3.FundingScript(f.LocalKey, f.RemoteKey), f.Capacity)
 }
+
+// NewFunding starts a funding with a fresh key of ours.
+func NewFunding(node *Node, commits *commitments.State, serial uint64) FundingOutput {
+	f := FundingOutput{Funding: commitments.Funding{KeyIndex: serial}, Since: commits.AckedNumber()}
+	f.LocalKey = node.Public(commits.FundingKey(&f.Funding))
+	return f
+}

@@ -81,3 +81,6 @@ func (n *Node) Verify(key curve.Point, hash [32]byte, sig curve.Signature) (ok b
 
 // PriceRetry is how often what waits for the market's rate looks again.
 const PriceRetry = time.Second
+
+// StuckBlocks is how long a signed splice or close may stay out of the chain before the operator hears of it.
+const StuckBlocks = 144

@@ -21,10 +21,12 @@ type Purse struct {
 	Roll uint64 `cbor:"7,keyasint,omitzero"`
 }
 
-// Ask returns the request for what the purse lacks. The wallet's answer will bear the ticket.
-func (p *Purse) Ask(ticket uint64, need wallet.Need) *events.NeedCoins {
-	p.Ticket = ticket
-	return &events.NeedCoins{Ticket: ticket, Need: need, Script: p.Script == nil}
+// Ask asks the wallet for what the purse lacks, unless an answer is due already.
+func (p *Purse) Ask(host Host, need wallet.Need) {
+	if p.Ticket == 0 {
+		p.Ticket = host.Serial()
+		host.Raise(&events.NeedCoins{Ticket: p.Ticket, Need: need, Script: p.Script == nil})
+	}
 }
 
 // Take takes the wallet's answer. A stale one was followed by our ReleaseCoins, so it holds nothing.

@@ -3,7 +3,7 @@ package control
 import (
 	"time"
 
-	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/channel/splicing"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/ln"
@@ -12,15 +12,15 @@ import (
 
 // price plans a splice as its channel would, with the coins that the wallet would give it.
 func (c *control) price(r *op.PriceSplice) any {
-	share, need := channel.Plan(r, nil)
+	share, need := splicing.Plan(r, nil)
 	if need != nil {
 		coins, err := c.wallet.Foresee(channelOwner(r.Channel, false), *need)
 		if err != nil {
 			return &op.Error{Code: err.Code, Field: "amount_sat", Message: err.Message}
 		}
-		share, _ = channel.Plan(r, coins)
+		share, _ = splicing.Plan(r, coins)
 	}
-	if err := channel.CheckFee(share.Fee, r.FeeLimit); err != nil {
+	if err := splicing.CheckFee(share.Fee, r.FeeLimit); err != nil {
 		return err
 	}
 	if r.Admit && need != nil {

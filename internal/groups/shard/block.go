@@ -41,7 +41,7 @@ func (s *shard) block(b *chain.Block) {
 func (s *shard) sweep() {
 	s.shared.Txs.Sweep(func(keep func(chainhash.Hash)) {
 		for _, e := range s.table.Active() {
-			e.Watching(keep)
+			e.Splicer.Watching(keep)
 		}
 	})
 }

@@ -1,7 +1,7 @@
 package shard
 
 import (
-	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/channel/splicing"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/meter"
@@ -43,30 +43,30 @@ func (s *shard) call(call *group.Call) {
 		s.onChannel(call, r.Channel, func(e *entry) (any, *op.Error) { return e.Commitments(), nil })
 	case *op.RequestSplice:
 		// A repeat is answered even if the channel has closed since: not_found would say that nothing was spliced.
-		if done := channel.FinishedSplice(s.env, r.Channel, r.Key); done != nil {
+		if done := splicing.FinishedSplice(s.env, r.Channel, r.Key); done != nil {
 			call.Reply(done)
 			return
 		}
-		s.onChannel(call, r.Channel, func(e *entry) (any, *op.Error) { return e.RequestSplice(e.Sized(r)) })
+		s.onChannel(call, r.Channel, func(e *entry) (any, *op.Error) { return e.Splicer.RequestSplice(e.Splicer.Sized(r)) })
 	case *op.QuoteSplice:
 		s.onChannel(call, r.Request.Channel, func(e *entry) (any, *op.Error) {
 			if r.Admit && s.begun(&r.Request) {
 				return nil, op.Errorf(op.Conflict, "the splice has been asked for already")
 			} else if r.Admit {
-				return e.Admit(e.Sized(&r.Request))
+				return e.Splicer.Admit(e.Splicer.Sized(&r.Request))
 			}
-			return e.Quote(e.Sized(&r.Request))
+			return e.Splicer.Quote(e.Splicer.Sized(&r.Request))
 		})
 	case *op.CancelSplice:
 		// A repeat gets the same answer, whatever has become of the channel.
-		if done := channel.FinishedSplice(s.env, r.Channel, r.Key); done != nil && done.Status == op.SpliceCancelled {
+		if done := splicing.FinishedSplice(s.env, r.Channel, r.Key); done != nil && done.Status == op.SpliceCancelled {
 			call.Reply(done)
 			return
 		}
-		s.onChannel(call, r.Channel, func(e *entry) (any, *op.Error) { return e.CancelSplice(r.Key) })
+		s.onChannel(call, r.Channel, func(e *entry) (any, *op.Error) { return e.Splicer.CancelSplice(r.Key) })
 	case *op.BumpSplice:
 		s.onChannel(call, r.Channel, func(e *entry) (any, *op.Error) {
-			done, err := e.Bump(r.FeeRate, r.FeeLimit)
+			done, err := e.Splicer.Bump(r.FeeRate, r.FeeLimit)
 			if done || err != nil {
 				return e.View(), err
 			}
@@ -85,7 +85,7 @@ func (s *shard) begun(request any) bool {
 		return s.htlcSwitch.Begun(request)
 	}
 	e := s.table.Use(r.Channel)
-	return e != nil && e.Request != nil && e.Request.Key == r.Key || channel.FinishedSplice(s.env, r.Channel, r.Key) != nil
+	return e != nil && e.Request != nil && e.Request.Key == r.Key || splicing.FinishedSplice(s.env, r.Channel, r.Key) != nil
 }
 
 // setForeground is not stored, since an app that restarts may be in the background.

@@ -17,7 +17,7 @@ func (s *shard) viewChanged(e *entry) {
 	}
 	// A bump changes a request's fee and txid, but not its status.
 	if e.Request != nil {
-		s.feed.File(e.Splice())
+		s.feed.File(e.Splicer.Splice())
 	}
 	s.observe(view)
 }

@@ -41,7 +41,7 @@ func (a arrival) work() (n int) {
 }
 
 func (a arrival) urgent() bool {
-	return a.peer != nil && (slices.ContainsFunc(a.peer.channels, (*entry).Negotiating) ||
+	return a.peer != nil && (slices.ContainsFunc(a.peer.channels, func(e *entry) bool { return e.Splicer.Negotiating() }) ||
 		slices.ContainsFunc(a.peer.unread, func(e *peer.Received) bool { return slices.ContainsFunc(e.Messages, beginsSplice) }))
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/channel/splicing"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/htlcswitch"
@@ -95,9 +96,9 @@ func (s *shard) obey(o *letters.Order) {
 	}
 	for _, alias := range o.Channels {
 		if e := s.table.Use(alias); e != nil {
-			e.Obey(o)
+			e.Splicer.Obey(o)
 		} else if o.Step <= letters.Ask {
-			s.tell(channel.Refusal(o, alias, "it is closed"))
+			s.tell(splicing.Refusal(o, alias, "it is closed"))
 		}
 	}
 }

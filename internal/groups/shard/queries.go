@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/channel/splicing"
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/shard/service"
@@ -158,12 +159,12 @@ func (s *queries) candidates(r *op.ListChannels) iter.Seq[*entry] {
 
 func (s *queries) listSplices(r *op.ListSplices) *op.Splices {
 	list := &op.Splices{}
-	for _, v := range channel.FinishedSplices(s.env, r.Channel) {
+	for _, v := range splicing.FinishedSplices(s.env, r.Channel) {
 		list.Splices = append(list.Splices, *v)
 	}
 	for _, e := range s.table.Active() {
 		if e.Request != nil && cmp.Or(r.Channel, e.Alias) == e.Alias {
-			list.Splices = append(list.Splices, *e.Splice())
+			list.Splices = append(list.Splices, *e.Splicer.Splice())
 		}
 	}
 	return list

@@ -201,7 +201,7 @@ func (s *shard) handle(event any) {
 		}
 	case *inputsChecked:
 		if c := s.table.Use(e.channel); c != nil {
-			c.InputsChecked(e.id, e.outputs)
+			c.Splicer.InputsChecked(e.id, e.outputs)
 		}
 	default:
 		s.services.Event(e)

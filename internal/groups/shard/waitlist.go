@@ -29,7 +29,7 @@ func (s *waitlist) start(r *service.Registry) {
 
 // note is shown each channel that has been saved.
 func (s *waitlist) note(e *entry) {
-	switch waiting := e.Waiting(); {
+	switch waiting := e.Splicer.Waiting(); {
 	case waiting == e.isWaiting:
 	case waiting:
 		e.isWaiting, s.waiting = true, s.waiting+1
@@ -49,7 +49,7 @@ func (s *waitlist) tellCount() (due time.Time) {
 // forewarn wakes the peers that a settlement will soon need. It wakes connected ones too, since any may be suspended.
 func (s *waitlist) forewarn(m *letters.Forewarn) {
 	for _, e := range s.table.Active() {
-		if e.Waiting() && e.WorthWaking() {
+		if e.Splicer.Waiting() && e.Splicer.WorthWaking() {
 			s.wake(e, op.Wake{Reason: op.WakeSettlement, Until: s.shared.Now.Add(m.Wait)})
 		}
 	}
@@ -64,13 +64,13 @@ func (s *waitlist) answerMusters() (wake time.Time) {
 		return wake
 	}
 	until := s.started.Add(reconnectGrace)
-	if s.shared.Now.Before(until) && slices.ContainsFunc(s.table.Active(), func(e *entry) bool { return e.Waiting() && !e.Online() }) {
+	if s.shared.Now.Before(until) && slices.ContainsFunc(s.table.Active(), func(e *entry) bool { return e.Splicer.Waiting() && !e.Online() }) {
 		return until
 	}
 	for _, m := range s.musters {
 		answer := &letters.Mustered{ID: m.ID, Shard: int(s.env.Self() - group.Shard(0))}
 		for _, e := range s.table.Active() {
-			if e.Waiting() && (e.Online() || m.Sleepers && e.WorthWaitingFor()) {
+			if e.Splicer.Waiting() && (e.Online() || m.Sleepers && e.Splicer.WorthWaitingFor()) {
 				answer.Channels = append(answer.Channels, letters.Waiter{Channel: e.Alias, Peer: e.Peer, Asleep: !e.Online()})
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/channel/splicing"
 	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/shard/service"
@@ -104,7 +105,7 @@ func (s *Seller) serve(buyer ln.NodeID, r *lsps.Request) (any, *lsps.Error) {
 		}
 		menu, refusal := s.shared.Sell.Menu(s.shared.Ring, buyer, p.Token, s.shared.Now)
 		if refusal == nil && len(s.shard.ChannelsOf(buyer)) > 0 {
-			s.shared.Admit(buyer)
+			splicing.AdmitBuyer(&s.shared.Node, buyer)
 		}
 		return menu, refusal
 	case lsps.Buy:

@@ -1,0 +1,133 @@
+package splicing
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"harborlane.example/spliced/internal/channel/base"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+const (
+	// feeHeadroom is how many times its first fee a queued request keeps for a dearer market, within its limit.
+	feeHeadroom = 4
+	// A request fails if it still cannot be carried out hinderedBlocks after it first could not.
+	hinderedBlocks = 144
+	// A wallet that is short for now is asked again after waits that double, from each block on.
+	firstRetry, lastRetry = time.Second, time.Minute
+	// A peer that refuses is asked again in that way quickRefusals times, and then once in a block, or in slowRetry.
+	quickRefusals, slowRetry = 3, time.Hour
+)
+
+// retry paces a request's calls on a wallet that is short for now.
+type retry struct {
+	height int32
+	at     time.Time
+	gap    time.Duration
+}
+
+func (t *retry) later(node *base.Node) {
+	if t.height != node.Height {
+		t.gap = 0
+	}
+	t.gap = min(max(2*t.gap, firstRetry), lastRetry)
+	t.height, t.at = node.Height, node.Now.Add(t.gap)
+}
+
+func (t *retry) pending(node *base.Node) bool {
+	return t.height == node.Height && node.Now.Before(t.at)
+}
+
+func (r *request) awaitsPrice() bool {
+	return r.sp.node.Unpriced && r.Mode == op.SpliceNow && r.FeeRate == 0
+}
+
+// kept is what the request keeps from other uses while it is queued.
+func (r *request) kept() ln.Sat {
+	return max(r.Amount, -r.Amount) + min(r.FeeLimit, feeHeadroom*r.FirstFee)
+}
+
+// queued reports whether no negotiation or candidate has fixed what the request takes.
+func (r *request) queued() bool { return r != nil && !r.sp.splice.fixes(r.ID) && !r.carried() }
+
+// queuedStake is the funding that a queued splice-out will need, or nil. Payments must fit it too.
+func (r *request) queuedStake() *stake {
+	if !r.queued() || r.Amount > 0 {
+		return nil
+	}
+	return new(r.sp.ownStake(-r.kept(), r.Mode == op.SpliceAuto))
+}
+
+// review fails a queued splice-out as soon as the payments that it waited for have taken its
+// money. It returns when the wallet is to be asked again.
+func (r *request) review() (wake time.Time) {
+	if !r.queued() {
+		return wake
+	}
+	sp := r.sp
+	if r.Sale.withdrawn(sp) {
+		r.finish(op.SpliceCancelled, "the member no longer wants it")
+	} else if r.Clears && sp.splice.candidateCount() == 0 {
+		r.finish(op.SpliceCancelled, "the withdrawn splice has ended without it")
+	} else if why := sp.Stuck(); why != "" {
+		r.hinder(why)
+	} else if r.Amount < 0 {
+		if err := sp.couldAfford(r.Amount, r.FirstFee, r.Mode == op.SpliceAuto); err != nil {
+			r.fail(err.Error())
+		}
+	} else if r.retry.pending(sp.node) {
+		wake = r.retry.at
+	}
+	if r.rest.pending(sp.node) {
+		wake = group.Sooner(wake, r.rest.at)
+	}
+	if r.awaitsPrice() {
+		wake = group.Sooner(wake, sp.node.Now.Add(base.PriceRetry))
+	}
+	return wake
+}
+
+// refused has a standard splice wait for another try. The peer may only be a block behind, or busy.
+func (r *request) refused(reason string) {
+	if r == nil {
+		return
+	}
+	node := r.sp.node
+	r.Tries, r.refusals = 0, r.refusals+1
+	if r.rest.later(node); r.refusals > quickRefusals {
+		r.rest.at = node.Now.Add(slowRetry)
+	}
+	r.hinder(reason)
+}
+
+// waitForBlock hinders a standard splice, whose next try is in the next block, or in slowRetry.
+func (r *request) waitForBlock(reason string) {
+	node := r.sp.node
+	r.rest = retry{height: node.Height, at: node.Now.Add(slowRetry)}
+	r.hinder(reason)
+}
+
+// fail ends the request, and takes it out of a settlement that was counting on it alone.
+func (r *request) fail(reason string) {
+	p, h := r.sp.part(), as[*hubSplice](r.sp)
+	if p != nil && p.holds(r.ID) && (h == nil || h.PeerRequest == 0) {
+		p.leave(errors.New(reason))
+	}
+	r.finish(op.SpliceFailed, reason)
+}
+
+// hinder leaves the request queued for a reason that may pass, unless it has not for too long.
+func (r *request) hinder(reason string) {
+	switch {
+	case r == nil || r.carried():
+	case r.Hindered == 0:
+		r.Hindered, r.Reason = r.sp.node.Height, reason
+	case r.sp.node.Height >= r.Hindered+hinderedBlocks:
+		r.finish(op.SpliceFailed, fmt.Sprintf("after %d blocks: %s", hinderedBlocks, reason))
+	default:
+		r.requeue(reason)
+	}
+}

@@ -1,0 +1,107 @@
+package splicing
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"harborlane.example/spliced/internal/channel/commitments"
+	"harborlane.example/spliced/internal/channel/events"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/splice"
+)
+
+// bump is an operator's order to replace the open standard splice. It lasts as long as the connection.
+type bump struct {
+	rate ln.FeeRate
+	// limit is for a replacement that holds no request of ours, since one has its own.
+	limit ln.Sat
+	tries int
+	// clears says that no operator has ordered it: it is to end a withdrawn candidate.
+	clears bool
+}
+
+// outrun reports whether the peer has made a candidate that the order does not replace.
+func (b *bump) outrun(last *standardCandidate) bool {
+	if b.clears {
+		return !last.Withdrawn
+	}
+	return b.rate < splice.ReplacingFeeRate(last.Tx.FeeRate)
+}
+
+// Bump orders a replacement, and Bumped follows. It returns done if one at that rate is signed already.
+func (sp *Splicer) Bump(rate ln.FeeRate, feeLimit ln.Sat) (done bool, err *op.Error) {
+	s := as[*standardSplice](sp)
+	last := s.last()
+	switch {
+	case last == nil || !sp.host.Condition().Active:
+		return false, op.Errorf(op.Conflict, "channel %v has no standard splice open", sp.host.Alias())
+	case last.Tx.FeeRate == rate && last.Phase == inputsComplete:
+		return true, nil
+	case s.bump != nil && s.bump.rate == rate:
+		return false, nil
+	case last.Tx.FeeRate == rate && !last.Aborted:
+		return false, errUnfinished()
+	case s.bump != nil || s.unfinished() != nil:
+		return false, op.Errorf(op.Busy, "the splice of channel %v is being signed", sp.host.Alias())
+	case !sp.host.Online():
+		return false, op.Errorf(op.PeerOffline, "channel %v is not online", sp.host.Alias())
+	}
+	if err := sp.checkLink(); err != nil {
+		return false, err
+	}
+	if least := splice.ReplacingFeeRate(last.Tx.FeeRate); rate < least {
+		return false, op.BadField("fee_rate_sat_per_vbyte", "a replacement must pay at least %.2f sat/vB", least.SatPerVByte()+0.005)
+	}
+	limit := cmp.Or(feeLimit, s.defaultLimit())
+	if last.Withdrawn && !sp.Request.carried() && sp.lacksFeeAt(rate) {
+		sp.coinBringer(fmt.Sprintf("replace %v, %d", last.OutPoint.Hash, sp.host.Serial()), limit).bringCoin()
+	}
+	if r := sp.Request.direct(); r != nil && feeLimit != 0 {
+		r.FeeLimit = feeLimit
+	}
+	s.bump = &bump{rate: rate, limit: limit}
+	return false, nil
+}
+
+// defaultLimit is that of a request which moves as much as the open splice does.
+func (s *standardSplice) defaultLimit() ln.Sat {
+	moved := s.last().Stake
+	if s.last().unvouched() {
+		moved.RemoteDelta = 0 // its coins may not exist
+	}
+	return DefaultFeeLimit(max(moved.LocalDelta, -moved.LocalDelta, moved.RemoteDelta, -moved.RemoteDelta, splice.MinOutput))
+}
+
+// checkKept refuses a bump that would only cancel the peer's sound splice, at our cost. Core Lightning puts nothing
+// into a replacement that it has not proposed. delta is what the peer puts into this one.
+func (s *standardSplice) checkKept(delta ln.Sat) error {
+	sp, last := s.sp, s.last()
+	sound := last.Phase == inputsComplete && !last.Aborted && !last.Withdrawn && !last.unvouched() && last.fate(sp.node).ConflictAt == 0
+	dropped := sp.terms.Profile().Has(commitments.DropsItsPartOnRBF) && delta == 0 && last.Stake.RemoteDelta != 0
+	if dropped && sound && s.negotiation.request == 0 && !sp.host.Condition().Closing {
+		return errors.New("the peer leaves its part out, which would cancel the splice; bump it from the peer's end")
+	}
+	return nil
+}
+
+// errUnfinished is for a replacement that we have begun to sign, and so must finish if the peer does.
+func errUnfinished() *op.Error {
+	return op.Errorf(op.NoAnswer, "the replacement is partly signed, and may still be made; repeat the call to find out")
+}
+
+func (s *standardSplice) bumping() bool { return s != nil && s.bump != nil }
+
+func (s *standardSplice) endBump(err *op.Error) {
+	if s.bump != nil {
+		if err != nil && err.Code.Retryable() && s.unfinished() != nil {
+			err = errUnfinished()
+		}
+		if k := s.last(); err != nil && err.Code == op.Rejected && s.bump.clears && k != nil && k.Withdrawn {
+			s.notCleared(err.Message)
+		}
+		s.bump = nil
+		s.sp.host.Raise(&events.Bumped{Err: err})
+	}
+}

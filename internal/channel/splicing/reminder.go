@@ -1,0 +1,48 @@
+package splicing
+
+import (
+	"time"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+
+	"harborlane.example/spliced/internal/channel/base"
+	"harborlane.example/spliced/internal/channel/events"
+	"harborlane.example/spliced/internal/op"
+)
+
+// A connected peer has lockPatience to see the same blocks as we have. Then it is woken, and again
+// after waits that double from firstReminder to lastReminder.
+const (
+	lockPatience                = 5 * time.Second
+	firstReminder, lastReminder = 30 * time.Second, 24 * time.Hour
+)
+
+// reminder paces the wakes of a peer that a splice waits for.
+type reminder struct {
+	at  time.Time
+	gap time.Duration
+}
+
+// remind wakes a peer without whose word a splice that the chain has decided cannot end, or one of ours begin.
+func (sp *Splicer) remind() (wake time.Time) {
+	if !sp.node.Coordinator || !sp.awaitsPeer() {
+		sp.reminder = nil
+		return wake
+	}
+	if sp.reminder == nil {
+		sp.reminder = &reminder{at: sp.node.Now.Add(lockPatience)}
+	}
+	if r := sp.reminder; !sp.node.Now.Before(r.at) || r.gap == 0 && sp.host.Conn() == nil {
+		sp.host.Raise(&events.Wake{Reason: op.WakeSplice})
+		r.gap = min(max(2*r.gap, firstReminder), lastReminder)
+		r.at = sp.node.Now.Add(r.gap)
+	}
+	return sp.reminder.at
+}
+
+func (sp *Splicer) awaitsPeer() bool {
+	if sp.splice.candidateCount() == 0 {
+		return sp.Request != nil && sp.Request.Mode == op.SpliceNow && (!sp.host.Online() || sp.session.negotiator.abortSent)
+	}
+	return sp.splice.locks().Sent != (chainhash.Hash{}) || sp.part().announced(base.ByUs) || as[*standardSplice](sp).unfinished() != nil && !sp.host.Online()
+}

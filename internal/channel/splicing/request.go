@@ -1,0 +1,205 @@
+package splicing
+
+import (
+	"cmp"
+
+	"harborlane.example/spliced/internal/channel/events"
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/recovery"
+)
+
+// request is our unfinished wish to resize the channel. Every candidate that carries it out spends
+// the same funding, so it happens at most once. The methods that only ask, or give a reason, take a nil one.
+type request struct {
+	op.Splice `cbor:"1,keyasint"`
+	ID        uint64     `cbor:"2,keyasint"`
+	Script    []byte     `cbor:"3,keyasint"`
+	FeeRate   ln.FeeRate `cbor:"4,keyasint"`
+	// Mode is SpliceAuto only if it waits for a settlement.
+	Mode op.SpliceMode `cbor:"5,keyasint"`
+	// Tries counts the pauses that it has begun for a standard splice.
+	Tries int `cbor:"6,keyasint"`
+	// FirstFee is what it would have paid when it was made.
+	FirstFee ln.Sat `cbor:"7,keyasint,omitzero"`
+	// Hindered is the height since which it could not be carried out.
+	Hindered int32 `cbor:"8,keyasint,omitzero"`
+	// Sale is set on a hub's request that adds what the member has bought.
+	Sale *sale `cbor:"9,keyasint,omitzero"`
+	// Clears is set on one that is made only to pay for replacing a withdrawn splice.
+	Clears  bool        `cbor:"10,keyasint,omitzero"`
+	Returns coinReturns `cbor:"11,keyasint,omitzero"`
+
+	sp     *Splicer
+	retry retry
+	// refusals counts the peer's aborts, after the last of which it rests.
+	refusals int
+	rest     retry
+}
+
+// RequestSplice queues a request. Repeating a key returns that request as it is now.
+func (sp *Splicer) RequestSplice(r *op.RequestSplice) (*op.Splice, *op.Error) {
+	if sp.Request != nil && sp.Request.Key == r.Key {
+		return sp.Splice(), nil
+	}
+	if done := FinishedSplice(sp.node.Store, sp.host.Alias(), r.Key); done != nil {
+		return done, nil
+	}
+	if sp.host.Condition().Freshness == recovery.Stale {
+		return nil, errSpliceForgotten
+	}
+	_, fee, err := sp.admitWithDefault(r)
+	if err != nil {
+		return nil, err
+	}
+	sp.returnCoins() // those of a request that ended in this Step were chosen for that one
+	sp.Request = &request{
+		Splice: op.Splice{
+			Key: r.Key, Channel: sp.host.Alias(), Amount: r.Amount, FeeLimit: cmp.Or(r.FeeLimit, DefaultFeeLimit(cmp.Or(r.Inbound, r.Amount))), Created: sp.node.Now,
+			Inbound: r.Inbound,
+		},
+		ID: sp.host.Serial(), Script: r.Script, FeeRate: r.FeeRate, Mode: r.Mode, FirstFee: fee, sp: sp,
+	}
+	if r.Mode == op.SpliceAuto && !sp.Settles {
+		sp.Request.Mode = op.SpliceNow
+	}
+	if r.Amount > 0 {
+		sp.host.Raise(&events.Earmark{Amount: sp.Request.kept()})
+	}
+	return sp.Splice(), nil
+}
+
+// settling returns the request if it is one for a settlement, and direct if it is one for a standard splice.
+func (r *request) settling() *request {
+	if r == nil || r.Mode != op.SpliceAuto {
+		return nil
+	}
+	return r
+}
+
+func (r *request) direct() *request {
+	if r.settling() != nil {
+		return nil
+	}
+	return r
+}
+
+// carried reports whether a candidate carries it out, and bound whether one does that we may not drop.
+func (r *request) carried() bool { return r.carriedBy(func(Standing) bool { return true }) }
+func (r *request) bound() bool   { return r.carriedBy(func(is Standing) bool { return is.binding }) }
+
+func (r *request) carriedBy(match func(Standing) bool) bool {
+	if r == nil {
+		return false
+	}
+	for k, is := range r.sp.Candidates {
+		if k.Request == r.ID && match(is) {
+			return true
+		}
+	}
+	return false
+}
+
+// Splice describes the unfinished request, or returns nil.
+func (sp *Splicer) Splice() *op.Splice {
+	if sp.Request == nil {
+		return nil
+	}
+	return new(sp.Request.describe())
+}
+
+func (r *request) describe() op.Splice {
+	v := r.Splice
+	v.Status = op.SpliceQueued
+	if r.sp.splice.holds(r.ID) {
+		v.Status = op.SpliceNegotiating
+	}
+	for k, is := range r.sp.Candidates {
+		if k.Request == r.ID {
+			v.Fee, v.TxID = k.Fee, k.OutPoint.Hash
+			if is.signed {
+				v.Status = op.SplicePending
+			} else if v.Status == op.SpliceQueued {
+				v.Status = op.SpliceNegotiating
+			}
+		}
+	}
+	if r.sp.host.Condition().Freshness == recovery.Stale {
+		v.Status = op.SpliceUnknown
+	}
+	return v
+}
+
+// noteStatus tells observers when that has changed.
+func (r *request) noteStatus() {
+	if r.bound() {
+		r.Hindered = 0
+	}
+	if v := r.describe(); v.Status != r.Status {
+		// The wallet cannot see that a settlement's transaction has taken the money that it keeps for us.
+		if r.draws() && r.Sale == nil && v.Status == op.SplicePending {
+			r.sp.host.Raise(&events.Earmark{})
+		} else if r.draws() && r.Sale == nil && r.Status == op.SplicePending {
+			r.sp.host.Raise(&events.Earmark{Amount: r.kept()})
+		}
+		r.Status = v.Status
+		r.sp.host.Raise(new(events.SpliceChanged(v)))
+	}
+}
+
+// CancelSplice withdraws the request, unless a transaction that carries it out could still confirm.
+// With a key it touches no other request.
+func (sp *Splicer) CancelSplice(key string) (*op.Splice, *op.Error) {
+	if sp.Request == nil || key != "" && key != sp.Request.Key {
+		return nil, op.Errorf(op.NotFound, "channel %v has no unfinished splice to cancel", sp.host.Alias())
+	}
+	if sp.host.Condition().Freshness == recovery.Stale {
+		return nil, errSpliceForgotten
+	}
+	r := sp.Request
+	if r.release(); r.bound() {
+		return nil, op.Errorf(op.Conflict, "the splice of channel %v is signed, and may still confirm", sp.host.Alias())
+	}
+	if sp.splice.holds(r.ID) {
+		switch s := sp.splice.(type) {
+		case *standardSplice:
+			s.abortNegotiation(errRequestCancelled)
+		case *memberSplice, *hubSplice:
+			sp.part().leave(errRequestCancelled)
+		case noSplice:
+		}
+	}
+	return r.finish(op.SpliceCancelled, ""), nil
+}
+
+func (r *request) finish(status op.SpliceStatus, reason string) *op.Splice {
+	sp, v := r.sp, r.Splice
+	v.Status, v.Reason = status, reason
+	sp.node.Store.Put(requestKey(sp.host.Alias(), v.Key), codec.Marshal(&v))
+	if v.Amount > 0 {
+		sp.host.Raise(&events.Earmark{})
+	}
+	sp.Request = nil
+	if status == op.SpliceLocked {
+		sp.purse.Script = nil
+	}
+	sp.host.Raise((*events.SpliceChanged)(&v))
+	return &v
+}
+
+// requeue records why the request is waiting again.
+func (r *request) requeue(reason string) {
+	if r != nil && !r.carried() {
+		r.Reason = reason
+	}
+}
+
+// explain says why the request, though it has a candidate, is not in the hub's newest transaction.
+func (r *request) explain(reason string) {
+	if r.carried() {
+		r.Reason = reason
+	}
+}
+
+var errSpliceForgotten = op.Errorf(op.OutcomeUnknown, "the channel's state was lost, and this request may have been carried out in that state")

@@ -1,0 +1,175 @@
+package splicing
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/channel/base"
+	"harborlane.example/spliced/internal/channel/events"
+	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/recovery"
+	"harborlane.example/spliced/internal/splice"
+	"harborlane.example/spliced/internal/wallet"
+)
+
+// A candidate is kept until the peer agrees to drop it. Our request, its coins and its balance are not: this
+// file frees them without the peer, once no candidate can carry the request out.
+
+// letGoAfter is the blocks that a peer has to agree that a candidate is dead, or a hub to replace it.
+const letGoAfter = 6
+
+// cancelAfter is the blocks that a peer has to finish signing before a cancel takes our coins back. That costs two
+// transactions, and a peer that returns meanwhile finds the channel paused, so a dropped connection must not be enough.
+const cancelAfter = 36
+
+func (k *Candidate) longDead(node *base.Node) bool {
+	return chain.Depth(k.fate(node).ConflictAt, node.Height) >= chain.FinalDepth+letGoAfter
+}
+
+const cannotConfirm = "its transaction can no longer confirm"
+
+// letGo ends the part, but for its candidates, if they are all dead.
+func (p *part) letGo(dead func(*Candidate, *base.Node) bool) {
+	alive := func(k *settlementCandidate) bool { return !k.Dead.Has(base.ByUs) || !dead(&k.Candidate, p.sp.node) }
+	if p.Over || len(p.Candidates) == 0 || slices.ContainsFunc(p.Candidates, alive) {
+		return
+	}
+	p.leave(errors.New(cannotConfirm))
+	r := p.request()
+	p.Over, p.Request, p.Own, p.Planned.Stake = true, 0, splice.Share{}, stake{}
+	for _, k := range p.Candidates {
+		k.Request = 0
+	}
+	r.requeue(cannotConfirm)
+}
+
+// letGo frees our request from candidates that are dead, and withdraws it from one that has stood half signed for long.
+func (s *standardSplice) letGo() {
+	sp := s.sp
+	s.giveUpUnsigned()
+	for _, k := range s.Candidates {
+		// The wallet misses a spend of the peer's coin from before it was given the transaction.
+		if k.Phase == inputsComplete && !k.disowned && k.conflicted(sp.node) {
+			k.disowned = true
+			sp.host.Raise(&events.Lost{TxIDs: []chainhash.Hash{k.OutPoint.Hash}})
+		}
+		if k.Request != 0 && k.longDead(sp.node) {
+			k.Request = 0
+			sp.Request.requeue(cannotConfirm)
+		}
+	}
+	s.recall()
+	s.clearWithdrawn()
+}
+
+// giveUpUnsigned fails our request once the peer has had its time. One that does not let us refuse would keep the channel paused
+// for our signatures. So the request stays until the return of its coins is final, and until then we can still sign.
+func (s *standardSplice) giveUpUnsigned() {
+	sp, k := s.sp, s.withdrawable()
+	switch {
+	case k == nil || !k.Withdrawn && !k.overdue(sp):
+	case sp.Withdraws || k.Withdrawn && k.conflicted(sp.node):
+		s.withdraw(k)
+		sp.Request.finish(op.SpliceFailed, "the peer never finished signing it")
+	default:
+		s.takeCoinsBack(k)
+	}
+}
+
+// overdue reports whether the peer has had its time to finish signing. That ends only with a block that we were there to see found.
+// A phone may never see one, so it also ends once the peer has been tried in two spells, letGoAfter apart.
+func (k *standardCandidate) overdue(sp *Splicer) bool {
+	node := sp.node
+	switch {
+	case k.Height == 0 || node.Height < k.Height+base.StuckBlocks:
+		return false
+	case sp.host.SawBlockFound():
+		return true
+	case node.Coordinator || !sp.host.TriedPeer():
+		return false
+	}
+	k.TriedAt = cmp.Or(k.TriedAt, node.Height)
+	return node.Height >= k.TriedAt+letGoAfter
+}
+
+// recall spends our coins back from a splice that we have signed, once the peer has long kept it from being mined: by
+// withholding its signatures, or with a coin that is not in the chain. The request stays with it until one of the two is final.
+func (s *standardSplice) recall() {
+	sp, r := s.sp, s.sp.Request
+	if !r.carriedBy(func(is Standing) bool { return is.signed }) || len(sp.purse.Coins) == 0 {
+		return
+	}
+	var held []*standardCandidate
+	for k := range s.unmined {
+		if k.Request != r.ID {
+			continue
+		}
+		if k.Withdrawn || !k.overdue(sp) || k.Phase == inputsComplete && (!k.looked || !k.unvouched()) {
+			return
+		}
+		held = append(held, k)
+	}
+	if len(held) > 0 {
+		s.spendBack(sp.purse.Coins)
+	}
+	for _, k := range held {
+		k.Withdrawn, k.FeeLimit = true, r.feeLeft()
+	}
+}
+
+func (s *standardSplice) spendBack(coins []wallet.Coin) {
+	*s.sp.purse = base.Purse{Script: s.sp.purse.Script}
+	s.sp.Request.Returns.add(coins, s.sp.node.FeeRate)
+	s.sp.host.Raise(&events.ReleaseCoins{Signed: coins})
+}
+
+// withdrawable returns the candidate whose inputs we have yet to sign, if no other carries our request. One
+// with no coin of ours to spend can always confirm once we sign, so the peer must be one that lets us refuse.
+func (s *standardSplice) withdrawable() *standardCandidate {
+	k, r := s.unfinished(), s.sp.Request
+	if k == nil || r == nil || k.Request != r.ID || k.Phase != inputsUnsigned || len(k.Coins) == 0 && !s.sp.Withdraws ||
+		r.carriedBy(func(is Standing) bool { return is.signed }) {
+		return nil
+	}
+	if k.fate(s.sp.node).ConfirmedAt != 0 || s.sp.host.Condition().Freshness >= recovery.Suspect { // a lost state has signed it, or may have
+		return nil
+	}
+	return k
+}
+
+// withdraw frees our request from the candidate. To drop that is no way out: the peer may have signed its inputs, and then
+// cannot. If it lets us refuse, we never sign. Otherwise we spend our coins back, and sign once the transaction can never confirm.
+func (s *standardSplice) withdraw(k *standardCandidate) {
+	if s.sp.Withdraws {
+		k.Coins = nil
+	}
+	s.takeCoinsBack(k)
+	k.Request = 0
+}
+
+func (s *standardSplice) takeCoinsBack(k *standardCandidate) {
+	if !k.Withdrawn && len(k.Coins) > 0 {
+		s.spendBack(k.Coins)
+	}
+	k.Withdrawn, k.FeeLimit = true, s.sp.Request.feeLeft()
+}
+
+// release frees a request that is to be cancelled from its candidates, as far as it can.
+func (r *request) release() {
+	sp := r.sp
+	switch s := sp.splice.(type) {
+	case *standardSplice:
+		if k := s.withdrawable(); k != nil && sp.node.Height >= k.Height+cancelAfter {
+			s.withdraw(k)
+		}
+	case *memberSplice, *hubSplice:
+		if p := sp.part(); p.holds(r.ID) {
+			p.letGo((*Candidate).conflicted)
+		}
+	case noSplice:
+	}
+}

@@ -1,0 +1,34 @@
+package channel
+
+import (
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/groups/letters"
+)
+
+// Granted takes the wallet's answer.
+func (c *Channel) Granted(g *letters.Grant) {
+	if g.Back != (chainhash.Hash{}) {
+		if c.resolver != nil {
+			c.resolver.closer.Back(g.Back)
+		}
+		return
+	}
+	if g.Claims && g.Ticket != 0 {
+		c.Backing.granted(g)
+		return
+	}
+	if g.Claims {
+		c.resolver.closer.Grant(g.Coins, c.env.Height)
+		return
+	}
+	c.Purse.Take(g)
+}
+
+// CoinSpent says that a block has spent a coin of the channel's claims. One that is still to come speaks for itself.
+func (c *Channel) CoinSpent(coin wire.OutPoint, height int32) {
+	if c.resolver != nil && height <= c.env.Height {
+		c.resolver.closer.CoinSpent(coin, height)
+	}
+}
