@@ -46,6 +46,12 @@ func (w *midway) finish(dir string) {
 	revoked := strings.Fields(string(text))
 	// With no reserve she would send back the HTLC that she has yet to hear of, since it has no prepaid claim.
 	w.named["erin"].Edit("spliced.toml", "anchor_reserve_sat = 0", "anchor_reserve_sat = 80000")
+	// The settings are not pinned, and those that the releases wrote name their expiry delta.
+	for _, m := range w.hub {
+		if m.Program == "" {
+			m.Edit("spliced.toml", "expiry_delta_blocks = 144", "expiry_delta_blocks = 80")
+		}
+	}
 
 	// The second start reads what the first has made of the old records, among those that it has not touched.
 	clitest.Start(w.machines()...)

@@ -68,7 +68,7 @@ func (r *resolver) advance() (wake time.Time) {
 	act := r.closer.Act(onchain.View{
 		Height: c.env.Height, Tip: c.env.Tip, FeeRate: c.env.FeeRate,
 		Hold: r.holding(), Unseen: r.unseen(), Void: c.void(), KeepsReserve: c.env.KeepsReserve, SharesFunding: c.Splicer.Kind() == splicing.AsHub, Stays: c.env.Stays,
-		Held: c.heldIDs(),
+		Held: c.heldIDs(), MaySleep: c.env.unreserved(),
 	})
 	if act.Look {
 		r.nextPeek = time.Time{}

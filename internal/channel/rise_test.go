@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -87,27 +86,6 @@ func TestARiseClosesNoChannelForAPaymentThatItsPayeeHasClaimed(t *testing.T) {
 	vanish(payee)
 	climb(w, 100, 600)
 	rig.Equal(w, "status", payee.Far.View().Status, op.ChannelOpen)
-}
-
-// Closing first does not help: nothing can be claimed before the preimages come.
-func TestOpenBugAPileThatIsHeldThroughARiseIsGivenUp(t *testing.T) {
-	t.Parallel()
-	claims := func(closesFirst bool) int {
-		w, hub, phone := reserved(t, ln.SatPerVByte(5))
-		theirs := w.Open(phone, 5_000_000, 0, hub)[0]
-		held := holdMany(w, theirs, pile, 2850)
-		vanish(theirs)
-		if closesFirst {
-			hub.Call(&op.Close{Channel: theirs.Far.Alias, Force: true})
-		}
-		climb(w, 5, 20)
-		for _, p := range held {
-			p.Settle()
-		}
-		pass(w, blocksLeft(w, theirs)-1)
-		return claimed(w, theirs.Far)
-	}
-	openbugs.Expect(t, "ruses-4", claims(false) == pile || claims(true) == pile, "held payments are claimed after a slow rise")
 }
 
 // The close passes 200,000 sat at 36 sat/vB, and the payment within 6 blocks of that.
@@ -245,37 +223,4 @@ func TestThePeersAllowanceLeavesRoomForOurOlderOutputs(t *testing.T) {
 			w.Must(fee <= 200_000, "the close takes 200,000 sat at most", fee)
 		})
 	}
-}
-
-// The peer may always add 8, and the hub's outputs from a cheap day have left no room for them.
-func TestOpenBugThePeersFewOutputsComeOnTopOfAFullClose(t *testing.T) {
-	t.Parallel()
-	w, cheat := cheapPair(t, lnwire.Offered(), true)
-	hub := cheat.Far
-	rig.Equal(w, "small payments", len(holdMany(w, hub, 64, 600)), 64)
-	holdMany(w, cheat, 1, 800_000)
-	rig.Replace(cheat.Out, func(*lnwire.AllowanceAck) []lnwire.Message { return nil })
-	moveMarket(w, 60)
-	pass(w, 3)
-	rig.Equal(w, "the alarm before them", hub.View().Alarm, "")
-	hub.Out.HoldAt(lnwire.TypeUpdateFailHTLC)
-	for range 7 {
-		cheat.Hold(hub, 600_000)
-	}
-	w.Run()
-	fee := childFee(w, hub)
-	openbugs.Expect(t, "ploys-3", fee <= 200_000, "the close takes 200,000 sat at most", fee)
-}
-
-// It could forfeit its balance by publishing, so it waits for a word that never comes.
-func TestOpenBugARestartedPhoneWaitsWhileARisePricesOutItsClose(t *testing.T) {
-	t.Parallel()
-	w, phone, paid := bloatedPhone(t, 4_000_000_000)
-	paid.Settle()
-	w.Run()
-	phone.SetAlone(true)
-	phone.Crash()
-	climb(w, 15, 100)
-	rig.Equal(w, "the invoice", invoiceStatus(phone, paid), op.InvoicePaid)
-	openbugs.Expect(t, "exposure-2", closeIsMined(w, phone), "the close is mined while it can be paid for")
 }

@@ -45,10 +45,14 @@ func newTown(t *testing.T) *town { return newTownOf(t, rig.Options{}) }
 func newTownOf(t *testing.T, phone rig.Options) *town { return newTownWith(t, rig.Options{}, phone) }
 
 func newTownWith(t *testing.T, hub, phone rig.Options) *town {
+	return newMixedTown(t, hub, phone, phone)
+}
+
+func newMixedTown(t *testing.T, hub, payer, payee rig.Options) *town {
 	hub.Hub, hub.Shards, hub.AnchorReserve = true, 2, anchorReserve
 	w := &town{World: rig.New(t, 1), t: t, opening: map[*rig.Node]ln.Sat{}}
 	w.hub = w.Node("hub", withFormat(t, hub))
-	phones := []*rig.Node{w.Node("payer", phone), w.Node("payee", phone)}
+	phones := []*rig.Node{w.Node("payer", payer), w.Node("payee", payee)}
 	w.Fund([]*rig.Node{w.hub}, 3*rig.Capacity, rig.Coin, rig.Coin, rig.Coin, rig.Coin)
 	w.Fund(phones, rig.Coin, rig.Coin, rig.Coin)
 	ends := w.Open(w.hub, rig.Capacity, rig.Half.Msat(), phones...)

@@ -38,6 +38,7 @@ type payment struct {
 	amount   ln.Sat
 	preimage ln.Preimage
 	expiry   uint32
+	windowed bool
 	known    bool   // to the receiver
 	prepaid  ln.Sat // the fee of the receiver's prepaid claim
 }
@@ -103,7 +104,7 @@ func (w *world) advance() *balances {
 // offer adds an HTLC in a new commitment. It expires after the given number of blocks.
 func (n *node) offer(amount ln.Sat, blocks int32) *payment {
 	id := len(n.payments)
-	p := &payment{id: uint64(id), from: n, amount: amount, preimage: ln.Preimage{1, byte(id), byte(id >> 8)}, expiry: uint32(n.height() + blocks)}
+	p := &payment{id: uint64(id), from: n, amount: amount, preimage: ln.Preimage{1, byte(id), byte(id >> 8)}, expiry: uint32(n.height() + blocks), windowed: n.windowed}
 	n.payments = append(n.payments, p)
 	s := n.advance()
 	s.of[n.side], s.htlcs = s.of[n.side]-amount, append(s.htlcs, p)
@@ -136,7 +137,7 @@ func (n *node) signed(number int, f *funding) (*bolt3.Sigs, *wire.MsgTx) {
 	peer, s, key := n.peer(), n.states[number], uint64(slices.Index(n.fundings, f))
 	spec := bolt3.Spec{Owner: &n.party, Other: &peer.party, OwnerOpened: n == n.alice, Number: uint64(number), Point: n.point(number), FeeRate: n.feeRate}
 	for _, p := range s.htlcs {
-		spec.HTLCs = append(spec.HTLCs, bolt3.HTLC{Offered: p.from == n, Amount: p.amount.Msat(), Hash: p.preimage.Hash(), Expiry: p.expiry})
+		spec.HTLCs = append(spec.HTLCs, bolt3.HTLC{Offered: p.from == n, Amount: p.amount.Msat(), Hash: p.preimage.Hash(), Expiry: p.expiry, Windowed: p.windowed})
 		if p.from != n {
 			spec.HTLCs[len(spec.HTLCs)-1].Fee = p.prepaid
 		}
@@ -177,7 +178,7 @@ func (n *node) at(ours int, theirs ...int) *Snapshot {
 		s.Theirs = append(s.Theirs, describe(number))
 	}
 	for _, p := range live {
-		h := HTLC{Offered: p.from == n, ID: p.id, Amount: p.amount.Msat(), Hash: p.preimage.Hash(), Expiry: p.expiry, Origin: []byte{byte(p.id)}}
+		h := HTLC{Offered: p.from == n, ID: p.id, Amount: p.amount.Msat(), Hash: p.preimage.Hash(), Expiry: p.expiry, Windowed: p.windowed, Origin: []byte{byte(p.id)}}
 		if !h.Offered {
 			h.Fee = p.prepaid
 		}

@@ -146,6 +146,8 @@ type View struct {
 	SharesFunding bool
 	// Stays says that the node will still be running at the next block.
 	Stays bool
+	// MaySleep says that the node is a phone, which may not run again before a deadline.
+	MaySleep bool
 	// Held has the ids of the received HTLCs that we have taken and not decided, in order. Their preimages may yet come.
 	Held []uint64
 }

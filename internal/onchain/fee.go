@@ -43,6 +43,8 @@ type quote struct {
 	claims int
 	// limit is the budget of all that it recovers. due is how much of that the deadlines call for.
 	limit, due ln.Sat
+	// wanted is what would be due besides, for HTLCs that a delay cannot lose.
+	wanted ln.Sat
 	// pressing says that one of the deadlines is near, on either side.
 	pressing bool
 	// racing says that a rising market may soon outrun it, however far the deadline.
@@ -51,6 +53,8 @@ type quote struct {
 	deadline int32
 	// prepaid is what the same claims would pay with no coin.
 	prepaid ln.Sat
+	// cushion is the most that it pays to start at twice the market's rate.
+	cushion ln.Sat
 
 	// An anchor's transaction also pays for the commitment, and for what an unconfirmed funding lacks.
 	parentWeight       ln.Weight
@@ -71,6 +75,21 @@ const (
 	pressingAhead = 36
 	pressingAfter = 144
 )
+
+// cushionShare is the part of an output that a phone spends to get ahead of the market: a twentieth.
+const cushionShare = 20
+
+// cushion is for a spend that the peer can take from us at its deadline. A phone's first bid may be its only one,
+// so it must outlast a low estimate or a small rise.
+func (t *turn) cushion(s spend) ln.Sat {
+	switch {
+	case !t.MaySleep || s.deadline == noDeadline || t.timesOut(s.output):
+		return 0
+	case s.presigned: // its coin must cover the prepaid fee anyway, and a larger need could be refused
+		return min(s.Amount/cushionShare, s.Terms.Fee)
+	}
+	return s.Amount / cushionShare
+}
 
 // marketFee is what a transaction of that weight must pay to be mined, with its ancestors.
 func (t *turn) marketFee(q quote, weight ln.Weight) ln.Sat {
@@ -105,7 +124,7 @@ func (t *turn) waitingSince(at wire.OutPoint) int32 { return cmp.Or(t.state.Wait
 func (t *turn) raise(q quote, weight ln.Weight) bid {
 	b := t.state.Bids[q.id]
 	tx := q.tx(weight)
-	rate := max(b.Rate, t.FeeRate, tx.Parent.Rate())
+	rate := max(b.Rate, t.FeeRate, tx.Parent.Rate(), min(2*t.FeeRate, tx.Reaches(q.cushion)))
 	if b.Rate > 0 && t.Height > b.Height {
 		rate = max(rate, feebump.ClaimRate(b.Rate, t.FeeRate, tx.Reaches(q.due), q.racing))
 	}

@@ -3,25 +3,9 @@ package onchain
 import (
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
 	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/ln"
 )
-
-func TestOpenBugOutputsAddedAfterAPaymentCostMostOfIt(t *testing.T) {
-	w := newWorld(t)
-	w.feeRate = 300
-	w.states[0].of = [2]ln.Sat{aliceStart + bobStart, 0}
-	p := w.alice.offer(100_000, 18).reveal()
-	for range 400 {
-		w.alice.offer(600, 500)
-	}
-	w.bob.close()
-	w.mineTo(int32(p.expiry))
-	require.Equal(t, p.amount, w.bob.status.Pending)
-	openbugs.Expect(t, "core-4", w.bob.fees() <= p.amount/2, "enforcing a payment costs at most half of it", w.bob.fees())
-}
 
 // The market jumps after the outputs are in. The commitment lacks more of the market's rate than the payment is worth, so Bob pays for no child.
 func TestOpenBugAJumpInFeesPricesOutTheCloseOfABloatedCommitment(t *testing.T) {

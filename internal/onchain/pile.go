@@ -55,6 +55,7 @@ func (t *turn) worthSpending(s spend) bool { return t.worth(s.Amount, s.weight()
 // addSpend counts what a claim recovers. The other half of one that is piledUp only keeps up with the market.
 func (t *turn) addSpend(q *quote, s spend) {
 	q.add(s.Amount, s.deadline, t.Height)
+	q.cushion += t.cushion(s)
 	if t.piledUp(s.HTLC) {
 		q.limit += s.Amount - feebump.ClaimBudget(s.Amount)
 	}

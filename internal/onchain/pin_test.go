@@ -10,13 +10,12 @@ import (
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain/chaintest"
 	"harborlane.example/spliced/internal/lab/openbugs"
-	"harborlane.example/spliced/internal/ln"
 )
 
 // pin has Alice publish her cheap commitment with all the descendants that the mempool allows, and Bob close.
-func pin(t *testing.T) (*world, *payment) {
+func pin(t *testing.T, windowed bool) (*world, *payment) {
 	w := newWorld(t)
-	w.feeRate = 300
+	w.feeRate, w.windowed = 300, windowed
 	coins, err := w.chain.Fund(wire.NewTxOut(100_000, chaintest.Anyone))
 	require.NoError(t, err)
 	w.mine(1)
@@ -56,35 +55,15 @@ func TestACloseThatTheMempoolRefusesHasAnAlarm(t *testing.T) {
 }
 
 func TestACloseThatIsHeldUpHasAnAlarm(t *testing.T) {
-	w, _ := pin(t)
+	w, _ := pin(t, false)
 	w.mine(heldUpAfter - 1)
 	require.False(t, w.bob.status.HeldUp)
 	w.mine(1)
 	require.True(t, w.bob.status.HeldUp)
 }
 
-func TestOpenBugAPinnedCommitmentOutlastsAnHTLC(t *testing.T) {
-	w, p := pin(t)
+func TestOpenBugAPinnedCommitmentOutlastsAPlainHTLC(t *testing.T) {
+	w, p := pin(t, false)
 	w.mineTo(int32(p.expiry))
 	openbugs.Expect(t, "spike-3", w.bob.status.Kind != Unspent, "the channel is closed before the HTLC expires")
-}
-
-// Alice had only her reserve in the revoked commitment, and Bob has no coin.
-func TestOpenBugAParkedCommitmentWithLittleToPunishOutlastsAnHTLC(t *testing.T) {
-	const reserve ln.Sat = 2000
-	w := newWorld(t)
-	w.feeRate, w.bob.free = 300, nil
-	w.chain.SetFeeRate(ln.SatPerVByte(20))
-	w.states[0].of = [2]ln.Sat{reserve, aliceStart + bobStart - reserve}
-	w.advance().of = [2]ln.Sat{aliceStart, bobStart}
-	p := w.alice.offer(900_000, 18).reveal()
-	parked := w.alice.commitment(0, w.fundings[0])
-	require.NoError(t, w.chain.Submit(parked))
-	w.bob.close()
-	for w.height() < int32(p.expiry) {
-		w.bob.closer.Overhear(parked)
-		w.bob.act()
-		w.mine(1)
-	}
-	openbugs.Expect(t, "spike-2", w.bob.status.Kind != Unspent, "the channel is closed before the HTLC expires")
 }

@@ -82,7 +82,11 @@ func (t *turn) atStake(yield func(*HTLC) bool) {
 
 func (t *turn) stake(q quote) quote {
 	for h := range t.atStake {
+		due := q.due
 		q.add(h.Amount.Sat(), h.target()-commitmentLead, t.Height)
+		if h.Windowed && !h.lostByDelay() {
+			q.due, q.wanted = due, q.wanted+q.due-due
+		}
 		q.pressing = q.pressing || t.Height >= h.target() && t.Height <= h.upstreamExpiry()
 	}
 	return q
@@ -130,6 +134,10 @@ func (t *turn) possible(funding int) bool {
 	return true
 }
 
+// maxOverMarket bounds the child of a commitment that no deadline waits for. What is not mined at that
+// multiple of the market's rate is being held up, and to bid more would only let the peer burn our money.
+const maxOverMarket = 4
+
 // bump pays for a commitment through our anchor, if its own fee is not enough.
 func (t *turn) bump(funding int, d *draft) {
 	index := paying(d.tx, d.anchor)
@@ -148,6 +156,7 @@ func (t *turn) bump(funding int, d *draft) {
 		}
 	} else {
 		q.limit = max(q.limit, t.lastResort())
+		q.due += min(q.wanted, max(0, (maxOverMarket*t.FeeRate).Fee(q.weightWith(1)+d.weight)-d.fee))
 		if q.racing = t.races(q, funding); q.racing { // A rise can double its price while it waits for coins.
 			q.limit = max(q.limit, risk.Default.RaceBudget(t.saves(math.MaxInt32, (*HTLC).lostByDelay)))
 		}

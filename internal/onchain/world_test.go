@@ -36,6 +36,7 @@ type world struct {
 	funder     *node // only pays for splices
 
 	feeRate  ln.FeeRate // of commitments
+	windowed bool       // of the HTLCs that are offered next
 	fundings []*funding
 	payments []*payment
 	states   []balances // by commitment number

@@ -1,0 +1,185 @@
+package interop
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/btcsuite/btcd/txscript/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/app/cli/clitest"
+	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/chain/chaintest"
+	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/curve/curvetest"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/risk"
+)
+
+// bare is a commitment that a test signs for both ends, so that it can offer btcd spends which no node would make.
+type bare struct {
+	*btcd
+	rpc     *chain.RPC
+	htlcs   []bolt3.HTLC
+	outputs []bolt3.HTLCOutput
+	tx      *wire.MsgTx
+	sigs    bolt3.Sigs
+	keys    bolt3.Keys
+	// coin can be added to an HTLC transaction as its fee.
+	coin                           wire.OutPoint
+	ownerKey, otherKey, revocation curve.Scalar
+}
+
+const bareDelay = 720
+
+// mineBare puts a commitment in a block. Its HTLCs get their amounts and their hash here, and expire in that many blocks.
+func mineBare(t *testing.T, expiresIn int32, htlcs ...bolt3.HTLC) *bare {
+	t.Parallel()
+	server := chaintest.StartBtcd(t)
+	c := &bare{btcd: &btcd{}, rpc: chain.NewRPC(server.URL, server.User, server.Password), htlcs: htlcs}
+	c.World = clitest.NewWorldOn(t, server, btcdMiner{c.btcd})
+	c.Mine(450) // blocks enforce BIP 68 and BIP 112 from 432 at the latest
+	coinbase := c.block(1).Transactions[0]
+	c.faucet, c.left = chaintest.Out(coinbase, 0), coinbase.TxOut[0].Value
+
+	batch, source := curve.NewBatch(), rand.NewChaCha8([32]byte{})
+	secret := func() curve.Scalar { return curve.NewSecret(source) }
+	end := func() (bolt3.Secrets, *bolt3.Party, curve.Scalar) {
+		s := bolt3.Secrets{Revocation: secret(), Payment: secret(), Delayed: secret(), HTLC: secret()}
+		return s, &bolt3.Party{Basepoints: s.Basepoints(batch), DustLimit: 354, Delay: bareDelay}, secret()
+	}
+	ownerSecrets, owner, ownerFunding := end()
+	otherSecrets, other, otherFunding := end()
+	f := bolt3.Funding{Capacity: capacity, OwnerKey: curve.Public(ownerFunding), OtherKey: curve.Public(otherFunding), ToOwner: capacity * 1000}
+	require.NoError(t, btcdMiner{c.btcd}.Fund(wire.NewTxOut(capacity, bolt3.FundingOutput(f.OwnerKey, f.OtherKey)), wire.NewTxOut(2500, chaintest.Anyone)))
+	f.OutPoint, c.coin = wire.OutPoint{Hash: c.faucet[0].Hash, Index: 1}, wire.OutPoint{Hash: c.faucet[0].Hash, Index: 2}
+	expiry := uint32(c.Height() + 1 + expiresIn)
+	for i := range htlcs { // rising amounts keep the outputs in this order
+		h := &htlcs[i]
+		h.Amount, h.Hash, h.Expiry, h.Fee = ln.Sat(50_000+i).Msat(), barePreimage.Hash(), expiry, 2000
+		f.ToOwner -= h.Amount
+	}
+
+	pointSecret := secret()
+	point := curve.Public(pointSecret)
+	template := bolt3.NewTemplate(batch, bolt3.Spec{Owner: owner, Other: other, OwnerOpened: true, Point: point, FeeRate: 2500, HTLCs: htlcs})
+	c.sigs = template.Sign(batch, []bolt3.Funding{f}, []curve.Scalar{otherFunding}, otherSecrets.HTLC)[0]
+	c.tx, _ = template.Signed(batch, f, ownerFunding, c.sigs.Commit)
+	_, c.outputs = template.Unsigned(f)
+	c.keys = bolt3.DeriveKeys(batch, &owner.Basepoints, &other.Basepoints, point)
+	c.ownerKey, c.otherKey = bolt3.DeriveSecret(ownerSecrets.HTLC, owner.HTLC, point), bolt3.DeriveSecret(otherSecrets.HTLC, other.HTLC, point)
+	c.revocation = bolt3.RevocationSecret(otherSecrets.Revocation, other.Revocation, pointSecret, point)
+	c.mines(map[string]*wire.MsgTx{"the commitment": c.tx})
+	return c
+}
+
+var barePreimage = ln.Preimage{7}
+
+func (c *bare) send(tx *wire.MsgTx) error {
+	return c.rpc.Call(c.Context(), new(string), "sendrawtransaction", chain.Hex(chain.EncodeTx(tx)))
+}
+
+// mines requires the next block to hold some transactions.
+func (c *bare) mines(txs map[string]*wire.MsgTx) {
+	c.Helper()
+	for name, tx := range txs {
+		require.NoError(c, c.send(tx), name)
+	}
+	c.Mine(1)
+	for _, tx := range txs {
+		c.requireMined(tx.TxHash().String())
+	}
+}
+
+func (c *bare) refuses(txs map[string]*wire.MsgTx, reason string) {
+	c.Helper()
+	for name, tx := range txs {
+		require.Regexp(c, reason, fmt.Sprint(c.send(tx)), name)
+	}
+}
+
+func (c *bare) outPoint(htlc int) wire.OutPoint {
+	return wire.OutPoint{Hash: c.tx.TxHash(), Index: c.outputs[htlc].Output}
+}
+
+func (c *bare) sign(key curve.Scalar, tx *wire.MsgTx, htlc int) (sig curve.Signature, script []byte) {
+	script = c.keys.HTLCScript(c.htlcs[htlc])
+	return curvetest.Sign(key, bolt3.NewHasher(tx).SigHash(0, script, c.htlcs[htlc].Amount.Sat())), script
+}
+
+// direct is a spend by the end that did not publish the commitment. branch is the item that selects its path.
+func (c *bare) direct(htlc int, key curve.Scalar, branch []byte, sequence uint32) *wire.MsgTx {
+	tx := &wire.MsgTx{Version: 2, TxIn: []*wire.TxIn{{PreviousOutPoint: c.outPoint(htlc), Sequence: sequence}}}
+	tx.AddTxOut(wire.NewTxOut(48_000, chaintest.Anyone))
+	if branch == nil {
+		tx.LockTime = c.htlcs[htlc].Expiry
+	}
+	sig, script := c.sign(key, tx, htlc)
+	tx.TxIn[0].Witness = wire.TxWitness{bolt3.WitnessSignature(sig, txscript.SigHashAll), branch, script}
+	return tx
+}
+
+func (c *bare) prepaid(htlc int, preimage []byte, sequence uint32) *wire.MsgTx {
+	tx := c.keys.PrepaidTx(c.htlcs[htlc], c.outPoint(htlc), bareDelay)
+	tx.TxIn[0].Sequence = sequence
+	sig, script := c.sign(c.ownerKey, tx, htlc)
+	tx.TxIn[0].Witness = bolt3.PrepaidWitness(script, c.sigs.HTLCs[c.outputs[htlc].PrepaidSig], sig, preimage)
+	return tx
+}
+
+func (c *bare) withCoin(htlc int, sequence uint32) *wire.MsgTx {
+	tx := c.keys.HTLCTx(c.htlcs[htlc], c.outPoint(htlc), bareDelay)
+	tx.TxIn[0].Sequence = sequence
+	tx.AddTxIn(chaintest.Spend([]wire.OutPoint{c.coin}, 1).TxIn[0])
+	sig, script := c.sign(c.ownerKey, tx, htlc)
+	tx.TxIn[0].Witness = bolt3.HTLCWitness(script, c.sigs.HTLCs[htlc], sig, nil)
+	return tx
+}
+
+var (
+	windowedOffer   = bolt3.HTLC{Offered: true, Windowed: true}
+	windowedReceipt = bolt3.HTLC{Windowed: true}
+)
+
+func TestBtcdRefusesEachTimeoutUntilBothTheWindowAndTheExpiryHavePassed(t *testing.T) {
+	t.Parallel()
+	for name, last := range map[string]struct {
+		expiresIn int32
+		refusal   string
+	}{"the window ends last": {-10, "sequence locks"}, "the expiry comes last": {200, "not finalized"}} {
+		t.Run(name, func(t *testing.T) {
+			c := mineBare(t, last.expiresIn, windowedOffer, windowedOffer, windowedReceipt)
+			timeouts := func(sequence uint32) map[string]*wire.MsgTx {
+				return map[string]*wire.MsgTx{
+					"the HTLC-timeout with a coin":          c.withCoin(0, sequence),
+					"the prepaid HTLC-timeout":              c.prepaid(1, nil, sequence),
+					"the timeout on the payee's commitment": c.direct(2, c.otherKey, nil, sequence),
+				}
+			}
+			mined := c.Height()
+			lastSafe := risk.Timelock{Expiry: c.htlcs[0].Expiry, Windowed: true}.LastSafeBlock(mined)
+			c.Mine(int(lastSafe - 1 - mined))
+			c.refuses(timeouts(bolt3.ClaimWindow), last.refusal)
+			c.Mine(1)
+			for _, sequence := range []uint32{1, bolt3.ClaimWindow - 1, bolt3.ClaimWindow | wire.SequenceLockTimeDisabled} {
+				c.refuses(timeouts(sequence), "failed to validate input")
+			}
+			c.mines(timeouts(bolt3.ClaimWindow))
+		})
+	}
+}
+
+func TestBtcdMinesClaimsAndPenaltiesOfBothKindsOfHTLCAtOnce(t *testing.T) {
+	c := mineBare(t, 50, windowedOffer, windowedReceipt, windowedOffer, windowedReceipt, bolt3.HTLC{Offered: true}, bolt3.HTLC{})
+	txs := map[string]*wire.MsgTx{
+		"the claim on the payer's commitment": c.direct(0, c.otherKey, barePreimage[:], 1),
+		"the claim on the payee's":            c.prepaid(1, barePreimage[:], 1),
+	}
+	for i := 2; i < len(c.htlcs); i++ {
+		txs[fmt.Sprint("the penalty of HTLC ", i)] = c.direct(i, c.revocation, c.keys.Revocation[:], 1)
+	}
+	c.mines(txs)
+}
