@@ -49,7 +49,7 @@ func (w *town) beforeExpiry(payer, closer *rig.End) *race {
 	r.claim = lastSpend(w.payee.Node, r.output)
 	w.Chain.Hold(r.output)
 	w.Mine(int(r.expiry-w.height()) - 1)
-	w.Chain.SetFeeRate(3 * w.Chain.FeeRate()) // so that the timeout can replace the claim
+	w.Chain.SetFeeRate(5 * w.Chain.FeeRate()) // so that the timeout can replace the claim
 	return r
 }
 

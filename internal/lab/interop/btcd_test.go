@@ -364,30 +364,33 @@ func TestBtcdPenaltyInADearMarket(t *testing.T) {
 // channel but the anchors and the miners' fees, with each penalty at the market's rate. Its own balance has no deadline,
 // and pays that only up to patientRate.
 func punish(b *btcd, market float64) (gain int64) {
-	const patientRate = 50
 	b.open(1)
+	return punishOpen(b, market, func() {})
+}
+
+// punishOpen is punish for a channel that is open. settle ends the payments that it holds already.
+func punishOpen(b *btcd, market float64, settle func()) (gain int64) {
+	const patientRate = 50
 	phone := b.phones[0]
 	id := channelsOf(phone)[0].ChannelId
 	preimage := b.hold(phone, b.hub, 100_000)
 	b.disconnect(phone, id)
 	phone.Kill()
 	data, backup := filepath.Join(phone.Dir, "data"), filepath.Join(b.Root, "backup")
-	// It goes on with the copy. The old files thus bear no sign of a restore, for which it would wait a minute more.
 	require.NoError(b, os.Rename(data, backup))
 	require.NoError(b, os.CopyFS(data, os.DirFS(backup)))
 	clitest.Start(phone)
 	b.connect(phone)
 	b.hub.Text("invoice", "settle", preimage)
+	settle()
 	b.rest()
 	phone.Kill()
 	had, height := walletOf(b.hub), b.Height()
 
-	// With its old disk, the phone publishes once it has waited a day for the hub's word.
 	require.NoError(b, os.RemoveAll(data))
 	require.NoError(b, os.Rename(backup, data))
 	clitest.Start(phone)
-	phone.Text("close", id, "--force")
-	b.Mine(150, phone, b.hub)
+	phone.Text("close", id, "--force", "--accept-risk")
 	b.Until("the revoked commitment is published", func() bool { return len(b.Mempool()) > 0 || b.hub.Channel(id).ClosingTxid != "" })
 	phone.Kill()
 	b.Mine(1, b.hub)

@@ -3,6 +3,9 @@ package interop
 import (
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/btcsuite/btcd/txscript/v2"
@@ -182,4 +185,43 @@ func TestBtcdMinesClaimsAndPenaltiesOfBothKindsOfHTLCAtOnce(t *testing.T) {
 		txs[fmt.Sprint("the penalty of HTLC ", i)] = c.direct(i, c.revocation, c.keys.Revocation[:], 1)
 	}
 	c.mines(txs)
+}
+
+// The phone gets a plain HTLC each way with the last release, and a windowed one each way once it is upgraded.
+func TestBtcdPenaltyOfACommitmentWithBothKindsOfHTLC(t *testing.T) {
+	releases := os.Getenv("SPLICED_RELEASES")
+	if releases == "" {
+		t.Skip("set SPLICED_RELEASES to a folder that has 3576d47a/spliced")
+	}
+	b := onBtcd(t, "estimatefee", 0)
+	b.Release = filepath.Join(releases, "3576d47a", "spliced")
+	phone := b.InitNode("phone", 1)[0]
+	b.phones = append(b.phones, phone)
+	clitest.Start(phone)
+	b.connect(phone)
+	b.open(1)
+	asksFor := func(delta uint32) {
+		b.Until("the hub has named its delta", func() bool { return channelsOf(phone)[0].GetHint().GetPolicy().GetExpiryDeltaBlocks() == delta })
+	}
+	asksFor(risk.DefaultExpiryDelta)
+	plainIn, plainOut := b.hold(b.hub, phone, 50_000), b.hold(phone, b.hub, 60_000)
+	phone.Kill()
+	phone.Program = ""
+	clitest.Start(phone)
+	asksFor(risk.DefaultExpiryDelta + bolt3.ClaimWindow)
+	windowedIn := b.hold(b.hub, phone, 70_000)
+
+	punishOpen(b, usualRate, func() {
+		phone.Text("invoice", "settle", plainIn)
+		phone.Text("invoice", "settle", windowedIn)
+		b.hub.Text("invoice", "settle", plainOut)
+	})
+	var penalties, windows int
+	for _, tx := range b.minedSince(0) {
+		if w := tx.TxIn[0].Witness; spendKind(w) == "penalty of an HTLC" {
+			script, _ := txscript.DisasmString(w[2])
+			penalties, windows = penalties+1, windows+strings.Count(script, "OP_2DROP")
+		}
+	}
+	require.Equal(t, []int{4, 1}, []int{penalties, windows}, "only the payee's script shows a window")
 }
