@@ -52,28 +52,28 @@ func minedWitness(w *rig.World, at wire.OutPoint) wire.TxWitness {
 	return nil
 }
 
-// theft is a payer that has fallen silent on payments of one amount.
-type theft struct {
+// silentPayer is a payer that has fallen silent on payments of one amount.
+type silentPayer struct {
 	*rig.World
 	thief *rig.End
 	paid  []*rig.Payment
 }
 
 // fallsSilent has the thief stop, and its payee settle.
-func fallsSilent(w *rig.World, thief *rig.End, paid []*rig.Payment) theft {
+func fallsSilent(w *rig.World, thief *rig.End, paid []*rig.Payment) silentPayer {
 	w.T.Helper()
 	w.Must(len(paid) > 0, "a payment is taken")
 	vanish(thief)
 	for _, p := range paid {
 		rig.Equal(w, "the refusal to settle", settling(w, thief.Far, p), "")
 	}
-	return theft{w, thief, paid}
+	return silentPayer{w, thief, paid}
 }
 
-func (h theft) expire(blocksMore uint32) { pass(h.World, blocksLeft(h.World, h.thief)+blocksMore) }
+func (h silentPayer) expire(blocksMore uint32) { pass(h.World, blocksLeft(h.World, h.thief)+blocksMore) }
 
 // closes brings the thief back, and mines until a commitment is in a block.
-func (h theft) closes() {
+func (h silentPayer) closes() {
 	h.thief.Restart()
 	for blocks := 0; !closeIsMined(h.World, h.thief); blocks++ {
 		h.Must(blocks < 300, "the thief gets a commitment mined", h.thief.View())
@@ -81,9 +81,9 @@ func (h theft) closes() {
 	}
 }
 
-func (h theft) amount() ln.Sat { return h.paid[0].Request.(*op.Pay).Amount.Sat() }
+func (h silentPayer) amount() ln.Sat { return h.paid[0].Request.(*op.Pay).Amount.Sat() }
 
-func (h theft) fails() {
+func (h silentPayer) fails() {
 	h.T.Helper()
 	rig.Equal(h.World, "the outcome", outcomeOf(h.World, h.thief.Far, h.amount()), outcome{claimed: len(h.paid)})
 	for _, p := range h.paid {
@@ -92,21 +92,20 @@ func (h theft) fails() {
 }
 
 // delays are the ways to keep a payee's close out of blocks. Each leaves the market high.
-var delays = map[string]func(*testing.T) theft{
-	"the market passes a phone with no coin": func(t *testing.T) theft {
+var delays = map[string]func(*testing.T) silentPayer{
+	"the market passes a phone with no coin": func(t *testing.T) silentPayer {
 		w, hub := coinlessPhone(t)
 		defer moveMarket(w, 300)
 		return fallsSilent(w, hub, holdMany(w, hub, 1, 800_000))
 	},
-	"the market passes a phone that held the payment": func(t *testing.T) theft {
+	"the market passes a phone that held the payment": func(t *testing.T) silentPayer {
 		w, hub := coinlessPhone(t)
 		paid := holdMany(w, hub, 1, 800_000)
 		hub.Wire.Cut()
-		moveMarket(w, 55)
-		defer moveMarket(w, 70)
+		moveMarket(w, 70)
 		return fallsSilent(w, hub, paid)
 	},
-	"a settlement is left under the market": func(t *testing.T) theft {
+	"a settlement is left under the market": func(t *testing.T) silentPayer {
 		w, hub := coinlessPhone(t)
 		moveMarket(w, 14)
 		cheapSplices["settlement"](w, hub)
@@ -114,7 +113,7 @@ var delays = map[string]func(*testing.T) theft{
 		moveMarket(w, 25)
 		return fallsSilent(w, hub, holdMany(w, hub, 1, 800_000))
 	},
-	"fees jump over a large splice": func(t *testing.T) theft {
+	"fees jump over a large splice": func(t *testing.T) silentPayer {
 		w, cheat := cheapPair(t, lnwire.Offered(), true)
 		for range 3 {
 			w.Fund([]*rig.Node{cheat.Node}, slices.Repeat([]ln.Sat{15_000}, 16)...)
@@ -124,7 +123,7 @@ var delays = map[string]func(*testing.T) theft{
 		defer moveMarket(w, 200)
 		return fallsSilent(w, cheat, holdMany(w, cheat, 1, 300_000))
 	},
-	"outputs follow a jump at once": func(t *testing.T) theft {
+	"outputs follow a jump at once": func(t *testing.T) silentPayer {
 		w, cheat := cheapPair(t, lnwire.Offered(), true)
 		cheat.Far.Pay(cheat, cheat.Far.View().Spendable).Succeeds() // or the close would be paid for to free the hub's balance
 		paid := holdMany(w, cheat, 1, 300_000)
@@ -136,36 +135,36 @@ var delays = map[string]func(*testing.T) theft{
 		}
 		w.Run()
 		vanish(cheat)
-		return theft{w, cheat, paid}
+		return silentPayer{w, cheat, paid}
 	},
-	"fees triple over many small payments": func(t *testing.T) theft {
+	"fees triple over many small payments": func(t *testing.T) silentPayer {
 		h := smallPayments(t)
 		defer moveMarket(h.World, 15)
 		return fallsSilent(h.World, h.thief, h.paid)
 	},
-	"fees triple while many small payments are held": func(t *testing.T) theft {
+	"fees triple while many small payments are held": func(t *testing.T) silentPayer {
 		h := smallPayments(t)
 		h.thief.Wire.Cut()
 		climb(h.World, 5, 20)
 		return fallsSilent(h.World, h.thief, h.paid)
 	},
-	"fees rise while a restarted phone waits for its peer": func(t *testing.T) theft {
+	"fees rise while a restarted phone waits for its peer": func(t *testing.T) silentPayer {
 		w, phone, paid := bloatedPhone(t, 4_000_000_000)
 		settling(w, phone, paid)
 		phone.SetAlone(true)
 		phone.Crash()
 		climb(w, 15, 100)
-		return theft{w, phone.Far, []*rig.Payment{paid}}
+		return silentPayer{w, phone.Far, []*rig.Payment{paid}}
 	},
 }
 
 // smallPayments has a hub hold a pile of payments that are just worth claiming.
-func smallPayments(t *testing.T) theft {
+func smallPayments(t *testing.T) silentPayer {
 	w, hub, phone := reserved(t, ln.SatPerVByte(5))
 	thief := w.Open(phone, 5_000_000, 0, hub)[0]
 	paid := holdMany(w, thief, pile, 2850)
 	rig.Equal(w, "payments", len(paid), pile)
-	return theft{w, thief, paid}
+	return silentPayer{w, thief, paid}
 }
 
 // The market stays high until long after the expiry. Then the close is mined while the payee is off for nearly the whole window.

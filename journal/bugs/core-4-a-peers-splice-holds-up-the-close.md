@@ -22,3 +22,5 @@ the commitment, would have left a peer that signs first unable to abort.
 **Cost.** With a peer's Taproot coin in a market over about 20 sat/vB, the channel carries only the limit until the splice is in a block.
 
 **Left.** A rise of the market is [money-4](money-4-cheap-splice-on-a-large-channel.md). A node with no coin, and a hub's settlement, are [spike-6](spike-6-a-cheap-splice-robs-a-phone.md). Descendants that fill the mempool's limits are known-14.
+
+**Later.** Between spliced nodes, [the claim window](../claim-window.md) keeps a delayed close from losing the payment.

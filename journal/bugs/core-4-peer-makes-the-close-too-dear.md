@@ -12,3 +12,5 @@ Outputs that come after the payment are bounded by [money-3](money-3-a-payer-blo
 
 Within that bound of 200,000 sat, a peer can still make a close cost most of a payment. The other choice is to leave it the payment, and a lower bound leaves an honest channel a handful of outputs in a spike.
 `TestOpenBugOutputsAddedAfterAPaymentCostMostOfIt`.
+
+**Later.** Between spliced nodes, [the claim window](../claim-window.md) keeps a delayed close from losing the payment.

@@ -18,3 +18,5 @@ until a claim's last blocks. Waiting costs nothing for other claims, but here it
 A phone that has settled, restarts, and then runs without a break waits too, unless the claims are an eighth of its balance: `TestOpenBugARestartedPhoneWaitsWhileARisePricesOutItsClose`.
 A current disk and a snapshot hold the same bytes, and the silent peer is the only witness. Publishing from the snapshot forfeits over eight times what the close would save ([known-4](known-4-an-old-disk-publishes.md)), so no rule is right for both.
 A payment that is still held is [no longer settled](ploys-2-a-phone-holds-through-a-rise.md) in that state.
+
+**Later.** Between spliced nodes, [the claim window](../claim-window.md) keeps a delayed close from losing the payment.

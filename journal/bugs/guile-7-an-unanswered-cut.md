@@ -38,3 +38,5 @@ A limit on the outputs added in one round trip was weighed, and not built. It wo
 A payment just over 200,000 sat was lost to a slow rise, which passed it during the 6 blocks. The wait now ends after 1 block once the close takes two thirds of what it saves, and can still be paid for.
 `TestARiseDoesNotOutrunAPaymentBeforeItsEarlyClose`. With 2 blocks the close went out, and the next step of the market passed it. It costs an honest channel in that state 5 blocks in which its payments might have ended.
 A cheat that keeps a second payment in flight, and ends it at the right block, still has all 6.
+
+**Later.** Between spliced nodes, [the claim window](../claim-window.md) keeps a delayed close from losing the payment.

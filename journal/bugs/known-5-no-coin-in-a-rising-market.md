@@ -48,3 +48,5 @@ It would take a negotiated type of channel, which is a feature, and a bond, sinc
 **A held payment is no longer settled** once the market has passed the commitment ([relics-2](relics-2-a-phone-with-no-coin-holds-through-a-rise.md)). What is left is a rise after the invoice was paid.
 
 So it stays open for a jump. `TestOpenBugAPhoneWithNoCoinLosesAPaymentWhenTheMarketQuadruples` shows it, and takes the place of a script.
+
+**Later.** Between spliced nodes, [the claim window](../claim-window.md) keeps a delayed close from losing the payment.

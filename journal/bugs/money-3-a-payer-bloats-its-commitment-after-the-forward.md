@@ -24,3 +24,5 @@ Only a limit that is safe at any rate would stop it, and at 500 sat/vB that is 9
 
 A second model tried to refute this. It found two holes beside it, both mended: [the bound](exposure-1-the-bound-leaves-out-a-closes-base.md) and [the early close](exposure-2-a-restart-puts-off-an-early-close.md).
 For the jump it weighed, by reading, a child that bids the whole payment and waits for a dip. The Closer prices the child anew at each block, so it already takes a dip that lasts one. The peer's commitment has the same outputs.
+
+**Later.** Between spliced nodes, [the claim window](../claim-window.md) keeps a delayed close from losing the payment.

@@ -22,3 +22,5 @@ and keeping them going is what the product is for. `TestOpenBugAJumpInFeesPrices
 
 A second model tried to refute this, by reading: replace the splice with our commitment on the old funding and its child, as a package, which costs the splice's old fee and not what it lacks.
 A mempool replaces only a family of two that way, so the payer defeats it with two small descendants of its own change. btcd takes no packages at all.
+
+**Later.** Between spliced nodes, [the claim window](../claim-window.md) keeps a delayed close from losing the payment.

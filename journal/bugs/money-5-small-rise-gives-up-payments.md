@@ -26,3 +26,5 @@ Any such margin has a jump that passes it, and [harbor-1](harbor-1-busy-in-a-fee
 
 A second model tried to refute this, by reading. A claim on the peer's commitment needs no second stage and is cheaper, but only the peer can publish that. A hub that kept its payees' preimages back would still have paid those payees.
 Closing as soon as a pile is unsigned, before any rise, would burn half of it for every honest payer that sleeps for an hour, and a jump within those blocks would still pass it.
+
+**Later.** Between spliced nodes, [the claim window](../claim-window.md) keeps a delayed close from losing the payment.

@@ -14,3 +14,5 @@
 
 Those 8: at 60 sat/vB a full close with 7 more paid 209,868 sat. `TestOpenBugThePeersFewOutputsComeOnTopOfAFullClose`. Our outputs were signed on the cheap day, and an honest peer that repeats a few payments after a rise sends the same messages.
 Refusing them would stop its channel, to save at most 344 sat for each sat/vB. The close is then past its limit, so it goes out early.
+
+**Later.** Between spliced nodes, [the claim window](../claim-window.md) keeps a delayed close from losing the payment.

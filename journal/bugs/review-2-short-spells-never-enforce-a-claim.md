@@ -23,3 +23,5 @@ Publishing there closes the one's channel and forfeits the other's, so no rule s
 
 A second model tried to refute that by publishing as the first spell ends, when its length is known. A spell that ends in a kill or a suspension has no such moment. One that ends in `Close` still cannot tell a cheat from a hub that was slow for
 a few seconds, and on a snapshot it would forfeit the channel to save one payment.
+
+**Later.** Between spliced nodes, [the claim window](../claim-window.md) keeps a delayed close from losing the payment.

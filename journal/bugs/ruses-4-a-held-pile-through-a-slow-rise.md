@@ -11,3 +11,5 @@ Only a limit on forwards that are several times the line would narrow it. A rise
 The hub still claims if fees fall before the payer has taken the money, and until they do the payer cannot take it with a profit.
 
 `TestOpenBugAPileThatIsHeldThroughARiseIsGivenUp` plays it with an early close and without.
+
+**Later.** Between spliced nodes, [the claim window](../claim-window.md) keeps a delayed close from losing the payment.

@@ -14,3 +14,5 @@ I blamed the test. Then wiles-2's test, which has such a market, failed too: it 
 So a dear close that a block has passed over now bids a quarter over the market. wiles-2's test holds it to that. In such a market a payment of 380,000 sat is still lost, since its close by then costs as much.
 
 **Test.** `TestAnEarlyCloseIsPaidFor`, whose two held cases fail without it.
+
+**Later.** Between spliced nodes, [the claim window](../claim-window.md) keeps a delayed close from losing the payment.

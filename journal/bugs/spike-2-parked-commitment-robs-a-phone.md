@@ -24,3 +24,5 @@ while its own commitment can still be mined. `TestAPhoneWithNoCoinClosesBeforeAR
 
 A market that passes the reach after the payment was taken, and before it has been settled for 6 blocks, as in [known-5](known-5-no-coin-in-a-rising-market.md), and commitments that an earlier release signed, whose balances were not stored.
 `TestOpenBugAParkedCommitmentWithLittleToPunishOutlastsAnHTLC` shows that the close then has no way out.
+
+**Later.** Between spliced nodes, [the claim window](../claim-window.md) keeps a delayed close from losing the payment.

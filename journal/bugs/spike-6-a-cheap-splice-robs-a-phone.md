@@ -24,3 +24,5 @@ whose large payments must go on. A member cannot tell that hub from a thief, sin
 
 A second model tried to refute this, by reading. An early close, as for [known-5](known-5-no-coin-in-a-rising-market.md), has no moment to act in: a settlement that pays the market is mined, and one that does not already holds the close up.
 Keeping preimages back once the hub leaves some unsigned bounds nothing, since one payment can be the whole sum.
+
+**Later.** Between spliced nodes, [the claim window](../claim-window.md) keeps a delayed close from losing the payment.

@@ -1,0 +1,58 @@
+# The claim window
+
+## The problem
+
+Fourteen open bugs had one cause: a payee had to get a close mined before a fixed block. A pin, hundreds of outputs, a cheap splice and a jump in fees
+were each a way to steal, and each had its own guard with its own gap. Their expected-failure tests all showed the loss.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| More guards | Each of the last round's guards left a narrower form of its bug |
+| A final expiry of 288, with the close 162 blocks before it | Standard, and outlasts a spike of a day. It fails against a peer that pins or parks for longer. Only reasoned |
+| `zero_fee_commitments` | Such a commitment cannot be relayed while its splice is unconfirmed, and a phone with no coin could not close. Only reasoned |
+| A relative timelock on timeouts, with payees that never close | Prototyped. It ended the thefts, and opened the new losses in the first five rows below |
+| **The same timelock, with payees that close as before** | Built |
+
+BOLT 3 has two stages precisely to keep relative delays out of the expiry delta, and we now pay that price: a forward to a phone asks for 288 blocks where it asked for 80.
+For the hub as a payer the window gains nothing, so its own margin went from 80 blocks to 144.
+
+The flag is on the HTLC and not on the funding, so open channels need no splice. It costs 4 bytes in `update_add_htlc`, a spare bit of the HTLC's record, and no signature.
+The penalty history does not store it: the search tries both scripts for each HTLC that we offered.
+
+## Each rule, and what fails without it
+
+Each rule was removed in turn from the finished code.
+
+| Without | What happens | Test that fails |
+| --- | --- | --- |
+| Closing in time, though there is a window | The payer waits until the phone is off for a day, or for a day of high fees | `TestAPhoneClosesInTimeThoughItsPaymentHasAWindow` |
+| A second fixed height for a forward's commitment | A hub that doubts its disk spends the window on waiting | `TestAHubThatDoubtsItsDiskLeavesTimeForTheWindow` |
+| Refunding only once the timeout is valid | A spike of two blocks refunds a forward that its payee then claims | `TestAShortSpikeRefundsNoSmallForwardThatItsPayeeCanStillClaim` |
+| Keeping an undecided incoming HTLC that has a window | The hub refunds what it could still have collected | `TestAHubUsesTheIncomingWindowWhenTheOutgoingCloseIsLate` |
+| Aiming a claim at 18 blocks after its commitment | It gets no reserved coin for 108 blocks | `TestAClaimGetsAReservedCoinAsSoonAsItsCommitmentIsMined` |
+| Putting off a close that cannot be paid for | The payer can have the phone's commitment mined while its prepaid claim cannot be | `TestAPayerGainsNothingByClosingInASpikeThatOutlastsTheWindow` |
+| Failing plain HTLCs once the window is agreed | A thief leaves the flag out | `TestAPayerCannotGoBackToPlainHTLCs` |
+| The outgoing channel's check of the delta | The incoming HTLC expires inside the payee's window | `TestTheHubAsksForTheWindowOnlyWhereTheOutgoingHTLCHasOne` |
+| Ordering look-alike outputs by their sequence | A payer adds a plain twin of a windowed HTLC. The payee watches the twin's output, which times out at once | `TestAPlainTwinOfAWindowedHTLCIsNotMistakenForIt` |
+
+## Wrong guesses
+
+- **Failing every plain HTLC from the first connection with the bit.** The pinned directories of all three formats hold an HTLC that was signed and never delivered, and it failed.
+  The peer's first signature after the upgrade may now bring plain ones. That gives a thief nothing, since it could have put off its upgrade.
+- **Dropping all haste from a close that only windowed payments wait for.** Early closes then lost their reserved coins and their lead over a rising market, and two tests failed.
+  Such a close keeps both, and only its limit falls, from all of the payment to half.
+- **Leaving its bids to double toward that half.** The simulator held a close out of blocks in a flat market, and the phone paid 58,536 sat where the market asked for 3,949.
+  The bid now stops at four times the market.
+- **That running once in the window is enough.** The simulator's phones have their own estimates. One that was 10% low made its only bid, slept, and lost the payment. A phone now starts at twice its estimate.
+- **Never giving up on a small HTLC while its commitment is unmined.** That is right for a forward, where giving up is a refund. A payment of our own would have stayed
+  `pending` for as long as a spike lasted, so it still becomes `unknown`.
+- **A safety margin before a phone closes on its prepaid claim.** This was rejected on paper. The payer sets that fee, and could set it just under the margin, so that the phone would never close.
+
+## What is left
+
+- A payee that keeps the hub's close out of blocks for the whole delta still takes a forward.
+- Fees that stay high for a whole window make small payments not worth claiming.
+- A phone that sleeps through a claim's last 18 blocks does not close until it hears from its peer, since a stale snapshot looks the same. It must then run every day. It used to lose that payment outright.
+- Pins and replacement cycling were run only on our own model of the mempool. The scripts and sequences were run on btcd.
