@@ -208,7 +208,9 @@ func (l *life) pay(from, to *phone, amount int64) {
 
 func (l *life) payInvoices() {
 	alice, bob := l.alice.Machine, l.bob.Machine
-	require.Equal(l, "description", bob.Refusal("invoice", "create", "50000sat", "-m", "tea\x1b[2J").Field)
+	if bob.Program == "" { // the last release takes such a description
+		require.Equal(l, "description", bob.Refusal("invoice", "create", "50000sat", "-m", "tea\x1b[2J").Field)
+	}
 	invoice := clitest.Answer[pb.CreateInvoiceResponse](bob, "invoice", "create", "50000sat", "-m", "tea", "--external-id", "tea\x1b[2J").Invoice
 	require.Equal(l, "no_route", alice.Refusal("pay", invoice.Text, "--fee-limit", "1sat").Code)
 	pasted := " LIGHTNING:" + strings.ToUpper(invoice.Text) + "\n"
