@@ -21,12 +21,12 @@ func (c *Channel) admitOffer(add *commitments.Add, origin []byte, r *commitments
 	p, h := c.position(), c.commits.DescribeOffer(add)
 	if h.Output {
 		p.Outputs.Ours++
-		if p.Outputs.Ours > c.session.allowances.ours() {
+		if p.Outputs.Ours > c.allowance.Ours() {
 			return false, op.Errorf(op.Busy, "channel %v has as many payments in flight as its peer allows", c.Alias)
 		}
 	}
-	if c.takesAllowance() {
-		p.Allowed = min(p.Allowed, int(c.dueAllowance())) // we sign only when the peer has answered a cut
+	if c.rates.TakesAllowance() {
+		p.Allowed = min(p.Allowed, int(c.allowance.DueAllowance())) // we sign only when the peer has answered a cut
 	}
 	stake, err := limits.Admit(p, p.Pending(), h)
 	if err != nil {
@@ -37,7 +37,7 @@ func (c *Channel) admitOffer(add *commitments.Add, origin []byte, r *commitments
 	}
 	refusal = c.stranger.admitOffer(c, add, origin)
 	if refusal == nil {
-		c.Grace.admitted(h, stake)
+		c.Fees.Grace.Admitted(h, stake)
 	}
 	return !p.Small(h), refusal
 }
@@ -55,20 +55,20 @@ func (c *Channel) passOn(list []*commitments.HTLC) {
 	}
 	stake, spare := p.Admitted(), c.commits.PeerSpare(earlier, p.Market)
 	admit := func(h *commitments.HTLC) bool {
-		if c.Closing.sealed() || c.uprooted() || c.LacksWindow(h) || c.unenforceable(h) || h.Amount > spare {
+		if c.Closing.Sealed() || c.uprooted() || c.LacksWindow(h) || c.rates.Unenforceable(h) || h.Amount > spare {
 			return false
 		}
 		described := c.commits.Describe(h)
 		next, err := limits.Admit(p, stake, described)
 		// A commitment that will soon be raised needs no coin.
-		if errors.Is(err, risk.ErrNeedsCoin) && (c.leftBehind() || p.MayBePinned()) {
+		if errors.Is(err, risk.ErrNeedsCoin) && (c.rates.LeftBehind() || p.MayBePinned()) {
 			c.reserveBacking(p)
 		}
 		if err != nil || !h.Windowed && c.stranger.take(c, h.Amount) != risk.Fits {
 			return false
 		}
 		stake, spare, h.Sound = next, spare-h.Amount, !p.Small(described)
-		c.Grace.admitted(described, stake)
+		c.Fees.Grace.Admitted(described, stake)
 		return true
 	}
 	for _, h := range list {
@@ -83,7 +83,7 @@ func (c *Channel) passOn(list []*commitments.HTLC) {
 // limitView lowers what a view shows as spendable and receivable to what would be admitted, and gives any alarm for that.
 func (c *Channel) limitView(v *op.Channel) (alarm string) {
 	p := c.position()
-	pricedOut := p.Coinless && c.leftBehind()
+	pricedOut := p.Coinless && c.rates.LeftBehind()
 	v.Receivable = min(v.Receivable, limits.Receivable(p, pricedOut), max(0, c.commits.PeerSpare(atStake, p.Market)))
 	if c.SharesFee { // only a spliced peer has these limits
 		v.Spendable = min(v.Spendable, limits.Sendable(p, c.commits.OurRivals(make(risk.Rivals, 0, 4))))
@@ -105,5 +105,5 @@ const pinnedAlarm = "an old commitment of the peer's could hold up a close in th
 // PeerMayRefuse reports whether a peer with no coin would fail a payment of that size, for what our commitments can pay.
 func (c *Channel) PeerMayRefuse(amount ln.Msat) bool {
 	_, pins := c.commits.OurRivals(nil).OutOfReach(c.env.Market())
-	return c.Prepays && amount > c.position().LargestOnTrust() && (c.leftBehind() || pins && amount > limits.MaxAtRisk.Msat())
+	return c.Fees.Prepays && amount > c.position().LargestOnTrust() && (c.rates.LeftBehind() || pins && amount > limits.MaxAtRisk.Msat())
 }

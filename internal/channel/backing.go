@@ -3,6 +3,7 @@ package channel
 import (
 	"slices"
 
+	"harborlane.example/spliced/internal/channel/base"
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/groups/letters"
@@ -66,5 +67,13 @@ func (c *Channel) returnBacking() {
 	if c.backingIsSpare() {
 		c.Backing = backing{}
 		c.raise(&events.ReleaseCoins{Claims: true})
+	}
+}
+
+// seekCoin asks the wallet, once in a block, for the coin that would let a deferred close go ahead.
+func (c *Channel) seekCoin(h *commitments.HTLC) {
+	if c.Backing.Until < c.env.Height+backingBlocks && c.Backing.Ticket == 0 && c.watch.ReliesOnWindow(h) && !c.Guard.Restored() {
+		c.reserveBacking(c.position())
+		c.env.RecheckBy(c.env.Now.Add(base.BlindRecheck)) // a phone may not be running at the next block
 	}
 }

@@ -2,6 +2,7 @@ package channel
 
 import (
 	"harborlane.example/spliced/internal/channel/commitments"
+	"harborlane.example/spliced/internal/channel/pacing"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -10,7 +11,7 @@ func (c *Channel) canOffer(add *commitments.Add, r *commitments.Room) *op.Error 
 	switch amount := add.Amount; {
 	case amount < max(1, c.Remote.MinHTLC):
 		return op.Errorf(op.Invalid, "channel %v carries no less than %d msat", c.Alias, max(1, c.Remote.MinHTLC))
-	case amount > r.Send && amount <= r.Send+c.lingering():
+	case amount > r.Send && amount <= r.Send+pacing.Lingering(&c.commits):
 		return op.Errorf(op.Busy, "channel %v is still settling the payments that it needs for this one", c.Alias)
 	case amount > r.Send:
 		return op.Errorf(op.InsufficientFunds, "channel %v can send %d msat", c.Alias, max(0, r.Send))
@@ -21,7 +22,7 @@ func (c *Channel) canOffer(add *commitments.Add, r *commitments.Room) *op.Error 
 	case !r.PeerCanPay && c.HasOutput(amount):
 		return op.Errorf(op.Busy, "the peer of channel %v cannot pay the fee for another payment", c.Alias)
 	}
-	return c.checkSignatures(add)
+	return c.rates.CheckSignatures(add)
 }
 
 // Balance is ours on the current funding, by the updates that are irrevocable.

@@ -43,7 +43,8 @@ func (c *Channel) settleRisk(id uint64, lost bool) {
 
 // awaitsSwitch reports whether an incoming HTLC has yet to get the switch's word. A forward can outlast
 // the close of this channel by far, and only this channel can enter what its preimage brings or loses.
-func (c *Channel) awaitsSwitch() bool {
+func (r *resolver) awaitsSwitch() bool {
+	c := r.c
 	return len(c.Risks) > 0 || slices.ContainsFunc(c.commits.HTLCs(), c.withSwitch)
 }
 
@@ -52,9 +53,10 @@ func (c *Channel) withSwitch(h *commitments.HTLC) bool {
 }
 
 // heldIDs lists those of them that the peer cannot take back yet.
-func (c *Channel) heldIDs() (ids []uint64) {
+func (r *resolver) heldIDs() (ids []uint64) {
+	c := r.c
 	for _, h := range c.commits.HTLCs() {
-		if c.withSwitch(h) && c.blocksLeft(h) > 0 {
+		if c.withSwitch(h) && c.env.BlocksLeft(h) > 0 {
 			ids = append(ids, h.ID)
 		}
 	}
@@ -72,7 +74,7 @@ func (r *resolver) revise(v onchain.Revision) {
 		c.bookUncollected(h)
 		return
 	case v.Offered:
-		c.Closing.Forfeited += lost
+		r.Forfeited += lost
 		c.bookLoss(r.offer(v.ID).Hash, lost)
 		return
 	case h.Outcome() == nil || h.Outcome().Preimage == nil:
@@ -88,12 +90,12 @@ func (r *resolver) revise(v onchain.Revision) {
 // reviseReceived takes a lost HTLC out of the booked balance: by its preimage if its payer is refunded, and else as written off.
 func (r *resolver) reviseReceived(h *commitments.HTLC, v onchain.Revision) {
 	c, o := r.c, h.Outcome()
-	c.Closing.WrittenOff = slices.DeleteFunc(c.Closing.WrittenOff, func(id uint64) bool { return id == h.ID })
+	r.WrittenOff = slices.DeleteFunc(r.WrittenOff, func(id uint64) bool { return id == h.ID })
 	h.Preimage = o.Preimage
 	if v.Now.Payer == onchain.PayerRefunded {
 		h.Preimage = nil
 	} else if v.Now.Lost > 0 {
-		c.Closing.WrittenOff = append(c.Closing.WrittenOff, h.ID)
+		r.WrittenOff = append(r.WrittenOff, h.ID)
 	}
 	switch {
 	case !o.Invoiced || v.Now.Payer == v.Was.Payer:
@@ -113,7 +115,7 @@ func (r *resolver) bookPaid(id uint64, preimage *ln.Preimage) {
 	if h := r.c.commits.Find(false, id); h != nil {
 		r.c.claimed(h, preimage)
 	} else {
-		r.c.Closing.Forfeited += r.offer(id).Amount
+		r.Forfeited += r.offer(id).Amount
 	}
 }
 
@@ -124,8 +126,8 @@ func (r *resolver) offer(id uint64) *onchain.HTLC {
 
 // booked is our share as the export counts it.
 func (c *Channel) booked() ln.Msat {
-	balance := c.commits.Paid().Ours - c.Closing.Forfeited
-	for _, id := range c.Closing.WrittenOff {
+	balance := c.commits.Paid().Ours - c.resolved().Forfeited
+	for _, id := range c.resolved().WrittenOff {
 		if h := c.commits.Find(true, id); h.Preimage != nil {
 			balance -= h.Amount
 		}
@@ -134,10 +136,10 @@ func (c *Channel) booked() ln.Msat {
 }
 
 // noteExpected is for a close that has just been mined. Only a commitment that we know pays no more than our books have.
-func (c *Channel) noteExpected() {
-	cl := &c.Closing
-	if cl.Expected = nil; cl.Progress.Kind != onchain.Ours && cl.Progress.Kind != onchain.Theirs || c.Guard.RolledBack() {
-		cl.Expected = new(max(0, c.booked()-c.resolver.mayYetPay()) - c.SplicedIn.Msat())
+func (r *resolver) noteExpected() {
+	c := r.c
+	if r.Expected = nil; r.Progress.Kind != onchain.Ours && r.Progress.Kind != onchain.Theirs || c.Guard.RolledBack() {
+		r.Expected = new(max(0, c.booked()-r.mayYetPay()) - c.SplicedIn.Msat())
 	}
 }
 
@@ -156,37 +158,37 @@ func (r *resolver) mayYetPay() (sum ln.Msat) {
 }
 
 // noteClosure dates the end of a close, and each later change in what it has cost.
-func (c *Channel) noteClosure() {
-	cl := &c.Closing
-	if !cl.Progress.Final {
-		cl.Closures = nil
+func (r *resolver) noteClosure() {
+	c := r.c
+	if !r.Progress.Final {
+		r.Closures = nil
 	}
-	if len(cl.Closures) == 0 && !cl.Progress.Settled {
+	if len(r.Closures) == 0 && !r.Progress.Settled {
 		return
 	}
-	now := op.Closure{At: cl.SettledAt, Height: c.env.Height, Balance: c.booked(), Taken: cl.taken(), Unrecorded: cl.unrecorded()}
-	if n := len(cl.Closures); n > 0 {
-		if last := cl.Closures[n-1]; last.Balance == now.Balance && last.Taken == now.Taken && last.Unrecorded == now.Unrecorded {
+	now := op.Closure{At: r.SettledAt, Height: c.env.Height, Balance: c.booked(), Taken: r.taken(), Unrecorded: r.unrecorded()}
+	if n := len(r.Closures); n > 0 {
+		if last := r.Closures[n-1]; last.Balance == now.Balance && last.Taken == now.Taken && last.Unrecorded == now.Unrecorded {
 			return
 		}
 		now.At = c.env.Now
 	} else if c.void() {
 		c.noteLoss(max(0, now.Balance-c.Opening.Start.Share))
 	}
-	cl.Closures = append(cl.Closures, now)
+	r.Closures = append(r.Closures, now)
 }
 
 // Books describes the channel for an export.
 func (c *Channel) Books() *op.ChannelBooks {
 	b := &op.ChannelBooks{
 		Channel: c.Alias, Peer: c.Peer, Opener: c.Opener, Funded: c.Opening.Height != 0, Start: c.Opening.Start, Balance: c.booked(),
-		ClosingTx: cmp.Or(c.Closing.Progress.EndedBy, c.Closing.TxID), Script: c.Closing.LocalScript, ClosedAt: c.Closing.SettledAt,
-		Taken: c.Closing.taken(), Unrecorded: c.Closing.unrecorded(), Closures: slices.Clone(c.Closing.Closures),
+		ClosingTx: cmp.Or(c.Progress().EndedBy, c.Closing.TxID), Script: c.Closing.LocalScript, ClosedAt: c.resolved().SettledAt,
+		Taken: c.resolved().taken(), Unrecorded: c.resolved().unrecorded(), Closures: slices.Clone(c.resolved().Closures),
 	}
 	if len(b.Closures) > 0 {
 		b.ClosedAt = b.Closures[0].At
 	}
-	if expected := c.Closing.Expected; expected != nil {
+	if expected := c.resolved().Expected; expected != nil {
 		b.Expected = new(*expected + c.SplicedIn.Msat())
 	}
 	if c.resolver != nil {

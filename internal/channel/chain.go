@@ -5,25 +5,9 @@ import (
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel/base"
-	"harborlane.example/spliced/internal/channel/commitments"
+	"harborlane.example/spliced/internal/channel/deadlines"
+	"harborlane.example/spliced/internal/channel/splicing"
 	"harborlane.example/spliced/internal/onion"
-	"harborlane.example/spliced/internal/risk"
-)
-
-// Times of HTLCs, in blocks.
-const (
-	// claimAhead is what is left of an incoming HTLC when we claim it on chain.
-	claimAhead = risk.ClaimMargin
-	// A payment may arrive with no more than that, so the peer has settleGrace to take our preimage,
-	// unless only claimLatest is left.
-	settleGrace = 2
-	claimLatest = 10
-	// spliceLead is added while a candidate is open, which may confirm first.
-	spliceLead = 3
-	// timeoutGrace is how long after an outgoing HTLC's expiry we take it back.
-	timeoutGrace = 2
-	// giveUpAhead is the last moment to fail an incoming HTLC before its sender goes on chain.
-	giveUpAhead = 1
 )
 
 // Block takes in the next block, and reports whether the channel must be advanced. An idle
@@ -36,7 +20,7 @@ func (c *Channel) Block(b *chain.Block) (touched bool) {
 		c.resolver.closer.Connect(b)
 		return true
 	}
-	c.Guard.Missed(c.env.missed)
+	c.Guard.Missed(c.env.Missed)
 	if c.Opening.ReadySent && !c.Unconfirmed() {
 		c.checkFunding(b)
 	} else {
@@ -52,8 +36,8 @@ func (c *Channel) Block(b *chain.Block) (touched bool) {
 	}
 	if c.Stage == onChain {
 		c.resolver.closer.Connect(b)
-		c.noteShortfalls(b)
-		c.keepMinedClose(b)
+		c.resolver.noteShortfalls(b)
+		c.coop.KeepMinedClose(b, c.resolver.closer)
 		return true
 	}
 	c.forgetRetired(b.Height)
@@ -62,7 +46,7 @@ func (c *Channel) Block(b *chain.Block) (touched bool) {
 		c.checkExpiries()
 	}
 	return c.Stage != active || c.Splicer.FollowsBlocks() || c.slowChanged() || c.commits.Changed() ||
-		c.RegretsStaying() || c.backingIsSpare() || c.Rise.Bloated != 0
+		c.RegretsStaying() || c.backingIsSpare() || c.watch.Rise.TooExpensive != 0
 }
 
 // spentIn reports whether the block spends any of our fundings other than by a splice of ours.
@@ -127,19 +111,18 @@ func (c *Channel) forgetRetired(height int32) {
 }
 
 func (c *Channel) checkExpiries() {
-	c.noteSpell()
-	c.noteRise()
+	c.watch.NoteRun()
+	c.watch.NoteRise()
 	c.expireDoubted()
-	window := claimWindow{c}
 	for _, h := range c.commits.HTLCs() {
-		if c.due(h) {
-			c.fail(c.closeReason(h))
+		if c.watch.Due(h) {
+			c.fail(c.watch.CloseReason(h))
 			return
 		}
-		window.seekCoin(h)
+		c.seekCoin(h)
 		// Its forward is stuck on chain. Unless it has a window, the sender can now take the money back whatever
 		// we do, and would close this channel to get it.
-		if c.withSwitch(h) && c.Online() && c.blocksLeft(h) <= giveUpAhead && !c.justResumed() && !window.outwaits(h) {
+		if c.withSwitch(h) && c.Online() && c.env.BlocksLeft(h) <= deadlines.GiveUpAhead && !c.env.JustResumed() && !c.watch.Outwaits(h) {
 			c.Resolve(h.ID, Outcome{Reason: c.unreadableFailure()})
 			c.Risks = append(c.Risks, c.loss(h))
 		}
@@ -153,29 +136,11 @@ func (c *Channel) unreadableFailure() []byte {
 	return onion.Fail(secret, onion.Failure{Code: onion.TemporaryChannelFailure})
 }
 
-func (c *Channel) blocksLeft(h *commitments.HTLC) int64 { return int64(h.Expiry) - int64(c.env.Height) }
-
-// overdue reports whether an HTLC should take the channel on chain, once the peer has been heard.
-func (c *Channel) overdue(h *commitments.HTLC) bool {
-	return callsForClose(c, h) && !claimWindow{c}.defersClose(h)
-}
-
-// callsForClose goes by an HTLC's expiry and the market alone. An incoming one that has no output there does
-// not, since closing would give it to the miners, nor one that we would not claim at today's fees, since
-// closing would give it back to a payer that may yet settle. Nor does an outgoing one whose preimage we have:
-// the money is the peer's, and closing would take it from a payee that has only gone to sleep.
-func callsForClose(c *Channel, h *commitments.HTLC) bool {
-	left := c.blocksLeft(h)
-	switch {
-	case c.Rise.over(c.env):
+// Reconsider does what was put off for a grace period, and reports whether the channel must be advanced.
+func (c *Channel) Reconsider() (touched bool) {
+	if c.Stage == active && len(c.commits.HTLCs()) > 0 {
+		c.checkExpiries()
 		return true
-	case !h.Incoming:
-		return h.Preimage == nil && left <= -timeoutGrace
-	case h.Preimage == nil || c.Local.Trims(h.Amount):
-		return false
-	case c.Splicer.CandidateCount() > 0:
-		left -= spliceLead
 	}
-	due := left <= claimLatest || left <= claimAhead && c.env.Height >= h.ClaimedAt+settleGrace
-	return due && limits.WorthClosingFor(c.position(), h.Amount) || c.slipping(h)
+	return c.Stage == onChain || !c.env.Coordinator && c.Splicer.Kind() == splicing.Standard
 }

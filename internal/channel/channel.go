@@ -7,8 +7,12 @@ import (
 
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/channel/base"
+	"harborlane.example/spliced/internal/channel/closing"
 	"harborlane.example/spliced/internal/channel/commitments"
+	"harborlane.example/spliced/internal/channel/deadlines"
 	"harborlane.example/spliced/internal/channel/events"
+	"harborlane.example/spliced/internal/channel/fees"
+	"harborlane.example/spliced/internal/channel/pacing"
 	"harborlane.example/spliced/internal/channel/quiesce"
 	"harborlane.example/spliced/internal/channel/splicing"
 	"harborlane.example/spliced/internal/groups/group"
@@ -49,15 +53,6 @@ type slowState struct {
 	// Hint is the peer's alias and policy for this channel.
 	Hint ln.Hop `cbor:"9,keyasint"`
 	Told told   `cbor:"10,keyasint"`
-	// Prepays says that it has ever offered prepaid transactions, so that it cannot pass for one that has none.
-	Prepays bool `cbor:"13,keyasint,omitzero"`
-	// FeeFloor is a market rate that we have told the opener. It may lower the commitment's to no less than half of it.
-	FeeFloor ln.FeeRate `cbor:"14,keyasint,omitzero"`
-	// Allowed is the most outputs that the peer may have on offer by an allowance of ours, on any connection.
-	// It is zero only on a channel of an earlier release, until its peer takes one.
-	Allowed uint16 `cbor:"15,keyasint,omitzero"`
-	Grace   grace  `cbor:"16,keyasint,omitzero"`
-	Rise    rise   `cbor:"17,keyasint,omitzero"`
 	// SplicedIn is what our own splices have added to the capacity, less what they have taken.
 	SplicedIn ln.Sat `cbor:"18,keyasint,omitzero"`
 
@@ -66,17 +61,20 @@ type slowState struct {
 	// Serial numbers funding keys, requests and wallet tickets.
 	Serial uint64 `cbor:"21,keyasint"`
 
-	Purse   base.Purse `cbor:"23,keyasint,omitzero"`
-	Backing backing    `cbor:"24,keyasint,omitzero"`
-	Closing closing    `cbor:"25,keyasint,omitzero"`
+	Purse   base.Purse    `cbor:"23,keyasint,omitzero"`
+	Backing backing       `cbor:"24,keyasint,omitzero"`
+	Closing closing.State `cbor:"25,keyasint,omitzero"`
 	// Risks are the incoming HTLCs that we have failed while their forwards are undecided.
 	Risks  []*op.Loss      `cbor:"30,keyasint,omitempty"`
 	Lately recentLoss      `cbor:"31,keyasint,omitzero"`
 	Doubts recovery.Doubts `cbor:"32,keyasint,omitzero"`
-	Spell  *spell          `cbor:"41,keyasint,omitzero"`
 	Guard  recovery.Guard  `cbor:"40,keyasint"`
 
 	splicing.State `cbor:"50,keyasint"`
+	Fees           fees.State      `cbor:"51,keyasint,omitzero"`
+	Deadlines      deadlines.State `cbor:"52,keyasint,omitzero"`
+	// Resolution is nil until the channel goes on chain.
+	Resolution *resolution `cbor:"53,keyasint,omitzero"`
 }
 
 // session is what a channel forgets when its connection ends.
@@ -89,25 +87,24 @@ type session struct {
 	// owed is the number of the last commitment that we signed before this connection.
 	owed uint64
 	// repeating says that the peer's updates may be ones that it signed before this connection.
-	repeating  bool
-	synced     bool
-	batch      *batch
-	traffic    traffic
-	rounds     rounds
-	estimates  estimates
-	allowances allowances
+	repeating bool
+	synced    bool
+	batch     *batch
 	// told says that our latest channel_update has been sent.
 	told bool
-
-	close mutualClose
 }
 
 // Channel is one channel. It is not safe for concurrent use.
 type Channel struct {
 	slowState
-	commits commitments.State
-	Splicer splicing.Splicer
-	pause   quiesce.Quiescer
+	commits   commitments.State
+	pacer     pacing.Pacer
+	rates     fees.Rates
+	allowance fees.Allowance
+	Splicer   splicing.Splicer
+	watch     deadlines.Watch
+	coop      closing.Cooperative
+	pause     quiesce.Quiescer
 
 	env     *Env
 	keys    bolt3.Secrets
@@ -115,8 +112,6 @@ type Channel struct {
 	// firstFunding is where Funding points until a lock, so that a payment finds it in the cache.
 	firstFunding base.FundingOutput
 	dispute      *dispute
-	asking       asking
-	staleWatch   staleWatch
 	stranger     strangerStake
 	// heldJudgedAt is the height of withdrawHeld's last look.
 	heldJudgedAt int32
@@ -193,9 +188,9 @@ func (c *Channel) receive(m lnwire.Message) error {
 	}
 	switch m := m.(type) {
 	case *lnwire.Shutdown:
-		return s.close.receiveShutdown(m)
+		return c.coop.ReceiveShutdown(m)
 	case *lnwire.ClosingSigned:
-		return s.close.receiveClosingSigned(m)
+		return c.coop.ReceiveClosingSigned(m)
 	}
 	if c.Stage != active {
 		return fmt.Errorf("%v before channel_ready", m.Type())
@@ -220,23 +215,26 @@ func (c *Channel) receiveActive(m lnwire.Message) error {
 		}
 		return c.receiveRemoval(m.HTLC, Outcome{Malformed: m.Code, OnionHash: m.OnionHash})
 	case *lnwire.UpdateFee:
-		return c.receiveFee(m)
+		if err := c.mayUpdate(); err != nil {
+			return err
+		}
+		return c.rates.ReceiveFee(m, c.session.repeating)
 	case *lnwire.FeeEstimate:
-		c.receiveEstimate(m.Estimate)
+		c.rates.ReceiveEstimate(m.Estimate)
 		return nil
 	case *lnwire.Allowance:
-		return c.receiveAllowance(m)
+		return c.allowance.Receive(m)
 	case *lnwire.AllowanceAck:
-		return c.receiveAllowanceAck()
+		return c.allowance.ReceiveAck()
 	case *lnwire.Hurry:
-		c.session.traffic.got = leave{}
+		c.pacer.ReceiveHurry()
 		return nil
 	case *lnwire.StartBatch:
 		return c.receiveStartBatch(m)
 	case *lnwire.CommitmentSigned:
 		return c.receiveCommitmentSigned(m)
 	case *lnwire.RevokeAndAck:
-		c.endRound()
+		c.pacer.EndRound()
 		return c.commits.Revoke(m.Secret, m.NextPoint)
 	}
 	return c.Splicer.Receive(m)
@@ -265,7 +263,7 @@ func (c *Channel) Advance() (wake time.Time) {
 		wake = group.Sooner(wake, c.Splicer.AwaitPeer())
 	}
 	if c.Stage == confirming || c.Stage == active {
-		wake = group.Sooner(wake, c.advanceClosing())
+		wake = group.Sooner(wake, c.coop.Advance())
 	}
 	if c.Stage == active {
 		wake = group.Sooner(wake, c.Splicer.Review())
@@ -277,7 +275,7 @@ func (c *Channel) Advance() (wake time.Time) {
 	}
 	c.withdrawHeld()
 	wake = group.Sooner(wake, c.stranger.expire(c))
-	wake = group.Sooner(wake, c.watchForStaleClose())
+	wake = group.Sooner(wake, c.coop.WatchForStaleClose())
 	c.Splicer.Conclude()
 	if c.session == nil {
 		c.releaseConn()

@@ -22,7 +22,7 @@ type batch struct {
 
 // signNext signs all waiting updates in one commitment. It needs CanSign.
 func (c *Channel) signNext() {
-	c.session.rounds.began = c.env.Now
+	c.pacer.BeginRound()
 	c.sendSigned(c.commits.SignNext(make([]commitments.Signatures, 0, 4))) // on the stack, with three candidates too
 }
 
@@ -30,10 +30,10 @@ func (c *Channel) sendSigned(list []commitments.Signatures) {
 	if len(list) > 1 {
 		c.send(&lnwire.StartBatch{On: c.on(), Size: uint16(len(list)), MessageType: new(lnwire.TypeCommitmentSigned)})
 	}
-	given := c.giveLeave()
+	patient, stays := c.pacer.GiveLeave()
 	for i := range list {
 		m := c.signedMessage(list[i].TxID, list[i].Sigs)
-		m.Patient, m.Stays = given.patient, given.stays
+		m.Patient, m.Stays = patient, stays
 		c.send(m)
 	}
 }
@@ -58,7 +58,7 @@ func (c *Channel) receiveCommitmentSigned(m *lnwire.CommitmentSigned) error {
 	if m.FundingTxID != nil {
 		got.TxID = *m.FundingTxID
 	}
-	c.session.traffic.hear(m)
+	c.pacer.ReceiveLeave(m)
 	b := c.session.batch
 	if b == nil {
 		if c.Splicer.TakeCommitment(m, got.TxID) {
@@ -87,9 +87,9 @@ func (c *Channel) acceptCommitment(offered []commitments.Signatures) error {
 	c.Guard.Revoked()
 	c.session.repeating, c.PlainBelow = false, min(c.PlainBelow, c.commits.NextIncoming())
 	c.sendRevocation()
-	c.raiseFeeFloor()
-	c.shrinkAllowed()
-	c.noteCommitment()
+	c.rates.RaiseFeeFloor()
+	c.allowance.ShrinkAllowed()
+	c.allowance.NoteCommitment()
 	return nil
 }
 

@@ -118,9 +118,7 @@ func (c *Channel) Warned(m *lnwire.Warning) {
 		return
 	}
 	reason := "the peer says: " + base.PeerText(m.Data)
-	if n := &c.session.close; n.phase == feeOffered {
-		n.stall(reason)
-	}
+	c.coop.Warned(reason)
 	// Our stfu may only have crossed its signature. The tries of a splice are bounded by themselves.
 	crossed := c.pause.Quiet() && !c.pause.PeerQuiet() && !c.Splicer.Signing()
 	if !c.session.conn.Init.Has(lnwire.Resets) && !crossed && !c.Splicer.Warned(reason) {
@@ -201,12 +199,12 @@ func (c *Channel) comeBack(d *dispute) {
 }
 
 func (c *Channel) disputeAlarm() string {
-	switch d, slow := c.dispute, c.slowCloseAlarm(); {
+	switch d, slow := c.dispute, c.coop.SlowCloseAlarm(); {
 	case slow != "":
 		return slow
 	case c.Stage >= onChain || c.Unproven():
-	case c.session != nil && c.session.close.alarm != "":
-		return c.session.close.alarm
+	case c.session != nil && c.coop.FeeAlarm() != "":
+		return c.coop.FeeAlarm()
 	case d != nil && d.tries() > 1:
 		return "the two ends keep disagreeing, so the channel is mostly offline; " + d.reason
 	}

@@ -15,7 +15,7 @@ import (
 
 // Doubt takes an offer from before the restart, unless the channel knows that it never carried it. Cleared or Ended follows.
 func (c *Channel) Doubt(o htlc.Offer) bool {
-	if c.Stage == active && c.Closing.sealed() && !htlc.IsForward(o.Origin) {
+	if c.Stage == active && c.Closing.Sealed() && !htlc.IsForward(o.Origin) {
 		return false // No later state can have taken it.
 	}
 	return c.doubt(o)
@@ -56,7 +56,7 @@ func (c *Channel) Carries(origin []byte) bool {
 
 // MayHaveLostState reports whether the channel may carry, or have closed with, HTLCs that this disk lacks.
 func (c *Channel) MayHaveLostState() bool {
-	kind := c.Closing.Progress.Kind
+	kind := c.Progress().Kind
 	return kind == onchain.Unknown || kind == onchain.Lost || kind == onchain.Unspent && c.Guard.InDoubt()
 }
 
@@ -102,14 +102,14 @@ func (c *Channel) noteDoubts() {
 
 // noteWake comes before each offer of the peer's, since a connection can outlast a short suspension.
 func (c *Channel) noteWake() {
-	if c.Doubts.Slept(c.env.Hearing.spell) {
+	if c.Doubts.Slept(c.env.Runs()) {
 		c.noteStart()
 	}
 }
 
 func (c *Channel) noteStart() recovery.Fork {
 	here := recovery.Fork{Number: c.commits.AckedNumber(), HTLC: c.commits.NextIncoming(), Ours: c.commits.Paid().Ours}
-	earlier := c.Doubts.Start(here, c.env.Hearing.spell)
+	earlier := c.Doubts.Start(here, c.env.Runs())
 	if earlier != nil {
 		receiptsOf(c).keepFork(earlier)
 	}
@@ -118,15 +118,16 @@ func (c *Channel) noteStart() recovery.Fork {
 
 // provedOld takes only what a peer cannot bring about on a current disk. A close that lacks HTLCs is not that,
 // nor the spend of a funding that was never seen to need our signature.
-func (c *Channel) provedOld() bool {
-	cl, kind := &c.Closing, c.Closing.Progress.Kind
+func (r *resolver) provedOld() bool {
+	c := r.c
+	cl, kind := &c.Closing, r.Progress.Kind
 	unrecorded := kind == onchain.Unknown || kind == onchain.Lost || kind == onchain.Mutual && cl.RemoteScript == nil
 	return c.Guard.Proved || unrecorded && c.Opening.Height != 0
 }
 
 // noteOutdated follows each Act.
 func (r *resolver) noteOutdated() {
-	if c := r.c; !r.outdated && c.provedOld() && !c.Recovers() && !c.Guard.RolledBack() {
+	if c := r.c; !r.outdated && r.provedOld() && !c.Recovers() && !c.Guard.RolledBack() {
 		r.outdated = true
 		c.raise(&events.Outdated{})
 	}
@@ -146,7 +147,7 @@ func (r *resolver) disownAnswers() {
 }
 
 func (c *Channel) expireDoubted() {
-	if c.justResumed() {
+	if c.env.JustResumed() {
 		return
 	}
 	for _, o := range c.Doubts.Expire(c.env.Height) {

@@ -8,6 +8,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/channel/base"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -71,10 +72,10 @@ func (c *Channel) AppendFundings(list []wire.OutPoint) []wire.OutPoint {
 func CheckSkipped(c *Channel, b *chain.Block) error {
 	type trace struct {
 		events, messages int
-		hearing          Hearing
+		grace            base.GracePeriod
 	}
 	look := func() trace {
-		t := trace{events: len(c.events), hearing: c.env.Hearing}
+		t := trace{events: len(c.events), grace: c.env.Grace}
 		if c.session != nil {
 			t.messages = len(c.session.conn.Out)
 		}
@@ -87,3 +88,6 @@ func CheckSkipped(c *Channel, b *chain.Block) error {
 	}
 	return nil
 }
+
+// FeeIsStale reports whether an idle channel should spend a round, or a message, on following the feerate estimate.
+func (c *Channel) FeeIsStale() bool { return c.Stage == active && c.Online() && c.rates.IsStale() }

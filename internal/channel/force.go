@@ -22,7 +22,7 @@ import (
 
 // ForceClose puts the channel on chain. acceptRisk has it publish a commitment that the peer has not confirmed as the latest.
 func (c *Channel) ForceClose(acceptRisk bool) *op.Error {
-	if c.Closing.Progress.Kind != onchain.Unspent {
+	if c.spent() {
 		return nil
 	}
 	switch err := c.Guard.CheckOrder(c.Stage == onChain, acceptRisk); {
@@ -46,7 +46,7 @@ func (c *Channel) PeerFailed(m *lnwire.Error) {
 	case c.Stage >= onChain:
 	case !c.Stored():
 		c.forget(op.Errorf(op.Rejected, "%s", reason))
-	case c.closeSigned(): // it has forgotten a close that we have both signed
+	case c.Closing.Signed(): // it has forgotten a close that we have both signed
 		c.freeze()
 	default:
 		c.Guard.LeaveToPeer()
@@ -54,9 +54,6 @@ func (c *Channel) PeerFailed(m *lnwire.Error) {
 		c.failIfFunded(reason)
 	}
 }
-
-// closeSigned reports whether both ends have signed a cooperative close, for a channel that is not yet on chain.
-func (c *Channel) closeSigned() bool { return c.Closing.TxID != (chainhash.Hash{}) }
 
 // lookForOwnClose guards against a disk from just before a close or a splice. The peer's numbers agree with such
 // a disk. The next payment would revoke a commitment that is waiting to be mined, or be undone by what is.
@@ -75,7 +72,7 @@ func (c *Channel) lookForOwnClose() {
 // awaitsLook reports whether the channel stays offline until the mempool has been seen, which a blind node may not do
 // for long. It could not revoke, so a payment that the peer signed would hang. One with HTLCs needs its peer for preimages.
 func (c *Channel) awaitsLook() bool {
-	return !c.Guard.MayRevoke() && c.env.Hearing.Blind && c.Stage == active && len(c.commits.HTLCs()) == 0
+	return !c.Guard.MayRevoke() && c.env.Blind && c.Stage == active && len(c.commits.HTLCs()) == 0
 }
 
 // stopIfClosing takes the transactions in the mempool that spend a funding.
@@ -113,7 +110,7 @@ func (c *Channel) failIfFunded(reason string) {
 
 // fail tells the peer why, and goes on chain.
 func (c *Channel) fail(reason string) {
-	if c.Closing.Forced || c.Gone() || c.Closing.Progress.Kind != onchain.Unspent {
+	if c.Closing.Forced || c.Gone() || c.spent() {
 		return
 	}
 	c.send(&lnwire.Error{On: c.on(), Data: []byte(reason)})
@@ -129,8 +126,9 @@ func (c *Channel) freeze() {
 	c.Disconnect()
 	c.noteWake()
 	c.Stage, c.Closing.Wanted = onChain, true
-	c.resolver = &resolver{c: c}
-	c.Guard.Freeze(c.env.Height, c.env.watched)
+	c.Resolution = new(resolution)
+	c.resolver = &resolver{resolution: c.Resolution, c: c}
+	c.Guard.Freeze(c.env.Height, c.env.Watched)
 	c.resolver.start(c.resolver.snapshot())
 }
 
@@ -219,7 +217,7 @@ func (c *Channel) weigh(err error) {
 			c.resolver.closer.MarkBehind()
 		}
 	}
-	confirmed := c.Guard.Hear(word, c.env.Hearing.Blind)
+	confirmed := c.Guard.Hear(word, c.env.Blind)
 	if confirmed {
 		for _, o := range c.Doubts.Clear() {
 			c.raise((*events.Cleared)(o))
@@ -236,8 +234,8 @@ func (r *resolver) reviewHold() {
 	if !c.Guard.Withholds() || c.Guard.Freshness() == recovery.Stale {
 		return
 	}
-	c.noteSpell()
-	if slices.ContainsFunc(c.commits.HTLCs(), c.due) {
+	c.watch.NoteRun()
+	if slices.ContainsFunc(c.commits.HTLCs(), c.watch.Due) {
 		c.Guard.Urge()
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"harborlane.example/spliced/internal/channel/events"
-	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/risk"
 )
@@ -14,12 +13,12 @@ import (
 
 // awaitsClose reports whether the HTLCs still depend on a commitment that no block has.
 func (c *Channel) awaitsClose() bool {
-	return c.Stage == active || c.Stage == onChain && !c.Recovers() && c.Closing.Progress.Kind == onchain.Unspent
+	return c.Stage == active || c.Stage == onChain && !c.Recovers() && !c.spent()
 }
 
 // withdrawHeld has the held invoices cancelled, whichever shards they are on, once a close costs more than it saves. It looks once in a block.
 func (c *Channel) withdrawHeld() {
-	if c.Rise.Bloated == 0 && c.Stage == active || c.heldJudgedAt == c.env.Height || !c.env.seeing() || c.env.Unpriced || !c.awaitsClose() {
+	if c.watch.Rise.TooExpensive == 0 && c.Stage == active || c.heldJudgedAt == c.env.Height || !c.env.Seeing() || c.env.Unpriced || !c.awaitsClose() {
 		return
 	}
 	c.heldJudgedAt = c.env.Height
@@ -46,7 +45,7 @@ func (c *Channel) CheckSettle(id uint64) *op.Error {
 	var why string
 	p := c.position()
 	assessment := risk.Assess(p)
-	switch action, phone := limits.Review(assessment), c.env.unreserved(); {
+	switch action, phone := limits.Review(assessment), c.env.Unreserved(); {
 	case assessment.AtStake <= limits.MaxAtRisk.Msat():
 		return nil
 	// A claim on the payer's commitment pays for itself. One on ours may need a coin, so we publish ours only with one.

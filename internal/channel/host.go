@@ -3,11 +3,16 @@ package channel
 import (
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/channel/base"
+	"harborlane.example/spliced/internal/channel/closing"
 	"harborlane.example/spliced/internal/channel/commitments"
+	"harborlane.example/spliced/internal/channel/deadlines"
 	"harborlane.example/spliced/internal/channel/events"
+	"harborlane.example/spliced/internal/channel/fees"
+	"harborlane.example/spliced/internal/channel/pacing"
 	"harborlane.example/spliced/internal/channel/splicing"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/risk"
 )
 
@@ -33,7 +38,7 @@ func (h *host) Removed(list []*commitments.HTLC) {
 }
 
 func (h *host) Alias() ln.ShortID            { return h.slowState.Alias }
-func (h *host) ID() ln.ChannelID             { return h.slowState.ID }
+func (h *host) On() lnwire.On                { return (*Channel)(h).on() }
 func (h *host) Peer() ln.NodeID              { return h.slowState.Peer }
 func (h *host) Funding() *base.FundingOutput { return h.slowState.Funding }
 func (h *host) Online() bool                 { return (*Channel)(h).Online() }
@@ -50,9 +55,7 @@ func (h *host) Conn() *Conn {
 
 func (h *host) Adopt(f *base.FundingOutput) { (*Channel)(h).adopt(f) }
 func (h *host) AnswerTo(id ln.ShortID)      { (*Channel)(h).answerTo(id) }
-func (h *host) SawBlockFound() bool         { return h.env.watched > 0 && h.env.missed == 0 }
-func (h *host) TriedPeer() bool             { return h.env.triedPeers() }
-func (h *host) Hurry()                      { (*Channel)(h).hurry() }
+func (h *host) Hurry()                      { (*Channel)(h).pacer.Hurry() }
 func (h *host) Reconnect(reason string)     { (*Channel)(h).restart(reason) }
 func (h *host) Position() *risk.Position    { return (*Channel)(h).position() }
 func (h *host) LacksCommitment() bool       { return (*Channel)(h).lacksCommitment() }
@@ -61,13 +64,48 @@ func (h *host) Condition() splicing.Condition {
 	c := (*Channel)(h)
 	return splicing.Condition{
 		Status: c.Status(), Active: c.Stage == active, Gone: c.Gone(), Freshness: c.Guard.Freshness(),
-		Closing: c.Closing.Wanted, PeerShutDown: c.session != nil && c.session.close.shutdown.Has(base.ByPeer),
+		Closing: c.Closing.Wanted, PeerShutDown: c.coop.PeerShutDown(),
 		ZeroConf: c.Opening.ZeroConf != nil, Unconfirmed: c.Unconfirmed(), Unpaid: c.Unpaid(),
+	}
+}
+
+func (h *host) Draining() bool      { return h.pause.Paused() || h.Closing.Wanted }
+func (h *host) SpliceDue() bool     { return h.Request != nil || h.HasCandidates() }
+func (h *host) HasCandidates() bool { return h.Splicer.CandidateCount() > 0 }
+func (h *host) NeedsPrepaid() bool  { return h.rates.NeedsPrepaid() }
+
+func (h *host) Outline() risk.Commitments                { return (*Channel)(h).outline() }
+func (h *host) Room(rate ln.FeeRate) commitments.Room    { return h.Splicer.Room(rate) }
+func (h *host) PlannedStakes() (_, _ *commitments.Stake) { return h.Splicer.PlannedStakes() }
+func (h *host) ShutDown() bool                           { return h.Closing.Sealed() || h.coop.PeerShutDown() }
+func (h *host) AllowanceLapsed() bool                    { return h.watch.AllowanceLapsed() }
+func (h *host) ReviewRisk()                              { h.watch.NoteRise() }
+
+func (h *host) Fundings() []*base.FundingOutput { return (*Channel)(h).lineage() }
+func (h *host) WantClose(reason string)         { (*Channel)(h).wantClose(reason) }
+func (h *host) RepeatSigned()                   { (*Channel)(h).repeatSigned() }
+func (h *host) Object(reason string)            { (*Channel)(h).object(reason) }
+func (h *host) PeerObjects(reason string)       { (*Channel)(h).noteDispute(reason).theirs++ }
+func (h *host) Fail(reason string)              { (*Channel)(h).fail(reason) }
+
+func (h *host) FailQueuedSplice() { h.Splicer.FailQueued() }
+
+func (h *host) Standing() closing.Standing {
+	c := (*Channel)(h)
+	return closing.Standing{
+		Opening: c.Stage < active, OnChain: c.Stage == onChain, Gone: c.Gone(),
+		Mined: c.Opening.Height != 0, Spent: c.spent(), HasHTLCs: c.HasHTLCs(),
 	}
 }
 
 // attach joins the parts of a new or decoded channel.
 func (c *Channel) attach() {
-	parts := base.Parts{Node: &c.env.Node, Terms: &c.Terms, Commits: &c.commits, Pause: &c.pause, Purse: &c.Purse}
-	c.Splicer.Attach((*host)(c), parts, &c.State)
+	parts := base.Parts{Node: &c.env.Node, Terms: &c.Terms, Commits: &c.commits, Pause: &c.pause, Purse: &c.Purse, Guard: &c.Guard}
+	h := (*host)(c)
+	c.pacer = pacing.NewPacer(h, parts)
+	c.rates = fees.NewRates(h, parts, &c.Fees)
+	c.allowance = fees.NewAllowance(&c.rates)
+	c.watch = deadlines.NewWatch(h, parts, &c.Deadlines)
+	c.coop = closing.NewCooperative(h, parts, &c.Closing)
+	c.Splicer.Attach(h, parts, &c.State)
 }

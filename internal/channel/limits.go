@@ -16,7 +16,6 @@ const (
 	// lose, and 1% of a lopsided channel could be more than the smaller side owns.
 	maxReserve ln.Sat = 100_000
 
-	maxHTLCs = 483
 	// ServerDelay and PhoneDelay are the blocks that we have to punish a revoked commitment. A phone may
 	// well be off for two weeks, and that is the most that other nodes accept.
 	ServerDelay  = 720
@@ -26,9 +25,6 @@ const (
 	// forgetAfter blocks without its funding, a channel that the peer opened is dropped.
 	forgetAfter = 2016
 )
-
-// An anchor commitment needs only to get into mempools, since its child pays for the rest.
-const maxCommitRate ln.FeeRate = 2500
 
 // keepRetired is how many blocks a replaced funding is remembered for, in case of a deep reorg.
 const keepRetired = 100

@@ -37,13 +37,13 @@ func (c *Channel) noteLoss(amount ln.Msat) {
 // withLosses adds what has been lost to an alarm about what may yet be saved.
 func (c *Channel) withLosses(alarm string) string {
 	var taken, lost, unaccounted string
-	if amount := c.Closing.taken(); amount > 0 {
+	if amount := c.resolved().taken(); amount > 0 {
 		taken = fmt.Sprintf("the close has given the peer %d sat that were ours to claim", amount.Sat())
 	}
 	if c.lostLately() && c.Lately.Amount > 0 {
 		lost = fmt.Sprintf("%d msat have been lost on this channel; see the export's loss rows", c.Lately.Amount)
 	}
-	if amount := c.Closing.Progress.Unaccounted; amount > 0 && c.lostLately() {
+	if amount := c.Progress().Unaccounted; amount > 0 && c.lostLately() {
 		unaccounted = fmt.Sprintf("the close has %d sat in HTLCs that our stale state lacks and cannot spend; any that we offered, or had passed on and paid, are missing from the wallet", amount)
 	}
 	if taken == "" && lost == "" && unaccounted == "" {

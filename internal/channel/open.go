@@ -13,6 +13,7 @@ import (
 	"harborlane.example/spliced/internal/channel/base"
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/channel/events"
+	"harborlane.example/spliced/internal/channel/fees"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/ln"
@@ -107,8 +108,8 @@ func (o *opening) takeTerms(t lnwire.ChannelTerms, k lnwire.ChannelKeys) error {
 		return errors.New("channel_reserve_satoshis must be above the dust limit, and at most 10% of the channel")
 	case t.ToSelfDelay > maxSelfDelay:
 		return fmt.Errorf("to_self_delay must be at most %d", maxSelfDelay)
-	case t.MaxAcceptedHTLCs == 0 || t.MaxAcceptedHTLCs > maxHTLCs:
-		return fmt.Errorf("max_accepted_htlcs must be from 1 to %d", maxHTLCs)
+	case t.MaxAcceptedHTLCs == 0 || t.MaxAcceptedHTLCs > fees.MaxHTLCs:
+		return fmt.Errorf("max_accepted_htlcs must be from 1 to %d", fees.MaxHTLCs)
 	case k.PaymentBasepoint == c.Local.Payment || k.DelayedBasepoint == c.Local.Delayed:
 		// The outputs of the two balances are how the chain shows whose commitment it holds.
 		return errors.New("a basepoint is our own")
@@ -145,7 +146,10 @@ func checkFunds(capacity ln.Sat, push ln.Msat, rate ln.FeeRate) error {
 
 // Propose starts to open a channel. It raises Accepted and then FundingSigned, or OpenFailed.
 func Propose(env *Env, conn *Conn, alias ln.ShortID, ticket letters.Ticket, n op.NewChannel, repays []lnwire.Repayment) (*Channel, error) {
-	rate := env.openingRate(conn.Init, n.Capacity, n.Push)
+	rate := fees.OpeningRate(&env.Node, conn.Init, n.Capacity)
+	if checkFunds(n.Capacity, n.Push, rate) != nil {
+		rate = fees.CommitRate(&env.Node)
+	}
 	switch err := checkFunds(n.Capacity, n.Push, rate); {
 	case err != nil:
 		return nil, err
@@ -160,7 +164,7 @@ func Propose(env *Env, conn *Conn, alias ln.ShortID, ticket letters.Ticket, n op
 	_, _ = env.Rand.Read(c.ID[:])
 	c.Opener, c.Opening.Ticket, c.Opening.TempID = true, ticket, c.ID
 	c.Opening.Start.Capacity = n.Capacity // the allowance follows it
-	c.openAllowance()
+	c.allowance.Open()
 	if n.ZeroConf {
 		c.Opening.ZeroConf = new(zeroConf)
 	}
@@ -181,8 +185,8 @@ func Accept(env *Env, conn *Conn, alias ln.ShortID, peer ln.NodeID, m *lnwire.Op
 		return nil, errors.New("channel_type has option_zeroconf, and we have ordered no channel from this peer")
 	case m.Flags&1 != 0:
 		return nil, errors.New("we take only private channels")
-	case m.FeeRate < ln.MinFeeRate || m.FeeRate > env.maxCommitRateOf(conn.Init):
-		return nil, fmt.Errorf("feerate_per_kw must be from %d to %d", ln.MinFeeRate, env.maxCommitRateOf(conn.Init))
+	case m.FeeRate < ln.MinFeeRate || m.FeeRate > fees.MaxCommitRateOf(&env.Node, conn.Init):
+		return nil, fmt.Errorf("feerate_per_kw must be from %d to %d", ln.MinFeeRate, fees.MaxCommitRateOf(&env.Node, conn.Init))
 	case m.DustLimit > m.Reserve:
 		return nil, errors.New("dust_limit_satoshis is above channel_reserve_satoshis")
 	case err != nil:
@@ -192,7 +196,7 @@ func Accept(env *Env, conn *Conn, alias ln.ShortID, peer ln.NodeID, m *lnwire.Op
 		return nil, err
 	}
 	c := newChannel(env, conn, peer, alias, m.Funding, m.Push, m.FeeRate)
-	c.openAllowance()
+	c.allowance.Open()
 	if zero {
 		c.Opening.ZeroConf, c.Opening.Depth = new(zeroConf), 0
 	}
@@ -294,7 +298,7 @@ func (o *opening) receiveFundingCreated(m *lnwire.FundingCreated) error {
 		return err
 	}
 	o.Since = max(o.Since, c.env.Height, c.env.Tip) // The funding can be broadcast only from now.
-	o.Undated = c.env.Hearing.Blind
+	o.Undated = c.env.Blind
 	c.ID = ln.NewChannelID(c.Funding.OutPoint)
 	c.send(&lnwire.FundingSigned{On: c.on(), Signature: c.commits.SignFirst(&c.Funding.Funding).Commit})
 	return nil
@@ -341,7 +345,7 @@ func (o *opening) findFunding(b *chain.Block) {
 		}
 	}
 	if o.Undated {
-		o.Since, o.Undated = max(o.Since, b.Height), o.Height == 0 && (c.env.Hearing.Blind || b.Height < c.env.Tip)
+		o.Since, o.Undated = max(o.Since, b.Height), o.Height == 0 && (c.env.Blind || b.Height < c.env.Tip)
 	}
 	if c.Unfunded() && !c.Opener && b.Height > o.Since+forgetAfter {
 		c.Abandon("the funding transaction did not confirm")
@@ -368,7 +372,7 @@ func (o *opening) peerListens() bool {
 func (o *opening) sendReady() {
 	c := o.c
 	_, next := c.commits.LocalPoints()
-	c.send(&lnwire.ChannelReady{On: c.on(), NextPoint: next, Alias: new(c.Alias), Estimate: c.tellEstimate()})
+	c.send(&lnwire.ChannelReady{On: c.on(), NextPoint: next, Alias: new(c.Alias), Estimate: c.rates.TellEstimate()})
 }
 
 func (o *opening) receiveReady(m *lnwire.ChannelReady) error {
@@ -382,7 +386,7 @@ func (o *opening) receiveReady(m *lnwire.ChannelReady) error {
 	if m.Alias != nil {
 		c.Hint.Channel = *m.Alias
 	}
-	c.receiveEstimate(m.Estimate)
+	c.rates.ReceiveEstimate(m.Estimate)
 	o.ReadyGot = true
 	c.commits.SetSecondPoint(m.NextPoint)
 	o.activate()
@@ -398,9 +402,7 @@ func (o *opening) activate() {
 		c.Hint.Channel = o.ShortID
 	}
 	c.Stage = active
-	if c.session != nil && c.Closing.Wanted {
-		c.session.close.notBefore = c.env.Now.Add(readyWait)
-	}
-	c.raiseFeeFloor()
+	c.coop.ChannelReady()
+	c.rates.RaiseFeeFloor()
 	c.answerTo(o.ShortID)
 }

@@ -1,9 +1,14 @@
 package channel
 
 import (
+	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/channel/events"
+	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/risk"
 )
 
 // told is the last channel_update that we made for the peer.
@@ -48,4 +53,24 @@ func (c *Channel) answerTo(id ln.ShortID) {
 	if !c.Opening.Aliased {
 		c.raise(&events.Placed{ShortID: id})
 	}
+}
+
+// PolicyToward returns our terms for a forward to a peer. Its payee can claim for as long as the window lasts,
+// so the incoming HTLC must outlast that too.
+func (env *Env) PolicyToward(peer *lnwire.Init) ln.Policy {
+	policy := env.Policy
+	policy.ExpiryDelta += uint16(risk.Window(commitments.FormatFor(peer).HasWindow()))
+	return policy
+}
+
+// ErrShortDelta refuses a forward that CoversDelta does not pass.
+var ErrShortDelta = op.Errorf(op.NoRoute, "the payment's expiries leave too few blocks for the claim window")
+
+// CoversDelta reports whether an offer to a peer leaves our delta and any window. Our own payments need none.
+func (env *Env) CoversDelta(peer *lnwire.Init, o *htlc.Offer) bool {
+	// The switch has checked the delta without the window, by the policy of the day on which the forward came.
+	if !htlc.IsForward(o.Origin) || !commitments.FormatFor(peer).HasWindow() {
+		return true
+	}
+	return htlc.Slack(o.Origin) >= int32(env.LeastExpiryDelta())+bolt3.ClaimWindow
 }

@@ -12,7 +12,7 @@ var limits = risk.Default
 // outline is the part of the position that the peer's allowance needs.
 func (c *Channel) outline() risk.Commitments {
 	o := risk.Commitments{
-		Market: c.env.Market(), Opener: c.Opener, Capacity: c.Funding.Capacity, Allowed: int(c.Allowed),
+		Market: c.env.Market(), Opener: c.Opener, Capacity: c.Funding.Capacity, Allowed: int(c.Fees.Allowed),
 		Held: c.commits.HeldRate(), Lowest: c.commits.LowestRate(), Highest: c.commits.HighestRate(),
 	}
 	o.Floor = o.Lowest
@@ -22,7 +22,7 @@ func (c *Channel) outline() risk.Commitments {
 	if c.Opener { // It pays the fee alone, and so leaves out what its peer has spliced in, and would get back.
 		o.Capacity = min(o.Capacity, c.Opening.Start.Capacity+max(0, c.SplicedIn))
 	} else {
-		o.Floor = min(o.Floor, max(c.FeeFloor/2, ln.MinFeeRate))
+		o.Floor = min(o.Floor, max(c.Fees.FeeFloor/2, ln.MinFeeRate))
 	}
 	for _, h := range c.commits.HTLCs() {
 		switch {
@@ -40,7 +40,7 @@ func (c *Channel) outline() risk.Commitments {
 func (c *Channel) position() *risk.Position {
 	p := &c.env.position
 	*p = risk.Position{
-		Commitments: c.outline(), Forwards: !c.env.unreserved(), Coinless: c.needsPrepaid(), Coins: c.Backing.Worth,
+		Commitments: c.outline(), Forwards: !c.env.Unreserved(), Coinless: c.rates.NeedsPrepaid(), Coins: c.Backing.Worth,
 		DustLimit: c.Local.DustLimit, HTLCs: p.HTLCs[:0], Parents: p.Parents[:0], Rivals: c.commits.PeerRivals(p.Rivals[:0]),
 	}
 	if c.resolver != nil {
@@ -55,10 +55,3 @@ func (c *Channel) position() *risk.Position {
 
 // atStake leaves out the incoming HTLCs that we have failed.
 func atStake(h *commitments.HTLC) bool { return !h.Refused() }
-
-// letIn also leaves out those that we have yet to admit.
-func (c *Channel) letIn(h *commitments.HTLC) bool {
-	return atStake(h) && (!h.Incoming || c.commits.Committed(h))
-}
-
-func (e *Env) claimable(amount ln.Msat) bool { return risk.WorthClaiming(amount, e.Market()) }

@@ -5,7 +5,6 @@ import (
 	"iter"
 	"slices"
 
-	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/codec"
@@ -82,20 +81,6 @@ func (b receiptBook) since(f *recovery.Fork) iter.Seq[receipt] {
 	}
 }
 
-// paysOut reports whether a cooperative close has an output for that balance of ours. Only the lost state knew its address.
-func (c *Channel) paysOut(tx *chain.Tx, balance ln.Msat) bool {
-	least := balance.Sat()
-	if c.Opener {
-		least -= c.closingFee(tx)
-	}
-	for _, out := range tx.TxOut {
-		if paid := ln.Sat(out.Value); least <= paid && paid <= min(least+1, balance.Sat()) {
-			return true
-		}
-	}
-	return false
-}
-
 func (b receiptBook) sumSince(f *recovery.Fork) (sum ln.Msat) {
 	for r := range b.since(f) {
 		sum += r.Amount
@@ -104,19 +89,20 @@ func (b receiptBook) sumSince(f *recovery.Fork) (sum ln.Msat) {
 }
 
 // reverseUnbacked tells the invoices, once the close is final.
-func (c *Channel) reverseUnbacked() {
-	for i := range c.Closing.Shortfalls {
-		u := &c.Closing.Shortfalls[i].Unbacked
+func (r *resolver) reverseUnbacked() {
+	c := r.c
+	for i := range r.Shortfalls {
+		u := &r.Shortfalls[i].Unbacked
 		if *u == (recovery.Unbacked{}) {
 			continue
 		}
-		for r := range receiptsOf(c).since(u.Perhaps) {
-			if r.ID < u.Surely.HTLC {
-				c.raise(&events.Untold{Channel: c.Alias, ID: r.ID, Hash: r.Preimage.Hash()})
+		for paid := range receiptsOf(c).since(u.Perhaps) {
+			if paid.ID < u.Surely.HTLC {
+				c.raise(&events.Untold{Channel: c.Alias, ID: paid.ID, Hash: paid.Preimage.Hash()})
 			}
 		}
-		for r := range receiptsOf(c).since(u.Surely) {
-			c.raise(&events.Reversed{Hash: r.Preimage.Hash(), Amount: r.Amount})
+		for paid := range receiptsOf(c).since(u.Surely) {
+			c.raise(&events.Reversed{Hash: paid.Preimage.Hash(), Amount: paid.Amount})
 		}
 		*u, c.Doubts.Started, c.Doubts.Copied = recovery.Unbacked{}, nil, nil
 	}

@@ -9,6 +9,7 @@ import (
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel/base"
+	"harborlane.example/spliced/internal/channel/closing"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -23,15 +24,16 @@ func Recover(env *Env, alias ln.ShortID, s *onchain.Snapshot) *Channel {
 	c.Alias, c.Peer, c.PaymentKey, c.Stage, c.Funding = alias, s.Peer, s.PaymentKey, onChain, &base.FundingOutput{}
 	c.Funding.OutPoint = s.Found.Funding
 	c.restoreFundings()
-	c.Closing = closing{Wanted: true, Forced: true, Reason: "recovered from the seed", Rescan: &chain.Cursor{Height: env.Height}}
+	c.Closing = closing.State{Wanted: true, Forced: true, Reason: "recovered from the seed"}
+	c.Resolution = &resolution{Rescan: &chain.Cursor{Height: env.Height}}
 	c.Guard.Prove()
-	c.resolver = &resolver{c: c}
+	c.resolver = &resolver{resolution: c.Resolution, c: c}
 	c.resolver.start(s)
 	return c
 }
 
 // Recovers reports whether the channel came from Recover.
-func (c *Channel) Recovers() bool { return c.Closing.Rescan != nil }
+func (c *Channel) Recovers() bool { return c.resolved().Rescan != nil }
 
 // MayBe reports whether a stand-in's commitment fits the channel of a backup, which began with first.
 func (c *Channel) MayBe(k *onchain.Backup, first bolt3.Obscured) bool {
@@ -66,7 +68,7 @@ func (c *Channel) Reestablishes() bool { return c.Stored() && c.Stage < onChain 
 
 // NeedsPeerToClose reports whether, given the peer's numbers, only its commitment can end the channel.
 func (c *Channel) NeedsPeerToClose(m *lnwire.ChannelReestablish) bool {
-	return c.Stored() && !c.Recovers() && (c.onlyPeerCanClose() || c.Closing.Progress.Kind == onchain.Unspent && errors.Is(c.checkNumbers(m), errBehind))
+	return c.Stored() && !c.Recovers() && (c.onlyPeerCanClose() || !c.spent() && errors.Is(c.checkNumbers(m), errBehind))
 }
 
 // LostHTLCs counts the HTLCs in a stand-in's commitment. Anybody can pay us in the shape of one, so on a
@@ -78,14 +80,15 @@ func (c *Channel) LostHTLCs() int {
 	return c.resolver.frozen.Found.HTLCs
 }
 
-func (c *Channel) lostHTLCsAlarm() string {
+func (r *resolver) lostHTLCsAlarm() string {
+	c := r.c
 	return fmt.Sprintf("the commitment held %d or more payments in flight, which the seed cannot claim", c.LostHTLCs())
 }
 
 // Listed reports whether the operator is shown the channel. A stand-in is while it has found money, and
 // one that its opener has given up is once its funding is mined.
 func (c *Channel) Listed() bool {
-	p := &c.Closing.Progress
+	p := c.Progress()
 	if c.Stage == forgotten || c.Opening.GivenUp != "" && c.Unfunded() {
 		return false
 	}

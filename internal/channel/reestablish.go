@@ -4,27 +4,27 @@ import (
 	"errors"
 
 	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/channel/base"
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 )
 
-// foreign reports whether a peer is of another implementation.
-func foreign(peer *lnwire.Init) bool {
-	return !peer.Has(lnwire.Settlements) && !peer.Has(lnwire.SharedFee)
-}
-
 // beginSession notes what the peer can do on a new connection.
 func (c *Channel) beginSession(conn *Conn) {
 	c.noteWake()
 	peer := conn.Init
-	c.Prepays, c.SharesFee = c.Prepays || peer.Has(lnwire.PrepaidClaims), peer.Has(lnwire.SharedFee)
-	c.Splices, c.Foreign = peer.Has(lnwire.Splice) && peer.Has(lnwire.Quiesce), foreign(peer)
+	c.Fees.Prepays, c.SharesFee = c.Fees.Prepays || peer.Has(lnwire.PrepaidClaims), peer.Has(lnwire.SharedFee)
+	c.Splices, c.Foreign = peer.Has(lnwire.Splice) && peer.Has(lnwire.Quiesce), base.Foreign(peer)
 	c.Upgrade(commitments.FormatFor(peer), c.Stored())
 	c.Splicer.BeginSession(conn)
+	c.pacer.BeginSession()
+	c.coop.BeginSession()
+	c.rates.BeginSession()
+	c.allowance.BeginSession()
 	in := &c.inline
-	in.session = session{conn: conn, owed: c.commits.RemoteNumber(), close: mutualClose{c: c}}
+	in.session = session{conn: conn, owed: c.commits.RemoteNumber()}
 	c.session = &in.session
 }
 
@@ -44,8 +44,8 @@ func (c *Channel) greet(conn *Conn) {
 	}
 	c.beginSession(conn)
 	m := c.numbers()
-	m.Estimate = c.tellEstimate()
-	m.Allowance = c.greetAllowance()
+	m.Estimate = c.rates.TellEstimate()
+	m.Allowance = c.allowance.Greet()
 	c.Splicer.Greet(m, c.Opening.ReadySent)
 	c.send(m)
 }
@@ -66,7 +66,7 @@ func (c *Channel) Disconnect() {
 	if c.Stage < confirming {
 		c.forget(op.Errorf(op.PeerOffline, "the peer disconnected"))
 	} else if c.session != nil {
-		c.session.close.hungUp()
+		c.coop.HungUp()
 		c.Guard.Disconnected()
 		c.Splicer.Resume()
 		c.session, c.unsaved.view = nil, true
@@ -137,7 +137,7 @@ func (c *Channel) receiveReestablish(m *lnwire.ChannelReestablish) error {
 	err := c.checkNumbers(m)
 	c.weigh(err)
 	if err != nil {
-		if errors.Is(err, errPeerBehind) && c.closeSigned() {
+		if errors.Is(err, errPeerBehind) && c.Closing.Signed() {
 			c.freeze() // it has seen that close mined, and forgotten the channel
 		} else {
 			c.failIfFunded(err.Error())
@@ -148,9 +148,8 @@ func (c *Channel) receiveReestablish(m *lnwire.ChannelReestablish) error {
 		return nil
 	}
 	s.live, s.repeating, c.unsaved.view = true, true, true
-	c.receiveEstimate(m.Estimate)
-	s.allowances.got = m.Allowance
-	s.estimates.idleFrom = c.env.Now.Add(greetingWait)
+	c.rates.Reestablish(m)
+	c.allowance.Reestablish(m)
 	if c.dispute != nil {
 		c.dispute.at = c.env.Now
 	}
@@ -170,8 +169,7 @@ func (c *Channel) receiveReestablish(m *lnwire.ChannelReestablish) error {
 		c.sendRevocation()
 	}
 	switch lost := c.commits.AwaitsRevocation() && m.NextCommitment <= c.commits.RemoteNumber(); {
-	case lost && !revoke && s.close.peerMaySkipFee():
-		s.close.owesRepeat = true
+	case lost && !revoke && c.coop.DefersRepeat():
 	case lost:
 		c.repeatSigned()
 	}

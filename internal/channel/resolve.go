@@ -10,6 +10,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/channel/base"
 	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/channel/splicing"
 	"harborlane.example/spliced/internal/codec"
@@ -22,6 +23,7 @@ import (
 
 // resolver takes a channel from the stage onChain to its end. It passes on what its Closer decides.
 type resolver struct {
+	*resolution
 	c       *Channel
 	frozen  *onchain.Snapshot
 	closer  *onchain.Closer
@@ -68,11 +70,11 @@ func (r *resolver) advance() (wake time.Time) {
 	act := r.closer.Act(onchain.View{
 		Height: c.env.Height, Tip: c.env.Tip, FeeRate: c.env.FeeRate,
 		Hold: r.holding(), Unseen: r.unseen(), Void: c.void(), KeepsReserve: c.env.KeepsReserve, SharesFunding: c.Splicer.Kind() == splicing.AsHub, Stays: c.env.Stays,
-		Held: c.heldIDs(), MaySleep: c.env.unreserved(),
+		Held: r.heldIDs(), MaySleep: c.env.Unreserved(),
 	})
 	if act.Look {
 		r.nextPeek = time.Time{}
-		act.Status.NeedsCoins = act.Status.NeedsCoins || c.Closing.Progress.NeedsCoins
+		act.Status.NeedsCoins = act.Status.NeedsCoins || r.Progress.NeedsCoins
 	}
 	if act.Searching {
 		wake = group.Sooner(wake, c.env.Now.Add(pastGap))
@@ -111,7 +113,7 @@ func (r *resolver) advance() (wake time.Time) {
 		c.raise(&events.NeedCoins{Claims: true, Back: splice})
 	}
 	r.noteProgress(act.Status)
-	c.resumeClose()
+	c.coop.ResumeClose()
 	r.noteOutdated()
 	return group.Sooner(wake, r.peek())
 }
@@ -123,7 +125,7 @@ const scriptPatience = 5 * time.Second
 // penalty. Its first change address needs no asking: it is always watched, and the seed alone finds it.
 func (r *resolver) findSweep() (wake time.Time) {
 	c := r.c
-	if !c.haveScript() {
+	if !c.coop.HaveScript() {
 		if r.scriptBy.IsZero() {
 			r.scriptBy, r.scriptTip = c.env.Now.Add(scriptPatience), c.env.Tip
 		}
@@ -135,9 +137,6 @@ func (r *resolver) findSweep() (wake time.Time) {
 	r.frozen.Sweep, r.unsavedFrozen = c.Closing.LocalScript, true
 	return wake
 }
-
-// peekEvery is the time between looks into the mempool, while an HTLC that we offered is on chain.
-const peekEvery = 15 * time.Second
 
 // peek looks for the peer's claim before it is mined. One that pays too little to be mined would
 // keep our timeout out, and its preimage from us, until the incoming HTLC had expired.
@@ -165,14 +164,14 @@ func (r *resolver) unseen() bool {
 
 // Overheard answers Peek.
 func (c *Channel) Overheard(txs []*wire.MsgTx) {
-	if c.contestStaleClose(txs) {
+	if c.coop.ContestStaleClose(txs) {
 		return
 	}
 	if c.resolver == nil {
 		c.stopIfClosing(txs)
 		return
 	}
-	c.resolver.peeking, c.resolver.nextPeek = false, c.env.Now.Add(peekEvery)
+	c.resolver.peeking, c.resolver.nextPeek = false, c.env.Now.Add(base.PeekEvery)
 	for _, tx := range txs {
 		c.resolver.closer.Overhear(tx)
 	}
@@ -203,15 +202,15 @@ var spentReasons = map[onchain.Kind]string{
 func (r *resolver) noteProgress(s onchain.Status) {
 	c := r.c
 	cl := &c.Closing
-	before := cl.Progress
-	cl.Progress = s
+	before := r.Progress
+	r.Progress = s
 	if s.Unaccounted > before.Unaccounted {
 		c.prolongAlarm()
 	}
 	if !s.Settled {
-		cl.SettledAt = time.Time{}
+		r.SettledAt = time.Time{}
 	} else if !before.Settled {
-		cl.SettledAt = c.env.Now
+		r.SettledAt = c.env.Now
 	}
 	if s.Height != 0 && s.TxID != before.TxID {
 		if reason := spentReasons[s.Kind]; reason != "" && (!cl.Forced || s.Kind == onchain.Revoked || s.Kind == onchain.Lost) {
@@ -227,7 +226,7 @@ func (r *resolver) noteProgress(s onchain.Status) {
 			cl.Agreed = chainhash.Hash{}
 		}
 		cl.TxID, cl.Forced = s.TxID, s.Kind != onchain.Mutual
-		c.noteExpected()
+		r.noteExpected()
 		c.raise(&events.Spent{Kind: s.Kind, TxID: s.TxID})
 	}
 	if c.void() {
@@ -235,10 +234,10 @@ func (r *resolver) noteProgress(s onchain.Status) {
 	}
 	if s.Final {
 		c.Splicer.Closed(s.Funding.Hash, s.Kind == onchain.Lost)
-		c.reverseUnbacked()
+		r.reverseUnbacked()
 	}
-	c.noteClosure()
-	if s.Finished && !c.awaitsSwitch() && !c.lostLately() && !c.stranger.holdsLoss(c) {
+	r.noteClosure()
+	if s.Finished && !r.awaitsSwitch() && !c.lostLately() && !c.stranger.holdsLoss(c) {
 		c.Stage = closed
 		if c.Recovers() && !c.Listed() {
 			c.Stage = forgotten
@@ -249,10 +248,10 @@ func (r *resolver) noteProgress(s onchain.Status) {
 // recovering is what a closing channel still has to bring to the wallet, before fees.
 func (c *Channel) recovering() ln.Sat {
 	switch {
-	case c.Closing.Progress.Kind != onchain.Unspent:
-		return c.Closing.Progress.Pending
-	case c.Closing.Agreed != (chainhash.Hash{}) || !c.Closing.Forced && c.closeSigned() && !c.staleWatch.mislaid:
-		return 0 // the wallet shows the closing transaction
+	case c.spent():
+		return c.Progress().Pending
+	case c.coop.InWallet():
+		return 0
 	}
 	v := c.commits.Newest()
 	for h := range c.commits.InFlight() {
@@ -265,29 +264,38 @@ func (c *Channel) recovering() ln.Sat {
 
 // Untraced reports whether the channel lives on, on a splice that our state lacks, so that its money is in no balance.
 func (c *Channel) Untraced() bool {
-	p := &c.Closing.Progress
+	p := c.Progress()
 	return p.Kind == onchain.Lost && p.EndedBy == (chainhash.Hash{}) && p.Pending+p.Swept == 0 && !p.Settled
 }
 
 // alarm says what about the channel needs the operator's attention, or returns "".
 func (c *Channel) alarm() string {
 	switch {
-	case c.uprooted() && c.Closing.Progress.Kind == onchain.Unspent:
+	case c.uprooted() && !c.spent():
 		return "a deep reorg has undone the funding transaction; no payments until it confirms again"
 	case c.fundingOverdue():
 		return "the channel is in use, and its funding transaction has not been mined"
 	case c.LostHTLCs() > 0:
-		return c.lostHTLCsAlarm()
-	case c.Closing.Progress.NeedsCoins:
+		return c.resolver.lostHTLCsAlarm()
+	case c.Progress().NeedsCoins:
 		return "the wallet has too few confirmed coins to pay for the close"
-	case c.Closing.Progress.Outpriced:
+	case c.Progress().Outpriced:
 		return "an HTLC's deadline is near, and getting the close mined would cost more than its limit"
-	case c.Closing.Progress.HeldUp || c.forcedInVain():
+	case c.Progress().HeldUp || c.forcedInVain():
 		return "the close is not being mined: it may be below the mempool's minimum feerate, be pinned, or wait for a cheap transaction. Any HTLC in it is at risk"
-	case c.resolver != nil && c.Closing.Forced && !c.Guard.MayPublish() && !c.Recovers() && !c.Closed() && c.Closing.Progress.Kind == onchain.Unspent:
+	case c.resolver != nil && c.Closing.Forced && !c.Guard.MayPublish() && !c.Recovers() && !c.Closed() && !c.spent():
 		return c.resolver.holdAlarm()
-	case c.Stage == active && c.Guard.InDoubt() && slices.ContainsFunc(c.commits.HTLCs(), c.overdue):
+	case c.Stage == active && c.Guard.InDoubt() && slices.ContainsFunc(c.commits.HTLCs(), c.watch.Overdue):
 		return "an HTLC is overdue, and the peer has not answered since the node restarted; force-close only if this disk is current"
 	}
-	return cmp.Or(c.disputeAlarm(), claimWindow{c}.alarm(), c.Splicer.Stuck(), c.riseAlarm())
+	if c.Stage != active {
+		return cmp.Or(c.disputeAlarm(), c.Splicer.Stuck())
+	}
+	return cmp.Or(c.disputeAlarm(), c.watch.WindowAlarm(), c.Splicer.Stuck(), c.watch.RiseAlarm())
+}
+
+// forcedInVain reports whether a commitment has failed to replace a cooperative close that is long overdue.
+func (c *Channel) forcedInVain() bool {
+	cl := &c.Closing
+	return cl.Forced && c.Guard.MayPublish() && cl.SignedAt != 0 && !c.spent() && c.env.Height >= cl.SignedAt+base.StuckBlocks
 }

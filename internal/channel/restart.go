@@ -8,5 +8,5 @@ func Restart(c *Channel) {
 	c.noteDoubts()
 	c.freezeIfRolledBack()
 	c.lookForOwnClose()
-	c.findAgreed()
+	c.coop.FindAgreed()
 }

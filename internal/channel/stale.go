@@ -3,6 +3,7 @@ package channel
 import (
 	"cmp"
 
+	"harborlane.example/spliced/internal/channel/base"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/onchain"
@@ -14,7 +15,7 @@ import (
 func (c *Channel) freezeIfRolledBack() {
 	switch {
 	case !c.Guard.RolledBack() || c.Stage >= onChain:
-	case c.closeSigned():
+	case c.Closing.Signed():
 		c.freeze()
 	default:
 		c.failIfFunded("the node was restored from a stale backup: waiting for the peer to close")
@@ -42,7 +43,7 @@ func (r *resolver) awaitsRecovery() bool {
 func (r *resolver) greet() {
 	c, conn := r.c, r.c.greeting.conn
 	// Core Lightning hangs up on any word about a channel that it knows to be closing, so it must speak first.
-	if conn == nil || foreign(conn.Init) && !c.greeting.heard || r.awaitsRecovery() {
+	if conn == nil || base.Foreign(conn.Init) && !c.greeting.heard || r.awaitsRecovery() {
 		return
 	}
 	c.greeting.conn = nil
@@ -50,14 +51,14 @@ func (r *resolver) greet() {
 		return
 	}
 	numbers, failure := c.numbers(), &lnwire.Error{On: c.on(), Data: []byte(cmp.Or(c.Closing.Reason, "the channel is closed"))}
-	switch p := &c.Closing.Progress; {
+	switch p := &r.Progress; {
 	case !c.Closing.Forced || p.Final && p.Kind != onchain.Lost:
-		if r.closer.Behind() && c.env.LostForwards != nil && !foreign(conn.Init) {
+		if r.closer.Behind() && c.env.LostForwards != nil && !base.Foreign(conn.Init) {
 			conn.Out = append(conn.Out, numbers) // for the preimages of what we have paid it since
 		}
 	case !c.onlyPeerCanClose():
 		conn.Out = append(conn.Out, numbers, failure)
-	case !foreign(conn.Init): // If it has just started, and our numbers agree, it would leave the close to us.
+	case !base.Foreign(conn.Init): // If it has just started, and our numbers agree, it would leave the close to us.
 		conn.Out = append(append(conn.Out, numbers, failure), Disown(c.env, numbers)...)
 	case c.Guard.RolledBack() && !c.greeting.differs:
 		conn.Out = append(append(conn.Out, Disown(c.env, numbers)...), failure)
@@ -68,7 +69,7 @@ func (r *resolver) greet() {
 
 // StaleBalance returns our share of a Stale channel as the disk has it, until its close is mined.
 func StaleBalance(c *Channel) (balance ln.Sat, stale bool) {
-	unmined := c.Closing.Progress.Kind == onchain.Unspent || c.Untraced()
+	unmined := !c.spent() || c.Untraced()
 	if c.Guard.Freshness() != recovery.Stale || !unmined || !c.Listed() || c.Recovers() || c.Closed() {
 		return 0, false
 	}

@@ -119,11 +119,11 @@ func decode(env *Env, prefix []byte) (channels []*Channel) {
 			c.Splicer.Decode(value)
 			c.savedSlow = c.digest()
 		case frozenKind: // sorts before the Closer's state
-			c.resolver = &resolver{c: c, frozen: codec.Stored[onchain.Snapshot](value)}
+			c.resolver = &resolver{resolution: c.Resolution, c: c, frozen: codec.Stored[onchain.Snapshot](value)}
 			c.resolver.startCloser(nil)
 		case closerKind:
 			c.resolver.startCloser(slices.Clone(value))
-			c.resolver.outdated = c.provedOld()
+			c.resolver.outdated = c.resolver.provedOld()
 		default:
 			c.commits.Read(key[9:], value)
 		}

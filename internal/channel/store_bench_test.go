@@ -27,7 +27,7 @@ func BenchmarkLoad(b *testing.B) {
 		load := func(b *testing.B) {
 			b.ReportAllocs()
 			for b.Loop() {
-				require.Len(b, channel.DecodeAll(&channel.Env{Trust: new(recovery.Trust), Node: base.Node{Store: store.NewDraft(g)}}), channels)
+				require.Len(b, channel.DecodeAll(&channel.Env{Node: base.Node{Trust: new(recovery.Trust), Store: store.NewDraft(g)}}), channels)
 			}
 		}
 		b.Run(fmt.Sprintf("%d HTLCs/failover", htlcs), load)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/channel/commitments"
+	"harborlane.example/spliced/internal/channel/deadlines"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -45,7 +46,7 @@ type strangerStake struct {
 // CountStake must be called for a channel that has been loaded, or whose peer has become named or unnamed.
 func (c *Channel) CountStake() {
 	s := &c.stranger
-	s.recount(c, c.letIn)
+	s.recount(c, c.commits.LetIn)
 	arriving := plainArriving(c)
 	s.sawPlain = arriving > 0
 	if s.sawPlain && s.open(c) {
@@ -76,7 +77,7 @@ func (s *strangerStake) set(stake ln.Msat) {
 // update follows every change to the channel. It costs nothing where every HTLC has a claim window.
 func (s *strangerStake) update(c *Channel) {
 	if s.counted > 0 || !c.Format.HasWindow() {
-		s.recount(c, c.letIn)
+		s.recount(c, c.commits.LetIn)
 	}
 }
 
@@ -111,7 +112,7 @@ func mayBeLost(c *Channel, h *commitments.HTLC, match func(*commitments.HTLC) bo
 	case c.resolver == nil:
 		return h.Preimage == nil
 	}
-	return !c.resolver.closer.Decided(h.ID, int32(h.Expiry)+htlc.Slack(h.Origin)-giveUpAhead, c.env.Height)
+	return !c.resolver.closer.Decided(h.ID, int32(h.Expiry)+htlc.Slack(h.Origin)-deadlines.GiveUpAhead, c.env.Height)
 }
 
 func plainArriving(c *Channel) (sum ln.Msat) {
@@ -162,7 +163,7 @@ func (s *strangerStake) reserve(c *Channel) bool {
 	if arriving == 0 || !s.open(c) {
 		return true
 	}
-	s.release(c, c.letIn)
+	s.release(c, c.commits.LetIn)
 	arriving = min(arriving, s.account.Most())
 	if s.account.Judge(arriving) == risk.Wait && !c.pause.Paused() {
 		c.env.Strangers.Await(c.Alias)
@@ -189,11 +190,11 @@ func (s *strangerStake) expire(c *Channel) (wake time.Time) {
 	if c.env.Now.Sub(s.reservedAt).Abs() < reserveFor {
 		return s.reservedAt.Add(reserveFor)
 	}
-	s.release(c, c.letIn)
+	s.release(c, c.commits.LetIn)
 	return wake
 }
 
 // holdsLoss reports whether a close that is finished must stay loaded, for what it has lost.
 func (s *strangerStake) holdsLoss(c *Channel) bool {
-	return s.counted > 0 && c.env.Height < c.Closing.Progress.Height+lossBlocks
+	return s.counted > 0 && c.env.Height < c.Progress().Height+lossBlocks
 }

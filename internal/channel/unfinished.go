@@ -3,6 +3,7 @@ package channel
 import (
 	"time"
 
+	"harborlane.example/spliced/internal/channel/deadlines"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -12,7 +13,7 @@ type Unfinished struct {
 	Amount ln.Msat
 	Expiry uint32
 	// Threatens says that it may yet close the channel, and Left in how many blocks. That is 0 or less from its
-	// last block until the close, which a Hearing can put off.
+	// last block until the close, which a grace period can put off.
 	Threatens bool
 	Left      int32
 	// Settled says that we have the preimage of every HTLC.
@@ -41,17 +42,23 @@ func (c *Channel) Unfinished() Unfinished {
 	first, least, threatens, settled := c.commits.HTLCs()[0], int64(0), false, true
 	for _, h := range c.commits.HTLCs() {
 		settled = settled && h.Preimage != nil
-		left := c.blocksLeft(h)
+		left := c.env.BlocksLeft(h)
 		if h.Incoming && h.Preimage != nil {
-			left -= claimAhead + spliceLead
+			left -= deadlines.ClaimAhead + deadlines.SpliceLead
 		}
-		mayClose := left > 0 || c.overdue(h) || !h.Incoming && h.Preimage == nil
+		mayClose := left > 0 || c.watch.Overdue(h) || !h.Incoming && h.Preimage == nil
 		if mayClose && (!threatens || left < least) {
 			first, least, threatens = h, left, true
 		}
 	}
 	return Unfinished{
 		Hash: first.Hash, Amount: first.Amount, Expiry: first.Expiry, Threatens: threatens, Left: int32(least),
-		Settled: settled, RestsUntil: c.restsUntil(),
+		Settled: settled, RestsUntil: c.pacer.RestsUntil(),
 	}
+}
+
+// RegretsStaying reports whether the peer may be holding a signature back by our leave, when that no longer suits us.
+// The channel must then be advanced.
+func (c *Channel) RegretsStaying() bool {
+	return c.Online() && c.HasHTLCs() && c.pacer.RegretsStaying()
 }

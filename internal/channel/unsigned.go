@@ -10,7 +10,7 @@ import (
 
 // lacksCommitment also covers such a splice that an earlier release has locked.
 func (c *Channel) lacksCommitment() bool {
-	if c.Stage != active && c.Stage != onChain || c.Recovers() || c.Opening.Height == 0 || c.Closing.Progress.Kind != onchain.Unspent {
+	if c.Stage != active && c.Stage != onChain || c.Recovers() || c.Opening.Height == 0 || c.spent() {
 		return false
 	}
 	return c.Splicer.MinedUnsigned() || !c.commits.SignedOn(&c.Funding.Funding)
@@ -25,6 +25,6 @@ func (c *Channel) failWithoutCommitment() {
 
 // onlyPeerCanClose reports whether we have no commitment that we may publish, although our numbers may not show it.
 func (c *Channel) onlyPeerCanClose() bool {
-	kind := c.Closing.Progress.Kind
+	kind := c.Progress().Kind
 	return kind == onchain.Lost || c.lacksCommitment() || kind == onchain.Unspent && c.Guard.RolledBack() && c.Guard.Withholds() && !c.Guard.Proved
 }

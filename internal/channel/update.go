@@ -9,7 +9,6 @@ import (
 
 	"github.com/btcsuite/btcd/txscript/v2"
 
-	"harborlane.example/spliced/internal/channel/base"
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/groups/group"
@@ -50,17 +49,19 @@ func (c *Channel) Offer(o htlc.Offer) *op.Error {
 		return ErrShortDelta
 	}
 	room := c.Splicer.Room(c.commits.Rate())
-	add := commitments.Add{Amount: o.Amount, Hash: o.Hash, Expiry: o.Expiry, Onion: o.Onion, Fees: c.claimFees(o.Amount, room.Send), ExtraFee: o.ExtraFee}
+	add := commitments.Add{Amount: o.Amount, Hash: o.Hash, Expiry: o.Expiry, Onion: o.Onion, Fees: c.rates.ClaimFees(o.Amount, room.Send), ExtraFee: o.ExtraFee}
 	add.Windowed = commitments.FormatFor(c.session.conn.Init).HasWindow()
 	sound, refusal := false, c.canOffer(&add, &room)
 	if refusal == nil {
 		sound, refusal = c.admitOffer(&add, o.Origin, &room)
 	}
 	if refusal != nil {
-		c.session.traffic.pressed = c.session.traffic.pressed || refusal.Code == op.Busy
+		if refusal.Code == op.Busy {
+			c.pacer.NoteBusy()
+		}
 		return refusal
 	}
-	c.session.traffic.note(c.env.Now)
+	c.pacer.NoteHTLC()
 	h := c.commits.Offer(add, o.Origin)
 	h.Sound = sound
 	c.sendAdd(h)
@@ -85,7 +86,7 @@ func (c *Channel) sendRemoval(h *commitments.HTLC) {
 	switch o := h.Outcome(); {
 	case o.Preimage != nil:
 		c.send(c.env.slabs.fulfils.New(lnwire.UpdateFulfillHTLC{On: c.on(), HTLC: h.ID, Preimage: *o.Preimage}))
-		if c.mayRide() {
+		if c.pacer.MayRide() {
 			c.session.conn.Riding++
 		}
 	case o.Malformed != 0:
@@ -122,15 +123,17 @@ func (c *Channel) sendUpdates() (until time.Time) {
 	if !c.pause.Paused() {
 		c.commits.LogRemovals(c.sendRemoval)
 	}
-	if c.updateAllowance() {
+	if c.allowance.Update() {
 		return until
 	}
 	if !c.pause.Paused() {
-		until = c.updateFee()
+		until = c.rates.UpdateFee()
 	}
-	c.endStay()
-	lingers := c.lingersUntil()
-	if waits, at := c.session.close.holdsSignature(); waits {
+	if c.RegretsStaying() {
+		c.pacer.EndStay()
+	}
+	lingers := c.pacer.LingersUntil()
+	if waits, at := c.coop.HoldsSignature(); waits {
 		return group.Sooner(until, at)
 	}
 	switch {
@@ -153,22 +156,22 @@ func (c *Channel) mayUpdate() error {
 }
 
 func (c *Channel) receiveAdd(m *lnwire.UpdateAddHTLC) error {
-	switch err := cmp.Or(c.mayUpdate(), c.checkClaimFees(m)); {
+	switch err := cmp.Or(c.mayUpdate(), c.rates.CheckClaimFees(m)); {
 	case err != nil:
 		return err
-	case c.session.close.shutdown.Has(base.ByPeer):
+	case c.coop.PeerShutDown():
 		return errors.New("update_add_htlc after shutdown")
 	case m.Expiry >= txscript.LockTimeThreshold:
 		return errors.New("HTLC expiry is not a block height")
 	}
-	c.session.traffic.note(c.env.Now)
+	c.pacer.NoteHTLC()
 	c.noteWake()
 	c.stranger.sawPlain = c.stranger.sawPlain || !m.Windowed
 	add := commitments.Add{Amount: m.Amount, Hash: m.Hash, Expiry: m.Expiry, Onion: bytes.Clone(m.Onion), Fees: m.Fees, Windowed: m.Windowed, ExtraFee: m.ExtraFee}
 	if err := c.commits.ReceiveAdd(m.HTLC, add); err != nil || !c.HasOutput(m.Amount) {
 		return err
 	}
-	return c.checkOutputs()
+	return c.allowance.CheckOutputs()
 }
 
 func (c *Channel) receiveRemoval(id uint64, o Outcome) error {

@@ -17,7 +17,7 @@ import (
 var released = lnwire.Offered().Without(lnwire.Allowances)
 
 // upgrade leaves a channel as it is when an earlier release's records have just been loaded.
-func upgrade(e *rig.End) { e.Tamper(func(c *channel.Channel) { c.Grace = 0 }) }
+func upgrade(e *rig.End) { e.Tamper(func(c *channel.Channel) { c.Fees.Grace = 0 }) }
 
 func TestABurstThatWasSignedBeforeTheUpgradeIsTaken(t *testing.T) {
 	for name, open := range map[string]func(t *testing.T) (*rig.World, *rig.End){

@@ -3,6 +3,7 @@ package channel
 import (
 	"cmp"
 
+	"harborlane.example/spliced/internal/channel/pacing"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -28,7 +29,7 @@ func (c *Channel) View() *op.Channel {
 	if v.Status == op.ChannelOpen {
 		r := c.Splicer.Room(c.commits.Rate())
 		v.Spendable, v.Receivable = max(0, r.Send), max(0, r.Receive)
-		v.Arriving = max(0, r.Send+c.lingering()) - v.Spendable
+		v.Arriving = max(0, r.Send+pacing.Lingering(&c.commits)) - v.Spendable
 		v.Alarm = cmp.Or(v.Alarm, c.limitView(v))
 		if c.Unpaid() {
 			v.Spendable, v.Arriving = 0, 0
@@ -48,7 +49,7 @@ func (c *Channel) View() *op.Channel {
 }
 
 // Closed reports whether all the channel's money is in the wallet for good. It is still watched for a while.
-func (c *Channel) Closed() bool { return c.Gone() || c.Closing.Progress.Settled }
+func (c *Channel) Closed() bool { return c.Gone() || c.Progress().Settled }
 
 // Status says where the channel is in its life.
 func (c *Channel) Status() op.ChannelStatus {
@@ -67,9 +68,15 @@ func (c *Channel) Status() op.ChannelStatus {
 
 // needed reports whether a splice or a cooperative close would wait for us if we stopped running now.
 func (c *Channel) needed() bool {
-	closing := c.Status() == op.ChannelClosing && !c.closeSigned()
+	closing := c.Status() == op.ChannelClosing && !c.Closing.Signed()
 	if !c.Online() || c.env.Coordinator || c.Status() != op.ChannelOpen && !closing {
 		return false
 	}
 	return closing && !c.HasHTLCs() && !c.Splicing() || c.Splicer.Needed()
+}
+
+// SoonSpendable is what the channel can send once nothing lingers.
+func (c *Channel) SoonSpendable() ln.Msat {
+	v := c.View()
+	return v.Spendable + v.Arriving
 }

@@ -32,3 +32,6 @@ func (c *Channel) CoinSpent(coin wire.OutPoint, height int32) {
 		c.resolver.closer.CoinSpent(coin, height)
 	}
 }
+
+// CloseFound answers FindClose.
+func (c *Channel) CloseFound(id chainhash.Hash) { c.coop.CloseFound(id) }

@@ -70,7 +70,9 @@ func fallsSilent(w *rig.World, thief *rig.End, paid []*rig.Payment) silentPayer 
 	return silentPayer{w, thief, paid}
 }
 
-func (h silentPayer) expire(blocksMore uint32) { pass(h.World, blocksLeft(h.World, h.thief)+blocksMore) }
+func (h silentPayer) expire(blocksMore uint32) {
+	pass(h.World, blocksLeft(h.World, h.thief)+blocksMore)
+}
 
 // closes brings the thief back, and mines until a commitment is in a block.
 func (h silentPayer) closes() {

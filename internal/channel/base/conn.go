@@ -83,3 +83,8 @@ func (c *Conn) Send(messages ...lnwire.Message) {
 		c.Out = append(c.Out, messages...)
 	}
 }
+
+// Foreign reports whether a peer is of another implementation.
+func Foreign(peer *lnwire.Init) bool {
+	return !peer.Has(lnwire.Settlements) && !peer.Has(lnwire.SharedFee)
+}

@@ -5,12 +5,14 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/channel/quiesce"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lsps"
+	"harborlane.example/spliced/internal/recovery"
 	"harborlane.example/spliced/internal/splice"
 )
 
@@ -29,6 +31,11 @@ type Node struct {
 	Coordinator bool
 	// Schedule says when it does.
 	Schedule splice.Schedule
+	Policy   ln.Policy
+	// KeepsReserve says that the wallet keeps coins for the fees of closes.
+	KeepsReserve bool
+	// Trust says whether the Store may be stale.
+	Trust *recovery.Trust
 
 	Now time.Time
 	// Stays says that the node will not stop without notice.
@@ -44,6 +51,12 @@ type Node struct {
 	Guessing bool
 	// Unpriced says that it may be long out of date. What has no deadline waits for a server's answer.
 	Unpriced bool
+	// Blind says that what the peers say cannot be checked against the chain just now.
+	Blind bool
+	Grace GracePeriod
+	// Watched counts the blocks that have been found while these channels were running, and Missed is
+	// how far the last block has raised Height without being one of them.
+	Watched, Missed int32
 }
 
 func (n *Node) Market() ln.FeeRate { return max(n.FeeRate, ln.MinFeeRate) }
@@ -84,3 +97,15 @@ const PriceRetry = time.Second
 
 // StuckBlocks is how long a signed splice or close may stay out of the chain before the operator hears of it.
 const StuckBlocks = 144
+
+// Unreserved reports whether we may have no coin when a channel closes.
+func (n *Node) Unreserved() bool { return !n.Coordinator && !n.KeepsReserve }
+
+// Lasted reports whether so many blocks have come since a height, unless that is zero.
+func (n *Node) Lasted(since, blocks int32) bool { return since != 0 && n.Height >= since+blocks }
+
+// BlocksLeft counts the blocks until an HTLC expires.
+func (n *Node) BlocksLeft(h *commitments.HTLC) int64 { return int64(h.Expiry) - int64(n.Height) }
+
+// PeekEvery is the time between looks into the mempool, while a spend there would matter.
+const PeekEvery = 15 * time.Second

@@ -5,12 +5,15 @@ import (
 	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/channel/quiesce"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/recovery"
 )
 
 // Host is the channel, as one of its parts may use it.
 type Host interface {
 	Alias() ln.ShortID
-	ID() ln.ChannelID
+	// On addresses a message to the channel.
+	On() lnwire.On
 	Peer() ln.NodeID
 	// Funding is the output that the channel rests on now.
 	Funding() *FundingOutput
@@ -24,11 +27,12 @@ type Host interface {
 	ViewChanged()
 }
 
-// Parts is all of a channel that splicing and closing work on directly.
+// Parts is all of a channel that its parts work on directly.
 type Parts struct {
 	Node    *Node
 	Terms   *commitments.Terms
 	Commits *commitments.State
 	Pause   *quiesce.Quiescer
 	Purse   *Purse
+	Guard   *recovery.Guard
 }

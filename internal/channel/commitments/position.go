@@ -43,3 +43,6 @@ func (s *State) Describe(h *HTLC) risk.HTLC {
 	}
 	return d
 }
+
+// LetIn reports whether an HTLC is at stake. That leaves out the incoming ones that we have failed, or have yet to admit.
+func (s *State) LetIn(h *HTLC) bool { return !h.Refused() && (!h.Incoming || s.Committed(h)) }

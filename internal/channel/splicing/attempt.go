@@ -66,7 +66,7 @@ func (p *part) signAttempt() {
 		return
 	}
 	sigs := sp.commits.SignFirst(&k.Funding)
-	sp.send(&lnwire.AttemptSigned{On: sp.on(), Attempt: k.attempt, Signature: sigs.Commit, HTLCSignatures: sigs.HTLCs})
+	sp.send(&lnwire.AttemptSigned{On: sp.host.On(), Attempt: k.attempt, Signature: sigs.Commit, HTLCSignatures: sigs.HTLCs})
 	p.finishAttempt()
 }
 
@@ -135,7 +135,7 @@ func (p *part) abortUnasked(match func(*settlementCandidate) bool, reason error)
 
 func (p *part) abort(number uint32, reason error) {
 	if sp := p.sp; sp.host.Conn() != nil {
-		sp.send(sp.host.Conn().AttemptAbort(sp.on(), number, reason))
+		sp.send(sp.host.Conn().AttemptAbort(sp.host.On(), number, reason))
 	}
 	p.endAttempt(number, reason)
 }

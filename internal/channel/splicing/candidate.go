@@ -98,7 +98,7 @@ func (r *rivals[K]) withhold(id chainhash.Hash) {
 	if conn := r.sp.host.Conn(); conn != nil {
 		conn.Out = slices.DeleteFunc(conn.Out, func(m lnwire.Message) bool {
 			signatures, ok := m.(*lnwire.TxSignatures)
-			return ok && signatures.ID == r.sp.host.ID() && signatures.TxID == id
+			return ok && signatures.ID == r.sp.host.On().ID && signatures.TxID == id
 		})
 	}
 }
@@ -124,7 +124,7 @@ func (r *rivals[K]) announceLock() bool {
 	}
 	if sp.host.Online() && sp.session.announced != r.Lock.Sent {
 		sp.session.announced = r.Lock.Sent
-		sp.send(&lnwire.SpliceLocked{On: sp.on(), TxID: r.Lock.Sent})
+		sp.send(&lnwire.SpliceLocked{On: sp.host.On(), TxID: r.Lock.Sent})
 	}
 	return true
 }
@@ -177,7 +177,7 @@ func (r *rivals[K]) signInputs(id chainhash.Hash, shared int, inputs []int, coin
 	sp := r.sp
 	hasher := sp.node.Txs.Hasher(id)
 	sig := sp.node.Sign(sp.commits.FundingKey(&sp.host.Funding().Funding), sp.host.Funding().SpendHash(hasher, shared))
-	m := &lnwire.TxSignatures{On: sp.on(), TxID: id, SharedSignature: &sig}
+	m := &lnwire.TxSignatures{On: sp.host.On(), TxID: id, SharedSignature: &sig}
 	for i, coin := range coins {
 		m.Witnesses = append(m.Witnesses, wallet.Sign(sp.node.Curve, sp.node.Ring, hasher, inputs[i], coin))
 	}

@@ -134,7 +134,7 @@ func (s *hubSplice) obey(o *letters.Order) {
 		s.release()
 		s.raw = nil
 		if sp.host.Online() {
-			sp.send(&lnwire.CandidateSent{On: sp.on(), TxID: o.TxID})
+			sp.send(&lnwire.CandidateSent{On: sp.host.On(), TxID: o.TxID})
 		}
 	case letters.End:
 		s.Step = 0
@@ -258,7 +258,7 @@ func (s *hubSplice) callRoll() {
 	switch {
 	case err == nil:
 		s.Phase = called
-		s.ask(&lnwire.RollCall{On: s.sp.on(), Settlement: s.Roll, FeeRate: s.Rate, Request: s.PeerRequest, HubDelta: s.Own.Delta, FundingKey: s.Planned.LocalKey})
+		s.ask(&lnwire.RollCall{On: s.sp.host.On(), Settlement: s.Roll, FeeRate: s.Rate, Request: s.PeerRequest, HubDelta: s.Own.Delta, FundingKey: s.Planned.LocalKey})
 	case errors.Is(err, errWaiting):
 	case r == nil || s.PeerRequest == 0:
 		s.leave(err)
@@ -276,7 +276,7 @@ func (s *hubSplice) receiveRollAnswer(m *lnwire.RollAnswer) {
 	}
 	if err := s.takeAnswer(m); err != nil {
 		if reason := lnwire.AbortAnswerRefused.Errorf("its answer was refused: %v", err); s.PeerRequest != 0 && s.callForOne(reason) {
-			s.sp.send(s.sp.host.Conn().RollEnd(s.sp.on(), s.Roll, reason))
+			s.sp.send(s.sp.host.Conn().RollEnd(s.sp.host.On(), s.Roll, reason))
 		} else {
 			s.leave(reason)
 		}
@@ -300,7 +300,7 @@ func (s *hubSplice) takeAnswer(m *lnwire.RollAnswer) (err error) {
 		return err
 	}
 	for _, in := range m.Inputs {
-		if !sp.node.Verify(in.Key, splice.ProofHash(sp.host.ID(), s.Roll, in.OutPoint), in.Proof) {
+		if !sp.node.Verify(in.Key, splice.ProofHash(sp.host.On().ID, s.Roll, in.OutPoint), in.Proof) {
 			return errors.New("a coin has no proof of ownership")
 		}
 	}

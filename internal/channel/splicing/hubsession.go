@@ -86,7 +86,7 @@ func (e *hubSession) objection(r *peerRequest) string {
 // sendNotice tells the member when the hub settles, and which request of its the hub holds.
 func (e *hubSession) sendNotice() {
 	sp := e.sp
-	m := &lnwire.SettlementNotice{On: sp.on(), Period: uint64(sp.node.Schedule.Period), Offset: uint64(sp.node.Schedule.Offset)}
+	m := &lnwire.SettlementNotice{On: sp.host.On(), Period: uint64(sp.node.Schedule.Period), Offset: uint64(sp.node.Schedule.Offset)}
 	if r := sp.PeerRequest; r != nil {
 		m.Request, m.Refusal = r.ID, e.objection(r)
 	}

@@ -74,10 +74,10 @@ func (s *hubSplice) pursueDraft() {
 		s.refuse("it is closing", true)
 	case k != nil:
 		k.Phase = asked
-		s.ask(&lnwire.AskSignatures{On: sp.on(), TxID: s.Draft})
+		s.ask(&lnwire.AskSignatures{On: sp.host.On(), TxID: s.Draft})
 	case s.inDraft():
 		s.draft = draftOut
-		s.ask(&lnwire.Draft{On: sp.on(), Settlement: s.Roll, Tx: s.rawDraft()})
+		s.ask(&lnwire.Draft{On: sp.host.On(), Settlement: s.Roll, Tx: s.rawDraft()})
 	default:
 		s.draft = draftOut
 		s.report(&letters.Report{Part: s.layout()})
@@ -129,7 +129,7 @@ func (s *hubSplice) advanceAttempt() (wake time.Time) {
 		s.tries++
 		e.lastAttempt++
 		s.startAttempt(e.lastAttempt)
-		s.ask(&lnwire.AttemptStart{On: sp.on(), Attempt: e.lastAttempt, Spends: sp.host.Funding().OutPoint.Hash, TxID: s.Draft})
+		s.ask(&lnwire.AttemptStart{On: sp.host.On(), Attempt: e.lastAttempt, Spends: sp.host.Funding().OutPoint.Hash, TxID: s.Draft})
 	}
 	s.signAttempt()
 	return wake
@@ -175,7 +175,7 @@ func (s *hubSplice) rejoin() {
 	s.lapsed, s.absent = false, false
 	switch r := sp.PeerRequest; {
 	case s.Place != held && r != nil && r.LeftOut != "":
-		sp.send(&lnwire.RollEnd{On: sp.on(), Settlement: s.Roll, Reason: r.LeftOut})
+		sp.send(&lnwire.RollEnd{On: sp.host.On(), Settlement: s.Roll, Reason: r.LeftOut})
 	case s.Place == held && len(s.Candidates) == 0:
 		s.callAgain()
 	}

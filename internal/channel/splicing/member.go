@@ -87,10 +87,10 @@ func (s *memberSplice) answerRoll() {
 	}
 	s.Phase = answered
 	s.fixCapacity()
-	m := &lnwire.RollAnswer{On: sp.on(), Settlement: s.Roll, Delta: s.Own.Delta, FundingKey: s.Planned.LocalKey, Outputs: s.Own.Outputs}
+	m := &lnwire.RollAnswer{On: sp.host.On(), Settlement: s.Roll, Delta: s.Own.Delta, FundingKey: s.Planned.LocalKey, Outputs: s.Own.Outputs}
 	m.Call = new(s.Planned.RemoteKey)
 	for _, coin := range s.Own.Coins {
-		proof := sp.node.Sign(sp.node.Ring.Wallet(coin.Path.Change, coin.Path.Index), splice.ProofHash(sp.host.ID(), s.Roll, coin.OutPoint))
+		proof := sp.node.Sign(sp.node.Ring.Wallet(coin.Path.Change, coin.Path.Index), splice.ProofHash(sp.host.On().ID, s.Roll, coin.OutPoint))
 		m.Inputs = append(m.Inputs, lnwire.ProvenInput{OutPoint: coin.OutPoint, Amount: coin.Amount, Key: coin.Key, Proof: proof})
 	}
 	sp.send(m)
@@ -139,7 +139,7 @@ func (s *memberSplice) inputsChecked(id chainhash.Hash, outputs []chain.Output) 
 		s.checkInputs()
 		return
 	}
-	ack := &lnwire.DraftAck{On: sp.on(), TxID: id}
+	ack := &lnwire.DraftAck{On: sp.host.On(), TxID: id}
 	bad := slices.IndexFunc(outputs, func(o chain.Output) bool { return !o.Unspent || !txscript.IsWitnessProgram(o.Script) })
 	s.accepted = bad < 0
 	if s.accepted {

@@ -62,9 +62,9 @@ func (e *memberSession) announceRequest() {
 	case r != nil && e.request != r.ID:
 		e.request, e.awaitsNotice = r.ID, true
 		sp.host.ViewChanged()
-		sp.send(&lnwire.SpliceRequest{On: sp.on(), Request: r.ID, Amount: r.Amount, FeeLimit: r.FeeLimit, Inbound: r.Inbound})
+		sp.send(&lnwire.SpliceRequest{On: sp.host.On(), Request: r.ID, Amount: r.Amount, FeeLimit: r.FeeLimit, Inbound: r.Inbound})
 	case r == nil && e.request != 0:
-		sp.send(&lnwire.SpliceCancel{On: sp.on(), Request: e.request})
+		sp.send(&lnwire.SpliceCancel{On: sp.host.On(), Request: e.request})
 		e.request = 0
 	}
 	if e.awaitsNotice && r == nil {
@@ -83,7 +83,7 @@ func (e *memberSession) receiveNotice(m *lnwire.SettlementNotice) {
 	switch r := sp.Request.settling(); {
 	case m.Request == 0:
 	case r == nil || r.ID != m.Request:
-		sp.send(&lnwire.SpliceCancel{On: sp.on(), Request: m.Request})
+		sp.send(&lnwire.SpliceCancel{On: sp.host.On(), Request: m.Request})
 	case m.Refusal != "" && sp.part() == nil:
 		r.finish(op.SpliceFailed, "the hub refuses it: "+base.PeerText(m.Refusal))
 	default:
@@ -109,7 +109,7 @@ func (e *memberSession) receiveRollCall(m *lnwire.RollCall) {
 		refusal = errors.New(why)
 	}
 	if refusal != nil {
-		sp.send(sp.host.Conn().RollEnd(sp.on(), m.Settlement, refusal))
+		sp.send(sp.host.Conn().RollEnd(sp.host.On(), m.Settlement, refusal))
 		return
 	}
 	s := newMemberSplice(sp)
@@ -144,7 +144,7 @@ func (e *memberSession) receiveDraft(m *lnwire.Draft) error {
 			return s.takeDraft(tx)
 		}
 	}
-	sp.send(&lnwire.RollEnd{On: sp.on(), Settlement: m.Settlement, Reason: "it has left the settlement"})
+	sp.send(&lnwire.RollEnd{On: sp.host.On(), Settlement: m.Settlement, Reason: "it has left the settlement"})
 	return nil
 }
 
@@ -173,12 +173,12 @@ func (e *memberSession) answerCall() (wake time.Time) {
 	}
 	e.call = nil
 	if refusal != "" {
-		sp.send(&lnwire.AttemptAbort{On: sp.on(), Attempt: m.Attempt, Reason: refusal})
+		sp.send(&lnwire.AttemptAbort{On: sp.host.On(), Attempt: m.Attempt, Reason: refusal})
 		return wake
 	}
 	s.startAttempt(m.Attempt)
 	sp.pause.PeerGoesQuiet(sp.node.Clock())
-	sp.send(&lnwire.AttemptQuiet{On: sp.on(), Attempt: m.Attempt})
+	sp.send(&lnwire.AttemptQuiet{On: sp.host.On(), Attempt: m.Attempt})
 	return wake
 }
 

@@ -21,7 +21,7 @@ const initiatorWeight = bolt3.TxBaseWeight + splice.ChannelWeight
 
 // negotiation is the making of one standard candidate, from splice_init or tx_init_rbf until we sign.
 type negotiation struct {
-	sp         *Splicer
+	sp        *Splicer
 	initiator bool
 	rate      ln.FeeRate
 	lockTime  uint32
@@ -73,9 +73,9 @@ func (n *negotiation) begin() {
 
 func (n *negotiation) propose() {
 	if sp := n.sp; sp.splice.candidateCount() > 0 {
-		sp.send(&lnwire.TxInitRBF{On: sp.on(), LockTime: n.lockTime, FeeRate: n.rate, Contribution: new(n.share.Delta)})
+		sp.send(&lnwire.TxInitRBF{On: sp.host.On(), LockTime: n.lockTime, FeeRate: n.rate, Contribution: new(n.share.Delta)})
 	} else {
-		sp.send(&lnwire.SpliceInit{On: sp.on(), Contribution: n.share.Delta, FeeRate: n.rate, LockTime: n.lockTime, FundingKey: n.funding.LocalKey})
+		sp.send(&lnwire.SpliceInit{On: sp.host.On(), Contribution: n.share.Delta, FeeRate: n.rate, LockTime: n.lockTime, FundingKey: n.funding.LocalKey})
 	}
 }
 
@@ -92,7 +92,7 @@ func (n *negotiation) build(delta ln.Sat, key *curve.Point) error {
 	if err := cmp.Or(sp.commits.CheckStake(f.Stake), sp.checkOpenerStays(f), n.checkSize(delta)); err != nil {
 		return err
 	}
-	n.builder = splice.NewBuilder(sp.host.ID(), n.initiator, sp.host.Funding().OutPoint, sp.host.Funding().TxOut())
+	n.builder = splice.NewBuilder(sp.host.On().ID, n.initiator, sp.host.Funding().OutPoint, sp.host.Funding().TxOut())
 	if n.initiator {
 		n.builder.AddShared()
 	}

@@ -200,7 +200,7 @@ func (g *negotiator) sendStfu() {
 		sp.host.Hurry()
 	default:
 		sp.pause.GoQuiet(sp.node.Clock())
-		sp.send(&lnwire.Stfu{On: sp.on(), Initiator: sp.pause.Initiator()})
+		sp.send(&lnwire.Stfu{On: sp.host.On(), Initiator: sp.pause.Initiator()})
 	}
 }
 
@@ -288,9 +288,9 @@ func (g *negotiator) receiveProposal(n *negotiation, delta ln.Sat, key *curve.Po
 	case err != nil:
 		g.abort(err)
 	case key == nil:
-		sp.send(&lnwire.TxAckRBF{On: sp.on(), Contribution: new(n.share.Delta)})
+		sp.send(&lnwire.TxAckRBF{On: sp.host.On(), Contribution: new(n.share.Delta)})
 	default:
-		sp.send(&lnwire.SpliceAck{On: sp.on(), Contribution: n.share.Delta, FundingKey: n.funding.LocalKey})
+		sp.send(&lnwire.SpliceAck{On: sp.host.On(), Contribution: n.share.Delta, FundingKey: n.funding.LocalKey})
 	}
 	return nil
 }
@@ -325,7 +325,7 @@ func (g *negotiator) abort(reason error) {
 }
 
 func (g *negotiator) sendAbort(reason error) {
-	g.sp.send(g.sp.host.Conn().TxAbort(g.sp.on(), reason))
+	g.sp.send(g.sp.host.Conn().TxAbort(g.sp.host.On(), reason))
 	g.abortSent = true
 }
 
@@ -341,7 +341,7 @@ func (g *negotiator) receiveAbort(m *lnwire.TxAbort) {
 		// Nothing is open, so this is a repeat or comes from a peer that is ahead of us in giving up.
 		if sp.pause.Begun() >= g.nextEcho {
 			g.nextEcho = sp.pause.Begun() + 1
-			sp.send(&lnwire.TxAbort{On: sp.on()})
+			sp.send(&lnwire.TxAbort{On: sp.host.On()})
 		}
 		return
 	}
@@ -350,7 +350,7 @@ func (g *negotiator) receiveAbort(m *lnwire.TxAbort) {
 	why := sp.host.Conn().ReadAbort(m.Code, string(m.Data))
 	passing := why.Code == lnwire.AbortWaiting ||
 		refused && (why.Code == lnwire.AbortCancelled || s.negotiating() && s.negotiation.builder == nil && why.Code != lnwire.AbortPolicy && why.Code != lnwire.AbortFeeRate)
-	sp.send(&lnwire.TxAbort{On: sp.on()})
+	sp.send(&lnwire.TxAbort{On: sp.host.On()})
 	if k != nil {
 		s.peerAborts(k, why.Text)
 	}

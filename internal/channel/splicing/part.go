@@ -149,7 +149,7 @@ func (p *part) fixCapacity() {
 func (p *part) leave(reason error) {
 	p.quit(reason)
 	if sp := p.sp; sp.host.Online() {
-		sp.send(sp.host.Conn().RollEnd(sp.on(), p.Roll, reason))
+		sp.send(sp.host.Conn().RollEnd(sp.host.On(), p.Roll, reason))
 	}
 }
 
@@ -216,7 +216,7 @@ func (p *part) announceDeaths() {
 		if !k.Dead.Has(base.ByUs) && k.conflicted(sp.node) {
 			k.Dead |= base.ByUs
 			sp.commits.Waive(&k.Funding)
-			sp.send(&lnwire.CandidateDead{On: sp.on(), TxID: k.OutPoint.Hash})
+			sp.send(&lnwire.CandidateDead{On: sp.host.On(), TxID: k.OutPoint.Hash})
 		}
 	}
 	p.bury()
@@ -277,7 +277,7 @@ func (p *part) reconcile(m *lnwire.ChannelReestablish) {
 			k.Dead |= base.ByPeer
 		}
 		if i >= 0 && k.Phase != memberSigned && !k.Dead.Has(base.ByUs) {
-			sp.send(&lnwire.AskSignatures{On: sp.on(), TxID: id})
+			sp.send(&lnwire.AskSignatures{On: sp.host.On(), TxID: id})
 		}
 		return i < 0 && k.Phase != memberSigned
 	})

@@ -17,7 +17,7 @@ func (sp *Splicer) Resume() {
 	if !sp.pause.Paused() {
 		return
 	}
-	ended := &op.Pause{Channel: sp.host.ID(), Peer: sp.host.Peer(), End: sp.node.Now}
+	ended := &op.Pause{Channel: sp.host.On().ID, Peer: sp.host.Peer(), End: sp.node.Now}
 	if p := sp.part(); p.attempting() {
 		ended.Settlement = p.Roll
 	}

@@ -31,7 +31,7 @@ type request struct {
 	Clears  bool        `cbor:"10,keyasint,omitzero"`
 	Returns coinReturns `cbor:"11,keyasint,omitzero"`
 
-	sp     *Splicer
+	sp    *Splicer
 	retry retry
 	// refusals counts the peer's aborts, after the last of which it rests.
 	refusals int

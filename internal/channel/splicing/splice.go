@@ -182,4 +182,6 @@ func (sp *Splicer) Open() bool { return sp.part() != nil || sp.splice.candidateC
 func (sp *Splicer) Signing() bool { return as[*standardSplice](sp).unfinished() != nil }
 
 // Idle reports whether no splice has begun, and neither end wants one.
-func (sp *Splicer) Idle() bool { return sp.Kind() == None && sp.Request == nil && sp.PeerRequest == nil }
+func (sp *Splicer) Idle() bool {
+	return sp.Kind() == None && sp.Request == nil && sp.PeerRequest == nil
+}

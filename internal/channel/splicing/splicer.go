@@ -26,10 +26,6 @@ type Host interface {
 	Position() *risk.Position
 	// LacksCommitment reports whether we have no commitment to publish on the funding that is in the chain.
 	LacksCommitment() bool
-	// SawBlockFound reports whether the node was running when the last block was found, and TriedPeer whether it has
-	// now run for long enough that the peer could have answered.
-	SawBlockFound() bool
-	TriedPeer() bool
 	// Hurry asks for the signature that the peer may be holding back, so that the channel can become quiescent.
 	Hurry()
 	// Reconnect re-establishes the channel, which is BOLT 2's last way out of quiescence.
@@ -91,8 +87,6 @@ func (sp *Splicer) Attach(host Host, p base.Parts, state *State) {
 		sp.Request.sp = sp
 	}
 }
-
-func (sp *Splicer) on() lnwire.On { return lnwire.On{ID: sp.host.ID()} }
 
 func (sp *Splicer) send(messages ...lnwire.Message) { sp.host.Conn().Send(messages...) }
 

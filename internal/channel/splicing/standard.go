@@ -56,7 +56,7 @@ type standardCandidate struct {
 	uncleared string
 	// Aborted says that one end will not sign its inputs, though the peer keeps it. Commitments are still signed on it, but no pause waits for it.
 	Aborted bool
-	// TriedAt is the height of the first spell in which we found it overdue, and waited for the peer in vain.
+	// TriedAt is the height of the first run in which we found it overdue, and waited for the peer in vain.
 	TriedAt int32
 	// disowned says that the wallet has been told that it is dead.
 	disowned bool
@@ -210,7 +210,7 @@ func (s *standardSplice) signFirst() {
 func (s *standardSplice) sendCommitment(k *standardCandidate) {
 	sp := s.sp
 	sigs := sp.commits.SignFirst(&k.Funding)
-	sp.send(&lnwire.CommitmentSigned{On: sp.on(), Signature: sigs.Commit, HTLCSignatures: sigs.HTLCs, FundingTxID: new(k.OutPoint.Hash)})
+	sp.send(&lnwire.CommitmentSigned{On: sp.host.On(), Signature: sigs.Commit, HTLCSignatures: sigs.HTLCs, FundingTxID: new(k.OutPoint.Hash)})
 }
 
 // receiveCommitment takes the peer's first signature on the unfinished candidate. An abort answers a bad one.

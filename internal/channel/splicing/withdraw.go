@@ -71,7 +71,7 @@ func (s *standardSplice) letGo() {
 func (s *standardSplice) giveUpUnsigned() {
 	sp, k := s.sp, s.withdrawable()
 	switch {
-	case k == nil || !k.Withdrawn && !k.overdue(sp):
+	case k == nil || !k.Withdrawn && !k.overdue(sp.node):
 	case sp.Withdraws || k.Withdrawn && k.conflicted(sp.node):
 		s.withdraw(k)
 		sp.Request.finish(op.SpliceFailed, "the peer never finished signing it")
@@ -81,15 +81,14 @@ func (s *standardSplice) giveUpUnsigned() {
 }
 
 // overdue reports whether the peer has had its time to finish signing. That ends only with a block that we were there to see found.
-// A phone may never see one, so it also ends once the peer has been tried in two spells, letGoAfter apart.
-func (k *standardCandidate) overdue(sp *Splicer) bool {
-	node := sp.node
+// A phone may never see one, so it also ends once the peer has been tried in two runs, letGoAfter apart.
+func (k *standardCandidate) overdue(node *base.Node) bool {
 	switch {
 	case k.Height == 0 || node.Height < k.Height+base.StuckBlocks:
 		return false
-	case sp.host.SawBlockFound():
+	case node.Watched > 0 && node.Missed == 0:
 		return true
-	case node.Coordinator || !sp.host.TriedPeer():
+	case node.Coordinator || !node.TriedPeers():
 		return false
 	}
 	k.TriedAt = cmp.Or(k.TriedAt, node.Height)
@@ -108,7 +107,7 @@ func (s *standardSplice) recall() {
 		if k.Request != r.ID {
 			continue
 		}
-		if k.Withdrawn || !k.overdue(sp) || k.Phase == inputsComplete && (!k.looked || !k.unvouched()) {
+		if k.Withdrawn || !k.overdue(sp.node) || k.Phase == inputsComplete && (!k.looked || !k.unvouched()) {
 			return
 		}
 		held = append(held, k)

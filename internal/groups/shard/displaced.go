@@ -18,7 +18,7 @@ func rivals(a, b *entry) bool {
 
 // isDisplaced is false for format 4's stand-ins, which began before they had found anything.
 func (e *entry) isDisplaced() bool {
-	return e.Recovers() && e.Funding.OutPoint != wire.OutPoint{} && e.Closing.Progress.Kind == onchain.Unspent
+	return e.Recovers() && e.Funding.OutPoint != wire.OutPoint{} && e.Progress().Kind == onchain.Unspent
 }
 
 // reopened leaves out a stand-in that may be a stranger's gift, as LostHTLCs does, and one whose rival is mined.

@@ -58,7 +58,7 @@ func (s *shard) cleared(e *entry, o htlc.Offer) {
 	own, others := !htlc.IsForward(o.Origin), e.remote.channels
 	switch {
 	case own && s.doubt(others, o):
-	case own && slices.ContainsFunc(others, func(e *entry) bool { return e.Guard.Proved && !e.Closing.Progress.Settled }):
+	case own && slices.ContainsFunc(others, func(e *entry) bool { return e.Guard.Proved && !e.Progress().Settled }):
 		s.htlcSwitch.Resolved(o.Origin, htlc.Outcome{OnChain: true, Local: errMayBeMade})
 	default:
 		s.ended(e, o.Origin, htlc.Outcome{Local: errInterrupted})

@@ -123,7 +123,7 @@ func (s *lostChannels) startSearch() {
 		// Format 4's stand-ins read the chain by themselves. The search goes on from where they had got to.
 		for _, e := range s.table.Active() {
 			if e.Recovers() {
-				from = min(from, e.Closing.Rescan.Height+1)
+				from = min(from, e.Resolution.Rescan.Height+1)
 			}
 		}
 	}

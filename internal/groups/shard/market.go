@@ -121,7 +121,7 @@ func (m *market) endSale(e *entry) {
 
 // unpaidCloseFee is what closing a channel that was never paid for has taken of its capacity, or zero for any other.
 func unpaidCloseFee(e *entry) ln.Sat {
-	switch progress := &e.Closing.Progress; {
+	switch progress := e.Progress(); {
 	case !e.Unpaid():
 		return 0
 	case progress.Kind == onchain.Ours || progress.Kind == onchain.Theirs:

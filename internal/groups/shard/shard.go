@@ -79,16 +79,16 @@ func Start(cfg Config) group.Start {
 		s.readOne = func(i int) { s.readPeer(s.reading[i]) }
 		s.advanceOne = func(i int) { s.advancing[i].due.Time = s.advancing[i].Advance() }
 		s.shared = channel.Env{
-			KeepsReserve: cfg.KeepsReserve, Chain: *cfg.Params.GenesisHash, Policy: cfg.Policy,
-			Pruner: channel.LoadPruner(env), Trust: s.trust.Trust, Delay: cfg.Deadlines.Punish,
+Chain: *cfg.Params.GenesisHash, Pruner: channel.LoadPruner(env), Delay: cfg.Deadlines.Punish,
 			Node: base.Node{
+Policy: cfg.Policy, KeepsReserve: cfg.KeepsReserve, Trust: s.trust.Trust,
 				Store: env, Curve: env.Curve(), Rand: env.Rand(), Ring: cfg.Ring, Txs: base.LoadTxWatcher(env), Accept: cfg.Accept, Sell: cfg.Sell,
 				Coordinator: cfg.Coordinator, Stays: cfg.Coordinator || cfg.AlwaysOn, Now: env.Now(), Height: s.blocks.Height(),
 			},
 		}
 		s.shared.Tip = s.blocks.Tip()
 		s.shared.FromSeed = cfg.Birth > 0
-		s.shared.BeginSpell()
+		s.shared.BeginRun()
 		s.shared.Schedule = splice.Every(cfg.SettleEvery)
 		if !cfg.NoHistory {
 			s.feed = feed.Open(env)
@@ -174,7 +174,7 @@ func (s *shard) Step(events []any) (wake time.Time) {
 	if s.shared.Txs.Cluttered() {
 		s.sweep()
 	}
-	wake = group.Sooner(wake, group.Sooner(s.shared.Hearing.Wake(), s.intake.wake()))
+	wake = group.Sooner(wake, group.Sooner(s.shared.Grace.Wake(), s.intake.wake()))
 	s.lateness.asked = group.Sooner(group.Sooner(wake, s.table.timers.next()), s.box.Flush())
 	s.outbox = nil
 	return s.lateness.asked

@@ -22,17 +22,17 @@ var (
 func (s *shard) lookAtChain() {
 	awake := s.blocks.Awake()
 	s.blocks.Look()
-	s.shared.Tip, s.shared.Hearing.Blind = s.blocks.Tip(), s.blocks.Blind() != ""
+	s.shared.Tip, s.shared.Blind = s.blocks.Tip(), s.blocks.Blind() != ""
 	s.shared.Guessing, s.shared.Unpriced = s.blocks.Guessing(), s.blocks.Unpriced()
 	s.shared.FeeRate = s.Chain.FeeRate() // after the look, so that it is no older
 	if s.blocks.Awake().After(awake) {
-		s.shared.BeginSpell()
+		s.shared.BeginRun()
 	}
 }
 
 // reconsider has the channels do what they had put off until their peers could be heard.
 func (s *shard) reconsider() {
-	if !s.shared.HearingEnds() {
+	if !s.shared.GraceEnds() {
 		return
 	}
 	for _, e := range s.table.Active() {

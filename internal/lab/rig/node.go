@@ -333,7 +333,7 @@ func (n *Node) checkSaved(c *channel.Channel) {
 		n.OnSave(c)
 	}
 	if n.world.roomy && c.Unfunded() && c.Stored() && c.Local.MaxHTLCs < 483 {
-		c.Local.MaxHTLCs, c.Remote.MaxHTLCs, c.Allowed = 483, 483, 0
+		c.Local.MaxHTLCs, c.Remote.MaxHTLCs, c.Fees.Allowed = 483, 483, 0
 	}
 }
 

@@ -1,4 +1,4 @@
-package channel
+package pacing
 
 import "time"
 
@@ -16,14 +16,13 @@ type rounds struct {
 	near bool
 }
 
-// mayRide reports whether a preimage that is sent now can wait for the next write.
-func (c *Channel) mayRide() bool {
-	return c.env.Crowded && c.commits.AwaitsRevocation() && c.session.rounds.near
+// MayRide reports whether a preimage that is sent now can wait for the next write.
+func (p *Pacer) MayRide() bool {
+	return p.node.Crowded && p.commits.AwaitsRevocation() && p.rounds.near
 }
 
-// endRound lets out what was riding, whether or not a signature follows.
-func (c *Channel) endRound() {
-	s := c.session
-	s.rounds.near = s.rounds.near || c.env.Now.Sub(s.rounds.began).Abs() < nearRound
-	s.conn.Riding = 0
+// EndRound lets out what was riding, whether or not a signature follows.
+func (p *Pacer) EndRound() {
+	p.rounds.near = p.rounds.near || p.node.Now.Sub(p.rounds.began).Abs() < nearRound
+	p.host.Conn().Riding = 0
 }

@@ -1,10 +1,11 @@
-package channel
+package pacing
 
 import (
 	"slices"
 	"time"
 
 	"harborlane.example/spliced/internal/channel/commitments"
+	"harborlane.example/spliced/internal/channel/deadlines"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 )
@@ -27,7 +28,7 @@ const (
 	stayHTLCs = 8
 	stayShare = 4
 	// stayBlocks is the least that every HTLC must have left, so that the wait never takes one near the chain.
-	stayBlocks = claimAhead + spliceLead + 6
+	stayBlocks = deadlines.ClaimAhead + deadlines.SpliceLead + 6
 )
 
 // leave is what an end's last signature lets the other do.
@@ -52,34 +53,31 @@ func (t *traffic) note(now time.Time) {
 
 func (t *traffic) steady() bool { return t.last.Sub(t.first) >= steadyAfter }
 
-func (t *traffic) hear(m *lnwire.CommitmentSigned) { t.got = leave{m.Patient, m.Stays} }
-
 // staysUntil is a whole second, so that a hub ends many waits in one step.
 func (t *traffic) staysUntil() time.Time { return t.last.Add(stayFor).Truncate(time.Second) }
 
-func (c *Channel) unhurried() bool { return !c.pause.Paused() && !c.Closing.Wanted }
+func (p *Pacer) unhurried() bool { return !p.host.Draining() }
 
-func (c *Channel) mayLinger() bool {
-	t := &c.session.traffic
-	return t.steady() && c.env.Now.Sub(t.last).Abs() < lingerFor && c.unhurried()
+func (p *Pacer) mayLinger() bool {
+	t := &p.traffic
+	return t.steady() && p.node.Now.Sub(t.last).Abs() < lingerFor && p.unhurried()
 }
 
-func (c *Channel) mayStay() bool { return c.hasTime() && c.littleStays() }
+func (p *Pacer) mayStay() bool { return p.hasTime() && p.littleStays() }
 
 // hasTime reports whether nothing of ours would be held up by the long wait.
-func (c *Channel) hasTime() bool {
-	t := &c.session.traffic
-	nearExpiry := func(h *commitments.HTLC) bool { return c.blocksLeft(h) < stayBlocks }
+func (p *Pacer) hasTime() bool {
+	t := &p.traffic
+	nearExpiry := func(h *commitments.HTLC) bool { return p.node.BlocksLeft(h) < stayBlocks }
 	// A splice pauses many channels at once, and each would have to end its wait within the pause.
-	splicing := c.Request != nil || c.Splicer.CandidateCount() > 0
-	return c.env.Stays && !t.pressed && !c.env.Now.Before(t.last) && c.unhurried() && !splicing &&
-		!slices.ContainsFunc(c.commits.HTLCs(), nearExpiry)
+	return p.node.Stays && !t.pressed && !p.node.Now.Before(t.last) && p.unhurried() && !p.host.SpliceDue() &&
+		!slices.ContainsFunc(p.commits.HTLCs(), nearExpiry)
 }
 
 // littleStays needs no hurry when it turns false: the end that has settled one too many signs for it.
-func (c *Channel) littleStays() bool {
+func (p *Pacer) littleStays() bool {
 	settled, paid := 0, ln.Msat(0)
-	for _, h := range c.commits.HTLCs() {
+	for _, h := range p.commits.HTLCs() {
 		if h.Preimage != nil {
 			settled++
 		}
@@ -87,86 +85,78 @@ func (c *Channel) littleStays() bool {
 			paid += h.Amount
 		}
 	}
-	return settled <= stayHTLCs && paid <= c.Balance()/stayShare
+	return settled <= stayHTLCs && paid <= p.commits.Folded().Ours/stayShare
 }
 
-// giveLeave is for a signature that is about to be sent.
-func (c *Channel) giveLeave() leave {
-	s := c.session
-	if s.conn.Init.Has(lnwire.Lingering) {
-		s.traffic.given = leave{patient: c.mayLinger(), stays: c.env.Now.Before(s.traffic.staysUntil()) && c.mayStay()}
+// GiveLeave is for a signature that is about to be sent.
+func (p *Pacer) GiveLeave() (patient, stays bool) {
+	if p.host.Conn().Init.Has(lnwire.Lingering) {
+		p.traffic.given = leave{patient: p.mayLinger(), stays: p.node.Now.Before(p.traffic.staysUntil()) && p.mayStay()}
 	}
-	return s.traffic.given
+	return p.traffic.given.patient, p.traffic.given.stays
 }
 
-// lingersUntil returns the time for which a signature that could be sent is held back, or the zero time.
-func (c *Channel) lingersUntil() (at time.Time) {
-	if !c.commits.CanSign() {
+// LingersUntil returns the time for which a signature that could be sent is held back, or the zero time.
+func (p *Pacer) LingersUntil() (at time.Time) {
+	if !p.commits.CanSign() {
 		return at
 	}
-	t := &c.session.traffic
-	if c.env.Now.Before(t.followsUntil) && c.follows() {
+	t := &p.traffic
+	if p.node.Now.Before(t.followsUntil) && p.follows() {
 		return t.followsUntil
 	}
-	if t.got.stays && c.commits.OnlyProofsWait(true) && c.mayStay() {
+	if t.got.stays && p.commits.OnlyProofsWait(true) && p.mayStay() {
 		until := t.staysUntil()
-		if !c.commits.OnlyProofsWait(false) {
+		if !p.commits.OnlyProofsWait(false) {
 			until = until.Add(followAfter)
 		}
-		if c.env.Now.Before(until) {
+		if p.node.Now.Before(until) {
 			return until
 		}
 	}
-	if c.mayLinger() && c.commits.OnlyProofsWait(t.got.patient) {
+	if p.mayLinger() && p.commits.OnlyProofsWait(t.got.patient) {
 		return t.last.Add(lingerFor)
 	}
 	return at
 }
 
 // follows reports whether our signature would be wasted: it only answers the peer's removals, and the peer has more to sign.
-func (c *Channel) follows() bool {
-	return c.unhurried() && c.commits.OnlyPeerMoves() && c.commits.OnlyProofsWait(true)
+func (p *Pacer) follows() bool {
+	return p.unhurried() && p.commits.OnlyPeerMoves() && p.commits.OnlyProofsWait(true)
 }
 
-// endStay takes back our leave if it no longer suits us. A signature that goes at once does that by itself.
-func (c *Channel) endStay() {
-	if c.RegretsStaying() && (!c.commits.CanSign() || c.follows() || !c.lingersUntil().IsZero()) {
-		c.hurry()
-		c.session.traffic.followsUntil = c.env.Now.Add(followAfter)
+// EndStay takes back a leave that we regret. A signature that goes at once does that by itself.
+func (p *Pacer) EndStay() {
+	if !p.commits.CanSign() || p.follows() || !p.LingersUntil().IsZero() {
+		p.Hurry()
+		p.traffic.followsUntil = p.node.Now.Add(followAfter)
 	}
 }
 
 // RegretsStaying reports whether the peer may be in the long wait by our leave, when it no longer suits us.
-// The channel must then be advanced.
-func (c *Channel) RegretsStaying() bool {
-	return c.Online() && c.session.traffic.given.stays && c.HasHTLCs() && !c.hasTime()
+func (p *Pacer) RegretsStaying() bool {
+	return p.traffic.given.stays && !p.hasTime()
 }
 
-// restsUntil returns when the long wait is over at both ends, if both have given leave for it.
-func (c *Channel) restsUntil() (at time.Time) {
-	if c.Online() && c.session.traffic.given.stays && c.session.traffic.got.stays {
-		return c.session.traffic.staysUntil().Add(followAfter)
+// RestsUntil returns when the long wait is over at both ends, if both have given leave for it.
+func (p *Pacer) RestsUntil() (at time.Time) {
+	if p.host.Online() && p.traffic.given.stays && p.traffic.got.stays {
+		return p.traffic.staysUntil().Add(followAfter)
 	}
 	return at
 }
 
-// hurry asks for the signature that the peer may be holding back.
-func (c *Channel) hurry() {
-	if t := &c.session.traffic; t.given != (leave{}) {
+// Hurry asks for the signature that the peer may be holding back.
+func (p *Pacer) Hurry() {
+	if t := &p.traffic; t.given != (leave{}) {
 		t.given = leave{}
-		c.send(&lnwire.Hurry{On: c.on()})
+		p.host.Conn().Send(&lnwire.Hurry{On: p.host.On()})
 	}
 }
 
-// SoonSpendable is what the channel can send once nothing lingers.
-func (c *Channel) SoonSpendable() ln.Msat {
-	v := c.View()
-	return v.Spendable + v.Arriving
-}
-
-// lingering is what we have been paid, and cannot spend until its removal is signed.
-func (c *Channel) lingering() (sum ln.Msat) {
-	for _, h := range c.commits.HTLCs() {
+// Lingering is what we have been paid, and cannot spend until its removal is signed.
+func Lingering(commits *commitments.State) (sum ln.Msat) {
+	for _, h := range commits.HTLCs() {
 		if h.Incoming && h.Preimage != nil {
 			sum += h.Amount
 		}

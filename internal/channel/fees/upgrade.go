@@ -1,8 +1,8 @@
-package channel
+package fees
 
 import "harborlane.example/spliced/internal/risk"
 
-// An earlier release let a peer have more outputs than checkOutputs does, and the peer can take back neither those nor
+// An earlier release let a peer have more outputs than CheckOutputs does, and the peer can take back neither those nor
 // what it had signed at the upgrade. So it may have twice as many until they have gone, or we take on more that it could steal.
 
 // grace is how far a channel has come since its upgrade.
@@ -24,21 +24,21 @@ func (g grace) unexcused(o risk.Outputs) int {
 	return (o.All() + 1) / 2
 }
 
-// noteCommitment follows each that the peer signs.
-func (c *Channel) noteCommitment() {
-	if c.Grace == judged {
+// NoteCommitment follows each that the peer signs.
+func (a *Allowance) NoteCommitment() {
+	if a.Grace == judged {
 		return
 	}
-	c.Grace = judged
-	o := c.outline()
+	a.Grace = judged
+	o := a.host.Outline()
 	outputs := o.Outputs.WithAllowed(0).All()
-	if c.Allowed == 0 && (c.Opener && outputs > limits.FeeRoom(&o, o.Highest) || outputs > limits.CloseRoom(o.Floor, o.Market)) {
-		c.Grace = crowded
+	if a.Allowed == 0 && (a.terms.Opener && outputs > limits.FeeRoom(&o, o.Highest) || outputs > limits.CloseRoom(o.Floor, o.Market)) {
+		a.Grace = crowded
 	}
 }
 
-// admitted follows each payment that we offer or take. While the peer is unheard, all of its own date from before the upgrade.
-func (g *grace) admitted(h risk.HTLC, s risk.Stake) {
+// Admitted follows each payment that we offer or take. While the peer is unheard, all of its own date from before the upgrade.
+func (g *grace) Admitted(h risk.HTLC, s risk.Stake) {
 	if (*g == crowded || *g == unheard && !h.Incoming) && h.Output && s.Total > limits.MaxHeldUp.Msat() {
 		*g = judged
 	}

@@ -1,4 +1,4 @@
-package channel
+package fees
 
 import (
 	"math"
@@ -14,9 +14,9 @@ import (
 // has room for only a few payments of its own beside them, or else for no more incoming money than it takes on trust.
 
 // signaturesFor counts those that an HTLC of ours adds to our commitment.
-func (c *Channel) signaturesFor(amount ln.Msat, prepaid bool) int {
+func (r *Rates) signaturesFor(amount ln.Msat, prepaid bool) int {
 	switch {
-	case c.Local.Trims(amount):
+	case r.terms.Local.Trims(amount):
 		return 0
 	case prepaid:
 		return 2
@@ -26,27 +26,27 @@ func (c *Channel) signaturesFor(amount ln.Msat, prepaid bool) int {
 
 // crowdsOut reports whether the peer could strip prepaid claims from more than we take on trust, with some more
 // signatures of ours, and the incoming HTLCs up to an id.
-func (c *Channel) crowdsOut(more int, last uint64) bool {
-	room := bolt3.MaxHTLCSigs - 2*int(c.Local.MaxHTLCs) - more
-	if !c.needsPrepaid() || 2*len(c.commits.HTLCs()) <= room {
+func (r *Rates) crowdsOut(more int, last uint64) bool {
+	room := bolt3.MaxHTLCSigs - 2*int(r.terms.Local.MaxHTLCs) - more
+	if !r.NeedsPrepaid() || 2*len(r.commits.HTLCs()) <= room {
 		return false
 	}
 	var incoming ln.Msat
-	for _, h := range c.commits.HTLCs() {
+	for _, h := range r.commits.HTLCs() {
 		switch {
 		case !h.Incoming:
-			room -= c.signaturesFor(h.Amount, h.FeeOn(true) > 0)
-		case h.ID <= last && atStake(h):
+			room -= r.signaturesFor(h.Amount, h.FeeOn(true) > 0)
+		case h.ID <= last && !h.Refused():
 			incoming += h.Amount
 		}
 	}
 	return room < 0 && incoming > limits.MaxSmall.Msat()
 }
 
-// checkSignatures says why we cannot offer an HTLC now.
-func (c *Channel) checkSignatures(add *commitments.Add) *op.Error {
-	if more := c.signaturesFor(add.Amount, add.Fees.Timeout > 0); more > 0 && c.crowdsOut(more, math.MaxUint64) {
-		return op.Errorf(op.Busy, "channel %v has too many payments in flight both ways", c.Alias)
+// CheckSignatures says why we cannot offer an HTLC now.
+func (r *Rates) CheckSignatures(add *commitments.Add) *op.Error {
+	if more := r.signaturesFor(add.Amount, add.Fees.Timeout > 0); more > 0 && r.crowdsOut(more, math.MaxUint64) {
+		return op.Errorf(op.Busy, "channel %v has too many payments in flight both ways", r.host.Alias())
 	}
 	return nil
 }

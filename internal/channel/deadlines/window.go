@@ -1,0 +1,51 @@
+package deadlines
+
+import (
+	"fmt"
+	"slices"
+
+	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/channel/commitments"
+	"harborlane.example/spliced/internal/onchain"
+	"harborlane.example/spliced/internal/risk"
+)
+
+// This file decides when a channel relies on the window of an incoming HTLC. It does so as little as it can:
+// while it does, the node must run at least once in every window, for as long as the payer likes.
+
+// defersClose reports whether closing for an HTLC would risk more than waiting. A commitment from a restored disk may
+// be revoked. One that we cannot pay for lets the payer start the window at a time when our claim cannot be mined.
+func (w *Watch) defersClose(h *commitments.HTLC) bool {
+	return h.Incoming && h.Windowed && (w.guard.Restored() || w.lacksCoin(h))
+}
+
+// lacksCoin reports whether our commitment or the HTLC's prepaid claim pays under the market, with no coin to add.
+func (w *Watch) lacksCoin(h *commitments.HTLC) bool {
+	if !w.host.NeedsPrepaid() {
+		return false
+	}
+	p := w.host.Position()
+	return p.Stuck() || p.Underpaid(w.commits.Describe(h)) && !p.Backed()
+}
+
+// ReliesOnWindow reports whether an HTLC would have closed the channel, but for its window.
+func (w *Watch) ReliesOnWindow(h *commitments.HTLC) bool {
+	return w.callsForClose(h) && w.defersClose(h)
+}
+
+// Outwaits reports whether to keep an incoming HTLC past its expiry, while its forward is undecided. The payer
+// then closes the channel, which starts the window.
+func (w *Watch) Outwaits(h *commitments.HTLC) bool {
+	return h.Windowed && !w.terms.IsDust(h.Amount) && (h.Amount >= onchain.WorthWaitingFor || risk.WorthClaiming(h.Amount, w.node.Market()))
+}
+
+func (w *Watch) WindowAlarm() string {
+	if !slices.ContainsFunc(w.commits.HTLCs(), w.ReliesOnWindow) {
+		return ""
+	}
+	why := "cannot pay for a close until fees fall or the wallet has a confirmed coin"
+	if w.guard.Restored() {
+		why = "will not close from a disk that may be old"
+	}
+	return fmt.Sprintf("the peer has not signed for a payment, and this node %s; keep it running, or start it well within every %d blocks", why, bolt3.ClaimWindow)
+}

@@ -1,0 +1,164 @@
+package fees
+
+import (
+	"cmp"
+	"errors"
+
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/risk"
+)
+
+// Each output that the peer adds makes a close dearer, even if we fail its payment. Once we have revoked the commitment
+// before it, that cannot be undone. So an HTLC that would take a close past its limits is refused, which leaves us the small
+// commitment to close with. A spliced peer never comes to that: it is told how many outputs it may add, as by a
+// max_accepted_htlcs that follows the market, and we neither sign nor raise the rate until it has taken note of a cut.
+// Any other peer's allowance is the real max_accepted_htlcs, which is low. Only an earlier release gave such a peer more.
+const (
+	// fewOutputs is also the allowance of a new channel.
+	fewOutputs = risk.FewOutputs
+	// An allowance that cannot follow the market is at most MostFixed, and leaves an opener room for fixedRate.
+	MostFixed            = 30
+	fixedRate ln.FeeRate = 25_000
+)
+
+// allowances are those of one connection, in outputs. Zero is for no limit.
+type allowances struct {
+	given, got uint16
+	// asking says that the peer has yet to answer the one given, and firm that no HTLC from before that can still come.
+	asking, firm bool
+}
+
+// fixedAllowance is the max_accepted_htlcs of a new channel whose peer takes no other.
+func (a *Allowance) fixedAllowance() uint16 {
+	if !a.terms.Opener {
+		return MostFixed
+	}
+	return uint16(min(max(limits.FeeRoom(new(a.host.Outline()), max(a.commits.Rate(), fixedRate))/2, fewOutputs), MostFixed))
+}
+
+// LapsedAllowance is what is left of one that the market has outgrown.
+func LapsedAllowance(c *risk.Commitments) int { return max(limits.RoomLeft(c), fewOutputs) }
+
+// CheckOutputs judges the peer's newest HTLC. A peer that was given no allowance is refused only when the harm is real.
+func (a *Allowance) CheckOutputs() error {
+	lapsed, free := a.host.AllowanceLapsed(), max(int(a.Allowed), fewOutputs)
+	// BOLT 2's own limit has been checked, and leaves out the HTLCs whose removal the peer has seen.
+	within := a.Allowed >= a.terms.Local.MaxHTLCs || len(a.commits.HTLCs()) <= free
+	if within && !lapsed {
+		return nil
+	}
+	p := a.host.Position()
+	switch outputs := a.Grace.unexcused(p.Outputs); {
+	case lapsed && p.Outputs.Theirs > LapsedAllowance(&p.Commitments) && limits.MuchAtStake(p):
+		return errors.New("more HTLCs than the market has left of its allowance")
+	case within || p.Outputs.Theirs <= free:
+	case a.Allowed > 0:
+		return errors.New("more HTLCs than its allowance")
+	case a.terms.Opener && outputs > limits.FeeRoom(&p.Commitments, p.Highest):
+		return errors.New("too many HTLCs for the commitment's fee rate")
+	case outputs > limits.CloseRoom(p.Floor, p.Market) && limits.MuchAtStake(p):
+		return errors.New("too many HTLCs for a close at the market's fee rate")
+	}
+	return nil
+}
+
+// DueAllowance is the most that the peer should have, at the rate that the commitment is heading for.
+func (a *Allowance) DueAllowance() uint16 {
+	o := a.host.Outline()
+	rate := max(o.Highest, o.Market)
+	// Until the peer has spoken, it may turn out to have no reserve. An estimate that we would believe needs no cut.
+	if a.terms.Opener && (a.rates.selfPaid() || a.Prepays && !a.host.Online()) {
+		rate = max(rate, selfPaidRate(a.rates.node, a.host.Funding().Capacity, max(a.rates.peerEstimate(), believed(a.rates.node, maxSelfPaidRate))))
+	}
+	return uint16(min(limits.Allowance(&o, rate), MaxHTLCs))
+}
+
+// nextAllowance leaves an eighth for small moves of the market, and rises only by much.
+func nextAllowance(given, due uint16) uint16 {
+	switch {
+	case due == MaxHTLCs:
+		return due
+	case due < given || due >= 2*given:
+		return due - due/8
+	}
+	return given
+}
+
+// Greet returns the one for channel_reestablish. It needs no answer unless it is a cut.
+func (a *Allowance) Greet() uint16 {
+	if !a.rates.TakesAllowance() {
+		return 0
+	}
+	a.given = nextAllowance(a.Allowed, a.DueAllowance())
+	a.raiseAllowed(a.given)
+	a.firm = a.Allowed == a.given
+	return a.given % MaxHTLCs
+}
+
+// raiseAllowed leaves a channel's first allowance until it is answered, since the peer may have HTLCs from before it to repeat.
+func (a *Allowance) raiseAllowed(given uint16) {
+	if a.Allowed > 0 {
+		a.Allowed = max(a.Allowed, given)
+	}
+}
+
+// Open sets the limits of a new channel.
+func (a *Allowance) Open() {
+	a.Grace = judged
+	if !a.rates.TakesAllowance() {
+		a.terms.Local.MaxHTLCs = a.fixedAllowance()
+		a.Allowed = a.terms.Local.MaxHTLCs
+		return
+	}
+	a.terms.Local.MaxHTLCs, a.Allowed = MaxHTLCs, fewOutputs
+	a.allowances = allowances{given: fewOutputs, got: fewOutputs, firm: true}
+}
+
+// Update follows the market, and reports whether a cut has yet to be answered.
+func (a *Allowance) Update() (waits bool) {
+	if !a.rates.TakesAllowance() {
+		return false
+	}
+	due := a.DueAllowance()
+	if next := nextAllowance(a.given, due); !a.asking && (next != a.given || !a.firm) {
+		a.given, a.asking, a.firm = next, true, a.firm && next > a.given
+		a.raiseAllowed(next)
+		a.host.Conn().Send(&lnwire.Allowance{On: a.host.On(), Outputs: next})
+	}
+	return a.asking && (!a.firm || due < a.given)
+}
+
+func (a *Allowance) Receive(m *lnwire.Allowance) error {
+	if m.Outputs == 0 {
+		return errors.New("an allowance of no outputs")
+	}
+	a.allowances.got = m.Outputs
+	a.host.Conn().Send(&lnwire.AllowanceAck{On: a.host.On()})
+	return nil
+}
+
+func (a *Allowance) ReceiveAck() error {
+	if !a.asking {
+		return errors.New("allowance_ack without an allowance")
+	}
+	a.asking, a.firm = false, true
+	a.Allowed = cmp.Or(a.Allowed, MaxHTLCs)
+	a.ShrinkAllowed()
+	a.host.ReviewRisk()
+	// The peer's HTLCs have crossed ours. Only a new session takes back those that we have not signed.
+	if a.commits.HasUnsignedOffer() && limits.HoldsUp(a.host.Position(), a.host.Outline().Floor) {
+		a.host.Reconnect("too many payments have crossed a rise in fees")
+	}
+	return nil
+}
+
+// ShrinkAllowed keeps room for the HTLCs that are listed, since the peer may have to repeat them on a new connection.
+func (a *Allowance) ShrinkAllowed() {
+	if a.firm && a.Allowed > a.given {
+		a.Allowed = max(a.given, min(a.Allowed, uint16(a.host.Outline().Outputs.Theirs)))
+	}
+}
+
+// Ours is how many outputs we may have on offer.
+func (a *Allowance) Ours() int { return int(cmp.Or(a.got, MaxHTLCs)) }
