@@ -28,7 +28,8 @@ Measured in the rig with its checks off, in three runs each on a busy host. Each
 | An empty block, with 4,000 offline channels | 4.2 to 5.9 ms | 27 to 36 us | 32 to 80 us; its parent 25 to 54 |
 | Allocations for one payment between two phones, in all three nodes and the rig | 758 | 758 | 758 |
 
-The time for a payment varied twofold between runs of one program, so it shows nothing either way.
+The time for a payment varied twofold between runs of one program, so it shows nothing either way. On a quiet host, the first wave of `restart-storm.toml` at full size
+cost the hub 1,873 to 2,137 us a payment at 3576d47a, and 1,867 to 1,978 us at 2e1cb0b8, in three alternating runs each. That commit has other changes too.
 
 ### The check
 

@@ -370,6 +370,9 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [splices-11](splices-11-purchases-and-accept-bounds.md) | purchases are judged by the wrong `accept.*` bound |
 | [splices-12](splices-12-failed-bump-dooms-the-settlement.md) | after a failed bump, one double spend has the settlement abandoned |
 | [splices-13](splices-13-withdrawal-takes-a-splices-coin.md) | a withdrawal takes the only coin that can fund a queued splice-in |
+| [storm-1](storm-1-a-pause-waits-for-its-turn-to-end.md) | a pause passes 2 s while it waits for its turn to end |
+| [storm-2](storm-2-the-audit-reads-during-a-fee-update.md) | the audit finds that the two ends differ in their commitment numbers |
+| [storm-3](storm-3-two-leaks-of-memory.md) | a departed peer keeps its connection, and an unsigned HTLC its closed channel |
 | [stress-1](stress-1-strangers-that-do-not-read.md) | 300 strangers that do not read hold a hub at 8 GB |
 | [stress-2](stress-2-a-copy-is-too-old-on-arrival.md) | a machine that needs a large shard never catches up while the hub is busy |
 | [stress-3](stress-3-a-stall-leaves-every-member-out.md) | a stall of 3 s at the hub leaves every member out of a settlement for good |
