@@ -49,7 +49,7 @@ The rule for deep reorgs was tried in the rig: without it `TestOnlyAReorgOfItsFu
 
 ## Services
 
-`shard` has 105 methods after this change. Nearly half of those are the search for lost channels and payments.
+`shard` had 105 methods after this change, and 57 once the search for lost channels and payments had become services too.
 
 The seller and buyer of channels became a package, which sees the shard through an interface of ten methods. Parking, waking and throttling are on a payment's path, and keep
 their state inside the shard's record of each peer or channel. In packages of their own they would each need a map by peer, and so a look-up for each payment. They are types in
