@@ -131,7 +131,8 @@ var delays = map[string]func(*testing.T) silentPayer{
 		paid := holdMany(w, cheat, 1, 300_000)
 		rig.Replace(cheat.Out, func(*lnwire.AllowanceAck) []lnwire.Message { return nil })
 		moveMarket(w, 50)
-		settling(w, cheat.Far, paid[0])
+		cheat.Far.Out.Hold() // An honest node takes back nothing whose preimage it has seen.
+		rig.Equal(w, "the refusal to settle", settling(w, cheat.Far, paid[0]), "")
 		for range 200 {
 			cheat.Hold(cheat.Far, 600_000)
 		}
@@ -155,7 +156,7 @@ var delays = map[string]func(*testing.T) silentPayer{
 		settling(w, phone, paid)
 		phone.SetAlone(true)
 		phone.Crash()
-		climb(w, 15, 100)
+		climb(w, 15, 400)
 		return silentPayer{w, phone.Far, []*rig.Payment{paid}}
 	},
 }

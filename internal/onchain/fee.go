@@ -119,6 +119,10 @@ func (t *turn) wait(at wire.OutPoint) {
 // waitingSince counts from our own first sight of a dear market: what that did while we were away is unknown.
 func (t *turn) waitingSince(at wire.OutPoint) int32 { return cmp.Or(t.state.Waiting[at], t.Height) }
 
+// doubtEstimateAfter is how many blocks may pass over a bid that has a deadline, however far, before it rises by a quarter.
+// Our estimate may be low. It stops at twice that, or at a twentieth of what it recovers.
+const doubtEstimateAfter = 2
+
 // raise returns the last bid with its rate brought up to date. A claim starts at the market's rate,
 // however late it is. After each block that passes it over, the rate may double toward what is due.
 func (t *turn) raise(q quote, weight ln.Weight) bid {
@@ -127,6 +131,9 @@ func (t *turn) raise(q quote, weight ln.Weight) bid {
 	rate := max(b.Rate, t.FeeRate, tx.Parent.Rate(), min(2*t.FeeRate, tx.Reaches(q.cushion)))
 	if b.Rate > 0 && t.Height > b.Height {
 		rate = max(rate, feebump.ClaimRate(b.Rate, t.FeeRate, tx.Reaches(q.due), q.racing))
+	}
+	if b.Rate > 0 && t.Height >= b.Height+doubtEstimateAfter && cmp.Or(q.deadline, noDeadline) != noDeadline {
+		rate = max(rate, min(5*b.Rate/4, 2*t.FeeRate, tx.Reaches(2*q.limit/cushionShare)))
 	}
 	if rate > b.Rate {
 		b.Rate, b.Height = rate, t.Height

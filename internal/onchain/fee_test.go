@@ -310,3 +310,14 @@ func TestRandomClosesEndFairly(t *testing.T) {
 		})
 	}
 }
+
+func TestAClaimThatIsPassedOverOutbidsALowEstimateLongBeforeItsDeadline(t *testing.T) {
+	w := newWorld(t)
+	w.feeRate, w.bob.estimate = 300, 3*market/4
+	p := w.alice.offer(900_000, 200).reveal()
+	w.alice.watch(w.alice.latest())
+	w.bob.close()
+	w.mine(12)
+	w.alice.expectPaid(p)
+	require.Less(t, w.bob.fees(), ln.Sat(10_000))
+}

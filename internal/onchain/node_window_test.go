@@ -181,13 +181,16 @@ func TestAClaimGetsAReservedCoinAsSoonAsItsCommitmentIsMined(t *testing.T) {
 	commitment := w.payer.Far.Commitments()[0].Tx
 	w.hub.Mute = true
 	w.Mine(int(expiry-w.height()) + 200)
-	w.Chain.SetFeeRate(dear)
-	w.Mine(1)
 	for _, e := range crowd {
 		e.Stop()
+	}
+	w.Chain.SetFeeRate(dear)
+	w.Mine(40) // Its child has tried for long enough to give its coin back.
+	for _, e := range crowd {
 		w.Chain.Hold(e.Far.View().Funding)
 		w.forceClose(e.Far)
 	}
+	require.Equal(t, 4, lent(w.hub))
 	w.hub.Mute = false
 	w.force(commitment)
 	w.Mine(5)

@@ -2,6 +2,7 @@ package onchain
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -68,6 +69,7 @@ type node struct {
 	younger         []Younger
 	lostForwards    []ln.Preimage
 	keepsReserve    bool
+	estimate        ln.FeeRate // zero for the market's
 
 	status   Status
 	outcomes map[uint64]Outcome
@@ -160,7 +162,7 @@ func (n *node) sync() {
 }
 
 func (n *node) act() Result {
-	r := n.closer.Act(View{Height: n.cursor.Height, Tip: n.height(), FeeRate: n.chain.FeeRate(), Hold: n.hold, KeepsReserve: n.keepsReserve})
+	r := n.closer.Act(View{Height: n.cursor.Height, Tip: n.height(), FeeRate: cmp.Or(n.estimate, n.chain.FeeRate()), Hold: n.hold, KeepsReserve: n.keepsReserve})
 	n.younger = append(n.younger, r.Younger...)
 	n.status = r.Status
 	if r.State != nil {
