@@ -62,7 +62,7 @@ func (c *Channel) passOn(list []*commitments.HTLC) {
 		next, err := limits.Admit(p, stake, described)
 		// A commitment that will soon be raised needs no coin.
 		if errors.Is(err, risk.ErrNeedsCoin) && (c.rates.LeftBehind() || p.MayBePinned()) {
-			c.reserveBacking(p)
+			c.Backing.reserve(c, p)
 		}
 		if err != nil || !h.Windowed && c.stranger.take(c, h.Amount) != risk.Fits {
 			return false
@@ -75,7 +75,7 @@ func (c *Channel) passOn(list []*commitments.HTLC) {
 		admitted := admit(h)
 		c.raise(c.env.slabs.committed.New(events.Committed{
 			Channel: c.Alias, ID: h.ID, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Onion: h.Onion,
-			ExtraFee: h.ExtraFee, OnTrust: c.Unconfirmed() && !c.Opener, Refuse: !admitted,
+			ExtraFee: h.ExtraFee, OnTrust: c.Opening.Unconfirmed() && !c.Opener, Refuse: !admitted,
 		}))
 	}
 }

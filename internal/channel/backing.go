@@ -31,9 +31,8 @@ type backing struct {
 	Until int32 `cbor:"3,keyasint"`
 }
 
-func (c *Channel) reserveBacking(p *risk.Position) {
-	b := &c.Backing
-	if b.Ticket != 0 || c.Stage != active {
+func (b *backing) reserve(c *Channel, p *risk.Position) {
+	if b.Ticket != 0 || !c.isOpen() {
 		return
 	}
 	b.Ticket, b.Until = c.serial(), c.env.Height+backingBlocks
@@ -49,13 +48,13 @@ func (b *backing) granted(g *letters.Grant) {
 	}
 }
 
-// backingIsSpare reports whether the coins should go back. At a close they do so just before its Closer asks for them.
-func (c *Channel) backingIsSpare() bool {
+// spare reports whether the coins should go back. At a close they do so just before its Closer asks for them.
+func (b *backing) spare(c *Channel) bool {
 	needsIt := func(h *commitments.HTLC) bool { return h.Incoming && atStake(h) && c.HasOutput(h.Amount) }
-	switch b := &c.Backing; {
+	switch {
 	case b.Until == 0:
 		return false
-	case c.Stage > active:
+	case !c.offChain():
 		return true
 	default:
 		ahead := 2*c.commits.HeldRate() >= 3*c.env.Market() && !c.position().MayBePinned()
@@ -63,17 +62,17 @@ func (c *Channel) backingIsSpare() bool {
 	}
 }
 
-func (c *Channel) returnBacking() {
-	if c.backingIsSpare() {
-		c.Backing = backing{}
+func (b *backing) returnSpare(c *Channel) {
+	if b.spare(c) {
+		*b = backing{}
 		c.raise(&events.ReleaseCoins{Claims: true})
 	}
 }
 
 // seekCoin asks the wallet, once in a block, for the coin that would let a deferred close go ahead.
-func (c *Channel) seekCoin(h *commitments.HTLC) {
-	if c.Backing.Until < c.env.Height+backingBlocks && c.Backing.Ticket == 0 && c.watch.ReliesOnWindow(h) && !c.Guard.Restored() {
-		c.reserveBacking(c.position())
+func (b *backing) seekCoin(c *Channel, h *commitments.HTLC) {
+	if b.Until < c.env.Height+backingBlocks && b.Ticket == 0 && c.watch.ReliesOnWindow(h) && !c.Guard.Restored() {
+		b.reserve(c, c.position())
 		c.env.RecheckBy(c.env.Now.Add(base.BlindRecheck)) // a phone may not be running at the next block
 	}
 }

@@ -21,7 +21,7 @@ func (c *Channel) loss(h *commitments.HTLC) *op.Loss {
 // in step. A negative amount is a gain.
 func (c *Channel) bookLoss(hash ln.Hash, amount ln.Msat) {
 	c.raise((*events.Booked)(ledger.Lost(c.env.Now, c.Alias, hash, amount)))
-	c.noteLoss(amount)
+	c.Lately.add(&c.env.Node, amount)
 }
 
 // bookUncollected posts the gain of an offer that came back although its peer had shown the preimage. It makes no loss good.
@@ -172,8 +172,8 @@ func (r *resolver) noteClosure() {
 			return
 		}
 		now.At = c.env.Now
-	} else if c.void() {
-		c.noteLoss(max(0, now.Balance-c.Opening.Start.Share))
+	} else if c.Opening.void() {
+		c.Lately.add(&c.env.Node, max(0, now.Balance-c.Opening.Start.Share))
 	}
 	r.Closures = append(r.Closures, now)
 }
@@ -191,8 +191,8 @@ func (c *Channel) Books() *op.ChannelBooks {
 	if expected := c.resolved().Expected; expected != nil {
 		b.Expected = new(*expected + c.SplicedIn.Msat())
 	}
-	if c.resolver != nil {
-		b.Claimed, b.Lost = c.resolver.closer.Claimed(), c.resolver.closer.LostSplices()
+	if r := c.resolver(); r != nil {
+		b.Claimed, b.Lost = r.closer.Claimed(), r.closer.LostSplices()
 	}
 	for k := range c.Splicer.Candidates {
 		b.Candidates = append(b.Candidates, *c.Splicer.Resized(k))

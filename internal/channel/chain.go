@@ -17,11 +17,11 @@ func (c *Channel) Block(b *chain.Block) (touched bool) {
 		return false
 	}
 	if c.Recovers() {
-		c.resolver.closer.Connect(b)
+		c.resolver().closer.Connect(b)
 		return true
 	}
 	c.Guard.Missed(c.env.Missed)
-	if c.Opening.ReadySent && !c.Unconfirmed() {
+	if c.Opening.ReadySent && !c.Opening.Unconfirmed() {
 		c.checkFunding(b)
 	} else {
 		c.Opening.findFunding(b)
@@ -29,24 +29,21 @@ func (c *Channel) Block(b *chain.Block) (touched bool) {
 		c.Funding.ConfirmedAt = c.Opening.Height
 	}
 	if c.Opening.ZeroConf != nil {
-		c.followZeroConf()
+		c.Opening.followZeroConf()
 	}
-	if c.Stage < onChain && !c.Unfunded() && c.spentIn(b) {
+	if c.offChain() && !c.Opening.Unfunded() && c.spentIn(b) {
 		c.freeze()
 	}
-	if c.Stage == onChain {
-		c.resolver.closer.Connect(b)
-		c.resolver.noteShortfalls(b)
-		c.coop.KeepMinedClose(b, c.resolver.closer)
-		return true
+	switch p := c.phase.(type) {
+	case open:
+		return p.block(c, b)
+	case *resolver:
+		p.closer.Connect(b)
+		p.noteShortfalls(b)
+		c.coop.KeepMinedClose(b, p.closer)
+	case handshake, confirming, ended:
 	}
-	c.forgetRetired(b.Height)
-	c.Splicer.Block(b, c.Opening.Aliased)
-	if c.Stage == active {
-		c.checkExpiries()
-	}
-	return c.Stage != active || c.Splicer.FollowsBlocks() || c.slowChanged() || c.commits.Changed() ||
-		c.RegretsStaying() || c.backingIsSpare() || c.watch.Rise.TooExpensive != 0
+	return true
 }
 
 // spentIn reports whether the block spends any of our fundings other than by a splice of ours.
@@ -89,7 +86,7 @@ func (c *Channel) checkFunding(b *chain.Block) {
 // uprooted reports whether a deep reorg has taken the funding out of the chain. Until it is back,
 // the balances may never be paid out, so no new payment goes either way.
 func (c *Channel) uprooted() bool {
-	return c.Funding.ConfirmedAt == 0 && c.Opening.ReadySent && !c.Unconfirmed()
+	return c.Funding.ConfirmedAt == 0 && c.Opening.ReadySent && !c.Opening.Unconfirmed()
 }
 
 // forgetAt is the height at which the oldest replaced funding is too deep for any reorg.
@@ -119,7 +116,7 @@ func (c *Channel) checkExpiries() {
 			c.fail(c.watch.CloseReason(h))
 			return
 		}
-		c.seekCoin(h)
+		c.Backing.seekCoin(c, h)
 		// Its forward is stuck on chain. Unless it has a window, the sender can now take the money back whatever
 		// we do, and would close this channel to get it.
 		if c.withSwitch(h) && c.Online() && c.env.BlocksLeft(h) <= deadlines.GiveUpAhead && !c.env.JustResumed() && !c.watch.Outwaits(h) {
@@ -138,9 +135,9 @@ func (c *Channel) unreadableFailure() []byte {
 
 // Reconsider does what was put off for a grace period, and reports whether the channel must be advanced.
 func (c *Channel) Reconsider() (touched bool) {
-	if c.Stage == active && len(c.commits.HTLCs()) > 0 {
+	if c.isOpen() && len(c.commits.HTLCs()) > 0 {
 		c.checkExpiries()
 		return true
 	}
-	return c.Stage == onChain || !c.env.Coordinator && c.Splicer.Kind() == splicing.Standard
+	return c.onChain() || !c.env.Coordinator && c.Splicer.Kind() == splicing.Standard
 }

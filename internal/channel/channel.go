@@ -1,8 +1,6 @@
 package channel
 
 import (
-	"errors"
-	"fmt"
 	"time"
 
 	"harborlane.example/spliced/internal/bolt3"
@@ -16,26 +14,11 @@ import (
 	"harborlane.example/spliced/internal/channel/quiesce"
 	"harborlane.example/spliced/internal/channel/splicing"
 	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/recovery"
-)
-
-// stage is where a channel is in its life.
-type stage uint8
-
-const (
-	proposed   stage = iota // open_channel is sent; nothing is stored yet
-	accepted                // the funding output is known
-	created                 // funding_created is sent
-	confirming              // both commitments are signed, and the channel is stored
-	active                  // both have sent channel_ready
-	onChain                 // it is being closed by a commitment or a closing transaction
-	closed
-	forgotten // it never held money, and leaves no record
 )
 
 // slowState is the stored state that payments do not change.
@@ -44,7 +27,8 @@ type slowState struct {
 	ID    ln.ChannelID `cbor:"2,keyasint"`
 	Peer  ln.NodeID    `cbor:"3,keyasint"`
 	Salt  [32]byte     `cbor:"4,keyasint"`
-	Stage stage        `cbor:"5,keyasint"`
+	// Stage is the stored tag of the phase. Only enter writes it, and only decoding reads it.
+	Stage stage `cbor:"5,keyasint"`
 	// PaymentKey is what the peer's commitments pay us to.
 	PaymentKey keys.PaymentKey `cbor:"6,keyasint,omitzero"`
 
@@ -77,26 +61,11 @@ type slowState struct {
 	Resolution *resolution `cbor:"53,keyasint,omitzero"`
 }
 
-// session is what a channel forgets when its connection ends.
-type session struct {
-	conn *Conn
-	// live is set once the peer's channel_reestablish is handled.
-	live bool
-	// afterReset says that it is not the first on its connection.
-	afterReset bool
-	// owed is the number of the last commitment that we signed before this connection.
-	owed uint64
-	// repeating says that the peer's updates may be ones that it signed before this connection.
-	repeating bool
-	synced    bool
-	batch     *batch
-	// told says that our latest channel_update has been sent.
-	told bool
-}
-
 // Channel is one channel. It is not safe for concurrent use.
 type Channel struct {
 	slowState
+	phase phase
+
 	commits   commitments.State
 	pacer     pacing.Pacer
 	rates     fees.Rates
@@ -115,9 +84,7 @@ type Channel struct {
 	stranger     strangerStake
 	// heldJudgedAt is the height of withdrawHeld's last look.
 	heldJudgedAt int32
-	// resolver is set from the stage onChain.
-	resolver *resolver
-	greeting greeting
+	greeting     greeting
 	// wake is what Advance last returned.
 	wake    time.Time
 	unsaved unsaved
@@ -157,121 +124,26 @@ func (c *Channel) send(messages ...lnwire.Message) {
 // Online reports whether the channel is re-established on a connection.
 func (c *Channel) Online() bool { return c.session != nil && c.session.live }
 
-// Gone reports whether the channel needs no more input.
-func (c *Channel) Gone() bool { return c.Stage >= closed }
-
-// receive returns an error for a message that it refuses. The session must then end.
-func (c *Channel) receive(m lnwire.Message) error {
-	s := c.session
-	switch _, signature := m.(*lnwire.CommitmentSigned); {
-	case c.Stage == onChain:
-		c.resolver.receive(m)
-		return nil
-	case s == nil || c.Gone() || m.Type() == lnwire.TypePaidHTLCs: // it is repeated when we have seen the close too
-		return nil
-	case c.Guard.Interrupted() || signature && s.live && !c.Guard.MayRevoke():
-		c.Guard.Interrupt()
-		return nil
-	case s.batch != nil && !signature:
-		return fmt.Errorf("%v inside a batch", m.Type())
-	case c.Stage < confirming:
-		return c.Opening.receive(m)
-	}
-	switch m := m.(type) {
-	case *lnwire.ChannelReestablish:
-		return c.receiveReestablish(m)
-	case *lnwire.ChannelReady: // some nodes send it before their channel_reestablish
-		return c.Opening.receiveReady(m)
-	}
-	if !s.live {
-		return fmt.Errorf("%v before channel_reestablish", m.Type())
-	}
-	switch m := m.(type) {
-	case *lnwire.Shutdown:
-		return c.coop.ReceiveShutdown(m)
-	case *lnwire.ClosingSigned:
-		return c.coop.ReceiveClosingSigned(m)
-	}
-	if c.Stage != active {
-		return fmt.Errorf("%v before channel_ready", m.Type())
-	}
-	c.Splicer.LockIfDue()
-	return c.receiveActive(m)
-}
-
-func (c *Channel) receiveActive(m lnwire.Message) error {
-	switch m := m.(type) {
-	case *lnwire.UpdateAddHTLC:
-		return c.receiveAdd(m)
-	case *lnwire.UpdateAddShort:
-		return c.receiveAdd(&m.UpdateAddHTLC)
-	case *lnwire.UpdateFulfillHTLC:
-		return c.receiveRemoval(m.HTLC, Outcome{Preimage: &m.Preimage})
-	case *lnwire.UpdateFailHTLC:
-		return c.receiveRemoval(m.HTLC, Outcome{Reason: append([]byte{}, htlc.BoundReason(m.Reason)...)})
-	case *lnwire.UpdateFailMalformedHTLC:
-		if m.Code&badOnion == 0 {
-			return errors.New("update_fail_malformed_htlc without the BADONION bit")
-		}
-		return c.receiveRemoval(m.HTLC, Outcome{Malformed: m.Code, OnionHash: m.OnionHash})
-	case *lnwire.UpdateFee:
-		if err := c.mayUpdate(); err != nil {
-			return err
-		}
-		return c.rates.ReceiveFee(m, c.session.repeating)
-	case *lnwire.FeeEstimate:
-		c.rates.ReceiveEstimate(m.Estimate)
-		return nil
-	case *lnwire.Allowance:
-		return c.allowance.Receive(m)
-	case *lnwire.AllowanceAck:
-		return c.allowance.ReceiveAck()
-	case *lnwire.Hurry:
-		c.pacer.ReceiveHurry()
-		return nil
-	case *lnwire.StartBatch:
-		return c.receiveStartBatch(m)
-	case *lnwire.CommitmentSigned:
-		return c.receiveCommitmentSigned(m)
-	case *lnwire.RevokeAndAck:
-		c.pacer.EndRound()
-		return c.commits.Revoke(m.Secret, m.NextPoint)
-	}
-	return c.Splicer.Receive(m)
-}
-
 // Advance does all that the channel's inputs so far have made possible. It returns the time at
 // which it must be called again even without input, or the zero time.
 func (c *Channel) Advance() (wake time.Time) {
 	c.Splicer.EndOverduePause()
-	retry := c.advanceDispute()
-	if c.Stage == confirming {
+	retry := c.dispute.advance(c)
+	if c.phase == (confirming{}) {
 		c.Opening.advance()
 	}
 	c.failWithoutCommitment()
-	if c.Stage == active {
-		wake = c.Splicer.FollowChain()
-	}
-	if c.Stage == active && c.Online() {
-		c.announcePolicy()
-		c.Splicer.Prepare()
-		c.sendUpdates()
-		wake = group.Sooner(wake, c.Splicer.Advance())
-		// Ending a pause releases the removals that it held.
-		wake = group.Sooner(wake, c.sendUpdates())
-		c.noteSynced()
-		wake = group.Sooner(wake, c.Splicer.AwaitPeer())
-	}
-	if c.Stage == confirming || c.Stage == active {
-		wake = group.Sooner(wake, c.coop.Advance())
-	}
-	if c.Stage == active {
-		wake = group.Sooner(wake, c.Splicer.Review())
+	switch p := c.phase.(type) {
+	case confirming:
+		wake = c.coop.Advance()
+	case open:
+		wake = p.advance(c)
+	case handshake, *resolver, ended:
 	}
 	c.Splicer.AnnounceRequest()
-	c.returnBacking()
-	if c.Stage == onChain {
-		wake = c.resolver.advance()
+	c.Backing.returnSpare(c)
+	if r, ok := c.phase.(*resolver); ok { // also if it has only just gone on chain
+		wake = r.advance()
 	}
 	c.withdrawHeld()
 	wake = group.Sooner(wake, c.stranger.expire(c))
@@ -313,5 +185,5 @@ func (c *Channel) Paused() bool { return c.pause.Paused() }
 
 // Splicing reports whether a settlement or a candidate is open.
 func (c *Channel) Splicing() bool {
-	return c.Stage < onChain && c.Splicer.Open()
+	return c.offChain() && c.Splicer.Open()
 }

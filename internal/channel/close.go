@@ -2,7 +2,7 @@ package channel
 
 // Close asks for a cooperative close. It waits for HTLCs to end, and for a signed splice to lock.
 func (c *Channel) Close() {
-	if c.Stage < onChain && !c.Closing.Wanted {
+	if c.offChain() && !c.Closing.Wanted {
 		c.wantClose("closed at our request")
 	}
 }

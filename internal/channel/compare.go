@@ -26,8 +26,8 @@ func (c *Channel) compareWithStore() error {
 		return nil
 	}
 	var frozen, closer []byte
-	if c.resolver != nil {
-		frozen, closer = codec.Marshal(c.resolver.frozen), c.resolver.closer.State()
+	if r := c.resolver(); r != nil {
+		frozen, closer = codec.Marshal(r.frozen), r.closer.State()
 	}
 	switch store := c.env.Store; {
 	case !bytes.Equal(store.Get(c.key(slowKind)), codec.Marshal(&c.slowState)):

@@ -61,18 +61,27 @@ func (c *Channel) Receive(m lnwire.Message) error {
 	switch reset, isReset := m.(*lnwire.ChannelReset); {
 	case isReset:
 		// If we are not online, it has crossed our own.
-		if c.Online() && c.Stage >= confirming && c.session.conn.Init.Has(lnwire.Resets) {
+		if c.Online() && c.Stored() && c.session.conn.Init.Has(lnwire.Resets) {
 			c.noteDispute("the peer says: "+base.PeerText(reset.Reason)).theirs++
 			c.sitOut()
 		}
 		return nil
-	case c.dispute == nil || c.Stage >= onChain:
+	case c.dispute == nil || !c.offChain():
 	case c.session == nil && isHello:
 		c.dispute.hello = hello
 	case c.session != nil && c.session.afterReset && !c.session.live && !isHello:
 		return nil // from before the reset
 	}
-	err := c.receive(m)
+	var err error
+	switch p := c.phase.(type) {
+	case handshake, confirming, open:
+		if c.session != nil {
+			err = c.session.receive(m)
+		}
+	case *resolver:
+		p.receive(m)
+	case ended:
+	}
 	if err != nil {
 		c.object(err.Error())
 	}
@@ -83,7 +92,7 @@ func (c *Channel) Receive(m lnwire.Message) error {
 func (c *Channel) object(reason string) {
 	switch {
 	case c.session == nil:
-	case c.Stage < confirming:
+	case !c.Stored():
 		c.send(&lnwire.Error{On: c.on(), Data: []byte(reason)})
 		c.forget(op.Errorf(op.Rejected, "%s", reason))
 	default:
@@ -132,7 +141,7 @@ const passingError = "internal error"
 // PeerErred takes the peer's error. If a channel is broken for good, the next connection or a deadline will show it.
 func (c *Channel) PeerErred(m *lnwire.Error) {
 	switch {
-	case string(m.Data) != passingError || !c.Stored() || c.Stage >= onChain:
+	case string(m.Data) != passingError || !c.Stored() || !c.offChain():
 		c.PeerFailed(m)
 	case c.session != nil:
 		reason := "the peer says: " + passingError
@@ -153,7 +162,7 @@ func (c *Channel) Connect(conn *Conn) {
 	}
 	if d := c.dispute; d != nil {
 		d.conn, d.hello = nil, nil
-		if c.Stage < onChain && !conn.Init.Has(lnwire.Resets) && c.env.Now.Before(d.retryAt(conn)) {
+		if c.offChain() && !conn.Init.Has(lnwire.Resets) && c.env.Now.Before(d.retryAt(conn)) {
 			d.conn = conn
 			return
 		}
@@ -161,18 +170,17 @@ func (c *Channel) Connect(conn *Conn) {
 	c.greet(conn)
 }
 
-// advanceDispute re-establishes a channel that has sat out its time, and forgets faults that are over.
-func (c *Channel) advanceDispute() (wake time.Time) {
-	d := c.dispute
+// advance re-establishes a channel that has sat out its time, and forgets faults that are over. It takes a nil dispute.
+func (d *dispute) advance(c *Channel) (wake time.Time) {
 	if d == nil || d.conn != nil && c.awaitsLook() {
 		return wake
 	}
 	for d.conn != nil && d.conn.HangUp == "" {
 		wake = d.retryAt(d.conn)
-		if c.Stage < onChain && c.env.Now.Before(wake) {
+		if c.offChain() && c.env.Now.Before(wake) {
 			return wake
 		}
-		c.comeBack(d)
+		d.comeBack(c)
 	}
 	if !c.Online() {
 		return time.Time{}
@@ -185,7 +193,7 @@ func (c *Channel) advanceDispute() (wake time.Time) {
 	return time.Time{}
 }
 
-func (c *Channel) comeBack(d *dispute) {
+func (d *dispute) comeBack(c *Channel) {
 	conn, hello := d.conn, d.hello
 	d.conn, d.hello = nil, nil
 	c.raise(&events.CameBack{})
@@ -202,7 +210,7 @@ func (c *Channel) disputeAlarm() string {
 	switch d, slow := c.dispute, c.coop.SlowCloseAlarm(); {
 	case slow != "":
 		return slow
-	case c.Stage >= onChain || c.Unproven():
+	case !c.offChain() || c.Opening.Unproven():
 	case c.session != nil && c.coop.FeeAlarm() != "":
 		return c.coop.FeeAlarm()
 	case d != nil && d.tries() > 1:

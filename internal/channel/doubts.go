@@ -15,20 +15,20 @@ import (
 
 // Doubt takes an offer from before the restart, unless the channel knows that it never carried it. Cleared or Ended follows.
 func (c *Channel) Doubt(o htlc.Offer) bool {
-	if c.Stage == active && c.Closing.Sealed() && !htlc.IsForward(o.Origin) {
+	if c.isOpen() && c.Closing.Sealed() && !htlc.IsForward(o.Origin) {
 		return false // No later state can have taken it.
 	}
 	return c.doubt(o)
 }
 
 func (c *Channel) doubt(o htlc.Offer) bool {
-	closing := c.Stage == onChain && c.Guard.InDoubt() && htlc.IsForward(o.Origin)
-	if !closing && (!c.Guard.InDoubt() || c.Stage != active) {
+	closing := c.onChain() && c.Guard.InDoubt() && htlc.IsForward(o.Origin)
+	if !closing && (!c.Guard.InDoubt() || !c.isOpen()) {
 		return false
 	}
 	c.Doubts.AddOffer(o)
 	if closing {
-		r := c.resolver
+		r := c.resolver()
 		r.frozen.HTLCs, r.unsavedFrozen = freezeDoubted(r.frozen.HTLCs, &c.Doubts), true
 		r.closer.Extend()
 	}
@@ -37,7 +37,7 @@ func (c *Channel) doubt(o htlc.Offer) bool {
 
 // MayHavePaid reports whether a channel was given an offer to Doubt, and has not ruled out that the peer is paid for it.
 func MayHavePaid(c *Channel, origin []byte) bool {
-	if r := c.resolver; r != nil {
+	if r := c.resolver(); r != nil {
 		for i, h := range r.frozen.HTLCs {
 			if h.ID >= onchain.UnrecordedID && h.Offered && htlc.SameOrigin(h.Origin, origin) && !r.closer.Failed(i) {
 				return true
@@ -87,12 +87,12 @@ func (c *Channel) noteDoubts() {
 		case !c.Guard.MayHaveForked() || !h.Incoming:
 		case !c.commits.Committed(h):
 			d.Inherit(h.ID)
-		case h.Outcome() == nil && c.Stage == active:
+		case h.Outcome() == nil && c.isOpen():
 			d.AddUnanswered(h.ID)
 		}
 	}
 	// Once a cluster has gone back, its failovers count as starts too, so that a later loss that leaves no sign cannot reverse all that came between.
-	if c.Stage < onChain && (c.Guard.MayHaveForked() || d.Started != nil) {
+	if c.offChain() && (c.Guard.MayHaveForked() || d.Started != nil) {
 		here := c.noteStart()
 		if c.Guard.Restored() {
 			d.Copied = &here

@@ -45,7 +45,7 @@ func (env *Env) Estimate() Estimate { return Estimate{env.Market(), env.Guessing
 // It knows no deadlines. A channel with anything under way asks for every block, and Block alone decides what to do.
 func (c *Channel) Due() Due {
 	due := Due{Time: c.wake}
-	underWay := c.Stage != active || c.Unconfirmed() || c.Unpaid() || c.uprooted() || // opening, or on chain
+	underWay := !c.isOpen() || c.Opening.Unconfirmed() || c.Opening.Unpaid() || c.uprooted() || // opening, or on chain
 		c.NeedsPeer() || !c.commits.Settled() || c.Backing.Until != 0 || c.FeeIsStale() || // payments and fees
 		!c.Splicer.Idle() || c.pause.Paused() ||
 		c.Closing.Wanted || c.Guard.Withholds() || c.Guard.Proved
@@ -90,4 +90,4 @@ func CheckSkipped(c *Channel, b *chain.Block) error {
 }
 
 // FeeIsStale reports whether an idle channel should spend a round, or a message, on following the feerate estimate.
-func (c *Channel) FeeIsStale() bool { return c.Stage == active && c.Online() && c.rates.IsStale() }
+func (c *Channel) FeeIsStale() bool { return c.isOpen() && c.Online() && c.rates.IsStale() }

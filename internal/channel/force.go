@@ -25,7 +25,7 @@ func (c *Channel) ForceClose(acceptRisk bool) *op.Error {
 	if c.spent() {
 		return nil
 	}
-	switch err := c.Guard.CheckOrder(c.Stage == onChain, acceptRisk); {
+	switch err := c.Guard.CheckOrder(c.onChain(), acceptRisk); {
 	case errors.Is(err, recovery.ErrRevoked):
 		return op.Errorf(op.Conflict, "%v, and publishing it would give the peer the whole channel; only the peer can close it, and is asked to on each connection", err)
 	case err != nil:
@@ -43,7 +43,7 @@ func (c *Channel) ForceClose(acceptRisk bool) *op.Error {
 func (c *Channel) PeerFailed(m *lnwire.Error) {
 	reason := "the peer failed the channel: " + base.PeerText(m.Data)
 	switch {
-	case c.Stage >= onChain:
+	case !c.offChain():
 	case !c.Stored():
 		c.forget(op.Errorf(op.Rejected, "%s", reason))
 	case c.Closing.Signed(): // it has forgotten a close that we have both signed
@@ -58,7 +58,7 @@ func (c *Channel) PeerFailed(m *lnwire.Error) {
 // lookForOwnClose guards against a disk from just before a close or a splice. The peer's numbers agree with such
 // a disk. The next payment would revoke a commitment that is waiting to be mined, or be undone by what is.
 func (c *Channel) lookForOwnClose() {
-	if !c.Guard.MayHaveForked() || c.Stage >= onChain {
+	if !c.Guard.MayHaveForked() || !c.offChain() {
 		return
 	}
 	var fundings []wire.OutPoint
@@ -72,7 +72,7 @@ func (c *Channel) lookForOwnClose() {
 // awaitsLook reports whether the channel stays offline until the mempool has been seen, which a blind node may not do
 // for long. It could not revoke, so a payment that the peer signed would hang. One with HTLCs needs its peer for preimages.
 func (c *Channel) awaitsLook() bool {
-	return !c.Guard.MayRevoke() && c.env.Blind && c.Stage == active && len(c.commits.HTLCs()) == 0
+	return !c.Guard.MayRevoke() && c.env.Blind && c.isOpen() && len(c.commits.HTLCs()) == 0
 }
 
 // stopIfClosing takes the transactions in the mempool that spend a funding.
@@ -98,7 +98,7 @@ func (c *Channel) stopIfClosing(txs []*wire.MsgTx) {
 // failIfFunded is fail for when the peer has given the channel up. If that peer opened it and its
 // funding has not been mined, it most likely never will be, so the channel is only watched until it is.
 func (c *Channel) failIfFunded(reason string) {
-	if c.Opener || !c.Unfunded() {
+	if c.Opener || !c.Opening.Unfunded() {
 		c.fail(reason)
 		return
 	}
@@ -115,7 +115,7 @@ func (c *Channel) fail(reason string) {
 	}
 	c.send(&lnwire.Error{On: c.on(), Data: []byte(reason)})
 	c.Closing.Forced, c.Closing.Reason, c.Closing.TxID = true, reason, chainhash.Hash{}
-	if c.Stage < onChain {
+	if c.offChain() {
 		c.freeze()
 	}
 }
@@ -125,11 +125,10 @@ func (c *Channel) freeze() {
 	c.Splicer.Freeze()
 	c.Disconnect()
 	c.noteWake()
-	c.Stage, c.Closing.Wanted = onChain, true
-	c.Resolution = new(resolution)
-	c.resolver = &resolver{resolution: c.Resolution, c: c}
+	c.Closing.Wanted = true
+	r := c.goOnChain(new(resolution))
 	c.Guard.Freeze(c.env.Height, c.env.Watched)
-	c.resolver.start(c.resolver.snapshot())
+	r.start(r.snapshot())
 }
 
 func (r *resolver) startCloser(saved []byte) {
@@ -206,15 +205,15 @@ func (r *resolver) hear(m *lnwire.ChannelReestablish, err error) {
 func (c *Channel) weigh(err error) {
 	word := recovery.Disputes
 	switch {
-	case c.resolver != nil && c.resolver.closer.Behind() && !errors.Is(err, errBehind): // whatever the peer says
+	case c.resolver() != nil && c.resolver().closer.Behind() && !errors.Is(err, errBehind): // whatever the peer says
 	case err == nil:
 		word = recovery.Agrees
 	case errors.Is(err, errPeerBehind):
 		word = recovery.PeerIsBehind
 	case errors.Is(err, errBehind):
 		word, c.Closing.Reason = recovery.ProvesStale, err.Error()
-		if c.resolver != nil {
-			c.resolver.closer.MarkBehind()
+		if r := c.resolver(); r != nil {
+			r.closer.MarkBehind()
 		}
 	}
 	confirmed := c.Guard.Hear(word, c.env.Blind)

@@ -13,12 +13,12 @@ import (
 
 // awaitsClose reports whether the HTLCs still depend on a commitment that no block has.
 func (c *Channel) awaitsClose() bool {
-	return c.Stage == active || c.Stage == onChain && !c.Recovers() && !c.spent()
+	return c.isOpen() || c.onChain() && !c.Recovers() && !c.spent()
 }
 
 // withdrawHeld has the held invoices cancelled, whichever shards they are on, once a close costs more than it saves. It looks once in a block.
 func (c *Channel) withdrawHeld() {
-	if c.watch.Rise.TooExpensive == 0 && c.Stage == active || c.heldJudgedAt == c.env.Height || !c.env.Seeing() || c.env.Unpriced || !c.awaitsClose() {
+	if c.watch.Rise.TooExpensive == 0 && c.isOpen() || c.heldJudgedAt == c.env.Height || !c.env.Seeing() || c.env.Unpriced || !c.awaitsClose() {
 		return
 	}
 	c.heldJudgedAt = c.env.Height
@@ -49,7 +49,7 @@ func (c *Channel) CheckSettle(id uint64) *op.Error {
 	case assessment.AtStake <= limits.MaxAtRisk.Msat():
 		return nil
 	// A claim on the payer's commitment pays for itself. One on ours may need a coin, so we publish ours only with one.
-	case h.Windowed && c.Stage == onChain && p.Underpaid(c.commits.Describe(h)) && !p.Backed():
+	case h.Windowed && c.onChain() && p.Underpaid(c.commits.Describe(h)) && !p.Backed():
 		why = "it is closing, its claim pays less than the market, and no coin is held for it"
 	case h.Windowed:
 		return nil
@@ -61,7 +61,7 @@ func (c *Channel) CheckSettle(id uint64) *op.Error {
 		why = "fees are rising, and it cannot close early until its peer has confirmed its state"
 	case p.Stuck():
 		why = "its commitment pays less than the market, and no coin is held for it"
-		c.reserveBacking(p)
+		c.Backing.reserve(c, p)
 	default:
 		return nil
 	}

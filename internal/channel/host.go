@@ -63,9 +63,9 @@ func (h *host) LacksCommitment() bool       { return (*Channel)(h).lacksCommitme
 func (h *host) Condition() splicing.Condition {
 	c := (*Channel)(h)
 	return splicing.Condition{
-		Status: c.Status(), Active: c.Stage == active, Gone: c.Gone(), Freshness: c.Guard.Freshness(),
+		Status: c.Status(), Active: c.isOpen(), Gone: c.Gone(), Freshness: c.Guard.Freshness(),
 		Closing: c.Closing.Wanted, PeerShutDown: c.coop.PeerShutDown(),
-		ZeroConf: c.Opening.ZeroConf != nil, Unconfirmed: c.Unconfirmed(), Unpaid: c.Unpaid(),
+		ZeroConf: c.Opening.ZeroConf != nil, Unconfirmed: c.Opening.Unconfirmed(), Unpaid: c.Opening.Unpaid(),
 	}
 }
 
@@ -83,7 +83,7 @@ func (h *host) ReviewRisk()                              { h.watch.NoteRise() }
 
 func (h *host) Fundings() []*base.FundingOutput { return (*Channel)(h).lineage() }
 func (h *host) WantClose(reason string)         { (*Channel)(h).wantClose(reason) }
-func (h *host) RepeatSigned()                   { (*Channel)(h).repeatSigned() }
+func (h *host) RepeatSigned()                   { (*Channel)(h).session.repeatSigned() }
 func (h *host) Object(reason string)            { (*Channel)(h).object(reason) }
 func (h *host) PeerObjects(reason string)       { (*Channel)(h).noteDispute(reason).theirs++ }
 func (h *host) Fail(reason string)              { (*Channel)(h).fail(reason) }
@@ -93,7 +93,7 @@ func (h *host) FailQueuedSplice() { h.Splicer.FailQueued() }
 func (h *host) Standing() closing.Standing {
 	c := (*Channel)(h)
 	return closing.Standing{
-		Opening: c.Stage < active, OnChain: c.Stage == onChain, Gone: c.Gone(),
+		Opening: c.offChain() && !c.isOpen(), OnChain: c.onChain(), Gone: c.Gone(),
 		Mined: c.Opening.Height != 0, Spent: c.spent(), HasHTLCs: c.HasHTLCs(),
 	}
 }
@@ -102,6 +102,7 @@ func (h *host) Standing() closing.Standing {
 func (c *Channel) attach() {
 	parts := base.Parts{Node: &c.env.Node, Terms: &c.Terms, Commits: &c.commits, Pause: &c.pause, Purse: &c.Purse, Guard: &c.Guard}
 	h := (*host)(c)
+	c.Opening.c = c
 	c.pacer = pacing.NewPacer(h, parts)
 	c.rates = fees.NewRates(h, parts, &c.Fees)
 	c.allowance = fees.NewAllowance(&c.rates)

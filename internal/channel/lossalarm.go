@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"harborlane.example/spliced/internal/channel/base"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onchain"
 )
@@ -16,22 +17,22 @@ type recentLoss struct {
 	Amount ln.Msat `cbor:"2,keyasint"`
 }
 
-func (c *Channel) lostLately() bool { return c.env.Height < c.Lately.Until }
+func (l *recentLoss) showing(node *base.Node) bool { return node.Height < l.Until }
 
-// prolongAlarm counts from the tip, or a node that catches up would be through with it before anybody could look.
-func (c *Channel) prolongAlarm() {
-	if !c.lostLately() {
-		c.Lately.Amount = 0
+// prolong counts from the tip, or a node that catches up would be through with it before anybody could look.
+func (l *recentLoss) prolong(node *base.Node) {
+	if !l.showing(node) {
+		l.Amount = 0
 	}
-	c.Lately.Until = max(c.env.Height, c.env.Tip) + onchain.ForgetDepth
+	l.Until = max(node.Height, node.Tip) + onchain.ForgetDepth
 }
 
-// noteLoss takes a negative amount for a loss that is made good.
-func (c *Channel) noteLoss(amount ln.Msat) {
+// add takes a negative amount for a loss that is made good.
+func (l *recentLoss) add(node *base.Node, amount ln.Msat) {
 	if amount > 0 {
-		c.prolongAlarm()
+		l.prolong(node)
 	}
-	c.Lately.Amount = max(0, c.Lately.Amount+amount)
+	l.Amount = max(0, l.Amount+amount)
 }
 
 // withLosses adds what has been lost to an alarm about what may yet be saved.
@@ -40,10 +41,10 @@ func (c *Channel) withLosses(alarm string) string {
 	if amount := c.resolved().taken(); amount > 0 {
 		taken = fmt.Sprintf("the close has given the peer %d sat that were ours to claim", amount.Sat())
 	}
-	if c.lostLately() && c.Lately.Amount > 0 {
+	if c.Lately.showing(&c.env.Node) && c.Lately.Amount > 0 {
 		lost = fmt.Sprintf("%d msat have been lost on this channel; see the export's loss rows", c.Lately.Amount)
 	}
-	if amount := c.Progress().Unaccounted; amount > 0 && c.lostLately() {
+	if amount := c.Progress().Unaccounted; amount > 0 && c.Lately.showing(&c.env.Node) {
 		unaccounted = fmt.Sprintf("the close has %d sat in HTLCs that our stale state lacks and cannot spend; any that we offered, or had passed on and paid, are missing from the wallet", amount)
 	}
 	if taken == "" && lost == "" && unaccounted == "" {

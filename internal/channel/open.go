@@ -52,7 +52,7 @@ type opening struct {
 }
 
 func newChannel(env *Env, conn *Conn, peer ln.NodeID, alias ln.ShortID, capacity ln.Sat, ours ln.Msat, rate ln.FeeRate) *Channel {
-	c := &Channel{env: env}
+	c := &Channel{env: env, phase: proposed}
 	c.attach()
 	c.Alias, c.Peer, c.Hint.Node = alias, peer, peer
 	c.Opening = opening{Since: max(env.Height, env.Tip), Depth: chain.FinalDepth, c: c}
@@ -203,7 +203,8 @@ func Accept(env *Env, conn *Conn, alias ln.ShortID, peer ln.NodeID, m *lnwire.Op
 	if err := c.Opening.takeTerms(m.ChannelTerms, m.ChannelKeys); err != nil {
 		return nil, err
 	}
-	c.ID, c.Opening.TempID, c.Stage = m.ID, m.ID, accepted
+	c.ID, c.Opening.TempID = m.ID, m.ID
+	c.enter(accepted)
 	c.Opening.Repays = covered(m.Repays, m.Push)
 	answer := &lnwire.AcceptChannel{On: c.on(), MinimumDepth: c.Opening.Depth}
 	answer.ChannelTerms, answer.ChannelKeys = c.Opening.terms(*m.ChannelType)
@@ -213,20 +214,19 @@ func Accept(env *Env, conn *Conn, alias ln.ShortID, peer ln.NodeID, m *lnwire.Op
 
 // Named reports whether a message with that id is for this channel.
 func (c *Channel) Named(id ln.ChannelID) bool {
-	return c.ID == id && !c.Recovers() || c.Stage < confirming && c.Opening.TempID == id
+	return c.ID == id && !c.Recovers() || !c.Stored() && c.Opening.TempID == id
 }
 
-// Stored reports whether the channel has got far enough to be listed.
-func (c *Channel) Stored() bool { return c.Stage >= confirming }
-
 // Unfunded reports whether the channel's funding has yet to be mined, and is not taken on trust.
-func (c *Channel) Unfunded() bool {
-	o := &c.Opening
+func (o *opening) Unfunded() bool {
 	return o.Height == 0 && (!o.ReadySent || !o.ReadyGot || o.ZeroConf == nil)
 }
 
 // Unproven reports whether all that we know of the channel's money is the word of the peer that opened it.
-func (c *Channel) Unproven() bool { return !c.Opener && !c.Recovers() && !c.Gone() && c.Unfunded() }
+func (o *opening) Unproven() bool {
+	c := o.c
+	return !c.Opener && !c.Recovers() && !c.Gone() && o.Unfunded()
+}
 
 // receive refuses the channel, not the connection, when the peer's terms or signature are bad.
 func (o *opening) receive(m lnwire.Message) error {
@@ -234,15 +234,15 @@ func (o *opening) receive(m lnwire.Message) error {
 	err := fmt.Errorf("unexpected %v", m.Type())
 	switch m := m.(type) {
 	case *lnwire.AcceptChannel:
-		if c.Stage == proposed {
+		if c.phase == proposed {
 			err = o.receiveAccept(m)
 		}
 	case *lnwire.FundingCreated:
-		if c.Stage == accepted && !c.Opener {
+		if c.phase == accepted && !c.Opener {
 			err = o.receiveFundingCreated(m)
 		}
 	case *lnwire.FundingSigned:
-		if c.Stage == created {
+		if c.phase == created {
 			err = o.begin(m.Signature)
 			if err == nil {
 				c.raise(&events.FundingSigned{})
@@ -269,19 +269,22 @@ func (o *opening) receiveAccept(m *lnwire.AcceptChannel) error {
 	if err := o.takeTerms(m.ChannelTerms, m.ChannelKeys); err != nil {
 		return err
 	}
-	o.Depth, c.Stage = max(o.Depth, m.MinimumDepth), accepted
+	o.Depth = max(o.Depth, m.MinimumDepth)
+	c.enter(accepted)
 	c.raise(&events.Accepted{Output: c.Funding.TxOut()})
 	return nil
 }
 
 // Fund tells an accepted proposal its funding output.
-func (c *Channel) Fund(at wire.OutPoint) {
-	if c.Stage != accepted {
+func (o *opening) Fund(at wire.OutPoint) {
+	c := o.c
+	if c.phase != accepted {
 		return
 	}
-	c.Opening.fundAt(at)
+	o.fundAt(at)
 	c.send(&lnwire.FundingCreated{On: c.on(), TxID: at.Hash, Index: uint16(at.Index), Signature: c.commits.SignFirst(&c.Funding.Funding).Commit})
-	c.ID, c.Stage = ln.NewChannelID(at), created
+	c.ID = ln.NewChannelID(at)
+	c.enter(created)
 }
 
 // fundAt names the first funding output.
@@ -310,7 +313,7 @@ func (o *opening) begin(sig curve.Signature) error {
 	if err := c.commits.AcceptFirst(&c.Funding.Funding, bolt3.Sigs{Commit: sig}); err != nil {
 		return err
 	}
-	c.Stage = confirming
+	c.enter(confirming{})
 	return nil
 }
 
@@ -324,7 +327,8 @@ func (c *Channel) forget(why *op.Error) {
 	if c.Opener {
 		c.raise(&events.OpenFailed{Err: why})
 	}
-	c.Stage, c.Closing.Reason, c.session = forgotten, why.Message, nil
+	c.Closing.Reason, c.session = why.Message, nil
+	c.enter(ended{last: c.resolver(), forgotten: true})
 }
 
 // findFunding looks in a block for the first funding. One with the wrong script or amount, or in a
@@ -347,7 +351,7 @@ func (o *opening) findFunding(b *chain.Block) {
 	if o.Undated {
 		o.Since, o.Undated = max(o.Since, b.Height), o.Height == 0 && (c.env.Blind || b.Height < c.env.Tip)
 	}
-	if c.Unfunded() && !c.Opener && b.Height > o.Since+forgetAfter {
+	if c.Opening.Unfunded() && !c.Opener && b.Height > o.Since+forgetAfter {
 		c.Abandon("the funding transaction did not confirm")
 	}
 }
@@ -401,7 +405,7 @@ func (o *opening) activate() {
 	if c.Hint.Channel == 0 {
 		c.Hint.Channel = o.ShortID
 	}
-	c.Stage = active
+	c.enter(open{})
 	c.coop.ChannelReady()
 	c.rates.RaiseFeeFloor()
 	c.answerTo(o.ShortID)

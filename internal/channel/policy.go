@@ -20,11 +20,11 @@ type told struct {
 
 // announcePolicy keeps the peer's route hints right. Our failures carry no channel_update, so a
 // payer could never recover from a hint with an old fee.
-func (c *Channel) announcePolicy() {
-	if c.Unpaid() {
+func (s *session) announcePolicy() {
+	c := s.c
+	if c.Opening.Unpaid() {
 		return
 	}
-	s := c.session
 	most := ln.Msat(min(uint64(c.Funding.Capacity.Msat()), c.Remote.MaxInFlight))
 	terms := Terms{Policy: c.env.PolicyToward(s.conn.Init), Min: min(max(1, c.Remote.MinHTLC), most), Max: most}
 	if c.Told.Terms != terms {

@@ -43,8 +43,8 @@ func (c *Channel) position() *risk.Position {
 		Commitments: c.outline(), Forwards: !c.env.Unreserved(), Coinless: c.rates.NeedsPrepaid(), Coins: c.Backing.Worth,
 		DustLimit: c.Local.DustLimit, HTLCs: p.HTLCs[:0], Parents: p.Parents[:0], Rivals: c.commits.PeerRivals(p.Rivals[:0]),
 	}
-	if c.resolver != nil {
-		p.Coins += c.resolver.closer.Coins()
+	if r := c.resolver(); r != nil {
+		p.Coins += r.closer.Coins()
 	}
 	for _, h := range c.commits.HTLCs() {
 		p.HTLCs = append(p.HTLCs, c.commits.Describe(h))

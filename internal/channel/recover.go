@@ -21,14 +21,12 @@ import (
 func Recover(env *Env, alias ln.ShortID, s *onchain.Snapshot) *Channel {
 	c := &Channel{env: env}
 	c.attach()
-	c.Alias, c.Peer, c.PaymentKey, c.Stage, c.Funding = alias, s.Peer, s.PaymentKey, onChain, &base.FundingOutput{}
+	c.Alias, c.Peer, c.PaymentKey, c.Funding = alias, s.Peer, s.PaymentKey, &base.FundingOutput{}
 	c.Funding.OutPoint = s.Found.Funding
 	c.restoreFundings()
 	c.Closing = closing.State{Wanted: true, Forced: true, Reason: "recovered from the seed"}
-	c.Resolution = &resolution{Rescan: &chain.Cursor{Height: env.Height}}
 	c.Guard.Prove()
-	c.resolver = &resolver{resolution: c.Resolution, c: c}
-	c.resolver.start(s)
+	c.goOnChain(&resolution{Rescan: &chain.Cursor{Height: env.Height}}).start(s)
 	return c
 }
 
@@ -37,7 +35,7 @@ func (c *Channel) Recovers() bool { return c.resolved().Rescan != nil }
 
 // MayBe reports whether a stand-in's commitment fits the channel of a backup, which began with first.
 func (c *Channel) MayBe(k *onchain.Backup, first bolt3.Obscured) bool {
-	return c.Recovers() && c.resolver.frozen.Found != nil && c.PaymentKey == k.PaymentKey && c.resolver.frozen.Found.Number.Follows(first)
+	return c.Recovers() && c.resolver().frozen.Found != nil && c.PaymentKey == k.PaymentKey && c.resolver().frozen.Found.Number.Follows(first)
 }
 
 // Identify tells a stand-in which channel it stands for.
@@ -55,16 +53,16 @@ func (c *Channel) Backup() onchain.Backup {
 
 // Accounts names the closing transactions that the channel takes care of.
 func (c *Channel) Accounts(add func(chainhash.Hash)) {
-	if c.resolver != nil {
-		add(c.resolver.closer.ClosedBy())
-		for _, id := range c.resolver.closer.Claimed() {
+	if r := c.resolver(); r != nil {
+		add(r.closer.ClosedBy())
+		for _, id := range r.closer.Claimed() {
 			add(id)
 		}
 	}
 }
 
 // Reestablishes reports whether the channel still begins each connection by comparing histories.
-func (c *Channel) Reestablishes() bool { return c.Stored() && c.Stage < onChain }
+func (c *Channel) Reestablishes() bool { return c.Stored() && c.offChain() }
 
 // NeedsPeerToClose reports whether, given the peer's numbers, only its commitment can end the channel.
 func (c *Channel) NeedsPeerToClose(m *lnwire.ChannelReestablish) bool {
@@ -74,10 +72,10 @@ func (c *Channel) NeedsPeerToClose(m *lnwire.ChannelReestablish) bool {
 // LostHTLCs counts the HTLCs in a stand-in's commitment. Anybody can pay us in the shape of one, so on a
 // disk that may be sound it takes a backup to show that it was a channel.
 func (c *Channel) LostHTLCs() int {
-	if !c.Recovers() || c.resolver.frozen.Found == nil || !c.env.FromSeed && c.ID == (ln.ChannelID{}) {
+	if !c.Recovers() || c.resolver().frozen.Found == nil || !c.env.FromSeed && c.ID == (ln.ChannelID{}) {
 		return 0
 	}
-	return c.resolver.frozen.Found.HTLCs
+	return c.resolver().frozen.Found.HTLCs
 }
 
 func (r *resolver) lostHTLCsAlarm() string {
@@ -89,7 +87,7 @@ func (r *resolver) lostHTLCsAlarm() string {
 // one that its opener has given up is once its funding is mined.
 func (c *Channel) Listed() bool {
 	p := c.Progress()
-	if c.Stage == forgotten || c.Opening.GivenUp != "" && c.Unfunded() {
+	if c.forgotten() || c.Opening.GivenUp != "" && c.Opening.Unfunded() {
 		return false
 	}
 	return c.Stored() && (!c.Recovers() || p.Pending+p.Swept > 0)

@@ -24,17 +24,17 @@ func (c *Channel) beginSession(conn *Conn) {
 	c.rates.BeginSession()
 	c.allowance.BeginSession()
 	in := &c.inline
-	in.session = session{conn: conn, owed: c.commits.RemoteNumber()}
+	in.session = session{c: c, conn: conn, owed: c.commits.RemoteNumber()}
 	c.session = &in.session
 }
 
 // greet starts a session, and sends channel_reestablish.
 func (c *Channel) greet(conn *Conn) {
 	c.greeting = greeting{}
-	if c.Stage >= onChain {
-		if c.resolver != nil {
-			c.greeting.conn, c.resolver.telling = conn, telling{}
-			c.resolver.greet()
+	if !c.offChain() {
+		if r := c.resolver(); r != nil {
+			c.greeting.conn, r.telling = conn, telling{}
+			r.greet()
 		}
 		return
 	}
@@ -63,7 +63,7 @@ func (c *Channel) numbers() *lnwire.ChannelReestablish {
 
 // Disconnect ends the channel's connection, if it has one.
 func (c *Channel) Disconnect() {
-	if c.Stage < confirming {
+	if !c.Stored() {
 		c.forget(op.Errorf(op.PeerOffline, "the peer disconnected"))
 	} else if c.session != nil {
 		c.coop.HungUp()
@@ -121,7 +121,7 @@ func (c *Channel) checkNumbers(m *lnwire.ChannelReestablish) error {
 		return errBehind
 	case m.NextCommitment > c.commits.RemoteNumber()+1:
 		return errUnsigned
-	case c.Stage == onChain && m.Awaiting && m.NextRevocation == c.commits.LocalNumber():
+	case c.onChain() && m.Awaiting && m.NextRevocation == c.commits.LocalNumber():
 		return errUnsigned // a state that we have lost may have taken its commitment, and sent our secret
 	case m.NextRevocation+1 < c.commits.LocalNumber() || m.NextCommitment < least:
 		return errPeerBehind
@@ -129,8 +129,8 @@ func (c *Channel) checkNumbers(m *lnwire.ChannelReestablish) error {
 	return nil
 }
 
-func (c *Channel) receiveReestablish(m *lnwire.ChannelReestablish) error {
-	s := c.session
+func (s *session) receiveReestablish(m *lnwire.ChannelReestablish) error {
+	c := s.c
 	if s.live {
 		return errors.New("a second channel_reestablish")
 	}
@@ -142,8 +142,8 @@ func (c *Channel) receiveReestablish(m *lnwire.ChannelReestablish) error {
 		} else {
 			c.failIfFunded(err.Error())
 		}
-		if c.resolver != nil {
-			c.resolver.hear(m, err)
+		if r := c.resolver(); r != nil {
+			r.hear(m, err)
 		}
 		return nil
 	}
@@ -157,8 +157,8 @@ func (c *Channel) receiveReestablish(m *lnwire.ChannelReestablish) error {
 	if c.Opening.ReadySent && c.commits.LocalNumber() == 0 && m.NextCommitment == 1 && c.Splicer.CandidateCount()+len(c.Retired) == 0 {
 		c.Opening.sendReady()
 	}
-	if c.Stage == active {
-		c.announcePolicy()
+	if c.isOpen() {
+		s.announcePolicy()
 	}
 
 	// Fundings come first, so that what is sent again is signed for those that are open now.
@@ -166,22 +166,23 @@ func (c *Channel) receiveReestablish(m *lnwire.ChannelReestablish) error {
 
 	revoke := m.NextRevocation < c.commits.LocalNumber()
 	if revoke && !c.commits.RevokedLast() {
-		c.sendRevocation()
+		s.sendRevocation()
 	}
 	switch lost := c.commits.AwaitsRevocation() && m.NextCommitment <= c.commits.RemoteNumber(); {
 	case lost && !revoke && c.coop.DefersRepeat():
 	case lost:
-		c.repeatSigned()
+		s.repeatSigned()
 	}
 	if revoke && c.commits.RevokedLast() {
-		c.sendRevocation()
+		s.sendRevocation()
 	}
 	return nil
 }
 
 // noteSynced notices when the last connection's unfinished business is done.
-func (c *Channel) noteSynced() {
-	if s := c.session; s != nil && !s.synced && c.commits.AckedNumber() >= s.owed && !c.Splicer.Signing() {
+func (s *session) noteSynced() {
+	c := s.c
+	if c.session != nil && !s.synced && c.commits.AckedNumber() >= s.owed && !c.Splicer.Signing() {
 		s.synced, c.unsaved.view = true, true
 	}
 }

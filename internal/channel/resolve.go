@@ -69,7 +69,7 @@ func (r *resolver) advance() (wake time.Time) {
 	r.reviewHold()
 	act := r.closer.Act(onchain.View{
 		Height: c.env.Height, Tip: c.env.Tip, FeeRate: c.env.FeeRate,
-		Hold: r.holding(), Unseen: r.unseen(), Void: c.void(), KeepsReserve: c.env.KeepsReserve, SharesFunding: c.Splicer.Kind() == splicing.AsHub, Stays: c.env.Stays,
+		Hold: r.holding(), Unseen: r.unseen(), Void: c.Opening.void(), KeepsReserve: c.env.KeepsReserve, SharesFunding: c.Splicer.Kind() == splicing.AsHub, Stays: c.env.Stays,
 		Held: r.heldIDs(), MaySleep: c.env.Unreserved(),
 	})
 	if act.Look {
@@ -167,13 +167,14 @@ func (c *Channel) Overheard(txs []*wire.MsgTx) {
 	if c.coop.ContestStaleClose(txs) {
 		return
 	}
-	if c.resolver == nil {
+	r := c.resolver()
+	if r == nil {
 		c.stopIfClosing(txs)
 		return
 	}
-	c.resolver.peeking, c.resolver.nextPeek = false, c.env.Now.Add(base.PeekEvery)
+	r.peeking, r.nextPeek = false, c.env.Now.Add(base.PeekEvery)
 	for _, tx := range txs {
-		c.resolver.closer.Overhear(tx)
+		r.closer.Overhear(tx)
 	}
 }
 
@@ -184,7 +185,7 @@ func (r *resolver) outcome(o onchain.Outcome) Outcome {
 		return Outcome{Preimage: o.Preimage}
 	case o.Uncertain:
 		return Outcome{OnChain: true, Local: op.Errorf(op.OutcomeUnknown, "channel %v closed after its state was lost, and this payment may have been made in that state", c.Alias)}
-	case o.Undecided && c.void():
+	case o.Undecided && c.Opening.void():
 		return Outcome{OnChain: true, Local: op.Errorf(op.OutcomeUnknown, "channel %v was never funded, and its peer may have passed this payment on", c.Alias)}
 	case o.Undecided:
 		return Outcome{OnChain: true, Local: op.Errorf(op.OutcomeUnknown, "channel %v closed, and this payment is too small to take back on chain; its payee may have it, or may yet claim it", c.Alias)}
@@ -205,7 +206,7 @@ func (r *resolver) noteProgress(s onchain.Status) {
 	before := r.Progress
 	r.Progress = s
 	if s.Unaccounted > before.Unaccounted {
-		c.prolongAlarm()
+		c.Lately.prolong(&c.env.Node)
 	}
 	if !s.Settled {
 		r.SettledAt = time.Time{}
@@ -229,7 +230,7 @@ func (r *resolver) noteProgress(s onchain.Status) {
 		r.noteExpected()
 		c.raise(&events.Spent{Kind: s.Kind, TxID: s.TxID})
 	}
-	if c.void() {
+	if c.Opening.void() {
 		cl.TxID = chainhash.Hash{}
 	}
 	if s.Final {
@@ -237,11 +238,8 @@ func (r *resolver) noteProgress(s onchain.Status) {
 		r.reverseUnbacked()
 	}
 	r.noteClosure()
-	if s.Finished && !r.awaitsSwitch() && !c.lostLately() && !c.stranger.holdsLoss(c) {
-		c.Stage = closed
-		if c.Recovers() && !c.Listed() {
-			c.Stage = forgotten
-		}
+	if s.Finished && !r.awaitsSwitch() && !c.Lately.showing(&c.env.Node) && !c.stranger.holdsLoss(c) {
+		c.enter(ended{last: r, forgotten: c.Recovers() && !c.Listed()})
 	}
 }
 
@@ -273,22 +271,22 @@ func (c *Channel) alarm() string {
 	switch {
 	case c.uprooted() && !c.spent():
 		return "a deep reorg has undone the funding transaction; no payments until it confirms again"
-	case c.fundingOverdue():
+	case c.Opening.fundingOverdue():
 		return "the channel is in use, and its funding transaction has not been mined"
 	case c.LostHTLCs() > 0:
-		return c.resolver.lostHTLCsAlarm()
+		return c.resolver().lostHTLCsAlarm()
 	case c.Progress().NeedsCoins:
 		return "the wallet has too few confirmed coins to pay for the close"
 	case c.Progress().Outpriced:
 		return "an HTLC's deadline is near, and getting the close mined would cost more than its limit"
 	case c.Progress().HeldUp || c.forcedInVain():
 		return "the close is not being mined: it may be below the mempool's minimum feerate, be pinned, or wait for a cheap transaction. Any HTLC in it is at risk"
-	case c.resolver != nil && c.Closing.Forced && !c.Guard.MayPublish() && !c.Recovers() && !c.Closed() && !c.spent():
-		return c.resolver.holdAlarm()
-	case c.Stage == active && c.Guard.InDoubt() && slices.ContainsFunc(c.commits.HTLCs(), c.watch.Overdue):
+	case c.resolver() != nil && c.Closing.Forced && !c.Guard.MayPublish() && !c.Recovers() && !c.Closed() && !c.spent():
+		return c.resolver().holdAlarm()
+	case c.isOpen() && c.Guard.InDoubt() && slices.ContainsFunc(c.commits.HTLCs(), c.watch.Overdue):
 		return "an HTLC is overdue, and the peer has not answered since the node restarted; force-close only if this disk is current"
 	}
-	if c.Stage != active {
+	if !c.isOpen() {
 		return cmp.Or(c.disputeAlarm(), c.Splicer.Stuck())
 	}
 	return cmp.Or(c.disputeAlarm(), c.watch.WindowAlarm(), c.Splicer.Stuck(), c.watch.RiseAlarm())

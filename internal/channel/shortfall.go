@@ -37,7 +37,7 @@ func (r *resolver) noteShortfalls(b *chain.Block) {
 		r.Shortfalls = append(r.Shortfalls, s)
 	}
 	if s.Amount > 0 {
-		c.prolongAlarm()
+		c.Lately.prolong(&c.env.Node)
 	}
 }
 

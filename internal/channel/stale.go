@@ -14,7 +14,7 @@ import (
 // says that nothing has changed: the peer may hold a later revocation, or a close that the lost state signed.
 func (c *Channel) freezeIfRolledBack() {
 	switch {
-	case !c.Guard.RolledBack() || c.Stage >= onChain:
+	case !c.Guard.RolledBack() || !c.offChain():
 	case c.Closing.Signed():
 		c.freeze()
 	default:

@@ -50,7 +50,7 @@ func (c *Channel) key(kind byte) []byte { return append(c.prefix(keyspace.Channe
 
 // Save writes what has changed. It reports whether anything but a payment changed the View.
 func (c *Channel) Save() (viewChanged bool) {
-	if c.Stage < confirming {
+	if !c.Stored() {
 		return false
 	}
 	c.stranger.update(c)
@@ -73,8 +73,8 @@ func (c *Channel) Save() (viewChanged bool) {
 		store.Delete(c.key(spliceKind))
 	}
 	c.commits.Save(&c.env.writer, store, c.prefix(keyspace.Channels))
-	if c.resolver != nil {
-		c.resolver.save()
+	if r := c.resolver(); r != nil {
+		r.save()
 	}
 	return u.view || slowChanged
 }
@@ -90,7 +90,7 @@ func (c *Channel) archive() {
 	for _, key := range keys {
 		store.Delete(key)
 	}
-	if c.Stage == closed {
+	if !c.forgotten() {
 		c.env.Pruner.add(c.Alias, allHistory)
 		store.Put(aliasKey(keyspace.ClosedChannels, c.Alias), codec.Marshal(c.View()))
 	}
@@ -119,11 +119,13 @@ func decode(env *Env, prefix []byte) (channels []*Channel) {
 			c.Splicer.Decode(value)
 			c.savedSlow = c.digest()
 		case frozenKind: // sorts before the Closer's state
-			c.resolver = &resolver{resolution: c.Resolution, c: c, frozen: codec.Stored[onchain.Snapshot](value)}
-			c.resolver.startCloser(nil)
+			r := c.resolver()
+			r.frozen = codec.Stored[onchain.Snapshot](value)
+			r.startCloser(nil)
 		case closerKind:
-			c.resolver.startCloser(slices.Clone(value))
-			c.resolver.outdated = c.resolver.provedOld()
+			r := c.resolver()
+			r.startCloser(slices.Clone(value))
+			r.outdated = r.provedOld()
 		default:
 			c.commits.Read(key[9:], value)
 		}
@@ -139,7 +141,7 @@ func decode(env *Env, prefix []byte) (channels []*Channel) {
 func readChannel(env *Env, row []byte) *Channel {
 	c := &Channel{env: env}
 	codec.StoredIn(row, &c.slowState)
-	c.Opening.c = c
+	c.phase = c.Stage.phase(c)
 	c.attach()
 	c.savedSlow = c.digest()
 	return c

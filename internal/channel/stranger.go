@@ -86,7 +86,7 @@ func (s *strangerStake) recount(c *Channel, match func(*commitments.HTLC) bool) 
 	if s.counted == 0 && len(c.commits.HTLCs()) == 0 || !s.open(c) {
 		return
 	}
-	if c.Stage != active {
+	if !c.isOpen() {
 		s.reserved = 0
 	}
 	stake := s.reserved
@@ -101,18 +101,19 @@ func (s *strangerStake) recount(c *Channel, match func(*commitments.HTLC) bool) 
 // mayBeLost reports whether an HTLC could cost us its amount if the peer delayed a close, or has done so. An incoming
 // one can until the peer has signed for its removal. A payment of our own cannot, since no other HTLC expires behind it.
 func mayBeLost(c *Channel, h *commitments.HTLC, match func(*commitments.HTLC) bool) bool {
+	r := c.resolver()
 	switch {
-	case h.Incoming && c.resolver == nil:
+	case h.Incoming && r == nil:
 		return match(h)
 	case h.Incoming:
 		o := h.Outcome()
-		return (match(h) || o != nil && o.Preimage != nil) && !c.resolver.closer.Collected(h.ID, c.env.Height)
+		return (match(h) || o != nil && o.Preimage != nil) && !r.closer.Collected(h.ID, c.env.Height)
 	case !htlc.IsForward(h.Origin):
 		return false
-	case c.resolver == nil:
+	case r == nil:
 		return h.Preimage == nil
 	}
-	return !c.resolver.closer.Decided(h.ID, int32(h.Expiry)+htlc.Slack(h.Origin)-deadlines.GiveUpAhead, c.env.Height)
+	return !r.closer.Decided(h.ID, int32(h.Expiry)+htlc.Slack(h.Origin)-deadlines.GiveUpAhead, c.env.Height)
 }
 
 func plainArriving(c *Channel) (sum ln.Msat) {

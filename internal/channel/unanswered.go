@@ -22,7 +22,7 @@ func (c *Channel) Unanswered(id uint64) (in htlc.Incoming, ok bool) {
 func (c *Channel) LostOnions() iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		for _, u := range c.commits.Unacknowledged() {
-			if h := u.HTLC; c.Stage == active && h != nil && !h.Incoming && h.Onion == nil && !yield(h.Origin) {
+			if h := u.HTLC; c.isOpen() && h != nil && !h.Incoming && h.Onion == nil && !yield(h.Origin) {
 				return
 			}
 		}

@@ -23,14 +23,14 @@ type Unfinished struct {
 }
 
 // HasHTLCs reports whether any payment has yet to be finished off chain.
-func (c *Channel) HasHTLCs() bool { return c.Stage == active && len(c.commits.HTLCs()) > 0 }
+func (c *Channel) HasHTLCs() bool { return c.isOpen() && len(c.commits.HTLCs()) > 0 }
 
 // PaymentsChanged reports whether the channel's payments have changed since the last Save.
 func (c *Channel) PaymentsChanged() bool { return c.commits.Changed() }
 
 // NeedsPeer reports whether a payment waits for the peer: an HTLC, or an offer that is doubted until it connects.
 func (c *Channel) NeedsPeer() bool {
-	return c.HasHTLCs() || c.Stage == active && len(c.Doubts.Offers) > 0
+	return c.HasHTLCs() || c.isOpen() && len(c.Doubts.Offers) > 0
 }
 
 // Unfinished is for a channel that NeedsPeer.

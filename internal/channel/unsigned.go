@@ -10,14 +10,14 @@ import (
 
 // lacksCommitment also covers such a splice that an earlier release has locked.
 func (c *Channel) lacksCommitment() bool {
-	if c.Stage != active && c.Stage != onChain || c.Recovers() || c.Opening.Height == 0 || c.spent() {
+	if !c.isOpen() && !c.onChain() || c.Recovers() || c.Opening.Height == 0 || c.spent() {
 		return false
 	}
 	return c.Splicer.MinedUnsigned() || !c.commits.SignedOn(&c.Funding.Funding)
 }
 
 func (c *Channel) failWithoutCommitment() {
-	if c.Stage == active && c.lacksCommitment() {
+	if c.isOpen() && c.lacksCommitment() {
 		c.Guard.Prove()
 		c.fail(splicing.NoCommitment)
 	}

@@ -29,15 +29,15 @@ func (c *Channel) Offer(o htlc.Offer) *op.Error {
 	switch {
 	case c.Closed() || c.Recovers():
 		return op.Errorf(op.NotFound, "channel %v is closed", c.Alias)
-	case c.Stage > active || c.Closing.Wanted:
+	case !c.offChain() || c.Closing.Wanted:
 		return op.Errorf(op.Rejected, "channel %v is closing", c.Alias)
-	case c.Stage < active || !c.Online():
+	case !c.isOpen() || !c.Online():
 		return op.Errorf(op.PeerOffline, "channel %v is not online", c.Alias)
 	case o.Onion == nil && htlc.IsForward(o.Origin):
 		return op.Errorf(op.PeerOffline, "the payment for channel %v has waited through a restart, and lacks its onion", c.Alias)
 	case c.uprooted():
 		return op.Errorf(op.Unavailable, "a reorg has undone the funding of channel %v", c.Alias)
-	case c.Unpaid() && o.ExtraFee == 0:
+	case c.Opening.Unpaid() && o.ExtraFee == 0:
 		return op.Errorf(op.InsufficientFunds, "channel %v has not been paid for", c.Alias)
 	case c.pause.Paused():
 		return op.Errorf(op.Paused, "channel %v is paused for a splice", c.Alias)
@@ -64,11 +64,12 @@ func (c *Channel) Offer(o htlc.Offer) *op.Error {
 	c.pacer.NoteHTLC()
 	h := c.commits.Offer(add, o.Origin)
 	h.Sound = sound
-	c.sendAdd(h)
+	c.session.sendAdd(h)
 	return nil
 }
 
-func (c *Channel) sendAdd(h *commitments.HTLC) {
+func (s *session) sendAdd(h *commitments.HTLC) {
+	c := s.c
 	m := c.env.slabs.adds.New(lnwire.UpdateAddShort{UpdateAddHTLC: lnwire.UpdateAddHTLC{
 		On: c.on(), HTLC: h.ID, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Onion: h.Onion, Fees: h.Fees, Windowed: h.Windowed, ExtraFee: h.ExtraFee,
 	}})
@@ -82,12 +83,13 @@ func (c *Channel) sendAdd(h *commitments.HTLC) {
 	}
 }
 
-func (c *Channel) sendRemoval(h *commitments.HTLC) {
+func (s *session) sendRemoval(h *commitments.HTLC) {
+	c := s.c
 	switch o := h.Outcome(); {
 	case o.Preimage != nil:
 		c.send(c.env.slabs.fulfils.New(lnwire.UpdateFulfillHTLC{On: c.on(), HTLC: h.ID, Preimage: *o.Preimage}))
 		if c.pacer.MayRide() {
-			c.session.conn.Riding++
+			s.conn.Riding++
 		}
 	case o.Malformed != 0:
 		c.send(&lnwire.UpdateFailMalformedHTLC{On: c.on(), HTLC: h.ID, OnionHash: o.OnionHash, Code: o.Malformed})
@@ -98,8 +100,8 @@ func (c *Channel) sendRemoval(h *commitments.HTLC) {
 
 // Resolve settles or fails an incoming HTLC. It is stored at once, and sent when the channel can.
 func (c *Channel) Resolve(id uint64, o Outcome) {
-	if id >= youngerID && c.resolver != nil {
-		c.resolver.closer.CollectYounger(uint32(id-youngerID), *o.Preimage)
+	if r := c.resolver(); id >= youngerID && r != nil {
+		r.closer.CollectYounger(uint32(id-youngerID), *o.Preimage)
 		return
 	}
 	h := c.commits.Find(true, id)
@@ -112,16 +114,17 @@ func (c *Channel) Resolve(id uint64, o Outcome) {
 		h.ClaimedAt = c.env.Tip
 	}
 	// Even after a failure was sent, a commitment that holds the HTLC may yet confirm.
-	if c.resolver != nil && o.Preimage != nil {
-		c.resolver.closer.Fulfil(id, *o.Preimage)
+	if r := c.resolver(); r != nil && o.Preimage != nil {
+		r.closer.Fulfil(id, *o.Preimage)
 	}
 }
 
 // sendUpdates sends the removals that are waiting and any fee change, then signs if it may. It returns
 // the time for which it holds a signature or a fee change back, or the zero time.
-func (c *Channel) sendUpdates() (until time.Time) {
+func (s *session) sendUpdates() (until time.Time) {
+	c := s.c
 	if !c.pause.Paused() {
-		c.commits.LogRemovals(c.sendRemoval)
+		c.commits.LogRemovals(s.sendRemoval)
 	}
 	if c.allowance.Update() {
 		return until
@@ -140,7 +143,7 @@ func (c *Channel) sendUpdates() (until time.Time) {
 	case !lingers.IsZero() || !c.commits.CanSign():
 	case !c.stranger.reserve(c):
 	case c.env.Signing.Admits(c.signingWork()):
-		c.signNext()
+		s.signNext()
 	default:
 		return c.env.Now
 	}
@@ -148,15 +151,16 @@ func (c *Channel) sendUpdates() (until time.Time) {
 }
 
 // mayUpdate says whether the peer has promised to be quiet.
-func (c *Channel) mayUpdate() error {
-	if c.pause.PeerQuiet() {
+func (s *session) mayUpdate() error {
+	if s.c.pause.PeerQuiet() {
 		return errors.New("update during a pause")
 	}
 	return nil
 }
 
-func (c *Channel) receiveAdd(m *lnwire.UpdateAddHTLC) error {
-	switch err := cmp.Or(c.mayUpdate(), c.rates.CheckClaimFees(m)); {
+func (s *session) receiveAdd(m *lnwire.UpdateAddHTLC) error {
+	c := s.c
+	switch err := cmp.Or(s.mayUpdate(), c.rates.CheckClaimFees(m)); {
 	case err != nil:
 		return err
 	case c.coop.PeerShutDown():
@@ -174,7 +178,8 @@ func (c *Channel) receiveAdd(m *lnwire.UpdateAddHTLC) error {
 	return c.allowance.CheckOutputs()
 }
 
-func (c *Channel) receiveRemoval(id uint64, o Outcome) error {
+func (s *session) receiveRemoval(id uint64, o Outcome) error {
+	c := s.c
 	h := c.commits.Find(false, id)
 	switch {
 	case h == nil:
@@ -187,7 +192,7 @@ func (c *Channel) receiveRemoval(id uint64, o Outcome) error {
 		c.claimed(h, o.Preimage)
 		c.raise(c.env.slabs.ended.New(events.Ended{Origin: h.Origin, Outcome: o}))
 	}
-	if err := c.mayUpdate(); err != nil {
+	if err := s.mayUpdate(); err != nil {
 		return err
 	}
 	return c.commits.ReceiveRemoval(h, o)

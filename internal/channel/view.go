@@ -14,10 +14,10 @@ func (c *Channel) View() *op.Channel {
 		Alias: c.Alias, ID: c.ID, Peer: c.Peer, Status: c.Status(), Opener: c.Opener,
 		Online: c.Online(), Funding: c.Funding.OutPoint, Capacity: c.Funding.Capacity,
 		HTLCs: len(c.commits.HTLCs()), Settled: c.commits.Settled(), LocalNumber: c.commits.LocalNumber(), RemoteNumber: c.commits.RemoteNumber(),
-		ClosingTx: c.Closing.TxID, CloseReason: c.Closing.Reason, Alarm: c.alarm(), Unproven: c.Unproven(),
-		Needed: c.needed(), Unconfirmed: c.Unconfirmed() && !c.Closed(),
+		ClosingTx: c.Closing.TxID, CloseReason: c.Closing.Reason, Alarm: c.alarm(), Unproven: c.Opening.Unproven(),
+		Needed: c.needed(), Unconfirmed: c.Opening.Unconfirmed() && !c.Closed(),
 	}
-	if c.Unpaid() {
+	if c.Opening.Unpaid() {
 		v.Owed = c.Opening.ZeroConf.Owed
 	}
 	now := c.commits.Newest()
@@ -31,7 +31,7 @@ func (c *Channel) View() *op.Channel {
 		v.Spendable, v.Receivable = max(0, r.Send), max(0, r.Receive)
 		v.Arriving = max(0, r.Send+pacing.Lingering(&c.commits)) - v.Spendable
 		v.Alarm = cmp.Or(v.Alarm, c.limitView(v))
-		if c.Unpaid() {
+		if c.Opening.Unpaid() {
 			v.Spendable, v.Arriving = 0, 0
 		}
 	}
@@ -42,7 +42,7 @@ func (c *Channel) View() *op.Channel {
 	if c.Hint.Policy != (ln.Policy{}) {
 		v.Hint = c.Hint
 	} else {
-		v.HintDue = c.beingPaidFor()
+		v.HintDue = c.Opening.beingPaidFor()
 	}
 	c.Splicer.Describe(v)
 	return v
@@ -60,7 +60,7 @@ func (c *Channel) Status() op.ChannelStatus {
 		return op.ChannelForceClosing
 	case c.Closing.Wanted:
 		return op.ChannelClosing
-	case c.Stage == active:
+	case c.isOpen():
 		return op.ChannelOpen
 	}
 	return op.ChannelOpening

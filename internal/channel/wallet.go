@@ -10,8 +10,8 @@ import (
 // Granted takes the wallet's answer.
 func (c *Channel) Granted(g *letters.Grant) {
 	if g.Back != (chainhash.Hash{}) {
-		if c.resolver != nil {
-			c.resolver.closer.Back(g.Back)
+		if r := c.resolver(); r != nil {
+			r.closer.Back(g.Back)
 		}
 		return
 	}
@@ -20,7 +20,7 @@ func (c *Channel) Granted(g *letters.Grant) {
 		return
 	}
 	if g.Claims {
-		c.resolver.closer.Grant(g.Coins, c.env.Height)
+		c.resolver().closer.Grant(g.Coins, c.env.Height)
 		return
 	}
 	c.Purse.Take(g)
@@ -28,8 +28,8 @@ func (c *Channel) Granted(g *letters.Grant) {
 
 // CoinSpent says that a block has spent a coin of the channel's claims. One that is still to come speaks for itself.
 func (c *Channel) CoinSpent(coin wire.OutPoint, height int32) {
-	if c.resolver != nil && height <= c.env.Height {
-		c.resolver.closer.CoinSpent(coin, height)
+	if r := c.resolver(); r != nil && height <= c.env.Height {
+		r.closer.CoinSpent(coin, height)
 	}
 }
 

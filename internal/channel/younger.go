@@ -18,6 +18,6 @@ func (r *resolver) passYounger(act *onchain.Result) {
 	}
 	if act.Missed > 0 {
 		r.Shortfalls = append(r.Shortfalls, shortfall{Height: act.Status.Height, Amount: act.Missed.Msat()})
-		c.prolongAlarm()
+		c.Lately.prolong(&c.env.Node)
 	}
 }

@@ -36,7 +36,7 @@ type zeroConf struct {
 }
 
 // Unconfirmed reports whether the channel rests on the opener's word that its funding will be mined.
-func (c *Channel) Unconfirmed() bool { return c.Opening.ZeroConf != nil && !c.Opening.ZeroConf.Deep }
+func (o *opening) Unconfirmed() bool { return o.ZeroConf != nil && !o.ZeroConf.Deep }
 
 // mayBeReady reports whether we can send channel_ready.
 func (o *opening) mayBeReady() bool {
@@ -49,18 +49,18 @@ func (o *opening) mayBeReady() bool {
 // Sell gives a zero-conf channel of ours to an order, for a fee. The ExtraFee of each HTLC that is claimed goes
 // toward that. The funding must have been published, and an Unpaid channel may be sold again,
 // for no less than before.
-func (c *Channel) Sell(order ln.ShortID, fee ln.Msat) {
-	z := c.Opening.ZeroConf
+func (o *opening) Sell(order ln.ShortID, fee ln.Msat) {
+	z := o.ZeroConf
 	z.Order, z.Owed = order, fee-z.Paid
 }
 
 // Unpaid reports whether we opened the channel for a fee that we have not had. It then carries only HTLCs
 // that pay it, and the peer is not told our policy, so that its invoices do not name the channel.
-func (c *Channel) Unpaid() bool { return c.Opening.ZeroConf != nil && c.Opening.ZeroConf.Owed > 0 }
+func (o *opening) Unpaid() bool { return o.ZeroConf != nil && o.ZeroConf.Owed > 0 }
 
 // beingPaidFor reports whether we have claimed an HTLC that pays the peer for the channel, and that has not ended.
-func (c *Channel) beingPaidFor() bool {
-	return c.Opening.ZeroConf != nil && slices.ContainsFunc(c.commits.HTLCs(), func(h *commitments.HTLC) bool {
+func (o *opening) beingPaidFor() bool {
+	return o.ZeroConf != nil && slices.ContainsFunc(o.c.commits.HTLCs(), func(h *commitments.HTLC) bool {
 		return h.Incoming && h.ExtraFee != 0 && h.Preimage != nil
 	})
 }
@@ -71,18 +71,18 @@ func (c *Channel) Offering() bool {
 }
 
 // PromisedFor returns for how many more blocks we have promised not to close the channel.
-func (c *Channel) PromisedFor() int {
-	if z := c.Opening.ZeroConf; z == nil || z.Order == 0 || z.Owed > 0 {
+func (o *opening) PromisedFor() int {
+	if z := o.ZeroConf; z == nil || z.Order == 0 || z.Owed > 0 {
 		return 0
 	}
-	return max(0, lsps.Lifetime-chain.Depth(c.Opening.Height, c.env.Height))
+	return max(0, lsps.Lifetime-chain.Depth(o.Height, o.c.env.Height))
 }
 
 // claimed notes the preimage of an HTLC of ours.
 func (c *Channel) claimed(h *commitments.HTLC, preimage *ln.Preimage) {
 	if h.ExtraFee != 0 && h.Preimage == nil {
 		c.raise((*events.Booked)(ledger.FeeKept(c.env.Now, c.Alias, h.Hash, h.ExtraFee)))
-		if c.Unpaid() {
+		if c.Opening.Unpaid() {
 			z := c.Opening.ZeroConf
 			paid := min(h.ExtraFee, z.Owed)
 			z.Owed, z.Paid = z.Owed-paid, z.Paid+paid
@@ -92,13 +92,14 @@ func (c *Channel) claimed(h *commitments.HTLC, preimage *ln.Preimage) {
 }
 
 // followZeroConf takes in a block, after the funding has been looked for in it.
-func (c *Channel) followZeroConf() {
-	if c.env.Final(c.Opening.Height) {
-		c.Opening.ZeroConf.Deep = true
+func (o *opening) followZeroConf() {
+	c := o.c
+	if c.env.Final(o.Height) {
+		o.ZeroConf.Deep = true
 	}
 	const reason = "the channel was never paid for"
-	switch age := chain.Depth(c.Opening.Height, c.env.Height); {
-	case !c.Unpaid() || c.Stage >= onChain || c.Offering():
+	switch age := chain.Depth(o.Height, c.env.Height); {
+	case !o.Unpaid() || !c.offChain() || c.Offering():
 	case age >= 2*unpaidFor:
 		c.fail(reason)
 	case age >= unpaidFor && !c.Closing.Wanted:
@@ -106,33 +107,34 @@ func (c *Channel) followZeroConf() {
 	}
 }
 
-func (c *Channel) fundingOverdue() bool {
-	return c.Unconfirmed() && c.Opening.Height == 0 && !c.Unfunded() && !c.Closed() && c.env.Height >= c.Opening.Since+overdueAfter
+func (o *opening) fundingOverdue() bool {
+	return o.Unconfirmed() && o.Height == 0 && !o.Unfunded() && !o.c.Closed() && o.c.env.Height >= o.Since+overdueAfter
 }
 
 // LoseFunding ends a channel of ours whose funding will never be mined. One that is in use closes, so that
 // its payments end and the books show what became of the peer's balance.
-func (c *Channel) LoseFunding(reason string) {
-	if c.Opening.ZeroConf == nil || c.Unfunded() {
+func (o *opening) LoseFunding(reason string) {
+	c := o.c
+	if o.ZeroConf == nil || o.Unfunded() {
 		c.Abandon(reason)
 		return
 	}
-	c.Opening.ZeroConf.Beaten = true
+	o.ZeroConf.Beaten = true
 	c.fail(reason)
 	c.Closing.Reason = reason + ", so the peer is still owed its balance, which a new channel will bring"
 }
 
 // OwedToPeer is what the peer held in a channel of ours whose funding was lost.
-func (c *Channel) OwedToPeer() ln.Msat {
-	if z := c.Opening.ZeroConf; z == nil || !z.Beaten || c.Opening.Height != 0 {
+func (o *opening) OwedToPeer() ln.Msat {
+	if z := o.ZeroConf; z == nil || !z.Beaten || o.Height != 0 {
 		return 0
 	}
-	return c.View().Remote
+	return o.c.View().Remote
 }
 
 // void reports whether a closing channel will never reach the chain. The accepter cannot see a double spend,
 // since it is not told the funding's inputs, and so it waits as long as BOLT 2 asks.
-func (c *Channel) void() bool {
-	z := c.Opening.ZeroConf
-	return z != nil && c.Opening.Height == 0 && (z.Beaten || !c.Opener && c.env.Height > c.Opening.Since+forgetAfter)
+func (o *opening) void() bool {
+	z := o.ZeroConf
+	return z != nil && o.Height == 0 && (z.Beaten || !o.c.Opener && o.c.env.Height > o.Since+forgetAfter)
 }

@@ -141,7 +141,7 @@ func (c *Cooperative) leastFee() ln.Sat { return ln.Sat(c.weight()+1) / 4 }
 
 // stall leaves the fee to the next connection, or to a new offer from the peer.
 func (c *Cooperative) stall(reason string) {
-	c.alarm = "the two ends do not agree on a closing fee; "+reason
+	c.alarm = "the two ends do not agree on a closing fee; " + reason
 	c.host.ViewChanged()
 }
 

@@ -133,7 +133,7 @@ func (a *Allowance) Receive(m *lnwire.Allowance) error {
 	if m.Outputs == 0 {
 		return errors.New("an allowance of no outputs")
 	}
-	a.allowances.got = m.Outputs
+	a.got = m.Outputs
 	a.host.Conn().Send(&lnwire.AllowanceAck{On: a.host.On()})
 	return nil
 }

@@ -139,7 +139,7 @@ func (e *entry) isReal() bool { return e.Stored() && !e.Recovers() }
 
 // isVouched says that a stranger cannot have made the channel for free.
 func (e *entry) isVouched() bool {
-	return e.isReal() && (e.Opener || !e.Unfunded() || len(e.remote.addrs) > 0)
+	return e.isReal() && (e.Opener || !e.Opening.Unfunded() || len(e.remote.addrs) > 0)
 }
 
 func (s *peerStorage) keepBlob(r *remote, blob []byte) {

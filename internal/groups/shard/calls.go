@@ -28,7 +28,7 @@ func (s *shard) call(call *group.Call) {
 		call.Reply(s.meter.Read(r, s.env.Now()))
 	case *op.Close:
 		s.onChannel(call, r.Channel, func(e *entry) (any, *op.Error) {
-			switch promised := e.PromisedFor(); {
+			switch promised := e.Opening.PromisedFor(); {
 			case r.Force:
 				err := e.ForceClose(r.AcceptRisk)
 				return e.View(), err

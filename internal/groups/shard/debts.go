@@ -59,7 +59,7 @@ func (s *repayments) saveDebt(d *debt) { s.env.Put(d.key(), codec.Marshal(d)) }
 // channelEnded is shown each listed channel as it goes.
 func (s *repayments) channelEnded(e *entry) {
 	s.discharge(e.Alias)
-	if owed := e.OwedToPeer(); owed > 0 {
+	if owed := e.Opening.OwedToPeer(); owed > 0 {
 		s.owe(e, owed, nil)
 	}
 }
@@ -95,7 +95,7 @@ func (s *repayments) tickDebts() (due time.Time) {
 	for _, d := range slices.Clone(s.debts) {
 		e, r := s.table.Get(d.Channel), s.peers[d.Peer]
 		switch {
-		case e != nil && !e.Unfunded():
+		case e != nil && !e.Opening.Unfunded():
 			s.discharge(d.Channel)
 		case e != nil || d.Asked || r == nil || r.conn == nil:
 		case now.Before(d.retryAt):

@@ -71,7 +71,7 @@ func (s *shard) act(e *entry, event events.Event) {
 		s.wake(e, op.Wake(*ev))
 	case *events.Booked:
 		s.feed.Post((*ledger.Posting)(ev))
-		if !e.Unpaid() {
+		if !e.Opening.Unpaid() {
 			s.market.endSale(e)
 		}
 	case *events.Report:

@@ -25,14 +25,14 @@ func (s *shard) letter(from group.Index, body any) {
 	case *letters.Fund:
 		// A proposal that is gone has reported that, unless a new leader lost it. The open then times out.
 		if e := s.table.Use(m.Channel); e != nil {
-			e.Fund(m.At)
+			e.Opening.Fund(m.At)
 		}
 	case *letters.Abandon:
 		if r := s.peers[m.Peer]; r != nil {
 			for _, e := range r.channels {
 				if e.Opener && e.Opening.Ticket == m.Ticket && !e.Gone() {
 					s.table.Touch(e)
-					e.LoseFunding(m.Reason)
+					e.Opening.LoseFunding(m.Reason)
 				}
 			}
 		}

@@ -105,7 +105,7 @@ func (l *links) HoldForOrder(offer htlc.Offer) *op.Error {
 // tellUnpaid is for a new leader.
 func (m *market) tellUnpaid() {
 	for _, e := range m.table.Active() {
-		if e.Unpaid() && !e.Closed() {
+		if e.Opening.Unpaid() && !e.Closed() {
 			m.tell(&letters.Unpaid{Channel: e.Alias, Capacity: e.Funding.Capacity})
 		}
 	}
@@ -122,7 +122,7 @@ func (m *market) endSale(e *entry) {
 // unpaidCloseFee is what closing a channel that was never paid for has taken of its capacity, or zero for any other.
 func unpaidCloseFee(e *entry) ln.Sat {
 	switch progress := e.Progress(); {
-	case !e.Unpaid():
+	case !e.Opening.Unpaid():
 		return 0
 	case progress.Kind == onchain.Ours || progress.Kind == onchain.Theirs:
 		return e.Funding.Capacity - e.View().Remote.Sat() - progress.Swept

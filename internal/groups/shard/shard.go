@@ -244,7 +244,7 @@ func (s *shard) save() {
 		s.waitlist.note(e)
 		s.noteSplicing(e, e.Splicing())
 		s.notePause(e)
-		if !e.remote.vouched && !e.Unproven() && !e.Closed() {
+		if !e.remote.vouched && !e.Opening.Unproven() && !e.Closed() {
 			s.vouch(e.remote)
 		}
 		s.flush(e.remote)

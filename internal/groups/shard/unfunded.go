@@ -26,7 +26,7 @@ type unfunded struct{ all, pushing int }
 
 func (u *unfunded) count(channels ...*entry) *unfunded {
 	for _, e := range channels {
-		if e.Unproven() {
+		if e.Opening.Unproven() {
 			u.all++
 			if e.Balance() > 0 {
 				u.pushing++
@@ -50,7 +50,7 @@ func (s *shard) noRoom(r *remote, push ln.Msat) string {
 	switch own := new(unfunded).count(r.channels...).all; {
 	case own >= maxUnfundedPerPeer:
 		return full
-	case len(r.addrs) > 0, own < ownUnfunded && slices.ContainsFunc(r.channels, func(e *entry) bool { return !e.Unfunded() }):
+	case len(r.addrs) > 0, own < ownUnfunded && slices.ContainsFunc(r.channels, func(e *entry) bool { return !e.Opening.Unfunded() }):
 		return ""
 	}
 	switch u := s.unfundedNow(); {
@@ -72,7 +72,7 @@ func (s *shard) makeRoom() (changed bool) {
 		return false
 	}
 	for _, e := range s.table.Active() {
-		if e.Unproven() && e.Balance() == 0 && len(e.remote.addrs) == 0 && s.shared.Height >= e.Opening.Since+crowdedBlocks {
+		if e.Opening.Unproven() && e.Balance() == 0 && len(e.remote.addrs) == 0 && s.shared.Height >= e.Opening.Since+crowdedBlocks {
 			s.table.Touch(e)
 			e.Abandon("the funding transaction did not confirm, and others are waiting")
 			changed = true

@@ -332,7 +332,7 @@ func (n *Node) checkSaved(c *channel.Channel) {
 	if n.OnSave != nil {
 		n.OnSave(c)
 	}
-	if n.world.roomy && c.Unfunded() && c.Stored() && c.Local.MaxHTLCs < 483 {
+	if n.world.roomy && c.Opening.Unfunded() && c.Stored() && c.Local.MaxHTLCs < 483 {
 		c.Local.MaxHTLCs, c.Remote.MaxHTLCs, c.Fees.Allowed = 483, 483, 0
 	}
 }

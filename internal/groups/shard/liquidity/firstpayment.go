@@ -170,7 +170,7 @@ func (s *Seller) resell(e *channel.Channel, o *order, fee ln.Msat) ln.Msat {
 			z.Paid = fee - z.Owed
 		}
 	}
-	s.shard.Use(e.Alias).Sell(o.ID, fee)
+	s.shard.Use(e.Alias).Opening.Sell(o.ID, fee)
 	return z.Owed
 }
 
@@ -180,7 +180,7 @@ func (s *Seller) channelsFor(o *order, f *firstPayment) (paid, unpaid *channel.C
 	for _, e := range s.shard.ChannelsOf(o.Peer) {
 		switch {
 		case e.Closing.Wanted || !e.Stored() || e.Gone():
-		case e.Unpaid():
+		case e.Opening.Unpaid():
 			z := e.Opening.ZeroConf
 			if f.openingFee >= z.Owed+z.Paid && !s.outwaited(o, e) && (z.Order == o.ID || !o.Opened && e.Funding.Capacity >= s.capacityFor(f.amount.Sat())) {
 				unpaid = e
@@ -195,7 +195,7 @@ func (s *Seller) channelsFor(o *order, f *firstPayment) (paid, unpaid *channel.C
 // awaitsRoom reports whether another order is about to pay for a channel that may then carry this payment too.
 func (s *Seller) awaitsRoom(o *order, f *firstPayment) bool {
 	return slices.ContainsFunc(s.shard.ChannelsOf(o.Peer), func(e *channel.Channel) bool {
-		if !e.Unpaid() || e.Closing.Wanted || e.Gone() || e.Funding.Capacity < s.capacityFor(f.amount.Sat()) || s.outwaited(o, e) {
+		if !e.Opening.Unpaid() || e.Closing.Wanted || e.Gone() || e.Funding.Capacity < s.capacityFor(f.amount.Sat()) || s.outwaited(o, e) {
 			return false
 		}
 		buyer := s.orders.byID[e.Opening.ZeroConf.Order]
@@ -265,7 +265,7 @@ func (s *Seller) ChannelOpened(m *letters.ChannelOpened) {
 		o.withheld = m.Failure.Message
 	case m.Failure == nil:
 		if e := s.shard.Use(m.Channel); e != nil {
-			e.Sell(o.ID, fee)
+			e.Opening.Sell(o.ID, fee)
 		}
 	case m.Failure.Code.Retryable():
 	case m.Failure.Code == op.InsufficientFunds:
@@ -282,7 +282,7 @@ func (s *Seller) ChannelOpened(m *letters.ChannelOpened) {
 // deliver offers a payment less a fee. Each part pays its share, since the peer may claim some and fail the rest.
 func (s *Seller) deliver(o *order, f *firstPayment, e *channel.Channel, fee ln.Msat) {
 	parts := s.takeParts(o, f.members())
-	if !e.Unpaid() && !htlc.IsForward(parts[0].Origin) {
+	if !e.Opening.Unpaid() && !htlc.IsForward(parts[0].Origin) {
 		fee = 0
 	}
 	left := f.amount
