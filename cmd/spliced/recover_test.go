@@ -45,7 +45,7 @@ func TestAHubRecoversFromAStaleBackup(t *testing.T) {
 	t.Parallel()
 	v, alices, _ := staleHub(t)
 	require.Contains(t, v.hub.Refusal("close", alices, "--force").Message, "--accept-risk")
-	require.Contains(t, v.hub.Refusal("open", v.bob.ID, "100000sat").Message, "stale backup")
+	require.Contains(t, v.hub.Try("open", v.bob.ID, "100000sat", "--json").Stderr, "outcome_unknown")
 	require.Contains(t, v.hub.Text("balance"), "stale backup")
 	require.Empty(t, v.Mempool())
 

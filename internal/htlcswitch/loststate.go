@@ -2,6 +2,7 @@ package htlcswitch
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"harborlane.example/spliced/internal/codec"
@@ -48,6 +49,20 @@ func (sw *Switch) noteOutset() {
 	sw.outset, sw.review = outset{sw.env.Now(), last.FirstExpiry}, load[review](sw.env, []byte(keyspace.Review))
 }
 
+// afterAllRecords is the time now, unless the clock has gone back behind the newest payment or invoice, as it may on another host.
+func (sw *Switch) afterAllRecords() time.Time {
+	times := []time.Time{sw.env.Now()}
+	if f := sw.cfg.Feed; f != nil {
+		for _, row := range f.Rows(&op.ListRows{Table: op.PaymentTable, Limit: 1, Brief: true}).Rows {
+			times = append(times, codec.Stored[op.Payment](row.Value).Created)
+		}
+		for _, row := range f.Rows(&op.ListRows{Table: op.InvoiceTable, Limit: 1, Brief: true}).Rows {
+			times = append(times, codec.Stored[op.Invoice](row.Value).Created)
+		}
+	}
+	return slices.MaxFunc(times, time.Time.Compare)
+}
+
 // RolledBack says, before the first call, that this start has found the disk stale.
 func (sw *Switch) RolledBack() { sw.replaceReview(true) }
 
@@ -59,6 +74,16 @@ type review struct {
 	After []byte   `cbor:"3,keyasint"`
 	// Frozen says that no channel has worked since the outset, so that whatever is in flight is the stale disk's.
 	Frozen bool `cbor:"4,keyasint,omitzero"`
+	// Newest, if it is after At, is the date of that disk's last record.
+	Newest time.Time `cbor:"5,keyasint,omitzero"`
+}
+
+// until is the last date that the review covers.
+func (r *review) until() time.Time {
+	if r.Newest.After(r.At) {
+		return r.Newest
+	}
+	return r.At
 }
 
 // Outdated says that the node's one disk has proved old.
@@ -88,6 +113,9 @@ func (sw *Switch) replaceReview(frozen bool) {
 		return
 	}
 	next := &review{outset: sw.outset, Table: op.PaymentTable, Frozen: frozen}
+	if frozen {
+		next.Newest = sw.afterAllRecords()
+	}
 	if sw.reviewing() && sw.review.FirstExpiry.Before(next.FirstExpiry) {
 		next.FirstExpiry = sw.review.FirstExpiry
 	}
@@ -116,7 +144,7 @@ func (sw *Switch) reviewSome() {
 		return
 	}
 	r := sw.review
-	page := sw.cfg.Feed.Rows(&op.ListRows{Table: r.Table, After: r.After, Limit: feed.PruneBatch, Brief: true, Filter: op.Filter{Until: r.At.Add(1)}})
+	page := sw.cfg.Feed.Rows(&op.ListRows{Table: r.Table, After: r.After, Limit: feed.PruneBatch, Brief: true, Filter: op.Filter{Until: r.until().Add(1)}})
 	for _, row := range page.Rows {
 		if r.Table == op.PaymentTable {
 			sw.reviewPayment(codec.Stored[op.Payment](row.Value))
@@ -135,19 +163,20 @@ func (sw *Switch) reviewSome() {
 	sw.env.Put([]byte(keyspace.Review), codec.Marshal(r))
 }
 
-// mayBeRepeated reports whether a lost state may have repeated a payment that has failed here, under its key or another.
+// mayBeRepeated reports whether a lost state may have repeated a payment that is about to fail here, under its key or another.
 func (sw *Switch) mayBeRepeated(p *payment) bool {
-	return sw.review != nil && p.Status == op.PaymentFailed && !p.Created.After(sw.review.At)
+	r := sw.review
+	return r != nil && (!p.Created.After(r.At) || p.Status == op.PaymentUnknown && !p.Created.After(r.until()))
 }
 
 // doubtPayment makes a payment that has been read unknown, if a lost state may have made it. It stores nothing.
 func (sw *Switch) doubtPayment(p *payment) (changed bool) {
 	switch {
-	case p == nil || !sw.reviewing():
+	case p == nil || !sw.reviewing() || p.Created.After(sw.review.until()):
 		return false
-	case sw.mayBeRepeated(p):
+	case p.Status == op.PaymentFailed:
 		p.Failure = errMayBeRepeated
-	case p.Status == op.PaymentPending && sw.review.Frozen && !p.Created.After(sw.review.At):
+	case p.Status == op.PaymentPending && sw.review.Frozen:
 		p.Failure, p.Ended, p.Flight, p.Orphaned = errMayBeFinished, sw.review.At, nil, p.Flight
 	default:
 		return false
@@ -192,7 +221,7 @@ func (sw *Switch) reviewInvoice(row *op.Invoice) {
 // doubtInvoice makes an invoice unknown if the review would, since a lost state may have been paid for it.
 func (sw *Switch) doubtInvoice(inv *invoice) {
 	switch r := sw.review; {
-	case inv == nil || !sw.reviewing() || inv.Created.After(r.At):
+	case inv == nil || !sw.reviewing() || inv.Created.After(r.until()):
 	case inv.Status == op.InvoiceOpen, inv.Status == op.InvoiceExpired && inv.Inherited && !expiryTime(inv.Expires).Before(r.FirstExpiry):
 		sw.withdraw(inv, op.InvoiceUnknown)
 	case inv.Status == op.InvoiceHeld && r.Frozen:

@@ -277,10 +277,11 @@ func (sw *Switch) attemptEnded(a attemptID, o htlc.Outcome) {
 }
 
 func (sw *Switch) finish(p *payment, status op.PaymentStatus) {
+	repeated := sw.mayBeRepeated(p)
 	p.Status, p.Ended, p.Flight = status, sw.env.Now(), nil
 	if status == op.PaymentFailed {
 		p.Fee = 0
-		if sw.mayBeRepeated(p) {
+		if repeated {
 			p.Status, p.Failure = op.PaymentUnknown, errMayBeRepeated
 		} else if len(sw.waiting[p.Hash]) == 0 {
 			sw.cfg.Refusals.Failed(p.Hash, p.Failure)

@@ -155,6 +155,21 @@ func TestAStaleNodeGivesNoFalseStatus(t *testing.T) {
 	require.NotZero(t, w.doubts(phone.Node)&op.DoubtStale)
 }
 
+func TestAStaleNodeWhoseClockHasGoneBackGivesNoFalseStatus(t *testing.T) {
+	t.Parallel()
+	w := newPhoneTown(t)
+	w.Advance(time.Hour)
+	preimage := ln.Preimage{1}
+	rig.Ask[op.Invoice](w.payer.Node, &op.AddInvoice{Hash: preimage.Hash(), Preimage: &preimage})
+	w.Advance(time.Minute)
+	failed, old := w.retriedAfterACopy()
+	w.payer.Stop()
+	w.Sim.Skip(-10 * time.Minute)
+	w.payer.RollBack(old)
+	require.Equal(t, op.PaymentUnknown, w.status(w.payer, failed))
+	require.Equal(t, op.InvoiceUnknown, rig.Ask[op.Invoice](w.payer.Node, &op.GetInvoice{Hash: preimage.Hash()}).Status)
+}
+
 func TestAStaleNodeTakesNoForgottenKeyForNew(t *testing.T) {
 	t.Parallel()
 	w := newPhoneTown(t)

@@ -83,7 +83,9 @@ func (c *Call) Take(answer any, now time.Time) any {
 		payment.Failure = failure
 		return &payment
 	case *op.Error:
-		return Unheard(a)
+		if a.Code != op.OutcomeUnknown { // which promises nothing, and so needs no count
+			return Unheard(a)
+		}
 	}
 	return answer
 }
