@@ -149,7 +149,10 @@ func (t *turn) gather(q quote, surplus ln.Sat) (coins []wallet.Coin, total ln.Sa
 			return h.Purse.Use == unused && h.SpentAt == 0 && (rival == nil || rival.Fee < next.Fee || t.state.RefusedAt == t.Height)
 		})
 		if free < 0 {
-			t.lack(q.id.Purse, t.need(q, next, lacks))
+			need := t.need(q, next, lacks)
+			// A close that is pinned bids ever more, and must not take the coins that other closes need to pay the market.
+			need.Further = len(coins) > 0 && total >= max(t.marketFee(q, q.weightWith(len(coins))), q.prepaid)+bolt3.DustLimit(t.snap.Sweep)
+			t.lack(q.id.Purse, need)
 			return coins, total, false
 		}
 		held := &t.state.Coins[free]
@@ -183,7 +186,8 @@ func (t *turn) ask() {
 		return
 	}
 	for i, s := range t.shortages[:min(len(t.shortages), maxNeeds)] {
-		s.need.Further = i > 0 || slices.ContainsFunc(t.state.Coins, func(h heldCoin) bool { return h.SpentAt == 0 && h.Purse.Use != unused && h.Purse != s.purse })
+		forAnother := func(h heldCoin) bool { return h.SpentAt == 0 && h.Purse.Use != unused && h.Purse != s.purse }
+		s.need.Further = s.need.Further || i > 0 || slices.ContainsFunc(t.state.Coins, forAnother)
 		for _, later := range t.shortages[i+1:] {
 			if later.need.Pressing {
 				s.need.Behind++

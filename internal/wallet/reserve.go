@@ -27,7 +27,8 @@ type Need struct {
 	WithPrevTx bool `cbor:"4,keyasint"`
 	// ForClose allows the coins of the anchor reserve.
 	ForClose bool `cbor:"5,keyasint"`
-	// Pressing says that a close's deadline is near, and Further that the close has a coin for another claim.
+	// Pressing says that a close's deadline is near, and Further that the close has a coin for another claim, or
+	// can pay the market for this one already.
 	Pressing bool `cbor:"6,keyasint,omitzero"`
 	Further  bool `cbor:"7,keyasint,omitzero"`
 	// Behind is how many more claims of that close wait for coins.

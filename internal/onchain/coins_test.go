@@ -1,0 +1,42 @@
+package onchain
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/wallet"
+)
+
+// The wallet keeps half of its reserve from needs that are Further.
+func TestACloseThatOnlyOutbidsTheMarketLeavesOtherClosesTheirCoins(t *testing.T) {
+	w := newWorld(t)
+	w.feeRate = 300
+	w.chain.SetFeeRate(ln.SatPerVByte(5))
+	w.alice.offer(900_000, 18).reveal()
+	bob := w.bob
+	bob.censor, bob.slowWallet = func(*wire.MsgTx) bool { return true }, true
+	small := bob.free[0]
+	small.Amount = 12_000 // nothing that spends it reaches the chain
+	bob.free = []wallet.Coin{small}
+	further := func() bool {
+		require.NotEmpty(t, bob.needs)
+		is := slices.ContainsFunc(bob.needs, func(n wallet.Need) bool { return n.Further })
+		bob.grant()
+		return is
+	}
+	bob.close()
+	require.False(t, further(), "its first coin")
+
+	for i := 0; i < 12 && len(bob.needs) == 0; i++ {
+		w.mine(1)
+	}
+	require.True(t, further(), "a bid over the market")
+
+	w.chain.SetFeeRate(ln.SatPerVByte(50))
+	w.mine(1)
+	require.False(t, further(), "a market that has passed its coin")
+}
