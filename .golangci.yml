@@ -38,6 +38,15 @@ linters:
               desc: a channel raises events, and shares types through htlc, letters and splice
             - pkg: harborlane.example/spliced/internal/groups/mail
               desc: a channel raises events, and shares types through htlc, letters and splice
+        channel-parts:
+          files: ["!$test", "**/internal/channel/*/*.go"]
+          deny:
+            - pkg: harborlane.example/spliced/internal/channel$
+              desc: a part names what it needs of the channel in its Host interface
+            - pkg: harborlane.example/spliced/internal/channel/splicing
+              desc: only the channel joins splicing to its other parts
+            - pkg: harborlane.example/spliced/internal/channel/closing
+              desc: only the channel joins closing to its other parts
         recovery:
           files: ["**/internal/recovery/*.go"]
           deny:

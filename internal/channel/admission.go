@@ -55,7 +55,7 @@ func (c *Channel) passOn(list []*commitments.HTLC) {
 	}
 	stake, spare := p.Admitted(), c.commits.PeerSpare(earlier, p.Market)
 	admit := func(h *commitments.HTLC) bool {
-		if c.Closing.Sealed() || c.uprooted() || c.LacksWindow(h) || c.rates.Unenforceable(h) || h.Amount > spare {
+		if c.Closing.Sealed() || c.fundingReorged() || c.LacksWindow(h) || c.rates.Unenforceable(h) || h.Amount > spare {
 			return false
 		}
 		described := c.commits.Describe(h)

@@ -5,52 +5,46 @@
 //
 // A Channel has no sockets, disks, clocks or goroutines. In each Step its shard does this, in order:
 //
-//  1. It sets the time, height and fee rate in the [Env].
+//  1. It sets the time, height and feerate in the [Env].
 //  2. It gives the channel its inputs: [Channel.Receive], [Channel.Offer], [Channel.Block] and so on.
 //  3. It calls [Channel.Advance], which does whatever has become possible and says when to call it again.
-//  4. It calls [Channel.Save], which finds for itself what has changed, and takes [Channel.Events].
-//  5. Once the records are durable, it lets out the events and the messages in the [Conn].
+//  4. It takes the events from [Channel.Drain], and calls [Channel.Save], which finds for itself what has changed.
+//  5. Once the records are durable, it lets out the events' effects and the messages in the [Conn].
 //
 // Because of the last, code here never orders writes and sends by hand. Curve work waits on a shared
 // batch, during which other channels run.
 //
-// # What a channel is made of
+// # Phases
 //
-// Channel passes each input to the value that owns it.
+// A channel is in exactly one phase (phase.go). Receive, Block and Advance each switch on it.
 //
-//	opening            from open_channel to channel_ready
-//	commitments.State  updates, signatures and balances, on every funding
-//	quiesce.Quiescer   the pause in which a splice is signed
-//	request            our wish to resize the channel, which may outlast several splices that come to nothing
-//	spliceState        the one splice that is open, if any
-//	resolver           the channel on chain, until its last output is swept
+//	handshake   from open_channel to funding_signed; nothing is stored
+//	confirming  until both ends have sent channel_ready
+//	open        payments, splices and the negotiation of a close
+//	resolver    on chain, until its last output is swept; it drives an onchain.Closer
+//	ended       waiting to be archived
 //
-// A session holds what lasts only as long as a connection. Ending it and restarting are one function,
-// forgetSession, so what survives the one survives the other.
+// # Parts
 //
-//	negotiator   stfu, proposals and tx_abort
-//	role         a hubSession or a memberSession, if the two ends have settlements
-//	mutualClose  shutdown and closing_signed
+// Most of the work is done by parts in packages that cannot import this one. Each has its own state.
 //
-// # The splice
+//	commitments.State    updates, signatures and balances, on every funding
+//	quiesce.Quiescer     the quiescence in which a splice is signed
+//	splicing.Splicer     our request to resize the channel, and the one splice that is open
+//	closing.Cooperative  shutdown and closing_signed
+//	fees.Rates           update_fee, and the fees of prepaid HTLC transactions
+//	fees.Allowance       how many HTLC outputs each end may add
+//	deadlines.Watch      when an HTLC must go on chain
+//	pacing.Pacer         when to sign
+//	recovery.Guard       what may be revoked or published while the disk may be stale
 //
-// A candidate is a funding that may replace the current one. While there are any, every commitment is
-// signed on each. The first that both ends see three blocks deep locks, and that ends the splice.
+// A part works directly on the base.Parts that it is given. Anything else that it needs of the channel is
+// named in its Host interface, and host.go implements all of those. Its stored fields are a struct within
+// slowState, so it never has to say that they have changed.
 //
-//	type            begins with  its phases                 a candidate's phases
-//	noSplice
-//	standardSplice  splice_init  negotiating or not         inputsUnsigned, inputsSigned, inputsComplete
-//	memberSplice    roll_call    answering, answered        unasked, memberSigned
-//	hubSplice       an order     planning, called, agreed   unasked, asked, memberSigned
-//
-// The last two share a part: the channel's place in a settlement, and the attempts that make its
-// candidates. Those can also die, when an input is spent elsewhere.
-//
-// Two rules keep the money safe in all three. No input is signed unless we hold the peer's signature on
-// our current commitment for that candidate. And from then on only the chain removes the candidate,
-// whatever the peer says.
-//
-// To add a phase, add it to the variant's own type, and to both directions in splicerecord.go.
+// This package keeps what joins them: the opening, the session that speaks BOLT 2's updates on one
+// connection, the admission of HTLCs, the books and the stored rows. Ending a session and restarting are
+// one function, forgetSession, so what survives the one survives the other.
 //
 // # Errors
 //

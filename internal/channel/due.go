@@ -45,7 +45,7 @@ func (env *Env) Estimate() Estimate { return Estimate{env.Market(), env.Guessing
 // It knows no deadlines. A channel with anything under way asks for every block, and Block alone decides what to do.
 func (c *Channel) Due() Due {
 	due := Due{Time: c.wake}
-	underWay := !c.isOpen() || c.Opening.Unconfirmed() || c.Opening.Unpaid() || c.uprooted() || // opening, or on chain
+	underWay := !c.isOpen() || c.Opening.Unconfirmed() || c.Opening.Unpaid() || c.fundingReorged() || // opening, or on chain
 		c.NeedsPeer() || !c.commits.Settled() || c.Backing.Until != 0 || c.FeeIsStale() || // payments and fees
 		!c.Splicer.Idle() || c.pause.Paused() ||
 		c.Closing.Wanted || c.Guard.Withholds() || c.Guard.Proved
@@ -61,7 +61,7 @@ func (c *Channel) Due() Due {
 
 // AppendFundings appends the outpoints whose spending concerns even an idle channel.
 func (c *Channel) AppendFundings(list []wire.OutPoint) []wire.OutPoint {
-	for _, f := range c.lineage() {
+	for _, f := range c.fundings() {
 		list = append(list, f.OutPoint)
 	}
 	return list

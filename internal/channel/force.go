@@ -62,7 +62,7 @@ func (c *Channel) lookForOwnClose() {
 		return
 	}
 	var fundings []wire.OutPoint
-	for _, f := range c.lineage()[len(c.Retired):] {
+	for _, f := range c.fundings()[len(c.Retired):] {
 		fundings = append(fundings, f.OutPoint)
 	}
 	c.Guard.CheckMempool()
@@ -81,7 +81,7 @@ func (c *Channel) stopIfClosing(txs []*wire.MsgTx) {
 	c.Guard.MempoolChecked()
 	for _, tx := range txs {
 		id := tx.TxHash()
-		known := slices.ContainsFunc(c.lineage(), func(f *base.FundingOutput) bool { return f.OutPoint.Hash == id })
+		known := slices.ContainsFunc(c.fundings(), func(f *base.FundingOutput) bool { return f.OutPoint.Hash == id })
 		if _, isCommitment := bolt3.ObscuredNumber(tx); isCommitment {
 			c.Guard.LeaveToPeer()
 			c.fail("a commitment of this channel has been published")
@@ -141,7 +141,7 @@ func (r *resolver) snapshot() *onchain.Snapshot {
 		Peer: c.Peer, Salt: c.Salt, PaymentKey: c.PaymentKey, Us: c.Local.Party, Them: c.Remote.Party, WeOpened: c.Opener,
 		Revocations: *c.commits.Revocations(), Behind: c.Guard.Proved, Sweep: c.Closing.LocalScript,
 	}
-	for i, f := range c.lineage() {
+	for i, f := range c.fundings() {
 		frozen := onchain.Funding{
 			OutPoint: f.OutPoint, Capacity: f.Capacity, OurKey: f.KeyIndex, TheirKey: f.RemoteKey, ConfirmedAt: f.ConfirmedAt,
 			OurDelta: f.Stake.LocalDelta.Msat(), TheirDelta: f.Stake.RemoteDelta.Msat(), Sigs: c.commits.SigsOn(&f.Funding),

@@ -19,6 +19,8 @@ import (
 // host is a Channel as its parts see it. Each declares in an interface what it uses.
 type host Channel
 
+// For commitments.
+
 func (h *host) Curve() *curve.Batch { return h.env.Curve }
 
 func (h *host) Secrets() *bolt3.Secrets { return (*Channel)(h).secrets() }
@@ -37,6 +39,8 @@ func (h *host) Removed(list []*commitments.HTLC) {
 	(*Channel)(h).keepReceipts(list)
 }
 
+// For any part.
+
 func (h *host) Alias() ln.ShortID            { return h.slowState.Alias }
 func (h *host) On() lnwire.On                { return (*Channel)(h).on() }
 func (h *host) Peer() ln.NodeID              { return h.slowState.Peer }
@@ -53,9 +57,11 @@ func (h *host) Conn() *Conn {
 	return h.session.conn
 }
 
+// For splicing.
+
 func (h *host) Adopt(f *base.FundingOutput) { (*Channel)(h).adopt(f) }
 func (h *host) AnswerTo(id ln.ShortID)      { (*Channel)(h).answerTo(id) }
-func (h *host) Hurry()                      { (*Channel)(h).pacer.Hurry() }
+func (h *host) Hurry()                      { h.pacer.Hurry() }
 func (h *host) Reconnect(reason string)     { (*Channel)(h).restart(reason) }
 func (h *host) Position() *risk.Position    { return (*Channel)(h).position() }
 func (h *host) LacksCommitment() bool       { return (*Channel)(h).lacksCommitment() }
@@ -69,10 +75,14 @@ func (h *host) Condition() splicing.Condition {
 	}
 }
 
+// For pacing and deadlines.
+
 func (h *host) Draining() bool      { return h.pause.Paused() || h.Closing.Wanted }
 func (h *host) SpliceDue() bool     { return h.Request != nil || h.HasCandidates() }
 func (h *host) HasCandidates() bool { return h.Splicer.CandidateCount() > 0 }
 func (h *host) NeedsPrepaid() bool  { return h.rates.NeedsPrepaid() }
+
+// For fees.
 
 func (h *host) Outline() risk.Commitments                { return (*Channel)(h).outline() }
 func (h *host) Room(rate ln.FeeRate) commitments.Room    { return h.Splicer.Room(rate) }
@@ -81,9 +91,11 @@ func (h *host) ShutDown() bool                           { return h.Closing.Seal
 func (h *host) AllowanceLapsed() bool                    { return h.watch.AllowanceLapsed() }
 func (h *host) ReviewRisk()                              { h.watch.NoteRise() }
 
-func (h *host) Fundings() []*base.FundingOutput { return (*Channel)(h).lineage() }
+// For closing.
+
+func (h *host) Fundings() []*base.FundingOutput { return (*Channel)(h).fundings() }
 func (h *host) WantClose(reason string)         { (*Channel)(h).wantClose(reason) }
-func (h *host) RepeatSigned()                   { (*Channel)(h).session.repeatSigned() }
+func (h *host) RepeatSigned()                   { h.session.repeatSigned() }
 func (h *host) Object(reason string)            { (*Channel)(h).object(reason) }
 func (h *host) PeerObjects(reason string)       { (*Channel)(h).noteDispute(reason).theirs++ }
 func (h *host) Fail(reason string)              { (*Channel)(h).fail(reason) }

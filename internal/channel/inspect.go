@@ -16,7 +16,7 @@ func (c *Channel) Commitments() *op.Commitments {
 
 func (c *Channel) commitments() *op.Commitments {
 	list := &op.Commitments{Channel: *c.View()}
-	for _, f := range c.lineage()[len(c.Retired):] {
+	for _, f := range c.fundings()[len(c.Retired):] {
 		if tx, toLocal := c.commits.Signed(&f.Funding); tx != nil {
 			list.Commitments = append(list.Commitments, op.Commitment{Funding: f.OutPoint, FundingOutput: f.TxOut(), Tx: tx, ToLocal: toLocal})
 		}

@@ -269,7 +269,7 @@ func (c *Channel) Untraced() bool {
 // alarm says what about the channel needs the operator's attention, or returns "".
 func (c *Channel) alarm() string {
 	switch {
-	case c.uprooted() && !c.spent():
+	case c.fundingReorged() && !c.spent():
 		return "a deep reorg has undone the funding transaction; no payments until it confirms again"
 	case c.Opening.fundingOverdue():
 		return "the channel is in use, and its funding transaction has not been mined"

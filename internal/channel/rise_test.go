@@ -141,7 +141,7 @@ func TestARestartedPhoneCancelsAPaymentThatARiseHasPricedOut(t *testing.T) {
 	rig.Equal(w, "the invoice", invoiceStatus(phone, paid), op.InvoiceCancelled)
 }
 
-// No spell lasts for a whole Hearing.
+// No run lasts for a whole grace period.
 func TestAPhoneThatNapsClosesEarlyForAPaymentThatItHolds(t *testing.T) {
 	t.Parallel()
 	w, phone, _ := bloatedPhoneWith(t, rig.Options{Watchful: true, Features: rig.Plain()}, 0)

@@ -35,7 +35,7 @@ func (c *Channel) Offer(o htlc.Offer) *op.Error {
 		return op.Errorf(op.PeerOffline, "channel %v is not online", c.Alias)
 	case o.Onion == nil && htlc.IsForward(o.Origin):
 		return op.Errorf(op.PeerOffline, "the payment for channel %v has waited through a restart, and lacks its onion", c.Alias)
-	case c.uprooted():
+	case c.fundingReorged():
 		return op.Errorf(op.Unavailable, "a reorg has undone the funding of channel %v", c.Alias)
 	case c.Opening.Unpaid() && o.ExtraFee == 0:
 		return op.Errorf(op.InsufficientFunds, "channel %v has not been paid for", c.Alias)

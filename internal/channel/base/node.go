@@ -59,6 +59,7 @@ type Node struct {
 	Watched, Missed int32
 }
 
+// Market is the feerate estimate, and at least the lowest that relays.
 func (n *Node) Market() ln.FeeRate { return max(n.FeeRate, ln.MinFeeRate) }
 
 // Surely is what the market is known to cost: an old estimate may be far too high.
@@ -72,8 +73,10 @@ func (n *Node) Surely() ln.FeeRate {
 // Final reports whether something mined at that height is past any reorg that we allow for.
 func (n *Node) Final(height int32) bool { return chain.Depth(height, n.Height) >= chain.FinalDepth }
 
+// Clock is the time as a Quiescer takes it.
 func (n *Node) Clock() quiesce.Clock { return quiesce.Clock{Now: n.Now, Late: n.Late} }
 
+// Public runs one curve operation, as do Sign and Verify. Other channels run while it waits for the batch.
 func (n *Node) Public(secret curve.Scalar) (p curve.Point) {
 	n.Curve.Public(secret, &p)
 	n.Curve.Wait()

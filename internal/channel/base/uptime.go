@@ -45,6 +45,7 @@ func (g *GracePeriod) Wake() (wake time.Time) {
 // Began is when the gap ended.
 func (g *GracePeriod) Began() time.Time { return g.until.Add(-GraceTime) }
 
+// RecheckBy has the channels Reconsider by that time, unless it has passed.
 func (n *Node) RecheckBy(t time.Time) {
 	if !t.Before(n.Now) {
 		n.Grace.recheck = group.Sooner(n.Grace.recheck, t)
