@@ -21,5 +21,5 @@ A backup by `cp -al` before the upgrade changes every file's time of change, so 
 
 ## Since then
 
-The excuse for linked files is back: `TestABackupByHardLinksLeavesAnEarlierReleasesFilesItsOwn`. A backup that is put back after the upgrade is now proved stale by the
-[freshness mark](../freshness-mark.md). What passes unseen is a backup of format 4 or 5 that was written over the files with its dates, and then linked, before the upgrade's first start.
+The excuse was tried again beside the [freshness mark](../freshness-mark.md), and undone again. A directory of format 4 or 5 has no mark, so the mark does not help.
+The change could only pass with a weaker `TestAnEarlierReleasesOwnFilesAreToldFromTheirBackup`, and a second reader refused that.

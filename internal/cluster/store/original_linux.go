@@ -18,26 +18,24 @@ const (
 type life struct {
 	born, written, changed time.Time
 	size                   uint64
-	links                  uint32
 }
 
 func lifeOf(path string) (_ life, known bool) {
-	const wanted = unix.STATX_BTIME | unix.STATX_MTIME | unix.STATX_CTIME | unix.STATX_SIZE | unix.STATX_NLINK
+	const wanted = unix.STATX_BTIME | unix.STATX_MTIME | unix.STATX_CTIME | unix.STATX_SIZE
 	var file unix.Statx_t
 	if unix.Statx(unix.AT_FDCWD, path, 0, wanted, &file) != nil || file.Mask&wanted != wanted {
 		return life{}, false
 	}
 	at := func(t unix.StatxTimestamp) time.Time { return time.Unix(t.Sec, int64(t.Nsec)) }
-	return life{at(file.Btime), at(file.Mtime), at(file.Ctime), file.Size, file.Nlink}, true
+	return life{at(file.Btime), at(file.Mtime), at(file.Ctime), file.Size}, true
 }
 
 // backdated is true of a copy that has kept its date.
 func (l life) backdated() bool { return l.written.Before(l.born) }
 
-// spansARun is true of the small files that a node makes as it starts and ends as it stops. A backup by hard
-// links hides when they were last changed, and they then get the benefit of the doubt.
+// spansARun is true of the small files that a node makes as it starts and ends as it stops.
 func (l life) spansARun() bool {
-	return l.size > 0 && l.size < smallFile && (l.changed.Equal(l.written) || l.links > 1) && l.written.Sub(l.born) >= copiedWithin
+	return l.size > 0 && l.size < smallFile && l.changed.Equal(l.written) && l.written.Sub(l.born) >= copiedWithin
 }
 
 // writtenInPlace reports whether the files' times prove that a node wrote them where they are. A copy that keeps

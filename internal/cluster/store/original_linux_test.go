@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/cluster/wal"
+	"harborlane.example/spliced/internal/lab/openbugs"
 )
 
 // runEarlierRelease leaves what a node of format 5 does when it starts, runs and stops.
@@ -76,12 +77,12 @@ func linkAll(t *testing.T, from string) {
 	}))
 }
 
-func TestABackupByHardLinksLeavesAnEarlierReleasesFilesItsOwn(t *testing.T) {
+func TestOpenBugABackupByHardLinksMakesAnEarlierReleasesFilesLookLikeACopy(t *testing.T) {
 	t.Parallel()
 	path := t.TempDir()
 	runEarlierRelease(t, path)
 	linkAll(t, path)
-	require.True(t, own(t, path), "the files on which the node last ran count as its own")
+	openbugs.Expect(t, "vault-5", own(t, path), "the files on which the node last ran count as its own")
 }
 
 func TestAnEarlierReleasesOwnFilesAreToldFromTheirBackup(t *testing.T) {
@@ -112,13 +113,11 @@ func TestAnEarlierReleasesOwnFilesAreToldFromTheirBackup(t *testing.T) {
 		runEarlierRelease(t, restored)
 		require.False(t, own(t, restored))
 	})
-	t.Run("and then linked", func(t *testing.T) {
+	t.Run("over the files, and then linked", func(t *testing.T) {
 		t.Parallel()
 		path, backup := t.TempDir(), t.TempDir()
 		runEarlierRelease(t, path)
 		copyOver(t, path, backup, true)
-		time.Sleep(50 * time.Millisecond) // for the file system's clock
-		require.NoError(t, os.RemoveAll(path))
 		copyOver(t, backup, path, true)
 		linkAll(t, path)
 		require.False(t, own(t, path))
