@@ -16,8 +16,8 @@ channel, and node ids are free, so the hub's loss had no bound.
 | **Leases from the control group** | |
 
 **Design.** The control group's `risk.Pool` never records less than a shard holds. A shard's report states what it holds and wants as absolute sums, with
-a random ticket, and only the grant for its latest ticket counts. So repeated, crossed and lost letters need no special case. A shard stores nothing:
-a new leader holds what its channels have at stake. A shard keeps its grant until the pool runs short and recalls it, so small payments need no letters.
+a random ticket, and only the grant for its latest ticket counts. So repeated, crossed and lost letters need no special case. A shard stores only
+that it has ever borrowed: a new leader holds what its channels have at stake, and reports that. A shard keeps its grant until the pool runs short and recalls it, so small payments need no letters.
 After an override, and at first use, the pool grants nothing until every shard has reported.
 
 A forward that lacks room is parked. An incoming HTLC cannot be, since it must be forwarded or failed in the step that commits it. So the channel
@@ -37,6 +37,9 @@ the close, which leaves an operator time to notice. To count every force-closed 
 | 40 payments of 4,000 sat each, and fees rise fivefold | 1,200,000 | 996,000 |
 
 Our first version forgot a closed channel's losses at a restart, because it skipped channels for which `HasHTLCs` is false, and that is false for every closed one.
+
+A model that tested the running cluster found that the pool leaked. A new leader with nothing at stake sent no report, though the last one might have held a reservation, or
+the stake of a peer that was trusted at the restart. Our model of the leases had missed it, because its failovers kept every payment.
 
 **Left open.** Two strangers can fill the limit for as long as their HTLCs last, and so stop old phones. A stranger that has the window can still
 delay the close of a channel on which it is the payee. Counting that would let anybody stop the hub's customers.

@@ -181,6 +181,28 @@ func TestAnHTLCThatIsNeverCommittedSoonFreesItsRoom(t *testing.T) {
 	rig.Equal(m.World, "the stake", m.stake(), 0)
 }
 
+func TestALeaseThatANewLeaderHasNoUseForGoesBack(t *testing.T) {
+	t.Parallel()
+	m := newCrowd(t, 8, risk.Strangers{Limit: strangerLimit}).fill()
+	for _, e := range m.strangers[:2] {
+		e.Out.HoldAt(lnwire.TypeCommitmentSigned) // so that a restart forgets the HTLC
+		m.hold(e, e.Far, 490_000)
+		e.Far.Pay(e, 1000) // whose signature reserves the room
+		m.Run()
+	}
+	for _, e := range m.strangers[2:] {
+		e.Pay(e.Far, 100_000_000).Fails(op.Busy)
+	}
+	m.hub.Crash()
+	for _, e := range m.strangers[2:] {
+		e.Wire.Connect()
+	}
+	m.Run()
+	for _, e := range m.strangers[2:] {
+		e.Pay(e.Far, 490_000_000).Succeeds()
+	}
+}
+
 // theft is one of the known ways to keep a hub from claiming plain HTLCs until they expire.
 type theft struct {
 	payments int

@@ -45,9 +45,10 @@ type Lease struct {
 	news bool
 }
 
-// NewLease returns the empty Lease of a new leader. lostMail says that the shard may have lost a Recall.
-func NewLease(limit ln.Sat, lostMail bool) *Lease {
-	return &Lease{limit: limit.Msat(), owed: lostMail, recount: lostMail}
+// NewLease returns the empty Lease of a new leader. borrowed says that an earlier leader has sent a Report, so that the
+// Pool may count more than this one finds at stake. lostMail says that the shard may have lost a Recall.
+func NewLease(limit ln.Sat, borrowed, lostMail bool) *Lease {
+	return &Lease{limit: limit.Msat(), owed: borrowed || lostMail, recount: lostMail}
 }
 
 // Used is what the shard has at stake.

@@ -33,7 +33,7 @@ type modelShard struct {
 func newModel(t *testing.T, seed uint64, shards int) *model {
 	m := &model{t: t, rand: rand.New(rand.NewPCG(seed, 0)), now: time.Unix(1e9, 0)}
 	for range shards {
-		m.shards = append(m.shards, &modelShard{lease: NewLease(modelLimit, false)})
+		m.shards = append(m.shards, &modelShard{lease: NewLease(modelLimit, false, false)})
 	}
 	return m
 }
@@ -95,7 +95,10 @@ func (m *model) end(s *modelShard, n int) {
 
 func (m *model) failOver(s *modelShard, lostMail bool) {
 	used := s.lease.Used()
-	s.lease, s.waiting = NewLease(modelLimit, lostMail), nil
+	for ; len(s.inFlight) > 0 && m.rand.IntN(2) == 0; s.inFlight = s.inFlight[1:] {
+		used -= s.inFlight[0] // it was only reserved, or its peer is trusted now
+	}
+	s.lease, s.waiting = NewLease(modelLimit, true, lostMail), nil
 	s.lease.NewAccount().Count(used)
 	if lostMail {
 		s.up, s.down = nil, nil

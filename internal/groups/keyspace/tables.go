@@ -26,6 +26,7 @@ var (
 	PeerBlobs     = owned("S", hashOfRest)  // node id
 	TrustedPeers  = owned("T", hashOfRest)  // node id
 	AdmittedPeers = owned("Rt", hashOfRest) // node id
+	StrangerLease = local("Rs")
 )
 
 // Payments and invoices.

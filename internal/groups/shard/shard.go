@@ -79,9 +79,9 @@ func Start(cfg Config) group.Start {
 		s.readOne = func(i int) { s.readPeer(s.reading[i]) }
 		s.advanceOne = func(i int) { s.advancing[i].due.Time = s.advancing[i].Advance() }
 		s.shared = channel.Env{
-Chain: *cfg.Params.GenesisHash, Pruner: channel.LoadPruner(env), Delay: cfg.Deadlines.Punish,
+			Chain: *cfg.Params.GenesisHash, Pruner: channel.LoadPruner(env), Delay: cfg.Deadlines.Punish,
 			Node: base.Node{
-Policy: cfg.Policy, KeepsReserve: cfg.KeepsReserve, Trust: s.trust.Trust,
+				Policy: cfg.Policy, KeepsReserve: cfg.KeepsReserve, Trust: s.trust.Trust,
 				Store: env, Curve: env.Curve(), Rand: env.Rand(), Ring: cfg.Ring, Txs: base.LoadTxWatcher(env), Accept: cfg.Accept, Sell: cfg.Sell,
 				Coordinator: cfg.Coordinator, Stays: cfg.Coordinator || cfg.AlwaysOn, Now: env.Now(), Height: s.blocks.Height(),
 			},

@@ -4,16 +4,21 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/groups/shard/service"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/risk"
 )
 
+func init() { keyspace.Declare(keyspace.StrangerLease, keyspace.Bytes("a flag")) }
+
 // strangers is the service that keeps a shard within its lease of the limit on strangers. See risk.Strangers.
 type strangers struct {
 	*host
 	lease *risk.Lease
+	// borrowed says that the shard has ever sent a report. It is stored.
+	borrowed bool
 	// waiting has the channels whose payments wait for a larger lease.
 	waiting []ln.ShortID
 }
@@ -21,7 +26,8 @@ type strangers struct {
 // start follows the loading of the channels. Only a node that forwards has the limit.
 func (s *strangers) start(r *service.Registry) {
 	limited := s.forwards()
-	s.lease = risk.NewLease(s.Strangers.Most(), limited && s.env.Overrides() > 0)
+	s.borrowed = s.env.Get([]byte(keyspace.StrangerLease)) != nil
+	s.lease = risk.NewLease(s.Strangers.Most(), s.borrowed, limited && s.env.Overrides() > 0)
 	if !limited {
 		return
 	}
@@ -65,6 +71,10 @@ func (s *strangers) retry() {
 // endStep follows the saving of the channels.
 func (s *strangers) endStep() (wake time.Time) {
 	report, due := s.lease.EndStep(s.shared.Now, s.box.Backlog(group.Control) == 0, s.env.Rand())
+	if due && !s.borrowed {
+		s.borrowed = true
+		s.env.Put([]byte(keyspace.StrangerLease), []byte{1})
+	}
 	if due {
 		s.tell(new(letters.LeaseReport(report)))
 	}
