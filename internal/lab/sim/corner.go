@@ -33,6 +33,7 @@ const AnyCorner = "any"
 var corners = []corner{
 	{name: "late-payees", long: true, late: true, often: []string{"suspend", "offline", "force-close"}},
 	{name: "old-disks", long: true, late: true, often: []string{"old-phone", "peer-disk", "hub-disk"}},
+	{name: "stale-hub", long: true, often: []string{"hub-rollback", "hub-rollback", "hub-rollback", "hub-rollback"}},
 	{name: "small-claims", long: true, small: true, often: []string{"market", "force-close", "offline"}},
 	{name: "hub-outages", long: true, late: true, often: []string{"long-death", "power-cut", "chain-server"}},
 	{name: "closes-amid-splices", often: []string{"closes", "splices", "bumps", "reorg", "double-spend", "cheat"}},

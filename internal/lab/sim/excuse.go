@@ -6,6 +6,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/recovery"
 )
 
 // excuse is a reason for which no Lightning node could have kept an HTLC's money. A loss without one fails the run.
@@ -73,7 +74,7 @@ func (l leg) windowedExcuse(preimageAt int32) excuse {
 	const toClose, toClaim, toOutbid = 24, 6, 18
 	n := l.payee().node
 	couldClose := func(h int32) bool {
-		return !n.hindered.idle[h] && !l.payer.censored[h] && l.canClose(l.payee(), h) && l.canClaim(h, l.payee())
+		return n.evidence == recovery.Current && !n.hindered.idle[h] && !l.payer.censored[h] && l.canClose(l.payee(), h) && l.canClaim(h, l.payee())
 	}
 	bidsEnough := func(h int32) bool { return l.canClaim(h, l.owner) && n.estimated[h].low >= n.market[h] }
 	running := func(h int32) bool { return !n.hindered.idle[h] }

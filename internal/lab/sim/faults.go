@@ -32,6 +32,7 @@ var faults = []fault{
 	{"clock-jump", 40 * time.Second, func(w *world) { w.onMachine((*machine).jumpClock) }},
 	{"hub-disk", 20 * time.Second, (*world).loseHubDisk},
 	{"peer-disk", 120 * time.Second, (*world).losePeerDisk},
+	{"hub-rollback", 400 * time.Second, (*world).rollBackHub},
 	{"reorg", 8 * time.Second, (*world).reorg},
 	{"double-spend", 6 * time.Second, (*world).doubleSpend},
 	{"vanish", 120 * time.Second, (*world).vanish},
@@ -300,11 +301,10 @@ func (w *world) losePeerDisk() {
 	m.takeBackup()
 	w.after(w.upTo(10*time.Second), func() {
 		if w.storming && n.sound() && !n.gone && m.backup != nil {
-			n.amnesiac = true
 			if w.oneIn(3) {
 				m.backup, n.birth = nil, simchain.StartHeight
 			}
-			m.restore("peer")
+			n.restorePeer()
 		}
 	})
 }
@@ -320,7 +320,6 @@ func (w *world) restoreAndClose() {
 		if !w.storming || !n.sound() || n.gone || m.backup == nil {
 			return
 		}
-		n.amnesiac = true
 		if m.ancient != nil {
 			m.backup = m.ancient
 		}
@@ -328,7 +327,7 @@ func (w *world) restoreAndClose() {
 		if !w.oneIn(3) {
 			m.sicken(syncing, min(w.upTo(20*time.Second), w.calmAt-w.now), w.rand.Int32N(200))
 		}
-		m.restore("peer")
+		n.restorePeer()
 		for _, e := range ends {
 			e.close(true)
 		}
@@ -397,6 +396,7 @@ func (w *world) heal() {
 	w.chain.SetFeeRate(253)
 	for _, n := range w.nodes {
 		n.takeOut()
+		n.recover()
 		for _, m := range n.machines {
 			m.cutOff = 0
 			m.cure()

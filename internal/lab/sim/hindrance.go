@@ -39,6 +39,11 @@ func (w *world) survey() {
 			n.hindered.link = w.now
 		}
 	}
+	for _, m := range w.hub.machines {
+		if m.copied && m.whole() {
+			m.copied, m.stale = false, false
+		}
+	}
 	w.hub.checkLeaders()
 	w.after(surveyEvery, w.survey)
 }
@@ -57,6 +62,7 @@ func (n *node) checkLeaders() {
 	}
 	switch {
 	case n.now-n.hindered.stirred < peace || len(down) > 1:
+	case len(down) > 0 && slices.ContainsFunc(n.machines, func(m *machine) bool { return m.stale }): // the operator waits for it
 	case n.hindered.led == n.now:
 		for _, m := range down {
 			m.sidelined = true

@@ -46,6 +46,8 @@ type machine struct {
 	// refuses says that only its process has died, so that its host tells callers so. sidelined says that
 	// the others have had time to arrange to do without it.
 	refuses, sidelined bool
+	// copied and stale are what a hub machine finds out about its disk when it starts, until it has caught up.
+	copied, stale bool
 }
 
 func (m *machine) String() string {
@@ -77,9 +79,11 @@ func (m *machine) dispose() {
 	}
 }
 
-func (m *machine) takeBackup() {
+func (m *machine) takeBackup() { m.backup = m.copyDisk() }
+
+func (m *machine) copyDisk() *disk {
 	m.must(m.db.Sync())
-	m.backup = &disk{log: slices.Clip(m.disk.log), fs: m.disk.fs.CrashClone(vfs.CrashCloneCfg{}), founder: m.disk.founder}
+	return &disk{log: slices.Clip(m.disk.log), fs: m.disk.fs.CrashClone(vfs.CrashCloneCfg{}), founder: m.disk.founder}
 }
 
 // life is one run of a machine's process. It is its Core's Outside.
@@ -140,7 +144,7 @@ func (m *machine) start() {
 		links: map[*node]*link{}, keeps: map[*node]bool{}, told: map[*end]word{}, needed: map[ln.ShortID]bool{},
 	}
 	l.core = core.New(core.Config{
-		Self: m.number, Machines: len(m.machines), Founder: m.disk.founder, Seed: m.secret(),
+		Self: m.number, Machines: len(m.machines), Founder: m.disk.founder, Copied: m.copied, Stale: m.stale, Seed: m.secret(),
 		Threads:     1 + m.number,
 		RetainBytes: pick(m.world, 4<<10, 1<<20), DB: m.db, Outside: l, Log: slog.New(logger{l}),
 	})

@@ -1,12 +1,10 @@
 package sim
 
 import (
-	"slices"
 	"time"
 
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/op"
 )
 
 // From BOLT 2, in blocks before an HTLC expires: whoever has its preimage goes on chain at claimAhead,
@@ -146,32 +144,4 @@ func (k *link) checkClaim(m *lnwire.UpdateFulfillHTLC) {
 	if p != nil && p.to.node == k.node && p.tries == 1 && p.ordered >= k.conn.since && k.knownBlind(p.ordered) {
 		k.fail("%v takes %v, and its chain server has been %s since %.3f s", k, p, k.server.ailment, k.server.since.Seconds())
 	}
-}
-
-// word is what a process knows of a channel that its disk may have forgotten.
-type word struct {
-	// current is the process's latest commitment by the peer's count, and at when the peer first said so.
-	current uint64
-	at      time.Duration
-	// revokedSince says that it has revoked a commitment itself, and so has no doubt left.
-	revokedSince bool
-}
-
-func (l *life) noteWord(e *end, current uint64) {
-	if told, asked := l.told[e]; !asked || !told.revokedSince && told.current != current {
-		l.told[e] = word{current: current, at: l.now}
-	}
-}
-
-// mayRisk reports whether a node that may have an old disk has one of the reasons of docs/closing.md to
-// publish without its peer's word: it was asked to and has waited askPatience blocks, or it would lose an HTLC.
-func (e *end) mayRisk(number uint64) bool {
-	const askPatience = 144
-	tip, l := e.chain.Tip().Height, e.node.machines[0].life
-	hub := e.other().stored
-	asked := e.ordered || hub == nil || hub.Channel.Status == op.ChannelForceClosing || hub.Channel.Status == op.ChannelClosed
-	return asked && tip >= l.startHeight+l.slept+askPatience || e.now-max(e.node.hindered.link, e.hub.hindered.own) < reconnectWithin &&
-		slices.ContainsFunc(e.contents[number].sheet(e.first.balances, 0).open[1-e.side], func(u update) bool {
-			return tip < u.expiry && u.expiry-tip <= claimAhead+spliceLead
-		})
 }

@@ -65,6 +65,11 @@ type node struct {
 	thief, downgraded bool
 	silence           *silence
 	estimated         map[int32]estimates
+	// evidence is how plain it is to the node that it has been restored or moved, and verdict how it learns that.
+	evidence recovery.Freshness
+	verdict  recovery.Disk
+	// halted says that it is stale and awaits the operator's order, and backedUp that the hub has had its one full backup.
+	halted, backedUp bool
 	// gone keeps it down until the run is nearly over.
 	gone, wasGone bool
 	// pocket is set while a phone is put away, and offline is until when it cannot reach the hub.
@@ -133,6 +138,7 @@ func (w *world) populate() {
 func (w *world) addNode(name string, machines, shards int) *node {
 	n := &node{world: w, name: name, ring: keys.NewRing(w.secret()), shards: shards, sluggish: pick(w, ms/10, ms, 4*ms)}
 	n.estimated, n.hindered.idle, n.hindered.ranBefore = map[int32]estimates{}, map[int32]bool{}, map[int32]bool{}
+	n.verdict.Alone = machines == 1
 	n.anchorReserve, w.nodes = pick[ln.Sat](w, 0, 100_000), append(w.nodes, n)
 	for range shards + 1 {
 		n.histories = append(n.histories, newHistory(n))
@@ -157,7 +163,7 @@ func (l *life) app(index group.Index) group.Start {
 	}
 	return shard.Start(shard.Config{
 		Ring: l.ring, Params: &chaincfg.RegressionNetParams, Shards: l.shards, Chain: source{l}, Dialer: l,
-		Coordinator: hub, AlwaysOn: l.claimsForeground(), Disk: recovery.Disk{Alone: !hub}, Policy: l.policy, HoldFor: l.holdFor, Birth: l.birth, Observer: l.observe, Log: log,
+		Coordinator: hub, AlwaysOn: l.claimsForeground(), Disk: l.verdict, Policy: l.policy, HoldFor: l.holdFor, Birth: l.birth, Observer: l.observe, Log: log,
 		Crowded: hub && l.has("crowded") && l.ring.NodeID()[4]%2 == 0, // in one run of two
 		Sell:    terms, SettleEvery: l.settleEvery, KeepsReserve: l.anchorReserve > 0, AskHeights: true, Deadlines: l.deadlines, Saved: l.checkSaved, Skipped: l.checkSkipped, Clock: l.steadyClock,
 	})

@@ -47,6 +47,7 @@ func (k *link) checkSent(message lnwire.Message) {
 	}
 	k.transcribe(e, message)
 	e.noteCoins(message)
+	e.checkStaleMessage(message)
 	if message.Type() == lnwire.TypeRevokeAndAck {
 		k.told[e] = word{revokedSince: true}
 	}
@@ -154,21 +155,7 @@ func (l *life) checkBroadcast(tx *wire.MsgTx) {
 			c.ends[0].checkSigned(id)
 			c.ends[1].checkSigned(id)
 		case spends && e != nil && !l.liar:
-			told, asked := l.told[e]
-			switch number, own := e.numbers[id]; {
-			case !own || number >= e.revoked:
-			case told.revokedSince || told.current > number && l.now-told.at > reconnectWithin:
-				l.fail("%v broadcast commitment %d, which it knew to be revoked", e, number)
-			case l.amnesiac && e.ordered && asked && told.current == number:
-				// The revocation was lost both on the way and with the disk, so nobody has it.
-				l.count("old disks that a peer vouched for")
-			case l.amnesiac && e.mayRisk(number):
-				l.count("old disks that took the risk")
-				e.revokedTx, l.liar = tx, true
-				e.closing, e.forcing = true, true
-			default:
-				l.fail("%v broadcast commitment %d, which it has revoked", e, number)
-			}
+			l.checkPublished(e, tx)
 		}
 	}
 }

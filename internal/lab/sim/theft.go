@@ -82,6 +82,9 @@ func (w *world) theft() {
 	for _, n := range where(w.peers(), func(n *node) bool { return n.thief || w.hub.thief }) {
 		w.planHeist(n)
 	}
+	if w.has("move") && w.oneIn(4) {
+		w.before(w.plot.expiry-w.rand.Int32N(20), w.hub.move)
+	}
 	for range w.rand.IntN(3) {
 		w.planSpike()
 	}
@@ -173,16 +176,31 @@ func (w *world) planHeist(n *node) {
 		n.planAbsence(pick(w, turns...))
 	}
 
-	strike := func(*link) {
-		n.fallSilent()
-		for _, m := range slices.Concat(n.machines, w.hub.machines) {
-			if m.thief {
-				m.estimator.fixed = m.estimate()
-			}
-		}
+	strike := func(*link) { n.fallSilent() }
+	switch {
+	case n.thief:
+	case w.has("old-phone") && w.oneIn(4):
+		strike = func(*link) { n.revokeAndRestore() }
+	case w.has("move") && w.oneIn(6):
+		w.before(w.plot.expiry-25, n.move)
 	}
 	w.tripwires = append(w.tripwires, &tripwire{types: []lnwire.Type{lnwire.TypeUpdateFulfillHTLC}, on: n, prompt: true, strike: strike})
-	w.after(2*holdInTheft, func() { strike(nil) })
+	w.after(2*holdInTheft, n.fallSilent)
+}
+
+// revokeAndRestore copies a phone's disk as it claims a payment, and puts the copy back once that commitment is
+// revoked. The hub then does all that it can to have the phone publish it.
+func (n *node) revokeAndRestore() {
+	n.after(0, n.machines[0].takeBackup)
+	n.after(n.between(100*ms, 2*time.Second), func() {
+		n.fallSilent()
+		n.restorePeer()
+		for _, e := range n.endsOf(n) {
+			if n.oneIn(2) {
+				e.close(true)
+			}
+		}
+	})
 }
 
 // bait starts the payments that a thief means to keep both ways: those that it pays and takes back, and those that

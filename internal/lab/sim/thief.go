@@ -46,6 +46,9 @@ func (n *node) fallSilent() {
 			c.closing, c.forcing = true, true
 		}
 	}
+	for _, m := range where(slices.Concat(n.machines, n.hub.machines), func(m *machine) bool { return m.thief }) {
+		m.estimator.fixed = m.estimate() // so that no spike makes it give up
+	}
 	for _, c := range n.conns {
 		if c.joins(n) {
 			n.sever(c)
