@@ -215,6 +215,6 @@ func (e *end) mayRisk(number uint64) bool {
 	}
 	unheard := e.node.silence != nil || e.now-max(e.node.hindered.link, e.hub.hindered.own) < reconnectWithin
 	return unheard && (noSign || !e.windowed()) && slices.ContainsFunc(e.contents[number].sheet(e.first.balances, 0).open[1-e.side], func(u update) bool {
-		return tip < u.expiry && u.expiry-tip <= claimAhead+spliceLead
+		return (tip < u.expiry || e.windowed()) && u.expiry-tip <= claimAhead+spliceLead
 	})
 }

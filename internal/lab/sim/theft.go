@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -69,6 +71,9 @@ func (w *world) theft() {
 	w.plot = plot{finalDelta: pick[uint32](w, 40, 40, 144), due: map[int32][]func(){}}
 	w.miner = miner{gap: func() time.Duration { return theftGap }, lag: 20 * ms}
 	w.chain.SetFeeRate(pick[ln.FeeRate](w, 253, 750, 1250, 2500))
+	if w.corner.thieves == somePeers && w.hub.anchorReserve > 0 && w.has("scarce-coins") && w.oneIn(4) {
+		w.makeCoinsScarce()
+	}
 	for _, n := range w.peers() {
 		w.volley(n) // so that there are commitments to revoke
 	}
@@ -129,6 +134,20 @@ func (w *world) advancePlot() (pause time.Duration) {
 		}
 	}
 	return 0
+}
+
+// makeCoinsScarce gives a thief more channels than the hub has coins for their closes, and leaves the hub only those coins.
+func (w *world) makeCoinsScarce() {
+	thief, batch := pick(w, where(w.peers(), func(n *node) bool { return n.thief })...), &op.Open{Key: w.newKey(), FeeRate: w.chain.FeeRate()}
+	for range 10 {
+		batch.Channels = append(batch.Channels, op.NewChannel{Peer: thief.ring.NodeID(), Capacity: 1_000_000, Push: 500_000_000})
+	}
+	ask[op.Opened](w.hub, group.Control, batch)
+	w.sleep(12 * theftGap)
+	elsewhere := bolt3.KeyOutput(curve.Public(w.secret()))
+	w.hub.earned -= ask[op.Withdrawn](w.hub, group.Control, &op.Withdraw{Key: w.newKey(), Script: elsewhere, All: true, FeeRate: w.chain.FeeRate()}).Amount.Msat()
+	w.sleep(2 * theftGap)
+	w.count("hubs left with only their reserve")
 }
 
 // leaveSettlementOpen starts splices that stay unmined until the heists are under way. A spike can then leave them behind.
