@@ -41,6 +41,7 @@ var corners = []corner{
 	{name: "sidelines", slow: true, often: []string{"hub-disk", "partition", "isolate", "freeze", "crash"}},
 	{name: "clocks", often: []string{"clock-jump", "clock-jump", "crash", "isolate", "suspend"}},
 	{name: "first-payments", newcomers: true, often: []string{"reorg"}},
+	{name: "liars", often: []string{"lie", "lie"}},
 	{name: "swarm"},
 	{name: "thieving-hub", thieves: theHub},
 	{name: "thieving-peers", thieves: somePeers},

@@ -288,7 +288,7 @@ func (w *world) unclosed() (why string) {
 			continue
 		}
 		for _, e := range c.ends {
-			if e.node.gone || e.node.liar {
+			if e.node.gone || e.node.liar && e.node != w.hub {
 				continue
 			}
 			v := e.view()

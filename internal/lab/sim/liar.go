@@ -13,9 +13,9 @@ import (
 	"harborlane.example/spliced/internal/wallet"
 )
 
-// corrupt turns a peer into a liar for the rest of the storm.
+// corrupt turns a peer, or the hub, into a liar for the rest of the storm.
 func (w *world) corrupt() {
-	if n := pick(w, w.peers()...); n.sound() && !n.gone {
+	if n := pick(w, w.nodes...); n.sound() && !n.gone {
 		w.say(n, "BEGINS TO LIE")
 		n.liar = true
 	}
