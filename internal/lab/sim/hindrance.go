@@ -21,6 +21,8 @@ type hindrances struct {
 	idle map[int32]bool
 	// ranBefore holds those of them just before which it ran undisturbed for some seconds.
 	ranBefore map[int32]bool
+	// apart holds the heights at which a fault may have kept it from talking to its peers.
+	apart map[int32]bool
 }
 
 const (
@@ -95,6 +97,7 @@ func (w *world) surveyBlock(height int32) {
 		if n.asleep() || n.disabled() {
 			n.hindered.idle[height] = true
 		}
+		n.hindered.apart[height] = n.hindered.idle[height] || n.shaken() || n != w.hub && n.cutFromHub()
 		if l := n.machines[0].life; l != nil && n.asleep() {
 			l.slept++
 		}

@@ -46,7 +46,7 @@ type link struct {
 func (k *link) Peer() ln.NodeID { return k.other.ring.NodeID() }
 
 func (k *link) Init() *lnwire.Init {
-	features := lnwire.Offered().Offer(lnwire.ClaimWindow)
+	features := lnwire.Offered()
 	if k.plain || k.other.plain || k.thief && (k.downgraded || k.other.downgraded) {
 		features = features.Without(lnwire.ClaimWindow)
 	}

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"cmp"
+
 	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
 )
@@ -11,7 +13,7 @@ const mostUnclaimed ln.Sat = 100_000
 // checkLosses judges the forwards that the hub paid for and did not collect. Every one needs an excuse and is a
 // loss in its export, and the small ones of a channel keep to their limit.
 func (w *world) checkLosses() {
-	if !w.hub.sound() {
+	if w.hub.liar || w.hub.thief {
 		return
 	}
 	booked := w.hub.bookedLosses()
@@ -19,6 +21,12 @@ func (w *world) checkLosses() {
 	for _, p := range where(w.payments, (*payment).lostByHub) {
 		in, out := p.legs()
 		why := forwardExcuse(in, out)
+		if in.payee().stale || out.payer.stale {
+			if !in.payee().recoverable() || !out.payer.recoverable() {
+				continue
+			}
+			why = cmp.Or(why, staleExcuse(in, out))
+		}
 		if why == inexcusable {
 			w.fail("%v was paid by the hub, which was running: it got %v, and gave %v", p, in, out)
 		}
@@ -28,7 +36,7 @@ func (w *world) checkLosses() {
 			w.fail("the hub paid %d msat for %v, whose payer's HTLC was %s, and exports a loss of %d", out.amount, p, in.fate, lost)
 		}
 		// The limit goes by the market when each payment was taken.
-		if why == wasAway || why == heldUp || countBlocks(p.height, in.deadline(), w.hub.spiked) > 0 {
+		if why == wasAway || why == heldUp || w.hub.amnesiac || countBlocks(p.height, in.deadline(), w.hub.spiked) > 0 {
 			continue
 		}
 		c := p.from.channel

@@ -70,6 +70,7 @@ type node struct {
 	verdict  recovery.Disk
 	// halted says that it is stale and awaits the operator's order, and backedUp that the hub has had its one full backup.
 	halted, backedUp bool
+	staleSince       int32
 	// gone keeps it down until the run is nearly over.
 	gone, wasGone bool
 	// pocket is set while a phone is put away, and offline is until when it cannot reach the hub.
@@ -137,7 +138,8 @@ func (w *world) populate() {
 
 func (w *world) addNode(name string, machines, shards int) *node {
 	n := &node{world: w, name: name, ring: keys.NewRing(w.secret()), shards: shards, sluggish: pick(w, ms/10, ms, 4*ms)}
-	n.estimated, n.hindered.idle, n.hindered.ranBefore = map[int32]estimates{}, map[int32]bool{}, map[int32]bool{}
+	n.estimated = map[int32]estimates{}
+	n.hindered = hindrances{idle: map[int32]bool{}, ranBefore: map[int32]bool{}, apart: map[int32]bool{}}
 	n.verdict.Alone = machines == 1
 	n.anchorReserve, w.nodes = pick[ln.Sat](w, 0, 100_000), append(w.nodes, n)
 	for range shards + 1 {
@@ -157,7 +159,7 @@ func (l *life) app(index group.Index) group.Start {
 	log, hub := slog.New(logger{l}), l.node == l.hub
 	if index == group.Control {
 		return control.Start(control.Config{
-			Ring: l.ring, Shards: l.shards, Chain: source{l}, Coordinator: hub, SettleEvery: l.settleEvery,
+			Ring: l.ring, Shards: l.shards, Chain: source{l}, Coordinator: hub, Disk: l.verdict, SettleEvery: l.settleEvery,
 			SettleWait: l.settleWait, MaxMembers: l.maxMembers, AnchorReserve: l.anchorReserve, Pool: l.pool, Clock: l.steadyClock, Birth: l.birth, Observer: l.observe, Log: log,
 		})
 	}

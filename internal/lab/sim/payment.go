@@ -161,6 +161,9 @@ func (p *payment) send() {
 	p.orders = append(p.orders, moment{payer.now, payer.chain.Tip().Height})
 	held := p.holdUpACall()
 	p.call(p.arrive(), func(answer any) {
+		if refusal, _ := answer.(*op.Error); refusal != nil && refusal.Code == op.OutcomeUnknown && payer.amnesiac {
+			answer = &op.Payment{Status: op.PaymentUnknown}
+		}
 		got, ok := answer.(*op.Payment)
 		if !ok {
 			payer.fail("%v was answered with: %v", p, answer)

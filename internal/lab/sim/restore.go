@@ -48,9 +48,11 @@ func (w *world) rollBackHub() {
 	for _, m := range hub.machines {
 		backups = append(backups, m.copyDisk())
 	}
-	w.volley(pick(w, w.peers()...))
-	w.after(w.between(500*ms, 10*time.Second), func() {
-		if !w.storming || slices.ContainsFunc(hub.machines, func(m *machine) bool { return !m.whole() }) {
+	for _, e := range w.endsOf(hub) {
+		e.backedUpOn = e.fundings[e.stored.Channel.Funding.Hash]
+	}
+	rollBack := func(*link) {
+		if !w.storming || !hub.sound() || slices.ContainsFunc(hub.machines, func(m *machine) bool { return !m.whole() }) {
 			return
 		}
 		hub.amnesiac, hub.evidence = true, recovery.Stale
@@ -61,6 +63,11 @@ func (w *world) rollBackHub() {
 		}
 		hub.turnStale()
 		hub.override()
+	}
+	w.after(w.upTo(10*time.Second), func() {
+		for _, n := range w.peers() {
+			w.amidPayments(n, rollBack)
+		}
 	})
 }
 
@@ -113,7 +120,7 @@ func (n *node) turnStale() {
 			e.stale, e.frozenBefore = true, e.status() == op.ChannelForceClosing || e.stored == nil
 		}
 	}
-	n.halted = true
+	n.halted, n.staleSince = true, n.chain.Tip().Height
 	for _, p := range n.payments[max(0, len(n.payments)-40):] {
 		p.checkStaleAnswers(n)
 	}
@@ -217,4 +224,27 @@ func (e *end) mayRisk(number uint64) bool {
 	return unheard && (noSign || !e.windowed()) && slices.ContainsFunc(e.contents[number].sheet(e.first.balances, 0).open[1-e.side], func(u update) bool {
 		return (tip < u.expiry || e.windowed()) && u.expiry-tip <= claimAhead+spliceLead
 	})
+}
+
+// recoverable reports whether a stale hub can learn from its peer what became of the channel's HTLCs.
+func (e *end) recoverable() bool {
+	f, _ := e.current()
+	peer := e.other().node
+	return e.backedUpOn == f && peer.sound() && !peer.older && !peer.wasGone
+}
+
+// staleExcuse says why a stale hub could not collect a forward. It needs the payee's preimage and the payer's close in time.
+func staleExcuse(in, out leg) excuse {
+	const toCollect = 24
+	hub := in.payer.hub
+	together := func(h int32) bool {
+		return !hub.hindered.apart[h] && !in.payer.node.hindered.apart[h] && !out.payee().node.hindered.apart[h]
+	}
+	switch {
+	case in.amount.Sat() <= uneconomic:
+		return tooSmall
+	case hasRun(max(hub.staleSince, in.payer.byHash[in.hash].releasedAt), in.expiry-claimAhead, toCollect, together):
+		return inexcusable
+	}
+	return wasAway
 }

@@ -42,6 +42,8 @@ type plot struct {
 	// due holds what happens just before each block, and end is the last block.
 	due map[int32][]func()
 	end int32
+	// patient has the thieves leave the close to a hub that doubts its disk.
+	patient bool
 	// pause puts off the next block.
 	pause time.Duration
 }
@@ -84,11 +86,12 @@ func (w *world) theft() {
 
 	w.plot.expiry = w.chain.Tip().Height + int32(w.plot.finalDelta) + 6
 	w.plot.turns = []int32{w.plot.expiry - 30, w.plot.expiry - 20, w.plot.expiry, w.plot.expiry + 10}
+	if !w.hub.thief && w.has("move") && w.oneIn(4) {
+		w.plot.patient = true
+		w.before(w.plot.expiry-w.rand.Int32N(20), w.hub.move)
+	}
 	for _, n := range where(w.peers(), func(n *node) bool { return n.thief || w.hub.thief }) {
 		w.planHeist(n)
-	}
-	if w.has("move") && w.oneIn(4) {
-		w.before(w.plot.expiry-w.rand.Int32N(20), w.hub.move)
 	}
 	for range w.rand.IntN(3) {
 		w.planSpike()
@@ -255,6 +258,9 @@ func (e *end) bait() {
 func (e *end) planClose() (height int32) {
 	w := e.world
 	height = w.plot.expiry + pick(w, -25, 3, w.someBlocks(), w.someBlocks(), w.someBlocks())
+	if w.plot.patient {
+		height = w.plot.expiry + int32(w.policy.ExpiryDelta) + claimWindow
+	}
 	e.loot = &loot{closeAt: height, claimAt: pick(w, math.MaxInt32, math.MaxInt32, math.MaxInt32, height+w.someBlocks())}
 	cheats := w.has("cheat") && w.oneIn(6)
 	w.before(height, func() {
