@@ -30,8 +30,8 @@ func (p *payment) checkAgreement(status op.PaymentStatus, invoice op.InvoiceStat
 	story := func(what string) {
 		w.fail("%v, of %d msat, %s: it is %s and its invoice %q; the payer's HTLC was %s, and the payee's %s", p, p.order.Amount, what, status, invoice, in, out)
 	}
-	// What the chain cannot show, the ends of a closed channel tell each other, unless one is older or stays away.
-	told := !slices.ContainsFunc([]*node{p.from.node, payee}, func(n *node) bool { return n.older || n.wasGone })
+	// What the chain cannot show, the ends of a closed channel tell each other, unless one is not spliced or stays away.
+	told := !slices.ContainsFunc([]*node{p.from.node, payee}, func(n *node) bool { return n.standard || n.wasGone })
 	switch {
 	case status == op.PaymentFailed && in == delivered:
 		story("cost its payer the money")
@@ -73,7 +73,7 @@ func (p *payment) follow(in, out leg) {
 // writtenOff reports whether the hub has borne a forward that it could not collect: one not worth a claim,
 // on a closed channel, from a payer that cannot be told of the preimage.
 func (p *payment) writtenOff() bool {
-	return p.from.forcing && p.from.node.older && p.order.Amount.Sat() <= uneconomic && p.from.hub.bookedLosses()[p.order.Hash.String()] > 0
+	return p.from.forcing && p.from.node.standard && p.order.Amount.Sat() <= uneconomic && p.from.hub.bookedLosses()[p.order.Hash.String()] > 0
 }
 
 func (p *payment) owe(n *node, amount ln.Msat, moved bool) {

@@ -74,6 +74,7 @@ func (w *world) end() {
 	}
 	w.checkPurchases()
 	w.checkLosses()
+	w.checkStrangerLimit()
 	w.countMoney()
 	w.checkExports()
 	w.sleep(0)
@@ -182,7 +183,8 @@ func (w *world) useAgain() {
 					spendable -= p.order.Amount
 				}
 			}
-			return !e.stuck() && spendable > 4*amount.Msat()
+			unpaid := c.ends[0].stored.Channel.Owed > 0 // The hub may close it at any moment.
+			return !unpaid && !e.stuck() && spendable > 4*amount.Msat()
 		})...)
 		if e != nil {
 			ask[op.Splice](e.node, e.shard(), &op.RequestSplice{Key: "last", Channel: e.alias, Amount: -amount, FeeLimit: feeLimit})

@@ -59,7 +59,7 @@ func (l leg) plainExcuse(preimageAt int32) excuse {
 		return wasAway
 	case countBlocks(from, l.expiry, censored) > claimAhead/3:
 		return heldUp
-	case countBlocks(from, l.expiry, spiked) > claimAhead/3, n.coinless && (n.older || l.outbid()):
+	case countBlocks(from, l.expiry, spiked) > claimAhead/3, n.coinless && (n.standard || l.outbid()):
 		return feesRose
 	case l.pricedOut(preimageAt):
 		return tooSmall

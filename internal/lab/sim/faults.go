@@ -61,7 +61,7 @@ func Faults() (names []string) {
 			names = append(names, f.name)
 		}
 	}
-	return append(names, "sleeping-members", "no-coin", "foreground", "crowded", "estimates", "move", "scarce-coins", "long-storm")
+	return append(names, "sleeping-members", "no-coin", "foreground", "crowded", "estimates", "stranger-limit", "move", "scarce-coins", "long-storm")
 }
 
 func (w *world) has(fault string) bool { return !slices.Contains(w.Without, fault) }
@@ -300,7 +300,7 @@ func (w *world) losePeerDisk() {
 	m := n.machines[0]
 	m.takeBackup()
 	w.after(w.upTo(10*time.Second), func() {
-		if w.storming && n.sound() && !n.gone && m.backup != nil {
+		if w.storming && n.mayTurnUnsound() && m.backup != nil {
 			if w.oneIn(3) {
 				m.backup, n.birth = nil, simchain.StartHeight
 			}
@@ -317,7 +317,7 @@ func (w *world) restoreAndClose() {
 	m.takeBackup()
 	w.volley(n)
 	w.after(w.between(2*time.Second, 30*time.Second), func() {
-		if !w.storming || !n.sound() || n.gone || m.backup == nil {
+		if !w.storming || !n.mayTurnUnsound() || m.backup == nil {
 			return
 		}
 		if m.ancient != nil {

@@ -15,7 +15,7 @@ import (
 
 // corrupt turns a peer, or the hub, into a liar for the rest of the storm.
 func (w *world) corrupt() {
-	if n := pick(w, w.nodes...); n.sound() && !n.gone {
+	if n := pick(w, w.nodes...); n.mayTurnUnsound() {
 		w.say(n, "BEGINS TO LIE")
 		n.liar = true
 	}

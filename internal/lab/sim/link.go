@@ -46,17 +46,18 @@ type link struct {
 func (k *link) Peer() ln.NodeID { return k.other.ring.NodeID() }
 
 func (k *link) Init() *lnwire.Init {
-	features := lnwire.Offered()
-	if k.plain || k.other.plain || k.thief && (k.downgraded || k.other.downgraded) {
-		features = features.Without(lnwire.ClaimWindow)
+	init := &lnwire.Init{Features: lnwire.Offered(), Coordinator: k.other.node == k.hub}
+	switch {
+	case k.standard || k.other.standard:
+		init.Features = lnwire.Features(nil).Offer(lnwire.LargeChannels, lnwire.Anchors, lnwire.Quiesce, lnwire.ScidAlias, lnwire.Splice)
+	case k.plain || k.other.plain:
+		init.Features = init.Features.Without(lnwire.ClaimWindow)
+	case k.thief && (k.downgraded || k.other.downgraded):
+		init.Features, init.Version = init.Features.Without(lnwire.ClaimWindow), lnwire.OurVersion
+	default:
+		init.Version = lnwire.OurVersion
 	}
-	if k.older || k.other.older {
-		features = lnwire.Features(nil).Offer(lnwire.LargeChannels, lnwire.Anchors, lnwire.Quiesce, lnwire.ScidAlias, lnwire.Splice)
-		if !k.standard && !k.other.standard {
-			features = features.Offer(lnwire.Settlements)
-		}
-	}
-	return &lnwire.Init{Features: features, Coordinator: k.other.node == k.hub, Version: lnwire.OurVersion}
+	return init
 }
 
 // Send is where messages leave a node, and so where they are checked and where faults lie in wait.

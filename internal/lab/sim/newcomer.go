@@ -35,7 +35,7 @@ func (w *world) addNewcomer() *node {
 
 // welcome has a new phone, or sometimes an old one, order channels. A fault often meets the opening.
 func (w *world) welcome() {
-	n := pick(w, where(w.peers(), func(n *node) bool { return !n.older })...)
+	n := pick(w, where(w.peers(), func(n *node) bool { return !n.standard })...)
 	if w.newcomers < maxNewcomers && (n == nil || !w.oneIn(3)) {
 		n = w.addNewcomer()
 	}

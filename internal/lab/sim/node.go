@@ -20,6 +20,7 @@ import (
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/recovery"
+	"harborlane.example/spliced/internal/risk"
 	"harborlane.example/spliced/internal/wallet"
 )
 
@@ -39,10 +40,9 @@ type node struct {
 	histories []*history // by group
 	waiting   []*request // and some that have been answered since
 
-	// standard makes it a peer that knows only BOLT 2's splices. An older one, which every standard one
-	// is, has none of our features but settlements.
-	standard, older bool
-	// plain makes it a peer that lacks only the claim window.
+	// standard makes it a peer that knows only BOLT 2's splices.
+	standard bool
+	// plain makes it a peer that lacks the claim window and speaks version 1 of our extension, as release 3576d47a does.
 	plain         bool
 	holdFor       time.Duration
 	deadlines     shard.Deadlines
@@ -91,7 +91,7 @@ func (n *node) String() string { return n.name }
 func (n *node) sound() bool { return !n.liar && !n.amnesiac && !n.thief }
 
 func (n *node) hasWindow() bool {
-	return !n.older && !n.plain
+	return !n.standard && !n.plain
 }
 
 func (n *node) shardOf(key []byte) group.Index { return group.Shard(ln.ShardOf(key, n.shards)) }
@@ -126,13 +126,13 @@ func (w *world) populate() {
 		n := w.addNode(fmt.Sprintf("peer%d", i+1), 1, 1)
 		n.standard, n.latency = i > 1 && w.oneIn(3), pick(w, ms, 10*ms, 30*ms, 90*ms)
 		n.deadlines = phones
-		n.older = n.standard || w.oneIn(4)
-		n.plain = w.oneIn(6)
+		n.plain = w.oneIn(3)
 		if w.has("no-coin") && ((w.long || w.corner.thieves != nobody) && w.oneIn(2) || w.oneIn(8)) {
 			n.coinless, n.anchorReserve = true, 0
 		}
 	}
 	w.drawEstimators()
+	w.drawStrangerLimit()
 	w.castThieves()
 }
 
@@ -157,15 +157,19 @@ func (w *world) addNode(name string, machines, shards int) *node {
 // app is what package node assembles, with simulated links and a simulated chain source.
 func (l *life) app(index group.Index) group.Start {
 	log, hub := slog.New(logger{l}), l.node == l.hub
+	strangers := risk.Strangers{Limit: l.strangerLimit}
+	if !hub {
+		strangers.Trusted = []ln.NodeID{l.hub.ring.NodeID()}
+	}
 	if index == group.Control {
 		return control.Start(control.Config{
-			Ring: l.ring, Shards: l.shards, Chain: source{l}, Coordinator: hub, Disk: l.verdict, SettleEvery: l.settleEvery,
+			Ring: l.ring, Shards: l.shards, Chain: source{l}, Coordinator: hub, Disk: l.verdict, Strangers: strangers, SettleEvery: l.settleEvery,
 			SettleWait: l.settleWait, MaxMembers: l.maxMembers, AnchorReserve: l.anchorReserve, Pool: l.pool, Clock: l.steadyClock, Birth: l.birth, Observer: l.observe, Log: log,
 		})
 	}
 	return shard.Start(shard.Config{
 		Ring: l.ring, Params: &chaincfg.RegressionNetParams, Shards: l.shards, Chain: source{l}, Dialer: l,
-		Coordinator: hub, AlwaysOn: l.claimsForeground(), Disk: l.verdict, Policy: l.policy, HoldFor: l.holdFor, Birth: l.birth, Observer: l.observe, Log: log,
+		Coordinator: hub, AlwaysOn: l.claimsForeground(), Disk: l.verdict, Strangers: strangers, Policy: l.policy, HoldFor: l.holdFor, Birth: l.birth, Observer: l.observe, Log: log,
 		Crowded: hub && l.has("crowded") && l.ring.NodeID()[4]%2 == 0, // in one run of two
 		Sell:    terms, SettleEvery: l.settleEvery, KeepsReserve: l.anchorReserve > 0, AskHeights: true, Deadlines: l.deadlines, Saved: l.checkSaved, Skipped: l.checkSkipped, Clock: l.steadyClock,
 	})

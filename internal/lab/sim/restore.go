@@ -51,8 +51,8 @@ func (w *world) rollBackHub() {
 	for _, e := range w.endsOf(hub) {
 		e.backedUpOn = e.fundings[e.stored.Channel.Funding.Hash]
 	}
-	rollBack := func(*link) {
-		if !w.storming || !hub.sound() || slices.ContainsFunc(hub.machines, func(m *machine) bool { return !m.whole() }) {
+	rollBack := func() {
+		if !w.storming || w.anyUnsound() || slices.ContainsFunc(hub.machines, func(m *machine) bool { return !m.whole() }) {
 			return
 		}
 		hub.amnesiac, hub.evidence = true, recovery.Stale
@@ -66,10 +66,13 @@ func (w *world) rollBackHub() {
 	}
 	w.after(w.upTo(10*time.Second), func() {
 		for _, n := range w.peers() {
-			w.amidPayments(n, rollBack)
+			w.amidPayments(n, func(*link) { w.after(0, rollBack) })
 		}
 	})
 }
+
+// mayTurnUnsound is false for all once the hub is stale, since only its peers can then close its channels.
+func (n *node) mayTurnUnsound() bool { return n.sound() && !n.gone && !n.hub.amnesiac }
 
 // override repeats the operator's order until every machine has joined its groups again.
 func (n *node) override() {
@@ -230,7 +233,7 @@ func (e *end) mayRisk(number uint64) bool {
 func (e *end) recoverable() bool {
 	f, _ := e.current()
 	peer := e.other().node
-	return e.backedUpOn == f && peer.sound() && !peer.older && !peer.wasGone
+	return e.backedUpOn == f && peer.sound() && !peer.standard && !peer.wasGone
 }
 
 // staleExcuse says why a stale hub could not collect a forward. It needs the payee's preimage and the payer's close in time.

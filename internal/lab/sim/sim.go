@@ -43,11 +43,15 @@ type Result struct {
 func Run(seed uint64, options Options) (result Result) {
 	w := newWorld(seed, options)
 	defer func() {
-		if p := recover(); p != nil && w.err == nil {
+		p := recover()
+		nodePanicked := p != nil && w.err == nil
+		if nodePanicked {
 			w.fail("panic: %v\n%s", p, debug.Stack())
 		}
 		result = Result{Seed: seed, Err: w.err, Digest: w.digest, Counts: w.counts, Simulated: w.now}
-		w.close()
+		if !nodePanicked { // or stopping it could panic again, and end the other seeds
+			w.close()
+		}
 	}()
 	w.drawCorner()
 	w.drawClimate()

@@ -61,6 +61,11 @@ func (w *world) castThieves() {
 			n := pick(w, w.peers()...)
 			n.thief, n.coinless = true, false
 		}
+		if w.strangerLimit < defaultStrangerLimit && w.oneIn(2) { // it takes three to pass the limit together
+			for _, n := range w.peers() {
+				n.thief, n.coinless, n.plain = true, false, true
+			}
+		}
 	}
 	for _, n := range w.peers() {
 		n.downgraded = (n.thief || w.hub.thief) && n.hasWindow() && w.oneIn(8)

@@ -224,7 +224,7 @@ func (c *channel) outputs(s sheet, side int) (all []ln.Sat, own ln.Sat) {
 	cost := ln.Sat(s.rate)*ln.Sat(commitmentWeight+htlcWeight*htlcs)/1000 + 2*anchor
 	// What the opener lacks for the least rate that relays comes from the other side, if both ends know that rule.
 	var lacks ln.Sat
-	if !c.ends[0].node.older && !c.ends[1].node.older {
+	if !c.ends[0].node.standard && !c.ends[1].node.standard {
 		lacks = max(0, 253*ln.Sat(commitmentWeight+htlcWeight*htlcs)/1000+2*anchor-s.balances[0].Sat())
 	}
 	for i, balance := range [2]ln.Sat{s.balances[0].Sat() - cost, s.balances[1].Sat() - lacks} {

@@ -59,11 +59,12 @@ type world struct {
 	firstPayments []*payment
 	newcomers     int
 	// requests counts the idempotency keys that have been made up.
-	requests int
-	storming bool
-	corner   corner
-	plot     plot
-	policy   ln.Policy
+	requests      int
+	storming      bool
+	corner        corner
+	plot          plot
+	policy        ln.Policy
+	strangerLimit ln.Sat
 	// pace stretches the storm, which ends at calmAt.
 	pace int64
 	// long says that it lasts for long enough, in blocks, for HTLCs to expire.
