@@ -130,7 +130,8 @@ func (w *world) needsCoin(r *request) bool {
 		return false
 	}
 	order := keyed.Request.(*op.Pay)
-	return w.byHash[order.Hash].from.node.coinless && w.byHash[order.Hash].from.forcing
+	from := w.byHash[order.Hash].from
+	return from.node.coinless && (from.forcing || !from.sound())
 }
 
 // openSplice cancels the requests that are left. A standard splice with a coin that has been spent

@@ -76,7 +76,7 @@ func (l leg) windowedExcuse(preimageAt int32) excuse {
 	couldClose := func(h int32) bool {
 		return n.evidence == recovery.Current && !n.hindered.idle[h] && !l.payer.censored[h] && l.canClose(l.payee(), h) && l.canClaim(h, l.payee())
 	}
-	bidsEnough := func(h int32) bool { return l.canClaim(h, l.owner) && n.estimated[h].low >= n.market[h] }
+	bidsEnough := func(h int32) bool { return l.canClaim(h, l.owner) && l.firstBid(h) >= n.market[h] }
 	running := func(h int32) bool { return !n.hindered.idle[h] }
 	from, to := max(l.closedAt, preimageAt)+1, l.deadline()
 	switch {
@@ -148,6 +148,20 @@ func (l leg) canClaim(height int32, owner *end) bool {
 		return false
 	}
 	return n.priceAt(height).Fee(claimWeight) <= l.amount.Sat()/2
+}
+
+// firstBid is the least feerate at which the payee begins a claim. One with no reserve may not run again to raise
+// it, so it bids twice its estimate, within a twentieth of the HTLC and what was prepaid.
+func (l leg) firstBid(height int32) ln.FeeRate {
+	n, most := l.payee().node, l.amount.Sat()/20
+	estimate := n.estimated[height].low
+	if n.anchorReserve > 0 {
+		return estimate
+	}
+	if l.owner == l.payee() {
+		most = min(most, l.prepaid)
+	}
+	return max(estimate, min(2*estimate, ln.FeeRate(1000*int64(most)/int64(claimWeight))))
 }
 
 // canClose reports whether an end could get its commitment into a block, with the splice beneath it if that was

@@ -91,7 +91,7 @@ func (c *channel) inFlight() (open [2][]update) {
 
 // unsent guesses at the HTLCs of a commitment that this end has signed and stored, and never got to send.
 func (e *end) unsent() (offers []update) {
-	if e.stored.Channel.RemoteNumber < uint64(len(e.other().contents)) {
+	if e.stored == nil || e.stored.Channel.RemoteNumber < uint64(len(e.other().contents)) {
 		return nil
 	}
 	for _, p := range e.payments {

@@ -161,6 +161,7 @@ func (l *life) checkBroadcast(tx *wire.MsgTx) {
 }
 
 func (w *world) checkMined(tx *chain.Tx) {
+	w.checkChildFee(tx)
 	if c := w.byFunding[tx.TxIn[0].PreviousOutPoint]; c != nil && c.sound() && !c.forcing && isCommitment(tx.MsgTx) {
 		w.fail("%v was closed by force, and nobody asked for that", c)
 	}
