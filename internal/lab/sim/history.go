@@ -119,7 +119,7 @@ func (h *history) apply(record []byte) {
 	for _, alias := range changed {
 		draft := store.NewDraft(&h.state)
 		stored := lnchannel.Inspect(&lnchannel.Env{
-			Node:  base.Node{Store: draft, Curve: h.curve, Ring: h.ring, Txs: base.LoadTxWatcher(draft), Coordinator: h.node == h.hub, Height: h.chain.Tip().Height, Trust: &recovery.Trust{}},
+			Node: base.Node{Store: draft, Curve: h.curve, Ring: h.ring, Txs: base.LoadTxWatcher(draft), Coordinator: h.node == h.hub, Height: h.chain.Tip().Height, Trust: &recovery.Trust{}},
 		}, alias)
 		h.checkStored(alias, stored)
 	}

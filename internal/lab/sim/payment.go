@@ -175,7 +175,9 @@ func (p *payment) send() {
 		p.answer = got
 		again := payer.oneIn(10)
 		if got.Status == op.PaymentFailed {
-			again = got.Failure.Code.Retryable()
+			// A retry could go by another channel, and only one HTLC of each payment is followed through the chain.
+			_, offered := p.to.other().offered[p.order.Hash]
+			again = got.Failure.Code.Retryable() && !(p.forwarded() && offered && (p.to.forcing || !p.to.sound()))
 			p.checkFailure(got.Failure)
 		}
 		if got.Status == op.PaymentUnknown && p.from.sound() && !p.from.forcing {
