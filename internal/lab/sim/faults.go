@@ -372,8 +372,10 @@ func (w *world) vanish() {
 		if k.node == w.hub {
 			k = k.other
 		}
-		k.count("peers vanished")
-		k.leave()
+		if !w.hub.amnesiac { // or nobody could close the channel
+			k.count("peers vanished")
+			k.leave()
+		}
 	})
 }
 

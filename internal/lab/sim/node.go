@@ -147,6 +147,9 @@ func (w *world) addNode(name string, machines, shards int) *node {
 	}
 	for number := range machines {
 		m := &machine{node: n, number: number, flush: pick(w, ms, 4*ms, 4*ms, 40*ms), skew: w.upTo(time.Minute)}
+		if w.corner.thieves != nobody {
+			m.skew /= 100 // A minute is 100 of a theft's blocks, which a node would take for old ones after a start.
+		}
 		m.mount(disk{fs: vfs.NewCrashableMem(), founder: true})
 		n.machines = append(n.machines, m)
 		w.after(w.upTo(100*ms), m.start)
