@@ -215,8 +215,9 @@ func (c *Channel) takeBack(h *commitments.HTLC) {
 		c.bookUncollected(h)
 		return
 	}
-	c.raise(&events.Ended{
-		Origin: h.Origin, Outcome: Outcome{Local: op.Errorf(op.PeerOffline, "channel %v went offline", c.Alias)},
-		Unsigned: &htlc.Offer{Channel: c.Alias, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Onion: h.Onion, Origin: h.Origin},
-	})
+	offer := &htlc.Offer{Channel: c.Alias, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Onion: h.Onion, Origin: h.Origin}
+	if !htlc.IsForward(h.Origin) {
+		offer.Peer = c.Peer // An offer that names no peer may take any of the peer's channels.
+	}
+	c.raise(&events.Ended{Origin: h.Origin, Outcome: Outcome{Local: op.Errorf(op.PeerOffline, "channel %v went offline", c.Alias)}, Unsigned: offer})
 }

@@ -214,3 +214,23 @@ func TestBlindNodeWaitsForASignedCloseThatItsPeerHasForgotten(t *testing.T) {
 	w.Run()
 	require.Equal(t, op.ChannelClosed, alice.View().Status)
 }
+
+func TestAPaymentThatIsOfferedAgainKeepsToTheChannelThatItNames(t *testing.T) {
+	w, hub, phones := rig.Star(t, 1, 1, rig.Options{})
+	other := phones[0]
+	named := w.Open(hub, rig.Capacity, rig.Half.Msat(), other.Node)[0].Far
+	rig.Ask[op.Done](other.Node, &op.Connect{Peer: hub.ID, Addrs: []string{"hub"}})
+	named.Far.Out.Hold()
+	named.Pay(named.Far, 1_000_000)
+	w.Run()
+	unsigned := named.Pay(named.Far, 2_000_000) // Its signature waits for the revocation that is held.
+	w.Run()
+	named.Wire.Cut()
+	w.Run()
+	named.Call(&op.Close{Channel: named.Alias, Force: true})
+	w.Run()
+	named.Wire.Reconnect()
+	w.Advance(5 * time.Second)
+	unsigned.Fails(op.Rejected)
+	other.Owns(rig.Half.Msat())
+}
