@@ -43,7 +43,7 @@ func (p *payment) checkAgreement(status op.PaymentStatus, invoice op.InvoiceStat
 		story("is paid at one end and failed at the other")
 	case forwarded && in == delivered && out == returned:
 		story("stayed with the hub")
-	case told && (status == op.PaymentUnknown && invoice == op.InvoicePaid && !(forwarded && last.claimedLate()) || status == op.PaymentSucceeded && invoice != op.InvoicePaid):
+	case told && (status == op.PaymentUnknown && invoice == op.InvoicePaid && (!forwarded || !last.claimedLate()) || status == op.PaymentSucceeded && invoice != op.InvoicePaid):
 		story("is paid at one end only, though both have heard from the hub since")
 	case forwarded && out == delivered && in != delivered:
 		w.count("forwards at the hub's cost") // checkLosses judges those

@@ -52,7 +52,7 @@ func (l leg) plainExcuse(preimageAt int32) excuse {
 	idle := func(h int32) bool { return n.hindered.idle[h] }
 	censored := func(h int32) bool { return idle(h) || l.payer.censored[h] && h < l.closedAt }
 	spiked := func(h int32) bool {
-		return censored(h) || n.spiked(h) && (!l.canClaim(h, l.owner) || h < l.closedAt && !(l.canClose(l.payee(), h) && l.canClaim(h, l.payee())))
+		return censored(h) || n.spiked(h) && (!l.canClaim(h, l.owner) || h < l.closedAt && !l.canEnforce(h))
 	}
 	switch {
 	case countBlocks(from, l.expiry, idle) > claimAhead/3:
@@ -74,7 +74,7 @@ func (l leg) windowedExcuse(preimageAt int32) excuse {
 	const toClose, toClaim, toOutbid = 24, 6, 18
 	n := l.payee().node
 	couldClose := func(h int32) bool {
-		return n.evidence == recovery.Current && !n.hindered.idle[h] && !l.payer.censored[h] && l.canClose(l.payee(), h) && l.canClaim(h, l.payee())
+		return n.evidence == recovery.Current && !n.hindered.idle[h] && !l.payer.censored[h] && l.canEnforce(h)
 	}
 	bidsEnough := func(h int32) bool { return l.canClaim(h, l.owner) && l.firstBid(h) >= n.market[h] }
 	running := func(h int32) bool { return !n.hindered.idle[h] }
@@ -124,7 +124,7 @@ func undecidedExcuse(in, out leg) excuse {
 	censored := func(h int32) bool { return out.payer.censored[h] && h < out.closedAt }
 	tooDear := func(h int32) bool {
 		worthTimeout := hub.priceAt(h).Fee(claimWeight) <= out.amount.Sat()/2
-		return h < out.closedAt && !(out.canClose(out.payer, h) && worthTimeout) || h > out.deadline() && !worthTimeout
+		return h < out.closedAt && (!out.canClose(out.payer, h) || !worthTimeout) || h > out.deadline() && !worthTimeout
 	}
 	switch {
 	case countBlocks(out.expiry, deadline, censored) >= spare:
@@ -140,6 +140,11 @@ func (l leg) claimedLate() bool { return l.fate == delivered && l.spentAt > l.de
 
 // spiked reports whether fees at a block were beyond those of a usual storm, or seemed so to the node.
 func (n *node) spiked(height int32) bool { return n.priceAt(height) > slices.Max(usualRates) }
+
+// canEnforce reports whether the payee could pay for a close of its own in a block, and for its claim on that.
+func (l leg) canEnforce(height int32) bool {
+	return l.canClose(l.payee(), height) && l.canClaim(height, l.payee())
+}
 
 // canClaim reports whether the payee could pay for a claim in a block, on one end's commitment, with half of the HTLC.
 func (l leg) canClaim(height int32, owner *end) bool {
