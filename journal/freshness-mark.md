@@ -33,6 +33,10 @@ The mark also holds the number of machines and whether this one was drained. Tha
 
 - The rule "go on if all three are doubtful" is not enough. The first replica to join stops being doubtful, and the other two are then
   two stale disks beside a sound one. They now recognise a replica that has made the leap and written nothing since.
+- Any stale voter made a leap a rollback. One stale disk beside a moved one then froze every channel, although the third disk had all records.
+  A rollback now needs a stale disk that no sound one makes up for.
+- Every start took over the mark. A copy that failed to bind its port, or was started to rehearse an upgrade, thus made the only directory that had served
+  stale. A single machine's copy now begins a new lineage, and writes the mark only before its first real input.
 - A restore from the seed met the lost node's mark. It already knows that it has no records, so its first start is not judged.
 
 ## Tests

@@ -195,6 +195,8 @@ func TestTheFreshnessMarkIsKeptWhereTheAppSays(t *testing.T) {
 	run := func(dir string) (logged string) {
 		p, err := options.Start(t.Context(), dir)
 		require.NoError(t, err)
+		_, err = p.NewAddress(t.Context(), &pb.NewAddressRequest{})
+		require.NoError(t, err)
 		require.NoError(t, p.Close())
 		text, err := os.ReadFile(log)
 		require.NoError(t, err)

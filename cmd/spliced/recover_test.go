@@ -106,3 +106,24 @@ func TestAClusterThatIsRestoredOnNewHostsCanBeDeclaredStale(t *testing.T) {
 	clitest.Start(machines...)
 	require.False(t, recoveryOf(machines[2]).Needed)
 }
+
+func TestACopyThatIsOnlyLookedAtLeavesItsOriginalCurrent(t *testing.T) {
+	t.Parallel()
+	w := clitest.NewWorld(t)
+	hub := w.InitNode("hub", 1, "--hub", "--shards", "2", "--listen", clitest.FreeAddrs(1))[0]
+	clitest.Start(hub)
+	hub.Text("address")
+	hub.Stop(syscall.SIGTERM)
+	data, original := filepath.Join(hub.Dir, "data"), filepath.Join(w.Root, "original")
+	require.NoError(t, os.Rename(data, original))
+	require.NoError(t, os.CopyFS(data, os.DirFS(original)))
+	clitest.Start(hub)
+	w.Mine(2, hub)
+	hub.Text("balance")
+	hub.Stop(syscall.SIGTERM)
+
+	require.NoError(t, os.RemoveAll(data))
+	require.NoError(t, os.Rename(original, data))
+	clitest.Start(hub)
+	require.False(t, recoveryOf(hub).Needed)
+}

@@ -217,6 +217,7 @@ func (t *turn) resolve() {
 	t.usePreimages()
 	t.readUnread()
 	t.reportYounger()
+	t.reportStranded()
 	t.report()
 	if t.Height >= t.Tip {
 		if t.state.Close.Kind == Unspent {

@@ -199,3 +199,19 @@ func TestAnHTLCThatARestoredHubCannotAccountForRaisesAnAlarm(t *testing.T) {
 	w.Mine(5)
 	require.Contains(t, w.payee.Far.View().Alarm, "200000 sat in HTLCs")
 }
+
+func TestAnOfferInOurOwnYoungerCommitmentIsALoss(t *testing.T) {
+	t.Parallel()
+	w, p, old := youngerThanACopy(t)
+	hub := w.payee.Far
+	w.payee.Wire.Cut()
+	w.forceClose(hub)
+	w.Mine(1)
+	w.hub.RollBack(old)
+	p.Cancel()
+	w.payee.Wire.Connect()
+	w.Mine(5)
+	require.Contains(t, hub.View().Alarm, "200000 sat in HTLCs")
+	w.Mine(delay + 10)
+	w.requireLossOfTheStake(hub)
+}

@@ -59,7 +59,10 @@ func (r *reading) commitment() Kind {
 		}
 		return Ours
 	}
-	if paysUsLater || paying(r.tx.MsgTx, bolt3.RemoteScript(s.Them.Payment)) >= 0 {
+	if toPeer := paying(r.tx.MsgTx, bolt3.RemoteScript(s.Them.Payment)); paysUsLater || toPeer >= 0 {
+		if toPeer >= 0 {
+			r.taken[toPeer] = true // so that the rest are HTLCs
+		}
 		r.takeRest() // ours, but from a state that this disk never had
 		return Unknown
 	}

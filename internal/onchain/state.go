@@ -92,6 +92,8 @@ type state struct {
 	// Testimony is in the order in which it was heard. TakingBack has the hashes of those whose timeouts we have published.
 	Testimony  []Testimony `cbor:"40,keyasint,omitempty"`
 	TakingBack []ln.Hash   `cbor:"41,keyasint,omitempty"`
+	// Stranded has the indexes of the outputs that have been written off as that.
+	Stranded []uint32 `cbor:"50,keyasint,omitempty"`
 }
 
 // htlcSet holds indexes into Snapshot.HTLCs, in order.

@@ -88,6 +88,9 @@ func (c *Closer) peersBalance() []byte {
 func (c *Closer) unaccounted() (sum ln.Sat) {
 	for i := range c.state.Outputs {
 		o := &c.state.Outputs[i]
+		if c.stranded(o) {
+			sum += o.Amount
+		}
 		if !c.unexplained(o) {
 			continue
 		}

@@ -8,3 +8,12 @@ func Glances(request any) bool {
 	}
 	return false
 }
+
+// IsRoutine reports whether a request is one that a node gets without serving anybody: as it starts, is looked at, and stops.
+func IsRoutine(request any) bool {
+	switch request.(type) {
+	case *GetCensus, *GetRecovery, *GetBooks, *ListSettlements, *EndHolds, *SetForeground:
+		return true
+	}
+	return Glances(request)
+}

@@ -58,6 +58,13 @@ type Daemon struct {
 // Start starts the machine. The observer, which may be nil, sees its events too.
 func (s Setup) Start(ctx context.Context, log *slog.Logger, observer op.Observer) (_ *Daemon, err error) {
 	d := &Daemon{setup: s, metrics: monitor.NewMetrics(), log: log}
+	s.Locked = func() (err error) {
+		d.listener, err = api.Listen(s.Config.API.Listen, s.tls)
+		if err != nil {
+			return fmt.Errorf("api.listen: %w", err)
+		}
+		return nil
+	}
 	d.Machine, err = s.Setup.Start(ctx, log, func(event any) {
 		d.metrics.Observe(event)
 		logEvent(log, event)
@@ -66,11 +73,10 @@ func (s Setup) Start(ctx context.Context, log *slog.Logger, observer op.Observer
 		}
 	})
 	if err != nil {
+		if d.listener != nil {
+			d.listener.Close()
+		}
 		return nil, err
-	}
-	d.listener, err = api.Listen(s.Config.API.Listen, s.tls)
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("api.listen: %w", err), d.Close())
 	}
 	return d, nil
 }

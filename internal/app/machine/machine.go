@@ -36,7 +36,9 @@ type Setup struct {
 	Hardware Hardware
 	// InApp may be too. The node then starts without its chain server, and shows what it has while it catches up.
 	InApp bool
-	seed  keys.Seed
+	// Locked, if set, is called once the directory is locked, and before the node meets anybody. Its error ends the start.
+	Locked func() error
+	seed   keys.Seed
 }
 
 // Hardware stands between a machine and its disk and network. What is left zero is the operating system's.
@@ -91,6 +93,12 @@ func (s Setup) Start(ctx context.Context, log *slog.Logger, observer op.Observer
 	host, err := replica.Open(settings)
 	if err != nil {
 		return nil, err
+	}
+	if s.Locked != nil {
+		if err := s.Locked(); err != nil {
+			host.Close()
+			return nil, err
+		}
 	}
 	m := &Machine{Host: host}
 	m.chain, err = dialChain(ctx, s.Config, log, s.offline(host))

@@ -26,6 +26,8 @@ type history struct {
 	Lineage uint64
 	// Marked says that a mark of this lineage has been written. Until then, none can be missing.
 	Marked bool
+	// Imprint is the directory's when the lineage began. It tells a copy.
+	Imprint uint64
 	// Past has the ends of the lineages that the directory has left, and the marks that it has been judged by. A host that it
 	// once ran on still has such a mark, which says nothing new.
 	Past []point

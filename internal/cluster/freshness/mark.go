@@ -14,6 +14,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -45,8 +46,10 @@ type Config struct {
 	KnownEmpty bool
 	// KnownStale says that another witness has proved the directory stale.
 	KnownStale bool
-	Random     func() uint64
-	Log        *slog.Logger
+	// Lazy has a directory that is new to this mark leave it alone until Engage. A copy that serves nobody then does not make the original stale.
+	Lazy   bool
+	Random func() uint64
+	Log    *slog.Logger
 }
 
 // Mark is one machine's.
@@ -61,9 +64,16 @@ type Mark struct {
 	file    *file // nil if no mark can be kept
 	last    record
 	failing bool
+	// adopt is set until the mark is this directory's. It records that it is.
+	adopt func() error
+	// idle says that the mark is not to be written yet.
+	idle atomic.Bool
 }
 
-var errNoPlace = errors.New("this host has no state directory; set state_dir")
+var (
+	errNoPlace = errors.New("this host has no state directory; set state_dir")
+	errIdle    = errors.New("the node has served nobody yet")
+)
 
 // Open judges a directory by its mark, stores the finding in the directory, and only then makes the mark agree. The
 // log must not have begun a new segment, which would pass for progress if this start died. Only the directory can make it fail.
@@ -125,7 +135,8 @@ func (m *Mark) reconcile(cfg Config, dir *store.Directory, h *history, end wal.P
 	}
 	// A run that leaves no mark could otherwise carry an old copy of the lineage past the mark of the true one.
 	unwitnessed := h.Marked && m.file == nil
-	if found != unremarkable || h.Lineage == 0 || unwitnessed {
+	if found != unremarkable || h.Lineage == 0 || unwitnessed || cfg.Lazy && h.Imprint != dir.Imprint() {
+		h.Imprint = dir.Imprint()
 		h.branch(cfg.Random()|1, end, m.last.point)
 		if err := dir.Save(historyFile, h); err != nil {
 			return err
@@ -136,13 +147,38 @@ func (m *Mark) reconcile(cfg Config, dir *store.Directory, h *history, end wal.P
 	} else if m.last.Lineage != h.Lineage {
 		m.last.superseded = point{}
 	}
-	m.last.Lineage = h.Lineage
-	written := m.Advance(end)
-	if h.Marked || !written {
+	foreign := m.last.Lineage != h.Lineage
+	m.last.Lineage, m.last.End = h.Lineage, end
+	if !h.Marked {
+		m.adopt = func() error {
+			h.Marked = true
+			return dir.Save(historyFile, h)
+		}
+	}
+	m.idle.Store(true)
+	if cfg.Lazy && foreign && !byThisMark { // which must record whom it has superseded
 		return nil
 	}
-	h.Marked = true
-	return dir.Save(historyFile, h)
+	return m.Engage()
+}
+
+// Engage must come before the node takes any input from a peer, or any request that changes something.
+// Only the data directory can make it fail.
+func (m *Mark) Engage() error {
+	if !m.idle.Load() {
+		return nil
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !m.idle.Load() {
+		return nil
+	}
+	err := m.put()
+	m.idle.Store(false)
+	if err == nil && m.adopt != nil {
+		return m.adopt()
+	}
+	return nil
 }
 
 // Advance records that the log is durable up to a position, and reports whether the mark now is.
@@ -166,16 +202,23 @@ func (m *Mark) Accept() error {
 	if m.file == nil {
 		return nil
 	}
-	return m.update(func(r *record) { r.superseded = point{} })
+	return errors.Join(m.Engage(), m.update(func(r *record) { r.superseded = point{} }))
 }
 
 func (m *Mark) update(change func(*record)) error {
-	if m.file == nil {
-		return errNoPlace
-	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	change(&m.last)
+	if m.idle.Load() {
+		return errIdle
+	}
+	return m.put()
+}
+
+func (m *Mark) put() error {
+	if m.file == nil {
+		return errNoPlace
+	}
 	if err := m.file.put(m.last); err != nil {
 		m.fail(err)
 		return err

@@ -326,12 +326,20 @@ func (h *Host) Add(id GroupID, start group.Start) {
 func (h *Host) Remove(id GroupID) { h.worker(id).ask(func(c *core.Core) { c.Remove(id) }) }
 
 // Submit queues an event for the group's App if it leads here, and drops it otherwise.
-func (h *Host) Submit(id GroupID, event any) { h.worker(id).offer(&submission{id, event}) }
+func (h *Host) Submit(id GroupID, event any) {
+	if _, internal := event.(*group.Message); !internal {
+		h.engageMark()
+	}
+	h.worker(id).offer(&submission{id, event})
+}
 
 // Call passes a request to the group's leader, on whichever machine, and repeats it to each new
 // leader until one answers. An App's refusal, like an overloaded group's, is an answer of type
 // *op.Error. The error is the context's, or an *op.Error that says that the Host has stopped.
 func (h *Host) Call(ctx context.Context, id GroupID, request any) (any, error) {
+	if !op.IsRoutine(request) {
+		h.engageMark()
+	}
 	answers := make(chan any, 1)
 	call := &core.Call{Group: id, Request: request, Answer: func(answer any) { answers <- answer }}
 	w := h.worker(id)

@@ -33,7 +33,7 @@ func (h *Host) openMark(end wal.Position, knownStale bool) (err error) {
 	cfg := &h.cfg
 	h.mark, err = freshness.Open(freshness.Config{
 		Files: cmp.Or(cfg.StateFS, vfs.Default), Path: cfg.MarkPath(), Random: rand.Uint64, Log: cfg.Log,
-		KnownEmpty: cfg.FromSeed || cfg.clustered() && !h.dir.Founder, KnownStale: knownStale,
+		KnownEmpty: cfg.FromSeed || cfg.clustered() && !h.dir.Founder, KnownStale: knownStale, Lazy: !cfg.clustered(),
 	}, h.dir, end)
 	return err
 }
@@ -45,6 +45,13 @@ func (h *Host) AcceptDisk() error {
 		return nil
 	}
 	return h.mark.Accept()
+}
+
+// engageMark precedes any input that could make another copy of the directory stale.
+func (h *Host) engageMark() {
+	if err := h.mark.Engage(); err != nil {
+		h.cfg.Log.Warn("cannot note in the data directory that it has a freshness mark", "error", err)
+	}
 }
 
 // heedMark tells a cluster's Cores what the mark has found. It comes before the workers run.

@@ -43,6 +43,29 @@ func TestASingleMachineReportsWhatItsMarkShows(t *testing.T) {
 	require.Equal(t, stale, restart(func() {}))
 }
 
+func TestACopyTakesOverTheMarkOnlyOnceItHasServed(t *testing.T) {
+	t.Parallel()
+	for _, serves := range []string{"neither", "the copy", "the original"} {
+		c := newCluster(t, 1, 1, marked(t))
+		cfg := &c.configs[0]
+		c.fill(0, 0, 1)
+		c.stop(0)
+		original, copied := cfg.Dir, c.copyOf(cfg.Dir)
+		isStale := func(dir string, serve bool) bool {
+			cfg.Dir = dir
+			c.start(0)
+			defer c.stop(0)
+			if serve {
+				c.fill(0, 0, 1)
+			}
+			return c.hosts[0].Disk().Rollback != 0
+		}
+		require.False(t, isStale(copied, serves == "the copy"), serves)
+		require.Equal(t, serves == "the copy", isStale(original, serves == "the original"), serves)
+		require.Equal(t, serves == "the original", isStale(copied, false), serves)
+	}
+}
+
 func TestAStaleMachineCountsAsBadOnlyUntilItHasCaughtUp(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1, marked(t))

@@ -91,6 +91,7 @@ func TestAnUpgradeIsNoSignOfARestoreOnASingleMachine(t *testing.T) {
 	for range 2 {
 		c.start(0)
 		require.Equal(t, want, c.hosts[0].Disk())
+		c.fill(0, 0, 1)
 		c.stop(0)
 	}
 	cfg.Dir = backup

@@ -19,7 +19,7 @@ import (
 // Otherwise a term could be used twice, and Raft would take two different logs for the same.
 const overrideLeap = 1 << 32
 
-// rollbackLeap takes its place if a disk was proved stale. The term thus carries that to every replica and every later leader.
+// rollbackLeap takes its place if the records were proved stale. The term thus carries that to every replica and every later leader.
 const rollbackLeap = 1 << 44
 
 // era names the stretch of terms between two leaps.
@@ -29,9 +29,19 @@ func era(term uint64) uint32 { return uint32(term / overrideLeap) }
 func rollbacks(term uint64) uint32 { return uint32(term / rollbackLeap) }
 func overrides(term uint64) uint32 { return rollbacks(term) + era(term%rollbackLeap) }
 
-// leap is what a polling replica adds to the term if the group may have lost records.
+// leap is what a polling replica adds to the term if the group may have lost records. A stale disk proves such a loss
+// unless a sound one makes up for it. Beside two bad disks the sound one may have lagged, so there it must be ahead.
 func (s *raftGroup) leap() uint64 {
-	if len(s.votersWhose(func(r *report) bool { return r.Stale })) > 0 {
+	floor := s.polling.floor()
+	bad := s.votersWhose(func(r *report) bool { return r.bad(floor) })
+	uncovered := s.votersWhose(func(stale *report) bool {
+		covers := func(r *report) bool {
+			lead := r.Last.compare(stale.Last)
+			return !r.doubtful(floor) && (lead > 0 || lead == 0 && len(bad) < 2)
+		}
+		return stale.Stale && len(s.votersWhose(covers)) == 0
+	})
+	if len(uncovered) > 0 {
 		return rollbackLeap
 	}
 	return overrideLeap

@@ -83,6 +83,9 @@ func (p *polling) anyJoined() bool {
 // bad reports whether the sender's disk is known to be empty or old.
 func (r *report) bad(floor uint64) bool { return r.Stale || r.short(floor) }
 
+// doubtful reports whether it is bad, or may be.
+func (r *report) doubtful(floor uint64) bool { return r.bad(floor) || r.Copied && !r.Joined }
+
 // short reports whether the logs alone show that.
 func (r *report) short(floor uint64) bool { return r.Blank || !r.Joined && r.Last.Index < floor }
 
@@ -192,7 +195,7 @@ func (s *raftGroup) obstacle() string {
 // may only have been moved. If they are a majority it goes on as after an override, so that its App doubts what it has.
 func (s *raftGroup) doubtful() []int {
 	floor := s.polling.floor()
-	return s.votersWhose(func(r *report) bool { return r.bad(floor) || r.Copied && !r.Joined })
+	return s.votersWhose(func(r *report) bool { return r.doubtful(floor) })
 }
 
 // hesitation keeps doubtful disks from a new era for a moment. The group may since have moved to machines that none of them knows

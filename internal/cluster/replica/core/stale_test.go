@@ -78,6 +78,27 @@ func TestOneStaleDiskCatchesUpUnnoticed(t *testing.T) {
 	require.Zero(t, w.groups[0].overrides)
 }
 
+func TestOneStaleDiskBesideAMovedOneIsNoRollback(t *testing.T) {
+	for seed := range uint64(9) {
+		w := marked(t, seed)
+		stale, moved := w.machines[seed%3], w.machines[(seed+1)%3]
+		w.put(0)
+		w.run(time.Second, nil)
+		stale.backup = stale.copyDisk()
+		w.put(0)
+		w.run(time.Second, nil)
+		for _, m := range w.machines {
+			m.crash()
+		}
+		stale.disk, moved.state = stale.backup, vfs.NewCrashableMem()
+		for _, m := range w.machines {
+			m.start()
+		}
+		require.NotNil(t, w.readHead(0), "seed %d", seed)
+		require.Zero(t, w.groups[0].rollbacks, "seed %d", seed)
+	}
+}
+
 func TestAGroupThatIsRestoredWholeGoesOnAndKnowsIt(t *testing.T) {
 	for name, third := range map[string]func(*machine){
 		"stale too":     func(m *machine) { m.disk = m.backup },

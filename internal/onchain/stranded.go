@@ -1,0 +1,56 @@
+package onchain
+
+import (
+	"slices"
+
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/risk"
+)
+
+// stranded reports whether an output is an HTLC in a commitment of our own that the snapshot lacks. To spend
+// it takes a signature of the peer's, which only the lost state had.
+func (c *Closer) stranded(o *output) bool {
+	return c.state.Close.Kind == Unknown && c.state.Unread == nil && o.Role == roleOther && o.SpentAt == 0
+}
+
+// reportStranded writes off those that we have offered, once they have expired without a preimage.
+func (t *turn) reportStranded() {
+	s := &t.state
+	if s.Close.Kind != Unknown || !t.final(s.Close.Height) {
+		return
+	}
+	type offer struct {
+		id   uint64
+		hash ln.Hash
+	}
+	unpaid := map[offer]ln.Sat{}
+	note := func(o offer, amount ln.Msat, expiry uint32, preimage *ln.Preimage) {
+		if preimage == nil && t.reached(int32(expiry)+risk.TimeoutMargin) {
+			unpaid[o] = amount.Sat()
+		}
+	}
+	for i, h := range t.snap.HTLCs {
+		if h.Offered {
+			note(offer{h.ID, h.Hash}, h.Amount, h.Expiry, s.HTLCs[i].Preimage)
+		}
+	}
+	for _, word := range s.Testimony {
+		if word.Offered {
+			note(offer{word.ID, word.Hash}, word.Amount, word.Expiry, word.Preimage)
+		}
+	}
+	count := map[ln.Sat]int{}
+	for _, amount := range unpaid {
+		count[amount]++
+	}
+	for i := range s.Outputs {
+		o := &s.Outputs[i]
+		if !t.stranded(o) || count[o.Amount] == 0 {
+			continue
+		}
+		count[o.Amount]--
+		if !slices.Contains(s.Stranded, o.OutPoint.Index) {
+			s.Stranded, t.result.Missed = append(s.Stranded, o.OutPoint.Index), t.result.Missed+o.Amount
+		}
+	}
+}
