@@ -31,7 +31,8 @@ type Strangers interface {
 // ErrAwaitsLease refuses a forward that should be offered again when its channel is next advanced.
 var ErrAwaitsLease = op.Errorf(op.Busy, "too many payments wait for room within the limit on strangers")
 
-var errStrangersFull = op.Errorf(op.Busy, "the payments in flight with strangers that have no claim window are at their limit")
+// ErrStrangersFull refuses a forward that the limit has no room for.
+var ErrStrangersFull = op.Errorf(op.Busy, "the payments in flight with strangers that have no claim window are at their limit")
 
 // strangerStake is what one channel counts toward the limit. It is not stored.
 type strangerStake struct {
@@ -147,7 +148,7 @@ func (s *strangerStake) admitOffer(c *Channel, add *commitments.Add, origin []by
 		c.env.Strangers.Await(c.Alias)
 		return ErrAwaitsLease
 	case risk.Full:
-		return errStrangersFull
+		return ErrStrangersFull
 	default:
 		return nil
 	}

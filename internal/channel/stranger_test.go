@@ -3,6 +3,7 @@ package channel_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -321,4 +322,27 @@ func TestACloseThatLosesNothingFreesItsRoomAtOnce(t *testing.T) {
 	m.Must(m.stake() >= 400_000, "both count until the chain has decided", m.stake())
 	pass(m.World, 8)
 	rig.Equal(m.World, "the stake", m.stake(), 0)
+}
+
+func TestAForwardThatIsGivenUpAndThenClaimedCountsAsLost(t *testing.T) {
+	t.Parallel()
+	m := newCrowd(t, 1, risk.Strangers{Limit: strangerLimit}).fill()
+	e := m.strangers[0]
+	p := m.hold(m.customers[0], e, 9000)
+	left := blocksLeft(m.World, e.Far)
+	e.Wire.Cut()
+	e.Mute = true
+	e.SetFeeRate(ln.SatPerVByte(5))
+	p.Settle()
+	m.Chain.SetFeeRate(ln.SatPerVByte(60))
+	pass(m.World, left+30)
+	m.Must(p.Failure() != nil, "the payer is refunded")
+	for range 2 { // a miner takes its commitment, and then its claim
+		for _, tx := range e.Broadcast {
+			_ = m.Chain.Force(tx) // some are replacements of others
+		}
+		pass(m.World, 4)
+	}
+	m.Must(strings.Contains(e.Far.View().Alarm, "9000000 msat have been lost"), "the payee has claimed it", e.Far.View())
+	rig.Equal(m.World, "the stake", m.stake(), 9000)
 }

@@ -10,7 +10,7 @@ import (
 func (c *Closer) Collected(id uint64, height int32) bool {
 	i, o := c.htlcAndOutput(false, id)
 	switch {
-	case !finalAt(c.state.Close.Height, height):
+	case !finalAt(c.state.Close.Height, height) || i >= 0 && c.resolution(i).Lost > 0:
 		return false
 	case o != nil:
 		return finalAt(o.SpentAt, height) && (!o.TimedOut || c.state.Close.Kind == Revoked)
@@ -20,13 +20,14 @@ func (c *Closer) Collected(id uint64, height int32) bool {
 }
 
 // Decided is the same for an offered HTLC, which must have come back to us or have been claimed before some block.
+// A claim is too late in any block once we have given the HTLC up, and refunded its payer.
 func (c *Closer) Decided(id uint64, before, height int32) bool {
 	i, o := c.htlcAndOutput(true, id)
 	switch {
 	case i < 0 || c.snap.HTLCs[i].Preimage != nil:
 		return true
 	case o != nil:
-		return finalAt(o.SpentAt, height) && (o.TimedOut || o.SpentAt < before)
+		return finalAt(o.SpentAt, height) && (o.TimedOut || o.SpentAt < before && c.state.HTLCs[i].Preimage != nil) && c.resolution(i).Lost <= 0
 	}
 	return finalAt(c.state.Close.Height, height) && (c.state.HTLCs[i].Preimage != nil || !(&turn{Closer: c}).closedWith(i))
 }

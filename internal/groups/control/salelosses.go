@@ -30,6 +30,8 @@ type saleDay struct {
 	Net    ln.Sat `cbor:"2,keyasint,omitzero"`
 	// Defaulters are the payers' channels that have brought a loss.
 	Defaulters []ln.ShortID `cbor:"3,keyasint,omitzero"`
+	// FirstLosses is the part of the losses that came from payers which had brought none lately.
+	FirstLosses ln.Sat `cbor:"4,keyasint,omitzero"`
 }
 
 func loadSaleResults(store group.Store) *saleResults {
@@ -55,22 +57,29 @@ func (s *saleResults) add(store group.Store, height int32, payer ln.ShortID, net
 	}
 	today := &s.Days[len(s.Days)-1]
 	today.Net += net
+	if net < 0 && !s.defaulted(height, payer) {
+		today.FirstLosses -= net
+	}
 	if net < 0 && !slices.Contains(today.Defaulters, payer) {
 		today.Defaulters = append(today.Defaulters, payer)
 	}
 	store.Put([]byte(keyspace.SaleResults), codec.Marshal(s))
 }
 
-// check refuses a sale while too much has been lost. A payer that has brought a loss is stopped halfway, which keeps the rest for the others.
-func (s *saleResults) check(height int32, payer ln.ShortID) *op.Error {
-	lost, limit := ln.Sat(0), maxSaleLoss
+func (s *saleResults) defaulted(height int32, payer ln.ShortID) bool {
+	return slices.ContainsFunc(s.recent(height), func(day saleDay) bool { return slices.Contains(day.Defaulters, payer) })
+}
+
+// check refuses a sale while too much has been lost. A payer that has brought a loss, or has an unpaid channel, is
+// stopped halfway. A loss counts only after the close, so such payers can overshoot by many channels at once. That
+// must not use up the other half, which is kept for payers' first channels.
+func (s *saleResults) check(height int32, payer ln.ShortID, hasUnpaid bool) *op.Error {
+	var lost, first ln.Sat
 	for _, day := range s.recent(height) {
-		lost -= day.Net
-		if slices.Contains(day.Defaulters, payer) {
-			limit = maxSaleLoss / 2
-		}
+		lost, first = lost-day.Net, first+day.FirstLosses
 	}
-	if lost < limit {
+	const half = maxSaleLoss / 2
+	if lost < half || !hasUnpaid && !s.defaulted(height, payer) && (lost < maxSaleLoss || first < half) {
 		return nil
 	}
 	return op.Errorf(op.Busy, "in the last %d blocks, channels that were never paid for have cost %d sat more than sales have earned", saleLossDays*blocksPerDay, lost)

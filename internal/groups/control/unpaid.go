@@ -87,9 +87,6 @@ func (c *control) expireUnpaid(height int32) {
 
 // checkUnpaid refuses another channel for as long as too many are unpaid. Those that are being opened count.
 func (c *control) checkUnpaid(sale *letters.Sale) *op.Error {
-	if err := c.sales.check(c.blocks.Height(), sale.Payer); err != nil {
-		return err
-	}
 	var spent, unspent ln.Sat
 	count, payers := len(c.unpaid), map[ln.ShortID]bool{}
 	for _, u := range c.unpaid {
@@ -100,8 +97,8 @@ func (c *control) checkUnpaid(sale *letters.Sale) *op.Error {
 			count, unspent, payers[u.Payer] = count+1, unspent+u.Capacity, true
 		}
 	}
-	if count == 0 {
-		return nil
+	if err := c.sales.check(c.blocks.Height(), sale.Payer, payers[sale.Payer]); err != nil || count == 0 {
+		return err
 	}
 	w := c.wallet.View()
 	tied, limit := spent+unspent, (spent+w.Spendable+w.Pending+w.Reserved+w.AnchorReserve)/unpaidShare

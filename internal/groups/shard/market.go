@@ -6,8 +6,10 @@ import (
 	"harborlane.example/spliced/internal/groups/shard/liquidity"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/risk"
 )
 
 // market is the shard as the sellers and buyers of channels see it.
@@ -15,6 +17,7 @@ type market struct {
 	*host
 	liveness   *liveness
 	shortfalls *shortfalls
+	strangers  *strangers
 }
 
 func (e *entry) orNil() *channel.Channel {
@@ -72,6 +75,17 @@ func (m *market) Probe(id ln.NodeID) liquidity.Presence {
 	return liquidity.Pinged
 }
 
+// JudgeForward implements liquidity.Shard.
+func (m *market) JudgeForward(id ln.NodeID, amount ln.Msat) risk.Verdict {
+	account := m.strangers.Account(id)
+	if account == nil || m.Conn(id).Init.Has(lnwire.ClaimWindow) {
+		return risk.Fits
+	}
+	verdict := account.Judge(amount)
+	m.strangers.orderWaits = m.strangers.orderWaits || verdict == risk.Wait
+	return verdict
+}
+
 // Tell implements liquidity.Shard.
 func (m *market) Tell(letter letters.ToControl) { m.tell(letter) }
 
@@ -124,8 +138,11 @@ func unpaidCloseFee(e *entry) ln.Sat {
 	switch progress := e.Progress(); {
 	case !e.Opening.Unpaid():
 		return 0
-	case progress.Kind == onchain.Ours || progress.Kind == onchain.Theirs:
-		return e.Funding.Capacity - e.View().Remote.Sat() - progress.Swept
+	case progress.Kind == onchain.Unspent: // it was never funded
+		return e.Closing.Fee
+	case progress.Kind == onchain.Mutual:
+		return max(1, e.Closing.Fee)
+	default: // never zero, which would leave out the funding's fee too
+		return max(1, e.Funding.Capacity-e.View().Remote.Sat()-progress.Swept)
 	}
-	return e.Closing.Fee
 }

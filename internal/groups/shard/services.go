@@ -34,7 +34,7 @@ func (s *shard) makeServices() {
 		throttle:   throttle{host: h, intake: &s.intake},
 		liveness:   liveness{host: h},
 		parking:    parking{host: h, liveness: &s.liveness, htlcSwitch: s.htlcSwitch},
-		strangers:  strangers{host: h},
+		strangers:  strangers{host: h, reviewOrders: func() { s.seller.Review() }},
 		waker:      waker{host: h, liveness: &s.liveness},
 		waitlist:   waitlist{host: h},
 		storage:    peerStorage{host: h, learnOfLost: s.lost.learnOfLost},
@@ -45,7 +45,7 @@ func (s *shard) makeServices() {
 		lost:       lostChannels{host: h, htlcSwitch: s.htlcSwitch},
 		doubted:    doubtedParts{host: h, htlcSwitch: s.htlcSwitch, lost: &s.lost},
 		queries:    queries{host: h, doubts: s.lost.doubts, strangers: &s.strangers},
-		market:     market{host: h, liveness: &s.liveness, shortfalls: &s.shortfalls},
+		market:     market{host: h, liveness: &s.liveness, shortfalls: &s.shortfalls, strangers: &s.strangers},
 	}
 	s.sender = sender{gate: s.env, piggyback: s.throttle.advise}
 }

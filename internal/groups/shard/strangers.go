@@ -21,6 +21,9 @@ type strangers struct {
 	borrowed bool
 	// waiting has the channels whose payments wait for a larger lease.
 	waiting []ln.ShortID
+	// orderWaits says that a first payment does, before its channel is opened.
+	orderWaits   bool
+	reviewOrders func()
 }
 
 // start follows the loading of the channels. Only a node that forwards has the limit.
@@ -65,7 +68,10 @@ func (s *strangers) retry() {
 	for _, alias := range s.waiting {
 		s.table.Use(alias)
 	}
-	s.waiting = nil
+	if s.orderWaits {
+		s.reviewOrders()
+	}
+	s.waiting, s.orderWaits = nil, false
 }
 
 // endStep follows the saving of the channels.

@@ -5,14 +5,17 @@ import (
 	"testing"
 	"time"
 
+	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/chain/chaintest"
 	"harborlane.example/spliced/internal/groups/group/grouptest"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/lsps"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/risk"
 )
 
 const largestFirst ln.Msat = 500_000_000
@@ -168,14 +171,14 @@ func TestChannelsThatAreNeverPaidForCostABoundedSum(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			m := newMarket(t)
-			others := m.payers(2)
+			others := m.payers(5)
 			m.Chain.SetFeeRate(ln.SatPerVByte(40))
 			m.Mine(1)
 			funds := func() ln.Sat { w := m.hub.Wallet(); return w.Spendable + w.Pending + w.Reserved + w.AnchorReserve }
-			// waste asks for four channels, and returns what they have cost once they are closed.
-			waste := func(payer *rig.Node) ln.Sat {
+			// waste has each payer ask for four channels, and returns what they have cost once they are closed.
+			waste := func(payers ...*rig.Node) ln.Sat {
 				before := funds()
-				for range 4 {
+				for _, payer := range slices.Repeat(payers, 4) {
 					m.refuse(payer, 1, firstAmount)
 					m.Advance(90 * time.Second)
 					if vanish {
@@ -190,10 +193,70 @@ func TestChannelsThatAreNeverPaidForCostABoundedSum(t *testing.T) {
 			}
 			require.InDelta(t, 75_000, int(waste(m.payer.Node)), 25_000)
 			require.Zero(t, waste(m.payer.Node), "a payer that has brought a loss is stopped halfway")
-			require.InDelta(t, 75_000, int(waste(others[0])), 25_000, "another is not")
-			require.Zero(t, waste(others[1]), "past the bound nothing is sold")
+			require.InDelta(t, 75_000, int(waste(others[:4]...)), 25_000, "others are not, but get one channel each")
+			require.Zero(t, waste(others[4]), "past the bound nothing is sold")
 			m.Mine(2016 + 144)
 			require.True(t, m.welcomes(m.payer.Node))
 		})
 	}
+}
+
+func TestOnePayersBurstOfUnpaidChannelsKeepsNoOtherOut(t *testing.T) {
+	t.Parallel()
+	m := newMarket(t, roomy)
+	honest := m.payers(1)[0]
+	m.Chain.SetFeeRate(ln.SatPerVByte(60))
+	m.Mine(1)
+	m.refuse(m.payer.Node, 12, firstAmount)
+	for m.tied() > 0 {
+		m.Mine(10)
+	}
+	require.True(t, m.welcomes(honest))
+	m.refuse(m.payer.Node, 1, firstAmount)
+	require.Zero(t, m.tied(), "the payer itself is stopped")
+}
+
+// Such a phone has no balance, so a penalty takes nothing from it.
+func TestAnUnpaidChannelThatEndsInARevokedCommitmentCountsAsALoss(t *testing.T) {
+	t.Parallel()
+	m := newMarket(t)
+	m.Chain.SetFeeRate(ln.SatPerVByte(40))
+	m.Mine(1)
+	for sold := 0; ; sold++ {
+		require.Less(t, sold, 5, "the payer is stopped")
+		var first *wire.MsgTx
+		m.BeforeMessage = func(p *rig.Packet) {
+			if add, ok := p.Message.(*lnwire.UpdateAddHTLC); ok && add.ExtraFee > 0 && first == nil {
+				first = m.phone.Groups[1].Ask(&op.ReadCommitments{Channel: m.phone.Channels()[0].Alias}).(*op.Commitments).Commitments[0].Tx
+			}
+		}
+		m.refuse(m.payer.Node, 1, firstAmount)
+		if first == nil {
+			require.Positive(t, sold)
+			return
+		}
+		m.Mine(3)
+		m.phone.Stop()
+		m.wire.Cut()
+		require.NoError(t, m.Chain.Force(first))
+		for m.tied() > 0 {
+			m.Mine(10)
+		}
+	}
+}
+
+func TestNoChannelIsOpenedForAPaymentPastTheLimitOnStrangers(t *testing.T) {
+	t.Parallel()
+	terms := &lsps.Terms{MinFee: openingFee, FeePPM: 10_000, MaxPayment: 500_000_000, Spare: 200_000, MaxUnpaid: 10}
+	w, hub, phones := rig.Star(t, 1, 1, rig.Options{Shards: 2, Sell: terms, Strangers: risk.Strangers{Limit: 1_000_000}})
+	old := func(name string) *rig.Node { return w.Node(name, rig.Options{Features: rig.Plain()}) }
+	ends := w.Open(hub, rig.Capacity, rig.Half.Msat(), old("a"), old("b"))
+	held := ends[0].Far.Hold(ends[1].Far, 499_000_000)
+	m := &market{World: w, hub: hub, payer: phones[0], phone: old("newcomer")}
+	w.Connect(m.phone, hub)
+	w.Run()
+	require.Equal(t, op.Busy, m.pay(m.payer.Node, m.invoice(firstAmount), 3*time.Second).Failure.Code)
+	require.Zero(t, m.tied())
+	held.Cancel()
+	require.Equal(t, op.PaymentSucceeded, m.pay(m.payer.Node, m.invoice(firstAmount), 3*time.Second).Status)
 }

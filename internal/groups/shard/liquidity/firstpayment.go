@@ -13,6 +13,7 @@ import (
 	"harborlane.example/spliced/internal/htlcswitch"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/risk"
 )
 
 // This file takes a payment from an order to the order's peer. Each review looks only at what is stored and
@@ -144,6 +145,9 @@ func (s *Seller) pursue(o *order, asks *int) {
 	}
 }
 
+// Review has the orders that hold payments looked at in this Step.
+func (s *Seller) Review() { s.orders.review = s.shared.Now }
+
 func (o *order) hinder(now time.Time) {
 	if o.hindered.IsZero() {
 		o.hindered = now
@@ -236,6 +240,16 @@ func (s *Seller) openFor(o *order, f *firstPayment, ordered ln.Msat) {
 	if err := letters.CheckUnasked(s.chain.FeeRate(), max(size, leastCapacity)); err != nil {
 		s.shard.Shortfall(o.Peer, o.ID, f.amount, err.Message)
 		s.refuseParts(o, err, f.members())
+		return
+	}
+	verdict := risk.Fits
+	if o.payer(f) != 0 { // We open no channel for a forward that we would then refuse ourselves.
+		verdict = s.shard.JudgeForward(o.Peer, f.amount-f.openingFee)
+	}
+	if verdict == risk.Full {
+		s.refuseParts(o, channel.ErrStrangersFull, f.members())
+	}
+	if verdict != risk.Fits {
 		return
 	}
 	s.shard.Tell(&letters.OpenChannel{

@@ -9,6 +9,7 @@ import (
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/risk"
 )
 
 // Peers is a shard's connections.
@@ -31,6 +32,8 @@ type Shard interface {
 	ChannelsOf(ln.NodeID) []*channel.Channel
 	// Probe pings a peer if it may have been suspended.
 	Probe(ln.NodeID) Presence
+	// JudgeForward says whether the limit on strangers has room for a forward to a connected peer.
+	JudgeForward(peer ln.NodeID, amount ln.Msat) risk.Verdict
 	// Tell mails the control group.
 	Tell(letters.ToControl)
 	// Wake asks the operator to start a peer's app.
