@@ -45,14 +45,20 @@ Each rule was removed in turn from the finished code.
   Such a close keeps both, and only its limit falls, from all of the payment to half.
 - **Leaving its bids to double toward that half.** The simulator held a close out of blocks in a flat market, and the phone paid 58,536 sat where the market asked for 3,949.
   The bid now stops at four times the market.
-- **That running once in the window is enough.** The simulator's phones have their own estimates. One that was 10% low made its only bid, slept, and lost the payment. A phone now starts at twice its estimate.
+- **That running once in the window is enough.** The simulator's phones have their own estimates. One that was 10% low made its only bid, slept, and lost the payment. A phone now starts at twice its estimate,
+  and any node raises a bid with a deadline by a quarter once two blocks have passed it over.
 - **Never giving up on a small HTLC while its commitment is unmined.** That is right for a forward, where giving up is a refund. A payment of our own would have stayed
   `pending` for as long as a spike lasted, so it still becomes `unknown`.
+- **That a phone with no coin only had to refrain from closing.** A model that tested the real programs got its commitment out all the same, with one `error` message, and took 400,000 sat.
+  It also had a held payment settled in a spike, on a commitment of the phone's that had been mined long before. The phone now withholds its commitment whatever has failed the channel, and refuses that settlement.
 - **A safety margin before a phone closes on its prepaid claim.** This was rejected on paper. The payer sets that fee, and could set it just under the margin, so that the phone would never close.
 
 ## What is left
 
 - A payee that keeps the hub's close out of blocks for the whole delta still takes a forward.
+- A payer that pins a coinless phone's published commitment chooses when its window starts (window-3). Two cures were weighed, and both move the loss to the hub. A second prepaid claim
+  at a quarter of the HTLC would let the owner of a revoked commitment burn a quarter of every HTLC in it. A path by which the payee claims alone after some blocks would cut the time
+  to punish those HTLCs from 720 blocks to under 144.
 - Fees that stay high for a whole window make small payments not worth claiming.
 - A phone that sleeps through a claim's last 18 blocks does not close until it hears from its peer, since a stale snapshot looks the same. It must then run every day. It used to lose that payment outright.
 - Pins and replacement cycling were run only on our own model of the mempool. The scripts and sequences were run on btcd.

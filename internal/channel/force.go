@@ -33,6 +33,7 @@ func (c *Channel) ForceClose(acceptRisk bool) *op.Error {
 			"%d sat as this disk has it. Wait for the peer to connect, or add accept_risk (--accept-risk) to publish it all the same", err, c.recovering())
 	}
 	c.fail("force-closed by the operator")
+	c.Closing.Ordered = true
 	if acceptRisk {
 		c.Guard.AcceptRisk()
 	}
@@ -240,8 +241,10 @@ func (r *resolver) reviewHold() {
 }
 
 // holding reports whether our commitment must stay unpublished for now: because a cooperative close
-// is signed, or because it may be revoked.
-func (r *resolver) holding() bool { return !r.c.Closing.Forced || !r.c.Guard.MayPublish() }
+// is signed, because it may be revoked, or for want of a coin.
+func (r *resolver) holding() bool {
+	return !r.c.Closing.Forced || !r.c.Guard.MayPublish() || r.awaitsCoin()
+}
 
 // holdAlarm says why a forced close has published nothing, and when it will.
 func (r *resolver) holdAlarm() string {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"harborlane.example/spliced/internal/channel/events"
+	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/risk"
 )
@@ -39,7 +40,8 @@ func (c *Channel) withdrawHeld() {
 // CheckSettle says why an incoming HTLC must not be settled just now.
 func (c *Channel) CheckSettle(id uint64) *op.Error {
 	h := c.commits.Find(true, id)
-	if h == nil || !c.awaitsClose() {
+	onOurs := c.resolver() != nil && c.resolver().closer.ClosedAs() == onchain.Ours
+	if h == nil || !c.awaitsClose() && !onOurs {
 		return nil
 	}
 	var why string
@@ -49,9 +51,11 @@ func (c *Channel) CheckSettle(id uint64) *op.Error {
 	case assessment.AtStake <= limits.MaxAtRisk.Msat():
 		return nil
 	// A claim on the payer's commitment pays for itself. One on ours may need a coin, so we publish ours only with one.
-	case h.Windowed && c.onChain() && p.Underpaid(c.commits.Describe(h)) && !p.Backed():
+	case (h.Windowed || onOurs) && c.onChain() && p.Underpaid(c.commits.Describe(h)) && !p.Backed():
 		why = "it is closing, its claim pays less than the market, and no coin is held for it"
-	case h.Windowed:
+	case onOurs && phone && c.env.Unpriced:
+		why = "the market's fee rate is not known yet"
+	case h.Windowed || onOurs:
 		return nil
 	case phone && c.env.Unpriced:
 		why = "the market's fee rate is not known yet"

@@ -70,7 +70,7 @@ func (r *resolver) advance() (wake time.Time) {
 	act := r.closer.Act(onchain.View{
 		Height: c.env.Height, Tip: c.env.Tip, FeeRate: c.env.FeeRate,
 		Hold: r.holding(), Unseen: r.unseen(), Void: c.Opening.void(), KeepsReserve: c.env.KeepsReserve, SharesFunding: c.Splicer.Kind() == splicing.AsHub, Stays: c.env.Stays,
-		Held: r.heldIDs(), MaySleep: c.env.Unreserved(),
+		Held: r.heldIDs(), MaySleep: c.env.Unreserved(), Standby: r.standby(),
 	})
 	if act.Look {
 		r.nextPeek = time.Time{}
@@ -275,6 +275,8 @@ func (c *Channel) alarm() string {
 		return "the channel is in use, and its funding transaction has not been mined"
 	case c.LostHTLCs() > 0:
 		return c.resolver().lostHTLCsAlarm()
+	case c.resolver() != nil && c.resolver().awaitsCoin():
+		return c.watch.DeferralAlarm()
 	case c.Progress().NeedsCoins:
 		return "the wallet has too few confirmed coins to pay for the close"
 	case c.Progress().Outpriced:

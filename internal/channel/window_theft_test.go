@@ -318,3 +318,73 @@ func TestOpenBugFeesThatTripleForAWholeWindowLeaveSmallPaymentsUnclaimed(t *test
 	got := outcomeOf(h.World, h.thief.Far, h.amount())
 	openbugs.Expect(t, "money-5", ln.Sat(pile-got.claimed)*h.amount() <= 100_000, "a payer can take back at most 100,000 sat", got)
 }
+
+// asksForClose has the hub send an error, and keep its own commitment back.
+func asksForClose(w *rig.World, hub *rig.End) {
+	hub.Mute = true
+	hub.Far.Out.Hold() // An honest node takes back nothing whose preimage it has seen.
+	hub.Call(&op.Close{Channel: hub.Alias, Force: true})
+	w.Run()
+	rig.Equal(w, "the phone's channel", hub.Far.View().Status, op.ChannelForceClosing)
+	vanish(hub)
+}
+
+func TestAPayersErrorGetsNoCommitmentFromAPhoneThatCouldNotClaimOnIt(t *testing.T) {
+	t.Parallel()
+	for name, relief := range map[string]func(*rig.World, *rig.End){
+		"fees fall":      func(w *rig.World, _ *rig.End) { moveMarket(w, 30) },
+		"it gets a coin": func(w *rig.World, phone *rig.End) { w.Fund([]*rig.Node{phone.Node}, 300_000, 300_000) },
+		"its user insists": func(w *rig.World, phone *rig.End) {
+			phone.Call(&op.Close{Channel: phone.Alias, Force: true})
+			w.Run()
+			w.Must(len(phone.Broadcast) > 0, "it publishes")
+			moveMarket(w, 30)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w, hub := coinlessPhone(t)
+			h, phone := silentPayer{w, hub, holdMany(w, hub, 1, 800_000)}, hub.Far
+			phone.Out.Hold()
+			settling(w, phone, h.paid[0])
+			moveMarket(w, 150)
+			asksForClose(w, hub)
+			phone.Crash()
+			h.expire(50)
+			rig.Equal(w, "transactions published", len(phone.Broadcast), 0)
+			w.Must(strings.Contains(phone.View().Alarm, "144 blocks"), "it says that it relies on its window", phone.View())
+			relief(w, phone)
+			pass(w, 8)
+			h.fails()
+		})
+	}
+}
+
+func TestAPhoneSettlesNothingThatItCouldNotClaimOnItsOwnMinedCommitment(t *testing.T) {
+	t.Parallel()
+	w, hub := coinlessPhone(t)
+	h, phone := silentPayer{w, hub, holdMany(w, hub, 1, 800_000)}, hub.Far
+	asksForClose(w, hub)
+	pass(w, 125)
+	w.Must(closeIsMined(w, phone), "its commitment is mined")
+	moveMarket(w, 150)
+	rig.Equal(w, "the refusal to settle", settling(w, phone, h.paid[0]), op.Unavailable)
+	w.Fund([]*rig.Node{phone.Node}, 300_000)
+	pass(w, 1)
+	rig.Equal(w, "the refusal once it has a coin", settling(w, phone, h.paid[0]), "")
+	pass(w, 1)
+	h.fails()
+}
+
+func TestOpenBugAPayerHoldsACoinlessPhonesCloseUpUntilALongSpike(t *testing.T) {
+	t.Parallel()
+	w, hub := coinlessPhone(t)
+	w.Chain.Hold(hub.View().Funding)
+	h := fallsSilent(w, hub, holdMany(w, hub, 1, 800_000))
+	h.expire(100)
+	w.Chain.SetFeeRate(ln.SatPerVByte(150))
+	w.Must(w.Chain.Force(hub.Far.Broadcast[0]) == nil, "the phone's commitment is mined")
+	pass(w, bolt3.ClaimWindow)
+	w.Must(strings.Contains(hub.Far.View().Alarm, "coin"), "it asks for a coin", hub.Far.View())
+	openbugs.Expect(t, "window-3", outcomeOf(w, hub.Far, h.amount()).claimed == 1, "a phone with no coin claims within the window")
+}

@@ -116,6 +116,9 @@ func (c *Closer) Failed(index int) bool {
 // Behind reports whether our state is known to be old.
 func (c *Closer) Behind() bool { return c.state.Behind }
 
+// Published reports whether our commitment has ever left us.
+func (c *Closer) Published() bool { return c.state.PublishedAt != 0 }
+
 // MarkBehind stops us from ever publishing our commitment.
 func (c *Closer) MarkBehind() { c.state.Behind = true }
 
@@ -148,6 +151,8 @@ type View struct {
 	Stays bool
 	// MaySleep says that the node is a phone, which may not run again before a deadline.
 	MaySleep bool
+	// Standby is how much to hold in wallet coins, whether or not a transaction needs them yet.
+	Standby ln.Sat
 	// Held has the ids of the received HTLCs that we have taken and not decided, in order. Their preimages may yet come.
 	Held []uint64
 }
@@ -226,7 +231,10 @@ func (t *turn) resolve() {
 			t.claim()
 			t.notePublished()
 		}
-		if !t.result.Look { // or a claim has yet to say which coins it needs
+		if lacks := t.Standby - t.Coins(); lacks > 0 && len(t.shortages) == 0 {
+			t.lack(purse{}, wallet.Need{Amount: lacks, FeeRate: t.FeeRate, MaxCoins: maxCoinsPerNeed, ForClose: true, Pressing: true})
+		}
+		if !t.result.Look && t.Standby == 0 { // or a claim has yet to say which coins it needs
 			t.returnCoins()
 		}
 		t.ask()

@@ -18,6 +18,8 @@ type State struct {
 	// Forced says that a commitment is closing the channel.
 	Forced bool   `cbor:"5,keyasint"`
 	Reason string `cbor:"7,keyasint"`
+	// Ordered says that the operator has asked for that.
+	Ordered bool `cbor:"30,keyasint,omitzero"`
 	// TxID is the closing transaction or commitment.
 	TxID chainhash.Hash `cbor:"10,keyasint"`
 	// Agreed is the closing transaction that the wallet broadcasts and counts, also once the close is Forced.

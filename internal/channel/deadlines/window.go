@@ -16,11 +16,11 @@ import (
 // defersClose reports whether closing for an HTLC would risk more than waiting. A commitment from a restored disk may
 // be revoked. One that we cannot pay for lets the payer start the window at a time when our claim cannot be mined.
 func (w *Watch) defersClose(h *commitments.HTLC) bool {
-	return h.Incoming && h.Windowed && (w.guard.Restored() || w.lacksCoin(h))
+	return h.Incoming && h.Windowed && (w.guard.Restored() || w.LacksCoin(h))
 }
 
-// lacksCoin reports whether our commitment or the HTLC's prepaid claim pays under the market, with no coin to add.
-func (w *Watch) lacksCoin(h *commitments.HTLC) bool {
+// LacksCoin reports whether our commitment or the HTLC's prepaid claim pays under the market, with no coin to add.
+func (w *Watch) LacksCoin(h *commitments.HTLC) bool {
 	if !w.host.NeedsPrepaid() {
 		return false
 	}
@@ -36,13 +36,23 @@ func (w *Watch) ReliesOnWindow(h *commitments.HTLC) bool {
 // Outwaits reports whether to keep an incoming HTLC past its expiry, while its forward is undecided. The payer
 // then closes the channel, which starts the window.
 func (w *Watch) Outwaits(h *commitments.HTLC) bool {
-	return h.Windowed && !w.terms.IsDust(h.Amount) && (h.Amount >= onchain.WorthWaitingFor || risk.WorthClaiming(h.Amount, w.node.Market()))
+	return h.Windowed && w.WorthWaitingFor(h)
+}
+
+// WorthWaitingFor reports whether an HTLC is worth claiming on chain, now or once a spike is over.
+func (w *Watch) WorthWaitingFor(h *commitments.HTLC) bool {
+	return !w.terms.IsDust(h.Amount) && (h.Amount >= onchain.WorthWaitingFor || risk.WorthClaiming(h.Amount, w.node.Market()))
 }
 
 func (w *Watch) WindowAlarm() string {
 	if !slices.ContainsFunc(w.commits.HTLCs(), w.ReliesOnWindow) {
 		return ""
 	}
+	return w.DeferralAlarm()
+}
+
+// DeferralAlarm is for a close that has been put off.
+func (w *Watch) DeferralAlarm() string {
 	why := "cannot pay for a close until fees fall or the wallet has a confirmed coin"
 	if w.guard.Restored() {
 		why = "will not close from a disk that may be old"

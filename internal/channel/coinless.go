@@ -1,0 +1,49 @@
+package channel
+
+import (
+	"slices"
+
+	"harborlane.example/spliced/internal/channel/commitments"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/onchain"
+	"harborlane.example/spliced/internal/risk"
+)
+
+// On its own commitment, a node with no coin can claim an HTLC only at the prepaid fee. On the payer's it can pay any
+// fee out of the HTLC. So a thief wants ours mined in a spike, and can ask for it with an error or a protocol fault.
+
+// awaitsCoin reports whether our commitment must stay secret until we could pay for it and for its windowed claims.
+func (r *resolver) awaitsCoin() (waits bool) {
+	c := r.c
+	if !c.Closing.Forced || c.Closing.Ordered || c.spent() || r.closer.Published() || !c.Guard.MayPublish() {
+		return false
+	}
+	for _, h := range c.commits.HTLCs() {
+		switch {
+		case !h.Incoming || h.Preimage == nil || !c.HasOutput(h.Amount):
+		case !h.Windowed: // waiting would lose this one
+			return false
+		default:
+			waits = waits || c.watch.WorthWaitingFor(h) && c.watch.LacksCoin(h)
+		}
+	}
+	return waits
+}
+
+// standby is what the Closer should hold in coins that it has no use for yet: to end that wait, or so that a held payment can be settled.
+func (r *resolver) standby() ln.Sat {
+	c := r.c
+	needsCoin := func(h *commitments.HTLC) bool {
+		held := h.Incoming && c.commits.Committed(h) && h.Outcome() == nil
+		return held && risk.WorthClaiming(h.Amount, c.env.Market()) && c.position().Underpaid(c.commits.Describe(h))
+	}
+	if c.rates.NeedsPrepaid() && (r.awaitsCoin() || r.mayCloseOnOurs() && slices.ContainsFunc(c.commits.HTLCs(), needsCoin)) {
+		return c.position().CoinsNeeded()
+	}
+	return 0
+}
+
+func (r *resolver) mayCloseOnOurs() bool {
+	kind := r.closer.ClosedAs()
+	return !r.c.Recovers() && (kind == onchain.Unspent || kind == onchain.Ours)
+}
