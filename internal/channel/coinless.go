@@ -1,9 +1,6 @@
 package channel
 
 import (
-	"slices"
-
-	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/risk"
@@ -30,15 +27,24 @@ func (r *resolver) awaitsCoin() (waits bool) {
 	return waits
 }
 
-// standby is what the Closer should hold in coins that it has no use for yet: to end that wait, or so that a held payment can be settled.
+// standby is what the Closer should hold in coins that it has no use for yet: so that our commitment
+// can be published, whatever else it waits for, or so that a held payment can be settled.
 func (r *resolver) standby() ln.Sat {
 	c := r.c
-	needsCoin := func(h *commitments.HTLC) bool {
-		held := h.Incoming && c.commits.Committed(h) && h.Outcome() == nil
-		return held && risk.WorthClaiming(h.Amount, c.env.Market()) && c.position().Underpaid(c.commits.Describe(h))
+	if !c.rates.NeedsPrepaid() || !r.mayCloseOnOurs() {
+		return 0
 	}
-	if c.rates.NeedsPrepaid() && (r.awaitsCoin() || r.mayCloseOnOurs() && slices.ContainsFunc(c.commits.HTLCs(), needsCoin)) {
-		return c.position().CoinsNeeded()
+	p := c.position()
+	for i, h := range c.commits.HTLCs() {
+		if !h.Incoming || !c.commits.Committed(h) || !c.watch.WorthWaitingFor(h) {
+			continue
+		}
+		underpaid := p.Underpaid(p.HTLCs[i])
+		toPublish := h.Windowed && h.Preimage != nil && !r.closer.Published() && !c.spent() && (underpaid || p.Held < p.Market)
+		toSettle := h.Outcome() == nil && underpaid && risk.Assess(p).AtStake > limits.MaxAtRisk.Msat()
+		if toPublish || toSettle {
+			return p.CoinsNeeded()
+		}
 	}
 	return 0
 }

@@ -2,7 +2,9 @@ package channel
 
 import (
 	"cmp"
+	"strings"
 
+	"harborlane.example/spliced/internal/channel/deadlines"
 	"harborlane.example/spliced/internal/channel/pacing"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -10,12 +12,16 @@ import (
 
 // View describes the channel.
 func (c *Channel) View() *op.Channel {
+	alarm, exposed := c.alarm(), c.awaitsClose() && c.watch.Exposed()
+	if exposed && alarm != "" && !strings.HasSuffix(alarm, deadlines.KeepRunning) {
+		alarm += deadlines.KeepRunning
+	}
 	v := &op.Channel{
 		Alias: c.Alias, ID: c.ID, Peer: c.Peer, Status: c.Status(), Opener: c.Opener,
 		Online: c.Online(), Funding: c.Funding.OutPoint, Capacity: c.Funding.Capacity,
 		HTLCs: len(c.commits.HTLCs()), Settled: c.commits.Settled(), LocalNumber: c.commits.LocalNumber(), RemoteNumber: c.commits.RemoteNumber(),
-		ClosingTx: c.Closing.TxID, CloseReason: c.Closing.Reason, Alarm: c.alarm(), Unproven: c.Opening.Unproven(),
-		Needed: c.needed(), Unconfirmed: c.Opening.Unconfirmed() && !c.Closed(),
+		ClosingTx: c.Closing.TxID, CloseReason: c.Closing.Reason, Alarm: alarm, Unproven: c.Opening.Unproven(),
+		Needed: c.needed() || exposed && !c.env.Coordinator, Unconfirmed: c.Opening.Unconfirmed() && !c.Closed(),
 	}
 	if c.Opening.Unpaid() {
 		v.Owed = c.Opening.ZeroConf.Owed

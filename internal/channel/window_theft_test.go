@@ -388,3 +388,36 @@ func TestOpenBugAPayerHoldsACoinlessPhonesCloseUpUntilALongSpike(t *testing.T) {
 	w.Must(strings.Contains(hub.Far.View().Alarm, "coin"), "it asks for a coin", hub.Far.View())
 	openbugs.Expect(t, "window-3", outcomeOf(w, hub.Far, h.amount()).claimed == 1, "a phone with no coin claims within the window")
 }
+
+func TestARestartedPhoneWithACoinClosesInASpikeThoughItRunsOnlyBriefly(t *testing.T) {
+	t.Parallel()
+	w, hub := coinlessPhone(t)
+	phone := hub.Far
+	w.Fund([]*rig.Node{phone.Node}, 300_000)
+	h := fallsSilent(w, hub, holdMany(w, hub, 1, 800_000))
+	phone.SetAlone(true)
+	moveMarket(w, 150)
+	for range blocksLeft(w, hub) / 4 {
+		phone.Stop()
+		w.Mine(4)
+		phone.Restart()
+		w.Advance(5 * time.Second)
+	}
+	h.fails()
+}
+
+func TestAPhoneThatSleptThroughAnExpirySaysThatItMustKeepRunning(t *testing.T) {
+	t.Parallel()
+	w, hub := coinlessPhone(t)
+	h, phone := fallsSilent(w, hub, holdMany(w, hub, 1, 800_000)), hub.Far
+	phone.SetAlone(true)
+	phone.Stop()
+	h.expire(20)
+	phone.Restart()
+	pass(w, 5)
+	w.Must(phone.View().Needed && strings.Contains(phone.View().Alarm, "144 blocks"), "the app is told", phone.View())
+	h.closes()
+	pass(w, 5)
+	h.fails()
+	w.Must(!phone.View().Needed, "it may sleep again")
+}

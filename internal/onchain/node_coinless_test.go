@@ -160,10 +160,11 @@ func TestACoinThatComesLateOutbidsThePrepaidClaims(t *testing.T) {
 	w.hub.Stop()
 	w.forceClose(w.payee)
 	w.Mine(1)
-	w.Chain.SetFeeRate(10_000)
 	for _, p := range all {
 		p.Settle()
 	}
+	w.Run()
+	w.Chain.SetFeeRate(10_000)
 	w.Mine(3)
 	output := w.outputOf(w.closedBy(w.payee), stake)
 	require.True(t, w.Chain.Spenders(output)[0].InMempool, "the market has left the prepaid claims behind")

@@ -237,7 +237,8 @@ func TestAClaimWithADeadlineTakesACoinThatWaitsForItsRefund(t *testing.T) {
 	w.Run()
 	expiry := int32(rig.Last[*lnwire.UpdateAddHTLC](w.payee.Out).Expiry)
 	w.Mine(30)
-	large, _ := w.hold(stake)
+	const amount = 90_000 // A larger one would have the coin held for it.
+	large, _ := w.hold(amount)
 	w.hub.Stop()
 	w.forceClose(w.payee)
 	w.Mine(int(expiry - w.height()))
@@ -249,7 +250,7 @@ func TestAClaimWithADeadlineTakesACoinThatWaitsForItsRefund(t *testing.T) {
 	large.Settle()
 	w.Run()
 	w.Mine(1)
-	claimed, _ := w.minedSpend(w.outputOf(w.closedBy(w.payee), stake))
+	claimed, _ := w.minedSpend(w.outputOf(w.closedBy(w.payee), amount))
 	require.NotZero(t, claimed)
 }
 

@@ -57,5 +57,15 @@ func (w *Watch) DeferralAlarm() string {
 	if w.guard.Restored() {
 		why = "will not close from a disk that may be old"
 	}
-	return fmt.Sprintf("the peer has not signed for a payment, and this node %s; keep it running, or start it well within every %d blocks", why, bolt3.ClaimWindow)
+	return "the peer has not signed for a payment, and this node " + why + KeepRunning
+}
+
+// KeepRunning ends the alarm of a channel that relies on a window.
+var KeepRunning = fmt.Sprintf("; keep the node running, or start it well within every %d blocks", bolt3.ClaimWindow)
+
+// Exposed reports whether a settled payment is due on chain, so that only its window protects it until it is claimed there.
+func (w *Watch) Exposed() bool {
+	return slices.ContainsFunc(w.commits.HTLCs(), func(h *commitments.HTLC) bool {
+		return h.Incoming && h.Windowed && h.Preimage != nil && w.callsForClose(h)
+	})
 }
