@@ -39,13 +39,15 @@ type invoice struct {
 	Paid              time.Time
 	Description, Text string
 	Key, ExternalID   string
+	// Channel is as in op.Invoice.
+	Channel ln.ShortID
 }
 
 func (inv *invoice) view() *op.Invoice {
 	return &op.Invoice{
 		Hash: inv.Hash, Amount: inv.Amount, Received: inv.Received, Reversed: max(0, inv.Reversed), Description: inv.Description,
 		Status: inv.Status, Keysend: inv.Keysend, Created: inv.Created, Expires: inv.Expires, Paid: inv.Paid, Text: inv.Text,
-		OpeningFee: inv.OpeningFee, FeeKept: inv.FeeKept, Key: inv.Key, ExternalID: inv.ExternalID,
+		OpeningFee: inv.OpeningFee, FeeKept: inv.FeeKept, Channel: inv.Channel, Key: inv.Key, ExternalID: inv.ExternalID,
 	}
 }
 

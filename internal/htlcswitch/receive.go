@@ -171,7 +171,7 @@ func (sw *Switch) claim(inv *invoice, s *set) {
 	}
 	sw.forget(s)
 	_, inv.Received = s.sum()
-	inv.Paid, inv.FeeKept = sw.env.Now(), s.kept()
+	inv.Paid, inv.FeeKept, inv.Channel = sw.env.Now(), s.kept(), s.Parts[0].From.HTLC.Channel
 	sw.setStatus(inv, inv.unlessUnknown(op.InvoicePaid))
 }
 

@@ -79,7 +79,8 @@ func (inv *invoice) Walk(w *codec.Walker) {
 	w.Time(&inv.Paid)
 	codec.Bytes(w, &inv.Description)
 	codec.Bytes(w, &inv.Text)
-	if w.More(inv.FeeKept != 0) {
+	if w.More(inv.Channel != 0 || inv.FeeKept != 0) {
+		codec.Number(w, &inv.Channel)
 		codec.Number(w, &inv.FeeKept)
 	}
 }

@@ -77,8 +77,8 @@ func (i *Invoice) Walk(w *codec.Walker) {
 	codec.Number(w, &i.Received)
 	codec.Bytes(w, &i.Description)
 	codec.Bytes(w, &i.Status)
-	kept := i.FeeKept != 0
-	w.Flags(&i.Keysend, &kept)
+	kept, arrived := i.FeeKept != 0, i.Channel != 0
+	w.Flags(&i.Keysend, &kept, &arrived)
 	w.Time(&i.Created)
 	w.Time(&i.Expires)
 	w.Time(&i.Paid)
@@ -89,6 +89,9 @@ func (i *Invoice) Walk(w *codec.Walker) {
 	codec.Bytes(w, &i.ExternalID)
 	if kept {
 		codec.Number(w, &i.FeeKept)
+	}
+	if arrived {
+		codec.Number(w, &i.Channel)
 	}
 }
 

@@ -30,7 +30,7 @@ func TestRowsAndEventsReadBack(t *testing.T) {
 		},
 		&Invoice{
 			Hash: ln.Hash{1}, Amount: 2, Received: 3, Description: "tea", Status: InvoicePaid, Keysend: true, Created: at,
-			Expires: at.Add(1), Paid: at.Add(2), Text: "text", Reversed: 4, OpeningFee: 5, FeeKept: 300, Key: "key", ExternalID: "order",
+			Expires: at.Add(1), Paid: at.Add(2), Text: "text", Reversed: 4, OpeningFee: 5, FeeKept: 300, Channel: 6, Key: "key", ExternalID: "order",
 		},
 		&Event{At: at, Body: []byte{1, 2}},
 	} {

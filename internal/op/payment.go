@@ -148,6 +148,8 @@ type Invoice struct {
 	FeeKept    ln.Msat `cbor:",omitempty"`
 	Key        string  `cbor:",omitempty"`
 	ExternalID string  `cbor:",omitempty"`
+	// Channel is our alias of the one that brought the first part of its payment. A hub need not use the one in the hint.
+	Channel ln.ShortID `cbor:",omitempty"`
 	// Warning says why it cannot be paid now. Only CreateInvoice gives it, and it is not stored.
 	Warning string `cbor:"-"`
 }

@@ -30,6 +30,8 @@ type auditor struct {
 	ledger   *ledger
 	channels []channel
 	byID     map[ln.ChannelID]*channel
+	// byAlias goes by the aliases that the peers gave.
+	byAlias map[peerAlias]*channel
 	// fundings has every output that is, was or might have become a channel's funding.
 	fundings map[wire.OutPoint]bool
 	sleeps   map[int][]span
@@ -72,6 +74,11 @@ type channel struct {
 	peerGain, hubGain ln.Msat
 	// These are what the payments without an outcome may have moved.
 	peerLeeway, hubLeeway leeway
+}
+
+type peerAlias struct {
+	peer  int
+	alias ln.ShortID
 }
 
 // Judge audits a run and measures it. It reads the payments once, in order, and keeps none.
@@ -158,12 +165,14 @@ func (a *auditor) sort() {
 		c := &a.channels[a.run.Splices[i].Channel]
 		c.splices = append(c.splices, &a.run.Splices[i])
 	}
+	a.byAlias = map[peerAlias]*channel{}
 	for i := range a.run.Finals {
 		s := &a.run.Finals[i]
 		if c := a.byID[s.Channel.ID]; c != nil && s.Hub {
 			c.hub, c.hubRead = &s.Channel, s.Span
 		} else if c != nil {
 			c.peer, c.peerRead = &s.Channel, s.Span
+			a.byAlias[peerAlias{c.Peer, s.Channel.Alias}] = c
 		}
 	}
 	for i := range a.channels {

@@ -127,7 +127,9 @@ func (a *auditor) checkOutcome(pay *workload.Payment, sent *record.Sent, got rec
 		a.fail("Payment %d cost a fee of %d msat, not %d", n, sent.Fee, fee)
 	}
 
+	// The hub may have used another channel of the payee than the schedule's.
 	from, to := &a.channels[pay.From], &a.channels[pay.To]
+	to = cmp.Or(a.byAlias[peerAlias{to.Peer, got.Channel}], to)
 	if paid {
 		from.peerGain, from.hubGain = from.peerGain-amount-fee, from.hubGain+amount+fee
 		to.peerGain, to.hubGain = to.peerGain+amount, to.hubGain-amount

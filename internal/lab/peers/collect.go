@@ -95,7 +95,7 @@ func (p *peer) readPayments(ctx context.Context) error {
 	receivedErr := readBack(p.plan.Seed, own.Received, func(r *record.Received) int { return r.Number }, func(r *record.Received, hash ln.Hash) error {
 		stored, err := p.node().GetInvoice(ctx, &op.GetInvoice{Hash: hash})
 		if err == nil {
-			r.Stored, r.Amount = stored.Status, stored.Received
+			r.Stored, r.Amount, r.Channel = stored.Status, stored.Received, stored.Channel
 		}
 		return err
 	})

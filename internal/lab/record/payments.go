@@ -48,6 +48,8 @@ type Received struct {
 	// Stored and Amount are what the payee's node said at the audit.
 	Stored op.InvoiceStatus
 	Amount ln.Msat
+	// Channel is the payee's alias of the one that the payment came by.
+	Channel ln.ShortID
 }
 
 // Packed holds Sent and Received records in about 80 bytes a payment, which the collector need not
@@ -94,6 +96,7 @@ func (p *Packed) AddReceived(r *Received) {
 	p.call(r.Answer)
 	p.text(string(r.Stored))
 	p.number(int64(r.Amount))
+	p.number(int64(r.Channel))
 }
 
 // Unpack adds the records to a page.
@@ -114,6 +117,7 @@ func (p Packed) Unpack(page *Page) error {
 		case tagReceived:
 			page.Received = append(page.Received, Received{
 				Number: int(u.number()), Added: u.call(), Answer: u.call(), Stored: op.InvoiceStatus(u.text()), Amount: ln.Msat(u.number()),
+				Channel: ln.ShortID(u.number()),
 			})
 		default:
 			u.damaged()

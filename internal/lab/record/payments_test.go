@@ -20,7 +20,7 @@ func TestPackedRecordsComeBackWholeOrNotAtAll(t *testing.T) {
 			{Number: 1 << 27, Attempts: []Call{call(1, 2, op.Busy), call(time.Hour, 2*time.Hour, "")}, Preimage: ln.Preimage{1, 31: 2}, Fee: 1001, Stored: op.PaymentSucceeded},
 			{Number: 3, Attempts: []Call{call(5, 5, op.Rejected)}, Reason: "no", Stored: op.PaymentFailed},
 		},
-		Received: []Received{{Number: 3, Added: call(-time.Second, 4, ""), Answer: call(7, 9, Undecided), Stored: op.InvoiceHeld, Amount: 5000}},
+		Received: []Received{{Number: 3, Added: call(-time.Second, 4, ""), Answer: call(7, 9, Undecided), Stored: op.InvoiceHeld, Amount: 5000, Channel: 16_000_000 << 40}},
 	}
 	var packed Packed
 	packed.AddSent(&want.Sent[0])
