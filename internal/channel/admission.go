@@ -76,6 +76,7 @@ func (c *Channel) passOn(list []*commitments.HTLC) {
 		c.raise(c.env.slabs.committed.New(events.Committed{
 			Channel: c.Alias, ID: h.ID, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Onion: h.Onion,
 			ExtraFee: h.ExtraFee, OnTrust: c.Opening.Unconfirmed() && !c.Opener, Refuse: !admitted,
+			Oversized: !admitted && c.stranger.oversized(c, &h.Add),
 		}))
 	}
 }
@@ -85,6 +86,9 @@ func (c *Channel) limitView(v *op.Channel) (alarm string) {
 	p := c.position()
 	pricedOut := p.Coinless && c.rates.LeftBehind()
 	v.Receivable = min(v.Receivable, limits.Receivable(p, pricedOut), max(0, c.commits.PeerSpare(atStake, p.Market)))
+	if !c.Format.HasWindow() && c.stranger.open(c) {
+		v.Receivable = min(v.Receivable, c.stranger.account.Most())
+	}
 	if c.SharesFee { // only a spliced peer has these limits
 		v.Spendable = min(v.Spendable, limits.Sendable(p, c.commits.OurRivals(make(risk.Rivals, 0, 4))))
 	}

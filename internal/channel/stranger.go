@@ -138,10 +138,18 @@ func (s *strangerStake) take(c *Channel, amount ln.Msat) risk.Verdict {
 	return verdict
 }
 
+// oversized reports whether an HTLC would not fit even with nothing else at stake, so that it must not be called busy.
+func (s *strangerStake) oversized(c *Channel, add *commitments.Add) bool {
+	return !add.Windowed && s.open(c) && add.Amount > s.account.Cap()
+}
+
 // admitOffer is the last check of an HTLC that we offer.
 func (s *strangerStake) admitOffer(c *Channel, add *commitments.Add, origin []byte) *op.Error {
 	if add.Windowed || !htlc.IsForward(origin) {
 		return nil
+	}
+	if s.oversized(c, add) {
+		return op.Errorf(op.InsufficientFunds, "a stranger with no claim window is forwarded at most %d msat, half of risk.stranger_limit_sat", s.account.Cap())
 	}
 	switch s.take(c, add.Amount) {
 	case risk.Wait:

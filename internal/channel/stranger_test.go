@@ -83,7 +83,10 @@ func TestStrangersOnAllShardsShareOneLimit(t *testing.T) {
 		e.Pay(carol, 490_000_000).Succeeds()
 		carol.Pay(e, 490_000_000).Succeeds()
 	}
-	m.Must(m.hold(m.strangers[0], carol, 510_000) == nil, "one peer has only half")
+	rig.Equal(m.World, "what one peer can pay", m.strangers[0].Far.View().Receivable, strangerLimit.Msat()/2)
+	m.strangers[0].Pay(carol, 510_000_000).Fails(op.Unavailable) // as for a lack of funds
+	carol.Pay(m.strangers[0], 510_000_000).Fails(op.Unavailable)
+	rig.Equal(m.World, "events for the operator", len(rig.Events[op.Shortfall](m.hub)), 1)
 
 	in, out := m.hold(m.strangers[0], carol, 499_000), m.hold(carol, m.strangers[1], 499_000)
 	m.Must(in != nil && out != nil, "the limit can be used up")
@@ -117,7 +120,7 @@ func TestANamedPeerIsOutsideTheLimit(t *testing.T) {
 		rig.Ask[op.Done](m.hub, &op.Connect{Peer: e.ID, Addrs: []string{"x"}, Scoped: scoped})
 	}
 	connect(true)
-	m.Must(m.hold(e, carol, 900_000) == nil, "a narrow token names nobody")
+	e.Pay(carol, 900_000_000).Fails(op.Unavailable) // a narrow token names nobody
 	connect(false)
 	connect(true)
 	m.hub.Crash()

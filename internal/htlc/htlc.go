@@ -40,6 +40,8 @@ type Incoming struct {
 	Onion   []byte
 	// Refuse has it failed as temporary: it is over the dust cap, or the channel is closing.
 	Refuse bool
+	// Oversized says that it is refused for its amount alone, so that waiting would not help.
+	Oversized bool
 	// OnTrust says that the peer could yet withhold the channel's funding, so it must not be forwarded.
 	OnTrust bool
 	// Inherited says that it was loaded from a disk that may be old, so a later state may have forwarded it.

@@ -30,6 +30,14 @@ func failureFor(refusal *op.Error, amount ln.Msat) onion.Failure {
 	return f
 }
 
+// refusalCause gives an oversized HTLC no cause, as for a lack of funds.
+func refusalCause(in *htlc.Incoming) (cause onion.Cause) {
+	if in.Oversized {
+		return cause
+	}
+	return onion.CauseBusy
+}
+
 // causeOf names a failure of our own making, for the metrics.
 func causeOf(f *onion.Failure) op.Code {
 	switch {

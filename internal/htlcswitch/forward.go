@@ -83,7 +83,7 @@ func (sw *Switch) dispatch(from upstream, in *htlc.Incoming, layer onion.Layer, 
 		}
 		return nil
 	case in.Refuse || in.OnTrust:
-		return &onion.Failure{Code: onion.TemporaryChannelFailure, Cause: onion.CauseBusy}
+		return &onion.Failure{Code: onion.TemporaryChannelFailure, Cause: refusalCause(in)}
 	}
 	if refusal := sw.forward(from, in, layer, p); refusal != nil {
 		return new(failureFor(refusal, p.Amount))

@@ -98,7 +98,7 @@ func (sw *Switch) arrive(from upstream, in *htlc.Incoming, payload *onion.Payloa
 	case in.Expiry < payload.Expiry:
 		return &onion.Failure{Code: onion.FinalIncorrectExpiry, Height: in.Expiry}
 	case in.Refuse || sw.congested(to):
-		return &onion.Failure{Code: onion.TemporaryNodeFailure, Cause: onion.CauseBusy}
+		return &onion.Failure{Code: onion.TemporaryNodeFailure, Cause: refusalCause(in)}
 	}
 	p := &part{
 		From: from, Hash: in.Hash, Amount: in.Amount, Stated: payload.Amount, Total: payload.Amount,

@@ -11,8 +11,11 @@ type Account struct {
 // NewAccount returns an empty Account that draws on the lease.
 func (l *Lease) NewAccount() *Account { return &Account{lease: l} }
 
-// Most is the most that the peer may add. It is held to half of the limit, so that one slow payee cannot stop the others.
-func (a *Account) Most() ln.Msat { return max(0, a.lease.limit/2-a.stake) }
+// Cap is the most that the peer may have at stake. It is half of the limit, so that one slow payee cannot stop the others.
+func (a *Account) Cap() ln.Msat { return a.lease.limit / 2 }
+
+// Most is what it may yet add.
+func (a *Account) Most() ln.Msat { return max(0, a.Cap()-a.stake) }
 
 // Room is what it can add without a Grant.
 func (a *Account) Room() ln.Msat { return min(a.Most(), a.lease.room()) }
