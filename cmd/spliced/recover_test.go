@@ -1,8 +1,10 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -126,4 +128,37 @@ func TestACopyThatIsOnlyLookedAtLeavesItsOriginalCurrent(t *testing.T) {
 	require.NoError(t, os.Rename(original, data))
 	clitest.Start(hub)
 	require.False(t, recoveryOf(hub).Needed)
+}
+
+func TestAClustersCurrentDisksCanBePutBackOnlyBeforeTheRecovery(t *testing.T) {
+	t.Parallel()
+	w := clitest.NewWorld(t)
+	machines := w.InitNode("hub", 3, "--hub", "--shards", "2", "--listen", clitest.FreeAddrs(3))
+	restart := func(meanwhile func(data string) error) {
+		for _, m := range machines {
+			m.Stop(syscall.SIGTERM)
+		}
+		for _, m := range machines {
+			require.NoError(t, meanwhile(filepath.Join(m.Dir, "data")))
+		}
+		clitest.Start(machines...)
+	}
+	swap := func(data string) error {
+		return errors.Join(os.Rename(data, data+".aside"), os.Rename(data+".other", data), os.Rename(data+".aside", data+".other"))
+	}
+	clitest.Start(machines...)
+	restart(func(data string) error { return os.CopyFS(data+".other", os.DirFS(data)) })
+	machines[0].Text("address")
+	restart(swap)
+	require.True(t, recoveryOf(machines[0]).Needed)
+	restart(swap)
+	require.False(t, recoveryOf(machines[0]).Needed)
+
+	restart(swap)
+	machines[0].Text("recover")
+	for _, m := range machines {
+		w.Until("each mark follows the recovered disk", func() bool { return strings.Contains(m.Logged(), "can no longer be put back") })
+	}
+	restart(swap)
+	require.True(t, recoveryOf(machines[0]).Needed)
 }

@@ -250,3 +250,17 @@ func TestAStaleNodeAsksAnotherImplementationToCloseWithTheOldestNumbers(t *testi
 	require.Zero(t, rig.Last[*lnwire.ChannelReestablish](w.payee.Far.Out).NextCommitment)
 	w.balance(gains{})
 }
+
+func TestASettlementThatALostStateHasReplacedIsUnknown(t *testing.T) {
+	eachHub(t, func(t *testing.T, w *town) {
+		w.payee.Request(spliced, op.SpliceAuto)
+		s := w.settle()
+		old := w.hub.Backup()
+		w.bump(s.ID, 4*s.FeeRate, op.BumpReplace)
+		w.Mine(4)
+		require.Equal(t, op.SettlementLocked, w.settlement(s.ID).Status)
+		w.hub.RollBack(old)
+		w.Mine(4)
+		require.Equal(t, op.SettlementUnknown, w.settlement(s.ID).Status)
+	})
+}

@@ -222,6 +222,8 @@ const (
 	SettlementBroadcast  SettlementStatus = "broadcast"
 	SettlementLocked     SettlementStatus = "locked"
 	SettlementAbandoned  SettlementStatus = "abandoned"
+	// SettlementUnknown is for one that was open in a stale backup, unless a transaction that the backup has is mined.
+	SettlementUnknown SettlementStatus = "unknown"
 )
 
 // Settlement is one batch of splices.

@@ -275,3 +275,11 @@ func (c *Coordinator) order(o letters.Order, members []*member) {
 		}
 	}
 }
+
+// RolledBack says, after Load, that this start has found the disk stale.
+func (c *Coordinator) RolledBack() {
+	for _, s := range c.open {
+		s.Stale, s.dirty = true, true
+		s.save()
+	}
+}

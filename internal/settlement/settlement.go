@@ -84,6 +84,8 @@ type record struct {
 	Reason   string   `cbor:"30,keyasint"`
 	// Logged is the status in its last event.
 	Logged op.SettlementStatus `cbor:"31,keyasint"`
+	// Stale says that it was open on a disk that has been found stale.
+	Stale bool `cbor:"40,keyasint,omitzero"`
 }
 
 // draft is one round's transaction.

@@ -126,6 +126,8 @@ func (s *settlement) view() *op.Settlement {
 	}
 	if d := s.confirmed(); d != nil {
 		v.Confirmed, v.Confirmations = d.TxID, chain.Depth(d.Fate.ConfirmedAt, s.c.Height())
+	} else if s.Stale {
+		v.Status, v.Reason = op.SettlementUnknown, "it was open in a stale backup, and a state that the hub has lost may have finished it"
 	}
 	return v
 }

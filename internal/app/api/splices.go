@@ -161,6 +161,12 @@ func (s *service) GetSettlement(ctx context.Context, r *pb.GetSettlementRequest)
 	}
 	if len(found.Settlements) == 0 {
 		message := "there is no settlement " + strconv.FormatUint(r.SettlementId, 10)
+		recovery, err := s.node.Recovery(ctx)
+		if err != nil {
+			return nil, err
+		} else if recovery.Halted {
+			return nil, op.Errorf(op.OutcomeUnknown, "%s in the stale backup that the hub runs on", message)
+		}
 		return nil, &op.Error{Code: op.NotFound, Field: "settlement_id", Message: message}
 	}
 	return &pb.GetSettlementResponse{Settlement: settlementView(&found.Settlements[0])}, nil

@@ -186,6 +186,9 @@ func Start(cfg Config) (*Node, error) {
 	if n.clustered {
 		cfg.Host.Attach(door{n})
 		go n.compareViews(running)
+		if cfg.Host.Displaces() {
+			go n.acceptOnceRecovered(running)
+		}
 		go door{n}.knock(running)
 		go n.arrivals.watch(running)
 	}

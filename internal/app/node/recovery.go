@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/op"
@@ -19,6 +20,24 @@ func (n *Node) Recover(ctx context.Context) (*op.Recovery, error) {
 		return nil, op.Errorf(op.Unavailable, "cannot write the freshness mark: %v", err)
 	}
 	return n.sumRecovery(ctx, &op.Recover{})
+}
+
+// acceptOnceRecovered is for a cluster's machine that has started on a stale disk. Recover may be called on another.
+func (n *Node) acceptOnceRecovered(ctx context.Context) {
+	ticker := time.NewTicker(time.Second)
+	defer ticker.Stop()
+	for {
+		if r, err := n.Recovery(ctx); err == nil && !r.Halted {
+			_ = n.cfg.Host.AcceptDisk() // It cannot fail in a cluster.
+			n.cfg.Log.Info("the node has gone on from this data directory, so the one that it replaced can no longer be put back")
+			return
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+	}
 }
 
 func (n *Node) sumRecovery(ctx context.Context, request any) (*op.Recovery, error) {

@@ -58,6 +58,8 @@ type Mark struct {
 	Found Findings
 	// Remembered is what the mark said at the start.
 	Remembered Cluster
+	// Displaces says that Accept had yet to be called then.
+	Displaces bool
 
 	mu      sync.Mutex
 	log     *slog.Logger
@@ -99,7 +101,7 @@ func Open(cfg Config, dir *store.Directory, end wal.Position) (*Mark, error) {
 			return nil, errors.Join(err, m.Close())
 		}
 	}
-	m.Found, m.Remembered = h.Findings, m.last.cluster
+	m.Found, m.Remembered, m.Displaces = h.Findings, m.last.cluster, m.last.superseded != point{}
 	return m, nil
 }
 
@@ -186,11 +188,11 @@ func (m *Mark) Advance(end wal.Position) (durable bool) {
 	return m.update(func(r *record) { r.End = end }) == nil
 }
 
-// Write is Advance for a machine of a cluster. Once that has joined its groups, it does the work of Accept too.
-func (m *Mark) Write(end wal.Position, cluster Cluster, joined bool) (durable bool) {
+// Write is Advance for a machine of a cluster. With accept, it does the work of Accept too.
+func (m *Mark) Write(end wal.Position, cluster Cluster, accept bool) (durable bool) {
 	return m.update(func(r *record) {
 		r.End, r.cluster = end, cluster
-		if joined {
+		if accept {
 			r.superseded = point{}
 		}
 	}) == nil

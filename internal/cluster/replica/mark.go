@@ -38,13 +38,19 @@ func (h *Host) openMark(end wal.Position, knownStale bool) (err error) {
 	return err
 }
 
+// Displaces reports whether the directory has taken the place of a newer one, which can be put back until AcceptDisk.
+func (h *Host) Displaces() bool { return h.mark.Displaces }
+
 // AcceptDisk must succeed before a single machine signs anything on a stale directory: see [freshness.Mark.Accept].
-// A cluster's machine accepts its own when it has joined its groups.
+// A cluster's machine does that in the background, once it has joined its groups.
 func (h *Host) AcceptDisk() error {
-	if h.cfg.clustered() {
-		return nil
+	if h.marker == nil {
+		return h.mark.Accept()
 	}
-	return h.mark.Accept()
+	h.marker.mu.Lock()
+	defer h.marker.mu.Unlock()
+	h.marker.state.accepted = true
+	return nil
 }
 
 // engageMark precedes any input that could make another copy of the directory stale.
@@ -86,6 +92,8 @@ type markState struct {
 	cluster freshness.Cluster
 	// joined says that the machine has, at some time in this run, been in all its groups.
 	joined bool
+	// accepted says that no group waits for a recovery.
+	accepted bool
 }
 
 // startMarkWriter takes over the mark, and closes it in the end.
@@ -132,7 +140,7 @@ func (w *markWriter) run(mark *freshness.Mark) {
 		if state == written {
 			continue
 		}
-		durable := mark.Write(state.end, state.cluster, state.joined)
+		durable := mark.Write(state.end, state.cluster, state.joined && state.accepted)
 		if durable {
 			written = state
 		}

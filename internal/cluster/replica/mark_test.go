@@ -82,6 +82,7 @@ func TestAStaleMachineCountsAsBadOnlyUntilItHasCaughtUp(t *testing.T) {
 	for m := range backups {
 		restore(m)
 		c.allSettled()
+		require.NoError(t, c.hosts[m].AcceptDisk())
 		eventually(t, "it has noted that it caught up", c.hosts[m].OwnsItsDirectory)
 		require.Zero(t, c.settled(m)[0].Term>>32, "no record can have been lost")
 	}

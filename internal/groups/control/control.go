@@ -108,6 +108,9 @@ func Start(cfg Config) group.Start {
 			Owner:  func(alias ln.ShortID) string { return channelOwner(alias, false) },
 			Height: c.blocks.Height, Unpriced: c.blocks.Unpriced, Feed: c.feed, Observer: cfg.Observer, Log: cfg.Log,
 		})
+		if c.trust.RolledBack {
+			c.coordinator.RolledBack()
+		}
 		c.loadUnpaid()
 		c.resumeOpens()
 		return c

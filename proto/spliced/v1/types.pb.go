@@ -335,6 +335,8 @@ const (
 	SettlementStatus_SETTLEMENT_STATUS_BROADCAST   SettlementStatus = 5
 	SettlementStatus_SETTLEMENT_STATUS_LOCKED      SettlementStatus = 6
 	SettlementStatus_SETTLEMENT_STATUS_ABANDONED   SettlementStatus = 7
+	// It was open in a stale backup that the hub was restored from, and may have locked since that was made.
+	SettlementStatus_SETTLEMENT_STATUS_UNKNOWN SettlementStatus = 8
 )
 
 // Enum value maps for SettlementStatus.
@@ -348,6 +350,7 @@ var (
 		5: "SETTLEMENT_STATUS_BROADCAST",
 		6: "SETTLEMENT_STATUS_LOCKED",
 		7: "SETTLEMENT_STATUS_ABANDONED",
+		8: "SETTLEMENT_STATUS_UNKNOWN",
 	}
 	SettlementStatus_value = map[string]int32{
 		"SETTLEMENT_STATUS_UNSPECIFIED": 0,
@@ -358,6 +361,7 @@ var (
 		"SETTLEMENT_STATUS_BROADCAST":   5,
 		"SETTLEMENT_STATUS_LOCKED":      6,
 		"SETTLEMENT_STATUS_ABANDONED":   7,
+		"SETTLEMENT_STATUS_UNKNOWN":     8,
 	}
 )
 
@@ -3186,7 +3190,7 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\x14SPLICE_STATUS_LOCKED\x10\x04\x12\x1b\n" +
 	"\x17SPLICE_STATUS_CANCELLED\x10\x05\x12\x18\n" +
 	"\x14SPLICE_STATUS_FAILED\x10\x06\x12\x19\n" +
-	"\x15SPLICE_STATUS_UNKNOWN\x10\a*\x97\x02\n" +
+	"\x15SPLICE_STATUS_UNKNOWN\x10\a*\xb6\x02\n" +
 	"\x10SettlementStatus\x12!\n" +
 	"\x1dSETTLEMENT_STATUS_UNSPECIFIED\x10\x00\x12\x1f\n" +
 	"\x1bSETTLEMENT_STATUS_ROLL_CALL\x10\x01\x12\x1e\n" +
@@ -3195,7 +3199,8 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\x19SETTLEMENT_STATUS_SIGNING\x10\x04\x12\x1f\n" +
 	"\x1bSETTLEMENT_STATUS_BROADCAST\x10\x05\x12\x1c\n" +
 	"\x18SETTLEMENT_STATUS_LOCKED\x10\x06\x12\x1f\n" +
-	"\x1bSETTLEMENT_STATUS_ABANDONED\x10\a*\x8c\x01\n" +
+	"\x1bSETTLEMENT_STATUS_ABANDONED\x10\a\x12\x1d\n" +
+	"\x19SETTLEMENT_STATUS_UNKNOWN\x10\b*\x8c\x01\n" +
 	"\n" +
 	"WakeReason\x12\x1b\n" +
 	"\x17WAKE_REASON_UNSPECIFIED\x10\x00\x12\x17\n" +
