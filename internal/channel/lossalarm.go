@@ -45,7 +45,7 @@ func (c *Channel) withLosses(alarm string) string {
 		lost = fmt.Sprintf("%d msat have been lost on this channel; see the export's loss rows", c.Lately.Amount)
 	}
 	if amount := c.Progress().Unaccounted; amount > 0 && c.Lately.showing(&c.env.Node) {
-		unaccounted = fmt.Sprintf("the close has %d sat in HTLCs that our stale state lacks and cannot spend; any that we offered, or had passed on and paid, are missing from the wallet", amount)
+		unaccounted = fmt.Sprintf("the close has at least %d sat in HTLCs that our stale state cannot spend; any that we offered, or had passed on and paid, are missing from the wallet", amount)
 	}
 	if taken == "" && lost == "" && unaccounted == "" {
 		return alarm

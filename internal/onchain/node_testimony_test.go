@@ -215,3 +215,12 @@ func TestAnOfferInOurOwnYoungerCommitmentIsALoss(t *testing.T) {
 	w.Mine(delay + 10)
 	w.requireLossOfTheStake(hub)
 }
+
+func TestAnHTLCRaisesThatAlarmThoughItsPeerNeverGivesItsPoint(t *testing.T) {
+	t.Parallel()
+	w, _, old := settledWithThePayerAway(t)
+	w.forceClose(w.payer)
+	w.hub.RollBack(old)
+	w.Mine(5)
+	require.Contains(t, w.payer.Far.View().Alarm, " sat in HTLCs")
+}

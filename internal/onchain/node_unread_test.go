@@ -2,6 +2,7 @@ package onchain_test
 
 import (
 	"crypto/sha256"
+	"regexp"
 	"testing"
 	"time"
 
@@ -117,9 +118,8 @@ func TestARestoredHubBooksAForwardThatItCannotCollectAsALoss(t *testing.T) {
 			w, p, old := copied(t)
 			w.settlesUnheard(p, old)
 			w.payerNames(anotherPoint)
-			w.Mine(1)
-			w.mineUntil(320+2*w.window(), func() bool { return w.payer.Far.View().Alarm != "" })
-			require.Regexp(t, "lost|ours to claim", w.payer.Far.View().Alarm)
+			loss := regexp.MustCompile("lost|ours to claim")
+			w.mineUntil(320+2*w.window(), func() bool { return loss.MatchString(w.payer.Far.View().Alarm) })
 			require.True(t, w.hubIsShort(p))
 			require.InDelta(t, int64(-stake.Msat()), int64(w.exported(w.payer.Far)[ledger.Loss]), float64(feeSlack.Msat()))
 		})

@@ -85,20 +85,29 @@ func (c *Closer) peersBalance() []byte {
 	return bolt3.ScriptOutput(c.state.Close.Keys.DelayedScript(c.snap.Them.Delay))
 }
 
+// unaccounted is Status.Unaccounted. Without the point, the peer's balance looks like an HTLC until it is spent,
+// so the largest output is taken for that.
 func (c *Closer) unaccounted() (sum ln.Sat) {
+	var largest ln.Sat
+	balanceKnown := c.state.Close.Named
 	for i := range c.state.Outputs {
 		o := &c.state.Outputs[i]
-		if c.stranded(o) {
+		switch u := c.unreadAt(o); {
+		case c.stranded(o):
 			sum += o.Amount
-		}
-		if !c.unexplained(o) {
-			continue
-		}
-		if u := c.unreadAt(o); u.TimedOut != nil || o.SpentAt == 0 && c.state.Close.Named && !bytes.Equal(u.Script, c.peersBalance()) {
+		case !c.unexplained(o) || c.state.Close.Named && bytes.Equal(u.Script, c.peersBalance()):
+		case u.TimedOut != nil:
 			sum += o.Amount
+		case o.SpentAt == 0:
+			sum, largest = sum+o.Amount, max(largest, o.Amount)
+		case o.TimedOut: // spent with neither a preimage nor an HTLC transaction
+			balanceKnown = true
 		}
 	}
-	return sum
+	if balanceKnown {
+		return sum
+	}
+	return sum - largest
 }
 
 // marks returns the Script and the TimedOut that a received HTLC would have.

@@ -45,8 +45,9 @@ const (
 // judge compares the end of the log with the mark, which is zero if the host has none.
 func (h *history) judge(end wal.Position, mark *record) verdict {
 	reaches := func(p point) bool { return p.Lineage != 0 && p.Lineage == h.Lineage && !end.Before(p.End) }
+	displaced := reaches(mark.superseded) || mark.superseded.Lineage != 0 && mark.Lineage != h.Lineage && h.accountsFor(mark.superseded)
 	switch absent := h.accountsFor(mark.point); {
-	case absent && h.Marked, reaches(mark.superseded):
+	case absent && h.Marked, displaced:
 		return missing
 	case absent, reaches(mark.point):
 		return unremarkable

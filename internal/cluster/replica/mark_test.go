@@ -66,6 +66,28 @@ func TestACopyTakesOverTheMarkOnlyOnceItHasServed(t *testing.T) {
 	}
 }
 
+func TestAMovedDirectoryThatHasNotServedCanBePutBackAfterAStaleOne(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1, marked(t))
+	cfg := &c.configs[0]
+	var copies []string
+	for range 2 {
+		c.fill(0, 0, 1)
+		c.stop(0)
+		copies = append(copies, c.copyOf(cfg.Dir))
+		if len(copies) == 1 {
+			c.start(0)
+		}
+	}
+	old, moved := copies[0], copies[1]
+	for i, dir := range []string{moved, old, old, moved} {
+		cfg.Dir = dir
+		c.start(0)
+		require.Equal(t, dir == old, c.hosts[0].Disk().Rollback != 0, i)
+		c.stop(0)
+	}
+}
+
 func TestAStaleMachineCountsAsBadOnlyUntilItHasCaughtUp(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1, marked(t))
