@@ -1,4 +1,4 @@
-// Package openbugs marks the tests of the README's known issues as expected to fail.
+// Package openbugs marks the tests of docs/known-issues.md as expected to fail.
 package openbugs
 
 import "testing"
@@ -8,7 +8,7 @@ import "testing"
 func Expect(t testing.TB, bug string, holds bool, promise string, details ...any) {
 	t.Helper()
 	if holds {
-		t.Fatalf("%s no longer shows: %s %+v. Make this a plain test, and take the bug out of the README's known issues", bug, promise, details)
+		t.Fatalf("%s no longer shows: %s %+v. Make this a plain test, and take the bug out of docs/known-issues.md", bug, promise, details)
 	}
 	t.Skipf("expected failure, %s: it is not so that %s %+v", bug, promise, details)
 }
