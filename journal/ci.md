@@ -6,7 +6,7 @@ It now compiles everything first, and then runs six stages at once. The tests th
 stages run at the lowest, since they have virtual clocks and only take longer when starved.
 
 The race detector makes the state machines about seven times slower, and they run on one goroutine. Under it, `replica/core` alone took 843 s on
-a busy host. Six such packages now run every eighth test under the race detector, which still exercises the pools that their parallel tests share.
+a busy host. Seven such packages now run every eighth test under the race detector, which still exercises the pools that their parallel tests share.
 All their tests run without it, every other package runs whole with it, and `.ci/run thorough` runs everything.
 
 We did not move `peer`, `mesh`, `chain` and `replica` to virtual time. They are not the longest stage: `check` and `cmd/spliced` are, and those run real processes.

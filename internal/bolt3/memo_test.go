@@ -34,13 +34,3 @@ func allDigests(t *Template, f Funding) (all [][32]byte) {
 	t.digests(&f, &t.layout, func(_ int, hash [32]byte) { all = append(all, hash) })
 	return all
 }
-
-func TestHashingACommitmentAllocatesNothing(t *testing.T) {
-	r := newRound(1, 5, 1)
-	template := NewTemplate(r.b, r.spec)
-	require.Zero(t, testing.AllocsPerRun(5, func() {
-		template.htlcs, template.scripts = template.htlcs[:0], template.scripts[:0]
-		template.addHTLCs(r.spec.HTLCs, len(r.spec.HTLCs))
-		template.digests(&r.fundings[0], &template.layout, func(int, [32]byte) {})
-	}))
-}

@@ -2,6 +2,7 @@ package migrate_test
 
 import (
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net"
 	"sync"
@@ -85,7 +86,7 @@ func (n pinnedNode) run(t *testing.T, wrap func(group.Start) group.Start, before
 	configs := make([]replica.Config, len(n.disks))
 	var addrs []string
 	for i, disk := range n.disks {
-		configs[i] = replica.Config{Dir: "records", FS: errorfs.Wrap(disk, watch), Self: i, Secret: [32]byte{1}, Workers: 1, CacheBytes: 1 << 20, Log: quiet}
+		configs[i] = replica.Config{Dir: "records", FS: errorfs.Wrap(clonable{disk, &mu}, watch), Self: i, Secret: [32]byte{1}, Workers: 1, CacheBytes: 1 << 20, Log: quiet}
 		if len(n.disks) > 1 {
 			listener, err := net.Listen("tcp", "127.0.0.1:0")
 			require.NoError(t, err)
@@ -153,4 +154,22 @@ func TestPowerIsCutDuringAMigration(t *testing.T) {
 		}
 		t.Log(len(cuts), "writes")
 	})
+}
+
+// clonable keeps CrashClone away from the calls of a MemFS that take its read lock twice, and would deadlock with it.
+type clonable struct {
+	vfs.FS
+	cloning *sync.Mutex
+}
+
+func (c clonable) Lock(name string) (io.Closer, error) {
+	c.cloning.Lock()
+	defer c.cloning.Unlock()
+	return c.FS.Lock(name)
+}
+
+func (c clonable) ReuseForWrite(from, to string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	c.cloning.Lock()
+	defer c.cloning.Unlock()
+	return c.FS.ReuseForWrite(from, to, category)
 }
