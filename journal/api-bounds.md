@@ -11,7 +11,7 @@ with no token could fill the memory, and one with a read-only token could lock t
 in MiB. Each figure is one run on a shared host of 32 cores. An HTTP/2 connection carries 250 requests. The two middle columns were
 never committed.
 
-| Crowd | c30e0fd | Quotas and porch | Closing outside the lock | Paced input |
+| Crowd | c30e0fd | Quotas and overflow pool | Closing outside the lock | Paced input |
 | --- | --- | --- | --- | --- |
 | 999 frames of 1 MB, no token | 1,026 | 65 | | 70 |
 | 200 connections of pings, pongs unread | 112 | 147 | 148 | 79 |
@@ -30,7 +30,7 @@ never committed.
 buffers, and a stalled body of one byte could hold a large one. Values are counted before decoding, since `{},` becomes a struct.
 
 **Refusals need a bound too.** An HTTP/2 caller that grants no window keeps each refusal's goroutine alive. Turning newcomers down
-would let a crowd fail `/healthz`, so the oldest gives way with its connection (the *porch*).
+would let a crowd fail `/healthz`, so the oldest gives way with its connection (the *overflow pool*).
 
 **Wrong guess: that counting in the handler is enough.** Go's server starts a goroutine for each request as it parses. A thousand
 readers were ahead of the first handler in the run queue, so most requests existed before any was counted. Hence 16 connections
@@ -38,7 +38,7 @@ parse at a time, and each yields before it gives up its turn. A turn lapses afte
 not read again, and would hold it for a second.
 
 **Wrong guess: that yielding is enough** (a3e7c26). With 3,000 connections of 12-byte requests on 8 cores, the peak was 700 MiB. Turns
-that did not lapse gave 403. Pausing input for evicted requests gave 484. A profile showed 8,573 goroutines parked on the porch's
+that did not lapse gave 403. Pausing input for evicted requests gave 484. A profile showed 8,573 goroutines parked on the overflow pool's
 lock, where no yield waits for them. Now input pauses while over 256 requests are charged to nobody:
 
 | Cores | 2 | 8 | 32 |
@@ -51,9 +51,9 @@ The operator gets through such a crowd, but waits its turn: before its first req
 
 **Wrong guess: that feedback is enough.** On a loaded host the 12-byte requests reached 525 MiB, since one read can start 250 handlers.
 `net/http` has no hook before a handler, and fewer bytes a turn would not do: one TLS record holds all 250. So a *door* above TLS
-counts HEADERS frames. Until a connection has shown a token, two may be on their way to the porch, and a newcomer there counts as on its
-way until those it evicted have gone. The open connections of strangers thus hold the porch and 2,000 requests, whatever the scheduler
-does. The door also bounds malformed requests, which `net/http` answers by itself, so that the porch never saw them.
+counts HEADERS frames. Until a connection has shown a token, two may be on their way to the overflow pool, and a newcomer there counts as on its
+way until those it evicted have gone. The open connections of strangers thus hold the overflow pool and 2,000 requests, whatever the scheduler
+does. The door also bounds malformed requests, which `net/http` answers by itself, so that the overflow pool never saw them.
 
 | GOMAXPROCS, all three at once on a shared host | 2 | 8 | 32 |
 | --- | --- | --- | --- |

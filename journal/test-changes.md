@@ -67,7 +67,7 @@ Each was read by someone who did not write it.
 | --- | --- |
 | The simulator's `fundedLate`, `claimedLate`, `lostByHub`, and `pricedOut` in the count of coins | Looser, each by one case that the manual states: a funding unmined for 2,016 blocks, a forward given up at our own risk, a hub that was down through a deadline, a claim not worth its fee |
 | `lostByAbsence` needs the HTLC returned or without an output | Stricter |
-| `TestTheOldestOnThePorchGivesWay` ends its evicted request with its connection | Set-up only |
+| `TestTheOldestRequestInAnOverflowPoolIsEvicted` ends its evicted request with its connection | Set-up only |
 | The lab waits for every shard, and not only the wallet, before it judges a force-close | As strict: the same blocks, rounds and assertions |
 | Interop's `awaitClosed` is bounded in blocks, and its phone has twice the balance | Accepted by the outside check's reader |
 

@@ -32,8 +32,8 @@ func (v victim) next() victim {
 // outage lasts from less than an election to longer than the pause of a splice.
 func (v victim) outage() { sleep(v.ctx, v.between(100*time.Millisecond, 5*time.Second)) }
 
-// spell outlasts what a node waits before it calls its chain server behind, or a machine slow. A timetable has no room for that.
-func (v victim) spell() {
+// longOutage outlasts what a node waits before it calls its chain server behind, or a machine slow. A timetable has no room for that.
+func (v victim) longOutage() {
 	if v.config.Hosts != nil {
 		v.outage()
 		return
@@ -68,7 +68,7 @@ func (v victim) frozen(kind string, meanwhile func()) {
 }
 
 func (v victim) freeze()  { v.frozen("freeze", v.outage) }
-func (v victim) suspend() { v.frozen("suspend", v.spell) }
+func (v victim) suspend() { v.frozen("suspend", v.longOutage) }
 
 // starve lets the process run only in short slices.
 func (v victim) starve(ctx context.Context, kind string, stopped, running time.Duration) {
@@ -81,17 +81,17 @@ func (v victim) starve(ctx context.Context, kind string, stopped, running time.D
 
 func (v victim) slowCPU() {
 	ctx, stop := context.WithCancel(v.ctx)
-	together(func() { v.spell(); stop() }, func() { v.starve(ctx, "slow cpu", 18*time.Millisecond, 2*time.Millisecond) })
+	together(func() { v.longOutage(); stop() }, func() { v.starve(ctx, "slow cpu", 18*time.Millisecond, 2*time.Millisecond) })
 }
 
 func (v victim) slowLink() {
 	defer v.rig.Network.Cut(rig.Cut{Around: v.process(), Routes: rig.Mesh, Delay: 60 * time.Millisecond})()
-	v.during("slow link", v.spell)
+	v.during("slow link", v.longOutage)
 }
 
 func (v victim) lagChain() {
 	defer v.process().Lag()()
-	v.during("lag chain", v.spell)
+	v.during("lag chain", v.longOutage)
 }
 
 func (v victim) cut(kind string, cut rig.Cut, meanwhile func()) {

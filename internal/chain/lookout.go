@@ -59,8 +59,8 @@ type Lookout struct {
 	// priced is when the server last answered with what can be taken for the present market.
 	priced time.Time
 
-	hunger hunger
-	missed int32
+	awaited blockWaits
+	missed  int32
 
 	witnesses map[string]int32
 	hearsay   map[ln.NodeID]claim
@@ -178,7 +178,7 @@ func (l *Lookout) Answered(asked time.Time, r Report) {
 			l.priced = asked
 		}
 	}
-	l.hunger.check(asked, l.awake, r.Height)
+	l.awaited.check(asked, l.awake, r.Height)
 }
 
 // Witness takes the height of another chain server or machine of ours, which is believed until it changes.
@@ -301,8 +301,8 @@ func (l *Lookout) judge(now time.Time) (Blindness, string) {
 		return Syncing, fmt.Sprintf("the chain server is syncing: it has block %d, and its peers %d", r.Height, r.Claimed)
 	case r.Initial:
 		return Syncing, fmt.Sprintf("the chain server is in its initial download, at block %d; an idle test chain needs a new block", r.Height)
-	case l.hunger.starving(now):
-		return Starved, l.hunger.reason
+	case l.awaited.starving(now):
+		return Starved, l.awaited.reason
 	case l.doubt.who != "" && now.Sub(l.doubt.at) >= catchUpTime:
 		return Behind, fmt.Sprintf("the chain server is at block %d, and %s at %d", r.Height, l.doubt.who, l.doubt.height)
 	case l.MaxTipAge > 0 && age > l.MaxTipAge:

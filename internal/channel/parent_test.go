@@ -44,7 +44,7 @@ func TestAPeersUnconfirmedCoinBoundsThePaymentsInFlight(t *testing.T) {
 
 func TestASpliceThatCouldHoldUpACloseWaitsForLargePayments(t *testing.T) {
 	t.Parallel()
-	for name, clog := range map[string]func(bob *rig.End){
+	for name, bloat := range map[string]func(bob *rig.End){
 		"unconfirmed coin": doubt,
 		"far too cheap":    func(bob *rig.End) { bob.SetFeeRate(400 * market) },
 	} {
@@ -52,7 +52,7 @@ func TestASpliceThatCouldHoldUpACloseWaitsForLargePayments(t *testing.T) {
 			w, alice, bob := standardPair(t)
 			held := alice.Hold(bob, large)
 			w.Run()
-			clog(bob)
+			bloat(bob)
 			alice.Request(300_000, op.SpliceNow)
 			w.Advance(time.Minute)
 			alice.Agree(0)

@@ -215,7 +215,7 @@ func TestAPeerCannotNameTheFeeOfEndingADeadSplice(t *testing.T) {
 	w.Must(len(rig.Sent[*lnwire.TxInitRBF](alice.Out)) == 0 && alice.View().Alarm != "", "Alice leaves it to her operator", alice.View())
 }
 
-func TestAPhoneThatNeverSeesABlockFoundRecallsItsCoinInASecondSpell(t *testing.T) {
+func TestAPhoneThatNeverSeesABlockFoundRecallsItsCoinInASecondRun(t *testing.T) {
 	t.Parallel()
 	for name, away := range map[string]func(*rig.World, *rig.End){
 		"suspended": func(w *rig.World, e *rig.End) { e.Blind(); w.Mine(75); w.Starve(time.Hour); e.Wake() },

@@ -46,7 +46,7 @@ func TestAnotherImplementationGetsOneMessageATurnIfThatFits(t *testing.T) {
 	rig.Equal(w, "additions", len(rig.Sent[*lnwire.TxAddInput](alice.Out))+len(rig.Sent[*lnwire.TxAddOutput](alice.Out)), 1)
 }
 
-func TestARequestOutlastsASlowSpell(t *testing.T) {
+func TestARequestOutlastsASlowPeriod(t *testing.T) {
 	t.Parallel()
 	for _, heals := range []bool{true, false} {
 		w, alice, bob := standardPair(t)

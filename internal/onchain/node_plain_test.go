@@ -27,7 +27,7 @@ func TestPlainHTLCs(t *testing.T) {
 		TestAPayeesClaimCollectsNoHTLCOfAnotherAmount,
 		TestAPaymentNotWorthTakingBackIsUnknownUntilTheChainDecides,
 		TestAPeerIsBelievedOnlyForWhatItPaysBack,
-		TestAPhoneThatRunsInShortSpellsEnforcesItsClaims,
+		TestAPhoneThatRunsOnlyBrieflyEnforcesItsClaims,
 		TestAPhoneWithNoCoinTakesItsPaymentsBack,
 		TestARestoredHubBooksAForwardThatItCannotCollectAsALoss,
 		TestARestoredHubLeavesACancelledForwardToItsPayer,

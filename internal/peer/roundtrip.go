@@ -11,7 +11,7 @@ const (
 	quickTrip = 400 * time.Millisecond
 	// leastSamples keeps a few slow answers from passing for a slow link.
 	leastSamples = 3
-	// A slow link is timed again after waits that double, so that a slow spell is not held against it.
+	// A slow link is timed again after waits that double, so that a slow period is not held against it.
 	firstRetime, lastRetime = time.Second, 30 * time.Second
 	// timedPong is the size by which the answer to a timed ping is told from others.
 	timedPong = echoSizes + 1

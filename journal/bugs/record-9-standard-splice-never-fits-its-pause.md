@@ -12,7 +12,7 @@
 - `peer/roundtrip.go` times a link by up to three pings, unless its handshake was quick. It keeps the least, so that a busy moment refuses nothing.
 - A request that is accepted and then meets a slow link or peer waits, with one pause in each block, and fails after 144. A peer's abort of our finished transaction now fails it at once, where three tries used to.
 
-**Tests.** `TestManyCoinsFitThePauseOfASlowLink`, `TestAStandardSpliceIsRefusedOrCarriedOutOnAnyLink`, `TestARequestOutlastsASlowSpell`, `TestARequestFromBeforeASlowConnectionPausesNothing`,
+**Tests.** `TestManyCoinsFitThePauseOfASlowLink`, `TestAStandardSpliceIsRefusedOrCarriedOutOnAnyLink`, `TestARequestOutlastsASlowPeriod`, `TestARequestFromBeforeASlowConnectionPausesNothing`,
 `TestALinkIsSlowOnlyAfterSeveralSlowAnswersAndUntilAQuickerOne`, and `TestCLNSplicesInManyCoinsOnASlowLink` with Core Lightning. They replace one that expected the failure after three pauses.
 
 **Wrong first.** A ping at the start of every slow or relayed link. On a loaded host any link is that, and callers with no channel got it too.

@@ -13,4 +13,4 @@ That holds for a splice that we have not signed too.
 
 **Cost.** A hub that takes over 3 s to reach in both spells is given up on. A phone whose spells are all shorter than that still waits.
 
-**Test.** `TestAPhoneThatNeverSeesABlockFoundRecallsItsCoinInASecondSpell` fails without the fix.
+**Test.** `TestAPhoneThatNeverSeesABlockFoundRecallsItsCoinInASecondRun` fails without the fix.

@@ -7,7 +7,7 @@
 **Fix** (`channel/spell.go`). While a claim has been unanswered for 2 blocks, the channel stores the height of the first such spell and the length of the last.
 A later spell waits for half of that length, and then publishes. With 6 blocks left, 3 s of any spell will do. It holds for a phone that is suspended as for one that is restarted.
 
-**Test.** `TestAPhoneThatRunsInShortSpellsEnforcesItsClaims`.
+**Test.** `TestAPhoneThatRunsOnlyBrieflyEnforcesItsClaims`.
 
 **Cost.** Up to 8 small writes a spell, and only while a claim is unanswered. A phone that wakes with 4 to 6 blocks left gives its hub 3 s, where it had 60.
 A snapshot that was taken in such an outage has the stored spell, and gives the hub as little as 3 s; see known-4 and review-5 for that balance.

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// maxUnplaced is how many requests a connection that has shown no token may have on their way to a porch.
+	// maxUnplaced is how many requests a connection that has shown no token may have on their way to an overflow pool.
 	maxUnplaced = 2
 	// placingTimeout ends a connection whose requests never get there: net/http refuses malformed ones by itself.
 	placingTimeout = 10 * time.Second
@@ -87,7 +87,7 @@ func (d *door) awaitRoom() error {
 	}
 }
 
-// arrive notes that a request has begun to run. It calls placed once a quota or a porch counts it.
+// arrive notes that a request has begun to run. It calls placed once a quota or an overflow pool counts it.
 func arrive(conn net.Conn) (placed func(hasToken bool)) {
 	d, ok := conn.(*door)
 	if !ok {

@@ -33,8 +33,8 @@ func (u usage) negated() usage { return usage{-u.calls, -u.streams, -u.bytes} }
 // quota bounds what one token has in progress.
 type quota struct {
 	most usage
-	// porch holds its requests that found no room.
-	porch porch
+	// overflow holds its requests that found no room.
+	overflow overflowPool
 
 	mu    sync.Mutex
 	used  usage

@@ -247,8 +247,8 @@ func TestLongAnswersAreBuiltAFewAtATime(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestTheOldestOnThePorchGivesWay(t *testing.T) {
-	var p porch
+func TestTheOldestRequestInAnOverflowPoolIsEvicted(t *testing.T) {
+	var p overflowPool
 	oldest, far := net.Pipe()
 	other, _ := net.Pipe()
 	leaveOldest := p.enter(oldest, 0)
@@ -257,7 +257,7 @@ func TestTheOldestOnThePorchGivesWay(t *testing.T) {
 		leaveOldest()
 	}()
 	var leaves []func()
-	for range porchBytes/requestOverhead - 1 {
+	for range overflowBytes/requestOverhead - 1 {
 		leaves = append(leaves, p.enter(other, 0))
 	}
 	require.NoError(t, far.SetDeadline(time.Time{}), "it is still open")

@@ -61,9 +61,9 @@ func visitOf(ctx context.Context) *visit { return ctx.Value(visitKey{}).(*visit)
 type front struct {
 	tokens      access
 	connections *connections
-	// porch holds the requests that have no token.
-	porch porch
-	next  http.Handler
+	// overflow holds the requests that have no token.
+	overflow overflowPool
+	next     http.Handler
 }
 
 func (f *front) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -74,15 +74,15 @@ func (f *front) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		ResponseWriter: w, control: http.NewResponseController(w), grant: f.tokens.find(r.Header),
 		source: r.Body, compressed: isCompressed(r.Header),
 	}
-	size, porch := headerBytes(r), &f.porch
+	size, overflow := headerBytes(r), &f.overflow
 	if v.grant != nil {
 		f.connections.trust(conn, v.grant.scope)
-		v.admitted, porch = v.take(usage{calls: 1, bytes: size}), &v.grant.quota.porch
+		v.admitted, overflow = v.take(usage{calls: 1, bytes: size}), &v.grant.quota.overflow
 	}
 	if v.admitted {
 		defer v.tab.Settle(v.release)
 	} else {
-		defer porch.enter(conn, size)()
+		defer overflow.enter(conn, size)()
 	}
 	placed(v.grant != nil)
 	inner := r.WithContext(context.WithValue(v.tab.Context(ctx), visitKey{}, v))

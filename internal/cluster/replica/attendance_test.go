@@ -37,7 +37,7 @@ func TestAMachineThatKeepsFallingUnfitWaitsLongerEachTime(t *testing.T) {
 		a.holdBack(standings, func(int) string { return reason })
 		return standings[0]
 	}
-	spell := func() (probation time.Duration) {
+	outage := func() (probation time.Duration) {
 		for range 4 {
 			require.Equal(t, balance.Unfit, round("blind"))
 		}
@@ -46,9 +46,9 @@ func TestAMachineThatKeepsFallingUnfitWaitsLongerEachTime(t *testing.T) {
 		return probation
 	}
 	require.Equal(t, balance.Ready, round(""))
-	require.Equal(t, []time.Duration{warmUp, 2 * warmUp, 4 * warmUp}, []time.Duration{spell(), spell(), spell()})
+	require.Equal(t, []time.Duration{warmUp, 2 * warmUp, 4 * warmUp}, []time.Duration{outage(), outage(), outage()})
 	a.last = a.last.Add(longestProbation)
-	require.Equal(t, warmUp, spell())
+	require.Equal(t, warmUp, outage())
 }
 
 func TestAMachineThatKeepsStallingGetsNoLeadBack(t *testing.T) {

@@ -193,17 +193,17 @@ func TestAFitfulMachineDoesNotFlap(t *testing.T) {
 	for name, defect := range defects {
 		t.Run(name, func(t *testing.T) {
 			eachWard(t, func(t *testing.T, w *ward, victim int) {
-				spells, led := 0, true
+				comebacks, led := 0, true
 				for left := 30 * time.Minute; left > 0; {
 					w.hardware[victim] = []hardware{sound, defect.hardware, defect.hardware}[w.rand.IntN(3)]
 					for range 1 + w.rand.IntN(1<<w.rand.IntN(9)) {
 						w.run(balance.Round)
 						left -= balance.Round
-						spells += oneIf(!led && w.leadsOf(victim) > 0)
+						comebacks += oneIf(!led && w.leadsOf(victim) > 0)
 						led = w.leadsOf(victim) > 0
 					}
 				}
-				require.LessOrEqual(t, spells, 5, "30 s, doubled five times, is over half of the run")
+				require.LessOrEqual(t, comebacks, 5, "30 s, doubled five times, is over half of the run")
 			})
 		})
 	}

@@ -6,22 +6,22 @@ import (
 	"sync"
 )
 
-// porchBytes has room for a thousand ordinary requests.
-const porchBytes = 32 << 20
+// overflowBytes has room for a thousand ordinary requests.
+const overflowBytes = 32 << 20
 
 // requestOverhead is about what a request in progress costs besides its headers: a stack and buffers.
 const requestOverhead = 32 << 10
 
-// porch bounds the requests that no quota covers: refusals, and those that need no token. Their
+// overflowPool bounds the requests that no quota covers: refusals, and those that need no token. Their
 // answers are ready at once, so only a caller that does not read can keep one here. The oldest
 // therefore gives way, with its connection, and a newcomer is never turned down.
-type porch struct {
+type overflowPool struct {
 	mu      sync.Mutex
-	waiting list.List // of *guest, oldest first
+	waiting list.List // of *overflowRequest, oldest first
 	bytes   int
 }
 
-type guest struct {
+type overflowRequest struct {
 	conn    net.Conn
 	bytes   int
 	evicted bool
@@ -29,13 +29,13 @@ type guest struct {
 }
 
 // enter returns once those who gave way have gone, so that they cannot pile up.
-func (p *porch) enter(conn net.Conn, headerBytes int) (leave func()) {
-	g := &guest{conn: conn, bytes: requestOverhead + headerBytes, gone: make(chan struct{})}
-	var evicted []*guest
+func (p *overflowPool) enter(conn net.Conn, headerBytes int) (leave func()) {
+	r := &overflowRequest{conn: conn, bytes: requestOverhead + headerBytes, gone: make(chan struct{})}
+	var evicted []*overflowRequest
 	p.mu.Lock()
-	place := p.waiting.PushBack(g)
-	p.bytes += g.bytes
-	for p.bytes > porchBytes {
+	place := p.waiting.PushBack(r)
+	p.bytes += r.bytes
+	for p.bytes > overflowBytes {
 		oldest := p.remove(p.waiting.Front())
 		oldest.evicted = true
 		evicted = append(evicted, oldest)
@@ -49,16 +49,16 @@ func (p *porch) enter(conn net.Conn, headerBytes int) (leave func()) {
 	return func() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		if !g.evicted {
+		if !r.evicted {
 			p.remove(place)
 		}
-		close(g.gone)
+		close(r.gone)
 	}
 }
 
 // remove needs mu.
-func (p *porch) remove(place *list.Element) *guest {
-	g := p.waiting.Remove(place).(*guest)
-	p.bytes -= g.bytes
-	return g
+func (p *overflowPool) remove(place *list.Element) *overflowRequest {
+	r := p.waiting.Remove(place).(*overflowRequest)
+	p.bytes -= r.bytes
+	return r
 }

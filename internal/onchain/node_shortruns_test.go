@@ -21,7 +21,7 @@ func (w *town) claimUnheard(amount ln.Sat) (*rig.Payment, int32) {
 	return p, expiry
 }
 
-func TestAPhoneThatRunsInShortSpellsEnforcesItsClaims(t *testing.T) {
+func TestAPhoneThatRunsOnlyBrieflyEnforcesItsClaims(t *testing.T) {
 	t.Parallel()
 	type between func(w *town, blocks int)
 	restart := func(w *town, blocks int) {

@@ -20,8 +20,8 @@ type Wait struct {
 	due time.Time
 }
 
-// hunger is what a Lookout knows of the blocks that are waited for.
-type hunger struct {
+// blockWaits is what a Lookout knows of the blocks that are waited for.
+type blockWaits struct {
 	waits map[*Wait]struct{}
 	// refusals holds the server's reasons, by the height that was wanted.
 	refusals map[int32]error
@@ -38,11 +38,11 @@ func (l *Lookout) Await(height int32) *Wait {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.hunger.waits == nil {
-		l.hunger.waits = map[*Wait]struct{}{}
+	if l.awaited.waits == nil {
+		l.awaited.waits = map[*Wait]struct{}{}
 	}
 	w := &Wait{lookout: l, height: height}
-	l.hunger.waits[w] = struct{}{}
+	l.awaited.waits[w] = struct{}{}
 	return w
 }
 
@@ -53,13 +53,13 @@ func (w *Wait) End(came bool) {
 	}
 	w.lookout.mu.Lock()
 	defer w.lookout.mu.Unlock()
-	h := &w.lookout.hunger
-	delete(h.waits, w)
+	b := &w.lookout.awaited
+	delete(b.waits, w)
 	if came {
-		delete(h.refusals, w.height)
+		delete(b.refusals, w.height)
 	}
-	if came && h.starved != nil && w.height <= h.starved.height {
-		h.starved = nil
+	if came && b.starved != nil && w.height <= b.starved.height {
+		b.starved = nil
 	}
 }
 
@@ -67,16 +67,16 @@ func (w *Wait) End(came bool) {
 func (l *Lookout) Refused(height int32, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.hunger.refusals == nil {
-		l.hunger.refusals = map[int32]error{}
+	if l.awaited.refusals == nil {
+		l.awaited.refusals = map[int32]error{}
 	}
-	l.hunger.refusals[height] = err
+	l.awaited.refusals[height] = err
 }
 
 // check looks for the lowest block that is overdue, on a server with the given tip.
-func (h *hunger) check(now, awake time.Time, tip int32) {
+func (b *blockWaits) check(now, awake time.Time, tip int32) {
 	var worst *Wait
-	for w := range h.waits {
+	for w := range b.waits {
 		if w.height > tip {
 			continue
 		}
@@ -84,7 +84,7 @@ func (h *hunger) check(now, awake time.Time, tip int32) {
 			w.due = now
 		}
 		waited := now.Sub(w.due)
-		overdue := waited >= hangingFor || waited >= failingFor && h.refusals[w.height] != nil
+		overdue := waited >= hangingFor || waited >= failingFor && b.refusals[w.height] != nil
 		if overdue && (worst == nil || w.height < worst.height) {
 			worst = w
 		}
@@ -92,10 +92,12 @@ func (h *hunger) check(now, awake time.Time, tip int32) {
 	if worst == nil {
 		return
 	}
-	h.starved, h.at, h.reason = worst, now, fmt.Sprintf("the chain server does not give block %d", worst.height)
-	if err := h.refusals[worst.height]; err != nil {
-		h.reason += ": " + err.Error()
+	b.starved, b.at, b.reason = worst, now, fmt.Sprintf("the chain server does not give block %d", worst.height)
+	if err := b.refusals[worst.height]; err != nil {
+		b.reason += ": " + err.Error()
 	}
 }
 
-func (h *hunger) starving(now time.Time) bool { return h.starved != nil && now.Sub(h.at) < starvedLife }
+func (b *blockWaits) starving(now time.Time) bool {
+	return b.starved != nil && now.Sub(b.at) < starvedLife
+}
