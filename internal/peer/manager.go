@@ -43,7 +43,7 @@ type Manager struct {
 	handshakes *handshakes
 	turnstile  *turnstile
 	admission  *admission
-	crew       *crew
+	workers    *workerPool
 	redirects  *redirects
 	bypassed   atomic.Bool
 	backlog    backlog
@@ -92,7 +92,7 @@ func NewManager(cfg Config) *Manager {
 		kept:       map[ln.NodeID]*keeper{},
 	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
-	m.crew = newCrew(m.ctx.Done())
+	m.workers = newWorkerPool(m.ctx.Done())
 	return m
 }
 

@@ -11,5 +11,5 @@
 **Tests.** `TestAPhoneIsNotUnneededUntilItHasHeardItsHub`.
 
 **A second fix.** That test failed once on a loaded host: the frozen hub's last words were read after the call began, and passed for new ones. Input that has waited in the socket through a sleep does the same.
-Only the pong to a ping of that call counts (`peer/echo.go`), which is known by its size. Counting pongs was not chosen: a peer that drops one would never be heard again.
+Only the pong to a ping of that call counts (`peer/ping.go`), which is known by its size. Counting pongs was not chosen: a peer that drops one would never be heard again.
 `TestOnlyTheAnswerToALaterPingShowsThatAPeerHasRun` fails without it. The tests' `Freeze` also waits until the process has stopped, which takes a moment after the signal.

@@ -4,7 +4,7 @@
 
 **Cause.** After a splice that the disk lacks, the Closer looked only for commitments that paid it. A cooperative close pays an address that the disk may never have issued.
 
-**Fix.** `onchain/trail.go` follows the funding from splice to splice. A spend shows both funding keys, and ours come from a counter, so it tries the next 256 for each splice. The close that ends the trail settles the channel, and the export
+**Fix.** `onchain/lostsplices.go` follows the funding from splice to splice. A spend shows both funding keys, and ours come from a counter, so it tries the next 256 for each splice. The close that ends the trail settles the channel, and the export
 books its payout as the channel's. If the key is not found, it waits as before.
 
 **Test.** `TestAnOldDiskFollowsLostSplicesToTheirClose`.

@@ -5,7 +5,7 @@
 **How it showed.** Each round that fails at its last step leaves every honest member one more signed candidate, of 16 at most. A batch was halved at every third failure, and each
 half took a coin at once. And in a replacement, members that had sat rounds out had room when the others had none, so the next bump dropped the honest ones from a broadcast transaction.
 
-**Fix** (`settlement/crowd.go`).
+**Fix** (`settlement/split.go`).
 
 - After three such rounds a batch is halved at each further one. Of 300, a member is alone after 12.
 - Those halves take one coin in a block, once the wallet is down to half of its pool.

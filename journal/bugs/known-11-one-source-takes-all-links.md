@@ -7,7 +7,7 @@ waited for a handshake in one line, so eight sources that each stayed within the
 
 **Fix.** A shard vouches for a link whose peer has a channel on chain, or is dialled. A leader passes that on to the machine that relays the peer. A full machine admits a caller by closing a socket of the
 source with the most that are not vouched for: its oldest stranger, or else its newest caller (`peer/guests.go`). Strangers do not count toward a machine's being full, so they move no leads.
-In the line the sources take turns, and a full line drops from its largest (`peer/line.go`).
+In the line the sources take turns, and a full line drops from its largest (`peer/acceptqueue.go`).
 
 **Not chosen.** A cap for each address shuts out honest phones behind one carrier, also when there is room. Closing the oldest caller would, in a storm of honest peers, close each just before its turn.
 

@@ -4,7 +4,7 @@
 
 **Cause.** A claim takes a whole coin until its change is final, for a fee of 1,400 sat.
 
-**Fix.** The wallet notes the pressing needs that it refuses. A second later, or at the next block, it cuts its largest free coins into a piece for each that no ripening coin will serve (`wallet/pieces.go`).
+**Fix.** The wallet notes the pressing needs that it refuses. A second later, or at the next block, it cuts its largest free coins into a piece for each that no ripening coin will serve (`wallet/splitcoins.go`).
 Once four coins are out, the largest is kept for that, so that claims which a peer has pinned cannot take the last. The cut comes before the letters of each block, or coins that have just ripened would be lent whole.
 
 **Test.** `TestManyClosesAtOnceAllMeetTheirDeadline`, with large coins and with only the reserve.

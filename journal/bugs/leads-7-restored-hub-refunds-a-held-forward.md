@@ -19,7 +19,7 @@ Tests: `TestARestoredHubRefundsNoFirstPaymentThatItMayHavePassedOn` and its neig
 
 **Format 5** stored an unsigned forward without its hash. The incoming onion is peeled again for it: `TestACopyOfFormat5CollectsAForwardThatItHadNotSigned`.
 
-**A first payment that comes to light late** (`shard/shown.go`). It was in the mail or not yet locked in, and its payee's claim was read before the order heard of it. A hub that sells channels, on one machine or after an override,
+**A first payment that comes to light late** (`shard/chainpreimages.go`). It was in the mail or not yet locked in, and its payee's claim was read before the order heard of it. A hub that sells channels, on one machine or after an override,
 keeps every preimage that a claim in a block shows, for 2,016 blocks. That is one small record a claim in each shard. `TestARestoredHubCollectsAFirstPaymentWhosePayerIsBackAfterTheClaim` fails without it, on a copy, a snapshot and an override.
 
 **Wrong guesses.** A forward that its payee's numbers had cleared was at first offered again. The same model showed the mirror image (ops-9): the lost state may have refunded it, and the hub then pays alone.

@@ -4,7 +4,7 @@
 
 **Cause.** Nothing ever paid for a cooperative close but its own fee.
 
-**Fix** (`wallet/lift.go`). After 144 blocks, as for a withdrawal at a chosen rate, the wallet spends our output of it back to itself, and pays the market for both, within the limit of a transaction with no deadline. The end that did not open waits 6 blocks more, so that only one pays. The alarm outlasts a force-close.
+**Fix** (`wallet/closecpfp.go`). After 144 blocks, as for a withdrawal at a chosen rate, the wallet spends our output of it back to itself, and pays the market for both, within the limit of a transaction with no deadline. The end that did not open waits 6 blocks more, so that only one pays. The alarm outlasts a force-close.
 
 **Tests.** `TestACooperativeCloseThatTheMarketLeavesBehindGetsOneChild`, `TestForcingACloseThatStaysUnminedKeepsItsAlarm`.
 

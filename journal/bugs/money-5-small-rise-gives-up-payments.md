@@ -11,7 +11,7 @@ these: its line was lower.
 
 **Fix.** Half is the right limit for one HTLC, but a pile that is left alone is the payer's.
 
-- Once such HTLCs come to over 100,000 sat, each may pay all of itself to keep up with the market (`onchain/pile.go`). That goes for timeouts of forwards too.
+- Once such HTLCs come to over 100,000 sat, each may pay all of itself to keep up with the market (`onchain/smallhtlcs.go`). That goes for timeouts of forwards too.
 - If their claims already take over half, and the payer has not signed for 6 blocks, the channel closes at once (`channel/slipping.go`). So a market that climbs cannot pass them before their deadline.
 - If it has jumped past them, the channel has an alarm, and waits for fees to fall.
 

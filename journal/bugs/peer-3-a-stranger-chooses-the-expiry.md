@@ -5,7 +5,7 @@ suspended, and the hub closed the channel 6 blocks later.
 
 **Cause.** The hub forwarded with as few as 4 blocks, whoever the payee was.
 
-**Fix** (`shard/haste.go`). A member is sent what its invoices ask for: 144 blocks, or 40 if it lacks the feature that came in the same release as the 144.
+**Fix** (`shard/shortexpiry.go`). A member is sent what its invoices ask for: 144 blocks, or 40 if it lacks the feature that came in the same release as the 144.
 No invoice is affected, since the phone would refuse less itself.
 
 A keysend from c30e0fd has 46 blocks, and must still arrive. So 8 forwards in 144 blocks may have from 40 to 144. Each waits for the answer to a

@@ -6,7 +6,7 @@ Rank 3. **Found by** the model that tested the chain and the wallet.
 
 **Cause.** The wallet forgot any transaction with a stranger's input after two weeks, in case that input had been spent before it was published. Every settlement has such an input, and so has a splice that the peer adds a coin to.
 
-**Fix** (`wallet/hopeless.go`). From then on the wallet asks the chain about those inputs at each block, and forgets the transaction only if one is gone.
+**Fix** (`wallet/abandon.go`). From then on the wallet asks the chain about those inputs at each block, and forgets the transaction only if one is gone.
 
 **After an upgrade** (`settlement/resend.go`). A settlement that 5e3de31 has dropped has no signed copy on the hub, which erases the members' signatures at the release. So at a block the hub checks that its wallet has
 the newest transaction. If not, it takes the mempool's copy, or has the members sign again, every 12 blocks until they do. With nothing in the mempool the new one need not outbid the old, whose child may have used up the budget.

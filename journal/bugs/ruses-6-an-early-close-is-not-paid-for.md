@@ -5,7 +5,7 @@ Rank 2. **Found by** the model that tested dishonest peers and moving fees. The 
 **Cause.** guile-7's fix closes early for a held payment. But the closer counted an incoming HTLC as at stake only once it had the preimage, so that close got the fee of one with no deadline.
 The two tests missed it: one held a payment that the hub *offers*, and the other settled as soon as the hub closed.
 
-**Fix** (`onchain/pile.go`). An incoming HTLC that the switch has not decided is at stake until it expires. It also counts toward a pile of small ones.
+**Fix** (`onchain/smallhtlcs.go`). An incoming HTLC that the switch has not decided is at stake until it expires. It also counts toward a pile of small ones.
 
 **Cost.** A close with a held or forwarded payment now pays the market's rate in a spike, within half of it, even if that payment later fails. A peer with both ends could already cause that fee, by settling.
 

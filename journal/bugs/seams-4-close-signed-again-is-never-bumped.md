@@ -4,6 +4,6 @@
 
 **Cause.** The wallet was told to forget the earlier close, which the mempool kept. The channel cannot know what children hang on it, least of all the peer's.
 
-**Fix** (`wallet/lift.go`). The wallet keeps up to four closes of a channel, and drops first those that the mempool has refused. While the newest is refused, the earlier ones get children too.
+**Fix** (`wallet/closecpfp.go`). The wallet keeps up to four closes of a channel, and drops first those that the mempool has refused. While the newest is refused, the earlier ones get children too.
 
 **Test.** `TestACloseThatIsSignedAgainInVainStillGetsItsChild`, also with more signatures than are kept. **Cost.** A child of a close that no mempool has is refused, with a line in the log.

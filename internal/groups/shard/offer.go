@@ -70,11 +70,11 @@ func (l *links) Offer(o htlc.Offer) (refusal *op.Error) {
 	if len(choices) == 0 {
 		return htlc.ErrNoChannel
 	}
-	hasty, refusal := (*shard)(l).judgeExpiry(choices[0], &o)
+	shortExpiry, refusal := (*shard)(l).judgeExpiry(choices[0], &o)
 	if refusal != nil {
 		return refusal
 	}
-	if e := l.parking.doubted(choices, o, hasty); e != nil {
+	if e := l.parking.doubted(choices, o, shortExpiry); e != nil {
 		return l.parking.awaitAnswer(e, waitingFor(e, o))
 	}
 	var refuser *entry
@@ -84,8 +84,8 @@ func (l *links) Offer(o htlc.Offer) (refusal *op.Error) {
 			l.table.Touch(e)
 		}
 		if err == nil {
-			if hasty {
-				e.remote.haste.count++
+			if shortExpiry {
+				e.remote.shortExpiries.count++
 			}
 			return nil
 		}

@@ -127,9 +127,9 @@ func (s *parking) park(r *remote, o htlc.Offer, until time.Time, most int) bool 
 
 // doubted returns a channel that would take a payment although its peer may be suspended, or nil. A phone
 // takes its hub on trust: the link finds out about a silent machine, and each payment would pay for the probe.
-func (s *parking) doubted(choices []*entry, o htlc.Offer, hasty bool) *entry {
+func (s *parking) doubted(choices []*entry, o htlc.Offer, shortExpiry bool) *entry {
 	r := choices[0].remote
-	if !s.Coordinator && !htlc.IsForward(o.Origin) || r.link == nil || s.liveness.heardLately(r) && (!hasty || s.releasing) {
+	if !s.Coordinator && !htlc.IsForward(o.Origin) || r.link == nil || s.liveness.heardLately(r) && (!shortExpiry || s.releasing) {
 		return nil
 	}
 	for _, e := range choices {

@@ -52,9 +52,9 @@ type remote struct {
 	// graceUntil is when payments stop waiting for it to reconnect.
 	graceUntil time.Time
 	// parked holds the payments that wait for it.
-	parked []*parked
-	lapses []lapse
-	haste  haste
+	parked        []*parked
+	lapses        []lapse
+	shortExpiries shortExpiries
 	// throttling is nil unless one end has lately rationed the other.
 	throttling *throttling
 	// fellShort is when the last Shortfall about it was reported.

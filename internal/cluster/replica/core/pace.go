@@ -24,7 +24,7 @@ type pace struct {
 	// full says that the last turn left work for the next.
 	full bool
 
-	thrift thrift
+	spacer turnSpacer
 	// hurried is when an App last had a deadline near.
 	hurried time.Time
 }
@@ -39,12 +39,12 @@ func (p *pace) took(now time.Time, events int) {
 
 // economize lengthens the rest after a replicated turn, if that would otherwise have too little to do.
 func (p *pace) economize(turn tally, hurried bool) {
-	p.thrift.took(p.last, turn)
+	p.spacer.took(p.last, turn)
 	if hurried {
 		p.hurried = p.last
 	}
-	if p.last.Sub(p.hurried).Abs() > thriftPeriod {
-		p.rest = max(p.rest, p.thrift.rest)
+	if p.last.Sub(p.hurried).Abs() > spacingPeriod {
+		p.rest = max(p.rest, p.spacer.rest)
 	}
 }
 

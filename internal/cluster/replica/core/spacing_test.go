@@ -49,14 +49,14 @@ func TestHeavyTrafficRestsNoLongerThanItNeeds(t *testing.T) {
 
 func TestCheapEventsWaitOnlyUntilThereAreEnough(t *testing.T) {
 	const turnEvery = 10 * time.Millisecond
-	var th thrift
+	var th turnSpacer
 	for turn := range 300 {
-		th.took(time.Unix(1000, 0).Add(time.Duration(turn)*turnEvery), tally{thriftyEvents, 16, time.Millisecond})
+		th.took(time.Unix(1000, 0).Add(time.Duration(turn)*turnEvery), tally{maxSpacedEvents, 16, time.Millisecond})
 	}
 	require.InEpsilon(t, turnEvery, th.rest, 0.05)
 }
 
-func TestADeadlineSuspendsThrift(t *testing.T) {
+func TestADeadlineSuspendsTheSpacingOfTurns(t *testing.T) {
 	_, _, waits := paced(true, every(2500*time.Microsecond))
 	require.Zero(t, waits)
 }

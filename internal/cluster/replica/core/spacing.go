@@ -3,18 +3,18 @@ package core
 import "time"
 
 const (
-	// thriftPeriod is the time over which traffic is judged. Thrift begins after steadyPeriods in a row
+	// spacingPeriod is the time over which traffic is judged. Spacing begins after steadyPeriods in a row
 	// with steadyRate events a second, and ends with one that has half as many.
-	thriftPeriod  = 250 * time.Millisecond
+	spacingPeriod = 250 * time.Millisecond
 	steadyPeriods = 3
 	steadyRate    = 160
 	// A replicated turn costs its three machines over 1 ms, and each record 60 us more. It waits until its
-	// Steps have about three times as much to do, but no longer than thriftyRest, or than thriftyEvents take
+	// Steps have about three times as much to do, but no longer than maxSpacedRest, or than maxSpacedEvents take
 	// to arrive. Each millisecond of rest adds about five to a payment.
 	turnWorth, recordWorth = 3 * time.Millisecond, 180 * time.Microsecond
-	thriftyRest            = 20 * time.Millisecond
-	thriftyEvents          = 64
-	// After it has held someone up, thrift keeps away for leastRespite, doubled at each relapse.
+	maxSpacedRest          = 20 * time.Millisecond
+	maxSpacedEvents        = 64
+	// After it has held someone up, spacing stays off for leastRespite, doubled at each relapse.
 	leastRespite, mostRespite = 2 * time.Second, time.Minute
 )
 
@@ -24,12 +24,12 @@ type tally struct {
 	work            time.Duration
 }
 
-// thrift spaces the turns of a cluster's machine whose traffic is steady but light. Without it nearly
+// turnSpacer spaces the turns of a cluster's machine whose traffic is steady but light. Without it nearly
 // every event has three flushes and six packets to itself, which cost ten times the event.
 //
 // A rest helps only if events come regardless. If they dwindle once it begins, their senders were waiting
 // for our answers, and it ends. See journal/quiet-hub.md.
-type thrift struct {
+type turnSpacer struct {
 	rest time.Duration
 	// The period under way.
 	began time.Time
@@ -45,8 +45,8 @@ type thrift struct {
 }
 
 // took notes a turn.
-func (t *thrift) took(now time.Time, turn tally) {
-	if length := now.Sub(t.began).Abs(); length >= thriftPeriod {
+func (t *turnSpacer) took(now time.Time, turn tally) {
+	if length := now.Sub(t.began).Abs(); length >= spacingPeriod {
 		t.judge(now, length)
 		t.began, t.turns, t.tally = now, 0, tally{}
 	}
@@ -54,7 +54,7 @@ func (t *thrift) took(now time.Time, turn tally) {
 	t.tally = tally{t.events + turn.events, t.records + turn.records, t.work + turn.work}
 }
 
-func (t *thrift) judge(now time.Time, length time.Duration) {
+func (t *turnSpacer) judge(now time.Time, length time.Duration) {
 	rate, resting := float64(t.events)/length.Seconds(), t.rest > 0
 	t.steady++
 	switch {
@@ -76,11 +76,11 @@ func (t *thrift) judge(now time.Time, length time.Duration) {
 	if t.steady >= steadyPeriods {
 		worth := turnWorth + recordWorth*time.Duration(t.records)/time.Duration(t.turns)
 		busy := t.work.Seconds() / length.Seconds()
-		t.rest = time.Duration(min(float64(worth)/busy, float64(thriftyRest), thriftyEvents/rate*float64(time.Second)))
+		t.rest = time.Duration(min(float64(worth)/busy, float64(maxSpacedRest), maxSpacedEvents/rate*float64(time.Second)))
 	}
 }
 
 // inRespite is false if the clock has been set far back.
-func (t *thrift) inRespite(now time.Time) bool {
+func (t *turnSpacer) inRespite(now time.Time) bool {
 	return now.Before(t.resumes) && t.resumes.Sub(now) <= t.respite
 }

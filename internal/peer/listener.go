@@ -77,7 +77,7 @@ func (m *Manager) admit(socket net.Conn) {
 		return
 	}
 	v := &visitor{conn: &conn{socket: socket, began: time.Now()}}
-	m.crew.run(func() {
+	m.workers.run(func() {
 		var s *session
 		err := m.identify(v)
 		leave()
