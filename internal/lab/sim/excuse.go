@@ -98,14 +98,15 @@ func (l leg) windowedExcuse(preimageAt int32) excuse {
 func forwardExcuse(in, out leg) excuse {
 	hub := in.payer.hub
 	preimageAt := min(out.spentAt, in.deadline()-claimAhead)
-	switch {
+	switch undecided := undecidedExcuse(in, out); {
 	case hub.missed(out.expiry-claimAhead, in.expiry) >= claimAhead:
 		return wasAway
+	case undecided != inexcusable:
+		return undecided
 	case out.amount.Sat() <= unenforced && out.claimedLate():
 		return tooSmall
-	}
-	if why := undecidedExcuse(in, out); why != inexcusable || in.closedAt == 0 {
-		return why
+	case in.closedAt == 0:
+		return inexcusable
 	}
 	return in.payeeExcuse(preimageAt)
 }
