@@ -15,6 +15,6 @@ not kept current; [the manual](../README.md#manual) is.
 | Speed | [Overview](speed.md), [the curve](curve.md) and [its AVX2 lanes](curve-avx2.md), [when to sign](when-to-sign.md), [onions](onions.md), [sockets](sockets.md), [an idle node](idle.md), [a quiet hub](quiet-hub.md), [letters](letters.md), [hashing and garbage](hashing-and-garbage.md), [pings](pings.md), [copies](copies.md), [overwriting the log](overwriting-the-log.md), [staying](staying.md), [busy keys](busy-keys.md), [cache misses](cache-misses.md), [peers' connections](sessions.md), [background work](background-work.md), [filling the cores](filling-the-cores.md), [a node's own payments](own-payments.md), [the number on six cores](six-cores.md) |
 | Scale | [Fewer packets](gathering.md), [the large runs](large-runs.md) |
 | Interfaces | [The API](api.md), [what its callers hold](api-bounds.md), [operators and wallets](operators.md), [alerts](alerts.md), [keys, lists and pruning](integrators.md) |
-| Checks | [The hazards](hazards.md), [the simulator](simulator.md) and [its deadlines](simulating-deadlines.md), [the lab](lab.md), [its many hosts](many-hosts.md), [its hub as shipped](lab-as-it-ships.md), [its suspended phones](suspending-phones.md), [the outside check](independent-check.md) and [its new promises](outside-the-new-promises.md), [other implementations](interop.md), [the sources](sources.md), [the simulator's corners](dwelling-on-corners.md) and [large sweeps](large-sweeps.md) |
+| Checks | [The hazards](hazards.md), [the simulator](simulator.md), [its deadlines](simulating-deadlines.md), [its thefts](simulated-thefts.md), [the lab](lab.md), [its many hosts](many-hosts.md), [its hub as shipped](lab-as-it-ships.md), [its suspended phones](suspending-phones.md), [the outside check](independent-check.md) and [its new promises](outside-the-new-promises.md), [other implementations](interop.md), [the sources](sources.md), [the simulator's corners](dwelling-on-corners.md) and [large sweeps](large-sweeps.md) |
 | Accounts and fees | [One ledger](ledger.md), [raising a fee](fee-bumps.md) |
 | Checks of the checks | [CI side by side](ci.md), [Can the tests fail?](breaking-it.md), [flaky tests](flaky-tests.md), [reviews of changed tests](test-changes.md) |

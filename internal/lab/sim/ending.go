@@ -10,7 +10,6 @@ import (
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/recovery"
 )
 
 // convergeWithin is the fourth promise.
@@ -305,7 +304,7 @@ func (w *world) unclosed() (why string) {
 			why = fmt.Sprintf("%v is %s: %s %s", e, v.Status, v.CloseReason, v.Alarm)
 			force := !c.sound() || e.other().node.gone || e.stuck() || c.forcing
 			// A node that was only moved may be holding its commitment back until the operator accepts the risk.
-			withheld := e.node.evidence == recovery.Suspect && !e.ordered
+			withheld := e.node.moved() && !e.ordered
 			if (v.Status != op.ChannelForceClosing || withheld) && !e.node.amnesiac && (force || !c.closing) {
 				e.close(force || w.oneIn(40))
 			}

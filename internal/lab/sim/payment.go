@@ -161,7 +161,7 @@ func (p *payment) send() {
 	p.orders = append(p.orders, moment{payer.now, payer.chain.Tip().Height})
 	held := p.holdUpACall()
 	p.call(p.arrive(), func(answer any) {
-		if refusal, _ := answer.(*op.Error); refusal != nil && payer.amnesiac && (refusal.Code == op.OutcomeUnknown || refusal.Code == op.NoAnswer) {
+		if refusal, _ := answer.(*op.Error); refusal != nil && payer.amnesiac && refusal.Code == op.OutcomeUnknown {
 			answer = &op.Payment{Status: op.PaymentUnknown}
 		}
 		got, ok := answer.(*op.Payment)

@@ -117,6 +117,8 @@ func (n *node) move() {
 	}
 }
 
+func (n *node) moved() bool { return n.evidence == recovery.Suspect && !n.amnesiac }
+
 func (n *node) turnStale() {
 	for _, c := range n.channels {
 		if e := c.endOf(n); e != nil {

@@ -41,3 +41,40 @@ func TestThievesGainOnlyWhatIsInherent(t *testing.T) {
 		})
 	}
 }
+
+// Each of these has the judge believe in a protection that the victims never had.
+func TestTheJudgeOfTheftsCanFail(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		corner  string
+		pretend func(*node)
+		want    string
+	}{
+		"a claim window":       {"thieving-hub", func(n *node) { n.plain = false }, "was claimed, and then taken back"},
+		"a limit on strangers": {"thieving-peers", func(n *node) { n.strangerLimit = 1000 }, "strangers have cost the hub"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sabotage := func(w *world) {
+				for _, n := range w.peers() {
+					n.plain = true
+					w.afterStorm(func() { c.pretend(n) })
+				}
+			}
+			// Not every thief succeeds, even so.
+			var err error
+			for seed := uint64(1); seed <= 20 && err == nil; seed++ {
+				err = Run(seed, Options{Corner: c.corner, Without: []string{"old-phone"}, sabotage: sabotage}).Err
+			}
+			require.ErrorContains(t, err, c.want)
+		})
+	}
+}
+
+func (w *world) afterStorm(do func()) {
+	if w.calmAt > 0 && !w.storming {
+		do()
+	} else {
+		w.after(100*ms, func() { w.afterStorm(do) })
+	}
+}

@@ -304,7 +304,7 @@ func (e *end) close(force bool) {
 		e.forcing, e.ordered = true, true
 	}
 	e.closing = true
-	e.node.call(e.shard(), &op.Close{Channel: e.alias, Force: force, AcceptRisk: force && !e.node.amnesiac}, nil)
+	e.node.call(e.shard(), &op.Close{Channel: e.alias, Force: force, AcceptRisk: force && e.node.moved()}, nil)
 }
 
 func (w *world) paced(d time.Duration) time.Duration { return time.Duration(w.pace * int64(d)) }
