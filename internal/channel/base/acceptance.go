@@ -20,6 +20,7 @@ type Acceptance struct {
 	NoStandardSplices bool
 }
 
+// CheckOpen says why we would not take a peer's new channel.
 func (a *Acceptance) CheckOpen(peer ln.NodeID, capacity ln.Sat) error {
 	if a.NoOpens && !slices.Contains(a.OpensFrom, peer) {
 		return errors.New("we take no channels from this peer")

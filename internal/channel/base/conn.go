@@ -23,6 +23,7 @@ type Conn struct {
 	room [8]lnwire.Message
 }
 
+// Ended reports whether either end has hung up. It takes a nil Conn.
 func (c *Conn) Ended() bool { return c != nil && c.HangUp != "" }
 
 // Sent empties Out.
@@ -51,6 +52,7 @@ func (c *Conn) ReadAbort(code lnwire.AbortCode, text string) lnwire.Abort {
 	return c.Init.AgreedVersion().ReadAbort(code, PeerText(text))
 }
 
+// TxAbort words a reason for the peer's version of the extension, as do AttemptAbort and RollEnd.
 func (c *Conn) TxAbort(on lnwire.On, reason error) *lnwire.TxAbort {
 	code, text := c.Init.AgreedVersion().WriteAbort(reason)
 	return &lnwire.TxAbort{On: on, Data: []byte(text), Code: code}

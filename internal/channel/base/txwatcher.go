@@ -81,6 +81,7 @@ func (t *TxWatcher) Watch(tx *wire.MsgTx) chainhash.Hash {
 // Tx returns a watched transaction, which the caller must not change.
 func (t *TxWatcher) Tx(id chainhash.Hash) *wire.MsgTx { return t.txs[id].tx }
 
+// Inputs lists what a watched transaction spends.
 func (t *TxWatcher) Inputs(id chainhash.Hash) (inputs []wire.OutPoint) {
 	for _, in := range t.Tx(id).TxIn {
 		inputs = append(inputs, in.PreviousOutPoint)

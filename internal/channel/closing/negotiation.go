@@ -114,6 +114,7 @@ func (c *Cooperative) HoldsSignature() (waits bool, until time.Time) {
 	return false, until
 }
 
+// ReceiveShutdown takes the peer's closing address, and starts the close if we have not.
 func (c *Cooperative) ReceiveShutdown(m *lnwire.Shutdown) error {
 	segwit := txscript.IsWitnessProgram(m.Script) && (m.Script[0] != txscript.OP_0 || len(m.Script) == 22 || len(m.Script) == 34)
 	// BOLT 2 no longer has the older kinds, but lnd takes them from its user, and cannot take one back.
@@ -225,6 +226,7 @@ func (c *Cooperative) signedByPeer(m *lnwire.ClosingSigned) *wire.MsgTx {
 	return nil
 }
 
+// ReceiveClosingSigned agrees to the peer's fee, or offers the nearest that we accept.
 func (c *Cooperative) ReceiveClosingSigned(m *lnwire.ClosingSigned) error {
 	if c.phase == feeAgreed {
 		return nil

@@ -32,6 +32,7 @@ func (c *Cooperative) mayHaveStaleClose() bool {
 		!slices.ContainsFunc(c.commits.HTLCs(), func(h *commitments.HTLC) bool { return !h.Incoming })
 }
 
+// WatchForStaleClose asks for a look into the mempool, or returns when the next is due.
 func (c *Cooperative) WatchForStaleClose() (wake time.Time) {
 	switch w := &c.staleWatch; {
 	case !c.mayHaveStaleClose() || w.peeking || !c.guard.MayRevoke():

@@ -30,6 +30,7 @@ type rise struct {
 	Calm ln.FeeRate `cbor:"3,keyasint,omitzero"`
 }
 
+// NoteRise judges the HTLCs in flight at the present feerate estimate, and updates Rise.
 func (w *Watch) NoteRise() {
 	if len(w.commits.HTLCs()) == 0 {
 		w.Rise = rise{}
@@ -71,6 +72,7 @@ func (w *Watch) risesPast(h *commitments.HTLC) bool {
 	return !w.node.Unreserved() && (w.Rise.over(w.node) || w.slipping(h))
 }
 
+// RiseAlarm says how a rise in fees threatens an open channel, or returns "".
 func (w *Watch) RiseAlarm() string {
 	switch {
 	case slices.ContainsFunc(w.commits.HTLCs(), w.longUnsigned) && limits.PiledUp(w.host.Position(), risk.Lost, risk.Lost):

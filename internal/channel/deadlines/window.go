@@ -44,6 +44,7 @@ func (w *Watch) WorthWaitingFor(h *commitments.HTLC) bool {
 	return !w.terms.IsDust(h.Amount) && (h.Amount >= onchain.WorthWaitingFor || risk.WorthClaiming(h.Amount, w.node.Market()))
 }
 
+// WindowAlarm says why an open channel relies on a claim window, or returns "".
 func (w *Watch) WindowAlarm() string {
 	if !slices.ContainsFunc(w.commits.HTLCs(), w.ReliesOnWindow) {
 		return ""

@@ -129,6 +129,7 @@ func (a *Allowance) Update() (waits bool) {
 	return a.asking && (!a.firm || due < a.given)
 }
 
+// Receive takes a new limit on our own outputs, and acknowledges it.
 func (a *Allowance) Receive(m *lnwire.Allowance) error {
 	if m.Outputs == 0 {
 		return errors.New("an allowance of no outputs")
@@ -138,6 +139,7 @@ func (a *Allowance) Receive(m *lnwire.Allowance) error {
 	return nil
 }
 
+// ReceiveAck takes the peer's answer to the allowance that we last gave.
 func (a *Allowance) ReceiveAck() error {
 	if !a.asking {
 		return errors.New("allowance_ack without an allowance")

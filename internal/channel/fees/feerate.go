@@ -101,6 +101,7 @@ func (r *Rates) estimateIsStale() bool {
 
 func (r *Rates) estimateHasHalved() bool { return 2*r.node.Market() < r.estimates.ours }
 
+// ReceiveEstimate takes the peer's feerate estimate, which is zero if it keeps a reserve.
 func (r *Rates) ReceiveEstimate(rate ln.FeeRate) {
 	if r.host.Conn() != nil && r.host.Conn().Init.Has(lnwire.PrepaidClaims) {
 		r.estimates.theirs = rate

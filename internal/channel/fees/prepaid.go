@@ -60,6 +60,7 @@ func claimFee(owner *bolt3.Party, amount ln.Msat, fee ln.Sat) uint32 {
 	return uint32(fee)
 }
 
+// CheckClaimFees refuses an HTLC whose prepaid transactions would burn too much of it.
 func (r *Rates) CheckClaimFees(m *lnwire.UpdateAddHTLC) error {
 	if ln.Sat(m.Fees.Success) > maxClaimFee(&r.terms.Local.Party, m.Amount) ||
 		ln.Sat(m.Fees.Timeout) > min(maxClaimFee(&r.terms.Remote.Party, m.Amount), bolt3.MaxTimeoutFee(m.Amount)) {
@@ -81,4 +82,5 @@ func (r *Rates) Unenforceable(h *commitments.HTLC) bool {
 	return fee < ln.Sat(claimFee(&r.terms.Local.Party, h.Amount, modestFee(market, bolt3.SuccessWeight, h.Amount))) || r.crowdsOut(0, h.ID)
 }
 
+// NeedsPrepaid reports whether we rely on the peer to sign prepaid transactions for us.
 func (r *Rates) NeedsPrepaid() bool { return r.Prepays && r.node.Unreserved() }
