@@ -9,6 +9,7 @@ import (
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
 )
 
@@ -82,16 +83,5 @@ func (w *Wallet) unfunded(p *published) bool {
 
 // pruneMined drops the copies from below a height.
 func (w *Wallet) pruneMined(below int32) {
-	var keys [][]byte
-	end := minedKey(max(below, 0), 0)
-	w.env.Scan([]byte(keyspace.MinedTxs), nil, func(key, _ []byte) bool {
-		old := bytes.Compare(key, end) < 0
-		if old {
-			keys = append(keys, bytes.Clone(key))
-		}
-		return old
-	})
-	for _, key := range keys {
-		w.env.Delete(key)
-	}
+	group.DeleteBelow(w.env, []byte(keyspace.MinedTxs), minedKey(max(below, 0), 0))
 }

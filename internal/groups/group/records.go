@@ -1,6 +1,10 @@
 package group
 
-import "harborlane.example/spliced/internal/codec"
+import (
+	"bytes"
+
+	"harborlane.example/spliced/internal/codec"
+)
 
 // All decodes the records whose keys begin with prefix, in key order.
 func All[T any](s Store, prefix []byte) (records []*T) {
@@ -9,4 +13,20 @@ func All[T any](s Store, prefix []byte) (records []*T) {
 		return true
 	})
 	return records
+}
+
+// DeleteBelow deletes the records whose keys begin with prefix and sort before end, and returns how many there were.
+func DeleteBelow(s Store, prefix, end []byte) int {
+	var keys [][]byte
+	s.Scan(prefix, nil, func(key, _ []byte) bool {
+		below := bytes.Compare(key, end) < 0
+		if below {
+			keys = append(keys, bytes.Clone(key))
+		}
+		return below
+	})
+	for _, key := range keys {
+		s.Delete(key)
+	}
+	return len(keys)
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/hashes"
 	"harborlane.example/spliced/internal/htlcswitch"
@@ -23,18 +24,7 @@ func (s *doubtedParts) keepShown(b *chain.Block) (changed bool) {
 	if len(s.parts) == 0 && (s.Sell == nil || !s.trust.MayHaveLostRecords()) {
 		return false
 	}
-	var old [][]byte
-	end := shownKey(b.Height - htlcswitch.MaxExpiry)
-	s.env.Scan([]byte(keyspace.ShownPreimages), nil, func(key, _ []byte) bool {
-		over := bytes.Compare(key, end) < 0
-		if over {
-			old = append(old, bytes.Clone(key))
-		}
-		return over
-	})
-	for _, key := range old {
-		s.env.Delete(key)
-	}
+	expired := group.DeleteBelow(s.env, []byte(keyspace.ShownPreimages), shownKey(b.Height-htlcswitch.MaxExpiry))
 	for _, tx := range b.Txs {
 		for _, in := range tx.TxIn {
 			if preimage, ok := claimsWith(in.Witness); ok {
@@ -44,7 +34,7 @@ func (s *doubtedParts) keepShown(b *chain.Block) (changed bool) {
 			}
 		}
 	}
-	return changed || len(old) > 0
+	return changed || expired > 0
 }
 
 // claimsWith reads the witness of either kind of claim of an HTLC, which ends with the preimage and the script.
