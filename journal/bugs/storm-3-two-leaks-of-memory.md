@@ -1,6 +1,6 @@
 # storm-3: a departed peer keeps its connection, and an unsigned HTLC its closed channel
 
-Both were found by reviewers of 3576d47a, one in a heap profile and one by reading.
+Both were found by models that reviewed 3576d47a, one in a heap profile and one by reading.
 
 **The connection.** A channel's session lies inside the channel, and `Disconnect` cleared only the pointer to it. So the dead link stayed in memory with its socket and timers,
 about 2 kB for each peer that had left. A closing channel that had yet to hear from its peer, and one that was sitting out a refused message, kept theirs too.

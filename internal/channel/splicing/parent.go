@@ -18,7 +18,7 @@ import (
 
 // While a standard splice is in the mempool, a close must pay what that lacks of the market's rate. The peer has three
 // ways to make that expensive: outputs, padded witnesses, and coins whose parents are unconfirmed. This file finds out
-// which it could use. For a settlement, see lagging.go.
+// which it could use. For a settlement, see slowsettlement.go.
 
 var errHoldsUpClose = fmt.Errorf("%w for fewer payments in flight, since the splice could hold up a close", errPassing)
 
