@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/risk"
 	"harborlane.example/spliced/internal/wallet"
 )
 
@@ -39,4 +40,24 @@ func TestACloseThatOnlyOutbidsTheMarketLeavesOtherClosesTheirCoins(t *testing.T)
 	w.chain.SetFeeRate(ln.SatPerVByte(50))
 	w.mine(1)
 	require.False(t, further(), "a market that has passed its coin")
+}
+
+func TestAChildThatOutbidsTheMarketLeavesChangeForItsClaim(t *testing.T) {
+	w := newWorld(t)
+	w.feeRate = 300
+	w.chain.SetFeeRate(ln.SatPerVByte(5))
+	w.alice.offer(900_000, 18).reveal()
+	bob, change := w.bob, int64(0)
+	bob.free = []wallet.Coin{bob.free[0]}
+	bob.free[0].Amount = 12_000 // nothing that spends it reaches the chain
+	bob.censor = func(tx *wire.MsgTx) bool {
+		if len(tx.TxIn) == 2 {
+			change = tx.TxOut[0].Value
+		}
+		return true
+	}
+	bob.close()
+	w.mine(20)
+	require.Less(t, change, int64(6000), "the bid has risen")
+	require.Greater(t, change, int64(risk.ClaimFee(ln.SatPerVByte(5))+294))
 }

@@ -317,6 +317,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [relics-3](relics-3-a-forced-close-is-also-signed.md) | an early closing offer forces the close, and is then signed too |
 | [relics-4](relics-4-a-napping-phone-never-closes-early.md) | a phone that naps never makes the early close for a held payment |
 | [relics-5](relics-5-short-spells-never-recall-a-coin.md) | a phone that runs for seconds at a time never recalls its coin |
+| [reserve-1](reserve-1-pinned-closes-hold-a-small-reserve.md) | pinned closes hold every coin of a small reserve, and another channel's payment is lost |
 | [restore-1](restore-1-a-pruned-keysend-is-taken-again.md) | a keysend whose invoice has been pruned is taken a second time |
 | [restore-2](restore-2-an-override-leaves-a-payment-pending.md) | after an override that lost records, a payment of the hub's stays pending for good |
 | [review-1](review-1-payments-over-a-signed-close.md) | a restored node takes payments over a close that it had signed |

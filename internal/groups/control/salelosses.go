@@ -58,7 +58,7 @@ func (s *saleResults) add(store group.Store, height int32, payer ln.ShortID, net
 	today := &s.Days[len(s.Days)-1]
 	today.Net += net
 	if net < 0 && !s.defaulted(height, payer) {
-		today.FirstLosses -= net
+		today.FirstLosses += min(-net, maxSaleLoss/10) // so that no fewer than five payers keep the rest out
 	}
 	if net < 0 && !slices.Contains(today.Defaulters, payer) {
 		today.Defaulters = append(today.Defaulters, payer)

@@ -203,17 +203,24 @@ func TestChannelsThatAreNeverPaidForCostABoundedSum(t *testing.T) {
 
 func TestOnePayersBurstOfUnpaidChannelsKeepsNoOtherOut(t *testing.T) {
 	t.Parallel()
-	m := newMarket(t, roomy)
-	honest := m.payers(1)[0]
-	m.Chain.SetFeeRate(ln.SatPerVByte(60))
-	m.Mine(1)
-	m.refuse(m.payer.Node, 12, firstAmount)
-	for m.tied() > 0 {
-		m.Mine(10)
+	for _, byForce := range []bool{false, true} { // by force, one close alone costs half of the bound
+		m := newMarket(t, roomy)
+		honest := m.payers(1)[0]
+		m.Chain.SetFeeRate(ln.SatPerVByte(100))
+		m.Mine(1)
+		for range 4 {
+			m.refuse(m.payer.Node, 1, firstAmount)
+			if byForce {
+				m.wire.Cut()
+			}
+		}
+		for m.tied() > 0 {
+			m.Mine(10)
+		}
+		require.True(t, m.welcomes(honest))
+		m.refuse(m.payer.Node, 1, firstAmount)
+		require.Zero(t, m.tied(), "the payer itself is stopped")
 	}
-	require.True(t, m.welcomes(honest))
-	m.refuse(m.payer.Node, 1, firstAmount)
-	require.Zero(t, m.tied(), "the payer itself is stopped")
 }
 
 // Such a phone has no balance, so a penalty takes nothing from it.
