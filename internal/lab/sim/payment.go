@@ -177,7 +177,8 @@ func (p *payment) send() {
 		if got.Status == op.PaymentFailed {
 			// A retry could go by another channel, and only one HTLC of each payment is followed through the chain.
 			_, offered := p.to.other().offered[p.order.Hash]
-			again = got.Failure.Code.Retryable() && !(p.forwarded() && offered && (p.to.forcing || !p.to.sound()))
+			undecided := p.forwarded() && offered && (p.to.forcing || !p.to.sound())
+			again = got.Failure.Code.Retryable() && !undecided
 			p.checkFailure(got.Failure)
 		}
 		if got.Status == op.PaymentUnknown && p.from.sound() && !p.from.forcing {

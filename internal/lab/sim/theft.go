@@ -269,7 +269,13 @@ func (e *end) planClose() (height int32) {
 	e.loot = &loot{closeAt: height, claimAt: pick(w, math.MaxInt32, math.MaxInt32, math.MaxInt32, height+w.someBlocks())}
 	cheats := w.has("cheat") && w.oneIn(6)
 	w.before(height, func() {
-		if _, closedBy := e.current(); closedBy == nil && !(cheats && e.other().node.sound() && e.publishRevoked()) {
+		if _, closedBy := e.current(); closedBy != nil {
+			return
+		}
+		if cheats && e.other().node.sound() {
+			e.publishRevoked()
+		}
+		if e.revokedTx == nil {
 			e.close(true)
 		}
 	})
