@@ -37,7 +37,7 @@ func (l *recentLoss) add(node *base.Node, amount ln.Msat) {
 
 // withLosses adds what has been lost to an alarm about what may yet be saved.
 func (c *Channel) withLosses(alarm string) string {
-	var taken, lost, unaccounted string
+	var taken, lost, unaccounted, ambiguous string
 	if amount := c.resolved().taken(); amount > 0 {
 		taken = fmt.Sprintf("the close has given the peer %d sat that were ours to claim", amount.Sat())
 	}
@@ -47,8 +47,11 @@ func (c *Channel) withLosses(alarm string) string {
 	if amount := c.Progress().Unaccounted; amount > 0 && c.Lately.showing(&c.env.Node) {
 		unaccounted = fmt.Sprintf("the close has at least %d sat in HTLCs that our stale state cannot spend; any that we offered, or had passed on and paid, are missing from the wallet", amount)
 	}
-	if taken == "" && lost == "" && unaccounted == "" {
+	if amount := c.Progress().Ambiguous; amount > 0 && c.Lately.showing(&c.env.Node) {
+		ambiguous = fmt.Sprintf("the close has an output of %d sat that may be an HTLC of ours: the peer had no balance in our stale state, and has not given its per-commitment point", amount)
+	}
+	if taken == "" && lost == "" && unaccounted == "" && ambiguous == "" {
 		return alarm
 	}
-	return strings.Join(slices.DeleteFunc([]string{alarm, taken, lost, unaccounted}, func(s string) bool { return s == "" }), "; ")
+	return strings.Join(slices.DeleteFunc([]string{alarm, taken, lost, unaccounted, ambiguous}, func(s string) bool { return s == "" }), "; ")
 }

@@ -85,7 +85,7 @@ func (r *resolver) tellPaid() {
 	}
 	if !t.sent || t.asked || seek || t.count != len(m.HTLCs) {
 		t.sent, t.asked, t.sought, t.count = true, false, t.sought || seek, len(m.HTLCs)
-		if len(c.commits.HTLCs()) > 0 { // our numbers have it too, but are not sent once the close is final
+		if len(c.commits.HTLCs()) > 0 || m.Reply && r.Progress.Kind == onchain.Ours && !c.Recovers() { // our numbers have it too, but are not sent once the close is final
 			m.Point, _ = c.commits.LocalPoints()
 		}
 		c.raise(&events.Tell{Message: m})

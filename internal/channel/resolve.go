@@ -70,7 +70,7 @@ func (r *resolver) advance() (wake time.Time) {
 	act := r.closer.Act(onchain.View{
 		Height: c.env.Height, Tip: c.env.Tip, FeeRate: c.env.FeeRate,
 		Hold: r.holding(), Unseen: r.unseen(), Void: c.Opening.void(), KeepsReserve: c.env.KeepsReserve, SharesFunding: c.Splicer.Kind() == splicing.AsHub, Stays: c.env.Stays,
-		Held: r.heldIDs(), MaySleep: c.env.Unreserved(), Standby: r.standby(),
+		Held: r.heldIDs(), MaySleep: c.env.Unreserved(), Standby: r.standby(), Identified: c.ID != (ln.ChannelID{}),
 	})
 	if act.Look {
 		r.nextPeek = time.Time{}
@@ -205,7 +205,7 @@ func (r *resolver) noteProgress(s onchain.Status) {
 	cl := &c.Closing
 	before := r.Progress
 	r.Progress = s
-	if s.Unaccounted > before.Unaccounted {
+	if s.Unaccounted > before.Unaccounted || s.Ambiguous > before.Ambiguous {
 		c.Lately.prolong(&c.env.Node)
 	}
 	if !s.Settled {

@@ -17,7 +17,7 @@ func (r *resolver) passYounger(act *onchain.Result) {
 		c.raise(&events.FoundPayer{ID: youngerID + uint64(y.Index), Hash: y.Hash, Amount: y.Amount})
 	}
 	if act.Missed > 0 {
-		r.Shortfalls = append(r.Shortfalls, shortfall{Height: act.Status.Height, Amount: act.Missed.Msat()})
+		r.Shortfalls = append(r.Shortfalls, shortfall{Height: act.Status.Height, Amount: act.Missed.Msat(), Unrecorded: c.Recovers()})
 		c.Lately.prolong(&c.env.Node)
 	}
 }

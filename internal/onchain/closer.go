@@ -151,6 +151,8 @@ type View struct {
 	Stays bool
 	// MaySleep says that the node is a phone, which may not run again before a deadline.
 	MaySleep bool
+	// Identified says that a Found commitment fits a backup of ours. Anybody can pay us in the shape of one.
+	Identified bool
 	// Standby is how much to hold in wallet coins, whether or not a transaction needs them yet.
 	Standby ln.Sat
 	// Held has the ids of the received HTLCs that we have taken and not decided, in order. Their preimages may yet come.
@@ -220,8 +222,10 @@ func (c *Closer) Act(view View) Result {
 func (t *turn) resolve() {
 	t.searchPast()
 	t.usePreimages()
-	t.readUnread()
-	t.reportYounger()
+	if t.snap.Found == nil || t.Identified {
+		t.readUnread()
+		t.reportYounger()
+	}
 	t.reportStranded()
 	t.report()
 	if t.Height >= t.Tip {

@@ -1,6 +1,8 @@
 package onchain
 
 import (
+	"slices"
+
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/curve"
@@ -117,6 +119,32 @@ func (c *Closer) startFound() {
 			c.state.Outputs = append(c.state.Outputs, output{OutPoint: o.OutPoint, Amount: o.Amount, Role: as, At: o.At, SpentAt: o.SpentAt, HTLC: noHTLC})
 		}
 	}
+	c.watchFoundRest(f.Height, slices.DeleteFunc(slices.Clone(f.Outputs), func(o stray.Output) bool { return o.SpentAt != 0 }))
+}
+
+// watchFoundRest has a node that forwards watch the commitment's other outputs. Their spends show which forwards
+// it has paid out, and which their payers have taken back.
+func (c *Closer) watchFoundRest(height int32, outputs []stray.Output) {
+	if c.cfg.LostForwards == nil {
+		return
+	}
+	f := c.snap.Found
+	script, _ := c.foundScript()
+	ours, u := stray.ScriptOf(script), &unread{TxID: f.TxID, At: height, Ours: f.Ours}
+	for _, o := range outputs {
+		if o.OutPoint.Hash == f.TxID && o.Script != ours {
+			c.state.Outputs = append(c.state.Outputs, output{OutPoint: o.OutPoint, Amount: o.Amount, Role: roleOther, At: height, HTLC: noHTLC})
+			u.Outputs = append(u.Outputs, unreadOutput{Index: o.OutPoint.Index})
+		}
+	}
+	c.state.Unread = u
+}
+
+// foundMayHoldForward reports whether one of those outputs may yet turn out to be either.
+func (t *turn) foundMayHoldForward() bool {
+	return t.snap.Found != nil && t.Identified && slices.ContainsFunc(t.state.Outputs, func(o output) bool {
+		return t.unexplained(&o) && (o.SpentAt == 0 || t.unreadAt(&o).TimedOut != nil)
+	})
 }
 
 // followFound finds the commitment again after a reorg, and the HTLC transactions that we sent before
@@ -125,6 +153,7 @@ func (c *Closer) followFound(b *chain.Block) {
 	f := c.snap.Found
 	if b.Tx(f.TxID) != nil {
 		c.state.Close = c.foundClose(b.Height)
+		c.watchFoundRest(b.Height, f.Outputs)
 	}
 	script, as := c.foundScript()
 	for _, at := range b.Paying(bolt3.ScriptOutput(script)) {

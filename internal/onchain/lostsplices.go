@@ -64,17 +64,28 @@ func (c *Closer) followTrail(b *chain.Block) {
 		_, isCommitment := bolt3.ObscuredNumber(tx.MsgTx)
 		s.Trail = append(s.Trail, lostSpend{TxID: tx.ID, At: b.Height, Closes: isCommitment || isMutual(tx.MsgTx)})
 		if isCommitment {
-			r := &reading{Closer: c, tx: tx, taken: make([]bool, len(tx.TxOut))}
-			for _, i := range r.rest() {
-				if at := (wire.OutPoint{Hash: tx.ID, Index: uint32(i)}); !slices.ContainsFunc(s.Outputs, func(o output) bool { return o.OutPoint == at }) {
-					c.watch(tx, i, b.Height, roleOther)
-				}
-			}
-			if paying(tx.MsgTx, bolt3.RemoteScript(c.snap.Them.Payment)) < 0 { // or it is ours
-				c.keepUnread(tx, b.Height)
-			}
+			c.watchLostCommitment(tx, b.Height)
 		}
 	}
+}
+
+// watchLostCommitment watches what may be HTLCs in the commitment that ends the trail. Our balance is watched already.
+func (c *Closer) watchLostCommitment(tx *chain.Tx, height int32) {
+	r := &reading{Closer: c, tx: tx, taken: make([]bool, len(tx.TxOut))}
+	toPeer := paying(tx.MsgTx, bolt3.RemoteScript(c.snap.Them.Payment))
+	ours := toPeer >= 0
+	if ours {
+		r.taken[toPeer] = true
+	}
+	for _, o := range c.state.Outputs {
+		if o.OutPoint.Hash == tx.ID {
+			r.taken[o.OutPoint.Index], ours = true, ours || o.Role == roleOurDelayed
+		}
+	}
+	for _, i := range r.rest() {
+		c.watch(tx, i, height, roleOther)
+	}
+	c.keepUnread(tx, height, ours)
 }
 
 // spendsLostFunding reports whether an input spends a funding output with one of the channel's next keys.

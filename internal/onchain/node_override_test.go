@@ -113,7 +113,11 @@ func TestAPeersWordAfterAnOverrideOutlastsAFailoverButNoOverride(t *testing.T) {
 				w.hub.Override(w.hub.Backup())
 			}
 			w.hub.Crash()
-			w.hub.Call(&op.Close{Channel: w.payee.Far.Alias, Force: true})
+			if again {
+				require.Equal(t, op.Conflict, refusal(w.hub, &op.Close{Channel: w.payee.Far.Alias, Force: true}).Code)
+			} else {
+				w.forceClose(w.payee.Far)
+			}
 			w.Run()
 			require.Equal(t, again, len(published(w.hub, funding)) == 0)
 		})

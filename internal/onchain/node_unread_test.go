@@ -14,10 +14,13 @@ import (
 	"harborlane.example/spliced/internal/op"
 )
 
-// youngerThanACopy returns a hub's disk from before a held forward.
+// youngerThanACopy returns a hub's disk from before a held forward. It lacks the points of the commitments that have the forward.
 func youngerThanACopy(t *testing.T) (*town, *rig.Payment, rig.Disk) {
 	w := newTownWith(t, rig.Options{Alone: true}, rig.Options{})
 	old := w.hub.Backup()
+	for _, e := range w.phones() {
+		e.Far.Pay(e, 1000).Succeeds()
+	}
 	p, _ := w.hold(stake)
 	w.Advance(3 * time.Second)
 	return w, p, old

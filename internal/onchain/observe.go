@@ -98,6 +98,8 @@ func (c *Closer) spent(o *output, tx *chain.Tx, height int32) {
 	var next role
 	var delay uint16
 	switch closed := &c.state.Close; {
+	case c.snap.Found != nil: // followFound has them
+		return
 	case closed.Kind == Ours || closed.Kind == Unknown && !closed.Named:
 		next, delay = roleOurDelayed, c.snap.Us.Delay
 	case closed.Kind == Revoked:

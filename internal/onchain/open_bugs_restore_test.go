@@ -33,3 +33,48 @@ func TestOpenBugAPaymentToASleepingPhoneOutlastsItsHoldWhenALoneHubRestarts(t *t
 	w.Advance(10 * time.Minute)
 	openbugs.Expect(t, "probe-4", w.status(w.payer, p) == op.PaymentFailed, "the payment fails once its hold is over")
 }
+
+func TestOpenBugARestoredHubPaysForAForwardWhosePayeeStaysAway(t *testing.T) {
+	t.Parallel()
+	w, p, old := settledAfterACopy(t, rig.Options{Alone: true}, "parked")
+	w.hub.RollBack(old)
+	w.payer.Wire.Connect()
+	w.Advance(2 * time.Minute)
+	w.Mine(700)
+	w.payee.Wire.Connect()
+	w.hub.Recover()
+	short := w.hubIsShort(p)
+	require.Greater(t, w.worth(w.hub), w.opening[w.hub]-stake-feeSlack, "it loses no more than the forward")
+	openbugs.Expect(t, "leads-7", !short, "the hub collects the forward that it has paid")
+}
+
+func TestOpenBugARestoredHubPaysForAForwardWhosePayerHidesItsPoint(t *testing.T) {
+	t.Parallel()
+	w, p, old := movedSinceACopy(t)
+	w.hub.RollBack(old)
+	p.Settle()
+	w.payerNames(anotherPoint)
+	short := w.hubIsShort(p)
+	require.Greater(t, w.worth(w.hub), w.opening[w.hub]-stake-feeSlack, "it loses no more than the forward")
+	openbugs.Expect(t, "wakes-1", !short, "the hub collects the forward that it has paid")
+}
+
+func TestOpenBugAPaymentThatWasRetriedAfterAnUndeclaredBackupReadsFailed(t *testing.T) {
+	t.Parallel()
+	w := newPhoneTown(t)
+	p, disk := w.retriedAfterACopy()
+	w.payer.RestoreCopy(disk)
+	openbugs.Expect(t, "known-4", w.status(w.payer, p) != op.PaymentFailed, "a payment that was made does not read as failed")
+}
+
+func TestOpenBugASnapshotOfAWholeHostIsPaidOverACloseThatItsPeerHoldsBack(t *testing.T) {
+	t.Parallel()
+	w := newPhoneTown(t)
+	held := w.holdBackClose((*rig.Node).Restore, func() { w.payee.Pay(w.payee.Far, 5_000_000).Succeeds() })
+	p := w.paysPayee(stake)
+	w.payee.Crash()
+	w.publish(held)
+	require.Equal(t, op.ChannelClosed, w.payee.View().Status)
+	status := invoiceOf(w.payee, p).Status
+	openbugs.Expect(t, "known-4", status != op.InvoicePaid, "an invoice that the mined close lacks is not paid", status)
+}

@@ -188,6 +188,8 @@ type Status struct {
 
 	// Unaccounted adds up the HTLCs of a Final close that the snapshot lacks, and that the peer has taken back or we cannot spend.
 	Unaccounted ln.Sat `cbor:"30,keyasint,omitzero"`
+	// Ambiguous is a further output that is either an HTLC, or the balance of a peer that has none in the snapshot.
+	Ambiguous ln.Sat `cbor:"31,keyasint,omitzero"`
 }
 
 func (t *turn) status() Status {
@@ -216,8 +218,8 @@ func (t *turn) status() Status {
 		}
 		last = max(last, t.abandonAt(o, p))
 	}
-	if status.Final {
-		status.Unaccounted = t.unaccounted()
+	if status.Final && s.unread() {
+		status.Unaccounted, status.Ambiguous = t.unaccounted()
 	}
 	status.Settled = t.final(last) && (closed.Kind != Lost || len(s.Outputs) > 0 || s.lostEnd() != nil)
 	for i, h := range t.snap.HTLCs {
@@ -239,7 +241,7 @@ func (t *turn) awaitsWord() bool {
 			return true
 		}
 	}
-	return t.mayBeAsked()
+	return t.mayBeAsked() || t.foundMayHoldForward()
 }
 
 // pays reports whether an output is worth a transaction of its own, at some rate.

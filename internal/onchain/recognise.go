@@ -64,6 +64,7 @@ func (r *reading) commitment() Kind {
 			r.taken[toPeer] = true // so that the rest are HTLCs
 		}
 		r.takeRest() // ours, but from a state that this disk never had
+		r.keepUnread(r.tx, closed.Height, true)
 		return Unknown
 	}
 
@@ -88,7 +89,7 @@ func (r *reading) commitment() Kind {
 		}
 	}
 	r.takeRest()
-	r.keepUnread(r.tx, closed.Height)
+	r.keepUnread(r.tx, closed.Height, false)
 	return Unknown
 }
 

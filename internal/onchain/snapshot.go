@@ -33,6 +33,8 @@ type Snapshot struct {
 	Ours        Commitment        `cbor:"10,keyasint"`
 	Theirs      []Commitment      `cbor:"11,keyasint"`
 	Revocations bolt3.Revocations `cbor:"12,keyasint"`
+	// NextPoint is the last per-commitment point that the peer has given. A lost state may have signed that commitment.
+	NextPoint curve.Point `cbor:"15,keyasint,omitzero"`
 
 	// Behind says that our state may be old, so that publishing Ours could forfeit everything.
 	Behind bool `cbor:"13,keyasint"`

@@ -10,13 +10,15 @@ import (
 // stranded reports whether an output is an HTLC in a commitment of our own that the snapshot lacks. To spend
 // it takes a signature of the peer's, which only the lost state had.
 func (c *Closer) stranded(o *output) bool {
-	return c.state.Close.Kind == Unknown && c.state.Unread == nil && o.Role == roleOther && o.SpentAt == 0
+	s := &c.state
+	ours := c.unreadAt(o) != nil && s.Unread.Ours || s.Close.Kind == Unknown && s.Unread == nil // the latter is how format 6 has it
+	return ours && o.Role == roleOther && o.SpentAt == 0
 }
 
 // reportStranded writes off those that we have offered, once they have expired without a preimage.
 func (t *turn) reportStranded() {
 	s := &t.state
-	if s.Close.Kind != Unknown || !t.final(s.Close.Height) {
+	if !s.unread() || !t.final(t.minedAt()) {
 		return
 	}
 	type offer struct {

@@ -14,12 +14,14 @@ import (
 
 // A commitment of the peer's that the snapshot lacks can be read once its point is known, which may be long after it is mined.
 
-// unread is such a commitment, on any funding.
+// unread is a commitment that the snapshot lacks, on any funding. Of our own, or a Found one, only spends tell us anything.
 type unread struct {
 	TxID chainhash.Hash `cbor:"1,keyasint"`
 	At   int32          `cbor:"2,keyasint"`
 	// Outputs leaves out our balance and the anchors.
 	Outputs []unreadOutput `cbor:"3,keyasint"`
+	// Ours says that we published it.
+	Ours bool `cbor:"4,keyasint,omitzero"`
 }
 
 type unreadOutput struct {
@@ -43,15 +45,17 @@ func (c *Closer) NameNewer(point curve.Point) {
 	}
 }
 
-// LacksPoint reports whether NameNewer might yet bring us money.
+// LacksPoint reports whether NameNewer might yet bring us money, or end an alarm.
 func (c *Closer) LacksPoint() bool {
 	closed := &c.state.Close
-	return (!closed.Named || closed.Point != c.state.NewerPoint) && c.hasUnread() && (len(c.snap.HTLCs) > 0 || c.cfg.LostForwards != nil)
+	return (!closed.Named || closed.Point != c.state.NewerPoint) && c.hasUnread() && (len(c.snap.HTLCs) > 0 || c.cfg.LostForwards != nil || c.peerHadNoBalance())
 }
 
+func (c *Closer) peerHadNoBalance() bool { return c.snap.Them.Trims(c.snap.Ours.ToThem) }
+
 // keepUnread follows the watching of the commitment's outputs.
-func (c *Closer) keepUnread(tx *chain.Tx, height int32) {
-	u := &unread{TxID: tx.ID, At: height}
+func (c *Closer) keepUnread(tx *chain.Tx, height int32, ours bool) {
+	u := &unread{TxID: tx.ID, At: height, Ours: ours}
 	for _, o := range c.state.Outputs {
 		if o.OutPoint.Hash == tx.ID && o.Role == roleOther {
 			u.Outputs = append(u.Outputs, unreadOutput{Index: o.OutPoint.Index, Script: tx.TxOut[o.OutPoint.Index].PkScript})
@@ -78,7 +82,11 @@ func (c *Closer) unexplained(o *output) bool {
 	return u != nil && u.Preimage == nil && u.Terms == nil && o.HTLC == noHTLC
 }
 
+// hasUnread reports whether the peer's point might explain an unspent output.
 func (c *Closer) hasUnread() bool {
+	if u := c.state.Unread; u == nil || u.Ours || c.snap.Found != nil {
+		return false
+	}
 	return slices.ContainsFunc(c.state.Outputs, func(o output) bool { return o.SpentAt == 0 && c.unexplained(&o) })
 }
 
@@ -126,6 +134,9 @@ func (t *turn) name(find func([]byte) []*output, forwards []ln.Preimage) bool {
 	}
 	for _, theirs := range s.Theirs {
 		points = append(points, theirs.Point)
+	}
+	if s.NextPoint != (curve.Point{}) && !slices.Contains(points, s.NextPoint) {
+		points = append(points, s.NextPoint)
 	}
 	for _, point := range points {
 		keys := bolt3.DeriveKeys(t.cfg.Curve, &s.Them.Basepoints, &s.Us.Basepoints, point)

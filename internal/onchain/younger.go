@@ -35,21 +35,33 @@ const youngerWindow = 18
 // readYounger takes the spend of an HTLC output, or of what may be one.
 func (c *Closer) readYounger(o *output, witness wire.TxWitness) {
 	const direct, staged = 3, 5 // items in the witness of a spend by the other side, and by the commitment's owner
-	const afterHash = 7         // bytes of an offered HTLC's script
 	s, u, n := &c.state, c.unreadAt(o), len(witness)
-	byPeer := u != nil && n == staged || u == nil && n == direct
-	if !s.unread() || c.cfg.LostForwards == nil || !byPeer {
+	theirs := u != nil && !s.Unread.Ours
+	byPeer := theirs && n == staged || !theirs && n == direct
+	if u == nil && !s.unread() || c.cfg.LostForwards == nil || !byPeer {
 		return
 	}
-	preimage, script := witness[n-2], witness[n-1]
-	switch end := len(script) - afterHash; {
+	switch preimage, script := witness[n-2], witness[n-1]; {
 	case len(preimage) == len(ln.Preimage{}):
 		if !slices.ContainsFunc(s.PaidOut, func(p PaidOut) bool { return p.Output == o.OutPoint }) {
 			s.PaidOut = append(s.PaidOut, PaidOut{o.OutPoint, o.Amount, ln.Preimage(preimage)})
 		}
-	case u != nil && end >= 20:
-		u.TimedOut, c.tried = script[end-20:end], false
+	case u != nil && len(preimage) == 0:
+		u.TimedOut, c.tried = shortHashIn(script, theirs), false
 	}
+}
+
+// shortHashIn returns the RIPEMD-160 of the payment hash in BOLT 3's script for an offered or a received HTLC, or nil.
+func shortHashIn(script []byte, offered bool) []byte {
+	const size, afterOffered, beforeReceived = 20, 7, 69 // in bytes
+	start := beforeReceived
+	if offered {
+		start = len(script) - afterOffered - size
+	}
+	if start < 0 || start+size > len(script) {
+		return nil
+	}
+	return script[start : start+size]
 }
 
 // findYounger needs no point for an HTLC that the peer has taken back.
@@ -85,9 +97,9 @@ func (c *Closer) peersBalance() []byte {
 	return bolt3.ScriptOutput(c.state.Close.Keys.DelayedScript(c.snap.Them.Delay))
 }
 
-// unaccounted is Status.Unaccounted. Without the point, the peer's balance looks like an HTLC until it is spent,
-// so the largest output is taken for that.
-func (c *Closer) unaccounted() (sum ln.Sat) {
+// unaccounted is Status.Unaccounted and Status.Ambiguous. Without the point, the peer's balance looks like an HTLC
+// until it is spent, so the largest output is taken for that.
+func (c *Closer) unaccounted() (sum, ambiguous ln.Sat) {
 	var largest ln.Sat
 	balanceKnown := c.state.Close.Named
 	for i := range c.state.Outputs {
@@ -104,10 +116,13 @@ func (c *Closer) unaccounted() (sum ln.Sat) {
 			balanceKnown = true
 		}
 	}
-	if balanceKnown {
-		return sum
+	switch {
+	case balanceKnown:
+		return sum, 0
+	case c.peerHadNoBalance():
+		return sum - largest, largest
 	}
-	return sum - largest
+	return sum - largest, 0
 }
 
 // marks returns the Script and the TimedOut that a received HTLC would have.

@@ -173,6 +173,9 @@ func (s *State) Unrevoked() (ours Commitment, theirs []Commitment) {
 	return s.describe(s.held, s.local.current), theirs
 }
 
+// NextRemotePoint returns the last per-commitment point that the peer has given.
+func (s *State) NextRemotePoint() curve.Point { return s.remote.next }
+
 func (s *State) describe(at commitment, point curve.Point) Commitment {
 	c := Commitment{Number: at.number, Point: point, View: s.view(at.cut)}
 	for i, h := range s.htlcs {
