@@ -31,8 +31,30 @@ A payee can tell of one payment three times over: in the snapshot, by its word, 
 A busy hub's payees could give millions of preimages, and each is tried on each unread close. Storing each only on the shard of its hash would scale, but the payer would have to list
 its hashes, which other implementations and 3576d47a do not. So they go to every shard as claims on chain do, up to 50,000, and a close with no HTLC tries none.
 
-## What cannot be fixed
+## When a lost HTLC is booked
 
-- A snapshot of a whole host, or an undeclared backup on a new one, is the same input as a restart or a move: `TestOpenBugASnapshotOfAWholeHostPublishesInAClaimsLastBlocks`.
-- If only the payee has a preimage and it stays away, or only the payer has its point and it hides it, the forward is lost. No disk has the record. Both are now booked with an alarm:
-  `TestAForwardWhosePayeeReturnsTooLateIsALoss` and `TestARestoredHubBooksAForwardThatItCannotCollectAsALoss`. A hub of three machines must lose two disks before this applies.
+A test of the real programs lost 300,000 sat in four ways that raised an alarm and left the money in a `close` row. Three rules were weighed.
+
+| Rule | Verdict |
+| --- | --- |
+| Each preimage from a payee that finds no payer's HTLC is a loss | False for every forward that the lost state completed, which is nearly all of them |
+| The same, if an unexplained output has that amount plus our fee | False when a payer pays one price twice: `TestAnHTLCThatFitsAPaidForwardOnlyByItsAmountIsNoLoss`. Comparing the balances of all channels does not help, since the lost state may have made payments of its own |
+| The payer's timeout shows the hash of that preimage | Chosen. It held only for the peer's commitment of a known channel, and now holds for every commitment that the disk lacks |
+
+A close of a younger channel counts only once our backup has identified it, because anybody can pay us in the shape of a commitment. Its payee's claim on chain now also collects from the payer.
+
+One of the four needed no loss. Its payer closed one commitment after the backup, and `revoke_and_ack` had given us that point in advance. The hub now tries it, and ends 9,166 sat down in fees instead of 308,478.
+That helps only a channel that was otherwise idle. The older tests had just that scene, so they now pay once more first.
+
+## What is left
+
+| Bug | Why it is inherent, or what was tried |
+| --- | --- |
+| known-4 | A snapshot of a whole host, or an undeclared backup on a new one, is the same input as a restart or a move |
+| leads-7, wakes-1 | Only the absent payee has the preimage, or only the lying peer has its point. No disk of ours has the record, and the chain shows neither. A hub of three machines must lose two disks first. Each has a test of its `loss` row, and an expected failure on the money |
+| stale-1 | An HTLC of our own commitment needs the peer's signature, which only the lost state had. A spliced peer could sign again in `paid_htlcs`, but could not be made to. For a younger channel, the backup with the peer lacks its HTLC basepoint, and a payee is not asked for what it settled off chain. None of this is inherent with an honest peer, and no change was built |
+| stale-2 | The script needs the hash and the expiry, and such a payee gives neither. For our own payment nobody else has them. For a forward, the payer's timeout shows the hash, and the expiry could be searched for. That was not built: it is thousands of scripts for each timeout on each unread close, and a lesser cost of that kind [stalled a hub](bugs/lantern-1-strangers-claims-stall-a-restored-hub.md) |
+| stale-3, keys | Only the lost state had them, and a keysend, a withdrawal or an opening has no date. Keys with a generation would mend it, and break every client |
+| stale-3, a debt | The backup says that it is owed, and the record of paying it is lost. Dropping it would rob a peer that was never paid, so the hub bears the doubt |
+| stale-3, addresses | An unpaid address leaves no trace on chain. Skipping ahead was not built: the number given out is unknown, and a skip past the gap limit hides later coins from a recovery by the seed |
+| stale-4 | Three equal logs are also what is left when the third machine missed the lost records. Going on would risk revoked commitments, where halting costs closes |

@@ -376,3 +376,26 @@ No change hid a bug. No rule of the outside check or the audit changed.
 
 relics-2's script, `coinless_phone_holds.py`, is wrong after the fix: it takes the payer's timeout for theft, whatever the invoice says. On the real programs settling was `unavailable` and the invoice ended `cancelled`, and the control passed.
 Its stand-in, `TestAPhoneSettlesNothingLargeThatItsCommitmentCouldNotEnforce`, fails without the fix, **but lacked the script's ending,** in which nothing mends the commitment. `TestAHeldPaymentThatCannotBeEnforcedEndsCancelled` has it.
+
+### After 3576d47a: stale disks, the freshness mark and attempt tokens
+
+Read against 3576d47a by a model that wrote none of them. Its own repairs, in bold, have had no second reader.
+
+| Test | Verdict |
+| --- | --- |
+| The open tests of leads-7 and wakes-1, made tests of the `loss` row | Weaker: the money is still lost. **Each has an expected failure again,** on a disk that is known to be stale |
+| The open tests of review-1 and operator-4, made plain | Right with the mark. Both still show after a restore that goes unnoticed, so **their old scenes are expected failures again,** under known-4 |
+| The open test of payments-4 | Right with an attempt token. A call without one still has the gap, so **its expected failure and its row are back** |
+| The open tests of known-4, known-6 and tiller-2 | Right. The first two keep an expected failure for a whole host. The third now judges all three balances, for each kind of restore |
+| The outside check's comparison of lists | Too loose: it dropped the attempt token on both sides, so a list could carry an outdated one, which was the bug. **A list must now have none** |
+| `TestAPeersWordAfterAnOverrideOutlastsAFailoverButNoOverride` | Too loose: it ignored the answer to the order. **It must be accepted after a failover, and refused as `conflict` after an override** |
+| `TestOfTwoClocksThatDifferOneGivesWayOrNeitherIsBelieved` | Right for the new rule. It let either clock give way, and **now requires that of the unproven one** |
+| `TestTimeAloneNeverPublishesTheCommitmentOfACopy`, `TestOldPhoneNeverPublishes` | Stricter: no wait publishes, and a proved channel refuses even `--accept-risk` |
+| `TestAnOldPhoneOnASyncingServerWaitsForItsPeer` | Right, since the mark now has the order refused. It had stopped testing that blocks which a syncing server hides do not count toward the wait. **A test of a plain restart now has that** |
+| `TestARestoredHubBooksAForwardThatItCannotCollectAsALoss` | As strict: it waits for the alarm that it used to assert. The limit grew only by the claim windows |
+| The tests of drained and restored founders | As strict for the new rule: founders start, but give no answer, also after a reboot |
+| `TestAnEarlierReleasesOwnFilesAreToldFromTheirBackup` | Its weakening was undone. It is as in 3576d47a |
+| Three new tests of the mark now take a request, or call `AcceptDisk` | Set-up only: a run that serves nobody does not move the mark |
+| The simulator's held calls | Half of them now carry a token instead of a date. Both halves have the old assertion |
+
+**The reader also changed a workload.** `youngerThanACopy` pays 1 sat on each channel after the backup. Without that, the backup now has the point of the closing commitment, and those tests would no longer need the peer's word.

@@ -22,12 +22,21 @@ func isNarrowed[T proto.Message](part, whole []T, wanted func(T) bool) bool {
 	return slices.EqualFunc(part, due, func(a, b T) bool { return proto.Equal(a, b) })
 }
 
-// withoutAdvice drops a failure's time to wait, which was for the call that got it, and its attempt token, which a list lacks.
+// withoutAdvice drops a failure's time to wait, which was for the call that got it.
 func withoutAdvice(m proto.Message) proto.Message {
 	if p, ok := m.(*pb.Payment); ok && p.Failure != nil {
 		p = proto.CloneOf(p)
-		p.Failure.RetryAfterMs, p.Failure.AttemptToken = 0, ""
+		p.Failure.RetryAfterMs = 0
 		return p
+	}
+	return m
+}
+
+// asListed also drops a failure's attempt token. A list must have none, since its copy could be out of date.
+func asListed(m proto.Message) proto.Message {
+	m = withoutAdvice(m)
+	if p, ok := m.(*pb.Payment); ok && p.Failure != nil {
+		p.Failure.AttemptToken = ""
 	}
 	return m
 }
@@ -54,7 +63,7 @@ func (j *judge) checkLists() {
 		}
 	}
 	isListed := func(c *record.Call, kind, id string, read proto.Message) {
-		if got := listed[thing{c.Node, kind, id}]; len(got) != 1 || !proto.Equal(withoutAdvice(got[0]), withoutAdvice(read)) {
+		if got := listed[thing{c.Node, kind, id}]; len(got) != 1 || !proto.Equal(withoutAdvice(got[0]), asListed(read)) {
 			j.breach(Lists, "%v says {%v}, and the list %v", c, read, got)
 		}
 	}

@@ -236,3 +236,21 @@ func TestAnOldPhoneOnASyncingServerWaitsForItsPeer(t *testing.T) {
 	v.Until("the hub closes", func() bool { return len(v.Mempool()) > 0 })
 	require.Contains(t, v.Mempool(), v.hub.Channel(name).ClosingTxid)
 }
+
+func TestBlocksThatASyncingServerHidDoNotShortenTheWaitAfterARestart(t *testing.T) {
+	t.Parallel()
+	v := newVillage(t)
+	own := behindFaulty(v.World, v.bob)
+	v.open()
+	v.bob.Stop(syscall.SIGTERM)
+	v.hub.Stop(syscall.SIGTERM)
+	own.Set(chaintest.Fault{StuckAt: v.Sim.Tip(), Syncing: true})
+	v.Mine(300)
+	clitest.Start(v.bob)
+	name := clitest.Answer[pb.ListChannelsResponse](v.bob, "channels").Channels[0].ChannelId
+	v.bob.Text("close", name, "--force")
+	own.Set(chaintest.Fault{})
+	v.Mine(143, v.bob)
+	require.Contains(t, v.bob.Channel(name).Alarm, "waits")
+	require.Empty(t, v.bob.Channel(name).ClosingTxid)
+}

@@ -8,6 +8,7 @@ import (
 
 	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -77,4 +78,32 @@ func TestOpenBugASnapshotOfAWholeHostIsPaidOverACloseThatItsPeerHoldsBack(t *tes
 	require.Equal(t, op.ChannelClosed, w.payee.View().Status)
 	status := invoiceOf(w.payee, p).Status
 	openbugs.Expect(t, "known-4", status != op.InvoicePaid, "an invoice that the mined close lacks is not paid", status)
+}
+
+// hubIsWholeInTheEnd has every channel closed and swept.
+func (w *town) hubIsWholeInTheEnd() bool {
+	w.hub.Recover()
+	w.payer.Wire.Connect()
+	w.payee.Wire.Connect()
+	w.Mine(delay + 320 + 2*w.window())
+	require.Greater(w.t, w.worth(w.hub), w.opening[w.hub]-stake-feeSlack, "it loses no more than the HTLC")
+	return w.worth(w.hub) > w.opening[w.hub]-stake/2
+}
+
+func TestOpenBugARestoredHubCannotSpendTheHTLCsOfItsOwnYoungerCommitment(t *testing.T) {
+	t.Parallel()
+	w, p, old := youngerThanACopy(t)
+	w.closeInTheLostState(w.payee)
+	w.hub.RollBack(old)
+	p.Cancel()
+	openbugs.Expect(t, "stale-1", w.hubIsWholeInTheEnd(), "the hub takes back what it has offered")
+}
+
+func TestOpenBugARestoredHubLeavesACancelledForwardWhosePayeeGivesNoTerms(t *testing.T) {
+	t.Parallel()
+	w, p, old := youngerThanACopy(t)
+	w.hub.RollBack(old)
+	p.Cancel()
+	rig.Edit(w.payee.Out, func(m *lnwire.PaidHTLCs) { m.Received = nil })
+	openbugs.Expect(t, "stale-2", w.hubIsWholeInTheEnd(), "the hub takes back what it has offered")
 }

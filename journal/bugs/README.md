@@ -371,6 +371,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [splices-11](splices-11-purchases-and-accept-bounds.md) | purchases are judged by the wrong `accept.*` bound |
 | [splices-12](splices-12-failed-bump-dooms-the-settlement.md) | after a failed bump, one double spend has the settlement abandoned |
 | [splices-13](splices-13-withdrawal-takes-a-splices-coin.md) | a withdrawal takes the only coin that can fund a queued splice-in |
+| [stale-1 to stale-4](../recovery.md#what-is-left) | what a node still loses or repeats after a restore that it knows of |
 | [storm-1](storm-1-a-pause-waits-for-its-turn-to-end.md) | a pause passes 2 s while it waits for its turn to end |
 | [storm-2](storm-2-the-audit-reads-during-a-fee-update.md) | the audit finds that the two ends differ in their commitment numbers |
 | [storm-3](storm-3-two-leaks-of-memory.md) | a departed peer keeps its connection, and an unsigned HTLC its closed channel |

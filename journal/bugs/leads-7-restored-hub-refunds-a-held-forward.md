@@ -42,5 +42,5 @@ which have only what this peer has paid on this channel, and has been given alre
 
 ## Given up
 
-The payee must help: `TestOpenBugACopyRefundsAForwardWhosePreimageOnlyTheLostStateHad`, in which it now stays away. So it is also if the payee is older or not spliced, or has closed and is 3 blocks deep before they meet,
+The payee must help: `TestOpenBugARestoredHubPaysForAForwardWhosePayeeStaysAway`. So it is also if the payee is older or not spliced, or has closed and is 3 blocks deep before they meet,
 or has had 600 other payments first, or a splice 100 blocks ago has pruned the receipt. Only the payee has the preimage, and it has been paid.

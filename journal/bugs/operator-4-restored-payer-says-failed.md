@@ -27,6 +27,6 @@ at each sign of a copy. `TestAnInvoiceThatExpiredInARunBeforeTheProofIsUnknown` 
 
 ## Given up
 
-Until a channel gives that proof the answer is the disk's: `TestOpenBugAPaymentThatWasRetriedAfterTheCopyReadsFailedUntilTheDiskIsProvedOld`. A snapshot that has reached no peer has the same bytes and the same input as a node that has restarted,
+Until a channel gives that proof the answer is the disk's: `TestOpenBugAPaymentThatWasRetriedAfterAnUndeclaredBackupReadsFailed`. A snapshot that has reached no peer has the same bytes and the same input as a node that has restarted,
 so any other answer would be given after every restart as well, and no failed payment could be repeated. A payment that was first made after the copy is `not_found`:
 neither the peer nor the chain keeps a finished HTLC. A younger channel whose peer keeps no backup is no proof. After an override nothing is reviewed, since one group's loss says nothing of another's records.

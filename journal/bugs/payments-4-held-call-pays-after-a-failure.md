@@ -48,4 +48,4 @@ A refusal at the API's door reaches no group, and speaks of that one call.
 
 ## Since then
 
-A caller that sends an [attempt token](../attempt-tokens.md) has no such gap, and that test has given way to one with a token.
+A caller that sends an [attempt token](../attempt-tokens.md) has no such gap. The expected failure stays for a call without one.

@@ -51,5 +51,5 @@ The money cannot be saved. A signature cannot expire, and the one witness is the
 every phone that is moved or upgraded. A splice would void the close, but needs the cheat's signature.
 
 An invoice from before the last start or suspension stays `paid` if the lost state had another payment before it signed and the disk is a snapshot, or if what is mined is a commitment or a splice:
-`TestOpenBugAnOldDiskIsPaidOverACloseThatItsPeerHoldsBack`, which has that restart and that payment.
+`TestOpenBugASnapshotOfAWholeHostIsPaidOverACloseThatItsPeerHoldsBack`, which has that restart and that payment.
 The node then has the same disk as one that was paid first and copied afterwards, and whose lost state spent the money and closed. There the invoices are rightly paid. The export's `close` row has the difference.

@@ -28,6 +28,6 @@ A channel that had read `closed` is `force_closing` again during a late claim.
 
 ## Given up
 
-- The peer names a false point, or is older or not spliced and first connects after its close is final. Only it knows the key: `TestOpenBugAHubOnAnOldDiskPaysAloneIfItsPayerHidesItsPoint`. That is booked as a loss.
+- The peer names a false point, or is older or not spliced and first connects after its close is final. Only it knows the key: `TestOpenBugARestoredHubPaysForAForwardWhosePayerHidesItsPoint`. That is booked as a loss.
 - A younger forward that its payee cancels, or claims only after its payer's refund: [tiller-2](tiller-2-a-restored-hub-loses-a-cancelled-forward.md).
-- A forward whose payer's or payee's channel is itself younger than the disk. Those closes are swept as from the seed, with no keys for HTLCs. Reading a payee's claim from such a close was not tried.
+- A forward whose payer's or payee's channel is itself younger than the disk. Those closes are swept as from the seed, with no keys for HTLCs. [Their spends are now read](../recovery.md#when-a-lost-htlc-is-booked).

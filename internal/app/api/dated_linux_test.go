@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/groups/refusal"
+	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/sys/socket"
 )
 
@@ -29,8 +30,8 @@ func awaitStamps(t *testing.T, listener *net.TCPListener) {
 }
 
 // datedAfterAFreeze has a call wait unread, for too short a time to be noticed. It comes so far ahead of
-// a refusal.
-func datedAfterAFreeze(t *testing.T, ahead time.Duration) (dated, refused time.Time) {
+// a refusal, and later input follows it on its connection.
+func datedAfterAFreeze(t *testing.T, ahead time.Duration, later ...string) (dated, refused time.Time) {
 	listener, err := Listen("127.0.0.1:0", nil)
 	require.NoError(t, err)
 	awaitStamps(t, listener.(pacedListener).TCPListener)
@@ -42,6 +43,10 @@ func datedAfterAFreeze(t *testing.T, ahead time.Duration) (dated, refused time.T
 	time.Sleep(ahead)
 	refused = time.Now()
 	time.Sleep(200*time.Millisecond - ahead)
+	for _, input := range later {
+		_, err = io.WriteString(conn, input)
+		require.NoError(t, err)
+	}
 
 	dates, conns := make(chan time.Time, 1), newConnections(4)
 	next := http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { dates <- refusal.Arrival(r.Context(), time.Now()) })
@@ -61,4 +66,10 @@ func TestACallThatCameJustBeforeARefusalIsDatedBeforeIt(t *testing.T) {
 	t.Parallel()
 	dated, refused := datedAfterAFreeze(t, 0)
 	require.Less(t, dated, refused.Round(0)) // by the wall clock, which is the stamp's
+}
+
+func TestOpenBugLaterInputHidesTheAgeOfACallWithNoAttemptToken(t *testing.T) {
+	t.Parallel()
+	dated, refused := datedAfterAFreeze(t, 200*time.Millisecond, "GET")
+	openbugs.Expect(t, "payments-4", dated.Before(refused), "a call is dated before a refusal that came while it waited")
 }

@@ -81,7 +81,8 @@ func TestOfTwoClocksThatDifferOneGivesWayOrNeitherIsBelieved(t *testing.T) {
 		for second := range contested + 1 {
 			fast, slow := judge(first, second, 2*time.Hour), judge(second, first, -2*time.Hour)
 			decided := first == confirmed && second == unproven || first == unproven && second == confirmed
-			require.Equal(t, decided, fast.clock.wrong.Load() != slow.clock.wrong.Load())
+			require.Equal(t, decided && first == unproven, fast.clock.wrong.Load(), "%v and %v", first, second)
+			require.Equal(t, decided && second == unproven, slow.clock.wrong.Load(), "%v and %v", first, second)
 			require.Equal(t, !decided, fast.DateUnknown())
 			require.Equal(t, !decided, slow.DateUnknown())
 
