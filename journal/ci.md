@@ -3,7 +3,8 @@
 `.ci/run` took 1,170 s, with every stage in series. The plain suite needs about 3,700 s of CPU, so 32 cores were mostly idle.
 
 It now compiles everything first, and then runs six stages at once. The tests that keep to the real clock run at normal priority. All other
-stages run at the lowest, since they have virtual clocks and only take longer when starved.
+stages run at the lowest, since they have virtual clocks and only take longer when starved. The real-clock tests run
+under the race detector last, and alone: beside the rest, on a host that others had loaded too, eight of them missed their times.
 
 The race detector makes the state machines about seven times slower, and they run on one goroutine. Under it, `replica/core` alone took 843 s on
 a busy host. Seven such packages now run every eighth test under the race detector, which still exercises the pools that their parallel tests share.

@@ -20,7 +20,7 @@ func TestMain(m *testing.M) {
 func TestSeedsKeepThePromises(t *testing.T) {
 	t.Parallel()
 	// Half are ordinary storms, and three in eight long ones, which have a third of their events.
-	seeds := uint64(160)
+	seeds := uint64(280)
 	if testing.Short() || raceEnabled {
 		seeds = 12
 	}
@@ -35,7 +35,7 @@ func TestSeedsKeepThePromises(t *testing.T) {
 	})
 	// A simulator that no longer reaches the hard cases would pass too.
 	want := []string{"locks", "aborts", "crashes", "reorgs", "payments made", "payments refused in a pause", "cooperative closes"}
-	if seeds >= 160 {
+	if seeds >= 200 {
 		want = append(want, "dead candidates", "penalties", "forced closes", "lies", "double spends", "replaced candidates mined",
 			"third or later candidates", "writes lost in crashes", "snapshots copied",
 			"hub disks rolled back", "hub disks wiped", "peer disks rolled back", "peer disks wiped",
