@@ -8,7 +8,6 @@ import (
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/risk"
 	"harborlane.example/spliced/internal/wallet"
 )
 
@@ -106,8 +105,7 @@ func (t *turn) fund(tx *wire.MsgTx, q quote, surplus ln.Sat) *bolt3.Hasher {
 	if len(coins) == 0 || total < q.prepaid && t.state.Bids[q.id].Claims == 0 {
 		return nil
 	}
-	weight := q.weightWith(len(coins))
-	next := t.nextBid(q, weight, t.available(q, weight, total))
+	next := t.nextBid(q, q.weightWith(len(coins)), total-bolt3.DustLimit(t.snap.Sweep))
 	if next.Fee == 0 {
 		return nil
 	}
@@ -125,20 +123,6 @@ func (t *turn) fund(tx *wire.MsgTx, q quote, surplus ln.Sat) *bolt3.Hasher {
 		tx.TxIn[first+i].Witness = wallet.Sign(t.cfg.Curve, t.cfg.Ring, h, first+i, coin)
 	}
 	return h
-}
-
-// available is how much of its inputs a transaction may pay. A commitment's child outbids the market only with what
-// the claims of its HTLCs will not need, since its change may be all that the wallet has left for them.
-func (t *turn) available(q quote, weight ln.Weight, total ln.Sat) ln.Sat {
-	all := total - bolt3.DustLimit(t.snap.Sweep)
-	if q.id.Purse.Use != forAnchor {
-		return all
-	}
-	spare := all
-	for range t.atStake {
-		spare -= 2 * risk.ClaimFee(t.FeeRate)
-	}
-	return min(all, max(spare, t.marketFee(q, weight), t.state.Bids[q.id].Fee))
 }
 
 func (q *quote) weightWith(coins int) ln.Weight {

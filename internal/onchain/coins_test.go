@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/risk"
 	"harborlane.example/spliced/internal/wallet"
 )
 
@@ -42,11 +41,13 @@ func TestACloseThatOnlyOutbidsTheMarketLeavesOtherClosesTheirCoins(t *testing.T)
 	require.False(t, further(), "a market that has passed its coin")
 }
 
-func TestAChildThatOutbidsTheMarketLeavesChangeForItsClaim(t *testing.T) {
+func TestAChildOutbidsTheMarketHoweverManyHTLCsItIsFor(t *testing.T) {
 	w := newWorld(t)
 	w.feeRate = 300
 	w.chain.SetFeeRate(ln.SatPerVByte(5))
-	w.alice.offer(900_000, 18).reveal()
+	for range 10 {
+		w.alice.offer(90_000, 18).reveal()
+	}
 	bob, change := w.bob, int64(0)
 	bob.free = []wallet.Coin{bob.free[0]}
 	bob.free[0].Amount = 12_000 // nothing that spends it reaches the chain
@@ -58,6 +59,6 @@ func TestAChildThatOutbidsTheMarketLeavesChangeForItsClaim(t *testing.T) {
 	}
 	bob.close()
 	w.mine(20)
-	require.Less(t, change, int64(6000), "the bid has risen")
-	require.Greater(t, change, int64(risk.ClaimFee(ln.SatPerVByte(5))+294))
+	require.Positive(t, change)
+	require.Less(t, change, int64(1000), "the bid has risen to all that the coin has")
 }

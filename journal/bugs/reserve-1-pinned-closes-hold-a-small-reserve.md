@@ -4,19 +4,22 @@
 
 **Cause.** A close keeps its coin for as long as it has a deadline near, even if blocks pass it over. Coins of 12,500 sat are too small to be split. Closes also bid ever more, and so burned their coins.
 
-**Fixed in part.** A close that can already pay the market gets nothing of the half of the reserve that is kept for deadlines. And a child that outbids the market leaves change for its own claims.
+**Fixed in part.** A close that can already pay the market gets nothing of the half of the reserve that is kept for deadlines.
 
 **Tried.** We gave every seed such a hub, and ran each variant for eight minutes, with the first of those fixes in all of them.
 
 | Variant | Seeds that lost a payment |
 | --- | --- |
 | No more | 4 of 143 |
-| A child leaves change for its claims (kept) | 4 of 138 |
+| A child leaves change for its claims | 4 of 138 |
 | That, and a close that is short of coins bids at most twice the market | 4 of 138 |
 | The wallet keeps its largest coin from children, for claims on mined commitments | 3 of 140 |
 | All three | 4 of 146 |
 
-None made a difference that these runs can show. We kept the change for claims because a test of one close shows its gain. Not tried: taking a coin away from a close that blocks pass over.
+None made a difference that these runs can show. We first kept the change for claims, and a tester showed that it loses money: with nine or more HTLCs
+nothing was left to outbid the estimate with, so a default hub's close stayed unmined past their expiry when blocks needed a fifth more. It is undone.
+
+Not tried: taking a coin away from a close that blocks pass over.
 The hub cannot tell a pinned close from one that is about to be mined, so that may only move the loss.
 
-**Tests.** `TestOpenBugPinnedClosesHoldAllOfASmallReserve`, `TestACloseThatOnlyOutbidsTheMarketLeavesOtherClosesTheirCoins`, `TestAChildThatOutbidsTheMarketLeavesChangeForItsClaim`.
+**Tests.** `TestOpenBugPinnedClosesHoldAllOfASmallReserve`, `TestACloseThatOnlyOutbidsTheMarketLeavesOtherClosesTheirCoins`, `TestAChildOutbidsTheMarketHoweverManyHTLCsItIsFor`.
