@@ -399,3 +399,48 @@ Read against 3576d47a by a model that wrote none of them. Its own repairs, in bo
 | The simulator's held calls | Half of them now carry a token instead of a date. Both halves have the old assertion |
 
 **The reader also changed a workload.** `youngerThanACopy` pays 1 sat on each channel after the backup. Without that, the backup now has the point of the closing commitment, and those tests would no longer need the peer's word.
+
+## After 3576d47a: the claim window, exposure, the simulator and older releases
+
+A model that wrote none of these changes read each against the earlier tests and the manual. It changed no test. A verdict comes from reading unless it names a run.
+
+### Looser than the manual allows
+
+| Change | What it lets through |
+| --- | --- |
+| The simulator accepts a force-close in a fee spike with over 100,000 sat in flight | Any such close once the price is over 12 sat/vB. The manual also asks that the close has become too dear, and that the node has waited. With the rule removed, 100 seeds of each theft corner still pass |
+| The simulator excuses a lost plain HTLC if the close's CPFP child would cost over half of it | In an HTLC's last 12 blocks, the manual has the child pay all that the close saves. The same 200 seeds pass with that rule. The excuse also prices each HTLC alone, while a node adds up their budgets |
+| A simulated client does not retry a forward whose last HTLC is on a force-closed or unsound channel | The judge follows one HTLC for each hash, so it needs this. But a real client may retry, and the hub may now use another channel. No seed plays that |
+| The escape character moved from an invoice's description to its external id | `invoice list` is no longer checked for escaping, though older invoices may have such descriptions. The view of one invoice and the printer still are |
+
+### Changed as the new behaviour requires
+
+| Change | Verdict |
+| --- | --- |
+| Waits in the tests of `onchain` grew by one or two claim windows | Right. Timeouts gain one window, and the long waits for a close to end gain two. `TestPlainHTLCs` reruns 33 tests at the old heights. One test now also checks the block before |
+| `TestAPileOfForwardsIsTakenBackAfterASmallRise` | Right. It keeps the margin of 12 blocks, counted from the window's end, and adds 4 for the close |
+| Tests of early closes, early refunds and held payments use a peer with no window | Right, with their assertions unchanged: the manual keeps those rules for plain HTLCs. Windowed HTLCs have new tests, though not one for each |
+| The race of a claim and a timeout has fees rise fivefold, not threefold | Set-up only. The timeout must replace a claim that now starts at twice the market |
+| `TestACoinThatComesLateOutbidsThePrepaidClaims` settles before the rise; `TestAClaimWithADeadlineTakesACoinThatWaitsForItsRefund` holds 90,000 sat | Right: the old scenes can no longer arise. Each still checks that it reaches its scene. The new refusal to settle has its own test |
+| btcd's penalty tests use `--accept-risk`; a hub on pinned data gets an expiry delta of 80 | Set-up only |
+| `TestCrossingPaymentsOnADrainedChannelComeToRest` wants over 20 paid, not over 110 | Weaker in the count, as the changelog says, and stricter in that the other side pays no fee. The old count is still asserted for a sender that acts as 3576d47a does. That sender is played by our own code |
+| `TestSpendableIsExact` | Right. The opener's figure is held to an exact formula, and one more millisatoshi must still fail |
+| The simulator prices a claim at 280 vB, and by the higher of the market and the node's estimate. Loans go by the lower | Right. That is the manual's size, and a node can act only on its estimate. An underbid by itself excuses no plain HTLC |
+| The simulator accepts a payer's close while the hub waits out a windowed forward | Right. The HTLC must have expired, and the outgoing channel must be force-closing or unsound |
+| The simulator's ending skips an unpaid channel, and lets a coinless payer wait if its peer is unsound | Right. An unpaid channel carries nothing else, and that payer has no coin for its timeout |
+| The simulator judges a forward on the channel that the hub used | As strict. It takes that channel from the wire, and it must be the same payee's |
+| Tests of peers and machines from before 3576d47a were deleted, or now upgrade both ends | Right: such peers and machines are refused. Every pinned format is still opened. The refusal is tested with the program of 5e3de31 only |
+| `TestHashingACommitmentAllocatesNothing` is left out under the race detector; the migration's power-cut test has a lock | Set-up only. The first still runs in the ordinary stage |
+
+### As strict, or stricter
+
+- A paced chain that has stopped for 48 hours, and a server in its initial download on an old tip, must now make the node blind. The old tests asserted the bug.
+- The simulator no longer excuses a lost forward merely for being of 12,000 sat or less.
+- `TestSeedsKeepThePromises` was cut to 160 seeds for a time. It has its 280 again.
+- `TestAChildOutbidsTheMarketHoweverManyHTLCsItIsFor` replaces a test of a rule that lost money. That test had one HTLC, and the loss took about nine.
+- `youngerThanACopy` makes a payment after the backup. That keeps the harder scene, in which the node needs its peer's point. The easier one has a test of its own.
+
+### Read by others
+
+Other readers accepted three changes: the lab's drain waits for a due `update_fee` (`FeeUpdateDue`), a buyer's receipt is the gross amount with the opening fee as its fee,
+and the audit books a payment on the channel that it arrived by. They refused the weakened test of vault-5, and it was restored.
