@@ -413,6 +413,8 @@ A model that wrote none of these changes read each against the earlier tests and
 | A simulated client does not retry a forward whose last HTLC is on a force-closed or unsound channel | The judge follows one HTLC for each hash, so it needs this. But a real client may retry, and the hub may now use another channel. No seed plays that |
 | The escape character moved from an invoice's description to its external id | `invoice list` is no longer checked for escaping, though older invoices may have such descriptions. The view of one invoice and the printer still are |
 
+The first rule has since been removed, and the second tightened as its reader had tried. The default seeds pass with both. The other two stand.
+
 ### Changed as the new behaviour requires
 
 | Change | Verdict |

@@ -184,7 +184,11 @@ func (l leg) canClose(e *end, height int32) bool {
 		}
 	}
 	lacks += spliceLacks
-	return lacks == 0 || !e.node.coinless && lacks+rate.Fee(childWeight) <= l.amount.Sat()/2
+	most := l.amount.Sat() / 2
+	if e == l.payee() && !l.payer.windowed() && l.expiry-height < 12 {
+		most = max(most, l.amount.Sat()-rate.Fee(claimWeight))
+	}
+	return lacks == 0 || !e.node.coinless && lacks+rate.Fee(childWeight) <= most
 }
 
 func (w *world) spentBefore(o wire.OutPoint, height int32) bool {

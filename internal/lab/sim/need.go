@@ -43,8 +43,6 @@ func (e *end) checkNeed() {
 	switch {
 	case !due && e.nearlyOutrun() && recent(max(e.other().node.hindered.own, phone.hindered.link)):
 		e.count("closes ahead of a rise")
-	case !due && n.spiked(tip) && e.sheet().inFlight() > mostUnclaimed.Msat():
-		e.count("closes in a spike")
 	case !due:
 		e.fail("%v is force-closing, and nobody asked for that: %s", e, e.stored.Channel.CloseReason)
 	case late || recent(max(e.other().node.hindered.own, phone.hindered.link)) || pressing && (recent(n.hindered.own) || n.missed(tip-2, tip) > 0):
