@@ -194,13 +194,6 @@ func (c content) sheet(balances [2]ln.Msat, rate ln.FeeRate) sheet {
 	return s
 }
 
-func (s sheet) inFlight() (sum ln.Msat) {
-	for _, u := range slices.Concat(s.open[:]...) {
-		sum += u.amount
-	}
-	return sum
-}
-
 func (u update) removes() bool {
 	return u.kind != lnwire.TypeUpdateAddHTLC && u.kind != lnwire.TypeUpdateFee
 }
