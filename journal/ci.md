@@ -11,3 +11,5 @@ a busy host. Seven such packages now run every eighth test under the race detect
 All their tests run without it, every other package runs whole with it, and `.ci/run thorough` runs everything.
 
 We did not move `peer`, `mesh`, `chain` and `replica` to virtual time. They are not the longest stage: `check` and `cmd/spliced` are, and those run real processes.
+
+With an empty build cache, and other tests running on the same 32 cores, a whole run took 648 s. That misses the aim of ten minutes.

@@ -146,6 +146,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [hazards-2](hazards-2-a-phone-with-a-coin-in-a-spike.md) | a phone with a coin cannot receive in a spike, and is told nothing true |
 | [heirs-1](heirs-1-a-dead-start-launders-an-old-disk.md) | a start that dies makes a rolled-back disk pass for intact |
 | [heirs-2](heirs-2-restored-founders-become-a-second-hub.md) | drained founders that are restored become a second hub |
+| [hints-1](hints-1-a-second-wait-after-a-closing-hint.md) | a payment waits twice after a hint to a closing channel |
 | [hint-1](hint-1-an-invoice-just-after-a-first-payment.md) | an invoice that is made just after a first payment can never be paid |
 | [interop](interop-lnds-node-key.md) | A test with lnd fails now and then with `no_route` |
 | [joints-1](joints-1-a-recall-stops-the-channel.md) | a phone that signed first recalls its coin, and its channel then carries nothing |

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -59,4 +60,22 @@ func TestAForwardWhoseOnionIsDamagedEndsOnce(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOpenBugAHintToAClosingChannelMakesAPaymentWaitTwice(t *testing.T) {
+	w, hub, a, b := apartOn(t, rig.Options{Shards: 2, HoldFor: holdFor})
+	other := w.Open(hub, rig.Capacity, 0, b.Node)[0]
+	preimage := ln.Preimage{7}
+	pay := &op.Pay{Key: "k", Payee: b.ID, Hash: preimage.Hash(), Keysend: &preimage, Amount: some, Hints: [][]ln.Hop{{b.Hint()}, {other.Far.Hint()}}}
+	other.Wire.Cut()
+	hub.Call(&op.Close{Channel: b.Far.Alias, Force: true})
+	w.Run()
+	rig.Equal(w, "the hinted channel", b.Far.View().Status, op.ChannelForceClosing)
+
+	call := a.Call(pay)
+	w.Advance(holdFor + time.Second)
+	once := call.Answer != nil
+	w.Advance(holdFor)
+	rig.Equal(w, "the failure", rig.Answer[op.Payment](w, call).Failure.Code, op.PeerOffline)
+	openbugs.Expect(t, "hints-1", once, "a payment waits only once for a sleeping payee")
 }

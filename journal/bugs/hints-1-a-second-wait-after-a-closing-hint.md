@@ -1,0 +1,10 @@
+# hints-1: a payment waits twice after a hint to a closing channel
+
+**Found** by the recorded check, and repeated on the real programs: 40 s, where 3576d47a and the control take 20. It costs no money.
+
+**Cause.** The hub now holds the first try on the payee's other channel, and remembers the wait under that channel. The second hint names the same
+channel, so `heldElsewhere` takes it for the start of a new attempt.
+
+**Open.** No fix has been tried. A held offer would have to keep the channel that its hint named.
+
+**Test.** `TestOpenBugAHintToAClosingChannelMakesAPaymentWaitTwice`.
