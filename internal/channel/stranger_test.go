@@ -13,6 +13,7 @@ import (
 	"harborlane.example/spliced/internal/lab/simchain"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/network/named"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/risk"
 )
@@ -26,10 +27,14 @@ type crowd struct {
 	strangers, customers []*rig.End
 }
 
-func newCrowd(t *testing.T, strangers int, limits risk.Strangers) *crowd {
+func newCrowd(t *testing.T, strangers int, limits risk.Strangers, trusted ...ln.NodeID) *crowd {
 	t.Helper()
+	peers := named.Peers{}
+	for _, id := range trusted {
+		peers[id] = named.Peer{}
+	}
 	m := &crowd{World: rig.New(t, 1)}
-	m.hub = m.Node("hub", rig.Options{Hub: true, Shards: 6, AnchorReserve: 2_000_000, Strangers: limits})
+	m.hub = m.Node("hub", rig.Options{Hub: true, Shards: 6, AnchorReserve: 2_000_000, Strangers: limits, Named: peers})
 	m.Burst = true
 	m.Chain.SetFeeRate(ln.SatPerVByte(5))
 	m.Fund([]*rig.Node{m.hub}, 4*rig.Coin, rig.Coin, rig.Coin)
@@ -112,7 +117,7 @@ func TestStrangersOnAllShardsShareOneLimit(t *testing.T) {
 func TestANamedPeerIsOutsideTheLimit(t *testing.T) {
 	t.Parallel()
 	trusted := rig.New(t, 1).Node("stranger1", rig.Options{}).ID
-	m := newCrowd(t, 2, risk.Strangers{Limit: 1, Trusted: []ln.NodeID{trusted}})
+	m := newCrowd(t, 2, risk.Strangers{Limit: 1}, trusted)
 	e, carol := m.strangers[0], m.customers[0]
 	m.strangers[1].Pay(carol, 900_000_000).Succeeds()
 

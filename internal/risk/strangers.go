@@ -2,7 +2,6 @@ package risk
 
 import (
 	"cmp"
-	"slices"
 
 	"harborlane.example/spliced/internal/ln"
 )
@@ -16,15 +15,10 @@ const DefaultStrangerLimit ln.Sat = 10_000_000
 type Strangers struct {
 	// Limit is the most that those HTLCs may come to. Zero means DefaultStrangerLimit.
 	Limit ln.Sat
-	// Trusted peers are outside the limit.
-	Trusted []ln.NodeID
 }
 
 // Most is the limit that is in force.
 func (s *Strangers) Most() ln.Sat { return cmp.Or(s.Limit, DefaultStrangerLimit) }
-
-// Trusts reports whether the settings exempt a peer.
-func (s *Strangers) Trusts(peer ln.NodeID) bool { return slices.Contains(s.Trusted, peer) }
 
 // Report is a shard's word to the Pool. Each one replaces the last, so a repeated or a lost one does no harm.
 type Report struct {

@@ -46,6 +46,7 @@ func (c *Config) Check() error {
 		c.Forwarding.checkHold(),
 		c.Accept.check(),
 		c.Risk.check(),
+		c.checkNamed(),
 		c.Settlement.check(),
 		c.Liquidity.check(c.Role),
 		c.checkCluster(),

@@ -49,6 +49,8 @@ type Config struct {
 	Settlement Settlement `toml:"settlement"`
 	Liquidity  Liquidity  `toml:"liquidity"`
 	Cluster    Cluster    `toml:"cluster"`
+
+	NamedPeers []NamedPeer `toml:"named_peer"`
 }
 
 // API says how the API is served.
@@ -120,7 +122,7 @@ func Default(role Role) *Config {
 		Chain:      Chain{URL: "http://127.0.0.1:18443", Fees: "estimatesmartfee", Poll: "250ms", MaxTipAge: Auto},
 		Forwarding: Forwarding{BaseFeeMsat: 1000, FeePPM: 100, ExpiryDeltaBlocks: risk.DefaultExpiryDelta, HoldFor: Never},
 		Accept:     Accept{Opens: true, OpensFrom: []string{}, StandardSplices: true},
-		Risk:       Risk{StrangerLimitSat: int64(risk.DefaultStrangerLimit), TrustedPeers: []string{}},
+		Risk:       Risk{StrangerLimitSat: int64(risk.DefaultStrangerLimit)},
 		Settlement: Settlement{Every: "1h", WaitFor: Period(node.DefaultHold.String()), MaxMembers: maxMembers, FeeBudgetSat: 2_000_000, DeadlineBlocks: 6},
 		Liquidity:  Liquidity{MinFeeMsat: 2_000_000, FeePPM: 10_000, MaxAmountSat: 2_000_000, SpareSat: 200_000, MaxUnpaid: 480},
 	}
@@ -165,6 +167,11 @@ func (c *Config) Trim() {
 	}
 	for i := range c.Cluster.Machines {
 		values = append(values, &c.Cluster.Machines[i].Mesh, &c.Cluster.Machines[i].Peer)
+	}
+	for _, p := range c.NamedPeers {
+		for i := range p.Addresses {
+			values = append(values, &p.Addresses[i])
+		}
 	}
 	for _, value := range values {
 		*value = strings.TrimSpace(*value)

@@ -12,6 +12,7 @@ import (
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lsps"
 	"harborlane.example/spliced/internal/meter"
+	"harborlane.example/spliced/internal/network/named"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/peer"
 	"harborlane.example/spliced/internal/recovery"
@@ -45,6 +46,8 @@ type Config struct {
 	Accept channel.Acceptance
 	// Strangers binds only a node that forwards.
 	Strangers risk.Strangers
+	// Named has the peers that the settings name.
+	Named named.Peers
 	// Sell, if set, has a hub sell channels and inbound capacity.
 	Sell *lsps.Terms
 	// HoldFor is how long a forwarded payment waits for a peer that is offline.

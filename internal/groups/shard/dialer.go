@@ -45,6 +45,11 @@ func (s *dialer) loadPeers() {
 	for _, c := range group.All[op.Connect](s.env, []byte(keyspace.DialledPeers)) {
 		s.dial(c)
 	}
+	for _, id := range s.Named.IDs() {
+		if addrs := s.Named[id].Addrs; len(addrs) > 0 && s.owns(id) {
+			s.dial(&op.Connect{Peer: id, Addrs: addrs})
+		}
+	}
 }
 
 func (s *dialer) dial(c *op.Connect) {
@@ -104,8 +109,13 @@ func (s *dialer) tickConnecting() (wake time.Time) {
 func (s *dialer) disconnect(request *op.Disconnect) *op.Done {
 	id := request.Peer
 	s.env.Delete(peerKey(id))
-	s.env.After(func() { s.Dialer.Forget(id) })
 	r := s.peers.enter(id)
+	if addrs := s.Named[id].Addrs; len(addrs) > 0 { // the settings keep it connected
+		s.hangUp(r)
+		s.dial(&op.Connect{Peer: id, Addrs: addrs})
+		return &op.Done{}
+	}
+	s.env.After(func() { s.Dialer.Forget(id) })
 	r.addrs = nil
 	s.trust(r, false)
 	if len(r.channels) == 0 {

@@ -32,6 +32,11 @@ type host struct {
 	started time.Time
 }
 
+// owns reports whether a peer belongs to this shard.
+func (s *host) owns(peer ln.NodeID) bool {
+	return group.Shard(ln.ShardOf(peer[:], s.Shards)) == s.env.Self()
+}
+
 func (s *host) tell(letter letters.ToControl) { s.box.Send(group.Control, letter) }
 
 // report stores an event for the API's stream, and tells the Observer.

@@ -44,7 +44,7 @@ func (s *strangers) start(r *service.Registry) {
 // Account implements channel.Strangers.
 func (s *strangers) Account(peer ln.NodeID) *risk.Account {
 	r := s.peers[peer]
-	if r.trusted || s.Strangers.Trusts(peer) {
+	if r.trusted || s.Named.Has(peer) {
 		return nil
 	}
 	if r.account == nil {

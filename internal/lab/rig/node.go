@@ -22,6 +22,7 @@ import (
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/lsps"
+	"harborlane.example/spliced/internal/network/named"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/recovery"
 	"harborlane.example/spliced/internal/risk"
@@ -44,6 +45,7 @@ type Options struct {
 	Accept      channel.Acceptance
 	Sell        *lsps.Terms
 	Strangers   risk.Strangers
+	Named       named.Peers
 	// Alone makes it a node of one machine, which doubts its disk after a restart.
 	Alone         bool
 	AnchorReserve ln.Sat
@@ -139,7 +141,7 @@ func (w *World) Node(name string, o Options) *Node {
 	n.shard = shard.Config{
 		Ring: ring, Params: &chaincfg.RegressionNetParams, Shards: o.Shards, Chain: n.shardView, Dialer: noDialer{}, Prefer: n.prefer,
 		Coordinator: o.Hub, Policy: Policy, HoldFor: o.HoldFor, Accept: o.Accept, Disk: recovery.Disk{Alone: o.Alone}, Observer: n.observe, Log: log,
-		SettleEvery: o.SettleEvery, Sell: o.Sell, Strangers: o.Strangers, PhoneClaim: o.PhoneClaim, AlwaysOn: o.AlwaysOn,
+		SettleEvery: o.SettleEvery, Sell: o.Sell, Strangers: o.Strangers, Named: o.Named, PhoneClaim: o.PhoneClaim, AlwaysOn: o.AlwaysOn,
 		Recall: func(_ ln.NodeID, _ []string, served string) { n.Recalled = served },
 		Learn:  func(id ln.NodeID, addrs []string) { n.Learned[id] = addrs }, Saved: n.checkSaved, Skipped: n.checkSkipped, KeepsReserve: o.AnchorReserve > 0,
 		AskHeights: o.Watchful, KeysByPeer: o.KeysByPeer, Crowded: o.Crowded, Deadlines: o.Deadlines,

@@ -18,6 +18,7 @@ import (
 	"harborlane.example/spliced/internal/groups/shard"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/network/named"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/recovery"
 	"harborlane.example/spliced/internal/risk"
@@ -161,8 +162,9 @@ func (w *world) addNode(name string, machines, shards int) *node {
 func (l *life) app(index group.Index) group.Start {
 	log, hub := slog.New(logger{l}), l.node == l.hub
 	strangers := risk.Strangers{Limit: l.strangerLimit}
+	peers := named.Peers{}
 	if !hub {
-		strangers.Trusted = []ln.NodeID{l.hub.ring.NodeID()}
+		peers[l.hub.ring.NodeID()] = named.Peer{}
 	}
 	if index == group.Control {
 		return control.Start(control.Config{
@@ -172,7 +174,7 @@ func (l *life) app(index group.Index) group.Start {
 	}
 	return shard.Start(shard.Config{
 		Ring: l.ring, Params: &chaincfg.RegressionNetParams, Shards: l.shards, Chain: source{l}, Dialer: l,
-		Coordinator: hub, AlwaysOn: l.claimsForeground(), Disk: l.verdict, Strangers: strangers, Policy: l.policy, HoldFor: l.holdFor, Birth: l.birth, Observer: l.observe, Log: log,
+		Coordinator: hub, AlwaysOn: l.claimsForeground(), Disk: l.verdict, Strangers: strangers, Named: peers, Policy: l.policy, HoldFor: l.holdFor, Birth: l.birth, Observer: l.observe, Log: log,
 		Crowded: hub && l.has("crowded") && l.ring.NodeID()[4]%2 == 0, // in one run of two
 		Sell:    terms, SettleEvery: l.settleEvery, KeepsReserve: l.anchorReserve > 0, AskHeights: true, Deadlines: l.deadlines, Saved: l.checkSaved, Skipped: l.checkSkipped, Clock: l.steadyClock,
 	})
