@@ -8,7 +8,9 @@ type Feature uint16
 // The features that we know.
 const (
 	DataLossProtect Feature = 0
+	GossipQueries   Feature = 6
 	VarOnion        Feature = 8
+	GossipQueriesEx Feature = 10
 	StaticRemoteKey Feature = 12
 	PaymentSecret   Feature = 14
 	BasicMPP        Feature = 16
@@ -95,6 +97,9 @@ func (f Features) Without(feature Feature) Features {
 
 // Equal ignores leading zero bytes.
 func (f Features) Equal(other Features) bool { return slices.Equal(f.trimmed(), other.trimmed()) }
+
+// Minimal reports whether f has no leading zero byte, as announcements must not.
+func (f Features) Minimal() bool { return len(f) == 0 || f[0] != 0 }
 
 func (f Features) trimmed() Features {
 	for len(f) > 0 && f[0] == 0 {

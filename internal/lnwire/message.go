@@ -50,7 +50,8 @@ type Extension struct {
 
 func (e *Extension) extension() *Extension { return e }
 
-// Unknown is a message that may be ignored: one of an odd type that we do not know, or gossip.
+// Unknown is a message that may be ignored: one of an odd type that we do not know. It also
+// carries gossip that is sent on as it came.
 type Unknown struct {
 	Kind Type
 	Body []byte
@@ -99,7 +100,7 @@ func (w *workspace) blank(t Type) Message {
 	if kind, known := kinds[t]; known {
 		return kind.make()
 	}
-	if t%2 == 1 || t.Gossip() {
+	if t%2 == 1 {
 		return &Unknown{Kind: t}
 	}
 	return nil

@@ -136,8 +136,8 @@ func TestRefusalsNameTheirCause(t *testing.T) {
 	}
 }
 
-func TestOddTypesAndGossipAreUnknown(t *testing.T) {
-	for _, kind := range []Type{11, 256, 257, 262, 264, 265, 32769} {
+func TestOddTypesAreUnknown(t *testing.T) {
+	for _, kind := range []Type{11, 267, 32769} {
 		want := &Unknown{Kind: kind, Body: []byte{2, 4}}
 		got, err := Decode(Encode(nil, want))
 		require.NoError(t, err)

@@ -43,7 +43,15 @@ const (
 	TypeUpdateFee               Type = 134
 	TypeUpdateFailMalformedHTLC Type = 135
 	TypeChannelReestablish      Type = 136
+	TypeChannelAnnouncement     Type = 256
+	TypeNodeAnnouncement        Type = 257
 	TypeChannelUpdate           Type = 258
+	TypeAnnouncementSignatures  Type = 259
+	TypeQueryShortChannelIDs    Type = 261
+	TypeReplyShortChannelIDsEnd Type = 262
+	TypeQueryChannelRange       Type = 263
+	TypeReplyChannelRange       Type = 264
+	TypeGossipTimestampFilter   Type = 265
 	TypeLSPS                    Type = 37913
 	TypeRedirect                Type = 41001
 	TypeRelay                   Type = 41003
@@ -116,7 +124,15 @@ var kinds = map[Type]struct {
 	TypeUpdateFee:               {"update_fee", func() Message { return new(UpdateFee) }},
 	TypeUpdateFailMalformedHTLC: {"update_fail_malformed_htlc", func() Message { return new(UpdateFailMalformedHTLC) }},
 	TypeChannelReestablish:      {"channel_reestablish", func() Message { return new(ChannelReestablish) }},
+	TypeChannelAnnouncement:     {"channel_announcement", func() Message { return new(ChannelAnnouncement) }},
+	TypeNodeAnnouncement:        {"node_announcement", func() Message { return new(NodeAnnouncement) }},
 	TypeChannelUpdate:           {"channel_update", func() Message { return new(ChannelUpdate) }},
+	TypeAnnouncementSignatures:  {"announcement_signatures", func() Message { return new(AnnouncementSignatures) }},
+	TypeQueryShortChannelIDs:    {"query_short_channel_ids", func() Message { return new(QueryShortChannelIDs) }},
+	TypeReplyShortChannelIDsEnd: {"reply_short_channel_ids_end", func() Message { return new(ReplyShortChannelIDsEnd) }},
+	TypeQueryChannelRange:       {"query_channel_range", func() Message { return new(QueryChannelRange) }},
+	TypeReplyChannelRange:       {"reply_channel_range", func() Message { return new(ReplyChannelRange) }},
+	TypeGossipTimestampFilter:   {"gossip_timestamp_filter", func() Message { return new(GossipTimestampFilter) }},
 	TypeLSPS:                    {"lsps0_message", func() Message { return new(LSPS) }},
 	TypeRedirect:                {"redirect", func() Message { return new(Redirect) }},
 	TypeRelay:                   {"relay", func() Message { return new(Relay) }},
@@ -157,8 +173,10 @@ func (t Type) String() string {
 	return fmt.Sprintf("message %d", uint16(t))
 }
 
-// Gossip reports whether t is one of BOLT 7's announcements or queries.
-func (t Type) Gossip() bool { return t >= 256 && t <= 265 && t != 260 }
+// Gossip reports whether t is one of BOLT 7's announcements or queries. announcement_signatures is neither.
+func (t Type) Gossip() bool {
+	return t >= TypeChannelAnnouncement && t <= TypeChannelUpdate || t >= TypeQueryShortChannelIDs && t <= TypeGossipTimestampFilter
+}
 
 // Each message's Type method implements Message.
 
@@ -196,7 +214,15 @@ func (*RevokeAndAck) Type() Type            { return TypeRevokeAndAck }
 func (*UpdateFee) Type() Type               { return TypeUpdateFee }
 func (*UpdateFailMalformedHTLC) Type() Type { return TypeUpdateFailMalformedHTLC }
 func (*ChannelReestablish) Type() Type      { return TypeChannelReestablish }
+func (*ChannelAnnouncement) Type() Type     { return TypeChannelAnnouncement }
+func (*NodeAnnouncement) Type() Type        { return TypeNodeAnnouncement }
 func (*ChannelUpdate) Type() Type           { return TypeChannelUpdate }
+func (*AnnouncementSignatures) Type() Type  { return TypeAnnouncementSignatures }
+func (*QueryShortChannelIDs) Type() Type    { return TypeQueryShortChannelIDs }
+func (*ReplyShortChannelIDsEnd) Type() Type { return TypeReplyShortChannelIDsEnd }
+func (*QueryChannelRange) Type() Type       { return TypeQueryChannelRange }
+func (*ReplyChannelRange) Type() Type       { return TypeReplyChannelRange }
+func (*GossipTimestampFilter) Type() Type   { return TypeGossipTimestampFilter }
 func (*Redirect) Type() Type                { return TypeRedirect }
 func (*Relay) Type() Type                   { return TypeRelay }
 func (*SpliceRequest) Type() Type           { return TypeSpliceRequest }

@@ -167,6 +167,9 @@ func (s *session) resume() {
 // take answers a message, ignores it, or adds it to in. An error is the sender's fault.
 func (s *session) take(in *input, data []byte) error {
 	in.work += 1 + len(data)/1024
+	if t, _ := lnwire.TypeOf(data); t.Gossip() && t != lnwire.TypeChannelUpdate {
+		return nil
+	}
 	message, err := lnwire.Decode(data)
 	if err != nil {
 		// Gossip may be someone else's words, passed on in good faith.
