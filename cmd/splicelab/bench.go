@@ -1,23 +1,19 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
-	"harborlane.example/spliced/internal/lab/audit"
 	"harborlane.example/spliced/internal/lab/bench"
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/lab/workload"
-	"harborlane.example/spliced/internal/op"
 )
 
 // errInterrupted is the failure of a run that a signal stopped.
@@ -70,6 +66,8 @@ func benchCommand() *cobra.Command {
 	flags.BoolVar(&options.Outside, "outside", false, "hub hosts will be failed from outside: record their outages as faults")
 	flags.BoolVar(&options.NoForeground, "no-foreground", false, "let no peer say that it is in the foreground, so that all sign at once")
 	flags.BoolVar(&options.FullOnions, "full-onions", false, "pay with the standard onion, not the short one")
+	flags.BoolVar(&options.OwnCores, "own-cores", false, "give each hub machine cores of its own, as a workload with a fault of one machine does")
+	flags.BoolVar(&options.IgnoreRetryAfter, "ignore-retry-after", false, "let the payers retry sooner than an overloaded hub asks")
 	flags.IntVar(&options.Close, "force-close", 0, "end the audit by force-closing `N` channels and counting the coins")
 	flags.StringVar(&files.json, "json", "", "write the result to this `PATH`")
 	flags.StringVar(&files.history, "history", "", "write what every client sent and got back to this `PATH`, as JSON Lines")
@@ -145,57 +143,4 @@ func writeFile(path string, flag int, write func(io.Writer) error) error {
 		return err
 	}
 	return errors.Join(write(file), file.Close())
-}
-
-func summarise(w io.Writer, r *audit.Result) {
-	fmt.Fprintf(w, "\npayments     %.1f a second on %d channels, %.2f%% succeeded, %d retries; generator lag p99 %v\n",
-		r.PaymentsPerS, r.Channels, 100*r.SettledShare, r.Retries, r.P99Lag)
-	for _, class := range audit.Classes {
-		if n := r.ClassPayments[class]; n > 0 {
-			fmt.Fprintf(w, "  %-10s %d, p50 %v, p99 %v\n", class, n, r.P50[class], r.P99[class])
-		}
-	}
-	if r.Refusals[op.Busy] > 0 {
-		fmt.Fprintf(w, "  admitted   p99 %v; %.1f a second in the leanest 5 s\n", r.P99Admitted, r.LeastPerS)
-	}
-	if len(r.Refusals) > 0 {
-		fmt.Fprintf(w, "  refusals   %s\n", strings.TrimSuffix(strings.TrimPrefix(fmt.Sprint(r.Refusals), "map["), "]"))
-	}
-	fmt.Fprintf(w, "settlements  %d confirmed, the largest of %d members; %d splices locked; up to %d candidates at once\n",
-		r.Settlements, r.LargestSettlement, r.Locked, r.MaxCandidates)
-	if len(r.Broadcasts) > 0 {
-		slowest := slices.MaxFunc(r.Broadcasts, func(a, b audit.Broadcast) int { return cmp.Compare(a.Took, b.Took) })
-		fmt.Fprintf(w, "  broadcast  %v after the first order, and %v at the most\n", r.Broadcasts[0].Took, slowest.Took)
-	}
-	if n := r.Newcomers; n.Paid > 0 {
-		fmt.Fprintf(w, "new users    %d paid within %.1f s, by %d fundings; each in p50 %v, p99 %v; %d retries\n", n.Paid, n.Took, n.Fundings, n.P50, n.P99, n.Retries)
-	}
-	fmt.Fprintf(w, "pauses       longest %v, p99 %v; longest convergence %.1f s; drain %.1f s\n", r.MaxPause, r.P99Pause, r.MaxConverge, r.Drain)
-	fmt.Fprintf(w, "hub          %.0f us of CPU and %.0f bytes written per payment; peak memory %d MB; ran %.0f s and waited %.0f s for a core\n",
-		r.HubCPUPerPayment, r.HubBytesPerPayment, r.HubPeakRSS>>20, r.HubCPUSeconds, r.HubWaitSeconds)
-	fmt.Fprintf(w, "  each       %.0f bytes of records on a replica; %.0f allocations of %.0f bytes in all\n", r.HubRecordBytes, r.HubAllocations, r.HubAllocatedBytes)
-	fmt.Fprintf(w, "peers        %.0f us of CPU per payment; their channels took %.1f s to open\n", r.PeerCPUPerPayment, r.Opening)
-	fmt.Fprintf(w, "audit        %d payments, %d signed commitments, every balance and wallet: %s\n", r.Scheduled, r.CommitmentsChecked, r.Balances)
-	fmt.Fprintf(w, "events       %d from the hub's stream, %d of them wakes; %d suspensions of a phone\n", r.Events, r.Wakes, r.Suspensions)
-	if r.Faults+r.Misbehaviours+r.Reorgs > 0 {
-		fmt.Fprintf(w, "faults       %d, with %d misbehaviours and %d reorgs; %d unflushed bytes lost; %d restarts and %d reconnections of a channel checked\n",
-			r.Faults, r.Misbehaviours, r.Reorgs, r.UnflushedBytes, r.Recounts, r.Reconnections)
-	}
-	for _, o := range r.Outages {
-		whom, until := "every machine", "for good"
-		if o.Machine != nil {
-			whom = fmt.Sprint("machine ", *o.Machine)
-		}
-		if o.End != nil {
-			until = fmt.Sprintf("to %.1f s", *o.End)
-		}
-		fmt.Fprintf(w, "  %-10s %s, from %.1f s %s; converged in %.1f s\n", o.Kind, whom, o.Start, until, o.Converge)
-	}
-	if r.LonePeers > 0 {
-		fmt.Fprintf(w, "lone peers   %d, resident in %d MB at the median, of which %d MB is private, and %d MB at the most\n",
-			r.LonePeers, r.LoneRSS.Median/1e6, r.LonePrivate.Median/1e6, r.LoneRSS.Max/1e6)
-	}
-	if r.Closed > 0 {
-		fmt.Fprintf(w, "closes       %d channels force-closed, and their coins counted\n", r.Closed)
-	}
 }

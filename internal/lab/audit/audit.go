@@ -44,6 +44,7 @@ type auditor struct {
 	windows    []span
 	recoveries []time.Duration
 	bystanders []*bystanders
+	overload   overload
 	// firstPayments is what the merchants paid to new users.
 	firstPayments ln.Msat
 
@@ -84,6 +85,7 @@ type peerAlias struct {
 // Judge audits a run and measures it. It reads the payments once, in order, and keeps none.
 func Judge(plan *workload.Schedule, run *record.Run, pages iter.Seq[record.Page]) *Result {
 	a := &auditor{plan: plan, run: run, result: NewResult(plan, run.Rig), ledger: newLedger(run.Chain)}
+	a.overload = overload{surge: plan.Surge(), bySecond: map[int]*histogram{}}
 	a.sort()
 	for _, e := range run.Errors {
 		a.fail("A call that should have worked failed: %s", e)

@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"slices"
 	"time"
 
 	"harborlane.example/spliced/internal/lab/workload"
@@ -39,7 +38,7 @@ func (a *auditor) countBystander(pay *workload.Payment, latency time.Duration) {
 		if since.Abs() >= besideOutage || !spared && (since < 0 || since >= intoOutage) {
 			continue
 		}
-		if slices.ContainsFunc(slices.Concat(a.channels[pay.From].naps, a.channels[pay.To].naps), func(n nap) bool { return n.delays(pay.At) }) {
+		if a.waitsForPhone(pay) {
 			return
 		}
 		switch {

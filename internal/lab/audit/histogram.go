@@ -11,8 +11,17 @@ const binsPerRow = 1 << 10
 // histogram counts times by the microsecond, rounded up, so its size does not grow with their number.
 type histogram struct {
 	count int
+	// coarse makes it count by the millisecond.
+	coarse bool
 	// rows are made as they are needed. An infinite time is in none.
 	rows []*[binsPerRow]uint32
+}
+
+func (h *histogram) unit() time.Duration {
+	if h.coarse {
+		return time.Millisecond
+	}
+	return time.Microsecond
 }
 
 func (h *histogram) add(t time.Duration) {
@@ -20,7 +29,7 @@ func (h *histogram) add(t time.Duration) {
 	if t >= workload.Forever {
 		return
 	}
-	bin := int((max(0, t) + time.Microsecond - 1) / time.Microsecond)
+	bin := int((max(0, t) + h.unit() - 1) / h.unit())
 	row := bin / binsPerRow
 	if row >= len(h.rows) {
 		h.rows = append(h.rows, make([]*[binsPerRow]uint32, row+1-len(h.rows))...)
@@ -41,7 +50,7 @@ func (h *histogram) percentile(percent int) Millis {
 		for j := 0; row != nil && j < binsPerRow; j++ {
 			rank -= int(row[j])
 			if rank <= 0 {
-				return Millis(time.Duration(i*binsPerRow+j) * time.Microsecond)
+				return Millis(time.Duration(i*binsPerRow+j) * h.unit())
 			}
 		}
 	}

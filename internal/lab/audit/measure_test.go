@@ -208,7 +208,7 @@ func TestUsageCoversTheMeasuredIntervalOnly(t *testing.T) {
 	require.InDelta(t, 3*9050, r.HubRecordBytes*float64(max(1, r.Replicas)), 0.01)
 	require.InDelta(t, 905, r.HubAllocations, 0.01)
 	require.InDelta(t, 90500, r.HubAllocatedBytes, 0.01)
-	require.Equal(t, Second{T: 50, Payments: 1, HubCPU: 1000, HubDiskBytes: 100}, r.Timeline[50])
+	require.Equal(t, Second{T: 50, Payments: 1, Offered: 1, P99Admitted: Millis(sec(0.1)), HubCPU: 1000, HubDiskBytes: 100}, r.Timeline[50])
 	require.Equal(t, 2, r.Connections)
 }
 

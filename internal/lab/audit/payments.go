@@ -40,7 +40,7 @@ const (
 type tally struct {
 	latencies              map[Class]*histogram
 	besideBacklogs         []histogram
-	lags, admitted         histogram
+	lags                   histogram
 	undisturbed, succeeded int
 	dust                   int
 }
@@ -65,6 +65,8 @@ func (a *auditor) judgePayments(pages iter.Seq[record.Page]) {
 	}
 	a.judgeTally(t)
 	a.reportBystanders()
+	a.reportOverload()
+	a.reportWindows()
 }
 
 // judgePage takes the payments from number first on.
@@ -207,6 +209,12 @@ func (a *auditor) classify(pay *workload.Payment, attempts []record.Call) (Class
 	return class, start
 }
 
+// waitsForPhone reports whether an end was offline or still connecting when the payment was due.
+func (a *auditor) waitsForPhone(pay *workload.Payment) bool {
+	delays := func(n nap) bool { return n.delays(pay.At) }
+	return slices.ContainsFunc(a.channels[pay.From].naps, delays) || slices.ContainsFunc(a.channels[pay.To].naps, delays)
+}
+
 // names matches what differs between two refusals for one reason: ids and amounts.
 var names = regexp.MustCompile(`\w*\d\w*`)
 
@@ -241,21 +249,21 @@ func (a *auditor) count(t *tally, pay *workload.Payment, sent *record.Sent, answ
 	if s := a.second(end); s != nil && answered && !pay.Reject {
 		s.Payments++
 	}
-	if pay.At < a.plan.Warmup {
-		return
-	}
 	latency := workload.Forever
 	if succeeded {
 		latency = max(0, end-start-pay.Hold)
+	}
+	p := &outcome{Payment: pay, attempts: sent.Attempts, class: class, end: end, latency: latency, waking: caught || a.waitsForPhone(pay)}
+	a.result.Outcomes.add(p)
+	a.countOverload(p)
+	a.countWindows(p)
+	if pay.At < a.plan.Warmup {
+		return
 	}
 	if succeeded && !pay.Reject {
 		a.result.Payments++
 	}
 	t.latencies[class].add(latency)
-	t.countAdmitted(pay, class, sent.Attempts)
-	if s := a.second(pay.At); s != nil && (class == Clear || class == Splicing) && latency > a.plan.Limits.P99 {
-		s.Late++
-	}
 	a.countBystander(pay, latency)
 	for i, b := range a.plan.Backlogs {
 		if class == Clear && b.At <= pay.At && pay.At < b.At+besideBacklog {
@@ -290,7 +298,6 @@ func (a *auditor) judgeTally(t *tally) {
 		judge("clear payments just after a backlog", &t.besideBacklogs[i], limits.P99)
 	}
 
-	a.reportOverload(t)
 	r.SettledShare = 1
 	if t.undisturbed > 0 {
 		r.SettledShare = float64(t.succeeded) / float64(t.undisturbed)

@@ -21,6 +21,7 @@ type Result struct {
 	Load          float64 `json:"load"`
 	HubMachines   int     `json:"hub_machines"`
 	HubCores      int     `json:"hub_cores"`
+	OwnCores      bool    `json:"own_cores"`
 	HubShards     int     `json:"hub_shards"`
 	HubWorkers    int     `json:"hub_workers"`
 	Channels      int     `json:"channels"`
@@ -50,6 +51,8 @@ type Result struct {
 	LeastPerS        float64          `json:"least_payments_per_s"`
 	P99Lag           Millis           `json:"p99_generator_lag_ms"`
 	MaxLag           Millis           `json:"max_generator_lag_ms"`
+	Outcomes         Outcomes         `json:"all_payments"`
+	Surge            Surge            `json:"surge,omitzero"`
 
 	HubCPUSeconds       float64 `json:"hub_cpu_s"`
 	HubWaitSeconds      float64 `json:"hub_cpu_wait_s"`
@@ -143,6 +146,15 @@ type Outage struct {
 	// These are the latencies of payments over its own channels that were due in its first second.
 	HitP50 Millis `json:"p50_hit_ms,omitzero"`
 	HitP99 Millis `json:"p99_hit_ms,omitzero"`
+	// Window has the payments that were unfinished in its fault window, and Return those in the 10 s after its end.
+	WindowEnd float64  `json:"window_end_s"`
+	Window    Outcomes `json:"in_window"`
+	Return    Outcomes `json:"at_return"`
+	// Goodput is the successes a second while it lasted. Recovery runs from where Converge does until new payments were normal.
+	Goodput  float64 `json:"goodput_per_s"`
+	Recovery Millis  `json:"recovery_ms"`
+
+	down span
 }
 
 // Broadcast is the time from an order until the chain had the transaction that it asked for.
@@ -157,16 +169,21 @@ type Broadcast struct {
 
 // Second is what happened in the second from T.
 type Second struct {
-	T            int   `json:"t_s"`
-	Payments     int   `json:"payments"`
-	Late         int   `json:"late"`
-	HubCPU       int64 `json:"hub_cpu_us"`
-	HubWait      int64 `json:"hub_cpu_wait_us"`
-	HubDiskBytes int64 `json:"hub_disk_bytes"`
-	HubRSS       int64 `json:"hub_rss_bytes"`
-	HubHeap      int64 `json:"hub_heap_bytes"`
-	HubLiveHeap  int64 `json:"hub_live_heap_bytes"`
-	PeerCPU      int64 `json:"peer_cpu_us"`
+	T            int    `json:"t_s"`
+	Payments     int    `json:"payments"`
+	Late         int    `json:"late"`
+	Offered      int    `json:"offered"`
+	Refused      int    `json:"refused"`
+	Failed       int    `json:"failed"`
+	Slow         int    `json:"slow"`
+	P99Admitted  Millis `json:"p99_admitted_ms"`
+	HubCPU       int64  `json:"hub_cpu_us"`
+	HubWait      int64  `json:"hub_cpu_wait_us"`
+	HubDiskBytes int64  `json:"hub_disk_bytes"`
+	HubRSS       int64  `json:"hub_rss_bytes"`
+	HubHeap      int64  `json:"hub_heap_bytes"`
+	HubLiveHeap  int64  `json:"hub_live_heap_bytes"`
+	PeerCPU      int64  `json:"peer_cpu_us"`
 	Leads
 }
 
@@ -196,7 +213,7 @@ func NewResult(plan *workload.Schedule, rig record.Rig) *Result {
 		Replicas: rig.Replicas, FileSystem: rig.FileSystem, OnionBytes: rig.OnionBytes, Curve: rig.Curve,
 		ClassPayments: map[Class]int{}, P50: map[Class]Millis{}, P99: map[Class]Millis{}, Timeline: []Second{},
 		Refusals: map[op.Code]int{}, GaveUp: map[string]int{},
-		Broadcasts: []Broadcast{}, Outages: []Outage{}, Hosts: rig.Hosts, LonePeers: rig.LonePeers,
+		Broadcasts: []Broadcast{}, Outages: []Outage{}, OwnCores: rig.OwnCores, Hosts: rig.Hosts, LonePeers: rig.LonePeers,
 	}
 }
 

@@ -163,6 +163,7 @@ func (c *crowd) startPeers(ctx context.Context) error {
 		return peers.Config{
 			Part: c.Plan.Part(h.peers), Payments: h.payments, Dir: c.dataDir(h.name), Chain: access,
 			TapAll: c.Outside || len(c.file.Faults) > 0, FullOnions: c.FullOnions, NoForeground: c.NoForeground,
+			IgnoreRetryAfter: c.IgnoreRetryAfter,
 		}
 	})
 	if err != nil {

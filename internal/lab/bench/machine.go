@@ -229,7 +229,7 @@ func (m *machine) mount(ctx context.Context, first bool) (*proc.Child, error) {
 	if !due {
 		return nil, nil
 	}
-	child, err := m.start(m.name, proc.Spec{Role: hub.Role, Cores: m.hubCPUs, Threads: m.hubThreads})
+	child, err := m.start(m.name, proc.Spec{Role: hub.Role, Cores: m.cpusOf(m.number), Threads: m.hubThreads})
 	if err != nil {
 		return nil, err
 	}

@@ -42,6 +42,10 @@ type Shape struct {
 	FullOnions bool
 	// NoForeground has no peer say that it is in the foreground.
 	NoForeground bool
+	// OwnCores gives each hub machine on one host its own cores, even if no fault stops one.
+	OwnCores bool
+	// IgnoreRetryAfter has the payers retry on their own timetable, whatever an overloaded hub asks.
+	IgnoreRetryAfter bool
 }
 
 // Options is what is chosen at run time.
@@ -134,6 +138,8 @@ func (o Options) spread(w *workload.Workload) (layout, error) {
 			l.peerCPUs = cpus[l.HubCores:]
 		}
 		l.hubThreads = max(2, ceilDiv(l.HubCores, l.HubMachines))
+		// On shared cores, a machine that stops would leave its share to the survivors.
+		l.OwnCores = l.HubCores%l.HubMachines == 0 && (o.OwnCores || slices.ContainsFunc(w.Faults, hitsOneMachine))
 	case Hub:
 		l.hubCPUs = cpus[:cmp.Or(share(o.HubCores, o.Index, l.HubMachines), len(cpus))]
 		l.hubThreads = max(2, len(l.hubCPUs))
@@ -145,6 +151,8 @@ func (o Options) spread(w *workload.Workload) (layout, error) {
 		return l, errors.New("hub-machines: must be 1, or at least 3 to hold three replicas")
 	case o.Listings && len(w.Faults) > 0:
 		return l, errors.New("listings: needs a workload without faults")
+	case o.OwnCores && (!l.OwnCores || o.Role != All):
+		return l, errors.New("own-cores: needs a run on one host, with hub-cores a multiple of hub-machines")
 	case o.Close < 0:
 		return l, fmt.Errorf("force-close: must be 0 or more, not %d", o.Close)
 	case o.Role != All && o.HubCores > 0 && o.HubCores < l.HubMachines:
@@ -159,6 +167,15 @@ func (o Options) spread(w *workload.Workload) (layout, error) {
 		return l, fmt.Errorf("peer-processes: %d peers need at least %d to stay within the limit on descriptors", peers, l.PeerHosts*ceilDiv(sharing, maxConnections))
 	}
 	return l, nil
+}
+
+// cpusOf returns the cores on which a hub machine runs.
+func (l *layout) cpusOf(machine int) []int {
+	if !l.OwnCores {
+		return l.hubCPUs
+	}
+	each := l.HubCores / l.HubMachines
+	return l.hubCPUs[machine*each:][:each]
 }
 
 // checkPlace checks the options that say which host this is.

@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -132,7 +133,7 @@ func (p *peer) pay(pay *workload.Payment) {
 			outcome = &p.paid
 			break
 		}
-		next := attempt.End + time.Duration(float64(wait)*(1+retryJitter*(2*rand.Float64()-1)))
+		next := attempt.End + p.retryDelay(wait, err)
 		if !attempt.Code.Retryable() || next > deadline() || !p.clock().Until(p.ctx, next) || deadline() < p.now() {
 			sent.Reason = err.Error()
 			break
@@ -141,6 +142,15 @@ func (p *peer) pay(pay *workload.Payment) {
 	p.locked(func() { p.done.AddSent(&sent) })
 	p.setDue(pay, false)
 	outcome.Add(1)
+}
+
+// retryDelay is the payer's own backoff, or what the refusal asks for if that is longer.
+func (p *process) retryDelay(backoff time.Duration, err error) time.Duration {
+	delay := time.Duration(float64(backoff) * (1 + retryJitter*(2*rand.Float64()-1)))
+	if refusal, ok := errors.AsType[*op.Error](err); ok && !p.ignoreRetryAfter {
+		return max(delay, refusal.RetryAfter)
+	}
+	return delay
 }
 
 // addInvoice makes a hold invoice if the payee is to wait or to refuse, and a plain one otherwise.

@@ -46,6 +46,8 @@ type Config struct {
 	FullOnions bool
 	// NoForeground has none say that it is in the foreground.
 	NoForeground bool
+	// IgnoreRetryAfter has them retry sooner than an overloaded hub asks.
+	IgnoreRetryAfter bool
 }
 
 // Identity is how the hub and the faucet reach a peer.
@@ -166,6 +168,7 @@ type process struct {
 	hub                              Hub
 	miners                           *simchain.Control
 	tapAll, fullOnions, noForeground bool
+	ignoreRetryAfter                 bool
 	channels                         map[int]*record.Channel
 	// begun is nil until the run begins.
 	begun atomic.Pointer[record.Clock]
@@ -214,7 +217,7 @@ func Register(s *proc.Server) {
 
 func (p *process) start(ctx context.Context, cfg Config) (map[int]Identity, error) {
 	p.plan, p.payments, p.tapAll, p.fullOnions = cfg.Part, cfg.Payments, cfg.TapAll, cfg.FullOnions
-	p.noForeground = cfg.NoForeground
+	p.noForeground, p.ignoreRetryAfter = cfg.NoForeground, cfg.IgnoreRetryAfter
 	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
 	settings := config.Default(config.Phone)
 	cfg.Chain.Configure(settings)

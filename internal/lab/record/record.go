@@ -60,7 +60,9 @@ type Rig struct {
 	HubMachines, HubCores, HubShards, HubWorkers, PeerProcesses, Replicas int
 	Hosts, LonePeers                                                      int
 	FileSystem, Curve                                                     string
-	OnionBytes                                                            int
+	// OwnCores says that no two hub machines shared a core.
+	OwnCores   bool
+	OnionBytes int
 }
 
 // Channel is a channel as it was opened.
