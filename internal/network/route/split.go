@@ -1,0 +1,93 @@
+package route
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"harborlane.example/spliced/internal/ln"
+)
+
+var searches = sync.Pool{New: func() any { return new(search) }}
+
+// Find returns paths that deliver q.Amount within q's limits, or ErrNoRoute.
+func (g *Graph) Find(q *Query, now time.Time) ([]Path, error) {
+	if q.Amount <= 0 || q.Amount > ln.MaxMoney.Msat() || q.FeeLimit < 0 {
+		return nil, ErrNoRoute
+	}
+	s := searches.Get().(*search)
+	defer searches.Put(s)
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	s.open(g, q, secondsOf(now))
+	paths := s.plan(limits{amount: q.Amount, fee: min(q.FeeLimit, ln.MaxMoney.Msat()), delta: q.MaxDelta}, min(max(q.MaxParts, 1), MaxParts))
+	if paths == nil {
+		return nil, ErrNoRoute
+	}
+	return paths, nil
+}
+
+// limits describes what is to be delivered, and at what price at most.
+type limits struct {
+	amount, fee ln.Msat
+	delta       uint32
+}
+
+// plan takes the part with the highest expected delivery, again and again. If that leads nowhere, it returns the last
+// plan that it saw complete, however unlikely that one is to succeed.
+func (s *search) plan(left limits, parts int) (complete []Path) {
+	if _, total := s.room(); total < left.amount {
+		return nil
+	}
+	var planned []Path
+	for ; left.amount > 0; parts-- {
+		whole, best := s.nextPart(left, parts)
+		if whole != nil {
+			complete = append(slices.Clone(planned), whole.Path)
+		}
+		if best == whole {
+			break
+		}
+		s.reserve(best)
+		planned = append(planned, best.Path)
+		left.amount, left.fee = left.amount-best.Amount, left.fee-best.Fee()
+	}
+	return complete
+}
+
+// nextPart searches for all that is left, then for a half, a quarter and so on, each with its share of the fee limit.
+func (s *search) nextPart(left limits, parts int) (whole, best *candidate) {
+	whole = s.bestPath(left)
+	best = whole
+	for share := ln.Msat(2); share <= ln.Msat(parts) && left.amount/share >= MinPart; share *= 2 {
+		part := limits{amount: left.amount / share, fee: left.fee / share, delta: left.delta}
+		if best.expected() >= float64(part.amount) {
+			break
+		}
+		if c := s.bestPath(part); c.expected() > best.expected() {
+			best = c
+		}
+	}
+	return whole, best
+}
+
+// bestPath returns nil if it finds no path. If the best is barred, it tries without each of that path's channels in turn.
+func (s *search) bestPath(l limits) *candidate {
+	first := s.pathWithin(l)
+	if first == nil || !s.isBarred(first.Path) {
+		return first
+	}
+	var best *candidate
+	for without := range first.legs(s.payee) {
+		edges := s.edges(without)
+		saved := slices.Clone(edges)
+		for i := range edges {
+			edges[i].maxHTLC = 0
+		}
+		if c := s.pathWithin(l); c != nil && !s.isBarred(c.Path) && (best == nil || c.cost < best.cost) {
+			best = c
+		}
+		copy(edges, saved)
+	}
+	return best
+}
