@@ -53,7 +53,7 @@ func (t *turn) claim() {
 
 	// The most urgent get the first choice of coins.
 	slices.SortStableFunc(presigned, func(a, b spend) int {
-		return cmp.Or(cmp.Compare(a.deadline, b.deadline), cmp.Compare(a.lockTime, b.lockTime))
+		return cmp.Or(cmp.Compare(a.deadline, b.deadline), cmp.Compare(a.lockTime, b.lockTime), cmp.Compare(t.purseFor(a).Use, t.purseFor(b).Use))
 	})
 	var purses []purse
 	batches := map[purse][]spend{}
@@ -147,9 +147,9 @@ func (t *turn) spendAlone(s spend, q quote) {
 // Timeouts can share only with the same lock time. Successes all share, until the
 // peer can contest them.
 func (t *turn) purseFor(s spend) purse {
-	switch h := s.Terms; {
-	case h.Offered:
-		return purse{Use: forTimeouts, Expiry: h.Expiry}
+	switch {
+	case s.Terms.Offered:
+		return t.timeoutPurse(s.output)
 	case t.Height >= s.lastSafeBlock():
 		return purse{Use: forSuccesses, Expiry: uint32(s.lastSafeBlock())}
 	}
@@ -198,9 +198,9 @@ func (t *turn) claimHTLCs(p purse, spends []spend) {
 		q.weight, q.prepaid = q.weight+s.weight(), q.prepaid+min(s.Terms.Fee, t.fairPrepaid())
 		t.addSpend(&q, s)
 	}
-	if _, started := t.state.Bids[q.id]; !started && p.Use == forSuccesses {
-		// What leaves the shared batch at its expiry carries on from the rate that it had there.
-		shared := t.state.Bids[t.batchID(purse{Use: forSuccesses})]
+	if _, started := t.state.Bids[q.id]; !started && p.Use != forTimeouts {
+		// What leaves a shared batch carries on from the rate that it had there.
+		shared := t.state.Bids[t.batchID(p.whole())]
 		t.state.Bids[q.id] = bid{Rate: shared.Rate, Height: shared.Height}
 	}
 	// A replacement pays again for its whole size, so late preimages wait for the next block if they can.

@@ -198,7 +198,9 @@ type Result struct {
 type turn struct {
 	*Closer
 	View
-	result    Result
+	result Result
+	// splits has what splitTimeouts has returned for each expiry.
+	splits    map[uint32][]*output
 	shortages []shortage
 	// inUse has the purses whose transactions can pay the market.
 	inUse             []purse

@@ -27,6 +27,9 @@ const (
 	forTimeouts
 	forSuccesses
 	_ // 4 is in older records
+
+	// forTimeoutParts is the first of maxParts uses, for timeouts that have been split. It has the largest HTLCs.
+	forTimeoutParts use = 128
 )
 
 // purse names the coins of one transaction. They stay with it through its replacements, so that our
