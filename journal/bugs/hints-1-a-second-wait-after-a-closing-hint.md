@@ -5,6 +5,6 @@
 **Cause.** The hub now holds the first try on the payee's other channel, and remembers the wait under that channel. The second hint names the same
 channel, so `heldElsewhere` takes it for the start of a new attempt.
 
-**Open.** No fix has been tried. A held offer would have to keep the channel that its hint named.
+**Fix.** A parked payment keeps the channel that its hint named, and the wait is remembered under that. Like the list of lapses, it is not stored, so a failover can still cost a second wait.
 
-**Test.** `TestOpenBugAHintToAClosingChannelMakesAPaymentWaitTwice`.
+**Test.** `TestAPaymentWaitsOnceThoughItsFirstHintNamesAClosingChannel`.

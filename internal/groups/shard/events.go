@@ -41,7 +41,7 @@ func (s *shard) act(e *entry, event events.Event) {
 	case *events.Ended:
 		if ev.Unsigned != nil && ev.Unsigned.Bare() {
 			s.htlcSwitch.Describe(ev.Origin)
-		} else if ev.Unsigned == nil || !s.parking.awaitReconnection(e.remote, *ev.Unsigned) {
+		} else if ev.Unsigned == nil || !s.parking.awaitReconnection(e, *ev.Unsigned) {
 			s.ended(e, ev.Origin, ev.Outcome)
 		}
 	case *events.Cleared:

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -62,7 +61,7 @@ func TestAForwardWhoseOnionIsDamagedEndsOnce(t *testing.T) {
 	}
 }
 
-func TestOpenBugAHintToAClosingChannelMakesAPaymentWaitTwice(t *testing.T) {
+func TestAPaymentWaitsOnceThoughItsFirstHintNamesAClosingChannel(t *testing.T) {
 	w, hub, a, b := apartOn(t, rig.Options{Shards: 2, HoldFor: holdFor})
 	other := w.Open(hub, rig.Capacity, 0, b.Node)[0]
 	preimage := ln.Preimage{7}
@@ -74,8 +73,6 @@ func TestOpenBugAHintToAClosingChannelMakesAPaymentWaitTwice(t *testing.T) {
 
 	call := a.Call(pay)
 	w.Advance(holdFor + time.Second)
-	once := call.Answer != nil
-	w.Advance(holdFor)
+	w.Must(call.Answer != nil, "it has ended after one wait")
 	rig.Equal(w, "the failure", rig.Answer[op.Payment](w, call).Failure.Code, op.PeerOffline)
-	openbugs.Expect(t, "hints-1", once, "a payment waits only once for a sleeping payee")
 }

@@ -48,14 +48,6 @@ func usable(choices []*entry, o *htlc.Offer) []*entry {
 	return choices
 }
 
-// waitingFor has an offer name the channel that it will wait for, unless it names none.
-func waitingFor(e *entry, o htlc.Offer) htlc.Offer {
-	if o.Channel != 0 {
-		o.Channel = e.Alias
-	}
-	return o
-}
-
 // Offer implements htlcswitch.Channels. Of several refusals, it reports the one most worth telling.
 // A payment waits only for the channel that said so.
 func (l *links) Offer(o htlc.Offer) (refusal *op.Error) {
@@ -75,7 +67,7 @@ func (l *links) Offer(o htlc.Offer) (refusal *op.Error) {
 		return refusal
 	}
 	if e := l.parking.doubted(choices, o, shortExpiry); e != nil {
-		return l.parking.awaitAnswer(e, waitingFor(e, o))
+		return l.parking.awaitAnswer(e, o)
 	}
 	var refuser *entry
 	for _, e := range choices {
@@ -89,7 +81,7 @@ func (l *links) Offer(o htlc.Offer) (refusal *op.Error) {
 			}
 			return nil
 		}
-		if errors.Is(err, channel.ErrAwaitsLease) && l.parking.park(e.remote, waitingFor(e, o), time.Time{}, maxProbingOnChannel) {
+		if errors.Is(err, channel.ErrAwaitsLease) && l.parking.park(e, o, time.Time{}, maxProbingOnChannel) {
 			return nil
 		}
 		if refusal == nil || worthTelling(err) > worthTelling(refusal) ||
@@ -103,7 +95,7 @@ func (l *links) Offer(o htlc.Offer) (refusal *op.Error) {
 	if refusal.Code == op.InsufficientFunds && htlc.IsForward(o.Origin) {
 		l.shortfalls.note(refuser.Peer, refuser.Alias, o.Amount, refusal.Message)
 	}
-	if refusal.Code == op.PeerOffline && (l.parking.awaitReconnection(refuser.remote, o) || l.parking.hold(refuser, waitingFor(refuser, o))) {
+	if refusal.Code == op.PeerOffline && (l.parking.awaitReconnection(refuser, o) || l.parking.hold(refuser, o)) {
 		return nil
 	}
 	return refusal

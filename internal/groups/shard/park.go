@@ -32,6 +32,8 @@ type parked struct {
 	until time.Time
 	offer htlc.Offer
 
+	// hinted is the channel that the payer named, which tells a new attempt from the next hint of the same one.
+	hinted ln.ShortID
 	due    time.Time
 	remote *remote // nil once it is gone
 }
@@ -95,6 +97,7 @@ func (s *parking) start(registry *service.Registry, doubt func([]*entry, htlc.Of
 		if latest := s.holdEnds(); p.until.After(latest) {
 			p.until = latest
 		}
+		p.hinted = p.offer.Channel
 		s.addParked(p, r)
 	}
 }
@@ -107,8 +110,13 @@ func (s *parking) holdEnds() time.Time {
 	return s.shared.Now.Add(s.HoldFor)
 }
 
-// park stores a payment, unless that would make more than most for its channel.
-func (s *parking) park(r *remote, o htlc.Offer, until time.Time, most int) bool {
+// park stores a payment, unless that would make more than most for its channel. If the payment names a channel, it
+// waits for this one instead.
+func (s *parking) park(e *entry, o htlc.Offer, until time.Time, most int) bool {
+	r, hinted := e.remote, o.Channel
+	if hinted != 0 {
+		o.Channel = e.Alias
+	}
 	for _, p := range r.parked {
 		if p.offer.Channel == o.Channel {
 			most--
@@ -117,7 +125,7 @@ func (s *parking) park(r *remote, o htlc.Offer, until time.Time, most int) bool 
 	if most <= 0 || s.closed || s.count >= maxParked {
 		return false
 	}
-	p := &parked{serial: s.next, until: until, offer: o}
+	p := &parked{serial: s.next, until: until, offer: o, hinted: hinted}
 	stored := *p
 	stored.offer.Origin, stored.offer.Onion = htlc.ToStore(o.Origin, o.Onion)
 	s.env.Create(p.key(), codec.Marshal(&stored))
@@ -146,7 +154,7 @@ func (s *parking) awaitAnswer(e *entry, o htlc.Offer) *op.Error {
 	switch {
 	case s.liveness.silent(e.remote) && !s.hold(e, o):
 		return htlc.ErrAbsent(e.Alias)
-	case !s.liveness.silent(e.remote) && !s.park(e.remote, o, time.Time{}, maxProbingOnChannel):
+	case !s.liveness.silent(e.remote) && !s.park(e, o, time.Time{}, maxProbingOnChannel):
 		return op.Errorf(op.Busy, "too many payments are waiting for channel %v", e.Alias)
 	}
 	return nil
@@ -159,7 +167,7 @@ func (s *parking) hold(e *entry, o htlc.Offer) bool {
 		return false
 	}
 	until := s.holdEnds()
-	if !s.park(e.remote, o, until, maxParkedOnChannel) {
+	if !s.park(e, o, until, maxParkedOnChannel) {
 		return false
 	}
 	s.wake(e, op.Wake{Reason: op.WakePayment, Hash: o.Hash, Amount: o.Amount, Until: until})
@@ -217,13 +225,14 @@ func (s *parking) releaseParked(channels []*entry) {
 // those that have been held long enough.
 func (s *parking) expireParked() {
 	for p := s.overdue(&s.probing); p != nil; p = s.overdue(&s.probing) {
+		p.offer.Channel = p.hinted
 		s.htlcSwitch.Offer(s.unpark(p))
 	}
 	for p := s.overdue(&s.held); p != nil; p = s.overdue(&s.held) {
-		r := p.remote
+		r, hinted := p.remote, p.hinted
 		o := s.unpark(p)
 		if s.forgetLapses(r); len(r.channels) > 1 {
-			r.lapses = append(r.lapses, lapse{o.Hash, o.Channel, s.shared.Now})
+			r.lapses = append(r.lapses, lapse{o.Hash, hinted, s.shared.Now})
 		}
 		s.htlcSwitch.Resolved(o.Origin, htlc.Outcome{Local: htlc.ErrAbsent(o.Channel)})
 	}

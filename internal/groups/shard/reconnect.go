@@ -19,10 +19,11 @@ func (s *parking) noteLoss(r *remote) {
 
 // awaitReconnection parks a payment for a hub that should be back in a moment, if this is one. It takes no
 // forward, which the hub could keep waiting until it expired by hanging up again and again.
-func (s *parking) awaitReconnection(r *remote, o htlc.Offer) bool {
+func (s *parking) awaitReconnection(e *entry, o htlc.Offer) bool {
+	r := e.remote
 	left := r.graceUntil.Sub(s.shared.Now)
 	if len(r.addrs) == 0 || left <= 0 || left > reconnectGrace || htlc.IsForward(o.Origin) {
 		return false
 	}
-	return s.park(r, o, time.Time{}, maxProbingOnChannel)
+	return s.park(e, o, time.Time{}, maxProbingOnChannel)
 }
