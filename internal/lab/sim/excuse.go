@@ -103,6 +103,8 @@ func forwardExcuse(in, out leg) excuse {
 		return wasAway
 	case undecided != inexcusable:
 		return undecided
+	case in.closedAt > in.expiry && out.spentAt <= in.expiry-claimAhead && in.payeeExcuse(preimageAt) == heldUp:
+		return heldUp // It had not refunded the payer, and had the preimage in time.
 	case out.amount.Sat() <= unenforced && out.claimedLate():
 		return tooSmall
 	case in.closedAt == 0:
