@@ -9,7 +9,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"time"
@@ -19,6 +18,7 @@ import (
 
 	"harborlane.example/spliced/internal/app/api"
 	"harborlane.example/spliced/internal/app/config"
+	"harborlane.example/spliced/internal/app/release"
 	"harborlane.example/spliced/internal/op"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
@@ -82,9 +82,7 @@ func (a *app) root() *cobra.Command {
 		SilenceUsage:      true,
 		SilenceErrors:     true,
 		PersistentPreRunE: refuseEmptyFlags,
-	}
-	if build, ok := debug.ReadBuildInfo(); ok {
-		root.Version = build.Main.Version
+		Version:           release.Version(),
 	}
 	flags := root.PersistentFlags()
 	flags.StringVarP(&a.dirFlag, "dir", "d", "", "the node's directory (default $SPLICED_DIR, or else ~/.spliced)")

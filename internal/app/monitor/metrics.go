@@ -4,7 +4,6 @@ package monitor
 
 import (
 	"net/http"
-	"runtime/debug"
 	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -12,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"harborlane.example/spliced/internal/app/node"
+	"harborlane.example/spliced/internal/app/release"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/cluster/replica/balance"
 	"harborlane.example/spliced/internal/cluster/replica/core"
@@ -140,10 +140,8 @@ func collectMachine(to gauges, n *node.Node) {
 	to.set("spliced_disk_free_bytes", "What is free of it.", nil, float64(space.Free))
 	to.set("spliced_disk_needed_bytes", "With less than this free, the machine takes no new payment.", nil, float64(space.Needed))
 	to.set("spliced_short_of_disk", "1 while this machine refuses new payments for want of disk space.", nil, float64(count(n.ShortOfSpace())))
-	if build, ok := debug.ReadBuildInfo(); ok {
-		labels := prometheus.Labels{"version": build.Main.Version, "format": strconv.Itoa(store.FormatVersion)}
-		to.set("spliced_build_info", "Always 1. Its labels are the program's version and its stored format.", labels, 1)
-	}
+	labels := prometheus.Labels{"version": release.Version(), "format": strconv.Itoa(store.FormatVersion)}
+	to.set("spliced_build_info", "Always 1. Its labels are the program's version and its stored format.", labels, 1)
 }
 
 func collectLeads(to chan<- prometheus.Metric, m *core.Meter) {
