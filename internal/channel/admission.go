@@ -28,7 +28,7 @@ func (c *Channel) admitOffer(add *commitments.Add, origin []byte, r *commitments
 	if c.rates.TakesAllowance() {
 		p.Allowed = min(p.Allowed, int(c.allowance.DueAllowance())) // we sign only when the peer has answered a cut
 	}
-	stake, err := limits.Admit(p, p.Pending(), h)
+	stake, err := c.limits.Admit(p, p.Pending(), h)
 	if err != nil {
 		return false, op.Errorf(op.Busy, "channel %v %v", c.Alias, err)
 	}
@@ -37,7 +37,7 @@ func (c *Channel) admitOffer(add *commitments.Add, origin []byte, r *commitments
 	}
 	refusal = c.stranger.admitOffer(c, add, origin)
 	if refusal == nil {
-		c.Fees.Grace.Admitted(h, stake)
+		c.Fees.Grace.Admitted(h, stake, c.limits)
 	}
 	return !p.Small(h), refusal
 }
@@ -59,7 +59,7 @@ func (c *Channel) passOn(list []*commitments.HTLC) {
 			return false
 		}
 		described := c.commits.Describe(h)
-		next, err := limits.Admit(p, stake, described)
+		next, err := c.limits.Admit(p, stake, described)
 		// A commitment that will soon be raised needs no coin.
 		if errors.Is(err, risk.ErrNeedsCoin) && (c.rates.LeftBehind() || p.MayBePinned()) {
 			c.Backing.reserve(c, p)
@@ -68,7 +68,7 @@ func (c *Channel) passOn(list []*commitments.HTLC) {
 			return false
 		}
 		stake, spare, h.Sound = next, spare-h.Amount, !p.Small(described)
-		c.Fees.Grace.Admitted(described, stake)
+		c.Fees.Grace.Admitted(described, stake, c.limits)
 		return true
 	}
 	for _, h := range list {
@@ -85,12 +85,12 @@ func (c *Channel) passOn(list []*commitments.HTLC) {
 func (c *Channel) limitView(v *op.Channel) (alarm string) {
 	p := c.position()
 	pricedOut := p.Coinless && c.rates.LeftBehind()
-	v.Receivable = min(v.Receivable, limits.Receivable(p, pricedOut), max(0, c.commits.PeerSpare(atStake, p.Market)))
+	v.Receivable = min(v.Receivable, c.limits.Receivable(p, pricedOut), max(0, c.commits.PeerSpare(atStake, p.Market)))
 	if !c.Format.HasWindow() && c.stranger.open(c) {
 		v.Receivable = min(v.Receivable, c.stranger.account.Most())
 	}
 	if c.SharesFee { // only a spliced peer has these limits
-		v.Spendable = min(v.Spendable, limits.Sendable(p, c.commits.OurRivals(make(risk.Rivals, 0, 4))))
+		v.Spendable = min(v.Spendable, c.limits.Sendable(p, c.commits.OurRivals(make(risk.Rivals, 0, 4))))
 	}
 	switch {
 	case p.Backed():
@@ -109,5 +109,5 @@ const pinnedAlarm = "an old commitment of the peer's could hold up a close in th
 // PeerMayRefuse reports whether a peer with no coin would fail a payment of that size, for what our commitments can pay.
 func (c *Channel) PeerMayRefuse(amount ln.Msat) bool {
 	_, pins := c.commits.OurRivals(nil).OutOfReach(c.env.Market())
-	return c.Fees.Prepays && amount > c.position().LargestOnTrust() && (c.rates.LeftBehind() || pins && amount > limits.MaxAtRisk.Msat())
+	return c.Fees.Prepays && amount > c.position().LargestOnTrust() && (c.rates.LeftBehind() || pins && amount > c.limits.MaxAtRisk.Msat())
 }

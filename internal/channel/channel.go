@@ -19,6 +19,7 @@ import (
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/recovery"
+	"harborlane.example/spliced/internal/risk"
 )
 
 // slowState is the stored state that payments do not change.
@@ -59,6 +60,7 @@ type slowState struct {
 	Deadlines      deadlines.State `cbor:"52,keyasint,omitzero"`
 	// Resolution is nil until the channel goes on chain.
 	Resolution *resolution `cbor:"53,keyasint,omitzero"`
+	Routing    *Routing    `cbor:"60,keyasint,omitzero"`
 }
 
 // Channel is one channel. It is not safe for concurrent use.
@@ -75,7 +77,9 @@ type Channel struct {
 	coop      closing.Cooperative
 	pause     quiesce.Quiescer
 
-	env     *Env
+	env *Env
+	// limits follow the settings, and are not stored. The channel takes lower ones as it would a rise in fees.
+	limits  *risk.Policy
 	keys    bolt3.Secrets
 	session *session
 	// firstFunding is where Funding points until a lock, so that a payment finds it in the cache.
@@ -148,6 +152,7 @@ func (c *Channel) Advance() (wake time.Time) {
 	c.withdrawHeld()
 	wake = group.Sooner(wake, c.stranger.expire(c))
 	wake = group.Sooner(wake, c.coop.WatchForStaleClose())
+	wake = group.Sooner(wake, c.Routing.advance())
 	c.Splicer.Conclude()
 	if c.session == nil {
 		c.releaseConn()

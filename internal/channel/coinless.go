@@ -41,7 +41,7 @@ func (r *resolver) standby() ln.Sat {
 		}
 		underpaid := p.Underpaid(p.HTLCs[i])
 		toPublish := h.Windowed && h.Preimage != nil && !r.closer.Published() && !c.spent() && (underpaid || p.Held < p.Market)
-		toSettle := h.Outcome() == nil && underpaid && risk.Assess(p).AtStake > limits.MaxAtRisk.Msat()
+		toSettle := h.Outcome() == nil && underpaid && risk.Assess(p).AtStake > c.limits.MaxAtRisk.Msat()
 		if toPublish || toSettle {
 			return p.CoinsNeeded()
 		}

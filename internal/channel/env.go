@@ -3,6 +3,9 @@ package channel
 import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 
+	"harborlane.example/spliced/internal/network/named"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/channel/base"
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/codec"
@@ -15,8 +18,14 @@ type Env struct {
 	base.Node
 	Pruner *Pruner
 	Chain  chainhash.Hash
-	// LeastExpiryDelta is Policy's, or that of a former one which is still honoured.
-	LeastExpiryDelta func() uint16
+	// Policies has the node's Policy, and the former ones that are still honoured.
+	Policies *htlc.Policies
+	// Named has the peers that the settings name.
+	Named named.Peers
+	// NodeAnnouncement is ours, or nil.
+	NodeAnnouncement *lnwire.NodeAnnouncement
+	// DateUnknown, if set, says whether the clock may be far off.
+	DateUnknown func() bool
 	// Strangers is nil if the node has no limit on them.
 	Strangers Strangers
 	// LostForwards is for onchain.Config.

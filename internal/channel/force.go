@@ -133,7 +133,7 @@ func (c *Channel) freeze() {
 }
 
 func (r *resolver) startCloser(saved []byte) {
-	r.closer = onchain.New(onchain.Config{Ring: r.c.env.Ring, Curve: r.c.env.Curve, Past: r.past, LostForwards: r.c.env.LostForwards}, r.frozen, saved)
+	r.closer = onchain.New(onchain.Config{Ring: r.c.env.Ring, Curve: r.c.env.Curve, Past: r.past, Limits: r.c.limits, LostForwards: r.c.env.LostForwards}, r.frozen, saved)
 }
 
 func (r *resolver) snapshot() *onchain.Snapshot {

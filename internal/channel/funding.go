@@ -3,6 +3,7 @@ package channel
 import (
 	"slices"
 
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel/base"
 	"harborlane.example/spliced/internal/groups/keyspace"
@@ -67,8 +68,17 @@ func (c *Channel) checkFunding(b *chain.Block) {
 	if f.ConfirmedAt >= b.Height {
 		f.ConfirmedAt = 0
 	}
-	if f.ConfirmedAt == 0 && b.Tx(f.OutPoint.Hash) != nil {
-		f.ConfirmedAt = b.Height
+	if f.ConfirmedAt != 0 {
+		return
+	}
+	tx := b.Tx(f.OutPoint.Hash)
+	if tx == nil {
+		return
+	}
+	f.ConfirmedAt = b.Height
+	if c.Routing.IsPublic() { // other nodes will look for it where it is now
+		f.ShortID = ln.NewShortID(uint32(b.Height), uint32(tx.Index), uint16(f.OutPoint.Index))
+		c.answerTo(f.ShortID)
 	}
 }
 

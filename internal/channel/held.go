@@ -27,7 +27,7 @@ func (c *Channel) withdrawHeld() {
 	// A new connection would take back the HTLCs that are not in our commitment.
 	ours, _ := c.commits.Unrevoked()
 	signed := slices.DeleteFunc(ours.HTLCs, func(i int) bool { return !p.HTLCs[i].Output })
-	if limits.Review(risk.AssessWith(p, len(signed))) != risk.GiveBack {
+	if c.limits.Review(risk.AssessWith(p, len(signed))) != risk.GiveBack {
 		return
 	}
 	for _, h := range c.commits.HTLCs() {
@@ -47,8 +47,8 @@ func (c *Channel) CheckSettle(id uint64) *op.Error {
 	var why string
 	p := c.position()
 	assessment := risk.Assess(p)
-	switch action, phone := limits.Review(assessment), c.env.Unreserved(); {
-	case assessment.AtStake <= limits.MaxAtRisk.Msat():
+	switch action, phone := c.limits.Review(assessment), c.env.Unreserved(); {
+	case assessment.AtStake <= c.limits.MaxAtRisk.Msat():
 		return nil
 	// A claim on the payer's commitment pays for itself. One on ours may need a coin, so we publish ours only with one.
 	case (h.Windowed || onOurs) && c.onChain() && p.Underpaid(c.commits.Describe(h)) && !p.Backed():

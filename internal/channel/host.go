@@ -89,6 +89,7 @@ func (h *host) Room(rate ln.FeeRate) commitments.Room    { return h.Splicer.Room
 func (h *host) PlannedStakes() (_, _ *commitments.Stake) { return h.Splicer.PlannedStakes() }
 func (h *host) ShutDown() bool                           { return h.Closing.Sealed() || h.coop.PeerShutDown() }
 func (h *host) AllowanceLapsed() bool                    { return h.watch.AllowanceLapsed() }
+func (h *host) Limits() *risk.Policy                     { return h.limits }
 func (h *host) ReviewRisk()                              { h.watch.NoteRise() }
 
 // For closing.
@@ -115,6 +116,10 @@ func (c *Channel) attach() {
 	parts := base.Parts{Node: &c.env.Node, Terms: &c.Terms, Commits: &c.commits, Pause: &c.pause, Purse: &c.Purse, Guard: &c.Guard}
 	h := (*host)(c)
 	c.Opening.c = c
+	c.limits = risk.Trusting(c.env.Named[c.Peer].Risk)
+	if c.Routing != nil {
+		c.Routing.c = c
+	}
 	c.pacer = pacing.NewPacer(h, parts)
 	c.rates = fees.NewRates(h, parts, &c.Fees)
 	c.allowance = fees.NewAllowance(&c.rates)

@@ -24,6 +24,9 @@ import (
 // smallChannel is the limit for a peer without option_support_large_channel.
 const smallChannel ln.Sat = 1 << 24
 
+// announceChannel is the flag of open_channel that makes a channel public.
+const announceChannel = 1
+
 // opening takes the channel from open_channel to channel_ready, and is then kept as the record of how it began.
 type opening struct {
 	// Ticket is the opener's name for the request that made it.
@@ -53,8 +56,8 @@ type opening struct {
 
 func newChannel(env *Env, conn *Conn, peer ln.NodeID, alias ln.ShortID, capacity ln.Sat, ours ln.Msat, rate ln.FeeRate) *Channel {
 	c := &Channel{env: env, phase: proposed}
-	c.attach()
 	c.Alias, c.Peer, c.Hint.Node = alias, peer, peer
+	c.attach()
 	c.Opening = opening{Since: max(env.Height, env.Tip), Depth: chain.FinalDepth, c: c}
 	c.beginSession(conn)
 	c.session.live = true
@@ -85,12 +88,12 @@ func (o *opening) terms(kind lnwire.Features) (lnwire.ChannelTerms, lnwire.Chann
 		}
 }
 
-// channelType is the one kind of channel that we make, named by alias only if the peer can do that.
+// channelType is the one kind of channel that we make, named by alias only if the peer can do that and the channel is private.
 func (o *opening) channelType() lnwire.Features {
 	if o.ZeroConf != nil {
 		return lnwire.AnchorChannel().Require(lnwire.ScidAlias, lnwire.ZeroConf)
 	}
-	if o.c.session.conn.Init.Has(lnwire.ScidAlias) {
+	if o.c.session.conn.Init.Has(lnwire.ScidAlias) && !o.c.Routing.IsPublic() {
 		return lnwire.AnchorChannel().Require(lnwire.ScidAlias)
 	}
 	return lnwire.AnchorChannel()
@@ -169,6 +172,10 @@ func Propose(env *Env, conn *Conn, alias ln.ShortID, ticket letters.Ticket, n op
 		c.Opening.ZeroConf = new(zeroConf)
 	}
 	m := &lnwire.OpenChannel{On: c.on(), Chain: env.Chain, Funding: n.Capacity, Push: n.Push, FeeRate: rate, Repays: covered(repays, n.Push)}
+	if env.Named.Routes(n.Peer) && !n.ZeroConf {
+		makePublic(c)
+		m.Flags = announceChannel
+	}
 	m.ChannelTerms, m.ChannelKeys = c.Opening.terms(c.Opening.channelType())
 	c.send(m)
 	return c, nil
@@ -177,14 +184,16 @@ func Propose(env *Env, conn *Conn, alias ln.ShortID, ticket letters.Ticket, n op
 // Accept answers a peer's proposal, or says why not. ordered says that we have bought a channel from that
 // peer, and trust it to fund one.
 func Accept(env *Env, conn *Conn, alias ln.ShortID, peer ln.NodeID, m *lnwire.OpenChannel, ordered bool) (*Channel, error) {
-	zero := m.ChannelType != nil && m.ChannelType.Has(lnwire.ZeroConf)
+	zero, public := m.ChannelType != nil && m.ChannelType.Has(lnwire.ZeroConf), m.Flags&announceChannel != 0
 	switch err := checkFunds(m.Funding, m.Push, m.FeeRate); {
 	case m.Chain != env.Chain:
 		return nil, errors.New("that is not our chain")
 	case zero && !ordered:
 		return nil, errors.New("channel_type has option_zeroconf, and we have ordered no channel from this peer")
-	case m.Flags&1 != 0:
+	case public && !env.Named.Routes(peer):
 		return nil, errors.New("we take only private channels")
+	case public && m.ChannelType != nil && (zero || m.ChannelType.Has(lnwire.ScidAlias)):
+		return nil, errors.New("the channel_type of a public channel must have neither option_scid_alias nor option_zeroconf")
 	case m.FeeRate < ln.MinFeeRate || m.FeeRate > fees.MaxCommitRateOf(&env.Node, conn.Init):
 		return nil, fmt.Errorf("feerate_per_kw must be from %d to %d", ln.MinFeeRate, fees.MaxCommitRateOf(&env.Node, conn.Init))
 	case m.DustLimit > m.Reserve:
@@ -197,6 +206,9 @@ func Accept(env *Env, conn *Conn, alias ln.ShortID, peer ln.NodeID, m *lnwire.Op
 	}
 	c := newChannel(env, conn, peer, alias, m.Funding, m.Push, m.FeeRate)
 	c.allowance.Open()
+	if public {
+		makePublic(c)
+	}
 	if zero {
 		c.Opening.ZeroConf, c.Opening.Depth = new(zeroConf), 0
 	}

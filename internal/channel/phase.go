@@ -145,6 +145,7 @@ func (open) block(c *Channel, b *chain.Block) (touched bool) {
 	c.forgetRetired(b.Height)
 	c.Splicer.Block(b, c.Opening.Aliased)
 	c.checkExpiries()
-	return !c.isOpen() || c.Splicer.FollowsBlocks() || c.slowChanged() || c.commits.Changed() ||
+	announcing := c.Routing.IsPublic() && c.Routing.announcer().Block()
+	return announcing || !c.isOpen() || c.Splicer.FollowsBlocks() || c.slowChanged() || c.commits.Changed() ||
 		c.RegretsStaying() || c.Backing.spare(c) || c.watch.Rise.TooExpensive != 0
 }

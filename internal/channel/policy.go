@@ -1,6 +1,7 @@
 package channel
 
 import (
+	"cmp"
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/channel/events"
@@ -18,15 +19,29 @@ type told struct {
 	Round uint64 `cbor:"2,keyasint"`
 }
 
-// announcePolicy keeps the peer's route hints right. Our failures carry no channel_update, so a
-// payer could never recover from a hint with an old fee.
+// termsOf returns what payers should be told of a channel now.
+func termsOf(c *Channel) Terms {
+	policy, most := c.env.Policy, ln.Msat(min(uint64(c.Funding.Capacity.Msat()), c.Remote.MaxInFlight))
+	if c.Routing != nil {
+		policy = c.Routing.History.Current
+	}
+	format := c.Format
+	if c.session != nil && !c.Routing.IsPublic() { // gossip must not follow each connection
+		format = commitments.FormatFor(c.session.conn.Init)
+	}
+	return Terms{Policy: withWindow(policy, format), Min: min(max(1, c.Remote.MinHTLC), most), Max: most}
+}
+
+// announcePolicy keeps the peer's route hints for a private channel right.
 func (s *session) announcePolicy() {
 	c := s.c
-	if c.Opening.Unpaid() {
+	if c.Opening.Unpaid() || c.Routing.IsPublic() {
 		return
 	}
-	most := ln.Msat(min(uint64(c.Funding.Capacity.Msat()), c.Remote.MaxInFlight))
-	terms := Terms{Policy: c.env.PolicyToward(s.conn.Init), Min: min(max(1, c.Remote.MinHTLC), most), Max: most}
+	if c.Routing != nil {
+		c.Routing.applyPolicy()
+	}
+	terms := termsOf(c)
 	if c.Told.Terms != terms {
 		c.Told, s.told = told{Terms: terms, Round: c.commits.RemoteNumber()}, false
 	}
@@ -55,11 +70,15 @@ func (c *Channel) answerTo(id ln.ShortID) {
 	}
 }
 
-// PolicyToward returns our terms for a forward to a peer. Its payee can claim for as long as the window lasts,
-// so the incoming HTLC must outlast that too.
+// PolicyToward returns our terms for a forward to a peer.
 func (env *Env) PolicyToward(peer *lnwire.Init) ln.Policy {
-	policy := env.Policy
-	policy.ExpiryDelta += uint16(risk.Window(commitments.FormatFor(peer).HasWindow()))
+	return withWindow(env.Policy, commitments.FormatFor(peer))
+}
+
+// withWindow adds any claim window to the expiry delta. A payee can claim for as long as the window lasts, so the
+// incoming HTLC must outlast that too.
+func withWindow(policy ln.Policy, format commitments.Format) ln.Policy {
+	policy.ExpiryDelta += uint16(risk.Window(format.HasWindow()))
 	return policy
 }
 
@@ -67,10 +86,13 @@ func (env *Env) PolicyToward(peer *lnwire.Init) ln.Policy {
 var ErrShortDelta = op.Errorf(op.NoRoute, "the payment's expiries leave too few blocks for the claim window")
 
 // CoversDelta reports whether an offer to a peer leaves our delta and any window. Our own payments need none.
-func (env *Env) CoversDelta(peer *lnwire.Init, o *htlc.Offer) bool {
+func (env *Env) CoversDelta(peer *lnwire.Init, o *htlc.Offer) bool { return env.coversDelta(nil, peer, o) }
+
+// coversDelta takes the policies of a channel that has its own.
+func (env *Env) coversDelta(own *htlc.Policies, peer *lnwire.Init, o *htlc.Offer) bool {
 	// The switch has checked the delta without the window, by the policy of the day on which the forward came.
 	if !htlc.IsForward(o.Origin) || !commitments.FormatFor(peer).HasWindow() {
 		return true
 	}
-	return htlc.Slack(o.Origin) >= int32(env.LeastExpiryDelta())+bolt3.ClaimWindow
+	return htlc.Slack(o.Origin) >= int32(cmp.Or(own, env.Policies).LeastExpiryDelta(env.Now))+bolt3.ClaimWindow
 }

@@ -6,8 +6,7 @@ import (
 	"harborlane.example/spliced/internal/risk"
 )
 
-// limits are those of every channel. This file describes a channel to them.
-var limits = risk.Default
+// This file describes a channel to package risk.
 
 // outline is the part of the position that the peer's allowance needs.
 func (c *Channel) outline() risk.Commitments {

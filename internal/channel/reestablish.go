@@ -47,6 +47,9 @@ func (c *Channel) greet(conn *Conn) {
 	m.Estimate = c.rates.TellEstimate()
 	m.Allowance = c.allowance.Greet()
 	c.Splicer.Greet(m, c.Opening.ReadySent)
+	if c.Routing.IsPublic() {
+		c.Routing.announcer().Greet(m)
+	}
 	c.send(m)
 }
 
@@ -163,6 +166,9 @@ func (s *session) receiveReestablish(m *lnwire.ChannelReestablish) error {
 
 	// Fundings come first, so that what is sent again is signed for those that are open now.
 	c.Splicer.Reestablish(m)
+	if c.Routing.IsPublic() {
+		c.Routing.announcer().Reestablish(m)
+	}
 
 	revoke := m.NextRevocation < c.commits.LocalNumber()
 	if revoke && !c.commits.RevokedLast() {

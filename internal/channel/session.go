@@ -45,6 +45,11 @@ func (s *session) receive(m lnwire.Message) error {
 		return s.receiveReestablish(m)
 	case *lnwire.ChannelReady: // some nodes send it before their channel_reestablish
 		return c.Opening.receiveReady(m)
+	case *lnwire.AnnouncementSignatures: // lnd sends it by another queue than the channel's messages
+		if c.Routing.IsPublic() {
+			c.Routing.announcer().Receive(m)
+		}
+		return nil
 	}
 	if !s.live {
 		return fmt.Errorf("%v before channel_reestablish", m.Type())

@@ -1,11 +1,12 @@
 package channel
 
 import (
-	"bytes"
 	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
+	"harborlane.example/spliced/internal/channel/announce"
+	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
@@ -22,14 +23,8 @@ type Terms struct {
 // ChannelUpdate returns the signed, private statement of what we charge to forward to peer, from
 // which it makes route hints.
 func ChannelUpdate(b *curve.Batch, ring *keys.Ring, chain chainhash.Hash, alias ln.ShortID, peer ln.NodeID, terms Terms, now time.Time) *lnwire.ChannelUpdate {
-	u := &lnwire.ChannelUpdate{
-		Chain: chain, ShortID: alias, Timestamp: uint32(now.Unix()),
-		MessageFlags: lnwire.UpdateMustBeOne | lnwire.UpdateDontForward,
-		Policy:       terms.Policy, HTLCMinimum: terms.Min, HTLCMaximum: uint64(terms.Max),
-	}
-	if self := ring.NodeID(); bytes.Compare(self[:], peer[:]) > 0 {
-		u.ChannelFlags = lnwire.UpdateFromSecondNode
-	}
+	t := htlc.Terms{Policy: terms.Policy, Min: terms.Min, Max: terms.Max, Timestamp: uint32(now.Unix()), Second: announce.IsSecond(ring.NodeID(), peer)}
+	u := t.Update(chain, alias)
 	b.Sign(ring.NodeKey(), u.SigHash(), &u.Signature)
 	b.Wait()
 	return u

@@ -45,7 +45,7 @@ func (c *Channel) Offer(o htlc.Offer) *op.Error {
 		return op.Errorf(op.Unsupported, "the peer of channel %v takes no short onions", c.Alias)
 	case o.Expiry >= txscript.LockTimeThreshold:
 		return op.Errorf(op.Invalid, "the expiry is not a block height")
-	case !c.env.CoversDelta(c.session.conn.Init, &o):
+	case !c.env.coversDelta(c.Routing.Policies(), c.session.conn.Init, &o):
 		return ErrShortDelta
 	}
 	room := c.Splicer.Room(c.commits.Rate())

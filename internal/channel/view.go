@@ -51,6 +51,7 @@ func (c *Channel) View() *op.Channel {
 		v.HintDue = c.Opening.beingPaidFor()
 	}
 	c.Splicer.Describe(v)
+	c.Routing.describe(v)
 	return v
 }
 

@@ -32,6 +32,7 @@ type costShard struct {
 	stored int
 }
 
+func (s *costShard) OwnPolicies(ln.ShortID) *htlc.Policies      { return nil }
 func (s *costShard) Self() group.Index                          { return s.self }
 func (s *costShard) Now() time.Time                             { return time.Unix(1, 0) }
 func (s *costShard) Curve() *curve.Batch                        { return s.batch }

@@ -18,8 +18,11 @@ func failureFor(refusal *op.Error, amount ln.Msat) onion.Failure {
 		f.Code = onion.PermanentChannelFailure
 	case op.Invalid:
 		f.Code, f.Amount = onion.AmountBelowMinimum, uint64(amount)
-	case op.NoRoute: // the channel asks for a larger delta than the node's least
+	case op.NoRoute:
 		f.Code = onion.IncorrectExpiry
+		if refusal.Field == feeField {
+			f.Code = onion.FeeInsufficient
+		}
 	case op.Paused:
 		f.Cause = onion.CausePaused
 	case op.PeerOffline:

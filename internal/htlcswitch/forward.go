@@ -2,6 +2,7 @@ package htlcswitch
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"slices"
 
@@ -10,6 +11,7 @@ import (
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onion"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/risk"
 )
 
 // Committed takes incoming HTLCs. It must be told of each one once, in the Step that stores that it
@@ -29,7 +31,7 @@ func (sw *Switch) Committed(htlcs []htlc.Incoming) {
 			if layer.Next != nil {
 				sw.cfg.Meter.Failed(causeOf(f), sw.env.Now())
 			}
-			sw.refuse(from, p, *f)
+			sw.refuse(from, p, *f, nil)
 		}
 	}
 }
@@ -65,9 +67,9 @@ func (sw *Switch) dispatch(from upstream, in *htlc.Incoming, layer onion.Layer, 
 		return &onion.Failure{Code: onion.TemporaryNodeFailure, Cause: onion.CauseBusy}
 	case p.Channel == nil:
 		return &onion.Failure{Code: onion.InvalidPayload}
-	case in.Amount-p.Amount < sw.leastFee(p.Amount) && (in.Amount < p.Amount || !p.Channel.IsOrder()): // an order's payee pays
-		return &onion.Failure{Code: onion.FeeInsufficient, Amount: uint64(in.Amount)}
-	case int64(in.Expiry)-int64(p.Expiry) < int64(sw.LeastExpiryDelta()):
+	case in.Amount < p.Amount: // These two are floors. See checkPolicy.
+		return &onion.Failure{Code: onion.FeeInsufficient}
+	case int64(in.Expiry)-int64(p.Expiry) < risk.MinExpiryDelta:
 		return &onion.Failure{Code: onion.IncorrectExpiry, Height: p.Expiry}
 	case sw.blocksLeft(p.Expiry) < minOfferDelta && !doubtful:
 		return &onion.Failure{Code: onion.ExpiryTooSoon}
@@ -78,7 +80,7 @@ func (sw *Switch) dispatch(from upstream, in *htlc.Incoming, layer onion.Layer, 
 	case *p.Channel == 0:
 		return &onion.Failure{Code: onion.UnknownNextPeer}
 	case doubtful:
-		if refusal := sw.offerDoubtful(onward(from, in, layer, p, nil)); refusal != nil {
+		if refusal := sw.offerDoubtful(sw.onward(from, in, layer, p, nil)); refusal != nil {
 			return new(failureFor(refusal, p.Amount))
 		}
 		return nil
@@ -92,16 +94,17 @@ func (sw *Switch) dispatch(from upstream, in *htlc.Incoming, layer onion.Layer, 
 }
 
 // onward is the HTLC that an incoming one asks us to offer. Its origin is made in room.
-func onward(from upstream, in *htlc.Incoming, layer onion.Layer, p *onion.Payload, room []byte) htlc.Offer {
+func (sw *Switch) onward(from upstream, in *htlc.Incoming, layer onion.Layer, p *onion.Payload, room []byte) htlc.Offer {
 	return htlc.Offer{
-		Channel: *p.Channel, Amount: p.Amount, Hash: in.Hash, Expiry: p.Expiry, Onion: layer.Next,
+		Channel: sw.aliasOf(*p.Channel), Amount: p.Amount, Hash: in.Hash, Expiry: p.Expiry, Onion: layer.Next,
 		Origin: from.origin(room, p.Amount, in.Amount-p.Amount, in.Expiry-p.Expiry),
 	}
 }
 
 // forward is offer for an HTLC that passes through.
 func (sw *Switch) forward(from upstream, in *htlc.Incoming, layer onion.Layer, p *onion.Payload) *op.Error {
-	o, to := onward(from, in, layer, p, sw.draft.origin[:]), sw.shardOfOffer(*p.Channel, ln.NodeID{})
+	o := sw.onward(from, in, layer, p, sw.draft.origin[:])
+	to := sw.shardOfOffer(o.Channel, ln.NodeID{})
 	if to == sw.env.Self() || sw.congested(to) {
 		o.Origin = bytes.Clone(o.Origin)
 		return sw.offer(&o)
@@ -116,7 +119,7 @@ func (sw *Switch) offer(o *htlc.Offer) *op.Error {
 	to := sw.shardOfOffer(o.Channel, o.Peer)
 	switch {
 	case to == sw.env.Self():
-		return sw.offerHere(o)
+		return sw.admitOffer(o)
 	case sw.congested(to) && !o.Doubtful:
 		return op.Errorf(op.Busy, "too many payments are waiting for the channel's shard")
 	}
@@ -145,14 +148,31 @@ func (sw *Switch) shardOfChannel(channel ln.ShortID, peer ln.NodeID) (group.Inde
 	return sw.shardOfAlias(channel)
 }
 
+// admitOffer takes an offer that has just reached this shard.
+func (sw *Switch) admitOffer(o *htlc.Offer) *op.Error {
+	if to, alias := sw.shardOfAlias(o.Channel); alias && to != sw.env.Self() {
+		return sw.offer(o) // It was mailed here by its place, and made again by a leader that has since learned its alias.
+	}
+	if sw.isPlace(o.Channel) {
+		return sw.offerByPlace(*o)
+	}
+	if refusal := sw.checkPolicy(o); refusal != nil && !sw.doubtful(o) { // a lost state may have had another policy
+		return refusal
+	}
+	return sw.offerHere(o)
+}
+
+// doubtful reports whether a state that we have lost may have made an offer.
+func (sw *Switch) doubtful(o *htlc.Offer) bool {
+	return o.Doubtful || o.Resumed && sw.channels.MayBeOld(o.Channel, o.Peer)
+}
+
+// offerHere takes an offer that has been admitted, now or before it was held back.
 func (sw *Switch) offerHere(o *htlc.Offer) *op.Error {
 	if !sw.cfg.Forwards && htlc.IsForward(o.Origin) {
 		return op.Errorf(op.NotFound, "this node does not forward")
 	}
-	if _, alias := sw.shardOfAlias(o.Channel); !alias && o.Channel != 0 && !o.Channel.IsOrder() {
-		return sw.offerByPlace(*o)
-	}
-	o.Doubtful = o.Doubtful || o.Resumed && sw.channels.MayBeOld(o.Channel, o.Peer)
+	o.Doubtful = sw.doubtful(o)
 	if err := sw.blind(); err != nil && !o.Doubtful {
 		return err
 	}
@@ -170,7 +190,8 @@ func (sw *Switch) offerHere(o *htlc.Offer) *op.Error {
 	return refusal
 }
 
-func (sw *Switch) forwardEnded(f forwarded, o htlc.Outcome) {
+// forwardEnded takes the channel that has refused the forward, or zero.
+func (sw *Switch) forwardEnded(f forwarded, o htlc.Outcome, refuser ln.ShortID) {
 	switch {
 	case o.Preimage != nil:
 		sw.cfg.Meter.Settled(sw.offeredAt[f.htlc], sw.env.Now())
@@ -185,21 +206,21 @@ func (sw *Switch) forwardEnded(f forwarded, o htlc.Outcome) {
 		sw.answer(upstream{HTLC: f.htlc}, htlc.Outcome{Preimage: o.Preimage})
 		sw.cfg.Feed.Forwarded(f.amount, f.fee)
 	case len(f.secret) == 0, o.Local != nil && carriesUpdate(failureFor(o.Local, f.amount).Code): // only the onion names the payer's channel
-		sw.sendErrand(&unsealed{HTLC: f.htlc, Amount: f.amount, Outcome: o})
+		sw.sendErrand(&unsealed{HTLC: f.htlc, Amount: f.amount, Outcome: o, Terms: sw.ownTerms(refuser)})
 	default:
-		sw.failForward(upstream{HTLC: f.htlc, Secret: onion.Secret(f.secret)}, nil, f.amount, o)
+		sw.failForward(upstream{HTLC: f.htlc, Secret: onion.Secret(f.secret)}, nil, f.amount, o, nil)
 	}
 }
 
 var lostOnionHash = sha256.Sum256(htlc.LostOnion)
 
-// failForward tells the payer how the outgoing HTLC failed. p may be nil.
-func (sw *Switch) failForward(from upstream, p *onion.Payload, amount ln.Msat, o htlc.Outcome) {
+// failForward tells the payer how the outgoing HTLC failed. p and terms may be nil.
+func (sw *Switch) failForward(from upstream, p *onion.Payload, amount ln.Msat, o htlc.Outcome, terms *htlc.Terms) {
 	switch {
 	case o.OnionHash == lostOnionHash:
 		sw.fail(from, onion.Failure{Code: onion.TemporaryChannelFailure, Cause: onion.CauseOffline})
 	case o.Local != nil:
-		sw.refuse(from, p, failureFor(o.Local, amount))
+		sw.refuse(from, p, failureFor(o.Local, amount), terms)
 	case onion.Code(o.Malformed).Malformed():
 		sw.fail(from, onion.Failure{Code: onion.Code(o.Malformed), OnionHash: o.OnionHash})
 	case len(o.Reason) > 0:
@@ -210,9 +231,14 @@ func (sw *Switch) failForward(from upstream, p *onion.Payload, amount ln.Msat, o
 }
 
 // refuse is fail for an HTLC whose payload, unless that is nil, may have named a channel to say our terms for.
-func (sw *Switch) refuse(from upstream, p *onion.Payload, f onion.Failure) {
+// terms are those that another shard has sent for that channel, or nil.
+func (sw *Switch) refuse(from upstream, p *onion.Payload, f onion.Failure, terms *htlc.Terms) {
 	if carriesUpdate(f.Code) && p != nil && p.Channel != nil {
-		f.Update, f.Height = sw.updateFor(*p.Channel), p.Expiry
+		f.Update, f.Height = sw.updateFor(*p.Channel, cmp.Or(terms, sw.ownTerms(*p.Channel))), p.Expiry
+	}
+	if f.Code == onion.FeeInsufficient { // BOLT 4 wants the incoming amount here
+		in, _ := sw.channels.Unanswered(from.HTLC.Channel, from.HTLC.ID)
+		f.Amount = uint64(in.Amount)
 	}
 	sw.fail(from, f)
 }

@@ -4,6 +4,7 @@ import (
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
 )
 
 // Letter is what one shard's Switch says to another's.
@@ -84,7 +85,7 @@ func init() {
 func (sw *Switch) Receive(letter Letter) {
 	switch l := letter.(type) {
 	case *offer:
-		sw.Offer(&l.Offer)
+		sw.endIfRefused(&l.Offer, sw.admitOffer(&l.Offer))
 	case *void:
 	case *naming:
 		sw.env.Put(nameKey(l.Place), codec.Marshal(l))
@@ -123,10 +124,16 @@ func (sw *Switch) Receive(letter Letter) {
 	}
 }
 
-// Offer takes an HTLC that has waited for one of this shard's channels, in the mail or parked.
-func (sw *Switch) Offer(o *htlc.Offer) {
-	if err := sw.offerHere(o); err != nil {
-		sw.Resolved(o.Origin, htlc.Outcome{Local: err})
+// Offer takes an HTLC that has waited for one of this shard's channels, parked or with an order.
+func (sw *Switch) Offer(o *htlc.Offer) { sw.endIfRefused(o, sw.offerHere(o)) }
+
+func (sw *Switch) endIfRefused(o *htlc.Offer, refusal *op.Error) {
+	switch {
+	case refusal == nil:
+	case o.Origin[0] == htlc.OriginForward:
+		sw.forwardEnded(readForward(o.Origin), htlc.Outcome{Local: refusal}, o.Channel)
+	default:
+		sw.Resolved(o.Origin, htlc.Outcome{Local: refusal})
 	}
 }
 

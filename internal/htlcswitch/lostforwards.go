@@ -102,7 +102,7 @@ func (sw *Switch) keepLostForward(f lostForward) {
 // fits reports whether an incoming amount could have been forwarded as an outgoing one. It allows for a fee that has changed
 // or was overpaid, and for parts that are nearly equal to take each other's places.
 func (sw *Switch) fits(in, out ln.Msat) bool {
-	return out == 0 || max(in-out, out-in) <= 2*sw.cfg.Policy.Fee(out)+out/100
+	return out == 0 || max(in-out, out-in) <= 2*sw.cfg.Policy.Fee(out)+htlc.MaxOwnPolicy.Fee(out)
 }
 
 func (sw *Switch) matchLostPayer(p *lostPayer) {

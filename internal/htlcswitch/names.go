@@ -29,16 +29,38 @@ func (sw *Switch) shardOfPlace(place ln.ShortID) group.Index {
 	return sw.shardOf(nameKey(place))
 }
 
-// Name lets payments reach a channel by the place of one of its fundings in the chain.
-func (sw *Switch) Name(place, alias ln.ShortID) {
-	sw.deliver(sw.shardOfPlace(place), &naming{Place: place, Alias: alias})
+// Name lets payments reach a channel by the place of one of its fundings in the chain. Every shard is told of
+// a public channel, since all its payments name it so.
+func (sw *Switch) Name(place, alias ln.ShortID, public bool) {
+	n := &naming{Place: place, Alias: alias}
+	if public {
+		sw.tellAll(n)
+	} else {
+		sw.deliver(sw.shardOfPlace(place), n)
+	}
+}
+
+func (sw *Switch) isPlace(id ln.ShortID) bool {
+	_, alias := sw.shardOfAlias(id)
+	return !alias && id != 0 && !id.IsOrder()
+}
+
+// aliasOf returns the alias that an id stands for, if this shard knows of one. Otherwise it returns the id.
+func (sw *Switch) aliasOf(id ln.ShortID) ln.ShortID {
+	if !sw.isPlace(id) {
+		return id
+	}
+	if n := load[naming](sw.env, nameKey(id)); n != nil {
+		return n.Alias
+	}
+	return id
 }
 
 func (sw *Switch) offerByPlace(o htlc.Offer) *op.Error {
-	n := load[naming](sw.env, nameKey(o.Channel))
-	if n == nil {
+	alias := sw.aliasOf(o.Channel)
+	if alias == o.Channel {
 		return op.Errorf(op.NotFound, "there is no channel %v", o.Channel)
 	}
-	o.Channel = n.Alias
+	o.Channel = alias
 	return sw.offer(&o)
 }

@@ -92,6 +92,8 @@ func (*testShard) Blind() string { return "" }
 
 func (s *testShard) Height() int32 { return s.node.net.height }
 
+func (*testShard) OwnPolicies(ln.ShortID) *htlc.Policies { return nil }
+func (*testShard) OwnTerms(ln.ShortID) *htlc.Terms { return nil }
 func (*testShard) MayBeOld(ln.ShortID, ln.NodeID) bool { return false }
 
 func (*testShard) HoldForOrder(htlc.Offer) *op.Error {

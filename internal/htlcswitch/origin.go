@@ -81,7 +81,7 @@ func (a attemptID) origin() []byte {
 func (sw *Switch) Resolved(origin []byte, o htlc.Outcome) {
 	switch kind, data := origin[0], origin[1:]; kind {
 	case htlc.OriginForward, htlc.OriginForward4:
-		sw.forwardEnded(readForward(origin), o)
+		sw.forwardEnded(readForward(origin), o, 0)
 	case htlc.OriginPayment:
 		a := attemptID{Hash: ln.Hash(data), Round: binary.BigEndian.Uint32(data[32:]), Route: binary.BigEndian.Uint32(data[36:])}
 		sw.deliver(sw.shardOf(a.Hash[:]), &result{Attempt: a, Outcome: o})

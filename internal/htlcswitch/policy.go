@@ -1,76 +1,68 @@
 package htlcswitch
 
 import (
-	"slices"
-	"time"
-
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/onion"
+	"harborlane.example/spliced/internal/op"
 )
 
-// An invoice's route hint keeps the policy of the day on which it was written. So a former policy is honoured for
-// a while, and after that a refusal tells the payer the present one. See journal/policy-changes.md.
-
-// PolicyGrace is how long a former policy is honoured: the longest that a common wallet's invoices last by default.
-const PolicyGrace = 7 * 24 * time.Hour
-
-// policies is the stored history of the node's forwarding policy.
-type policies struct {
-	Current ln.Policy      `cbor:"1,keyasint,omitzero"`
-	Former  []formerPolicy `cbor:"2,keyasint,omitzero"`
-}
-
-type formerPolicy struct {
-	Policy   ln.Policy `cbor:"1,keyasint,omitzero"`
-	Replaced time.Time `cbor:"2,keyasint,omitzero"`
-}
-
-// honoured allows for a date that came from a clock which was far ahead.
-func (f formerPolicy) honoured(now time.Time) bool { return now.Sub(f.Replaced).Abs() < PolicyGrace }
+// A forward's fee and expiry delta are checked by the shard of the outgoing channel, since that channel may have a
+// policy of its own. The check is made once, when the offer first reaches that shard.
 
 // loadPolicies notes a change, if the settings differ from the last leader's.
-func loadPolicies(env group.Env, configured ln.Policy) policies {
+func loadPolicies(env group.Env, configured ln.Policy) htlc.Policies {
 	key := []byte(keyspace.Policies)
-	p := load[policies](env, key)
+	p := load[htlc.Policies](env, key)
 	switch {
 	case p == nil:
-		p = new(policies)
+		p = &htlc.Policies{Current: configured}
 	case p.Current == configured:
 		return *p
 	default:
-		p.Former = slices.DeleteFunc(p.Former, func(f formerPolicy) bool { return f.Policy == configured || !f.honoured(env.Now()) })
-		p.Former = append(p.Former, formerPolicy{p.Current, env.Now()})
+		p.Change(configured, env.Now())
 	}
-	p.Current = configured
 	env.Put(key, codec.Marshal(p))
 	return *p
 }
 
-// leastFee is the lowest that any honoured policy asks.
-func (sw *Switch) leastFee(amount ln.Msat) ln.Msat {
-	least := sw.policies.Current.Fee(amount)
-	for _, f := range sw.policies.Former {
-		if f.honoured(sw.env.Now()) {
-			least = min(least, f.Policy.Fee(amount))
-		}
-	}
-	return least
-}
+// Policies returns those of the node, which hold for a channel that has none of its own.
+func (sw *Switch) Policies() *htlc.Policies { return &sw.policies }
 
-// LeastExpiryDelta is the lowest that any honoured policy asks. A channel with the claim window adds that to it.
-func (sw *Switch) LeastExpiryDelta() uint16 {
-	least := sw.policies.Current.ExpiryDelta
-	for _, f := range sw.policies.Former {
-		if f.honoured(sw.env.Now()) {
-			least = min(least, f.Policy.ExpiryDelta)
-		}
+// feeField tells the refusal of a fee from that of an expiry delta.
+const feeField = "fee"
+
+var (
+	errLowFee     = &op.Error{Code: op.NoRoute, Field: feeField, Message: "the fee is too low"}
+	errShortDelta = op.Errorf(op.NoRoute, "the expiry delta is too small")
+)
+
+// checkPolicy refuses a forward that leaves us too little fee or time.
+func (sw *Switch) checkPolicy(o *htlc.Offer) *op.Error {
+	slack := htlc.Slack(o.Origin)
+	if o.Origin[0] != htlc.OriginForward || slack == 0 { // a release that stored no slack checked the offer before mailing it
+		return nil
 	}
-	return least
+	if !sw.cfg.Forwards || sw.isPlace(o.Channel) { // it is refused, or comes again under an alias
+		return nil
+	}
+	p := sw.channels.OwnPolicies(o.Channel)
+	if p == nil {
+		p = &sw.policies
+	}
+	switch f, now := readForward(o.Origin), sw.env.Now(); {
+	case f.fee < p.LeastFee(f.amount, now) && !o.Channel.IsOrder(): // an order's payee pays
+		return errLowFee
+	case slack < int32(p.LeastExpiryDelta(now)):
+		return errShortDelta
+	}
+	return nil
 }
 
 // carriesUpdate reports whether a failure is sent with a channel_update. BOLT 4 makes that optional, but lnd cannot read
@@ -79,20 +71,39 @@ func carriesUpdate(code onion.Code) bool {
 	return code == onion.FeeInsufficient || code == onion.IncorrectExpiry || code == onion.ExpiryTooSoon || code == onion.AmountBelowMinimum
 }
 
-// updateFor states terms that will do for a channel. It may live on another shard, so they allow for a claim
-// window, name no limits on amounts, and leave the direction unset.
-func (sw *Switch) updateFor(channel ln.ShortID) *lnwire.ChannelUpdate {
-	u := &lnwire.ChannelUpdate{
-		Chain: sw.cfg.Chain, ShortID: channel, Timestamp: uint32(sw.env.Now().Unix()),
-		MessageFlags: lnwire.UpdateMustBeOne | lnwire.UpdateDontForward,
-		Policy:       sw.policies.Current, HTLCMinimum: 1, HTLCMaximum: uint64(ln.MaxMoney.Msat()),
+// ownTerms returns the unsigned channel_update of a channel of this shard that has a policy of its own, or nil.
+func (sw *Switch) ownTerms(channel ln.ShortID) *htlc.Terms {
+	if channel == 0 {
+		return nil
 	}
-	u.Policy.ExpiryDelta += bolt3.ClaimWindow
-	if channel.IsOrder() { // its payee pays
-		u.Policy.BaseFee, u.Policy.FeePPM = 0, 0
+	return sw.channels.OwnTerms(sw.aliasOf(channel))
+}
+
+// maxSignedUpdates bounds the signatures that are kept, so that a run of refusals for one channel needs only one.
+const maxSignedUpdates = 1024
+
+// updateFor signs a channel's terms under the id that the payer used. If it has none of its own, the node's will do.
+// The channel may live on another shard, so those allow for a claim window, name no limits on amounts, and leave the direction unset.
+func (sw *Switch) updateFor(channel ln.ShortID, terms *htlc.Terms) *lnwire.ChannelUpdate {
+	if terms == nil {
+		terms = &htlc.Terms{Policy: sw.policies.Current, Min: 1, Max: ln.MaxMoney.Msat(), Timestamp: uint32(sw.env.Now().Unix())}
+		terms.Policy.ExpiryDelta += bolt3.ClaimWindow
+		if channel.IsOrder() { // its payee pays
+			terms.Policy.BaseFee, terms.Policy.FeePPM = 0, 0
+		}
+	}
+	u := terms.Update(sw.cfg.Chain, channel)
+	hash := u.SigHash()
+	if sig, ok := sw.signedUpdates[hash]; ok {
+		u.Signature = sig
+		return u
 	}
 	b := sw.env.Curve()
-	b.Sign(sw.key, u.SigHash(), &u.Signature)
+	b.Sign(sw.key, hash, &u.Signature)
 	b.Wait()
+	if sw.signedUpdates == nil || len(sw.signedUpdates) >= maxSignedUpdates {
+		sw.signedUpdates = map[[32]byte]curve.Signature{}
+	}
+	sw.signedUpdates[hash] = u.Signature
 	return u
 }

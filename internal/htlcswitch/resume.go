@@ -40,7 +40,7 @@ func (sw *Switch) offersOf(stubs []*forwardStub) []any {
 	for i, r := range sw.repeel(ids) {
 		switch {
 		case r.payload != nil:
-			bodies[i] = &offer{onward(r.from, &r.in, r.layer, r.payload, nil)}
+			bodies[i] = &offer{sw.onward(r.from, &r.in, r.layer, r.payload, nil)}
 		case r.lost:
 			// Only the receiver knows whether the offer has arrived. If not, it refuses this one as expired.
 			bodies[i] = &offer{htlc.Offer{Origin: r.from.origin(nil, 0, 0, 0)}}
@@ -105,6 +105,8 @@ type (
 		HTLC    htlcID       `cbor:"1,keyasint"`
 		Amount  ln.Msat      `cbor:"2,keyasint"`
 		Outcome htlc.Outcome `cbor:"3,keyasint"`
+		// Terms are those of a refusing channel that has its own.
+		Terms *htlc.Terms `cbor:"4,keyasint,omitzero"`
 	}
 	// describe asks for a forward once more, as a doubtful offer.
 	describe struct {
@@ -125,16 +127,16 @@ func (l *recall) run(sw *Switch, r *repeeled) {
 
 // An HTLC that is over has no secret, and sends nothing more, but its channel waits for the word.
 func (l *unsealed) run(sw *Switch, r *repeeled) {
-	sw.failForward(r.from, r.payload, l.Amount, l.Outcome)
+	sw.failForward(r.from, r.payload, l.Amount, l.Outcome, l.Terms)
 }
 
 func (l *describe) run(sw *Switch, r *repeeled) {
 	refusal := op.Errorf(op.PeerOffline, "the payment was waiting for its channel when the node stopped")
 	if r.payload != nil {
-		refusal = sw.offerDoubtful(onward(r.from, &r.in, r.layer, r.payload, nil))
+		refusal = sw.offerDoubtful(sw.onward(r.from, &r.in, r.layer, r.payload, nil))
 	}
 	if refusal != nil {
-		sw.failForward(r.from, r.payload, 0, htlc.Outcome{Local: refusal})
+		sw.failForward(r.from, r.payload, 0, htlc.Outcome{Local: refusal}, nil)
 	}
 }
 

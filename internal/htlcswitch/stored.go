@@ -1,6 +1,7 @@
 package htlcswitch
 
 import (
+	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/groups/keyspace"
 )
 
@@ -17,7 +18,7 @@ func init() {
 	keyspace.Declare(keyspace.InvoiceExpiries, keyspace.Bytes("a zero"))
 	keyspace.Declare(keyspace.Review, new(review))
 	keyspace.Declare(keyspace.LastCopy, new(lastCopy))
-	keyspace.Declare(keyspace.Policies, new(policies))
+	keyspace.Declare(keyspace.Policies, new(htlc.Policies))
 	keyspace.Declare(keyspace.Orphans, new(orphanage))
 	keyspace.Declare(keyspace.LostForwards, new(lostForward))
 }

@@ -50,6 +50,9 @@ type Channels interface {
 	// Offer refuses with NotFound, Paused, PeerOffline, Busy (slots or the dust cap),
 	// InsufficientFunds, Invalid (below the peer's minimum), Unsupported (a short onion) or Rejected (closing).
 	Offer(htlc.Offer) *op.Error
+	// OwnPolicies and OwnTerms are nil unless the channel is of this shard, and is public or has had a policy of its own.
+	OwnPolicies(channel ln.ShortID) *htlc.Policies
+	OwnTerms(channel ln.ShortID) *htlc.Terms
 	// HoldForOrder is Offer for an HTLC that names an order of this shard, and no channel.
 	HoldForOrder(htlc.Offer) *op.Error
 	// MayBeOld reports whether a state that we have lost may have dealt with an offer that was left in the mail.
@@ -103,7 +106,9 @@ type Switch struct {
 	cfg      Config
 	key      curve.Scalar
 	id       ln.NodeID
-	policies policies
+	policies htlc.Policies
+	// signedUpdates has the signatures of recent failures' channel_updates, by what they sign.
+	signedUpdates map[[32]byte]curve.Signature
 
 	// waiting holds the Pay calls that await each pending payment.
 	waiting map[ln.Hash][]*group.Call

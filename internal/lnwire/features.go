@@ -117,3 +117,18 @@ func (f Features) Unsupported(known Features) (bit int, found bool) {
 	}
 	return 0, false
 }
+
+// Standard returns a copy without our extensions, which have the bits from 300 to 399.
+func (f Features) Standard() Features {
+	for feature := Settlements; feature < Settlements+100; feature += 2 {
+		if f.Has(feature) {
+			f = f.Without(feature)
+		}
+	}
+	return f.trimmed()
+}
+
+// Standard returns a copy without our extensions.
+func (m *Init) Standard() *Init {
+	return &Init{GlobalFeatures: m.GlobalFeatures.Standard(), Features: m.Features.Standard(), Networks: m.Networks}
+}

@@ -189,6 +189,9 @@ type FundingRef struct {
 // RetransmitCommitment, in NextFunding, asks for the commitment_signed of that funding.
 const RetransmitCommitment uint8 = 1
 
+// RetransmitAnnouncement, in FundingLocked, asks for the announcement_signatures of that funding.
+const RetransmitAnnouncement uint8 = 1
+
 func (f *FundingRef) code(c *Coder) {
 	c.Fixed(f.TxID[:])
 	c.U8(&f.Retransmit)

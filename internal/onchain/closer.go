@@ -12,6 +12,7 @@ import (
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/risk"
 	"harborlane.example/spliced/internal/wallet"
 )
 
@@ -32,6 +33,8 @@ const (
 type Config struct {
 	Ring  *keys.Ring
 	Curve *curve.Batch
+	// Limits are the channel's. Nil means risk.Default.
+	Limits *risk.Policy
 	// Past shows visit some of the HTLCs that may have been in the peer's revoked commitment with that number, until
 	// it returns false. It goes on from what its last call returned, which is nil at the end. Extra ones do no harm,
 	// and those in the snapshot may be left out. It may be nil.

@@ -158,7 +158,7 @@ func (t *turn) bump(funding int, d *draft) {
 		q.limit = max(q.limit, t.lastResort())
 		q.due += min(q.wanted, max(0, (maxOverMarket*t.FeeRate).Fee(q.weightWith(1)+d.weight)-d.fee))
 		if q.racing = t.races(q, funding); q.racing { // A rise can double its price while it waits for coins.
-			q.limit = max(q.limit, risk.Default.RaceBudget(t.saves(math.MaxInt32, (*HTLC).lostByDelay)))
+			q.limit = max(q.limit, cmp.Or(t.cfg.Limits, risk.Default).RaceBudget(t.saves(math.MaxInt32, (*HTLC).lostByDelay)))
 		}
 		if !t.addArrears(&q, funding) {
 			return

@@ -169,6 +169,8 @@ type Channel struct {
 	HintDue bool `cbor:"36,keyasint,omitzero"`
 	// FeeUpdateDue says that the commitment's feerate is too far from the estimate, and this end will soon see to that.
 	FeeUpdateDue bool `cbor:"37,keyasint,omitzero"`
+	// Routing is nil for a private channel that has always had the node's policy.
+	Routing *Routing `cbor:"45,keyasint,omitzero"`
 }
 
 // Candidate is a funding output that may replace the current one.

@@ -15,6 +15,7 @@ import (
 //   - *Resized, when a splice locks
 //   - *Pause, when one ends
 //   - *Wake, when something begins to wait for a peer that is offline or silent
+//   - *ChannelAnnounced, when a public channel has new gossip
 //   - *Shortfall, for some of the forwards that lack capacity
 type Observer func(event any)
 

@@ -20,8 +20,10 @@ type Config struct {
 	Key         curve.Scalar
 	Chain       chainhash.Hash
 	Coordinator bool
-	Log         *slog.Logger // nil discards
-	Limits      Limits
+	// StandardOnly hides our extensions from the peers, and theirs from us.
+	StandardOnly bool
+	Log          *slog.Logger // nil discards
+	Limits       Limits
 
 	// Locate tells whether a peer's shard leads here, or else the peer address of the machine where
 	// it does. It returns neither while no leader is known, or that machine is silent. It must be quick.

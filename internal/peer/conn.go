@@ -131,7 +131,15 @@ func (m *Manager) open(ctx context.Context, addr string, peer ln.NodeID, timeout
 }
 
 func initFor(cfg *Config) *lnwire.Init {
-	return &lnwire.Init{Features: offered, Networks: &[]chainhash.Hash{cfg.Chain}, Coordinator: cfg.Coordinator, Version: lnwire.OurVersion}
+	return cfg.spoken(&lnwire.Init{Features: offered, Networks: &[]chainhash.Hash{cfg.Chain}, Coordinator: cfg.Coordinator, Version: lnwire.OurVersion})
+}
+
+// spoken returns as much of either end's init as this node acts on.
+func (cfg *Config) spoken(init *lnwire.Init) *lnwire.Init {
+	if cfg.StandardOnly {
+		return init.Standard()
+	}
+	return init
 }
 
 // checkInit accepts a connection's first message if it is an init that we can work with.
@@ -151,6 +159,7 @@ func (m *Manager) checkInit(c *conn, first lnwire.Message) (*lnwire.Init, error)
 			return nil, c.refuse(fmt.Errorf("init: required feature %d is not supported", bit))
 		}
 	}
+	init = m.cfg.spoken(init)
 	if err := init.CheckVersion(); err != nil {
 		return nil, c.refuse(fmt.Errorf("init: %w", err))
 	}

@@ -7,7 +7,7 @@ import (
 	"harborlane.example/spliced/internal/ln"
 )
 
-// Policy bounds what a close of one channel cannot recover. Both ends apply the same limits, to both directions
+// Policy bounds what a close of one channel cannot recover. Each end applies its limits to both directions
 // together: the end that offers an HTLC keeps within them, and the other fails one that does not.
 type Policy struct {
 	// MaxSmall bounds the HTLCs that are not worth claiming.
@@ -21,14 +21,32 @@ type Policy struct {
 	// The fees of a close may come to FeePercent of the capacity, or to MinFeeLimit if that is more.
 	FeePercent  int64
 	MinFeeLimit ln.Sat
+	// MaxFixed is the largest max_accepted_htlcs for a peer that takes no allowance. It lasts as long as the channel.
+	MaxFixed uint16
 }
 
-// Default is the Policy of every channel. Nothing may change it.
-var Default = &Policy{MaxSmall: 100_000, MaxHeldUp: 200_000, MaxAtRisk: 100_000, FeePercent: FeePercent, MinFeeLimit: 100_000}
+// Default is the Policy of a channel whose peer the operator has not named. Nothing may change it.
+var Default = &Policy{MaxSmall: 100_000, MaxHeldUp: 200_000, MaxAtRisk: 100_000, FeePercent: FeePercent, MinFeeLimit: 100_000, MaxFixed: 30}
+
+// Trusting returns the Policy for a peer that the operator trusts with an amount. It is never stricter than Default.
+// The peer may add as many outputs as would cost half of that amount at PlannedRate.
+func Trusting(amount ln.Sat) *Policy {
+	if amount <= Default.MaxHeldUp {
+		return Default
+	}
+	l := *Default
+	l.MaxHeldUp, l.MaxSmall = amount, amount/2
+	l.MaxFixed = max(l.MaxFixed, uint16(min(MaxHTLCs, amount/2/PlannedRate.Fee(outputWeight))))
+	return &l
+}
 
 const (
 	// FeePercent is that of Default.
 	FeePercent = 15
+	// MaxHTLCs is the most that BOLT 2 lets one end offer.
+	MaxHTLCs = 483
+	// PlannedRate, 100 sat/vB, is the market for which a limit that cannot change is chosen.
+	PlannedRate ln.FeeRate = 25_000
 	// FewOutputs are never refused, since a peer that takes no allowance cannot know our estimate of the market.
 	FewOutputs = 8
 )

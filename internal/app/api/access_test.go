@@ -17,7 +17,7 @@ func TestScopedTokensMoveNoMoney(t *testing.T) {
 	both := []string{"GetInfo", "GetInvoice", "DecodeInvoice"}
 	reading := []string{"GetBalance", "GetRecovery", "GetCluster", "GetWallet", "GetPayment", "ListChannels", "ListPeers", "ListSplices", "ListSettlements", "ListSpliceRequests", "QuotePayment"}
 	admin := []string{
-		"Withdraw", "OpenChannels", "CloseChannel", "PayInvoice", "Keysend", "SpliceIn", "SpliceOut", "CancelSplice", "BumpSplice",
+		"Withdraw", "OpenChannels", "CloseChannel", "SetChannelPolicy", "PayInvoice", "Keysend", "SpliceIn", "SpliceOut", "CancelSplice", "BumpSplice",
 		"RunSettlement", "BumpSettlement", "AddMachine", "DrainMachine", "OverrideRestart", "ConnectPeer", "DisconnectPeer", "NewAddress",
 		"BuyInbound", "SetForeground", "PruneHistory", "Recover",
 	}

@@ -47,6 +47,8 @@ func (s *service) eventView(e *node.Event) *pb.Event {
 		view.Subject = &pb.Event_Shortfall{Shortfall: &pb.Shortfall{
 			NodeId: b.Peer.String(), Channel: b.Channel.String(), AmountMsat: int64(b.Amount), Reason: text(b.Reason), Unreported: int64(b.Unreported),
 		}}
+	case *op.ChannelAnnounced:
+		view.Subject = &pb.Event_Announced{Announced: announcedView(b)}
 	case *op.Wake:
 		view.Subject = &pb.Event_Wake{Wake: wakeView(b)}
 	}

@@ -173,6 +173,7 @@ func showChannel[A interface{ GetChannel() *pb.Channel }](p *page, answer A) {
 	if c.NextSettlementAt != nil {
 		p.field("Next settlement", c.NextSettlementAt)
 	}
+	showRouting(p, c.Routing)
 	p.field("Closing transaction", c.ClosingTxid)
 	p.field("Close reason", c.CloseReason)
 	if c.RecoveringSat > 0 {

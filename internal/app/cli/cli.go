@@ -99,7 +99,7 @@ func (a *app) root() *cobra.Command {
 		{"On chain:", []*cobra.Command{a.addressCommand(), a.walletCommand(), a.transactionsCommand(), a.withdrawCommand(), a.bumpCommand()}},
 		{"Channels:", []*cobra.Command{
 			a.connectCommand(), a.disconnectCommand(), a.peersCommand(), a.openCommand(), a.channelsCommand(),
-			a.channelCommand(), a.closeCommand(), a.spliceCommand(), a.settlementCommand(),
+			a.channelCommand(), a.policyCommand(), a.closeCommand(), a.spliceCommand(), a.settlementCommand(),
 		}},
 		{"Payments:", []*cobra.Command{a.invoiceCommand(), a.quoteCommand(), a.payCommand(), a.hintCommand(), a.keysendCommand(), a.paymentCommand(), a.paymentsCommand(), a.pruneCommand()}},
 	} {

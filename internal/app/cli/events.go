@@ -79,6 +79,8 @@ func eventCells(e *pb.Event) []any {
 		return []any{"deposit", s.Deposit.Address, sat(s.Deposit.AmountSat), s.Deposit.Outpoint}
 	case *pb.Event_Shortfall:
 		return []any{"shortfall", s.Shortfall.NodeId, msat(s.Shortfall.AmountMsat), s.Shortfall.Reason}
+	case *pb.Event_Announced:
+		return announcedCells(s.Announced)
 	case *pb.Event_Wake:
 		return []any{"wake", s.Wake.NodeId, msat(s.Wake.AmountMsat), "until", s.Wake.Until, s.Wake.Reason}
 	}

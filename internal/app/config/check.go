@@ -38,6 +38,7 @@ func (c *Config) Check() error {
 		expect(c.StateDir == "" || filepath.IsAbs(c.StateDir), "state_dir", "is %q, but must be an absolute path", c.StateDir),
 		c.API.check(),
 		c.Peer.check(),
+		c.Peer.checkAnnouncement(),
 		c.Chain.check(),
 		c.Wallet.check(),
 		within("forwarding.base_fee_msat", c.Forwarding.BaseFeeMsat, 0, math.MaxUint32),

@@ -67,6 +67,12 @@ type Peer struct {
 	// AlwaysOn halves the signatures of a server's payments. It is off because a phone that is suspended
 	// without notice would more often have to be woken. See journal/staying.md.
 	AlwaysOn bool `toml:"always_on"`
+	// Alias and Announce go into the node_announcement of a hub with routing peers.
+	Alias    string   `toml:"alias"`
+	Announce []string `toml:"announce"`
+	// StandardOnly lets a node stand in for another implementation in a test. It is off because the node then
+	// lacks settlements and the claim window. See journal/public-channels.md.
+	StandardOnly bool `toml:"standard_only"`
 }
 
 // Wallet is about the node's money on chain.
@@ -118,7 +124,7 @@ func Default(role Role) *Config {
 	c := &Config{
 		Network: chaincfg.RegressionNetParams.Name, Role: role, Shards: 1, LogLevel: "info",
 		API:        API{Listen: "127.0.0.1:9835"},
-		Peer:       Peer{Onions: node.AutoOnions},
+		Peer:       Peer{Onions: node.AutoOnions, Announce: []string{}},
 		Chain:      Chain{URL: "http://127.0.0.1:18443", Fees: "estimatesmartfee", Poll: "250ms", MaxTipAge: Auto},
 		Forwarding: Forwarding{BaseFeeMsat: 1000, FeePPM: 100, ExpiryDeltaBlocks: risk.DefaultExpiryDelta, HoldFor: Never},
 		Accept:     Accept{Opens: true, OpensFrom: []string{}, StandardSplices: true},

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"fmt"
 
+	"harborlane.example/spliced/internal/app/node"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/network/named"
 	"harborlane.example/spliced/internal/risk"
 )
@@ -53,6 +55,26 @@ func (c *Config) checkNamed() error {
 			err = cmp.Or(err, checkReachable(at+"addresses", addr))
 		}
 		seen[ids[0]] = true
+	}
+	return err
+}
+
+// Announcement returns the settings as node.Config takes them.
+func (p Peer) Announcement() node.Announce {
+	alias, _ := lnwire.NewNodeAlias(p.Alias) // Check reports it
+	return node.Announce{Alias: alias, Addrs: p.Announce}
+}
+
+func (p Peer) checkAnnouncement() error {
+	_, badAlias := lnwire.NewNodeAlias(p.Alias)
+	_, badAddr := lnwire.NewNodeAddresses(p.Announce)
+	err := cmp.Or(
+		expect(badAlias == nil, "peer.alias", "%v", badAlias),
+		expect(badAddr == nil, "peer.announce", "%v", badAddr),
+		expect(len(p.Announce) <= maxPeerAddrs, "peer.announce", "lists %d, but may have at most %d", len(p.Announce), maxPeerAddrs),
+	)
+	for _, addr := range p.Announce {
+		err = cmp.Or(err, checkReachable("peer.announce", addr))
 	}
 	return err
 }

@@ -71,6 +71,10 @@ type Config struct {
 	Strangers risk.Strangers
 	// Named has the peers that the settings name.
 	Named named.Peers
+	// Announce matters only if some of them are routing peers.
+	Announce Announce
+	// StandardOnly has the node speak none of our extensions, as if it were another implementation.
+	StandardOnly bool
 	// Sell, if set, has a hub sell channels and inbound capacity.
 	Sell *lsps.Terms
 	// Policy is what the node charges to forward. A zero ExpiryDelta means risk.DefaultExpiryDelta.
@@ -156,7 +160,7 @@ func Start(cfg Config) (*Node, error) {
 		n.meters = make([]meter.Meter, cfg.Shards)
 	}
 	n.peers = peer.NewManager(peer.Config{
-		Key: n.ring.NodeKey(), Chain: *cfg.Params.GenesisHash, Coordinator: cfg.Coordinator,
+		Key: n.ring.NodeKey(), Chain: *cfg.Params.GenesisHash, Coordinator: cfg.Coordinator, StandardOnly: cfg.StandardOnly,
 		Locate: n.locate, Moved: n.moved, Heirs: n.heirsOf, Siblings: n.siblings(),
 		Deliver: n.deliver, Dial: cfg.Dial, Tap: cfg.Tap, TapTimer: cfg.TapTimer, Log: cfg.Log,
 	})
@@ -171,7 +175,7 @@ func Start(cfg Config) (*Node, error) {
 		Ring: n.ring, Shards: cfg.Shards, Chain: cfg.Chain, Coordinator: cfg.Coordinator,
 		SettleEvery: cfg.SettleEvery, SettleWait: max(0, cmp.Or(cfg.SettleWait, DefaultHold)),
 		MaxMembers: cfg.MaxMembers, Fees: cfg.Fees, Birth: cmp.Or(cfg.Birth, cfg.FirstHeight), AnchorReserve: cfg.AnchorReserve,
-		Disk: cfg.Host.Disk(), Pool: pool, Gap: gap, Strangers: cfg.Strangers, Clock: time.Now, Glances: cfg.Glances, Observer: cfg.Observer, Log: cfg.Log,
+		Disk: cfg.Host.Disk(), Pool: pool, Gap: gap, Describe: n.describe, Strangers: cfg.Strangers, Clock: time.Now, Glances: cfg.Glances, Observer: cfg.Observer, Log: cfg.Log,
 	}))
 	startShard := shard.Start(shard.Config{
 		Ring: n.ring, Params: cfg.Params, Shards: cfg.Shards, Chain: cfg.Chain, Dialer: n.peers, Prefer: n.peers.Prefer, Learn: n.peers.Learn,

@@ -43,5 +43,5 @@ func (w *Watch) callsForClose(h *commitments.HTLC) bool {
 		left -= SpliceLead
 	}
 	due := left <= claimLatest || left <= ClaimAhead && w.node.Height >= h.ClaimedAt+settleGrace
-	return due && limits.WorthClosingFor(w.host.Position(), h.Amount) || w.slipping(h)
+	return due && w.host.Limits().WorthClosingFor(w.host.Position(), h.Amount) || w.slipping(h)
 }

@@ -15,6 +15,7 @@ import (
 
 type host struct{ splicing bool }
 
+func (*host) Limits() *risk.Policy  { return risk.Default }
 func (h *host) HasCandidates() bool { return h.splicing }
 func (*host) NeedsPrepaid() bool    { return false }
 

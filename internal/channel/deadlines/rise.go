@@ -37,17 +37,17 @@ func (w *Watch) NoteRise() {
 		return
 	}
 	p, was, now := w.host.Position(), w.Rise, rise{}
-	if limits.MuchAtStake(p) && w.terms.Local.MaxHTLCs > fees.MostFixed && p.Allowed > fees.LapsedAllowance(&p.Commitments) {
+	if w.host.Limits().MuchAtStake(p) && w.terms.Local.MaxHTLCs > w.host.Limits().MaxFixed && p.Allowed > fees.LapsedAllowance(w.host.Limits(), &p.Commitments) {
 		now.Outgrown = cmp.Or(was.Outgrown, w.node.Tip)
 	}
-	action := limits.Review(risk.Assess(p))
+	action := w.host.Limits().Review(risk.Assess(p))
 	if action != risk.CarryOn {
 		now.TooExpensive = cmp.Or(was.TooExpensive, w.node.Tip)
 	}
 	if action == risk.CloseNow && w.node.Lasted(now.TooExpensive, 1) { // the rest of the peer's time could lose it all
 		now.TooExpensive = min(now.TooExpensive, w.node.Height-riseGrace)
 	}
-	if p.Coinless && limits.PiledUp(p, risk.Claimable, risk.Claimable) {
+	if p.Coinless && w.host.Limits().PiledUp(p, risk.Claimable, risk.Claimable) {
 		now.Calm = min(cmp.Or(was.Calm, p.Market), p.Market)
 	}
 	w.Rise = now
@@ -64,7 +64,7 @@ func (w *Watch) longUnsigned(h *commitments.HTLC) bool {
 
 // slipping reports whether a settled payment cannot wait for its deadline.
 func (w *Watch) slipping(h *commitments.HTLC) bool {
-	return w.longUnsigned(h) && limits.CannotWait(w.host.Position(), h.Amount, w.Rise.Calm)
+	return w.longUnsigned(h) && w.host.Limits().CannotWait(w.host.Position(), h.Amount, w.Rise.Calm)
 }
 
 // risesPast reports whether a node that keeps a reserve would lose an HTLC to the market by waiting for its last blocks.
@@ -75,7 +75,7 @@ func (w *Watch) risesPast(h *commitments.HTLC) bool {
 // RiseAlarm says how a rise in fees threatens an open channel, or returns "".
 func (w *Watch) RiseAlarm() string {
 	switch {
-	case slices.ContainsFunc(w.commits.HTLCs(), w.longUnsigned) && limits.PiledUp(w.host.Position(), risk.Lost, risk.Lost):
+	case slices.ContainsFunc(w.commits.HTLCs(), w.longUnsigned) && w.host.Limits().PiledUp(w.host.Position(), risk.Lost, risk.Lost):
 		return "the peer has not signed for payments of over 100,000 sat that would cost more to claim than they are worth; it can take them back if fees stay up until they expire"
 	case w.Rise.TooExpensive != 0:
 		return fmt.Sprintf("%s; it closes by height %d unless they end or fees fall", outgrownReason, w.Rise.TooExpensive+riseGrace)

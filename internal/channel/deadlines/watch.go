@@ -9,11 +9,10 @@ import (
 	"harborlane.example/spliced/internal/risk"
 )
 
-var limits = risk.Default
-
 // Host is what a Watch asks of its channel.
 type Host interface {
 	Position() *risk.Position
+	Limits() *risk.Policy
 	// HasCandidates reports whether a splice may confirm ahead of a close.
 	HasCandidates() bool
 	// NeedsPrepaid reports whether we may have no UTXO with which to pay for a claim.

@@ -68,6 +68,11 @@ type (
 	FundingSigned struct{}
 	// Placed says that payments may name the channel by this place in the chain, as well as by its alias.
 	Placed struct{ ShortID ln.ShortID }
+	// Announced has a public channel's gossip, of which something is new.
+	Announced struct {
+		Messages []lnwire.Message
+		Terms    htlc.Terms
+	}
 	// Bumped ends a BumpSplice. Err is nil if the replacement is signed.
 	Bumped struct{ Err *op.Error }
 	// Report is for the coordinator of a settlement.
@@ -164,6 +169,7 @@ func (*Owes) event()          {}
 func (*PaidOut) event()       {}
 func (*Paused) event()        {}
 func (*Peek) event()          {}
+func (*Announced) event()     {}
 func (*Placed) event()        {}
 func (*Publish) event()       {}
 func (*ReleaseCoins) event()  {}

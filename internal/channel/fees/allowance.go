@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 
-	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/risk"
 )
@@ -14,13 +13,9 @@ import (
 // commitment to close with. A spliced peer never comes to that: it is told how many outputs it may add, as by a
 // max_accepted_htlcs that follows the market, and we neither sign nor raise the rate until it has taken note of a cut.
 // Any other peer's allowance is the real max_accepted_htlcs, which is low. Only an earlier release gave such a peer more.
-const (
-	// fewOutputs is also the allowance of a new channel.
-	fewOutputs = risk.FewOutputs
-	// An allowance that cannot follow the market is at most MostFixed, and leaves an opener room for fixedRate.
-	MostFixed            = 30
-	fixedRate ln.FeeRate = 25_000
-)
+
+// fewOutputs is also the allowance of a new channel.
+const fewOutputs = risk.FewOutputs
 
 // allowances are those of one connection, in outputs. Zero is for no limit.
 type allowances struct {
@@ -29,16 +24,18 @@ type allowances struct {
 	asking, firm bool
 }
 
-// fixedAllowance is the max_accepted_htlcs of a new channel whose peer takes no other.
+// fixedAllowance is the max_accepted_htlcs of a new channel whose peer takes no other. An opener pays for the outputs, so its
+// limit also follows the channel's size.
 func (a *Allowance) fixedAllowance() uint16 {
+	l := a.host.Limits()
 	if !a.terms.Opener {
-		return MostFixed
+		return l.MaxFixed
 	}
-	return uint16(min(max(limits.FeeRoom(new(a.host.Outline()), max(a.commits.Rate(), fixedRate))/2, fewOutputs), MostFixed))
+	return uint16(min(max(l.FeeRoom(new(a.host.Outline()), max(a.commits.Rate(), risk.PlannedRate))/2, fewOutputs), int(l.MaxFixed)))
 }
 
 // LapsedAllowance is what is left of one that the market has outgrown.
-func LapsedAllowance(c *risk.Commitments) int { return max(limits.RoomLeft(c), fewOutputs) }
+func LapsedAllowance(l *risk.Policy, c *risk.Commitments) int { return max(l.RoomLeft(c), fewOutputs) }
 
 // CheckOutputs judges the peer's newest HTLC. A peer that was given no allowance is refused only when the harm is real.
 func (a *Allowance) CheckOutputs() error {
@@ -50,14 +47,14 @@ func (a *Allowance) CheckOutputs() error {
 	}
 	p := a.host.Position()
 	switch outputs := a.Grace.unexcused(p.Outputs); {
-	case lapsed && p.Outputs.Theirs > LapsedAllowance(&p.Commitments) && limits.MuchAtStake(p):
+	case lapsed && p.Outputs.Theirs > LapsedAllowance(a.host.Limits(), &p.Commitments) && a.host.Limits().MuchAtStake(p):
 		return errors.New("more HTLCs than the market has left of its allowance")
 	case within || p.Outputs.Theirs <= free:
 	case a.Allowed > 0:
 		return errors.New("more HTLCs than its allowance")
-	case a.terms.Opener && outputs > limits.FeeRoom(&p.Commitments, p.Highest):
+	case a.terms.Opener && outputs > a.host.Limits().FeeRoom(&p.Commitments, p.Highest):
 		return errors.New("too many HTLCs for the commitment's fee rate")
-	case outputs > limits.CloseRoom(p.Floor, p.Market) && limits.MuchAtStake(p):
+	case outputs > a.host.Limits().CloseRoom(p.Floor, p.Market) && a.host.Limits().MuchAtStake(p):
 		return errors.New("too many HTLCs for a close at the market's fee rate")
 	}
 	return nil
@@ -71,7 +68,7 @@ func (a *Allowance) DueAllowance() uint16 {
 	if a.terms.Opener && (a.rates.selfPaid() || a.Prepays && !a.host.Online()) {
 		rate = max(rate, selfPaidRate(a.rates.node, a.host.Funding().Capacity, max(a.rates.peerEstimate(), believed(a.rates.node, maxSelfPaidRate))))
 	}
-	return uint16(min(limits.Allowance(&o, rate), MaxHTLCs))
+	return uint16(min(a.host.Limits().Allowance(&o, rate), MaxHTLCs))
 }
 
 // nextAllowance leaves an eighth for small moves of the market, and rises only by much.
@@ -149,7 +146,7 @@ func (a *Allowance) ReceiveAck() error {
 	a.ShrinkAllowed()
 	a.host.ReviewRisk()
 	// The peer's HTLCs have crossed ours. Only a new session takes back those that we have not signed.
-	if a.commits.HasUnsignedOffer() && limits.HoldsUp(a.host.Position(), a.host.Outline().Floor) {
+	if a.commits.HasUnsignedOffer() && a.host.Limits().HoldsUp(a.host.Position(), a.host.Outline().Floor) {
 		a.host.Reconnect("too many payments have crossed a rise in fees")
 	}
 	return nil

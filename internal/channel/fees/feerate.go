@@ -162,7 +162,7 @@ func (r *Rates) lowestCut(now ln.FeeRate) ln.FeeRate {
 // mayLowerTo keeps a peer from making its outputs cheap, by saying that it has a reserve after all.
 func (r *Rates) mayLowerTo(rate ln.FeeRate) bool {
 	p := r.host.Position()
-	return !limits.MayHoldUp(&p.Commitments, rate) || !limits.MuchAtStake(p)
+	return !r.host.Limits().MayHoldUp(&p.Commitments, rate) || !r.host.Limits().MuchAtStake(p)
 }
 
 // affordable is the rate to rise to. That is aim if the opener can then still send. Otherwise it is as much of least as
@@ -179,7 +179,7 @@ func (r *Rates) affordable(aim, least ln.FeeRate) ln.FeeRate {
 	if outputs <= 1 {
 		return min(aim, maxSelfPaidRate)
 	}
-	return min(aim, bolt3.RateFor(limits.FeeLimit(&p.Commitments)-p.Pending().Prepaid, outputs))
+	return min(aim, bolt3.RateFor(r.host.Limits().FeeLimit(&p.Commitments)-p.Pending().Prepaid, outputs))
 }
 
 // LeftBehind reports whether our commitment pays under the market, and its opener cannot raise it so far.
@@ -247,7 +247,7 @@ func (r *Rates) ReceiveFee(m *lnwire.UpdateFee, repeating bool) error {
 		return fmt.Errorf("commitment fee rate of %d sat/kw, with the market at %d", m.FeeRate, r.FeeFloor)
 	case m.FeeRate < before && r.FeeFloor != 0 && r.commits.MayClaim():
 		return errors.New("a lower commitment fee rate while we may have to claim an HTLC")
-	case m.FeeRate < before && limits.HoldsUp(r.host.Position(), m.FeeRate):
+	case m.FeeRate < before && r.host.Limits().HoldsUp(r.host.Position(), m.FeeRate):
 		return errors.New("a lower commitment fee rate would make a close too dear for the payments in flight")
 	}
 	return r.commits.ReceiveRate(m.FeeRate)

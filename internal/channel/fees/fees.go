@@ -11,12 +11,10 @@ import (
 )
 
 // MaxHTLCs is the most that BOLT 2 lets one end offer.
-const MaxHTLCs = 483
+const MaxHTLCs = risk.MaxHTLCs
 
 // An anchor commitment needs only to get into mempools, since its child pays for the rest.
 const MaxCommitRate ln.FeeRate = 2500
-
-var limits = risk.Default
 
 // Host is what this package asks of its channel.
 type Host interface {
@@ -24,6 +22,7 @@ type Host interface {
 	// Position describes what is at stake, and Outline is the part of it that is about the commitments alone.
 	Position() *risk.Position
 	Outline() risk.Commitments
+	Limits() *risk.Policy
 	// Room is what the balances leave at a feerate, also on the PlannedStakes of splices that are not yet signed.
 	Room(rate ln.FeeRate) commitments.Room
 	PlannedStakes() (inSettlement, queued *commitments.Stake)

@@ -40,7 +40,7 @@ func (r *Rates) crowdsOut(more int, last uint64) bool {
 			incoming += h.Amount
 		}
 	}
-	return room < 0 && incoming > limits.MaxSmall.Msat()
+	return room < 0 && incoming > r.host.Limits().MaxSmall.Msat()
 }
 
 // CheckSignatures says why we cannot offer an HTLC now.

@@ -32,14 +32,14 @@ func (a *Allowance) NoteCommitment() {
 	a.Grace = judged
 	o := a.host.Outline()
 	outputs := o.Outputs.WithAllowed(0).All()
-	if a.Allowed == 0 && (a.terms.Opener && outputs > limits.FeeRoom(&o, o.Highest) || outputs > limits.CloseRoom(o.Floor, o.Market)) {
+	if a.Allowed == 0 && (a.terms.Opener && outputs > a.host.Limits().FeeRoom(&o, o.Highest) || outputs > a.host.Limits().CloseRoom(o.Floor, o.Market)) {
 		a.Grace = crowded
 	}
 }
 
 // Admitted follows each payment that we offer or take. While the peer is unheard, all of its own date from before the upgrade.
-func (g *grace) Admitted(h risk.HTLC, s risk.Stake) {
-	if (*g == crowded || *g == unheard && !h.Incoming) && h.Output && s.Total > limits.MaxHeldUp.Msat() {
+func (g *grace) Admitted(h risk.HTLC, s risk.Stake, l *risk.Policy) {
+	if (*g == crowded || *g == unheard && !h.Incoming) && h.Output && s.Total > l.MaxHeldUp.Msat() {
 		*g = judged
 	}
 }

@@ -19,5 +19,5 @@ const (
 	maxLockAhead = 6
 )
 
-// limits bound what a splice may add to the cost of a close.
+// limits bound what a splice may add to the cost of a close. That is the same for every peer.
 var limits = risk.Default

@@ -10,6 +10,7 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/groups/blockcursor"
 	"harborlane.example/spliced/internal/groups/feed"
@@ -51,6 +52,8 @@ type Config struct {
 	AnchorReserve ln.Sat
 	// Strangers is the same as the shards'.
 	Strangers risk.Strangers
+	// Describe, if set, returns what the node_announcement should say, or nil while the clock cannot be trusted to date one.
+	Describe func() *lnwire.NodeAnnouncement
 	// Pool is how many coins the wallet keeps, for openings and settlements.
 	Pool int
 	// Gap is the wallet's.
@@ -113,6 +116,7 @@ func Start(cfg Config) group.Start {
 		}
 		c.loadUnpaid()
 		c.resumeOpens()
+		c.announceNode()
 		return c
 	})
 }
@@ -147,6 +151,7 @@ func (c *control) handle(event any) {
 		inWallet, inSettlements := c.wallet.Connect(e), c.coordinator.Block(e)
 		c.uncrowd()
 		c.expireUnpaid(e.Height)
+		c.announceNode()
 		c.wallet.CutForCloses()
 		if inWallet {
 			c.tellSpends(e.Height)

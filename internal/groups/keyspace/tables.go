@@ -27,6 +27,8 @@ var (
 	TrustedPeers  = owned("T", hashOfRest)  // node id
 	AdmittedPeers = owned("Rt", hashOfRest) // node id
 	StrangerLease = local("Rs")
+
+	NodeAnnouncement = shared("Gn")
 )
 
 // Payments and invoices.

@@ -102,12 +102,16 @@ func (s *shard) setForeground(foreground bool) {
 func (s *shard) onChannel(call *group.Call, alias ln.ShortID, do func(*entry) (any, *op.Error)) {
 	e := s.table.Use(alias)
 	if e == nil || !e.Stored() || e.Closed() || e.Recovers() {
-		call.Reply(&op.Error{Code: op.NotFound, Field: "channel", Message: "there is no such channel, or it is closed"})
+		call.Reply(errNoSuchChannel())
 	} else if answer, err := do(e); err != nil {
 		call.Reply(err)
 	} else if answer != nil {
 		call.Reply(answer)
 	}
+}
+
+func errNoSuchChannel() *op.Error {
+	return &op.Error{Code: op.NotFound, Field: "channel", Message: "there is no such channel, or it is closed"}
 }
 
 func errUnsupported(request any) *op.Error {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/btcsuite/btcd/chaincfg/v2"
 
+	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/keys"
@@ -48,6 +49,8 @@ type Config struct {
 	Strangers risk.Strangers
 	// Named has the peers that the settings name.
 	Named named.Peers
+	// Announce, if set, is given our own gossip once it is stored, and again by each new leader. It must not block.
+	Announce func(...lnwire.Message)
 	// Sell, if set, has a hub sell channels and inbound capacity.
 	Sell *lsps.Terms
 	// HoldFor is how long a forwarded payment waits for a peer that is offline.

@@ -96,7 +96,9 @@ func (s *shard) act(e *entry, event events.Event) {
 	case *events.CameBack:
 		s.env.Fence() // as for a new link
 	case *events.Placed:
-		s.htlcSwitch.Name(ev.ShortID, e.Alias)
+		s.htlcSwitch.Name(ev.ShortID, e.Alias, e.Routing.IsPublic())
+	case *events.Announced:
+		publicChannels{&s.host}.announced(e, ev)
 	case *events.Bumped:
 		var answer any = ev.Err
 		if ev.Err == nil {

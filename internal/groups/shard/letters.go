@@ -56,6 +56,8 @@ func (s *shard) letter(from group.Index, body any) {
 		s.strangers.lease.Granted(risk.Grant(*m))
 	case *letters.LeaseRecall:
 		s.strangers.lease.Recalled(risk.Recall(*m))
+	case *letters.NodeAnnounced:
+		publicChannels{&s.host}.nodeAnnounced(m)
 	case *letters.Lapse:
 		s.tell(m)
 	case *letters.Muster:

@@ -117,3 +117,20 @@ func worthTelling(refusal *op.Error) int {
 	}
 	return 2
 }
+
+// routingOf is that of the channel which a forward names, or of its stand-in if that has closed.
+func (s *host) routingOf(alias ln.ShortID) *channel.Routing {
+	if e := s.table.Get(alias); e != nil {
+		return e.Routing
+	}
+	if choices := s.choices(alias, ln.NodeID{}); len(choices) > 0 {
+		return choices[0].Routing
+	}
+	return nil
+}
+
+// OwnPolicies implements htlcswitch.Channels.
+func (l *links) OwnPolicies(alias ln.ShortID) *htlc.Policies { return l.routingOf(alias).Policies() }
+
+// OwnTerms implements htlcswitch.Channels.
+func (l *links) OwnTerms(alias ln.ShortID) *htlc.Terms { return l.routingOf(alias).Terms() }

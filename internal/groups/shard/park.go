@@ -140,6 +140,9 @@ func (s *parking) doubted(choices []*entry, o htlc.Offer, shortExpiry bool) *ent
 	if !s.Coordinator && !htlc.IsForward(o.Origin) || r.link == nil || s.liveness.heardLately(r) && (!shortExpiry || s.releasing) {
 		return nil
 	}
+	if s.Named.Routes(r.id) { // it is a server
+		return nil
+	}
 	for _, e := range choices {
 		if e.Online() && e.Status() == op.ChannelOpen {
 			return e
@@ -164,6 +167,9 @@ func (s *parking) awaitAnswer(e *entry, o htlc.Offer) *op.Error {
 // instead would cost us a whole round of commitments each time.
 func (s *parking) hold(e *entry, o htlc.Offer) bool {
 	if e.Status() != op.ChannelOpen || !e.Online() && (s.HoldFor <= 0 || !htlc.IsForward(o.Origin)) || s.heldElsewhere(e.remote, o) {
+		return false
+	}
+	if s.Named.Routes(e.Peer) { // It cannot be woken, and the payer may have another route.
 		return false
 	}
 	until := s.holdEnds()

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/bolt3"
-	"harborlane.example/spliced/internal/htlcswitch"
+	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -36,7 +36,7 @@ func TestAFormerPolicyIsHonouredAndThenCorrected(t *testing.T) {
 		rig.Equal(w, "the former terms", []any{p.Status, p.Fee, delta}, []any{op.PaymentSucceeded, old.Policy.Fee(some), old.Policy.ExpiryDelta})
 	}
 
-	w.Advance(htlcswitch.PolicyGrace)
+	w.Advance(htlc.HintGrace)
 	p, delta := payBy(w, a, b, old, 0)
 	rig.Equal(w, "the new terms", []any{p.Status, p.Fee, delta}, []any{op.PaymentSucceeded, dearer.Fee(some), dearer.ExpiryDelta + bolt3.ClaimWindow})
 	p, _ = payBy(w, a, b, old, old.Policy.Fee(some))

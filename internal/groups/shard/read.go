@@ -121,6 +121,10 @@ func (s *shard) dispatch(r *remote, message lnwire.Message) error {
 			e.ReceivePolicy(m)
 		}
 		return nil
+	case *lnwire.AnnouncementSignatures:
+		if e := r.find(m.ID); e == nil || !e.Routing.IsPublic() {
+			return nil
+		}
 	case *lnwire.ChannelReestablish:
 		s.storage.noteCustody(r)
 		if e := r.find(m.ID); e == nil || e.NeedsPeerToClose(m) {

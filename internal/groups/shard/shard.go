@@ -100,7 +100,7 @@ func Start(cfg Config) group.Start {
 			Ring: cfg.Ring, Shards: cfg.Shards, Chain: s.shared.Chain, Policy: cfg.Policy, FinalDelta: cfg.Deadlines.Claim, Observer: cfg.Observer, Log: cfg.Log,
 			Imprint: cfg.Disk.Imprint, Refusals: s.refusals, Feed: s.feed, Meter: s.meter, ShortOfSpace: cfg.ShortOfSpace, DateUnknown: cfg.DateUnknown, Forwards: cfg.forwards(),
 		})
-		s.shared.LeastExpiryDelta = s.htlcSwitch.LeastExpiryDelta
+		s.shared.Policies, s.shared.Named, s.shared.DateUnknown = s.htlcSwitch.Policies(), cfg.Named, cfg.DateUnknown
 		if cfg.forwards() {
 			s.shared.LostForwards = s.htlcSwitch.LostForwards
 		}

@@ -89,6 +89,8 @@ type Node struct {
 	// Groups is indexed by group.Index. Mail is where a test drops the messages between them.
 	Groups []*grouptest.Group
 	Mail   *grouptest.Node
+	// Gossip holds what its shards have given its graph.
+	Gossip []lnwire.Message
 	// Events holds what its Observer has heard.
 	Events []any
 	Log    bytes.Buffer
@@ -141,7 +143,7 @@ func (w *World) Node(name string, o Options) *Node {
 	n.shard = shard.Config{
 		Ring: ring, Params: &chaincfg.RegressionNetParams, Shards: o.Shards, Chain: n.shardView, Dialer: noDialer{}, Prefer: n.prefer,
 		Coordinator: o.Hub, Policy: Policy, HoldFor: o.HoldFor, Accept: o.Accept, Disk: recovery.Disk{Alone: o.Alone}, Observer: n.observe, Log: log,
-		SettleEvery: o.SettleEvery, Sell: o.Sell, Strangers: o.Strangers, Named: o.Named, PhoneClaim: o.PhoneClaim, AlwaysOn: o.AlwaysOn,
+		SettleEvery: o.SettleEvery, Sell: o.Sell, Strangers: o.Strangers, Named: o.Named, Announce: n.announce, PhoneClaim: o.PhoneClaim, AlwaysOn: o.AlwaysOn,
 		Recall: func(_ ln.NodeID, _ []string, served string) { n.Recalled = served },
 		Learn:  func(id ln.NodeID, addrs []string) { n.Learned[id] = addrs }, Saved: n.checkSaved, Skipped: n.checkSkipped, KeepsReserve: o.AnchorReserve > 0,
 		AskHeights: o.Watchful, KeysByPeer: o.KeysByPeer, Crowded: o.Crowded, Deadlines: o.Deadlines,
@@ -149,7 +151,7 @@ func (w *World) Node(name string, o Options) *Node {
 	n.Groups = append(n.Groups, n.Mail.Add(group.Control, func(env group.Env) group.App {
 		return control.Start(control.Config{
 			Ring: ring, Shards: o.Shards, Chain: n.walletView, Coordinator: o.Hub, SettleEvery: o.SettleEvery, SettleWait: o.SettleWait,
-			Strangers: o.Strangers, MaxMembers: o.MaxMembers, Fees: o.Fees, Birth: n.shard.Birth, Disk: n.shard.Disk, AnchorReserve: o.AnchorReserve, Pool: o.Pool, Observer: n.observe, Log: log,
+			Strangers: o.Strangers, MaxMembers: o.MaxMembers, Fees: o.Fees, Birth: n.shard.Birth, Disk: n.shard.Disk, AnchorReserve: o.AnchorReserve, Pool: o.Pool, Describe: n.describe, Observer: n.observe, Log: log,
 		})(env)
 	}))
 	for i := range o.Shards {
@@ -255,6 +257,8 @@ func (n *Node) Call(request any) *grouptest.Call {
 	case *op.SettleInvoice:
 		hash := r.Preimage.Hash()
 		return n.ShardOf(hash[:]).Call(r)
+	case *op.SetPolicy:
+		alias = r.Channel
 	case *op.Close:
 		alias = r.Channel
 	case *op.RequestSplice:

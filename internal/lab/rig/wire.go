@@ -290,12 +290,12 @@ func (l *Lane) deliver(messages []lnwire.Message) {
 	if len(messages) == 0 || to.closed {
 		return
 	}
-	// A connection answers pings itself, and passes on nothing that it does not know.
+	// A connection answers pings itself, and passes on nothing that it does not know, or that is only for the graph.
 	messages = slices.DeleteFunc(messages, func(m lnwire.Message) bool {
 		switch m.(type) {
 		case *lnwire.Ping:
 			l.back.Inject(&lnwire.Pong{})
-		case *lnwire.Pong, *lnwire.Unknown:
+		case *lnwire.Pong, *lnwire.Unknown, *lnwire.ChannelAnnouncement, *lnwire.NodeAnnouncement:
 		default:
 			return false
 		}

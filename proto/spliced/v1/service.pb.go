@@ -1583,6 +1583,131 @@ func (x *GetChannelResponse) GetChannel() *Channel {
 	return nil
 }
 
+// A field that is absent keeps its value.
+type SetChannelPolicyRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Channel string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
+	// At most 10,000.
+	BaseFeeMsat *int64 `protobuf:"varint,2,opt,name=base_fee_msat,json=baseFeeMsat,proto3,oneof" json:"base_fee_msat,omitempty"`
+	// At most 10,000.
+	FeePpm *uint32 `protobuf:"varint,3,opt,name=fee_ppm,json=feePpm,proto3,oneof" json:"fee_ppm,omitempty"`
+	// From 34 to 1,008.
+	ExpiryDeltaBlocks *uint32 `protobuf:"varint,4,opt,name=expiry_delta_blocks,json=expiryDeltaBlocks,proto3,oneof" json:"expiry_delta_blocks,omitempty"`
+	// Follow the node's settings again. It excludes the three above.
+	UseDefault    bool `protobuf:"varint,5,opt,name=use_default,json=useDefault,proto3" json:"use_default,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetChannelPolicyRequest) Reset() {
+	*x = SetChannelPolicyRequest{}
+	mi := &file_spliced_v1_service_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetChannelPolicyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetChannelPolicyRequest) ProtoMessage() {}
+
+func (x *SetChannelPolicyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_service_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetChannelPolicyRequest.ProtoReflect.Descriptor instead.
+func (*SetChannelPolicyRequest) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *SetChannelPolicyRequest) GetChannel() string {
+	if x != nil {
+		return x.Channel
+	}
+	return ""
+}
+
+func (x *SetChannelPolicyRequest) GetBaseFeeMsat() int64 {
+	if x != nil && x.BaseFeeMsat != nil {
+		return *x.BaseFeeMsat
+	}
+	return 0
+}
+
+func (x *SetChannelPolicyRequest) GetFeePpm() uint32 {
+	if x != nil && x.FeePpm != nil {
+		return *x.FeePpm
+	}
+	return 0
+}
+
+func (x *SetChannelPolicyRequest) GetExpiryDeltaBlocks() uint32 {
+	if x != nil && x.ExpiryDeltaBlocks != nil {
+		return *x.ExpiryDeltaBlocks
+	}
+	return 0
+}
+
+func (x *SetChannelPolicyRequest) GetUseDefault() bool {
+	if x != nil {
+		return x.UseDefault
+	}
+	return false
+}
+
+type SetChannelPolicyResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Channel       *Channel               `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetChannelPolicyResponse) Reset() {
+	*x = SetChannelPolicyResponse{}
+	mi := &file_spliced_v1_service_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetChannelPolicyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetChannelPolicyResponse) ProtoMessage() {}
+
+func (x *SetChannelPolicyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_service_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetChannelPolicyResponse.ProtoReflect.Descriptor instead.
+func (*SetChannelPolicyResponse) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *SetChannelPolicyResponse) GetChannel() *Channel {
+	if x != nil {
+		return x.Channel
+	}
+	return nil
+}
+
 type CloseChannelRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Channel string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
@@ -1597,7 +1722,7 @@ type CloseChannelRequest struct {
 
 func (x *CloseChannelRequest) Reset() {
 	*x = CloseChannelRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[29]
+	mi := &file_spliced_v1_service_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1734,7 @@ func (x *CloseChannelRequest) String() string {
 func (*CloseChannelRequest) ProtoMessage() {}
 
 func (x *CloseChannelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[29]
+	mi := &file_spliced_v1_service_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1747,7 @@ func (x *CloseChannelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseChannelRequest.ProtoReflect.Descriptor instead.
 func (*CloseChannelRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{29}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CloseChannelRequest) GetChannel() string {
@@ -1655,7 +1780,7 @@ type CloseChannelResponse struct {
 
 func (x *CloseChannelResponse) Reset() {
 	*x = CloseChannelResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[30]
+	mi := &file_spliced_v1_service_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1667,7 +1792,7 @@ func (x *CloseChannelResponse) String() string {
 func (*CloseChannelResponse) ProtoMessage() {}
 
 func (x *CloseChannelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[30]
+	mi := &file_spliced_v1_service_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1680,7 +1805,7 @@ func (x *CloseChannelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseChannelResponse.ProtoReflect.Descriptor instead.
 func (*CloseChannelResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{30}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CloseChannelResponse) GetChannel() *Channel {
@@ -1703,7 +1828,7 @@ type QuoteChannelRequest struct {
 
 func (x *QuoteChannelRequest) Reset() {
 	*x = QuoteChannelRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[31]
+	mi := &file_spliced_v1_service_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1715,7 +1840,7 @@ func (x *QuoteChannelRequest) String() string {
 func (*QuoteChannelRequest) ProtoMessage() {}
 
 func (x *QuoteChannelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[31]
+	mi := &file_spliced_v1_service_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1728,7 +1853,7 @@ func (x *QuoteChannelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuoteChannelRequest.ProtoReflect.Descriptor instead.
 func (*QuoteChannelRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{31}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *QuoteChannelRequest) GetAmountMsat() int64 {
@@ -1762,7 +1887,7 @@ type QuoteChannelResponse struct {
 
 func (x *QuoteChannelResponse) Reset() {
 	*x = QuoteChannelResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[32]
+	mi := &file_spliced_v1_service_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1774,7 +1899,7 @@ func (x *QuoteChannelResponse) String() string {
 func (*QuoteChannelResponse) ProtoMessage() {}
 
 func (x *QuoteChannelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[32]
+	mi := &file_spliced_v1_service_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1787,7 +1912,7 @@ func (x *QuoteChannelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuoteChannelResponse.ProtoReflect.Descriptor instead.
 func (*QuoteChannelResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{32}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *QuoteChannelResponse) GetNodeId() string {
@@ -1820,7 +1945,7 @@ type BuyChannel struct {
 
 func (x *BuyChannel) Reset() {
 	*x = BuyChannel{}
-	mi := &file_spliced_v1_service_proto_msgTypes[33]
+	mi := &file_spliced_v1_service_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1832,7 +1957,7 @@ func (x *BuyChannel) String() string {
 func (*BuyChannel) ProtoMessage() {}
 
 func (x *BuyChannel) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[33]
+	mi := &file_spliced_v1_service_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1845,7 +1970,7 @@ func (x *BuyChannel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyChannel.ProtoReflect.Descriptor instead.
 func (*BuyChannel) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{33}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *BuyChannel) GetOpeningFeeLimitMsat() int64 {
@@ -1900,7 +2025,7 @@ type CreateInvoiceRequest struct {
 
 func (x *CreateInvoiceRequest) Reset() {
 	*x = CreateInvoiceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[34]
+	mi := &file_spliced_v1_service_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1912,7 +2037,7 @@ func (x *CreateInvoiceRequest) String() string {
 func (*CreateInvoiceRequest) ProtoMessage() {}
 
 func (x *CreateInvoiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[34]
+	mi := &file_spliced_v1_service_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1925,7 +2050,7 @@ func (x *CreateInvoiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateInvoiceRequest.ProtoReflect.Descriptor instead.
 func (*CreateInvoiceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{34}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CreateInvoiceRequest) GetAmountMsat() int64 {
@@ -1995,7 +2120,7 @@ type CreateInvoiceResponse struct {
 
 func (x *CreateInvoiceResponse) Reset() {
 	*x = CreateInvoiceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[35]
+	mi := &file_spliced_v1_service_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2007,7 +2132,7 @@ func (x *CreateInvoiceResponse) String() string {
 func (*CreateInvoiceResponse) ProtoMessage() {}
 
 func (x *CreateInvoiceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[35]
+	mi := &file_spliced_v1_service_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2020,7 +2145,7 @@ func (x *CreateInvoiceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateInvoiceResponse.ProtoReflect.Descriptor instead.
 func (*CreateInvoiceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{35}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CreateInvoiceResponse) GetInvoice() *Invoice {
@@ -2046,7 +2171,7 @@ type SettleInvoiceRequest struct {
 
 func (x *SettleInvoiceRequest) Reset() {
 	*x = SettleInvoiceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[36]
+	mi := &file_spliced_v1_service_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2058,7 +2183,7 @@ func (x *SettleInvoiceRequest) String() string {
 func (*SettleInvoiceRequest) ProtoMessage() {}
 
 func (x *SettleInvoiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[36]
+	mi := &file_spliced_v1_service_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2071,7 +2196,7 @@ func (x *SettleInvoiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleInvoiceRequest.ProtoReflect.Descriptor instead.
 func (*SettleInvoiceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{36}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SettleInvoiceRequest) GetPreimage() string {
@@ -2090,7 +2215,7 @@ type SettleInvoiceResponse struct {
 
 func (x *SettleInvoiceResponse) Reset() {
 	*x = SettleInvoiceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[37]
+	mi := &file_spliced_v1_service_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2102,7 +2227,7 @@ func (x *SettleInvoiceResponse) String() string {
 func (*SettleInvoiceResponse) ProtoMessage() {}
 
 func (x *SettleInvoiceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[37]
+	mi := &file_spliced_v1_service_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2115,7 +2240,7 @@ func (x *SettleInvoiceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleInvoiceResponse.ProtoReflect.Descriptor instead.
 func (*SettleInvoiceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{37}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SettleInvoiceResponse) GetInvoice() *Invoice {
@@ -2134,7 +2259,7 @@ type CancelInvoiceRequest struct {
 
 func (x *CancelInvoiceRequest) Reset() {
 	*x = CancelInvoiceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[38]
+	mi := &file_spliced_v1_service_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2146,7 +2271,7 @@ func (x *CancelInvoiceRequest) String() string {
 func (*CancelInvoiceRequest) ProtoMessage() {}
 
 func (x *CancelInvoiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[38]
+	mi := &file_spliced_v1_service_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2159,7 +2284,7 @@ func (x *CancelInvoiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelInvoiceRequest.ProtoReflect.Descriptor instead.
 func (*CancelInvoiceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{38}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CancelInvoiceRequest) GetPaymentHash() string {
@@ -2178,7 +2303,7 @@ type CancelInvoiceResponse struct {
 
 func (x *CancelInvoiceResponse) Reset() {
 	*x = CancelInvoiceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[39]
+	mi := &file_spliced_v1_service_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2190,7 +2315,7 @@ func (x *CancelInvoiceResponse) String() string {
 func (*CancelInvoiceResponse) ProtoMessage() {}
 
 func (x *CancelInvoiceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[39]
+	mi := &file_spliced_v1_service_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2203,7 +2328,7 @@ func (x *CancelInvoiceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelInvoiceResponse.ProtoReflect.Descriptor instead.
 func (*CancelInvoiceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{39}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CancelInvoiceResponse) GetInvoice() *Invoice {
@@ -2225,7 +2350,7 @@ type GetInvoiceRequest struct {
 
 func (x *GetInvoiceRequest) Reset() {
 	*x = GetInvoiceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[40]
+	mi := &file_spliced_v1_service_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2237,7 +2362,7 @@ func (x *GetInvoiceRequest) String() string {
 func (*GetInvoiceRequest) ProtoMessage() {}
 
 func (x *GetInvoiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[40]
+	mi := &file_spliced_v1_service_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2250,7 +2375,7 @@ func (x *GetInvoiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInvoiceRequest.ProtoReflect.Descriptor instead.
 func (*GetInvoiceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{40}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetInvoiceRequest) GetPaymentHash() string {
@@ -2276,7 +2401,7 @@ type DecodeInvoiceRequest struct {
 
 func (x *DecodeInvoiceRequest) Reset() {
 	*x = DecodeInvoiceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[41]
+	mi := &file_spliced_v1_service_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2288,7 +2413,7 @@ func (x *DecodeInvoiceRequest) String() string {
 func (*DecodeInvoiceRequest) ProtoMessage() {}
 
 func (x *DecodeInvoiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[41]
+	mi := &file_spliced_v1_service_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2301,7 +2426,7 @@ func (x *DecodeInvoiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecodeInvoiceRequest.ProtoReflect.Descriptor instead.
 func (*DecodeInvoiceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{41}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *DecodeInvoiceRequest) GetInvoice() string {
@@ -2333,7 +2458,7 @@ type DecodeInvoiceResponse struct {
 
 func (x *DecodeInvoiceResponse) Reset() {
 	*x = DecodeInvoiceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[42]
+	mi := &file_spliced_v1_service_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2345,7 +2470,7 @@ func (x *DecodeInvoiceResponse) String() string {
 func (*DecodeInvoiceResponse) ProtoMessage() {}
 
 func (x *DecodeInvoiceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[42]
+	mi := &file_spliced_v1_service_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2358,7 +2483,7 @@ func (x *DecodeInvoiceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecodeInvoiceResponse.ProtoReflect.Descriptor instead.
 func (*DecodeInvoiceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{42}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *DecodeInvoiceResponse) GetNodeId() string {
@@ -2441,7 +2566,7 @@ type RouteHint struct {
 
 func (x *RouteHint) Reset() {
 	*x = RouteHint{}
-	mi := &file_spliced_v1_service_proto_msgTypes[43]
+	mi := &file_spliced_v1_service_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2453,7 +2578,7 @@ func (x *RouteHint) String() string {
 func (*RouteHint) ProtoMessage() {}
 
 func (x *RouteHint) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[43]
+	mi := &file_spliced_v1_service_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2466,7 +2591,7 @@ func (x *RouteHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteHint.ProtoReflect.Descriptor instead.
 func (*RouteHint) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{43}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RouteHint) GetHops() []*Hint {
@@ -2488,7 +2613,7 @@ type QuotePaymentRequest struct {
 
 func (x *QuotePaymentRequest) Reset() {
 	*x = QuotePaymentRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[44]
+	mi := &file_spliced_v1_service_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2500,7 +2625,7 @@ func (x *QuotePaymentRequest) String() string {
 func (*QuotePaymentRequest) ProtoMessage() {}
 
 func (x *QuotePaymentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[44]
+	mi := &file_spliced_v1_service_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2513,7 +2638,7 @@ func (x *QuotePaymentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotePaymentRequest.ProtoReflect.Descriptor instead.
 func (*QuotePaymentRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{44}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *QuotePaymentRequest) GetInvoice() string {
@@ -2548,7 +2673,7 @@ type QuotePaymentResponse struct {
 
 func (x *QuotePaymentResponse) Reset() {
 	*x = QuotePaymentResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[45]
+	mi := &file_spliced_v1_service_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2560,7 +2685,7 @@ func (x *QuotePaymentResponse) String() string {
 func (*QuotePaymentResponse) ProtoMessage() {}
 
 func (x *QuotePaymentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[45]
+	mi := &file_spliced_v1_service_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2573,7 +2698,7 @@ func (x *QuotePaymentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotePaymentResponse.ProtoReflect.Descriptor instead.
 func (*QuotePaymentResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{45}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *QuotePaymentResponse) GetAmountMsat() int64 {
@@ -2600,7 +2725,7 @@ type PruneHistoryRequest struct {
 
 func (x *PruneHistoryRequest) Reset() {
 	*x = PruneHistoryRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[46]
+	mi := &file_spliced_v1_service_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2612,7 +2737,7 @@ func (x *PruneHistoryRequest) String() string {
 func (*PruneHistoryRequest) ProtoMessage() {}
 
 func (x *PruneHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[46]
+	mi := &file_spliced_v1_service_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2625,7 +2750,7 @@ func (x *PruneHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PruneHistoryRequest.ProtoReflect.Descriptor instead.
 func (*PruneHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{46}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *PruneHistoryRequest) GetBefore() *timestamppb.Timestamp {
@@ -2647,7 +2772,7 @@ type PruneHistoryResponse struct {
 
 func (x *PruneHistoryResponse) Reset() {
 	*x = PruneHistoryResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[47]
+	mi := &file_spliced_v1_service_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2659,7 +2784,7 @@ func (x *PruneHistoryResponse) String() string {
 func (*PruneHistoryResponse) ProtoMessage() {}
 
 func (x *PruneHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[47]
+	mi := &file_spliced_v1_service_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2672,7 +2797,7 @@ func (x *PruneHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PruneHistoryResponse.ProtoReflect.Descriptor instead.
 func (*PruneHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{47}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *PruneHistoryResponse) GetPayments() int64 {
@@ -2705,7 +2830,7 @@ type GetInvoiceResponse struct {
 
 func (x *GetInvoiceResponse) Reset() {
 	*x = GetInvoiceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[48]
+	mi := &file_spliced_v1_service_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2717,7 +2842,7 @@ func (x *GetInvoiceResponse) String() string {
 func (*GetInvoiceResponse) ProtoMessage() {}
 
 func (x *GetInvoiceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[48]
+	mi := &file_spliced_v1_service_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2730,7 +2855,7 @@ func (x *GetInvoiceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInvoiceResponse.ProtoReflect.Descriptor instead.
 func (*GetInvoiceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{48}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *GetInvoiceResponse) GetInvoice() *Invoice {
@@ -2759,7 +2884,7 @@ type PayInvoiceRequest struct {
 
 func (x *PayInvoiceRequest) Reset() {
 	*x = PayInvoiceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[49]
+	mi := &file_spliced_v1_service_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2771,7 +2896,7 @@ func (x *PayInvoiceRequest) String() string {
 func (*PayInvoiceRequest) ProtoMessage() {}
 
 func (x *PayInvoiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[49]
+	mi := &file_spliced_v1_service_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2784,7 +2909,7 @@ func (x *PayInvoiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayInvoiceRequest.ProtoReflect.Descriptor instead.
 func (*PayInvoiceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{49}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *PayInvoiceRequest) GetIdempotencyKey() string {
@@ -2838,7 +2963,7 @@ type PayInvoiceResponse struct {
 
 func (x *PayInvoiceResponse) Reset() {
 	*x = PayInvoiceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[50]
+	mi := &file_spliced_v1_service_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2850,7 +2975,7 @@ func (x *PayInvoiceResponse) String() string {
 func (*PayInvoiceResponse) ProtoMessage() {}
 
 func (x *PayInvoiceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[50]
+	mi := &file_spliced_v1_service_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2863,7 +2988,7 @@ func (x *PayInvoiceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PayInvoiceResponse.ProtoReflect.Descriptor instead.
 func (*PayInvoiceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{50}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *PayInvoiceResponse) GetPayment() *Payment {
@@ -2892,7 +3017,7 @@ type KeysendRequest struct {
 
 func (x *KeysendRequest) Reset() {
 	*x = KeysendRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[51]
+	mi := &file_spliced_v1_service_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2904,7 +3029,7 @@ func (x *KeysendRequest) String() string {
 func (*KeysendRequest) ProtoMessage() {}
 
 func (x *KeysendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[51]
+	mi := &file_spliced_v1_service_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2917,7 +3042,7 @@ func (x *KeysendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysendRequest.ProtoReflect.Descriptor instead.
 func (*KeysendRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{51}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *KeysendRequest) GetIdempotencyKey() string {
@@ -2978,7 +3103,7 @@ type KeysendResponse struct {
 
 func (x *KeysendResponse) Reset() {
 	*x = KeysendResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[52]
+	mi := &file_spliced_v1_service_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2990,7 +3115,7 @@ func (x *KeysendResponse) String() string {
 func (*KeysendResponse) ProtoMessage() {}
 
 func (x *KeysendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[52]
+	mi := &file_spliced_v1_service_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3003,7 +3128,7 @@ func (x *KeysendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeysendResponse.ProtoReflect.Descriptor instead.
 func (*KeysendResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{52}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *KeysendResponse) GetPayment() *Payment {
@@ -3025,7 +3150,7 @@ type GetPaymentRequest struct {
 
 func (x *GetPaymentRequest) Reset() {
 	*x = GetPaymentRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[53]
+	mi := &file_spliced_v1_service_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3037,7 +3162,7 @@ func (x *GetPaymentRequest) String() string {
 func (*GetPaymentRequest) ProtoMessage() {}
 
 func (x *GetPaymentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[53]
+	mi := &file_spliced_v1_service_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3050,7 +3175,7 @@ func (x *GetPaymentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPaymentRequest.ProtoReflect.Descriptor instead.
 func (*GetPaymentRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{53}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *GetPaymentRequest) GetPaymentHash() string {
@@ -3076,7 +3201,7 @@ type GetPaymentResponse struct {
 
 func (x *GetPaymentResponse) Reset() {
 	*x = GetPaymentResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[54]
+	mi := &file_spliced_v1_service_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3088,7 +3213,7 @@ func (x *GetPaymentResponse) String() string {
 func (*GetPaymentResponse) ProtoMessage() {}
 
 func (x *GetPaymentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[54]
+	mi := &file_spliced_v1_service_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3101,7 +3226,7 @@ func (x *GetPaymentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPaymentResponse.ProtoReflect.Descriptor instead.
 func (*GetPaymentResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{54}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *GetPaymentResponse) GetPayment() *Payment {
@@ -3128,7 +3253,7 @@ type SpliceInRequest struct {
 
 func (x *SpliceInRequest) Reset() {
 	*x = SpliceInRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[55]
+	mi := &file_spliced_v1_service_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3140,7 +3265,7 @@ func (x *SpliceInRequest) String() string {
 func (*SpliceInRequest) ProtoMessage() {}
 
 func (x *SpliceInRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[55]
+	mi := &file_spliced_v1_service_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3153,7 +3278,7 @@ func (x *SpliceInRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpliceInRequest.ProtoReflect.Descriptor instead.
 func (*SpliceInRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{55}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *SpliceInRequest) GetIdempotencyKey() string {
@@ -3214,7 +3339,7 @@ type SpliceInResponse struct {
 
 func (x *SpliceInResponse) Reset() {
 	*x = SpliceInResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[56]
+	mi := &file_spliced_v1_service_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3226,7 +3351,7 @@ func (x *SpliceInResponse) String() string {
 func (*SpliceInResponse) ProtoMessage() {}
 
 func (x *SpliceInResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[56]
+	mi := &file_spliced_v1_service_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3239,7 +3364,7 @@ func (x *SpliceInResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpliceInResponse.ProtoReflect.Descriptor instead.
 func (*SpliceInResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{56}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *SpliceInResponse) GetSplice() *Splice {
@@ -3270,7 +3395,7 @@ type SpliceOutRequest struct {
 
 func (x *SpliceOutRequest) Reset() {
 	*x = SpliceOutRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[57]
+	mi := &file_spliced_v1_service_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3282,7 +3407,7 @@ func (x *SpliceOutRequest) String() string {
 func (*SpliceOutRequest) ProtoMessage() {}
 
 func (x *SpliceOutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[57]
+	mi := &file_spliced_v1_service_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3295,7 +3420,7 @@ func (x *SpliceOutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpliceOutRequest.ProtoReflect.Descriptor instead.
 func (*SpliceOutRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{57}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *SpliceOutRequest) GetIdempotencyKey() string {
@@ -3370,7 +3495,7 @@ type SpliceOutResponse struct {
 
 func (x *SpliceOutResponse) Reset() {
 	*x = SpliceOutResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[58]
+	mi := &file_spliced_v1_service_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3382,7 +3507,7 @@ func (x *SpliceOutResponse) String() string {
 func (*SpliceOutResponse) ProtoMessage() {}
 
 func (x *SpliceOutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[58]
+	mi := &file_spliced_v1_service_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3395,7 +3520,7 @@ func (x *SpliceOutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpliceOutResponse.ProtoReflect.Descriptor instead.
 func (*SpliceOutResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{58}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *SpliceOutResponse) GetSplice() *Splice {
@@ -3417,7 +3542,7 @@ type CancelSpliceRequest struct {
 
 func (x *CancelSpliceRequest) Reset() {
 	*x = CancelSpliceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[59]
+	mi := &file_spliced_v1_service_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3429,7 +3554,7 @@ func (x *CancelSpliceRequest) String() string {
 func (*CancelSpliceRequest) ProtoMessage() {}
 
 func (x *CancelSpliceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[59]
+	mi := &file_spliced_v1_service_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3442,7 +3567,7 @@ func (x *CancelSpliceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelSpliceRequest.ProtoReflect.Descriptor instead.
 func (*CancelSpliceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{59}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *CancelSpliceRequest) GetChannel() string {
@@ -3468,7 +3593,7 @@ type CancelSpliceResponse struct {
 
 func (x *CancelSpliceResponse) Reset() {
 	*x = CancelSpliceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[60]
+	mi := &file_spliced_v1_service_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3480,7 +3605,7 @@ func (x *CancelSpliceResponse) String() string {
 func (*CancelSpliceResponse) ProtoMessage() {}
 
 func (x *CancelSpliceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[60]
+	mi := &file_spliced_v1_service_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3493,7 +3618,7 @@ func (x *CancelSpliceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelSpliceResponse.ProtoReflect.Descriptor instead.
 func (*CancelSpliceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{60}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *CancelSpliceResponse) GetSplice() *Splice {
@@ -3515,7 +3640,7 @@ type BumpSpliceRequest struct {
 
 func (x *BumpSpliceRequest) Reset() {
 	*x = BumpSpliceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[61]
+	mi := &file_spliced_v1_service_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3527,7 +3652,7 @@ func (x *BumpSpliceRequest) String() string {
 func (*BumpSpliceRequest) ProtoMessage() {}
 
 func (x *BumpSpliceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[61]
+	mi := &file_spliced_v1_service_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3540,7 +3665,7 @@ func (x *BumpSpliceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BumpSpliceRequest.ProtoReflect.Descriptor instead.
 func (*BumpSpliceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{61}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *BumpSpliceRequest) GetChannel() string {
@@ -3573,7 +3698,7 @@ type BumpSpliceResponse struct {
 
 func (x *BumpSpliceResponse) Reset() {
 	*x = BumpSpliceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[62]
+	mi := &file_spliced_v1_service_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3585,7 +3710,7 @@ func (x *BumpSpliceResponse) String() string {
 func (*BumpSpliceResponse) ProtoMessage() {}
 
 func (x *BumpSpliceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[62]
+	mi := &file_spliced_v1_service_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3598,7 +3723,7 @@ func (x *BumpSpliceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BumpSpliceResponse.ProtoReflect.Descriptor instead.
 func (*BumpSpliceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{62}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *BumpSpliceResponse) GetChannel() *Channel {
@@ -3620,7 +3745,7 @@ type ListSplicesRequest struct {
 
 func (x *ListSplicesRequest) Reset() {
 	*x = ListSplicesRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[63]
+	mi := &file_spliced_v1_service_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3632,7 +3757,7 @@ func (x *ListSplicesRequest) String() string {
 func (*ListSplicesRequest) ProtoMessage() {}
 
 func (x *ListSplicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[63]
+	mi := &file_spliced_v1_service_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3645,7 +3770,7 @@ func (x *ListSplicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSplicesRequest.ProtoReflect.Descriptor instead.
 func (*ListSplicesRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{63}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ListSplicesRequest) GetChannel() string {
@@ -3679,7 +3804,7 @@ type ListSplicesResponse struct {
 
 func (x *ListSplicesResponse) Reset() {
 	*x = ListSplicesResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[64]
+	mi := &file_spliced_v1_service_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3691,7 +3816,7 @@ func (x *ListSplicesResponse) String() string {
 func (*ListSplicesResponse) ProtoMessage() {}
 
 func (x *ListSplicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[64]
+	mi := &file_spliced_v1_service_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3704,7 +3829,7 @@ func (x *ListSplicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSplicesResponse.ProtoReflect.Descriptor instead.
 func (*ListSplicesResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{64}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ListSplicesResponse) GetSplices() []*Splice {
@@ -3735,7 +3860,7 @@ type RunSettlementRequest struct {
 
 func (x *RunSettlementRequest) Reset() {
 	*x = RunSettlementRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[65]
+	mi := &file_spliced_v1_service_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3747,7 +3872,7 @@ func (x *RunSettlementRequest) String() string {
 func (*RunSettlementRequest) ProtoMessage() {}
 
 func (x *RunSettlementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[65]
+	mi := &file_spliced_v1_service_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3760,7 +3885,7 @@ func (x *RunSettlementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunSettlementRequest.ProtoReflect.Descriptor instead.
 func (*RunSettlementRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{65}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *RunSettlementRequest) GetIdempotencyKey() string {
@@ -3803,7 +3928,7 @@ type RunSettlementResponse struct {
 
 func (x *RunSettlementResponse) Reset() {
 	*x = RunSettlementResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[66]
+	mi := &file_spliced_v1_service_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3815,7 +3940,7 @@ func (x *RunSettlementResponse) String() string {
 func (*RunSettlementResponse) ProtoMessage() {}
 
 func (x *RunSettlementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[66]
+	mi := &file_spliced_v1_service_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3828,7 +3953,7 @@ func (x *RunSettlementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunSettlementResponse.ProtoReflect.Descriptor instead.
 func (*RunSettlementResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{66}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *RunSettlementResponse) GetSettlements() []*Settlement {
@@ -3859,7 +3984,7 @@ type BumpSettlementRequest struct {
 
 func (x *BumpSettlementRequest) Reset() {
 	*x = BumpSettlementRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[67]
+	mi := &file_spliced_v1_service_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3871,7 +3996,7 @@ func (x *BumpSettlementRequest) String() string {
 func (*BumpSettlementRequest) ProtoMessage() {}
 
 func (x *BumpSettlementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[67]
+	mi := &file_spliced_v1_service_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3884,7 +4009,7 @@ func (x *BumpSettlementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BumpSettlementRequest.ProtoReflect.Descriptor instead.
 func (*BumpSettlementRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{67}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *BumpSettlementRequest) GetSettlementId() uint64 {
@@ -3924,7 +4049,7 @@ type BumpSettlementResponse struct {
 
 func (x *BumpSettlementResponse) Reset() {
 	*x = BumpSettlementResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[68]
+	mi := &file_spliced_v1_service_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3936,7 +4061,7 @@ func (x *BumpSettlementResponse) String() string {
 func (*BumpSettlementResponse) ProtoMessage() {}
 
 func (x *BumpSettlementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[68]
+	mi := &file_spliced_v1_service_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3949,7 +4074,7 @@ func (x *BumpSettlementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BumpSettlementResponse.ProtoReflect.Descriptor instead.
 func (*BumpSettlementResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{68}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *BumpSettlementResponse) GetSettlement() *Settlement {
@@ -3970,7 +4095,7 @@ type ListSettlementsRequest struct {
 
 func (x *ListSettlementsRequest) Reset() {
 	*x = ListSettlementsRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[69]
+	mi := &file_spliced_v1_service_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3982,7 +4107,7 @@ func (x *ListSettlementsRequest) String() string {
 func (*ListSettlementsRequest) ProtoMessage() {}
 
 func (x *ListSettlementsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[69]
+	mi := &file_spliced_v1_service_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3995,7 +4120,7 @@ func (x *ListSettlementsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSettlementsRequest.ProtoReflect.Descriptor instead.
 func (*ListSettlementsRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{69}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ListSettlementsRequest) GetOpenOnly() bool {
@@ -4033,7 +4158,7 @@ type ListSettlementsResponse struct {
 
 func (x *ListSettlementsResponse) Reset() {
 	*x = ListSettlementsResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[70]
+	mi := &file_spliced_v1_service_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4045,7 +4170,7 @@ func (x *ListSettlementsResponse) String() string {
 func (*ListSettlementsResponse) ProtoMessage() {}
 
 func (x *ListSettlementsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[70]
+	mi := &file_spliced_v1_service_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4058,7 +4183,7 @@ func (x *ListSettlementsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSettlementsResponse.ProtoReflect.Descriptor instead.
 func (*ListSettlementsResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{70}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ListSettlementsResponse) GetSettlements() []*Settlement {
@@ -4099,7 +4224,7 @@ type ListSpliceRequestsRequest struct {
 
 func (x *ListSpliceRequestsRequest) Reset() {
 	*x = ListSpliceRequestsRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[71]
+	mi := &file_spliced_v1_service_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4111,7 +4236,7 @@ func (x *ListSpliceRequestsRequest) String() string {
 func (*ListSpliceRequestsRequest) ProtoMessage() {}
 
 func (x *ListSpliceRequestsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[71]
+	mi := &file_spliced_v1_service_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4124,7 +4249,7 @@ func (x *ListSpliceRequestsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSpliceRequestsRequest.ProtoReflect.Descriptor instead.
 func (*ListSpliceRequestsRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{71}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ListSpliceRequestsRequest) GetPageSize() int32 {
@@ -4151,7 +4276,7 @@ type ListSpliceRequestsResponse struct {
 
 func (x *ListSpliceRequestsResponse) Reset() {
 	*x = ListSpliceRequestsResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[72]
+	mi := &file_spliced_v1_service_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4163,7 +4288,7 @@ func (x *ListSpliceRequestsResponse) String() string {
 func (*ListSpliceRequestsResponse) ProtoMessage() {}
 
 func (x *ListSpliceRequestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[72]
+	mi := &file_spliced_v1_service_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4176,7 +4301,7 @@ func (x *ListSpliceRequestsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSpliceRequestsResponse.ProtoReflect.Descriptor instead.
 func (*ListSpliceRequestsResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{72}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ListSpliceRequestsResponse) GetRequests() []*SpliceRequest {
@@ -4202,7 +4327,7 @@ type GetSettlementRequest struct {
 
 func (x *GetSettlementRequest) Reset() {
 	*x = GetSettlementRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[73]
+	mi := &file_spliced_v1_service_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4214,7 +4339,7 @@ func (x *GetSettlementRequest) String() string {
 func (*GetSettlementRequest) ProtoMessage() {}
 
 func (x *GetSettlementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[73]
+	mi := &file_spliced_v1_service_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4227,7 +4352,7 @@ func (x *GetSettlementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettlementRequest.ProtoReflect.Descriptor instead.
 func (*GetSettlementRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{73}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *GetSettlementRequest) GetSettlementId() uint64 {
@@ -4246,7 +4371,7 @@ type GetSettlementResponse struct {
 
 func (x *GetSettlementResponse) Reset() {
 	*x = GetSettlementResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[74]
+	mi := &file_spliced_v1_service_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4258,7 +4383,7 @@ func (x *GetSettlementResponse) String() string {
 func (*GetSettlementResponse) ProtoMessage() {}
 
 func (x *GetSettlementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[74]
+	mi := &file_spliced_v1_service_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4271,7 +4396,7 @@ func (x *GetSettlementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettlementResponse.ProtoReflect.Descriptor instead.
 func (*GetSettlementResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{74}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *GetSettlementResponse) GetSettlement() *Settlement {
@@ -4296,7 +4421,7 @@ type ListInvoicesRequest struct {
 
 func (x *ListInvoicesRequest) Reset() {
 	*x = ListInvoicesRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[75]
+	mi := &file_spliced_v1_service_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4308,7 +4433,7 @@ func (x *ListInvoicesRequest) String() string {
 func (*ListInvoicesRequest) ProtoMessage() {}
 
 func (x *ListInvoicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[75]
+	mi := &file_spliced_v1_service_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4321,7 +4446,7 @@ func (x *ListInvoicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListInvoicesRequest.ProtoReflect.Descriptor instead.
 func (*ListInvoicesRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{75}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ListInvoicesRequest) GetPageSize() int32 {
@@ -4376,7 +4501,7 @@ type ListInvoicesResponse struct {
 
 func (x *ListInvoicesResponse) Reset() {
 	*x = ListInvoicesResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[76]
+	mi := &file_spliced_v1_service_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4388,7 +4513,7 @@ func (x *ListInvoicesResponse) String() string {
 func (*ListInvoicesResponse) ProtoMessage() {}
 
 func (x *ListInvoicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[76]
+	mi := &file_spliced_v1_service_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4401,7 +4526,7 @@ func (x *ListInvoicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListInvoicesResponse.ProtoReflect.Descriptor instead.
 func (*ListInvoicesResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{76}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ListInvoicesResponse) GetInvoices() []*Invoice {
@@ -4432,7 +4557,7 @@ type ListPaymentsRequest struct {
 
 func (x *ListPaymentsRequest) Reset() {
 	*x = ListPaymentsRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[77]
+	mi := &file_spliced_v1_service_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4444,7 +4569,7 @@ func (x *ListPaymentsRequest) String() string {
 func (*ListPaymentsRequest) ProtoMessage() {}
 
 func (x *ListPaymentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[77]
+	mi := &file_spliced_v1_service_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4457,7 +4582,7 @@ func (x *ListPaymentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPaymentsRequest.ProtoReflect.Descriptor instead.
 func (*ListPaymentsRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{77}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ListPaymentsRequest) GetPageSize() int32 {
@@ -4505,7 +4630,7 @@ type ListPaymentsResponse struct {
 
 func (x *ListPaymentsResponse) Reset() {
 	*x = ListPaymentsResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[78]
+	mi := &file_spliced_v1_service_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4517,7 +4642,7 @@ func (x *ListPaymentsResponse) String() string {
 func (*ListPaymentsResponse) ProtoMessage() {}
 
 func (x *ListPaymentsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[78]
+	mi := &file_spliced_v1_service_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4530,7 +4655,7 @@ func (x *ListPaymentsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPaymentsResponse.ProtoReflect.Descriptor instead.
 func (*ListPaymentsResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{78}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *ListPaymentsResponse) GetPayments() []*Payment {
@@ -4565,7 +4690,7 @@ type BuyInboundRequest struct {
 
 func (x *BuyInboundRequest) Reset() {
 	*x = BuyInboundRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[79]
+	mi := &file_spliced_v1_service_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4577,7 +4702,7 @@ func (x *BuyInboundRequest) String() string {
 func (*BuyInboundRequest) ProtoMessage() {}
 
 func (x *BuyInboundRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[79]
+	mi := &file_spliced_v1_service_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4590,7 +4715,7 @@ func (x *BuyInboundRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyInboundRequest.ProtoReflect.Descriptor instead.
 func (*BuyInboundRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{79}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *BuyInboundRequest) GetIdempotencyKey() string {
@@ -4651,7 +4776,7 @@ type BuyInboundResponse struct {
 
 func (x *BuyInboundResponse) Reset() {
 	*x = BuyInboundResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[80]
+	mi := &file_spliced_v1_service_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4663,7 +4788,7 @@ func (x *BuyInboundResponse) String() string {
 func (*BuyInboundResponse) ProtoMessage() {}
 
 func (x *BuyInboundResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[80]
+	mi := &file_spliced_v1_service_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4676,7 +4801,7 @@ func (x *BuyInboundResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyInboundResponse.ProtoReflect.Descriptor instead.
 func (*BuyInboundResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{80}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *BuyInboundResponse) GetSplice() *Splice {
@@ -4699,7 +4824,7 @@ type QuoteSpliceRequest struct {
 
 func (x *QuoteSpliceRequest) Reset() {
 	*x = QuoteSpliceRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[81]
+	mi := &file_spliced_v1_service_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4711,7 +4836,7 @@ func (x *QuoteSpliceRequest) String() string {
 func (*QuoteSpliceRequest) ProtoMessage() {}
 
 func (x *QuoteSpliceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[81]
+	mi := &file_spliced_v1_service_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4724,7 +4849,7 @@ func (x *QuoteSpliceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuoteSpliceRequest.ProtoReflect.Descriptor instead.
 func (*QuoteSpliceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{81}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *QuoteSpliceRequest) GetRequest() isQuoteSpliceRequest_Request {
@@ -4783,7 +4908,7 @@ type QuoteSpliceResponse struct {
 
 func (x *QuoteSpliceResponse) Reset() {
 	*x = QuoteSpliceResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[82]
+	mi := &file_spliced_v1_service_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4795,7 +4920,7 @@ func (x *QuoteSpliceResponse) String() string {
 func (*QuoteSpliceResponse) ProtoMessage() {}
 
 func (x *QuoteSpliceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[82]
+	mi := &file_spliced_v1_service_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4808,7 +4933,7 @@ func (x *QuoteSpliceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuoteSpliceResponse.ProtoReflect.Descriptor instead.
 func (*QuoteSpliceResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{82}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *QuoteSpliceResponse) GetFeeSat() int64 {
@@ -4851,7 +4976,7 @@ type SubscribeEventsRequest struct {
 
 func (x *SubscribeEventsRequest) Reset() {
 	*x = SubscribeEventsRequest{}
-	mi := &file_spliced_v1_service_proto_msgTypes[83]
+	mi := &file_spliced_v1_service_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4863,7 +4988,7 @@ func (x *SubscribeEventsRequest) String() string {
 func (*SubscribeEventsRequest) ProtoMessage() {}
 
 func (x *SubscribeEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[83]
+	mi := &file_spliced_v1_service_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4876,7 +5001,7 @@ func (x *SubscribeEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeEventsRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeEventsRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{83}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *SubscribeEventsRequest) GetCursor() string {
@@ -4905,7 +5030,7 @@ type SubscribeEventsResponse struct {
 
 func (x *SubscribeEventsResponse) Reset() {
 	*x = SubscribeEventsResponse{}
-	mi := &file_spliced_v1_service_proto_msgTypes[84]
+	mi := &file_spliced_v1_service_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4917,7 +5042,7 @@ func (x *SubscribeEventsResponse) String() string {
 func (*SubscribeEventsResponse) ProtoMessage() {}
 
 func (x *SubscribeEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_service_proto_msgTypes[84]
+	mi := &file_spliced_v1_service_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4930,7 +5055,7 @@ func (x *SubscribeEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeEventsResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeEventsResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_service_proto_rawDescGZIP(), []int{84}
+	return file_spliced_v1_service_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *SubscribeEventsResponse) GetEvents() []*Event {
@@ -5053,6 +5178,19 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\x11GetChannelRequest\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\"C\n" +
 	"\x12GetChannelResponse\x12-\n" +
+	"\achannel\x18\x01 \x01(\v2\x13.spliced.v1.ChannelR\achannel\"\x86\x02\n" +
+	"\x17SetChannelPolicyRequest\x12\x18\n" +
+	"\achannel\x18\x01 \x01(\tR\achannel\x12'\n" +
+	"\rbase_fee_msat\x18\x02 \x01(\x03H\x00R\vbaseFeeMsat\x88\x01\x01\x12\x1c\n" +
+	"\afee_ppm\x18\x03 \x01(\rH\x01R\x06feePpm\x88\x01\x01\x123\n" +
+	"\x13expiry_delta_blocks\x18\x04 \x01(\rH\x02R\x11expiryDeltaBlocks\x88\x01\x01\x12\x1f\n" +
+	"\vuse_default\x18\x05 \x01(\bR\n" +
+	"useDefaultB\x10\n" +
+	"\x0e_base_fee_msatB\n" +
+	"\n" +
+	"\b_fee_ppmB\x16\n" +
+	"\x14_expiry_delta_blocks\"I\n" +
+	"\x18SetChannelPolicyResponse\x12-\n" +
 	"\achannel\x18\x01 \x01(\v2\x13.spliced.v1.ChannelR\achannel\"f\n" +
 	"\x13CloseChannelRequest\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x14\n" +
@@ -5299,7 +5437,7 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"from_start\x18\x02 \x01(\bR\tfromStart\"\\\n" +
 	"\x17SubscribeEventsResponse\x12)\n" +
 	"\x06events\x18\x01 \x03(\v2\x11.spliced.v1.EventR\x06events\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor2\xd9\x1e\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor2\xb8\x1f\n" +
 	"\vNodeService\x12B\n" +
 	"\aGetInfo\x12\x1a.spliced.v1.GetInfoRequest\x1a\x1b.spliced.v1.GetInfoResponse\x12K\n" +
 	"\n" +
@@ -5328,7 +5466,8 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\fListChannels\x12\x1f.spliced.v1.ListChannelsRequest\x1a .spliced.v1.ListChannelsResponse\x12K\n" +
 	"\n" +
 	"GetChannel\x12\x1d.spliced.v1.GetChannelRequest\x1a\x1e.spliced.v1.GetChannelResponse\x12Q\n" +
-	"\fCloseChannel\x12\x1f.spliced.v1.CloseChannelRequest\x1a .spliced.v1.CloseChannelResponse\x12Q\n" +
+	"\fCloseChannel\x12\x1f.spliced.v1.CloseChannelRequest\x1a .spliced.v1.CloseChannelResponse\x12]\n" +
+	"\x10SetChannelPolicy\x12#.spliced.v1.SetChannelPolicyRequest\x1a$.spliced.v1.SetChannelPolicyResponse\x12Q\n" +
 	"\fQuoteChannel\x12\x1f.spliced.v1.QuoteChannelRequest\x1a .spliced.v1.QuoteChannelResponse\x12T\n" +
 	"\rCreateInvoice\x12 .spliced.v1.CreateInvoiceRequest\x1a!.spliced.v1.CreateInvoiceResponse\x12T\n" +
 	"\rSettleInvoice\x12 .spliced.v1.SettleInvoiceRequest\x1a!.spliced.v1.SettleInvoiceResponse\x12T\n" +
@@ -5372,7 +5511,7 @@ func file_spliced_v1_service_proto_rawDescGZIP() []byte {
 	return file_spliced_v1_service_proto_rawDescData
 }
 
-var file_spliced_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
+var file_spliced_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 87)
 var file_spliced_v1_service_proto_goTypes = []any{
 	(*GetInfoRequest)(nil),             // 0: spliced.v1.GetInfoRequest
 	(*GetInfoResponse)(nil),            // 1: spliced.v1.GetInfoResponse
@@ -5403,247 +5542,252 @@ var file_spliced_v1_service_proto_goTypes = []any{
 	(*ListChannelsResponse)(nil),       // 26: spliced.v1.ListChannelsResponse
 	(*GetChannelRequest)(nil),          // 27: spliced.v1.GetChannelRequest
 	(*GetChannelResponse)(nil),         // 28: spliced.v1.GetChannelResponse
-	(*CloseChannelRequest)(nil),        // 29: spliced.v1.CloseChannelRequest
-	(*CloseChannelResponse)(nil),       // 30: spliced.v1.CloseChannelResponse
-	(*QuoteChannelRequest)(nil),        // 31: spliced.v1.QuoteChannelRequest
-	(*QuoteChannelResponse)(nil),       // 32: spliced.v1.QuoteChannelResponse
-	(*BuyChannel)(nil),                 // 33: spliced.v1.BuyChannel
-	(*CreateInvoiceRequest)(nil),       // 34: spliced.v1.CreateInvoiceRequest
-	(*CreateInvoiceResponse)(nil),      // 35: spliced.v1.CreateInvoiceResponse
-	(*SettleInvoiceRequest)(nil),       // 36: spliced.v1.SettleInvoiceRequest
-	(*SettleInvoiceResponse)(nil),      // 37: spliced.v1.SettleInvoiceResponse
-	(*CancelInvoiceRequest)(nil),       // 38: spliced.v1.CancelInvoiceRequest
-	(*CancelInvoiceResponse)(nil),      // 39: spliced.v1.CancelInvoiceResponse
-	(*GetInvoiceRequest)(nil),          // 40: spliced.v1.GetInvoiceRequest
-	(*DecodeInvoiceRequest)(nil),       // 41: spliced.v1.DecodeInvoiceRequest
-	(*DecodeInvoiceResponse)(nil),      // 42: spliced.v1.DecodeInvoiceResponse
-	(*RouteHint)(nil),                  // 43: spliced.v1.RouteHint
-	(*QuotePaymentRequest)(nil),        // 44: spliced.v1.QuotePaymentRequest
-	(*QuotePaymentResponse)(nil),       // 45: spliced.v1.QuotePaymentResponse
-	(*PruneHistoryRequest)(nil),        // 46: spliced.v1.PruneHistoryRequest
-	(*PruneHistoryResponse)(nil),       // 47: spliced.v1.PruneHistoryResponse
-	(*GetInvoiceResponse)(nil),         // 48: spliced.v1.GetInvoiceResponse
-	(*PayInvoiceRequest)(nil),          // 49: spliced.v1.PayInvoiceRequest
-	(*PayInvoiceResponse)(nil),         // 50: spliced.v1.PayInvoiceResponse
-	(*KeysendRequest)(nil),             // 51: spliced.v1.KeysendRequest
-	(*KeysendResponse)(nil),            // 52: spliced.v1.KeysendResponse
-	(*GetPaymentRequest)(nil),          // 53: spliced.v1.GetPaymentRequest
-	(*GetPaymentResponse)(nil),         // 54: spliced.v1.GetPaymentResponse
-	(*SpliceInRequest)(nil),            // 55: spliced.v1.SpliceInRequest
-	(*SpliceInResponse)(nil),           // 56: spliced.v1.SpliceInResponse
-	(*SpliceOutRequest)(nil),           // 57: spliced.v1.SpliceOutRequest
-	(*SpliceOutResponse)(nil),          // 58: spliced.v1.SpliceOutResponse
-	(*CancelSpliceRequest)(nil),        // 59: spliced.v1.CancelSpliceRequest
-	(*CancelSpliceResponse)(nil),       // 60: spliced.v1.CancelSpliceResponse
-	(*BumpSpliceRequest)(nil),          // 61: spliced.v1.BumpSpliceRequest
-	(*BumpSpliceResponse)(nil),         // 62: spliced.v1.BumpSpliceResponse
-	(*ListSplicesRequest)(nil),         // 63: spliced.v1.ListSplicesRequest
-	(*ListSplicesResponse)(nil),        // 64: spliced.v1.ListSplicesResponse
-	(*RunSettlementRequest)(nil),       // 65: spliced.v1.RunSettlementRequest
-	(*RunSettlementResponse)(nil),      // 66: spliced.v1.RunSettlementResponse
-	(*BumpSettlementRequest)(nil),      // 67: spliced.v1.BumpSettlementRequest
-	(*BumpSettlementResponse)(nil),     // 68: spliced.v1.BumpSettlementResponse
-	(*ListSettlementsRequest)(nil),     // 69: spliced.v1.ListSettlementsRequest
-	(*ListSettlementsResponse)(nil),    // 70: spliced.v1.ListSettlementsResponse
-	(*ListSpliceRequestsRequest)(nil),  // 71: spliced.v1.ListSpliceRequestsRequest
-	(*ListSpliceRequestsResponse)(nil), // 72: spliced.v1.ListSpliceRequestsResponse
-	(*GetSettlementRequest)(nil),       // 73: spliced.v1.GetSettlementRequest
-	(*GetSettlementResponse)(nil),      // 74: spliced.v1.GetSettlementResponse
-	(*ListInvoicesRequest)(nil),        // 75: spliced.v1.ListInvoicesRequest
-	(*ListInvoicesResponse)(nil),       // 76: spliced.v1.ListInvoicesResponse
-	(*ListPaymentsRequest)(nil),        // 77: spliced.v1.ListPaymentsRequest
-	(*ListPaymentsResponse)(nil),       // 78: spliced.v1.ListPaymentsResponse
-	(*BuyInboundRequest)(nil),          // 79: spliced.v1.BuyInboundRequest
-	(*BuyInboundResponse)(nil),         // 80: spliced.v1.BuyInboundResponse
-	(*QuoteSpliceRequest)(nil),         // 81: spliced.v1.QuoteSpliceRequest
-	(*QuoteSpliceResponse)(nil),        // 82: spliced.v1.QuoteSpliceResponse
-	(*SubscribeEventsRequest)(nil),     // 83: spliced.v1.SubscribeEventsRequest
-	(*SubscribeEventsResponse)(nil),    // 84: spliced.v1.SubscribeEventsResponse
-	(*Policy)(nil),                     // 85: spliced.v1.Policy
-	(*ChannelBalance)(nil),             // 86: spliced.v1.ChannelBalance
-	(*WalletBalance)(nil),              // 87: spliced.v1.WalletBalance
-	(*Peer)(nil),                       // 88: spliced.v1.Peer
-	(*Coin)(nil),                       // 89: spliced.v1.Coin
-	(*Transaction)(nil),                // 90: spliced.v1.Transaction
-	(*Channel)(nil),                    // 91: spliced.v1.Channel
-	(*Invoice)(nil),                    // 92: spliced.v1.Invoice
-	(*timestamppb.Timestamp)(nil),      // 93: google.protobuf.Timestamp
-	(*Hint)(nil),                       // 94: spliced.v1.Hint
-	(*Payment)(nil),                    // 95: spliced.v1.Payment
-	(SpliceMode)(0),                    // 96: spliced.v1.SpliceMode
-	(*Splice)(nil),                     // 97: spliced.v1.Splice
-	(*Settlement)(nil),                 // 98: spliced.v1.Settlement
-	(*SpliceRequest)(nil),              // 99: spliced.v1.SpliceRequest
-	(InvoiceStatus)(0),                 // 100: spliced.v1.InvoiceStatus
-	(PaymentStatus)(0),                 // 101: spliced.v1.PaymentStatus
-	(*Event)(nil),                      // 102: spliced.v1.Event
-	(*GetClusterRequest)(nil),          // 103: spliced.v1.GetClusterRequest
-	(*AddMachineRequest)(nil),          // 104: spliced.v1.AddMachineRequest
-	(*DrainMachineRequest)(nil),        // 105: spliced.v1.DrainMachineRequest
-	(*OverrideRestartRequest)(nil),     // 106: spliced.v1.OverrideRestartRequest
-	(*GetRecoveryRequest)(nil),         // 107: spliced.v1.GetRecoveryRequest
-	(*RecoverRequest)(nil),             // 108: spliced.v1.RecoverRequest
-	(*ExportBooksRequest)(nil),         // 109: spliced.v1.ExportBooksRequest
-	(*GetClusterResponse)(nil),         // 110: spliced.v1.GetClusterResponse
-	(*AddMachineResponse)(nil),         // 111: spliced.v1.AddMachineResponse
-	(*DrainMachineResponse)(nil),       // 112: spliced.v1.DrainMachineResponse
-	(*OverrideRestartResponse)(nil),    // 113: spliced.v1.OverrideRestartResponse
-	(*GetRecoveryResponse)(nil),        // 114: spliced.v1.GetRecoveryResponse
-	(*RecoverResponse)(nil),            // 115: spliced.v1.RecoverResponse
-	(*ExportBooksResponse)(nil),        // 116: spliced.v1.ExportBooksResponse
+	(*SetChannelPolicyRequest)(nil),    // 29: spliced.v1.SetChannelPolicyRequest
+	(*SetChannelPolicyResponse)(nil),   // 30: spliced.v1.SetChannelPolicyResponse
+	(*CloseChannelRequest)(nil),        // 31: spliced.v1.CloseChannelRequest
+	(*CloseChannelResponse)(nil),       // 32: spliced.v1.CloseChannelResponse
+	(*QuoteChannelRequest)(nil),        // 33: spliced.v1.QuoteChannelRequest
+	(*QuoteChannelResponse)(nil),       // 34: spliced.v1.QuoteChannelResponse
+	(*BuyChannel)(nil),                 // 35: spliced.v1.BuyChannel
+	(*CreateInvoiceRequest)(nil),       // 36: spliced.v1.CreateInvoiceRequest
+	(*CreateInvoiceResponse)(nil),      // 37: spliced.v1.CreateInvoiceResponse
+	(*SettleInvoiceRequest)(nil),       // 38: spliced.v1.SettleInvoiceRequest
+	(*SettleInvoiceResponse)(nil),      // 39: spliced.v1.SettleInvoiceResponse
+	(*CancelInvoiceRequest)(nil),       // 40: spliced.v1.CancelInvoiceRequest
+	(*CancelInvoiceResponse)(nil),      // 41: spliced.v1.CancelInvoiceResponse
+	(*GetInvoiceRequest)(nil),          // 42: spliced.v1.GetInvoiceRequest
+	(*DecodeInvoiceRequest)(nil),       // 43: spliced.v1.DecodeInvoiceRequest
+	(*DecodeInvoiceResponse)(nil),      // 44: spliced.v1.DecodeInvoiceResponse
+	(*RouteHint)(nil),                  // 45: spliced.v1.RouteHint
+	(*QuotePaymentRequest)(nil),        // 46: spliced.v1.QuotePaymentRequest
+	(*QuotePaymentResponse)(nil),       // 47: spliced.v1.QuotePaymentResponse
+	(*PruneHistoryRequest)(nil),        // 48: spliced.v1.PruneHistoryRequest
+	(*PruneHistoryResponse)(nil),       // 49: spliced.v1.PruneHistoryResponse
+	(*GetInvoiceResponse)(nil),         // 50: spliced.v1.GetInvoiceResponse
+	(*PayInvoiceRequest)(nil),          // 51: spliced.v1.PayInvoiceRequest
+	(*PayInvoiceResponse)(nil),         // 52: spliced.v1.PayInvoiceResponse
+	(*KeysendRequest)(nil),             // 53: spliced.v1.KeysendRequest
+	(*KeysendResponse)(nil),            // 54: spliced.v1.KeysendResponse
+	(*GetPaymentRequest)(nil),          // 55: spliced.v1.GetPaymentRequest
+	(*GetPaymentResponse)(nil),         // 56: spliced.v1.GetPaymentResponse
+	(*SpliceInRequest)(nil),            // 57: spliced.v1.SpliceInRequest
+	(*SpliceInResponse)(nil),           // 58: spliced.v1.SpliceInResponse
+	(*SpliceOutRequest)(nil),           // 59: spliced.v1.SpliceOutRequest
+	(*SpliceOutResponse)(nil),          // 60: spliced.v1.SpliceOutResponse
+	(*CancelSpliceRequest)(nil),        // 61: spliced.v1.CancelSpliceRequest
+	(*CancelSpliceResponse)(nil),       // 62: spliced.v1.CancelSpliceResponse
+	(*BumpSpliceRequest)(nil),          // 63: spliced.v1.BumpSpliceRequest
+	(*BumpSpliceResponse)(nil),         // 64: spliced.v1.BumpSpliceResponse
+	(*ListSplicesRequest)(nil),         // 65: spliced.v1.ListSplicesRequest
+	(*ListSplicesResponse)(nil),        // 66: spliced.v1.ListSplicesResponse
+	(*RunSettlementRequest)(nil),       // 67: spliced.v1.RunSettlementRequest
+	(*RunSettlementResponse)(nil),      // 68: spliced.v1.RunSettlementResponse
+	(*BumpSettlementRequest)(nil),      // 69: spliced.v1.BumpSettlementRequest
+	(*BumpSettlementResponse)(nil),     // 70: spliced.v1.BumpSettlementResponse
+	(*ListSettlementsRequest)(nil),     // 71: spliced.v1.ListSettlementsRequest
+	(*ListSettlementsResponse)(nil),    // 72: spliced.v1.ListSettlementsResponse
+	(*ListSpliceRequestsRequest)(nil),  // 73: spliced.v1.ListSpliceRequestsRequest
+	(*ListSpliceRequestsResponse)(nil), // 74: spliced.v1.ListSpliceRequestsResponse
+	(*GetSettlementRequest)(nil),       // 75: spliced.v1.GetSettlementRequest
+	(*GetSettlementResponse)(nil),      // 76: spliced.v1.GetSettlementResponse
+	(*ListInvoicesRequest)(nil),        // 77: spliced.v1.ListInvoicesRequest
+	(*ListInvoicesResponse)(nil),       // 78: spliced.v1.ListInvoicesResponse
+	(*ListPaymentsRequest)(nil),        // 79: spliced.v1.ListPaymentsRequest
+	(*ListPaymentsResponse)(nil),       // 80: spliced.v1.ListPaymentsResponse
+	(*BuyInboundRequest)(nil),          // 81: spliced.v1.BuyInboundRequest
+	(*BuyInboundResponse)(nil),         // 82: spliced.v1.BuyInboundResponse
+	(*QuoteSpliceRequest)(nil),         // 83: spliced.v1.QuoteSpliceRequest
+	(*QuoteSpliceResponse)(nil),        // 84: spliced.v1.QuoteSpliceResponse
+	(*SubscribeEventsRequest)(nil),     // 85: spliced.v1.SubscribeEventsRequest
+	(*SubscribeEventsResponse)(nil),    // 86: spliced.v1.SubscribeEventsResponse
+	(*Policy)(nil),                     // 87: spliced.v1.Policy
+	(*ChannelBalance)(nil),             // 88: spliced.v1.ChannelBalance
+	(*WalletBalance)(nil),              // 89: spliced.v1.WalletBalance
+	(*Peer)(nil),                       // 90: spliced.v1.Peer
+	(*Coin)(nil),                       // 91: spliced.v1.Coin
+	(*Transaction)(nil),                // 92: spliced.v1.Transaction
+	(*Channel)(nil),                    // 93: spliced.v1.Channel
+	(*Invoice)(nil),                    // 94: spliced.v1.Invoice
+	(*timestamppb.Timestamp)(nil),      // 95: google.protobuf.Timestamp
+	(*Hint)(nil),                       // 96: spliced.v1.Hint
+	(*Payment)(nil),                    // 97: spliced.v1.Payment
+	(SpliceMode)(0),                    // 98: spliced.v1.SpliceMode
+	(*Splice)(nil),                     // 99: spliced.v1.Splice
+	(*Settlement)(nil),                 // 100: spliced.v1.Settlement
+	(*SpliceRequest)(nil),              // 101: spliced.v1.SpliceRequest
+	(InvoiceStatus)(0),                 // 102: spliced.v1.InvoiceStatus
+	(PaymentStatus)(0),                 // 103: spliced.v1.PaymentStatus
+	(*Event)(nil),                      // 104: spliced.v1.Event
+	(*GetClusterRequest)(nil),          // 105: spliced.v1.GetClusterRequest
+	(*AddMachineRequest)(nil),          // 106: spliced.v1.AddMachineRequest
+	(*DrainMachineRequest)(nil),        // 107: spliced.v1.DrainMachineRequest
+	(*OverrideRestartRequest)(nil),     // 108: spliced.v1.OverrideRestartRequest
+	(*GetRecoveryRequest)(nil),         // 109: spliced.v1.GetRecoveryRequest
+	(*RecoverRequest)(nil),             // 110: spliced.v1.RecoverRequest
+	(*ExportBooksRequest)(nil),         // 111: spliced.v1.ExportBooksRequest
+	(*GetClusterResponse)(nil),         // 112: spliced.v1.GetClusterResponse
+	(*AddMachineResponse)(nil),         // 113: spliced.v1.AddMachineResponse
+	(*DrainMachineResponse)(nil),       // 114: spliced.v1.DrainMachineResponse
+	(*OverrideRestartResponse)(nil),    // 115: spliced.v1.OverrideRestartResponse
+	(*GetRecoveryResponse)(nil),        // 116: spliced.v1.GetRecoveryResponse
+	(*RecoverResponse)(nil),            // 117: spliced.v1.RecoverResponse
+	(*ExportBooksResponse)(nil),        // 118: spliced.v1.ExportBooksResponse
 }
 var file_spliced_v1_service_proto_depIdxs = []int32{
-	85,  // 0: spliced.v1.GetInfoResponse.policy:type_name -> spliced.v1.Policy
-	86,  // 1: spliced.v1.GetBalanceResponse.channels:type_name -> spliced.v1.ChannelBalance
-	87,  // 2: spliced.v1.GetBalanceResponse.wallet:type_name -> spliced.v1.WalletBalance
-	88,  // 3: spliced.v1.ListPeersResponse.peers:type_name -> spliced.v1.Peer
-	87,  // 4: spliced.v1.GetWalletResponse.balance:type_name -> spliced.v1.WalletBalance
-	89,  // 5: spliced.v1.GetWalletResponse.coins:type_name -> spliced.v1.Coin
-	90,  // 6: spliced.v1.ListTransactionsResponse.transactions:type_name -> spliced.v1.Transaction
+	87,  // 0: spliced.v1.GetInfoResponse.policy:type_name -> spliced.v1.Policy
+	88,  // 1: spliced.v1.GetBalanceResponse.channels:type_name -> spliced.v1.ChannelBalance
+	89,  // 2: spliced.v1.GetBalanceResponse.wallet:type_name -> spliced.v1.WalletBalance
+	90,  // 3: spliced.v1.ListPeersResponse.peers:type_name -> spliced.v1.Peer
+	89,  // 4: spliced.v1.GetWalletResponse.balance:type_name -> spliced.v1.WalletBalance
+	91,  // 5: spliced.v1.GetWalletResponse.coins:type_name -> spliced.v1.Coin
+	92,  // 6: spliced.v1.ListTransactionsResponse.transactions:type_name -> spliced.v1.Transaction
 	23,  // 7: spliced.v1.OpenChannelsRequest.channels:type_name -> spliced.v1.NewChannel
-	91,  // 8: spliced.v1.ListChannelsResponse.channels:type_name -> spliced.v1.Channel
-	91,  // 9: spliced.v1.GetChannelResponse.channel:type_name -> spliced.v1.Channel
-	91,  // 10: spliced.v1.CloseChannelResponse.channel:type_name -> spliced.v1.Channel
-	33,  // 11: spliced.v1.CreateInvoiceRequest.buy_channel:type_name -> spliced.v1.BuyChannel
-	92,  // 12: spliced.v1.CreateInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
-	92,  // 13: spliced.v1.SettleInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
-	92,  // 14: spliced.v1.CancelInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
-	93,  // 15: spliced.v1.DecodeInvoiceResponse.created_at:type_name -> google.protobuf.Timestamp
-	93,  // 16: spliced.v1.DecodeInvoiceResponse.expires_at:type_name -> google.protobuf.Timestamp
-	43,  // 17: spliced.v1.DecodeInvoiceResponse.route_hints:type_name -> spliced.v1.RouteHint
-	94,  // 18: spliced.v1.RouteHint.hops:type_name -> spliced.v1.Hint
-	93,  // 19: spliced.v1.PruneHistoryRequest.before:type_name -> google.protobuf.Timestamp
-	92,  // 20: spliced.v1.GetInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
-	95,  // 21: spliced.v1.PayInvoiceResponse.payment:type_name -> spliced.v1.Payment
-	94,  // 22: spliced.v1.KeysendRequest.hints:type_name -> spliced.v1.Hint
-	95,  // 23: spliced.v1.KeysendResponse.payment:type_name -> spliced.v1.Payment
-	95,  // 24: spliced.v1.GetPaymentResponse.payment:type_name -> spliced.v1.Payment
-	96,  // 25: spliced.v1.SpliceInRequest.mode:type_name -> spliced.v1.SpliceMode
-	97,  // 26: spliced.v1.SpliceInResponse.splice:type_name -> spliced.v1.Splice
-	96,  // 27: spliced.v1.SpliceOutRequest.mode:type_name -> spliced.v1.SpliceMode
-	97,  // 28: spliced.v1.SpliceOutResponse.splice:type_name -> spliced.v1.Splice
-	97,  // 29: spliced.v1.CancelSpliceResponse.splice:type_name -> spliced.v1.Splice
-	91,  // 30: spliced.v1.BumpSpliceResponse.channel:type_name -> spliced.v1.Channel
-	97,  // 31: spliced.v1.ListSplicesResponse.splices:type_name -> spliced.v1.Splice
-	98,  // 32: spliced.v1.RunSettlementResponse.settlements:type_name -> spliced.v1.Settlement
-	98,  // 33: spliced.v1.BumpSettlementResponse.settlement:type_name -> spliced.v1.Settlement
-	98,  // 34: spliced.v1.ListSettlementsResponse.settlements:type_name -> spliced.v1.Settlement
-	93,  // 35: spliced.v1.ListSettlementsResponse.next_settlement_at:type_name -> google.protobuf.Timestamp
-	99,  // 36: spliced.v1.ListSpliceRequestsResponse.requests:type_name -> spliced.v1.SpliceRequest
-	98,  // 37: spliced.v1.GetSettlementResponse.settlement:type_name -> spliced.v1.Settlement
-	93,  // 38: spliced.v1.ListInvoicesRequest.created_from:type_name -> google.protobuf.Timestamp
-	93,  // 39: spliced.v1.ListInvoicesRequest.created_until:type_name -> google.protobuf.Timestamp
-	100, // 40: spliced.v1.ListInvoicesRequest.status:type_name -> spliced.v1.InvoiceStatus
-	92,  // 41: spliced.v1.ListInvoicesResponse.invoices:type_name -> spliced.v1.Invoice
-	93,  // 42: spliced.v1.ListPaymentsRequest.created_from:type_name -> google.protobuf.Timestamp
-	93,  // 43: spliced.v1.ListPaymentsRequest.created_until:type_name -> google.protobuf.Timestamp
-	101, // 44: spliced.v1.ListPaymentsRequest.status:type_name -> spliced.v1.PaymentStatus
-	95,  // 45: spliced.v1.ListPaymentsResponse.payments:type_name -> spliced.v1.Payment
-	97,  // 46: spliced.v1.BuyInboundResponse.splice:type_name -> spliced.v1.Splice
-	55,  // 47: spliced.v1.QuoteSpliceRequest.splice_in:type_name -> spliced.v1.SpliceInRequest
-	57,  // 48: spliced.v1.QuoteSpliceRequest.splice_out:type_name -> spliced.v1.SpliceOutRequest
-	102, // 49: spliced.v1.SubscribeEventsResponse.events:type_name -> spliced.v1.Event
-	0,   // 50: spliced.v1.NodeService.GetInfo:input_type -> spliced.v1.GetInfoRequest
-	103, // 51: spliced.v1.NodeService.GetCluster:input_type -> spliced.v1.GetClusterRequest
-	104, // 52: spliced.v1.NodeService.AddMachine:input_type -> spliced.v1.AddMachineRequest
-	105, // 53: spliced.v1.NodeService.DrainMachine:input_type -> spliced.v1.DrainMachineRequest
-	106, // 54: spliced.v1.NodeService.OverrideRestart:input_type -> spliced.v1.OverrideRestartRequest
-	107, // 55: spliced.v1.NodeService.GetRecovery:input_type -> spliced.v1.GetRecoveryRequest
-	108, // 56: spliced.v1.NodeService.Recover:input_type -> spliced.v1.RecoverRequest
-	2,   // 57: spliced.v1.NodeService.GetBalance:input_type -> spliced.v1.GetBalanceRequest
-	83,  // 58: spliced.v1.NodeService.SubscribeEvents:input_type -> spliced.v1.SubscribeEventsRequest
-	109, // 59: spliced.v1.NodeService.ExportBooks:input_type -> spliced.v1.ExportBooksRequest
-	4,   // 60: spliced.v1.NodeService.ConnectPeer:input_type -> spliced.v1.ConnectPeerRequest
-	6,   // 61: spliced.v1.NodeService.DisconnectPeer:input_type -> spliced.v1.DisconnectPeerRequest
-	8,   // 62: spliced.v1.NodeService.SetForeground:input_type -> spliced.v1.SetForegroundRequest
-	10,  // 63: spliced.v1.NodeService.ListPeers:input_type -> spliced.v1.ListPeersRequest
-	12,  // 64: spliced.v1.NodeService.NewAddress:input_type -> spliced.v1.NewAddressRequest
-	14,  // 65: spliced.v1.NodeService.GetWallet:input_type -> spliced.v1.GetWalletRequest
-	16,  // 66: spliced.v1.NodeService.Withdraw:input_type -> spliced.v1.WithdrawRequest
-	18,  // 67: spliced.v1.NodeService.ListTransactions:input_type -> spliced.v1.ListTransactionsRequest
-	20,  // 68: spliced.v1.NodeService.BumpTransaction:input_type -> spliced.v1.BumpTransactionRequest
-	22,  // 69: spliced.v1.NodeService.OpenChannels:input_type -> spliced.v1.OpenChannelsRequest
-	25,  // 70: spliced.v1.NodeService.ListChannels:input_type -> spliced.v1.ListChannelsRequest
-	27,  // 71: spliced.v1.NodeService.GetChannel:input_type -> spliced.v1.GetChannelRequest
-	29,  // 72: spliced.v1.NodeService.CloseChannel:input_type -> spliced.v1.CloseChannelRequest
-	31,  // 73: spliced.v1.NodeService.QuoteChannel:input_type -> spliced.v1.QuoteChannelRequest
-	34,  // 74: spliced.v1.NodeService.CreateInvoice:input_type -> spliced.v1.CreateInvoiceRequest
-	36,  // 75: spliced.v1.NodeService.SettleInvoice:input_type -> spliced.v1.SettleInvoiceRequest
-	38,  // 76: spliced.v1.NodeService.CancelInvoice:input_type -> spliced.v1.CancelInvoiceRequest
-	40,  // 77: spliced.v1.NodeService.GetInvoice:input_type -> spliced.v1.GetInvoiceRequest
-	75,  // 78: spliced.v1.NodeService.ListInvoices:input_type -> spliced.v1.ListInvoicesRequest
-	41,  // 79: spliced.v1.NodeService.DecodeInvoice:input_type -> spliced.v1.DecodeInvoiceRequest
-	44,  // 80: spliced.v1.NodeService.QuotePayment:input_type -> spliced.v1.QuotePaymentRequest
-	49,  // 81: spliced.v1.NodeService.PayInvoice:input_type -> spliced.v1.PayInvoiceRequest
-	51,  // 82: spliced.v1.NodeService.Keysend:input_type -> spliced.v1.KeysendRequest
-	53,  // 83: spliced.v1.NodeService.GetPayment:input_type -> spliced.v1.GetPaymentRequest
-	77,  // 84: spliced.v1.NodeService.ListPayments:input_type -> spliced.v1.ListPaymentsRequest
-	46,  // 85: spliced.v1.NodeService.PruneHistory:input_type -> spliced.v1.PruneHistoryRequest
-	81,  // 86: spliced.v1.NodeService.QuoteSplice:input_type -> spliced.v1.QuoteSpliceRequest
-	55,  // 87: spliced.v1.NodeService.SpliceIn:input_type -> spliced.v1.SpliceInRequest
-	57,  // 88: spliced.v1.NodeService.SpliceOut:input_type -> spliced.v1.SpliceOutRequest
-	79,  // 89: spliced.v1.NodeService.BuyInbound:input_type -> spliced.v1.BuyInboundRequest
-	59,  // 90: spliced.v1.NodeService.CancelSplice:input_type -> spliced.v1.CancelSpliceRequest
-	61,  // 91: spliced.v1.NodeService.BumpSplice:input_type -> spliced.v1.BumpSpliceRequest
-	63,  // 92: spliced.v1.NodeService.ListSplices:input_type -> spliced.v1.ListSplicesRequest
-	65,  // 93: spliced.v1.NodeService.RunSettlement:input_type -> spliced.v1.RunSettlementRequest
-	67,  // 94: spliced.v1.NodeService.BumpSettlement:input_type -> spliced.v1.BumpSettlementRequest
-	69,  // 95: spliced.v1.NodeService.ListSettlements:input_type -> spliced.v1.ListSettlementsRequest
-	73,  // 96: spliced.v1.NodeService.GetSettlement:input_type -> spliced.v1.GetSettlementRequest
-	71,  // 97: spliced.v1.NodeService.ListSpliceRequests:input_type -> spliced.v1.ListSpliceRequestsRequest
-	1,   // 98: spliced.v1.NodeService.GetInfo:output_type -> spliced.v1.GetInfoResponse
-	110, // 99: spliced.v1.NodeService.GetCluster:output_type -> spliced.v1.GetClusterResponse
-	111, // 100: spliced.v1.NodeService.AddMachine:output_type -> spliced.v1.AddMachineResponse
-	112, // 101: spliced.v1.NodeService.DrainMachine:output_type -> spliced.v1.DrainMachineResponse
-	113, // 102: spliced.v1.NodeService.OverrideRestart:output_type -> spliced.v1.OverrideRestartResponse
-	114, // 103: spliced.v1.NodeService.GetRecovery:output_type -> spliced.v1.GetRecoveryResponse
-	115, // 104: spliced.v1.NodeService.Recover:output_type -> spliced.v1.RecoverResponse
-	3,   // 105: spliced.v1.NodeService.GetBalance:output_type -> spliced.v1.GetBalanceResponse
-	84,  // 106: spliced.v1.NodeService.SubscribeEvents:output_type -> spliced.v1.SubscribeEventsResponse
-	116, // 107: spliced.v1.NodeService.ExportBooks:output_type -> spliced.v1.ExportBooksResponse
-	5,   // 108: spliced.v1.NodeService.ConnectPeer:output_type -> spliced.v1.ConnectPeerResponse
-	7,   // 109: spliced.v1.NodeService.DisconnectPeer:output_type -> spliced.v1.DisconnectPeerResponse
-	9,   // 110: spliced.v1.NodeService.SetForeground:output_type -> spliced.v1.SetForegroundResponse
-	11,  // 111: spliced.v1.NodeService.ListPeers:output_type -> spliced.v1.ListPeersResponse
-	13,  // 112: spliced.v1.NodeService.NewAddress:output_type -> spliced.v1.NewAddressResponse
-	15,  // 113: spliced.v1.NodeService.GetWallet:output_type -> spliced.v1.GetWalletResponse
-	17,  // 114: spliced.v1.NodeService.Withdraw:output_type -> spliced.v1.WithdrawResponse
-	19,  // 115: spliced.v1.NodeService.ListTransactions:output_type -> spliced.v1.ListTransactionsResponse
-	21,  // 116: spliced.v1.NodeService.BumpTransaction:output_type -> spliced.v1.BumpTransactionResponse
-	24,  // 117: spliced.v1.NodeService.OpenChannels:output_type -> spliced.v1.OpenChannelsResponse
-	26,  // 118: spliced.v1.NodeService.ListChannels:output_type -> spliced.v1.ListChannelsResponse
-	28,  // 119: spliced.v1.NodeService.GetChannel:output_type -> spliced.v1.GetChannelResponse
-	30,  // 120: spliced.v1.NodeService.CloseChannel:output_type -> spliced.v1.CloseChannelResponse
-	32,  // 121: spliced.v1.NodeService.QuoteChannel:output_type -> spliced.v1.QuoteChannelResponse
-	35,  // 122: spliced.v1.NodeService.CreateInvoice:output_type -> spliced.v1.CreateInvoiceResponse
-	37,  // 123: spliced.v1.NodeService.SettleInvoice:output_type -> spliced.v1.SettleInvoiceResponse
-	39,  // 124: spliced.v1.NodeService.CancelInvoice:output_type -> spliced.v1.CancelInvoiceResponse
-	48,  // 125: spliced.v1.NodeService.GetInvoice:output_type -> spliced.v1.GetInvoiceResponse
-	76,  // 126: spliced.v1.NodeService.ListInvoices:output_type -> spliced.v1.ListInvoicesResponse
-	42,  // 127: spliced.v1.NodeService.DecodeInvoice:output_type -> spliced.v1.DecodeInvoiceResponse
-	45,  // 128: spliced.v1.NodeService.QuotePayment:output_type -> spliced.v1.QuotePaymentResponse
-	50,  // 129: spliced.v1.NodeService.PayInvoice:output_type -> spliced.v1.PayInvoiceResponse
-	52,  // 130: spliced.v1.NodeService.Keysend:output_type -> spliced.v1.KeysendResponse
-	54,  // 131: spliced.v1.NodeService.GetPayment:output_type -> spliced.v1.GetPaymentResponse
-	78,  // 132: spliced.v1.NodeService.ListPayments:output_type -> spliced.v1.ListPaymentsResponse
-	47,  // 133: spliced.v1.NodeService.PruneHistory:output_type -> spliced.v1.PruneHistoryResponse
-	82,  // 134: spliced.v1.NodeService.QuoteSplice:output_type -> spliced.v1.QuoteSpliceResponse
-	56,  // 135: spliced.v1.NodeService.SpliceIn:output_type -> spliced.v1.SpliceInResponse
-	58,  // 136: spliced.v1.NodeService.SpliceOut:output_type -> spliced.v1.SpliceOutResponse
-	80,  // 137: spliced.v1.NodeService.BuyInbound:output_type -> spliced.v1.BuyInboundResponse
-	60,  // 138: spliced.v1.NodeService.CancelSplice:output_type -> spliced.v1.CancelSpliceResponse
-	62,  // 139: spliced.v1.NodeService.BumpSplice:output_type -> spliced.v1.BumpSpliceResponse
-	64,  // 140: spliced.v1.NodeService.ListSplices:output_type -> spliced.v1.ListSplicesResponse
-	66,  // 141: spliced.v1.NodeService.RunSettlement:output_type -> spliced.v1.RunSettlementResponse
-	68,  // 142: spliced.v1.NodeService.BumpSettlement:output_type -> spliced.v1.BumpSettlementResponse
-	70,  // 143: spliced.v1.NodeService.ListSettlements:output_type -> spliced.v1.ListSettlementsResponse
-	74,  // 144: spliced.v1.NodeService.GetSettlement:output_type -> spliced.v1.GetSettlementResponse
-	72,  // 145: spliced.v1.NodeService.ListSpliceRequests:output_type -> spliced.v1.ListSpliceRequestsResponse
-	98,  // [98:146] is the sub-list for method output_type
-	50,  // [50:98] is the sub-list for method input_type
-	50,  // [50:50] is the sub-list for extension type_name
-	50,  // [50:50] is the sub-list for extension extendee
-	0,   // [0:50] is the sub-list for field type_name
+	93,  // 8: spliced.v1.ListChannelsResponse.channels:type_name -> spliced.v1.Channel
+	93,  // 9: spliced.v1.GetChannelResponse.channel:type_name -> spliced.v1.Channel
+	93,  // 10: spliced.v1.SetChannelPolicyResponse.channel:type_name -> spliced.v1.Channel
+	93,  // 11: spliced.v1.CloseChannelResponse.channel:type_name -> spliced.v1.Channel
+	35,  // 12: spliced.v1.CreateInvoiceRequest.buy_channel:type_name -> spliced.v1.BuyChannel
+	94,  // 13: spliced.v1.CreateInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
+	94,  // 14: spliced.v1.SettleInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
+	94,  // 15: spliced.v1.CancelInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
+	95,  // 16: spliced.v1.DecodeInvoiceResponse.created_at:type_name -> google.protobuf.Timestamp
+	95,  // 17: spliced.v1.DecodeInvoiceResponse.expires_at:type_name -> google.protobuf.Timestamp
+	45,  // 18: spliced.v1.DecodeInvoiceResponse.route_hints:type_name -> spliced.v1.RouteHint
+	96,  // 19: spliced.v1.RouteHint.hops:type_name -> spliced.v1.Hint
+	95,  // 20: spliced.v1.PruneHistoryRequest.before:type_name -> google.protobuf.Timestamp
+	94,  // 21: spliced.v1.GetInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
+	97,  // 22: spliced.v1.PayInvoiceResponse.payment:type_name -> spliced.v1.Payment
+	96,  // 23: spliced.v1.KeysendRequest.hints:type_name -> spliced.v1.Hint
+	97,  // 24: spliced.v1.KeysendResponse.payment:type_name -> spliced.v1.Payment
+	97,  // 25: spliced.v1.GetPaymentResponse.payment:type_name -> spliced.v1.Payment
+	98,  // 26: spliced.v1.SpliceInRequest.mode:type_name -> spliced.v1.SpliceMode
+	99,  // 27: spliced.v1.SpliceInResponse.splice:type_name -> spliced.v1.Splice
+	98,  // 28: spliced.v1.SpliceOutRequest.mode:type_name -> spliced.v1.SpliceMode
+	99,  // 29: spliced.v1.SpliceOutResponse.splice:type_name -> spliced.v1.Splice
+	99,  // 30: spliced.v1.CancelSpliceResponse.splice:type_name -> spliced.v1.Splice
+	93,  // 31: spliced.v1.BumpSpliceResponse.channel:type_name -> spliced.v1.Channel
+	99,  // 32: spliced.v1.ListSplicesResponse.splices:type_name -> spliced.v1.Splice
+	100, // 33: spliced.v1.RunSettlementResponse.settlements:type_name -> spliced.v1.Settlement
+	100, // 34: spliced.v1.BumpSettlementResponse.settlement:type_name -> spliced.v1.Settlement
+	100, // 35: spliced.v1.ListSettlementsResponse.settlements:type_name -> spliced.v1.Settlement
+	95,  // 36: spliced.v1.ListSettlementsResponse.next_settlement_at:type_name -> google.protobuf.Timestamp
+	101, // 37: spliced.v1.ListSpliceRequestsResponse.requests:type_name -> spliced.v1.SpliceRequest
+	100, // 38: spliced.v1.GetSettlementResponse.settlement:type_name -> spliced.v1.Settlement
+	95,  // 39: spliced.v1.ListInvoicesRequest.created_from:type_name -> google.protobuf.Timestamp
+	95,  // 40: spliced.v1.ListInvoicesRequest.created_until:type_name -> google.protobuf.Timestamp
+	102, // 41: spliced.v1.ListInvoicesRequest.status:type_name -> spliced.v1.InvoiceStatus
+	94,  // 42: spliced.v1.ListInvoicesResponse.invoices:type_name -> spliced.v1.Invoice
+	95,  // 43: spliced.v1.ListPaymentsRequest.created_from:type_name -> google.protobuf.Timestamp
+	95,  // 44: spliced.v1.ListPaymentsRequest.created_until:type_name -> google.protobuf.Timestamp
+	103, // 45: spliced.v1.ListPaymentsRequest.status:type_name -> spliced.v1.PaymentStatus
+	97,  // 46: spliced.v1.ListPaymentsResponse.payments:type_name -> spliced.v1.Payment
+	99,  // 47: spliced.v1.BuyInboundResponse.splice:type_name -> spliced.v1.Splice
+	57,  // 48: spliced.v1.QuoteSpliceRequest.splice_in:type_name -> spliced.v1.SpliceInRequest
+	59,  // 49: spliced.v1.QuoteSpliceRequest.splice_out:type_name -> spliced.v1.SpliceOutRequest
+	104, // 50: spliced.v1.SubscribeEventsResponse.events:type_name -> spliced.v1.Event
+	0,   // 51: spliced.v1.NodeService.GetInfo:input_type -> spliced.v1.GetInfoRequest
+	105, // 52: spliced.v1.NodeService.GetCluster:input_type -> spliced.v1.GetClusterRequest
+	106, // 53: spliced.v1.NodeService.AddMachine:input_type -> spliced.v1.AddMachineRequest
+	107, // 54: spliced.v1.NodeService.DrainMachine:input_type -> spliced.v1.DrainMachineRequest
+	108, // 55: spliced.v1.NodeService.OverrideRestart:input_type -> spliced.v1.OverrideRestartRequest
+	109, // 56: spliced.v1.NodeService.GetRecovery:input_type -> spliced.v1.GetRecoveryRequest
+	110, // 57: spliced.v1.NodeService.Recover:input_type -> spliced.v1.RecoverRequest
+	2,   // 58: spliced.v1.NodeService.GetBalance:input_type -> spliced.v1.GetBalanceRequest
+	85,  // 59: spliced.v1.NodeService.SubscribeEvents:input_type -> spliced.v1.SubscribeEventsRequest
+	111, // 60: spliced.v1.NodeService.ExportBooks:input_type -> spliced.v1.ExportBooksRequest
+	4,   // 61: spliced.v1.NodeService.ConnectPeer:input_type -> spliced.v1.ConnectPeerRequest
+	6,   // 62: spliced.v1.NodeService.DisconnectPeer:input_type -> spliced.v1.DisconnectPeerRequest
+	8,   // 63: spliced.v1.NodeService.SetForeground:input_type -> spliced.v1.SetForegroundRequest
+	10,  // 64: spliced.v1.NodeService.ListPeers:input_type -> spliced.v1.ListPeersRequest
+	12,  // 65: spliced.v1.NodeService.NewAddress:input_type -> spliced.v1.NewAddressRequest
+	14,  // 66: spliced.v1.NodeService.GetWallet:input_type -> spliced.v1.GetWalletRequest
+	16,  // 67: spliced.v1.NodeService.Withdraw:input_type -> spliced.v1.WithdrawRequest
+	18,  // 68: spliced.v1.NodeService.ListTransactions:input_type -> spliced.v1.ListTransactionsRequest
+	20,  // 69: spliced.v1.NodeService.BumpTransaction:input_type -> spliced.v1.BumpTransactionRequest
+	22,  // 70: spliced.v1.NodeService.OpenChannels:input_type -> spliced.v1.OpenChannelsRequest
+	25,  // 71: spliced.v1.NodeService.ListChannels:input_type -> spliced.v1.ListChannelsRequest
+	27,  // 72: spliced.v1.NodeService.GetChannel:input_type -> spliced.v1.GetChannelRequest
+	31,  // 73: spliced.v1.NodeService.CloseChannel:input_type -> spliced.v1.CloseChannelRequest
+	29,  // 74: spliced.v1.NodeService.SetChannelPolicy:input_type -> spliced.v1.SetChannelPolicyRequest
+	33,  // 75: spliced.v1.NodeService.QuoteChannel:input_type -> spliced.v1.QuoteChannelRequest
+	36,  // 76: spliced.v1.NodeService.CreateInvoice:input_type -> spliced.v1.CreateInvoiceRequest
+	38,  // 77: spliced.v1.NodeService.SettleInvoice:input_type -> spliced.v1.SettleInvoiceRequest
+	40,  // 78: spliced.v1.NodeService.CancelInvoice:input_type -> spliced.v1.CancelInvoiceRequest
+	42,  // 79: spliced.v1.NodeService.GetInvoice:input_type -> spliced.v1.GetInvoiceRequest
+	77,  // 80: spliced.v1.NodeService.ListInvoices:input_type -> spliced.v1.ListInvoicesRequest
+	43,  // 81: spliced.v1.NodeService.DecodeInvoice:input_type -> spliced.v1.DecodeInvoiceRequest
+	46,  // 82: spliced.v1.NodeService.QuotePayment:input_type -> spliced.v1.QuotePaymentRequest
+	51,  // 83: spliced.v1.NodeService.PayInvoice:input_type -> spliced.v1.PayInvoiceRequest
+	53,  // 84: spliced.v1.NodeService.Keysend:input_type -> spliced.v1.KeysendRequest
+	55,  // 85: spliced.v1.NodeService.GetPayment:input_type -> spliced.v1.GetPaymentRequest
+	79,  // 86: spliced.v1.NodeService.ListPayments:input_type -> spliced.v1.ListPaymentsRequest
+	48,  // 87: spliced.v1.NodeService.PruneHistory:input_type -> spliced.v1.PruneHistoryRequest
+	83,  // 88: spliced.v1.NodeService.QuoteSplice:input_type -> spliced.v1.QuoteSpliceRequest
+	57,  // 89: spliced.v1.NodeService.SpliceIn:input_type -> spliced.v1.SpliceInRequest
+	59,  // 90: spliced.v1.NodeService.SpliceOut:input_type -> spliced.v1.SpliceOutRequest
+	81,  // 91: spliced.v1.NodeService.BuyInbound:input_type -> spliced.v1.BuyInboundRequest
+	61,  // 92: spliced.v1.NodeService.CancelSplice:input_type -> spliced.v1.CancelSpliceRequest
+	63,  // 93: spliced.v1.NodeService.BumpSplice:input_type -> spliced.v1.BumpSpliceRequest
+	65,  // 94: spliced.v1.NodeService.ListSplices:input_type -> spliced.v1.ListSplicesRequest
+	67,  // 95: spliced.v1.NodeService.RunSettlement:input_type -> spliced.v1.RunSettlementRequest
+	69,  // 96: spliced.v1.NodeService.BumpSettlement:input_type -> spliced.v1.BumpSettlementRequest
+	71,  // 97: spliced.v1.NodeService.ListSettlements:input_type -> spliced.v1.ListSettlementsRequest
+	75,  // 98: spliced.v1.NodeService.GetSettlement:input_type -> spliced.v1.GetSettlementRequest
+	73,  // 99: spliced.v1.NodeService.ListSpliceRequests:input_type -> spliced.v1.ListSpliceRequestsRequest
+	1,   // 100: spliced.v1.NodeService.GetInfo:output_type -> spliced.v1.GetInfoResponse
+	112, // 101: spliced.v1.NodeService.GetCluster:output_type -> spliced.v1.GetClusterResponse
+	113, // 102: spliced.v1.NodeService.AddMachine:output_type -> spliced.v1.AddMachineResponse
+	114, // 103: spliced.v1.NodeService.DrainMachine:output_type -> spliced.v1.DrainMachineResponse
+	115, // 104: spliced.v1.NodeService.OverrideRestart:output_type -> spliced.v1.OverrideRestartResponse
+	116, // 105: spliced.v1.NodeService.GetRecovery:output_type -> spliced.v1.GetRecoveryResponse
+	117, // 106: spliced.v1.NodeService.Recover:output_type -> spliced.v1.RecoverResponse
+	3,   // 107: spliced.v1.NodeService.GetBalance:output_type -> spliced.v1.GetBalanceResponse
+	86,  // 108: spliced.v1.NodeService.SubscribeEvents:output_type -> spliced.v1.SubscribeEventsResponse
+	118, // 109: spliced.v1.NodeService.ExportBooks:output_type -> spliced.v1.ExportBooksResponse
+	5,   // 110: spliced.v1.NodeService.ConnectPeer:output_type -> spliced.v1.ConnectPeerResponse
+	7,   // 111: spliced.v1.NodeService.DisconnectPeer:output_type -> spliced.v1.DisconnectPeerResponse
+	9,   // 112: spliced.v1.NodeService.SetForeground:output_type -> spliced.v1.SetForegroundResponse
+	11,  // 113: spliced.v1.NodeService.ListPeers:output_type -> spliced.v1.ListPeersResponse
+	13,  // 114: spliced.v1.NodeService.NewAddress:output_type -> spliced.v1.NewAddressResponse
+	15,  // 115: spliced.v1.NodeService.GetWallet:output_type -> spliced.v1.GetWalletResponse
+	17,  // 116: spliced.v1.NodeService.Withdraw:output_type -> spliced.v1.WithdrawResponse
+	19,  // 117: spliced.v1.NodeService.ListTransactions:output_type -> spliced.v1.ListTransactionsResponse
+	21,  // 118: spliced.v1.NodeService.BumpTransaction:output_type -> spliced.v1.BumpTransactionResponse
+	24,  // 119: spliced.v1.NodeService.OpenChannels:output_type -> spliced.v1.OpenChannelsResponse
+	26,  // 120: spliced.v1.NodeService.ListChannels:output_type -> spliced.v1.ListChannelsResponse
+	28,  // 121: spliced.v1.NodeService.GetChannel:output_type -> spliced.v1.GetChannelResponse
+	32,  // 122: spliced.v1.NodeService.CloseChannel:output_type -> spliced.v1.CloseChannelResponse
+	30,  // 123: spliced.v1.NodeService.SetChannelPolicy:output_type -> spliced.v1.SetChannelPolicyResponse
+	34,  // 124: spliced.v1.NodeService.QuoteChannel:output_type -> spliced.v1.QuoteChannelResponse
+	37,  // 125: spliced.v1.NodeService.CreateInvoice:output_type -> spliced.v1.CreateInvoiceResponse
+	39,  // 126: spliced.v1.NodeService.SettleInvoice:output_type -> spliced.v1.SettleInvoiceResponse
+	41,  // 127: spliced.v1.NodeService.CancelInvoice:output_type -> spliced.v1.CancelInvoiceResponse
+	50,  // 128: spliced.v1.NodeService.GetInvoice:output_type -> spliced.v1.GetInvoiceResponse
+	78,  // 129: spliced.v1.NodeService.ListInvoices:output_type -> spliced.v1.ListInvoicesResponse
+	44,  // 130: spliced.v1.NodeService.DecodeInvoice:output_type -> spliced.v1.DecodeInvoiceResponse
+	47,  // 131: spliced.v1.NodeService.QuotePayment:output_type -> spliced.v1.QuotePaymentResponse
+	52,  // 132: spliced.v1.NodeService.PayInvoice:output_type -> spliced.v1.PayInvoiceResponse
+	54,  // 133: spliced.v1.NodeService.Keysend:output_type -> spliced.v1.KeysendResponse
+	56,  // 134: spliced.v1.NodeService.GetPayment:output_type -> spliced.v1.GetPaymentResponse
+	80,  // 135: spliced.v1.NodeService.ListPayments:output_type -> spliced.v1.ListPaymentsResponse
+	49,  // 136: spliced.v1.NodeService.PruneHistory:output_type -> spliced.v1.PruneHistoryResponse
+	84,  // 137: spliced.v1.NodeService.QuoteSplice:output_type -> spliced.v1.QuoteSpliceResponse
+	58,  // 138: spliced.v1.NodeService.SpliceIn:output_type -> spliced.v1.SpliceInResponse
+	60,  // 139: spliced.v1.NodeService.SpliceOut:output_type -> spliced.v1.SpliceOutResponse
+	82,  // 140: spliced.v1.NodeService.BuyInbound:output_type -> spliced.v1.BuyInboundResponse
+	62,  // 141: spliced.v1.NodeService.CancelSplice:output_type -> spliced.v1.CancelSpliceResponse
+	64,  // 142: spliced.v1.NodeService.BumpSplice:output_type -> spliced.v1.BumpSpliceResponse
+	66,  // 143: spliced.v1.NodeService.ListSplices:output_type -> spliced.v1.ListSplicesResponse
+	68,  // 144: spliced.v1.NodeService.RunSettlement:output_type -> spliced.v1.RunSettlementResponse
+	70,  // 145: spliced.v1.NodeService.BumpSettlement:output_type -> spliced.v1.BumpSettlementResponse
+	72,  // 146: spliced.v1.NodeService.ListSettlements:output_type -> spliced.v1.ListSettlementsResponse
+	76,  // 147: spliced.v1.NodeService.GetSettlement:output_type -> spliced.v1.GetSettlementResponse
+	74,  // 148: spliced.v1.NodeService.ListSpliceRequests:output_type -> spliced.v1.ListSpliceRequestsResponse
+	100, // [100:149] is the sub-list for method output_type
+	51,  // [51:100] is the sub-list for method input_type
+	51,  // [51:51] is the sub-list for extension type_name
+	51,  // [51:51] is the sub-list for extension extendee
+	0,   // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_spliced_v1_service_proto_init() }
@@ -5655,9 +5799,10 @@ func file_spliced_v1_service_proto_init() {
 	file_spliced_v1_cluster_proto_init()
 	file_spliced_v1_recovery_proto_init()
 	file_spliced_v1_types_proto_init()
-	file_spliced_v1_service_proto_msgTypes[49].OneofWrappers = []any{}
+	file_spliced_v1_service_proto_msgTypes[29].OneofWrappers = []any{}
 	file_spliced_v1_service_proto_msgTypes[51].OneofWrappers = []any{}
-	file_spliced_v1_service_proto_msgTypes[81].OneofWrappers = []any{
+	file_spliced_v1_service_proto_msgTypes[53].OneofWrappers = []any{}
+	file_spliced_v1_service_proto_msgTypes[83].OneofWrappers = []any{
 		(*QuoteSpliceRequest_SpliceIn)(nil),
 		(*QuoteSpliceRequest_SpliceOut)(nil),
 	}
@@ -5667,7 +5812,7 @@ func file_spliced_v1_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_spliced_v1_service_proto_rawDesc), len(file_spliced_v1_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   85,
+			NumMessages:   87,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1241,7 +1241,9 @@ type Channel struct {
 	// Whether it was opened for a first payment, and its funding has yet to get 3 confirmations.
 	Unconfirmed bool `protobuf:"varint,29,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// On a hub, the opening fee that the peer has yet to pay. Until then the channel carries nothing else.
-	OwedMsat      int64 `protobuf:"varint,30,opt,name=owed_msat,json=owedMsat,proto3" json:"owed_msat,omitempty"`
+	OwedMsat int64 `protobuf:"varint,30,opt,name=owed_msat,json=owedMsat,proto3" json:"owed_msat,omitempty"`
+	// Absent for a private channel that has always had the node's forwarding policy.
+	Routing       *ChannelRouting `protobuf:"bytes,35,opt,name=routing,proto3" json:"routing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1486,6 +1488,181 @@ func (x *Channel) GetOwedMsat() int64 {
 	return 0
 }
 
+func (x *Channel) GetRouting() *ChannelRouting {
+	if x != nil {
+		return x.Routing
+	}
+	return nil
+}
+
+type ChannelRouting struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Whether the channel is announced to the network, or will be at 6 confirmations.
+	Public bool `protobuf:"varint,1,opt,name=public,proto3" json:"public,omitempty"`
+	// The id by which the network knows it. It is empty until the announcement, and changes after a splice.
+	ShortChannelId string `protobuf:"bytes,2,opt,name=short_channel_id,json=shortChannelId,proto3" json:"short_channel_id,omitempty"`
+	// Whether we have told the network not to use it, because it is closing or its peer has been offline for 20 minutes.
+	Disabled bool `protobuf:"varint,3,opt,name=disabled,proto3" json:"disabled,omitempty"`
+	// What we charge to forward over it. On a channel with the claim window, payers are asked for 144 more blocks.
+	Policy *Policy `protobuf:"bytes,4,opt,name=policy,proto3" json:"policy,omitempty"`
+	// What SetChannelPolicy has chosen. Absent if the channel follows the node's settings.
+	ChosenPolicy *Policy `protobuf:"bytes,5,opt,name=chosen_policy,json=chosenPolicy,proto3" json:"chosen_policy,omitempty"`
+	// Set while a change waits, because a public channel changes its policy at most every 10 minutes.
+	PolicyChangesAt *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=policy_changes_at,json=policyChangesAt,proto3" json:"policy_changes_at,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ChannelRouting) Reset() {
+	*x = ChannelRouting{}
+	mi := &file_spliced_v1_types_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChannelRouting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChannelRouting) ProtoMessage() {}
+
+func (x *ChannelRouting) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_types_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChannelRouting.ProtoReflect.Descriptor instead.
+func (*ChannelRouting) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ChannelRouting) GetPublic() bool {
+	if x != nil {
+		return x.Public
+	}
+	return false
+}
+
+func (x *ChannelRouting) GetShortChannelId() string {
+	if x != nil {
+		return x.ShortChannelId
+	}
+	return ""
+}
+
+func (x *ChannelRouting) GetDisabled() bool {
+	if x != nil {
+		return x.Disabled
+	}
+	return false
+}
+
+func (x *ChannelRouting) GetPolicy() *Policy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
+func (x *ChannelRouting) GetChosenPolicy() *Policy {
+	if x != nil {
+		return x.ChosenPolicy
+	}
+	return nil
+}
+
+func (x *ChannelRouting) GetPolicyChangesAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.PolicyChangesAt
+	}
+	return nil
+}
+
+// Announced says that the network has been sent a new channel_announcement or channel_update of ours.
+type Announced struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Channel        string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
+	NodeId         string                 `protobuf:"bytes,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	ShortChannelId string                 `protobuf:"bytes,3,opt,name=short_channel_id,json=shortChannelId,proto3" json:"short_channel_id,omitempty"`
+	// As payers see it.
+	Policy        *Policy `protobuf:"bytes,4,opt,name=policy,proto3" json:"policy,omitempty"`
+	Disabled      bool    `protobuf:"varint,5,opt,name=disabled,proto3" json:"disabled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Announced) Reset() {
+	*x = Announced{}
+	mi := &file_spliced_v1_types_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Announced) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Announced) ProtoMessage() {}
+
+func (x *Announced) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_types_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Announced.ProtoReflect.Descriptor instead.
+func (*Announced) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Announced) GetChannel() string {
+	if x != nil {
+		return x.Channel
+	}
+	return ""
+}
+
+func (x *Announced) GetNodeId() string {
+	if x != nil {
+		return x.NodeId
+	}
+	return ""
+}
+
+func (x *Announced) GetShortChannelId() string {
+	if x != nil {
+		return x.ShortChannelId
+	}
+	return ""
+}
+
+func (x *Announced) GetPolicy() *Policy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
+func (x *Announced) GetDisabled() bool {
+	if x != nil {
+		return x.Disabled
+	}
+	return false
+}
+
 // SpliceRequest is a member's request as its hub holds it.
 type SpliceRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1512,7 +1689,7 @@ type SpliceRequest struct {
 
 func (x *SpliceRequest) Reset() {
 	*x = SpliceRequest{}
-	mi := &file_spliced_v1_types_proto_msgTypes[10]
+	mi := &file_spliced_v1_types_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1524,7 +1701,7 @@ func (x *SpliceRequest) String() string {
 func (*SpliceRequest) ProtoMessage() {}
 
 func (x *SpliceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[10]
+	mi := &file_spliced_v1_types_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1537,7 +1714,7 @@ func (x *SpliceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpliceRequest.ProtoReflect.Descriptor instead.
 func (*SpliceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{10}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SpliceRequest) GetChannel() string {
@@ -1639,7 +1816,7 @@ type Candidate struct {
 
 func (x *Candidate) Reset() {
 	*x = Candidate{}
-	mi := &file_spliced_v1_types_proto_msgTypes[11]
+	mi := &file_spliced_v1_types_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1828,7 @@ func (x *Candidate) String() string {
 func (*Candidate) ProtoMessage() {}
 
 func (x *Candidate) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[11]
+	mi := &file_spliced_v1_types_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1841,7 @@ func (x *Candidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candidate.ProtoReflect.Descriptor instead.
 func (*Candidate) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{11}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Candidate) GetFundingOutpoint() string {
@@ -1763,7 +1940,7 @@ type Invoice struct {
 
 func (x *Invoice) Reset() {
 	*x = Invoice{}
-	mi := &file_spliced_v1_types_proto_msgTypes[12]
+	mi := &file_spliced_v1_types_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1775,7 +1952,7 @@ func (x *Invoice) String() string {
 func (*Invoice) ProtoMessage() {}
 
 func (x *Invoice) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[12]
+	mi := &file_spliced_v1_types_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1788,7 +1965,7 @@ func (x *Invoice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invoice.ProtoReflect.Descriptor instead.
 func (*Invoice) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{12}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Invoice) GetText() string {
@@ -1910,7 +2087,7 @@ type Payment struct {
 
 func (x *Payment) Reset() {
 	*x = Payment{}
-	mi := &file_spliced_v1_types_proto_msgTypes[13]
+	mi := &file_spliced_v1_types_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1922,7 +2099,7 @@ func (x *Payment) String() string {
 func (*Payment) ProtoMessage() {}
 
 func (x *Payment) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[13]
+	mi := &file_spliced_v1_types_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1935,7 +2112,7 @@ func (x *Payment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment.ProtoReflect.Descriptor instead.
 func (*Payment) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{13}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Payment) GetIdempotencyKey() string {
@@ -2032,7 +2209,7 @@ type Splice struct {
 
 func (x *Splice) Reset() {
 	*x = Splice{}
-	mi := &file_spliced_v1_types_proto_msgTypes[14]
+	mi := &file_spliced_v1_types_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +2221,7 @@ func (x *Splice) String() string {
 func (*Splice) ProtoMessage() {}
 
 func (x *Splice) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[14]
+	mi := &file_spliced_v1_types_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,7 +2234,7 @@ func (x *Splice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Splice.ProtoReflect.Descriptor instead.
 func (*Splice) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{14}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Splice) GetIdempotencyKey() string {
@@ -2156,7 +2333,7 @@ type Settlement struct {
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_spliced_v1_types_proto_msgTypes[15]
+	mi := &file_spliced_v1_types_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2168,7 +2345,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[15]
+	mi := &file_spliced_v1_types_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2181,7 +2358,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{15}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Settlement) GetSettlementId() uint64 {
@@ -2274,7 +2451,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_spliced_v1_types_proto_msgTypes[16]
+	mi := &file_spliced_v1_types_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2286,7 +2463,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[16]
+	mi := &file_spliced_v1_types_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2299,7 +2476,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{16}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Member) GetChannel() string {
@@ -2343,7 +2520,7 @@ type SettlementTransaction struct {
 
 func (x *SettlementTransaction) Reset() {
 	*x = SettlementTransaction{}
-	mi := &file_spliced_v1_types_proto_msgTypes[17]
+	mi := &file_spliced_v1_types_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2355,7 +2532,7 @@ func (x *SettlementTransaction) String() string {
 func (*SettlementTransaction) ProtoMessage() {}
 
 func (x *SettlementTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[17]
+	mi := &file_spliced_v1_types_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2368,7 +2545,7 @@ func (x *SettlementTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettlementTransaction.ProtoReflect.Descriptor instead.
 func (*SettlementTransaction) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{17}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SettlementTransaction) GetTxid() string {
@@ -2451,6 +2628,7 @@ type Event struct {
 	//	*Event_Wake
 	//	*Event_Deposit
 	//	*Event_Shortfall
+	//	*Event_Announced
 	Subject       isEvent_Subject `protobuf_oneof:"subject"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2458,7 +2636,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_spliced_v1_types_proto_msgTypes[18]
+	mi := &file_spliced_v1_types_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2470,7 +2648,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[18]
+	mi := &file_spliced_v1_types_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2483,7 +2661,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{18}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Event) GetAt() *timestamppb.Timestamp {
@@ -2581,6 +2759,15 @@ func (x *Event) GetShortfall() *Shortfall {
 	return nil
 }
 
+func (x *Event) GetAnnounced() *Announced {
+	if x != nil {
+		if x, ok := x.Subject.(*Event_Announced); ok {
+			return x.Announced
+		}
+	}
+	return nil
+}
+
 type isEvent_Subject interface {
 	isEvent_Subject()
 }
@@ -2621,6 +2808,10 @@ type Event_Shortfall struct {
 	Shortfall *Shortfall `protobuf:"bytes,13,opt,name=shortfall,proto3,oneof"`
 }
 
+type Event_Announced struct {
+	Announced *Announced `protobuf:"bytes,20,opt,name=announced,proto3,oneof"`
+}
+
 func (*Event_Channel) isEvent_Subject() {}
 
 func (*Event_Splice) isEvent_Subject() {}
@@ -2639,6 +2830,8 @@ func (*Event_Deposit) isEvent_Subject() {}
 
 func (*Event_Shortfall) isEvent_Subject() {}
 
+func (*Event_Announced) isEvent_Subject() {}
+
 // Resized says that a splice has locked, whichever end asked for it.
 type Resized struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -2654,7 +2847,7 @@ type Resized struct {
 
 func (x *Resized) Reset() {
 	*x = Resized{}
-	mi := &file_spliced_v1_types_proto_msgTypes[19]
+	mi := &file_spliced_v1_types_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2666,7 +2859,7 @@ func (x *Resized) String() string {
 func (*Resized) ProtoMessage() {}
 
 func (x *Resized) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[19]
+	mi := &file_spliced_v1_types_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2679,7 +2872,7 @@ func (x *Resized) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resized.ProtoReflect.Descriptor instead.
 func (*Resized) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{19}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Resized) GetChannel() string {
@@ -2741,7 +2934,7 @@ type Shortfall struct {
 
 func (x *Shortfall) Reset() {
 	*x = Shortfall{}
-	mi := &file_spliced_v1_types_proto_msgTypes[20]
+	mi := &file_spliced_v1_types_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2753,7 +2946,7 @@ func (x *Shortfall) String() string {
 func (*Shortfall) ProtoMessage() {}
 
 func (x *Shortfall) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[20]
+	mi := &file_spliced_v1_types_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2766,7 +2959,7 @@ func (x *Shortfall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shortfall.ProtoReflect.Descriptor instead.
 func (*Shortfall) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{20}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Shortfall) GetNodeId() string {
@@ -2823,7 +3016,7 @@ type Wake struct {
 
 func (x *Wake) Reset() {
 	*x = Wake{}
-	mi := &file_spliced_v1_types_proto_msgTypes[21]
+	mi := &file_spliced_v1_types_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2835,7 +3028,7 @@ func (x *Wake) String() string {
 func (*Wake) ProtoMessage() {}
 
 func (x *Wake) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[21]
+	mi := &file_spliced_v1_types_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2848,7 +3041,7 @@ func (x *Wake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wake.ProtoReflect.Descriptor instead.
 func (*Wake) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{21}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Wake) GetNodeId() string {
@@ -2968,7 +3161,7 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\x04Hint\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x14\n" +
 	"\x05alias\x18\x02 \x01(\tR\x05alias\x12*\n" +
-	"\x06policy\x18\x03 \x01(\v2\x12.spliced.v1.PolicyR\x06policy\"\xe8\b\n" +
+	"\x06policy\x18\x03 \x01(\v2\x12.spliced.v1.PolicyR\x06policy\"\x9e\t\n" +
 	"\aChannel\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\tR\x05alias\x12\x1d\n" +
 	"\n" +
@@ -3007,7 +3200,21 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"queued_sat\x18\x1c \x01(\x03R\tqueuedSat\x12 \n" +
 	"\vunconfirmed\x18\x1d \x01(\bR\vunconfirmed\x12\x1b\n" +
-	"\towed_msat\x18\x1e \x01(\x03R\bowedMsat\"\x85\x03\n" +
+	"\towed_msat\x18\x1e \x01(\x03R\bowedMsat\x124\n" +
+	"\arouting\x18# \x01(\v2\x1a.spliced.v1.ChannelRoutingR\arouting\"\x9b\x02\n" +
+	"\x0eChannelRouting\x12\x16\n" +
+	"\x06public\x18\x01 \x01(\bR\x06public\x12(\n" +
+	"\x10short_channel_id\x18\x02 \x01(\tR\x0eshortChannelId\x12\x1a\n" +
+	"\bdisabled\x18\x03 \x01(\bR\bdisabled\x12*\n" +
+	"\x06policy\x18\x04 \x01(\v2\x12.spliced.v1.PolicyR\x06policy\x127\n" +
+	"\rchosen_policy\x18\x05 \x01(\v2\x12.spliced.v1.PolicyR\fchosenPolicy\x12F\n" +
+	"\x11policy_changes_at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x0fpolicyChangesAt\"\xb0\x01\n" +
+	"\tAnnounced\x12\x18\n" +
+	"\achannel\x18\x01 \x01(\tR\achannel\x12\x17\n" +
+	"\anode_id\x18\x02 \x01(\tR\x06nodeId\x12(\n" +
+	"\x10short_channel_id\x18\x03 \x01(\tR\x0eshortChannelId\x12*\n" +
+	"\x06policy\x18\x04 \x01(\v2\x12.spliced.v1.PolicyR\x06policy\x12\x1a\n" +
+	"\bdisabled\x18\x05 \x01(\bR\bdisabled\"\x85\x03\n" +
 	"\rSpliceRequest\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\tR\x06nodeId\x120\n" +
@@ -3115,7 +3322,7 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"child_txid\x18\a \x01(\tR\tchildTxid\x12\"\n" +
 	"\rchild_fee_sat\x18\b \x01(\x03R\vchildFeeSat\x12\x1e\n" +
-	"\vhub_fee_sat\x18\t \x01(\x03R\thubFeeSat\"\xfa\x03\n" +
+	"\vhub_fee_sat\x18\t \x01(\x03R\thubFeeSat\"\xb1\x04\n" +
 	"\x05Event\x12*\n" +
 	"\x02at\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12/\n" +
 	"\achannel\x18\x02 \x01(\v2\x13.spliced.v1.ChannelH\x00R\achannel\x12,\n" +
@@ -3128,7 +3335,8 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\aresized\x18\a \x01(\v2\x13.spliced.v1.ResizedH\x00R\aresized\x12&\n" +
 	"\x04wake\x18\b \x01(\v2\x10.spliced.v1.WakeH\x00R\x04wake\x12/\n" +
 	"\adeposit\x18\f \x01(\v2\x13.spliced.v1.DepositH\x00R\adeposit\x125\n" +
-	"\tshortfall\x18\r \x01(\v2\x15.spliced.v1.ShortfallH\x00R\tshortfallB\t\n" +
+	"\tshortfall\x18\r \x01(\v2\x15.spliced.v1.ShortfallH\x00R\tshortfall\x125\n" +
+	"\tannounced\x18\x14 \x01(\v2\x15.spliced.v1.AnnouncedH\x00R\tannouncedB\t\n" +
 	"\asubject\"\xc9\x01\n" +
 	"\aResized\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x17\n" +
@@ -3222,7 +3430,7 @@ func file_spliced_v1_types_proto_rawDescGZIP() []byte {
 }
 
 var file_spliced_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_spliced_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_spliced_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_spliced_v1_types_proto_goTypes = []any{
 	(ChannelStatus)(0),            // 0: spliced.v1.ChannelStatus
 	(InvoiceStatus)(0),            // 1: spliced.v1.InvoiceStatus
@@ -3241,62 +3449,70 @@ var file_spliced_v1_types_proto_goTypes = []any{
 	(*Policy)(nil),                // 14: spliced.v1.Policy
 	(*Hint)(nil),                  // 15: spliced.v1.Hint
 	(*Channel)(nil),               // 16: spliced.v1.Channel
-	(*SpliceRequest)(nil),         // 17: spliced.v1.SpliceRequest
-	(*Candidate)(nil),             // 18: spliced.v1.Candidate
-	(*Invoice)(nil),               // 19: spliced.v1.Invoice
-	(*Payment)(nil),               // 20: spliced.v1.Payment
-	(*Splice)(nil),                // 21: spliced.v1.Splice
-	(*Settlement)(nil),            // 22: spliced.v1.Settlement
-	(*Member)(nil),                // 23: spliced.v1.Member
-	(*SettlementTransaction)(nil), // 24: spliced.v1.SettlementTransaction
-	(*Event)(nil),                 // 25: spliced.v1.Event
-	(*Resized)(nil),               // 26: spliced.v1.Resized
-	(*Shortfall)(nil),             // 27: spliced.v1.Shortfall
-	(*Wake)(nil),                  // 28: spliced.v1.Wake
-	(*durationpb.Duration)(nil),   // 29: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 30: google.protobuf.Timestamp
+	(*ChannelRouting)(nil),        // 17: spliced.v1.ChannelRouting
+	(*Announced)(nil),             // 18: spliced.v1.Announced
+	(*SpliceRequest)(nil),         // 19: spliced.v1.SpliceRequest
+	(*Candidate)(nil),             // 20: spliced.v1.Candidate
+	(*Invoice)(nil),               // 21: spliced.v1.Invoice
+	(*Payment)(nil),               // 22: spliced.v1.Payment
+	(*Splice)(nil),                // 23: spliced.v1.Splice
+	(*Settlement)(nil),            // 24: spliced.v1.Settlement
+	(*Member)(nil),                // 25: spliced.v1.Member
+	(*SettlementTransaction)(nil), // 26: spliced.v1.SettlementTransaction
+	(*Event)(nil),                 // 27: spliced.v1.Event
+	(*Resized)(nil),               // 28: spliced.v1.Resized
+	(*Shortfall)(nil),             // 29: spliced.v1.Shortfall
+	(*Wake)(nil),                  // 30: spliced.v1.Wake
+	(*durationpb.Duration)(nil),   // 31: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 32: google.protobuf.Timestamp
 }
 var file_spliced_v1_types_proto_depIdxs = []int32{
-	29, // 0: spliced.v1.Error.refused_ago:type_name -> google.protobuf.Duration
-	30, // 1: spliced.v1.Transaction.confirmed_at:type_name -> google.protobuf.Timestamp
+	31, // 0: spliced.v1.Error.refused_ago:type_name -> google.protobuf.Duration
+	32, // 1: spliced.v1.Transaction.confirmed_at:type_name -> google.protobuf.Timestamp
 	14, // 2: spliced.v1.Hint.policy:type_name -> spliced.v1.Policy
 	0,  // 3: spliced.v1.Channel.status:type_name -> spliced.v1.ChannelStatus
-	18, // 4: spliced.v1.Channel.candidates:type_name -> spliced.v1.Candidate
+	20, // 4: spliced.v1.Channel.candidates:type_name -> spliced.v1.Candidate
 	15, // 5: spliced.v1.Channel.hint:type_name -> spliced.v1.Hint
-	30, // 6: spliced.v1.Channel.next_settlement_at:type_name -> google.protobuf.Timestamp
-	4,  // 7: spliced.v1.SpliceRequest.status:type_name -> spliced.v1.SpliceStatus
-	30, // 8: spliced.v1.SpliceRequest.received_at:type_name -> google.protobuf.Timestamp
-	1,  // 9: spliced.v1.Invoice.status:type_name -> spliced.v1.InvoiceStatus
-	30, // 10: spliced.v1.Invoice.created_at:type_name -> google.protobuf.Timestamp
-	30, // 11: spliced.v1.Invoice.expires_at:type_name -> google.protobuf.Timestamp
-	30, // 12: spliced.v1.Invoice.paid_at:type_name -> google.protobuf.Timestamp
-	2,  // 13: spliced.v1.Payment.status:type_name -> spliced.v1.PaymentStatus
-	7,  // 14: spliced.v1.Payment.failure:type_name -> spliced.v1.Error
-	30, // 15: spliced.v1.Payment.created_at:type_name -> google.protobuf.Timestamp
-	4,  // 16: spliced.v1.Splice.status:type_name -> spliced.v1.SpliceStatus
-	30, // 17: spliced.v1.Splice.created_at:type_name -> google.protobuf.Timestamp
-	5,  // 18: spliced.v1.Settlement.status:type_name -> spliced.v1.SettlementStatus
-	23, // 19: spliced.v1.Settlement.members:type_name -> spliced.v1.Member
-	24, // 20: spliced.v1.Settlement.transactions:type_name -> spliced.v1.SettlementTransaction
-	30, // 21: spliced.v1.Settlement.created_at:type_name -> google.protobuf.Timestamp
-	30, // 22: spliced.v1.SettlementTransaction.released_at:type_name -> google.protobuf.Timestamp
-	30, // 23: spliced.v1.Event.at:type_name -> google.protobuf.Timestamp
-	16, // 24: spliced.v1.Event.channel:type_name -> spliced.v1.Channel
-	21, // 25: spliced.v1.Event.splice:type_name -> spliced.v1.Splice
-	22, // 26: spliced.v1.Event.settlement:type_name -> spliced.v1.Settlement
-	19, // 27: spliced.v1.Event.invoice:type_name -> spliced.v1.Invoice
-	20, // 28: spliced.v1.Event.payment:type_name -> spliced.v1.Payment
-	26, // 29: spliced.v1.Event.resized:type_name -> spliced.v1.Resized
-	28, // 30: spliced.v1.Event.wake:type_name -> spliced.v1.Wake
-	12, // 31: spliced.v1.Event.deposit:type_name -> spliced.v1.Deposit
-	27, // 32: spliced.v1.Event.shortfall:type_name -> spliced.v1.Shortfall
-	30, // 33: spliced.v1.Wake.until:type_name -> google.protobuf.Timestamp
-	6,  // 34: spliced.v1.Wake.reason:type_name -> spliced.v1.WakeReason
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	32, // 6: spliced.v1.Channel.next_settlement_at:type_name -> google.protobuf.Timestamp
+	17, // 7: spliced.v1.Channel.routing:type_name -> spliced.v1.ChannelRouting
+	14, // 8: spliced.v1.ChannelRouting.policy:type_name -> spliced.v1.Policy
+	14, // 9: spliced.v1.ChannelRouting.chosen_policy:type_name -> spliced.v1.Policy
+	32, // 10: spliced.v1.ChannelRouting.policy_changes_at:type_name -> google.protobuf.Timestamp
+	14, // 11: spliced.v1.Announced.policy:type_name -> spliced.v1.Policy
+	4,  // 12: spliced.v1.SpliceRequest.status:type_name -> spliced.v1.SpliceStatus
+	32, // 13: spliced.v1.SpliceRequest.received_at:type_name -> google.protobuf.Timestamp
+	1,  // 14: spliced.v1.Invoice.status:type_name -> spliced.v1.InvoiceStatus
+	32, // 15: spliced.v1.Invoice.created_at:type_name -> google.protobuf.Timestamp
+	32, // 16: spliced.v1.Invoice.expires_at:type_name -> google.protobuf.Timestamp
+	32, // 17: spliced.v1.Invoice.paid_at:type_name -> google.protobuf.Timestamp
+	2,  // 18: spliced.v1.Payment.status:type_name -> spliced.v1.PaymentStatus
+	7,  // 19: spliced.v1.Payment.failure:type_name -> spliced.v1.Error
+	32, // 20: spliced.v1.Payment.created_at:type_name -> google.protobuf.Timestamp
+	4,  // 21: spliced.v1.Splice.status:type_name -> spliced.v1.SpliceStatus
+	32, // 22: spliced.v1.Splice.created_at:type_name -> google.protobuf.Timestamp
+	5,  // 23: spliced.v1.Settlement.status:type_name -> spliced.v1.SettlementStatus
+	25, // 24: spliced.v1.Settlement.members:type_name -> spliced.v1.Member
+	26, // 25: spliced.v1.Settlement.transactions:type_name -> spliced.v1.SettlementTransaction
+	32, // 26: spliced.v1.Settlement.created_at:type_name -> google.protobuf.Timestamp
+	32, // 27: spliced.v1.SettlementTransaction.released_at:type_name -> google.protobuf.Timestamp
+	32, // 28: spliced.v1.Event.at:type_name -> google.protobuf.Timestamp
+	16, // 29: spliced.v1.Event.channel:type_name -> spliced.v1.Channel
+	23, // 30: spliced.v1.Event.splice:type_name -> spliced.v1.Splice
+	24, // 31: spliced.v1.Event.settlement:type_name -> spliced.v1.Settlement
+	21, // 32: spliced.v1.Event.invoice:type_name -> spliced.v1.Invoice
+	22, // 33: spliced.v1.Event.payment:type_name -> spliced.v1.Payment
+	28, // 34: spliced.v1.Event.resized:type_name -> spliced.v1.Resized
+	30, // 35: spliced.v1.Event.wake:type_name -> spliced.v1.Wake
+	12, // 36: spliced.v1.Event.deposit:type_name -> spliced.v1.Deposit
+	29, // 37: spliced.v1.Event.shortfall:type_name -> spliced.v1.Shortfall
+	18, // 38: spliced.v1.Event.announced:type_name -> spliced.v1.Announced
+	32, // 39: spliced.v1.Wake.until:type_name -> google.protobuf.Timestamp
+	6,  // 40: spliced.v1.Wake.reason:type_name -> spliced.v1.WakeReason
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_spliced_v1_types_proto_init() }
@@ -3304,7 +3520,7 @@ func file_spliced_v1_types_proto_init() {
 	if File_spliced_v1_types_proto != nil {
 		return
 	}
-	file_spliced_v1_types_proto_msgTypes[18].OneofWrappers = []any{
+	file_spliced_v1_types_proto_msgTypes[20].OneofWrappers = []any{
 		(*Event_Channel)(nil),
 		(*Event_Splice)(nil),
 		(*Event_Settlement)(nil),
@@ -3314,6 +3530,7 @@ func file_spliced_v1_types_proto_init() {
 		(*Event_Wake)(nil),
 		(*Event_Deposit)(nil),
 		(*Event_Shortfall)(nil),
+		(*Event_Announced)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3321,7 +3538,7 @@ func file_spliced_v1_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_spliced_v1_types_proto_rawDesc), len(file_spliced_v1_types_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

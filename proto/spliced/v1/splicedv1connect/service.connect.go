@@ -89,6 +89,9 @@ const (
 	// NodeServiceCloseChannelProcedure is the fully-qualified name of the NodeService's CloseChannel
 	// RPC.
 	NodeServiceCloseChannelProcedure = "/spliced.v1.NodeService/CloseChannel"
+	// NodeServiceSetChannelPolicyProcedure is the fully-qualified name of the NodeService's
+	// SetChannelPolicy RPC.
+	NodeServiceSetChannelPolicyProcedure = "/spliced.v1.NodeService/SetChannelPolicy"
 	// NodeServiceQuoteChannelProcedure is the fully-qualified name of the NodeService's QuoteChannel
 	// RPC.
 	NodeServiceQuoteChannelProcedure = "/spliced.v1.NodeService/QuoteChannel"
@@ -204,6 +207,8 @@ type NodeServiceClient interface {
 	GetChannel(context.Context, *v1.GetChannelRequest) (*v1.GetChannelResponse, error)
 	// CloseChannel answers once closing has begun.
 	CloseChannel(context.Context, *v1.CloseChannelRequest) (*v1.CloseChannelResponse, error)
+	// SetChannelPolicy changes what the node charges to forward over one channel.
+	SetChannelPolicy(context.Context, *v1.SetChannelPolicyRequest) (*v1.SetChannelPolicyResponse, error)
 	// QuoteChannel asks the hub what it would keep of a payment to open a channel for it.
 	QuoteChannel(context.Context, *v1.QuoteChannelRequest) (*v1.QuoteChannelResponse, error)
 	CreateInvoice(context.Context, *v1.CreateInvoiceRequest) (*v1.CreateInvoiceResponse, error)
@@ -404,6 +409,12 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(nodeServiceMethods.ByName("CloseChannel")),
 			connect.WithClientOptions(opts...),
 		),
+		setChannelPolicy: connect.NewClient[v1.SetChannelPolicyRequest, v1.SetChannelPolicyResponse](
+			httpClient,
+			baseURL+NodeServiceSetChannelPolicyProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("SetChannelPolicy")),
+			connect.WithClientOptions(opts...),
+		),
 		quoteChannel: connect.NewClient[v1.QuoteChannelRequest, v1.QuoteChannelResponse](
 			httpClient,
 			baseURL+NodeServiceQuoteChannelProcedure,
@@ -582,6 +593,7 @@ type nodeServiceClient struct {
 	listChannels       *connect.Client[v1.ListChannelsRequest, v1.ListChannelsResponse]
 	getChannel         *connect.Client[v1.GetChannelRequest, v1.GetChannelResponse]
 	closeChannel       *connect.Client[v1.CloseChannelRequest, v1.CloseChannelResponse]
+	setChannelPolicy   *connect.Client[v1.SetChannelPolicyRequest, v1.SetChannelPolicyResponse]
 	quoteChannel       *connect.Client[v1.QuoteChannelRequest, v1.QuoteChannelResponse]
 	createInvoice      *connect.Client[v1.CreateInvoiceRequest, v1.CreateInvoiceResponse]
 	settleInvoice      *connect.Client[v1.SettleInvoiceRequest, v1.SettleInvoiceResponse]
@@ -802,6 +814,15 @@ func (c *nodeServiceClient) GetChannel(ctx context.Context, req *v1.GetChannelRe
 // CloseChannel calls spliced.v1.NodeService.CloseChannel.
 func (c *nodeServiceClient) CloseChannel(ctx context.Context, req *v1.CloseChannelRequest) (*v1.CloseChannelResponse, error) {
 	response, err := c.closeChannel.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SetChannelPolicy calls spliced.v1.NodeService.SetChannelPolicy.
+func (c *nodeServiceClient) SetChannelPolicy(ctx context.Context, req *v1.SetChannelPolicyRequest) (*v1.SetChannelPolicyResponse, error) {
+	response, err := c.setChannelPolicy.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1081,6 +1102,8 @@ type NodeServiceHandler interface {
 	GetChannel(context.Context, *v1.GetChannelRequest) (*v1.GetChannelResponse, error)
 	// CloseChannel answers once closing has begun.
 	CloseChannel(context.Context, *v1.CloseChannelRequest) (*v1.CloseChannelResponse, error)
+	// SetChannelPolicy changes what the node charges to forward over one channel.
+	SetChannelPolicy(context.Context, *v1.SetChannelPolicyRequest) (*v1.SetChannelPolicyResponse, error)
 	// QuoteChannel asks the hub what it would keep of a payment to open a channel for it.
 	QuoteChannel(context.Context, *v1.QuoteChannelRequest) (*v1.QuoteChannelResponse, error)
 	CreateInvoice(context.Context, *v1.CreateInvoiceRequest) (*v1.CreateInvoiceResponse, error)
@@ -1275,6 +1298,12 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		NodeServiceCloseChannelProcedure,
 		svc.CloseChannel,
 		connect.WithSchema(nodeServiceMethods.ByName("CloseChannel")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServiceSetChannelPolicyHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceSetChannelPolicyProcedure,
+		svc.SetChannelPolicy,
+		connect.WithSchema(nodeServiceMethods.ByName("SetChannelPolicy")),
 		connect.WithHandlerOptions(opts...),
 	)
 	nodeServiceQuoteChannelHandler := connect.NewUnaryHandlerSimple(
@@ -1475,6 +1504,8 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServiceGetChannelHandler.ServeHTTP(w, r)
 		case NodeServiceCloseChannelProcedure:
 			nodeServiceCloseChannelHandler.ServeHTTP(w, r)
+		case NodeServiceSetChannelPolicyProcedure:
+			nodeServiceSetChannelPolicyHandler.ServeHTTP(w, r)
 		case NodeServiceQuoteChannelProcedure:
 			nodeServiceQuoteChannelHandler.ServeHTTP(w, r)
 		case NodeServiceCreateInvoiceProcedure:
@@ -1624,6 +1655,10 @@ func (UnimplementedNodeServiceHandler) GetChannel(context.Context, *v1.GetChanne
 
 func (UnimplementedNodeServiceHandler) CloseChannel(context.Context, *v1.CloseChannelRequest) (*v1.CloseChannelResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.CloseChannel is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) SetChannelPolicy(context.Context, *v1.SetChannelPolicyRequest) (*v1.SetChannelPolicyResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.SetChannelPolicy is not implemented"))
 }
 
 func (UnimplementedNodeServiceHandler) QuoteChannel(context.Context, *v1.QuoteChannelRequest) (*v1.QuoteChannelResponse, error) {

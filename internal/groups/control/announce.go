@@ -1,0 +1,38 @@
+package control
+
+import (
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/groups/letters"
+)
+
+// announceNode signs a new node_announcement if the node no longer matches the last. It runs at a leader's start and at
+// each block. One group signs them all, so that their timestamps only rise.
+func (c *control) announceNode() {
+	if c.Describe == nil {
+		return
+	}
+	m := c.Describe()
+	if m == nil {
+		return
+	}
+	m.Node = c.Ring.NodeID()
+	key := []byte(keyspace.NodeAnnouncement)
+	if stored := c.env.Get(key); stored != nil {
+		last := codec.Stored[letters.NodeAnnounced](stored).Message()
+		m.Timestamp = last.Timestamp
+		if m.SigHash() == last.SigHash() {
+			return
+		}
+	}
+	m.Timestamp = max(uint32(c.env.Now().Unix()), m.Timestamp+1)
+	c.env.Curve().Sign(c.Ring.NodeKey(), m.SigHash(), &m.Signature)
+	c.env.Curve().Wait()
+	letter := &letters.NodeAnnounced{Encoded: lnwire.Encode(nil, m)}
+	c.env.Put(key, codec.Marshal(letter))
+	for i := range c.Shards {
+		c.tell(group.Shard(i), letter)
+	}
+}

@@ -1,0 +1,30 @@
+package letters
+
+import (
+	"fmt"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/lnwire"
+)
+
+// NodeAnnounced gives every shard the node_announcement that the control group has signed. Each group stores the latest.
+type NodeAnnounced struct {
+	Encoded []byte `cbor:"1,keyasint"`
+}
+
+func (*NodeAnnounced) toShard() {}
+
+// Message decodes it.
+func (n *NodeAnnounced) Message() *lnwire.NodeAnnouncement {
+	m, err := lnwire.Decode(n.Encoded)
+	if err != nil {
+		panic(fmt.Errorf("our own node_announcement: %w", err))
+	}
+	return m.(*lnwire.NodeAnnouncement)
+}
+
+func init() {
+	codec.Register(codec.Messages{490: &NodeAnnounced{}})
+	keyspace.Declare(keyspace.NodeAnnouncement, new(NodeAnnounced))
+}
