@@ -39,7 +39,20 @@ func (c *Channel) compareWithStore() error {
 	case !bytes.Equal(store.Get(c.key(closerKind)), closer):
 		return errors.New("its closer")
 	}
-	return c.commits.Compare(&loaded.commits)
+	return errors.Join(c.commits.Compare(&loaded.commits), compareResumed(c, loaded))
+}
+
+// compareResumed returns an error if an eviction would change how far a channel trusts its state.
+func compareResumed(c, loaded *Channel) error {
+	if !c.Due().Idle() {
+		return nil
+	}
+	Resume(loaded, Suspend(c))
+	was, is, run := &c.Guard, &loaded.Guard, c.env.Runs()
+	if was.Freshness() != is.Freshness() || was.MayHaveForked() != is.MayHaveForked() || c.Doubts.Slept(run) != loaded.Doubts.Slept(run) {
+		return errors.New("its recovery.Memo")
+	}
+	return nil
 }
 
 func describeChange(a, b *slowState) string {

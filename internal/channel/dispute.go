@@ -34,6 +34,11 @@ type dispute struct {
 
 func (d *dispute) tries() int { return max(d.ours, d.theirs) }
 
+// recent reports whether a dispute could still delay the next try. It takes nil.
+func (d *dispute) recent(c *Channel) bool {
+	return d != nil && c.env.Now.Sub(d.at).Abs() < 2*lastHangUp
+}
+
 // retryAt is when the channel may be re-established on a connection.
 func (d *dispute) retryAt(conn *Conn) time.Time {
 	first, last := firstReset, lastReset

@@ -9,6 +9,7 @@ import (
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel/base"
+	"harborlane.example/spliced/internal/channel/deadlines"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -46,7 +47,7 @@ func (env *Env) Estimate() Estimate { return Estimate{env.Market(), env.Guessing
 func (c *Channel) Due() Due {
 	due := Due{Time: c.wake}
 	underWay := !c.isOpen() || c.Opening.Unconfirmed() || c.Opening.Unpaid() || c.fundingReorged() || // opening, or on chain
-		c.NeedsPeer() || !c.commits.Settled() || c.Backing.Until != 0 || c.FeeIsStale() || // payments and fees
+		c.NeedsPeer() || !c.commits.Settled() || c.Backing.Until != 0 || c.Deadlines != (deadlines.State{}) || c.FeeIsStale() || // payments and fees
 		!c.Splicer.Idle() || c.pause.Paused() || c.Routing.IsPublic() && c.Routing.announcer().FollowsBlocks() ||
 		c.Closing.Wanted || c.Guard.Withholds() || c.Guard.Proved
 	if underWay {

@@ -96,25 +96,26 @@ func (c *Channel) archive() {
 	}
 }
 
-// DecodeAll reads a shard's channels in order of alias. See Decode.
-func DecodeAll(env *Env) []*Channel { return decode(env, []byte(keyspace.Channels)) }
-
-// Decode reads a channel as it was last saved, or returns nil if it is closed or unknown. It draws no conclusions,
-// changes nothing and raises no event. A new leader must follow it with Restart.
-func Decode(env *Env, alias ln.ShortID) *Channel {
-	if found := decode(env, aliasKey(keyspace.Channels, alias)); len(found) > 0 {
-		return found[0]
-	}
-	return nil
+// Aliases lists a shard's live channels from their own rows. That is slow, so only tests and the simulator call it.
+func Aliases(store group.Store) (aliases []ln.ShortID) {
+	store.Scan([]byte(keyspace.Channels), nil, func(key, _ []byte) bool {
+		if alias, _ := AliasOfKey(key); key[9] == slowKind {
+			aliases = append(aliases, alias)
+		}
+		return true
+	})
+	return aliases
 }
 
-func decode(env *Env, prefix []byte) (channels []*Channel) {
+// Decode reads a channel as it was last saved, or returns nil if it is closed or unknown. It draws no conclusions,
+// changes nothing and raises no event. A new leader must follow it with Restart, and
+// the leader that evicted the channel with Resume.
+func Decode(env *Env, alias ln.ShortID) *Channel {
 	var c *Channel
-	env.Store.Scan(prefix, nil, func(key, value []byte) bool {
+	env.Store.Scan(aliasKey(keyspace.Channels, alias), nil, func(key, value []byte) bool {
 		switch key[9] {
 		case slowKind: // sorts first
 			c = readChannel(env, value)
-			channels = append(channels, c)
 		case spliceKind:
 			c.Splicer.Decode(value)
 			c.savedSlow = c.digest()
@@ -131,10 +132,10 @@ func decode(env *Env, prefix []byte) (channels []*Channel) {
 		}
 		return true
 	})
-	for _, c := range channels {
+	if c != nil {
 		c.restoreFundings()
 	}
-	return channels
+	return c
 }
 
 // readChannel begins a Channel with the row of its slow state.

@@ -12,6 +12,7 @@ import (
 	"harborlane.example/spliced/internal/channel/base"
 	"harborlane.example/spliced/internal/cluster/store"
 	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/recovery"
 )
 
@@ -27,7 +28,10 @@ func BenchmarkLoad(b *testing.B) {
 		load := func(b *testing.B) {
 			b.ReportAllocs()
 			for b.Loop() {
-				require.Len(b, channel.DecodeAll(&channel.Env{Node: base.Node{Trust: new(recovery.Trust), Store: store.NewDraft(g)}}), channels)
+				env := &channel.Env{Node: base.Node{Trust: new(recovery.Trust), Store: store.NewDraft(g)}}
+				for alias := range ln.ShortID(channels) {
+					require.NotNil(b, channel.Decode(env, alias))
+				}
 			}
 		}
 		b.Run(fmt.Sprintf("%d HTLCs/failover", htlcs), load)

@@ -32,6 +32,7 @@ var steps = [...]step{
 	2: {"number all fields", namedPrefixes(), numberRow},
 	3: {"post losses and opening fees to the ledger", []string{"Etl", "Eto"}, postToLedger},
 	4: {"name owners in keys", []string{"R", "W", "hl"}, nameOwner},
+	5: {"list the channels to load", []string{"c"}, listAsLoaded},
 }
 
 // version is a group's row in keyspace.Version.

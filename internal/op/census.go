@@ -16,6 +16,8 @@ type Census struct {
 	Height int32 `cbor:"5,keyasint"`
 	// StrangerStake is what counts toward the limit on strangers with no claim window.
 	StrangerStake ln.Msat `cbor:"6,keyasint,omitzero"`
+	// Evicted counts the open channels that are only on disk.
+	Evicted int `cbor:"20,keyasint,omitzero"`
 }
 
 // NewCensus returns one that has counted nothing.
@@ -41,6 +43,7 @@ func (c *Census) Add(o *Census) {
 		c.Channels[status] += n
 	}
 	c.Alarmed += o.Alarmed
+	c.Evicted += o.Evicted
 	c.StrangerStake += o.StrangerStake
 	c.ConnectedPeers += o.ConnectedPeers
 	c.Height = min(c.Height, o.Height)

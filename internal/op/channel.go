@@ -84,10 +84,12 @@ type ListChannels struct {
 	Peer  ln.NodeID    `cbor:"3,keyasint"`
 	After ln.ShortID   `cbor:"4,keyasint"`
 	Limit int          `cbor:"5,keyasint"`
-	// Live leaves out the archive of closed channels, whose scan walks every recent write of the shard.
+	// Live leaves out the archive of closed channels.
 	Live bool `cbor:"6,keyasint"`
 	// Requesting leaves out all but the open channels that have a PeerSplice.
 	Requesting bool `cbor:"7,keyasint,omitzero"`
+	// Online leaves out all but those that are, so that nothing is read from disk.
+	Online bool `cbor:"20,keyasint,omitzero"`
 }
 
 // Channels answers ListChannels.

@@ -16,8 +16,8 @@ func (n *Node) GiveNotice(ctx context.Context) error {
 		return err
 	}
 	for {
-		channels, err := n.ListChannels(ctx, &op.ListChannels{Live: true})
-		if err != nil || !slices.ContainsFunc(channels, func(c op.Channel) bool { return c.Online && !c.Settled }) {
+		channels, err := n.ListChannels(ctx, &op.ListChannels{Online: true})
+		if err != nil || !slices.ContainsFunc(channels, func(c op.Channel) bool { return !c.Settled }) {
 			return err
 		}
 		select {

@@ -33,6 +33,7 @@ type table struct {
 	used  int
 	// vacant begins a list of the free entries for each length of key, with an offset plus one.
 	vacant map[int]uint64
+	order  order
 	// fetched is written only so that the reads of fetch are not compiled away.
 	fetched uint64
 }
@@ -69,6 +70,8 @@ func (e entry) key() []byte {
 	end := entryHead + int(le.Uint32(e[13:]))
 	return e[entryHead:end:end]
 }
+
+func (e entry) next() entry { return e[entryHead+len(e.key()):] }
 
 func (e entry) setPlace(p place) {
 	le.PutUint32(e[1:], p[0])
@@ -116,24 +119,6 @@ func (t *table) get(key []byte) (value []byte, found bool) {
 	return nil, false
 }
 
-// sorted returns the cells whose keys begin with prefix and are not below from. The keys are valid
-// until the next add.
-func (t *table) sorted(prefix, from []byte) (cells []cell) {
-	t.index(0)
-	if len(prefix) == 0 {
-		cells = make([]cell, 0, t.used)
-	}
-	for e := entry(t.entries); len(e) > 0; {
-		key := e.key()
-		if e[0]&free == 0 && bytes.HasPrefix(key, prefix) && bytes.Compare(key, from) >= 0 {
-			cells = append(cells, cell{key, t.value(e)})
-		}
-		e = e[entryHead+len(key):]
-	}
-	slices.SortFunc(cells, byKey)
-	return cells
-}
-
 // reset forgets all records. It keeps the index's memory if that is little.
 func (t *table) reset() {
 	if len(t.slots) > 1<<10 {
@@ -143,6 +128,7 @@ func (t *table) reset() {
 	clear(t.records)
 	clear(t.slots)
 	clear(t.vacant)
+	t.order = order{}
 	t.records, t.entries, t.indexed, t.lag, t.used = t.records[:0], t.entries[:0], 0, 0, 0
 }
 
@@ -251,8 +237,10 @@ func (t *table) remove(hole int) {
 	}
 	e := t.entry(t.slots[hole])
 	e[0] = free
-	le.PutUint64(e[1:], t.vacant[len(e.key())])
-	t.vacant[len(e.key())] = t.slots[hole] & offsetMask
+	if at := t.slots[hole] & offsetMask; at > uint64(t.order.end) {
+		le.PutUint64(e[1:], t.vacant[len(e.key())])
+		t.vacant[len(e.key())] = at
+	}
 	mask := len(t.slots) - 1
 	for i := (hole + 1) & mask; t.slots[i] != 0; i = (i + 1) & mask {
 		if (i-t.home(t.slots[i]))&mask >= (i-hole)&mask {

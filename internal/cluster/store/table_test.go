@@ -41,6 +41,14 @@ func TestABusyTableReadsAsAMap(t *testing.T) {
 			switch key := fmt.Sprint("k", random.IntN(3000)); {
 			case step%97 == 0:
 				require.Equal(t, model[key], string(draft.Get([]byte(key))))
+			case step%23 == 0:
+				var want []string
+				for _, k := range slices.Sorted(maps.Keys(model)) {
+					if strings.HasPrefix(k, key[:min(3, len(key))]) && k >= key {
+						want = append(want, k, model[k])
+					}
+				}
+				require.Equal(t, want, scan(draft, key[:min(3, len(key))], key))
 			case model[key] == "":
 				model[key] = fmt.Sprint(step)
 				draft.Create([]byte(key), []byte(model[key]))
@@ -62,6 +70,7 @@ func TestABusyTableReadsAsAMap(t *testing.T) {
 				snapshot, then = g.Snapshot(), maps.Clone(model)
 			}
 		}
+		require.NotEmpty(t, g.dirty.order.slots, "the scans have had the keys sorted")
 		for i := range 3000 {
 			key := fmt.Sprint("k", i)
 			require.Equal(t, model[key], string(g.Get([]byte(key))))

@@ -6,6 +6,7 @@ package keyspace
 // Channels.
 var (
 	Channels        = owned("c", aliasAt(0))  // alias, kind of row, and for some kinds an HTLC's id or an index
+	LoadedChannels  = owned("a", aliasAt(0))  // alias
 	ClosedChannels  = owned("z", aliasAt(0))  // alias
 	FinishedSplices = owned("r", aliasAt(0))  // alias, idempotency key
 	PenaltyHistory  = owned("H", aliasAt(0))  // alias, the last commitment that could hold the HTLCs, who offered them
@@ -22,6 +23,7 @@ var (
 var (
 	PeerAddresses = owned("A", hashOfRest)  // node id
 	DialledPeers  = owned("P", hashOfRest)  // node id
+	EvictedPeers  = owned("Z", hashOfRest)  // node id
 	PeerLeads     = owned("Q", hashOfRest)  // node id
 	PeerBlobs     = owned("S", hashOfRest)  // node id
 	TrustedPeers  = owned("T", hashOfRest)  // node id

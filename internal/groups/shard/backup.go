@@ -22,7 +22,6 @@ type peerStorage struct {
 }
 
 func (s *peerStorage) start(r *service.Registry) {
-	s.loadBlobs()
 	service.OnMessage(r, func(from ln.NodeID, m *lnwire.PeerStorage) { s.keepBlob(s.peers[from], m.Blob) })
 	service.OnMessage(r, func(from ln.NodeID, m *lnwire.PeerStorageRetrieval) { s.retrieved(s.peers[from], m.Blob) })
 	r.OnBlock(s.reviewBlobs)
@@ -55,7 +54,7 @@ type custody struct {
 }
 
 // blobCopy is a peer's record under keyspace.PeerBlobs, unless that is large. Every connection begins with the
-// blob, and one read from the store makes a leader index all that it has written since its last checkpoint.
+// blob, so it is read only once while the peer is in memory.
 type blobCopy struct {
 	// known says that stored is the record, or nil if there is none.
 	known  bool
@@ -76,19 +75,6 @@ type blobQuota struct {
 }
 
 func blobKey(id ln.NodeID) []byte { return append([]byte(keyspace.PeerBlobs), id[:]...) }
-
-// loadBlobs comes after the peers and their channels are loaded.
-func (s *peerStorage) loadBlobs() {
-	for _, r := range s.peers {
-		r.blob = copyOf(nil)
-	}
-	s.env.Scan([]byte(keyspace.PeerBlobs), nil, func(key, stored []byte) bool {
-		if r := s.peers[ln.NodeID(key[1:])]; r != nil {
-			r.blob = copyOf(stored)
-		}
-		return true
-	})
-}
 
 func (s *peerStorage) keptBlob(r *remote) *keptBlob {
 	stored := r.blob.stored

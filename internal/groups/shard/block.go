@@ -4,6 +4,7 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/channel"
 )
 
 // feeUpdatesPerBlock paces the idle channels of a shard that follow a fee spike.
@@ -14,6 +15,7 @@ func (s *shard) block(b *chain.Block) {
 	s.shared.Pass(b.Height, s.blocks.News(b))
 	changed := s.shared.Txs.Connect(b)
 	feeUpdates := 0
+	s.pager.loadConcerned(b)
 	for e := range warmed(s.table.Concerned(b, s.shared.Estimate())) {
 		if e.Block(b) {
 			changed = true
@@ -24,11 +26,7 @@ func (s *shard) block(b *chain.Block) {
 		}
 	}
 	if s.Skipped != nil {
-		for e := range s.table.All() {
-			if !e.isActive {
-				s.Skipped(e.Channel, b)
-			}
-		}
+		s.showSkipped(b)
 	}
 	s.table.RetireIdle()
 	changed = s.makeRoom() || changed
@@ -36,6 +34,20 @@ func (s *shard) block(b *chain.Block) {
 	changed = s.services.Block(b) || changed
 	s.htlcSwitch.Block(b.Height)
 	s.blocks.Done(b, changed)
+}
+
+// showSkipped finds the evicted channels by their own rows, so that it also covers one that every index has lost.
+func (s *host) showSkipped(b *chain.Block) {
+	for e := range s.table.All() {
+		if !e.isActive {
+			s.Skipped(e.Channel, b)
+		}
+	}
+	for _, alias := range channel.Aliases(s.env) {
+		if s.table.Loaded(alias) == nil {
+			s.Skipped(s.pager.decode(alias), b)
+		}
+	}
 }
 
 func (s *shard) sweep() {

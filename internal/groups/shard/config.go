@@ -87,9 +87,11 @@ type Config struct {
 	KeysByPeer bool
 	// Crowded has the shard act as on a machine that is. It is for tests.
 	Crowded bool
+	// EvictAfter is how long an offline peer with idle channels stays in memory. Zero means 30 s. It is for tests.
+	EvictAfter time.Duration
 	// Saved, if set, is shown each channel as soon as it has been saved. It is for tests.
 	Saved func(*channel.Channel)
-	// Skipped, if set, is shown each channel that is not given a block. It is for tests.
+	// Skipped, if set, is shown each channel that is not given a block, evicted ones too. It is for tests.
 	Skipped func(*channel.Channel, *chain.Block)
 }
 

@@ -53,7 +53,7 @@ func (s *dialer) loadPeers() {
 }
 
 func (s *dialer) dial(c *op.Connect) {
-	s.peers.enter(c.Peer).addrs = c.Addrs
+	s.pager.enter(c.Peer).addrs = c.Addrs
 	s.trust(s.peers[c.Peer], !c.Scoped)
 	s.recallMachine(s.peers[c.Peer])
 	s.env.After(func() { s.Dialer.Keep(c.Peer, c.Addrs) })
@@ -76,7 +76,7 @@ func (s *dialer) connect(c *op.Connect, call *group.Call) {
 		call.Reply(err)
 		return
 	}
-	if s.peers.enter(c.Peer).trusted { // a narrow token can neither give trust nor take it away
+	if s.pager.enter(c.Peer).trusted { // a narrow token can neither give trust nor take it away
 		c = new(*c)
 		c.Scoped = false
 	}
@@ -109,7 +109,7 @@ func (s *dialer) tickConnecting() (wake time.Time) {
 func (s *dialer) disconnect(request *op.Disconnect) *op.Done {
 	id := request.Peer
 	s.env.Delete(peerKey(id))
-	r := s.peers.enter(id)
+	r := s.pager.enter(id)
 	if addrs := s.Named[id].Addrs; len(addrs) > 0 { // the settings keep it connected
 		s.hangUp(r)
 		s.dial(&op.Connect{Peer: id, Addrs: addrs})
@@ -129,7 +129,7 @@ func (s *dialer) disconnect(request *op.Disconnect) *op.Done {
 const maxIdleDialled, minIdleDialled = 2048, 64
 
 func (s *dialer) checkDialled(c *op.Connect) *op.Error {
-	if r := s.peers[c.Peer]; !c.Scoped || r != nil && (len(r.addrs) > 0 || len(r.channels) > 0) {
+	if r := s.pager.peer(c.Peer); !c.Scoped || r != nil && (len(r.addrs) > 0 || len(r.channels) > 0) {
 		return nil
 	}
 	idle := 0

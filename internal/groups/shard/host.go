@@ -26,6 +26,7 @@ type host struct {
 	feed   *feed.Feed
 	table  table
 	peers  peerSet
+	pager  pager
 	sender
 	complaints complaints
 	// started is when this leader took over.
@@ -57,7 +58,8 @@ func (s *host) wake(e *entry, w op.Wake) {
 	s.report(&w)
 }
 
-func (s *host) adopt(c *channel.Channel) *entry { return s.table.Add(c, s.peers.enter(c.Peer)) }
+// adopt enters a new channel, and touches it.
+func (s *host) adopt(c *channel.Channel) *entry { return s.table.Add(c, s.pager.enter(c.Peer)) }
 
 func (s *host) newAlias() ln.ShortID {
 	for {

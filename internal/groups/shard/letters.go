@@ -28,7 +28,7 @@ func (s *shard) letter(from group.Index, body any) {
 			e.Opening.Fund(m.At)
 		}
 	case *letters.Abandon:
-		if r := s.peers[m.Peer]; r != nil {
+		if r := s.pager.peer(m.Peer); r != nil {
 			for _, e := range r.channels {
 				if e.Opener && e.Opening.Ticket == m.Ticket && !e.Gone() {
 					s.table.Touch(e)

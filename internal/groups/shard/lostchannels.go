@@ -204,7 +204,23 @@ func (s *lostChannels) claimStrays() {
 		for _, id := range s.peers.ids() {
 			s.claimFrom(s.peers[id])
 		}
+		for _, id := range s.evictedPayees() {
+			s.claimFrom(s.pager.peer(id))
+		}
 	}
+}
+
+// evictedPayees lists the evicted peers for which claimFrom would find something.
+func (s *lostChannels) evictedPayees() (peers []ln.NodeID) {
+	for stub := range s.pager.evicted.All {
+		if stub.Payout == (stray.Script{}) {
+			stub.Payout = onchain.Payout(s.Ring, stub.Peer, keys.ByPeer)
+		}
+		if slices.ContainsFunc(s.search.strays.Paying(stub.Payout), func(c *stray.Commitment) bool { return c.Owes(stub.Payout) }) {
+			peers = append(peers, stub.Peer)
+		}
+	}
+	return peers
 }
 
 // claimFrom is all that a stranger's connection costs the search: one key, and one look-up.
@@ -293,7 +309,7 @@ func (s *lostChannels) identify(e *entry, lost *lostChannel) {
 		return
 	}
 	e.Identify(lost.peer, lost.Backup.ID)
-	s.table.Reassign(e, s.peers.enter(lost.peer))
+	s.table.Reassign(e, s.pager.enter(lost.peer))
 	s.peers.tidy(from)
 	s.nameUnexplained(e)
 	s.noteYounger(e)

@@ -35,7 +35,7 @@ func (m *market) Use(alias ln.ShortID) *channel.Channel { return m.table.Use(ali
 
 // ChannelsOf implements liquidity.Shard.
 func (m *market) ChannelsOf(id ln.NodeID) (list []*channel.Channel) {
-	if r := m.peers[id]; r != nil {
+	if r := m.pager.peer(id); r != nil {
 		for _, e := range r.channels {
 			list = append(list, e.Channel)
 		}

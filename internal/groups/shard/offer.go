@@ -30,7 +30,7 @@ func (s *host) choices(alias ln.ShortID, peer ln.NodeID) []*entry {
 	if forward {
 		peer = channel.PeerOfClosed(s.env, alias)
 	}
-	if r := s.peers[peer]; r != nil && (forward || alias == 0) {
+	if r := s.pager.peer(peer); r != nil && (forward || alias == 0) {
 		return r.channels
 	}
 	return nil

@@ -190,6 +190,8 @@ type lapse struct {
 // nextRouteWithin is how soon a payer whose payment has lapsed has tried the payee's other channels.
 const nextRouteWithin = 10 * time.Second
 
+func (l lapse) recent(now time.Time) bool { return now.Sub(l.at).Abs() <= nextRouteWithin }
+
 // heldElsewhere reports whether a payment has just had its wait, for another channel of the same peer. A new
 // attempt begins with the same channel, and waits again.
 func (s *parking) heldElsewhere(r *remote, o htlc.Offer) bool {
@@ -198,7 +200,7 @@ func (s *parking) heldElsewhere(r *remote, o htlc.Offer) bool {
 }
 
 func (s *parking) forgetLapses(r *remote) {
-	r.lapses = slices.DeleteFunc(r.lapses, func(l lapse) bool { return s.shared.Now.Sub(l.at).Abs() > nextRouteWithin })
+	r.lapses = slices.DeleteFunc(r.lapses, func(l lapse) bool { return !l.recent(s.shared.Now) })
 }
 
 func (s *parking) unpark(p *parked) *htlc.Offer {

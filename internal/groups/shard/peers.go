@@ -59,6 +59,7 @@ type remote struct {
 	throttling *throttling
 	// fellShort is when the last Shortfall about it was reported.
 	fellShort time.Time
+	eviction  eviction
 	// room is what unread and channels usually point to.
 	room struct {
 		unread   [4]*peer.Received
@@ -66,11 +67,12 @@ type remote struct {
 	}
 }
 
-// peerSet holds a shard's peers.
+// peerSet holds the peers that are in memory, which include all that are connected, dialled or named. Code that may
+// meet any other must ask the pager.
 type peerSet map[ln.NodeID]*remote
 
-// enter returns a peer, which it adds if need be.
-func (peers peerSet) enter(id ln.NodeID) *remote {
+// add returns a peer that is known not to be evicted, and adds it if need be. Only the pager calls it.
+func (peers peerSet) add(id ln.NodeID) *remote {
 	r := peers[id]
 	if r == nil {
 		r = &remote{id: id}
@@ -82,7 +84,7 @@ func (peers peerSet) enter(id ln.NodeID) *remote {
 
 // tidy forgets a peer that we have nothing to do with.
 func (peers peerSet) tidy(r *remote) {
-	if r.link == nil && len(r.addrs) == 0 && len(r.channels) == 0 {
+	if r.link == nil && len(r.addrs) == 0 && len(r.channels) == 0 && peers[r.id] == r {
 		delete(peers, r.id)
 	}
 }
@@ -98,7 +100,7 @@ func (s *shard) up(link peer.Link, dialled string) {
 		s.parking.noteLoss(r)
 		s.hangUp(r)
 	}
-	r := s.peers.enter(link.Peer())
+	r := s.pager.enter(link.Peer())
 	r.link, r.dialled, r.conn = link, dialled, &channel.Conn{Init: s.shareInit(link.Init()), Link: link}
 	s.throttle.connect(r)
 	// A deposed leader's channel_reestablish would be out of date, and could close the channel.

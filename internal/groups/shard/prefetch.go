@@ -57,7 +57,7 @@ func (s *shard) warmArrivals(arrivals []arrival) {
 			continue
 		}
 		for _, letter := range mail.Letters(a.mail) {
-			if e := s.table.Get(htlcswitch.ChannelOf(letter)); e != nil {
+			if e := s.table.Loaded(htlcswitch.ChannelOf(letter)); e != nil {
 				list = append(list, e)
 			}
 		}

@@ -1,9 +1,7 @@
 package shard
 
 import (
-	"bytes"
 	"cmp"
-	"iter"
 	"slices"
 
 	"harborlane.example/spliced/internal/channel"
@@ -37,6 +35,7 @@ func (s *queries) start(r *service.Registry) {
 
 func (s *queries) totals(*op.GetTotals) *op.Totals {
 	totals := &op.Totals{Doubts: s.doubts(), Stale: s.blocks.Stale()}
+	totals.Add(new(s.pager.evicted.Totals()))
 	for e := range s.table.All() {
 		if e.Listed() {
 			totals.Count(e.View())
@@ -55,24 +54,21 @@ func (s *queries) listRows(r *op.ListRows, call *group.Call) {
 
 func (s *queries) peerRows(r *op.ListRows) *op.Rows {
 	answer := &op.Rows{}
-	for _, id := range s.peers.ids() {
-		if bytes.Compare(id[:], r.After) <= 0 {
-			continue
-		}
+	for p := range s.peersAfter(r.After) {
 		answer.More = len(answer.Rows) == r.Limit
 		if answer.More {
 			break
 		}
-		answer.Rows = append(answer.Rows, op.Row{Key: id[:], Value: codec.Marshal(new(s.peers[id].view()))})
+		answer.Rows = append(answer.Rows, op.Row{Key: p.ID[:], Value: codec.Marshal(&p)})
 	}
 	return answer
 }
 
 func (s *queries) books(*op.GetBooks) *op.ShardBooks {
 	books := &op.ShardBooks{Forwards: s.feed.Forwards(), Height: s.blocks.Height()}
-	for e := range s.table.All() {
-		if e.Listed() {
-			books.Channels = append(books.Channels, *e.Books())
+	for c := range s.channelsFrom(0) {
+		if c.Listed() {
+			books.Channels = append(books.Channels, *c.Books())
 		}
 	}
 	return books
@@ -80,6 +76,8 @@ func (s *queries) books(*op.GetBooks) *op.ShardBooks {
 
 func (s *queries) census(*op.GetCensus) *op.Census {
 	c := op.NewCensus(s.blocks.Height())
+	c.Totals, c.Channels[op.ChannelOpen] = s.pager.evicted.Totals(), s.pager.evicted.Len()
+	c.Evicted = s.pager.evicted.Len()
 	c.StrangerStake = s.strangers.lease.Used()
 	for e := range s.table.All() {
 		if e.Listed() {
@@ -95,11 +93,7 @@ func (s *queries) census(*op.GetCensus) *op.Census {
 }
 
 func (s *queries) listPeers(*op.ListPeers) *op.Peers {
-	list := &op.Peers{}
-	for _, id := range s.peers.ids() {
-		list.Peers = append(list.Peers, s.peers[id].view())
-	}
-	return list
+	return &op.Peers{Peers: slices.Collect(s.peersAfter(nil))}
 }
 
 func (r *remote) view() op.Peer {
@@ -118,14 +112,14 @@ func (s *queries) listChannels(r *op.ListChannels) *op.Channels {
 	}
 	var list []op.Channel
 	for e := range s.candidates(r) {
-		if r.Limit > 0 && len(list) == r.Limit || r.Alias != 0 && e.Alias != r.Alias {
+		if r.Limit > 0 && len(list) == r.Limit {
 			break
 		}
-		if e.Listed() && match(e.Alias, e.ID, e.Peer) && (!r.Requesting || e.PeerRequest != nil && e.Status() == op.ChannelOpen) {
+		if e.Listed() && match(e.Alias, e.ID, e.Peer) && (!r.Online || e.Online()) && (!r.Requesting || e.PeerRequest != nil && e.Status() == op.ChannelOpen) {
 			list = append(list, *e.View())
 		}
 	}
-	if !r.Live && !r.Requesting && (r.Alias == 0 || len(list) == 0) {
+	if !r.Live && !r.Online && !r.Requesting && (r.Alias == 0 || len(list) == 0) {
 		live := len(list)
 		for v := range channel.Closed(s.env, max(r.After, r.Alias)) {
 			if r.Limit > 0 && len(list)-live == r.Limit || r.Alias != 0 && v.Alias != r.Alias {
@@ -141,20 +135,6 @@ func (s *queries) listChannels(r *op.ListChannels) *op.Channels {
 		list = list[:min(len(list), r.Limit)]
 	}
 	return &op.Channels{Channels: list}
-}
-
-// candidates visits, in order of alias, the fewest live channels among which a request's are sure to be.
-func (s *queries) candidates(r *op.ListChannels) iter.Seq[*entry] {
-	var list []*entry
-	switch peer := s.peers[r.Peer]; {
-	case r.Alias != 0 || !r.Requesting && r.Peer == ln.NodeID{}:
-		return s.table.From(max(r.After, r.Alias))
-	case r.Requesting:
-		list = s.table.Active()
-	case peer != nil:
-		list = inOrder(peer.channels)
-	}
-	return slices.Values(list)
 }
 
 func (s *queries) listSplices(r *op.ListSplices) *op.Splices {

@@ -20,6 +20,7 @@ type sideJobs struct {
 	repayments repayments
 	shortfalls shortfalls
 	queries    queries
+	evictor    evictor
 	market     market
 	lost       lostChannels
 	doubted    doubtedParts
@@ -40,6 +41,7 @@ func (s *shard) makeServices() {
 		storage:    peerStorage{host: h, learnOfLost: s.lost.learnOfLost},
 		dialer:     dialer{host: h, named: s.lost.claimFrom, hangUp: s.hangUp},
 		survey:     survey{host: h},
+		evictor:    evictor{host: h},
 		repayments: repayments{host: h},
 		shortfalls: newShortfalls(h),
 		lost:       lostChannels{host: h, htlcSwitch: s.htlcSwitch},
@@ -77,4 +79,5 @@ func (s *shard) startServices(old bool) {
 	s.waker.start(r)
 	s.throttle.start(r)
 	s.queries.start(r)
+	s.evictor.start(r)
 }

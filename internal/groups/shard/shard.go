@@ -109,11 +109,8 @@ func Start(cfg Config) group.Start {
 		}
 		s.trust.NoteProofs(s.htlcSwitch.Proofs())
 		s.makeServices()
-		s.dialer.start(&s.services)
-		for _, c := range channel.DecodeAll(&s.shared) {
-			channel.Restart(c)
-			s.adopt(c).logged = c.Status()
-		}
+		s.pager.host = &s.host
+		s.pager.start(&s.services, s.dialer.start)
 		s.htlcSwitch.Resume()
 		old := s.trust.EnterEpoch()
 		if old && !s.trust.Alone {
@@ -171,6 +168,9 @@ func (s *shard) Step(events []any) (wake time.Time) {
 	s.feed.Flush()
 	wake = group.Sooner(wake, s.services.Tick(service.Finish))
 	wake = group.Sooner(wake, s.shared.Pruner.Tick(s.shared.Now))
+	if len(s.table.ready) > 0 { // loaded since the saving
+		wake = s.shared.Now
+	}
 	if s.shared.Txs.Cluttered() {
 		s.sweep()
 	}
@@ -235,6 +235,8 @@ func (s *shard) save() {
 		} else if e.Gone() {
 			s.vanished(e)
 		}
+		s.pager.enroll(e)
+		s.evictor.note(e.remote)
 		if e.Closed() {
 			s.market.endSale(e)
 		}

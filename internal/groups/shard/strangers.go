@@ -44,6 +44,9 @@ func (s *strangers) start(r *service.Registry) {
 // Account implements channel.Strangers.
 func (s *strangers) Account(peer ln.NodeID) *risk.Account {
 	r := s.peers[peer]
+	if r == nil { // for the View of an evicted channel, which has nothing at stake
+		return s.lease.NewAccount()
+	}
 	if r.trusted || s.Named.Has(peer) {
 		return nil
 	}

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"fmt"
 	"iter"
 	"slices"
 	"time"
@@ -21,6 +22,7 @@ type entry struct {
 	isReady, isTouched     bool
 	isWaiting, gone        bool
 	isActive, isPaused     bool
+	isEnrolled, isEvicted  bool
 	timer                  booking
 	summary
 	bumps []*group.Call
@@ -34,6 +36,7 @@ type entry struct {
 //
 // A channel is active from the moment that it is used until a block finds it idle. Whatever a channel can have under
 // way keeps it active, so recurring work looks only at Active, and costs nothing for the channels that are idle.
+// It holds only the channels that are in memory. Get and Use have the pager load an evicted one.
 type table struct {
 	// ordered is in order of alias.
 	ordered []*entry
@@ -46,6 +49,8 @@ type table struct {
 	timers agenda
 	// ready holds the channels to advance in this Step, and touched all that it must save.
 	ready, touched []*entry
+	// load brings a channel into the table if it is evicted.
+	load func(ln.ShortID)
 }
 
 func newTable() table { return table{byAlias: map[ln.ShortID]*entry{}, idle: newIdleIndex()} }
@@ -61,6 +66,14 @@ func inOrder(list []*entry) []*entry {
 
 func without(list []*entry, e *entry) []*entry {
 	return slices.DeleteFunc(list, func(other *entry) bool { return other == e })
+}
+
+// withoutSorted is without for a list in order of alias.
+func withoutSorted(list []*entry, e *entry) []*entry {
+	if at, found := slices.BinarySearchFunc(list, e.alias, compareAlias); found {
+		return slices.Delete(list, at, at+1)
+	}
+	return list
 }
 
 // Add enters a channel of a peer, and touches it.
@@ -82,23 +95,40 @@ func (t *table) Reassign(e *entry, r *remote) {
 
 // Remove forgets a channel that is Gone.
 func (t *table) Remove(e *entry) {
-	t.active = without(t.Active(), e)
+	t.active = withoutSorted(t.Active(), e)
 	t.sorted = len(t.active)
-	t.ordered, e.remote.channels = without(t.ordered, e), without(e.remote.channels, e)
+	t.ordered, e.remote.channels = withoutSorted(t.ordered, e), without(e.remote.channels, e)
 	delete(t.byAlias, e.Alias)
 	t.idle.remove(e)
 	e.gone = true
 }
 
-// Len counts the channels.
+// Evict forgets the channels of a peer. They must have been saved.
+func (t *table) Evict(r *remote) {
+	for _, e := range slices.Clone(r.channels) {
+		t.Remove(e)
+		e.isEvicted = true
+	}
+}
+
+// Len counts the channels in memory.
 func (t *table) Len() int { return len(t.ordered) }
 
+// Loaded returns a channel if it is in memory, or nil.
+func (t *table) Loaded(alias ln.ShortID) *entry { return t.byAlias[alias] }
+
 // Get returns a channel that the caller will only read, or nil.
-func (t *table) Get(alias ln.ShortID) *entry { return t.byAlias[alias] }
+func (t *table) Get(alias ln.ShortID) *entry {
+	if e := t.byAlias[alias]; e != nil {
+		return e
+	}
+	t.load(alias)
+	return t.byAlias[alias]
+}
 
 // Use returns a channel that is about to be given an input, or nil.
 func (t *table) Use(alias ln.ShortID) *entry {
-	e := t.byAlias[alias]
+	e := t.Get(alias)
 	if e != nil {
 		t.Touch(e)
 	}
@@ -119,6 +149,9 @@ func (t *table) Touch(e *entry) {
 		e.isReady, t.ready = true, append(t.ready, e)
 	}
 	if !e.isTouched {
+		if e.isEvicted { // Saving this copy could overwrite a later state.
+			panic(fmt.Errorf("channel %v is used after its eviction", e.Alias))
+		}
 		e.isTouched, t.touched = true, append(t.touched, e)
 		t.activate(e)
 	}
@@ -141,15 +174,15 @@ func (t *table) Active() []*entry {
 	return t.active
 }
 
-// From visits the channels in order, from an alias on. Idle ones are among them, so it is only for a new leader
-// and for the operator's questions.
-func (t *table) From(alias ln.ShortID) iter.Seq[*entry] {
+// From lists the channels in memory in order, from an alias on. Idle ones are among them, so it is only for the
+// operator's questions. The caller must not keep the list.
+func (t *table) From(alias ln.ShortID) []*entry {
 	from, _ := slices.BinarySearchFunc(t.ordered, alias, compareAlias)
-	return slices.Values(t.ordered[from:])
+	return t.ordered[from:]
 }
 
-// All is From the start.
-func (t *table) All() iter.Seq[*entry] { return t.From(0) }
+// All visits the channels in memory.
+func (t *table) All() iter.Seq[*entry] { return slices.Values(t.ordered) }
 
 // Sample visits at most n channels, from the place that a random number picks.
 func (t *table) Sample(random uint64, n int) iter.Seq[*entry] {

@@ -1,0 +1,159 @@
+package shard
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/groups/shard/paging"
+	"harborlane.example/spliced/internal/groups/shard/service"
+	"harborlane.example/spliced/internal/ln"
+)
+
+// outPointsPerLook bounds one question to the mempool.
+const outPointsPerLook = 500
+
+// pager reads channels from the store: at a leader's start those that were in memory, and later any evicted peer that
+// is needed. A peer comes and goes with all its channels, so remote.channels is always complete. See evictor.
+type pager struct {
+	*host
+	evicted *paging.Index
+	// looks counts the unanswered questions to the mempool about evicted channels.
+	looks int
+}
+
+// spendsSeen is the event that answers one of those.
+type spendsSeen struct{ txs []*wire.MsgTx }
+
+// open comes before any peer is entered. It returns the peers that must be loaded at once.
+//
+// An evicted channel gets its channel.Restart only when it is next loaded. Two parts of that cannot wait. A channel
+// from a stale disk must be frozen. And a commitment that a lost state has published may leave the mempool later.
+func (s *pager) open(r *service.Registry) (needed []ln.NodeID) {
+	service.OnEvent(r, s.spendsSeen)
+	s.table.load = s.loadChannel
+	var doubted []wire.OutPoint
+	s.evicted = paging.Open(s.env, func(peer ln.NodeID, c *channel.Summary) {
+		switch guard := c.Guard(s.trust.Trust); {
+		case guard.RolledBack() || s.shared.Unreserved() || s.Named.Has(peer):
+			needed = append(needed, peer)
+		case guard.MayHaveForked():
+			doubted = append(doubted, c.Fundings[len(c.Fundings)-1])
+		}
+	})
+	env := s.env
+	for some := range slices.Chunk(doubted, outPointsPerLook) {
+		s.looks++
+		s.Chain.Mempool(some, func(txs []*wire.MsgTx) { env.Post(&spendsSeen{txs}) })
+	}
+	return needed
+}
+
+// start loads the channels that may have work to do. dial enters the peers that we dial.
+func (s *pager) start(r *service.Registry, dial func(*service.Registry)) {
+	needed, loaded := s.open(r), paging.Loaded(s.env)
+	dial(r)
+	for _, alias := range loaded {
+		c := s.decode(alias)
+		channel.Restart(c, false)
+		s.insert(c, s.peers.add(c.Peer))
+	}
+	for _, id := range needed {
+		s.peer(id)
+	}
+}
+
+// decode reads a live channel. If that is evicted, the result is only for looking at.
+func (s *pager) decode(alias ln.ShortID) *channel.Channel {
+	c := channel.Decode(&s.shared, alias)
+	if c == nil {
+		panic(fmt.Errorf("channel %v is listed in the store, but has no rows", alias))
+	}
+	return c
+}
+
+func (s *pager) insert(c *channel.Channel, r *remote) {
+	e := s.table.Add(c, r)
+	e.logged, e.isEnrolled = c.Status(), true
+}
+
+// enroll follows each saving of a channel, and keeps the stored list of loaded channels in step with it.
+func (s *pager) enroll(e *entry) {
+	switch live := e.Stored() && !e.Gone(); {
+	case live == e.isEnrolled:
+	case live:
+		e.isEnrolled = true
+		paging.Enroll(s.env, e.Alias)
+	default:
+		e.isEnrolled = false
+		paging.Unenroll(s.env, e.Alias)
+	}
+}
+
+// peer returns a peer, which it loads if need be, or nil if we have nothing to do with it.
+func (s *pager) peer(id ln.NodeID) *remote {
+	if r := s.peers[id]; r != nil {
+		return r
+	}
+	record := s.evicted.Record(id)
+	if record == nil {
+		return nil
+	}
+	r := s.peers.add(id)
+	r.restoreLimits(record)
+	for _, stub := range s.evicted.Take(id, record) {
+		c := s.decode(stub.Alias)
+		if stub.Restarted {
+			channel.Resume(c, stub.Memo)
+		} else {
+			channel.Restart(c, s.looks == 0)
+		}
+		s.insert(c, r)
+	}
+	return r
+}
+
+// enter is peer, but adds one that is new.
+func (s *pager) enter(id ln.NodeID) *remote {
+	if r := s.peer(id); r != nil {
+		return r
+	}
+	return s.peers.add(id)
+}
+
+func (s *pager) loadChannel(alias ln.ShortID) {
+	if stub := s.evicted.Find(alias); stub != nil {
+		s.peer(stub.Peer)
+	}
+}
+
+// loadConcerned comes before the table is asked which channels need a block.
+func (s *pager) loadConcerned(b *chain.Block) {
+	for _, id := range s.evicted.Concerned(b) {
+		s.peer(id)
+	}
+}
+
+// spendsSeen leaves out the channels that have been loaded meanwhile, since those have asked for themselves.
+func (s *pager) spendsSeen(seen *spendsSeen) {
+	var peers []ln.NodeID
+	for _, tx := range seen.txs {
+		for _, in := range tx.TxIn {
+			if stub := s.evicted.FundedBy(in.PreviousOutPoint); stub != nil && !stub.Restarted && !slices.Contains(peers, stub.Peer) {
+				peers = append(peers, stub.Peer)
+			}
+		}
+	}
+	for _, id := range peers {
+		for _, e := range s.table.UseAll(s.peer(id)) {
+			funds := func(in *wire.TxIn) bool { return in.PreviousOutPoint == e.Funding.OutPoint }
+			if i := slices.IndexFunc(seen.txs, func(tx *wire.MsgTx) bool { return slices.ContainsFunc(tx.TxIn, funds) }); i >= 0 {
+				e.Overheard(seen.txs[i : i+1])
+			}
+		}
+	}
+	s.looks--
+}
