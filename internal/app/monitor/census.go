@@ -104,6 +104,7 @@ func collectChannels(to gauges, c *node.Census, tip int32) {
 	for status, n := range c.Channels {
 		to.set("spliced_channels", "Channels that are not closed.", prometheus.Labels{"status": string(status)}, float64(n))
 	}
+	to.set("spliced_channels_evicted", "Open channels that are offline and idle, and so are kept only on disk.", nil, float64(c.Evicted))
 	to.set("spliced_channels_alarmed", "Channels with an alarm.", nil, float64(c.Alarmed))
 	to.set("spliced_recovery_needed", "1 while the node runs on a stale backup, and waits for `spliced recover`.", nil, float64(count(c.Recovery.Halted)))
 	to.set("spliced_peers_connected", "Peers that are connected.", nil, float64(c.ConnectedPeers))
