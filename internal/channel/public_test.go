@@ -92,7 +92,9 @@ func TestAChannelToARoutingPeerIsAnnouncedAtSixConfirmations(t *testing.T) {
 			r.Advance(time.Minute)
 			r.hub.Wire.Sent = nil
 			r.Mine(1)
-			r.announced()
+			now := uint32(r.Now().Unix()) - 5
+			require.GreaterOrEqual(t, r.announced().Timestamp, now)
+			require.GreaterOrEqual(t, rig.Last[*lnwire.NodeAnnouncement](r.hub.Out).Timestamp, now, "an older one would not pass others' gossip filters")
 			require.Contains(t, r.hub.Out.Names(), "announcement_signatures channel_announcement channel_update node_announcement")
 			r.Mine(10)
 			require.Len(t, rig.Sent[*lnwire.ChannelUpdate](r.hub.Out), 3, "it is repeated at two blocks")

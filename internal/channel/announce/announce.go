@@ -86,9 +86,9 @@ type Announcer struct {
 func (a Announcer) Advance() (wake time.Time) {
 	l := a.Host.Listing()
 	proved := a.exchangeSignatures(l)
-	updated, wake := a.update(l)
+	updated, wake := a.update(l, proved)
 	if (proved || updated) && a.Proof != nil {
-		a.Host.Raise(&events.Announced{Messages: a.Gossip(), Terms: a.Terms})
+		a.Host.Raise(&events.Announced{Messages: a.Gossip(), Fresh: proved, Terms: a.Terms})
 	}
 	if a.Host.Online() {
 		a.tellPeer()

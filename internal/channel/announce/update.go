@@ -40,9 +40,9 @@ func (a Announcer) longOffline() (is bool, from time.Time) {
 	return true, from
 }
 
-// update signs a new channel_update if the last is out of date. Between a splice's lock and its announcement, the
+// update signs a new channel_update if the last is out of date, or anew is set. Between a splice's lock and its announcement, the
 // network still knows the channel by the old short channel id.
-func (a Announcer) update(l Listing) (signed bool, wake time.Time) {
+func (a Announcer) update(l Listing, anew bool) (signed bool, wake time.Time) {
 	now := a.Node.Now
 	offline, wake := a.longOffline()
 	next := l.Terms
@@ -51,7 +51,7 @@ func (a Announcer) update(l Listing) (signed bool, wake time.Time) {
 		next.Max = min(next.Max, a.Proof.Capacity.Msat())
 	}
 	refreshAt := func() time.Time { return time.Unix(int64(a.Terms.Timestamp), 0).Add(RefreshAfter) }
-	if next != a.Terms || !l.Closing && !now.Before(refreshAt()) {
+	if anew || next != a.Terms || !l.Closing && !now.Before(refreshAt()) {
 		if a.Undated {
 			return false, now.Add(undatedRetry)
 		}

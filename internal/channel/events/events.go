@@ -71,7 +71,9 @@ type (
 	// Announced has a public channel's gossip, of which something is new.
 	Announced struct {
 		Messages []lnwire.Message
-		Terms    htlc.Terms
+		// Fresh says that the channel_announcement is.
+		Fresh bool
+		Terms htlc.Terms
 	}
 	// Bumped ends a BumpSplice. Err is nil if the replacement is signed.
 	Bumped struct{ Err *op.Error }

@@ -1,16 +1,16 @@
 package control
 
 import (
-	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/groups/letters"
+	"harborlane.example/spliced/internal/lnwire"
 )
 
-// announceNode signs a new node_announcement if the node no longer matches the last. It runs at a leader's start and at
-// each block. One group signs them all, so that their timestamps only rise.
-func (c *control) announceNode() {
+// announceNode signs a new node_announcement if the node no longer matches the last, or anew is set. It runs at a leader's
+// start and at each block. One group signs them all, so that their timestamps only rise.
+func (c *control) announceNode(anew bool) {
 	if c.Describe == nil {
 		return
 	}
@@ -23,7 +23,7 @@ func (c *control) announceNode() {
 	if stored := c.env.Get(key); stored != nil {
 		last := codec.Stored[letters.NodeAnnounced](stored).Message()
 		m.Timestamp = last.Timestamp
-		if m.SigHash() == last.SigHash() {
+		if !anew && m.SigHash() == last.SigHash() {
 			return
 		}
 	}

@@ -10,7 +10,6 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
-	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/groups/blockcursor"
 	"harborlane.example/spliced/internal/groups/feed"
@@ -21,6 +20,7 @@ import (
 	"harborlane.example/spliced/internal/groups/refusal"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/migrate"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/recovery"
@@ -116,7 +116,7 @@ func Start(cfg Config) group.Start {
 		}
 		c.loadUnpaid()
 		c.resumeOpens()
-		c.announceNode()
+		c.announceNode(false)
 		return c
 	})
 }
@@ -151,7 +151,7 @@ func (c *control) handle(event any) {
 		inWallet, inSettlements := c.wallet.Connect(e), c.coordinator.Block(e)
 		c.uncrowd()
 		c.expireUnpaid(e.Height)
-		c.announceNode()
+		c.announceNode(false)
 		c.wallet.CutForCloses()
 		if inWallet {
 			c.tellSpends(e.Height)
@@ -210,6 +210,8 @@ func (c *control) letter(from group.Index, body any) {
 	switch m := body.(letters.ToControl).(type) {
 	case *letters.OpenChannel:
 		c.openFor(from, m)
+	case *letters.AnnounceNode:
+		c.announceNode(true)
 	case *letters.Unpaid:
 		c.hearUnpaid(m)
 	case *letters.LeaseReport:

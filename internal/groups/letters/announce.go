@@ -13,7 +13,12 @@ type NodeAnnounced struct {
 	Encoded []byte `cbor:"1,keyasint"`
 }
 
-func (*NodeAnnounced) toShard() {}
+// AnnounceNode asks for a node_announcement of today, because a channel has been announced. Other nodes relay only
+// what is dated after they connected, and they have dropped any that came before the node had a channel.
+type AnnounceNode struct{}
+
+func (*NodeAnnounced) toShard()  {}
+func (*AnnounceNode) toControl() {}
 
 // Message decodes it.
 func (n *NodeAnnounced) Message() *lnwire.NodeAnnouncement {
@@ -25,6 +30,6 @@ func (n *NodeAnnounced) Message() *lnwire.NodeAnnouncement {
 }
 
 func init() {
-	codec.Register(codec.Messages{490: &NodeAnnounced{}})
+	codec.Register(codec.Messages{490: &NodeAnnounced{}, 491: &AnnounceNode{}})
 	keyspace.Declare(keyspace.NodeAnnouncement, new(NodeAnnounced))
 }

@@ -53,6 +53,9 @@ func (s publicChannels) publish(messages []lnwire.Message) {
 // announced takes a channel's event.
 func (s publicChannels) announced(e *entry, ev *events.Announced) {
 	s.publish(ev.Messages)
+	if ev.Fresh {
+		s.tell(&letters.AnnounceNode{})
+	}
 	s.report(&op.ChannelAnnounced{Channel: e.Alias, Peer: e.Peer, ShortID: ev.Terms.PublicID, Policy: ev.Terms.Policy, Disabled: ev.Terms.Disabled})
 }
 
