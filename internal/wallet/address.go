@@ -19,6 +19,8 @@ type branch struct {
 	Used uint32 `cbor:"3,keyasint"`
 	// Repeats counts the addresses handed out a second time.
 	Repeats uint32 `cbor:"4,keyasint"`
+	// LostFrom is set from a restore until the addresses of the lost state have been skipped. It is what Issued was then.
+	LostFrom *uint32 `cbor:"5,keyasint,omitzero"`
 
 	derived []*address
 }
@@ -44,15 +46,37 @@ const (
 
 func (w *Wallet) gap() uint32 { return max(gapLimit, w.Gap) }
 
+// LostRecords says that an earlier self may have given out addresses of which there is no record.
+func (w *Wallet) LostRecords() {
+	w.state.Receive.LostFrom = new(w.state.Receive.Issued)
+	w.saveState()
+}
+
+// pastLostAddresses leaves the lost state half of the addresses that the seed would still find, since an unpaid
+// one shows nowhere. A node from the seed has a hub's gap only for as long as it is configured as restored.
+func (w *Wallet) pastLostAddresses() uint32 {
+	b, gap := &w.state.Receive, w.gap()
+	if w.FromSeed {
+		gap = min(gap, PhoneGap)
+	}
+	return (max(*b.LostFrom, b.Seen) + b.Used + gap) / 2
+}
+
 // newAddress never gives two callers one address, nor goes further than the seed alone would find.
 func (w *Wallet) newAddress() (*op.Address, *op.Error) {
 	b := &w.state.Receive
 	index := max(b.Issued, b.Seen)
+	if b.LostFrom != nil {
+		index = max(index, w.pastLostAddresses())
+	}
 	if index >= b.Used+w.gap() {
 		return nil, op.Errorf(op.Rejected, "none of the last %d addresses has been paid, and a restore from the seed would look no further; "+
 			"pay any amount to the newest, and ask again once that has 3 confirmations", w.gap())
 	}
 	b.Issued = index + 1
+	if b.LostFrom != nil && w.Stale() == "" { // or unread blocks may show that the lost state had got further
+		b.LostFrom = nil
+	}
 	return &op.Address{Script: w.issue(b, index)}, nil
 }
 

@@ -105,6 +105,9 @@ func Start(cfg Config) group.Start {
 		c.wallet.Gap, c.wallet.Restored = cfg.Gap, cfg.Birth != 0 || hasRun
 		c.wallet.FromSeed = cfg.Birth != 0
 		c.wallet.Resume(c.blocks.Height())
+		if c.trust.RolledBack || c.wallet.FromSeed && !hasRun {
+			c.wallet.LostRecords()
+		}
 		c.coordinator = settlement.Load(settlement.Config{
 			Env: env, Tell: c.tell, Wallet: c.wallet, Ring: cfg.Ring, Chain: cfg.Chain, Shards: cfg.Shards,
 			Every: cfg.SettleEvery, Wait: cfg.SettleWait, MaxMembers: cmp.Or(cfg.MaxMembers, DefaultMaxMembers), Fees: cfg.Fees,

@@ -12,8 +12,9 @@ import (
 )
 
 // marked is a running world whose hosts keep freshness marks.
-func marked(t *testing.T, seed uint64) *world {
-	w := running(t, seed, 1)
+func marked(t *testing.T, seed uint64) *world { return withMarks(t, running(t, seed, 1)) }
+
+func withMarks(t *testing.T, w *world) *world {
 	for _, m := range w.machines {
 		m.crash()
 		m.state = vfs.NewCrashableMem()
