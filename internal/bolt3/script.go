@@ -159,10 +159,11 @@ func (s script) bothSign(owner curve.Point) script {
 
 // reveal requires an HTLC's preimage.
 func (s script) reveal(h *HTLC) script {
-	return s.op(txscript.OP_HASH160).pushHash(h.shortHash()).op(txscript.OP_EQUALVERIFY)
+	return s.op(txscript.OP_HASH160).pushHash(h.ScriptHash()).op(txscript.OP_EQUALVERIFY)
 }
 
-func (h *HTLC) shortHash() [20]byte {
+// ScriptHash returns the RIPEMD-160 of the payment hash.
+func (h *HTLC) ScriptHash() [20]byte {
 	if h.ShortHash != nil {
 		return *h.ShortHash
 	}

@@ -154,6 +154,13 @@ func (k *Keys) HTLCTx(h HTLC, at wire.OutPoint, delay uint16) *wire.MsgTx {
 	}
 }
 
+// HTLCDigest returns what the other side signs of an HTLCTx.
+func (k *Keys) HTLCDigest(h HTLC, at wire.OutPoint, delay uint16) [32]byte {
+	all := NewHasher(k.HTLCTx(h, at, delay)).all
+	second := covered{version: txVersion, outputs: all.outputs, lockTime: all.lockTime, hashType: HTLCHashType}
+	return second.digest(at, h.sequence(), k.HTLCScript(h), h.Amount.Sat())
+}
+
 // HTLCWitness spends an HTLC output in an HTLC transaction. preimage is empty for a timeout.
 func HTLCWitness(witnessScript []byte, other, owner curve.Signature, preimage []byte) wire.TxWitness {
 	return htlcWitness(witnessScript, WitnessSignature(other, HTLCHashType), owner, preimage)

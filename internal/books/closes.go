@@ -99,14 +99,17 @@ func (c *onChain) finish(a *account) {
 	}
 	loss, rest := a.writeOff(left, &stood)
 	c.enterLoss(a, stood.At, loss)
+	c.enterPossibleLoss(a, stood.At, stood.PossibleLoss)
 	unexplained := rest.And(a.windfall, ledger.Channels, ledger.Others)
 	if unexplained != (ledger.Sums{}) || a.windfall == 0 && (!recovered(a) || left != 0) {
 		c.enterClose(a, stood.At, ledger.Close, unexplained)
 	}
 	for _, r := range a.late {
+		doubted := stood.PossibleLoss
 		left, stood = left+r.change, *cmp.Or(r.closure, &stood)
 		newLoss, newRest := a.writeOff(left, &stood)
 		c.enterLoss(a, r.at, newLoss-loss)
+		c.enterPossibleLoss(a, r.at, stood.PossibleLoss-doubted)
 		if newRest != rest {
 			c.enterClose(a, r.at, ledger.Close, newRest.Minus(rest))
 		}
@@ -132,6 +135,13 @@ func (a *account) writeOff(left ln.Msat, k *op.Closure) (loss ln.Msat, rest ledg
 func (c *onChain) enterLoss(a *account, at time.Time, lost ln.Msat) {
 	if lost != 0 {
 		c.enterClose(a, at, ledger.LossOrGain(lost), ledger.Move(lost, ledger.Channels, ledger.Others))
+	}
+}
+
+// enterPossibleLoss moves no money, since it may never have been ours. It takes a negative amount for one that has been cleared up.
+func (c *onChain) enterPossibleLoss(a *account, at time.Time, amount ln.Msat) {
+	if amount != 0 {
+		c.enter(ledger.Entry{At: at, Kind: ledger.PossibleLoss, Channel: a.Channel, Reference: a.ClosingTx.String(), PossibleLoss: amount})
 	}
 }
 

@@ -166,14 +166,16 @@ func (r *resolver) noteClosure() {
 	if len(r.Closures) == 0 && !r.Progress.Settled {
 		return
 	}
-	now := op.Closure{At: r.SettledAt, Height: c.env.Height, Balance: c.booked(), Taken: r.taken(), Unrecorded: r.unrecorded()}
+	now := op.Closure{At: r.SettledAt, Height: c.env.Height, Balance: c.booked(), Taken: r.taken(), Unrecorded: r.unrecorded(), PossibleLoss: r.Progress.PossibleLoss().Msat()}
 	if n := len(r.Closures); n > 0 {
-		if last := r.Closures[n-1]; last.Balance == now.Balance && last.Taken == now.Taken && last.Unrecorded == now.Unrecorded {
+		if last := r.Closures[n-1]; last.Balance == now.Balance && last.Taken == now.Taken && last.Unrecorded == now.Unrecorded && last.PossibleLoss == now.PossibleLoss {
 			return
 		}
 		now.At = c.env.Now
 	} else if c.Opening.void() {
 		c.Lately.add(&c.env.Node, max(0, now.Balance-c.Opening.Start.Share))
+	} else if now.PossibleLoss > 0 { // its row comes only now
+		c.Lately.prolong(&c.env.Node)
 	}
 	r.Closures = append(r.Closures, now)
 }

@@ -10,6 +10,7 @@ import (
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/risk"
 )
 
@@ -28,8 +29,9 @@ type Env struct {
 	DateUnknown func() bool
 	// Strangers is nil if the node has no limit on them.
 	Strangers Strangers
-	// LostForwards is for onchain.Config.
+	// LostForwards and Timeouts are for onchain.Config.
 	LostForwards func() []ln.Preimage
+	Timeouts     func() []onchain.Timeout
 	// FromSeed says that the node was restored from its seed.
 	FromSeed bool
 	// PaymentKeys are those that new channels draw from.

@@ -133,7 +133,7 @@ func (c *Channel) freeze() {
 }
 
 func (r *resolver) startCloser(saved []byte) {
-	r.closer = onchain.New(onchain.Config{Ring: r.c.env.Ring, Curve: r.c.env.Curve, Past: r.past, Limits: r.c.limits, LostForwards: r.c.env.LostForwards}, r.frozen, saved)
+	r.closer = onchain.New(onchain.Config{Ring: r.c.env.Ring, Curve: r.c.env.Curve, Past: r.past, Limits: r.c.limits, LostForwards: r.c.env.LostForwards, Timeouts: r.c.env.Timeouts}, r.frozen, saved)
 }
 
 func (r *resolver) snapshot() *onchain.Snapshot {
@@ -185,6 +185,10 @@ func (r *resolver) receive(m lnwire.Message) {
 		r.learn(m.HTLC, m.Preimage)
 	case *lnwire.PaidHTLCs:
 		r.receivePaid(m)
+	case *lnwire.AskCloseDetails:
+		r.telling.question = m
+	case *lnwire.CloseDetails:
+		r.receiveDetails(m)
 	case *lnwire.ChannelReestablish:
 		err := r.c.checkNumbers(m)
 		r.c.weigh(err)

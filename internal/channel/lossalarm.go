@@ -45,10 +45,10 @@ func (c *Channel) withLosses(alarm string) string {
 		lost = fmt.Sprintf("%d msat have been lost on this channel; see the export's loss rows", c.Lately.Amount)
 	}
 	if amount := c.Progress().Unaccounted; amount > 0 && c.Lately.showing(&c.env.Node) {
-		unaccounted = fmt.Sprintf("the close has at least %d sat in HTLCs that our stale state cannot spend; any that we offered, or had passed on and paid, are missing from the wallet", amount)
+		unaccounted = fmt.Sprintf("the close has at least %d sat in HTLCs that our stale state cannot spend; any that we offered, or had passed on and paid, are missing from the wallet; see the export's possible_loss rows", amount)
 	}
 	if amount := c.Progress().Ambiguous; amount > 0 && c.Lately.showing(&c.env.Node) {
-		ambiguous = fmt.Sprintf("the close has an output of %d sat that may be an HTLC of ours: the peer had no balance in our stale state, and has not given its per-commitment point", amount)
+		ambiguous = fmt.Sprintf("the close has an output of %d sat that may be an HTLC of ours or the peer's balance, and is a possible_loss until the peer connects or spends it", amount)
 	}
 	if taken == "" && lost == "" && unaccounted == "" && ambiguous == "" {
 		return alarm

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
+
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/ln"
@@ -26,6 +28,9 @@ type telling struct {
 	sought bool
 	// reminded says that it has had the receipts since the state that it now has.
 	reminded bool
+	// askedAbout is the commitment whose details we have asked it for, and question is its own, while that is unanswered.
+	askedAbout chainhash.Hash
+	question   *lnwire.AskCloseDetails
 }
 
 // maxReminded is more than a channel has in flight, and fits in one message.
@@ -33,15 +38,20 @@ const maxReminded = 600
 
 // remind takes the peer's numbers and what checkNumbers made of them. On a stale disk it may hold the incoming HTLCs of
 // forwards that we have settled. It is told only preimages that it has paid for and been given, so a feigned loss gains nothing.
-//
-// If there are many, the first matter, which were in flight in its backup, and the last, which were when it stopped.
 func (r *resolver) remind(m *lnwire.ChannelReestablish, err error) {
+	if errors.Is(err, errPeerBehind) && m.NextCommitment != 0 {
+		r.remindSince(m.NextCommitment - 1)
+	}
+}
+
+// remindSince sends the receipts from a commitment number on. If there are many, the first matter, which were in
+// flight in the peer's backup, and the last, which were when it stopped.
+func (r *resolver) remindSince(since uint64) {
 	c := r.c
-	if !errors.Is(err, errPeerBehind) || m.NextCommitment == 0 || r.telling.reminded {
+	if r.telling.reminded {
 		return
 	}
 	r.telling.reminded = true
-	since := m.NextCommitment - 1
 	var first []receipt
 	for paid := range receiptsOf(c).since(&recovery.Fork{Number: since}) {
 		if len(first) == maxReminded {
@@ -71,7 +81,7 @@ func (r *resolver) tellReceipts(receipts []receipt) {
 func (r *resolver) tellPaid() {
 	c, t := r.c, &r.telling
 	seek := !t.sought && r.closer.LacksPoint()
-	if len(c.commits.HTLCs()) == 0 && !t.asked && !seek {
+	if c.Recovers() || len(c.commits.HTLCs()) == 0 && !t.asked && !seek {
 		return
 	}
 	m := &lnwire.PaidHTLCs{On: c.on(), Reply: t.asked}
@@ -119,7 +129,9 @@ func (r *resolver) receivePaid(m *lnwire.PaidHTLCs) {
 	if r.closer.Behind() {
 		r.closer.NameNewer(m.Point)
 	}
-	r.telling.asked = r.telling.asked || !m.Reply
+	if !m.Reply { // its channel may have been open until now, and then has ignored our question
+		r.telling.asked, r.telling.askedAbout = true, chainhash.Hash{}
+	}
 }
 
 // takeTestimony keeps what the peer says of HTLCs that our state may lack, or may lack the end of.

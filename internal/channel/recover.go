@@ -2,7 +2,6 @@ package channel
 
 import (
 	"errors"
-	"fmt"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
@@ -39,8 +38,10 @@ func (c *Channel) MayBe(k *onchain.Backup, first bolt3.Obscured) bool {
 }
 
 // Identify tells a stand-in which channel it stands for.
-func (c *Channel) Identify(peer ln.NodeID, id ln.ChannelID) {
-	c.Peer, c.ID = peer, id
+func (c *Channel) Identify(peer ln.NodeID, k *onchain.Backup) {
+	r := c.resolver()
+	c.Peer, c.ID, r.unsavedFrozen = peer, k.ID, true
+	r.closer.Identify(peer, k)
 }
 
 // Backup returns what a peer keeps for us, in case we lose our disk after closing the channel.
@@ -76,11 +77,6 @@ func (c *Channel) LostHTLCs() int {
 		return 0
 	}
 	return c.resolver().frozen.Found.HTLCs
-}
-
-func (r *resolver) lostHTLCsAlarm() string {
-	c := r.c
-	return fmt.Sprintf("the commitment held %d or more payments in flight, which the seed cannot claim", c.LostHTLCs())
 }
 
 // Listed reports whether the operator is shown the channel. A stand-in is while it has found money, and

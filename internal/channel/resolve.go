@@ -71,6 +71,7 @@ func (r *resolver) advance() (wake time.Time) {
 		Height: c.env.Height, Tip: c.env.Tip, FeeRate: c.env.FeeRate,
 		Hold: r.holding(), Unseen: r.unseen(), Void: c.Opening.void(), KeepsReserve: c.env.KeepsReserve, SharesFunding: c.Splicer.Kind() == splicing.AsHub, Stays: c.env.Stays,
 		Held: r.heldIDs(), MaySleep: c.env.Unreserved(), Standby: r.standby(), Identified: c.ID != (ln.ChannelID{}),
+		Stale: r.lostRecords(), ExpiryDelta: c.env.Policy.ExpiryDelta,
 	})
 	if act.Look {
 		r.nextPeek = time.Time{}
@@ -113,6 +114,8 @@ func (r *resolver) advance() (wake time.Time) {
 		c.raise(&events.NeedCoins{Claims: true, Back: splice})
 	}
 	r.noteProgress(act.Status)
+	r.askForDetails()
+	r.giveDetails()
 	c.coop.ResumeClose()
 	r.noteOutdated()
 	return group.Sooner(wake, r.peek())
@@ -205,7 +208,7 @@ func (r *resolver) noteProgress(s onchain.Status) {
 	cl := &c.Closing
 	before := r.Progress
 	r.Progress = s
-	if s.Unaccounted > before.Unaccounted || s.Ambiguous > before.Ambiguous {
+	if s.Unaccounted > before.Unaccounted || s.PossibleLoss() > before.PossibleLoss() {
 		c.Lately.prolong(&c.env.Node)
 	}
 	if !s.Settled {
@@ -273,8 +276,6 @@ func (c *Channel) alarm() string {
 		return "a deep reorg has undone the funding transaction; no payments until it confirms again"
 	case c.Opening.fundingOverdue():
 		return "the channel is in use, and its funding transaction has not been mined"
-	case c.LostHTLCs() > 0:
-		return c.resolver().lostHTLCsAlarm()
 	case c.resolver() != nil && c.resolver().awaitsCoin():
 		return c.watch.DeferralAlarm()
 	case c.Progress().NeedsCoins:

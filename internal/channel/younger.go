@@ -16,8 +16,19 @@ func (r *resolver) passYounger(act *onchain.Result) {
 	for _, y := range act.Younger {
 		c.raise(&events.FoundPayer{ID: youngerID + uint64(y.Index), Hash: y.Hash, Amount: y.Amount})
 	}
-	if act.Missed > 0 {
+	for i := range act.Timeouts {
+		c.raise((*events.TimedOut)(&act.Timeouts[i]))
+	}
+	if act.Missed != 0 {
 		r.Shortfalls = append(r.Shortfalls, shortfall{Height: act.Status.Height, Amount: act.Missed.Msat(), Unrecorded: c.Recovers()})
+	}
+	if act.Missed > 0 {
 		c.Lately.prolong(&c.env.Node)
 	}
+}
+
+// lostRecords is onchain.View.Stale.
+func (r *resolver) lostRecords() bool {
+	c := r.c
+	return c.Guard.RolledBack() || c.Recovers() && (c.env.FromSeed || c.env.Trust.Rollbacks > 0)
 }

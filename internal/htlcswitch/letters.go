@@ -12,7 +12,7 @@ import (
 //sumtype:decl
 type Letter interface{ betweenSwitches() }
 
-// The letters are part, naming, lostForward, lostPayer, the errands and these.
+// The letters are part, naming, lostForward, lostPayer, staleTimeout, the errands and these.
 type (
 	// offer goes to the shard of the channel that is to carry it.
 	offer struct{ htlc.Offer }
@@ -78,6 +78,7 @@ func init() {
 		335: &overridden{},
 		336: &lostForward{},
 		337: &lostPayer{},
+		338: &staleTimeout{},
 	})
 }
 
@@ -117,6 +118,8 @@ func (sw *Switch) Receive(letter Letter) {
 		sw.beginSeeking()
 	case *lostForward:
 		sw.keepLostForward(*l)
+	case *staleTimeout:
+		sw.keepTimeout(l)
 	case *lostPayer:
 		sw.matchLostPayer(l)
 	case *result:

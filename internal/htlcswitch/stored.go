@@ -21,4 +21,5 @@ func init() {
 	keyspace.Declare(keyspace.Policies, new(htlc.Policies))
 	keyspace.Declare(keyspace.Orphans, new(orphanage))
 	keyspace.Declare(keyspace.LostForwards, new(lostForward))
+	keyspace.Declare(keyspace.StaleTimeouts, new(staleTimeout))
 }

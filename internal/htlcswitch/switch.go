@@ -22,6 +22,7 @@ import (
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/meter"
+	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -130,6 +131,7 @@ type Switch struct {
 	toldOutdated bool
 	orphanage    orphanage
 	lost         lostForwards
+	timeouts     []onchain.Timeout
 
 	// errands wait for PeelAgain, within one Step.
 	errands []errand
@@ -164,6 +166,7 @@ func New(env group.Env, box *mail.Box, channels Channels, cfg Config) *Switch {
 	_, sw.nextExpiry = sw.scanExpiries(0)
 	sw.noteOutset()
 	sw.loadLostForwards()
+	sw.loadTimeouts()
 	if stored := load[orphanage](env, []byte(keyspace.Orphans)); stored != nil {
 		sw.orphanage = *stored
 	}

@@ -24,6 +24,7 @@ const (
 	Forwarding    Kind = "forwarding"
 	OpeningFee    Kind = "opening_fee"
 	Loss          Kind = "loss"
+	PossibleLoss  Kind = "possible_loss"
 	Gain          Kind = "gain"
 	Unknown       Kind = "unknown"
 
@@ -52,6 +53,8 @@ type Entry struct {
 	// Forwards is how many payments a Forwarding covers, and Forwarded what they carried.
 	Forwards  int64
 	Forwarded ln.Msat
+	// PossibleLoss is the change in what a close may have cost a stale node, beyond its known losses.
+	PossibleLoss ln.Msat
 	// Peer is the channel's, or a Payment's payee. Script is where money came or went on chain.
 	Peer   ln.NodeID
 	Script []byte

@@ -50,11 +50,15 @@ func (m *PaidHTLCs) layout(c *Coder) {
 		c.Fixed(m.Point[:])
 	}
 	if c.Record(3, len(m.Received) > 0) {
-		List(c, &m.Received, 8+8+len(ln.Hash{})+4, func(c *Coder, h *HTLCTerms) {
-			c.U64(&h.ID)
-			c.Msat("amount_msat", &h.Amount)
-			c.Fixed(h.Hash[:])
-			c.U32(&h.Expiry)
-		})
+		List(c, &m.Received, htlcTermsSize, codeHTLCTerms)
 	}
+}
+
+const htlcTermsSize = 8 + 8 + len(ln.Hash{}) + 4
+
+func codeHTLCTerms(c *Coder, h *HTLCTerms) {
+	c.U64(&h.ID)
+	c.Msat("amount_msat", &h.Amount)
+	c.Fixed(h.Hash[:])
+	c.U32(&h.Expiry)
 }

@@ -74,6 +74,8 @@ const (
 	TypeAddresses               Type = 41035
 	TypeSettlementNotice        Type = 41037
 	TypePaidHTLCs               Type = 41051
+	TypeAskCloseDetails         Type = 41055
+	TypeCloseDetails            Type = 41057
 	TypeHeirs                   Type = 41061
 	TypeChannelReset            Type = 41091
 	TypeAskHeight               Type = 41071
@@ -157,6 +159,8 @@ var kinds = map[Type]struct {
 	TypeAddresses:               {"addresses", func() Message { return new(Addresses) }},
 	TypeHeirs:                   {"heirs", func() Message { return new(Heirs) }},
 	TypeSettlementNotice:        {"settlement_notice", func() Message { return new(SettlementNotice) }},
+	TypeAskCloseDetails:         {"ask_close_details", func() Message { return new(AskCloseDetails) }},
+	TypeCloseDetails:            {"close_details", func() Message { return new(CloseDetails) }},
 	TypePaidHTLCs:               {"paid_htlcs", func() Message { return new(PaidHTLCs) }},
 	TypeChannelReset:            {"channel_reset", func() Message { return new(ChannelReset) }},
 	TypeFeeEstimate:             {"fee_estimate", func() Message { return new(FeeEstimate) }},

@@ -216,10 +216,9 @@ func (t *turn) claimHTLCs(p purse, spends []spend) {
 
 // signHTLCs completes the first inputs of tx, which are those of spends.
 func (t *turn) signHTLCs(tx *wire.MsgTx, h *bolt3.Hasher, spends ...spend) {
-	theirs := t.snap.Fundings[t.state.Close.Funding].Sigs.HTLCs
 	for i, s := range spends {
 		ours := t.sign(s.secret, h, i, s.script(), s.Amount)
-		tx.TxIn[i].Witness = bolt3.HTLCWitness(s.script(), theirs[s.Sig], ours, s.witness[0])
+		tx.TxIn[i].Witness = bolt3.HTLCWitness(s.script(), t.peersSignature(s.output), ours, s.witness[0])
 	}
 }
 

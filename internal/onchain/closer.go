@@ -41,6 +41,8 @@ type Config struct {
 	Past func(number uint64, from []byte, visit func(PastHTLC) bool) (next []byte)
 	// LostForwards lists the preimages of the PaidOut of all the node's channels, and only grows. It is nil unless the node forwards.
 	LostForwards func() []ln.Preimage
+	// Timeouts is the same for their Result.Timeouts.
+	Timeouts func() []Timeout
 }
 
 // Closer resolves one channel on the chain. Its methods may wait on Config.Curve.
@@ -68,11 +70,14 @@ type Closer struct {
 	// tried says that nothing new can be read in an Unread commitment, but with the LostForwards from triedForwards on.
 	tried         bool
 	triedForwards int
+	// weighedTimeouts counts the Config.Timeouts that have been set against our own.
+	weighedTimeouts int
+	expiries        expirySearch
 }
 
 // New starts a Closer, or resumes one from its last Result.State. It must then be given every block
 // from the first that could spend one of the fundings, or from where that State left off. Blocks
-// may be repeated. The Closer keeps snapshot and does not change it.
+// may be repeated. The Closer keeps snapshot, and changes only one that was Found.
 func New(cfg Config, snapshot *Snapshot, saved []byte) *Closer {
 	c := &Closer{cfg: cfg, snap: snapshot, saved: saved, drafts: map[draftID]*draft{}, offered: map[claimID]bool{}, parked: map[int]*wire.MsgTx{}}
 	c.fundingKeys, c.neighbours = map[curve.Point]bool{}, map[wire.OutPoint]bool{}
@@ -156,6 +161,10 @@ type View struct {
 	MaySleep bool
 	// Identified says that a Found commitment fits a backup of ours. Anybody can pay us in the shape of one.
 	Identified bool
+	// Stale says that the node knows that it has lost records which may concern the channel.
+	Stale bool
+	// ExpiryDelta is what the node asks for a forward.
+	ExpiryDelta uint16
 	// Standby is how much to hold in wallet coins, whether or not a transaction needs them yet.
 	Standby ln.Sat
 	// Held has the ids of the received HTLCs that we have taken and not decided, in order. Their preimages may yet come.
@@ -182,8 +191,11 @@ type Result struct {
 	PaidOut []PaidOut
 	// Younger names received HTLCs that the snapshot lacks, and that have the hash of one of the LostForwards.
 	Younger []Younger
-	// Missed adds up those that were given to CollectYounger, and that the peer has now taken back for good.
+	// Missed adds up those that were given to CollectYounger, and that the peer has now taken back for good, and our offers
+	// that have expired beyond our reach. It is negative for such an offer that is no loss after all.
 	Missed ln.Sat
+	// Timeouts has each of a stale channel's, once.
+	Timeouts []Timeout
 	// Needs are for wallet.Lend, under one owner. Each must get exactly one Grant.
 	Needs []wallet.Need
 	// WouldBack names the splices that we would pay for, for wallet.Back. Back is the answer, unless another close pays.
@@ -230,6 +242,7 @@ func (t *turn) resolve() {
 	if t.snap.Found == nil || t.Identified {
 		t.readUnread()
 		t.reportYounger()
+		t.shareTimeouts()
 	}
 	t.reportStranded()
 	t.report()

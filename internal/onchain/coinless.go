@@ -14,6 +14,9 @@ import (
 // for. A coin comes first because it pays the market's rate, and can be raised. It returns the received HTLCs that
 // lack both a prepaid transaction and the coin that they were worth.
 func (t *turn) claimWithoutCoins(p purse, spends []spend) (unpaid []spend) {
+	if t.state.Unread != nil { // the prepaid transactions went with the lost state
+		return nil
+	}
 	d := t.draft(t.state.Close.Funding, &t.snap.Ours)
 	denied := t.denied(p)
 	unfunded := denied || !slices.Contains(t.inUse, p)

@@ -30,6 +30,8 @@ type draft struct {
 	balance    ln.Sat // ours, after any fee that we pay
 	// forfeit is the peer's present balance, which a revoked one gives us.
 	forfeit ln.Sat
+	// cosigned is what Cosign has made for one of the peer's.
+	cosigned []Cosigned
 }
 
 func (c *Closer) draft(funding int, of *Commitment) *draft {

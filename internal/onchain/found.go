@@ -47,7 +47,7 @@ type Found struct {
 	Ours  bool        `cbor:"2,keyasint"`
 	Point curve.Point `cbor:"3,keyasint"`
 	Keys  bolt3.Keys  `cbor:"4,keyasint"`
-	// HTLCs counts the outputs that surely are HTLCs, but for those of ours that were spent. We can claim none of them.
+	// HTLCs counts the outputs that surely are HTLCs, but for those of ours that were spent.
 	HTLCs int `cbor:"5,keyasint"`
 }
 
@@ -119,31 +119,61 @@ func (c *Closer) startFound() {
 			c.state.Outputs = append(c.state.Outputs, output{OutPoint: o.OutPoint, Amount: o.Amount, Role: as, At: o.At, SpentAt: o.SpentAt, HTLC: noHTLC})
 		}
 	}
-	c.watchFoundRest(f.Height, slices.DeleteFunc(slices.Clone(f.Outputs), func(o stray.Output) bool { return o.SpentAt != 0 }))
-}
-
-// watchFoundRest has a node that forwards watch the commitment's other outputs. Their spends show which forwards
-// it has paid out, and which their payers have taken back.
-func (c *Closer) watchFoundRest(height int32, outputs []stray.Output) {
-	if c.cfg.LostForwards == nil {
-		return
-	}
-	f := c.snap.Found
-	script, _ := c.foundScript()
-	ours, u := stray.ScriptOf(script), &unread{TxID: f.TxID, At: height, Ours: f.Ours}
-	for _, o := range outputs {
-		if o.OutPoint.Hash == f.TxID && o.Script != ours {
-			c.state.Outputs = append(c.state.Outputs, output{OutPoint: o.OutPoint, Amount: o.Amount, Role: roleOther, At: height, HTLC: noHTLC})
-			u.Outputs = append(u.Outputs, unreadOutput{Index: o.OutPoint.Index})
+	c.watchFoundRest(f.Height)
+	for _, known := range f.Outputs {
+		i := slices.IndexFunc(c.state.Outputs, func(o output) bool { return o.OutPoint == known.OutPoint && o.Role == roleOther })
+		if i >= 0 && known.SpentAt != 0 {
+			o := &c.state.Outputs[i]
+			o.SpentAt, o.TimedOut = known.SpentAt, known.Spend.Preimage == nil
+			c.readYounger(o, known.Spend)
 		}
 	}
-	c.state.Unread = u
 }
 
-// foundMayHoldForward reports whether one of those outputs may yet turn out to be either.
-func (t *turn) foundMayHoldForward() bool {
-	return t.snap.Found != nil && t.Identified && slices.ContainsFunc(t.state.Outputs, func(o output) bool {
-		return t.unexplained(&o) && (o.SpentAt == 0 || t.unreadAt(&o).TimedOut != nil)
+// watchFoundRest watches the commitment's outputs that may be HTLCs.
+func (c *Closer) watchFoundRest(height int32) {
+	f := c.snap.Found
+	script, _ := c.foundScript()
+	ours, theirs := stray.ScriptOf(script), stray.ScriptOf(bolt3.RemoteScript(c.snap.Them.Payment))
+	u := &unread{TxID: f.TxID, At: height, Ours: f.Ours}
+	for _, o := range f.Outputs {
+		if o.OutPoint.Hash == f.TxID && o.Script != ours && o.Script != theirs {
+			c.state.Outputs = append(c.state.Outputs, output{OutPoint: o.OutPoint, Amount: o.Amount, Role: roleOther, At: height, HTLC: noHTLC})
+			u.Outputs = append(u.Outputs, unreadOutput{Index: o.OutPoint.Index, Script: o.Script.Output()})
+		}
+	}
+	c.state.Unread, c.tried, c.expiries = u, false, expirySearch{}
+}
+
+// Identify gives the snapshot of a peer's Found commitment our keys in the channel of a backup.
+func (c *Closer) Identify(peer ln.NodeID, k *Backup) {
+	s, secrets := k.snapshot(c.cfg, peer)
+	s.Found, s.Sweep = c.snap.Found, c.snap.Sweep
+	*c.snap, c.secrets = *s, secrets
+}
+
+// TakeBasepoints adds the peer's word for what a Backup lacks, and reports whether the snapshot has changed. A false
+// word gives no script of the commitment, so it may be replaced until one has.
+func (c *Closer) TakeBasepoints(htlc, delayed curve.Point, delay uint16) (changed bool) {
+	s, closed := c.snap, &c.state.Close
+	them := s.Them
+	them.HTLC, them.Delayed, them.Delay = htlc, delayed, delay
+	proved := closed.Named || len(c.state.Cosigned) > 0
+	if s.Found == nil || s.Us.HTLC == (curve.Point{}) || proved || them == s.Them || !curve.Valid(htlc) || !curve.Valid(delayed) {
+		return false
+	}
+	s.Them, c.tried = them, false
+	if f := s.Found; f.Ours {
+		f.Keys = bolt3.DeriveKeys(c.cfg.Curve, &s.Us.Basepoints, &s.Them.Basepoints, f.Point)
+		closed.Keys = f.Keys
+	}
+	return true
+}
+
+// foundMayHoldHTLC reports whether an output of a Found commitment may yet turn out to be ours.
+func (t *turn) foundMayHoldHTLC() bool {
+	return t.snap.Found != nil && t.stale() && slices.ContainsFunc(t.state.Outputs, func(o output) bool {
+		return t.unexplained(&o) && (t.inDoubt(&o) || o.SpentAt == 0 && t.cfg.LostForwards != nil)
 	})
 }
 
@@ -153,7 +183,7 @@ func (c *Closer) followFound(b *chain.Block) {
 	f := c.snap.Found
 	if b.Tx(f.TxID) != nil {
 		c.state.Close = c.foundClose(b.Height)
-		c.watchFoundRest(b.Height, f.Outputs)
+		c.watchFoundRest(b.Height)
 	}
 	script, as := c.foundScript()
 	for _, at := range b.Paying(bolt3.ScriptOutput(script)) {

@@ -85,6 +85,10 @@ func (c *Closer) watchLostCommitment(tx *chain.Tx, height int32) {
 	for _, i := range r.rest() {
 		c.watch(tx, i, height, roleOther)
 	}
+	if s := c.snap; ours {
+		number, _ := bolt3.Number(tx.MsgTx, &s.Us, &s.Them, s.WeOpened)
+		r.derive(&s.Us, &s.Them, c.ourPoint(number))
+	}
 	c.keepUnread(tx, height, ours)
 }
 

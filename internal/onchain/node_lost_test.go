@@ -168,7 +168,7 @@ func TestASoundDiskRaisesNoAlarmForWhatOnlyLooksLikeAClose(t *testing.T) {
 	require.Empty(t, recovered(w.payee.Node)[0].Alarm)
 	require.Zero(t, w.doubts(w.payee.Node))
 	w.Heal()
-	require.Contains(t, recovered(w.payee.Node)[0].Alarm, "payments in flight", "once its backup has come")
+	require.Contains(t, recovered(w.payee.Node)[0].Alarm, " sat in HTLCs", "once its backup has come")
 }
 
 func TestARestartedPhoneClosesForAHubThatHasLostASplice(t *testing.T) {

@@ -50,7 +50,7 @@ func (w *town) exported(e *rig.End) map[ledger.Kind]ln.Msat {
 	w.t.Helper()
 	sums := map[ledger.Kind]ln.Msat{}
 	summary, err := books.Export(bookkeeper{w.World, e.Node}, func(entry *ledger.Entry) error {
-		sums[entry.Kind] += entry.Amount
+		sums[entry.Kind] += entry.Amount - entry.PossibleLoss
 		return nil
 	})
 	require.NoError(w.t, err)

@@ -227,7 +227,7 @@ func TestRestoredPhoneSaysWhatItCannotFind(t *testing.T) {
 		w.dialHub(w.payee)
 		w.Heal()
 		w.Mine(1)
-		require.Contains(t, w.payee.Channels()[0].Alarm, "payments in flight")
+		require.Contains(t, w.payee.Channels()[0].Alarm, " sat in HTLCs")
 		require.Equal(t, op.DoubtHTLCs, w.doubts(w.payee.Node))
 		w.Mine(110)
 		w.payee.Crash()

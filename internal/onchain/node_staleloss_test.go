@@ -61,6 +61,7 @@ func TestAPaidForwardThatItsPayerTakesBackIsALossInAnyCommitment(t *testing.T) {
 				w.Advance(time.Minute)
 				w.hub.RollBack(old)
 				w.hub.Mute = false
+				givesNoDetails(w.payer)
 				w.payer.Wire.Connect()
 				if payee != "settles and tells late" {
 					w.payee.Wire.Connect()
@@ -125,6 +126,7 @@ func TestAnOfferInOurOwnCommitmentOnALostSpliceIsALoss(t *testing.T) {
 	w.closeInTheLostState(w.payee)
 	w.hub.RollBack(old)
 	p.Cancel()
+	givesNoDetails(w.payee)
 	w.payee.Wire.Connect()
 	w.Mine(5)
 	require.Contains(t, w.payee.Far.View().Alarm, " 200000 sat in HTLCs")

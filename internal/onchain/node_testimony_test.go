@@ -209,6 +209,7 @@ func TestAnOfferInOurOwnYoungerCommitmentIsALoss(t *testing.T) {
 	w.Mine(1)
 	w.hub.RollBack(old)
 	p.Cancel()
+	givesNoDetails(w.payee)
 	w.payee.Wire.Connect()
 	w.Mine(5)
 	require.Contains(t, hub.View().Alarm, "200000 sat in HTLCs")

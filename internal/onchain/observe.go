@@ -10,6 +10,7 @@ import (
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/stray"
 )
 
 // Connect takes in the next block from a chain.Source, first undoing any that it displaces.
@@ -89,7 +90,7 @@ func (c *Closer) spent(o *output, tx *chain.Tx, height int32) {
 	o.TimedOut = !c.readSpend(o, tx.TxIn[input].Witness, c.accept)
 	c.forgetBid(o, tx)
 	c.nameUnread(o, tx.TxIn[input].Witness)
-	c.readYounger(o, tx.TxIn[input].Witness)
+	c.readYounger(o, stray.ReadSpend(tx.MsgTx, input))
 	if o.TimedOut && c.timesOut(o) {
 		c.state.TimingOut.add(o.HTLC) // our disk may be from before we sent it
 	}

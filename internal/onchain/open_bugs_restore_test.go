@@ -8,7 +8,6 @@ import (
 
 	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
-	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -90,20 +89,26 @@ func (w *town) hubIsWholeInTheEnd() bool {
 	return w.worth(w.hub) > w.opening[w.hub]-stake/2
 }
 
-func TestOpenBugARestoredHubCannotSpendTheHTLCsOfItsOwnYoungerCommitment(t *testing.T) {
+func TestOpenBugARestoredHubCannotSpendTheHTLCsOfItsOwnCommitmentUnlessThePeerSignsAgain(t *testing.T) {
 	t.Parallel()
 	w, p, old := youngerThanACopy(t)
 	w.closeInTheLostState(w.payee)
 	w.hub.RollBack(old)
 	p.Cancel()
+	givesNoDetails(w.payee)
 	openbugs.Expect(t, "stale-1", w.hubIsWholeInTheEnd(), "the hub takes back what it has offered")
 }
 
-func TestOpenBugARestoredHubLeavesACancelledForwardWhosePayeeGivesNoTerms(t *testing.T) {
+func TestOpenBugARestoredNodeLeavesItsOwnCancelledPaymentIfThePeerGivesNoTerms(t *testing.T) {
 	t.Parallel()
-	w, p, old := youngerThanACopy(t)
+	w := newTownWith(t, rig.Options{Alone: true}, rig.Options{})
+	old := w.hub.Backup()
+	p := w.payee.Far.Hold(w.payee, stake.Msat())
+	w.Advance(3 * time.Second)
 	w.hub.RollBack(old)
 	p.Cancel()
-	rig.Edit(w.payee.Out, func(m *lnwire.PaidHTLCs) { m.Received = nil })
-	openbugs.Expect(t, "stale-2", w.hubIsWholeInTheEnd(), "the hub takes back what it has offered")
+	givesNoTerms(w.payee)
+	whole := w.hubIsWholeInTheEnd()
+	w.requireHubsRows(0, stake)
+	openbugs.Expect(t, "stale-1", whole, "the node takes back its payment")
 }

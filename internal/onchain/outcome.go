@@ -186,11 +186,14 @@ type Status struct {
 	// Finished says that they are resolved to ForgetDepth. The Closer and its records can go.
 	Finished bool `cbor:"13,keyasint"`
 
-	// Unaccounted adds up the HTLCs of a Final close that the snapshot lacks, and that the peer has taken back or we cannot spend.
+	// Unaccounted adds up the HTLCs of a stale channel's close that may be ours, and that the peer has taken back or we cannot spend.
 	Unaccounted ln.Sat `cbor:"30,keyasint,omitzero"`
-	// Ambiguous is a further output that is either an HTLC, or the balance of a peer that has none in the snapshot.
+	// Ambiguous is a further output that is either an HTLC, or the balance of a peer that has not given its point.
 	Ambiguous ln.Sat `cbor:"31,keyasint,omitzero"`
 }
+
+// PossibleLoss is the most that the close can have cost us beyond its known losses and fees.
+func (s *Status) PossibleLoss() ln.Sat { return s.Unaccounted + s.Ambiguous }
 
 func (t *turn) status() Status {
 	s, closed := &t.state, &t.state.Close
@@ -218,9 +221,7 @@ func (t *turn) status() Status {
 		}
 		last = max(last, t.abandonAt(o, p))
 	}
-	if status.Final && s.unread() {
-		status.Unaccounted, status.Ambiguous = t.unaccounted()
-	}
+	status.Unaccounted, status.Ambiguous = t.unaccounted()
 	status.Settled = t.final(last) && (closed.Kind != Lost || len(s.Outputs) > 0 || s.lostEnd() != nil)
 	for i, h := range t.snap.HTLCs {
 		status.Settled = status.Settled && (!h.Offered || s.HTLCs[i].Reported || s.HTLCs[i].Undecided)
@@ -230,18 +231,18 @@ func (t *turn) status() Status {
 	return status
 }
 
-// awaitsWord reports whether the two ends may yet have to tell each other what became of an HTLC.
+// awaitsWord reports whether the two ends may yet have to tell each other what became of an HTLC, or how to spend it.
 func (t *turn) awaitsWord() bool {
 	if t.reached(t.state.Close.Height + wordPatience) {
 		return false
 	}
 	for i, o := range t.htlcOutputs() {
 		p := &t.state.HTLCs[i]
-		if t.closedWith(i) && (o == nil || o.SpentAt == 0) && (p.Preimage != nil || p.Undecided) || t.mayBeUnread(i) {
+		if t.closedWith(i) && (o == nil && (p.Preimage != nil || p.Undecided) || o != nil && o.SpentAt == 0) || t.mayBeUnread(i) {
 			return true
 		}
 	}
-	return t.mayBeAsked() || t.foundMayHoldForward()
+	return t.mayBeAsked() || t.foundMayHoldHTLC()
 }
 
 // pays reports whether an output is worth a transaction of its own, at some rate.

@@ -77,7 +77,7 @@ func (c *Closer) htlcPath(o *output, p *path) *path {
 		return nil
 	}
 	p.secret = bolt3.DeriveSecret(c.secrets.HTLC, c.snap.Us.HTLC, closed.Point)
-	p.presigned = closed.Kind == Ours
+	p.presigned = c.ownCommitment()
 	return p
 }
 

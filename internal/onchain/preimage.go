@@ -157,7 +157,7 @@ func (t *turn) notePublished() {
 	for _, o := range t.state.Outputs {
 		switch {
 		case spent[o.OutPoint] && t.timesOutUnread(t.unreadAt(&o)):
-			if hash := t.unreadAt(&o).Terms.Hash; !t.takingBack(hash) {
+			if hash := t.unreadAt(&o).Terms.ScriptHash(); !slices.Contains(t.state.TakingBack, hash) {
 				t.state.TakingBack = append(t.state.TakingBack, hash)
 			}
 		case !spent[o.OutPoint] || o.HTLC == noHTLC || t.state.Close.Kind == Revoked:

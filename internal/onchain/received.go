@@ -136,7 +136,7 @@ func (t *turn) closedWith(index int) bool {
 	if closed.Kind == Ours {
 		return slices.Contains(t.snap.Ours.HTLCs, index)
 	}
-	if closed.Named {
+	if t.state.unread() {
 		return slices.ContainsFunc(t.state.Outputs, func(o output) bool { return o.Role == roleHTLC && o.HTLC == index })
 	}
 	return closed.Kind == Theirs && slices.ContainsFunc(t.snap.Theirs, func(c Commitment) bool {

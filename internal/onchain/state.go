@@ -89,11 +89,14 @@ type state struct {
 	// Revealed has the received HTLCs whose claims we have published, and Unsure those that stand as PayerUnsure.
 	Revealed htlcSet `cbor:"31,keyasint,omitempty"`
 	Unsure   htlcSet `cbor:"32,keyasint,omitempty"`
-	// Testimony is in the order in which it was heard. TakingBack has the hashes of those whose timeouts we have published.
+	// Testimony is in the order in which it was heard. TakingBack has the short hashes of those whose timeouts we have published.
 	Testimony  []Testimony `cbor:"40,keyasint,omitempty"`
-	TakingBack []ln.Hash   `cbor:"41,keyasint,omitempty"`
+	TakingBack [][20]byte  `cbor:"41,keyasint,omitempty"`
 	// Stranded has the indexes of the outputs that have been written off as that.
 	Stranded []uint32 `cbor:"50,keyasint,omitempty"`
+	// Cosigned has the peer's signatures for a commitment of ours that the snapshot lacks.
+	Cosigned []Cosigned    `cbor:"51,keyasint,omitzero"`
+	Timeouts []toldTimeout `cbor:"52,keyasint,omitzero"`
 }
 
 // htlcSet holds indexes into Snapshot.HTLCs, in order.
@@ -166,7 +169,7 @@ type output struct {
 	SpentAt  int32         `cbor:"5,keyasint"`
 	Swept    ln.Sat        `cbor:"6,keyasint"`  // what its spend paid to our wallet
 	TimedOut bool          `cbor:"7,keyasint"`  // its spend showed no preimage
-	Terms    *bolt3.HTLC   `cbor:"8,keyasint"`  // for roleHTLC
+	Terms    *bolt3.HTLC   `cbor:"8,keyasint"`  // for roleHTLC, or if it is Cosigned
 	HTLC     int           `cbor:"9,keyasint"`  // index in the snapshot
 	Sig      int           `cbor:"10,keyasint"` // on our commitment, the index of the peer's HTLC signature
 }

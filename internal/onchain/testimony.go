@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/hashes"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -55,12 +56,12 @@ func (t *turn) usePreimages() {
 	}
 }
 
-// scripts returns the terms that an HTLC could have in the peer's commitment, if it is ours to spend there.
+// scripts returns the terms that an HTLC could have in the peer's commitment, if we know whose it is there.
 func (word *Testimony) scripts() []bolt3.HTLC {
 	switch {
 	case !word.Offered && !word.Used:
 		return []bolt3.HTLC{{Offered: true, Hash: word.Hash}}
-	case word.Offered && word.Preimage == nil:
+	case word.Offered && word.Expiry != 0:
 		return []bolt3.HTLC{{Hash: word.Hash, Expiry: word.Expiry}, {Hash: word.Hash, Expiry: word.Expiry, Windowed: true}}
 	}
 	return nil
@@ -77,19 +78,39 @@ func (t *turn) takeTestified(find func([]byte) []*output) {
 			if at < 0 || slices.ContainsFunc(s.Unread.Outputs, func(u unreadOutput) bool { return u.Terms != nil && u.Testimony == i }) {
 				continue
 			}
-			u := t.unreadAt(outputs[at])
-			u.Terms, u.Testimony, u.Preimage = &terms, i, word.Preimage
+			t.explain(outputs[at], terms, i)
 		}
+	}
+}
+
+const noTestimony = -1
+
+// explain gives an unread output its terms. word is an index into the Testimony.
+func (c *Closer) explain(o *output, terms bolt3.HTLC, word int) {
+	u := c.unreadAt(o)
+	u.Terms, u.Testimony = &terms, word
+	if word != noTestimony && !c.state.Testimony[word].Offered {
+		u.Preimage = c.state.Testimony[word].Preimage
 	}
 }
 
 // timesOutUnread reports whether an output is an HTLC of ours that the snapshot lacks, and that the peer has not been paid for.
 func (c *Closer) timesOutUnread(u *unreadOutput) bool {
-	return u != nil && u.Terms != nil && c.state.Testimony[u.Testimony].Preimage == nil
+	switch {
+	case u == nil || u.Terms == nil:
+		return false
+	case u.Testimony != noTestimony:
+		return c.state.Testimony[u.Testimony].Preimage == nil
+	}
+	return !slices.ContainsFunc(c.state.Testimony, func(word Testimony) bool {
+		return word.Offered && word.Preimage != nil && hashes.RIPEMD160(word.Hash) == u.Terms.ScriptHash()
+	})
 }
 
 // takingBack reports whether we have published the timeout of such an HTLC.
-func (c *Closer) takingBack(hash ln.Hash) bool { return slices.Contains(c.state.TakingBack, hash) }
+func (c *Closer) takingBack(hash ln.Hash) bool {
+	return slices.Contains(c.state.TakingBack, hashes.RIPEMD160(hash))
+}
 
 // paidInLostState reports whether the peer has shown the preimage of a forward that its newer commitment no longer holds.
 func (c *Closer) paidInLostState(index int) bool {

@@ -14,7 +14,7 @@ import (
 
 // A commitment of the peer's that the snapshot lacks can be read once its point is known, which may be long after it is mined.
 
-// unread is a commitment that the snapshot lacks, on any funding. Of our own, or a Found one, only spends tell us anything.
+// unread is a commitment that the snapshot lacks, on any funding.
 type unread struct {
 	TxID chainhash.Hash `cbor:"1,keyasint"`
 	At   int32          `cbor:"2,keyasint"`
@@ -33,9 +33,17 @@ type unreadOutput struct {
 	Preimage *ln.Preimage `cbor:"4,keyasint,omitempty"`
 	Deadline int32        `cbor:"5,keyasint,omitzero"`
 	Missed   bool         `cbor:"6,keyasint,omitzero"`
-	// Terms is set if it was found by the peer's Testimony with that index.
+	// Terms is set if it was found by the peer's Testimony with that index, or by a search with noTestimony.
 	Terms     *bolt3.HTLC `cbor:"7,keyasint,omitzero"`
 	Testimony int         `cbor:"8,keyasint,omitzero"`
+	// TakenBack is TimedOut for an offer of ours. LockTime is that of either's spend.
+	TakenBack []byte `cbor:"9,keyasint,omitzero"`
+	LockTime  uint32 `cbor:"10,keyasint,omitzero"`
+}
+
+// ownCommitment reports whether we published the commitment that closed the channel.
+func (c *Closer) ownCommitment() bool {
+	return c.state.Close.Kind == Ours || c.state.Unread != nil && c.state.Unread.Ours
 }
 
 // NameNewer takes the peer's word for the point of a commitment that the snapshot lacks. A false one matches no script.
@@ -48,10 +56,8 @@ func (c *Closer) NameNewer(point curve.Point) {
 // LacksPoint reports whether NameNewer might yet bring us money, or end an alarm.
 func (c *Closer) LacksPoint() bool {
 	closed := &c.state.Close
-	return (!closed.Named || closed.Point != c.state.NewerPoint) && c.hasUnread() && (len(c.snap.HTLCs) > 0 || c.cfg.LostForwards != nil || c.peerHadNoBalance())
+	return (!closed.Named || closed.Point != c.state.NewerPoint) && c.hasUnread()
 }
-
-func (c *Closer) peerHadNoBalance() bool { return c.snap.Them.Trims(c.snap.Ours.ToThem) }
 
 // keepUnread follows the watching of the commitment's outputs.
 func (c *Closer) keepUnread(tx *chain.Tx, height int32, ours bool) {
@@ -61,7 +67,7 @@ func (c *Closer) keepUnread(tx *chain.Tx, height int32, ours bool) {
 			u.Outputs = append(u.Outputs, unreadOutput{Index: o.OutPoint.Index, Script: tx.TxOut[o.OutPoint.Index].PkScript})
 		}
 	}
-	c.state.Unread, c.tried = u, false
+	c.state.Unread, c.tried, c.expiries = u, false, expirySearch{}
 }
 
 // unreadAt returns nil for any other output.
@@ -84,7 +90,7 @@ func (c *Closer) unexplained(o *output) bool {
 
 // hasUnread reports whether the peer's point might explain an unspent output.
 func (c *Closer) hasUnread() bool {
-	if u := c.state.Unread; u == nil || u.Ours || c.snap.Found != nil {
+	if u := c.state.Unread; u == nil || u.Ours || c.snap.Them.HTLC == (curve.Point{}) {
 		return false
 	}
 	return slices.ContainsFunc(c.state.Outputs, func(o output) bool { return o.SpentAt == 0 && c.unexplained(&o) })
@@ -118,6 +124,7 @@ func (t *turn) readUnread() {
 		t.takeKnown(find)
 		t.takeTestified(find)
 	}
+	t.placeCosigned()
 	t.findYounger(untried)
 }
 

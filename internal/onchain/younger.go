@@ -10,6 +10,7 @@ import (
 	"harborlane.example/spliced/internal/hashes"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/risk"
+	"harborlane.example/spliced/internal/stray"
 )
 
 // A forward that is younger than the disk is in no snapshot. Its payee's claim or Testimony shows its preimage, and
@@ -33,21 +34,24 @@ type PaidOut struct {
 const youngerWindow = 18
 
 // readYounger takes the spend of an HTLC output, or of what may be one.
-func (c *Closer) readYounger(o *output, witness wire.TxWitness) {
-	const direct, staged = 3, 5 // items in the witness of a spend by the other side, and by the commitment's owner
-	s, u, n := &c.state, c.unreadAt(o), len(witness)
+func (c *Closer) readYounger(o *output, spend stray.Spend) {
+	s, u := &c.state, c.unreadAt(o)
 	theirs := u != nil && !s.Unread.Ours
-	byPeer := theirs && n == staged || !theirs && n == direct
-	if u == nil && !s.unread() || c.cfg.LostForwards == nil || !byPeer {
-		return
+	byPeer := theirs == spend.Staged
+	if u != nil {
+		u.TimedOut, u.TakenBack, u.LockTime = nil, nil, spend.LockTime // a reorg may have undone another spend
 	}
-	switch preimage, script := witness[n-2], witness[n-1]; {
-	case len(preimage) == len(ln.Preimage{}):
-		if !slices.ContainsFunc(s.PaidOut, func(p PaidOut) bool { return p.Output == o.OutPoint }) {
-			s.PaidOut = append(s.PaidOut, PaidOut{o.OutPoint, o.Amount, ln.Preimage(preimage)})
+	switch {
+	case spend.Preimage != nil:
+		known := slices.ContainsFunc(s.PaidOut, func(p PaidOut) bool { return p.Output == o.OutPoint })
+		if byPeer && !known && (u != nil || s.unread()) && c.cfg.LostForwards != nil {
+			s.PaidOut = append(s.PaidOut, PaidOut{o.OutPoint, o.Amount, *spend.Preimage})
 		}
-	case u != nil && len(preimage) == 0:
-		u.TimedOut, c.tried = shortHashIn(script, theirs), false
+	case u == nil:
+	case byPeer:
+		u.TimedOut, c.tried = shortHashIn(spend.Script, spend.Staged), false
+	default:
+		u.TakenBack = shortHashIn(spend.Script, spend.Staged)
 	}
 }
 
@@ -64,14 +68,26 @@ func shortHashIn(script []byte, offered bool) []byte {
 	return script[start : start+size]
 }
 
-// findYounger needs no point for an HTLC that the peer has taken back.
+// receivedHash returns the short hash of an unread output that the peer has shown to be its offer, by a timeout or a signature.
+func (c *Closer) receivedHash(o *output) []byte {
+	if o.SpentAt != 0 {
+		return c.unreadAt(o).TimedOut
+	}
+	if o.Terms == nil || o.Terms.Offered {
+		return nil
+	}
+	short := hashes.RIPEMD160(o.Terms.Hash)
+	return short[:]
+}
+
+// findYounger needs no point for an HTLC that has a receivedHash.
 func (t *turn) findYounger(forwards []ln.Preimage) {
 	open := map[string][]*output{} // by script, or by the short hash
 	for i := range t.state.Outputs {
 		switch o := &t.state.Outputs[i]; {
 		case !t.unexplained(o):
-		case o.SpentAt != 0 && t.unreadAt(o).TimedOut != nil:
-			key := string(t.unreadAt(o).TimedOut)
+		case t.receivedHash(o) != nil:
+			key := string(t.receivedHash(o))
 			open[key] = append(open[key], o)
 		case o.SpentAt == 0 && t.state.Close.Named:
 			key := string(t.unreadAt(o).Script)
@@ -97,35 +113,11 @@ func (c *Closer) peersBalance() []byte {
 	return bolt3.ScriptOutput(c.state.Close.Keys.DelayedScript(c.snap.Them.Delay))
 }
 
-// unaccounted is Status.Unaccounted and Status.Ambiguous. Without the point, the peer's balance looks like an HTLC
-// until it is spent, so the largest output is taken for that.
-func (c *Closer) unaccounted() (sum, ambiguous ln.Sat) {
-	var largest ln.Sat
-	balanceKnown := c.state.Close.Named
-	for i := range c.state.Outputs {
-		o := &c.state.Outputs[i]
-		switch u := c.unreadAt(o); {
-		case c.stranded(o):
-			sum += o.Amount
-		case !c.unexplained(o) || c.state.Close.Named && bytes.Equal(u.Script, c.peersBalance()):
-		case u.TimedOut != nil:
-			sum += o.Amount
-		case o.SpentAt == 0:
-			sum, largest = sum+o.Amount, max(largest, o.Amount)
-		case o.TimedOut: // spent with neither a preimage nor an HTLC transaction
-			balanceKnown = true
-		}
-	}
-	switch {
-	case balanceKnown:
-		return sum, 0
-	case c.peerHadNoBalance():
-		return sum - largest, largest
-	}
-	return sum - largest, 0
+func (c *Closer) isPeersBalance(o *output) bool {
+	return c.state.Close.Named && bytes.Equal(c.unreadAt(o).Script, c.peersBalance())
 }
 
-// marks returns the Script and the TimedOut that a received HTLC would have.
+// marks returns the Script and the receivedHash that a received HTLC would have.
 func (c *Closer) marks(hash ln.Hash) [2][]byte {
 	short := hashes.RIPEMD160(hash)
 	return [2][]byte{bolt3.ScriptOutput(receivedScript(&c.state.Close.Keys, hash)), short[:]}
@@ -136,7 +128,7 @@ func (c *Closer) CollectYounger(index uint32, preimage ln.Preimage) {
 	marks := c.marks(preimage.Hash())
 	for i := range c.state.Outputs {
 		if o := &c.state.Outputs[i]; o.OutPoint.Index == index && c.unexplained(o) {
-			if u := c.unreadAt(o); bytes.Equal(u.Script, marks[0]) || bytes.Equal(u.TimedOut, marks[1]) {
+			if u := c.unreadAt(o); bytes.Equal(u.Script, marks[0]) || bytes.Equal(c.receivedHash(o), marks[1]) {
 				u.Preimage = &preimage
 			}
 		}
@@ -199,8 +191,11 @@ func (c *Closer) paidOut(preimage ln.Preimage) int {
 func (c *Closer) youngerPath(o *output, p *path) *path {
 	u, closed := c.unreadAt(o), &c.state.Close
 	switch {
-	case u == nil || !closed.Named:
+	case u == nil || !closed.Named && o.Terms == nil:
 		return nil
+	case u.Preimage != nil && o.Terms != nil:
+		p.witness = [][]byte{u.Preimage[:], closed.Keys.HTLCScript(*o.Terms)}
+		p.deadline = risk.Timelock{Expiry: o.Terms.Expiry, Windowed: o.Terms.Windowed}.ClaimTarget(o.At)
 	case u.Preimage != nil:
 		p.witness, p.deadline = [][]byte{u.Preimage[:], receivedScript(&closed.Keys, u.Preimage.Hash())}, u.Deadline
 	case c.timesOutUnread(u):
@@ -210,5 +205,6 @@ func (c *Closer) youngerPath(o *output, p *path) *path {
 		return nil
 	}
 	p.secret = bolt3.DeriveSecret(c.secrets.HTLC, c.snap.Us.HTLC, closed.Point)
+	p.presigned = c.ownCommitment()
 	return p
 }

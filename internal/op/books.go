@@ -101,6 +101,8 @@ type Closure struct {
 	Balance    ln.Msat   `cbor:"3,keyasint"`
 	Taken      ln.Msat   `cbor:"4,keyasint"`
 	Unrecorded bool      `cbor:"5,keyasint"`
+	// PossibleLoss adds up the outputs that a stale node could neither spend nor attribute.
+	PossibleLoss ln.Msat `cbor:"6,keyasint,omitzero"`
 }
 
 // Start is a channel's first funding, and our share of it. At is when its block was read, or else when it was signed.

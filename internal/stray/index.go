@@ -29,6 +29,9 @@ type Script [32]byte
 // ScriptOf returns the Script of the outputs that pay to a witness script.
 func ScriptOf(witnessScript []byte) Script { return Script(bolt3.ScriptOutput(witnessScript)[2:]) }
 
+// Output returns the whole output script.
+func (s Script) Output() []byte { return append([]byte{txscript.OP_0, txscript.OP_DATA_32}, s[:]...) }
+
 // Commitment is a confirmed transaction that is shaped like one.
 type Commitment struct {
 	TxID    chainhash.Hash `cbor:"1,keyasint"`
@@ -46,6 +49,36 @@ type Output struct {
 	Script   Script        `cbor:"3,keyasint"`
 	At       int32         `cbor:"4,keyasint"`
 	SpentAt  int32         `cbor:"5,keyasint"`
+	Spend    Spend         `cbor:"6,keyasint,omitzero"`
+}
+
+// Spend is what the spend of a commitment's output shows, if that may be an HTLC.
+type Spend struct {
+	// Staged says that it is an HTLC transaction, which only the commitment's owner makes.
+	Staged bool `cbor:"1,keyasint,omitzero"`
+	// Preimage is nil in a timeout.
+	Preimage *ln.Preimage `cbor:"2,keyasint,omitzero"`
+	Script   []byte       `cbor:"3,keyasint,omitzero"`
+	LockTime uint32       `cbor:"4,keyasint,omitzero"`
+}
+
+// ReadSpend returns the zero Spend for an input that is neither a claim nor a timeout by its shape.
+func ReadSpend(tx *wire.MsgTx, input int) Spend {
+	const directItems, longestScript = 3, 150
+	in := tx.TxIn[input]
+	n := len(in.Witness)
+	if n != directItems && !SpendsHTLC(in) || len(in.Witness[n-1]) > longestScript {
+		return Spend{}
+	}
+	s := Spend{Staged: SpendsHTLC(in), Script: slices.Clone(in.Witness[n-1]), LockTime: tx.LockTime}
+	switch item := in.Witness[n-2]; len(item) {
+	case len(ln.Preimage{}):
+		s.Preimage = new(ln.Preimage(item))
+	case 0:
+	default:
+		return Spend{}
+	}
+	return s
 }
 
 // Owes reports whether one of the outputs pays to the script, and is unspent.
@@ -181,7 +214,8 @@ func SpendsHTLC(in *wire.TxIn) bool { return len(in.Witness) == htlcWitnessItems
 
 func (x *Index) spend(c *Commitment, tx *chain.Tx, input int) {
 	in := tx.TxIn[input]
-	c.Outputs[slices.IndexFunc(c.Outputs, func(o Output) bool { return o.OutPoint == in.PreviousOutPoint })].SpentAt = x.height
+	o := &c.Outputs[slices.IndexFunc(c.Outputs, func(o Output) bool { return o.OutPoint == in.PreviousOutPoint })]
+	o.SpentAt, o.Spend = x.height, ReadSpend(tx.MsgTx, input)
 	switch {
 	case in.PreviousOutPoint.Hash == c.TxID && SpendsHTLC(in) && input < len(tx.TxOut):
 		// However many HTLC transactions were merged, SIGHASH_SINGLE keeps each output beside its input.
@@ -221,7 +255,7 @@ func (x *Index) undo(height int32) (changed bool) {
 			c.Outputs = slices.DeleteFunc(c.Outputs, func(o Output) bool { return o.At >= height })
 			for i := range c.Outputs {
 				if o := &c.Outputs[i]; o.SpentAt >= height {
-					o.SpentAt = 0
+					o.SpentAt, o.Spend = 0, Spend{}
 				}
 			}
 			x.link(c)

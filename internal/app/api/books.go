@@ -58,7 +58,7 @@ func (s *service) entryView(e *ledger.Entry) *pb.Entry {
 	view := &pb.Entry{
 		At: timestamp(e.At), Kind: status[pb.EntryKind](e.Kind), Reference: e.Reference,
 		WalletMsat: int64(e.Wallet), ChannelsMsat: int64(e.Channels), AmountMsat: int64(e.Amount), FeeMsat: int64(e.Fee),
-		PeerChangeSat: int64(e.PeerChange), Forwards: e.Forwards, ForwardedMsat: int64(e.Forwarded),
+		PeerChangeSat: int64(e.PeerChange), Forwards: e.Forwards, ForwardedMsat: int64(e.Forwarded), PossibleLossMsat: int64(e.PossibleLoss),
 		NodeId: ifKnown(e.Peer), Address: s.address(e.Script), IdempotencyKey: text(e.Key), ExternalId: text(e.ExternalID),
 	}
 	if e.Channel != 0 {

@@ -142,13 +142,13 @@ func (l *ledger) writeCSV(w io.Writer) error {
 	out := csv.NewWriter(w)
 	_ = out.Write([]string{ // Error has its failure too.
 		"time", "kind", "channel", "reference", "wallet_msat", "channels_msat", "amount_msat", "fee_msat",
-		"peer_change_sat", "forwards", "forwarded_msat", "node_id", "address", "idempotency_key", "external_id",
+		"peer_change_sat", "forwards", "forwarded_msat", "node_id", "address", "idempotency_key", "external_id", "possible_loss_msat",
 	})
 	err := l.each(func(e *pb.Entry) error {
 		var row []string
 		for _, value := range []any{
 			e.At, e.Kind, e.Channel, e.Reference, e.WalletMsat, e.ChannelsMsat, e.AmountMsat, e.FeeMsat,
-			e.PeerChangeSat, e.Forwards, e.ForwardedMsat, e.NodeId, e.Address, asText(e.IdempotencyKey), asText(e.ExternalId),
+			e.PeerChangeSat, e.Forwards, e.ForwardedMsat, e.NodeId, e.Address, asText(e.IdempotencyKey), asText(e.ExternalId), e.PossibleLossMsat,
 		} {
 			row = append(row, cell(value))
 		}

@@ -113,6 +113,8 @@ type (
 type (
 	// PaidOut says that the peer has claimed the outgoing HTLC of one.
 	PaidOut onchain.PaidOut
+	// TimedOut says that an HTLC of a stale channel has gone back on chain.
+	TimedOut onchain.Timeout
 	// FoundPayer names an incoming HTLC with the hash of one. Resolve answers it, if it is to be collected.
 	FoundPayer struct {
 		ID     uint64
@@ -168,6 +170,7 @@ func (*NeedCoins) event()     {}
 func (*OpenFailed) event()    {}
 func (*Outdated) event()      {}
 func (*Owes) event()          {}
+func (*TimedOut) event()      {}
 func (*PaidOut) event()       {}
 func (*Paused) event()        {}
 func (*Peek) event()          {}

@@ -64,6 +64,7 @@ var (
 	ShownPreimages   = shared("Rv")            // height, hash
 	DoubtedParts     = owned("Ru", aliasAt(0)) // the order's id, origin
 	LostForwards     = shared("hl")            // hash, a number among those of that hash. The hash's owner has the deciding copy
+	StaleTimeouts    = shared("hu")            // txid, index
 	LastCopy         = shared("hc")
 	Policies         = shared("hf")
 	Orphans          = shared("ho")

@@ -11,6 +11,7 @@ import (
 	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -58,6 +59,8 @@ func (s *shard) act(e *entry, event events.Event) {
 		s.htlcSwitch.Disown((*htlc.Unclaimable)(ev))
 	case *events.PaidOut:
 		s.htlcSwitch.PaidOut(ev.Preimage, ev.Amount.Msat(), ev.Output != wire.OutPoint{})
+	case *events.TimedOut:
+		s.htlcSwitch.ShareTimeout(onchain.Timeout(*ev))
 	case *events.FoundPayer:
 		s.htlcSwitch.FoundPayer(e.Alias, ev.ID, ev.Hash, ev.Amount.Msat())
 	case *events.Paused:

@@ -279,7 +279,7 @@ func (s *lostChannels) claim(c *stray.Commitment) {
 	for _, lost := range leads.byHint[c.Number.Hint()] {
 		if found := onchain.FindOurs(cfg, lost.peer, &lost.Backup, c); found != nil {
 			e := s.standIn(c, found)
-			e.Identify(lost.peer, lost.Backup.ID) // this backup is certain
+			e.Identify(lost.peer, &lost.Backup) // this backup is certain
 			s.noteYounger(e)
 			return
 		}
@@ -308,7 +308,7 @@ func (s *lostChannels) identify(e *entry, lost *lostChannel) {
 	if e.ID != (ln.ChannelID{}) || e.Peer != lost.peer && e.Peer != (ln.NodeID{}) || !e.MayBe(&lost.Backup, lost.First) {
 		return
 	}
-	e.Identify(lost.peer, lost.Backup.ID)
+	e.Identify(lost.peer, &lost.Backup)
 	s.table.Reassign(e, s.pager.enter(lost.peer))
 	s.peers.tidy(from)
 	s.nameUnexplained(e)
@@ -345,6 +345,15 @@ func (s *lostChannels) learnOfLost(r *remote, backups []onchain.Backup) {
 			}
 		}
 	}
+}
+
+// standInFor returns the stand-in that a message concerns, or nil. It takes only what the peer says about the close.
+func standInFor(r *remote, m lnwire.ChannelMessage) *entry {
+	i := slices.IndexFunc(r.channels, func(e *entry) bool { return e.Recovers() && e.ID == m.Channel() && !e.Gone() })
+	if i < 0 || m.Channel() == (ln.ChannelID{}) || m.Type() != lnwire.TypePaidHTLCs && m.Type() != lnwire.TypeCloseDetails {
+		return nil
+	}
+	return r.channels[i]
 }
 
 // disown answers channel_reestablish for a channel that we have no record of.

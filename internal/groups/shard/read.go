@@ -169,6 +169,9 @@ func (s *shard) dispatch(r *remote, message lnwire.Message) error {
 	}
 	e := r.find(m.Channel())
 	if e == nil {
+		e = standInFor(r, m)
+	}
+	if e == nil {
 		if m, ok := m.(*lnwire.ChannelReestablish); ok {
 			s.lost.disown(r, m)
 		}

@@ -102,7 +102,7 @@ func Start(cfg Config) group.Start {
 		})
 		s.shared.Policies, s.shared.Named, s.shared.DateUnknown = s.htlcSwitch.Policies(), cfg.Named, cfg.DateUnknown
 		if cfg.forwards() {
-			s.shared.LostForwards = s.htlcSwitch.LostForwards
+			s.shared.LostForwards, s.shared.Timeouts = s.htlcSwitch.LostForwards, s.htlcSwitch.Timeouts
 		}
 		if s.trust.RolledBack {
 			s.htlcSwitch.RolledBack()

@@ -53,6 +53,8 @@ const (
 	// The sums of the payments, and of the receipts, that were pruned from the day that begins at `at`.
 	EntryKind_ENTRY_KIND_PRUNED_PAYMENTS EntryKind = 16
 	EntryKind_ENTRY_KIND_PRUNED_RECEIPTS EntryKind = 17
+	// Outputs of a close that a restored node could neither spend nor attribute. It moves no money.
+	EntryKind_ENTRY_KIND_POSSIBLE_LOSS EntryKind = 18
 )
 
 // Enum value maps for EntryKind.
@@ -76,6 +78,7 @@ var (
 		15: "ENTRY_KIND_OPENING_FEE",
 		16: "ENTRY_KIND_PRUNED_PAYMENTS",
 		17: "ENTRY_KIND_PRUNED_RECEIPTS",
+		18: "ENTRY_KIND_POSSIBLE_LOSS",
 	}
 	EntryKind_value = map[string]int32{
 		"ENTRY_KIND_UNSPECIFIED":     0,
@@ -96,6 +99,7 @@ var (
 		"ENTRY_KIND_OPENING_FEE":     15,
 		"ENTRY_KIND_PRUNED_PAYMENTS": 16,
 		"ENTRY_KIND_PRUNED_RECEIPTS": 17,
+		"ENTRY_KIND_POSSIBLE_LOSS":   18,
 	}
 )
 
@@ -260,8 +264,10 @@ type Entry struct {
 	// Those of the request or invoice behind it.
 	IdempotencyKey string `protobuf:"bytes,14,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	ExternalId     string `protobuf:"bytes,15,opt,name=external_id,json=externalId,proto3" json:"external_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The change in what a close may have cost a restored node, beyond its known losses.
+	PossibleLossMsat int64 `protobuf:"varint,16,opt,name=possible_loss_msat,json=possibleLossMsat,proto3" json:"possible_loss_msat,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -399,6 +405,13 @@ func (x *Entry) GetExternalId() string {
 	return ""
 }
 
+func (x *Entry) GetPossibleLossMsat() int64 {
+	if x != nil {
+		return x.PossibleLossMsat
+	}
+	return 0
+}
+
 // Reconciliation sets the sums of the entries against balances that were read apart from them.
 type Reconciliation struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -524,7 +537,7 @@ const file_spliced_v1_books_proto_rawDesc = "" +
 	"\x05until\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\"\x86\x01\n" +
 	"\x13ExportBooksResponse\x12+\n" +
 	"\aentries\x18\x01 \x03(\v2\x11.spliced.v1.EntryR\aentries\x12B\n" +
-	"\x0ereconciliation\x18\x02 \x01(\v2\x1a.spliced.v1.ReconciliationR\x0ereconciliation\"\x80\x04\n" +
+	"\x0ereconciliation\x18\x02 \x01(\v2\x1a.spliced.v1.ReconciliationR\x0ereconciliation\"\xae\x04\n" +
 	"\x05Entry\x12*\n" +
 	"\x02at\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12)\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x15.spliced.v1.EntryKindR\x04kind\x12\x18\n" +
@@ -544,7 +557,8 @@ const file_spliced_v1_books_proto_rawDesc = "" +
 	"\aaddress\x18\r \x01(\tR\aaddress\x12'\n" +
 	"\x0fidempotency_key\x18\x0e \x01(\tR\x0eidempotencyKey\x12\x1f\n" +
 	"\vexternal_id\x18\x0f \x01(\tR\n" +
-	"externalId\"\xb1\x03\n" +
+	"externalId\x12,\n" +
+	"\x12possible_loss_msat\x18\x10 \x01(\x03R\x10possibleLossMsat\"\xb1\x03\n" +
 	"\x0eReconciliation\x12!\n" +
 	"\fblock_height\x18\x01 \x01(\x05R\vblockHeight\x12\x1f\n" +
 	"\vwallet_msat\x18\x02 \x01(\x03R\n" +
@@ -555,7 +569,7 @@ const file_spliced_v1_books_proto_rawDesc = "" +
 	"\x13opening_wallet_msat\x18\x06 \x01(\x03R\x11openingWalletMsat\x122\n" +
 	"\x15opening_channels_msat\x18\a \x01(\x03R\x13openingChannelsMsat\x12.\n" +
 	"\x13closing_wallet_msat\x18\b \x01(\x03R\x11closingWalletMsat\x122\n" +
-	"\x15closing_channels_msat\x18\t \x01(\x03R\x13closingChannelsMsat*\xd4\x03\n" +
+	"\x15closing_channels_msat\x18\t \x01(\x03R\x13closingChannelsMsat*\xf2\x03\n" +
 	"\tEntryKind\x12\x1a\n" +
 	"\x16ENTRY_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12ENTRY_KIND_DEPOSIT\x10\x01\x12\x19\n" +
@@ -575,7 +589,8 @@ const file_spliced_v1_books_proto_rawDesc = "" +
 	"\x12ENTRY_KIND_UNKNOWN\x10\x0e\x12\x1a\n" +
 	"\x16ENTRY_KIND_OPENING_FEE\x10\x0f\x12\x1e\n" +
 	"\x1aENTRY_KIND_PRUNED_PAYMENTS\x10\x10\x12\x1e\n" +
-	"\x1aENTRY_KIND_PRUNED_RECEIPTS\x10\x11B7Z5harborlane.example/spliced/proto/spliced/v1;splicedv1b\x06proto3"
+	"\x1aENTRY_KIND_PRUNED_RECEIPTS\x10\x11\x12\x1c\n" +
+	"\x18ENTRY_KIND_POSSIBLE_LOSS\x10\x12B7Z5harborlane.example/spliced/proto/spliced/v1;splicedv1b\x06proto3"
 
 var (
 	file_spliced_v1_books_proto_rawDescOnce sync.Once

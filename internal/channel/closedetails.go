@@ -1,0 +1,67 @@
+package channel
+
+import (
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/channel/events"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/onchain"
+)
+
+// A restored node lacks the peer's signatures for a commitment that it published after its backup, and the peer's
+// basepoints in a channel that is younger than that. It needs them to spend HTLCs, so it asks for them again.
+
+// askForDetails does so once on each connection, and again if the peer may have ignored that.
+func (r *resolver) askForDetails() {
+	c := r.c
+	if id, lacks := r.closer.LacksDetails(); lacks && id != r.telling.askedAbout && c.ID != (ln.ChannelID{}) {
+		r.telling.askedAbout = id
+		c.raise(&events.Tell{Message: &lnwire.AskCloseDetails{On: c.on(), TxID: id, Receipts: c.Recovers()}})
+	}
+}
+
+// giveDetails answers once we have seen that commitment mined too. Our preimages go first, so that the peer
+// takes back nothing that we count as paid.
+func (r *resolver) giveDetails() {
+	c, question := r.c, r.telling.question
+	if question == nil || c.Recovers() || !c.spent() || question.TxID != r.Progress.TxID {
+		return
+	}
+	if question.Receipts {
+		r.remindSince(0)
+	}
+	r.telling.question, r.telling.asked = nil, true
+	r.tellPaid()
+	var signed []lnwire.SignedHTLC
+	for _, k := range r.closer.Cosign() {
+		signed = append(signed, lnwire.SignedHTLC{
+			Output: k.Output.Index, Offered: !k.Terms.Offered, Windowed: k.Terms.Windowed, Signature: k.Signature,
+			HTLCTerms: lnwire.HTLCTerms{ID: k.ID, Amount: k.Terms.Amount, Hash: k.Terms.Hash, Expiry: k.Terms.Expiry},
+		})
+	}
+	for first := true; first || len(signed) > 0; first = false {
+		us, n := &r.frozen.Us, min(len(signed), lnwire.MaxSignedHTLCs)
+		c.raise(&events.Tell{Message: &lnwire.CloseDetails{On: c.on(), HTLCBasepoint: us.HTLC, DelayedBasepoint: us.Delayed, Delay: us.Delay, HTLCs: signed[:n]}})
+		signed = signed[n:]
+	}
+}
+
+func (r *resolver) receiveDetails(m *lnwire.CloseDetails) {
+	id, lacks := r.closer.LacksDetails()
+	if !lacks {
+		return
+	}
+	if r.closer.TakeBasepoints(m.HTLCBasepoint, m.DelayedBasepoint, m.Delay) {
+		r.unsavedFrozen = true
+	}
+	var all []onchain.Cosigned
+	for _, h := range m.HTLCs {
+		all = append(all, onchain.Cosigned{
+			Output: wire.OutPoint{Hash: id, Index: h.Output}, ID: h.ID, Signature: h.Signature,
+			Terms: bolt3.HTLC{Offered: !h.Offered, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Windowed: h.Windowed},
+		})
+	}
+	r.closer.TakeCosigned(all)
+}
