@@ -54,6 +54,15 @@ func NewShortID(height, tx uint32, output uint16) ShortID {
 	return ShortID(height)<<40 | ShortID(tx&0xffffff)<<16 | ShortID(output)
 }
 
+// Height is that of the block that a position names.
+func (s ShortID) Height() int32 { return int32(s >> 40) }
+
+// TxIndex is the place of a position's transaction in its block.
+func (s ShortID) TxIndex() int { return int(s >> 16 & 0xffffff) }
+
+// OutputIndex is the place of a position's output in its transaction.
+func (s ShortID) OutputIndex() uint32 { return uint32(s & 0xffff) }
+
 // NewAlias makes an alias that names its shard, so that forwarding needs no look-up.
 func NewAlias(shard int, random uint64) ShortID {
 	return ShortID(aliasHeight+shard)<<40 | ShortID(random&(1<<40-1))
@@ -95,7 +104,7 @@ func ParseShortID(value string) (ShortID, bool) {
 }
 
 func (s ShortID) String() string {
-	return fmt.Sprintf("%dx%dx%d", uint64(s>>40), uint64(s>>16&0xffffff), uint64(s&0xffff))
+	return fmt.Sprintf("%dx%dx%d", s.Height(), s.TxIndex(), s.OutputIndex())
 }
 
 // ShardOf spreads node ids, payment hashes and idempotency keys over a node's shards.

@@ -120,6 +120,9 @@ func (m *ChannelUpdate) layout(c *Coder) {
 // SigHash returns what Signature signs: everything after it.
 func (m *ChannelUpdate) SigHash() [32]byte { return sigHash(m, 1) }
 
+// Disabled reports whether the sender forwards nothing over the channel for now.
+func (m *ChannelUpdate) Disabled() bool { return m.ChannelFlags&UpdateDisabled != 0 }
+
 func sigHash(m Message, signatures int) [32]byte {
 	return chainhash.DoubleHashH(Encode(nil, m)[2+signatures*len(curve.Signature{}):])
 }

@@ -35,6 +35,8 @@ type Config struct {
 	Heirs func(ln.NodeID) *lnwire.Heirs
 	// Siblings is nil on a node that has one machine.
 	Siblings Siblings
+	// Gossiper is nil on a node that has no graph.
+	Gossiper Gossiper
 	// Deliver hands *Up, *Received or *Down to a peer's shard. A peer's events come one at a time,
 	// and one link's Down comes before the next link's Up. It must not block.
 	Deliver func(peer ln.NodeID, event any)

@@ -131,7 +131,11 @@ func (m *Manager) open(ctx context.Context, addr string, peer ln.NodeID, timeout
 }
 
 func initFor(cfg *Config) *lnwire.Init {
-	return cfg.spoken(&lnwire.Init{Features: offered, Networks: &[]chainhash.Hash{cfg.Chain}, Coordinator: cfg.Coordinator, Version: lnwire.OurVersion})
+	features := offered
+	if cfg.Gossiper != nil {
+		features = features.Offer(lnwire.GossipQueries, lnwire.GossipQueriesEx)
+	}
+	return cfg.spoken(&lnwire.Init{Features: features, Networks: &[]chainhash.Hash{cfg.Chain}, Coordinator: cfg.Coordinator, Version: lnwire.OurVersion})
 }
 
 // spoken returns as much of either end's init as this node acts on.
@@ -155,7 +159,7 @@ func (m *Manager) checkInit(c *conn, first lnwire.Message) (*lnwire.Init, error)
 		return nil, c.refuse(fmt.Errorf("init: networks lacks our chain %v", m.cfg.Chain))
 	}
 	for _, features := range []lnwire.Features{init.Features, init.GlobalFeatures} {
-		if bit, found := features.Unsupported(offered); found {
+		if bit, found := features.Unsupported(m.ourInit.Features); found {
 			return nil, c.refuse(fmt.Errorf("init: required feature %d is not supported", bit))
 		}
 	}

@@ -25,7 +25,8 @@ var errSecondInit = errors.New("init: sent twice")
 // input is what one socket read brought.
 type input struct {
 	*delivery
-	work int // against Limits.Rate
+	work   int // against Limits.Rate
+	exempt int // the part of work that is a routing peer's gossip
 	// answers says that it is the first since a Probe.
 	answers bool
 	revokes bool
@@ -114,7 +115,7 @@ func (s *session) account(in *input) (open, over bool) {
 		s.allowedAt = saved
 	}
 	rate := s.m.cfg.Limits.Rate
-	s.allowedAt = s.allowedAt.Add(time.Duration(min(in.work, rate)) * time.Second / time.Duration(rate))
+	s.allowedAt = s.allowedAt.Add(time.Duration(min(in.work-in.exempt, rate)) * time.Second / time.Duration(rate))
 	return s.reason == nil, s.held(now)
 }
 
@@ -166,16 +167,14 @@ func (s *session) resume() {
 
 // take answers a message, ignores it, or adds it to in. An error is the sender's fault.
 func (s *session) take(in *input, data []byte) error {
-	in.work += 1 + len(data)/1024
-	if t, _ := lnwire.TypeOf(data); t.Gossip() && t != lnwire.TypeChannelUpdate {
+	work := 1 + len(data)/1024
+	in.work += work
+	if t, _ := lnwire.TypeOf(data); t.Gossip() {
+		s.takeGossip(in, data, work)
 		return nil
 	}
 	message, err := lnwire.Decode(data)
 	if err != nil {
-		// Gossip may be someone else's words, passed on in good faith.
-		if t, _ := lnwire.TypeOf(data); t.Gossip() {
-			return nil
-		}
 		return err
 	}
 	if list, ok := message.(*lnwire.Addresses); ok && !fitToDial(list.Addrs) {

@@ -98,6 +98,7 @@ func (s *session) start() {
 	}
 	s.advertise()
 	s.m.cfg.Deliver(s.peer, &Up{Link: s, Dialled: s.conn.addr, ticket: ticket})
+	s.m.gossiper().Joined(s)
 	s.read()
 }
 
@@ -130,6 +131,7 @@ func (s *session) awaitAdmission() *ticket {
 func (s *session) finish(reason error) {
 	s.m.turnstile.pass()
 	s.end(reason, linger)
+	s.m.gossiper().Left(s)
 	s.m.cfg.Deliver(s.peer, &Down{Link: s})
 	s.dismantle()
 }

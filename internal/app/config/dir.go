@@ -95,6 +95,9 @@ func (d Dir) Contains(path string) bool {
 // DeclareStale tells a stopped machine that its data has been restored from a backup.
 func (d Dir) DeclareStale() error { return freshness.Declare(d.records()) }
 
+// GossipFile is the cache of the public graph. It may be deleted at any time.
+func (d Dir) GossipFile() string { return d.Path("gossip.cache") }
+
 func (d Dir) records() string { return filepath.Join(d.Data(), "records") }
 
 // Config reads and checks the settings.

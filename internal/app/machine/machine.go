@@ -226,7 +226,7 @@ func (s Setup) startNode(ctx context.Context, m *Machine, log *slog.Logger, obse
 		cfg.MayBeCopy, cfg.FirstHeight = true, m.chain.HeightSince(ctx, made)
 	}
 	cfg.Host, cfg.Chain, cfg.Observer, cfg.Log = m.Host, m.chain, observer, log
-	cfg.Glances = s.InApp
+	cfg.ChainIndex, cfg.GossipFile, cfg.Glances = m.chain.Index(), s.Dir.GossipFile(), s.InApp
 	if c.Role == config.Hub {
 		gctuner.Keep(gctuner.ForHub(runtime.GOMAXPROCS(0)))
 	}

@@ -121,6 +121,9 @@ func (s scraper) Collect(to chan<- prometheus.Metric) {
 			prometheus.Labels{"reason": string(kind)}, count(sight.Blind == kind))
 	}
 	collectMachine(to, s.node)
+	if g, err := s.node.Graph(); err == nil {
+		collectGraph(to, g.Status())
+	}
 	collectForwards(to, s.node.ForwardedHere())
 	failures := prometheus.NewDesc("spliced_forward_failures_total", "Forwarded payments that failed.", []string{"cause"}, nil)
 	for cause, n := range s.node.FailedHere() {

@@ -29,6 +29,7 @@ import (
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lsps"
 	"harborlane.example/spliced/internal/meter"
+	"harborlane.example/spliced/internal/network/graph"
 	"harborlane.example/spliced/internal/network/named"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/peer"
@@ -48,6 +49,10 @@ type Config struct {
 	// Host and Chain stay the caller's to close, and may be shared by many nodes.
 	Host  *replica.Host
 	Chain chain.Source
+	// ChainIndex looks up public channels. If it is nil, they are found by reading Chain's blocks.
+	ChainIndex chain.Index
+	// GossipFile, if set, keeps the public graph across restarts.
+	GossipFile string
 	// Tenant tells apart the nodes that share a Host.
 	Tenant uint32
 	// Shards is 1 if zero. It can never change.
@@ -122,6 +127,7 @@ type Node struct {
 	ring  *keys.Ring
 	host  caller
 	peers *peer.Manager
+	graph *graph.Graph // nil without routing peers
 	stop  context.CancelFunc
 	// meters has one for each shard of a hub.
 	meters   []meter.Meter
@@ -159,9 +165,10 @@ func Start(cfg Config) (*Node, error) {
 	if cfg.Coordinator {
 		n.meters = make([]meter.Meter, cfg.Shards)
 	}
+	n.startGraph()
 	n.peers = peer.NewManager(peer.Config{
 		Key: n.ring.NodeKey(), Chain: *cfg.Params.GenesisHash, Coordinator: cfg.Coordinator, StandardOnly: cfg.StandardOnly,
-		Locate: n.locate, Moved: n.moved, Heirs: n.heirsOf, Siblings: n.siblings(),
+		Locate: n.locate, Moved: n.moved, Heirs: n.heirsOf, Siblings: n.siblings(), Gossiper: n.gossiper(),
 		Deliver: n.deliver, Dial: cfg.Dial, Tap: cfg.Tap, TapTimer: cfg.TapTimer, Log: cfg.Log,
 	})
 	pool, gap := 0, uint32(wallet.PhoneGap)
@@ -177,14 +184,14 @@ func Start(cfg Config) (*Node, error) {
 		MaxMembers: cfg.MaxMembers, Fees: cfg.Fees, Birth: cmp.Or(cfg.Birth, cfg.FirstHeight), AnchorReserve: cfg.AnchorReserve,
 		Disk: cfg.Host.Disk(), Pool: pool, Gap: gap, Describe: n.describe, Strangers: cfg.Strangers, Clock: time.Now, Glances: cfg.Glances, Observer: cfg.Observer, Log: cfg.Log,
 	}))
-	startShard := shard.Start(shard.Config{
+	startShard := shard.Start(n.withGraph(shard.Config{
 		Ring: n.ring, Params: cfg.Params, Shards: cfg.Shards, Chain: cfg.Chain, Dialer: n.peers, Prefer: n.peers.Prefer, Learn: n.peers.Learn,
 		Recall: n.peers.Recall, Strangers: cfg.Strangers, Named: cfg.Named, Sell: cfg.Sell, Load: shard.NewLoad(), Clock: time.Now, AlwaysOn: cfg.AlwaysOn,
 		Coordinator: cfg.Coordinator, Policy: cfg.Policy, HoldFor: cfg.HoldFor, Birth: cfg.Birth, FirstHeight: cfg.FirstHeight, MayBeCopy: cfg.MayBeCopy,
 		Disk: cfg.Host.Disk(), PhoneClaim: shard.PhoneDeadlines.Claim,
 		Deadlines: n.deadlines(), AskHeights: cfg.Chain.Lookout() != nil, ShortOfSpace: cfg.Host.ShortOfSpace, DateUnknown: cfg.Host.DateUnknown, Glances: cfg.Glances,
 		SettleEvery: cfg.SettleEvery, KeepsReserve: cfg.AnchorReserve > 0, Accept: cfg.Accept, NoHistory: cfg.NoHistory, Observer: n.observe, Log: cfg.Log, Meters: n.meters,
-	})
+	}))
 	for i := range cfg.Shards {
 		n.add(group.Shard(i), startShard)
 	}
@@ -233,6 +240,9 @@ func (n *Node) Close() {
 	n.peers.Close()
 	for _, id := range groups {
 		n.cfg.Host.Remove(id)
+	}
+	if n.graph != nil {
+		n.graph.Close()
 	}
 }
 

@@ -68,22 +68,23 @@ func newTLS(secret [32]byte) (*tls.Config, error) {
 // listed yet is heard, since it may be the only one that can tell this one of itself.
 type hello struct {
 	From, To, Machines uint16
+	// Side says that it opens no link, but one of Side's connections.
+	Side bool
 	// This is more than a jumbo frame, so that a path which drops large packets never counts as a link.
-	_ [10_000]byte
+	_ [9_999]byte
 }
 
-func (m *Mesh) greet(conn *tls.Conn, to int) error {
-	return explain(binary.Write(conn, binary.BigEndian, hello{From: uint16(m.Self), To: uint16(to), Machines: uint16(len(m.Machines))}))
+func (m *Mesh) greet(conn *tls.Conn, to int, side bool) error {
+	return explain(binary.Write(conn, binary.BigEndian, hello{From: uint16(m.Self), To: uint16(to), Machines: uint16(len(m.Machines)), Side: side}))
 }
 
-func (m *Mesh) greeted(conn *tls.Conn) (from int, err error) {
-	var h hello
+func (m *Mesh) greeted(conn *tls.Conn) (h hello, err error) {
 	if err := binary.Read(conn, binary.BigEndian, &h); err != nil {
-		return 0, explain(err)
+		return h, explain(err)
 	}
 	if int(h.To) != m.Self || int(h.Machines) != len(m.Machines) || h.From >= MaxMachines || h.From == h.To {
-		return 0, fmt.Errorf("machine %d took this for machine %d of %d, but it is machine %d of %d",
+		return h, fmt.Errorf("machine %d took this for machine %d of %d, but it is machine %d of %d",
 			h.From, h.To, h.Machines, m.Self, len(m.Machines))
 	}
-	return int(h.From), nil
+	return h, nil
 }

@@ -22,7 +22,7 @@ func TestMachinesOfDifferentReleasesDoNotLink(t *testing.T) {
 		require.NoError(t, err)
 		defer in.Close()
 		greeted := make(chan error)
-		go func() { greeted <- (&Mesh{Config: Config{Self: 1}}).greet(tls.Client(out, dialler), 0) }()
+		go func() { greeted <- (&Mesh{Config: Config{Self: 1}}).greet(tls.Client(out, dialler), 0, false) }()
 		_, accepted = new(Mesh).greeted(tls.Server(in, acceptor))
 		return <-greeted, accepted
 	}

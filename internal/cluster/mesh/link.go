@@ -181,7 +181,7 @@ func (l *link) connect(addr string) error {
 	context.AfterFunc(ctx, func() { raw.Close() })
 	conn := tls.Client(raw, m.tls)
 	silence.Reset(patience) // Each stage takes a round trip.
-	if err := m.greet(conn, l.machine); err != nil {
+	if err := m.greet(conn, l.machine, false); err != nil {
 		return err
 	}
 	silence.Reset(patience)

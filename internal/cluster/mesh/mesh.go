@@ -67,6 +67,7 @@ type Mesh struct {
 	refusals rate.Sometimes
 	// allowance paces the writes that hold only gathered messages.
 	allowance *rate.Limiter
+	serveSide atomic.Pointer[func(net.Conn)]
 }
 
 // Start begins to accept and to dial.
@@ -202,7 +203,7 @@ func (m *Mesh) serve(raw net.Conn, handshakes <-chan struct{}) {
 
 	conn := tls.Server(raw, m.tls)
 	slow := time.AfterFunc(patience, cancel)
-	from, err := m.greeted(conn)
+	greeting, err := m.greeted(conn)
 	slow.Stop()
 	<-handshakes
 	if err != nil {
@@ -211,6 +212,13 @@ func (m *Mesh) serve(raw net.Conn, handshakes <-chan struct{}) {
 		}
 		return
 	}
+	if greeting.Side {
+		if serve := m.serveSide.Load(); serve != nil {
+			(*serve)(conn)
+		}
+		return
+	}
+	from := int(greeting.From)
 	l := m.link(from)
 	l.replaceInbound(cancel)
 	in := &inbound{link: l, conn: conn}

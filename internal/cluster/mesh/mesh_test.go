@@ -152,14 +152,14 @@ func FuzzHello(f *testing.F) {
 			defer far.Close()
 			_, _ = tls.Client(far, config).Write(data) // The reader may stop early.
 		}()
-		from, err := m.greeted(tls.Server(near, config))
+		greeting, err := m.greeted(tls.Server(near, config))
 		greeter := MaxMachines
 		if len(data) >= binary.Size(hello{}) && bytes.HasPrefix(data[2:], []byte{0, 1, 0, 3}) {
 			greeter = int(binary.BigEndian.Uint16(data))
 		}
 		require.Equal(t, greeter < MaxMachines && greeter != 1, err == nil, err)
 		if err == nil {
-			require.Equal(t, greeter, from)
+			require.Equal(t, greeter, int(greeting.From))
 		}
 	})
 }

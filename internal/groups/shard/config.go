@@ -6,11 +6,11 @@ import (
 
 	"github.com/btcsuite/btcd/chaincfg/v2"
 
-	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/lsps"
 	"harborlane.example/spliced/internal/meter"
 	"harborlane.example/spliced/internal/network/named"
@@ -51,6 +51,8 @@ type Config struct {
 	Named named.Peers
 	// Announce, if set, is given our own gossip once it is stored, and again by each new leader. It must not block.
 	Announce func(...lnwire.Message)
+	// SetRoom, if set, is kept told what each channel to a routing peer can send. It must not block.
+	SetRoom func(peer ln.NodeID, channels []ln.Msat)
 	// Sell, if set, has a hub sell channels and inbound capacity.
 	Sell *lsps.Terms
 	// HoldFor is how long a forwarded payment waits for a peer that is offline.

@@ -17,6 +17,7 @@ type sideJobs struct {
 	storage    peerStorage
 	dialer     dialer
 	survey     survey
+	firstHops  firstHops
 	repayments repayments
 	shortfalls shortfalls
 	queries    queries
@@ -41,6 +42,7 @@ func (s *shard) makeServices() {
 		storage:    peerStorage{host: h, learnOfLost: s.lost.learnOfLost},
 		dialer:     dialer{host: h, named: s.lost.claimFrom, hangUp: s.hangUp},
 		survey:     survey{host: h},
+		firstHops:  firstHops{host: h},
 		evictor:    evictor{host: h},
 		repayments: repayments{host: h},
 		shortfalls: newShortfalls(h),
@@ -75,6 +77,7 @@ func (s *shard) startServices(old bool) {
 	r.OnStep(service.Prepare, s.htlcSwitch.Tick)
 	s.buyer = liquidity.StartBuyer(r, s.env, &s.shared, &s.market)
 	s.survey.start(r)
+	s.firstHops.start(r)
 	s.waitlist.start(r)
 	s.waker.start(r)
 	s.throttle.start(r)

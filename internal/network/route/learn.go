@@ -30,22 +30,27 @@ func (p Path) legs(payee ln.NodeID) iter.Seq[leg] {
 	}
 }
 
-// Learn moves the beliefs about the public channels that a part tried. Hints and the policies in failures are
+// Learn moves the beliefs about the public channels that some parts tried. Hints and the policies in failures are
 // a payee's or a hop's unverified word, so nothing is kept of them.
-func (g *Graph) Learn(r Result, now time.Time) {
-	if r.Kind == Unreadable {
-		return
-	}
+func (g *Graph) Learn(now time.Time, results ...Result) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	for _, r := range results {
+		if r.Kind != Unreadable {
+			g.learn(r, secondsOf(now))
+		}
+	}
+}
+
+func (g *Graph) learn(r Result, now seconds) {
 	for l := range r.Path.legs(r.Payee) {
 		end := &g.nodes[g.index[l.to]]
 		if r.Kind == NodeDown && l.hop == r.Hop-1 {
-			end.markDown(secondsOf(now))
+			end.markDown(now)
 			continue
 		}
 		if at, public := end.position(g.index[l.from], l.channel); public {
-			end.in[at].learn(r, l, secondsOf(now))
+			end.in[at].learn(r, l, now)
 		}
 	}
 }

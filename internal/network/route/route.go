@@ -116,4 +116,4 @@ type Inline struct {
 func (f Inline) Find(q *Query, done func([]Path, error)) { done(f.Graph.Find(q, f.Now())) }
 
 // Learn implements Finder.
-func (f Inline) Learn(r Result) { f.Graph.Learn(r, f.Now()) }
+func (f Inline) Learn(r Result) { f.Graph.Learn(f.Now(), r) }

@@ -5077,7 +5077,7 @@ var File_spliced_v1_service_proto protoreflect.FileDescriptor
 const file_spliced_v1_service_proto_rawDesc = "" +
 	"\n" +
 	"\x18spliced/v1/service.proto\x12\n" +
-	"spliced.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16spliced/v1/books.proto\x1a\x18spliced/v1/cluster.proto\x1a\x19spliced/v1/recovery.proto\x1a\x16spliced/v1/types.proto\"\x10\n" +
+	"spliced.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16spliced/v1/books.proto\x1a\x18spliced/v1/cluster.proto\x1a\x16spliced/v1/graph.proto\x1a\x19spliced/v1/recovery.proto\x1a\x16spliced/v1/types.proto\"\x10\n" +
 	"\x0eGetInfoRequest\"\xa5\x02\n" +
 	"\x0fGetInfoResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x18\n" +
@@ -5437,7 +5437,7 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"from_start\x18\x02 \x01(\bR\tfromStart\"\\\n" +
 	"\x17SubscribeEventsResponse\x12)\n" +
 	"\x06events\x18\x01 \x03(\v2\x11.spliced.v1.EventR\x06events\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor2\xb8\x1f\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor2\xfb!\n" +
 	"\vNodeService\x12B\n" +
 	"\aGetInfo\x12\x1a.spliced.v1.GetInfoRequest\x1a\x1b.spliced.v1.GetInfoResponse\x12K\n" +
 	"\n" +
@@ -5482,7 +5482,11 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\aKeysend\x12\x1a.spliced.v1.KeysendRequest\x1a\x1b.spliced.v1.KeysendResponse\x12K\n" +
 	"\n" +
 	"GetPayment\x12\x1d.spliced.v1.GetPaymentRequest\x1a\x1e.spliced.v1.GetPaymentResponse\x12Q\n" +
-	"\fListPayments\x12\x1f.spliced.v1.ListPaymentsRequest\x1a .spliced.v1.ListPaymentsResponse\x12Q\n" +
+	"\fListPayments\x12\x1f.spliced.v1.ListPaymentsRequest\x1a .spliced.v1.ListPaymentsResponse\x12E\n" +
+	"\bGetGraph\x12\x1b.spliced.v1.GetGraphRequest\x1a\x1c.spliced.v1.GetGraphResponse\x12`\n" +
+	"\x11ListGraphChannels\x12$.spliced.v1.ListGraphChannelsRequest\x1a%.spliced.v1.ListGraphChannelsResponse\x12Q\n" +
+	"\fGetGraphNode\x12\x1f.spliced.v1.GetGraphNodeRequest\x1a .spliced.v1.GetGraphNodeResponse\x12E\n" +
+	"\bGetRoute\x12\x1b.spliced.v1.GetRouteRequest\x1a\x1c.spliced.v1.GetRouteResponse\x12Q\n" +
 	"\fPruneHistory\x12\x1f.spliced.v1.PruneHistoryRequest\x1a .spliced.v1.PruneHistoryResponse\x12N\n" +
 	"\vQuoteSplice\x12\x1e.spliced.v1.QuoteSpliceRequest\x1a\x1f.spliced.v1.QuoteSpliceResponse\x12E\n" +
 	"\bSpliceIn\x12\x1b.spliced.v1.SpliceInRequest\x1a\x1c.spliced.v1.SpliceInResponse\x12H\n" +
@@ -5625,13 +5629,21 @@ var file_spliced_v1_service_proto_goTypes = []any{
 	(*GetRecoveryRequest)(nil),         // 109: spliced.v1.GetRecoveryRequest
 	(*RecoverRequest)(nil),             // 110: spliced.v1.RecoverRequest
 	(*ExportBooksRequest)(nil),         // 111: spliced.v1.ExportBooksRequest
-	(*GetClusterResponse)(nil),         // 112: spliced.v1.GetClusterResponse
-	(*AddMachineResponse)(nil),         // 113: spliced.v1.AddMachineResponse
-	(*DrainMachineResponse)(nil),       // 114: spliced.v1.DrainMachineResponse
-	(*OverrideRestartResponse)(nil),    // 115: spliced.v1.OverrideRestartResponse
-	(*GetRecoveryResponse)(nil),        // 116: spliced.v1.GetRecoveryResponse
-	(*RecoverResponse)(nil),            // 117: spliced.v1.RecoverResponse
-	(*ExportBooksResponse)(nil),        // 118: spliced.v1.ExportBooksResponse
+	(*GetGraphRequest)(nil),            // 112: spliced.v1.GetGraphRequest
+	(*ListGraphChannelsRequest)(nil),   // 113: spliced.v1.ListGraphChannelsRequest
+	(*GetGraphNodeRequest)(nil),        // 114: spliced.v1.GetGraphNodeRequest
+	(*GetRouteRequest)(nil),            // 115: spliced.v1.GetRouteRequest
+	(*GetClusterResponse)(nil),         // 116: spliced.v1.GetClusterResponse
+	(*AddMachineResponse)(nil),         // 117: spliced.v1.AddMachineResponse
+	(*DrainMachineResponse)(nil),       // 118: spliced.v1.DrainMachineResponse
+	(*OverrideRestartResponse)(nil),    // 119: spliced.v1.OverrideRestartResponse
+	(*GetRecoveryResponse)(nil),        // 120: spliced.v1.GetRecoveryResponse
+	(*RecoverResponse)(nil),            // 121: spliced.v1.RecoverResponse
+	(*ExportBooksResponse)(nil),        // 122: spliced.v1.ExportBooksResponse
+	(*GetGraphResponse)(nil),           // 123: spliced.v1.GetGraphResponse
+	(*ListGraphChannelsResponse)(nil),  // 124: spliced.v1.ListGraphChannelsResponse
+	(*GetGraphNodeResponse)(nil),       // 125: spliced.v1.GetGraphNodeResponse
+	(*GetRouteResponse)(nil),           // 126: spliced.v1.GetRouteResponse
 }
 var file_spliced_v1_service_proto_depIdxs = []int32{
 	87,  // 0: spliced.v1.GetInfoResponse.policy:type_name -> spliced.v1.Policy
@@ -5721,70 +5733,78 @@ var file_spliced_v1_service_proto_depIdxs = []int32{
 	53,  // 84: spliced.v1.NodeService.Keysend:input_type -> spliced.v1.KeysendRequest
 	55,  // 85: spliced.v1.NodeService.GetPayment:input_type -> spliced.v1.GetPaymentRequest
 	79,  // 86: spliced.v1.NodeService.ListPayments:input_type -> spliced.v1.ListPaymentsRequest
-	48,  // 87: spliced.v1.NodeService.PruneHistory:input_type -> spliced.v1.PruneHistoryRequest
-	83,  // 88: spliced.v1.NodeService.QuoteSplice:input_type -> spliced.v1.QuoteSpliceRequest
-	57,  // 89: spliced.v1.NodeService.SpliceIn:input_type -> spliced.v1.SpliceInRequest
-	59,  // 90: spliced.v1.NodeService.SpliceOut:input_type -> spliced.v1.SpliceOutRequest
-	81,  // 91: spliced.v1.NodeService.BuyInbound:input_type -> spliced.v1.BuyInboundRequest
-	61,  // 92: spliced.v1.NodeService.CancelSplice:input_type -> spliced.v1.CancelSpliceRequest
-	63,  // 93: spliced.v1.NodeService.BumpSplice:input_type -> spliced.v1.BumpSpliceRequest
-	65,  // 94: spliced.v1.NodeService.ListSplices:input_type -> spliced.v1.ListSplicesRequest
-	67,  // 95: spliced.v1.NodeService.RunSettlement:input_type -> spliced.v1.RunSettlementRequest
-	69,  // 96: spliced.v1.NodeService.BumpSettlement:input_type -> spliced.v1.BumpSettlementRequest
-	71,  // 97: spliced.v1.NodeService.ListSettlements:input_type -> spliced.v1.ListSettlementsRequest
-	75,  // 98: spliced.v1.NodeService.GetSettlement:input_type -> spliced.v1.GetSettlementRequest
-	73,  // 99: spliced.v1.NodeService.ListSpliceRequests:input_type -> spliced.v1.ListSpliceRequestsRequest
-	1,   // 100: spliced.v1.NodeService.GetInfo:output_type -> spliced.v1.GetInfoResponse
-	112, // 101: spliced.v1.NodeService.GetCluster:output_type -> spliced.v1.GetClusterResponse
-	113, // 102: spliced.v1.NodeService.AddMachine:output_type -> spliced.v1.AddMachineResponse
-	114, // 103: spliced.v1.NodeService.DrainMachine:output_type -> spliced.v1.DrainMachineResponse
-	115, // 104: spliced.v1.NodeService.OverrideRestart:output_type -> spliced.v1.OverrideRestartResponse
-	116, // 105: spliced.v1.NodeService.GetRecovery:output_type -> spliced.v1.GetRecoveryResponse
-	117, // 106: spliced.v1.NodeService.Recover:output_type -> spliced.v1.RecoverResponse
-	3,   // 107: spliced.v1.NodeService.GetBalance:output_type -> spliced.v1.GetBalanceResponse
-	86,  // 108: spliced.v1.NodeService.SubscribeEvents:output_type -> spliced.v1.SubscribeEventsResponse
-	118, // 109: spliced.v1.NodeService.ExportBooks:output_type -> spliced.v1.ExportBooksResponse
-	5,   // 110: spliced.v1.NodeService.ConnectPeer:output_type -> spliced.v1.ConnectPeerResponse
-	7,   // 111: spliced.v1.NodeService.DisconnectPeer:output_type -> spliced.v1.DisconnectPeerResponse
-	9,   // 112: spliced.v1.NodeService.SetForeground:output_type -> spliced.v1.SetForegroundResponse
-	11,  // 113: spliced.v1.NodeService.ListPeers:output_type -> spliced.v1.ListPeersResponse
-	13,  // 114: spliced.v1.NodeService.NewAddress:output_type -> spliced.v1.NewAddressResponse
-	15,  // 115: spliced.v1.NodeService.GetWallet:output_type -> spliced.v1.GetWalletResponse
-	17,  // 116: spliced.v1.NodeService.Withdraw:output_type -> spliced.v1.WithdrawResponse
-	19,  // 117: spliced.v1.NodeService.ListTransactions:output_type -> spliced.v1.ListTransactionsResponse
-	21,  // 118: spliced.v1.NodeService.BumpTransaction:output_type -> spliced.v1.BumpTransactionResponse
-	24,  // 119: spliced.v1.NodeService.OpenChannels:output_type -> spliced.v1.OpenChannelsResponse
-	26,  // 120: spliced.v1.NodeService.ListChannels:output_type -> spliced.v1.ListChannelsResponse
-	28,  // 121: spliced.v1.NodeService.GetChannel:output_type -> spliced.v1.GetChannelResponse
-	32,  // 122: spliced.v1.NodeService.CloseChannel:output_type -> spliced.v1.CloseChannelResponse
-	30,  // 123: spliced.v1.NodeService.SetChannelPolicy:output_type -> spliced.v1.SetChannelPolicyResponse
-	34,  // 124: spliced.v1.NodeService.QuoteChannel:output_type -> spliced.v1.QuoteChannelResponse
-	37,  // 125: spliced.v1.NodeService.CreateInvoice:output_type -> spliced.v1.CreateInvoiceResponse
-	39,  // 126: spliced.v1.NodeService.SettleInvoice:output_type -> spliced.v1.SettleInvoiceResponse
-	41,  // 127: spliced.v1.NodeService.CancelInvoice:output_type -> spliced.v1.CancelInvoiceResponse
-	50,  // 128: spliced.v1.NodeService.GetInvoice:output_type -> spliced.v1.GetInvoiceResponse
-	78,  // 129: spliced.v1.NodeService.ListInvoices:output_type -> spliced.v1.ListInvoicesResponse
-	44,  // 130: spliced.v1.NodeService.DecodeInvoice:output_type -> spliced.v1.DecodeInvoiceResponse
-	47,  // 131: spliced.v1.NodeService.QuotePayment:output_type -> spliced.v1.QuotePaymentResponse
-	52,  // 132: spliced.v1.NodeService.PayInvoice:output_type -> spliced.v1.PayInvoiceResponse
-	54,  // 133: spliced.v1.NodeService.Keysend:output_type -> spliced.v1.KeysendResponse
-	56,  // 134: spliced.v1.NodeService.GetPayment:output_type -> spliced.v1.GetPaymentResponse
-	80,  // 135: spliced.v1.NodeService.ListPayments:output_type -> spliced.v1.ListPaymentsResponse
-	49,  // 136: spliced.v1.NodeService.PruneHistory:output_type -> spliced.v1.PruneHistoryResponse
-	84,  // 137: spliced.v1.NodeService.QuoteSplice:output_type -> spliced.v1.QuoteSpliceResponse
-	58,  // 138: spliced.v1.NodeService.SpliceIn:output_type -> spliced.v1.SpliceInResponse
-	60,  // 139: spliced.v1.NodeService.SpliceOut:output_type -> spliced.v1.SpliceOutResponse
-	82,  // 140: spliced.v1.NodeService.BuyInbound:output_type -> spliced.v1.BuyInboundResponse
-	62,  // 141: spliced.v1.NodeService.CancelSplice:output_type -> spliced.v1.CancelSpliceResponse
-	64,  // 142: spliced.v1.NodeService.BumpSplice:output_type -> spliced.v1.BumpSpliceResponse
-	66,  // 143: spliced.v1.NodeService.ListSplices:output_type -> spliced.v1.ListSplicesResponse
-	68,  // 144: spliced.v1.NodeService.RunSettlement:output_type -> spliced.v1.RunSettlementResponse
-	70,  // 145: spliced.v1.NodeService.BumpSettlement:output_type -> spliced.v1.BumpSettlementResponse
-	72,  // 146: spliced.v1.NodeService.ListSettlements:output_type -> spliced.v1.ListSettlementsResponse
-	76,  // 147: spliced.v1.NodeService.GetSettlement:output_type -> spliced.v1.GetSettlementResponse
-	74,  // 148: spliced.v1.NodeService.ListSpliceRequests:output_type -> spliced.v1.ListSpliceRequestsResponse
-	100, // [100:149] is the sub-list for method output_type
-	51,  // [51:100] is the sub-list for method input_type
+	112, // 87: spliced.v1.NodeService.GetGraph:input_type -> spliced.v1.GetGraphRequest
+	113, // 88: spliced.v1.NodeService.ListGraphChannels:input_type -> spliced.v1.ListGraphChannelsRequest
+	114, // 89: spliced.v1.NodeService.GetGraphNode:input_type -> spliced.v1.GetGraphNodeRequest
+	115, // 90: spliced.v1.NodeService.GetRoute:input_type -> spliced.v1.GetRouteRequest
+	48,  // 91: spliced.v1.NodeService.PruneHistory:input_type -> spliced.v1.PruneHistoryRequest
+	83,  // 92: spliced.v1.NodeService.QuoteSplice:input_type -> spliced.v1.QuoteSpliceRequest
+	57,  // 93: spliced.v1.NodeService.SpliceIn:input_type -> spliced.v1.SpliceInRequest
+	59,  // 94: spliced.v1.NodeService.SpliceOut:input_type -> spliced.v1.SpliceOutRequest
+	81,  // 95: spliced.v1.NodeService.BuyInbound:input_type -> spliced.v1.BuyInboundRequest
+	61,  // 96: spliced.v1.NodeService.CancelSplice:input_type -> spliced.v1.CancelSpliceRequest
+	63,  // 97: spliced.v1.NodeService.BumpSplice:input_type -> spliced.v1.BumpSpliceRequest
+	65,  // 98: spliced.v1.NodeService.ListSplices:input_type -> spliced.v1.ListSplicesRequest
+	67,  // 99: spliced.v1.NodeService.RunSettlement:input_type -> spliced.v1.RunSettlementRequest
+	69,  // 100: spliced.v1.NodeService.BumpSettlement:input_type -> spliced.v1.BumpSettlementRequest
+	71,  // 101: spliced.v1.NodeService.ListSettlements:input_type -> spliced.v1.ListSettlementsRequest
+	75,  // 102: spliced.v1.NodeService.GetSettlement:input_type -> spliced.v1.GetSettlementRequest
+	73,  // 103: spliced.v1.NodeService.ListSpliceRequests:input_type -> spliced.v1.ListSpliceRequestsRequest
+	1,   // 104: spliced.v1.NodeService.GetInfo:output_type -> spliced.v1.GetInfoResponse
+	116, // 105: spliced.v1.NodeService.GetCluster:output_type -> spliced.v1.GetClusterResponse
+	117, // 106: spliced.v1.NodeService.AddMachine:output_type -> spliced.v1.AddMachineResponse
+	118, // 107: spliced.v1.NodeService.DrainMachine:output_type -> spliced.v1.DrainMachineResponse
+	119, // 108: spliced.v1.NodeService.OverrideRestart:output_type -> spliced.v1.OverrideRestartResponse
+	120, // 109: spliced.v1.NodeService.GetRecovery:output_type -> spliced.v1.GetRecoveryResponse
+	121, // 110: spliced.v1.NodeService.Recover:output_type -> spliced.v1.RecoverResponse
+	3,   // 111: spliced.v1.NodeService.GetBalance:output_type -> spliced.v1.GetBalanceResponse
+	86,  // 112: spliced.v1.NodeService.SubscribeEvents:output_type -> spliced.v1.SubscribeEventsResponse
+	122, // 113: spliced.v1.NodeService.ExportBooks:output_type -> spliced.v1.ExportBooksResponse
+	5,   // 114: spliced.v1.NodeService.ConnectPeer:output_type -> spliced.v1.ConnectPeerResponse
+	7,   // 115: spliced.v1.NodeService.DisconnectPeer:output_type -> spliced.v1.DisconnectPeerResponse
+	9,   // 116: spliced.v1.NodeService.SetForeground:output_type -> spliced.v1.SetForegroundResponse
+	11,  // 117: spliced.v1.NodeService.ListPeers:output_type -> spliced.v1.ListPeersResponse
+	13,  // 118: spliced.v1.NodeService.NewAddress:output_type -> spliced.v1.NewAddressResponse
+	15,  // 119: spliced.v1.NodeService.GetWallet:output_type -> spliced.v1.GetWalletResponse
+	17,  // 120: spliced.v1.NodeService.Withdraw:output_type -> spliced.v1.WithdrawResponse
+	19,  // 121: spliced.v1.NodeService.ListTransactions:output_type -> spliced.v1.ListTransactionsResponse
+	21,  // 122: spliced.v1.NodeService.BumpTransaction:output_type -> spliced.v1.BumpTransactionResponse
+	24,  // 123: spliced.v1.NodeService.OpenChannels:output_type -> spliced.v1.OpenChannelsResponse
+	26,  // 124: spliced.v1.NodeService.ListChannels:output_type -> spliced.v1.ListChannelsResponse
+	28,  // 125: spliced.v1.NodeService.GetChannel:output_type -> spliced.v1.GetChannelResponse
+	32,  // 126: spliced.v1.NodeService.CloseChannel:output_type -> spliced.v1.CloseChannelResponse
+	30,  // 127: spliced.v1.NodeService.SetChannelPolicy:output_type -> spliced.v1.SetChannelPolicyResponse
+	34,  // 128: spliced.v1.NodeService.QuoteChannel:output_type -> spliced.v1.QuoteChannelResponse
+	37,  // 129: spliced.v1.NodeService.CreateInvoice:output_type -> spliced.v1.CreateInvoiceResponse
+	39,  // 130: spliced.v1.NodeService.SettleInvoice:output_type -> spliced.v1.SettleInvoiceResponse
+	41,  // 131: spliced.v1.NodeService.CancelInvoice:output_type -> spliced.v1.CancelInvoiceResponse
+	50,  // 132: spliced.v1.NodeService.GetInvoice:output_type -> spliced.v1.GetInvoiceResponse
+	78,  // 133: spliced.v1.NodeService.ListInvoices:output_type -> spliced.v1.ListInvoicesResponse
+	44,  // 134: spliced.v1.NodeService.DecodeInvoice:output_type -> spliced.v1.DecodeInvoiceResponse
+	47,  // 135: spliced.v1.NodeService.QuotePayment:output_type -> spliced.v1.QuotePaymentResponse
+	52,  // 136: spliced.v1.NodeService.PayInvoice:output_type -> spliced.v1.PayInvoiceResponse
+	54,  // 137: spliced.v1.NodeService.Keysend:output_type -> spliced.v1.KeysendResponse
+	56,  // 138: spliced.v1.NodeService.GetPayment:output_type -> spliced.v1.GetPaymentResponse
+	80,  // 139: spliced.v1.NodeService.ListPayments:output_type -> spliced.v1.ListPaymentsResponse
+	123, // 140: spliced.v1.NodeService.GetGraph:output_type -> spliced.v1.GetGraphResponse
+	124, // 141: spliced.v1.NodeService.ListGraphChannels:output_type -> spliced.v1.ListGraphChannelsResponse
+	125, // 142: spliced.v1.NodeService.GetGraphNode:output_type -> spliced.v1.GetGraphNodeResponse
+	126, // 143: spliced.v1.NodeService.GetRoute:output_type -> spliced.v1.GetRouteResponse
+	49,  // 144: spliced.v1.NodeService.PruneHistory:output_type -> spliced.v1.PruneHistoryResponse
+	84,  // 145: spliced.v1.NodeService.QuoteSplice:output_type -> spliced.v1.QuoteSpliceResponse
+	58,  // 146: spliced.v1.NodeService.SpliceIn:output_type -> spliced.v1.SpliceInResponse
+	60,  // 147: spliced.v1.NodeService.SpliceOut:output_type -> spliced.v1.SpliceOutResponse
+	82,  // 148: spliced.v1.NodeService.BuyInbound:output_type -> spliced.v1.BuyInboundResponse
+	62,  // 149: spliced.v1.NodeService.CancelSplice:output_type -> spliced.v1.CancelSpliceResponse
+	64,  // 150: spliced.v1.NodeService.BumpSplice:output_type -> spliced.v1.BumpSpliceResponse
+	66,  // 151: spliced.v1.NodeService.ListSplices:output_type -> spliced.v1.ListSplicesResponse
+	68,  // 152: spliced.v1.NodeService.RunSettlement:output_type -> spliced.v1.RunSettlementResponse
+	70,  // 153: spliced.v1.NodeService.BumpSettlement:output_type -> spliced.v1.BumpSettlementResponse
+	72,  // 154: spliced.v1.NodeService.ListSettlements:output_type -> spliced.v1.ListSettlementsResponse
+	76,  // 155: spliced.v1.NodeService.GetSettlement:output_type -> spliced.v1.GetSettlementResponse
+	74,  // 156: spliced.v1.NodeService.ListSpliceRequests:output_type -> spliced.v1.ListSpliceRequestsResponse
+	104, // [104:157] is the sub-list for method output_type
+	51,  // [51:104] is the sub-list for method input_type
 	51,  // [51:51] is the sub-list for extension type_name
 	51,  // [51:51] is the sub-list for extension extendee
 	0,   // [0:51] is the sub-list for field type_name
@@ -5797,6 +5817,7 @@ func file_spliced_v1_service_proto_init() {
 	}
 	file_spliced_v1_books_proto_init()
 	file_spliced_v1_cluster_proto_init()
+	file_spliced_v1_graph_proto_init()
 	file_spliced_v1_recovery_proto_init()
 	file_spliced_v1_types_proto_init()
 	file_spliced_v1_service_proto_msgTypes[29].OneofWrappers = []any{}

@@ -124,6 +124,16 @@ const (
 	// NodeServiceListPaymentsProcedure is the fully-qualified name of the NodeService's ListPayments
 	// RPC.
 	NodeServiceListPaymentsProcedure = "/spliced.v1.NodeService/ListPayments"
+	// NodeServiceGetGraphProcedure is the fully-qualified name of the NodeService's GetGraph RPC.
+	NodeServiceGetGraphProcedure = "/spliced.v1.NodeService/GetGraph"
+	// NodeServiceListGraphChannelsProcedure is the fully-qualified name of the NodeService's
+	// ListGraphChannels RPC.
+	NodeServiceListGraphChannelsProcedure = "/spliced.v1.NodeService/ListGraphChannels"
+	// NodeServiceGetGraphNodeProcedure is the fully-qualified name of the NodeService's GetGraphNode
+	// RPC.
+	NodeServiceGetGraphNodeProcedure = "/spliced.v1.NodeService/GetGraphNode"
+	// NodeServiceGetRouteProcedure is the fully-qualified name of the NodeService's GetRoute RPC.
+	NodeServiceGetRouteProcedure = "/spliced.v1.NodeService/GetRoute"
 	// NodeServicePruneHistoryProcedure is the fully-qualified name of the NodeService's PruneHistory
 	// RPC.
 	NodeServicePruneHistoryProcedure = "/spliced.v1.NodeService/PruneHistory"
@@ -231,6 +241,13 @@ type NodeServiceClient interface {
 	GetPayment(context.Context, *v1.GetPaymentRequest) (*v1.GetPaymentResponse, error)
 	// ListPayments lists this node's own payments, newest first. Forwarded ones are not recorded.
 	ListPayments(context.Context, *v1.ListPaymentsRequest) (*v1.ListPaymentsResponse, error)
+	// GetGraph describes this machine's copy of the public graph. Only a node with routing peers has one.
+	GetGraph(context.Context, *v1.GetGraphRequest) (*v1.GetGraphResponse, error)
+	// ListGraphChannels lists public channels in the chain's order.
+	ListGraphChannels(context.Context, *v1.ListGraphChannelsRequest) (*v1.ListGraphChannelsResponse, error)
+	GetGraphNode(context.Context, *v1.GetGraphNodeRequest) (*v1.GetGraphNodeResponse, error)
+	// GetRoute returns the paths that a payment would try first, and changes nothing.
+	GetRoute(context.Context, *v1.GetRouteRequest) (*v1.GetRouteResponse, error)
 	// PruneHistory deletes finished payments and invoices, and events, from before a time. The export keeps
 	// their sums. It is safe to repeat, and a repeat goes on from where the last call stopped.
 	PruneHistory(context.Context, *v1.PruneHistoryRequest) (*v1.PruneHistoryResponse, error)
@@ -487,6 +504,30 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(nodeServiceMethods.ByName("ListPayments")),
 			connect.WithClientOptions(opts...),
 		),
+		getGraph: connect.NewClient[v1.GetGraphRequest, v1.GetGraphResponse](
+			httpClient,
+			baseURL+NodeServiceGetGraphProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("GetGraph")),
+			connect.WithClientOptions(opts...),
+		),
+		listGraphChannels: connect.NewClient[v1.ListGraphChannelsRequest, v1.ListGraphChannelsResponse](
+			httpClient,
+			baseURL+NodeServiceListGraphChannelsProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("ListGraphChannels")),
+			connect.WithClientOptions(opts...),
+		),
+		getGraphNode: connect.NewClient[v1.GetGraphNodeRequest, v1.GetGraphNodeResponse](
+			httpClient,
+			baseURL+NodeServiceGetGraphNodeProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("GetGraphNode")),
+			connect.WithClientOptions(opts...),
+		),
+		getRoute: connect.NewClient[v1.GetRouteRequest, v1.GetRouteResponse](
+			httpClient,
+			baseURL+NodeServiceGetRouteProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("GetRoute")),
+			connect.WithClientOptions(opts...),
+		),
 		pruneHistory: connect.NewClient[v1.PruneHistoryRequest, v1.PruneHistoryResponse](
 			httpClient,
 			baseURL+NodeServicePruneHistoryProcedure,
@@ -606,6 +647,10 @@ type nodeServiceClient struct {
 	keysend            *connect.Client[v1.KeysendRequest, v1.KeysendResponse]
 	getPayment         *connect.Client[v1.GetPaymentRequest, v1.GetPaymentResponse]
 	listPayments       *connect.Client[v1.ListPaymentsRequest, v1.ListPaymentsResponse]
+	getGraph           *connect.Client[v1.GetGraphRequest, v1.GetGraphResponse]
+	listGraphChannels  *connect.Client[v1.ListGraphChannelsRequest, v1.ListGraphChannelsResponse]
+	getGraphNode       *connect.Client[v1.GetGraphNodeRequest, v1.GetGraphNodeResponse]
+	getRoute           *connect.Client[v1.GetRouteRequest, v1.GetRouteResponse]
 	pruneHistory       *connect.Client[v1.PruneHistoryRequest, v1.PruneHistoryResponse]
 	quoteSplice        *connect.Client[v1.QuoteSpliceRequest, v1.QuoteSpliceResponse]
 	spliceIn           *connect.Client[v1.SpliceInRequest, v1.SpliceInResponse]
@@ -937,6 +982,42 @@ func (c *nodeServiceClient) ListPayments(ctx context.Context, req *v1.ListPaymen
 	return nil, err
 }
 
+// GetGraph calls spliced.v1.NodeService.GetGraph.
+func (c *nodeServiceClient) GetGraph(ctx context.Context, req *v1.GetGraphRequest) (*v1.GetGraphResponse, error) {
+	response, err := c.getGraph.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListGraphChannels calls spliced.v1.NodeService.ListGraphChannels.
+func (c *nodeServiceClient) ListGraphChannels(ctx context.Context, req *v1.ListGraphChannelsRequest) (*v1.ListGraphChannelsResponse, error) {
+	response, err := c.listGraphChannels.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetGraphNode calls spliced.v1.NodeService.GetGraphNode.
+func (c *nodeServiceClient) GetGraphNode(ctx context.Context, req *v1.GetGraphNodeRequest) (*v1.GetGraphNodeResponse, error) {
+	response, err := c.getGraphNode.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetRoute calls spliced.v1.NodeService.GetRoute.
+func (c *nodeServiceClient) GetRoute(ctx context.Context, req *v1.GetRouteRequest) (*v1.GetRouteResponse, error) {
+	response, err := c.getRoute.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // PruneHistory calls spliced.v1.NodeService.PruneHistory.
 func (c *nodeServiceClient) PruneHistory(ctx context.Context, req *v1.PruneHistoryRequest) (*v1.PruneHistoryResponse, error) {
 	response, err := c.pruneHistory.CallUnary(ctx, connect.NewRequest(req))
@@ -1126,6 +1207,13 @@ type NodeServiceHandler interface {
 	GetPayment(context.Context, *v1.GetPaymentRequest) (*v1.GetPaymentResponse, error)
 	// ListPayments lists this node's own payments, newest first. Forwarded ones are not recorded.
 	ListPayments(context.Context, *v1.ListPaymentsRequest) (*v1.ListPaymentsResponse, error)
+	// GetGraph describes this machine's copy of the public graph. Only a node with routing peers has one.
+	GetGraph(context.Context, *v1.GetGraphRequest) (*v1.GetGraphResponse, error)
+	// ListGraphChannels lists public channels in the chain's order.
+	ListGraphChannels(context.Context, *v1.ListGraphChannelsRequest) (*v1.ListGraphChannelsResponse, error)
+	GetGraphNode(context.Context, *v1.GetGraphNodeRequest) (*v1.GetGraphNodeResponse, error)
+	// GetRoute returns the paths that a payment would try first, and changes nothing.
+	GetRoute(context.Context, *v1.GetRouteRequest) (*v1.GetRouteResponse, error)
 	// PruneHistory deletes finished payments and invoices, and events, from before a time. The export keeps
 	// their sums. It is safe to repeat, and a repeat goes on from where the last call stopped.
 	PruneHistory(context.Context, *v1.PruneHistoryRequest) (*v1.PruneHistoryResponse, error)
@@ -1378,6 +1466,30 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(nodeServiceMethods.ByName("ListPayments")),
 		connect.WithHandlerOptions(opts...),
 	)
+	nodeServiceGetGraphHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceGetGraphProcedure,
+		svc.GetGraph,
+		connect.WithSchema(nodeServiceMethods.ByName("GetGraph")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServiceListGraphChannelsHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceListGraphChannelsProcedure,
+		svc.ListGraphChannels,
+		connect.WithSchema(nodeServiceMethods.ByName("ListGraphChannels")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServiceGetGraphNodeHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceGetGraphNodeProcedure,
+		svc.GetGraphNode,
+		connect.WithSchema(nodeServiceMethods.ByName("GetGraphNode")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServiceGetRouteHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceGetRouteProcedure,
+		svc.GetRoute,
+		connect.WithSchema(nodeServiceMethods.ByName("GetRoute")),
+		connect.WithHandlerOptions(opts...),
+	)
 	nodeServicePruneHistoryHandler := connect.NewUnaryHandlerSimple(
 		NodeServicePruneHistoryProcedure,
 		svc.PruneHistory,
@@ -1530,6 +1642,14 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServiceGetPaymentHandler.ServeHTTP(w, r)
 		case NodeServiceListPaymentsProcedure:
 			nodeServiceListPaymentsHandler.ServeHTTP(w, r)
+		case NodeServiceGetGraphProcedure:
+			nodeServiceGetGraphHandler.ServeHTTP(w, r)
+		case NodeServiceListGraphChannelsProcedure:
+			nodeServiceListGraphChannelsHandler.ServeHTTP(w, r)
+		case NodeServiceGetGraphNodeProcedure:
+			nodeServiceGetGraphNodeHandler.ServeHTTP(w, r)
+		case NodeServiceGetRouteProcedure:
+			nodeServiceGetRouteHandler.ServeHTTP(w, r)
 		case NodeServicePruneHistoryProcedure:
 			nodeServicePruneHistoryHandler.ServeHTTP(w, r)
 		case NodeServiceQuoteSpliceProcedure:
@@ -1707,6 +1827,22 @@ func (UnimplementedNodeServiceHandler) GetPayment(context.Context, *v1.GetPaymen
 
 func (UnimplementedNodeServiceHandler) ListPayments(context.Context, *v1.ListPaymentsRequest) (*v1.ListPaymentsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.ListPayments is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) GetGraph(context.Context, *v1.GetGraphRequest) (*v1.GetGraphResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.GetGraph is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) ListGraphChannels(context.Context, *v1.ListGraphChannelsRequest) (*v1.ListGraphChannelsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.ListGraphChannels is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) GetGraphNode(context.Context, *v1.GetGraphNodeRequest) (*v1.GetGraphNodeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.GetGraphNode is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) GetRoute(context.Context, *v1.GetRouteRequest) (*v1.GetRouteResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.GetRoute is not implemented"))
 }
 
 func (UnimplementedNodeServiceHandler) PruneHistory(context.Context, *v1.PruneHistoryRequest) (*v1.PruneHistoryResponse, error) {

@@ -1,0 +1,182 @@
+package graph
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/network/route"
+)
+
+const (
+	// maxSearches is how many searches may wait.
+	maxSearches = 2048
+	// Results are applied every learnEvery, together, because that holds up the searches.
+	learnEvery = 50 * time.Millisecond
+	// The other machines can collect up to maxResults, for up to resultLife. Older ones would be taken for fresh.
+	maxResults = 4096
+	resultLife = 10 * time.Second
+)
+
+// Router implements route.Finder. It searches on goroutines of its own, so that no shard waits for a search.
+type Router struct {
+	routes   *route.Graph
+	synced   *atomic.Bool
+	searches chan search
+	counts   searchCounters
+
+	roomsMu sync.Mutex
+	rooms   map[ln.NodeID]room
+
+	// mu is never held for long, because shards take it.
+	mu       sync.Mutex
+	reported map[ln.NodeID][]ln.Msat // rooms that have not been applied
+	results  []datedResult           // this machine's latest
+	learned  cursor                  // the number of the last of them
+}
+
+type search struct {
+	query *route.Query
+	done  func([]route.Path, error)
+}
+
+type datedResult struct {
+	route.Result
+	at time.Time
+}
+
+// room is what each of our channels to a routing peer can send. The machine that leads the peer's shard keeps raising the version, so its word wins.
+type room struct {
+	Peer     ln.NodeID `cbor:"1,keyasint,omitzero"`
+	Channels []ln.Msat `cbor:"2,keyasint,omitzero"`
+	Version  int64     `cbor:"3,keyasint,omitzero"`
+}
+
+func newRouter(routes *route.Graph, synced *atomic.Bool) *Router {
+	return &Router{
+		routes: routes, synced: synced, searches: make(chan search, maxSearches),
+		rooms: map[ln.NodeID]room{}, reported: map[ln.NodeID][]ln.Msat{},
+	}
+}
+
+// Find implements route.Finder. A search that is waiting when the graph closes is never answered.
+func (r *Router) Find(q *route.Query, done func([]route.Path, error)) {
+	queued := offer(r.searches, search{q, done})
+	if !queued {
+		r.counts.refused.Add(1)
+		done(nil, route.ErrBusy)
+	}
+}
+
+// Learn implements route.Finder.
+func (r *Router) Learn(result route.Result) {
+	result.Path.Hops, result.Policy = slices.Clone(result.Path.Hops), nil
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.results = append(r.results[max(0, len(r.results)+1-maxResults):], datedResult{result, time.Now()})
+	r.learned++
+}
+
+// SetRoom says what each of our channels to a routing peer can send. It keeps the list, and does not block.
+func (r *Router) SetRoom(peer ln.NodeID, channels []ln.Msat) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.reported[peer] = channels
+}
+
+// run searches on up to half of the cores, which leaves the rest to the workers.
+func (r *Router) run(ctx context.Context) {
+	var searchers sync.WaitGroup
+	defer searchers.Wait()
+	for range max(1, runtime.GOMAXPROCS(0)/2) {
+		searchers.Go(func() {
+			for {
+				select {
+				case s := <-r.searches:
+					s.done(r.search(s.query))
+				case <-ctx.Done():
+					return
+				}
+			}
+		})
+	}
+	for applied := cursor(0); sleep(ctx, learnEvery); {
+		var results []route.Result
+		results, applied = r.resultsAfter(applied)
+		r.merge(nil, results)
+		r.applyReported()
+	}
+}
+
+func (r *Router) search(q *route.Query) ([]route.Path, error) {
+	began := time.Now()
+	paths, err := r.routes.Find(q, began)
+	r.counts.nanoseconds.Add(uint64(time.Since(began)))
+	switch {
+	case err == nil:
+		r.counts.found.Add(1)
+	case errors.Is(err, route.ErrNoRoute) && !r.synced.Load():
+		r.counts.refused.Add(1)
+		return nil, route.ErrNoGraph
+	default:
+		r.counts.notFound.Add(1)
+	}
+	return paths, err
+}
+
+func (r *Router) resultsAfter(seen cursor) (results []route.Result, next cursor) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, result := range r.results[len(r.results)-int(min(r.learned-seen, cursor(len(r.results)))):] {
+		if time.Since(result.at) < resultLife {
+			results = append(results, result.Result)
+		}
+	}
+	return results, r.learned
+}
+
+func (r *Router) applyReported() {
+	r.mu.Lock()
+	reported := maps.Clone(r.reported)
+	clear(r.reported)
+	r.mu.Unlock()
+
+	r.roomsMu.Lock()
+	defer r.roomsMu.Unlock()
+	for peer, channels := range reported {
+		r.setRoom(room{Peer: peer, Channels: channels, Version: max(r.rooms[peer].Version+1, time.Now().UnixMilli())})
+	}
+}
+
+func (r *Router) merge(rooms []room, results []route.Result) {
+	if len(results) > 0 {
+		r.routes.Learn(time.Now(), results...)
+	}
+	r.roomsMu.Lock()
+	defer r.roomsMu.Unlock()
+	for _, theirs := range rooms {
+		if theirs.Version > r.rooms[theirs.Peer].Version {
+			r.setRoom(theirs)
+		}
+	}
+}
+
+// setRoom needs roomsMu.
+func (r *Router) setRoom(latest room) {
+	if !slices.Equal(latest.Channels, r.rooms[latest.Peer].Channels) {
+		r.routes.SetRoom(latest.Peer, latest.Channels...)
+	}
+	r.rooms[latest.Peer] = latest
+}
+
+func (r *Router) allRooms() []room {
+	r.roomsMu.Lock()
+	defer r.roomsMu.Unlock()
+	return slices.Collect(maps.Values(r.rooms))
+}
