@@ -107,6 +107,9 @@ func (r *resolver) advance() (wake time.Time) {
 	if len(act.Returned) > 0 {
 		c.raise(&events.ReleaseCoins{Claims: true, Only: act.Returned})
 	}
+	if act.Stall != nil {
+		c.raise((*events.Stalled)(act.Stall))
+	}
 	for _, need := range act.Needs {
 		c.raise(&events.NeedCoins{Need: need, Claims: true})
 	}

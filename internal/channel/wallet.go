@@ -5,6 +5,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/groups/letters"
+	"harborlane.example/spliced/internal/wallet"
 )
 
 // Granted takes the wallet's answer.
@@ -20,7 +21,7 @@ func (c *Channel) Granted(g *letters.Grant) {
 		return
 	}
 	if g.Claims {
-		c.resolver().closer.Grant(g.Coins, c.env.Height)
+		c.resolver().closer.Grant(wallet.Loan{Coins: g.Coins, Crowded: g.Crowded}, c.env.Height)
 		return
 	}
 	c.Purse.Take(g)
@@ -30,6 +31,13 @@ func (c *Channel) Granted(g *letters.Grant) {
 func (c *Channel) CoinSpent(coin wire.OutPoint, height int32) {
 	if r := c.resolver(); r != nil && height <= c.env.Height {
 		r.closer.CoinSpent(coin, height)
+	}
+}
+
+// RecallCoins has a close that is still unmined return the coins of its CPFP child.
+func RecallCoins(c *Channel) {
+	if r := c.resolver(); r != nil {
+		r.closer.Recall()
 	}
 }
 

@@ -73,6 +73,9 @@ type Closer struct {
 	// weighedTimeouts counts the Config.Timeouts that have been set against our own.
 	weighedTimeouts int
 	expiries        expirySearch
+	// reported is the last Result.Stall, and recalled says that the wallet wants its coins.
+	reported wallet.Stall
+	recalled bool
 }
 
 // New starts a Closer, or resumes one from its last Result.State. It must then be given every block
@@ -204,6 +207,8 @@ type Result struct {
 	Look bool
 	// Searching asks for another Act soon, to read more of the Past.
 	Searching bool
+	// Stall, if set, is for wallet.NoteStall.
+	Stall *wallet.Stall
 	// Returned are for wallet.TakeBack.
 	Returned []wallet.Returned
 	Status   Status
@@ -246,9 +251,11 @@ func (t *turn) resolve() {
 	}
 	t.reportStranded()
 	t.report()
+	t.obeyRecall()
 	if t.Height >= t.Tip {
 		if t.state.Close.Kind == Unspent {
 			t.publish()
+			t.reportStall()
 		} else if t.snap.Sweep != nil {
 			t.claim()
 			t.notePublished()

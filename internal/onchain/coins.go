@@ -61,12 +61,13 @@ type shortage struct {
 }
 
 // Grant answers one Need, with no coins if the wallet refused. Height is as in View.
-func (c *Closer) Grant(coins []wallet.Coin, height int32) {
+func (c *Closer) Grant(loan wallet.Loan, height int32) {
 	c.state.Asking--
-	if len(coins) == 0 {
+	c.state.Crowded = loan.Crowded
+	if len(loan.Coins) == 0 {
 		c.state.RefusedAt = height
 	}
-	for _, coin := range coins {
+	for _, coin := range loan.Coins {
 		c.state.Coins = append(c.state.Coins, heldCoin{Coin: coin})
 	}
 }
@@ -108,7 +109,9 @@ func (t *turn) fund(tx *wire.MsgTx, q quote, surplus ln.Sat) *bolt3.Hasher {
 	if len(coins) == 0 || total < q.prepaid && t.state.Bids[q.id].Claims == 0 {
 		return nil
 	}
-	next := t.nextBid(q, q.weightWith(len(coins)), total-bolt3.DustLimit(t.snap.Sweep))
+	available := total - bolt3.DustLimit(t.snap.Sweep)
+	available = min(available, max(available/2, t.essentialFee(q, len(coins)), t.state.Bids[q.id].Fee))
+	next := t.nextBid(q, q.weightWith(len(coins)), available)
 	if next.Fee == 0 {
 		return nil
 	}
@@ -142,7 +145,13 @@ func (t *turn) gather(q quote, surplus ln.Sat) (coins []wallet.Coin, total ln.Sa
 	}
 	for {
 		next := t.nextBid(q, q.weightWith(max(1, len(coins))), q.limit)
-		lacks := max(next.Fee, q.prepaid) + bolt3.DustLimit(t.snap.Sweep) - total
+		available := total - bolt3.DustLimit(t.snap.Sweep)
+		paysMarket := len(coins) > 0 && available >= max(t.marketFee(q, q.weightWith(len(coins))), q.prepaid)
+		wanted := min(next.Fee, t.essentialFee(q, len(coins)))
+		if wanted < next.Fee && paysMarket {
+			wanted = 2 * next.Fee
+		}
+		lacks := max(wanted, q.prepaid) - available
 		if next.Fee == 0 || lacks <= 0 {
 			return coins, total, true
 		}
@@ -154,7 +163,10 @@ func (t *turn) gather(q quote, surplus ln.Sat) (coins []wallet.Coin, total ln.Sa
 		if free < 0 {
 			need := t.need(q, next, lacks)
 			// A close that is pinned bids ever more, and must not take the coins that other closes need to pay the market.
-			need.Further = len(coins) > 0 && total >= max(t.marketFee(q, q.weightWith(len(coins))), q.prepaid)+bolt3.DustLimit(t.snap.Sweep)
+			need.Further, need.PassedOver = paysMarket, t.blocksPassedOver()
+			if !paysMarket {
+				need.Budget = q.limit
+			}
 			t.lack(q.id.Purse, need)
 			return coins, total, false
 		}

@@ -60,14 +60,19 @@ func (t *turn) free(held *heldCoin) {
 	if held.SpentAt != 0 || held.Purse.Use == unused {
 		return
 	}
-	var dearest bid
+	dearest := t.dearestBid(held.Purse)
+	held.Purse, held.Fee, held.Weight = purse{}, dearest.Fee, dearest.Weight
+}
+
+// dearestBid is the highest of a purse's transactions that could still be mined.
+func (t *turn) dearestBid(p purse) (dearest bid) {
 	for id, b := range t.state.Bids {
 		live := t.state.Close.Kind == Unspent || id.Output.Hash == t.state.Close.TxID
-		if id.Purse == held.Purse && live && (b.Fee > dearest.Fee || b.Fee == dearest.Fee && b.Weight > dearest.Weight) {
+		if id.Purse == p && live && (b.Fee > dearest.Fee || b.Fee == dearest.Fee && b.Weight > dearest.Weight) {
 			dearest = b
 		}
 	}
-	held.Purse, held.Fee, held.Weight = purse{}, dearest.Fee, dearest.Weight
+	return dearest
 }
 
 // forgetBids has the next claims of some purses start afresh.

@@ -24,24 +24,43 @@ type Rival struct {
 	Spends wire.OutPoint `cbor:"1,keyasint"`
 	Fee    ln.Sat        `cbor:"2,keyasint"`
 	Weight ln.Weight     `cbor:"3,keyasint"`
+	// Recalled says that another close waits for its coins, so that their refund must outbid it.
+	Recalled bool `cbor:"4,keyasint,omitzero"`
+}
+
+// Loan is the wallet's answer to a close.
+type Loan struct {
+	// Coins is empty in a refusal.
+	Coins []Coin
+	// Crowded says that other closes have borrowed from a wallet that keeps a reserve.
+	Crowded bool
+	// Recalls names the closes that must now be told to return the coins of their CPFP children.
+	Recalls []ln.ShortID
 }
 
 // Lend is Reserve for the fee of a close. Closes that can wait leave coins for those that cannot.
-func (w *Wallet) Lend(owner string, n Need) ([]Coin, *op.Error) {
+func (w *Wallet) Lend(owner string, n Need) (Loan, *op.Error) {
+	others := w.coinsWhere(func(c *coin) bool { return c.Claimant != 0 && c.Claimant != n.Claimant })
+	loan := Loan{Crowded: w.AnchorReserve > 0 && len(others) > 0}
 	chosen, err := w.pickFrom(w.lendable(n), n)
 	if err != nil && n.Pressing {
 		chosen, err = w.pickFrom(append(w.lendable(n), w.outbiddable(n)...), n)
 	}
+	if err == nil && w.yields(n, chosen) {
+		err = op.Errorf(op.InsufficientFunds, "other closes wait for the wallet's last coins")
+	}
 	if err != nil {
 		w.noteWant(n)
-		return nil, err
+		loan.Recalls = w.recall(n)
+		return loan, err
 	}
 	delete(w.wants.byChannel, n.Claimant)
 	for _, c := range chosen {
 		c.Claimant = n.Claimant
 		w.hold(owner, c)
 	}
-	return plain(chosen), nil
+	loan.Coins = plain(chosen)
+	return loan, nil
 }
 
 // lendable returns the free coins that a need may have. Half of the reserve is for the first coin of a close with a
@@ -63,13 +82,19 @@ func byAmount(a, b *coin) int { return cmp.Compare(a.Amount, b.Amount) }
 // rival. A close gets over the loss of its coin to either.
 func (w *Wallet) outbiddable(n Need) (coins []*coin) {
 	for _, r := range w.refunds {
-		if r.Rival == nil || n.Amount < 2*max(r.Fee, r.Rival.Fee) || n.FeeRate.Fee(r.weight(len(r.Coins))) <= r.Fee {
+		if r.Rival == nil || r.recalled() || n.Amount < 2*max(r.Fee, r.Rival.Fee) || n.FeeRate.Fee(r.weight(len(r.Coins))) <= r.Fee {
 			continue
 		}
-		for _, held := range r.Coins {
-			if c := w.coins[held.OutPoint]; !w.Spent(held) && c.Owner == "" && c.ripe(w.state.Height) {
-				coins = append(coins, c)
-			}
+		coins = append(coins, w.unlent(r)...)
+	}
+	return coins
+}
+
+// unlent returns those of a refund's coins that a close could have.
+func (w *Wallet) unlent(r *refund) (coins []*coin) {
+	for _, held := range r.Coins {
+		if c := w.coins[held.OutPoint]; !w.Spent(held) && c.Owner == "" && c.ripe(w.state.Height) {
+			coins = append(coins, c)
 		}
 	}
 	return coins

@@ -58,7 +58,17 @@ func (r *refund) weight(coins int) ln.Weight {
 
 // limit is the most that it pays.
 func (r *refund) limit(amount ln.Sat, weight ln.Weight, height int32) ln.Sat {
+	if r.recalled() {
+		return amount - bolt3.DustLimit(r.Change)
+	}
 	return min(cmp.Or(r.Limit, feebump.RefundBudget(amount, weight, height-r.Since)), amount-bolt3.DustLimit(r.Change))
+}
+
+func (r *refund) recalled() bool { return r.Rival != nil && r.Rival.Recalled }
+
+// outbid is the fee with which it replaces its rival.
+func (r *refund) outbid() ln.Sat {
+	return feebump.Bid{Fee: r.Rival.Fee, Weight: r.Rival.Weight}.Outbid(r.weight(len(r.Coins)))
 }
 
 // Outbid takes the mempool's refusal of a transaction. If that is a refund, and its rival pays too little to be
@@ -73,13 +83,13 @@ func (w *Wallet) Outbid(refused *Refused) {
 		return
 	}
 	r := w.refundOf(c.Coin)
-	if r == nil || r.Rival == nil || r.Rival.Fee >= w.source.FeeRate().Fee(r.Rival.Weight) {
+	if r == nil || r.Rival == nil {
 		return
 	}
 	// A dear rival is left to be mined or dropped: what it recovers would have to be paid for again.
-	weight := r.weight(len(r.Coins))
-	fee := feebump.Bid{Fee: r.Rival.Fee, Weight: r.Rival.Weight}.Outbid(weight)
-	if fee <= feebump.PatientFee(Sum(r.Coins), weight, 0) && w.renew(r, fee) {
+	cheap := r.Rival.Fee < w.source.FeeRate().Fee(r.Rival.Weight) && r.outbid() <= feebump.PatientFee(Sum(r.Coins), r.weight(len(r.Coins)), 0)
+	if cheap || r.recalled() {
+		w.renew(r, r.outbid())
 		w.saveRefund(r)
 	}
 }
@@ -147,10 +157,14 @@ func (w *Wallet) followRefunds() (changed bool) {
 	}
 	w.refunds = slices.DeleteFunc(w.refunds, func(r *refund) bool {
 		over := !slices.ContainsFunc(r.Coins, open)
+		var wanted ln.Sat
+		if r.recalled() && w.state.Height > r.Since+1 { // the miners may have a rival that our server lacks
+			wanted = r.outbid()
+		}
 		switch {
 		case over:
 			w.env.Delete(r.key)
-		case w.renew(r, 0):
+		case w.renew(r, wanted):
 			w.saveRefund(r)
 		default:
 			return false

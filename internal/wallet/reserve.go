@@ -35,6 +35,10 @@ type Need struct {
 	Behind int `cbor:"8,keyasint,omitzero"`
 	// Claimant names the channel that SpentUnderClaims is to report, if any.
 	Claimant ln.ShortID `cbor:"9,keyasint,omitzero"`
+	// Budget is the most that it is worth paying to recall other closes' coins. It is zero for a transaction
+	// that can pay the market already. PassedOver is as in Stall.
+	Budget     ln.Sat `cbor:"10,keyasint,omitzero"`
+	PassedOver int32  `cbor:"11,keyasint,omitzero"`
 }
 
 // Reserve sets final coins aside for owner, which must not be empty, until Release. It adds to what

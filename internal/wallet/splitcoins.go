@@ -46,6 +46,9 @@ type want struct {
 	further bool
 	// claims is how many of the close's claims lack a coin.
 	claims int
+	// essential says that it cannot pay the market without. passedOver is as in Stall.
+	essential  bool
+	passedOver int32
 }
 
 // cost is the least coin that meets a need.
@@ -64,7 +67,7 @@ func (w *Wallet) noteWant(n Need) {
 	if old := w.wants.byChannel[n.Claimant]; old.height == w.state.Height {
 		claims = max(claims, old.claims)
 	}
-	w.wants.byChannel[n.Claimant] = want{n.cost(), w.state.Height, n.Further, claims}
+	w.wants.byChannel[n.Claimant] = want{n.cost(), w.state.Height, n.Further, claims, n.Budget > 0, n.PassedOver}
 	if w.wants.cutAt.IsZero() {
 		w.wants.cutAt = w.env.Now().Add(gatherWants)
 	}
@@ -74,6 +77,9 @@ func (w *Wallet) noteWant(n Need) {
 // that have ripened are lent whole, and at the time that it returns.
 func (w *Wallet) CutForCloses() (wake time.Time) {
 	all := &w.wants
+	if all.cutFor != w.state.Height {
+		w.forgetStalls()
+	}
 	due := all.cutFor != w.state.Height || !all.cutAt.IsZero() && !w.env.Now().Before(all.cutAt)
 	if len(all.byChannel) > 0 && !due {
 		return all.cutAt
@@ -94,9 +100,8 @@ func (w *Wallet) unmet(kept *coin) (costs []ln.Sat) {
 		costs, further = append(costs, slices.Repeat([]ln.Sat{one.amount}, one.claims)...), further || one.further
 	}
 	var amounts []ln.Sat
-	for _, c := range w.View().Coins {
-		coming := c.Confirmations > 0 || c.OutPoint.Hash == w.wants.cut && w.state.Height < w.wants.sentAt+bumpAfter
-		if coming && c.OutPoint != kept.OutPoint && (c.ReservedBy == "" || c.ReservedBy == anchorOwner && !further) {
+	for _, c := range w.coming(!further) {
+		if c.OutPoint != kept.OutPoint {
 			amounts = append(amounts, c.Amount)
 		}
 	}
@@ -108,6 +113,17 @@ func (w *Wallet) unmet(kept *coin) (costs []ln.Sat) {
 		amounts = amounts[min(i+1, len(amounts)):]
 		return met
 	})
+}
+
+// coming returns the coins that are free, or will be once they are ripe.
+func (w *Wallet) coming(withReserve bool) (coins []Coin) {
+	for _, c := range w.View().Coins {
+		sure := c.Confirmations > 0 || c.OutPoint.Hash == w.wants.cut && w.state.Height < w.wants.sentAt+bumpAfter
+		if sure && (c.ReservedBy == "" || c.ReservedBy == anchorOwner && withReserve) {
+			coins = append(coins, Coin{OutPoint: c.OutPoint, Amount: c.Amount})
+		}
+	}
+	return coins
 }
 
 func (w *Wallet) cutPieces() {

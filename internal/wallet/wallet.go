@@ -130,6 +130,8 @@ type Wallet struct {
 	spends    map[chainhash.Hash]int
 	refunds   []*refund
 	wants     wants
+	// stalls has the latest Stall of each close.
+	stalls map[ln.ShortID]recallable
 	// backed has the height at which a close was last chosen to pay for each splice.
 	backed map[chainhash.Hash]int32
 }

@@ -4,7 +4,7 @@
 
 **Cause.** A close keeps its coin for as long as it has a deadline near, even if blocks pass it over. Coins of 12,500 sat are too small to be split. Closes also bid ever more, and so burned their coins.
 
-**Fixed in part.** A close that can already pay the market gets nothing of the half of the reserve that is kept for deadlines.
+**The first fix.** A close that can already pay the market gets nothing of the half of the reserve that is kept for deadlines.
 
 **Tried.** We gave every seed such a hub, and ran each variant for eight minutes, with the first of those fixes in all of them.
 
@@ -19,7 +19,6 @@
 None made a difference that these runs can show. We first kept the change for claims, and a tester showed that it loses money: with nine or more HTLCs
 nothing was left to outbid the estimate with, so a default hub's close stayed unmined past their expiry when blocks needed a fifth more. It is undone.
 
-Not tried: taking a coin away from a close that blocks pass over.
-The hub cannot tell a pinned close from one that is about to be mined, so that may only move the loss.
+**Fixed** by [recalling the coins](../recalling-coins.md) of a close that blocks pass over.
 
-**Tests.** `TestOpenBugPinnedClosesHoldAllOfASmallReserve`, `TestACloseThatOnlyOutbidsTheMarketLeavesOtherClosesTheirCoins`, `TestAChildOutbidsTheMarketHoweverManyHTLCsItIsFor`.
+**Tests.** `TestPinnedClosesGiveUpTheirCoinsToOneThatCanBeMined`, `TestACloseThatOnlyOutbidsTheMarketLeavesOtherClosesTheirCoins`, `TestAChildOutbidsTheMarketHoweverManyHTLCsItIsFor`.

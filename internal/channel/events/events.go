@@ -45,6 +45,8 @@ type (
 		// Signed has the coins of a splice that must be spent back first.
 		Signed []wallet.Coin
 	}
+	// Stalled tells the wallet that blocks pass over the CPFP child of the close.
+	Stalled wallet.Stall
 	// Earmark has the wallet keep an amount for the channel's splice-in, or with zero stop.
 	Earmark struct{ Amount ln.Sat }
 	// CheckInputs asks the chain about a draft's inputs. InputsChecked answers it.
@@ -183,6 +185,7 @@ func (*Resized) event()       {}
 func (*Reversed) event()      {}
 func (*Spent) event()         {}
 func (*SpliceChanged) event() {}
+func (*Stalled) event()       {}
 func (*Tell) event()          {}
 func (*Unclaimable) event()   {}
 func (*Untold) event()        {}

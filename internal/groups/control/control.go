@@ -229,6 +229,8 @@ func (c *control) letter(from group.Index, body any) {
 		}
 	case *letters.ReleaseCoins:
 		c.release(m)
+	case *letters.Stalled:
+		c.wallet.NoteStall(m.Channel, m.Stall)
 	case *letters.Earmark:
 		c.wallet.Earmark(channelOwner(m.Channel, false), m.Amount)
 	case *letters.Lapse:
@@ -280,6 +282,20 @@ func channelOwner(alias ln.ShortID, claims bool) string {
 	return "channel " + alias.String()
 }
 
+// lend fills in the grant for a close.
+func (c *control) lend(alias ln.ShortID, need wallet.Need, g *letters.Grant) {
+	need.Claimant = alias
+	loan, err := c.wallet.Lend(channelOwner(alias, true), need)
+	if err != nil {
+		g.Refusal = err.Message
+	}
+	g.Coins, g.Crowded = loan.Coins, loan.Crowded
+	for _, holder := range loan.Recalls {
+		shard, _ := holder.Shard()
+		c.tell(group.Shard(shard), &letters.RecallCoins{Channel: holder})
+	}
+}
+
 func (c *control) grant(alias ln.ShortID, n letters.CoinRequest) letters.Grant {
 	g := letters.Grant{Ticket: n.Ticket, Claims: n.Claims}
 	if n.Script {
@@ -288,16 +304,13 @@ func (c *control) grant(alias ln.ShortID, n letters.CoinRequest) letters.Grant {
 	if n.Need.Amount <= 0 {
 		return g
 	}
-	reserve := c.wallet.Reserve
 	if n.Claims {
-		n.Need.Claimant, reserve = alias, c.wallet.Lend
+		c.lend(alias, n.Need, &g)
+		return g
 	}
-	coins, err := reserve(channelOwner(alias, n.Claims), n.Need)
+	coins, err := c.wallet.Reserve(channelOwner(alias, false), n.Need)
 	if err != nil {
-		g.Refusal = err.Message
-		if !n.Claims {
-			g.Passing = c.wallet.MayPass(channelOwner(alias, false), n.Need)
-		}
+		g.Refusal, g.Passing = err.Message, c.wallet.MayPass(channelOwner(alias, false), n.Need)
 		return g
 	}
 	g.Coins = coins

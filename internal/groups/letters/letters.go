@@ -10,16 +10,17 @@ package letters
 //sumtype:decl
 type ToShard interface{ toShard() }
 
-func (*Propose) toShard()    {}
-func (*Fund) toShard()       {}
-func (*Abandon) toShard()    {}
-func (*CoinSpent) toShard()  {}
-func (*CloseFound) toShard() {}
-func (*Granted) toShard()    {}
-func (*Lapse) toShard()      {}
-func (*Muster) toShard()     {}
-func (*Forewarn) toShard()   {}
-func (*Order) toShard()      {}
+func (*Propose) toShard()     {}
+func (*Fund) toShard()        {}
+func (*Abandon) toShard()     {}
+func (*CoinSpent) toShard()   {}
+func (*CloseFound) toShard()  {}
+func (*RecallCoins) toShard() {}
+func (*Granted) toShard()     {}
+func (*Lapse) toShard()       {}
+func (*Muster) toShard()      {}
+func (*Forewarn) toShard()    {}
+func (*Order) toShard()       {}
 
 // ToControl is a letter from a shard.
 //
@@ -27,6 +28,7 @@ func (*Order) toShard()      {}
 type ToControl interface{ toControl() }
 
 func (*Opening) toControl()      {}
+func (*Stalled) toControl()      {}
 func (*NeedCoins) toControl()    {}
 func (*ReleaseCoins) toControl() {}
 func (*Earmark) toControl()      {}

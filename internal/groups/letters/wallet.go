@@ -35,6 +35,10 @@ type (
 		Channel ln.ShortID `cbor:"1,keyasint"`
 		Grant   Grant      `cbor:"2,keyasint"`
 	}
+	// RecallCoins asks for the coins that a close has reported as Stalled. ReleaseCoins answers it, unless the close is mined.
+	RecallCoins struct {
+		Channel ln.ShortID `cbor:"1,keyasint"`
+	}
 	// CoinSpent says that a block has spent a coin that was granted for a channel's claims.
 	CoinSpent struct {
 		Channel ln.ShortID    `cbor:"1,keyasint"`
@@ -56,6 +60,11 @@ type (
 	NeedCoins struct {
 		Channel ln.ShortID  `cbor:"1,keyasint"`
 		Need    CoinRequest `cbor:"2,keyasint"`
+	}
+	// Stalled reports that blocks pass over the CPFP child of a channel's close.
+	Stalled struct {
+		Channel ln.ShortID   `cbor:"1,keyasint"`
+		Stall   wallet.Stall `cbor:"2,keyasint"`
 	}
 	// ReleaseCoins ends a channel's reservations for its splice, or for its claims.
 	ReleaseCoins struct {
@@ -134,6 +143,8 @@ type Grant struct {
 	Passing bool           `cbor:"6,keyasint,omitzero"`
 	Claims  bool           `cbor:"7,keyasint"`
 	Back    chainhash.Hash `cbor:"8,keyasint,omitzero"`
+	// Crowded is as in wallet.Loan.
+	Crowded bool `cbor:"9,keyasint,omitzero"`
 }
 
 func init() {
@@ -152,5 +163,7 @@ func init() {
 		431: &FindClose{},
 		432: &CloseFound{},
 		433: &Lapse{},
+		434: &Stalled{},
+		435: &RecallCoins{},
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/wallet"
 )
 
 // reconnectTime is how long a shard's peers may take to find its new leader.
@@ -84,6 +85,8 @@ func (s *shard) act(e *entry, event events.Event) {
 		s.tell(&letters.NeedCoins{Channel: e.Alias, Need: letters.CoinRequest(*ev)})
 	case *events.ReleaseCoins:
 		s.tell(&letters.ReleaseCoins{Channel: e.Alias, Claims: ev.Claims, Height: s.shared.Height, Only: ev.Only, Signed: ev.Signed})
+	case *events.Stalled:
+		s.tell(&letters.Stalled{Channel: e.Alias, Stall: wallet.Stall(*ev)})
 	case *events.Earmark:
 		s.tell(&letters.Earmark{Channel: e.Alias, Amount: ev.Amount})
 	case *events.Publish:

@@ -48,6 +48,10 @@ func (s *shard) letter(from group.Index, body any) {
 		if e := s.table.Use(m.Channel); e != nil {
 			e.CoinSpent(m.Coin, m.Height)
 		}
+	case *letters.RecallCoins:
+		if e := s.table.Use(m.Channel); e != nil {
+			channel.RecallCoins(e.Channel)
+		}
 	case *letters.CloseFound:
 		if e := s.table.Use(m.Channel); e != nil {
 			e.CloseFound(m.TxID)

@@ -1,0 +1,103 @@
+package channel_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
+)
+
+// smallReserve is a hub whose reserve would pay for every close and claim, in eight coins that are too small to be split.
+type smallReserve struct {
+	*rig.World
+	hub    *rig.Node
+	payers []*rig.End
+}
+
+func newSmallReserve(t *testing.T, payers int) smallReserve {
+	w := rig.New(t, 1)
+	s := smallReserve{World: w, hub: w.Node("hub", rig.Options{Hub: true, AnchorReserve: 100_000})}
+	w.Chain.SetFeeRate(ln.SatPerVByte(2))
+	w.Fund([]*rig.Node{s.hub}, slices.Repeat([]ln.Sat{12_500}, 8)...)
+	for i := range payers {
+		n := w.Node(fmt.Sprint("payer", i), rig.Options{Features: rig.Standard(), AnchorReserve: 100_000})
+		w.Fund([]*rig.Node{n}, rig.Coin)
+		s.payers = append(s.payers, w.Open(n, 1_000_000, 0, s.hub)[0])
+	}
+	return s
+}
+
+// payAndVanish leaves the hub with a payment to claim on each channel.
+func (s smallReserve) payAndVanish(payers []*rig.End, pinned bool) {
+	for _, e := range payers {
+		if pinned {
+			s.Chain.Hold(e.View().Funding)
+		}
+		p := holdMany(s.World, e, 1, 150_000)[0]
+		vanish(e)
+		settling(s.World, e.Far, p)
+	}
+}
+
+func (s smallReserve) claimed(e *rig.End) bool {
+	closing, _ := s.Chain.Lookup(e.Far.View().ClosingTx)
+	if closing.Height == 0 {
+		return false
+	}
+	index := slices.IndexFunc(closing.Tx.TxOut, func(out *wire.TxOut) bool { return out.Value == 150_000 })
+	return minedWitness(s.World, wire.OutPoint{Hash: closing.ID, Index: uint32(index)}) != nil
+}
+
+func TestPinnedClosesGiveUpTheirCoinsToOneThatCanBeMined(t *testing.T) {
+	t.Parallel()
+	for _, pinned := range []int{8, 14} {
+		for _, later := range []uint32{1, 10, 25} {
+			t.Run(fmt.Sprint(pinned, " pinned, ", later, " blocks earlier"), func(t *testing.T) {
+				t.Parallel()
+				s := newSmallReserve(t, pinned+1)
+				s.payAndVanish(s.payers[:pinned], true)
+				pass(s.World, later)
+				s.payAndVanish(s.payers[pinned:], false)
+				s.Chain.SetFeeRate(ln.SatPerVByte(5))
+				pass(s.World, blocksLeft(s.World, s.payers[pinned]))
+				s.Must(s.claimed(s.payers[pinned]), "a payment is claimed while other closes are pinned")
+			})
+		}
+	}
+}
+
+func TestACloseWhoseCoinWasRecalledGetsAnotherWhenItsPinEnds(t *testing.T) {
+	t.Parallel()
+	s := newSmallReserve(t, 9)
+	s.payAndVanish(s.payers[:8], true)
+	pass(s.World, 2)
+	s.payAndVanish(s.payers[8:], false)
+	s.Chain.SetFeeRate(ln.SatPerVByte(5))
+	pass(s.World, blocksLeft(s.World, s.payers[0])-12)
+	for _, e := range s.payers {
+		s.Chain.Release(e.Far.View().Funding)
+	}
+	pass(s.World, 12)
+	for i, e := range s.payers {
+		s.Must(s.claimed(e), "each payment is claimed", i)
+	}
+}
+
+func TestARecallOutlastsACrashInEveryBlock(t *testing.T) {
+	t.Parallel()
+	s := newSmallReserve(t, 9)
+	s.payAndVanish(s.payers[:8], true)
+	pass(s.World, 10)
+	s.payAndVanish(s.payers[8:], false)
+	s.Chain.SetFeeRate(ln.SatPerVByte(5))
+	pass(s.World, blocksLeft(s.World, s.payers[8])-18)
+	for range 18 {
+		s.hub.Crash()
+		pass(s.World, 1)
+	}
+	s.Must(s.claimed(s.payers[8]), "the payment is claimed")
+}

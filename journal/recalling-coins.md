@@ -1,0 +1,30 @@
+# Recalling coins from pinned closes
+
+## The problem
+
+A close kept its coin for as long as its deadline was near, and bid more of it in each block. So eight pinned closes held all of a reserve of 100,000 sat, and a ninth
+channel's payment was lost although the reserve could have paid for everything ([reserve-1](bugs/reserve-1-pinned-closes-hold-a-small-reserve.md)). That entry has the
+earlier attempts, which all rationed coins in advance.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Lend the coin to the waiting close, whose transaction replaces the pinned child by RBF | Built first. It saved seed 700271, where a claim waited, but failed all six cases of the test and seed 700033 |
+| Lend the coin to both at once, without asking the holder | Only reasoned. The holder raises its bid in the same block, so the borrower cannot know what to outbid |
+| **Recall the coin, and replace the child by a payment to the wallet** | Passes the test and both seeds. The coin is usable after 3 blocks |
+
+The first design failed on a rule that we had overlooked. BIP 125 allows a replacement no new unconfirmed input, and a child's anchor is one. So one child can never replace
+another. The wallet's refund has only confirmed inputs. It is also the smallest transaction that can outbid the child, and the borrower then needs to know nothing of it.
+
+## What a recall needs
+
+- **Something left to outbid with.** A pinned child used to reach its whole coin within a few blocks. It now stops at half, but only while other closes hold coins, and never
+  below one and a half times the market. An earlier rule kept change for every HTLC, and lost money because it left no room to outbid a low estimate.
+- **An order among closes.** The close that gave up its coin asks again at once, and would win it back. So it yields to closes that fewer blocks have passed over.
+- **Few turns.** The hub cannot see a pin end, so pinned closes take turns. Each recall burns the child's fee, so a close recalls only from one that has been passed over eight times as long.
+
+## What is left
+
+A recall spends a fee that a pinned child might never have paid. Only children are recalled, so a batch of claims keeps its coins while it has a deadline.
+And no order of lending helps a reserve that cannot pay the market for all the closes and claims.
