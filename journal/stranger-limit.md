@@ -44,5 +44,32 @@ It also took 594,000 sat under a limit of 400,000: small forwards that the hub h
 And at the limit, the hub opened a channel for an old phone's first payment and then refused that payment. It now judges the payment first.
 
 **Left open.** A first payment reserves no room while its channel is opened, so one that loses a race for the last room gets a channel and is then refused.
-Two strangers can fill the limit for as long as their HTLCs last, and so stop old phones. A stranger that has the window can still
-delay the close of a channel on which it is the payee. Counting that would let anybody stop the hub's customers.
+Two strangers can fill the limit for as long as their HTLCs last, and so stop old phones.
+
+## Payees that have the window
+
+**Problem.** Such a payee can still take a forward by delaying the hub's close for the whole CLTV delta, and nothing bounded the total. The theft cannot be ended,
+because a Bitcoin script cannot make the payee's claim expire. Nor can a bound be both total and proof against jamming: thieves can all strike at once, so a bound
+on the loss is a bound on what is in flight, and whoever looks like a customer can fill it. The design therefore needs something that a stranger cannot imitate for free.
+
+| Option | Verdict |
+| --- | --- |
+| Count these forwards toward the first limit | Anybody could stop all customers with 5,000,000 sat |
+| Count only forwards that are overdue, and stop at a limit | It cannot be jammed, but the first wave of thefts has no bound |
+| A share by a channel's age, or by its past payments | A thief can wait, or pay itself in circles for the forwarding fee |
+| A fixed share for each channel, and no pool | It is too small for a merchant, or no bound at all |
+| **A quota of what the hub funded, and a second pool for the excess** | Built. The others were only reasoned |
+
+The least quota is 200,000 sat because a peer can already make one close cost that much. A forward within its quota costs one comparison, with a sum that admission had already.
+
+**Result.** Four payees each hold a forward of 600,000 sat and keep the close out of blocks. Beyond their quotas, the hub loses 1,600,000 sat with no limit, and 800,000 under a limit
+of 1,000,000. Our first version forgot that loss when the closed channel was unloaded; the test of the two weeks caught it.
+
+**Left open.** The quotas add up, so the bound grows by 200,000 sat for each channel that a thief opens and pins, and by the capacity of each that it buys.
+Strangers with 1 BTC can fill the pool, and so stop payments past their quotas to customers that funded their own channels.
+
+## The simulator's rule
+
+The simulator judged only what strangers had taken. Three of them seldom all succeed in one run, so it did not notice when the pool granted every request.
+It now also adds up what they could take, from the wire, whenever the hub signs. Runs of `thieving-peers` with a small limit begin with forwards that all peers hold together.
+With the pool's sum removed, seed 24 fails, which is among the 32 that `TestThievesGainOnlyWhatIsInherent` runs.

@@ -52,10 +52,10 @@ groups:
         labels: { severity: page }
         annotations: { summary: "The reserve for the fees of closes is under half of its setting" }
       - alert: SplicedStrangersNearLimit
-        expr: max by (job) (spliced_stranger_stake_sat) > 0.8 * max by (job) (spliced_stranger_limit_sat)
+        expr: max by (job) (spliced_stranger_stake_sat) > 0.8 * max by (job) (spliced_stranger_limit_sat) or max by (job) (spliced_payee_stake_sat) > 0.8 * max by (job) (spliced_payee_limit_sat)
         for: 10m
         labels: { severity: warn }
-        annotations: { summary: "Strangers with no claim window have most of their limit at stake" }
+        annotations: { summary: "Strangers have most of one of their limits at stake" }
       - alert: SplicedNoFreeCoins
         expr: max by (job) (spliced_wallet_free_coins) == 0
         for: 2h

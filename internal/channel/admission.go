@@ -35,7 +35,7 @@ func (c *Channel) admitOffer(add *commitments.Add, origin []byte, r *commitments
 	if r.NextBond > c.Funding.Capacity/forwardedBondShare && r.Offered > 0 && h.Output && htlc.IsForward(origin) {
 		return false, op.Errorf(op.Busy, "channel %v has too many payments in flight for its size", c.Alias)
 	}
-	refusal = c.stranger.admitOffer(c, add, origin)
+	refusal = c.stranger.admitOffer(c, add, origin, r.InFlight)
 	if refusal == nil {
 		c.Fees.Grace.Admitted(h, stake, c.limits)
 	}

@@ -23,7 +23,7 @@ const (
 // Strangers is the shard's side of the limit.
 type Strangers interface {
 	// Account returns nil for a peer that is outside the limit.
-	Account(peer ln.NodeID) *risk.Account
+	Account(peer ln.NodeID, class risk.Class) *risk.Account
 	// Await has a channel advanced at the lease's next Retry.
 	Await(alias ln.ShortID)
 }
@@ -34,12 +34,20 @@ var ErrAwaitsLease = op.Errorf(op.Busy, "too many payments wait for room within 
 // ErrStrangersFull refuses a forward that the limit has no room for.
 var ErrStrangersFull = op.Errorf(op.Busy, "the payments in flight with strangers that have no claim window are at their limit")
 
-// strangerStake is what one channel counts toward the limit. It is not stored.
-type strangerStake struct {
+// sharedStake is what one channel counts toward the limit of one class.
+type sharedStake struct {
 	account *risk.Account
-	// counted includes reserved, which is for HTLCs that the peer's next revocation will commit.
-	counted, reserved ln.Msat
-	reservedAt        time.Time
+	counted ln.Msat
+}
+
+// strangerStake is that for plain HTLCs. It is not stored.
+type strangerStake struct {
+	sharedStake
+	// windowed is kept up to date along with it.
+	windowed payeeStake
+	// reserved is the part of counted that is for HTLCs which the peer's next revocation will commit.
+	reserved   ln.Msat
+	reservedAt time.Time
 	// sawPlain says that an incoming HTLC with no window may have yet to be committed.
 	sawPlain bool
 }
@@ -48,6 +56,7 @@ type strangerStake struct {
 func (c *Channel) CountStake() {
 	s := &c.stranger
 	s.recount(c, c.commits.LetIn)
+	s.windowed.recount(c)
 	arriving := plainArriving(c)
 	s.sawPlain = arriving > 0
 	if s.sawPlain && s.open(c) {
@@ -55,28 +64,39 @@ func (c *Channel) CountStake() {
 	}
 }
 
-// open reports whether the peer is within the limit, and finds its account.
-func (s *strangerStake) open(c *Channel) bool {
+// join reports whether the peer is within the limits, and finds its account.
+func (s *sharedStake) join(c *Channel, class risk.Class) bool {
 	var account *risk.Account
 	if c.env.Strangers != nil {
-		account = c.env.Strangers.Account(c.Peer)
+		account = c.env.Strangers.Account(c.Peer, class)
 	}
 	if account != s.account {
 		s.set(0)
-		s.account, s.reserved = account, 0
+		s.account = account
 	}
 	return account != nil
 }
 
-func (s *strangerStake) set(stake ln.Msat) {
+func (s *strangerStake) open(c *Channel) bool {
+	limited := s.join(c, risk.Plain)
+	if !limited {
+		s.reserved = 0
+	}
+	return limited
+}
+
+func (s *sharedStake) set(stake ln.Msat) {
 	if stake != s.counted {
 		s.account.Count(stake - s.counted)
 		s.counted = stake
 	}
 }
 
-// update follows every change to the channel. It costs nothing where every HTLC has a claim window.
+// update follows every change to the channel. It costs nothing where every HTLC has a claim window and fits the quota.
 func (s *strangerStake) update(c *Channel) {
+	if s.windowed.counted > 0 {
+		s.windowed.recount(c)
+	}
 	if s.counted > 0 || !c.Format.HasWindow() {
 		s.recount(c, c.commits.LetIn)
 	}
@@ -131,6 +151,10 @@ func (s *strangerStake) take(c *Channel, amount ln.Msat) risk.Verdict {
 	if !s.open(c) {
 		return risk.Fits
 	}
+	return s.add(amount)
+}
+
+func (s *sharedStake) add(amount ln.Msat) risk.Verdict {
 	verdict := s.account.Judge(amount)
 	if verdict == risk.Fits {
 		s.set(s.counted + amount)
@@ -144,19 +168,28 @@ func (s *strangerStake) oversized(c *Channel, add *commitments.Add) bool {
 }
 
 // admitOffer is the last check of an HTLC that we offer.
-func (s *strangerStake) admitOffer(c *Channel, add *commitments.Add, origin []byte) *op.Error {
-	if add.Windowed || !htlc.IsForward(origin) {
+func (s *strangerStake) admitOffer(c *Channel, add *commitments.Add, origin []byte, inFlight ln.Msat) *op.Error {
+	switch {
+	case !htlc.IsForward(origin):
 		return nil
-	}
-	if s.oversized(c, add) {
+	case add.Windowed:
+		return s.windowed.admit(c, add, inFlight)
+	case !s.open(c):
+		return nil
+	case s.oversized(c, add):
 		return op.Errorf(op.InsufficientFunds, "a stranger with no claim window is forwarded at most %d msat, half of risk.stranger_limit_sat", s.account.Cap())
 	}
-	switch s.take(c, add.Amount) {
+	return s.offer(c, add.Amount, ErrStrangersFull)
+}
+
+// offer counts an amount that we are about to forward, or says why we cannot.
+func (s *sharedStake) offer(c *Channel, amount ln.Msat, full *op.Error) *op.Error {
+	switch s.add(amount) {
 	case risk.Wait:
 		c.env.Strangers.Await(c.Alias)
 		return ErrAwaitsLease
 	case risk.Full:
-		return ErrStrangersFull
+		return full
 	default:
 		return nil
 	}
@@ -206,5 +239,5 @@ func (s *strangerStake) expire(c *Channel) (wake time.Time) {
 
 // holdsLoss reports whether a close that is finished must stay loaded, for what it has lost.
 func (s *strangerStake) holdsLoss(c *Channel) bool {
-	return s.counted > 0 && c.env.Height < c.Progress().Height+lossBlocks
+	return s.counted+s.windowed.counted > 0 && c.env.Height < c.Progress().Height+lossBlocks
 }

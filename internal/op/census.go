@@ -18,6 +18,8 @@ type Census struct {
 	StrangerStake ln.Msat `cbor:"6,keyasint,omitzero"`
 	// Evicted counts the open channels that are only on disk.
 	Evicted int `cbor:"20,keyasint,omitzero"`
+	// PayeeStake is the same for the limit on forwards to strangers that have the window.
+	PayeeStake ln.Msat `cbor:"21,keyasint,omitzero"`
 }
 
 // NewCensus returns one that has counted nothing.
@@ -45,6 +47,7 @@ func (c *Census) Add(o *Census) {
 	c.Alarmed += o.Alarmed
 	c.Evicted += o.Evicted
 	c.StrangerStake += o.StrangerStake
+	c.PayeeStake += o.PayeeStake
 	c.ConnectedPeers += o.ConnectedPeers
 	c.Height = min(c.Height, o.Height)
 }

@@ -128,7 +128,7 @@ func Default(role Role) *Config {
 		Chain:      Chain{URL: "http://127.0.0.1:18443", Fees: "estimatesmartfee", Poll: "250ms", MaxTipAge: Auto},
 		Forwarding: Forwarding{BaseFeeMsat: 1000, FeePPM: 100, ExpiryDeltaBlocks: risk.DefaultExpiryDelta, HoldFor: Never},
 		Accept:     Accept{Opens: true, OpensFrom: []string{}, StandardSplices: true},
-		Risk:       Risk{StrangerLimitSat: int64(risk.DefaultStrangerLimit)},
+		Risk:       Risk{StrangerLimitSat: int64(risk.DefaultStrangerLimit), PayeeLimitSat: int64(risk.DefaultPayeeLimit)},
 		Settlement: Settlement{Every: "1h", WaitFor: Period(node.DefaultHold.String()), MaxMembers: maxMembers, FeeBudgetSat: 2_000_000, DeadlineBlocks: 6},
 		Liquidity:  Liquidity{MinFeeMsat: 2_000_000, FeePPM: 10_000, MaxAmountSat: 2_000_000, SpareSat: 200_000, MaxUnpaid: 480},
 	}

@@ -1,20 +1,26 @@
 package config
 
 import (
+	"cmp"
+
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/risk"
 )
 
-// Risk bounds what peers with no claim window can cost a node that forwards.
+// Risk bounds what strangers can cost a node that forwards.
 type Risk struct {
 	StrangerLimitSat int64 `toml:"stranger_limit_sat"`
+	PayeeLimitSat    int64 `toml:"payee_limit_sat"`
 }
 
 // Strangers returns the settings as node.Config takes them.
 func (r Risk) Strangers() risk.Strangers {
-	return risk.Strangers{Limit: ln.Sat(r.StrangerLimitSat)}
+	return risk.Strangers{Limit: ln.Sat(r.StrangerLimitSat), PayeeLimit: ln.Sat(r.PayeeLimitSat)}
 }
 
 func (r Risk) check() error {
-	return within("risk.stranger_limit_sat", r.StrangerLimitSat, 1, int64(ln.MaxMoney))
+	return cmp.Or(
+		within("risk.stranger_limit_sat", r.StrangerLimitSat, 1, int64(ln.MaxMoney)),
+		within("risk.payee_limit_sat", r.PayeeLimitSat, 1, int64(ln.MaxMoney)),
+	)
 }

@@ -92,6 +92,8 @@ func collectMoney(to gauges, c *node.Census) {
 	}
 	to.set("spliced_stranger_stake_sat", "What strangers with no claim window could take by delaying closes, or lately have.", nil, float64(c.StrangerStake)/1000)
 	to.set("spliced_stranger_limit_sat", "The most that this may grow to.", nil, float64(c.StrangerLimit))
+	to.set("spliced_payee_stake_sat", "What strangers with the claim window could take of forwards beyond their channels' quotas, or lately have.", nil, float64(c.PayeeStake)/1000)
+	to.set("spliced_payee_limit_sat", "The most that this may grow to.", nil, float64(c.PayeeLimit))
 	w := c.Wallet
 	for kind, amount := range map[string]ln.Sat{"spendable": w.Spendable, "pending": w.Pending, "reserved": w.Reserved, "anchor_reserve": w.AnchorReserve} {
 		to.set("spliced_wallet_balance_sat", "Money in the on-chain wallet.", prometheus.Labels{"kind": kind}, float64(amount))

@@ -7,6 +7,7 @@ import (
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/risk"
 )
 
 // Census is the state of the whole node, for monitoring.
@@ -16,8 +17,8 @@ type Census struct {
 	Recovery *op.Recovery
 	// WantedReserve is what the wallet's AnchorReserve should be.
 	WantedReserve ln.Sat
-	// StrangerLimit is the most that StrangerStake may grow to.
-	StrangerLimit ln.Sat
+	// StrangerLimit and PayeeLimit are the most that StrangerStake and PayeeStake may grow to.
+	StrangerLimit, PayeeLimit ln.Sat
 	// Settlements has the open ones. It is nil unless the node is a hub.
 	Settlements *op.Settlements
 }
@@ -28,7 +29,8 @@ func (n *Node) Census(ctx context.Context) (*Census, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Census{Census: op.NewCensus(wallet.Height), Wallet: wallet, WantedReserve: n.cfg.AnchorReserve, StrangerLimit: n.cfg.Strangers.Most()}
+	c := &Census{Census: op.NewCensus(wallet.Height), Wallet: wallet, WantedReserve: n.cfg.AnchorReserve}
+	c.StrangerLimit, c.PayeeLimit = n.cfg.Strangers.Most(risk.Plain), n.cfg.Strangers.Most(risk.Windowed)
 	for i := range n.cfg.Shards {
 		shard, err := call[op.Census](ctx, n, group.Shard(i), &op.GetCensus{})
 		if err != nil {

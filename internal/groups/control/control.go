@@ -218,7 +218,7 @@ func (c *control) letter(from group.Index, body any) {
 	case *letters.Unpaid:
 		c.hearUnpaid(m)
 	case *letters.LeaseReport:
-		lender{c.env, c.box, c.Shards, c.Strangers.Most()}.hear(from, risk.Report(*m))
+		lender{c.env, c.box, c.Shards, m.Class, c.Strangers.Most(m.Class)}.hear(from, risk.Report(*m))
 	case *letters.Opening:
 		c.opening(m)
 	case *letters.NeedCoins:

@@ -10,18 +10,24 @@ import (
 	"harborlane.example/spliced/internal/risk"
 )
 
-func init() { keyspace.Declare(keyspace.StrangerPool, new(risk.Pool)) }
+func init() {
+	keyspace.Declare(keyspace.StrangerPool, new(risk.Pool))
+	keyspace.Declare(keyspace.PayeePool, new(risk.Pool))
+}
 
-// lender shares the limit on strangers out among the shards. A node that has no such peers never uses it.
+var poolKeys = [risk.Classes][]byte{risk.Plain: []byte(keyspace.StrangerPool), risk.Windowed: []byte(keyspace.PayeePool)}
+
+// lender shares one limit on strangers out among the shards. A node that has no such peers never uses it.
 type lender struct {
 	env    group.Env
 	box    *mail.Box
 	shards int
+	class  risk.Class
 	limit  ln.Sat
 }
 
 func (l lender) hear(from group.Index, report risk.Report) {
-	key := []byte(keyspace.StrangerPool)
+	key := poolKeys[l.class]
 	var pool *risk.Pool
 	if stored := l.env.Get(key); stored != nil {
 		pool = codec.Stored[risk.Pool](stored)
@@ -35,10 +41,12 @@ func (l lender) hear(from group.Index, report risk.Report) {
 
 // Grant implements risk.Shards.
 func (l lender) Grant(shard int, g risk.Grant) {
+	g.Class = l.class
 	l.box.Send(group.Shard(shard), (*letters.LeaseGrant)(&g))
 }
 
 // Recall implements risk.Shards.
 func (l lender) Recall(shard int, r risk.Recall) {
+	r.Class = l.class
 	l.box.Send(group.Shard(shard), (*letters.LeaseRecall)(&r))
 }

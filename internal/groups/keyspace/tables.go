@@ -29,6 +29,7 @@ var (
 	TrustedPeers  = owned("T", hashOfRest)  // node id
 	AdmittedPeers = owned("Rt", hashOfRest) // node id
 	StrangerLease = local("Rs")
+	PayeeLease    = local("Rw")
 
 	NodeAnnouncement = shared("Gn")
 )
@@ -96,6 +97,7 @@ var (
 	SaleResults       = local("Os")
 	UnpaidChannels    = local("Ou") // alias
 	StrangerPool      = local("Ol")
+	PayeePool         = local("Ow")
 
 	Coordinator         = local("sh")
 	Settlements         = local("so") // id

@@ -57,9 +57,9 @@ func (s *shard) letter(from group.Index, body any) {
 			e.CloseFound(m.TxID)
 		}
 	case *letters.LeaseGrant:
-		s.strangers.lease.Granted(risk.Grant(*m))
+		s.strangers.leases[m.Class].Granted(risk.Grant(*m))
 	case *letters.LeaseRecall:
-		s.strangers.lease.Recalled(risk.Recall(*m))
+		s.strangers.leases[m.Class].Recalled(risk.Recall(*m))
 	case *letters.NodeAnnounced:
 		publicChannels{&s.host}.nodeAnnounced(m)
 	case *letters.Lapse:

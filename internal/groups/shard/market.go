@@ -77,7 +77,7 @@ func (m *market) Probe(id ln.NodeID) liquidity.Presence {
 
 // JudgeForward implements liquidity.Shard.
 func (m *market) JudgeForward(id ln.NodeID, amount ln.Msat) risk.Verdict {
-	account := m.strangers.Account(id)
+	account := m.strangers.Account(id, risk.Plain)
 	if account == nil || m.Conn(id).Init.Has(lnwire.ClaimWindow) {
 		return risk.Fits
 	}

@@ -21,9 +21,9 @@ type remote struct {
 	addrs    []string
 	channels []*entry
 	splicing int // how many of them are mid-splice
-	// trusted says that the operator has had us dial it. account is nil until it has been a stranger with a plain HTLC.
-	trusted bool
-	account *risk.Account
+	// trusted says that the operator has had us dial it. An account is nil until it has been a stranger with an HTLC of that class.
+	trusted  bool
+	accounts [risk.Classes]*risk.Account
 	// payout is the script of its keys.ByPeer, once that has been needed.
 	payout *stray.Script
 	// disowned counts the channels of its last connection that we have no record of, and have not found closed.

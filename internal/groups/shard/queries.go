@@ -78,7 +78,7 @@ func (s *queries) census(*op.GetCensus) *op.Census {
 	c := op.NewCensus(s.blocks.Height())
 	c.Totals, c.Channels[op.ChannelOpen] = s.pager.evicted.Totals(), s.pager.evicted.Len()
 	c.Evicted = s.pager.evicted.Len()
-	c.StrangerStake = s.strangers.lease.Used()
+	c.StrangerStake, c.PayeeStake = s.strangers.stakes()
 	for e := range s.table.All() {
 		if e.Listed() {
 			c.Count(e.View())

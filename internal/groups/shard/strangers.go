@@ -11,14 +11,19 @@ import (
 	"harborlane.example/spliced/internal/risk"
 )
 
-func init() { keyspace.Declare(keyspace.StrangerLease, keyspace.Bytes("a flag")) }
+func init() {
+	keyspace.Declare(keyspace.StrangerLease, keyspace.Bytes("a flag"))
+	keyspace.Declare(keyspace.PayeeLease, keyspace.Bytes("a flag"))
+}
 
-// strangers is the service that keeps a shard within its lease of the limit on strangers. See risk.Strangers.
+var borrowedKeys = [risk.Classes][]byte{risk.Plain: []byte(keyspace.StrangerLease), risk.Windowed: []byte(keyspace.PayeeLease)}
+
+// strangers is the service that keeps a shard within its leases of the limits on strangers. See risk.Strangers.
 type strangers struct {
 	*host
-	lease *risk.Lease
+	leases [risk.Classes]*risk.Lease
 	// borrowed says that the shard has ever sent a report. It is stored.
-	borrowed bool
+	borrowed [risk.Classes]bool
 	// waiting has the channels whose payments wait for a larger lease.
 	waiting []ln.ShortID
 	// orderWaits says that a first payment does, before its channel is opened.
@@ -29,8 +34,10 @@ type strangers struct {
 // start follows the loading of the channels. Only a node that forwards has the limit.
 func (s *strangers) start(r *service.Registry) {
 	limited := s.forwards()
-	s.borrowed = s.env.Get([]byte(keyspace.StrangerLease)) != nil
-	s.lease = risk.NewLease(s.Strangers.Most(), s.borrowed, limited && s.env.Overrides() > 0)
+	for class := range risk.Class(risk.Classes) {
+		s.borrowed[class] = s.env.Get(borrowedKeys[class]) != nil
+		s.leases[class] = risk.NewLease(s.Strangers.Most(class), s.borrowed[class], limited && s.env.Overrides() > 0)
+	}
 	if !limited {
 		return
 	}
@@ -42,18 +49,22 @@ func (s *strangers) start(r *service.Registry) {
 }
 
 // Account implements channel.Strangers.
-func (s *strangers) Account(peer ln.NodeID) *risk.Account {
+func (s *strangers) Account(peer ln.NodeID, class risk.Class) *risk.Account {
 	r := s.peers[peer]
 	if r == nil { // for the View of an evicted channel, which has nothing at stake
-		return s.lease.NewAccount()
+		return s.leases[class].NewAccount()
 	}
 	if r.trusted || s.Named.Has(peer) {
 		return nil
 	}
-	if r.account == nil {
-		r.account = s.lease.NewAccount()
+	if r.accounts[class] == nil {
+		r.accounts[class] = s.leases[class].NewAccount()
 	}
-	return r.account
+	return r.accounts[class]
+}
+
+func (s *strangers) stakes() (plain, windowed ln.Msat) {
+	return s.leases[risk.Plain].Used(), s.leases[risk.Windowed].Used()
 }
 
 // Await implements channel.Strangers.
@@ -65,7 +76,11 @@ func (s *strangers) Await(alias ln.ShortID) {
 
 // retry comes before the Step's channels are advanced, and its parked payments released.
 func (s *strangers) retry() {
-	if !s.lease.Retry(s.shared.Now) {
+	news := false
+	for _, lease := range s.leases {
+		news = lease.Retry(s.shared.Now) || news
+	}
+	if !news {
 		return
 	}
 	for _, alias := range s.waiting {
@@ -79,13 +94,18 @@ func (s *strangers) retry() {
 
 // endStep follows the saving of the channels.
 func (s *strangers) endStep() (wake time.Time) {
-	report, due := s.lease.EndStep(s.shared.Now, s.box.Backlog(group.Control) == 0, s.env.Rand())
-	if due && !s.borrowed {
-		s.borrowed = true
-		s.env.Put([]byte(keyspace.StrangerLease), []byte{1})
+	heard := s.box.Backlog(group.Control) == 0
+	for class, lease := range s.leases {
+		report, due := lease.EndStep(s.shared.Now, heard, s.env.Rand())
+		if due && !s.borrowed[class] {
+			s.borrowed[class] = true
+			s.env.Put(borrowedKeys[class], []byte{1})
+		}
+		if due {
+			report.Class = risk.Class(class)
+			s.tell(new(letters.LeaseReport(report)))
+		}
+		wake = group.Sooner(wake, lease.Due())
 	}
-	if due {
-		s.tell(new(letters.LeaseReport(report)))
-	}
-	return s.lease.Due()
+	return wake
 }

@@ -161,7 +161,7 @@ func (w *world) addNode(name string, machines, shards int) *node {
 // app is what package node assembles, with simulated links and a simulated chain source.
 func (l *life) app(index group.Index) group.Start {
 	log, hub := slog.New(logger{l}), l.node == l.hub
-	strangers := risk.Strangers{Limit: l.strangerLimit}
+	strangers := risk.Strangers{Limit: l.strangerLimit, PayeeLimit: l.payeeLimit()}
 	peers := named.Peers{}
 	if !hub {
 		peers[l.hub.ring.NodeID()] = named.Peer{}

@@ -16,6 +16,14 @@ func (w *world) drawStrangerLimit() {
 	}
 }
 
+// payeeLimit is small in the same runs, and otherwise the default.
+func (w *world) payeeLimit() ln.Sat {
+	if w.strangerLimit == defaultStrangerLimit {
+		return 0
+	}
+	return w.strangerLimit
+}
+
 // checkStrangerLimit adds up what strangers have cost the hub, with whatever excuse. No theft outlasts the 2,016
 // blocks for which a loss counts.
 func (w *world) checkStrangerLimit() {

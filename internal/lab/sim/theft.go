@@ -81,6 +81,7 @@ func (w *world) theft() {
 	if w.corner.thieves == somePeers && w.hub.anchorReserve > 0 && w.has("scarce-coins") && w.oneIn(4) {
 		w.makeCoinsScarce()
 	}
+	w.pressOnLimits()
 	for _, n := range w.peers() {
 		w.volley(n) // so that there are commitments to revoke
 	}

@@ -15,7 +15,7 @@ func TestThievesGainOnlyWhatIsInherent(t *testing.T) {
 			"channels censored", "spikes in fees", "short runs of a phone", "seeds with differing estimates",
 		},
 		"thieving-peers": {
-			"late claims by thieves", "lies at reestablish",
+			"late claims by thieves", "lies at reestablish", "signatures with over half of the strangers' limit at stake",
 			"forwards decided on chain, plain to plain", "forwards decided on chain, plain to windowed",
 			"forwards decided on chain, windowed to plain", "forwards decided on chain, windowed to windowed",
 		},

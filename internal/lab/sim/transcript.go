@@ -140,6 +140,7 @@ func (k *link) transcribe(e *end, message lnwire.Message) {
 	default:
 		return
 	}
+	e.noteAnswer(u)
 	t.proposed = append(t.proposed, u)
 }
 
@@ -155,6 +156,9 @@ func (t *talk) sign(e *end) {
 	}
 	peer.contents[t.signs] = next
 	t.signs++
+	if e.node == e.hub {
+		e.checkStakes()
+	}
 }
 
 func (c content) equal(other content) bool {

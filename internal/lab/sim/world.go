@@ -65,6 +65,7 @@ type world struct {
 	plot          plot
 	policy        ln.Policy
 	strangerLimit ln.Sat
+	answered      map[answer]bool
 	// pace stretches the storm, which ends at calmAt.
 	pace int64
 	// long says that it lasts for long enough, in blocks, for HTLCs to expire.
