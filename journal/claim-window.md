@@ -56,9 +56,30 @@ Each rule was removed in turn from the finished code.
 ## What is left
 
 - A payee that keeps the hub's close out of blocks for the whole delta still takes a forward.
-- A payer that pins a coinless phone's published commitment chooses when its window starts (window-3). Two cures were weighed, and both move the loss to the hub. A second prepaid claim
-  at a quarter of the HTLC would let the owner of a revoked commitment burn a quarter of every HTLC in it. A path by which the payee claims alone after some blocks would cut the time
-  to punish those HTLCs from 720 blocks to under 144.
+- A payer that pins a coinless phone's published commitment chooses when its window starts (window-3). [The trials below](#trials-of-cures-for-window-3) found no cure.
 - Fees that stay high for a whole window make small payments not worth claiming.
 - A phone that sleeps through a claim's last 18 blocks does not close until it hears from its peer, since a stale snapshot looks the same. It must then run every day. It used to lose that payment outright.
 - Pins and replacement cycling were run only on our own model of the mempool. The scripts and sequences were run on btcd.
+
+## Trials of cures for window-3
+
+On its own commitment, a phone needs the payer's signature to claim, since that is what keeps the claim open to a penalty. With no coin, the fee is then either fixed when the payer signs,
+or left to the phone, which can also keep it for itself. We tried one cure of each kind. Neither adds a signature, and neither was kept.
+
+**The payee claims alone after 126 blocks.** We replaced the two-of-two in the success branch of a received HTLC by
+`OP_DEPTH 2 OP_EQUAL OP_IF 126 OP_CSV OP_2DROP <owner> OP_CHECKSIG OP_ELSE <two-of-two> OP_ENDIF`. A cheat then published a revoked commitment with an HTLC of 900,000 sat, pinned
+that with its own claim as in `TestAPenaltyWaitsOutAClaimThatIsDearToReplace`, and replaced the pin by the new path. Its victim, which was online, lost 903,900 sat. With today's script
+it pays 3,900 in fees. So this cure would let any stranger rob the hub, with no spike at all. A delay of 720 blocks would be safe, but every forward to a phone would need that much more CLTV delta.
+
+**A dearer prepaid claim.** A phone was paid 800,000 sat at 30 sat/vB, and its commitment was mined when the market had gone to 150 for the whole window. The table shows what it could not claim.
+
+| Prepaid fee | Its cost on one part | In 1 part | In 10 parts | In parts of 25,000 sat, of which 26 are admitted |
+| --- | --- | --- | --- | --- |
+| Three times the market, as now | 15,885 | 800,000 | 800,000 | 650,000 |
+| A tenth of the HTLC | 80,000 | 0 | 800,000 | 650,000 |
+| A quarter | 200,000 | 0 | 800,000 | 650,000 |
+| As now, and the phone gets a coin | | 0 | 0 | 650,000 |
+
+The dearer fee would be paid in every coinless claim, also in a calm market. A second prepaid claim avoids that for one more signature, but can save no more than these rows.
+It would help against a hub that steals a large forward, which it cannot split. A payer that chooses its own parts defeats it, and with small enough parts defeats a coin too.
+That is the limit which every Lightning node has: a claim can cost more than it brings. `TestWhatAPayerCanTakeByChoosingWhenAPhonesCommitmentIsMined` pins the bound that the manual states.

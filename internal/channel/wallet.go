@@ -21,7 +21,7 @@ func (c *Channel) Granted(g *letters.Grant) {
 		return
 	}
 	if g.Claims {
-		c.resolver().closer.Grant(wallet.Loan{Coins: g.Coins, Crowded: g.Crowded}, c.env.Height)
+		c.resolver().closer.Grant(wallet.Loan{Coins: g.Coins, Scarce: g.Scarce}, c.env.Height)
 		return
 	}
 	c.Purse.Take(g)

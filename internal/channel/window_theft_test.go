@@ -389,6 +389,41 @@ func TestOpenBugAPayerHoldsACoinlessPhonesCloseUpUntilALongSpike(t *testing.T) {
 	openbugs.Expect(t, "window-3", outcomeOf(w, hub.Far, h.amount()).claimed == 1, "a phone with no coin claims within the window")
 }
 
+// This is the bound on the bug above. The last case shows why no prepaid fee would end it: the payer chooses the parts.
+func TestWhatAPayerCanTakeByChoosingWhenAPhonesCommitmentIsMined(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		parts        int
+		market       float64
+		coin, claims bool
+	}{
+		"fees nearly triple":                       {parts: 1, market: 89, claims: true},
+		"fees rise fivefold, and it gets a coin":   {parts: 1, market: 150, coin: true, claims: true},
+		"the same, but no part is worth its claim": {parts: 24, market: 150, coin: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w, hub := coinlessPhone(t)
+			w.Burst = true
+			w.Chain.Hold(hub.View().Funding)
+			h := fallsSilent(w, hub, holdMany(w, hub, c.parts, 600_000/ln.Sat(c.parts)))
+			h.expire(100)
+			w.Chain.SetFeeRate(ln.SatPerVByte(c.market))
+			w.Must(w.Chain.Force(hub.Far.Broadcast[0]) == nil, "the phone's commitment is mined")
+			pass(w, bolt3.ClaimWindow-10)
+			if c.coin {
+				w.Fund([]*rig.Node{hub.Far.Node}, 1_000_000)
+			}
+			pass(w, 3)
+			want := outcome{unspent: c.parts}
+			if c.claims {
+				want = outcome{claimed: c.parts}
+			}
+			rig.Equal(w, "the outcome", outcomeOf(w, hub.Far, h.amount()), want)
+		})
+	}
+}
+
 func TestARestartedPhoneWithACoinClosesInASpikeThoughItRunsOnlyBriefly(t *testing.T) {
 	t.Parallel()
 	w, hub := coinlessPhone(t)

@@ -63,7 +63,7 @@ type shortage struct {
 // Grant answers one Need, with no coins if the wallet refused. Height is as in View.
 func (c *Closer) Grant(loan wallet.Loan, height int32) {
 	c.state.Asking--
-	c.state.Crowded = loan.Crowded
+	c.state.Scarce = loan.Scarce
 	if len(loan.Coins) == 0 {
 		c.state.RefusedAt = height
 	}
@@ -148,7 +148,8 @@ func (t *turn) gather(q quote, surplus ln.Sat) (coins []wallet.Coin, total ln.Sa
 		available := total - bolt3.DustLimit(t.snap.Sweep)
 		paysMarket := len(coins) > 0 && available >= max(t.marketFee(q, q.weightWith(len(coins))), q.prepaid)
 		wanted := min(next.Fee, t.essentialFee(q, len(coins)))
-		if wanted < next.Fee && paysMarket {
+		overbids := wanted < next.Fee && available >= wanted
+		if overbids {
 			wanted = 2 * next.Fee
 		}
 		lacks := max(wanted, q.prepaid) - available
@@ -163,7 +164,7 @@ func (t *turn) gather(q quote, surplus ln.Sat) (coins []wallet.Coin, total ln.Sa
 		if free < 0 {
 			need := t.need(q, next, lacks)
 			// A close that is pinned bids ever more, and must not take the coins that other closes need to pay the market.
-			need.Further, need.PassedOver = paysMarket, t.blocksPassedOver()
+			need.Further, need.Overbids, need.PassedOver = paysMarket, overbids, t.blocksPassedOver()
 			if !paysMarket {
 				need.Budget = q.limit
 			}

@@ -32,29 +32,43 @@ type Rival struct {
 type Loan struct {
 	// Coins is empty in a refusal.
 	Coins []Coin
-	// Crowded says that other closes have borrowed from a wallet that keeps a reserve.
-	Crowded bool
+	// Scarce says that other closes need the reserve too, or that under half of it is left.
+	Scarce bool
 	// Recalls names the closes that must now be told to return the coins of their CPFP children.
 	Recalls []ln.ShortID
 }
 
+var errLastCoins = op.Errorf(op.InsufficientFunds, "other closes need the wallet's last coins")
+
+// lendsToOthers reports whether other closes have or want coins of a wallet that keeps a reserve.
+func (w *Wallet) lendsToOthers(claimant ln.ShortID) bool {
+	others := len(w.coinsWhere(func(c *coin) bool { return c.Claimant != 0 && c.Claimant != claimant })) + len(w.wants.byChannel)
+	if _, own := w.wants.byChannel[claimant]; own {
+		others--
+	}
+	return w.AnchorReserve > 0 && others > 0
+}
+
 // Lend is Reserve for the fee of a close. Closes that can wait leave coins for those that cannot.
 func (w *Wallet) Lend(owner string, n Need) (Loan, *op.Error) {
-	others := w.coinsWhere(func(c *coin) bool { return c.Claimant != 0 && c.Claimant != n.Claimant })
-	loan := Loan{Crowded: w.AnchorReserve > 0 && len(others) > 0}
+	shared, left := w.lendsToOthers(n.Claimant), Sum(w.coming(true))
+	loan := Loan{Scarce: shared || left < w.AnchorReserve/2}
+	if shared && n.Overbids && left < min(w.AnchorReserve/2+n.cost(), sparePieces*pieceFor(n.cost())) {
+		return loan, errLastCoins
+	}
 	chosen, err := w.pickFrom(w.lendable(n), n)
 	if err != nil && n.Pressing {
 		chosen, err = w.pickFrom(append(w.lendable(n), w.outbiddable(n)...), n)
 	}
 	if err == nil && w.yields(n, chosen) {
-		err = op.Errorf(op.InsufficientFunds, "other closes wait for the wallet's last coins")
+		err = errLastCoins
 	}
 	if err != nil {
 		w.noteWant(n)
 		loan.Recalls = w.recall(n)
 		return loan, err
 	}
-	delete(w.wants.byChannel, n.Claimant)
+	w.forgetNeed(n.Claimant)
 	for _, c := range chosen {
 		c.Claimant = n.Claimant
 		w.hold(owner, c)

@@ -38,6 +38,12 @@ type recallable struct {
 	refund     *refund
 }
 
+// recallFor is a need that waits for recalled coins, and the height at which it was last refused.
+type recallFor struct {
+	Need   Need  `cbor:"1,keyasint"`
+	Height int32 `cbor:"2,keyasint"`
+}
+
 // outranks reports whether a close comes before another, by the blocks that have passed over each.
 func outranks(passedOver, other int32) bool { return other >= turnFactor*passedOver+StallBlocks }
 
@@ -49,9 +55,10 @@ func (w *Wallet) NoteStall(holder ln.ShortID, s Stall) {
 	w.stalls[holder] = recallable{Stall: s, holder: holder, reportedAt: w.state.Height}
 }
 
-// forgetStalls drops the reports that were not repeated.
+// forgetStalls drops the reports and the needs that were not repeated.
 func (w *Wallet) forgetStalls() {
 	maps.DeleteFunc(w.stalls, func(_ ln.ShortID, c recallable) bool { return c.reportedAt+StallBlocks < w.state.Height })
+	maps.DeleteFunc(w.state.Recalls, func(_ ln.ShortID, r recallFor) bool { return r.Height+StallBlocks < w.state.Height })
 }
 
 // recall starts to free coins for a need that has been refused. It returns the closes that must give theirs back.
@@ -59,6 +66,7 @@ func (w *Wallet) recall(n Need) (holders []ln.ShortID) {
 	if !n.Pressing || n.Budget == 0 || w.AnchorReserve == 0 {
 		return nil
 	}
+	w.awaitRecall(n)
 	lacking := min(n.cost(), w.shortfall(w.supply(n), func(other want) bool { return !outranks(n.PassedOver, other.passedOver) }))
 	for _, c := range n.cheapest(w.recallables(), lacking) {
 		if c.refund == nil {
@@ -71,6 +79,28 @@ func (w *Wallet) recall(n Need) (holders []ln.ShortID) {
 		w.saveRefund(c.refund)
 	}
 	return holders
+}
+
+// awaitRecall stores a need while there are pinned closes that could take the coins which are freed for it.
+func (w *Wallet) awaitRecall(n Need) {
+	_, known := w.state.Recalls[n.Claimant]
+	if !known && (len(w.state.Recalls) >= anchorCoins || len(w.stalls) == 0 && !slices.ContainsFunc(w.refunds, (*refund).recalled)) {
+		return
+	}
+	if w.state.Recalls == nil {
+		w.state.Recalls = map[ln.ShortID]recallFor{}
+	}
+	w.state.Recalls[n.Claimant] = recallFor{n, w.state.Height}
+	w.saveState()
+}
+
+// forgetNeed is for a close that has got its coins.
+func (w *Wallet) forgetNeed(claimant ln.ShortID) {
+	delete(w.wants.byChannel, claimant)
+	if _, stored := w.state.Recalls[claimant]; stored {
+		delete(w.state.Recalls, claimant)
+		w.saveState()
+	}
 }
 
 // yields reports whether a close that blocks have passed over must leave the chosen ones to closes that outrank it.

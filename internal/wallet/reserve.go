@@ -39,6 +39,8 @@ type Need struct {
 	// that can pay the market already. PassedOver is as in Stall.
 	Budget     ln.Sat `cbor:"10,keyasint,omitzero"`
 	PassedOver int32  `cbor:"11,keyasint,omitzero"`
+	// Overbids says that the coins would only raise a CPFP child far over the market's rate.
+	Overbids bool `cbor:"12,keyasint,omitzero"`
 }
 
 // Reserve sets final coins aside for owner, which must not be empty, until Release. It adds to what

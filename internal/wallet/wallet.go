@@ -78,6 +78,8 @@ type state struct {
 	Earmarks map[string]ln.Sat `cbor:"4,keyasint,omitempty"`
 	// Promises are earmarks that have yet to arrive.
 	Promises map[string]promise `cbor:"5,keyasint,omitempty"`
+	// Recalls has the needs for which coins have lately been recalled, so that a new leader keeps those for them too.
+	Recalls map[ln.ShortID]recallFor `cbor:"6,keyasint,omitzero"`
 }
 
 func coinKey(o wire.OutPoint) []byte {
@@ -165,6 +167,10 @@ func Load(env group.Env, ring *keys.Ring, source chain.Source) *Wallet {
 func (w *Wallet) Resume(height int32) {
 	w.state.Height = max(w.state.Height, height)
 	w.findBeaten(w.published...) // which an earlier release did not
+	w.forgetStalls()
+	for _, r := range w.state.Recalls {
+		w.noteWant(r.Need)
+	}
 }
 
 // Height is that of the last block connected.

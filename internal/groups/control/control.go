@@ -289,7 +289,7 @@ func (c *control) lend(alias ln.ShortID, need wallet.Need, g *letters.Grant) {
 	if err != nil {
 		g.Refusal = err.Message
 	}
-	g.Coins, g.Crowded = loan.Coins, loan.Crowded
+	g.Coins, g.Scarce = loan.Coins, loan.Scarce
 	for _, holder := range loan.Recalls {
 		shard, _ := holder.Shard()
 		c.tell(group.Shard(shard), &letters.RecallCoins{Channel: holder})
