@@ -2,7 +2,6 @@ package channel
 
 import (
 	"cmp"
-	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/htlc"
@@ -90,9 +89,11 @@ func (env *Env) CoversDelta(peer *lnwire.Init, o *htlc.Offer) bool { return env.
 
 // coversDelta takes the policies of a channel that has its own.
 func (env *Env) coversDelta(own *htlc.Policies, peer *lnwire.Init, o *htlc.Offer) bool {
-	// The switch has checked the delta without the window, by the policy of the day on which the forward came.
-	if !htlc.IsForward(o.Origin) || !commitments.FormatFor(peer).HasWindow() {
+	window := risk.Window(commitments.FormatFor(peer).HasWindow())
+	// The switch has checked the delta without the window, by the policy of the day on which the forward came. A
+	// relay's part names no channel, so it has been checked only against the node's.
+	if !htlc.IsForward(o.Origin) || window == 0 && !htlc.IsPart(o.Origin) {
 		return true
 	}
-	return htlc.Slack(o.Origin) >= int32(cmp.Or(own, env.Policies).LeastExpiryDelta(env.Now))+bolt3.ClaimWindow
+	return htlc.Slack(o.Origin) >= int32(cmp.Or(own, env.Policies).LeastExpiryDelta(env.Now))+window
 }

@@ -31,6 +31,7 @@ func (c *Channel) View() *op.Channel {
 	v.InFlight = v.Capacity.Msat() - v.Local - v.Remote
 	if v.Online {
 		v.Synced, v.Paused, v.FeeUpdateDue = c.session.synced, c.pause.Paused(), c.FeeIsStale()
+		v.Trampoline = c.session.conn.Init.Trampoline
 	}
 	if v.Status == op.ChannelOpen {
 		r := c.Splicer.Room(c.commits.Rate())

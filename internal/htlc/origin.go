@@ -15,17 +15,22 @@ const (
 	// OriginForward4 is a forward of format 4, whose incoming HTLC may no longer have its onion.
 	OriginForward4 = 'f'
 	OriginPayment  = 'p'
+	// OriginRelay is a Part of a trampoline payment that we make for a peer, and OriginPart one of our own.
+	OriginRelay = 'T'
+	OriginPart  = 'm'
 )
 
 // IsForward reports whether an offered HTLC has an incoming one waiting on it.
-func IsForward(origin []byte) bool { return origin[0] == OriginForward || origin[0] == OriginForward4 }
+func IsForward(origin []byte) bool {
+	return origin[0] == OriginForward || origin[0] == OriginForward4 || origin[0] == OriginRelay
+}
 
 // CameBy returns the channel of a forward's incoming HTLC, or zero for a payment of ours.
 func CameBy(origin []byte) ln.ShortID {
 	switch origin[0] {
 	case OriginForward:
 		return ln.ShortID(binary.BigEndian.Uint64(origin[2:]))
-	case OriginForward4:
+	case OriginForward4, OriginRelay:
 		return ln.ShortID(binary.BigEndian.Uint64(origin[1:]))
 	}
 	return 0
@@ -33,6 +38,10 @@ func CameBy(origin []byte) ln.ShortID {
 
 // Slack returns by how many blocks a forward's incoming HTLC outlasts the offered one, or zero if its origin does not say.
 func Slack(origin []byte) int32 {
+	if origin[0] == OriginRelay {
+		part := ReadPart(origin)
+		return int32(part.Horizon - part.Expiry)
+	}
 	if origin[0] != OriginForward {
 		return 0
 	}

@@ -59,6 +59,8 @@ func (sw *Switch) dispatch(from upstream, in *htlc.Incoming, layer onion.Layer, 
 	// What stands in a forward's way today need not have stopped a state that we have lost.
 	doubtful := in.Inherited && layer.Next != nil && p.Channel != nil
 	switch {
+	case layer.Next == nil && p.Trampoline != nil:
+		return sw.relay(from, in, p)
 	case sw.unable() != nil && !doubtful:
 		return new(blindFailure)
 	case layer.Next == nil:
@@ -184,7 +186,7 @@ func (sw *Switch) offerHere(o *htlc.Offer) *op.Error {
 		return sw.channels.HoldForOrder(*o)
 	}
 	refusal := sw.channels.Offer(*o)
-	if refusal == nil && htlc.IsForward(o.Origin) {
+	if refusal == nil && o.Origin[0] == htlc.OriginForward {
 		sw.offeredAt[readForward(o.Origin).htlc] = sw.env.Now()
 	}
 	return refusal

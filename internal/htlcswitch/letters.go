@@ -5,6 +5,7 @@ import (
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/payer"
 )
 
 // Letter is what one shard's Switch says to another's.
@@ -116,6 +117,13 @@ func (sw *Switch) Receive(letter Letter) {
 		sw.beginReview()
 	case *overridden:
 		sw.beginSeeking()
+		sw.MayBeRestored()
+	case *partResult:
+		sw.payer.Result(htlc.ReadPart(l.Origin), l.Outcome)
+	case *partInquiry:
+		sw.carrier.inquiries = append(sw.carrier.inquiries, payer.Inquiry(*l))
+	case *partReply:
+		sw.payer.Reply(payer.Inquiry(*l))
 	case *lostForward:
 		sw.keepLostForward(*l)
 	case *staleTimeout:

@@ -22,6 +22,10 @@ type (
 		// Relayed says that the shard of its hash has it. Only that one knows Payer, which is zero until it has found one.
 		Relayed bool   `cbor:"4,keyasint"`
 		Payer   htlcID `cbor:"5,keyasint"`
+		// MayBePart says that a routing peer claimed it, so it may be any fraction of a trampoline payment.
+		MayBePart bool `cbor:"20,keyasint,omitzero"`
+		// PartOf is the larger HTLC that it has been taken to be a part of. That guess does not keep it from a Payer that fits.
+		PartOf htlcID `cbor:"21,keyasint,omitzero"`
 	}
 	// lostPayer offers an incoming HTLC for one. The answer, if any, is a resolution.
 	lostPayer struct {
@@ -73,12 +77,12 @@ func (l *lostForwards) add(f *lostForward) {
 const maxTold = 50_000
 
 // PaidOut takes a payee's claim of an HTLC that the disk lacks, once. amount is zero if the payee has not given it.
-func (sw *Switch) PaidOut(preimage ln.Preimage, amount ln.Msat, onChain bool) {
+func (sw *Switch) PaidOut(peer ln.NodeID, preimage ln.Preimage, amount ln.Msat, onChain bool) {
 	hash := preimage.Hash()
 	if !onChain && len(sw.lost.all) >= maxTold {
 		return
 	}
-	sw.deliver(sw.shardOf(hash[:]), &lostForward{Preimage: preimage, Amount: amount, Height: sw.channels.Height()})
+	sw.deliver(sw.shardOf(hash[:]), &lostForward{Preimage: preimage, Amount: amount, Height: sw.channels.Height(), MayBePart: slices.Contains(sw.cfg.RoutingPeers, peer)})
 }
 
 // LostForwards lists the preimages of those claims, from all shards. While the Switch lives, the list only grows.
@@ -102,7 +106,7 @@ func (sw *Switch) keepLostForward(f lostForward) {
 // fits reports whether an incoming amount could have been forwarded as an outgoing one. It allows for a fee that has changed
 // or was overpaid, and for parts that are nearly equal to take each other's places.
 func (sw *Switch) fits(in, out ln.Msat) bool {
-	return out == 0 || max(in-out, out-in) <= 2*sw.cfg.Policy.Fee(out)+htlc.MaxOwnPolicy.Fee(out)
+	return out == 0 || max(in-out, out-in) <= 2*max(sw.cfg.Policy.Fee(out), sw.cfg.Trampoline.Fee(out))+htlc.MaxOwnPolicy.Fee(out)
 }
 
 func (sw *Switch) matchLostPayer(p *lostPayer) {
@@ -115,12 +119,22 @@ func (sw *Switch) matchLostPayer(p *lostPayer) {
 	if i < 0 {
 		i = with(htlcID{})
 	}
+	whole := i >= 0
+	if !whole {
+		i = slices.IndexFunc(sw.lost.all, func(f *lostForward) bool {
+			return f.MayBePart && f.Amount < p.Amount && f.Preimage.Hash() == p.Hash && (f.PartOf == htlcID{} || f.PartOf == p.HTLC)
+		})
+	}
 	to, ok := sw.shardOfAlias(p.HTLC.Channel)
 	if i < 0 || !ok {
 		return
 	}
 	f := sw.lost.all[i]
-	f.Payer = p.HTLC
+	if whole {
+		f.Payer = p.HTLC
+	} else {
+		f.PartOf = p.HTLC
+	}
 	sw.env.Put(sw.lost.key(i), codec.Marshal(f))
 	sw.deliver(to, &resolution{HTLC: p.HTLC, Outcome: htlc.Outcome{Preimage: &f.Preimage}})
 }

@@ -93,8 +93,12 @@ func (*testShard) Blind() string { return "" }
 func (s *testShard) Height() int32 { return s.node.net.height }
 
 func (*testShard) OwnPolicies(ln.ShortID) *htlc.Policies { return nil }
-func (*testShard) OwnTerms(ln.ShortID) *htlc.Terms { return nil }
-func (*testShard) MayBeOld(ln.ShortID, ln.NodeID) bool { return false }
+func (*testShard) OwnTerms(ln.ShortID) *htlc.Terms       { return nil }
+func (*testShard) MayBeOld(ln.ShortID, ln.NodeID) bool   { return false }
+
+func (*testShard) Outlets() []op.Outlet              { return nil }
+func (*testShard) MayRelay(ln.ShortID, uint64) bool  { return false }
+func (*testShard) CarriesPartOf(htlc.PaymentID) bool { return false }
 
 func (*testShard) HoldForOrder(htlc.Offer) *op.Error {
 	return op.Errorf(op.NotFound, "there is no such order")

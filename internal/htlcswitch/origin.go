@@ -85,6 +85,8 @@ func (sw *Switch) Resolved(origin []byte, o htlc.Outcome) {
 	case htlc.OriginPayment:
 		a := attemptID{Hash: ln.Hash(data), Round: binary.BigEndian.Uint32(data[32:]), Route: binary.BigEndian.Uint32(data[36:])}
 		sw.deliver(sw.shardOf(a.Hash[:]), &result{Attempt: a, Outcome: o})
+	case htlc.OriginRelay, htlc.OriginPart:
+		sw.carrier.ended(origin, o)
 	default:
 		panic(fmt.Sprintf("stored HTLC has an origin of unknown kind %d", kind))
 	}

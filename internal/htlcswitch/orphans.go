@@ -35,6 +35,9 @@ type orphan struct {
 // Overridden says that this shard's group has begun a new era.
 func (sw *Switch) Overridden() { sw.tellAll(&overridden{}) }
 
+// MayBeRestored says that this shard or another may have lost records, once the channels can take offers.
+func (sw *Switch) MayBeRestored() { sw.payer.Doubt() }
+
 func (sw *Switch) tellAll(letter Letter) {
 	for shard := range sw.cfg.Shards {
 		sw.deliver(group.Shard(shard), letter)
@@ -94,7 +97,7 @@ func (sw *Switch) orphanFailed(p payment, a attemptID, o htlc.Outcome) bool {
 		return false
 	}
 	if p.Failure = o.Local; o.Local == nil {
-		p.Failure = p.explain(sw.routes(p.Flight.Request)[a.Route], o).err
+		p.Failure = p.explain(sw.routes(p.Flight.Request)[a.Route], o).Err
 	}
 	sw.tryRoutes(&p, nil)
 	return true

@@ -5,13 +5,13 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onion"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/payer"
 )
 
 const (
@@ -21,7 +21,7 @@ const (
 	maxWaiting = 16
 )
 
-// payment is the stored form of one of our own. It has at most one HTLC in flight.
+// payment is the stored form of one of our own. It has at most one HTLC in flight, unless the Payer has taken over.
 type payment struct {
 	Key         string
 	Hash        ln.Hash
@@ -165,9 +165,9 @@ func (sw *Switch) await(p *payment, c *group.Call) {
 }
 
 // tryRoutes goes on from the current route until an HTLC is on its way or the payment has failed.
-func (sw *Switch) tryRoutes(p *payment, routes []route) {
+func (sw *Switch) tryRoutes(p *payment, routes []hinted) {
 	for f := p.Flight; int(f.Route) < len(routes); {
-		if err := sw.barred(routes[f.Route], f.Retry); err != nil {
+		if err := sw.barred(routes[f.Route].Route, f.Retry); err != nil {
 			p.refused(routes, err)
 		} else if offer, err := sw.prepare(p, routes[f.Route]); err != nil {
 			p.skip(err)
@@ -178,53 +178,60 @@ func (sw *Switch) tryRoutes(p *payment, routes []route) {
 			return
 		}
 	}
-	if p.Failure.Code == op.NotFound {
-		p.Failure = op.Errorf(op.NoRoute, "no open channel leads to the payee or to the start of one of its route hints")
+	if len(routes) > 0 {
+		order, failure := sw.orderFor(p.Flight.Request, p.Failure)
+		if order != nil {
+			p.Fee, p.Flight.Secrets, p.Flight.FinalExpiry = 0, nil, order.To.Expiry
+			sw.env.Put(hashKey(keyspace.Payments, p.Hash), codec.Marshal(p))
+			sw.payer.Pay(order)
+			return
+		}
+		p.Failure = failure
 	}
+	p.Failure = reported(p.Failure)
 	sw.finish(p, op.PaymentFailed)
 }
 
 // barred asks a route's first channel, if that is on this shard.
-func (sw *Switch) barred(rt route, retry bool) *op.Error {
-	peer := rt.node(0)
-	if to, named := sw.shardOfChannel(rt.channel, peer); named && to == sw.env.Self() {
-		return sw.channels.Bars(rt.channel, peer, retry)
+func (sw *Switch) barred(rt payer.Route, retry bool) *op.Error {
+	peer := rt.Node(0)
+	if to, named := sw.shardOfChannel(rt.Channel, peer); named && to == sw.env.Self() {
+		return sw.channels.Bars(rt.Channel, peer, retry)
 	}
 	return nil
 }
 
-func (sw *Switch) prepare(p *payment, rt route) (*htlc.Offer, *op.Error) {
+func (sw *Switch) prepare(p *payment, rt hinted) (*htlc.Offer, *op.Error) {
 	if err := sw.unable(); err != nil {
 		return nil, err
 	}
-	plan, refusal := rt.plan(p.Flight.Request, sw.channels.Height())
-	if refusal != nil {
-		return nil, refusal
-	}
-	// Nothing is known of the nodes between our peer and the payee.
-	size := onion.PaymentSize
-	if p.Flight.Request.ShortOnion && len(rt.hops) <= 1 && onion.Fits(onion.ShortSize, plan.hops) {
-		size = onion.ShortSize
-	}
-	packet, secrets, err := onion.Build(sw.env.Curve(), size, curve.NewSecret(sw.env.Rand()), plan.hops, p.Hash[:])
+	fee, err := rt.fee(p.Flight.Request)
 	if err != nil {
-		return nil, op.Errorf(op.NoRoute, "%v", err)
+		return nil, err
 	}
-	p.Fee, p.Flight.Secrets, p.Flight.FinalExpiry = plan.amount-p.Amount, secrets, plan.finalExpiry
-	return &htlc.Offer{
-		Channel: rt.channel, Peer: rt.node(0), Amount: plan.amount, Hash: p.Hash, Expiry: plan.expiry,
-		Onion: packet, Origin: p.attempt().origin(),
-	}, nil
+	to := recipient(p.Flight.Request, sw.channels.Height())
+	offer, secrets, err := rt.Offer(sw.env, &to, p.Amount)
+	if err != nil {
+		return nil, err
+	}
+	p.Fee, p.Flight.Secrets, p.Flight.FinalExpiry = fee, secrets, to.Expiry
+	offer.Origin = p.attempt().origin()
+	return offer, nil
+}
+
+// explain reads the failure of a payment's current attempt.
+func (p *payment) explain(rt hinted, o htlc.Outcome) payer.Setback {
+	return rt.Explain(&payer.Recipient{Expiry: p.Flight.FinalExpiry, FinalDelta: finalDelta(p.Flight.Request)}, p.Flight.Secrets, o)
 }
 
 func (p *payment) skip(err *op.Error) {
-	p.Failure = moreUseful(p.Failure, err)
+	p.Failure = payer.MoreUseful(p.Failure, err)
 	p.Flight.Route++
 }
 
 // refused skips a route that our own channel would not take. Unless the amount was at fault, the
 // routes after it that begin the same way would fare no better.
-func (p *payment) refused(routes []route, err *op.Error) {
+func (p *payment) refused(routes []hinted, err *op.Error) {
 	f := p.Flight
 	if err.Code == op.Unsupported && f.Request.ShortOnion {
 		f.Request.ShortOnion = false // and the same route is tried again
@@ -233,7 +240,7 @@ func (p *payment) refused(routes []route, err *op.Error) {
 	tried := routes[f.Route]
 	p.skip(err)
 	for err.Code != op.InsufficientFunds && err.Code != op.Invalid && int(f.Route) < len(routes) &&
-		routes[f.Route].channel == tried.channel && routes[f.Route].node(0) == tried.node(0) {
+		routes[f.Route].Channel == tried.Channel && routes[f.Route].Node(0) == tried.Node(0) {
 		f.Route++
 	}
 }
@@ -265,13 +272,13 @@ func (sw *Switch) attemptEnded(a attemptID, o htlc.Outcome) {
 	routes := sw.routes(p.Flight.Request)
 	if o.Local != nil {
 		p.refused(routes, o.Local)
-	} else if s := p.explain(routes[a.Route], o); s.final {
-		p.Failure, routes = s.err, nil
+	} else if s := p.explain(routes[a.Route], o); s.Final {
+		p.Failure, routes = s.Err, nil
 	} else if hints := routes[a.Route].corrected(p.Flight.Request.Hints, s); hints != nil {
 		p.Flight.Request.Hints, p.Flight.Route = hints, a.Route+1
 		routes = sw.routes(p.Flight.Request)
 	} else {
-		p.skip(s.err)
+		p.skip(s.Err)
 	}
 	sw.tryRoutes(p, routes)
 }

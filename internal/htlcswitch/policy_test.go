@@ -11,6 +11,7 @@ import (
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onion"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/payer"
 )
 
 func TestARefusalStatesOurSignedTerms(t *testing.T) {
@@ -39,12 +40,12 @@ func TestAHopCanCorrectItsTermsOnlyTwice(t *testing.T) {
 	pay := &op.Pay{Hints: [][]ln.Hop{{{Node: hub.Node, Channel: 3}}, {self, hub}}}
 	for i := range maxCorrections + 1 {
 		hub.Policy.FeePPM++
-		hints := routesFrom(self.Node, pay)[i].corrected(pay.Hints, setback{terms: &hub.Policy})
+		hints := routesFrom(self.Node, pay)[i].corrected(pay.Hints, payer.Setback{Terms: &hub.Policy})
 		if i == maxCorrections {
 			require.Nil(t, hints)
 			break
 		}
 		pay.Hints = hints
-		require.Equal(t, []ln.Hop{hub}, routesFrom(self.Node, pay)[i+1].hops)
+		require.Equal(t, []ln.Hop{hub}, routesFrom(self.Node, pay)[i+1].Hops)
 	}
 }

@@ -217,6 +217,8 @@ func (sw *Switch) Block(height int32) {
 		sw.abandon(s)
 	}
 	sw.giveUpOrphans(height)
+	sw.payer.Block()
+	sw.carrier.pruning = sw.cfg.Shards > 1
 }
 
 // Withdraw gives back the payment that such an HTLC is a part of, if we hold one.

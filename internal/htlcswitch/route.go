@@ -2,11 +2,12 @@ package htlcswitch
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/onion"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/payer"
 )
 
 // expirySlack allows for blocks that are found while a payment travels.
@@ -27,41 +28,41 @@ func finalDelta(pay *op.Pay) uint32 {
 	return max(cmp.Or(pay.FinalDelta, DefaultFinalDelta), MinFinalDelta)
 }
 
-// route leads from one of our channels through hops, which may be none, to the payee.
-type route struct {
-	// channel is zero if any channel to the first node will do.
-	channel ln.ShortID
-	hops    []ln.Hop
-	payee   ln.NodeID
-	// hint is the index of the route hint that hops are from.
-	hint int
+// recipient describes a payment's payee, for an HTLC that is sent at that height.
+func recipient(pay *op.Pay, height int32) payer.Recipient {
+	return payer.Recipient{
+		Payee: pay.Payee, Hash: pay.Hash, Total: pay.Amount, Secret: pay.Secret, Metadata: pay.Metadata, Keysend: pay.Keysend, Hints: pay.Hints,
+		MultiPart: pay.MultiPart, ShortOnion: pay.ShortOnion, FinalDelta: finalDelta(pay), Expiry: uint32(height) + finalBlocks(pay),
+	}
 }
 
-// node counts from our peer, at 0.
-func (rt route) node(i int) ln.NodeID {
-	if i < len(rt.hops) {
-		return rt.hops[i].Node
-	}
-	return rt.payee
+// finalBlocks is what the payee's HTLC is given. An invoice may ask for a number that would overflow.
+func finalBlocks(pay *op.Pay) uint32 { return min(finalDelta(pay), math.MaxInt32) + expirySlack }
+
+// hinted is a route that a payment's request names.
+type hinted struct {
+	payer.Route
+	// hint is the index of the route hint that its hops are from.
+	hint int
 }
 
 // routes lists what to try, in order. It depends on the request alone, so a stored position in it
 // stays valid. The payee as a direct peer comes last: if it is one, its hints usually say so, and a
 // payment through a hub should not begin by building an onion in vain.
-func (sw *Switch) routes(pay *op.Pay) []route { return routesFrom(sw.id, pay) }
+func (sw *Switch) routes(pay *op.Pay) []hinted { return routesFrom(sw.id, pay) }
 
-func routesFrom(self ln.NodeID, pay *op.Pay) []route {
-	var ours, others []route
+func routesFrom(self ln.NodeID, pay *op.Pay) []hinted {
+	var ours, others []hinted
 	for n, hint := range pay.Hints {
 		i := slices.IndexFunc(hint, func(hop ln.Hop) bool { return hop.Node == self })
 		if i >= 0 {
-			ours = append(ours, route{cmp.Or(pay.Channel, hint[i].Channel), hint[i+1:], pay.Payee, n})
+			ours = append(ours, hinted{payer.Route{Channel: cmp.Or(pay.Channel, hint[i].Channel), Hops: hint[i+1:], Payee: pay.Payee}, n})
 		}
 		if i < 0 && len(hint) > 0 {
-			others = append(others, route{pay.Channel, hint, pay.Payee, n})
+			others = append(others, hinted{payer.Route{Channel: pay.Channel, Hops: hint, Payee: pay.Payee}, n})
 		}
 	}
-	return append(append(ours, others...), route{channel: pay.Channel, payee: pay.Payee})
+	return append(append(ours, others...), hinted{Route: payer.Route{Channel: pay.Channel, Payee: pay.Payee}})
 }
 
 // maxCorrections bounds the tries that a node can cause by changing its terms. Machines of one hub may differ for a moment.
@@ -69,8 +70,8 @@ const maxCorrections = 2
 
 // corrected returns a payment's hints with a copy of the route's right after it, which has the terms that a hop has
 // asked for. It returns nil if there is nothing new to try.
-func (rt route) corrected(hints [][]ln.Hop, s setback) [][]ln.Hop {
-	if s.terms == nil || s.hop >= len(rt.hops) || *s.terms == rt.hops[s.hop].Policy {
+func (rt hinted) corrected(hints [][]ln.Hop, s payer.Setback) [][]ln.Hop {
+	if s.Terms == nil || s.Hop >= len(rt.Hops) || *s.Terms == rt.Hops[s.Hop].Policy {
 		return nil
 	}
 	hint, tries := slices.Clone(hints[rt.hint]), 0
@@ -82,48 +83,22 @@ func (rt route) corrected(hints [][]ln.Hop, s setback) [][]ln.Hop {
 	if tries > maxCorrections {
 		return nil
 	}
-	hint[len(hint)-len(rt.hops)+s.hop].Policy = *s.terms
+	hint[len(hint)-len(rt.Hops)+s.Hop].Policy = *s.Terms
 	return slices.Insert(slices.Clone(hints), rt.hint+1, hint)
 }
 
-// plan is a route with its amounts and expiries worked out.
-type plan struct {
-	hops                []onion.Hop
-	amount              ln.Msat
-	expiry, finalExpiry uint32
-}
-
-// plan works back from the payee, adding each hop's fee and expiry delta.
-func (rt route) plan(pay *op.Pay, height int32) (plan, *op.Error) {
-	blocks := int64(finalDelta(pay)) + expirySlack
-	p := plan{hops: make([]onion.Hop, len(rt.hops)+1), amount: pay.Amount, finalExpiry: uint32(int64(height) + blocks)}
-	last := onion.Payload{Amount: p.amount, Expiry: p.finalExpiry, Metadata: pay.Metadata, Keysend: pay.Keysend}
-	if pay.Keysend == nil {
-		last.Payment = &onion.PaymentData{Secret: pay.Secret, Total: pay.Amount}
+// fee returns what a route charges, unless that or its delay is past the payment's limits.
+func (rt hinted) fee(pay *op.Pay) (ln.Msat, *op.Error) {
+	sent, delta, err := rt.Cost(pay.Amount)
+	switch blocks := int64(delta) + int64(finalBlocks(pay)); {
+	case err != nil:
+		return 0, err
+	case sent-pay.Amount > feeLimit(pay):
+		return 0, payer.ErrFeeLimit(sent-pay.Amount, feeLimit(pay))
+	case blocks > MaxExpiry:
+		return 0, op.Errorf(op.NoRoute, "the route could tie up the money for %d blocks, and the limit is %d", blocks, MaxExpiry)
 	}
-	p.hops[len(rt.hops)] = onion.Hop{Node: rt.payee, Payload: last.Encode()}
-
-	for i, hop := range slices.Backward(rt.hops) {
-		// These bounds keep the sums below from overflowing.
-		if most := ln.MaxMoney.Msat(); hop.Policy.FeePPM > 1e6 || hop.Policy.BaseFee < 0 || hop.Policy.BaseFee > most || p.amount > most {
-			return p, op.Errorf(op.NoRoute, "the fee of node %v is out of range", hop.Node)
-		}
-		payload := onion.Payload{Amount: p.amount, Expiry: uint32(int64(height) + blocks), Channel: &hop.Channel}
-		p.hops[i] = onion.Hop{Node: hop.Node, Payload: payload.Encode()}
-		p.amount += hop.Policy.Fee(p.amount)
-		blocks += int64(hop.Policy.ExpiryDelta)
-	}
-	p.expiry = uint32(int64(height) + blocks)
-
-	if fee, limit := p.amount-pay.Amount, feeLimit(pay); fee > limit {
-		err := op.Errorf(op.NoRoute, "the route charges %d msat, and the limit is %d", fee, limit)
-		err.Field = "fee_limit_msat"
-		return p, err
-	}
-	if blocks > MaxExpiry {
-		return p, op.Errorf(op.NoRoute, "the route could tie up the money for %d blocks, and the limit is %d", blocks, MaxExpiry)
-	}
-	return p, nil
+	return sent - pay.Amount, nil
 }
 
 // Way is where a route begins, and what it charges. Channel is zero if any to the Peer will do.
@@ -138,8 +113,8 @@ func Ways(self ln.NodeID, pay *op.Pay) (ways []Way) {
 	unlimited := *pay
 	unlimited.FeeLimit, unlimited.NoFee = ln.MaxMoney.Msat(), false
 	for _, rt := range routesFrom(self, pay) {
-		if p, err := rt.plan(&unlimited, 0); err == nil {
-			ways = append(ways, Way{rt.channel, rt.node(0), p.amount - pay.Amount})
+		if fee, err := rt.fee(&unlimited); err == nil {
+			ways = append(ways, Way{rt.Channel, rt.Node(0), fee})
 		}
 	}
 	return ways

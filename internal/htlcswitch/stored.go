@@ -1,8 +1,8 @@
 package htlcswitch
 
 import (
-	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/htlc"
 )
 
 func init() {

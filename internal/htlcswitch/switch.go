@@ -22,8 +22,10 @@ import (
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/meter"
+	"harborlane.example/spliced/internal/network/route"
 	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/payer"
 )
 
 // Limits on expiries, in blocks.
@@ -71,6 +73,12 @@ type Channels interface {
 	Unanswered(channel ln.ShortID, id uint64) (htlc.Incoming, bool)
 	// Recalled answers Recall, unless the incoming HTLC is over.
 	Recalled(*htlc.Recalled)
+	// Outlets lists the open channels. Only a node that is no hub asks.
+	Outlets() []op.Outlet
+	// MayRelay is as in payer.Host.
+	MayRelay(channel ln.ShortID, id uint64) bool
+	// CarriesPartOf reports whether an offer of a payment's has yet to end here, made or not.
+	CarriesPartOf(htlc.PaymentID) bool
 	Height() int32
 	// Blind says why Height cannot be taken for the present, or is empty if it can.
 	Blind() string
@@ -84,6 +92,11 @@ type Config struct {
 	Policy ln.Policy
 	// Forwards says that the node is always running, and has coins to enforce what it forwards.
 	Forwards bool
+	// Hub says that the node is one. Routes, RoutingPeers and the price for a Trampoline payment are as in payer.Config.
+	Hub          bool
+	Routes       route.Finder
+	RoutingPeers []ln.NodeID
+	Trampoline   ln.Policy
 	// Imprint changes when the node's one disk has been copied.
 	Imprint uint64
 	// FinalDelta is that of an invoice which names none. Zero means DefaultFinalDelta.
@@ -110,6 +123,8 @@ type Switch struct {
 	policies htlc.Policies
 	// signedUpdates has the signatures of recent failures' channel_updates, by what they sign.
 	signedUpdates map[[32]byte]curve.Signature
+	payer         *payer.Payer
+	carrier       carrier
 
 	// waiting holds the Pay calls that await each pending payment.
 	waiting map[ln.Hash][]*group.Call
@@ -162,6 +177,10 @@ func New(env group.Env, box *mail.Box, channels Channels, cfg Config) *Switch {
 	}
 	sw.hasPruned = env.Get([]byte(keyspace.PrunedPayments)) != nil
 	sw.policies = loadPolicies(env, cfg.Policy)
+	sw.carrier.sw = sw
+	sw.payer = payer.New(env, (*payerHost)(sw), payer.Config{
+		Self: sw.id, Shards: cfg.Shards, Routes: cfg.Routes, RoutingPeers: cfg.RoutingPeers, Price: cfg.Trampoline, Feed: cfg.Feed, Meter: cfg.Meter,
+	})
 	sw.loadSets()
 	_, sw.nextExpiry = sw.scanExpiries(0)
 	sw.noteOutset()
@@ -178,6 +197,8 @@ func (sw *Switch) Call(c *group.Call) bool {
 	switch request := c.Request.(type) {
 	case *op.Pay:
 		sw.pay(c, request)
+	case *op.QuotePay:
+		sw.quote(c, request)
 	case *op.GetPayment:
 		c.Reply(sw.getPayment(request.Hash))
 	case *op.BindKey:
@@ -207,11 +228,15 @@ func (sw *Switch) Tick() (wake time.Time) {
 	sw.expireInvoices()
 	sw.reviewSome()
 	sw.seekOrphans()
-	return group.Sooner(group.Sooner(sw.timeOutSets(), sw.timeOutSettlings()), sw.expiryWake())
+	sw.carrier.tick()
+	wake = group.Sooner(sw.payer.Tick(), sw.expiryWake())
+	return group.Sooner(group.Sooner(sw.timeOutSets(), sw.timeOutSettlings()), wake)
 }
 
 // Behind reports whether Tick has more to do at once.
-func (sw *Switch) Behind() bool { return sw.reviewing() || sw.orphanage.Seeking }
+func (sw *Switch) Behind() bool {
+	return sw.reviewing() || sw.orphanage.Seeking || sw.payer.Behind() || sw.carrier.behind()
+}
 
 // deliver hands a letter to a shard's Switch, which may be this one.
 func (sw *Switch) deliver(to group.Index, letter Letter) {

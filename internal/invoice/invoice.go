@@ -60,6 +60,11 @@ const featureShortOnion = 301
 // TakesShortOnions reports whether the payee said that it does.
 func (inv *Invoice) TakesShortOnions() bool { return slices.Contains(inv.Features, featureShortOnion) }
 
+// TakesParts reports whether the payee takes a multi-part payment.
+func (inv *Invoice) TakesParts() bool {
+	return slices.Contains(inv.Features, featureMultiPart) || slices.Contains(inv.Features, featureMultiPart+1)
+}
+
 // OwnFeatures lists the bits that this node's invoices set.
 func OwnFeatures(shortOnions bool) []int {
 	if shortOnions {

@@ -1,6 +1,10 @@
 package lnwire
 
-import "github.com/btcsuite/btcd/chainhash/v2"
+import (
+	"github.com/btcsuite/btcd/chainhash/v2"
+
+	"harborlane.example/spliced/internal/ln"
+)
 
 // Init opens every connection.
 type Init struct {
@@ -8,8 +12,9 @@ type Init struct {
 	Features       Features
 	Networks       *[]chainhash.Hash
 	RemoteAddr     *[]byte
-	Coordinator    bool    // the sender runs settlements
-	Version        Version // the sender's newest, which Version1 does not send
+	Coordinator    bool      // the sender runs settlements
+	Version        Version   // the sender's newest, which Version1 does not send
+	Trampoline     ln.Policy // the sender's price for paying any invoice, if it does that
 	Extension
 }
 
@@ -25,6 +30,9 @@ func (m *Init) layout(c *Coder) {
 	c.Flag(extensionRecord, &m.Coordinator)
 	if c.Record(extensionRecord+2, m.Version != 0) {
 		c.U16((*uint16)(&m.Version))
+	}
+	if c.Record(extensionRecord+10, m.Trampoline != ln.Policy{}) {
+		c.Price(&m.Trampoline)
 	}
 }
 

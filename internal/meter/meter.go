@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harborlane.example/spliced/internal/codec"
@@ -49,6 +50,7 @@ type Meter struct {
 	earlier Forwards
 	causes  map[op.Code]uint64
 	pauses  map[uint64]map[ln.ShortID]Pauses
+	events  [events]atomic.Uint64
 }
 
 type second struct {

@@ -124,6 +124,9 @@ func (c *Closer) Failed(index int) bool {
 	return p.Reported && p.Preimage == nil
 }
 
+// Reported reports whether that HTLC has had its last outcome.
+func (c *Closer) Reported(index int) bool { return c.state.HTLCs[index].Reported }
+
 // Behind reports whether our state is known to be old.
 func (c *Closer) Behind() bool { return c.state.Behind }
 

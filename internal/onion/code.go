@@ -38,6 +38,13 @@ const (
 	InvalidBlinding         = flagBadOnion | flagPermanent | 24
 )
 
+// The codes of the trampoline proposal.
+const (
+	TemporaryTrampolineFailure = flagNode | 25
+	TrampolineFeeOrExpiry      = flagNode | 26
+	UnknownNextTrampoline      = flagPermanent | 27
+)
+
 var codeNames = map[Code]string{
 	TemporaryNodeFailure:    "temporary_node_failure",
 	PermanentNodeFailure:    "permanent_node_failure",
@@ -61,6 +68,10 @@ var codeNames = map[Code]string{
 	InvalidPayload:          "invalid_onion_payload",
 	MPPTimeout:              "mpp_timeout",
 	InvalidBlinding:         "invalid_onion_blinding",
+
+	TemporaryTrampolineFailure: "temporary_trampoline_failure",
+	TrampolineFeeOrExpiry:      "trampoline_fee_or_expiry_insufficient",
+	UnknownNextTrampoline:      "unknown_next_trampoline",
 }
 
 // String returns the name that the specification uses.
@@ -76,3 +87,11 @@ func (c Code) Malformed() bool { return c&flagBadOnion != 0 }
 
 // Permanent reports whether the same payment would fail again.
 func (c Code) Permanent() bool { return c&flagPermanent != 0 }
+
+// OfNode reports whether the whole node is at fault, and not one of its channels.
+func (c Code) OfNode() bool { return c&flagNode != 0 }
+
+// OfTrampoline reports whether only a trampoline node sends it.
+func (c Code) OfTrampoline() bool {
+	return c == TemporaryTrampolineFailure || c == TrampolineFeeOrExpiry || c == UnknownNextTrampoline
+}

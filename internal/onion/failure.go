@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 )
 
@@ -38,6 +39,8 @@ type Failure struct {
 	Cause     Cause
 	// Update is optional even for the Codes that have room for it.
 	Update *lnwire.ChannelUpdate
+	// Price is what a trampoline asks for.
+	Price ln.Policy
 }
 
 func (f *Failure) layout(c *lnwire.Coder) {
@@ -52,6 +55,8 @@ func (f *Failure) layout(c *lnwire.Coder) {
 		c.U32(&f.Height)
 	case ChannelDisabled:
 		c.U16(new(uint16))
+	case TrampolineFeeOrExpiry:
+		c.Price(&f.Price)
 	case InvalidPayload:
 		c.BigSize(new(uint64))
 		c.U16(new(uint16))

@@ -68,13 +68,7 @@ type Hop struct {
 }
 
 // Fits reports whether a packet of size bytes has room for the hops.
-func Fits(size int, hops []Hop) bool {
-	var length [9]byte
-	for _, hop := range hops {
-		size -= len(lnwire.AppendBigSize(length[:0], uint64(len(hop.Payload)))) + len(hop.Payload) + macSize
-	}
-	return size >= headSize+macSize
-}
+func Fits(size int, hops []Hop) bool { return SizeFor(hops) <= size }
 
 // Build makes a packet of size bytes that is bound to data, usually the payment hash. The hops'
 // secrets are needed to read a failure. session must be random and never used again. Build waits on b.

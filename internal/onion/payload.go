@@ -1,8 +1,6 @@
 package onion
 
 import (
-	"errors"
-
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 )
@@ -20,6 +18,8 @@ type Payload struct {
 	Payment  *PaymentData
 	Metadata []byte
 	Keysend  *ln.Preimage
+	// Trampoline is an inner onion, for a last hop that is to pay someone else.
+	Trampoline *[]byte
 }
 
 // PaymentData shows that the payer has seen the invoice, and says what all the parts add up to.
@@ -51,14 +51,7 @@ func DecodePayload(data []byte) (*Payload, error) {
 
 // layout reads Channel into room.
 func (p *Payload) layout(c *lnwire.Coder, room *ln.ShortID) error {
-	if !c.Record(2, true) {
-		c.Fail(errors.New("amt_to_forward is missing"))
-	}
-	c.TMsat("amt_to_forward", &p.Amount)
-	if !c.Record(4, true) {
-		c.Fail(errors.New("outgoing_cltv_value is missing"))
-	}
-	c.TU32(&p.Expiry)
+	layoutTerms(c, &p.Amount, &p.Expiry)
 	if c.Record(6, p.Channel != nil) {
 		if c.Reading() {
 			p.Channel = room
@@ -66,15 +59,29 @@ func (p *Payload) layout(c *lnwire.Coder, room *ln.ShortID) error {
 		c.ShortID(p.Channel)
 	}
 	if lnwire.Optional(c, 8, &p.Payment) {
-		c.Fixed(p.Payment.Secret[:])
-		c.TMsat("total_msat", &p.Payment.Total)
+		p.Payment.layout(c)
 	}
 	if c.Record(16, len(p.Metadata) > 0) {
 		c.Rest(&p.Metadata)
+	}
+	if lnwire.Optional(c, 20, &p.Trampoline) {
+		c.Rest(p.Trampoline)
 	}
 	if lnwire.Optional(c, keysendRecord, &p.Keysend) {
 		c.Fixed(p.Keysend[:])
 	}
 	_, err := c.Finish()
 	return err
+}
+
+func layoutTerms(c *lnwire.Coder, amount *ln.Msat, expiry *uint32) {
+	require(c, 2, "amt_to_forward")
+	c.TMsat("amt_to_forward", amount)
+	require(c, 4, "outgoing_cltv_value")
+	c.TU32(expiry)
+}
+
+func (d *PaymentData) layout(c *lnwire.Coder) {
+	c.Fixed(d.Secret[:])
+	c.TMsat("total_msat", &d.Total)
 }

@@ -167,6 +167,8 @@ type Channel struct {
 	Arriving ln.Msat `cbor:"34,keyasint,omitzero"`
 	// Unproven says that the peer opened it and its funding is not mined, so that its amounts are only the peer's word.
 	Unproven bool `cbor:"35,keyasint,omitzero"`
+	// Trampoline is the peer's price for paying any invoice. It is zero if the peer does not, or is offline.
+	Trampoline ln.Policy `cbor:"50,keyasint,omitzero"`
 	// HintDue says that a first payment has just paid for it, and the peer has yet to send what its Hint needs.
 	HintDue bool `cbor:"36,keyasint,omitzero"`
 	// FeeUpdateDue says that the commitment's feerate is too far from the estimate, and this end will soon see to that.

@@ -27,7 +27,11 @@ func (p *Pay) Walk(w *codec.Walker) {
 	if codec.Present(w, &p.Keysend) {
 		w.Array(p.Keysend[:])
 	}
-	w.Flags(&p.ShortOnion, &p.NoFee)
+	listed := len(p.Outlets) > 0
+	w.Flags(&p.ShortOnion, &p.NoFee, &p.MultiPart, &p.NeedsTrust, &listed)
+	if listed {
+		codec.List(w, &p.Outlets, (*Outlet).walk)
+	}
 	codec.Number(w, &p.FinalDelta)
 	codec.List(w, &p.Hints, func(hint *[]ln.Hop, w *codec.Walker) { codec.List(w, hint, walkHop) })
 	codec.Number(w, &p.FeeLimit)
@@ -38,9 +42,13 @@ func (p *Pay) Walk(w *codec.Walker) {
 func walkHop(h *ln.Hop, w *codec.Walker) {
 	w.Array(h.Node[:])
 	codec.Number(w, &h.Channel)
-	codec.Number(w, &h.Policy.BaseFee)
-	codec.Number(w, &h.Policy.FeePPM)
-	codec.Number(w, &h.Policy.ExpiryDelta)
+	walkPolicy(&h.Policy, w)
+}
+
+func walkPolicy(p *ln.Policy, w *codec.Walker) {
+	codec.Number(w, &p.BaseFee)
+	codec.Number(w, &p.FeePPM)
+	codec.Number(w, &p.ExpiryDelta)
 }
 
 // Walk implements codec.Flat.

@@ -33,6 +33,12 @@ type Pay struct {
 	Channel ln.ShortID
 	// Issued is the invoice's date in Unix seconds, or zero.
 	Issued int64
+	// MultiPart says that the payee takes a payment in parts.
+	MultiPart bool
+	// NeedsTrust keeps it from a trampoline: the payee takes any amount, and the caller has not said that it trusts the hub.
+	NeedsTrust bool
+	// Outlets are the channels of a node that is no hub, if it has them on several shards.
+	Outlets []Outlet
 }
 
 // GetPayment answers with the Payment as it is now.

@@ -20,6 +20,8 @@ type Config struct {
 	Key         curve.Scalar
 	Chain       chainhash.Hash
 	Coordinator bool
+	// Trampoline is the price that peers are told for payments into the network, or zero.
+	Trampoline ln.Policy
 	// StandardOnly hides our extensions from the peers, and theirs from us.
 	StandardOnly bool
 	Log          *slog.Logger // nil discards

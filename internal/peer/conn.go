@@ -135,7 +135,7 @@ func initFor(cfg *Config) *lnwire.Init {
 	if cfg.Gossiper != nil {
 		features = features.Offer(lnwire.GossipQueries, lnwire.GossipQueriesEx)
 	}
-	return cfg.spoken(&lnwire.Init{Features: features, Networks: &[]chainhash.Hash{cfg.Chain}, Coordinator: cfg.Coordinator, Version: lnwire.OurVersion})
+	return cfg.spoken(&lnwire.Init{Features: features, Networks: &[]chainhash.Hash{cfg.Chain}, Coordinator: cfg.Coordinator, Version: lnwire.OurVersion, Trampoline: cfg.Trampoline})
 }
 
 // spoken returns as much of either end's init as this node acts on.

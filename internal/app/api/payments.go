@@ -85,9 +85,9 @@ func (*service) DecodeInvoice(_ context.Context, r *pb.DecodeInvoiceRequest) (*p
 
 func (s *service) QuotePayment(ctx context.Context, r *pb.QuotePaymentRequest) (*pb.QuotePaymentResponse, error) {
 	p := s.parser()
-	request := &node.PayInvoice{Invoice: r.Invoice, Amount: ln.Msat(r.AmountMsat), Channel: p.optionalChannel(ctx, r.Channel)}
-	return ask(ctx, p, s.node.QuotePayment, request, func(q *node.PaymentQuote) *pb.QuotePaymentResponse {
-		return &pb.QuotePaymentResponse{AmountMsat: int64(q.Amount), FeeMsat: int64(q.Fee)}
+	request := &node.PayInvoice{Invoice: r.Invoice, Amount: ln.Msat(r.AmountMsat), Channel: p.optionalChannel(ctx, r.Channel), TrustHub: r.TrustHub}
+	return ask(ctx, p, s.node.QuotePayment, request, func(q *op.PaymentQuote) *pb.QuotePaymentResponse {
+		return &pb.QuotePaymentResponse{AmountMsat: int64(q.Amount), FeeMsat: int64(q.Fee), Parts: int32(q.Parts), Trampoline: q.Trampoline}
 	})
 }
 
@@ -101,7 +101,7 @@ func (s *service) PruneHistory(ctx context.Context, r *pb.PruneHistoryRequest) (
 func (s *service) PayInvoice(ctx context.Context, r *pb.PayInvoiceRequest) (*pb.PayInvoiceResponse, error) {
 	p := s.parser()
 	payment, err := ask(ctx, p, mustSucceed(s.node.PayInvoice), &node.PayInvoice{
-		Key: r.IdempotencyKey, Invoice: r.Invoice, Amount: ln.Msat(r.AmountMsat),
+		Key: r.IdempotencyKey, Invoice: r.Invoice, Amount: ln.Msat(r.AmountMsat), TrustHub: r.TrustHub,
 		FeeLimit: ln.Msat(r.GetFeeLimitMsat()), NoFee: isZero(r.FeeLimitMsat), Channel: p.optionalChannel(ctx, r.Channel),
 	}, paymentView)
 	return &pb.PayInvoiceResponse{Payment: payment}, err

@@ -24,15 +24,19 @@ func addPayFlags(c *cobra.Command) *payFlags {
 	return f
 }
 
+func addTrustFlag(c *cobra.Command) *bool {
+	return c.Flags().Bool("trust-hub", false, "let the hub find the route for an invoice with no amount, although it could deliver less")
+}
+
 func (a *app) payCommand() *cobra.Command {
 	c := a.keyed(command("pay INVOICE [AMOUNT]", "Pay an invoice; the amount is for one that has none"))
-	flags := addPayFlags(c)
+	flags, trust := addPayFlags(c), addTrustFlag(c)
 	return remote(a, c,
 		func(ctx context.Context, node api.Client, args []string) (*pb.PayInvoiceResponse, error) {
 			var parse amounts
 			request := &pb.PayInvoiceRequest{
 				IdempotencyKey: a.key, Invoice: args[0], AmountMsat: parse.optionalMsat(args[1:]),
-				FeeLimitMsat: parse.paymentLimit(flags.feeLimit), Channel: flags.channel,
+				FeeLimitMsat: parse.paymentLimit(flags.feeLimit), Channel: flags.channel, TrustHub: *trust,
 			}
 			return send(ctx, parse, node.PayInvoice, request)
 		}, showPayment)
@@ -41,15 +45,22 @@ func (a *app) payCommand() *cobra.Command {
 func (a *app) quoteCommand() *cobra.Command {
 	c := command("quote INVOICE [AMOUNT]", "Say what paying an invoice would cost")
 	channel := c.Flags().String("channel", "", "the only one of our channels to use")
+	trust := addTrustFlag(c)
 	return remote(a, c,
 		func(ctx context.Context, node api.Client, args []string) (*pb.QuotePaymentResponse, error) {
 			var parse amounts
-			request := &pb.QuotePaymentRequest{Invoice: args[0], AmountMsat: parse.optionalMsat(args[1:]), Channel: *channel}
+			request := &pb.QuotePaymentRequest{Invoice: args[0], AmountMsat: parse.optionalMsat(args[1:]), Channel: *channel, TrustHub: *trust}
 			return send(ctx, parse, node.QuotePayment, request)
 		},
 		func(p *page, quote *pb.QuotePaymentResponse) {
 			p.field("Amount", msat(quote.AmountMsat))
 			p.field("Fee", msat(quote.FeeMsat))
+			if quote.Parts > 1 {
+				p.field("Parts", quote.Parts)
+			}
+			if quote.Trampoline {
+				p.field("Route", "found by the hub")
+			}
 		})
 }
 

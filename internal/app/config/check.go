@@ -45,6 +45,7 @@ func (c *Config) Check() error {
 		within("forwarding.fee_ppm", c.Forwarding.FeePPM, 0, 1_000_000),
 		within("forwarding.expiry_delta_blocks", c.Forwarding.ExpiryDeltaBlocks, risk.MinExpiryDelta, 1008),
 		c.Forwarding.checkHold(),
+		c.Trampoline.check(),
 		c.Accept.check(),
 		c.Risk.check(),
 		c.checkNamed(),

@@ -44,6 +44,7 @@ type Config struct {
 	Chain      Chain      `toml:"chain"`
 	Wallet     Wallet     `toml:"wallet"`
 	Forwarding Forwarding `toml:"forwarding"`
+	Trampoline Trampoline `toml:"trampoline"`
 	Accept     Accept     `toml:"accept"`
 	Risk       Risk       `toml:"risk"`
 	Settlement Settlement `toml:"settlement"`
@@ -127,6 +128,7 @@ func Default(role Role) *Config {
 		Peer:       Peer{Onions: node.AutoOnions, Announce: []string{}},
 		Chain:      Chain{URL: "http://127.0.0.1:18443", Fees: "estimatesmartfee", Poll: "250ms", MaxTipAge: Auto},
 		Forwarding: Forwarding{BaseFeeMsat: 1000, FeePPM: 100, ExpiryDeltaBlocks: risk.DefaultExpiryDelta, HoldFor: Never},
+		Trampoline: defaultTrampoline,
 		Accept:     Accept{Opens: true, OpensFrom: []string{}, StandardSplices: true},
 		Risk:       Risk{StrangerLimitSat: int64(risk.DefaultStrangerLimit), PayeeLimitSat: int64(risk.DefaultPayeeLimit)},
 		Settlement: Settlement{Every: "1h", WaitFor: Period(node.DefaultHold.String()), MaxMembers: maxMembers, FeeBudgetSat: 2_000_000, DeadlineBlocks: 6},

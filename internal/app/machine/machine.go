@@ -203,7 +203,7 @@ func dialChain(ctx context.Context, cfg *config.Config, log *slog.Logger, offlin
 func NodeConfig(c *config.Config, seed keys.Seed) node.Config {
 	cfg := node.Config{
 		Seed: seed, Params: c.Params(), Shards: c.Shards,
-		Policy: c.Policy(), PeerAddrs: c.PeerAddrs(), HoldFor: c.Forwarding.Hold(),
+		Policy: c.Policy(), Trampoline: c.TrampolinePrice(), PeerAddrs: c.PeerAddrs(), HoldFor: c.Forwarding.Hold(),
 		Onions: c.Peer.Onions, AlwaysOn: c.Peer.AlwaysOn, Birth: int32(c.Wallet.RestoreHeight), AnchorReserve: ln.Sat(c.Wallet.AnchorReserveSat),
 		Fees:      settlement.Fees{Budget: ln.Sat(c.Settlement.FeeBudgetSat), Deadline: int32(c.Settlement.DeadlineBlocks)},
 		Strangers: c.Risk.Strangers(), Named: c.Named(), Announce: c.Peer.Announcement(), StandardOnly: c.Peer.StandardOnly,

@@ -124,6 +124,7 @@ func (s scraper) Collect(to chan<- prometheus.Metric) {
 	if g, err := s.node.Graph(); err == nil {
 		collectGraph(to, g.Status())
 	}
+	collectPayer(to, s.node.CountedHere)
 	collectForwards(to, s.node.ForwardedHere())
 	failures := prometheus.NewDesc("spliced_forward_failures_total", "Forwarded payments that failed.", []string{"cause"}, nil)
 	for cause, n := range s.node.FailedHere() {

@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"errors"
 	"time"
 
 	"github.com/btcsuite/btcd/chaincfg/v2"
@@ -13,6 +12,7 @@ import (
 	"harborlane.example/spliced/internal/network/graph"
 	"harborlane.example/spliced/internal/network/route"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/payer"
 	"harborlane.example/spliced/internal/peer"
 )
 
@@ -49,7 +49,7 @@ func (n *Node) gossiper() peer.Gossiper {
 // withGraph joins the shards to the graph, if there is one.
 func (n *Node) withGraph(cfg shard.Config) shard.Config {
 	if n.graph != nil {
-		cfg.Announce, cfg.SetRoom = n.graph.Announce, n.graph.Router().SetRoom
+		cfg.Announce, cfg.SetRoom, cfg.Routes = n.graph.Announce, n.graph.Router().SetRoom, n.graph.Router()
 	}
 	return cfg
 }
@@ -77,20 +77,11 @@ func (n *Node) FindRoute(ctx context.Context, q *route.Query) ([]route.Path, err
 	g.Router().Find(q, func(paths []route.Path, err error) { answers <- answer{paths, err} })
 	select {
 	case a := <-answers:
-		return a.paths, routeError(a.err)
+		if a.err != nil {
+			return nil, payer.SearchError(a.err)
+		}
+		return a.paths, nil
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-}
-
-func routeError(err error) error {
-	switch {
-	case err == nil:
-		return nil
-	case errors.Is(err, route.ErrNoGraph):
-		return op.Errorf(op.Unavailable, "%v", err)
-	case errors.Is(err, route.ErrBusy):
-		return op.Errorf(op.Busy, "%v", err)
-	}
-	return op.Errorf(op.NoRoute, "%v", err)
 }

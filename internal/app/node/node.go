@@ -84,6 +84,8 @@ type Config struct {
 	Sell *lsps.Terms
 	// Policy is what the node charges to forward. A zero ExpiryDelta means risk.DefaultExpiryDelta.
 	Policy ln.Policy
+	// Trampoline is a hub's price for paying any invoice for a peer, or zero if it does not.
+	Trampoline ln.Policy
 	// HoldFor is how long a forwarded payment waits for a peer that is offline. Zero means DefaultHold
 	// on a hub, and a negative time that it is refused at once.
 	HoldFor time.Duration
@@ -167,7 +169,7 @@ func Start(cfg Config) (*Node, error) {
 	}
 	n.startGraph()
 	n.peers = peer.NewManager(peer.Config{
-		Key: n.ring.NodeKey(), Chain: *cfg.Params.GenesisHash, Coordinator: cfg.Coordinator, StandardOnly: cfg.StandardOnly,
+		Key: n.ring.NodeKey(), Chain: *cfg.Params.GenesisHash, Coordinator: cfg.Coordinator, StandardOnly: cfg.StandardOnly, Trampoline: cfg.Trampoline,
 		Locate: n.locate, Moved: n.moved, Heirs: n.heirsOf, Siblings: n.siblings(), Gossiper: n.gossiper(),
 		Deliver: n.deliver, Dial: cfg.Dial, Tap: cfg.Tap, TapTimer: cfg.TapTimer, Log: cfg.Log,
 	})
@@ -187,7 +189,7 @@ func Start(cfg Config) (*Node, error) {
 	startShard := shard.Start(n.withGraph(shard.Config{
 		Ring: n.ring, Params: cfg.Params, Shards: cfg.Shards, Chain: cfg.Chain, Dialer: n.peers, Prefer: n.peers.Prefer, Learn: n.peers.Learn,
 		Recall: n.peers.Recall, Strangers: cfg.Strangers, Named: cfg.Named, Sell: cfg.Sell, Load: shard.NewLoad(), Clock: time.Now, AlwaysOn: cfg.AlwaysOn,
-		Coordinator: cfg.Coordinator, Policy: cfg.Policy, HoldFor: cfg.HoldFor, Birth: cfg.Birth, FirstHeight: cfg.FirstHeight, MayBeCopy: cfg.MayBeCopy,
+		Coordinator: cfg.Coordinator, Policy: cfg.Policy, Trampoline: cfg.Trampoline, HoldFor: cfg.HoldFor, Birth: cfg.Birth, FirstHeight: cfg.FirstHeight, MayBeCopy: cfg.MayBeCopy,
 		Disk: cfg.Host.Disk(), PhoneClaim: shard.PhoneDeadlines.Claim,
 		Deadlines: n.deadlines(), AskHeights: cfg.Chain.Lookout() != nil, ShortOfSpace: cfg.Host.ShortOfSpace, DateUnknown: cfg.Host.DateUnknown, Glances: cfg.Glances,
 		SettleEvery: cfg.SettleEvery, KeepsReserve: cfg.AnchorReserve > 0, Accept: cfg.Accept, NoHistory: cfg.NoHistory, Observer: n.observe, Log: cfg.Log, Meters: n.meters,

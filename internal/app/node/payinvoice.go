@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/htlcswitch"
 	"harborlane.example/spliced/internal/invoice"
 	"harborlane.example/spliced/internal/ln"
@@ -21,6 +22,8 @@ type PayInvoice struct {
 	FeeLimit ln.Msat
 	NoFee    bool
 	Channel  ln.ShortID
+	// TrustHub lets a hub find the route for an invoice with no amount, although it could then deliver less.
+	TrustHub bool
 }
 
 // DecodeInvoice reads an invoice of any network's.
@@ -61,11 +64,9 @@ func (n *Node) PayInvoice(ctx context.Context, r *PayInvoice) (*op.Payment, erro
 	return n.pay(ctx, arrived, *pay, err)
 }
 
-// PaymentQuote is what a payment would cost.
-type PaymentQuote struct{ Amount, Fee ln.Msat }
-
-// QuotePayment prices the first route that one of our channels could begin now, or else once it is online.
-func (n *Node) QuotePayment(ctx context.Context, r *PayInvoice) (*PaymentQuote, error) {
+// QuotePayment prices the first route that one of our channels could begin now, or else once it is online. If no
+// hint will do, it prices the parts, the trampoline or the routes through the network that would be tried next.
+func (n *Node) QuotePayment(ctx context.Context, r *PayInvoice) (*op.PaymentQuote, error) {
 	pay, err := n.payFor(ctx, r)
 	if err == nil {
 		err = n.checkPay(pay)
@@ -73,8 +74,8 @@ func (n *Node) QuotePayment(ctx context.Context, r *PayInvoice) (*PaymentQuote, 
 	if err != nil {
 		return nil, err
 	}
-	refusal := op.Errorf(op.NoRoute, "no open channel leads to the payee or to the start of one of its route hints")
-	var later *PaymentQuote
+	refusal := htlc.ErrNoChannel
+	var later *op.PaymentQuote
 	for _, way := range htlcswitch.Ways(n.ID(), pay) {
 		channels, err := n.ListChannels(ctx, &op.ListChannels{Alias: way.Channel, Peer: way.Peer, Live: true})
 		if err != nil {
@@ -82,7 +83,7 @@ func (n *Node) QuotePayment(ctx context.Context, r *PayInvoice) (*PaymentQuote, 
 		}
 		for _, c := range channels {
 			if c.Status == op.ChannelOpen && c.Spendable+c.Arriving >= pay.Amount+way.Fee {
-				quote := &PaymentQuote{pay.Amount, way.Fee}
+				quote := &op.PaymentQuote{Amount: pay.Amount, Fee: way.Fee, Parts: 1}
 				if c.Online {
 					return quote, nil
 				}
@@ -95,7 +96,21 @@ func (n *Node) QuotePayment(ctx context.Context, r *PayInvoice) (*PaymentQuote, 
 	if later != nil {
 		return later, nil
 	}
-	return nil, refusal
+	return call[op.PaymentQuote](ctx, n, n.shardOf(pay.Hash[:]), &op.QuotePay{Pay: *pay, Failure: *refusal})
+}
+
+// outlets lists the channels of a node whose payments' shards cannot see them all. A hub needs none.
+func (n *Node) outlets(ctx context.Context) (outlets []op.Outlet, err error) {
+	if n.cfg.Coordinator || n.cfg.Shards == 1 {
+		return nil, nil
+	}
+	channels, err := n.ListChannels(ctx, &op.ListChannels{Live: true})
+	for _, c := range channels {
+		if c.Status == op.ChannelOpen {
+			outlets = append(outlets, c.Outlet())
+		}
+	}
+	return outlets, err
 }
 
 // payFor returns the payment even with an error, unless the request is malformed. A late retry must hear the truth, and
@@ -115,7 +130,7 @@ func (n *Node) payFor(ctx context.Context, r *PayInvoice) (*op.Pay, error) {
 	pay := &op.Pay{
 		Key: r.Key, Payee: inv.Payee, Hash: inv.Hash, Amount: cmp.Or(inv.Amount, r.Amount), Secret: inv.Secret,
 		Metadata: inv.Metadata, FinalDelta: inv.FinalDelta, Hints: inv.Hints, FeeLimit: r.FeeLimit, NoFee: r.NoFee, Channel: r.Channel,
-		Issued: inv.Created.Unix(),
+		Issued: inv.Created.Unix(), MultiPart: inv.TakesParts(), NeedsTrust: inv.Amount == 0 && !r.TrustHub,
 	}
 	if err != nil {
 		return pay, err
@@ -128,6 +143,9 @@ func (n *Node) payFor(ctx context.Context, r *PayInvoice) (*op.Pay, error) {
 	}
 	if inv.TakesShortOnions() {
 		pay.ShortOnion, err = n.usesShortOnions(ctx)
+	}
+	if err == nil {
+		pay.Outlets, err = n.outlets(ctx)
 	}
 	return pay, err
 }

@@ -32,3 +32,11 @@ func (n *Node) FailedHere() map[op.Code]uint64 {
 	}
 	return causes
 }
+
+// CountedHere is the same for an event of the payments that are sent in parts.
+func (n *Node) CountedHere(e meter.Event) (count uint64) {
+	for i := range n.meters {
+		count += n.meters[i].Counted(e)
+	}
+	return count
+}

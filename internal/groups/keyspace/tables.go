@@ -44,6 +44,9 @@ var (
 	PrunedPayments  = owned("hp", hashAt(0))       // hash. The prefix alone is a shared flag, set by the first pruning
 	PrunedInvoices  = owned("hq", hashAt(0))       // hash
 	ShortIDs        = owned("hn", hashOfKey)       // the short channel id of a confirmed funding
+	Relays          = owned("ht", aliasAt(0))      // alias, the id of the incoming HTLC
+	PaymentParts    = owned("hm", hashAt(0))       // hash
+	PaidParts       = local("hd")                  // the height by which the payment has expired, the origin of its part
 	Parked          = owned("W", aliasOrNodeAt(8)) // serial number, and the alias or else the node id that it is for
 )
 

@@ -14,6 +14,7 @@ import (
 	"harborlane.example/spliced/internal/lsps"
 	"harborlane.example/spliced/internal/meter"
 	"harborlane.example/spliced/internal/network/named"
+	"harborlane.example/spliced/internal/network/route"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/peer"
 	"harborlane.example/spliced/internal/recovery"
@@ -53,6 +54,9 @@ type Config struct {
 	Announce func(...lnwire.Message)
 	// SetRoom, if set, is kept told what each channel to a routing peer can send. It must not block.
 	SetRoom func(peer ln.NodeID, channels []ln.Msat)
+	// Routes finds paths through the network, on a hub. Trampoline is its price for doing so for a peer, or zero if it does not.
+	Routes     route.Finder
+	Trampoline ln.Policy
 	// Sell, if set, has a hub sell channels and inbound capacity.
 	Sell *lsps.Terms
 	// HoldFor is how long a forwarded payment waits for a peer that is offline.

@@ -42,6 +42,9 @@ func (s *shard) ended(e *entry, origin []byte, o htlc.Outcome) {
 
 // carries reports whether a forward is under way here already: an override has taken back only its payer's shard.
 func carries(e *entry, o htlc.Offer) bool {
+	if htlc.IsPart(o.Origin) && channel.MayHavePaid(e.Channel, o.Origin) { // Each restore repeats such a payment's doubtful offers.
+		return true
+	}
 	return e.Carries(o.Origin) || slices.ContainsFunc(e.remote.parked, func(p *parked) bool { return htlc.SameOrigin(p.offer.Origin, o.Origin) })
 }
 

@@ -59,7 +59,7 @@ func (s *shard) act(e *entry, event events.Event) {
 	case *events.Untold:
 		s.htlcSwitch.Disown((*htlc.Unclaimable)(ev))
 	case *events.PaidOut:
-		s.htlcSwitch.PaidOut(ev.Preimage, ev.Amount.Msat(), ev.Output != wire.OutPoint{})
+		s.htlcSwitch.PaidOut(e.Peer, ev.Preimage, ev.Amount.Msat(), ev.Output != wire.OutPoint{})
 	case *events.TimedOut:
 		s.htlcSwitch.ShareTimeout(onchain.Timeout(*ev))
 	case *events.FoundPayer:

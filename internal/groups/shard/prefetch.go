@@ -124,9 +124,9 @@ func warm(list []*entry) {
 // shareInit has peers that say the same of themselves share one copy, which then stays in the cache.
 func (s *shard) shareInit(m *lnwire.Init) *lnwire.Init {
 	usual := s.usualInit
-	if usual == nil || usual.Coordinator != m.Coordinator || usual.Version != m.Version ||
+	if usual == nil || usual.Coordinator != m.Coordinator || usual.Version != m.Version || usual.Trampoline != m.Trampoline ||
 		!usual.Features.Equal(m.Features) || !usual.GlobalFeatures.Equal(m.GlobalFeatures) {
-		s.usualInit = &lnwire.Init{Features: m.Features, GlobalFeatures: m.GlobalFeatures, Coordinator: m.Coordinator, Version: m.Version}
+		s.usualInit = &lnwire.Init{Features: m.Features, GlobalFeatures: m.GlobalFeatures, Coordinator: m.Coordinator, Version: m.Version, Trampoline: m.Trampoline}
 	}
 	return s.usualInit
 }

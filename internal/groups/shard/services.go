@@ -75,6 +75,7 @@ func (s *shard) startServices(old bool) {
 	}
 	s.market.tellUnpaid()
 	r.OnStep(service.Prepare, s.htlcSwitch.Tick)
+	service.OnEvent(r, s.htlcSwitch.Found)
 	s.buyer = liquidity.StartBuyer(r, s.env, &s.shared, &s.market)
 	s.survey.start(r)
 	s.firstHops.start(r)

@@ -99,6 +99,7 @@ func Start(cfg Config) group.Start {
 		s.htlcSwitch = htlcswitch.New(env, s.box, (*links)(s), htlcswitch.Config{
 			Ring: cfg.Ring, Shards: cfg.Shards, Chain: s.shared.Chain, Policy: cfg.Policy, FinalDelta: cfg.Deadlines.Claim, Observer: cfg.Observer, Log: cfg.Log,
 			Imprint: cfg.Disk.Imprint, Refusals: s.refusals, Feed: s.feed, Meter: s.meter, ShortOfSpace: cfg.ShortOfSpace, DateUnknown: cfg.DateUnknown, Forwards: cfg.forwards(),
+			Hub: cfg.Coordinator, Routes: cfg.Routes, RoutingPeers: cfg.Named.Routing(), Trampoline: cfg.Trampoline,
 		})
 		s.shared.Policies, s.shared.Named, s.shared.DateUnknown = s.htlcSwitch.Policies(), cfg.Named, cfg.DateUnknown
 		if cfg.forwards() {
@@ -113,10 +114,12 @@ func Start(cfg Config) group.Start {
 		s.pager.start(&s.services, s.dialer.start)
 		s.htlcSwitch.Resume()
 		old := s.trust.EnterEpoch()
-		if old && !s.trust.Alone {
+		s.startServices(old)
+		if old && s.trust.Alone {
+			s.htlcSwitch.MayBeRestored()
+		} else if old {
 			s.htlcSwitch.Overridden()
 		}
-		s.startServices(old)
 		s.recallOnions()
 		return s
 	})

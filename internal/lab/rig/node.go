@@ -46,6 +46,8 @@ type Options struct {
 	Sell        *lsps.Terms
 	Strangers   risk.Strangers
 	Named       named.Peers
+	// Trampoline is a hub's price for a relay.
+	Trampoline ln.Policy
 	// Alone makes it a node of one machine, which doubts its disk after a restart.
 	Alone         bool
 	AnchorReserve ln.Sat
@@ -148,7 +150,7 @@ func (w *World) Node(name string, o Options) *Node {
 		SettleEvery: o.SettleEvery, Sell: o.Sell, Strangers: o.Strangers, Named: o.Named, Announce: n.announce, PhoneClaim: o.PhoneClaim, AlwaysOn: o.AlwaysOn,
 		Recall: func(_ ln.NodeID, _ []string, served string) { n.Recalled = served },
 		Learn:  func(id ln.NodeID, addrs []string) { n.Learned[id] = addrs }, Saved: n.checkSaved, Skipped: n.checkSkipped, KeepsReserve: o.AnchorReserve > 0,
-		AskHeights: o.Watchful, KeysByPeer: o.KeysByPeer, Crowded: o.Crowded, EvictAfter: cmp.Or(o.EvictAfter, shard.EvictAtOnce), Deadlines: o.Deadlines,
+		AskHeights: o.Watchful, KeysByPeer: o.KeysByPeer, Crowded: o.Crowded, EvictAfter: cmp.Or(o.EvictAfter, shard.EvictAtOnce), Deadlines: o.Deadlines, Trampoline: o.Trampoline,
 	}
 	n.Groups = append(n.Groups, n.Mail.Add(group.Control, func(env group.Env) group.App {
 		return control.Start(control.Config{
@@ -179,7 +181,7 @@ func (n *Node) prefer(id ln.NodeID, preferred bool) {
 }
 
 func (n *Node) init() *lnwire.Init {
-	return &lnwire.Init{Features: n.Features, Coordinator: n.Hub, Version: lnwire.OurVersion}
+	return &lnwire.Init{Features: n.Features, Coordinator: n.Hub, Trampoline: n.Trampoline, Version: lnwire.OurVersion}
 }
 
 func (n *Node) observe(event any) {
@@ -318,7 +320,7 @@ func (n *Node) Channels() (channels []op.Channel) {
 // onDisk asks a copy of a shard that has only its committed records, and sees no chain.
 func (n *Node) onDisk(g *grouptest.Group) *grouptest.Group {
 	cfg := n.shard
-	cfg.Prefer, cfg.Learn, cfg.Recall = nil, nil, nil
+	cfg.Prefer, cfg.Learn, cfg.Recall, cfg.Routes = nil, nil, nil, nil
 	cfg.Observer, cfg.Log, cfg.Chain = nil, nil, &view{Source: n.view.Source, node: &Node{Mute: true}, blindAt: &chain.Cursor{}}
 	return grouptest.New(0).NewNode().Add(g.Env().Self(), func(env group.Env) group.App {
 		for _, key := range g.Keys("") {

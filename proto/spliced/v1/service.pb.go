@@ -2607,6 +2607,7 @@ type QuotePaymentRequest struct {
 	Invoice       string `protobuf:"bytes,1,opt,name=invoice,proto3" json:"invoice,omitempty"`
 	AmountMsat    int64  `protobuf:"varint,2,opt,name=amount_msat,json=amountMsat,proto3" json:"amount_msat,omitempty"`
 	Channel       string `protobuf:"bytes,3,opt,name=channel,proto3" json:"channel,omitempty"`
+	TrustHub      bool   `protobuf:"varint,4,opt,name=trust_hub,json=trustHub,proto3" json:"trust_hub,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2662,11 +2663,22 @@ func (x *QuotePaymentRequest) GetChannel() string {
 	return ""
 }
 
+func (x *QuotePaymentRequest) GetTrustHub() bool {
+	if x != nil {
+		return x.TrustHub
+	}
+	return false
+}
+
 type QuotePaymentResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	AmountMsat int64                  `protobuf:"varint,1,opt,name=amount_msat,json=amountMsat,proto3" json:"amount_msat,omitempty"`
 	// To pay no more than this, send it as fee_limit_msat.
-	FeeMsat       int64 `protobuf:"varint,2,opt,name=fee_msat,json=feeMsat,proto3" json:"fee_msat,omitempty"`
+	FeeMsat int64 `protobuf:"varint,2,opt,name=fee_msat,json=feeMsat,proto3" json:"fee_msat,omitempty"`
+	// How many HTLCs this node would send.
+	Parts int32 `protobuf:"varint,3,opt,name=parts,proto3" json:"parts,omitempty"`
+	// The hub would find the route, and learn the payee and the invoice's secret.
+	Trampoline    bool `protobuf:"varint,4,opt,name=trampoline,proto3" json:"trampoline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2713,6 +2725,20 @@ func (x *QuotePaymentResponse) GetFeeMsat() int64 {
 		return x.FeeMsat
 	}
 	return 0
+}
+
+func (x *QuotePaymentResponse) GetParts() int32 {
+	if x != nil {
+		return x.Parts
+	}
+	return 0
+}
+
+func (x *QuotePaymentResponse) GetTrampoline() bool {
+	if x != nil {
+		return x.Trampoline
+	}
+	return false
 }
 
 type PruneHistoryRequest struct {
@@ -2877,7 +2903,9 @@ type PayInvoiceRequest struct {
 	// The only one of our channels to use, if set.
 	Channel string `protobuf:"bytes,5,opt,name=channel,proto3" json:"channel,omitempty"`
 	// Optional: "first", or the attempt_token of this request's last failure.
-	AttemptToken  string `protobuf:"bytes,6,opt,name=attempt_token,json=attemptToken,proto3" json:"attempt_token,omitempty"`
+	AttemptToken string `protobuf:"bytes,6,opt,name=attempt_token,json=attemptToken,proto3" json:"attempt_token,omitempty"`
+	// Lets the hub find the route for an invoice that has no amount. A dishonest hub could then deliver less, and keep the rest.
+	TrustHub      bool `protobuf:"varint,7,opt,name=trust_hub,json=trustHub,proto3" json:"trust_hub,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2952,6 +2980,13 @@ func (x *PayInvoiceRequest) GetAttemptToken() string {
 		return x.AttemptToken
 	}
 	return ""
+}
+
+func (x *PayInvoiceRequest) GetTrustHub() bool {
+	if x != nil {
+		return x.TrustHub
+	}
+	return false
 }
 
 type PayInvoiceResponse struct {
@@ -5258,16 +5293,21 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	" \x03(\v2\x15.spliced.v1.RouteHintR\n" +
 	"routeHints\"1\n" +
 	"\tRouteHint\x12$\n" +
-	"\x04hops\x18\x01 \x03(\v2\x10.spliced.v1.HintR\x04hops\"j\n" +
+	"\x04hops\x18\x01 \x03(\v2\x10.spliced.v1.HintR\x04hops\"\x87\x01\n" +
 	"\x13QuotePaymentRequest\x12\x18\n" +
 	"\ainvoice\x18\x01 \x01(\tR\ainvoice\x12\x1f\n" +
 	"\vamount_msat\x18\x02 \x01(\x03R\n" +
 	"amountMsat\x12\x18\n" +
-	"\achannel\x18\x03 \x01(\tR\achannel\"R\n" +
+	"\achannel\x18\x03 \x01(\tR\achannel\x12\x1b\n" +
+	"\ttrust_hub\x18\x04 \x01(\bR\btrustHub\"\x88\x01\n" +
 	"\x14QuotePaymentResponse\x12\x1f\n" +
 	"\vamount_msat\x18\x01 \x01(\x03R\n" +
 	"amountMsat\x12\x19\n" +
-	"\bfee_msat\x18\x02 \x01(\x03R\afeeMsat\"I\n" +
+	"\bfee_msat\x18\x02 \x01(\x03R\afeeMsat\x12\x14\n" +
+	"\x05parts\x18\x03 \x01(\x05R\x05parts\x12\x1e\n" +
+	"\n" +
+	"trampoline\x18\x04 \x01(\bR\n" +
+	"trampoline\"I\n" +
 	"\x13PruneHistoryRequest\x122\n" +
 	"\x06before\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x06before\"f\n" +
 	"\x14PruneHistoryResponse\x12\x1a\n" +
@@ -5275,7 +5315,7 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\binvoices\x18\x02 \x01(\x03R\binvoices\x12\x16\n" +
 	"\x06events\x18\x03 \x01(\x03R\x06events\"C\n" +
 	"\x12GetInvoiceResponse\x12-\n" +
-	"\ainvoice\x18\x01 \x01(\v2\x13.spliced.v1.InvoiceR\ainvoice\"\xf4\x01\n" +
+	"\ainvoice\x18\x01 \x01(\v2\x13.spliced.v1.InvoiceR\ainvoice\"\x91\x02\n" +
 	"\x11PayInvoiceRequest\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x18\n" +
 	"\ainvoice\x18\x02 \x01(\tR\ainvoice\x12\x1f\n" +
@@ -5283,7 +5323,8 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"amountMsat\x12)\n" +
 	"\x0efee_limit_msat\x18\x04 \x01(\x03H\x00R\ffeeLimitMsat\x88\x01\x01\x12\x18\n" +
 	"\achannel\x18\x05 \x01(\tR\achannel\x12#\n" +
-	"\rattempt_token\x18\x06 \x01(\tR\fattemptTokenB\x11\n" +
+	"\rattempt_token\x18\x06 \x01(\tR\fattemptToken\x12\x1b\n" +
+	"\ttrust_hub\x18\a \x01(\bR\btrustHubB\x11\n" +
 	"\x0f_fee_limit_msat\"C\n" +
 	"\x12PayInvoiceResponse\x12-\n" +
 	"\apayment\x18\x01 \x01(\v2\x13.spliced.v1.PaymentR\apayment\"\x98\x02\n" +

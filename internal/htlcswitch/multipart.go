@@ -1,0 +1,149 @@
+package htlcswitch
+
+import (
+	"slices"
+
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/payer"
+)
+
+// A payment of ours first tries its hints, whole and one at a time, which is all that it takes inside a hub. This
+// file decides whether the Payer takes over after that, and joins the two.
+
+// orderFor returns what the Payer should try for a payment that no hint has carried, or else the failure to report.
+func (sw *Switch) orderFor(pay *op.Pay, failure *op.Error) (*payer.Order, *op.Error) {
+	to := recipient(pay, sw.channels.Height())
+	to.ShortOnion = false
+	var nearby payer.Nearby
+	search := sw.payer.Searches() && pay.Channel == 0 && (failure.Code == op.NotFound || !insideHub(pay) || pay.Hints[0][0].Node != sw.id)
+	switch {
+	case search:
+	case sw.cfg.Hub:
+		if failure.Code == op.InsufficientFunds && to.MultiPart && pay.Channel == 0 {
+			nearby = payer.Nearby{Ways: payer.WaysTo(sw.id, &to)}.Halved(pay.Amount)
+		}
+	default:
+		nearby, failure = sw.nearbyFor(pay, &to, failure)
+	}
+	if !search && len(nearby.Ways) == 0 {
+		return nil, reported(failure)
+	}
+	order := &payer.Order{To: to, FeeLimit: feeLimit(pay), MaxExpiry: uint32(sw.channels.Height()) + MaxExpiry, Nearby: nearby}
+	if failure.Code != op.InsufficientFunds || sw.cfg.Hub {
+		order.Failure = failure
+	}
+	return order, nil
+}
+
+// nearbyFor is orderFor's choice on a node that is no hub.
+func (sw *Switch) nearbyFor(pay *op.Pay, to *payer.Recipient, failure *op.Error) (none payer.Nearby, _ *op.Error) {
+	ours, theirs := failure.Code == op.InsufficientFunds, failure.Code == op.Unavailable && len(pay.Hints) > 1
+	splits := to.MultiPart && (ours || theirs)
+	detours := !insideHub(pay) && len(pay.Hints) > 0 && (failure.Code == op.Unavailable || failure.Code == op.PeerOffline || failure.Code == op.NoRoute)
+	if failure.Code != op.NotFound && !splits && !detours {
+		return none, failure
+	}
+	outlets := sw.outlets(pay)
+	hinted := payer.Hinted(sw.id, to, outlets)
+	switch halved := hinted.Halved(pay.Amount); {
+	case splits && ours && len(outlets) > 1:
+		return hinted, failure
+	case splits && theirs && len(halved.Ways) > 0:
+		return halved, failure
+	case failure.Code != op.NotFound && !detours:
+		return none, failure
+	}
+	trampolines, refusal := payer.Trampolines(pay, outlets)
+	if refusal != nil && failure.Code == op.NotFound {
+		failure = refusal
+	}
+	return trampolines, failure
+}
+
+// insideHub reports whether all of a payment's hints are a spliced hub's private channels to the payee, so that no detour could help.
+func insideHub(pay *op.Pay) bool {
+	return len(pay.Hints) > 0 && !slices.ContainsFunc(pay.Hints, func(hint []ln.Hop) bool {
+		if len(hint) != 1 {
+			return true
+		}
+		_, alias := hint[0].Channel.Shard()
+		return !alias && !hint[0].Channel.IsOrder()
+	})
+}
+
+// outlets lists the channels that a payment may use.
+func (sw *Switch) outlets(pay *op.Pay) []op.Outlet {
+	outlets := slices.Clone(pay.Outlets)
+	if outlets == nil {
+		outlets = sw.channels.Outlets()
+	}
+	return slices.DeleteFunc(outlets, func(o op.Outlet) bool { return pay.Channel != 0 && o.Channel != pay.Channel })
+}
+
+func reported(failure *op.Error) *op.Error {
+	if failure.Code == op.NotFound {
+		return payer.ErrNoWay
+	}
+	return failure
+}
+
+func (sw *Switch) quote(c *group.Call, q *op.QuotePay) {
+	order, refusal := sw.orderFor(&q.Pay, &q.Failure)
+	switch {
+	case refusal != nil:
+		c.Reply(refusal)
+	case len(order.Nearby.Ways) == 0:
+		sw.payer.Quote(c, order)
+	default:
+		c.Reply(order.Nearby.Quote(&order.To))
+	}
+}
+
+// Found takes the answer of a route search.
+func (sw *Switch) Found(s *payer.Search) { sw.payer.Found(s) }
+
+// payerHost is the Switch as its Payer sees it.
+type payerHost Switch
+
+func (h *payerHost) Unable() *op.Error   { return (*Switch)(h).unable() }
+func (h *payerHost) ExpiryDelta() uint16 { return h.policies.LeastExpiryDelta(h.env.Now()) }
+
+func (h *payerHost) Offer(o *htlc.Offer) *op.Error {
+	sw := (*Switch)(h)
+	if !htlc.IsForward(o.Origin) && !o.Doubtful {
+		if err := sw.barred(payer.Route{Channel: o.Channel, Payee: o.Peer}, false); err != nil {
+			return err
+		}
+	}
+	return sw.offer(o)
+}
+
+func (h *payerHost) MayRelay(channel ln.ShortID, id uint64) bool {
+	return h.channels.MayRelay(channel, id)
+}
+
+func (h *payerHost) Resolve(channel ln.ShortID, id uint64, o htlc.Outcome) {
+	h.channels.Resolve(channel, id, o)
+}
+
+func (h *payerHost) Inquire(q payer.Inquiry) { (*Switch)(h).tellAll((*partInquiry)(&q)) }
+
+func (h *payerHost) Ended(hash ln.Hash, e payer.Ending) {
+	sw, p := (*Switch)(h), load[payment](h.env, hashKey(keyspace.Payments, hash))
+	switch {
+	case p == nil || p.Status == op.PaymentSucceeded:
+	case e.Preimage != nil:
+		p.Preimage, p.Failure, p.Fee = *e.Preimage, nil, max(0, e.Sent-p.Amount)
+		sw.finish(p, op.PaymentSucceeded)
+	case e.Failure.Code != op.OutcomeUnknown:
+		p.Failure = reported(e.Failure)
+		sw.finish(p, op.PaymentFailed)
+	case p.Status != op.PaymentUnknown:
+		p.Failure = e.Failure
+		sw.finish(p, op.PaymentUnknown)
+	}
+}

@@ -1,0 +1,117 @@
+package htlcswitch
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/feed"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/payer"
+)
+
+// This file is what the shard of a part's channel does for the shard of its payment.
+
+type (
+	// partResult goes to the shard of the payment.
+	partResult struct {
+		Origin  []byte
+		Outcome htlc.Outcome
+	}
+	// partInquiry goes to every shard, and partReply answers it.
+	partInquiry payer.Inquiry
+	partReply   payer.Inquiry
+)
+
+func (*partResult) betweenSwitches()  {}
+func (*partInquiry) betweenSwitches() {}
+func (*partReply) betweenSwitches()   {}
+
+func (r *partResult) Walk(w *codec.Walker) {
+	codec.Bytes(w, &r.Origin)
+	r.Outcome.Walk(w)
+}
+
+func init() {
+	codec.Register(codec.Messages{370: &partResult{}, 371: &partInquiry{}, 372: &partReply{}})
+	keyspace.Declare(keyspace.PaidParts, keyspace.Bytes("a preimage"))
+}
+
+// carrier reports on the parts that this shard's channels carry.
+type carrier struct {
+	sw *Switch
+	// inquiries wait until the channels have reported all that this Step has ended.
+	inquiries []payer.Inquiry
+	// pruning says that the preimages of expired payments may be left.
+	pruning bool
+}
+
+func (sw *Switch) shardOfPayment(id htlc.PaymentID) group.Index {
+	if !id.IsRelay() {
+		return sw.shardOf(id.Hash[:])
+	}
+	to, _ := sw.shardOfAlias(id.Channel)
+	return to
+}
+
+func paidPartsAt(horizon uint32) []byte {
+	return binary.BigEndian.AppendUint32([]byte(keyspace.PaidParts), horizon)
+}
+
+// ended keeps a preimage until its payment expires, since an override may take back the shard that it is mailed to.
+func (c *carrier) ended(origin []byte, o htlc.Outcome) {
+	sw, part := c.sw, htlc.ReadPart(origin)
+	to := sw.shardOfPayment(part.Of)
+	if o.Preimage != nil && to != sw.env.Self() {
+		sw.env.Put(append(paidPartsAt(part.Horizon), origin...), o.Preimage[:])
+	}
+	sw.deliver(to, &partResult{Origin: origin, Outcome: o})
+}
+
+func (c *carrier) tick() {
+	inquiries := c.inquiries
+	c.inquiries = nil
+	for _, q := range inquiries {
+		c.answer(q)
+	}
+	if c.pruning {
+		c.prune()
+	}
+}
+
+func (c *carrier) behind() bool { return len(c.inquiries) > 0 || c.pruning }
+
+func (c *carrier) answer(q payer.Inquiry) {
+	sw, head := c.sw, paidPartsAt(q.Horizon)
+	var results []*partResult
+	sw.env.Scan(append(head, q.Payment.Prefix()...), nil, func(key, value []byte) bool {
+		results = append(results, &partResult{Origin: bytes.Clone(key[len(head):]), Outcome: htlc.Outcome{Preimage: new(ln.Preimage(value))}})
+		return true
+	})
+	to := sw.shardOfPayment(q.Payment)
+	for _, r := range results {
+		sw.deliver(to, r)
+	}
+	q.Carried = sw.channels.CarriesPartOf(q.Payment)
+	sw.deliver(to, (*partReply)(&q))
+}
+
+// prune takes one batch.
+func (c *carrier) prune() {
+	env, end := c.sw.env, paidPartsAt(uint32(max(0, c.sw.channels.Height())))
+	var keys [][]byte
+	env.Scan([]byte(keyspace.PaidParts), nil, func(key, _ []byte) bool {
+		expired := bytes.Compare(key, end) < 0
+		if expired {
+			keys = append(keys, bytes.Clone(key))
+		}
+		return expired && len(keys) < feed.PruneBatch
+	})
+	for _, key := range keys {
+		env.Delete(key)
+	}
+	c.pruning = len(keys) == feed.PruneBatch
+}

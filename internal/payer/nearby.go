@@ -1,0 +1,203 @@
+package payer
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/network/route"
+	"harborlane.example/spliced/internal/op"
+)
+
+// Nearby is the routes that need no graph: to a peer, along a hint that begins at a peer, or through a trampoline.
+// They are all that a phone has.
+type Nearby struct {
+	Ways []Way `cbor:"1,keyasint,omitempty"`
+	// Outlets are our channels as they were when the payment began. A hub has too many to list, and leaves the
+	// choice to the peer's shard.
+	Outlets []op.Outlet `cbor:"2,keyasint,omitempty"`
+}
+
+// Way is one such route.
+type Way struct {
+	Route Route `cbor:"1,keyasint,omitzero"`
+	// Most is the largest part that is worth trying.
+	Most ln.Msat `cbor:"2,keyasint,omitzero"`
+	// Parallel says that several hints name these nodes. A node forwards over any of its channels to the next, so
+	// parts may fit where the whole does not.
+	Parallel bool `cbor:"3,keyasint,omitzero"`
+	// Repriced says that a hop has asked for other terms. It may do so once.
+	Repriced bool `cbor:"4,keyasint,omitzero"`
+}
+
+// WaysTo lists what a recipient's hints offer, and then the payee as a direct peer.
+func WaysTo(self ln.NodeID, to *Recipient) (ways []Way) {
+	for _, hint := range to.Hints {
+		us := slices.IndexFunc(hint, func(hop ln.Hop) bool { return hop.Node == self })
+		r := Route{Hops: hint[us+1:], Payee: to.Payee}
+		if i := indexOf(ways, r); i >= 0 {
+			ways[i].Parallel = true
+		} else {
+			ways = append(ways, Way{Route: r, Most: ln.MaxMoney.Msat()})
+		}
+	}
+	if direct := (Route{Payee: to.Payee}); indexOf(ways, direct) < 0 {
+		ways = append(ways, Way{Route: direct, Most: ln.MaxMoney.Msat()})
+	}
+	return ways
+}
+
+// indexOf finds the way through the same nodes as r.
+func indexOf(ways []Way, r Route) int {
+	return slices.IndexFunc(ways, func(w Way) bool {
+		return w.Route.Trampoline == r.Trampoline && slices.EqualFunc(w.Route.Hops, r.Hops, func(a, b ln.Hop) bool { return a.Node == b.Node })
+	})
+}
+
+// halve lowers Most after a part has not fitted, and reports whether smaller ones are worth trying.
+func (w *Way) halve(failed ln.Msat) bool {
+	w.Most = min(w.Most, (failed+1)/2)
+	return w.Parallel && w.Most >= route.MinPart
+}
+
+// learn takes the failure of a part, and reports whether it was only a request for other terms.
+func (n *Nearby) learn(pt *part, s Setback) (repriced bool) {
+	if s.Hop == route.OwnHop && pt.Route.Channel != 0 {
+		for i, o := range n.Outlets {
+			if o.Channel == pt.Route.Channel {
+				n.Outlets[i].Now, n.Outlets[i].Soon = 0, 0
+			}
+		}
+		return false
+	}
+	i := indexOf(n.Ways, pt.Route)
+	if i < 0 {
+		return false
+	}
+	w, usable := &n.Ways[i], false
+	switch {
+	case s.kind == route.NoLiquidity:
+		usable = w.halve(pt.Delivered)
+	case s.Terms == nil:
+	case w.Route.Hops[s.Hop].Policy != pt.Route.Hops[s.Hop].Policy: // Another part has brought the new terms.
+		return true
+	case !w.Repriced:
+		w.Route.Hops, w.Repriced = slices.Clone(w.Route.Hops), true
+		w.Route.Hops[s.Hop].Policy = *s.Terms
+		return true
+	}
+	if !usable {
+		n.Ways = slices.Delete(n.Ways, i, i+1)
+	}
+	return false
+}
+
+// plan divides an amount into legs, beside the parts that are in flight. It returns neither legs nor a refusal if there is no way
+// left. It plans all of the amount or nothing, since a payee holds the parts of an incomplete payment for a minute.
+func (n *Nearby) plan(amount, feeLimit ln.Msat, maxParts int, inFlight []*part) ([]leg, *op.Error) {
+	if len(n.Ways) == 0 {
+		return nil, nil
+	}
+	legs, fee := n.divide(amount, maxParts, n.rooms(inFlight, func(o op.Outlet) ln.Msat { return o.Now }))
+	if legs == nil {
+		soon := n.rooms(inFlight, func(o op.Outlet) ln.Msat { return o.Soon })
+		legs, fee = n.divide(amount, maxParts, soon)
+		switch {
+		case legs == nil:
+			return nil, n.errInsufficient(amount, maxParts)
+		case len(legs) > 1: // A single channel can say for itself what it waits for.
+			waiting := n.Outlets[slices.IndexFunc(n.Outlets, func(o op.Outlet) bool { return o.Now < o.Soon })]
+			return legs, op.Errorf(cmp.Or(waiting.Hindrance, op.Busy), "the payment needs channel %v too, which cannot send its share yet", waiting.Channel)
+		}
+	}
+	if fee > feeLimit {
+		return nil, ErrFeeLimit(fee, feeLimit)
+	}
+	return legs, nil
+}
+
+func (n *Nearby) errInsufficient(amount ln.Msat, maxParts int) *op.Error {
+	if len(n.Outlets) == 0 {
+		return op.Errorf(op.InsufficientFunds, "the channels to the payee cannot carry %d msat", amount)
+	}
+	var most ln.Msat
+	for _, o := range n.Outlets {
+		if maxParts > 1 {
+			most += o.Soon
+		} else {
+			most = max(most, o.Soon)
+		}
+	}
+	sent, _, _ := n.Ways[0].Route.Cost(amount)
+	return op.Errorf(op.InsufficientFunds, "it takes at least %d msat, and our channels can send %d", sent, most)
+}
+
+// room is what a channel can still send. Its zero Channel stands for whichever the peer's shard picks.
+type room struct {
+	channel ln.ShortID
+	peer    ln.NodeID
+	left    ln.Msat
+}
+
+func (n *Nearby) rooms(inFlight []*part, of func(op.Outlet) ln.Msat) (rooms []room) {
+	if len(n.Outlets) == 0 {
+		for _, w := range n.Ways {
+			rooms = append(rooms, room{peer: w.Route.Node(0), left: ln.MaxMoney.Msat()})
+		}
+	}
+	for _, o := range n.Outlets {
+		r := room{o.Channel, o.Peer, of(o)}
+		for _, pt := range inFlight {
+			if pt.Route.Channel == o.Channel {
+				r.left -= pt.Sent
+			}
+		}
+		rooms = append(rooms, r)
+	}
+	return rooms
+}
+
+// leastRest keeps the last part from being too small for a hop to forward.
+const leastRest ln.Msat = 1_000_000
+
+// divide takes the largest part that fits, again and again, so that there are few. It returns nil if they do not add up.
+func (n *Nearby) divide(amount ln.Msat, maxParts int, rooms []room) (legs []leg, fee ln.Msat) {
+	for amount > 0 {
+		var best leg
+		var from *room
+		for _, w := range n.Ways {
+			for i, r := range rooms {
+				if r.peer != w.Route.Node(0) {
+					continue
+				}
+				if fits := w.Route.largest(min(amount, w.Most), r.left); fits > best.amount {
+					best, from = leg{route: w.Route, amount: fits}, &rooms[i]
+				}
+			}
+		}
+		if from == nil || len(legs) == maxParts {
+			return nil, 0
+		}
+		if best.amount < amount && amount > 2*leastRest {
+			best.amount = min(best.amount, amount-leastRest)
+		}
+		sent, _, _ := best.route.Cost(best.amount)
+		best.route.Channel = from.channel
+		from.left -= sent
+		legs, amount, fee = append(legs, best), amount-best.amount, fee+sent-best.amount
+	}
+	return legs, fee
+}
+
+// largest returns the most, up to amount, that the route delivers for what a channel can send.
+func (r Route) largest(amount, room ln.Msat) ln.Msat {
+	tooMuch := func(amount ln.Msat) bool {
+		sent, _, err := r.Cost(amount)
+		return err != nil || sent > room
+	}
+	if !tooMuch(amount) {
+		return amount
+	}
+	return ln.Msat(sort.Search(int(amount), func(i int) bool { return tooMuch(ln.Msat(i) + 1) }))
+}

@@ -1,0 +1,139 @@
+package payer
+
+import (
+	"math"
+
+	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/meter"
+	"harborlane.example/spliced/internal/network/route"
+	"harborlane.example/spliced/internal/onion"
+	"harborlane.example/spliced/internal/op"
+)
+
+// relay is what a payment has for the peer that asked us to make it.
+type relay struct {
+	// In is the amount of the incoming HTLC.
+	In      ln.Msat `cbor:"1,keyasint,omitzero"`
+	Secrets Secrets `cbor:"2,keyasint,omitzero"`
+	// Reason, if set, is the failure to answer with: the payee's refusal, or a higher price.
+	Reason []byte `cbor:"3,keyasint,omitempty"`
+}
+
+// Secrets are those of a trampoline payment's two onions.
+type Secrets struct {
+	Outer onion.Secret `cbor:"1,keyasint,omitzero"`
+	Inner onion.Secret `cbor:"2,keyasint,omitzero"`
+}
+
+// Fail returns the reason for update_fail_htlc.
+func (s Secrets) Fail(f onion.Failure) []byte { return onion.Wrap(s.Outer, onion.Fail(s.Inner, f)) }
+
+// Request is a trampoline payment that a peer has irrevocably committed to.
+type Request struct {
+	In      *htlc.Incoming
+	Payload *onion.TrampolinePayload
+	Secrets Secrets
+	// Fee is the least that we keep.
+	Fee ln.Msat
+}
+
+// Underpaid returns the failure for a request that does not pay our price, or nil.
+func (py *Payer) Underpaid(r *Request) *onion.Failure {
+	price := py.cfg.Price
+	if r.In.Amount-r.Payload.Amount < max(r.Fee, price.Fee(r.Payload.Amount)) || int64(r.In.Expiry)-int64(r.Payload.Expiry) < int64(price.ExpiryDelta) {
+		return &onion.Failure{Code: onion.TrampolineFeeOrExpiry, Price: price}
+	}
+	return nil
+}
+
+// Relay begins a payment for a peer. The hash and the limits come from its HTLC, and never from an onion.
+func (py *Payer) Relay(r *Request) {
+	in, asked := r.In, r.Payload
+	p := &payment{
+		ID: htlc.PaymentID{Channel: in.Channel, HTLC: in.ID},
+		To: Recipient{
+			Payee: asked.Payee, Hash: in.Hash, Total: asked.Payment.Total, Secret: asked.Payment.Secret, Metadata: asked.Metadata,
+			Hints: asked.Hints, MultiPart: asked.Features.Has(lnwire.BasicMPP), Expiry: asked.Expiry,
+		},
+		partSet: partSet{Deliver: asked.Amount, Budget: in.Amount - r.Fee, Horizon: in.Expiry},
+		Relay:   &relay{In: in.Amount, Secrets: r.Secrets},
+	}
+	p.Nearby.Ways = WaysTo(py.cfg.Self, &p.To)
+	py.begin(p)
+	if in.Inherited {
+		py.doubt(p)
+	}
+}
+
+// passRefusal has the payer told what the payee said. Only the height is the payee's own word.
+func (r *relay) passRefusal(f onion.Failure) {
+	passed := onion.Failure{Code: onion.PermanentNodeFailure}
+	if f.Code == onion.IncorrectDetails {
+		passed = onion.Failure{Code: f.Code, Amount: uint64(r.In), Height: f.Height}
+	}
+	r.Reason = r.Secrets.Fail(passed)
+}
+
+// The search for a price allows a route 5% and 50 sat, and the blocks that leave a payer's HTLC within two weeks.
+var widestRoute = ln.Policy{BaseFee: 50_000, FeePPM: 50_000, ExpiryDelta: 1440}
+
+func widened(q *route.Query) *route.Query {
+	q.FeeLimit, q.MaxDelta = max(q.FeeLimit, widestRoute.Fee(q.Amount)), max(q.MaxDelta, uint32(widestRoute.ExpiryDelta))
+	return q
+}
+
+// spareBlocks are added to a price, as is a quarter of its routes' fees, so that the next try has a choice of routes.
+const spareBlocks = 72
+
+// namePrice stops a relay that has no route within its limits, and has its payer told a price that has one, if any does.
+func (py *Payer) namePrice(p *payment, s *Search) {
+	if s.err != nil {
+		py.stop(p, SearchError(s.err))
+		return
+	}
+	for _, pt := range p.Parts {
+		s.paths = append(s.paths, pt.path())
+	}
+	var fees ln.Msat
+	var blocks uint32
+	for _, path := range s.paths {
+		fees, blocks = fees+path.Fee(), max(blocks, path.Delta())
+	}
+	price := py.cfg.Price
+	if short := p.Relay.In - p.Budget + fees + fees/4 - price.Fee(p.Deliver); short > 0 {
+		price.BaseFee = min(price.BaseFee+short, lnwire.MaxBaseFee)
+	}
+	blocks += max(py.margin(p)+bolt3.ClaimWindow, p.LeastSlack) + spareBlocks
+	price.ExpiryDelta = max(price.ExpiryDelta, uint16(min(blocks, math.MaxUint16)))
+	p.Relay.Reason = p.Relay.Secrets.Fail(onion.Failure{Code: onion.TrampolineFeeOrExpiry, Price: price})
+	py.cfg.Meter.Count(meter.RelayRepriced)
+	py.stop(p, op.Errorf(op.NoRoute, "every route costs more than the payer has paid"))
+}
+
+// endRelay books a relay that was paid, and fails the incoming HTLC of one that was not.
+func (py *Payer) endRelay(p *payment) {
+	if p.Preimage != nil {
+		py.cfg.Feed.Forwarded(p.spent(), p.Relay.In-p.spent())
+		py.cfg.Meter.Count(meter.RelaySettled)
+		return
+	}
+	reason := p.Relay.Reason
+	if reason == nil {
+		reason = p.Relay.Secrets.Fail(relayFailure(p.Failure.Code))
+	}
+	py.host.Resolve(p.ID.Channel, p.ID.HTLC, htlc.Outcome{Reason: reason})
+	py.cfg.Meter.Count(meter.RelayFailed)
+}
+
+var causes = map[op.Code]onion.Cause{op.Paused: onion.CausePaused, op.PeerOffline: onion.CauseOffline, op.Busy: onion.CauseBusy}
+
+// relayFailure tells a payer whether to try again. It says nothing of our balances or routes.
+func relayFailure(code op.Code) onion.Failure {
+	if code == op.NoRoute || code == op.NotFound || code == op.Invalid {
+		return onion.Failure{Code: onion.UnknownNextTrampoline}
+	}
+	return onion.Failure{Code: onion.TemporaryTrampolineFailure, Cause: causes[code]}
+}

@@ -1,0 +1,172 @@
+package payer
+
+import (
+	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/ledger"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/meter"
+	"harborlane.example/spliced/internal/network/route"
+	"harborlane.example/spliced/internal/op"
+)
+
+// Result takes the outcome of a part, from the shard of its channel. A repeat changes nothing.
+func (py *Payer) Result(origin htlc.Part, o htlc.Outcome) {
+	p := py.payments[origin.Of]
+	switch {
+	case p == nil:
+		if o.Preimage != nil {
+			py.passOn(origin.Of, Ending{Preimage: o.Preimage, Sent: origin.Amount})
+		}
+		return
+	case p.isPaid(origin.Number):
+		return
+	case o.Preimage != nil:
+		py.partPaid(p, origin, o.Preimage)
+	case p.Relay == nil && o.Local != nil && o.Local.Code == op.OutcomeUnknown:
+		p.adopt(origin.Number, origin.Amount).State = undecided
+		p.Stopped, p.Failure = true, o.Local
+	default:
+		if pt := p.find(origin.Number); pt != nil {
+			py.partFailed(p, pt, o)
+		}
+	}
+	p.inquiry.outdated = true
+	py.save(p)
+	py.queue(p)
+}
+
+func (py *Payer) partPaid(p *payment, origin htlc.Part, preimage *ln.Preimage) {
+	if preimage.Hash() != p.To.Hash { // A lost state had another HTLC with this id.
+		return
+	}
+	pt := p.adopt(origin.Number, origin.Amount)
+	pt.State, p.Stopped = paid, true
+	py.cfg.Meter.Count(meter.PartPaid)
+	if pt.Searched && py.Searches() {
+		py.cfg.Routes.Learn(route.Result{Payee: p.To.Payee, Path: pt.path(), Kind: route.Paid})
+	}
+	if p.Preimage == nil {
+		_, budget := p.left()
+		p.Preimage, p.Booked = preimage, max(p.Deliver, p.Budget-budget)
+		py.passOn(p.ID, Ending{Preimage: preimage, Sent: p.Booked, Parts: len(p.Parts)})
+	}
+}
+
+// passOn gives a preimage to whoever waits for it.
+func (py *Payer) passOn(id htlc.PaymentID, e Ending) {
+	if id.IsRelay() {
+		py.host.Resolve(id.Channel, id.HTLC, htlc.Outcome{Preimage: e.Preimage})
+	} else {
+		py.host.Ended(id.Hash, e)
+	}
+}
+
+// partFailed forgets a part whose money is ours again, and learns from why.
+func (py *Payer) partFailed(p *payment, pt *part, o htlc.Outcome) {
+	p.drop(func(other *part) bool { return other == pt })
+	py.cfg.Meter.Count(meter.PartFailed)
+	switch {
+	case o.OnChain || pt.State == undecided: // It is too late to try another route.
+		p.Stopped = true
+		if !p.has(undecided) && o.Local != nil {
+			p.Failure = o.Local
+		}
+	case o.Local != nil:
+		py.refused(p, pt, o.Local)
+	default:
+		s := pt.Route.Explain(&p.To, pt.Secrets, o)
+		// A pause, a sleeping peer or an overload says nothing of a channel's balance.
+		if s.kind == route.NoLiquidity && s.failure.Cause != 0 {
+			s.kind = route.ChannelDown
+		} else if pt.Searched && py.Searches() {
+			py.cfg.Routes.Learn(p.resultOf(pt, s))
+		}
+		py.avoid(p, pt, s)
+	}
+}
+
+func (p *payment) resultOf(pt *part, s Setback) route.Result {
+	return route.Result{Payee: p.To.Payee, Path: pt.path(), Hop: s.Hop, Kind: s.kind, Policy: s.Terms}
+}
+
+// refused takes the word of our own channels.
+func (py *Payer) refused(p *payment, pt *part, refusal *op.Error) {
+	s := Setback{Err: refusal, Hop: route.OwnHop, kind: route.ChannelDown}
+	switch {
+	case refusal.Code == op.InsufficientFunds:
+		s.kind = route.NoLiquidity
+	case !pt.Searched:
+	case refusal.Code == op.NoRoute: // for its claim window, or a delta of its own
+		p.Failures++
+		p.LeastSlack = max(p.LeastSlack, py.margin(p)+bolt3.ClaimWindow, p.Horizon-pt.Expiry+1)
+		return
+	case refusal.Code.Retryable():
+		p.Failures++
+		p.hindered, p.Failure = append(p.hindered, p.resultOf(pt, s)), MoreUseful(p.Failure, refusal)
+		return
+	}
+	py.avoid(p, pt, s)
+}
+
+// avoid keeps later parts from failing in the same way.
+func (py *Payer) avoid(p *payment, pt *part, s Setback) {
+	p.Failures++
+	repriced, stopped := false, p.Stopped
+	switch {
+	case s.kind == route.Arrived:
+		p.Stopped = true
+	case pt.Searched:
+		p.Failed = append(p.Failed, p.resultOf(pt, s))
+	default:
+		repriced = p.Nearby.learn(pt, s)
+	}
+	switch {
+	case repriced || p.has(undecided):
+	case s.Final:
+		p.Failure = s.Err
+		if p.Relay != nil {
+			p.Relay.passRefusal(s.failure)
+		}
+	case !stopped:
+		p.Failure = MoreUseful(p.Failure, s.Err)
+	}
+}
+
+// conclude ends a payment that is stopped, once no part of it can be paid any more.
+func (py *Payer) conclude(p *payment) {
+	if p.Doubted {
+		py.inquire(p)
+	}
+	if !p.over() {
+		return
+	}
+	final := !p.Doubted && !p.has(undecided)
+	switch {
+	case p.Relay != nil && final:
+		py.endRelay(p)
+	case p.Relay != nil:
+	case p.Preimage != nil:
+		py.rebook(p)
+	case final || p.has(undecided):
+		py.host.Ended(p.ID.Hash, Ending{Failure: p.Failure})
+	}
+	if final {
+		py.env.Delete(p.key())
+		delete(py.payments, p.ID)
+	}
+}
+
+// rebook corrects the books of a payment of ours that succeeded, if a part has come back all the same.
+func (py *Payer) rebook(p *payment) {
+	spent := p.spent()
+	if spent == p.Booked {
+		return
+	}
+	// A row of the ledger belongs to the shard that its channel names, and the parts' channels may be on others.
+	here := ln.NewAlias(int(py.env.Self()-group.Shard(0)), 0)
+	py.cfg.Feed.Post(ledger.Lost(py.env.Now(), here, p.To.Hash, spent-p.Booked))
+	p.Booked = spent
+	py.save(p)
+}

@@ -1,0 +1,166 @@
+package payer
+
+import (
+	"slices"
+	"time"
+
+	"harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/network/route"
+	"harborlane.example/spliced/internal/op"
+)
+
+// A payment that has no route for the moment, as while a routing peer reconnects after a failover, backs off.
+// The waits double, and add up to 16 s.
+const (
+	firstBackoff = 250 * time.Millisecond
+	maxBackoffs  = 6
+)
+
+// ErrNoWay fails a payment that has nowhere to begin.
+var ErrNoWay = op.Errorf(op.NoRoute, "no open channel leads to the payee or to the start of one of its route hints")
+
+var errGaveUp = op.Errorf(op.Unavailable, "no route has carried the payment within the limits on time and tries")
+
+// attempts is what only the present leader knows of a payment.
+type attempts struct {
+	// search is the one that is running, or whose answer waits to be used.
+	search *Search
+	// hindered has the refusals by our own channels that may soon pass. A backoff forgets them.
+	hindered []route.Result
+	backoffs int
+	// resumeAt is zero unless the payment is backing off.
+	resumeAt time.Time
+}
+
+// leg is a part that has been planned.
+type leg struct {
+	route    Route
+	amount   ln.Msat
+	searched bool
+}
+
+// advance takes the next step toward delivering what no part does yet.
+func (py *Payer) advance(p *payment) {
+	due, _ := p.left()
+	if due == 0 || !p.resumeAt.IsZero() || p.search != nil && !p.search.answered {
+		return
+	}
+	answer := p.search
+	p.search = nil
+	switch unable := py.host.Unable(); {
+	case p.Relay != nil && !py.host.MayRelay(p.ID.Channel, p.ID.HTLC):
+		py.stop(p, op.Errorf(op.Unavailable, "the payer's channel is closing"))
+	case p.Failures >= maxFailures || !py.env.Now().Before(p.Until):
+		py.stop(p, errGaveUp)
+	case unable != nil:
+		py.backOff(p, unable)
+	case answer != nil:
+		py.useSearch(p, answer)
+	case py.Searches():
+		py.find(p, py.query(p), false)
+	default:
+		py.sendNearby(p, ErrNoWay)
+	}
+}
+
+// sendNearby uses the routes that need no graph. why says what became of the search for others.
+func (py *Payer) sendNearby(p *payment, why *op.Error) {
+	due, budget := p.left()
+	legs, refusal := p.Nearby.plan(due, budget-due, p.maxParts(), p.Parts)
+	switch {
+	case refusal != nil && !py.Searches():
+		py.stop(p, refusal)
+	case refusal == nil && legs != nil:
+		py.send(p, legs)
+	case len(p.hindered) > 0 || why.Code.Retryable():
+		py.backOff(p, why)
+	case py.Searches() && p.has(open) && p.backoffs < maxBackoffs: // One of those may yet fail, and leave room for another split.
+		py.backOff(p, why)
+	case p.Relay != nil && py.Searches():
+		py.find(p, widened(py.query(p)), true)
+	default:
+		py.stop(p, why)
+	}
+}
+
+// maxParts is how many more may be open at once.
+func (p *payment) maxParts() int {
+	if !p.To.MultiPart {
+		return 1
+	}
+	return max(1, route.MaxParts-len(p.Parts))
+}
+
+// send stores the parts in the record that has their offers. After a refusal the rest is planned again.
+func (py *Payer) send(p *payment, legs []leg) {
+	for _, l := range legs {
+		sent := py.sendPart(p, l)
+		if !sent {
+			break
+		}
+	}
+	py.save(p)
+	py.queue(p)
+}
+
+func (py *Payer) sendPart(p *payment, l leg) (sent bool) {
+	pt := &part{Delivered: l.amount, Route: l.route, Searched: l.searched}
+	offer, secrets, refusal := l.route.Offer(py.env, &p.To, l.amount)
+	if refusal == nil && !slices.Contains(py.firstPeers(p), offer.Peer) {
+		refusal = op.Errorf(op.NoRoute, "node %v is not a routing peer", offer.Peer)
+	}
+	if refusal == nil {
+		pt.Sent, pt.Expiry, pt.Secrets = offer.Amount, offer.Expiry, secrets
+		refusal = p.admit(pt, py.margin(p))
+	}
+	if refusal != nil {
+		py.avoid(p, pt, Setback{Err: refusal, kind: route.Unreadable})
+		return false
+	}
+	offer.Origin = htlc.Part{Of: p.ID, Number: pt.Number, Amount: offer.Amount, Expiry: offer.Expiry, Horizon: p.Horizon}.Origin()
+	refusal = py.host.Offer(offer)
+	if refusal != nil {
+		py.partFailed(p, pt, htlc.Outcome{Local: refusal})
+	}
+	return refusal == nil
+}
+
+// margin is the blocks that a part must leave before the payment's Horizon.
+func (py *Payer) margin(p *payment) uint32 {
+	if p.Relay == nil {
+		return 0
+	}
+	return uint32(py.host.ExpiryDelta())
+}
+
+// stop lets no more parts start. Those that are open go on.
+func (py *Payer) stop(p *payment, why *op.Error) {
+	if !p.Stopped {
+		p.Stopped, p.Failure = true, MoreUseful(p.Failure, why)
+	}
+	py.save(p)
+	py.queue(p)
+}
+
+func (py *Payer) backOff(p *payment, why *op.Error) {
+	if p.backoffs == maxBackoffs {
+		py.stop(p, why)
+		return
+	}
+	p.resumeAt = py.env.Now().Add(firstBackoff << p.backoffs)
+	p.backoffs++
+	py.waiting = append(py.waiting, p)
+}
+
+func (py *Payer) endBackoffs() {
+	now := py.env.Now()
+	py.waiting = slices.DeleteFunc(py.waiting, func(p *payment) bool {
+		if left := p.resumeAt.Sub(now); left > 0 && left < tryFor { // unless the clock has gone back
+			return false
+		}
+		p.resumeAt, p.hindered = time.Time{}, nil
+		py.queue(p)
+		return true
+	})
+}
