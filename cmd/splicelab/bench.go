@@ -28,7 +28,7 @@ func benchCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "bench FILE", Short: "Run a workload on this host, or play this host's part in it; audit it and measure it", Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			for _, name := range []string{"hub-machines", "hub-cores", "hub-shards", "hub-workers", "peer-hosts", "peer-processes"} {
+			for _, name := range []string{"hub-machines", "hub-cores", "hub-shards", "hub-workers", "peer-hosts", "peer-processes", "turn-size"} {
 				if n, _ := cmd.Flags().GetInt(name); n < 1 && cmd.Flags().Changed(name) {
 					return fmt.Errorf("%s: must be at least 1", name)
 				}
@@ -58,6 +58,7 @@ func benchCommand() *cobra.Command {
 	flags.IntVar(&options.HubWorkers, "hub-workers", 0, "the most threads that share a turn on each hub machine (default what spliced run would choose)")
 	flags.IntVar(&options.PeerProcesses, "peer-processes", 0, "processes that the peers share (default one per four other cores)")
 	flags.IntVar(&options.LonePeers, "lone-peers", 0, "give `N` more processes one peer each")
+	flags.IntVar(&options.TurnSize, "turn-size", 0, "open and audit the channels of `N` peers at a time, and stop offline phones (default if phones are online under 10% of the time)")
 	flags.StringVar((*string)(&options.Role), "role", "", "this host's part in a run across hosts: lead, hub or peers")
 	flags.IntVar(&options.Index, "index", 0, "this host's number among those of its role, from 0")
 	flags.IntVar(&options.PeerHosts, "peer-hosts", 0, "hosts with the role peers (default 1)")

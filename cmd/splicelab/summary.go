@@ -45,6 +45,10 @@ func summarise(w io.Writer, r *audit.Result) {
 	fmt.Fprintf(w, "hub          %.0f us of CPU and %.0f bytes written per payment; peak memory %d MB; ran %.0f s and waited %.0f s for a core\n",
 		r.HubCPUPerPayment, r.HubBytesPerPayment, r.HubPeakRSS>>20, r.HubCPUSeconds, r.HubWaitSeconds)
 	fmt.Fprintf(w, "  each       %.0f bytes of records on a replica; %.0f allocations of %.0f bytes in all\n", r.HubRecordBytes, r.HubAllocations, r.HubAllocatedBytes)
+	if g := r.Growth; g != (audit.Growth{}) {
+		fmt.Fprintf(w, "  offline    %d bytes of heap for each channel; %.2f cores idle, and %v of CPU a block; GetBalance %v; metrics %v; all returned in %.0f s\n",
+			g.Heap, g.IdleCores, g.BlockCPU, g.Balance, r.SlowestScrape, g.Return)
+	}
 	fmt.Fprintf(w, "peers        %.0f us of CPU per payment; their channels took %.1f s to open\n", r.PeerCPUPerPayment, r.Opening)
 	fmt.Fprintf(w, "audit        %d payments, %d signed commitments, every balance and wallet: %s\n", r.Scheduled, r.CommitmentsChecked, r.Balances)
 	fmt.Fprintf(w, "events       %d from the hub's stream, %d of them wakes; %d suspensions of a phone\n", r.Events, r.Wakes, r.Suspensions)
@@ -59,6 +63,9 @@ func summarise(w io.Writer, r *audit.Result) {
 		}
 		if o.End != nil {
 			until = fmt.Sprintf("to %.1f s", *o.End)
+		}
+		if o.Failover != 0 {
+			until += fmt.Sprint("; every shard answered in ", o.Failover)
 		}
 		fmt.Fprintf(w, "  %-10s %s, from %.1f s %s; converged in %.1f s\n", o.Kind, whom, o.Start, until, o.Converge)
 		fmt.Fprintf(w, "    window   %s; goodput %.0f a second while down; recovery %v\n", describe(o.Window), o.Goodput, o.Recovery)

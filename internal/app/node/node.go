@@ -100,6 +100,8 @@ type Config struct {
 	MayBeCopy bool
 	// AnchorReserve is how much of the wallet only the fees of closes may use.
 	AnchorReserve ln.Sat
+	// WalletGap, if set, replaces the default for how many unused addresses the wallet hands out, and watches after a restart.
+	WalletGap uint32
 	// NoHistory saves the writes behind SubscribeEvents and the paged lists of payments, invoices and
 	// splices, which then fail as unsupported.
 	NoHistory bool
@@ -184,7 +186,7 @@ func Start(cfg Config) (*Node, error) {
 		Ring: n.ring, Shards: cfg.Shards, Chain: cfg.Chain, Coordinator: cfg.Coordinator,
 		SettleEvery: cfg.SettleEvery, SettleWait: max(0, cmp.Or(cfg.SettleWait, DefaultHold)),
 		MaxMembers: cfg.MaxMembers, Fees: cfg.Fees, Birth: cmp.Or(cfg.Birth, cfg.FirstHeight), AnchorReserve: cfg.AnchorReserve,
-		Disk: cfg.Host.Disk(), Pool: pool, Gap: gap, Describe: n.describe, Strangers: cfg.Strangers, Clock: time.Now, Glances: cfg.Glances, Observer: cfg.Observer, Log: cfg.Log,
+		Disk: cfg.Host.Disk(), Pool: pool, Gap: cmp.Or(cfg.WalletGap, gap), Describe: n.describe, Strangers: cfg.Strangers, Clock: time.Now, Glances: cfg.Glances, Observer: cfg.Observer, Log: cfg.Log,
 	}))
 	startShard := shard.Start(n.withGraph(shard.Config{
 		Ring: n.ring, Params: cfg.Params, Shards: cfg.Shards, Chain: cfg.Chain, Dialer: n.peers, Prefer: n.peers.Prefer, Learn: n.peers.Learn,

@@ -104,6 +104,7 @@ func Judge(plan *workload.Schedule, run *record.Run, pages iter.Seq[record.Page]
 	a.checkSettlements()
 	a.checkClosing()
 	a.measureUsage()
+	a.reportGrowth()
 
 	for _, b := range a.breaches {
 		if b.others > 0 {

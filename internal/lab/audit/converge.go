@@ -154,6 +154,9 @@ func (a *auditor) measureConvergence() {
 		} else {
 			a.watchBystanders(len(a.result.Outages), f.Machine, f.Start)
 		}
+		if f.Answered != 0 {
+			outage.Failover = Millis(f.Answered - recovery)
+		}
 		if f.End != workload.Forever {
 			outage.End = new(f.End.Seconds())
 		}
@@ -210,7 +213,7 @@ func (a *auditor) followDisturbances(c *channel) (longest time.Duration) {
 				start = max(start, a.recoveries[i])
 			}
 		}
-		end = min(c.converged(start), a.run.Drained)
+		end = min(c.converged(start), max(a.run.Drained, a.run.Returned))
 		for _, s := range away {
 			if s.Contains(start) {
 				return start

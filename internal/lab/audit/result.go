@@ -84,6 +84,9 @@ type Result struct {
 	UnfinishedChannels int      `json:"unfinished_channels"`
 	UnfinishedWallets  int      `json:"unfinished_wallets"`
 
+	Growth        Growth `json:"offline,omitzero"`
+	SlowestScrape Millis `json:"slowest_scrape_ms"`
+
 	Newcomers Onboarded `json:"newcomers,omitzero"`
 
 	Suspensions int `json:"suspensions"`
@@ -140,6 +143,8 @@ type Outage struct {
 	End     *float64 `json:"end_s"`
 	// Converge is the time until its last channel had converged.
 	Converge float64 `json:"converge_s"`
+	// Failover runs from the same moment until every shard had answered.
+	Failover Millis `json:"failover_ms,omitzero"`
 	// These are the p99 latencies of payments between the other machines' channels, just before and after it.
 	SparedBefore Millis `json:"p99_spared_before_ms,omitzero"`
 	SparedAfter  Millis `json:"p99_spared_after_ms,omitzero"`
@@ -271,7 +276,7 @@ func (a *auditor) measureUsage() {
 	}
 	var changes []change
 	for _, c := range a.run.Connections {
-		if c.End > 0 {
+		if c.End > 0 && c.Start <= a.run.Drained {
 			changes = append(changes, change{c.Start, 1}, change{c.End, -1})
 		}
 	}

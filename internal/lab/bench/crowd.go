@@ -45,7 +45,7 @@ type crowd struct {
 func newCrowd(b *Bench, index int) *crowd {
 	c := &crowd{host: newHost(b, fmt.Sprint("peers-host-", index)), index: index, byID: map[ln.NodeID]*hand{}, holders: make([]*hand, len(b.Plan.Peers))}
 	own, lone := share(len(c.holders), index, b.PeerHosts), share(b.LonePeers, index, b.PeerHosts)
-	shared := cmp.Or(share(b.PeerProcesses, index, b.PeerHosts), max(ceilDiv(len(b.peerCPUs), 4), ceilDiv(own-lone, peersPerProcess)))
+	shared := cmp.Or(share(b.PeerProcesses, index, b.PeerHosts), max(ceilDiv(len(b.peerCPUs), 4), ceilDiv(share(b.online, index, b.PeerHosts)-lone, peersPerProcess)))
 	shared = min(shared, own-lone)
 	for i := range shared {
 		c.hands = append(c.hands, &hand{name: fmt.Sprint("peers-", index+i*b.PeerHosts), spec: proc.Spec{
@@ -114,8 +114,10 @@ func (c *crowd) takeStock(ctx context.Context, m milestone) (s stock, err error)
 	case started:
 		err = c.startPeers(ctx)
 	case funded:
-		err = c.connect(ctx)
-	case confirming, draining, closing:
+		err = c.locateHub(ctx)
+	case opening:
+		err = c.open(ctx, m.Round)
+	case draining, closing:
 		s, err = c.survey(ctx, m.Stage)
 	case opened:
 		err = c.brief(ctx)
@@ -124,8 +126,10 @@ func (c *crowd) takeStock(ctx context.Context, m milestone) (s stock, err error)
 	case final:
 		s.Doubt, err = c.clockDoubt(ctx)
 		if err == nil {
-			err = c.report(ctx)
+			err = c.finish(ctx)
 		}
+	case readingBack:
+		s, err = c.readBack(ctx, m)
 	case closesDue:
 		err = c.forceClose(ctx)
 	}
@@ -159,34 +163,24 @@ func (c *crowd) startPeers(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	parts, err := askEach(ctx, c.hands, peers.Start, func(h *hand) peers.Config {
+	_, err = askEach(ctx, c.hands, peers.Start, func(h *hand) peers.Config {
 		return peers.Config{
 			Part: c.Plan.Part(h.peers), Payments: h.payments, Dir: c.dataDir(h.name), Chain: access,
 			TapAll: c.Outside || len(c.file.Faults) > 0, FullOnions: c.FullOnions, NoForeground: c.NoForeground,
-			IgnoreRetryAfter: c.IgnoreRetryAfter,
+			IgnoreRetryAfter: c.IgnoreRetryAfter, InTurns: c.inTurns(),
 		}
 	})
-	if err != nil {
-		return err
-	}
-	all := map[int]peers.Identity{}
-	for _, part := range parts {
-		maps.Copy(all, part)
-	}
-	for peer, identity := range all {
-		c.byID[identity.ID] = c.holders[peer]
-	}
-	return identities.Post(ctx, c.board, c.index, all)
+	return err
 }
 
-func (c *crowd) connect(ctx context.Context) error {
+func (c *crowd) locateHub(ctx context.Context) error {
 	hubs, hubsErr := c.hubs(ctx)
 	identity, err := hubIs.Await(ctx, c.board, only)
 	if err := errors.Join(hubsErr, err); err != nil {
 		return err
 	}
 	// A node keeps only so many addresses, and any machine redirects to the right one.
-	_, err = askEach(ctx, c.hands, peers.Connect, func(h *hand) peers.Hub {
+	_, err = askEach(ctx, c.hands, peers.Locate, func(h *hand) peers.Hub {
 		to := peers.Hub{ID: identity.ID}
 		for i := range min(len(hubs), node.MaxAddrs) {
 			to.Addrs = append(to.Addrs, hubs[(h.peers[0]/c.PeerHosts+c.index+i)%len(hubs)].Door)
@@ -216,18 +210,7 @@ func (c *crowd) survey(ctx context.Context, at stage) (stock, error) {
 		}
 		return s, nil
 	}
-	s := notIdle(ends)
-	if at != confirming || s.Busy > 0 {
-		return s, nil
-	}
-	var own []record.Channel
-	for _, end := range ends {
-		if end.Hint.Channel == 0 {
-			return stock{Busy: 1}, nil
-		}
-		own = append(own, record.Channel{ID: end.ID, PeerAlias: end.Alias, Hint: end.Hint, Funding: end.Funding})
-	}
-	return s, peerEnds.Post(ctx, c.board, c.index, own)
+	return notIdle(ends), nil
 }
 
 // brief hands each process its channels, and sets up all that happens from time 0.
@@ -328,8 +311,8 @@ func (c *crowd) readSamples(ctx context.Context) error {
 	})
 }
 
-// report posts what the processes recorded. Their payments follow, a few pages ahead of the audit.
-func (c *crowd) report(ctx context.Context) (err error) {
+// finish ends the schedule, and posts what the processes have used.
+func (c *crowd) finish(ctx context.Context) error {
 	var r report
 	for _, h := range c.hands {
 		if h.lone {
@@ -337,27 +320,28 @@ func (c *crowd) report(ctx context.Context) (err error) {
 			r.Lone = append(r.Lone, record.Memory{RSS: used.RSS, Private: used.Private})
 		}
 	}
-	r.Processes, err = askAll(ctx, c.hands, peers.Collect, proc.None{})
-	if err != nil {
+	if _, err := askAll(ctx, c.hands, peers.Finish, pickToClose(c.Plan, c.Close)); err != nil {
 		return err
 	}
 	c.locked(func() { r.Usage = slices.Clone(c.usage) })
-	c.spawn(func(ctx context.Context) error {
-		for n := range ceilDiv(c.Plan.Count, record.PageSize) {
-			parts, err := askAll(ctx, c.hands, peers.TakePage, n)
-			if err == nil && n >= pagesOnBoard {
-				_, err = unpacked.Await(ctx, c.board, n-pagesOnBoard)
-			}
-			if err == nil {
-				err = packs.Of(n).Post(ctx, c.board, c.index, slices.Concat(parts...))
-			}
-			if err != nil {
-				return err
-			}
-		}
-		return nil
-	})
 	return reports.Post(ctx, c.board, c.index, r)
+}
+
+// postPages hands over the records of the payments, a few pages ahead of the audit.
+func (c *crowd) postPages(ctx context.Context) error {
+	for n := range ceilDiv(c.Plan.Count, record.PageSize) {
+		parts, err := askAll(ctx, c.hands, peers.TakePage, n)
+		if err == nil && n >= pagesOnBoard {
+			_, err = unpacked.Await(ctx, c.board, n-pagesOnBoard)
+		}
+		if err == nil {
+			err = packs.Of(n).Post(ctx, c.board, c.index, slices.Concat(parts...))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *crowd) forceClose(ctx context.Context) error {

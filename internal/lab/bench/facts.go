@@ -19,7 +19,7 @@ import (
 // only is the key of a log that has one value.
 const only = 0
 
-// Who takes part, by index.
+// Who takes part, by index. The identities are a series, by turn.
 const (
 	hubHosts   board.Log[hubHost]                = "hub-hosts"
 	peerHosts  board.Log[peerHost]               = "peer-hosts"
@@ -52,10 +52,12 @@ const (
 	// milestones is by round. stocks.Of(round) is a barrier: every peers host and the operator add to it.
 	milestones board.Log[milestone] = "milestones"
 	stocks     board.Log[stock]     = "stocks"
-	// aliases has the hub's name for each channel, and peerEnds what each peers host knows of its own.
+	// aliases has, by turn, the hub's name for each channel, and peerEnds.Of(turn) what each peers host knows of its own.
 	aliases  board.Log[[]ln.ShortID]     = "aliases"
 	peerEnds board.Log[[]record.Channel] = "peer-ends"
 	channels board.Log[[]record.Channel] = "channels"
+	// gauges.Of(round) has each hub machine's reading at the stages metering and weighing.
+	gauges board.Log[int64] = "gauges"
 	// zero is time 0 by the lead's clock.
 	zero board.Log[time.Time] = "zero"
 	// pulses come from hub hosts and tallies from peers hosts. totals has the lead's sums of those.
@@ -73,21 +75,32 @@ type stage int
 
 const (
 	started stage = iota + 1
+	// weighing comes again at the very end.
+	weighing
 	funded
-	connected
-	confirming
+	opening
+	membersFunded
 	opened
 	draining
 	drained
 	final
+	readingBack
 	closesDue
 	closing
+	// The rest measure a hub that is idle.
+	metering
+	reading
+	balancing
 )
 
 // milestone says that the run has reached a stage, and the chain a height, if that matters.
 type milestone struct {
 	Stage  stage
 	Height int32
+	// Round is that of the pipeline of turns, at the stages opening and readingBack.
+	Round int
+	// Patience is how long to wait for a channel to be idle before it is read back.
+	Patience time.Duration
 }
 
 // stock is a host's ends of the channels at a milestone.
@@ -101,6 +114,10 @@ type stock struct {
 	Wallets   []record.Wallet
 	// Onboarding comes from the operator at the stage final, if the workload has new users.
 	Onboarding *record.Onboarding
+	// Fundings has the transactions of a round of opening.
+	Fundings []chainhash.Hash
+	// Balance is how long GetBalance took, at the stage balancing.
+	Balance time.Duration
 	// Doubt is the most by which the host's times may be off the lead's.
 	Doubt time.Duration
 }
@@ -113,6 +130,7 @@ type pulse struct {
 	Usage              []usage
 	News               []string
 	Overrides, Scrapes int
+	SlowestScrape      time.Duration
 	Status             status
 }
 
@@ -147,6 +165,8 @@ const (
 	// stepsTaken has the peers hosts' counts towards that, and strikes what the fault did on each host.
 	stepsTaken board.Log[stepCount] = "steps"
 	strikes    board.Log[strike]    = "strikes"
+	// probes has the time at which each machine had an answer from every group again.
+	probes board.Log[time.Duration] = "probes"
 	// After a power cut of the whole hub, told has what each peers host had heard from it, and stored what it came back with.
 	told board.Log[map[ln.ChannelID]record.Position] = "told"
 	// toldBy has the index of each host that has posted to told, which the hub need not read.
@@ -214,18 +234,19 @@ type release struct {
 const (
 	reports     board.Log[report]              = "reports"
 	samples     board.Log[[]record.Snapshot]   = "samples"
-	hubFinals   board.Log[[]record.Snapshot]   = "hub-finals"
 	settlements board.Log[[]record.Settlement] = "settlements"
+	// These two are series, by turn. Each peer process adds a report.
+	hubFinals   board.Log[[]record.Snapshot] = "hub-finals"
+	peerReports board.Log[peers.Report]      = "peer-reports"
 	// packs.Of(page) has each peers host's part of a page of payments, and unpacked the pages that the lead has taken.
 	packs    board.Log[record.Packed] = "packs"
 	unpacked board.Log[int]           = "unpacked"
 )
 
-// report is all that a peers host recorded but its payments.
+// report is what the processes of a peers host have used.
 type report struct {
-	Processes []peers.Report
-	Usage     []usage
-	Lone      []record.Memory
+	Usage []usage
+	Lone  []record.Memory
 }
 
 // status is a hub host as it was at time At.

@@ -15,6 +15,8 @@ import (
 	"harborlane.example/spliced/internal/lab/record"
 )
 
+const idleBlockEvery = 30 * time.Second
+
 // lead runs the chain, says how far the run has come, and gathers and audits the records.
 type lead struct {
 	*host
@@ -74,7 +76,7 @@ func (l *lead) lastSeen() (amiss []string) {
 }
 
 func (l *lead) conduct(ctx context.Context) error {
-	for _, phase := range []func(context.Context) error{l.setUp, l.begin, l.drain, l.collect, l.closeSample, l.judge} {
+	for _, phase := range []func(context.Context) error{l.setUp, l.begin, l.drain, l.collect, l.closeSample, l.measureGrowth, l.judge} {
 		if err := phase(ctx); err != nil {
 			return err
 		}
@@ -123,7 +125,22 @@ func (l *lead) bury(ctx context.Context, at stage) (stock, error) {
 	if err != nil {
 		return stock{}, err
 	}
-	return l.reach(ctx, milestone{at, height})
+	return l.reach(ctx, milestone{Stage: at, Height: height})
+}
+
+// keepMining adds a block now and then until it is stopped. After a minute without one, nodes would take
+// their chain server for stalled.
+func (l *lead) keepMining() (stop func()) {
+	ctx, stop := context.WithCancel(l.whole)
+	l.spawn(func(whole context.Context) error {
+		for sleep(ctx, idleBlockEvery); ctx.Err() == nil; sleep(ctx, idleBlockEvery) {
+			if _, err := miner.Confirm.Call(whole, l.chain, nil); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return stop
 }
 
 // begin chooses time 0, and starts all that goes by the clock.

@@ -4,9 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"harborlane.example/spliced/internal/lab/audit"
 	"harborlane.example/spliced/internal/lab/miner"
@@ -22,6 +25,8 @@ const (
 	closeRounds = 6
 	// blockPatience is allowed for each block of the delay, which every node has to read.
 	blockPatience = time.Second / 6
+	// failedPatience is how long a turn's channels have to become idle once the run has failed anyway.
+	failedPatience = 3 * time.Second
 )
 
 // collect stops the chain and gathers every record but those of payments.
@@ -42,13 +47,62 @@ func (l *lead) collect(ctx context.Context) error {
 	if s.Onboarding != nil {
 		l.run.Onboarding = *s.Onboarding
 	}
-	for _, gather := range []func(context.Context) error{l.awaitPulses, l.gatherReports, l.gatherOrders, l.gatherFaults, l.countEvents} {
+	for _, gather := range []func(context.Context) error{l.readBack, l.awaitPulses, l.gatherReports, l.gatherOrders, l.gatherFaults, l.countEvents} {
 		if err := gather(ctx); err != nil {
 			return err
 		}
 	}
 	l.run.Chain, err = miner.Collect.Call(ctx, l.chain, proc.None{})
 	return err
+}
+
+// readBack runs the pipeline of turns that reads both ends of every channel. The channels of peers that return
+// have converge_s to become idle, as in the drain.
+func (l *lead) readBack(ctx context.Context) error {
+	l.run.Finals = make([]record.Snapshot, 0, 2*len(l.Plan.Channels))
+	if l.inTurns() {
+		defer l.keepMining()()
+	}
+	var gatherers errgroup.Group
+	for round := range l.turns() + toReport {
+		m := milestone{Stage: readingBack, Round: round}
+		if l.inTurns() && l.run.Unfinished == "" {
+			m.Patience = l.Plan.Limits.Converge
+		} else if l.inTurns() {
+			m.Patience = failedPatience
+		}
+		s, err := l.reach(ctx, m)
+		if err != nil {
+			return cmp.Or(err, gatherers.Wait())
+		}
+		if l.inTurns() && s.Busy > 0 {
+			l.run.Unfinished = cmp.Or(l.run.Unfinished, fmt.Sprintf("%s not idle in their turn, such as that of %s", count(s.Busy, "channel end"), s.Example))
+		}
+		if turn := round - toReport; turn >= 0 {
+			gatherers.Go(func() error { return l.gatherTurn(ctx, turn) })
+			l.sayTurn(turn, "have returned")
+		}
+	}
+	if l.inTurns() {
+		l.run.Returned = l.clock.Now()
+	}
+	return gatherers.Wait()
+}
+
+func (l *lead) gatherTurn(ctx context.Context, turn int) error {
+	atHub, hubErr := hubFinals.Of(turn).All(ctx, l.board)
+	atPeers, err := peerReports.Of(turn).Gather(ctx, l.board, l.run.Rig.PeerProcesses)
+	l.locked(func() {
+		for _, finals := range atHub {
+			l.run.Finals = append(l.run.Finals, finals...)
+		}
+		for _, p := range atPeers {
+			l.run.Clients.Add(p.Clients)
+			l.run.Watched.Add(p.Watched)
+			l.run.Finals = append(l.run.Finals, p.Finals...)
+		}
+	})
+	return cmp.Or(hubErr, err, hubFinals.Of(turn).Drop(ctx, l.board), peerReports.Of(turn).Drop(ctx, l.board))
 }
 
 // awaitPulses waits for all that the hub's machines have seen until now, and takes no more.
@@ -62,18 +116,12 @@ func (l *lead) awaitPulses(ctx context.Context) error {
 
 func (l *lead) gatherReports(ctx context.Context) error {
 	all, reportsErr := reports.Gather(ctx, l.board, l.PeerHosts)
-	atHub, finalsErr := hubFinals.All(ctx, l.board)
 	sampled, samplesErr := samples.All(ctx, l.board)
-	if err := cmp.Or(reportsErr, finalsErr, samplesErr, reports.Drop(ctx, l.board)); err != nil {
+	if err := cmp.Or(reportsErr, samplesErr); err != nil {
 		return err
 	}
-	l.run.Finals, l.run.Samples = slices.Concat(atHub...), slices.Concat(sampled...)
+	l.run.Samples = slices.Concat(sampled...)
 	for _, r := range all {
-		for _, p := range r.Processes {
-			l.run.Clients.Add(p.Clients)
-			l.run.Watched.Add(p.Watched)
-			l.run.Finals = append(l.run.Finals, p.Finals...)
-		}
 		l.use(r.Usage)
 		l.run.Lone = append(l.run.Lone, r.Lone...)
 	}
@@ -116,14 +164,19 @@ func (l *lead) gatherOrders(ctx context.Context) error {
 func (l *lead) gatherFaults(ctx context.Context) error {
 	for _, f := range l.cued {
 		did, didErr := strikes.Of(f.number).All(ctx, l.board)
+		answers, probesErr := probes.Of(f.number).All(ctx, l.board)
 		back, err := stored.Has(ctx, l.board, f.number)
 		if back {
 			err = l.gatherRecount(ctx, f)
 		}
-		if err := errors.Join(didErr, err); err != nil {
+		if err := errors.Join(didErr, probesErr, err); err != nil {
 			return err
 		}
-		l.run.Faults = append(l.run.Faults, record.Fault{Kind: f.Kind, Machine: f.machine, Span: f.span, Unflushed: sumOf(did).Unflushed})
+		played := record.Fault{Kind: f.Kind, Machine: f.machine, Span: f.span, Unflushed: sumOf(did).Unflushed}
+		if len(answers) > 0 {
+			played.Answered = slices.Min(answers)
+		}
+		l.run.Faults = append(l.run.Faults, played)
 	}
 	var hosts []lives
 	for _, m := range l.machines {

@@ -17,7 +17,6 @@ import (
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onion"
-	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/sys/gctuner"
 )
 
@@ -43,32 +42,57 @@ func (l *lead) setUp(ctx context.Context) error {
 	if _, err := l.reach(ctx, milestone{Stage: started}); err != nil {
 		return err
 	}
-	identities, err := l.peerIdentities(ctx)
-	if err != nil {
+	if l.gaugesGrowth() {
+		var err error
+		l.run.Growth.EmptyHeap, err = l.gauge(ctx, weighing)
+		if err != nil {
+			return err
+		}
+	}
+	if err := l.fundHub(ctx); err != nil {
 		return err
 	}
-	l.say("funding wallets and connecting")
-	opens := planOpens(l.Plan, identities)
-	if err := l.fund(ctx, opens, identities); err != nil {
+	scripts := map[int][]byte{}
+	if err := l.openChannels(ctx, scripts); err != nil {
 		return err
 	}
-	l.say("opening %d channels in %s", len(l.Plan.Channels), count(len(opens), "transaction"))
-	began := time.Now()
-	if _, err := l.reach(ctx, milestone{Stage: connected}); err != nil {
+	if err := errors.Join(channels.Post(ctx, l.board, only, l.run.Channels), l.fundMembers(ctx, scripts)); err != nil {
 		return err
 	}
-	if err := poll(ctx, 500*time.Millisecond, func() (bool, error) {
-		s, err := l.bury(ctx, confirming)
-		return s.Busy == 0, err
-	}); err != nil {
-		return err
+	defer l.keepMining()()
+	_, err := l.reach(ctx, milestone{Stage: opened})
+	return err
+}
+
+// openChannels runs the pipeline of turns. It notes the address of each peer that splices in.
+func (l *lead) openChannels(ctx context.Context, scripts map[int][]byte) error {
+	l.say("opening %d channels in %s", len(l.Plan.Channels), count(l.turns(), "turn"))
+	var began time.Time
+	for round := range l.turns() + toConfirm {
+		if round == toHub {
+			began = time.Now()
+		}
+		s, err := l.reach(ctx, milestone{Stage: opening, Round: round})
+		if err == nil && round >= toHub {
+			_, err = miner.Confirm.Call(ctx, l.chain, s.Fundings)
+		}
+		if turn := round - toConfirm; err == nil && turn >= 0 {
+			err = l.listChannels(ctx, turn, scripts)
+			l.sayTurn(turn, "have their channels")
+		}
+		if err != nil {
+			return err
+		}
 	}
 	l.run.Opening = time.Since(began)
-	if err := l.listChannels(ctx, identities); err != nil {
-		return err
+	return nil
+}
+
+// sayTurn reports each tenth of the turns.
+func (l *lead) sayTurn(turn int, what string) {
+	if l.inTurns() && (turn+1)%ceilDiv(l.turns(), 10) == 0 {
+		l.say("%d peers %s", l.turnOf(turn).End, what)
 	}
-	_, err = l.reach(ctx, milestone{Stage: opened})
-	return err
 }
 
 // gather starts the chain, and waits for the other hosts.
@@ -118,70 +142,90 @@ func (l *lead) gather(ctx context.Context) (err error) {
 	return nil
 }
 
-// fund gives the hub a coin for each opening and each settlement and one for all new users, and each splice-in its coin.
-func (l *lead) fund(ctx context.Context, opens []*op.Open, identities map[int]peers.Identity) error {
+// fundHub gives the hub a coin for each opening and each settlement, and one for all new users.
+func (l *lead) fundHub(ctx context.Context) error {
 	// Any opening coin can pay for any opening, so it does not matter which the wallet chooses.
 	var largest ln.Sat
-	for _, open := range opens {
-		var sum ln.Sat
-		for _, c := range open.Channels {
-			sum += c.Capacity
+	opens := 0
+	for turn := range l.turns() {
+		for _, batch := range l.openings(l.Plan, turn) {
+			var sum ln.Sat
+			for _, n := range batch {
+				sum += 2 * l.Plan.Channels[n].Opening
+			}
+			largest, opens = max(largest, sum), opens+1
 		}
-		largest = max(largest, sum)
 	}
-	hubCoins := append(slices.Repeat([]ln.Sat{largest + feeCoin}, len(opens)), slices.Repeat([]ln.Sat{feeCoin}, spareCoins)...)
+	coins := append(slices.Repeat([]ln.Sat{largest + feeCoin}, opens), slices.Repeat([]ln.Sat{feeCoin}, spareCoins)...)
 	var bought ln.Sat
 	for _, n := range l.Plan.Newcomers {
 		bought += 2*n.Amount + boughtSpare
 	}
 	if bought > 0 {
-		hubCoins = append(hubCoins, bought+feeCoin)
+		coins = append(coins, bought+feeCoin)
 	}
-	var outputs []*wire.TxOut
-	l.run.Funds.Peers = map[int]ln.Sat{}
 	for _, w := range l.Plan.Waves {
-		hubCoins = append(hubCoins, slices.Repeat([]ln.Sat{feeCoin}, w.Settlements())...)
-		for _, m := range w.Members {
-			if peer := l.Plan.Channels[m.Channel].Peer; m.Amount > 0 {
-				coin := 2*m.Amount + peers.FeeLimit(l.Plan.Workload)
-				outputs = append(outputs, wire.NewTxOut(int64(coin), identities[peer].Script))
-				l.run.Funds.Peers[peer] += coin
-			}
-		}
+		coins = append(coins, slices.Repeat([]ln.Sat{feeCoin}, w.Settlements())...)
 	}
 	hub, err := hubIs.Await(ctx, l.board, only)
 	if err != nil {
 		return err
 	}
-	for _, coin := range hubCoins {
+	var outputs []*wire.TxOut
+	for _, coin := range coins {
 		outputs = append(outputs, wire.NewTxOut(int64(coin), hub.Script))
 		l.run.Funds.Hub += coin
 	}
+	return l.fund(ctx, outputs, funded)
+}
+
+// fundMembers gives each splice-in its coin.
+func (l *lead) fundMembers(ctx context.Context, scripts map[int][]byte) error {
+	var outputs []*wire.TxOut
+	l.run.Funds.Peers = map[int]ln.Sat{}
+	for _, w := range l.Plan.Waves {
+		for _, m := range w.Members {
+			if peer := l.Plan.Channels[m.Channel].Peer; m.Amount > 0 {
+				coin := 2*m.Amount + peers.FeeLimit(l.Plan.Workload)
+				outputs = append(outputs, wire.NewTxOut(int64(coin), scripts[peer]))
+				l.run.Funds.Peers[peer] += coin
+			}
+		}
+	}
+	return l.fund(ctx, outputs, membersFunded)
+}
+
+func (l *lead) fund(ctx context.Context, outputs []*wire.TxOut, then stage) error {
 	if _, err := miner.Fund.Call(ctx, l.chain, outputs); err != nil {
 		return err
 	}
-	_, err = l.bury(ctx, funded)
+	_, err := l.bury(ctx, then)
 	return err
 }
 
-// listChannels matches the peers' ends with the hub's aliases, which are in the schedule's order.
-func (l *lead) listChannels(ctx context.Context, identities map[int]peers.Identity) error {
-	named, namedErr := aliases.Await(ctx, l.board, only)
-	ends, err := peerEnds.Gather(ctx, l.board, l.PeerHosts)
-	if err := errors.Join(namedErr, err); err != nil {
+// listChannels matches the ends of a turn's peers with the hub's aliases, which are in the schedule's order.
+func (l *lead) listChannels(ctx context.Context, turn int, scripts map[int][]byte) error {
+	known, knownErr := l.peerIdentities(ctx, turn)
+	named, namedErr := aliases.Await(ctx, l.board, turn)
+	ends, err := peerEnds.Of(turn).Gather(ctx, l.board, l.PeerHosts)
+	if err := errors.Join(knownErr, namedErr, err); err != nil {
 		return err
+	}
+	for peer, identity := range known {
+		if identity.Script != nil {
+			scripts[peer] = identity.Script
+		}
 	}
 	byHint := map[ln.ShortID]record.Channel{}
 	for _, c := range slices.Concat(ends...) {
 		byHint[c.Hint.Channel] = c
 	}
-	for i, alias := range named {
+	for _, alias := range named {
 		c, ok := byHint[alias]
-		if !ok {
-			return fmt.Errorf("channel %d is open at the hub, and its peer does not have it", i)
+		if n := len(l.run.Channels); !ok || c.Peer != known[l.Plan.Channels[n].Peer].ID {
+			return fmt.Errorf("channel %d is open at the hub, and its peer does not have it", n)
 		}
-		c.Peer = identities[l.Plan.Channels[i].Peer].ID
 		l.run.Channels = append(l.run.Channels, c)
 	}
-	return channels.Post(ctx, l.board, only, l.run.Channels)
+	return errors.Join(identities.Of(turn).Drop(ctx, l.board), peerEnds.Of(turn).Drop(ctx, l.board))
 }

@@ -52,6 +52,7 @@ func (l *lead) takePulses(ctx context.Context) error {
 			l.run.Watched.Add(p.Watched)
 			l.run.Overrides += p.Overrides
 			l.run.Scrapes += p.Scrapes
+			l.run.Growth.Scrape = max(l.run.Growth.Scrape, p.SlowestScrape)
 			l.use(p.Usage)
 			for _, u := range p.Usage {
 				if end := time.Duration(u.Second) * time.Second; end > l.Plan.Warmup && end <= l.Plan.Duration {

@@ -74,7 +74,7 @@ func (m *machine) play(ctx context.Context) (*audit.Result, error) {
 			return err
 		}
 		for _, task := range []func(context.Context) error{
-			m.setUpClock, m.keepWatch, m.operate, m.keepImages, m.onceBegun(m.sendPulses), m.onceBegun(m.keepBeat),
+			m.setUpClock, m.keepWatch, m.operate, m.keepImages, m.keepGauging, m.onceBegun(m.sendPulses), m.onceBegun(m.keepBeat),
 			m.onceBegun(m.keepMeter), m.onceBegun(m.playFaults), m.onceBegun(m.profile), m.onceBegun(m.timeListings),
 			m.onceBegun(m.keepScraping),
 		} {
@@ -234,7 +234,7 @@ func (m *machine) mount(ctx context.Context, first bool) (*proc.Child, error) {
 		return nil, err
 	}
 	cfg := m.config
-	cfg.Format = first
+	cfg.Format, cfg.SkipSetUp = first, m.inTurns() && !m.hasBegun()
 	if _, err := hub.Mount.Call(ctx, child, cfg); err != nil {
 		return nil, err
 	}

@@ -33,11 +33,17 @@ func (m *machine) keepScraping(ctx context.Context) error {
 		if !up {
 			return false, nil
 		}
+		began := m.clock.Now()
 		err := access.Get(ctx, "/metrics")
 		if _, refused := errors.AsType[hub.StatusError](err); refused {
 			return false, err
 		} else if err == nil {
-			m.locked(func() { m.unsent.Scrapes++ })
+			m.locked(func() {
+				m.unsent.Scrapes++
+				if m.unsent.Status.Cued == 0 && began < m.file.Duration {
+					m.unsent.SlowestScrape = m.clock.Now() - began
+				}
+			})
 		}
 		return false, nil
 	})

@@ -43,6 +43,9 @@ func (m *machine) playFaults(ctx context.Context) error {
 				m.unsent.Status.Faulty++
 			}
 		})
+		if f.Kind.OpensWindow() && f.machine != m.number {
+			m.spawn(func(ctx context.Context) error { return m.probe(ctx, f) })
+		}
 		if plays {
 			m.spawn(func(ctx context.Context) error {
 				defer m.locked(func() { m.unsent.Status.Faulty-- })

@@ -3,30 +3,20 @@ package bench
 import (
 	"context"
 	"errors"
-	"fmt"
-	"maps"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"harborlane.example/spliced/internal/lab/hub"
-	"harborlane.example/spliced/internal/lab/peers"
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/record"
-	"harborlane.example/spliced/internal/lab/workload"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
 
-const (
-	channelsPerOpen = 400
-	opensAtOnce     = 4
-	// readsAtOnce is how many channels the hub is asked for in one call.
-	readsAtOnce = 1024
-	// officePoll is how often a hub host looks whether the operator has come to it.
-	officePoll = 10 * time.Millisecond
-)
+// officePoll is how often a hub host looks whether the operator has come to it.
+const officePoll = 10 * time.Millisecond
 
 // operator is the hub's owner. It works on the machine that leads the control group, so no order crosses
 // the network. It notes each step on the board, and the next leader's carries on from there.
@@ -113,7 +103,7 @@ func (o *operator) takeStock(ctx context.Context, m milestone) (s stock, err err
 			return s, err
 		}
 	}
-	if m.Stage == closing {
+	if m.Stage == closing || m.Stage == reading {
 		// Over a close's delay, a shard can fall hundreds of blocks behind the wallet.
 		if err := poll(ctx, retryEvery, func() (bool, error) {
 			height, err := ask(ctx, o.node, hub.ShardsHeight, proc.None{})
@@ -125,21 +115,25 @@ func (o *operator) takeStock(ctx context.Context, m milestone) (s stock, err err
 	switch m.Stage {
 	case started:
 		err = o.introduce(ctx)
-	case connected:
-		err = o.open(ctx)
-	case confirming, draining, closing:
-		s, err = o.survey(ctx, m.Stage)
+	case opening:
+		s.Fundings, err = o.open(ctx, m.Round-toHub)
+	case draining:
+		s, err = o.survey(ctx)
 	case drained:
 		err = o.listSettlements(ctx)
 	case final:
-		if err = o.readFinals(ctx); err == nil {
-			s.Doubt, err = o.clockDoubt(ctx)
-		}
+		s.Doubt, err = o.clockDoubt(ctx)
 		if err == nil && len(o.file.Intakes) > 0 {
 			s.Onboarding, err = o.readOnboarding(ctx)
 		}
+	case readingBack:
+		s, err = o.readFinals(ctx, m.Round-toHub, m.Patience)
 	case closesDue:
 		err = o.forceClose(ctx)
+	case closing:
+		s, err = o.surveyCloses(ctx)
+	case balancing:
+		s.Balance, err = o.timeBalance(ctx)
 	}
 	s.HubWallet = wallet
 	return s, err
@@ -157,87 +151,45 @@ func (o *operator) introduce(ctx context.Context) error {
 	return hubIs.Post(ctx, o.board, only, hubIdentity{id, address.Script})
 }
 
-// peerIdentities waits for those of every peers host.
-func (h *host) peerIdentities(ctx context.Context) (map[int]peers.Identity, error) {
-	parts, err := identities.Gather(ctx, h.board, h.PeerHosts)
-	all := map[int]peers.Identity{}
-	for _, part := range parts {
-		maps.Copy(all, part)
-	}
-	return all, err
-}
-
-func planOpens(plan *workload.Schedule, identities map[int]peers.Identity) (opens []*op.Open) {
-	for batch := range slices.Chunk(plan.Channels, channelsPerOpen) {
-		open := &op.Open{Key: fmt.Sprint("open ", len(opens))}
-		for _, c := range batch {
-			open.Channels = append(open.Channels, op.NewChannel{Peer: identities[c.Peer].ID, Capacity: 2 * c.Opening, Push: c.Opening.Msat()})
-		}
-		opens = append(opens, open)
-	}
-	return opens
-}
-
-func (o *operator) open(ctx context.Context) error {
-	plan, planErr := o.plan()
-	identities, err := o.peerIdentities(ctx)
-	if err := errors.Join(planErr, err); err != nil {
-		return err
-	}
-	opens := planOpens(plan, identities)
-	named := make([][]ln.ShortID, len(opens))
-	err = inParallel(ctx, len(opens), opensAtOnce, func(ctx context.Context, i int) error {
-		opened, err := ask(ctx, o.node, hub.Open, opens[i])
-		if err == nil {
-			named[i] = opened.Channels
-		}
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	return aliases.Post(ctx, o.board, only, slices.Concat(named...))
-}
-
-func (o *operator) survey(ctx context.Context, at stage) (stock, error) {
+// survey takes stock of the drain. In a run in turns, the hub's ends are left until their peers return.
+func (o *operator) survey(ctx context.Context) (stock, error) {
 	open, err := ask(ctx, o.node, hub.ListSettlements, &op.ListSettlements{OpenOnly: true})
 	if err != nil {
 		return stock{}, err
 	}
-	ends, err := ask(ctx, o.node, hub.ListChannels, &op.ListChannels{})
-	if err != nil || at != closing {
-		s := notIdle(ends)
-		s.Settling = len(open.Settlements)
-		return s, err
+	var ends []op.Channel
+	if !o.inTurns() {
+		ends, err = ask(ctx, o.node, hub.ListChannels, &op.ListChannels{})
 	}
+	s := notIdle(ends)
+	s.Settling = len(open.Settlements)
+	return s, err
+}
+
+func (o *operator) surveyCloses(ctx context.Context) (stock, error) {
 	plan, err := o.plan()
 	if err != nil {
 		return stock{}, err
 	}
-	return notClosed(ends, pickToClose(plan, o.Close), o.channels), nil
+	picked := pickToClose(plan, o.Close)
+	ends := make([][]op.Channel, len(picked))
+	err = inParallel(ctx, len(picked), callsAtOnce, func(ctx context.Context, i int) (err error) {
+		ends[i], err = ask(ctx, o.node, hub.ListChannels, &op.ListChannels{Alias: o.channels[picked[i]].Hint.Channel})
+		return err
+	})
+	return notClosed(slices.Concat(ends...), picked, o.channels), err
 }
 
 // snapshots reads the hub's ends of the channels with the given numbers.
 func (o *operator) snapshots(ctx context.Context, numbers []int) ([]record.Snapshot, error) {
-	reading := hub.Reading{Clock: o.clock}
-	for _, n := range numbers {
-		reading.Channels = append(reading.Channels, o.channels[n].Hint.Channel)
-	}
-	return ask(ctx, o.node, hub.Snapshots, reading)
+	return ask(ctx, o.node, hub.Snapshots, hub.Reading{Clock: o.clock, Channels: o.aliasesOf(numbers)})
 }
 
-func (o *operator) readFinals(ctx context.Context) error {
-	return inParallel(ctx, ceilDiv(len(o.channels), readsAtOnce), 2*o.HubMachines, func(ctx context.Context, i int) error {
-		var numbers []int
-		for n := i * readsAtOnce; n < min(len(o.channels), (i+1)*readsAtOnce); n++ {
-			numbers = append(numbers, n)
-		}
-		finals, err := o.snapshots(ctx, numbers)
-		if err != nil {
-			return err
-		}
-		return hubFinals.Post(ctx, o.board, i, finals)
-	})
+func (o *operator) aliasesOf(numbers []int) (all []ln.ShortID) {
+	for _, n := range numbers {
+		all = append(all, o.channels[n].Hint.Channel)
+	}
+	return all
 }
 
 func (o *operator) readOnboarding(ctx context.Context) (*record.Onboarding, error) {

@@ -34,6 +34,8 @@ type Shape struct {
 	HubMachines, HubCores, HubShards, HubWorkers int
 	// LonePeers each have a process to themselves. The others share PeerProcesses.
 	PeerHosts, PeerProcesses, LonePeers int
+	// TurnSize, if set, is how many peers at a time come to have their channels opened, and return to have them audited.
+	TurnSize int
 	// Close is how many channels the audit ends by force-closing.
 	Close int
 	// Outside says that hub hosts will be failed from outside, so the lab is to record their outages as faults.
@@ -94,6 +96,8 @@ type layout struct {
 	asked             Shape
 	hubCPUs, peerCPUs []int
 	hubThreads        int
+	// Of the peers, about so many are online at the most.
+	peers, online int
 }
 
 func defaultHubCores(cores int) int { return max(1, int(float64(cores)/coresPerHubCore)) }
@@ -114,8 +118,8 @@ func (o Options) spread(w *workload.Workload) (layout, error) {
 		return layout{}, err
 	}
 	l, peers := layout{Options: o, asked: o.Shape, hubCPUs: cpus, peerCPUs: cpus}, w.PeerCount(o.Scale)
-	l.HubMachines, l.PeerHosts = cmp.Or(o.HubMachines, max(3, ceilDiv(peers, maxConnections))), cmp.Or(o.PeerHosts, 1)
-	l.HubShards = cmp.Or(o.HubShards, config.Default(config.Hub).Shards)
+	l.PeerHosts, l.HubShards = cmp.Or(o.PeerHosts, 1), cmp.Or(o.HubShards, config.Default(config.Hub).Shards)
+	l.makeRoom(w)
 	mostCores := map[Role]int{All: len(cpus), Hub: len(cpus) * l.HubMachines}[o.Role]
 	inRange := func(name string, n, most int) error {
 		if n < 0 || n > most {
@@ -126,7 +130,7 @@ func (o Options) spread(w *workload.Workload) (layout, error) {
 	if err := cmp.Or(inRange("hub-machines", o.HubMachines, maxHosts), inRange("peer-hosts", o.PeerHosts, min(peers, maxHosts)),
 		inRange("hub-cores", o.HubCores, cmp.Or(mostCores, math.MaxInt16)), inRange("hub-shards", o.HubShards, 1024),
 		inRange("hub-workers", o.HubWorkers, 1024), inRange("lone-peers", o.LonePeers, min(peers, maxProcesses*l.PeerHosts)),
-		inRange("peer-processes", o.PeerProcesses, min(peers-o.LonePeers, maxProcesses*l.PeerHosts)), l.checkPlace()); err != nil {
+		inRange("peer-processes", o.PeerProcesses, min(peers-o.LonePeers, maxProcesses*l.PeerHosts)), inRange("turn-size", o.TurnSize, peers), l.checkPlace()); err != nil {
 		return l, err
 	}
 
@@ -145,7 +149,7 @@ func (o Options) spread(w *workload.Workload) (layout, error) {
 		l.hubThreads = max(2, len(l.hubCPUs))
 	}
 
-	sharing := ceilDiv(peers-o.LonePeers, l.PeerHosts)
+	sharing := ceilDiv(l.online-o.LonePeers, l.PeerHosts)
 	switch {
 	case l.HubMachines == 2:
 		return l, errors.New("hub-machines: must be 1, or at least 3 to hold three replicas")
@@ -161,12 +165,35 @@ func (o Options) spread(w *workload.Workload) (layout, error) {
 		return l, errors.New("peer-processes: must be at least one for each peers host")
 	case l.HubMachines < 3 && slices.ContainsFunc(w.Faults, hitsOneMachine):
 		return l, errors.New("hub-machines: a workload with a one-machine fault needs at least 3")
-	case ceilDiv(peers, min(l.HubMachines, l.HubShards)) > maxConnections:
-		return l, fmt.Errorf("hub-machines: %d peers need at least %d, with a shard each, to stay within the limit on descriptors", peers, ceilDiv(peers, maxConnections))
+	case ceilDiv(l.online, min(l.HubMachines, l.HubShards)) > maxConnections:
+		return l, fmt.Errorf("hub-machines: %d peers need at least %d, with a shard each, to stay within the limit on descriptors", l.online, ceilDiv(l.online, maxConnections))
 	case o.PeerProcesses > 0 && ceilDiv(sharing, o.PeerProcesses/l.PeerHosts) > maxConnections:
-		return l, fmt.Errorf("peer-processes: %d peers need at least %d to stay within the limit on descriptors", peers, l.PeerHosts*ceilDiv(sharing, maxConnections))
+		return l, fmt.Errorf("peer-processes: %d peers need at least %d to stay within the limit on descriptors", l.online, l.PeerHosts*ceilDiv(sharing, maxConnections))
 	}
 	return l, nil
+}
+
+// makeRoom decides whether the peers come in turns, and how many machines those that are online need.
+func (l *layout) makeRoom(w *workload.Workload) {
+	l.peers = w.PeerCount(l.Scale)
+	if l.TurnSize == 0 && w.Phones.OnlineShare() >= mostlyOffline {
+		l.online, l.HubMachines = l.peers, cmp.Or(l.HubMachines, max(3, ceilDiv(l.peers, maxConnections)))
+		return
+	}
+	l.online = w.PeakOnline(l.Scale, l.Load)
+	needed := ceilDiv(l.online, maxConnections)
+	if slices.ContainsFunc(w.Faults, hitsOneMachine) {
+		needed++
+	}
+	l.HubMachines = cmp.Or(l.HubMachines, max(3, needed))
+	left := min(l.HubMachines, l.HubShards)
+	for _, f := range w.Faults {
+		if f.For == workload.Forever {
+			left--
+		}
+	}
+	l.TurnSize = cmp.Or(l.TurnSize, min(largestTurn, max(1, left)*maxConnections/turnsOfRoom))
+	l.online = min(l.peers, max(l.online, (turnsOfRoom-1)*l.TurnSize))
 }
 
 // cpusOf returns the cores on which a hub machine runs.

@@ -9,10 +9,16 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"runtime"
+	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"harborlane.example/spliced/internal/app/daemon"
+	"harborlane.example/spliced/internal/app/node"
 	"harborlane.example/spliced/internal/cluster/replica"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/lab/disk"
@@ -86,7 +92,7 @@ type machine struct {
 
 // The process's methods. Those that take a request of package op are the node's.
 const (
-	// Mount takes over the data directory. The next four methods work from then on.
+	// Mount takes over the data directory. The next six methods work from then on.
 	Mount proc.Method[Config, proc.None] = "mount"
 	// Set replaces the conditions.
 	Set proc.Method[Conditions, proc.None] = "set"
@@ -95,6 +101,9 @@ const (
 	Cut      proc.Method[proc.None, Remains]    = "cut"
 	// Watch looks at the machine. Its events wait until the clock has been set.
 	Watch proc.Method[record.Clock, Sight] = "watch"
+	// LiveHeap collects the garbage, and answers with the bytes that are left. CPU answers with the nanoseconds used.
+	LiveHeap proc.Method[proc.None, int64] = "live heap"
+	CPU      proc.Method[proc.None, int64] = "cpu"
 
 	// Start starts the node and its API.
 	Start proc.Method[proc.None, Access] = "start"
@@ -108,6 +117,8 @@ const (
 	Override proc.Method[proc.None, int] = "override"
 	// Snapshots reads the hub's ends of some channels.
 	Snapshots proc.Method[Reading, []record.Snapshot] = "snapshots"
+	// NotIdle answers with those of some channels that are offline or have something under way.
+	NotIdle proc.Method[[]ln.ShortID, []op.Channel] = "not idle"
 	// Export reads the books, and keeps the opening fees.
 	Export proc.Method[proc.None, record.Export] = "export"
 
@@ -139,6 +150,17 @@ func Register(s *proc.Server) {
 	Snapshot.Handle(s, func(context.Context, proc.None) (disk.Image, error) { return m.disk.Snapshot() })
 	Cut.Handle(s, m.cut)
 	Watch.Handle(s, m.watch)
+	LiveHeap.Handle(s, func(context.Context, proc.None) (int64, error) {
+		// What is in a sync.Pool survives one collection.
+		runtime.GC()
+		runtime.GC()
+		return gctuner.Read().Live, nil
+	})
+	CPU.Handle(s, func(context.Context, proc.None) (int64, error) {
+		var used syscall.Rusage
+		err := syscall.Getrusage(syscall.RUSAGE_SELF, &used)
+		return used.Utime.Nano() + used.Stime.Nano(), err
+	})
 	Start.Handle(s, func(ctx context.Context, _ proc.None) (Access, error) {
 		d, err := m.start(ctx)
 		if err != nil {
@@ -159,6 +181,7 @@ func Register(s *proc.Server) {
 				return n.ReadCommitments(ctx, &op.ReadCommitments{Channel: r.Channels[i]})
 			})
 		})
+		NotIdle.Handle(s, func(ctx context.Context, aliases []ln.ShortID) ([]op.Channel, error) { return notIdle(ctx, n, aliases) })
 		Export.Handle(s, func(ctx context.Context, _ proc.None) (record.Export, error) {
 			return record.ReadExport(ctx, n.ExportBooks, ledger.OpeningFee)
 		})
@@ -184,6 +207,7 @@ func (m *machine) watch(_ context.Context, c record.Clock) (Sight, error) {
 	sight := Sight{Heap: gctuner.Read()}
 	sight.Counters.Allocations, sight.Counters.Allocated = sight.Heap.Allocations, sight.Heap.Allocated
 	if !c.Zero.IsZero() {
+		m.watcher.Begin()
 		sight.Watched = m.watcher.Take(c)
 	}
 	if host := m.host.Load(); host != nil {
@@ -195,6 +219,20 @@ func (m *machine) watch(_ context.Context, c record.Clock) (Sight, error) {
 		sight.Standing = record.Standing{Leads: host.Leads(), RoundTrip: host.RoundTrip()}
 	}
 	return sight, nil
+}
+
+func notIdle(ctx context.Context, n *node.Node, aliases []ln.ShortID) ([]op.Channel, error) {
+	ends := make([][]op.Channel, len(aliases))
+	var g errgroup.Group
+	g.SetLimit(record.ReadsAtOnce)
+	for i, alias := range aliases {
+		g.Go(func() (err error) {
+			ends[i], err = n.ListChannels(ctx, &op.ListChannels{Alias: alias, Live: true})
+			return err
+		})
+	}
+	err := g.Wait()
+	return slices.DeleteFunc(slices.Concat(ends...), record.Idle), err
 }
 
 func behind(host *replica.Host) (lag Arrears) {
@@ -227,6 +265,9 @@ func (m *machine) mount(ctx context.Context, cfg Config) (_ proc.None, err error
 		m.relay.Configure(m.setup.Config)
 	}
 	m.config, m.watcher.Machine = cfg, cfg.Self
+	if cfg.SkipSetUp {
+		m.watcher.SkipSetUp()
+	}
 	m.disk, err = disk.Mount(cfg.Dir.Data())
 	if err != nil {
 		return proc.None{}, err

@@ -25,6 +25,8 @@ type Config struct {
 	MayLag, MayStall bool
 	// Sell has it open channels for new users.
 	Sell bool
+	// SkipSetUp is as for a record.Watcher.
+	SkipSetUp bool
 }
 
 // StateDir stands for the state directory of the machine's host. It is on a disk of its own, which no rollback touches.

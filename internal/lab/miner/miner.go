@@ -6,8 +6,10 @@ package miner
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -57,13 +59,15 @@ const (
 	Fund proc.Method[[]*wire.TxOut, proc.None] = "fund"
 	// Bury stops the timer, mines until all that can be mined is final, and answers with the height.
 	Bury proc.Method[proc.None, int32] = "bury"
+	// Confirm waits for some transactions, and mines one block, or as many as they need.
+	Confirm proc.Method[[]chainhash.Hash, proc.None] = "confirm"
 	// Begin makes blocks on the timer from time 0.
 	Begin proc.Method[Timetable, proc.None] = "begin"
 	// Allow names candidates, which are then mined as their wave says. Any other transaction that
 	// spends a channel's funding waits.
 	Allow proc.Method[map[chainhash.Hash]Origin, proc.None] = "allow"
-	// Rush ends all that waiting, and mines so many blocks at once.
-	Rush proc.Method[int, proc.None] = "rush"
+	// Rush ends all that waiting, mines so many blocks at once, and answers with the height.
+	Rush proc.Method[int, int32] = "rush"
 	// Collect answers with what the chain has seen.
 	Collect proc.Method[proc.None, record.Chain] = "collect"
 )
@@ -109,6 +113,7 @@ func Register(s *proc.Server) {
 	Start.Handle(s, m.start)
 	Fund.Handle(s, m.fund)
 	Bury.Handle(s, m.bury)
+	Confirm.Handle(s, m.confirm)
 	Begin.Handle(s, m.begin)
 	Allow.Handle(s, m.allow)
 	Rush.Handle(s, m.rush)
@@ -189,14 +194,36 @@ func (m *miner) mine(mayReorganise bool) bool {
 	return len(m.chain.Block(height).Txs) > 1
 }
 
-func (m *miner) rush(_ context.Context, blocks int) (proc.None, error) {
+func (m *miner) rush(_ context.Context, blocks int) (int32, error) {
 	m.mu.Lock()
 	m.rushing = true
 	m.mu.Unlock()
 	for range blocks {
 		m.mine(false)
 	}
-	return proc.None{}, nil
+	return m.chain.Tip().Height, nil
+}
+
+func (m *miner) confirm(_ context.Context, ids []chainhash.Hash) (proc.None, error) {
+	unknown := func(id chainhash.Hash) bool {
+		_, known := m.chain.Lookup(id)
+		return !known
+	}
+	unmined := func(id chainhash.Hash) bool {
+		found, _ := m.chain.Lookup(id)
+		return found.Height == 0
+	}
+	for slices.ContainsFunc(ids, unknown) {
+		time.Sleep(10 * time.Millisecond)
+	}
+	for {
+		filled := m.mine(false)
+		if !slices.ContainsFunc(ids, unmined) {
+			return proc.None{}, nil
+		} else if !filled {
+			return proc.None{}, errors.New("a funding transaction cannot be mined")
+		}
+	}
 }
 
 // fundingsSpent finds the inputs that spend a 2-of-2: a dummy, two signatures and the script.

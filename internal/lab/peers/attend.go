@@ -147,12 +147,13 @@ type presence struct {
 }
 
 // attend connects, disconnects, suspends and resumes the peer. It alone does, so those are in order.
+// It ends when the node stops.
 func (p *peer) attend() {
-	var at presence
-	dialling, foreground, timer := true, false, time.NewTimer(0)
+	at := &p.at
+	dialling, foreground, timer := at.away == nil, false, time.NewTimer(0)
 	defer p.resume()
 	for {
-		o := p.move(&at)
+		o := p.move(at)
 		if at.away == nil || !at.away.Suspended {
 			if o.vanished {
 				p.locked(func() { p.vanished = false })
@@ -166,6 +167,12 @@ func (p *peer) attend() {
 			if want := at.away == nil && !o.gone; want != dialling {
 				dialling = want
 				p.must("connect or disconnect", func() error { return p.setDialling(want) })
+			}
+		}
+		if at.away != nil {
+			stopped := p.powerDown()
+			if stopped {
+				return
 			}
 		}
 		timer.Reset(o.until - p.clock().Now())
@@ -188,17 +195,12 @@ func (p *peer) move(at *presence) outlook {
 			p.suspend()
 		}
 	}
-	come := func() {
-		sleep := *at.away
-		at.away, sleep.End = nil, o.now
-		p.note(func() { p.log.Sleeps = append(p.log.Sleeps, sleep) })
-	}
 	switch {
 	case o.suspends && at.stopped != o.stopped:
 		// A period online can be too short to have been seen.
 		at.stopped = o.stopped
 		if at.away != nil {
-			come()
+			p.come(o.now)
 		}
 		leave(record.Sleep{Suspended: true, Abrupt: true})
 		o.until = o.now
@@ -216,10 +218,17 @@ func (p *peer) move(at *presence) outlook {
 		}
 	case o.called || o.woken || o.splicing && (!at.away.Suspended || o.opened >= o.stopped):
 		at.wasWoken = !o.called && !o.splicing
-		come()
+		p.come(o.now)
 		p.resume()
 	}
 	return o
+}
+
+// come ends the phone's sleep.
+func (p *peer) come(now time.Duration) {
+	sleep := *p.at.away
+	p.at.away, sleep.End = nil, now
+	p.note(func() { p.log.Sleeps = append(p.log.Sleeps, sleep) })
 }
 
 // getsNotice reports whether the peer is always told before it stops, and so may say when it is in the foreground.

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"maps"
 	"slices"
+	"time"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
 	"golang.org/x/sync/errgroup"
 
 	"harborlane.example/spliced/internal/lab/proc"
@@ -19,23 +21,46 @@ import (
 // readsPerPeer is how many records are asked of one node at once.
 const readsPerPeer = 128
 
-func (p *process) collect(ctx context.Context, _ proc.None) (report Report, err error) {
+func (p *process) finish(ctx context.Context, toClose []int) (proc.None, error) {
 	p.note(p.stop)
 	p.tasks.Wait()
-	report.Finals, err = p.snapshots(ctx, slices.Collect(maps.Keys(p.owners)))
-	if err != nil {
-		return report, err
+	for _, channel := range toClose {
+		if peer := p.owners[channel]; peer != nil {
+			peer.closes = true
+		}
 	}
-	report.Newcomers, err = p.readNewcomers(ctx)
-	if err != nil {
-		return report, err
+	newcomers, err := p.readNewcomers(ctx)
+	p.note(func() { p.log.Newcomers = newcomers })
+	if err != nil || !p.inTurns {
+		return proc.None{}, err
 	}
-	report.Watched = p.watcher.Take(p.clock())
-	p.note(func() { report.Clients.Add(p.log) })
-	err = p.eachPeer(func(peer *peer) error {
+	return proc.None{}, p.eachRunning(func(peer *peer) error {
+		if peer.at.away == nil {
+			peer.at.away = &record.Sleep{Peer: peer.number, Span: workload.Span{Start: peer.now()}}
+		}
+		return peer.leave(ctx)
+	})
+}
+
+func (p *process) collect(ctx context.Context, v Visit) (report Report, err error) {
+	deadline := time.Now().Add(v.Patience)
+	err = each(p.peersOf(v.Turn), callsAtOnce, func(peer *peer) error {
+		ends, idleErr := peer.awaitIdle(ctx, deadline)
+		finals, finalsErr := p.snapshots(ctx, peer.Channels)
 		own, err := peer.report(ctx)
-		p.note(func() { report.Clients.Add(own) })
-		return errors.Join(err, peer.readPayments(ctx))
+		p.note(func() {
+			report.Clients.Add(own)
+			report.Finals, report.Busy = append(report.Finals, finals...), append(report.Busy, slices.DeleteFunc(ends, record.Idle)...)
+		})
+		if err := errors.Join(idleErr, finalsErr, err, peer.readPayments(ctx)); err != nil || !p.inTurns || peer.closes {
+			return err
+		}
+		return peer.leave(ctx)
+	})
+	report.Watched = p.watcher.Take(p.clock())
+	p.note(func() {
+		report.Clients.Add(p.log)
+		p.log = record.Clients{Drafts: map[chainhash.Hash][]wire.OutPoint{}}
 	})
 	return report, err
 }

@@ -99,7 +99,7 @@ func (p *peer) doubleSpend(m *member) error {
 	if len(offered) == 0 {
 		return errors.New("it has offered none")
 	}
-	ring, coin := keys.NewRing(p.config.Seed), wallet.Coin{OutPoint: offered[0].OutPoint, Amount: offered[0].Amount, Key: offered[0].Key}
+	ring, coin := keys.NewRing(p.seed()), wallet.Coin{OutPoint: offered[0].OutPoint, Amount: offered[0].Amount, Key: offered[0].Key}
 	for n := range uint32(2 * walletKeys) {
 		coin.Path = (wallet.Path{Change: n%2 == 1, Index: n / 2})
 		if curve.Public(ring.Wallet(coin.Path.Change, coin.Path.Index)) == coin.Key {

@@ -26,10 +26,10 @@ type newcomer struct {
 }
 
 // expect prepares the nodes of the process's new users, which keep a history as an app's would.
-func (p *process) expect(configFor func(seed [32]byte, tenant int) node.Config) {
+func (p *process) expect() {
 	for i, plan := range p.plan.Newcomers {
 		n := &newcomer{Newcomer: plan, payer: p.owners[plan.From], record: record.Newcomer{Number: plan.Number}}
-		n.config = configFor(record.Derive(p.plan.Seed, "newcomer", plan.Number), len(p.peers)+i)
+		n.config = p.configFor(record.Derive(p.plan.Seed, "newcomer", plan.Number), len(p.peers)+i)
 		n.config.Log = n.config.Log.With("newcomer", plan.Number)
 		n.config.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
 			conn, err := wan.Dial(ctx, addr, plan.RTT, func() {})

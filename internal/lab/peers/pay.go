@@ -103,6 +103,7 @@ func (p *peer) setDue(pay *workload.Payment, due bool) {
 }
 
 func (p *peer) pay(pay *workload.Payment) {
+	p.powerUp()
 	to := p.channel(int(pay.To))
 	request := &op.Pay{
 		Key: strconv.Itoa(pay.Number), Payee: to.Peer, Amount: pay.Amount.Msat(),
@@ -155,6 +156,7 @@ func (p *process) retryDelay(backoff time.Duration, err error) time.Duration {
 
 // addInvoice makes a hold invoice if the payee is to wait or to refuse, and a plain one otherwise.
 func (p *peer) addInvoice(pay *workload.Payment) {
+	p.powerUp()
 	preimage := record.Preimage(p.plan.Seed, pay.Number)
 	request := &op.AddInvoice{Hash: preimage.Hash(), Secret: record.Derive(p.plan.Seed, "secret", pay.Number), Amount: pay.Amount.Msat()}
 	if pay.Hold == 0 && !pay.Reject {

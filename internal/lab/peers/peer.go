@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"harborlane.example/spliced/internal/app/node"
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/lab/wan"
 	"harborlane.example/spliced/internal/lab/workload"
@@ -29,9 +28,14 @@ const (
 type peer struct {
 	*process
 	*workload.Peer
-	number  int
-	config  node.Config
-	running atomic.Pointer[node.Node]
+	number, tenant int
+	// power is held while a transient phone's node is started or stopped. running is nil while there is none.
+	power   sync.Mutex
+	running atomic.Pointer[instance]
+	// at belongs to attend, while that runs.
+	at presence
+	// closes says that a channel of its is to be force-closed after the audit.
+	closes  bool
 	members []*member
 	poked   bell.Bell
 	freezer freezer
@@ -55,15 +59,13 @@ type peer struct {
 	heard map[ln.ChannelID]*transcript
 }
 
-func newPeer(p *process, number int) *peer {
+func newPeer(p *process, number, tenant int) *peer {
 	return &peer{
-		process: p, Peer: p.plan.Peers[number], number: number, poked: bell.New(),
+		process: p, Peer: p.plan.Peers[number], number: number, tenant: tenant, poked: bell.New(),
 		due: map[int]*workload.Payment{}, invoices: map[ln.Hash]*invoice{}, conns: map[*wan.Conn]time.Duration{},
 		heard: map[ln.ChannelID]*transcript{},
 	}
 }
-
-func (p *peer) node() *node.Node { return p.running.Load() }
 
 func (p *peer) locked(do func()) {
 	p.mu.Lock()
@@ -71,19 +73,10 @@ func (p *peer) locked(do func()) {
 	do()
 }
 
-// boot starts the node from its stored records.
-func (p *peer) boot() error {
-	n, err := node.Start(p.config)
-	if err == nil {
-		p.running.Store(n)
-	}
-	return err
-}
-
 // restart leaves a peer that has vanished with only what it has stored. Calls that are under way carry
 // on with the new node. The old one's last events may be lost, so its splices are read back.
 func (p *peer) restart() error {
-	p.node().Close()
+	p.running.Load().close()
 	if err := p.boot(); err != nil {
 		return err
 	}
@@ -135,7 +128,9 @@ func (p *peer) dial(ctx context.Context, addr string) (net.Conn, error) {
 		delete(p.conns, conn)
 		p.mu.Unlock()
 		p.connections.Add(-1)
-		p.note(func() { p.log.Connections = append(p.log.Connections, workload.Span{Start: start, End: p.now()}) })
+		if end := p.now(); end > 0 {
+			p.note(func() { p.log.Connections = append(p.log.Connections, workload.Span{Start: start, End: end}) })
+		}
 	})
 	if err != nil {
 		return nil, err

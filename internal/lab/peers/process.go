@@ -4,7 +4,6 @@ package peers
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"maps"
 	"os"
@@ -16,7 +15,6 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sync/errgroup"
 
 	"harborlane.example/spliced/internal/app/config"
 	"harborlane.example/spliced/internal/app/machine"
@@ -48,6 +46,8 @@ type Config struct {
 	NoForeground bool
 	// IgnoreRetryAfter has them retry sooner than an overloaded hub asks.
 	IgnoreRetryAfter bool
+	// InTurns has a peer leave once its channels are open, and again once they are audited. A phone that is offline then runs no node.
+	InTurns bool
 }
 
 // Identity is how the hub and the faucet reach a peer.
@@ -98,24 +98,32 @@ type Outage struct {
 	Until  time.Duration
 }
 
-// Report is all that a process recorded but its payments.
+// Report is what a turn's nodes have stored, and all that the process has recorded since the last, but for payments.
 type Report struct {
 	record.Clients
 	record.Watched
 	Finals []record.Snapshot
+	// Busy has the ends that were not idle when they were read.
+	Busy []op.Channel
 }
 
 // The process's methods, in the order of a run.
 const (
-	// Start starts the nodes, and answers with their identities by peer.
-	Start proc.Method[Config, map[int]Identity] = "start"
-	// Connect waits until every peer is connected.
-	Connect proc.Method[Hub, proc.None] = "connect"
-	// Synced waits until every wallet has seen the given height.
+	// Start opens the store, and starts no node yet.
+	Start proc.Method[Config, proc.None] = "start"
+	// Locate says where the hub is.
+	Locate proc.Method[Hub, proc.None] = "locate"
+	// Boot starts the nodes of a turn.
+	Boot proc.Method[workload.Turn, proc.None] = "boot"
+	// Introduce waits until they are connected, and answers with their identities by peer.
+	Introduce proc.Method[workload.Turn, map[int]Identity] = "introduce"
+	// Confirm waits until their channels can be used, and answers with those.
+	Confirm proc.Method[workload.Turn, []record.Channel] = "confirm"
+	// Synced waits until the wallet of every running node has seen the given height.
 	Synced proc.Method[int32, proc.None] = "synced"
-	// ListChannels answers with every peer's channels.
+	// ListChannels answers with the channels of every running node.
 	ListChannels proc.Method[proc.None, []op.Channel] = "list channels"
-	// Brief hands over the channels that the peers own or pay, by number.
+	// Brief hands over the channels that the peers own or pay, by number. It waits until all are connected who will be at time 0.
 	Brief proc.Method[map[int]*record.Channel, proc.None] = "brief"
 	// Begin starts to follow the schedule.
 	Begin proc.Method[record.Clock, proc.None] = "begin"
@@ -132,8 +140,12 @@ const (
 	Told proc.Method[proc.None, map[ln.ChannelID]record.Position] = "told"
 	// Snapshots reads the peers' ends of the channels with the given numbers.
 	Snapshots proc.Method[[]int, []record.Snapshot] = "snapshots"
-	// Collect stops following the schedule, and reads back what the nodes have stored.
-	Collect proc.Method[proc.None, Report] = "collect"
+	// Finish stops following the schedule. It is given the channels that are to be force-closed.
+	Finish proc.Method[[]int, proc.None] = "finish"
+	// Reconnect has a turn connect after its second Boot, and waits until its channels are idle.
+	Reconnect proc.Method[Visit, proc.None] = "reconnect"
+	// Collect reads back what the nodes of a turn have stored.
+	Collect proc.Method[Visit, Report] = "collect"
 	// TakePage then hands over the records of one page of payments.
 	TakePage proc.Method[int, record.Packed] = "take page"
 	// ForceClose closes the channel with the given number from the peer's end.
@@ -141,9 +153,6 @@ const (
 	// GetWallet reads a peer's wallet.
 	GetWallet proc.Method[int, *op.Wallet] = "get wallet"
 )
-
-// callsAtOnce bounds the calls of set-up and audit, and is enough to fill the log's group commits.
-const callsAtOnce = 256
 
 // Peers that share a Host pool the cache and the log that each would have alone, up to a limit.
 const (
@@ -168,7 +177,8 @@ type process struct {
 	hub                              Hub
 	miners                           *simchain.Control
 	tapAll, fullOnions, noForeground bool
-	ignoreRetryAfter                 bool
+	configFor                        func(seed [32]byte, tenant int) node.Config
+	ignoreRetryAfter, inTurns        bool
 	channels                         map[int]*record.Channel
 	// begun is nil until the run begins.
 	begun atomic.Pointer[record.Clock]
@@ -193,7 +203,10 @@ func Register(s *proc.Server) {
 	p.log.Drafts = map[chainhash.Hash][]wire.OutPoint{}
 	p.ctx, p.stop = context.WithCancel(context.Background())
 	Start.Handle(s, p.start)
-	Connect.Handle(s, p.connect)
+	Locate.Handle(s, p.locate)
+	Boot.Handle(s, p.bootTurn)
+	Introduce.Handle(s, p.introduce)
+	Confirm.Handle(s, p.confirm)
 	Synced.Handle(s, p.synced)
 	ListChannels.Handle(s, p.listChannels)
 	Brief.Handle(s, p.brief)
@@ -206,6 +219,8 @@ func Register(s *proc.Server) {
 	Phones.Handle(s, p.phones)
 	Drop.Handle(s, p.drop)
 	Told.Handle(s, p.told)
+	Finish.Handle(s, p.finish)
+	Reconnect.Handle(s, p.reconnect)
 	Collect.Handle(s, p.collect)
 	ForceClose.Handle(s, func(ctx context.Context, channel int) (*op.Channel, error) {
 		return p.owners[channel].node().CloseChannel(ctx, &op.Close{Channel: p.channel(channel).PeerAlias, Force: true})
@@ -215,9 +230,12 @@ func Register(s *proc.Server) {
 	})
 }
 
-func (p *process) start(ctx context.Context, cfg Config) (map[int]Identity, error) {
+func (p *process) start(ctx context.Context, cfg Config) (proc.None, error) {
 	p.plan, p.payments, p.tapAll, p.fullOnions = cfg.Part, cfg.Payments, cfg.TapAll, cfg.FullOnions
-	p.noForeground, p.ignoreRetryAfter = cfg.NoForeground, cfg.IgnoreRetryAfter
+	p.noForeground, p.ignoreRetryAfter, p.inTurns = cfg.NoForeground, cfg.IgnoreRetryAfter, cfg.InTurns
+	if p.inTurns {
+		p.watcher.SkipSetUp()
+	}
 	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
 	settings := config.Default(config.Phone)
 	cfg.Chain.Configure(settings)
@@ -226,7 +244,7 @@ func (p *process) start(ctx context.Context, cfg Config) (map[int]Identity, erro
 	}
 	source, err := machine.DialChain(ctx, settings, log)
 	if err != nil {
-		return nil, err
+		return proc.None{}, err
 	}
 	p.miners = simchain.NewControl(cfg.Chain.URL, cfg.Chain.User, cfg.Chain.Password)
 	shared := int64(len(p.plan.Peers))
@@ -234,23 +252,17 @@ func (p *process) start(ctx context.Context, cfg Config) (map[int]Identity, erro
 		Dir: cfg.Dir, FS: vfs.Default, CacheBytes: min(shared*phoneCache, mostCache), SegmentBytes: min(shared*phoneSegment, mostSegment), Log: log,
 	})
 	if err != nil {
-		return nil, err
+		return proc.None{}, err
 	}
-	configFor := func(seed [32]byte, tenant int) node.Config {
+	blocks := &blockStore{Source: source}
+	p.configFor = func(seed [32]byte, tenant int) node.Config {
 		c := machine.NodeConfig(settings, seed)
-		c.Host, c.Tenant, c.Chain, c.Log = host, uint32(tenant), source, log
+		c.Host, c.Tenant, c.Chain, c.Log = host, uint32(tenant), blocks, log
 		return c
 	}
 	// The Host deals tenants to its workers in turn, so their numbers must have no stride.
 	for tenant, n := range slices.Sorted(maps.Keys(p.plan.Peers)) {
-		peer := newPeer(p, n)
-		peer.config = configFor(record.Derive(p.plan.Seed, "peer", n), tenant)
-		c := &peer.config
-		c.NoHistory = true
-		c.Dial, c.Tap, c.Observer, c.Log = peer.dial, peer.tap, peer.observe, log.With("peer", n)
-		if peer.Suspends() {
-			peer.freezer.fit(c)
-		}
+		peer := newPeer(p, n, tenant)
 		p.peers[n] = peer
 		for _, channel := range peer.Channels {
 			p.owners[channel] = peer
@@ -265,33 +277,8 @@ func (p *process) start(ctx context.Context, cfg Config) (map[int]Identity, erro
 			}
 		}
 	}
-	p.expect(configFor)
-	identities := map[int]Identity{}
-	return identities, p.eachPeer(func(peer *peer) error {
-		if err := peer.boot(); err != nil {
-			return err
-		}
-		n := peer.node()
-		identity := Identity{ID: n.ID()}
-		// Being ready, the wallet has fixed its birth before the faucet pays it.
-		if err := n.Ready(ctx); err != nil {
-			return err
-		}
-		if peer.splicesIn() {
-			address, err := n.NewAddress(ctx, &op.NewAddress{})
-			if err != nil {
-				return err
-			}
-			identity.Script = address.Script
-		}
-		p.note(func() {
-			identities[peer.number] = identity
-			if peer.Suspends() || slices.ContainsFunc(peer.members, func(m *member) bool { return m.plan.Asleep }) {
-				p.pocketed[identity.ID] = peer
-			}
-		})
-		return nil
-	})
+	p.expect()
+	return proc.None{}, nil
 }
 
 // openHost opens a new Host for the life of the process, which ends if the Host fails.
@@ -309,20 +296,6 @@ func openHost(cfg replica.Config) (*replica.Host, error) {
 		os.Exit(1)
 	}()
 	return host, nil
-}
-
-func (p *process) eachPeer(do func(*peer) error) error {
-	var g errgroup.Group
-	g.SetLimit(callsAtOnce)
-	for _, peer := range p.peers {
-		g.Go(func() error {
-			if err := do(peer); err != nil {
-				return fmt.Errorf("peer %d: %s", peer.number, err.Error())
-			}
-			return nil
-		})
-	}
-	return g.Wait()
 }
 
 // note changes what the peers share, such as the log.
@@ -353,15 +326,13 @@ func (p *process) spawn(task func()) {
 func (p *process) clock() record.Clock           { return *p.begun.Load() }
 func (p *process) channel(n int) *record.Channel { return p.channels[n] }
 
-func (p *process) connect(ctx context.Context, h Hub) (proc.None, error) {
+func (p *process) locate(_ context.Context, h Hub) (proc.None, error) {
 	p.hub = h
-	return proc.None{}, p.eachPeer(func(peer *peer) error {
-		return peer.node().Connect(ctx, &op.Connect{Peer: h.ID, Addrs: h.Addrs, Wait: true})
-	})
+	return proc.None{}, nil
 }
 
 func (p *process) synced(ctx context.Context, height int32) (proc.None, error) {
-	return proc.None{}, p.eachPeer(func(peer *peer) error {
+	return proc.None{}, p.eachRunning(func(peer *peer) error {
 		for {
 			wallet, err := peer.node().GetWallet(ctx, &op.GetWallet{})
 			if err != nil || wallet.Height >= height {
@@ -377,7 +348,7 @@ func (p *process) listChannels(ctx context.Context, _ proc.None) (all []op.Chann
 	if err != nil {
 		return nil, err
 	}
-	err = p.eachPeer(func(peer *peer) error {
+	err = p.eachRunning(func(peer *peer) error {
 		channels, err := peer.node().ListChannels(ctx, &op.ListChannels{})
 		p.note(func() { all = append(all, channels...) })
 		return err
@@ -385,21 +356,32 @@ func (p *process) listChannels(ctx context.Context, _ proc.None) (all []op.Chann
 	return all, err
 }
 
-func (p *process) brief(_ context.Context, channels map[int]*record.Channel) (proc.None, error) {
+func (p *process) brief(ctx context.Context, channels map[int]*record.Channel) (proc.None, error) {
 	p.channels = channels
-	return proc.None{}, nil
+	return proc.None{}, p.gather(ctx)
 }
 
 func (p *process) begin(_ context.Context, clock record.Clock) (proc.None, error) {
 	p.begun.Store(&clock)
+	p.watcher.Begin()
 	for _, peer := range p.peers {
-		p.spawn(peer.attend)
+		if peer.startsOffline() {
+			peer.at.away = &record.Sleep{Peer: peer.number}
+		}
+		if peer.isRunning() {
+			p.spawn(peer.attend)
+		} else {
+			peer.powerUpAt(peer.nextBoot(0))
+		}
 		for _, m := range peer.members {
 			p.spawn(func() { peer.ask(m) })
 		}
 	}
 	for _, n := range p.newcomers {
 		p.spawn(n.join)
+	}
+	if p.inTurns {
+		p.spawn(p.preparePayees)
 	}
 	p.spawn(p.announcePayments)
 	p.spawn(p.startPayments)

@@ -61,7 +61,7 @@ func TestOnlyTheHubsEventWakesAPhoneThatWasSuspended(t *testing.T) {
 				Workload: &workload.Workload{Duration: time.Hour, Phones: workload.Population{WakeSeconds: two}},
 				Peers:    map[int]*workload.Peer{0: {Sessions: []workload.Session{{Span: workload.Span{End: time.Second}, Suspends: suspends}}}},
 			}}
-			phone := newPeer(p, 0)
+			phone := newPeer(p, 0, 0)
 			p.pocketed = map[ln.NodeID]*peer{{}: phone}
 			p.begun.Store(&record.Clock{Zero: time.Now()})
 			wokenAfter := func(d time.Duration) bool {

@@ -32,6 +32,9 @@ type Run struct {
 	Faults []Fault
 	// Drained is when everything had finished, or when the run stopped waiting for that.
 	Drained time.Duration
+	// Returned is when the last of the peers had come back after that, if they came in turns.
+	Returned time.Duration
+	Growth   Growth
 	// Unfinished says what was left then, if anything.
 	Unfinished string
 	// Samples were read while candidates were open, and Finals from both ends of every channel at the end.
@@ -334,6 +337,8 @@ type Fault struct {
 	Kind    workload.FaultKind
 	Machine int
 	workload.Span
+	// Answered is when every group had answered again, or zero if that was not seen.
+	Answered time.Duration
 	// Unflushed counts the bytes that a power cut took.
 	Unflushed int64
 	// Outside marks one that was done to a real host, and worked out from its silence.

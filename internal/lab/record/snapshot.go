@@ -9,8 +9,8 @@ import (
 	"harborlane.example/spliced/internal/op"
 )
 
-// readsAtOnce is enough to keep every shard's batches full.
-const readsAtOnce = 128
+// ReadsAtOnce is enough to keep every shard's batches full.
+const ReadsAtOnce = 128
 
 // Snapshot is one end's stored commitments, read at some moment of the span.
 type Snapshot struct {
@@ -23,7 +23,7 @@ type Snapshot struct {
 func (c Clock) Snapshots(n int, hub bool, read func(i int) (*op.Commitments, error)) ([]Snapshot, error) {
 	all := make([]Snapshot, n)
 	var g errgroup.Group
-	g.SetLimit(readsAtOnce)
+	g.SetLimit(ReadsAtOnce)
 	for i := range all {
 		g.Go(func() error {
 			var held *op.Commitments

@@ -3,6 +3,8 @@ package record
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -86,6 +88,35 @@ type Watcher struct {
 
 	mu   sync.Mutex
 	seen Watched
+	// online is set from SkipSetUp until Begin, and has the last state of each channel that is.
+	online map[ln.ChannelID]State
+}
+
+// SkipSetUp has the watcher keep nothing until Begin but the last state of each channel that is online.
+func (w *Watcher) SkipSetUp() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.online = map[ln.ChannelID]State{}
+}
+
+// Begin has it keep every state from now on.
+func (w *Watcher) Begin() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.seen.States, w.online = slices.AppendSeq(w.seen.States, maps.Values(w.online)), nil
+}
+
+func (w *Watcher) note(s State) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	switch {
+	case w.online == nil:
+		w.seen.States = append(w.seen.States, s)
+	case s.Online:
+		w.online[s.Channel] = s
+	default:
+		delete(w.online, s.Channel)
+	}
 }
 
 func sinceEpoch(t time.Time) time.Duration { return time.Duration(t.UnixNano()) }
@@ -94,9 +125,7 @@ func sinceEpoch(t time.Time) time.Duration { return time.Duration(t.UnixNano()) 
 func (w *Watcher) Observe(event any) {
 	switch e := event.(type) {
 	case *op.Channel:
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		w.seen.States = append(w.seen.States, State{
+		w.note(State{
 			Channel: e.ID, Machine: w.Machine, At: sinceEpoch(time.Now()), Status: e.Status,
 			Online: e.Online, Synced: e.Synced, Paused: e.Paused, LocalNumber: e.LocalNumber, RemoteNumber: e.RemoteNumber,
 			Funding: e.Funding, Pending: e.Pending, Candidates: e.Candidates,

@@ -1,0 +1,57 @@
+package peers
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"harborlane.example/spliced/internal/chain"
+)
+
+// blockStore is a chain client that keeps every block. A node that starts again reads all those that it has
+// missed, and the client's own cache is too small for many that are each at another height.
+type blockStore struct {
+	chain.Source
+	// after has the block that follows each cursor. Its key is that block's Prev.
+	after sync.Map
+}
+
+// Next takes a block from the store only if that was final when it was stored, and so cannot have been replaced.
+func (s *blockStore) Next(after chain.Cursor, deliver func(*chain.Block)) {
+	if b, stored := s.after.Load(after.Hash); stored {
+		deliver(b.(*chain.Block))
+		return
+	}
+	if s.Tip().Height-after.Height <= chain.FinalDepth {
+		s.Source.Next(after, deliver)
+		return
+	}
+	s.Source.Next(after, func(b *chain.Block) {
+		s.after.LoadOrStore(b.Prev, b)
+		deliver(b)
+	})
+}
+
+// subscription is one run of a node's use of the chain client. The client holds each request until the next
+// block, and would so keep a node that has stopped in memory.
+type subscription struct {
+	chain.Source
+	requests atomic.Uint64
+	// waiting has the callback of each request, by its number.
+	waiting sync.Map
+}
+
+func (s *subscription) Next(after chain.Cursor, deliver func(*chain.Block)) {
+	if after.Height < s.Tip().Height {
+		s.Source.Next(after, deliver)
+		return
+	}
+	n := s.requests.Add(1)
+	s.waiting.Store(n, deliver)
+	s.Source.Next(after, func(b *chain.Block) {
+		if waiter, wanted := s.waiting.LoadAndDelete(n); wanted {
+			waiter.(func(*chain.Block))(b)
+		}
+	})
+}
+
+func (s *subscription) cancel() { s.waiting.Clear() }
