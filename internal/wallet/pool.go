@@ -46,6 +46,13 @@ func (w *Wallet) spare() []*coin {
 	return slices.Delete(coins, first, min(first+w.Pool/4, len(coins)))
 }
 
+// CanSpare reports whether Build may pay an amount beside transactions that are built and not yet sent. It must need
+// neither change nor the coins that are kept for settlements, nor fill the anchor reserve, which they may be doing.
+func (w *Wallet) CanSpare(amount ln.Sat, rate ln.FeeRate) bool {
+	spare := Sum(plain(w.spare()))
+	return spare > amount+rate.Fee(maxStandardWeight) && w.AnchorsToAdd(spare) == 0
+}
+
 // Room returns how many of the wallet's own transactions are unconfirmed, and about how many more it could
 // build before the next block.
 func (w *Wallet) Room() (used, left int) {

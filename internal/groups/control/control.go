@@ -221,6 +221,8 @@ func (c *control) letter(from group.Index, body any) {
 		lender{c.env, c.box, c.Shards, m.Class, c.Strangers.Most(m.Class)}.hear(from, risk.Report(*m))
 	case *letters.Opening:
 		c.opening(m)
+	case *letters.ProposalsLost:
+		c.proposalsLost(from)
 	case *letters.NeedCoins:
 		if splice := m.Need.Back; splice == (chainhash.Hash{}) {
 			c.tell(from, &letters.Granted{Channel: m.Channel, Grant: c.grant(m.Channel, m.Need)})

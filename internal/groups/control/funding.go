@@ -9,6 +9,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/ln"
@@ -26,13 +27,15 @@ const (
 	pacedFrom = 4
 	minGap    = time.Second
 	horizon   = time.Minute
-
-	fundingOwner = "opening"
 )
+
+// fundingOwners hold the coins of the fundings that can be out at once.
+var fundingOwners = []string{"opening", "opening 2", "opening 3", "opening 4", "opening 5", "opening 6", "opening 7", "opening 8"}
 
 // funding is a transaction in the making. It is signed only when we hold a commitment for every one of its
 // channels, since an output without one could never be taken back.
 type funding struct {
+	owner string
 	opens []*open
 	tx    *wire.MsgTx
 	coins []wallet.Coin
@@ -46,7 +49,7 @@ func (f *funding) drop(o *open) {
 	f.opens, f.spoilt = slices.DeleteFunc(f.opens, func(other *open) bool { return other == o }), true
 }
 
-func (o *open) ready() bool { return !o.funded && o.waiting == 0 && !o.crowded }
+func (o *open) ready() bool { return o.funding == nil && o.waiting == 0 && !o.crowded }
 
 func (o *open) capacity() (sum ln.Sat) {
 	for _, ch := range o.Request.Channels {
@@ -71,19 +74,37 @@ func (c *control) uncrowd() {
 }
 
 func (c *control) tickFunding() (wake time.Time) {
-	if c.funding != nil {
-		c.collect()
+	for _, f := range slices.Clone(c.fundings) {
+		c.collect(f)
 	}
-	for c.funding == nil && slices.ContainsFunc(c.opens, (*open).ready) {
-		if used, _ := c.wallet.Room(); used >= pacedFrom && c.env.Now().Before(c.nextFunding) && !c.fillsTransaction() {
-			return c.nextFunding
+	for len(c.fundings) < len(fundingOwners) && !c.shortOfCoins && slices.ContainsFunc(c.opens, (*open).ready) {
+		if next := c.companyUntil(); c.env.Now().Before(next) {
+			wake = next
+			break
 		}
 		c.fund(c.batch())
 	}
-	if c.funding != nil {
-		wake = c.signBy()
+	for _, f := range c.fundings {
+		wake = group.Sooner(wake, c.signBy(f))
 	}
 	return wake
+}
+
+// companyUntil is how long the requests that are ready wait for others to share their transaction.
+func (c *control) companyUntil() (until time.Time) {
+	if c.fillsTransaction() {
+		return until
+	}
+	if n := len(c.fundings); n > 0 {
+		until = c.fundings[n-1].began.Add(minGap)
+	}
+	if !c.nextFunding.After(until) {
+		return until
+	}
+	if used, _ := c.wallet.Room(); used >= pacedFrom {
+		return c.nextFunding
+	}
+	return until
 }
 
 // fillsTransaction reports whether so many channels are ready that waiting could bring them no more company.
@@ -98,8 +119,7 @@ func (c *control) fillsTransaction() bool {
 }
 
 // signBy is when the peers that have not signed are given up. A request that holds up no other has its full time.
-func (c *control) signBy() time.Time {
-	f := c.funding
+func (c *control) signBy(f *funding) time.Time {
 	by := f.began.Add(signTimeout)
 	if len(f.opens) == 1 && !slices.ContainsFunc(c.opens, (*open).ready) && f.opens[0].deadline.After(by) {
 		return f.opens[0].deadline
@@ -124,17 +144,26 @@ func (c *control) batch() (batch []*open) {
 // fund sends out a transaction for as much of a batch as the wallet can pay, or else deals with its first request.
 func (c *control) fund(batch []*open) {
 	var outputs []*wire.TxOut
+	var amount ln.Sat
 	rate := cmp.Or(batch[0].Request.FeeRate, c.Chain.FeeRate())
 	for _, o := range batch {
 		if err := letters.CheckUnasked(rate, o.capacity()); err != nil && o.Asker != nil {
 			c.failOpen(o, err)
 			return
 		}
-		outputs = append(outputs, o.outputs...)
+		outputs, amount = append(outputs, o.outputs...), amount+o.capacity()
 	}
-	tx, coins, fee, err := c.wallet.Build(fundingOwner, outputs, rate)
+	if len(c.fundings) > 0 && !c.wallet.CanSpare(amount, rate) {
+		c.shortOfCoins = true
+		return
+	}
+	owner := c.freeOwner()
+	tx, coins, fee, err := c.wallet.Build(owner, outputs, rate)
 	switch {
 	case err == nil:
+	case len(c.fundings) > 0:
+		c.shortOfCoins = true
+		return
 	case len(batch) > 1:
 		c.fund(batch[:len(batch)/2])
 		return
@@ -145,10 +174,11 @@ func (c *control) fund(batch []*open) {
 		c.failOpen(batch[0], err)
 		return
 	}
-	c.funding = &funding{opens: slices.Clone(batch), tx: tx, coins: coins, fee: fee, began: c.env.Now()}
+	f := &funding{owner: owner, opens: slices.Clone(batch), tx: tx, coins: coins, fee: fee, began: c.env.Now()}
+	c.fundings = append(c.fundings, f)
 	at := wire.OutPoint{Hash: tx.TxHash()}
 	for _, o := range batch {
-		o.funded, o.waiting = true, len(o.aliases)
+		o.funding, o.waiting = f, len(o.aliases)
 		for i, ch := range o.Request.Channels {
 			c.tell(c.shardOf(ch.Peer), &letters.Fund{Channel: o.aliases[i], At: at})
 			at.Index++
@@ -156,11 +186,16 @@ func (c *control) fund(batch []*open) {
 	}
 }
 
+func (o *opener) freeOwner() string {
+	return fundingOwners[slices.IndexFunc(fundingOwners, func(owner string) bool {
+		return !slices.ContainsFunc(o.fundings, func(f *funding) bool { return f.owner == owner })
+	})]
+}
+
 // collect ends the funding once every peer has answered or run out of time.
-func (c *control) collect() {
-	f := c.funding
+func (c *control) collect(f *funding) {
 	late := slices.DeleteFunc(slices.Clone(f.opens), func(o *open) bool { return o.waiting == 0 })
-	if len(late) > 0 && c.env.Now().Before(c.signBy()) {
+	if len(late) > 0 && c.env.Now().Before(c.signBy(f)) {
 		return
 	}
 	for _, o := range late {
@@ -168,14 +203,14 @@ func (c *control) collect() {
 	}
 	if f.spoilt {
 		for _, o := range f.opens {
-			o.funded, o.signed = false, o.signed+1
+			o.funding, o.signed = nil, o.signed+1
 			c.retry(o)
 		}
 	} else {
 		c.publish(f)
 	}
-	c.wallet.Release(fundingOwner)
-	c.funding = nil
+	c.wallet.Release(f.owner)
+	c.fundings, c.shortOfCoins = slices.DeleteFunc(c.fundings, func(other *funding) bool { return other == f }), false
 }
 
 // publish shares the fee among the requests by their channels.

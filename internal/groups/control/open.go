@@ -32,8 +32,10 @@ var (
 type opener struct {
 	// opens is in order of arrival.
 	opens []*open
-	// funding is the one transaction that is out for signatures, or nil.
-	funding *funding
+	// fundings has the transactions that are out for signatures, oldest first.
+	fundings []*funding
+	// shortOfCoins says that the next must wait for one of those to end.
+	shortOfCoins bool
 	// nextFunding is when another may begin.
 	nextFunding time.Time
 	// unpaid holds the channels that have been opened for first payments and not paid for.
@@ -67,7 +69,10 @@ type open struct {
 	outputs  []*wire.TxOut
 	// waiting counts the answers that it lacks: acceptances, and once funded, signatures.
 	waiting int
-	funded  bool
+	// funding is nil until it is in one.
+	funding *funding
+	// unsigned counts, by shard, the channels that are not signed for and so not stored.
+	unsigned map[group.Index]int
 	// crowded says that its transaction would not relay before the next block.
 	crowded bool
 	// signed counts the spoilt transactions that its peers did sign.
@@ -122,9 +127,11 @@ func (c *control) begin(o *open) {
 func (c *control) propose(o *open) {
 	n := len(o.Request.Channels)
 	o.ID, o.tries, o.deadline = c.env.Rand().Uint64(), o.tries+1, c.env.Now().Add(openTimeout)
-	o.aliases, o.outputs, o.waiting, o.funded = make([]ln.ShortID, n), make([]*wire.TxOut, n), n, false
+	o.aliases, o.outputs, o.waiting = make([]ln.ShortID, n), make([]*wire.TxOut, n), n
+	o.funding, o.unsigned = nil, map[group.Index]int{}
 	c.env.Put(o.key(), codec.Marshal(&o.openRecord))
 	for i, ch := range o.Request.Channels {
+		o.unsigned[c.shardOf(ch.Peer)]++
 		c.tell(c.shardOf(ch.Peer), &letters.Propose{Ticket: letters.Ticket{Open: o.ID, Index: i}, Channel: ch})
 	}
 }
@@ -144,8 +151,18 @@ func (c *control) opening(m *letters.Opening) {
 	}
 	if m.Output != nil {
 		o.aliases[m.Ticket.Index], o.outputs[m.Ticket.Index] = m.Channel, m.Output
+	} else {
+		o.unsigned[c.shardOf(o.Request.Channels[m.Ticket.Index].Peer)]--
 	}
 	o.waiting--
+}
+
+func (c *control) proposalsLost(shard group.Index) {
+	for _, o := range slices.Clone(c.opens) {
+		if o.unsigned[shard] > 0 {
+			c.failOpen(o, op.Errorf(op.Unavailable, "a peer's shard changed leader during the opening"))
+		}
+	}
 }
 
 // abandon ends a try. BOLT 2 has no way to give a channel another funding, so the next begins afresh.
@@ -178,8 +195,8 @@ func (c *control) retry(o *open) {
 
 func (c *control) failOpen(o *open, err *op.Error) {
 	c.abandon(o)
-	if o.funded {
-		c.funding.drop(o)
+	if o.funding != nil {
+		o.funding.drop(o)
 	}
 	c.endOpen(o, err, letters.ChannelOpened{Failure: err})
 }
@@ -208,7 +225,9 @@ func (c *control) endOpen(o *open, answer any, letter letters.ChannelOpened) {
 }
 
 func (c *control) resumeOpens() {
-	c.wallet.Release(fundingOwner)
+	for _, owner := range fundingOwners {
+		c.wallet.Release(owner)
+	}
 	for _, r := range group.All[openRecord](c.env, openPrefix) {
 		c.wallet.Release(fmt.Sprintf("opening %x", r.ID)) // its name in format 4
 		o := &open{openRecord: *r}
@@ -220,13 +239,13 @@ func (c *control) resumeOpens() {
 }
 
 func (c *control) tickOpens() (wake time.Time) {
-	if len(c.opens) == 0 && c.funding == nil {
+	if len(c.opens) == 0 && len(c.fundings) == 0 {
 		return wake
 	}
 	wake = c.tickFunding()
 	for _, o := range slices.Clone(c.opens) {
 		switch {
-		case o.funded:
+		case o.funding != nil:
 		case c.env.Now().Before(o.deadline):
 			wake = group.Sooner(wake, o.deadline)
 		case o.waiting > 0:

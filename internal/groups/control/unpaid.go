@@ -78,6 +78,9 @@ func (c *control) hearUnpaid(m *letters.Unpaid) {
 
 // expireUnpaid reads the store, for its order.
 func (c *control) expireUnpaid(height int32) {
+	if len(c.unpaid) == 0 {
+		return
+	}
 	for _, u := range group.All[unpaid](c.env, []byte(keyspace.UnpaidChannels)) {
 		if height-u.Since > unpaidLasts {
 			c.dropUnpaid(u.Channel)

@@ -15,8 +15,9 @@ var (
 	HistoryPruning  = owned("D", aliasAt(0))  // alias
 	Orders          = owned("J", aliasAt(0))  // the order's id
 	Debts           = owned("Rd", aliasAt(0)) // the alias of the lost channel
-	WatchedTxs      = shared("t")             // txid
-	WatchedFates    = shared("f")             // txid
+	Proposed        = local("Of")
+	WatchedTxs      = shared("t") // txid
+	WatchedFates    = shared("f") // txid
 )
 
 // Peers.

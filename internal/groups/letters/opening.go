@@ -60,10 +60,16 @@ func CheckUnasked(market ln.FeeRate, size ln.Sat) *op.Error {
 	return nil
 }
 
+// ProposalsLost says that the shard has a new leader, which knows of no channel that had been proposed and not yet signed for.
+type ProposalsLost struct{}
+
+func (*ProposalsLost) toControl() {}
+
 func init() {
 	codec.Register(codec.Messages{
 		460: &OpenChannel{},
 		461: &ChannelOpened{},
 		462: &Unpaid{},
+		463: &ProposalsLost{},
 	})
 }

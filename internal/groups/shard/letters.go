@@ -23,7 +23,7 @@ func (s *shard) letter(from group.Index, body any) {
 	case *letters.Propose:
 		s.propose(m)
 	case *letters.Fund:
-		// A proposal that is gone has reported that, unless a new leader lost it. The open then times out.
+		// A proposal that is gone has been reported, by itself or by a new leader.
 		if e := s.table.Use(m.Channel); e != nil {
 			e.Opening.Fund(m.At)
 		}
@@ -81,6 +81,7 @@ func (s *shard) propose(m *letters.Propose) {
 		c, err := channel.Propose(&s.shared, r.conn, s.newAlias(), m.Ticket, m.Channel, s.repayments.partsOwed(m.Channel.Repays))
 		if err == nil {
 			s.adopt(c)
+			proposals{&s.host}.note()
 			return
 		}
 		failure = op.Errorf(op.Invalid, "%v", err)

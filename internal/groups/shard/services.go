@@ -62,6 +62,7 @@ func (s *shard) startServices(old bool) {
 	s.parking.start(r, func(choices []*entry, o htlc.Offer) bool { return old && s.doubt(choices, o) })
 	s.repayments.start(r)
 
+	proposals{&s.host}.start()
 	publicChannels{&s.host}.start(r)
 	staleChannels{&s.host}.start(r)
 	s.lost.start(r)
