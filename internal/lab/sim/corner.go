@@ -23,6 +23,8 @@ type corner struct {
 	small bool
 	// newcomers has phones buy channels for their first payments.
 	newcomers bool
+	// absences has phones stay away with nothing under way, so that the hub evicts their channels.
+	absences bool
 	// thieves, if there are any, stage a theft in place of the storm.
 	thieves thieves
 }
@@ -41,6 +43,7 @@ var corners = []corner{
 	{name: "sidelines", slow: true, often: []string{"hub-disk", "partition", "isolate", "freeze", "crash"}},
 	{name: "clocks", often: []string{"clock-jump", "clock-jump", "crash", "isolate", "suspend"}},
 	{name: "first-payments", newcomers: true, often: []string{"reorg"}},
+	{name: "absences", long: true, absences: true, often: []string{"hub-rollback"}},
 	{name: "liars", often: []string{"lie", "lie"}},
 	{name: "swarm"},
 	{name: "thieving-hub", thieves: theHub},
@@ -86,6 +89,9 @@ func (w *world) dwellsOn(name string) bool { return slices.Contains(w.corner.oft
 
 // interval is the mean time between two events of a kind.
 func (w *world) interval(f fault) time.Duration {
+	if w.corner.absences && f.name == "splices" { // a request keeps its channel in memory
+		f.every *= 8
+	}
 	return f.every >> (2 * len(where(w.corner.often, func(name string) bool { return name == f.name })))
 }
 

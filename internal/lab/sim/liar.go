@@ -110,12 +110,15 @@ func (n *node) spendToSelf(coin wallet.Coin, script []byte) {
 func (w *world) cheat() {
 	w.after(w.upTo(10*time.Second), func() {
 		e := pick(w, where(w.openEnds(), func(e *end) bool { return e.node != w.hub && e.sound() && !e.closing })...)
-		if e == nil || !w.storming {
-			return
-		}
-		if e.publishRevoked() {
-			e.node.liar = true
-			e.node.leave()
+		if e != nil && w.storming {
+			e.cheatAndLeave()
 		}
 	})
+}
+
+func (e *end) cheatAndLeave() {
+	if e.has("cheat") && e.publishRevoked() {
+		e.node.liar = true
+		e.node.leave()
+	}
 }
