@@ -86,8 +86,13 @@ func (x *export) chain(txs []*mined) {
 			c.open(&shard.Channels[i])
 		}
 	}
-	eachShardRow(x, op.ClosedTable, func(_ int, b *op.ChannelBooks) { c.open(b) })
-	eachShardRow(x, op.ResizeTable, func(_ int, r *op.Resized) { c.locked(r) })
+	eachShardRow(x, op.ClosedTable, func(late window, b *op.ChannelBooks) {
+		if !late.has(b.ClosedAt) {
+			c.open(b)
+		}
+	})
+	c.postings()
+	eachShardRow(x, op.ResizeTable, c.locked)
 	for _, a := range c.accounts {
 		c.pending(a)
 	}
@@ -155,22 +160,54 @@ func (c *onChain) fund(id chainhash.Hash, e ledger.Entry) {
 	c.enter(e)
 }
 
+// open begins the account of a channel that is opening, has a candidate, or is or was closing.
 func (c *onChain) open(b *op.ChannelBooks) {
 	if c.byAlias[b.Channel] != nil {
 		return // it was archived while we read
 	}
 	a := &account{ChannelBooks: *b}
 	c.accounts, c.byAlias[b.Channel], c.peers[b.Channel] = append(c.accounts, a), a, b.Peer
-	// The wallet and the shard read a block at different times. Only one of them may date the row, or it would move.
-	e := ledger.Entry{At: b.Start.At, Kind: ledger.Open, Channel: b.Channel, Reference: b.Start.TxID.String(), Sums: ledger.Move(b.Start.Share, ledger.Others, ledger.Channels)}
-	switch {
-	case b.Opener && c.byID[b.Start.TxID] != nil:
-		e.Add(ledger.Move(b.Start.Capacity.Msat(), ledger.Wallet, ledger.Others))
-		c.fund(b.Start.TxID, e)
-	case !b.Opener && b.Funded:
-		c.enter(e)
-	default:
+	entered := (b.Opener || b.Funded) && c.enterOpening(&op.Opening{Channel: b.Channel, Opener: b.Opener, Start: b.Start})
+	if !entered {
 		a.Balance, a.unfunded = a.Balance-b.Start.Share, !recovered(a)
+	}
+}
+
+// enterOpening reports false for a channel of ours whose funding the wallet has not seen mined.
+func (c *onChain) enterOpening(o *op.Opening) (entered bool) {
+	// The wallet and the shard read a block at different times. Only one of them may date the row, or it would move.
+	e := ledger.OfOpening(o)
+	switch {
+	case !o.Opener:
+		c.enter(e)
+	case c.byID[o.Start.TxID] != nil:
+		c.fund(o.Start.TxID, e)
+	default:
+		return false
+	}
+	return true
+}
+
+// postings enters the openings and the ledger's other rows, a shard at a time. So it never holds the peers of all channels.
+func (c *onChain) postings() {
+	openings, others := c.firstPages(op.OpeningTable), c.firstPages(op.LedgerTable)
+	for i := range others {
+		readShard(c.export, i, openings[i], rowsOf(op.OpeningTable, openingRows), func(late window, o *op.Opening) {
+			if c.byAlias[o.Channel] != nil || late.has(o.PostedAt) {
+				return
+			}
+			c.shardPeers[o.Channel] = o.Peer
+			entered := c.enterOpening(o)
+			if !entered {
+				c.summary.Channels -= o.Start.Share
+			}
+		})
+		readShard(c.export, i, others[i], rowsOf(op.LedgerTable, pageRows), func(late window, p *ledger.Posting) {
+			if !late.has(p.At) {
+				c.enter(p.Entry())
+			}
+		})
+		clear(c.shardPeers)
 	}
 }
 

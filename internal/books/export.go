@@ -24,44 +24,45 @@ type Source interface {
 const (
 	// pageRows bounds the work of one read, and so the wait of the payments behind it.
 	pageRows = 500
+	// openingRows is pageRows for the openings, which are small, and of which a hub has one for each channel.
+	openingRows = 4000
 	// heldRows bounds the first pages of all shards together, which are held for as long as the export is not read.
 	heldRows = 8 * pageRows
 )
 
 // export is one run of Export. After its first error it reads and writes no more.
 type export struct {
-	source  Source
-	write   func(*ledger.Entry) error
-	shards  []*op.ShardBooks
-	peers   map[ln.ShortID]ln.NodeID
-	summary Summary
-	err     error
+	source Source
+	write  func(*ledger.Entry) error
+	shards []*op.ShardBooks
+	// peers has those of the accounts, and shardPeers those of one shard's other channels.
+	peers, shardPeers map[ln.ShortID]ln.NodeID
+	summary           Summary
+	err               error
 	// connected says that the wallet has a chain server. Without one it stays where it resumed, which matters only to a close.
 	connected bool
 }
 
 // ErrApart comes before any entry. A close that its shard has not read would pass for a deposit, and one that is
-// final before the wallet has read its sweeps for a loss.
+// final before the wallet has read its sweeps for a loss. A shard that changes leader during the snapshot causes it too.
 var ErrApart = op.Errorf(op.Unavailable, "the wallet and a shard have read the chain to different blocks")
 
-// Export passes every entry since the node began to write, grouped by their kind of record.
+// Export takes a snapshot of the balances, and passes write every entry up to that moment, grouped by their kind of record.
 func Export(source Source, write func(*ledger.Entry) error) (*Summary, error) {
-	x := &export{source: source, write: write, peers: map[ln.ShortID]ln.NodeID{}}
+	x := &export{source: source, write: write, peers: map[ln.ShortID]ln.NodeID{}, shardPeers: map[ln.ShortID]ln.NodeID{}}
 	// The wallet goes first, since a channel must know of each transaction that it has.
 	txs := x.wallet()
-	answers, err := source.AskShards(&op.GetBooks{})
-	if err = cmp.Or(x.err, err); err != nil {
-		return nil, err
+	x.snapshot()
+	if x.err != nil {
+		return nil, x.err
 	}
 	height := x.walletUnchangedTo()
-	for _, answer := range answers {
-		shard := answer.(*op.ShardBooks)
+	for _, shard := range x.shards {
 		if missesClose(shard, txs) || shard.Height >= height+chain.FinalDepth && (x.connected || mayHaveClosedPast(shard, height)) {
 			return nil, cmp.Or[error](x.err, ErrApart)
 		}
-		x.shards = append(x.shards, shard)
 	}
-	x.chain(txs) // It learns the channels' peers.
+	x.chain(txs)
 	x.payments()
 	x.pruned()
 	x.forwards()
@@ -95,7 +96,7 @@ func mayHaveClosedPast(shard *op.ShardBooks, height int32) bool {
 
 func (x *export) enter(e ledger.Entry) {
 	if x.err == nil {
-		e.Peer = cmp.Or(e.Peer, x.peers[e.Channel])
+		e.Peer = cmp.Or(e.Peer, x.peers[e.Channel], x.shardPeers[e.Channel])
 		x.summary.Entries.Add(e.Sums)
 		x.err = x.write(&e)
 	}
@@ -113,6 +114,18 @@ func ask[A any](x *export, to group.Index, request any) *A {
 	return new(A)
 }
 
+// askShards returns no answers after an error.
+func askShards[A any](x *export, request any) (typed []*A) {
+	var answers []any
+	if x.err == nil {
+		answers, x.err = x.source.AskShards(request)
+	}
+	for i := 0; i < len(answers) && x.err == nil; i++ {
+		typed = append(typed, answers[i].(*A))
+	}
+	return typed
+}
+
 // pager makes the request for the page after a key.
 type pager func(after []byte) any
 
@@ -122,27 +135,30 @@ func rowsOf(table op.Table, limit int) pager {
 
 // eachControlRow reads one of the control group's lists.
 func eachControlRow[T any](x *export, request pager, visit func(key []byte, row *T)) {
-	readOn(x, group.Control, ask[op.Rows](x, group.Control, request(nil)), request, visit)
+	readOn(x, group.Control, ask[op.Rows](x, group.Control, request(nil)), request, func(_ *op.Rows, key []byte, row *T) { visit(key, row) })
 }
 
-// eachShardRow reads a table from every shard. It asks for all the first pages at once, since most are also the last.
-func eachShardRow[T any](x *export, table op.Table, visit func(shard int, row *T)) {
-	if x.err != nil {
-		return
+// firstPages asks all shards at once, since most of those pages are also the last.
+func (x *export) firstPages(table op.Table) []*op.Rows {
+	return askShards[op.Rows](x, rowsOf(table, min(pageRows, 1+heldRows/len(x.shards)))(nil))
+}
+
+// eachShardRow reads a table from every shard.
+func eachShardRow[T any](x *export, table op.Table, visit func(late window, row *T)) {
+	for i, first := range x.firstPages(table) {
+		readShard(x, i, first, rowsOf(table, pageRows), visit)
 	}
-	request := rowsOf(table, pageRows)
-	var firsts []any
-	firsts, x.err = x.source.AskShards(rowsOf(table, min(pageRows, 1+heldRows/len(x.shards)))(nil))
-	for i := 0; i < len(firsts) && x.err == nil; i++ {
-		readOn(x, group.Shard(i), firsts[i].(*op.Rows), request, func(_ []byte, row *T) { visit(i, row) })
-	}
+}
+
+func readShard[T any](x *export, shard int, first *op.Rows, request pager, visit func(late window, row *T)) {
+	readOn(x, group.Shard(shard), first, request, func(page *op.Rows, _ []byte, row *T) { visit(window{x.shards[shard], page.At}, row) })
 }
 
 // readOn visits a page, and those after it.
-func readOn[T any](x *export, from group.Index, page *op.Rows, request pager, visit func(key []byte, row *T)) {
+func readOn[T any](x *export, from group.Index, page *op.Rows, request pager, visit func(page *op.Rows, key []byte, row *T)) {
 	for {
 		for _, row := range page.Rows {
-			visit(row.Key, codec.Stored[T](row.Value))
+			visit(page, row.Key, codec.Stored[T](row.Value))
 		}
 		if !page.More {
 			return
@@ -152,14 +168,13 @@ func readOn[T any](x *export, from group.Index, page *op.Rows, request pager, vi
 }
 
 func (x *export) payments() {
-	eachShardRow(x, op.PaymentTable, func(_ int, p *op.Payment) {
-		if e, moved := ledger.OfPayment(p); moved {
+	eachShardRow(x, op.PaymentTable, func(late window, p *op.Payment) {
+		if e, moved := ledger.OfPayment(p); moved && !late.has(e.At) {
 			x.enter(e)
 		}
 	})
-	eachShardRow(x, op.LedgerTable, func(_ int, p *ledger.Posting) { x.enter(p.Entry()) })
-	eachShardRow(x, op.InvoiceTable, func(_ int, inv *op.Invoice) {
-		if e, moved := ledger.OfInvoice(inv); moved {
+	eachShardRow(x, op.InvoiceTable, func(late window, inv *op.Invoice) {
+		if e, moved := ledger.OfInvoice(inv); moved && !late.has(e.At) {
 			x.enter(e)
 		}
 	})
@@ -168,7 +183,7 @@ func (x *export) payments() {
 // pruned joins the shards' sums into two entries a day.
 func (x *export) pruned() {
 	days := map[int64]op.Pruned{}
-	eachShardRow(x, op.PrunedTable, func(_ int, p *op.Pruned) {
+	eachShardRow(x, op.PrunedTable, func(_ window, p *op.Pruned) {
 		p.Add(days[p.Day.Unix()])
 		days[p.Day.Unix()] = *p
 	})
@@ -190,8 +205,8 @@ func (x *export) forwards() {
 		// The present hour's row has grown since the balances were read.
 		add(&shard.Forwards)
 	}
-	eachShardRow(x, op.ForwardTable, func(shard int, f *op.Forwards) {
-		if !f.Hour.Equal(x.shards[shard].Forwards.Hour) {
+	eachShardRow(x, op.ForwardTable, func(late window, f *op.Forwards) {
+		if !f.Hour.Equal(late.Forwards.Hour) && !late.has(f.Hour) {
 			add(f)
 		}
 	})

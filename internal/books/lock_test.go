@@ -109,8 +109,13 @@ func (c *crowd) Ask(_ group.Index, request any) (any, error) {
 
 func (c *crowd) AskShards(request any) (answers []any, _ error) {
 	for range c.shards {
-		var answer any = &op.ShardBooks{}
-		if r, ok := request.(*op.ListRows); ok {
+		var answer any = &op.Done{}
+		switch r := request.(type) {
+		case *op.GetBooks:
+			answer = &op.ShardBooks{}
+		case *op.GetTransit:
+			answer = &op.Transit{}
+		case *op.ListRows:
 			answer, c.held = &op.Rows{}, max(c.held, c.shards*r.Limit)
 		}
 		answers = append(answers, answer)

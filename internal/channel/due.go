@@ -46,7 +46,7 @@ func (env *Env) Estimate() Estimate { return Estimate{env.Market(), env.Guessing
 // It knows no deadlines. A channel with anything under way asks for every block, and Block alone decides what to do.
 func (c *Channel) Due() Due {
 	due := Due{Time: c.wake}
-	underWay := !c.isOpen() || c.Opening.Unconfirmed() || c.Opening.Unpaid() || c.fundingReorged() || // opening, or on chain
+	underWay := !c.isOpen() || !c.Opening.Posted || c.Opening.Unconfirmed() || c.Opening.Unpaid() || c.fundingReorged() || // opening, or on chain
 		c.NeedsPeer() || !c.commits.Settled() || c.Backing.Until != 0 || c.Deadlines != (deadlines.State{}) || c.FeeIsStale() || // payments and fees
 		!c.Splicer.Idle() || c.pause.Paused() || c.Routing.IsPublic() && c.Routing.announcer().FollowsBlocks() ||
 		c.Closing.Wanted || c.Guard.Withholds() || c.Guard.Proved

@@ -3,13 +3,13 @@ package channel
 import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 
-	"harborlane.example/spliced/internal/network/named"
-	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/channel/base"
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/network/named"
 	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/risk"
 )

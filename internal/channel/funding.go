@@ -3,10 +3,10 @@ package channel
 import (
 	"slices"
 
-	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel/base"
 	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/ln"
 )
 
 // retired is a funding that a lock replaced at Height.

@@ -50,6 +50,8 @@ type opening struct {
 	GivenUp string `cbor:"13,keyasint"`
 	// Repays is what the peer's push pays back, until the funding is final.
 	Repays []lnwire.Repayment `cbor:"14,keyasint,omitempty"`
+	// Posted says that the ledger has Start.
+	Posted bool `cbor:"20,keyasint,omitzero"`
 
 	c *Channel
 }

@@ -123,6 +123,7 @@ func (c *Channel) resolver() *resolver {
 }
 
 func (open) advance(c *Channel) (wake time.Time) {
+	c.Opening.post()
 	wake = c.Splicer.FollowChain()
 	if s := c.session; c.Online() {
 		s.announcePolicy()

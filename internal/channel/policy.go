@@ -85,7 +85,9 @@ func withWindow(policy ln.Policy, format commitments.Format) ln.Policy {
 var ErrShortDelta = op.Errorf(op.NoRoute, "the payment's expiries leave too few blocks for the claim window")
 
 // CoversDelta reports whether an offer to a peer leaves our delta and any window. Our own payments need none.
-func (env *Env) CoversDelta(peer *lnwire.Init, o *htlc.Offer) bool { return env.coversDelta(nil, peer, o) }
+func (env *Env) CoversDelta(peer *lnwire.Init, o *htlc.Offer) bool {
+	return env.coversDelta(nil, peer, o)
+}
 
 // coversDelta takes the policies of a channel that has its own.
 func (env *Env) coversDelta(own *htlc.Policies, peer *lnwire.Init, o *htlc.Offer) bool {

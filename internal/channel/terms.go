@@ -6,8 +6,8 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 
 	"harborlane.example/spliced/internal/channel/announce"
-	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"

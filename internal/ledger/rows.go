@@ -38,3 +38,12 @@ func OfSplice(r *op.Resized) Entry {
 		Sums: Move(r.LocalDelta.Msat(), Wallet, Channels).And(r.Sent.Msat(), Wallet, Others).And(r.Fee.Msat(), Wallet, Fees),
 	}
 }
+
+// OfOpening books our share of a new channel. If we have opened it, the rest of its capacity has gone to the peer.
+func OfOpening(o *op.Opening) Entry {
+	sums := Move(o.Start.Share, Others, Channels)
+	if o.Opener {
+		sums = sums.And(o.Start.Capacity.Msat(), Wallet, Others)
+	}
+	return Entry{At: o.Start.At, Kind: Open, Channel: o.Channel, Peer: o.Peer, Reference: o.Start.TxID.String(), Sums: sums}
+}

@@ -52,10 +52,16 @@ type Paid struct {
 
 // ShardBooks is one moment of a shard. Forwards are those of the present hour.
 type ShardBooks struct {
+	// Channels are those that are opening, closing or have a candidate. Others is the sum of the rest's balances.
 	Channels []ChannelBooks `cbor:"1,keyasint"`
 	Forwards Forwards       `cbor:"2,keyasint"`
 	// Height is the last block that it has read.
-	Height int32 `cbor:"3,keyasint"`
+	Height int32     `cbor:"3,keyasint"`
+	Others ln.Msat   `cbor:"4,keyasint,omitzero"`
+	At     time.Time `cbor:"5,keyasint,omitzero"`
+	// Sent and Received count its messages to and from each shard.
+	Sent     []uint64 `cbor:"6,keyasint,omitempty"`
+	Received []uint64 `cbor:"7,keyasint,omitempty"`
 }
 
 // Forwards adds up the payments that one shard sent on, with success, in one hour.
@@ -111,6 +117,15 @@ type Start struct {
 	Capacity ln.Sat         `cbor:"2,keyasint"`
 	Share    ln.Msat        `cbor:"3,keyasint"`
 	At       time.Time      `cbor:"4,keyasint"`
+}
+
+// Opening is the ledger's row for a channel whose first funding is final.
+type Opening struct {
+	Channel  ln.ShortID `cbor:"1,keyasint"`
+	Peer     ln.NodeID  `cbor:"2,keyasint"`
+	Opener   bool       `cbor:"3,keyasint"`
+	Start    Start      `cbor:"4,keyasint"`
+	PostedAt time.Time  `cbor:"5,keyasint"`
 }
 
 // Loss is an incoming HTLC that has gone back to the peer, and that is lost if its next hop turns out to be paid.

@@ -61,6 +61,7 @@ const (
 	ResizeTable  Table = 'r' // Resized, oldest first
 	ForwardTable Table = 'f' // Forwards, oldest first
 	LedgerTable  Table = 'g' // ledger.Posting, oldest first
+	OpeningTable Table = 'b' // Opening, by alias
 	ClosedTable  Table = 'c' // ChannelBooks of the archived channels, by alias
 	PrunedTable  Table = 'u' // Pruned, oldest first
 	WalletTable  Table = 'w' // WalletTx, in the chain's order; the control group's alone
@@ -120,6 +121,8 @@ type Rows struct {
 	More bool  `cbor:"2,keyasint"`
 	// Passed, if set, is the key up to which a Filter has looked, which may be past the last row.
 	Passed []byte `cbor:"3,keyasint,omitzero"`
+	// At is when they were read, by the clock that dates them.
+	At time.Time `cbor:"4,keyasint,omitzero"`
 }
 
 // Last returns the key after which the rest follow, if there are More.

@@ -89,6 +89,8 @@ type (
 	SpliceChanged op.Splice
 	// Resized says that a splice has locked.
 	Resized op.Resized
+	// Funded is the ledger's row for the opening.
+	Funded op.Opening
 	// Booked is a movement of money for the ledger.
 	Booked ledger.Posting
 )
@@ -155,6 +157,7 @@ func (o *Owes) Amount() (sum ln.Msat) {
 }
 
 func (*Accepted) event()      {}
+func (*Funded) event()        {}
 func (*Booked) event()        {}
 func (*Broadcast) event()     {}
 func (*Bumped) event()        {}

@@ -15,6 +15,7 @@ func init() {
 	keyspace.Declare(keyspace.InvoiceRows, new(op.Invoice))
 	keyspace.Declare(keyspace.SpliceRows, new(op.Splice))
 	keyspace.Declare(keyspace.ResizeRows, new(op.Resized))
+	keyspace.Declare(keyspace.OpeningRows, new(op.Opening))
 	keyspace.Declare(keyspace.ClosedRows, new(op.ChannelBooks))
 	keyspace.Declare(keyspace.LedgerRows, new(ledger.Posting))
 	keyspace.Declare(keyspace.ForwardRows, new(op.Forwards))

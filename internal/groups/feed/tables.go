@@ -34,6 +34,8 @@ func Place(value any) (op.Table, []byte) {
 		return op.ForwardTable, oldestFirst(v.Hour)
 	case *op.Pruned:
 		return op.PrunedTable, oldestFirst(v.Day)
+	case *op.Opening:
+		return op.OpeningTable, number(uint64(v.Channel))
 	case *op.ChannelBooks:
 		return op.ClosedTable, number(uint64(v.Channel))
 	case *op.WalletTx:
@@ -113,6 +115,7 @@ func (f *Feed) Rows(r *op.ListRows) *op.Rows {
 	} else {
 		answer = f.filter(r)
 	}
+	answer.At = f.env.Now()
 	if r.Table == op.InvoiceTable && !r.Brief {
 		for i, row := range answer.Rows {
 			answer.Rows[i].Value = codec.Marshal(f.whole(codec.Stored[op.Invoice](row.Value)))

@@ -86,6 +86,7 @@ var (
 	InvoiceRows     = owned("Eti", hashAt(8))  // inverted time, hash
 	SpliceRows      = owned("Ets", aliasAt(8)) // time, alias, idempotency key
 	ResizeRows      = owned("Etr", aliasAt(8)) // time, alias, txid
+	OpeningRows     = owned("Etb", aliasAt(0)) // alias
 	ClosedRows      = owned("Etc", aliasAt(0)) // alias
 	LedgerRows      = owned("Etg", aliasAt(8)) // time, alias, hash, a suffix that keeps like rows apart
 	ForwardRows     = local("Etf")             // hour

@@ -189,6 +189,14 @@ func (b *Box) Backlog(to group.Index) int {
 	return 0
 }
 
+// Counts returns how many letters have ever been sent to a group, and received from it.
+func (b *Box) Counts(peer group.Index) (sent, received uint64) {
+	if l := b.link(peer); l != nil {
+		return l.end(), l.expected
+	}
+	return 0, 0
+}
+
 // link returns nil for a group that there has been no mail with.
 func (b *Box) link(peer group.Index) *link {
 	if int(peer) >= len(b.links) {

@@ -73,6 +73,8 @@ func (s *shard) act(e *entry, event events.Event) {
 		s.report((*op.Resized)(ev))
 	case *events.Wake:
 		s.wake(e, op.Wake(*ev))
+	case *events.Funded:
+		s.feed.File((*op.Opening)(ev))
 	case *events.Booked:
 		s.feed.Post((*ledger.Posting)(ev))
 		if !e.Opening.Unpaid() {

@@ -16,7 +16,9 @@ import (
 // letter handles mail from the control group and from other shards.
 func (s *shard) letter(from group.Index, body any) {
 	if from != group.Control {
-		s.htlcSwitch.Receive(body.(htlcswitch.Letter))
+		letter := body.(htlcswitch.Letter)
+		s.bookkeeper.note(from, letter)
+		s.htlcSwitch.Receive(letter)
 		return
 	}
 	switch m := body.(letters.ToShard).(type) {

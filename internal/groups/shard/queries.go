@@ -28,9 +28,6 @@ func (s *queries) start(r *service.Registry) {
 	service.Answer(r, s.listChannels)
 	service.Answer(r, s.listSplices)
 	service.OnCall(r, s.listRows)
-	if s.feed != nil {
-		service.Answer(r, s.books)
-	}
 }
 
 func (s *queries) totals(*op.GetTotals) *op.Totals {
@@ -62,16 +59,6 @@ func (s *queries) peerRows(r *op.ListRows) *op.Rows {
 		answer.Rows = append(answer.Rows, op.Row{Key: p.ID[:], Value: codec.Marshal(&p)})
 	}
 	return answer
-}
-
-func (s *queries) books(*op.GetBooks) *op.ShardBooks {
-	books := &op.ShardBooks{Forwards: s.feed.Forwards(), Height: s.blocks.Height()}
-	for c := range s.channelsFrom(0) {
-		if c.Listed() {
-			books.Channels = append(books.Channels, *c.Books())
-		}
-	}
-	return books
 }
 
 func (s *queries) census(*op.GetCensus) *op.Census {

@@ -22,6 +22,7 @@ type sideJobs struct {
 	shortfalls shortfalls
 	queries    queries
 	evictor    evictor
+	bookkeeper bookkeeper
 	market     market
 	lost       lostChannels
 	doubted    doubtedParts
@@ -43,6 +44,7 @@ func (s *shard) makeServices() {
 		dialer:     dialer{host: h, named: s.lost.claimFrom, hangUp: s.hangUp},
 		survey:     survey{host: h},
 		firstHops:  firstHops{host: h},
+		bookkeeper: bookkeeper{host: h, htlcSwitch: s.htlcSwitch},
 		evictor:    evictor{host: h},
 		repayments: repayments{host: h},
 		shortfalls: newShortfalls(h),
@@ -84,5 +86,6 @@ func (s *shard) startServices(old bool) {
 	s.waker.start(r)
 	s.throttle.start(r)
 	s.queries.start(r)
+	s.bookkeeper.start(r)
 	s.evictor.start(r)
 }

@@ -1,0 +1,37 @@
+package books
+
+import (
+	"time"
+
+	"harborlane.example/spliced/internal/op"
+)
+
+// snapshot reads the balances of all shards, each at its own moment, with the money that was between them.
+func (x *export) snapshot() {
+	askShards[op.Done](x, &op.LogTransit{})
+	x.shards = askShards[op.ShardBooks](x, &op.GetBooks{})
+	request := new(op.GetTransit)
+	for from, sender := range x.shards {
+		x.summary.Channels += sender.Others
+		for to, sent := range sender.Sent {
+			if received := x.shards[to].Received[from]; received != sent {
+				request.Gaps = append(request.Gaps, op.Gap{From: from, To: to, Sent: sent, Received: received})
+			}
+		}
+	}
+	for _, transit := range askShards[op.Transit](x, request) {
+		x.summary.Channels += transit.Amount
+		if transit.Unknown {
+			x.err = ErrApart
+		}
+	}
+}
+
+// window is the time between a shard's snapshot and the reading of a row. What was booked in it belongs to the next export.
+// A later date is not new, but comes from a clock that was once ahead.
+type window struct {
+	*op.ShardBooks
+	readAt time.Time
+}
+
+func (w window) has(at time.Time) bool { return at.After(w.At) && !at.After(w.readAt) }
