@@ -33,7 +33,9 @@ type Stub struct {
 	Payout stray.Script
 }
 
-// place says where in Index.stubs a channel is.
+const pageSize = 128
+
+// place says where in Index.pages a channel is.
 type place struct {
 	alias ln.ShortID
 	at    int
@@ -51,7 +53,9 @@ func keyOf(o wire.OutPoint) outPointKey {
 // Index finds a shard's evicted channels, sums them up, and keeps their rows in step with itself.
 type Index struct {
 	store group.Store
-	stubs []Stub
+	// pages hold the stubs, so that growing copies none. end is the first place that has never been used.
+	pages []*[pageSize]Stub
+	end   int
 	free  []int
 	// ordered is in order of alias.
 	ordered    []place
@@ -65,31 +69,46 @@ type Index struct {
 
 // Open reads a shard's evicted peers, and shows each channel's Summary to visit.
 func Open(store group.Store, visit func(ln.NodeID, *channel.Summary)) *Index {
-	x := &Index{store: store, byOutPoint: map[outPointKey]int{}, firstHeight: channel.Never}
+	x := &Index{store: store, firstHeight: channel.Never}
+	type funding struct {
+		key outPointKey
+		at  int
+	}
+	var fundings []funding
 	for peer, r := range Evicted(store, nil) {
 		for i := range r.Channels {
 			s := &r.Channels[i]
-			x.ordered = append(x.ordered, place{s.Alias, x.add(peer, s)})
+			at := x.add(peer, s)
+			x.ordered = append(x.ordered, place{s.Alias, at})
+			for _, o := range s.Fundings {
+				fundings = append(fundings, funding{keyOf(o), at})
+			}
 			visit(peer, s)
 		}
+	}
+	x.byOutPoint = make(map[outPointKey]int, len(fundings)) // cheaper than one that grows
+	for _, f := range fundings {
+		x.byOutPoint[f.key] = f.at
 	}
 	slices.SortFunc(x.ordered, func(a, b place) int { return comparePlace(a, b.alias) })
 	return x
 }
 
-// add leaves it to the caller to enter the stub in ordered.
+func (x *Index) stub(at int) *Stub { return &x.pages[at/pageSize][at%pageSize] }
+
+// add leaves it to the caller to enter the stub in ordered and byOutPoint.
 func (x *Index) add(peer ln.NodeID, s *channel.Summary) (at int) {
 	if last := len(x.free) - 1; last >= 0 {
 		at, x.free = x.free[last], x.free[:last]
 	} else {
-		at, x.stubs = len(x.stubs), append(x.stubs, Stub{})
+		at, x.end = x.end, x.end+1
 	}
-	x.stubs[at] = Stub{
+	if at == len(x.pages)*pageSize {
+		x.pages = append(x.pages, new([pageSize]Stub))
+	}
+	*x.stub(at) = Stub{
 		Alias: s.Alias, Peer: peer, idPrefix: [6]byte(s.ID[:]), height: s.Height, confirmedAt: s.ConfirmedAt,
 		spendable: s.Spendable, receivable: s.Receivable,
-	}
-	for _, o := range s.Fundings {
-		x.byOutPoint[keyOf(o)] = at
 	}
 	x.firstHeight, x.lastConfirmed = min(x.firstHeight, s.Height), max(x.lastConfirmed, s.ConfirmedAt)
 	x.totals.Add(&op.Totals{Local: s.Local, Spendable: s.Spendable, Receivable: s.Receivable, LargestSpendable: s.Spendable, LargestReceivable: s.Receivable})
@@ -99,8 +118,8 @@ func (x *Index) add(peer ln.NodeID, s *channel.Summary) (at int) {
 func (x *Index) remove(s *channel.Summary) Stub {
 	i, _ := slices.BinarySearchFunc(x.ordered, s.Alias, comparePlace)
 	at := x.ordered[i].at
-	stub := x.stubs[at]
-	x.stubs[at], x.free, x.ordered = Stub{}, append(x.free, at), slices.Delete(x.ordered, i, i+1)
+	stub := *x.stub(at)
+	*x.stub(at), x.free, x.ordered = Stub{}, append(x.free, at), slices.Delete(x.ordered, i, i+1)
 	for _, o := range s.Fundings {
 		delete(x.byOutPoint, keyOf(o))
 	}
@@ -122,7 +141,10 @@ func (x *Index) Evict(peer ln.NodeID, r *Record, memos []recovery.Memo) bool {
 	for n, s := range r.Channels {
 		Unenroll(x.store, s.Alias)
 		at := x.add(peer, &s)
-		x.stubs[at].Memo, x.stubs[at].Restarted = memos[n], true
+		x.stub(at).Memo, x.stub(at).Restarted = memos[n], true
+		for _, o := range s.Fundings {
+			x.byOutPoint[keyOf(o)] = at
+		}
 		i, _ := slices.BinarySearchFunc(x.ordered, s.Alias, comparePlace)
 		x.ordered = slices.Insert(x.ordered, i, place{s.Alias, at})
 	}
@@ -156,7 +178,7 @@ func (x *Index) Len() int { return len(x.ordered) }
 // Find returns nil unless the channel is evicted. Like every *Stub, the result is valid until the next Evict or Take.
 func (x *Index) Find(alias ln.ShortID) *Stub {
 	if i, found := slices.BinarySearchFunc(x.ordered, alias, comparePlace); found {
-		return &x.stubs[x.ordered[i].at]
+		return x.stub(x.ordered[i].at)
 	}
 	return nil
 }
@@ -164,7 +186,7 @@ func (x *Index) Find(alias ln.ShortID) *Stub {
 // FundedBy returns a channel of the peer that may have a funding at that outpoint, or nil.
 func (x *Index) FundedBy(o wire.OutPoint) *Stub {
 	if at, found := x.byOutPoint[keyOf(o)]; found {
-		return &x.stubs[at]
+		return x.stub(at)
 	}
 	return nil
 }
@@ -174,7 +196,7 @@ func (x *Index) From(alias ln.ShortID) iter.Seq[*Stub] {
 	return func(yield func(*Stub) bool) {
 		from, _ := slices.BinarySearchFunc(x.ordered, alias, comparePlace)
 		for _, p := range x.ordered[from:] {
-			if !yield(&x.stubs[p.at]) {
+			if !yield(x.stub(p.at)) {
 				return
 			}
 		}
@@ -183,8 +205,8 @@ func (x *Index) From(alias ln.ShortID) iter.Seq[*Stub] {
 
 // All visits the channels as they lie in memory, which is several times faster than From.
 func (x *Index) All(yield func(*Stub) bool) {
-	for i := range x.stubs {
-		if s := &x.stubs[i]; s.Alias != 0 && !yield(s) {
+	for i := range x.end {
+		if s := x.stub(i); s.Alias != 0 && !yield(s) {
 			return
 		}
 	}

@@ -1,6 +1,7 @@
 package paging_test
 
 import (
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"runtime"
@@ -8,10 +9,13 @@ import (
 	"testing"
 
 	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/cluster/store"
+	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/group/grouptest"
 	"harborlane.example/spliced/internal/groups/shard/paging"
 	"harborlane.example/spliced/internal/ln"
@@ -19,7 +23,7 @@ import (
 	"harborlane.example/spliced/internal/recovery"
 )
 
-func open(store grouptest.Store) *paging.Index {
+func open(store group.Store) *paging.Index {
 	return paging.Open(store, func(ln.NodeID, *channel.Summary) {})
 }
 
@@ -122,4 +126,27 @@ func TestAnEvictedChannelTakesUnder300Bytes(t *testing.T) {
 	each := (heap() - before) / x.Len()
 	t.Log(each, "bytes")
 	require.Less(t, each, 300)
+}
+
+// BenchmarkOpen times what evicted channels add to a failover, for one of 48 shards that have a million in all.
+func BenchmarkOpen(b *testing.B) {
+	const channels = 1_000_000 / 48
+	db, err := store.Open(vfs.Default, b.TempDir(), 1<<20) // too small to cache them
+	require.NoError(b, err)
+	defer func() { require.NoError(b, db.Close()) }()
+	g, _ := db.Group(1)
+	source, draft := rand.NewChaCha8([32]byte{}), store.NewDraft(g)
+	x := open(draft)
+	for range channels {
+		id, r := randomPeer(source, 1)
+		evict(x, id, r)
+	}
+	require.NoError(b, g.Apply(draft.Seal()))
+	checkpoint := g.Freeze([]byte{1})
+	require.NoError(b, errors.Join(checkpoint.Save(), db.Sync()))
+	checkpoint.Release()
+	b.ReportAllocs()
+	for b.Loop() {
+		require.Equal(b, channels, open(store.NewDraft(g)).Len())
+	}
 }
