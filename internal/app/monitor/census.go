@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// A census looks at every channel, so scrapes share one for censusLife.
+	// A census looks at every channel in memory, so scrapes share one for censusLife.
 	censusLife     = 15 * time.Second
 	censusPatience = time.Minute
 	// A scrape waits censusWait for a new one, and then makes do with the last.

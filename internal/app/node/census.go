@@ -23,7 +23,7 @@ type Census struct {
 	Settlements *op.Settlements
 }
 
-// Census asks one shard at a time, since all at once would make a long turn on every machine.
+// Census costs the shards a look at each channel that is in memory.
 func (n *Node) Census(ctx context.Context) (*Census, error) {
 	wallet, err := n.GetWallet(ctx, &op.GetWallet{})
 	if err != nil {
@@ -31,11 +31,11 @@ func (n *Node) Census(ctx context.Context) (*Census, error) {
 	}
 	c := &Census{Census: op.NewCensus(wallet.Height), Wallet: wallet, WantedReserve: n.cfg.AnchorReserve}
 	c.StrangerLimit, c.PayeeLimit = n.cfg.Strangers.Most(risk.Plain), n.cfg.Strangers.Most(risk.Windowed)
-	for i := range n.cfg.Shards {
-		shard, err := call[op.Census](ctx, n, group.Shard(i), &op.GetCensus{})
-		if err != nil {
-			return nil, err
-		}
+	shards, err := callShards[op.Census](ctx, n, &op.GetCensus{})
+	if err != nil {
+		return nil, err
+	}
+	for _, shard := range shards {
 		c.Add(shard)
 	}
 	if c.Recovery, err = n.Recovery(ctx); err != nil {
