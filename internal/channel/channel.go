@@ -43,6 +43,8 @@ type slowState struct {
 
 	Funding *base.FundingOutput `cbor:"19,keyasint"`
 	Retired []*retired          `cbor:"20,keyasint,omitzero"`
+	// EarlierHTLCs counts those from before the last lock.
+	EarlierHTLCs uint64 `cbor:"70,keyasint,omitzero"`
 	// Serial numbers funding keys, requests and wallet tickets.
 	Serial uint64 `cbor:"21,keyasint"`
 

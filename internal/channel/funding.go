@@ -33,7 +33,7 @@ func (c *Channel) adopt(f *base.FundingOutput) {
 		old.Stake.RemoteDelta -= moved.RemoteDelta
 	}
 	c.commits.Lock(&f.Funding)
-	c.Funding = f
+	c.Funding, c.EarlierHTLCs = f, c.commits.Offered()
 }
 
 // fundings lists every funding that a commitment could spend: the retired ones, oldest first, then the

@@ -81,6 +81,12 @@ func (c *Channel) remember(list []*commitments.HTLC) {
 	}
 }
 
+// HTLCsOnFunding counts the HTLCs since the last lock, whose history only another splice or a close can free. It is
+// an upper bound, since dust has no history.
+func HTLCsOnFunding(c *Channel) uint64 {
+	return max(c.commits.Offered(), c.EarlierHTLCs) - c.EarlierHTLCs
+}
+
 // readPast returns a row's HTLCs, and the first commitment that could hold one. name is its key after the alias.
 func readPast(name, value []byte) (list []onchain.PastHTLC, since uint64) {
 	if kind := name[8]; kind == oldOfferedRow || kind == oldReceivedRow {

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"harborlane.example/spliced/internal/app/node"
+	"harborlane.example/spliced/internal/groups/shard"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/risk"
 )
@@ -130,7 +131,7 @@ func Default(role Role) *Config {
 		Forwarding: Forwarding{BaseFeeMsat: 1000, FeePPM: 100, ExpiryDeltaBlocks: risk.DefaultExpiryDelta, HoldFor: Never},
 		Trampoline: defaultTrampoline,
 		Accept:     Accept{Opens: true, OpensFrom: []string{}, StandardSplices: true},
-		Risk:       Risk{StrangerLimitSat: int64(risk.DefaultStrangerLimit), PayeeLimitSat: int64(risk.DefaultPayeeLimit)},
+		Risk:       Risk{StrangerLimitSat: int64(risk.DefaultStrangerLimit), PayeeLimitSat: int64(risk.DefaultPayeeLimit), RenewAfterHTLCs: shard.DefaultRenewAfter},
 		Settlement: Settlement{Every: "1h", WaitFor: Period(node.DefaultHold.String()), MaxMembers: maxMembers, FeeBudgetSat: 2_000_000, DeadlineBlocks: 6},
 		Liquidity:  Liquidity{MinFeeMsat: 2_000_000, FeePPM: 10_000, MaxAmountSat: 2_000_000, SpareSat: 200_000, MaxUnpaid: 480},
 	}

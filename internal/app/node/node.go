@@ -74,6 +74,8 @@ type Config struct {
 	Accept channel.Acceptance
 	// Strangers bounds what peers with no claim window can cost a node that forwards.
 	Strangers risk.Strangers
+	// RenewAfter is as in shard.Config.
+	RenewAfter uint64
 	// Named has the peers that the settings name.
 	Named named.Peers
 	// Announce matters only if some of them are routing peers.
@@ -190,7 +192,7 @@ func Start(cfg Config) (*Node, error) {
 	}))
 	startShard := shard.Start(n.withGraph(shard.Config{
 		Ring: n.ring, Params: cfg.Params, Shards: cfg.Shards, Chain: cfg.Chain, Dialer: n.peers, Prefer: n.peers.Prefer, Learn: n.peers.Learn,
-		Recall: n.peers.Recall, Strangers: cfg.Strangers, Named: cfg.Named, Sell: cfg.Sell, Load: shard.NewLoad(), Clock: time.Now, AlwaysOn: cfg.AlwaysOn,
+		Recall: n.peers.Recall, Strangers: cfg.Strangers, RenewAfter: cfg.RenewAfter, Named: cfg.Named, Sell: cfg.Sell, Load: shard.NewLoad(), Clock: time.Now, AlwaysOn: cfg.AlwaysOn,
 		Coordinator: cfg.Coordinator, Policy: cfg.Policy, Trampoline: cfg.Trampoline, HoldFor: cfg.HoldFor, Birth: cfg.Birth, FirstHeight: cfg.FirstHeight, MayBeCopy: cfg.MayBeCopy,
 		Disk: cfg.Host.Disk(), PhoneClaim: shard.PhoneDeadlines.Claim,
 		Deadlines: n.deadlines(), AskHeights: cfg.Chain.Lookout() != nil, ShortOfSpace: cfg.Host.ShortOfSpace, DateUnknown: cfg.Host.DateUnknown, Glances: cfg.Glances,

@@ -131,6 +131,9 @@ func (s *State) HasSignedOffer() bool {
 	return slices.ContainsFunc(s.htlcs, func(h *HTLC) bool { return !h.Incoming && h.addedBy(s.latest.cut) })
 }
 
+// Offered counts the HTLCs that both ends have ever offered.
+func (s *State) Offered() uint64 { return s.nextIDs.own + s.nextIDs.peer }
+
 // NextIncoming is the id of the peer's next HTLC.
 func (s *State) NextIncoming() uint64 { return s.nextIDs.peer }
 

@@ -28,6 +28,7 @@ func (s *shard) block(b *chain.Block) {
 	if s.Skipped != nil {
 		s.showSkipped(b)
 	}
+	renewals{&s.host}.block()
 	s.table.RetireIdle()
 	changed = s.makeRoom() || changed
 	s.sweep()

@@ -61,6 +61,8 @@ type Config struct {
 	Sell *lsps.Terms
 	// HoldFor is how long a forwarded payment waits for a peer that is offline.
 	HoldFor time.Duration
+	// RenewAfter is the HTLCs after which a node that forwards splices a channel. Zero means DefaultRenewAfter.
+	RenewAfter uint64
 	// Deadlines are what the node leaves itself in new channels and invoices.
 	Deadlines Deadlines
 	// PhoneClaim, if set, is what a hub takes its members' invoices to ask for.

@@ -58,6 +58,8 @@ type Options struct {
 	// PhoneClaim and AlwaysOn are as in shard.Config.
 	PhoneClaim uint32
 	AlwaysOn   bool
+	// RenewAfter is as in shard.Config.
+	RenewAfter uint64
 	// EvictAfter is as in shard.Config, except that the default is shard.EvictAtOnce.
 	EvictAfter time.Duration
 	// Crowded has it act as a machine with very many payments.
@@ -150,7 +152,7 @@ func (w *World) Node(name string, o Options) *Node {
 		SettleEvery: o.SettleEvery, Sell: o.Sell, Strangers: o.Strangers, Named: o.Named, Announce: n.announce, PhoneClaim: o.PhoneClaim, AlwaysOn: o.AlwaysOn,
 		Recall: func(_ ln.NodeID, _ []string, served string) { n.Recalled = served },
 		Learn:  func(id ln.NodeID, addrs []string) { n.Learned[id] = addrs }, Saved: n.checkSaved, Skipped: n.checkSkipped, KeepsReserve: o.AnchorReserve > 0,
-		AskHeights: o.Watchful, KeysByPeer: o.KeysByPeer, Crowded: o.Crowded, EvictAfter: cmp.Or(o.EvictAfter, shard.EvictAtOnce), Deadlines: o.Deadlines, Trampoline: o.Trampoline,
+		AskHeights: o.Watchful, KeysByPeer: o.KeysByPeer, Crowded: o.Crowded, RenewAfter: o.RenewAfter, EvictAfter: cmp.Or(o.EvictAfter, shard.EvictAtOnce), Deadlines: o.Deadlines, Trampoline: o.Trampoline,
 	}
 	n.Groups = append(n.Groups, n.Mail.Add(group.Control, func(env group.Env) group.App {
 		return control.Start(control.Config{

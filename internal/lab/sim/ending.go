@@ -184,7 +184,8 @@ func (w *world) useAgain() {
 				}
 			}
 			unpaid := c.ends[0].stored.Channel.Owed > 0 // The hub may close it at any moment.
-			return !unpaid && !e.stuck() && spendable > 4*amount.Msat()
+			renews := e.node.renewAfter() != 0          // It may have a request of its own at any moment.
+			return !unpaid && !renews && !e.stuck() && spendable > 4*amount.Msat()
 		})...)
 		if e != nil {
 			ask[op.Splice](e.node, e.shard(), &op.RequestSplice{Key: "last", Channel: e.alias, Amount: -amount, FeeLimit: feeLimit})

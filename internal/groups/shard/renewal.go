@@ -1,0 +1,46 @@
+package shard
+
+import (
+	"cmp"
+	"fmt"
+
+	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/splice"
+)
+
+// To punish a revoked commitment, a channel keeps about 30 bytes of every HTLC until its funding output is spent.
+// So a node splices a busy channel from time to time, which *renews* it. See journal/penalty-history.md.
+const (
+	// DefaultRenewAfter is the HTLCs on one funding output after which that is due.
+	DefaultRenewAfter = 10_000_000
+	// renewalFeeLimit is what a renewal may cost, for each time that the channel has passed that number.
+	renewalFeeLimit ln.Sat = 10_000
+	// renewalPeriod is the blocks in which a channel has at most one, so that neither failures nor a flood of HTLCs can run up fees.
+	renewalPeriod = 72
+)
+
+// renewals is the service that bounds the penalty history of each channel.
+type renewals struct{ *host }
+
+// block comes while the channels that have been used since the last block are still active.
+func (s renewals) block() {
+	if !s.forwards() || s.trust.Halted || s.shared.Height < s.shared.Tip {
+		return
+	}
+	limit := cmp.Or(s.RenewAfter, DefaultRenewAfter)
+	for _, e := range s.table.Active() {
+		if times := channel.HTLCsOnFunding(e.Channel) / limit; times > 0 && e.Status() == op.ChannelOpen && e.Online() && e.Splicer.Idle() {
+			s.renew(e, renewalFeeLimit*ln.Sat(min(times, 10)))
+		}
+	}
+}
+
+func (s renewals) renew(e *entry, feeLimit ln.Sat) {
+	s.table.Touch(e)
+	key := fmt.Sprintf("renewal-%v-%d", e.Alias, s.shared.Height/renewalPeriod)
+	if _, err := e.Splicer.RequestSplice(&op.RequestSplice{Key: key, Channel: e.Alias, Amount: splice.MinOutput, FeeLimit: feeLimit, Mode: op.SpliceAuto}); err != nil {
+		s.complain(e.remote, "a channel's penalty history is past its limit, and the channel cannot be spliced", "channel", e.Alias.String(), "reason", err.Message)
+	}
+}
