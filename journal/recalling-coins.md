@@ -19,7 +19,7 @@ another. The wallet's refund has only confirmed inputs. It is also the smallest 
 
 ## What a recall needs
 
-- **Something left to outbid with.** A pinned child used to reach its whole coin within a few blocks. It now stops at half, but only while other closes need coins or the reserve is low, and never
+- **Something left to outbid with.** A pinned child used to reach its whole coin within a few blocks. It now stops at half, but never
   below one and a half times the market. An earlier rule kept change for every HTLC, and lost money because it left no room to outbid a low estimate.
 - **An order among closes.** The close that gave up its coin asks again at once, and would win it back. So it yields to closes that fewer blocks have passed over.
 - **Few turns.** The hub cannot see a pin end, so pinned closes take turns. Each recall burns the child's fee, so a close recalls only from one that has been passed over eight times as long.
@@ -30,11 +30,12 @@ We gave every hub of `thieving-peers` only a reserve of 100,000 sat and a thief 
 
 A crash in every block still lost the payment, because a new leader had forgotten who was waiting, and lent the freed coin to the pinned close again. The wallet now stores the needs that wait for a recall.
 
-Fresh seeds showed two more gaps. In 820262 the last pinned close had no rival, bid 50,000 sat, and was mined when its pin ended, so the limit of half now also binds when the reserve is low.
+Fresh seeds showed two more gaps. At first the limit of half bound only while other closes held coins. In 820262 the last pinned close then bid all of 50,000 sat, and was mined when its pin ended.
+The limit now always binds on a node with a reserve, which is also simpler.
 In 820232 one pinned close collected seven small coins only to overbid. The wallet now keeps its last coins from such bids by their value, where it had only counted coins of the reserve's size.
 
 ## What is left
 
 A recall spends a fee that a pinned child might never have paid. Only children are recalled, so a batch of claims keeps its coins while it has a deadline.
 And no order of lending helps a reserve that cannot pay the market for all the closes and claims. Seed 820232 still loses a payment of 5,367 sat: four pinned children followed
-a spike, and recalling them at those fees used up most of the 100,000 sat.
+a spike, and recalling them at those fees used up most of the 100,000 sat. That stays open as reserve-2, with `TestOpenBugASpikeDuringAPinUsesUpASmallReserve`.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 )
@@ -100,4 +101,20 @@ func TestARecallOutlastsACrashInEveryBlock(t *testing.T) {
 		pass(s.World, 1)
 	}
 	s.Must(s.claimed(s.payers[8]), "the payment is claimed")
+}
+
+// Each child had to bid its whole coin to pay the market, so nothing is left with which to replace it.
+func TestOpenBugASpikeDuringAPinUsesUpASmallReserve(t *testing.T) {
+	t.Parallel()
+	s := newSmallReserve(t, 9)
+	s.payAndVanish(s.payers[:8], true)
+	pass(s.World, 25)
+	s.payAndVanish(s.payers[8:], false)
+	s.Chain.SetFeeRate(ln.SatPerVByte(5))
+	pass(s.World, blocksLeft(s.World, s.payers[0]))
+	s.Chain.SetFeeRate(ln.SatPerVByte(30))
+	pass(s.World, 2)
+	s.Chain.SetFeeRate(ln.SatPerVByte(5))
+	pass(s.World, blocksLeft(s.World, s.payers[8]))
+	openbugs.Expect(t, "reserve-2", s.claimed(s.payers[8]), "a payment is claimed after the spike")
 }

@@ -5,7 +5,6 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/groups/letters"
-	"harborlane.example/spliced/internal/wallet"
 )
 
 // Granted takes the wallet's answer.
@@ -21,7 +20,7 @@ func (c *Channel) Granted(g *letters.Grant) {
 		return
 	}
 	if g.Claims {
-		c.resolver().closer.Grant(wallet.Loan{Coins: g.Coins, Scarce: g.Scarce}, c.env.Height)
+		c.resolver().closer.Grant(g.Coins, c.env.Height)
 		return
 	}
 	c.Purse.Take(g)

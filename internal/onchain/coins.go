@@ -61,13 +61,12 @@ type shortage struct {
 }
 
 // Grant answers one Need, with no coins if the wallet refused. Height is as in View.
-func (c *Closer) Grant(loan wallet.Loan, height int32) {
+func (c *Closer) Grant(coins []wallet.Coin, height int32) {
 	c.state.Asking--
-	c.state.Scarce = loan.Scarce
-	if len(loan.Coins) == 0 {
+	if len(coins) == 0 {
 		c.state.RefusedAt = height
 	}
-	for _, coin := range loan.Coins {
+	for _, coin := range coins {
 		c.state.Coins = append(c.state.Coins, heldCoin{Coin: coin})
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/wallet"
 )
 
 // feeOf prices a transaction that may never have reached the mempool.
@@ -182,7 +181,7 @@ func TestALateCoinReplacesTheAnchorsClaim(t *testing.T) {
 	cheap := w.alice.sent[len(w.alice.sent)-1]
 	require.Len(t, cheap.TxIn, 2)
 	w.alice.closer.state.Asking++
-	w.alice.closer.Grant(wallet.Loan{Coins: coins[:1]}, w.height())
+	w.alice.closer.Grant(coins[:1], w.height())
 	w.alice.act()
 	w.mine(1)
 	w.bob.expectPaid(first, second)

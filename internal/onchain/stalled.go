@@ -69,9 +69,9 @@ func (t *turn) obeyRecall() {
 }
 
 // essentialFee is the most for which a transaction may use all of its coins. A higher bid takes at most half of them, since
-// no other transaction could outbid a child that has burned them whole. That binds only while coins are scarce.
+// no other transaction could outbid a child that has burned them whole. A wallet with no reserve recalls none.
 func (t *turn) essentialFee(q quote, coins int) ln.Sat {
-	if q.id.Purse.Use != forAnchor || !t.state.Scarce {
+	if q.id.Purse.Use != forAnchor || !t.KeepsReserve {
 		return ln.MaxMoney
 	}
 	return q.tx(q.weightWith(max(1, coins))).Fee(3 * t.FeeRate / 2)

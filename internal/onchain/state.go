@@ -98,10 +98,9 @@ type state struct {
 	Cosigned []Cosigned    `cbor:"51,keyasint,omitzero"`
 	Timeouts []toldTimeout `cbor:"52,keyasint,omitzero"`
 	// ChildSince is when the commitment's child got its present coins, and PassedOver counts the blocks for which it had
-	// those that were recalled. Scarce is as in the wallet's last Loan.
+	// those that were recalled.
 	ChildSince int32 `cbor:"60,keyasint,omitzero"`
 	PassedOver int32 `cbor:"61,keyasint,omitzero"`
-	Scarce     bool  `cbor:"62,keyasint,omitzero"`
 }
 
 // htlcSet holds indexes into Snapshot.HTLCs, in order.

@@ -211,7 +211,7 @@ func (n *node) grant() {
 		if lacks > 0 {
 			take = 0
 		}
-		n.closer.Grant(wallet.Loan{Coins: n.free[:take]}, n.cursor.Height)
+		n.closer.Grant(n.free[:take], n.cursor.Height)
 		n.lent, n.free = append(n.lent, n.free[:take]...), n.free[take:]
 	}
 	n.needs = nil

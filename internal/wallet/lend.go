@@ -32,28 +32,25 @@ type Rival struct {
 type Loan struct {
 	// Coins is empty in a refusal.
 	Coins []Coin
-	// Scarce says that other closes need the reserve too, or that under half of it is left.
-	Scarce bool
 	// Recalls names the closes that must now be told to return the coins of their CPFP children.
 	Recalls []ln.ShortID
 }
 
 var errLastCoins = op.Errorf(op.InsufficientFunds, "other closes need the wallet's last coins")
 
-// lendsToOthers reports whether other closes have or want coins of a wallet that keeps a reserve.
+// lendsToOthers reports whether other closes have or want coins.
 func (w *Wallet) lendsToOthers(claimant ln.ShortID) bool {
 	others := len(w.coinsWhere(func(c *coin) bool { return c.Claimant != 0 && c.Claimant != claimant })) + len(w.wants.byChannel)
 	if _, own := w.wants.byChannel[claimant]; own {
 		others--
 	}
-	return w.AnchorReserve > 0 && others > 0
+	return others > 0
 }
 
 // Lend is Reserve for the fee of a close. Closes that can wait leave coins for those that cannot.
 func (w *Wallet) Lend(owner string, n Need) (Loan, *op.Error) {
-	shared, left := w.lendsToOthers(n.Claimant), Sum(w.coming(true))
-	loan := Loan{Scarce: shared || left < w.AnchorReserve/2}
-	if shared && n.Overbids && left < min(w.AnchorReserve/2+n.cost(), sparePieces*pieceFor(n.cost())) {
+	var loan Loan
+	if n.Overbids && w.lendsToOthers(n.Claimant) && Sum(w.coming(true)) < min(w.AnchorReserve/2+n.cost(), sparePieces*pieceFor(n.cost())) {
 		return loan, errLastCoins
 	}
 	chosen, err := w.pickFrom(w.lendable(n), n)

@@ -291,7 +291,7 @@ func (c *control) lend(alias ln.ShortID, need wallet.Need, g *letters.Grant) {
 	if err != nil {
 		g.Refusal = err.Message
 	}
-	g.Coins, g.Scarce = loan.Coins, loan.Scarce
+	g.Coins = loan.Coins
 	for _, holder := range loan.Recalls {
 		shard, _ := holder.Shard()
 		c.tell(group.Shard(shard), &letters.RecallCoins{Channel: holder})

@@ -143,8 +143,6 @@ type Grant struct {
 	Passing bool           `cbor:"6,keyasint,omitzero"`
 	Claims  bool           `cbor:"7,keyasint"`
 	Back    chainhash.Hash `cbor:"8,keyasint,omitzero"`
-	// Scarce is as in wallet.Loan.
-	Scarce bool `cbor:"9,keyasint,omitzero"`
 }
 
 func init() {
