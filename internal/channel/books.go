@@ -77,6 +77,9 @@ func (r *resolver) revise(v onchain.Revision) {
 		r.Forfeited += lost
 		c.bookLoss(r.offer(v.ID).Hash, lost)
 		return
+	case !c.commits.Committed(h): // only a lost state has passed it on
+		r.bookMissed(shortfall{Height: r.Progress.Height, Amount: lost, Unrecorded: true})
+		return
 	case h.Outcome() == nil || h.Outcome().Preimage == nil:
 		return // We had failed it before its preimage came, so it was never in the balance.
 	default:

@@ -19,16 +19,32 @@ func (r *resolver) passYounger(act *onchain.Result) {
 	for i := range act.Timeouts {
 		c.raise((*events.TimedOut)(&act.Timeouts[i]))
 	}
-	if act.Missed != 0 {
-		r.Shortfalls = append(r.Shortfalls, shortfall{Height: act.Status.Height, Amount: act.Missed.Msat(), Unrecorded: c.Recovers()})
-	}
-	if act.Missed > 0 {
-		c.Lately.prolong(&c.env.Node)
-	}
+	r.bookMissed(shortfall{Height: act.Status.Height, Amount: act.Missed.Msat(), Unrecorded: c.Recovers()})
 }
 
 // lostRecords is onchain.View.Stale.
 func (r *resolver) lostRecords() bool {
 	c := r.c
 	return c.Guard.RolledBack() || c.Recovers() && (c.env.FromSeed || c.env.Trust.Rollbacks > 0)
+}
+
+// arrivingIDs is onchain.View.Arriving.
+func (r *resolver) arrivingIDs() (ids []uint64) {
+	c := r.c
+	for _, h := range c.commits.HTLCs() {
+		if h.Incoming && !c.commits.Committed(h) && c.Guard.MayHaveForked() {
+			ids = append(ids, h.ID)
+		}
+	}
+	return ids
+}
+
+// bookMissed books the loss of an HTLC that was never in our books. A negative amount takes one back.
+func (r *resolver) bookMissed(s shortfall) {
+	if s.Amount != 0 {
+		r.Shortfalls = append(r.Shortfalls, s)
+	}
+	if s.Amount > 0 {
+		r.c.Lately.prolong(&r.c.env.Node)
+	}
 }

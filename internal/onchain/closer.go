@@ -72,6 +72,7 @@ type Closer struct {
 	triedForwards int
 	// weighedTimeouts counts the Config.Timeouts that have been set against our own.
 	weighedTimeouts int
+	arrivals        arrivals
 	expiries        expirySearch
 	// reported is the last Result.Stall, and recalled says that the wallet wants its coins.
 	reported wallet.Stall
@@ -175,6 +176,8 @@ type View struct {
 	Standby ln.Sat
 	// Held has the ids of the received HTLCs that we have taken and not decided, in order. Their preimages may yet come.
 	Held []uint64
+	// Arriving has the ids of the received HTLCs that only a lost state can have locked in.
+	Arriving []uint64
 }
 
 // Result is what the caller must do after an Act.
@@ -252,6 +255,7 @@ func (t *turn) resolve() {
 		t.reportYounger()
 		t.shareTimeouts()
 	}
+	t.findArriving()
 	t.reportStranded()
 	t.report()
 	t.obeyRecall()

@@ -127,7 +127,11 @@ func (c *Closer) marks(hash ln.Hash) [2][]byte {
 func (c *Closer) CollectYounger(index uint32, preimage ln.Preimage) {
 	marks := c.marks(preimage.Hash())
 	for i := range c.state.Outputs {
-		if o := &c.state.Outputs[i]; o.OutPoint.Index == index && c.unexplained(o) {
+		switch o := &c.state.Outputs[i]; {
+		case o.OutPoint.Index != index:
+		case o.HTLC != noHTLC:
+			c.Fulfil(c.snap.HTLCs[o.HTLC].ID, preimage)
+		case c.unexplained(o):
 			if u := c.unreadAt(o); bytes.Equal(u.Script, marks[0]) || bytes.Equal(c.receivedHash(o), marks[1]) {
 				u.Preimage = &preimage
 			}
