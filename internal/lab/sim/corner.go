@@ -19,6 +19,8 @@ type corner struct {
 	long, slow bool
 	// late has long outages end around the deadline of an HTLC.
 	late bool
+	// absent has peers stay away from a hub that is restored amid held forwards.
+	absent bool
 	// small keeps a volley's payments near the price of a claim.
 	small bool
 	// newcomers has phones buy channels for their first payments.
@@ -50,9 +52,14 @@ var corners = []corner{
 	{name: "thieving-peers", thieves: somePeers},
 }
 
+// namedCorners are run only by name. To draw them too would change the seeds of AnyCorner that tests have pinned.
+var namedCorners = []corner{
+	{name: "stale-deadlines", long: true, absent: true, often: []string{"hub-rollback", "hub-rollback", "hub-rollback", "hub-rollback"}},
+}
+
 // Corners returns the values that Options.Corner may have.
 func Corners() (names []string) {
-	for _, c := range corners {
+	for _, c := range slices.Concat(corners, namedCorners) {
 		names = append(names, c.name)
 	}
 	return append(names, AnyCorner)
@@ -64,8 +71,10 @@ func (w *world) drawCorner() {
 	}
 	// The draw is made in either case, so that a seed of AnyCorner replays under its corner's name too.
 	w.corner = pick(w, corners...)
-	if i := slices.IndexFunc(corners, func(c corner) bool { return c.name == w.Corner }); i >= 0 {
-		w.corner = corners[i]
+	for _, c := range slices.Concat(corners, namedCorners) {
+		if c.name == w.Corner {
+			w.corner = c
+		}
 	}
 	w.count("seeds in corner " + w.corner.name)
 	if w.corner.thieves != nobody {

@@ -73,6 +73,7 @@ func (w *world) end() {
 	}
 	w.checkPurchases()
 	w.checkLosses()
+	w.checkStaleLosses()
 	w.checkStrangerLimit()
 	w.countMoney()
 	w.checkExports()

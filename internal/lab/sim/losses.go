@@ -32,7 +32,7 @@ func (w *world) checkLosses() {
 		}
 		w.say(w.hub, "LOST %v, %v for %v: %s", p, in, out, why)
 		w.count("forwards lost: " + string(why))
-		if lost := booked[p.order.Hash.String()]; lost < out.amount {
+		if lost := booked[p.order.Hash.String()]; lost < out.amount && (!in.payee().stale || in.closedAt == 0) { // or checkStaleLosses judges it
 			w.fail("the hub paid %d msat for %v, whose payer's HTLC was %s, and exports a loss of %d", out.amount, p, in.fate, lost)
 		}
 		// The limit goes by the market when each payment was taken.

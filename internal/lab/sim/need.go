@@ -100,8 +100,8 @@ func (e *end) unsent() (offers []update) {
 		if p.tries > 0 && p.answer == nil && (p.from == e || p.to.other() == e) {
 			offers = append(offers, update{hash: p.order.Hash, expiry: expiry})
 		}
-		// A payer that has lost its disk may have answered its client, though the hub still holds its HTLC.
-		if p.from.node.amnesiac && p.to.other() == e && p.from.channel != e.channel {
+		// A payer that has lost its disk, or has closed over dust, may have answered its client, though the hub still holds its HTLC.
+		if (p.from.node.amnesiac || p.from.forcing) && p.to.other() == e && p.from.channel != e.channel {
 			for _, u := range where(p.from.inFlight()[p.from.side], func(u update) bool { return u.hash == p.order.Hash }) {
 				offers = append(offers, update{hash: u.hash, expiry: u.expiry - p.expiryDelta()})
 			}

@@ -97,6 +97,9 @@ func (w *world) start(from, to *end, amount ln.Msat, intent intent) {
 	if w.long {
 		finalDelta, hold = pick[uint32](w, 24, 24, 40, 40, 144), pick(w, hold, hold, w.blocks(40))
 	}
+	if w.corner.absent {
+		hold = w.blocks(20)
+	}
 	if w.corner.thieves != nobody {
 		finalDelta = w.plot.finalDelta
 	}

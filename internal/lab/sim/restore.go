@@ -44,6 +44,16 @@ func (w *world) rollBackHub() {
 		return
 	}
 	hub.backedUp = true
+	if w.corner.absent {
+		w.burdenLostState()
+		w.after(w.upTo(time.Second), w.backUpAndRollBack)
+	} else {
+		w.backUpAndRollBack()
+	}
+}
+
+func (w *world) backUpAndRollBack() {
+	hub := w.hub
 	var backups []*disk
 	for _, m := range hub.machines {
 		backups = append(backups, m.copyDisk())
@@ -51,6 +61,7 @@ func (w *world) rollBackHub() {
 	for _, e := range w.endsOf(hub) {
 		e.backedUpOn = e.fundings[e.stored.Channel.Funding.Hash]
 	}
+	w.burdenLostState()
 	rollBack := func() {
 		if !w.storming || w.anyUnsound() || slices.ContainsFunc(hub.machines, func(m *machine) bool { return !m.whole() }) {
 			return
@@ -61,6 +72,7 @@ func (w *world) rollBackHub() {
 			m.backup, m.copied, m.stale = backups[i], true, true
 			m.restore("hub")
 		}
+		w.keepPeersAway()
 		hub.turnStale()
 		hub.override()
 	}

@@ -124,6 +124,9 @@ func (w *world) storm() {
 	w.say("script", "THE STORM BEGINS")
 	w.storming = true
 	w.calmAt = w.now + w.paced(stormLength)
+	if w.corner.absent {
+		w.calmAt += w.blocks(absence)
+	}
 	w.miner = miner{gap: func() time.Duration { return w.blockGap/4 + w.around(w.blockGap*3/4) }, lag: pick(w, 20*ms, 300*ms, 1500*ms)}
 	if w.long {
 		// Deadlines in blocks allow for no two coming faster than a node can sign.

@@ -1,0 +1,24 @@
+package sim
+
+import (
+	"runtime"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAStaleHubKeepsThePromisesAtItsDeadlines(t *testing.T) {
+	t.Parallel()
+	seeds := uint64(32)
+	if testing.Short() || raceEnabled {
+		seeds = 2
+	}
+	lost := 0
+	RunMany(t.Context(), 1, seeds, runtime.GOMAXPROCS(0), Options{Corner: "stale-deadlines"}, func(r Result) {
+		if r.Err != nil {
+			t.Errorf("splicelab sim --corner stale-deadlines --seed %d --trace: %v", r.Seed, r.Err)
+		}
+		lost += r.Counts["outputs that a stale hub lost"]
+	})
+	require.True(t, lost > 0 || seeds < 32, "the corner still reaches a loss")
+}
