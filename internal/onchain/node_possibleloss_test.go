@@ -98,3 +98,28 @@ func TestAnOfferThatWasWrittenOffIsAGainOnceThePeerSignsItAgain(t *testing.T) {
 	require.Equal(t, -stake.Msat(), w.exported(w.payee.Far)[ledger.Loss])
 	w.requireNothingLost()
 }
+
+func TestAForwardThatWasFailedAndThenPaidIsOneLoss(t *testing.T) {
+	t.Parallel()
+	for _, onChain := range []bool{false, true} {
+		w, p, old := movedSinceACopy(t)
+		w.payee.Far.Pay(w.payee, 1000).Succeeds()
+		w.payee.Far.Pay(w.payee, 1000).Succeeds()
+		w.payer.Wire.Cut()
+		if onChain {
+			w.closeUnheard(w.payee)
+			w.payee.Mute = true
+		}
+		p.Settle()
+		w.Advance(time.Minute)
+		w.closeUnheard(w.payee)
+		w.hub.RollBack(old)
+		w.payer.Wire.Connect()
+		w.mineUntil(900, func() bool { return w.status(w.payer, p) == op.PaymentFailed })
+		if w.payee.Mute = false; !onChain {
+			w.payee.Wire.Connect()
+		}
+		w.Mine(delay)
+		w.requireHubsRows(stake, 0)
+	}
+}

@@ -112,12 +112,21 @@ func (c *Closer) takingBack(hash ln.Hash) bool {
 	return slices.Contains(c.state.TakingBack, hashes.RIPEMD160(hash))
 }
 
-// paidInLostState reports whether the peer has shown the preimage of a forward that its newer commitment no longer holds.
-func (c *Closer) paidInLostState(index int) bool {
+// paidInLostState reports whether the peer has shown the preimage of a forward that has no known output in its newer commitment.
+func (t *turn) paidInLostState(index int) bool {
+	c := t.Closer
 	h := &c.snap.HTLCs[index]
 	alike := func(other HTLC) bool { return other.Offered && other.Hash == h.Hash }
 	if !c.state.unread() || h.Own || slices.IndexFunc(c.snap.HTLCs, alike) != index {
 		return false
+	}
+	for _, p := range c.state.PaidOut {
+		claimed := func(o output) bool {
+			return o.OutPoint == p.Output && o.HTLC == noHTLC && !o.TimedOut && t.final(o.SpentAt)
+		}
+		if p.Amount == h.Amount.Sat() && p.Preimage.Hash() == h.Hash && slices.ContainsFunc(c.state.Outputs, claimed) {
+			return true
+		}
 	}
 	return slices.ContainsFunc(c.state.Testimony, func(word Testimony) bool {
 		return word.Offered && word.Preimage != nil && word.Hash == h.Hash && (word.ID == h.ID || h.ID >= UnrecordedID)

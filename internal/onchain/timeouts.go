@@ -27,7 +27,7 @@ type Timeout struct {
 // toldTimeout is one of this close's that has been reported.
 type toldTimeout struct {
 	Timeout `cbor:"1,keyasint"`
-	// Harmless says that we have taken back what we had forwarded of it.
+	// Harmless says that we have taken back what we had forwarded of it, or have booked that as a loss.
 	Harmless bool `cbor:"2,keyasint,omitzero"`
 }
 
@@ -76,7 +76,13 @@ func (t *turn) shareTimeouts() {
 			continue
 		}
 		if k, ok := t.timeoutOf(o); ok {
-			s.Timeouts, t.result.Timeouts = append(s.Timeouts, toldTimeout{Timeout: k}), append(t.result.Timeouts, k)
+			t.share(k)
+		}
+	}
+	for _, i := range s.Forfeited { // each is a loss here, so its payer's refund must not be a possible one too
+		h, none := &t.snap.HTLCs[i], output{OutPoint: wire.OutPoint{Hash: s.Close.TxID, Index: ^uint32(i)}}
+		if !h.Own && t.final(s.Close.Height) && t.told(&none) == nil {
+			t.share(Timeout{Output: none.OutPoint, Offered: true, ShortHash: hashes.RIPEMD160(h.Hash), Amount: h.Amount.Sat()})
 		}
 	}
 	all := t.cfg.Timeouts()
@@ -88,6 +94,10 @@ func (t *turn) shareTimeouts() {
 		}
 	}
 	t.searchExpiries(all)
+}
+
+func (t *turn) share(k Timeout) {
+	t.state.Timeouts, t.result.Timeouts = append(t.state.Timeouts, toldTimeout{Timeout: k}), append(t.result.Timeouts, k)
 }
 
 // cancelOut reports whether we have taken back an offer for each refund of a hash.
