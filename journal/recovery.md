@@ -46,15 +46,47 @@ A close of a younger channel counts only once our backup has identified it, beca
 One of the four needed no loss. Its payer closed one commitment after the backup, and `revoke_and_ack` had given us that point in advance. The hub now tries it, and ends 9,166 sat down in fees instead of 308,478.
 That helps only a channel that was otherwise idle. The older tests had just that scene, so they now pay once more first.
 
+## Asking the peer again
+
+stale-1 lacked two things that an honest peer still has: its signatures for our commitment, and its basepoints in a channel that we have forgotten. One question now brings both.
+The peer signs only an unrevoked commitment that it has seen mined, and rebuilds it to compare the txid, so the signatures give nothing new. A closed channel used to be forgotten
+100 blocks after its HTLCs expired, which a test with a late restore ran into. It now stays for 2,016 blocks while one of their outputs is unspent.
+
+## Searching for an expiry
+
+In stale-2 the payee gives no terms. The payer's timeout shows the hash and a lock time, and is also the moment from which the hub is short. All 2,016 expiries below it are 4,032 scripts
+for each refund and close, and a lesser cost of that kind had [stalled a hub](bugs/lantern-1-strangers-claims-stall-a-restored-hub.md). No deadline binds our timeout by then,
+so each close tries 256 expiries a block, for refunds of a fitting amount, beginning at today's expiry delta.
+
+## Possible losses
+
+A loss needs the hash, so the rest had only an alarm. Now each output of a stale close is ours, the peer's, lost, or in doubt, and the last class is exported. Two forms were built.
+
+| Form | Verdict |
+| --- | --- |
+| The row moves the amount out of the channel, and the `close` row makes up for it | Dropped. A phone that had paid 200,000 sat since its backup, and not yet reached its hub, showed a `close` of +995,976 sat, since the hub's balance was in doubt. Three tests of the books failed |
+| A row with a column of its own, which moves nothing | Chosen. No other row changes, and none is false if the loss turns out not to be one |
+
+The alarm used to take the largest unknown output for the peer's balance. That hid a lone HTLC, or one larger than the balance, so the sum now has every output.
+
+## Addresses
+
+A skip past the gap limit would hide coins from the seed, and the lost state may have used all of it, so no skip is certain. Half of what is left of the gap leaves room for both.
+
+## What the simulator found
+
+In the corner `stale-hub` peers are back within seconds, so no deadline came near. `stale-deadlines` keeps half of them away, in a storm of 500 blocks. Its first 60 seeds found two faults:
+
+- A backup had the payer's HTLC signed and not yet locked in. The switch did not know it, and the closer left it to the switch, so the hub never collected it (`TestAStaleHubCollectsAForwardWhoseHTLCWasStillArriving`).
+- A payee claimed on chain after the hub had given the forward up, which was no `loss` (`TestAForwardThatWasFailedAndThenPaidIsOneLoss`).
+
 ## What is left
 
 | Bug | Why it is inherent, or what was tried |
 | --- | --- |
 | known-4 | A snapshot of a whole host, or an undeclared backup on a new one, is the same input as a restart or a move |
 | leads-7, wakes-1 | Only the absent payee has the preimage, or only the lying peer has its point. No disk of ours has the record, and the chain shows neither. A hub of three machines must lose two disks first. Each has a test of its `loss` row, and an expected failure on the money |
-| stale-1 | An HTLC of our own commitment needs the peer's signature, which only the lost state had. A spliced peer could sign again in `paid_htlcs`, but could not be made to. For a younger channel, the backup with the peer lacks its HTLC basepoint, and a payee is not asked for what it settled off chain. None of this is inherent with an honest peer, and no change was built |
-| stale-2 | The script needs the hash and the expiry, and such a payee gives neither. For our own payment nobody else has them. For a forward, the payer's timeout shows the hash, and the expiry could be searched for. That was not built: it is thousands of scripts for each timeout on each unread close, and a lesser cost of that kind [stalled a hub](bugs/lantern-1-strangers-claims-stall-a-restored-hub.md) |
+| stale-1 | Only the peer has its signatures, its basepoints and the terms of our own lost payment, and no standard message asks for them. The backup with the peer could hold the basepoints, which would serve other implementations too. It is a fixed array that peers keep for years, so that needs a second format, which was not built |
 | stale-3, keys | Only the lost state had them, and a keysend, a withdrawal or an opening has no date. Keys with a generation would mend it, and break every client |
 | stale-3, a debt | The backup says that it is owed, and the record of paying it is lost. Dropping it would rob a peer that was never paid, so the hub bears the doubt |
-| stale-3, addresses | An unpaid address leaves no trace on chain. Skipping ahead was not built: the number given out is unknown, and a skip past the gap limit hides later coins from a recovery by the seed |
 | stale-4 | Three equal logs are also what is left when the third machine missed the lost records. Going on would risk revoked commitments, where halting costs closes |

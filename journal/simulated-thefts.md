@@ -22,7 +22,7 @@ a refund that comes too early. Whether an HTLC has a window goes by what the two
 ## Rules that were removed to see it fail
 
 Each row is a change of one or two lines in the node. Seeds ran from 1 until one failed that passes without the change, up to 144. The numbers belong to the
-code of that hour, and only show how soon a removal is noticed. *Hub*, *peers* and *stale* are the corners `thieving-hub`, `thieving-peers` and `stale-hub`.
+code of that hour, and only show how soon a removal is noticed. *Hub*, *peers*, *stale* and *deadlines* are the corners `thieving-hub`, `thieving-peers`, `stale-hub` and `stale-deadlines`.
 
 | Removed | First seed | What failed |
 | --- | --- | --- |
@@ -41,7 +41,9 @@ code of that hour, and only show how soon a removal is noticed. *Hub*, *peers* a
 | A stale node freezes its channels | hub 6 | The same |
 | Its peer's word does not release its commitment | hub 40 | It published |
 | Nor does waiting 144 blocks | hub 6 | It published |
-| Nor does an HTLC's deadline | **Not caught** | |
+| Nor does an HTLC's deadline | deadlines 5 | It published |
+| A payer's timeout shows which forward was lost | deadlines 21 | A known loss was exported as possible |
+| The `possible_loss` row | deadlines 20 | A lost output had no row |
 | A forced close needs `--accept-risk` | hub 1 | A revoked commitment was published |
 | A suspect phone rests on the window | hub 1 | The same |
 | A stale node's invoices and payments are `unknown` | hub 26 | A paid invoice read `open` |
@@ -50,8 +52,8 @@ code of that hour, and only show how soon a removal is noticed. *Hub*, *peers* a
 - The forward's two heights were **not caught at first**, in 144 seeds. The thief usually closed the channel itself, early enough to save a hub that was waiting.
   A thief now leaves the close to a hub that suspects its disk.
 - The urgency of a claim was caught only on a phone. The case that it was made for, a hub whose reserve is tied up in stuck closes, is staged but lost nothing in 144 seeds.
-- The hub-wide sum shows only if three strangers each take nearly their half. I did not find out why the deadline's removal went unseen: the seeds may lack the
-  case, or a further guard may hold the commitment back.
+- The hub-wide sum shows only if three strangers each take nearly their half.
+- The deadline's removal was **not caught at first**. It has three guards, and needs a peer that stays away, so it got a corner of its own.
 - The default `go test` runs 32 seeds of each theft, so it would miss the rows with higher numbers. Sweep a few hundred after changing one of these rules.
 
 ## What it found
