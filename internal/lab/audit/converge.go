@@ -112,7 +112,8 @@ func (c *channel) markLost(f record.Fault) {
 			later[i].Online, later[i].Synced = false, false
 		}
 	}
-	if !hit(e.hub) {
+	// A channel that has been offline since set-up may have no state yet.
+	if !hit(e.hub) || e.hub.Status == "" {
 		return
 	}
 	c.insert(e.hub, f.Start, false)

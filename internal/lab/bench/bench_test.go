@@ -389,6 +389,8 @@ func TestWhatCannotRunIsRefusedByName(t *testing.T) {
 		"hub-cores:":          {small, Options{Shape: Shape{HubCores: 1 << 20}}},
 		"peer-processes:":     {small, Options{Shape: Shape{PeerProcesses: 11}}},
 		"descriptors":         {strings.Replace(small, "count = 8", "count = 19000", 1), Options{Shape: Shape{HubMachines: 1}}},
+		"turn-size:":          {small, Options{Shape: Shape{TurnSize: 11}}},
+		"own-cores:":          {small, Options{Shape: Shape{HubCores: 1, OwnCores: true}}},
 		"lone-peers:":         {small, Options{Shape: Shape{LonePeers: 11}}},
 		"role: must be given": {small, Options{Shape: Shape{Outside: true}}},
 		"role: must be lead":  {small, Options{Role: "boss"}},

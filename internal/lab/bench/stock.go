@@ -45,6 +45,9 @@ func notClosed(ends []op.Channel, picked []int, all []record.Channel) (s stock) 
 // pickToClose takes first the channels that have been through the most: those of members that
 // misbehaved, then of other members. The hub closes those at even places, and their peers the rest.
 func pickToClose(plan *workload.Schedule, n int) []int {
+	if n == 0 {
+		return nil
+	}
 	rank := map[int]int{}
 	for _, w := range plan.Waves {
 		for _, m := range w.Members {
