@@ -78,7 +78,6 @@ func startLine(t *testing.T, tapped bool) *line {
 			return far.try(nil, "POST /v1/channels", object{"node_pubkey": far.bytes(idOf(near)), "local_funding_amount": lineCapacity, "push_sat": lineCapacity / 2}) == nil
 		})
 	}
-	l.lnd.connect(idOf(l.cln), l.cln.addr) // for gossip alone
 	l.connect(l.phone)
 	l.awaitPeers()
 	l.toLND, l.toCLN, l.toPhone = l.open(idOf(l.lnd)), l.open(idOf(l.cln)), l.open(l.phone.ID)
