@@ -56,13 +56,13 @@ func newPublicHub(t *testing.T, channels int) *publicHub {
 	h := &publicHub{World: clitest.NewWorld(t)}
 	h.machines = h.InitNode("hub", 3, "--hub", "--shards", "4", "--listen", clitest.FreeAddrs(3), "--settle-every", "never")
 	hub, addr := h.machines[0], clitest.FreeAddrs(1)
-	them := h.InitNode("routing-peer", 1)[0]
+	them := h.InitNode("routing-peer", 1, "--hub", "--shards", "1", "--listen", addr, "--settle-every", "never")[0]
 	h.peerID = them.ID
 	them.Edit("spliced.toml", "[chain]", fmt.Sprintf("[[named_peer]]\nid = %q\nrouting = true\n[chain]", hub.ID))
 	for _, m := range h.machines {
 		m.Edit("spliced.toml", "[chain]", fmt.Sprintf("[[named_peer]]\nid = %q\nrouting = true\naddresses = [%q]\n[chain]", them.ID, addr))
 	}
-	h.invent(h.startPeer(config.Dir(them.Dir), addr), channels)
+	h.invent(h.startPeer(config.Dir(them.Dir)), channels)
 	clitest.Start(h.machines...)
 	hub.Fund(50_000_000, 50_000_000, 50_000_000)
 	h.Mine(3, hub)
@@ -73,7 +73,7 @@ func newPublicHub(t *testing.T, channels int) *publicHub {
 	return h
 }
 
-func (h *publicHub) startPeer(dir config.Dir, addr string) graphtest.Node {
+func (h *publicHub) startPeer(dir config.Dir) graphtest.Node {
 	settings, err := dir.Config()
 	require.NoError(h, err)
 	seed, err := dir.Seed()
@@ -82,9 +82,9 @@ func (h *publicHub) startPeer(dir config.Dir, addr string) graphtest.Node {
 	storage.StateDir, storage.Log = h.StateDir(), slog.New(slog.DiscardHandler)
 	cfg.Host, err = replica.Open(storage)
 	require.NoError(h, err)
-	cfg.Listener, err = socket.Listen(addr)
+	cfg.Listener, err = socket.Listen(settings.Peer.Listen)
 	require.NoError(h, err)
-	cfg.Chain, cfg.AlwaysOn = h.Sim.Source(), true
+	cfg.Chain, cfg.StandardOnly = h.Sim.Source(), true
 	cfg.Tap = func(_ ln.NodeID, stream peer.Stream) peer.Stream {
 		shared := &sharedStream{Stream: stream}
 		h.link.Store(shared)
@@ -174,7 +174,7 @@ func TestEveryMachineLearnsTheGraphAndGetsItBack(t *testing.T) {
 			m.Kill()
 			require.NoError(t, os.RemoveAll(config.Dir(m.Dir).GossipFile()))
 		}
-		h.theirs.Announce(h.invented[len(lost)].Update(0, time.Now().Add(-2*time.Hour), 7))
+		h.theirs.Announce(h.invented[len(lost)].Update(0, time.Now(), 7))
 		clitest.Start(lost...)
 		h.agree()
 		for _, m := range lost {

@@ -41,7 +41,7 @@ func coreLightning(t *testing.T, flags ...string) implementation {
 		c := &cln{World: w, key: curve.NewSecret(rand.Reader), addr: clitest.FreeAddrs(1)}
 		self, err := os.Executable()
 		require.NoError(w, err)
-		standIn := filepath.Join(w.Root, cliName)
+		standIn := filepath.Join(w.TempDir(), cliName)
 		require.NoError(w, os.Symlink(self, standIn))
 		server, err := url.Parse(w.Server.URL)
 		require.NoError(w, err)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/btcsuite/btcd/btcec/v2"
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/ln"
@@ -57,6 +58,19 @@ func TestAHundredForgeriesMuteAPeerForAnHour(t *testing.T) {
 		peer.say(c.Announcement())
 		w.wait(time.Second)
 		require.Len(w, all(g), 1)
+	})
+}
+
+func TestMalleatedSignaturesAreIgnoredAndMuteNobody(t *testing.T) {
+	inWorld(t, func(w *world) {
+		g, malleated := w.start(), w.line(1)[0].Announcement()
+		var s btcec.ModNScalar
+		s.SetByteSlice(malleated.NodeSignatures[0][32:])
+		s.Negate().PutBytesUnchecked(malleated.NodeSignatures[0][32:])
+		connect(g, alice).say(slices.Repeat([]lnwire.Message{malleated}, 200)...)
+		w.wait(time.Second)
+		require.Empty(w, all(g))
+		require.Empty(w, g.Status().Muted)
 	})
 }
 

@@ -91,7 +91,7 @@ func Start(cfg Config) *Graph {
 		cfg: cfg, store: newStore(&cfg, routes), inboxes: map[ln.NodeID]*inbox{}, own: newInbox(cfg.Self, cfg.Log), arrived: bell.New(),
 		querying: make(chan struct{}, maxQuerying), output: rate.NewLimiter(machineOutputRate, outputBurst), links: map[peer.GossipLink]*link{},
 	}
-	g.router = newRouter(routes, &g.synced)
+	g.router = newRouter(routes, &g.synced, cfg.RoutingPeers)
 	for _, id := range cfg.RoutingPeers {
 		g.inboxes[id] = newInbox(id, cfg.Log)
 	}

@@ -2,7 +2,6 @@ package graph
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"runtime"
 	"slices"
@@ -17,6 +16,8 @@ import (
 const (
 	// maxSearches is how many searches may wait.
 	maxSearches = 2048
+	// roomLag is ample for a change in one of our channels to reach every machine's search.
+	roomLag = 750 * time.Millisecond
 	// Results are applied every learnEvery, together, because that holds up the searches.
 	learnEvery = 50 * time.Millisecond
 	// The other machines can collect up to maxResults, for up to resultLife. Older ones would be taken for fresh.
@@ -26,10 +27,11 @@ const (
 
 // Router implements route.Finder. It searches on goroutines of its own, so that no shard waits for a search.
 type Router struct {
-	routes   *route.Graph
-	synced   *atomic.Bool
-	searches chan search
-	counts   searchCounters
+	routes            *route.Graph
+	synced            *atomic.Bool
+	peers             []ln.NodeID
+	searches, repeats chan search
+	counts            searchCounters
 
 	roomsMu sync.Mutex
 	rooms   map[ln.NodeID]room
@@ -44,6 +46,8 @@ type Router struct {
 type search struct {
 	query *route.Query
 	done  func([]route.Path, error)
+	// repeatAt is set for a second try.
+	repeatAt time.Time
 }
 
 type datedResult struct {
@@ -58,19 +62,23 @@ type room struct {
 	Version  int64     `cbor:"3,keyasint,omitzero"`
 }
 
-func newRouter(routes *route.Graph, synced *atomic.Bool) *Router {
+func newRouter(routes *route.Graph, synced *atomic.Bool, peers []ln.NodeID) *Router {
 	return &Router{
-		routes: routes, synced: synced, searches: make(chan search, maxSearches),
+		routes: routes, synced: synced, peers: peers, searches: make(chan search, maxSearches), repeats: make(chan search, maxSearches),
 		rooms: map[ln.NodeID]room{}, reported: map[ln.NodeID][]ln.Msat{},
 	}
 }
 
 // Find implements route.Finder. A search that is waiting when the graph closes is never answered.
 func (r *Router) Find(q *route.Query, done func([]route.Path, error)) {
-	queued := offer(r.searches, search{q, done})
+	r.queue(r.searches, search{query: q, done: done})
+}
+
+func (r *Router) queue(queue chan<- search, s search) {
+	queued := offer(queue, s)
 	if !queued {
 		r.counts.refused.Add(1)
-		done(nil, route.ErrBusy)
+		s.done(nil, route.ErrBusy)
 	}
 }
 
@@ -95,17 +103,14 @@ func (r *Router) run(ctx context.Context) {
 	var searchers sync.WaitGroup
 	defer searchers.Wait()
 	for range max(1, runtime.GOMAXPROCS(0)/2) {
-		searchers.Go(func() {
-			for {
-				select {
-				case s := <-r.searches:
-					s.done(r.search(s.query))
-				case <-ctx.Done():
-					return
-				}
-			}
-		})
+		searchers.Go(func() { serveEach(ctx, r.searches, r.search) })
 	}
+	searchers.Go(func() {
+		serveEach(ctx, r.repeats, func(s search) {
+			sleep(ctx, time.Until(s.repeatAt))
+			r.queue(r.searches, s)
+		})
+	})
 	for applied := cursor(0); sleep(ctx, learnEvery); {
 		var results []route.Result
 		results, applied = r.resultsAfter(applied)
@@ -114,20 +119,44 @@ func (r *Router) run(ctx context.Context) {
 	}
 }
 
-func (r *Router) search(q *route.Query) ([]route.Path, error) {
-	began := time.Now()
-	paths, err := r.routes.Find(q, began)
+func serveEach(ctx context.Context, queue <-chan search, serve func(search)) {
+	for {
+		select {
+		case s := <-queue:
+			serve(s)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// search tries once more if our own room may be why it fails. A part that has just failed, for one, has given back room that is not yet reported.
+func (r *Router) search(s search) {
+	began, synced, roomy := time.Now(), r.synced.Load(), r.everyPeerCanSend(s.query.Amount+s.query.FeeLimit)
+	paths, err := r.routes.Find(s.query, began)
 	r.counts.nanoseconds.Add(uint64(time.Since(began)))
 	switch {
 	case err == nil:
 		r.counts.found.Add(1)
-	case errors.Is(err, route.ErrNoRoute) && !r.synced.Load():
+	case !roomy && s.repeatAt.IsZero():
+		s.repeatAt = began.Add(roomLag)
+		r.queue(r.repeats, s)
+		return
+	case !synced:
 		r.counts.refused.Add(1)
-		return nil, route.ErrNoGraph
+		err = route.ErrNoGraph
 	default:
 		r.counts.notFound.Add(1)
 	}
-	return paths, err
+	s.done(paths, err)
+}
+
+func (r *Router) everyPeerCanSend(amount ln.Msat) bool {
+	r.roomsMu.Lock()
+	defer r.roomsMu.Unlock()
+	return !slices.ContainsFunc(r.peers, func(peer ln.NodeID) bool {
+		return !slices.ContainsFunc(r.rooms[peer].Channels, func(room ln.Msat) bool { return room >= amount })
+	})
 }
 
 func (r *Router) resultsAfter(seen cursor) (results []route.Result, next cursor) {

@@ -59,3 +59,15 @@ func TestMachinesShareRoomAndWhatPaymentsShow(t *testing.T) {
 		}
 	})
 }
+
+func TestASearchWaitsForRoomThatAnotherMachineHasJustReported(t *testing.T) {
+	inWorld(t, func(w *world) {
+		hub := &cluster{}
+		leader, searcher := w.start(hub.machine(0)), w.start(hub.machine(1))
+		leader.Router().SetRoom(alice.ID, []ln.Msat{1000})
+		w.wait(2 * time.Second)
+		leader.Router().SetRoom(alice.ID, []ln.Msat{1e9})
+		_, err := find(searcher, alice)
+		require.NoError(w, err)
+	})
+}

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/btcsuite/btcd/btcec/v2"
+
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/lnwire"
 )
@@ -93,6 +95,13 @@ type signature struct {
 	valid bool
 }
 
+// high is true of the malleated form. lnd relays it, so anyone could have an honest peer muted if it counted as forged.
+func (s signature) high() bool {
+	var scalar btcec.ModNScalar
+	scalar.SetByteSlice(s.value[32:])
+	return scalar.IsOverHalfOrder()
+}
+
 // signed is an announcement or an update.
 type signed interface{ SigHash() [32]byte }
 
@@ -152,7 +161,7 @@ func (v *verifier) triage(r received) []signature {
 			return nil
 		}
 	}
-	if signatures == nil || !v.store.IsNews(r.decoded) {
+	if signatures == nil || !v.store.IsNews(r.decoded) || slices.ContainsFunc(signatures, signature.high) {
 		v.counts.ignored.Add(1)
 		return nil
 	}

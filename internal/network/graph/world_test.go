@@ -163,8 +163,12 @@ func idsOf(g *Graph) (ids []ln.ShortID) {
 }
 
 func find(g *Graph, payee graphtest.Node) (paths []route.Path, err error) {
-	g.Router().Find(&route.Query{Payee: payee.ID, Amount: 1_000_000, FeeLimit: 10_000, MaxDelta: 1000}, func(p []route.Path, e error) { paths, err = p, e })
-	synctest.Wait()
+	answered := make(chan struct{})
+	g.Router().Find(&route.Query{Payee: payee.ID, Amount: 1_000_000, FeeLimit: 10_000, MaxDelta: 1000}, func(p []route.Path, e error) {
+		paths, err = p, e
+		close(answered)
+	})
+	<-answered
 	return paths, err
 }
 

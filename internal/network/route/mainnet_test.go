@@ -17,7 +17,7 @@ import (
 	"harborlane.example/spliced/internal/sharedtest"
 )
 
-// mainnet is the real graph, with 1 BTC of room from us to each of its 12 best connected nodes.
+// mainnet is the real graph. Its nodes are numbered from the best connected on.
 type mainnet struct {
 	*Graph
 	capacity []ln.Msat // by channel
@@ -26,9 +26,12 @@ type mainnet struct {
 	inbound  map[int]ln.Msat
 }
 
-const mainnetNodes, mainnetPeers = 17_324, 12
+const mainnetNodes = 17_324
 
-func loadMainnet(t testing.TB) *mainnet {
+var largestPeers, modestPeers = []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11}, []int{100, 200, 300, 400}
+
+// loadMainnet gives us 1 BTC of room to each peer.
+func loadMainnet(t testing.TB, peers []int) *mainnet {
 	unzipped, err := gzip.NewReader(bytes.NewReader(sharedtest.Read(t, "vectors/network/graph/mainnet-2026-02-03.csv.gz")))
 	require.NoError(t, err)
 	rows, err := csv.NewReader(unzipped).ReadAll()
@@ -52,7 +55,7 @@ func loadMainnet(t testing.TB) *mainnet {
 			}
 		}
 	}
-	for peer := range mainnetPeers {
+	for _, peer := range peers {
 		m.SetRoom(nodeID(peer), 1e11)
 	}
 	return m
@@ -61,7 +64,7 @@ func loadMainnet(t testing.TB) *mainnet {
 // payees draws among the nodes that have three channels, and room for four times the amount.
 func (m *mainnet) payees(amount ln.Msat, count int) (payees []int) {
 	for random := rand.New(rand.NewPCG(1, uint64(amount))); len(payees) < count; {
-		if n := random.IntN(mainnetNodes); n >= mainnetPeers && m.channels[n] >= 3 && m.inbound[n] >= 4*amount {
+		if n := random.IntN(mainnetNodes); n >= len(largestPeers) && m.channels[n] >= 3 && m.inbound[n] >= 4*amount {
 			payees = append(payees, n)
 		}
 	}
@@ -72,7 +75,11 @@ var mainnetAmounts = []ln.Sat{1000, 50_000, 1_000_000}
 
 // BenchmarkMainnet is the measurement in docs/network.md.
 func BenchmarkMainnet(b *testing.B) {
-	m := loadMainnet(b)
+	b.Run("largest", func(b *testing.B) { benchmarkSearches(b, loadMainnet(b, largestPeers)) })
+	b.Run("modest", func(b *testing.B) { benchmarkSearches(b, loadMainnet(b, modestPeers)) })
+}
+
+func benchmarkSearches(b *testing.B, m *mainnet) {
 	for _, parts := range []int{1, MaxParts} {
 		for _, amount := range mainnetAmounts {
 			b.Run(fmt.Sprintf("parts=%d/sat=%d", parts, amount), func(b *testing.B) {
@@ -149,7 +156,7 @@ func (b *balances) pay(q *Query, at time.Time, learn bool) (paid bool, tries int
 
 func TestPaymentsOverTheRealGraphSucceedAndLearningSavesTries(t *testing.T) {
 	const payments = 300
-	b := &balances{loadMainnet(t), map[[2]any]ln.Msat{}}
+	b := &balances{loadMainnet(t, largestPeers), map[[2]any]ln.Msat{}}
 	allTries := map[bool]int{}
 	for _, learn := range []bool{false, true} {
 		for i, amount := range mainnetAmounts {

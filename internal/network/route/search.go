@@ -58,6 +58,7 @@ type search struct {
 	prices prices
 	// overFee and overLength say which limits have cut a path short.
 	overFee, overLength bool
+	runsLeft            int
 
 	costs   []float64 // apart from labels, because most edges are dismissed on this alone
 	labels  []label
@@ -85,6 +86,10 @@ func (s *search) pathWithin(l limits) *candidate {
 }
 
 func (s *search) run(payee nodeIndex, p prices) *candidate {
+	if s.runsLeft == 0 {
+		return nil
+	}
+	s.runsLeft--
 	s.reset()
 	s.prices = p
 	s.reach(payee, 0, label{amount: s.limits.amount, chance: 1})

@@ -8,6 +8,9 @@ import (
 	"harborlane.example/spliced/internal/ln"
 )
 
+// maxRuns bounds the runs of Dijkstra's algorithm for one query, whatever its hints and failures.
+const maxRuns = 128
+
 var searches = sync.Pool{New: func() any { return new(search) }}
 
 // Find returns paths that deliver q.Amount within q's limits, or ErrNoRoute.
@@ -20,6 +23,7 @@ func (g *Graph) Find(q *Query, now time.Time) ([]Path, error) {
 	g.mu.RLock()
 	defer g.mu.RUnlock()
 	s.open(g, q, secondsOf(now))
+	s.runsLeft = maxRuns
 	paths := s.plan(limits{amount: q.Amount, fee: min(q.FeeLimit, ln.MaxMoney.Msat()), delta: q.MaxDelta}, min(max(q.MaxParts, 1), MaxParts))
 	if paths == nil {
 		return nil, ErrNoRoute
