@@ -112,11 +112,11 @@ func (h *publicHub) invent(last graphtest.Node, channels int) {
 	fundings, err := h.Sim.Fund(outputs...)
 	require.NoError(h, err)
 	h.Mine(1)
-	block := h.Sim.Block(h.Height())
+	block, yesterday := h.Sim.Block(h.Height()), time.Now().Add(-24*time.Hour)
 	h.Mine(5)
 	for i, o := range fundings {
 		h.invented[i].ID = ln.NewShortID(uint32(block.Height), uint32(block.Tx(o.Hash).Index), uint16(o.Index))
-		h.theirs.Announce(h.invented[i].Gossip(time.Now().Add(-24 * time.Hour))...)
+		h.theirs.Announce(h.invented[i].Gossip(yesterday)...)
 	}
 	h.Until("the routing peer has them", func() bool { return h.theirs.Status().Accepted == uint64(4*channels+1) })
 }

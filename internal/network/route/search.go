@@ -41,6 +41,15 @@ func usualPrices(amount ln.Msat) prices {
 	return prices{failure: 2000 + float64(amount)/500, block: float64(amount) * 15e-9}
 }
 
+// minusLog is -ln(p), to within 0.3%. Most chances are near 1, where two terms of a series do. math.Log took a quarter of a search.
+func minusLog(p float64) float64 {
+	if p < 0.5 {
+		return -math.Log(p)
+	}
+	z := (1 - p) / (1 + p)
+	return z * (2 + z*z*(2.0/3))
+}
+
 // label is the best way known from a node to the payee.
 type label struct {
 	amount ln.Msat // what must reach the node
@@ -133,7 +142,7 @@ func (s *search) relaxOwn(peer nodeIndex, own []edge) {
 			continue
 		}
 		chance := e.chance(0, s.now)
-		if cost := s.costs[peer] - s.prices.failure*math.Log(chance); cost < s.costs[self] {
+		if cost := s.costs[peer] + s.prices.failure*minusLog(chance); cost < s.costs[self] {
 			s.reach(self, cost, label{chance: l.chance * chance, next: peer, edge: int32(i)})
 		}
 	}
@@ -169,7 +178,7 @@ func (s *search) relax(to nodeIndex, edges []edge) {
 			continue
 		}
 		chance := e.chance(l.amount, s.now)
-		cost -= s.prices.failure * math.Log(chance)
+		cost += s.prices.failure * minusLog(chance)
 		if cost < s.costs[e.from] {
 			s.reach(e.from, cost, label{amount: l.amount + fee, chance: l.chance * chance, next: to, edge: int32(i), delta: delta, hops: l.hops + 1})
 		}
