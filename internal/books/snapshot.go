@@ -12,7 +12,7 @@ func (x *export) snapshot() {
 	x.shards = askShards[op.ShardBooks](x, &op.GetBooks{})
 	request := new(op.GetTransit)
 	for from, sender := range x.shards {
-		x.summary.Channels += sender.Others
+		x.summary.Channels += sender.Others + sender.Unbooked
 		for to, sent := range sender.Sent {
 			if received := x.shards[to].Received[from]; received != sent {
 				request.Gaps = append(request.Gaps, op.Gap{From: from, To: to, Sent: sent, Received: received})

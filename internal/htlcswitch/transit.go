@@ -2,6 +2,7 @@ package htlcswitch
 
 import (
 	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -18,5 +19,11 @@ func (sw *Switch) InTransit(letter Letter, incoming func(channel ln.ShortID, id 
 			return p.Amount + p.Fee
 		}
 	}
+	if l, ok := letter.(*partResult); ok && l.Outcome.Preimage != nil {
+		return htlc.ReadPart(l.Origin).Amount
+	}
 	return 0
 }
+
+// Unbooked is InTransit for the payments of which only some parts are paid.
+func (sw *Switch) Unbooked() ln.Msat { return sw.payer.Unbooked() }

@@ -1,7 +1,7 @@
 // Package ledger says how each movement of money is booked, by double entry.
 //
-// A movement is stored once, in the record of the step that makes it. A payment, an invoice, an hour's forwards and a
-// splice already have a row that says what moved, and rows.go turns each into its entry. Whatever has no such row is
+// A movement is stored once, in the record of the step that makes it. A payment, an invoice, an hour's forwards, an
+// opening and a splice already have a row that says what moved, and rows.go turns each into its entry. Whatever has no such row is
 // stored as a Posting. Package books reads both back, and matches them with the wallet's transactions.
 package ledger
 

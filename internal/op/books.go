@@ -59,6 +59,8 @@ type ShardBooks struct {
 	Height int32     `cbor:"3,keyasint"`
 	Others ln.Msat   `cbor:"4,keyasint,omitzero"`
 	At     time.Time `cbor:"5,keyasint,omitzero"`
+	// Unbooked is what must be added to the balances for payments that are partly paid.
+	Unbooked ln.Msat `cbor:"8,keyasint,omitzero"`
 	// Sent and Received count its messages to and from each shard.
 	Sent     []uint64 `cbor:"6,keyasint,omitempty"`
 	Received []uint64 `cbor:"7,keyasint,omitempty"`

@@ -171,6 +171,6 @@ func showReconciliation(p *page, r *pb.Reconciliation) {
 	p.row("channels", msat(r.ChannelsMsat), msat(r.ChannelsMsat-r.ChannelsDifferenceMsat), msat(r.ChannelsDifferenceMsat))
 	if r.WalletDifferenceMsat != 0 || r.ChannelsDifferenceMsat != 0 {
 		p.gap()
-		p.row("Not reconciled. Money that moved during the export causes this; the next export has those entries.")
+		p.row("Not reconciled. A splice that locks, or a pruning, during the export can cause this; the next export is then right.")
 	}
 }
