@@ -2,6 +2,8 @@
 package htlc
 
 import (
+	"time"
+
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -25,6 +27,8 @@ type Offer struct {
 	Doubtful bool `cbor:"9,keyasint,omitzero"`
 	// Origin is handed back with the Outcome: whole, or as ToStore cut it.
 	Origin []byte `cbor:"10,keyasint"`
+	// Age is how long ago a payment of ours was first tried. It is neither stored nor mailed.
+	Age time.Duration `cbor:"-"`
 }
 
 // Bare reports whether it is an unsigned forward as format 5 stored them, with nothing but its origin.

@@ -104,9 +104,9 @@ func (*testShard) HoldForOrder(htlc.Offer) *op.Error {
 	return op.Errorf(op.NotFound, "there is no such order")
 }
 
-func (s *testShard) Bars(ln.ShortID, ln.NodeID, bool) *op.Error { return nil }
-func (s *testShard) Recalled(*htlc.Recalled)                    {}
-func (s *testShard) Stop()                                      {}
+func (s *testShard) Bars(ln.ShortID, ln.NodeID, time.Duration) *op.Error { return nil }
+func (s *testShard) Recalled(*htlc.Recalled)                             {}
+func (s *testShard) Stop()                                               {}
 
 func (s *testShard) end(alias ln.ShortID, peer ln.NodeID) *end {
 	for _, e := range s.node.net.ends {

@@ -46,8 +46,6 @@ type flight struct {
 	Route       uint32
 	Secrets     []onion.Secret
 	FinalExpiry uint32
-	// Retry says that the last round was refused as busy.
-	Retry bool
 }
 
 func (p *payment) attempt() attemptID {
@@ -125,8 +123,7 @@ func (sw *Switch) pay(c *group.Call, pay *op.Pay) {
 		sw.await(p, c)
 		request := *pay
 		request.Key, request.Bind, request.Issued = "", nil, 0
-		retry := p.Failure != nil && p.Failure.Code == op.Busy
-		p.Status, p.Failure, p.Ended, p.Flight = op.PaymentPending, nil, time.Time{}, &flight{Request: &request, Retry: retry}
+		p.Status, p.Failure, p.Ended, p.Flight = op.PaymentPending, nil, time.Time{}, &flight{Request: &request}
 		p.Rounds++
 		sw.tryRoutes(p, sw.routes(pay))
 		if p.Status == op.PaymentPending {
@@ -167,7 +164,7 @@ func (sw *Switch) await(p *payment, c *group.Call) {
 // tryRoutes goes on from the current route until an HTLC is on its way or the payment has failed.
 func (sw *Switch) tryRoutes(p *payment, routes []hinted) {
 	for f := p.Flight; int(f.Route) < len(routes); {
-		if err := sw.barred(routes[f.Route].Route, f.Retry); err != nil {
+		if err := sw.barred(routes[f.Route].Route, sw.age(p)); err != nil {
 			p.refused(routes, err)
 		} else if offer, err := sw.prepare(p, routes[f.Route]); err != nil {
 			p.skip(err)
@@ -192,11 +189,19 @@ func (sw *Switch) tryRoutes(p *payment, routes []hinted) {
 	sw.finish(p, op.PaymentFailed)
 }
 
+// age is what an overloaded hub orders retries by. It is zero in the first round.
+func (sw *Switch) age(p *payment) time.Duration {
+	if p.Rounds <= 1 {
+		return 0
+	}
+	return max(sw.env.Now().Sub(p.Created), 0)
+}
+
 // barred asks a route's first channel, if that is on this shard.
-func (sw *Switch) barred(rt payer.Route, retry bool) *op.Error {
+func (sw *Switch) barred(rt payer.Route, age time.Duration) *op.Error {
 	peer := rt.Node(0)
 	if to, named := sw.shardOfChannel(rt.Channel, peer); named && to == sw.env.Self() {
-		return sw.channels.Bars(rt.Channel, peer, retry)
+		return sw.channels.Bars(rt.Channel, peer, age)
 	}
 	return nil
 }
@@ -215,7 +220,7 @@ func (sw *Switch) prepare(p *payment, rt hinted) (*htlc.Offer, *op.Error) {
 		return nil, err
 	}
 	p.Fee, p.Flight.Secrets, p.Flight.FinalExpiry = fee, secrets, to.Expiry
-	offer.Origin = p.attempt().origin()
+	offer.Origin, offer.Age = p.attempt().origin(), sw.age(p)
 	return offer, nil
 }
 

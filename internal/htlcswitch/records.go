@@ -40,7 +40,7 @@ func (p *payment) Walk(w *codec.Walker) {
 
 func (f *flight) Walk(w *codec.Walker) {
 	requested := f.Request != nil
-	w.Flags(&requested, &f.Retry)
+	w.Flags(&requested, new(false)) // Up to format 6, the second said that the last round was refused as busy.
 	if requested && w.Reading() {
 		f.Request = new(op.Pay)
 	}

@@ -63,7 +63,7 @@ type Channels interface {
 	MayBeOld(channel ln.ShortID, peer ln.NodeID) bool
 	// Bars refuses one of our own payments before an onion is built for it: with NotFound, or with
 	// Busy if the peer has asked for fewer. The arguments are as in an Offer.
-	Bars(channel ln.ShortID, peer ln.NodeID, retry bool) *op.Error
+	Bars(channel ln.ShortID, peer ln.NodeID, age time.Duration) *op.Error
 	// Resolve durably settles or fails an incoming HTLC. The Outcome is never Local.
 	Resolve(channel ln.ShortID, id uint64, o htlc.Outcome)
 	// CheckSettle refuses with Unavailable while an incoming HTLC could not be enforced.

@@ -63,7 +63,7 @@ func (m *Relay) layout(c *Coder) {
 // WholeShare is what the Share of a Throttle is counted out of.
 const WholeShare = 1<<16 - 1
 
-// Throttle asks the receiver to send only a share of its new payments, and to refuse the rest itself.
+// Throttle asks a peer from before Version3 to send only a share of its new payments, and to refuse the rest itself.
 type Throttle struct {
 	Share  uint16
 	Ration *Ration

@@ -80,6 +80,9 @@ const (
 	TypeChannelReset            Type = 41091
 	TypeAskHeight               Type = 41071
 	TypeHeight                  Type = 41073
+	TypeOverload                Type = 41081
+	TypeAdmissionRequest        Type = 41083
+	TypeAdmissionReply          Type = 41085
 	TypeFeeEstimate             Type = 41053
 	TypeHurry                   Type = 41101
 	TypeAllowance               Type = 41111
@@ -155,6 +158,9 @@ var kinds = map[Type]struct {
 	TypeUpdateAddShort:          {"update_add_short", func() Message { return new(UpdateAddShort) }},
 	TypeAskHeight:               {"ask_height", func() Message { return new(AskHeight) }},
 	TypeHeight:                  {"height", func() Message { return new(Height) }},
+	TypeOverload:                {"overload", func() Message { return new(Overload) }},
+	TypeAdmissionRequest:        {"admission_request", func() Message { return new(AdmissionRequest) }},
+	TypeAdmissionReply:          {"admission_reply", func() Message { return new(AdmissionReply) }},
 	TypeThrottle:                {"throttle", func() Message { return new(Throttle) }},
 	TypeAddresses:               {"addresses", func() Message { return new(Addresses) }},
 	TypeHeirs:                   {"heirs", func() Message { return new(Heirs) }},
@@ -246,6 +252,9 @@ func (*CandidateDead) Type() Type           { return TypeCandidateDead }
 func (*UpdateAddShort) Type() Type          { return TypeUpdateAddShort }
 func (*AskHeight) Type() Type               { return TypeAskHeight }
 func (*Height) Type() Type                  { return TypeHeight }
+func (*Overload) Type() Type                { return TypeOverload }
+func (*AdmissionRequest) Type() Type        { return TypeAdmissionRequest }
+func (*AdmissionReply) Type() Type          { return TypeAdmissionReply }
 func (*Throttle) Type() Type                { return TypeThrottle }
 func (*Addresses) Type() Type               { return TypeAddresses }
 func (*Heirs) Type() Type                   { return TypeHeirs }

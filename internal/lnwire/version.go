@@ -16,9 +16,11 @@ const (
 	Version1
 	// Version2 adds abort codes.
 	Version2
+	// Version3 asks an overloaded hub before it sends a payment.
+	Version3
 
 	// OurVersion is what we put in init.
-	OurVersion = Version2
+	OurVersion = Version3
 )
 
 // version1Features came one at a time in the releases before Version1.

@@ -23,10 +23,12 @@ type wariness struct {
 	// served says that the hub has spoken. Until then the link may be waiting for admission.
 	served bool
 	// cutOff is the machine's own word that it may have been replaced, which no answer of its dispels.
-	cutOff    bool
-	roundTrip time.Duration // the handshake's
-	lag       time.Duration // the slowest recent answer to a ping
-	lagAt     time.Time
+	cutOff bool
+	// overloaded is its word that it has no time for pings.
+	overloaded bool
+	roundTrip  time.Duration // the handshake's
+	lag        time.Duration // the slowest recent answer to a ping
+	lagAt      time.Time
 
 	// A signature is the one message whose answer is certain, so its absence is noticed soonest.
 	signed        time.Time // when one was sent that is not revoked yet, or zero

@@ -195,6 +195,9 @@ func (s *session) take(in *input, data []byte) error {
 			return errBadAddresses
 		}
 		s.learnHeirs(m)
+	case *lnwire.Overload:
+		s.noteOverload(m.Active)
+		in.add(message, len(data)+messageOverhead)
 	case *lnwire.RevokeAndAck:
 		in.revokes = true
 		in.add(message, len(data)+messageOverhead)

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"errors"
+	"math/rand/v2"
 	"time"
 
 	"harborlane.example/spliced/internal/lnwire"
@@ -92,10 +93,25 @@ func (s *session) idleLimit() time.Duration {
 		return limits.Idle * 3 / 2
 	case s.life.wary == nil:
 		return limits.Idle
+	case s.life.wary.overloaded && s.m.expected.any():
+		return limits.Idle / 4
+	case s.life.wary.overloaded:
+		return limits.Idle
 	case s.m.expected.any():
 		return min(limits.Idle/2, 2*s.patience())
 	default:
 		return limits.Idle / 2
+	}
+}
+
+// noteOverload spaces the pings to a hub that is overloaded. Most phones then expect a payment, and would ping every second.
+func (s *session) noteOverload(active bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if w := s.life.wary; w != nil && s.reason == nil {
+		w.overloaded = active
+		// All phones hear of the end at once, and must not all ping then.
+		s.checkBy(time.Now().Add(rand.N(s.idleLimit())))
 	}
 }
 

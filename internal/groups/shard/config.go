@@ -8,6 +8,7 @@ import (
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/groups/shard/admission"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -89,8 +90,8 @@ type Config struct {
 	Clock func() time.Time
 	// Meters has one for each shard, or none.
 	Meters []meter.Meter
-	// Load is shared by the shards of one machine. With none, each goes by its own.
-	Load *Load
+	// Admission is shared by the shards of one machine. With none, each goes by its own.
+	Admission *admission.Controller
 	// KeysByPeer has new channels use the payment key of those that are older than the pool. It is for tests.
 	KeysByPeer bool
 	// Crowded has the shard act as on a machine that is. It is for tests.

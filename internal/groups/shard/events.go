@@ -36,7 +36,8 @@ func (s *shard) collect(channels []*entry) {
 func (s *shard) act(e *entry, event events.Event) {
 	switch ev := event.(type) {
 	case *events.Committed:
-		ev.Refuse = ev.Refuse || !s.throttle.admits(e.remote)
+		admitted := s.admitter.committed(e.remote, paymentKey{ev.Channel, ev.ID})
+		ev.Refuse = ev.Refuse || !admitted
 		ev.Inherited = e.Doubts.Inherited(ev.ID)
 		ev.Abandoned = e.Doubts.Abandoned(ev.ID) || s.stopping && !ev.Inherited
 		s.committed = append(s.committed, htlc.Incoming(*ev))
@@ -147,6 +148,7 @@ func (l *links) Blind() string { return l.blocks.Blind() }
 
 // Resolve implements htlcswitch.Channels.
 func (l *links) Resolve(alias ln.ShortID, id uint64, o htlc.Outcome) {
+	l.admitter.end(paymentKey{alias, id})
 	if e := l.table.Use(alias); e != nil {
 		e.Resolve(id, o)
 	}

@@ -40,9 +40,12 @@ func (a arrival) work() (n int) {
 	return n
 }
 
-func (a arrival) urgent() bool {
-	return a.peer != nil && (slices.ContainsFunc(a.peer.channels, func(e *entry) bool { return e.Splicer.Negotiating() }) ||
-		slices.ContainsFunc(a.peer.unread, func(e *peer.Received) bool { return slices.ContainsFunc(e.Messages, beginsSplice) }))
+func (a arrival) urgent() bool { return a.peer != nil && a.peer.negotiating() }
+
+// negotiating reports whether a splice is being negotiated with a peer, or will be once its input is read.
+func (r *remote) negotiating() bool {
+	return slices.ContainsFunc(r.channels, func(e *entry) bool { return e.Splicer.Negotiating() }) ||
+		slices.ContainsFunc(r.unread, func(e *peer.Received) bool { return slices.ContainsFunc(e.Messages, beginsSplice) })
 }
 
 func beginsSplice(m lnwire.Message) bool {
@@ -71,21 +74,22 @@ func newIntake() intake {
 
 // add queues a peer that had nothing unread, or that a Step has read only in part.
 func (q *intake) add(r *remote, now time.Time) {
-	if r.resting(now) || r.pace.owes(now) {
+	switch {
+	case r.payer.waiting != nil: // The admitter queues it again.
+	case r.pace.owes(now):
 		q.resting = append(q.resting, r)
-	} else {
+	default:
 		q.waiting = append(q.waiting, arrival{peer: r, at: now})
 	}
 }
 
-// endRests queues the peers whose rest is over, or would hold up a splice.
+// endRests queues the peers whose rest is over.
 func (q *intake) endRests(now time.Time) {
 	q.resting = slices.DeleteFunc(q.resting, func(r *remote) bool {
-		a := arrival{peer: r, at: now}
-		if r.pace.owes(now) || r.resting(now) && !a.urgent() {
+		if r.pace.owes(now) {
 			return false
 		}
-		q.waiting = append(q.waiting, a)
+		q.waiting = append(q.waiting, arrival{peer: r, at: now})
 		return true
 	})
 }

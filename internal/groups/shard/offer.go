@@ -69,6 +69,9 @@ func (l *links) Offer(o htlc.Offer) (refusal *op.Error) {
 	if e := l.parking.doubted(choices, o, shortExpiry); e != nil {
 		return l.parking.awaitAnswer(e, o)
 	}
+	if l.asker.mustAsk(choices[0].remote, &o) {
+		return l.asker.ask(choices[0], o)
+	}
 	var refuser *entry
 	for _, e := range choices {
 		err := e.Offer(o)

@@ -99,8 +99,8 @@ func (o *outbox) effected() {
 // sender writes to a shard's peers.
 type sender struct {
 	gate interface{ After(func()) }
-	// piggyback may add to a write that is going anyway.
-	piggyback func(*remote)
+	// writing is shown each peer that is about to be written to, and may add to the write.
+	writing func(*remote)
 	// outbox is nil until the Step writes to a peer.
 	outbox *outbox
 }
@@ -128,7 +128,7 @@ func (s *sender) flush(r *remote) {
 	if r.conn == nil || !r.conn.Urgent() {
 		return
 	}
-	s.piggyback(r)
+	s.writing(r)
 	o, out := s.stepOutbox(), r.conn.Out
 	o.writes = append(o.writes, write{r.link, len(o.messages), len(o.messages) + len(out)})
 	o.messages = append(o.messages, out...)

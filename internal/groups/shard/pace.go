@@ -16,6 +16,8 @@ const (
 	repeatPrice = 100 * time.Microsecond
 	// openPrice is for the keys of a channel that we accept.
 	openPrice = time.Millisecond
+	// refusalPrice is for an HTLC that overload has had us fail. A peer that runs out of credit by those rests for floodRest.
+	refusalPrice, floodRest = 20 * time.Millisecond, 500 * time.Millisecond
 	// mostDebt is more than any one message costs. A later time comes from a clock that has gone back.
 	mostDebt = 2 * time.Second
 )
@@ -30,11 +32,21 @@ func (p *pace) charge(now time.Time, price time.Duration) {
 	p.until = p.until.Add(price)
 }
 
+func (p *pace) chargeRefusal(now time.Time) {
+	if p.owes(now) {
+		return
+	}
+	p.charge(now, refusalPrice)
+	if p.owes(now) {
+		p.until = now.Add(floodRest)
+	}
+}
+
 func (p *pace) owes(now time.Time) bool { return p.until.After(now) && p.until.Sub(now) <= mostDebt }
 
 // affords reports whether this Step reads a peer's next message, and charges for it if so.
 func (s *shard) affords(r *remote, message lnwire.Message) bool {
-	if r.pace.owes(s.shared.Now) {
+	if r.pace.owes(s.shared.Now) || r.payer.waiting != nil {
 		return false
 	}
 	m, ok := message.(lnwire.ChannelMessage)
@@ -51,6 +63,9 @@ func (s *shard) affords(r *remote, message lnwire.Message) bool {
 	}
 	if m.Type() == lnwire.TypeChannelReestablish {
 		r.pace.charge(s.shared.Now, time.Duration(work)*repeatPrice)
+	}
+	if add := newHTLC(message); add != nil {
+		return s.admitter.arrive(r, paymentKey{e.Alias, add.HTLC})
 	}
 	return true
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
@@ -36,7 +37,13 @@ type parked struct {
 	hinted ln.ShortID
 	due    time.Time
 	remote *remote // nil once it is gone
+	// askedOn is set for a payment of ours that waits to be admitted, and was first tried at begun.
+	askedOn *channel.Conn
+	begun   time.Time
 }
+
+// asking reports whether the answer to its request for admission may still come.
+func (p *parked) asking() bool { return p.askedOn != nil && p.askedOn == p.remote.conn }
 
 func (p *parked) Walk(w *codec.Walker) {
 	codec.Number(w, &p.serial)
@@ -222,7 +229,7 @@ func (s *parking) releaseParked(channels []*entry) {
 			continue
 		}
 		for _, p := range slices.Clone(e.remote.parked) {
-			if p.offer.Onion != nil && (p.offer.Channel == e.Alias || p.offer.Channel == 0) {
+			if p.offer.Onion != nil && !p.asking() && (p.offer.Channel == e.Alias || p.offer.Channel == 0) {
 				s.htlcSwitch.Offer(s.unpark(p))
 			}
 		}
@@ -234,7 +241,11 @@ func (s *parking) releaseParked(channels []*entry) {
 func (s *parking) expireParked() {
 	for p := s.overdue(&s.probing); p != nil; p = s.overdue(&s.probing) {
 		p.offer.Channel = p.hinted
-		s.htlcSwitch.Offer(s.unpark(p))
+		if p.asking() {
+			s.htlcSwitch.Resolved(s.unpark(p).Origin, htlc.Outcome{Local: errOverloaded(0)})
+		} else {
+			s.htlcSwitch.Offer(s.unpark(p))
+		}
 	}
 	for p := s.overdue(&s.held); p != nil; p = s.overdue(&s.held) {
 		r, hinted := p.remote, p.hinted

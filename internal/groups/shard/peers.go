@@ -39,7 +39,6 @@ type remote struct {
 	link    peer.Link
 	conn    *channel.Conn
 	vouched bool // for the link
-	place   int  // in the throttle's list
 	unread  []*peer.Received
 	// readTo counts the messages of the first of those that have been read.
 	readTo int
@@ -55,8 +54,9 @@ type remote struct {
 	parked        []*parked
 	lapses        []lapse
 	shortExpiries shortExpiries
-	// throttling is nil unless one end has lately rationed the other.
-	throttling *throttling
+	payer         payer
+	// overload is nil unless it has told us to ask before we pay.
+	overload *overload
 	// fellShort is when the last Shortfall about it was reported.
 	fellShort time.Time
 	eviction  eviction
@@ -102,7 +102,7 @@ func (s *shard) up(link peer.Link, dialled string) {
 	}
 	r := s.pager.enter(link.Peer())
 	r.link, r.dialled, r.conn = link, dialled, &channel.Conn{Init: s.shareInit(link.Init()), Link: link}
-	s.throttle.connect(r)
+	s.admitter.connect(r)
 	// A deposed leader's channel_reestablish would be out of date, and could close the channel.
 	s.env.Fence()
 	r.disowned, r.vouched = 0, false
@@ -144,7 +144,8 @@ func (s *shard) hangUp(r *remote) {
 		r.conn.HangUp = "it has ended" // for the channels that are sitting out on it
 		s.env.After(link.Close)
 		s.leaving = append(s.leaving, link)
-		s.throttle.disconnect(r)
+		s.admitter.disconnect(r)
+		r.overload = nil
 		r.link, r.conn, r.probed = nil, nil, time.Time{}
 		for _, e := range s.table.UseAll(r) {
 			e.Disconnect()

@@ -53,7 +53,9 @@ func (s *shard) warmArrivals(arrivals []arrival) {
 	list := s.warming
 	for _, a := range arrivals {
 		if a.peer != nil {
-			list = append(list, a.peer.channels[:min(len(a.peer.channels), fewChannels)]...)
+			if len(a.peer.unread) != 1 || !onlyAsks(a.peer.unread[0]) {
+				list = append(list, a.peer.channels[:min(len(a.peer.channels), fewChannels)]...)
+			}
 			continue
 		}
 		for _, letter := range mail.Letters(a.mail) {

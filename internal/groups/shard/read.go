@@ -15,7 +15,7 @@ import (
 
 func (s *shard) received(e *peer.Received) {
 	r := s.linked(e.Link)
-	if r != nil {
+	if r != nil && (!onlyAsks(e) || !r.probed.IsZero()) {
 		s.liveness.hear(r)
 	}
 	if r == nil || len(e.Messages) == 0 {
@@ -26,6 +26,9 @@ func (s *shard) received(e *peer.Received) {
 		s.intake.add(r, s.shared.Now)
 	}
 	r.unread = append(r.unread, e)
+	if r.payer.waiting != nil && slices.ContainsFunc(e.Messages, beginsSplice) {
+		s.admitter.review(r)
+	}
 }
 
 // read opens this Step's share of the letters, and gives its share of the messages to their channels.
@@ -41,7 +44,7 @@ func (s *shard) read() {
 		}
 	}
 	if len(s.reading) > 0 {
-		s.throttle.sendProbe()
+		s.admitter.beginReading()
 	}
 	s.shared.Curve.Each(len(s.reading), s.readOne)
 	for _, r := range s.reading {
@@ -52,6 +55,7 @@ func (s *shard) read() {
 		}
 	}
 	s.reading = emptied(s.reading)
+	s.asker.proceed()
 }
 
 // readPeer reads as much of a peer's input as the Step affords, and queues the peer again for the rest.
@@ -64,6 +68,7 @@ func (s *shard) readPeer(r *remote) {
 	for i, e := range unread {
 		if !s.readMessages(r, e.Messages) {
 			r.unread = slices.Delete(unread, 0, i)
+			s.admitter.hold(r)
 			s.intake.add(r, s.shared.Now)
 			return
 		}

@@ -8,7 +8,8 @@ import (
 
 // sideJobs are a shard's services. Most lie within the shard's own memory, which a Step asks for in one piece.
 type sideJobs struct {
-	throttle   throttle
+	admitter   admitter
+	asker      asker
 	liveness   liveness
 	parking    parking
 	strangers  strangers
@@ -34,7 +35,8 @@ type sideJobs struct {
 func (s *shard) makeServices() {
 	h := &s.host
 	s.sideJobs = sideJobs{
-		throttle:   throttle{host: h, intake: &s.intake},
+		admitter:   admitter{host: h, intake: &s.intake},
+		asker:      asker{host: h, parking: &s.parking, htlcSwitch: s.htlcSwitch},
 		liveness:   liveness{host: h},
 		parking:    parking{host: h, liveness: &s.liveness, htlcSwitch: s.htlcSwitch},
 		strangers:  strangers{host: h, reviewOrders: func() { s.seller.Review() }},
@@ -53,7 +55,7 @@ func (s *shard) makeServices() {
 		queries:    queries{host: h, doubts: s.lost.doubts, strangers: &s.strangers},
 		market:     market{host: h, liveness: &s.liveness, shortfalls: &s.shortfalls, strangers: &s.strangers},
 	}
-	s.sender = sender{gate: s.env, piggyback: s.throttle.advise}
+	s.sender = sender{gate: s.env, writing: s.admitter.review}
 }
 
 // startServices follows the loading of the channels. Within a phase, services run in this order. old is as EnterEpoch says.
@@ -84,7 +86,8 @@ func (s *shard) startServices(old bool) {
 	s.firstHops.start(r)
 	s.waitlist.start(r)
 	s.waker.start(r)
-	s.throttle.start(r)
+	s.admitter.start(r)
+	s.asker.start(r)
 	s.queries.start(r)
 	s.bookkeeper.start(r)
 	s.evictor.start(r)

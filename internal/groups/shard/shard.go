@@ -139,7 +139,7 @@ func (s *shard) Step(events []any) (wake time.Time) {
 	s.shared.Now = s.env.Now()
 	s.trust.NoteProofs(s.htlcSwitch.Proofs())
 	s.shared.Late = s.lateness.begin(s.shared.Now)
-	s.shared.Crowded = s.Crowded || s.throttle.load.crowded
+	s.shared.Crowded = s.Crowded || s.admitter.crowded()
 	s.lookAtChain()
 	caughtUp := s.blocks.Deliver(events, s.handle)
 	s.liveness.holding = !caughtUp
@@ -263,6 +263,7 @@ func (s *shard) save() {
 // Stop implements group.App.
 func (s *shard) Stop() {
 	s.blocks.Stop()
+	s.admitter.stop()
 	for _, e := range s.table.Active() {
 		s.noteSplicing(e, false)
 	}

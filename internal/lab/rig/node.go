@@ -18,6 +18,7 @@ import (
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/group/grouptest"
 	"harborlane.example/spliced/internal/groups/shard"
+	"harborlane.example/spliced/internal/groups/shard/admission"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -64,12 +65,16 @@ type Options struct {
 	EvictAfter time.Duration
 	// Crowded has it act as a machine with very many payments.
 	Crowded bool
+	// InFlight, if set, has it act as an overloaded machine with that limit on payments in flight.
+	InFlight int
 	// KeysByPeer gives its channels the payment keys of format 4.
 	KeysByPeer bool
 	// Roomy has it open channels as an earlier release did, which let a peer that takes no allowance have 483 HTLCs.
 	Roomy bool
 	// Features is what its peers see in init. The default is all that the node offers.
 	Features lnwire.Features
+	// Version is the same for the settlement extension.
+	Version lnwire.Version
 }
 
 // Standard returns the features of a node that splices, but lacks our extension.
@@ -154,6 +159,9 @@ func (w *World) Node(name string, o Options) *Node {
 		Learn:  func(id ln.NodeID, addrs []string) { n.Learned[id] = addrs }, Saved: n.checkSaved, Skipped: n.checkSkipped, KeepsReserve: o.AnchorReserve > 0,
 		AskHeights: o.Watchful, KeysByPeer: o.KeysByPeer, Crowded: o.Crowded, RenewAfter: o.RenewAfter, EvictAfter: cmp.Or(o.EvictAfter, shard.EvictAtOnce), Deadlines: o.Deadlines, Trampoline: o.Trampoline,
 	}
+	if o.InFlight > 0 {
+		n.shard.Admission = admission.Fixed(o.InFlight)
+	}
 	n.Groups = append(n.Groups, n.Mail.Add(group.Control, func(env group.Env) group.App {
 		return control.Start(control.Config{
 			Ring: ring, Shards: o.Shards, Chain: n.walletView, Coordinator: o.Hub, SettleEvery: o.SettleEvery, SettleWait: o.SettleWait,
@@ -183,7 +191,7 @@ func (n *Node) prefer(id ln.NodeID, preferred bool) {
 }
 
 func (n *Node) init() *lnwire.Init {
-	return &lnwire.Init{Features: n.Features, Coordinator: n.Hub, Trampoline: n.Trampoline, Version: lnwire.OurVersion}
+	return &lnwire.Init{Features: n.Features, Coordinator: n.Hub, Trampoline: n.Trampoline, Version: cmp.Or(n.Version, lnwire.OurVersion)}
 }
 
 func (n *Node) observe(event any) {

@@ -10,60 +10,6 @@ import (
 	"harborlane.example/spliced/internal/op"
 )
 
-// lag makes each of a hub's Steps come that late for 3 s, while a phone keeps sending it messages.
-func lag(w *rig.World, phone *rig.End, by time.Duration) {
-	for range 3 * time.Second / by {
-		phone.Out.Slip(&lnwire.Throttle{Share: lnwire.WholeShare})
-		phone.Far.Shard().Step()
-		w.Sim.Skip(by)
-	}
-	w.Advance(300 * time.Millisecond)
-}
-
-// refused makes 50 payments, and counts those that fail. They must fail as busy.
-func refused(w *rig.World, phone *rig.End) (n int) {
-	for range 50 {
-		if err := phone.Pay(phone.Far, 1000).Failure(); err != nil {
-			rig.Equal(w, "refusal", err.Code, op.Busy)
-			n++
-		}
-	}
-	return n
-}
-
-func TestAHubThatIsBehindHasItsPeersRefuse(t *testing.T) {
-	w, _, phones := rig.Star(t, 1, 2, rig.Options{})
-	busy, quiet := phones[0], phones[1]
-	lag(w, busy, 20*time.Millisecond)
-	rig.Equal(w, "advice from a hub that keeps up", len(rig.Sent[*lnwire.Throttle](busy.Far.Out)), 0)
-
-	lag(w, busy, time.Second/2)
-	n := refused(w, quiet)
-	w.Must(n > 10, "even a peer that has sent nothing holds back", n)
-	rig.Equal(w, "payments that reached the hub", len(rig.Sent[*lnwire.UpdateAddHTLC](quiet.Out)), 50-n)
-
-	w.Advance(20 * time.Second)
-	rig.Equal(w, "refusals once it has caught up", refused(w, quiet), 0)
-	quiet.Agree(0)
-}
-
-func TestAHubThatIsBehindRefusesForStandardPeers(t *testing.T) {
-	w, hub, phones := rig.Star(t, 1, 1, rig.Options{})
-	other := w.Node("standard", rig.Options{Features: rig.Standard()})
-	w.Connect(hub, other)
-	standard := w.Open(hub, 2*rig.Half, half, other)[0].Far
-	lag(w, phones[0], time.Second/2)
-	failed := 0
-	for range 50 {
-		if err := standard.Pay(phones[0], 1000).Failure(); err != nil {
-			rig.Equal(w, "refusal", err.Code, op.Busy)
-			failed++
-		}
-	}
-	w.Must(failed > 10, "the hub refuses its share", failed)
-	rig.Equal(w, "advice", len(rig.Sent[*lnwire.Throttle](standard.Far.Out)), 0)
-}
-
 func TestAPauseDoesNotWaitBehindOtherPeersMessages(t *testing.T) {
 	w, hub, phones := rig.Star(t, 1, 5, rig.Options{Shards: 1})
 	member, crowd := phones[0], phones[1:]

@@ -1,0 +1,176 @@
+// Package admission decides which new payments an overloaded machine takes.
+//
+// A machine that keeps up takes them all. One that falls behind sets a limit on its payments in flight, and admits a
+// new one only when an old one ends. Whatever else uses its processors, such as handshakes or a settlement, makes
+// payments end later, and so is allowed for without being measured. journal/admission.md has the designs that were compared.
+package admission
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// PollEvery is how often a shard should report while it has requests undecided.
+	PollEvery = 20 * time.Millisecond
+	// CountsFor is the longest that a payment counts as in flight. After that it is waiting for someone else.
+	CountsFor = 2 * time.Second
+	// One peer may have one part in peerShare of the limit, and at least leastPerPeer.
+	peerShare, leastPerPeer = 8, 2
+	// Refused payers are told to come back at retryRatio times the capacity, so that the oldest can be chosen
+	// from among them. Each waits between shortestRetry and LongestRetry.
+	retryRatio                  = 2
+	shortestRetry, LongestRetry = 200 * time.Millisecond, 10 * time.Second
+	// Payments that are admitted together reach each later stage together. So they are admitted at paceRatio
+	// times the capacity at most, with paceBurst's worth at once.
+	paceRatio = 1.25
+	paceBurst = 50 * time.Millisecond
+)
+
+// Report is what a shard has seen since its last one.
+type Report struct {
+	// InFlight counts its payments that are admitted and have not ended.
+	InFlight int
+	// Arrived counts the HTLCs that it has read.
+	Arrived int
+	// Waited is the total time for which so many Probes were queued.
+	Waited time.Duration
+	Probes int
+	// Capped says that it has refused a payment because of Status.PerPeer.
+	Capped   bool
+	Requests []*Request
+}
+
+// Status is the state of a machine.
+type Status struct {
+	// Limiting says that each new payment needs a Request.
+	Limiting bool
+	// PerPeer is the most payments that one peer may then have in flight or undecided.
+	PerPeer int
+	// RetryAfter is how long a refused payment should wait.
+	RetryAfter time.Duration
+	// Queueing says that an HTLC which arrives unasked will have to wait.
+	Queueing bool
+	// Rate is the HTLCs that arrive in a second.
+	Rate float64
+}
+
+// Controller is shared by the shards that one machine leads, since they share its processors. The zero value is ready for use.
+type Controller struct {
+	mu      sync.Mutex
+	clients []*Client
+	limiter limiter
+	queue   queue
+	// admissions and refusals are those that have yet to be spread out.
+	admissions, refusals leakyBucket
+}
+
+// Fixed returns a Controller that always has the given limit, whatever the load. It is for tests.
+func Fixed(limit int) *Controller {
+	return &Controller{limiter: limiter{fixed: true, active: true, limit: float64(limit)}}
+}
+
+// leakyBucket is the time until which the events in it would last, if they were evenly spaced.
+type leakyBucket struct{ until time.Time }
+
+// level takes a time that is too far ahead for a clock that has gone back.
+func (b *leakyBucket) level(now time.Time) time.Duration {
+	if level := b.until.Sub(now); level <= 2*LongestRetry {
+		return min(max(level, 0), LongestRetry)
+	}
+	return 0
+}
+
+func (b *leakyBucket) add(now time.Time, events int, perSecond float64) {
+	b.until = now.Add(b.level(now) + min(time.Duration(float64(events)/perSecond*float64(time.Second)), time.Second))
+}
+
+// Client is one shard's access to the Controller.
+type Client struct {
+	controller *Controller
+	// inFlight is as reported, plus what has been admitted since.
+	inFlight int
+	reported time.Time
+	decided  []*Request
+}
+
+// Join is for a shard that has begun to lead here.
+func (c *Controller) Join() *Client {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	client := &Client{controller: c}
+	c.clients = append(c.clients, client)
+	return client
+}
+
+// Leave withdraws the shard's payments and requests.
+func (s *Client) Leave() {
+	c := s.controller
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.clients = slices.DeleteFunc(c.clients, func(other *Client) bool { return other == s })
+	c.queue.remove(func(r *Request) bool { return r.client == s })
+}
+
+// Exchange takes a report, and returns the shard's requests that have been decided since the last.
+func (s *Client) Exchange(now time.Time, report Report) (status Status, decided []*Request) {
+	c := s.controller
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s.inFlight, s.reported = report.InFlight, now
+	for _, r := range s.decided {
+		if r.Admitted {
+			s.inFlight += r.Payments
+		}
+	}
+	for _, r := range report.Requests {
+		r.client = s
+		c.queue.push(r, now)
+	}
+	c.limiter.observe(now, report, c.inFlight)
+	c.decide(now)
+	decided, s.decided = s.decided, nil
+	return Status{
+		Limiting: c.limiter.active, PerPeer: max(int(c.limiter.limit)/peerShare, leastPerPeer),
+		RetryAfter: max(c.refusals.level(now), shortestRetry), Queueing: c.queue.holdsUp(now), Rate: c.limiter.rate,
+	}, decided
+}
+
+func (c *Controller) inFlight(now time.Time) (total int) {
+	for _, s := range c.clients {
+		if now.Sub(s.reported).Abs() < CountsFor {
+			total += s.inFlight
+		}
+	}
+	return total
+}
+
+// decide admits requests while there is room, and refuses those that have waited too long.
+func (c *Controller) decide(now time.Time) {
+	if !c.limiter.active {
+		c.queue.backlog = 0
+	}
+	c.limiter.period.expecting = c.refusals.level(now) > 0
+	if c.queue.empty() {
+		return
+	}
+	for inFlight := c.inFlight(now); !c.queue.empty() && c.hasRoom(now, inFlight); {
+		r := c.queue.pop()
+		c.admissions.add(now, r.Payments, paceRatio*c.limiter.capacity())
+		r.Admitted, inFlight = true, inFlight+r.Payments
+		r.client.inFlight, r.client.decided = r.client.inFlight+r.Payments, append(r.client.decided, r)
+	}
+	if !c.queue.empty() {
+		c.limiter.period.limited = true
+	}
+	c.queue.expire(now, func(r *Request) {
+		r.client.decided = append(r.client.decided, r)
+		c.limiter.period.refused = true
+		c.refusals.add(now, 1, retryRatio*c.limiter.capacity())
+	})
+}
+
+func (c *Controller) hasRoom(now time.Time, inFlight int) bool {
+	return !c.limiter.active || float64(inFlight) < c.limiter.limit && c.admissions.level(now) < paceBurst
+}

@@ -1,0 +1,107 @@
+package admission
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+const second = time.Second
+
+var epoch = time.Unix(1e9, 0)
+
+func TestASurgeKeepsTheMachineFullAndIsSoonOver(t *testing.T) {
+	for seed, peak := range []float64{1.3, 2, 4, 4, 4, 4} {
+		m := scenario{seed: uint64(seed), length: 90 * second, offered: surge(peak), speed: steady(1), noRetries: seed == 5}.run()
+		t.Logf("at %v: goodput %.2f, p99 %v, %d requests, %d refused late", peak, m.leanest(17, 35), m.p99(), total(m.asked[:]), total(m.refused[40:]))
+		assert.Greater(t, m.leanest(17, 35), 0.8)
+		assert.Less(t, m.p99(), 2*second)
+		assert.Zero(t, total(m.asked[75:]), "10 s after the last retry, nobody asks")
+		if peak == 4 {
+			assert.Less(t, total(m.refused[40:]), 50*modelCapacity/2/100, "the backlog does not hold up new payments")
+		}
+	}
+}
+
+func TestAShortBacklogIsServedInOrderOfAge(t *testing.T) {
+	for seed := range uint64(4) {
+		m := scenario{seed: seed, length: 60 * second, offered: between(0.75, 1.125, 15*second, 15*second), speed: steady(1)}.run()
+		t.Logf("goodput %.2f, slowest %v", m.leanest(16, 30), m.slowest)
+		assert.Zero(t, m.abandoned)
+		assert.Less(t, m.slowest, 6*second)
+		assert.Greater(t, m.leanest(16, 30), 0.9)
+	}
+}
+
+func TestUnderCapacityNobodyAsks(t *testing.T) {
+	for name, s := range map[string]scenario{
+		"steady":          {offered: between(0.95, 0.6, 0, 10*second), speed: steady(1)},
+		"a cold start":    {offered: steady(0.8), speed: steady(1)},
+		"a short stall":   {offered: steady(0.9), speed: between(1, 0, 20*second, 300*time.Millisecond)},
+		"a long stall":    {offered: steady(0.9), speed: between(1, 0, 20*second, 2*second)},
+		"a burst of work": {offered: steady(0.9), speed: between(1, 0.4, 20*second, 2*second)},
+	} {
+		for s.seed = range 4 {
+			s.length = 50 * second
+			m := s.run()
+			assert.Zero(t, total(m.asked[:]), "%s, seed %d: %d refused", name, s.seed, total(m.refused[:]))
+		}
+	}
+}
+
+func TestLastingWorkOfAnotherKindLowersTheLimit(t *testing.T) {
+	m := scenario{length: 80 * second, offered: steady(0.8), speed: between(1, 0.5, 10*second, time.Hour)}.run()
+	t.Log(m.leanest(20, 80), m.admitted[len(m.admitted)*85/100])
+	assert.Greater(t, m.leanest(20, 80), 0.4)
+	assert.Less(t, m.admitted[len(m.admitted)*85/100], 1500*time.Millisecond)
+}
+
+// admitInTurn gives room to one request at a time, and returns their IDs in that order.
+func admitInTurn(requests []*Request, backlog time.Duration) (ids []uint64) {
+	q := queue{backlog: backlog}
+	for i, r := range requests {
+		r.ID = uint64(i)
+		q.push(r, epoch.Add(time.Duration(i)))
+	}
+	for !q.empty() {
+		ids = append(ids, q.pop().ID)
+	}
+	return ids
+}
+
+func TestTheOrderOfAdmission(t *testing.T) {
+	asks := []*Request{{}, {}, {}, {}, {Age: 7 * second}, {Age: 9 * second}}
+	require.Equal(t, []uint64{5, 4, 3, 2, 1, 0}, admitInTurn(asks, 0), "the oldest first")
+	require.Equal(t, []uint64{3, 2, 1, 5, 0, 4}, admitInTurn(asks, 2*shortBacklog), "a long backlog keeps a quarter")
+	mixed := []*Request{{Age: 9 * second}, {Sent: true}, {Sent: true}, {Sent: true}, {Sent: true}}
+	require.Equal(t, []uint64{1, 2, 3, 0, 4}, admitInTurn(mixed, 0), "peers that do not ask leave a quarter")
+}
+
+func TestAShardThatLeavesOrFallsSilentGivesBackItsRoom(t *testing.T) {
+	for name, end := range map[string]func(*Client) time.Duration{
+		"leaves":              func(c *Client) time.Duration { c.Leave(); return 0 },
+		"silent":              func(*Client) time.Duration { return CountsFor },
+		"the clock goes back": func(*Client) time.Duration { return -time.Hour },
+	} {
+		c := Fixed(4)
+		full, other := c.Join(), c.Join()
+		full.Exchange(epoch, Report{InFlight: 4})
+		_, decided := other.Exchange(epoch, Report{Requests: []*Request{{Payments: 1, Sent: true}}})
+		require.Empty(t, decided, name)
+		_, decided = other.Exchange(epoch.Add(end(full)), Report{})
+		require.True(t, decided[0].Admitted, name)
+	}
+}
+
+func TestEveryRequestIsDecidedInTime(t *testing.T) {
+	c := Fixed(1).Join()
+	ask, sent := &Request{Payments: 1}, &Request{Payments: 1, Sent: true}
+	c.Exchange(epoch, Report{InFlight: 1, Requests: []*Request{ask, sent}})
+	_, decided := c.Exchange(epoch.Add(askWait), Report{InFlight: 1})
+	require.Equal(t, []*Request{ask}, decided)
+	_, decided = c.Exchange(epoch.Add(LongestWait), Report{InFlight: 1})
+	require.Equal(t, []*Request{sent}, decided)
+	require.False(t, ask.Admitted || sent.Admitted)
+}

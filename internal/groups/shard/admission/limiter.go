@@ -1,0 +1,163 @@
+package admission
+
+import (
+	"math"
+	"time"
+)
+
+// The limiter steers by the wait: how long events are queued before a shard handles them.
+const (
+	periodLength = 100 * time.Millisecond
+	// A period that a stall has drawn out counts for no more than longestPeriod.
+	longestPeriod = 500 * time.Millisecond
+
+	// The limit is set so as to hold the wait at aimedWait. The machine then always has work, in full batches.
+	aimedWait = 40 * time.Millisecond
+	// The logarithm of the limit moves by gain a second for each second by which the wait is off, up to mostError.
+	gain      = 6.0
+	mostError = 100 * time.Millisecond
+	// While the wait is under half its aim, the rise also grows by acceleration each second.
+	acceleration = 0.5
+	// The limit is at least leastLimit, and the payments of leastWindow at the proven rate.
+	leastLimit  = 16
+	leastWindow = 100 * time.Millisecond
+
+	// slowPayment is longer than most payments are in flight.
+	slowPayment = 800 * time.Millisecond
+
+	// A machine is behind while the wait is over behindAt. That alone may be a burst of other work, or the backlog of
+	// a stall, which clear by themselves. So it has patience, or longPatience if the wait is well down from its worst.
+	behindAt               = 60 * time.Millisecond
+	patience, longPatience = 3 * time.Second, 10 * time.Second
+	// There is no patience with a surge: more HTLCs than surgeRatio times the usual rate would bring, by surgeTime's worth and leastSurge.
+	surgeRatio = 1.1
+	surgeTime  = 150 * time.Millisecond
+	leastSurge = 32
+	// The limit is lifted once nothing has been refused, and the machine has not been behind, for liftAfter.
+	liftAfter = 2 * time.Second
+
+	// rateMemory is what the rate of HTLCs is averaged over, and provenMemory how long its peak counts.
+	rateMemory, provenMemory = time.Second, time.Minute
+	usualMemory              = time.Second
+)
+
+// period is what the shards have reported since the last revision.
+type period struct {
+	began           time.Time
+	waited          time.Duration
+	probes, arrived int
+	// limited says that the limit has held a payment back, and refused that it has turned one away.
+	limited, refused bool
+	// expecting says that payers who were refused have yet to come back.
+	expecting bool
+}
+
+// episode is a run of periods in which the wait was over its aim.
+type episode struct {
+	// length is for how long the machine has been behind, without stalls, and worst the longest wait in that time.
+	length, worst time.Duration
+	// surplus counts the HTLCs beyond those that the machine is known to keep up with.
+	surplus float64
+}
+
+// limiter says whether payments in flight are limited, and to how many.
+type limiter struct {
+	active, fixed bool
+	limit         float64
+
+	period  period
+	episode episode
+	// wait is the last period's.
+	wait time.Duration
+	// underused is for how long the limit has kept the machine short of work, and unneeded for how long it has refused nothing.
+	underused, unneeded time.Duration
+	// rate is the HTLCs a second, and proven the most that the machine has lately kept up with.
+	// usual follows that too slowly for the first second of a surge to count.
+	rate, proven, usual float64
+}
+
+// capacity estimates the payments that the machine can carry in a second. It follows the limit upward, so that it
+// does not hold back a machine that has yet to prove itself.
+func (l *limiter) capacity() float64 { return max(l.proven, l.limit/slowPayment.Seconds(), leastLimit) }
+
+func (l *limiter) observe(now time.Time, r Report, inFlight func(time.Time) int) {
+	if l.fixed {
+		return
+	}
+	p := &l.period
+	if now.Sub(p.began).Abs() > longPatience {
+		*l = limiter{period: period{began: now}} // It has led nothing, or had nothing to do.
+	}
+	p.waited, p.probes, p.arrived = p.waited+r.Waited, p.probes+r.Probes, p.arrived+r.Arrived
+	p.limited, p.refused = p.limited || r.Capped, p.refused || r.Capped
+	// A long Step may report after one that began later.
+	length := now.Sub(p.began)
+	if length < periodLength {
+		return
+	}
+	wait := max(l.wait-length, 0) // Without probes, they are still queued or the queue has run out.
+	if p.probes > 0 {
+		wait = p.waited / time.Duration(p.probes)
+	}
+	if l.active {
+		l.steer(wait, min(length, longestPeriod), inFlight(now))
+	} else {
+		l.watch(wait, length, inFlight(now))
+	}
+	l.measureRate(wait, length)
+	l.wait, *p = wait, period{began: now}
+}
+
+func (l *limiter) measureRate(wait, length time.Duration) {
+	fade := func(memory time.Duration) float64 { return math.Exp(-length.Seconds() / memory.Seconds()) }
+	rate := float64(l.period.arrived) / length.Seconds()
+	l.rate, l.proven = rate+(l.rate-rate)*fade(rateMemory), l.proven*fade(provenMemory)
+	if wait <= behindAt {
+		l.proven = max(l.proven, l.rate)
+	}
+	l.usual = l.proven + (l.usual-l.proven)*fade(usualMemory)
+}
+
+// watch sets a limit if there is a queue that will not clear by itself.
+func (l *limiter) watch(wait, length time.Duration, inFlight int) {
+	e := &l.episode
+	surplus := float64(l.period.arrived) - surgeRatio*l.usual*length.Seconds()
+	if wait <= aimedWait {
+		*e = episode{surplus: min(surplus, 0)} // A stall may have put this period's HTLCs off to the next.
+		return
+	}
+	if e.worst == 0 {
+		l.limit = l.atLeast(float64(inFlight)) // So many were enough to make a queue.
+	}
+	e.length, e.worst = e.length+min(length, longestPeriod), max(e.worst, wait)
+	if wait <= behindAt {
+		*e = episode{worst: wait, surplus: max(e.surplus, 0)}
+	}
+	e.surplus += surplus
+	surge := e.surplus > leastSurge+l.usual*surgeTime.Seconds()
+	if surge || e.length >= patience && wait >= e.worst*3/4 || e.length >= longPatience {
+		l.active, l.underused, l.unneeded, *e = true, 0, 0, episode{}
+	}
+}
+
+// steer moves the limit, and lifts it once it does nothing.
+func (l *limiter) steer(wait, length time.Duration, inFlight int) {
+	wait = min(wait, l.wait) // One late turn counts for nothing.
+	l.underused, l.unneeded = l.underused+length, l.unneeded+length
+	if !l.period.limited || wait > aimedWait/2 {
+		l.underused = 0
+	}
+	if l.period.refused || wait > behindAt {
+		l.unneeded = 0
+	}
+	push := gain*max(aimedWait-wait, -mostError).Seconds() + acceleration*l.underused.Seconds()
+	// A limit that is not reached shows nothing by being raised, nor one that is still exceeded by being lowered.
+	if push > 0 && l.period.limited || push < 0 && float64(inFlight) < l.limit*5/4 {
+		l.limit = l.atLeast(l.limit * math.Exp(push*length.Seconds()))
+	}
+	l.active = l.unneeded < liftAfter || l.period.expecting
+}
+
+func (l *limiter) atLeast(limit float64) float64 {
+	return max(limit, leastLimit, l.proven*leastWindow.Seconds())
+}

@@ -1,0 +1,217 @@
+package shard_test
+
+import (
+	"testing"
+	"time"
+
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
+)
+
+// overloadedHub has room for two payments in flight.
+type overloadedHub struct {
+	*rig.World
+	hub                   *rig.Node
+	phone, payee, blocker *rig.End
+}
+
+func newOverloadedHub(t *testing.T) overloadedHub {
+	w, hub, phones := rig.Star(t, 1, 3, rig.Options{Shards: 1, InFlight: 2})
+	return overloadedHub{w, hub, phones[0], phones[1], phones[2]}
+}
+
+func (h overloadedHub) join(name string, o rig.Options) *rig.End {
+	n := h.Node(name, o)
+	h.Connect(h.hub, n)
+	return h.Open(h.hub, 2*rig.Half, half, n)[0].Far
+}
+
+// fill takes all the room, with payments that the payee holds.
+func (h overloadedHub) fill() (free func()) {
+	h.Advance(2 * time.Second)
+	var held []*rig.Payment
+	for range 2 {
+		held = append(held, h.blocker.Hold(h.payee, 1000))
+		h.Advance(100 * time.Millisecond)
+	}
+	return func() {
+		held[0].Settle()
+		held = held[1:]
+		h.Run()
+	}
+}
+
+func sentHTLCs(e *rig.End) int {
+	return len(rig.Sent[*lnwire.UpdateAddHTLC](e.Out)) + len(rig.Sent[*lnwire.UpdateAddShort](e.Out))
+}
+
+func TestAHubThatIsBehindTellsEachPhoneOnce(t *testing.T) {
+	w, _, phones := rig.Star(t, 1, 2, rig.Options{Shards: 1})
+	busy, quiet := phones[0], phones[1]
+	lag := func(by time.Duration) {
+		for range 6 * time.Second / by {
+			busy.Out.Slip(&lnwire.Throttle{})
+			busy.Far.Shard().Step()
+			w.Sim.Skip(by)
+		}
+		w.Advance(300 * time.Millisecond)
+	}
+	lag(20 * time.Millisecond)
+	rig.Equal(w, "notices from a hub that keeps up", len(rig.Sent[*lnwire.Overload](quiet.Far.Out)), 0)
+
+	lag(time.Second / 2)
+	quiet.Pay(busy, 1000).Succeeds()
+	w.Advance(5 * time.Second)
+	quiet.Pay(busy, 1000).Succeeds()
+	rig.Equal(w, "notices", rig.Sent[*lnwire.Overload](quiet.Far.Out), []*lnwire.Overload{{Active: true}, {}})
+	rig.Equal(w, "requests", len(rig.Sent[*lnwire.AdmissionRequest](quiet.Out)), 1)
+	quiet.Agree(0)
+}
+
+func TestARefusedPaymentCostsNoCommitmentAndComesBackOlder(t *testing.T) {
+	h := newOverloadedHub(t)
+	free := h.fill()
+	preimage := ln.Preimage{1}
+	try := func(wait time.Duration) *op.Error {
+		call := h.phone.Call(&op.Pay{Key: "k", Payee: h.hub.ID, Hash: preimage.Hash(), Amount: 1000, Keysend: &preimage, FinalDelta: 200})
+		h.Advance(wait)
+		return rig.Answer[op.Payment](h.World, call).Failure
+	}
+	refusal := try(250 * time.Millisecond)
+	h.Must(refusal.Code == op.Busy && refusal.RetryAfter > 0, "it is told when to retry", refusal)
+	rig.Equal(h.World, "an early retry", try(0).Code, op.Busy)
+	rig.Equal(h.World, "requests", len(rig.Sent[*lnwire.AdmissionRequest](h.phone.Out)), 1)
+	rig.Equal(h.World, "HTLCs", sentHTLCs(h.phone), 0)
+
+	free()
+	h.Advance(250 * time.Millisecond)
+	h.Must(try(0) == nil, "the retry succeeds")
+	rig.Equal(h.World, "its age", rig.Last[*lnwire.AdmissionRequest](h.phone.Out).AgeMs, 500)
+}
+
+func TestRoomComesBackFromHeldPaymentsAndUnusedGrants(t *testing.T) {
+	h := newOverloadedHub(t)
+	h.fill()
+	h.Advance(2 * time.Second)
+	for id := range uint64(100) {
+		h.blocker.Out.Inject(&lnwire.AdmissionRequest{Request: id})
+	}
+	h.Advance(2500 * time.Millisecond)
+	h.phone.Pay(h.payee, 1000).Succeeds()
+	h.Advance(time.Second)
+	h.blocker.Pay(h.payee, 1000).Succeeds()
+}
+
+func TestAPaymentThatAsksEndsWhateverBecomesOfTheAnswer(t *testing.T) {
+	for name, c := range map[string]struct {
+		fault    func(overloadedHub)
+		succeeds bool
+	}{
+		"none comes":       {func(overloadedHub) {}, false},
+		"the link is cut":  {func(h overloadedHub) { h.phone.Wire.Cut() }, false},
+		"a new link":       {func(h overloadedHub) { h.phone.Wire.Reconnect() }, true},
+		"the phone resets": {func(h overloadedHub) { h.phone.Shard().Crash(); h.Heal() }, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newOverloadedHub(t)
+			rig.Replace(h.phone.Far.Out, func(*lnwire.AdmissionReply) []lnwire.Message { return nil })
+			p := h.phone.Pay(h.payee, 1000)
+			h.Run()
+			h.phone.Far.Out.Release()
+			c.fault(h)
+			h.Advance(2 * time.Second)
+			call := h.phone.Shard().Call(&op.GetPayment{Hash: p.Preimage.Hash()})
+			h.Run()
+			got := rig.Answer[op.Payment](h.World, call)
+			rig.Equal(h.World, "it succeeds", got.Status == op.PaymentSucceeded, c.succeeds)
+			h.Must(c.succeeds || got.Failure.Code.Retryable(), "it may be retried", got)
+		})
+	}
+}
+
+func TestAnHTLCThatDidNotAskWaitsForRoom(t *testing.T) {
+	for name, c := range map[string]struct {
+		rig.Options
+		throttles int
+	}{
+		"standard":  {rig.Options{Features: rig.Standard()}, 0},
+		"version 1": {rig.Options{Features: rig.Plain(), Version: lnwire.Version1}, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newOverloadedHub(t)
+			first, second := h.join("first", c.Options), h.join("second", c.Options)
+			free := h.fill()
+			older := first.Hold(h.payee, 1000)
+			h.Advance(300 * time.Millisecond)
+			newer := second.Pay(h.payee, 1000)
+			h.Advance(100 * time.Millisecond)
+			rig.Equal(h.World, "forwards while it is full", sentHTLCs(h.payee.Far), 2)
+
+			free()
+			h.Advance(100 * time.Millisecond)
+			h.Must(sentHTLCs(h.payee.Far) == 3 && newer.Answer == nil, "the older goes first")
+			older.Settle()
+			older.Succeeds()
+			newer.Succeeds()
+			rig.Equal(h.World, "times that it is told to stop and go on", len(rig.Sent[*lnwire.Throttle](second.Far.Out)), c.throttles)
+			h.Advance(time.Second)
+			second.Pay(h.payee, 1000).Succeeds()
+			second.Agree(0)
+		})
+	}
+}
+
+func TestOlderWorkDoesNotWaitBehindAnUnreadHTLC(t *testing.T) {
+	setUp := func(t *testing.T) (overloadedHub, *rig.End) {
+		h := newOverloadedHub(t)
+		peer := h.join("standard", rig.Options{Features: rig.Standard()})
+		h.fill()
+		peer.Pay(h.payee, 1000)
+		h.Run()
+		rig.Equal(h.World, "revocations", len(rig.Sent[*lnwire.RevokeAndAck](peer.Far.Out)), 0)
+		return h, peer
+	}
+	t.Run("a payment to its sender", func(t *testing.T) {
+		_, peer := setUp(t)
+		peer.Far.Pay(peer, 1000).Succeeds()
+	})
+	t.Run("a splice", func(t *testing.T) {
+		h, peer := setUp(t)
+		peer.Far.Request(-100_000, op.SpliceAuto)
+		h.Run()
+		peer.Agree(1)
+	})
+}
+
+func TestAGreedyPeerCannotTakeTheOthersShare(t *testing.T) {
+	for name, o := range map[string]rig.Options{"asking": {}, "deaf": {Version: lnwire.Version2}, "standard": {Features: rig.Standard()}} {
+		t.Run(name, func(t *testing.T) {
+			w, hub, phones := rig.Star(t, 1, 2, rig.Options{Shards: 1, InFlight: 16})
+			modest, payee := phones[0], phones[1]
+			greedy := overloadedHub{World: w, hub: hub}.join("greedy", o)
+			w.Advance(2 * time.Second)
+
+			var flood []*rig.Payment
+			for range 10 {
+				for range 20 {
+					flood = append(flood, greedy.Hold(payee, 1000))
+				}
+				w.Advance(20 * time.Millisecond)
+			}
+			failed := len(rig.Sent[*lnwire.UpdateFailHTLC](greedy.Far.Out))
+			w.Must(failed <= 100, "the hub stops reading a flood", failed)
+			rig.Equal(w, "forwards for the greedy peer", sentHTLCs(payee.Far), 2)
+			modest.Pay(payee, 1000).Succeeds()
+
+			for _, p := range flood {
+				w.Advance(100 * time.Millisecond)
+				p.Cancel()
+			}
+			w.Advance(time.Minute)
+			greedy.Pay(payee, 1000).Succeeds()
+			greedy.Agree(0)
+		})
+	}
+}

@@ -1,0 +1,131 @@
+package shard
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"harborlane.example/spliced/internal/groups/shard/admission"
+	"harborlane.example/spliced/internal/groups/shard/service"
+	"harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
+)
+
+// longestBackoff bounds the wait that a hub can impose.
+const longestBackoff = admission.LongestRetry
+
+// overload is what a hub has said of its load on one connection.
+type overload struct {
+	// Retries of payments that were begun at begun or later do not ask before until.
+	begun, until time.Time
+}
+
+// asker is the service that asks an overloaded hub before it sends a payment of ours. The payment is parked meanwhile.
+type asker struct {
+	*host
+	parking    *parking
+	htlcSwitch htlc.Router
+	// answers have been read in this Step. The switch cannot be called while peers are read side by side.
+	answers []answer
+	// granted says that what is offered now has been admitted.
+	granted bool
+}
+
+// answer is a hub's decision on a payment. retryAfter is zero if it was admitted.
+type answer struct {
+	*parked
+	retryAfter time.Duration
+}
+
+func (s *asker) start(r *service.Registry) {
+	service.OnMessage(r, s.told)
+	service.OnMessage(r, s.answered)
+	service.OnMessage(r, func(ln.NodeID, *lnwire.Throttle) {}) // A hub that sends this also enforces it.
+}
+
+func (s *asker) told(from ln.NodeID, m *lnwire.Overload) {
+	r := s.peers[from]
+	r.overload = nil
+	if m.Active {
+		r.overload = new(overload)
+	}
+}
+
+func errOverloaded(retryAfter time.Duration) *op.Error {
+	return &op.Error{Code: op.Busy, Message: "the channel's peer is overloaded, and has asked for fewer payments", RetryAfter: retryAfter}
+}
+
+// Bars implements htlcswitch.Channels.
+func (l *links) Bars(channel ln.ShortID, peer ln.NodeID, age time.Duration) *op.Error {
+	choices := l.choices(channel, peer)
+	if len(choices) == 0 {
+		return htlc.ErrNoChannel
+	}
+	return choices[0].remote.overload.bars(l.shared.Now, age)
+}
+
+func (o *overload) left(now time.Time) time.Duration {
+	if left := o.until.Sub(now); left <= longestBackoff { // A later time comes from a clock that has gone back.
+		return max(left, 0)
+	}
+	return 0
+}
+
+// bars refuses a retry that would fare no better than an older one just has. It is told to come back after that one.
+func (o *overload) bars(now time.Time, age time.Duration) *op.Error {
+	if o == nil || age == 0 || o.left(now) == 0 || now.Add(-age).Before(o.begun) {
+		return nil
+	}
+	return errOverloaded(min(o.left(now)+now.Add(-age).Sub(o.begun), longestBackoff))
+}
+
+func (s *asker) mustAsk(r *remote, o *htlc.Offer) bool {
+	return r.overload != nil && !s.granted && !htlc.IsForward(o.Origin)
+}
+
+func (s *asker) ask(e *entry, o htlc.Offer) *op.Error {
+	parked := s.parking.park(e, o, time.Time{}, maxProbingOnChannel)
+	if !parked {
+		return errOverloaded(0)
+	}
+	r := e.remote
+	p := r.parked[len(r.parked)-1]
+	p.askedOn, p.begun = r.conn, s.shared.Now.Add(-o.Age)
+	r.conn.Out = append(r.conn.Out, &lnwire.AdmissionRequest{Request: p.serial, AgeMs: uint32(min(o.Age.Milliseconds(), math.MaxUint32))})
+	s.flush(r)
+	return nil
+}
+
+func (s *asker) answered(from ln.NodeID, m *lnwire.AdmissionReply) {
+	r := s.peers[from]
+	if i := slices.IndexFunc(r.parked, func(p *parked) bool { return p.serial == m.Request }); i >= 0 {
+		s.answers = append(s.answers, answer{r.parked[i], min(time.Duration(m.RetryAfterMs)*time.Millisecond, longestBackoff)})
+	}
+}
+
+// proceed sends or fails the payments that have been answered.
+func (s *asker) proceed() {
+	for _, a := range s.answers {
+		switch {
+		case !a.asking():
+		case a.retryAfter == 0:
+			s.granted = true
+			s.htlcSwitch.Offer(s.parking.unpark(a.parked))
+			s.granted = false
+		default:
+			s.refuse(a.parked, a.retryAfter)
+		}
+	}
+	s.answers = emptied(s.answers)
+}
+
+func (s *asker) refuse(p *parked, after time.Duration) {
+	// Payers that were refused together should not come back together.
+	after -= after * time.Duration(s.env.Rand().Uint64()%64) / 256
+	if last, now := p.remote.overload, s.shared.Now; last != nil && (last.left(now) == 0 || p.begun.Before(last.begun)) {
+		*last = overload{p.begun, now.Add(after)}
+	}
+	s.htlcSwitch.Resolved(s.parking.unpark(p).Origin, htlc.Outcome{Local: errOverloaded(after)})
+}

@@ -1,0 +1,82 @@
+package shard
+
+import (
+	"slices"
+
+	"harborlane.example/spliced/internal/groups/shard/admission"
+	"harborlane.example/spliced/internal/lnwire"
+)
+
+// An HTLC that comes without a grant waits for one, unread. Its sender can sign nothing more on that channel
+// meanwhile, so the queue forms at the payers and costs the hub nothing.
+
+// throttledRetryMs is what a peer that has been told to send no payments advises its user.
+const throttledRetryMs = 1000
+
+// newHTLC returns the message if it offers an HTLC, and nil otherwise.
+func newHTLC(message lnwire.Message) *lnwire.UpdateAddHTLC {
+	switch m := message.(type) {
+	case *lnwire.UpdateAddHTLC:
+		return m
+	case *lnwire.UpdateAddShort:
+		return &m.UpdateAddHTLC
+	}
+	return nil
+}
+
+// awaited reports whether a splice or someone else's payment is waiting for a peer, which must then be read.
+func (r *remote) awaited() bool {
+	return r.negotiating() || slices.ContainsFunc(r.channels, func(e *entry) bool { return e.HasHTLCs() && e.Offering() })
+}
+
+// hold follows a read that has left some of a peer's input. If that lacked a grant, it asks for all the unread
+// HTLCs at once, because they share the signature that follows them.
+func (s *admitter) hold(r *remote) {
+	p, from := &r.payer, r.readTo
+	if !p.stopped {
+		return
+	}
+	p.stopped = false
+	for _, e := range r.unread {
+		for _, m := range e.Messages[from:] {
+			if newHTLC(m) != nil {
+				p.waited++
+			}
+		}
+		from = 0
+	}
+	switch payments := s.allowed(r, p.waited); {
+	case payments == 0:
+	case s.Named.Has(r.id) || r.awaited():
+		s.grant(r, payments)
+	default:
+		p.waiting = &admission.Request{Payments: payments, Sent: true}
+		s.request(r, p.waiting)
+		s.throttle(r, s.status.Queueing)
+	}
+}
+
+func (s *admitter) resume(r *remote) {
+	r.payer.waiting = nil
+	s.intake.add(r, s.shared.Now)
+}
+
+// review ends a peer's wait if older work has come to depend on it.
+func (s *admitter) review(r *remote) {
+	if request := r.payer.waiting; request != nil && r.awaited() {
+		s.grant(r, request.Payments)
+		s.resume(r)
+	}
+}
+
+// throttle has a peer that is too old to ask refuse its own further payments, or stop doing so.
+func (s *admitter) throttle(r *remote, on bool) {
+	if on == r.payer.throttled || r.asks() || !r.conn.Init.Has(lnwire.Settlements) {
+		return
+	}
+	m := &lnwire.Throttle{Share: lnwire.WholeShare}
+	if on {
+		m = &lnwire.Throttle{Ration: &lnwire.Ration{RetryAfterMs: throttledRetryMs}}
+	}
+	r.payer.throttled, r.conn.Out = on, append(r.conn.Out, m)
+}
