@@ -106,10 +106,9 @@ func (f *file) write() error {
 		f.origin, f.written, f.size, f.holdsSynced = newOrigin(), 0, 0, false
 	}
 	synced := f.synced.Load()
-	for more := true; more; {
-		c, next := chunk{Chain: f.chain}, cursor(0)
-		c.Records, next, more = f.store.Records(f.written, f.origin)
-		c.Synced = synced && !more
+	for {
+		records, next, more := f.store.Records(f.written, f.origin)
+		c := chunk{Chain: f.chain, Records: records, Synced: synced && !more}
 		if len(c.Records) > 0 || c.Synced && !f.holdsSynced {
 			size, err := writeFrame(out, &c)
 			if err != nil {
@@ -118,6 +117,8 @@ func (f *file) write() error {
 			f.size, f.holdsSynced = f.size+int64(size), f.holdsSynced || c.Synced
 		}
 		f.written = next
+		if !more {
+			return nil
+		}
 	}
-	return nil
 }
