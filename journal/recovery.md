@@ -41,7 +41,7 @@ A test of the real programs lost 300,000 sat in four ways that raised an alarm a
 | The same, if an unexplained output has that amount plus our fee | False when a payer pays one price twice: `TestAnHTLCThatFitsAPaidForwardOnlyByItsAmountIsNoLoss`. Comparing the balances of all channels does not help, since the lost state may have made payments of its own |
 | The payer's timeout shows the hash of that preimage | Chosen. It held only for the peer's commitment of a known channel, and now holds for every commitment that the disk lacks |
 
-A close of a younger channel counts only once our backup has identified it, because anybody can pay us in the shape of a commitment. Its payee's claim on chain now also collects from the payer.
+On a disk that may be sound, a close of a younger channel counts only once our backup has identified it, because anybody can pay us in the shape of a commitment. Its payee's claim on chain now also collects from the payer.
 
 One of the four needed no loss. Its payer closed one commitment after the backup, and `revoke_and_ack` had given us that point in advance. The hub now tries it, and ends 9,166 sat down in fees instead of 308,478.
 That helps only a channel that was otherwise idle. The older tests had just that scene, so they now pay once more first.
@@ -75,10 +75,12 @@ A skip past the gap limit would hide coins from the seed, and the lost state may
 
 ## What the simulator found
 
-In the corner `stale-hub` peers are back within seconds, so no deadline came near. `stale-deadlines` keeps half of them away, in a storm of 500 blocks. Its first 60 seeds found two faults:
+In the corner `stale-hub` peers are back within seconds, so no deadline came near. `stale-deadlines` keeps half of them away, in a storm of 500 blocks. Its first 240 seeds found three faults:
 
 - A backup had the payer's HTLC signed and not yet locked in. The switch did not know it, and the closer left it to the switch, so the hub never collected it (`TestAStaleHubCollectsAForwardWhoseHTLCWasStillArriving`).
 - A payee claimed on chain after the hub had given the forward up, which was no `loss` (`TestAForwardThatWasFailedAndThenPaidIsOneLoss`).
+- A payee claimed on a younger channel and stayed away, so nothing identified the close, and the hub did not collect. A node that knows it is stale now uses
+  such a preimage. A forged close can tell it no more than a peer's word could (`TestAStaleHubCollectsAForwardThatAnAbsentPayeeClaimsOnAYoungerChannel`).
 
 ## What is left
 

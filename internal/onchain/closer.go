@@ -250,7 +250,7 @@ func (c *Closer) Act(view View) Result {
 func (t *turn) resolve() {
 	t.searchPast()
 	t.usePreimages()
-	if t.snap.Found == nil || t.Identified {
+	if t.snap.Found == nil || t.stale() {
 		t.readUnread()
 		t.reportYounger()
 		t.shareTimeouts()

@@ -202,3 +202,15 @@ func TestAPhoneWithOnlyItsSeedTakesBackAPaymentThatFails(t *testing.T) {
 		require.Zero(t, w.exported(w.payer)[ledger.PossibleLoss])
 	}
 }
+
+func TestAStaleHubCollectsAForwardThatAnAbsentPayeeClaimsOnAYoungerChannel(t *testing.T) {
+	t.Parallel()
+	w := newTownWith(t, rig.Options{Alone: true}, rig.Options{})
+	p, old := lostScene{youngerChannel: true}.stage(w, &w.payee)
+	w.hub.RollBack(old)
+	p.Settle()
+	w.forceClose(w.payee)
+	w.payer.Wire.Connect()
+	w.Mine(20)
+	require.Equal(t, op.PaymentSucceeded, w.status(w.payer, p))
+}
