@@ -274,7 +274,7 @@ func (l logger) Handle(_ context.Context, r slog.Record) error {
 		return true
 	})
 	l.say(l, "logs: %s", text)
-	if r.Level >= slog.LevelError && l.sound() && !l.dueAlarm(text) {
+	if r.Level >= slog.LevelError && l.sound() && !l.dueAlarm(text) && !l.expectsError(text) {
 		l.fail("%v logged an error: %s", l, text)
 	}
 	return nil

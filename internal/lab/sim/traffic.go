@@ -73,6 +73,9 @@ func (w *world) setUp() {
 		}
 		return ""
 	})
+	if w.corner.absences {
+		w.beginWithAbsence()
+	}
 	if w.long && w.has("old-phone") && w.oneIn(2) {
 		w.age()
 	}

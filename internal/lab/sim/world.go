@@ -22,6 +22,8 @@ const ms = time.Millisecond
 
 // world is one run. Everything in it happens as an event, one at a time.
 type world struct {
+	// reorgedFundings says that the run has had a reorg of final blocks, which nodes must log as an error.
+	reorgedFundings bool
 	Options
 	rand     *rand.Rand
 	curve    *curve.Batch
