@@ -306,3 +306,22 @@ func TestTheOperatorCanForceCloseAnEvictedChannel(t *testing.T) {
 		require.True(t, slices.ContainsFunc(h.Chain.Block(h.Chain.Tip().Height).Tx(end.View().ClosingTx).TxIn, spends))
 	})
 }
+
+func TestTheLookIntoTheMempoolReachesEveryEvictedChannel(t *testing.T) {
+	const phones, each = 3, 200 // more than one question holds
+	w, hub, ends := rig.Star(t, 1, phones, rig.Options{Alone: true})
+	w.Burst = true
+	h := pagedHub{idleHub: idleHub{w, hub, ends}}
+	var last []*rig.End
+	for _, phone := range ends {
+		w.Fund([]*rig.Node{hub}, (each+1)*rig.Capacity)
+		last = append(last, w.Open(hub, rig.Capacity, 0, slices.Repeat([]*rig.Node{phone.Node}, each)...)[each-1])
+	}
+	h.leave(ends...)
+	for _, e := range last {
+		require.NoError(t, w.Chain.Force(e.Commitments()[0].Tx))
+	}
+	require.Equal(t, phones*(each+1), h.census().Evicted)
+	h.restart()
+	require.Equal(t, phones, h.census().Channels[op.ChannelForceClosing])
+}

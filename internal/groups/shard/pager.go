@@ -21,11 +21,11 @@ const outPointsPerLook = 500
 type pager struct {
 	*host
 	evicted *paging.Index
-	// looks counts the unanswered questions to the mempool about evicted channels.
-	looks int
+	// unchecked has the fundings of evicted channels that the mempool has yet to answer for.
+	unchecked []wire.OutPoint
 }
 
-// spendsSeen is the event that answers one of those.
+// spendsSeen is the event that answers for the first of those.
 type spendsSeen struct{ txs []*wire.MsgTx }
 
 // open comes before any peer is entered. It returns the peers that must be loaded at once.
@@ -35,22 +35,29 @@ type spendsSeen struct{ txs []*wire.MsgTx }
 func (s *pager) open(r *service.Registry) (needed []ln.NodeID) {
 	service.OnEvent(r, s.spendsSeen)
 	s.table.load = s.loadChannel
-	var doubted []wire.OutPoint
 	s.evicted = paging.Open(s.env, func(peer ln.NodeID, c *channel.Summary) {
 		switch guard := c.Guard(s.trust.Trust); {
 		case guard.RolledBack() || s.shared.Unreserved() || s.Named.Has(peer):
 			needed = append(needed, peer)
 		case guard.MayHaveForked():
-			doubted = append(doubted, c.Fundings[len(c.Fundings)-1])
+			s.unchecked = append(s.unchecked, c.Fundings[len(c.Fundings)-1])
 		}
 	})
-	env := s.env
-	for some := range slices.Chunk(doubted, outPointsPerLook) {
-		s.looks++
-		s.Chain.Mempool(some, func(txs []*wire.MsgTx) { env.Post(&spendsSeen{txs}) })
-	}
+	s.askMempool()
 	return needed
 }
+
+// askMempool has one question open at a time, so that those of the channels in use do not queue behind all the others.
+func (s *pager) askMempool() {
+	if len(s.unchecked) == 0 {
+		s.unchecked = nil
+		return
+	}
+	env := s.env
+	s.Chain.Mempool(s.asked(), func(txs []*wire.MsgTx) { env.Post(&spendsSeen{txs}) })
+}
+
+func (s *pager) asked() []wire.OutPoint { return s.unchecked[:min(len(s.unchecked), outPointsPerLook)] }
 
 // start loads the channels that may have work to do. dial enters the peers that we dial.
 func (s *pager) start(r *service.Registry, dial func(*service.Registry)) {
@@ -109,7 +116,7 @@ func (s *pager) peer(id ln.NodeID) *remote {
 		if stub.Restarted {
 			channel.Resume(c, stub.Memo)
 		} else {
-			channel.Restart(c, s.looks == 0)
+			channel.Restart(c, len(s.unchecked) == 0)
 		}
 		s.insert(c, r)
 	}
@@ -155,5 +162,6 @@ func (s *pager) spendsSeen(seen *spendsSeen) {
 			}
 		}
 	}
-	s.looks--
+	s.unchecked = s.unchecked[len(s.asked()):]
+	s.askMempool()
 }
