@@ -196,6 +196,7 @@ func (l *life) checkPublished(e *end, tx *wire.MsgTx) {
 	told, asked := l.told[e]
 	switch {
 	case !own:
+		e.learnCommitment(tx)
 	case e.stale && (!e.frozenBefore || number < e.revoked):
 		l.fail("%v broadcast commitment %d, and knows that its disk is stale", e, number)
 	case number >= e.revoked:

@@ -3,6 +3,8 @@ package sim
 import (
 	"time"
 
+	"github.com/btcsuite/btcd/wire/v2"
+
 	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
 )
@@ -39,6 +41,20 @@ func (w *world) keepPeersAway() {
 			n.keepOffline(pick(w, w.calmAt-w.now, w.longOutage()))
 		}
 	}
+}
+
+// learnCommitment numbers a commitment that a hub publishes on a channel from after its restore. The simulator no
+// longer reads that hub's disks, so it compares the obscured number with that of one of the peer's.
+func (e *end) learnCommitment(tx *wire.MsgTx) {
+	peer := e.other()
+	if e.node != e.hub || e.stale || !isCommitment(tx) || !peer.node.sound() || len(peer.old) == 0 || e.ownerOf(tx) != nil {
+		return
+	}
+	obscured := func(tx *wire.MsgTx) uint64 {
+		return uint64(tx.TxIn[0].Sequence&0xffffff)<<24 | uint64(tx.LockTime&0xffffff)
+	}
+	known := peer.old[0]
+	e.numbers[tx.TxHash()] = obscured(tx) ^ obscured(known) ^ peer.numbers[known.TxHash()]
 }
 
 // closingID is the reference of the channel's close in an export.
