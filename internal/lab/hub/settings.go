@@ -7,6 +7,7 @@ import (
 	"harborlane.example/spliced/internal/lab/miner"
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/record"
+	"harborlane.example/spliced/internal/lab/workload"
 )
 
 // Config describes a machine.
@@ -27,6 +28,7 @@ type Config struct {
 	Sell bool
 	// SkipSetUp is as for a record.Watcher.
 	SkipSetUp bool
+	Named []config.NamedPeer
 }
 
 // StateDir stands for the state directory of the machine's host. It is on a disk of its own, which no rollback touches.
@@ -40,6 +42,7 @@ func (c Config) settings() *config.Config {
 	// The timer goes by the time of day, and a schedule must not.
 	s.Settlement.Every = config.Never
 	s.Liquidity.Sell = c.Sell
+	s.NamedPeers = c.Named
 	if len(c.MeshAddrs) > 1 {
 		s.Cluster.Self = c.Self
 		for i, mesh := range c.MeshAddrs {
@@ -52,4 +55,11 @@ func (c Config) settings() *config.Config {
 func (c Config) secrets() config.Secrets {
 	token := record.Derive(c.Seed, "token", 0)
 	return config.Secrets{Seed: record.Derive(c.Seed, "hub", 0), Token: hex.EncodeToString(token[:])}
+}
+
+// NameMerchants names the merchants of a workload that gives them a risk_sat.
+func (c *Config) NameMerchants(w *workload.Workload, scale float64) {
+	for n, end := w.MerchantNumbers(scale); n < end && w.Merchants.RiskSat > 0; n++ {
+		c.Named = append(c.Named, config.NamedPeer{ID: record.NodeID(w.Seed, "peer", n).String(), RiskSat: w.Merchants.RiskSat})
+	}
 }

@@ -59,7 +59,7 @@ func Parse(file []byte) (*Workload, error) {
 		Warmup:     t.seconds("warmup_s", 10, anyTime),
 		ChannelCap: t.number("channel_cap", 50, bounds{0.001, 1e9}),
 		Phones:     within(t, "phones", parsePhones),
-		Merchants:  within(t, "merchants", parsePopulation),
+		Merchants:  within(t, "merchants", parseMerchants),
 		Flows:      each(t, "flow", parseFlow),
 		Splices:    each(t, "splice", parseSplice),
 		Intakes:    each(t, "newcomers", parseIntake),
@@ -85,6 +85,12 @@ func parsePopulation(t *table) Population {
 		CapacitySat: int64(t.integer("capacity_sat", 0, anyAmount)),
 		RTTMillis:   t.spread("rtt_ms", 0, bounds{0, 60_000}),
 	}
+}
+
+func parseMerchants(t *table) Population {
+	p := parsePopulation(t)
+	p.RiskSat = int64(t.integer("risk_sat", 0, bounds{200_000, 1e12}))
+	return p
 }
 
 func parsePhones(t *table) Population {

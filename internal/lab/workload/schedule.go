@@ -52,6 +52,8 @@ func (s Span) Length() time.Duration { return s.End - s.Start }
 type Peer struct {
 	Phone bool
 	RTT   time.Duration
+	// RiskSat is its Population's.
+	RiskSat int64
 	// Sessions lists its periods online, in order.
 	Sessions []Session
 	Channels []int
@@ -192,6 +194,11 @@ func (p Population) at(scale float64) int { return max(2, scaled(p.Count, scale)
 // PeerCount is the number of peers at a scale.
 func (w *Workload) PeerCount(scale float64) int { return w.Phones.at(scale) + w.Merchants.at(scale) }
 
+// MerchantNumbers returns the range of the merchants among the peers at a scale.
+func (w *Workload) MerchantNumbers(scale float64) (first, end int) {
+	return w.Phones.at(scale), w.Phones.at(scale) + w.Merchants.at(scale)
+}
+
 // CheckSize refuses, before any work, a run that cannot be planned.
 func (w *Workload) CheckSize(scale, load float64) error {
 	factor := bounds{1e-6, 1e6}
@@ -225,7 +232,7 @@ func (w *Workload) CheckSize(scale, load float64) error {
 
 func (s *Schedule) populate(p Population, phones bool, r *rand.Rand) {
 	for range p.at(s.Scale) {
-		peer := Peer{Phone: phones, RTT: seconds(p.RTTMillis.draw(r) / 1000), Sessions: drawSessions(p, s.Duration, r)}
+		peer := Peer{RiskSat: p.RiskSat, Phone: phones, RTT: seconds(p.RTTMillis.draw(r) / 1000), Sessions: drawSessions(p, s.Duration, r)}
 		for range p.Channels {
 			peer.Channels = append(peer.Channels, len(s.Channels))
 			s.Channels = append(s.Channels, Channel{Peer: len(s.Peers), Opening: ln.Sat(p.CapacitySat+1) / 2})

@@ -41,6 +41,8 @@ type Population struct {
 	Count, Channels int
 	CapacitySat     int64
 	RTTMillis       Spread
+	// RiskSat, unless it is zero, has the hub and each of these peers name each other with that risk_sat.
+	RiskSat int64
 	// On and Off are the mean lengths of a session and of the gap after it. Zero means always on.
 	On, Off     time.Duration
 	WakeSeconds Spread

@@ -1,0 +1,11 @@
+package record
+
+import (
+	"harborlane.example/spliced/internal/keys"
+	"harborlane.example/spliced/internal/ln"
+)
+
+// NodeID returns the id of the node whose seed Derive gives.
+func NodeID(seed int64, purpose string, n int) ln.NodeID {
+	return keys.NewRing(Derive(seed, purpose, n)).NodeID()
+}
