@@ -56,6 +56,11 @@ groups:
         for: 10m
         labels: { severity: warn }
         annotations: { summary: "Strangers have most of one of their limits at stake" }
+      - alert: SplicedRoutingPeerDegraded
+        expr: max by (job, node_id) (spliced_routing_peer_channels) < 2
+        for: 30m
+        labels: { severity: warn }
+        annotations: { summary: "A routing peer has fewer than two usable channels" }
       - alert: SplicedNoFreeCoins
         expr: max by (job) (spliced_wallet_free_coins) == 0
         for: 2h

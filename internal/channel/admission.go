@@ -28,9 +28,13 @@ func (c *Channel) admitOffer(add *commitments.Add, origin []byte, r *commitments
 	if c.rates.TakesAllowance() {
 		p.Allowed = min(p.Allowed, int(c.allowance.DueAllowance())) // we sign only when the peer has answered a cut
 	}
-	stake, err := c.limits.Admit(p, p.Pending(), h)
+	before := p.Pending()
+	stake, err := c.limits.Admit(p, before, h)
 	if err != nil {
 		return false, op.Errorf(op.Busy, "channel %v %v", c.Alias, err)
+	}
+	if c.Routing.overQuota(origin, r.Offered, before, stake) {
+		return false, htlc.ErrOverQuota
 	}
 	if r.NextBond > c.Funding.Capacity/forwardedBondShare && r.Offered > 0 && h.Output && htlc.IsForward(origin) {
 		return false, op.Errorf(op.Busy, "channel %v has too many payments in flight for its size", c.Alias)
@@ -72,11 +76,12 @@ func (c *Channel) passOn(list []*commitments.HTLC) {
 		return true
 	}
 	for _, h := range list {
+		before := stake
 		admitted := admit(h)
 		c.raise(c.env.slabs.committed.New(events.Committed{
 			Channel: c.Alias, ID: h.ID, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Onion: h.Onion,
 			ExtraFee: h.ExtraFee, OnTrust: c.Opening.Unconfirmed() && !c.Opener, Refuse: !admitted,
-			Oversized: !admitted && c.stranger.oversized(c, &h.Add),
+			Oversized: !admitted && c.stranger.oversized(c, &h.Add), Quota: c.Routing.payeeQuota(h.ID, before, stake),
 		}))
 	}
 }

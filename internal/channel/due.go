@@ -48,7 +48,7 @@ func (c *Channel) Due() Due {
 	due := Due{Time: c.wake}
 	underWay := !c.isOpen() || !c.Opening.Posted || c.Opening.Unconfirmed() || c.Opening.Unpaid() || c.fundingReorged() || // opening, or on chain
 		c.NeedsPeer() || !c.commits.Settled() || c.Backing.Until != 0 || c.Deadlines != (deadlines.State{}) || c.FeeIsStale() || // payments and fees
-		!c.Splicer.Idle() || c.pause.Paused() || c.Routing.IsPublic() && c.Routing.announcer().FollowsBlocks() ||
+		!c.Splicer.Idle() || c.pause.Paused() || c.Routing.Announcing() ||
 		c.Closing.Wanted || c.Guard.Withholds() || c.Guard.Proved
 	if underWay {
 		return due

@@ -23,6 +23,8 @@ type Env struct {
 	Policies *htlc.Policies
 	// Named has the peers that the settings name.
 	Named named.Peers
+	// IsPublic reports whether an alias is that of a public channel, on any shard.
+	IsPublic func(ln.ShortID) bool
 	// NodeAnnouncement is ours, or nil.
 	NodeAnnouncement *lnwire.NodeAnnouncement
 	// DateUnknown, if set, says whether the clock may be far off.

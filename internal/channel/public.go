@@ -42,6 +42,9 @@ func SetPolicy(c *Channel, policy *ln.Policy) {
 // IsPublic reports whether the channel is announced, or will be.
 func (r *Routing) IsPublic() bool { return r != nil && r.Public != nil }
 
+// Announcing reports whether a public channel's latest funding is not yet well known to the network.
+func (r *Routing) Announcing() bool { return r.IsPublic() && r.announcer().FollowsBlocks() }
+
 // Policies is nil if the node's hold.
 func (r *Routing) Policies() *htlc.Policies {
 	if r == nil {

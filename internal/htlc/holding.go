@@ -8,6 +8,9 @@ import (
 // ErrNoChannel refuses an Offer that names no channel of ours.
 var ErrNoChannel = op.Errorf(op.NotFound, "there is no such channel")
 
+// ErrOverQuota refuses a forward whose payer or payee already holds its share of a public channel.
+var ErrOverQuota = op.Errorf(op.Busy, "the payer or the payee has its share of a public channel in flight")
+
 // ErrAbsent refuses an Offer whose payee has not come in time.
 func ErrAbsent(channel ln.ShortID) *op.Error {
 	return op.Errorf(op.PeerOffline, "the peer of channel %v is offline or does not answer", channel)

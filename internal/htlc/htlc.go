@@ -29,6 +29,9 @@ type Offer struct {
 	Origin []byte `cbor:"10,keyasint"`
 	// Age is how long ago a payment of ours was first tried. It is neither stored nor mailed.
 	Age time.Duration `cbor:"-"`
+	// Quota is set for a forward from a public channel that is short of room. It is how many HTLCs from that channel
+	// the payee may hold, and such a forward does not wait for a payee that is asleep.
+	Quota uint16 `cbor:"15,keyasint,omitzero"`
 }
 
 // Bare reports whether it is an unsigned forward as format 5 stored them, with nothing but its origin.
@@ -44,6 +47,8 @@ type Incoming struct {
 	Onion   []byte
 	// Refuse has it failed as temporary: it is over the dust cap, or the channel is closing.
 	Refuse bool
+	// Quota is as in an Offer.
+	Quota uint16
 	// Oversized says that it is refused for its amount alone, so that waiting would not help.
 	Oversized bool
 	// OnTrust says that the peer could yet withhold the channel's funding, so it must not be forwarded.

@@ -9,7 +9,11 @@ import (
 func (o *Offer) Walk(w *codec.Walker) {
 	codec.Number(w, &o.Channel)
 	named, deducted := o.Peer != ln.NodeID{}, o.ExtraFee != 0
-	w.Flags(&named, &deducted, &o.Resumed, &o.Doubtful)
+	rationed := o.Quota != 0
+	w.Flags(&named, &deducted, &o.Resumed, &o.Doubtful, &rationed)
+	if rationed {
+		codec.Number(w, &o.Quota)
+	}
 	if deducted {
 		codec.Number(w, &o.ExtraFee)
 	}

@@ -98,7 +98,7 @@ func (sw *Switch) dispatch(from upstream, in *htlc.Incoming, layer onion.Layer, 
 // onward is the HTLC that an incoming one asks us to offer. Its origin is made in room.
 func (sw *Switch) onward(from upstream, in *htlc.Incoming, layer onion.Layer, p *onion.Payload, room []byte) htlc.Offer {
 	return htlc.Offer{
-		Channel: sw.aliasOf(*p.Channel), Amount: p.Amount, Hash: in.Hash, Expiry: p.Expiry, Onion: layer.Next,
+		Channel: sw.aliasOf(*p.Channel), Amount: p.Amount, Hash: in.Hash, Expiry: p.Expiry, Onion: layer.Next, Quota: in.Quota,
 		Origin: from.origin(room, p.Amount, in.Amount-p.Amount, in.Expiry-p.Expiry),
 	}
 }
@@ -106,6 +106,9 @@ func (sw *Switch) onward(from upstream, in *htlc.Incoming, layer onion.Layer, p 
 // forward is offer for an HTLC that passes through.
 func (sw *Switch) forward(from upstream, in *htlc.Incoming, layer onion.Layer, p *onion.Payload) *op.Error {
 	o := sw.onward(from, in, layer, p, sw.draft.origin[:])
+	if sw.sheds(&o) {
+		return errChannelFull
+	}
 	to := sw.shardOfOffer(o.Channel, ln.NodeID{})
 	if to == sw.env.Self() || sw.congested(to) {
 		o.Origin = bytes.Clone(o.Origin)
@@ -186,6 +189,9 @@ func (sw *Switch) offerHere(o *htlc.Offer) *op.Error {
 		return sw.channels.HoldForOrder(*o)
 	}
 	refusal := sw.channels.Offer(*o)
+	if o.Origin[0] == htlc.OriginForward {
+		sw.countOffer(o, refusal)
+	}
 	if refusal == nil && o.Origin[0] == htlc.OriginForward {
 		sw.offeredAt[readForward(o.Origin).htlc] = sw.env.Now()
 	}

@@ -90,7 +90,9 @@ func (sw *Switch) Receive(letter Letter) {
 		sw.endIfRefused(&l.Offer, sw.admitOffer(&l.Offer))
 	case *void:
 	case *naming:
-		sw.env.Put(nameKey(l.Place), codec.Marshal(l))
+		sw.keepName(l)
+	case *laneFull:
+		sw.hearOfFullLane(l)
 	case *part:
 		sw.receiveIfSeeing(l)
 	case *resolution:

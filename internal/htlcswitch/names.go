@@ -3,6 +3,7 @@ package htlcswitch
 import (
 	"encoding/binary"
 
+	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/htlc"
@@ -13,8 +14,9 @@ import (
 // naming says which channel a place in the chain stands for. A place does not name its shard as an
 // alias does, so the shard of its hash keeps this, and passes offers on.
 type naming struct {
-	Place ln.ShortID `cbor:"1,keyasint"`
-	Alias ln.ShortID `cbor:"2,keyasint"`
+	Place  ln.ShortID `cbor:"1,keyasint"`
+	Alias  ln.ShortID `cbor:"2,keyasint"`
+	Public bool       `cbor:"3,keyasint,omitzero"`
 }
 
 func nameKey(place ln.ShortID) []byte {
@@ -32,13 +34,32 @@ func (sw *Switch) shardOfPlace(place ln.ShortID) group.Index {
 // Name lets payments reach a channel by the place of one of its fundings in the chain. Every shard is told of
 // a public channel, since all its payments name it so.
 func (sw *Switch) Name(place, alias ln.ShortID, public bool) {
-	n := &naming{Place: place, Alias: alias}
+	n := &naming{Place: place, Alias: alias, Public: public}
 	if public {
 		sw.tellAll(n)
 	} else {
 		sw.deliver(sw.shardOfPlace(place), n)
 	}
 }
+
+func (sw *Switch) keepName(n *naming) {
+	key := nameKey(n.Place)
+	if n.Public {
+		key = binary.BigEndian.AppendUint64([]byte(keyspace.PublicChannels), uint64(n.Place))
+		sw.public[n.Place], sw.public[n.Alias] = n.Alias, n.Alias
+	}
+	sw.env.Put(key, codec.Marshal(n))
+}
+
+func (sw *Switch) loadPublic() {
+	sw.public = map[ln.ShortID]ln.ShortID{}
+	for _, n := range group.All[naming](sw.env, []byte(keyspace.PublicChannels)) {
+		sw.public[n.Place], sw.public[n.Alias] = n.Alias, n.Alias
+	}
+}
+
+// IsPublic reports whether an alias is that of a public channel, on any shard.
+func (sw *Switch) IsPublic(alias ln.ShortID) bool { return sw.public[alias] != 0 }
 
 func (sw *Switch) isPlace(id ln.ShortID) bool {
 	_, alias := sw.shardOfAlias(id)
@@ -49,6 +70,9 @@ func (sw *Switch) isPlace(id ln.ShortID) bool {
 func (sw *Switch) aliasOf(id ln.ShortID) ln.ShortID {
 	if !sw.isPlace(id) {
 		return id
+	}
+	if alias, ok := sw.public[id]; ok {
+		return alias
 	}
 	if n := load[naming](sw.env, nameKey(id)); n != nil {
 		return n.Alias

@@ -50,6 +50,7 @@ type end struct {
 	far   *end
 	// refusal, if set, is the answer to every offer.
 	refusal op.Code
+	refused int
 }
 
 // The records of a model channel, each by HTLC id.
@@ -122,6 +123,7 @@ func (s *testShard) Offer(o htlc.Offer) *op.Error {
 	if e == nil {
 		return op.Errorf(op.NotFound, "no such channel")
 	} else if e.refusal != "" {
+		e.refused++
 		return op.Errorf(e.refusal, "refused")
 	}
 	o.Origin, _ = htlc.ToStore(o.Origin, nil)

@@ -18,6 +18,7 @@ func init() {
 	keyspace.Declare(keyspace.InvoiceExpiries, keyspace.Bytes("a zero"))
 	keyspace.Declare(keyspace.Review, new(review))
 	keyspace.Declare(keyspace.LastCopy, new(lastCopy))
+	keyspace.Declare(keyspace.PublicChannels, new(naming))
 	keyspace.Declare(keyspace.Policies, new(htlc.Policies))
 	keyspace.Declare(keyspace.Orphans, new(orphanage))
 	keyspace.Declare(keyspace.LostForwards, new(lostForward))

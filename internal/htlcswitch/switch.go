@@ -121,6 +121,9 @@ type Switch struct {
 	key      curve.Scalar
 	id       ln.NodeID
 	policies htlc.Policies
+	full     fullLanes
+	// public maps each id of each of the node's public channels to its alias.
+	public map[ln.ShortID]ln.ShortID
 	// signedUpdates has the signatures of recent failures' channel_updates, by what they sign.
 	signedUpdates map[[32]byte]curve.Signature
 	payer         *payer.Payer
@@ -181,6 +184,7 @@ func New(env group.Env, box *mail.Box, channels Channels, cfg Config) *Switch {
 	sw.payer = payer.New(env, (*payerHost)(sw), payer.Config{
 		Self: sw.id, Shards: cfg.Shards, Routes: cfg.Routes, RoutingPeers: cfg.RoutingPeers, Price: cfg.Trampoline, Feed: cfg.Feed, Meter: cfg.Meter,
 	})
+	sw.loadPublic()
 	sw.loadSets()
 	_, sw.nextExpiry = sw.scanExpiries(0)
 	sw.noteOutset()
@@ -226,6 +230,7 @@ func (sw *Switch) Call(c *group.Call) bool {
 // Tick runs once in each Step, before the mail is flushed. It returns when it next needs one.
 func (sw *Switch) Tick() (wake time.Time) {
 	sw.expireInvoices()
+	sw.tellFullLanes()
 	sw.reviewSome()
 	sw.seekOrphans()
 	sw.carrier.tick()

@@ -19,7 +19,8 @@ type Census struct {
 	// Evicted counts the open channels that are only on disk.
 	Evicted int `cbor:"20,keyasint,omitzero"`
 	// PayeeStake is the same for the limit on forwards to strangers that have the window.
-	PayeeStake ln.Msat `cbor:"21,keyasint,omitzero"`
+	PayeeStake   ln.Msat       `cbor:"21,keyasint,omitzero"`
+	RoutingPeers []RoutingPeer `cbor:"25,keyasint,omitempty"`
 }
 
 // NewCensus returns one that has counted nothing.
@@ -45,6 +46,7 @@ func (c *Census) Add(o *Census) {
 		c.Channels[status] += n
 	}
 	c.Alarmed += o.Alarmed
+	c.RoutingPeers = append(c.RoutingPeers, o.RoutingPeers...)
 	c.Evicted += o.Evicted
 	c.StrangerStake += o.StrangerStake
 	c.PayeeStake += o.PayeeStake

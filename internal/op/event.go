@@ -16,6 +16,7 @@ import (
 //   - *Pause, when one ends
 //   - *Wake, when something begins to wait for a peer that is offline or silent
 //   - *ChannelAnnounced, when a public channel has new gossip
+//   - *Rebalance, when the node asks for such a splice
 //   - *Shortfall, for some of the forwards that lack capacity
 type Observer func(event any)
 

@@ -27,7 +27,7 @@ type Events struct {
 // Event is a stored change.
 type Event struct {
 	At time.Time `cbor:"1,keyasint"`
-	// Body is a packed *Channel, *Splice, *Resized, *Settlement, *Invoice, *Payment, *Wake, *ChannelAnnounced, *Deposit or *Shortfall.
+	// Body is a packed *Channel, *Splice, *Resized, *Settlement, *Invoice, *Payment, *Wake, *ChannelAnnounced, *Rebalance, *Deposit or *Shortfall.
 	Body []byte `cbor:"2,keyasint"`
 }
 

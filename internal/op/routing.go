@@ -42,4 +42,33 @@ type ChannelAnnounced struct {
 	Disabled bool      `cbor:"5,keyasint,omitzero"`
 }
 
-func init() { codec.Register(codec.Messages{124: &SetPolicy{}, 125: &ChannelAnnounced{}}) }
+// Rebalance is the event of a splice that the node has asked for by itself, to bring its balance with a routing peer back to the target.
+type Rebalance struct {
+	Peer    ln.NodeID  `cbor:"1,keyasint"`
+	Channel ln.ShortID `cbor:"2,keyasint"`
+	// Amount is negative for a splice-out.
+	Amount ln.Sat `cbor:"3,keyasint"`
+	// Refusal, if not empty, says why the channel could not take the request.
+	Refusal string `cbor:"4,keyasint,omitzero"`
+}
+
+// RoutingPeer is a routing peer's part of a Census.
+type RoutingPeer struct {
+	ID ln.NodeID `cbor:"1,keyasint"`
+	// Usable counts its channels that are open, online and announced. The rest are sums over those.
+	Usable     int     `cbor:"2,keyasint,omitzero"`
+	HTLCs      int     `cbor:"3,keyasint,omitzero"`
+	Spendable  ln.Msat `cbor:"4,keyasint,omitzero"`
+	Receivable ln.Msat `cbor:"5,keyasint,omitzero"`
+}
+
+// Count adds one of its channels.
+func (p *RoutingPeer) Count(c *Channel) {
+	if c.Status == ChannelOpen && c.Online && c.Routing != nil && c.Routing.Announced != 0 {
+		p.Usable, p.HTLCs, p.Spendable, p.Receivable = p.Usable+1, p.HTLCs+c.HTLCs, p.Spendable+c.Spendable, p.Receivable+c.Receivable
+	}
+}
+
+func init() {
+	codec.Register(codec.Messages{124: &SetPolicy{}, 125: &ChannelAnnounced{}, 126: &Rebalance{}})
+}

@@ -49,6 +49,10 @@ func (s *service) eventView(e *node.Event) *pb.Event {
 		}}
 	case *op.ChannelAnnounced:
 		view.Subject = &pb.Event_Announced{Announced: announcedView(b)}
+	case *op.Rebalance:
+		view.Subject = &pb.Event_Rebalance{Rebalance: &pb.Rebalance{
+			NodeId: b.Peer.String(), Channel: b.Channel.String(), AmountSat: int64(b.Amount), Refusal: text(b.Refusal),
+		}}
 	case *op.Wake:
 		view.Subject = &pb.Event_Wake{Wake: wakeView(b)}
 	}

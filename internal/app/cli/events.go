@@ -81,6 +81,8 @@ func eventCells(e *pb.Event) []any {
 		return []any{"shortfall", s.Shortfall.NodeId, msat(s.Shortfall.AmountMsat), s.Shortfall.Reason}
 	case *pb.Event_Announced:
 		return announcedCells(s.Announced)
+	case *pb.Event_Rebalance:
+		return []any{"rebalance", s.Rebalance.Channel, change(s.Rebalance.AmountSat), s.Rebalance.Refusal}
 	case *pb.Event_Wake:
 		return []any{"wake", s.Wake.NodeId, msat(s.Wake.AmountMsat), "until", s.Wake.Until, s.Wake.Reason}
 	}

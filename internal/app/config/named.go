@@ -14,6 +14,9 @@ import (
 // maxNamedPeers and maxPeerAddrs bound what the node dials for ever.
 const maxNamedPeers, maxPeerAddrs = 2048, 64
 
+// defaultRebalanceFee pays for a splice at about 80 sat/vB.
+const defaultRebalanceFee ln.Sat = 20_000
+
 // NamedPeer is one [[named_peer]] table.
 type NamedPeer struct {
 	ID        string   `toml:"id"`
@@ -21,6 +24,9 @@ type NamedPeer struct {
 	// RiskSat is named.DefaultRisk if it is zero.
 	RiskSat int64 `toml:"risk_sat"`
 	Routing bool  `toml:"routing"`
+	// BalanceSat turns rebalancing on. It is off because it spends the wallet's coins. See journal/public-channels.md.
+	BalanceSat      int64 `toml:"balance_sat"`
+	RebalanceFeeSat int64 `toml:"rebalance_fee_sat"`
 }
 
 func (p NamedPeer) risk() ln.Sat { return cmp.Or(ln.Sat(p.RiskSat), named.DefaultRisk) }
@@ -30,7 +36,10 @@ func (c *Config) Named() named.Peers {
 	peers := named.Peers{}
 	for _, p := range c.NamedPeers {
 		for _, id := range nodeIDs([]string{p.ID}) {
-			peers[id] = named.Peer{Addrs: p.Addresses, Risk: p.risk(), Routing: p.Routing}
+			peers[id] = named.Peer{
+				Addrs: p.Addresses, Risk: p.risk(), Routing: p.Routing,
+				Balance: ln.Sat(p.BalanceSat), RebalanceFee: cmp.Or(ln.Sat(p.RebalanceFeeSat), defaultRebalanceFee),
+			}
 		}
 	}
 	return peers
@@ -49,6 +58,9 @@ func (c *Config) checkNamed() error {
 			expect(!seen[ids[0]], at+"id", "is named twice"),
 			within(at+"risk_sat", int64(p.risk()), int64(risk.Default.MaxHeldUp), int64(ln.MaxMoney)),
 			expect(!p.Routing || c.Role == Hub, at+"routing", "is only for a hub"),
+			within(at+"balance_sat", p.BalanceSat, 0, int64(ln.MaxMoney)),
+			expect(p.Routing || p.BalanceSat == 0, at+"balance_sat", "is only for a routing peer"),
+			within(at+"rebalance_fee_sat", p.RebalanceFeeSat, 0, int64(ln.MaxMoney)),
 			expect(len(p.Addresses) <= maxPeerAddrs, at+"addresses", "lists %d, but may have at most %d", len(p.Addresses), maxPeerAddrs),
 		)
 		for _, addr := range p.Addresses {

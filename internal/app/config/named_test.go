@@ -17,9 +17,10 @@ func TestNamedPeersAreReadAndChecked(t *testing.T) {
 	}
 	c, err := parse(Hub, fmt.Sprintf("routing = true\naddresses = [' a.example:9735']\n[[named_peer]]\nid = '%v'\nrisk_sat = 500000", b))
 	require.NoError(t, err)
-	require.Equal(t, named.Peers{a: {Addrs: []string{"a.example:9735"}, Risk: 2_000_000, Routing: true}, b: {Risk: 500_000}}, c.Named())
+	require.Equal(t, named.Peers{a: {Addrs: []string{"a.example:9735"}, Risk: 2_000_000, Routing: true, RebalanceFee: 20_000}, b: {Risk: 500_000, RebalanceFee: 20_000}}, c.Named())
 
 	for rest, want := range map[string]string{
+		"balance_sat = 5":                           "only for a routing peer",
 		"risk_sat = 5":                              "named_peer[0].risk_sat: is 5",
 		"addresses = ['0.0.0.0:1']":                 "named_peer[0].addresses",
 		"[[named_peer]]\nid = '02'":                 "named_peer[1].id: is not a node id",

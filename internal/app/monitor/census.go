@@ -79,6 +79,7 @@ func (c *censor) Collect(to chan<- prometheus.Metric) {
 	if c.last != nil {
 		gauges(to).set("spliced_census_age_seconds", "How old the figures for the whole node are.", nil, time.Since(c.taken).Seconds())
 		collectMoney(to, c.last)
+		collectRoutingPeers(to, c.last)
 		collectChannels(to, c.last, c.tip)
 	}
 }
@@ -100,6 +101,16 @@ func collectMoney(to gauges, c *node.Census) {
 	}
 	to.set("spliced_wallet_free_coins", "Coins that are deep enough to spend, and that nothing holds.", nil, float64(w.FreeCoins))
 	to.set("spliced_anchor_reserve_wanted_sat", "What the wallet is set to keep for the fees of closes.", nil, float64(c.WantedReserve))
+}
+
+func collectRoutingPeers(to gauges, c *node.Census) {
+	for _, p := range c.RoutingPeers {
+		peer := prometheus.Labels{"node_id": p.ID.String()}
+		to.set("spliced_routing_peer_channels", "A routing peer's channels that are open, online and announced.", peer, float64(p.Usable))
+		to.set("spliced_routing_peer_htlcs", "HTLCs in flight on those channels.", peer, float64(p.HTLCs))
+		to.set("spliced_routing_peer_spendable_sat", "What we can send over those channels.", peer, float64(p.Spendable)/1000)
+		to.set("spliced_routing_peer_receivable_sat", "What we can receive over those channels.", peer, float64(p.Receivable)/1000)
+	}
 }
 
 func collectChannels(to gauges, c *node.Census, tip int32) {

@@ -33,6 +33,8 @@ var (
 	PayeeLease    = local("Rw")
 
 	NodeAnnouncement = shared("Gn")
+	PublicChannels   = shared("Gp")            // the short channel id of a funding
+	Rebalancing      = owned("Gr", hashOfRest) // node id
 )
 
 // Payments and invoices.

@@ -108,6 +108,9 @@ func (m *market) FeeRate() ln.FeeRate { return m.Chain.FeeRate() }
 
 // HoldForOrder implements htlcswitch.Channels.
 func (l *links) HoldForOrder(offer htlc.Offer) *op.Error {
+	if !offer.Doubtful && offer.Quota != 0 { // it could wait for long, and orders are free
+		return htlc.ErrOverQuota
+	}
 	if !offer.Doubtful {
 		return l.seller.Hold(offer)
 	}

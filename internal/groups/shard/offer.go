@@ -9,6 +9,7 @@ import (
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/risk"
 )
 
 // choices lists the channels that an Offer may use, or may have used. A payment of ours names its peer, and keeps to
@@ -62,6 +63,9 @@ func (l *links) Offer(o htlc.Offer) (refusal *op.Error) {
 	if len(choices) == 0 {
 		return htlc.ErrNoChannel
 	}
+	if l.overQuota(choices[0].remote, &o) {
+		return htlc.ErrOverQuota
+	}
 	shortExpiry, refusal := (*shard)(l).judgeExpiry(choices[0], &o)
 	if refusal != nil {
 		return refusal
@@ -73,7 +77,7 @@ func (l *links) Offer(o htlc.Offer) (refusal *op.Error) {
 		return l.asker.ask(choices[0], o)
 	}
 	var refuser *entry
-	for _, e := range choices {
+	for _, e := range drainingLast(choices) {
 		err := e.Offer(o)
 		if err == nil || e.RegretsStaying() {
 			l.table.Touch(e)
@@ -102,6 +106,32 @@ func (l *links) Offer(o htlc.Offer) (refusal *op.Error) {
 		return nil
 	}
 	return refusal
+}
+
+// overQuota reports whether a payee already holds its share of the public channel that a forward came by.
+// A named peer is trusted not to jam it, unless it only passes on others' payments.
+func (s *host) overQuota(payee *remote, o *htlc.Offer) bool {
+	if o.Quota == 0 {
+		return false
+	}
+	left, from := int(o.Quota), htlc.CameBy(o.Origin)
+	if s.Named.Routes(payee.id) {
+		left *= risk.TransitQuotas
+	} else if s.Named.Has(payee.id) {
+		return false
+	}
+	for _, e := range payee.channels {
+		left -= channel.CountForwards(e.Channel, func(by ln.ShortID) bool { return by == from })
+	}
+	return left <= 0
+}
+
+// drainingLast spares a channel that is about to be spliced.
+func drainingLast(choices []*entry) []*entry {
+	if e := choices[0].remote.draining; e != nil && slices.Contains(choices, e) {
+		return append(without(slices.Clone(choices), e), e)
+	}
+	return choices
 }
 
 // worthTelling ranks a channel's refusal by what the payer can do about it. That a channel has ended says nothing of the others.

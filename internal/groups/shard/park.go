@@ -180,11 +180,13 @@ func (s *parking) hold(e *entry, o htlc.Offer) bool {
 		return false
 	}
 	until := s.holdEnds()
-	if !s.park(e, o, until, maxParkedOnChannel) {
+	// A payment that may not wait still wakes its payee, for the payer's next attempt.
+	waits := o.Quota == 0
+	if waits && !s.park(e, o, until, maxParkedOnChannel) {
 		return false
 	}
 	s.wake(e, op.Wake{Reason: op.WakePayment, Hash: o.Hash, Amount: o.Amount, Until: until})
-	return true
+	return waits
 }
 
 // lapse is a hold that has run out.

@@ -24,6 +24,8 @@ type remote struct {
 	// trusted says that the operator has had us dial it. An account is nil until it has been a stranger with an HTLC of that class.
 	trusted  bool
 	accounts [risk.Classes]*risk.Account
+	// draining is a channel that payments avoid, because the rebalancer is about to splice it.
+	draining *entry
 	// payout is the script of its keys.ByPeer, once that has been needed.
 	payout *stray.Script
 	// disowned counts the channels of its last connection that we have no record of, and have not found closed.

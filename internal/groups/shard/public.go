@@ -79,3 +79,22 @@ func (s publicChannels) setPolicy(r *op.SetPolicy) any {
 	})
 	return e.View()
 }
+
+// census describes this shard's routing peers.
+func (s publicChannels) census() (peers []op.RoutingPeer) {
+	for _, id := range s.Named.Routing() {
+		if !s.owns(id) {
+			continue
+		}
+		p := op.RoutingPeer{ID: id}
+		if r := s.peers[id]; r != nil {
+			for _, e := range r.channels {
+				if e.Listed() {
+					p.Count(e.View())
+				}
+			}
+		}
+		peers = append(peers, p)
+	}
+	return peers
+}

@@ -66,6 +66,7 @@ func (s *queries) census(*op.GetCensus) *op.Census {
 	c.Totals, c.Channels[op.ChannelOpen] = s.pager.evicted.Totals(), s.pager.evicted.Len()
 	c.Evicted = s.pager.evicted.Len()
 	c.StrangerStake, c.PayeeStake = s.strangers.stakes()
+	c.RoutingPeers = publicChannels{s.host}.census()
 	for e := range s.table.All() {
 		if e.Listed() {
 			c.Count(e.View())

@@ -102,6 +102,7 @@ func Start(cfg Config) group.Start {
 			Hub: cfg.Coordinator, Routes: cfg.Routes, RoutingPeers: cfg.Named.Routing(), Trampoline: cfg.Trampoline,
 		})
 		s.shared.Policies, s.shared.Named, s.shared.DateUnknown = s.htlcSwitch.Policies(), cfg.Named, cfg.DateUnknown
+		s.shared.IsPublic = s.htlcSwitch.IsPublic
 		if cfg.forwards() {
 			s.shared.LostForwards, s.shared.Timeouts = s.htlcSwitch.LostForwards, s.htlcSwitch.Timeouts
 		}

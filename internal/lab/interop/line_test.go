@@ -239,3 +239,12 @@ func (l *line) balance() (msat int64) {
 	})
 	return msat
 }
+
+// reconcile requires the hub's export to add up to its balances.
+func (l *line) reconcile() {
+	l.Helper()
+	l.balance()
+	books := clitest.Answer[pb.ExportBooksResponse](l.hub, "export").Reconciliation
+	require.Zero(l, books.WalletDifferenceMsat)
+	require.Zero(l, books.ChannelsDifferenceMsat)
+}

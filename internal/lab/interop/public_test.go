@@ -3,7 +3,6 @@ package interop
 import (
 	"fmt"
 	"slices"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -45,7 +44,7 @@ func TestFarNodesPayAPhone(t *testing.T) {
 
 		// Asleep.
 		before, inv := l.balance(), invoiceOf(l.phone, unit)
-		l.phone.Stop(syscall.SIGTERM)
+		l.phone.Kill()
 		paying := background(func() error { return far.pay(inv.Text) })
 		l.Until("the hub holds the payment", func() bool {
 			return slices.ContainsFunc(channelsOf(l.hub), func(c *pb.Channel) bool { return c.Htlcs > 0 })
@@ -115,6 +114,7 @@ func TestFarNodesLearnOfASpliceAndANewPolicy(t *testing.T) {
 	before := l.balance()
 	require.NoError(t, l.west.keysend(idOf(l.east), 100_000_000))
 	require.Equal(t, before+4000, l.balance())
+	l.reconcile()
 }
 
 func TestFarNodesLearnOfChannelsThroughFaults(t *testing.T) {
@@ -150,4 +150,20 @@ func TestFarNodesLearnOfChannelsThroughFaults(t *testing.T) {
 			})
 		}
 	}
+}
+
+// lnd forgets a channel at its splice's first confirmation, and learns of it again at the sixth.
+func TestAFarNodePaysAtEachBlockOfASplice(t *testing.T) {
+	l := newLine(t)
+	l.open(idOf(l.cln))
+	l.mine(6)
+	l.converge()
+	l.hub.Text("splice", "in", l.toCLN, "1000000sat")
+	l.Until("the splice is in the mempool", func() bool { return len(l.Mempool()) == 1 })
+	for range 8 {
+		require.NoError(t, l.east.pay(invoiceOf(l.phone, unit).Text))
+		l.mine(1)
+	}
+	l.converge()
+	l.reconcile()
 }

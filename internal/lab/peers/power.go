@@ -8,6 +8,8 @@ import (
 	"harborlane.example/spliced/internal/app/node"
 	"harborlane.example/spliced/internal/lab/record"
 	"harborlane.example/spliced/internal/lab/workload"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/network/named"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -40,6 +42,9 @@ func (p *peer) seed() [32]byte { return record.Derive(p.plan.Seed, "peer", p.num
 func (p *peer) boot() error {
 	c := p.configFor(p.seed(), p.tenant)
 	c.NoHistory = true
+	if p.RiskSat > 0 {
+		c.Named = named.Peers{record.NodeID(p.plan.Seed, "hub", 0): {Risk: ln.Sat(p.RiskSat)}}
+	}
 	c.Dial, c.Tap, c.Observer, c.Log = p.dial, p.tap, p.observe, c.Log.With("peer", p.number)
 	blocks := &subscription{Source: c.Chain}
 	if p.inTurns {

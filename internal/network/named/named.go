@@ -22,6 +22,8 @@ type Peer struct {
 	Risk ln.Sat
 	// Routing makes it a routing peer: its new channels are public, and its gossip is read.
 	Routing bool
+	// Balance, unless it is zero, is what splices keep our side of its public channels near. RebalanceFee is the most that one may cost.
+	Balance, RebalanceFee ln.Sat
 }
 
 // Peers is the table. It never changes while a node runs, so any goroutine may read it. A nil one names nobody.

@@ -1585,6 +1585,77 @@ func (x *ChannelRouting) GetPolicyChangesAt() *timestamppb.Timestamp {
 	return nil
 }
 
+// Rebalance says that the node has asked for a splice, to bring its balance with a routing peer back to balance_sat.
+type Rebalance struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	NodeId  string                 `protobuf:"bytes,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Channel string                 `protobuf:"bytes,2,opt,name=channel,proto3" json:"channel,omitempty"`
+	// Negative for a splice-out.
+	AmountSat int64 `protobuf:"varint,3,opt,name=amount_sat,json=amountSat,proto3" json:"amount_sat,omitempty"`
+	// Why the channel could not take the request. If it is empty, splice events follow.
+	Refusal       string `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rebalance) Reset() {
+	*x = Rebalance{}
+	mi := &file_spliced_v1_types_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rebalance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rebalance) ProtoMessage() {}
+
+func (x *Rebalance) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_types_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rebalance.ProtoReflect.Descriptor instead.
+func (*Rebalance) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Rebalance) GetNodeId() string {
+	if x != nil {
+		return x.NodeId
+	}
+	return ""
+}
+
+func (x *Rebalance) GetChannel() string {
+	if x != nil {
+		return x.Channel
+	}
+	return ""
+}
+
+func (x *Rebalance) GetAmountSat() int64 {
+	if x != nil {
+		return x.AmountSat
+	}
+	return 0
+}
+
+func (x *Rebalance) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
 // Announced says that the network has been sent a new channel_announcement or channel_update of ours.
 type Announced struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1600,7 +1671,7 @@ type Announced struct {
 
 func (x *Announced) Reset() {
 	*x = Announced{}
-	mi := &file_spliced_v1_types_proto_msgTypes[11]
+	mi := &file_spliced_v1_types_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1612,7 +1683,7 @@ func (x *Announced) String() string {
 func (*Announced) ProtoMessage() {}
 
 func (x *Announced) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[11]
+	mi := &file_spliced_v1_types_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1625,7 +1696,7 @@ func (x *Announced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announced.ProtoReflect.Descriptor instead.
 func (*Announced) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{11}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Announced) GetChannel() string {
@@ -1689,7 +1760,7 @@ type SpliceRequest struct {
 
 func (x *SpliceRequest) Reset() {
 	*x = SpliceRequest{}
-	mi := &file_spliced_v1_types_proto_msgTypes[12]
+	mi := &file_spliced_v1_types_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +1772,7 @@ func (x *SpliceRequest) String() string {
 func (*SpliceRequest) ProtoMessage() {}
 
 func (x *SpliceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[12]
+	mi := &file_spliced_v1_types_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +1785,7 @@ func (x *SpliceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpliceRequest.ProtoReflect.Descriptor instead.
 func (*SpliceRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{12}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SpliceRequest) GetChannel() string {
@@ -1816,7 +1887,7 @@ type Candidate struct {
 
 func (x *Candidate) Reset() {
 	*x = Candidate{}
-	mi := &file_spliced_v1_types_proto_msgTypes[13]
+	mi := &file_spliced_v1_types_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1828,7 +1899,7 @@ func (x *Candidate) String() string {
 func (*Candidate) ProtoMessage() {}
 
 func (x *Candidate) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[13]
+	mi := &file_spliced_v1_types_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1841,7 +1912,7 @@ func (x *Candidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candidate.ProtoReflect.Descriptor instead.
 func (*Candidate) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{13}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Candidate) GetFundingOutpoint() string {
@@ -1940,7 +2011,7 @@ type Invoice struct {
 
 func (x *Invoice) Reset() {
 	*x = Invoice{}
-	mi := &file_spliced_v1_types_proto_msgTypes[14]
+	mi := &file_spliced_v1_types_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1952,7 +2023,7 @@ func (x *Invoice) String() string {
 func (*Invoice) ProtoMessage() {}
 
 func (x *Invoice) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[14]
+	mi := &file_spliced_v1_types_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1965,7 +2036,7 @@ func (x *Invoice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invoice.ProtoReflect.Descriptor instead.
 func (*Invoice) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{14}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Invoice) GetText() string {
@@ -2087,7 +2158,7 @@ type Payment struct {
 
 func (x *Payment) Reset() {
 	*x = Payment{}
-	mi := &file_spliced_v1_types_proto_msgTypes[15]
+	mi := &file_spliced_v1_types_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2099,7 +2170,7 @@ func (x *Payment) String() string {
 func (*Payment) ProtoMessage() {}
 
 func (x *Payment) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[15]
+	mi := &file_spliced_v1_types_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2112,7 +2183,7 @@ func (x *Payment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment.ProtoReflect.Descriptor instead.
 func (*Payment) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{15}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Payment) GetIdempotencyKey() string {
@@ -2209,7 +2280,7 @@ type Splice struct {
 
 func (x *Splice) Reset() {
 	*x = Splice{}
-	mi := &file_spliced_v1_types_proto_msgTypes[16]
+	mi := &file_spliced_v1_types_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2221,7 +2292,7 @@ func (x *Splice) String() string {
 func (*Splice) ProtoMessage() {}
 
 func (x *Splice) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[16]
+	mi := &file_spliced_v1_types_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2234,7 +2305,7 @@ func (x *Splice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Splice.ProtoReflect.Descriptor instead.
 func (*Splice) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{16}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Splice) GetIdempotencyKey() string {
@@ -2333,7 +2404,7 @@ type Settlement struct {
 
 func (x *Settlement) Reset() {
 	*x = Settlement{}
-	mi := &file_spliced_v1_types_proto_msgTypes[17]
+	mi := &file_spliced_v1_types_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2345,7 +2416,7 @@ func (x *Settlement) String() string {
 func (*Settlement) ProtoMessage() {}
 
 func (x *Settlement) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[17]
+	mi := &file_spliced_v1_types_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2358,7 +2429,7 @@ func (x *Settlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
 func (*Settlement) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{17}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Settlement) GetSettlementId() uint64 {
@@ -2451,7 +2522,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_spliced_v1_types_proto_msgTypes[18]
+	mi := &file_spliced_v1_types_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2463,7 +2534,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[18]
+	mi := &file_spliced_v1_types_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2476,7 +2547,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{18}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Member) GetChannel() string {
@@ -2520,7 +2591,7 @@ type SettlementTransaction struct {
 
 func (x *SettlementTransaction) Reset() {
 	*x = SettlementTransaction{}
-	mi := &file_spliced_v1_types_proto_msgTypes[19]
+	mi := &file_spliced_v1_types_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2532,7 +2603,7 @@ func (x *SettlementTransaction) String() string {
 func (*SettlementTransaction) ProtoMessage() {}
 
 func (x *SettlementTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[19]
+	mi := &file_spliced_v1_types_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2545,7 +2616,7 @@ func (x *SettlementTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettlementTransaction.ProtoReflect.Descriptor instead.
 func (*SettlementTransaction) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{19}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SettlementTransaction) GetTxid() string {
@@ -2629,6 +2700,7 @@ type Event struct {
 	//	*Event_Deposit
 	//	*Event_Shortfall
 	//	*Event_Announced
+	//	*Event_Rebalance
 	Subject       isEvent_Subject `protobuf_oneof:"subject"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2636,7 +2708,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_spliced_v1_types_proto_msgTypes[20]
+	mi := &file_spliced_v1_types_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2648,7 +2720,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[20]
+	mi := &file_spliced_v1_types_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2661,7 +2733,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{20}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Event) GetAt() *timestamppb.Timestamp {
@@ -2768,6 +2840,15 @@ func (x *Event) GetAnnounced() *Announced {
 	return nil
 }
 
+func (x *Event) GetRebalance() *Rebalance {
+	if x != nil {
+		if x, ok := x.Subject.(*Event_Rebalance); ok {
+			return x.Rebalance
+		}
+	}
+	return nil
+}
+
 type isEvent_Subject interface {
 	isEvent_Subject()
 }
@@ -2812,6 +2893,10 @@ type Event_Announced struct {
 	Announced *Announced `protobuf:"bytes,20,opt,name=announced,proto3,oneof"`
 }
 
+type Event_Rebalance struct {
+	Rebalance *Rebalance `protobuf:"bytes,21,opt,name=rebalance,proto3,oneof"`
+}
+
 func (*Event_Channel) isEvent_Subject() {}
 
 func (*Event_Splice) isEvent_Subject() {}
@@ -2832,6 +2917,8 @@ func (*Event_Shortfall) isEvent_Subject() {}
 
 func (*Event_Announced) isEvent_Subject() {}
 
+func (*Event_Rebalance) isEvent_Subject() {}
+
 // Resized says that a splice has locked, whichever end asked for it.
 type Resized struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -2847,7 +2934,7 @@ type Resized struct {
 
 func (x *Resized) Reset() {
 	*x = Resized{}
-	mi := &file_spliced_v1_types_proto_msgTypes[21]
+	mi := &file_spliced_v1_types_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2859,7 +2946,7 @@ func (x *Resized) String() string {
 func (*Resized) ProtoMessage() {}
 
 func (x *Resized) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[21]
+	mi := &file_spliced_v1_types_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2872,7 +2959,7 @@ func (x *Resized) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resized.ProtoReflect.Descriptor instead.
 func (*Resized) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{21}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Resized) GetChannel() string {
@@ -2934,7 +3021,7 @@ type Shortfall struct {
 
 func (x *Shortfall) Reset() {
 	*x = Shortfall{}
-	mi := &file_spliced_v1_types_proto_msgTypes[22]
+	mi := &file_spliced_v1_types_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2946,7 +3033,7 @@ func (x *Shortfall) String() string {
 func (*Shortfall) ProtoMessage() {}
 
 func (x *Shortfall) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[22]
+	mi := &file_spliced_v1_types_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2959,7 +3046,7 @@ func (x *Shortfall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shortfall.ProtoReflect.Descriptor instead.
 func (*Shortfall) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{22}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Shortfall) GetNodeId() string {
@@ -3016,7 +3103,7 @@ type Wake struct {
 
 func (x *Wake) Reset() {
 	*x = Wake{}
-	mi := &file_spliced_v1_types_proto_msgTypes[23]
+	mi := &file_spliced_v1_types_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3028,7 +3115,7 @@ func (x *Wake) String() string {
 func (*Wake) ProtoMessage() {}
 
 func (x *Wake) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_types_proto_msgTypes[23]
+	mi := &file_spliced_v1_types_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3041,7 +3128,7 @@ func (x *Wake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wake.ProtoReflect.Descriptor instead.
 func (*Wake) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_types_proto_rawDescGZIP(), []int{23}
+	return file_spliced_v1_types_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Wake) GetNodeId() string {
@@ -3208,7 +3295,13 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\bdisabled\x18\x03 \x01(\bR\bdisabled\x12*\n" +
 	"\x06policy\x18\x04 \x01(\v2\x12.spliced.v1.PolicyR\x06policy\x127\n" +
 	"\rchosen_policy\x18\x05 \x01(\v2\x12.spliced.v1.PolicyR\fchosenPolicy\x12F\n" +
-	"\x11policy_changes_at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x0fpolicyChangesAt\"\xb0\x01\n" +
+	"\x11policy_changes_at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x0fpolicyChangesAt\"w\n" +
+	"\tRebalance\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x18\n" +
+	"\achannel\x18\x02 \x01(\tR\achannel\x12\x1d\n" +
+	"\n" +
+	"amount_sat\x18\x03 \x01(\x03R\tamountSat\x12\x18\n" +
+	"\arefusal\x18\x04 \x01(\tR\arefusal\"\xb0\x01\n" +
 	"\tAnnounced\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\tR\x06nodeId\x12(\n" +
@@ -3322,7 +3415,7 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"child_txid\x18\a \x01(\tR\tchildTxid\x12\"\n" +
 	"\rchild_fee_sat\x18\b \x01(\x03R\vchildFeeSat\x12\x1e\n" +
-	"\vhub_fee_sat\x18\t \x01(\x03R\thubFeeSat\"\xb1\x04\n" +
+	"\vhub_fee_sat\x18\t \x01(\x03R\thubFeeSat\"\xe8\x04\n" +
 	"\x05Event\x12*\n" +
 	"\x02at\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x02at\x12/\n" +
 	"\achannel\x18\x02 \x01(\v2\x13.spliced.v1.ChannelH\x00R\achannel\x12,\n" +
@@ -3336,7 +3429,8 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\x04wake\x18\b \x01(\v2\x10.spliced.v1.WakeH\x00R\x04wake\x12/\n" +
 	"\adeposit\x18\f \x01(\v2\x13.spliced.v1.DepositH\x00R\adeposit\x125\n" +
 	"\tshortfall\x18\r \x01(\v2\x15.spliced.v1.ShortfallH\x00R\tshortfall\x125\n" +
-	"\tannounced\x18\x14 \x01(\v2\x15.spliced.v1.AnnouncedH\x00R\tannouncedB\t\n" +
+	"\tannounced\x18\x14 \x01(\v2\x15.spliced.v1.AnnouncedH\x00R\tannounced\x125\n" +
+	"\trebalance\x18\x15 \x01(\v2\x15.spliced.v1.RebalanceH\x00R\trebalanceB\t\n" +
 	"\asubject\"\xc9\x01\n" +
 	"\aResized\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x17\n" +
@@ -3430,7 +3524,7 @@ func file_spliced_v1_types_proto_rawDescGZIP() []byte {
 }
 
 var file_spliced_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_spliced_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_spliced_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_spliced_v1_types_proto_goTypes = []any{
 	(ChannelStatus)(0),            // 0: spliced.v1.ChannelStatus
 	(InvoiceStatus)(0),            // 1: spliced.v1.InvoiceStatus
@@ -3450,69 +3544,71 @@ var file_spliced_v1_types_proto_goTypes = []any{
 	(*Hint)(nil),                  // 15: spliced.v1.Hint
 	(*Channel)(nil),               // 16: spliced.v1.Channel
 	(*ChannelRouting)(nil),        // 17: spliced.v1.ChannelRouting
-	(*Announced)(nil),             // 18: spliced.v1.Announced
-	(*SpliceRequest)(nil),         // 19: spliced.v1.SpliceRequest
-	(*Candidate)(nil),             // 20: spliced.v1.Candidate
-	(*Invoice)(nil),               // 21: spliced.v1.Invoice
-	(*Payment)(nil),               // 22: spliced.v1.Payment
-	(*Splice)(nil),                // 23: spliced.v1.Splice
-	(*Settlement)(nil),            // 24: spliced.v1.Settlement
-	(*Member)(nil),                // 25: spliced.v1.Member
-	(*SettlementTransaction)(nil), // 26: spliced.v1.SettlementTransaction
-	(*Event)(nil),                 // 27: spliced.v1.Event
-	(*Resized)(nil),               // 28: spliced.v1.Resized
-	(*Shortfall)(nil),             // 29: spliced.v1.Shortfall
-	(*Wake)(nil),                  // 30: spliced.v1.Wake
-	(*durationpb.Duration)(nil),   // 31: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 32: google.protobuf.Timestamp
+	(*Rebalance)(nil),             // 18: spliced.v1.Rebalance
+	(*Announced)(nil),             // 19: spliced.v1.Announced
+	(*SpliceRequest)(nil),         // 20: spliced.v1.SpliceRequest
+	(*Candidate)(nil),             // 21: spliced.v1.Candidate
+	(*Invoice)(nil),               // 22: spliced.v1.Invoice
+	(*Payment)(nil),               // 23: spliced.v1.Payment
+	(*Splice)(nil),                // 24: spliced.v1.Splice
+	(*Settlement)(nil),            // 25: spliced.v1.Settlement
+	(*Member)(nil),                // 26: spliced.v1.Member
+	(*SettlementTransaction)(nil), // 27: spliced.v1.SettlementTransaction
+	(*Event)(nil),                 // 28: spliced.v1.Event
+	(*Resized)(nil),               // 29: spliced.v1.Resized
+	(*Shortfall)(nil),             // 30: spliced.v1.Shortfall
+	(*Wake)(nil),                  // 31: spliced.v1.Wake
+	(*durationpb.Duration)(nil),   // 32: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 33: google.protobuf.Timestamp
 }
 var file_spliced_v1_types_proto_depIdxs = []int32{
-	31, // 0: spliced.v1.Error.refused_ago:type_name -> google.protobuf.Duration
-	32, // 1: spliced.v1.Transaction.confirmed_at:type_name -> google.protobuf.Timestamp
+	32, // 0: spliced.v1.Error.refused_ago:type_name -> google.protobuf.Duration
+	33, // 1: spliced.v1.Transaction.confirmed_at:type_name -> google.protobuf.Timestamp
 	14, // 2: spliced.v1.Hint.policy:type_name -> spliced.v1.Policy
 	0,  // 3: spliced.v1.Channel.status:type_name -> spliced.v1.ChannelStatus
-	20, // 4: spliced.v1.Channel.candidates:type_name -> spliced.v1.Candidate
+	21, // 4: spliced.v1.Channel.candidates:type_name -> spliced.v1.Candidate
 	15, // 5: spliced.v1.Channel.hint:type_name -> spliced.v1.Hint
-	32, // 6: spliced.v1.Channel.next_settlement_at:type_name -> google.protobuf.Timestamp
+	33, // 6: spliced.v1.Channel.next_settlement_at:type_name -> google.protobuf.Timestamp
 	17, // 7: spliced.v1.Channel.routing:type_name -> spliced.v1.ChannelRouting
 	14, // 8: spliced.v1.ChannelRouting.policy:type_name -> spliced.v1.Policy
 	14, // 9: spliced.v1.ChannelRouting.chosen_policy:type_name -> spliced.v1.Policy
-	32, // 10: spliced.v1.ChannelRouting.policy_changes_at:type_name -> google.protobuf.Timestamp
+	33, // 10: spliced.v1.ChannelRouting.policy_changes_at:type_name -> google.protobuf.Timestamp
 	14, // 11: spliced.v1.Announced.policy:type_name -> spliced.v1.Policy
 	4,  // 12: spliced.v1.SpliceRequest.status:type_name -> spliced.v1.SpliceStatus
-	32, // 13: spliced.v1.SpliceRequest.received_at:type_name -> google.protobuf.Timestamp
+	33, // 13: spliced.v1.SpliceRequest.received_at:type_name -> google.protobuf.Timestamp
 	1,  // 14: spliced.v1.Invoice.status:type_name -> spliced.v1.InvoiceStatus
-	32, // 15: spliced.v1.Invoice.created_at:type_name -> google.protobuf.Timestamp
-	32, // 16: spliced.v1.Invoice.expires_at:type_name -> google.protobuf.Timestamp
-	32, // 17: spliced.v1.Invoice.paid_at:type_name -> google.protobuf.Timestamp
+	33, // 15: spliced.v1.Invoice.created_at:type_name -> google.protobuf.Timestamp
+	33, // 16: spliced.v1.Invoice.expires_at:type_name -> google.protobuf.Timestamp
+	33, // 17: spliced.v1.Invoice.paid_at:type_name -> google.protobuf.Timestamp
 	2,  // 18: spliced.v1.Payment.status:type_name -> spliced.v1.PaymentStatus
 	7,  // 19: spliced.v1.Payment.failure:type_name -> spliced.v1.Error
-	32, // 20: spliced.v1.Payment.created_at:type_name -> google.protobuf.Timestamp
+	33, // 20: spliced.v1.Payment.created_at:type_name -> google.protobuf.Timestamp
 	4,  // 21: spliced.v1.Splice.status:type_name -> spliced.v1.SpliceStatus
-	32, // 22: spliced.v1.Splice.created_at:type_name -> google.protobuf.Timestamp
+	33, // 22: spliced.v1.Splice.created_at:type_name -> google.protobuf.Timestamp
 	5,  // 23: spliced.v1.Settlement.status:type_name -> spliced.v1.SettlementStatus
-	25, // 24: spliced.v1.Settlement.members:type_name -> spliced.v1.Member
-	26, // 25: spliced.v1.Settlement.transactions:type_name -> spliced.v1.SettlementTransaction
-	32, // 26: spliced.v1.Settlement.created_at:type_name -> google.protobuf.Timestamp
-	32, // 27: spliced.v1.SettlementTransaction.released_at:type_name -> google.protobuf.Timestamp
-	32, // 28: spliced.v1.Event.at:type_name -> google.protobuf.Timestamp
+	26, // 24: spliced.v1.Settlement.members:type_name -> spliced.v1.Member
+	27, // 25: spliced.v1.Settlement.transactions:type_name -> spliced.v1.SettlementTransaction
+	33, // 26: spliced.v1.Settlement.created_at:type_name -> google.protobuf.Timestamp
+	33, // 27: spliced.v1.SettlementTransaction.released_at:type_name -> google.protobuf.Timestamp
+	33, // 28: spliced.v1.Event.at:type_name -> google.protobuf.Timestamp
 	16, // 29: spliced.v1.Event.channel:type_name -> spliced.v1.Channel
-	23, // 30: spliced.v1.Event.splice:type_name -> spliced.v1.Splice
-	24, // 31: spliced.v1.Event.settlement:type_name -> spliced.v1.Settlement
-	21, // 32: spliced.v1.Event.invoice:type_name -> spliced.v1.Invoice
-	22, // 33: spliced.v1.Event.payment:type_name -> spliced.v1.Payment
-	28, // 34: spliced.v1.Event.resized:type_name -> spliced.v1.Resized
-	30, // 35: spliced.v1.Event.wake:type_name -> spliced.v1.Wake
+	24, // 30: spliced.v1.Event.splice:type_name -> spliced.v1.Splice
+	25, // 31: spliced.v1.Event.settlement:type_name -> spliced.v1.Settlement
+	22, // 32: spliced.v1.Event.invoice:type_name -> spliced.v1.Invoice
+	23, // 33: spliced.v1.Event.payment:type_name -> spliced.v1.Payment
+	29, // 34: spliced.v1.Event.resized:type_name -> spliced.v1.Resized
+	31, // 35: spliced.v1.Event.wake:type_name -> spliced.v1.Wake
 	12, // 36: spliced.v1.Event.deposit:type_name -> spliced.v1.Deposit
-	29, // 37: spliced.v1.Event.shortfall:type_name -> spliced.v1.Shortfall
-	18, // 38: spliced.v1.Event.announced:type_name -> spliced.v1.Announced
-	32, // 39: spliced.v1.Wake.until:type_name -> google.protobuf.Timestamp
-	6,  // 40: spliced.v1.Wake.reason:type_name -> spliced.v1.WakeReason
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	30, // 37: spliced.v1.Event.shortfall:type_name -> spliced.v1.Shortfall
+	19, // 38: spliced.v1.Event.announced:type_name -> spliced.v1.Announced
+	18, // 39: spliced.v1.Event.rebalance:type_name -> spliced.v1.Rebalance
+	33, // 40: spliced.v1.Wake.until:type_name -> google.protobuf.Timestamp
+	6,  // 41: spliced.v1.Wake.reason:type_name -> spliced.v1.WakeReason
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_spliced_v1_types_proto_init() }
@@ -3520,7 +3616,7 @@ func file_spliced_v1_types_proto_init() {
 	if File_spliced_v1_types_proto != nil {
 		return
 	}
-	file_spliced_v1_types_proto_msgTypes[20].OneofWrappers = []any{
+	file_spliced_v1_types_proto_msgTypes[21].OneofWrappers = []any{
 		(*Event_Channel)(nil),
 		(*Event_Splice)(nil),
 		(*Event_Settlement)(nil),
@@ -3531,6 +3627,7 @@ func file_spliced_v1_types_proto_init() {
 		(*Event_Deposit)(nil),
 		(*Event_Shortfall)(nil),
 		(*Event_Announced)(nil),
+		(*Event_Rebalance)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3538,7 +3635,7 @@ func file_spliced_v1_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_spliced_v1_types_proto_rawDesc), len(file_spliced_v1_types_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
