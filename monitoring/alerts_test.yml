@@ -20,6 +20,7 @@ tests:
       - { series: 'spliced_wallet_balance_sat{job="spliced",instance="a",kind="anchor_reserve"}', values: 1000000x60 400000x180 }
       - { series: 'spliced_stranger_limit_sat{job="spliced",instance="a"}', values: 10000000x240 }
       - { series: 'spliced_stranger_stake_sat{job="spliced",instance="a"}', values: 7000000x60 9000000x180 }
+      - { series: 'spliced_routing_peer_channels{job="spliced",instance="a",node_id="02"}', values: 2x60 1x180 }
       - { series: 'spliced_wallet_free_coins{job="spliced",instance="a"}', values: 16x60 0x180 }
       - { series: 'spliced_settlement_age_seconds{job="spliced",instance="a",stage="preparing"}', values: 20x60 0x180 }
       - { series: 'spliced_settlement_age_seconds{job="spliced",instance="a",stage="unconfirmed"}', values: 1200+60x240 }
@@ -40,4 +41,4 @@ tests:
         exp_samples: [{ labels: "{}", value: 0 }]
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 230m
-        exp_samples: [{ labels: "{}", value: 20 }]
+        exp_samples: [{ labels: "{}", value: 21 }]

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -29,6 +30,8 @@ type Offer struct {
 	Origin []byte `cbor:"10,keyasint"`
 	// Age is how long ago a payment of ours was first tried. It is neither stored nor mailed.
 	Age time.Duration `cbor:"-"`
+	// Next is what the onion of a payment of ours asks of the peer. It is neither stored nor mailed.
+	Next lnwire.NextHop `cbor:"-"`
 	// Quota is set for a forward from a public channel that is short of room. It is how many HTLCs from that channel
 	// the payee may hold, and such a forward does not wait for a payee that is asleep.
 	Quota uint16 `cbor:"15,keyasint,omitzero"`
@@ -47,6 +50,8 @@ type Incoming struct {
 	Onion   []byte
 	// Refuse has it failed as temporary: it is over the dust cap, or the channel is closing.
 	Refuse bool
+	// Asked says that its payer asks before each payment, and so has been refused already if the next channel is full.
+	Asked bool
 	// Quota is as in an Offer.
 	Quota uint16
 	// Oversized says that it is refused for its amount alone, so that waiting would not help.

@@ -106,7 +106,10 @@ func (sw *Switch) onward(from upstream, in *htlc.Incoming, layer onion.Layer, p 
 // forward is offer for an HTLC that passes through.
 func (sw *Switch) forward(from upstream, in *htlc.Incoming, layer onion.Layer, p *onion.Payload) *op.Error {
 	o := sw.onward(from, in, layer, p, sw.draft.origin[:])
-	if sw.sheds(&o) {
+	if !in.Asked && sw.Sheds(o.Channel, o.Amount) {
+		if sw.cfg.Shed != nil {
+			sw.cfg.Shed(in.Channel)
+		}
 		return errChannelFull
 	}
 	to := sw.shardOfOffer(o.Channel, ln.NodeID{})

@@ -31,7 +31,9 @@ type lane struct {
 	Size    int        `cbor:"2,keyasint"`
 }
 
-func laneOf(o *htlc.Offer) lane { return lane{o.Channel, bits.Len64(uint64(o.Amount))} }
+func laneOf(channel ln.ShortID, amount ln.Msat) lane {
+	return lane{channel, bits.Len64(uint64(amount))}
+}
 
 // laneFull is the letter that says how many of a lane's payments to send on.
 type laneFull struct {
@@ -72,12 +74,12 @@ func (sw *Switch) countOffer(o *htlc.Offer, refusal *op.Error) {
 	if !busy && len(f.own) == 0 {
 		return
 	}
-	l := f.own[laneOf(o)]
+	l := f.own[laneOf(o.Channel, o.Amount)]
 	if l == nil && busy {
 		if f.own == nil {
 			f.own = map[lane]*ownLane{}
 		}
-		l = &ownLane{laneFull: laneFull{laneOf(o), wholeShare}, due: sw.env.Now().Add(fullPeriod)}
+		l = &ownLane{laneFull: laneFull{laneOf(o.Channel, o.Amount), wholeShare}, due: sw.env.Now().Add(fullPeriod)}
 		f.own[l.Lane], f.queue = l, append(f.queue, l)
 	}
 	switch {
@@ -133,11 +135,14 @@ func (sw *Switch) hearOfFullLane(l *laneFull) {
 	sw.full.others[l.Lane] = otherLane{l.Share, sw.env.Now()}
 }
 
-// sheds reports whether to refuse a forward without asking its channel.
-func (sw *Switch) sheds(o *htlc.Offer) bool {
-	if len(sw.full.others) == 0 {
+// Shedding reports whether any channel has lately been full.
+func (sw *Switch) Shedding() bool { return len(sw.full.others) > 0 }
+
+// Sheds decides whether to refuse a forward without asking its channel.
+func (sw *Switch) Sheds(channel ln.ShortID, amount ln.Msat) bool {
+	if !sw.Shedding() {
 		return false
 	}
-	l, full := sw.full.others[laneOf(o)]
+	l, full := sw.full.others[laneOf(sw.aliasOf(channel), amount)]
 	return full && !l.lapsed(sw.env.Now()) && int(sw.env.Rand().Uint64()%wholeShare) >= l.share
 }

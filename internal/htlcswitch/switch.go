@@ -97,6 +97,8 @@ type Config struct {
 	Routes       route.Finder
 	RoutingPeers []ln.NodeID
 	Trampoline   ln.Policy
+	// Shed, if set, is told the incoming channel of each forward that is refused for a full channel without asking it.
+	Shed func(ln.ShortID)
 	// Imprint changes when the node's one disk has been copied.
 	Imprint uint64
 	// FinalDelta is that of an invoice which names none. Zero means DefaultFinalDelta.

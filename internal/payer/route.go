@@ -76,14 +76,18 @@ func (r Route) walk(amount ln.Msat, expiry uint32, visit func(hop int, amount ln
 // is built here. The secrets are needed to read a failure.
 func (r Route) Offer(env group.Env, to *Recipient, amount ln.Msat) (*htlc.Offer, []onion.Secret, *op.Error) {
 	hops := make([]onion.Hop, len(r.Hops)+1)
+	var next lnwire.NextHop
 	sent, expiry, refusal := r.walk(amount, to.Expiry, func(i int, amount ln.Msat, expiry uint32) {
+		if i == 0 {
+			next = lnwire.NextHop{Channel: r.Hops[0].Channel, Amount: amount}
+		}
 		payload := onion.Payload{Amount: amount, Expiry: expiry, Channel: &r.Hops[i].Channel}
 		hops[i] = onion.Hop{Node: r.Hops[i].Node, Payload: payload.Encode()}
 	})
 	if refusal != nil {
 		return nil, nil, refusal
 	}
-	o := &htlc.Offer{Channel: r.Channel, Peer: r.Node(0), Amount: sent, Hash: to.Hash, Expiry: expiry}
+	o := &htlc.Offer{Channel: r.Channel, Peer: r.Node(0), Amount: sent, Hash: to.Hash, Expiry: expiry, Next: next}
 
 	var secrets []onion.Secret
 	var err error

@@ -6,6 +6,7 @@ import (
 
 	"harborlane.example/spliced/internal/groups/shard/admission"
 	"harborlane.example/spliced/internal/groups/shard/service"
+	"harborlane.example/spliced/internal/htlcswitch"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/peer"
@@ -34,16 +35,19 @@ type payer struct {
 	waited int
 	// throttled says that it has been told to send no payments.
 	throttled bool
+	// asksFirst says that it has been told to ask because of a full channel.
+	asksFirst bool
 }
 
 // admitter is the service that applies the machine's admission control to a hub's peers. Those that know how are
 // told to ask before each payment. The others' HTLCs wait unread, since an HTLC can be failed only after two commitments.
 type admitter struct {
 	*host
-	intake *intake
-	client *admission.Client
-	status admission.Status
-	report admission.Report
+	intake     *intake
+	htlcSwitch *htlcswitch.Switch
+	client     *admission.Client
+	status     admission.Status
+	report     admission.Report
 	// undecided counts the requests that the controller has.
 	undecided int
 	probed    time.Time
@@ -143,6 +147,10 @@ func (s *admitter) request(r *remote, request *admission.Request) {
 
 func (s *admitter) asked(from ln.NodeID, m *lnwire.AdmissionRequest) {
 	r := s.peers[from]
+	if s.nextIsFull(r, m) {
+		s.reply(r, m.Request, fullRetryAfter)
+		return
+	}
 	// Grants that can never be used would take the place of payments.
 	if !r.vouched || s.allowed(r, 1) == 0 {
 		s.reply(r, m.Request, s.status.RetryAfter)
@@ -183,7 +191,7 @@ func (s *admitter) exchange() (due time.Time) {
 func (s *admitter) announce() {
 	news := &lnwire.Overload{Active: s.status.Limiting}
 	for _, r := range s.connected {
-		if r.asks() {
+		if r.asks() && !r.payer.asksFirst {
 			r.conn.Out = append(r.conn.Out, news)
 		}
 		s.throttle(r, false)

@@ -93,7 +93,7 @@ func (s *asker) ask(e *entry, o htlc.Offer) *op.Error {
 	r := e.remote
 	p := r.parked[len(r.parked)-1]
 	p.askedOn, p.begun = r.conn, s.shared.Now.Add(-o.Age)
-	r.conn.Out = append(r.conn.Out, &lnwire.AdmissionRequest{Request: p.serial, AgeMs: uint32(min(o.Age.Milliseconds(), math.MaxUint32))})
+	r.conn.Out = append(r.conn.Out, &lnwire.AdmissionRequest{Request: p.serial, Next: o.Next, AgeMs: uint32(min(o.Age.Milliseconds(), math.MaxUint32))})
 	s.flush(r)
 	return nil
 }

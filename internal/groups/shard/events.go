@@ -37,7 +37,7 @@ func (s *shard) act(e *entry, event events.Event) {
 	switch ev := event.(type) {
 	case *events.Committed:
 		admitted := s.admitter.committed(e.remote, paymentKey{ev.Channel, ev.ID})
-		ev.Refuse = ev.Refuse || !admitted
+		ev.Refuse, ev.Asked = ev.Refuse || !admitted, e.remote.payer.asksFirst
 		ev.Inherited = e.Doubts.Inherited(ev.ID)
 		ev.Abandoned = e.Doubts.Abandoned(ev.ID) || s.stopping && !ev.Inherited
 		s.committed = append(s.committed, htlc.Incoming(*ev))

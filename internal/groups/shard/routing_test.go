@@ -194,3 +194,42 @@ func TestANamedMerchantsChannelHoldsManySmallPayments(t *testing.T) {
 		require.Equal(t, want, e.View().HTLCs)
 	}
 }
+
+func TestAPayerThatHasMetAFullChannelIsRefusedBeforeItSends(t *testing.T) {
+	t.Parallel()
+	w, _, phones := rig.Star(t, 1, 2, rig.Options{Shards: 4, AnchorReserve: 2_000_000})
+	w.Burst = true
+	w.Chain.SetFeeRate(ln.SatPerVByte(30))
+	w.Mine(1)
+	w.Advance(2 * time.Second)
+	payer, shop := phones[0], phones[1]
+	var held []*rig.Payment
+	for range 10 {
+		held = append(held, shop.Far.Hold(shop, 10_000_000))
+		w.Run()
+	}
+	// flood returns how many of 50 payments have become HTLCs.
+	flood := func() int {
+		payer.Wire.Sent = nil
+		for range 50 {
+			payer.Pay(shop, 10_000_000).Fails(op.Busy)
+			w.Advance(5 * time.Millisecond)
+		}
+		return len(rig.Sent[*lnwire.UpdateAddHTLC](payer.Out))
+	}
+	require.Equal(t, 50, flood())
+	flood()
+	flood()
+	require.Less(t, flood(), 15)
+	payer.Pay(shop, 100_000_000).Succeeds()
+
+	for _, p := range held {
+		p.Settle()
+	}
+	w.Advance(2 * time.Second)
+	payer.Pay(shop, 10_000_000).Succeeds()
+	payer.Pay(shop, 10_000_000).Succeeds()
+	payer.Wire.Sent = nil
+	payer.Pay(shop, 10_000_000).Succeeds()
+	require.Empty(t, rig.Sent[*lnwire.AdmissionRequest](payer.Out))
+}

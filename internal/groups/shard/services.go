@@ -35,7 +35,7 @@ type sideJobs struct {
 func (s *shard) makeServices() {
 	h := &s.host
 	s.sideJobs = sideJobs{
-		admitter:   admitter{host: h, intake: &s.intake},
+		admitter:   admitter{host: h, intake: &s.intake, htlcSwitch: s.htlcSwitch},
 		asker:      asker{host: h, parking: &s.parking, htlcSwitch: s.htlcSwitch},
 		liveness:   liveness{host: h},
 		parking:    parking{host: h, liveness: &s.liveness, htlcSwitch: s.htlcSwitch},

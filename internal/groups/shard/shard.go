@@ -98,7 +98,7 @@ func Start(cfg Config) group.Start {
 		}
 		s.htlcSwitch = htlcswitch.New(env, s.box, (*links)(s), htlcswitch.Config{
 			Ring: cfg.Ring, Shards: cfg.Shards, Chain: s.shared.Chain, Policy: cfg.Policy, FinalDelta: cfg.Deadlines.Claim, Observer: cfg.Observer, Log: cfg.Log,
-			Imprint: cfg.Disk.Imprint, Refusals: s.refusals, Feed: s.feed, Meter: s.meter, ShortOfSpace: cfg.ShortOfSpace, DateUnknown: cfg.DateUnknown, Forwards: cfg.forwards(),
+			Shed: s.admitter.askFirst, Imprint: cfg.Disk.Imprint, Refusals: s.refusals, Feed: s.feed, Meter: s.meter, ShortOfSpace: cfg.ShortOfSpace, DateUnknown: cfg.DateUnknown, Forwards: cfg.forwards(),
 			Hub: cfg.Coordinator, Routes: cfg.Routes, RoutingPeers: cfg.Named.Routing(), Trampoline: cfg.Trampoline,
 		})
 		s.shared.Policies, s.shared.Named, s.shared.DateUnknown = s.htlcSwitch.Policies(), cfg.Named, cfg.DateUnknown

@@ -21,39 +21,26 @@ func TestLNDsChannelHoldsHundredsOfPayments(t *testing.T) {
 		sat, held int
 	}{{byHub, 50_000, 483}, {byHub, 3000, 333}, {byPeer, 50_000, 232}} {
 		t.Run(fmt.Sprint(c.from, " pays ", c.sat), func(t *testing.T) {
-			start := lightningDaemon(t, "--protocol.wumbo-channels")
+			start := lightningDaemon(t, "--protocol.wumbo-channels", "--bitcoin.basefee=0", "--bitcoin.feerate=0")
 			t.Parallel()
 			w := clitest.NewWorld(t)
 			w.Sim.SetFeeRate(ln.SatPerVByte(50))
-			peer, hub := start(w).(*lnd), w.InitNode("hub", 1, "--hub", "--listen", clitest.FreeAddrs(1), "--shards", fmt.Sprint(shards))[0]
-			(&line{World: w, hub: hub, machines: []*clitest.Machine{hub}}).name(peer, false)
-			clitest.Start(hub)
-			hub.Fund(200_000_000)
-			w.Mine(3, hub)
-			w.Until("lnd has the tip", func() bool { return peer.height() == w.Height() })
-			opened := clitest.Answer[pb.OpenChannelsResponse](hub, "open", idOf(peer), "1btc", "--push", "0.5btc")
-			w.Broadcast(opened.Txid)
-			w.Mine(6, hub)
-			id := hub.Channel(opened.Channels[0]).ChannelId
-			w.Until("the channel is open", func() bool { return peer.channels()[id].online && clitest.AtRest(hub.Channel(id)) })
-
-			settings, err := config.Dir(hub.Dir).Config()
-			require.NoError(t, err)
-			client := api.NewClient("http://"+settings.API.Listen, hub.Read("token"), nil)
+			peer := start(w).(*lnd)
+			hub, id := wideChannel(peer, "hub", 2_000_000)
+			payer, payee := clientOf(hub), clientOf(hub)
+			if c.from == byHub {
+				far, _ := wideChannel(peer, "far", 20_000_000)
+				payee = clientOf(far)
+			}
 			for i := range c.held + 10 {
-				hash, msat := ln.Preimage{byte(i), byte(i >> 8)}.Hash(), int64(c.sat)*1000
-				if c.from == byPeer {
-					made, err := client.CreateInvoice(t.Context(), &pb.CreateInvoiceRequest{PaymentHash: hash.String(), AmountMsat: msat})
-					require.NoError(t, err)
-					background(func() error { return peer.pay(made.Invoice.Text) })
-					continue
-				}
-				var made struct {
-					Text string `json:"payment_request"`
-				}
-				peer.call(&made, "POST /v2/invoices/hodl", object{"hash": hash[:], "value_msat": msat})
+				hash := ln.Preimage{byte(i), byte(i >> 8)}.Hash().String()
+				made, err := payee.CreateInvoice(t.Context(), &pb.CreateInvoiceRequest{PaymentHash: hash, AmountMsat: int64(c.sat) * 1000})
+				require.NoError(t, err)
 				background(func() error {
-					_, err := client.PayInvoice(t.Context(), &pb.PayInvoiceRequest{Invoice: made.Text, IdempotencyKey: hash.String()})
+					if c.from == byPeer {
+						return peer.pay(made.Invoice.Text)
+					}
+					_, err := payer.PayInvoice(t.Context(), &pb.PayInvoiceRequest{Invoice: made.Invoice.Text, IdempotencyKey: hash})
 					return err
 				})
 			}
@@ -61,4 +48,28 @@ func TestLNDsChannelHoldsHundredsOfPayments(t *testing.T) {
 			require.EqualValues(t, c.held*c.sat*1000, hub.Channel(id).InFlightMsat)
 		})
 	}
+}
+
+// wideChannel starts a hub, which opens a channel of 1 BTC to lnd.
+func wideChannel(peer *lnd, name string, risk int) (hub *clitest.Machine, channel string) {
+	w := peer.World
+	hub = w.InitNode(name, 1, "--hub", "--listen", clitest.FreeAddrs(1), "--shards", fmt.Sprint(shards))[0]
+	(&line{World: w, hub: hub, machines: []*clitest.Machine{hub}}).name(peer, false)
+	hub.Edit("spliced.toml", "[settlement]", fmt.Sprintf("risk_sat = %d\n[settlement]", risk))
+	clitest.Start(hub)
+	hub.Fund(200_000_000)
+	w.Mine(3, hub)
+	w.Until("lnd has the tip", func() bool { return peer.height() == w.Height() })
+	opened := clitest.Answer[pb.OpenChannelsResponse](hub, "open", idOf(peer), "1btc", "--push", "0.5btc")
+	w.Broadcast(opened.Txid)
+	w.Mine(6, hub)
+	channel = hub.Channel(opened.Channels[0]).ChannelId
+	w.Until("the channel is open", func() bool { return peer.channels()[channel].online && clitest.AtRest(hub.Channel(channel)) })
+	return hub, channel
+}
+
+func clientOf(m *clitest.Machine) api.Client {
+	settings, err := config.Dir(m.Dir).Config()
+	require.NoError(m, err)
+	return api.NewClient("http://"+settings.API.Listen, m.Read("token"), nil)
 }
