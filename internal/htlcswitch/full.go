@@ -93,6 +93,8 @@ func (sw *Switch) countOffer(o *htlc.Offer, refusal *op.Error) {
 // adjust aims at a quarter more payments than the channel takes, so that it stays full.
 func (l *ownLane) adjust(shards int) {
 	switch {
+	case l.refused+l.taken == 0:
+		l.Share = wholeShare
 	case l.refused == 0:
 		l.Share *= 2
 	case l.Share < wholeShare || l.refused >= max(leastRefusals, shards):
@@ -102,8 +104,8 @@ func (l *ownLane) adjust(shards int) {
 	l.Share, l.taken, l.refused = min(max(l.Share, leastShare), wholeShare), 0, 0
 }
 
-// tellFullLanes ends the periods that are over. It needs no Step of its own, since a share that is not renewed lapses.
-func (sw *Switch) tellFullLanes() {
+// tellFullLanes ends the periods that are over. It returns when it next has a share to renew, or the zero time.
+func (sw *Switch) tellFullLanes() (wake time.Time) {
 	f, now := &sw.full, sw.env.Now()
 	for len(f.queue) > 0 && (!now.Before(f.queue[0].due) || f.queue[0].due.Sub(now) > fullPeriod) {
 		l, was := f.queue[0], f.queue[0].Share
@@ -124,11 +126,19 @@ func (sw *Switch) tellFullLanes() {
 		}
 	}
 	maps.DeleteFunc(f.others, func(_ lane, l otherLane) bool { return l.lapsed(now) })
+	if len(f.queue) > 0 && sw.Shedding() {
+		return f.queue[0].due
+	}
+	return wake
 }
 
 func (l otherLane) lapsed(now time.Time) bool { return now.Sub(l.heard).Abs() > fullLife }
 
 func (sw *Switch) hearOfFullLane(l *laneFull) {
+	if l.Share == wholeShare {
+		delete(sw.full.others, l.Lane)
+		return
+	}
 	if sw.full.others == nil {
 		sw.full.others = map[lane]otherLane{}
 	}

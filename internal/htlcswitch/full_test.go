@@ -36,7 +36,7 @@ func TestPaymentsForAFullChannelAreRefusedWhereTheyArrive(t *testing.T) {
 	n.pass(2 * fullLife)
 	for range 20 {
 		pay, _ := payee.bill(nil, channel.hint())
-		require.Equal(t, "succeeded", payer.pay(pay), "a share that is not renewed lapses")
+		require.Equal(t, "succeeded", payer.pay(pay), "the shedding has ended")
 	}
 }
 

@@ -232,11 +232,11 @@ func (sw *Switch) Call(c *group.Call) bool {
 // Tick runs once in each Step, before the mail is flushed. It returns when it next needs one.
 func (sw *Switch) Tick() (wake time.Time) {
 	sw.expireInvoices()
-	sw.tellFullLanes()
 	sw.reviewSome()
 	sw.seekOrphans()
 	sw.carrier.tick()
 	wake = group.Sooner(sw.payer.Tick(), sw.expiryWake())
+	wake = group.Sooner(wake, sw.tellFullLanes())
 	return group.Sooner(group.Sooner(sw.timeOutSets(), sw.timeOutSettlings()), wake)
 }
 
