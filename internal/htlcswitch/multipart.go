@@ -115,7 +115,7 @@ func (h *payerHost) ExpiryDelta() uint16 { return h.policies.LeastExpiryDelta(h.
 func (h *payerHost) Offer(o *htlc.Offer) *op.Error {
 	sw := (*Switch)(h)
 	if !htlc.IsForward(o.Origin) && !o.Doubtful {
-		if err := sw.barred(payer.Route{Channel: o.Channel, Payee: o.Peer}, 0); err != nil {
+		if err := sw.barred(payer.Route{Channel: o.Channel, Payee: o.Peer}, o.Age); err != nil {
 			return err
 		}
 	}

@@ -180,6 +180,7 @@ func (sw *Switch) tryRoutes(p *payment, routes []hinted) {
 		if order != nil {
 			p.Fee, p.Flight.Secrets, p.Flight.FinalExpiry = 0, nil, order.To.Expiry
 			sw.env.Put(hashKey(keyspace.Payments, p.Hash), codec.Marshal(p))
+			order.Age = sw.age(p)
 			sw.payer.Pay(order)
 			return
 		}

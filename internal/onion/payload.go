@@ -75,9 +75,9 @@ func (p *Payload) layout(c *lnwire.Coder, room *ln.ShortID) error {
 }
 
 func layoutTerms(c *lnwire.Coder, amount *ln.Msat, expiry *uint32) {
-	require(c, 2, "amt_to_forward")
+	requireRecord(c, 2, "amt_to_forward")
 	c.TMsat("amt_to_forward", amount)
-	require(c, 4, "outgoing_cltv_value")
+	requireRecord(c, 4, "outgoing_cltv_value")
 	c.TU32(expiry)
 }
 

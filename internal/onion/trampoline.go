@@ -42,9 +42,9 @@ func DecodeTrampolinePayload(data []byte) (*TrampolinePayload, error) {
 
 func (p *TrampolinePayload) layout(c *lnwire.Coder) error {
 	layoutTerms(c, &p.Amount, &p.Expiry)
-	require(c, 8, "payment_data")
+	requireRecord(c, 8, "payment_data")
 	p.Payment.layout(c)
-	require(c, 14, "outgoing_node_id")
+	requireRecord(c, 14, "outgoing_node_id")
 	c.Fixed(p.Payee[:])
 	if c.Record(16, len(p.Metadata) > 0) {
 		c.Rest(&p.Metadata)
@@ -59,7 +59,7 @@ func (p *TrampolinePayload) layout(c *lnwire.Coder) error {
 	return err
 }
 
-func require(c *lnwire.Coder, record uint64, name string) {
+func requireRecord(c *lnwire.Coder, record uint64, name string) {
 	if !c.Record(record, true) {
 		c.Fail(errors.New(name + " is missing"))
 	}

@@ -99,6 +99,8 @@ type payment struct {
 	Failed []route.Result `cbor:"11,keyasint,omitempty"`
 	// LeastSlack is the blocks that searches leave before the Horizon, once one of our channels has asked for more than the node's delta.
 	LeastSlack uint32 `cbor:"12,keyasint,omitzero"`
+	// Age is as in an htlc.Offer.
+	Age time.Duration `cbor:"13,keyasint,omitzero"`
 
 	attempts `cbor:"-"`
 	inquiry  inquiry
@@ -154,6 +156,8 @@ type Order struct {
 	Nearby    Nearby
 	// Failure is the most useful one of what has been tried before.
 	Failure *op.Error
+	// Age is as in an htlc.Offer.
+	Age time.Duration
 }
 
 // Pay begins a payment whose hash has none under way. Host.Ended follows.
@@ -161,7 +165,7 @@ func (py *Payer) Pay(o *Order) { py.begin(o.payment()) }
 
 func (o *Order) payment() *payment {
 	return &payment{
-		ID: htlc.PaymentID{Hash: o.To.Hash}, To: o.To, Nearby: o.Nearby, Failure: o.Failure,
+		ID: htlc.PaymentID{Hash: o.To.Hash}, To: o.To, Nearby: o.Nearby, Failure: o.Failure, Age: o.Age,
 		partSet: partSet{Deliver: o.To.Total, Budget: o.To.Total + o.FeeLimit, Horizon: o.MaxExpiry},
 	}
 }

@@ -119,6 +119,7 @@ func (py *Payer) sendPart(p *payment, l leg) (sent bool) {
 		return false
 	}
 	offer.Origin = htlc.Part{Of: p.ID, Number: pt.Number, Amount: offer.Amount, Expiry: offer.Expiry, Horizon: p.Horizon}.Origin()
+	offer.Age = p.Age
 	refusal = py.host.Offer(offer)
 	if refusal != nil {
 		py.partFailed(p, pt, htlc.Outcome{Local: refusal})

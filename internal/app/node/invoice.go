@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
+	"fmt"
 	"slices"
 	"strconv"
 	"time"
@@ -100,14 +101,27 @@ func (n *Node) warnAgain(ctx context.Context, earlier *op.Invoice) string {
 	if len(inv.Hints) == 0 {
 		return unpayable(earlier.Amount, 0, false)
 	}
+	return n.warnOfHints(ctx, earlier.Amount, inv.Hints)
+}
+
+// warnOfHints judges an amount by the channels with the hubs that an invoice names.
+func (n *Node) warnOfHints(ctx context.Context, amount ln.Msat, hints [][]ln.Hop) string {
 	channels, err := n.openChannels(ctx)
 	if err != nil {
 		return "" // the invoice matters more
 	}
+	channels = slices.DeleteFunc(channels, func(c op.Channel) bool {
+		return !slices.ContainsFunc(hints, func(hops []ln.Hop) bool { return hops[0].Node == c.Hint.Node })
+	})
+	var together ln.Msat
 	for _, c := range channels {
-		if slices.ContainsFunc(inv.Hints, func(hops []ln.Hop) bool { return hops[0].Node == c.Hint.Node }) {
-			return unpayable(earlier.Amount, c.Receivable, true)
-		}
+		together += c.Receivable
+	}
+	switch {
+	case len(hints) > 1 && len(channels) > 1 && channels[0].Receivable < amount && amount <= together:
+		return fmt.Sprintf("no channel can receive more than %d msat, so this invoice can be paid only in several parts", channels[0].Receivable)
+	case len(channels) > 0:
+		return unpayable(amount, channels[0].Receivable, true)
 	}
 	return "no channel is open with a hub that this invoice names, so it cannot be paid through one; make another"
 }
@@ -138,6 +152,9 @@ func (n *Node) writeInvoice(ctx context.Context, r *NewInvoice, add *op.AddInvoi
 		}
 	} else if !n.cfg.Coordinator {
 		warning = unpayable(r.Amount, receivable, len(hints) > 0)
+		if warning != "" && len(hints) > 1 {
+			warning = n.warnOfHints(ctx, r.Amount, hints)
+		}
 	}
 	if add.Text, err = inv.Encode(n.ring.NodeKey()); err != nil {
 		return "", op.Errorf(op.Invalid, "cannot write this invoice: %v", err)

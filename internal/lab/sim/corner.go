@@ -29,6 +29,8 @@ type corner struct {
 	absences bool
 	// thieves, if there are any, stage a theft in place of the storm.
 	thieves thieves
+	// network has payments to a far node take the place of the whole run.
+	network bool
 }
 
 // AnyCorner has each seed draw its own corner.
@@ -50,6 +52,7 @@ var corners = []corner{
 	{name: "swarm"},
 	{name: "thieving-hub", thieves: theHub},
 	{name: "thieving-peers", thieves: somePeers},
+	{name: "trampoline", network: true},
 }
 
 // namedCorners are run only by name. To draw them too would change the seeds of AnyCorner that tests have pinned.
@@ -79,6 +82,10 @@ func (w *world) drawCorner() {
 	w.count("seeds in corner " + w.corner.name)
 	if w.corner.thieves != nobody {
 		w.policy.ExpiryDelta = defaultExpiryDelta
+		return
+	}
+	if w.corner.network {
+		w.network, w.pace = &network{world: w}, 1
 		return
 	}
 	extras := w.rand.IntN(3)

@@ -47,6 +47,9 @@ func (k *link) Peer() ln.NodeID { return k.other.ring.NodeID() }
 
 func (k *link) Init() *lnwire.Init {
 	init := &lnwire.Init{Features: lnwire.Offered(), Coordinator: k.other.node == k.hub}
+	if k.network != nil && init.Coordinator {
+		init.Trampoline = trampolinePrice
+	}
 	switch {
 	case k.standard || k.other.standard:
 		init.Features = lnwire.Features(nil).Offer(lnwire.LargeChannels, lnwire.Anchors, lnwire.Quiesce, lnwire.ScidAlias, lnwire.Splice)
@@ -137,6 +140,7 @@ func (k *link) receive(batch [][]byte) {
 		}
 		switch m.(type) {
 		case *lnwire.Init, *lnwire.Ping, *lnwire.Pong, *lnwire.Redirect, *lnwire.Relay, *lnwire.Unknown: // package peer's own
+		case *lnwire.ChannelAnnouncement, *lnwire.NodeAnnouncement: // the graph's
 		default:
 			if k.silenced != nil {
 				k.impersonate(m)

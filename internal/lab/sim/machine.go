@@ -251,6 +251,7 @@ func (l *life) Append(records [][]byte, flushed func()) {
 		l.must(err)
 		l.terms[change.Index] = change.Term
 		l.histories[change.Index].proposed(change)
+		l.network.noteRecord(l, change)
 		w.changes = append(w.changes, change)
 	}
 	if l.hasty {

@@ -77,6 +77,10 @@ func (w *world) backUpAndRollBack() {
 		hub.override()
 	}
 	w.after(w.upTo(10*time.Second), func() {
+		if w.network != nil { // which has payments in flight all the time
+			rollBack()
+			return
+		}
 		for _, n := range w.peers() {
 			w.amidPayments(n, func(*link) { w.after(0, rollBack) })
 		}

@@ -54,6 +54,10 @@ func Run(seed uint64, options Options) (result Result) {
 		}
 	}()
 	w.drawCorner()
+	if w.network != nil {
+		w.network.run()
+		return result
+	}
 	w.drawClimate()
 	w.populate()
 	if options.sabotage != nil {

@@ -88,7 +88,7 @@ func render(text *strings.Builder, v reflect.Value) {
 	case reflect.Array:
 		if id, ok := v.Interface().(fmt.Stringer); ok {
 			text.WriteString(short(id))
-		} else {
+		} else if v.Index(0).CanUint() {
 			text.WriteString(hex.EncodeToString([]byte{byte(v.Index(0).Uint()), byte(v.Index(1).Uint())}))
 		}
 	case reflect.Slice:

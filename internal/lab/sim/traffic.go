@@ -33,8 +33,8 @@ func (w *world) drawClimate() {
 	}
 }
 
-// setUp funds the wallets and opens a channel to every peer, without faults.
-func (w *world) setUp() {
+// fund fills the wallets, and starts the miner.
+func (w *world) fund() {
 	w.miner = miner{gap: func() time.Duration { return 250 * ms }, lag: 20 * ms}
 	w.chain.SetFeeRate(pick[ln.FeeRate](w, 253, 253, 1250))
 	w.survey()
@@ -55,6 +55,11 @@ func (w *world) setUp() {
 		w.chain.Mine(epoch)
 	}
 	w.mine()
+}
+
+// setUp funds the wallets and opens a channel to every peer, without faults.
+func (w *world) setUp() {
+	w.fund()
 	for _, n := range w.peers() {
 		ask[op.Done](n, n.shardOfPeer(w.hub), &op.Connect{Peer: w.hub.ring.NodeID(), Addrs: []string{"hub"}, Wait: true})
 	}

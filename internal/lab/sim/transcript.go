@@ -158,6 +158,7 @@ func (t *talk) sign(e *end) {
 	t.signs++
 	if e.node == e.hub {
 		e.checkStakes()
+		e.network.checkRelays()
 	}
 }
 

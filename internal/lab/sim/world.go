@@ -62,6 +62,7 @@ type world struct {
 	newcomers     int
 	// requests counts the idempotency keys that have been made up.
 	requests      int
+	network       *network
 	storming      bool
 	corner        corner
 	plot          plot

@@ -1,0 +1,178 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"harborlane.example/spliced/internal/cluster/replica/core"
+	"harborlane.example/spliced/internal/cluster/store"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/groups/shard"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/network/route"
+)
+
+var (
+	usualNetworkFaults = []string{"crash", "power-cut", "freeze", "isolate", "partition", "lossy-mesh", "disconnect", "stall", "slow-disk", "clock-jump", "hub-disk"}
+	networkFaults      = []fault{
+		{"override", 6 * time.Second, func(w *world) { w.network.overrideShard() }},
+		{"hub-rollback", 100 * time.Second, func(w *world) { w.network.restoreHub() }},
+	}
+)
+
+// startShard is shard.Start, with what a run in a network adds.
+func (l *life) startShard(cfg shard.Config) group.Start {
+	w := l.network
+	if w == nil {
+		return shard.Start(cfg)
+	}
+	w.configure(l, &cfg)
+	start := shard.Start(cfg)
+	if l.node != w.hub {
+		return start
+	}
+	return func(env group.Env) group.App { return start(w.rewind(env)) }
+}
+
+// search is the real one, run in line. Its answer may be late, and with the fault "bad-routes" it may be past any of the query's limits.
+type search struct{ *life }
+
+func (s search) Learn(r route.Result) { s.network.graph.Learn(epoch.Add(s.now), r) }
+
+func (s search) Find(q *route.Query, done func([]route.Path, error)) {
+	paths, err := s.network.graph.Find(q, epoch.Add(s.now))
+	if err == nil && s.has("bad-routes") && s.oneIn(6) {
+		s.count("bad routes")
+		bad := &paths[s.rand.IntN(len(paths))]
+		bad.Hops = slices.Clone(bad.Hops)
+		switch policy := &bad.Hops[0].Policy; s.rand.IntN(3) {
+		case 0:
+			policy.ExpiryDelta += uint16(s.rand.IntN(300))
+		case 1:
+			policy.BaseFee += ln.Msat(s.rand.Int64N(2*int64(q.FeeLimit) + 1))
+		default:
+			paths = append(paths, *bad)
+		}
+	}
+	s.later(s.upTo(pick(s.world, ms, ms, 200*ms)), func() { done(paths, err) })
+}
+
+// noteRecord may kill a leader at a record that moves a relay on: before it is flushed, or about when its effects leave.
+func (w *network) noteRecord(l *life, change *core.Change) {
+	if w == nil || !w.storming || l.node != w.hub || !l.leads(change.Index) {
+		return
+	}
+	relevant := false
+	for _, e := range change.Entries {
+		w.must(store.EachWrite(e.Data, func(key, _ []byte) {
+			table := keyspace.TableOf(key)
+			relevant = relevant || table != nil && slices.Contains([]string{keyspace.Relays, keyspace.PaymentParts, keyspace.PaidParts, keyspace.MailCounters}, table.Prefix)
+		}))
+	}
+	if !relevant {
+		return
+	}
+	w.records++
+	if w.diesAt(w.records) {
+		w.count("leaders killed at a relay's record")
+		l.later(w.upTo(2*l.flush), l.reboot)
+	}
+}
+
+// rows is a copy of a group's store.
+type rows [][2][]byte
+
+// rewoundKey counts the rewinds that a group has had. Like the replica's own keys it begins with 0xff, and is not taken back.
+var rewoundKey = []byte("\xffrewound")
+
+func rowsOf(s group.Store) (all rows) {
+	s.Scan(nil, nil, func(key, value []byte) bool {
+		if key[0] != 0xff {
+			all = append(all, [2][]byte{bytes.Clone(key), bytes.Clone(value)})
+		}
+		return true
+	})
+	return all
+}
+
+// overrideShard takes one shard back by some seconds while the others keep what they have, as an override can. Its own
+// peers are cut off for that time. So its channels stay current, and nothing excuses a loss.
+func (w *network) overrideShard() {
+	strike := func(k *link) {
+		if k.node != w.hub {
+			k = k.other
+		}
+		if k.node != w.hub || !w.mayRewind || w.rewinding || w.hub.backedUp {
+			return
+		}
+		index, span := w.hub.shardOfPeer(k.other.node), min(w.upTo(pick(w.world, time.Second, 8*time.Second)), w.calmAt-w.now-ms)
+		cut := where(w.peers(), func(n *node) bool { return n != w.payee && w.hub.shardOfPeer(n) == index })
+		for _, c := range slices.Clone(w.conns) {
+			if c.joins(w.hub) && slices.ContainsFunc(cut, c.joins) {
+				w.sever(c)
+				c.ends[0].closed, c.ends[1].closed = true, true
+			}
+		}
+		for _, n := range cut {
+			n.offline = max(n.offline, w.now+span+ms)
+		}
+		earlier := rowsOf(store.NewDraft(&w.hub.histories[index].state))
+		w.rewinding = true
+		w.after(span, func() {
+			w.say(w.hub, "has group %d TAKEN BACK by %v", index, span)
+			w.count("shards overridden")
+			w.rewinds[index], w.rewinding = append(w.rewinds[index], earlier), false
+			for _, m := range w.hub.machines {
+				m.reboot()
+			}
+		})
+	}
+	w.tripwires = append(w.tripwires, &tripwire{types: []lnwire.Type{lnwire.TypeRevokeAndAck}, skip: w.rand.IntN(4), strike: strike})
+}
+
+// rewind has a new leader begin by putting back the rows of the last override, unless an earlier leader has.
+func (w *network) rewind(env group.Env) group.Env {
+	rewinds := w.rewinds[env.Self()]
+	if count := []byte{byte(len(rewinds))}; len(rewinds) > 0 && !bytes.Equal(env.Get(rewoundKey), count) {
+		for _, row := range rowsOf(env) {
+			env.Delete(row[0])
+		}
+		for _, row := range rewinds[len(rewinds)-1] {
+			env.Put(row[0], row[1])
+		}
+		env.Put(rewoundKey, count)
+	}
+	return overridden{env, uint32(len(rewinds))}
+}
+
+type overridden struct {
+	group.Env
+	times uint32
+}
+
+func (o overridden) Overrides() uint32 { return o.Env.Overrides() + o.times }
+
+// restoreHub leaves out the runs that have had an override.
+func (w *network) restoreHub() {
+	if len(w.rewinds) == 0 && !w.rewinding {
+		w.rollBackHub()
+	}
+}
+
+// strand has one routing peer claim its parts of a payment on chain, while the other vanishes and lets its own time out.
+func (w *network) strand() {
+	w.sleep(20 * time.Second)
+	p := w.pay(w.phones[0], 500_000_000, holdThenSettle)
+	w.sleep(5 * time.Second)
+	w.routers[1].leave()
+	for _, c := range w.channels {
+		if e := c.endOf(w.routers[0]); e != nil && e.other().node == w.hub {
+			e.close(true)
+		}
+	}
+	w.sleep(w.upTo(10 * time.Second))
+	w.endHold(p)
+}
