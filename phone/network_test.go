@@ -65,8 +65,9 @@ func TestAnAppPaysAFarNodeThoughItIsClosedAndMachinesDie(t *testing.T) {
 	open(router, far.ID)
 	channel := open(hub, info.NodeId)
 	w.Mine(7, hub, router, far)
-	_, err = p.WaitOpen(ctx, channel)
+	opened, err := p.WaitOpen(ctx, channel)
 	require.NoError(t, err)
+	require.EqualValues(t, 576, opened.TrampolinePrice.GetExpiryDeltaBlocks())
 	for _, m := range machines {
 		w.Until("the hub has a route", func() bool { return m.Try("graph", "route", far.ID, "50000sat").Status == 0 })
 	}

@@ -93,14 +93,11 @@ func reported(failure *op.Error) *op.Error {
 
 func (sw *Switch) quote(c *group.Call, q *op.QuotePay) {
 	order, refusal := sw.orderFor(&q.Pay, &q.Failure)
-	switch {
-	case refusal != nil:
+	if refusal != nil {
 		c.Reply(refusal)
-	case len(order.Nearby.Ways) == 0:
-		sw.payer.Quote(c, order)
-	default:
-		c.Reply(order.Nearby.Quote(&order.To))
+		return
 	}
+	sw.payer.Quote(c, order)
 }
 
 // Found takes the answer of a route search.
@@ -138,6 +135,9 @@ func (h *payerHost) Ended(hash ln.Hash, e payer.Ending) {
 	case p == nil || p.Status == op.PaymentSucceeded:
 	case e.Preimage != nil:
 		p.Preimage, p.Failure, p.Fee = *e.Preimage, nil, max(0, e.Sent-p.Amount)
+		if e.Parts > 1 {
+			p.Parts = e.Parts
+		}
 		sw.finish(p, op.PaymentSucceeded)
 	case e.Failure.Code != op.OutcomeUnknown:
 		p.Failure = reported(e.Failure)

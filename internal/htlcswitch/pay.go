@@ -38,6 +38,8 @@ type payment struct {
 	Flight *flight
 	// Orphaned is the flight whose result was long overdue. It counts only while the payment is unknown.
 	Orphaned *flight
+	// Parts is as in op.Payment.
+	Parts int
 }
 
 // flight is what it takes to read a failure and go on to the next route.
@@ -55,7 +57,7 @@ func (p *payment) attempt() attemptID {
 func (p *payment) view() *op.Payment {
 	v := &op.Payment{
 		Key: p.Key, Hash: p.Hash, Payee: p.Payee, Amount: p.Amount, Fee: p.Fee, Status: p.Status,
-		Preimage: p.Preimage, Attempts: int(p.Rounds), Created: p.Created, Ended: p.Ended,
+		Preimage: p.Preimage, Attempts: int(p.Rounds), Created: p.Created, Ended: p.Ended, Parts: p.Parts,
 	}
 	if p.Status != op.PaymentPending {
 		v.Failure = p.Failure
@@ -178,7 +180,7 @@ func (sw *Switch) tryRoutes(p *payment, routes []hinted) {
 	if len(routes) > 0 {
 		order, failure := sw.orderFor(p.Flight.Request, p.Failure)
 		if order != nil {
-			p.Fee, p.Flight.Secrets, p.Flight.FinalExpiry = 0, nil, order.To.Expiry
+			p.Fee, p.Flight.Secrets, p.Flight.FinalExpiry = order.Fee(), nil, order.To.Expiry
 			sw.env.Put(hashKey(keyspace.Payments, p.Hash), codec.Marshal(p))
 			order.Age = sw.age(p)
 			sw.payer.Pay(order)

@@ -32,8 +32,11 @@ func (p *payment) Walk(w *codec.Walker) {
 	}
 	if w.More(!p.Ended.IsZero()) {
 		w.Time(&p.Ended)
-		if w.More(p.Orphaned != nil) && codec.Present(w, &p.Orphaned) {
+		if w.More(p.Orphaned != nil || p.Parts != 0) && codec.Present(w, &p.Orphaned) {
 			p.Orphaned.Walk(w)
+		}
+		if w.More(p.Parts != 0) {
+			codec.Number(w, &p.Parts)
 		}
 	}
 }

@@ -68,7 +68,11 @@ func (p *Payment) Walk(w *codec.Walker) {
 	codec.Number(w, &p.Attempts)
 	w.Time(&p.Created)
 	ended, counted := !p.Ended.IsZero(), p.Failure != nil && p.Failure.Refusals != 0
-	w.Flags(new(bool), &ended, &counted) // the first is unused
+	split := p.Parts != 0
+	w.Flags(new(bool), &ended, &counted, &split) // the first is unused
+	if split {
+		codec.Number(w, &p.Parts)
+	}
 	if ended {
 		w.Time(&p.Ended)
 	}

@@ -26,7 +26,7 @@ func TestRowsAndEventsReadBack(t *testing.T) {
 	for _, sample := range []any{
 		&Payment{
 			Key: "key", Hash: ln.Hash{1}, Payee: ln.NodeID{2}, Amount: 3, Fee: 4, Status: PaymentFailed, Preimage: ln.Preimage{5},
-			Failure: failure, Attempts: 6, Created: at, Ended: at.Add(1),
+			Failure: failure, Parts: 3, Attempts: 6, Created: at, Ended: at.Add(1),
 		},
 		&Invoice{
 			Hash: ln.Hash{1}, Amount: 2, Received: 3, Description: "tea", Status: InvoicePaid, Keysend: true, Created: at,

@@ -72,6 +72,8 @@ type Payment struct {
 	Created  time.Time     `cbor:"10,keyasint"`
 	// Ended is when it got a Status other than pending. It is zero in the records of format 5.
 	Ended time.Time `cbor:"11,keyasint,omitzero"`
+	// Parts is how many HTLCs carried one that has succeeded, or zero if it was one.
+	Parts int `cbor:"12,keyasint,omitzero"`
 }
 
 // BookedAt is when a payment that succeeded took effect, as nearly as its record says.

@@ -61,17 +61,3 @@ func Trampolines(pay *op.Pay, outlets []op.Outlet) (Nearby, *op.Error) {
 	}
 	return n, nil
 }
-
-// Quote answers a call with the price of the parts that a payment would begin with, now or once its channels are ready.
-func (n Nearby) Quote(to *Recipient) any {
-	legs, refusal := n.plan(to.Total, ln.MaxMoney.Msat(), (&payment{To: *to}).maxParts(), nil)
-	if legs == nil {
-		return refusal
-	}
-	quote := &op.PaymentQuote{Amount: to.Total, Parts: len(legs), Trampoline: legs[0].route.Trampoline}
-	for _, l := range legs {
-		sent, _, _ := l.route.Cost(l.amount)
-		quote.Fee += sent - l.amount
-	}
-	return quote
-}

@@ -124,6 +124,7 @@ func TestAnOnionCannotPromiseWhatItsHTLCLacks(t *testing.T) {
 		"nothing to deliver":               {func(_ outer, i inner) { i.Amount = 0 }, onion.InvalidPayload},
 		"the hub as the payee":             {func(_ outer, i inner) { i.Payee = w.hub.ID }, onion.UnknownNextTrampoline},
 		"a payee that is no key":           {func(_ outer, i inner) { i.Payee = ln.NodeID{} }, onion.UnknownNextTrampoline},
+		"empty hints":                      {func(_ outer, i inner) { i.Payee, i.Hints = rig.IDOf("nobody"), make([][]ln.Hop, 60) }, onion.UnknownNextTrampoline},
 		"a hint that takes the budget": {func(_ outer, i inner) {
 			i.Payee, i.Hints = w.phone.ID, [][]ln.Hop{w.via(0, ln.Policy{BaseFee: math.MaxUint32, FeePPM: math.MaxUint32, ExpiryDelta: math.MaxUint16}).Hops}
 			i.Payee[0] ^= 1

@@ -93,12 +93,23 @@ func TestARelayWaitsForItsRoutingPeersAndItsGraph(t *testing.T) {
 	w.out[0].Wire.Cut()
 	w.out[1].Wire.Cut()
 	b := w.invoice(w.payee, small)
-	require.Equal(t, op.PaymentPending, b.paidBy(w.phone.Node).Status)
+	pending := b.paidBy(w.phone.Node)
+	require.Equal(t, op.PaymentPending, pending.Status)
+	require.Equal(t, price.Fee(small), pending.Fee)
 	w.settle()
 	w.succeeded(b.at(w.phone.Node), price.Fee(small))
 
 	w.routes.err = route.ErrNoGraph
 	b = w.invoice(w.payee, small)
+	b.begin(w.phone.Node)
+	w.settle()
+	w.failed(b.at(w.phone.Node), op.Unavailable)
+
+	// The search forgets the room of a peer that has been offline for a while. That must not fail a payment for good.
+	w.routes.err = nil
+	for _, e := range w.last {
+		w.routes.Graph.SetRoom(e.ID)
+	}
 	b.begin(w.phone.Node)
 	w.settle()
 	w.failed(b.at(w.phone.Node), op.Unavailable)
@@ -166,6 +177,9 @@ func TestAPhoneSplitsAPaymentOverItsChannels(t *testing.T) {
 		b.MultiPart, b.Key = true, w.Key()
 		p := b.paidBy(payer)
 		require.Equal(t, op.PaymentSucceeded, p.Status, p.Failure)
+		require.Equal(t, 2, p.Parts)
+		events := rig.Events[op.Payment](payer)
+		require.Equal(t, 2, events[len(events)-1].Parts)
 		require.InDelta(t, int64(policy.Fee(amount)+policy.BaseFee), int64(p.Fee), 1)
 		w.settle()
 		require.Equal(t, -amount-p.Fee, w.books(payer)["payment"])

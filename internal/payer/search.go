@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/network/route"
 	"harborlane.example/spliced/internal/op"
 )
@@ -56,12 +57,22 @@ func (py *Payer) run(s *Search, q *route.Query) {
 
 // Found takes the answer of a search.
 func (py *Payer) Found(s *Search) {
-	if s.call != nil {
-		s.call.Reply(s.quote())
-		return
+	switch {
+	case s.call == nil:
+		s.answered = true
+		py.queue(s.payment)
+	case s.err != nil:
+		s.call.Reply(SearchError(s.err))
+	default:
+		s.call.Reply(quoteOf(s.legs(ln.NodeID{})))
 	}
-	s.answered = true
-	py.queue(s.payment)
+}
+
+func (s *Search) legs(payee ln.NodeID) (legs []leg) {
+	for _, path := range s.paths {
+		legs = append(legs, leg{route: Route{Hops: path.Hops, Payee: payee}, amount: path.Amount, searched: true})
+	}
+	return legs
 }
 
 func (py *Payer) useSearch(p *payment, s *Search) {
@@ -73,37 +84,17 @@ func (py *Payer) useSearch(p *payment, s *Search) {
 	case s.err != nil:
 		py.sendNearby(p, SearchError(s.err))
 	default:
-		var legs []leg
-		for _, path := range s.paths {
-			legs = append(legs, leg{Route{Hops: path.Hops, Payee: p.To.Payee}, path.Amount, true})
-		}
-		py.send(p, legs)
+		py.send(p, s.legs(p.To.Payee))
 	}
 }
 
 // SearchError turns the error of a route.Finder into one for a caller.
 func SearchError(err error) *op.Error {
 	switch {
-	case errors.Is(err, route.ErrNoRoute):
+	case errors.Is(err, route.ErrNoRoute) && !errors.Is(err, route.ErrNoRoom):
 		return op.Errorf(op.NoRoute, "%v", err)
 	case errors.Is(err, route.ErrBusy):
 		return op.Errorf(op.Busy, "%v", err)
 	}
 	return op.Errorf(op.Unavailable, "%v", err)
-}
-
-// Quote answers a call with what the best routes would charge for a payment of ours.
-func (py *Payer) Quote(call *group.Call, o *Order) {
-	py.run(&Search{call: call}, py.query(o.payment()))
-}
-
-func (s *Search) quote() any {
-	if s.err != nil {
-		return SearchError(s.err)
-	}
-	quote := &op.PaymentQuote{Parts: len(s.paths)}
-	for _, path := range s.paths {
-		quote.Amount, quote.Fee = quote.Amount+path.Amount, quote.Fee+path.Fee()
-	}
-	return quote
 }

@@ -112,6 +112,9 @@ func channelView(c *op.Channel) *pb.Channel {
 	if c.Hint.Channel != 0 {
 		view.Hint = hintView(&c.Hint)
 	}
+	if c.Trampoline != (ln.Policy{}) {
+		view.TrampolinePrice = policyView(c.Trampoline)
+	}
 	return view
 }
 
@@ -144,7 +147,7 @@ func paymentView(p *op.Payment) *pb.Payment {
 		Failure: errorMessage(p.Failure), Attempts: int32(p.Attempts), CreatedAt: timestamp(p.Created),
 	}
 	if p.Status == op.PaymentSucceeded {
-		view.Preimage = hex.EncodeToString(p.Preimage[:])
+		view.Preimage, view.Parts = hex.EncodeToString(p.Preimage[:]), int32(max(1, p.Parts))
 	}
 	return view
 }

@@ -173,6 +173,9 @@ func showPayment[A interface{ GetPayment() *pb.Payment }](p *page, answer A) {
 	p.field("Payee", payment.NodeId)
 	p.field("Amount", msat(payment.AmountMsat))
 	p.field("Fee", msat(payment.FeeMsat))
+	if payment.Parts > 1 {
+		p.field("Parts", payment.Parts)
+	}
 	p.field("Payment hash", payment.PaymentHash)
 	p.field("Preimage", payment.Preimage)
 	p.field("Key", payment.IdempotencyKey)

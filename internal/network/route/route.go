@@ -6,6 +6,7 @@ package route
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -26,6 +27,8 @@ var (
 	ErrNoGraph = errors.New("this machine has not learned the network's graph yet")
 	ErrNoRoute = errors.New("no route to the payee within the limits on fee and expiry")
 	ErrBusy    = errors.New("too many route searches are waiting")
+	// ErrNoRoom is an ErrNoRoute that may soon pass.
+	ErrNoRoom = fmt.Errorf("%w: the channels to the routing peers are offline, or cannot send that much", ErrNoRoute)
 )
 
 // Finder is what a payment needs of the graph. Neither method blocks.

@@ -23,6 +23,9 @@ func (g *Graph) Find(q *Query, now time.Time) ([]Path, error) {
 	g.mu.RLock()
 	defer g.mu.RUnlock()
 	s.open(g, q, secondsOf(now))
+	if _, total := s.room(); total < q.Amount {
+		return nil, ErrNoRoom
+	}
 	s.runsLeft = maxRuns
 	paths := s.plan(limits{amount: q.Amount, fee: min(q.FeeLimit, ln.MaxMoney.Msat()), delta: q.MaxDelta}, min(max(q.MaxParts, 1), MaxParts))
 	if paths == nil {
@@ -40,9 +43,6 @@ type limits struct {
 // plan takes the part with the highest expected delivery, again and again. If that leads nowhere, it returns the last
 // plan that it saw complete, however unlikely that one is to succeed.
 func (s *search) plan(left limits, parts int) (complete []Path) {
-	if _, total := s.room(); total < left.amount {
-		return nil
-	}
 	var planned []Path
 	for ; left.amount > 0; parts-- {
 		whole, best := s.nextPart(left, parts)

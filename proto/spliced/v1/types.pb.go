@@ -1243,9 +1243,11 @@ type Channel struct {
 	// On a hub, the opening fee that the peer has yet to pay. Until then the channel carries nothing else.
 	OwedMsat int64 `protobuf:"varint,30,opt,name=owed_msat,json=owedMsat,proto3" json:"owed_msat,omitempty"`
 	// Absent for a private channel that has always had the node's forwarding policy.
-	Routing       *ChannelRouting `protobuf:"bytes,35,opt,name=routing,proto3" json:"routing,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Routing *ChannelRouting `protobuf:"bytes,35,opt,name=routing,proto3" json:"routing,omitempty"`
+	// The peer's price for paying any invoice, if it does that and is online.
+	TrampolinePrice *Policy `protobuf:"bytes,36,opt,name=trampoline_price,json=trampolinePrice,proto3" json:"trampoline_price,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Channel) Reset() {
@@ -1491,6 +1493,13 @@ func (x *Channel) GetOwedMsat() int64 {
 func (x *Channel) GetRouting() *ChannelRouting {
 	if x != nil {
 		return x.Routing
+	}
+	return nil
+}
+
+func (x *Channel) GetTrampolinePrice() *Policy {
+	if x != nil {
+		return x.TrampolinePrice
 	}
 	return nil
 }
@@ -2148,10 +2157,12 @@ type Payment struct {
 	AmountMsat int64         `protobuf:"varint,5,opt,name=amount_msat,json=amountMsat,proto3" json:"amount_msat,omitempty"`
 	FeeMsat    int64         `protobuf:"varint,6,opt,name=fee_msat,json=feeMsat,proto3" json:"fee_msat,omitempty"`
 	// The proof, once it has succeeded.
-	Preimage      string                 `protobuf:"bytes,7,opt,name=preimage,proto3" json:"preimage,omitempty"`
-	Failure       *Error                 `protobuf:"bytes,8,opt,name=failure,proto3" json:"failure,omitempty"`
-	Attempts      int32                  `protobuf:"varint,9,opt,name=attempts,proto3" json:"attempts,omitempty"`
-	CreatedAt     *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
+	Preimage  string                 `protobuf:"bytes,7,opt,name=preimage,proto3" json:"preimage,omitempty"`
+	Failure   *Error                 `protobuf:"bytes,8,opt,name=failure,proto3" json:"failure,omitempty"`
+	Attempts  int32                  `protobuf:"varint,9,opt,name=attempts,proto3" json:"attempts,omitempty"`
+	CreatedAt *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
+	// How many HTLCs of this node carried it, once it has succeeded.
+	Parts         int32 `protobuf:"varint,11,opt,name=parts,proto3" json:"parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2254,6 +2265,13 @@ func (x *Payment) GetCreatedAt() *timestamppb.Timestamp {
 		return x.CreatedAt
 	}
 	return nil
+}
+
+func (x *Payment) GetParts() int32 {
+	if x != nil {
+		return x.Parts
+	}
+	return 0
 }
 
 // Splice is a request of ours to resize a channel.
@@ -3248,7 +3266,7 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\x04Hint\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x14\n" +
 	"\x05alias\x18\x02 \x01(\tR\x05alias\x12*\n" +
-	"\x06policy\x18\x03 \x01(\v2\x12.spliced.v1.PolicyR\x06policy\"\x9e\t\n" +
+	"\x06policy\x18\x03 \x01(\v2\x12.spliced.v1.PolicyR\x06policy\"\xdd\t\n" +
 	"\aChannel\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\tR\x05alias\x12\x1d\n" +
 	"\n" +
@@ -3288,7 +3306,8 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"queued_sat\x18\x1c \x01(\x03R\tqueuedSat\x12 \n" +
 	"\vunconfirmed\x18\x1d \x01(\bR\vunconfirmed\x12\x1b\n" +
 	"\towed_msat\x18\x1e \x01(\x03R\bowedMsat\x124\n" +
-	"\arouting\x18# \x01(\v2\x1a.spliced.v1.ChannelRoutingR\arouting\"\x9b\x02\n" +
+	"\arouting\x18# \x01(\v2\x1a.spliced.v1.ChannelRoutingR\arouting\x12=\n" +
+	"\x10trampoline_price\x18$ \x01(\v2\x12.spliced.v1.PolicyR\x0ftrampolinePrice\"\x9b\x02\n" +
 	"\x0eChannelRouting\x12\x16\n" +
 	"\x06public\x18\x01 \x01(\bR\x06public\x12(\n" +
 	"\x10short_channel_id\x18\x02 \x01(\tR\x0eshortChannelId\x12\x1a\n" +
@@ -3355,7 +3374,7 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\x0fidempotency_key\x18\f \x01(\tR\x0eidempotencyKey\x12\x1f\n" +
 	"\vexternal_id\x18\r \x01(\tR\n" +
 	"externalId\x123\n" +
-	"\apaid_at\x18\x0e \x01(\v2\x1a.google.protobuf.TimestampR\x06paidAt\"\xfd\x02\n" +
+	"\apaid_at\x18\x0e \x01(\v2\x1a.google.protobuf.TimestampR\x06paidAt\"\x93\x03\n" +
 	"\aPayment\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12!\n" +
 	"\fpayment_hash\x18\x02 \x01(\tR\vpaymentHash\x12\x17\n" +
@@ -3369,7 +3388,8 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\battempts\x18\t \x01(\x05R\battempts\x129\n" +
 	"\n" +
 	"created_at\x18\n" +
-	" \x01(\v2\x1a.google.protobuf.TimestampR\tcreatedAt\"\xe1\x02\n" +
+	" \x01(\v2\x1a.google.protobuf.TimestampR\tcreatedAt\x12\x14\n" +
+	"\x05parts\x18\v \x01(\x05R\x05parts\"\xe1\x02\n" +
 	"\x06Splice\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x18\n" +
 	"\achannel\x18\x02 \x01(\tR\achannel\x120\n" +
@@ -3570,45 +3590,46 @@ var file_spliced_v1_types_proto_depIdxs = []int32{
 	15, // 5: spliced.v1.Channel.hint:type_name -> spliced.v1.Hint
 	33, // 6: spliced.v1.Channel.next_settlement_at:type_name -> google.protobuf.Timestamp
 	17, // 7: spliced.v1.Channel.routing:type_name -> spliced.v1.ChannelRouting
-	14, // 8: spliced.v1.ChannelRouting.policy:type_name -> spliced.v1.Policy
-	14, // 9: spliced.v1.ChannelRouting.chosen_policy:type_name -> spliced.v1.Policy
-	33, // 10: spliced.v1.ChannelRouting.policy_changes_at:type_name -> google.protobuf.Timestamp
-	14, // 11: spliced.v1.Announced.policy:type_name -> spliced.v1.Policy
-	4,  // 12: spliced.v1.SpliceRequest.status:type_name -> spliced.v1.SpliceStatus
-	33, // 13: spliced.v1.SpliceRequest.received_at:type_name -> google.protobuf.Timestamp
-	1,  // 14: spliced.v1.Invoice.status:type_name -> spliced.v1.InvoiceStatus
-	33, // 15: spliced.v1.Invoice.created_at:type_name -> google.protobuf.Timestamp
-	33, // 16: spliced.v1.Invoice.expires_at:type_name -> google.protobuf.Timestamp
-	33, // 17: spliced.v1.Invoice.paid_at:type_name -> google.protobuf.Timestamp
-	2,  // 18: spliced.v1.Payment.status:type_name -> spliced.v1.PaymentStatus
-	7,  // 19: spliced.v1.Payment.failure:type_name -> spliced.v1.Error
-	33, // 20: spliced.v1.Payment.created_at:type_name -> google.protobuf.Timestamp
-	4,  // 21: spliced.v1.Splice.status:type_name -> spliced.v1.SpliceStatus
-	33, // 22: spliced.v1.Splice.created_at:type_name -> google.protobuf.Timestamp
-	5,  // 23: spliced.v1.Settlement.status:type_name -> spliced.v1.SettlementStatus
-	26, // 24: spliced.v1.Settlement.members:type_name -> spliced.v1.Member
-	27, // 25: spliced.v1.Settlement.transactions:type_name -> spliced.v1.SettlementTransaction
-	33, // 26: spliced.v1.Settlement.created_at:type_name -> google.protobuf.Timestamp
-	33, // 27: spliced.v1.SettlementTransaction.released_at:type_name -> google.protobuf.Timestamp
-	33, // 28: spliced.v1.Event.at:type_name -> google.protobuf.Timestamp
-	16, // 29: spliced.v1.Event.channel:type_name -> spliced.v1.Channel
-	24, // 30: spliced.v1.Event.splice:type_name -> spliced.v1.Splice
-	25, // 31: spliced.v1.Event.settlement:type_name -> spliced.v1.Settlement
-	22, // 32: spliced.v1.Event.invoice:type_name -> spliced.v1.Invoice
-	23, // 33: spliced.v1.Event.payment:type_name -> spliced.v1.Payment
-	29, // 34: spliced.v1.Event.resized:type_name -> spliced.v1.Resized
-	31, // 35: spliced.v1.Event.wake:type_name -> spliced.v1.Wake
-	12, // 36: spliced.v1.Event.deposit:type_name -> spliced.v1.Deposit
-	30, // 37: spliced.v1.Event.shortfall:type_name -> spliced.v1.Shortfall
-	19, // 38: spliced.v1.Event.announced:type_name -> spliced.v1.Announced
-	18, // 39: spliced.v1.Event.rebalance:type_name -> spliced.v1.Rebalance
-	33, // 40: spliced.v1.Wake.until:type_name -> google.protobuf.Timestamp
-	6,  // 41: spliced.v1.Wake.reason:type_name -> spliced.v1.WakeReason
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	14, // 8: spliced.v1.Channel.trampoline_price:type_name -> spliced.v1.Policy
+	14, // 9: spliced.v1.ChannelRouting.policy:type_name -> spliced.v1.Policy
+	14, // 10: spliced.v1.ChannelRouting.chosen_policy:type_name -> spliced.v1.Policy
+	33, // 11: spliced.v1.ChannelRouting.policy_changes_at:type_name -> google.protobuf.Timestamp
+	14, // 12: spliced.v1.Announced.policy:type_name -> spliced.v1.Policy
+	4,  // 13: spliced.v1.SpliceRequest.status:type_name -> spliced.v1.SpliceStatus
+	33, // 14: spliced.v1.SpliceRequest.received_at:type_name -> google.protobuf.Timestamp
+	1,  // 15: spliced.v1.Invoice.status:type_name -> spliced.v1.InvoiceStatus
+	33, // 16: spliced.v1.Invoice.created_at:type_name -> google.protobuf.Timestamp
+	33, // 17: spliced.v1.Invoice.expires_at:type_name -> google.protobuf.Timestamp
+	33, // 18: spliced.v1.Invoice.paid_at:type_name -> google.protobuf.Timestamp
+	2,  // 19: spliced.v1.Payment.status:type_name -> spliced.v1.PaymentStatus
+	7,  // 20: spliced.v1.Payment.failure:type_name -> spliced.v1.Error
+	33, // 21: spliced.v1.Payment.created_at:type_name -> google.protobuf.Timestamp
+	4,  // 22: spliced.v1.Splice.status:type_name -> spliced.v1.SpliceStatus
+	33, // 23: spliced.v1.Splice.created_at:type_name -> google.protobuf.Timestamp
+	5,  // 24: spliced.v1.Settlement.status:type_name -> spliced.v1.SettlementStatus
+	26, // 25: spliced.v1.Settlement.members:type_name -> spliced.v1.Member
+	27, // 26: spliced.v1.Settlement.transactions:type_name -> spliced.v1.SettlementTransaction
+	33, // 27: spliced.v1.Settlement.created_at:type_name -> google.protobuf.Timestamp
+	33, // 28: spliced.v1.SettlementTransaction.released_at:type_name -> google.protobuf.Timestamp
+	33, // 29: spliced.v1.Event.at:type_name -> google.protobuf.Timestamp
+	16, // 30: spliced.v1.Event.channel:type_name -> spliced.v1.Channel
+	24, // 31: spliced.v1.Event.splice:type_name -> spliced.v1.Splice
+	25, // 32: spliced.v1.Event.settlement:type_name -> spliced.v1.Settlement
+	22, // 33: spliced.v1.Event.invoice:type_name -> spliced.v1.Invoice
+	23, // 34: spliced.v1.Event.payment:type_name -> spliced.v1.Payment
+	29, // 35: spliced.v1.Event.resized:type_name -> spliced.v1.Resized
+	31, // 36: spliced.v1.Event.wake:type_name -> spliced.v1.Wake
+	12, // 37: spliced.v1.Event.deposit:type_name -> spliced.v1.Deposit
+	30, // 38: spliced.v1.Event.shortfall:type_name -> spliced.v1.Shortfall
+	19, // 39: spliced.v1.Event.announced:type_name -> spliced.v1.Announced
+	18, // 40: spliced.v1.Event.rebalance:type_name -> spliced.v1.Rebalance
+	33, // 41: spliced.v1.Wake.until:type_name -> google.protobuf.Timestamp
+	6,  // 42: spliced.v1.Wake.reason:type_name -> spliced.v1.WakeReason
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_spliced_v1_types_proto_init() }

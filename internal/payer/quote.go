@@ -1,0 +1,38 @@
+package payer
+
+import (
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// Quote answers a call with the price of the parts that a payment would begin with, now or once its channels are ready.
+func (py *Payer) Quote(call *group.Call, o *Order) {
+	switch legs, refusal := o.firstLegs(); {
+	case legs != nil:
+		call.Reply(quoteOf(legs))
+	case refusal != nil:
+		call.Reply(refusal)
+	default:
+		py.run(&Search{call: call}, py.query(o.payment()))
+	}
+}
+
+// Fee is that of the Quote, or zero if that would take a search.
+func (o *Order) Fee() ln.Msat {
+	legs, _ := o.firstLegs()
+	return quoteOf(legs).Fee
+}
+
+func (o *Order) firstLegs() ([]leg, *op.Error) {
+	return o.Nearby.plan(o.To.Total, ln.MaxMoney.Msat(), o.payment().maxParts(), nil)
+}
+
+func quoteOf(legs []leg) *op.PaymentQuote {
+	quote := &op.PaymentQuote{Parts: len(legs)}
+	for _, l := range legs {
+		sent, _, _ := l.route.Cost(l.amount)
+		quote.Amount, quote.Fee, quote.Trampoline = quote.Amount+l.amount, quote.Fee+sent-l.amount, l.route.Trampoline
+	}
+	return quote
+}
