@@ -235,13 +235,14 @@ func (n *Node) serve() {
 // Close hands the groups that lead here to other machines, ends the node's connections and stops its
 // groups on this machine. Their records stay.
 func (n *Node) Close() {
-	n.stop()
-	if n.cfg.Listener != nil {
-		n.cfg.Listener.Close()
-	}
 	groups := []replica.GroupID{n.groupID(group.Control)}
 	for i := range n.cfg.Shards {
 		groups = append(groups, n.groupID(group.Shard(i)))
+	}
+	n.cfg.Host.AnnounceStop(groups)
+	n.stop()
+	if n.cfg.Listener != nil {
+		n.cfg.Listener.Close()
 	}
 	n.cfg.Host.HandOver(groups)
 	n.peers.Close()
@@ -274,10 +275,13 @@ func (n *Node) groupID(index group.Index) replica.GroupID {
 
 // locate tells the front door where a peer's shard leads.
 func (n *Node) locate(id ln.NodeID) (here bool, addr string) {
-	machine, ok := n.cfg.Host.Leader(n.groupID(n.shardOf(id[:])))
+	shard := n.groupID(n.shardOf(id[:]))
+	machine, ok := n.cfg.Host.Leader(shard)
+	successor, _ := n.cfg.Host.Successor(shard, machine)
 	switch {
 	case ok && machine == n.cfg.Host.Self():
 		return true, ""
+	case successor == n.cfg.Host.Self(): // The peer waits here for its shard.
 	case ok && !n.cfg.Host.Suspect(machine):
 		return false, n.peerAddr(machine)
 	}

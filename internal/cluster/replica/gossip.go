@@ -37,6 +37,9 @@ type gossip struct {
 	height    atomic.Int32
 	estimate  atomic.Int64
 	born      time.Time
+	// announcing has this machine's own handovers to come, and announced those of all.
+	announcing announcements
+	announced  atomic.Pointer[[]core.Wish]
 	// writing is held while the roster goes to the disk.
 	writing sync.Mutex
 
@@ -70,6 +73,8 @@ type report struct {
 	// the sender has held that. What a machine's age exceeds its echo by is a round trip.
 	Sent   time.Duration         `cbor:"16,keyasint"`
 	Echoes map[int]time.Duration `cbor:"17,keyasint"`
+	// Handovers are those that the sender has announced.
+	Handovers []core.Wish `cbor:"18,keyasint,omitzero"`
 }
 
 // hearsay is another machine's last report.
@@ -102,7 +107,7 @@ func (h *Host) conditions(machines int) []balance.Condition {
 	all := make([]balance.Condition, machines)
 	for machine := range all {
 		health := h.health(machine)
-		all[machine].Verdict, all[machine].Busy = health.Verdict, health.Vitals.Busy
+		all[machine].Verdict, all[machine].Busy, all[machine].Loading = health.Verdict, health.Vitals.Busy, health.Vitals.Loading
 		if machine == h.cfg.Self {
 			all[machine].Crowd = h.crowd()
 		} else if h.reaches(machine) {
@@ -164,10 +169,10 @@ func (h *Host) receiveRoster(from int, body []byte) {
 	if was := h.gossip.heard[from]; time.Since(was.at) >= goneAfter || theirs.Sent < was.Sent || !echoed && time.Since(was.at) > echoGap {
 		h.gossip.due.Ring() // It has just come, and waits for an echo.
 	}
-	h.gossip.heard[from] = heard
-	if !h.gossip.roster.knows(theirs.Roster) {
+	if !h.gossip.roster.knows(theirs.Roster) || !slices.Equal(theirs.Handovers, h.gossip.heard[from].Handovers) {
 		h.gossip.news.Ring()
 	}
+	h.gossip.heard[from] = heard
 }
 
 // amend stores what edit adds to the roster. A failed write stops the machine, like any other.
@@ -232,6 +237,7 @@ func (h *Host) report() report {
 			mine.Unlinked = append(mine.Unlinked, machine)
 		}
 	}
+	mine.Handovers = h.gossip.announcing.wishes(time.Now())
 	mine.Sent, mine.Echoes = h.echoes()
 	mine.Referred, mine.Deserted = h.arrivals.referrals(), h.arrivals.deserted.Load() > 0
 	mine.Date, mine.Estimate = time.Now(), ln.FeeRate(h.gossip.estimate.Load())
@@ -269,6 +275,7 @@ func (h *Host) relist(members []Member, groups []GroupStatus) {
 	}
 	h.mesh.Relist(addrs)
 	h.noteCrews(groups)
+	h.noteAnnounced()
 	if joined := len(groups) > 0 && !slices.ContainsFunc(groups, waits); h.gossip.joined.Swap(joined) != joined {
 		h.gossip.due.Ring()
 	}

@@ -119,7 +119,8 @@ func (h *Host) noteSilent(silent map[int]int) {
 
 // Heirs returns the machines that would take over a group that leads here, the likelier first. They may
 // be doing so if this one is cutOff: all have just fallen silent together. One that was silent long
-// before the other is dead, and then nobody can be elected without this machine.
+// before the other is dead, and then nobody can be elected without this machine. A group whose
+// handover has been announced counts as cut off too, so that its peers dial the heir.
 func (h *Host) Heirs(id GroupID) (heirs []int, cutOff bool) {
 	c := h.pulses.crews.Load()
 	if c == nil {
@@ -132,6 +133,12 @@ func (h *Host) Heirs(id GroupID) (heirs []int, cutOff bool) {
 	heirs = membership.Heirs(id, h.cfg.Self, h.cfg.machines())
 	if h.reluctant(heirs[0]) && !h.reluctant(heirs[1]) {
 		slices.Reverse(heirs)
+	}
+	if successor, ok := h.Successor(id, h.cfg.Self); ok {
+		if heirs[0] != successor {
+			slices.Reverse(heirs)
+		}
+		return heirs, true
 	}
 	if silent := h.pulses.silent.Load(); silent != nil {
 		a, b := (*silent)[heirs[0]], (*silent)[heirs[1]]

@@ -47,6 +47,9 @@ func (h *Host) steer() {
 }
 
 func (h *Host) weigh(members []Member, groups []GroupStatus, seen *attendance) {
+	for _, wish := range h.gossip.announcing.due(time.Now()) {
+		h.advise(wish)
+	}
 	standings := seen.take(time.Now(), members, h.working)
 	seen.awaitSteadiness(standings, h.mesh.Stalled)
 	seen.holdBack(standings, h.Unfit)
@@ -57,8 +60,12 @@ func (h *Host) weigh(members []Member, groups []GroupStatus, seen *attendance) {
 	for machine := range conditions {
 		conditions[machine].Shaken = h.shaken(machine)
 	}
-	for _, wish := range balance.Plan(standings, groups, conditions...) {
-		h.worker(wish.Group).Resume(core.Do(func(c *core.Core) { c.Steer(wish) }))
+	for _, wish := range balance.Plan(standings, asIfDone(groups, h.gossip.announcing.wishes(time.Now())), conditions...) {
+		if from := conditions[wish.From]; wish.Kind == core.MoveLead && from.Slow == "" && from.Open > 0 {
+			h.announce(wish)
+		} else {
+			h.advise(wish)
+		}
 	}
 }
 

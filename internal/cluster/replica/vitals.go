@@ -15,6 +15,8 @@ const (
 	probeEvery = 40 * time.Millisecond
 	// The cost of an event is known from fewestEvents in a round.
 	fewestEvents = 50
+	// Loads that take longLoad in a round make its timers and round trips late.
+	longLoad = roundEvery / 20
 	// Another machine's figures count for this long.
 	vitalsLife = 4 * roundEvery
 )
@@ -114,6 +116,7 @@ func (h *Host) logVerdict(v balance.Verdict) {
 // measureRound takes a round, unless the Host stops.
 func (h *Host) measureRound() (v balance.Vitals, ok bool) {
 	began, stepTime, events := time.Now(), h.meter.StepTime.Load(), h.meter.Events.Load()
+	loadTime := h.meter.LoadTime.Load()
 	var probes time.Duration
 	for ; time.Since(began) < roundEvery-probeEvery/2; probes++ {
 		due := time.Now().Add(probeEvery/2 + rand.N(probeEvery))
@@ -130,6 +133,7 @@ func (h *Host) measureRound() (v balance.Vitals, ok bool) {
 		v.EventCost = time.Duration(stepTime / events)
 	}
 	v.Busy = float64(stepTime) / float64(time.Since(began)) / float64(h.usableThreads())
+	v.Loading = h.meter.Loading.Load() > 0 || time.Duration(h.meter.LoadTime.Load()-loadTime) >= longLoad
 	v.Flush, v.Flushing = h.fitness.flushes.take()
 	v.RoundTrip = h.roundTrip()
 	return v, true

@@ -75,6 +75,9 @@ func (g *Group) Apply(record []byte) error {
 	return nil
 }
 
+// Index spares the next read the wait for what has been applied so far.
+func (g *Group) Index() { g.dirty.index(0) }
+
 // Get returns nil if there is no such key.
 func (g *Group) Get(key []byte) []byte {
 	if value, found := g.dirty.get(key); found {

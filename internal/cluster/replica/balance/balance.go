@@ -44,8 +44,9 @@ func (c Crowd) Full() bool { return c.Most > 0 && c.Open >= c.Most-c.Most/100 }
 type Condition struct {
 	Crowd
 	Verdict
-	// Busy is as in its Vitals.
-	Busy float64
+	// Busy and Loading are as in its Vitals.
+	Busy    float64
+	Loading bool
 	// Shaken is the adviser's own finding, that the machine's peers have just lost their links.
 	Shaken bool
 }
@@ -67,6 +68,8 @@ type machine struct {
 	replicas, arrivals int
 	leads, load        int
 	shards             int // among its leads
+	// gained counts the leads that it has been wished in this round.
+	gained int
 	// mates counts the groups that it shares, or has been wished to, by machine.
 	mates map[int]int
 }
@@ -108,7 +111,7 @@ func Plan(standings []Standing, groups []core.Status, conditions ...Condition) [
 		p.relieve(from)
 	}
 	for range p.batch {
-		for from := range p.machines {
+		for _, from := range p.byLeads() {
 			p.shedLead(from)
 		}
 	}
@@ -139,6 +142,15 @@ func (p *planner) count(g core.Status) {
 	} else if !g.Membership.Joint && !p.machines[g.Membership.In].Present() {
 		p.wish(g, core.Wish{Kind: core.CancelMove, From: g.Membership.Out, To: g.Membership.In})
 	}
+}
+
+// byLeads lists the machines, those with the most leads first.
+func (p *planner) byLeads() (all []int) {
+	for i := range p.machines {
+		all = append(all, i)
+	}
+	slices.SortStableFunc(all, func(a, b int) int { return p.machines[b].leads - p.machines[a].leads })
+	return all
 }
 
 func (p *planner) present() (n int) {

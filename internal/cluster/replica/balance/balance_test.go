@@ -240,3 +240,14 @@ func TestAMoveToADeadMachineIsCalledOff(t *testing.T) {
 	c.groups[0].Membership.In, c.groups[0].Membership.Out = 3, 2
 	require.Equal(t, []core.Wish{{Kind: core.CancelMove, From: 2, To: 3}}, balance.Plan(c.standings, c.groups))
 }
+
+func TestAMachineGetsItsLeadsBackOneAtATime(t *testing.T) {
+	c := newCluster(t, 3, 49)
+	for i := range c.groups {
+		c.groups[i].Leader = 1 + i%2
+	}
+	conditions := c.crowds()
+	require.Len(t, balance.Plan(c.standings, c.groups, conditions...), 1)
+	conditions[0].Loading = true
+	require.Empty(t, balance.Plan(c.standings, c.groups, conditions...))
+}

@@ -42,11 +42,19 @@ type Judge struct {
 	wary      int
 	probation patience
 	speed     speed
+	verdict   Verdict
 }
 
-// Observe takes a round's figures, and the latest of the other machines that can be reached.
+// Observe takes a round's figures, and the latest of the other machines that can be reached. A round of loading is
+// not judged, or the machine would pass its leads on, and the next would have to load them too.
 func (j *Judge) Observe(mine Vitals, others []Vitals) Verdict {
-	usual := usualOf(others)
+	if !mine.Loading {
+		j.verdict = j.judge(mine, usualOf(others))
+	}
+	return j.verdict
+}
+
+func (j *Judge) judge(mine, usual Vitals) Verdict {
 	part, why := mine.symptom(usual, j.wary > 0)
 	copy(j.symptoms[1:], j.symptoms[:])
 	j.symptoms[0] = part

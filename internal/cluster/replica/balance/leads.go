@@ -75,6 +75,7 @@ func (p *planner) moveLead(m move) {
 	p.wish(m.group, core.Wish{Kind: core.MoveLead, From: m.group.Leader, To: m.to, Slow: from.Handicap > 0 && !from.Wary})
 	from.leads, from.load = from.leads-1, from.load-m.group.Load
 	to.leads, to.load, to.Open = to.leads+1, to.load+m.group.Load, to.Open+p.perShard
+	to.gained++
 }
 
 // slowest returns the slow machines that may give up their leads. Those that have begun go on.
@@ -127,7 +128,9 @@ func (p *planner) shedLead(from int) {
 			homeward = -1
 		}
 		worth := leadGain(p.machines[from], p.machines[to], g.Load, homeward)
-		if failingOver && !worth.relieves() {
+		// A machine takes one lead at a time, so that it has loaded each before the next.
+		occupied := p.machines[to].Loading || p.machines[to].gained >= p.batch
+		if failingOver && !worth.relieves() || occupied && !p.machines[from].Full() {
 			return gain{}
 		}
 		return worth

@@ -327,3 +327,16 @@ func TestSmallBatchesEarnNoHandicap(t *testing.T) {
 		require.Zero(t, judge.Observe(light, []balance.Vitals{loaded, loaded}))
 	}
 }
+
+func TestLoadingGroupsDoesNotMakeAMachineSlow(t *testing.T) {
+	others := []balance.Vitals{{Lateness: time.Millisecond, RoundTrip: time.Millisecond}}
+	for loading, slow := range map[bool]balance.Part{true: "", false: balance.CPU} {
+		var judge balance.Judge
+		var verdict balance.Verdict
+		for range 40 {
+			verdict = judge.Observe(balance.Vitals{Lateness: 50 * time.Millisecond, Loading: loading}, others)
+		}
+		require.Equal(t, slow, verdict.Slow)
+		require.Equal(t, verdict, judge.Observe(balance.Vitals{Loading: true}, others), "nor does it clear one")
+	}
+}

@@ -20,6 +20,8 @@ type Vitals struct {
 	Flushing time.Duration `cbor:"5,keyasint"`
 	// RoundTrip is the median of those to the other machines.
 	RoundTrip time.Duration `cbor:"6,keyasint"`
+	// Loading says that it was loading groups that it has come to lead, which slows everything else.
+	Loading bool `cbor:"7,keyasint,omitzero"`
 }
 
 // Part is what makes a machine slow.

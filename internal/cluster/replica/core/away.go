@@ -25,13 +25,15 @@ type errand struct {
 	// run may be called from several goroutines. It returns once the Steps have ended, and the time that they took.
 	run   func() time.Duration
 	ended bool
+	// loads says that a Step loads its group, so that the time says nothing of the cost of an event.
+	loads bool
 }
 
 // Enter says that the Steps have ended.
 func (e *errand) Enter(*Core) { e.ended = true }
 
 func (c *Core) newErrand(s share) *errand {
-	e := &errand{share: s}
+	e := &errand{share: s, loads: slices.ContainsFunc(s.leaderships, (*leadership).loads)}
 	if last := len(c.batches) - 1; last >= 0 {
 		e.batch, c.batches = c.batches[last], c.batches[:last]
 	} else {
@@ -39,6 +41,10 @@ func (c *Core) newErrand(s share) *errand {
 	}
 	yields := c.Yielder != nil && s.weight >= c.cost.within(shareTime/2)
 	e.run = sync.OnceValue(func() time.Duration {
+		if e.loads {
+			c.Meter.Loading.Add(1)
+			defer c.Meter.Loading.Add(-1)
+		}
 		return c.each([]share{s}, func(s share) { c.stepShare(s, e.batch, yields) })
 	})
 	for _, g := range s.leaderships {
@@ -89,9 +95,13 @@ func (c *Core) gather() {
 			return false
 		}
 		took := e.run()
-		c.cost.add(took, e.weight)
-		c.Meter.StepTime.Add(int64(took))
-		c.Meter.Events.Add(int64(e.weight))
+		if e.loads {
+			c.Meter.LoadTime.Add(int64(took))
+		} else {
+			c.cost.add(took, e.weight)
+			c.Meter.StepTime.Add(int64(took))
+			c.Meter.Events.Add(int64(e.weight))
+		}
 		c.batches = append(c.batches, e.batch)
 		done.work += took
 		for _, g := range e.leaderships {

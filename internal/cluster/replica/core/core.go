@@ -49,7 +49,7 @@ func (do Do) Enter(c *Core) {
 	do(c)
 }
 
-// Routine is a Do that does not wait for Steps, because it calls only Submit, Receive, Miss or Status.
+// Routine is a Do that does not wait for Steps, because it calls only Submit, Receive, Miss, Prepare or Status.
 type Routine func(*Core)
 
 // Enter calls the function.

@@ -6,6 +6,8 @@ import "sync/atomic"
 type Meter struct {
 	// StepTime is the nanoseconds that Steps took on all threads, for so many Events.
 	StepTime, Events atomic.Int64
+	// LoadTime is the same for the Steps that loaded a group, which those leave out. Loading counts the loads under way.
+	LoadTime, Loading atomic.Int64
 	// GateTime is the nanoseconds from the start of a turn until its effects left, for so many Effects.
 	GateTime, Effects atomic.Int64
 	// Elections counts the leads won by a campaign, and not handed over.

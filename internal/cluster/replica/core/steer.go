@@ -43,6 +43,13 @@ func (c *Core) Steer(w Wish) {
 	}
 }
 
+// Prepare does ahead of a handover what this machine would otherwise do before its first Step as the group's leader.
+func (c *Core) Prepare(id GroupID) {
+	if r := c.groups[id]; r != nil && r.leadership == nil {
+		r.data.Index()
+	}
+}
+
 func (s *raftGroup) onWish(_ int, w *Wish) error {
 	s.grant(w)
 	return nil
