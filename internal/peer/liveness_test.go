@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 )
 
@@ -64,4 +65,20 @@ func TestAThawedPhoneSoonReplacesADeadLink(t *testing.T) {
 	next[Down](phone)
 	require.ErrorIs(t, near.(*session).reason, errStale)
 	require.Equal(t, leader.addr, next[Up](phone).Link.(*session).conn.addr)
+}
+
+func TestAnOverloadedHubIsPingedLess(t *testing.T) {
+	t.Parallel()
+	hub, phone := start(t, hubKey), start(t, phoneKey, limited(Limits{Idle: time.Hour}))
+	near, far := connect(phone, hub, hub.addr)
+	phone.Expect(ln.Hash{1}, true)
+	for _, overloaded := range []bool{true, false} {
+		far.Send(&lnwire.Overload{Active: overloaded})
+		phone.collect(1)
+		s := near.(*session)
+		s.mu.Lock()
+		gap := s.idleLimit()
+		s.mu.Unlock()
+		require.Equal(t, overloaded, gap == time.Hour/4)
+	}
 }

@@ -144,6 +144,10 @@ func collectMachine(to gauges, n *node.Node) {
 	to.set("spliced_disk_free_bytes", "What is free of it.", nil, float64(space.Free))
 	to.set("spliced_disk_needed_bytes", "With less than this free, the machine takes no new payment.", nil, float64(space.Needed))
 	to.set("spliced_short_of_disk", "1 while this machine refuses new payments for want of disk space.", nil, float64(count(n.ShortOfSpace())))
+	limit, refused := n.Admission()
+	to.set("spliced_admission_limit", "The payments that this machine lets be in flight while it is overloaded, and otherwise 0.", nil, float64(limit))
+	refusals := prometheus.NewDesc("spliced_admission_refusals_total", "Requests to pay that it refused because that limit was reached.", nil, nil)
+	to <- prometheus.MustNewConstMetric(refusals, prometheus.CounterValue, float64(refused))
 	labels := prometheus.Labels{"version": release.Version(), "format": strconv.Itoa(store.FormatVersion)}
 	to.set("spliced_build_info", "Always 1. Its labels are the program's version and its stored format.", labels, 1)
 }

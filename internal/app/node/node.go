@@ -137,10 +137,11 @@ type Node struct {
 	graph *graph.Graph // nil without routing peers
 	stop  context.CancelFunc
 	// meters has one for each shard of a hub.
-	meters   []meter.Meter
-	heirs    heirs
-	refusals refusal.Front
-	arrivals arrivals
+	meters    []meter.Meter
+	admission admission.Controller
+	heirs     heirs
+	refusals  refusal.Front
+	arrivals  arrivals
 	// clustered says that the node has several machines, and groupsHeard when every group last answered a stream.
 	clustered   bool
 	groupsHeard atomic.Pointer[time.Time]
@@ -193,7 +194,7 @@ func Start(cfg Config) (*Node, error) {
 	}))
 	startShard := shard.Start(n.withGraph(shard.Config{
 		Ring: n.ring, Params: cfg.Params, Shards: cfg.Shards, Chain: cfg.Chain, Dialer: n.peers, Prefer: n.peers.Prefer, Learn: n.peers.Learn,
-		Recall: n.peers.Recall, Strangers: cfg.Strangers, RenewAfter: cfg.RenewAfter, Named: cfg.Named, Sell: cfg.Sell, Admission: new(admission.Controller), Clock: time.Now, AlwaysOn: cfg.AlwaysOn,
+		Recall: n.peers.Recall, Strangers: cfg.Strangers, RenewAfter: cfg.RenewAfter, Named: cfg.Named, Sell: cfg.Sell, Admission: &n.admission, Clock: time.Now, AlwaysOn: cfg.AlwaysOn,
 		Coordinator: cfg.Coordinator, Policy: cfg.Policy, Trampoline: cfg.Trampoline, HoldFor: cfg.HoldFor, Birth: cfg.Birth, FirstHeight: cfg.FirstHeight, MayBeCopy: cfg.MayBeCopy,
 		Disk: cfg.Host.Disk(), PhoneClaim: shard.PhoneDeadlines.Claim,
 		Deadlines: n.deadlines(), AskHeights: cfg.Chain.Lookout() != nil, ShortOfSpace: cfg.Host.ShortOfSpace, DateUnknown: cfg.Host.DateUnknown, Glances: cfg.Glances,

@@ -40,3 +40,6 @@ func (n *Node) CountedHere(e meter.Event) (count uint64) {
 	}
 	return count
 }
+
+// Admission returns this machine's limit on payments in flight, or zero, and how many it has refused for want of room.
+func (n *Node) Admission() (limit int, refused uint64) { return n.admission.Figures() }

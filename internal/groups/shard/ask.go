@@ -16,10 +16,16 @@ import (
 // longestBackoff bounds the wait that a hub can impose.
 const longestBackoff = admission.LongestRetry
 
+// throttleLasts is how long a throttle message binds.
+const throttleLasts = 10 * time.Second
+
 // overload is what a hub has said of its load on one connection.
 type overload struct {
 	// Retries of payments that were begun at begun or later do not ask before until.
 	begun, until time.Time
+	// A hub from before Version3 cannot be asked. Since throttled, it wants only a share of payments.
+	throttled time.Time
+	share     uint16
 }
 
 // asker is the service that asks an overloaded hub before it sends a payment of ours. The payment is parked meanwhile.
@@ -42,7 +48,7 @@ type answer struct {
 func (s *asker) start(r *service.Registry) {
 	service.OnMessage(r, s.told)
 	service.OnMessage(r, s.answered)
-	service.OnMessage(r, func(ln.NodeID, *lnwire.Throttle) {}) // A hub that sends this also enforces it.
+	service.OnMessage(r, s.throttled)
 }
 
 func (s *asker) told(from ln.NodeID, m *lnwire.Overload) {
@@ -51,6 +57,10 @@ func (s *asker) told(from ln.NodeID, m *lnwire.Overload) {
 	if m.Active {
 		r.overload = new(overload)
 	}
+}
+
+func (s *asker) throttled(from ln.NodeID, m *lnwire.Throttle) {
+	s.peers[from].overload = &overload{throttled: s.shared.Now, share: m.Share}
 }
 
 func errOverloaded(retryAfter time.Duration) *op.Error {
@@ -63,7 +73,11 @@ func (l *links) Bars(channel ln.ShortID, peer ln.NodeID, age time.Duration) *op.
 	if len(choices) == 0 {
 		return htlc.ErrNoChannel
 	}
-	return choices[0].remote.overload.bars(l.shared.Now, age)
+	o, now := choices[0].remote.overload, l.shared.Now
+	if o != nil && now.Sub(o.throttled).Abs() < throttleLasts && l.env.Rand().Uint64()%lnwire.WholeShare >= uint64(o.share) {
+		return errOverloaded(0)
+	}
+	return o.bars(now, age)
 }
 
 func (o *overload) left(now time.Time) time.Duration {
@@ -82,7 +96,7 @@ func (o *overload) bars(now time.Time, age time.Duration) *op.Error {
 }
 
 func (s *asker) mustAsk(r *remote, o *htlc.Offer) bool {
-	return r.overload != nil && !s.granted && !htlc.IsForward(o.Origin)
+	return r.overload != nil && r.overload.throttled.IsZero() && !s.granted && !htlc.IsForward(o.Origin)
 }
 
 func (s *asker) ask(e *entry, o htlc.Offer) *op.Error {
@@ -125,7 +139,7 @@ func (s *asker) refuse(p *parked, after time.Duration) {
 	// Payers that were refused together should not come back together.
 	after -= after * time.Duration(s.env.Rand().Uint64()%64) / 256
 	if last, now := p.remote.overload, s.shared.Now; last != nil && (last.left(now) == 0 || p.begun.Before(last.begun)) {
-		*last = overload{p.begun, now.Add(after)}
+		*last = overload{begun: p.begun, until: now.Add(after)}
 	}
 	s.htlcSwitch.Resolved(s.parking.unpark(p).Origin, htlc.Outcome{Local: errOverloaded(after)})
 }

@@ -57,7 +57,7 @@ type remote struct {
 	lapses        []lapse
 	shortExpiries shortExpiries
 	payer         payer
-	// overload is nil unless it has told us to ask before we pay.
+	// overload is nil unless it has said that it is overloaded.
 	overload *overload
 	// fellShort is when the last Shortfall about it was reported.
 	fellShort time.Time

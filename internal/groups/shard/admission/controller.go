@@ -64,6 +64,17 @@ type Controller struct {
 	queue   queue
 	// admissions and refusals are those that have yet to be spread out.
 	admissions, refusals leakyBucket
+	refused              uint64
+}
+
+// Figures returns the limit on payments in flight, which is zero if there is none, and how many requests it has refused in all.
+func (c *Controller) Figures() (limit int, refused uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.limiter.active && len(c.clients) > 0 {
+		limit = int(c.limiter.limit)
+	}
+	return limit, c.refused
 }
 
 // Fixed returns a Controller that always has the given limit, whatever the load. It is for tests.
@@ -167,6 +178,7 @@ func (c *Controller) decide(now time.Time) {
 	c.queue.expire(now, func(r *Request) {
 		r.client.decided = append(r.client.decided, r)
 		c.limiter.period.refused = true
+		c.refused++
 		c.refusals.add(now, 1, retryRatio*c.limiter.capacity())
 	})
 }
