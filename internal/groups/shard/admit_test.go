@@ -220,6 +220,7 @@ func TestAPhoneKeepsToTheShareThatAnOlderHubAsksFor(t *testing.T) {
 	w, _, phones := rig.Star(t, 1, 1, rig.Options{})
 	phone := phones[0]
 	phone.Far.Out.Inject(&lnwire.Throttle{Ration: new(lnwire.Ration)})
+	w.Run()
 	phone.Pay(phone.Far, 1000).Fails(op.Busy)
 	w.Advance(10 * time.Second)
 	phone.Pay(phone.Far, 1000).Succeeds()
