@@ -86,8 +86,8 @@ func (x *export) chain(txs []*mined) {
 			c.open(&shard.Channels[i])
 		}
 	}
-	eachShardRow(x, op.ClosedTable, func(late window, b *op.ChannelBooks) {
-		if !late.has(b.ClosedAt) {
+	eachShardRow(x, op.ClosedTable, func(shard *op.ShardBooks, b *op.ChannelBooks) {
+		if shard.Covers(b.ClosedAt) {
 			c.open(b)
 		}
 	})
@@ -192,8 +192,8 @@ func (c *onChain) enterOpening(o *op.Opening) (entered bool) {
 func (c *onChain) postings() {
 	openings, others := c.firstPages(op.OpeningTable), c.firstPages(op.LedgerTable)
 	for i := range others {
-		readShard(c.export, i, openings[i], rowsOf(op.OpeningTable, openingRows), func(late window, o *op.Opening) {
-			if c.byAlias[o.Channel] != nil || late.has(o.PostedAt) {
+		readShard(c.export, i, openings[i], rowsOf(op.OpeningTable, openingRows), func(shard *op.ShardBooks, o *op.Opening) {
+			if c.byAlias[o.Channel] != nil || !shard.Covers(o.PostedAt) {
 				return
 			}
 			c.shardPeers[o.Channel] = o.Peer
@@ -202,8 +202,8 @@ func (c *onChain) postings() {
 				c.summary.Channels -= o.Start.Share
 			}
 		})
-		readShard(c.export, i, others[i], rowsOf(op.LedgerTable, pageRows), func(late window, p *ledger.Posting) {
-			if !late.has(p.At) {
+		readShard(c.export, i, others[i], rowsOf(op.LedgerTable, pageRows), func(shard *op.ShardBooks, p *ledger.Posting) {
+			if shard.Covers(p.At) {
 				c.enter(p.Entry())
 			}
 		})

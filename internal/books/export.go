@@ -135,7 +135,7 @@ func rowsOf(table op.Table, limit int) pager {
 
 // eachControlRow reads one of the control group's lists.
 func eachControlRow[T any](x *export, request pager, visit func(key []byte, row *T)) {
-	readOn(x, group.Control, ask[op.Rows](x, group.Control, request(nil)), request, func(_ *op.Rows, key []byte, row *T) { visit(key, row) })
+	readOn(x, group.Control, ask[op.Rows](x, group.Control, request(nil)), request, visit)
 }
 
 // firstPages asks all shards at once, since most of those pages are also the last.
@@ -144,21 +144,21 @@ func (x *export) firstPages(table op.Table) []*op.Rows {
 }
 
 // eachShardRow reads a table from every shard.
-func eachShardRow[T any](x *export, table op.Table, visit func(late window, row *T)) {
+func eachShardRow[T any](x *export, table op.Table, visit func(shard *op.ShardBooks, row *T)) {
 	for i, first := range x.firstPages(table) {
 		readShard(x, i, first, rowsOf(table, pageRows), visit)
 	}
 }
 
-func readShard[T any](x *export, shard int, first *op.Rows, request pager, visit func(late window, row *T)) {
-	readOn(x, group.Shard(shard), first, request, func(page *op.Rows, _ []byte, row *T) { visit(window{x.shards[shard], page.At}, row) })
+func readShard[T any](x *export, shard int, first *op.Rows, request pager, visit func(shard *op.ShardBooks, row *T)) {
+	readOn(x, group.Shard(shard), first, request, func(_ []byte, row *T) { visit(x.shards[shard], row) })
 }
 
 // readOn visits a page, and those after it.
-func readOn[T any](x *export, from group.Index, page *op.Rows, request pager, visit func(page *op.Rows, key []byte, row *T)) {
+func readOn[T any](x *export, from group.Index, page *op.Rows, request pager, visit func(key []byte, row *T)) {
 	for {
 		for _, row := range page.Rows {
-			visit(page, row.Key, codec.Stored[T](row.Value))
+			visit(row.Key, codec.Stored[T](row.Value))
 		}
 		if !page.More {
 			return
@@ -168,13 +168,13 @@ func readOn[T any](x *export, from group.Index, page *op.Rows, request pager, vi
 }
 
 func (x *export) payments() {
-	eachShardRow(x, op.PaymentTable, func(late window, p *op.Payment) {
-		if e, moved := ledger.OfPayment(p); moved && !late.has(e.At) {
+	eachShardRow(x, op.PaymentTable, func(shard *op.ShardBooks, p *op.Payment) {
+		if e, moved := ledger.OfPayment(p); moved && shard.Covers(e.At) {
 			x.enter(e)
 		}
 	})
-	eachShardRow(x, op.InvoiceTable, func(late window, inv *op.Invoice) {
-		if e, moved := ledger.OfInvoice(inv); moved && !late.has(e.At) {
+	eachShardRow(x, op.InvoiceTable, func(shard *op.ShardBooks, inv *op.Invoice) {
+		if e, moved := ledger.OfInvoice(inv); moved && shard.Covers(e.At) {
 			x.enter(e)
 		}
 	})
@@ -183,7 +183,7 @@ func (x *export) payments() {
 // pruned joins the shards' sums into two entries a day.
 func (x *export) pruned() {
 	days := map[int64]op.Pruned{}
-	eachShardRow(x, op.PrunedTable, func(_ window, p *op.Pruned) {
+	eachShardRow(x, op.PrunedTable, func(_ *op.ShardBooks, p *op.Pruned) {
 		p.Add(days[p.Day.Unix()])
 		days[p.Day.Unix()] = *p
 	})
@@ -205,8 +205,8 @@ func (x *export) forwards() {
 		// The present hour's row has grown since the balances were read.
 		add(&shard.Forwards)
 	}
-	eachShardRow(x, op.ForwardTable, func(late window, f *op.Forwards) {
-		if !f.Hour.Equal(late.Forwards.Hour) && !late.has(f.Hour) {
+	eachShardRow(x, op.ForwardTable, func(shard *op.ShardBooks, f *op.Forwards) {
+		if !f.Hour.Equal(shard.Forwards.Hour) && shard.Covers(f.Hour) {
 			add(f)
 		}
 	})

@@ -1,10 +1,6 @@
 package books
 
-import (
-	"time"
-
-	"harborlane.example/spliced/internal/op"
-)
+import "harborlane.example/spliced/internal/op"
 
 // snapshot reads the balances of all shards, each at its own moment, with the money that was between them.
 func (x *export) snapshot() {
@@ -26,12 +22,3 @@ func (x *export) snapshot() {
 		}
 	}
 }
-
-// window is the time between a shard's snapshot and the reading of a row. What was booked in it belongs to the next export.
-// A later date is not new, but comes from a clock that was once ahead.
-type window struct {
-	*op.ShardBooks
-	readAt time.Time
-}
-
-func (w window) has(at time.Time) bool { return at.After(w.At) && !at.After(w.readAt) }

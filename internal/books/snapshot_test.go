@@ -123,3 +123,27 @@ func TestAnExportStartsAgainIfANewLeaderHasNotNotedItsMessages(t *testing.T) {
 	require.ErrorIs(t, err, books.ErrApart)
 	require.Empty(t, counts)
 }
+
+func TestAnExportKeepsTheRowsOfALeaderWhoseClockWasAhead(t *testing.T) {
+	for name, book := range map[string]func(*harbor){
+		"payment": func(h *harbor) { h.phones[0].Far.Pay(h.phones[0], 1000).Succeeds() },
+		"forward": func(h *harbor) { h.phones[0].Pay(h.phones[1], 1000).Succeeds() },
+		"opening": func(h *harbor) { h.Open(h.hub, rig.Coin, 0, h.phones[0].Node) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarbor(t, 2)
+			h.Advance(3 * time.Hour)
+			book(h)
+			for range 2 { // The second leader's events hide the first's.
+				h.Sim.Skip(-time.Hour)
+				h.hub.Crash()
+				h.Heal()
+				h.export(h.hub)
+				for range 10 {
+					h.phones[1].Pay(h.phones[1].Far, 1000).Succeeds()
+					h.phones[0].Pay(h.phones[1], 1000).Succeeds()
+				}
+			}
+		})
+	}
+}

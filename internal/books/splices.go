@@ -9,9 +9,9 @@ import (
 )
 
 // locked enters a splice, unless it locked after its channel was read.
-func (c *onChain) locked(late window, r *op.Resized) {
+func (c *onChain) locked(shard *op.ShardBooks, r *op.Resized) {
 	a := c.byAlias[r.Channel]
-	if !late.has(r.At) && (a == nil || !slices.ContainsFunc(a.Candidates, func(k op.Resized) bool { return k.TxID == r.TxID })) {
+	if shard.Covers(r.At) && (a == nil || !slices.ContainsFunc(a.Candidates, func(k op.Resized) bool { return k.TxID == r.TxID })) {
 		c.enterSplice(r)
 	}
 }

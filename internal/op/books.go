@@ -66,6 +66,9 @@ type ShardBooks struct {
 	Received []uint64 `cbor:"7,keyasint,omitempty"`
 }
 
+// Covers reports whether a row of that date was booked before the balances were read.
+func (b *ShardBooks) Covers(date time.Time) bool { return !date.After(b.At) }
+
 // Forwards adds up the payments that one shard sent on, with success, in one hour.
 type Forwards struct {
 	Hour   time.Time `cbor:"1,keyasint"`

@@ -121,8 +121,6 @@ type Rows struct {
 	More bool  `cbor:"2,keyasint"`
 	// Passed, if set, is the key up to which a Filter has looked, which may be past the last row.
 	Passed []byte `cbor:"3,keyasint,omitzero"`
-	// At is when they were read, by the clock that dates them.
-	At time.Time `cbor:"4,keyasint,omitzero"`
 }
 
 // Last returns the key after which the rest follow, if there are More.

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"sort"
+	"time"
 
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
@@ -47,6 +48,8 @@ type Feed struct {
 	forwards  op.Forwards
 	unflushed bool
 	record    codec.Walker
+	// latest is the latest date of any row, and storedLatest what the store has for that.
+	latest, storedLatest time.Time
 }
 
 // Open resumes a group's Feed.
@@ -65,6 +68,7 @@ func Open(env group.Env) *Feed {
 	if data := env.Get(runningKey); data != nil {
 		f.forwards = op.Forwards(*codec.Stored[running](data))
 	}
+	f.loadLatest()
 	return f
 }
 
@@ -73,7 +77,8 @@ func (f *Feed) Add(body any) {
 	if f == nil {
 		return
 	}
-	f.File(body)
+	f.file(body)
+	f.noteDate(true)
 	event := op.Event{At: f.env.Now(), Body: codec.Pack(brief(body))}
 	f.env.Create(eventKey(f.next), codec.Marshal(&event))
 	if f.next >= Kept+slack {

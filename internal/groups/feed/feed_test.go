@@ -127,5 +127,6 @@ func TestLikePostingsOfOneStepAreAllKept(t *testing.T) {
 	for range 3 {
 		f.Post(ledger.Lost(env.Now(), 1, ln.Hash{1}, 5000))
 	}
+	delete(env.records, string(latestKey))
 	require.Len(t, env.records, 3)
 }

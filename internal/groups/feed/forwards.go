@@ -30,6 +30,7 @@ func (f *Feed) Forwarded(amount, fee ln.Msat) {
 	if !f.unflushed && !f.forwards.Hour.Equal(f.hour()) {
 		f.fileForwards()
 		f.forwards = f.Forwards()
+		f.latest = later(f.latest, f.forwards.Hour)
 	}
 	f.unflushed = true
 	f.forwards.Count++

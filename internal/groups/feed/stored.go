@@ -1,6 +1,8 @@
 package feed
 
 import (
+	"time"
+
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/op"
@@ -10,6 +12,7 @@ func init() {
 	keyspace.Declare(keyspace.Events, new(op.Event))
 	keyspace.Declare(keyspace.FirstEvent, keyspace.Bytes("a big-endian uint64"))
 	keyspace.Declare(keyspace.NextEvent, keyspace.Bytes("a big-endian uint64"))
+	keyspace.Declare(keyspace.LatestDate, new(time.Time))
 	keyspace.Declare(keyspace.RunningForwards, new(running))
 	keyspace.Declare(keyspace.PaymentRows, new(op.Payment))
 	keyspace.Declare(keyspace.InvoiceRows, new(op.Invoice))

@@ -59,6 +59,11 @@ func (f *Feed) File(value any) {
 	if f == nil {
 		return
 	}
+	f.file(value)
+	f.noteDate(false)
+}
+
+func (f *Feed) file(value any) {
 	if key := rowKey(value); key != nil {
 		f.env.Put(key, codec.Marshal(brief(value)))
 	}
@@ -69,6 +74,7 @@ func (f *Feed) Post(p *ledger.Posting) {
 	if f == nil {
 		return
 	}
+	f.noteDate(false)
 	alike := slices.Concat(prefixOf(op.LedgerTable), oldestFirst(p.At), number(uint64(p.Channel)), p.Hash[:])
 	for n := uint64(0); ; n++ {
 		if key := slices.Concat(alike, number(n)); f.env.Get(key) == nil {
@@ -115,7 +121,6 @@ func (f *Feed) Rows(r *op.ListRows) *op.Rows {
 	} else {
 		answer = f.filter(r)
 	}
-	answer.At = f.env.Now()
 	if r.Table == op.InvoiceTable && !r.Brief {
 		for i, row := range answer.Rows {
 			answer.Rows[i].Value = codec.Marshal(f.whole(codec.Stored[op.Invoice](row.Value)))

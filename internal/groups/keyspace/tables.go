@@ -83,6 +83,7 @@ var (
 	Events          = local("Ee") // number
 	FirstEvent      = local("Eo")
 	NextEvent       = local("En")
+	LatestDate      = local("Ed")
 	RunningForwards = local("Ef")
 	PaymentRows     = owned("Etp", hashAt(8))  // inverted time, hash, idempotency key
 	InvoiceRows     = owned("Eti", hashAt(8))  // inverted time, hash

@@ -130,7 +130,7 @@ func (s *bookkeeper) transit(gaps []op.Gap) (t *op.Transit, complete bool) {
 
 func (s *bookkeeper) snapshot() *op.ShardBooks {
 	books := &op.ShardBooks{
-		At: s.shared.Now, Height: s.blocks.Height(), Forwards: s.feed.Forwards(), Others: s.pager.evicted.Totals().Local, Unbooked: s.htlcSwitch.Unbooked(),
+		At: s.feed.Horizon(), Height: s.blocks.Height(), Forwards: s.feed.Forwards(), Others: s.pager.evicted.Totals().Local, Unbooked: s.htlcSwitch.Unbooked(),
 		Sent: make([]uint64, s.Shards), Received: make([]uint64, s.Shards),
 	}
 	for i := range s.Shards {

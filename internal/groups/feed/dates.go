@@ -1,0 +1,44 @@
+package feed
+
+import (
+	"time"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/op"
+)
+
+// An export tells the rows after its snapshot by their dates. But a clock can step back, and a new leader's can be behind the
+// last one's. So a Feed knows its latest date. That is usually the last event's, and is stored by itself only when it is not.
+
+var latestKey = []byte(keyspace.LatestDate)
+
+func later(a, b time.Time) time.Time {
+	if b = b.Round(0); b.After(a) { // by the wall clock
+		return b
+	}
+	return a
+}
+
+func (f *Feed) loadLatest() {
+	if data := f.env.Get(latestKey); data != nil {
+		f.storedLatest = *codec.Stored[time.Time](data)
+	}
+	f.latest = later(f.storedLatest, f.forwards.Hour)
+	if f.next > f.oldest() {
+		f.latest = later(f.latest, codec.Stored[op.Event](f.env.Get(eventKey(f.next-1))).At)
+	}
+}
+
+// noteDate goes with each row or event that is written. logged says that an event of this date is.
+func (f *Feed) noteDate(logged bool) {
+	now := f.env.Now()
+	f.latest = later(f.latest, now)
+	if f.latest.After(f.storedLatest) && (!logged || f.latest.After(now)) {
+		f.storedLatest = f.latest
+		f.env.Put(latestKey, codec.Marshal(&f.latest))
+	}
+}
+
+// Horizon returns a date that no row is after. Unless a clock has gone back, that is now.
+func (f *Feed) Horizon() time.Time { return later(f.latest, f.env.Now()) }
