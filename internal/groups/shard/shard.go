@@ -276,4 +276,5 @@ func (s *shard) Stop() {
 			link.Close()
 		}
 	}
+	s.pager.evicted = nil // The wait for the next block keeps a stopped shard reachable until one comes.
 }
