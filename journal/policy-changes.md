@@ -12,8 +12,8 @@ the failure, which had no `channel_update`, and avoided the whole hub for about 
 
 Each shard stores the policies that its leaders have run with, in one row. A forward pays nothing for that while there is no former one.
 
-**The update is made where the HTLC came in,** since that shard checks the fee and has the onion. It does not know the outgoing channel, so it states the delta with the
-claim window, which is enough for any channel, and leaves the direction bit unset. Exact terms would need a letter to the other shard and back for each refusal.
+**The update is signed where the HTLC came in,** since only the onion says which id the payer used. The outgoing shard checks the fee, and sends along the terms of a channel that
+has [a policy of its own](public-channels.md). For any other channel the update states the node's policy with the claim window, which is enough for all of them.
 `temporary_channel_failure` gets no update: an overloaded hub would sign one for each payment that it sheds.
 
 **The payer** inserts a corrected copy of the hint after the one that failed. Trying the same route again would have given two HTLCs one attempt id.

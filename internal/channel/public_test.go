@@ -59,12 +59,12 @@ func (r *routed) announced() *lnwire.ChannelUpdate {
 	require.Equal(r.T, ln.NewShortID(uint32(id>>40), uint32(tx.Index), uint16(v.Funding.Index)), id)
 	for _, e := range []*rig.End{r.hub, r.hub.Far} {
 		require.Equal(r.T, id, e.View().Routing.Announced)
-		require.NotNil(r.T, e.Update(id))
-		require.Zero(r.T, e.Update(id).ChannelFlags&lnwire.UpdateDisabled)
-		require.EqualValues(r.T, v.Capacity.Msat(), e.Update(id).HTLCMaximum)
+		require.NotNil(r.T, e.Gossip.Update(id))
+		require.Zero(r.T, e.Gossip.Update(id).ChannelFlags&lnwire.UpdateDisabled)
+		require.EqualValues(r.T, v.Capacity.Msat(), e.Gossip.Update(id).HTLCMaximum)
 		require.IsType(r.T, &lnwire.NodeAnnouncement{}, e.Gossip[len(e.Gossip)-1])
 	}
-	return r.hub.Update(id)
+	return r.hub.Gossip.Update(id)
 }
 
 // payPeer has the phone pay through the hub by the channel's public id, as a payer that has the given update would.
@@ -197,7 +197,7 @@ func TestWrongSignaturesAnnounceNothing(t *testing.T) {
 func TestAPublicChannelIsDisabledOnlyAfterALongAbsenceOrAtItsClose(t *testing.T) {
 	r := newAnnounced(t)
 	first := r.announced()
-	disabled := func() bool { return r.hub.Update(first.ShortID).ChannelFlags&lnwire.UpdateDisabled != 0 }
+	disabled := func() bool { return r.hub.Gossip.Update(first.ShortID).ChannelFlags&lnwire.UpdateDisabled != 0 }
 	r.hub.Crash()
 	r.Advance(announce.DisableAfter - time.Second)
 	r.Heal()

@@ -55,7 +55,8 @@ type fullLanes struct {
 }
 
 type ownLane struct {
-	laneFull
+	Lane           lane
+	Share          int
 	taken, refused int
 	due            time.Time
 }
@@ -70,7 +71,7 @@ var errChannelFull = op.Errorf(op.Busy, "the next channel is full")
 // countOffer notes what one of this shard's channels has said to a forward.
 func (sw *Switch) countOffer(o *htlc.Offer, refusal *op.Error) {
 	f := &sw.full
-	busy := refusal != nil && refusal.Code == op.Busy && refusal != htlc.ErrOverQuota //nolint:errorlint // it is never wrapped
+	busy := refusal != nil && refusal.Code == op.Busy && refusal != htlc.ErrOverQuota
 	if !busy && len(f.own) == 0 {
 		return
 	}
@@ -79,7 +80,7 @@ func (sw *Switch) countOffer(o *htlc.Offer, refusal *op.Error) {
 		if f.own == nil {
 			f.own = map[lane]*ownLane{}
 		}
-		l = &ownLane{laneFull: laneFull{laneOf(o.Channel, o.Amount), wholeShare}, due: sw.env.Now().Add(fullPeriod)}
+		l = &ownLane{Lane: laneOf(o.Channel, o.Amount), Share: wholeShare, due: sw.env.Now().Add(fullPeriod)}
 		f.own[l.Lane], f.queue = l, append(f.queue, l)
 	}
 	switch {
@@ -116,7 +117,7 @@ func (sw *Switch) tellFullLanes() (wake time.Time) {
 		l.adjust(sw.cfg.Shards)
 		for i := 0; i < sw.cfg.Shards && min(was, l.Share) < wholeShare; i++ {
 			if to := group.Shard(i); !sw.congested(to) {
-				sw.deliver(to, new(l.laneFull))
+				sw.deliver(to, &laneFull{l.Lane, l.Share})
 			}
 		}
 		if l.Share == wholeShare {

@@ -42,7 +42,7 @@ func TestPaymentsForAFullChannelAreRefusedWhereTheyArrive(t *testing.T) {
 
 func TestAFullChannelStaysFull(t *testing.T) {
 	const room, offered = 400, 4000
-	l := ownLane{laneFull: laneFull{Share: wholeShare}}
+	l := ownLane{Share: wholeShare}
 	for period := range 20 {
 		sent := offered * l.Share / wholeShare
 		require.Greater(t, sent, room)

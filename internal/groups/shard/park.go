@@ -147,9 +147,6 @@ func (s *parking) doubted(choices []*entry, o htlc.Offer, shortExpiry bool) *ent
 	if !s.Coordinator && !htlc.IsForward(o.Origin) || r.link == nil || s.liveness.heardLately(r) && (!shortExpiry || s.releasing) {
 		return nil
 	}
-	if s.Named.Routes(r.id) { // it is a server
-		return nil
-	}
 	for _, e := range choices {
 		if e.Online() && e.Status() == op.ChannelOpen {
 			return e

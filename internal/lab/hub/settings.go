@@ -28,7 +28,7 @@ type Config struct {
 	Sell bool
 	// SkipSetUp is as for a record.Watcher.
 	SkipSetUp bool
-	Named []config.NamedPeer
+	Named     []config.NamedPeer
 }
 
 // StateDir stands for the state directory of the machine's host. It is on a disk of its own, which no rollback touches.

@@ -20,6 +20,7 @@ import (
 	"harborlane.example/spliced/internal/groups/shard"
 	"harborlane.example/spliced/internal/groups/shard/admission"
 	"harborlane.example/spliced/internal/keys"
+	"harborlane.example/spliced/internal/lab/owngossip"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/lsps"
@@ -101,7 +102,7 @@ type Node struct {
 	Groups []*grouptest.Group
 	Mail   *grouptest.Node
 	// Gossip holds what its shards have given its graph.
-	Gossip []lnwire.Message
+	Gossip owngossip.Log
 	// Events holds what its Observer has heard.
 	Events []any
 	Log    bytes.Buffer

@@ -2,9 +2,7 @@ package rig
 
 import (
 	"crypto/sha256"
-	"slices"
 
-	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -31,43 +29,8 @@ func (n *Node) describe() *lnwire.NodeAnnouncement {
 	return &lnwire.NodeAnnouncement{Features: n.Features, Alias: alias}
 }
 
-// announce holds the node to BOLT 7: its gossip is well signed, and an update follows its announcement and is dated after the last.
 func (n *Node) announce(messages ...lnwire.Message) {
-	for _, message := range messages {
-		if !n.mayAnnounce(message) {
-			n.world.T.Errorf("%s has made gossip that others would drop: %+v", n.Name, message)
-		}
-		n.Gossip = append(n.Gossip, message)
+	if err := n.Gossip.Add(n.ID, messages...); err != nil {
+		n.world.T.Errorf("%s: %v", n.Name, err)
 	}
-}
-
-func (n *Node) mayAnnounce(message lnwire.Message) bool {
-	switch m := message.(type) {
-	case *lnwire.ChannelAnnouncement:
-		signed := func(i int) bool {
-			return curve.Verify(m.Nodes[i], m.SigHash(), m.NodeSignatures[i]) && curve.Verify(m.FundingKeys[i], m.SigHash(), m.FundingSignatures[i])
-		}
-		return signed(0) && signed(1) && string(m.Nodes[0][:]) < string(m.Nodes[1][:])
-	case *lnwire.ChannelUpdate:
-		announced := slices.ContainsFunc(n.Gossip, func(earlier lnwire.Message) bool {
-			a, ok := earlier.(*lnwire.ChannelAnnouncement)
-			return ok && a.ShortID == m.ShortID && a.Nodes[m.ChannelFlags&lnwire.UpdateFromSecondNode] == n.ID
-		})
-		last := n.Update(m.ShortID)
-		return announced && curve.Verify(n.ID, m.SigHash(), m.Signature) && m.MessageFlags&lnwire.UpdateDontForward == 0 &&
-			(last == nil || last.Timestamp < m.Timestamp || last.Signature == m.Signature)
-	case *lnwire.NodeAnnouncement:
-		return curve.Verify(n.ID, m.SigHash(), m.Signature)
-	}
-	return false
-}
-
-// Update returns the latest channel_update that the node has given the network for a channel, or nil.
-func (n *Node) Update(id ln.ShortID) *lnwire.ChannelUpdate {
-	for _, m := range slices.Backward(n.Gossip) {
-		if u, ok := m.(*lnwire.ChannelUpdate); ok && u.ShortID == id {
-			return u
-		}
-	}
-	return nil
 }

@@ -27,6 +27,8 @@ type corner struct {
 	newcomers bool
 	// absences has phones stay away with nothing under way, so that the hub evicts their channels.
 	absences bool
+	// public has the hub and half of its peers name each other as routing peers.
+	public bool
 	// thieves, if there are any, stage a theft in place of the storm.
 	thieves thieves
 	// network has payments to a far node take the place of the whole run.
@@ -57,6 +59,7 @@ var corners = []corner{
 
 // namedCorners are run only by name. To draw them too would change the seeds of AnyCorner that tests have pinned.
 var namedCorners = []corner{
+	{name: "public-channels", public: true, often: []string{"opens", "splices", "crash", "disconnect", "clock-jump"}},
 	{name: "stale-deadlines", long: true, absent: true, often: []string{"hub-rollback", "hub-rollback", "hub-rollback", "hub-rollback"}},
 }
 

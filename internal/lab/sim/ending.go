@@ -46,6 +46,7 @@ func (w *world) end() {
 	w.await(convergeWithin, "coins that no candidate needs must be released", w.reservedCoin)
 	w.welcomeInCalm()
 	w.await(time.Minute, "every bought channel must confirm", w.unconfirmed)
+	w.awaitAnnouncements()
 	w.useAgain()
 	for _, c := range w.live() {
 		c.checkBalances()

@@ -17,6 +17,7 @@ import (
 	"harborlane.example/spliced/internal/groups/refusal"
 	"harborlane.example/spliced/internal/groups/shard"
 	"harborlane.example/spliced/internal/keys"
+	"harborlane.example/spliced/internal/lab/owngossip"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/network/named"
 	"harborlane.example/spliced/internal/op"
@@ -38,6 +39,7 @@ type node struct {
 	shards    int
 	machines  []*machine
 	refusals  refusal.Front
+	gossip    owngossip.Log
 	histories []*history // by group
 	waiting   []*request // and some that have been answered since
 
@@ -166,6 +168,7 @@ func (l *life) app(index group.Index) group.Start {
 	if !hub {
 		peers[l.hub.ring.NodeID()] = named.Peer{}
 	}
+	l.nameRoutingPeers(peers)
 	if index == group.Control {
 		return control.Start(control.Config{
 			Ring: l.ring, Shards: l.shards, Chain: source{l}, Coordinator: hub, Disk: l.verdict, Strangers: strangers, SettleEvery: l.settleEvery,
@@ -177,7 +180,7 @@ func (l *life) app(index group.Index) group.Start {
 		Coordinator: hub, AlwaysOn: l.claimsForeground(), Disk: l.verdict, Strangers: strangers, Named: peers, Policy: l.policy, HoldFor: l.holdFor, Birth: l.birth, Observer: l.observe, Log: log,
 		Crowded: hub && l.has("crowded") && l.ring.NodeID()[4]%2 == 0, // in one run of two
 		Sell:    terms, SettleEvery: l.settleEvery, KeepsReserve: l.anchorReserve > 0, AskHeights: true, Deadlines: l.deadlines, EvictAfter: l.evictAfter(), RenewAfter: l.renewAfter(), Saved: l.checkSaved, Skipped: l.checkSkipped, Clock: l.steadyClock,
-		Admission: l.admission(),
+		Admission: l.admission(), Announce: l.checkGossip,
 	})
 }
 

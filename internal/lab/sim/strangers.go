@@ -11,7 +11,7 @@ const defaultStrangerLimit ln.Sat = 10_000_000
 // drawStrangerLimit gives one hub in four a limit that the run's payments can fill.
 func (w *world) drawStrangerLimit() {
 	w.strangerLimit = defaultStrangerLimit
-	if w.has("stranger-limit") && w.oneIn(4) {
+	if w.has("stranger-limit") && w.oneIn(4) && !w.corner.public { // the checks would count named peers too
 		w.strangerLimit = pick[ln.Sat](w, 100_000, 400_000)
 	}
 }

@@ -84,7 +84,11 @@ func render(text *strings.Builder, v reflect.Value) {
 		}
 		return
 	}
-	switch v.Kind() {
+	kind := v.Kind()
+	if kind == reflect.Array && v.Type().Elem().Kind() != reflect.Uint8 {
+		kind = reflect.Slice
+	}
+	switch kind {
 	case reflect.Array:
 		if id, ok := v.Interface().(fmt.Stringer); ok {
 			text.WriteString(short(id))

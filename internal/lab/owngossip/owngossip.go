@@ -1,0 +1,56 @@
+// Package owngossip holds a node's own gossip to BOLT 7, for the test rig and the simulator.
+package owngossip
+
+import (
+	"fmt"
+	"slices"
+
+	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+)
+
+// Log is all that one node has announced, in order.
+type Log []lnwire.Message
+
+// Add returns an error unless each message is well signed, and an update follows its announcement and is dated after the last.
+func (l *Log) Add(node ln.NodeID, messages ...lnwire.Message) (err error) {
+	for _, m := range messages {
+		if !l.allows(node, m) {
+			err = fmt.Errorf("other nodes would drop its %v: %+v", m.Type(), m)
+		}
+		*l = append(*l, m)
+	}
+	return err
+}
+
+func (l Log) allows(node ln.NodeID, message lnwire.Message) bool {
+	switch m := message.(type) {
+	case *lnwire.ChannelAnnouncement:
+		signed := func(i int) bool {
+			return curve.Verify(m.Nodes[i], m.SigHash(), m.NodeSignatures[i]) && curve.Verify(m.FundingKeys[i], m.SigHash(), m.FundingSignatures[i])
+		}
+		return signed(0) && signed(1) && string(m.Nodes[0][:]) < string(m.Nodes[1][:])
+	case *lnwire.ChannelUpdate:
+		announced := slices.ContainsFunc(l, func(earlier lnwire.Message) bool {
+			a, ok := earlier.(*lnwire.ChannelAnnouncement)
+			return ok && a.ShortID == m.ShortID && a.Nodes[m.ChannelFlags&lnwire.UpdateFromSecondNode] == node
+		})
+		last := l.Update(m.ShortID)
+		return announced && curve.Verify(node, m.SigHash(), m.Signature) && m.MessageFlags&lnwire.UpdateDontForward == 0 &&
+			(last == nil || last.Timestamp < m.Timestamp || last.Signature == m.Signature)
+	case *lnwire.NodeAnnouncement:
+		return curve.Verify(node, m.SigHash(), m.Signature)
+	}
+	return false
+}
+
+// Update returns the latest channel_update that the node has given the network for a channel, or nil.
+func (l Log) Update(id ln.ShortID) *lnwire.ChannelUpdate {
+	for _, m := range slices.Backward(l) {
+		if u, ok := m.(*lnwire.ChannelUpdate); ok && u.ShortID == id {
+			return u
+		}
+	}
+	return nil
+}
