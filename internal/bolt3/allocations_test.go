@@ -15,7 +15,7 @@ func TestHashingACommitmentAllocatesNothing(t *testing.T) {
 	template := NewTemplate(r.b, r.spec)
 	require.Zero(t, testing.AllocsPerRun(5, func() {
 		template.htlcs, template.scripts = template.htlcs[:0], template.scripts[:0]
-		template.addHTLCs(r.spec.HTLCs, len(r.spec.HTLCs))
+		template.addHTLCs(r.spec.HTLCs, len(r.spec.HTLCs), [20]byte{})
 		template.digests(&r.fundings[0], &template.layout, func(int, [32]byte) {})
 	}))
 }

@@ -42,10 +42,16 @@ type Keys struct {
 	Delayed    curve.Point `cbor:"2,keyasint"`
 	OwnerHTLC  curve.Point `cbor:"3,keyasint"`
 	OtherHTLC  curve.Point `cbor:"4,keyasint"`
+	Scheme     Scheme      `cbor:"5,keyasint,omitzero"`
+	// RevocationHash is the HASH160 of the per-commitment secret, with FixedKeys. The owner may give any, even zero.
+	RevocationHash [20]byte `cbor:"6,keyasint,omitzero"`
 }
 
 // DeriveKeys returns all the keys of the commitment with the given per-commitment point. It waits on b.
 func DeriveKeys(b *curve.Batch, owner, other *Basepoints, point curve.Point) Keys {
+	if SchemeOf(point) == FixedKeys {
+		return fixedKeys(owner, other, point)
+	}
 	var k Keys
 	queueRevocationKey(b, other.Revocation, point, nil, nil, &k.Revocation)
 	queueKey(b, owner.Delayed, point, &k.Delayed)
@@ -84,11 +90,17 @@ func queueRevocationKey(b *curve.Batch, base, point curve.Point, baseSecret, poi
 
 // DeriveSecret returns the private key of a delayed or HTLC key, from its basepoint's secret.
 func DeriveSecret(baseSecret curve.Scalar, base, point curve.Point) curve.Scalar {
+	if SchemeOf(point) == FixedKeys {
+		return baseSecret
+	}
 	return curve.AddScalars(baseSecret, tweak(point, base))
 }
 
 // RevocationSecret returns the private key that punishes a commitment whose secret was revealed.
 func RevocationSecret(baseSecret curve.Scalar, base curve.Point, pointSecret curve.Scalar, point curve.Point) curve.Scalar {
+	if SchemeOf(point) == FixedKeys {
+		return baseSecret
+	}
 	return curve.AddScalars(
 		curve.MulScalars(baseSecret, tweak(base, point)),
 		curve.MulScalars(pointSecret, tweak(point, base)))

@@ -14,7 +14,24 @@ import (
 type ChannelMemo struct {
 	obscurer             uint64
 	toOpener, toAccepter scriptOutput // to_remote
-	filled               bool
+	// openerRevocation and accepterRevocation are the hashes of those basepoints, or zero until they are needed.
+	openerRevocation, accepterRevocation [20]byte
+	filled                               bool
+}
+
+// revocationKeyHash follows recall.
+func (m *ChannelMemo) revocationKeyHash(k *Keys, ownerOpened bool) [20]byte {
+	if k.Scheme != FixedKeys {
+		return keyHash(k.Revocation)
+	}
+	kept := &m.openerRevocation
+	if ownerOpened {
+		kept = &m.accepterRevocation
+	}
+	if *kept == [20]byte{} {
+		*kept = keyHash(k.Revocation)
+	}
+	return *kept
 }
 
 func (m *ChannelMemo) recall(s *Spec) (obscuring uint64, toOther scriptOutput) {

@@ -21,6 +21,22 @@ const (
 	TimeoutWeight ln.Weight = 666
 )
 
+// SuccessWeight is that of an HTLC-success transaction in this scheme.
+func (s Scheme) SuccessWeight() ln.Weight { return SuccessWeight + s.extraWeight() }
+
+// TimeoutWeight is that of an HTLC-timeout transaction in this scheme.
+func (s Scheme) TimeoutWeight() ln.Weight { return TimeoutWeight + s.extraWeight() }
+
+// FixedKeysWeight is what FixedKeys adds to the claim or the timeout of an HTLC.
+const FixedKeysWeight ln.Weight = secretCheckSize
+
+func (s Scheme) extraWeight() ln.Weight {
+	if s == FixedKeys {
+		return FixedKeysWeight
+	}
+	return 0
+}
+
 // MaxTimeoutFee bounds what an HTLC's offerer can burn of the receiver's money by publishing a revoked commitment:
 // 10 sat/vB, or a fiftieth of the HTLC.
 func MaxTimeoutFee(amount ln.Msat) ln.Sat {

@@ -37,11 +37,15 @@ func (s script) number(n uint32) script {
 	return s
 }
 
-// maxScript is the length of the longest witness script, that of a received HTLC with a window.
-const maxScript = 150
+const (
+	// secretCheckSize is what FixedKeys adds to an HTLC's script.
+	secretCheckSize = 24
+	// MaxScript is the length of the longest witness script, that of a received HTLC with a window and FixedKeys.
+	MaxScript = 150 + secretCheckSize
+)
 
 // scriptRoom keeps a script on the stack, when only its hash is wanted.
-type scriptRoom [maxScript]byte
+type scriptRoom [MaxScript]byte
 
 func (r *scriptRoom) start() script { return r[:0] }
 
@@ -119,28 +123,36 @@ func (s script) remote(payment curve.Point) script {
 }
 
 // DelayedScript returns the witness script of to_local, and of the output of each HTLC transaction.
-func (k *Keys) DelayedScript(delay uint16) []byte { return newScript(78).delayed(k, delay) }
+func (k *Keys) DelayedScript(delay uint16) []byte { return newScript(MaxScript).delayed(k, delay) }
 
 func (s script) delayed(k *Keys, delay uint16) script {
-	return s.op(txscript.OP_IF).push(k.Revocation[:]).
+	s = s.op(txscript.OP_IF)
+	if k.Scheme == FixedKeys {
+		s = s.reveal(k.RevocationHash)
+	}
+	return s.push(k.Revocation[:]).
 		op(txscript.OP_ELSE).number(uint32(delay)).op(txscript.OP_CHECKSEQUENCEVERIFY, txscript.OP_DROP).push(k.Delayed[:]).
 		op(txscript.OP_ENDIF, txscript.OP_CHECKSIG)
 }
 
 // HTLCScript returns the witness script of an HTLC output. The amount plays no part.
 func (k *Keys) HTLCScript(h HTLC) []byte {
-	return newScript(maxScript).htlc(k, keyHash(k.Revocation), &h)
+	return newScript(MaxScript).htlc(k, keyHash(k.Revocation), &h)
 }
 
-func (s script) htlc(k *Keys, revocationHash [20]byte, h *HTLC) script {
-	s = s.op(txscript.OP_DUP, txscript.OP_HASH160).pushHash(revocationHash).
-		op(txscript.OP_EQUAL, txscript.OP_IF, txscript.OP_CHECKSIG, txscript.OP_ELSE).
+func (s script) htlc(k *Keys, revocationKeyHash [20]byte, h *HTLC) script {
+	s = s.op(txscript.OP_DUP, txscript.OP_HASH160).pushHash(revocationKeyHash).
+		op(txscript.OP_EQUAL, txscript.OP_IF)
+	if k.Scheme == FixedKeys { // The owner chooses this hash, so it must not choose the branch.
+		s = s.op(txscript.OP_SWAP).reveal(k.RevocationHash)
+	}
+	s = s.op(txscript.OP_CHECKSIG, txscript.OP_ELSE).
 		push(k.OtherHTLC[:]).op(txscript.OP_SWAP, txscript.OP_SIZE).number(32).op(txscript.OP_EQUAL)
 	if h.Offered {
 		s = s.op(txscript.OP_NOTIF, txscript.OP_DROP).bothSign(k.OwnerHTLC).
-			op(txscript.OP_ELSE).reveal(h)
+			op(txscript.OP_ELSE).reveal(h.ScriptHash())
 	} else {
-		s = s.op(txscript.OP_IF).reveal(h).bothSign(k.OwnerHTLC).
+		s = s.op(txscript.OP_IF).reveal(h.ScriptHash()).bothSign(k.OwnerHTLC).
 			op(txscript.OP_ELSE, txscript.OP_DROP).number(h.Expiry).op(txscript.OP_CHECKLOCKTIMEVERIFY)
 		if h.Windowed { // one OP_2DROP keeps the claim within BOLT 3's SuccessWeight
 			s = s.number(ClaimWindow).op(txscript.OP_CHECKSEQUENCEVERIFY, txscript.OP_2DROP)
@@ -157,9 +169,9 @@ func (s script) bothSign(owner curve.Point) script {
 	return s.op(txscript.OP_2, txscript.OP_SWAP).push(owner[:]).op(txscript.OP_2, txscript.OP_CHECKMULTISIG)
 }
 
-// reveal requires an HTLC's preimage.
-func (s script) reveal(h *HTLC) script {
-	return s.op(txscript.OP_HASH160).pushHash(h.ScriptHash()).op(txscript.OP_EQUALVERIFY)
+// reveal requires the preimage of a HASH160.
+func (s script) reveal(hash [20]byte) script {
+	return s.op(txscript.OP_HASH160).pushHash(hash).op(txscript.OP_EQUALVERIFY)
 }
 
 // ScriptHash returns the RIPEMD-160 of the payment hash.

@@ -149,18 +149,11 @@ func (t *Template) Derive(b *curve.Batch, s Spec) {
 			untrimmed++
 		}
 	}
-	queueRevocationKey(b, s.Other.Revocation, s.Point, s.RevocationSecret, s.PointSecret, &t.keys.Revocation)
-	queueKey(b, s.Owner.Delayed, s.Point, &t.keys.Delayed)
-	if untrimmed > 0 {
-		queueKey(b, s.Owner.HTLC, s.Point, &t.keys.OwnerHTLC)
-		t.otherHTLCBase, t.otherHTLCTweak = s.Other.HTLC, queueKey(b, s.Other.HTLC, s.Point, &t.keys.OtherHTLC)
+	if SchemeOf(s.Point) == FixedKeys {
+		t.keys, t.otherHTLCBase = fixedKeys(&s.Owner.Basepoints, &s.Other.Basepoints, s.Point), s.Other.HTLC
+	} else {
+		t.deriveKeys(b, &s, untrimmed > 0)
 	}
-	b.Wait()
-
-	prefetch.Value(s.Memo)
-	prefetch.Value(t)
-	prefetch.Slice(s.HTLCs)
-	prefetch.Room(t.valid)
 	if t.lists == nil {
 		t.lists = spareLists.Get().(*lists)
 	}
@@ -177,8 +170,23 @@ func (t *Template) Derive(b *curve.Batch, s Spec) {
 	var room scriptRoom
 	t.toOwner, t.toOther = payTo(room.start().delayed(&t.keys, s.Owner.Delay)), toOther
 	if untrimmed > 0 {
-		t.addHTLCs(s.HTLCs, untrimmed)
+		t.addHTLCs(s.HTLCs, untrimmed, memo.revocationKeyHash(&t.keys, s.OwnerOpened))
 	}
+}
+
+func (t *Template) deriveKeys(b *curve.Batch, s *Spec, forHTLCs bool) {
+	queueRevocationKey(b, s.Other.Revocation, s.Point, s.RevocationSecret, s.PointSecret, &t.keys.Revocation)
+	queueKey(b, s.Owner.Delayed, s.Point, &t.keys.Delayed)
+	if forHTLCs {
+		queueKey(b, s.Owner.HTLC, s.Point, &t.keys.OwnerHTLC)
+		t.otherHTLCBase, t.otherHTLCTweak = s.Other.HTLC, queueKey(b, s.Other.HTLC, s.Point, &t.keys.OtherHTLC)
+	}
+	b.Wait()
+
+	prefetch.Value(s.Memo)
+	prefetch.Value(t)
+	prefetch.Slice(s.HTLCs)
+	prefetch.Room(t.valid)
 }
 
 // secondOutputs hashes the one output of an HTLC transaction.
@@ -186,15 +194,14 @@ func (t *Template) secondOutputs(amount ln.Sat) [32]byte {
 	return hashes.Double(appendOutput(make([]byte, 0, outputSize), amount, t.toOwner[:]))
 }
 
-func (t *Template) addHTLCs(htlcs []HTLC, untrimmed int) {
-	t.htlcs, t.scripts = slices.Grow(t.htlcs, untrimmed), slices.Grow(t.scripts, untrimmed*maxScript)
-	revocationHash := keyHash(t.keys.Revocation)
+func (t *Template) addHTLCs(htlcs []HTLC, untrimmed int, revocationKeyHash [20]byte) {
+	t.htlcs, t.scripts = slices.Grow(t.htlcs, untrimmed), slices.Grow(t.scripts, untrimmed*MaxScript)
 	for i := range htlcs {
 		h, start := &htlcs[i], len(t.scripts)
 		if t.owner.Trims(h.Amount) {
 			continue
 		}
-		t.scripts = t.scripts.htlc(&t.keys, revocationHash, h)
+		t.scripts = t.scripts.htlc(&t.keys, revocationKeyHash, h)
 		t.htlcs = append(t.htlcs, htlcOutput{
 			output:        output{h.Amount.Sat(), payTo(t.scripts[start:])},
 			index:         i,

@@ -57,7 +57,7 @@ func TestKeyDerivationVector(t *testing.T) {
 	b := curve.NewBatch()
 	all := (&Secrets{Revocation: baseSecret, Payment: baseSecret, Delayed: baseSecret, HTLC: baseSecret}).Basepoints(b)
 	local := curve.Point(v["localpubkey"])
-	require.Equal(t, Keys{curve.Point(v["revocationpubkey"]), local, local, local}, DeriveKeys(b, &all, &all, point))
+	require.Equal(t, Keys{Revocation: curve.Point(v["revocationpubkey"]), Delayed: local, OwnerHTLC: local, OtherHTLC: local}, DeriveKeys(b, &all, &all, point))
 	require.Equal(t, curve.Scalar(v["localprivkey"]), DeriveSecret(baseSecret, base, point))
 	require.Equal(t, curve.Scalar(v["revocationprivkey"]), RevocationSecret(baseSecret, base, pointSecret, point))
 }

@@ -85,7 +85,7 @@ func TestASmallRiseInFeesDoesNotGiveUpManyPayments(t *testing.T) {
 	for payments, closes := range map[int]bool{30: false, 60: true} {
 		w, hub, phone := reserved(t, ln.SatPerVByte(5))
 		theirs := w.Open(phone, 5_000_000, 0, hub)[0]
-		held := holdMany(w, theirs, payments, 2850)
+		held := holdMany(w, theirs, payments, 2910)
 		rig.Equal(w, "payments", len(held), payments)
 		left := rig.Last[*lnwire.UpdateAddHTLC](theirs.Out).Expiry - uint32(w.Chain.Tip().Height)
 		phone.Stop()
@@ -198,7 +198,7 @@ func TestAStrangersForwardsTieUpLittleOfAPhoneThatPaysTheFee(t *testing.T) {
 	had := theirs.View().Spendable
 	var all []*rig.Payment
 	for range 150 {
-		all = append(all, strangers.Hold(theirs, 17_000_000))
+		all = append(all, strangers.Hold(theirs, 17_400_000))
 	}
 	w.Run()
 	w.Must(theirs.View().HTLCs > 20, "many are in one commitment", theirs.View())

@@ -140,7 +140,8 @@ func (r *resolver) snapshot() *onchain.Snapshot {
 	c := r.c
 	s := &onchain.Snapshot{
 		Peer: c.Peer, Salt: c.Salt, PaymentKey: c.PaymentKey, Us: c.Local.Party, Them: c.Remote.Party, WeOpened: c.Opener,
-		Revocations: *c.commits.Revocations(), NextPoint: c.commits.NextRemotePoint(), Behind: c.Guard.Proved, Sweep: c.Closing.LocalScript,
+		Revocations: *c.commits.Revocations(), TheirCutover: c.RemoteCutover, NextPoint: c.commits.NextRemotePoint(),
+		Behind: c.Guard.Proved, Sweep: c.Closing.LocalScript,
 	}
 	for i, f := range c.fundings() {
 		frozen := onchain.Funding{

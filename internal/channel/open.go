@@ -119,17 +119,19 @@ func (o *opening) takeTerms(t lnwire.ChannelTerms, k lnwire.ChannelKeys) error {
 		// The outputs of the two balances are how the chain shows whose commitment it holds.
 		return errors.New("a basepoint is our own")
 	}
-	for _, p := range []curve.Point{k.FundingKey, k.RevocationBasepoint, k.PaymentBasepoint, k.DelayedBasepoint, k.HTLCBasepoint, k.FirstPoint} {
+	for _, p := range []curve.Point{k.FundingKey, k.RevocationBasepoint, k.PaymentBasepoint, k.DelayedBasepoint, k.HTLCBasepoint} {
 		if !curve.Valid(p) {
 			return errors.New("a key is not on the curve")
 		}
+	}
+	if err := c.commits.SetFirstPoint(k.FirstPoint); err != nil {
+		return err
 	}
 	r := &c.Remote
 	r.Basepoints = bolt3.Basepoints{Revocation: k.RevocationBasepoint, Payment: k.PaymentBasepoint, Delayed: k.DelayedBasepoint, HTLC: k.HTLCBasepoint}
 	r.DustLimit, r.MaxInFlight, r.MaxHTLCs, r.MinHTLC = t.DustLimit, t.MaxInFlight, t.MaxAcceptedHTLCs, t.HTLCMinimum
 	c.Local.Delay, c.Local.Reserve = t.ToSelfDelay, t.Reserve
 	c.Funding.RemoteKey, c.Funding.Stake = k.FundingKey, commitments.Stake{LocalReserve: t.Reserve, RemoteReserve: r.Reserve}
-	c.commits.SetFirstPoint(k.FirstPoint)
 	o.Aliased = t.ChannelType.Has(lnwire.ScidAlias)
 	return nil
 }
@@ -398,15 +400,14 @@ func (o *opening) receiveReady(m *lnwire.ChannelReady) error {
 	if o.ReadyGot {
 		return nil
 	}
-	if !curve.Valid(m.NextPoint) {
-		return errors.New("the second per-commitment point is not on the curve")
+	if err := c.commits.SetSecondPoint(m.NextPoint); err != nil {
+		return err
 	}
 	if m.Alias != nil {
 		c.Hint.Channel = *m.Alias
 	}
 	c.rates.ReceiveEstimate(m.Estimate)
 	o.ReadyGot = true
-	c.commits.SetSecondPoint(m.NextPoint)
 	o.activate()
 	return nil
 }

@@ -150,6 +150,9 @@ func (s *session) receiveReestablish(m *lnwire.ChannelReestablish) error {
 		}
 		return nil
 	}
+	if err := c.CheckPeer(s.conn.Init); err != nil {
+		return err
+	}
 	s.live, s.repeating, c.unsaved.view = true, true, true
 	c.rates.Reestablish(m)
 	c.allowance.Reestablish(m)

@@ -18,7 +18,7 @@ import (
 	"harborlane.example/spliced/internal/risk"
 )
 
-// pile is how many payments of 2,850 sat are in flight. At 5 sat/vB they are just worth claiming.
+// pile is how many payments of 2,910 sat are in flight. At 5 sat/vB they are just worth claiming.
 const pile = 100
 
 // pass mines blocks a minute apart.
@@ -41,7 +41,7 @@ func claimed(w *rig.World, e *rig.End) (n int) {
 	}
 	mined := func(r simchain.Record) bool { return r.Height != 0 }
 	for i, out := range record.Tx.TxOut {
-		if out.Value == 2850 && slices.ContainsFunc(w.Chain.Spenders(wire.OutPoint{Hash: record.ID, Index: uint32(i)}), mined) {
+		if out.Value == 2910 && slices.ContainsFunc(w.Chain.Spenders(wire.OutPoint{Hash: record.ID, Index: uint32(i)}), mined) {
 			n++
 		}
 	}
@@ -53,7 +53,7 @@ func unsignedPile(t *testing.T) (w *rig.World, hub *rig.End, left uint32) {
 	t.Helper()
 	w, node, phone := reserved(t, ln.SatPerVByte(5))
 	theirs := w.Open(phone, 5_000_000, 0, node)[0]
-	held := holdMany(w, theirs, pile, 2850)
+	held := holdMany(w, theirs, pile, 2910)
 	rig.Equal(w, "payments", len(held), pile)
 	left = blocksLeft(w, theirs)
 	phone.Stop()
@@ -102,7 +102,7 @@ func TestAPileOfForwardsIsTakenBackAfterASmallRise(t *testing.T) {
 	payer, payee := phones[0], phones[1]
 	const forwards = 45
 	for range forwards {
-		payer.Hold(payee, 2_850_000)
+		payer.Hold(payee, 2_910_000)
 		w.Run()
 		w.Mine(1)
 	}

@@ -165,7 +165,7 @@ var delays = map[string]func(*testing.T) silentPayer{
 func smallPayments(t *testing.T) silentPayer {
 	w, hub, phone := reserved(t, ln.SatPerVByte(5))
 	thief := w.Open(phone, 5_000_000, 0, hub)[0]
-	paid := holdMany(w, thief, pile, 2850)
+	paid := holdMany(w, thief, pile, 2910)
 	rig.Equal(w, "payments", len(paid), pile)
 	return silentPayer{w, thief, paid}
 }

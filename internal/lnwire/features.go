@@ -38,6 +38,8 @@ const (
 	Withdrawals Feature = 318
 	// ClaimWindow keeps an HTLC from timing out until its commitment has been mined for a day.
 	ClaimWindow Feature = 320
+	// FixedKeys gives every commitment the same keys, and revokes it by a hash. It needs ClaimWindow.
+	FixedKeys Feature = 330
 	// PrepaidClaims is our extension for an end with no coin: HTLC transactions and commitments that pay their own fee.
 	PrepaidClaims Feature = 302
 	// SupportsLSPS marks another implementation that answers bLIP 50. Our hubs are known by their init.
@@ -53,7 +55,7 @@ type Features []byte
 func Offered() Features {
 	return Features(nil).
 		Require(DataLossProtect, VarOnion, StaticRemoteKey, PaymentSecret, ChannelType).
-		Offer(BasicMPP, LargeChannels, Anchors, AnySegwit, Quiesce, ProvideStorage, ScidAlias, ZeroConf, Keysend, Splice, Settlements, PrepaidClaims, SharedFee, Resets, Lingering, Allowances, Withdrawals, ClaimWindow)
+		Offer(BasicMPP, LargeChannels, Anchors, AnySegwit, Quiesce, ProvideStorage, ScidAlias, ZeroConf, Keysend, Splice, Settlements, PrepaidClaims, SharedFee, Resets, Lingering, Allowances, Withdrawals, ClaimWindow, FixedKeys)
 }
 
 // AnchorChannel returns the channel_type that we use. Add ScidAlias to it with Require.

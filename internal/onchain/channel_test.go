@@ -129,7 +129,10 @@ func (p *payment) fulfil() {
 }
 
 func (n *node) point(number int) curve.Point {
-	return curve.Public(bolt3.CommitmentSecret(n.secrets.Seed, uint64(number)))
+	if point, lied := n.falsePoints[number]; lied {
+		return point
+	}
+	return n.cutover.Scheme(uint64(number)).Point(bolt3.CommitmentSecret(n.secrets.Seed, uint64(number)))
 }
 
 // signed returns the peer's signatures for the node's commitment, and the finished transaction.
@@ -160,7 +163,7 @@ func (n *node) latest() *Snapshot { return n.at(n.number(), n.number()) }
 // at is the node's snapshot when it holds commitment ours and the peer has not revoked theirs.
 func (n *node) at(ours int, theirs ...int) *Snapshot {
 	peer := n.peer()
-	s := &Snapshot{Peer: peer.ring.NodeID(), Salt: salt, Us: n.party, Them: peer.party, WeOpened: n == n.alice, Sweep: n.sweep}
+	s := &Snapshot{Peer: peer.ring.NodeID(), Salt: salt, Us: n.party, Them: peer.party, WeOpened: n == n.alice, Sweep: n.sweep, TheirCutover: n.cutover}
 	var live []*payment
 	describe := func(number int) Commitment {
 		state := n.states[number]

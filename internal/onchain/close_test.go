@@ -372,7 +372,7 @@ func TestAPinnedHTLCHoldsUpNoOtherTimeout(t *testing.T) {
 	pinned, other := w.alice.offer(50_000, 10), w.alice.offer(60_000, 10)
 	w.alice.close()
 	w.mine(1)
-	claim := &wire.TxIn{Witness: wire.TxWitness{pinned.preimage[:]}}
+	claim := &wire.TxIn{Witness: wire.TxWitness{pinned.preimage[:], nil}}
 	for _, o := range w.alice.closer.state.Outputs {
 		if o.Amount == pinned.amount {
 			claim.PreviousOutPoint = o.OutPoint

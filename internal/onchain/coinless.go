@@ -40,7 +40,7 @@ func (t *turn) claimWithoutCoins(p purse, spends []spend) (unpaid []spend) {
 const prepaidMargin = 5
 
 func (t *turn) fairPrepaid() ln.Sat {
-	return prepaidMargin * max(t.FeeRate, feebump.CalmRate).Fee(bolt3.SuccessWeight)
+	return prepaidMargin * max(t.FeeRate, feebump.CalmRate).Fee(bolt3.FixedKeys.SuccessWeight())
 }
 
 // spurns reports whether a prepaid transaction, whose fee the peer may have chosen, must wait for the last blocks.

@@ -69,7 +69,12 @@ func (c *Closer) TakeCosigned(all []Cosigned) {
 		if i < 0 || c.cosigned(&s.Outputs[i]) != nil {
 			continue
 		}
-		if u := c.unreadAt(&s.Outputs[i]); u == nil || !bytes.Equal(u.Script, bolt3.ScriptOutput(keys.HTLCScript(k.Terms))) {
+		u := c.unreadAt(&s.Outputs[i])
+		fit := func(keys *bolt3.Keys) bool {
+			return u != nil && bytes.Equal(u.Script, bolt3.ScriptOutput(keys.HTLCScript(k.Terms)))
+		}
+		c.tryFixedKeys(fit)
+		if !fit(keys) {
 			continue
 		}
 		// No script holds the expiry of our own offer, and a timeout that is signed for a far day would keep the close open.

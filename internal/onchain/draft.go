@@ -46,7 +46,7 @@ func (c *Closer) draft(funding int, of *Commitment) *draft {
 	spec := bolt3.Spec{Owner: &s.Them, Other: &s.Us, OwnerOpened: s.WeOpened == ours, Number: of.Number, Point: of.Point, FeeRate: of.FeeRate}
 	on := bolt3.Funding{OutPoint: f.OutPoint, Capacity: f.Capacity, OwnerKey: f.TheirKey, OtherKey: ourKey, ToOwner: toThem, ToOther: toUs}
 	if ours {
-		spec.Owner, spec.Other, spec.Point = &s.Us, &s.Them, c.ourPoint(of.Number)
+		spec.Owner, spec.Other, spec.Point = &s.Us, &s.Them, c.ourPoint(bolt3.SchemeOf(of.Point), of.Number)
 		on.OwnerKey, on.OtherKey, on.ToOwner, on.ToOther = ourKey, f.TheirKey, toUs, toThem
 	}
 	for _, i := range of.HTLCs {
@@ -78,10 +78,6 @@ func (d *draft) describe(tx *wire.MsgTx, capacity ln.Sat) {
 	for _, out := range tx.TxOut {
 		d.fee, d.weight = d.fee-ln.Sat(out.Value), d.weight+bolt3.OutputWeight(out.PkScript)
 	}
-}
-
-func (c *Closer) ourPoint(number uint64) curve.Point {
-	return curve.Public(bolt3.CommitmentSecret(c.secrets.Seed, number))
 }
 
 // paying returns the index of tx's first output to a witness script, or -1.

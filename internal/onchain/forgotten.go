@@ -48,13 +48,15 @@ func (c *Closer) findForgotten(b *chain.Block) {
 		if !isCommitment {
 			continue
 		}
-		point := c.ourPoint(number)
-		keys := bolt3.DeriveKeys(c.cfg.Curve, &s.Us.Basepoints, &s.Them.Basepoints, point)
-		script := keys.DelayedScript(s.Us.Delay)
-		// A commitment with no balance of ours may still have HTLCs.
-		ours := paying(tx.MsgTx, script) >= 0 || paying(tx.MsgTx, bolt3.RemoteScript(s.Them.Payment)) >= 0
-		if ours && !slices.ContainsFunc(*found, func(f forgotten) bool { return f.Point == point }) {
-			*found = append(*found, forgotten{At: b.Height, Point: point, Script: script})
+		for _, scheme := range bolt3.Schemes {
+			point := c.ourPoint(scheme, number)
+			keys := c.ourKeys(point)
+			script := keys.DelayedScript(s.Us.Delay)
+			// A commitment with no balance of ours may still have HTLCs.
+			ours := paying(tx.MsgTx, script) >= 0 || paying(tx.MsgTx, bolt3.RemoteScript(s.Them.Payment)) >= 0
+			if ours && !slices.ContainsFunc(*found, func(f forgotten) bool { return f.Point == point }) {
+				*found = append(*found, forgotten{At: b.Height, Point: point, Script: script})
+			}
 		}
 	}
 	for i := range *found {

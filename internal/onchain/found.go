@@ -55,16 +55,20 @@ type Found struct {
 // has a delayed output left. Otherwise it returns nil.
 func FindOurs(cfg Config, peer ln.NodeID, k *Backup, c *stray.Commitment) *Snapshot {
 	s, secrets := k.snapshot(cfg, peer)
-	point := curve.Public(bolt3.CommitmentSecret(secrets.Seed, c.Number.Reveal(&s.Us, &s.Them, s.WeOpened)))
-	f := &Found{Commitment: *c, Ours: true, Point: point, Keys: bolt3.DeriveKeys(cfg.Curve, &s.Us.Basepoints, &s.Them.Basepoints, point)}
-	ours := stray.ScriptOf(f.Keys.DelayedScript(k.Delay))
-	if !c.Owes(ours) {
-		return nil
+	secret := bolt3.CommitmentSecret(secrets.Seed, c.Number.Reveal(&s.Us, &s.Them, s.WeOpened))
+	for _, scheme := range bolt3.Schemes {
+		point := scheme.Point(secret)
+		f := &Found{Commitment: *c, Ours: true, Point: point, Keys: bolt3.DeriveKeys(cfg.Curve, &s.Us.Basepoints, &s.Them.Basepoints, point)}
+		ours := stray.ScriptOf(f.Keys.DelayedScript(k.Delay))
+		if !c.Owes(ours) {
+			continue
+		}
+		theirs := stray.ScriptOf(bolt3.RemoteScript(k.Payment))
+		f.HTLCs = count(c, func(o stray.Output) bool { return o.SpentAt == 0 && o.Script != ours && o.Script != theirs })
+		s.Found = f
+		return s
 	}
-	theirs := stray.ScriptOf(bolt3.RemoteScript(k.Payment))
-	f.HTLCs = count(c, func(o stray.Output) bool { return o.SpentAt == 0 && o.Script != ours && o.Script != theirs })
-	s.Found = f
-	return s
+	return nil
 }
 
 // FindTheirs returns the snapshot that sweeps what a peer's commitment pays to one of our payment keys.

@@ -87,7 +87,7 @@ func (c *Closer) watchLostCommitment(tx *chain.Tx, height int32) {
 	}
 	if s := c.snap; ours {
 		number, _ := bolt3.Number(tx.MsgTx, &s.Us, &s.Them, s.WeOpened)
-		r.derive(&s.Us, &s.Them, c.ourPoint(number))
+		c.deriveOurs(tx.MsgTx, number)
 	}
 	c.keepUnread(tx, height, ours)
 }

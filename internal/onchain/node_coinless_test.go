@@ -223,7 +223,7 @@ func TestAPhoneRefusesACommitmentFeeThatWouldTrapIt(t *testing.T) {
 				w.hold(stake)
 			}
 			// Neither a restart nor a hub that passes for an older one makes it forget.
-			w.hub.Features = rig.Released()
+			w.hub.Features = rig.Released().Offer(lnwire.FixedKeys)
 			w.payee.Crash()
 			w.Heal()
 			require.EqualValues(t, 4000, w.payee.View().CommitFeeRate)

@@ -89,7 +89,10 @@ func (c *Closer) spent(o *output, tx *chain.Tx, height int32) {
 	input := slices.IndexFunc(tx.TxIn, func(in *wire.TxIn) bool { return in.PreviousOutPoint == o.OutPoint })
 	o.TimedOut = !c.readSpend(o, tx.TxIn[input].Witness, c.accept)
 	c.forgetBid(o, tx)
-	c.nameUnread(o, tx.TxIn[input].Witness)
+	if shown, ok := bolt3.ReadHTLCScript(bolt3.WitnessScript(tx.TxIn[input].Witness)); ok {
+		c.nameUnread(o, shown.ShortHash)
+		c.tryFixedKeys(func(k *bolt3.Keys) bool { return c.keyedAsOurs() && k.Scheme == shown.Scheme })
+	}
 	c.readYounger(o, stray.ReadSpend(tx.MsgTx, input))
 	if o.TimedOut && c.timesOut(o) {
 		c.state.TimingOut.add(o.HTLC) // our disk may be from before we sent it

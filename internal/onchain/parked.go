@@ -61,7 +61,7 @@ func (t *turn) bumpParked(funding int) {
 	d.describe(tx, s.Fundings[funding].Capacity)
 	d.forfeit = t.forfeit(funding)
 	// What a splice lacks is only an estimate, so a penalty that blocks pass over gets help.
-	if !t.punishParked(funding, &d, secret) || t.passedOver(heldUpAfter) {
+	if !t.punishParked(funding, &d, s.revokedPoint(number, secret), secret) || t.passedOver(heldUpAfter) {
 		t.bump(funding, &d)
 	}
 }
@@ -79,18 +79,17 @@ func (t *turn) forfeit(funding int) ln.Sat {
 
 // punishParked makes the penalty on the peer's balance the child, since that needs no confirmation, no anchor and no
 // coin. It reports whether that balance can pay the market.
-func (t *turn) punishParked(funding int, d *draft, revealed curve.Scalar) (enough bool) {
-	s, point := t.snap, curve.Public(revealed)
+func (t *turn) punishParked(funding int, d *draft, point curve.Point, revealed curve.Scalar) (enough bool) {
+	s := t.snap
 	keys := bolt3.DeriveKeys(t.cfg.Curve, &s.Them.Basepoints, &s.Us.Basepoints, point)
-	script := keys.DelayedScript(s.Them.Delay)
-	index := paying(d.tx, script)
+	index := paying(d.tx, keys.DelayedScript(s.Them.Delay))
 	if index < 0 {
 		return false
 	}
 	o := &output{OutPoint: wire.OutPoint{Hash: d.id, Index: uint32(index)}, Amount: ln.Sat(d.tx.TxOut[index].Value)}
 	p := &path{
 		secret:  bolt3.RevocationSecret(t.secrets.Revocation, s.Us.Revocation, revealed, point),
-		witness: [][]byte{{1}, script}, sequence: replaceable,
+		witness: keys.DelayedPenalty(revealed, s.Them.Delay), sequence: replaceable,
 	}
 	q := t.stake(quote{id: claimID{Output: o.OutPoint}, weight: p.weightAlone(s.Sweep), parentWeight: d.weight, parentFee: d.fee})
 	// Of that output, the cheat has since paid us all but its forfeit. So more would cost us more than the HTLCs save.

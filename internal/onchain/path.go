@@ -41,7 +41,7 @@ func (c *Closer) path(o *output) *path {
 		p.sequence = uint32(s.Us.Delay)
 	case roleTheirDelayed:
 		p.secret = c.revocationSecret()
-		p.witness = [][]byte{{1}, closed.Keys.DelayedScript(s.Them.Delay)}
+		p.witness = closed.Keys.DelayedPenalty(c.revealed(), s.Them.Delay)
 		p.deadline = o.At + int32(s.Them.Delay) - 1
 	case roleHTLC:
 		return c.htlcPath(o, p)
@@ -53,10 +53,8 @@ func (c *Closer) path(o *output) *path {
 
 func (c *Closer) htlcPath(o *output, p *path) *path {
 	closed := &c.state.Close
-	script := closed.Keys.HTLCScript(*o.Terms)
 	if closed.Kind == Revoked {
-		key := closed.Keys.Revocation // a copy, since a reorg clears the close while a penalty may be waiting to go out
-		p.secret, p.witness = c.revocationSecret(), [][]byte{key[:], script}
+		p.secret, p.witness = c.revocationSecret(), closed.Keys.HTLCPenalty(c.revealed(), *o.Terms)
 		// The peer can only move it to an output that we also punish, so the one hurry is upstream's. But its
 		// transaction may pay too little to be mined, and enough to keep ours out.
 		p.share = max(penaltyPool/c.htlcCount(), feebump.CalmRate.Fee(p.weightAlone(c.snap.Sweep)))
@@ -65,7 +63,7 @@ func (c *Closer) htlcPath(o *output, p *path) *path {
 		}
 		return p
 	}
-	h := &c.snap.HTLCs[o.HTLC]
+	h, script := &c.snap.HTLCs[o.HTLC], closed.Keys.HTLCScript(*o.Terms)
 	preimage := c.state.HTLCs[o.HTLC].Preimage
 	switch {
 	case h.Offered && !c.conceded(o.HTLC):
@@ -90,9 +88,14 @@ func (c *Closer) htlcCount() (n ln.Sat) {
 	return max(1, n)
 }
 
+// revealed returns the per-commitment secret of a Revoked close.
+func (c *Closer) revealed() curve.Scalar {
+	secret, _ := c.snap.Revocations.Secret(c.state.Close.Number)
+	return secret
+}
+
 func (c *Closer) revocationSecret() curve.Scalar {
-	revealed, _ := c.snap.Revocations.Secret(c.state.Close.Number)
-	return bolt3.RevocationSecret(c.secrets.Revocation, c.snap.Us.Revocation, revealed, c.state.Close.Point)
+	return bolt3.RevocationSecret(c.secrets.Revocation, c.snap.Us.Revocation, c.revealed(), c.state.Close.Point)
 }
 
 func (p *path) script() []byte { return p.witness[len(p.witness)-1] }

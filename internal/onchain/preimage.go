@@ -5,6 +5,7 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -116,22 +117,20 @@ func (c *Closer) conceded(index int) bool {
 // a preimage. Only in an unrevoked commitment that the snapshot has do we know for certain which HTLC an output is.
 func (c *Closer) readSpend(o *output, witness wire.TxWitness, accept func(int, ln.Preimage)) (found bool) {
 	certain := o.HTLC != noHTLC && c.state.Close.Kind != Revoked && !c.state.unread()
-	for _, item := range witness {
-		if len(item) != len(ln.Preimage{}) {
-			continue
-		}
-		found = true
-		if c.state.unread() && !slices.Contains(c.state.Shown, ln.Preimage(item)) {
-			c.state.Shown = append(c.state.Shown, ln.Preimage(item))
-		}
-		hash := ln.Preimage(item).Hash()
-		for i, h := range c.snap.HTLCs {
-			if h.Offered && h.Hash == hash && (i == o.HTLC || !certain) {
-				accept(i, ln.Preimage(item))
-			}
+	preimage, found := bolt3.PreimageIn(witness)
+	if !found {
+		return false
+	}
+	if c.state.unread() && !slices.Contains(c.state.Shown, preimage) {
+		c.state.Shown = append(c.state.Shown, preimage)
+	}
+	hash := preimage.Hash()
+	for i, h := range c.snap.HTLCs {
+		if h.Offered && h.Hash == hash && (i == o.HTLC || !certain) {
+			accept(i, preimage)
 		}
 	}
-	return found
+	return true
 }
 
 // unread reports whether the channel was closed from a state that the snapshot lacks.

@@ -1,10 +1,7 @@
 package onchain
 
 import (
-	"bytes"
 	"slices"
-
-	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/hashes"
 	"harborlane.example/spliced/internal/risk"
@@ -86,14 +83,13 @@ func refundedIf(refunded bool) PayerView {
 
 // nameUnread takes the spend of an output of a commitment that our state lacks. Only then does its script show
 // whether it is one of the HTLCs that we count as received.
-func (c *Closer) nameUnread(o *output, witness wire.TxWitness) {
+func (c *Closer) nameUnread(o *output, shortHash [20]byte) {
 	s := &c.state
-	if u := c.unreadAt(o); o.Role != roleOther || o.HTLC != noHTLC || !s.unread() || len(witness) == 0 || u != nil && u.Preimage != nil {
+	if u := c.unreadAt(o); o.Role != roleOther || o.HTLC != noHTLC || !s.unread() || u != nil && u.Preimage != nil {
 		return
 	}
 	for i, h := range c.snap.HTLCs {
-		short := hashes.RIPEMD160(h.Hash)
-		if !h.Offered && h.Amount.Sat() == o.Amount && bytes.Contains(witness[len(witness)-1], short[:]) &&
+		if !h.Offered && h.Amount.Sat() == o.Amount && hashes.RIPEMD160(h.Hash) == shortHash &&
 			!slices.ContainsFunc(s.Outputs, func(other output) bool { return other.HTLC == i }) {
 			o.HTLC = i
 			return

@@ -50,9 +50,10 @@ type reading struct {
 
 func (r *reading) commitment() Kind {
 	s, closed := r.snap, &r.state.Close
-	r.derive(&s.Us, &s.Them, r.ourPoint(closed.Number))
+	r.deriveOurs(r.tx.MsgTx, closed.Number)
 	paysUsLater := r.takeScript(closed.Keys.DelayedScript(s.Us.Delay), roleOurDelayed)
 	if d := r.draft(closed.Funding, &s.Ours); d.id == r.tx.ID && s.Fundings[closed.Funding].Sigs != nil {
+		r.tryFixedKeys(func(k *bolt3.Keys) bool { return k.Scheme == bolt3.SchemeOf(s.Ours.Point) })
 		for sig, h := range d.htlcs {
 			o := r.takeHTLC(int(h.Output), s.HTLCs[h.HTLC].terms(true))
 			o.HTLC, o.Sig = h.HTLC, sig
@@ -70,7 +71,7 @@ func (r *reading) commitment() Kind {
 
 	r.takeScript(r.toRemote, roleToRemote)
 	if secret, revoked := s.Revocations.Secret(closed.Number); revoked {
-		r.derive(&s.Them, &s.Us, curve.Public(secret))
+		r.deriveTheirs(s.revokedPoint(closed.Number, secret))
 		r.takeScript(closed.Keys.DelayedScript(s.Them.Delay), roleTheirDelayed)
 		all := make([]int, len(s.HTLCs))
 		for i := range all {
@@ -83,7 +84,7 @@ func (r *reading) commitment() Kind {
 	}
 	for _, theirs := range s.Theirs {
 		if theirs.Number == closed.Number {
-			r.derive(&s.Them, &s.Us, theirs.Point)
+			r.deriveTheirs(theirs.Point)
 			r.takeLive(slices.Clone(theirs.HTLCs))
 			return Theirs
 		}
@@ -93,9 +94,9 @@ func (r *reading) commitment() Kind {
 	return Unknown
 }
 
-func (r *reading) derive(owner, other *bolt3.Party, point curve.Point) {
+func (r *reading) deriveTheirs(point curve.Point) {
 	r.state.Close.Point = point
-	r.state.Close.Keys = bolt3.DeriveKeys(r.cfg.Curve, &owner.Basepoints, &other.Basepoints, point)
+	r.state.Close.Keys = bolt3.DeriveKeys(r.cfg.Curve, &r.snap.Them.Basepoints, &r.snap.Us.Basepoints, point)
 }
 
 func (r *reading) take(index int, as role) *output {

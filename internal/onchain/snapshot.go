@@ -33,6 +33,8 @@ type Snapshot struct {
 	Ours        Commitment        `cbor:"10,keyasint"`
 	Theirs      []Commitment      `cbor:"11,keyasint"`
 	Revocations bolt3.Revocations `cbor:"12,keyasint"`
+	// TheirCutover gives the scheme of each revoked commitment.
+	TheirCutover bolt3.Cutover `cbor:"20,keyasint,omitzero"`
 	// NextPoint is the last per-commitment point that the peer has given. A lost state may have signed that commitment.
 	NextPoint curve.Point `cbor:"15,keyasint,omitzero"`
 
@@ -70,7 +72,7 @@ type Funding struct {
 // Commitment is one side's commitment, on any funding.
 type Commitment struct {
 	Number uint64 `cbor:"1,keyasint"`
-	// Point is the per-commitment point. It is not needed for ours.
+	// Point is the per-commitment point. Of ours, only its scheme is needed.
 	Point   curve.Point `cbor:"2,keyasint"`
 	FeeRate ln.FeeRate  `cbor:"3,keyasint"`
 	// The balances leave out HTLCs, and come before the fee and anchors.

@@ -136,6 +136,8 @@ type closing struct {
 	Number uint64      `cbor:"5,keyasint"`
 	Point  curve.Point `cbor:"6,keyasint"`
 	Keys   bolt3.Keys  `cbor:"7,keyasint"`
+	// IfFixed is the Point that the commitment has if it is ours, and turns out to have fixed keys.
+	IfFixed curve.Point `cbor:"20,keyasint,omitzero"`
 	// Named says that Point and Keys are those of the Unread commitment, which may also follow a Lost splice.
 	Named bool `cbor:"8,keyasint,omitzero"`
 	// Search lasts while a Revoked one has outputs that the Past may yet explain.

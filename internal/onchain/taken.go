@@ -1,6 +1,7 @@
 package onchain
 
 import (
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/ln"
 )
@@ -17,10 +18,10 @@ func (c *Closer) TakenIn(b *chain.Block) (taken ln.Sat) {
 			continue
 		}
 		for _, in := range b.Spender(o.OutPoint).TxIn {
-			if in.PreviousOutPoint != o.OutPoint || len(in.Witness) != 3 {
+			if in.PreviousOutPoint != o.OutPoint {
 				continue
 			}
-			if penalty := len(in.Witness[1]) > 0; penalty == (o.Role == roleOurDelayed) {
+			if penalty := len(bolt3.Selector(in.Witness)) > 0; penalty == (o.Role == roleOurDelayed) {
 				taken += o.Amount
 			}
 		}

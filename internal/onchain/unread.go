@@ -48,7 +48,7 @@ func (c *Closer) ownCommitment() bool {
 
 // NameNewer takes the peer's word for the point of a commitment that the snapshot lacks. A false one matches no script.
 func (c *Closer) NameNewer(point curve.Point) {
-	if (point != c.state.NewerPoint || c.state.NewerMute) && curve.Valid(point) {
+	if (point != c.state.NewerPoint || c.state.NewerMute) && bolt3.ValidPoint(point) {
 		c.state.NewerPoint, c.state.NewerMute, c.tried = point, false, false
 	}
 }

@@ -167,7 +167,7 @@ func TestARevokedCommitmentWithBothKindsOfHTLCIsPunished(t *testing.T) {
 	}
 }
 
-func TestAWindowedClaimWeighsNoMoreThanBOLT3Allows(t *testing.T) {
+func TestAWindowAddsNothingToTheWeightThatAClaimIsPricedAt(t *testing.T) {
 	w := newWorld(t)
 	w.windowed, w.bob.free = true, nil
 	w.alice.offer(900_000, 8_000_000).reveal().prepaid = 5000
@@ -176,5 +176,5 @@ func TestAWindowedClaimWeighsNoMoreThanBOLT3Allows(t *testing.T) {
 	claim := w.bob.mined()[0].Tx.Copy()
 	const longestSignature = 72 // with a low S, and its sighash byte
 	claim.TxIn[0].Witness[1], claim.TxIn[0].Witness[2] = make([]byte, longestSignature), make([]byte, longestSignature)
-	require.LessOrEqual(t, weightOf(claim), bolt3.SuccessWeight)
+	require.LessOrEqual(t, weightOf(claim), w.cutover.Scheme(uint64(w.number())).SuccessWeight())
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/bolt3/bolt3test"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/curve"
@@ -36,8 +37,9 @@ type world struct {
 	alice, bob *node
 	funder     *node // only pays for splices
 
-	feeRate  ln.FeeRate // of commitments
-	windowed bool       // of the HTLCs that are offered next
+	feeRate  ln.FeeRate    // of commitments
+	cutover  bolt3.Cutover // of both sides
+	windowed bool          // of the HTLCs that are offered next
 	fundings []*funding
 	payments []*payment
 	states   []balances // by commitment number
@@ -65,6 +67,7 @@ type node struct {
 	offline         bool
 	forgetful       bool                   // it restarts before everything that it does
 	censor          func(*wire.MsgTx) bool // true: the transaction never reaches the mempool
+	falsePoints     map[int]curve.Point    // that it announces, by number
 	noHistory       bool
 	younger         []Younger
 	lostForwards    []ln.Preimage
@@ -79,6 +82,7 @@ type node struct {
 func newWorld(t *testing.T) *world {
 	t.Parallel()
 	w := &world{t: t, now: time.Unix(1_800_000_000, 0), curve: curve.NewBatchFrom(sameEntropy{}), feeRate: 2 * market}
+	w.cutover = map[bolt3test.Mode]bolt3.Cutover{bolt3test.Fixed: bolt3.CutoverAt(0), bolt3test.Moved: bolt3.CutoverAt(2)}[bolt3test.Keys()]
 	w.chain = simchain.New(w.now)
 	w.chain.SetFeeRate(market)
 	w.alice, w.bob, w.funder = w.newNode(0), w.newNode(1), w.newNode(2)

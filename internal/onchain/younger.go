@@ -55,17 +55,12 @@ func (c *Closer) readYounger(o *output, spend stray.Spend) {
 	}
 }
 
-// shortHashIn returns the RIPEMD-160 of the payment hash in BOLT 3's script for an offered or a received HTLC, or nil.
+// shortHashIn returns the RIPEMD-160 of the payment hash in the script of an offered or a received HTLC, or nil.
 func shortHashIn(script []byte, offered bool) []byte {
-	const size, afterOffered, beforeReceived = 20, 7, 69 // in bytes
-	start := beforeReceived
-	if offered {
-		start = len(script) - afterOffered - size
+	if shown, ok := bolt3.ReadHTLCScript(script); ok && shown.Offered == offered {
+		return shown.ShortHash[:]
 	}
-	if start < 0 || start+size > len(script) {
-		return nil
-	}
-	return script[start : start+size]
+	return nil
 }
 
 // receivedHash returns the short hash of an unread output that the peer has shown to be its offer, by a timeout or a signature.

@@ -113,7 +113,7 @@ func TestReview(t *testing.T) {
 }
 
 func TestWorthOf(t *testing.T) {
-	for amount, want := range map[ln.Sat]Worth{5600: Claimable, 4000: Batchable, 2500: Slipping, 2000: Lost} {
+	for amount, want := range map[ln.Sat]Worth{5720: Claimable, 4000: Batchable, 2500: Slipping, 2000: Lost} {
 		require.Equal(t, want, WorthOf(amount.Msat(), perVByte(10)), amount)
 	}
 }
@@ -165,10 +165,10 @@ func TestWhateverWasAdmittedCanBeEnforcedAtTheStatedFeeRate(t *testing.T) {
 				received += amount
 				require.LessOrEqual(t, h.Amount, most, "it was shown as receivable; seed %d", seed)
 			}
-			if h.Dust || amount < 555*market {
+			if h.Dust || amount < 567*market {
 				small += amount
 			}
-			require.LessOrEqual(t, small, max(100_000, 560*market), "what is not worth claiming; seed %d", seed)
+			require.LessOrEqual(t, small, max(100_000, 572*market), "what is not worth claiming; seed %d", seed)
 
 			if total > 200_000 {
 				large++
@@ -187,7 +187,7 @@ func TestWhateverWasAdmittedCanBeEnforcedAtTheStatedFeeRate(t *testing.T) {
 				lacks := market*float64(max(parent.Weight, parent.Padded))/4 - float64(parent.Fee)
 				require.True(t, received <= 100_000 || !parent.Unvouched && lacks <= 50_001, "the splice lacks %v; seed %d", lacks, seed)
 			}
-			if p.Coinless && amount > 354+354*market {
+			if p.Coinless && amount > 354+366*market {
 				require.True(t, p.Held >= p.Market || float64(p.Coins) >= 468*market, "it can pay for its close; seed %d", seed)
 			}
 		}

@@ -175,7 +175,7 @@ func (p *Position) Small(h HTLC) bool {
 
 // Underpaid reports whether an incoming HTLC's claim would need a coin that we may not have.
 func (p *Position) Underpaid(h HTLC) bool {
-	return p.Coinless && ln.Sat(h.SuccessFee) < p.Market.Fee(bolt3.SuccessWeight)
+	return p.Coinless && ln.Sat(h.SuccessFee) < p.Market.Fee(bolt3.FixedKeys.SuccessWeight())
 }
 
 // CoinsNeeded is what a wallet must hold to get our commitment mined, or a larger rival, and then to claim an HTLC.
@@ -199,7 +199,7 @@ func (p *Position) MayBePinned() bool {
 
 // LargestOnTrust is the largest HTLC that could not pay for its own claim, so that a slow commitment makes no difference.
 func (p *Position) LargestOnTrust() ln.Msat {
-	fee := p.Market.Fee(bolt3.SuccessWeight)
+	fee := p.Market.Fee(bolt3.FixedKeys.SuccessWeight())
 	return (fee + max(fee, p.DustLimit)).Msat() - 1
 }
 

@@ -16,11 +16,11 @@ const (
 	// BatchWeight is what a batch of HTLC transactions weighs besides them and its coins: its frame, and P2WPKH change.
 	BatchWeight = bolt3.TxBaseWeight + LongCountsWeight + 4*(8+1+22)
 	// BatchedWeight is the most that one of them adds.
-	BatchedWeight = bolt3.SuccessWeight - bolt3.TxBaseWeight
+	BatchedWeight = bolt3.SuccessWeight + bolt3.FixedKeysWeight - bolt3.TxBaseWeight
 	// ClaimWeight is the most that it takes to claim one HTLC: a success on our own commitment, with a coin.
 	ClaimWeight = BatchWeight + BatchedWeight + bolt3.KeyInputWeight
 	// PenaltyWeight is a little more than that of the penalty on one output.
-	PenaltyWeight ln.Weight = 600
+	PenaltyWeight ln.Weight = 650
 	// childWeight is the most that the CPFP child of a commitment weighs with one coin. An anchor's script has 40 bytes.
 	childWeight = bolt3.TxBaseWeight + bolt3.InputWeight + 1 + bolt3.SignatureWeight + 1 + 40 + bolt3.KeyInputWeight + bolt3.FundingOutputWeight
 	// outputWeight is what an HTLC adds to a commitment.

@@ -64,10 +64,10 @@ type Spend struct {
 
 // ReadSpend returns the zero Spend for an input that is neither a claim nor a timeout by its shape.
 func ReadSpend(tx *wire.MsgTx, input int) Spend {
-	const directItems, longestScript = 3, 150
+	const directItems = 3
 	in := tx.TxIn[input]
 	n := len(in.Witness)
-	if n != directItems && !SpendsHTLC(in) || len(in.Witness[n-1]) > longestScript {
+	if n != directItems && !SpendsHTLC(in) || len(in.Witness[n-1]) > bolt3.MaxScript {
 		return Spend{}
 	}
 	s := Spend{Staged: SpendsHTLC(in), Script: slices.Clone(in.Witness[n-1]), LockTime: tx.LockTime}

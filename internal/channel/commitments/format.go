@@ -16,14 +16,19 @@ const (
 	Standard Format = iota
 	// Windowed gives every new HTLC a claim window.
 	Windowed
+	// Fixed moves each side's commitments to bolt3.FixedKeys.
+	Fixed
 )
 
 // FormatFor returns the latest format that a peer offers.
 func FormatFor(peer *lnwire.Init) Format {
-	if peer.Has(lnwire.ClaimWindow) {
+	switch {
+	case !peer.Has(lnwire.ClaimWindow):
+		return Standard
+	case !peer.Has(lnwire.FixedKeys):
 		return Windowed
 	}
-	return Standard
+	return Fixed
 }
 
 // HasWindow reports whether the peer's new HTLCs must have a claim window. Those from before the channel took

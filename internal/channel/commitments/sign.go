@@ -68,12 +68,13 @@ func (s *State) Accept(offered []Signatures) error {
 		return err
 	}
 	s.derivePoints()
-	s.host.Curve().Public(s.Secret(next.number+1), &d.point)
+	s.terms.Format.Scheme().QueuePoint(s.host.Curve(), s.Secret(next.number+1), &d.point)
 	if err := s.verify(d, next, s.local.next); err != nil {
 		return fmt.Errorf("commitment %d: %w", next.number, err)
 	}
 	s.resumed(d)
 	s.held, s.local = next, points{current: s.local.next, next: d.point}
+	s.terms.announce(next.number + 1)
 	s.signedIDs.peer, s.revokedLast = s.nextIDs.peer, true
 	s.raiseBonds(true, next.cut, d.fundings)
 	s.dropSigs(func(old Signatures) bool {
@@ -103,20 +104,24 @@ func (s *State) Revoke(secret curve.Scalar, next curve.Point) error {
 	}
 	d, b := newDraft(), s.host.Curve()
 	defer d.release()
-	b.Valid(next, &d.valid)
-	b.Public(secret, &d.point)
-	b.Wait()
-	s.resumed(d)
-	prefetch.Slice(s.revocations.Slots)
-	switch {
-	case !d.valid:
-		return errors.New("the next per-commitment point is not on the curve")
-	case d.point != s.remote.current:
+	scheme := bolt3.SchemeOf(s.remote.current)
+	bolt3.QueueValidPoint(b, next, &d.valid)
+	scheme.QueuePoint(b, secret, &d.point)
+	if scheme == bolt3.DerivedKeys || bolt3.SchemeOf(next) == bolt3.DerivedKeys {
+		b.Wait()
+		s.resumed(d)
+		prefetch.Slice(s.revocations.Slots)
+	}
+	if err := s.terms.checkAnnounced(s.latest.number+1, next, d.valid); err != nil {
+		return err
+	}
+	if d.point != s.remote.current {
 		return fmt.Errorf("wrong secret for commitment %d", s.acked.number)
 	}
 	if _, err := s.revocations.Add(s.acked.number, secret); err != nil {
 		return err
 	}
+	s.terms.takeAnnounced(s.latest.number+1, next)
 	before := s.acked.cut
 	s.acked, s.remote = s.latest, points{current: s.remote.next, next: next}
 	s.fold(d)
@@ -154,9 +159,11 @@ func (s *State) LocalPoints() (current, next curve.Point) {
 
 func (s *State) derivePoints() {
 	if s.local.current == (curve.Point{}) {
-		b := s.host.Curve()
-		b.Public(s.Secret(s.held.number), &s.local.current)
-		b.Public(s.Secret(s.held.number+1), &s.local.next)
-		b.Wait()
+		b, number, cutover := s.host.Curve(), s.held.number, s.terms.LocalCutover
+		cutover.Scheme(number).QueuePoint(b, s.Secret(number), &s.local.current)
+		cutover.Scheme(number+1).QueuePoint(b, s.Secret(number+1), &s.local.next)
+		if cutover.Scheme(number) == bolt3.DerivedKeys {
+			b.Wait()
+		}
 	}
 }

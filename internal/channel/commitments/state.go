@@ -26,6 +26,9 @@ type Terms struct {
 	Format Format `cbor:"7,keyasint,omitzero"`
 	// PlainBelow is above the id of each HTLC that the peer may have signed before the channel had a claim window.
 	PlainBelow uint64 `cbor:"8,keyasint,omitzero"`
+	// LocalCutover and RemoteCutover say which of each side's commitments have fixed keys. The State sets them.
+	LocalCutover  bolt3.Cutover `cbor:"9,keyasint,omitzero"`
+	RemoteCutover bolt3.Cutover `cbor:"10,keyasint,omitzero"`
 	// SharesFee says that the other side's balance makes up what the opener lacks for a commitment that relays.
 	SharesFee bool `cbor:"4,keyasint,omitzero"`
 	// Splices says that the peer could splice when it last connected, and Foreign that it was of another implementation.
@@ -130,13 +133,8 @@ type State struct {
 // the caller may complete what they point to until the first signature.
 func (s *State) Open(terms *Terms, host Host, first *Funding, ours ln.Msat, rate ln.FeeRate) {
 	*s = State{terms: terms, host: host, funding: first, progress: progress{ours: ours, rate: rate}}
+	terms.announce(0)
 }
-
-// SetFirstPoint takes the point of the peer's commitment 0. Later ones come with its revocations.
-func (s *State) SetFirstPoint(p curve.Point) { s.remote.current = p }
-
-// SetSecondPoint takes the point of the peer's commitment 1.
-func (s *State) SetSecondPoint(p curve.Point) { s.remote.next = p }
 
 // LocalNumber is that of our commitment.
 func (s *State) LocalNumber() uint64 { return s.held.number }

@@ -24,7 +24,7 @@ const (
 
 // ClaimFees chooses the fees for an HTLC that we are about to offer.
 func (r *Rates) ClaimFees(amount, spendable ln.Msat) (prepaid lnwire.ClaimFees) {
-	told := r.estimates
+	told, scheme := r.estimates, r.terms.Format.Scheme()
 	if told.theirs != 0 {
 		modest := max(minClaimRate, 3*r.peerEstimate()/2, r.commits.Rate())
 		own := min(claimMargin*r.node.Market(), max(5*max(r.peerEstimate(), MaxCommitRate), r.commits.Rate())) // as much as it takes
@@ -32,12 +32,12 @@ func (r *Rates) ClaimFees(amount, spendable ln.Msat) (prepaid lnwire.ClaimFees) 
 			// The peer's estimate is the only one. The limit on fees bounds what a false one can burn.
 			own = max(own, 3*r.peerEstimate()/2)
 		}
-		prepaid.Success = claimFee(&r.terms.Remote.Party, amount, max(own.Fee(bolt3.SuccessWeight), modestFee(modest, bolt3.SuccessWeight, amount)))
+		prepaid.Success = claimFee(&r.terms.Remote.Party, scheme, amount, max(own.Fee(scheme.SuccessWeight()), modestFee(modest, scheme.SuccessWeight(), amount)))
 	}
 	// A timeout of our own has no deadline, so it can wait until our balance is out of the channel and pay from that.
 	if told.ours != 0 && (amount >= largeSum || spendable-amount < largeSum) {
 		rate := max(claimMargin*r.node.Market(), minClaimRate)
-		prepaid.Timeout = claimFee(&r.terms.Local.Party, amount, min(rate.Fee(bolt3.TimeoutWeight), bolt3.MaxTimeoutFee(amount)))
+		prepaid.Timeout = claimFee(&r.terms.Local.Party, scheme, amount, min(rate.Fee(scheme.TimeoutWeight()), bolt3.MaxTimeoutFee(amount)))
 	}
 	return prepaid
 }
@@ -52,9 +52,9 @@ func maxClaimFee(owner *bolt3.Party, amount ln.Msat) ln.Sat {
 }
 
 // claimFee returns as much of a fee as an HTLC can pay, or zero if that would not relay.
-func claimFee(owner *bolt3.Party, amount ln.Msat, fee ln.Sat) uint32 {
+func claimFee(owner *bolt3.Party, scheme bolt3.Scheme, amount ln.Msat, fee ln.Sat) uint32 {
 	fee = min(fee, maxClaimFee(owner, amount))
-	if fee < ln.MinFeeRate.Fee(bolt3.SuccessWeight) {
+	if fee < ln.MinFeeRate.Fee(scheme.SuccessWeight()) {
 		return 0
 	}
 	return uint32(fee)
@@ -74,12 +74,13 @@ func (r *Rates) CheckClaimFees(m *lnwire.UpdateAddHTLC) error {
 func (r *Rates) Unenforceable(h *commitments.HTLC) bool {
 	market, fee := r.node.Market(), h.FeeOn(true)
 	switch {
-	case fee > max(maxPeerRate(r.node), r.commits.Rate()).Fee(bolt3.SuccessWeight):
+	case fee > max(maxPeerRate(r.node), r.commits.Rate()).Fee(r.terms.Format.Scheme().SuccessWeight()):
 		return true
 	case !r.NeedsPrepaid() || r.terms.Local.Trims(h.Amount):
 		return false
 	}
-	return fee < ln.Sat(claimFee(&r.terms.Local.Party, h.Amount, modestFee(market, bolt3.SuccessWeight, h.Amount))) || r.crowdsOut(0, h.ID)
+	scheme := r.terms.LocalCutover.Scheme(r.commits.LocalNumber()) // one that was signed before an upgrade was priced for BOLT 3
+	return fee < ln.Sat(claimFee(&r.terms.Local.Party, scheme, h.Amount, modestFee(market, scheme.SuccessWeight(), h.Amount))) || r.crowdsOut(0, h.ID)
 }
 
 // NeedsPrepaid reports whether we rely on the peer to sign prepaid transactions for us.

@@ -90,7 +90,7 @@ func TestARenewalWaitsOutAFeeSpike(t *testing.T) {
 func TestAChannelThatCannotBeRenewedIsLogged(t *testing.T) {
 	w, hub, busy, _ := renewingHub(t)
 	payHub(busy, renewAfter)
-	busy.Features = rig.Standard().Without(lnwire.Splice)
+	busy.Features = rig.Standard().Without(lnwire.Splice).Offer(lnwire.FixedKeys)
 	busy.Wire.Reconnect()
 	w.Run()
 	w.Mine(1)

@@ -276,7 +276,7 @@ func spendKind(w wire.TxWitness) string {
 		return map[int]string{0: "to_local", 1: "penalty of to_local"}[branch]
 	case len(w) == 5:
 		return map[int]string{0: "HTLC-timeout", 32: "HTLC-success"}[branch]
-	case len(w) == 3:
+	case script[0] == txscript.OP_DUP:
 		return map[int]string{0: "HTLC by expiry", 32: "HTLC by preimage", 33: "penalty of an HTLC"}[branch]
 	}
 	return ""

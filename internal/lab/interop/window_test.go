@@ -34,12 +34,14 @@ type bare struct {
 	// coin can be added to an HTLC transaction as its fee.
 	coin                           wire.OutPoint
 	ownerKey, otherKey, revocation curve.Scalar
+	// secret is the per-commitment secret.
+	secret curve.Scalar
 }
 
 const bareDelay = 720
 
 // mineBare puts a commitment in a block. Its HTLCs get their amounts and their hash here, and expire in that many blocks.
-func mineBare(t *testing.T, expiresIn int32, htlcs ...bolt3.HTLC) *bare {
+func mineBare(t *testing.T, scheme bolt3.Scheme, expiresIn int32, htlcs ...bolt3.HTLC) *bare {
 	t.Parallel()
 	server := chaintest.StartBtcd(t)
 	c := &bare{btcd: &btcd{}, rpc: chain.NewRPC(server.URL, server.User, server.Password), htlcs: htlcs}
@@ -66,15 +68,15 @@ func mineBare(t *testing.T, expiresIn int32, htlcs ...bolt3.HTLC) *bare {
 		f.ToOwner -= h.Amount
 	}
 
-	pointSecret := secret()
-	point := curve.Public(pointSecret)
+	c.secret = secret()
+	point := scheme.Point(c.secret)
 	template := bolt3.NewTemplate(batch, bolt3.Spec{Owner: owner, Other: other, OwnerOpened: true, Point: point, FeeRate: 2500, HTLCs: htlcs})
 	c.sigs = template.Sign(batch, []bolt3.Funding{f}, []curve.Scalar{otherFunding}, otherSecrets.HTLC)[0]
 	c.tx, _ = template.Signed(batch, f, ownerFunding, c.sigs.Commit)
 	_, c.outputs = template.Unsigned(f)
 	c.keys = bolt3.DeriveKeys(batch, &owner.Basepoints, &other.Basepoints, point)
 	c.ownerKey, c.otherKey = bolt3.DeriveSecret(ownerSecrets.HTLC, owner.HTLC, point), bolt3.DeriveSecret(otherSecrets.HTLC, other.HTLC, point)
-	c.revocation = bolt3.RevocationSecret(otherSecrets.Revocation, other.Revocation, pointSecret, point)
+	c.revocation = bolt3.RevocationSecret(otherSecrets.Revocation, other.Revocation, c.secret, point)
 	c.mines(map[string]*wire.MsgTx{"the commitment": c.tx})
 	return c
 }
@@ -153,8 +155,8 @@ func TestBtcdRefusesEachTimeoutUntilBothTheWindowAndTheExpiryHavePassed(t *testi
 		expiresIn int32
 		refusal   string
 	}{"the window ends last": {-10, "sequence locks"}, "the expiry comes last": {200, "not finalized"}} {
-		t.Run(name, func(t *testing.T) {
-			c := mineBare(t, last.expiresIn, windowedOffer, windowedOffer, windowedReceipt)
+		inEachScheme(t, name, func(t *testing.T, scheme bolt3.Scheme) {
+			c := mineBare(t, scheme, last.expiresIn, windowedOffer, windowedOffer, windowedReceipt)
 			timeouts := func(sequence uint32) map[string]*wire.MsgTx {
 				return map[string]*wire.MsgTx{
 					"the HTLC-timeout with a coin":          c.withCoin(0, sequence),
@@ -176,15 +178,18 @@ func TestBtcdRefusesEachTimeoutUntilBothTheWindowAndTheExpiryHavePassed(t *testi
 }
 
 func TestBtcdMinesClaimsAndPenaltiesOfBothKindsOfHTLCAtOnce(t *testing.T) {
-	c := mineBare(t, 50, windowedOffer, windowedReceipt, windowedOffer, windowedReceipt, bolt3.HTLC{Offered: true}, bolt3.HTLC{})
-	txs := map[string]*wire.MsgTx{
-		"the claim on the payer's commitment": c.direct(0, c.otherKey, barePreimage[:], 1),
-		"the claim on the payee's":            c.prepaid(1, barePreimage[:], 1),
-	}
-	for i := 2; i < len(c.htlcs); i++ {
-		txs[fmt.Sprint("the penalty of HTLC ", i)] = c.direct(i, c.revocation, c.keys.Revocation[:], 1)
-	}
-	c.mines(txs)
+	t.Parallel()
+	inEachScheme(t, "all", func(t *testing.T, scheme bolt3.Scheme) {
+		c := mineBare(t, scheme, 50, windowedOffer, windowedReceipt, windowedOffer, windowedReceipt, bolt3.HTLC{Offered: true}, bolt3.HTLC{})
+		txs := map[string]*wire.MsgTx{
+			"the claim on the payer's commitment": c.direct(0, c.otherKey, barePreimage[:], 1),
+			"the claim on the payee's":            c.prepaid(1, barePreimage[:], 1),
+		}
+		for i := 2; i < len(c.htlcs); i++ {
+			txs[fmt.Sprint("the penalty of HTLC ", i)] = c.spend(c.tx, c.outputs[i].Output, c.revocation, c.keys.HTLCPenalty(c.secret, c.htlcs[i]))
+		}
+		c.mines(txs)
+	})
 }
 
 // The phone gets a plain HTLC each way with the last release, and a windowed one each way once it is upgraded.
@@ -219,7 +224,7 @@ func TestBtcdPenaltyOfACommitmentWithBothKindsOfHTLC(t *testing.T) {
 	var penalties, windows int
 	for _, tx := range b.minedSince(0) {
 		if w := tx.TxIn[0].Witness; spendKind(w) == "penalty of an HTLC" {
-			script, _ := txscript.DisasmString(w[2])
+			script, _ := txscript.DisasmString(bolt3.WitnessScript(w))
 			penalties, windows = penalties+1, windows+strings.Count(script, "OP_2DROP")
 		}
 	}

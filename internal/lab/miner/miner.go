@@ -229,7 +229,7 @@ func (m *miner) confirm(_ context.Context, ids []chainhash.Hash) (proc.None, err
 // fundingsSpent finds the inputs that spend a 2-of-2: a dummy, two signatures and the script.
 func fundingsSpent(tx *wire.MsgTx) (spent []wire.OutPoint) {
 	for _, in := range tx.TxIn {
-		if len(in.Witness) == 4 {
+		if len(in.Witness) == 4 && len(in.Witness[0]) == 0 {
 			spent = append(spent, in.PreviousOutPoint)
 		}
 	}

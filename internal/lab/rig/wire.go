@@ -8,6 +8,7 @@ import (
 	"time"
 	"weak"
 
+	"harborlane.example/spliced/internal/bolt3/bolt3test"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/peer"
@@ -49,6 +50,7 @@ type Wire struct {
 
 	world *World
 	lanes [2]*Lane
+	used  bool
 }
 
 // Lane is one direction of a Wire.
@@ -72,6 +74,8 @@ type link struct {
 	closed bool
 	heard  time.Time
 	probed bool
+	// first says that it is the Wire's first connection.
+	first bool
 }
 
 func (l *link) Peer() ln.NodeID { return l.lane.to.ID }
@@ -80,10 +84,13 @@ func (l *link) Close()          { l.closed = true }
 // Init hides from a node the features that it plays at lacking, where it would otherwise use them on the peer's word.
 func (l *link) Init() *lnwire.Init {
 	init := l.lane.to.init()
-	for _, feature := range []lnwire.Feature{lnwire.Allowances, lnwire.ClaimWindow} {
+	for _, feature := range []lnwire.Feature{lnwire.Allowances, lnwire.ClaimWindow, lnwire.FixedKeys} {
 		if !l.lane.from.Features.Has(feature) {
 			init.Features = init.Features.Without(feature)
 		}
+	}
+	if keys := bolt3test.Keys(); keys == bolt3test.Derived || keys == bolt3test.Moved && l.first {
+		init.Features = init.Features.Without(lnwire.FixedKeys)
 	}
 	return init
 }
@@ -142,9 +149,10 @@ func (x *Wire) Connect() {
 	}
 	x.Cut()
 	for _, lane := range x.lanes {
-		lane.link = &link{lane: lane, heard: x.world.Now()}
+		lane.link = &link{lane: lane, heard: x.world.Now(), first: !x.used}
 		lane.from.ShardOf(lane.to.ID[:]).Submit(&peer.Up{Link: lane.link, Dialled: Machine})
 	}
+	x.used = true
 }
 
 // Cut ends the connection, and loses what is on its way.

@@ -71,6 +71,7 @@ type end struct {
 	latest uint64
 	// revealed has each secret that it has sent, by the number of the commitment that took the revoked one's place.
 	revealed map[uint64]curve.Scalar
+	points   announcements
 	// stale says that the node has been on a disk that it knows to be stale since the channel began, and frozenBefore
 	// that it had force-closed the channel by then.
 	stale, frozenBefore bool

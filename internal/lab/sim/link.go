@@ -60,6 +60,9 @@ func (k *link) Init() *lnwire.Init {
 	default:
 		init.Version = lnwire.OurVersion
 	}
+	if !k.conn.offersFixedKeys() {
+		init.Features = init.Features.Without(lnwire.FixedKeys)
+	}
 	return init
 }
 

@@ -125,6 +125,7 @@ func (k *link) transcribe(e *end, message lnwire.Message) {
 		t.holds++
 		e.revealed[t.holds] = m.Secret
 		e.checkRevocation(t.holds)
+		k.checkPoint(e, t.holds+1, m.NextPoint)
 		return
 	case *lnwire.StartBatch:
 		t.batch = int(m.Size)

@@ -1,0 +1,52 @@
+package sim
+
+import (
+	"time"
+
+	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/lnwire"
+)
+
+// offersFixedKeysFrom is when a node is upgraded to fixed keys. Half of the peers are, in the course of the storm, so that
+// their open channels move amid faults, and their old disks are from before the move.
+func (n *node) offersFixedKeysFrom() time.Duration {
+	id := n.ring.NodeID()
+	if n == n.hub || id[2]%2 == 0 {
+		return 0
+	}
+	return stormLength * time.Duration(id[3]) / 256
+}
+
+// offersFixedKeys is false for a downgraded thief, whose own node must not see the claim window that they need.
+func (c *conn) offersFixedKeys() bool {
+	a, b := c.ends[0], c.ends[1]
+	return !a.downgraded && !b.downgraded && c.since >= max(a.offersFixedKeysFrom(), b.offersFixedKeysFrom())
+}
+
+// announcements has what an end has given as the point of each of its commitments.
+type announcements map[uint64]curve.Point
+
+// checkPoint judges the point that a revoke_and_ack gives for the commitment with that number.
+func (k *link) checkPoint(e *end, number uint64, point curve.Point) {
+	if !k.sound() || !k.other.sound() {
+		return
+	}
+	if e.points == nil {
+		e.points = announcements{}
+	}
+	first, repeated := e.points[number]
+	before, follows := e.points[number-1]
+	e.points[number] = point
+	init, fixed := k.Init(), bolt3.SchemeOf(point) == bolt3.FixedKeys
+	switch {
+	case repeated && first != point:
+		k.fail("%v has announced two points for commitment %d", e, number)
+	case fixed && (!init.Has(lnwire.FixedKeys) || !init.Has(lnwire.ClaimWindow)):
+		k.fail("%v sends a revocation hash to a peer that has not agreed to them", e)
+	case follows && bolt3.SchemeOf(before) == bolt3.FixedKeys && !fixed:
+		k.fail("%v goes back to derived keys at commitment %d", e, number)
+	case follows && bolt3.SchemeOf(before) == bolt3.DerivedKeys && fixed:
+		k.count("moves to fixed keys")
+	}
+}
