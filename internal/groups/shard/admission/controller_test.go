@@ -41,6 +41,7 @@ func TestUnderCapacityNobodyAsks(t *testing.T) {
 		"a cold start":    {offered: steady(0.8), speed: steady(1)},
 		"a short stall":   {offered: steady(0.9), speed: between(1, 0, 20*second, 300*time.Millisecond)},
 		"a long stall":    {offered: steady(0.9), speed: between(1, 0, 20*second, 2*second)},
+		"a blackout":      {offered: steady(0.7), speed: steady(1), blackout: 1500 * time.Millisecond},
 		"a burst of work": {offered: steady(0.9), speed: between(1, 0.4, 20*second, 2*second)},
 	} {
 		for s.seed = range 4 {

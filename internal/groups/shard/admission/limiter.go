@@ -33,11 +33,15 @@ const (
 	surgeRatio = 1.1
 	surgeTime  = 150 * time.Millisecond
 	leastSurge = 32
+	// A lull has fewer than lullRatio times the mean rate. It lowers that mean too, which lullWeight makes up for.
+	lullRatio, lullWeight = 0.9, 1.5
+	longestLull           = 2 * time.Second
 	// The limit is lifted once nothing has been refused, and the machine has not been behind, for liftAfter.
 	liftAfter = 2 * time.Second
 
 	// rateMemory is what the rate of HTLCs is averaged over, and provenMemory how long its peak counts.
 	rateMemory, provenMemory = time.Second, time.Minute
+	slowMemory               = 4 * time.Second
 	usualMemory              = time.Second
 )
 
@@ -67,6 +71,8 @@ type limiter struct {
 
 	period  period
 	episode episode
+	// overdue counts the HTLCs that a lull has left out. A stall elsewhere may only have delayed them, and they are then no surge.
+	overdue float64
 	// wait is the last period's.
 	wait time.Duration
 	// underused is for how long the limit has kept the machine short of work, and unneeded for how long it has refused nothing.
@@ -74,6 +80,8 @@ type limiter struct {
 	// rate is the HTLCs a second, and proven the most that the machine has lately kept up with.
 	// usual follows that too slowly for the first second of a surge to count.
 	rate, proven, usual float64
+	// slowRate is a mean that outlasts a stall.
+	slowRate float64
 }
 
 // capacity estimates the payments that the machine can carry in a second. It follows the limit upward, so that it
@@ -115,6 +123,7 @@ func (l *limiter) measureRate(wait, length time.Duration) {
 	if wait <= behindAt {
 		l.proven = max(l.proven, l.rate)
 	}
+	l.slowRate = rate + (l.slowRate-rate)*fade(slowMemory)
 	l.usual = l.proven + (l.usual-l.proven)*fade(usualMemory)
 }
 
@@ -122,8 +131,11 @@ func (l *limiter) measureRate(wait, length time.Duration) {
 func (l *limiter) watch(wait, length time.Duration, inFlight int) {
 	e := &l.episode
 	surplus := float64(l.period.arrived) - surgeRatio*l.usual*length.Seconds()
+	overdue := l.overdue
+	missing := lullRatio*l.slowRate*length.Seconds() - float64(l.period.arrived)
+	l.overdue = min(max(overdue+lullWeight*missing, 0), l.slowRate*longestLull.Seconds())
 	if wait <= aimedWait {
-		*e = episode{surplus: min(surplus, 0)} // A stall may have put this period's HTLCs off to the next.
+		*e = episode{surplus: min(surplus, -l.overdue)}
 		return
 	}
 	if e.worst == 0 {
@@ -131,12 +143,12 @@ func (l *limiter) watch(wait, length time.Duration, inFlight int) {
 	}
 	e.length, e.worst = e.length+min(length, longestPeriod), max(e.worst, wait)
 	if wait <= behindAt {
-		*e = episode{worst: wait, surplus: max(e.surplus, 0)}
+		*e = episode{worst: wait, surplus: max(e.surplus, -overdue)}
 	}
 	e.surplus += surplus
 	surge := e.surplus > leastSurge+l.usual*surgeTime.Seconds()
 	if surge || e.length >= patience && wait >= e.worst*3/4 || e.length >= longPatience {
-		l.active, l.underused, l.unneeded, *e = true, 0, 0, episode{}
+		l.active, l.overdue, l.underused, l.unneeded, *e = true, 0, 0, 0, episode{}
 	}
 }
 

@@ -29,7 +29,9 @@ type scenario struct {
 	seed           uint64
 	length         time.Duration
 	offered, speed func(time.Duration) float64
-	noRetries      bool
+	// blackout is for how long from 20 s the network holds everything back.
+	blackout  time.Duration
+	noRetries bool
 }
 
 // model is a machine with a noisy processor, and payers who hear from it late and retry as it advises.
@@ -88,7 +90,11 @@ func (m *model) try(p *payment) {
 }
 
 func (m *model) travel(p *payment) {
-	m.after(30*time.Millisecond, 200*time.Millisecond, func() { p.queued, m.queue = m.now, append(m.queue, p) })
+	var held time.Duration
+	if m.now >= 20*time.Second {
+		held = max(20*time.Second+m.blackout-m.now, 0)
+	}
+	m.after(held+30*time.Millisecond, held+200*time.Millisecond, func() { p.queued, m.queue = m.now, append(m.queue, p) })
 }
 
 func (m *model) wait() time.Duration {
