@@ -19,7 +19,7 @@ var (
 	usualNetworkFaults = []string{"crash", "power-cut", "freeze", "isolate", "partition", "lossy-mesh", "disconnect", "stall", "slow-disk", "clock-jump", "hub-disk"}
 	networkFaults      = []fault{
 		{"override", 6 * time.Second, func(w *world) { w.network.overrideShard() }},
-		{"hub-rollback", 100 * time.Second, func(w *world) { w.network.restoreHub() }},
+		{"hub-rollback", 40 * time.Second, func(w *world) { w.network.restoreHub() }},
 	}
 )
 
@@ -111,9 +111,11 @@ func (w *network) overrideShard() {
 		index, span := w.hub.shardOfPeer(k.other.node), min(w.upTo(pick(w.world, time.Second, 8*time.Second)), w.calmAt-w.now-ms)
 		cut := where(w.peers(), func(n *node) bool { return n != w.payee && w.hub.shardOfPeer(n) == index })
 		for _, c := range slices.Clone(w.conns) {
-			if c.joins(w.hub) && slices.ContainsFunc(cut, c.joins) {
-				w.sever(c)
-				c.ends[0].closed, c.ends[1].closed = true, true
+			for _, end := range c.ends {
+				if end.node == w.hub && slices.Contains(cut, end.other.node) {
+					end.closed = true // What is on its way to the hub may still arrive.
+					w.after(min(span, 200*ms), func() { w.sever(c) })
+				}
 			}
 		}
 		for _, n := range cut {
@@ -130,7 +132,20 @@ func (w *network) overrideShard() {
 			}
 		})
 	}
-	w.tripwires = append(w.tripwires, &tripwire{types: []lnwire.Type{lnwire.TypeRevokeAndAck}, skip: w.rand.IntN(4), strike: strike})
+	w.onRelay(strike)
+}
+
+// onRelay strikes at a revocation. Mostly that is the one which makes a phone's HTLC irrevocable, so that all of its parts come later.
+func (w *network) onRelay(strike func(*link)) {
+	revocation := &tripwire{types: []lnwire.Type{lnwire.TypeRevokeAndAck}, skip: w.rand.IntN(4), strike: strike}
+	if w.oneIn(3) {
+		w.tripwires = append(w.tripwires, revocation)
+		return
+	}
+	revocation.on, revocation.skip, revocation.prompt = pick(w.world, w.phones...), 1, true
+	w.tripwires = append(w.tripwires, &tripwire{types: []lnwire.Type{lnwire.TypeUpdateAddHTLC}, on: revocation.on, prompt: true, strike: func(*link) {
+		w.tripwires = append(w.tripwires, revocation)
+	}})
 }
 
 // rewind has a new leader begin by putting back the rows of the last override, unless an earlier leader has.
@@ -157,9 +172,13 @@ func (o overridden) Overrides() uint32 { return o.Env.Overrides() + o.times }
 
 // restoreHub leaves out the runs that have had an override.
 func (w *network) restoreHub() {
-	if len(w.rewinds) == 0 && !w.rewinding {
-		w.rollBackHub()
-	}
+	w.onRelay(func(*link) {
+		w.after(0, func() {
+			if len(w.rewinds) == 0 && !w.rewinding {
+				w.rollBackHub()
+			}
+		})
+	})
 }
 
 // strand has one routing peer claim its parts of a payment on chain, while the other vanishes and lets its own time out.
