@@ -287,3 +287,10 @@ func TestAChannelsLimitsFollowTheTrustInItsPeer(t *testing.T) {
 		})
 	}
 }
+
+func TestAFundingThatAReorgMovesIsAnnouncedWhereItEndsUp(t *testing.T) {
+	r := newRouted(t, rig.Standard(), rig.Capacity)
+	require.NoError(t, r.Chain.Reorg(r.Now(), 3))
+	r.Mine(6)
+	require.Nil(t, r.payPeer(r.announced()).Failure)
+}

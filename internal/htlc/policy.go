@@ -17,6 +17,9 @@ const (
 	GossipGrace = 10 * time.Minute
 )
 
+// maxFormer bounds what a script that changes fees all day can add to each payment's work. The oldest go first.
+const maxFormer = 16
+
 // MaxOwnPolicy bounds the policy of a single channel. After a restore, a node has only the amounts by which to match the two
 // HTLCs of a lost forward, so it must know how far they can differ.
 var MaxOwnPolicy = ln.Policy{BaseFee: 10_000, FeePPM: 10_000, ExpiryDelta: 1008}
@@ -42,6 +45,7 @@ func (p *Policies) honours(f formerPolicy, now time.Time) bool {
 // Change replaces the current policy.
 func (p *Policies) Change(next ln.Policy, now time.Time) {
 	kept := slices.DeleteFunc(slices.Clone(p.Former), func(f formerPolicy) bool { return f.Policy == next || !p.honours(f, now) })
+	kept = kept[max(0, len(kept)+1-maxFormer):]
 	p.Current, p.Former = next, append(kept, formerPolicy{p.Current, now})
 }
 

@@ -39,6 +39,9 @@ type Peer struct {
 	Addrs     []string  `cbor:"2,keyasint"`
 	Connected bool      `cbor:"3,keyasint"`
 	Channels  int       `cbor:"4,keyasint"`
+	// Routing and Risk are from the settings.
+	Routing bool   `cbor:"10,keyasint,omitzero"`
+	Risk    ln.Sat `cbor:"11,keyasint,omitzero"`
 }
 
 // Open asks the control group to open channels to connected peers with one transaction. It answers

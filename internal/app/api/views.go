@@ -92,7 +92,7 @@ func coinView(c *op.Coin) *pb.Coin {
 func peerView(p *op.Peer) *pb.Peer {
 	return &pb.Peer{
 		NodeId: p.ID.String(), Addresses: each(p.Addrs, func(a *string) string { return text(*a) }),
-		Connected: p.Connected, Channels: int32(p.Channels),
+		Connected: p.Connected, Channels: int32(p.Channels), Routing: p.Routing, RiskSat: int64(p.Risk),
 	}
 }
 

@@ -51,6 +51,10 @@ func (a *app) peersCommand() *cobra.Command {
 			table(p, r.Peers, "No peers.", []any{"NODE ID", "CONNECTED", "CHANNELS", "ADDRESSES"}, func(peer *pb.Peer) []any {
 				return []any{peer.NodeId, peer.Connected, peer.Channels, peer.Addresses}
 			})
+			named := slices.DeleteFunc(slices.Clone(r.Peers), func(peer *pb.Peer) bool { return peer.RiskSat == 0 })
+			table(p, named, "", []any{"NAMED PEER", "ROUTING", "RISK"}, func(peer *pb.Peer) []any {
+				return []any{peer.NodeId, peer.Routing, sat(peer.RiskSat)}
+			})
 		})
 }
 

@@ -46,13 +46,16 @@ func (s *dialer) loadPeers() {
 		s.dial(c)
 	}
 	for _, id := range s.Named.IDs() {
-		if addrs := s.Named[id].Addrs; len(addrs) > 0 && s.owns(id) {
-			s.dial(&op.Connect{Peer: id, Addrs: addrs})
+		if len(s.Named[id].Addrs) > 0 && s.owns(id) {
+			s.dial(&op.Connect{Peer: id})
 		}
 	}
 }
 
 func (s *dialer) dial(c *op.Connect) {
+	if addrs := s.Named[c.Peer].Addrs; len(addrs) > 0 { // no token may overrule the settings
+		c = &op.Connect{Peer: c.Peer, Addrs: addrs, Scoped: true} // its trust must end with its entry
+	}
 	s.pager.enter(c.Peer).addrs = c.Addrs
 	s.trust(s.peers[c.Peer], !c.Scoped)
 	s.recallMachine(s.peers[c.Peer])
@@ -110,9 +113,9 @@ func (s *dialer) disconnect(request *op.Disconnect) *op.Done {
 	id := request.Peer
 	s.env.Delete(peerKey(id))
 	r := s.pager.enter(id)
-	if addrs := s.Named[id].Addrs; len(addrs) > 0 { // the settings keep it connected
+	if len(s.Named[id].Addrs) > 0 { // the settings keep it connected
 		s.hangUp(r)
-		s.dial(&op.Connect{Peer: id, Addrs: addrs})
+		s.dial(&op.Connect{Peer: id})
 		return &op.Done{}
 	}
 	s.env.After(func() { s.Dialer.Forget(id) })

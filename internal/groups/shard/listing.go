@@ -101,7 +101,7 @@ func (s *queries) peersAfter(after []byte) iter.Seq[op.Peer] {
 		loaded := slices.DeleteFunc(s.peers.ids(), func(id ln.NodeID) bool { return bytes.Compare(id[:], after) <= 0 })
 		for id, record := range paging.Evicted(s.env, after) {
 			for ; len(loaded) > 0 && bytes.Compare(loaded[0][:], id[:]) < 0; loaded = loaded[1:] {
-				if !yield(s.peers[loaded[0]].view()) {
+				if !yield(s.peers[loaded[0]].view(s.Named)) {
 					return
 				}
 			}
@@ -110,7 +110,7 @@ func (s *queries) peersAfter(after []byte) iter.Seq[op.Peer] {
 			}
 		}
 		for _, id := range loaded {
-			if !yield(s.peers[id].view()) {
+			if !yield(s.peers[id].view(s.Named)) {
 				return
 			}
 		}

@@ -10,6 +10,7 @@ import (
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/shard/service"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/network/named"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -84,8 +85,8 @@ func (s *queries) listPeers(*op.ListPeers) *op.Peers {
 	return &op.Peers{Peers: slices.Collect(s.peersAfter(nil))}
 }
 
-func (r *remote) view() op.Peer {
-	p := op.Peer{ID: r.id, Addrs: r.addrs, Connected: r.link != nil}
+func (r *remote) view(table named.Peers) op.Peer {
+	p := op.Peer{ID: r.id, Addrs: r.addrs, Connected: r.link != nil, Routing: table.Routes(r.id), Risk: table[r.id].Risk}
 	for _, e := range r.channels {
 		if !e.Recovers() && !e.Closed() {
 			p.Channels++

@@ -233,3 +233,12 @@ func TestAPayerThatHasMetAFullChannelIsRefusedBeforeItSends(t *testing.T) {
 	payer.Pay(shop, 10_000_000).Succeeds()
 	require.Empty(t, rig.Sent[*lnwire.AdmissionRequest](payer.Out))
 }
+
+func TestNoCallChangesWhereANamedPeerIsDialled(t *testing.T) {
+	id, addrs := rig.IDOf("peer"), []string{"peer.example:9735"}
+	hub := rig.New(t, 1).Node("hub", rig.Options{Hub: true, Named: named.Peers{id: {Addrs: addrs, Routing: true, Risk: gatewayRisk}}})
+	for _, call := range []any{&op.Connect{Peer: id, Addrs: []string{"elsewhere.example:1"}, Scoped: true}, &op.Disconnect{Peer: id}} {
+		rig.Ask[op.Done](hub, call)
+		require.Equal(t, []op.Peer{{ID: id, Addrs: addrs, Routing: true, Risk: gatewayRisk}}, rig.Ask[op.Peers](hub, &op.ListPeers{}).Peers)
+	}
+}

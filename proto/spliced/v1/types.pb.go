@@ -1001,11 +1001,14 @@ func (x *Deposit) GetBlockHeight() int32 {
 
 // Peer is a node that we are connected to, dial, or share a channel with.
 type Peer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeId        string                 `protobuf:"bytes,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	Addresses     []string               `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
-	Connected     bool                   `protobuf:"varint,3,opt,name=connected,proto3" json:"connected,omitempty"`
-	Channels      int32                  `protobuf:"varint,4,opt,name=channels,proto3" json:"channels,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	NodeId    string                 `protobuf:"bytes,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Addresses []string               `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	Connected bool                   `protobuf:"varint,3,opt,name=connected,proto3" json:"connected,omitempty"`
+	Channels  int32                  `protobuf:"varint,4,opt,name=channels,proto3" json:"channels,omitempty"`
+	// From its [[named_peer]] table. risk_sat is 0 if it has none.
+	Routing       bool  `protobuf:"varint,10,opt,name=routing,proto3" json:"routing,omitempty"`
+	RiskSat       int64 `protobuf:"varint,11,opt,name=risk_sat,json=riskSat,proto3" json:"risk_sat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1064,6 +1067,20 @@ func (x *Peer) GetConnected() bool {
 func (x *Peer) GetChannels() int32 {
 	if x != nil {
 		return x.Channels
+	}
+	return 0
+}
+
+func (x *Peer) GetRouting() bool {
+	if x != nil {
+		return x.Routing
+	}
+	return false
+}
+
+func (x *Peer) GetRiskSat() int64 {
+	if x != nil {
+		return x.RiskSat
 	}
 	return 0
 }
@@ -3253,12 +3270,15 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
 	"amount_sat\x18\x03 \x01(\x03R\tamountSat\x12!\n" +
-	"\fblock_height\x18\x04 \x01(\x05R\vblockHeight\"w\n" +
+	"\fblock_height\x18\x04 \x01(\x05R\vblockHeight\"\xac\x01\n" +
 	"\x04Peer\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\x12\x1c\n" +
 	"\tconnected\x18\x03 \x01(\bR\tconnected\x12\x1a\n" +
-	"\bchannels\x18\x04 \x01(\x05R\bchannels\"u\n" +
+	"\bchannels\x18\x04 \x01(\x05R\bchannels\x12\x18\n" +
+	"\arouting\x18\n" +
+	" \x01(\bR\arouting\x12\x19\n" +
+	"\brisk_sat\x18\v \x01(\x03R\ariskSat\"u\n" +
 	"\x06Policy\x12\"\n" +
 	"\rbase_fee_msat\x18\x01 \x01(\x03R\vbaseFeeMsat\x12\x17\n" +
 	"\afee_ppm\x18\x02 \x01(\rR\x06feePpm\x12.\n" +
