@@ -43,3 +43,24 @@ An extra one must be payable from spare confirmed coins. Otherwise it waits, as 
 reported nothing, and the request waited out its timeout. The shard now stores one flag, and its next leader tells the control group. Storing each proposal
 would have been exact, but the peers lose their connections in a change of leader anyway. A test reproduces this stall. The two runs in which a stall was
 first seen were not examined, so it is likely, and not proved, that they had this cause.
+
+## The runs
+
+Each is one run at `--load 0.15`.
+
+| | `--scale 0.08` | Full size, with the schedule cut to 50 s |
+| --- | --- | --- |
+| Host | Five cores beside other work, two of them for three hub machines | 32 cores on the AVX2 curve, twelve of them for four hub machines. They waited 1,379 s for their host |
+| Channels opened | 80,000 in 134 s | 1,000,000 in about 390 s, at a steady 2,800 a second |
+| Ready for time 0 | After 148 s | After 451 s |
+| CPU until then, for each channel | | 4.2 ms at the peers, and 2.2 ms at the hub |
+| Drain | 2.9 s | **Did not end within 60 s** |
+| Return | 158 s | Interrupted after 96 s, with under a tenth of the peers read |
+| Audit | Exact. The p99 of 1.8 s missed its limit, on cores for which the hub waited 620 s | Not reached |
+| Memory and disk | | 45 GB and 13 GB. The hub's machines were resident in 4.7 GB together |
+
+So the aim of a whole run in 15 minutes is missed: set-up and the full schedule alone take 11.6. Why the large run did not drain is not known. The lab
+gave the reason only in its verdict, and now prints it at once.
+
+Set-up used under half of the cores, at the hub and at the peers. Each round waits for its slowest step, and the lead mines and matches channels between rounds.
+Letting each turn advance by itself, bounded only by the connections, is the next thing to try.

@@ -181,6 +181,7 @@ func (l *lead) drain(ctx context.Context) error {
 	})
 	l.locked(func() { l.run.Drained, l.isDrained = l.clock.Now(), true })
 	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		l.say("the drain has not ended: %s", l.run.Unfinished)
 		return nil
 	}
 	return err
