@@ -60,7 +60,7 @@ Each is one run at `--load 0.15`.
 | Memory and disk | | 45 GB and 13 GB. The hub's machines were resident in 4.7 GB together |
 
 So the aim of a whole run in 15 minutes is missed: set-up and the full schedule alone take 11.6. Why the large run did not drain is not known. The lab
-gave the reason only in its verdict, and now prints it at once.
+gave the reason only in its verdict, and now prints it at once. The same schedule with all 3,000 splices, on 10,000 channels, drains in 1.9 s.
 
 Set-up used under half of the cores, at the hub and at the peers. Each round waits for its slowest step, and the lead mines and matches channels between rounds.
 Letting each turn advance by itself, bounded only by the connections, is the next thing to try.
