@@ -26,7 +26,7 @@ repeats what the payment's own row already holds in the same record. We did not 
 **Postings for on-chain movements.** The wallet is in the control group and the channel in a shard, and they read a block at different times.
 Neither can post a `sweep` alone: the wallet does not know the channel, and the channel does not know what wallet coins paid. Each would post
 to a clearing account named by the txid, and the export would join them. That is what `books` does today with the wallet's rows and the
-channels' summaries, so it would change names and need a migration across groups, for no gain. We did not build it. **So the rows for opens,
+channels' summaries, so it would change names and need a migration across groups, for no gain. We did not build it. **So the rows for
 sweeps and closes are still derived when the export is read.**
 
 ## The small payment
@@ -39,3 +39,22 @@ A node cannot know whether its peer saw an unmined claim. So a resolution has a 
 block decides. With that alone, payments of 500 sat that used to end `reversed` at both ends became `unknown`. So a claim that is worthless
 even at 10 sat/vB, and cannot pay the market, now waits for a dip and does not reveal its preimage. The price is that such a claim is not in the
 mempool during a dip that the phone sleeps through.
+
+## An export under payments
+
+The shards were read side by side, but a forward is booked on one shard and reaches the other in a message. So under load every export said "Not reconciled". It also read every channel
+in one step, which held up payments for 2.6 s on a hub with a million.
+
+| Option | Verdict |
+| --- | --- |
+| Stop all shards until their messages have arrived | Not built. A read-only token could stall the hub |
+| Keep a stored sum of the money in messages | Not built. Every payment would write more |
+| Hold a snapshot of each shard's store | Not built. A slow reader would pin it, and a change of leader would end the export |
+| Snapshot only the balances, leave out later rows by their dates, and log the messages in memory while the snapshots are taken | **Chosen.** The shards need not be read at one instant, and a payment pays nothing between exports |
+
+Our first version trusted the clock. The simulator then found a row that a former leader had dated ahead of its successor's clock, which the export left out. A snapshot is now dated no earlier than the shard's latest row.
+
+A channel now posts its opening once its funding is final, so the export reads no open channel. [The figures](offline-channels.md#measurements) are with those of offline channels.
+
+Sweeps and closes are still joined when the export is read, for the reason under "Options": no one record knows both what a channel held and what the wallet's coins paid for its close. The closes of
+earlier releases would also need today's code for good, which would leave two models of the same thing.

@@ -37,3 +37,16 @@ These were weighed on paper.
 | Hold a page in memory until it is full | The entry must be durable in the record that forgets its HTLC |
 | Leave finished HTLCs in the store until there is a page of them | Their onions would reach pebble, at fifteen times the size |
 | One hash for both channels of a forward | A penalty would depend on another shard, and pruning on both channels |
+
+## Bounding it
+
+The floor above means that no encoding can bound the history. Only spending the funding output does. These were weighed on paper, and the last was built.
+
+| Option | Verdict |
+| --- | --- |
+| Forget small or old HTLCs | A weaker penalty |
+| Close a channel at a limit | It would close the best customers' channels |
+| Splice every channel on a timer | At 5,400 payments a second over a million channels, each grows by about 33 kB a day. A splice costs far more than that disk |
+| Splice a channel after a number of HTLCs | **Chosen.** The number comes from HTLC ids, so a payment stores nothing more. It counts dust too, which only makes a splice early |
+
+This bounds each channel, and so what a few busy ones can take. Many quiet channels still add up until each reaches the limit, and a peer that will not splice is not bounded at all.

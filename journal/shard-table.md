@@ -59,9 +59,4 @@ Calls, peer messages and posted events are registered by type. Letters and chann
 
 The tour that advises peers of their ration used to walk all channels four times a second. It now walks the connected peers.
 
-## What paging still needs
-
-- `channel.Decode` reads a channel and concludes nothing, and `channel.Restart` does what a restart calls for. But a channel's `recovery.Guard` gets its
-  trust in `Restart`, and does not store whether the peer has confirmed the disk since. An evicted channel must keep that in its summary. Its count of refused messages is not stored either.
-- Balances, metrics and exports still build a view of every channel. A running total is not exact yet, because what a channel can spend and receive changes with the feerate estimate, and its alarms with time.
-- A look-up by channel id, and each page of peers, still walk everything.
+[Offline channels](offline-channels.md) have since been moved to disk.

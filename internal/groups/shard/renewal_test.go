@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
@@ -87,7 +88,7 @@ func TestARenewalWaitsOutAFeeSpike(t *testing.T) {
 	require.Equal(t, 1, renewals())
 }
 
-func TestAChannelThatCannotBeRenewedIsLogged(t *testing.T) {
+func TestOpenBugAPeerThatCannotSpliceGrowsItsPenaltyHistory(t *testing.T) {
 	w, hub, busy, _ := renewingHub(t)
 	payHub(busy, renewAfter)
 	busy.Features = rig.Standard().Without(lnwire.Splice).Offer(lnwire.FixedKeys)
@@ -95,4 +96,8 @@ func TestAChannelThatCannotBeRenewedIsLogged(t *testing.T) {
 	w.Run()
 	w.Mine(1)
 	require.Contains(t, hub.Log.String(), "penalty history is past its limit")
+	w.Advance(2 * time.Minute)
+	w.Mine(200)
+	rows := len(busy.Far.Shard().Keys(keyspace.PenaltyHistory))
+	openbugs.Expect(t, "history-1", rows < renewAfter, "the history is brought back under its limit", rows)
 }
