@@ -149,6 +149,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [heirs-2](heirs-2-restored-founders-become-a-second-hub.md) | drained founders that are restored become a second hub |
 | [hints-1](hints-1-a-second-wait-after-a-closing-hint.md) | a payment waits twice after a hint to a closing channel |
 | [hint-1](hint-1-an-invoice-just-after-a-first-payment.md) | an invoice that is made just after a first payment can never be paid |
+| [history-1](history-1-a-peer-that-will-not-splice.md) | a peer that will not splice grows its penalty history without limit |
 | [interop](interop-lnds-node-key.md) | A test with lnd fails now and then with `no_route` |
 | [joints-1](joints-1-a-recall-stops-the-channel.md) | a phone that signed first recalls its coin, and its channel then carries nothing |
 | [joints-2](joints-2-a-splice-in-withdrawn-at-its-quote.md) | a withdrawn splice-in whose limit was its quote is never replaced, if its end has no balance |
