@@ -30,6 +30,13 @@ them all at once after 124 s, probably because it asks the chain about each outp
 
 A graph of 50,808 channels and 17,256 nodes has 41 MB of messages. It takes 99 MB of heap, which the bound on memory estimates as 85 MB, and its file loads in 0.7 s.
 
+A valid update costs 6.6 us from the link to the search's graph (`BenchmarkUpdate`), so a peer at its limit takes about 7% of a core. Decoding it only once saved three of
+its seven allocations but no time, and was not kept.
+
+The aim is that a flood adds less than 10% to payments' p99. **That has not been shown.** `TestMeasureAGossipFlood` sends five times the limit, of which all that is admitted is valid news. It has run only with three
+machines, two phones and the flooder on three cores of a busy host. In four runs the p99 between phones rose by 23%, 7%, 7% and 188%, and that of payments to the flooding peer by 28%, 6%, 12% and 237%.
+No payment failed. It needs a quiet host, on which the flooder does not take the hub's cores.
+
 ## Not built
 
 - Blacklisting nodes that sign two announcements for one funding. The first is kept.

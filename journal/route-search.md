@@ -29,6 +29,8 @@ These are means in ms, the median of three alternating runs of 300 searches on t
 
 lnd also reads inbound fees and counts the onion's size, which ours does not. A search is short when our peers are well connected, because it stops at the first of them that it reaches.
 
+`math.Log` was a quarter of the search's profile, and a series now stands in for it. Paired runs on the busy host were too noisy to show a gain.
+
 ## What learning gains
 
 `TestPaymentsOverTheRealGraphSucceedAndLearningSavesTries` pays 300 payees of each size, within 4 sat + 0.4%. Its balances are **invented**: mostly lopsided, with 3% of channels dead. The real network will fail more often.

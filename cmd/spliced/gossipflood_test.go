@@ -29,7 +29,7 @@ const (
 	payTick = 10 * time.Millisecond
 )
 
-// TestMeasureAGossipFlood is the measurement in docs/network.md. Windows with and without a flood take turns.
+// TestMeasureAGossipFlood is the measurement in journal/gossip.md. Windows with and without a flood take turns.
 func TestMeasureAGossipFlood(t *testing.T) {
 	if os.Getenv("SPLICED_MEASURE_FLOOD") == "" {
 		t.Skip("skipped: set SPLICED_MEASURE_FLOOD on a quiet host")
