@@ -86,13 +86,13 @@ func TestWhatAnIntegratorNeeds(t *testing.T) {
 	for _, row := range rows[1:] {
 		last[row[1]] = row[11:]
 	}
-	require.Equal(t, []string{"", "", "k1", "'=order 7"}, last["receipt"])
-	require.Equal(t, []string{"", address, "w1", ""}, last["withdrawal"])
+	require.Equal(t, []string{"", "", "k1", "'=order 7", "0"}, last["receipt"])
+	require.Equal(t, []string{"", address, "w1", "", "0"}, last["withdrawal"])
 	require.NotContains(t, last, "open")
 	before := clitest.Answer[pb.ExportBooksResponse](hub, "export", "--until", since).Reconciliation
 	after := clitest.Answer[pb.ExportBooksResponse](hub, "export", "--from", since).Reconciliation
 	require.Equal(t, []int64{before.ClosingWalletMsat, after.WalletMsat}, []int64{after.OpeningWalletMsat, after.ClosingWalletMsat})
-	require.Contains(t, alice.Try("export").Stdout, ","+hub.ID+",,p1,\n")
+	require.Contains(t, alice.Try("export").Stdout, ","+hub.ID+",,p1,,0\n")
 
 	t.Run("curl", func(t *testing.T) { runCurlExamples(t, hub, first.Text) })
 	rotateToken(hub)
