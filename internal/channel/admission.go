@@ -26,7 +26,7 @@ func (c *Channel) admitOffer(add *commitments.Add, origin []byte, r *commitments
 		}
 	}
 	if c.rates.TakesAllowance() {
-		p.Allowed = min(p.Allowed, int(c.allowance.DueAllowance())) // we sign only when the peer has answered a cut
+		p.Allowed = min(p.Allowed, int(c.allowance.DueAllowance(&p.Commitments))) // we sign only when the peer has answered a cut
 	}
 	before := p.Pending()
 	stake, err := c.limits.Admit(p, before, h)

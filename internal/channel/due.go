@@ -1,6 +1,7 @@
 package channel
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel/base"
 	"harborlane.example/spliced/internal/channel/deadlines"
+	"harborlane.example/spliced/internal/channel/fees"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -47,7 +49,7 @@ func (env *Env) Estimate() Estimate { return Estimate{env.Market(), env.Guessing
 func (c *Channel) Due() Due {
 	due := Due{Time: c.wake}
 	underWay := !c.isOpen() || !c.Opening.Posted || c.Opening.Unconfirmed() || c.Opening.Unpaid() || c.fundingReorged() || // opening, or on chain
-		c.NeedsPeer() || !c.commits.Settled() || c.Backing.Until != 0 || c.Deadlines != (deadlines.State{}) || c.FeeIsStale() || // payments and fees
+		c.NeedsPeer() || !c.commits.Settled() || c.Backing.Until != 0 || c.Deadlines != (deadlines.State{}) || c.FeeUrgency() != fees.Optional || // payments and fees
 		!c.Splicer.Idle() || c.pause.Paused() || c.Routing.Announcing() ||
 		c.Closing.Wanted || c.Guard.Withholds() || c.Guard.Proved
 	if underWay {
@@ -90,5 +92,15 @@ func CheckSkipped(c *Channel, b *chain.Block) error {
 	return nil
 }
 
-// FeeIsStale reports whether an idle channel should spend a round, or a message, on following the feerate estimate.
-func (c *Channel) FeeIsStale() bool { return c.isOpen() && c.Online() && c.rates.IsStale() }
+// FeeUrgency says how soon the channel should be advanced to follow the feerate estimate.
+func (c *Channel) FeeUrgency() fees.Urgency {
+	if !c.isOpen() || !c.Online() {
+		return fees.Optional
+	}
+	return c.rates.Urgency()
+}
+
+// CompareExposure puts first the channel that has more to lose by a low feerate: one with HTLCs, and then the cheaper.
+func CompareExposure(a, b *Channel) int {
+	return cmp.Or(cmp.Compare(min(1, len(b.commits.HTLCs())), min(1, len(a.commits.HTLCs()))), cmp.Compare(a.commits.Rate(), b.commits.Rate()))
+}

@@ -87,6 +87,7 @@ func (h *host) NeedsPrepaid() bool  { return h.rates.NeedsPrepaid() }
 func (h *host) Outline() risk.Commitments                { return (*Channel)(h).outline() }
 func (h *host) Room(rate ln.FeeRate) commitments.Room    { return h.Splicer.Room(rate) }
 func (h *host) PlannedStakes() (_, _ *commitments.Stake) { return h.Splicer.PlannedStakes() }
+func (h *host) Lingers() bool                            { return !h.pacer.LingersUntil().IsZero() }
 func (h *host) ShutDown() bool                           { return h.Closing.Sealed() || h.coop.PeerShutDown() }
 func (h *host) AllowanceLapsed() bool                    { return h.watch.AllowanceLapsed() }
 func (h *host) Limits() *risk.Policy                     { return h.limits }

@@ -155,7 +155,7 @@ func (s *session) receiveReestablish(m *lnwire.ChannelReestablish) error {
 	}
 	s.live, s.repeating, c.unsaved.view = true, true, true
 	c.rates.Reestablish(m)
-	c.allowance.Reestablish(m)
+	c.allowance.Reestablish(m, c.Settles)
 	if c.dispute != nil {
 		c.dispute.at = c.env.Now
 	}

@@ -126,10 +126,11 @@ func (s *session) sendUpdates() (until time.Time) {
 	if !c.pause.Paused() {
 		c.commits.LogRemovals(s.sendRemoval)
 	}
-	if c.allowance.Update() {
+	cutting := c.allowance.Update()
+	if cutting && c.allowance.ReliesOnCut() {
 		return until
 	}
-	if !c.pause.Paused() {
+	if !cutting && !c.pause.Paused() {
 		until = c.rates.UpdateFee()
 	}
 	if c.RegretsStaying() {

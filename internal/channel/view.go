@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"harborlane.example/spliced/internal/channel/deadlines"
+	"harborlane.example/spliced/internal/channel/fees"
 	"harborlane.example/spliced/internal/channel/pacing"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -30,7 +31,7 @@ func (c *Channel) View() *op.Channel {
 	v.Local, v.Remote, v.CommitFeeRate = now.Ours, now.Theirs, now.Rate
 	v.InFlight = v.Capacity.Msat() - v.Local - v.Remote
 	if v.Online {
-		v.Synced, v.Paused, v.FeeUpdateDue = c.session.synced, c.pause.Paused(), c.FeeIsStale()
+		v.Synced, v.Paused, v.FeeUpdateDue = c.session.synced, c.pause.Paused(), c.FeeUrgency() != fees.Optional
 		v.Trampoline = c.session.conn.Init.Trampoline
 	}
 	if v.Status == op.ChannelOpen {

@@ -47,6 +47,8 @@ type Node struct {
 	// Height is the last block that the channels were given, and Tip the best one known.
 	Height, Tip int32
 	FeeRate     ln.FeeRate
+	// Climbing says that FeeRate has been rising step after step, so that it is likely to rise further.
+	Climbing bool
 	// Guessing says that no chain server vouches for FeeRate.
 	Guessing bool
 	// Unpriced says that it may be long out of date. What has no deadline waits for a server's answer.

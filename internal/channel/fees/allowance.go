@@ -11,7 +11,7 @@ import (
 // Each output that the peer adds makes a close dearer, even if we fail its payment. Once we have revoked the commitment
 // before it, that cannot be undone. So an HTLC that would take a close past its limits is refused, which leaves us the small
 // commitment to close with. A spliced peer never comes to that: it is told how many outputs it may add, as by a
-// max_accepted_htlcs that follows the market, and we neither sign nor raise the rate until it has taken note of a cut.
+// max_accepted_htlcs that follows the market, and nothing that relies on a cut is signed until it has been answered.
 // Any other peer's allowance is the real max_accepted_htlcs, which is low. Only an earlier release gave such a peer more.
 
 // fewOutputs is also the allowance of a new channel.
@@ -61,33 +61,41 @@ func (a *Allowance) CheckOutputs() error {
 }
 
 // DueAllowance is the most that the peer should have, at the rate that the commitment is heading for.
-func (a *Allowance) DueAllowance() uint16 {
-	o := a.host.Outline()
+func (a *Allowance) DueAllowance(o *risk.Commitments) uint16 {
 	rate := max(o.Highest, o.Market)
 	// Until the peer has spoken, it may turn out to have no reserve. An estimate that we would believe needs no cut.
 	if a.terms.Opener && (a.rates.selfPaid() || a.Prepays && !a.host.Online()) {
-		rate = max(rate, selfPaidRate(a.rates.node, a.host.Funding().Capacity, max(a.rates.peerEstimate(), believed(a.rates.node, maxSelfPaidRate))))
+		rate = max(rate, risingRate(a.rates.node, a.host.Funding().Capacity, max(a.rates.peerEstimate(), believed(a.rates.node, maxSelfPaidRate))))
 	}
-	return uint16(min(a.host.Limits().Allowance(&o, rate), MaxHTLCs))
+	return uint16(min(a.host.Limits().Allowance(o, rate), MaxHTLCs))
 }
 
-// nextAllowance leaves an eighth for small moves of the market, and rises only by much.
-func nextAllowance(given, due uint16) uint16 {
+// ampleOutputs is more than a steady stream of payments needs.
+const ampleOutputs = 64
+
+// nextAllowance changes an allowance seldom, since each change costs both ends a message and a write. A cut leaves room
+// for the market to quadruple, as far as the peer has no use for more. A rise waits until the peer has a use for it,
+// or the market has fallen far. Both leave at least an eighth for small moves.
+func nextAllowance(given, due uint16, inUse int) uint16 {
+	most, used := due-due/8, uint16(inUse)
 	switch {
 	case due == MaxHTLCs:
 		return due
-	case due < given || due >= 2*given:
-		return due - due/8
+	case due < given:
+		return min(most, max(due/4, ampleOutputs, 4*used))
+	case due >= 8*given, due >= 2*given && given < ampleOutputs, 3*due >= 4*given && 2*used >= given:
+		return most
 	}
 	return given
 }
 
-// Greet returns the one for channel_reestablish. It needs no answer unless it is a cut.
+// Greet returns the one for channel_reestablish. It needs no answer, unless it is a cut and the peer may have HTLCs to repeat.
 func (a *Allowance) Greet() uint16 {
 	if !a.rates.TakesAllowance() {
 		return 0
 	}
-	a.given = nextAllowance(a.Allowed, a.DueAllowance())
+	o := a.host.Outline()
+	a.given = nextAllowance(a.Allowed, a.DueAllowance(&o), o.Outputs.Theirs)
 	a.raiseAllowed(a.given)
 	a.firm = a.Allowed == a.given
 	return a.given % MaxHTLCs
@@ -112,18 +120,25 @@ func (a *Allowance) Open() {
 	a.allowances = allowances{given: fewOutputs, got: fewOutputs, firm: true}
 }
 
-// Update follows the market, and reports whether a cut has yet to be answered.
-func (a *Allowance) Update() (waits bool) {
+// Update follows the market, and reports whether a cut has yet to be answered. The rate may not rise until then.
+func (a *Allowance) Update() (unanswered bool) {
 	if !a.rates.TakesAllowance() {
 		return false
 	}
-	due := a.DueAllowance()
-	if next := nextAllowance(a.given, due); !a.asking && (next != a.given || !a.firm) {
+	o := a.host.Outline()
+	due := a.DueAllowance(&o)
+	if next := nextAllowance(a.given, due, o.Outputs.Theirs); !a.asking && (next != a.given || !a.firm) {
 		a.given, a.asking, a.firm = next, true, a.firm && next > a.given
 		a.raiseAllowed(next)
 		a.host.Conn().Send(&lnwire.Allowance{On: a.host.On(), Outputs: next})
 	}
 	return a.asking && (!a.firm || due < a.given)
+}
+
+// ReliesOnCut reports whether our next signature has to wait for the answer to a cut. The peer's outputs can hold up a
+// close, which matters only with much at stake. An opener also pays for them, and admits its own HTLCs as if they were cut.
+func (a *Allowance) ReliesOnCut() bool {
+	return a.terms.Opener && a.commits.HasUnsignedOffer() || a.host.Position().Pending().Total > a.host.Limits().MaxHeldUp.Msat()
 }
 
 // Receive takes a new limit on our own outputs, and acknowledges it.
@@ -141,15 +156,20 @@ func (a *Allowance) ReceiveAck() error {
 	if !a.asking {
 		return errors.New("allowance_ack without an allowance")
 	}
-	a.asking, a.firm = false, true
-	a.Allowed = cmp.Or(a.Allowed, MaxHTLCs)
-	a.ShrinkAllowed()
-	a.host.ReviewRisk()
+	a.confirm()
 	// The peer's HTLCs have crossed ours. Only a new session takes back those that we have not signed.
 	if a.commits.HasUnsignedOffer() && a.host.Limits().HoldsUp(a.host.Position(), a.host.Outline().Floor) {
 		a.host.Reconnect("too many payments have crossed a rise in fees")
 	}
 	return nil
+}
+
+// confirm notes that no HTLC from before the allowance that we last gave can still come.
+func (a *Allowance) confirm() {
+	a.asking, a.firm = false, true
+	a.Allowed = cmp.Or(a.Allowed, MaxHTLCs)
+	a.ShrinkAllowed()
+	a.host.ReviewRisk()
 }
 
 // ShrinkAllowed keeps room for the HTLCs that are listed, since the peer may have to repeat them on a new connection.

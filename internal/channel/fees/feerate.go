@@ -60,6 +60,16 @@ func selfPaidRate(node *base.Node, capacity ln.Sat, peer ln.FeeRate) ln.FeeRate 
 	return max(CommitRate(node), ahead, level)
 }
 
+// risingRate is the rate to which an opener goes when it has to raise it. In a climbing market that is half as much
+// again as selfPaidRate, so that the market has to double, and not only rise by a third, before the next update.
+func risingRate(node *base.Node, capacity ln.Sat, peer ln.FeeRate) ln.FeeRate {
+	rate := selfPaidRate(node, capacity, peer)
+	if node.Climbing && node.Coordinator {
+		rate = max(rate, min(3*node.Market(), rateWithin(capacity, marginPercent)))
+	}
+	return rate
+}
+
 // aheadOf is the most that an opener pays on its peer's word.
 func aheadOf(estimate ln.FeeRate, capacity ln.Sat) ln.FeeRate {
 	return min(3*estimate/2, rateWithin(capacity, marginPercent))
@@ -122,29 +132,60 @@ func (r *Rates) RaiseFeeFloor() {
 	r.FeeFloor = max(r.FeeFloor, min(r.estimates.ours, r.commits.LowestRate()))
 }
 
-// nextRate returns the fee rate that the opener would move to, which is the present one for none. stale says that the
-// move is worth a round of its own. Smaller ones wait for a commitment that is being signed anyway.
-func (r *Rates) nextRate() (rate ln.FeeRate, stale bool) {
+// Urgency is how soon a channel must follow the market.
+type Urgency uint8
+
+// The grades.
+const (
+	// Optional is for no change, or one so small that it is made only in a commitment that is signed anyway.
+	Optional Urgency = iota
+	// Due is for one that is worth a round of its own, unless a commitment is about to be signed.
+	Due
+	// UnderMarket is for a commitment that would not be mined. Its update waits for nothing.
+	UnderMarket
+)
+
+func dueIf(worthARound bool) Urgency {
+	if worthARound {
+		return Due
+	}
+	return Optional
+}
+
+// nextRate returns the fee rate that the opener would move to, which is the present one for none.
+func (r *Rates) nextRate() (rate ln.FeeRate, urgency Urgency) {
 	now := r.commits.Rate()
 	if !r.selfPaid() {
 		rate = max(CommitRate(r.node), r.lowestCut(now))
 		if 4*max(rate-now, now-rate) <= now || rate > now && r.host.Room(rate).Send < 0 || rate < now && (!r.mayLowerTo(rate) || r.shortAt(rate)) {
-			return now, false
+			return now, Optional
 		}
-		return rate, rate > 2*now || now > MaxCommitRate
+		return rate, dueIf(rate > 2*now || now > MaxCommitRate)
 	}
 	aim, needed := selfPaidRate(r.node, r.host.Funding().Capacity, r.peerEstimate()), believed(r.node, r.peerEstimate())
 	switch behind := now < needed; {
 	case aim > now && (behind || 4*aim > 5*now):
 		rate = r.affordable(aim, min(aim, 9*needed/8))
-		if rate > now && (behind && (rate >= min(aim, needed) || 8*rate > 9*now) || 4*rate > 5*now) {
-			return rate, behind || 3*rate > 4*now // The peer refuses payments while we are behind.
+		switch {
+		case rate <= now:
+		case behind && (rate >= min(aim, needed) || 8*rate > 9*now): // The peer refuses payments while we are behind.
+			return r.ahead(rate), UnderMarket
+		case 4*rate > 5*now:
+			return r.ahead(rate), dueIf(3*rate > 4*now)
 		}
 	// An HTLC's receiver judges it by the rate of the first commitment that has it, so the rate may not fall from then on.
 	case now/2 >= max(aim, r.estimates.theirs) && !r.commits.HasSignedOffer() && r.mayLowerTo(now/2):
-		return now / 2, true
+		return now / 2, Due
 	}
-	return now, false
+	return now, Optional
+}
+
+// ahead takes a rise on to risingRate, as far as that is affordable.
+func (r *Rates) ahead(rate ln.FeeRate) ln.FeeRate {
+	if !r.node.Climbing {
+		return rate
+	}
+	return max(rate, r.affordable(risingRate(r.node, r.host.Funding().Capacity, r.peerEstimate()), rate))
 }
 
 // lowestCut is how far the rate may fall from now. Core Lightning refuses a cut to under its mempool's minimum, which
@@ -206,16 +247,17 @@ func (r *Rates) setsFee() bool {
 	return !r.host.ShutDown()
 }
 
-// IsStale reports whether an idle channel should spend a round, or a message, on following the market.
-func (r *Rates) IsStale() bool {
+// Urgency says how soon the channel should spend a round, or a message, on following the market.
+func (r *Rates) Urgency() Urgency {
 	if !r.setsFee() {
-		return !r.terms.Opener && r.estimateHasHalved() // the opener follows a rise by itself
+		return dueIf(!r.terms.Opener && r.estimateHasHalved()) // the opener follows a rise by itself
 	}
-	_, stale := r.nextRate()
-	return stale
+	_, urgency := r.nextRate()
+	return urgency
 }
 
-// UpdateFee follows the market. It returns the time for which it puts that off, or the zero time.
+// UpdateFee follows the market. It returns the time for which it puts that off, or the zero time. While a signature
+// lingers, an update that is not urgent waits for it.
 func (r *Rates) UpdateFee() (until time.Time) {
 	if r.estimateIsStale() {
 		r.host.Conn().Send(&lnwire.FeeEstimate{On: r.host.On(), Estimate: r.TellEstimate()})
@@ -223,10 +265,9 @@ func (r *Rates) UpdateFee() (until time.Time) {
 	if !r.setsFee() {
 		return until
 	}
-	now := r.commits.Rate()
-	rate, stale := r.nextRate()
+	rate, urgency := r.nextRate()
 	switch idle := r.commits.OwnSigned(); {
-	case rate == now || idle && !stale:
+	case rate == r.commits.Rate() || idle && urgency == Optional || urgency != UnderMarket && r.host.Lingers():
 		return until
 	case idle && r.selfPaid() && r.node.Now.Before(r.estimates.idleFrom):
 		return r.estimates.idleFrom

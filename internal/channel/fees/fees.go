@@ -26,6 +26,8 @@ type Host interface {
 	// Room is what the balances leave at a feerate, also on the PlannedStakes of splices that are not yet signed.
 	Room(rate ln.FeeRate) commitments.Room
 	PlannedStakes() (inSettlement, queued *commitments.Stake)
+	// Lingers reports whether our next signature is being held back for a later payment.
+	Lingers() bool
 	// ShutDown reports whether either end may have sent shutdown.
 	ShutDown() bool
 	// AllowanceLapsed reports whether the peer has had its time to answer a cut. ReviewRisk follows an answer.
@@ -91,8 +93,14 @@ func NewAllowance(r *Rates) Allowance {
 // BeginSession forgets the allowances of the last connection.
 func (a *Allowance) BeginSession() { a.allowances = allowances{} }
 
-// Reestablish takes the allowance in the peer's channel_reestablish.
-func (a *Allowance) Reestablish(m *lnwire.ChannelReestablish) { a.got = m.Allowance }
+// Reestablish takes the allowance in the peer's channel_reestablish. tellsAwaiting says that the peer sets Awaiting
+// whenever that is true. Without it, the peer then has no HTLC to repeat, and reads our allowance before it offers a new one.
+func (a *Allowance) Reestablish(m *lnwire.ChannelReestablish, tellsAwaiting bool) {
+	a.got = m.Allowance
+	if a.rates.TakesAllowance() && !a.firm && tellsAwaiting && !m.Awaiting {
+		a.confirm()
+	}
+}
 
 // TakesAllowance reports whether the connected peer can be told an allowance.
 func (r *Rates) TakesAllowance() bool { return r.host.Conn().Init.Has(lnwire.Allowances) }

@@ -7,21 +7,14 @@ import (
 	"harborlane.example/spliced/internal/channel"
 )
 
-// feeUpdatesPerBlock paces the idle channels of a shard that follow a fee spike.
-const feeUpdatesPerBlock = 64
-
 func (s *shard) block(b *chain.Block) {
 	s.checkReorg(b)
 	s.shared.Pass(b.Height, s.blocks.News(b))
 	changed := s.shared.Txs.Connect(b)
-	feeUpdates := 0
 	s.pager.loadConcerned(b)
 	for e := range warmed(s.table.Concerned(b, s.shared.Estimate())) {
 		if e.Block(b) {
 			changed = true
-			s.table.Touch(e)
-		} else if feeUpdates < feeUpdatesPerBlock && e.FeeIsStale() {
-			feeUpdates++
 			s.table.Touch(e)
 		}
 	}

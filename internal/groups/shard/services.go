@@ -23,6 +23,7 @@ type sideJobs struct {
 	shortfalls shortfalls
 	queries    queries
 	evictor    evictor
+	repricer   repricer
 	bookkeeper bookkeeper
 	market     market
 	lost       lostChannels
@@ -48,6 +49,7 @@ func (s *shard) makeServices() {
 		firstHops:  firstHops{host: h},
 		bookkeeper: bookkeeper{host: h, htlcSwitch: s.htlcSwitch},
 		evictor:    evictor{host: h},
+		repricer:   repricer{host: h},
 		repayments: repayments{host: h},
 		shortfalls: newShortfalls(h),
 		lost:       lostChannels{host: h, htlcSwitch: s.htlcSwitch},
@@ -92,4 +94,5 @@ func (s *shard) startServices(old bool) {
 	s.queries.start(r)
 	s.bookkeeper.start(r)
 	s.evictor.start(r)
+	s.repricer.start(r)
 }

@@ -151,12 +151,21 @@ func TestHazard35WorkDoesNotGrowWithTheChannels(t *testing.T) {
 	w.Must(records(func() { w.Mine(32) }) <= 2, "quiet blocks write next to nothing")
 	e.Out.Said()
 
-	w.Chain.SetFeeRate(2500)
+	updates := func() int { return len(rig.Sent[*lnwire.UpdateFee](e.Out)) }
+	w.Chain.SetFeeRate(1000)
 	w.Mine(1)
-	updates := len(rig.Sent[*lnwire.UpdateFee](e.Out))
-	w.Must(updates > 0 && updates < 100, "a fee spike is followed over several blocks", updates)
-	w.Mine(4)
-	rig.Equal(w, "fee updates", len(rig.Sent[*lnwire.UpdateFee](e.Out)), 200)
+	w.Advance(time.Second)
+	w.Must(updates() > 0 && updates() < 100, "a rise that the commitments still cover is followed slowly", updates())
+	w.Advance(10 * time.Second)
+	rig.Equal(w, "fee updates", updates(), 200)
+
+	w.Chain.SetFeeRate(2500)
+	e.Out.Hold()
+	steps := records(func() { w.Mine(1) })
+	rig.Equal(w, "fee updates once the market has passed the commitments", updates(), 400)
+	w.Must(steps >= 200, "each has a Step of its own", steps)
+	e.Out.Release()
+	w.Run()
 
 	e.Wire.Sent = nil
 	w.Must(records(func() { hub.Crash(); w.Heal() }) < 10, "a restart takes a few records")
