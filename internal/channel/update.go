@@ -14,6 +14,7 @@ import (
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/onion"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -41,8 +42,8 @@ func (c *Channel) Offer(o htlc.Offer) *op.Error {
 		return op.Errorf(op.InsufficientFunds, "channel %v has not been paid for", c.Alias)
 	case c.pause.Paused():
 		return op.Errorf(op.Paused, "channel %v is paused for a splice", c.Alias)
-	case len(o.Onion) == lnwire.ShortOnionSize && !c.session.conn.Init.Has(lnwire.Settlements):
-		return op.Errorf(op.Unsupported, "the peer of channel %v takes no short onions", c.Alias)
+	case o.Onion != nil && !takesOnion(c.session.conn.Init, o.Onion):
+		return op.Errorf(op.Unsupported, "the peer of channel %v takes no such onion", c.Alias)
 	case o.Expiry >= txscript.LockTimeThreshold:
 		return op.Errorf(op.Invalid, "the expiry is not a block height")
 	case !c.env.coversDelta(c.Routing.Policies(), c.session.conn.Init, &o):
@@ -66,6 +67,14 @@ func (c *Channel) Offer(o htlc.Offer) *op.Error {
 	h.Sound = sound
 	c.session.sendAdd(h)
 	return nil
+}
+
+// takesOnion reports whether a peer can read a packet. One that no message can carry would be signed, and then break every connection.
+func takesOnion(peer *lnwire.Init, packet []byte) bool {
+	if len(packet) == lnwire.ShortOnionSize {
+		return peer.Has(lnwire.Settlements) && (!onion.IsLocal(packet) || peer.Has(lnwire.LocalOnions))
+	}
+	return len(packet) == lnwire.OnionSize
 }
 
 func (s *session) sendAdd(h *commitments.HTLC) {

@@ -45,7 +45,9 @@ type peeling struct {
 // peel takes our layer off each onion, in one batch. The result is good until the next call.
 func (sw *Switch) peel(htlcs []htlc.Incoming) []peeling {
 	peeled, b := slices.Grow(sw.peeled[:0], len(htlcs))[:len(htlcs)], sw.env.Curve()
-	b.Each(len(htlcs), func(i int) { peeled[i].layer, peeled[i].code = onion.Peel(b, sw.key, htlcs[i].Onion, htlcs[i].Hash[:]) })
+	b.Each(len(htlcs), func(i int) {
+		peeled[i].layer, peeled[i].code = onion.PeelPayment(b, sw.key, htlcs[i].Onion, htlcs[i].Hash[:])
+	})
 	sw.peeled = peeled
 	return peeled
 }

@@ -242,7 +242,8 @@ func (p *payment) skip(err *op.Error) {
 func (p *payment) refused(routes []hinted, err *op.Error) {
 	f := p.Flight
 	if err.Code == op.Unsupported && f.Request.ShortOnion {
-		f.Request.ShortOnion = false // and the same route is tried again
+		// The same route is tried again, with a short onion for a local one, or else with a full one.
+		f.Request.ShortOnion, f.Request.LocalOnion = f.Request.LocalOnion, false
 		return
 	}
 	tried := routes[f.Route]

@@ -32,7 +32,8 @@ func finalDelta(pay *op.Pay) uint32 {
 func recipient(pay *op.Pay, height int32) payer.Recipient {
 	return payer.Recipient{
 		Payee: pay.Payee, Hash: pay.Hash, Total: pay.Amount, Secret: pay.Secret, Metadata: pay.Metadata, Keysend: pay.Keysend, Hints: pay.Hints,
-		MultiPart: pay.MultiPart, ShortOnion: pay.ShortOnion, FinalDelta: finalDelta(pay), Expiry: uint32(height) + finalBlocks(pay),
+		MultiPart: pay.MultiPart, ShortOnion: pay.ShortOnion, LocalOnion: pay.LocalOnion,
+		FinalDelta: finalDelta(pay), Expiry: uint32(height) + finalBlocks(pay),
 	}
 }
 

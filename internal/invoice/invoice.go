@@ -54,11 +54,14 @@ const (
 	featureMetadata  = 48
 )
 
-// featureShortOnion is the optional bit by which a payee says that it speaks our extension.
-const featureShortOnion = 301
+// The optional bits by which a payee says which of our own onions it reads.
+const featureShortOnion, featureLocalOnion = 301, 341
 
 // TakesShortOnions reports whether the payee said that it does.
 func (inv *Invoice) TakesShortOnions() bool { return slices.Contains(inv.Features, featureShortOnion) }
+
+// TakesLocalOnions reports whether the payee said that it does.
+func (inv *Invoice) TakesLocalOnions() bool { return slices.Contains(inv.Features, featureLocalOnion) }
 
 // TakesParts reports whether the payee takes a multi-part payment.
 func (inv *Invoice) TakesParts() bool {
@@ -68,7 +71,7 @@ func (inv *Invoice) TakesParts() bool {
 // OwnFeatures lists the bits that this node's invoices set.
 func OwnFeatures(shortOnions bool) []int {
 	if shortOnions {
-		return append(standardFeatures(), featureShortOnion)
+		return append(standardFeatures(), featureShortOnion, featureLocalOnion)
 	}
 	return standardFeatures()
 }

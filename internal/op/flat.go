@@ -28,7 +28,7 @@ func (p *Pay) Walk(w *codec.Walker) {
 		w.Array(p.Keysend[:])
 	}
 	listed := len(p.Outlets) > 0
-	w.Flags(&p.ShortOnion, &p.NoFee, &p.MultiPart, &p.NeedsTrust, &listed)
+	w.Flags(&p.ShortOnion, &p.NoFee, &p.MultiPart, &p.NeedsTrust, &listed, &p.LocalOnion)
 	if listed {
 		codec.List(w, &p.Outlets, (*Outlet).walk)
 	}

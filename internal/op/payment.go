@@ -21,8 +21,8 @@ type Pay struct {
 	Secret   [32]byte
 	Metadata []byte
 	Keysend  *ln.Preimage
-	// ShortOnion says that the payee takes short onions.
-	ShortOnion bool
+	// ShortOnion says that the payee takes short onions, and LocalOnion that those may be local ones.
+	ShortOnion, LocalOnion bool
 	// FinalDelta is the least number of blocks that the payee wants left.
 	FinalDelta uint32
 	Hints      [][]ln.Hop

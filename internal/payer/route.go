@@ -26,6 +26,8 @@ type Recipient struct {
 	// MultiPart and ShortOnion say what the payee takes.
 	MultiPart  bool `cbor:"8,keyasint,omitzero"`
 	ShortOnion bool `cbor:"9,keyasint,omitzero"`
+	// LocalOnion is as in op.Pay. Stored payments use full onions.
+	LocalOnion bool `cbor:"-"`
 	// Expiry is that of the HTLCs which reach the payee, and FinalDelta the blocks that it wants left of them.
 	Expiry     uint32 `cbor:"10,keyasint,omitzero"`
 	FinalDelta uint32 `cbor:"11,keyasint,omitzero"`
@@ -95,17 +97,25 @@ func (r Route) Offer(env group.Env, to *Recipient, amount ln.Msat) (*htlc.Offer,
 		o.Onion, secrets, err = trampolineOnion(env, o, to, amount)
 	} else {
 		hops[len(r.Hops)] = onion.Hop{Node: r.Payee, Payload: to.payload(amount)}
-		// Nothing is known of the nodes between our peer and the payee.
-		size := onion.PaymentSize
-		if to.ShortOnion && len(r.Hops) <= 1 && onion.Fits(onion.ShortSize, hops) {
-			size = onion.ShortSize
-		}
-		o.Onion, secrets, err = onion.Build(env.Curve(), size, curve.NewSecret(env.Rand()), hops, o.Hash[:])
+		o.Onion, secrets, err = to.wrap(env, hops)
 	}
 	if err != nil {
 		return nil, nil, op.Errorf(op.NoRoute, "%v", err)
 	}
 	return o, secrets, nil
+}
+
+// wrap builds the cheapest onion that the payee takes. Nothing is known of any nodes between our peer and the payee.
+func (to *Recipient) wrap(env group.Env, hops []onion.Hop) ([]byte, []onion.Secret, error) {
+	session, size := curve.NewSecret(env.Rand()), onion.PaymentSize
+	switch {
+	case !to.ShortOnion || len(hops) > 2:
+	case to.LocalOnion && onion.FitsLocal(hops):
+		return onion.BuildLocal(env.Curve(), session, hops, to.Hash[:])
+	case onion.Fits(onion.ShortSize, hops):
+		size = onion.ShortSize
+	}
+	return onion.Build(env.Curve(), size, session, hops, to.Hash[:])
 }
 
 func (to *Recipient) payload(amount ln.Msat) []byte {

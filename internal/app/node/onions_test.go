@@ -50,11 +50,13 @@ func TestOnionsAreShortOnlyWhereTheyShowNothingNew(t *testing.T) {
 		_, err = n.PayInvoice(t.Context(), &PayInvoice{Key: "k", Invoice: text})
 		require.NoError(t, err, name)
 		require.Equal(t, c.short, g.asked[len(g.asked)-1].(*op.Pay).ShortOnion, name)
+		require.Equal(t, c.short, g.asked[len(g.asked)-1].(*op.Pay).LocalOnion, name)
 
 		made, err := n.CreateInvoice(t.Context(), &NewInvoice{})
 		require.NoError(t, err, name)
 		own, err := invoice.Decode(made.Text)
 		require.NoError(t, err, name)
 		require.Equal(t, c.short, own.TakesShortOnions(), name)
+		require.Equal(t, c.short, own.TakesLocalOnions(), name)
 	}
 }

@@ -143,6 +143,7 @@ func (n *Node) payFor(ctx context.Context, r *PayInvoice) (*op.Pay, error) {
 	}
 	if inv.TakesShortOnions() {
 		pay.ShortOnion, err = n.usesShortOnions(ctx)
+		pay.LocalOnion = pay.ShortOnion && inv.TakesLocalOnions()
 	}
 	if err == nil {
 		pay.Outlets, err = n.outlets(ctx)

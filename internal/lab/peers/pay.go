@@ -108,7 +108,7 @@ func (p *peer) pay(pay *workload.Payment) {
 	request := &op.Pay{
 		Key: strconv.Itoa(pay.Number), Payee: to.Peer, Amount: pay.Amount.Msat(),
 		Hash: record.Preimage(p.plan.Seed, pay.Number).Hash(), Secret: record.Derive(p.plan.Seed, "secret", pay.Number),
-		Hints: [][]ln.Hop{{to.Hint}}, ShortOnion: !p.fullOnions, FeeLimit: to.Hint.Policy.Fee(pay.Amount.Msat()),
+		Hints: [][]ln.Hop{{to.Hint}}, ShortOnion: !p.fullOnions, LocalOnion: !p.fullOnions, FeeLimit: to.Hint.Policy.Fee(pay.Amount.Msat()),
 		Channel:    p.channel(int(pay.From)).PeerAlias,
 		FinalDelta: uint32((p.plan.Duration+p.plan.Limits.Converge-pay.At)/p.plan.Chain.BlockEvery) + spareBlocks,
 	}

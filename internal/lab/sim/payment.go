@@ -106,6 +106,7 @@ func (w *world) start(from, to *end, amount ln.Msat, intent intent) {
 	p.order = &op.Pay{
 		Key: w.newKey(), Payee: to.node.ring.NodeID(), Hash: p.preimage.Hash(), Amount: amount, Secret: w.secret(),
 		FinalDelta: finalDelta, Channel: from.alias, ShortOnion: p.preimage[0]%2 == 0 && !to.node.standard,
+		LocalOnion: p.preimage[0]%4 == 0,
 	}
 	if to.channel != from.channel {
 		p.order.Hints = [][]ln.Hop{{to.stored.Channel.Hint}}
