@@ -120,7 +120,7 @@ func (t *turn) wait(at wire.OutPoint) {
 func (t *turn) waitingSince(at wire.OutPoint) int32 { return cmp.Or(t.state.Waiting[at], t.Height) }
 
 // doubtEstimateAfter is how many blocks may pass over a bid that has a deadline, however far, before it rises by a quarter.
-// Our estimate may be low. It stops at twice that, or at a twentieth of what it recovers.
+// Our estimate may be low. It stops at twice that, or at the greater of a twentieth of what it recovers and its prepaid fee.
 const doubtEstimateAfter = 2
 
 // raise returns the last bid with its rate brought up to date. A claim starts at the market's rate,
@@ -133,7 +133,7 @@ func (t *turn) raise(q quote, weight ln.Weight) bid {
 		rate = max(rate, feebump.ClaimRate(b.Rate, t.FeeRate, tx.Reaches(q.due), q.racing))
 	}
 	if b.Rate > 0 && t.Height >= b.Height+doubtEstimateAfter && cmp.Or(q.deadline, noDeadline) != noDeadline {
-		rate = max(rate, min(5*b.Rate/4, 2*t.FeeRate, tx.Reaches(2*q.limit/cushionShare)))
+		rate = max(rate, min(5*b.Rate/4, 2*t.FeeRate, tx.Reaches(max(2*q.limit/cushionShare, q.prepaid))))
 	}
 	if rate > b.Rate {
 		b.Rate, b.Height = rate, t.Height
