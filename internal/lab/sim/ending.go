@@ -103,6 +103,8 @@ func (c *channel) disagreement() string {
 		return fmt.Sprintf("%v is not online and in step", c)
 	case a.Paused || b.Paused:
 		return fmt.Sprintf("%v is paused", c)
+	case a.FeeUpdateDue || b.FeeUpdateDue:
+		return fmt.Sprintf("%v has not followed the market: its commitment pays %d sat/kw", c, a.CommitFeeRate)
 	case a.LocalNumber != b.RemoteNumber || a.RemoteNumber != b.LocalNumber || !a.Settled || !b.Settled:
 		return fmt.Sprintf("%v is at commitments %d and %d, and %d and %d", c, a.LocalNumber, a.RemoteNumber, b.RemoteNumber, b.LocalNumber)
 	case a.Funding != b.Funding || !slices.Equal(candidates(a), candidates(b)):
