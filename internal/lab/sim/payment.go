@@ -123,6 +123,8 @@ func (w *world) start(from, to *end, amount ln.Msat, intent intent) {
 	case reject:
 		invoice.Preimage, invoice.Secret = &p.preimage, w.secret()
 	}
+	// The manual's promise about an invoice's date holds by the payer's clock.
+	p.order.Issued = epoch.Add(from.node.machines[0].skew + w.now).Unix()
 	p.askPayee(invoice, func(any) {
 		p.send()
 		switch {

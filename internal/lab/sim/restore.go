@@ -162,12 +162,15 @@ func (n *node) recover() {
 // checkStaleAnswers asks a stale node, from its first moment on, about a payment that its lost state may have made
 // or received. It must not deny that.
 func (p *payment) checkStaleAnswers(n *node) {
+	asked := n.now
 	check := func(answer any) {
 		n.count("answers of stale nodes")
 		denies := false
 		switch a := answer.(type) {
 		case *op.Payment:
-			denies = a.Status == op.PaymentFailed && p.from.paid(p.order.Hash)
+			// A keysend has no date, so after the operator's order its repeat is a new payment, which may fail.
+			repeated := p.intent == keysend && !n.halted && a.Created.After(epoch.Add(asked+n.machines[0].skew))
+			denies = a.Status == op.PaymentFailed && p.from.paid(p.order.Hash) && !repeated
 		case *op.Invoice:
 			denies = a.Status != op.InvoicePaid && a.Status != op.InvoiceUnknown && p.to.proposal != nil && p.to.other().paid(p.order.Hash)
 		case *op.Error:
