@@ -294,3 +294,17 @@ func TestAFundingThatAReorgMovesIsAnnouncedWhereItEndsUp(t *testing.T) {
 	r.Mine(6)
 	require.Nil(t, r.payPeer(r.announced()).Failure)
 }
+
+// lnd cannot ask in channel_reestablish. It only repeats its own signatures.
+func TestRepeatedSignaturesAreAnsweredOnce(t *testing.T) {
+	r := newRouted(t, lndLike(), rig.Capacity)
+	r.hub.Out.Hold()
+	r.Mine(3)
+	r.hub.Wire.Reconnect()
+	rig.Edit(r.hub.Far.Out, func(m *lnwire.ChannelReestablish) { m.FundingLocked = nil })
+	r.Run()
+	r.announced()
+	r.hub.Far.Out.Inject(rig.Last[*lnwire.AnnouncementSignatures](r.hub.Far.Out))
+	r.Run()
+	require.Len(t, rig.Sent[*lnwire.AnnouncementSignatures](r.hub.Out), 1)
+}
