@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/app/cli/clitest"
+	"harborlane.example/spliced/internal/keys"
 )
 
 const alertRules = "../../monitoring/alerts.yml"
@@ -35,6 +36,9 @@ func TestAlertsUseRealMetricsAndAreExplained(t *testing.T) {
 	t.Parallel()
 	w := clitest.NewWorld(t)
 	hub := w.InitNode("hub", 3, "--hub", "--shards", "4", "--listen", clitest.FreeAddrs(3))
+	for _, m := range hub { // Some metrics exist only with a routing peer.
+		m.Edit("spliced.toml", "[settlement]", "[[named_peer]]\nid = '"+keys.NewRing(keys.Seed{1}).NodeID().String()+"'\nrouting = true\n[settlement]")
+	}
 	clitest.Start(hub...)
 	var scraped string
 	w.Until("one machine has the figures of the whole node", func() bool {
