@@ -3,6 +3,7 @@ package htlcswitch
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/feed"
@@ -47,6 +48,9 @@ type carrier struct {
 	inquiries []payer.Inquiry
 	// pruning says that the preimages of expired payments may be left.
 	pruning bool
+	// firstHorizon is no later than that of any stored preimage. It spares most blocks a scan, which would have
+	// the store index and sort all that payments have written since the last checkpoint.
+	firstHorizon uint32
 }
 
 func (sw *Switch) shardOfPayment(id htlc.PaymentID) group.Index {
@@ -67,6 +71,7 @@ func (c *carrier) ended(origin []byte, o htlc.Outcome) {
 	to := sw.shardOfPayment(part.Of)
 	if o.Preimage != nil && to != sw.env.Self() {
 		sw.env.Put(append(paidPartsAt(part.Horizon), origin...), o.Preimage[:])
+		c.firstHorizon = min(c.firstHorizon, part.Horizon)
 	}
 	sw.deliver(to, &partResult{Origin: origin, Outcome: o})
 }
@@ -103,7 +108,9 @@ func (c *carrier) answer(q payer.Inquiry) {
 func (c *carrier) prune() {
 	env, end := c.sw.env, paidPartsAt(uint32(max(0, c.sw.channels.Height())))
 	var keys [][]byte
+	c.firstHorizon = math.MaxUint32
 	env.Scan([]byte(keyspace.PaidParts), nil, func(key, _ []byte) bool {
+		c.firstHorizon = binary.BigEndian.Uint32(key[len(keyspace.PaidParts):])
 		expired := bytes.Compare(key, end) < 0
 		if expired {
 			keys = append(keys, bytes.Clone(key))
