@@ -44,7 +44,7 @@ type covered struct {
 }
 
 func (c *covered) digest(spent wire.OutPoint, sequence uint32, scriptCode []byte, amount ln.Sat) [32]byte {
-	buf := le.AppendUint32(make([]byte, 0, 320), uint32(c.version))
+	buf := le.AppendUint32(make([]byte, 0, 384), uint32(c.version))
 	buf = append(append(buf, c.prevouts[:]...), c.sequences[:]...)
 	buf = appendScript(appendOutPoint(buf, spent), scriptCode)
 	buf = le.AppendUint32(le.AppendUint64(buf, uint64(amount)), sequence)
