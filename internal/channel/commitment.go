@@ -20,6 +20,9 @@ type batch struct {
 	sigs []commitments.Signatures
 }
 
+// MidRound reports whether we can sign nothing until the peer has revoked.
+func (c *Channel) MidRound() bool { return c.commits.AwaitsRevocation() }
+
 // signNext signs all waiting updates in one commitment. It needs CanSign.
 func (s *session) signNext() {
 	s.c.pacer.BeginRound()

@@ -32,6 +32,8 @@ type Offer struct {
 	Age time.Duration `cbor:"-"`
 	// Next is what the onion of a payment of ours asks of the peer. It is neither stored nor mailed.
 	Next lnwire.NextHop `cbor:"-"`
+	// WaitingSince is when a forward began to wait for room on its channel. It is neither stored nor mailed.
+	WaitingSince time.Time `cbor:"-"`
 	// Quota is set for a forward from a public channel that is short of room. It is how many HTLCs from that channel
 	// the payee may hold, and such a forward does not wait for a payee that is asleep.
 	Quota uint16 `cbor:"15,keyasint,omitzero"`

@@ -87,6 +87,9 @@ type HTLC struct {
 	// Sound says that it was not Small when it was admitted. It is then not counted as small after a rise in fees,
 	// since refusing others would not save it.
 	Sound bool
+	// Leaving says that we offered it, and the peer has settled it and signed for that. It can cost us nothing more,
+	// and it shares no commitment with an HTLC that we offer from now on.
+	Leaving bool
 }
 
 func (h *HTLC) admitted() bool { return h.State <= Settled }
@@ -207,7 +210,7 @@ func (p *Position) LargestOnTrust() ln.Msat {
 type Stake struct {
 	// Total is the sum of them all, and Urgent that of those which a late close loses.
 	Total, Incoming, Urgent ln.Msat
-	// Small is the sum of those that nobody would claim.
+	// Small is the sum of those that nobody would claim, less any that are Leaving.
 	Small ln.Msat
 	// Prepaid is what the others' prepaid transactions pay beyond the price of a claim.
 	Prepaid ln.Sat
@@ -238,9 +241,9 @@ func (s *Stake) add(p *Position, h HTLC) {
 	if p.hasDeadline(h) {
 		s.Urgent += h.Amount
 	}
-	if !h.Sound && p.Small(h) {
-		s.Small += h.Amount
-	} else {
+	if h.Sound || !p.Small(h) {
 		s.Prepaid += max(0, ln.Sat(max(h.SuccessFee, h.TimeoutFee))-ClaimFee(p.Market))
+	} else if !h.Leaving {
+		s.Small += h.Amount
 	}
 }

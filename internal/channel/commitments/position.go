@@ -35,7 +35,7 @@ func (s *State) Describe(h *HTLC) risk.HTLC {
 	d.Incoming, d.Sound = h.Incoming, h.Sound
 	switch {
 	case h.Preimage != nil:
-		d.State = risk.Settled
+		d.State, d.Leaving = risk.Settled, !h.Incoming && h.outcome.Preimage != nil && h.removedBy(s.held.cut)
 	case h.Refused():
 		d.State = risk.Failed
 	case h.Incoming && !s.Committed(h):

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -76,7 +77,8 @@ func (l *links) Offer(o htlc.Offer) (refusal *op.Error) {
 	if l.asker.mustAsk(choices[0].remote, &o) {
 		return l.asker.ask(choices[0], o)
 	}
-	var refuser *entry
+	// filled is a channel that is full, but only until its peer has answered.
+	var refuser, filled *entry
 	for _, e := range drainingLast(choices) {
 		err := e.Offer(o)
 		if err == nil || e.RegretsStaying() {
@@ -91,10 +93,16 @@ func (l *links) Offer(o htlc.Offer) (refusal *op.Error) {
 		if errors.Is(err, channel.ErrAwaitsLease) && l.parking.park(e, o, time.Time{}, maxProbingOnChannel) {
 			return nil
 		}
+		if err.Code == op.Busy && e.MidRound() {
+			filled = cmp.Or(filled, e)
+		}
 		if refusal == nil || worthTelling(err) > worthTelling(refusal) ||
 			err.Code == op.InsufficientFunds && refusal.Code == err.Code && e.SoonSpendable() > refuser.SoonSpendable() {
 			refusal, refuser = err, e
 		}
+	}
+	if filled != nil && l.parking.awaitRoom(filled, o) {
+		return nil
 	}
 	if refusal.Code == op.Rejected && o.ExtraFee != 0 { // Its invoice names an order, which may yet get another channel.
 		return op.Errorf(op.Unavailable, "%s", refusal.Message)

@@ -26,7 +26,7 @@ const (
 // leastHold is for a connected peer of a node that holds nothing: its answer may only be slow.
 const leastHold = 5 * time.Second
 
-// parked is a payment that waits for its payee: to answer a probe, or else to be woken.
+// parked is a payment that waits for its payee: to answer a probe or a signature, or else to be woken.
 type parked struct {
 	serial uint64
 	// until ends the hold. It is zero during the probe.
@@ -165,6 +165,19 @@ func (s *parking) awaitAnswer(e *entry, o htlc.Offer) *op.Error {
 		return op.Errorf(op.Busy, "too many payments are waiting for channel %v", e.Alias)
 	}
 	return nil
+}
+
+// roomWithin is how long a forward may go on waiting for room. One that the peer leaves unanswered ends after answerWithin more.
+const roomWithin = 400 * time.Millisecond
+
+// awaitRoom keeps a forward for a full channel until the round of signatures that is under way has ended. It could not be
+// signed sooner anyway, and each round makes room. A refusal would cost the payer two rounds and a new attempt.
+func (s *parking) awaitRoom(e *entry, o htlc.Offer) bool {
+	if o.WaitingSince.IsZero() {
+		o.WaitingSince = s.shared.Now
+	}
+	patient := htlc.IsForward(o.Origin) && o.Quota == 0 && s.shared.Now.Sub(o.WaitingSince).Abs() < roomWithin
+	return patient && s.park(e, o, time.Time{}, maxParkedOnChannel)
 }
 
 // hold keeps a payment for a peer that is asleep and raises a wake, if it may. A payer that retried
