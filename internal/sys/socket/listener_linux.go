@@ -4,7 +4,6 @@ import (
 	"errors"
 	"net"
 	"os"
-	"strconv"
 
 	"golang.org/x/sys/unix"
 )
@@ -44,35 +43,21 @@ func (l listener) Accept() (net.Conn, error) {
 	}
 }
 
-func (l listener) next() (int, unix.Sockaddr, error) {
+func (l listener) next() (int, *net.TCPAddr, error) {
 	t := l.socket
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.fd < 0 {
 		return 0, nil, net.ErrClosed
 	}
-	return unix.Accept4(t.fd, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC)
+	return rawAccept(t.fd)
 }
 
-func (l listener) adopt(fd int, from unix.Sockaddr) (net.Conn, error) {
-	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1) // fails only if the connection is over
-	t, err := watch(nextPoller(), fd, l.Addr(), addrOf(from))
+func (l listener) adopt(fd int, from *net.TCPAddr) (net.Conn, error) {
+	_ = rawNoDelay(fd) // fails only if the connection is over
+	t, err := watch(nextPoller(), fd, l.Addr(), from)
 	if err != nil {
 		return nil, os.NewSyscallError("epoll_ctl", err)
 	}
 	return &t.conn, nil
-}
-
-func addrOf(from unix.Sockaddr) *net.TCPAddr {
-	switch a := from.(type) {
-	case *unix.SockaddrInet4:
-		return &net.TCPAddr{IP: a.Addr[:], Port: a.Port}
-	case *unix.SockaddrInet6:
-		addr := &net.TCPAddr{IP: a.Addr[:], Port: a.Port}
-		if a.ZoneId != 0 {
-			addr.Zone = strconv.Itoa(int(a.ZoneId))
-		}
-		return addr
-	}
-	return new(net.TCPAddr)
 }

@@ -28,8 +28,8 @@ func Quiet(conn net.Conn) (quiet time.Duration) {
 }
 
 func quietOf(fd int) time.Duration {
-	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil {
+	var info unix.TCPInfo
+	if rawTCPInfo(fd, &info) != nil {
 		return 0
 	}
 	// Twice, since a tick can itself be late.

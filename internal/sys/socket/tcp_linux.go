@@ -120,7 +120,7 @@ func (t *tcp) CloseWrite() error {
 	if t.fd < 0 {
 		return net.ErrClosed
 	}
-	return os.NewSyscallError("shutdown", unix.Shutdown(t.fd, unix.SHUT_WR))
+	return os.NewSyscallError("shutdown", rawCloseWrite(t.fd))
 }
 
 func (t *tcp) Close() error {
@@ -132,7 +132,7 @@ func (t *tcp) Close() error {
 	}
 	t.fd = -1
 	t.poller.remove(fd)
-	return os.NewSyscallError("close", unix.Close(fd))
+	return os.NewSyscallError("close", rawClose(fd))
 }
 
 func (t *tcp) LocalAddr() net.Addr { return t.local }

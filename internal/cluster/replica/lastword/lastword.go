@@ -158,7 +158,7 @@ func (w *Word) Note(g group.Index, intact bool) {
 
 // write takes the word away if it fails, since an old one would vouch for an old disk.
 func (w *Word) write(b []byte, at int) {
-	if _, err := w.file.WriteAt(b, int64(at)); err != nil {
+	if err := writeInMemory(w.file, b, at); err != nil {
 		w.fail(errors.Join(err, w.files.Remove(w.path)))
 	}
 }

@@ -2,10 +2,13 @@ package lastword
 
 import (
 	"fmt"
+	"math/bits"
 	"os"
 	"path/filepath"
 	"syscall"
+	"unsafe"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -28,4 +31,16 @@ func Folder() (string, error) {
 		return "", fmt.Errorf("%s is not a private folder in memory", dir)
 	}
 	return dir, nil
+}
+
+// writeInMemory follows every flush. It cannot block, so Go's scheduler need not hear of it.
+func writeInMemory(f vfs.File, b []byte, at int) error {
+	if bits.UintSize == 64 && f.Fd() != vfs.InvalidFd {
+		n, _, errno := unix.RawSyscall6(unix.SYS_PWRITE64, f.Fd(), uintptr(unsafe.Pointer(&b[0])), uintptr(len(b)), uintptr(at), 0, 0)
+		if errno == 0 && int(n) == len(b) {
+			return nil
+		}
+	}
+	_, err := f.WriteAt(b, int64(at))
+	return err
 }

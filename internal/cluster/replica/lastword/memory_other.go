@@ -2,7 +2,16 @@
 
 package lastword
 
-import "errors"
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
 
 // Folder knows of none on this system that is only in memory.
 func Folder() (string, error) { return "", errors.ErrUnsupported }
+
+func writeInMemory(f vfs.File, b []byte, at int) error {
+	_, err := f.WriteAt(b, int64(at))
+	return err
+}
