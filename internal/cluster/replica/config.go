@@ -15,6 +15,7 @@ import (
 	"harborlane.example/spliced/internal/cluster/mesh"
 	"harborlane.example/spliced/internal/cluster/replica/core"
 	"harborlane.example/spliced/internal/cluster/store"
+	"harborlane.example/spliced/internal/cluster/wal"
 )
 
 // Config describes one machine.
@@ -97,7 +98,7 @@ func (c *Config) complete() error {
 		return errors.New("workers, sizes and times cannot be negative")
 	}
 	if c.FS == nil {
-		c.FS = vfs.Default
+		c.FS = wal.System
 	}
 	if c.Dial == nil {
 		c.Dial = func(ctx context.Context, addr string) (net.Conn, error) {

@@ -16,8 +16,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"harborlane.example/spliced/internal/cluster/freshness"
 	"harborlane.example/spliced/internal/cluster/mesh"
 	"harborlane.example/spliced/internal/cluster/replica/core"
@@ -124,7 +122,7 @@ func (h *Host) open() (err error) {
 	if len(cfg.Machines) > 1 && cfg.Secret == [32]byte{} {
 		return errors.New("a cluster needs a secret")
 	}
-	h.disk = &store.WatchedFS{FS: cmp.Or(cfg.FS, vfs.Default)}
+	h.disk = &store.WatchedFS{FS: cmp.Or(cfg.FS, wal.System)}
 	cfg.FS = h.disk
 	h.dir, err = cfg.claim(false)
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"harborlane.example/spliced/internal/cluster/store"
+	"harborlane.example/spliced/internal/cluster/wal"
 	"harborlane.example/spliced/internal/recovery"
 )
 
@@ -32,7 +33,9 @@ func (h *Host) Disk() recovery.Disk {
 }
 
 // tracksCopies is false of files that are not the operating system's own, which have no imprint.
-func (h *Host) tracksCopies() bool { return h.cfg.clustered() && h.disk.FS == vfs.Default }
+func (h *Host) tracksCopies() bool {
+	return h.cfg.clustered() && (h.disk.FS == wal.System || h.disk.FS == vfs.Default)
+}
 
 // wasCopied reports whether the directory may be a copy of the one that the machine last ran on. It comes before any write.
 // Earlier releases stored no imprint, so their directories need another proof.

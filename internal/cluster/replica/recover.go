@@ -27,13 +27,17 @@ func (h *Host) explain(err error) error {
 
 // openLog replays the log into the Cores, and readies it for more.
 func (h *Host) openLog(judge func(end wal.Position) error) (err error) {
+	var options []func(*wal.Log)
+	if h.cfg.clustered() {
+		options = append(options, wal.InPlace)
+	}
 	h.log, err = wal.OpenAfter(h.cfg.FS, h.dir.Log, h.cfg.SegmentBytes, func(record []byte) error {
 		change, err := core.DecodeChange(record)
 		if err != nil {
 			return err
 		}
 		return h.worker(change.Group()).core.Replay(change)
-	}, judge)
+	}, judge, options...)
 	if err != nil {
 		return err
 	}

@@ -21,20 +21,31 @@ func recyclingCluster(t *testing.T) *cluster {
 
 // fillUntilRecycled adds keys until every machine's last segment lies over an old one, and returns how many there are.
 func (c *cluster) fillUntilRecycled(t *testing.T, keys int) int {
-	recycling := func(cfg replica.Config) bool {
-		last, recycled := "", false
-		for path, content := range files(t, asKilled(cfg.FS.(*vfs.MemFS)), cfg.FS.PathJoin(cfg.Dir, "log")) {
-			if strings.HasSuffix(path, ".log") && path > last {
-				last, recycled = path, strings.HasPrefix(content, "splicerc")
-			}
-		}
-		return recycled
-	}
-	for limit := keys + 3000; !recycling(c.configs[0]) || !recycling(c.configs[1]) || !recycling(c.configs[2]); keys += 5 {
-		require.Less(t, keys, limit, "no log is recycled")
+	type segment struct{ path, content string }
+	var seen [3]segment
+	for limit := keys + 3000; keys < limit; {
 		c.fill(0, keys, keys+5)
+		keys += 5
+		recycling := 0
+		for m, cfg := range c.configs {
+			var last segment
+			for path, content := range files(t, asKilled(cfg.FS.(*vfs.MemFS)), cfg.FS.PathJoin(cfg.Dir, "log")) {
+				if strings.HasSuffix(path, ".log") && path > last.path {
+					last = segment{path, content}
+				}
+			}
+			// It has changed without growing.
+			if before := seen[m]; last != before && last.path == before.path && len(last.content) == len(before.content) {
+				recycling++
+			}
+			seen[m] = last
+		}
+		if recycling == len(seen) {
+			return keys
+		}
 	}
-	return keys
+	t.Fatal("no log is recycled")
+	return 0
 }
 
 func TestAllMachinesLosePowerOnRecycledLogs(t *testing.T) {

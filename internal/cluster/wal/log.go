@@ -57,6 +57,7 @@ type Log struct {
 
 	// recycleFrom is the first segment that may become the spare, or zero if none may.
 	recycleFrom uint64
+	inPlace     bool
 	hasSpare    atomic.Bool
 	staged      []byte
 }
@@ -74,8 +75,11 @@ func Open(fs vfs.FS, dir string, segmentBytes int64, visit func(record []byte) e
 }
 
 // OpenAfter is Open for a caller that must judge where the log ends, before a new segment hides that.
-func OpenAfter(fs vfs.FS, dir string, segmentBytes int64, visit func(record []byte) error, judge func(end Position) error) (*Log, error) {
+func OpenAfter(fs vfs.FS, dir string, segmentBytes int64, visit func(record []byte) error, judge func(end Position) error, options ...func(*Log)) (*Log, error) {
 	l := &Log{fs: fs, dir: dir, segmentBytes: segmentBytes, oldest: 1}
+	for _, set := range options {
+		set(l)
+	}
 	if err := l.recover(visit); err != nil {
 		return nil, fmt.Errorf("reading the log: %w", err)
 	}
@@ -227,6 +231,8 @@ func (l *Log) beginSegment() error {
 	begin := l.createSegment
 	if l.hasSpare.Load() {
 		begin = l.reuseSpare
+	} else if l.inPlace {
+		begin = l.useBlank
 	}
 	f, shape, err := begin(number)
 	if err != nil {

@@ -16,6 +16,8 @@ import (
 // The spare is given its header, durably, before it gets a segment's name.
 const (
 	spareName = "spare"
+	// blankName is an empty file that stands in for the spare. It has its own name because a spare can appear at any time.
+	blankName = "blank"
 	// block is the unit of a recycled segment, so no write touches a sector that has been flushed. It meets
 	// the alignment that direct writes need on nearly every disk.
 	block       = 4096
@@ -27,6 +29,10 @@ const (
 	Recycled vfs.DiskWriteCategory = "recycled-log"
 )
 
+// InPlace gives every segment the recycled layout, even when there is no spare to write it over. On System that makes
+// flushes as cheap from the start as they are once segments are being recycled.
+func InPlace(l *Log) { l.inPlace = true }
+
 // Recycle has the log write over its old segments, which takes up to twice their room on the disk for good.
 // It must be called before any other method.
 func (l *Log) Recycle() {
@@ -36,10 +42,14 @@ func (l *Log) Recycle() {
 
 func (l *Log) sparePath() string { return l.fs.PathJoin(l.dir, spareName) }
 
+func (l *Log) blankPath() string { return l.fs.PathJoin(l.dir, blankName) }
+
 // removeSpare is for the start. After a power cut the spare's name might still lead to a live segment.
 func (l *Log) removeSpare() error {
-	if err := l.fs.Remove(l.sparePath()); !errors.Is(err, os.ErrNotExist) {
-		return err
+	for _, path := range []string{l.sparePath(), l.blankPath()} {
+		if err := l.fs.Remove(path); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
 	}
 	return nil
 }
@@ -58,12 +68,28 @@ func (l *Log) retire(number uint64) error {
 // reuseSpare makes the spare a segment.
 func (l *Log) reuseSpare(number uint64) (vfs.File, layout, error) {
 	defer l.hasSpare.Store(false)
+	return l.overwrite(l.sparePath(), number)
+}
+
+func (l *Log) useBlank(number uint64) (vfs.File, layout, error) {
+	f, err := l.fs.Create(l.blankPath(), vfs.WriteCategoryUnspecified)
+	if err == nil {
+		err = f.Close()
+	}
+	if err != nil {
+		return nil, layout{}, err
+	}
+	return l.overwrite(l.blankPath(), number)
+}
+
+// overwrite makes a segment of a file that holds nothing of value.
+func (l *Log) overwrite(path string, number uint64) (vfs.File, layout, error) {
 	shape := newLayout(number, true)
-	direct, err := l.headSpare(shape)
+	direct, err := l.writeHeader(path, shape)
 	if err != nil {
 		return nil, shape, err
 	}
-	if err := l.fs.Rename(l.sparePath(), l.path(number)); err != nil {
+	if err := l.fs.Rename(path, l.path(number)); err != nil {
 		return nil, shape, err
 	}
 	// It is opened again, so that an error names the segment.
@@ -74,9 +100,9 @@ func (l *Log) reuseSpare(number uint64) (vfs.File, layout, error) {
 	return f, shape, err
 }
 
-// headSpare gives the spare its header, and finds out whether the disk takes direct writes.
-func (l *Log) headSpare(shape layout) (direct bool, err error) {
-	f, err := l.fs.OpenReadWrite(l.sparePath(), Spare)
+// writeHeader also finds out whether the disk takes direct writes.
+func (l *Log) writeHeader(path string, shape layout) (direct bool, err error) {
+	f, err := l.fs.OpenReadWrite(path, Spare)
 	if err != nil {
 		return false, err
 	}
@@ -94,8 +120,7 @@ func (l *Log) headSpare(shape layout) (direct bool, err error) {
 // writeBlocks writes data from aligned memory, with zeros to the end of its last block, and syncs.
 func (l *Log) writeBlocks(f vfs.File, data []byte, offset int64) error {
 	if l.staged == nil {
-		room := make([]byte, stagedBytes+block)
-		l.staged = room[-uintptr(unsafe.Pointer(&room[0]))%block:][:stagedBytes]
+		l.staged = alignedBuffer(stagedBytes)
 	}
 	for len(data) > 0 {
 		n := copy(l.staged, data)
@@ -107,6 +132,11 @@ func (l *Log) writeBlocks(f vfs.File, data []byte, offset int64) error {
 		data, offset = data[n:], offset+int64(n)
 	}
 	return f.SyncData()
+}
+
+func alignedBuffer(size int) []byte {
+	room := make([]byte, size+block)
+	return room[-uintptr(unsafe.Pointer(&room[0]))%block:][:size]
 }
 
 func wholeBlocks(bytes int64) int64 { return (bytes + block - 1) / block * block }

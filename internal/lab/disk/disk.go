@@ -62,7 +62,7 @@ type Disk struct {
 // Mount takes over root, all of which counts as durable. It keeps its own files beside it.
 func Mount(root string) (*Disk, error) {
 	root = filepath.Clean(root)
-	d := &Disk{FS: vfs.Default, root: root, pins: root + ".pins", named: map[string]*inode{}, pinned: map[*inode]bool{}}
+	d := &Disk{FS: wal.System, root: root, pins: root + ".pins", named: map[string]*inode{}, pinned: map[*inode]bool{}}
 	if err := errors.Join(os.RemoveAll(d.pins), os.MkdirAll(d.pins, 0o700), os.MkdirAll(root, 0o700)); err != nil {
 		return nil, err
 	}
@@ -190,7 +190,7 @@ func (d *Disk) openMark(name string) (vfs.File, error) {
 // recycle needs mu.
 func (d *Disk) recycle(name string) (_ vfs.File, err error) {
 	f := &file{disk: d, inode: d.named[name], inPlace: true}
-	oldSize := max(f.inode.oldSize, f.inode.written)
+	oldSize := max(f.inode.oldSize, f.inode.written, 1) // A write to an empty one is torn too.
 	if f.inode.shared {
 		f.File, err = d.FS.Create(name, wal.Spare)
 		if err == nil {
