@@ -54,10 +54,15 @@ type finder struct {
 	route.Inline
 	edit func(*route.Query, []route.Path) []route.Path
 	err  error
+	// roomless is how many more searches fail for lack of room.
+	roomless int
 }
 
 func (f *finder) Find(q *route.Query, done func([]route.Path, error)) {
 	switch paths, err := f.Graph.Find(q, f.Now()); {
+	case f.roomless > 0:
+		f.roomless--
+		done(nil, route.ErrNoRoom)
 	case f.err != nil:
 		done(nil, f.err)
 	case f.edit != nil:

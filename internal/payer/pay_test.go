@@ -32,7 +32,9 @@ func TestTheHubPaysAFarNodeInParts(t *testing.T) {
 
 	b = w.invoice(w.payee, large)
 	b.MultiPart = false
-	w.failed(b.paidBy(w.hub), op.NoRoute)
+	b.begin(w.hub)
+	w.settle()
+	w.failed(b.at(w.hub), op.Unavailable)
 }
 
 func TestAPhonePaysAFarNodeAtTheQuotedPrice(t *testing.T) {
@@ -218,4 +220,41 @@ func TestHintsThatDoNotFitAreLeftOut(t *testing.T) {
 		b.Hints = append(b.Hints, []ln.Hop{hidden.Hint()})
 	}
 	w.succeeded(b.paidBy(w.phone.Node), price.Fee(small))
+}
+
+func TestAPaymentWaitsForTheOnlyRoutingPeerThatLeadsToItsPayee(t *testing.T) {
+	t.Parallel()
+	for name, room := range map[string][]ln.Msat{"offline": nil, "drained": {1_000_000}} {
+		w := newNetwork(t, setup{})
+		w.routes.Graph.Remove(w.last[1].Alias, w.last[1].ID, w.payee.ID)
+		for from, fee := range map[*rig.Node]ln.Msat{w.hub: rig.Policy.Fee(small), w.phone.Node: price.Fee(small)} {
+			w.routes.Graph.SetRoom(w.last[0].ID, room...)
+			b := w.invoice(w.payee, small)
+			b.begin(from)
+			w.settle()
+			w.failed(b.at(from), op.Unavailable)
+
+			require.Equal(t, op.PaymentPending, b.paidBy(from).Status, name)
+			w.routes.Graph.SetRoom(w.last[0].ID, 900_000_000)
+			w.settle()
+			w.succeeded(b.at(from), fee)
+		}
+	}
+}
+
+func TestARelayIsRepricedWhileItsCheapRoutingPeerIsAway(t *testing.T) {
+	t.Parallel()
+	dear := ln.Policy{BaseFee: 1000, FeePPM: 5000, ExpiryDelta: 144}
+	w := newNetwork(t, setup{})
+	w.charge(1, dear, true)
+	w.routes.Graph.SetRoom(w.last[0].ID)
+	w.succeeded(w.invoice(w.payee, small).paidBy(w.phone.Node), rig.Policy.Fee(small)+dear.Fee(small)*5/4)
+}
+
+func TestARelayIsNotRepricedIfItsRoutingPeerReturnsDuringTheSearchForAPrice(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, setup{})
+	w.routes.roomless = 2 // After the first, the hub tries the payee as a direct peer.
+	w.succeeded(w.invoice(w.payee, small).paidBy(w.phone.Node), price.Fee(small))
+	require.Len(t, rig.Sent[*lnwire.UpdateAddHTLC](w.phone.Out), 1, "the phone may have been closed")
 }

@@ -88,18 +88,14 @@ func widened(q *route.Query) *route.Query {
 // spareBlocks are added to a price, as is a quarter of its routes' fees, so that the next try has a choice of routes.
 const spareBlocks = 72
 
-// namePrice stops a relay that has no route within its limits, and has its payer told a price that has one, if any does.
-func (py *Payer) namePrice(p *payment, s *Search) {
-	if s.err != nil {
-		py.stop(p, SearchError(s.err))
-		return
-	}
+// namePrice stops a relay that has no route within its limits, and has its payer told the price of some dearer paths.
+func (py *Payer) namePrice(p *payment, paths []route.Path) {
 	for _, pt := range p.Parts {
-		s.paths = append(s.paths, pt.path())
+		paths = append(paths, pt.path())
 	}
 	var fees ln.Msat
 	var blocks uint32
-	for _, path := range s.paths {
+	for _, path := range paths {
 		fees, blocks = fees+path.Fee(), max(blocks, path.Delta())
 	}
 	price := py.cfg.Price

@@ -76,13 +76,20 @@ func (s *Search) legs(payee ln.NodeID) (legs []leg) {
 }
 
 func (py *Payer) useSearch(p *payment, s *Search) {
+	dearer, noRoute := p.dearer, errors.Is(s.err, route.ErrNoRoute)
+	p.dearer = nil
 	switch {
 	case s.next != p.Next:
 		py.queue(p)
+	case s.pricing && s.err != nil:
+		py.backOffOrStop(p, SearchError(s.err))
 	case s.pricing:
-		py.namePrice(p, s)
+		p.dearer = s.paths
+		py.queue(p)
+	case noRoute && dearer != nil:
+		py.namePrice(p, dearer)
 	case s.err != nil:
-		py.sendNearby(p, SearchError(s.err))
+		py.sendNearby(p, SearchError(s.err), p.Relay != nil && noRoute)
 	default:
 		py.send(p, s.legs(p.To.Payee))
 	}

@@ -26,6 +26,9 @@ var errGaveUp = op.Errorf(op.Unavailable, "no route has carried the payment with
 type attempts struct {
 	// search is the one that is running, or whose answer waits to be used.
 	search *Search
+	// dearer has the routes that the last search found beyond a relay's limits. Their price is named only if one more
+	// search within the limits fails, since a routing peer may have come back meanwhile.
+	dearer []route.Path
 	// hindered has the refusals by our own channels that may soon pass. A backoff forgets them.
 	hindered []route.Result
 	backoffs int
@@ -60,12 +63,13 @@ func (py *Payer) advance(p *payment) {
 	case py.Searches():
 		py.find(p, py.query(p), false)
 	default:
-		py.sendNearby(p, ErrNoWay)
+		py.sendNearby(p, ErrNoWay, false)
 	}
 }
 
-// sendNearby uses the routes that need no graph. why says what became of the search for others.
-func (py *Payer) sendNearby(p *payment, why *op.Error) {
+// sendNearby uses the routes that need no graph. why says what became of the search for others, and
+// mayReprice that a relay's payer could be asked to pay for a dearer one.
+func (py *Payer) sendNearby(p *payment, why *op.Error, mayReprice bool) {
 	due, budget := p.left()
 	legs, refusal := p.Nearby.plan(due, budget-due, p.maxParts(), p.Parts)
 	switch {
@@ -73,13 +77,21 @@ func (py *Payer) sendNearby(p *payment, why *op.Error) {
 		py.stop(p, refusal)
 	case refusal == nil && legs != nil:
 		py.send(p, legs)
-	case len(p.hindered) > 0 || why.Code.Retryable():
+	case len(p.hindered) > 0:
 		py.backOff(p, why)
 	case py.Searches() && p.has(open) && p.backoffs < maxBackoffs: // One of those may yet fail, and leave room for another split.
 		py.backOff(p, why)
-	case p.Relay != nil && py.Searches():
+	case mayReprice:
 		py.find(p, widened(py.query(p)), true)
 	default:
+		py.backOffOrStop(p, why)
+	}
+}
+
+func (py *Payer) backOffOrStop(p *payment, why *op.Error) {
+	if why.Code.Retryable() {
+		py.backOff(p, why)
+	} else {
 		py.stop(p, why)
 	}
 }

@@ -63,6 +63,9 @@ type room struct {
 }
 
 func newRouter(routes *route.Graph, synced *atomic.Bool, peers []ln.NodeID) *Router {
+	for _, peer := range peers {
+		routes.SetRoom(peer)
+	}
 	return &Router{
 		routes: routes, synced: synced, peers: peers, searches: make(chan search, maxSearches), repeats: make(chan search, maxSearches),
 		rooms: map[ln.NodeID]room{}, reported: map[ln.NodeID][]ln.Msat{},

@@ -126,6 +126,9 @@ func (g *Graph) Bar(id ln.NodeID, barred bool) {
 
 // SetRoom says how much each of our channels to a peer can send now. Paths begin only at peers that have been given room.
 func (g *Graph) SetRoom(peer ln.NodeID, room ...ln.Msat) {
+	if len(room) == 0 { // A search that reaches this peer must still know that a path could begin there.
+		room = []ln.Msat{0}
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	n := g.intern(peer)
@@ -138,11 +141,9 @@ func (g *Graph) SetRoom(peer ln.NodeID, room ...ln.Msat) {
 		}
 	}
 	g.nodes[n].own = own
-	g.peers = slices.DeleteFunc(g.peers, func(p nodeIndex) bool { return p == n })
-	if len(own) > 0 {
+	if len(former) == 0 {
 		g.peers = append(g.peers, n)
 	}
-	g.release(n)
 }
 
 func (g *Graph) intern(id ln.NodeID) nodeIndex {

@@ -28,7 +28,7 @@ var (
 	ErrNoRoute = errors.New("no route to the payee within the limits on fee and expiry")
 	ErrBusy    = errors.New("too many route searches are waiting")
 	// ErrNoRoom is an ErrNoRoute that may soon pass.
-	ErrNoRoom = fmt.Errorf("%w: the channels to the routing peers are offline, or cannot send that much", ErrNoRoute)
+	ErrNoRoom = fmt.Errorf("%w: our channels that lead there are offline, or cannot send that much", ErrNoRoute)
 )
 
 // Finder is what a payment needs of the graph. Neither method blocks.

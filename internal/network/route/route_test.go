@@ -185,7 +185,7 @@ func TestRemovingEveryChannelEmptiesTheGraph(t *testing.T) {
 		g.Remove(ln.ShortID(id), nodeID(id%10), nodeID(id/10))
 	}
 	g.SetRoom(nodeID(1))
-	require.Len(t, g.index, 1)
+	require.Len(t, g.index, 2, "we and our peer")
 	link(g, 7, 8, fee(1))
 	require.Len(t, g.nodes, 5, "places are reused")
 }

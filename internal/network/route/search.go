@@ -67,7 +67,9 @@ type search struct {
 	prices prices
 	// overFee and overLength say which limits have cut a path short.
 	overFee, overLength bool
-	runsLeft            int
+	// shortOfRoom says that our own channels have cut some path of this query short.
+	shortOfRoom bool
+	runsLeft    int
 
 	costs   []float64 // apart from labels, because most edges are dismissed on this alone
 	labels  []label
@@ -79,7 +81,11 @@ type search struct {
 // one that fits a limit. The search is therefore repeated with prices that favour the limit that was hit.
 func (s *search) pathWithin(l limits) *candidate {
 	payee, known := s.find(s.payee)
-	if largest, _ := s.room(); !known || payee == self || largest < l.amount {
+	if !known || payee == self {
+		return nil
+	}
+	if largest, _ := s.room(); largest < l.amount {
+		s.shortOfRoom = true
 		return nil
 	}
 	s.limits, s.overFee, s.overLength = l, false, false
@@ -139,6 +145,7 @@ func (s *search) relaxOwn(peer nodeIndex, own []edge) {
 	for i := range own {
 		e, l := &own[i], s.labels[peer]
 		if l.amount > e.maxHTLC || l.amount > e.capacity {
+			s.shortOfRoom = s.shortOfRoom || l.amount > e.capacity
 			continue
 		}
 		chance := e.chance(0, s.now)

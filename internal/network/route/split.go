@@ -13,7 +13,8 @@ const maxRuns = 128
 
 var searches = sync.Pool{New: func() any { return new(search) }}
 
-// Find returns paths that deliver q.Amount within q's limits, or ErrNoRoute.
+// Find returns paths that deliver q.Amount within q's limits, or ErrNoRoute. That is an ErrNoRoom if more room
+// in our own channels might have given a route.
 func (g *Graph) Find(q *Query, now time.Time) ([]Path, error) {
 	if q.Amount <= 0 || q.Amount > ln.MaxMoney.Msat() || q.FeeLimit < 0 {
 		return nil, ErrNoRoute
@@ -26,12 +27,15 @@ func (g *Graph) Find(q *Query, now time.Time) ([]Path, error) {
 	if _, total := s.room(); total < q.Amount {
 		return nil, ErrNoRoom
 	}
-	s.runsLeft = maxRuns
+	s.runsLeft, s.shortOfRoom = maxRuns, false
 	paths := s.plan(limits{amount: q.Amount, fee: min(q.FeeLimit, ln.MaxMoney.Msat()), delta: q.MaxDelta}, min(max(q.MaxParts, 1), MaxParts))
-	if paths == nil {
-		return nil, ErrNoRoute
+	switch {
+	case paths != nil:
+		return paths, nil
+	case s.shortOfRoom:
+		return nil, ErrNoRoom
 	}
-	return paths, nil
+	return nil, ErrNoRoute
 }
 
 // limits describes what is to be delivered, and at what price at most.
