@@ -84,6 +84,10 @@ func (sw *Switch) dispatch(from upstream, in *htlc.Incoming, layer onion.Layer, 
 	case *p.Channel == 0:
 		return &onion.Failure{Code: onion.UnknownNextPeer}
 	case doubtful:
+		if preimage := sw.lost.known(in.Channel, in.Hash); preimage != nil {
+			sw.answer(from, htlc.Outcome{Preimage: preimage})
+			return nil
+		}
 		if refusal := sw.offerDoubtful(sw.onward(from, in, layer, p, nil)); refusal != nil {
 			return new(failureFor(refusal, p.Amount))
 		}

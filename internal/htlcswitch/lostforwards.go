@@ -26,6 +26,8 @@ type (
 		MayBePart bool `cbor:"20,keyasint,omitzero"`
 		// PartOf is the larger HTLC that it has been taken to be a part of. That guess does not keep it from a Payer that fits.
 		PartOf htlcID `cbor:"21,keyasint,omitzero"`
+		// Known says that Payer is no guess, since the outgoing HTLC was not lost. Only the payer's shard has such a one.
+		Known bool `cbor:"22,keyasint,omitzero"`
 	}
 	// lostPayer offers an incoming HTLC for one. The answer, if any, is a resolution.
 	lostPayer struct {
@@ -85,11 +87,33 @@ func (sw *Switch) PaidOut(peer ln.NodeID, preimage ln.Preimage, amount ln.Msat, 
 	sw.deliver(sw.shardOf(hash[:]), &lostForward{Preimage: preimage, Amount: amount, Height: sw.channels.Height(), MayBePart: slices.Contains(sw.cfg.RoutingPeers, peer)})
 }
 
+// SettledUnseen keeps the preimage of an incoming HTLC that an override has lost, or left not yet locked in, while the shard of the
+// outgoing one lost nothing. The HTLC is collected when the peer locks it in again, or when it is found in the channel's close.
+func (sw *Switch) SettledUnseen(channel ln.ShortID, id uint64, preimage ln.Preimage) {
+	if sw.lost.known(channel, preimage.Hash()) == nil {
+		sw.keepLostForward(lostForward{Preimage: preimage, Height: sw.channels.Height(), Relayed: true, Payer: htlcID{Channel: channel, ID: id}, Known: true})
+	}
+}
+
+// known returns such a preimage, or nil. A close does not show an HTLC's id, so any of that channel and hash will do.
+func (l *lostForwards) known(channel ln.ShortID, hash ln.Hash) *ln.Preimage {
+	for _, f := range l.all {
+		if f.Known && f.Payer.Channel == channel && f.Preimage.Hash() == hash {
+			return &f.Preimage
+		}
+	}
+	return nil
+}
+
 // LostForwards lists the preimages of those claims, from all shards. While the Switch lives, the list only grows.
 func (sw *Switch) LostForwards() []ln.Preimage { return sw.lost.preimages }
 
 // FoundPayer takes an incoming HTLC with the hash of one. It is resolved if that has no other. It may be repeated.
 func (sw *Switch) FoundPayer(channel ln.ShortID, id uint64, hash ln.Hash, amount ln.Msat) {
+	if preimage := sw.lost.known(channel, hash); preimage != nil {
+		sw.channels.Resolve(channel, id, htlc.Outcome{Preimage: preimage})
+		return
+	}
 	sw.deliver(sw.shardOf(hash[:]), &lostPayer{Hash: hash, HTLC: htlcID{Channel: channel, ID: id}, Amount: amount})
 }
 

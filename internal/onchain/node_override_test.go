@@ -176,3 +176,33 @@ func TestAnOverduePaymentFailsWhenItsPayeeGivesItBackAfterAnOverride(t *testing.
 	w.Mine(10)
 	require.Equal(t, op.PaymentFailed, w.status(hub, p))
 }
+
+// The payee's shard has lost nothing, and is given the preimage before the payer is back.
+func TestAnOverriddenShardCollectsAForwardThatItHadNotTaken(t *testing.T) {
+	t.Parallel()
+	for name, arriving := range map[string]bool{"it has no record of the HTLC": false, "the HTLC was not yet locked in": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newTown(t)
+			old := w.hub.Backup()
+			w.payer.Out.HoldAt(lnwire.TypeRevokeAndAck)
+			p := w.payer.Hold(w.payee, stake.Msat())
+			w.Run()
+			if arriving {
+				old = w.hub.Backup()
+			}
+			w.payer.Out.Release()
+			w.Advance(3 * time.Second)
+			w.hub.OverrideOne(w.payer.Far.Shard(), old)
+			w.payee.Wire.Connect()
+			w.Advance(time.Minute)
+			p.Settle()
+			w.Advance(time.Minute)
+			require.Equal(t, op.InvoicePaid, invoiceOf(w.payee, p).Status)
+			w.Heal()
+			w.Advance(time.Minute)
+			w.Mine(6)
+			require.Equal(t, op.PaymentSucceeded, w.status(w.payer, p))
+		})
+	}
+}

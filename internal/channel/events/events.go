@@ -125,6 +125,11 @@ type (
 		Hash   ln.Hash
 		Amount ln.Sat
 	}
+	// SettledUnseen has the preimage of an incoming HTLC that only a lost state had locked in. Another shard has kept its records.
+	SettledUnseen struct {
+		ID       uint64
+		Preimage ln.Preimage
+	}
 )
 
 // CameBack is raised when a channel sends channel_reestablish on a connection that is not new.
@@ -168,6 +173,7 @@ func (*Committed) event()     {}
 func (*Earmark) event()       {}
 func (*Ended) event()         {}
 func (*FindClose) event()     {}
+func (*SettledUnseen) event() {}
 func (*FoundPayer) event()    {}
 func (*FundingSigned) event() {}
 func (*Lost) event()          {}

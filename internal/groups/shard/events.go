@@ -65,6 +65,8 @@ func (s *shard) act(e *entry, event events.Event) {
 		s.htlcSwitch.ShareTimeout(onchain.Timeout(*ev))
 	case *events.FoundPayer:
 		s.htlcSwitch.FoundPayer(e.Alias, ev.ID, ev.Hash, ev.Amount.Msat())
+	case *events.SettledUnseen:
+		s.htlcSwitch.SettledUnseen(e.Alias, ev.ID, ev.Preimage)
 	case *events.Paused:
 		s.meter.Paused(ev.Settlement, e.Alias, ev.End.Sub(ev.Start))
 		s.observe((*op.Pause)(ev))
