@@ -32,6 +32,8 @@ type part struct {
 	Secrets   []onion.Secret `cbor:"7,keyasint,omitempty"`
 	// Searched says that the route came from the graph.
 	Searched bool `cbor:"8,keyasint,omitzero"`
+	// Unknown says why the part is undecided.
+	Unknown *op.Error `cbor:"9,keyasint,omitzero"`
 }
 
 func (p *part) path() route.Path { return route.Path{Hops: p.Route.Hops, Amount: p.Delivered} }
@@ -107,6 +109,16 @@ func (s *partSet) drop(gone func(*part) bool) { s.Parts = slices.DeleteFunc(s.Pa
 
 func (s *partSet) has(state partState) bool {
 	return slices.ContainsFunc(s.Parts, func(p *part) bool { return p.State == state })
+}
+
+// unknown returns why the payment cannot be said to have failed, or nil if no part is undecided.
+func (s *partSet) unknown() *op.Error {
+	for _, p := range s.Parts {
+		if p.State == undecided {
+			return p.Unknown
+		}
+	}
+	return nil
 }
 
 // spent is the money that has left for good.

@@ -1,6 +1,8 @@
 package payer
 
 import (
+	"cmp"
+
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/htlc"
@@ -25,10 +27,11 @@ func (py *Payer) Result(origin htlc.Part, o htlc.Outcome) {
 	case o.Preimage != nil:
 		py.partPaid(p, origin, o.Preimage)
 	case p.Relay == nil && o.Local != nil && o.Local.Code == op.OutcomeUnknown:
-		p.adopt(origin.Number, origin.Amount).State = undecided
-		p.Stopped, p.Failure = true, o.Local
+		pt := p.adopt(origin.Number, origin.Amount)
+		pt.State, pt.Unknown, p.Stopped = undecided, o.Local, true
 	default:
-		if pt := p.find(origin.Number); pt != nil {
+		// Only the chain decides an undecided part. Any other refusal is of a doubtful offer that a later restart has repeated.
+		if pt := p.find(origin.Number); pt != nil && (pt.State == open || o.OnChain) {
 			py.partFailed(p, pt, o)
 		}
 	}
@@ -68,11 +71,8 @@ func (py *Payer) partFailed(p *payment, pt *part, o htlc.Outcome) {
 	p.drop(func(other *part) bool { return other == pt })
 	py.cfg.Meter.Count(meter.PartFailed)
 	switch {
-	case o.OnChain || pt.State == undecided: // It is too late to try another route.
-		p.Stopped = true
-		if !p.has(undecided) && o.Local != nil {
-			p.Failure = o.Local
-		}
+	case o.OnChain: // It is too late to try another route.
+		p.Stopped, p.Failure = true, o.Local
 	case o.Local != nil:
 		py.refused(p, pt, o.Local)
 	default:
@@ -123,7 +123,7 @@ func (py *Payer) avoid(p *payment, pt *part, s Setback) {
 		repriced = p.Nearby.learn(pt, s)
 	}
 	switch {
-	case repriced || p.has(undecided):
+	case repriced:
 	case s.Final:
 		p.Failure = s.Err
 		if p.Relay != nil {
@@ -150,7 +150,7 @@ func (py *Payer) conclude(p *payment) {
 	case p.Preimage != nil:
 		py.rebook(p)
 	case final || p.has(undecided):
-		py.host.Ended(p.ID.Hash, Ending{Failure: p.Failure})
+		py.host.Ended(p.ID.Hash, Ending{Failure: cmp.Or(p.unknown(), p.Failure)})
 	}
 	if final {
 		py.env.Delete(p.key())

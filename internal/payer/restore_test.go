@@ -1,0 +1,125 @@
+package payer_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/lab/openbugs"
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/network/route"
+	"harborlane.example/spliced/internal/op"
+)
+
+// awaitEnd mines until the payment has ended, or is long past its expiry.
+func (b *bill) awaitEnd(from *rig.Node) *op.Payment {
+	for blocks := 0; blocks < 2400 && b.at(from).Status == op.PaymentPending; blocks += 20 {
+		b.w.Mine(20)
+		b.w.Advance(20 * time.Second)
+	}
+	return b.at(from)
+}
+
+// The payer's shard goes back to before the incoming HTLC, so only the routing peers' shards know of the payment.
+func TestAnOverriddenShardCollectsForARelayThatItNeverSaw(t *testing.T) {
+	t.Parallel()
+	for _, blocks := range []int{0, 10} {
+		t.Run(fmt.Sprint("paid after ", blocks, " blocks"), func(t *testing.T) {
+			t.Parallel()
+			w := newNetwork(t, setup{})
+			disk, b := w.hub.Backup(), w.holdInvoice(large)
+			b.paidBy(w.phone.Node)
+			w.hub.OverrideOne(w.phone.Far.Shard(), disk)
+			w.settle()
+			w.pass(blocks)
+			b.accept()
+			w.Advance(time.Second)
+			w.hub.Crash()
+			w.settle()
+			w.pass(10)
+			require.Equal(t, op.InvoicePaid, b.status())
+			w.succeeded(b.at(w.phone.Node), price.Fee(large))
+		})
+	}
+}
+
+// The parts are settled while the phone is away, and the state that got their preimage is then lost.
+func TestOpenBugRelay1ARestoredHubCollectsForPartsThatALostStateSettled(t *testing.T) {
+	t.Parallel()
+	for name, alone := range map[string]bool{"a lone hub's backup": true, "an override of the payer's shard": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newNetwork(t, setup{hub: rig.Options{Alone: alone}})
+			disk, b := w.hub.Backup(), w.holdInvoice(large)
+			b.paidBy(w.phone.Node)
+			if alone {
+				disk = w.hub.Backup()
+			}
+			w.phone.Wire.Cut()
+			b.accept()
+			w.Advance(time.Minute)
+			require.Equal(t, op.InvoicePaid, b.status())
+
+			if alone {
+				w.hub.RollBack(disk)
+				w.hub.Recover()
+			} else {
+				w.hub.OverrideOne(w.phone.Far.Shard(), disk)
+			}
+			w.settle()
+			p := b.awaitEnd(w.phone.Node)
+			require.NotEqual(t, op.PaymentPending, p.Status)
+			openbugs.Expect(t, "relay-1", p.Status == op.PaymentSucceeded, "the hub collects from the payer", p.Failure)
+		})
+	}
+}
+
+func TestASecondOverrideLeavesAnUnknownPaymentUnknown(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, setup{})
+	b := w.holdInvoice(small)
+	w.out[0].Wire.Cut()
+	w.out[1].Wire.Cut()
+	require.Equal(t, op.PaymentPending, b.paidBy(w.hub).Status)
+	disk := w.hub.Backup()
+	w.settle()
+	b.accept()
+	w.settle()
+	require.Equal(t, op.InvoicePaid, b.status())
+
+	w.hub.Override(disk)
+	w.settle()
+	require.Equal(t, op.PaymentUnknown, b.awaitEnd(w.hub).Status)
+
+	w.Mine(2100) // The hub forgets the closed channel.
+	w.settle()
+	w.hub.Override(w.hub.Backup())
+	w.settle()
+	require.Equal(t, op.PaymentUnknown, b.at(w.hub).Status)
+}
+
+// One part is too small to be decided on chain. The other was waiting for a ping when the hub crashed, and is refused last.
+func TestALateRefusalDoesNotHideAPartWhoseOutcomeIsUnknown(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, setup{hub: rig.Options{Alone: true}})
+	w.routes.edit = func(q *route.Query, _ []route.Path) []route.Path {
+		second := []ln.Hop{{Node: w.last[1].ID, Channel: w.last[1].Alias, Policy: rig.Policy}}
+		return []route.Path{w.via(100_000, rig.Policy), {Amount: q.Amount - 100_000, Hops: second}}
+	}
+	w.out[1].Wire.Suspend()
+	w.Advance(5 * time.Second)
+	b := w.invoice(w.payee, small)
+	b.begin(w.hub)
+	w.Advance(500 * time.Millisecond)
+	require.Len(t, w.offered(), 1)
+
+	w.hub.Crash()
+	w.out[0].Far.Call(&op.Close{Channel: w.out[0].Far.Alias, Force: true})
+	w.Run()
+	w.pass(10)
+	w.settle()
+	require.Equal(t, op.PaymentUnknown, b.at(w.hub).Status)
+}
