@@ -237,7 +237,13 @@ func (s *parking) releaseParked(channels []*entry) {
 	s.releasing = true
 	defer func() { s.releasing = false }()
 	for _, e := range channels {
-		if len(e.remote.parked) == 0 || !s.liveness.awake(e) {
+		if len(e.remote.parked) == 0 || !e.Online() {
+			continue
+		}
+		if !s.liveness.awake(e) {
+			if slices.ContainsFunc(e.remote.parked, func(p *parked) bool { return !p.until.IsZero() }) {
+				s.liveness.probe(e.remote) // Its return was read too late to vouch for it, and it may say nothing more.
+			}
 			continue
 		}
 		for _, p := range slices.Clone(e.remote.parked) {

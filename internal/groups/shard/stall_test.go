@@ -54,3 +54,18 @@ func TestInputThatWaitedOutAShortStallDoesNotVouchForAPhone(t *testing.T) {
 		}
 	}
 }
+
+func TestAHeldPaymentGoesOnThoughItsPayeesReturnIsReadLate(t *testing.T) {
+	const late = 2 * time.Second
+	w, _, a, b := asleep(t)
+	p := a.Pay(b, some)
+	w.Advance(time.Second)
+	b.Wire.Connect()
+	b.Wire.Quiet = true
+	b.Out.Hold()
+	w.Advance(late)
+	b.Out.SlipOld(late, b.Out.Take()...)
+	b.Out.Release()
+	w.Advance(time.Second)
+	p.Succeeds()
+}
