@@ -226,3 +226,21 @@ func TestAPhoneKeepsToTheShareThatAnOlderHubAsksFor(t *testing.T) {
 	phone.Pay(phone.Far, 1000).Succeeds()
 	rig.Equal(w, "requests", len(rig.Sent[*lnwire.AdmissionRequest](phone.Out)), 0)
 }
+
+func TestAnAdmittedPaymentDoesNotQueueAgainBehindItsPayersNext(t *testing.T) {
+	h := newOverloadedHub(t)
+	standard := rig.Options{Features: rig.Standard()}
+	payer, other := h.join("payer", standard), h.join("other", standard)
+	free := h.fill()
+	admitted := payer.Pay(h.payee, 1000)
+	h.Advance(50 * time.Millisecond)
+	other.Pay(h.payee, 1000)
+	next := payer.Pay(h.payee, 1000) // It leaves ahead of the revocation that the first needs.
+	h.Advance(300 * time.Millisecond)
+	free()
+	h.Advance(100 * time.Millisecond)
+	w := h.World
+	w.Must(admitted.Answer != nil, "the first has ended")
+	admitted.Succeeds()
+	next.Fails(op.Busy)
+}

@@ -49,6 +49,7 @@ func (s *admitter) hold(r *remote) {
 	case payments == 0:
 	case s.Named.Has(r.id) || r.awaited():
 		s.grant(r, payments)
+	case p.active > 0 && s.status.Queueing: // Its payments in flight may need a revocation that comes after these.
 	default:
 		p.waiting = &admission.Request{Payments: payments, Sent: true}
 		s.request(r, p.waiting)

@@ -99,7 +99,7 @@ func (o *outbox) effected() {
 // sender writes to a shard's peers.
 type sender struct {
 	gate interface{ After(func()) }
-	// writing is shown each peer that is about to be written to, and may add to the write.
+	// writing is shown each peer that may have something to be sent, and may add to the write.
 	writing func(*remote)
 	// outbox is nil until the Step writes to a peer.
 	outbox *outbox
@@ -125,10 +125,10 @@ func (s *sender) finish(e *peer.Received) {
 // flush is the only place where messages leave, and they leave through the gate: once this Step's
 // record, which holds the state that they rest on, is durable.
 func (s *sender) flush(r *remote) {
+	s.writing(r)
 	if r.conn == nil || !r.conn.Urgent() {
 		return
 	}
-	s.writing(r)
 	o, out := s.stepOutbox(), r.conn.Out
 	o.writes = append(o.writes, write{r.link, len(o.messages), len(o.messages) + len(out)})
 	o.messages = append(o.messages, out...)

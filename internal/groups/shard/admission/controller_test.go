@@ -39,6 +39,7 @@ func TestUnderCapacityNobodyAsks(t *testing.T) {
 	for name, s := range map[string]scenario{
 		"steady":          {offered: between(0.95, 0.6, 0, 10*second), speed: steady(1)},
 		"a cold start":    {offered: steady(0.8), speed: steady(1)},
+		"a slow start":    {offered: steady(0.8), speed: between(1, 0.4, 0, second)},
 		"a short stall":   {offered: steady(0.9), speed: between(1, 0, 20*second, 300*time.Millisecond)},
 		"a long stall":    {offered: steady(0.9), speed: between(1, 0, 20*second, 2*second)},
 		"a blackout":      {offered: steady(0.7), speed: steady(1), blackout: 1500 * time.Millisecond},

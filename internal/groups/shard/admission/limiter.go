@@ -33,6 +33,10 @@ const (
 	surgeRatio = 1.1
 	surgeTime  = 150 * time.Millisecond
 	leastSurge = 32
+	// At steepRatio times the usual rate, a wait over the aim is enough.
+	steepRatio = 2
+	// Until a machine has had payments for warmUp, any load looks like a surge. It then needs twice the wait, after coldPatience.
+	warmUp, coldPatience = 4 * time.Second, 700 * time.Millisecond
 	// A lull has fewer than lullRatio times the mean rate. It lowers that mean too, which lullWeight makes up for.
 	lullRatio, lullWeight = 0.9, 1.5
 	longestLull           = 2 * time.Second
@@ -82,6 +86,8 @@ type limiter struct {
 	rate, proven, usual float64
 	// slowRate is a mean that outlasts a stall.
 	slowRate float64
+	// worked is for how long there have been payments to speak of.
+	worked time.Duration
 }
 
 // capacity estimates the payments that the machine can carry in a second. It follows the limit upward, so that it
@@ -123,6 +129,10 @@ func (l *limiter) measureRate(wait, length time.Duration) {
 	if wait <= behindAt {
 		l.proven = max(l.proven, l.rate)
 	}
+	l.worked += min(length, longestPeriod)
+	if l.proven < leastLimit {
+		l.worked = 0
+	}
 	l.slowRate = rate + (l.slowRate-rate)*fade(slowMemory)
 	l.usual = l.proven + (l.usual-l.proven)*fade(usualMemory)
 }
@@ -146,7 +156,11 @@ func (l *limiter) watch(wait, length time.Duration, inFlight int) {
 		*e = episode{worst: wait, surplus: max(e.surplus, -overdue)}
 	}
 	e.surplus += surplus
-	surge := e.surplus > leastSurge+l.usual*surgeTime.Seconds()
+	queued := min(wait, l.wait) > behindAt || float64(l.period.arrived) > steepRatio*l.usual*length.Seconds()
+	if l.worked < warmUp {
+		queued = wait > 2*behindAt && e.length >= coldPatience
+	}
+	surge := queued && e.surplus > leastSurge+l.usual*surgeTime.Seconds()
 	if surge || e.length >= patience && wait >= e.worst*3/4 || e.length >= longPatience {
 		l.active, l.overdue, l.underused, l.unneeded, *e = true, 0, 0, 0, episode{}
 	}
