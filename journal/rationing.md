@@ -1,6 +1,6 @@
 # Steady overload
 
-[Overload](overload.md) ends with a share that swings. This is what replaced that controller, in a61c54a.
+[Overload](overload.md) ends with a share that swings. This is what replaced that controller, in a61c54a. [Admission control](admission.md) has since replaced it in turn.
 
 ## The problem
 

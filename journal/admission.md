@@ -1,0 +1,67 @@
+# Admission control
+
+This replaced the [share of payments](rationing.md) in b48dbb1c. The [manual](../docs/payments.md#overload) describes the result.
+
+## The problem
+
+With many phones connected, an overloaded hub's goodput fell to 38% of its capacity or less. The hub told every phone four times a second what share of
+its payments to send. That share swung tenfold, and those messages were two thirds of the hub's writes. Retries got only what new payments left, so a
+disturbance of a few seconds left some payers waiting for 30 s.
+
+## Why a limit on payments in flight
+
+A share is a rate, and a rate that is 10% too high fills the queue without end. So the old controller needed a high gain, which made it swing.
+A limit on payments in flight that is 10% too high only makes payments 10% slower. It can be adjusted gently, and it reacts to other work without measuring it:
+when handshakes or a settlement take the processor, payments end later and fewer are admitted.
+
+## Where the queue should be
+
+An HTLC can be failed only after two commitments, so the hub must stop payments before that. We built two ways, and both are in the code.
+The second serves peers that cannot ask; to measure it alone, make `remote.asks` return false.
+
+The runs are `surge.toml --hub-cores 3 --own-cores --load 0.5`: 50,000 channels, and 10,000 payments a second for 20 s. Each is one run on a quiet host with AVX2, but not
+always the same host. All rows but the first two left out the settlement and the time after the surge.
+
+| Design | Goodput a second | Leanest 5 s | p99 of admitted attempts |
+| --- | --- | --- | --- |
+| The share (3817f28d) | 2,105 | 1,633 | 4.1 s |
+| Phones ask first, as first written | 1,401 | 1,127 | 2.9 s |
+| The same with fewer pings, fewer retries and cheaper requests (b48dbb1c) | 2,868 | 2,606 | 1.49 s |
+| That, aiming at a wait of 70 ms and not 40 | 2,927 | 2,718 | 2.0 s |
+| Nobody asks, and HTLCs wait unread | 3,161 | 1,785 | 44 s |
+
+Leaving HTLCs unread keeps the hub as full, but the whole backlog then counts as admitted. Part of the 44 s came from two bugs that this run exposed, and that 22ad7b22 fixed.
+An admitted payment queued again, because its revocation lay behind its payer's next HTLC. And a payment that was held for a sleeping phone was not released if that phone's return was read over 1.5 s late.
+
+**Our wrong guess was that the new controller would raise goodput by itself. It first lowered it.** In a surge nearly every phone has a payment or an invoice pending,
+and so pinged once a second, on top of its requests. The third row has four changes, which were not run apart: phones ping an overloaded hub every 5 or 20 s; the longest
+`retry_after` rose from 4 to 10 s; a lone request no longer costs a `getsockopt` or a prefetch of the channel; and a surge is noticed sooner. In its profile the curve takes 46% of the hub,
+socket writes 12%, reads 5%, handshakes 3% and pongs 0.8%.
+
+## Who goes first
+
+`admission/model_test.go` runs the real controller against a queue with a noisy processor. The three orders differ by one condition in `queue.pop`.
+
+| Order | 12% over capacity for 15 s: slowest payment, four seeds | Four times the capacity for 20 s: new payments refused from 5 s after it, of 12,500 |
+| --- | --- | --- |
+| Strictly by age | 2.1 to 4.6 s | Over 12,300, and still going on after 55 s |
+| First attempts, then retries by age | 4.9 to 15 s | 0 to 5 |
+| By age until the backlog is 4 s, then three quarters to first attempts (chosen) | 2.1 to 4.6 s | 10 to 50 |
+
+Strict order is best when the backlog will clear. When it will not, every payment waits almost until its payer gives up, long after the surge.
+
+Refused payers are told to return at twice the capacity, so that there is a choice among them. Our first rule was half the age of those being served.
+That sent everyone away for 4 s when a few old payments were left, and the hub lifted its limit just before they all came back.
+
+## When to begin
+
+Asking adds a round trip, so a hub under its capacity must not do it. But at four times the capacity each 100 ms of doubt adds 300 ms of backlog. In the model, waiting for two periods
+over 60 ms raised the p99 from 1.3–1.7 s to 1.7–2.3 s. So the hub acts at once only when HTLCs arrive at twice the usual rate, and is patient with a wait that has any other cause.
+Three things looked like a surge and were not: the backlog of its own stall, HTLCs that the network had held back, and a cold start. The model has a case for each.
+
+## Left open
+
+- A machine steers by its own queue. If one machine is overloaded by payments *to* its peers, the others do not slow their payers until their mail to it is full.
+- Connections are not limited by load. When 30,000 phones connected at once to machines of one core, shards waited 2 s and payments stood still for 5 to 8 s.
+  The lab does that at the end of each run, which fails the last payments to waking phones.
+- A peer asks once for each payment. For channels that carry dozens a second, one grant for several would be cheaper.
