@@ -7,8 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/books"
 	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/network/route"
 	"harborlane.example/spliced/internal/op"
@@ -75,6 +77,21 @@ func TestOpenBugRelay1ARestoredHubCollectsForPartsThatALostStateSettled(t *testi
 			openbugs.Expect(t, "relay-1", p.Status == op.PaymentSucceeded, "the hub collects from the payer", p.Failure)
 		})
 	}
+}
+
+func TestOpenBugRelay5TheBooksAddUpAfterAnOverrideOfOneShard(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, setup{})
+	disk, b := w.hub.Backup(), w.holdInvoice(large)
+	b.paidBy(w.phone.Node)
+	w.hub.OverrideOne(w.phone.Far.Shard(), disk)
+	w.settle()
+	b.accept()
+	w.pass(10)
+	w.succeeded(b.at(w.phone.Node), price.Fee(large))
+	summary, err := books.Export(source{w.hub}, func(*ledger.Entry) error { return nil })
+	require.NoError(t, err)
+	openbugs.Expect(t, "relay-5", summary.Reconciled(), "the export adds up to the balances", *summary)
 }
 
 func TestASecondOverrideLeavesAnUnknownPaymentUnknown(t *testing.T) {
