@@ -48,7 +48,6 @@ const MaxHTLCSigs = 1020
 
 // numberPrepaid places the signatures of the prepaid transactions after the others, the largest first.
 func (t *Template) numberPrepaid() {
-	t.htlcSigs = len(t.htlcs)
 	for i := range slices.Backward(t.htlcs) {
 		if h := &t.htlcs[i]; h.fee > 0 && t.htlcSigs < MaxHTLCSigs {
 			h.prepaidSig = t.htlcSigs

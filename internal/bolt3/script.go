@@ -152,8 +152,13 @@ func (s script) htlc(k *Keys, revocationKeyHash [20]byte, h *HTLC) script {
 		s = s.op(txscript.OP_NOTIF, txscript.OP_DROP).bothSign(k.OwnerHTLC).
 			op(txscript.OP_ELSE).reveal(h.ScriptHash())
 	} else {
-		s = s.op(txscript.OP_IF).reveal(h.ScriptHash()).bothSign(k.OwnerHTLC).
-			op(txscript.OP_ELSE, txscript.OP_DROP).number(h.Expiry).op(txscript.OP_CHECKLOCKTIMEVERIFY)
+		s = s.op(txscript.OP_IF).reveal(h.ScriptHash())
+		if h.HasSecondStage() {
+			s = s.bothSign(k.OwnerHTLC)
+		} else {
+			s = s.op(txscript.OP_DROP).push(k.OwnerHTLC[:]).op(txscript.OP_CHECKSIG)
+		}
+		s = s.op(txscript.OP_ELSE, txscript.OP_DROP).number(h.Expiry).op(txscript.OP_CHECKLOCKTIMEVERIFY)
 		if h.Windowed { // one OP_2DROP keeps the claim within BOLT 3's SuccessWeight
 			s = s.number(ClaimWindow).op(txscript.OP_CHECKSEQUENCEVERIFY, txscript.OP_2DROP)
 		} else {

@@ -41,7 +41,7 @@ func (t *Template) digests(f *Funding, l *layout, visit func(htlc int, hash [32]
 	}
 	var room scriptRoom
 	visit(-1, all.digest(f.OutPoint, t.sequence, room.start().funding(f.OwnerKey, f.OtherKey), f.Capacity))
-	if len(t.htlcs) == 0 {
+	if t.htlcSigs == 0 {
 		return
 	}
 
@@ -51,8 +51,11 @@ func (t *Template) digests(f *Funding, l *layout, visit func(htlc int, hash [32]
 	txid := hashes.Double(l.tx)
 	for i := range t.htlcs {
 		h, at := &t.htlcs[i], wire.OutPoint{Hash: txid, Index: l.htlcAt[i]}
+		if h.sig == NoSig {
+			continue
+		}
 		second := covered{version: txVersion, outputs: h.secondOutputs, lockTime: h.lockTime, hashType: HTLCHashType}
-		visit(i, second.digest(at, h.sequence, h.witnessScript, h.amount))
+		visit(h.sig, second.digest(at, h.sequence, h.witnessScript, h.amount))
 		if h.prepaidSig != 0 {
 			visit(h.prepaidSig, t.prepaidDigest(h, at))
 		}
@@ -74,12 +77,12 @@ func (t *Template) SignInto(sigs []Sigs, b *curve.Batch, fundings []Funding, fun
 		return
 	}
 	var htlcKey curve.Scalar
-	if len(t.htlcs) > 0 {
+	if t.htlcSigs > 0 {
 		htlcKey = curve.AddScalars(htlcBase, t.otherHTLCTweak)
 	}
 	for i := range fundings {
 		s := &sigs[i]
-		if len(t.htlcs) > 0 {
+		if t.htlcSigs > 0 {
 			s.HTLCs = t.sigs.Make(t.htlcSigs)
 		}
 		t.digests(&fundings[i], &t.layout, func(htlc int, hash [32]byte) {

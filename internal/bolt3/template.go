@@ -38,6 +38,8 @@ type HTLC struct {
 	Expiry  uint32  `cbor:"4,keyasint"`
 	// Windowed says that its timeout waits for the ClaimWindow.
 	Windowed bool `cbor:"7,keyasint,omitzero"`
+	// Bonded says that its payee can claim it alone on either commitment.
+	Bonded bool `cbor:"8,keyasint,omitzero"`
 	// Fee is that of its prepaid transaction, or zero if it has none.
 	Fee ln.Sat `cbor:"5,keyasint,omitzero"`
 	// ShortHash, if set, takes the place of Hash. It is its RIPEMD-160, which is all that the script holds.
@@ -130,7 +132,7 @@ type htlcOutput struct {
 	witnessScript    []byte
 	secondOutputs    [32]byte // hashed, of the HTLC transaction
 	fee              ln.Sat
-	prepaidSig       int
+	sig, prepaidSig  int
 }
 
 // NewTemplate derives the keys and scripts. It waits on b.
@@ -202,22 +204,39 @@ func (t *Template) addHTLCs(htlcs []HTLC, untrimmed int, revocationKeyHash [20]b
 			continue
 		}
 		t.scripts = t.scripts.htlc(&t.keys, revocationKeyHash, h)
-		t.htlcs = append(t.htlcs, htlcOutput{
+		out := htlcOutput{
 			output:        output{h.Amount.Sat(), payTo(t.scripts[start:])},
 			index:         i,
 			expiry:        h.Expiry,
 			lockTime:      h.LockTime(),
 			sequence:      h.sequence(),
-			fee:           h.Fee,
 			witnessScript: t.scripts[start:],
-			secondOutputs: t.secondOutputs(h.Amount.Sat()),
-		})
+			sig:           NoSig,
+		}
+		if h.HasSecondStage() {
+			out.sig, out.fee, out.secondOutputs = 0, h.Fee, t.secondOutputs(h.Amount.Sat())
+		}
+		t.htlcs = append(t.htlcs, out)
 	}
 	slices.SortFunc(t.htlcs, func(a, b htlcOutput) int {
 		return cmp.Or(a.compare(&b.output), cmp.Compare(a.expiry, b.expiry), cmp.Compare(a.sequence, b.sequence),
 			cmp.Compare(a.fee, b.fee), cmp.Compare(a.index, b.index))
 	})
+	t.numberSigs()
 	t.numberPrepaid()
+}
+
+// NoSig is the index of the signature for an HTLC that has no second stage.
+const NoSig = -1
+
+func (t *Template) numberSigs() {
+	t.htlcSigs = 0
+	for i := range t.htlcs {
+		if h := &t.htlcs[i]; h.sig != NoSig {
+			h.sig = t.htlcSigs
+			t.htlcSigs++
+		}
+	}
 }
 
 // LockTime is that of the owner's HTLC transaction: the expiry for a timeout, zero for a success.
@@ -321,12 +340,13 @@ func (t *Template) lay(f *Funding, l *layout) {
 type HTLCOutput struct {
 	HTLC   int // index in Spec.HTLCs
 	Output uint32
+	// Sig is the index of the signature for its HTLC transaction, or NoSig.
+	Sig int
 	// PrepaidSig is the index of the signature for its prepaid transaction, or zero if it has none.
 	PrepaidSig int
 }
 
-// Unsigned returns the commitment transaction on one funding, and its HTLC outputs in the order of
-// their signatures.
+// Unsigned returns the commitment transaction on one funding, and its HTLC outputs in order.
 func (t *Template) Unsigned(f Funding) (*wire.MsgTx, []HTLCOutput) {
 	var l layout
 	t.lay(&f, &l)
@@ -340,7 +360,7 @@ func (t *Template) Unsigned(f Funding) (*wire.MsgTx, []HTLCOutput) {
 	}
 	htlcs := make([]HTLCOutput, len(t.htlcs))
 	for i := range htlcs {
-		htlcs[i] = HTLCOutput{HTLC: t.htlcs[i].index, Output: l.htlcAt[i], PrepaidSig: t.htlcs[i].prepaidSig}
+		htlcs[i] = HTLCOutput{HTLC: t.htlcs[i].index, Output: l.htlcAt[i], Sig: t.htlcs[i].sig, PrepaidSig: t.htlcs[i].prepaidSig}
 	}
 	return tx, htlcs
 }

@@ -37,7 +37,7 @@ func (r *resolver) giveDetails() {
 	var signed []lnwire.SignedHTLC
 	for _, k := range r.closer.Cosign() {
 		signed = append(signed, lnwire.SignedHTLC{
-			Output: k.Output.Index, Offered: !k.Terms.Offered, Windowed: k.Terms.Windowed, Signature: k.Signature,
+			Output: k.Output.Index, Offered: !k.Terms.Offered, Windowed: k.Terms.Windowed, Bonded: k.Terms.Bonded, Signature: k.Signature,
 			HTLCTerms: lnwire.HTLCTerms{ID: k.ID, Amount: k.Terms.Amount, Hash: k.Terms.Hash, Expiry: k.Terms.Expiry},
 		})
 	}
@@ -60,7 +60,7 @@ func (r *resolver) receiveDetails(m *lnwire.CloseDetails) {
 	for _, h := range m.HTLCs {
 		all = append(all, onchain.Cosigned{
 			Output: wire.OutPoint{Hash: id, Index: h.Output}, ID: h.ID, Signature: h.Signature,
-			Terms: bolt3.HTLC{Offered: !h.Offered, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Windowed: h.Windowed},
+			Terms: bolt3.HTLC{Offered: !h.Offered, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Windowed: h.Windowed, Bonded: h.Bonded},
 		})
 	}
 	r.closer.TakeCosigned(all)

@@ -13,12 +13,9 @@ import (
 	"harborlane.example/spliced/internal/op"
 )
 
-// openedWith is for tests that choose their own scheme of keys.
 func openedWith(t *testing.T, features lnwire.Features) (w *rig.World, alice, bob *rig.End) {
 	t.Helper()
-	if bolt3test.Keys() != bolt3test.Fixed {
-		t.Skip("this run hides the feature")
-	}
+	bolt3test.NeedsFixed(t)
 	return small(t, features, ln.SatPerVByte(2), 1_000_000, 500_000)
 }
 

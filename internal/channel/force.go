@@ -141,7 +141,7 @@ func (r *resolver) snapshot() *onchain.Snapshot {
 	s := &onchain.Snapshot{
 		Peer: c.Peer, Salt: c.Salt, PaymentKey: c.PaymentKey, Us: c.Local.Party, Them: c.Remote.Party, WeOpened: c.Opener,
 		Revocations: *c.commits.Revocations(), TheirCutover: c.RemoteCutover, NextPoint: c.commits.NextRemotePoint(),
-		Behind: c.Guard.Proved, Sweep: c.Closing.LocalScript,
+		Unpunished: c.Unpunished(&c.Remote), Behind: c.Guard.Proved, Sweep: c.Closing.LocalScript,
 	}
 	for i, f := range c.fundings() {
 		frozen := onchain.Funding{
@@ -162,7 +162,7 @@ func (r *resolver) snapshot() *onchain.Snapshot {
 	}
 	for _, h := range c.commits.HTLCs() {
 		s.HTLCs = append(s.HTLCs, onchain.HTLC{
-			Offered: !h.Incoming, ID: h.ID, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Windowed: h.Windowed, Origin: h.Origin, Fee: h.FeeOn(true),
+			Offered: !h.Incoming, ID: h.ID, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Windowed: h.Windowed, Bonded: h.Bonded, Origin: h.Origin, Fee: h.FeeOn(true),
 			Preimage: h.Preimage, Reported: !h.Incoming && h.Preimage != nil, Own: !h.Incoming && !htlc.IsForward(h.Origin),
 		})
 	}

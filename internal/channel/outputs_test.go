@@ -182,7 +182,7 @@ func TestWhatCanBeSentAllowsForACommitmentThatCouldBeParked(t *testing.T) {
 	moveMarket(w, 60)
 	theirs := ours.Far
 	most := theirs.View().Spendable
-	w.Must(most > 400_000_000, "most of the balance can be sent", most)
+	w.Must(most > 350_000_000, "most of the balance can be sent", most)
 	rig.Equal(w, "what the hub can receive", ours.View().Receivable, most)
 	theirs.Pay(ours, most+1_000_000).Fails(op.Busy)
 	theirs.Pay(ours, most).Succeeds()

@@ -51,7 +51,11 @@ func (c *Channel) Offer(o htlc.Offer) *op.Error {
 	}
 	room := c.Splicer.Room(c.commits.Rate())
 	add := commitments.Add{Amount: o.Amount, Hash: o.Hash, Expiry: o.Expiry, Onion: o.Onion, Fees: c.rates.ClaimFees(o.Amount, room.Send), ExtraFee: o.ExtraFee}
-	add.Windowed = commitments.FormatFor(c.session.conn.Init).HasWindow()
+	format := commitments.FormatFor(c.session.conn.Init)
+	add.Windowed, add.Bonded = format.HasWindow(), format.Bonds() && o.Amount <= room.Bondable && !c.Remote.Trims(o.Amount)
+	if add.Bonded {
+		add.Fees.Success = 0
+	}
 	sound, refusal := false, c.canOffer(&add, &room)
 	if refusal == nil {
 		sound, refusal = c.admitOffer(&add, o.Origin, &room)
@@ -80,7 +84,8 @@ func takesOnion(peer *lnwire.Init, packet []byte) bool {
 func (s *session) sendAdd(h *commitments.HTLC) {
 	c := s.c
 	m := c.env.slabs.adds.New(lnwire.UpdateAddShort{UpdateAddHTLC: lnwire.UpdateAddHTLC{
-		On: c.on(), HTLC: h.ID, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Onion: h.Onion, Fees: h.Fees, Windowed: h.Windowed, ExtraFee: h.ExtraFee,
+		On: c.on(), HTLC: h.ID, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Onion: h.Onion, Fees: h.Fees,
+		Windowed: h.Windowed, Bonded: h.Bonded, ExtraFee: h.ExtraFee,
 	}})
 	if h.Onion == nil {
 		m.Onion = htlc.LostOnion
@@ -185,7 +190,10 @@ func (s *session) receiveAdd(m *lnwire.UpdateAddHTLC) error {
 	c.pacer.NoteHTLC()
 	c.noteWake()
 	c.stranger.sawPlain = c.stranger.sawPlain || !m.Windowed
-	add := commitments.Add{Amount: m.Amount, Hash: m.Hash, Expiry: m.Expiry, Onion: bytes.Clone(m.Onion), Fees: m.Fees, Windowed: m.Windowed, ExtraFee: m.ExtraFee}
+	add := commitments.Add{
+		Amount: m.Amount, Hash: m.Hash, Expiry: m.Expiry, Onion: bytes.Clone(m.Onion), Fees: m.Fees,
+		Windowed: m.Windowed, Bonded: m.Bonded, ExtraFee: m.ExtraFee,
+	}
 	if err := c.commits.ReceiveAdd(m.HTLC, add); err != nil || !c.HasOutput(m.Amount) {
 		return err
 	}

@@ -44,6 +44,7 @@ type SignedHTLC struct {
 	HTLCTerms
 	Offered   bool // by the sender
 	Windowed  bool
+	Bonded    bool
 	Signature curve.Signature
 }
 
@@ -55,11 +56,12 @@ func (m *CloseDetails) layout(c *Coder) {
 	c.Fixed(m.HTLCBasepoint[:])
 	c.Fixed(m.DelayedBasepoint[:])
 	c.U16(&m.Delay)
-	List(c, &m.HTLCs, 4+htlcTermsSize+2+len(curve.Signature{}), func(c *Coder, h *SignedHTLC) {
+	List(c, &m.HTLCs, 4+htlcTermsSize+3+len(curve.Signature{}), func(c *Coder, h *SignedHTLC) {
 		c.U32(&h.Output)
 		codeHTLCTerms(c, &h.HTLCTerms)
 		c.Bool(&h.Offered)
 		c.Bool(&h.Windowed)
+		c.Bool(&h.Bonded)
 		c.Fixed(h.Signature[:])
 	})
 }

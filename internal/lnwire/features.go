@@ -38,7 +38,7 @@ const (
 	Withdrawals Feature = 318
 	// ClaimWindow keeps an HTLC from timing out until its commitment has been mined for a day.
 	ClaimWindow Feature = 320
-	// FixedKeys gives every commitment the same keys, and revokes it by a hash. It needs ClaimWindow.
+	// FixedKeys gives every commitment the same keys, revokes it by a hash, and allows bonded HTLCs. It needs ClaimWindow.
 	FixedKeys Feature = 330
 	// LocalOnions lets a payment between two peers of one node go without an onion layer for that node.
 	LocalOnions Feature = 340

@@ -14,8 +14,11 @@ const (
 	ShortOnionSize = 266
 )
 
-// windowRecord is even, since a receiver that skipped it would build other transactions than the sender signs.
-const windowRecord = 41060
+// These are even, since a receiver that skipped one would build other transactions than the sender signs.
+const (
+	windowRecord = 41060
+	bondedRecord = 41062
+)
 
 // UpdateAddHTLC offers an HTLC.
 type UpdateAddHTLC struct {
@@ -28,6 +31,8 @@ type UpdateAddHTLC struct {
 	Fees   ClaimFees // our extension
 	// Windowed gives the HTLC a claim window. It needs ClaimWindow.
 	Windowed bool
+	// Bonded lets the receiver claim it with no second stage. It needs Windowed and FixedKeys.
+	Bonded bool
 	// ExtraFee is what the sender has kept of the amount in the onion.
 	ExtraFee ln.Msat
 	Extension
@@ -49,6 +54,7 @@ func (m *UpdateAddHTLC) withOnion(c *Coder, size int) {
 	c.Sized(&m.Onion, size)
 	m.Fees.code(c)
 	c.Flag(windowRecord, &m.Windowed)
+	c.Flag(bondedRecord, &m.Bonded)
 	codeExtraFee(c, &m.ExtraFee)
 }
 

@@ -107,6 +107,9 @@ const penaltyPatience = 144
 func (t *turn) sweep(s spend, patient ln.Sat) {
 	q := quote{id: claimID{Output: s.OutPoint}, weight: s.weightAlone(t.snap.Sweep)}
 	t.addSpend(&q, s)
+	if s.Terms != nil && s.Terms.Bonded && !t.timesOut(s.output) {
+		q.prepaid = t.fairPrepaid() // it may rise as far as the prepaid claim that it replaces
+	}
 	q.due = max(q.due, min(s.share, s.Amount/contestShare))
 	t.heldUp = t.heldUp || s.share > 0 && t.Height >= s.At+penaltyPatience
 	switch {

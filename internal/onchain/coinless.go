@@ -22,7 +22,8 @@ func (t *turn) claimWithoutCoins(p purse, spends []spend) (unpaid []spend) {
 	unfunded := denied || !slices.Contains(t.inUse, p)
 	var sent bid
 	for _, s := range spends {
-		switch sig, worth := d.htlcs[s.Sig].PrepaidSig, t.worth(s.Amount, s.weight()); {
+		at := slices.IndexFunc(d.htlcs, func(h bolt3.HTLCOutput) bool { return h.Sig == s.Sig })
+		switch sig, worth := d.htlcs[at].PrepaidSig, t.worth(s.Amount, s.weight()); {
 		case sig != 0 && (unfunded || !worth) && !t.spurns(s) && !t.onlyReveals(s, s.Terms.Fee):
 			t.claimPrepaid(s, sig)
 			sent.Fee, sent.Weight = sent.Fee+s.Terms.Fee, sent.Weight+bolt3.TxBaseWeight+s.weight()

@@ -39,7 +39,9 @@ func (c *Closer) Cosign() []Cosigned {
 		for i, at := range d.htlcs {
 			h, k := &s.HTLCs[at.HTLC], &all[i]
 			k.Output, k.ID, k.Terms = wire.OutPoint{Hash: d.id, Index: at.Output}, h.ID, h.terms(false)
-			c.cfg.Curve.Sign(secret, closed.Keys.HTLCDigest(k.Terms, k.Output, s.Them.Delay), &k.Signature)
+			if k.Terms.HasSecondStage() {
+				c.cfg.Curve.Sign(secret, closed.Keys.HTLCDigest(k.Terms, k.Output, s.Them.Delay), &k.Signature)
+			}
 		}
 		c.cfg.Curve.Wait()
 		d.cosigned = all
@@ -79,7 +81,7 @@ func (c *Closer) TakeCosigned(all []Cosigned) {
 		}
 		// No script holds the expiry of our own offer, and a timeout that is signed for a far day would keep the close open.
 		valid := int64(k.Terms.Expiry) <= int64(s.Unread.At)+wordPatience
-		if valid {
+		if valid && k.Terms.HasSecondStage() {
 			c.cfg.Curve.Verify(keys.OtherHTLC, keys.HTLCDigest(k.Terms, k.Output, c.snap.Us.Delay), k.Signature, &valid)
 			c.cfg.Curve.Wait()
 		}

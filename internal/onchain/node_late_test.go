@@ -8,6 +8,7 @@ import (
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/op"
 )
@@ -54,7 +55,8 @@ func TestAForwardThatOutlastsTheCloseThatLostItIsInTheBooks(t *testing.T) {
 func TestASmallForwardThatItsPayerTakesBackIsTheHubsLoss(t *testing.T) {
 	t.Parallel()
 	const small ln.Sat = 500
-	w := newTown(t)
+	twoStages := rig.Options{Features: lnwire.Offered().Without(lnwire.FixedKeys)} // a bonded one would be worth it
+	w := newMixedTown(t, rig.Options{}, twoStages, twoStages)
 	w.Chain.SetFeeRate(ln.MinFeeRate)
 	p, expiry := w.hold(small)
 	w.payer.Wire.Cut()

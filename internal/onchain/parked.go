@@ -9,6 +9,7 @@ import (
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/feebump"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/risk"
 )
 
 // A peer can park a cheap commitment in the mempool, even a revoked one. That keeps ours out until an HTLC has
@@ -66,7 +67,7 @@ func (t *turn) bumpParked(funding int) {
 	}
 }
 
-// forfeit is what the peer owns now. It can move that into HTLCs that we have not taken, or have paid.
+// forfeit is what the peer owns now, less what it could keep. It can move that into HTLCs that we have not taken, or have paid.
 func (t *turn) forfeit(funding int) ln.Sat {
 	sum := t.snap.Ours.ToThem + t.snap.Fundings[funding].TheirDelta
 	for _, i := range t.snap.Ours.HTLCs {
@@ -74,7 +75,7 @@ func (t *turn) forfeit(funding int) ln.Sat {
 			sum += t.snap.HTLCs[i].Amount
 		}
 	}
-	return sum.Sat()
+	return risk.Forfeit(sum, t.snap.Unpunished).Sat()
 }
 
 // punishParked makes the penalty on the peer's balance the child, since that needs no confirmation, no anchor and no

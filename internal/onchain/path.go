@@ -28,6 +28,9 @@ const (
 	contestShare = 10
 )
 
+// bondedPenaltyTarget is how many blocks we allow the penalty on a bonded HTLC.
+const bondedPenaltyTarget = 6
+
 // path returns how to spend an output, now or later, or nil if it is not ours to spend.
 func (c *Closer) path(o *output) *path {
 	s, closed := c.snap, &c.state.Close
@@ -61,6 +64,9 @@ func (c *Closer) htlcPath(o *output, p *path) *path {
 		if o.HTLC != noHTLC && c.snap.HTLCs[o.HTLC].Offered && !c.conceded(o.HTLC) && !c.state.HTLCs[o.HTLC].Reported {
 			p.deadline = c.snap.HTLCs[o.HTLC].target()
 		}
+		if !o.Terms.HasSecondStage() { // this one the peer can take for good
+			p.deadline = min(p.deadline, o.At+bondedPenaltyTarget)
+		}
 		return p
 	}
 	h, script := &c.snap.HTLCs[o.HTLC], closed.Keys.HTLCScript(*o.Terms)
@@ -75,7 +81,7 @@ func (c *Closer) htlcPath(o *output, p *path) *path {
 		return nil
 	}
 	p.secret = bolt3.DeriveSecret(c.secrets.HTLC, c.snap.Us.HTLC, closed.Point)
-	p.presigned = c.ownCommitment()
+	p.presigned = c.ownCommitment() && o.Terms.HasSecondStage()
 	return p
 }
 

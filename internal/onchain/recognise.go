@@ -54,9 +54,9 @@ func (r *reading) commitment() Kind {
 	paysUsLater := r.takeScript(closed.Keys.DelayedScript(s.Us.Delay), roleOurDelayed)
 	if d := r.draft(closed.Funding, &s.Ours); d.id == r.tx.ID && s.Fundings[closed.Funding].Sigs != nil {
 		r.tryFixedKeys(func(k *bolt3.Keys) bool { return k.Scheme == bolt3.SchemeOf(s.Ours.Point) })
-		for sig, h := range d.htlcs {
+		for _, h := range d.htlcs {
 			o := r.takeHTLC(int(h.Output), s.HTLCs[h.HTLC].terms(true))
-			o.HTLC, o.Sig = h.HTLC, sig
+			o.HTLC, o.Sig = h.HTLC, h.Sig
 		}
 		return Ours
 	}

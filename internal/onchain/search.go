@@ -53,10 +53,12 @@ func (t *turn) searchPast() {
 	}
 	s.From = t.cfg.Past(closed.Number, s.From, func(h PastHTLC) bool {
 		terms := bolt3.HTLC{Offered: !h.Offered, ShortHash: new(h.ShortHash), Expiry: h.Expiry}
-		try(terms)
-		if h.Offered { // the history does not say whether it had a window, which only this script shows
-			terms.Windowed = true
+		if terms.Offered {
 			try(terms)
+		} else {
+			for _, kind := range terms.ReceivedKinds() { // the history does not say which it was
+				try(kind)
+			}
 		}
 		return len(wanted) > 0
 	})

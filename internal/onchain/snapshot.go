@@ -35,6 +35,8 @@ type Snapshot struct {
 	Revocations bolt3.Revocations `cbor:"12,keyasint"`
 	// TheirCutover gives the scheme of each revoked commitment.
 	TheirCutover bolt3.Cutover `cbor:"20,keyasint,omitzero"`
+	// Unpunished is the most that the peer can keep of a revoked commitment, by claiming its bonded HTLCs.
+	Unpunished ln.Sat `cbor:"21,keyasint,omitzero"`
 	// NextPoint is the last per-commitment point that the peer has given. A lost state may have signed that commitment.
 	NextPoint curve.Point `cbor:"15,keyasint,omitzero"`
 
@@ -91,6 +93,8 @@ type HTLC struct {
 	Expiry  uint32  `cbor:"5,keyasint"`
 	// Windowed says that it has a claim window.
 	Windowed bool `cbor:"11,keyasint,omitzero"`
+	// Bonded says that its payee can claim it with no second stage.
+	Bonded bool `cbor:"20,keyasint,omitzero"`
 	// Fee is that of its prepaid transaction on our commitment, or zero if it has none.
 	Fee ln.Sat `cbor:"6,keyasint,omitzero"`
 	// Origin comes back in the Outcome of an offered HTLC.
@@ -118,7 +122,7 @@ type PastHTLC struct {
 
 // terms returns the HTLC as it appears in our commitment or in theirs.
 func (h *HTLC) terms(ours bool) bolt3.HTLC {
-	terms := bolt3.HTLC{Offered: h.Offered == ours, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Windowed: h.Windowed}
+	terms := bolt3.HTLC{Offered: h.Offered == ours, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Windowed: h.Windowed, Bonded: h.Bonded}
 	if ours {
 		terms.Fee = h.Fee
 	}

@@ -62,7 +62,8 @@ func (word *Testimony) scripts() []bolt3.HTLC {
 	case !word.Offered && !word.Used:
 		return []bolt3.HTLC{{Offered: true, Hash: word.Hash}}
 	case word.Offered && word.Expiry != 0:
-		return []bolt3.HTLC{{Hash: word.Hash, Expiry: word.Expiry}, {Hash: word.Hash, Expiry: word.Expiry, Windowed: true}}
+		kinds := bolt3.HTLC{Hash: word.Hash, Expiry: word.Expiry}.ReceivedKinds()
+		return kinds[:]
 	}
 	return nil
 }

@@ -164,8 +164,8 @@ func (t *turn) searchExpiries(all []Timeout) {
 	for n := 0; n < expiriesPerBlock && len(x.queue) > 0 && len(open) > 0; n++ {
 		g, found := x.queue[0], false
 		gap := (uint32(t.ExpiryDelta) + g.tries) % maxExpiryGap
-		for _, windowed := range []bool{false, true} {
-			terms := bolt3.HTLC{ShortHash: &g.ShortHash, Expiry: g.LockTime - min(gap, g.LockTime), Windowed: windowed}
+		offer := bolt3.HTLC{ShortHash: &g.ShortHash, Expiry: g.LockTime - min(gap, g.LockTime)}
+		for _, terms := range offer.ReceivedKinds() {
 			script := string(bolt3.ScriptOutput(s.Close.Keys.HTLCScript(terms)))
 			for _, o := range open[script] {
 				t.explain(o, terms, noTestimony)

@@ -37,7 +37,7 @@ const youngerWindow = 18
 func (c *Closer) readYounger(o *output, spend stray.Spend) {
 	s, u := &c.state, c.unreadAt(o)
 	theirs := u != nil && !s.Unread.Ours
-	byPeer := theirs == spend.Staged
+	byPeer := theirs == spend.ByOwner()
 	if u != nil {
 		u.TimedOut, u.TakenBack, u.LockTime = nil, nil, spend.LockTime // a reorg may have undone another spend
 	}
@@ -204,6 +204,6 @@ func (c *Closer) youngerPath(o *output, p *path) *path {
 		return nil
 	}
 	p.secret = bolt3.DeriveSecret(c.secrets.HTLC, c.snap.Us.HTLC, closed.Point)
-	p.presigned = c.ownCommitment()
+	p.presigned = c.ownCommitment() && o.Terms.HasSecondStage()
 	return p
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/feebump"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -82,6 +83,8 @@ type HTLC struct {
 	SuccessFee, TimeoutFee uint32
 	State                  State
 	Incoming               bool
+	// Bonded says that its claim pays any fee out of the HTLC itself.
+	Bonded bool
 	// Dust says that one of the commitments has no output for it, and Output that one has.
 	Dust, Output bool
 	// Sound says that it was not Small when it was admitted. It is then not counted as small after a rise in fees,
@@ -178,7 +181,11 @@ func (p *Position) Small(h HTLC) bool {
 
 // Underpaid reports whether an incoming HTLC's claim would need a coin that we may not have.
 func (p *Position) Underpaid(h HTLC) bool {
-	return p.Coinless && ln.Sat(h.SuccessFee) < p.Market.Fee(bolt3.FixedKeys.SuccessWeight())
+	fee := ln.Sat(h.SuccessFee)
+	if h.Bonded {
+		fee = feebump.ClaimBudget(h.Amount.Sat())
+	}
+	return p.Coinless && fee < p.Market.Fee(bolt3.FixedKeys.SuccessWeight())
 }
 
 // CoinsNeeded is what a wallet must hold to get our commitment mined, or a larger rival, and then to claim an HTLC.

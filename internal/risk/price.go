@@ -50,6 +50,12 @@ func Marginal(amount ln.Msat, offered bool, market ln.FeeRate) bool {
 	return !WorthClaiming(amount, market) && market.Fee(weight+outputWeight) < amount.Sat()
 }
 
+// Forfeit is what a cheat loses of its balance if it keeps all the bonded HTLCs that it may have had. Those have never
+// come to more than half of that balance.
+func Forfeit(balance ln.Msat, maxBonded ln.Sat) ln.Msat {
+	return balance - min(maxBonded.Msat(), max(0, balance/2))
+}
+
 // Close is a commitment that has to be mined. Every price of a close comes from it.
 type Close struct {
 	// Outputs counts its HTLC outputs.

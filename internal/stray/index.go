@@ -62,6 +62,12 @@ type Spend struct {
 	LockTime uint32       `cbor:"4,keyasint,omitzero"`
 }
 
+// ByOwner reports whether the commitment's owner made it: by an HTLC transaction, or by claiming a bonded HTLC.
+func (s *Spend) ByOwner() bool {
+	shown, isHTLC := bolt3.ReadHTLCScript(s.Script)
+	return s.Staged || isHTLC && !shown.Offered && s.Preimage != nil
+}
+
 // ReadSpend returns the zero Spend for an input that is neither a claim nor a timeout by its shape.
 func ReadSpend(tx *wire.MsgTx, input int) Spend {
 	const directItems = 3

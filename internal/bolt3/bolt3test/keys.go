@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"os"
+	"testing"
 )
 
 // Mode says which scheme the channels of a test have, where the test itself does not choose.
@@ -27,4 +28,11 @@ func Keys() Mode {
 		panic(fmt.Sprintf("SPLICED_TEST_KEYS is %q, and must be fixed, derived or moved", mode))
 	}
 	return mode
+}
+
+// NeedsFixed skips a test of the feature itself in a run that hides it.
+func NeedsFixed(t testing.TB) {
+	if Keys() != Fixed {
+		t.Skip("SPLICED_TEST_KEYS hides the feature")
+	}
 }

@@ -76,6 +76,8 @@ func (s *State) view(at cut) View {
 type Room struct {
 	// Send and Receive are what each side can offer. They may be negative.
 	Send, Receive ln.Msat
+	// Bondable is the most that we could offer as a bonded HTLC, if the Format has those.
+	Bondable ln.Msat
 	// PeerCanPay says whether an opening peer can pay the fee for one more output.
 	PeerCanPay bool
 	// Offered and InFlight are the number and the sum of our HTLCs.
@@ -85,6 +87,8 @@ type Room struct {
 	NextBond ln.Sat
 
 	ours, theirs ln.Msat
+	// bondedIn and bondedOut add up the bonded HTLCs that we have received and offered.
+	bondedIn, bondedOut ln.Msat
 	// outputs counts those of both sides, and crossed those of ours that mayHaveCrossed.
 	outputs, crossed int
 	// burn is what all the HTLCs add to that of our commitment.
@@ -96,7 +100,7 @@ type Room struct {
 func (s *State) Room(rate ln.FeeRate, planned ...*Stake) Room {
 	rate = s.orPending(rate)
 	all, folded := ln.MaxMoney.Msat(), s.Folded()
-	r := Room{Send: all, Receive: all, PeerCanPay: true, ours: folded.Ours, theirs: folded.Theirs}
+	r := Room{Send: all, Receive: all, Bondable: all, PeerCanPay: true, ours: folded.Ours, theirs: folded.Theirs}
 	for _, h := range s.htlcs {
 		s.count(&r, h)
 	}
@@ -120,6 +124,12 @@ func (s *State) count(r *Room, h *HTLC) {
 		r.Offered++
 		r.InFlight += h.Amount
 	}
+	switch {
+	case h.Bonded && h.Incoming:
+		r.bondedIn += h.Amount
+	case h.Bonded:
+		r.bondedOut += h.Amount
+	}
 	r.burn += h.burn(true)
 	if s.terms.HasOutput(h.Amount) {
 		r.outputs++
@@ -136,6 +146,7 @@ func (s *State) fit(r *Room, stake *Stake, rate ln.FeeRate) {
 		held.LocalReserve = s.funding.Stake.LocalReserve
 		stake = &held
 	}
+	r.fitBonded(stake)
 	// The opener keeps enough to take one more HTLC at twice the rate.
 	buffer := bolt3.Cost(2*rate, r.outputs+2).Msat()
 	send := r.ours + (stake.LocalDelta - stake.LocalReserve).Msat()

@@ -15,6 +15,7 @@ import (
 //
 // HTLCs that a side was offered are left out, or any stranger could freeze its balance with payments that fail. The end that
 // offers those bounds them itself. Only an opener answers for their outputs, since it can raise the rate afterwards.
+// Bonded HTLCs do count, since the cheat may keep them, but never for more than half of the reserve that it has anyway.
 const (
 	// maxBurn is how much more than its balance a cheat may burn.
 	maxBurn ln.Sat = 100_000
@@ -68,7 +69,8 @@ func (s *State) raiseBonds(local bool, at cut, fundings []*Funding) {
 	if local {
 		owner = &s.terms.Local
 	}
-	all, outputs, offered, burn := 0, 0, 0, ln.Sat(0)
+	var all, outputs, offered int
+	var burn, bonded ln.Sat
 	for _, h := range s.htlcs {
 		if !h.within(at) {
 			continue
@@ -79,11 +81,14 @@ func (s *State) raiseBonds(local bool, at cut, fundings []*Funding) {
 		if all++; h.Incoming != local || s.terms.Opener == local {
 			outputs++
 		}
+		if h.Bonded && h.Incoming == local {
+			bonded += h.Amount.Sat()
+		}
 		if h.Incoming && h.Amount > punishPrice.Msat() {
 			offered++
 		}
 	}
-	bond := bondFor(burn + bolt3.Cost(s.rateAt(at), outputs))
+	bond := bondFor(burn + min(bonded, maxBonded(owner.Reserve)) + bolt3.Cost(s.rateAt(at), outputs))
 	v := s.view(at)
 	for _, f := range fundings {
 		if local {
@@ -141,7 +146,7 @@ func (s *State) keepBonds(r *Room, f *Funding, rate ln.FeeRate) {
 	}
 	// The commitment that holds the next HTLC may be the dearest yet.
 	timeout := min(max(bolt3.MaxTimeoutFee(0), (3*rate).Fee(bolt3.TimeoutWeight)), bolt3.MaxTimeoutFee(r.ours))
-	next := bondFor(r.burn + punishPrice + timeout + bolt3.Cost(rate, r.outputs+1))
+	next := bondFor(r.burn + min(r.bondedIn.Sat(), maxBonded(s.terms.Local.Reserve)) + punishPrice + timeout + bolt3.Cost(rate, r.outputs+1))
 	if s.terms.SharesFee && next > f.LocalBond {
 		r.NextBond = next
 	}

@@ -81,7 +81,10 @@ func (s *State) template(d *draft, local bool, at commitment, point curve.Point)
 	}
 	for _, h := range s.htlcs {
 		if h.within(at.cut) && !owner.Trims(h.Amount) {
-			d.htlcs = append(d.htlcs, bolt3.HTLC{Offered: h.Incoming != local, Amount: h.Amount, ShortHash: h.ShortHash(), Expiry: h.Expiry, Windowed: h.Windowed, Fee: h.FeeOn(local)})
+			d.htlcs = append(d.htlcs, bolt3.HTLC{
+				Offered: h.Incoming != local, Amount: h.Amount, ShortHash: h.ShortHash(), Expiry: h.Expiry,
+				Windowed: h.Windowed, Bonded: h.Bonded, Fee: h.FeeOn(local),
+			})
 		}
 	}
 	for _, f := range d.fundings {

@@ -16,7 +16,7 @@ const (
 	Standard Format = iota
 	// Windowed gives every new HTLC a claim window.
 	Windowed
-	// Fixed moves each side's commitments to bolt3.FixedKeys.
+	// Fixed moves each side's commitments to bolt3.FixedKeys, and allows bonded HTLCs.
 	Fixed
 )
 

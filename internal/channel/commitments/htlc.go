@@ -20,6 +20,8 @@ type Add struct {
 	Fees   lnwire.ClaimFees
 	// Windowed says that it has a claim window. Otherwise it is plain, as in BOLT 3.
 	Windowed bool
+	// Bonded says that its receiver can claim it with no second stage.
+	Bonded bool
 	// ExtraFee is what the offerer has kept of the amount in the onion.
 	ExtraFee ln.Msat
 	Hash     ln.Hash

@@ -121,8 +121,8 @@ func newPair(t testing.TB) (opener, other *node) {
 	}
 	for _, n := range both {
 		first, second := n.far.LocalPoints()
-		n.SetFirstPoint(first)
-		n.SetSecondPoint(second)
+		require.NoError(t, n.SetFirstPoint(first))
+		require.NoError(t, n.SetSecondPoint(second))
 	}
 	for _, n := range both {
 		require.NoError(t, n.far.AcceptFirst(n.far.open[0], n.SignFirst(n.open[0])))

@@ -5,7 +5,7 @@ import "harborlane.example/spliced/internal/risk"
 // PeerRivals appends the worst commitments that the peer has held, one for each funding.
 func (s *State) PeerRivals(rivals risk.Rivals) risk.Rivals {
 	for f := range s.fundings {
-		rivals = append(rivals, risk.Rival{Outputs: f.RemotePeak, Reach: f.RemoteReach, Balance: s.Folded().Theirs + f.Stake.RemoteDelta.Msat()})
+		rivals = append(rivals, risk.Rival{Outputs: f.RemotePeak, Reach: f.RemoteReach, Balance: s.terms.forfeit(s.Folded().Theirs+f.Stake.RemoteDelta.Msat(), &s.terms.Remote)})
 	}
 	return rivals
 }
@@ -13,7 +13,7 @@ func (s *State) PeerRivals(rivals risk.Rivals) risk.Rivals {
 // OurRivals is the peer's PeerRivals.
 func (s *State) OurRivals(rivals risk.Rivals) risk.Rivals {
 	for f := range s.fundings {
-		rivals = append(rivals, risk.Rival{Outputs: f.LocalPeak, Reach: f.LocalReach, Balance: s.ours + f.Stake.LocalDelta.Msat()})
+		rivals = append(rivals, risk.Rival{Outputs: f.LocalPeak, Reach: f.LocalReach, Balance: s.terms.forfeit(s.ours+f.Stake.LocalDelta.Msat(), &s.terms.Local)})
 	}
 	return rivals
 }
@@ -24,7 +24,7 @@ func (h *HTLC) Refused() bool { return h.Incoming && h.removal != notRemoved && 
 // DescribeOffer is Describe for an HTLC that we have yet to offer.
 func (s *State) DescribeOffer(a *Add) risk.HTLC {
 	return risk.HTLC{
-		Amount: a.Amount, SuccessFee: a.Fees.Success, TimeoutFee: a.Fees.Timeout,
+		Amount: a.Amount, SuccessFee: a.Fees.Success, TimeoutFee: a.Fees.Timeout, Bonded: a.Bonded,
 		Dust: s.terms.IsDust(a.Amount), Output: s.terms.HasOutput(a.Amount),
 	}
 }

@@ -174,7 +174,7 @@ func (h *addRecord) walkToOnion(w *codec.Walker, origin *[]byte) {
 	success, timeout, signed := h.Fees.Success != 0, h.Fees.Timeout != 0, h.saved.add == whole
 	success, timeout = success && signed, timeout && signed
 	deducted, described := h.ExtraFee != 0, !signed && h.Amount != 0
-	w.Flags(&success, &timeout, &signed, &deducted, &described, &h.Windowed)
+	w.Flags(&success, &timeout, &signed, &deducted, &described, &h.Windowed, &h.Bonded)
 	if deducted {
 		codec.Number(w, &h.ExtraFee)
 	}

@@ -31,6 +31,9 @@ func (s *State) ReceiveAdd(id uint64, a Add) error {
 	case a.Amount < max(1, s.terms.Local.MinHTLC):
 		return errors.New("HTLC below our minimum")
 	}
+	if err := s.terms.checkBonded(&a); err != nil {
+		return err
+	}
 	s.add(&HTLC{Add: a, ID: id, Incoming: true, addSeq: s.next.peer, since: s.latest.number + 1})
 	s.nextIDs.peer++
 	s.next.peer++

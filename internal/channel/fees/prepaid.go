@@ -76,7 +76,7 @@ func (r *Rates) Unenforceable(h *commitments.HTLC) bool {
 	switch {
 	case fee > max(maxPeerRate(r.node), r.commits.Rate()).Fee(r.terms.Format.Scheme().SuccessWeight()):
 		return true
-	case !r.NeedsPrepaid() || r.terms.Local.Trims(h.Amount):
+	case !r.NeedsPrepaid() || h.Bonded || r.terms.Local.Trims(h.Amount):
 		return false
 	}
 	scheme := r.terms.LocalCutover.Scheme(r.commits.LocalNumber()) // one that was signed before an upgrade was priced for BOLT 3

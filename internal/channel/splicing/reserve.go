@@ -31,8 +31,9 @@ func (sp *Splicer) ownStake(delta ln.Sat, inSettlement bool) stake {
 }
 
 // peerMovesReserves reports whether the peer is of another implementation. Offline that is not known.
+// A peer whose reserve stands behind bonded HTLCs must not get a lower one by posing as that.
 func (sp *Splicer) peerMovesReserves() bool {
-	return sp.host.Conn() != nil && !sp.host.Conn().Init.Has(lnwire.Settlements)
+	return !sp.terms.Format.Bonds() && sp.host.Conn() != nil && !sp.host.Conn().Init.Has(lnwire.Settlements)
 }
 
 // standardStake sets the reserves of a standard splice. Some nodes move them to 1% of the new capacity

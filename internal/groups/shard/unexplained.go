@@ -58,10 +58,12 @@ func (s *lostChannels) explain(match func(unexplained) bool) (changed bool) {
 func (s *lostChannels) explainBy(b *chain.Block) bool {
 	return s.explain(func(u unexplained) bool {
 		tx := b.Spender(u.Output)
-		if tx != nil && slices.ContainsFunc(tx.TxIn, func(in *wire.TxIn) bool { return in.PreviousOutPoint == u.Output && stray.SpendsHTLC(in) }) {
-			s.search.LostHTLCs = true
+		if tx == nil {
+			return false
 		}
-		return tx != nil
+		spend := stray.ReadSpend(tx.MsgTx, slices.IndexFunc(tx.TxIn, func(in *wire.TxIn) bool { return in.PreviousOutPoint == u.Output }))
+		s.search.LostHTLCs = s.search.LostHTLCs || spend.ByOwner()
+		return true
 	})
 }
 

@@ -225,7 +225,7 @@ func (b *btcd) awaitClosed(id string, ends ...*clitest.Machine) {
 
 // hold has a payment held, and returns its preimage.
 func (b *btcd) hold(from, to *clitest.Machine, amount int64) (preimage string) {
-	secret := ln.Preimage{byte(amount / 10_000)}
+	secret := ln.Preimage{byte(amount / 10_000), byte(amount % 10_000 / 100)}
 	hash := secret.Hash().String()
 	from.Background("pay", clitest.Answer[pb.CreateInvoiceResponse](to, "invoice", "hold", hash, sat(amount)).Invoice.Text)
 	b.Until("the payment is held", func() bool { return strings.Contains(to.Text("invoice", "show", hash), "held") })
@@ -274,6 +274,8 @@ func spendKind(w wire.TxWitness) string {
 		return "to_remote"
 	case script[0] == txscript.OP_IF:
 		return map[int]string{0: "to_local", 1: "penalty of to_local"}[branch]
+	case branch == 32 && len(w) == 3 && bytes.Contains(script, []byte{txscript.OP_CHECKLOCKTIMEVERIFY, 2, bolt3.ClaimWindow, 0}):
+		return "bonded claim"
 	case len(w) == 5:
 		return map[int]string{0: "HTLC-timeout", 32: "HTLC-success"}[branch]
 	case script[0] == txscript.OP_DUP:

@@ -55,6 +55,32 @@ func TestBtcdTakesAPenaltyOnlyWithBothTheSecretAndTheRevocationKey(t *testing.T)
 	c.mines(penalties(c.revocation, c.secret))
 }
 
+func TestBtcdLetsOnlyThePayeeClaimABondedHTLCAndOnlyThePayerTimeItOut(t *testing.T) {
+	bonded := bolt3.HTLC{Windowed: true, Bonded: true}
+	c := mineBare(t, bolt3.FixedKeys, 10, bonded, bonded, bonded, windowedReceipt)
+	require.Len(t, c.sigs.HTLCs, 2, "only the last has a second stage, in two forms")
+	const invalid = "failed to validate input"
+	c.refuses(map[string]*wire.MsgTx{
+		"a claim by the payer":          c.direct(0, c.otherKey, barePreimage[:], 1),
+		"a claim with a wrong preimage": c.direct(0, c.ownerKey, c.secret[:], 1),
+		"a claim with no confirmation":  c.direct(0, c.ownerKey, barePreimage[:], 0),
+	}, invalid)
+	c.mines(map[string]*wire.MsgTx{
+		"the claim":                    c.direct(0, c.ownerKey, barePreimage[:], 1),
+		"the penalty":                  c.spend(c.tx, c.outputs[1].Output, c.revocation, c.keys.HTLCPenalty(c.secret, c.htlcs[1])),
+		"the HTLC-success beside them": c.prepaid(3, barePreimage[:], 1),
+	})
+	c.Mine(bolt3.ClaimWindow - 3)
+	timeout := map[string]*wire.MsgTx{"the timeout": c.direct(2, c.otherKey, nil, bolt3.ClaimWindow)}
+	c.refuses(timeout, "sequence locks")
+	c.Mine(1)
+	c.refuses(map[string]*wire.MsgTx{"a timeout by the payee": c.direct(2, c.ownerKey, nil, bolt3.ClaimWindow)}, invalid)
+	c.mines(timeout)
+}
+
+// bondedSum is just within half of a channel's reserve.
+const bondedSum = capacity/200 - 100
+
 // spliceIn gives the phone's channel that many candidates. The last is in the mempool, and its outpoint is returned.
 func (b *btcd) spliceIn(id string, candidates int) (funding string) {
 	phone := b.phones[0]
@@ -110,22 +136,24 @@ func TestBtcdForceCloseOnEachCandidateAcrossARestart(t *testing.T) {
 			toPhone, toHub := b.hold(b.hub, phone, 50_000), b.hold(phone, b.hub, 100_000)
 			b.hold(b.hub, phone, 70_000)
 			b.hold(phone, b.hub, 130_000)
+			bonded := b.hold(phone, b.hub, bondedSum)
 			funding := b.spliceIn(id, candidates)
 			b.disconnect(phone, id)
 			phone.Text("invoice", "settle", toPhone)
 			b.hub.Text("invoice", "settle", toHub)
+			b.hub.Text("invoice", "settle", bonded)
 			height, pooled := b.Height(), len(b.Mempool())
 
 			b.hub.Text("close", id, "--force")
 			b.Until("the commitment is published", func() bool { return len(b.Mempool()) > pooled })
 			b.Mine(1, b.hub, phone)
 			restart(b.hub, phone)
-			b.Until("both preimages are published", func() bool {
+			b.Until("the preimages are published", func() bool {
 				kinds := spends(b.unmined())
-				return slices.Contains(kinds, "HTLC-success") && slices.Contains(kinds, "HTLC by preimage")
+				return slices.Contains(kinds, "HTLC-success") && slices.Contains(kinds, "HTLC by preimage") && slices.Contains(kinds, "bonded claim")
 			})
 			b.awaitClosed(id, phone, b.hub)
-			b.requireFixedSpends(height, funding, "to_local", "to_remote", "HTLC-success", "HTLC-timeout", "HTLC by preimage", "HTLC by expiry")
+			b.requireFixedSpends(height, funding, "to_local", "to_remote", "HTLC-success", "HTLC-timeout", "HTLC by preimage", "HTLC by expiry", "bonded claim")
 		})
 	}
 }
@@ -153,12 +181,14 @@ func TestBtcdPenaltyOnEachCandidateByARestoredHub(t *testing.T) {
 			phone := b.phones[0]
 			id := channelsOf(phone)[0].ChannelId
 			toPhone, toHub := b.hold(b.hub, phone, 50_000), b.hold(phone, b.hub, 100_000)
+			bonded := b.hold(b.hub, phone, bondedSum)
 			funding := b.spliceIn(id, candidates)
 			restorePhone := b.backUp(phone)
 			b.connect(phone)
 			phone.Text("invoice", "settle", toPhone)
 			b.hub.Text("invoice", "settle", toHub)
-			b.Until("both payments have ended", func() bool { return b.hub.Channel(id).Htlcs == 0 && phone.Channel(id).Htlcs == 0 })
+			phone.Text("invoice", "settle", bonded)
+			b.Until("the payments have ended", func() bool { return b.hub.Channel(id).Htlcs == 0 && phone.Channel(id).Htlcs == 0 })
 			restoreHub := b.backUp(b.hub)
 			b.connect(phone)
 			b.hold(phone, b.hub, 30_000) // which the hub's backup lacks
@@ -174,6 +204,7 @@ func TestBtcdPenaltyOnEachCandidateByARestoredHub(t *testing.T) {
 			restoreHub()
 			b.awaitClosed(id, b.hub)
 			b.requireFixedSpends(height, funding, "penalty of to_local", "penalty of an HTLC", "to_remote")
+			require.Len(t, slices.DeleteFunc(b.minedSince(height), func(tx *wire.MsgTx) bool { return spendKind(tx.TxIn[0].Witness) != "penalty of an HTLC" }), 3)
 		})
 	}
 }

@@ -42,8 +42,10 @@ type channel struct {
 
 // funding is an output that a channel's commitments spend.
 type funding struct {
-	at     wire.OutPoint
-	parent *funding
+	// mostBonded is the largest sum of bonded HTLCs that each side has offered in one commitment.
+	mostBonded [2]ln.Msat
+	at         wire.OutPoint
+	parent     *funding
 	// balances are what the sides would own if no payment had ever been made.
 	balances [2]ln.Msat
 	dead     bool

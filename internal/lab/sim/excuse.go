@@ -152,7 +152,7 @@ func (l leg) canEnforce(height int32) bool {
 // canClaim reports whether the payee could pay for a claim in a block, on one end's commitment, with half of the HTLC.
 func (l leg) canClaim(height int32, owner *end) bool {
 	n := l.payee().node
-	if n.coinless && owner == l.payee() && l.prepaid < n.priceAt(height).Fee(successWeight) {
+	if n.coinless && owner == l.payee() && !l.bonded && l.prepaid < n.priceAt(height).Fee(successWeight) {
 		return false
 	}
 	return n.priceAt(height).Fee(claimWeight) <= l.amount.Sat()/2
@@ -166,7 +166,7 @@ func (l leg) firstBid(height int32) ln.FeeRate {
 	if n.anchorReserve > 0 {
 		return estimate
 	}
-	if l.owner == l.payee() {
+	if l.owner == l.payee() && !l.bonded {
 		most = min(most, l.prepaid)
 	}
 	return max(estimate, min(2*estimate, ln.FeeRate(1000*int64(most)/int64(claimWeight))))

@@ -37,7 +37,7 @@ func TestSeedsKeepThePromises(t *testing.T) {
 	want := []string{"locks", "aborts", "crashes", "reorgs", "payments made", "payments refused in a pause", "cooperative closes"}
 	if seeds >= 200 {
 		want = append(want, "dead candidates", "penalties", "forced closes", "lies", "double spends", "replaced candidates mined",
-			"third or later candidates", "writes lost in crashes", "snapshots copied", "moves to fixed keys",
+			"third or later candidates", "writes lost in crashes", "snapshots copied", "moves to fixed keys", "rises of a bonded sum",
 			"hub disks rolled back", "hub disks wiped", "peer disks rolled back", "peer disks wiped",
 			"phones woken", "closes for a deadline", "payments left to the miners", "machines long dead",
 			"chain servers stalled", "chain servers syncing", "chain servers lagging", "channels drained", "members asleep at a settlement")

@@ -136,7 +136,9 @@ func (e *end) checkCommitment(c *op.Commitment) {
 		}
 		return
 	}
-	want, own := e.outputs(content.sheet(f.balances, e.proposal.FeeRate), e.side)
+	money := content.sheet(f.balances, e.proposal.FeeRate)
+	e.checkBonded(f, money)
+	want, own := e.outputs(money, e.side)
 	var got []ln.Sat
 	for _, out := range c.Tx.TxOut {
 		got = append(got, ln.Sat(out.Value))

@@ -20,6 +20,7 @@ type update struct {
 	rate   ln.FeeRate
 	// prepaid is the fee of the claim that an HTLC's receiver can make with no coin.
 	prepaid ln.Sat
+	bonded  bool
 }
 
 // content is the updates that a commitment holds, by the side that proposed them.
@@ -96,7 +97,7 @@ func (k *link) transcribe(e *end, message lnwire.Message) {
 	switch m := message.(type) {
 	case *lnwire.UpdateAddHTLC:
 		u.id, u.amount, u.hash, u.expiry = m.HTLC, m.Amount, m.Hash, int32(m.Expiry)
-		u.prepaid = ln.Sat(m.Fees.Success)
+		u.prepaid, u.bonded = ln.Sat(m.Fees.Success), m.Bonded
 		e.offered[u.hash] = u
 		e.noteFirstPayment(m)
 		e.noteOtherChannel(m)

@@ -1,0 +1,21 @@
+package sim
+
+import "harborlane.example/spliced/internal/ln"
+
+// checkBonded takes each commitment that a sound end has stored on a funding. Whichever of its own the peer publishes
+// there, and however many bonded HTLCs it wins, it must forfeit twice as much.
+func (e *end) checkBonded(f *funding, s sheet) {
+	var sum ln.Msat
+	for _, u := range s.open[e.side] {
+		if u.bonded {
+			sum += u.amount
+		}
+	}
+	if sum > f.mostBonded[e.side] {
+		e.count("rises of a bonded sum")
+		f.mostBonded[e.side] = sum
+	}
+	if most, owns := f.mostBonded[e.side], s.balances[1-e.side]; 2*most > owns && e.sound() {
+		e.fail("%v has bonded %d msat on %v, where its peer owns only %d", e, most, f.at, owns)
+	}
+}
