@@ -73,8 +73,8 @@ func TestThePenaltysSecretIsNotTakenForAPreimage(t *testing.T) {
 
 // movedAndLost has bob offer an amount and close, after a move to fixed keys. It returns his snapshot from before both.
 func movedAndLost(w *world, amount ln.Sat) (stale *Snapshot, offer *payment) {
-	stale = w.bob.latest()
 	w.cutover = bolt3.CutoverAt(2)
+	stale = w.bob.latest()
 	w.advance()
 	offer = w.bob.offer(amount, 10)
 	return stale, offer

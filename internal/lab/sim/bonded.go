@@ -15,7 +15,8 @@ func (e *end) checkBonded(f *funding, s sheet) {
 		e.count("rises of a bonded sum")
 		f.mostBonded[e.side] = sum
 	}
-	if most, owns := f.mostBonded[e.side], s.balances[1-e.side]; 2*most > owns && e.sound() {
-		e.fail("%v has bonded %d msat on %v, where its peer owns only %d", e, most, f.at, owns)
+	most, owns, reserve := f.mostBonded[e.side], s.balances[1-e.side], e.proposal.Reserve.Msat()
+	if most > 0 && (2*most > reserve || owns < reserve) && e.sound() {
+		e.fail("%v has bonded %d msat on %v, where its peer owns %d and has a reserve of %d", e, most, f.at, owns, reserve)
 	}
 }

@@ -84,6 +84,8 @@ type end struct {
 	// old holds those commitments to cheat with, and revokedTx is the one that it has used.
 	old       []*wire.MsgTx
 	revokedTx *wire.MsgTx
+	// forgotClose says that it lost its disk after its own commitment was mined.
+	forgotClose bool
 	// ordered says that its own operator has told it to force-close.
 	ordered bool
 	// held has the fundings on which it has ever stored a commitment, and owed those on which it must.

@@ -29,6 +29,8 @@ type corner struct {
 	absences bool
 	// public has the hub and half of its peers name each other as routing peers.
 	public bool
+	// lostCloses has peers force-close and then lose their disks.
+	lostCloses bool
 	// thieves, if there are any, stage a theft in place of the storm.
 	thieves thieves
 	// network has payments to a far node take the place of the whole run.
@@ -59,6 +61,7 @@ var corners = []corner{
 
 // namedCorners are run only by name. To draw them too would change the seeds of AnyCorner that tests have pinned.
 var namedCorners = []corner{
+	{name: "lost-closes", lostCloses: true, often: []string{"disconnect"}},
 	{name: "public-channels", public: true, often: []string{"opens", "splices", "crash", "disconnect", "clock-jump"}},
 	{name: "stale-deadlines", long: true, absent: true, often: []string{"hub-rollback", "hub-rollback", "hub-rollback", "hub-rollback"}},
 }

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"cmp"
+	"math"
 	"time"
 
 	"harborlane.example/spliced/internal/bolt3"
@@ -12,7 +14,12 @@ import (
 // their open channels move amid faults, and their old disks are from before the move.
 func (n *node) offersFixedKeysFrom() time.Duration {
 	id := n.ring.NodeID()
-	if n == n.hub || id[2]%2 == 0 {
+	switch {
+	case n == n.hub:
+		return 0
+	case n.corner.lostCloses:
+		return cmp.Or(n.upgradedAt, math.MaxInt64)
+	case id[2]%2 == 0:
 		return 0
 	}
 	return stormLength * time.Duration(id[3]) / 256

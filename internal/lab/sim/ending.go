@@ -66,6 +66,9 @@ func (w *world) end() {
 	w.await(10*time.Minute, "every channel must close", w.unclosed)
 	w.await(time.Minute, "every payment must end with its channel", func() string { return w.unanswered(func(*request) bool { return false }) })
 	w.await(time.Minute, "a seed alone must find its balance", w.unrecovered)
+	if w.corner.lostCloses {
+		w.awaitLostCloses()
+	}
 	w.await(time.Minute, "every wallet must come to rest", w.restlessWallet)
 	for _, p := range w.payments {
 		if p.tries > 0 {

@@ -74,6 +74,8 @@ type node struct {
 	// halted says that it is stale and awaits the operator's order, and backedUp that the hub has had its one full backup.
 	halted, backedUp bool
 	staleSince       int32
+	// upgradedAt is when a corner has given it fixed keys.
+	upgradedAt time.Duration
 	// gone keeps it down until the run is nearly over.
 	gone, wasGone bool
 	// pocket is set while a phone is put away, and offline is until when it cannot reach the hub.

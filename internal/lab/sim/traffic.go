@@ -147,6 +147,9 @@ func (w *world) storm() {
 	if w.corner.absences {
 		w.repeatedly(1500*ms, w.stayAway)
 	}
+	if w.corner.lostCloses {
+		w.loseCloses()
+	}
 	if w.corner.newcomers {
 		w.repeatedly(4*time.Second, w.welcome)
 		w.repeatedly(2*time.Second, w.buyInbound)
