@@ -52,6 +52,8 @@ Only one direction of a revoked commitment can now be taken, so that direction g
 | The searches try the third script | `TestACheatThatWinsEveryBondedHTLCStillLosesMore`. None of 40 seeds failed |
 | A direct claim can be the commitment owner's | `TestARestoredHubCollectsAYoungerForwardThatItsPayeeClaimsAsBonded` |
 | A stale payee needs the terms, but no signature | `TestARestoredNodeSpendsABondedHTLCThatItsDiskLacks` |
+| Bonded HTLCs count toward the bond | `TestBondedHTLCsCountTowardTheirPayeesBondUpToHalfItsReserve` |
+| Their penalty has a deadline | `TestThePenaltyOnABondedHTLCOutbidsALowEstimate` |
 
 A penalty can now be half a reserve smaller. The limits that count on a cheat's balance allow for that, so a channel that has had a bloated commitment takes up to 50,000 sat less at once in a fee spike.
 

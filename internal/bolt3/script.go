@@ -40,7 +40,7 @@ func (s script) number(n uint32) script {
 const (
 	// secretCheckSize is what FixedKeys adds to an HTLC's script.
 	secretCheckSize = 24
-	// MaxScript is the length of the longest witness script, that of a received HTLC with a window and FixedKeys.
+	// MaxScript has room for the longest witness script, that of a received HTLC with a window and FixedKeys.
 	MaxScript = 150 + secretCheckSize
 )
 

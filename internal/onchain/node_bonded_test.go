@@ -183,3 +183,18 @@ func TestARestoredNodeSpendsABondedHTLCThatItsDiskLacks(t *testing.T) {
 		require.Equal(t, "payee", w.takerOf(commitment))
 	})
 }
+
+func TestThePenaltyOnABondedHTLCOutbidsALowEstimate(t *testing.T) {
+	t.Parallel()
+	w := newTown(t)
+	p := w.holdBonded()
+	revoked := w.payee.Commitments()[0].Tx
+	p.Settle()
+	p.Succeeds()
+	w.payee.Stop()
+	w.hub.SetFeeRate(ln.SatPerVByte(2))
+	w.Chain.SetFeeRate(ln.SatPerVByte(15))
+	require.NoError(t, w.Chain.Force(revoked))
+	w.Mine(8)
+	require.Equal(t, "hub", w.takerOf(revoked))
+}
