@@ -38,6 +38,11 @@ func summarise(w io.Writer, r *audit.Result) {
 		slowest := slices.MaxFunc(r.Broadcasts, func(a, b audit.Broadcast) int { return cmp.Compare(a.Took, b.Took) })
 		fmt.Fprintf(w, "  broadcast  %v after the first order, and %v at the most\n", r.Broadcasts[0].Took, slowest.Took)
 	}
+	if o := r.Outside; o.Channels > 0 {
+		fmt.Fprintf(w, "outside      %.1f of those a second, over %d public channels; %.4f%% of the undisturbed succeeded; clear p50 %v, p99 %v\n",
+			o.PaymentsPerS, o.Channels, 100*o.SettledShare, o.P50[audit.Clear], o.P99[audit.Clear])
+		fmt.Fprintf(w, "  in all     %d sent in %d parts, for %d msat of routing fees; %d received; %d held by their payees\n", o.Sent, o.Parts, o.RoutingFees, o.Received, o.Held)
+	}
 	if n := r.Newcomers; n.Paid > 0 {
 		fmt.Fprintf(w, "new users    %d paid within %.1f s, by %d fundings; each in p50 %v, p99 %v; %d retries\n", n.Paid, n.Took, n.Fundings, n.P50, n.P99, n.Retries)
 	}

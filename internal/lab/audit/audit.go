@@ -47,6 +47,8 @@ type auditor struct {
 	overload   overload
 	// firstPayments is what the merchants paid to new users.
 	firstPayments ln.Msat
+	// remotes has one for each public channel.
+	remotes []remote
 
 	mu       sync.Mutex
 	breaches []*breach
@@ -135,6 +137,7 @@ func (a *auditor) fail(format string, args ...any) {
 
 func (a *auditor) sort() {
 	a.channels = make([]channel, len(a.plan.Channels))
+	a.remotes = make([]remote, a.plan.PublicChannels)
 	a.byID, a.fundings = map[ln.ChannelID]*channel{}, map[wire.OutPoint]bool{}
 	for i, opened := range a.run.Channels {
 		a.channels[i] = channel{number: i, Channel: a.plan.Channels[i], opened: opened}

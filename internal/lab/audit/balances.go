@@ -60,6 +60,7 @@ func (a *auditor) balanceBooks() {
 	for _, c := range a.run.Onboarding.Channels {
 		b.hub -= a.ledger.unspent(c.Funding)
 	}
+	a.checkRoutingPeers(b)
 	gain := -a.firstPayments
 	splicing := map[int]bool{}
 	for i := range a.channels {

@@ -36,13 +36,26 @@ const (
 	besideBacklog = 5 * time.Second
 )
 
-// tally adds up the payments.
+// tallies adds up the payments.
+type tallies struct {
+	inside, outside *tally
+	besideBacklogs  []histogram
+	lags            histogram
+	dust            int
+}
+
+// tally adds up the payments inside the hub, or the others.
 type tally struct {
-	latencies              map[Class]*histogram
-	besideBacklogs         []histogram
-	lags                   histogram
-	undisturbed, succeeded int
-	dust                   int
+	latencies                              map[Class]*histogram
+	undisturbed, succeeded, measured, held int
+}
+
+func newTally() *tally {
+	t := &tally{latencies: map[Class]*histogram{}}
+	for _, class := range Classes {
+		t.latencies[class] = new(histogram)
+	}
+	return t
 }
 
 func (a *auditor) judgePayments(pages iter.Seq[record.Page]) {
@@ -51,10 +64,7 @@ func (a *auditor) judgePayments(pages iter.Seq[record.Page]) {
 			a.channels[n].backlogs = append(a.channels[n].backlogs, span{Start: b.At, End: b.At + backlogFor})
 		}
 	}
-	t := &tally{latencies: map[Class]*histogram{}, besideBacklogs: make([]histogram, len(a.plan.Backlogs))}
-	for _, class := range Classes {
-		t.latencies[class] = new(histogram)
-	}
+	t := &tallies{inside: newTally(), outside: newTally(), besideBacklogs: make([]histogram, len(a.plan.Backlogs))}
 	seen := 0
 	for page := range pages {
 		a.judgePage(t, page, seen)
@@ -63,14 +73,14 @@ func (a *auditor) judgePayments(pages iter.Seq[record.Page]) {
 	if seen != a.plan.Count {
 		a.fail("The audit saw %d of the %d payments", seen, a.plan.Count)
 	}
-	a.judgeTally(t)
+	a.judgeTallies(t)
 	a.reportBystanders()
 	a.reportOverload()
 	a.reportWindows()
 }
 
 // judgePage takes the payments from number first on.
-func (a *auditor) judgePage(t *tally, page record.Page, first int) {
+func (a *auditor) judgePage(t *tallies, page record.Page, first int) {
 	belongs := func(n int) bool {
 		if n < first || n >= first+len(page.Scheduled) {
 			a.fail("Payment %d has a record where the schedule has none", n)
@@ -107,7 +117,7 @@ func (a *auditor) judgePage(t *tally, page record.Page, first int) {
 func (a *auditor) checkOutcome(pay *workload.Payment, sent *record.Sent, got record.Received) (answered bool) {
 	n, last := pay.Number, sent.Attempts[len(sent.Attempts)-1]
 	paid, amount := last.Code == "", pay.Amount.Msat()
-	fee := a.run.Policy.Fee(amount)
+	cost, fee := a.fees(pay)
 	rejected := last.Code == op.Rejected && pay.Reject && got.Stored == op.InvoiceCancelled
 	switch {
 	case last.Code == record.Undecided || sent.Stored == op.PaymentPending || got.Stored == op.InvoiceHeld,
@@ -125,8 +135,8 @@ func (a *auditor) checkOutcome(pay *workload.Payment, sent *record.Sent, got rec
 		a.fail("Payment %d succeeded without its proof of payment", n)
 	case paid && got.Amount != amount:
 		a.fail("Payment %d brought its payee %d msat, not %d", n, got.Amount, amount)
-	case paid && sent.Fee != fee:
-		a.fail("Payment %d cost a fee of %d msat, not %d", n, sent.Fee, fee)
+	case paid && sent.Fee != cost:
+		a.fail("Payment %d cost a fee of %d msat, not %d", n, sent.Fee, cost)
 	}
 
 	// The hub may have used another channel of the payee than the schedule's.
@@ -136,6 +146,7 @@ func (a *auditor) checkOutcome(pay *workload.Payment, sent *record.Sent, got rec
 		from.peerGain, from.hubGain = from.peerGain-amount-fee, from.hubGain+amount+fee
 		to.peerGain, to.hubGain = to.peerGain+amount, to.hubGain-amount
 		a.result.HubForwardingIncome += int64(fee)
+		a.bookOutside(pay)
 		if a.run.Unfinished != "" && last.End > a.run.Drained { // An end may have been read before it.
 			a.doubt(from, to, -amount, -fee)
 		}
@@ -218,7 +229,7 @@ func (a *auditor) waitsForPhone(pay *workload.Payment) bool {
 // names matches what differs between two refusals for one reason: ids and amounts.
 var names = regexp.MustCompile(`\w*\d\w*`)
 
-func (a *auditor) count(t *tally, pay *workload.Payment, sent *record.Sent, answered bool) {
+func (a *auditor) count(t *tallies, pay *workload.Payment, sent *record.Sent, answered bool) {
 	end := sent.Attempts[len(sent.Attempts)-1].End
 	class, start := a.classify(pay, sent.Attempts)
 	lost, caught := a.suspendedFor(pay, end)
@@ -240,10 +251,17 @@ func (a *auditor) count(t *tally, pay *workload.Payment, sent *record.Sent, answ
 	if pay.Amount < workload.DustLimitSat {
 		t.dust++
 	}
+	own := t.inside
+	if a.isOutside(pay) {
+		own = t.outside
+	}
+	if answered && pay.Hold > 0 {
+		own.held++
+	}
 	if class != Disturbed {
-		t.undisturbed++
+		own.undisturbed++
 		if succeeded {
-			t.succeeded++
+			own.succeeded++
 		}
 	}
 	if s := a.second(end); s != nil && answered && !pay.Reject {
@@ -261,9 +279,12 @@ func (a *auditor) count(t *tally, pay *workload.Payment, sent *record.Sent, answ
 		return
 	}
 	if succeeded && !pay.Reject {
-		a.result.Payments++
+		own.measured++
 	}
-	t.latencies[class].add(latency)
+	own.latencies[class].add(latency)
+	if own == t.outside {
+		return
+	}
 	a.countBystander(pay, latency)
 	for i, b := range a.plan.Backlogs {
 		if class == Clear && b.At <= pay.At && pay.At < b.At+besideBacklog {
@@ -272,39 +293,54 @@ func (a *auditor) count(t *tally, pay *workload.Payment, sent *record.Sent, answ
 	}
 }
 
-func (a *auditor) judgeTally(t *tally) {
-	r, limits := a.result, a.plan.Limits
-	judge := func(name string, latencies *histogram, limit time.Duration) {
-		if p99 := latencies.percentile(99); latencies.count >= leastJudged && p99 > Millis(limit) {
-			a.fail("The p99 latency of "+name+" is %v, over the limit of %v", p99, Millis(limit))
-		}
+func (a *auditor) judgeLatency(name string, latencies *histogram, limit time.Duration) {
+	if p99 := latencies.percentile(99); latencies.count >= leastJudged && p99 > Millis(limit) {
+		a.fail("The p99 latency of "+name+" is %v, over the limit of %v", p99, Millis(limit))
 	}
+}
+
+// judgeClasses holds the clear and the splicing payments to the given limit, and the rest to their own.
+func (a *auditor) judgeClasses(t *tally, kind string, promptly time.Duration) (counts map[Class]int, p50, p99 map[Class]Millis) {
+	counts, p50, p99 = map[Class]int{}, map[Class]Millis{}, map[Class]Millis{}
 	for _, class := range Classes {
 		latencies := t.latencies[class]
 		if latencies.count == 0 {
 			continue
 		}
-		limit := limits.SlowP99
+		limit := a.plan.Limits.SlowP99
 		switch class {
 		case Disturbed:
 			limit = workload.Forever
 		case Splicing, Clear:
-			limit = limits.P99
+			limit = promptly
 		}
-		judge(string(class)+" payments", latencies, limit)
-		r.ClassPayments[class], r.P50[class], r.P99[class] = latencies.count, latencies.percentile(50), latencies.percentile(99)
+		a.judgeLatency(string(class)+" "+kind, latencies, limit)
+		counts[class], p50[class], p99[class] = latencies.count, latencies.percentile(50), latencies.percentile(99)
 	}
-	for i := range t.besideBacklogs {
-		judge("clear payments just after a backlog", &t.besideBacklogs[i], limits.P99)
-	}
+	return counts, p50, p99
+}
 
-	r.SettledShare = 1
-	if t.undisturbed > 0 {
-		r.SettledShare = float64(t.succeeded) / float64(t.undisturbed)
+func (a *auditor) judgeShare(t *tally, kind string) float64 {
+	if t.undisturbed == 0 {
+		return 1
 	}
-	if r.SettledShare < limits.SettledShare {
-		a.fail("Only %d of %d undisturbed payments succeeded, under the share of %g", t.succeeded, t.undisturbed, limits.SettledShare)
+	share := float64(t.succeeded) / float64(t.undisturbed)
+	if share < a.plan.Limits.SettledShare {
+		a.fail("Only %d of %d undisturbed "+kind+" succeeded, under the share of %g", t.succeeded, t.undisturbed, a.plan.Limits.SettledShare)
 	}
+	return share
+}
+
+func (a *auditor) judgeTallies(t *tallies) {
+	r := a.result
+	r.ClassPayments, r.P50, r.P99 = a.judgeClasses(t.inside, "payments", a.plan.Limits.P99)
+	for i := range t.besideBacklogs {
+		a.judgeLatency("clear payments just after a backlog", &t.besideBacklogs[i], a.plan.Limits.P99)
+	}
+	r.SettledShare = a.judgeShare(t.inside, "payments")
+	a.judgeOutside(t.outside)
+
+	r.Payments = t.inside.measured + t.outside.measured
 	r.PaymentsPerS = float64(r.Payments) / (a.plan.Duration - a.plan.Warmup).Seconds()
 	r.PaymentsPerCoreS = r.PaymentsPerS / float64(r.HubCores)
 	if t.lags.count > 0 {

@@ -87,6 +87,7 @@ type Result struct {
 	Growth        Growth `json:"offline,omitzero"`
 	SlowestScrape Millis `json:"slowest_scrape_ms"`
 
+	Outside   Outside   `json:"outside,omitzero"`
 	Newcomers Onboarded `json:"newcomers,omitzero"`
 
 	Suspensions int `json:"suspensions"`

@@ -117,6 +117,10 @@ func (c *crowd) takeStock(ctx context.Context, m milestone) (s stock, err error)
 		err = c.locateHub(ctx)
 	case opening:
 		err = c.open(ctx, m.Round)
+	case routingFunded:
+		s, err = c.openRemotes(ctx)
+	case announced:
+		s, err = c.confirmRemotes(ctx)
 	case draining, closing:
 		s, err = c.survey(ctx, m.Stage)
 	case opened:

@@ -79,6 +79,9 @@ const (
 	weighing
 	funded
 	opening
+	// Only a run with routing peers has these two.
+	routingFunded
+	announced
 	membersFunded
 	opened
 	draining
@@ -108,6 +111,8 @@ type stock struct {
 	// Busy counts those that are not idle, or at the stage closing those that are not yet closed. Example describes one.
 	Busy    int
 	Example string
+	// Beyond has the channels to the remote nodes, by the numbers of their public channels.
+	Beyond map[int]record.Channel
 	// Settling counts the open settlements.
 	Settling  int
 	HubWallet *op.Wallet

@@ -13,6 +13,7 @@ import (
 	"harborlane.example/spliced/internal/lab/peers"
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/record"
+	"harborlane.example/spliced/internal/ln"
 )
 
 const idleBlockEvery = 30 * time.Second
@@ -36,8 +37,9 @@ type lead struct {
 }
 
 func newLead(b *Bench) *lead {
+	settings := config.Default(config.Hub)
 	return &lead{
-		host: newHost(b, "the lead"), run: record.Run{Policy: config.Default(config.Hub).Policy()},
+		host: newHost(b, "the lead"), run: record.Run{Policy: settings.Policy(), Trampoline: settings.TrampolinePrice(), Funds: record.Funds{Peers: map[int]ln.Sat{}}},
 		machines: make([]machineView, b.HubMachines), crowds: make([]crowdView, b.PeerHosts),
 	}
 }

@@ -56,6 +56,9 @@ func (l *lead) setUp(ctx context.Context) error {
 	if err := l.openChannels(ctx, scripts); err != nil {
 		return err
 	}
+	if err := l.joinNetwork(ctx, scripts); err != nil {
+		return err
+	}
 	if err := errors.Join(channels.Post(ctx, l.board, only, l.run.Channels), l.fundMembers(ctx, scripts)); err != nil {
 		return err
 	}
@@ -64,7 +67,7 @@ func (l *lead) setUp(ctx context.Context) error {
 	return err
 }
 
-// openChannels runs the pipeline of turns. It notes the address of each peer that splices in.
+// openChannels runs the pipeline of turns. It notes the address of each peer that needs a coin.
 func (l *lead) openChannels(ctx context.Context, scripts map[int][]byte) error {
 	l.say("opening %d channels in %s", len(l.Plan.Channels), count(l.turns(), "turn"))
 	var began time.Time
@@ -176,13 +179,13 @@ func (l *lead) fundHub(ctx context.Context) error {
 		outputs = append(outputs, wire.NewTxOut(int64(coin), hub.Script))
 		l.run.Funds.Hub += coin
 	}
-	return l.fund(ctx, outputs, funded)
+	_, err = l.fund(ctx, outputs, funded)
+	return err
 }
 
 // fundMembers gives each splice-in its coin.
 func (l *lead) fundMembers(ctx context.Context, scripts map[int][]byte) error {
 	var outputs []*wire.TxOut
-	l.run.Funds.Peers = map[int]ln.Sat{}
 	for _, w := range l.Plan.Waves {
 		for _, m := range w.Members {
 			if peer := l.Plan.Channels[m.Channel].Peer; m.Amount > 0 {
@@ -192,15 +195,15 @@ func (l *lead) fundMembers(ctx context.Context, scripts map[int][]byte) error {
 			}
 		}
 	}
-	return l.fund(ctx, outputs, membersFunded)
+	_, err := l.fund(ctx, outputs, membersFunded)
+	return err
 }
 
-func (l *lead) fund(ctx context.Context, outputs []*wire.TxOut, then stage) error {
+func (l *lead) fund(ctx context.Context, outputs []*wire.TxOut, then stage) (stock, error) {
 	if _, err := miner.Fund.Call(ctx, l.chain, outputs); err != nil {
-		return err
+		return stock{}, err
 	}
-	_, err := l.bury(ctx, then)
-	return err
+	return l.bury(ctx, then)
 }
 
 // listChannels matches the ends of a turn's peers with the hub's aliases, which are in the schedule's order.

@@ -117,6 +117,8 @@ func (o *operator) takeStock(ctx context.Context, m milestone) (s stock, err err
 		err = o.introduce(ctx)
 	case opening:
 		s.Fundings, err = o.open(ctx, m.Round-toHub)
+	case announced:
+		err = o.awaitGraph(ctx)
 	case draining:
 		s, err = o.survey(ctx)
 	case drained:

@@ -167,6 +167,8 @@ func (o Options) spread(w *workload.Workload) (layout, error) {
 		return l, errors.New("hub-machines: a workload with a one-machine fault needs at least 3")
 	case ceilDiv(l.online, min(l.HubMachines, l.HubShards)) > maxConnections:
 		return l, fmt.Errorf("hub-machines: %d peers need at least %d, with a shard each, to stay within the limit on descriptors", l.online, ceilDiv(l.online, maxConnections))
+	case l.inTurns() && w.HasOutside():
+		return l, errors.New("routing_peers: a run whose peers come in turns can have none")
 	case o.PeerProcesses > 0 && ceilDiv(sharing, o.PeerProcesses/l.PeerHosts) > maxConnections:
 		return l, fmt.Errorf("peer-processes: %d peers need at least %d to stay within the limit on descriptors", l.online, l.PeerHosts*ceilDiv(sharing, maxConnections))
 	}

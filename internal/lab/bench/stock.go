@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 
@@ -15,6 +16,14 @@ func (s *stock) add(o stock) {
 	s.Busy, s.Example, s.Settling = s.Busy+o.Busy, cmp.Or(s.Example, o.Example), s.Settling+o.Settling
 	s.HubWallet, s.Wallets, s.Doubt = cmp.Or(s.HubWallet, o.HubWallet), append(s.Wallets, o.Wallets...), max(s.Doubt, o.Doubt)
 	s.Onboarding, s.Fundings, s.Balance = cmp.Or(s.Onboarding, o.Onboarding), append(s.Fundings, o.Fundings...), max(s.Balance, o.Balance)
+	s.addBeyond(o.Beyond)
+}
+
+func (s *stock) addBeyond(channels map[int]record.Channel) {
+	if s.Beyond == nil {
+		s.Beyond = map[int]record.Channel{}
+	}
+	maps.Copy(s.Beyond, channels)
 }
 
 // notIdle takes stock of the ends that have something under way.
@@ -57,7 +66,7 @@ func pickToClose(plan *workload.Schedule, n int) []int {
 			}
 		}
 	}
-	all := rand.New(rand.NewPCG(uint64(plan.Seed), 0)).Perm(len(plan.Channels))
+	all := rand.New(rand.NewPCG(uint64(plan.Seed), 0)).Perm(plan.PrivateChannels())
 	slices.SortStableFunc(all, func(x, y int) int { return rank[y] - rank[x] })
 	return all[:min(n, len(all))]
 }

@@ -38,11 +38,11 @@ func TestWorkloads(t *testing.T) {
 	t.Parallel()
 	for name, file := range ownWorkloads(t) {
 		t.Run(name, func(t *testing.T) {
-			if name != "quick.toml" && name != "pocketed.toml" && !*everyWorkload {
+			if !slices.Contains([]string{"quick.toml", "pocketed.toml", "outside.toml"}, name) && !*everyWorkload {
 				t.Skip("needs -all")
 			}
 			takeTurn(t)
-			b, err := newBench(t, file, Options{Shape: Shape{HubCores: runtime.NumCPU(), HubShards: 6, PeerProcesses: 2, Close: 8}})
+			b, err := newBench(t, file, Options{Shape: Shape{HubCores: runtime.NumCPU(), HubShards: 6, PeerProcesses: 2, Close: 8}, Keep: name == "outside.toml"})
 			require.NoError(t, err)
 			result := b.Run(t.Context())
 			require.Empty(t, result.Failures)
@@ -57,6 +57,8 @@ func TestWorkloads(t *testing.T) {
 				require.Zero(t, result.Overrides)
 			case "pocketed.toml":
 				checkPocketed(t, b, result)
+			case "outside.toml":
+				checkOutside(t, b, result)
 			case "newcomers.toml":
 				require.Equal(t, 80, result.Newcomers.Paid)
 			}

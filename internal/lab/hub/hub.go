@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"os"
 	"runtime"
@@ -28,6 +29,7 @@ import (
 	"harborlane.example/spliced/internal/lab/wan"
 	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/network/graph"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/sys/gctuner"
 )
@@ -113,6 +115,8 @@ const (
 	Behind proc.Method[proc.None, Arrears] = "behind"
 	// ShardsHeight answers with the last block that every shard has read.
 	ShardsHeight proc.Method[proc.None, int32] = "shards' height"
+	// PublicChannels counts those in the machine's graph that both ends have given a policy.
+	PublicChannels proc.Method[proc.None, int] = "public channels"
 	// Override is the operator's order to go on without the machines that do not answer.
 	Override proc.Method[proc.None, int] = "override"
 	// Snapshots reads the hub's ends of some channels.
@@ -170,6 +174,7 @@ func Register(s *proc.Server) {
 		Ready.Handle(s, func(ctx context.Context, _ proc.None) (ln.NodeID, error) { return n.ID(), n.Ready(ctx) })
 		Behind.Handle(s, func(context.Context, proc.None) (Arrears, error) { return behind(host), nil })
 		ShardsHeight.Handle(s, func(ctx context.Context, _ proc.None) (int32, error) { return n.ShardsHeight(ctx) })
+		PublicChannels.Handle(s, func(context.Context, proc.None) (int, error) { return publicChannels(n) })
 		Override.Handle(s, func(context.Context, proc.None) (int, error) { return n.OverrideRestart(), nil })
 		NewAddress.Handle(s, n.NewAddress)
 		GetWallet.Handle(s, n.GetWallet)
@@ -304,4 +309,13 @@ func (m *machine) start(ctx context.Context) (*daemon.Daemon, error) {
 		os.Exit(1)
 	}()
 	return d, nil
+}
+
+func publicChannels(n *node.Node) (int, error) {
+	g, err := n.Graph()
+	if err != nil {
+		return 0, err
+	}
+	lacksPolicy := func(c graph.Channel) bool { return slices.Contains(c.Updates[:], nil) }
+	return len(slices.DeleteFunc(g.Channels(0, nil, math.MaxInt), lacksPolicy)), nil
 }

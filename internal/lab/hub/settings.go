@@ -57,8 +57,11 @@ func (c Config) secrets() config.Secrets {
 	return config.Secrets{Seed: record.Derive(c.Seed, "hub", 0), Token: hex.EncodeToString(token[:])}
 }
 
-// NameMerchants names the merchants of a workload that gives them a risk_sat.
-func (c *Config) NameMerchants(w *workload.Workload, scale float64) {
+// NamePeers names a workload's routing peers, and its merchants if it gives them a risk_sat.
+func (c *Config) NamePeers(w *workload.Workload, scale float64) {
+	for n, end := w.RoutingPeerNumbers(scale); n < end; n++ {
+		c.Named = append(c.Named, config.NamedPeer{ID: record.NodeID(w.Seed, "peer", n).String(), RiskSat: w.RoutingPeers.RiskSat, Routing: true})
+	}
 	for n, end := w.MerchantNumbers(scale); n < end && w.Merchants.RiskSat > 0; n++ {
 		c.Named = append(c.Named, config.NamedPeer{ID: record.NodeID(w.Seed, "peer", n).String(), RiskSat: w.Merchants.RiskSat})
 	}

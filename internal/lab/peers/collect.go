@@ -90,6 +90,12 @@ func (p *peer) report(ctx context.Context) (own record.Clients, err error) {
 			}
 		}
 	}
+	if p.router != nil {
+		own.Remotes, err = p.readRemotes(ctx)
+		if err != nil {
+			return own, err
+		}
+	}
 	wallet, err := p.node().GetWallet(ctx, &op.GetWallet{})
 	if err == nil {
 		own.Wallets = []record.Wallet{{Peer: p.number, Wallet: *wallet}}

@@ -67,10 +67,10 @@ func (p *process) pace(lead, every time.Duration, wanted func(*workload.Payment)
 // itself, and so can add tasks without spawn's lock.
 func (p *process) announcePayments() {
 	p.pace(InvoiceLead, announceEvery, func(*workload.Payment) bool { return true }, func(pay *workload.Payment) {
-		if payer := p.owners[int(pay.From)]; payer != nil {
+		if payer := p.party(pay.From); payer != nil {
 			payer.setDue(pay, true)
 		}
-		if payee := p.owners[int(pay.To)]; payee != nil {
+		if payee := p.party(pay.To); payee != nil {
 			payee.setDue(pay, true)
 			p.tasks.Go(func() { payee.addInvoice(pay) })
 		}
@@ -80,7 +80,7 @@ func (p *process) announcePayments() {
 // startPayments starts each payment at its time, whatever is still unfinished.
 func (p *process) startPayments() {
 	p.pace(0, startEvery, func(pay *workload.Payment) bool { return p.owners[int(pay.From)] != nil }, func(pay *workload.Payment) {
-		p.tasks.Go(func() { p.owners[int(pay.From)].pay(pay) })
+		p.tasks.Go(func() { p.party(pay.From).pay(pay) })
 	})
 }
 
@@ -102,16 +102,33 @@ func (p *peer) setDue(pay *workload.Payment, due bool) {
 	}
 }
 
-func (p *peer) pay(pay *workload.Payment) {
-	p.powerUp()
-	to := p.channel(int(pay.To))
+// request returns what the payer would make of the payee's invoice.
+func (p *process) request(pay *workload.Payment) *op.Pay {
+	from, to := p.channel(int(pay.From)), p.channel(int(pay.To))
 	request := &op.Pay{
 		Key: strconv.Itoa(pay.Number), Payee: to.Peer, Amount: pay.Amount.Msat(),
 		Hash: record.Preimage(p.plan.Seed, pay.Number).Hash(), Secret: record.Derive(p.plan.Seed, "secret", pay.Number),
 		Hints: [][]ln.Hop{{to.Hint}}, ShortOnion: !p.fullOnions, LocalOnion: !p.fullOnions, FeeLimit: to.Hint.Policy.Fee(pay.Amount.Msat()),
-		Channel:    p.channel(int(pay.From)).PeerAlias,
+		Channel:    from.PeerAlias,
 		FinalDelta: uint32((p.plan.Duration+p.plan.Limits.Converge-pay.At)/p.plan.Chain.BlockEvery) + spareBlocks,
 	}
+	switch {
+	case to.Beyond != nil:
+		// The hint starts at no peer of the payer's, which therefore has the hub find a route.
+		request.Payee, request.Hints, request.FeeLimit = to.Beyond.Peer, [][]ln.Hop{{to.Beyond.Hint}}, 0
+		request.ShortOnion, request.LocalOnion, request.MultiPart = false, false, true
+	case from.Beyond != nil:
+		// A remote node keeps no graph, so it is given the hop to the hub as well.
+		toHub := ln.Hop{Node: from.Peer, Channel: from.PeerAlias, Policy: record.RoutingPolicy}
+		request.Channel, request.Hints, request.FeeLimit = from.Beyond.PeerAlias, [][]ln.Hop{{toHub, to.Hint}}, 0
+		request.ShortOnion, request.LocalOnion = false, false
+	}
+	return request
+}
+
+func (p *peer) pay(pay *workload.Payment) {
+	p.powerUp()
+	request := p.request(pay)
 	sent := record.Sent{Number: pay.Number, Attempts: make([]record.Call, 0, 1)}
 	outcome, lostBefore := &p.unpaid, p.freezer.lostSoFar()
 	// deadline waits for the phone to run, and allows for the time that it did not.

@@ -24,7 +24,7 @@ const (
 	maxErrors = 100
 )
 
-// peer is a phone or a merchant, and its user.
+// peer is a phone, a merchant, a routing peer or a remote node, and its user.
 type peer struct {
 	*process
 	*workload.Peer
@@ -39,6 +39,8 @@ type peer struct {
 	members []*member
 	poked   bell.Bell
 	freezer freezer
+	// router is nil unless it is a routing peer.
+	router *router
 
 	mu sync.Mutex
 	// due holds the unfinished payments to and from the peer, from a little before their time.

@@ -53,6 +53,11 @@ func (p *peer) boot() error {
 	if p.Suspends() {
 		p.freezer.fit(&c)
 	}
+	if p.router != nil {
+		if err := p.fitRouting(&c); err != nil {
+			return err
+		}
+	}
 	n, err := node.Start(c)
 	if err == nil {
 		p.running.Store(&instance{n, blocks})

@@ -1,9 +1,10 @@
-// Package peers is the process that runs phones and merchants. Each is a whole node with its own
+// Package peers is the process that runs phones, merchants and the nodes outside the hub. Each is a whole node with its own
 // keys, state and connection. Those of one process share a log and a chain client.
 package peers
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
 	"os"
@@ -53,7 +54,7 @@ type Config struct {
 // Identity is how the hub and the faucet reach a peer.
 type Identity struct {
 	ID ln.NodeID
-	// Script is an address of its wallet, if it splices in.
+	// Script is an address of its wallet, if it splices in or is a routing peer.
 	Script []byte
 }
 
@@ -119,6 +120,10 @@ const (
 	Introduce proc.Method[workload.Turn, map[int]Identity] = "introduce"
 	// Confirm waits until their channels can be used, and answers with those.
 	Confirm proc.Method[workload.Turn, []record.Channel] = "confirm"
+	// OpenRemotes has each routing peer open channels to its remote nodes, and answers with the funding transactions.
+	OpenRemotes proc.Method[proc.None, []chainhash.Hash] = "open remotes"
+	// ConfirmRemotes waits until those can be used, and answers with each under the number of its public channel.
+	ConfirmRemotes proc.Method[proc.None, map[int]record.Channel] = "confirm remotes"
 	// Synced waits until the wallet of every running node has seen the given height.
 	Synced proc.Method[int32, proc.None] = "synced"
 	// ListChannels answers with the channels of every running node.
@@ -168,6 +173,8 @@ type process struct {
 	payments string
 	// peers is by their numbers, and owners by those of their channels.
 	peers, owners map[int]*peer
+	// remotes has the node beyond each public channel, by that channel's number.
+	remotes map[int]*peer
 	// members has the peers that are in a wave.
 	members   []*peer
 	newcomers []*newcomer
@@ -198,7 +205,7 @@ type process struct {
 
 // Register sets up the process.
 func Register(s *proc.Server) {
-	p := &process{peers: map[int]*peer{}, owners: map[int]*peer{}, pocketed: map[ln.NodeID]*peer{},
+	p := &process{peers: map[int]*peer{}, owners: map[int]*peer{}, remotes: map[int]*peer{}, pocketed: map[ln.NodeID]*peer{},
 		pages: map[int]*record.Packed{}, watcher: record.Watcher{Machine: record.AtPeer}}
 	p.log.Drafts = map[chainhash.Hash][]wire.OutPoint{}
 	p.ctx, p.stop = context.WithCancel(context.Background())
@@ -207,6 +214,8 @@ func Register(s *proc.Server) {
 	Boot.Handle(s, p.bootTurn)
 	Introduce.Handle(s, p.introduce)
 	Confirm.Handle(s, p.confirm)
+	OpenRemotes.Handle(s, p.openRemotes)
+	ConfirmRemotes.Handle(s, p.confirmRemotes)
 	Synced.Handle(s, p.synced)
 	ListChannels.Handle(s, p.listChannels)
 	Brief.Handle(s, p.brief)
@@ -254,10 +263,10 @@ func (p *process) start(ctx context.Context, cfg Config) (proc.None, error) {
 	if err != nil {
 		return proc.None{}, err
 	}
-	blocks := &blockStore{Source: source}
+	blocks, index := &blockStore{Source: source}, source.Index()
 	p.configFor = func(seed [32]byte, tenant int) node.Config {
 		c := machine.NodeConfig(settings, seed)
-		c.Host, c.Tenant, c.Chain, c.Log = host, uint32(tenant), blocks, log
+		c.Host, c.Tenant, c.Chain, c.ChainIndex, c.Log = host, uint32(tenant), blocks, index, log
 		return c
 	}
 	// The Host deals tenants to its workers in turn, so their numbers must have no stride.
@@ -278,6 +287,7 @@ func (p *process) start(ctx context.Context, cfg Config) (proc.None, error) {
 		}
 	}
 	p.expect()
+	p.addRemotes()
 	return proc.None{}, nil
 }
 
@@ -344,10 +354,12 @@ func (p *process) synced(ctx context.Context, height int32) (proc.None, error) {
 }
 
 func (p *process) listChannels(ctx context.Context, _ proc.None) (all []op.Channel, err error) {
-	all, err = p.newcomersChannels(ctx)
-	if err != nil {
+	bought, boughtErr := p.newcomersChannels(ctx)
+	beyond, err := p.remoteChannels(ctx)
+	if err := errors.Join(boughtErr, err); err != nil {
 		return nil, err
 	}
+	all = slices.Concat(bought, beyond)
 	err = p.eachRunning(func(peer *peer) error {
 		channels, err := peer.node().ListChannels(ctx, &op.ListChannels{})
 		p.note(func() { all = append(all, channels...) })

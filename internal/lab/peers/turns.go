@@ -83,7 +83,7 @@ func (p *process) introduce(ctx context.Context, t workload.Turn) (map[int]Ident
 		if err := n.Ready(ctx); err != nil {
 			return err
 		}
-		if peer.splicesIn() {
+		if peer.splicesIn() || peer.Routes() {
 			address, err := n.NewAddress(ctx, &op.NewAddress{})
 			if err != nil {
 				return err
@@ -119,7 +119,7 @@ func (p *process) confirm(ctx context.Context, t workload.Turn) (opened []record
 		ends, err := peer.awaitIdle(ctx, never)
 		p.note(func() {
 			for _, end := range ends {
-				opened = append(opened, record.Channel{ID: end.ID, Peer: peer.node().ID(), PeerAlias: end.Alias, Hint: end.Hint, Funding: end.Funding})
+				opened = append(opened, peer.opened(end))
 			}
 		})
 		if err != nil || !p.inTurns {
@@ -128,6 +128,10 @@ func (p *process) confirm(ctx context.Context, t workload.Turn) (opened []record
 		return peer.leave(ctx)
 	})
 	return opened, err
+}
+
+func (p *peer) opened(end op.Channel) record.Channel {
+	return record.Channel{ID: end.ID, Peer: p.node().ID(), PeerAlias: end.Alias, Hint: end.Hint, Funding: end.Funding}
 }
 
 // gather brings back those who are needed at time 0.

@@ -16,8 +16,9 @@ import (
 
 // Run is all that was observed.
 type Run struct {
-	Rig    Rig
-	Policy ln.Policy
+	Rig Rig
+	// Policy is what the hub charges to forward, and Trampoline to pay a remote node.
+	Policy, Trampoline ln.Policy
 	// Channels is in the schedule's order.
 	Channels []Channel
 	Funds    Funds
@@ -76,6 +77,8 @@ type Channel struct {
 	// Hint names the hub's alias.
 	Hint    ln.Hop
 	Funding wire.OutPoint
+	// Beyond is nil unless the channel is public. It is then the one between its routing peer and its remote node.
+	Beyond *Channel
 }
 
 // Funds is what the faucet paid to each wallet.
@@ -163,6 +166,7 @@ type Clients struct {
 	Debts        []Debt
 	Recounts     []Recount
 	Newcomers    []Newcomer
+	Remotes      []Remote
 	// Drafts has the inputs of every transaction that a member was shown.
 	Drafts map[chainhash.Hash][]wire.OutPoint
 	// Connections has the start and the end of each connection that was dialled.
@@ -182,6 +186,7 @@ func (c *Clients) Add(o Clients) {
 	c.Debts = append(c.Debts, o.Debts...)
 	c.Recounts = append(c.Recounts, o.Recounts...)
 	c.Newcomers = append(c.Newcomers, o.Newcomers...)
+	c.Remotes = append(c.Remotes, o.Remotes...)
 	if c.Drafts == nil {
 		c.Drafts = map[chainhash.Hash][]wire.OutPoint{}
 	}

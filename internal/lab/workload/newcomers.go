@@ -47,7 +47,7 @@ func (s *Schedule) drawNewcomers() {
 		for i := range count {
 			n := Newcomer{
 				Number: len(s.Newcomers), At: in.At + in.Over/time.Duration(count)*time.Duration(i), Deadline: in.At + in.Within,
-				RTT: seconds(s.Phones.RTTMillis.draw(r) / 1000), Amount: in.Amount, From: first + len(s.Newcomers)%(len(s.Channels)-first),
+				RTT: seconds(s.Phones.RTTMillis.draw(r) / 1000), Amount: in.Amount, From: first + len(s.Newcomers)%(s.PrivateChannels()-first),
 			}
 			s.Newcomers = append(s.Newcomers, n)
 			s.Channels[n.From].sent += n.Amount

@@ -54,18 +54,19 @@ func Parse(file []byte) (*Workload, error) {
 	}
 	t.require("seed", "duration_s", "phones", "merchants")
 	w := &Workload{
-		Seed:       read(t, "seed", 0, "a whole number", as[int64]),
-		Duration:   t.seconds("duration_s", 0, someTime),
-		Warmup:     t.seconds("warmup_s", 10, anyTime),
-		ChannelCap: t.number("channel_cap", 50, bounds{0.001, 1e9}),
-		Phones:     within(t, "phones", parsePhones),
-		Merchants:  within(t, "merchants", parseMerchants),
-		Flows:      each(t, "flow", parseFlow),
-		Splices:    each(t, "splice", parseSplice),
-		Intakes:    each(t, "newcomers", parseIntake),
-		Chain:      within(t, "chain", parseChain),
-		Faults:     each(t, "fault", parseFault),
-		Limits:     within(t, "limits", parseLimits),
+		Seed:         read(t, "seed", 0, "a whole number", as[int64]),
+		Duration:     t.seconds("duration_s", 0, someTime),
+		Warmup:       t.seconds("warmup_s", 10, anyTime),
+		ChannelCap:   t.number("channel_cap", 50, bounds{0.001, 1e9}),
+		Phones:       within(t, "phones", parsePhones),
+		Merchants:    within(t, "merchants", parseNamed),
+		RoutingPeers: within(t, "routing_peers", parseRoutingPeers),
+		Flows:        each(t, "flow", parseFlow),
+		Splices:      each(t, "splice", parseSplice),
+		Intakes:      each(t, "newcomers", parseIntake),
+		Chain:        within(t, "chain", parseChain),
+		Faults:       each(t, "fault", parseFault),
+		Limits:       within(t, "limits", parseLimits),
 	}
 	t.finish()
 	if len(errs) == 0 {
@@ -87,7 +88,8 @@ func parsePopulation(t *table) Population {
 	}
 }
 
-func parseMerchants(t *table) Population {
+// parseNamed reads a population that the hub may name.
+func parseNamed(t *table) Population {
 	p := parsePopulation(t)
 	p.RiskSat = int64(t.integer("risk_sat", 0, bounds{200_000, 1e12}))
 	return p
@@ -108,8 +110,8 @@ func parsePhones(t *table) Population {
 func parseFlow(t *table) Flow {
 	t.require("from", "to", "rate", "amount_sat")
 	return Flow{
-		From:        choice(t, "from", "", Phones, Merchants, Everyone),
-		To:          choice(t, "to", "", Phones, Merchants, Everyone),
+		From:        choice(t, "from", "", Phones, Merchants, Everyone, Outside),
+		To:          choice(t, "to", "", Phones, Merchants, Everyone, Outside),
 		Rate:        t.curve("rate", 0, bounds{0, 1e9}),
 		Even:        read(t, "even", false, "true or false", as[bool]),
 		FromZipf:    t.number("from_zipf", 0, exponent),
@@ -216,8 +218,9 @@ func parseFault(t *table) Fault {
 
 func parseLimits(t *table) Limits {
 	return Limits{
-		P99:     t.millis("p99_ms", 1000),
-		SlowP99: t.millis("slow_p99_ms", 6000),
+		P99:        t.millis("p99_ms", 1000),
+		OutsideP99: t.millis("outside_p99_ms", 2000),
+		SlowP99:    t.millis("slow_p99_ms", 6000),
 		HitP99: read(t, "hit_p99_ms", Forever, "a number "+anyMillis.String(), func(v any) (time.Duration, bool) {
 			ms, ok := anyMillis.holds(v)
 			return seconds(ms / 1000), ok
@@ -243,6 +246,7 @@ func (w *Workload) crossCheck(t *table) {
 			t.fail(fmt.Sprintf("flow[%d].even", i+1), "needs %s", need)
 		}
 	}
+	w.checkOutside(t)
 	inOrder := func(table string, i int, at time.Duration, last *time.Duration) {
 		key := fmt.Sprintf("%s[%d].at_s", table, i+1)
 		if at < *last {

@@ -26,7 +26,7 @@ type lottery struct {
 
 func (s *Schedule) newLottery(g Group, exponent float64) lottery {
 	first, n := s.members(g)
-	l := lottery{ranked: s.stream(streamRanks + slices.Index([]Group{Phones, Merchants, Everyone}, g)).Perm(n)}
+	l := lottery{ranked: s.stream(streamRanks + slices.Index([]Group{Phones, Merchants, Everyone, Outside}, g)).Perm(n)}
 	sum := 0.0
 	for rank := range l.ranked {
 		l.ranked[rank] += first
@@ -52,9 +52,11 @@ func (s *Schedule) members(g Group) (first, n int) {
 	case Phones:
 		return 0, s.phones
 	case Merchants:
-		return s.phones, len(s.Peers) - s.phones
+		return s.phones, s.customers - s.phones
+	case Outside:
+		return s.customers, len(s.Peers) - s.customers
 	}
-	return 0, len(s.Peers)
+	return 0, s.customers
 }
 
 // arrivals is a flow as it is being drawn.
@@ -199,7 +201,7 @@ func (s *Schedule) drawBacklog(fault int) {
 	}
 	var ring []int32
 	taken := map[int]bool{}
-	for _, c := range s.stream(streamBacklogs + fault).Perm(len(s.Channels)) {
+	for _, c := range s.stream(streamBacklogs + fault).Perm(s.PrivateChannels()) {
 		if peer := s.Channels[c].Peer; len(ring) < size && !taken[peer] && s.Peers[peer].InSession(f.At) {
 			ring, taken[peer] = append(ring, int32(c)), true
 		}

@@ -23,17 +23,20 @@ const (
 type Schedule struct {
 	*Workload
 	Scale, Load float64
-	// Peers lists the phones, then the merchants.
+	// Peers lists the phones, then the merchants, then the routing peers.
 	Peers    []Peer
 	Channels []Channel
-	Waves    []Wave
-	Backlogs []Backlog
+	// PublicChannels counts those of the routing peers.
+	PublicChannels int
+	Waves          []Wave
+	Backlogs       []Backlog
 	// Newcomers are not among the Peers, and their channels not among the Channels.
 	Newcomers []Newcomer
 	// Count is the number of payments. They are not kept, but drawn again by Payments.
 	Count int
 
-	phones int
+	// customers counts the phones and the merchants.
+	phones, customers int
 }
 
 // Span is the time from Start up to End.
@@ -48,7 +51,7 @@ func (s Span) Overlaps(o Span) bool { return s.Start <= o.End && o.Start <= s.En
 // Length is End less Start.
 func (s Span) Length() time.Duration { return s.End - s.Start }
 
-// Peer is a phone or a merchant.
+// Peer is a phone, a merchant or a routing peer.
 type Peer struct {
 	Phone bool
 	RTT   time.Duration
@@ -57,6 +60,8 @@ type Peer struct {
 	// Sessions lists its periods online, in order.
 	Sessions []Session
 	Channels []int
+	// RemoteOpening is what each end of a routing peer's channel to a remote node starts with.
+	RemoteOpening ln.Sat
 }
 
 // Session is a period online.
@@ -140,6 +145,8 @@ func (w *Workload) Plan(scale, load float64) (*Schedule, error) {
 	s.populate(w.Phones, true, s.stream(streamPeers))
 	s.phones = len(s.Peers)
 	s.populate(w.Merchants, false, s.stream(streamPeers+1))
+	s.customers, s.PublicChannels = len(s.Peers), w.RoutingPeers.at(scale)*w.RoutingPeers.Channels
+	s.populate(w.RoutingPeers, false, s.stream(streamPeers+2))
 
 	s.drawSuspensions()
 
@@ -164,6 +171,7 @@ func (w *Workload) Plan(scale, load float64) (*Schedule, error) {
 			return nil, fmt.Errorf("at scale %g and load %g the channels need more bitcoin than exists", scale, load)
 		}
 	}
+	s.sizeRemoteChannels()
 	return s, nil
 }
 
@@ -189,10 +197,17 @@ func (s *Schedule) countPayments() error {
 func scaled(n int, scale float64) int { return int(math.Round(float64(n) * scale)) }
 
 // at is the size of the group at a scale.
-func (p Population) at(scale float64) int { return max(2, scaled(p.Count, scale)) }
+func (p Population) at(scale float64) int {
+	if p.Count == 0 {
+		return 0
+	}
+	return max(2, scaled(p.Count, scale))
+}
 
 // PeerCount is the number of peers at a scale.
-func (w *Workload) PeerCount(scale float64) int { return w.Phones.at(scale) + w.Merchants.at(scale) }
+func (w *Workload) PeerCount(scale float64) int {
+	return w.Phones.at(scale) + w.Merchants.at(scale) + w.RoutingPeers.at(scale)
+}
 
 // MerchantNumbers returns the range of the merchants among the peers at a scale.
 func (w *Workload) MerchantNumbers(scale float64) (first, end int) {
@@ -209,7 +224,7 @@ func (w *Workload) CheckSize(scale, load float64) error {
 		return fmt.Errorf("load: must be a number %v", factor)
 	}
 	phones, merchants := w.Phones.Count*w.Phones.Channels, w.Merchants.Count*w.Merchants.Channels
-	if float64(phones+merchants)*scale > maxChannels {
+	if float64(phones+merchants+w.RoutingPeers.Count*w.RoutingPeers.Channels)*scale > maxChannels {
 		return fmt.Errorf("scale: %g makes more than %d channels", scale, maxChannels)
 	}
 	if p := w.Phones; p.On > 0 && max(2, float64(p.Count)*scale)*w.Duration.Seconds()/(p.On+p.Off).Seconds() > maxSessions {

@@ -24,13 +24,13 @@ func (w *Workload) PeakOnline(scale, load float64) int {
 	// wokenSeconds is about how long a phone stays that was woken for a payment.
 	const wokenSeconds = 8
 	p := w.Phones
-	online := p.OnlineShare()*float64(p.Count) + float64(w.Merchants.Count)
+	online := p.OnlineShare()*float64(p.Count) + float64(w.Merchants.Count+w.RoutingPeers.Count)
 	if p.On > 0 {
 		// A suspended phone keeps its socket.
 		online += p.SuspendShare * float64(p.Count) * w.Duration.Seconds() / (p.On + p.Off).Seconds()
 	}
 	for _, f := range w.Flows {
-		if f.To != Merchants {
+		if f.To == Phones || f.To == Everyone {
 			online += f.Rate.Peak() * load * wokenSeconds
 		}
 	}

@@ -80,12 +80,12 @@ func (s *Schedule) pickChannels(splice Splice, used []bool, r *rand.Rand) []int 
 			pool = append(pool, m.Channel)
 		}
 	} else {
-		pool = slices.DeleteFunc(r.Perm(len(s.Channels)), func(c int) bool { return used[c] })
+		pool = slices.DeleteFunc(r.Perm(s.PrivateChannels()), func(c int) bool { return used[c] })
 	}
 	if splice.Pick == PickBusiest {
 		slices.SortStableFunc(pool, func(a, b int) int { return cmp.Compare(s.Channels[b].payments, s.Channels[a].payments) })
 	}
-	floor := min(splice.Requests, PerSettlement, (len(s.Channels)+9)/10)
+	floor := min(splice.Requests, PerSettlement, (s.PrivateChannels()+9)/10)
 	pool = pool[:min(len(pool), max(floor, scaled(splice.Requests, s.Scale)))]
 	r.Shuffle(len(pool), func(i, j int) { pool[i], pool[j] = pool[j], pool[i] })
 	return pool

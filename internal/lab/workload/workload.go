@@ -16,12 +16,14 @@ type Workload struct {
 	// ChannelCap is in payments a second, sent plus received.
 	ChannelCap        float64
 	Phones, Merchants Population
-	Flows             []Flow
-	Splices           []Splice
-	Intakes           []Intake
-	Chain             Chain
-	Faults            []Fault
-	Limits            Limits
+	// RoutingPeers has a Count of zero if the hub has none.
+	RoutingPeers Population
+	Flows        []Flow
+	Splices      []Splice
+	Intakes      []Intake
+	Chain        Chain
+	Faults       []Fault
+	Limits       Limits
 }
 
 // Has reports whether the file has a fault of the kind.
@@ -36,7 +38,7 @@ func (w *Workload) hasSleepers() bool {
 	return slices.ContainsFunc(w.Splices, func(s Splice) bool { return s.AsleepShare > 0 })
 }
 
-// Population describes the phones or the merchants.
+// Population describes the phones, the merchants or the routing peers.
 type Population struct {
 	Count, Channels int
 	CapacitySat     int64
@@ -60,7 +62,9 @@ type Group string
 const (
 	Phones    Group = "phones"
 	Merchants Group = "merchants"
-	Everyone  Group = "all"
+	// Everyone is the phones and the merchants, and Outside the remote nodes beyond the routing peers.
+	Everyone Group = "all"
+	Outside  Group = "outside"
 )
 
 // Flow is one stream of payments.
@@ -216,7 +220,7 @@ type Fault struct {
 
 // Limits says what counts as a pass.
 type Limits struct {
-	P99, SlowP99, Pause, Converge time.Duration
+	P99, OutsideP99, SlowP99, Pause, Converge time.Duration
 	// HitP99 is Forever if there is no such limit.
 	HitP99                    time.Duration
 	SettledShare, LockedShare float64
