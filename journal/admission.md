@@ -20,7 +20,7 @@ An HTLC can be failed only after two commitments, so the hub must stop payments 
 The second serves peers that cannot ask; to measure it alone, make `remote.asks` return false.
 
 The runs are `surge.toml --hub-cores 3 --own-cores --load 0.5`: 50,000 channels, and 10,000 payments a second for 20 s. Each is one run on a quiet host with AVX2, but not
-always the same host. All rows but the first two left out the settlement and the time after the surge.
+always the same host. All rows but the first two left out the settlement and the time after the surge. The last is on later code, whose payments cost less.
 
 | Design | Goodput a second | Leanest 5 s | p99 of admitted attempts |
 | --- | --- | --- | --- |
