@@ -325,3 +325,17 @@ func TestTheLookIntoTheMempoolReachesEveryEvictedChannel(t *testing.T) {
 	h.restart()
 	require.Equal(t, phones, h.census().Channels[op.ChannelForceClosing])
 }
+
+func TestAPaymentIntoTheNetworkStaysRetryableWhileTheHubIsEvicted(t *testing.T) {
+	w := rig.New(t, 1)
+	hub, shop := w.Node("hub", rig.Options{Hub: true}), w.Node("shop", rig.Options{Shards: 1, AnchorReserve: 200_000})
+	w.Fund([]*rig.Node{hub, shop}, rig.Coin, rig.Coin, rig.Coin)
+	end := w.Open(hub, rig.Capacity, rig.Half.Msat(), shop)[0].Far
+	w.Advance(time.Minute)
+	end.Wire.Cut()
+	w.Advance(time.Minute)
+	require.Equal(t, 1, end.Shard().Ask(&op.GetCensus{}).(*op.Census).Evicted)
+
+	p := rig.Ask[op.Payment](shop, &op.Pay{Key: w.Key(), Payee: rig.IDOf("far"), Hash: ln.Hash{1}, Amount: some, FinalDelta: 200})
+	require.Equal(t, op.PeerOffline, p.Failure.Code)
+}

@@ -74,7 +74,7 @@ func (s *queries) aliasesOf(peer ln.NodeID) (aliases []ln.ShortID) {
 }
 
 // channelsFrom visits all live channels in order, from an alias on.
-func (s *queries) channelsFrom(from ln.ShortID) iter.Seq[*channel.Channel] {
+func (s *host) channelsFrom(from ln.ShortID) iter.Seq[*channel.Channel] {
 	return func(yield func(*channel.Channel) bool) {
 		loaded := s.table.From(from)
 		for stub := range s.pager.evicted.From(from) {

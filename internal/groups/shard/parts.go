@@ -12,9 +12,9 @@ import (
 
 // Outlets implements htlcswitch.Channels.
 func (l *links) Outlets() (outlets []op.Outlet) {
-	for e := range l.table.All() {
-		if e.Status() == op.ChannelOpen {
-			outlets = append(outlets, e.View().Outlet())
+	for c := range l.channelsFrom(0) {
+		if c.Status() == op.ChannelOpen {
+			outlets = append(outlets, c.View().Outlet())
 		}
 	}
 	return outlets
