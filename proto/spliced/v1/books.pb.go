@@ -420,8 +420,8 @@ type Reconciliation struct {
 	WalletMsat int64 `protobuf:"varint,2,opt,name=wallet_msat,json=walletMsat,proto3" json:"wallet_msat,omitempty"`
 	// Our share of the channels that are not closed, less what they have paid to the wallet.
 	ChannelsMsat int64 `protobuf:"varint,3,opt,name=channels_msat,json=channelsMsat,proto3" json:"channels_msat,omitempty"`
-	// Each balance less the sum of its column. That of the channels is not zero if a payment was
-	// half way through the node, or ended while the export ran.
+	// Each balance less the sum of its column. Both are zero while payments go on. docs/export.md
+	// lists the few cases in which one export can show a difference.
 	WalletDifferenceMsat   int64 `protobuf:"varint,4,opt,name=wallet_difference_msat,json=walletDifferenceMsat,proto3" json:"wallet_difference_msat,omitempty"`
 	ChannelsDifferenceMsat int64 `protobuf:"varint,5,opt,name=channels_difference_msat,json=channelsDifferenceMsat,proto3" json:"channels_difference_msat,omitempty"`
 	// The sums of the entries before the request's span, and of those up to its end. All else here is about the present.
