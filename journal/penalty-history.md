@@ -50,3 +50,6 @@ The floor above means that no encoding can bound the history. Only spending the 
 | Splice a channel after a number of HTLCs | **Chosen.** The number comes from HTLC ids, so a payment stores nothing more. It counts dust too, which only makes a splice early |
 
 This bounds each channel, and so what a few busy ones can take. Many quiet channels still add up until each reaches the limit, and a peer that will not splice is not bounded at all.
+
+The first version asked only at a block, and only if the peer was online and wanted no splice itself. So a peer that was away at each block, or whose own request waited for lower fees, was never renewed,
+and nothing told the operator. Asking for offline channels too would repeat the request for as long as the peer stayed away, so the node asks when the peer disconnects instead.

@@ -139,6 +139,7 @@ func (s *shard) down(link peer.Link) {
 func (s *shard) hangUp(r *remote) {
 	if link := r.link; link != nil {
 		s.readLast(r)
+		renewals{&s.host}.disconnecting(r)
 		if why := r.conn.HangUp; why != "" {
 			s.complain(r, "disconnecting", "reason", why)
 		}

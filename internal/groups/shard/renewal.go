@@ -25,13 +25,20 @@ const (
 type renewals struct{ *host }
 
 // block comes while the channels that have been used since the last block are still active.
-func (s renewals) block() {
+func (s renewals) block() { s.review(s.table.Active()) }
+
+// disconnecting comes before a peer's channels go offline, since it may be away whenever a block comes.
+func (s renewals) disconnecting(r *remote) { s.review(r.channels) }
+
+// review leaves out a channel that has a candidate, whose lock will renew it. A mere request of the peer's may never be carried out.
+func (s renewals) review(channels []*entry) {
 	if !s.forwards() || s.trust.Halted || s.shared.Height < s.shared.Tip {
 		return
 	}
 	limit := cmp.Or(s.RenewAfter, DefaultRenewAfter)
-	for _, e := range s.table.Active() {
-		if times := channel.HTLCsOnFunding(e.Channel) / limit; times > 0 && e.Status() == op.ChannelOpen && e.Online() && e.Splicer.Idle() {
+	for _, e := range channels {
+		times := channel.HTLCsOnFunding(e.Channel) / limit
+		if times > 0 && e.Status() == op.ChannelOpen && e.Online() && e.Request == nil && e.Splicer.CandidateCount() == 0 {
 			s.renew(e, renewalFeeLimit*ln.Sat(min(times, 10)))
 		}
 	}

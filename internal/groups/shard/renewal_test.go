@@ -88,12 +88,52 @@ func TestARenewalWaitsOutAFeeSpike(t *testing.T) {
 	require.Equal(t, 1, renewals())
 }
 
-func TestOpenBugAPeerThatCannotSpliceGrowsItsPenaltyHistory(t *testing.T) {
+func TestAPeerThatIsOfflineAtEachBlockIsRenewed(t *testing.T) {
 	w, hub, busy, _ := renewingHub(t)
 	payHub(busy, renewAfter)
-	busy.Features = rig.Standard().Without(lnwire.Splice).Offer(lnwire.FixedKeys)
+	for range 8 {
+		busy.Wire.Cut()
+		w.Run()
+		w.Mine(1)
+		w.Heal()
+		w.Advance(2 * time.Minute)
+	}
+	require.Len(t, rig.Events[op.Resized](hub), 1)
+}
+
+func TestAPeersSpliceThatWaitsForLowerFeesHoldsUpNoRenewal(t *testing.T) {
+	w, hub, busy, _ := renewingHub(t)
+	request := op.RequestSplice{Key: w.Key(), Channel: busy.Alias, Amount: -50_000, Mode: op.SpliceAuto}
+	request.FeeLimit = w.Chain.FeeRate().Fee(1000)
+	rig.Ask[op.Splice](busy.Node, &request)
+	w.Chain.SetFeeRate(2 * w.Chain.FeeRate())
+	payHub(busy, renewAfter)
+	for range 8 {
+		w.Mine(1)
+		w.Advance(2 * time.Minute)
+	}
+	require.Equal(t, op.SpliceQueued, busy.Splice().Status)
+	require.Len(t, rig.Events[op.Resized](hub), 1)
+}
+
+func TestAPeerThatStaysAwayGetsOneRequestForARenewal(t *testing.T) {
+	w, hub, busy, _ := renewingHub(t)
+	payHub(busy, renewAfter)
+	w.Advance(time.Minute)
+	busy.Wire.Cut()
+	for range 20 {
+		w.Advance(2 * time.Minute)
+		w.Mine(20)
+	}
+	require.Len(t, rig.Ask[op.Splices](hub, &op.ListSplices{Channel: busy.Far.Alias}).Splices, 1)
+}
+
+func TestOpenBugAPeerThatCannotSpliceGrowsItsPenaltyHistory(t *testing.T) {
+	w, hub, busy, _ := renewingHub(t)
+	busy.Features = lnwire.Offered().Without(lnwire.Splice).Without(lnwire.Settlements)
 	busy.Wire.Reconnect()
 	w.Run()
+	payHub(busy, renewAfter)
 	w.Mine(1)
 	require.Contains(t, hub.Log.String(), "penalty history is past its limit")
 	w.Advance(2 * time.Minute)
