@@ -90,7 +90,7 @@ func loneForward(tb testing.TB) (forward, peel func(), in, out *costShard) {
 		out.offered = out.offered[:0]
 		in.step(func() {})
 	}
-	peel = func() { _, _ = onion.DecodePayload(in.sw.peel(htlcs)[0].layer.Payload) }
+	peel = func() { in.sw.peel(htlcs) }
 	return forward, peel, in, out
 }
 

@@ -26,12 +26,11 @@ func (sw *Switch) Committed(htlcs []htlc.Incoming) {
 			sw.answer(from, htlc.Outcome{Malformed: uint16(code), OnionHash: sha256.Sum256(in.Onion)})
 			continue
 		}
-		p, _ := onion.DecodePayload(layer.Payload)
-		if f := sw.dispatch(from, in, layer, p); f != nil {
+		if f := sw.dispatch(from, in, &peeled[i]); f != nil {
 			if layer.Next != nil {
 				sw.cfg.Meter.Failed(causeOf(f), sw.env.Now())
 			}
-			sw.refuse(from, p, *f, nil)
+			sw.refuse(from, peeled[i].payload, *f, nil)
 		}
 	}
 }
@@ -40,29 +39,43 @@ func (sw *Switch) Committed(htlcs []htlc.Incoming) {
 type peeling struct {
 	layer onion.Layer
 	code  onion.Code
+	// payload is nil if it could not be read.
+	payload *onion.Payload
+	// inner is our layer of a trampoline onion. It is nil if there is none, or if it could not be opened.
+	inner *onion.Layer
+}
+
+func (p *peeling) isTrampoline() bool {
+	return p.layer.Next == nil && p.payload != nil && p.payload.Trampoline != nil
 }
 
 // peel takes our layer off each onion, in one batch. The result is good until the next call.
 func (sw *Switch) peel(htlcs []htlc.Incoming) []peeling {
 	peeled, b := slices.Grow(sw.peeled[:0], len(htlcs))[:len(htlcs)], sw.env.Curve()
 	b.Each(len(htlcs), func(i int) {
-		peeled[i].layer, peeled[i].code = onion.PeelPayment(b, sw.key, htlcs[i].Onion, htlcs[i].Hash[:])
+		p := &peeled[i]
+		p.layer, p.code = onion.PeelPayment(b, sw.key, htlcs[i].Onion, htlcs[i].Hash[:])
+		p.payload, _ = onion.DecodePayload(p.layer.Payload)
+		if p.isTrampoline() {
+			p.inner = sw.peelInner(*p.payload.Trampoline, &htlcs[i].Hash)
+		}
 	})
 	sw.peeled = peeled
 	return peeled
 }
 
 // dispatch passes an HTLC on, or returns why not. Only the onion decides whether it is for us: the
-// hash of a forwarded HTLC is never looked up among our invoices. p is nil if it could not be read.
-func (sw *Switch) dispatch(from upstream, in *htlc.Incoming, layer onion.Layer, p *onion.Payload) *onion.Failure {
+// hash of a forwarded HTLC is never looked up among our invoices.
+func (sw *Switch) dispatch(from upstream, in *htlc.Incoming, peeled *peeling) *onion.Failure {
+	layer, p := peeled.layer, peeled.payload
 	if p == nil {
 		return &onion.Failure{Code: onion.InvalidPayload}
 	}
 	// What stands in a forward's way today need not have stopped a state that we have lost.
 	doubtful := in.Inherited && layer.Next != nil && p.Channel != nil
 	switch {
-	case layer.Next == nil && p.Trampoline != nil:
-		return sw.relay(from, in, p)
+	case peeled.isTrampoline():
+		return sw.relay(from, in, p, peeled.inner)
 	case sw.unable() != nil && !doubtful:
 		return new(blindFailure)
 	case layer.Next == nil:

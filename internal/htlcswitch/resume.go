@@ -74,13 +74,12 @@ func (sw *Switch) repeel(ids []htlcID) []repeeled {
 	}
 	for i, peeled := range sw.peel(htlcs) {
 		r := places[i]
-		payload, err := onion.DecodePayload(peeled.layer.Payload)
-		if err != nil || peeled.layer.Next == nil {
+		if peeled.payload == nil || peeled.layer.Next == nil {
 			r.lost = true
 			sw.cfg.Log.Error("the onion of a forwarded HTLC is not in the store", "channel", r.from.HTLC.Channel, "htlc", r.from.HTLC.ID)
 			continue
 		}
-		r.from.Secret, r.in, r.layer, r.payload = peeled.layer.Secret, htlcs[i], peeled.layer, payload
+		r.from.Secret, r.in, r.layer, r.payload = peeled.layer.Secret, htlcs[i], peeled.layer, peeled.payload
 	}
 	sw.peeled = nil
 	return all

@@ -8,10 +8,18 @@ import (
 	"harborlane.example/spliced/internal/payer"
 )
 
-// relay takes an HTLC whose onion ends here and holds an inner one. It returns a failure if that cannot be opened.
-func (sw *Switch) relay(from upstream, in *htlc.Incoming, outer *onion.Payload) *onion.Failure {
-	inner, code := onion.Peel(sw.env.Curve(), sw.key, *outer.Trampoline, in.Hash[:])
+// peelInner returns nil if a trampoline onion cannot be opened.
+func (sw *Switch) peelInner(packet []byte, hash *ln.Hash) *onion.Layer {
+	inner, code := onion.Peel(sw.env.Curve(), sw.key, packet, hash[:])
 	if code != 0 {
+		return nil
+	}
+	return &inner
+}
+
+// relay takes an HTLC whose onion ends here and holds an inner one. It returns a failure if that could not be opened.
+func (sw *Switch) relay(from upstream, in *htlc.Incoming, outer *onion.Payload, inner *onion.Layer) *onion.Failure {
+	if inner == nil {
 		return &onion.Failure{Code: onion.InvalidPayload}
 	}
 	r := &payer.Request{In: in, Secrets: payer.Secrets{Outer: from.Secret, Inner: inner.Secret}}

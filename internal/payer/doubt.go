@@ -85,6 +85,10 @@ func (py *Payer) firstPeers(p *payment) []ln.NodeID {
 	return peers
 }
 
+func (py *Payer) isFirstPeer(p *payment, peer ln.NodeID) bool {
+	return slices.Contains(py.cfg.RoutingPeers, peer) || slices.Contains(py.firstPeers(p), peer)
+}
+
 // Block has the shards asked again about the payments that are in doubt.
 func (py *Payer) Block() {
 	for _, p := range py.sorted(func(p *payment) bool { return p.Doubted }) {

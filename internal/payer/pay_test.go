@@ -258,3 +258,28 @@ func TestARelayIsNotRepricedIfItsRoutingPeerReturnsDuringTheSearchForAPrice(t *t
 	w.succeeded(w.invoice(w.payee, small).paidBy(w.phone.Node), price.Fee(small))
 	require.Len(t, rig.Sent[*lnwire.UpdateAddHTLC](w.phone.Out), 1, "the phone may have been closed")
 }
+
+// Their onions are peeled and built in shared batches, and each must still get its own.
+func TestRelaysThatArriveTogetherEachGetTheirOwnOutcome(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, setup{})
+	var bills []*bill
+	for i := range ln.Msat(6) {
+		bills = append(bills, w.invoice(w.payee, small/10+1000*i))
+	}
+	bills[2].cancel()
+	for _, b := range bills {
+		w.phone.ShardOf(b.Hash[:]).Call(new(b.Pay))
+	}
+	w.Advance(2 * time.Second)
+	var kept ln.Msat
+	for _, b := range bills {
+		if b == bills[2] {
+			w.failed(b.at(w.phone.Node), op.Rejected)
+			continue
+		}
+		w.succeeded(b.at(w.phone.Node), price.Fee(b.Amount))
+		kept += price.Fee(b.Amount) - rig.Policy.Fee(b.Amount)
+	}
+	require.Equal(t, kept, w.earned())
+}

@@ -128,6 +128,8 @@ type Payer struct {
 	payments map[htlc.PaymentID]*payment
 	// ready lists the payments that the next Tick advances, and waiting those that back off.
 	ready, waiting []*payment
+	// found has the answers of searches that the next Tick takes.
+	found []*Search
 }
 
 // New loads the payments that are under way. The first Tick goes on with them.
@@ -191,6 +193,7 @@ func (py *Payer) queue(p *payment) {
 // Tick starts parts and ends payments. It returns when it next needs to run.
 func (py *Payer) Tick() (wake time.Time) {
 	py.endBackoffs()
+	py.wrapFound()
 	// Advancing one payment may queue it, or another, again.
 	for i := 0; i < len(py.ready); i++ {
 		p := py.ready[i]
@@ -212,7 +215,7 @@ func (py *Payer) Tick() (wake time.Time) {
 }
 
 // Behind reports whether Tick has more to do at once.
-func (py *Payer) Behind() bool { return len(py.ready) > 0 }
+func (py *Payer) Behind() bool { return len(py.ready)+len(py.found) > 0 }
 
 // sorted lists the payments that pass a test, in an order that does not depend on the map's.
 func (py *Payer) sorted(keep func(*payment) bool) []*payment {

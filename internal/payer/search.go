@@ -23,6 +23,8 @@ type Search struct {
 	paths    []route.Path
 	err      error
 	answered bool
+	// wrapped has the paths with their onions, once those are built.
+	wrapped []leg
 }
 
 // query asks for routes for what no part delivers yet.
@@ -59,8 +61,7 @@ func (py *Payer) run(s *Search, q *route.Query) {
 func (py *Payer) Found(s *Search) {
 	switch {
 	case s.call == nil:
-		s.answered = true
-		py.queue(s.payment)
+		py.found = append(py.found, s)
 	case s.err != nil:
 		s.call.Reply(SearchError(s.err))
 	default:
@@ -73,6 +74,25 @@ func (s *Search) legs(payee ln.NodeID) (legs []leg) {
 		legs = append(legs, leg{route: Route{Hops: path.Hops, Payee: payee}, amount: path.Amount, searched: true})
 	}
 	return legs
+}
+
+// wrapFound builds the onions for all the paths that have been found since the last Tick. In one batch their curve
+// operations cost a fraction of what they do one at a time.
+func (py *Payer) wrapFound() {
+	found := py.found
+	if len(found) == 0 {
+		return
+	}
+	py.found = nil
+	py.env.Curve().Each(len(found), func(i int) {
+		if s := found[i]; s.err == nil && !s.pricing {
+			s.wrapped = py.wrap(s.payment, s.legs(s.payment.To.Payee))
+		}
+	})
+	for _, s := range found {
+		s.answered = true
+		py.queue(s.payment)
+	}
 }
 
 func (py *Payer) useSearch(p *payment, s *Search) {
@@ -91,7 +111,7 @@ func (py *Payer) useSearch(p *payment, s *Search) {
 	case s.err != nil:
 		py.sendNearby(p, SearchError(s.err), p.Relay != nil && noRoute)
 	default:
-		py.send(p, s.legs(p.To.Payee))
+		py.send(p, s.wrapped)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/network/route"
+	"harborlane.example/spliced/internal/onion"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -41,6 +42,19 @@ type leg struct {
 	route    Route
 	amount   ln.Msat
 	searched bool
+	// The rest is set by wrap. It has an offer or a refusal.
+	offer   *htlc.Offer
+	secrets []onion.Secret
+	refusal *op.Error
+}
+
+// wrap builds the onions of a payment's legs. It changes nothing else, so those that are never sent can be dropped.
+func (py *Payer) wrap(p *payment, legs []leg) []leg {
+	py.env.Curve().Each(len(legs), func(i int) {
+		l := &legs[i]
+		l.offer, l.secrets, l.refusal = l.route.Offer(py.env, &p.To, l.amount)
+	})
+	return legs
 }
 
 // advance takes the next step toward delivering what no part does yet.
@@ -76,7 +90,7 @@ func (py *Payer) sendNearby(p *payment, why *op.Error, mayReprice bool) {
 	case refusal != nil && !py.Searches():
 		py.stop(p, refusal)
 	case refusal == nil && legs != nil:
-		py.send(p, legs)
+		py.send(p, py.wrap(p, legs))
 	case len(p.hindered) > 0:
 		py.backOff(p, why)
 	case py.Searches() && p.has(open) && p.backoffs < maxBackoffs: // One of those may yet fail, and leave room for another split.
@@ -118,8 +132,8 @@ func (py *Payer) send(p *payment, legs []leg) {
 
 func (py *Payer) sendPart(p *payment, l leg) (sent bool) {
 	pt := &part{Delivered: l.amount, Route: l.route, Searched: l.searched}
-	offer, secrets, refusal := l.route.Offer(py.env, &p.To, l.amount)
-	if refusal == nil && !slices.Contains(py.firstPeers(p), offer.Peer) {
+	offer, secrets, refusal := l.offer, l.secrets, l.refusal
+	if refusal == nil && !py.isFirstPeer(p, offer.Peer) {
 		refusal = op.Errorf(op.NoRoute, "node %v is not a routing peer", offer.Peer)
 	}
 	if refusal == nil {
