@@ -230,5 +230,12 @@ func BenchmarkOnion(b *testing.B) {
 	run("build", func() { _, _, _ = Build(batch, PaymentSize, session, hops, nil) })
 	run("forward", func() { Peel(batch, keyA, packet, nil) })
 	run("receive", func() { Peel(batch, keyB, first.Next, nil) })
+	local, _, _ := BuildLocal(batch, session, localHops(20, 50), nil)
+	short, _, _ := Build(batch, ShortSize, session, localHops(20, 50), nil)
+	run("build short", func() { _, _, _ = Build(batch, ShortSize, session, hops, nil) })
+	run("forward short", func() { PeelPayment(batch, keyA, short, nil) })
+	small := localHops(20, 50)
+	run("build local", func() { _, _, _ = BuildLocal(batch, session, small, nil) })
+	run("forward local", func() { PeelPayment(batch, keyA, local, nil) })
 	run("unwrap", func() { _, _, _ = Unwrap(secrets, reason) })
 }

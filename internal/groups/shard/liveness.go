@@ -11,8 +11,6 @@ const (
 	heardWithin = 1500 * time.Millisecond
 	// answerWithin is how long a probe may take before the peer counts as asleep.
 	answerWithin = time.Second
-	// datedAfter is the pause in a peer's input after which its link is asked when the next arrived. A longer stall makes one.
-	datedAfter = 100 * time.Millisecond
 	// gapShadow is how long after a gap in our running a link may still be dating old input by when it was read.
 	gapShadow = 5 * time.Second
 )
@@ -21,6 +19,8 @@ const (
 type presence struct {
 	// heard is when the shard last had input from it, and probed when it was sent a ping that is still unanswered.
 	heard, probed time.Time
+	// ran is the latest time at which the peer is known to have been running. Input may be much older than heard.
+	ran time.Time
 	// probedIn is the Step that sent the ping, and answeredAfter the latest of our gaps that an answer has followed.
 	probedIn      uint64
 	answeredAfter time.Time
@@ -37,10 +37,17 @@ type liveness struct {
 // awake reports whether a channel is online and its peer is known to be running.
 func (s *liveness) awake(e *entry) bool { return e.Online() && s.heardLately(e.remote) }
 
-// heardLately spares a busy peer the look at its link, which also knows of pings.
+// heardLately asks the link when input last arrived, since it may have waited for the chain or through a stall, and its
+// sender been suspended since. That takes a system call, so it is asked only of payees, and its answer is kept.
 func (s *liveness) heardLately(r *remote) bool {
-	return r.link != nil && r.probed.IsZero() && !s.shadowed(r) &&
-		(s.shared.Now.Sub(r.heard).Abs() < heardWithin || r.link.Silence() < heardWithin)
+	if r.link == nil || !r.probed.IsZero() || s.shadowed(r) {
+		return false
+	}
+	now := s.shared.Now
+	if now.Sub(r.ran).Abs() >= heardWithin {
+		r.ran = now.Add(-r.link.Silence())
+	}
+	return now.Sub(r.ran).Abs() < heardWithin
 }
 
 // shadowed reports whether a peer's last word may have waited in its socket while we were not running.
@@ -62,25 +69,25 @@ func (s *liveness) silent(r *remote) bool {
 	return !r.probed.IsZero() && s.shared.Now.Sub(r.probed).Abs() >= answerWithin
 }
 
+// hear follows each input, and ends a probe that it answers.
 func (s *liveness) hear(r *remote) {
-	now, arrived := s.shared.Now, s.shared.Now
-	if s.holding || !r.probed.IsZero() || now.Sub(r.heard).Abs() >= datedAfter {
-		// This input may have waited for the chain or through a stall, and its sender been suspended since.
-		arrived = now.Add(-r.link.Silence())
+	now := s.shared.Now
+	if r.probed.IsZero() {
+		r.heard = now
+		return
 	}
-	if !r.probed.IsZero() {
-		if r.probedIn == s.steps {
-			return // the ping has yet to leave
-		}
-		if now.Sub(arrived) >= heardWithin && arrived.Before(r.probed) {
-			s.env.After(r.link.Probe) // it is older than the ping, whose answer the link would now keep to itself
-			return
-		}
-		r.answeredAfter = s.blocks.Awake()
-		s.table.UseAll(r)
-		if !s.holding {
-			arrived = now // or a hub that is behind would find every answer stale
-		}
+	if r.probedIn == s.steps {
+		return // the ping has yet to leave
 	}
-	r.heard, r.probed = arrived, time.Time{}
+	arrived := now.Add(-r.link.Silence())
+	if now.Sub(arrived) >= heardWithin && arrived.Before(r.probed) {
+		s.env.After(r.link.Probe) // it is older than the ping, whose answer the link would now keep to itself
+		return
+	}
+	r.answeredAfter = s.blocks.Awake()
+	s.table.UseAll(r)
+	if !s.holding {
+		arrived = now // or a hub that is behind would find every answer stale
+	}
+	r.heard, r.ran, r.probed = arrived, arrived, time.Time{}
 }
