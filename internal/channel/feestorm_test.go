@@ -62,7 +62,7 @@ func TestADeepCutIsRaisedWhenThePeerUsesIt(t *testing.T) {
 	ours.Wire.Civil()
 }
 
-func TestOnlyMuchAtStakeWaitsForTheAnswerToACut(t *testing.T) {
+func TestAPhonesOwnPaymentWaitsForTheAnswerToACutOnlyIfItIsLarge(t *testing.T) {
 	for amount, waits := range map[ln.Msat]bool{150_000_000: false, 250_000_000: true} {
 		w, ends := calmPhones(t, "phone")
 		phone := ends[0].Far
@@ -161,4 +161,37 @@ func TestOnlyAnUrgentFeeUpdateEndsTheWaitForTheNextPayment(t *testing.T) {
 		w.Advance(time.Second)
 		rig.Equal(w, "rate", ours.Far.View().CommitFeeRate, ln.SatPerVByte(2*market))
 	}
+}
+
+// Such a peer could add hundreds of outputs afterwards, and so keep our close out of the chain.
+func TestAPeerThatAnswersNoCutGetsNoPaymentThrough(t *testing.T) {
+	for _, thiefPays := range []bool{true, false} {
+		w, ends := calmPhones(t, "phone")
+		honest, node := ends[0].Far, w.Node("thief", rig.Options{AnchorReserve: 400_000})
+		w.Fund([]*rig.Node{node}, 2*rig.Coin, rig.Coin)
+		thief := w.Open(node, 5_000_000, 2_500_000_000, ends[0].Node)[0]
+		w.Advance(2 * time.Second)
+		rig.Replace(thief.Out, func(*lnwire.AllowanceAck) []lnwire.Message { return nil })
+		moveMarket(w, 50)
+		signed := thief.Far.View().RemoteNumber
+		if thiefPays {
+			thief.Pay(honest, 190_000_000)
+		} else {
+			honest.Pay(thief, 190_000_000)
+		}
+		w.Advance(5 * time.Second)
+		w.Must(thief.Far.View().HTLCs == 1, "the payment has reached the channel")
+		rig.Equal(w, "the last commitment that the hub signed", thief.Far.View().RemoteNumber, signed)
+	}
+}
+
+func TestAPhoneTakesNoPaymentFromAHubThatAnswersNoCut(t *testing.T) {
+	t.Parallel()
+	w, ends := calmPhones(t, "phone")
+	hub := ends[0]
+	rig.Replace(hub.Out, func(*lnwire.AllowanceAck) []lnwire.Message { return nil })
+	hub.Far.SetFeeRate(ln.SatPerVByte(9))
+	hub.Pay(hub.Far, 90_000_000)
+	w.Advance(5 * time.Second)
+	rig.Equal(w, "preimages", len(rig.Sent[*lnwire.UpdateFulfillHTLC](hub.Far.Out)), 0)
 }

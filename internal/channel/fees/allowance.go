@@ -135,10 +135,13 @@ func (a *Allowance) Update() (unanswered bool) {
 	return a.asking && (!a.firm || due < a.given)
 }
 
-// ReliesOnCut reports whether our next signature has to wait for the answer to a cut. The peer's outputs can hold up a
-// close, which matters only with much at stake. An opener also pays for them, and admits its own HTLCs as if they were cut.
+// ReliesOnCut reports whether our next signature has to wait for the answer to a cut. Until then the peer's outputs
+// can hold up a close, so we sign for nothing that a late close would lose. That leaves a phone's own modest payments,
+// which have no deadline, on a channel whose fee the peer pays.
 func (a *Allowance) ReliesOnCut() bool {
-	return a.terms.Opener && a.commits.HasUnsignedOffer() || a.host.Position().Pending().Total > a.host.Limits().MaxHeldUp.Msat()
+	p := a.host.Position()
+	stake := p.Pending()
+	return p.Opener || p.Forwards || stake.Incoming > 0 || stake.Total > a.host.Limits().MaxHeldUp.Msat()
 }
 
 // Receive takes a new limit on our own outputs, and acknowledges it.
