@@ -79,19 +79,23 @@ func TestAStreamOfSmallPurchasesFitsTheLimitInASpike(t *testing.T) {
 }
 
 func TestAForwardWaitsOnlyBrieflyForRoom(t *testing.T) {
-	t.Parallel()
-	w, merchant, customers := shop(t, 0)
-	merchant.Out.Hold()
-	for _, c := range customers {
-		c.Pay(merchant, 16_000_000)
+	for _, keepsTalking := range []bool{true, false} {
+		w, merchant, customers := shop(t, 0)
+		merchant.Pay(merchant.Far, 1000).Succeeds()
+		merchant.Out.Hold()
+		for _, c := range customers {
+			c.Pay(merchant, 16_000_000)
+		}
+		w.Advance(time.Second)
+		late := customers[0].Pay(merchant, 16_000_000)
+		w.Run()
+		w.Must(late.Answer == nil, "it waits")
+		for range 15 {
+			if keepsTalking {
+				merchant.Out.Slip(&lnwire.Hurry{On: merchant.On})
+			}
+			w.Advance(100 * time.Millisecond)
+		}
+		late.Fails(op.Busy)
 	}
-	w.Run()
-	late := customers[0].Pay(merchant, 16_000_000)
-	w.Run()
-	w.Must(late.Answer == nil, "it waits")
-	for range 15 { // The merchant keeps talking, and never revokes.
-		merchant.Out.Slip(&lnwire.Hurry{On: merchant.On})
-		w.Advance(100 * time.Millisecond)
-	}
-	late.Fails(op.Busy)
 }

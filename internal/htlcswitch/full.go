@@ -83,10 +83,12 @@ func (sw *Switch) countOffer(o *htlc.Offer, refusal *op.Error) {
 		l = &ownLane{Lane: laneOf(o.Channel, o.Amount), Share: wholeShare, due: sw.env.Now().Add(fullPeriod)}
 		f.own[l.Lane], f.queue = l, append(f.queue, l)
 	}
-	switch {
+	switch waited := !o.WaitingSince.IsZero(); { // it was counted as taken when it began to wait
+	case busy && waited:
+		l.taken, l.refused = max(0, l.taken-1), l.refused+1
 	case busy:
 		l.refused++
-	case l != nil && refusal == nil:
+	case l != nil && refusal == nil && !waited:
 		l.taken++
 	}
 }

@@ -259,9 +259,12 @@ func (s *parking) releaseParked(channels []*entry) {
 func (s *parking) expireParked() {
 	for p := s.overdue(&s.probing); p != nil; p = s.overdue(&s.probing) {
 		p.offer.Channel = p.hinted
-		if p.asking() {
+		switch {
+		case p.asking():
 			s.htlcSwitch.Resolved(s.unpark(p).Origin, htlc.Outcome{Local: errOverloaded(0)})
-		} else {
+		case !p.offer.WaitingSince.IsZero():
+			s.htlcSwitch.Resolved(s.unpark(p).Origin, htlc.Outcome{Local: op.Errorf(op.Busy, "the channel is full, and its peer does not answer")})
+		default:
 			s.htlcSwitch.Offer(s.unpark(p))
 		}
 	}
