@@ -16,7 +16,7 @@ Between two of our nodes, commitments use the basepoints, and a penalty needs ou
 | The hash travels in the point's field, with its own first byte | No message or stored record changes its layout, and whoever has a commitment's "point" knows its scheme |
 | Each side moves at a commitment number | Moving at a splice needs both schemes for one commitment while candidates are open, and most phones seldom splice |
 | A feature bit beside the claim window's, and no `channel_type` | New and open channels then follow one rule. A peer that drops only the window's bit is still served, and its plain HTLCs are failed as before |
-| Prices use the heavier claim on every channel | One price is simpler than two. The least HTLC that is worth claiming rose by 2.2% |
+| Prices use the heavier claim on every channel | One price is simpler than two. The least HTLC that is worth claiming rose by 2.2%, and the least that is worth a penalty by a tenth |
 
 ## What it gains by itself
 

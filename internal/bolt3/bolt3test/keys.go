@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"os"
+	"sync"
 	"testing"
 )
 
@@ -22,13 +23,13 @@ const (
 )
 
 // Keys returns the Mode of this run.
-func Keys() Mode {
+var Keys = sync.OnceValue(func() Mode {
 	mode := cmp.Or(Mode(os.Getenv("SPLICED_TEST_KEYS")), Fixed)
 	if mode != Fixed && mode != Derived && mode != Moved {
 		panic(fmt.Sprintf("SPLICED_TEST_KEYS is %q, and must be fixed, derived or moved", mode))
 	}
 	return mode
-}
+})
 
 // NeedsFixed skips a test of the feature itself in a run that hides it.
 func NeedsFixed(t testing.TB) {

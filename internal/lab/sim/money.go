@@ -51,6 +51,9 @@ func (c *channel) checkBalances() {
 // uneconomic is the most that an output can hold and yet cost more to claim than it brings.
 const uneconomic ln.Sat = 3000
 
+// notWorthPunishing is the same for an output of a revoked commitment. With fixed keys, its penalty weighs a tenth more.
+const notWorthPunishing = uneconomic * 11 / 10
+
 // countMoney checks, once every channel is closed, that each sound node's wallet holds what it began
 // with, plus what it was paid, less what it paid and the fees of its own transactions. No money is
 // made on a chain, so nobody can have more either, beyond the fees that others paid for it.
@@ -188,7 +191,7 @@ func (c *channel) chargeClose(due map[*node]ln.Msat) {
 	for i, out := range tx.TxOut {
 		amount := ln.Sat(out.Value)
 		switch {
-		case amount <= uneconomic:
+		case amount <= uneconomic, cheat != nil && amount <= notWorthPunishing:
 			left[c.ends[0].node] += amount.Msat()
 			left[c.ends[1].node] += amount.Msat()
 		case !c.chain.Output(wire.OutPoint{Hash: id, Index: uint32(i)}).Unspent:
