@@ -35,6 +35,10 @@ func (py *Payer) Result(origin htlc.Part, o htlc.Outcome) {
 			py.partFailed(p, pt, o)
 		}
 	}
+	if p.Relay != nil && p.Preimage != nil && p.over() && !p.Doubted { // the usual end, which need not be stored first
+		py.conclude(p)
+		return
+	}
 	p.inquiry.outdated = true
 	py.save(p)
 	py.queue(p)
