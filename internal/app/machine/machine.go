@@ -90,6 +90,9 @@ func (s Setup) Start(ctx context.Context, log *slog.Logger, observer op.Observer
 	if s.Dir.Contains(settings.StateDir) {
 		log.Warn("state_dir is inside the node's directory, so the freshness mark cannot show a restore of all of it", "state_dir", settings.StateDir)
 	}
+	if s.Config.Role == config.Hub {
+		gctuner.Keep(gctuner.ForHub(runtime.GOMAXPROCS(0)))
+	}
 	host, err := replica.Open(settings)
 	if err != nil {
 		return nil, err
@@ -227,9 +230,6 @@ func (s Setup) startNode(ctx context.Context, m *Machine, log *slog.Logger, obse
 	}
 	cfg.Host, cfg.Chain, cfg.Observer, cfg.Log = m.Host, m.chain, observer, log
 	cfg.ChainIndex, cfg.GossipFile, cfg.Glances = m.chain.Index(), s.Dir.GossipFile(), s.InApp
-	if c.Role == config.Hub {
-		gctuner.Keep(gctuner.ForHub(runtime.GOMAXPROCS(0)))
-	}
 	if c.Peer.Listen != "" {
 		var err error
 		cfg.Listener, err = socket.Listen(c.Peer.Listen)

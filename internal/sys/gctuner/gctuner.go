@@ -3,9 +3,11 @@
 package gctuner
 
 import (
+	"math"
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -22,14 +24,22 @@ const (
 	// A busy process that holds leastGathered or more gathers its pages every so often.
 	gatherEvery   = 3 * time.Second
 	leastGathered = 64 << 20
+	// A busy heap is up to about four times its headroom. So much of it can get huge pages at once, and the rest is gathered.
+	heapPerHeadroom, mostMappedAhead = 4, min(4<<30, math.MaxInt/8)
 )
 
 // Keep lets the heap grow between collections by up to so many bytes, or double if that is more, for the
-// life of the process. It does nothing if GOGC is set.
+// life of the process. It does nothing if GOGC is set, or after the first call. It runs a collection, so call it before the heap is large.
 func Keep(most int64) {
-	if most <= 0 || os.Getenv("GOGC") != "" {
-		return
+	if most > 0 && os.Getenv("GOGC") == "" {
+		started.Do(func() { start(most) })
 	}
+}
+
+var started sync.Once
+
+func start(most int64) {
+	mapAhead(int(min(heapPerHeadroom*most, mostMappedAhead)))
 	var gathering atomic.Bool
 	go func() {
 		for range time.Tick(gatherEvery) {
@@ -57,7 +67,11 @@ func Keep(most int64) {
 				debug.FreeOSMemory()
 				needed = now
 			}
-			gathering.Store(busy(heap, recent) && heap.Held >= leastGathered)
+			wanted := busy(heap, recent) && heap.Held >= leastGathered
+			if wanted != gathering.Load() {
+				preferHuge(wanted)
+			}
+			gathering.Store(wanted)
 		}
 	}()
 }

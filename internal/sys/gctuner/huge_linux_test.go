@@ -3,6 +3,7 @@ package gctuner
 import (
 	"bytes"
 	"os"
+	"runtime"
 	"testing"
 	"unsafe"
 
@@ -27,4 +28,26 @@ func TestGatheringKeepsTheDataAndMakesNothingResident(t *testing.T) {
 	require.True(t, bytes.Equal(before, resident))
 	require.True(t, bytes.Equal(want, used))
 	gather() // It must come to an end on the real heap.
+}
+
+func TestMappingAheadTakesNoMemory(t *testing.T) {
+	residentBytes := func() (sum int) {
+		resident := make([]byte, arena/os.Getpagesize())
+		eachArena(func(start uintptr) bool {
+			clear(resident)
+			_, _, errno := unix.Syscall(unix.SYS_MINCORE, start, arena, uintptr(unsafe.Pointer(&resident[0])))
+			sum += bytes.Count(resident, []byte{1}) * os.Getpagesize()
+			return errno == 0
+		})
+		return sum
+	}
+	const size = 1 << 30
+	preferHuge(false)
+	before := residentBytes()
+	mapAhead(size)
+	var stats runtime.MemStats
+	runtime.ReadMemStats(&stats)
+	require.GreaterOrEqual(t, stats.HeapSys, uint64(size))
+	require.Less(t, residentBytes()-before, size/16)
+	require.Less(t, Read().Held, int64(size/4))
 }

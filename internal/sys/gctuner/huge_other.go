@@ -3,3 +3,7 @@
 package gctuner
 
 func gather() {}
+
+func mapAhead(int) {}
+
+func preferHuge(bool) {}
