@@ -8,6 +8,7 @@ import (
 
 	"harborlane.example/spliced/internal/cluster/replica/core"
 	"harborlane.example/spliced/internal/sys/bell"
+	"harborlane.example/spliced/internal/sys/socket"
 )
 
 // maxQueuedPackets is how many bytes from other machines may wait for a worker before more are dropped.
@@ -79,6 +80,9 @@ func (w *worker) run() {
 		case <-w.inputs.ready:
 		case <-timer.C:
 			alarm.rang()
+			if w.resting.Load() {
+				socket.CatchUp() // Otherwise what has come in the last few milliseconds would wait a whole rest.
+			}
 		case <-w.stopping:
 			w.core.Close()
 			for _, input := range w.inputs.close() {

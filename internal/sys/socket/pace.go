@@ -5,6 +5,8 @@ import "time"
 const (
 	// pause is how long a busy poller lets input gather.
 	pause = 4 * time.Millisecond
+	// pauseAfterCatchUp is longer, since the caller of CatchUp will probably call again by then.
+	pauseAfterCatchUp = 7 * time.Millisecond
 	// A poller is busy while it hears from a crowd of different sockets in each period.
 	period = 50 * time.Millisecond
 	crowd  = 24

@@ -11,4 +11,7 @@ func pollExpress(net.Conn) Conn { return nil }
 // Nudge does nothing, since Go polls all connections here.
 func Nudge() {}
 
+// CatchUp does nothing, since no poller pauses here.
+func CatchUp() {}
+
 func pollListener(l net.Listener) net.Listener { return l }

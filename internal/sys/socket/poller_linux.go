@@ -55,8 +55,10 @@ type poller struct {
 	// behindSince is when it began to serve sockets without having caught up, and otherwise zero.
 	behindSince time.Time
 
-	// The rest is its goroutine's own. The express poller's is under serving, since anyone may serve that.
+	// The rest is under serving, since Nudge and CatchUp serve from other goroutines.
 	serving sync.Mutex
+	// resume is set while the poller pauses between batches.
+	resume *time.Timer
 	pace    pace
 	events  [maxEvents]unix.EpollEvent
 	ready   [maxEvents]*tcp
@@ -117,13 +119,52 @@ func (p *poller) remove(fd int) {
 }
 
 func (p *poller) run() {
+	timer := time.NewTimer(0)
 	for {
-		must(p.bellFile.Read(func(uintptr) bool { return p.serve() }))
+		must(p.bellFile.Read(func(uintptr) bool { return p.serveAndPause(timer) }))
 		p.ring(0)
-		for busy := true; busy; busy = p.serve() {
-			time.Sleep(pause)
+		for busy := true; busy; busy = p.serveAndPause(timer) {
+			<-timer.C
 		}
 		p.ring(unix.EPOLLIN)
+	}
+}
+
+// serveAndPause sets the timer if the poller is busy.
+func (p *poller) serveAndPause(timer *time.Timer) (busy bool) {
+	p.serving.Lock()
+	defer p.serving.Unlock()
+	busy, p.resume = p.serve(), nil
+	if busy {
+		p.resume = timer
+		timer.Reset(pause)
+	}
+	return busy
+}
+
+// CatchUp wakes the readers of input that is waiting for the end of a pause. It is for a caller that is about to
+// work on a batch of what they deliver. It does nothing in a process that needs several pollers, whose work is too much for one caller.
+func CatchUp() {
+	pollers.Lock()
+	all := pollers.all
+	pollers.Unlock()
+	if len(all) == 1 {
+		all[0].catchUp()
+	}
+}
+
+func (p *poller) catchUp() {
+	if !p.serving.TryLock() {
+		return
+	}
+	defer p.serving.Unlock()
+	if p.resume == nil {
+		return
+	}
+	if _, more := p.serveOnce(); more {
+		p.resume.Reset(0)
+	} else {
+		p.resume.Reset(pauseAfterCatchUp)
 	}
 }
 
@@ -134,28 +175,35 @@ func (p *poller) ring(events uint32) {
 
 // serve signals every socket that has news, and reports whether the poller is busy.
 func (p *poller) serve() (busy bool) {
-	for {
-		Nudge()
-		events := p.collect()
-		now := time.Now()
-		busy = p.pace.busy(now)
-		p.mu.Lock()
-		if p.behindSince.IsZero() {
-			p.behindSince = now
-		}
-		for i, e := range events {
-			p.ready[i] = p.sockets[e.Fd]
-			prefetch.Value(p.ready[i])
-		}
-		p.mu.Unlock()
-		wake(p.signal(events))
-		if len(events) < maxEvents {
-			p.mu.Lock()
-			p.behindSince = time.Time{}
-			p.mu.Unlock()
-			return busy
-		}
+	for more := true; more; {
+		busy, more = p.serveOnce()
 	}
+	return busy
+}
+
+// serveOnce also reports whether it may have left events behind.
+func (p *poller) serveOnce() (busy, more bool) {
+	Nudge()
+	now := time.Now()
+	events := p.collect()
+	busy = p.pace.busy(now)
+	p.mu.Lock()
+	if p.behindSince.IsZero() {
+		p.behindSince = now
+	}
+	for i, e := range events {
+		p.ready[i] = p.sockets[e.Fd]
+		prefetch.Value(p.ready[i])
+	}
+	p.mu.Unlock()
+	wake(p.signal(events))
+	if len(events) == maxEvents {
+		return busy, true
+	}
+	p.mu.Lock()
+	p.behindSince = time.Time{}
+	p.mu.Unlock()
+	return busy, false
 }
 
 // Lag returns for how long input may have been waiting for a poller that is serving other sockets.
