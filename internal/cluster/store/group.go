@@ -45,6 +45,9 @@ type Group struct {
 	dirty    table // written since the last Freeze
 	// frozen returns what is on its way into pebble, indexed by whichever goroutine asks first. It may be nil.
 	frozen func() *table
+	// filter, unless it is nil, has every key in pebble that frozen lacks.
+	filter *filter
+	misses misses
 }
 
 // maxLag is how much a group applies before it indexes any, which bounds the wait of its next read to
@@ -88,10 +91,14 @@ func (g *Group) Get(key []byte) []byte {
 			return value
 		}
 	}
-	if !g.inPebble {
-		return nil
+	var value []byte
+	if g.inPebble && !g.filter.lacks(key) {
+		value = g.db.get(g.key(nil, key))
 	}
-	return g.db.get(g.key(nil, key))
+	if value == nil {
+		g.misses.count++
+	}
+	return value
 }
 
 // Checkpoint is what a group had applied when it was frozen, and pebble does not have.
@@ -101,6 +108,9 @@ type Checkpoint struct {
 	space
 	table func() *table
 	mark  []byte
+	// filter is what the group will have afterwards. Save may read up to affordableKeys to make a new one.
+	filter         *filter
+	affordableKeys int
 }
 
 // Freeze begins a checkpoint. The one before it must have been released.
@@ -111,11 +121,24 @@ func (g *Group) Freeze(mark []byte) *Checkpoint {
 		t.index(0)
 		return &t
 	})
-	return &Checkpoint{g.db, g, g.space, g.frozen, mark}
+	return &Checkpoint{g.db, g, g.space, g.frozen, mark, g.filter, g.misses.affordableKeys()}
 }
 
 // Save writes a checkpoint into pebble, from any goroutine. It is durable after the next Sync.
-func (c *Checkpoint) Save() error { return c.db.write(c.fill) }
+func (c *Checkpoint) Save() error {
+	err := c.db.write(c.fill)
+	if err != nil || c.filter.hasRoom() {
+		return err
+	}
+	c.filter = nil
+	if c.affordableKeys > 0 {
+		c.filter, err = c.db.readFilter(c.space, c.affordableKeys)
+	}
+	if err != nil {
+		c.db.fail(err)
+	}
+	return c.db.Err()
+}
 
 // cellsPerPause is about a tenth of a slice.
 const cellsPerPause = 1024
@@ -130,6 +153,9 @@ func (c *Checkpoint) fill(b *pebble.Batch) (err error) {
 			pacer.pause()
 		}
 		key = c.key(key[:0], cell.key)
+		if cell.value != nil && c.filter != nil {
+			c.filter.add(hashOf(cell.key))
+		}
 		if cell.value != nil {
 			err = errors.Join(err, b.Set(key, cell.value, nil))
 		} else {
@@ -141,7 +167,14 @@ func (c *Checkpoint) fill(b *pebble.Batch) (err error) {
 
 // Release frees the memory of a checkpoint that has been saved. It belongs on the group's goroutine.
 func (c *Checkpoint) Release() {
-	if c.group.space == c.space {
-		c.group.frozen, c.group.dirty.expected = nil, c.table().used
+	g := c.group
+	switch {
+	case g.space != c.space:
+		return
+	case c.filter != nil && c.filter != g.filter:
+		g.misses = misses{}
+	case c.filter == nil && c.affordableKeys > 0:
+		g.misses.tooFew = g.misses.count
 	}
+	g.frozen, g.filter, g.dirty.expected = nil, c.filter, c.table().used
 }
