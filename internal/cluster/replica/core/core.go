@@ -175,6 +175,7 @@ func New(cfg Config) *Core {
 	c.Threads, c.Meter = max(1, c.Threads), cmp.Or(c.Meter, new(Meter))
 	c.lastCall = c.rand.Uint64() >> 1 // An answer to an earlier life of this machine must fit no call.
 	c.life, c.known = c.lastCall, cfg.Machines
+	c.pace.alone = c.alone()
 	return c
 }
 

@@ -11,6 +11,9 @@ const (
 	calmRate    = 500
 	busyRate    = 2500
 	longestRest = 10 * time.Millisecond
+	// Each millisecond of rest adds about five to a payment. So once maxSpacedEvents arrive in less than longestRest, the rest
+	// shrinks again, as far as shortRest. A single machine's turn costs a third as much, and it never rests for longer than that.
+	shortRest = 4 * time.Millisecond
 	// rateMemory is the time over which the rate is averaged.
 	rateMemory = 100 * time.Millisecond
 )
@@ -18,9 +21,11 @@ const (
 // pace spaces the turns of a busy Core. A turn has a high fixed cost: a record and a flush on three
 // machines, the wake-ups for them, and curve operations too few to fill the vector lanes.
 type pace struct {
-	rate float64
-	last time.Time
-	rest time.Duration
+	// alone says that the node has one machine.
+	alone bool
+	rate  float64
+	last  time.Time
+	rest  time.Duration
 	// full says that the last turn left work for the next.
 	full bool
 
@@ -34,7 +39,12 @@ func (p *pace) took(now time.Time, events int) {
 	age := max(0, now.Sub(p.last)).Seconds() / rateMemory.Seconds()
 	p.rate = p.rate*math.Exp(-age) + float64(events)/rateMemory.Seconds()
 	busy := min(max(p.rate-calmRate, 0)/(busyRate-calmRate), 1)
-	p.last, p.rest = now, time.Duration(busy*float64(longestRest))
+	longest := shortRest
+	if !p.alone && busy > 0 {
+		filled := time.Duration(maxSpacedEvents / p.rate * float64(time.Second))
+		longest = min(max(filled, shortRest), longestRest)
+	}
+	p.last, p.rest = now, time.Duration(busy*float64(longest))
 }
 
 // economize lengthens the rest after a replicated turn, if that would otherwise have too little to do.

@@ -43,7 +43,13 @@ func TestSteadyLightTrafficSharesTurns(t *testing.T) {
 }
 
 func TestHeavyTrafficRestsNoLongerThanItNeeds(t *testing.T) {
-	turns, _, _ := paced(false, every(100*time.Microsecond))
+	for _, hurried := range []bool{false, true} {
+		turns, events, _ := paced(hurried, every(100*time.Microsecond))
+		require.InEpsilon(t, maxSpacedEvents, events/turns, 0.05)
+		turns, _, _ = paced(hurried, every(20*time.Microsecond))
+		require.InEpsilon(t, int(time.Minute/shortRest), turns, 0.02)
+	}
+	turns, _, _ := paced(true, every(250*time.Microsecond))
 	require.InEpsilon(t, int(time.Minute/longestRest), turns, 0.02)
 }
 
