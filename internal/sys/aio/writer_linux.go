@@ -77,7 +77,9 @@ func (w *Writer) WriteDurably(fd uintptr, p []byte, offset int64) (int, error) {
 		flags: flagCompletionFd, completionFd: uint32(w.completed.Fd()),
 	}
 	list := [1]*request{&w.request}
-	if n, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, w.context, 1, uintptr(unsafe.Pointer(&list))); errno != 0 || n != 1 {
+	// Despite RWF_NOWAIT this can block, on a frozen file system or a stalled journal. As a raw call it would then stop
+	// the whole process at the next collection, and with it the watch for hung disks.
+	if n, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, w.context, 1, uintptr(unsafe.Pointer(&list))); errno != 0 || n != 1 {
 		return 0, ErrRefused
 	}
 	result, err := w.await()
