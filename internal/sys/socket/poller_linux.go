@@ -59,10 +59,10 @@ type poller struct {
 	serving sync.Mutex
 	// resume is set while the poller pauses between batches.
 	resume *time.Timer
-	pace    pace
-	events  [maxEvents]unix.EpollEvent
-	ready   [maxEvents]*tcp
-	woken   [maxEvents]Waiter
+	pace   pace
+	events [maxEvents]unix.EpollEvent
+	ready  [maxEvents]*tcp
+	woken  [maxEvents]Waiter
 }
 
 func newPoller() (_ *poller, err error) {
