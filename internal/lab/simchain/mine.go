@@ -135,13 +135,13 @@ func (c *Chain) assemble(now time.Time, entries []*entry) *block {
 	coinbase.AddTxOut(wire.NewTxOut(0, slices.Concat(blockchain.WitnessMagicBytes, commitment)))
 	txs[0] = btcutil.NewTx(coinbase)
 
-	msg := wire.NewMsgBlock(&wire.BlockHeader{
+	msg := &wire.MsgBlock{Header: wire.BlockHeader{
 		Version:    0x20000000,
 		PrevBlock:  parent.Hash,
 		MerkleRoot: blockchain.CalcMerkleRoot(txs, false),
 		Timestamp:  time.Unix(max(now.Unix(), parent.medianTime().Unix()+1), 0),
 		Bits:       params.PowLimitBits,
-	})
+	}}
 	for _, tx := range txs {
 		msg.Transactions = append(msg.Transactions, tx.MsgTx())
 	}
