@@ -61,6 +61,10 @@ Three things looked like a surge and were not: the backlog of its own stall, HTL
 
 ## Left open
 
+- **The targets of 90% goodput and a p99 of 1.5 s are missed** on the whole of `surge.toml`: [22ad7b22 reached](../docs/performance.md#overload) 66% and 1.65 s, at 2.8 times the capacity that a ramp showed.
+  Goodput was 3,100 to 4,300 until the first bump, and about 2,100 for the next 9 s. We have not profiled that, and the host took CPU away during the run.
+- On a host that takes CPU away, `rush.toml --hub-cores 6 --load 0.8` began to limit payments and never stopped, with the hub using only 4.4 to 4.9 cores. That was in three runs of three, and in none of three on a quiet host.
+  The likely cause is that stalls raise the mean wait though the queue empties between them. Steering by the least wait of a longer interval, as CoDel does, has not been tried.
 - A machine steers by its own queue. If one machine is overloaded by payments *to* its peers, the others do not slow their payers until their mail to it is full.
 - Connections are not limited by load. When 30,000 phones connected at once to machines of one core, shards waited 2 s and payments stood still for 5 to 8 s.
   The lab does that at the end of each run, which fails the last payments to waking phones.
