@@ -200,8 +200,9 @@ func (s *State) checkPeerBalance(v View, reserve bool) error {
 
 // overlooks reports whether the peer may leave a funding out when it checks its reserve, as Core Lightning does its
 // candidates. To refuse what it has signed would stop the channel, so PeerSpare holds it to that reserve.
+// A peer that has ever offered fixed keys is no Core Lightning.
 func (s *State) overlooks(f *Funding) bool {
-	return s.terms.Profile().Has(ChecksOnlyCurrentReserve) && f != s.funding
+	return s.terms.Profile().Has(ChecksOnlyCurrentReserve) && s.terms.Format < Fixed && f != s.funding
 }
 
 // CheckStake checks a new funding against the Newest view.

@@ -132,9 +132,8 @@ func (s *State) PeerSpare(match func(*HTLC) bool, market ln.FeeRate) ln.Msat {
 		if bond := f.remoteBondIn(market); bond > 0 {
 			spare = min(spare, theirs+(f.Stake.RemoteDelta-bond).Msat())
 		}
-		if s.overlooks(f) {
-			spare = min(spare, theirs+(f.Stake.RemoteDelta-f.Stake.RemoteReserve).Msat())
-		}
+		// An HTLC may have arrived while this funding was one that the peer overlooks.
+		spare = min(spare, theirs+(f.Stake.RemoteDelta-f.Stake.RemoteReserve).Msat())
 	}
 	return spare
 }
