@@ -58,7 +58,8 @@ func (f *asyncFile) Write(p []byte) (int, error) {
 
 func (f *asyncFile) WriteAt(p []byte, offset int64) (int, error) {
 	end := offset + int64(len(p))
-	if end <= f.size {
+	// Each durable write flushes the device. So a frame that comes in several pieces is written in the ordinary way, and synced once.
+	if f.synced && len(p) < stagedBytes && end <= f.size {
 		switch n, err := f.writer.WriteDurably(f.Fd(), p, offset); {
 		case err == nil && n == len(p):
 			return n, nil

@@ -130,3 +130,16 @@ func TestInPlaceOnARealDisk(t *testing.T) {
 		require.Equal(t, want, records)
 	}
 }
+
+func TestAFrameOfAnySizeFlushesTheDeviceOnce(t *testing.T) {
+	durableWrites := 0
+	l, k := onFakeKernel(t, func(size int) (int, error) {
+		durableWrites++
+		return size, nil
+	})
+	for i, size := range []int{2 * mostZeros, 10, stagedBytes - block, stagedBytes - 100, stagedBytes + 100, 10, 3 * stagedBytes, 10} {
+		require.NoError(t, commit(l, string(make([]byte, size))))
+		require.Equal(t, i+1, durableWrites+k.syncs, "%d bytes", size)
+	}
+	require.GreaterOrEqual(t, durableWrites, 3)
+}
