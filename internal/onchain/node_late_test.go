@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/bolt3/bolt3test"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
@@ -51,14 +52,10 @@ func TestAForwardThatOutlastsTheCloseThatLostItIsInTheBooks(t *testing.T) {
 	require.Equal(t, before, w.exported(w.payee.Far), "the miners have it, whatever its payer learns")
 }
 
-// Neither output is worth its claim, and the payer is never told of the preimage.
-func TestASmallForwardThatItsPayerTakesBackIsTheHubsLoss(t *testing.T) {
-	t.Parallel()
-	const small ln.Sat = 500
-	twoStages := rig.Options{Features: lnwire.Offered().Without(lnwire.FixedKeys)} // a bonded one would be worth it
-	w := newMixedTown(t, rig.Options{}, twoStages, twoStages)
+// closeBothEndsOf has a forward settled by its payee while both channels close, and mines past every deadline.
+func (w *town) closeBothEndsOf(amount ln.Sat) *rig.Payment {
 	w.Chain.SetFeeRate(ln.MinFeeRate)
-	p, expiry := w.hold(small)
+	p, expiry := w.hold(amount)
 	w.payer.Wire.Cut()
 	w.halfHeard(p)
 	w.forceClose(w.payee)
@@ -66,8 +63,29 @@ func TestASmallForwardThatItsPayerTakesBackIsTheHubsLoss(t *testing.T) {
 	w.Mine(1)
 	w.reconnect(w.payee)
 	w.Mine(int(expiry-w.height()) + delay)
+	return p
+}
+
+// Neither output is worth its claim, and the payer is never told of the preimage.
+func TestASmallForwardThatItsPayerTakesBackIsTheHubsLoss(t *testing.T) {
+	t.Parallel()
+	const small ln.Sat = 500
+	twoStages := rig.Options{Features: lnwire.Offered().Without(lnwire.FixedKeys)}
+	w := newMixedTown(t, rig.Options{}, twoStages, twoStages)
+	p := w.closeBothEndsOf(small)
 	p.Fails(op.Rejected)
 	require.Equal(t, op.InvoicePaid, invoiceOf(w.payee, p).Status)
 	require.Empty(t, w.Chain.Spenders(w.outputOf(w.closedBy(w.payee), small)), "the output stays the payee's")
 	require.LessOrEqual(t, w.exported(w.payee.Far)[ledger.Loss], -small.Msat())
+}
+
+// With no second stage, the same amount is worth its claim.
+func TestASmallBondedForwardIsCollectedOnChain(t *testing.T) {
+	t.Parallel()
+	bolt3test.NeedsFixed(t)
+	w := newTown(t)
+	p := w.closeBothEndsOf(500)
+	p.Succeeds()
+	require.Equal(t, op.InvoicePaid, invoiceOf(w.payee, p).Status)
+	require.Zero(t, w.exported(w.payee.Far)[ledger.Loss])
 }

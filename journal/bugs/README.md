@@ -390,6 +390,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [stress-5](stress-5-unread-streams.md) | sixteen unread streams hold 1.5 GB |
 | [stress-7](stress-7-long-address.md) | an address of 1 MB is refused only after 6 s |
 | [stress-8](stress-8-many-outputs-stall-a-machine.md) | a block of small outputs stalls a machine for seconds |
+| [surge-1](surge-1-refusals-lower-goodput.md) | refusing requests lowers an overloaded hub's goodput |
 | [tailer-1](tailer-1-a-restored-hub-takes-back-what-an-old-phone-has-settled.md) | a restored hub collects a forward, and also takes it back from a phone that runs c30e0fd |
 | [tally-1](tally-1-a-backup-from-before-the-upgrade.md) | a cluster restored from a backup made before the upgrade publishes a revoked commitment |
 | [tally-2](tally-2-every-failover-doubts-after-one-override.md) | after one override, every later failover holds a payment to a sleeping phone until it expires |

@@ -1,0 +1,7 @@
+# surge-1: refusing requests lowers an overloaded hub's goodput
+
+Open. A review of changed tests found that the model of [admission control](../admission.md) had a surge of 20 s, where the model that it replaced had one of 50 s.
+Payers retry for 30 s, so the shorter surge ended before the retries had built up. With 50 s at four times the capacity, the leanest 5 s carry 76% of the capacity, against a target of 90%.
+
+The cause is the cost of the requests, which the model puts at a sixtieth of a payment each. With the old model's batching and delays the figure is 74%, and with free requests too it is 95%.
+The old design refused payments in the phone, and its model charged nothing for telling the phones. `TestOpenBugALongSurgeLowersGoodput` shows the gap.
