@@ -34,8 +34,13 @@ On full channels a saving shows as capacity or latency, and only partly as CPU a
 
 We built `claims`. Our bar was 15% of the hub's CPU in the rush or with three candidates. No option comes near that in the rush.
 
-With three candidates we compared overloaded hubs that shared one core of a busy host, with IFMA. With 25% more load, the finished code used 15%, 20% and 23% less CPU for a payment.
-The median latency was about the same in the first two pairs, and twice as long in the third.
+With three candidates near the hub's capacity, the finished code clears it. It ran beside itself with bonded HTLCs turned off, six times on the same kind of host, with three cores for each hub.
+HTLC signatures made / checked fell from 6.9 / 5.6 to 3.8 / 1.0, and every audit was exact. These are medians.
+
+| Payments a second | Hub CPU for each, us | Ratio, with its range | p99, ms |
+| --- | --- | --- | --- |
+| 5,750 | 432 to 354 | 0.82 (0.80 to 0.84) | 1,019 to 836 |
+| 7,250 | 373 to 308 | 0.82 (0.81 to 0.87) | 1,647 to 928 |
 
 `bonded` gains more, but it puts the expiry into the offerer's script. A restored hub finds a payer's HTLC from its preimage alone, and would have to try about 2,000 expiries for each lost forward on each close.
 The penalty history would grow too, and the receiver would have to enforce a limit on which both ends must agree. With `claims`, every timeout is as before, and only the offerer has anything to check.
@@ -66,3 +71,5 @@ But a bonded claim pays its own fee, which took the hub's prepaid signatures in 
 
 - **That `settled` would save a third of the signatures.** It saved a ninth in the rush, and none on a full channel, where the preimage arrives together with its signature. It would also need new stored state for retransmissions.
 - **That a claim which can raise its fee is never worse than a prepaid one.** A bid with a low estimate could rise only to a twentieth of its HTLC or to its prepaid fee, and it no longer had one. An existing test lost 8,500 sat. A bonded claim now rises as far.
+- **That a side which has its reserve can never spend it.** A model that tested the real programs stole 50,000 sat from a running hub. Its peer offered fixed keys and posed as Core Lightning, whose HTLCs may pass a candidate's reserve
+  and are failed afterwards. It offered its reserve, and withheld a revocation until the splice had locked, when that later check no longer applied. The check now holds every peer to its reserve on every funding, and a peer with fixed keys gets no such leave.
