@@ -446,3 +446,39 @@ The first rule has since been removed, and the second tightened as its reader ha
 
 Other readers accepted three changes: the lab's drain waits for a due `update_fee` (`FeeUpdateDue`), a buyer's receipt is the gross amount with the opening fee as its fee,
 and the audit books a payment on the channel that it arrived by. They refused the weakened test of vault-5, and it was restored.
+
+## After 6719a2dc: admission control, fixed keys and offline channels
+
+A model that wrote none of these changes read every difference in the tests, the rig, the simulator and the audit. No existing workload and no rule of the outside check changed.
+None of the changes hid a loss of money.
+
+### Looser than they had to be
+
+| Test | What it let through | Now |
+| --- | --- | --- |
+| The model of overload | Its goodput bound fell from 90% to 80%, and its surge from 50 s to 20 s. With 50 s at four times the capacity, goodput is 76% | An open bug, [surge-1](bugs/surge-1-refusals-lower-goodput.md). Charging for requests was right: the old model passed while the real hub fell to 38% |
+| The same model | The p99 bound rose from 1.5 s to 2 s, recovery was no longer judged under four times the capacity, and stalls came at 90% load where they had come at 95% | The old cases and bounds are back, and pass. Of 12 further seeds with a stall, one refused 100 payments after a stall of 2 s |
+| Every scripted test of `channel` and `onchain` that does not choose its features | These now use fixed keys, so CI had stopped running them with BOLT 3's scripts, which lnd, Core Lightning and 0.3.0 need | CI runs them with both |
+| `TestASmallForwardThatItsPayerTakesBackIsTheHubsLoss` | It rightly turns bonded HTLCs off, but nothing then checked the same case with them | `TestASmallBondedForwardIsCollectedOnChain` does |
+
+### Changed as the new behaviour requires
+
+| Change | Verdict |
+| --- | --- |
+| Amounts that are just worth claiming rose by 2% | Right, and in the changelog. The new price also applies to channels without fixed keys |
+| `TestWhatCanBeSentAllowsForACommitmentThatCouldBeParked` wants 350,000 sat, not 400,000 | Right: the figure fell from 424,982 to 374,982, which is half a reserve. That is a cost to users, and the changelog now says so |
+| The simulator lets a revoked output of 3,300 sat go unpunished, not 3,000 | Right. A penalty pays at most half of its output and now weighs a tenth more. The limit on their sum is unchanged |
+| Peers that drop their features keep bit 331; a fake witness has a script; a claim's weight is its scheme's | Set-up only. Dropping the bit has its own test |
+| Tests of losses after a restore withhold `close_details` | Right. With it the money is recovered, which new tests assert |
+| Hazard 35 lets one block update the fees of every channel that pays under the market | An intended cost, in the changelog. Each update has its own step, and the other channels are still paced |
+| The simulator judges a stale hub's losses by the closing transaction, and accepts `possible_loss` | Right. It still requires `loss` where the chain shows the preimage |
+| It excuses a relay whose preimage only a lost state had, and a keysend that is repeated after `recover` | These are the open bugs relay-1 and stale-3, which have tests. A part that is settled on chain is not excused |
+| It calls a small forward held up if its incoming close was censored; counts an unsent forward of a closing payer; expects the error of a deep reorg; and asks only the peer for the last splice when the hub renews channels | Right. Each is confined to its case |
+| The lab's payers wait for `retry_after` | Right, as the manual asks of clients. Latency still counts from the first attempt, and `--ignore-retry-after` gives the old load |
+| The audit times no convergence for a channel that has been offline since set-up | Right. It had no connection to lose |
+| `fillUntilRecycled` looks for a segment that changes without growing | Set-up only. It stops at the fourth segment, and not at the first |
+
+### As strict, or stricter
+
+Each hub machine now has its own cores when one is to be killed. The simulator has new rules for the strangers' stakes, bonded sums and following the market.
+The open tests of reserve-1 and hints-1 became plain tests with the same assertions or more.
