@@ -19,12 +19,13 @@ const (
 	// One peer may have one part in peerShare of the limit, and at least leastPerPeer.
 	peerShare, leastPerPeer = 8, 2
 	// Refused payers are told to come back at retryRatio times the capacity, so that the oldest can be chosen
-	// from among them. Each waits between shortestRetry and LongestRetry.
-	retryRatio                  = 2
-	shortestRetry, LongestRetry = 200 * time.Millisecond, 10 * time.Second
+	// from among them. Any more would only be refused again, which takes time from payments.
+	// Each waits between shortestRetry and LongestRetry.
+	retryRatio                  = 1.25
+	shortestRetry, LongestRetry = 200 * time.Millisecond, 20 * time.Second
 	// Payments that are admitted together reach each later stage together. So they are admitted at paceRatio
-	// times the capacity at most, with paceBurst's worth at once.
-	paceRatio = 1.25
+	// times the capacity at most, with paceBurst's worth at once. The margin makes up for the time lost in stalls.
+	paceRatio = 2
 	paceBurst = 50 * time.Millisecond
 )
 
@@ -167,7 +168,7 @@ func (c *Controller) decide(now time.Time) {
 		return
 	}
 	for inFlight := c.inFlight(now); !c.queue.empty() && c.hasRoom(now, inFlight); {
-		r := c.queue.pop()
+		r := c.queue.pop(c.limiter.atOnset())
 		c.admissions.add(now, r.Payments, paceRatio*c.limiter.capacity())
 		r.Admitted, inFlight = true, inFlight+r.Payments
 		r.client.inFlight, r.client.decided = r.client.inFlight+r.Payments, append(r.client.decided, r)

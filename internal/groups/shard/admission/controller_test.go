@@ -16,8 +16,8 @@ func TestASurgeKeepsTheMachineFullAndIsSoonOver(t *testing.T) {
 	for seed, peak := range []float64{1.3, 2, 4, 4, 4, 4} {
 		m := scenario{seed: uint64(seed), length: 90 * second, offered: surge(peak), speed: steady(1), noRetries: seed == 5}.run()
 		t.Logf("at %v: goodput %.2f, p99 %v, %d requests, %d refused late", peak, m.leanest(17, 35), m.p99(), total(m.asked[:]), total(m.refused[40:]))
-		assert.Greater(t, m.leanest(17, 35), 0.8)
-		assert.Less(t, m.p99(), 2*second)
+		assert.Greater(t, m.leanest(17, 35), 0.9)
+		assert.Less(t, m.p99(), 1500*time.Millisecond)
 		assert.Zero(t, total(m.asked[75:]), "10 s after the last retry, nobody asks")
 		if peak == 4 {
 			assert.Less(t, total(m.refused[40:]), 50*modelCapacity/2/100, "the backlog does not hold up new payments")
@@ -53,6 +53,21 @@ func TestUnderCapacityNobodyAsks(t *testing.T) {
 	}
 }
 
+// Each load is nine tenths of what the host leaves. A short surge sets the limit.
+func TestTheLimitIsLiftedOnAHostThatKeepsStalling(t *testing.T) {
+	const ms = time.Millisecond
+	for _, host := range []struct{ stops, runs time.Duration }{{0, second}, {50 * ms, 200 * ms}, {200 * ms, 800 * ms}, {400 * ms, 1600 * ms}, {200 * ms, 300 * ms}} {
+		load := 0.9 * host.runs.Seconds() / (host.stops + host.runs).Seconds()
+		for seed := range uint64(3) {
+			m := scenario{seed: seed, length: 60 * second, offered: between(load, 2, 10*second, 2*second), speed: stalling(seed, host.stops, host.runs)}.run()
+			t.Logf("%v of every %v, seed %d: %d requests, slowest %v", host.stops, host.stops+host.runs, seed, total(m.asked[:]), m.slowest)
+			require.Positive(t, total(m.asked[10:15]))
+			assert.Zero(t, total(m.asked[50:]), "nobody asks any longer")
+			assert.Zero(t, m.abandoned)
+		}
+	}
+}
+
 func TestLastingWorkOfAnotherKindLowersTheLimit(t *testing.T) {
 	m := scenario{length: 80 * second, offered: steady(0.8), speed: between(1, 0.5, 10*second, time.Hour)}.run()
 	t.Log(m.leanest(20, 80), m.admitted[len(m.admitted)*85/100])
@@ -68,7 +83,7 @@ func admitInTurn(requests []*Request, backlog time.Duration) (ids []uint64) {
 		q.push(r, epoch.Add(time.Duration(i)))
 	}
 	for !q.empty() {
-		ids = append(ids, q.pop().ID)
+		ids = append(ids, q.pop(false).ID)
 	}
 	return ids
 }

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -11,10 +12,19 @@ const (
 	// A period that a stall has drawn out counts for no more than longestPeriod.
 	longestPeriod = 500 * time.Millisecond
 
-	// The limit is set so as to hold the wait at aimedWait. The machine then always has work, in full batches.
-	aimedWait = 40 * time.Millisecond
+	// The standing wait is the least of the last standingPeriods, as in CoDel. A stall makes events wait too, but the
+	// queue then empties, and taking fewer payments would only leave the machine idle.
+	standingPeriods = 10
+	// The limit is set so as to hold the standing wait at aimedWait. The machine then always has work, in full batches.
+	aimedWait = 50 * time.Millisecond
+	// Requests cost time, so a machine could stay overloaded by a load that it would carry without them. Once new
+	// payments are under drainRatio times what it carries, it aims at drainWait, and clears the backlog in fuller batches.
+	drainRatio = 1.25
+	drainWait  = 80 * time.Millisecond
+	// For onsetLength after a limit is set, payers have not all heard of it, and the size of the surge is unknown.
+	onsetLength = 2 * time.Second
 	// The logarithm of the limit moves by gain a second for each second by which the wait is off, up to mostError.
-	gain      = 6.0
+	gain      = 4.0
 	mostError = 100 * time.Millisecond
 	// While the wait is under half its aim, the rise also grows by acceleration each second.
 	acceleration = 0.5
@@ -25,6 +35,8 @@ const (
 	// slowPayment is longer than most payments are in flight.
 	slowPayment = 800 * time.Millisecond
 
+	// A wait up to queuedAt is that of a busy machine's batches, and no queue.
+	queuedAt = 40 * time.Millisecond
 	// A machine is behind while the wait is over behindAt. That alone may be a burst of other work, or the backlog of
 	// a stall, which clear by themselves. So it has patience, or longPatience if the wait is well down from its worst.
 	behindAt               = 60 * time.Millisecond
@@ -33,7 +45,7 @@ const (
 	surgeRatio = 1.1
 	surgeTime  = 150 * time.Millisecond
 	leastSurge = 32
-	// At steepRatio times the usual rate, a wait over the aim is enough.
+	// At steepRatio times the usual rate, any queue is enough.
 	steepRatio = 2
 	// Until a machine has had payments for warmUp, any load looks like a surge. It then needs twice the wait, after coldPatience.
 	warmUp, coldPatience = 4 * time.Second, 700 * time.Millisecond
@@ -54,13 +66,15 @@ type period struct {
 	began           time.Time
 	waited          time.Duration
 	probes, arrived int
+	// offered counts the payments of requests that are not retries.
+	offered int
 	// limited says that the limit has held a payment back, and refused that it has turned one away.
 	limited, refused bool
 	// expecting says that payers who were refused have yet to come back.
 	expecting bool
 }
 
-// episode is a run of periods in which the wait was over its aim.
+// episode is a run of periods in which there was a queue.
 type episode struct {
 	// length is for how long the machine has been behind, without stalls, and worst the longest wait in that time.
 	length, worst time.Duration
@@ -77,8 +91,10 @@ type limiter struct {
 	episode episode
 	// overdue counts the HTLCs that a lull has left out. A stall elsewhere may only have delayed them, and they are then no surge.
 	overdue float64
-	// wait is the last period's.
-	wait time.Duration
+	// waits are those of the last periods, the latest first.
+	waits [standingPeriods]time.Duration
+	// age is the time since the limit was set.
+	age time.Duration
 	// underused is for how long the limit has kept the machine short of work, and unneeded for how long it has refused nothing.
 	underused, unneeded time.Duration
 	// rate is the HTLCs a second, and proven the most that the machine has lately kept up with.
@@ -86,6 +102,8 @@ type limiter struct {
 	rate, proven, usual float64
 	// slowRate is a mean that outlasts a stall.
 	slowRate float64
+	// demand is the new payments a second, admitted or not.
+	demand float64
 	// worked is for how long there have been payments to speak of.
 	worked time.Duration
 }
@@ -103,23 +121,31 @@ func (l *limiter) observe(now time.Time, r Report, inFlight func(time.Time) int)
 		*l = limiter{period: period{began: now}} // It has led nothing, or had nothing to do.
 	}
 	p.waited, p.probes, p.arrived = p.waited+r.Waited, p.probes+r.Probes, p.arrived+r.Arrived
+	for _, request := range r.Requests {
+		if request.Age == 0 {
+			p.offered += request.Payments
+		}
+	}
 	p.limited, p.refused = p.limited || r.Capped, p.refused || r.Capped
 	// A long Step may report after one that began later.
 	length := now.Sub(p.began)
 	if length < periodLength {
 		return
 	}
-	wait := max(l.wait-length, 0) // Without probes, they are still queued or the queue has run out.
+	wait := max(l.waits[0]-length, 0) // Without probes, they are still queued or the queue has run out.
 	if p.probes > 0 {
 		wait = p.waited / time.Duration(p.probes)
 	}
+	copy(l.waits[1:], l.waits[:])
+	l.waits[0] = wait
 	if l.active {
-		l.steer(wait, min(length, longestPeriod), inFlight(now))
+		l.steer(min(length, longestPeriod), inFlight(now))
 	} else {
+		p.offered = p.arrived
 		l.watch(wait, length, inFlight(now))
 	}
 	l.measureRate(wait, length)
-	l.wait, *p = wait, period{began: now}
+	*p = period{began: now}
 }
 
 func (l *limiter) measureRate(wait, length time.Duration) {
@@ -134,6 +160,8 @@ func (l *limiter) measureRate(wait, length time.Duration) {
 		l.worked = 0
 	}
 	l.slowRate = rate + (l.slowRate-rate)*fade(slowMemory)
+	offered := float64(l.period.offered) / length.Seconds()
+	l.demand = offered + (l.demand-offered)*fade(rateMemory)
 	l.usual = l.proven + (l.usual-l.proven)*fade(usualMemory)
 }
 
@@ -144,7 +172,7 @@ func (l *limiter) watch(wait, length time.Duration, inFlight int) {
 	overdue := l.overdue
 	missing := lullRatio*l.slowRate*length.Seconds() - float64(l.period.arrived)
 	l.overdue = min(max(overdue+lullWeight*missing, 0), l.slowRate*longestLull.Seconds())
-	if wait <= aimedWait {
+	if wait <= queuedAt {
 		*e = episode{surplus: min(surplus, -l.overdue)}
 		return
 	}
@@ -156,32 +184,41 @@ func (l *limiter) watch(wait, length time.Duration, inFlight int) {
 		*e = episode{worst: wait, surplus: max(e.surplus, -overdue)}
 	}
 	e.surplus += surplus
-	queued := min(wait, l.wait) > behindAt || float64(l.period.arrived) > steepRatio*l.usual*length.Seconds()
+	queued := min(wait, l.waits[1]) > behindAt || float64(l.period.arrived) > steepRatio*l.usual*length.Seconds()
 	if l.worked < warmUp {
 		queued = wait > 2*behindAt && e.length >= coldPatience
 	}
 	surge := queued && e.surplus > leastSurge+l.usual*surgeTime.Seconds()
 	if surge || e.length >= patience && wait >= e.worst*3/4 || e.length >= longPatience {
-		l.active, l.overdue, l.underused, l.unneeded, *e = true, 0, 0, 0, episode{}
+		l.active, l.age, l.overdue, l.underused, l.unneeded, *e = true, 0, 0, 0, 0, episode{}
 	}
 }
 
 // steer moves the limit, and lifts it once it does nothing.
-func (l *limiter) steer(wait, length time.Duration, inFlight int) {
-	wait = min(wait, l.wait) // One late turn counts for nothing.
-	l.underused, l.unneeded = l.underused+length, l.unneeded+length
+func (l *limiter) steer(length time.Duration, inFlight int) {
+	wait := slices.Min(l.waits[:])
+	l.age, l.underused, l.unneeded = l.age+length, l.underused+length, l.unneeded+length
 	if !l.period.limited || wait > aimedWait/2 {
 		l.underused = 0
 	}
 	if l.period.refused || wait > behindAt {
 		l.unneeded = 0
 	}
-	push := gain*max(aimedWait-wait, -mostError).Seconds() + acceleration*l.underused.Seconds()
+	push := gain*max(l.aim()-wait, -mostError).Seconds() + acceleration*l.underused.Seconds()
 	// A limit that is not reached shows nothing by being raised, nor one that is still exceeded by being lowered.
 	if push > 0 && l.period.limited || push < 0 && float64(inFlight) < l.limit*5/4 {
 		l.limit = l.atLeast(l.limit * math.Exp(push*length.Seconds()))
 	}
 	l.active = l.unneeded < liftAfter || l.period.expecting
+}
+
+func (l *limiter) atOnset() bool { return l.age < onsetLength && !l.fixed }
+
+func (l *limiter) aim() time.Duration {
+	if !l.atOnset() && l.demand < drainRatio*l.slowRate {
+		return drainWait
+	}
+	return aimedWait
 }
 
 func (l *limiter) atLeast(limit float64) float64 {

@@ -35,7 +35,7 @@ func TestAStallJustUnderCapacityCausesNoRefusal(t *testing.T) {
 func TestOpenBugALongSurgeLowersGoodput(t *testing.T) {
 	m := longSurge(3, 4).run()
 	goodput := m.leanest(11, 60)
-	assert.Greater(t, goodput, 0.7, "it must get no worse")
+	assert.Greater(t, goodput, 0.85, "it must get no worse")
 	assert.Zero(t, total(m.asked[100:]), "nobody asks once the retries have ended")
 	openbugs.Expect(t, "surge-1", goodput > 0.9 && m.p99() < 1500*time.Millisecond,
 		"at four times the capacity, goodput stays over 90% and admitted payments have a p99 under 1.5 s", goodput, m.p99())

@@ -206,3 +206,19 @@ func surge(peak float64) func(time.Duration) float64 {
 }
 
 func steady(value float64) func(time.Duration) float64 { return between(value, 0, 0, 0) }
+
+// stalling is the speed on a host that stops the machine for about so long at a time, and lets it run for about so long in between.
+func stalling(seed uint64, stops, runs time.Duration) func(time.Duration) float64 {
+	draw := rand.New(rand.NewPCG(seed, 1))
+	about := func(mean time.Duration) time.Duration {
+		return time.Duration(float64(mean) * (0.3 + 1.4*draw.Float64()))
+	}
+	var from, until time.Duration
+	return func(t time.Duration) float64 {
+		if t >= until {
+			from = t + about(runs)
+			until = from + about(stops)
+		}
+		return between(1, 0, from, until-from)(t)
+	}
+}

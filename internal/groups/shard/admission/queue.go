@@ -79,9 +79,10 @@ func (q *queue) push(r *Request, now time.Time) {
 }
 
 // pop takes the next request. The queue must not be empty.
-func (q *queue) pop() *Request {
+// At the onset of an overload, the HTLCs that were sent before their payers heard of it all go first.
+func (q *queue) pop(onset bool) *Request {
 	q.popped++
-	if len(q.sent) > 0 && q.popped%turns != 0 || len(q.first)+len(q.retries) == 0 {
+	if len(q.sent) > 0 && (onset || q.popped%turns != 0) || len(q.first)+len(q.retries) == 0 {
 		return heap.Pop(&q.sent).(*Request)
 	}
 	q.asked++
