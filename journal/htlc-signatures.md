@@ -73,3 +73,8 @@ But a bonded claim pays its own fee, which took the hub's prepaid signatures in 
 - **That a claim which can raise its fee is never worse than a prepaid one.** A bid with a low estimate could rise only to a twentieth of its HTLC or to its prepaid fee, and it no longer had one. An existing test lost 8,500 sat. A bonded claim now rises as far.
 - **That a side which has its reserve can never spend it.** A model that tested the real programs stole 50,000 sat from a running hub. Its peer offered fixed keys and posed as Core Lightning, whose HTLCs may pass a candidate's reserve
   and are failed afterwards. It offered its reserve, and withheld a revocation until the splice had locked, when that later check no longer applied. The check now holds every peer to its reserve on every funding, and a peer with fixed keys gets no such leave.
+
+## What is left
+
+The same tester found batch-1, which concerns HTLCs with two stages: coins that are short for a batch of claims pay for none of them. No fix has been tried.
+`claimHTLCs` should probably keep the largest claims that its coins can pay for, while it still asks the wallet for enough for all.
