@@ -32,6 +32,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [apps-10](apps-10-bump-takes-a-splices-money.md) | an unasked bump spends what a queued splice-in keeps |
 | [apps-11](apps-11-offline-start-guesses-the-fee.md) | an offline `Start` forgets the market, and prices at 10 sat/vB as if it knew |
 | [batch-1](batch-1-one-claim-voids-all-timeouts.md) | a payee holds up all timeouts by claiming one HTLC in each block |
+| [batch-2](batch-2-a-short-coin-claims-nothing.md) | a coin that is a little short for a batch of claims pays for none |
 | [bridges-1](bridges-1-a-cut-under-core-lightnings-floor.md) | in a full mempool, a channel that the hub opens to Core Lightning is dead at once |
 | [bridges-2](bridges-2-a-cut-rides-on-a-payment.md) | a small cut of the fee stops a channel with Core Lightning, with a payment in flight |
 | [bridges-3](bridges-3-a-bump-cancels-the-peers-splice.md) | a bump of Core Lightning's splice cancels it, at the hub's cost |
