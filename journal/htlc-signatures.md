@@ -76,5 +76,5 @@ But a bonded claim pays its own fee, which took the hub's prepaid signatures in 
 
 ## What is left
 
-The same tester found batch-1, which concerns HTLCs with two stages: coins that are short for a batch of claims pay for none of them. No fix has been tried.
+The same tester found batch-2, which concerns HTLCs with two stages: coins that are short for a batch of claims pay for none of them. No fix has been tried.
 `claimHTLCs` should probably keep the largest claims that its coins can pay for, while it still asks the wallet for enough for all.

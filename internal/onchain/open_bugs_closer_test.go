@@ -1,10 +1,7 @@
 package onchain
 
 import (
-	"slices"
 	"testing"
-
-	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/ln"
@@ -31,28 +28,4 @@ func TestOpenBugAPinnedPenaltyWaitsWithoutEnd(t *testing.T) {
 	pin := w.pinPenalty()
 	w.mine(patience)
 	openbugs.Expect(t, "guile-5", !w.chain.Output(pin.TxIn[0].PreviousOutPoint).Unspent, "a revoked HTLC is collected within a week")
-}
-
-func TestOpenBugACoinThatIsShortForABatchClaimsNoneOfIt(t *testing.T) {
-	claimsLargest := func(t *testing.T, coin ln.Sat) bool {
-		w := newWorld(t)
-		w.bob.free = nil
-		w.bob.receive(coin)
-		w.mine(1)
-		for _, amount := range []ln.Sat{70_000, 60_000, 15_000, 15_000} {
-			w.alice.offer(amount, 40)
-		}
-		w.bob.close()
-		w.mine(1)
-		w.chain.SetFeeRate(40 * 250)
-		for _, p := range w.payments {
-			require.True(t, w.bob.closer.Fulfil(p.id, p.preimage))
-		}
-		w.mineTo(int32(w.payments[0].expiry))
-		return slices.ContainsFunc(w.bob.closer.state.Outputs, func(o output) bool { return o.Amount == 70_000 && o.SpentAt != 0 })
-	}
-	t.Run("a coin for all", func(t *testing.T) { require.True(t, claimsLargest(t, 40_000)) })
-	t.Run("a coin for three of four", func(t *testing.T) {
-		openbugs.Expect(t, "batch-2", claimsLargest(t, 30_000), "the largest HTLC is claimed before it expires")
-	})
 }

@@ -59,5 +59,5 @@ func claimsItsLargestPayment(t *testing.T, market float64) bool {
 func TestOpenBugACoinThatIsShortForABatchOfClaimsPaysForNoneOfThem(t *testing.T) {
 	t.Parallel()
 	require.True(t, claimsItsLargestPayment(t, 25))
-	openbugs.Expect(t, "batch-1", claimsItsLargestPayment(t, 40), "the coin pays for the largest claims")
+	openbugs.Expect(t, "batch-2", claimsItsLargestPayment(t, 40), "the coin pays for the largest claims")
 }
