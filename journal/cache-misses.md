@@ -111,3 +111,20 @@ On `silent-machine.toml --scale 0.6`, one run each, the p99 of disturbed payment
 | A commitment's keys derived one round ahead, which spares one wait in two | 1.4% of the hub | HTLC keys are needed only for some commitments, and guessing costs 0.5% |
 | No digest of the slow state after a payment | 0.3%, and a third of the bytes loaded | It would bring back marks that someone must remember |
 | Two streams of SHA-256 | 0.2% | Only the tweaks come in pairs. Hashing is 2% in all |
+
+## Huge pages from the first touch
+
+On a virtual machine whose host backs memory lazily, one collapse took about 20 ms. The process then moved 4 MB a second, and spent 4.5% of a small hub's CPU on that.
+Advising `MADV_HUGEPAGE` alone would miss most of the heap: Go maps it 4 MB at a time, just before use, and a new mapping has no advice.
+
+So a hub now allocates and frees four times its headroom at the start, without touching it. The runtime keeps those mappings, and advice on them holds. The advice is given while
+the process is busy and withdrawn afterwards, so that the kernel does not refill the heap of a quiet one. Collapsing remains for what was touched earlier.
+
+Both programs ran at once on the same cores, so that they met the same disturbances. The figures are microseconds a payment, without the advice and with it.
+
+| | The hub | The peers |
+| --- | --- | --- |
+| The rush's flows, 5,000 channels, 660 a second | 1,159 and 1,063 | 1,569 and 1,393 |
+| `saturate.toml`, scale 0.0024 | 279 and 281; 255 and 252 | 387 and 375; 304 and 293 |
+
+In the second row the peers had 250 MB of huge pages against 25 MB, and were resident in 381 MB against 373. The hub's heaps were too small to get any. It was not timed at full size.
