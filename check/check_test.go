@@ -47,7 +47,7 @@ func TestSmallRun(t *testing.T) {
 	verdict := judge.Judge(r)
 	require.NoError(t, report(t.Output(), r, verdict))
 	for _, what := range []string{"payments: succeeded", "payments: failed", "splices: locked", "settlements: locked", "fault: hub blackout", "events", "calls outside a token's scope",
-		"first payments", "purchases of inbound capacity", "withdrawals of all", "splices of all", "payments in flight at a close: succeeded"} {
+		"policies set", "first payments", "purchases of inbound capacity", "withdrawals of all", "splices of all", "payments in flight at a close: succeeded"} {
 		require.Positive(t, verdict.Seen[what], what)
 	}
 
@@ -77,7 +77,7 @@ func TestSavedRecords(t *testing.T) {
 
 // rejectsForgeries tries each forgery on calls that are spread evenly from the first that suits it to the last.
 func rejectsForgeries(t *testing.T, r *record.Record) {
-	for _, forgery := range slices.Concat(forgeries, liquidityForgeries, readForgeries) {
+	for _, forgery := range slices.Concat(forgeries, liquidityForgeries, readForgeries, policyForgeries) {
 		t.Run(forgery.name, func(t *testing.T) {
 			t.Parallel()
 			try := func(t *testing.T, hit int) (eligible int) {

@@ -184,6 +184,9 @@ func (c client) round(number int) {
 			start(func(c client, ctx context.Context) { c.churn(ctx, phone) })
 		}
 	}
+	// Its draws are its own, so that each seed keeps its order of faults.
+	policies := client{c.run, rand.New(rand.NewPCG(c.config.Seed, uint64(number)+1)), ""}
+	clients.Go(func() { policies.setPolicies(load) })
 	if moves(number) && !c.config.loses(number) {
 		start(client.drainSoon)
 	}

@@ -49,6 +49,7 @@ const (
 	Lists         Promise = "lists"
 	Suspended     Promise = "suspended"
 	AfterClose    Promise = "after-close"
+	Policies      Promise = "policies"
 )
 
 const (
@@ -131,6 +132,7 @@ func Judge(whole *record.Record) Verdict {
 	j.checkMachines()
 	j.checkNeverBack()
 	j.checkChannels()
+	j.checkPolicies()
 	j.checkOffers()
 	j.checkConvergence()
 	if r.Recovery > 0 { // the rest needs the final reads
