@@ -9,12 +9,24 @@ import (
 	"harborlane.example/spliced/internal/ln"
 )
 
+// admissionsPerThread sets the pace of a crowd. Each link brings about half a millisecond of work in this step and the
+// next few, and in a crowd a payment waits behind that much for every place, at each of its own steps.
+const admissionsPerThread = 32
+
+// handshakesPerAdmission is how far handshakes run ahead of a long queue. They must gain on it, because a preferred peer
+// is known only after its handshake, and a caller waits for that only so long.
+const handshakesPerAdmission = 2
+
 // admission lets new links reach their shards no faster than the shards answer. In a storm the rest
 // wait here, where they cost nothing and preferred peers can go first, and not in front of payments.
 type admission struct {
 	most int
 	// patience is how long a link keeps its place, so that one stuck shard cannot shut out the others.
+	// It must be longer than a busy shard takes, or links would come in at a fixed rate just when the shards are behind.
 	patience time.Duration
+	// While longQueue links wait, each handshake takes one of the credits that the queue earns by moving.
+	longQueue int
+	credits   chan struct{}
 
 	mu            sync.Mutex
 	inside        int
@@ -26,6 +38,7 @@ type admission struct {
 func newAdmission(l Limits) *admission {
 	return &admission{
 		most: l.Admissions, patience: l.Admission, preferred: map[ln.NodeID]struct{}{}, waiting: map[ln.NodeID]*ticket{},
+		longQueue: max(l.Admissions, admissionsPerThread), credits: make(chan struct{}, handshakesPerAdmission*l.Admissions),
 	}
 }
 
@@ -68,6 +81,23 @@ func (a *admission) prefers(peer ln.NodeID) bool {
 	return preferred
 }
 
+// paceHandshake returns when another handshake may begin, or false if stop closes first. Unpaced, a crowd's
+// handshakes would take the processor from the shards, only for its links to wait here.
+func (a *admission) paceHandshake(stop <-chan struct{}) bool {
+	a.mu.Lock()
+	long := len(a.waiting) >= a.longQueue
+	a.mu.Unlock()
+	if !long {
+		return true
+	}
+	select {
+	case <-a.credits:
+		return true
+	case <-stop:
+		return false
+	}
+}
+
 // ask returns a ticket, and whether it has to wait.
 func (a *admission) ask(peer ln.NodeID) (t *ticket, waits bool) {
 	a.mu.Lock()
@@ -92,6 +122,12 @@ func (t *ticket) leaveQueue() {
 	t.queue.Remove(t.element)
 	t.queue, t.element = nil, nil
 	delete(t.a.waiting, t.peer)
+	for range handshakesPerAdmission {
+		select {
+		case t.a.credits <- struct{}{}:
+		default:
+		}
+	}
 }
 
 func (t *ticket) admit() {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"runtime"
 	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -70,9 +71,9 @@ type Limits struct {
 	// Handshake is how long a connection may take to send init (10 s). While others wait for its
 	// place it has a fifth of that.
 	Handshake time.Duration
-	// Admissions is the most new links whose Up the shards have not handled (512).
+	// Admissions is the most new links whose Up the shards have not handled (32 for each thread, and at least 64).
 	Admissions int
-	// Admission is how long a link counts as one of those (500 ms).
+	// Admission is how long a link counts as one of those (2 s).
 	Admission time.Duration
 	// LeaderWait is how long a connection waits for its shard to have a leader (2 s).
 	LeaderWait time.Duration
@@ -82,6 +83,7 @@ type Limits struct {
 	// as long again, so that usually only one does. A link to a hub is pinged after half of it.
 	Idle time.Duration
 	// Probe is how long the side that dialled lets a message go unanswered before it pings (3 s).
+	// It asks a hub's other machines about an unanswered dial about as often.
 	Probe time.Duration
 	// Doubt is how long a hub may leave a message unanswered before it is pinged (500 ms). An answer
 	// that is certain to come may be late by a quarter of that. A link that was slow lately has longer.
@@ -108,8 +110,8 @@ func (l Limits) withDefaults() Limits {
 		Dials:        cmp.Or(l.Dials, files.Dials),
 		Handshakes:   cmp.Or(l.Handshakes, 1024),
 		Handshake:    cmp.Or(l.Handshake, 10*time.Second),
-		Admissions:   cmp.Or(l.Admissions, 512),
-		Admission:    cmp.Or(l.Admission, 500*time.Millisecond),
+		Admissions:   cmp.Or(l.Admissions, admissionsPerThread*max(2, runtime.GOMAXPROCS(0))),
+		Admission:    cmp.Or(l.Admission, 2*time.Second),
 		LeaderWait:   cmp.Or(l.LeaderWait, 2*time.Second),
 		Stranded:     cmp.Or(l.Stranded, 5*time.Second),
 		Idle:         cmp.Or(l.Idle, 20*time.Second),

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -211,19 +212,35 @@ func (k *keeper) askOthers(ctx context.Context, doubted string) *session {
 	return s
 }
 
-// dialWarily is dial, with the other machines asked once it takes long.
+// dialWarily is dial, with the other machines asked while it takes long.
+//
+// A machine that is slow to answer is more often crowded than dead, and a peer that hangs up loses its place in the
+// queue. So if the hub is known to have other machines, which will take the peer if this one is dead, the dial gets all the time there is.
 func (k *keeper) dialWarily(ctx context.Context, addr string, timeout time.Duration) (*session, string, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	found := make(chan *session, 1)
+	clustered := k.knowsHeirs()
+	if clustered {
+		timeout = k.m.cfg.Limits.Handshake
+	}
+	found, dialEnded := make(chan *session, 1), make(chan struct{})
 	slow := time.AfterFunc(2*k.m.cfg.Limits.Doubt, func() {
-		other := k.askOthers(ctx, addr)
+		var other *session
+		pause := 2 * k.m.cfg.Limits.Probe / 3
+		// If a whole crowd asked at once, it would double the handshakes that it is waiting for.
+		if !clustered || k.awaited() {
+			other, pause = k.askOthers(ctx, addr), pause/2
+		}
+		for clustered && other == nil && sleep(pause+rand.N(pause), dialEnded, k.needed) {
+			other = k.askOthers(ctx, addr)
+		}
 		found <- other
 		if other != nil {
 			cancel()
 		}
 	})
 	s, next, err := k.dial(ctx, addr, timeout)
+	close(dialEnded)
 	if slow.Stop() {
 		return s, next, err
 	}

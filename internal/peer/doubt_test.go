@@ -11,6 +11,7 @@ import (
 
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/sys/bell"
 )
 
 // quickToDoubt leaves doubt as the only way off a silent machine.
@@ -209,4 +210,47 @@ func TestOnlyARoundThatSomeoneWaitsForIsFollowedByAPing(t *testing.T) {
 	defer s.mu.Unlock()
 	s.noteUpdates([]lnwire.Message{&lnwire.UpdateFailHTLC{}, &lnwire.CommitmentSigned{}})
 	require.Equal(t, s.life.sent, s.life.wary.updated)
+}
+
+// dialSlowMachine has a phone that knows of an heir dial a machine that does not answer until connect is closed.
+func dialSlowMachine(t *testing.T, slow, heir *machine, connect <-chan struct{}) (phone *machine, k *keeper, linked <-chan *session) {
+	phone = start(t, phoneKey, limited(Limits{Handshake: time.Hour, Doubt: time.Millisecond, Probe: time.Hour}), func(c *Config) {
+		dial := c.Dial
+		c.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
+			if addr == slow.addr && !sleep(time.Hour, ctx.Done(), connect) {
+				return nil, ctx.Err()
+			}
+			return dial(ctx, addr)
+		}
+	})
+	k = &keeper{m: phone.Manager, peer: id(hubKey), heirs: []string{heir.addr}, needed: bell.New()}
+	result := make(chan *session, 1)
+	go func() {
+		s, _ := k.pass(t.Context(), dialPlan{addrs: []string{slow.addr}, timeout: 5 * time.Millisecond, wary: true})
+		result <- s
+	}()
+	return phone, k, result
+}
+
+func TestAnIdlePhoneWaitsAtACrowdedMachineAndDialsNoOther(t *testing.T) {
+	t.Parallel()
+	other, leader := cluster(t)
+	connect := make(chan struct{})
+	phone, _, linked := dialSlowMachine(t, leader, other, connect)
+	phone.quiet(moment)
+	close(connect)
+	require.NotNil(t, <-linked)
+	require.Equal(t, []string{leader.addr}, phone.takeDials())
+}
+
+func TestAPaymentEndsTheWaitAtASilentMachine(t *testing.T) {
+	t.Parallel()
+	frozen, heir := cluster(t)
+	phone, k, linked := dialSlowMachine(t, frozen, heir, nil)
+	phone.quiet(moment)
+	phone.Expect(ln.Hash{1}, true)
+	k.needed.Ring()
+	s := <-linked
+	require.NotNil(t, s)
+	require.Equal(t, heir.addr, s.conn.addr)
 }

@@ -33,6 +33,8 @@ type handshakes struct {
 	pending list.List // of *handshake, oldest first
 	held    map[source]int
 	own     map[source]struct{}
+	// large counts the sources that hold over their share. Without one, no place needs to be looked at.
+	large int
 }
 
 func newHandshakes(l Limits) *handshakes {
@@ -96,14 +98,14 @@ func (h *handshakes) try(newcomer *handshake, now time.Time) (placed bool, wait 
 		victim.socket.Close()
 	}
 	newcomer.began, newcomer.place = now, h.pending.PushBack(newcomer)
-	h.held[newcomer.source]++
+	h.count(newcomer.source, 1)
 	return true, 0
 }
 
 // crowding returns the oldest handshake of the source that crowds the door most, or nil. It needs mu.
 func (h *handshakes) crowding(now time.Time) (worst *handshake) {
-	most := max(1, h.most/crowdingShare)
-	for e := h.pending.Front(); e != nil; e = e.Next() {
+	most := h.share()
+	for e := h.pending.Front(); e != nil && h.large > 0; e = e.Next() {
 		p := e.Value.(*handshake)
 		if now.Sub(p.began) < h.grace/crowdingGrace {
 			break
@@ -124,8 +126,20 @@ func (h *handshakes) remove(p *handshake) {
 	}
 	h.pending.Remove(p.place)
 	p.place = nil
-	h.held[p.source]--
-	if h.held[p.source] == 0 {
-		delete(h.held, p.source)
+	h.count(p.source, -1)
+}
+
+func (h *handshakes) share() int { return max(1, h.most/crowdingShare) }
+
+// count gives a source one place more or less. It needs mu.
+func (h *handshakes) count(from source, change int) {
+	before := h.held[from]
+	after := before + change
+	if min(before, after) == h.share() && !from.local() {
+		h.large += change
+	}
+	h.held[from] = after
+	if after == 0 {
+		delete(h.held, from)
 	}
 }

@@ -71,7 +71,10 @@ func (m *Manager) lineUp(socket net.Conn, line *line) {
 }
 
 func (m *Manager) admit(socket net.Conn) {
-	leave := m.handshakes.enter(socket, m.ctx.Done())
+	var leave func()
+	if m.admission.paceHandshake(m.ctx.Done()) {
+		leave = m.handshakes.enter(socket, m.ctx.Done())
+	}
 	if leave == nil {
 		m.release(socket)
 		return

@@ -18,13 +18,18 @@ const (
 // standBack lets others reach the heir first, after news that all of a machine's peers get at once. Most
 // of them are idle, and their handshakes would hold up those that someone is waiting for.
 func (k *keeper) standBack(ctx context.Context, s *session) {
-	select {
-	case <-k.needed: // for an earlier payment
-	default:
-	}
-	if !k.m.expected.any() && !k.m.admission.prefers(k.peer) && s.idle() {
+	if !k.awaited() && s.idle() {
 		sleep(leastStandBack+rand.N(standBackSpread), ctx.Done(), k.needed)
 	}
+}
+
+// awaited reports whether a payment or a splice is waiting for the link. From then on, needed rings only for a new payment.
+func (k *keeper) awaited() bool {
+	select {
+	case <-k.needed:
+	default:
+	}
+	return k.m.expected.any() || k.m.admission.prefers(k.peer)
 }
 
 // idle reports whether a link to a hub was kept up and not used. One that ended unnoticed was not: its phone

@@ -216,3 +216,28 @@ func TestAStormLetsOtherGoroutinesRun(t *testing.T) {
 	}
 	all.Wait()
 }
+
+func TestHandshakesKeepPaceWithALongQueueForTheShards(t *testing.T) {
+	t.Parallel()
+	hub := start(t, hubKey, limited(Limits{Admissions: 1, Admission: time.Hour, Handshake: time.Hour}))
+	hub.visit(10)
+	inside := next[Up](hub)
+	long := hub.admission.longQueue
+	for n := 1; n <= long; n++ {
+		hub.visit(10 + n)
+		hub.awaitWaiting(n)
+	}
+
+	phone, answered := start(t, phoneKey), make(chan error, 1)
+	go func() {
+		c, err := phone.open(t.Context(), hub.addr, id(hubKey), time.Hour)
+		if err == nil {
+			phone.release(c.socket)
+		}
+		answered <- err
+	}()
+	hub.quiet(moment)
+	require.Empty(t, answered, "the shards are behind, so the handshake has to wait")
+	inside.Handled()
+	require.NoError(t, <-answered)
+}

@@ -22,7 +22,7 @@ const (
 	minSelfPaidRate                ln.FeeRate = 1250
 	maxSelfPaidRate                ln.FeeRate = 125_000
 	marginPercent, selfPaidPercent            = 3, risk.FeePercent
-	// greetingWait is how long a new connection is given to bring a commitment that a fee update can ride on.
+	// greetingWait is how long a new connection is given to bring a commitment that a fee update can ride on, unless that is urgent.
 	greetingWait = 1500 * time.Millisecond
 )
 
@@ -269,7 +269,7 @@ func (r *Rates) UpdateFee() (until time.Time) {
 	switch idle := r.commits.OwnSigned(); {
 	case rate == r.commits.Rate() || idle && urgency == Optional || urgency != UnderMarket && r.host.Lingers():
 		return until
-	case idle && r.selfPaid() && r.node.Now.Before(r.estimates.idleFrom):
+	case idle && urgency != UnderMarket && r.selfPaid() && r.node.Now.Before(r.estimates.idleFrom):
 		return r.estimates.idleFrom
 	}
 	r.commits.SetRate(rate)

@@ -41,8 +41,10 @@ func (sp *Splicer) BeginSession(conn *base.Conn) {
 	peer := conn.Init
 	sp.Withdraws = peer.Has(lnwire.Withdrawals)
 	sp.Settles = sp.terms.Splices && peer.Has(lnwire.Settlements) && peer.Coordinator != sp.node.Coordinator
-	if sp.terms.Splices {
-		conn.Link.RoundTrip() // so that it is known when a splice is asked for
+	// The round trip should be known when a standard splice is asked for. A hub splices in settlements, and would only add a ping
+	// to each link of a crowd, whose handshakes are all too slow to serve as samples.
+	if sp.terms.Splices && !sp.isHub() {
+		conn.Link.RoundTrip()
 	}
 	sp.session = session{negotiator: negotiator{sp: sp}, hub: hubSession{sp: sp}, member: memberSession{sp: sp}}
 	if sp.isHub() {
