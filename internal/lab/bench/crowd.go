@@ -195,7 +195,11 @@ func (c *crowd) locateHub(ctx context.Context) error {
 }
 
 func (c *crowd) survey(ctx context.Context, at stage) (stock, error) {
-	lists, err := askAll(ctx, c.hands, peers.ListChannels, proc.None{})
+	list := peers.NotIdle
+	if at == closing {
+		list = peers.ListChannels
+	}
+	lists, err := askAll(ctx, c.hands, list, proc.None{})
 	ends := slices.Concat(lists...)
 	switch {
 	case err != nil:

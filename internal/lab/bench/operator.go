@@ -161,7 +161,7 @@ func (o *operator) survey(ctx context.Context) (stock, error) {
 	}
 	var ends []op.Channel
 	if !o.inTurns() {
-		ends, err = ask(ctx, o.node, hub.ListChannels, &op.ListChannels{})
+		ends, err = ask(ctx, o.node, hub.AllNotIdle, proc.None{})
 	}
 	s := notIdle(ends)
 	s.Settling = len(open.Settlements)

@@ -121,6 +121,8 @@ const (
 	Override proc.Method[proc.None, int] = "override"
 	// Snapshots reads the hub's ends of some channels.
 	Snapshots proc.Method[Reading, []record.Snapshot] = "snapshots"
+	// AllNotIdle is NotIdle for every channel, by its stored view.
+	AllNotIdle proc.Method[proc.None, []op.Channel] = "all not idle"
 	// NotIdle answers with those of some channels that are offline or have something under way.
 	NotIdle proc.Method[[]ln.ShortID, []op.Channel] = "not idle"
 	// Export reads the books, and keeps the opening fees.
@@ -185,6 +187,10 @@ func Register(s *proc.Server) {
 			return r.Clock.Snapshots(len(r.Channels), true, func(i int) (*op.Commitments, error) {
 				return n.ReadCommitments(ctx, &op.ReadCommitments{Channel: r.Channels[i]})
 			})
+		})
+		AllNotIdle.Handle(s, func(ctx context.Context, _ proc.None) ([]op.Channel, error) {
+			ends, err := n.ListChannels(ctx, &op.ListChannels{})
+			return slices.DeleteFunc(ends, record.Idle), err
 		})
 		NotIdle.Handle(s, func(ctx context.Context, aliases []ln.ShortID) ([]op.Channel, error) { return notIdle(ctx, n, aliases) })
 		Export.Handle(s, func(ctx context.Context, _ proc.None) (record.Export, error) {

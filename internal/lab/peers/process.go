@@ -128,6 +128,8 @@ const (
 	Synced proc.Method[int32, proc.None] = "synced"
 	// ListChannels answers with the channels of every running node.
 	ListChannels proc.Method[proc.None, []op.Channel] = "list channels"
+	// NotIdle answers with those of them that are offline or have something under way.
+	NotIdle proc.Method[proc.None, []op.Channel] = "not idle"
 	// Brief hands over the channels that the peers own or pay, by number. It waits until all are connected who will be at time 0.
 	Brief proc.Method[map[int]*record.Channel, proc.None] = "brief"
 	// Begin starts to follow the schedule.
@@ -218,6 +220,7 @@ func Register(s *proc.Server) {
 	ConfirmRemotes.Handle(s, p.confirmRemotes)
 	Synced.Handle(s, p.synced)
 	ListChannels.Handle(s, p.listChannels)
+	NotIdle.Handle(s, p.notIdle)
 	Brief.Handle(s, p.brief)
 	Begin.Handle(s, p.begin)
 	Notify.Handle(s, p.wake)
@@ -366,6 +369,11 @@ func (p *process) listChannels(ctx context.Context, _ proc.None) (all []op.Chann
 		return err
 	})
 	return all, err
+}
+
+func (p *process) notIdle(ctx context.Context, _ proc.None) ([]op.Channel, error) {
+	all, err := p.listChannels(ctx, proc.None{})
+	return slices.DeleteFunc(all, record.Idle), err
 }
 
 func (p *process) brief(ctx context.Context, channels map[int]*record.Channel) (proc.None, error) {
