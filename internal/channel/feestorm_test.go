@@ -195,3 +195,16 @@ func TestAPhoneTakesNoPaymentFromAHubThatAnswersNoCut(t *testing.T) {
 	w.Advance(5 * time.Second)
 	rig.Equal(w, "preimages", len(rig.Sent[*lnwire.UpdateFulfillHTLC](hub.Far.Out)), 0)
 }
+
+func TestAChannelThatReturnsUnderTheMarketIsRepricedAtOnce(t *testing.T) {
+	t.Parallel()
+	w, ends := calmPhones(t, "phone")
+	ours := ends[0]
+	ours.Wire.Cut()
+	moveMarket(w, 30)
+	ours.Wire.Sent = nil
+	ours.Wire.Connect()
+	w.Advance(500 * time.Millisecond)
+	rig.Equal(w, "fee updates", len(rig.Sent[*lnwire.UpdateFee](ours.Out)), 1)
+	w.Must(!ours.View().FeeUpdateDue, "nothing is left for a timer")
+}
