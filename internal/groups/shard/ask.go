@@ -67,6 +67,12 @@ func errOverloaded(retryAfter time.Duration) *op.Error {
 	return &op.Error{Code: op.Busy, Message: "the channel's peer is overloaded, and has asked for fewer payments", RetryAfter: retryAfter}
 }
 
+// errUnanswered has a payment wait as long again as it has been tried, which is exponential backoff. A hub
+// that is too far behind to answer would otherwise get the most requests, and they would keep it there.
+func errUnanswered(age time.Duration) *op.Error {
+	return errOverloaded(min(max(age, answerWithin), longestBackoff))
+}
+
 // Bars implements htlcswitch.Channels.
 func (l *links) Bars(channel ln.ShortID, peer ln.NodeID, age time.Duration) *op.Error {
 	choices := l.choices(channel, peer)

@@ -261,7 +261,8 @@ func (s *parking) expireParked() {
 		p.offer.Channel = p.hinted
 		switch {
 		case p.asking():
-			s.htlcSwitch.Resolved(s.unpark(p).Origin, htlc.Outcome{Local: errOverloaded(0)})
+			failure := errUnanswered(s.shared.Now.Sub(p.begun))
+			s.htlcSwitch.Resolved(s.unpark(p).Origin, htlc.Outcome{Local: failure})
 		case !p.offer.WaitingSince.IsZero():
 			s.htlcSwitch.Resolved(s.unpark(p).Origin, htlc.Outcome{Local: op.Errorf(op.Busy, "the channel is full, and its peer does not answer")})
 		default:
