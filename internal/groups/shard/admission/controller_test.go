@@ -68,6 +68,18 @@ func TestTheLimitIsLiftedOnAHostThatKeepsStalling(t *testing.T) {
 	}
 }
 
+func TestOneShortWaitDoesNotHideASecondOfLongOnes(t *testing.T) {
+	l := limiter{active: true, limit: 500, period: period{began: epoch}}
+	for i := range 30 {
+		r := Report{Probes: 1, Capped: true}
+		if i%standingPeriods != 0 {
+			r.Waited = second / 2
+		}
+		l.observe(epoch.Add(time.Duration(i+1)*periodLength), r, func(time.Time) int { return int(l.limit) })
+	}
+	assert.Less(t, l.limit, 500.0)
+}
+
 func TestLastingWorkOfAnotherKindLowersTheLimit(t *testing.T) {
 	m := scenario{length: 80 * second, offered: steady(0.8), speed: between(1, 0.5, 10*second, time.Hour)}.run()
 	t.Log(m.leanest(20, 80), m.admitted[len(m.admitted)*85/100])

@@ -15,6 +15,8 @@ const (
 	// The standing wait is the least of the last standingPeriods, as in CoDel. A stall makes events wait too, but the
 	// queue then empties, and taking fewer payments would only leave the machine idle.
 	standingPeriods = 10
+	// It is at least the mean divided by mostSwing, so that one short wait cannot hide a second of long ones.
+	mostSwing = 3
 	// The limit is set so as to hold the standing wait at aimedWait. The machine then always has work, in full batches.
 	aimedWait = 50 * time.Millisecond
 	// Requests cost time, so a machine could stay overloaded by a load that it would carry without them. Once new
@@ -196,7 +198,7 @@ func (l *limiter) watch(wait, length time.Duration, inFlight int) {
 
 // steer moves the limit, and lifts it once it does nothing.
 func (l *limiter) steer(length time.Duration, inFlight int) {
-	wait := slices.Min(l.waits[:])
+	wait := l.standingWait()
 	l.age, l.underused, l.unneeded = l.age+length, l.underused+length, l.unneeded+length
 	if !l.period.limited || wait > aimedWait/2 {
 		l.underused = 0
@@ -210,6 +212,14 @@ func (l *limiter) steer(length time.Duration, inFlight int) {
 		l.limit = l.atLeast(l.limit * math.Exp(push*length.Seconds()))
 	}
 	l.active = l.unneeded < liftAfter || l.period.expecting
+}
+
+func (l *limiter) standingWait() time.Duration {
+	var sum time.Duration
+	for _, wait := range l.waits {
+		sum += wait
+	}
+	return max(slices.Min(l.waits[:]), sum/standingPeriods/mostSwing)
 }
 
 func (l *limiter) atOnset() bool { return l.age < onsetLength && !l.fixed }

@@ -33,10 +33,13 @@ func TestAStallJustUnderCapacityCausesNoRefusal(t *testing.T) {
 }
 
 func TestOpenBugALongSurgeLowersGoodput(t *testing.T) {
-	m := longSurge(3, 4).run()
-	goodput := m.leanest(11, 60)
+	goodput, p99 := 1.0, time.Duration(0)
+	for seed := range 8 {
+		m := longSurge(seed, 4).run()
+		goodput, p99 = min(goodput, m.leanest(11, 60)), max(p99, m.p99())
+		assert.Zero(t, total(m.asked[100:]), "nobody asks once the retries have ended")
+	}
 	assert.Greater(t, goodput, 0.85, "it must get no worse")
-	assert.Zero(t, total(m.asked[100:]), "nobody asks once the retries have ended")
-	openbugs.Expect(t, "surge-1", goodput > 0.9 && m.p99() < 1500*time.Millisecond,
-		"at four times the capacity, goodput stays over 90% and admitted payments have a p99 under 1.5 s", goodput, m.p99())
+	openbugs.Expect(t, "surge-1", goodput > 0.9 && p99 < 1500*time.Millisecond,
+		"at four times the capacity, goodput stays over 90% and admitted payments have a p99 under 1.5 s", goodput, p99)
 }
