@@ -456,7 +456,7 @@ None of the changes hid a loss of money.
 
 | Test | What it let through | Now |
 | --- | --- | --- |
-| The model of overload | Its goodput bound fell from 90% to 80%, and its surge from 50 s to 20 s. With 50 s at four times the capacity, goodput is 76% | The controller was then improved. The short surge has the old bounds again, and the long one reaches 88%, which is the open bug [surge-1](bugs/surge-1-refusals-lower-goodput.md). Charging for requests was right: the old model passed while the real hub fell to 38% |
+| The model of overload | Its goodput bound fell from 90% to 80%, and its surge from 50 s to 20 s. With 50 s at four times the capacity, goodput is 76% | The controller was then improved. The short surge has the old bounds again, and the long one still misses 90% in the worst of eight seeds, which is the open bug [surge-1](bugs/surge-1-refusals-lower-goodput.md). Charging for requests was right: the old model passed while the real hub fell to 38% |
 | The same model | The p99 bound rose from 1.5 s to 2 s, recovery was no longer judged under four times the capacity, and stalls came at 90% load where they had come at 95% | The old cases and bounds are back, and pass. Before that improvement, one of 12 further seeds refused 100 payments after a stall of 2 s |
 | Every scripted test of `channel` and `onchain` that does not choose its features | These now use fixed keys, so CI had stopped running them with BOLT 3's scripts, which lnd, Core Lightning and 0.3.0 need | CI runs them with both |
 | `TestASmallForwardThatItsPayerTakesBackIsTheHubsLoss` | It rightly turns bonded HTLCs off, but nothing then checked the same case with them | `TestASmallBondedForwardIsCollectedOnChain` does |
