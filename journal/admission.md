@@ -50,7 +50,7 @@ socket writes 12%, reads 5%, handshakes 3% and pongs 0.8%.
 
 Strict order is best when the backlog will clear. When it will not, every payment waits almost until its payer gives up, long after the surge.
 
-Refused payers are told to return at twice the capacity, so that there is a choice among them. Our first rule was half the age of those being served.
+Refused payers are told to return at 1.25 times the capacity, so that there is a choice among them. Our first rule was half the age of those being served.
 That sent everyone away for 4 s when a few old payments were left, and the hub lifted its limit just before they all came back.
 
 ## When to begin
@@ -59,12 +59,52 @@ Asking adds a round trip, so a hub under its capacity must not do it. But at fou
 over 60 ms raised the p99 from 1.3–1.7 s to 1.7–2.3 s. So the hub acts at once only when HTLCs arrive at twice the usual rate, and is patient with a wait that has any other cause.
 Three things looked like a surge and were not: the backlog of its own stall, HTLCs that the network had held back, and a cold start. The model has a case for each.
 
+## What to steer by
+
+The first version held the lesser wait of two periods of 100 ms at 40 ms. On a host that took CPU away, `rush.toml --hub-cores 6 --load 0.8` began to limit payments and never stopped, with the hub using only 4.4 to 4.9 cores.
+Each stall lowered the limit, though the queue emptied between stalls. The model showed a second cause, which needs no stalls: requests cost time, and a short queue makes small batches, so a limited machine carries less than an
+unlimited one. A load between the two kept the limit for ever.
+
+The limiter now steers by the least wait of ten periods, as CoDel does. The table takes each change out by itself. The first two columns are the 15 scenes of `TestTheLimitIsLiftedOnAHostThatKeepsStalling`.
+The others are 20 seeds of a surge to four times the capacity, which were not used for tuning.
+
+| Design | Scenes still limited 38 s after a short surge | Requests in a scene | Leanest 5 s, mean | Worst p99 |
+| --- | --- | --- | --- | --- |
+| The first version | 9 | 40,900 | 84% | 1.83 s |
+| 13517ff9 | 0 | 13,300 | 92% | 1.52 s |
+| But the least wait of two periods | 3 | 19,500 | 90% | 1.59 s |
+| But no aim of 80 ms near the capacity | 0 | 16,700 | 92% | 1.54 s |
+| But an aim of 40 ms and a gain of 6, not 50 and 4 | 0 | 14,300 | 91% | 1.51 s |
+| But no priority for unasked HTLCs in the first 2 s | 1 | 14,300 | 94% | 1.79 s |
+| But retries at twice the capacity within 10 s, not 1.25 times within 20 s | 0 | 16,400 | 90% | 1.52 s |
+| But admissions paced at 1.25 times the capacity, not twice | 0 | 14,100 | 93% | 1.61 s |
+| 13517ff9, and at least a third of the mean wait (chosen) | 0 | 15,000 | 93% | 1.50 s |
+
+Twenty periods made the limit swing, with a p99 of 3.2 s. The longer `retry_after` has a price: payers who give up after 30 s get fewer attempts, and 5% fewer payments succeed in all than with 10 s, though no fewer than in the first version.
+A cap of 30 s lost 8% more.
+
+**The least wait alone was a mistake that the model did not show.** In a real surge, one short wait in each second let the limit rise while the mean was over 400 ms. Hence the bound on the mean.
+Real runs also had waits over 1 s, at which a payer's request times out. It was then retried after only a second, so it now backs off exponentially.
+
+On real processes, three machines shared one core of a busy host, and each was stopped for about 200 ms of every second. They were offered 1,150 payments a second on 2,200 channels, after 3 s of surge.
+We have not repeated the run of `rush.toml`.
+
+| Program | `busy` answers | Failed, of 53,333 | Slowest |
+| --- | --- | --- | --- |
+| The share (6719a2dc, whose lab's payers retry sooner) | 723,702 | 27,206 | |
+| The first version, two runs | 132,626 and 85,876 | 2,937 and 0 | 30 and 26 s |
+| 13517ff9, two runs | 6,002 and 10,622 | 0 | 7.7 and 10.5 s |
+| That, with the bound on the mean and the backoff (chosen) | 30,031 | 2 | 26.3 s |
+
 ## Left open
 
 - **The targets of 90% goodput and a p99 of 1.5 s are missed** on the whole of `surge.toml`: [22ad7b22 reached](../docs/performance.md#overload) 66% and 1.65 s, at 2.8 times the capacity that a ramp showed.
   Goodput was 3,100 to 4,300 until the first bump, and about 2,100 for the next 9 s. We have not profiled that, and the host took CPU away during the run.
-- On a host that takes CPU away, `rush.toml --hub-cores 6 --load 0.8` began to limit payments and never stopped, with the hub using only 4.4 to 4.9 cores. That was in three runs of three, and in none of three on a quiet host.
-  The likely cause is that stalls raise the mean wait though the queue empties between them. Steering by the least wait of a longer interval, as CoDel does, has not been tried.
+- **Real surges on a shared core are far from the targets, and too noisy to rank these designs.** We ran a shortened `surge.toml` at scale 0.15, offering 3,600 a second to three machines on one core of a busy host.
+  Goodput and admitted p99 were 682 a second and 14 s when steering by two periods; 915 and 8 s by the standing wait; 476 and 14 s with the backoff too; and 325 and 38 s with the bound on the mean,
+  in a run in which the peers got less than one core for a time. In the second run's profile the curve took 22%, socket calls 13%, handshakes 5%, blocks 4% and the admitter itself 2%.
+- The limit keeps rising while the bottleneck is elsewhere, as with those slow peers. When they recover, the machine has several seconds of work in flight.
+- A grant that is sent more than 1 s after the request is never used, but takes up room for 1 to 2 s.
 - A machine steers by its own queue. If one machine is overloaded by payments *to* its peers, the others do not slow their payers until their mail to it is full.
 - Connections are not limited by load. When 30,000 phones connected at once to machines of one core, shards waited 2 s and payments stood still for 5 to 8 s.
   The lab does that at the end of each run, which fails the last payments to waking phones.

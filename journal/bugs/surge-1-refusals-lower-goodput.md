@@ -5,3 +5,5 @@ Payers retry for 30 s, so the shorter surge ended before the retries had built u
 
 The cause is the cost of the requests, which the model puts at a sixtieth of a payment each. With the old model's batching and delays the figure is 74%, and with free requests too it is 95%.
 The old design refused payments in the phone, and its model charged nothing for telling the phones. `TestOpenBugALongSurgeLowersGoodput` shows the gap.
+
+[Fewer retries and steering by the standing wait](../admission.md#what-to-steer-by) narrowed it. The worst of eight seeds now has 87%, and the worst p99 is 1.58 s. No real run has met the targets.

@@ -249,11 +249,11 @@ func TestAPayerBacksOffFromAHubThatDoesNotAnswer(t *testing.T) {
 	h := newOverloadedHub(t)
 	rig.Replace(h.phone.Far.Out, func(*lnwire.AdmissionReply) []lnwire.Message { return nil })
 	preimage := ln.Preimage{1}
-	for _, seconds := range []time.Duration{1, 3, 7, 15, 20} {
+	for _, seconds := range []float64{1, 3, 7, 15, 20} {
 		call := h.phone.Call(&op.Pay{Key: "k", Payee: h.hub.ID, Hash: preimage.Hash(), Amount: 1000, Keysend: &preimage, FinalDelta: 200})
 		h.Advance(time.Second)
 		wait := rig.Answer[op.Payment](h.World, call).Failure.RetryAfter
-		rig.Equal(h.World, "the advised wait", wait, seconds*time.Second)
+		rig.Equal(h.World, "the advised wait", wait.Seconds(), seconds)
 		h.Advance(wait)
 	}
 }
