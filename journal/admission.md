@@ -66,7 +66,7 @@ Each stall lowered the limit, though the queue emptied between stalls. The model
 unlimited one. A load between the two kept the limit for ever.
 
 The limiter now steers by the least wait of ten periods, as CoDel does. The table takes each change out by itself. The first two columns are the 15 scenes of `TestTheLimitIsLiftedOnAHostThatKeepsStalling`.
-The others are 20 seeds of a surge to four times the capacity, which were not used for tuning.
+The others are 20 seeds of a surge to four times the capacity, other than those of the tests.
 
 | Design | Scenes still limited 38 s after a short surge | Requests in a scene | Leanest 5 s, mean | Worst p99 |
 | --- | --- | --- | --- | --- |
@@ -78,7 +78,7 @@ The others are 20 seeds of a surge to four times the capacity, which were not us
 | But no priority for unasked HTLCs in the first 2 s | 1 | 14,300 | 94% | 1.79 s |
 | But retries at twice the capacity within 10 s, not 1.25 times within 20 s | 0 | 16,400 | 90% | 1.52 s |
 | But admissions paced at 1.25 times the capacity, not twice | 0 | 14,100 | 93% | 1.61 s |
-| 13517ff9, and at least a third of the mean wait (chosen) | 0 | 15,000 | 93% | 1.50 s |
+| 13517ff9, and at least a third of the mean wait (chosen) | 0 | 14,600 | 93% | 1.50 s |
 
 Twenty periods made the limit swing, with a p99 of 3.2 s. The longer `retry_after` has a price: payers who give up after 30 s get fewer attempts, and 5% fewer payments succeed in all than with 10 s, though no fewer than in the first version.
 A cap of 30 s lost 8% more.
