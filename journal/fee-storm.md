@@ -64,7 +64,7 @@ So the storm was a tenth of the records. **We had guessed that it was also the p
 Every run missed its p99.
 
 The payments that are in flight when the run ends take up to 6 s, because all offline phones connect at that moment. In a run of 7,500 channels those were 64 of 65 late payments. In the cut file they
-are about 1% of the splicing class, which probably explains why its p99 swings between 1.4 and 4 s. We did not confirm that. The storm of connections, and the drain, are still to be dealt with.
+are about 1% of the splicing class, which probably explains why its p99 swings between 1.4 and 4 s. We did not confirm that. The storm of connections, and the drain, have [their own entry](reconnecting-crowd.md).
 
 ## What failed, or was not built
 

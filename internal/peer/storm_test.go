@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lnwire"
 )
 
@@ -240,4 +241,17 @@ func TestHandshakesKeepPaceWithALongQueueForTheShards(t *testing.T) {
 	require.Empty(t, answered, "the shards are behind, so the handshake has to wait")
 	inside.Handled()
 	require.NoError(t, <-answered)
+}
+
+func TestOpenBugACrowdsFirstHandshakesAreNotPaced(t *testing.T) {
+	t.Parallel()
+	limits := Limits{Admissions: 64}.withDefaults()
+	shards, door, stop := newAdmission(limits), newHandshakes(limits), make(chan struct{})
+	close(stop) // so that whatever would wait fails
+	begun := 0
+	for begun < limits.Handshakes && shards.paceHandshake(stop) && door.enter(&caller{ip: "127.0.0.1"}, stop) != nil {
+		begun++
+	}
+	require.GreaterOrEqual(t, begun, limits.Admissions)
+	openbugs.Expect(t, "handshakes-1", begun <= 4*limits.Admissions, "few handshakes begin before the shards have answered any link")
 }
