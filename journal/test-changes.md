@@ -482,3 +482,5 @@ None of the changes hid a loss of money.
 
 Each hub machine now has its own cores when one is to be killed. A slow disk now adds its delay to that of the real one. The simulator has new rules for the strangers' stakes, bonded sums and following the market.
 The open tests of reserve-1 and hints-1 became plain tests with the same assertions or more.
+
+`TestACommitmentFollowsTheMarketUpAndDown` now expects a returning channel that pays under the market to be repriced at once, and no longer after 1.5 s. That is stricter.

@@ -337,9 +337,8 @@ func TestACommitmentFollowsTheMarketUpAndDown(t *testing.T) {
 	w.payee.Wire.Cut()
 	w.Chain.SetFeeRate(7500)
 	w.reconnect(w.payee)
-	require.EqualValues(t, 2500, w.payee.View().CommitFeeRate, "a payment may yet bring a commitment to ride on")
+	require.EqualValues(t, 15_000, w.payee.View().CommitFeeRate, "one that pays under the market waits for no payment to ride on")
 	w.Advance(2 * time.Second)
-	require.EqualValues(t, 15_000, w.payee.View().CommitFeeRate)
 
 	held, _ := w.hold(stake)
 	w.Chain.SetFeeRate(1250)

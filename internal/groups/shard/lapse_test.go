@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -75,4 +76,22 @@ func TestAPaymentWaitsOnceThoughItsFirstHintNamesAClosingChannel(t *testing.T) {
 	w.Advance(holdFor + time.Second)
 	w.Must(call.Answer != nil, "it has ended after one wait")
 	rig.Equal(w, "the failure", rig.Answer[op.Payment](w, call).Failure.Code, op.PeerOffline)
+}
+
+// A row that outlived its payment would be failed by the next leader, though the payee had been paid.
+func TestAPaymentThatWaitedForAnotherChannelThanItsHintLeavesNoRow(t *testing.T) {
+	w, hub, a, b := apartOn(t, rig.Options{Shards: 2, HoldFor: holdFor})
+	other := w.Open(hub, rig.Capacity, 0, b.Node)[0]
+	preimage := ln.Preimage{7}
+	pay := &op.Pay{Key: "k", Payee: b.ID, Hash: preimage.Hash(), Keysend: &preimage, Amount: some, Hints: [][]ln.Hop{{b.Hint()}}}
+	hub.Call(&op.Close{Channel: b.Far.Alias, Force: true})
+	w.Advance(5 * time.Second)
+	other.Wire.Suspend()
+	call := a.Call(pay)
+	w.Advance(3 * time.Second)
+	rig.Equal(w, "wakes after the unanswered probe", wakes(hub, other.Far, op.WakePayment), 1)
+	other.Wire.Resume()
+	w.Advance(2 * time.Second)
+	rig.Equal(w, "the status", rig.Answer[op.Payment](w, call).Status, op.PaymentSucceeded)
+	rig.Equal(w, "parked rows", len(other.Shard().Keys(string(keyspace.Parked))), 0)
 }

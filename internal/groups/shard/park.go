@@ -258,7 +258,6 @@ func (s *parking) releaseParked(channels []*entry) {
 // those that have been held long enough.
 func (s *parking) expireParked() {
 	for p := s.overdue(&s.probing); p != nil; p = s.overdue(&s.probing) {
-		p.offer.Channel = p.hinted
 		switch {
 		case p.asking():
 			failure := errUnanswered(s.shared.Now.Sub(p.begun))
@@ -266,7 +265,10 @@ func (s *parking) expireParked() {
 		case !p.offer.WaitingSince.IsZero():
 			s.htlcSwitch.Resolved(s.unpark(p).Origin, htlc.Outcome{Local: op.Errorf(op.Busy, "the channel is full, and its peer does not answer")})
 		default:
-			s.htlcSwitch.Offer(s.unpark(p))
+			hinted := p.hinted
+			o := s.unpark(p) // Its row's key has the channel that it waited for.
+			o.Channel = hinted
+			s.htlcSwitch.Offer(o)
 		}
 	}
 	for p := s.overdue(&s.held); p != nil; p = s.overdue(&s.held) {
