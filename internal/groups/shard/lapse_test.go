@@ -93,5 +93,5 @@ func TestAPaymentThatWaitedForAnotherChannelThanItsHintLeavesNoRow(t *testing.T)
 	other.Wire.Resume()
 	w.Advance(2 * time.Second)
 	rig.Equal(w, "the status", rig.Answer[op.Payment](w, call).Status, op.PaymentSucceeded)
-	rig.Equal(w, "parked rows", len(other.Shard().Keys(string(keyspace.Parked))), 0)
+	rig.Equal(w, "parked rows", len(other.Shard().Keys(keyspace.Parked)), 0)
 }
