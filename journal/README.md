@@ -5,7 +5,7 @@ not kept current; [the manual](../README.md#manual) is.
 
 | Topic | Files |
 | --- | --- |
-| Start here | [What we measure](main-job.md), [the baseline commit](baseline.md), [what found the bugs](what-found-the-bugs.md), [what the fixes cost](cost-of-the-fixes.md) |
+| Start here | [What we measure](main-job.md), [the baseline commit](baseline.md), [what found the bugs](what-found-the-bugs.md), [what the fixes cost](cost-of-the-fixes.md), [comparing releases](release-comparisons.md) |
 | Bugs | [One file for each](bugs/README.md), [reading every method](reading-every-method.md), [the brief's promises](promises.md) |
 | Protocol | [Settlements](settlement-protocol.md), [a channel's state](channel-state.md), [forwarding](forwarding.md), [a change of fees](policy-changes.md), [public channels](public-channels.md), [gossip](gossip.md), [the route search](route-search.md), [the chain and the wallet](chain.md), [closing](onchain.md), [caveats that were wrong answers](caveats.md), [paying anyone](trampoline.md) |
 | Money on chain | [Agreeing after a close](agreeing.md), [a phone with no coin](no-coin.md), [only the seed](only-the-seed.md), [seeing the chain](seeing-the-chain.md), [deadlines after a gap](deadlines-after-a-gap.md), [nonces](nonces.md), [the wallet's coins](coins.md), [the coin of a claim that was given up](coins-of-given-up-claims.md), [recalling coins from pinned closes](recalling-coins.md), [the claim window](claim-window.md), [one limit for strangers](stranger-limit.md), [one model of fee risk](fee-risk.md) |

@@ -33,9 +33,16 @@ A graph of 50,808 channels and 17,256 nodes has 41 MB of messages. It takes 99 M
 A valid update costs 6.6 us from the link to the search's graph (`BenchmarkUpdate`), so a peer at its limit takes about 7% of a core. Decoding it only once saved three of
 its seven allocations but no time, and was not kept.
 
-The aim is that a flood adds less than 10% to payments' p99. **That has not been shown.** `TestMeasureAGossipFlood` sends five times the limit, of which all that is admitted is valid news. It has run only with three
+The aim is that a flood adds less than 10% to payments' p99. **One run on 32 cores met it.** `TestMeasureAGossipFlood` sends five times the limit, of which all that is admitted is valid news. It first ran with three
 machines, two phones and the flooder on three cores of a busy host. In four runs the p99 between phones rose by 23%, 7%, 7% and 188%, and that of payments to the flooding peer by 28%, 6%, 12% and 237%.
-No payment failed. It needs a quiet host, on which the flooder does not take the hub's cores.
+No payment failed, but the flooder took the hub's cores.
+
+Commit e1634a9a then ran once on a virtual machine of 32 cores that ran nothing else, though its host had other tenants. One hub machine accepted 171,863 messages and dropped 496,876, and no payment failed.
+
+| Median / p99, ms | Without a flood | In a flood |
+| --- | --- | --- |
+| Between phones | 57 / 142 | 54 / 146 |
+| From the hub to the flooding peer | 24 / 124 | 29 / 124 |
 
 ## Not built
 
