@@ -18,6 +18,7 @@ import (
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/group/grouptest"
 	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/migrate"
 )
 
@@ -128,7 +129,8 @@ func TestReleasedRowsAreMigratedThroughACrashAtEveryRecord(t *testing.T) {
 			}
 			for key := range rows {
 				if owner, ok := keyspace.TableOf([]byte(key)).Owner([]byte(key)); ok {
-					require.Equal(t, index, group.Shard(owner.Shard(n.shards)), "%q", key)
+					dir := slot.NewDirectory(index, slot.Founding(n.shards))
+					require.True(t, dir.Owns(owner.Slot(dir)), "%q", key)
 				}
 			}
 		}

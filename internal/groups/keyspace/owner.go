@@ -3,6 +3,7 @@ package keyspace
 import (
 	"encoding/binary"
 
+	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -51,14 +52,23 @@ func (t *Table) Owner(key []byte) (_ Owner, ok bool) {
 	return t.owner(key, len(t.Prefix)), true
 }
 
-// Shard returns the shard that has the Owner's slot, of so many that the node was founded with.
-func (o Owner) Shard(shards int) int {
+// Slot returns the Owner's slot.
+func (o Owner) Slot(d *slot.Directory) slot.Slot {
 	if o.Hashed != nil {
-		return ln.ShardOf(o.Hashed, shards)
+		return d.OfKey(o.Hashed)
 	}
-	if shard, ok := o.Alias.OrderShard(); ok {
-		return shard
+	s, _ := d.OfID(o.Alias)
+	return s
+}
+
+// Place says what a move does to the row of a declared key. Only an Owned key has a slot.
+func Place(key []byte, d *slot.Directory) (Class, slot.Slot) {
+	t := TableOf(key)
+	if owner, ok := t.Owner(key); ok {
+		return Owned, owner.Slot(d)
 	}
-	shard, _ := o.Alias.Shard()
-	return shard
+	if t.Class == Local {
+		return Local, 0
+	}
+	return Shared, 0
 }

@@ -1,0 +1,49 @@
+package slot
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"harborlane.example/spliced/internal/ln"
+)
+
+// Layout is the number of shards that a node was founded with, which decides the slot of every key for good.
+// Releases before slots placed a key on the shard of its hash modulo that number. The slots of each such founding
+// shard form one range, so their data is already where the first Map says.
+type Layout int
+
+// width is the number of slots that keys fall in, in each founding shard.
+func (l Layout) width() int { return Count / int(l) }
+
+// OfKey returns the slot of a node id, a payment hash or an idempotency key.
+func (l Layout) OfKey(key []byte) Slot {
+	sum := sha256.Sum256(key)
+	return l.OfNumber(binary.BigEndian.Uint32(sum[:]))
+}
+
+// OfNumber deals numbers out to the founding shards in turn, and within each to its slots in turn.
+func (l Layout) OfNumber(n uint32) Slot { return l.within(int(n%uint32(l)), uint64(n/uint32(l))) }
+
+func (l Layout) within(shard int, n uint64) Slot {
+	return Slot(shard*l.width() + int(n%uint64(l.width())))
+}
+
+// Shard returns the slots of a founding shard. The last also has the few that no key falls in.
+func (l Layout) Shard(shard int) Range {
+	if shard == int(l)-1 {
+		return Range{Slot(shard * l.width()), Count - 1}
+	}
+	return Range{Slot(shard * l.width()), Slot((shard+1)*l.width() - 1)}
+}
+
+// OfID returns the slot that a channel's alias or an order's id names. It returns false for an id that cannot be ours.
+func (l Layout) OfID(id ln.ShortID) (Slot, bool) {
+	shard, ok := id.Shard()
+	if !ok {
+		shard, ok = id.OrderShard()
+	}
+	if !ok || shard >= int(l) {
+		return 0, false
+	}
+	return l.within(shard, uint64(id)), true
+}
