@@ -11,7 +11,6 @@ import (
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/feebump"
 	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/risk"
 )
 
 // spend is an output that we can claim now.
@@ -64,6 +63,10 @@ func (t *turn) claim() {
 		}
 		batches[p] = append(batches[p], s)
 	}
+	if !t.KeepsReserve { // no more coins may come, so the most valuable do
+		best := func(p purse) spend { return slices.MinFunc(batches[p], t.byValue) }
+		slices.SortStableFunc(purses, func(a, b purse) int { return t.byValue(best(a), best(b)) })
+	}
 	kept := slices.Concat(purses, priced)
 	t.keepPurses(kept...)
 	var unpaid []spend
@@ -73,10 +76,11 @@ func (t *turn) claim() {
 			continue
 		}
 		worthy := slices.DeleteFunc(slices.Clone(batches[p]), func(s spend) bool { return !t.worthSpending(s) })
+		var part []spend
 		if len(worthy) > 0 {
-			t.claimHTLCs(p, worthy)
+			part = t.claimHTLCs(p, worthy)
 		}
-		unpaid = append(unpaid, t.claimWithoutCoins(p, batches[p])...)
+		unpaid = append(unpaid, t.claimWithoutCoins(p, batches[p], part)...)
 	}
 	if len(unpaid) > 0 && len(t.state.Coins) == 0 {
 		t.claimWithAnchor(slices.MaxFunc(unpaid, func(a, b spend) int { return cmp.Compare(a.Amount, b.Amount) }))
@@ -185,35 +189,6 @@ func (c *Closer) forgetBid(o *output, tx *chain.Tx) {
 		default:
 			delete(c.state.Bids, id)
 		}
-	}
-}
-
-// claimHTLCs merges HTLC transactions into one and pays its fee. BOLT 2's limit of 483 HTLCs each
-// way keeps it under the standard size.
-func (t *turn) claimHTLCs(p purse, spends []spend) {
-	closed := &t.state.Close
-	q := quote{id: t.batchID(p), weight: risk.BatchWeight}
-	tx := &wire.MsgTx{Version: txVersion, LockTime: spends[0].lockTime}
-	for _, s := range spends {
-		alone := closed.Keys.HTLCTx(*s.Terms, s.OutPoint, t.snap.Us.Delay)
-		tx.AddTxIn(alone.TxIn[0])
-		tx.AddTxOut(alone.TxOut[0])
-		q.weight, q.prepaid = q.weight+s.weight(), q.prepaid+min(s.Terms.Fee, t.fairPrepaid())
-		t.addSpend(&q, s)
-	}
-	if _, started := t.state.Bids[q.id]; !started && p.Use != forTimeouts {
-		// What leaves a shared batch carries on from the rate that it had there.
-		shared := t.state.Bids[t.batchID(p.whole())]
-		t.state.Bids[q.id] = bid{Rate: shared.Rate, Height: shared.Height}
-	}
-	// A replacement pays again for its whole size, so late preimages wait for the next block if they can.
-	if spends[0].deadline-t.Height <= lastBlocks && t.state.Bids[q.id].Claims != len(spends) {
-		delete(t.offered, q.id)
-	}
-	q.claims = len(spends)
-	if h := t.fund(tx, q, 0); h != nil {
-		t.signHTLCs(tx, h, spends...)
-		t.broadcast(tx)
 	}
 }
 

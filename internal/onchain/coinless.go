@@ -12,8 +12,8 @@ import (
 
 // claimWithoutCoins falls back on what the channel itself can pay, for those of a purse's spends that no coin pays
 // for. A coin comes first because it pays the market's rate, and can be raised. It returns the received HTLCs that
-// lack both a prepaid transaction and the coin that they were worth.
-func (t *turn) claimWithoutCoins(p purse, spends []spend) (unpaid []spend) {
+// lack both a prepaid transaction and the coin that they were worth. part has the spends of a batch that has left the others out.
+func (t *turn) claimWithoutCoins(p purse, spends, part []spend) (unpaid []spend) {
 	if t.state.Unread != nil { // the prepaid transactions went with the lost state
 		return nil
 	}
@@ -24,6 +24,7 @@ func (t *turn) claimWithoutCoins(p purse, spends []spend) (unpaid []spend) {
 	for _, s := range spends {
 		at := slices.IndexFunc(d.htlcs, func(h bolt3.HTLCOutput) bool { return h.Sig == s.Sig })
 		switch sig, worth := d.htlcs[at].PrepaidSig, t.worth(s.Amount, s.weight()); {
+		case slices.Contains(part, s):
 		case sig != 0 && (unfunded || !worth) && !t.spurns(s) && !t.onlyReveals(s, s.Terms.Fee):
 			t.claimPrepaid(s, sig)
 			sent.Fee, sent.Weight = sent.Fee+s.Terms.Fee, sent.Weight+bolt3.TxBaseWeight+s.weight()
@@ -31,7 +32,7 @@ func (t *turn) claimWithoutCoins(p purse, spends []spend) (unpaid []spend) {
 			unpaid = append(unpaid, s)
 		}
 	}
-	if unfunded {
+	if unfunded && len(part) == 0 {
 		t.outbidLater(p, sent.Fee, sent.Weight)
 	}
 	return unpaid

@@ -103,19 +103,44 @@ func (t *turn) fund(tx *wire.MsgTx, q quote, surplus ln.Sat) *bolt3.Hasher {
 	if !t.borrows(q) || t.offered[q.id] {
 		return nil
 	}
-	coins, total, enough := t.gather(q, surplus)
+	return t.pay(tx, q, t.gather(q, surplus))
+}
+
+// funds are the coins of a purse.
+type funds struct {
+	coins []wallet.Coin
+	// available is what they and the transaction's own surplus can pay, and still leave change.
+	available ln.Sat
+	// enough says that the transaction wants no more.
+	enough bool
+}
+
+// mayBid is how much of the funds a transaction may bid.
+func (t *turn) mayBid(q quote, f funds) ln.Sat {
+	coins, last := len(f.coins), t.replaced(q)
+	weight, most := q.weightWith(coins), f.available-q.headroom(coins)
+	if q.claims > 1 && t.marketFee(q, weight) > most { // it will probably have to shrink, perhaps by only one claim
+		most -= ln.MinFeeRate.Fee(weight)
+	}
+	if last.Weight == weight {
+		most = max(most, last.Fee)
+	}
+	return min(f.available, most, max(f.available/2, t.essentialFee(q, coins), last.Fee))
+}
+
+// pay is the part of fund that follows gather.
+func (t *turn) pay(tx *wire.MsgTx, q quote, f funds) *bolt3.Hasher {
+	coins, total := f.coins, f.available+bolt3.DustLimit(t.snap.Sweep)
 	// Coins that cannot match the prepaid claims would only keep those out of the mempool.
-	if len(coins) == 0 || total < q.prepaid && t.state.Bids[q.id].Claims == 0 {
+	if len(coins) == 0 || total-q.headroom(len(coins)) < q.prepaid && t.state.Bids[q.id].Claims == 0 {
 		return nil
 	}
-	available := total - bolt3.DustLimit(t.snap.Sweep)
-	available = min(available, max(available/2, t.essentialFee(q, len(coins)), t.state.Bids[q.id].Fee))
-	next := t.nextBid(q, q.weightWith(len(coins)), available)
+	next := t.nextBid(q, q.weightWith(len(coins)), t.mayBid(q, f))
 	if next.Fee == 0 {
 		return nil
 	}
 	// When short, we offer what we have, and improve on it as soon as more coins come.
-	t.state.Bids[q.id], t.offered[q.id] = next, enough
+	t.state.Bids[q.id], t.offered[q.id] = next, f.enough
 
 	t.noteSigning(q.id.Purse, tx)
 	first := len(tx.TxIn)
@@ -134,9 +159,10 @@ func (q *quote) weightWith(coins int) ln.Weight {
 	return q.weight + ln.Weight(coins)*bolt3.KeyInputWeight
 }
 
-// gather returns the purse's coins, after topping it up from the free ones, and their total with surplus.
-func (t *turn) gather(q quote, surplus ln.Sat) (coins []wallet.Coin, total ln.Sat, enough bool) {
-	total = surplus
+// gather returns the purse's coins, after topping it up from the free ones. It notes what they lack.
+func (t *turn) gather(q quote, surplus ln.Sat) funds {
+	var coins []wallet.Coin
+	total := surplus - bolt3.DustLimit(t.snap.Sweep)
 	for _, held := range t.state.Coins {
 		if held.Purse == q.id.Purse && held.SpentAt == 0 {
 			coins, total = append(coins, held.Coin), total+held.Coin.Amount
@@ -144,7 +170,7 @@ func (t *turn) gather(q quote, surplus ln.Sat) (coins []wallet.Coin, total ln.Sa
 	}
 	for {
 		next := t.nextBid(q, q.weightWith(max(1, len(coins))), q.limit)
-		available := total - bolt3.DustLimit(t.snap.Sweep)
+		available := total - q.headroom(max(1, len(coins)))
 		paysMarket := len(coins) > 0 && available >= max(t.marketFee(q, q.weightWith(len(coins))), q.prepaid)
 		wanted := min(next.Fee, t.essentialFee(q, len(coins)))
 		overbids := wanted < next.Fee && available >= wanted
@@ -153,7 +179,7 @@ func (t *turn) gather(q quote, surplus ln.Sat) (coins []wallet.Coin, total ln.Sa
 		}
 		lacks := max(wanted, q.prepaid) - available
 		if next.Fee == 0 || lacks <= 0 {
-			return coins, total, true
+			return funds{coins, total, true}
 		}
 		free := slices.IndexFunc(t.state.Coins, func(h heldCoin) bool {
 			// One that a dearer claim could still spend may keep this one out of the mempool, so it is the last resort.
@@ -167,8 +193,11 @@ func (t *turn) gather(q quote, surplus ln.Sat) (coins []wallet.Coin, total ln.Sa
 			if !paysMarket {
 				need.Budget = q.limit
 			}
+			if !paysMarket && q.least > 0 {
+				need.Least = max(1, t.FeeRate.Fee(q.weightWith(len(coins))-q.weight+q.least)-total)
+			}
 			t.lack(q.id.Purse, need)
-			return coins, total, false
+			return funds{coins, total, false}
 		}
 		held := &t.state.Coins[free]
 		held.Purse, held.UsedAt, held.Tries = q.id.Purse, t.Height, 0

@@ -53,6 +53,10 @@ type quote struct {
 	deadline int32
 	// prepaid is what the same claims would pay with no coin.
 	prepaid ln.Sat
+	// fallback is their prepaid transactions together, as signed.
+	fallback feebump.Bid
+	// least, if set, is the weight to which a batch may shrink for lack of coins.
+	least ln.Weight
 	// cushion is the most that it pays to start at twice the market's rate.
 	cushion ln.Sat
 
@@ -147,11 +151,20 @@ func (q *quote) tx(weight ln.Weight) feebump.Tx {
 	return feebump.Tx{Weight: weight, Parent: q.parent(), Arrears: q.arrears}
 }
 
+// replaced is what a transaction must outbid. Of the prepaid claims of a purse, a batch conflicts only with those of its own HTLCs.
+func (t *turn) replaced(q quote) feebump.Bid {
+	last := t.state.Bids[q.id]
+	if last.Claims == 0 && q.fallback.Fee > 0 && q.fallback.Fee < last.Fee {
+		return q.fallback
+	}
+	return last.paid()
+}
+
 // nextBid prices the transaction at the given weight, paying at most available. Its Fee is 0 if
 // that is too little to relay.
 func (t *turn) nextBid(q quote, weight ln.Weight, available ln.Sat) bid {
 	b, tx, most := t.raise(q, weight), q.tx(weight), min(q.limit, available)
-	tx.Replaces = b.paid()
+	tx.Replaces = t.replaced(q)
 	fee, raised := tx.Next(tx.Needs(b.Rate), most)
 	if !raised && b.Fee > 0 && weight == b.Weight {
 		fee, _ = q.tx(weight).Next(b.Fee, most) // the same transaction again

@@ -44,6 +44,9 @@ func (c *Closer) Connect(b *chain.Block) {
 	for i := range s.Coins {
 		if b.Spender(s.Coins[i].Coin.OutPoint) != nil {
 			s.Coins[i].SpentAt = b.Height
+			if p := s.Coins[i].Purse; p.whole().Use == forTimeouts { // any that the batch left out replace nothing
+				delete(s.Bids, c.batchID(p))
+			}
 		}
 	}
 }

@@ -212,7 +212,7 @@ func (n *node) grant() {
 		for ; lacks > 0 && take < min(len(n.free), need.MaxCoins); take++ {
 			lacks -= n.free[take].Amount - need.FeeRate.Fee(bolt3.KeyInputWeight)
 		}
-		if lacks > 0 {
+		if lacks > 0 && (need.Least == 0 || need.Amount-lacks < need.Least) {
 			take = 0
 		}
 		n.closer.Grant(n.free[:take], n.cursor.Height)

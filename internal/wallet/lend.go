@@ -8,6 +8,7 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -57,6 +58,9 @@ func (w *Wallet) Lend(owner string, n Need) (Loan, *op.Error) {
 	if err != nil && n.Pressing {
 		chosen, err = w.pickFrom(append(w.lendable(n), w.outbiddable(n)...), n)
 	}
+	if err != nil && n.Least > 0 {
+		chosen, err = w.pickMost(w.lendable(n), n)
+	}
 	if err == nil && w.yields(n, chosen) {
 		err = errLastCoins
 	}
@@ -72,6 +76,16 @@ func (w *Wallet) Lend(owner string, n Need) (Loan, *op.Error) {
 	}
 	loan.Coins = plain(chosen)
 	return loan, nil
+}
+
+// pickMost is for a need that cannot be met in full. The smaller transaction will pay no more than the market's rate.
+func (w *Wallet) pickMost(coins []*coin, n Need) ([]*coin, *op.Error) {
+	n.FeeRate = min(n.FeeRate, w.source.FeeRate())
+	cost := n.FeeRate.Fee(bolt3.KeyInputWeight)
+	coins = slices.DeleteFunc(coins, func(c *coin) bool { return c.Amount <= cost })
+	_, most := choose(coins, n.Amount, cost, n.MaxCoins)
+	n.Amount = max(n.Least, most)
+	return w.pickFrom(coins, n)
 }
 
 // lendable returns the free coins that a need may have. Half of the reserve is for the first coin of a close with a

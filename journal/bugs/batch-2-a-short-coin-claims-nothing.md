@@ -5,7 +5,6 @@ Fees went from 5 to 40 sat/vB and stayed there. The batch needed about 32,100 sa
 
 **Cause.** Every HTLC that is worth claiming goes into one transaction, and the wallet is asked for that transaction's whole fee.
 
-**Open.** No fix has been tried. The close should keep the largest HTLCs that the wallet can pay for, and two things stand in the way. A wallet that refuses does not say what
-it has. And once a whole coin has been bid on the full batch, no smaller batch can replace that in the mempool, so the batch must shrink before then.
+**Fixed** by [leaving out the least valuable claims](../scarce-coins.md).
 
-**Test.** `TestOpenBugACoinThatIsShortForABatchOfClaimsPaysForNoneOfThem`.
+**Tests.** `TestAPhonesShortCoinPaysForItsLargestClaims`, and those of `onchain/batch_test.go`.

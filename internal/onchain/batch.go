@@ -1,0 +1,164 @@
+package onchain
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/risk"
+)
+
+// HTLC transactions are merged into batches, whose fees come from wallet coins. Coins that are spread over too many claims
+// get none of them mined, so a batch that is short of coins leaves out its least valuable claims. See journal/scarce-coins.md.
+
+// claimHTLCs publishes one transaction for as many of a purse's spends as its coins can pay for. If it has left some out,
+// it returns those that it has kept.
+func (t *turn) claimHTLCs(p purse, spends []spend) (kept []spend) {
+	q := t.quoteBatch(p, spends)
+	if _, started := t.state.Bids[q.id]; !started && p.Use != forTimeouts {
+		// What leaves a shared batch carries on from the rate that it had there.
+		shared := t.state.Bids[t.batchID(p.whole())]
+		t.state.Bids[q.id] = bid{Rate: shared.Rate, Height: shared.Height}
+	}
+	// A replacement pays again for its whole size, so late preimages wait for the next block if they can.
+	if spends[0].deadline-t.Height <= lastBlocks && t.state.Bids[q.id].Claims != len(spends) {
+		delete(t.offered, q.id)
+	}
+	if !t.borrows(q) || t.offered[q.id] {
+		return nil
+	}
+	ranked := t.rank(spends)
+	if len(ranked) > 0 {
+		q.least = t.quoteBatch(p, ranked[:1]).weight
+	}
+	f := t.gather(q, 0)
+	if !f.enough {
+		if part, found := t.largestPart(q, ranked, f); found && part.claims < len(spends) {
+			q, kept, spends = part, ranked[:part.claims], ranked[:part.claims]
+		}
+	}
+
+	// BOLT 2's limit of 483 HTLCs each way keeps it under the standard size.
+	tx := &wire.MsgTx{Version: txVersion, LockTime: spends[0].lockTime}
+	for _, s := range spends {
+		alone := t.state.Close.Keys.HTLCTx(*s.Terms, s.OutPoint, t.snap.Us.Delay)
+		tx.AddTxIn(alone.TxIn[0])
+		tx.AddTxOut(alone.TxOut[0])
+	}
+	if h := t.pay(tx, q, f); h != nil {
+		t.signHTLCs(tx, h, spends...)
+		t.broadcast(tx)
+	}
+	return kept
+}
+
+func (t *turn) quoteBatch(p purse, spends []spend) quote {
+	q := quote{id: t.batchID(p), weight: risk.BatchWeight}
+	for _, s := range spends {
+		t.addToBatch(&q, s)
+	}
+	return q
+}
+
+func (t *turn) addToBatch(q *quote, s spend) {
+	q.claims++
+	q.weight += s.weight()
+	q.prepaid += min(s.Terms.Fee, t.fairPrepaid())
+	if s.Terms.Fee > 0 {
+		q.fallback.Fee, q.fallback.Weight = q.fallback.Fee+s.Terms.Fee, q.fallback.Weight+bolt3.TxBaseWeight+s.weight()
+	}
+	t.addSpend(q, s)
+}
+
+// leaveOutAhead is how many blocks before an HTLC can be lost its batch stops waiting for lower fees or for more coins.
+const leaveOutAhead = 6
+
+// rank returns the spends that cannot be mined without a coin, the most valuable first. It returns none while the batch should stay
+// whole: coins that go on a few claims during a brief spike could have paid for all of them after it. Claims that are
+// prepaid need no coin after the spike, so they need not wait.
+func (t *turn) rank(spends []spend) []spend {
+	urgent := func(s spend) bool { return t.lostAfter(s)-t.Height <= leaveOutAhead }
+	if !slices.ContainsFunc(spends, urgent) && slices.ContainsFunc(spends, func(s spend) bool { return t.prepaidFee(s) == 0 }) {
+		return nil
+	}
+	ranked := slices.DeleteFunc(slices.Clone(spends), func(s spend) bool {
+		return t.prepaidFee(s) >= t.FeeRate.Fee(bolt3.TxBaseWeight+s.weight())
+	})
+	slices.SortStableFunc(ranked, t.byValue)
+	return ranked
+}
+
+// prepaidFee is what a spend would pay now with no coin.
+func (t *turn) prepaidFee(s spend) ln.Sat {
+	if t.state.Unread != nil || t.spurns(s) {
+		return 0
+	}
+	return s.Terms.Fee
+}
+
+// lostAfter is the last block for which a spend can wait.
+func (t *turn) lostAfter(s spend) int32 {
+	if s.Terms.Offered {
+		return s.deadline
+	}
+	return s.lastSafeBlock()
+}
+
+// byValue puts first the spend that would lose us the most if it got no coin.
+func (t *turn) byValue(a, b spend) int {
+	return cmp.Or(cmp.Compare(t.atRisk(b), t.atRisk(a)), cmp.Compare(b.Amount, a.Amount))
+}
+
+// atRisk is zero for the timeout of our own payment, which can only end as paid or refunded. It is zero too far from the deadline,
+// if the wallet will have other coins by then.
+func (t *turn) atRisk(s spend) ln.Sat {
+	own := s.Terms.Offered && s.HTLC != noHTLC && t.snap.HTLCs[s.HTLC].Own
+	if own || t.KeepsReserve && t.lostAfter(s)-t.Height > pressingAhead {
+		return 0
+	}
+	return s.Amount
+}
+
+// largestPart returns the batch of the most ranked spends that the funds can get mined. One that can replace our last transaction
+// comes first. Any other is still worth offering, since a spike may have put that transaction out of the mempools.
+func (t *turn) largestPart(whole quote, ranked []spend, f funds) (part quote, found bool) {
+	rate, coins := t.FeeRate, len(f.coins)
+	if last := t.state.Bids[whole.id]; last.Claims > 0 && t.Height > last.Height { // a block has passed it over, so our estimate may be low
+		rate = min(t.raise(whole, whole.weightWith(coins)).Rate, 2*rate)
+	}
+	q, replaces := t.quoteBatch(whole.id.Purse, nil), false
+	var saved ln.Sat
+	for _, s := range ranked {
+		t.addToBatch(&q, s)
+		saved += s.Amount
+		next, weight, last := q, q.weightWith(coins), t.replaced(q)
+		least := last.Outbid(weight)
+		if last.Weight == weight && last.Fee >= rate.Fee(weight) {
+			least = last.Fee // the same transaction will do
+		}
+		next.limit = max(q.limit, min(least, saved)) // to outbid a larger batch can take over half of a smaller one
+		most := min(next.limit, f.available-q.headroom(coins))
+		pays := rate.Fee(weight) <= most || q.claims == 1 && t.FeeRate.Fee(weight) <= most
+		switch {
+		case pays && (least <= most || !replaces):
+			part, found, replaces = next, true, least <= most
+		case !found && q.claims == t.state.Bids[q.id].Claims:
+			part = next // if none would be mined now, the last one stands
+		}
+	}
+	return part, part.claims > 0
+}
+
+// headroom is how much of its coins a batch leaves unspent, so that it can still be halved again and again. Under BIP 125 even a
+// smaller replacement must pay the whole of the old fee, and its own relay besides.
+func (q *quote) headroom(coins int) (fees ln.Sat) {
+	for claims := q.claims; claims > 1; {
+		claims = (claims + 1) / 2
+		leftOut := (q.weight - risk.BatchWeight) * ln.Weight(q.claims-claims) / ln.Weight(q.claims)
+		fees += ln.MinFeeRate.Fee(q.weightWith(coins) - leftOut)
+	}
+	return fees
+}
