@@ -120,7 +120,7 @@ func (n *Node) AddMachine(ctx context.Context, meshAddr, peerAddr string) (machi
 			return 0, op.Errorf(op.Conflict, "machine %d is listed at %s and %s; give both, or neither", i, m.Mesh, m.Peer)
 		}
 	}
-	return n.cfg.Host.AddMember(ctx, meshAddr, peerAddr)
+	return n.cfg.Host.AddMember(ctx, meshAddr, peerAddr, "")
 }
 
 // DrainMachine has all that a machine holds moved to the others, for good. It does not wait for that.

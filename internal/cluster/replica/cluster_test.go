@@ -109,7 +109,7 @@ type cluster struct {
 
 func newCluster(t testing.TB, machines, groups int, adjust func(*replica.Config)) *cluster {
 	c := &cluster{t: t, groups: groups, hosts: make([]*replica.Host, machines)}
-	names := []string{"a", "b", "c", "d", "e"}[:machines]
+	names := []string{"a", "b", "c", "d", "e", "f"}[:machines]
 	root := t.TempDir()
 	// A port that a stopped machine has left may go to another test's, which must not be taken for it.
 	var secret [32]byte

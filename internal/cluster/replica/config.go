@@ -30,6 +30,10 @@ type Config struct {
 	// Founders is how many of them the node began with. The default is all. The list need not have
 	// those that were added after this one.
 	Founders int
+	// Replicas is how many each group should have, 3 by default, and Zones has the machines' zones by number.
+	// They hold until SetReplicas or SetZones changes them.
+	Replicas int
+	Zones    []string
 	// Secret is shared by the machines, and by nobody else.
 	Secret [32]byte
 	// Memory, if set, returns a folder that is only in the host's memory: see package lastword.
@@ -73,8 +77,11 @@ func (c *Config) machines() int { return cmp.Or(c.Founders, len(c.Machines), 1) 
 
 func (c *Config) clustered() bool { return c.machines() > 1 }
 
+// clusterWorkers is one for the groups that a machine leads, and two for those that it follows.
+const clusterWorkers = 3
+
 // cores counts the machine's Cores, each of which has a worker.
-func (c *Config) cores() int { return int(c.bySize(core.Replicas, int64(c.Workers))) }
+func (c *Config) cores() int { return int(c.bySize(clusterWorkers, int64(c.Workers))) }
 
 // bySize picks a default for a cluster's machine or for a single one, which may be a phone.
 func (c *Config) bySize(clustered, single int64) int64 {
@@ -92,8 +99,10 @@ func (c *Config) complete() error {
 		return fmt.Errorf("machines: %d are listed, and a node has one, or from 3 to %d", n, MaxMachines)
 	case c.Self < 0 || c.Self >= n:
 		return fmt.Errorf("machine %d is not among the %d listed, which count from 0", c.Self, n)
-	case c.machines() < min(n, core.Replicas) || c.machines() > n:
+	case c.machines() < min(n, core.MinReplicas) || c.machines() > n:
 		return fmt.Errorf("%d of the %d machines cannot be the founders", c.Founders, n)
+	case c.Replicas > core.MaxReplicas || len(c.Zones) > n:
+		return fmt.Errorf("a group has at most %d replicas, and only listed machines have zones", core.MaxReplicas)
 	case c.Workers < 0 || c.SegmentBytes < 0 || c.SegmentLife < 0 || c.CacheBytes < 0 || c.RetainBytes < 0 || c.ReplaceAfter < 0:
 		return errors.New("workers, sizes and times cannot be negative")
 	}

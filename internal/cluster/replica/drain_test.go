@@ -45,7 +45,7 @@ func TestADeadMachineIsDrainedThoughTheLeaderCanCommitNothing(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 5, 1, nil)
 	c.even(0)
-	voters := c.settled(0)[0].Membership.Voters
+	voters := c.settled(0)[0].Membership.Voters.List()
 	leader := c.settled(0)[0].Leader
 	dead := slices.DeleteFunc(voters[:], func(m int) bool { return m == leader })
 	for _, m := range dead {
@@ -77,9 +77,9 @@ func TestAnInterruptedAdditionIsRepeatedOnlyWithBothItsAddresses(t *testing.T) {
 	c := newCluster(t, 3, 1, nil)
 	c.even(0)
 	require.NoError(t, c.hosts[0].ClaimAndDie(t.Context(), "mesh", "a typo"))
-	_, err := c.hosts[1].AddMember(t.Context(), "mesh", "peer")
+	_, err := c.hosts[1].AddMember(t.Context(), "mesh", "peer", "")
 	require.ErrorContains(t, err, "machine 3 is listed at mesh and a typo")
-	machine, err := c.hosts[1].AddMember(t.Context(), "mesh", "a typo")
+	machine, err := c.hosts[1].AddMember(t.Context(), "mesh", "a typo", "")
 	require.NoError(t, err)
 	require.Equal(t, 3, machine)
 }

@@ -161,7 +161,7 @@ func TestADrainIsRememberedFromItsBeginning(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1, marked(t))
 	backups := c.backUpFounders()
-	_, err := c.hosts[0].AddMember(t.Context(), "never started", "")
+	_, err := c.hosts[0].AddMember(t.Context(), "never started", "", "")
 	require.NoError(t, err)
 	require.NoError(t, c.hosts[0].DrainMember(t.Context(), 0))
 	eventually(t, "it has heard of its drain", func() bool { return c.hosts[0].ToBeMarked().Drained })

@@ -126,8 +126,12 @@ func (h *Host) crowd() (c balance.Crowd) {
 
 func (h *Host) loadRoster() error {
 	h.gossip.news, h.gossip.due, h.gossip.heard, h.gossip.born = bell.New(), bell.New(), map[int]hearsay{}, time.Now()
-	if err := h.dir.Load(rosterFile, &h.gossip.roster); !errors.Is(err, fs.ErrNotExist) {
+	if err := h.dir.Load(rosterFile, &h.gossip.roster); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
+	}
+	if settings := h.cfg.settings(); !h.gossip.roster.knows(settings) {
+		h.gossip.roster = h.gossip.roster.merge(settings)
+		return h.dir.Save(rosterFile, h.gossip.roster)
 	}
 	return nil
 }

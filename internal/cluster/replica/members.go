@@ -2,9 +2,9 @@ package replica
 
 import (
 	"context"
+	"slices"
 	"time"
 
-	"harborlane.example/spliced/internal/cluster/replica/core"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -14,6 +14,8 @@ type Member struct {
 	Mesh, Peer string
 	// Drained says that it is to hold nothing. Its replicas may still be on their way.
 	Drained bool
+	// Zone names the machines that may fail together with it. It may be empty.
+	Zone string
 }
 
 // Needed is true of a drained machine too, for as long as a group cannot do without it.
@@ -25,13 +27,10 @@ func (h *Host) Members() []Member { return h.members(h.roster()) }
 // members lets this machine's settings overrule the roster, so that an address can be changed
 // while no group has a leader.
 func (h *Host) members(r roster) []Member {
-	count := max(1, len(h.cfg.Machines))
-	for machine := range r {
-		count = max(count, machine+1)
-	}
-	all := make([]Member, count)
+	all := make([]Member, r.count(max(1, len(h.cfg.Machines))))
 	for machine := range all {
-		all[machine] = Member(r[machine])
+		l := r[machine]
+		all[machine] = Member{Mesh: l.Mesh, Peer: l.Peer, Drained: l.Drained, Zone: l.Zone}
 		if machine < len(h.cfg.Machines) {
 			all[machine].Mesh = h.cfg.Machines[machine]
 		}
@@ -55,20 +54,23 @@ func errAlone() error {
 
 // AddMember gives a number to a new machine, which takes its share once it runs with that number and
 // an empty directory. If one that is still needed has that mesh address, it returns that one's.
-func (h *Host) AddMember(ctx context.Context, mesh, peer string) (machine int, err error) {
+func (h *Host) AddMember(ctx context.Context, mesh, peer, zone string) (machine int, err error) {
 	if !h.cfg.clustered() {
 		return 0, errAlone()
 	}
 	all, groups := h.Members(), h.Status()
 	for machine, m := range all {
 		if m.Mesh == mesh && m.Needed(Held(groups, machine)) {
-			return machine, nil
+			return machine, m.checkZone(machine, zone)
 		}
+	}
+	if zone == "" && slices.ContainsFunc(all, func(m Member) bool { return m.Zone != "" && !m.Drained }) {
+		return 0, op.BadField("zone", "is required, since this node's machines have zones")
 	}
 	if h.lead(all, groups) <= 0 {
 		return 0, op.Errorf(op.Busy, "a machine can be added only while most of the others are reachable")
 	}
-	machine, given, err := h.claimNumber(ctx, &claim{Mesh: mesh, Peer: peer, From: len(all)})
+	machine, given, err := h.claimNumber(ctx, &claim{Mesh: mesh, Peer: peer, Zone: zone, From: len(all)})
 	if err != nil {
 		return 0, err
 	}
@@ -79,7 +81,22 @@ func (h *Host) AddMember(ctx context.Context, mesh, peer string) (machine int, e
 	if listed := given[machine].Peer; listed != peer {
 		return 0, op.Errorf(op.Conflict, "machine %d is listed at %s and %s; give both, or neither", machine, mesh, listed)
 	}
+	if err := h.members(given)[machine].checkZone(machine, zone); err != nil {
+		return 0, err
+	}
 	return machine, h.spread(ctx, given)
+}
+
+// checkZone is for a machine that is added again, where no zone means the one that it has.
+func (m Member) checkZone(machine int, zone string) error {
+	if zone != "" && zone != m.Zone {
+		return op.Errorf(op.Conflict, "machine %d has these addresses and the zone %q; change that with spliced cluster zone", machine, m.Zone)
+	}
+	return nil
+}
+
+func errNoSuchMachine() error {
+	return &op.Error{Code: op.NotFound, Field: "machine", Message: "this node has no machine with that number"}
 }
 
 // DrainMember has all of a machine's replicas moved to others, for good. The machine may be dead.
@@ -90,7 +107,7 @@ func (h *Host) DrainMember(ctx context.Context, machine int) error {
 	known := h.roster()
 	request := &drain{Machine: machine, Machines: len(h.members(known)), Known: known}
 	if machine < 0 || machine >= request.Machines {
-		return &op.Error{Code: op.NotFound, Field: "machine", Message: "this node has no machine with that number"}
+		return errNoSuchMachine()
 	}
 	drained, refusal := request.apply(nil)
 	if refusal != nil {
@@ -118,7 +135,7 @@ func (h *Host) spare(machine int) bool {
 			reached++
 		}
 	}
-	return !h.reaches(machine) && reached >= core.Replicas && h.lead(all, h.Status()) > 0
+	return !h.reaches(machine) && reached >= h.Placement().Wanted() && h.lead(all, h.Status()) > 0
 }
 
 // spread waits until all the machines that are working have stored some listings.

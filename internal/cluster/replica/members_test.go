@@ -23,7 +23,7 @@ import (
 // add lists a new machine through a running one, and starts it.
 func (c *cluster) add(through int) int {
 	name := fmt.Sprint("added ", len(c.hosts))
-	m, err := c.hosts[through].AddMember(c.t.Context(), name, "")
+	m, err := c.hosts[through].AddMember(c.t.Context(), name, "", "")
 	require.NoError(c.t, err)
 	require.Equal(c.t, len(c.hosts), m)
 	cfg := c.configs[0]
@@ -109,7 +109,7 @@ func TestTwoDeadMachinesThatWereDrainedCanStillBeMadeAnew(t *testing.T) {
 		require.NoError(t, c.hosts[2].DrainMember(t.Context(), m))
 	}
 	for m := range 2 {
-		number, err := c.hosts[2].AddMember(t.Context(), c.configs[m].Machines[m], "")
+		number, err := c.hosts[2].AddMember(t.Context(), c.configs[m].Machines[m], "", "")
 		require.NoError(t, err)
 		require.Equal(t, m, number)
 		c.wipe(m)
@@ -158,7 +158,7 @@ func TestAdditionsAtOnceGetDifferentNumbers(t *testing.T) {
 		adders.Go(func() {
 			for {
 				var err error
-				if numbers[m], err = h.AddMember(t.Context(), fmt.Sprint("new ", m), ""); err == nil {
+				if numbers[m], err = h.AddMember(t.Context(), fmt.Sprint("new ", m), "", ""); err == nil {
 					return
 				}
 				if refusal, ok := errors.AsType[*op.Error](err); !ok || refusal.Code != op.Busy {
@@ -179,7 +179,7 @@ func TestAdditionsAtOnceGetDifferentNumbers(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
-	_, err := c.hosts[2].AddMember(ctx, "one more", "")
+	_, err := c.hosts[2].AddMember(ctx, "one more", "", "")
 	require.ErrorContains(t, err, "most of the others")
 }
 
@@ -199,7 +199,7 @@ func TestMachinesThatCannotReachEachOtherGiveDifferentNumbers(t *testing.T) {
 		adders.Go(func() {
 			for i := range 30 {
 				name := fmt.Sprint("new ", m, " ", i)
-				number, err := c.hosts[m].AddMember(t.Context(), name, "")
+				number, err := c.hosts[m].AddMember(t.Context(), name, "", "")
 				if refusal, ok := errors.AsType[*op.Error](err); ok && refusal.Code == op.Busy {
 					return
 				}
@@ -222,7 +222,7 @@ func TestANumberIsNotGivenAgainWhenEveryListOfMachinesIsLost(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1, nil)
 	c.even(0)
-	first, err := c.hosts[0].AddMember(t.Context(), "first", "")
+	first, err := c.hosts[0].AddMember(t.Context(), "first", "", "")
 	require.NoError(t, err)
 	for m := range 3 {
 		c.stop(m)
@@ -233,7 +233,7 @@ func TestANumberIsNotGivenAgainWhenEveryListOfMachinesIsLost(t *testing.T) {
 	}
 	c.even(1)
 	require.Len(t, c.hosts[1].Members(), 3)
-	second, err := c.hosts[1].AddMember(t.Context(), "second", "")
+	second, err := c.hosts[1].AddMember(t.Context(), "second", "", "")
 	require.NoError(t, err)
 	require.Equal(t, first+1, second)
 	require.Equal(t, "first", c.hosts[1].Members()[first].Mesh)

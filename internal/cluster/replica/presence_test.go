@@ -109,7 +109,7 @@ func TestAHungDiskHoldsUpNoAdditionOrDrain(t *testing.T) {
 	hang()
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
-	_, err := c.hosts[1].AddMember(ctx, "new", "")
+	_, err := c.hosts[1].AddMember(ctx, "new", "", "")
 	require.NoError(t, err)
 	require.NoError(t, c.hosts[1].DrainMember(ctx, 0))
 }
@@ -139,7 +139,7 @@ func TestAMachineThatHoldsNothingDoesNotCountAgainstALowDisk(t *testing.T) {
 	var low [3]atomic.Bool
 	c := newCluster(t, 3, 1, func(cfg *replica.Config) { cfg.FS = fillable{vfs.Default, &low[cfg.Self]} })
 	c.even(1)
-	_, err := c.hosts[1].AddMember(t.Context(), "not started", "")
+	_, err := c.hosts[1].AddMember(t.Context(), "not started", "", "")
 	require.NoError(t, err)
 	low[0].Store(true)
 	eventually(t, "it is known", func() bool { return c.hosts[1].Unfit(0) == "its disk is nearly full" })

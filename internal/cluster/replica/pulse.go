@@ -37,7 +37,7 @@ type crews struct {
 	of    map[GroupID]core.Membership
 	mates []int
 	// voters has those of every group, held or not.
-	voters [][core.Replicas]int
+	voters []core.Voters
 }
 
 func (h *Host) noteCrews(groups []GroupStatus) {
@@ -118,8 +118,8 @@ func (h *Host) noteSilent(silent map[int]int) {
 }
 
 // Heirs returns the machines that would take over a group that leads here, the likelier first. They may
-// be doing so if this one is cutOff: all have just fallen silent together. One that was silent long
-// before the other is dead, and then nobody can be elected without this machine. A group whose
+// be doing so if this one is cutOff: a majority have just fallen silent together. One that was silent long
+// before the others is dead, and elects nobody. A group whose
 // handover has been announced counts as cut off too, so that its peers dial the heir.
 func (h *Host) Heirs(id GroupID) (heirs []int, cutOff bool) {
 	c := h.pulses.crews.Load()
@@ -131,20 +131,43 @@ func (h *Host) Heirs(id GroupID) (heirs []int, cutOff bool) {
 		return nil, false
 	}
 	heirs = membership.Heirs(id, h.cfg.Self, h.cfg.machines())
-	if h.reluctant(heirs[0]) && !h.reluctant(heirs[1]) {
-		slices.Reverse(heirs)
-	}
+	heirs = preferring(heirs, func(machine int) bool { return !h.reluctant(machine) })
 	if successor, ok := h.Successor(id, h.cfg.Self); ok {
-		if heirs[0] != successor {
-			slices.Reverse(heirs)
+		return preferring(heirs, func(machine int) bool { return machine == successor }), true
+	}
+	return heirs, h.pulses.lostTogether(heirs) >= membership.Voters.Majority()
+}
+
+// preferring moves the machines that pass a test to the front, and otherwise keeps their order.
+func preferring(machines []int, preferred func(machine int) bool) []int {
+	var first, rest []int
+	for _, machine := range machines {
+		if preferred(machine) {
+			first = append(first, machine)
+		} else {
+			rest = append(rest, machine)
 		}
-		return heirs, true
 	}
-	if silent := h.pulses.silent.Load(); silent != nil {
-		a, b := (*silent)[heirs[0]], (*silent)[heirs[1]]
-		cutOff = min(a, b) > 0 && max(a, b)-min(a, b) <= togetherBeats
+	return append(first, rest...)
+}
+
+// lostTogether counts the machines that fell silent at about the same time as the last of them did.
+func (p *pulses) lostTogether(machines []int) int {
+	silent := p.silent.Load()
+	if silent == nil {
+		return 0
 	}
-	return heirs, cutOff
+	var beats []int
+	for _, machine := range machines {
+		if missed := (*silent)[machine]; missed > 0 {
+			beats = append(beats, missed)
+		}
+	}
+	if len(beats) == 0 {
+		return 0
+	}
+	latest := slices.Min(beats)
+	return len(slices.DeleteFunc(beats, func(missed int) bool { return missed > latest+togetherBeats }))
 }
 
 // Suspect reports whether another machine has been too quiet for one that leads a group.

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"harborlane.example/spliced/internal/cluster/replica/core"
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
@@ -29,6 +28,7 @@ type (
 		Mesh string `cbor:"1,keyasint"`
 		Peer string `cbor:"2,keyasint"`
 		From int    `cbor:"3,keyasint"`
+		Zone string `cbor:"4,keyasint,omitzero"`
 	}
 	// drain asks that a machine be drained. The caller has a roster, and knows of so many Machines.
 	drain struct {
@@ -48,6 +48,7 @@ func init() {
 		90: &claim{},
 		91: &grant{},
 		92: &drain{},
+		99: &arrangement{},
 	})
 }
 
@@ -107,15 +108,15 @@ func (d *drain) apply(given roster) (roster, *op.Error) {
 	if all[d.Machine].Drained {
 		return all, nil
 	}
+	machines := all.count(d.Machines)
+	placement := all.placement(machines)
+	before := placement.Capacity(machines, all.drained)
 	all = all.merge(roster{d.Machine: {Drained: true}})
-	machines, drained := d.Machines, 0
-	for machine, l := range all {
-		if machines = max(machines, machine+1); l.Drained {
-			drained++
-		}
+	if left := all.active(machines); left < placement.Wanted() {
+		return nil, op.BadField("machine", "would leave %d machines, and each group needs %d; add one first", left, placement.Wanted())
 	}
-	if left := machines - drained; left < core.Replicas {
-		return nil, op.BadField("machine", "would leave %d machines, and each group needs %d; add one first", left, core.Replicas)
+	if placement.Capacity(machines, all.drained) < before {
+		return nil, op.BadField("machine", "is needed so that no zone holds a majority of a group; add one in its zone first")
 	}
 	return all, nil
 }
@@ -141,6 +142,8 @@ func (r registry) Step(events []any) time.Time {
 			call.Reply(r.answer(request))
 		case *drain:
 			call.Reply(r.answerDrain(request))
+		case *arrangement:
+			call.Reply(r.answerArrangement(request))
 		default:
 			return false
 		}
@@ -177,7 +180,7 @@ func (r registry) answer(c *claim) any {
 	if next >= MaxMachines {
 		return op.Errorf(op.Unsupported, "the node has used all its %d machine numbers", MaxMachines)
 	}
-	given[next] = listing{Mesh: c.Mesh, Peer: c.Peer}
+	given[next] = listing{Mesh: c.Mesh, Peer: c.Peer, Zone: c.Zone}
 	r.env.Put(registryKey, codec.Marshal(given))
 	return &grant{next, given}
 }

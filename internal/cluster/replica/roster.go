@@ -11,16 +11,27 @@ type listing struct {
 	Mesh    string `cbor:"1,keyasint,omitempty" json:"mesh,omitempty"`
 	Peer    string `cbor:"2,keyasint,omitempty" json:"peer,omitempty"`
 	Drained bool   `cbor:"3,keyasint,omitempty" json:"drained,omitempty"`
+	// Each change of Zone gets the next revision from the registry. The settings files have revision 0.
+	Zone         string `cbor:"10,keyasint,omitzero" json:"zone,omitempty"`
+	ZoneRevision uint32 `cbor:"11,keyasint,omitzero" json:"zone_revision,omitempty"`
+	// Replicas is revised likewise. It holds for the whole node, and is kept in the listing of machine 0.
+	Replicas         int    `cbor:"12,keyasint,omitzero" json:"replicas,omitempty"`
+	ReplicasRevision uint32 `cbor:"13,keyasint,omitzero" json:"replicas_revision,omitempty"`
 }
 
 // merge has no addresses to choose between, since the registry gives a number once. It still prefers the
 // greater, so that no order of merging can matter. Draining is for good.
 func (l listing) merge(other listing) listing {
-	drained := l.Drained || other.Drained
 	if cmp.Or(cmp.Compare(other.Mesh, l.Mesh), cmp.Compare(other.Peer, l.Peer)) > 0 {
-		l = other
+		l.Mesh, l.Peer = other.Mesh, other.Peer
 	}
-	l.Drained = drained
+	if cmp.Or(cmp.Compare(other.ZoneRevision, l.ZoneRevision), cmp.Compare(other.Zone, l.Zone)) > 0 {
+		l.Zone, l.ZoneRevision = other.Zone, other.ZoneRevision
+	}
+	if cmp.Or(cmp.Compare(other.ReplicasRevision, l.ReplicasRevision), cmp.Compare(other.Replicas, l.Replicas)) > 0 {
+		l.Replicas, l.ReplicasRevision = other.Replicas, other.ReplicasRevision
+	}
+	l.Drained = l.Drained || other.Drained
 	return l
 }
 
@@ -47,3 +58,24 @@ func (r roster) knows(other roster) bool {
 	}
 	return true
 }
+
+// count returns how many machines there have been, given that there were at least so many.
+func (r roster) count(atLeast int) int {
+	for machine := range r {
+		atLeast = max(atLeast, machine+1)
+	}
+	return atLeast
+}
+
+// active is count without the drained ones.
+func (r roster) active(atLeast int) int {
+	active := r.count(atLeast)
+	for _, l := range r {
+		if l.Drained {
+			active--
+		}
+	}
+	return active
+}
+
+func (r roster) drained(machine int) bool { return r[machine].Drained }

@@ -54,7 +54,7 @@ func (h *Host) measureSpace() {
 	}
 }
 
-// othersRunOut reports whether a low disk would be the second machine of some group to fail.
+// othersRunOut reports whether a low disk that failed would leave some group without a majority.
 func (h *Host) othersRunOut() bool {
 	c := h.pulses.crews.Load()
 	if c == nil {
@@ -62,7 +62,7 @@ func (h *Host) othersRunOut() bool {
 	}
 	for _, voters := range c.voters {
 		low, away := 0, 0
-		for _, machine := range voters {
+		for _, machine := range voters.List() {
 			switch {
 			case machine == h.cfg.Self:
 			case !h.reaches(machine):
@@ -71,7 +71,7 @@ func (h *Host) othersRunOut() bool {
 				low++
 			}
 		}
-		if low > 0 && low+away > 1 {
+		if low > 0 && voters.Len()-low-away < voters.Majority() {
 			return true
 		}
 	}

@@ -60,8 +60,8 @@ func (h *Host) weigh(members []Member, groups []GroupStatus, seen *attendance) {
 	for machine := range conditions {
 		conditions[machine].Shaken = h.shaken(machine)
 	}
-	for _, wish := range balance.Plan(standings, asIfDone(groups, h.gossip.announcing.wishes(time.Now())), conditions...) {
-		if from := conditions[wish.From]; wish.Kind == core.MoveLead && from.Slow == "" && from.Open > 0 {
+	for _, wish := range h.Placement().Plan(standings, asIfDone(groups, h.gossip.announcing.wishes(time.Now())), conditions...) {
+		if wish.Kind == core.MoveLead && conditions[wish.From].Slow == "" && conditions[wish.From].Open > 0 {
 			h.announce(wish)
 		} else {
 			h.advise(wish)
@@ -124,7 +124,7 @@ func (h *Host) Unsettled(groups []GroupStatus) string {
 		return "a machine is still sidelined"
 	case slices.ContainsFunc(groups, func(g GroupStatus) bool { return len(g.Behind) > 0 }):
 		return "some replicas are behind"
-	case len(balance.Plan(standings, groups, conditions...)) > 0:
+	case len(h.Placement().Plan(standings, groups, conditions...)) > 0:
 		return "the groups are not spread evenly yet"
 	}
 	return ""
@@ -158,7 +158,8 @@ func (h *Host) HandOver(ids []GroupID) {
 // couldNotRejoin reports whether a restart would leave this machine waiting for a silent one, which the group can still sideline.
 func (h *Host) couldNotRejoin(g GroupStatus) bool {
 	m := g.Membership
-	return !waits(g) && m.Has(h.cfg.Self) && m.Sidelined() == core.Nobody && slices.ContainsFunc(m.Voters[:], func(machine int) bool {
+	canSideline := m.Voters.Len() == core.MinReplicas && m.Sidelined() == core.Nobody
+	return !waits(g) && m.Has(h.cfg.Self) && canSideline && slices.ContainsFunc(m.Voters.List(), func(machine int) bool {
 		return machine != h.cfg.Self && h.Suspect(machine)
 	})
 }

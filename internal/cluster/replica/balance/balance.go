@@ -75,6 +75,7 @@ type machine struct {
 }
 
 type planner struct {
+	Placement
 	machines []machine
 	// groups has those that can still take a wish in this round.
 	groups []core.Status
@@ -90,8 +91,11 @@ const usualShards = 48
 
 // Plan returns the next moves, which are none once the cluster is even. The groups are as one
 // machine sees them, and standings and any conditions have the machines by number.
-func Plan(standings []Standing, groups []core.Status, conditions ...Condition) []core.Wish {
-	p := &planner{machines: make([]machine, len(standings)), batch: max(1, len(groups)/usualShards)}
+func (p Placement) Plan(standings []Standing, groups []core.Status, conditions ...Condition) []core.Wish {
+	return (&planner{Placement: p, machines: make([]machine, len(standings)), batch: max(1, len(groups)/usualShards)}).plan(standings, groups, conditions)
+}
+
+func (p *planner) plan(standings []Standing, groups []core.Status, conditions []Condition) []core.Wish {
 	for i, standing := range standings {
 		p.machines[i] = machine{Standing: standing, mates: map[int]int{}}
 	}
@@ -104,6 +108,9 @@ func Plan(standings []Standing, groups []core.Status, conditions ...Condition) [
 	p.countPeers(conditions)
 	for _, g := range slices.Clone(p.groups) {
 		p.evacuate(g)
+	}
+	for _, g := range slices.Clone(p.groups) {
+		p.place(g)
 	}
 	for p.levelReplicas() {
 	}
@@ -122,11 +129,11 @@ func Plan(standings []Standing, groups []core.Status, conditions ...Condition) [
 }
 
 func (p *planner) count(g core.Status) {
-	for _, voter := range g.Membership.Goal() {
+	for _, voter := range g.Membership.Goal().List() {
 		p.machines[voter].replicas++
 		p.machines[voter].meet(g.Membership.Goal(), voter)
 	}
-	if g.Membership.Moving() {
+	if g.Membership.In != core.Nobody {
 		p.machines[g.Membership.In].arrivals++
 	}
 	if g.Leader == core.Nobody {
@@ -182,80 +189,4 @@ func (p *planner) wish(g core.Status, w core.Wish) {
 	w.Group, w.Epoch = g.ID, g.Membership.Epoch
 	p.wishes = append(p.wishes, w)
 	p.groups = slices.DeleteFunc(p.groups, func(other core.Status) bool { return other.ID == g.ID })
-}
-
-func (p *planner) moveReplica(g core.Status, from, to int) {
-	p.wish(g, core.Wish{Kind: core.MoveReplica, From: from, To: to})
-	p.machines[from].replicas--
-	p.machines[to].replicas++
-	p.machines[to].arrivals++
-	p.machines[to].meet(g.Membership.Voters, from)
-}
-
-func (m machine) meet(voters [core.Replicas]int, but int) {
-	for _, voter := range voters {
-		if voter != but {
-			m.mates[voter]++
-		}
-	}
-}
-
-// familiarity is how many groups a machine shares already with those that it would join.
-func (m machine) familiarity(voters [core.Replicas]int, but int) int {
-	return m.mates[voters[0]] + m.mates[voters[1]] + m.mates[voters[2]] - m.mates[but]
-}
-
-// emptiest returns the ready machine with the fewest replicas outside a group, if it can copy now.
-func (p *planner) emptiest(g core.Status) (to int, ok bool) {
-	to = core.Nobody
-	for i, m := range p.machines {
-		if m.Present() && !g.Membership.Has(i) && (to == core.Nobody || m.replicas < p.machines[to].replicas) {
-			to = i
-		}
-	}
-	return to, to != core.Nobody && p.machines[to].arrivals < maxArrivals
-}
-
-// evacuate moves a dead replica before a live one, which the group still needs for its majority.
-func (p *planner) evacuate(g core.Status) {
-	for _, from := range slices.Concat(g.Behind, g.Membership.Voters[:]) {
-		if g.Membership.Has(from) && p.machines[from].Standing == Leaving {
-			if to, ok := p.emptiest(g); ok {
-				p.moveReplica(g, from, to)
-			}
-			return
-		}
-	}
-}
-
-// levelReplicas makes the move that closes the widest gap, and reports whether there was one. Of
-// equal moves it takes the one that gives a machine new mates, so that its work has many heirs.
-func (p *planner) levelReplicas() bool {
-	var best core.Status
-	var bestFrom, bestTo, bestScore, leastFamiliar int
-	for _, g := range p.groups {
-		to, ok := p.emptiest(g)
-		if !ok || len(g.Behind) > 0 {
-			continue
-		}
-		for _, from := range g.Membership.Voters {
-			gap := p.machines[from].replicas - p.machines[to].replicas
-			score := 2 * gap
-			if from != g.Leader {
-				score++ // A follower's replica moves without a break in service.
-			} else if pinned(g) {
-				continue
-			}
-			if !p.machines[from].Present() || gap <= 1 || score < bestScore {
-				continue
-			}
-			if familiar := p.machines[to].familiarity(g.Membership.Voters, from); score > bestScore || familiar < leastFamiliar {
-				best, bestFrom, bestTo, bestScore, leastFamiliar = g, from, to, score, familiar
-			}
-		}
-	}
-	if bestScore > 0 {
-		p.moveReplica(best, bestFrom, bestTo)
-	}
-	return bestScore > 0
 }

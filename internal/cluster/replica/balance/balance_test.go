@@ -49,7 +49,7 @@ func newCluster(t *testing.T, machines, groups int) *cluster {
 func (c *cluster) settle() {
 	c.granted = map[core.WishKind]int{}
 	for round := 0; ; round++ {
-		wishes := balance.Plan(c.standings, c.groups, c.crowds()...)
+		wishes := new(balance.Placement).Plan(c.standings, c.groups, c.crowds()...)
 		if len(wishes) == 0 {
 			return
 		}
@@ -59,7 +59,7 @@ func (c *cluster) settle() {
 			require.Equal(c.t, balance.Ready, c.standings[w.To])
 			require.Equal(c.t, w.Kind == core.MoveLead, g.Membership.Has(w.To))
 			if w.Kind == core.MoveReplica {
-				g.Membership.Voters[slices.Index(g.Membership.Voters[:], w.From)] = w.To
+				g.Membership.Voters = g.Membership.Voters.Replace(w.From, w.To)
 			}
 			if g.Leader == w.From {
 				g.Leader = w.To
@@ -100,7 +100,7 @@ func load(g core.Status, machine int) int     { return leads(g, machine) * g.Loa
 func TestANewClusterIsLeftAlone(t *testing.T) {
 	for _, machines := range []int{3, 4, 6, 12, 24} {
 		c := newCluster(t, machines, 49)
-		require.Empty(t, balance.Plan(c.standings, c.groups), "%d machines", machines)
+		require.Empty(t, new(balance.Placement).Plan(c.standings, c.groups), "%d machines", machines)
 	}
 }
 
@@ -108,19 +108,19 @@ func TestCountsAreNotEvenedOutDuringAFailover(t *testing.T) {
 	c := newCluster(t, 4, 49)
 	for i := range c.groups {
 		if g := &c.groups[i]; g.Leader == 3 {
-			g.Leader = slices.Min(g.Membership.Voters[:])
+			g.Leader = slices.Min(g.Membership.Voters.List())
 		}
 	}
 	c.standings[3] = balance.Absent
 	conditions := c.crowds()
-	require.NotEmpty(t, balance.Plan(c.standings, c.groups, conditions...))
+	require.NotEmpty(t, new(balance.Placement).Plan(c.standings, c.groups, conditions...))
 	conditions[3].Shaken = true
-	require.Empty(t, balance.Plan(c.standings, c.groups, conditions...))
+	require.Empty(t, new(balance.Placement).Plan(c.standings, c.groups, conditions...))
 
 	for i := range c.groups {
 		c.groups[i].Load = oneIf(c.groups[i].Leader == 0) << 20
 	}
-	require.NotEmpty(t, balance.Plan(c.standings, c.groups, conditions...), "a hot machine is still relieved")
+	require.NotEmpty(t, new(balance.Placement).Plan(c.standings, c.groups, conditions...), "a hot machine is still relieved")
 }
 
 func TestGrowingTo24AndBackMovesLittleAndStaysEven(t *testing.T) {
@@ -198,7 +198,7 @@ func TestAFullMachineIsRelievedOnlyByOneWithRoom(t *testing.T) {
 func TestAMachineWithALowerLimitLeadsLess(t *testing.T) {
 	c := newCluster(t, 3, 10)
 	full, roomy := balance.Condition{Crowd: balance.Crowd{Open: 768, Most: 768}}, balance.Condition{Crowd: balance.Crowd{Open: 900, Most: 9000}}
-	wishes := balance.Plan(c.standings, c.groups, full, roomy, roomy)
+	wishes := new(balance.Placement).Plan(c.standings, c.groups, full, roomy, roomy)
 	require.Len(t, wishes, 1)
 	require.Equal(t, core.MoveLead, wishes[0].Kind)
 	require.Zero(t, wishes[0].From)
@@ -238,7 +238,7 @@ func TestAMoveToADeadMachineIsCalledOff(t *testing.T) {
 	c := newCluster(t, 3, 1)
 	c.standings = append(c.standings, balance.Absent)
 	c.groups[0].Membership.In, c.groups[0].Membership.Out = 3, 2
-	require.Equal(t, []core.Wish{{Kind: core.CancelMove, From: 2, To: 3}}, balance.Plan(c.standings, c.groups))
+	require.Equal(t, []core.Wish{{Kind: core.CancelMove, From: 2, To: 3}}, new(balance.Placement).Plan(c.standings, c.groups))
 }
 
 func TestAMachineGetsItsLeadsBackOneAtATime(t *testing.T) {
@@ -247,7 +247,7 @@ func TestAMachineGetsItsLeadsBackOneAtATime(t *testing.T) {
 		c.groups[i].Leader = 1 + i%2
 	}
 	conditions := c.crowds()
-	require.Len(t, balance.Plan(c.standings, c.groups, conditions...), 1)
+	require.Len(t, new(balance.Placement).Plan(c.standings, c.groups, conditions...), 1)
 	conditions[0].Loading = true
-	require.Empty(t, balance.Plan(c.standings, c.groups, conditions...))
+	require.Empty(t, new(balance.Placement).Plan(c.standings, c.groups, conditions...))
 }

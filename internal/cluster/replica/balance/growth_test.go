@@ -28,7 +28,7 @@ func TestManyLeadsReturnInAsFewRoundsAsAFew(t *testing.T) {
 				g.Leader = i % 2
 			}
 		}
-		return len(balance.Plan(c.standings, c.groups))
+		return len(new(balance.Placement).Plan(c.standings, c.groups))
 	}
 	require.Positive(t, firstRound(48))
 	require.Equal(t, 4*firstRound(48), firstRound(192))

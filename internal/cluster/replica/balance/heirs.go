@@ -11,7 +11,7 @@ import (
 // a follower with another machine's, which leaves every count as it is.
 func (p *planner) spreadHeirs() {
 	ailing := func(m machine) bool { return m.Standing != Leaving && (m.Standing != Ready || m.Handicap > 0) }
-	if p.present() <= core.Replicas || slices.ContainsFunc(p.machines, ailing) {
+	if p.Wanted() > core.MinReplicas || p.present() <= core.MinReplicas || slices.ContainsFunc(p.machines, ailing) {
 		return
 	}
 	for _, g := range p.groups {
@@ -28,14 +28,14 @@ func (p *planner) spreadHeirs() {
 
 // swapFollowers makes no swap that would leave the other group's leader with only two heirs.
 func (p *planner) swapFollowers(g, other core.Status) (swapped bool) {
-	for _, ours := range g.Membership.Voters {
-		for seat, theirs := range other.Membership.Voters {
+	for _, ours := range g.Membership.Voters.List() {
+		for _, theirs := range other.Membership.Voters.List() {
 			if ours == g.Leader || theirs == other.Leader || other.Membership.Has(ours) || g.Membership.Has(theirs) {
 				continue
 			}
 			after := other
-			after.Membership.Voters[seat] = ours
-			if !p.hasTwoHeirs(after) {
+			after.Membership.Voters = other.Membership.Voters.Replace(theirs, ours)
+			if !p.hasTwoHeirs(after) && p.keepsSpread(g.Membership.Voters, ours, theirs) && p.keepsSpread(other.Membership.Voters, theirs, ours) {
 				p.moveReplica(g, ours, theirs)
 				p.moveReplica(other, theirs, ours)
 				return true
@@ -53,7 +53,7 @@ func (p *planner) hasTwoHeirs(g core.Status) bool {
 			continue
 		}
 		others++
-		if slices.ContainsFunc(other.Membership.Voters[:], func(voter int) bool { return !g.Membership.Has(voter) }) {
+		if slices.ContainsFunc(other.Membership.Voters.List(), func(voter int) bool { return !g.Membership.Has(voter) }) {
 			return false
 		}
 	}

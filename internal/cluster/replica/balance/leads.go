@@ -33,7 +33,7 @@ func (m machine) weigh(amount int) int { return amount * 100 / max(m.share(), 1)
 
 // heirs returns the members that could take a group's lead.
 func (p *planner) heirs(g core.Status) (all []int) {
-	for _, to := range g.Membership.Voters {
+	for _, to := range g.Membership.Voters.List() {
 		m := p.machines[to]
 		if to != g.Leader && m.Standing == Ready && m.Slow == "" && !slices.Contains(g.Behind, to) && p.hasRoom(m) {
 			all = append(all, to)

@@ -102,7 +102,7 @@ func (w *ward) run(d time.Duration) {
 			verdict := w.judges[m].Observe(w.vitals[m], slices.Delete(slices.Clone(told), m, m+1))
 			w.conditions[m] = balance.Condition{Verdict: verdict, Busy: w.vitals[m].Busy}
 		}
-		for _, wish := range balance.Plan(w.standings, w.groups, w.conditions...) {
+		for _, wish := range new(balance.Placement).Plan(w.standings, w.groups, w.conditions...) {
 			require.Equal(w.t, core.MoveLead, wish.Kind)
 			require.Empty(w.t, w.conditions[wish.To].Slow)
 			w.groups[wish.Group.Index].Leader = wish.To
@@ -284,7 +284,7 @@ func TestASlowMachineDoesNotAdvise(t *testing.T) {
 func (c *cluster) heirsOf(machine int) int {
 	members := map[int]bool{}
 	for _, g := range c.groups {
-		for _, voter := range g.Membership.Voters {
+		for _, voter := range g.Membership.Voters.List() {
 			if g.Leader == machine && voter != machine {
 				members[voter] = true
 			}
@@ -309,7 +309,7 @@ func TestAHubOfClosedTriosSpreadsItself(t *testing.T) {
 	c := newCluster(t, 12, 48)
 	for i := range c.groups {
 		g, first := &c.groups[i], i%12/3*3
-		g.Membership.Voters, g.Leader = [core.Replicas]int{first, first + 1, first + 2}, i%12
+		g.Membership.Voters, g.Leader = core.VotersOf(first, first+1, first+2), i%12
 	}
 	c.settle()
 	for m := range c.standings {

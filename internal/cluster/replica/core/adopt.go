@@ -17,7 +17,8 @@ func (s *raftGroup) note(membership Membership, err error) error {
 
 // membership reads an entry that changes it. Format 4 had other fields in front.
 func (e *entry) membership() (Membership, error) {
-	return decodeMembership(e.Membership[max(0, len(e.Membership)-membershipBytes):])
+	_, stamp := cutStamp(e.Membership)
+	return decodeMembership(stamp)
 }
 
 // restore takes the membership from a stored Change, before the replica does anything.

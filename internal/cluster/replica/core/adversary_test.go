@@ -19,7 +19,7 @@ import (
 
 var games = flag.Int("games", 100, "how many seeded games the adversary plays against Raft")
 
-// adversary decides every move of four machines that share one group: which packet arrives, how late and
+// adversary decides every move of some machines that share one group: which packet arrives, how late and
 // how often, which disk flushes, and who campaigns. Time binds it in nothing. It judges Raft's promises
 // after each move, from what was sent and flushed, and so need not wait until a breach loses a record.
 type adversary struct {
@@ -28,9 +28,13 @@ type adversary struct {
 	players []*player
 	wire    []flight
 	// deaf is the share of its packets that each machine gets only later.
-	deaf [4]float64
-	// slow is the machine whose disk seldom flushes, if it is one of the four.
+	deaf []float64
+	// slow is the machine whose disk seldom flushes, if there is one of that number.
 	slow int
+
+	// wide has the group grow and shrink, and disks forget. Nobody is then invited without a leader.
+	wide      bool
+	forgetter forgetter
 
 	votes     map[ballot]int // the candidate
 	leaders   map[uint64]int // by term
@@ -64,6 +68,10 @@ type player struct {
 	// term is the highest that its disk has, and reached the last entry of each term that it has had.
 	term    uint64
 	reached map[uint64]uint64
+	// kept is reached since its disk last went back. The first replayable Changes of that disk need nothing from its DB.
+	kept       map[uint64]uint64
+	replayable int
+	usedDB     bool
 }
 
 func (p *player) Append(records [][]byte, flushed func()) {
@@ -102,9 +110,12 @@ func (p *player) cast(term uint64, candidate int) {
 
 func (p *player) note(change *Change) {
 	at := change.After
-	p.term, p.reached[at.Term] = max(p.term, change.Term), max(p.reached[at.Term], at.Index)
-	for i, e := range change.Entries {
-		p.reached[e.Term] = max(p.reached[e.Term], at.Index+uint64(i)+1)
+	p.term = max(p.term, change.Term)
+	for _, last := range []map[uint64]uint64{p.reached, p.kept} {
+		last[at.Term] = max(last[at.Term], at.Index)
+		for i, e := range change.Entries {
+			last[e.Term] = max(last[e.Term], at.Index+uint64(i)+1)
+		}
 	}
 }
 
@@ -116,6 +127,10 @@ func (p *player) flush() {
 		flushed()
 	}
 	p.disk, p.unflushed, p.flushed = append(p.disk, p.unflushed...), nil, nil
+	p.usedDB = p.usedDB || len(p.jobs) > 0
+	if !p.usedDB {
+		p.replayable = len(p.disk)
+	}
 	for _, job := range p.jobs {
 		require.NoError(p.t, job())
 		if _, mark := p.db.Group(0); mark != nil {
@@ -144,7 +159,7 @@ func (p *player) restart() {
 	}
 	p.inputs, p.jobs, p.unflushed, p.flushed = nil, nil, nil, nil
 	p.core = New(Config{
-		Self: p.number, Machines: Replicas, Founder: p.number < Replicas, Seed: [32]byte{byte(p.rand.Uint32()), byte(p.rand.Uint32()), byte(p.rand.Uint32())},
+		Self: p.number, Machines: MinReplicas, Founder: p.number < MinReplicas, Seed: [32]byte{byte(p.rand.Uint32()), byte(p.rand.Uint32()), byte(p.rand.Uint32())},
 		RetainBytes: 1 << 20, DB: p.db, Outside: p, Log: slog.New(slog.DiscardHandler),
 	})
 	p.core.Grow(len(p.deaf))
@@ -177,8 +192,8 @@ func (p *player) move(input func(s *raftGroup)) {
 
 // enough is a majority, written out afresh.
 func enough(c Membership, holds func(machine int) bool) bool {
-	two := func(voters [Replicas]int) bool { return len(slices.DeleteFunc(voters[:], holds)) <= 1 }
-	return two(c.Voters) && (!c.Joint || two(c.Goal()))
+	most := func(voters Voters) bool { return 2*len(slices.DeleteFunc(voters.List(), holds)) < voters.Len() }
+	return most(c.Voters) && (!c.Joint || most(c.Goal()))
 }
 
 func (p *player) judge(before Membership, led bool) {
@@ -201,7 +216,7 @@ func (p *player) judge(before Membership, led bool) {
 		p.judgeElection(s)
 	}
 	// What a machine has flushed of its leader's log stays in its own.
-	if s.state != outside && s.log.last().compare(position{Term: s.term, Index: p.reached[s.term]}) < 0 && p.reached[s.term] > 0 {
+	if s.state != outside && s.log.last().compare(position{Term: s.term, Index: p.kept[s.term]}) < 0 && p.kept[s.term] > 0 {
 		p.t.Fatalf("machine %d has dropped entries of term %d", p.number, s.term)
 	}
 }
@@ -258,31 +273,42 @@ func (a *adversary) play(unrest int) {
 	case n < 992:
 		kind := []WishKind{MoveReplica, MoveReplica, MoveReplica, CancelMove, MoveLead}[a.rand.IntN(5)]
 		p.move(func(s *raftGroup) {
-			s.core.Steer(Wish{Epoch: s.membership.Epoch, Kind: kind, From: a.rand.IntN(4), To: a.rand.IntN(4)})
+			s.core.Steer(Wish{Epoch: s.membership.Epoch, Kind: kind, From: a.anyEnd(), To: a.anyEnd()})
 		})
 	case n < 999:
-		a.deaf, a.slow = [4]float64{}, a.rand.IntN(8)
+		a.deaf, a.slow = make([]float64, len(a.players)), a.rand.IntN(2*len(a.players))
 		a.deaf[p.number] = []float64{0, 0.9, 1}[a.rand.IntN(3)]
 	case n < 1000:
 		p.move(func(*raftGroup) { p.restart() })
 	case n%2 == 0:
 		p.move(func(s *raftGroup) { s.miss(max(0, s.leader)) })
+	case a.wide:
+		p.unsettle()
 	default:
 		p.move((*raftGroup).onInvitation)
 	}
 }
 
-func newAdversary(t *testing.T, seed uint64) *adversary {
+// anyEnd draws one end of a move.
+func (a *adversary) anyEnd() int {
+	if a.wide && a.rand.IntN(4) == 0 {
+		return Nobody
+	}
+	return a.rand.IntN(len(a.players))
+}
+
+func newAdversary(t *testing.T, seed uint64, machines int) *adversary {
 	a := &adversary{t: t, rand: rand.New(rand.NewPCG(seed, 0)), votes: map[ballot]int{}, leaders: map[uint64]int{}, terms: map[uint64]uint64{}}
-	for number := range a.deaf {
+	a.deaf = make([]float64, machines)
+	for number := range machines {
 		db, err := store.Open(vfs.NewMem(), "/", 1<<20)
 		require.NoError(t, err)
-		p := &player{adversary: a, number: number, db: db, now: time.Unix(1e9, 0), reached: map[uint64]uint64{}}
+		p := &player{adversary: a, number: number, db: db, now: time.Unix(1e9, 0), reached: map[uint64]uint64{}, kept: map[uint64]uint64{}}
 		a.players = append(a.players, p)
 		p.restart()
 		t.Cleanup(func() {
 			p.core.Close()
-			require.NoError(t, db.Close())
+			require.NoError(t, p.db.Close())
 		})
 	}
 	return a
@@ -292,7 +318,7 @@ func TestRaftKeepsItsPromisesToAnAdversary(t *testing.T) {
 	var terms, entries, changes int
 	for seed := range uint64(*games) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			a := newAdversary(t, seed)
+			a := newAdversary(t, seed, 4)
 			for range 20 {
 				unrest := []int{0, 2, 10, 40, 100}[a.rand.IntN(5)]
 				for range 1000 {

@@ -25,10 +25,13 @@ func (u *upheaval) wish() {
 		return
 	}
 	s := m.life.core.Status()[u.rand.IntN(len(u.groups))]
-	w := core.Wish{Group: s.ID, Epoch: s.Membership.Epoch, From: s.Membership.Voters[u.rand.IntN(3)], To: u.anyMachine().number}
+	w := core.Wish{Group: s.ID, Epoch: s.Membership.Epoch, From: s.Membership.Voters.List()[u.rand.IntN(s.Membership.Voters.Len())], To: u.anyMachine().number}
 	w.Kind = []core.WishKind{core.MoveReplica, core.MoveReplica, core.MoveReplica, core.MoveReplica, core.MoveLead, core.CancelMove}[u.rand.IntN(6)]
 	if len(s.Behind) > 0 && u.rand.IntN(2) == 0 {
 		w.From = s.Behind[0] // It may come back later, thinking that it has a replica.
+	}
+	if u.resizing && u.rand.IntN(3) == 0 {
+		*[]*int{&w.From, &w.From, &w.From, &w.To}[u.rand.IntN(4)] = core.Nobody
 	}
 	m.life.Resume(core.Do(func(c *core.Core) { c.Steer(w) }))
 }
@@ -82,7 +85,7 @@ func (u *upheaval) haunt(m *machine) {
 		return
 	}
 	membership := m.life.core.Status()[u.rand.IntN(len(u.groups))].Membership
-	old, ghost, lasts := m.copyDisk(), membership.Voters[u.rand.IntN(3)], 2*time.Second+u.upTo(5*time.Second)
+	old, ghost, lasts := m.copyDisk(), membership.Voters.List()[u.rand.IntN(membership.Voters.Len())], 2*time.Second+u.upTo(5*time.Second)
 	u.split([]int{ghost}, lasts)
 	u.after(lasts, func() {
 		if u.raging {

@@ -67,9 +67,10 @@ func (s *raftGroup) askVoters(kind messageKind, term uint64) {
 }
 
 // outranks reports whether to ignore a rival's pre-vote after a term without a leader. Two that are far apart would
-// otherwise each grant the other's, and split the vote again.
+// otherwise each grant the other's, and split the vote again. Where the two are no majority, only the rival may be able to win.
 func (s *raftGroup) outranks(rival int, theirs position) bool {
-	return s.fruitless > 0 && s.state == preCandidate && !s.membership.Joint && s.core.Self < rival && s.log.last().compare(theirs) >= 0
+	twoSuffice := s.membership.Voters.Len() == MinReplicas && !s.membership.Joint
+	return s.fruitless > 0 && s.state == preCandidate && twoSuffice && s.core.Self < rival && s.log.last().compare(theirs) >= 0
 }
 
 // onVoteRequest answers for a vote or a pre-vote.
@@ -81,6 +82,9 @@ func (s *raftGroup) onVoteRequest(from int, m *raftMessage, reply messageKind) {
 	}
 	if reply == voteReply {
 		s.vote = from
+	} else if s.term+1 < m.Term {
+		// The fence relies on this: no term begins until a majority has flushed the one before.
+		s.become(following, m.Term-1, Nobody)
 	}
 	s.promise(from, raftMessage{Kind: reply, Term: m.Term})
 }

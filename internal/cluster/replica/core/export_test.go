@@ -23,7 +23,8 @@ func VoteRequest(s Status, term uint64, invited bool) []byte {
 // UnpackRaft returns nil for any other kind of packet.
 func UnpackRaft(packet []byte) *raftMessage {
 	m := new(raftMessage)
-	if packetKind(packet[0]) != raftPacket || len(packet) < packetHead+membershipBytes || m.unpack(packet[packetHead:len(packet)-membershipBytes]) != nil {
+	body, stamp := cutStamp(packet[min(packetHead, len(packet)):])
+	if packetKind(packet[0]) != raftPacket || stamp == nil || m.unpack(body) != nil {
 		return nil
 	}
 	return m
@@ -33,10 +34,11 @@ func (m *raftMessage) Is(kind messageKind) bool { return m != nil && m.Kind == k
 
 // ChangesMembership reports whether a packet has a well-formed stamp of a later membership than the first.
 func ChangesMembership(packet []byte) bool {
-	if kind := packetKind(packet[0]); kind == messagePacket || kind == callPacket || kind == answerPacket || len(packet) < packetHead+membershipBytes {
+	if kind := packetKind(packet[0]); kind == messagePacket || kind == callPacket || kind == answerPacket || len(packet) < packetHead+minStampBytes {
 		return false
 	}
-	membership, err := decodeMembership(packet[len(packet)-membershipBytes:])
+	_, stamp := cutStamp(packet[packetHead:])
+	membership, err := decodeMembership(stamp)
 	return err == nil && membership.Epoch > 0
 }
 
@@ -72,7 +74,7 @@ func (c *Core) LogBytes() (bytes int) {
 // Fetched returns the number of the piece of a long copy that a packet asks for, or -1.
 func Fetched(packet []byte) int {
 	var f fetch
-	if packetKind(packet[0]) != fetchPacket || codec.Unmarshal(packet[packetHead:len(packet)-membershipBytes], &f) != nil || f.Brief || f.Hold {
+	if packetKind(packet[0]) != fetchPacket || codec.Unmarshal(packet[packetHead:len(packet)-minStampBytes], &f) != nil || f.Brief || f.Hold {
 		return -1
 	}
 	return f.Piece
@@ -83,5 +85,5 @@ func StampEpoch(packet []byte) uint32 {
 	if kind := packetKind(packet[0]); kind != raftPacket && kind != noticePacket {
 		return 0
 	}
-	return stampEpoch(packet[len(packet)-membershipBytes:])
+	return stampEpoch(packet[len(packet)-minStampBytes:])
 }

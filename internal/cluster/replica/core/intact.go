@@ -6,6 +6,7 @@ import "harborlane.example/spliced/internal/groups/group"
 // lineage, and has forgotten nothing, unless a process of another lineage has joined in between, on some other host or disk.
 // While nobody is sidelined such a one has had to ask both others, so either can rule it out. The restart rule can then
 // do without the third. The argument is in journal/bugs/quorum-1-any-start-wipes-the-last-word.md.
+// A group with more than three voters uses the fence instead.
 
 // spareTicks is how long an intact replica waits for the third, if that is not known to be gone.
 const spareTicks = int(SidelineAfter / tickEvery)
@@ -69,10 +70,10 @@ func (s *raftGroup) witnessReport(from int, r *report) {
 
 // seekProof runs at each tick in Raft, so that this replica can vouch for a member by the time that it crashes.
 func (s *raftGroup) seekProof() {
-	if s.ticks%noticeTicks != 0 {
+	if s.ticks%noticeTicks != 0 || s.membership.Voters.Len() > MinReplicas {
 		return
 	}
-	for _, machine := range s.membership.Voters {
+	for _, machine := range s.membership.Voters.List() {
 		if w := &s.contact(machine).witness; machine != s.core.Self && !w.proved && (w.lineage != 0 || s.core.lastWord != nil) {
 			s.question(machine, s.challenge(w))
 		}
@@ -82,10 +83,10 @@ func (s *raftGroup) seekProof() {
 // spared returns a silent member whose report an intact replica can do without, or Nobody.
 func (s *raftGroup) spared() int {
 	m, p := s.membership, s.polling
-	if w := s.core.lastWord; w == nil || !w.Intact(s.id.Index) || m.Moving() || !m.Has(s.core.Self) {
+	if w := s.core.lastWord; w == nil || !w.Intact(s.id.Index) || m.Voters.Len() > MinReplicas || m.Moving() || !m.Has(s.core.Self) {
 		return Nobody
 	}
-	for _, machine := range m.Voters {
+	for _, machine := range m.Voters.List() {
 		if r := p.reports[machine]; r != nil && machine != s.core.Self && r.Joined && r.Vouches {
 			if third := s.partner(machine); p.reports[third] == nil && (s.core.reach[third] == Gone || p.ticks >= spareTicks) {
 				return third

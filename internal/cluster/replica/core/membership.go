@@ -1,28 +1,23 @@
 package core
 
 import (
-	"encoding/binary"
-	"errors"
 	"math"
 	"slices"
 )
 
-const (
-	// Replicas is how many machines hold a group.
-	Replicas = 3
-	// MaxMachines bounds the machines' numbers.
-	MaxMachines = 1024
-)
+// MaxMachines bounds the machines' numbers.
+const MaxMachines = 1024
 
 // Membership is the machines that hold a group. A replica moves in three committed entries: the newcomer
-// learns, then the old and the new voters decide jointly, then the new ones alone.
+// learns, then the old and the new voters decide jointly, then the new ones alone. A group gains a voter in
+// the same way, and loses one in the last two steps.
 type Membership struct {
 	// Epoch counts the committed changes, so it names one membership for all time. It leaps after an override.
 	Epoch  uint32
-	Voters [Replicas]int
-	// In is to replace Out. Both are Nobody unless a move is under way.
+	Voters Voters
+	// In is to replace Out. Both are Nobody unless a move is under way, and one is if the group grows or shrinks.
 	In, Out int
-	// Joint says that In has caught up, and votes.
+	// Joint says that In, if there is one, has caught up, and that the new voters must agree too.
 	Joint bool
 	// sideline is one more than the place of the voter that is sidelined, or zero.
 	sideline uint8
@@ -36,42 +31,43 @@ func (id GroupID) place() uint64 { return uint64(id.Node) + uint64(id.Index) }
 func homeSeat(id GroupID, machines int) int {
 	seats := []int{0, 2}
 	switch machines {
-	case Replicas:
+	case MinReplicas:
 		return 0
-	case Replicas + 1:
+	case MinReplicas + 1:
 		seats = []int{0, 2, 1} // The second after is also the second before.
 	}
 	return seats[id.place()/uint64(machines)%uint64(len(seats))]
 }
 
 // Home returns the voter that is first in line to lead a group, in a cluster that began with so many machines.
-func (c Membership) Home(id GroupID, machines int) int { return c.Voters[homeSeat(id, machines)] }
+func (c Membership) Home(id GroupID, machines int) int { return c.Voters.seats[homeSeat(id, machines)] }
 
 // Rank is a founding machine's place in line for a group. The first three hold it when the cluster
 // is new, and the first leads it.
 func Rank(id GroupID, machine, machines int) int {
 	rank := (machine - int(id.place()%uint64(machines)) + machines) % machines
-	if rank < Replicas {
-		return (rank - homeSeat(id, machines) + Replicas) % Replicas
+	if rank < MinReplicas {
+		return (rank - homeSeat(id, machines) + MinReplicas) % MinReplicas
 	}
 	return rank
 }
 
 // FirstMembership is the one that a group has in a new cluster. It is not stored, so it must never change.
+// A cluster that wants more replicas, or has zones, gets there by ordinary moves.
 func FirstMembership(id GroupID, machines int) Membership {
-	c := Membership{In: Nobody, Out: Nobody}
-	for i := range c.Voters {
-		c.Voters[i] = int((id.place() + uint64(i)) % uint64(machines))
+	c := Membership{Voters: Voters{count: MinReplicas}, In: Nobody, Out: Nobody}
+	for i := range MinReplicas {
+		c.Voters.seats[i] = int((id.place() + uint64(i)) % uint64(machines))
 	}
 	return c
 }
 
-// Moving reports whether a replica is on its way to another machine.
-func (c Membership) Moving() bool { return c.In != Nobody }
+// Moving reports whether a replica is being added, removed or moved to another machine.
+func (c Membership) Moving() bool { return c.In != Nobody || c.Out != Nobody }
 
 // Has reports whether a machine holds the group, or is learning it.
 func (c Membership) Has(machine int) bool {
-	return machine == c.In || slices.Contains(c.Voters[:], machine)
+	return machine != Nobody && machine == c.In || c.Voters.Has(machine)
 }
 
 func (c Membership) votes(machine int) bool { return c.Has(machine) && (c.Joint || machine != c.In) }
@@ -81,33 +77,37 @@ func (c Membership) Sidelined() int {
 	if c.sideline == 0 {
 		return Nobody
 	}
-	return c.Voters[c.sideline-1]
+	return c.Voters.seats[c.sideline-1]
 }
 
 // Members returns the voters, and then the newcomer.
 func (c Membership) Members() []int {
-	if c.Moving() {
-		return append(c.Voters[:], c.In)
+	if c.In != Nobody {
+		return append(c.Voters.List(), c.In)
 	}
-	return c.Voters[:]
+	return c.Voters.List()
 }
 
 // Goal returns the voters as they will be once the move is done.
-func (c Membership) Goal() [Replicas]int {
-	if c.Moving() {
-		c.Voters[slices.Index(c.Voters[:], c.Out)] = c.In
-	}
-	return c.Voters
-}
+func (c Membership) Goal() Voters { return c.Voters.Replace(c.Out, c.In) }
 
 func (c Membership) canMove(out, in int) bool {
-	return !c.Moving() && 0 <= in && in < MaxMachines && !c.Has(in) && slices.Contains(c.Voters[:], out)
+	newcomer := 0 <= in && in < MaxMachines && !c.Has(in)
+	switch {
+	case c.Moving():
+		return false
+	case out == Nobody:
+		return newcomer && c.Voters.Len() < MaxReplicas
+	case in == Nobody:
+		return c.Voters.Has(out) && c.Voters.Len() > MinReplicas
+	}
+	return newcomer && c.Voters.Has(out)
 }
 
 func (c Membership) learning() bool { return c.Moving() && !c.Joint }
 
 func (c Membership) begun(out, in int) Membership {
-	return Membership{c.Epoch + 1, c.Voters, in, out, false, c.sideline}
+	return Membership{c.Epoch + 1, c.Voters, in, out, in == Nobody, c.sideline}
 }
 func (c Membership) cancelled() Membership {
 	return Membership{c.Epoch + 1, c.Voters, Nobody, Nobody, false, c.sideline}
@@ -125,7 +125,7 @@ func (c Membership) finished() Membership {
 }
 
 func (c Membership) sidelining(machine int) Membership {
-	return Membership{c.Epoch + 1, c.Voters, c.In, c.Out, c.Joint, uint8(1 + slices.Index(c.Voters[:], machine))}
+	return Membership{c.Epoch + 1, c.Voters, c.In, c.Out, c.Joint, uint8(1 + slices.Index(c.Voters.List(), machine))}
 }
 
 // epochsInEra is more changes than a group makes in its life.
@@ -151,15 +151,20 @@ func (c Membership) leadsTo(next Membership) bool {
 
 // agreed returns the highest number that a majority has reached: of the voters, and while they decide
 // jointly, of the new ones too.
-func (c Membership) agreed(reached func(machine int) uint64) uint64 {
-	median := func(voters [Replicas]int) uint64 {
-		a, b, c := reached(voters[0]), reached(voters[1]), reached(voters[2])
-		return max(min(a, b), min(max(a, b), c))
-	}
+func (c *Membership) agreed(reached func(machine int) uint64) uint64 {
 	if c.Joint {
-		return min(median(c.Voters), median(c.Goal()))
+		goal := c.Goal()
+		return min(c.Voters.agreed(reached), goal.agreed(reached))
 	}
-	return median(c.Voters)
+	return c.Voters.agreed(reached)
+}
+
+// overlap is how many machines for which something holds every majority must include, of the old voters and of the new.
+func (c Membership) overlap(holds func(machine int) bool) int {
+	if c.Joint {
+		return min(c.Voters.overlap(holds), c.Goal().overlap(holds))
+	}
+	return c.Voters.overlap(holds)
 }
 
 // majority reports whether something holds for enough machines to decide.
@@ -170,38 +175,4 @@ func (c Membership) majority(holds func(machine int) bool) bool {
 		}
 		return 0
 	}) == 1
-}
-
-const membershipBytes = 4 + 2*(Replicas+2) + 1
-
-func (c Membership) appendTo(data []byte) []byte {
-	data = binary.BigEndian.AppendUint32(data, c.Epoch)
-	for _, machine := range [...]int{c.Voters[0], c.Voters[1], c.Voters[2], c.In, c.Out} {
-		data = binary.BigEndian.AppendUint16(data, uint16(machine))
-	}
-	flags := c.sideline << 1
-	if c.Joint {
-		flags |= 1
-	}
-	return append(data, flags)
-}
-
-var errBadMembership = errors.New("malformed list of a group's machines")
-
-func decodeMembership(data []byte) (Membership, error) {
-	if len(data) != membershipBytes {
-		return Membership{}, errBadMembership
-	}
-	at := func(i int) int { return int(int16(binary.BigEndian.Uint16(data[4+2*i:]))) }
-	flags := data[membershipBytes-1]
-	c := Membership{binary.BigEndian.Uint32(data), [Replicas]int{at(0), at(1), at(2)}, at(3), at(4), flags&1 != 0, flags >> 1}
-	for i, machine := range c.Voters {
-		if machine < 0 || machine >= MaxMachines || slices.Index(c.Voters[:], machine) != i {
-			return c, errBadMembership
-		}
-	}
-	if c.sideline > Replicas || c.Moving() && !c.cancelled().canMove(c.Out, c.In) || !c.Moving() && (c.Out != Nobody || c.Joint) {
-		return c, errBadMembership
-	}
-	return c, nil
 }

@@ -46,7 +46,7 @@ func TestAFollowersReplicaMovesWithoutABreak(t *testing.T) {
 	w.load(6*time.Second, 1500)
 	w.move(2, 3)
 	require.True(t, w.run(10*time.Second, w.tidy))
-	require.Equal(t, [3]int{0, 1, 3}, w.groups[0].membership.Voters)
+	require.Equal(t, core.VotersOf(0, 1, 3), w.groups[0].membership.Voters)
 	require.Equal(t, 1, w.seen["leaderships"])
 
 	w.machines[2].restartOn(w.machines[2].copyDisk())
@@ -118,7 +118,7 @@ func TestOnlyOneChangeIsUnderWay(t *testing.T) {
 		w.machines[0].life.core.Steer(core.Wish{Kind: core.MoveReplica, From: to - 2, To: to})
 	}
 	require.True(t, w.run(5*time.Second, func() bool { return w.groups[0].membership.Epoch == 3 }))
-	require.Equal(t, [3]int{0, 3, 2}, w.groups[0].membership.Voters)
+	require.Equal(t, core.VotersOf(0, 3, 2), w.groups[0].membership.Voters)
 	require.Equal(t, 1, w.seen["moving a replica"])
 }
 
@@ -217,7 +217,7 @@ func TestARemovedMachineIsNotListenedTo(t *testing.T) {
 	w := running(t, 1, 1)
 	w.move(2, w.add().number)
 	s := w.machines[0].status()
-	for _, to := range s.Membership.Voters {
+	for _, to := range s.Membership.Voters.List() {
 		w.deliver(2, to, core.VoteRequest(s, s.Term+1, true))
 	}
 	w.run(time.Second, nil)
@@ -330,7 +330,7 @@ func TestTwoBusyGroupsOnOneMachineAreParted(t *testing.T) {
 			w.call(planner, tr, &write{2 << 20})
 		}
 		w.run(500*time.Millisecond, nil)
-		for _, wish := range balance.Plan(slices.Repeat([]balance.Standing{balance.Ready}, 3), planner.life.core.Status()) {
+		for _, wish := range new(balance.Placement).Plan(slices.Repeat([]balance.Standing{balance.Ready}, 3), planner.life.core.Status()) {
 			planner.life.Resume(core.Do(func(c *core.Core) { c.Steer(wish) }))
 		}
 	}

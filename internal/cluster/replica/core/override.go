@@ -30,14 +30,16 @@ func rollbacks(term uint64) uint32 { return uint32(term / rollbackLeap) }
 func overrides(term uint64) uint32 { return rollbacks(term) + era(term%rollbackLeap) }
 
 // leap is what a polling replica adds to the term if the group may have lost records. A stale disk proves such a loss
-// unless a sound one makes up for it. Beside two bad disks the sound one may have lagged, so there it must be ahead.
+// unless a sound one makes up for it. Beside two bad disks the sound one may have lagged, so there it must be ahead,
+// unless every majority includes a sound one.
 func (s *raftGroup) leap() uint64 {
 	floor := s.polling.floor()
 	bad := s.votersWhose(func(r *report) bool { return r.bad(floor) })
+	complete := len(bad) < 2 || s.membership.overlap(s.polling.whose(func(r *report) bool { return !r.doubtful(floor) })) > 0
 	uncovered := s.votersWhose(func(stale *report) bool {
 		covers := func(r *report) bool {
 			lead := r.Last.compare(stale.Last)
-			return !r.doubtful(floor) && (lead > 0 || lead == 0 && len(bad) < 2)
+			return !r.doubtful(floor) && (lead > 0 || lead == 0 && complete)
 		}
 		return stale.Stale && len(s.votersWhose(covers)) == 0
 	})
@@ -92,7 +94,7 @@ func (s *raftGroup) hindrance() string {
 	if obstacle == "" {
 		return s.hesitation()
 	}
-	if s.override == nil || !s.membership.votes(s.core.Self) {
+	if s.override == nil || !s.membership.votes(s.core.Self) || s.canFence() {
 		return obstacle
 	}
 	var silent, awaited, lost []int

@@ -45,7 +45,7 @@ func appendHead(data []byte, kind packetKind, id GroupID) []byte {
 
 func pack(kind packetKind, id GroupID, body any) []byte {
 	encoded := codec.Marshal(body)
-	return append(appendHead(make([]byte, 0, packetHead+len(encoded)+membershipBytes), kind, id), encoded...)
+	return append(appendHead(make([]byte, 0, packetHead+len(encoded)+maxStampBytes), kind, id), encoded...)
 }
 
 // appendLetter appends the packet of a message between groups: its sender u16, and the message.
@@ -114,25 +114,23 @@ func (r *replica) receive(from int, kind packetKind, body []byte) error {
 		}
 		return nil
 	}
-	end := len(body) - membershipBytes
-	if r.raft == nil || end < 0 {
+	body, stamp := cutStamp(body)
+	if r.raft == nil || stamp == nil {
 		return fmt.Errorf("kind %d is not for one machine, or is cut short", kind)
 	}
 	r.warm()
 	r.raft.noteSpoken(from)
-	if err := r.raft.hear(body[end:]); err != nil {
+	if err := r.raft.hear(stamp); err != nil {
 		return err
 	}
-	if stampEpoch(body[end:]) == r.raft.membership.Epoch && r.raft.membership.Has(from) {
+	if stampEpoch(stamp) == r.raft.membership.Epoch && r.raft.membership.Has(from) {
 		r.raft.unfinished = nil
 	}
-	if membership := r.raft.membership; kind == raftPacket && membership.learning() && from == membership.In && stampEpoch(body[end:]) < membership.Epoch {
+	if membership := &r.raft.membership; kind == raftPacket && membership.learning() && from == membership.In && stampEpoch(stamp) < membership.Epoch {
 		return nil // It may be from an earlier time in the group, and acknowledge what has since been erased.
 	}
-	return r.raft.receive(from, kind, body[:end])
+	return r.raft.receive(from, kind, body)
 }
-
-func stampEpoch(stamp []byte) uint32 { return binary.BigEndian.Uint32(stamp) }
 
 // hear takes the stamp on a packet.
 func (s *raftGroup) hear(stamp []byte) error {

@@ -12,7 +12,7 @@ func (r *replica) warm() {
 		prefetch.Room(r.log.entries[n-1:])
 	}
 	prefetch.Value(r.data)
-	prefetch.Slice(r.raft.contacts[:min(len(r.raft.contacts), Replicas)])
+	prefetch.Slice(r.raft.contacts[:min(len(r.raft.contacts), MinReplicas)])
 	if r.leadership != nil {
 		prefetch.Slice(r.leadership.followers)
 	}

@@ -11,7 +11,7 @@ import (
 
 // calm returns a game in which machine 0 leads, and nothing is under way.
 func calm(t *testing.T) *adversary {
-	a := newAdversary(t, 1)
+	a := newAdversary(t, 1, 4)
 	for range 10 {
 		for _, p := range a.players {
 			p.move(func(*raftGroup) { p.flush() })
@@ -85,7 +85,7 @@ func TestAFollowerStandsByItsLeader(t *testing.T) {
 }
 
 func TestFormat4sChangesOfMembershipAreRead(t *testing.T) {
-	first := FirstMembership(GroupID{}, Replicas)
+	first := FirstMembership(GroupID{}, MinReplicas)
 	for stored, want := range map[string]Membership{
 		"1204080310041a0f000000010000000100020003000100":                 first.begun(1, 3),
 		"08021204080010041204080110021a0f000000020000000100020003000101": first.begun(1, 3).promoted(),
@@ -106,7 +106,7 @@ func FuzzRaftMessage(f *testing.F) {
 		var m, again raftMessage
 		if m.unpack(body) == nil {
 			packet := m.appendPacket(nil, GroupID{}, Membership{})
-			require.NoError(t, again.unpack(packet[packetHead:len(packet)-membershipBytes]))
+			require.NoError(t, again.unpack(packet[packetHead:len(packet)-minStampBytes]))
 			require.Equal(t, m, again)
 		}
 	})

@@ -10,6 +10,7 @@ import (
 // the membership, who still knows. So it stays out of Raft until all have reported, takes the best log and
 // the highest term, and counts that term's vote as spent. If a report shows a newer membership, it asks
 // that one instead. It need not wait for a member that is sidelined, nor for one that is silent if it is intact: see intact.go.
+// With four or more voters, most of them are enough: see fence.go.
 //
 // A newcomer cannot wait for all, since it may be there to replace a dead machine. It need only be
 // sure that it has not had a vote yet, which a settled leader with a majority behind it can say.
@@ -25,6 +26,8 @@ type question struct {
 	Nonce uint64 `cbor:"1,keyasint"`
 	// Lineage is as in LastWord, or zero.
 	Lineage uint64 `cbor:"3,keyasint"`
+	// Fence, unless it is zero, is a term that the member must have flushed before it answers.
+	Fence uint64 `cbor:"4,keyasint,omitzero"`
 }
 
 type report struct {
@@ -54,6 +57,8 @@ type report struct {
 	// Lineage is as in a question. Vouches says that the sender has heard no other lineage of the asker's machine since the asker's was in Raft.
 	Lineage uint64 `cbor:"15,keyasint"`
 	Vouches bool   `cbor:"16,keyasint"`
+	// Fence is that of the question, which the sender has obeyed.
+	Fence uint64 `cbor:"18,keyasint,omitzero"`
 }
 
 type polling struct {
@@ -62,6 +67,13 @@ type polling struct {
 	ticks   int
 	// forgetful is the last of them at which the Core knew fewer machines than its host remembers.
 	forgetful int
+	// fence is the term of the second round, or zero before it.
+	fence uint64
+}
+
+// whose turns a test of reports into one of machines, which the silent ones fail.
+func (p *polling) whose(is func(*report) bool) func(machine int) bool {
+	return func(machine int) bool { return p.reports[machine] != nil && is(p.reports[machine]) }
 }
 
 func (p *polling) floor() (floor uint64) {
@@ -119,7 +131,7 @@ func (s *raftGroup) poll() {
 func (s *raftGroup) ask() {
 	for _, machine := range s.membership.Members() {
 		if machine != s.core.Self {
-			s.question(machine, s.polling.nonce)
+			s.tell(machine, pollPacket, &question{Nonce: s.polling.nonce, Lineage: s.core.lineage(), Fence: s.polling.fence})
 		}
 	}
 }
@@ -130,17 +142,24 @@ func (s *raftGroup) question(machine int, nonce uint64) {
 
 func (s *raftGroup) report(nonce uint64) *report {
 	return &report{
-		Nonce: nonce, Term: s.term, Last: s.log.last(), Blank: s.term == 0 && !s.core.Founder,
+		Nonce: nonce, Term: s.term, Last: s.log.last(), Blank: s.blank(),
 		Copied: s.core.Copied, Stale: s.core.Stale && !s.caughtUp,
 		Floor: s.floor, Joined: s.trusted, Led: s.leader != Nobody, Settled: s.settled(), Condition: s.core.fitness.condition(),
 		Retiring: s.retiring, Heard: s.heard(), DoubtsSideline: s.doubtsSideline(), Lineage: s.core.lineage(),
 	}
 }
 
+// blank reports whether the disk was found empty, and has not been filled. A fence gives it a term, and nothing else.
+func (s *raftGroup) blank() bool { return !s.core.Founder && !s.caughtUp && s.log.lastIndex() == 0 }
+
 func (s *raftGroup) onQuestion(from int, q *question) error {
-	r := s.report(q.Nonce)
 	c := s.contact(from)
 	c.witness.meet(q.Lineage)
+	if q.Fence != 0 && s.member() && s.membership.Has(from) {
+		s.onFence(from, q)
+		return nil
+	}
+	r := s.report(q.Nonce)
 	r.Vouches = c.witness.proved
 	s.tell(from, reportPacket, r)
 	return nil
@@ -151,6 +170,9 @@ func (s *raftGroup) onReport(from int, r *report) error {
 	c.report, c.reported = r, s.ticks
 	s.witnessReport(from, r)
 	if p := s.polling; p != nil && p.nonce == r.Nonce {
+		if last := p.reports[from]; last != nil && last.Fence > r.Fence {
+			return nil // It is a late one of the first round.
+		}
 		p.reports[from] = r
 		s.override.reported(from)
 		s.decide()
@@ -183,6 +205,11 @@ func (s *raftGroup) obstacle() string {
 		}
 	}
 	switch {
+	case s.fenced():
+	case s.canFence() && (len(silent) > 0 || len(s.doubtful()) > 1):
+		return "this machine has just started, and waits for most of the group's machines to begin a new term"
+	case len(silent) > 1 && s.membership.Voters.Len() > MinReplicas:
+		return fmt.Sprintf("this machine has just started, and cannot tell whether its disk is current until more of machines %v answer", silent)
 	case len(silent) > 0:
 		return fmt.Sprintf("this machine has just started, and cannot tell whether its disk is current until machines %v answer", silent)
 	case short > 1 || len(bad) > 1 && !s.restored():
@@ -198,6 +225,11 @@ func (s *raftGroup) doubtful() []int {
 	return s.votersWhose(func(r *report) bool { return r.doubtful(floor) })
 }
 
+// mayHaveLost reports whether several disks are doubtful, and the sound ones are too few to make up for them.
+func (s *raftGroup) mayHaveLost() bool {
+	return len(s.doubtful()) > 1 && s.membership.votes(s.core.Self) && !s.fenced()
+}
+
 // hesitation keeps doubtful disks from a new era for a moment. The group may since have moved to machines that none of them knows
 // of, and which that era would overrule. Any packet from those corrects the membership. If the host remembers such machines, it
 // waits until some machine has named them.
@@ -211,8 +243,8 @@ func (s *raftGroup) hesitation() string {
 		return fmt.Sprintf("this directory knows %d machines, and the hub that last ran on this host had %d; it waits to hear of the others, "+
 			"or it could run as a second hub. Destroy it if this machine was drained, and override only if the others are lost for good", c.known, c.Remembered)
 	}
-	if doubtful := s.doubtful(); len(doubtful) > 1 && s.membership.votes(s.core.Self) && s.polling.ticks-s.polling.forgetful < sidelineGraceTicks {
-		return fmt.Sprintf("machines %v started on copied disks, and listen for a machine that has newer records", doubtful)
+	if s.mayHaveLost() && s.polling.ticks-s.polling.forgetful < sidelineGraceTicks {
+		return fmt.Sprintf("machines %v started on copied disks, and listen for a machine that has newer records", s.doubtful())
 	}
 	return ""
 }
@@ -220,7 +252,7 @@ func (s *raftGroup) hesitation() string {
 func (s *raftGroup) newcomersObstacle() string {
 	var heard int
 	var highest, led uint64
-	for _, machine := range s.membership.Voters {
+	for _, machine := range s.membership.Voters.List() {
 		if r := s.polling.reports[machine]; r != nil {
 			heard, highest = heard+1, max(highest, r.Term)
 			if r.Settled {
@@ -228,8 +260,8 @@ func (s *raftGroup) newcomersObstacle() string {
 			}
 		}
 	}
-	if heard <= Replicas/2 || led == 0 || led < highest {
-		return fmt.Sprintf("this machine is new to the group, and waits for its leader and one more of machines %v", s.membership.Voters)
+	if heard < s.membership.Voters.Majority() || led == 0 || led < highest {
+		return fmt.Sprintf("this machine is new to the group, and waits for its leader and a majority of machines %v", s.membership.Voters.List())
 	}
 	return ""
 }
@@ -246,7 +278,6 @@ func (s *raftGroup) decide() {
 			s.core.Log.Info("going on without a silent machine, on an intact disk", "group", s.id, "machine", dispensable)
 		}
 	}
-	// A term above zero is what marks a disk as no longer blank.
 	term, best, source, led := uint64(1), s.log.last(), s.core.Self, false
 	for _, machine := range s.membership.Members() {
 		if r := p.reports[machine]; r != nil {
@@ -265,9 +296,9 @@ func (s *raftGroup) decide() {
 	if s.obstacle() != "" {
 		term += s.leap()
 		s.waive()
-	} else if doubtful := s.doubtful(); len(doubtful) > 1 && s.membership.votes(s.core.Self) {
+	} else if s.mayHaveLost() {
 		s.core.Log.Warn("several machines have started on copied or empty disks, or on files that an upgrade cannot tell from a copy; if those are old, confirmed records are lost",
-			"group", s.id, "machines", doubtful)
+			"group", s.id, "machines", s.doubtful())
 		term += s.leap()
 	}
 	if source != s.core.Self {
@@ -302,6 +333,7 @@ func (s *raftGroup) tickOutside() {
 		if p.ticks%pollTicks == 0 {
 			s.ask()
 		}
+		s.considerFence()
 		s.decide()
 	} else if s.copying != nil {
 		s.tickCopy()

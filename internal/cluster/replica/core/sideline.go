@@ -15,6 +15,8 @@ import (
 //
 // The price is that the sidelined machine cannot stand in for one of the two, so it is recalled as soon as
 // it is heard. journal/one-down-another-restarts.md shows that no rule can allow both.
+//
+// Only a group of three sidelines. A larger one has the fence, which gives up nothing.
 
 const (
 	// SidelineAfter is how long a member may be silent. It is long, because one that is only cut off could
@@ -102,7 +104,7 @@ func (s *raftGroup) dispensable() int {
 		if r.DoubtsSideline {
 			return Nobody
 		}
-		vouched = vouched || r.Joined && slices.Contains(s.membership.Voters[:], machine)
+		vouched = vouched || r.Joined && slices.Contains(s.membership.Voters.List(), machine)
 	}
 	mayReport := s.polling.ticks < sidelineGraceTicks || s.core.reach[sidelined] == Answering
 	if sidelined == s.core.Self || !vouched && s.polling.reports[sidelined] == nil && mayReport {
@@ -126,16 +128,19 @@ func (s *raftGroup) silentTicks(machine int) int {
 
 // heard lists the other replicas that this replica has heard lately.
 func (s *raftGroup) heard() []int {
-	return slices.DeleteFunc(slices.Clone(s.membership.Voters[:]), func(m int) bool { return s.silentTicks(m) >= missTicks })
+	return slices.DeleteFunc(slices.Clone(s.membership.Voters.List()), func(m int) bool { return s.silentTicks(m) >= missTicks })
 }
 
 // mindSideline is a settled leader's watch over the sideline, at each tick.
 func (s *raftGroup) mindSideline() {
+	if s.membership.Voters.Len() > MinReplicas {
+		return
+	}
 	if sidelined := s.membership.Sidelined(); sidelined != Nobody {
 		s.considerRecall(sidelined)
 		return
 	}
-	for _, machine := range s.membership.Voters {
+	for _, machine := range s.membership.Voters.List() {
 		patience := SidelineAfter
 		if s.core.stopped[machine] || s.partnerRetires(machine) {
 			patience = sidelineStoppedAfter
@@ -183,7 +188,7 @@ func (s *raftGroup) considerRecall(sidelined int) {
 
 // partner returns the replica that is neither this one nor another.
 func (s *raftGroup) partner(other int) int {
-	return s.membership.Voters[slices.IndexFunc(s.membership.Voters[:], func(m int) bool { return m != other && m != s.core.Self })]
+	return s.membership.Voters.List()[slices.IndexFunc(s.membership.Voters.List(), func(m int) bool { return m != other && m != s.core.Self })]
 }
 
 // enquire keeps asking a member for its report, and returns the last one while that is fresh.
@@ -196,8 +201,8 @@ func (s *raftGroup) enquire(machine int) *report {
 
 // withoutSay returns the machine that has no say here, or Nobody.
 func (s *raftGroup) withoutSay() int {
-	if i := slices.IndexFunc(s.membership.Voters[:], s.sidelines); i >= 0 {
-		return s.membership.Voters[i]
+	if i := slices.IndexFunc(s.membership.Voters.List(), s.sidelines); i >= 0 {
+		return s.membership.Voters.List()[i]
 	}
 	return Nobody
 }
@@ -208,13 +213,13 @@ func (s *raftGroup) stranded() string {
 	if sidelined == Nobody || s.leader != Nobody {
 		return ""
 	}
-	others := slices.DeleteFunc(slices.Clone(s.membership.Voters[:]), func(m int) bool { return m == sidelined })
+	others := slices.DeleteFunc(slices.Clone(s.membership.Voters.List()), func(m int) bool { return m == sidelined })
 	return fmt.Sprintf("no leader: machine %d was sidelined, so both of machines %v must be running and reach each other", sidelined, others)
 }
 
 // lacksPartner reports whether a replica that is not sidelined has long been silent.
 func (s *raftGroup) lacksPartner() bool {
-	return slices.ContainsFunc(s.membership.Voters[:], func(m int) bool {
+	return slices.ContainsFunc(s.membership.Voters.List(), func(m int) bool {
 		return m != s.core.Self && !s.sidelines(m) && s.silentTicks(m) > sidelineGraceTicks
 	})
 }

@@ -212,7 +212,7 @@ func TestASidelinedMachineIsReplacedWhileTheOthersRestart(t *testing.T) {
 	require.True(t, w.run(time.Second, func() bool { return w.groups[0].membership.Moving() }))
 	w.machines[1].restartEmpty()
 	require.True(t, w.run(10*time.Second, w.tidy))
-	require.Equal(t, [3]int{0, 1, 3}, w.groups[0].membership.Voters)
+	require.Equal(t, core.VotersOf(0, 1, 3), w.groups[0].membership.Voters)
 	require.True(t, w.sidelined(core.Nobody)())
 	w.machines[0].crash()
 	w.put(3)
@@ -276,11 +276,11 @@ func (u *upheaval) betray(membership core.Membership) {
 		u.ambush(membership)
 		return
 	}
-	order := u.rand.Perm(core.Replicas)
-	if last := slices.Index(membership.Voters[:], u.lastSidelined); last >= 0 && u.rand.IntN(4) > 0 {
+	order := u.rand.Perm(membership.Voters.Len())
+	if last := slices.Index(membership.Voters.List(), u.lastSidelined); last >= 0 && u.rand.IntN(4) > 0 {
 		order[slices.Index(order, last)], order[2] = order[2], last
 	}
-	unaware, forgetful, witness := membership.Voters[order[0]], u.machines[membership.Voters[order[1]]], membership.Voters[order[2]]
+	unaware, forgetful, witness := membership.Voters.List()[order[0]], u.machines[membership.Voters.List()[order[1]]], membership.Voters.List()[order[2]]
 	lasts := 200*time.Millisecond + u.upTo(3*time.Second)
 	u.backUp(forgetful)
 	if !u.raging {

@@ -28,7 +28,7 @@ type Status struct {
 	// Leader is a machine, or Nobody.
 	Leader              int
 	Term, Applied, Last uint64
-	// Membership is the zero value on a single machine, which is machine 0 three times.
+	// Membership is the zero value on a single machine, whose only member is machine 0.
 	Membership Membership
 	// Home is the member that is first in line to lead.
 	Home int
@@ -59,7 +59,7 @@ func (c *Core) Status() []Status {
 func (r *replica) status() Status {
 	status := Status{ID: r.id, Role: Follower, Leader: r.leader, Term: r.term, Applied: r.applied, Last: r.log.lastIndex()}
 	if r.leader == Nobody {
-		status.Reason = "no leader: two of the group's three machines must be running and reach each other"
+		status.Reason = "no leader: a majority of the group's machines must be running and reach each other"
 	}
 	s := r.raft
 	if s != nil {
@@ -75,7 +75,7 @@ func (r *replica) status() Status {
 	case r.leadership != nil:
 		status.Role = Leader
 		if s != nil && s.stalled() {
-			status.Reason, status.Blocked = "nothing is committed: two machines that are not sidelined must have disks that answer", true
+			status.Reason, status.Blocked = "nothing is committed: a majority of the group's machines, not counting one that is sidelined, must have disks that answer", true
 		}
 	case s == nil || !s.member():
 		status.Role = Elsewhere

@@ -11,6 +11,7 @@ type WishKind uint8
 // The kinds.
 const (
 	// MoveReplica moves the replica on From to To. Once it has begun, any leader carries it on.
+	// If From is Nobody the group gains a replica, and if To is Nobody it loses one.
 	MoveReplica WishKind = iota + 1
 	// CancelMove calls a move off, unless the newcomer already votes.
 	CancelMove
@@ -94,7 +95,7 @@ func (s *raftGroup) steer() {
 	case !s.settled():
 	case s.retiring || s.membership.Out == s.core.Self:
 		s.handOver(s.bestHeir(s.canInherit))
-	case s.core.fitness.ailing() && slices.ContainsFunc(goal[:], s.relieves):
+	case s.core.fitness.ailing() && slices.ContainsFunc(goal.List(), s.relieves):
 		s.handOver(s.bestHeir(s.relieves))
 	case s.membership != s.membership.renewed(era(s.term)):
 		// A machine with no replica may remember a change that was lost, and would ignore the next.
@@ -102,6 +103,8 @@ func (s *raftGroup) steer() {
 	case s.membership.Joint:
 		s.core.Log.Info("moved a replica", "group", s.id, "from", s.membership.Out, "to", s.membership.In)
 		s.change(s.membership.finished())
+	case s.membership.Moving() && goal.Len() > MinReplicas && s.membership.Sidelined() != Nobody:
+		s.change(s.membership.cancelled()) // A sideline holds only among three.
 	case s.membership.Moving() && s.inStep(s.membership.In):
 		s.change(s.membership.promoted())
 	}
@@ -121,10 +124,10 @@ func (s *raftGroup) canInherit(machine int) bool {
 
 // bestHeir draws among the fittest machines that stay, so that no one of them inherits every group.
 func (s *raftGroup) bestHeir(suits func(machine int) bool) int {
-	goal, best := s.membership.Goal(), Nobody
-	first := int(s.core.rand.Uint64() % Replicas)
+	goal, best := s.membership.Goal().List(), Nobody
+	first := int(s.core.rand.Uint64() % uint64(len(goal)))
 	for i := range goal {
-		machine := goal[(first+i)%Replicas]
+		machine := goal[(first+i)%len(goal)]
 		if suits(machine) && (best == Nobody || s.conditionOf(machine).compare(s.conditionOf(best)) < 0) {
 			best = machine
 		}

@@ -11,17 +11,23 @@ import "slices"
 type vacancy struct {
 	leader int
 	term   uint64
+	since  int // the tick at which it was noticed
 }
 
+// successionTicks is how long each heir of a group of more than three has before the next campaigns too. The first cannot
+// keep the others from a majority by itself, so they would split the vote.
+const successionTicks = 2
+
 // Heirs returns the other voters than the leader. If it dies, the first takes over unless its log is the
-// shorter. A founder's groups take turns, so that each of their followers inherits half.
+// shorter. A founder's groups take turns, so that each of their followers inherits as many.
 func (c Membership) Heirs(id GroupID, leader, founders int) []int {
-	heirs := slices.DeleteFunc(c.Voters[:], func(machine int) bool { return machine == leader })
-	// The turns go 0, 1, 1, 0, because every other group may have other followers.
-	if turn := int(id.Index) / founders; (turn+turn/2)%2 == 1 {
-		slices.Reverse(heirs)
+	heirs := slices.DeleteFunc(c.Voters.List(), func(machine int) bool { return machine == leader })
+	turn := int(id.Index) / founders
+	if c.Voters.Len() == MinReplicas {
+		turn += turn / 2 // The turns go 0, 1, 1, 0, because every other group may have other followers.
 	}
-	return heirs
+	first := turn % len(heirs)
+	return slices.Concat(heirs[first:], heirs[:first])
 }
 
 // Miss says that another machine has no pulse. It should be repeated every tick or so while that lasts.
@@ -38,12 +44,21 @@ func (s *raftGroup) miss(machine int) {
 		return
 	}
 	if s.leader == machine {
-		s.vacancy = vacancy{machine, s.term}
+		s.vacancy = vacancy{machine, s.term, s.ticks}
 		s.forgetLeader()
 	}
-	if s.vacancy.leader == machine && s.succeeds() {
+	if s.vacancy.leader == machine && s.succeeds() && s.hasTurn() {
 		s.campaign()
 	}
+}
+
+// hasTurn reports whether the heirs before this one have had their time.
+func (s *raftGroup) hasTurn() bool {
+	if s.membership.Voters.Len() == MinReplicas {
+		return true
+	}
+	place := slices.Index(s.membership.Heirs(s.id, s.vacancy.leader, s.core.Machines), s.core.Self)
+	return s.ticks-s.vacancy.since >= place*successionTicks
 }
 
 // succeeds reports whether this replica is after the place of a leader that it misses.

@@ -30,6 +30,8 @@ type world struct {
 	hasty bool
 	// threaded has Steps run apart from their Core, and late.
 	threaded bool
+	// resizing has an upheaval add and remove replicas too.
+	resizing bool
 
 	cut  map[[2]int]bool
 	loss float64 // also the share of packets that are repeated, and of those that are very late

@@ -1,0 +1,69 @@
+package replica_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/cluster/replica"
+)
+
+// placed waits until a machine sees nothing left to do, and requires that every group then has so many voters, well spread.
+func (c *cluster) placed(m, voters int) {
+	c.even(m)
+	groups := c.hosts[m].Status()
+	require.Zero(c.t, c.hosts[m].Placement().Judge(groups))
+	for _, g := range groups {
+		require.Equal(c.t, voters, g.Membership.Voters.Len())
+	}
+}
+
+func TestARunningClusterIsGivenZonesAndSixReplicasAndOutlivesAZone(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 6, 4, smallLog)
+	c.fill(0, 0, 20)
+	c.allSettled()
+	require.NoError(t, c.hosts[1].SetZones(t.Context(), map[int]string{0: "a", 1: "a", 2: "b", 3: "b", 4: "c", 5: "typo"}))
+	require.NoError(t, c.hosts[2].SetZones(t.Context(), map[int]string{5: "c"}))
+	c.placed(2, 3)
+	_, err := c.hosts[2].AddMember(t.Context(), "new", "", "")
+	require.ErrorContains(t, err, "zone: is required")
+
+	require.NoError(t, c.hosts[3].SetReplicas(t.Context(), 6))
+	c.fill(0, 20, 40)
+	c.placed(3, 6)
+	require.Equal(t, "c", c.hosts[3].Members()[5].Zone)
+	require.ErrorContains(t, c.hosts[3].DrainMember(t.Context(), 0), "each group needs 6")
+
+	for m := range 3 {
+		c.stop(m)
+		c.wipe(m)
+	}
+	c.start(2)
+	c.check(2, 40)
+	c.start(0)
+	c.start(1)
+	c.placed(0, 6)
+
+	require.NoError(t, c.hosts[0].SetReplicas(t.Context(), 3))
+	c.placed(0, 3)
+	require.NoError(t, c.hosts[0].DrainMember(t.Context(), 4))
+	require.ErrorContains(t, c.hosts[0].DrainMember(t.Context(), 5), "add one in its zone first")
+	c.placed(0, 3)
+	c.check(0, 40)
+}
+
+func TestFourReplicasRestartWithoutAMachineThatStaysDead(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4, 4, func(cfg *replica.Config) { cfg.Replicas = 4 })
+	c.fill(0, 0, 20)
+	c.placed(0, 4)
+	require.ErrorContains(t, c.hosts[0].SetReplicas(t.Context(), 5), "add some first")
+	for m := range 4 {
+		c.stop(m)
+	}
+	for m := 1; m < 4; m++ {
+		c.start(m)
+	}
+	c.check(1, 20)
+}
