@@ -40,10 +40,11 @@ func (r *Routing) payeeQuota(id uint64, before, after risk.Stake) uint16 {
 	return uint16(c.limits.Quota(usage, after.Small-before.Small))
 }
 
-// CountForwards counts the undecided HTLCs that a channel has offered for the incoming channels that match.
+// CountForwards counts the HTLCs that a channel has offered for the incoming channels that match, and that still hold a slot there.
+// One that the peer has failed does until that is irrevocable, since a reconnection takes back a failure that is not signed for.
 func CountForwards(c *Channel, cameBy func(ln.ShortID) bool) (n int) {
 	for _, h := range c.commits.HTLCs() {
-		if !h.Incoming && h.Preimage == nil && h.Outcome() == nil && cameBy(htlc.CameBy(h.Origin)) {
+		if !h.Incoming && h.Preimage == nil && cameBy(htlc.CameBy(h.Origin)) {
 			n++
 		}
 	}

@@ -114,6 +114,20 @@ func TestOnePayeeCannotJamAPublicChannel(t *testing.T) {
 	in.Pay(g.phones[2], claimable).Succeeds()
 }
 
+// A failure that is not signed for frees no slot, and a reconnection takes it back.
+func TestAPayeeGetsNoFreshQuotaForFailuresThatItDoesNotSign(t *testing.T) {
+	t.Parallel()
+	g := newGateway(t, 2, named.Peer{}, rig.Standard(), "in")
+	in, cheat := g.peers[0], g.phones[0]
+	held := g.jam(in, cheat, in, 40, claimable)
+	for id := range uint64(held) {
+		cheat.Out.Slip(&lnwire.UpdateFailHTLC{On: cheat.On, HTLC: id, Reason: make([]byte, 292)})
+	}
+	cheat.Out.Hold()
+	require.Zero(t, g.jam(in, cheat, in, 8, claimable))
+	in.Pay(g.phones[1], claimable).Succeeds()
+}
+
 func TestSleepersCannotJamAPublicChannel(t *testing.T) {
 	t.Parallel()
 	const sleepers = 100
