@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/app/cli/clitest"
-	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/groups/slot"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
@@ -159,7 +159,7 @@ const hubShards = 48
 
 func (l *life) shardOf(nodeID string) int {
 	key, _ := hex.DecodeString(nodeID)
-	return ln.ShardOf(key, l.shards)
+	return slot.Layout(l.shards).ShardOf(slot.Layout(l.shards).OfKey(key))
 }
 
 func (l *life) open() {

@@ -64,7 +64,7 @@ func newChannel(env *Env, conn *Conn, peer ln.NodeID, alias ln.ShortID, capacity
 	c.beginSession(conn)
 	c.session.live = true
 	_, _ = env.Rand.Read(c.Salt[:]) // it cannot fail
-	c.PaymentKey = env.PaymentKeys.draw(env)
+	c.PaymentKey = env.PaymentKeys.draw(env, peer)
 	c.Funding = &c.firstFunding
 	c.commits.Open(&c.Terms, (*host)(c), &c.Funding.Funding, ours, rate)
 	*c.Funding = base.NewFunding(&env.Node, &c.commits, c.serial())

@@ -9,6 +9,7 @@ import (
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel/base"
 	"harborlane.example/spliced/internal/channel/closing"
+	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -89,19 +90,35 @@ func (c *Channel) Listed() bool {
 	return c.Stored() && (!c.Recovers() || p.Pending+p.Swept > 0)
 }
 
-// PaymentKeys is the part of the key ring's pool that one shard uses. A commitment that pays one of
-// them is that shard's alone to account for.
-type PaymentKeys struct{ Shard, Shards, Count int }
+// PaymentKeys deals the first Size keys of the key ring's pool out to a node's founding shards. A commitment that
+// pays one of them is for the slots of that shard to account for.
+type PaymentKeys struct {
+	Layout slot.Layout
+	Size   int
+}
 
-// Key returns the nth, from 0 to Count-1.
-func (p PaymentKeys) Key(n int) keys.PaymentKey { return keys.PaymentKey(1 + p.Shard + n*p.Shards) }
+// Count says how many a founding shard has.
+func (p PaymentKeys) Count(shard int) int {
+	return max(1, (p.Size-shard+int(p.Layout)-1)/int(p.Layout))
+}
+
+// Key returns a founding shard's nth, from 0 to Count-1.
+func (p PaymentKeys) Key(shard, n int) keys.PaymentKey {
+	return keys.PaymentKey(1 + shard + n*int(p.Layout))
+}
+
+// Slots returns those whose channels may use a key.
+func (p PaymentKeys) Slots(key keys.PaymentKey) slot.Set {
+	return slot.Set{p.Layout.Shard((int(key) - 1) % int(p.Layout))}
+}
 
 // draw returns keys.ByPeer if there are none.
-func (p PaymentKeys) draw(env *Env) keys.PaymentKey {
-	if p.Count == 0 {
+func (p PaymentKeys) draw(env *Env, peer ln.NodeID) keys.PaymentKey {
+	if p.Size == 0 {
 		return keys.ByPeer
 	}
-	return p.Key(int(env.Rand.Uint64() % uint64(p.Count)))
+	shard := p.Layout.ShardOf(p.Layout.OfKey(peer[:]))
+	return p.Key(shard, int(env.Rand.Uint64()%uint64(p.Count(shard))))
 }
 
 // Disown answers channel_reestablish for a channel that we do not know, with the oldest numbers that

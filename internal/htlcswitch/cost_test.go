@@ -10,6 +10,7 @@ import (
 	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/mail"
+	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
@@ -74,7 +75,7 @@ func loneForward(tb testing.TB) (forward, peel func(), in, out *costShard) {
 	in.other, out.other = out, in
 	for _, s := range []*costShard{in, out} {
 		s.batch = curve.NewBatch()
-		s.sw = New(s, mail.Open(s), s, Config{Ring: ring, Shards: 2, Policy: testPolicy, Forwards: true, Feed: feed.Open(s)})
+		s.sw = New(s, mail.Open(s), s, Config{Ring: ring, Slots: slot.NewDirectory(s.Self(), slot.Founding(2)), Policy: testPolicy, Forwards: true, Feed: feed.Open(s)})
 	}
 	preimage := ln.Preimage{1}
 	hash := preimage.Hash()

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -116,9 +115,10 @@ func (sw *Switch) tellFullLanes() (wake time.Time) {
 		if now.Sub(l.due) > fullLife {
 			l.Share, l.refused, was = wholeShare, 0, wholeShare
 		}
-		l.adjust(sw.cfg.Shards)
-		for i := 0; i < sw.cfg.Shards && min(was, l.Share) < wholeShare; i++ {
-			if to := group.Shard(i); !sw.congested(to) {
+		shards := sw.cfg.Slots.Owners()
+		l.adjust(len(shards))
+		for _, to := range shards {
+			if min(was, l.Share) < wholeShare && !sw.congested(to) {
 				sw.deliver(to, &laneFull{l.Lane, l.Share})
 			}
 		}

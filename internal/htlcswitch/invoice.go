@@ -67,9 +67,12 @@ func (sw *Switch) addInvoice(add *op.AddInvoice) any {
 	case inv.Expires.Year() < 1 || inv.Expires.Year() > 9998:
 		return op.BadField("expiry", "is out of range")
 	}
-	indexed := inv.Key != "" && inv.Preimage != nil
+	indexed := add.Indexed()
 	if indexed && sw.env.Get(invoiceKeyKey(inv.Key)) != nil {
 		return sw.getInvoice(&op.GetInvoice{Key: inv.Key})
+	}
+	if indexed && !sw.cfg.Slots.OwnsKey(inv.Hash[:]) {
+		return &op.InvoiceElsewhere{Map: sw.cfg.Slots.Map}
 	}
 	if old := sw.invoice(inv.Hash); old != nil {
 		repeat := old.Secret == inv.Secret || inv.Key != "" && old.Key == inv.Key
@@ -96,6 +99,9 @@ func (sw *Switch) getInvoice(get *op.GetInvoice) any {
 			return sw.missing("idempotency_key", "no invoice has this key")
 		}
 		hash = ln.Hash(stored)
+		if !sw.cfg.Slots.OwnsKey(hash[:]) {
+			return &op.InvoiceElsewhere{Hash: hash, Map: sw.cfg.Slots.Map}
+		}
 	}
 	return sw.withInvoice(hash, func(*invoice) *op.Error { return nil })
 }

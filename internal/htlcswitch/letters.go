@@ -41,23 +41,25 @@ type (
 	overridden struct{}
 )
 
-func (*offer) betweenSwitches()       {}
-func (*void) betweenSwitches()        {}
-func (*part) betweenSwitches()        {}
-func (*resolution) betweenSwitches()  {}
-func (*result) betweenSwitches()      {}
-func (*recall) betweenSwitches()      {}
-func (*recalled) betweenSwitches()    {}
-func (*unsealed) betweenSwitches()    {}
-func (*describe) betweenSwitches()    {}
-func (*untold) betweenSwitches()      {}
-func (*outdated) betweenSwitches()    {}
-func (*overridden) betweenSwitches()  {}
-func (*lostForward) betweenSwitches() {}
-func (*lostPayer) betweenSwitches()   {}
-func (*naming) betweenSwitches()      {}
-func (*reversal) betweenSwitches()    {}
-func (*unclaimable) betweenSwitches() {}
+func (*offer) betweenSwitches()        {}
+func (*void) betweenSwitches()         {}
+func (*part) betweenSwitches()         {}
+func (*resolution) betweenSwitches()   {}
+func (*result) betweenSwitches()       {}
+func (*recall) betweenSwitches()       {}
+func (*recalled) betweenSwitches()     {}
+func (*unsealed) betweenSwitches()     {}
+func (*describe) betweenSwitches()     {}
+func (*untold) betweenSwitches()       {}
+func (*outdated) betweenSwitches()     {}
+func (*overridden) betweenSwitches()   {}
+func (*lostForward) betweenSwitches()  {}
+func (*lostClaim) betweenSwitches()    {}
+func (*publicNaming) betweenSwitches() {}
+func (*lostPayer) betweenSwitches()    {}
+func (*naming) betweenSwitches()       {}
+func (*reversal) betweenSwitches()     {}
+func (*unclaimable) betweenSwitches()  {}
 
 func init() {
 	codec.Register(codec.Messages{
@@ -80,6 +82,8 @@ func init() {
 		336: &lostForward{},
 		337: &lostPayer{},
 		338: &staleTimeout{},
+		722: &lostClaim{},
+		723: &publicNaming{},
 	})
 }
 
@@ -91,6 +95,8 @@ func (sw *Switch) Receive(letter Letter) {
 	case *void:
 	case *naming:
 		sw.keepName(l)
+	case *publicNaming:
+		sw.keepName((*naming)(l))
 	case *laneFull:
 		sw.hearOfFullLane(l)
 	case *part:
@@ -128,6 +134,8 @@ func (sw *Switch) Receive(letter Letter) {
 		sw.payer.Reply(payer.Inquiry(*l))
 	case *lostForward:
 		sw.keepLostForward(*l)
+	case *lostClaim:
+		sw.keepLostForward(lostForward(*l))
 	case *staleTimeout:
 		sw.keepTimeout(l)
 	case *lostPayer:

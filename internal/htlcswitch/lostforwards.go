@@ -14,7 +14,9 @@ import (
 // in the closes that it cannot read. Several may have that hash, so the hash's shard lets one be collected for each claim, if its amount fits.
 
 type (
-	// lostForward is such a claim. It goes to the shard of its hash, and from there to the others, and is stored by each.
+	// lostClaim brings such a claim to the shard of its hash.
+	lostClaim lostForward
+	// lostForward brings it from there to the others, and is stored by each.
 	lostForward struct {
 		Preimage ln.Preimage `cbor:"1,keyasint"`
 		Amount   ln.Msat     `cbor:"2,keyasint"`
@@ -28,6 +30,8 @@ type (
 		PartOf htlcID `cbor:"21,keyasint,omitzero"`
 		// Known says that Payer is no guess, since the outgoing HTLC was not lost. Only the payer's shard has such a one.
 		Known bool `cbor:"22,keyasint,omitzero"`
+		// Nonce tells a claim from an equal one. A shard that takes over another's slots may be told of it by both.
+		Nonce uint64 `cbor:"30,keyasint,omitzero"`
 	}
 	// lostPayer offers an incoming HTLC for one. The answer, if any, is a resolution.
 	lostPayer struct {
@@ -84,7 +88,7 @@ func (sw *Switch) PaidOut(peer ln.NodeID, preimage ln.Preimage, amount ln.Msat, 
 	if !onChain && len(sw.lost.all) >= maxTold {
 		return
 	}
-	sw.deliver(sw.shardOf(hash[:]), &lostForward{Preimage: preimage, Amount: amount, Height: sw.channels.Height(), MayBePart: slices.Contains(sw.cfg.RoutingPeers, peer)})
+	sw.deliver(sw.shardOf(hash[:]), &lostClaim{Preimage: preimage, Amount: amount, Height: sw.channels.Height(), MayBePart: slices.Contains(sw.cfg.RoutingPeers, peer)})
 }
 
 // SettledUnseen keeps the preimage of an incoming HTLC that an override has lost, or left not yet locked in, while the shard of the
@@ -119,8 +123,11 @@ func (sw *Switch) FoundPayer(channel ln.ShortID, id uint64, hash ln.Hash, amount
 
 func (sw *Switch) keepLostForward(f lostForward) {
 	if !f.Relayed {
-		f.Relayed = true
+		f.Relayed, f.Nonce = true, sw.env.Rand().Uint64()
 		sw.tellAll(&f)
+		return
+	}
+	if f.Nonce != 0 && slices.ContainsFunc(sw.lost.all, func(kept *lostForward) bool { return kept.Nonce == f.Nonce }) {
 		return
 	}
 	sw.lost.add(&f)

@@ -70,8 +70,7 @@ func insideHub(pay *op.Pay) bool {
 		if len(hint) != 1 {
 			return true
 		}
-		_, alias := hint[0].Channel.Shard()
-		return !alias && !hint[0].Channel.IsOrder()
+		return !hint[0].Channel.IsAlias() && !hint[0].Channel.IsOrder()
 	})
 }
 
@@ -127,7 +126,11 @@ func (h *payerHost) Resolve(channel ln.ShortID, id uint64, o htlc.Outcome) {
 	h.channels.Resolve(channel, id, o)
 }
 
-func (h *payerHost) Inquire(q payer.Inquiry) { (*Switch)(h).tellAll((*partInquiry)(&q)) }
+func (h *payerHost) Inquire(q payer.Inquiry) {
+	for shard, part := range h.cfg.Slots.Divide((*partInquiry)(&q)) {
+		(*Switch)(h).deliver(shard, part.(*partInquiry))
+	}
+}
 
 func (h *payerHost) Ended(hash ln.Hash, e payer.Ending) {
 	sw, p := (*Switch)(h), load[payment](h.env, hashKey(keyspace.Payments, hash))

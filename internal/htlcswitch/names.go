@@ -19,14 +19,17 @@ type naming struct {
 	Public bool       `cbor:"3,keyasint,omitzero"`
 }
 
+// publicNaming is the naming of a public channel, on its way to every shard.
+type publicNaming naming
+
 func nameKey(place ln.ShortID) []byte {
 	return binary.BigEndian.AppendUint64([]byte(keyspace.ShortIDs), uint64(place))
 }
 
 // shardOfPlace also takes the id of an order, which is no alias either.
 func (sw *Switch) shardOfPlace(place ln.ShortID) group.Index {
-	if shard, ok := place.OrderShard(); ok && shard < sw.cfg.Shards {
-		return group.Shard(shard)
+	if shard, ok := sw.cfg.Slots.OwnerOfID(place); ok {
+		return shard
 	}
 	return sw.shardOf(nameKey(place))
 }
@@ -36,7 +39,7 @@ func (sw *Switch) shardOfPlace(place ln.ShortID) group.Index {
 func (sw *Switch) Name(place, alias ln.ShortID, public bool) {
 	n := &naming{Place: place, Alias: alias, Public: public}
 	if public {
-		sw.tellAll(n)
+		sw.tellAll((*publicNaming)(n))
 	} else {
 		sw.deliver(sw.shardOfPlace(place), n)
 	}

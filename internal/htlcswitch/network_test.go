@@ -12,6 +12,7 @@ import (
 	"harborlane.example/spliced/internal/groups/group/grouptest"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/groups/mail"
+	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
@@ -189,12 +190,13 @@ func newNetwork(t *testing.T, seed uint64) *network {
 func (n *network) newNode(shards int) *node {
 	ring := keys.NewRing(keys.Seed{byte(len(n.nodes) + 1)})
 	nd := &node{Node: n.NewNode(), net: n, id: ring.NodeID()}
-	cfg := Config{Ring: ring, Shards: shards, Policy: testPolicy, Forwards: true, Observer: func(event any) { nd.events = append(nd.events, event) }}
+	cfg := Config{Ring: ring, Policy: testPolicy, Forwards: true, Observer: func(event any) { nd.events = append(nd.events, event) }}
 	cfg.DateUnknown = func() bool { return nd.dateUnknown }
 	cfg.ShortOfSpace = func() bool { return nd.shortOfSpace }
 	for i := range shards {
 		nd.shards = append(nd.shards, nd.Add(group.Shard(i), func(env group.Env) group.App {
 			s := &testShard{node: nd}
+			cfg.Slots = slot.NewDirectory(env.Self(), slot.Founding(shards))
 			s.Switch = New(env, mail.Open(env), s, cfg)
 			s.Resume()
 			return s
@@ -207,8 +209,8 @@ func (n *network) newNode(shards int) *node {
 // connect returns a's end of a new channel.
 func (n *network) connect(a, b *node) *end {
 	add := func(self, peer *node) *end {
-		shard := ln.ShardOf(peer.id[:], len(self.shards))
-		e := &end{node: self, group: self.shards[shard], alias: ln.NewAlias(shard, uint64(len(n.ends)))}
+		at := slot.Layout(len(self.shards)).OfKey(peer.id[:])
+		e := &end{node: self, group: self.shard(peer.id[:]), alias: at.Alias(uint64(len(n.ends)))}
 		n.ends = append(n.ends, e)
 		return e
 	}
@@ -228,7 +230,9 @@ func (n *network) star(phones int) (hub *node, ends []*end) {
 	return hub, ends
 }
 
-func (nd *node) shard(key []byte) *grouptest.Group { return nd.shards[ln.ShardOf(key, len(nd.shards))] }
+func (nd *node) shard(key []byte) *grouptest.Group {
+	return nd.shards[slot.Founding(len(nd.shards)).OwnerOfKey(key)-group.Shard(0)]
+}
 
 // carry tells each end what the other has committed, and reports whether any of it was news.
 func (n *network) carry() (news bool) {

@@ -5,7 +5,6 @@ import (
 
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/feed"
-	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/op"
@@ -37,12 +36,6 @@ func (sw *Switch) Overridden() { sw.tellAll(&overridden{}) }
 
 // MayBeRestored says that this shard or another may have lost records, once the channels can take offers.
 func (sw *Switch) MayBeRestored() { sw.payer.Doubt() }
-
-func (sw *Switch) tellAll(letter Letter) {
-	for shard := range sw.cfg.Shards {
-		sw.deliver(group.Shard(shard), letter)
-	}
-}
 
 func (sw *Switch) beginSeeking() {
 	if sw.cfg.Feed != nil {

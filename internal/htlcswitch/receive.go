@@ -218,7 +218,7 @@ func (sw *Switch) Block(height int32) {
 	}
 	sw.giveUpOrphans(height)
 	sw.payer.Block()
-	sw.carrier.pruning = sw.cfg.Shards > 1 && int64(height) > int64(sw.carrier.firstHorizon)
+	sw.carrier.pruning = (len(sw.cfg.Slots.Spans) > 1 || sw.cfg.Slots.Version > 0) && int64(height) > int64(sw.carrier.firstHorizon)
 }
 
 // Withdraw gives back the payment that such an HTLC is a part of, if we hold one.

@@ -18,6 +18,7 @@ import (
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/groups/mail"
 	"harborlane.example/spliced/internal/groups/refusal"
+	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
@@ -84,10 +85,10 @@ type Channels interface {
 	Blind() string
 }
 
-// Config is the same for all of a node's shards.
+// Config is the same for all of a node's shards, but for Slots.
 type Config struct {
 	Ring   *keys.Ring
-	Shards int
+	Slots  *slot.Directory
 	Chain  chainhash.Hash
 	Policy ln.Policy
 	// Forwards says that the node is always running, and has coins to enforce what it forwards.
@@ -184,7 +185,7 @@ func New(env group.Env, box *mail.Box, channels Channels, cfg Config) *Switch {
 	sw.policies = loadPolicies(env, cfg.Policy)
 	sw.carrier.sw = sw
 	sw.payer = payer.New(env, (*payerHost)(sw), payer.Config{
-		Self: sw.id, Shards: cfg.Shards, Routes: cfg.Routes, RoutingPeers: cfg.RoutingPeers, Price: cfg.Trampoline, Feed: cfg.Feed, Meter: cfg.Meter,
+		Self: sw.id, Slots: cfg.Slots, Routes: cfg.Routes, RoutingPeers: cfg.RoutingPeers, Price: cfg.Trampoline, Feed: cfg.Feed, Meter: cfg.Meter,
 	})
 	sw.loadPublic()
 	sw.loadSets()
@@ -258,12 +259,12 @@ func (sw *Switch) congested(to group.Index) bool {
 	return to != sw.env.Self() && sw.box.Backlog(to) >= maxBacklog
 }
 
-func (sw *Switch) shardOf(key []byte) group.Index { return group.Shard(ln.ShardOf(key, sw.cfg.Shards)) }
+func (sw *Switch) shardOf(key []byte) group.Index { return sw.cfg.Slots.OwnerOfKey(key) }
 
 // shardOfAlias returns false for an id that cannot be an alias of ours.
 func (sw *Switch) shardOfAlias(alias ln.ShortID) (group.Index, bool) {
-	shard, ok := alias.Shard()
-	return group.Shard(shard), ok && shard < sw.cfg.Shards
+	shard, ok := sw.cfg.Slots.OwnerOfID(alias)
+	return shard, ok && alias.IsAlias()
 }
 
 // blocksLeft is negative once the expiry has passed.

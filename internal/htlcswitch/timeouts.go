@@ -2,6 +2,7 @@ package htlcswitch
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
@@ -30,6 +31,9 @@ func (sw *Switch) ShareTimeout(t onchain.Timeout) {
 func (sw *Switch) Timeouts() []onchain.Timeout { return sw.timeouts }
 
 func (sw *Switch) keepTimeout(t *staleTimeout) {
+	if slices.Contains(sw.timeouts, t.Timeout) {
+		return
+	}
 	sw.timeouts = append(sw.timeouts, t.Timeout)
 	sw.env.Put(t.key(), codec.Marshal(t))
 }

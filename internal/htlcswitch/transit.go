@@ -10,7 +10,7 @@ import (
 // InTransit returns by how much the node's balances fall short of its books until a letter is received. The sender of
 // a preimage has either booked a payment that a channel has yet to get, or paid one that has yet to be booked.
 // incoming returns the amount of an HTLC.
-func (sw *Switch) InTransit(letter Letter, incoming func(channel ln.ShortID, id uint64) ln.Msat) ln.Msat {
+func (sw *Switch) InTransit(letter any, incoming func(channel ln.ShortID, id uint64) ln.Msat) ln.Msat {
 	if l, ok := letter.(*resolution); ok && l.Outcome.Preimage != nil {
 		return incoming(l.HTLC.Channel, l.HTLC.ID)
 	}

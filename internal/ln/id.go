@@ -2,7 +2,6 @@ package ln
 
 import (
 	"crypto/sha256"
-	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"strconv"
@@ -43,10 +42,20 @@ func (c ChannelID) String() string { return hex.EncodeToString(c[:]) }
 // ShortID names a channel in onions and invoices: a position in the chain, or an alias.
 type ShortID uint64
 
-// aliasHeight puts aliases at block heights that the chain will not reach for centuries.
-const aliasHeight = 16_000_000
+// The ids that a node makes up have block heights that the chain will not reach for centuries, within the range that
+// lnd takes for aliases. The height of each is one of these plus its slot, so that forwarding needs no search.
+const (
+	aliasHeight = 16_100_000
+	orderHeight = 16_170_000
+)
 
-// MaxShards is the most shards that aliases can tell apart.
+// Up to format 6, an id had the number of its shard in place of a slot.
+const (
+	shardAliasHeight = 16_000_000
+	shardOrderHeight = shardAliasHeight + MaxShards
+)
+
+// MaxShards is the most shards that a node can be founded with.
 const MaxShards = 4096
 
 // NewShortID packs a position in the chain.
@@ -63,27 +72,52 @@ func (s ShortID) TxIndex() int { return int(s >> 16 & 0xffffff) }
 // OutputIndex is the place of a position's output in its transaction.
 func (s ShortID) OutputIndex() uint32 { return uint32(s & 0xffff) }
 
-// NewAlias makes an alias that names its shard, so that forwarding needs no look-up.
-func NewAlias(shard int, random uint64) ShortID {
-	return ShortID(aliasHeight+shard)<<40 | ShortID(random&(1<<40-1))
+func madeUp(height int, random uint64) ShortID {
+	return ShortID(height)<<40 | ShortID(random&(1<<40-1))
 }
 
-// Shard returns the shard that an alias of ours names.
-func (s ShortID) Shard() (shard int, ok bool) {
-	shard = int(s>>40) - aliasHeight
-	return shard, shard >= 0 && shard < MaxShards
+// above returns how far an id's height is above a base, and whether that is less than a limit.
+func (s ShortID) above(base, limit int) (n int, ok bool) {
+	n = int(s.Height()) - base
+	return n, n >= 0 && n < limit
 }
 
-// NewOrderID makes the id by which a payment names a channel that is yet to be opened. It is no alias, and names its shard too.
-func NewOrderID(shard int, random uint64) ShortID { return NewAlias(MaxShards+shard, random) }
+// SlotAlias makes the alias of a channel in a slot.
+func SlotAlias(slot uint16, random uint64) ShortID { return madeUp(aliasHeight+int(slot), random) }
 
-// OrderShard returns the shard that the id of an order names.
-func (s ShortID) OrderShard() (shard int, ok bool) { return (s - MaxShards<<40).Shard() }
+// SlotOrderID makes the id by which a payment names a channel that is yet to be opened. It is no alias.
+func SlotOrderID(slot uint16, random uint64) ShortID { return madeUp(orderHeight+int(slot), random) }
+
+// NewAlias makes an alias as format 6 did, which names only its founding shard.
+func NewAlias(shard int, random uint64) ShortID { return madeUp(shardAliasHeight+shard, random) }
+
+// Slot returns the slot that an alias or an order's id names. It returns false for those of format 6.
+func (s ShortID) Slot() (uint16, bool) {
+	slot, ok := s.above(aliasHeight, 1<<16)
+	if !ok {
+		slot, ok = s.above(orderHeight, 1<<16)
+	}
+	return uint16(slot), ok
+}
+
+// FoundingShard returns the shard that an alias or an order's id of format 6 names.
+func (s ShortID) FoundingShard() (shard int, ok bool) {
+	shard, ok = s.above(shardAliasHeight, 2*MaxShards)
+	return shard % MaxShards, ok
+}
+
+// IsAlias reports whether it has the form of a spliced node's alias.
+func (s ShortID) IsAlias() bool {
+	_, bySlot := s.above(aliasHeight, 1<<16)
+	_, byShard := s.above(shardAliasHeight, MaxShards)
+	return bySlot || byShard
+}
 
 // IsOrder reports whether it has the form of an order's id.
 func (s ShortID) IsOrder() bool {
-	_, ok := s.OrderShard()
-	return ok
+	_, bySlot := s.above(orderHeight, 1<<16)
+	_, byShard := s.above(shardOrderHeight, MaxShards)
+	return bySlot || byShard
 }
 
 // ParseShortID reads what String writes, in either case and with spaces around it.
@@ -105,15 +139,6 @@ func ParseShortID(value string) (ShortID, bool) {
 
 func (s ShortID) String() string {
 	return fmt.Sprintf("%dx%dx%d", s.Height(), s.TxIndex(), s.OutputIndex())
-}
-
-// ShardOf spreads node ids, payment hashes and idempotency keys over a node's shards.
-func ShardOf(key []byte, shards int) int {
-	if shards == 1 {
-		return 0
-	}
-	sum := sha256.Sum256(key)
-	return int(binary.BigEndian.Uint32(sum[:]) % uint32(shards))
 }
 
 // Policy is what a node charges to forward over a channel.

@@ -64,6 +64,9 @@ type BindKey struct {
 	Twin string `cbor:"5,keyasint,omitzero"`
 }
 
+// TwinMark begins the name of a key that a narrow token has used. That is bound where the admin's name for it would be.
+const TwinMark = "\x01"
+
 // FindKey answers with the key's Bound, which is empty if there is no such key.
 type FindKey struct {
 	Key string `cbor:"1,keyasint"`

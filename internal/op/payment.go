@@ -99,7 +99,7 @@ type AddInvoice struct {
 	Text string `cbor:"8,keyasint"`
 	// OpeningFee is how much of the payment the last hop may keep.
 	OpeningFee ln.Msat `cbor:"9,keyasint,omitzero"`
-	// Key, if set, has a repeat get the first invoice. With a Preimage, Hash must be on the shard of Key.
+	// Key, if set, has a repeat get the first invoice. With a Preimage, Hash must be on the shard of Key: see InvoiceElsewhere.
 	Key        string `cbor:"10,keyasint,omitzero"`
 	ExternalID string `cbor:"11,keyasint,omitzero"`
 }

@@ -3,6 +3,7 @@ package payer
 import (
 	"slices"
 
+	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -28,13 +29,15 @@ type Inquiry struct {
 	Ticket  uint64         `cbor:"3,keyasint,omitzero"`
 	// Carried is the answer.
 	Carried bool `cbor:"4,keyasint,omitzero"`
+	// Slots are those that are asked, or that the answer speaks for.
+	Slots slot.Set `cbor:"10,keyasint,omitempty"`
 }
 
 // inquiry is one round of them. It is not stored, since a new leader asks again.
 type inquiry struct {
 	// ticket is zero before the first.
 	ticket     uint64
-	unanswered int
+	unanswered slot.Set
 	carried    bool
 	// outdated says that the answers may have changed since it began.
 	outdated bool
@@ -49,7 +52,7 @@ func (py *Payer) Doubt() {
 
 func (py *Payer) doubt(p *payment) {
 	// A node of one shard that makes no search starts a part only when an open one has failed. So their channels speak for any lost state.
-	alone := p.Relay == nil && py.cfg.Shards == 1 && !py.Searches() && p.has(open)
+	alone := p.Relay == nil && len(py.cfg.Slots.Spans) == 1 && !py.Searches() && p.has(open)
 	if alone {
 		return
 	}
@@ -99,9 +102,9 @@ func (py *Payer) Block() {
 
 // inquire begins a round, unless one is running or the last one's answers still hold.
 func (py *Payer) inquire(p *payment) {
-	if q := &p.inquiry; q.ticket == 0 || q.unanswered == 0 && q.outdated {
-		*q = inquiry{ticket: py.env.Rand().Uint64() | 1, unanswered: py.cfg.Shards}
-		py.host.Inquire(Inquiry{Payment: p.ID, Horizon: p.Horizon, Ticket: q.ticket})
+	if q := &p.inquiry; q.ticket == 0 || len(q.unanswered) == 0 && q.outdated {
+		*q = inquiry{ticket: py.env.Rand().Uint64() | 1, unanswered: slot.All()}
+		py.host.Inquire(Inquiry{Payment: p.ID, Horizon: p.Horizon, Ticket: q.ticket, Slots: slot.All()})
 	}
 }
 
@@ -112,9 +115,9 @@ func (py *Payer) Reply(answer Inquiry) {
 		return
 	}
 	q := &p.inquiry
-	q.unanswered--
+	q.unanswered = q.unanswered.Without(answer.Slots)
 	q.carried = q.carried || answer.Carried
-	if q.unanswered > 0 {
+	if len(q.unanswered) > 0 {
 		return
 	}
 	if !q.carried {

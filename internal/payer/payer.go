@@ -23,6 +23,7 @@ import (
 	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/meter"
@@ -64,10 +65,10 @@ type Ending struct {
 	Failure *op.Error
 }
 
-// Config is the same for all of a node's shards.
+// Config is the same for all of a node's shards, but for Slots.
 type Config struct {
-	Self   ln.NodeID
-	Shards int
+	Self  ln.NodeID
+	Slots *slot.Directory
 	// Routes is nil on a node that has no graph. Its paths begin at the RoutingPeers.
 	Routes       route.Finder
 	RoutingPeers []ln.NodeID

@@ -4,7 +4,6 @@ import (
 	"cmp"
 
 	"harborlane.example/spliced/internal/bolt3"
-	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
@@ -168,8 +167,8 @@ func (py *Payer) rebook(p *payment) {
 	if spent == p.Booked {
 		return
 	}
-	// A row of the ledger belongs to the shard that its channel names, and the parts' channels may be on others.
-	here := ln.NewAlias(int(py.env.Self()-group.Shard(0)), 0)
+	// A row of the ledger belongs to the slot that its channel names, and the parts' channels may be in others.
+	here := py.cfg.Slots.OfKey(p.To.Hash[:]).Alias(0)
 	py.cfg.Feed.Post(ledger.Lost(py.env.Now(), here, p.To.Hash, spent-p.Booked))
 	p.Booked = spent
 	py.save(p)

@@ -2,6 +2,7 @@ package risk
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -79,7 +80,8 @@ func (m *model) step(s *modelShard, letters int, payments ...ln.Msat) {
 func (m *model) hear(i int) {
 	if s := m.shards[i]; len(s.up) > 0 {
 		if m.pool == nil {
-			m.pool = NewPool(len(m.shards), 0, m)
+			m.pool = &Pool{}
+			m.pool.Resize(slices.Repeat([]int{1}, len(m.shards)), m)
 		}
 		m.pool.Hear(i, s.up[0], modelLimit, m)
 		s.up = s.up[1:]

@@ -19,6 +19,8 @@ type Pool struct {
 type Loan struct {
 	Last  Report    `cbor:"1,keyasint,omitzero"`
 	State LoanState `cbor:"2,keyasint,omitzero"`
+	// Slots is how many the shard had at the last Resize.
+	Slots int `cbor:"3,keyasint,omitzero"`
 }
 
 // LoanState says whether a shard may hold more than it uses. The numbers are stored.
@@ -41,20 +43,31 @@ type Shards interface {
 	Recall(shard int, r Recall)
 }
 
-// NewPool returns a Pool that grants nothing until every shard has said what it holds. They may have HTLCs from
+// Resize takes the number of slots that each shard has. The Pool grants nothing until every shard that has gained
+// some has said what it holds, since they bring their HTLCs. For a new Pool that is all of them: they may have HTLCs from
 // before the limit, or leases that a lost record gave them.
-func NewPool(shards int, overrides uint32, out Shards) *Pool {
-	p := &Pool{Overrides: overrides, Loans: make([]Loan, shards)}
-	for i := range p.Loans {
-		p.Loans[i].State = unknown
-		out.Recall(i, Recall{Recount: true})
+func (p *Pool) Resize(slots []int, out Shards) {
+	loans := make([]Loan, len(slots))
+	copy(loans, p.Loans)
+	for i, n := range slots {
+		switch {
+		case n == 0:
+			loans[i] = Loan{}
+		case n > loans[i].Slots:
+			loans[i].State = unknown
+			out.Recall(i, Recall{Recount: true})
+		}
+		loans[i].Slots = n
 	}
-	return p
+	p.Loans = loans
 }
 
 // Hear takes a shard's Report, and answers every request that can now be decided.
 func (p *Pool) Hear(shard int, r Report, limit ln.Sat, out Shards) {
 	loan := &p.Loans[shard]
+	if loan.Slots == 0 { // It is asked again once it has some.
+		return
+	}
 	loan.Last = r
 	if loan.State != unknown || r.Recounted {
 		loan.State = exact

@@ -208,8 +208,8 @@ func (c *Coordinator) forewarn() (wake time.Time) {
 	}
 	c.head.Forewarned = due
 	c.saveHead()
-	for shard := range c.Shards {
-		c.Tell(group.Shard(shard), &letters.Forewarn{Wait: due.Sub(c.Env.Now()) + c.Wait})
+	for _, shard := range c.Slots.Owners() {
+		c.Tell(shard, &letters.Forewarn{Wait: due.Sub(c.Env.Now()) + c.Wait})
 	}
 	return wake
 }

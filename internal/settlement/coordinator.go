@@ -3,6 +3,7 @@ package settlement
 import (
 	"cmp"
 	"log/slog"
+	"maps"
 	"slices"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/letters"
+	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -25,7 +27,7 @@ type Config struct {
 	Wallet *wallet.Wallet
 	Ring   *keys.Ring
 	Chain  chain.Source
-	Shards int
+	Slots  *slot.Directory
 	// Every is the time between settlements. Zero settles only on command.
 	Every time.Duration
 	// Wait is how long a step waits for a member that has to be woken. With zero, none is.
@@ -208,8 +210,8 @@ func (c *Coordinator) listing() *op.Settlements {
 }
 
 func (c *Coordinator) waiting() (n int) {
-	for _, count := range c.head.Waiting {
-		n += count
+	for _, shard := range c.Slots.Owners() {
+		n += c.head.Waiting[shard]
 	}
 	return n
 }
@@ -262,18 +264,21 @@ func (c *Coordinator) tickTimer() time.Time {
 
 // order mails a step to the shards of the given members, one letter to each shard.
 func (c *Coordinator) order(o letters.Order, members []*member) {
-	byShard := make([][]ln.ShortID, c.Shards)
+	byShard := map[group.Index][]ln.ShortID{}
 	for _, m := range members {
-		shard, _ := m.Channel.Shard()
+		shard := c.shardOf(m.Channel)
 		byShard[shard] = append(byShard[shard], m.Channel)
 	}
-	for shard, channels := range byShard {
-		if len(channels) > 0 {
-			letter := o
-			letter.Channels = channels
-			c.Tell(group.Shard(shard), &letter)
-		}
+	for _, shard := range slices.Sorted(maps.Keys(byShard)) {
+		letter := o
+		letter.Channels = byShard[shard]
+		c.Tell(shard, &letter)
 	}
+}
+
+func (c *Coordinator) shardOf(channel ln.ShortID) group.Index {
+	shard, _ := c.Slots.OwnerOfID(channel)
+	return shard
 }
 
 // RolledBack says, after Load, that this start has found the disk stale.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -32,8 +31,7 @@ func (c *Coordinator) draw(r *letters.Report) {
 		}
 		s.saveMember(m)
 	}
-	shard, _ := r.Channel.Shard()
-	c.Tell(group.Shard(shard), &letters.Granted{Channel: r.Channel, Grant: grant})
+	c.Tell(c.shardOf(r.Channel), &letters.Granted{Channel: r.Channel, Grant: grant})
 }
 
 // drawn is what this round's members have been promised.

@@ -8,6 +8,7 @@ import (
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/letters"
+	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -35,10 +36,10 @@ type muster struct {
 	// ordered is false for the timer's.
 	ordered bool
 	calls   []*group.Call
-	// The shards that are missing have been asked so many times, and are again at next.
+	// The slots that are missing have been asked so many times, and are again at next.
 	began, next time.Time
 	asks        int
-	missing     []int
+	missing     slot.Set
 	// waiters have no settlement yet. ids has those that were begun, and justTaken counts the members of the last lot.
 	waiters   []letters.Waiter
 	ids       []uint64
@@ -64,13 +65,10 @@ func (c *Coordinator) settle(r *op.Settle, call *group.Call) {
 }
 
 func (c *Coordinator) startMuster(r *op.Settle) {
-	now, shards := c.Env.Now(), make([]int, c.Shards)
-	for i := range shards {
-		shards[i] = i
-	}
+	now := c.Env.Now()
 	c.musters = append(c.musters, &muster{
 		id: c.Env.Rand().Uint64(), key: r.Key, rate: c.rateFor(r.FeeRate),
-		budget: cmp.Or(r.FeeBudget, c.Fees.Budget), began: now, next: now.Add(musterGrace), missing: shards, ids: []uint64{},
+		budget: cmp.Or(r.FeeBudget, c.Fees.Budget), began: now, next: now.Add(musterGrace), missing: slot.All(), ids: []uint64{},
 	})
 }
 
@@ -85,9 +83,15 @@ func (c *Coordinator) rateFor(named ln.FeeRate) ln.FeeRate {
 // Mustered takes a shard's answer to a muster.
 func (c *Coordinator) Mustered(answer *letters.Mustered) {
 	for _, m := range c.musters {
-		if i := slices.Index(m.missing, answer.Shard); m.id == answer.ID && i >= 0 {
-			m.missing, m.waiters = slices.Delete(m.missing, i, i+1), append(m.waiters, answer.Channels...)
+		if m.id != answer.ID {
+			continue
 		}
+		for _, w := range answer.Channels {
+			if s, _ := c.Slots.OfID(w.Channel); m.missing.Has(s) { // A slot that was asked twice counts once.
+				m.waiters = append(m.waiters, w)
+			}
+		}
+		m.missing = m.missing.Without(answer.Slots)
 	}
 }
 
@@ -118,8 +122,8 @@ func (c *Coordinator) tickMusters() (wake time.Time) {
 		if due {
 			// Again and again, since a shard's next leader does not know that it was asked.
 			m.asks, m.next = m.asks+1, now.Add(musterGap*time.Duration(1+m.asks/8))
-			for _, shard := range m.missing {
-				c.Tell(group.Shard(shard), &letters.Muster{ID: m.id, Sleepers: c.Wait > 0})
+			for shard, part := range c.Slots.Divide(&letters.Muster{ID: m.id, Sleepers: c.Wait > 0, Slots: m.missing}) {
+				c.Tell(shard, part.(*letters.Muster))
 			}
 		}
 		wake = group.Sooner(wake, m.next)

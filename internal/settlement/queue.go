@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"harborlane.example/spliced/internal/groups/group"
 )
 
 const (
@@ -35,7 +37,7 @@ func (c *Coordinator) admit() (wake time.Time) {
 		if now.Before(c.nextRound) {
 			return c.nextRound
 		}
-		load := make([]int, c.Shards)
+		load := map[group.Index]int{}
 		for _, s := range c.open {
 			if s.inRound() {
 				load[s.home()]++
@@ -62,7 +64,4 @@ func (s *settlement) called() bool { return len(s.Released) > 0 || s.members[0].
 
 // home is the shard of the first member. Members are taken in the order of their shards, so when there
 // are many settlements it has most of them.
-func (s *settlement) home() int {
-	shard, _ := s.members[0].Channel.Shard()
-	return shard
-}
+func (s *settlement) home() group.Index { return s.c.shardOf(s.members[0].Channel) }

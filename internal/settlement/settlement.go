@@ -10,6 +10,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -157,8 +158,8 @@ type settlement struct {
 	// waitUntil ends this step's wait for sleepers, and the others all those before the next release. A new
 	// leader has another clock, so it starts them afresh, less what the step has Waited up to counted.
 	waitUntil, waitsEnd, lastWaitEnd, counted time.Time
-	// echoes has one for each shard.
-	echoes   []echo
+	// echoes has one for each shard that has been waited for.
+	echoes   map[group.Index]*echo
 	nextEcho time.Time
 	// overtime says that this step has kept the others waiting for a sleeper.
 	overtime bool
@@ -188,7 +189,7 @@ func (c *Coordinator) begin(members []*member, rate ln.FeeRate, budget ln.Sat) *
 }
 
 func (c *Coordinator) adopt(r record, members []*member) *settlement {
-	s := &settlement{record: r, c: c, members: members, byChannel: make(map[ln.ShortID]*member, len(members)), echoes: make([]echo, c.Shards)}
+	s := &settlement{record: r, c: c, members: members, byChannel: make(map[ln.ShortID]*member, len(members)), echoes: map[group.Index]*echo{}}
 	for _, m := range members {
 		s.byChannel[m.Channel] = m
 	}

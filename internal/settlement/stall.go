@@ -1,10 +1,13 @@
 package settlement
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/letters"
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/splice"
 )
 
@@ -22,10 +25,10 @@ const (
 
 // echo is how the mail between the coordinator and one shard is doing.
 type echo struct {
-	// due is when the next was to be sent, and out says that it has been. It is timed from due, since the
+	// due is when the next was to be sent, and out the channel that it names, once it has been. It is timed from due, since the
 	// coordinator may be what stalls.
 	due time.Time
-	out bool
+	out ln.ShortID
 	// slowAt is when a slow one last came back.
 	slowAt time.Time
 }
@@ -33,20 +36,23 @@ type echo struct {
 func (e *echo) slow(now time.Time) bool { return !e.due.IsZero() && now.Sub(e.due) > slowEcho }
 
 func (s *settlement) echoOf(m *member) *echo {
-	shard, _ := m.Channel.Shard()
-	return &s.echoes[shard]
+	shard := s.c.shardOf(m.Channel)
+	if s.echoes[shard] == nil {
+		s.echoes[shard] = new(echo)
+	}
+	return s.echoes[shard]
 }
 
 // sendEchoes keeps one under way to each shard with a member that is late, and returns when the next is due.
 func (s *settlement) sendEchoes(late []*member) (wake time.Time) {
-	now, awaited := s.c.Env.Now(), make([]*member, len(s.echoes))
+	now, awaited := s.c.Env.Now(), map[*echo]*member{}
 	for _, m := range late {
-		shard, _ := m.Channel.Shard()
-		awaited[shard] = m
+		awaited[s.echoOf(m)] = m
 	}
-	for shard, m := range awaited {
-		switch e := &s.echoes[shard]; {
-		case e.out:
+	for _, shard := range slices.Sorted(maps.Keys(s.echoes)) {
+		e := s.echoes[shard]
+		switch m := awaited[e]; {
+		case e.out != 0:
 		case m == nil:
 			e.due = time.Time{}
 		case e.due.IsZero():
@@ -55,24 +61,25 @@ func (s *settlement) sendEchoes(late []*member) (wake time.Time) {
 		case now.Before(e.due):
 			wake = group.Sooner(wake, e.due)
 		default:
-			e.out = true
+			e.out = m.Channel
 			s.c.order(letters.Order{Step: letters.Echo, Roll: s.Roll}, []*member{m})
 		}
 	}
 	return wake
 }
 
-// echoed takes a shard's answer. The member that it names may have moved to another half of the roll.
+// echoed takes a shard's answer. The member that it names may have moved to another half of the roll, or to another shard.
 func (s *settlement) echoed(r *letters.Report) {
-	shard, _ := r.Channel.Shard()
-	e, now := &s.echoes[shard], s.c.Env.Now()
-	if !e.out {
-		return
+	now := s.c.Env.Now()
+	for _, e := range s.echoes {
+		if e.out != r.Channel {
+			continue
+		}
+		if e.slow(now) {
+			e.slowAt = now
+		}
+		e.due, e.out = time.Time{}, 0
 	}
-	if e.slow(now) {
-		e.slowAt = now
-	}
-	e.due, e.out = time.Time{}, false
 }
 
 // excusedUntil is how long the hub's own slowness explains a member's. It does not explain one that is offline.

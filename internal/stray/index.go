@@ -236,7 +236,7 @@ func (x *Index) spend(c *Commitment, tx *chain.Tx, input int) {
 func (x *Index) prune() (changed bool) {
 	for ; len(x.spent) > 0; x.spent = x.spent[1:] {
 		switch c := x.spent[0]; {
-		case x.byOutput[c.Outputs[0].OutPoint] != c || !c.spentBy(x.height): // removed, or revived by a reorg
+		case !x.Has(c) || !c.spentBy(x.height): // removed, or revived by a reorg
 		case c.spentBy(x.height - keepSpent):
 			x.Remove(c)
 			changed = true
@@ -276,6 +276,9 @@ func inOrder(list []*Commitment) []*Commitment {
 	slices.SortFunc(list, func(a, b *Commitment) int { return slices.Compare(a.TxID[:], b.TxID[:]) })
 	return list
 }
+
+// Has reports whether a commitment that was in the index still is.
+func (x *Index) Has(c *Commitment) bool { return x.byOutput[c.Outputs[0].OutPoint] == c }
 
 // Empty reports whether there is no commitment to ask about.
 func (x *Index) Empty() bool { return len(x.byHint) == 0 }

@@ -11,6 +11,7 @@ import (
 	"harborlane.example/spliced/internal/cluster/replica"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/refusal"
+	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -77,7 +78,7 @@ func call[A any](ctx context.Context, n *Node, to group.Index, request any) (*A,
 
 func typed[A any](from group.Index, request, answer any) (*A, error) {
 	switch answer := answer.(type) {
-	case *op.Error:
+	case error:
 		return nil, answer
 	case *A:
 		return answer, nil
@@ -120,17 +121,32 @@ func callChannel[A any](ctx context.Context, n *Node, alias ln.ShortID, request 
 	return call[A](ctx, n, to, request)
 }
 
-func (n *Node) shardOf(key []byte) group.Index { return group.Shard(ln.ShardOf(key, n.cfg.Shards)) }
+// slots is this machine's view of who owns what.
+func (n *Node) slots() *slot.Directory {
+	if n.directory.Load() == nil {
+		n.directory.CompareAndSwap(nil, &slot.Directory{Map: slot.Founding(n.cfg.Shards)})
+	}
+	return n.directory.Load()
+}
+
+func (n *Node) shardOf(key []byte) group.Index { return n.slots().OwnerOfKey(key) }
+
+// shardFor is for a request that names a slot.
+func (n *Node) shardFor(request any) group.Index {
+	d := n.slots()
+	s, _ := op.SlotOf(request, d)
+	return d.Owner(s)
+}
 
 func (n *Node) shardOfAlias(alias ln.ShortID) (group.Index, error) {
 	if alias == 0 {
 		return 0, op.BadField("channel", "is required")
 	}
-	shard, ok := alias.Shard()
-	if !ok || shard >= n.cfg.Shards {
+	shard, ok := n.slots().OwnerOfID(alias)
+	if !ok || !alias.IsAlias() {
 		return 0, noChannel(alias.String())
 	}
-	return group.Shard(shard), nil
+	return shard, nil
 }
 
 func noChannel(name string) error {

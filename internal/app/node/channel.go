@@ -93,11 +93,11 @@ func (n *Node) ListChannels(ctx context.Context, r *op.ListChannels) ([]op.Chann
 	}
 	switch {
 	case r.Alias != 0:
-		shard, ok := r.Alias.Shard()
-		if !ok || shard >= n.cfg.Shards {
+		shard, ok := n.slots().OwnerOfID(r.Alias)
+		if !ok {
 			return nil, nil
 		}
-		return n.shardChannels(ctx, group.Shard(shard), r)
+		return n.shardChannels(ctx, shard, r)
 	case r.Peer != ln.NodeID{}:
 		return n.shardChannels(ctx, n.shardOf(r.Peer[:]), r)
 	case r.Limit > 0:
@@ -107,36 +107,51 @@ func (n *Node) ListChannels(ctx context.Context, r *op.ListChannels) ([]op.Chann
 	if err != nil {
 		return nil, err
 	}
-	// An alias begins with its shard's number, so the answers are in order already.
 	var channels []op.Channel
 	for _, a := range answers {
 		channels = append(channels, a.Channels...)
 	}
+	slices.SortFunc(channels, byAlias)
 	return channels, nil
 }
 
-// channelPage walks the shards in order and stops when the page is full, so that a page costs the
-// same however many channels the node has. Where they hold few each, it asks many at once.
-func (n *Node) channelPage(ctx context.Context, r *op.ListChannels) ([]op.Channel, error) {
-	var page []op.Channel
-	first, _ := r.After.Shard()
-	for shard, width := max(first, 0), 1; shard < n.cfg.Shards && len(page) < r.Limit; {
-		rest, before, end := *r, len(page), min(shard+width, n.cfg.Shards)
-		rest.Limit -= before
-		answers, err := callRange[op.Channels](ctx, n, group.Shard(shard), group.Shard(end), &rest)
-		if err != nil {
-			return nil, err
-		}
-		for _, a := range answers {
-			page = append(page, a.Channels...)
-		}
-		// The end of the shard in which the last page stopped says nothing of the others' size.
-		if r.After == 0 || shard > first {
-			width = 1 + width*max(0, r.Limit-len(page))/(1+len(page)-before)
-		}
-		shard = end
+func byAlias(a, b op.Channel) int { return cmp.Compare(a.Alias, b.Alias) }
+
+// channelPage merges a few channels from each shard, and reads on only in those that the page reaches. So a page
+// costs the same however many channels the node has.
+func (n *Node) channelPage(ctx context.Context, r *op.ListChannels) (page []op.Channel, _ error) {
+	type source struct {
+		shard  group.Index
+		unread []op.Channel
+		more   bool
 	}
-	return page[:min(len(page), r.Limit)], nil
+	few := *r
+	few.Limit = min(r.Limit, r.Limit/n.cfg.Shards+1)
+	answers, err := callShards[op.Channels](ctx, n, &few)
+	if err != nil {
+		return nil, err
+	}
+	sources := make([]*source, len(answers))
+	for i, a := range answers {
+		sources[i] = &source{group.Shard(i), a.Channels, len(a.Channels) == few.Limit}
+	}
+	for {
+		sources = slices.DeleteFunc(sources, func(s *source) bool { return len(s.unread) == 0 })
+		if len(sources) == 0 || len(page) == r.Limit {
+			return page, nil
+		}
+		s := slices.MinFunc(sources, func(a, b *source) int { return cmp.Compare(a.unread[0].Alias, b.unread[0].Alias) })
+		page, s.unread = append(page, s.unread[0]), s.unread[1:]
+		if len(s.unread) == 0 && s.more && len(page) < r.Limit {
+			rest := *r
+			rest.After, rest.Limit = page[len(page)-1].Alias, r.Limit-len(page)
+			s.unread, err = n.shardChannels(ctx, s.shard, &rest)
+			if err != nil {
+				return nil, err
+			}
+			s.more = len(s.unread) == rest.Limit
+		}
+	}
 }
 
 func (n *Node) shardChannels(ctx context.Context, shard group.Index, r *op.ListChannels) ([]op.Channel, error) {

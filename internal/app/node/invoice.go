@@ -5,11 +5,13 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
 	"time"
 
+	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/invoice"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -55,8 +57,11 @@ func (n *Node) CreateInvoice(ctx context.Context, r *NewInvoice) (*op.Invoice, e
 	}
 	stored, err := n.bindInvoice(ctx, r)
 	var warning string
-	if stored == nil && err == nil {
-		stored, warning, err = n.makeInvoice(ctx, r, arrived)
+	for owners := n.slots().Map; stored == nil && err == nil; {
+		stored, warning, err = n.makeInvoice(ctx, r, arrived, owners)
+		if elsewhere, ok := errors.AsType[*op.InvoiceElsewhere](err); ok {
+			owners, err = elsewhere.Map, nil
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -71,18 +76,19 @@ func (n *Node) CreateInvoice(ctx context.Context, r *NewInvoice) (*op.Invoice, e
 
 func (r *NewInvoice) expiry() time.Duration { return cmp.Or(r.Expiry, DefaultExpiry) }
 
-func (n *Node) makeInvoice(ctx context.Context, r *NewInvoice, arrived time.Time) (stored *op.Invoice, warning string, err error) {
+func (n *Node) makeInvoice(ctx context.Context, r *NewInvoice, arrived time.Time, owners *slot.Map) (stored *op.Invoice, warning string, err error) {
 	add := &op.AddInvoice{Amount: r.Amount, Description: r.Description, Key: r.Key, ExternalID: r.ExternalID}
 	rand.Read(add.Secret[:])
 	if r.Hold != nil {
 		add.Hash = *r.Hold
 	} else {
-		add.Preimage = n.newPreimage(r.Key)
+		add.Preimage = newPreimage(r.Key, owners)
 		add.Hash = add.Preimage.Hash()
 	}
 	warning, err = n.writeInvoice(ctx, r, add)
-	if to := n.shardOf(add.Hash[:]); r.Key != "" {
+	if to := n.shardFor(add); r.Key != "" {
 		stored, err = callKeyed[op.Invoice](ctx, n, arrived, to, add, err)
+		stored, err = n.followInvoice(ctx, stored, err)
 	} else if err == nil {
 		stored, err = call[op.Invoice](ctx, n, to, add)
 	}
@@ -191,10 +197,10 @@ func (n *Node) bindInvoice(ctx context.Context, r *NewInvoice) (*op.Invoice, err
 
 // newPreimage draws one whose invoice is on the key's shard, which then stores both in one record. One made
 // from the key would come again on a restored node, when the hub has seen it and could keep the payment.
-func (n *Node) newPreimage(key string) *ln.Preimage {
+func newPreimage(key string, owners *slot.Map) *ln.Preimage {
 	for preimage := new(ln.Preimage); ; {
 		rand.Read(preimage[:])
-		if hash := preimage.Hash(); key == "" || n.shardOf(hash[:]) == n.shardOf([]byte(key)) {
+		if hash := preimage.Hash(); key == "" || owners.OwnerOfKey(hash[:]) == owners.OwnerOfKey([]byte(key)) {
 			return preimage
 		}
 	}
@@ -243,7 +249,7 @@ func (n *Node) AddInvoice(ctx context.Context, r *op.AddInvoice) (*op.Invoice, e
 	if r.Preimage != nil && r.Preimage.Hash() != r.Hash {
 		return nil, op.BadField("payment_hash", "is not the hash of the preimage")
 	}
-	return call[op.Invoice](ctx, n, n.shardOf(r.Hash[:]), r)
+	return call[op.Invoice](ctx, n, n.shardFor(r), r)
 }
 
 // SettleInvoice accepts a held payment.
@@ -259,8 +265,14 @@ func (n *Node) CancelInvoice(ctx context.Context, r *op.CancelInvoice) (*op.Invo
 
 // GetInvoice returns one of our invoices, or the record of a keysend to us.
 func (n *Node) GetInvoice(ctx context.Context, r *op.GetInvoice) (*op.Invoice, error) {
-	if r.Key != "" {
-		return call[op.Invoice](ctx, n, n.shardOf([]byte(r.Key)), r)
+	stored, err := call[op.Invoice](ctx, n, n.shardFor(r), r)
+	return n.followInvoice(ctx, stored, err)
+}
+
+// followInvoice takes the answer of a key's owner, and fetches the invoice if that has only named it.
+func (n *Node) followInvoice(ctx context.Context, stored *op.Invoice, err error) (*op.Invoice, error) {
+	if elsewhere, ok := errors.AsType[*op.InvoiceElsewhere](err); ok && elsewhere.Hash != (ln.Hash{}) {
+		return n.GetInvoice(ctx, &op.GetInvoice{Hash: elsewhere.Hash})
 	}
-	return call[op.Invoice](ctx, n, n.shardOf(r.Hash[:]), r)
+	return stored, err
 }

@@ -42,7 +42,7 @@ func (n *Node) bindOpen(ctx context.Context, r *op.Open, scoped bool) error {
 	}
 	b := binding(r.Key, r)
 	// That is longer than any key, and begins unlike an invoice's.
-	b.Twin = fmt.Sprintf("\x01%x", sha512.Sum512([]byte(r.Key)))
+	b.Twin = fmt.Sprintf("%s%x", op.TwinMark, sha512.Sum512([]byte(r.Key)))
 	if scoped {
 		b.Key, b.Twin = b.Twin, b.Key
 	}

@@ -26,6 +26,7 @@ import (
 	"harborlane.example/spliced/internal/groups/refusal"
 	"harborlane.example/spliced/internal/groups/shard"
 	"harborlane.example/spliced/internal/groups/shard/admission"
+	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lsps"
@@ -130,6 +131,8 @@ const DefaultHold = 20 * time.Second
 
 // Node is a running node, as seen from one of its machines.
 type Node struct {
+	directory atomic.Pointer[slot.Directory]
+
 	cfg   Config
 	ring  *keys.Ring
 	host  caller

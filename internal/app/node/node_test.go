@@ -11,6 +11,7 @@ import (
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/cluster/replica"
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -73,11 +74,14 @@ func TestAMissingKeyIsMadeUpAndAGivenOneIsBound(t *testing.T) {
 	require.NotEqual(t, g.asked[2].(*op.BindKey).Digest, g.asked[6].(*op.BindKey).Digest)
 }
 
-// threeEach gives every even shard three channels.
+// threeEach gives every even shard three channels. The first is from format 6, and so sorts before all the newer ones.
 func threeEach(to group.Index, request any) any {
 	r, answer, shard := request.(*op.ListChannels), &op.Channels{}, int(to-group.Shard(0))
 	for i := range 3 * (1 - shard%2) {
 		c := op.Channel{Alias: ln.NewAlias(shard, uint64(i)), ID: ln.ChannelID{1, byte(shard), byte(i)}}
+		if i > 0 {
+			c.Alias = slot.Layout(7).Shard(shard).First.Alias(uint64(i))
+		}
 		if c.Alias > r.After && (r.ID == ln.ChannelID{} || r.ID == c.ID) && (r.Limit == 0 || len(answer.Channels) < r.Limit) {
 			answer.Channels = append(answer.Channels, c)
 		}
@@ -104,7 +108,7 @@ func TestPagesAddUpToTheWholeListing(t *testing.T) {
 	g.to = nil
 	_, err = n.ListChannels(t.Context(), &op.ListChannels{After: all[6].Alias, Limit: 2})
 	require.NoError(t, err)
-	require.Equal(t, []group.Index{group.Shard(4)}, g.to)
+	require.Equal(t, []group.Index{group.Shard(2)}, g.to[7:], "only the shard that the page reaches is read on")
 
 	found, err := n.ChannelByID(t.Context(), all[7].ID)
 	require.NoError(t, err)

@@ -29,7 +29,7 @@ func (n *Node) pay(ctx context.Context, arrived time.Time, r op.Pay, obstacle er
 	case r.Key == "":
 		r.Key = NewKey()
 	case obstacle != nil:
-	case n.shardOf([]byte(r.Key)) == to:
+	case !n.cfg.Coordinator && n.shardOf([]byte(r.Key)) == to: // On a hub, a move may part the two.
 		r.Bind = payBinding(&r)
 	default:
 		if _, err := n.storeBinding(ctx, payBinding(&r)); err != nil {

@@ -2,7 +2,6 @@ package control
 
 import (
 	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/lnwire"
@@ -32,7 +31,7 @@ func (c *control) announceNode(anew bool) {
 	c.env.Curve().Wait()
 	letter := &letters.NodeAnnounced{Encoded: lnwire.Encode(nil, m)}
 	c.env.Put(key, codec.Marshal(letter))
-	for i := range c.Shards {
-		c.tell(group.Shard(i), letter)
+	for _, shard := range c.slots.Owners() {
+		c.tellGroup(shard, letter)
 	}
 }

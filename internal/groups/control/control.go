@@ -15,9 +15,11 @@ import (
 	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/halt"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/groups/mail"
 	"harborlane.example/spliced/internal/groups/refusal"
+	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -74,6 +76,7 @@ type control struct {
 	Config
 	env         group.Env
 	box         *mail.Box
+	slots       *slot.Directory
 	blocks      *blockcursor.Reader
 	feed        *feed.Feed
 	wallet      *wallet.Wallet
@@ -95,7 +98,7 @@ func Start(cfg Config) group.Start {
 			hasRun = true
 			return false
 		})
-		c := &control{Config: cfg, env: env, box: mail.Open(env), feed: feed.Open(env), wallet: wallet.Load(env, cfg.Ring, cfg.Chain)}
+		c := &control{Config: cfg, env: env, box: mail.Open(env), slots: keyspace.NewDirectory(env, slot.Founding(cfg.Shards)), feed: feed.Open(env), wallet: wallet.Load(env, cfg.Ring, cfg.Chain)}
 		c.refusals = refusal.Open(env, cfg.Clock)
 		c.trust = halt.Open(env, cfg.Disk, cfg.Log)
 		c.blocks = blockcursor.Open(env, cfg.Chain, cfg.Birth)
@@ -109,7 +112,7 @@ func Start(cfg Config) group.Start {
 			c.wallet.LostRecords()
 		}
 		c.coordinator = settlement.Load(settlement.Config{
-			Env: env, Tell: c.tell, Wallet: c.wallet, Ring: cfg.Ring, Chain: cfg.Chain, Shards: cfg.Shards,
+			Env: env, Tell: c.tellGroup, Wallet: c.wallet, Ring: cfg.Ring, Chain: cfg.Chain, Slots: c.slots,
 			Every: cfg.SettleEvery, Wait: cfg.SettleWait, MaxMembers: cmp.Or(cfg.MaxMembers, DefaultMaxMembers), Fees: cfg.Fees,
 			Owner:  func(alias ln.ShortID) string { return channelOwner(alias, false) },
 			Height: c.blocks.Height, Unpriced: c.blocks.Unpriced, Feed: c.feed, Observer: cfg.Observer, Log: cfg.Log,
@@ -207,27 +210,32 @@ func (c *control) call(call *group.Call) {
 	}
 }
 
-func (c *control) tell(shard group.Index, letter letters.ToShard) { c.box.Send(shard, letter) }
+// tell mails a letter to the owner of its slot.
+func (c *control) tell(letter slot.Addressed) { c.box.Send(c.slots.OwnerOf(letter), letter) }
+
+func (c *control) tellGroup(shard group.Index, letter letters.ToShard) { c.box.Send(shard, letter) }
 
 func (c *control) letter(from group.Index, body any) {
 	switch m := body.(letters.ToControl).(type) {
 	case *letters.OpenChannel:
-		c.openFor(from, m)
+		c.openFor(m)
+	case *letters.OldIDs:
+		m.Keep(c.env)
 	case *letters.AnnounceNode:
 		c.announceNode(true)
 	case *letters.Unpaid:
 		c.hearUnpaid(m)
 	case *letters.LeaseReport:
-		lender{c.env, c.box, c.Shards, m.Class, c.Strangers.Most(m.Class)}.hear(from, risk.Report(*m))
+		lender{c.env, c.box, c.slots, m.Class, c.Strangers.Most(m.Class)}.hear(from, risk.Report(*m))
 	case *letters.Opening:
 		c.opening(m)
 	case *letters.ProposalsLost:
-		c.proposalsLost(from)
+		c.proposalsLost(m.Slots)
 	case *letters.NeedCoins:
 		if splice := m.Need.Back; splice == (chainhash.Hash{}) {
-			c.tell(from, &letters.Granted{Channel: m.Channel, Grant: c.grant(m.Channel, m.Need)})
+			c.tell(&letters.Granted{Channel: m.Channel, Grant: c.grant(m.Channel, m.Need)})
 		} else if c.wallet.Back(splice) {
-			c.tell(from, &letters.Granted{Channel: m.Channel, Grant: letters.Grant{Back: splice}})
+			c.tell(&letters.Granted{Channel: m.Channel, Grant: letters.Grant{Back: splice}})
 		}
 	case *letters.ReleaseCoins:
 		c.release(m)
@@ -245,7 +253,7 @@ func (c *control) letter(from group.Index, body any) {
 		}
 	case *letters.FindClose:
 		if id, found := c.wallet.CloseOf(m.Funding); found {
-			c.tell(from, &letters.CloseFound{Channel: m.Channel, TxID: id})
+			c.tell(&letters.CloseFound{Channel: m.Channel, TxID: id})
 		}
 	case *letters.Waiting:
 		c.coordinator.Waiting(from, m.Count)
@@ -272,8 +280,7 @@ func (c *control) release(m *letters.ReleaseCoins) {
 // transaction that an old disk has forgotten can.
 func (c *control) tellSpends(height int32) {
 	c.wallet.SpentUnderClaims(func(alias ln.ShortID, coin wire.OutPoint) {
-		shard, _ := alias.Shard()
-		c.tell(group.Shard(shard), &letters.CoinSpent{Channel: alias, Coin: coin, Height: height})
+		c.tell(&letters.CoinSpent{Channel: alias, Coin: coin, Height: height})
 	})
 }
 
@@ -293,8 +300,7 @@ func (c *control) lend(alias ln.ShortID, need wallet.Need, g *letters.Grant) {
 	}
 	g.Coins = loan.Coins
 	for _, holder := range loan.Recalls {
-		shard, _ := holder.Shard()
-		c.tell(group.Shard(shard), &letters.RecallCoins{Channel: holder})
+		c.tell(&letters.RecallCoins{Channel: holder})
 	}
 }
 

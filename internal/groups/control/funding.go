@@ -179,8 +179,8 @@ func (c *control) fund(batch []*open) {
 	at := wire.OutPoint{Hash: tx.TxHash()}
 	for _, o := range batch {
 		o.funding, o.waiting = f, len(o.aliases)
-		for i, ch := range o.Request.Channels {
-			c.tell(c.shardOf(ch.Peer), &letters.Fund{Channel: o.aliases[i], At: at})
+		for i := range o.Request.Channels {
+			c.tell(&letters.Fund{Channel: o.aliases[i], At: at})
 			at.Index++
 		}
 	}

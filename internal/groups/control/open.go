@@ -3,6 +3,7 @@ package control
 import (
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/groups/letters"
+	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -52,11 +54,10 @@ type openRecord struct {
 	Asker   *asker  `cbor:"3,keyasint,omitempty"`
 }
 
-// asker is the shard that wants a channel.
+// asker is why the peer's shard wants a channel.
 type asker struct {
-	Shard group.Index   `cbor:"1,keyasint"`
-	Tag   ln.Hash       `cbor:"2,keyasint"`
-	Sale  *letters.Sale `cbor:"3,keyasint,omitempty"`
+	Tag  ln.Hash       `cbor:"2,keyasint"`
+	Sale *letters.Sale `cbor:"3,keyasint,omitempty"`
 }
 
 // open is one request. All its channels are in one transaction, which it may share with others.
@@ -71,8 +72,8 @@ type open struct {
 	waiting int
 	// funding is nil until it is in one.
 	funding *funding
-	// unsigned counts, by shard, the channels that are not signed for and so not stored.
-	unsigned map[group.Index]int
+	// unsigned has the slots of the channels that are not signed for and so not stored, by their index.
+	unsigned map[int]slot.Slot
 	// crowded says that its transaction would not relay before the next block.
 	crowded bool
 	// signed counts the spoilt transactions that its peers did sign.
@@ -84,10 +85,6 @@ func (r *openRecord) key() []byte {
 }
 
 func openedKey(key string) []byte { return append(slices.Clone(openedPrefix), key...) }
-
-func (c *control) shardOf(peer ln.NodeID) group.Index {
-	return group.Shard(ln.ShardOf(peer[:], c.Shards))
-}
 
 func (c *control) open(r *op.Open, call *group.Call) {
 	if data := c.env.Get(openedKey(r.Key)); data != nil {
@@ -109,14 +106,14 @@ func (c *control) openUnder(key string) *open {
 	return nil
 }
 
-func (c *control) openFor(shard group.Index, m *letters.OpenChannel) {
+func (c *control) openFor(m *letters.OpenChannel) {
 	if m.Sale != nil {
 		if err := c.checkUnpaid(m.Sale); err != nil {
-			c.tell(shard, &letters.ChannelOpened{Tag: m.Tag, Peer: m.Channel.Peer, Failure: err, Withheld: true})
+			c.tell(&letters.ChannelOpened{Tag: m.Tag, Peer: m.Channel.Peer, Failure: err, Withheld: true})
 			return
 		}
 	}
-	c.begin(&open{openRecord: openRecord{Request: op.Open{Channels: []op.NewChannel{m.Channel}}, Asker: &asker{shard, m.Tag, m.Sale}}})
+	c.begin(&open{openRecord: openRecord{Request: op.Open{Channels: []op.NewChannel{m.Channel}}, Asker: &asker{m.Tag, m.Sale}}})
 }
 
 func (c *control) begin(o *open) {
@@ -128,11 +125,11 @@ func (c *control) propose(o *open) {
 	n := len(o.Request.Channels)
 	o.ID, o.tries, o.deadline = c.env.Rand().Uint64(), o.tries+1, c.env.Now().Add(openTimeout)
 	o.aliases, o.outputs, o.waiting = make([]ln.ShortID, n), make([]*wire.TxOut, n), n
-	o.funding, o.unsigned = nil, map[group.Index]int{}
+	o.funding, o.unsigned = nil, map[int]slot.Slot{}
 	c.env.Put(o.key(), codec.Marshal(&o.openRecord))
 	for i, ch := range o.Request.Channels {
-		o.unsigned[c.shardOf(ch.Peer)]++
-		c.tell(c.shardOf(ch.Peer), &letters.Propose{Ticket: letters.Ticket{Open: o.ID, Index: i}, Channel: ch})
+		o.unsigned[i] = c.slots.OfKey(ch.Peer[:])
+		c.tell(&letters.Propose{Ticket: letters.Ticket{Open: o.ID, Index: i}, Channel: ch})
 	}
 }
 
@@ -152,14 +149,14 @@ func (c *control) opening(m *letters.Opening) {
 	if m.Output != nil {
 		o.aliases[m.Ticket.Index], o.outputs[m.Ticket.Index] = m.Channel, m.Output
 	} else {
-		o.unsigned[c.shardOf(o.Request.Channels[m.Ticket.Index].Peer)]--
+		delete(o.unsigned, m.Ticket.Index)
 	}
 	o.waiting--
 }
 
-func (c *control) proposalsLost(shard group.Index) {
+func (c *control) proposalsLost(slots slot.Set) {
 	for _, o := range slices.Clone(c.opens) {
-		if o.unsigned[shard] > 0 {
+		if slices.ContainsFunc(slices.Collect(maps.Values(o.unsigned)), slots.Has) {
 			c.failOpen(o, op.Errorf(op.Unavailable, "a peer's shard changed leader during the opening"))
 		}
 	}
@@ -180,7 +177,7 @@ func (o *open) abandonment(reason string) (all []letters.Abandon) {
 
 func (c *control) dropChannels(all []letters.Abandon) {
 	for _, m := range all {
-		c.tell(c.shardOf(m.Peer), &m)
+		c.tell(&m)
 	}
 }
 
@@ -220,7 +217,7 @@ func (c *control) endOpen(o *open, answer any, letter letters.ChannelOpened) {
 	}
 	if o.Asker != nil {
 		letter.Tag, letter.Peer = o.Asker.Tag, o.Request.Channels[0].Peer
-		c.tell(o.Asker.Shard, &letter)
+		c.tell(&letter)
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/channel/splicing"
-	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -33,6 +32,5 @@ func (c *control) price(r *op.PriceSplice) any {
 
 // askLapse is for a promise whose earmark has not come in time.
 func (c *control) askLapse(owner string, alias ln.ShortID, until time.Time) {
-	shard, _ := alias.Shard()
-	c.tell(group.Shard(shard), &letters.Lapse{Owner: owner, Until: until})
+	c.tell(&letters.Lapse{Owner: owner, Until: until, Channel: alias})
 }

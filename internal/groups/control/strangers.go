@@ -1,11 +1,14 @@
 package control
 
 import (
+	"slices"
+
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/groups/mail"
+	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/risk"
 )
@@ -19,11 +22,11 @@ var poolKeys = [risk.Classes][]byte{risk.Plain: []byte(keyspace.StrangerPool), r
 
 // lender shares one limit on strangers out among the shards. A node that has no such peers never uses it.
 type lender struct {
-	env    group.Env
-	box    *mail.Box
-	shards int
-	class  risk.Class
-	limit  ln.Sat
+	env   group.Env
+	box   *mail.Box
+	slots *slot.Directory
+	class risk.Class
+	limit ln.Sat
 }
 
 func (l lender) hear(from group.Index, report risk.Report) {
@@ -33,8 +36,14 @@ func (l lender) hear(from group.Index, report risk.Report) {
 		pool = codec.Stored[risk.Pool](stored)
 	}
 	if pool == nil || pool.Overrides != l.env.Overrides() {
-		pool = risk.NewPool(l.shards, l.env.Overrides(), l)
+		pool = &risk.Pool{Overrides: l.env.Overrides()}
 	}
+	// A new shard's report can come before the news that it has slots.
+	sizes := make([]int, max(from, slices.Max(l.slots.Owners())))
+	for r, owner := range l.slots.Ranges() {
+		sizes[owner-group.Shard(0)] += r.Len()
+	}
+	pool.Resize(sizes, l)
 	pool.Hear(int(from-group.Shard(0)), report, l.limit, l)
 	l.env.Put(key, codec.Marshal(pool))
 }

@@ -15,9 +15,10 @@ var (
 	HistoryPruning  = owned("D", aliasAt(0))  // alias
 	Orders          = owned("J", aliasAt(0))  // the order's id
 	Debts           = owned("Rd", aliasAt(0)) // the alias of the lost channel
-	Proposed        = local("Of")
-	WatchedTxs      = shared("t") // txid
-	WatchedFates    = shared("f") // txid
+	Proposed        = shared("Of")
+	OldIDs          = shared("Ga") // the founding shard
+	WatchedTxs      = shared("t")  // txid
+	WatchedFates    = shared("f")  // txid
 )
 
 // Peers.
@@ -29,8 +30,8 @@ var (
 	PeerBlobs     = owned("S", hashOfRest)  // node id
 	TrustedPeers  = owned("T", hashOfRest)  // node id
 	AdmittedPeers = owned("Rt", hashOfRest) // node id
-	StrangerLease = local("Rs")
-	PayeeLease    = local("Rw")
+	StrangerLease = shared("Rs")
+	PayeeLease    = shared("Rw")
 
 	NodeAnnouncement = shared("Gn")
 	PublicChannels   = shared("Gp")            // the short channel id of a funding
@@ -49,7 +50,7 @@ var (
 	ShortIDs        = owned("hn", hashOfKey)       // the short channel id of a confirmed funding
 	Relays          = owned("ht", aliasAt(0))      // alias, the id of the incoming HTLC
 	PaymentParts    = owned("hm", hashAt(0))       // hash
-	PaidParts       = local("hd")                  // the height by which the payment has expired, the origin of its part
+	PaidParts       = shared("hd")                 // the height by which the payment has expired, the origin of its part
 	Parked          = owned("W", aliasOrNodeAt(8)) // serial number, and the alias or else the node id that it is for
 )
 

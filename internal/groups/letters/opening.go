@@ -4,6 +4,7 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -61,7 +62,10 @@ func CheckUnasked(market ln.FeeRate, size ln.Sat) *op.Error {
 }
 
 // ProposalsLost says that the shard has a new leader, which knows of no channel that had been proposed and not yet signed for.
-type ProposalsLost struct{}
+type ProposalsLost struct {
+	// Slots are the shard's.
+	Slots slot.Set `cbor:"1,keyasint,omitempty"`
+}
 
 func (*ProposalsLost) toControl() {}
 

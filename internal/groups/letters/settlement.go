@@ -7,6 +7,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/splice"
 )
@@ -16,6 +17,8 @@ type Muster struct {
 	ID uint64 `cbor:"1,keyasint"`
 	// Sleepers includes those that are offline, which the roll call wakes.
 	Sleepers bool `cbor:"2,keyasint,omitempty"`
+	// Slots are those that it asks about.
+	Slots slot.Set `cbor:"3,keyasint,omitempty"`
 }
 
 // Forewarn has a shard wake the members that wait for the timer's next settlement.
@@ -23,11 +26,11 @@ type Forewarn struct {
 	Wait time.Duration `cbor:"1,keyasint"`
 }
 
-// Mustered answers Muster.
+// Mustered answers Muster, for its Slots.
 type Mustered struct {
 	ID       uint64   `cbor:"1,keyasint"`
-	Shard    int      `cbor:"2,keyasint,omitempty"`
 	Channels []Waiter `cbor:"3,keyasint"`
+	Slots    slot.Set `cbor:"4,keyasint,omitempty"`
 }
 
 // Waiter is a channel with a request.

@@ -80,8 +80,9 @@ type (
 	// Lapse goes to the shard of a splice-in that the wallet admitted, once that can no longer take it, and is sent
 	// back. Mail keeps its order, so the request's Earmark arrives first if there is one.
 	Lapse struct {
-		Owner string    `cbor:"1,keyasint"`
-		Until time.Time `cbor:"2,keyasint"`
+		Owner   string     `cbor:"1,keyasint"`
+		Until   time.Time  `cbor:"2,keyasint"`
+		Channel ln.ShortID `cbor:"3,keyasint,omitzero"`
 	}
 	// Earmark has the wallet keep an amount for a channel's queued splice-in, or with zero stop.
 	Earmark struct {

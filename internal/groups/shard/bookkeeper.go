@@ -47,9 +47,12 @@ func (s *bookkeeper) start(r *service.Registry) {
 	r.OnStep(service.Finish, s.answer)
 }
 
+// shards counts them up to the last that has slots.
+func (s *bookkeeper) shards() int { return int(slices.Max(s.slots.Owners())) }
+
 func (s *bookkeeper) logTransit(*op.LogTransit) *op.Done {
 	if s.log == nil {
-		s.log = make([]transitLog, s.Shards)
+		s.log = make([]transitLog, s.shards())
 		for i := range s.log {
 			_, s.log[i].end = s.box.Counts(group.Shard(i))
 		}
@@ -59,13 +62,13 @@ func (s *bookkeeper) logTransit(*op.LogTransit) *op.Done {
 }
 
 // note is shown each message from a shard, before the switch is.
-func (s *bookkeeper) note(from group.Index, letter htlcswitch.Letter) {
-	if s.log == nil {
+func (s *bookkeeper) note(from group.Index, letter any) {
+	if int(from) > len(s.log) {
 		return
 	}
 	l := &s.log[from-group.Shard(0)]
 	l.end++
-	l.amounts = append(l.amounts[max(0, len(l.amounts)-maxTransitLog/s.Shards):], s.htlcSwitch.InTransit(letter, s.incoming))
+	l.amounts = append(l.amounts[max(0, len(l.amounts)-maxTransitLog/len(s.log)):], s.htlcSwitch.InTransit(letter, s.incoming))
 }
 
 func (s *bookkeeper) incoming(alias ln.ShortID, id uint64) ln.Msat {
@@ -106,7 +109,7 @@ func (s *bookkeeper) transit(gaps []op.Gap) (t *op.Transit, complete bool) {
 		if group.Shard(gap.To) != s.env.Self() {
 			continue
 		}
-		if len(s.exports) == 0 {
+		if len(s.exports) == 0 || gap.From >= len(s.log) {
 			return &op.Transit{Unknown: true}, true
 		}
 		l := &s.log[gap.From]
@@ -131,9 +134,9 @@ func (s *bookkeeper) transit(gaps []op.Gap) (t *op.Transit, complete bool) {
 func (s *bookkeeper) snapshot() *op.ShardBooks {
 	books := &op.ShardBooks{
 		At: s.feed.Horizon(), Height: s.blocks.Height(), Forwards: s.feed.Forwards(), Others: s.pager.evicted.Totals().Local, Unbooked: s.htlcSwitch.Unbooked(),
-		Sent: make([]uint64, s.Shards), Received: make([]uint64, s.Shards),
+		Sent: make([]uint64, s.shards()), Received: make([]uint64, s.shards()),
 	}
-	for i := range s.Shards {
+	for i := range books.Sent {
 		books.Sent[i], books.Received[i] = s.box.Counts(group.Shard(i))
 	}
 	for e := range s.table.All() {

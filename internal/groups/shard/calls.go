@@ -10,6 +10,10 @@ import (
 
 // call answers a request from outside the groups.
 func (s *shard) call(call *group.Call) {
+	if wrong := op.Misdirected(call.Request, s.slots); wrong != nil {
+		call.Reply(wrong)
+		return
+	}
 	if err := s.trust.Check(call.Request, s.begun); err != nil {
 		call.Reply(err)
 		return

@@ -141,7 +141,7 @@ func (s *dialer) checkDialled(c *op.Connect) *op.Error {
 			idle++
 		}
 	}
-	if idle >= max(minIdleDialled, maxIdleDialled/s.Shards) {
+	if idle >= max(minIdleDialled, s.slots.Share(maxIdleDialled)) {
 		return op.Errorf(op.Rejected, "this peer's shard dials %d peers that have no channel; open theirs, or have the admin disconnect some", idle)
 	}
 	return nil

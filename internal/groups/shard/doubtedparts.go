@@ -108,7 +108,7 @@ func (s *doubtedParts) noteGreeted(r *remote, height int32) {
 
 // noteLostChannels leaves to the chain the parts that may have gone by a channel which this disk lacks.
 func (s *doubtedParts) noteLostChannels() {
-	found := slices.ContainsFunc(s.table.Active(), (*entry).Recovers)
+	found := slices.ContainsFunc(s.table.Active(), (*entry).Recovers) || s.lost.claims.mayBeElsewhere()
 	for _, p := range s.parts {
 		if r := s.peers[p.Offer.Peer]; p.Offer.Peer != (ln.NodeID{}) && (found || r != nil && r.disowned > 0) {
 			p.Offer.Peer = ln.NodeID{}

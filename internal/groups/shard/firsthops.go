@@ -3,7 +3,6 @@ package shard
 import (
 	"time"
 
-	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/shard/service"
 	"harborlane.example/spliced/internal/ln"
 )
@@ -31,7 +30,7 @@ type firstHop struct {
 
 func (f *firstHops) start(r *service.Registry) {
 	for _, id := range f.Named.Routing() {
-		if group.Shard(ln.ShardOf(id[:], f.Shards)) == f.env.Self() {
+		if f.owns(id) {
 			f.routing = append(f.routing, firstHop{id, f.env.Now()})
 		}
 	}

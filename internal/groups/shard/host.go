@@ -10,6 +10,7 @@ import (
 	"harborlane.example/spliced/internal/groups/halt"
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/groups/mail"
+	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -23,10 +24,12 @@ type host struct {
 	trust  halt.Gate
 	blocks *blockcursor.Reader
 	box    *mail.Box
-	feed   *feed.Feed
-	table  table
-	peers  peerSet
-	pager  pager
+	// slots never changes in what it says of this shard. A move starts the shard anew.
+	slots *slot.Directory
+	feed  *feed.Feed
+	table table
+	peers peerSet
+	pager pager
 	sender
 	complaints complaints
 	// started is when this leader took over.
@@ -34,9 +37,7 @@ type host struct {
 }
 
 // owns reports whether a peer belongs to this shard.
-func (s *host) owns(peer ln.NodeID) bool {
-	return group.Shard(ln.ShardOf(peer[:], s.Shards)) == s.env.Self()
-}
+func (s *host) owns(peer ln.NodeID) bool { return s.slots.OwnsKey(peer[:]) }
 
 func (s *host) tell(letter letters.ToControl) { s.box.Send(group.Control, letter) }
 
@@ -61,9 +62,11 @@ func (s *host) wake(e *entry, w op.Wake) {
 // adopt enters a new channel, and touches it.
 func (s *host) adopt(c *channel.Channel) *entry { return s.table.Add(c, s.pager.enter(c.Peer)) }
 
-func (s *host) newAlias() ln.ShortID {
+func (s *host) newAlias(peer ln.NodeID) ln.ShortID { return s.newAliasIn(s.slots.OfKey(peer[:])) }
+
+func (s *host) newAliasIn(at slot.Slot) ln.ShortID {
 	for {
-		if alias := ln.NewAlias(int(s.env.Self()-group.Shard(0)), s.env.Rand().Uint64()); s.table.Get(alias) == nil {
+		if alias := at.Alias(s.env.Rand().Uint64()); s.table.Get(alias) == nil {
 			return alias
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/stray"
@@ -95,6 +96,16 @@ func (l *leads) suspect(peer ln.NodeID, payout stray.Script) {
 func (l *leads) lost(peer ln.NodeID) []*lostChannel {
 	if d := l.byPeer[peer]; d != nil {
 		return d.Lost
+	}
+	return nil
+}
+
+// fitting returns a lost channel that a commitment to a payment key may be of, or nil.
+func (l *leads) fitting(c *stray.Commitment, key keys.PaymentKey) *lostChannel {
+	for _, lost := range l.byHint[c.Number.Hint()] {
+		if lost.Backup.PaymentKey == key && c.Number.Follows(lost.First) {
+			return lost
+		}
 	}
 	return nil
 }

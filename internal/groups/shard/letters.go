@@ -16,9 +16,12 @@ import (
 // letter handles mail from the control group and from other shards.
 func (s *shard) letter(from group.Index, body any) {
 	if from != group.Control {
-		letter := body.(htlcswitch.Letter)
-		s.bookkeeper.note(from, letter)
-		s.htlcSwitch.Receive(letter)
+		s.bookkeeper.note(from, body)
+		if letter, ok := body.(htlcswitch.Letter); ok {
+			s.htlcSwitch.Receive(letter)
+		} else {
+			s.services.Event(body)
+		}
 		return
 	}
 	switch m := body.(letters.ToShard).(type) {
@@ -80,7 +83,7 @@ func (s *shard) propose(m *letters.Propose) {
 	if r := s.peers[m.Channel.Peer]; s.trust.Halted {
 		failure = errHalted
 	} else if r != nil && r.conn != nil {
-		c, err := channel.Propose(&s.shared, r.conn, s.newAlias(), m.Ticket, m.Channel, s.repayments.partsOwed(m.Channel.Repays))
+		c, err := channel.Propose(&s.shared, r.conn, s.newAlias(m.Channel.Peer), m.Ticket, m.Channel, s.repayments.partsOwed(m.Channel.Repays))
 		if err == nil {
 			s.adopt(c)
 			proposals{&s.host}.note()

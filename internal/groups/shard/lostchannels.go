@@ -12,6 +12,7 @@ import (
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/groups/shard/service"
+	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/htlcswitch"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
@@ -34,12 +35,14 @@ type lostChannels struct {
 	htlcSwitch *htlcswitch.Switch
 	search     *search
 	followUps  []*followUp
+	claims     strayClaims
 }
 
 func (s *lostChannels) start(r *service.Registry) {
 	r.OnBlock(s.findStrays)
 	r.OnStep(service.Prepare, s.tickFollowUps)
 	service.OnEvent(r, func(e *rescanned) { s.rescanned(e.block) })
+	s.claims.start(r, s)
 	s.startSearch()
 }
 
@@ -53,7 +56,7 @@ func (s *lostChannels) connected(r *remote) {
 
 // foundAll reports whether every close up to a height has been looked at.
 func (s *lostChannels) foundAll(height int32) bool {
-	return s.search != nil && s.searchIsCurrent() && !s.search.due && height <= s.shared.Height
+	return s.search != nil && s.searchIsCurrent() && !s.search.due && len(s.claims.open) == 0 && height <= s.shared.Height
 }
 
 // search looks for our money in channels that the store has no record of. Only a node that was restored
@@ -81,6 +84,9 @@ type progress struct {
 	Unexplained []unexplained `cbor:"4,keyasint,omitempty"`
 	// Lasting says that the shard began on files that may be a copy from before the real first start.
 	Lasting bool `cbor:"5,keyasint,omitzero"`
+	// Claimed is the last height at which a lost channel was found by a pool key that slots here may have used.
+	// Its stand-in may be on another shard.
+	Claimed int32 `cbor:"10,keyasint,omitzero"`
 }
 
 func (p *progress) save(store group.Store) { store.Put(searchKey, codec.Marshal(p)) }
@@ -88,14 +94,13 @@ func (p *progress) save(store group.Store) { store.Put(searchKey, codec.Marshal(
 // rescanned is the event that brings a search that is behind its next block.
 type rescanned struct{ block *chain.Block }
 
-// paymentKeys returns the shard's part of the whole pool, or of the small one.
+// paymentKeys returns the whole pool, or the small one.
 func (s *lostChannels) paymentKeys(whole bool) channel.PaymentKeys {
 	size := smallPool
 	if whole {
 		size = keys.PoolSize
 	}
-	shard := int(s.env.Self() - group.Shard(0))
-	return channel.PaymentKeys{Shard: shard, Shards: s.Shards, Count: max(1, (size-shard+s.Shards-1)/s.Shards)}
+	return channel.PaymentKeys{Layout: s.slots.Layout, Size: size}
 }
 
 func (s *lostChannels) startSearch() {
@@ -111,7 +116,7 @@ func (s *lostChannels) startSearch() {
 		}
 		return
 	}
-	x := &search{strays: stray.Open(s.env, height), leads: loadLeads(s.env, maxHearsay/s.Shards), due: true}
+	x := &search{strays: stray.Open(s.env, height), leads: loadLeads(s.env, max(1, s.slots.Share(maxHearsay))), due: true}
 	s.search = x
 	from := height + 1
 	if s.Birth > 0 {
@@ -249,12 +254,15 @@ func (s *lostChannels) payout(r *remote) stray.Script {
 	return *r.payout
 }
 
+// pool has the keys of each founding shard that has slots here.
 func (s *lostChannels) pool() map[stray.Script]keys.PaymentKey {
 	if x := s.search; x.pool == nil {
-		own := s.paymentKeys(s.Coordinator || s.Birth > 0)
-		x.pool = make(map[stray.Script]keys.PaymentKey, own.Count)
-		for n := range own.Count {
-			x.pool[onchain.Payout(s.Ring, ln.NodeID{}, own.Key(n))] = own.Key(n)
+		all := s.paymentKeys(s.Coordinator || s.Birth > 0)
+		x.pool = map[stray.Script]keys.PaymentKey{}
+		for _, shard := range all.Layout.ShardsOf(s.slots.Mine()) {
+			for n := range all.Count(shard) {
+				x.pool[onchain.Payout(s.Ring, ln.NodeID{}, all.Key(shard, n))] = all.Key(shard, n)
+			}
 		}
 	}
 	return s.search.pool
@@ -268,7 +276,7 @@ func (s *lostChannels) claim(c *stray.Commitment) {
 			continue
 		}
 		if key, ours := s.pool()[o.Script]; ours {
-			s.standIn(c, onchain.FindTheirs(ln.NodeID{}, key, c))
+			s.claims.begin(c, key)
 			return
 		}
 		if d := leads.byPayout[o.Script]; d != nil {
@@ -286,9 +294,20 @@ func (s *lostChannels) claim(c *stray.Commitment) {
 	}
 }
 
+// slotFor keeps a stand-in with its peer, if that is known or can be guessed.
+func (s *lostChannels) slotFor(c *stray.Commitment, found *onchain.Snapshot) slot.Slot {
+	if found.Peer != (ln.NodeID{}) {
+		return s.slots.OfKey(found.Peer[:])
+	}
+	if lost := s.search.leads.fitting(c, found.PaymentKey); lost != nil {
+		return s.slots.OfKey(lost.peer[:])
+	}
+	return s.paymentKeys(true).Slots(found.PaymentKey).Intersect(s.slots.Mine())[0].First
+}
+
 func (s *lostChannels) standIn(c *stray.Commitment, found *onchain.Snapshot) *entry {
 	s.search.strays.Remove(c)
-	e := s.adopt(channel.Recover(&s.shared, s.newAlias(), found))
+	e := s.adopt(channel.Recover(&s.shared, s.newAliasIn(s.slotFor(c, found)), found))
 	if e.LostHTLCs() > 0 {
 		s.search.LostHTLCs = true
 		s.search.save(s.env)

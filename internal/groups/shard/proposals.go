@@ -16,7 +16,7 @@ type proposals struct{ *host }
 func (s proposals) start() {
 	if s.env.Get(proposedKey) != nil {
 		s.env.Delete(proposedKey)
-		s.tell(&letters.ProposalsLost{})
+		s.tell(&letters.ProposalsLost{Slots: s.slots.Mine()})
 	}
 }
 

@@ -202,7 +202,7 @@ func (s *shard) accept(r *remote, m *lnwire.OpenChannel) error {
 		r.refuse(m.ID, why)
 		return nil
 	}
-	if c, err := channel.Accept(&s.shared, r.conn, s.newAlias(), r.id, m, s.buyer.Trusts(r.id)); err != nil {
+	if c, err := channel.Accept(&s.shared, r.conn, s.newAlias(r.id), r.id, m, s.buyer.Trusts(r.id)); err != nil {
 		r.refuse(m.ID, err.Error())
 	} else {
 		s.unfundedNow().count(s.adopt(c))

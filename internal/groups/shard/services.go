@@ -76,11 +76,12 @@ func (s *shard) startServices(old bool) {
 	s.doubted.start(r)
 
 	s.seller = liquidity.StartSeller(r, liquidity.SellerConfig{
-		Env: s.env, Shared: &s.shared, Chain: &s.market, Shard: &s.market, Switch: s.htlcSwitch, Feed: s.feed, Log: s.Log,
+		Env: s.env, Layout: s.slots.Layout, Shared: &s.shared, Chain: &s.market, Shard: &s.market, Switch: s.htlcSwitch, Feed: s.feed, Log: s.Log,
 	})
 	if old {
 		s.seller.Surrender(s.doubted.doubtPart)
 	}
+	oldIDs{&s.host, s.seller, &s.repayments, &s.doubted}.start(r)
 	s.market.tellUnpaid()
 	r.OnStep(service.Prepare, s.htlcSwitch.Tick)
 	service.OnEvent(r, s.htlcSwitch.Found)

@@ -20,9 +20,11 @@ import (
 	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/halt"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/groups/mail"
 	"harborlane.example/spliced/internal/groups/refusal"
 	"harborlane.example/spliced/internal/groups/shard/service"
+	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/htlcswitch"
 	"harborlane.example/spliced/internal/lnwire"
@@ -70,8 +72,9 @@ func Start(cfg Config) group.Start {
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	return migrate.Before(cfg.Log, func(env group.Env) group.App {
 		s := &shard{intake: newIntake(), host: host{
-			Config: cfg, env: env, box: mail.Open(env), blocks: blockcursor.Open(env, cfg.Chain, cmp.Or(cfg.Birth, cfg.FirstHeight)),
-			peers: peerSet{}, table: newTable(), started: env.Now(), complaints: newComplaints(),
+			Config: cfg, env: env, box: mail.Open(env), slots: keyspace.NewDirectory(env, slot.Founding(cfg.Shards)),
+			blocks: blockcursor.Open(env, cfg.Chain, cmp.Or(cfg.Birth, cfg.FirstHeight)),
+			peers:  peerSet{}, table: newTable(), started: env.Now(), complaints: newComplaints(),
 		}}
 		s.refusals = refusal.Open(env, cfg.Clock)
 		s.trust = halt.Open(env, cfg.Disk, cfg.Log)
@@ -97,7 +100,7 @@ func Start(cfg Config) group.Start {
 			s.meter = &cfg.Meters[env.Self()-group.Shard(0)]
 		}
 		s.htlcSwitch = htlcswitch.New(env, s.box, (*links)(s), htlcswitch.Config{
-			Ring: cfg.Ring, Shards: cfg.Shards, Chain: s.shared.Chain, Policy: cfg.Policy, FinalDelta: cfg.Deadlines.Claim, Observer: cfg.Observer, Log: cfg.Log,
+			Ring: cfg.Ring, Slots: s.slots, Chain: s.shared.Chain, Policy: cfg.Policy, FinalDelta: cfg.Deadlines.Claim, Observer: cfg.Observer, Log: cfg.Log,
 			Shed: s.admitter.askFirst, Imprint: cfg.Disk.Imprint, Refusals: s.refusals, Feed: s.feed, Meter: s.meter, ShortOfSpace: cfg.ShortOfSpace, DateUnknown: cfg.DateUnknown, Forwards: cfg.forwards(),
 			Hub: cfg.Coordinator, Routes: cfg.Routes, RoutingPeers: cfg.Named.Routing(), Trampoline: cfg.Trampoline,
 		})

@@ -73,8 +73,9 @@ func (s *survey) askHeights() (wake time.Time) {
 }
 
 func (s *survey) askSome() {
+	size := s.slots.Share(surveySize)
 	for e := range s.table.Sample(s.env.Rand().Uint64(), surveyReach) {
-		if len(s.open) >= max(2, surveySize/s.Shards) {
+		if len(s.open) >= max(2, size) {
 			return
 		}
 		if r := e.remote; e.Online() && e.Status() == op.ChannelOpen && !s.open[r] && r.conn.Init.Has(lnwire.Settlements) {

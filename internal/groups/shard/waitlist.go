@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/groups/shard/service"
 	"harborlane.example/spliced/internal/op"
@@ -68,9 +67,10 @@ func (s *waitlist) answerMusters() (wake time.Time) {
 		return until
 	}
 	for _, m := range s.musters {
-		answer := &letters.Mustered{ID: m.ID, Shard: int(s.env.Self() - group.Shard(0))}
+		answer := &letters.Mustered{ID: m.ID, Slots: m.Slots}
 		for _, e := range s.table.Active() {
-			if e.Splicer.Waiting() && (e.Online() || m.Sleepers && e.Splicer.WorthWaitingFor()) {
+			at, _ := s.slots.OfID(e.Alias)
+			if m.Slots.Has(at) && e.Splicer.Waiting() && (e.Online() || m.Sleepers && e.Splicer.WorthWaitingFor()) {
 				answer.Channels = append(answer.Channels, letters.Waiter{Channel: e.Alias, Peer: e.Peer, Asleep: !e.Online()})
 			}
 		}

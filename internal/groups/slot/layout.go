@@ -3,8 +3,7 @@ package slot
 import (
 	"crypto/sha256"
 	"encoding/binary"
-
-	"harborlane.example/spliced/internal/ln"
+	"slices"
 )
 
 // Layout is the number of shards that a node was founded with, which decides the slot of every key for good.
@@ -18,11 +17,9 @@ func (l Layout) width() int { return Count / int(l) }
 // OfKey returns the slot of a node id, a payment hash or an idempotency key.
 func (l Layout) OfKey(key []byte) Slot {
 	sum := sha256.Sum256(key)
-	return l.OfNumber(binary.BigEndian.Uint32(sum[:]))
+	n := binary.BigEndian.Uint32(sum[:])
+	return l.within(int(n%uint32(l)), uint64(n/uint32(l)))
 }
-
-// OfNumber deals numbers out to the founding shards in turn, and within each to its slots in turn.
-func (l Layout) OfNumber(n uint32) Slot { return l.within(int(n%uint32(l)), uint64(n/uint32(l))) }
 
 func (l Layout) within(shard int, n uint64) Slot {
 	return Slot(shard*l.width() + int(n%uint64(l.width())))
@@ -36,14 +33,15 @@ func (l Layout) Shard(shard int) Range {
 	return Range{Slot(shard * l.width()), Slot((shard+1)*l.width() - 1)}
 }
 
-// OfID returns the slot that a channel's alias or an order's id names. It returns false for an id that cannot be ours.
-func (l Layout) OfID(id ln.ShortID) (Slot, bool) {
-	shard, ok := id.Shard()
-	if !ok {
-		shard, ok = id.OrderShard()
+// ShardOf returns the founding shard of a slot.
+func (l Layout) ShardOf(s Slot) int { return min(int(s)/l.width(), int(l)-1) }
+
+// ShardsOf lists the founding shards that have any of some slots.
+func (l Layout) ShardsOf(slots Set) (shards []int) {
+	for _, r := range slots {
+		for shard := l.ShardOf(r.First); shard <= l.ShardOf(r.Last); shard++ {
+			shards = append(shards, shard)
+		}
 	}
-	if !ok || shard >= int(l) {
-		return 0, false
-	}
-	return l.within(shard, uint64(id)), true
+	return slices.Compact(shards)
 }

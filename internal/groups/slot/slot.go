@@ -11,6 +11,8 @@ import (
 	"math"
 	"slices"
 	"strings"
+
+	"harborlane.example/spliced/internal/ln"
 )
 
 // Slot is the smallest unit that can move between groups.
@@ -18,6 +20,12 @@ type Slot uint16
 
 // Count is the number of slots.
 const Count = math.MaxUint16 + 1
+
+// Alias makes an alias for a channel whose peer is in the slot.
+func (s Slot) Alias(random uint64) ln.ShortID { return ln.SlotAlias(uint16(s), random) }
+
+// OrderID makes the id of such a peer's order for a channel.
+func (s Slot) OrderID(random uint64) ln.ShortID { return ln.SlotOrderID(uint16(s), random) }
 
 // Range is the slots from First to Last, both included.
 type Range struct {
@@ -47,6 +55,15 @@ func All() Set { return Set{{0, Count - 1}} }
 // Only returns the set of one slot.
 func Only(s Slot) Set { return Set{{s, s}} }
 
+// Of returns the set of some slots, in any order.
+func Of(slots ...Slot) Set {
+	ranges := make([]Range, len(slots))
+	for i, s := range slots {
+		ranges[i] = Range{s, s}
+	}
+	return merged(ranges)
+}
+
 // Has reports whether a slot is in the set.
 func (s Set) Has(slot Slot) bool {
 	return slices.ContainsFunc(s, func(r Range) bool { return r.Has(slot) })
@@ -61,8 +78,9 @@ func (s Set) Len() (n int) {
 }
 
 // Union returns the slots that are in either set.
-func (s Set) Union(other Set) (union Set) {
-	all := slices.Concat(s, other)
+func (s Set) Union(other Set) Set { return merged(slices.Concat(s, other)) }
+
+func merged(all []Range) (union Set) {
 	slices.SortFunc(all, func(a, b Range) int { return cmp.Compare(a.First, b.First) })
 	for _, r := range all {
 		if end := len(union) - 1; end >= 0 && int(r.First) <= int(union[end].Last)+1 {

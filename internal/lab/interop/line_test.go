@@ -10,8 +10,8 @@ import (
 
 	"harborlane.example/spliced/internal/app/cli/clitest"
 	"harborlane.example/spliced/internal/app/config"
+	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/keys"
-	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/noise"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
@@ -152,7 +152,7 @@ func (l *line) killLeaderOf(peer string) (restart func()) {
 	leader := func() (machine int) {
 		l.Until("the shard has a leader", func() bool {
 			cluster := clitest.Answer[pb.GetClusterResponse](l.hub, "cluster", "status")
-			g := cluster.Groups[1+ln.ShardOf(l.lnd.bytes(peer), shards)]
+			g := cluster.Groups[slot.Founding(shards).OwnerOfKey(l.lnd.bytes(peer))]
 			machine = int(g.GetLeader())
 			return g.Leader != nil && cluster.Machines[machine].Reachable
 		})

@@ -10,6 +10,7 @@ import (
 
 	"harborlane.example/spliced/internal/app/cli/clitest"
 	"harborlane.example/spliced/internal/app/config"
+	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/noise"
@@ -75,7 +76,7 @@ func (s *scene) connectPhone() {
 func (s *scene) leader() (machine int) {
 	s.Until("the shard has a leader", func() bool {
 		cluster := clitest.Answer[pb.GetClusterResponse](s.hub, "cluster", "status")
-		g := cluster.Groups[1+ln.ShardOf(s.theirID[:], shards)]
+		g := cluster.Groups[slot.Founding(shards).OwnerOfKey(s.theirID[:])]
 		machine = int(g.GetLeader())
 		return g.Leader != nil && cluster.Machines[machine].Reachable
 	})

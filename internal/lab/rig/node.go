@@ -19,6 +19,7 @@ import (
 	"harborlane.example/spliced/internal/groups/group/grouptest"
 	"harborlane.example/spliced/internal/groups/shard"
 	"harborlane.example/spliced/internal/groups/shard/admission"
+	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/lab/owngossip"
 	"harborlane.example/spliced/internal/ln"
@@ -217,8 +218,11 @@ func (n *Node) Control() *grouptest.Group { return n.Groups[group.Control] }
 
 // ShardOf returns the shard of a peer's id, a payment hash or a key.
 func (n *Node) ShardOf(key []byte) *grouptest.Group {
-	return n.Groups[group.Shard(ln.ShardOf(key, n.Shards))]
+	return n.Groups[n.Slots().OwnerOfKey(key)]
 }
+
+// Slots says which group owns what.
+func (n *Node) Slots() *slot.Directory { return &slot.Directory{Map: slot.Founding(n.Shards)} }
 
 // Stop stops all the node's groups. What they had not committed is lost.
 func (n *Node) Stop() {
@@ -294,8 +298,8 @@ func (n *Node) Call(request any) *grouptest.Call {
 	default:
 		return n.Control().Call(r)
 	}
-	index, _ := alias.Shard()
-	return n.Groups[group.Shard(max(0, index))].Call(request)
+	index, _ := n.Slots().OwnerOfID(alias)
+	return n.Groups[index].Call(request)
 }
 
 // Ask makes a request that needs no peer and no time, and fails the test unless the answer is an A.

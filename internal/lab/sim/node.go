@@ -16,6 +16,7 @@ import (
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/refusal"
 	"harborlane.example/spliced/internal/groups/shard"
+	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/lab/owngossip"
 	"harborlane.example/spliced/internal/ln"
@@ -99,7 +100,7 @@ func (n *node) hasWindow() bool {
 	return !n.standard && !n.plain
 }
 
-func (n *node) shardOf(key []byte) group.Index { return group.Shard(ln.ShardOf(key, n.shards)) }
+func (n *node) shardOf(key []byte) group.Index { return slot.Founding(n.shards).OwnerOfKey(key) }
 
 func (n *node) shardOfPeer(peer *node) group.Index {
 	id := peer.ring.NodeID()

@@ -9,6 +9,7 @@ import (
 	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/shard/service"
+	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -18,6 +19,7 @@ import (
 // Seller takes orders for channels, holds the first payment to each, and has its channel opened and paid for.
 type Seller struct {
 	env        group.Env
+	layout     slot.Layout
 	shared     *channel.Env
 	chain      Chain
 	shard      Shard
@@ -32,7 +34,8 @@ type Seller struct {
 
 // SellerConfig is what a Seller works with.
 type SellerConfig struct {
-	Env group.Env
+	Env    group.Env
+	Layout slot.Layout
 	// Shared has the time, the node's keys and its prices.
 	Shared *channel.Env
 	Chain  Chain
@@ -44,7 +47,7 @@ type SellerConfig struct {
 
 // StartSeller loads a shard's orders. Only a hub takes new ones.
 func StartSeller(r *service.Registry, cfg SellerConfig) *Seller {
-	s := &Seller{env: cfg.Env, shared: cfg.Shared, chain: cfg.Chain, shard: cfg.Shard, htlcSwitch: cfg.Switch, feed: cfg.Feed, log: cfg.Log}
+	s := &Seller{env: cfg.Env, layout: cfg.Layout, shared: cfg.Shared, chain: cfg.Chain, shard: cfg.Shard, htlcSwitch: cfg.Switch, feed: cfg.Feed, log: cfg.Log}
 	s.loadOrders()
 	r.OnStep(service.Prepare, func() (due time.Time) {
 		s.tickOrders()
@@ -63,6 +66,15 @@ func (s *Seller) Order(id ln.ShortID) (peer ln.NodeID, epoch uint64, ok bool) {
 		return o.Peer, o.Epoch, true
 	}
 	return peer, 0, false
+}
+
+// Orders yields the id of each order with its peer.
+func (s *Seller) Orders(yield func(ln.ShortID, ln.NodeID) bool) {
+	for _, o := range s.orders.all {
+		if !yield(o.ID, o.Peer) {
+			return
+		}
+	}
 }
 
 func everyPart(*orderPart) bool { return true }

@@ -75,7 +75,7 @@ func Answer[R, A any](r *Registry, answer func(R) A) {
 	OnCall(r, func(request R, call *group.Call) { call.Reply(answer(request)) })
 }
 
-// OnEvent has handle take the events of one type, which the service posts to itself.
+// OnEvent has handle take the events of one type, which the service posts to itself, or mails to its like on another shard.
 func OnEvent[E any](r *Registry, handle func(E)) {
 	r.events.add(reflect.TypeFor[E](), func(event any) { handle(event.(E)) })
 }

@@ -1,0 +1,227 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/shard/service"
+	"harborlane.example/spliced/internal/groups/slot"
+	"harborlane.example/spliced/internal/htlcswitch"
+	"harborlane.example/spliced/internal/keys"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/onchain"
+	"harborlane.example/spliced/internal/stray"
+)
+
+// A payment key of the pool tells only the founding shard of a channel. Once that shard's slots have several owners, a
+// close that one of them has no record of may be another's, or several may have lost records and each want to claim it.
+// So the one that finds it asks the owners of all the other slots, and makes a stand-in only if each gives way.
+//
+// A shard that gives way also ends its own round. So of two that claim one close, at most one gets all its answers,
+// and the other hears of the stand-in in its next round. Nothing is stored: a new leader finds the close again.
+
+// claimAgainAfter is the pause before a round that was not decided is repeated.
+const claimAgainAfter = time.Second
+
+// strayQuery asks whether the sender may claim a commitment.
+type strayQuery struct {
+	Slots slot.Set `cbor:"1,keyasint"`
+	// From is one of the sender's slots.
+	From    slot.Slot      `cbor:"2,keyasint,omitzero"`
+	Ticket  uint64         `cbor:"3,keyasint"`
+	TxID    chainhash.Hash `cbor:"4,keyasint"`
+	Funding wire.OutPoint  `cbor:"5,keyasint"`
+	Height  int32          `cbor:"6,keyasint"`
+	// HasBackup says that a peer of the sender's has returned a backup that fits it.
+	HasBackup bool `cbor:"7,keyasint,omitzero"`
+}
+
+func (q *strayQuery) Addressees(*slot.Directory) slot.Set { return q.Slots }
+
+func (q *strayQuery) For(slots slot.Set, _ *slot.Directory) slot.Divisible {
+	part := *q
+	part.Slots = q.Slots.Intersect(slots)
+	return &part
+}
+
+// beats prefers the shard that can talk to the peer about the close's HTLCs.
+func (q *strayQuery) beats(other *strayQuery) bool {
+	if q.HasBackup != other.HasBackup {
+		return q.HasBackup
+	}
+	return q.From < other.From
+}
+
+// strayVerdict answers it, for some of its Slots.
+type strayVerdict struct {
+	Slots  slot.Set  `cbor:"1,keyasint"`
+	To     slot.Slot `cbor:"2,keyasint,omitzero"`
+	Ticket uint64    `cbor:"3,keyasint"`
+	Says   verdict   `cbor:"4,keyasint,omitzero"`
+}
+
+func (v *strayVerdict) Addressee(*slot.Directory) (slot.Slot, bool) { return v.To, true }
+
+// verdict is stored with its letter.
+type verdict uint8
+
+const (
+	askAgain verdict = iota
+	givesWay
+	hasChannel
+	hasStandIn
+)
+
+func init() { codec.Register(codec.Messages{725: &strayQuery{}, 726: &strayVerdict{}}) }
+
+// strayClaim is a commitment that the shard wants to claim.
+type strayClaim struct {
+	commitment *stray.Commitment
+	key        keys.PaymentKey
+	// query is nil between rounds, and the next is then due at retry. Its Slots have yet to answer.
+	query *strayQuery
+	retry time.Time
+}
+
+// strayClaims is the part of lostChannels that decides which shard claims a commitment to a key of the pool.
+type strayClaims struct {
+	*host
+	lost *lostChannels
+	open []*strayClaim
+}
+
+func (s *strayClaims) start(r *service.Registry, lost *lostChannels) {
+	s.host, s.lost = lost.host, lost
+	service.OnEvent(r, s.answer)
+	service.OnEvent(r, s.hear)
+	r.OnStep(service.Prepare, s.tick)
+	r.OnBlock(func(*chain.Block) bool { // An override may have lost a letter.
+		for _, claim := range s.open {
+			if s.shared.Now.Sub(claim.retry).Abs() >= claimAgainAfter {
+				claim.query = nil
+			}
+		}
+		return false
+	})
+}
+
+// begin claims a commitment at once if no other shard can know of it.
+func (s *strayClaims) begin(c *stray.Commitment, key keys.PaymentKey) {
+	claim := &strayClaim{commitment: c, key: key}
+	switch {
+	case len(s.others(key)) == 0:
+		s.take(claim)
+	case !slices.ContainsFunc(s.open, func(open *strayClaim) bool { return open.commitment == c }):
+		s.open = append(s.open, claim)
+	}
+}
+
+// others returns the slots elsewhere whose channels may use a key.
+func (s *strayClaims) others(key keys.PaymentKey) slot.Set {
+	return s.lost.paymentKeys(true).Slots(key).Without(s.slots.Mine())
+}
+
+func (s *strayClaims) tick() (due time.Time) {
+	s.open = slices.DeleteFunc(s.open, func(claim *strayClaim) bool { return !s.lost.search.strays.Has(claim.commitment) })
+	for _, claim := range s.open {
+		switch left := claim.retry.Sub(s.shared.Now); {
+		case claim.query != nil:
+		case left > 0 && left <= claimAgainAfter:
+			due = group.Sooner(due, claim.retry)
+		default:
+			s.ask(claim)
+		}
+	}
+	return due
+}
+
+func (s *strayClaims) ask(claim *strayClaim) {
+	c := claim.commitment
+	claim.retry, claim.query = s.shared.Now, &strayQuery{
+		Slots: s.others(claim.key), From: s.slots.Mine()[0].First, Ticket: s.env.Rand().Uint64(),
+		TxID: c.TxID, Funding: c.Funding, Height: c.Height, HasBackup: s.lost.search.leads.fitting(c, claim.key) != nil,
+	}
+	for shard, part := range s.slots.Divide(claim.query) {
+		s.box.Send(shard, part)
+	}
+}
+
+func (s *strayClaims) postpone(claim *strayClaim) {
+	claim.query, claim.retry = nil, s.shared.Now.Add(claimAgainAfter)
+}
+
+func (s *strayClaims) answer(q *strayQuery) {
+	s.box.Send(s.slots.Owner(q.From), &strayVerdict{Slots: q.Slots, To: q.From, Ticket: q.Ticket, Says: s.judge(q)})
+}
+
+func (s *strayClaims) judge(q *strayQuery) verdict {
+	// A channel with that funding has yet to see the close, perhaps because this shard is on another branch of the chain.
+	unseen := s.shared.Height < q.Height || s.table.idle.byOutPoint[q.Funding] != nil || s.pager.evicted.FundedBy(q.Funding) != nil
+	for _, e := range s.table.Active() {
+		unseen = unseen || e.isVouched() && slices.Contains(e.AppendFundings(nil), q.Funding)
+		accounts := false
+		e.Accounts(func(id chainhash.Hash) { accounts = accounts || id == q.TxID })
+		switch {
+		case accounts && e.Recovers():
+			return hasStandIn
+		case accounts:
+			return hasChannel
+		}
+	}
+	if unseen {
+		return askAgain
+	}
+	for _, claim := range s.open {
+		switch {
+		case claim.query == nil || claim.query.TxID != q.TxID:
+		case claim.query.beats(q):
+			return askAgain
+		default:
+			s.postpone(claim)
+		}
+	}
+	return givesWay
+}
+
+func (s *strayClaims) hear(v *strayVerdict) {
+	i := slices.IndexFunc(s.open, func(claim *strayClaim) bool { return claim.query != nil && claim.query.Ticket == v.Ticket })
+	if i < 0 || !s.lost.search.strays.Has(s.open[i].commitment) {
+		return
+	}
+	switch claim := s.open[i]; v.Says {
+	case askAgain:
+		s.postpone(claim)
+	case givesWay:
+		claim.query.Slots = claim.query.Slots.Without(v.Slots)
+		if len(claim.query.Slots) == 0 {
+			s.take(claim)
+		}
+	case hasStandIn:
+		s.noteClaimed()
+		s.lost.search.strays.Remove(claim.commitment)
+	case hasChannel:
+		s.lost.search.strays.Remove(claim.commitment)
+	}
+}
+
+func (s *strayClaims) take(claim *strayClaim) {
+	s.noteClaimed()
+	s.lost.standIn(claim.commitment, onchain.FindTheirs(ln.NodeID{}, claim.key, claim.commitment))
+}
+
+func (s *strayClaims) noteClaimed() {
+	s.lost.search.Claimed = s.shared.Height
+	s.lost.search.save(s.env)
+}
+
+// mayBeElsewhere reports whether another shard may have the stand-in for a lost channel of this one's, whose HTLCs may be open.
+func (s *strayClaims) mayBeElsewhere() bool {
+	x := s.lost.search
+	return s.slots.Version > 0 && x != nil && x.Claimed > 0 && s.shared.Height < x.Claimed+htlcswitch.MaxExpiry
+}
