@@ -115,7 +115,7 @@ func (t *Template) Verify(b *curve.Batch, fundings []Funding, sigs []Sigs) error
 		t.digests(&fundings[i], &t.layout, func(htlc int, hash [32]byte) {
 			ok := &t.valid[i*each+1+htlc]
 			if htlc < 0 {
-				b.Verify(fundings[i].OtherKey, hash, sigs[i].Commit, ok)
+				b.VerifyRecurring(fundings[i].OtherKey, hash, sigs[i].Commit, ok)
 			} else {
 				b.VerifyDerived(t.keys.OtherHTLC, t.otherHTLCBase, t.otherHTLCTweak, hash, sigs[i].HTLCs[htlc], ok)
 			}

@@ -131,7 +131,12 @@ func (b *Batch) Verify(p Point, hash [32]byte, sig Signature, ok *bool) {
 	b.add(job{kind: kindVerify, p: p, y: hash, sig: sig}, ok)
 }
 
-// VerifyDerived is Verify for a key that TweakAdd has made from base and tweak. It is faster.
+// VerifyRecurring is Verify for a key that will sign many times. A table is kept for it, which halves the later checks.
+func (b *Batch) VerifyRecurring(key Point, hash [32]byte, sig Signature, ok *bool) {
+	b.VerifyDerived(key, key, Scalar{}, hash, sig, ok)
+}
+
+// VerifyDerived is VerifyRecurring for a key that TweakAdd has made from tweak and a base that recurs.
 func (b *Batch) VerifyDerived(key, base Point, tweak Scalar, hash [32]byte, sig Signature, ok *bool) {
 	b.add(job{kind: kindVerify, derived: key != Point{}, p: key, q: base, x: tweak, y: hash, sig: sig}, ok)
 }

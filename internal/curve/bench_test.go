@@ -73,3 +73,30 @@ func BenchmarkEach(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkRecurringKeys checks signatures by more keys than fit in the processor's cache, with and without their tables.
+func BenchmarkRecurringKeys(b *testing.B) {
+	draw, batch := throwaway(), NewBatch()
+	keys, sigs, hash := make([]Point, 16384), make([]Signature, 16384), draw()
+	for i := range keys {
+		secret := draw()
+		batch.Public(secret, &keys[i])
+		batch.Sign(secret, hash, &sigs[i])
+	}
+	batch.Wait()
+	for name, verify := range map[string]func(Point, [32]byte, Signature, *bool){"Verify": batch.Verify, "VerifyRecurring": batch.VerifyRecurring} {
+		b.Run(name, func(b *testing.B) {
+			var ok bool
+			for i := range keys {
+				verify(keys[i], hash, sigs[i], &ok)
+			}
+			batch.Wait()
+			for i := 0; b.Loop(); i++ {
+				verify(keys[i%len(keys)], hash, sigs[i%len(keys)], &ok)
+				if i%32 == 31 {
+					batch.Wait()
+				}
+			}
+		})
+	}
+}

@@ -327,7 +327,7 @@ func TestRareSignaturesMatchLibsecp(t *testing.T) {
 func TestDerivedKeysMatchLibsecp(t *testing.T) {
 	s := newSource(1)
 	var jobs []job
-	for i := range 1200 { // enough for the basepoints to earn tables
+	for i := range 1200 {
 		base, tweak, hash := s.keys[i%3], s.scalar(), s.scalar()
 		made := oracle([]job{{kind: kindTweakAdd, p: base.p, x: tweak}, {kind: kindSign, x: AddScalars(base.x, tweak), y: hash}})
 		j := job{kind: kindVerify, derived: true, p: made[0].p, q: base.p, x: tweak, y: hash, sig: made[1].sig}

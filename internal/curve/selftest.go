@@ -47,8 +47,8 @@ func selfTest(b backend) error {
 	for i := 0; i < len(jobs) && err == nil; i++ {
 		err = differ(b, jobs[i:i+1], want[i:i+1])
 	}
-	const busy = 124 // uses that earn a key its table, and leave half a vector
-	return cmp.Or(err, differ(b, slices.Repeat(jobs[2:3], busy), slices.Repeat(want[2:3], busy)))
+	const recurring = 9 // enough to fill a vector with a key that has a table
+	return cmp.Or(err, differ(b, slices.Repeat(jobs[2:3], recurring), slices.Repeat(want[2:3], recurring)))
 }
 
 // differ runs a copy of the jobs, and reports the first result that is not as wanted.

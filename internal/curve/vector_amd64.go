@@ -102,8 +102,7 @@ func (p *pass) admit(j *job) {
 	var s lanes.Sum
 	term := func(point Point, factor modular.Int, scaled bool) {
 		t := &s.Terms[s.Count]
-		// Counting the uses of other keys cost more than their tables saved.
-		t.Point, t.Factor, t.Scaled, t.PublicFactor = point, factor, scaled, j.derived
+		t.Point, t.Factor, t.Scaled, t.Recurs = point, factor, scaled, j.kind == kindVerify && j.derived
 		s.Count++
 	}
 	base := func(factor modular.Int) { s.Base, s.HasBase = factor, true }
@@ -133,8 +132,11 @@ func (p *pass) admit(j *job) {
 	case j.kind == kindVerify && usable(r) && usable(sigS) && modular.N.Smaller(sigS) == sigS:
 		key, hash := j.p, j.y.reduced()
 		if j.derived {
-			// The key changes with every commitment, but its basepoint has a known root and may have a table.
-			key, hash = j.q, modular.N.Add(hash, modular.N.Mul(r, j.x.reduced()))
+			// The key changes with every commitment, but its basepoint has a table.
+			key = j.q
+		}
+		if j.derived && j.x != (Scalar{}) {
+			hash = modular.N.Add(hash, modular.N.Mul(r, j.x.reduced()))
 		}
 		term(key, r, true)
 		base(hash)

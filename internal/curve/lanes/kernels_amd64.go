@@ -34,7 +34,7 @@ type Target struct {
 	base  *baseTable
 	wide  wideTable
 	hints *hints
-	busy  busyKeys
+	combs *combCache
 }
 
 // Targets lists the fastest first.

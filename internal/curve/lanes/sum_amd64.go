@@ -11,12 +11,12 @@ type Term struct {
 	Point  [33]byte
 	Scaled bool
 	Factor modular.Int
-	// PublicFactor lets the time taken depend on Factor, so that the point may earn a table.
-	PublicFactor bool
+	// Recurs has a table kept for the point of a Scaled term. The time taken then depends on Factor, which must be public.
+	Recurs bool
 
 	value point
 	valid bool
-	table wideTable
+	comb  *comb
 	twin  *Term // an earlier one with the same point
 }
 
@@ -42,13 +42,14 @@ func (s *Sum) total() *point { return &s.Terms[0].value }
 type Machine struct {
 	*Target
 	*registers
-	terms, scaled, tabled        []*Term
+	terms, scaled, combed        []*Term
 	unknown, repeated            []*Term
 	paired, based, public, moved []*Sum
 	totals                       []*point
 	zs, products                 []elements
 	tables                       [maxWidth]wideTable // each lane's
-	watch                        func()              // lets tests see which points each addition meets
+	combWork                     *combWork
+	watch                        func() // lets tests see which points each addition meets
 }
 
 // registers is the working memory that does not grow with the number of sums.
@@ -58,6 +59,7 @@ type registers struct {
 	// publicDigits are kept apart, or an idle lane would index the wide table by what was left in it.
 	publicDigits [2]digits
 	fetched      [pointWindows]vector // indexes of wide tables
+	columns      [2]combDigits
 	entries      packed
 	table        oddMultiples
 	roots        roots
@@ -68,6 +70,7 @@ type registers struct {
 func (t *Target) NewMachine() *Machine {
 	t.built.Do(func() {
 		t.base, t.wide, t.hints = t.makeBaseTable(), t.makeWideTable(&generator, wideLadder), new(hints)
+		t.combs = new(combCache)
 	})
 	return t.newMachine()
 }
@@ -76,24 +79,28 @@ func (t *Target) newMachine() *Machine { return &Machine{Target: t, registers: a
 
 // Run computes the sums. Each stage fills its lanes from all the sums that need it.
 func (m *Machine) Run(sums []Sum) {
-	m.terms, m.scaled, m.tabled, m.public = m.terms[:0], m.scaled[:0], m.tabled[:0], m.public[:0]
+	m.terms, m.scaled, m.combed, m.public = m.terms[:0], m.scaled[:0], m.combed[:0], m.public[:0]
 	m.paired, m.based, m.moved, m.totals = m.paired[:0], m.based[:0], m.moved[:0], m.totals[:0]
 	for i := range sums {
 		for t := range sums[i].Count {
 			m.terms = append(m.terms, &sums[i].Terms[t])
 		}
 	}
-	m.decode(m.terms)
+	m.decode(m.findCombs(m.terms))
 	for i := range sums {
 		m.plan(&sums[i])
 	}
-	free := min(len(m.tabled), -len(m.scaled)&(m.width-1)) // lanes of the last vector, which runs anyway
-	m.scaled = append(m.scaled, m.tabled[:free]...)
 	for terms := range slices.Chunk(m.scaled, m.width) {
 		m.scale(terms)
 	}
-	for terms := range slices.Chunk(m.tabled[free:], m.width) {
-		m.scaleBusy(terms)
+	m.supplyCombs(m.combed)
+	rest := m.combed
+	for terms := range slices.Chunk(m.combed, m.width) {
+		if len(rest) == len(m.combed) {
+			prefetchEntries(terms, 0, combEntries)
+		}
+		rest = rest[len(terms):]
+		m.scaleByCombs(terms, rest[:min(len(rest), m.width)])
 	}
 	for sums := range slices.Chunk(m.paired, m.width) {
 		m.addPairs(sums)
@@ -120,11 +127,8 @@ func (m *Machine) plan(s *Sum) {
 	}
 	for t := range terms {
 		term := &terms[t]
-		if term.Scaled && term.PublicFactor {
-			term.table = m.tableFor(term)
-		}
-		if term.table != nil {
-			m.tabled = append(m.tabled, term)
+		if term.Recurs {
+			m.combed = append(m.combed, term)
 		} else if term.Scaled {
 			m.scaled = append(m.scaled, term)
 		}

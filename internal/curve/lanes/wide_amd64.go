@@ -40,15 +40,20 @@ func (m *Machine) addWideRows(of ladder, d *digits) {
 		if w < 0 {
 			continue
 		}
-		to, at := &m.entries, &m.fetched[w]
-		for l, table := range tables {
-			entry := &table[uint32(at[l])]
-			to[0][l], to[1][l], to[2][l], to[3][l] = entry.x.Words()
-			to[4][l], to[5][l], to[6][l], to[7][l] = entry.y.Words()
-		}
-		m.unpack(&m.next, to, at, &shifts[64-wideWindow])
+		m.fetch(&m.next, &m.fetched[w])
 		m.addNext(m.addAffine)
 	}
+}
+
+// fetch gives each lane an entry of its table, negated unless the index has its top bit set. It does not write z.
+func (m *Machine) fetch(out *points, at *vector) {
+	to := &m.entries
+	for l, table := range m.tables[:m.width] {
+		entry := &table[uint32(at[l])]
+		to[0][l], to[1][l], to[2][l], to[3][l] = entry.x.Words()
+		to[4][l], to[5][l], to[6][l], to[7][l] = entry.y.Words()
+	}
+	m.unpack(out, to, at, &shifts[64-wideWindow])
 }
 
 // locate turns each digit into the index of its entry, with its sign in the top bit.
