@@ -140,7 +140,7 @@ type Node struct {
 	graph *graph.Graph // nil without routing peers
 	stop  context.CancelFunc
 	// meters has one for each shard of a hub.
-	meters    []meter.Meter
+	meters    *meter.Set
 	admission admission.Controller
 	heirs     heirs
 	refusals  refusal.Front
@@ -174,7 +174,7 @@ func Start(cfg Config) (*Node, error) {
 	splice.Prepare()
 	n := &Node{cfg: cfg, ring: keys.NewRing(cfg.Seed), host: tabbed{cfg.Host}, clustered: cfg.Host.Machines() > 1}
 	if cfg.Coordinator {
-		n.meters = make([]meter.Meter, cfg.Shards)
+		n.meters = new(meter.Set)
 	}
 	n.startGraph()
 	n.peers = peer.NewManager(peer.Config{

@@ -18,8 +18,8 @@ func (n *Node) Traffic(ctx context.Context, r *meter.Read) (*meter.Reading, erro
 
 // ForwardedHere returns what this machine has counted since it started. It asks no group.
 func (n *Node) ForwardedHere() (total meter.Forwards) {
-	for i := range n.meters {
-		total.Add(n.meters[i].Total())
+	for _, m := range n.meters.All() {
+		total.Add(m.Total())
 	}
 	return total
 }
@@ -27,16 +27,16 @@ func (n *Node) ForwardedHere() (total meter.Forwards) {
 // FailedHere is the same for the failures, by cause. The usual causes are there from the start, so that the first of each shows as a rise.
 func (n *Node) FailedHere() map[op.Code]uint64 {
 	causes := map[op.Code]uint64{op.Rejected: 0, op.PeerOffline: 0, op.InsufficientFunds: 0, op.Paused: 0, op.Busy: 0, op.Unavailable: 0, op.NotFound: 0, op.Invalid: 0}
-	for i := range n.meters {
-		n.meters[i].AddCauses(causes)
+	for _, m := range n.meters.All() {
+		m.AddCauses(causes)
 	}
 	return causes
 }
 
 // CountedHere is the same for an event of the payments that are sent in parts.
 func (n *Node) CountedHere(e meter.Event) (count uint64) {
-	for i := range n.meters {
-		count += n.meters[i].Counted(e)
+	for _, m := range n.meters.All() {
+		count += m.Counted(e)
 	}
 	return count
 }

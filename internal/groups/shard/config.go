@@ -88,8 +88,8 @@ type Config struct {
 	Log       *slog.Logger
 	// Clock is as for a refusal.Ledger.
 	Clock func() time.Time
-	// Meters has one for each shard, or none.
-	Meters []meter.Meter
+	// Meters may be nil.
+	Meters *meter.Set
 	// Admission is shared by the shards of one machine. With none, each goes by its own.
 	Admission *admission.Controller
 	// KeysByPeer has new channels use the payment key of those that are older than the pool. It is for tests.

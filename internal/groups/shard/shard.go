@@ -96,9 +96,7 @@ func Start(cfg Config) group.Start {
 		if !cfg.NoHistory {
 			s.feed = feed.Open(env)
 		}
-		if cfg.Meters != nil {
-			s.meter = &cfg.Meters[env.Self()-group.Shard(0)]
-		}
+		s.meter = cfg.Meters.Of(int(env.Self()))
 		s.htlcSwitch = htlcswitch.New(env, s.box, (*links)(s), htlcswitch.Config{
 			Ring: cfg.Ring, Slots: s.slots, Chain: s.shared.Chain, Policy: cfg.Policy, FinalDelta: cfg.Deadlines.Claim, Observer: cfg.Observer, Log: cfg.Log,
 			Shed: s.admitter.askFirst, Imprint: cfg.Disk.Imprint, Refusals: s.refusals, Feed: s.feed, Meter: s.meter, ShortOfSpace: cfg.ShortOfSpace, DateUnknown: cfg.DateUnknown, Forwards: cfg.forwards(),

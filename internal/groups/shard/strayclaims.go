@@ -141,12 +141,16 @@ func (s *strayClaims) tick() (due time.Time) {
 	return due
 }
 
-func (s *strayClaims) ask(claim *strayClaim) {
+func (s *strayClaims) queryFor(claim *strayClaim) *strayQuery {
 	c := claim.commitment
-	claim.retry, claim.query = s.shared.Now, &strayQuery{
+	return &strayQuery{
 		Slots: s.others(claim.key), From: s.slots.Mine()[0].First, Ticket: s.env.Rand().Uint64(),
 		TxID: c.TxID, Funding: c.Funding, Height: c.Height, HasBackup: s.lost.search.leads.fitting(c, claim.key) != nil,
 	}
+}
+
+func (s *strayClaims) ask(claim *strayClaim) {
+	claim.retry, claim.query = s.shared.Now, s.queryFor(claim)
 	for shard, part := range s.slots.Divide(claim.query) {
 		s.box.Send(shard, part)
 	}
@@ -179,8 +183,8 @@ func (s *strayClaims) judge(q *strayQuery) verdict {
 	}
 	for _, claim := range s.open {
 		switch {
-		case claim.query == nil || claim.query.TxID != q.TxID:
-		case claim.query.beats(q):
+		case claim.commitment.TxID != q.TxID:
+		case s.queryFor(claim).beats(q):
 			return askAgain
 		default:
 			s.postpone(claim)
