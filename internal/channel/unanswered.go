@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"iter"
 
+	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/htlc"
 )
@@ -16,6 +17,13 @@ func (c *Channel) Unanswered(id uint64) (in htlc.Incoming, ok bool) {
 	}
 	onion := h.StoredOnion(c.env.Store.Get, c.prefix(keyspace.Channels))
 	return htlc.Incoming{Channel: c.Alias, ID: id, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Onion: onion}, true
+}
+
+// Unseen reports whether the channel has yet to lock in an incoming HTLC.
+func Unseen(c *Channel, id uint64) bool { return unseen(c, id, c.commits.Find(true, id)) }
+
+func unseen(c *Channel, id uint64, h *commitments.HTLC) bool {
+	return id >= c.commits.NextIncoming() || h != nil && !c.commits.Committed(h)
 }
 
 // LostOnions lists the origins of the forwards that a loaded channel may have to send again.

@@ -120,8 +120,7 @@ func (c *Channel) Resolve(id uint64, o Outcome) {
 	}
 	h := c.commits.Find(true, id)
 	c.settleRisk(id, o.Preimage != nil && (h == nil || h.RemovalSent()))
-	unseen := id >= c.commits.NextIncoming() || h != nil && !c.commits.Committed(h)
-	if unseen && o.Preimage != nil {
+	if o.Preimage != nil && unseen(c, id, h) {
 		c.raise(&events.SettledUnseen{ID: id, Preimage: *o.Preimage})
 	}
 	if h == nil || !c.commits.Committed(h) || o.Preimage != nil && o.Preimage.Hash() != h.Hash {

@@ -2,6 +2,7 @@ package htlcswitch
 
 import (
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -38,7 +39,9 @@ type (
 	untold      htlc.Unclaimable
 	// outdated and overridden go to every shard.
 	outdated   struct{}
-	overridden struct{}
+	overridden struct {
+		Shard group.Index `cbor:"1,keyasint,omitzero"`
+	}
 )
 
 func (*offer) betweenSwitches()        {}
@@ -125,8 +128,10 @@ func (sw *Switch) Receive(letter Letter) {
 		sw.beginReview()
 	case *overridden:
 		sw.beginSeeking()
+		sw.carrier.beginRepeating(l.Shard)
 		sw.MayBeRestored()
 	case *partResult:
+		(*lostRelays)(sw).book(l)
 		sw.payer.Result(htlc.ReadPart(l.Origin), l.Outcome)
 	case *partInquiry:
 		sw.carrier.inquiries = append(sw.carrier.inquiries, payer.Inquiry(*l))

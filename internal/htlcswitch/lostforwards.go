@@ -30,6 +30,8 @@ type (
 		PartOf htlcID `cbor:"21,keyasint,omitzero"`
 		// Known says that Payer is no guess, since the outgoing HTLC was not lost. Only the payer's shard has such a one.
 		Known bool `cbor:"22,keyasint,omitzero"`
+		// Booked has the origins of the parts that lostRelays has booked for a Known one.
+		Booked [][]byte `cbor:"23,keyasint,omitzero"`
 		// Nonce tells a claim from an equal one. A shard that takes over another's slots may be told of it by both.
 		Nonce uint64 `cbor:"30,keyasint,omitzero"`
 	}
@@ -101,12 +103,14 @@ func (sw *Switch) SettledUnseen(channel ln.ShortID, id uint64, preimage ln.Preim
 
 // known returns such a preimage, or nil. A close does not show an HTLC's id, so any of that channel and hash will do.
 func (l *lostForwards) known(channel ln.ShortID, hash ln.Hash) *ln.Preimage {
-	for _, f := range l.all {
-		if f.Known && f.Payer.Channel == channel && f.Preimage.Hash() == hash {
-			return &f.Preimage
-		}
+	if i := l.indexOfKnown(channel, hash); i >= 0 {
+		return &l.all[i].Preimage
 	}
 	return nil
+}
+
+func (l *lostForwards) indexOfKnown(channel ln.ShortID, hash ln.Hash) int {
+	return slices.IndexFunc(l.all, func(f *lostForward) bool { return f.Known && f.Payer.Channel == channel && f.Preimage.Hash() == hash })
 }
 
 // LostForwards lists the preimages of those claims, from all shards. While the Switch lives, the list only grows.

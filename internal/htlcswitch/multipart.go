@@ -57,6 +57,9 @@ func (sw *Switch) nearbyFor(pay *op.Pay, to *payer.Recipient, failure *op.Error)
 	case failure.Code != op.NotFound && !detours:
 		return none, failure
 	}
+	if failure.Code == op.PeerOffline { // That hub would use the same channel once it is back, at its higher price.
+		outlets = slices.DeleteFunc(outlets, func(o op.Outlet) bool { return onlyThrough(pay, o.Peer) })
+	}
 	trampolines, refusal := payer.Trampolines(pay, outlets)
 	if refusal != nil && failure.Code == op.NotFound {
 		failure = refusal
@@ -72,6 +75,11 @@ func insideHub(pay *op.Pay) bool {
 		}
 		return !hint[0].Channel.IsAlias() && !hint[0].Channel.IsOrder()
 	})
+}
+
+// onlyThrough reports whether all of a payment's hints are channels between one node and the payee.
+func onlyThrough(pay *op.Pay, node ln.NodeID) bool {
+	return !slices.ContainsFunc(pay.Hints, func(hint []ln.Hop) bool { return len(hint) != 1 || hint[0].Node != node })
 }
 
 // outlets lists the channels that a payment may use.

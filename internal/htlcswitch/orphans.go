@@ -24,6 +24,8 @@ type orphanage struct {
 	Seeking bool     `cbor:"1,keyasint"`
 	After   []byte   `cbor:"2,keyasint"`
 	Orphans []orphan `cbor:"3,keyasint"`
+	// Repetition is the carrier's work after an override.
+	Repetition repetition `cbor:"4,keyasint,omitzero"`
 }
 
 type orphan struct {
@@ -32,14 +34,14 @@ type orphan struct {
 }
 
 // Overridden says that this shard's group has begun a new era.
-func (sw *Switch) Overridden() { sw.tellAll(&overridden{}) }
+func (sw *Switch) Overridden() { sw.tellAll(&overridden{Shard: sw.env.Self()}) }
 
 // MayBeRestored says that this shard or another may have lost records, once the channels can take offers.
 func (sw *Switch) MayBeRestored() { sw.payer.Doubt() }
 
 func (sw *Switch) beginSeeking() {
 	if sw.cfg.Feed != nil {
-		sw.orphanage = orphanage{Seeking: true}
+		sw.orphanage = orphanage{Seeking: true, Repetition: sw.orphanage.Repetition}
 		sw.saveOrphans()
 	}
 }

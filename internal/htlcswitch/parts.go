@@ -10,7 +10,6 @@ import (
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/htlc"
-	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/payer"
 )
 
@@ -48,6 +47,8 @@ type carrier struct {
 	inquiries []payer.Inquiry
 	// pruning says that the preimages of expired payments may be left.
 	pruning bool
+	// repeating says that repeat can take another batch at once.
+	repeating bool
 	// firstHorizon is no later than that of any stored preimage. It spares most blocks a scan, which would have
 	// the store index and sort all that payments have written since the last checkpoint.
 	firstHorizon uint32
@@ -82,18 +83,19 @@ func (c *carrier) tick() {
 	for _, q := range inquiries {
 		c.answer(q)
 	}
+	c.repeat()
 	if c.pruning {
 		c.prune()
 	}
 }
 
-func (c *carrier) behind() bool { return len(c.inquiries) > 0 || c.pruning }
+func (c *carrier) behind() bool { return len(c.inquiries) > 0 || c.pruning || c.repeating }
 
 func (c *carrier) answer(q payer.Inquiry) {
 	sw, head := c.sw, paidPartsAt(q.Horizon)
 	var results []*partResult
 	sw.env.Scan(append(head, q.Payment.Prefix()...), nil, func(key, value []byte) bool {
-		results = append(results, &partResult{Origin: bytes.Clone(key[len(head):]), Outcome: htlc.Outcome{Preimage: new(ln.Preimage(value))}})
+		results = append(results, storedResult(key, value))
 		return true
 	})
 	to := sw.shardOfPayment(q.Payment)

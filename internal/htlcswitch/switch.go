@@ -72,6 +72,8 @@ type Channels interface {
 	// Unanswered returns an incoming HTLC that was given to Committed, as the store has it, unless it has
 	// since been resolved or its channel is gone.
 	Unanswered(channel ln.ShortID, id uint64) (htlc.Incoming, bool)
+	// Unseen reports whether a channel has yet to lock in an incoming HTLC.
+	Unseen(channel ln.ShortID, id uint64) bool
 	// Recalled answers Recall, unless the incoming HTLC is over.
 	Recalled(*htlc.Recalled)
 	// Outlets lists the open channels. Only a node that is no hub asks.

@@ -75,6 +75,26 @@ func TestAPaymentInsideTheHubUsesNoTrampoline(t *testing.T) {
 	require.Len(t, rig.Sent[*lnwire.UpdateAddHTLC](w.phone.Out), 2)
 }
 
+// lnd's hints name a channel by its place in the chain, so the phone cannot tell that it is a private one.
+func TestAPeerOfTheHubThatIsOfflineIsNotRetriedAtTheTrampolinePrice(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, setup{})
+	noAlias := lnwire.Features(nil).Offer(lnwire.DataLossProtect, lnwire.StaticRemoteKey, lnwire.Anchors, lnwire.ChannelType)
+	other := w.Open(w.hub, rig.Capacity, 0, w.Node("other", rig.Options{AlwaysOn: true, AnchorReserve: 100_000, Features: noAlias}))[0].Far
+	w.Fund([]*rig.Node{other.Node}, rig.Coin)
+	hint := other.Hint()
+	hint.Channel = w.shortID(other)
+	b := w.invoice(other.Node, small)
+	b.Hints = [][]ln.Hop{{hint}}
+
+	other.Wire.Cut()
+	w.failed(b.paidBy(w.phone.Node), op.PeerOffline)
+	require.Len(t, rig.Sent[*lnwire.UpdateAddHTLC](w.phone.Out), 1, "a second HTLC would pay more for the same channel, if that came back")
+
+	w.settle()
+	w.succeeded(b.paidBy(w.phone.Node), rig.Policy.Fee(small))
+}
+
 func TestARelayGoesRoundAChannelThatFails(t *testing.T) {
 	t.Parallel()
 	for i := range 2 {
@@ -282,4 +302,10 @@ func TestRelaysThatArriveTogetherEachGetTheirOwnOutcome(t *testing.T) {
 		kept += price.Fee(b.Amount) - rig.Policy.Fee(b.Amount)
 	}
 	require.Equal(t, kept, w.earned())
+}
+
+func (w *network) shortID(e *rig.End) ln.ShortID {
+	at := e.View().Funding
+	funding, _ := w.Chain.Lookup(at.Hash)
+	return ln.NewShortID(uint32(funding.Height), uint32(w.Chain.Block(funding.Height).Tx(at.Hash).Index), uint16(at.Index))
 }

@@ -7,11 +7,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/books"
+	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/network/route"
 	"harborlane.example/spliced/internal/op"
 )
@@ -48,38 +49,49 @@ func TestAnOverriddenShardCollectsForARelayThatItNeverSaw(t *testing.T) {
 	}
 }
 
-// The parts are settled while the phone is away, and the state that got their preimage is then lost.
-func TestOpenBugRelay1ARestoredHubCollectsForPartsThatALostStateSettled(t *testing.T) {
-	t.Parallel()
-	for name, alone := range map[string]bool{"a lone hub's backup": true, "an override of the payer's shard": false} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			w := newNetwork(t, setup{hub: rig.Options{Alone: alone}})
-			disk, b := w.hub.Backup(), w.holdInvoice(large)
-			b.paidBy(w.phone.Node)
-			if alone {
-				disk = w.hub.Backup()
-			}
-			w.phone.Wire.Cut()
-			b.accept()
-			w.Advance(time.Minute)
-			require.Equal(t, op.InvoicePaid, b.status())
-
-			if alone {
-				w.hub.RollBack(disk)
-				w.hub.Recover()
-			} else {
-				w.hub.OverrideOne(w.phone.Far.Shard(), disk)
-			}
-			w.settle()
-			p := b.awaitEnd(w.phone.Node)
-			require.NotEqual(t, op.PaymentPending, p.Status)
-			openbugs.Expect(t, "relay-1", p.Status == op.PaymentSucceeded, "the hub collects from the payer", p.Failure)
-		})
-	}
+// settledUnheard has a relay's parts settled while the phone is away. It returns backups from before and after the phone's HTLC.
+func (w *network) settledUnheard() (b *bill, before, after rig.Disk) {
+	before, b = w.hub.Backup(), w.holdInvoice(large)
+	b.paidBy(w.phone.Node)
+	after = w.hub.Backup()
+	w.phone.Wire.Cut()
+	b.accept()
+	w.Advance(time.Minute)
+	require.Equal(w.t, op.InvoicePaid, b.status())
+	return b, before, after
 }
 
-func TestOpenBugRelay5TheBooksAddUpAfterAnOverrideOfOneShard(t *testing.T) {
+func TestAnOverriddenShardCollectsForPartsThatItsLostStateSettled(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, setup{})
+	for range 2*feed.PruneBatch/20 + 1 { // The preimages of these are repeated first.
+		for range 20 {
+			w.invoice(w.payee, 1000).begin(w.phone.Node)
+		}
+		w.Advance(2 * time.Second)
+	}
+	require.Greater(t, len(rig.Sent[*lnwire.UpdateFulfillHTLC](w.phone.Far.Out)), 2*feed.PruneBatch)
+	b, disk, _ := w.settledUnheard()
+	w.hub.OverrideOne(w.phone.Far.Shard(), disk)
+	w.settle()
+	w.pass(10)
+	w.succeeded(b.at(w.phone.Node), price.Fee(large))
+	w.books(w.hub)
+}
+
+func TestOpenBugRelay1ARestoredHubCollectsForPartsThatALostStateSettled(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, setup{hub: rig.Options{Alone: true}})
+	b, _, disk := w.settledUnheard()
+	w.hub.RollBack(disk)
+	w.hub.Recover()
+	w.settle()
+	p := b.awaitEnd(w.phone.Node)
+	require.NotEqual(t, op.PaymentPending, p.Status)
+	openbugs.Expect(t, "relay-1", p.Status == op.PaymentSucceeded, "the hub collects from the payer", p.Failure)
+}
+
+func TestThePartsOfALostRelayAreBookedOnce(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, setup{})
 	disk, b := w.hub.Backup(), w.holdInvoice(large)
@@ -89,9 +101,37 @@ func TestOpenBugRelay5TheBooksAddUpAfterAnOverrideOfOneShard(t *testing.T) {
 	b.accept()
 	w.pass(10)
 	w.succeeded(b.at(w.phone.Node), price.Fee(large))
-	summary, err := books.Export(source{w.hub}, func(*ledger.Entry) error { return nil })
-	require.NoError(t, err)
-	openbugs.Expect(t, "relay-5", summary.Reconciled(), "the export adds up to the balances", *summary)
+	sums := w.books(w.hub)
+
+	w.hub.OverrideOne(w.phone.Far.Shard(), w.hub.Backup()) // The other shards repeat the preimages.
+	w.settle()
+	require.Equal(t, sums[ledger.Loss], w.books(w.hub)[ledger.Loss])
+}
+
+// The override loses only the phone's last revocation, so the channel goes on, and the relay is made again after its parts were paid.
+func TestARelayThatIsMadeAgainIsBookedOnce(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, setup{})
+	b := w.holdInvoice(large)
+	w.phone.Out.HoldAt(lnwire.TypeRevokeAndAck)
+	b.begin(w.phone.Node)
+	w.Advance(100 * time.Millisecond)
+	disk := w.hub.Backup()
+	w.phone.Out.Release()
+	w.Advance(2 * time.Second)
+	w.phone.Wire.Cut()
+	b.accept()
+	w.Advance(time.Minute)
+	require.Equal(t, op.InvoicePaid, b.status())
+
+	w.hub.OverrideOne(w.phone.Far.Shard(), disk)
+	w.Advance(time.Minute)
+	w.books(w.hub)
+	w.settle()
+	w.succeeded(b.at(w.phone.Node), price.Fee(large))
+	sums := w.books(w.hub)
+	require.Zero(t, sums[ledger.Loss]+sums[ledger.Gain])
+	require.Equal(t, w.held()-w.began, sums[ledger.Forwarding])
 }
 
 func TestASecondOverrideLeavesAnUnknownPaymentUnknown(t *testing.T) {

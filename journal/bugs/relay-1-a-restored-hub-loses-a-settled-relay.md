@@ -1,8 +1,11 @@
 # relay-1: a restored hub loses a relay whose parts settled only in the lost state
 
-Open. A routing peer gives a preimage once, and no standard message asks for it again after the HTLC is gone. If the payer was offline until the restore, nobody that the hub can ask has it.
+**Fixed for an override of the payer's shard.** The parts' shards store each preimage until its payment expires, but a shard that has lost the incoming HTLC has nothing to ask about.
+They now repeat all that they keep for an overridden shard, in batches that wait for its mail (`htlcswitch/lostrelays.go`). That is up to five days of that shard's relays, once for each override.
+An index by channel would repeat fewer, and cost every relay another record. `TestAnOverriddenShardCollectsForPartsThatItsLostStateSettled`.
 
-After an override of the payer's shard alone, the parts' shards still store the preimage. They repeat it when asked about a relay, but a shard that has lost the incoming HTLC has nothing to ask about:
-the preimages are keyed by that HTLC's expiry and id, and a payer does not describe its own HTLCs after a close. Repeating all of them would mean five days of payments. Neither that nor an index by channel was built.
+**Inherent after a restore of the whole hub.** A routing peer gives a preimage once, and no standard message asks for it again after the HTLC is gone. If the payer was offline until the restore,
+nobody that the hub can ask has it. The hub could put such preimages in the peer storage of its routing peers, but that is optional for them, holds 64 KB and may be written once a minute,
+so it would narrow the loss and not end it. It was not built. `TestOpenBugRelay1ARestoredHubCollectsForPartsThatALostStateSettled`.
 
-`TestOpenBugRelay1ARestoredHubCollectsForPartsThatALostStateSettled` shows both cases.
+**Left by choice for plain forwards.** Their outgoing shard keeps no preimage once the payer's shard has acknowledged it. Keeping them would add a stored record to every forward, against the loss of two disks of three.

@@ -26,6 +26,12 @@ func (l *links) MayRelay(alias ln.ShortID, id uint64) bool {
 	return e != nil && !l.stopping && !l.Named.Routes(e.Peer) && channel.AwaitsAnswer(e.Channel, id)
 }
 
+// Unseen implements htlcswitch.Channels.
+func (l *links) Unseen(alias ln.ShortID, id uint64) bool {
+	e := l.table.Use(alias)
+	return e != nil && channel.Unseen(e.Channel, id)
+}
+
 // CarriesPartOf implements htlcswitch.Channels.
 func (l *links) CarriesPartOf(payment htlc.PaymentID) bool {
 	prefix := payment.Prefix()

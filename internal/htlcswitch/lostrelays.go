@@ -1,0 +1,113 @@
+package htlcswitch
+
+import (
+	"bytes"
+	"slices"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/feed"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/ledger"
+	"harborlane.example/spliced/internal/ln"
+)
+
+// An override may take a shard back to before the incoming HTLC of a trampoline relay, whose parts other shards have paid. That shard
+// cannot ask about a relay that it has never heard of. So the others repeat every preimage that they still keep for it, and
+// it books the parts of those relays that it lacks.
+
+// repetition is how far the stored preimages have been repeated.
+type repetition struct {
+	// To has the overridden shards, and is empty when there is nothing to do.
+	To []group.Index `cbor:"1,keyasint,omitzero"`
+	// From is the key to go on from.
+	From []byte `cbor:"2,keyasint,omitzero"`
+}
+
+// repeatBacklog leaves most of a shard's mail to new payments.
+const repeatBacklog = maxBacklog / 8
+
+// beginRepeating starts from the first preimage, also for shards that have had some already.
+func (c *carrier) beginRepeating(to group.Index) {
+	r := &c.sw.orphanage.Repetition
+	*r = repetition{To: append(r.To, to)}
+	c.sw.saveOrphans()
+}
+
+// repeat takes one batch. If it has to wait for a shard's mail, the acknowledgement brings another Step.
+func (c *carrier) repeat() {
+	sw, r := c.sw, &c.sw.orphanage.Repetition
+	c.repeating = false
+	if len(r.To) == 0 || slices.ContainsFunc(r.To, func(to group.Index) bool { return sw.box.Backlog(to) >= repeatBacklog }) {
+		return
+	}
+	var results []*partResult
+	var next []byte
+	sw.env.Scan([]byte(keyspace.PaidParts), r.From, func(key, value []byte) bool {
+		if len(results) == feed.PruneBatch {
+			next = bytes.Clone(key)
+			return false
+		}
+		results = append(results, storedResult(key, value))
+		return true
+	})
+	for _, result := range results {
+		if id := htlc.ReadPart(result.Origin).Of; id.IsRelay() && slices.Contains(r.To, sw.shardOfPayment(id)) {
+			sw.deliver(sw.shardOfPayment(id), result)
+		}
+	}
+	r.From, c.repeating = next, next != nil
+	if next == nil {
+		r.To = nil
+	}
+	sw.saveOrphans()
+}
+
+// storedResult reads a record of keyspace.PaidParts.
+func storedResult(key, value []byte) *partResult {
+	return &partResult{Origin: bytes.Clone(key[len(paidPartsAt(0)):]), Outcome: htlc.Outcome{Preimage: new(ln.Preimage(value))}}
+}
+
+// lostRelays books the paid parts of relays whose incoming HTLCs this shard has lost. Each is a loss, and the close that collects
+// the incoming HTLC brings the gain. The parts are noted beside the relay's preimage, since they may be repeated.
+type lostRelays Switch
+
+func (l *lostRelays) book(r *partResult) {
+	part, preimage := htlc.ReadPart(r.Origin), r.Outcome.Preimage
+	if preimage == nil || !part.Of.IsRelay() || !l.channels.Unseen(part.Of.Channel, part.Of.HTLC) {
+		return
+	}
+	(*Switch)(l).SettledUnseen(part.Of.Channel, part.Of.HTLC, *preimage)
+	i := l.lost.indexOfKnown(part.Of.Channel, preimage.Hash())
+	if f := l.lost.all[i]; !slices.ContainsFunc(f.Booked, func(origin []byte) bool { return bytes.Equal(origin, r.Origin) }) {
+		f.Booked = append(f.Booked, bytes.Clone(r.Origin))
+		l.post(i, part.Amount)
+	}
+}
+
+// unbook is for a relay that is made again, and will book all of its parts when it ends.
+func (l *lostRelays) unbook(in *htlc.Incoming) {
+	i := l.lost.indexOfKnown(in.Channel, in.Hash)
+	if i < 0 {
+		return
+	}
+	var sum ln.Msat
+	l.lost.all[i].Booked = slices.DeleteFunc(l.lost.all[i].Booked, func(origin []byte) bool {
+		part := htlc.ReadPart(origin)
+		if part.Of.HTLC == in.ID {
+			sum += part.Amount
+		}
+		return part.Of.HTLC == in.ID
+	})
+	if sum > 0 {
+		l.post(i, -sum)
+	}
+}
+
+// post enters a loss for a lostForward, and stores that.
+func (l *lostRelays) post(i int, amount ln.Msat) {
+	f := l.lost.all[i]
+	l.cfg.Feed.Post(ledger.Lost(l.env.Now(), f.Payer.Channel, f.Preimage.Hash(), amount))
+	l.env.Put(l.lost.key(i), codec.Marshal(f))
+}
