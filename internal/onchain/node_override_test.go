@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -205,4 +206,38 @@ func TestAnOverriddenShardCollectsAForwardThatItHadNotTaken(t *testing.T) {
 			require.Equal(t, op.PaymentSucceeded, w.status(w.payer, p))
 		})
 	}
+}
+
+// The payer's shard has lost nothing, and has dropped the offer since the payee's shard had acknowledged it.
+func TestOpenBugOverride1AHubCollectsAForwardThatOnlyThePayeesShardHasLost(t *testing.T) {
+	t.Parallel()
+	w := newTown(t)
+	old := w.hub.Backup()
+	p := w.payer.Hold(w.payee, stake.Msat())
+	w.Advance(3 * time.Second)
+	w.hub.OverrideOne(w.payee.Far.Shard(), old)
+	w.Heal()
+	p.Settle()
+	w.Mine(10)
+	require.Equal(t, op.InvoicePaid, invoiceOf(w.payee, p).Status)
+	status := w.status(w.payer, p)
+	openbugs.Expect(t, "override-1", status == op.PaymentSucceeded, "the hub collects from the payer", status)
+}
+
+// The payee's channel has lost nothing, so it stays open and its peer does not repeat the preimage.
+func TestOpenBugOverride2AHubCollectsAForwardWhosePreimageOnlyThePayersShardHasLost(t *testing.T) {
+	t.Parallel()
+	w := newTown(t)
+	p := w.payer.Hold(w.payee, stake.Msat())
+	w.Advance(3 * time.Second)
+	old := w.hub.Backup()
+	w.payer.Wire.Cut()
+	p.Settle()
+	w.Advance(time.Minute)
+	require.Equal(t, op.InvoicePaid, invoiceOf(w.payee, p).Status)
+	w.hub.OverrideOne(w.payer.Far.Shard(), old)
+	w.Heal()
+	w.Mine(10)
+	status := w.status(w.payer, p)
+	openbugs.Expect(t, "override-2", status == op.PaymentSucceeded, "the hub collects from the payer", status)
 }
