@@ -101,6 +101,11 @@ groups:
         for: 1h
         labels: { severity: warn }
         annotations: { summary: "The machines run different versions" }
+      - alert: SplicedUpgradeUnfinished
+        expr: max by (job) (spliced_upgrade) == 1
+        for: 7d
+        labels: { severity: warn }
+        annotations: { summary: "An upgrade has not been finalized for a week" }
       - alert: SplicedFiguresMissing
         expr: count by (job) (spliced_build_info) unless on (job) spliced_census_age_seconds < 300
         for: 5m

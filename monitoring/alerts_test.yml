@@ -42,3 +42,13 @@ tests:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 230m
         exp_samples: [{ labels: "{}", value: 21 }]
+  - interval: 5m
+    input_series:
+      - { series: 'spliced_upgrade{job="spliced",instance="a",stage="unfinalized"}', values: 1x2100 }
+    alert_rule_test:
+      - { eval_time: 6d, alertname: SplicedUpgradeUnfinished }
+      - eval_time: 7d1h
+        alertname: SplicedUpgradeUnfinished
+        exp_alerts:
+          - exp_labels: { job: spliced, severity: warn }
+            exp_annotations: { summary: "An upgrade has not been finalized for a week" }

@@ -67,6 +67,7 @@ func benchCommand() *cobra.Command {
 	flags.BoolVar(&options.Outside, "outside", false, "hub hosts will be failed from outside: record their outages as faults")
 	flags.BoolVar(&options.NoForeground, "no-foreground", false, "let no peer say that it is in the foreground, so that all sign at once")
 	flags.BoolVar(&options.FullOnions, "full-onions", false, "pay with the standard onion, not the short one")
+	flags.StringVar(&options.NextProgram, "next-program", "", "the splicelab `program` of the next release, which a hub machine runs after an upgrade")
 	flags.BoolVar(&options.OwnCores, "own-cores", false, "give each hub machine cores of its own, as a workload with a fault of one machine does")
 	flags.BoolVar(&options.IgnoreRetryAfter, "ignore-retry-after", false, "let the payers retry sooner than an overloaded hub asks")
 	flags.IntVar(&options.Close, "force-close", 0, "end the audit by force-closing `N` channels and counting the coins")

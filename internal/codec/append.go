@@ -9,7 +9,7 @@ import (
 func Append(data []byte, v Flat) []byte {
 	w := lent.Get().(*Walker)
 	w.data = data
-	v.Walk(w)
+	w.write(v)
 	data, *w = w.data, Walker{}
 	lent.Put(w)
 	return data
@@ -25,10 +25,14 @@ func AppendPacked(data []byte, v any) []byte {
 
 // Borrow is Unmarshal, but v's slices point into data, which must never change.
 func Borrow(data []byte, v Flat) error {
+	data, err := inNewestFormat(data, v)
+	if err != nil {
+		return err
+	}
 	w := lent.Get().(*Walker)
 	*w = Walker{data: data, reading: true, borrowing: true}
 	v.Walk(w)
-	err := w.end()
+	err = w.end()
 	*w = Walker{}
 	lent.Put(w)
 	return err

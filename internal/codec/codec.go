@@ -44,11 +44,15 @@ func appendValue(head []byte, v any) []byte {
 	if err := encoder.MarshalToBuffer(v, buf); err != nil {
 		panic(err)
 	}
-	return buf.Bytes()
+	return inActiveFormat(buf.Bytes(), len(head), v)
 }
 
 // Unmarshal decodes data into v.
 func Unmarshal(data []byte, v any) error {
+	data, err := inNewestFormat(data, v)
+	if err != nil {
+		return err
+	}
 	if flat, ok := v.(Flat); ok {
 		return unflatten(data, flat)
 	}

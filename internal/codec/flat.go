@@ -36,7 +36,7 @@ const maxKeptBuffer = 1 << 20
 func flatten(head []byte, v Flat) []byte {
 	w := walkers.Get().(*Walker)
 	w.data = append(w.data[:0], head...)
-	v.Walk(w)
+	w.write(v)
 	out := append([]byte(nil), w.data...)
 	if cap(w.data) <= maxKeptBuffer {
 		walkers.Put(w)
@@ -47,8 +47,15 @@ func flatten(head []byte, v Flat) []byte {
 // Flatten encodes v in w's own memory, which the next call overwrites.
 func (w *Walker) Flatten(v Flat) []byte {
 	w.data = w.data[:0]
-	v.Walk(w)
+	w.write(v)
 	return w.data
+}
+
+// write appends a value that is encoded by itself.
+func (w *Walker) write(v Flat) {
+	start := len(w.data)
+	v.Walk(w)
+	w.data = inActiveFormat(w.data, start, v)
 }
 
 func unflatten(data []byte, v Flat) error {

@@ -29,8 +29,12 @@ func (u *Unpacker) Unpack(data []byte) (any, error) {
 		}
 		return first, err
 	}
+	body, err := inNewestFormat(data[2:], v)
+	if err != nil {
+		return nil, err
+	}
 	reflect.ValueOf(v).Elem().SetZero()
-	u.walker = Walker{data: data[2:], reading: true, borrowing: true}
+	u.walker = Walker{data: body, reading: true, borrowing: true}
 	v.Walk(&u.walker)
 	return v, u.walker.end()
 }
@@ -38,7 +42,7 @@ func (u *Unpacker) Unpack(data []byte) (any, error) {
 // Pack is the function of that name in w's own memory, which the next call overwrites.
 func (w *Walker) Pack(v Flat) []byte {
 	w.data = binary.BigEndian.AppendUint16(w.data[:0], tagFor(v))
-	v.Walk(w)
+	w.write(v)
 	return w.data
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
 )
@@ -17,9 +18,10 @@ func Before(log *slog.Logger, start group.Start) group.Start { return before(log
 func before(log *slog.Logger, budget int, start group.Start) group.Start {
 	return func(env group.Env) group.App {
 		if isEmpty(env) {
+			first := version{Steps: len(stepsTo(format.Active()))} // The format may rise while the App writes.
 			// The App may ask whether the store is empty too, so it goes first.
 			app := start(keyspace.Guard(env))
-			env.Put(versionKey, codec.Marshal(&version{Steps: len(steps)}))
+			env.Put(versionKey, codec.Marshal(&first))
 			return app
 		}
 		m := &migration{env: env, log: log, budget: budget, start: start}
@@ -54,7 +56,7 @@ type migration struct {
 
 // advance writes one batch, and starts the App after the last.
 func (m *migration) advance() (done bool) {
-	done, err := advance(m.env, m.budget)
+	done, err := advance(m.env, format.Oldest, m.budget)
 	if err != nil {
 		panic(fmt.Errorf("migrating group %d: %w", m.env.Self(), err))
 	}

@@ -16,6 +16,7 @@ var keyedRequests = map[uint16]string{114: "op.Open", 140: "op.RequestSplice", 1
 // RequestDigest is what an idempotency key is bound to. A stored digest cannot be migrated, so a request must have
 // the same one for good. Fields that format 6 had are hashed under their labels in format6.txt, whatever they are called
 // now. Later ones are hashed under their numbers, and must be omitted when they are zero.
+// No later format may change a request in any other way, or machines would disagree on it during a rolling upgrade.
 func RequestDigest(request any) [sha256.Size]byte {
 	packed := codec.Pack(request)
 	if shape, ok := keyedRequests[binary.BigEndian.Uint16(packed)]; ok {

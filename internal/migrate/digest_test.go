@@ -12,7 +12,7 @@ import (
 	"harborlane.example/spliced/internal/op"
 )
 
-// The digests are those that release 3576d47a made. If one changes, a retry of an older request gets a conflict.
+// The first eight digests are those that release 3576d47a made, and the rest are from 0.4.0. If one changes, a retry of an older request gets a conflict.
 func TestRequestDigestsNeverChange(t *testing.T) {
 	channels := []op.NewChannel{{Peer: ln.NodeID{2}, Capacity: 3}, {Peer: ln.NodeID{3}, Capacity: 4, Push: 5, ZeroConf: true}}
 	for digest, request := range map[string]any{
@@ -24,6 +24,8 @@ func TestRequestDigestsNeverChange(t *testing.T) {
 		"93ebaf27d1890ff2": &op.Withdraw{Key: "k", Script: []byte{1}, Amount: 2, FeeRate: 3},
 		"5904f1659381fbf9": &op.Withdraw{Key: "k", Script: []byte{1}, All: true},
 		"7bc92add42075608": &op.Pay{Payee: ln.NodeID{2}, Hash: ln.Hash{1}, Amount: 3},
+		"eaa6cbc5c481777d": &op.RequestSplice{Key: "k", Channel: 1, Amount: 2, Mode: "now"},
+		"fa516a8ec92b88a6": &op.Open{Key: "k", Channels: []op.NewChannel{{Peer: ln.NodeID{2}, Capacity: 3, Repays: 4}}},
 	} {
 		assert.Equal(t, digest, fmt.Sprintf("%.8x", migrate.RequestDigest(request)), "%+v", request)
 	}

@@ -27,17 +27,15 @@ func flattened[T any](old []byte) ([]byte, error) {
 	return codec.Marshal(v), err
 }
 
-func convertEvent(old []byte) ([]byte, error) {
-	flat, err := flattened[event](old)
-	if err != nil {
-		return nil, err
+func inEvent(convert conversion) conversion {
+	return func(old []byte) (_ []byte, err error) {
+		var e event
+		if err := codec.Borrow(old, &e); err != nil {
+			return nil, err
+		}
+		e.Body, err = convert(e.Body)
+		return codec.Marshal(&e), err
 	}
-	var e event
-	if err := codec.Borrow(flat, &e); err != nil {
-		return nil, err
-	}
-	e.Body, err = convertMessage(e.Body)
-	return codec.Marshal(&e), err
 }
 
 type event struct {

@@ -1,8 +1,9 @@
 // Package migrate brings a group's rows from any released format to the present one. It has all the readers of
 // the old formats, and knows them only by frozen descriptions, so that live types can be renamed and regrouped freely.
 //
-// A migration runs on the group's leader before its App starts, and writes ordinary replicated records. Each
-// record holds a batch of rewritten rows and the place to go on from, so a crash or a new leader loses nothing.
+// A migration runs on the group's leader, and writes ordinary replicated records. Each record holds a batch of
+// rewritten rows and the place to go on from, so a crash or a new leader loses nothing. The steps up to format.Oldest
+// run before the App starts. The App can read that format, so the step to format.Newest runs while it serves.
 package migrate
 
 import (
@@ -10,6 +11,7 @@ import (
 	"fmt"
 
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
 )
@@ -54,25 +56,45 @@ const (
 	rowCost    = 64
 )
 
+func versionOf(s group.Store) (v version) {
+	if stored := s.Get(versionKey); stored != nil {
+		codec.StoredIn(stored, &v)
+	}
+	return v
+}
+
+// FormatOf returns the newest format that all the rows of a running App are in.
+func FormatOf(s group.Store) format.Number {
+	// A new group has no version until its App has started.
+	if v := versionOf(s); v.Steps > 0 && v.Steps < len(stepsTo(format.Newest)) {
+		return format.Oldest
+	}
+	return format.Active()
+}
+
+// Advance rewrites a batch of a running App's rows in the active format. As in Before, a failure stops the process.
+func Advance(s group.Store) {
+	if _, err := advance(s, format.Active(), batchBytes); err != nil {
+		panic(fmt.Errorf("migrating a group: %w", err))
+	}
+}
+
 // Finish runs all the steps that a store lacks, at once.
 func Finish(s group.Store) error {
 	for {
-		if done, err := advance(s, batchBytes); done || err != nil {
+		if done, err := advance(s, format.Active(), batchBytes); done || err != nil {
 			return err
 		}
 	}
 }
 
 // advance rewrites about budget bytes, and stores how far it got.
-func advance(s group.Store, budget int) (done bool, err error) {
-	var v version
-	if stored := s.Get(versionKey); stored != nil {
-		codec.StoredIn(stored, &v)
+func advance(s group.Store, target format.Number, budget int) (done bool, err error) {
+	v, steps := versionOf(s), stepsTo(target)
+	if known := len(stepsTo(format.Newest)); v.Steps > known {
+		return false, fmt.Errorf("its rows are at version %d, and this program reads up to version %d", v.Steps, known)
 	}
-	if v.Steps > len(steps) {
-		return false, fmt.Errorf("its rows are at version %d, and this program reads up to version %d", v.Steps, len(steps))
-	}
-	if v.Steps == len(steps) {
+	if v.Steps >= len(steps) {
 		return true, nil
 	}
 	for v.Steps < len(steps) && budget > 0 {

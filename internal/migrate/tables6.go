@@ -1,8 +1,6 @@
 package migrate
 
 import (
-	"encoding/binary"
-	"errors"
 	"maps"
 	"slices"
 
@@ -16,7 +14,7 @@ var namedTables = map[string]conversion{
 	"A":   numbered("shard.whereabouts"),
 	"B":   numbered("blockcursor.Place"),
 	"D":   numbered("channel.chore"),
-	"Ee":  convertEvent,
+	"Ee":  inTurn(flattened[event], inEvent(inMessage(namedMessages))),
 	"Etc": numbered("op.ChannelBooks"),
 	"Etf": numbered("op.Forwards"),
 	"Eti": flattened[invoiceRow],
@@ -48,7 +46,7 @@ var namedTables = map[string]conversion{
 	"hr":  numbered("htlcswitch.review"),
 	"hs":  numbered("htlcswitch.set"),
 	"me":  numbered("mail.overrides"),
-	"ml":  convertLetters,
+	"ml":  inLetters(inMessage(namedMessages)),
 	"r":   numbered("op.Splice"),
 	"sf":  numbered("op.Settlement"),
 	"sh":  numbered("settlement.head"),
@@ -141,19 +139,6 @@ func numberRow(s group.Store, key, value []byte) error {
 	return rewriteValue(convert)(s, key, value)
 }
 
-// convertMessage takes a message with its number in front.
-func convertMessage(old []byte) ([]byte, error) {
-	if len(old) < 2 {
-		return nil, errors.New("a message has no number")
-	}
-	convert := namedMessages[binary.BigEndian.Uint16(old)]
-	if convert == nil {
-		return old, nil
-	}
-	body, err := convert(old[2:])
-	return slices.Concat(old[:2], body), err
-}
-
 // letters are those that one step sent to one group.
 type letters [][]byte
 
@@ -161,11 +146,13 @@ func (l *letters) Walk(w *codec.Walker) {
 	codec.List(w, l, func(letter *[]byte, w *codec.Walker) { codec.Bytes(w, letter) })
 }
 
-func convertLetters(old []byte) ([]byte, error) {
-	var list letters
-	err := codec.Unmarshal(old, &list)
-	for i := 0; i < len(list) && err == nil; i++ {
-		list[i], err = convertMessage(list[i])
+func inLetters(convert conversion) conversion {
+	return func(old []byte) ([]byte, error) {
+		var list letters
+		err := codec.Unmarshal(old, &list)
+		for i := 0; i < len(list) && err == nil; i++ {
+			list[i], err = convert(list[i])
+		}
+		return codec.Marshal(&list), err
 	}
-	return codec.Marshal(&list), err
 }

@@ -18,7 +18,7 @@ func TestScopedTokensMoveNoMoney(t *testing.T) {
 	reading := []string{"GetBalance", "GetRecovery", "GetCluster", "GetWallet", "GetPayment", "ListChannels", "ListPeers", "ListSplices", "ListSettlements", "ListSpliceRequests", "QuotePayment"}
 	admin := []string{
 		"Withdraw", "OpenChannels", "CloseChannel", "SetChannelPolicy", "PayInvoice", "Keysend", "SpliceIn", "SpliceOut", "CancelSplice", "BumpSplice",
-		"RunSettlement", "BumpSettlement", "AddMachine", "DrainMachine", "OverrideRestart", "ConnectPeer", "DisconnectPeer", "NewAddress",
+		"RunSettlement", "BumpSettlement", "AddMachine", "DrainMachine", "FinalizeUpgrade", "OverrideRestart", "ConnectPeer", "DisconnectPeer", "NewAddress",
 		"BuyInbound", "SetForeground", "PruneHistory", "Recover",
 	}
 	all := slices.Concat(invoices, both, reading, admin)

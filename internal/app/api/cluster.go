@@ -18,6 +18,7 @@ func (s *service) GetCluster(context.Context, *pb.GetClusterRequest) (*pb.GetClu
 	c := s.node.Cluster()
 	return &pb.GetClusterResponse{
 		Machine: int32(c.Self), Machines: each(c.Machines, machineView), Groups: each(c.Groups, groupView), Unsettled: c.Unsettled,
+		Format: int32(c.Machines[c.Self].Version.Format), Upgrade: string(c.Upgrade()),
 	}, nil
 }
 
@@ -44,6 +45,14 @@ func (s *service) DrainMachine(ctx context.Context, r *pb.DrainMachineRequest) (
 	return &pb.DrainMachineResponse{Machine: machineView(&s.node.Cluster().Machines[*r.Machine])}, nil
 }
 
+func (s *service) FinalizeUpgrade(ctx context.Context, _ *pb.FinalizeUpgradeRequest) (*pb.FinalizeUpgradeResponse, error) {
+	final, err := s.node.FinalizeUpgrade(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &pb.FinalizeUpgradeResponse{Format: int32(final)}, nil
+}
+
 func (s *service) OverrideRestart(_ context.Context, r *pb.OverrideRestartRequest) (*pb.OverrideRestartResponse, error) {
 	if !r.ThisDiskIsCurrent {
 		return nil, op.BadField("this_disk_is_current", "must be set: going on from an old disk forfeits channels")
@@ -56,6 +65,7 @@ func machineView(m *node.Machine) *pb.Machine {
 		Index: int32(m.Number), Address: m.Peer, MeshAddress: m.Mesh, Reachable: m.Reachable, Drained: m.Drained,
 		Holds: int32(m.Holds), Leads: int32(m.Leads), Unfit: text(m.Unfit),
 		Slow: text(string(m.Speed.Slow)), HandicapPercent: int32(m.Speed.Handicap), HandicapReason: text(m.Speed.Why),
+		Release: text(m.Version.Release), NewestFormat: int32(m.Version.Newest),
 	}
 }
 

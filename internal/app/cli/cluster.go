@@ -19,7 +19,7 @@ import (
 
 func (a *app) clusterCommand() *cobra.Command {
 	return parent("cluster", "Look after the node's machines",
-		a.clusterStatusCommand(), a.clusterAddCommand(), a.clusterDrainCommand(), a.clusterOverrideCommand())
+		a.clusterStatusCommand(), a.clusterAddCommand(), a.clusterDrainCommand(), a.clusterFinalizeCommand(), a.clusterOverrideCommand())
 }
 
 func (a *app) clusterStatusCommand() *cobra.Command {
@@ -84,6 +84,7 @@ func showCluster(p *page, cluster *pb.GetClusterResponse, all bool) {
 			p.row(fmt.Sprintf("Machine %d is sidelined in %d of its %d groups, whose other machines can restart without it.", m.Index, groups, m.Holds))
 		}
 	}
+	showVersions(p, cluster)
 	unfit := slices.DeleteFunc(slices.Clone(cluster.Machines), func(m *pb.Machine) bool { return m.Unfit == "" })
 	table(p, unfit, "", []any{"MACHINE", "UNFIT TO LEAD"}, func(m *pb.Machine) []any { return []any{m.Index, m.Unfit} })
 	slower := slices.DeleteFunc(slices.Clone(cluster.Machines), func(m *pb.Machine) bool { return m.HandicapPercent == 0 })

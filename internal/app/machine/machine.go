@@ -14,6 +14,7 @@ import (
 
 	"harborlane.example/spliced/internal/app/config"
 	"harborlane.example/spliced/internal/app/node"
+	"harborlane.example/spliced/internal/app/release"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/cluster/replica"
@@ -86,7 +87,7 @@ func (s Setup) Start(ctx context.Context, log *slog.Logger, observer op.Observer
 	settings := s.Dir.Replica(s.Config, s.seed)
 	hw := s.Hardware
 	settings.FS, settings.Listener, settings.Dial, settings.Workers, settings.Log = hw.Disk, hw.Mesh, hw.DialMesh, hw.Workers, log
-	settings.StateFS = hw.StateDisk
+	settings.StateFS, settings.Release = hw.StateDisk, release.Version()
 	if s.Dir.Contains(settings.StateDir) {
 		log.Warn("state_dir is inside the node's directory, so the freshness mark cannot show a restore of all of it", "state_dir", settings.StateDir)
 	}

@@ -15,7 +15,7 @@ import (
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/cluster/replica/balance"
 	"harborlane.example/spliced/internal/cluster/replica/core"
-	"harborlane.example/spliced/internal/cluster/store"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/meter"
 	"harborlane.example/spliced/internal/op"
 )
@@ -99,6 +99,10 @@ func (s scraper) Collect(to chan<- prometheus.Metric) {
 	gauge("spliced_groups_blocked", "Groups that have no safe way on until a machine returns or the operator acts.", nil, blocked)
 	gauge("spliced_groups_with_sidelined", "Groups that have sidelined a silent machine.", nil, sidelining)
 	gauge("spliced_cluster_settled", "1 if a machine may be stopped.", nil, count(cluster.Unsettled == ""))
+	gauge("spliced_cluster_format", "The format of what this machine stores and sends the others.", nil, int(cluster.Machines[cluster.Self].Version.Format))
+	for _, stage := range []node.UpgradeStage{node.MixedReleases, node.Unfinalized, node.Migrating} {
+		gauge("spliced_upgrade", "1 while a rolling upgrade is at that stage.", prometheus.Labels{"stage": string(stage)}, count(cluster.Upgrade() == stage))
+	}
 	for _, m := range cluster.Machines {
 		if !m.Drained {
 			gauge("spliced_machine_reachable", "1 if this machine has a link to that one.",
@@ -148,8 +152,8 @@ func collectMachine(to gauges, n *node.Node) {
 	to.set("spliced_admission_limit", "The payments that this machine lets be in flight while it is overloaded, and otherwise 0.", nil, float64(limit))
 	refusals := prometheus.NewDesc("spliced_admission_refusals_total", "Requests to pay that it refused because that limit was reached.", nil, nil)
 	to <- prometheus.MustNewConstMetric(refusals, prometheus.CounterValue, float64(refused))
-	labels := prometheus.Labels{"version": release.Version(), "format": strconv.Itoa(store.FormatVersion)}
-	to.set("spliced_build_info", "Always 1. Its labels are the program's version and its stored format.", labels, 1)
+	labels := prometheus.Labels{"version": release.Version(), "format": strconv.Itoa(int(format.Newest))}
+	to.set("spliced_build_info", "Always 1. Its labels are the program's version and the newest format that it knows.", labels, 1)
 }
 
 func collectLeads(to chan<- prometheus.Metric, m *core.Meter) {

@@ -32,7 +32,8 @@ type Machine struct {
 	// Unfit says why it should not lead, if it should not.
 	Unfit string
 	// Speed says whether it is slower than the others.
-	Speed balance.Verdict
+	Speed   balance.Verdict
+	Version replica.Version
 }
 
 // members lets this machine's settings overrule where peers are sent.
@@ -82,6 +83,7 @@ func (n *Node) Cluster() Cluster {
 	c.Unsettled = host.Unsettled(c.Groups)
 	for i, member := range n.members() {
 		m := Machine{Member: member, Number: i, Reachable: host.Linked(i), Holds: replica.Held(c.Groups, i), Unfit: host.Unfit(i), Speed: host.Verdict(i)}
+		m.Version = host.Version(i)
 		for _, g := range c.Groups {
 			if g.Leader == i {
 				m.Leads++

@@ -21,6 +21,7 @@ import (
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/cluster/replica"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/groups/control"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/refusal"
@@ -189,10 +190,14 @@ func Start(cfg Config) (*Node, error) {
 	if cfg.Coordinator || cfg.Birth != 0 {
 		gap = wallet.HubGap
 	}
+	running, stop := context.WithCancel(context.Background())
+	n.stop = stop
+	upgrades := &upgrader{node: n}
 	n.add(group.Control, control.Start(control.Config{
 		Ring: n.ring, Shards: cfg.Shards, Chain: cfg.Chain, Coordinator: cfg.Coordinator,
 		SettleEvery: cfg.SettleEvery, SettleWait: max(0, cmp.Or(cfg.SettleWait, DefaultHold)),
-		MaxMembers: cfg.MaxMembers, Fees: cfg.Fees, Birth: cmp.Or(cfg.Birth, cfg.FirstHeight), AnchorReserve: cfg.AnchorReserve,
+		CompleteUpgrade: func(final format.Number) { go upgrades.complete(running, final) },
+		MaxMembers:      cfg.MaxMembers, Fees: cfg.Fees, Birth: cmp.Or(cfg.Birth, cfg.FirstHeight), AnchorReserve: cfg.AnchorReserve,
 		Disk: cfg.Host.Disk(), Pool: pool, Gap: cmp.Or(cfg.WalletGap, gap), Describe: n.describe, Strangers: cfg.Strangers, Clock: time.Now, Glances: cfg.Glances, Observer: cfg.Observer, Log: cfg.Log,
 	}))
 	startShard := shard.Start(n.withGraph(shard.Config{
@@ -206,8 +211,6 @@ func Start(cfg Config) (*Node, error) {
 	for i := range cfg.Shards {
 		n.add(group.Shard(i), startShard)
 	}
-	running, stop := context.WithCancel(context.Background())
-	n.stop = stop
 	if n.clustered {
 		cfg.Host.Attach(door{n})
 		go n.compareViews(running)

@@ -119,7 +119,7 @@ func (m *Mesh) take(from int, r route, message []byte) {
 	switch {
 	case r.kind == direct:
 		m.Receive(from, message)
-	case r.kind == alive || r.machine == m.Self:
+	case r.kind == alive || r.kind == risen || r.machine == m.Self:
 	case r.kind == passOn:
 		l := m.link(r.machine)
 		l.queue(route{passedOn, from}, [][]byte{message}, l.ready)

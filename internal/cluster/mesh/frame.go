@@ -17,6 +17,8 @@ const (
 	// passOn has the machine that a message is for, and passedOn the one that it is from, and then the message.
 	passOn
 	passedOn
+	// risen is followed by the sender's new Formats.
+	risen
 )
 
 const (
@@ -46,8 +48,8 @@ func readFrame(in *bufio.Reader, advance func(route)) (r route, message []byte, 
 	size, err := binary.ReadUvarint(in)
 	switch kind := frameKind(size); {
 	case err != nil:
-	case kind == alive:
-		return route{kind: alive}, nil, nil
+	case kind == alive || kind == risen:
+		return route{kind: kind}, nil, nil
 	case kind == passOn || kind == passedOn:
 		r.kind = kind
 		if r.machine, err = readMachine(in); err == nil {

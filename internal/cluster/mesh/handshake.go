@@ -14,8 +14,8 @@ import (
 	"time"
 )
 
-// protocol is negotiated by TLS, so machines that speak different versions never exchange a message.
-// Raise it in each release that changes what machines send each other, records included.
+// protocol is negotiated by TLS, and keeps out the releases from before rolling upgrades. It and hello must
+// never change again: later releases are told apart by their Formats.
 const protocol = "spliced-mesh/4"
 
 var (
@@ -69,13 +69,16 @@ func newTLS(secret [32]byte) (*tls.Config, error) {
 type hello struct {
 	From, To, Machines uint16
 	// Side says that it opens no link, but one of Side's connections.
-	Side bool
+	Side    bool
+	Formats Formats
 	// This is more than a jumbo frame, so that a path which drops large packets never counts as a link.
 	_ [9_999]byte
 }
 
-func (m *Mesh) greet(conn *tls.Conn, to int, side bool) error {
-	return explain(binary.Write(conn, binary.BigEndian, hello{From: uint16(m.Self), To: uint16(to), Machines: uint16(len(m.Machines)), Side: side}))
+// greet returns the Formats that it has told the other machine.
+func (m *Mesh) greet(conn *tls.Conn, to int, side bool) (Formats, error) {
+	h := hello{From: uint16(m.Self), To: uint16(to), Machines: uint16(len(m.Machines)), Side: side, Formats: *m.formats.Load()}
+	return h.Formats, explain(binary.Write(conn, binary.BigEndian, h))
 }
 
 func (m *Mesh) greeted(conn *tls.Conn) (h hello, err error) {
@@ -86,5 +89,5 @@ func (m *Mesh) greeted(conn *tls.Conn) (h hello, err error) {
 		return h, fmt.Errorf("machine %d took this for machine %d of %d, but it is machine %d of %d",
 			h.From, h.To, h.Machines, m.Self, len(m.Machines))
 	}
-	return h, nil
+	return h, m.meet(h.Formats)
 }

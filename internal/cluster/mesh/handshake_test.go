@@ -14,6 +14,11 @@ func TestMachinesOfDifferentReleasesDoNotLink(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
+	var ends [2]Mesh
+	for i := range ends {
+		ends[i].Self = i
+		ends[i].formats.Store(new(Formats))
+	}
 	link := func(dialler, acceptor *tls.Config) (dialled, accepted error) {
 		out, err := net.Dial("tcp", listener.Addr().String())
 		require.NoError(t, err)
@@ -22,8 +27,11 @@ func TestMachinesOfDifferentReleasesDoNotLink(t *testing.T) {
 		require.NoError(t, err)
 		defer in.Close()
 		greeted := make(chan error)
-		go func() { greeted <- (&Mesh{Config: Config{Self: 1}}).greet(tls.Client(out, dialler), 0, false) }()
-		_, accepted = new(Mesh).greeted(tls.Server(in, acceptor))
+		go func() {
+			_, err := ends[1].greet(tls.Client(out, dialler), 0, false)
+			greeted <- err
+		}()
+		_, accepted = ends[0].greeted(tls.Server(in, acceptor))
 		return <-greeted, accepted
 	}
 

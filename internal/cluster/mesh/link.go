@@ -181,7 +181,8 @@ func (l *link) connect(addr string) error {
 	context.AfterFunc(ctx, func() { raw.Close() })
 	conn := tls.Client(raw, m.tls)
 	silence.Reset(patience) // Each stage takes a round trip.
-	if err := m.greet(conn, l.machine, false); err != nil {
+	told, err := m.greet(conn, l.machine, false)
+	if err != nil {
 		return err
 	}
 	silence.Reset(patience)
@@ -218,6 +219,9 @@ func (l *link) connect(addr string) error {
 			return err
 		}
 		buffer = l.take(buffer)
+		if err := m.announce(conn, &told); err != nil {
+			return err
+		}
 		if _, err := conn.Write(buffer); err != nil {
 			return err
 		}

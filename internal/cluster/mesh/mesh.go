@@ -19,6 +19,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/sys/bell"
 	"harborlane.example/spliced/internal/sys/descriptors"
 	"harborlane.example/spliced/internal/sys/socket"
@@ -50,7 +51,11 @@ type Config struct {
 	Dial     func(ctx context.Context, addr string) (net.Conn, error)
 	// Receive may keep the message, and must not block.
 	Receive func(from int, message []byte)
-	Log     *slog.Logger
+	// Formats is as at the start. Finalized is told of a later format that the cluster has agreed on. It must make that
+	// durable and call Raise, or else fail.
+	Formats   Formats
+	Finalized func(format.Number) error
+	Log       *slog.Logger
 }
 
 // Mesh is one machine's links.
@@ -68,6 +73,7 @@ type Mesh struct {
 	// allowance paces the writes that hold only gathered messages.
 	allowance *rate.Limiter
 	serveSide atomic.Pointer[func(net.Conn)]
+	formats   atomic.Pointer[Formats]
 }
 
 // Start begins to accept and to dial.
@@ -78,6 +84,7 @@ func Start(cfg Config) (*Mesh, error) {
 	}
 	m := &Mesh{Config: cfg, tls: config, born: time.Now(), refusals: rate.Sometimes{Interval: 10 * time.Second}, allowance: newAllowance()}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
+	m.formats.Store(&cfg.Formats)
 	m.Relist(cfg.Machines)
 	m.running.Go(m.accept)
 	return m, nil
@@ -214,7 +221,7 @@ func (m *Mesh) serve(raw net.Conn, handshakes <-chan struct{}) {
 	}
 	if greeting.Side {
 		if serve := m.serveSide.Load(); serve != nil {
-			(*serve)(conn)
+			(*serve)(sideConn{conn, m, greeting.Formats.Current})
 		}
 		return
 	}
@@ -231,6 +238,9 @@ func (m *Mesh) serve(raw net.Conn, handshakes <-chan struct{}) {
 	}
 	for frames := bufio.NewReaderSize(in, 64<<10); ; {
 		r, message, err := readFrame(frames, advance)
+		if r.kind == risen {
+			err = m.meetRise(frames)
+		}
 		if err != nil {
 			l.loseInbound(ctx)
 			return

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/format"
 )
 
 type machine struct {
@@ -144,7 +146,8 @@ func FuzzHello(f *testing.F) {
 	}
 	config, err := newTLS([32]byte{1})
 	require.NoError(f, err)
-	m := &Mesh{Config: Config{Self: 1, Machines: make([]string, 3)}}
+	m := &Mesh{Config: Config{Self: 1, Machines: make([]string, 3), Finalized: func(format.Number) error { return ErrObsolete }}}
+	m.formats.Store(new(Formats))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		near, far := net.Pipe()
 		defer near.Close()
@@ -154,7 +157,7 @@ func FuzzHello(f *testing.F) {
 		}()
 		greeting, err := m.greeted(tls.Server(near, config))
 		greeter := MaxMachines
-		if len(data) >= binary.Size(hello{}) && bytes.HasPrefix(data[2:], []byte{0, 1, 0, 3}) {
+		if len(data) >= binary.Size(hello{}) && bytes.HasPrefix(data[2:], []byte{0, 1, 0, 3}) && bytes.HasPrefix(data[11:], []byte{0, 0}) { // the last is its format
 			greeter = int(binary.BigEndian.Uint16(data))
 		}
 		require.Equal(t, greeter < MaxMachines && greeter != 1, err == nil, err)

@@ -47,11 +47,12 @@ func (s Side) Dial(ctx context.Context, machine int) (net.Conn, error) {
 	}
 	defer context.AfterFunc(ctx, func() { raw.Close() })()
 	conn := tls.Client(raw, s.mesh.tls)
-	if err := s.mesh.greet(conn, machine, true); err != nil {
+	told, err := s.mesh.greet(conn, machine, true)
+	if err != nil {
 		raw.Close()
 		return nil, err
 	}
-	return conn, nil
+	return sideConn{conn, s.mesh, told.Current}, nil
 }
 
 // Handle has serve called with each connection that another machine dials. The connection is closed when serve returns, or the mesh closes.

@@ -16,6 +16,7 @@ import (
 	"harborlane.example/spliced/internal/cluster/replica/core"
 	"harborlane.example/spliced/internal/cluster/store"
 	"harborlane.example/spliced/internal/cluster/wal"
+	"harborlane.example/spliced/internal/format"
 )
 
 // Config describes one machine.
@@ -36,6 +37,8 @@ type Config struct {
 	Zones    []string
 	// Secret is shared by the machines, and by nobody else.
 	Secret [32]byte
+	// Release is the program's version, which the machines report to each other.
+	Release string
 	// Memory, if set, returns a folder that is only in the host's memory: see package lastword.
 	Memory func() (string, error)
 	// StateDir is a folder outside Dir for the freshness mark: see package freshness. Without it, none is kept.
@@ -147,6 +150,8 @@ func Format(cfg Config) error {
 	}
 	if !dir.Fresh {
 		err = fmt.Errorf("%w: %s", ErrFormatted, cfg.Dir)
+	} else {
+		err = dir.SetFormat(format.State{Current: format.Newest, Agreed: true})
 	}
 	return errors.Join(err, dir.Close())
 }

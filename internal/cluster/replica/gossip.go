@@ -59,6 +59,7 @@ type report struct {
 	DiskHung bool          `cbor:"6,keyasint"`
 	DiskLow  bool          `cbor:"7,keyasint"`
 	Health   health        `cbor:"8,keyasint"`
+	Version  Version       `cbor:"40,keyasint"`
 	// RunsGroups and Joined are as in presence.go. Unlinked has the active machines to which its own link is down.
 	RunsGroups bool  `cbor:"9,keyasint"`
 	Joined     bool  `cbor:"10,keyasint"`
@@ -242,6 +243,7 @@ func (h *Host) report() report {
 		}
 	}
 	mine.Handovers = h.gossip.announcing.wishes(time.Now())
+	mine.Version = h.Version(h.cfg.Self)
 	mine.Sent, mine.Echoes = h.echoes()
 	mine.Referred, mine.Deserted = h.arrivals.referrals(), h.arrivals.deserted.Load() > 0
 	mine.Date, mine.Estimate = time.Now(), ln.FeeRate(h.gossip.estimate.Load())

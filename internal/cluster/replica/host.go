@@ -37,21 +37,22 @@ type (
 // Host is one machine. Its methods may be called from any goroutine, but those that wait must not
 // be called from an App.
 type Host struct {
-	cfg      Config
-	disk     *store.WatchedFS
-	dir      *store.Directory
-	db       *store.DB
-	log      *wal.Log
-	lastWord *lastword.Word // may be nil
-	mark     *freshness.Mark
-	marker   *markWriter // nil on a single machine
-	mesh     *mesh.Mesh
-	workers  []*worker
-	leaders  sync.Map // GroupID to machine
-	moves    sync.Map // GroupID to the channel that Moved has returned
-	gossip   gossip
-	fitness  fitness
-	founding bool
+	cfg        Config
+	disk       *store.WatchedFS
+	dir        *store.Directory
+	db         *store.DB
+	log        *wal.Log
+	lastWord   *lastword.Word // may be nil
+	mark       *freshness.Mark
+	marker     *markWriter // nil on a single machine
+	mesh       *mesh.Mesh
+	workers    []*worker
+	leaders    sync.Map // GroupID to machine
+	moves      sync.Map // GroupID to the channel that Moved has returned
+	gossip     gossip
+	fitness    fitness
+	versioning versioning
+	founding   bool
 	// copied is true until a copied directory has joined all its groups. From the start on, only steer uses it.
 	copied bool
 	// imprintShift is what upgrades have changed in the imprint of a single machine.
@@ -135,6 +136,9 @@ func (h *Host) open() (err error) {
 	if err := h.upgrade(); err != nil {
 		return err
 	}
+	if err := h.openFormat(); err != nil {
+		return err
+	}
 	db, err := store.Open(cfg.FS, h.dir.State, cfg.CacheBytes)
 	if err != nil {
 		return err
@@ -185,11 +189,10 @@ func (h *Host) open() (err error) {
 			return fmt.Errorf("listening for the other machines: %w", err)
 		}
 	}
-	h.mesh, err = mesh.Start(mesh.Config{
+	return h.startMesh(mesh.Config{
 		Self: cfg.Self, Machines: cfg.Machines[:cfg.machines()], Secret: cfg.Secret,
 		Listener: cfg.Listener, Dial: cfg.Dial, Receive: h.receive, Log: cfg.Log,
 	})
-	return err
 }
 
 func (h *Host) receive(from int, packet []byte) {

@@ -11,10 +11,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"harborlane.example/spliced/internal/cluster/wal"
+	"harborlane.example/spliced/internal/format"
 )
 
-// FormatVersion covers the layout of the directory and every record in it. Upgrade rewrites no record, so
-// a directory of this version holds those of any since oldestFormat until their group's leader has migrated them.
+// FormatVersion is the last that the label records, which makes the releases before it refuse the directory. Later
+// formats are in Directory.Format. A directory holds records of any since oldestFormat until their group has migrated them.
 const (
 	FormatVersion = 7
 	oldestFormat  = 4
@@ -55,6 +56,8 @@ type labelFile struct {
 // Directory is a data directory that this process has to itself.
 type Directory struct {
 	Label
+	// Format is the newest that its records may be in.
+	Format format.State
 	// Fresh says that the directory held nothing until now, and Unused that it held no log.
 	Fresh, Unused bool
 	// Log and State are the folders of the write-ahead log and of the DB.
@@ -120,12 +123,12 @@ func (d *Directory) prepare(files vfs.FS, path string, want Label) error {
 		d.Label, d.Fresh, d.use.New = want, true, true
 		err = errors.Join(d.saveLabel(), wal.SyncDir(files, files.PathDir(path)))
 	}
+	if err == nil {
+		err = d.loadFormat()
+	}
 	switch {
 	case err != nil:
 		return err
-	case d.Version > FormatVersion:
-		return fmt.Errorf("it has format version %d, and this program reads up to version %d; run the newer release that last opened it",
-			d.Version, FormatVersion)
 	case d.Version < oldestFormat:
 		return fmt.Errorf("it has format version %d, and this program reads versions %d to %d", d.Version, oldestFormat, FormatVersion)
 	case d.Machine != want.Machine || d.Machines != want.Machines:

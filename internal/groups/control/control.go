@@ -11,6 +11,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/groups/blockcursor"
 	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/groups/group"
@@ -20,6 +21,7 @@ import (
 	"harborlane.example/spliced/internal/groups/mail"
 	"harborlane.example/spliced/internal/groups/refusal"
 	"harborlane.example/spliced/internal/groups/slot"
+	"harborlane.example/spliced/internal/groups/upgrade"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -66,6 +68,8 @@ type Config struct {
 	Clock func() time.Time
 	// Disk is what the machine has found out about its data directory.
 	Disk recovery.Disk
+	// CompleteUpgrade is as for upgrade.Open.
+	CompleteUpgrade func(format.Number)
 	// Birth is the height to scan from. Zero means the tip at the first start.
 	Birth    int32
 	Observer op.Observer
@@ -83,6 +87,7 @@ type control struct {
 	coordinator *settlement.Coordinator
 	refusals    *refusal.Ledger
 	trust       halt.Gate
+	upgrades    upgrade.Control
 	opener
 }
 
@@ -120,6 +125,7 @@ func Start(cfg Config) group.Start {
 		if c.trust.RolledBack {
 			c.coordinator.RolledBack()
 		}
+		c.upgrades = upgrade.Open(env, func() bool { return false }, cfg.CompleteUpgrade)
 		c.loadUnpaid()
 		c.resumeOpens()
 		c.announceNode(false)
@@ -205,7 +211,7 @@ func (c *control) call(call *group.Call) {
 			return
 		}
 	}
-	if !c.wallet.Call(call) && !c.coordinator.Call(call) && !c.feed.Call(call) {
+	if !c.wallet.Call(call) && !c.coordinator.Call(call) && !c.feed.Call(call) && !c.upgrades.Call(call) {
 		call.Reply(op.Errorf(op.Unsupported, "%T is not a request for the control group", call.Request))
 	}
 }

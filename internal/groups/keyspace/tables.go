@@ -107,6 +107,7 @@ var (
 	UnpaidChannels    = local("Ou") // alias
 	StrangerPool      = local("Ol")
 	PayeePool         = local("Ow")
+	FinalFormat       = local("Ov")
 
 	Coordinator         = local("sh")
 	Settlements         = local("so") // id

@@ -3,6 +3,7 @@ package shard
 import (
 	"harborlane.example/spliced/internal/groups/shard/liquidity"
 	"harborlane.example/spliced/internal/groups/shard/service"
+	"harborlane.example/spliced/internal/groups/upgrade"
 	"harborlane.example/spliced/internal/htlc"
 )
 
@@ -96,4 +97,5 @@ func (s *shard) startServices(old bool) {
 	s.bookkeeper.start(r)
 	s.evictor.start(r)
 	s.repricer.start(r)
+	service.Answer(r, func(*upgrade.Rewrite) *upgrade.Progress { return upgrade.Advance(s.env) })
 }

@@ -50,6 +50,10 @@ func (h *host) resolve(c cue, earlier []fault) (fault, bool) {
 	if !hitsOneMachine(f.Fault) {
 		return f, true
 	}
+	if f.Kind.IsPlanned() {
+		f.machine, f.span.End = nextToChange(f.Kind, h.HubMachines, earlier), c.At
+		return f, true
+	}
 	var running, fresh []int
 	for m := range h.HubMachines {
 		if slices.ContainsFunc(earlier, func(e fault) bool {

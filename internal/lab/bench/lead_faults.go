@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -20,7 +21,7 @@ func (l *lead) cueFault(ctx context.Context, n int) error {
 	if !l.clock.Until(ctx, l.Plan.Faults[n].At) {
 		return nil
 	}
-	if err := l.awaitStep(ctx, n); err != nil {
+	if err := cmp.Or(l.awaitEarlierSteps(ctx, n), l.awaitStep(ctx, n)); err != nil {
 		return fmt.Errorf("fault %d: %w", n+1, err)
 	}
 	var f fault

@@ -41,6 +41,8 @@ type machine struct {
 	child                  *proc.Child
 	access                 hub.Access
 	started, paused, leads bool
+	// upgraded says that it runs the next release.
+	upgraded bool
 	// Faults can overlap, so these count or list the ones in force.
 	off, shut   int
 	afflictions []fault
@@ -230,7 +232,7 @@ func (m *machine) mount(ctx context.Context, first bool) (*proc.Child, error) {
 	if !due {
 		return nil, nil
 	}
-	child, err := m.start(m.name, proc.Spec{Role: hub.Role, Cores: m.cpusOf(m.number), Threads: m.hubThreads})
+	child, err := m.start(m.name, proc.Spec{Program: m.program(), Role: hub.Role, Cores: m.cpusOf(m.number), Threads: m.hubThreads})
 	if err != nil {
 		return nil, err
 	}

@@ -56,6 +56,9 @@ func (m *machine) playFaults(ctx context.Context) error {
 }
 
 func (m *machine) playFault(ctx context.Context, f fault) error {
+	if f.Kind.IsPlanned() {
+		return m.playUpgradeStep(ctx, f)
+	}
 	var did strike
 	var err error
 	if f.cutsPower() {
@@ -135,7 +138,8 @@ func (m *machine) powerOff(ctx context.Context, f fault) (unflushed int64, err e
 	// Only the process knows what it has flushed and what it has seen, so a frozen one wakes to say.
 	child.Freeze(false)
 	var left hub.Remains
-	if f.Kind != workload.Sigkill {
+	keepsDisk := f.Kind == workload.Sigkill || f.Kind.Restarts()
+	if !keepsDisk {
 		if left, err = hub.Cut.Call(ctx, child, proc.None{}); err != nil {
 			return 0, err
 		}
@@ -153,7 +157,7 @@ func (m *machine) powerOff(ctx context.Context, f fault) (unflushed int64, err e
 
 	next := left.Data
 	switch {
-	case f.Kind == workload.Sigkill:
+	case keepsDisk:
 		return 0, nil
 	case f.Kind == workload.Wipe || f.undoesAll():
 		next = disk.Image{}

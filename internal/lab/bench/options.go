@@ -70,6 +70,8 @@ type Options struct {
 	Profile bool
 	// Listings times the API's lists and the status page during the run.
 	Listings bool
+	// NextProgram is the splicelab that an upgraded hub machine runs. If it is empty, that is this one.
+	NextProgram string
 	// Progress gets a line now and then.
 	Progress io.Writer
 }

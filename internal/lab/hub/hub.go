@@ -90,6 +90,7 @@ type machine struct {
 	watcher record.Watcher
 	// host is nil until the node has started.
 	host atomic.Pointer[replica.Host]
+	stop func()
 }
 
 // The process's methods. Those that take a request of package op are the node's.
@@ -199,6 +200,7 @@ func Register(s *proc.Server) {
 		Settle.Handle(s, n.Settle)
 		BumpSettlement.Handle(s, n.BumpSettlement)
 		ListSettlements.Handle(s, n.ListSettlements)
+		m.handleUpgrades(s, n)
 		m.host.Store(host)
 		return Access{"http://" + d.Addr().String(), m.config.secrets().Token}, nil
 	})
@@ -310,10 +312,7 @@ func (m *machine) start(ctx context.Context) (*daemon.Daemon, error) {
 	if err != nil {
 		return nil, err
 	}
-	go func() {
-		log.Error("the machine has stopped", "err", d.Serve(context.WithoutCancel(ctx)))
-		os.Exit(1)
-	}()
+	m.stop = serve(ctx, d, log)
 	return d, nil
 }
 

@@ -3,6 +3,7 @@
 package proc
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -23,7 +24,9 @@ const headroomVariable = "SPLICELAB_HEADROOM"
 
 // Spec describes a child.
 type Spec struct {
-	Role string
+	// Program is this one, if it is empty.
+	Program string
+	Role    string
 	// Log is the file that its output is appended to.
 	Log string
 	// Cores lists the CPUs that it may use. Empty means the parent's.
@@ -59,7 +62,7 @@ func Start(spec Spec) (*Child, error) {
 	}
 	defer theirs.Close()
 
-	cmd := exec.Command(program, Command, spec.Role)
+	cmd := exec.Command(cmp.Or(spec.Program, program), Command, spec.Role)
 	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = log, log, []*os.File{theirs}
 	// In a build with the race detector, a race must end the child, or only its log would show it.
 	cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", spec.Threads), fmt.Sprint(headroomVariable, "=", spec.Headroom), "GORACE=halt_on_error=1")

@@ -193,7 +193,7 @@ func parseFault(t *table) Fault {
 	f := Fault{
 		At:      t.seconds("at_s", 0, anyTime),
 		Step:    choice(t, "step", "", steps...),
-		Kind:    choice(t, "kind", "", Kill, Pause, Partition, SlowDisk, Wipe, Rollback, Drop, SlowCPU, SlowLink, HungDisk, Blind),
+		Kind:    choice(t, "kind", "", Kill, Pause, Partition, SlowDisk, Wipe, Rollback, Drop, SlowCPU, SlowLink, HungDisk, Blind, Upgrade, Downgrade, Finalize),
 		Target:  choice(t, "target", TargetOne, TargetOne, TargetSettler, TargetAll),
 		Write:   t.millis("write_ms", 40),
 		Delay:   t.millis("delay_ms", 60),

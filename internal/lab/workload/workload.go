@@ -179,6 +179,10 @@ const (
 	SlowLink  FaultKind = "slow_link"
 	HungDisk  FaultKind = "hung_disk"
 	Blind     FaultKind = "blind"
+	// Upgrade and Downgrade stop a machine cleanly, and start it on the next release or on this one. Finalize ends the upgrade.
+	Upgrade   FaultKind = "upgrade"
+	Downgrade FaultKind = "downgrade"
+	Finalize  FaultKind = "finalize"
 )
 
 // Sigkill ends a machine's process and, unlike Kill, leaves it the writes that it had not flushed.
@@ -187,8 +191,14 @@ const Sigkill FaultKind = "sigkill"
 
 // OpensWindow reports whether payments are excused while the hub recovers from the fault.
 func (k FaultKind) OpensWindow() bool {
-	return k != SlowDisk && k != Drop && k != Blind && !k.Cripples()
+	return k != SlowDisk && k != Drop && k != Blind && !k.Cripples() && !k.IsPlanned()
 }
+
+// IsPlanned reports whether it is a step of a rolling upgrade.
+func (k FaultKind) IsPlanned() bool { return k.Restarts() || k == Finalize }
+
+// Restarts reports whether it changes a machine's program.
+func (k FaultKind) Restarts() bool { return k == Upgrade || k == Downgrade }
 
 // Cripples reports whether payments are excused for a fixed time, in which the hub is to get round the machine.
 func (k FaultKind) Cripples() bool { return k == SlowCPU || k == SlowLink || k == HungDisk }

@@ -45,8 +45,11 @@ type Machine struct {
 	HandicapPercent int32 `protobuf:"varint,10,opt,name=handicap_percent,json=handicapPercent,proto3" json:"handicap_percent,omitempty"`
 	// What was measured, if it has a handicap.
 	HandicapReason string `protobuf:"bytes,11,opt,name=handicap_reason,json=handicapReason,proto3" json:"handicap_reason,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The release that it last reported, and the newest format which that can write. They are empty until it has been heard.
+	Release       string `protobuf:"bytes,20,opt,name=release,proto3" json:"release,omitempty"`
+	NewestFormat  int32  `protobuf:"varint,21,opt,name=newest_format,json=newestFormat,proto3" json:"newest_format,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Machine) Reset() {
@@ -154,6 +157,20 @@ func (x *Machine) GetHandicapReason() string {
 		return x.HandicapReason
 	}
 	return ""
+}
+
+func (x *Machine) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *Machine) GetNewestFormat() int32 {
+	if x != nil {
+		return x.NewestFormat
+	}
+	return 0
 }
 
 // Group is one replicated state machine: "control" or "shard N".
@@ -315,7 +332,12 @@ type GetClusterResponse struct {
 	Groups   []*Group   `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
 	// What the cluster is still doing or waiting for. If it is empty, any one machine may be stopped,
 	// and so may all that are drained.
-	Unsettled     string `protobuf:"bytes,4,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
+	Unsettled string `protobuf:"bytes,4,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
+	// The cluster version: the format of all that the machines store and send each other.
+	Format int32 `protobuf:"varint,20,opt,name=format,proto3" json:"format,omitempty"`
+	// The stage of a rolling upgrade to a new format: "mixed" while only some machines know it, "unfinalized" once all
+	// do, and "migrating" from FinalizeUpgrade until the old data is rewritten. Otherwise it is empty.
+	Upgrade       string `protobuf:"bytes,21,opt,name=upgrade,proto3" json:"upgrade,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -374,6 +396,20 @@ func (x *GetClusterResponse) GetGroups() []*Group {
 func (x *GetClusterResponse) GetUnsettled() string {
 	if x != nil {
 		return x.Unsettled
+	}
+	return ""
+}
+
+func (x *GetClusterResponse) GetFormat() int32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
+func (x *GetClusterResponse) GetUpgrade() string {
+	if x != nil {
+		return x.Upgrade
 	}
 	return ""
 }
@@ -582,6 +618,87 @@ func (x *DrainMachineResponse) GetMachine() *Machine {
 	return nil
 }
 
+type FinalizeUpgradeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinalizeUpgradeRequest) Reset() {
+	*x = FinalizeUpgradeRequest{}
+	mi := &file_spliced_v1_cluster_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalizeUpgradeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalizeUpgradeRequest) ProtoMessage() {}
+
+func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_cluster_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
+func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{8}
+}
+
+type FinalizeUpgradeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The format that the cluster is now at.
+	Format        int32 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinalizeUpgradeResponse) Reset() {
+	*x = FinalizeUpgradeResponse{}
+	mi := &file_spliced_v1_cluster_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalizeUpgradeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalizeUpgradeResponse) ProtoMessage() {}
+
+func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_cluster_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
+func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *FinalizeUpgradeResponse) GetFormat() int32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
 type OverrideRestartRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Must be true.
@@ -592,7 +709,7 @@ type OverrideRestartRequest struct {
 
 func (x *OverrideRestartRequest) Reset() {
 	*x = OverrideRestartRequest{}
-	mi := &file_spliced_v1_cluster_proto_msgTypes[8]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +721,7 @@ func (x *OverrideRestartRequest) String() string {
 func (*OverrideRestartRequest) ProtoMessage() {}
 
 func (x *OverrideRestartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_cluster_proto_msgTypes[8]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +734,7 @@ func (x *OverrideRestartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverrideRestartRequest.ProtoReflect.Descriptor instead.
 func (*OverrideRestartRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *OverrideRestartRequest) GetThisDiskIsCurrent() bool {
@@ -637,7 +754,7 @@ type OverrideRestartResponse struct {
 
 func (x *OverrideRestartResponse) Reset() {
 	*x = OverrideRestartResponse{}
-	mi := &file_spliced_v1_cluster_proto_msgTypes[9]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +766,7 @@ func (x *OverrideRestartResponse) String() string {
 func (*OverrideRestartResponse) ProtoMessage() {}
 
 func (x *OverrideRestartResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_cluster_proto_msgTypes[9]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +779,7 @@ func (x *OverrideRestartResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverrideRestartResponse.ProtoReflect.Descriptor instead.
 func (*OverrideRestartResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *OverrideRestartResponse) GetGroups() int32 {
@@ -677,7 +794,7 @@ var File_spliced_v1_cluster_proto protoreflect.FileDescriptor
 const file_spliced_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x18spliced/v1/cluster.proto\x12\n" +
-	"spliced.v1\"\xbe\x02\n" +
+	"spliced.v1\"\xfd\x02\n" +
 	"\aMachine\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x05R\x05index\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1c\n" +
@@ -690,7 +807,9 @@ const file_spliced_v1_cluster_proto_rawDesc = "" +
 	"\x04slow\x18\t \x01(\tR\x04slow\x12)\n" +
 	"\x10handicap_percent\x18\n" +
 	" \x01(\x05R\x0fhandicapPercent\x12'\n" +
-	"\x0fhandicap_reason\x18\v \x01(\tR\x0ehandicapReason\"\x8f\x02\n" +
+	"\x0fhandicap_reason\x18\v \x01(\tR\x0ehandicapReason\x12\x18\n" +
+	"\arelease\x18\x14 \x01(\tR\arelease\x12#\n" +
+	"\rnewest_format\x18\x15 \x01(\x05R\fnewestFormat\"\x8f\x02\n" +
 	"\x05Group\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\x06leader\x18\x02 \x01(\x05H\x00R\x06leader\x88\x01\x01\x12\x12\n" +
@@ -704,12 +823,14 @@ const file_spliced_v1_cluster_proto_rawDesc = "" +
 	"\a_leaderB\f\n" +
 	"\n" +
 	"_sidelined\"\x13\n" +
-	"\x11GetClusterRequest\"\xa8\x01\n" +
+	"\x11GetClusterRequest\"\xda\x01\n" +
 	"\x12GetClusterResponse\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\x05R\amachine\x12/\n" +
 	"\bmachines\x18\x02 \x03(\v2\x13.spliced.v1.MachineR\bmachines\x12)\n" +
 	"\x06groups\x18\x03 \x03(\v2\x11.spliced.v1.GroupR\x06groups\x12\x1c\n" +
-	"\tunsettled\x18\x04 \x01(\tR\tunsettled\"P\n" +
+	"\tunsettled\x18\x04 \x01(\tR\tunsettled\x12\x16\n" +
+	"\x06format\x18\x14 \x01(\x05R\x06format\x12\x18\n" +
+	"\aupgrade\x18\x15 \x01(\tR\aupgrade\"P\n" +
 	"\x11AddMachineRequest\x12!\n" +
 	"\fmesh_address\x18\x01 \x01(\tR\vmeshAddress\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"{\n" +
@@ -722,7 +843,10 @@ const file_spliced_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\b_machine\"E\n" +
 	"\x14DrainMachineResponse\x12-\n" +
-	"\amachine\x18\x01 \x01(\v2\x13.spliced.v1.MachineR\amachine\"I\n" +
+	"\amachine\x18\x01 \x01(\v2\x13.spliced.v1.MachineR\amachine\"\x18\n" +
+	"\x16FinalizeUpgradeRequest\"1\n" +
+	"\x17FinalizeUpgradeResponse\x12\x16\n" +
+	"\x06format\x18\x01 \x01(\x05R\x06format\"I\n" +
 	"\x16OverrideRestartRequest\x12/\n" +
 	"\x14this_disk_is_current\x18\x01 \x01(\bR\x11thisDiskIsCurrent\"1\n" +
 	"\x17OverrideRestartResponse\x12\x16\n" +
@@ -740,7 +864,7 @@ func file_spliced_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_spliced_v1_cluster_proto_rawDescData
 }
 
-var file_spliced_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_spliced_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_spliced_v1_cluster_proto_goTypes = []any{
 	(*Machine)(nil),                 // 0: spliced.v1.Machine
 	(*Group)(nil),                   // 1: spliced.v1.Group
@@ -750,8 +874,10 @@ var file_spliced_v1_cluster_proto_goTypes = []any{
 	(*AddMachineResponse)(nil),      // 5: spliced.v1.AddMachineResponse
 	(*DrainMachineRequest)(nil),     // 6: spliced.v1.DrainMachineRequest
 	(*DrainMachineResponse)(nil),    // 7: spliced.v1.DrainMachineResponse
-	(*OverrideRestartRequest)(nil),  // 8: spliced.v1.OverrideRestartRequest
-	(*OverrideRestartResponse)(nil), // 9: spliced.v1.OverrideRestartResponse
+	(*FinalizeUpgradeRequest)(nil),  // 8: spliced.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil), // 9: spliced.v1.FinalizeUpgradeResponse
+	(*OverrideRestartRequest)(nil),  // 10: spliced.v1.OverrideRestartRequest
+	(*OverrideRestartResponse)(nil), // 11: spliced.v1.OverrideRestartResponse
 }
 var file_spliced_v1_cluster_proto_depIdxs = []int32{
 	0, // 0: spliced.v1.GetClusterResponse.machines:type_name -> spliced.v1.Machine
@@ -778,7 +904,7 @@ func file_spliced_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_spliced_v1_cluster_proto_rawDesc), len(file_spliced_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

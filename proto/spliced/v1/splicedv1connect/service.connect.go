@@ -42,6 +42,9 @@ const (
 	// NodeServiceDrainMachineProcedure is the fully-qualified name of the NodeService's DrainMachine
 	// RPC.
 	NodeServiceDrainMachineProcedure = "/spliced.v1.NodeService/DrainMachine"
+	// NodeServiceFinalizeUpgradeProcedure is the fully-qualified name of the NodeService's
+	// FinalizeUpgrade RPC.
+	NodeServiceFinalizeUpgradeProcedure = "/spliced.v1.NodeService/FinalizeUpgrade"
 	// NodeServiceOverrideRestartProcedure is the fully-qualified name of the NodeService's
 	// OverrideRestart RPC.
 	NodeServiceOverrideRestartProcedure = "/spliced.v1.NodeService/OverrideRestart"
@@ -181,6 +184,9 @@ type NodeServiceClient interface {
 	// DrainMachine has all that a machine holds moved to the others, for good. The machine may be
 	// dead. GetCluster says when that is done.
 	DrainMachine(context.Context, *v1.DrainMachineRequest) (*v1.DrainMachineResponse, error)
+	// FinalizeUpgrade ends a rolling upgrade, after which the earlier release can no longer run. Every machine must be
+	// running the new one. It returns once the stored data has been rewritten, and is safe to repeat.
+	FinalizeUpgrade(context.Context, *v1.FinalizeUpgradeRequest) (*v1.FinalizeUpgradeResponse, error)
 	// OverrideRestart lets this machine's waiting groups go on with the replicas that answer. If
 	// their disks are old, confirmed records are lost, and with them the money in those channels.
 	OverrideRestart(context.Context, *v1.OverrideRestartRequest) (*v1.OverrideRestartResponse, error)
@@ -310,6 +316,12 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+NodeServiceDrainMachineProcedure,
 			connect.WithSchema(nodeServiceMethods.ByName("DrainMachine")),
+			connect.WithClientOptions(opts...),
+		),
+		finalizeUpgrade: connect.NewClient[v1.FinalizeUpgradeRequest, v1.FinalizeUpgradeResponse](
+			httpClient,
+			baseURL+NodeServiceFinalizeUpgradeProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("FinalizeUpgrade")),
 			connect.WithClientOptions(opts...),
 		),
 		overrideRestart: connect.NewClient[v1.OverrideRestartRequest, v1.OverrideRestartResponse](
@@ -615,6 +627,7 @@ type nodeServiceClient struct {
 	getCluster         *connect.Client[v1.GetClusterRequest, v1.GetClusterResponse]
 	addMachine         *connect.Client[v1.AddMachineRequest, v1.AddMachineResponse]
 	drainMachine       *connect.Client[v1.DrainMachineRequest, v1.DrainMachineResponse]
+	finalizeUpgrade    *connect.Client[v1.FinalizeUpgradeRequest, v1.FinalizeUpgradeResponse]
 	overrideRestart    *connect.Client[v1.OverrideRestartRequest, v1.OverrideRestartResponse]
 	getRecovery        *connect.Client[v1.GetRecoveryRequest, v1.GetRecoveryResponse]
 	recover            *connect.Client[v1.RecoverRequest, v1.RecoverResponse]
@@ -696,6 +709,15 @@ func (c *nodeServiceClient) AddMachine(ctx context.Context, req *v1.AddMachineRe
 // DrainMachine calls spliced.v1.NodeService.DrainMachine.
 func (c *nodeServiceClient) DrainMachine(ctx context.Context, req *v1.DrainMachineRequest) (*v1.DrainMachineResponse, error) {
 	response, err := c.drainMachine.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// FinalizeUpgrade calls spliced.v1.NodeService.FinalizeUpgrade.
+func (c *nodeServiceClient) FinalizeUpgrade(ctx context.Context, req *v1.FinalizeUpgradeRequest) (*v1.FinalizeUpgradeResponse, error) {
+	response, err := c.finalizeUpgrade.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1147,6 +1169,9 @@ type NodeServiceHandler interface {
 	// DrainMachine has all that a machine holds moved to the others, for good. The machine may be
 	// dead. GetCluster says when that is done.
 	DrainMachine(context.Context, *v1.DrainMachineRequest) (*v1.DrainMachineResponse, error)
+	// FinalizeUpgrade ends a rolling upgrade, after which the earlier release can no longer run. Every machine must be
+	// running the new one. It returns once the stored data has been rewritten, and is safe to repeat.
+	FinalizeUpgrade(context.Context, *v1.FinalizeUpgradeRequest) (*v1.FinalizeUpgradeResponse, error)
 	// OverrideRestart lets this machine's waiting groups go on with the replicas that answer. If
 	// their disks are old, confirmed records are lost, and with them the money in those channels.
 	OverrideRestart(context.Context, *v1.OverrideRestartRequest) (*v1.OverrideRestartResponse, error)
@@ -1272,6 +1297,12 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		NodeServiceDrainMachineProcedure,
 		svc.DrainMachine,
 		connect.WithSchema(nodeServiceMethods.ByName("DrainMachine")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServiceFinalizeUpgradeHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceFinalizeUpgradeProcedure,
+		svc.FinalizeUpgrade,
+		connect.WithSchema(nodeServiceMethods.ByName("FinalizeUpgrade")),
 		connect.WithHandlerOptions(opts...),
 	)
 	nodeServiceOverrideRestartHandler := connect.NewUnaryHandlerSimple(
@@ -1578,6 +1609,8 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServiceAddMachineHandler.ServeHTTP(w, r)
 		case NodeServiceDrainMachineProcedure:
 			nodeServiceDrainMachineHandler.ServeHTTP(w, r)
+		case NodeServiceFinalizeUpgradeProcedure:
+			nodeServiceFinalizeUpgradeHandler.ServeHTTP(w, r)
 		case NodeServiceOverrideRestartProcedure:
 			nodeServiceOverrideRestartHandler.ServeHTTP(w, r)
 		case NodeServiceGetRecoveryProcedure:
@@ -1699,6 +1732,10 @@ func (UnimplementedNodeServiceHandler) AddMachine(context.Context, *v1.AddMachin
 
 func (UnimplementedNodeServiceHandler) DrainMachine(context.Context, *v1.DrainMachineRequest) (*v1.DrainMachineResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.DrainMachine is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) FinalizeUpgrade(context.Context, *v1.FinalizeUpgradeRequest) (*v1.FinalizeUpgradeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.FinalizeUpgrade is not implemented"))
 }
 
 func (UnimplementedNodeServiceHandler) OverrideRestart(context.Context, *v1.OverrideRestartRequest) (*v1.OverrideRestartResponse, error) {
