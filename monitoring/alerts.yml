@@ -17,6 +17,16 @@ groups:
         for: 2m
         labels: { severity: warn }
         annotations: { summary: "One machine cannot reach another" }
+      - alert: SplicedUnderReplicated
+        expr: min by (job) (spliced_groups_under_replicated) > 0
+        for: 15m
+        labels: { severity: warn }
+        annotations: { summary: "Some groups have fewer replicas than they should" }
+      - alert: SplicedZoneHoldsMajority
+        expr: min by (job) (spliced_groups_zone_majority) > 0
+        for: 15m
+        labels: { severity: warn }
+        annotations: { summary: "Losing one zone could lose confirmed payments" }
       - alert: SplicedMachineUnwell
         expr: max by (job, machine) (spliced_machine_slow) == 1 or max by (job, machine) (spliced_machine_unfit) == 1
         for: 5m

@@ -8,6 +8,8 @@ tests:
       - { series: 'spliced_groups_blocked{job="spliced",instance="a"}', values: 0x240 }
       - { series: 'spliced_groups_without_leader{job="spliced",instance="a"}', values: 0x60 3x180 }
       - { series: 'spliced_machine_reachable{job="spliced",instance="a",machine="1"}', values: 1x60 0x180 }
+      - { series: 'spliced_groups_under_replicated{job="spliced",instance="a"}', values: 0x60 49x180 }
+      - { series: 'spliced_groups_zone_majority{job="spliced",instance="a"}', values: 0x60 49x180 }
       - { series: 'spliced_machine_slow{job="spliced",instance="a",machine="1",part="disk"}', values: 0x240 }
       - { series: 'spliced_machine_unfit{job="spliced",instance="a",machine="1"}', values: 0x60 1x180 }
       - { series: 'spliced_chain_blind{job="spliced",instance="a",reason="stale"}', values: 0x60 1x180 }
@@ -41,7 +43,7 @@ tests:
         exp_samples: [{ labels: "{}", value: 0 }]
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 230m
-        exp_samples: [{ labels: "{}", value: 21 }]
+        exp_samples: [{ labels: "{}", value: 23 }]
   - interval: 5m
     input_series:
       - { series: 'spliced_upgrade{job="spliced",instance="a",stage="unfinalized"}', values: 1x2100 }

@@ -19,6 +19,7 @@ func (s *service) GetCluster(context.Context, *pb.GetClusterRequest) (*pb.GetClu
 	return &pb.GetClusterResponse{
 		Machine: int32(c.Self), Machines: each(c.Machines, machineView), Groups: each(c.Groups, groupView), Unsettled: c.Unsettled,
 		Format: int32(c.Machines[c.Self].Version.Format), Upgrade: string(c.Upgrade()),
+		Placement: placementView(&c),
 	}, nil
 }
 
@@ -27,12 +28,12 @@ func (s *service) AddMachine(ctx context.Context, r *pb.AddMachineRequest) (*pb.
 	if err := m.Check("mesh_address", "address"); err != nil {
 		return nil, err
 	}
-	number, err := s.node.AddMachine(ctx, m.Mesh, m.Peer)
+	number, err := s.node.AddMachine(ctx, m.Mesh, m.Peer, strings.TrimSpace(r.Zone))
 	if err != nil {
 		return nil, err
 	}
 	c := s.node.Cluster()
-	return &pb.AddMachineResponse{Machine: int32(number), Founders: int32(c.Founders), Machines: each(c.Machines, machineView)}, nil
+	return &pb.AddMachineResponse{Machine: int32(number), Founders: int32(c.Founders), Replicas: int32(c.Replicas), Machines: each(c.Machines, machineView)}, nil
 }
 
 func (s *service) DrainMachine(ctx context.Context, r *pb.DrainMachineRequest) (*pb.DrainMachineResponse, error) {
@@ -53,6 +54,30 @@ func (s *service) FinalizeUpgrade(ctx context.Context, _ *pb.FinalizeUpgradeRequ
 	return &pb.FinalizeUpgradeResponse{Format: int32(final)}, nil
 }
 
+func (s *service) SetReplicas(ctx context.Context, r *pb.SetReplicasRequest) (*pb.SetReplicasResponse, error) {
+	if err := s.node.SetReplicas(ctx, int(r.Replicas)); err != nil {
+		return nil, err
+	}
+	return &pb.SetReplicasResponse{}, nil
+}
+
+func (s *service) SetZones(ctx context.Context, r *pb.SetZonesRequest) (*pb.SetZonesResponse, error) {
+	if len(r.Zones) == 0 {
+		return nil, op.BadField("zones", "is required")
+	}
+	zones := map[int]string{}
+	for i, z := range r.Zones {
+		if _, repeated := zones[int(z.GetMachine())]; repeated || z.Machine == nil {
+			return nil, op.BadField(fmt.Sprintf("zones[%d].machine", i), "is required, and may be given only once")
+		}
+		zones[int(*z.Machine)] = strings.TrimSpace(z.Zone)
+	}
+	if err := s.node.SetZones(ctx, zones); err != nil {
+		return nil, err
+	}
+	return &pb.SetZonesResponse{}, nil
+}
+
 func (s *service) OverrideRestart(_ context.Context, r *pb.OverrideRestartRequest) (*pb.OverrideRestartResponse, error) {
 	if !r.ThisDiskIsCurrent {
 		return nil, op.BadField("this_disk_is_current", "must be set: going on from an old disk forfeits channels")
@@ -60,9 +85,19 @@ func (s *service) OverrideRestart(_ context.Context, r *pb.OverrideRestartReques
 	return &pb.OverrideRestartResponse{Groups: int32(s.node.OverrideRestart())}, nil
 }
 
+func placementView(c *node.Cluster) *pb.Placement {
+	if c.Founders == 1 {
+		return nil
+	}
+	return &pb.Placement{
+		Replicas: int32(c.Replicas), UnderReplicatedGroups: int32(c.Shortfall.UnderReplicated),
+		ZoneMajorityGroups: int32(c.Shortfall.ZoneMajority), ZoneDependentGroups: int32(c.Shortfall.ZoneDependent),
+	}
+}
+
 func machineView(m *node.Machine) *pb.Machine {
 	return &pb.Machine{
-		Index: int32(m.Number), Address: m.Peer, MeshAddress: m.Mesh, Reachable: m.Reachable, Drained: m.Drained,
+		Index: int32(m.Number), Address: m.Peer, MeshAddress: m.Mesh, Reachable: m.Reachable, Drained: m.Drained, Zone: m.Zone,
 		Holds: int32(m.Holds), Leads: int32(m.Leads), Unfit: text(m.Unfit),
 		Slow: text(string(m.Speed.Slow)), HandicapPercent: int32(m.Speed.Handicap), HandicapReason: text(m.Speed.Why),
 		Release: text(m.Version.Release), NewestFormat: int32(m.Version.Newest),

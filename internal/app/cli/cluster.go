@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -19,7 +18,8 @@ import (
 
 func (a *app) clusterCommand() *cobra.Command {
 	return parent("cluster", "Look after the node's machines",
-		a.clusterStatusCommand(), a.clusterAddCommand(), a.clusterDrainCommand(), a.clusterFinalizeCommand(), a.clusterOverrideCommand())
+		a.clusterStatusCommand(), a.clusterAddCommand(), a.clusterDrainCommand(), a.clusterReplicasCommand(), a.clusterZoneCommand(),
+		a.clusterFinalizeCommand(), a.clusterOverrideCommand())
 }
 
 func (a *app) clusterStatusCommand() *cobra.Command {
@@ -75,8 +75,9 @@ func showCluster(p *page, cluster *pb.GetClusterResponse, all bool) {
 	if cluster.Unsettled != "" {
 		p.row(fmt.Sprintf("Not settled: %s.", cluster.Unsettled))
 	}
-	table(p, cluster.Machines, "", []any{"MACHINE", "STATE", "REACHABLE", "HOLDS", "LEADS", "ADDRESS", "MESH"}, func(m *pb.Machine) []any {
-		return []any{m.Index, machineState(m), m.Reachable, m.Holds, m.Leads, m.Address, m.MeshAddress}
+	showPlacement(p, cluster.Placement)
+	table(p, cluster.Machines, "", []any{"MACHINE", "STATE", "REACHABLE", "HOLDS", "LEADS", "ADDRESS", "MESH", "ZONE"}, func(m *pb.Machine) []any {
+		return []any{m.Index, machineState(m), m.Reachable, m.Holds, m.Leads, m.Address, m.MeshAddress, cmp.Or(m.Zone, noZone)}
 	})
 	for _, m := range cluster.Machines {
 		if groups := sidelinedIn(cluster.Groups, m.Index); groups > 0 {
@@ -145,6 +146,7 @@ func (a *app) clusterAddCommand() *cobra.Command {
 	c.Example = "  spliced cluster add hub/machine3 --mesh 10.0.0.4:9935 --listen 10.0.0.4:9735 --dir hub/machine0"
 	c.Flags().StringVar(&j.Mesh, "mesh", "", "its `address` for the other machines")
 	c.Flags().StringVar(&j.Peer, "listen", "", "its `address` for peers")
+	c.Flags().StringVar(&j.Zone, "zone", "", "its `zone`, if the other machines have them")
 	c.Flags().StringVar(&j.api, "api", "", fmt.Sprintf("its API's loopback `address` (default 127.0.0.1, at port %d plus its number)", firstAPIPort))
 	return c
 }
@@ -169,13 +171,16 @@ func (a *app) addMachine(ctx context.Context, node api.Client, j *joiner) (*pb.A
 			return nil, op.BadField("--api", "must be a loopback address, as HOST:PORT")
 		}
 	}
-	added, err := node.AddMachine(ctx, &pb.AddMachineRequest{MeshAddress: j.Mesh, Address: j.Peer})
+	added, err := node.AddMachine(ctx, &pb.AddMachineRequest{MeshAddress: j.Mesh, Address: j.Peer, Zone: j.Zone})
 	if err != nil {
 		return nil, err
 	}
 	cluster := config.Cluster{Self: int(added.Machine), Founders: int(added.Founders)}
+	if added.Replicas > config.MinMachines {
+		cluster.Replicas = int(added.Replicas)
+	}
 	for _, m := range added.Machines {
-		cluster.Machines = append(cluster.Machines, config.Machine{Mesh: m.MeshAddress, Peer: m.Address})
+		cluster.Machines = append(cluster.Machines, config.Machine{Mesh: m.MeshAddress, Peer: m.Address, Zone: m.Zone})
 	}
 	if cfg, err = cfg.Joining(cluster, cmp.Or(j.api, loopback(firstAPIPort+cluster.Self))); err != nil {
 		return nil, err
@@ -186,11 +191,11 @@ func (a *app) addMachine(ctx context.Context, node api.Client, j *joiner) (*pb.A
 func (a *app) clusterDrainCommand() *cobra.Command {
 	return remote(a, command("drain MACHINE", "Move all that a machine holds to the others, for good; it may be dead"),
 		func(ctx context.Context, node api.Client, args []string) (*pb.DrainMachineResponse, error) {
-			number, err := strconv.ParseInt(strings.TrimSpace(args[0]), 10, 32)
+			number, err := machineNumber(args[0])
 			if err != nil {
-				return nil, op.BadField("machine", "must be a number from `spliced cluster status`")
+				return nil, err
 			}
-			return node.DrainMachine(ctx, &pb.DrainMachineRequest{Machine: new(int32(number))})
+			return node.DrainMachine(ctx, &pb.DrainMachineRequest{Machine: &number})
 		},
 		func(p *page, r *pb.DrainMachineResponse) {
 			p.row(fmt.Sprintf("Machine %d is %s, and holds %d groups. It may be switched off when this returns:",

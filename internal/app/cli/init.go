@@ -28,28 +28,31 @@ var hostName = regexp.MustCompile(`^(\*\.)?[\w.-]+$`)
 
 // plan is what init was asked for.
 type plan struct {
-	hub, sell, lone   bool
-	machines          int
-	shards            int
-	api, listen, mesh []string
-	tlsHosts          []string
-	chain             config.Chain
-	passwordFile      string
-	settleEvery       string
-	restore           string
-	restoreHeight     int64
+	hub, sell, lone    bool
+	machines, replicas int
+	zones              []string
+	shards             int
+	api, listen, mesh  []string
+	tlsHosts           []string
+	chain              config.Chain
+	passwordFile       string
+	settleEvery        string
+	restore            string
+	restoreHeight      int64
 }
 
 func (a *app) initCommand() *cobra.Command {
 	c := command("init", "Make a new node: its seed, API token, settings and data directory")
 	c.Long = c.Short + ".\n\nWith --machines, the directory gets one folder per machine, to be moved to that machine.\n" +
-		"Address flags then take one address per machine, with commas between them."
+		"Address flags and --zone then take one value per machine, with commas between them."
 	c.Example = "  spliced init --dir alice --api 127.0.0.1:9801\n  spliced init --dir hub --hub --machines 3"
 	defaults := config.Default(config.Hub)
 	p := plan{chain: defaults.Chain}
 	flags := c.Flags()
 	flags.BoolVar(&p.hub, "hub", false, "make a hub, which coordinates settlements, instead of a phone")
 	flags.IntVar(&p.machines, "machines", 1, "how many machines run the node: 1, or at least 3")
+	flags.IntVar(&p.replicas, "replicas", 0, "how many machines hold each group, from 3 to 6; with 4 or more, a restart need not wait for a dead machine (default 3)")
+	flags.StringSliceVar(&p.zones, "zone", nil, "each machine's `zone`; no zone gets a majority of any group")
 	flags.BoolVar(&p.lone, "lone-hub", false, "make a hub of one machine, which can lose forwarded payments with its disk; outside regtest --hub needs 3")
 	flags.IntVar(&p.shards, "shards", 0, fmt.Sprintf("how many shards; fixed for good (default %d for a hub, 1 for a phone)", defaults.Shards))
 	flags.StringSliceVar(&p.api, "api", nil, fmt.Sprintf("the API's `address`; off loopback it gets a self-signed certificate (default 127.0.0.1:%d)", firstAPIPort))
@@ -131,6 +134,9 @@ func (p *plan) configs() ([]*config.Config, error) {
 		for i := range p.machines {
 			base.Cluster.Machines = append(base.Cluster.Machines, config.Machine{Mesh: mesh[i], Peer: listen[i]})
 		}
+	}
+	if err := p.place(&base.Cluster); err != nil {
+		return nil, err
 	}
 	configs := make([]*config.Config, p.machines)
 	for i := range configs {

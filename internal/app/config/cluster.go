@@ -6,12 +6,13 @@ import (
 	"slices"
 
 	"harborlane.example/spliced/internal/cluster/replica"
+	"harborlane.example/spliced/internal/cluster/replica/core"
 	"harborlane.example/spliced/internal/op"
 )
 
 const (
-	// MinMachines is how many replicas a group has.
-	MinMachines = 3
+	// MinMachines is the fewest replicas that a group has, and MaxReplicas the most.
+	MinMachines, MaxReplicas = core.MinReplicas, core.MaxReplicas
 	// MaxMachines is the most machines that a node begins with.
 	MaxMachines = 64
 )
@@ -20,7 +21,9 @@ const (
 type Cluster struct {
 	Self int `toml:"self"`
 	// Founders is how many of the machines the node began with. Zero means all.
-	Founders int       `toml:"founders"`
+	Founders int `toml:"founders"`
+	// Replicas is how many each group should have, until the operator changes that. Zero means MinMachines.
+	Replicas int       `toml:"replicas"`
 	Machines []Machine `toml:"machines"`
 }
 
@@ -29,6 +32,8 @@ type Cluster struct {
 type Machine struct {
 	Mesh string `toml:"mesh"`
 	Peer string `toml:"peer"`
+	// Zone holds until the operator changes it.
+	Zone string `toml:"zone"`
 }
 
 // Check takes the names that the caller knows the two addresses by.
@@ -81,12 +86,21 @@ func (c *Config) meshAddrs() []string {
 	return addrs
 }
 
+func (c *Config) zones() []string {
+	var zones []string
+	for _, m := range c.Cluster.Machines {
+		zones = append(zones, m.Zone)
+	}
+	return zones
+}
+
 func (c *Config) checkCluster() error {
 	machines, most := c.Cluster.Machines, MaxMachines
 	if len(machines) == 0 {
 		return cmp.Or(
 			expect(c.Cluster.Self == 0, "cluster.self", "is set, but cluster.machines is empty"),
 			expect(c.Cluster.Founders == 0, "cluster.founders", "is set, but cluster.machines is empty"),
+			expect(c.Cluster.Replicas == 0, "cluster.replicas", "is set, but cluster.machines is empty"),
 		)
 	}
 	if c.Cluster.Founders != 0 {
@@ -96,6 +110,7 @@ func (c *Config) checkCluster() error {
 		expect(len(machines) >= MinMachines && len(machines) <= most, "cluster.machines",
 			"lists %d, but a cluster has %d to %d", len(machines), MinMachines, most),
 		within("cluster.founders", c.Cluster.founders(), MinMachines, min(len(machines), MaxMachines)),
+		within("cluster.replicas", cmp.Or(c.Cluster.Replicas, MinMachines), MinMachines, min(len(machines), MaxReplicas)),
 		within("cluster.self", c.Cluster.Self, 0, len(machines)-1),
 		expect(c.Peer.Listen != "", "peer.listen", "is required in a cluster"),
 	)
@@ -110,7 +125,7 @@ func (c *Config) checkCluster() error {
 			continue
 		}
 		at := fmt.Sprintf("cluster.machines[%d].", i)
-		err = cmp.Or(err, unique(at+"mesh", m.Mesh), unique(at+"peer", m.Peer))
+		err = cmp.Or(err, unique(at+"mesh", m.Mesh), unique(at+"peer", m.Peer), replica.CheckZone(at+"zone", m.Zone))
 	}
 	return err
 }

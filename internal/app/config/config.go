@@ -175,7 +175,7 @@ func (c *Config) Trim() {
 		values = append(values, &c.Chain.Fallbacks[i].URL, &c.Chain.Fallbacks[i].User)
 	}
 	for i := range c.Cluster.Machines {
-		values = append(values, &c.Cluster.Machines[i].Mesh, &c.Cluster.Machines[i].Peer)
+		values = append(values, &c.Cluster.Machines[i].Mesh, &c.Cluster.Machines[i].Peer, &c.Cluster.Machines[i].Zone)
 	}
 	for _, p := range c.NamedPeers {
 		for i := range p.Addresses {

@@ -17,7 +17,7 @@ const network = "network = \"regtest\"\n"
 func clustered() *Config {
 	c := Default(Hub)
 	c.Chain.Password = "\"\\\x01<é>\u2028\x7f"
-	c.Cluster = Cluster{Self: 1, Machines: []Machine{{"a:1", "a:2"}, {"b:1", "b:2"}, {"[::1]:1", "[::1]:2"}}}
+	c.Cluster = Cluster{Self: 1, Machines: []Machine{{Mesh: "a:1", Peer: "a:2"}, {Mesh: "b:1", Peer: "b:2"}, {Mesh: "[::1]:1", Peer: "[::1]:2"}}}
 	return c
 }
 

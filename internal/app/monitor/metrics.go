@@ -98,6 +98,9 @@ func (s scraper) Collect(to chan<- prometheus.Metric) {
 	gauge("spliced_groups_without_leader", "Groups for which this machine knows no leader.", nil, leaderless)
 	gauge("spliced_groups_blocked", "Groups that have no safe way on until a machine returns or the operator acts.", nil, blocked)
 	gauge("spliced_groups_with_sidelined", "Groups that have sidelined a silent machine.", nil, sidelining)
+	gauge("spliced_groups_under_replicated", "Groups with fewer replicas than the operator has asked for.", nil, cluster.Shortfall.UnderReplicated)
+	gauge("spliced_groups_zone_majority", "Groups that have a majority in one zone.", nil, cluster.Shortfall.ZoneMajority)
+	gauge("spliced_groups_zone_dependent", "Groups that would stop if one zone were lost.", nil, cluster.Shortfall.ZoneDependent)
 	gauge("spliced_cluster_settled", "1 if a machine may be stopped.", nil, count(cluster.Unsettled == ""))
 	gauge("spliced_cluster_format", "The format of what this machine stores and sends the others.", nil, int(cluster.Machines[cluster.Self].Version.Format))
 	for _, stage := range []node.UpgradeStage{node.MixedReleases, node.Unfinalized, node.Migrating} {

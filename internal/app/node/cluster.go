@@ -20,6 +20,9 @@ type Cluster struct {
 	Groups   []replica.GroupStatus
 	// Unsettled says what is still to happen before a machine may be stopped, if anything is.
 	Unsettled string
+	// Replicas is how many each group should have, and Shortfall counts the groups that are not placed as they should be.
+	Replicas  int
+	Shortfall balance.Shortfall
 }
 
 // Machine is one process of the node.
@@ -81,6 +84,8 @@ func (n *Node) Cluster() Cluster {
 	c := Cluster{Self: host.Self(), Founders: host.Machines()}
 	c.Groups = slices.DeleteFunc(host.Status(), func(g replica.GroupStatus) bool { return g.ID.Node != n.cfg.Tenant })
 	c.Unsettled = host.Unsettled(c.Groups)
+	placement := host.Placement()
+	c.Replicas, c.Shortfall = placement.Wanted(), placement.Judge(c.Groups)
 	for i, member := range n.members() {
 		m := Machine{Member: member, Number: i, Reachable: host.Linked(i), Holds: replica.Held(c.Groups, i), Unfit: host.Unfit(i), Speed: host.Verdict(i)}
 		m.Version = host.Version(i)
@@ -112,7 +117,7 @@ func (n *Node) Meter() *core.Meter { return n.cfg.Host.Meter() }
 
 // AddMachine gives a number to a machine that is yet to start. With both addresses of one that is
 // listed and not running, it returns that one's, so a repeat is safe and a lost machine can be made anew.
-func (n *Node) AddMachine(ctx context.Context, meshAddr, peerAddr string) (machine int, err error) {
+func (n *Node) AddMachine(ctx context.Context, meshAddr, peerAddr, zone string) (machine int, err error) {
 	for i, m := range n.Cluster().Machines {
 		switch same := m.Mesh == meshAddr && m.Peer == peerAddr; {
 		case !slices.ContainsFunc([]string{m.Mesh, m.Peer}, func(addr string) bool { return addr == meshAddr || addr == peerAddr }):
@@ -122,12 +127,22 @@ func (n *Node) AddMachine(ctx context.Context, meshAddr, peerAddr string) (machi
 			return 0, op.Errorf(op.Conflict, "machine %d is listed at %s and %s; give both, or neither", i, m.Mesh, m.Peer)
 		}
 	}
-	return n.cfg.Host.AddMember(ctx, meshAddr, peerAddr, "")
+	return n.cfg.Host.AddMember(ctx, meshAddr, peerAddr, zone)
 }
 
 // DrainMachine has all that a machine holds moved to the others, for good. It does not wait for that.
 func (n *Node) DrainMachine(ctx context.Context, machine int) error {
 	return n.cfg.Host.DrainMember(ctx, machine)
+}
+
+// SetReplicas has every group grow or shrink to so many replicas. It does not wait for that.
+func (n *Node) SetReplicas(ctx context.Context, replicas int) error {
+	return n.cfg.Host.SetReplicas(ctx, replicas)
+}
+
+// SetZones puts machines in zones, by their numbers. It does not wait for the replicas to move.
+func (n *Node) SetZones(ctx context.Context, zones map[int]string) error {
+	return n.cfg.Host.SetZones(ctx, zones)
 }
 
 // OverrideRestart lets the groups that wait for another machine's word on this one's disk go on

@@ -58,6 +58,9 @@ func (h *Host) AddMember(ctx context.Context, mesh, peer, zone string) (machine 
 	if !h.cfg.clustered() {
 		return 0, errAlone()
 	}
+	if err := CheckZone("zone", zone); err != nil {
+		return 0, err
+	}
 	all, groups := h.Members(), h.Status()
 	for machine, m := range all {
 		if m.Mesh == mesh && m.Needed(Held(groups, machine)) {

@@ -46,8 +46,10 @@ type Machine struct {
 	// What was measured, if it has a handicap.
 	HandicapReason string `protobuf:"bytes,11,opt,name=handicap_reason,json=handicapReason,proto3" json:"handicap_reason,omitempty"`
 	// The release that it last reported, and the newest format which that can write. They are empty until it has been heard.
-	Release       string `protobuf:"bytes,20,opt,name=release,proto3" json:"release,omitempty"`
-	NewestFormat  int32  `protobuf:"varint,21,opt,name=newest_format,json=newestFormat,proto3" json:"newest_format,omitempty"`
+	Release      string `protobuf:"bytes,20,opt,name=release,proto3" json:"release,omitempty"`
+	NewestFormat int32  `protobuf:"varint,21,opt,name=newest_format,json=newestFormat,proto3" json:"newest_format,omitempty"`
+	// The machines of one zone may all fail together. It is empty if none was given.
+	Zone          string `protobuf:"bytes,22,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -173,6 +175,13 @@ func (x *Machine) GetNewestFormat() int32 {
 	return 0
 }
 
+func (x *Machine) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
 // Group is one replicated state machine: "control" or "shard N".
 type Group struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -185,7 +194,7 @@ type Group struct {
 	AppliedIndex uint64 `protobuf:"varint,5,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	// What it is waiting for, or empty if all is well.
 	Waiting string `protobuf:"bytes,6,opt,name=waiting,proto3" json:"waiting,omitempty"`
-	// The machines that hold it. A fourth is taking the place of one of the others.
+	// The machines that hold it. During a move the last is a newcomer.
 	Machines []int32 `protobuf:"varint,7,rep,packed,name=machines,proto3" json:"machines,omitempty"`
 	// Those of them that do not answer the leader, or are over a second behind it.
 	Behind []int32 `protobuf:"varint,8,rep,packed,name=behind,proto3" json:"behind,omitempty"`
@@ -288,6 +297,79 @@ func (x *Group) GetSidelined() int32 {
 	return 0
 }
 
+// Placement compares the groups with what the operator has asked for.
+type Placement struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many replicas each group should have.
+	Replicas int32 `protobuf:"varint,1,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	// How many groups have fewer.
+	UnderReplicatedGroups int32 `protobuf:"varint,2,opt,name=under_replicated_groups,json=underReplicatedGroups,proto3" json:"under_replicated_groups,omitempty"`
+	// How many have a majority in one zone, and could lose confirmed records with it.
+	ZoneMajorityGroups int32 `protobuf:"varint,3,opt,name=zone_majority_groups,json=zoneMajorityGroups,proto3" json:"zone_majority_groups,omitempty"`
+	// How many have half or more of their replicas in one zone, and would stop without it.
+	ZoneDependentGroups int32 `protobuf:"varint,4,opt,name=zone_dependent_groups,json=zoneDependentGroups,proto3" json:"zone_dependent_groups,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *Placement) Reset() {
+	*x = Placement{}
+	mi := &file_spliced_v1_cluster_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Placement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Placement) ProtoMessage() {}
+
+func (x *Placement) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_cluster_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Placement.ProtoReflect.Descriptor instead.
+func (*Placement) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Placement) GetReplicas() int32 {
+	if x != nil {
+		return x.Replicas
+	}
+	return 0
+}
+
+func (x *Placement) GetUnderReplicatedGroups() int32 {
+	if x != nil {
+		return x.UnderReplicatedGroups
+	}
+	return 0
+}
+
+func (x *Placement) GetZoneMajorityGroups() int32 {
+	if x != nil {
+		return x.ZoneMajorityGroups
+	}
+	return 0
+}
+
+func (x *Placement) GetZoneDependentGroups() int32 {
+	if x != nil {
+		return x.ZoneDependentGroups
+	}
+	return 0
+}
+
 type GetClusterRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -296,7 +378,7 @@ type GetClusterRequest struct {
 
 func (x *GetClusterRequest) Reset() {
 	*x = GetClusterRequest{}
-	mi := &file_spliced_v1_cluster_proto_msgTypes[2]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -308,7 +390,7 @@ func (x *GetClusterRequest) String() string {
 func (*GetClusterRequest) ProtoMessage() {}
 
 func (x *GetClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_cluster_proto_msgTypes[2]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -321,7 +403,7 @@ func (x *GetClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{2}
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 type GetClusterResponse struct {
@@ -337,14 +419,16 @@ type GetClusterResponse struct {
 	Format int32 `protobuf:"varint,20,opt,name=format,proto3" json:"format,omitempty"`
 	// The stage of a rolling upgrade to a new format: "mixed" while only some machines know it, "unfinalized" once all
 	// do, and "migrating" from FinalizeUpgrade until the old data is rewritten. Otherwise it is empty.
-	Upgrade       string `protobuf:"bytes,21,opt,name=upgrade,proto3" json:"upgrade,omitempty"`
+	Upgrade string `protobuf:"bytes,21,opt,name=upgrade,proto3" json:"upgrade,omitempty"`
+	// Absent on a node of one machine.
+	Placement     *Placement `protobuf:"bytes,22,opt,name=placement,proto3" json:"placement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetClusterResponse) Reset() {
 	*x = GetClusterResponse{}
-	mi := &file_spliced_v1_cluster_proto_msgTypes[3]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -356,7 +440,7 @@ func (x *GetClusterResponse) String() string {
 func (*GetClusterResponse) ProtoMessage() {}
 
 func (x *GetClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_cluster_proto_msgTypes[3]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -369,7 +453,7 @@ func (x *GetClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterResponse.ProtoReflect.Descriptor instead.
 func (*GetClusterResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{3}
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetClusterResponse) GetMachine() int32 {
@@ -414,19 +498,28 @@ func (x *GetClusterResponse) GetUpgrade() string {
 	return ""
 }
 
+func (x *GetClusterResponse) GetPlacement() *Placement {
+	if x != nil {
+		return x.Placement
+	}
+	return nil
+}
+
 type AddMachineRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Where the other machines will reach it, as HOST:PORT.
 	MeshAddress string `protobuf:"bytes,1,opt,name=mesh_address,json=meshAddress,proto3" json:"mesh_address,omitempty"`
 	// Where peers will.
-	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// Required for a new machine if others have zones.
+	Zone          string `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AddMachineRequest) Reset() {
 	*x = AddMachineRequest{}
-	mi := &file_spliced_v1_cluster_proto_msgTypes[4]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +531,7 @@ func (x *AddMachineRequest) String() string {
 func (*AddMachineRequest) ProtoMessage() {}
 
 func (x *AddMachineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_cluster_proto_msgTypes[4]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +544,7 @@ func (x *AddMachineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMachineRequest.ProtoReflect.Descriptor instead.
 func (*AddMachineRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{4}
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AddMachineRequest) GetMeshAddress() string {
@@ -468,19 +561,28 @@ func (x *AddMachineRequest) GetAddress() string {
 	return ""
 }
 
+func (x *AddMachineRequest) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
 type AddMachineResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Machine int32                  `protobuf:"varint,1,opt,name=machine,proto3" json:"machine,omitempty"`
 	// What its settings need: how many machines the node began with, and all that it has had.
-	Founders      int32      `protobuf:"varint,2,opt,name=founders,proto3" json:"founders,omitempty"`
-	Machines      []*Machine `protobuf:"bytes,3,rep,name=machines,proto3" json:"machines,omitempty"`
+	Founders int32      `protobuf:"varint,2,opt,name=founders,proto3" json:"founders,omitempty"`
+	Machines []*Machine `protobuf:"bytes,3,rep,name=machines,proto3" json:"machines,omitempty"`
+	// How many replicas each group should have.
+	Replicas      int32 `protobuf:"varint,20,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AddMachineResponse) Reset() {
 	*x = AddMachineResponse{}
-	mi := &file_spliced_v1_cluster_proto_msgTypes[5]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -492,7 +594,7 @@ func (x *AddMachineResponse) String() string {
 func (*AddMachineResponse) ProtoMessage() {}
 
 func (x *AddMachineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_cluster_proto_msgTypes[5]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -505,7 +607,7 @@ func (x *AddMachineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMachineResponse.ProtoReflect.Descriptor instead.
 func (*AddMachineResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AddMachineResponse) GetMachine() int32 {
@@ -529,6 +631,13 @@ func (x *AddMachineResponse) GetMachines() []*Machine {
 	return nil
 }
 
+func (x *AddMachineResponse) GetReplicas() int32 {
+	if x != nil {
+		return x.Replicas
+	}
+	return 0
+}
+
 type DrainMachineRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Required.
@@ -539,7 +648,7 @@ type DrainMachineRequest struct {
 
 func (x *DrainMachineRequest) Reset() {
 	*x = DrainMachineRequest{}
-	mi := &file_spliced_v1_cluster_proto_msgTypes[6]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +660,7 @@ func (x *DrainMachineRequest) String() string {
 func (*DrainMachineRequest) ProtoMessage() {}
 
 func (x *DrainMachineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_cluster_proto_msgTypes[6]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +673,7 @@ func (x *DrainMachineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainMachineRequest.ProtoReflect.Descriptor instead.
 func (*DrainMachineRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DrainMachineRequest) GetMachine() int32 {
@@ -583,7 +692,7 @@ type DrainMachineResponse struct {
 
 func (x *DrainMachineResponse) Reset() {
 	*x = DrainMachineResponse{}
-	mi := &file_spliced_v1_cluster_proto_msgTypes[7]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +704,7 @@ func (x *DrainMachineResponse) String() string {
 func (*DrainMachineResponse) ProtoMessage() {}
 
 func (x *DrainMachineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_cluster_proto_msgTypes[7]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +717,7 @@ func (x *DrainMachineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainMachineResponse.ProtoReflect.Descriptor instead.
 func (*DrainMachineResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DrainMachineResponse) GetMachine() *Machine {
@@ -626,7 +735,7 @@ type FinalizeUpgradeRequest struct {
 
 func (x *FinalizeUpgradeRequest) Reset() {
 	*x = FinalizeUpgradeRequest{}
-	mi := &file_spliced_v1_cluster_proto_msgTypes[8]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +747,7 @@ func (x *FinalizeUpgradeRequest) String() string {
 func (*FinalizeUpgradeRequest) ProtoMessage() {}
 
 func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_cluster_proto_msgTypes[8]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +760,7 @@ func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 type FinalizeUpgradeResponse struct {
@@ -664,7 +773,7 @@ type FinalizeUpgradeResponse struct {
 
 func (x *FinalizeUpgradeResponse) Reset() {
 	*x = FinalizeUpgradeResponse{}
-	mi := &file_spliced_v1_cluster_proto_msgTypes[9]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +785,7 @@ func (x *FinalizeUpgradeResponse) String() string {
 func (*FinalizeUpgradeResponse) ProtoMessage() {}
 
 func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_cluster_proto_msgTypes[9]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +798,7 @@ func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FinalizeUpgradeResponse) GetFormat() int32 {
@@ -697,6 +806,222 @@ func (x *FinalizeUpgradeResponse) GetFormat() int32 {
 		return x.Format
 	}
 	return 0
+}
+
+type SetReplicasRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From 3 to 6, and no more than the machines that are not drained.
+	Replicas      int32 `protobuf:"varint,1,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetReplicasRequest) Reset() {
+	*x = SetReplicasRequest{}
+	mi := &file_spliced_v1_cluster_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetReplicasRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetReplicasRequest) ProtoMessage() {}
+
+func (x *SetReplicasRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_cluster_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetReplicasRequest.ProtoReflect.Descriptor instead.
+func (*SetReplicasRequest) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *SetReplicasRequest) GetReplicas() int32 {
+	if x != nil {
+		return x.Replicas
+	}
+	return 0
+}
+
+type SetReplicasResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetReplicasResponse) Reset() {
+	*x = SetReplicasResponse{}
+	mi := &file_spliced_v1_cluster_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetReplicasResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetReplicasResponse) ProtoMessage() {}
+
+func (x *SetReplicasResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_cluster_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetReplicasResponse.ProtoReflect.Descriptor instead.
+func (*SetReplicasResponse) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{12}
+}
+
+type MachineZone struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Required.
+	Machine *int32 `protobuf:"varint,1,opt,name=machine,proto3,oneof" json:"machine,omitempty"`
+	// Up to 63 letters, digits, dots, hyphens and underscores. If it is empty, the machine no longer has a zone.
+	Zone          string `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MachineZone) Reset() {
+	*x = MachineZone{}
+	mi := &file_spliced_v1_cluster_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MachineZone) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MachineZone) ProtoMessage() {}
+
+func (x *MachineZone) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_cluster_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MachineZone.ProtoReflect.Descriptor instead.
+func (*MachineZone) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *MachineZone) GetMachine() int32 {
+	if x != nil && x.Machine != nil {
+		return *x.Machine
+	}
+	return 0
+}
+
+func (x *MachineZone) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+type SetZonesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At least one. Other machines keep their zones.
+	Zones         []*MachineZone `protobuf:"bytes,1,rep,name=zones,proto3" json:"zones,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetZonesRequest) Reset() {
+	*x = SetZonesRequest{}
+	mi := &file_spliced_v1_cluster_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetZonesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetZonesRequest) ProtoMessage() {}
+
+func (x *SetZonesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_cluster_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetZonesRequest.ProtoReflect.Descriptor instead.
+func (*SetZonesRequest) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *SetZonesRequest) GetZones() []*MachineZone {
+	if x != nil {
+		return x.Zones
+	}
+	return nil
+}
+
+type SetZonesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetZonesResponse) Reset() {
+	*x = SetZonesResponse{}
+	mi := &file_spliced_v1_cluster_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetZonesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetZonesResponse) ProtoMessage() {}
+
+func (x *SetZonesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_cluster_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetZonesResponse.ProtoReflect.Descriptor instead.
+func (*SetZonesResponse) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 type OverrideRestartRequest struct {
@@ -709,7 +1034,7 @@ type OverrideRestartRequest struct {
 
 func (x *OverrideRestartRequest) Reset() {
 	*x = OverrideRestartRequest{}
-	mi := &file_spliced_v1_cluster_proto_msgTypes[10]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +1046,7 @@ func (x *OverrideRestartRequest) String() string {
 func (*OverrideRestartRequest) ProtoMessage() {}
 
 func (x *OverrideRestartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_cluster_proto_msgTypes[10]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +1059,7 @@ func (x *OverrideRestartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverrideRestartRequest.ProtoReflect.Descriptor instead.
 func (*OverrideRestartRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *OverrideRestartRequest) GetThisDiskIsCurrent() bool {
@@ -754,7 +1079,7 @@ type OverrideRestartResponse struct {
 
 func (x *OverrideRestartResponse) Reset() {
 	*x = OverrideRestartResponse{}
-	mi := &file_spliced_v1_cluster_proto_msgTypes[11]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +1091,7 @@ func (x *OverrideRestartResponse) String() string {
 func (*OverrideRestartResponse) ProtoMessage() {}
 
 func (x *OverrideRestartResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_cluster_proto_msgTypes[11]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +1104,7 @@ func (x *OverrideRestartResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverrideRestartResponse.ProtoReflect.Descriptor instead.
 func (*OverrideRestartResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *OverrideRestartResponse) GetGroups() int32 {
@@ -794,7 +1119,7 @@ var File_spliced_v1_cluster_proto protoreflect.FileDescriptor
 const file_spliced_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x18spliced/v1/cluster.proto\x12\n" +
-	"spliced.v1\"\xfd\x02\n" +
+	"spliced.v1\"\x91\x03\n" +
 	"\aMachine\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x05R\x05index\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1c\n" +
@@ -809,7 +1134,8 @@ const file_spliced_v1_cluster_proto_rawDesc = "" +
 	" \x01(\x05R\x0fhandicapPercent\x12'\n" +
 	"\x0fhandicap_reason\x18\v \x01(\tR\x0ehandicapReason\x12\x18\n" +
 	"\arelease\x18\x14 \x01(\tR\arelease\x12#\n" +
-	"\rnewest_format\x18\x15 \x01(\x05R\fnewestFormat\"\x8f\x02\n" +
+	"\rnewest_format\x18\x15 \x01(\x05R\fnewestFormat\x12\x12\n" +
+	"\x04zone\x18\x16 \x01(\tR\x04zone\"\x8f\x02\n" +
 	"\x05Group\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\x06leader\x18\x02 \x01(\x05H\x00R\x06leader\x88\x01\x01\x12\x12\n" +
@@ -822,22 +1148,30 @@ const file_spliced_v1_cluster_proto_rawDesc = "" +
 	"\tsidelined\x18\t \x01(\x05H\x01R\tsidelined\x88\x01\x01B\t\n" +
 	"\a_leaderB\f\n" +
 	"\n" +
-	"_sidelined\"\x13\n" +
-	"\x11GetClusterRequest\"\xda\x01\n" +
+	"_sidelined\"\xc5\x01\n" +
+	"\tPlacement\x12\x1a\n" +
+	"\breplicas\x18\x01 \x01(\x05R\breplicas\x126\n" +
+	"\x17under_replicated_groups\x18\x02 \x01(\x05R\x15underReplicatedGroups\x120\n" +
+	"\x14zone_majority_groups\x18\x03 \x01(\x05R\x12zoneMajorityGroups\x122\n" +
+	"\x15zone_dependent_groups\x18\x04 \x01(\x05R\x13zoneDependentGroups\"\x13\n" +
+	"\x11GetClusterRequest\"\x8f\x02\n" +
 	"\x12GetClusterResponse\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\x05R\amachine\x12/\n" +
 	"\bmachines\x18\x02 \x03(\v2\x13.spliced.v1.MachineR\bmachines\x12)\n" +
 	"\x06groups\x18\x03 \x03(\v2\x11.spliced.v1.GroupR\x06groups\x12\x1c\n" +
 	"\tunsettled\x18\x04 \x01(\tR\tunsettled\x12\x16\n" +
 	"\x06format\x18\x14 \x01(\x05R\x06format\x12\x18\n" +
-	"\aupgrade\x18\x15 \x01(\tR\aupgrade\"P\n" +
+	"\aupgrade\x18\x15 \x01(\tR\aupgrade\x123\n" +
+	"\tplacement\x18\x16 \x01(\v2\x15.spliced.v1.PlacementR\tplacement\"d\n" +
 	"\x11AddMachineRequest\x12!\n" +
 	"\fmesh_address\x18\x01 \x01(\tR\vmeshAddress\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"{\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
+	"\x04zone\x18\x03 \x01(\tR\x04zone\"\x97\x01\n" +
 	"\x12AddMachineResponse\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\x05R\amachine\x12\x1a\n" +
 	"\bfounders\x18\x02 \x01(\x05R\bfounders\x12/\n" +
-	"\bmachines\x18\x03 \x03(\v2\x13.spliced.v1.MachineR\bmachines\"@\n" +
+	"\bmachines\x18\x03 \x03(\v2\x13.spliced.v1.MachineR\bmachines\x12\x1a\n" +
+	"\breplicas\x18\x14 \x01(\x05R\breplicas\"@\n" +
 	"\x13DrainMachineRequest\x12\x1d\n" +
 	"\amachine\x18\x01 \x01(\x05H\x00R\amachine\x88\x01\x01B\n" +
 	"\n" +
@@ -846,7 +1180,18 @@ const file_spliced_v1_cluster_proto_rawDesc = "" +
 	"\amachine\x18\x01 \x01(\v2\x13.spliced.v1.MachineR\amachine\"\x18\n" +
 	"\x16FinalizeUpgradeRequest\"1\n" +
 	"\x17FinalizeUpgradeResponse\x12\x16\n" +
-	"\x06format\x18\x01 \x01(\x05R\x06format\"I\n" +
+	"\x06format\x18\x01 \x01(\x05R\x06format\"0\n" +
+	"\x12SetReplicasRequest\x12\x1a\n" +
+	"\breplicas\x18\x01 \x01(\x05R\breplicas\"\x15\n" +
+	"\x13SetReplicasResponse\"L\n" +
+	"\vMachineZone\x12\x1d\n" +
+	"\amachine\x18\x01 \x01(\x05H\x00R\amachine\x88\x01\x01\x12\x12\n" +
+	"\x04zone\x18\x02 \x01(\tR\x04zoneB\n" +
+	"\n" +
+	"\b_machine\"@\n" +
+	"\x0fSetZonesRequest\x12-\n" +
+	"\x05zones\x18\x01 \x03(\v2\x17.spliced.v1.MachineZoneR\x05zones\"\x12\n" +
+	"\x10SetZonesResponse\"I\n" +
 	"\x16OverrideRestartRequest\x12/\n" +
 	"\x14this_disk_is_current\x18\x01 \x01(\bR\x11thisDiskIsCurrent\"1\n" +
 	"\x17OverrideRestartResponse\x12\x16\n" +
@@ -864,31 +1209,39 @@ func file_spliced_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_spliced_v1_cluster_proto_rawDescData
 }
 
-var file_spliced_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_spliced_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_spliced_v1_cluster_proto_goTypes = []any{
 	(*Machine)(nil),                 // 0: spliced.v1.Machine
 	(*Group)(nil),                   // 1: spliced.v1.Group
-	(*GetClusterRequest)(nil),       // 2: spliced.v1.GetClusterRequest
-	(*GetClusterResponse)(nil),      // 3: spliced.v1.GetClusterResponse
-	(*AddMachineRequest)(nil),       // 4: spliced.v1.AddMachineRequest
-	(*AddMachineResponse)(nil),      // 5: spliced.v1.AddMachineResponse
-	(*DrainMachineRequest)(nil),     // 6: spliced.v1.DrainMachineRequest
-	(*DrainMachineResponse)(nil),    // 7: spliced.v1.DrainMachineResponse
-	(*FinalizeUpgradeRequest)(nil),  // 8: spliced.v1.FinalizeUpgradeRequest
-	(*FinalizeUpgradeResponse)(nil), // 9: spliced.v1.FinalizeUpgradeResponse
-	(*OverrideRestartRequest)(nil),  // 10: spliced.v1.OverrideRestartRequest
-	(*OverrideRestartResponse)(nil), // 11: spliced.v1.OverrideRestartResponse
+	(*Placement)(nil),               // 2: spliced.v1.Placement
+	(*GetClusterRequest)(nil),       // 3: spliced.v1.GetClusterRequest
+	(*GetClusterResponse)(nil),      // 4: spliced.v1.GetClusterResponse
+	(*AddMachineRequest)(nil),       // 5: spliced.v1.AddMachineRequest
+	(*AddMachineResponse)(nil),      // 6: spliced.v1.AddMachineResponse
+	(*DrainMachineRequest)(nil),     // 7: spliced.v1.DrainMachineRequest
+	(*DrainMachineResponse)(nil),    // 8: spliced.v1.DrainMachineResponse
+	(*FinalizeUpgradeRequest)(nil),  // 9: spliced.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil), // 10: spliced.v1.FinalizeUpgradeResponse
+	(*SetReplicasRequest)(nil),      // 11: spliced.v1.SetReplicasRequest
+	(*SetReplicasResponse)(nil),     // 12: spliced.v1.SetReplicasResponse
+	(*MachineZone)(nil),             // 13: spliced.v1.MachineZone
+	(*SetZonesRequest)(nil),         // 14: spliced.v1.SetZonesRequest
+	(*SetZonesResponse)(nil),        // 15: spliced.v1.SetZonesResponse
+	(*OverrideRestartRequest)(nil),  // 16: spliced.v1.OverrideRestartRequest
+	(*OverrideRestartResponse)(nil), // 17: spliced.v1.OverrideRestartResponse
 }
 var file_spliced_v1_cluster_proto_depIdxs = []int32{
-	0, // 0: spliced.v1.GetClusterResponse.machines:type_name -> spliced.v1.Machine
-	1, // 1: spliced.v1.GetClusterResponse.groups:type_name -> spliced.v1.Group
-	0, // 2: spliced.v1.AddMachineResponse.machines:type_name -> spliced.v1.Machine
-	0, // 3: spliced.v1.DrainMachineResponse.machine:type_name -> spliced.v1.Machine
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	0,  // 0: spliced.v1.GetClusterResponse.machines:type_name -> spliced.v1.Machine
+	1,  // 1: spliced.v1.GetClusterResponse.groups:type_name -> spliced.v1.Group
+	2,  // 2: spliced.v1.GetClusterResponse.placement:type_name -> spliced.v1.Placement
+	0,  // 3: spliced.v1.AddMachineResponse.machines:type_name -> spliced.v1.Machine
+	0,  // 4: spliced.v1.DrainMachineResponse.machine:type_name -> spliced.v1.Machine
+	13, // 5: spliced.v1.SetZonesRequest.zones:type_name -> spliced.v1.MachineZone
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_spliced_v1_cluster_proto_init() }
@@ -897,14 +1250,15 @@ func file_spliced_v1_cluster_proto_init() {
 		return
 	}
 	file_spliced_v1_cluster_proto_msgTypes[1].OneofWrappers = []any{}
-	file_spliced_v1_cluster_proto_msgTypes[6].OneofWrappers = []any{}
+	file_spliced_v1_cluster_proto_msgTypes[7].OneofWrappers = []any{}
+	file_spliced_v1_cluster_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_spliced_v1_cluster_proto_rawDesc), len(file_spliced_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -101,9 +101,10 @@ func isFence(f flight) bool {
 // It then gets as far as sending them its fence.
 func forgetAnAcknowledgement(t *testing.T) *adversary {
 	a := groupOf(t, 5)
+	before := a.players[1].replayable
 	a.players[0].move(func(s *raftGroup) { s.propose(entry{}) })
 	a.exchange(0, 1)
-	a.players[1].goBack(0)
+	a.players[1].goBack(before)
 	a.exchange(1, 2, 3, 4)
 	a.players[1].wait(fenceTicks)
 	a.exchangeBut(isFence, 1, 2, 3, 4)

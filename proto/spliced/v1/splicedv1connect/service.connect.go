@@ -45,6 +45,10 @@ const (
 	// NodeServiceFinalizeUpgradeProcedure is the fully-qualified name of the NodeService's
 	// FinalizeUpgrade RPC.
 	NodeServiceFinalizeUpgradeProcedure = "/spliced.v1.NodeService/FinalizeUpgrade"
+	// NodeServiceSetReplicasProcedure is the fully-qualified name of the NodeService's SetReplicas RPC.
+	NodeServiceSetReplicasProcedure = "/spliced.v1.NodeService/SetReplicas"
+	// NodeServiceSetZonesProcedure is the fully-qualified name of the NodeService's SetZones RPC.
+	NodeServiceSetZonesProcedure = "/spliced.v1.NodeService/SetZones"
 	// NodeServiceOverrideRestartProcedure is the fully-qualified name of the NodeService's
 	// OverrideRestart RPC.
 	NodeServiceOverrideRestartProcedure = "/spliced.v1.NodeService/OverrideRestart"
@@ -187,6 +191,10 @@ type NodeServiceClient interface {
 	// FinalizeUpgrade ends a rolling upgrade, after which the earlier release can no longer run. Every machine must be
 	// running the new one. It returns once the stored data has been rewritten, and is safe to repeat.
 	FinalizeUpgrade(context.Context, *v1.FinalizeUpgradeRequest) (*v1.FinalizeUpgradeResponse, error)
+	// SetReplicas has every group grow or shrink to so many replicas. GetCluster says when that is done.
+	SetReplicas(context.Context, *v1.SetReplicasRequest) (*v1.SetReplicasResponse, error)
+	// SetZones puts machines in a zone. Replicas then move until no zone holds a majority of a group.
+	SetZones(context.Context, *v1.SetZonesRequest) (*v1.SetZonesResponse, error)
 	// OverrideRestart lets this machine's waiting groups go on with the replicas that answer. If
 	// their disks are old, confirmed records are lost, and with them the money in those channels.
 	OverrideRestart(context.Context, *v1.OverrideRestartRequest) (*v1.OverrideRestartResponse, error)
@@ -322,6 +330,18 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+NodeServiceFinalizeUpgradeProcedure,
 			connect.WithSchema(nodeServiceMethods.ByName("FinalizeUpgrade")),
+			connect.WithClientOptions(opts...),
+		),
+		setReplicas: connect.NewClient[v1.SetReplicasRequest, v1.SetReplicasResponse](
+			httpClient,
+			baseURL+NodeServiceSetReplicasProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("SetReplicas")),
+			connect.WithClientOptions(opts...),
+		),
+		setZones: connect.NewClient[v1.SetZonesRequest, v1.SetZonesResponse](
+			httpClient,
+			baseURL+NodeServiceSetZonesProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("SetZones")),
 			connect.WithClientOptions(opts...),
 		),
 		overrideRestart: connect.NewClient[v1.OverrideRestartRequest, v1.OverrideRestartResponse](
@@ -628,6 +648,8 @@ type nodeServiceClient struct {
 	addMachine         *connect.Client[v1.AddMachineRequest, v1.AddMachineResponse]
 	drainMachine       *connect.Client[v1.DrainMachineRequest, v1.DrainMachineResponse]
 	finalizeUpgrade    *connect.Client[v1.FinalizeUpgradeRequest, v1.FinalizeUpgradeResponse]
+	setReplicas        *connect.Client[v1.SetReplicasRequest, v1.SetReplicasResponse]
+	setZones           *connect.Client[v1.SetZonesRequest, v1.SetZonesResponse]
 	overrideRestart    *connect.Client[v1.OverrideRestartRequest, v1.OverrideRestartResponse]
 	getRecovery        *connect.Client[v1.GetRecoveryRequest, v1.GetRecoveryResponse]
 	recover            *connect.Client[v1.RecoverRequest, v1.RecoverResponse]
@@ -718,6 +740,24 @@ func (c *nodeServiceClient) DrainMachine(ctx context.Context, req *v1.DrainMachi
 // FinalizeUpgrade calls spliced.v1.NodeService.FinalizeUpgrade.
 func (c *nodeServiceClient) FinalizeUpgrade(ctx context.Context, req *v1.FinalizeUpgradeRequest) (*v1.FinalizeUpgradeResponse, error) {
 	response, err := c.finalizeUpgrade.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SetReplicas calls spliced.v1.NodeService.SetReplicas.
+func (c *nodeServiceClient) SetReplicas(ctx context.Context, req *v1.SetReplicasRequest) (*v1.SetReplicasResponse, error) {
+	response, err := c.setReplicas.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SetZones calls spliced.v1.NodeService.SetZones.
+func (c *nodeServiceClient) SetZones(ctx context.Context, req *v1.SetZonesRequest) (*v1.SetZonesResponse, error) {
+	response, err := c.setZones.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1172,6 +1212,10 @@ type NodeServiceHandler interface {
 	// FinalizeUpgrade ends a rolling upgrade, after which the earlier release can no longer run. Every machine must be
 	// running the new one. It returns once the stored data has been rewritten, and is safe to repeat.
 	FinalizeUpgrade(context.Context, *v1.FinalizeUpgradeRequest) (*v1.FinalizeUpgradeResponse, error)
+	// SetReplicas has every group grow or shrink to so many replicas. GetCluster says when that is done.
+	SetReplicas(context.Context, *v1.SetReplicasRequest) (*v1.SetReplicasResponse, error)
+	// SetZones puts machines in a zone. Replicas then move until no zone holds a majority of a group.
+	SetZones(context.Context, *v1.SetZonesRequest) (*v1.SetZonesResponse, error)
 	// OverrideRestart lets this machine's waiting groups go on with the replicas that answer. If
 	// their disks are old, confirmed records are lost, and with them the money in those channels.
 	OverrideRestart(context.Context, *v1.OverrideRestartRequest) (*v1.OverrideRestartResponse, error)
@@ -1303,6 +1347,18 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		NodeServiceFinalizeUpgradeProcedure,
 		svc.FinalizeUpgrade,
 		connect.WithSchema(nodeServiceMethods.ByName("FinalizeUpgrade")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServiceSetReplicasHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceSetReplicasProcedure,
+		svc.SetReplicas,
+		connect.WithSchema(nodeServiceMethods.ByName("SetReplicas")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServiceSetZonesHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceSetZonesProcedure,
+		svc.SetZones,
+		connect.WithSchema(nodeServiceMethods.ByName("SetZones")),
 		connect.WithHandlerOptions(opts...),
 	)
 	nodeServiceOverrideRestartHandler := connect.NewUnaryHandlerSimple(
@@ -1611,6 +1667,10 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServiceDrainMachineHandler.ServeHTTP(w, r)
 		case NodeServiceFinalizeUpgradeProcedure:
 			nodeServiceFinalizeUpgradeHandler.ServeHTTP(w, r)
+		case NodeServiceSetReplicasProcedure:
+			nodeServiceSetReplicasHandler.ServeHTTP(w, r)
+		case NodeServiceSetZonesProcedure:
+			nodeServiceSetZonesHandler.ServeHTTP(w, r)
 		case NodeServiceOverrideRestartProcedure:
 			nodeServiceOverrideRestartHandler.ServeHTTP(w, r)
 		case NodeServiceGetRecoveryProcedure:
@@ -1736,6 +1796,14 @@ func (UnimplementedNodeServiceHandler) DrainMachine(context.Context, *v1.DrainMa
 
 func (UnimplementedNodeServiceHandler) FinalizeUpgrade(context.Context, *v1.FinalizeUpgradeRequest) (*v1.FinalizeUpgradeResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.FinalizeUpgrade is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) SetReplicas(context.Context, *v1.SetReplicasRequest) (*v1.SetReplicasResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.SetReplicas is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) SetZones(context.Context, *v1.SetZonesRequest) (*v1.SetZonesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.SetZones is not implemented"))
 }
 
 func (UnimplementedNodeServiceHandler) OverrideRestart(context.Context, *v1.OverrideRestartRequest) (*v1.OverrideRestartResponse, error) {
