@@ -72,7 +72,6 @@ type worker struct {
 
 func (w *worker) run() {
 	timer := time.NewTimer(0)
-	defer timer.Stop()
 	var inputs []core.Input
 	var alarm alarm
 	for {
@@ -107,7 +106,9 @@ func (w *worker) run() {
 		case !wake.After(now):
 			w.inputs.ready.Ring()
 		case alarm.advance(now, wake):
-			timer.Reset(time.Until(alarm.at))
+			// To reset a pending timer would have the runtime go through the timers of all the peers.
+			timer.Stop()
+			timer = time.NewTimer(time.Until(alarm.at))
 		}
 		w.began.Store(nil)
 		w.resting.Store(w.core.Resting())

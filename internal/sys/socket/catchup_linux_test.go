@@ -29,10 +29,10 @@ func TestCatchingUpServesAPollerThatPauses(t *testing.T) {
 	p.catchUp()
 	require.Empty(t, woken, "a poller that is not pausing is left alone")
 
-	p.resume = time.NewTimer(time.Hour)
+	p.resumes = time.Now().Add(time.Hour)
 	require.Eventually(t, func() bool {
 		p.catchUp()
 		return len(woken) == 1
 	}, time.Minute, time.Millisecond)
-	<-p.resume.C // It goes on by itself if nobody catches up again.
+	require.LessOrEqual(t, time.Until(p.resumes), pauseAfterCatchUp, "it goes on by itself if nobody catches up again")
 }

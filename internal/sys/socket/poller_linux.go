@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"harborlane.example/spliced/internal/sys/bell"
 	"harborlane.example/spliced/internal/sys/prefetch"
 )
 
@@ -57,16 +58,17 @@ type poller struct {
 
 	// The rest is under serving, since Nudge and CatchUp serve from other goroutines.
 	serving sync.Mutex
-	// resume is set while the poller pauses between batches.
-	resume *time.Timer
-	pace   pace
-	events [maxEvents]unix.EpollEvent
-	ready  [maxEvents]*tcp
-	woken  [maxEvents]Waiter
+	// resumes is the end of the poller's pause between batches, or zero if it is not busy. hurry ends the pause at once.
+	resumes time.Time
+	hurry   bell.Bell
+	pace    pace
+	events  [maxEvents]unix.EpollEvent
+	ready   [maxEvents]*tcp
+	woken   [maxEvents]Waiter
 }
 
 func newPoller() (_ *poller, err error) {
-	p := new(poller)
+	p := &poller{hurry: bell.New()}
 	p.bell, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, err
@@ -121,25 +123,33 @@ func (p *poller) remove(fd int) {
 func (p *poller) run() {
 	timer := time.NewTimer(0)
 	for {
-		must(p.bellFile.Read(func(uintptr) bool { return p.serveAndPause(timer) }))
+		must(p.bellFile.Read(func(uintptr) bool { return p.serveIfDue() > 0 }))
 		p.ring(0)
-		for busy := true; busy; busy = p.serveAndPause(timer) {
-			<-timer.C
+		for left := pause; left > 0; left = p.serveIfDue() {
+			timer.Reset(left)
+			select {
+			case <-timer.C:
+			case <-p.hurry:
+			}
 		}
 		p.ring(unix.EPOLLIN)
 	}
 }
 
-// serveAndPause sets the timer if the poller is busy.
-func (p *poller) serveAndPause(timer *time.Timer) (busy bool) {
+// serveIfDue returns for how long the poller should pause, which is zero unless it is busy.
+func (p *poller) serveIfDue() time.Duration {
 	p.serving.Lock()
 	defer p.serving.Unlock()
-	busy, p.resume = p.serve(), nil
-	if busy {
-		p.resume = timer
-		timer.Reset(pause)
+	if left := time.Until(p.resumes); left > 0 {
+		return left
 	}
-	return busy
+	busy := p.serve()
+	if !busy {
+		p.resumes = time.Time{}
+		return 0
+	}
+	p.resumes = time.Now().Add(pause)
+	return pause
 }
 
 // CatchUp wakes the readers of input that is waiting for the end of a pause. It is for a caller that is about to
@@ -158,13 +168,16 @@ func (p *poller) catchUp() {
 		return
 	}
 	defer p.serving.Unlock()
-	if p.resume == nil {
+	if p.resumes.IsZero() {
 		return
 	}
-	if _, more := p.serveOnce(); more {
-		p.resume.Reset(0)
+	// To reset the poller's pending timer would have the runtime go through the timers of all the peers.
+	_, more := p.serveOnce()
+	p.resumes = time.Now()
+	if more {
+		p.hurry.Ring()
 	} else {
-		p.resume.Reset(pauseAfterCatchUp)
+		p.resumes = p.resumes.Add(pauseAfterCatchUp)
 	}
 }
 
