@@ -59,7 +59,7 @@ func (s *session) read() {
 		}
 		switch {
 		case err != nil || !open:
-			s.m.workers.run(func() { s.finish(err) })
+			s.m.workers.Go(func() { s.finish(err) })
 		case over && s.pause():
 		case s.tapped():
 			continue

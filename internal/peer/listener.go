@@ -80,7 +80,7 @@ func (m *Manager) admit(socket net.Conn) {
 		return
 	}
 	v := &visitor{conn: &conn{socket: socket, began: time.Now()}}
-	m.workers.run(func() {
+	m.workers.Go(func() {
 		var s *session
 		err := m.identify(v)
 		leave()

@@ -17,6 +17,7 @@ import (
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/noise"
+	"harborlane.example/spliced/internal/sys/workers"
 )
 
 const (
@@ -43,7 +44,7 @@ type Manager struct {
 	handshakes *handshakes
 	turnstile  *turnstile
 	admission  *admission
-	workers    *workerPool
+	workers    *workers.Pool
 	redirects  *redirects
 	bypassed   atomic.Bool
 	backlog    backlog
@@ -92,7 +93,7 @@ func NewManager(cfg Config) *Manager {
 		kept:       map[ln.NodeID]*keeper{},
 	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
-	m.workers = newWorkerPool(m.ctx.Done())
+	m.workers = workers.NewPool(m.ctx.Done())
 	return m
 }
 

@@ -25,6 +25,7 @@ import (
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/sys/bell"
+	"harborlane.example/spliced/internal/sys/workers"
 )
 
 type (
@@ -144,7 +145,7 @@ func (h *Host) open() (err error) {
 		return err
 	}
 	h.db = db
-	beat := time.Now()
+	beat, pool := time.Now(), workers.NewPool(h.stopping)
 	for i := range cfg.cores() {
 		w := &worker{Host: h, inputs: mailbox[core.Input]{ready: bell.New()}}
 		c := core.Config{
@@ -153,7 +154,7 @@ func (h *Host) open() (err error) {
 		}
 		// The many nodes that can share a single machine fill its workers by themselves.
 		if cfg.clustered() || i == 0 {
-			c.Threads, c.Parallel, c.Go, c.Yielder = cfg.Workers, parallel(cfg.Workers), func(job func()) { go job() }, yielder
+			c.Threads, c.Parallel, c.Go, c.Yielder = cfg.Workers, parallel(cfg.Workers, pool), pool.Go, yielder
 		}
 		rand.Read(c.Seed[:])
 		w.core = core.New(c)

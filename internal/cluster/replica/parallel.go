@@ -7,11 +7,12 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/sys/socket"
+	"harborlane.example/spliced/internal/sys/workers"
 )
 
 // parallel returns a core.Config.Parallel that uses up to so many goroutines, the caller's included.
 // Each takes the next task when it is free, so the caller never waits for one that found no core.
-func parallel(threads int) func(n int, task func(i int)) time.Duration {
+func parallel(threads int, pool *workers.Pool) func(n int, task func(i int)) time.Duration {
 	return func(n int, task func(i int)) time.Duration {
 		var (
 			next, took atomic.Int64
@@ -27,7 +28,7 @@ func parallel(threads int) func(n int, task func(i int)) time.Duration {
 		}
 		left.Add(n)
 		for range min(n, threads) - 1 {
-			go work()
+			pool.Go(work)
 		}
 		work()
 		left.Wait()
