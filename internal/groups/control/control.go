@@ -16,9 +16,9 @@ import (
 	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/halt"
-	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/groups/mail"
+	"harborlane.example/spliced/internal/groups/move"
 	"harborlane.example/spliced/internal/groups/refusal"
 	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/groups/upgrade"
@@ -46,6 +46,8 @@ type Config struct {
 	Chain  chain.Source
 	// Coordinator turns settlements on.
 	Coordinator bool
+	// Moves joins the moves of a hub's slots to its machines.
+	Moves move.Config
 	// SettleEvery is the period of the settlement timer. Zero means only on command.
 	SettleEvery time.Duration
 	// SettleWait is how long a settlement waits for a member that has to be woken. With zero, none is.
@@ -81,6 +83,7 @@ type control struct {
 	env         group.Env
 	box         *mail.Box
 	slots       *slot.Directory
+	moves       *move.Planner
 	blocks      *blockcursor.Reader
 	feed        *feed.Feed
 	wallet      *wallet.Wallet
@@ -103,7 +106,9 @@ func Start(cfg Config) group.Start {
 			hasRun = true
 			return false
 		})
-		c := &control{Config: cfg, env: env, box: mail.Open(env), slots: keyspace.NewDirectory(env, slot.Founding(cfg.Shards)), feed: feed.Open(env), wallet: wallet.Load(env, cfg.Ring, cfg.Chain)}
+		c := &control{Config: cfg, env: env, box: mail.Open(env), feed: feed.Open(env), wallet: wallet.Load(env, cfg.Ring, cfg.Chain)}
+		c.moves = move.OpenPlanner(move.Node{Config: cfg.Moves, Shards: cfg.Shards, Hub: cfg.Coordinator, Log: cfg.Log}, env, c.box)
+		c.slots = c.moves.Directory()
 		c.refusals = refusal.Open(env, cfg.Clock)
 		c.trust = halt.Open(env, cfg.Disk, cfg.Log)
 		c.blocks = blockcursor.Open(env, cfg.Chain, cfg.Birth)
@@ -142,6 +147,7 @@ func (c *control) Step(events []any) (wake time.Time) {
 		wake = group.Sooner(c.coordinator.Tick(), group.Sooner(c.tickOpens(), c.wallet.Tick()))
 		wake = group.Sooner(wake, group.Sooner(c.wallet.CutForCloses(), c.wallet.Overdue(c.askLapse)))
 	}
+	wake = group.Sooner(wake, c.moves.Tick())
 	return group.Sooner(wake, c.box.Flush())
 }
 
@@ -157,6 +163,9 @@ func (c *control) Priority() group.Priority {
 func (c *control) Stop() { c.blocks.Stop() }
 
 func (c *control) handle(event any) {
+	if c.moves.Handle(event) {
+		return
+	}
 	c.wallet.Hear(event)
 	switch e := event.(type) {
 	case *chain.Block:

@@ -131,6 +131,11 @@ var (
 	MailCounters  = local("mc") // the other group
 	MailOverrides = local("me") // the other group
 	MailLetters   = local("ml") // the other group, the number of the first letter
+	HeldLetters   = local("Mh") // serial number
+	RelayMarks    = local("Mr") // the group that relays, the group that sent to it
+
+	Placement = local("Ms")
+	MovePlan  = local("Mp")
 
 	Version   = local("\xffversion")
 	Machines  = local("\xffmachines")

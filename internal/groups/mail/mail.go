@@ -4,6 +4,9 @@
 // destination. The receiver stores only the number that it expects next, in the record that holds
 // the letter's effects. Letters and acknowledgements both leave through the gate, so no crash can
 // take back one that was seen.
+//
+// A sender picks the group that owns a letter's slot. If the slot has moved meanwhile, the receiver relays the letter
+// (relay.go), and its new owner holds later ones back until that has been done (hold.go).
 package mail
 
 import (
@@ -16,6 +19,7 @@ import (
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/sys/prefetch"
 )
 
@@ -64,6 +68,10 @@ type Box struct {
 	busy []errand
 	// wrote says that this Step has a record in any case.
 	wrote bool
+	// dir and mover are nil on a node whose slots cannot move.
+	dir   *slot.Directory
+	mover Mover
+	held  held
 
 	unpacker codec.Unpacker
 	// stubs holds those of this Step.
@@ -209,12 +217,15 @@ func (b *Box) link(peer group.Index) *link {
 // Of a letter that is a codec.Flat, handle may keep what the fields refer to, but not the letter itself.
 func (b *Box) Receive(m *group.Message, handle func(from group.Index, body any)) bool {
 	p, ok := m.Body.(*packet)
+	b.deliverReleased(handle)
 	if !ok {
-		return false
+		return m.Body == reminder{}
 	}
-	for _, letter := range b.touch(m.From).receive(p, b.env.Now()) {
+	l := b.touch(m.From)
+	fresh := l.receive(p, b.env.Now())
+	for i, letter := range fresh {
 		b.wrote = true
-		handle(m.From, readable(b.unpacker.Unpack(letter)))
+		b.take(numbered{From: m.From, Number: l.expected - uint64(len(fresh)-i), Letter: letter}, handle)
 	}
 	return true
 }

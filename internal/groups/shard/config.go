@@ -8,6 +8,7 @@ import (
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/groups/move"
 	"harborlane.example/spliced/internal/groups/shard/admission"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
@@ -29,6 +30,8 @@ type Config struct {
 	Shards int
 	Chain  chain.Source
 	Dialer peer.Dialer
+	// Moves is the same as the control group's.
+	Moves move.Config
 	// Prefer, if set, is told which peers are in the middle of a splice.
 	Prefer func(ln.NodeID, bool)
 	// Learn, if set, is told where a hub that the Dialer keeps says that it is.

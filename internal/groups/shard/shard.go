@@ -20,8 +20,8 @@ import (
 	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/halt"
-	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/groups/mail"
+	"harborlane.example/spliced/internal/groups/move"
 	"harborlane.example/spliced/internal/groups/refusal"
 	"harborlane.example/spliced/internal/groups/shard/service"
 	"harborlane.example/spliced/internal/groups/slot"
@@ -70,9 +70,10 @@ type shard struct {
 // Start returns a shard's state machine.
 func Start(cfg Config) group.Start {
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
-	return migrate.Before(cfg.Log, func(env group.Env) group.App {
+	node := move.Node{Config: cfg.Moves, Shards: cfg.Shards, Hub: cfg.Coordinator, Log: cfg.Log}
+	return migrate.Before(cfg.Log, move.Shard(node, func(env group.Env, box *mail.Box, slots *slot.Directory) group.App {
 		s := &shard{intake: newIntake(), host: host{
-			Config: cfg, env: env, box: mail.Open(env), slots: keyspace.NewDirectory(env, slot.Founding(cfg.Shards)),
+			Config: cfg, env: env, box: box, slots: slots,
 			blocks: blockcursor.Open(env, cfg.Chain, cmp.Or(cfg.Birth, cfg.FirstHeight)),
 			peers:  peerSet{}, table: newTable(), started: env.Now(), complaints: newComplaints(),
 		}}
@@ -124,7 +125,7 @@ func Start(cfg Config) group.Start {
 		}
 		s.recallOnions()
 		return s
-	})
+	}))
 }
 
 func (s *shard) remove(e *entry) {

@@ -5,6 +5,7 @@ import (
 
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/groups/group/grouptest"
+	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -29,6 +30,8 @@ func (n *Node) Restore(d Disk) {
 			x.From(n).sealed = nil
 		}
 	}
+	d = slices.Concat(d, make(Disk, len(n.Groups))) // A group that was added since gets an empty one.
+	n.routing.slots = slot.Founding(n.Shards)
 	for i, g := range n.Groups {
 		g.SetDisk(d[i])
 	}

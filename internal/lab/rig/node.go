@@ -19,7 +19,6 @@ import (
 	"harborlane.example/spliced/internal/groups/group/grouptest"
 	"harborlane.example/spliced/internal/groups/shard"
 	"harborlane.example/spliced/internal/groups/shard/admission"
-	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/lab/owngossip"
 	"harborlane.example/spliced/internal/ln"
@@ -134,6 +133,7 @@ type Node struct {
 	view     *view
 	shard    shard.Config
 	wires    map[ln.NodeID]*Wire
+	routing  routing
 
 	walletView, shardView *groupView
 }
@@ -161,17 +161,18 @@ func (w *World) Node(name string, o Options) *Node {
 		Learn:  func(id ln.NodeID, addrs []string) { n.Learned[id] = addrs }, Saved: n.checkSaved, Skipped: n.checkSkipped, KeepsReserve: o.AnchorReserve > 0,
 		AskHeights: o.Watchful, KeysByPeer: o.KeysByPeer, Crowded: o.Crowded, RenewAfter: o.RenewAfter, EvictAfter: cmp.Or(o.EvictAfter, shard.EvictAtOnce), Deadlines: o.Deadlines, Trampoline: o.Trampoline,
 	}
+	n.shard.Moves = n.followMoves()
 	if o.InFlight > 0 {
 		n.shard.Admission = admission.Fixed(o.InFlight)
 	}
 	n.Groups = append(n.Groups, n.Mail.Add(group.Control, func(env group.Env) group.App {
 		return control.Start(control.Config{
-			Ring: ring, Shards: o.Shards, Chain: n.walletView, Coordinator: o.Hub, SettleEvery: o.SettleEvery, SettleWait: o.SettleWait,
+			Ring: ring, Shards: o.Shards, Moves: n.shard.Moves, Chain: n.walletView, Coordinator: o.Hub, SettleEvery: o.SettleEvery, SettleWait: o.SettleWait,
 			Strangers: o.Strangers, MaxMembers: o.MaxMembers, Fees: o.Fees, Birth: n.shard.Birth, Disk: n.shard.Disk, AnchorReserve: o.AnchorReserve, Pool: o.Pool, Describe: n.describe, Observer: n.observe, Log: log,
 		})(env)
 	}))
-	for i := range o.Shards {
-		n.Groups = append(n.Groups, n.Mail.Add(group.Shard(i), func(env group.Env) group.App { return shard.Start(n.shard)(env) }))
+	for range o.Shards {
+		n.addShard()
 	}
 	for _, g := range n.Groups {
 		g.Commit()
@@ -221,9 +222,6 @@ func (n *Node) ShardOf(key []byte) *grouptest.Group {
 	return n.Groups[n.Slots().OwnerOfKey(key)]
 }
 
-// Slots says which group owns what.
-func (n *Node) Slots() *slot.Directory { return &slot.Directory{Map: slot.Founding(n.Shards)} }
-
 // Stop stops all the node's groups. What they had not committed is lost.
 func (n *Node) Stop() {
 	for _, g := range n.Groups {
@@ -258,7 +256,9 @@ func (n *Node) Failover(g *grouptest.Group) {
 }
 
 // Call sends a request to the group that owns it, or to the first shard if they all do. It runs nothing.
-func (n *Node) Call(request any) *grouptest.Call {
+func (n *Node) Call(request any) *grouptest.Call { return n.follow(n.call(request)) }
+
+func (n *Node) call(request any) *grouptest.Call {
 	var alias ln.ShortID
 	switch r := request.(type) {
 	case *op.Connect:
@@ -326,8 +326,8 @@ func (n *Node) Wallet() *op.Wallet { return Ask[op.Wallet](n, &op.GetWallet{}) }
 
 // Channels lists the channels of every shard.
 func (n *Node) Channels() (channels []op.Channel) {
-	for _, g := range n.Groups[1:] {
-		channels = append(channels, g.Ask(&op.ListChannels{}).(*op.Channels).Channels...)
+	for _, owner := range n.Slots().Owners() {
+		channels = append(channels, n.Groups[owner].Ask(&op.ListChannels{}).(*op.Channels).Channels...)
 	}
 	return channels
 }

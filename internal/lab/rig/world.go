@@ -95,7 +95,7 @@ func (w *World) Run() {
 				w.BeforeTurn()
 			}
 		}
-		moved := false
+		moved := w.redirect()
 		for _, x := range w.wires {
 			for _, lane := range x.lanes {
 				moved = lane.flow() || moved

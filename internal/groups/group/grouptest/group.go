@@ -99,9 +99,14 @@ func (g *Group) Submit(events ...any) {
 // Call queues a request for the next Step.
 func (g *Group) Call(request any) *Call {
 	c := &Call{Request: request}
-	g.calls = append(g.calls, c)
-	g.ask(c)
+	g.Repeat(c)
 	return c
+}
+
+// Repeat queues a request that has been answered, perhaps by another group.
+func (g *Group) Repeat(c *Call) {
+	c.Answer, g.calls = nil, append(g.calls, c)
+	g.ask(c)
 }
 
 // Ask makes a Call, runs the World, and returns the answer, or nil if there is none yet.

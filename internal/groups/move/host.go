@@ -1,0 +1,379 @@
+package move
+
+import (
+	"slices"
+	"time"
+
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/groups/mail"
+	"harborlane.example/spliced/internal/groups/slot"
+	"harborlane.example/spliced/internal/op"
+)
+
+// StartShard builds a shard from its rows. It owns the same slots for all its life, but dir.Map is replaced when
+// other slots move. It must pass each group.Message to box.Receive, and end each Step with box.Flush.
+type StartShard func(env group.Env, box *mail.Box, dir *slot.Directory) group.App
+
+// Shard returns the state machine of a group that can own slots.
+func Shard(node Node, start StartShard) group.Start {
+	return func(env group.Env) group.App {
+		m := newMember(node, env, mail.Open(env))
+		if !node.Hub {
+			return start(env, m.box, m.dir)
+		}
+		h := &host{member: m, source: source{member: m}, target: target{m}, start: start}
+		m.box.Route(m.dir, h)
+		if m.overridden() {
+			h.breakOffMoves()
+		}
+		if !m.Survey.Open {
+			h.resume()
+		}
+		return h
+	}
+}
+
+// host runs a group's shard, and replaces it whenever the group's slots change.
+type host struct {
+	*member
+	source source
+	target target
+	start  StartShard
+	// tenant is nil in a vacant group, and during a survey.
+	tenant *tenant
+	// queue has the events for the shard's next Step.
+	queue []any
+	// purged says that a sweep has been begun for this survey.
+	purged bool
+}
+
+// breakOffMoves follows an override. The other end may have had writes from the lost records, or a handover.
+func (h *host) breakOffMoves() {
+	var partners []group.Index
+	if h.Out != nil {
+		partners, h.Out = append(partners, h.Out.Move.To), nil
+	}
+	if h.In != nil { // It ends with the survey, which may find that this copy is all that is left.
+		partners = append(partners, h.In.from())
+	}
+	h.beginSurvey(partners...)
+}
+
+// resume takes up the group's work, once it knows its slots.
+func (h *host) resume() {
+	h.holdLetters()
+	if h.Vacant {
+		h.useMap()
+		h.box.Send(group.Control, &founded{Used: h.used()})
+	} else {
+		h.startTenant()
+	}
+}
+
+// used reports whether the group has had slots, or may have.
+func (h *host) used() bool { return !h.Vacant || h.Survey.ID != 0 }
+
+func (h *host) startTenant() {
+	h.dir = keyspace.NewDirectory(h.env, h.working().asMap(h.Shards))
+	h.box.Route(h.dir, h)
+	h.box.Pause(false)
+	t := &tenant{view: &view{Env: h.env, source: &h.source, slots: h.dir.Mine(), epoch: h.epoch()}, calls: map[uint64]*group.Call{}}
+	t.view.watchful = h.watchful()
+	t.app, h.tenant = h.start(t.view, h.box, h.dir), t
+	h.remind()
+}
+
+func (h *host) watchful() bool {
+	return h.Out != nil || h.In != nil || h.Sweep != nil || h.Audit != nil
+}
+
+func (h *host) remind() {
+	if m := h.box.Reminder(); m != nil {
+		h.queue = append(h.queue, m)
+	}
+}
+
+func (h *host) serving() bool { return h.tenant != nil && !h.tenant.ending }
+
+// Step implements group.App.
+func (h *host) Step(events []any) (wake time.Time) {
+	for _, event := range events {
+		h.sort(event)
+	}
+	if h.Survey.Open {
+		wake = h.conclude()
+	}
+	if h.Survey.Open {
+		wake = group.Sooner(wake, h.ask())
+		h.save()
+		return wake
+	}
+	if h.tenant == nil && !h.Vacant {
+		h.startTenant()
+	}
+	if h.dirty {
+		h.react()
+	}
+	if h.serving() {
+		wake = h.stepTenant()
+	} else if h.Vacant {
+		h.standIn()
+	}
+	if h.dirty || !h.serving() || h.Out != nil || h.In != nil || h.Sweep != nil || len(h.Survey.Silent) > 0 {
+		wake = group.Sooner(wake, h.advance())
+	}
+	h.save()
+	return wake
+}
+
+// sort handles an event or queues it for the shard.
+func (h *host) sort(event any) {
+	switch e := event.(type) {
+	case drained:
+		h.queue, h.tenant = append(h.tenant.stop(), h.queue...), nil
+		h.box.AskAgain() // for the packets that the shard had queued
+		return
+	case *group.Call:
+		if _, ok := e.Request.(*GetMap); ok && !h.Survey.Open {
+			e.Reply(&GroupMap{Map: h.working().asMap(h.Shards)})
+			return
+		}
+	case *group.Message:
+		switch body := e.Body.(type) {
+		case *question:
+			h.questioned(e.From, body)
+			return
+		case *answer:
+			h.hear(e.From, body)
+			return
+		}
+		if h.Survey.Open { // Mail is repeated.
+			return
+		}
+	}
+	h.queue = append(h.queue, event)
+}
+
+func (h *host) stepTenant() time.Time {
+	events := h.queue[:0]
+	for _, event := range h.queue {
+		if admitted := h.tenant.admit(event); admitted != nil {
+			events = append(events, admitted)
+		}
+	}
+	wake := h.tenant.app.Step(events)
+	h.queue = slices.Delete(h.queue, 0, len(h.queue))
+	return wake
+}
+
+// standIn takes the events of a group that has no shard yet. Callers and peers can hear of a handover before the
+// target does, so they wait for one that is imminent.
+func (h *host) standIn() {
+	h.queue = slices.DeleteFunc(h.queue, func(event any) bool {
+		m, ok := event.(*group.Message)
+		return ok && h.box.Receive(m, func(group.Index, any) {}) // All letters for slots are relayed.
+	})
+	if !h.Vacant || h.In != nil && h.In.Imminent {
+		return
+	}
+	for _, event := range h.queue {
+		if call, ok := event.(*group.Call); ok {
+			at, _ := op.SlotOf(call.Request, h.dir)
+			call.Reply(&slot.WrongGroup{Slot: at, Map: h.dir.Map})
+		}
+		drop(event)
+	}
+	h.queue = nil
+}
+
+// advance does the work of moves, after the shard's own.
+func (h *host) advance() (wake time.Time) {
+	if h.serving() {
+		h.source.advance()
+	}
+	if h.dirty {
+		h.react()
+		h.remind()
+	}
+	if h.serving() && h.dirty && h.outdated() {
+		h.box.StoreInFull()
+		h.tenant.end()
+		h.useMap()
+	}
+	if h.serving() || h.Vacant { // A scan must not delay the record of a handover.
+		wake = h.sweepSome()
+	}
+	h.target.advance()
+	if h.serving() {
+		h.tenant.view.watchful = h.watchful()
+	}
+	if h.tenant == nil && !h.Vacant || h.serving() && len(h.queue) > 0 {
+		wake = h.env.Now()
+	}
+	return group.Sooner(group.Sooner(wake, h.ask()), h.box.Flush())
+}
+
+// outdated reports whether the shard was started for other slots than the group has now, or in another epoch.
+func (h *host) outdated() bool {
+	v := h.tenant.view
+	return !slices.Equal(v.slots, h.working().of(h.self).slots()) || v.epoch != h.epoch()
+}
+
+// react brings the mail into line with the placement. The very next letter may depend on it.
+func (h *host) react() {
+	h.holdLetters()
+	if h.tenant == nil {
+		h.box.Pause(!h.Vacant)
+		h.useMap()
+		return
+	}
+	if !h.outdated() {
+		h.useMap()
+	} else {
+		h.box.Pause(true)
+		if !h.mine().Covers(h.tenant.view.slots) {
+			h.startSweep()
+		}
+	}
+	h.tenant.view.watchful = h.watchful()
+}
+
+// Overlooked implements mail.Mover.
+func (h *host) Overlooked(sender group.Index) (group.Index, bool) {
+	if !h.Out.handedOver() {
+		return 0, false
+	}
+	return h.Out.Move.To, slices.Contains(h.Out.Uncut, sender)
+}
+
+// Read implements mail.Mover.
+func (h *host) Read(from group.Index, letter mail.MoveLetter) {
+	s, t := &h.source, h.target
+	switch l := letter.(type) {
+	case *instruction:
+		s.obey(l)
+	case *proposal:
+		t.consider(l)
+	case *accepted:
+		s.accept(from, l)
+	case *writes:
+		if t.has(l.Token) {
+			t.store(l)
+		} else if l.Confirm {
+			h.close(from, l.Token, 0)
+		}
+	case *stored:
+		if s.has(l.Token) {
+			s.confirmed()
+		}
+	case *handover:
+		if t.has(l.Token) {
+			t.adopt(l)
+		} else {
+			h.close(from, l.Token, 0)
+		}
+	case *adopted:
+		if s.has(l.Token) {
+			s.publish()
+		}
+	case *cut:
+		if l.Target != h.self {
+			s.passOn(l)
+		} else if t.has(l.Token) {
+			t.release(l.Of)
+		}
+	case *check:
+		if !t.has(l.Token) {
+			h.close(from, l.Token, l.Number)
+		}
+	case *closed:
+		if s.has(l.Token) {
+			s.finish(l)
+		} else if t.has(l.Token) {
+			t.abandon()
+		}
+	default:
+		h.bystand(from, letter)
+	}
+	if h.dirty {
+		h.react()
+	}
+}
+
+func (h *host) questioned(by group.Index, q *question) {
+	if !h.Survey.Open {
+		h.source.questioned(by)
+		h.target.questioned(by, q)
+	}
+	a := answer{Moving: h.Out.progress(), Groups: h.Survey.Partners, Used: h.used()}
+	if h.Out != nil {
+		a.Groups = []group.Index{h.Out.Move.To}
+	}
+	h.reply(by, q, a)
+}
+
+// conclude ends the survey if it can.
+func (h *host) conclude() (wake time.Time) {
+	if !h.heardEnough() {
+		return wake
+	}
+	forgotten, in := h.forgotten(), h.In
+	whole := in != nil && in.Complete && in.Proposal.Move.Slots.Covers(forgotten)
+	if len(forgotten) > 0 && !whole {
+		// Part of a channel's rows cannot be loaded. Without any, it is recovered like one from a lost disk.
+		if !h.purged {
+			h.purged = true
+			h.startSweep()
+			h.Sweep.Moves = nil // The control group asks again.
+			if in != nil {
+				in.Complete = false
+			}
+		}
+		wake = h.sweepSome()
+		if h.Sweep != nil {
+			return wake
+		}
+	}
+	if len(forgotten) > 0 {
+		h.Log.Error("this group had adopted slots in records that it has lost", "group", h.self, "slots", forgotten, "has_older_copy", whole)
+		h.Vacant = false
+	}
+	h.decide()
+	if h.Claims.version() > 0 {
+		h.startSweep()
+	}
+	if in != nil {
+		h.target.abandon()
+	}
+	h.resume()
+	waiting := h.queue
+	h.queue = nil
+	for _, event := range waiting {
+		h.sort(event)
+	}
+	return time.Time{}
+}
+
+// Priority implements group.Prioritized.
+func (h *host) Priority() group.Priority {
+	if !h.serving() && (!h.Vacant || h.In != nil && h.In.Imminent) {
+		return group.Urgent // slots are out of service
+	}
+	if h.serving() {
+		if app, ok := h.tenant.app.(group.Prioritized); ok {
+			return app.Priority()
+		}
+	}
+	return group.Normal
+}
+
+// Stop implements group.App.
+func (h *host) Stop() {
+	if h.tenant != nil {
+		h.tenant.app.Stop()
+	}
+	for _, event := range h.queue {
+		drop(event)
+	}
+}

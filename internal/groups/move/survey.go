@@ -1,0 +1,161 @@
+package move
+
+import (
+	"reflect"
+	"slices"
+	"time"
+
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/slot"
+)
+
+// An override can take a group back to before it handed slots over, or to before it adopted them. So it starts no
+// shard until it has asked the other groups what they own. That is a survey. It does not go by mail, since letters
+// stored as stubs cannot be sent without a shard, and the question would wait behind them.
+
+const (
+	askEvery = 250 * time.Millisecond
+	// patience is how long a survey waits for a silent group if nothing says that it has slots of ours. It may have lost
+	// all its disks. It is asked until it answers, and if it does have some, we give them up then.
+	patience = 10 * time.Second
+)
+
+// survey is stored until the next.
+type survey struct {
+	// Overrides is the group's own count, and ID is random, since an override can undo the last one's count too.
+	Overrides uint32 `cbor:"1,keyasint,omitzero"`
+	ID        uint64 `cbor:"2,keyasint,omitzero"`
+	// Open says that the group has yet to decide what it owns.
+	Open bool `cbor:"3,keyasint,omitzero"`
+	// Partners are the other ends of the moves that the override broke off.
+	Partners []group.Index `cbor:"4,keyasint,omitempty"`
+	// Silent lists those that it decided without.
+	Silent []group.Index `cbor:"5,keyasint,omitempty"`
+}
+
+type (
+	question struct {
+		Survey uint64 `cbor:"1,keyasint"`
+		Round  uint64 `cbor:"2,keyasint"`
+	}
+	answer struct {
+		Round  uint64 `cbor:"1,keyasint"`
+		Claims claims `cbor:"2,keyasint"`
+		// Groups are others to ask.
+		Groups []group.Index `cbor:"3,keyasint,omitempty"`
+		// Moving is the move that the group is the source of.
+		Moving *progress `cbor:"4,keyasint,omitzero"`
+		Used   bool      `cbor:"5,keyasint,omitzero"`
+	}
+)
+
+// poll is one leader's progress with a survey. The next leader asks again.
+type poll struct {
+	// round is random. Only the answers to its questions count.
+	round           uint64
+	began, askedAt  time.Time
+	named, answered []group.Index
+	// heard merges all that the answers say, and claimed what each group says of itself.
+	heard, claimed claims
+}
+
+// overridden reports whether the group has had an override that no survey has been begun for.
+func (m *member) overridden() bool { return m.Hub && m.env.Overrides() != m.Survey.Overrides }
+
+func (m *member) beginSurvey(partners ...group.Index) {
+	m.Survey = survey{Overrides: m.env.Overrides(), ID: m.env.Rand().Uint64(), Open: true, Partners: distinct(m.Survey.Partners, partners)}
+	m.Early, m.dirty = nil, true
+}
+
+func (m *member) silent() []group.Index {
+	if !m.Survey.Open {
+		return m.Survey.Silent
+	}
+	all := distinct(m.Claims.owners(), m.Survey.Partners, m.poll.named, m.known(), []group.Index{group.Control})
+	return except(except(all, m.poll.answered...), m.self)
+}
+
+// ask returns when it is next due, or the zero time once all have answered.
+func (m *member) ask() (wake time.Time) {
+	silent, now := m.silent(), m.env.Now()
+	if len(silent) == 0 {
+		return wake
+	}
+	if m.poll.began.IsZero() {
+		m.poll.began, m.poll.round = now, m.env.Rand().Uint64()
+	}
+	if now.Sub(m.poll.askedAt).Abs() >= askEvery {
+		m.poll.askedAt = now
+		for _, g := range silent {
+			m.env.Send(g, &question{Survey: m.Survey.ID, Round: m.poll.round})
+		}
+	}
+	return m.poll.askedAt.Add(askEvery)
+}
+
+func (m *member) reply(to group.Index, q *question, a answer) {
+	if m.Survey.Open && !slices.Contains(m.rivals, q.Survey) {
+		// What the asker told us before its override may no longer hold. And it is about to hear that we lack some slots,
+		// so we must not take them on the strength of that.
+		m.rivals, m.poll = append(m.rivals, q.Survey), poll{named: m.poll.named}
+	}
+	a.Round, a.Claims = q.Round, m.Claims
+	m.env.Fence() // A deposed leader would not know of the last handover.
+	m.env.Send(to, &a)
+}
+
+// hear reports whether the answer is news.
+func (m *member) hear(from group.Index, a *answer) bool {
+	silent := m.silent()
+	if a.Round != m.poll.round || !slices.Contains(silent, from) {
+		return false
+	}
+	if !m.Survey.Open {
+		m.learn(from, a.Claims.of(from))
+		m.Survey.Silent = except(silent, from)
+		return true
+	}
+	p := &m.poll
+	p.answered, p.named = append(p.answered, from), distinct(p.named, a.Claims.owners(), a.Groups)
+	p.heard, p.claimed = p.heard.merge(a.Claims...), p.claimed.merge(a.Claims.of(from)...)
+	if len(m.silent()) >= len(silent) { // it has named another group
+		p.askedAt = time.Time{}
+	}
+	return true
+}
+
+// heardEnough reports whether the group can decide what it owns.
+func (m *member) heardEnough() bool {
+	silent := m.silent()
+	if len(silent) == 0 {
+		return true
+	}
+	suspects := distinct(m.Survey.Partners, m.Claims.merge(m.poll.heard...).within(m.mine()).owners())
+	return !m.poll.began.IsZero() && m.env.Now().Sub(m.poll.began).Abs() >= patience && len(except(silent, suspects...)) == len(silent)
+}
+
+// forgotten returns the slots that the group adopted in records that it has lost, and that no other group still claims.
+func (m *member) forgotten() slot.Set {
+	return m.Claims.merge(m.poll.heard...).of(m.self).slots().Without(m.mine()).Without(m.poll.claimed.slots())
+}
+
+// decide ends the survey. What a group says of itself counts for more than any hearsay, because it has the rows.
+func (m *member) decide() {
+	p, own := &m.poll, m.Claims.of(m.self)
+	heard := m.Claims.merge(p.heard...)
+	ours := own.merge(p.claimed...).of(m.self).slots().Union(m.forgotten())
+	disowned := heard.of(m.self).slots().Without(ours)
+	next := heard.without(disowned).merge(p.claimed.within(disowned)...)
+	if !reflect.DeepEqual(heard.within(ours), own.within(ours)) {
+		next = next.merge(claim{Slots: ours, Owner: m.self, Version: heard.version() + outbid})
+	}
+	m.Survey.Silent = m.silent()
+	m.Claims, m.Survey.Open, m.Survey.Partners, m.dirty = next, false, nil, true
+	m.announce(p.answered...)
+	if lost := own.slots().Without(ours); len(lost) > 0 {
+		m.Log.Warn("this group had handed over slots in records that it has lost, and leaves them to their new owner", "group", m.self, "slots", lost)
+	}
+}
+
+// outbid is added to a version to beat a handover that some group may have heard of.
+const outbid = 2
