@@ -16,6 +16,7 @@ import (
 	"harborlane.example/spliced/internal/app/api"
 	"harborlane.example/spliced/internal/app/config"
 	"harborlane.example/spliced/internal/app/machine"
+	"harborlane.example/spliced/internal/backup"
 	"harborlane.example/spliced/internal/keys"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 	"harborlane.example/spliced/proto/spliced/v1/splicedv1connect"
@@ -40,6 +41,21 @@ func CreateWith(dir string, chain Chain, seed Seed) error { return createWith(di
 // height before its first coin or channel, or from the start if that is zero. Its old channels close.
 func Restore(dir string, chain Chain, seed Seed, height int32) error {
 	return createWith(dir, chain, seed, cmp.Or(height, 1))
+}
+
+// RestoreBackup is Restore from a file that the method Backup wrote. That also brings back the node's history, and lets it
+// punish commitments that were revoked by then. Its old channels close once the app calls Recover.
+func RestoreBackup(dir string, chain Chain, seed Seed, file string) error {
+	verified, err := backup.Verify(file, keys.Seed(seed))
+	if err != nil {
+		return err
+	}
+	if verified.Hub || verified.Shards != 1 {
+		return errors.New("the backup is not a phone's")
+	}
+	secrets := config.NewSecrets()
+	secrets.Seed, secrets.KeptElsewhere, secrets.Backup = keys.Seed(seed), true, verified.Groups
+	return create(dir, chain, secrets, 0)
 }
 
 func createWith(dir string, chain Chain, seed Seed, restoreHeight int32) error {

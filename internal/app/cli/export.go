@@ -23,16 +23,11 @@ func (a *app) exportCommand() *cobra.Command {
 	request := &pb.ExportBooksRequest{}
 	addSpanFlags(c, &request.From, &request.Until)
 	c.RunE = func(c *cobra.Command, _ []string) error {
-		ctx := c.Context()
-		// An export takes as long as the history is, and the node bounds each of its reads.
-		if c.Flags().Changed("timeout") {
-			if err := a.checkTimeout(); err != nil {
-				return err
-			}
-			var cancel context.CancelFunc
-			ctx, cancel = context.WithTimeout(ctx, a.timeout)
-			defer cancel()
+		ctx, cancel, err := a.timeoutIfGiven(c)
+		if err != nil {
+			return err
 		}
+		defer cancel()
 		books, err := a.readBooks(ctx, request)
 		if err != nil {
 			return err

@@ -39,6 +39,9 @@ type plan struct {
 	settleEvery        string
 	restore            string
 	restoreHeight      int64
+	fromBackup         string
+	// network is set by a backup.
+	network string
 }
 
 func (a *app) initCommand() *cobra.Command {
@@ -67,12 +70,17 @@ func (a *app) initCommand() *cobra.Command {
 	flags.BoolVar(&p.sell, "sell-liquidity", false, "have a hub sell channels and inbound capacity, at the prices in its settings")
 	flags.StringVar(&p.restore, "restore", "", "take the seed from this `file`, to get a lost node's money back; its channels will close")
 	flags.Int64Var(&p.restoreHeight, "restore-height", 0, "a block `height` from before that node's first coin or channel (default 1)")
+	flags.StringVar(&p.fromBackup, "from-backup", "", "with --restore, begin with the data in this `file` from spliced backup")
 	c.RunE = func(*cobra.Command, []string) error { return a.initialize(&p) }
 	return c
 }
 
 func (a *app) initialize(p *plan) error {
 	root, err := a.dir()
+	if err != nil {
+		return err
+	}
+	restored, err := p.openBackup()
 	if err != nil {
 		return err
 	}
@@ -84,6 +92,7 @@ func (a *app) initialize(p *plan) error {
 		return err
 	}
 	secrets := config.NewSecrets()
+	secrets.Backup = restored
 	if p.restore != "" {
 		secrets.Seed, err = config.ReadSeed(p.restore)
 		if err != nil {
@@ -179,13 +188,14 @@ func (p *plan) base() (*config.Config, error) {
 	if p.hub {
 		c = config.Default(config.Hub)
 	}
+	c.Network = cmp.Or(p.network, c.Network)
 	if err := p.checkReplication(c.Network); err != nil {
 		return nil, err
 	}
 	c.Shards, c.Chain = cmp.Or(p.shards, c.Shards), p.chain
 	c.Settlement.Every = cmp.Or(config.Period(p.settleEvery), c.Settlement.Every)
 	c.Liquidity.Sell = p.sell
-	if p.restore != "" {
+	if p.restore != "" && p.fromBackup == "" {
 		c.Wallet.RestoreHeight = cmp.Or(p.restoreHeight, 1)
 	}
 	// A password given as a flag would show in the process list and the shell's history.

@@ -75,6 +75,15 @@ func (a *app) checkTimeout() error {
 	return nil
 }
 
+// timeoutIfGiven is for a stream that takes as long as the node is large. The node bounds each of its own reads.
+func (a *app) timeoutIfGiven(c *cobra.Command) (context.Context, context.CancelFunc, error) {
+	if err := a.checkTimeout(); err != nil || !c.Flags().Changed("timeout") {
+		return c.Context(), func() {}, err
+	}
+	ctx, cancel := context.WithTimeout(c.Context(), a.timeout)
+	return ctx, cancel, nil
+}
+
 // wantedForItself reports whether a command is no use without this answer. The others have had their effect by then.
 func wantedForItself(answer proto.Message) bool {
 	name := string(answer.ProtoReflect().Descriptor().Name())

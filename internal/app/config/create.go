@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -145,7 +146,11 @@ func (d Dir) found(c *Config, secrets Secrets) error {
 	if err := d.writeMade(); err != nil {
 		return err
 	}
-	return replica.Format(d.Replica(c, secrets.Seed))
+	records := d.Replica(c, secrets.Seed)
+	if err := replica.Format(records); err != nil || secrets.Backup == nil {
+		return err
+	}
+	return replica.Restore(records, secrets.Backup)
 }
 
 // writeFiles lets only the owner read them.
@@ -174,13 +179,20 @@ func (d Dir) writeFiles(c *Config, secrets Secrets) error {
 
 // writeFile makes a new file, whole or not at all, and flushes it: money may follow a seed at once.
 func writeFile(path string, content []byte) error {
+	return CreateFile(path, func(w io.Writer) error {
+		_, err := w.Write(content)
+		return err
+	})
+}
+
+// CreateFile is writeFile for content that is streamed. Only the owner can read the file.
+func CreateFile(path string, fill func(io.Writer) error) error {
 	f, err := os.CreateTemp(filepath.Dir(path), ".new-*")
 	if err != nil {
 		return err
 	}
 	defer os.Remove(f.Name())
-	_, err = f.Write(content)
-	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+	if err := errors.Join(fill(f), f.Sync(), f.Close()); err != nil {
 		return err
 	}
 	// Unlike a rename, a link fails if another process got there first.

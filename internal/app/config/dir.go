@@ -42,6 +42,8 @@ type Secrets struct {
 	OldTokens []string
 	// KeptElsewhere leaves the seed out of the directory.
 	KeptElsewhere bool
+	// Backup, if set, has the records that a new node begins with.
+	Backup replica.Backup
 }
 
 // NewSecrets makes the secrets of a new node.

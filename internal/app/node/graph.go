@@ -8,6 +8,7 @@ import (
 	"github.com/btcsuite/btcd/chaincfg/v2"
 
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/cluster/mesh"
 	"harborlane.example/spliced/internal/groups/shard"
 	"harborlane.example/spliced/internal/network/graph"
 	"harborlane.example/spliced/internal/network/route"
@@ -31,7 +32,7 @@ func (n *Node) startGraph() {
 		cfg.Index = chain.IndexOver(n.cfg.Chain)
 	}
 	if n.clustered {
-		cfg.Siblings = n.cfg.Host.Side()
+		cfg.Siblings = n.cfg.Host.Side(mesh.Gossip)
 	}
 	if n.cfg.Params.Net == chaincfg.RegressionNetParams.Net { // Nobody wants to wait a minute for a test network.
 		cfg.RelayEvery = time.Second

@@ -213,6 +213,7 @@ func Start(cfg Config) (*Node, error) {
 	}
 	if n.clustered {
 		cfg.Host.Attach(door{n})
+		n.serveBackups(running)
 		go n.compareViews(running)
 		if cfg.Host.Displaces() {
 			go n.acceptOnceRecovered(running)

@@ -57,8 +57,8 @@ func TestAProgramThatCannotRiseHearsNothingMore(t *testing.T) {
 			return ErrObsolete
 		}
 	})
-	m[1].Side().Handle(func(c net.Conn) { _, _ = c.Read(make([]byte, 1)) })
-	side, err := m[0].Side().Dial(t.Context(), 1)
+	m[1].Side(Gossip).Handle(func(c net.Conn) { _, _ = c.Read(make([]byte, 1)) })
+	side, err := m[0].Side(Gossip).Dial(t.Context(), 1)
 	require.NoError(t, err)
 	defer side.Close()
 

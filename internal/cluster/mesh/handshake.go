@@ -68,16 +68,15 @@ func newTLS(secret [32]byte) (*tls.Config, error) {
 // listed yet is heard, since it may be the only one that can tell this one of itself.
 type hello struct {
 	From, To, Machines uint16
-	// Side says that it opens no link, but one of Side's connections.
-	Side    bool
-	Formats Formats
+	Purpose            Purpose
+	Formats            Formats
 	// This is more than a jumbo frame, so that a path which drops large packets never counts as a link.
 	_ [9_999]byte
 }
 
 // greet returns the Formats that it has told the other machine.
-func (m *Mesh) greet(conn *tls.Conn, to int, side bool) (Formats, error) {
-	h := hello{From: uint16(m.Self), To: uint16(to), Machines: uint16(len(m.Machines)), Side: side, Formats: *m.formats.Load()}
+func (m *Mesh) greet(conn *tls.Conn, to int, p Purpose) (Formats, error) {
+	h := hello{From: uint16(m.Self), To: uint16(to), Machines: uint16(len(m.Machines)), Purpose: p, Formats: *m.formats.Load()}
 	return h.Formats, explain(binary.Write(conn, binary.BigEndian, h))
 }
 

@@ -28,7 +28,7 @@ func TestMachinesOfDifferentReleasesDoNotLink(t *testing.T) {
 		defer in.Close()
 		greeted := make(chan error)
 		go func() {
-			_, err := ends[1].greet(tls.Client(out, dialler), 0, false)
+			_, err := ends[1].greet(tls.Client(out, dialler), 0, asLink)
 			greeted <- err
 		}()
 		_, accepted = ends[0].greeted(tls.Server(in, acceptor))

@@ -181,7 +181,7 @@ func (l *link) connect(addr string) error {
 	context.AfterFunc(ctx, func() { raw.Close() })
 	conn := tls.Client(raw, m.tls)
 	silence.Reset(patience) // Each stage takes a round trip.
-	told, err := m.greet(conn, l.machine, false)
+	told, err := m.greet(conn, l.machine, asLink)
 	if err != nil {
 		return err
 	}

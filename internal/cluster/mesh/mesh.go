@@ -72,7 +72,7 @@ type Mesh struct {
 	refusals rate.Sometimes
 	// allowance paces the writes that hold only gathered messages.
 	allowance *rate.Limiter
-	serveSide atomic.Pointer[func(net.Conn)]
+	serveSide sync.Map // Purpose to func(net.Conn)
 	formats   atomic.Pointer[Formats]
 }
 
@@ -219,9 +219,9 @@ func (m *Mesh) serve(raw net.Conn, handshakes <-chan struct{}) {
 		}
 		return
 	}
-	if greeting.Side {
-		if serve := m.serveSide.Load(); serve != nil {
-			(*serve)(sideConn{conn, m, greeting.Formats.Current})
+	if greeting.Purpose != asLink {
+		if serve, ok := m.serveSide.Load(greeting.Purpose); ok {
+			serve.(func(net.Conn))(sideConn{conn, m, greeting.Formats.Current})
 		}
 		return
 	}

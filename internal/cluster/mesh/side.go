@@ -11,10 +11,23 @@ var errUnlisted = errors.New("the machine has no address")
 
 // Side makes connections between machines beside the mesh's links, for bulk traffic that Raft must not wait behind.
 // They use the same port and the same TLS, and say nothing about whether a machine is up.
-type Side struct{ mesh *Mesh }
+type Side struct {
+	mesh    *Mesh
+	purpose Purpose
+}
 
-// Side returns the mesh's Side.
-func (m *Mesh) Side() Side { return Side{m} }
+// Purpose is what a connection is for.
+type Purpose uint8
+
+// The purposes. One that a machine does not serve is hung up on.
+const (
+	asLink Purpose = iota
+	Gossip
+	Backup
+)
+
+// Side returns the mesh's Side for a purpose.
+func (m *Mesh) Side(p Purpose) Side { return Side{m, p} }
 
 // Others lists the other machines that have an address.
 func (s Side) Others() (machines []int) {
@@ -47,7 +60,7 @@ func (s Side) Dial(ctx context.Context, machine int) (net.Conn, error) {
 	}
 	defer context.AfterFunc(ctx, func() { raw.Close() })()
 	conn := tls.Client(raw, s.mesh.tls)
-	told, err := s.mesh.greet(conn, machine, true)
+	told, err := s.mesh.greet(conn, machine, s.purpose)
 	if err != nil {
 		raw.Close()
 		return nil, err
@@ -56,4 +69,4 @@ func (s Side) Dial(ctx context.Context, machine int) (net.Conn, error) {
 }
 
 // Handle has serve called with each connection that another machine dials. The connection is closed when serve returns, or the mesh closes.
-func (s Side) Handle(serve func(net.Conn)) { s.mesh.serveSide.Store(&serve) }
+func (s Side) Handle(serve func(net.Conn)) { s.mesh.serveSide.Store(s.purpose, serve) }

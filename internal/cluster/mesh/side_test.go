@@ -11,13 +11,13 @@ import (
 func TestMessagesDoNotWaitBehindASideConnection(t *testing.T) {
 	m, bulk := pair(t), make([]byte, 32<<20)
 	resume, read := make(chan struct{}), make(chan int64)
-	m[0].Side().Handle(func(conn net.Conn) {
+	m[0].Side(Gossip).Handle(func(conn net.Conn) {
 		<-resume
 		n, _ := io.Copy(io.Discard, conn)
 		read <- n
 	})
-	require.Equal(t, []int{0}, m[1].Side().Others())
-	conn, err := m[1].Side().Dial(t.Context(), 0)
+	require.Equal(t, []int{0}, m[1].Side(Gossip).Others())
+	conn, err := m[1].Side(Gossip).Dial(t.Context(), 0)
 	require.NoError(t, err)
 	go func() {
 		defer conn.Close()

@@ -74,6 +74,8 @@ type Host struct {
 	chores atomic.Int32
 	// saving is the checkpoint under way, if there is one.
 	saving atomic.Pointer[saving]
+	// snapshotting is held while a backup reads the DB.
+	snapshotting sync.Mutex
 
 	running  sync.WaitGroup
 	once     sync.Once
@@ -269,6 +271,8 @@ func (h *Host) supervise() {
 }
 
 func (h *Host) closeFiles() (err error) {
+	h.snapshotting.Lock()
+	defer h.snapshotting.Unlock()
 	h.gossip.writing.Lock()
 	defer h.gossip.writing.Unlock()
 	if h.log != nil {

@@ -245,6 +245,87 @@ func (x *RecoverResponse) GetRecovery() *Recovery {
 	return nil
 }
 
+type BackupRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupRequest) Reset() {
+	*x = BackupRequest{}
+	mi := &file_spliced_v1_recovery_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupRequest) ProtoMessage() {}
+
+func (x *BackupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_recovery_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
+func (*BackupRequest) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_recovery_proto_rawDescGZIP(), []int{5}
+}
+
+type BackupResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The next bytes of the file. It is whole only if the stream ends without an error.
+	Data          []byte `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupResponse) Reset() {
+	*x = BackupResponse{}
+	mi := &file_spliced_v1_recovery_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupResponse) ProtoMessage() {}
+
+func (x *BackupResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_recovery_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
+func (*BackupResponse) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_recovery_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *BackupResponse) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 var File_spliced_v1_recovery_proto protoreflect.FileDescriptor
 
 const file_spliced_v1_recovery_proto_rawDesc = "" +
@@ -260,7 +341,10 @@ const file_spliced_v1_recovery_proto_rawDesc = "" +
 	"\brecovery\x18\x01 \x01(\v2\x14.spliced.v1.RecoveryR\brecovery\"\x10\n" +
 	"\x0eRecoverRequest\"C\n" +
 	"\x0fRecoverResponse\x120\n" +
-	"\brecovery\x18\x01 \x01(\v2\x14.spliced.v1.RecoveryR\brecoveryB7Z5harborlane.example/spliced/proto/spliced/v1;splicedv1b\x06proto3"
+	"\brecovery\x18\x01 \x01(\v2\x14.spliced.v1.RecoveryR\brecovery\"\x0f\n" +
+	"\rBackupRequest\"$\n" +
+	"\x0eBackupResponse\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04dataB7Z5harborlane.example/spliced/proto/spliced/v1;splicedv1b\x06proto3"
 
 var (
 	file_spliced_v1_recovery_proto_rawDescOnce sync.Once
@@ -274,13 +358,15 @@ func file_spliced_v1_recovery_proto_rawDescGZIP() []byte {
 	return file_spliced_v1_recovery_proto_rawDescData
 }
 
-var file_spliced_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_spliced_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_spliced_v1_recovery_proto_goTypes = []any{
 	(*Recovery)(nil),            // 0: spliced.v1.Recovery
 	(*GetRecoveryRequest)(nil),  // 1: spliced.v1.GetRecoveryRequest
 	(*GetRecoveryResponse)(nil), // 2: spliced.v1.GetRecoveryResponse
 	(*RecoverRequest)(nil),      // 3: spliced.v1.RecoverRequest
 	(*RecoverResponse)(nil),     // 4: spliced.v1.RecoverResponse
+	(*BackupRequest)(nil),       // 5: spliced.v1.BackupRequest
+	(*BackupResponse)(nil),      // 6: spliced.v1.BackupResponse
 }
 var file_spliced_v1_recovery_proto_depIdxs = []int32{
 	0, // 0: spliced.v1.GetRecoveryResponse.recovery:type_name -> spliced.v1.Recovery
@@ -303,7 +389,7 @@ func file_spliced_v1_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_spliced_v1_recovery_proto_rawDesc), len(file_spliced_v1_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

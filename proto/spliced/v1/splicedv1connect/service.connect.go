@@ -52,6 +52,8 @@ const (
 	// NodeServiceOverrideRestartProcedure is the fully-qualified name of the NodeService's
 	// OverrideRestart RPC.
 	NodeServiceOverrideRestartProcedure = "/spliced.v1.NodeService/OverrideRestart"
+	// NodeServiceBackupProcedure is the fully-qualified name of the NodeService's Backup RPC.
+	NodeServiceBackupProcedure = "/spliced.v1.NodeService/Backup"
 	// NodeServiceGetRecoveryProcedure is the fully-qualified name of the NodeService's GetRecovery RPC.
 	NodeServiceGetRecoveryProcedure = "/spliced.v1.NodeService/GetRecovery"
 	// NodeServiceRecoverProcedure is the fully-qualified name of the NodeService's Recover RPC.
@@ -198,6 +200,9 @@ type NodeServiceClient interface {
 	// OverrideRestart lets this machine's waiting groups go on with the replicas that answer. If
 	// their disks are old, confirmed records are lost, and with them the money in those channels.
 	OverrideRestart(context.Context, *v1.OverrideRestartRequest) (*v1.OverrideRestartResponse, error)
+	// Backup streams an encrypted file with all the node's data as of one moment. A node that is restored from it has
+	// its channels closed.
+	Backup(context.Context, *v1.BackupRequest) (*connect.ServerStreamForClient[v1.BackupResponse], error)
 	GetRecovery(context.Context, *v1.GetRecoveryRequest) (*v1.GetRecoveryResponse, error)
 	// Recover has a node go on from a stale backup: it asks its peers to close the old channels, and takes new requests.
 	// On any other node it does nothing.
@@ -348,6 +353,12 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+NodeServiceOverrideRestartProcedure,
 			connect.WithSchema(nodeServiceMethods.ByName("OverrideRestart")),
+			connect.WithClientOptions(opts...),
+		),
+		backup: connect.NewClient[v1.BackupRequest, v1.BackupResponse](
+			httpClient,
+			baseURL+NodeServiceBackupProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("Backup")),
 			connect.WithClientOptions(opts...),
 		),
 		getRecovery: connect.NewClient[v1.GetRecoveryRequest, v1.GetRecoveryResponse](
@@ -651,6 +662,7 @@ type nodeServiceClient struct {
 	setReplicas        *connect.Client[v1.SetReplicasRequest, v1.SetReplicasResponse]
 	setZones           *connect.Client[v1.SetZonesRequest, v1.SetZonesResponse]
 	overrideRestart    *connect.Client[v1.OverrideRestartRequest, v1.OverrideRestartResponse]
+	backup             *connect.Client[v1.BackupRequest, v1.BackupResponse]
 	getRecovery        *connect.Client[v1.GetRecoveryRequest, v1.GetRecoveryResponse]
 	recover            *connect.Client[v1.RecoverRequest, v1.RecoverResponse]
 	getBalance         *connect.Client[v1.GetBalanceRequest, v1.GetBalanceResponse]
@@ -771,6 +783,11 @@ func (c *nodeServiceClient) OverrideRestart(ctx context.Context, req *v1.Overrid
 		return response.Msg, err
 	}
 	return nil, err
+}
+
+// Backup calls spliced.v1.NodeService.Backup.
+func (c *nodeServiceClient) Backup(ctx context.Context, req *v1.BackupRequest) (*connect.ServerStreamForClient[v1.BackupResponse], error) {
+	return c.backup.CallServerStream(ctx, connect.NewRequest(req))
 }
 
 // GetRecovery calls spliced.v1.NodeService.GetRecovery.
@@ -1219,6 +1236,9 @@ type NodeServiceHandler interface {
 	// OverrideRestart lets this machine's waiting groups go on with the replicas that answer. If
 	// their disks are old, confirmed records are lost, and with them the money in those channels.
 	OverrideRestart(context.Context, *v1.OverrideRestartRequest) (*v1.OverrideRestartResponse, error)
+	// Backup streams an encrypted file with all the node's data as of one moment. A node that is restored from it has
+	// its channels closed.
+	Backup(context.Context, *v1.BackupRequest, *connect.ServerStream[v1.BackupResponse]) error
 	GetRecovery(context.Context, *v1.GetRecoveryRequest) (*v1.GetRecoveryResponse, error)
 	// Recover has a node go on from a stale backup: it asks its peers to close the old channels, and takes new requests.
 	// On any other node it does nothing.
@@ -1365,6 +1385,12 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		NodeServiceOverrideRestartProcedure,
 		svc.OverrideRestart,
 		connect.WithSchema(nodeServiceMethods.ByName("OverrideRestart")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServiceBackupHandler := connect.NewServerStreamHandlerSimple(
+		NodeServiceBackupProcedure,
+		svc.Backup,
+		connect.WithSchema(nodeServiceMethods.ByName("Backup")),
 		connect.WithHandlerOptions(opts...),
 	)
 	nodeServiceGetRecoveryHandler := connect.NewUnaryHandlerSimple(
@@ -1673,6 +1699,8 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServiceSetZonesHandler.ServeHTTP(w, r)
 		case NodeServiceOverrideRestartProcedure:
 			nodeServiceOverrideRestartHandler.ServeHTTP(w, r)
+		case NodeServiceBackupProcedure:
+			nodeServiceBackupHandler.ServeHTTP(w, r)
 		case NodeServiceGetRecoveryProcedure:
 			nodeServiceGetRecoveryHandler.ServeHTTP(w, r)
 		case NodeServiceRecoverProcedure:
@@ -1808,6 +1836,10 @@ func (UnimplementedNodeServiceHandler) SetZones(context.Context, *v1.SetZonesReq
 
 func (UnimplementedNodeServiceHandler) OverrideRestart(context.Context, *v1.OverrideRestartRequest) (*v1.OverrideRestartResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.OverrideRestart is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) Backup(context.Context, *v1.BackupRequest, *connect.ServerStream[v1.BackupResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.Backup is not implemented"))
 }
 
 func (UnimplementedNodeServiceHandler) GetRecovery(context.Context, *v1.GetRecoveryRequest) (*v1.GetRecoveryResponse, error) {

@@ -1,0 +1,57 @@
+package replica
+
+import (
+	"errors"
+
+	"harborlane.example/spliced/internal/cluster/replica/core"
+	"harborlane.example/spliced/internal/cluster/store"
+	"harborlane.example/spliced/internal/cluster/wal"
+)
+
+type (
+	// Origin says where a backup's rows of one group came from.
+	Origin = core.Origin
+	// Rows passes write a group's rows, as records of package store.
+	Rows = func(write func(record []byte) error) error
+	// Backup passes visit each group of a node in turn. visit must call its Rows once.
+	Backup = func(visit func(Origin, Rows) error) error
+)
+
+// Restore fills a directory that Format has just made. Its groups then start as stale. After a failure the directory must not be run.
+func Restore(cfg Config, backup Backup) (err error) {
+	dir, err := cfg.claim(true)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, dir.Close()) }()
+	if !dir.Unused {
+		return ErrFormatted
+	}
+	db, err := store.Open(cfg.FS, dir.State, cfg.CacheBytes)
+	if err != nil {
+		return err
+	}
+	c := core.New(core.Config{Self: cfg.Self, Machines: cfg.machines(), DB: db, Log: cfg.Log})
+	restoreGroup := func(from Origin, rows Rows) error { return c.Restore(from, withoutMachines(rows)) }
+	if err := errors.Join(backup(restoreGroup), db.Close()); err != nil {
+		return err
+	}
+	// A state without a log would be taken for a directory that has lost its log.
+	log, err := wal.Open(cfg.FS, dir.Log, cfg.SegmentBytes, nil)
+	if err != nil {
+		return err
+	}
+	return errors.Join(log.Close(), dir.Begin(), dir.Started())
+}
+
+// withoutMachines leaves out the registry, since a restored node has machines of its own.
+func withoutMachines(rows Rows) Rows {
+	return func(write func(record []byte) error) error {
+		if err := rows(write); err != nil {
+			return err
+		}
+		forget := store.NewDraft(nil)
+		forget.Delete(registryKey)
+		return write(forget.Seal())
+	}
+}
