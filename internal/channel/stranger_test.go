@@ -9,6 +9,8 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/move"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/lab/simchain"
 	"harborlane.example/spliced/internal/ln"
@@ -143,6 +145,34 @@ func TestAStrangersPaymentSurvivesAFailoverOfTheControlGroup(t *testing.T) {
 		struck = m.AtTurn(n, func() { m.hub.Failover(m.hub.Control()) })
 		m.strangers[n%4].Pay(m.strangers[(n+1)%4], 490_000_000).Succeeds()
 	}
+}
+
+// The source's report of what is left to it comes long before the target's of what has moved.
+func TestAMoveLendsNothingTwice(t *testing.T) {
+	t.Parallel()
+	m := newCrowd(t, 4, risk.Strangers{Limit: strangerLimit})
+	moved, carol := m.strangers[0], m.customers[0]
+	held := m.hold(moved, carol, 490_000)
+	m.Must(held != nil && m.hold(m.strangers[1], carol, 490_000) != nil, "both fit")
+	target := group.Index(len(m.hub.Groups))
+	id := m.hub.BeginMove(m.hub.SlotsOf(moved.Node))
+	m.hub.Mail.Drop = func(from, to group.Index, _ any) bool {
+		return from == target && to == group.Control && m.hub.MovePhase(id) == move.Switching
+	}
+	m.Advance(time.Second)
+	m.Heal()
+	m.Must(moved.Far.Shard() == m.hub.Groups[target], "the stranger has moved")
+	refused := m.strangers[2].Hold(carol, 100_000_000)
+	m.Advance(2 * risk.GrantWait)
+	refused.Fails(op.Busy)
+
+	m.hub.Mail.Drop = nil
+	m.hub.AwaitMove(id)
+	m.Advance(5 * time.Second)
+	m.Must(m.hold(m.strangers[3], carol, 100_000) == nil, "the limit holds")
+	held.Cancel()
+	m.Run()
+	m.strangers[3].Pay(carol, 490_000_000).Succeeds()
 }
 
 func TestAControlGroupThatHasGoneBackLendsNothingTwice(t *testing.T) {

@@ -79,11 +79,11 @@ func loneForward(tb testing.TB) (forward, peel func(), in, out *costShard) {
 	}
 	preimage := ln.Preimage{1}
 	hash := preimage.Hash()
-	next := onion.Payload{Amount: 1e6, Expiry: 1050, Channel: new(ln.NewAlias(1, 7))}
+	next := onion.Payload{Amount: 1e6, Expiry: 1050, Channel: new(ln.ShardAlias(1, 7))}
 	hop := onion.Hop{Node: ring.NodeID(), Payload: next.Encode()}
 	packet, _, err := onion.Build(in.batch, onion.ShortSize, ring.NodeKey(), []onion.Hop{hop, hop}, hash[:])
 	require.NoError(tb, err)
-	htlcs := []htlc.Incoming{{Channel: ln.NewAlias(0, 7), ID: 1000, Amount: 1_001_100, Hash: hash, Expiry: 1130, Onion: packet}}
+	htlcs := []htlc.Incoming{{Channel: ln.ShardAlias(0, 7), ID: 1000, Amount: 1_001_100, Hash: hash, Expiry: 1130, Onion: packet}}
 	forward = func() {
 		in.step(func() { in.sw.Committed(htlcs) })
 		out.step(func() {})

@@ -38,7 +38,7 @@ func TestForwardingChecks(t *testing.T) {
 		{onion.InvalidPayload, func(_ *htlc.Incoming, p *onion.Payload) { p.Channel = nil }},
 		{onion.UnknownNextPeer, func(_ *htlc.Incoming, p *onion.Payload) { *p.Channel = 0 }},
 		{onion.UnknownNextPeer, func(_ *htlc.Incoming, p *onion.Payload) { *p.Channel += 77 }},
-		{onion.UnknownNextPeer, func(_ *htlc.Incoming, p *onion.Payload) { *p.Channel = ln.NewAlias(4, 1) }},
+		{onion.UnknownNextPeer, func(_ *htlc.Incoming, p *onion.Payload) { *p.Channel = ln.ShardAlias(4, 1) }},
 		{onion.TemporaryChannelFailure, func(in *htlc.Incoming, _ *onion.Payload) { in.Refuse = true }},
 	} {
 		expect(t, forward(a, b, test.edit), test.want.String())

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/groups/group"
@@ -169,7 +171,12 @@ func (s *testShard) Step(events []any) time.Time {
 		case *group.Call:
 			s.Call(event)
 		case *group.Message:
-			s.box.Receive(event, func(_ group.Index, body any) { s.Receive(body.(Letter)) })
+			s.box.Receive(event, func(_ group.Index, body any) {
+				if letter, ok := body.(slot.Addressed); ok {
+					require.Equal(s.node.net.t, s.env.Self(), s.cfg.Slots.OwnerOf(letter), "%T is sent where its address says", letter)
+				}
+				s.Receive(body.(Letter))
+			})
 		case htlc.Incoming:
 			if s.once(s.end(event.Channel, ln.NodeID{}).key(arrived, event.ID), event) {
 				committed = append(committed, event)

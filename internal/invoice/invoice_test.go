@@ -153,7 +153,7 @@ func TestAnInvoiceThatReadersCouldTakeDifferentlyIsRefused(t *testing.T) {
 var testKey = curve.Scalar{31: 7}
 
 func example() *Invoice {
-	hop := ln.Hop{Node: curve.Public(curve.Scalar{31: 8}), Channel: ln.NewAlias(3, 99), Policy: ln.Policy{BaseFee: 1000, FeePPM: 100, ExpiryDelta: 80}}
+	hop := ln.Hop{Node: curve.Public(curve.Scalar{31: 8}), Channel: ln.ShardAlias(3, 99), Policy: ln.Policy{BaseFee: 1000, FeePPM: 100, ExpiryDelta: 80}}
 	return &Invoice{
 		Network: "bcrt", Amount: 1_234_567, Created: time.Unix(1_800_000_000, 0).UTC(), Expiry: time.Minute,
 		Payee: curve.Public(testKey), Hash: ln.Hash{1}, Secret: [32]byte{2}, Description: "café", Metadata: []byte{3},

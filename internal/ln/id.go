@@ -88,8 +88,11 @@ func SlotAlias(slot uint16, random uint64) ShortID { return madeUp(aliasHeight+i
 // SlotOrderID makes the id by which a payment names a channel that is yet to be opened. It is no alias.
 func SlotOrderID(slot uint16, random uint64) ShortID { return madeUp(orderHeight+int(slot), random) }
 
-// NewAlias makes an alias as format 6 did, which names only its founding shard.
-func NewAlias(shard int, random uint64) ShortID { return madeUp(shardAliasHeight+shard, random) }
+// ShardAlias makes an alias as format 6 did, which names only its founding shard.
+func ShardAlias(shard int, random uint64) ShortID { return madeUp(shardAliasHeight+shard, random) }
+
+// ShardOrderID is the same for an order's id.
+func ShardOrderID(shard int, random uint64) ShortID { return madeUp(shardOrderHeight+shard, random) }
 
 // Slot returns the slot that an alias or an order's id names. It returns false for those of format 6.
 func (s ShortID) Slot() (uint16, bool) {

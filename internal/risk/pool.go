@@ -44,7 +44,7 @@ type Shards interface {
 }
 
 // Resize takes the number of slots that each shard has. The Pool grants nothing until every shard that has gained
-// some has said what it holds, since they bring their HTLCs. For a new Pool that is all of them: they may have HTLCs from
+// or lost some has said what it holds, since HTLCs move with them. For a new Pool that is all of them: they may have HTLCs from
 // before the limit, or leases that a lost record gave them.
 func (p *Pool) Resize(slots []int, out Shards) {
 	loans := make([]Loan, len(slots))
@@ -53,7 +53,7 @@ func (p *Pool) Resize(slots []int, out Shards) {
 		switch {
 		case n == 0:
 			loans[i] = Loan{}
-		case n > loans[i].Slots:
+		case n != loans[i].Slots:
 			loans[i].State = unknown
 			out.Recall(i, Recall{Recount: true})
 		}
@@ -65,9 +65,6 @@ func (p *Pool) Resize(slots []int, out Shards) {
 // Hear takes a shard's Report, and answers every request that can now be decided.
 func (p *Pool) Hear(shard int, r Report, limit ln.Sat, out Shards) {
 	loan := &p.Loans[shard]
-	if loan.Slots == 0 { // It is asked again once it has some.
-		return
-	}
 	loan.Last = r
 	if loan.State != unknown || r.Recounted {
 		loan.State = exact

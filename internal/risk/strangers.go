@@ -54,6 +54,8 @@ type Report struct {
 	// Recounted says that it answers a Recall with Recount.
 	Recounted bool  `cbor:"4,keyasint,omitzero"`
 	Class     Class `cbor:"5,keyasint,omitzero"`
+	// Slots is how many the shard has, which tells a Report from before a move from a later one.
+	Slots int `cbor:"10,keyasint,omitzero"`
 }
 
 // Grant answers a Report that wants more.

@@ -137,7 +137,7 @@ func TestEveryMethodNeedsTheToken(t *testing.T) {
 func TestBadFieldsAreNamed(t *testing.T) {
 	url, n := serve(t)
 	fill := strings.NewReplacer("$PEER", stranger, "$SELF", n.ID().String(), "$ADDRESS", newAddress(t, NewClient(url, token, nil)),
-		"$ALIAS", ln.NewAlias(1, 7).String(), "$HASH", strings.Repeat("ab", 32), "$LONG", strings.Repeat("x", 700))
+		"$ALIAS", ln.ShardAlias(1, 7).String(), "$HASH", strings.Repeat("ab", 32), "$LONG", strings.Repeat("x", 700))
 	for i, c := range []struct{ method, body, code, field string }{
 		{"Withdraw", `{"address":"$ADDRESS","amount_sat":5000}`, "invalid", "idempotency_key"},
 		{"OpenChannels", `{"channels":[{"node_id":"$PEER","capacity_sat":50000}]}`, "invalid", "idempotency_key"},

@@ -78,7 +78,7 @@ func TestAMissingKeyIsMadeUpAndAGivenOneIsBound(t *testing.T) {
 func threeEach(to group.Index, request any) any {
 	r, answer, shard := request.(*op.ListChannels), &op.Channels{}, int(to-group.Shard(0))
 	for i := range 3 * (1 - shard%2) {
-		c := op.Channel{Alias: ln.NewAlias(shard, uint64(i)), ID: ln.ChannelID{1, byte(shard), byte(i)}}
+		c := op.Channel{Alias: ln.ShardAlias(shard, uint64(i)), ID: ln.ChannelID{1, byte(shard), byte(i)}}
 		if i > 0 {
 			c.Alias = slot.Layout(7).Shard(shard).First.Alias(uint64(i))
 		}
@@ -155,12 +155,12 @@ func TestCancelNamesTheRequestThatItMeans(t *testing.T) {
 		return &op.Splices{Splices: made}
 	})
 	for given, want := range map[string]string{"": "new", "old": "old"} {
-		cancelled, err := n.CancelSplice(t.Context(), &op.CancelSplice{Channel: ln.NewAlias(0, 1), Key: given})
+		cancelled, err := n.CancelSplice(t.Context(), &op.CancelSplice{Channel: ln.ShardAlias(0, 1), Key: given})
 		require.NoError(t, err)
 		require.Equal(t, want, cancelled.Key)
 	}
 	made = nil
-	_, err := n.CancelSplice(t.Context(), &op.CancelSplice{Channel: ln.NewAlias(0, 1)})
+	_, err := n.CancelSplice(t.Context(), &op.CancelSplice{Channel: ln.ShardAlias(0, 1)})
 	require.True(t, hasCode(err, op.NotFound))
 }
 

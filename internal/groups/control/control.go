@@ -91,6 +91,8 @@ type control struct {
 	refusals    *refusal.Ledger
 	trust       halt.Gate
 	upgrades    upgrade.Control
+	// lentBy is the map by which the limits on strangers were last shared out.
+	lentBy *slot.Map
 	opener
 }
 
@@ -148,6 +150,7 @@ func (c *control) Step(events []any) (wake time.Time) {
 		wake = group.Sooner(wake, group.Sooner(c.wallet.CutForCloses(), c.wallet.Overdue(c.askLapse)))
 	}
 	wake = group.Sooner(wake, c.moves.Tick())
+	c.recountLoans()
 	return group.Sooner(wake, c.box.Flush())
 }
 
@@ -241,7 +244,7 @@ func (c *control) letter(from group.Index, body any) {
 	case *letters.Unpaid:
 		c.hearUnpaid(m)
 	case *letters.LeaseReport:
-		lender{c.env, c.box, c.slots, m.Class, c.Strangers.Most(m.Class)}.hear(from, risk.Report(*m))
+		c.lender(m.Class).hear(from, risk.Report(*m))
 	case *letters.Opening:
 		c.opening(m)
 	case *letters.ProposalsLost:

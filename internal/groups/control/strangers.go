@@ -29,23 +29,47 @@ type lender struct {
 	limit ln.Sat
 }
 
+func (c *control) lender(class risk.Class) lender {
+	return lender{c.env, c.box, c.slots, class, c.Strangers.Most(class)}
+}
+
+// hear passes over a report from the other side of a move, which would count the moved HTLCs twice or not at all.
+// The shard is asked again when the control group learns of that move.
 func (l lender) hear(from group.Index, report risk.Report) {
-	key := poolKeys[l.class]
+	pool := l.load()
+	if report.Slots > 0 && report.Slots == l.slots.Slots(from).Len() {
+		pool.Hear(int(from-group.Shard(0)), report, l.limit, l)
+	}
+	l.env.Put(poolKeys[l.class], codec.Marshal(pool))
+}
+
+// recountLoans ends each Step. It asks the shards whose slots have changed what they hold now.
+func (c *control) recountLoans() {
+	if c.lentBy == c.slots.Map {
+		return
+	}
+	c.lentBy = c.slots.Map
+	for class, key := range poolKeys {
+		if c.env.Get(key) != nil {
+			c.env.Put(key, codec.Marshal(c.lender(risk.Class(class)).load()))
+		}
+	}
+}
+
+func (l lender) load() *risk.Pool {
 	var pool *risk.Pool
-	if stored := l.env.Get(key); stored != nil {
+	if stored := l.env.Get(poolKeys[l.class]); stored != nil {
 		pool = codec.Stored[risk.Pool](stored)
 	}
 	if pool == nil || pool.Overrides != l.env.Overrides() {
 		pool = &risk.Pool{Overrides: l.env.Overrides()}
 	}
-	// A new shard's report can come before the news that it has slots.
-	sizes := make([]int, max(from, slices.Max(l.slots.Owners())))
+	sizes := make([]int, slices.Max(l.slots.Owners()))
 	for r, owner := range l.slots.Ranges() {
 		sizes[owner-group.Shard(0)] += r.Len()
 	}
 	pool.Resize(sizes, l)
-	pool.Hear(int(from-group.Shard(0)), report, l.limit, l)
-	l.env.Put(key, codec.Marshal(pool))
+	return pool
 }
 
 // Grant implements risk.Shards.

@@ -97,6 +97,8 @@ type Config struct {
 	Admission *admission.Controller
 	// KeysByPeer has new channels use the payment key of those that are older than the pool. It is for tests.
 	KeysByPeer bool
+	// OldIDs has new aliases and order ids name only the shard, as in format 6. It is for tests.
+	OldIDs bool
 	// Crowded has the shard act as on a machine that is. It is for tests.
 	Crowded bool
 	// EvictAfter is how long an offline peer with idle channels stays in memory. Zero means 30 s. It is for tests.

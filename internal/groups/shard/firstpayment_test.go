@@ -28,11 +28,16 @@ type market struct {
 }
 
 func newMarket(t *testing.T, edit ...func(*lsps.Terms)) *market {
+	return newMarketOn(t, rig.Options{}, edit...)
+}
+
+func newMarketOn(t *testing.T, o rig.Options, edit ...func(*lsps.Terms)) *market {
 	terms := &lsps.Terms{MinFee: openingFee, FeePPM: 10_000, MaxPayment: 500_000_000, Spare: 200_000, MaxUnpaid: 10}
 	for _, change := range edit {
 		change(terms)
 	}
-	w, hub, phones := rig.Star(t, 1, 1, rig.Options{Shards: 2, Sell: terms})
+	o.Shards, o.Sell = 2, terms
+	w, hub, phones := rig.Star(t, 1, 1, o)
 	m := &market{World: w, hub: hub, payer: phones[0]}
 	m.join("newcomer")
 	return m

@@ -66,8 +66,20 @@ func (s *host) newAlias(peer ln.NodeID) ln.ShortID { return s.newAliasIn(s.slots
 
 func (s *host) newAliasIn(at slot.Slot) ln.ShortID {
 	for {
-		if alias := at.Alias(s.env.Rand().Uint64()); s.table.Get(alias) == nil {
+		alias := at.Alias(s.env.Rand().Uint64())
+		if s.OldIDs {
+			alias = ln.ShardAlias(s.slots.Layout.ShardOf(at), uint64(alias))
+		}
+		if s.table.Get(alias) == nil {
 			return alias
 		}
 	}
+}
+
+func (s *host) newOrderID(peer ln.NodeID) ln.ShortID {
+	at, random := s.slots.OfKey(peer[:]), s.env.Rand().Uint64()
+	if s.OldIDs {
+		return ln.ShardOrderID(s.slots.Layout.ShardOf(at), random)
+	}
+	return at.OrderID(random)
 }

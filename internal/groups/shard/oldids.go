@@ -27,7 +27,7 @@ type oldIDs struct {
 func (s oldIDs) start(r *service.Registry) {
 	service.OnEvent(r, func(m *letters.OldIDs) { m.Keep(s.env) })
 	shard := int(s.env.Self() - group.Shard(0))
-	if !s.Coordinator || shard >= int(s.slots.Layout) || s.env.Get(keyspace.OldIDsKey(shard)) != nil {
+	if !s.Coordinator || s.OldIDs || shard >= int(s.slots.Layout) || s.env.Get(keyspace.OldIDsKey(shard)) != nil {
 		return
 	}
 	letter := &letters.OldIDs{Shard: shard, Table: s.list(shard)}

@@ -77,7 +77,7 @@ func (s *shard) startServices(old bool) {
 	s.doubted.start(r)
 
 	s.seller = liquidity.StartSeller(r, liquidity.SellerConfig{
-		Env: s.env, Layout: s.slots.Layout, Shared: &s.shared, Chain: &s.market, Shard: &s.market, Switch: s.htlcSwitch, Feed: s.feed, Log: s.Log,
+		Env: s.env, NewID: s.newOrderID, Shared: &s.shared, Chain: &s.market, Shard: &s.market, Switch: s.htlcSwitch, Feed: s.feed, Log: s.Log,
 	})
 	if old {
 		s.seller.Surrender(s.doubted.doubtPart)

@@ -102,7 +102,7 @@ func (s *strangers) endStep() (wake time.Time) {
 			s.env.Put(borrowedKeys[class], []byte{1})
 		}
 		if due {
-			report.Class = risk.Class(class)
+			report.Class, report.Slots = risk.Class(class), s.slots.Mine().Len()
 			s.tell(new(letters.LeaseReport(report)))
 		}
 		wake = group.Sooner(wake, lease.Due())

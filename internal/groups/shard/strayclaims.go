@@ -165,6 +165,10 @@ func (s *strayClaims) answer(q *strayQuery) {
 }
 
 func (s *strayClaims) judge(q *strayQuery) verdict {
+	s.lost.claimStrays()
+	if s.lost.search != nil && s.lost.search.due { // It may have the better claim.
+		return askAgain
+	}
 	// A channel with that funding has yet to see the close, perhaps because this shard is on another branch of the chain.
 	unseen := s.shared.Height < q.Height || s.table.idle.byOutPoint[q.Funding] != nil || s.pager.evicted.FundedBy(q.Funding) != nil
 	for _, e := range s.table.Active() {

@@ -3,12 +3,14 @@ package slot
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"math"
 	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/ln"
 )
 
 func TestTheFoundingMapLeavesEveryKeyOnTheShardOfItsHash(t *testing.T) {
@@ -68,5 +70,25 @@ func TestAMoveChangesTheOwnerOfItsSlotsAlone(t *testing.T) {
 		}
 		require.Equal(t, Count, total)
 		m = next
+	}
+}
+
+func TestAnIDGivesItsSlot(t *testing.T) {
+	listed, order, unlisted := ln.ShardAlias(1, 7), ln.ShardOrderID(1, 7), ln.ShardAlias(1, 8)
+	d := NewDirectory(group.Control, Founding(3).Move(Only(30_000), group.Shard(3)))
+	d.ReadOldIDs = func(int) OldIDs { return ListOldIDs(map[ln.ShortID]Slot{listed: 30_000, order: 30_001}) }
+	for id, want := range map[ln.ShortID]Slot{
+		Slot(0).Alias(0): 0, Slot(Count - 1).Alias(math.MaxUint64): Count - 1, Slot(Count - 1).OrderID(1): Count - 1,
+		listed: 30_000, order: 30_001, unlisted: 40_919,
+	} {
+		got, ok := d.OfID(id)
+		require.True(t, ok)
+		require.Equal(t, want, got)
+		owner, _ := d.OwnerOfID(id)
+		require.Equal(t, d.Owner(want), owner)
+	}
+	for _, id := range []ln.ShortID{0, ln.NewShortID(900_000, 1, 1), ln.ShardAlias(3, 1), ln.ShardOrderID(3, 1), math.MaxUint64} {
+		_, ok := d.OfID(id)
+		require.False(t, ok, "%v", id)
 	}
 }

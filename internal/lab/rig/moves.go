@@ -5,6 +5,7 @@ import (
 
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/group/grouptest"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/groups/move"
 	"harborlane.example/spliced/internal/groups/move/movetest"
 	"harborlane.example/spliced/internal/groups/shard"
@@ -52,7 +53,9 @@ func (n *Node) addShard() {
 }
 
 // Slots says which group owns what.
-func (n *Node) Slots() *slot.Directory { return &slot.Directory{Map: n.routing.slots} }
+func (n *Node) Slots() *slot.Directory {
+	return &slot.Directory{Map: n.routing.slots, ReadOldIDs: func(shard int) slot.OldIDs { return n.Control().Committed(string(keyspace.OldIDsKey(shard))) }}
+}
 
 // SlotsOf returns the slots of some peers.
 func (n *Node) SlotsOf(peers ...*Node) (slots slot.Set) {

@@ -70,6 +70,8 @@ type Options struct {
 	InFlight int
 	// KeysByPeer gives its channels the payment keys of format 4.
 	KeysByPeer bool
+	// OldIDs gives its channels and orders the ids of format 6, until Upgrade.
+	OldIDs bool
 	// Roomy has it open channels as an earlier release did, which let a peer that takes no allowance have 483 HTLCs.
 	Roomy bool
 	// Features is what its peers see in init. The default is all that the node offers.
@@ -159,7 +161,7 @@ func (w *World) Node(name string, o Options) *Node {
 		SettleEvery: o.SettleEvery, Sell: o.Sell, Strangers: o.Strangers, Named: o.Named, Announce: n.announce, PhoneClaim: o.PhoneClaim, AlwaysOn: o.AlwaysOn,
 		Recall: func(_ ln.NodeID, _ []string, served string) { n.Recalled = served },
 		Learn:  func(id ln.NodeID, addrs []string) { n.Learned[id] = addrs }, Saved: n.checkSaved, Skipped: n.checkSkipped, KeepsReserve: o.AnchorReserve > 0,
-		AskHeights: o.Watchful, KeysByPeer: o.KeysByPeer, Crowded: o.Crowded, RenewAfter: o.RenewAfter, EvictAfter: cmp.Or(o.EvictAfter, shard.EvictAtOnce), Deadlines: o.Deadlines, Trampoline: o.Trampoline,
+		AskHeights: o.Watchful, KeysByPeer: o.KeysByPeer, OldIDs: o.OldIDs, Crowded: o.Crowded, RenewAfter: o.RenewAfter, EvictAfter: cmp.Or(o.EvictAfter, shard.EvictAtOnce), Deadlines: o.Deadlines, Trampoline: o.Trampoline,
 	}
 	n.shard.Moves = n.followMoves()
 	if o.InFlight > 0 {

@@ -131,7 +131,7 @@ func TestOnlyAPeersUpdatesOfItsChannelsWithUsReachItsShard(t *testing.T) {
 	inWorld(t, func(w *world) {
 		g := w.start()
 		peer, public, private := connect(g, alice), w.channel(us, alice, 100_000), graphtest.NewChannel(us, alice, 100_000)
-		private.ID = ln.NewAlias(0, 1)
+		private.ID = ln.ShardAlias(0, 1)
 		others := append(w.line(5), w.channel(alice, bob, 100_000))
 		for _, c := range others {
 			require.Zero(w, peer.say(c.Gossip(time.Now())...))

@@ -138,7 +138,7 @@ func (s *Seller) takeOrder(buyer ln.NodeID, features *lnwire.Init, p *lsps.BuyPa
 		o.Amount = p.Amount.Msat()
 	}
 	for o.ID == 0 || b.byID[o.ID] != nil {
-		o.ID = s.layout.OfKey(buyer[:]).OrderID(s.env.Rand().Uint64())
+		o.ID = s.newID(buyer)
 	}
 	b.add(o)
 	s.saveOrder(o)

@@ -9,7 +9,6 @@ import (
 	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/shard/service"
-	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -19,7 +18,7 @@ import (
 // Seller takes orders for channels, holds the first payment to each, and has its channel opened and paid for.
 type Seller struct {
 	env        group.Env
-	layout     slot.Layout
+	newID      func(buyer ln.NodeID) ln.ShortID
 	shared     *channel.Env
 	chain      Chain
 	shard      Shard
@@ -34,8 +33,9 @@ type Seller struct {
 
 // SellerConfig is what a Seller works with.
 type SellerConfig struct {
-	Env    group.Env
-	Layout slot.Layout
+	Env group.Env
+	// NewID draws an id for an order.
+	NewID func(buyer ln.NodeID) ln.ShortID
 	// Shared has the time, the node's keys and its prices.
 	Shared *channel.Env
 	Chain  Chain
@@ -47,7 +47,7 @@ type SellerConfig struct {
 
 // StartSeller loads a shard's orders. Only a hub takes new ones.
 func StartSeller(r *service.Registry, cfg SellerConfig) *Seller {
-	s := &Seller{env: cfg.Env, layout: cfg.Layout, shared: cfg.Shared, chain: cfg.Chain, shard: cfg.Shard, htlcSwitch: cfg.Switch, feed: cfg.Feed, log: cfg.Log}
+	s := &Seller{env: cfg.Env, newID: cfg.NewID, shared: cfg.Shared, chain: cfg.Chain, shard: cfg.Shard, htlcSwitch: cfg.Switch, feed: cfg.Feed, log: cfg.Log}
 	s.loadOrders()
 	r.OnStep(service.Prepare, func() (due time.Time) {
 		s.tickOrders()

@@ -32,7 +32,7 @@ func randomPeer(source *rand.ChaCha8, channels int) (id ln.NodeID, r *paging.Rec
 	_, _ = source.Read(id[:])
 	for range channels {
 		s := channel.Summary{
-			Alias: ln.NewAlias(0, random.Uint64()), Fundings: make([]wire.OutPoint, 1), Height: 100 + random.Int32N(100), ConfirmedAt: random.Int32N(100),
+			Alias: ln.ShardAlias(0, random.Uint64()), Fundings: make([]wire.OutPoint, 1), Height: 100 + random.Int32N(100), ConfirmedAt: random.Int32N(100),
 			Local: ln.Msat(random.IntN(50)), Spendable: ln.Msat(random.IntN(50)), Receivable: ln.Msat(random.IntN(50)),
 		}
 		_, _ = source.Read(s.Fundings[0].Hash[:])

@@ -1,0 +1,96 @@
+package onchain_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/groups/group/grouptest"
+	"harborlane.example/spliced/internal/groups/slot"
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/recovery"
+)
+
+func TestASplitAtEveryTurnOfAPenalty(t *testing.T) {
+	t.Parallel()
+	rig.SweepSplits(t, 15, func(t *testing.T, split *rig.Split) {
+		w := newTownWith(t, rig.Options{OldIDs: split.OldIDs}, rig.Options{})
+		tx := w.revoke()[0].Tx
+		split.Arm(w.hub, w.hub.SlotsOf(w.payee.Node))
+		w.force(tx)
+		w.Mine(2)
+		split.Finish()
+		w.punished(tx)
+	})
+}
+
+func TestAStaleChannelIsStillStaleAfterAMove(t *testing.T) {
+	t.Parallel()
+	w := newTown(t)
+	funding, old := w.payee.View().Funding, w.hub.Backup()
+	w.payer.Pay(w.payee, stake.Msat()).Succeeds()
+	w.payee.Stop()
+	w.hub.Override(old)
+	w.Advance(time.Minute)
+	at := w.hub.Slots().OfKey(w.payee.ID[:])
+	for _, slots := range []slot.Set{slot.Of(at, at+1), slot.Only(at)} {
+		w.hub.Move(slots)
+		require.Equal(t, op.Conflict, refusal(w.hub, &op.Close{Channel: w.payee.Far.Alias, Force: true}).Code)
+	}
+	w.Mine(2 * recovery.Patience)
+	require.Empty(t, published(w.hub, funding))
+}
+
+// Both halves search for the same payment keys, and only one has the channel.
+func TestACloseThatAnotherShardKnowsIsNotClaimedAsLost(t *testing.T) {
+	t.Parallel()
+	rig.SweepSplits(t, 10, func(t *testing.T, split *rig.Split) {
+		w := newTownWith(t, rig.Options{OldIDs: split.OldIDs}, rig.Options{})
+		w.hub.Override(w.hub.Backup())
+		w.Advance(time.Minute)
+		w.Heal()
+		split.Arm(w.hub, w.hub.SlotsOf(w.payee.Node))
+		w.forceClose(w.payee)
+		w.Mine(1)
+		split.Finish()
+		w.Advance(5 * time.Second)
+		w.Mine(10)
+		require.Empty(t, recovered(w.hub))
+		require.Equal(t, op.ChannelClosed, w.payee.Far.View().Status)
+	})
+}
+
+func TestALostChannelOfASplitShardIsClaimedOnce(t *testing.T) {
+	t.Parallel()
+	for _, both := range []bool{true, false} {
+		t.Run(fmt.Sprint("both halves search: ", both), func(t *testing.T) {
+			t.Parallel()
+			rig.Sweep(t, 10, func(t *testing.T, n int) bool {
+				w := newTown(t)
+				phone := w.Node("young", rig.Options{})
+				halves := []*grouptest.Group{w.hub.ShardOf(phone.ID[:]), w.hub.Move(w.hub.SlotsOf(phone))}
+				old := w.hub.Backup()
+				w.Open(w.hub, 1_000_000, 200_000_000, phone)
+				if both {
+					w.hub.Override(old)
+				} else {
+					w.hub.OverrideOne(halves[1], old)
+				}
+				w.Advance(time.Minute)
+				w.Heal()
+				struck := w.AtTurn(n/2, func() { w.hub.Failover(halves[n%2]) })
+				w.Mine(1)
+				w.BeforeTurn = nil
+				w.Advance(5 * time.Second)
+				found := recovered(w.hub)
+				require.Len(t, found, 1)
+				require.Equal(t, phone.ID, found[0].Peer, "the peer's own shard has it")
+				require.InDelta(t, 800_000, int64(found[0].Recovering), 10_000)
+				return *struck
+			})
+		})
+	}
+}
