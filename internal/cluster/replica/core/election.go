@@ -58,10 +58,15 @@ func (s *raftGroup) requestVotes(kind messageKind, term uint64) {
 	s.whenFlushed(s.still(func() { s.countVote(s.core.Self, state, term) }))
 }
 
+// askVoters asks for a vote only once the term is on this disk. A voter whose disk goes back learns it from there.
 func (s *raftGroup) askVoters(kind messageKind, term uint64) {
+	send := s.post
+	if kind == voteRequest {
+		send = s.promise
+	}
 	for _, machine := range s.membership.Members() {
 		if machine != s.core.Self && s.membership.votes(machine) {
-			s.post(machine, raftMessage{Kind: kind, Term: term, At: s.log.last(), Invited: s.invited})
+			send(machine, raftMessage{Kind: kind, Term: term, At: s.log.last(), Invited: s.invited})
 		}
 	}
 }

@@ -2,6 +2,7 @@ package core
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 
@@ -84,6 +85,11 @@ func (p *player) goBack(changes int) {
 	p.core, p.db, p.usedDB = nil, db, false
 	p.disk, p.replayable, p.term = p.disk[:changes], changes, 0
 	clear(p.kept)
+	// A vote for itself is counted only by the process that cast it, so one that has won nothing ends here.
+	maps.DeleteFunc(p.votes, func(b ballot, candidate int) bool {
+		leader, led := p.leaders[b.term]
+		return b.voter == p.number && candidate == p.number && (!led || leader != p.number)
+	})
 	for _, change := range p.disk {
 		p.term = max(p.term, change.Term)
 	}
@@ -234,6 +240,17 @@ func TestAForgottenVoteIsNotCastAgain(t *testing.T) {
 			voter.asksInVain(2, term)
 		})
 	}
+}
+
+func TestACandidateAsksForNoVoteInATermThatACrashCouldTakeFromIt(t *testing.T) {
+	a := groupOf(t, 3)
+	asked := func() bool {
+		return slices.ContainsFunc(a.wire, func(f flight) bool { return UnpackRaft(f.packet).Is(voteRequest) })
+	}
+	a.players[1].move((*raftGroup).onInvitation)
+	require.False(t, asked())
+	a.exchange(1)
+	require.True(t, asked())
 }
 
 // forgetter is the last machine whose disk went back, and the newest epoch at that time.
