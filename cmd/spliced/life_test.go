@@ -122,12 +122,14 @@ func (l *life) checkBalance(m *clitest.Machine, local, wallet int64) {
 	require.LessOrEqual(l, c.SpendableMsat, c.LocalMsat)
 }
 
-func (l *life) start() {
-	flags := []string{"--hub", "--listen", clitest.FreeAddrs(3), "--settle-every", settleEvery.String()}
+func (l *life) start() { l.startWith(3) }
+
+func (l *life) startWith(machines int) {
+	flags := []string{"--hub", "--listen", clitest.FreeAddrs(machines), "--settle-every", settleEvery.String()}
 	if l.shards != hubShards {
 		flags = append(flags, "--shards", fmt.Sprint(l.shards))
 	}
-	l.hub = l.InitNode("hub", 3, flags...)
+	l.hub = l.InitNode("hub", machines, flags...)
 	info := func() *pb.GetInfoResponse { return clitest.Answer[pb.GetInfoResponse](l.anyHub(), "info") }
 	l.alice = &phone{Machine: l.InitNode("alice", 1)[0]}
 	// Payments between the phones must cross shards, and one pair of random keys in 48 would not.
@@ -150,7 +152,7 @@ func (l *life) start() {
 
 	// Each phone dials one machine, which sends it on to its shard's leader.
 	for i, p := range l.phones() {
-		p.Text("connect", l.hub[0].ID+"@"+info().Addresses[i])
+		p.Text("connect", l.hub[0].ID+"@"+info().Addresses[i%machines])
 	}
 	l.Until("the hub has both peers", func() bool { return strings.Count(l.anyHub().Text("peers"), " yes ") == 2 })
 }

@@ -127,6 +127,8 @@ type joiner struct {
 	dir config.Dir
 	config.Machine
 	api string
+	// founders has the directories that were made for a hub of one machine.
+	founders []config.Dir
 }
 
 func (a *app) clusterAddCommand() *cobra.Command {
@@ -137,12 +139,16 @@ func (a *app) clusterAddCommand() *cobra.Command {
 			return a.addMachine(ctx, node, &j)
 		},
 		func(p *page, r *pb.AddMachineResponse) {
+			if j.founders != nil {
+				showFounders(p, j.founders)
+				return
+			}
 			p.row(fmt.Sprintf("Made machine %d. Its directory holds the node's seed. Move it to that machine, and start it:", r.Machine))
 			p.gap()
 			p.row("  spliced run --dir " + string(j.dir))
 		})
 	c.Long = c.Short + ".\n\nIt takes its share of the groups once it runs. With both addresses of a machine that is lost,\n" +
-		"the directory is for a new one in that machine's place."
+		"the directory is for a new one in that machine's place.\n\n" + loneHubHelp
 	c.Example = "  spliced cluster add hub/machine3 --mesh 10.0.0.4:9935 --listen 10.0.0.4:9735 --dir hub/machine0"
 	c.Flags().StringVar(&j.Mesh, "mesh", "", "its `address` for the other machines")
 	c.Flags().StringVar(&j.Peer, "listen", "", "its `address` for peers")
@@ -161,7 +167,14 @@ func (a *app) addMachine(ctx context.Context, node api.Client, j *joiner) (*pb.A
 	cfg, cfgErr := here.Config()
 	seed, seedErr := here.Seed()
 	tokens, tokenErr := here.AdminTokens()
-	if err := cmp.Or(j.Check("--mesh", "--listen"), j.dir.CheckUnused(), cfgErr, seedErr, tokenErr); err != nil {
+	if err := cmp.Or(j.dir.CheckUnused(), cfgErr, seedErr, tokenErr); err != nil {
+		return nil, err
+	}
+	secrets := config.Secrets{Seed: seed, Token: tokens[0], OldTokens: tokens[1:]}
+	if cfg.Role == config.Hub && len(cfg.Cluster.Machines) == 0 {
+		return j.extendLoneHub(ctx, node, here, secrets)
+	}
+	if err := j.Check("--mesh", "--listen"); err != nil {
 		return nil, err
 	}
 	if j.api != "" {
@@ -185,7 +198,7 @@ func (a *app) addMachine(ctx context.Context, node api.Client, j *joiner) (*pb.A
 	if cfg, err = cfg.Joining(cluster, cmp.Or(j.api, loopback(firstAPIPort+cluster.Self))); err != nil {
 		return nil, err
 	}
-	return added, j.dir.Join(cfg, config.Secrets{Seed: seed, Token: tokens[0], OldTokens: tokens[1:]})
+	return added, j.dir.Join(cfg, secrets)
 }
 
 func (a *app) clusterDrainCommand() *cobra.Command {

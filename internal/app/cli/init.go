@@ -212,8 +212,7 @@ func (p *plan) base() (*config.Config, error) {
 	return c, nil
 }
 
-// checkReplication keeps real money off a hub of one machine by default. No backup holds the forwards since it was taken,
-// and such a hub cannot become a cluster later.
+// checkReplication keeps real money off a hub of one machine by default. No backup holds the forwards since it was taken.
 func (p *plan) checkReplication(network string) error {
 	switch {
 	case p.lone && p.machines != 1:

@@ -22,6 +22,8 @@ type Cluster struct {
 	Self int `toml:"self"`
 	// Founders is how many of the machines the node began with. Zero means all.
 	Founders int `toml:"founders"`
+	// BeganAlone says that machine 0 ran as a hub by itself before it became one of the founders.
+	BeganAlone bool `toml:"began_alone"`
 	// Replicas is how many each group should have, until the operator changes that. Zero means MinMachines.
 	Replicas int       `toml:"replicas"`
 	Machines []Machine `toml:"machines"`
@@ -100,6 +102,7 @@ func (c *Config) checkCluster() error {
 		return cmp.Or(
 			expect(c.Cluster.Self == 0, "cluster.self", "is set, but cluster.machines is empty"),
 			expect(c.Cluster.Founders == 0, "cluster.founders", "is set, but cluster.machines is empty"),
+			expect(!c.Cluster.BeganAlone, "cluster.began_alone", "is set, but cluster.machines is empty"),
 			expect(c.Cluster.Replicas == 0, "cluster.replicas", "is set, but cluster.machines is empty"),
 		)
 	}

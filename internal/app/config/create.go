@@ -178,15 +178,26 @@ func (d Dir) writeFiles(c *Config, secrets Secrets) error {
 }
 
 // writeFile makes a new file, whole or not at all, and flushes it: money may follow a seed at once.
-func writeFile(path string, content []byte) error {
-	return CreateFile(path, func(w io.Writer) error {
+func writeFile(path string, content []byte) error { return CreateFile(path, writing(content)) }
+
+// replaceFile is writeFile for a file that exists.
+func replaceFile(path string, content []byte) error {
+	return placeFile(path, writing(content), os.Rename)
+}
+
+func writing(content []byte) func(io.Writer) error {
+	return func(w io.Writer) error {
 		_, err := w.Write(content)
 		return err
-	})
+	}
 }
 
 // CreateFile is writeFile for content that is streamed. Only the owner can read the file.
 func CreateFile(path string, fill func(io.Writer) error) error {
+	return placeFile(path, fill, os.Link) // Unlike a rename, a link fails if another process got there first.
+}
+
+func placeFile(path string, fill func(io.Writer) error, place func(from, to string) error) error {
 	f, err := os.CreateTemp(filepath.Dir(path), ".new-*")
 	if err != nil {
 		return err
@@ -195,8 +206,7 @@ func CreateFile(path string, fill func(io.Writer) error) error {
 	if err := errors.Join(fill(f), f.Sync(), f.Close()); err != nil {
 		return err
 	}
-	// Unlike a rename, a link fails if another process got there first.
-	if err := os.Link(f.Name(), path); err != nil {
+	if err := place(f.Name(), path); err != nil {
 		return err
 	}
 	return syncDir(filepath.Dir(path))

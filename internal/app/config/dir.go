@@ -70,7 +70,8 @@ func (d Dir) Replica(c *Config, seed keys.Seed) replica.Config {
 	secret := keys.NewRing(seed).Secret("mesh", fmt.Appendf(nil, "%s %s %d", c.Network, c.Role, c.Shards))
 	return replica.Config{
 		Dir: d.records(), Self: c.Cluster.Self, Machines: c.meshAddrs(), Founders: c.Cluster.Founders, Secret: secret, Memory: lastword.Folder,
-		StateDir: cmp.Or(c.StateDir, hostStateDir()), FromSeed: c.Wallet.RestoreHeight != 0, Replicas: c.Cluster.Replicas, Zones: c.zones(),
+		StateDir: cmp.Or(c.StateDir, hostStateDir()), FromSeed: c.Wallet.RestoreHeight != 0,
+		BeganAlone: c.Cluster.BeganAlone, Replicas: c.Cluster.Replicas, Zones: c.zones(),
 	}
 }
 

@@ -75,6 +75,9 @@ func (d Dir) Claim(c *Config, seed keys.Seed) error {
 	if have.Version != identityVersion {
 		return fmt.Errorf("%s has version %d, but this program reads version %d", d.identityPath(), have.Version, identityVersion)
 	}
+	if c.Cluster.BeganAlone && have.Machines == 1 { // The records' own label keeps them from running alone again.
+		have.Machines = want.Machines
+	}
 	for _, f := range []struct {
 		name       string
 		have, want any

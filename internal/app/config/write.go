@@ -12,13 +12,16 @@ import (
 var fileTemplate string
 
 // Text returns the settings as a commented file.
-func (c *Config) Text() ([]byte, error) {
-	t, err := template.New("").Funcs(template.FuncMap{"quote": quote}).Parse(fileTemplate)
+func (c *Config) Text() ([]byte, error) { return c.render("file") }
+
+// render returns the whole file, or one of its blocks.
+func (c *Config) render(block string) ([]byte, error) {
+	t, err := template.New("file").Funcs(template.FuncMap{"quote": quote}).Parse(fileTemplate)
 	if err != nil {
 		return nil, err
 	}
 	var text bytes.Buffer
-	err = t.Execute(&text, c)
+	err = t.ExecuteTemplate(&text, block, c)
 	return text.Bytes(), err
 }
 

@@ -31,6 +31,8 @@ type Config struct {
 	// Founders is how many of them the node began with. The default is all. The list need not have
 	// those that were added after this one.
 	Founders int
+	// BeganAlone says that the directory may still be that of a single machine, which is now the first founder.
+	BeganAlone bool
 	// Replicas is how many each group should have, 3 by default, and Zones has the machines' zones by number.
 	// They hold until SetReplicas or SetZones changes them.
 	Replicas int
@@ -131,6 +133,11 @@ func (c *Config) complete() error {
 func (c *Config) claim(founder bool) (*store.Directory, error) {
 	if err := c.complete(); err != nil {
 		return nil, err
+	}
+	if c.BeganAlone && c.Self == 0 && c.clustered() {
+		if err := store.BecomeFounder(c.FS, c.Dir, c.machines()); err != nil {
+			return nil, err
+		}
 	}
 	return store.Claim(c.FS, c.Dir, store.Label{Machine: c.Self, Machines: c.machines(), Founder: founder})
 }

@@ -49,7 +49,7 @@ func Held(groups []GroupStatus, machine int) (replicas int) {
 }
 
 func errAlone() error {
-	return op.Errorf(op.Unsupported, "this node was made with one machine, and cannot have more or fewer")
+	return op.Errorf(op.Unsupported, "this node has one machine; if it is a hub, spliced cluster add on that machine makes it a cluster at its next start")
 }
 
 // AddMember gives a number to a new machine, which takes its share once it runs with that number and

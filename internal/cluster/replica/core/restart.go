@@ -122,6 +122,14 @@ func (s *raftGroup) restored() bool {
 	})
 }
 
+// ranAlone reports whether the group's only records are those of a single machine that has just become a cluster. Such entries
+// have no term. The other disks are then empty by right. The group still goes on as after an override, since nothing can vouch
+// for the one disk, and a cluster's App would otherwise trust it more than the single machine did.
+func (s *raftGroup) ranAlone() bool {
+	replicated := s.votersWhose(func(r *report) bool { return r.Last.Term > 0 })
+	return len(replicated) == 0 && len(s.votersWhose(func(r *report) bool { return r.Last.Index > 0 })) > 0
+}
+
 func (s *raftGroup) poll() {
 	s.leave()
 	s.trusted, s.polling = false, &polling{nonce: s.core.rand.Uint64(), reports: map[int]*report{}}
@@ -212,6 +220,7 @@ func (s *raftGroup) obstacle() string {
 		return fmt.Sprintf("this machine has just started, and cannot tell whether its disk is current until more of machines %v answer", silent)
 	case len(silent) > 0:
 		return fmt.Sprintf("this machine has just started, and cannot tell whether its disk is current until machines %v answer", silent)
+	case s.ranAlone():
 	case short > 1 || len(bad) > 1 && !s.restored():
 		return fmt.Sprintf("machines %v started with old or empty disks, so records may have been lost", bad)
 	}
