@@ -149,7 +149,7 @@ func (a *auditor) measureConvergence() {
 		if !f.Kind.OpensWindow() {
 			continue
 		}
-		recovery, outage := f.Start, Outage{Kind: f.Kind, Machine: &f.Machine, Outside: f.Outside, Start: f.Start.Seconds(), down: f.Span}
+		recovery, outage := f.Start, Outage{Kind: f.Kind, Machine: &f.Machine, Outside: f.Outside, Zone: f.Zone, Start: f.Start.Seconds(), down: f.Span}
 		if f.Machine == record.Every {
 			recovery, outage.Machine = f.End, nil
 		} else {

@@ -142,6 +142,8 @@ type Outage struct {
 	Outside bool     `json:"outside"`
 	Start   float64  `json:"start_s"`
 	End     *float64 `json:"end_s"`
+	// Zone says that the other machines of its zone were hit with it.
+	Zone bool `json:"zone,omitzero"`
 	// Converge is the time until its last channel had converged.
 	Converge float64 `json:"converge_s"`
 	// Failover runs from the same moment until every shard had answered.

@@ -67,5 +67,9 @@ func (a *auditor) reportWindows() {
 		o := &a.result.Outages[i]
 		o.WindowEnd, o.Recovery = a.windows[i].End.Seconds(), a.recovery(a.recoveries[i])
 		o.Goodput = a.goodput(span{Start: o.down.Start, End: min(o.down.End, a.plan.Duration)})
+		if limit := a.plan.Limits.ZoneResume; o.Zone && limit != workload.Forever && (o.Window.Failed > 0 || o.Window.Slowest > Millis(limit)) {
+			a.fail("After the loss of a zone at %.1f s, %d payments failed and the slowest took %v; none may fail, or take over %v",
+				o.Start, o.Window.Failed, o.Window.Slowest, Millis(limit))
+		}
 	}
 }

@@ -19,7 +19,9 @@ type fault struct {
 	number int
 	// machine is the one that it hits, or record.Every.
 	machine int
-	span    workload.Span
+	// zone has all that it hits, if that is the machine's zone.
+	zone []int
+	span workload.Span
 }
 
 func (f fault) cutsPower() bool {
@@ -33,7 +35,15 @@ func (f fault) isBlackout() bool { return f.cutsPower() && f.machine == record.E
 func (f fault) undoesAll() bool { return f.Kind == workload.Rollback && f.isBlackout() }
 
 func (f fault) hits(machine int) bool {
-	return f.Kind != workload.Drop && (f.machine == machine || f.machine == record.Every)
+	return f.Kind != workload.Drop && (f.machine == machine || f.machine == record.Every || slices.Contains(f.zone, machine))
+}
+
+// victims returns the machines that it hits, or only record.Every.
+func (f fault) victims() []int {
+	if f.Zone {
+		return f.zone
+	}
+	return []int{f.machine}
 }
 
 func (f fault) rand(seed int64) *rand.Rand {
@@ -73,6 +83,9 @@ func (h *host) resolve(c cue, earlier []fault) (fault, bool) {
 		f.machine = fresh[f.rand(h.file.Seed).IntN(len(fresh))]
 	case len(running) > 0:
 		f.machine = running[f.rand(h.file.Seed).IntN(len(running))]
+	}
+	if f.Zone {
+		f.zone = h.file.Hub.ZoneOf(f.machine)
 	}
 	return f, len(running) > 0
 }

@@ -115,7 +115,7 @@ func (o *operator) timeBalance(ctx context.Context) (time.Duration, error) {
 
 // probe posts when every group first answered this machine after a fault, unless the machine fails first.
 func (m *machine) probe(ctx context.Context, f fault) error {
-	struck := 1
+	struck := len(f.victims())
 	if f.machine == record.Every {
 		struck = m.HubMachines
 	}

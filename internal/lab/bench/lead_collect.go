@@ -172,11 +172,13 @@ func (l *lead) gatherFaults(ctx context.Context) error {
 		if err := errors.Join(didErr, probesErr, err); err != nil {
 			return err
 		}
-		played := record.Fault{Kind: f.Kind, Machine: f.machine, Span: f.span, Unflushed: sumOf(did).Unflushed}
+		played := record.Fault{Kind: f.Kind, Zone: f.Zone, Span: f.span, Unflushed: sumOf(did).Unflushed}
 		if len(answers) > 0 {
 			played.Answered = slices.Min(answers)
 		}
-		l.run.Faults = append(l.run.Faults, played)
+		for _, played.Machine = range f.victims() {
+			l.run.Faults = append(l.run.Faults, played)
+		}
 	}
 	var hosts []lives
 	for _, m := range l.machines {

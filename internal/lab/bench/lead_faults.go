@@ -62,7 +62,7 @@ func (l *lead) strikers(f fault) int {
 	case f.machine == record.Every:
 		return l.HubMachines
 	}
-	return 1
+	return len(f.victims())
 }
 
 func sumOf(all []strike) (sum strike) {
@@ -78,6 +78,8 @@ func describe(f fault, did strike) string {
 		return count(did.Phones, "phone")
 	} else if f.machine == record.Every {
 		whom = "every hub machine"
+	} else if f.Zone {
+		whom = fmt.Sprint("the zone of hub machines ", f.zone)
 	}
 	if did.Unflushed > 0 {
 		whom += fmt.Sprintf(", which loses %d bytes that were not flushed", did.Unflushed)

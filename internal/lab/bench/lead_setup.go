@@ -130,7 +130,7 @@ func (l *lead) gather(ctx context.Context) (err error) {
 	}
 	l.run.Rig = record.Rig{
 		HubMachines: l.HubMachines, HubCores: l.hubCores(hubs), HubShards: l.HubShards, HubWorkers: l.HubWorkers,
-		OwnCores: l.OwnCores || l.Role == Lead, Hosts: 1, LonePeers: l.LonePeers, Replicas: min(3, l.HubMachines), OnionBytes: onion.ShortSize,
+		OwnCores: l.OwnCores || l.Role == Lead, Hosts: 1, LonePeers: l.LonePeers, Replicas: min(max(3, l.file.Hub.Replicas), l.HubMachines), OnionBytes: onion.ShortSize,
 		FileSystem: kinds(func(h hubHost) string { return h.FileSystem }), Curve: kinds(func(h hubHost) string { return h.Curve }),
 	}
 	if l.FullOnions {

@@ -122,7 +122,7 @@ func (m *machine) join(ctx context.Context) (err error) {
 	}
 	m.config = hub.Config{Seed: m.file.Seed, Dir: config.Dir(m.dataDir(m.name)), Self: m.number, Shards: m.HubShards, Workers: m.HubWorkers}
 	m.config.MayLag, m.config.MayStall = m.file.Has(workload.SlowLink), m.file.Has(workload.Blind)
-	m.config.Sell = len(m.file.Intakes) > 0
+	m.config.Sell, m.config.Layout = len(m.file.Intakes) > 0, m.file.Hub
 	m.config.NamePeers(m.file, m.Scale)
 	for _, h := range hubs {
 		m.config.MeshAddrs, m.config.PeerAddrs = append(m.config.MeshAddrs, h.Mesh), append(m.config.PeerAddrs, h.Door)

@@ -43,7 +43,7 @@ func (m *machine) playFaults(ctx context.Context) error {
 				m.unsent.Status.Faulty++
 			}
 		})
-		if f.Kind.OpensWindow() && f.machine != m.number {
+		if f.Kind.OpensWindow() && !slices.Contains(f.victims(), m.number) {
 			m.spawn(func(ctx context.Context) error { return m.probe(ctx, f) })
 		}
 		if plays {
@@ -153,6 +153,10 @@ func (m *machine) powerOff(ctx context.Context, f fault) (unflushed int64, err e
 		m.past, m.now, m.heap = m.total(), proc.Usage{}, gctuner.Heap{}
 		m.pastCounts, m.counts = m.pastCounts.Plus(1, m.counts), record.Counters{}
 	})
+	if f.Zone && f.For == workload.Forever {
+		child.Freeze(true) // A site that is destroyed closes no connection. The process ends with the run.
+		return left.Data.Unflushed, errors.Join(left.State.Discard(), left.Data.Discard())
+	}
 	m.kill(child)
 
 	next := left.Data

@@ -11,6 +11,7 @@ import (
 	"harborlane.example/spliced/internal/lab/hub"
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/record"
+	"harborlane.example/spliced/internal/lab/workload"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -146,11 +147,22 @@ func (o *operator) introduce(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := o.awaitLayout(ctx); err != nil {
+		return err
+	}
 	address, err := ask(ctx, o.node, hub.NewAddress, &op.NewAddress{})
 	if err != nil {
 		return err
 	}
 	return hubIs.Post(ctx, o.board, only, hubIdentity{id, address.Script})
+}
+
+// awaitLayout waits until a new hub has the replicas that the workload asks for, as the manual says to before funding it.
+func (o *operator) awaitLayout(ctx context.Context) error {
+	if o.file.Hub == (workload.Hub{}) {
+		return nil
+	}
+	return o.insist(ctx, hub.CheckSettled)
 }
 
 // survey takes stock of the drain. In a run in turns, the hub's ends are left until their peers return.

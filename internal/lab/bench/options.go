@@ -121,6 +121,7 @@ func (o Options) spread(w *workload.Workload) (layout, error) {
 	}
 	l, peers := layout{Options: o, asked: o.Shape, hubCPUs: cpus, peerCPUs: cpus}, w.PeerCount(o.Scale)
 	l.PeerHosts, l.HubShards = cmp.Or(o.PeerHosts, 1), cmp.Or(o.HubShards, config.Default(config.Hub).Shards)
+	l.HubMachines = cmp.Or(o.HubMachines, w.Hub.Machines(), w.Hub.Replicas)
 	l.makeRoom(w)
 	mostCores := map[Role]int{All: len(cpus), Hub: len(cpus) * l.HubMachines}[o.Role]
 	inRange := func(name string, n, most int) error {
@@ -155,6 +156,8 @@ func (o Options) spread(w *workload.Workload) (layout, error) {
 	switch {
 	case l.HubMachines == 2:
 		return l, errors.New("hub-machines: must be 1, or at least 3 to hold three replicas")
+	case l.HubMachines < w.Hub.Replicas || w.Hub.Zones > 0 && l.HubMachines != w.Hub.Machines():
+		return l, errors.New("hub-machines: must be at least the workload's hub.replicas, and just as many as its zones have")
 	case o.Listings && len(w.Faults) > 0:
 		return l, errors.New("listings: needs a workload without faults")
 	case o.OwnCores && (!l.OwnCores || o.Role != All):

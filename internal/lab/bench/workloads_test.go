@@ -47,7 +47,13 @@ func TestWorkloads(t *testing.T) {
 			result := b.Run(t.Context())
 			require.Empty(t, result.Failures)
 			require.Equal(t, 8, result.Closed)
-			require.Equal(t, len(b.Plan.Faults), result.Faults)
+			faults := len(b.Plan.Faults)
+			for _, f := range b.Plan.Faults {
+				if f.Zone { // which is recorded for each of its machines
+					faults += b.Plan.Hub.PerZone - 1
+				}
+			}
+			require.Equal(t, faults, result.Faults)
 			require.Positive(t, result.Reconnections)
 			switch name {
 			case "quick.toml":

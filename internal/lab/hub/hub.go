@@ -303,6 +303,9 @@ func (m *machine) start(ctx context.Context) (*daemon.Daemon, error) {
 			return nil, err
 		}
 		hw.Mesh = m.mesh.Listener(listener)
+		if cfg.Layout.ZoneRTT > 0 {
+			hw.DialMesh = cfg.acrossZones(hw.DialMesh)
+		}
 		if cfg.MayLag {
 			hw.Mesh, hw.DialMesh = m.lag.Listener(hw.Mesh), m.lag.Dialer(hw.DialMesh)
 		}

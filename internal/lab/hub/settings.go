@@ -22,6 +22,7 @@ type Config struct {
 	// Workers is zero for the default.
 	Shards, Workers int
 	Chain           miner.Access
+	Layout          workload.Hub
 	// MayLag and MayStall put in the way what those conditions need, which costs a run that has neither.
 	MayLag, MayStall bool
 	// Sell has it open channels for new users.
@@ -44,9 +45,9 @@ func (c Config) settings() *config.Config {
 	s.Liquidity.Sell = c.Sell
 	s.NamedPeers = c.Named
 	if len(c.MeshAddrs) > 1 {
-		s.Cluster.Self = c.Self
+		s.Cluster.Self, s.Cluster.Replicas = c.Self, c.Layout.Replicas
 		for i, mesh := range c.MeshAddrs {
-			s.Cluster.Machines = append(s.Cluster.Machines, config.Machine{Mesh: mesh, Peer: c.PeerAddrs[i]})
+			s.Cluster.Machines = append(s.Cluster.Machines, config.Machine{Mesh: mesh, Peer: c.PeerAddrs[i], Zone: c.zoneOf(i)})
 		}
 	}
 	return s

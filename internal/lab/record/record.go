@@ -339,6 +339,8 @@ const Every = -2
 
 // Fault is a fault as it happened. The span ends when the machine is started again.
 type Fault struct {
+	// Zone says that the other machines of its zone have the same fault.
+	Zone    bool
 	Kind    workload.FaultKind
 	Machine int
 	workload.Span

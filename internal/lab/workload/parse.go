@@ -64,6 +64,7 @@ func Parse(file []byte) (*Workload, error) {
 		Flows:        each(t, "flow", parseFlow),
 		Splices:      each(t, "splice", parseSplice),
 		Intakes:      each(t, "newcomers", parseIntake),
+		Hub:          within(t, "hub", parseHub),
 		Chain:        within(t, "chain", parseChain),
 		Faults:       each(t, "fault", parseFault),
 		Limits:       within(t, "limits", parseLimits),
@@ -197,6 +198,7 @@ func parseFault(t *table) Fault {
 		Target:  choice(t, "target", TargetOne, TargetOne, TargetSettler, TargetAll),
 		Write:   t.millis("write_ms", 40),
 		Delay:   t.millis("delay_ms", 60),
+		Zone:    read(t, "zone", false, "true or false", as[bool]),
 		Backlog: t.integer("backlog", 0, anyCount),
 		Share:   t.number("share", 0.1, fraction),
 	}
@@ -210,21 +212,30 @@ func parseFault(t *table) Fault {
 	if f.For == Forever && (f.Kind != Kill || f.Target == TargetAll) {
 		t.fail("for_s", "can be inf only for a kill of one machine")
 	}
+	if f.Zone && (f.Target == TargetAll || f.Kind != Kill && f.Kind != Wipe && f.Kind != Pause) {
+		t.fail("zone", "is only for a %q, %q or %q of one machine", Kill, Wipe, Pause)
+	}
 	if f.Target == TargetAll && f.Kind != Kill && f.Kind != SlowDisk && f.Kind != Drop {
 		t.fail("target", "can be %q only for %q and %q", TargetAll, Kill, SlowDisk)
 	}
 	return f
 }
 
+// optionalLimit reads milliseconds, and returns Forever if the key is absent.
+func optionalLimit(t *table, key string) time.Duration {
+	return read(t, key, Forever, "a number "+anyMillis.String(), func(v any) (time.Duration, bool) {
+		ms, ok := anyMillis.holds(v)
+		return seconds(ms / 1000), ok
+	})
+}
+
 func parseLimits(t *table) Limits {
 	return Limits{
-		P99:        t.millis("p99_ms", 1000),
-		OutsideP99: t.millis("outside_p99_ms", 2000),
-		SlowP99:    t.millis("slow_p99_ms", 6000),
-		HitP99: read(t, "hit_p99_ms", Forever, "a number "+anyMillis.String(), func(v any) (time.Duration, bool) {
-			ms, ok := anyMillis.holds(v)
-			return seconds(ms / 1000), ok
-		}),
+		P99:          t.millis("p99_ms", 1000),
+		OutsideP99:   t.millis("outside_p99_ms", 2000),
+		SlowP99:      t.millis("slow_p99_ms", 6000),
+		HitP99:       optionalLimit(t, "hit_p99_ms"),
+		ZoneResume:   optionalLimit(t, "zone_resume_ms"),
 		Pause:        t.millis("pause_ms", 2000),
 		Converge:     t.seconds("converge_s", 60, anyTime),
 		SettledShare: t.number("settled_share", 0.999, fraction),
@@ -268,6 +279,9 @@ func (w *Workload) crossCheck(t *table) {
 	}
 	for i, f := range w.Faults {
 		inOrder("fault", i, f.At, &lastFault)
+		if f.Zone && w.Hub.Zones == 0 {
+			t.fail(fmt.Sprintf("fault[%d].zone", i+1), "needs hub.zones")
+		}
 	}
 	if len(w.Splices) > 0 && w.Splices[0].Pick == PickAgain {
 		t.fail("splice[1].pick", "cannot be %q in the first wave", PickAgain)

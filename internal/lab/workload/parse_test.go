@@ -50,7 +50,7 @@ func TestDefaults(t *testing.T) {
 		}},
 		Chain:  Chain{BlockEvery: 3 * time.Second, FeeRate: Curve{{0, 5}}},
 		Faults: []Fault{{At: time.Second, Kind: Kill, Target: TargetOne, For: 10 * time.Second, Write: 40 * time.Millisecond, Delay: 60 * time.Millisecond, Share: 0.1}},
-		Limits: Limits{P99: time.Second, OutsideP99: 2 * time.Second, SlowP99: 6 * time.Second, Pause: 2 * time.Second, Converge: time.Minute, HitP99: Forever, SettledShare: 0.999, LockedShare: 1},
+		Limits: Limits{P99: time.Second, OutsideP99: 2 * time.Second, SlowP99: 6 * time.Second, Pause: 2 * time.Second, Converge: time.Minute, HitP99: Forever, ZoneResume: Forever, SettledShare: 0.999, LockedShare: 1},
 	}, w)
 }
 

@@ -21,6 +21,7 @@ type Workload struct {
 	Flows        []Flow
 	Splices      []Splice
 	Intakes      []Intake
+	Hub          Hub
 	Chain        Chain
 	Faults       []Fault
 	Limits       Limits
@@ -226,6 +227,8 @@ type Fault struct {
 	Write, Delay time.Duration
 	Backlog      int
 	Share        float64
+	// Zone has the fault hit all the machines of its target's zone.
+	Zone bool
 }
 
 // Limits says what counts as a pass.
@@ -234,7 +237,9 @@ type Limits struct {
 	// HitP99 is Forever if there is no such limit.
 	HitP99                    time.Duration
 	SettledShare, LockedShare float64
-	ExtraTxs                  int
+	// ZoneResume bounds the wait of any payment for a lost zone. It is Forever if there is no such limit.
+	ZoneResume time.Duration
+	ExtraTxs   int
 }
 
 // Figures that the format fixes.
