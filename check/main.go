@@ -41,6 +41,7 @@ func main() {
 	flag.Float64Var(&config.Rate, "rate", 40, "payments a second, 1 to 10000")
 	flag.IntVar(&config.Rounds, "rounds", 4, "rounds of load and faults in a run")
 	flag.DurationVar(&config.Round, "round", 40*time.Second, "the length of a round")
+	flag.BoolVar(&config.Zones, "zones", false, "give the hub six machines in three zones, and destroy one in each round; not with -hosts")
 	flag.StringVar(&config.Bin, "bin", "", "a `folder` with spliced and splicelab (default: build them)")
 	flag.StringVar(&config.Dir, "dir", "", "a `folder` that keeps every run's record, logs and data (default: a temporary one, kept if a run fails)")
 	runs := flag.Int("runs", 1, "how many runs")
@@ -56,6 +57,7 @@ func main() {
 	start := flag.Int64("start", 0, "with -here, the Unix `time` at which every host begins")
 	flag.Parse()
 	if flag.NArg() > 0 && *saved == "" || config.Phones < 2 || config.Phones > 200 || !(config.Rate >= 1 && config.Rate <= 10000) ||
+		config.Zones && config.Hosts != nil ||
 		config.Rounds < 1 || config.Round <= 0 || *runs < 1 || config.Here >= rig.HostCount || (config.Here >= 0) != (*start > 0) ||
 		(config.Hosts != nil || config.Here >= 0) && (config.Dir == "" || config.Bin == "") {
 		fmt.Fprintln(os.Stderr, "check takes only these flags. Each number must be in its range, and -hosts and -here need -dir and -bin:")

@@ -13,17 +13,17 @@ import (
 )
 
 // moves reports whether a new machine takes the place of the hub's oldest in a round.
-func moves(round int) bool { return round%2 == 1 }
+func (c Config) moves(round int) bool { return round%2 == 1 && !c.Zones }
 
 // loses reports whether the oldest is dead meanwhile. No other may then restart, which a timetable cannot promise.
-func (c Config) loses(round int) bool { return round%4 == 3 && c.Hosts == nil }
+func (c Config) loses(round int) bool { return c.moves(round) && round%4 == 3 && c.Hosts == nil }
 
 // serving returns the numbers of a node's machines that have been added and not retired.
 func (r *run) serving(n *rig.Node) (machines []int) {
 	if n != r.rig.Hub {
 		return []int{0}
 	}
-	for i := r.retired.Load(); i < rig.Founders+r.added.Load(); i++ {
+	for i := r.retired.Load(); i < int32(r.rig.Founders())+r.added.Load(); i++ {
 		machines = append(machines, int(i))
 	}
 	return machines
@@ -33,15 +33,15 @@ func (r *run) serving(n *rig.Node) (machines []int) {
 // A host that was started too late for that only catches up on which machines there are.
 func (c client) begin(round int) {
 	inTime := c.at(c.config.roundAt(round))
-	if round > 0 && moves(round-1) {
+	if round > 0 && c.config.moves(round-1) {
 		c.rig.Hub.Machines[c.retired.Add(1)-1].Kill()
 	}
 	switch {
 	case round == 0 && inTime:
-		for i := range rig.Founders {
+		for i := range c.rig.Founders() {
 			victim{c, c.rig.Hub, i}.backup(oldest)
 		}
-	case round == c.config.Rounds || !moves(round) || c.config.loses(round):
+	case round == c.config.Rounds || !c.config.moves(round) || c.config.loses(round):
 	case inTime:
 		c.addMachine()
 	default:
@@ -50,7 +50,7 @@ func (c client) begin(round int) {
 }
 
 func (c client) addMachine() victim {
-	v := victim{c, c.rig.Hub, rig.Founders + int(c.added.Load())}
+	v := victim{c, c.rig.Hub, c.rig.Founders() + int(c.added.Load())}
 	v.during("add", v.install)
 	v.must(v.process().Start())
 	c.added.Add(1)

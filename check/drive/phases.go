@@ -89,8 +89,11 @@ func (c client) setUp() {
 		})
 	}
 	c.await("the channels to be ready", limit, c.agreed)
-	for i := range rig.Founders {
+	for i := range c.rig.Founders() {
 		c.await("the hub's machines", limit, func() bool { return c.whole(i, patience) })
+	}
+	if c.config.Zones {
+		c.separateZones()
 	}
 }
 

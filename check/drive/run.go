@@ -28,6 +28,7 @@ type Config struct {
 	Rate   float64 // payments a second
 	Rounds int
 	Round  time.Duration // of load and faults, after which the nodes must converge
+	Zones  bool          // as in rig.Config; each round then begins with the loss of one
 	Hosts  []string      // as in rig.Config
 
 	// The rest differs from host to host, or is not known when a run is laid out.
@@ -75,7 +76,7 @@ func newRun(ctx context.Context, config Config) (r *run, err error) {
 	r.record = record.Record{Seed: config.Seed, Began: r.began, Cores: runtime.NumCPU(), Nodes: r.ids}
 	r.rig, err = rig.New(rig.Config{
 		Bin: config.Bin, Dir: config.Dir, Phones: config.Phones, Newcomers: config.Rounds * newKinds, Spares: config.Rounds / 2,
-		Hosts: config.Hosts, Here: config.Here, Exited: r.exited,
+		Zones: config.Zones, Hosts: config.Hosts, Here: config.Here, Exited: r.exited,
 		AutoBump: config.Seed%2 == 0, // in the others, cheap settlements wait for the clients' bumps
 	})
 	if err != nil {
@@ -187,7 +188,7 @@ func (c client) round(number int) {
 	// Its draws are its own, so that each seed keeps its order of faults.
 	policies := client{c.run, rand.New(rand.NewPCG(c.config.Seed, uint64(number)+1)), ""}
 	clients.Go(func() { policies.setPolicies(load) })
-	if moves(number) && !c.config.loses(number) {
+	if c.config.moves(number) && !c.config.loses(number) {
 		start(client.drainSoon)
 	}
 	if c.config.Hosts != nil {
@@ -197,7 +198,7 @@ func (c client) round(number int) {
 	}
 	stopLoad()
 	c.converge(clients.Wait)
-	if moves(number) {
+	if c.config.moves(number) {
 		c.awaitDrained()
 	}
 }
@@ -209,6 +210,9 @@ func blacksOut(round int) bool { return round%3 == 0 }
 func (c client) harmFreely(round int) {
 	if c.config.overloads(round) {
 		c.overload()
+	}
+	if c.config.Zones {
+		c.loseZone()
 	}
 	if c.config.sidelines(round) {
 		c.sidelineOne()

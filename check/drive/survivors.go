@@ -10,7 +10,7 @@ import (
 
 // sidelines reports whether a round begins with one machine away while the others restart. Each step
 // waits for the last, which a timetable cannot do.
-func (c Config) sidelines(round int) bool { return round%4 == 2 && c.Hosts == nil }
+func (c Config) sidelines(round int) bool { return round%4 == 2 && c.Hosts == nil && !c.Zones }
 
 // sidelineOne keeps a machine dead or frozen, and has the other two go on by themselves after each kind of restart.
 func (c client) sidelineOne() {

@@ -7,7 +7,7 @@ import (
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
-const replicas = 3
+const leastReplicas = 3
 
 // checkMachines checks that a drain lasts, and that a cluster that calls itself settled can spare every drained machine.
 func (j *judge) checkMachines() {
@@ -16,6 +16,7 @@ func (j *judge) checkMachines() {
 		if !ok || cluster.Unsettled != "" {
 			continue
 		}
+		replicas := max(leastReplicas, int(cluster.GetPlacement().GetReplicas()))
 		for _, g := range cluster.Groups {
 			if len(g.Machines) != replicas || slices.ContainsFunc(g.Machines, func(m int32) bool { return drained(cluster, m) }) {
 				j.breach(Machines, "%v says that all is settled, with {%v} and %v", c, g, cluster.Machines)

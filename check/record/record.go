@@ -107,6 +107,8 @@ type Grant struct {
 const (
 	// Isolate cuts a hub machine off from both others.
 	Isolate = "isolate"
+	// LoseZone silences a hub machine together with the others of its zone. They return with empty disks.
+	LoseZone = "lose zone"
 	// SuspendIdle freezes a phone with no payment under way, and SuspendHolding one that holds a payment, until it is woken.
 	SuspendIdle    = "suspend when idle"
 	SuspendHolding = "suspend in a payment"

@@ -17,13 +17,16 @@ import (
 
 func (r *Rig) initAll() error {
 	var api, peer, mesh []string
-	founders := r.Hub.Machines[:Founders]
+	founders := r.Hub.Machines[:r.Founders()]
 	for _, p := range founders {
 		api, peer, mesh = append(api, p.listen), append(peer, p.peer), append(mesh, p.mesh)
 	}
 	args := []string{
 		"init", "--dir", filepath.Join(r.config.Dir, record.Hub), "--hub", "--sell-liquidity", "--shards", "6", "--settle-every", "20s",
-		"--machines", strconv.Itoa(Founders), "--api", strings.Join(api, ","), "--listen", strings.Join(peer, ","), "--mesh", strings.Join(mesh, ","),
+		"--machines", strconv.Itoa(len(founders)), "--api", strings.Join(api, ","), "--listen", strings.Join(peer, ","), "--mesh", strings.Join(mesh, ","),
+	}
+	if r.config.Zones { // which configure writes, with the machines' addresses
+		args = append(args, "--replicas", strconv.Itoa(len(founders)))
 	}
 	for _, host := range r.config.Hosts {
 		args = append(args, "--tls-host", host)

@@ -13,6 +13,7 @@ import (
 
 // Process is a program that can be killed, frozen and started again.
 type Process struct {
+	Zone string // of a hub machine, if the hub has zones
 	Name string // also names its log, and its end of a link
 	Dir  string
 	URL  string // of its API

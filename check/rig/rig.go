@@ -19,8 +19,19 @@ import (
 	"harborlane.example/spliced/check/record"
 )
 
-// Founders is how many machines the hub begins with.
+// Founders is how many machines the hub begins with, unless it has zones.
 const Founders = 3
+
+// zones has those of a hub that has them, by machine. Each machine then holds every group.
+var zones = []string{"a", "a", "b", "b", "c", "c"}
+
+// Founders returns how many machines this hub begins with.
+func (r *Rig) Founders() int {
+	if r.config.Zones {
+		return len(zones)
+	}
+	return Founders
+}
 
 // The hosts of a run that has several, by their place in Config.Hosts. The hub's machines take the
 // last four in turn, so that a newcomer has a host to itself.
@@ -41,6 +52,7 @@ type Config struct {
 	Phones    int
 	Newcomers int                             // more phones, on the clients' host
 	AutoBump  bool                            // leaves the hub its default of bumping settlements by itself
+	Zones     bool                            // gives the hub six machines in three zones, on one host
 	Spares    int                             // hub machines that may be added
 	Hosts     []string                        // IP addresses; with none, all runs on this host
 	Here      int                             // this host's place among them, or -1
@@ -121,18 +133,21 @@ func (r *Rig) lay() {
 		r.Chain.URL = "http://" + r.proxy(Clients, 0, r.Chain.Process, r.Chain.Process, r.Chain.listen)
 	}
 	r.Hub = &Node{Name: record.Hub}
-	for i := range Founders + r.config.Spares {
+	for i := range r.Founders() + r.config.Spares {
 		p := r.addMachine(r.Hub, fmt.Sprint("hub", i), filepath.Join(record.Hub, fmt.Sprint("machine", i)), hubHost+i%(Founders+1))
 		p.mesh = r.address(p.host)
+		if r.config.Zones {
+			p.Zone = zones[i%len(zones)]
+		}
 		p.door = r.proxy(p.host, Mesh, nil, p, p.mesh)
 	}
 	for i, self := range r.Hub.Machines {
-		for j, other := range r.Hub.Machines[:max(Founders, i+1)] {
+		for j, other := range r.Hub.Machines[:max(r.Founders(), i+1)] {
 			address := other.mesh
 			if other != self {
 				address = r.proxy(self.host, Mesh, self, other, address)
 			}
-			self.machines = append(self.machines, map[string]string{"mesh": address, "peer": r.Hub.Addresses[j]})
+			self.machines = append(self.machines, map[string]string{"mesh": address, "peer": r.Hub.Addresses[j], "zone": other.Zone})
 		}
 	}
 	for i := range r.config.Phones {
