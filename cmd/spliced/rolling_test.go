@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -33,6 +35,7 @@ func TestARollingUpgrade(t *testing.T) {
 		"goes forward, back and forward under load": (*rolling).thereAndBack,
 		"keeps the old release out once finalized":  (*rolling).oldProgramsReturn,
 		"is not forced by a machine that skips it":  (*rolling).oneSkips,
+		"finishes by itself after a crash":          (*rolling).crashWhileFinalizing,
 		"can be replaced by a stop":                 (*rolling).allSkip,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -194,6 +197,33 @@ func (r *rolling) oldProgramsReturn() {
 			m.Launch()
 		}
 		r.requireStage("", format.Newest+1)
+	})
+	r.checkBooks()
+}
+
+func (r *rolling) anyLogged(text string) bool {
+	return slices.ContainsFunc(r.hub, func(m *clitest.Machine) bool { return strings.Contains(m.Logged(), text) })
+}
+
+func (r *rolling) crashAll(program string) {
+	for _, m := range r.hub {
+		m.Kill()
+		m.Program = program
+	}
+	clitest.Start(r.hub...)
+}
+
+func (r *rolling) crashWhileFinalizing() {
+	r.whilePaying(func() {
+		r.crashAll(r.next)
+		r.requireStage("unfinalized", format.Newest)
+		finalizing := r.hub[0].Background("cluster", "finalize")
+		require.Eventually(r, func() bool { return r.anyLogged("is finalized") }, clitest.Patience, time.Millisecond)
+		r.crashAll(r.next)
+		finalizing()
+		r.requireStage("", format.Newest+1)
+		r.hub[1].Text("cluster", "finalize") // This only waits, since the format is committed.
+		r.crashAll(r.later)
 	})
 	r.checkBooks()
 }

@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 
@@ -97,4 +98,13 @@ func FuzzReader(f *testing.F) {
 			require.Equal(t, sampleParts, parts)
 		}
 	})
+}
+
+// The file never changes.
+func TestAFileOfTheFirstLayoutStillOpens(t *testing.T) {
+	file, err := os.ReadFile("testdata/layout1.backup")
+	require.NoError(t, err)
+	parts, err := read(file, seed)
+	require.NoError(t, err)
+	require.Equal(t, sampleParts, parts)
 }

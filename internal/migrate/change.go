@@ -11,7 +11,6 @@ import (
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/keyspace"
 )
 
 // laterFormat is one that a cluster reaches by a rolling upgrade.
@@ -39,9 +38,6 @@ type rowType struct {
 	kind   byte
 }
 
-// carriers are the tables whose rows hold registered messages. Each returns a conversion of the row, given one of a message.
-var carriers = map[string]func(conversion) conversion{"ml": inLetters, "Ee": inEvent}
-
 func init() {
 	for _, f := range laterFormats {
 		if f.number <= format.Oldest {
@@ -68,35 +64,10 @@ func stepsTo(target format.Number) []step {
 
 // step rewrites every stored value of the changed types. A group can serve meanwhile, since its App reads both forms.
 func (f laterFormat) step() step {
-	byRow, byMessage := map[rowType]conversion{}, map[uint16]conversion{}
-	for _, c := range f.changes {
-		for _, r := range c.rows {
-			byRow[r] = c.up
-		}
-		if c.message != 0 {
-			byMessage[c.message] = c.up
-		}
-	}
-	for prefix, carry := range carriers {
-		if r := (rowType{prefix: prefix}); len(byMessage) > 0 {
-			byRow[r] = inTurn(carry(inMessage(byMessage)), byRow[r])
-		}
-	}
-	rewrite := func(s group.Store, key, value []byte) error {
-		prefix := keyspace.TableOf(key).Prefix
-		up := byRow[rowType{prefix: prefix}]
-		if at := len(prefix) + aliasSize; up == nil && len(key) > at {
-			up = byRow[rowType{prefix, key[at]}]
-		}
-		if up == nil {
-			return nil
-		}
-		return rewriteValue(up)(s, key, value)
-	}
-	return step{fmt.Sprint("rewrite in format ", f.number), outermost(byRow), rewrite}
+	r := newRewriter(f.changes)
+	rewrite := func(s group.Store, key, value []byte) error { return rewriteValue(r.forKey(key))(s, key, value) }
+	return step{fmt.Sprint("rewrite in format ", f.number), outermost(r.byRow), rewrite}
 }
-
-const aliasSize = 8
 
 // outermost returns the prefixes in order, without those that begin with another.
 func outermost(byRow map[rowType]conversion) (prefixes []string) {

@@ -8,6 +8,7 @@ import (
 	"harborlane.example/spliced/internal/backup"
 	"harborlane.example/spliced/internal/cluster/mesh"
 	"harborlane.example/spliced/internal/cluster/store"
+	"harborlane.example/spliced/internal/groups/move"
 )
 
 // Backup writes a backup file of the whole node, which goes on serving.
@@ -21,8 +22,11 @@ func (n *Node) serveBackups(running context.Context) {
 func (n *Node) backedUp() backup.Node {
 	return backup.Node{
 		Host: n.cfg.Host, Tenant: n.cfg.Tenant, Ring: n.ring,
-		Header:    backup.Header{Network: n.cfg.Params.Name, Hub: n.cfg.Coordinator, Shards: n.cfg.Shards},
-		Switching: func(*store.Pinned) bool { return false },
-		Confirm:   n.Ready,
+		Header: backup.Header{Network: n.cfg.Params.Name, Hub: n.cfg.Coordinator, Shards: n.cfg.Shards},
+		Switching: func(rows *store.Pinned) bool {
+			_, steady := move.Steady(rows)
+			return !steady
+		},
+		Confirm: n.Ready,
 	}
 }

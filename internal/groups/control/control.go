@@ -132,7 +132,8 @@ func Start(cfg Config) group.Start {
 		if c.trust.RolledBack {
 			c.coordinator.RolledBack()
 		}
-		c.upgrades = upgrade.Open(env, func() bool { return false }, cfg.CompleteUpgrade)
+		c.upgrades = upgrade.Open(env, c.moves.Open, cfg.CompleteUpgrade)
+		c.moves.Barred = c.upgrades.BarsMoves
 		c.loadUnpaid()
 		c.resumeOpens()
 		c.announceNode(false)

@@ -8,6 +8,7 @@ import (
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/migrate"
+	"harborlane.example/spliced/internal/op"
 )
 
 type (
@@ -71,11 +72,18 @@ func (c Control) final() format.Number {
 	return format.Active()
 }
 
-// Pending is as in Status. No move of slots may begin meanwhile.
-func (c Control) Pending() bool { return migrate.FormatOf(c.env) < c.final() }
+func (c Control) pending() bool { return migrate.FormatOf(c.env) < c.final() }
+
+// BarsMoves returns why no move of slots may begin, or nil. One could carry old rows into a group that has rewritten its own.
+func (c Control) BarsMoves() *op.Error {
+	if c.pending() {
+		return op.Errorf(op.Busy, "no slots move while an upgrade rewrites the stored data")
+	}
+	return nil
+}
 
 func (c Control) resume() {
-	if final := c.final(); c.Pending() && c.complete != nil {
+	if final := c.final(); c.pending() && c.complete != nil {
 		c.env.After(func() { c.complete(final) })
 	}
 }
@@ -88,7 +96,7 @@ func (c Control) Call(call *group.Call) bool {
 			c.env.Put(finalKey, codec.Marshal(r))
 			c.resume()
 		}
-		call.Reply(&Status{Pending: c.Pending(), Moving: c.moving()})
+		call.Reply(&Status{Pending: c.pending(), Moving: c.moving()})
 	case *Rewrite:
 		call.Reply(Advance(c.env))
 	default:

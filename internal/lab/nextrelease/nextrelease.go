@@ -46,6 +46,7 @@ func (r Release) edits() []edit {
 		{"app/release", "const Number =", "\"\n", "-" + string(r) + "\"\n"},
 		{"migrate", "var laterFormats =", "}", "nextFormat}"},
 		tagged("channel/commitments", "addRecord"),
+		tagged("channel/commitments", "addReader"),
 		tagged("channel/commitments", "sigsRecord"),
 		tagged("htlcswitch", "forwardStub"),
 		tagged("htlcswitch", "resolution"),
