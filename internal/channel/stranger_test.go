@@ -10,7 +10,6 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/move"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/lab/simchain"
 	"harborlane.example/spliced/internal/ln"
@@ -147,9 +146,14 @@ func TestAStrangersPaymentSurvivesAFailoverOfTheControlGroup(t *testing.T) {
 	}
 }
 
-// The source's report of what is left to it comes long before the target's of what has moved.
+// The source reports what is left to it long before the control group hears of the move, or of what has moved.
 func TestAMoveLendsNothingTwice(t *testing.T) {
 	t.Parallel()
+	t.Run("the move is late", func(t *testing.T) { moveLendsNothingTwice(t, true) })
+	t.Run("the target's report is late", func(t *testing.T) { moveLendsNothingTwice(t, false) })
+}
+
+func moveLendsNothingTwice(t *testing.T, unannounced bool) {
 	m := newCrowd(t, 4, risk.Strangers{Limit: strangerLimit})
 	moved, carol := m.strangers[0], m.customers[0]
 	held := m.hold(moved, carol, 490_000)
@@ -157,7 +161,7 @@ func TestAMoveLendsNothingTwice(t *testing.T) {
 	target := group.Index(len(m.hub.Groups))
 	id := m.hub.BeginMove(m.hub.SlotsOf(moved.Node))
 	m.hub.Mail.Drop = func(from, to group.Index, _ any) bool {
-		return from == target && to == group.Control && m.hub.MovePhase(id) == move.Switching
+		return from == target && (unannounced || to == group.Control) && m.hub.Slots().Version > 0
 	}
 	m.Advance(time.Second)
 	m.Heal()

@@ -49,15 +49,19 @@ type lostForwards struct {
 	preimages []ln.Preimage
 }
 
-// key tells a claim from the earlier ones that have its hash.
+// key tells a claim from the others that have its hash: by its Nonce, or for one of format 6 by its place among those.
 func (l *lostForwards) key(i int) []byte {
+	key := hashKey(keyspace.LostForwards, l.preimages[i].Hash())
+	if nonce := l.all[i].Nonce; nonce != 0 {
+		return binary.BigEndian.AppendUint64(key, nonce)
+	}
 	var earlier uint32
-	for _, preimage := range l.preimages[:i] {
-		if preimage == l.preimages[i] {
+	for _, f := range l.all[:i] {
+		if f.Nonce == 0 && f.Preimage == l.preimages[i] {
 			earlier++
 		}
 	}
-	return binary.BigEndian.AppendUint32(hashKey(keyspace.LostForwards, l.preimages[i].Hash()), earlier)
+	return binary.BigEndian.AppendUint32(key, earlier)
 }
 
 // loadLostForwards forgets them once none can have an HTLC left.
@@ -97,7 +101,7 @@ func (sw *Switch) PaidOut(peer ln.NodeID, preimage ln.Preimage, amount ln.Msat, 
 // outgoing one lost nothing. The HTLC is collected when the peer locks it in again, or when it is found in the channel's close.
 func (sw *Switch) SettledUnseen(channel ln.ShortID, id uint64, preimage ln.Preimage) {
 	if sw.lost.known(channel, preimage.Hash()) == nil {
-		sw.keepLostForward(lostForward{Preimage: preimage, Height: sw.channels.Height(), Relayed: true, Payer: htlcID{Channel: channel, ID: id}, Known: true})
+		sw.keepLostForward(lostForward{Preimage: preimage, Height: sw.channels.Height(), Relayed: true, Payer: htlcID{Channel: channel, ID: id}, Known: true, Nonce: sw.env.Rand().Uint64()})
 	}
 }
 

@@ -4,6 +4,7 @@
 package stray
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -155,6 +156,15 @@ func without[K comparable](lists map[K][]*Commitment, k K, c *Commitment) {
 func (x *Index) Remove(c *Commitment) {
 	x.unlink(c)
 	x.store.Delete(key(c))
+}
+
+// RemoveKnown forgets those of some commitments that are news.
+func (x *Index) RemoveKnown(known map[chainhash.Hash]bool) {
+	for _, c := range inOrder(slices.Collect(maps.Keys(x.news))) {
+		if known[c.TxID] {
+			x.Remove(c)
+		}
+	}
 }
 
 // Connect takes in the next block, first undoing any that it displaces. It leaves out the known

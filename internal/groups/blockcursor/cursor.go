@@ -98,6 +98,13 @@ func (r *Reader) store() {
 	r.stored, r.storedAt = r.at.Height, r.env.Now()
 }
 
+// Sync stores the cursor, unless the stored one is that of the last block.
+func (r *Reader) Sync() {
+	if codec.Stored[Place](r.env.Get(cursorKey)).Cursor != r.at.Cursor {
+		r.store()
+	}
+}
+
 func (r *Reader) ask(after chain.Cursor) {
 	env, wait := r.env, r.source.Lookout().Await(after.Height+1)
 	r.wait = wait

@@ -16,7 +16,11 @@ import (
 	"harborlane.example/spliced/internal/recovery"
 )
 
-func init() { keyspace.Declare(keyspace.RecoveryHistory, new(recovery.History)) }
+func init() {
+	keyspace.Declare(keyspace.RecoveryHistory, new(recovery.History))
+	keyspace.DeclareMerger(keyspace.RecoveryHistory, keyspace.SameHistory)
+	keyspace.DeclareMerger(keyspace.RecoveryEpoch, keyspace.SameHistory)
+}
 
 // Gate keeps one group's Trust.
 type Gate struct {

@@ -29,6 +29,7 @@ type Table struct {
 	// A table with one type of row has it under zero.
 	Rows  map[byte]any
 	owner ownerRule
+	merge Merger
 }
 
 // tables is indexed by the first byte of the prefix. Longer prefixes come first.

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -91,6 +93,21 @@ type progress struct {
 
 func (p *progress) save(store group.Store) { store.Put(searchKey, codec.Marshal(p)) }
 
+// merge joins the searches of two shards, whose indexes become one.
+func (p *progress) merge(other *progress) error {
+	if p.Behind != nil || other.Behind != nil {
+		return fmt.Errorf("%w: one is searching earlier blocks for lost channels", keyspace.ErrNotNow)
+	}
+	p.From, p.Claimed = min(cmp.Or(p.From, other.From), cmp.Or(other.From, p.From)), max(p.Claimed, other.Claimed)
+	p.LostHTLCs, p.Lasting = p.LostHTLCs || other.LostHTLCs, p.Lasting || other.Lasting
+	for _, u := range other.Unexplained {
+		if !slices.Contains(p.Unexplained, u) {
+			p.Unexplained = append(p.Unexplained, u)
+		}
+	}
+	return nil
+}
+
 // rescanned is the event that brings a search that is behind its next block.
 type rescanned struct{ block *chain.Block }
 
@@ -118,6 +135,9 @@ func (s *lostChannels) startSearch() {
 	}
 	x := &search{strays: stray.Open(s.env, height), leads: loadLeads(s.env, max(1, s.slots.Share(maxHearsay))), due: true}
 	s.search = x
+	if s.slots.Version > 0 { // After a merge, each shard's index may have the closes of the other's channels.
+		x.strays.RemoveKnown(s.accounted())
+	}
 	from := height + 1
 	if s.Birth > 0 {
 		from = s.Birth
@@ -179,15 +199,21 @@ func (s *lostChannels) index(b *chain.Block) (changed bool) {
 	var known map[chainhash.Hash]bool
 	changed = s.search.strays.Connect(b, func(id chainhash.Hash) bool {
 		if known == nil {
-			known = map[chainhash.Hash]bool{}
-			for _, e := range s.table.Active() {
-				e.Accounts(func(id chainhash.Hash) { known[id] = true })
-			}
+			known = s.accounted()
 		}
 		return known[id]
 	})
 	s.search.due = s.search.due || changed
 	return s.explainBy(b) || changed
+}
+
+// accounted returns the closes that the shard's channels know as their own.
+func (s *lostChannels) accounted() map[chainhash.Hash]bool {
+	known := map[chainhash.Hash]bool{}
+	for _, e := range s.table.Active() {
+		e.Accounts(func(id chainhash.Hash) { known[id] = true })
+	}
+	return known
 }
 
 // searchIsCurrent is false while an output that looks unspent may have been swept by our former self.

@@ -171,6 +171,9 @@ func (s *shard) Step(events []any) (wake time.Time) {
 			wake = s.shared.Now
 		}
 	}
+	if s.slots.Merging {
+		s.blocks.Sync()
+	}
 	s.feed.Flush()
 	wake = group.Sooner(wake, s.services.Tick(service.Finish))
 	wake = group.Sooner(wake, s.shared.Pruner.Tick(s.shared.Now))

@@ -121,7 +121,7 @@ func TestASplitAtEveryTurnOfAFirstPayment(t *testing.T) {
 		call := m.payer.Call(pay)
 		m.Advance(time.Second)
 		split.Finish()
-		for range 40 {
+		for range 10 { // well before an opening times out
 			if p, ok := call.Answer.(*op.Payment); ok && p.Status == op.PaymentSucceeded {
 				break
 			} else if ok {

@@ -14,6 +14,7 @@ func init() {
 	keyspace.Declare(keyspace.PeerLeads, new(lead))
 	keyspace.Declare(keyspace.RecoveryEpoch, keyspace.Bytes("a uvarint"))
 	keyspace.Declare(keyspace.RecoverySearch, new(progress))
+	keyspace.DeclareMerger(keyspace.RecoverySearch, keyspace.MergerOf((*progress).merge))
 	keyspace.Declare(keyspace.DoubtedParts, new(doubtedPart))
 	keyspace.Declare(keyspace.ShownPreimages, keyspace.Bytes("a preimage"))
 }

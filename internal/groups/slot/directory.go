@@ -11,6 +11,9 @@ type Directory struct {
 	*Map
 	// Self is the group.
 	Self group.Index
+	// Merging says that the group is about to give its slots to a shard that has others, or to take such slots. Its
+	// shard then ends each Step with its block cursor stored, so that the two can be compared.
+	Merging bool
 	// ReadOldIDs returns a founding shard's table, or nil if the group has none. Outside the groups it is nil itself.
 	// The slot of an old id is then a guess, which a WrongGroup corrects, and goroutines may share the Directory.
 	ReadOldIDs func(shard int) OldIDs

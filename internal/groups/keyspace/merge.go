@@ -1,0 +1,106 @@
+package keyspace
+
+import (
+	"bytes"
+	"errors"
+	"iter"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/group"
+)
+
+// When slots move to a shard that has others, the Shared rows of both must become one set. By default that is their
+// union, and the target's row stays if both have a key. The package that writes a table can declare another rule.
+
+// ErrNotNow says that two shards' rows cannot be merged until one has caught up with the other.
+var ErrNotNow = errors.New("the shards are not in step")
+
+// A Merger returns the row that stands for two different ones under one key. Both exist, except that for a table of a
+// single row, whose key is the prefix, either may be nil.
+type Merger func(ours, theirs []byte) ([]byte, error)
+
+// DeclareMerger is called from init, like Declare.
+func DeclareMerger(prefix string, merge Merger) { TableOf([]byte(prefix)).merge = merge }
+
+// MergerOf returns the Merger for rows of a type. merge changes ours, and is given the zero value for a missing row.
+func MergerOf[T any](merge func(ours, theirs *T) error) Merger {
+	decode := func(row []byte) *T {
+		if row == nil {
+			return new(T)
+		}
+		return codec.Stored[T](row)
+	}
+	return func(ours, theirs []byte) ([]byte, error) {
+		merged := decode(ours)
+		err := merge(merged, decode(theirs))
+		return codec.Marshal(merged), err
+	}
+}
+
+// SameHistory is the Merger for a row by which channels are trusted. No one value would be right for both shards' channels.
+func SameHistory(_, _ []byte) ([]byte, error) {
+	return nil, errors.New("the shards have been through different recoveries")
+}
+
+// Write is a row to store.
+type Write struct{ Key, Value []byte }
+
+// MergeShared returns what the target of a move must write, given all the Shared rows of the source.
+func MergeShared(ours group.Store, theirs iter.Seq2[[]byte, []byte]) (writes []Write, _ error) {
+	var rows []Write
+	single := map[*Table]bool{}
+	for key, value := range theirs {
+		rows = append(rows, Write{bytes.Clone(key), bytes.Clone(value)})
+		if t := TableOf(key); len(key) == len(t.Prefix) {
+			single[t] = true
+		}
+	}
+	for _, t := range Tables() {
+		if t.merge != nil && !single[t] {
+			rows = append(rows, Write{Key: []byte(t.Prefix)})
+		}
+	}
+	var notNow error
+	for _, row := range rows {
+		have := ours.Get(row.Key)
+		switch merged, err := mergeRow(row.Key, have, row.Value); {
+		case errors.Is(err, ErrNotNow):
+			notNow = err
+		case err != nil:
+			return nil, err
+		case !bytes.Equal(merged, have):
+			writes = append(writes, Write{row.Key, merged})
+		}
+	}
+	if notNow != nil {
+		return nil, notNow
+	}
+	return writes, nil
+}
+
+func mergeRow(key, ours, theirs []byte) ([]byte, error) {
+	switch t := TableOf(key); {
+	case t.merge != nil && !bytes.Equal(ours, theirs) && (ours != nil || len(key) == len(t.Prefix)):
+		return t.merge(ours, theirs)
+	case ours == nil:
+		return theirs, nil
+	}
+	return ours, nil
+}
+
+// MergeEarly takes one of the source's writes while the target still serves, and reports whether that needs no
+// staging for MergeShared. It does so for the large tables, whose rows do no harm if the move is cancelled. A nil value is a delete.
+func MergeEarly(ours group.Store, key, value []byte) bool {
+	t := TableOf(key)
+	if t.Prefix != TwinBindings && t.Prefix != Refusals && t.Prefix != PaidParts {
+		return false
+	}
+	if value == nil { // The target drops its copy when that is old.
+		return true
+	}
+	have := ours.Get(key)
+	if merged, _ := mergeRow(key, have, value); !bytes.Equal(merged, have) {
+		ours.Put(key, merged)
+	}
+	return true
+}

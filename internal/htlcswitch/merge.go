@@ -1,0 +1,46 @@
+package htlcswitch
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/keyspace"
+)
+
+// This file joins the rows that concern all of a shard's slots, when two shards become one.
+
+func init() {
+	keyspace.DeclareMerger(keyspace.Review, keyspace.SameHistory) // Its date is part of every channel's epoch.
+	keyspace.DeclareMerger(keyspace.LastCopy, keyspace.MergerOf((*lastCopy).merge))
+	keyspace.DeclareMerger(keyspace.Orphans, keyspace.MergerOf((*orphanage).merge))
+	keyspace.DeclareMerger(keyspace.LostForwards, keyspace.MergerOf((*lostForward).merge))
+}
+
+func (c *lastCopy) merge(other *lastCopy) error {
+	c.FirstExpiry = group.Sooner(c.FirstExpiry, other.FirstExpiry)
+	return nil
+}
+
+func (o *orphanage) merge(other *orphanage) error {
+	if o.Seeking || other.Seeking {
+		return fmt.Errorf("%w: one is going through its payments after an override", keyspace.ErrNotNow)
+	}
+	for _, theirs := range other.Orphans {
+		if !slices.Contains(o.Orphans, theirs) {
+			o.Orphans = append(o.Orphans, theirs)
+		}
+	}
+	return nil
+}
+
+// merge keeps what the owner of the hash has decided.
+func (f *lostForward) merge(other *lostForward) error {
+	if f.Nonce == 0 && (f.Known || other.Known || f.Amount != other.Amount) {
+		return errors.New("the shards have different records of the forwards that an earlier release lost")
+	}
+	f.Payer, f.PartOf = cmp.Or(f.Payer, other.Payer), cmp.Or(f.PartOf, other.PartOf)
+	return nil
+}
