@@ -116,6 +116,10 @@ groups:
         for: 7d
         labels: { severity: warn }
         annotations: { summary: "An upgrade has not been finalized for a week" }
+      - alert: SplicedMoveStuck
+        expr: max by (job) (spliced_oldest_move_seconds) > 6 * 3600
+        labels: { severity: warn }
+        annotations: { summary: "A split of a shard has taken six hours" }
       - alert: SplicedFiguresMissing
         expr: count by (job) (spliced_build_info) unless on (job) spliced_census_age_seconds < 300
         for: 5m

@@ -27,7 +27,7 @@ type changing struct {
 
 func TestPaymentsFlowWhileTheMachinesChange(t *testing.T) {
 	t.Parallel()
-	c := &changing{life: &life{World: clitest.NewWorld(t), shards: 5}}
+	c := &changing{life: &life{World: clitest.NewWorld(t), shards: 5, fixedShards: true}}
 	c.start()
 	c.open()
 	c.checkBooks()

@@ -37,6 +37,8 @@ type life struct {
 	hubWallet  int64
 	alice, bob *phone
 	others     []*phone
+	// fixedShards keeps the hub from splitting them.
+	fixedShards bool
 	// turn spreads commands over the hub's machines, since any must answer for all.
 	turn int
 	// cursor is from before the first channel.
@@ -130,6 +132,11 @@ func (l *life) startWith(machines int) {
 		flags = append(flags, "--shards", fmt.Sprint(l.shards))
 	}
 	l.hub = l.InitNode("hub", machines, flags...)
+	if l.fixedShards {
+		for _, m := range l.hub {
+			m.Edit("spliced.toml", "auto_split = true", "auto_split = false")
+		}
+	}
 	info := func() *pb.GetInfoResponse { return clitest.Answer[pb.GetInfoResponse](l.anyHub(), "info") }
 	l.alice = &phone{Machine: l.InitNode("alice", 1)[0]}
 	// Payments between the phones must cross shards, and one pair of random keys in 48 would not.

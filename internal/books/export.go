@@ -17,7 +17,8 @@ import (
 // Source reaches a node's groups. An answer is never an *op.Error.
 type Source interface {
 	Ask(to group.Index, request any) (any, error)
-	// AskShards asks every shard, as nearly at once as it can, and returns the answers in order.
+	// AskShards asks every shard, as nearly at once as it can, and returns the answers in order. That of a shard
+	// without slots is nil. Each shard must seem to keep the same slots for the whole export.
 	AskShards(request any) ([]any, error)
 }
 
@@ -121,7 +122,7 @@ func askShards[A any](x *export, request any) (typed []*A) {
 		answers, x.err = x.source.AskShards(request)
 	}
 	for i := 0; i < len(answers) && x.err == nil; i++ {
-		typed = append(typed, answers[i].(*A))
+		typed = append(typed, cmp.Or[any](answers[i], new(A)).(*A))
 	}
 	return typed
 }

@@ -10,6 +10,9 @@ func (x *export) snapshot() {
 	for from, sender := range x.shards {
 		x.summary.Channels += sender.Others + sender.Unbooked
 		for to, sent := range sender.Sent {
+			if to >= len(x.shards) || from >= len(x.shards[to].Received) {
+				continue // A shard without slots is sent no money.
+			}
 			if received := x.shards[to].Received[from]; received != sent {
 				request.Gaps = append(request.Gaps, op.Gap{From: from, To: to, Sent: sent, Received: received})
 			}

@@ -11,8 +11,10 @@ func Glances(request any) bool {
 
 // IsRoutine reports whether a request is one that a node gets without serving anybody: as it starts, is looked at, and stops.
 func IsRoutine(request any) bool {
-	switch request.(type) {
-	case *GetCensus, *GetRecovery, *GetBooks, *LogTransit, *GetTransit, *ListSettlements, *EndHolds, *SetForeground:
+	switch r := request.(type) {
+	case *Scoped:
+		return IsRoutine(r.Request)
+	case *GetCensus, *GetLoad, *GetRecovery, *GetBooks, *LogTransit, *GetTransit, *ListSettlements, *EndHolds, *SetForeground:
 		return true
 	}
 	return Glances(request)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -44,6 +45,14 @@ type EventSpan struct {
 	Next   uint64 `cbor:"2,keyasint"`
 	// Last is the Stamp of the event before Next, or zero.
 	Last uint32 `cbor:"3,keyasint"`
+	// Origin is set in a group that got its slots from another.
+	Origin *EventOrigin `cbor:"4,keyasint,omitzero"`
+}
+
+// EventOrigin says that a group's events follow those of another Group, up to but without Next.
+type EventOrigin struct {
+	Group group.Index `cbor:"1,keyasint"`
+	Next  uint64      `cbor:"2,keyasint,omitzero"`
 }
 
 // Stamp tells an event at that time from one that has the same number after a restore. It is not zero.

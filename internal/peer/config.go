@@ -43,6 +43,8 @@ type Config struct {
 	// Deliver hands *Up, *Received or *Down to a peer's shard. A peer's events come one at a time,
 	// and one link's Down comes before the next link's Up. It must not block.
 	Deliver func(peer ln.NodeID, event any)
+	// Route, if set, returns the Deliver for a new link. All its events then reach one shard, even if the peer moves to another.
+	Route func(peer ln.NodeID) (deliver func(peer ln.NodeID, event any))
 	// Dial opens a connection. Nil means TCP.
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
 	// Tap, if set, wraps each link's messages from after init.

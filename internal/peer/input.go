@@ -48,7 +48,7 @@ func (s *session) read() {
 		s.conn.Rest()
 		open, over := s.account(&in)
 		if open && (len(in.Messages) > 0 || in.answers) {
-			s.m.cfg.Deliver(s.peer, &in.Received)
+			s.deliver(s.peer, &in.Received)
 		} else if in.size > 0 {
 			in.done()
 		} else {

@@ -19,6 +19,7 @@ var (
 
 // session implements Link. While idle it has one timer, and no goroutine or buffer.
 type session struct {
+	deliver func(peer ln.NodeID, event any)
 	peer    ln.NodeID
 	dialled bool
 	m       *Manager
@@ -97,7 +98,11 @@ func (s *session) start() {
 		return
 	}
 	s.advertise()
-	s.m.cfg.Deliver(s.peer, &Up{Link: s, Dialled: s.conn.addr, ticket: ticket})
+	s.deliver = s.m.cfg.Deliver
+	if route := s.m.cfg.Route; route != nil {
+		s.deliver = route(s.peer)
+	}
+	s.deliver(s.peer, &Up{Link: s, Dialled: s.conn.addr, ticket: ticket})
 	s.m.gossiper().Joined(s)
 	s.read()
 }
@@ -132,7 +137,7 @@ func (s *session) finish(reason error) {
 	s.m.turnstile.pass()
 	s.end(reason, linger)
 	s.m.gossiper().Left(s)
-	s.m.cfg.Deliver(s.peer, &Down{Link: s})
+	s.deliver(s.peer, &Down{Link: s})
 	s.dismantle()
 }
 

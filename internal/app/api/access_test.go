@@ -15,11 +15,11 @@ func TestScopedTokensMoveNoMoney(t *testing.T) {
 	url, _ := serve(t)
 	invoices := []string{"CreateInvoice", "SettleInvoice", "CancelInvoice"}
 	both := []string{"GetInfo", "GetInvoice", "DecodeInvoice"}
-	reading := []string{"GetBalance", "GetRecovery", "GetCluster", "GetWallet", "GetPayment", "ListChannels", "ListPeers", "ListSplices", "ListSettlements", "ListSpliceRequests", "QuotePayment"}
+	reading := []string{"GetBalance", "GetRecovery", "GetCluster", "ListMoves", "GetWallet", "GetPayment", "ListChannels", "ListPeers", "ListSplices", "ListSettlements", "ListSpliceRequests", "QuotePayment"}
 	admin := []string{
 		"Withdraw", "OpenChannels", "CloseChannel", "SetChannelPolicy", "PayInvoice", "Keysend", "SpliceIn", "SpliceOut", "CancelSplice", "BumpSplice",
 		"RunSettlement", "BumpSettlement", "AddMachine", "DrainMachine", "FinalizeUpgrade", "OverrideRestart", "ConnectPeer", "DisconnectPeer", "NewAddress",
-		"SetReplicas", "SetZones",
+		"SetReplicas", "SetZones", "SplitShard", "CancelMove",
 		"BuyInbound", "SetForeground", "PruneHistory", "Recover",
 	}
 	all := slices.Concat(invoices, both, reading, admin)

@@ -16,8 +16,12 @@ import (
 
 func (s *service) GetCluster(context.Context, *pb.GetClusterRequest) (*pb.GetClusterResponse, error) {
 	c := s.node.Cluster()
+	groups := each(c.Groups, groupView)
+	for i, g := range c.Groups {
+		groups[i].Slots = c.Map.Slots(g.ID.Index).String()
+	}
 	return &pb.GetClusterResponse{
-		Machine: int32(c.Self), Machines: each(c.Machines, machineView), Groups: each(c.Groups, groupView), Unsettled: c.Unsettled,
+		Machine: int32(c.Self), Machines: each(c.Machines, machineView), Groups: groups, Moves: each(c.Moves, moveView), Unsettled: c.Unsettled,
 		Format: int32(c.Machines[c.Self].Version.Format), Upgrade: string(c.Upgrade()),
 		Placement: placementView(&c),
 	}, nil

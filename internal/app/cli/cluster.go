@@ -19,6 +19,7 @@ import (
 func (a *app) clusterCommand() *cobra.Command {
 	return parent("cluster", "Look after the node's machines",
 		a.clusterStatusCommand(), a.clusterAddCommand(), a.clusterDrainCommand(), a.clusterReplicasCommand(), a.clusterZoneCommand(),
+		a.clusterSplitCommand(), a.clusterIsolateCommand(), a.clusterMovesCommand(), a.clusterCancelCommand(),
 		a.clusterFinalizeCommand(), a.clusterOverrideCommand())
 }
 
@@ -92,12 +93,13 @@ func showCluster(p *page, cluster *pb.GetClusterResponse, all bool) {
 	table(p, slower, "", []any{"MACHINE", "SLOW", "SHARE OF LEADS", "WHY"}, func(m *pb.Machine) []any {
 		return []any{m.Index, m.Slow, fmt.Sprintf("%d%%", 100-m.HandicapPercent), m.HandicapReason}
 	})
-	table(p, shown, "", []any{"GROUP", "LEADER", "MACHINES", "BEHIND", "ROLE HERE", "TERM", "APPLIED", "WAITING"}, func(g *pb.Group) []any {
+	showMoves(p, cluster.Moves, "")
+	table(p, shown, "", []any{"GROUP", "LEADER", "MACHINES", "BEHIND", "ROLE HERE", "TERM", "APPLIED", "SLOTS", "WAITING"}, func(g *pb.Group) []any {
 		var leader any = "none"
 		if g.Leader != nil {
 			leader = *g.Leader
 		}
-		return []any{g.Name, leader, machineList(g.Machines), machineList(g.Behind), g.Role, g.Term, g.AppliedIndex, g.Waiting}
+		return []any{g.Name, leader, machineList(g.Machines), machineList(g.Behind), g.Role, g.Term, g.AppliedIndex, g.Slots, g.Waiting}
 	})
 }
 

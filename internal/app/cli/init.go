@@ -57,7 +57,7 @@ func (a *app) initCommand() *cobra.Command {
 	flags.IntVar(&p.replicas, "replicas", 0, "how many machines hold each group, from 3 to 6; with 4 or more, a restart need not wait for a dead machine (default 3)")
 	flags.StringSliceVar(&p.zones, "zone", nil, "each machine's `zone`; no zone gets a majority of any group")
 	flags.BoolVar(&p.lone, "lone-hub", false, "make a hub of one machine, which can lose forwarded payments with its disk; outside regtest --hub needs 3")
-	flags.IntVar(&p.shards, "shards", 0, fmt.Sprintf("how many shards; fixed for good (default %d for a hub, 1 for a phone)", defaults.Shards))
+	flags.IntVar(&p.shards, "shards", 0, fmt.Sprintf("how many shards to begin with (default %d for a hub, 1 for a phone)", defaults.Shards))
 	flags.StringSliceVar(&p.api, "api", nil, fmt.Sprintf("the API's `address`; off loopback it gets a self-signed certificate (default 127.0.0.1:%d)", firstAPIPort))
 	flags.StringSliceVar(&p.tlsHosts, "tls-host", nil, "another `host` name or IP address for that certificate")
 	flags.StringSliceVar(&p.listen, "listen", nil, fmt.Sprintf("the `address` for peers (default 127.0.0.1:%d; none for a phone)", firstPeerPort))

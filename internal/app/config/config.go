@@ -38,6 +38,7 @@ type Config struct {
 	Network    string     `toml:"network"`
 	Role       Role       `toml:"role"`
 	Shards     int        `toml:"shards"`
+	AutoSplit  bool       `toml:"auto_split"`
 	LogLevel   string     `toml:"log_level"`
 	StateDir   string     `toml:"state_dir"`
 	API        API        `toml:"api"`
@@ -124,7 +125,7 @@ func (p Period) Duration() time.Duration {
 // Default returns the settings that a file for the given role leaves out.
 func Default(role Role) *Config {
 	c := &Config{
-		Network: chaincfg.RegressionNetParams.Name, Role: role, Shards: 1, LogLevel: "info",
+		Network: chaincfg.RegressionNetParams.Name, Role: role, Shards: 1, AutoSplit: true, LogLevel: "info",
 		API:        API{Listen: "127.0.0.1:9835"},
 		Peer:       Peer{Onions: node.AutoOnions, Announce: []string{}},
 		Chain:      Chain{URL: "http://127.0.0.1:18443", Fees: "estimatesmartfee", Poll: "250ms", MaxTipAge: Auto},

@@ -206,7 +206,7 @@ func dialChain(ctx context.Context, cfg *config.Config, log *slog.Logger, offlin
 // NodeConfig turns the settings into a node's. The caller adds what it runs on.
 func NodeConfig(c *config.Config, seed keys.Seed) node.Config {
 	cfg := node.Config{
-		Seed: seed, Params: c.Params(), Shards: c.Shards,
+		Seed: seed, Params: c.Params(), Shards: c.Shards, NoAutoSplit: !c.AutoSplit,
 		Policy: c.Policy(), Trampoline: c.TrampolinePrice(), PeerAddrs: c.PeerAddrs(), HoldFor: c.Forwarding.Hold(),
 		Onions: c.Peer.Onions, AlwaysOn: c.Peer.AlwaysOn, Birth: int32(c.Wallet.RestoreHeight), AnchorReserve: ln.Sat(c.Wallet.AnchorReserveSat),
 		Fees:      settlement.Fees{Budget: ln.Sat(c.Settlement.FeeBudgetSat), Deadline: int32(c.Settlement.DeadlineBlocks)},

@@ -5,6 +5,7 @@ package monitor
 import (
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -101,6 +102,13 @@ func (s scraper) Collect(to chan<- prometheus.Metric) {
 	gauge("spliced_groups_under_replicated", "Groups with fewer replicas than the operator has asked for.", nil, cluster.Shortfall.UnderReplicated)
 	gauge("spliced_groups_zone_majority", "Groups that have a majority in one zone.", nil, cluster.Shortfall.ZoneMajority)
 	gauge("spliced_groups_zone_dependent", "Groups that would stop if one zone were lost.", nil, cluster.Shortfall.ZoneDependent)
+	gauge("spliced_shards", "Shards that own slots.", nil, len(cluster.Map.Owners()))
+	var oldest time.Duration
+	for _, m := range cluster.Moves {
+		oldest = max(oldest, time.Since(m.Began))
+	}
+	gauge("spliced_moves_open", "Splits of shards that are under way.", nil, len(cluster.Moves))
+	gauge("spliced_oldest_move_seconds", "For how long the oldest of them has been.", nil, int(oldest.Seconds()))
 	gauge("spliced_cluster_settled", "1 if a machine may be stopped.", nil, count(cluster.Unsettled == ""))
 	gauge("spliced_cluster_format", "The format of what this machine stores and sends the others.", nil, int(cluster.Machines[cluster.Self].Version.Format))
 	for _, stage := range []node.UpgradeStage{node.MixedReleases, node.Unfinalized, node.Migrating} {

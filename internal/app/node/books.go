@@ -3,11 +3,15 @@ package node
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"harborlane.example/spliced/internal/books"
+	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/ledger"
+	"harborlane.example/spliced/internal/op"
 )
 
 // readPatience is how long an export waits for each of its reads.
@@ -19,7 +23,7 @@ const apartWait = 250 * time.Millisecond
 // ExportBooks passes write each entry of the node's accounts, and then sets them against its balances.
 func (n *Node) ExportBooks(ctx context.Context, write func(*ledger.Entry) error) (*books.Summary, error) {
 	for patience := time.Now().Add(readPatience); ; {
-		summary, err := books.Export(booksSource{ctx, n}, write)
+		summary, err := onOneMap(ctx, n, func(m *slot.Map) (*books.Summary, error) { return booksSource{ctx, n, m}.export(write, patience) })
 		if !errors.Is(err, books.ErrApart) || time.Now().After(patience) {
 			return summary, err
 		}
@@ -31,21 +35,65 @@ func (n *Node) ExportBooks(ctx context.Context, write func(*ledger.Entry) error)
 	}
 }
 
+// booksSource shows an export the shards of one map, for as long as it runs. A move during the snapshot has it begin again.
+// After that, each shard's rows are read from whichever groups have its slots by then.
 type booksSource struct {
-	ctx  context.Context
-	node *Node
+	ctx    context.Context
+	node   *Node
+	shards *slot.Map
+}
+
+// export fails with slotsMoved only if it is worth another try.
+func (s booksSource) export(write func(*ledger.Entry) error, patience time.Time) (*books.Summary, error) {
+	begun := false
+	summary, err := books.Export(s, func(e *ledger.Entry) error {
+		begun = true
+		return write(e)
+	})
+	if _, moved := errors.AsType[slotsMoved](err); moved && (begun || time.Now().After(patience)) {
+		return nil, errMoving
+	}
+	return summary, err
 }
 
 func (s booksSource) Ask(to group.Index, request any) (any, error) {
 	return s.ask(s.ctx, to, request)
 }
 
-func (s booksSource) ask(ctx context.Context, to group.Index, request any) (any, error) {
-	return promptly(ctx, readPatience, func(ctx context.Context) (any, error) { return s.node.ask(ctx, to, request) })
+func (s booksSource) AskShards(request any) ([]any, error) {
+	owners := s.shards.Owners()
+	answers, err := fanOut(s.ctx, owners, func(ctx context.Context, to group.Index) (any, error) { return s.ask(ctx, to, request) })
+	byShard := make([]any, slices.Max(owners))
+	for i, answer := range answers {
+		byShard[owners[i]-group.Shard(0)] = answer
+	}
+	return byShard, err
 }
 
-func (s booksSource) AskShards(request any) ([]any, error) {
-	return fanOut(s.ctx, group.Shard(0), group.Shard(s.node.cfg.Shards), func(ctx context.Context, to group.Index) (any, error) {
-		return s.ask(ctx, to, request)
+func (s booksSource) ask(ctx context.Context, to group.Index, request any) (any, error) {
+	return promptly(ctx, readPatience, func(ctx context.Context) (any, error) {
+		rows, lists := request.(*op.ListRows)
+		switch {
+		case to == group.Control || !s.node.cfg.Coordinator || lists && !feed.Moves(rows.Table):
+			return s.node.ask(ctx, to, request)
+		case lists:
+			return s.rows(ctx, s.shards.Slots(to), rows)
+		}
+		return s.node.ask(ctx, to, &op.Scoped{Request: request, Slots: s.shards.Slots(to), Steady: true})
 	})
+}
+
+var errMoving = op.Errorf(op.Unavailable, "the export cannot follow a move of slots between shards; run it again")
+
+func (s booksSource) rows(ctx context.Context, slots slot.Set, r *op.ListRows) (*op.Rows, error) {
+	pages, err := onOneMap(ctx, s.node, func(m *slot.Map) ([]*op.Rows, error) {
+		return fanOut(ctx, m.OwnersOf(slots), func(ctx context.Context, to group.Index) (*op.Rows, error) {
+			page, err := callScoped[op.Rows](ctx, s.node, m, to, r)
+			if err == nil && !slots.Covers(m.Slots(to)) {
+				return nil, errMoving
+			}
+			return page, err
+		})
+	})
+	return mergeRows(pages, r.Limit), err
 }

@@ -24,8 +24,26 @@ type caller interface {
 // maxFanOut bounds the goroutines of one request to every shard.
 const maxFanOut = 64
 
-// send returns a group's answer, which may be a refusal.
+// send returns a group's answer, which may be a refusal. A request for a slot that has moved is repeated at the new
+// owner, just as the Host repeats one for a new leader.
 func (n *Node) send(ctx context.Context, to group.Index, request any) (any, error) {
+	for hops := redirects(0); ; {
+		answer, err := n.sendOnce(ctx, to, request)
+		wrong, ok := answer.(*slot.WrongGroup)
+		if !ok {
+			return answer, err
+		}
+		if _, named := op.SlotOf(request, n.slots()); !named {
+			return nil, slotsMoved{wrong}
+		}
+		if err := hops.pause(ctx); err != nil {
+			return nil, err
+		}
+		to = wrong.Map.Owner(wrong.Slot)
+	}
+}
+
+func (n *Node) sendOnce(ctx context.Context, to group.Index, request any) (any, error) {
 	answer, err := n.host.Call(ctx, n.groupID(to), request)
 	if hasCode(err, op.Unavailable) {
 		// The Host stopped with the request in hand, so unlike after a refusal the outcome is unknown.
@@ -86,23 +104,13 @@ func typed[A any](from group.Index, request, answer any) (*A, error) {
 	return nil, op.Errorf(op.Unsupported, "group %d answered %T with %T", from, request, answer)
 }
 
-// callShards asks every shard, and fails if any does: a partial listing would look complete.
-func callShards[A any](ctx context.Context, n *Node, request any) ([]*A, error) {
-	return callRange[A](ctx, n, group.Shard(0), group.Shard(n.cfg.Shards), request)
-}
-
-// callRange asks the groups from first, up to but without end.
-func callRange[A any](ctx context.Context, n *Node, first, end group.Index, request any) ([]*A, error) {
-	return fanOut(ctx, first, end, func(ctx context.Context, to group.Index) (*A, error) { return call[A](ctx, n, to, request) })
-}
-
-func fanOut[A any](ctx context.Context, first, end group.Index, ask func(context.Context, group.Index) (A, error)) ([]A, error) {
-	answers := make([]A, end-first)
+func fanOut[A any](ctx context.Context, groups []group.Index, ask func(context.Context, group.Index) (A, error)) ([]A, error) {
+	answers := make([]A, len(groups))
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.SetLimit(maxFanOut)
 	for i := range answers {
 		calls.Go(func() (err error) {
-			answers[i], err = ask(ctx, first+group.Index(i))
+			answers[i], err = ask(ctx, groups[i])
 			return err
 		})
 	}
@@ -119,14 +127,6 @@ func callChannel[A any](ctx context.Context, n *Node, alias ln.ShortID, request 
 		return nil, err
 	}
 	return call[A](ctx, n, to, request)
-}
-
-// slots is this machine's view of who owns what.
-func (n *Node) slots() *slot.Directory {
-	if n.directory.Load() == nil {
-		n.directory.CompareAndSwap(nil, &slot.Directory{Map: slot.Founding(n.cfg.Shards)})
-	}
-	return n.directory.Load()
 }
 
 func (n *Node) shardOf(key []byte) group.Index { return n.slots().OwnerOfKey(key) }

@@ -48,10 +48,7 @@ func (n *Node) Census(ctx context.Context) (*Census, error) {
 }
 
 // LeadsControl reports whether this machine leads the control group, which one at most does for long.
-func (n *Node) LeadsControl() bool {
-	machine, ok := n.cfg.Host.Leader(replica.GroupID{Node: n.cfg.Tenant, Index: group.Control})
-	return ok && machine == n.cfg.Host.Self()
-}
+func (n *Node) LeadsControl() bool { return n.leadsHere(group.Control) }
 
 // Space describes this machine's disk.
 func (n *Node) Space() replica.Space { return n.cfg.Host.Space() }

@@ -9,6 +9,7 @@ import (
 
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/refusal"
+	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -101,7 +102,7 @@ func (n *Node) ListChannels(ctx context.Context, r *op.ListChannels) ([]op.Chann
 	case r.Peer != ln.NodeID{}:
 		return n.shardChannels(ctx, n.shardOf(r.Peer[:]), r)
 	case r.Limit > 0:
-		return n.channelPage(ctx, r)
+		return onOneMap(ctx, n, func(m *slot.Map) ([]op.Channel, error) { return n.channelPage(ctx, m, r) })
 	}
 	answers, err := callShards[op.Channels](ctx, n, r)
 	if err != nil {
@@ -119,21 +120,21 @@ func byAlias(a, b op.Channel) int { return cmp.Compare(a.Alias, b.Alias) }
 
 // channelPage merges a few channels from each shard, and reads on only in those that the page reaches. So a page
 // costs the same however many channels the node has.
-func (n *Node) channelPage(ctx context.Context, r *op.ListChannels) (page []op.Channel, _ error) {
+func (n *Node) channelPage(ctx context.Context, m *slot.Map, r *op.ListChannels) (page []op.Channel, _ error) {
 	type source struct {
 		shard  group.Index
 		unread []op.Channel
 		more   bool
 	}
-	few := *r
-	few.Limit = min(r.Limit, r.Limit/n.cfg.Shards+1)
-	answers, err := callShards[op.Channels](ctx, n, &few)
+	few, owners := *r, m.Owners()
+	few.Limit = min(r.Limit, r.Limit/len(owners)+1)
+	answers, err := callOwners[op.Channels](ctx, n, m, &few)
 	if err != nil {
 		return nil, err
 	}
 	sources := make([]*source, len(answers))
 	for i, a := range answers {
-		sources[i] = &source{group.Shard(i), a.Channels, len(a.Channels) == few.Limit}
+		sources[i] = &source{owners[i], a.Channels, len(a.Channels) == few.Limit}
 	}
 	for {
 		sources = slices.DeleteFunc(sources, func(s *source) bool { return len(s.unread) == 0 })
@@ -145,7 +146,7 @@ func (n *Node) channelPage(ctx context.Context, r *op.ListChannels) (page []op.C
 		if len(s.unread) == 0 && s.more && len(page) < r.Limit {
 			rest := *r
 			rest.After, rest.Limit = page[len(page)-1].Alias, r.Limit-len(page)
-			s.unread, err = n.shardChannels(ctx, s.shard, &rest)
+			s.unread, err = n.shardChannels(ctx, s.shard, n.scoped(m, s.shard, &rest))
 			if err != nil {
 				return nil, err
 			}
@@ -154,8 +155,8 @@ func (n *Node) channelPage(ctx context.Context, r *op.ListChannels) (page []op.C
 	}
 }
 
-func (n *Node) shardChannels(ctx context.Context, shard group.Index, r *op.ListChannels) ([]op.Channel, error) {
-	answer, err := call[op.Channels](ctx, n, shard, r)
+func (n *Node) shardChannels(ctx context.Context, shard group.Index, request any) ([]op.Channel, error) {
+	answer, err := call[op.Channels](ctx, n, shard, request)
 	if err != nil {
 		return nil, err
 	}

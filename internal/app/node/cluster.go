@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -8,6 +9,8 @@ import (
 	"harborlane.example/spliced/internal/cluster/replica"
 	"harborlane.example/spliced/internal/cluster/replica/balance"
 	"harborlane.example/spliced/internal/cluster/replica/core"
+	"harborlane.example/spliced/internal/groups/move"
+	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -18,6 +21,9 @@ type Cluster struct {
 	Founders int
 	Machines []Machine
 	Groups   []replica.GroupStatus
+	// Map says which shard has which slots, and Moves has those that are open.
+	Map   *slot.Map
+	Moves []move.Status
 	// Unsettled says what is still to happen before a machine may be stopped, if anything is.
 	Unsettled string
 	// Replicas is how many each group should have, and Shortfall counts the groups that are not placed as they should be.
@@ -69,7 +75,11 @@ func (n *Node) peerAddrs() (addrs []string) {
 // door is the replica.Door of a node that has several machines.
 type door struct{ *Node }
 
+func (d door) Map() *slot.Map { return d.routes.firstHand(d.leadsHere) }
+
 func (d door) Relist() {
+	d.added.news.Ring()
+	d.routes.review(d.leadsHere, d.cfg.Host.Maps)
 	d.peers.Advertise(d.peerAddrs())
 	d.reviewHeirs()
 }
@@ -83,7 +93,8 @@ func (n *Node) Cluster() Cluster {
 	host := n.cfg.Host
 	c := Cluster{Self: host.Self(), Founders: host.Machines()}
 	c.Groups = slices.DeleteFunc(host.Status(), func(g replica.GroupStatus) bool { return g.ID.Node != n.cfg.Tenant })
-	c.Unsettled = host.Unsettled(c.Groups)
+	c.Map, c.Moves = n.slots().Map, n.openMoves()
+	c.Unsettled = cmp.Or(host.Unsettled(c.Groups), n.unsplit(&c))
 	placement := host.Placement()
 	c.Replicas, c.Shortfall = placement.Wanted(), placement.Judge(c.Groups)
 	for i, member := range n.members() {

@@ -1,9 +1,8 @@
 package node
 
 import (
-	"bytes"
+	"cmp"
 	"context"
-	"encoding/binary"
 	"sync"
 	"time"
 
@@ -12,6 +11,7 @@ import (
 
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -49,37 +49,114 @@ func (n *Node) SubscribeEvents(ctx context.Context, w Watch, deliver func(events
 	if err := deliver(nil, n.cursor(next)); err != nil {
 		return err
 	}
-	var turn sync.Mutex
-	shared := semaphore.NewWeighted(sharedEvents)
 	readers, ctx := errgroup.WithContext(ctx)
+	s := &stream{node: n, deliver: deliver, readers: readers, shared: semaphore.NewWeighted(sharedEvents), next: next, started: map[group.Index]bool{}}
 	if n.clustered {
 		readers.Go(func() error { return n.watchGroups(ctx) })
 	}
-	for i := range next {
-		readers.Go(func() error {
-			for left := 0; ; {
-				extra := min(max(left-ownEvents, 0), sharedEvents)
-				for extra > 0 && !shared.TryAcquire(int64(extra)) {
-					extra /= 2
-				}
-				events, more, err := n.readEvents(ctx, group.Index(i), &op.ReadEvents{From: next[i].number, After: next[i].after, Most: ownEvents + extra})
-				if err == nil && len(events) > 0 {
-					turn.Lock()
-					next[i] = place{next[i].number + uint64(len(events)), op.Stamp(events[len(events)-1].At)}
-					err = deliver(events, n.cursor(next))
-					turn.Unlock()
-				}
-				shared.Release(int64(extra))
-				if err != nil {
-					return err
-				}
-				if left = more; left == 0 {
-					time.Sleep(readGap)
-				}
-			}
-		})
+	for ctx.Err() == nil {
+		changed := n.routes.nextChange()
+		s.follow(ctx, append(n.slots().Owners(), group.Control)...)
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
 	}
-	return readers.Wait()
+	return cmp.Or(readers.Wait(), ctx.Err())
+}
+
+// stream has a reader for each group.
+type stream struct {
+	node    *Node
+	deliver func(events []Event, cursor []byte) error
+	readers *errgroup.Group
+	shared  *semaphore.Weighted
+
+	// turn is held for each delivery, and guards the rest.
+	turn sync.Mutex
+	next []place
+	// started has the groups that have a reader, and says whether that is past its wait for the group's origin.
+	started map[group.Index]bool
+}
+
+// follow starts a reader for each of the groups that has none.
+func (s *stream) follow(ctx context.Context, groups ...group.Index) {
+	s.turn.Lock()
+	defer s.turn.Unlock()
+	for _, g := range groups {
+		if _, followed := s.started[g]; !followed {
+			s.started[g], s.next = false, reaching(s.next, g)
+			s.readers.Go(func() error { return s.read(ctx, g) })
+		}
+	}
+}
+
+func (s *stream) read(ctx context.Context, g group.Index) error {
+	if err := s.awaitOrigin(ctx, g); err != nil {
+		return err
+	}
+	s.turn.Lock()
+	s.started[g] = true
+	at := s.next[g]
+	s.turn.Unlock()
+	for left := 0; ; {
+		extra := min(max(left-ownEvents, 0), sharedEvents)
+		for extra > 0 && !s.shared.TryAcquire(int64(extra)) {
+			extra /= 2
+		}
+		events, more, err := s.node.readEvents(ctx, g, &op.ReadEvents{From: at.number, After: at.after, Most: ownEvents + extra})
+		if err == nil && len(events) > 0 {
+			at = place{at.number + uint64(len(events)), op.Stamp(events[len(events)-1].At)}
+			s.turn.Lock()
+			s.next[g] = at
+			err = s.deliver(events, s.node.cursor(s.next))
+			s.turn.Unlock()
+		}
+		s.shared.Release(int64(extra))
+		if err != nil {
+			return err
+		}
+		left = more
+		if left == 0 {
+			time.Sleep(readGap)
+		}
+	}
+}
+
+// awaitOrigin keeps the events of moved slots in order. It waits until those from before the move have been delivered.
+func (s *stream) awaitOrigin(ctx context.Context, g group.Index) error {
+	if g < group.Shard(s.node.cfg.Shards) {
+		return nil
+	}
+	span, err := callOccupied[op.EventSpan](ctx, s.node, g, &op.GetEventSpan{})
+	if err != nil || span.Origin == nil {
+		return err
+	}
+	from := span.Origin.Group
+	s.follow(ctx, from)
+	source, err := callOccupied[op.EventSpan](ctx, s.node, from, &op.GetEventSpan{})
+	if err != nil {
+		return err
+	}
+	for !s.reached(from, min(span.Origin.Next, source.Next)) { // A restore may have cost the source its last events.
+		select {
+		case <-time.After(readGap):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func (s *stream) reached(g group.Index, number uint64) bool {
+	s.turn.Lock()
+	defer s.turn.Unlock()
+	return s.started[g] && s.next[g].number >= number
+}
+
+// callOccupied is call for a request that is about a group itself. It waits while that has yet to adopt its slots.
+func callOccupied[A any](ctx context.Context, n *Node, to group.Index, request any) (*A, error) {
+	return onOneMap(ctx, n, func(*slot.Map) (*A, error) { return call[A](ctx, n, to, request) })
 }
 
 // watchGroups returns once a group is out of reach.
@@ -99,16 +176,23 @@ func (n *Node) watchGroups(ctx context.Context) error {
 	}
 }
 
-func (n *Node) eventSpans(ctx context.Context) ([]*op.EventSpan, error) {
-	spans, err := fanOut(ctx, group.Control, group.Shard(n.cfg.Shards), func(ctx context.Context, to group.Index) (*op.EventSpan, error) {
-		span := func(ctx context.Context) (*op.EventSpan, error) {
-			return call[op.EventSpan](ctx, n, to, &op.GetEventSpan{})
-		}
-		if !n.clustered {
-			return span(ctx)
-		}
-		return promptly(ctx, probePatience, span)
-	})
+func (n *Node) eventSpans(ctx context.Context) (spans map[group.Index]*op.EventSpan, err error) {
+	read := func(ctx context.Context) (map[group.Index]*op.EventSpan, error) {
+		return onOneMap(ctx, n, func(m *slot.Map) (map[group.Index]*op.EventSpan, error) {
+			groups, byGroup := append(m.Owners(), group.Control), map[group.Index]*op.EventSpan{}
+			answers, err := fanOut(ctx, groups, func(ctx context.Context, to group.Index) (*op.EventSpan, error) {
+				return callScoped[op.EventSpan](ctx, n, m, to, &op.GetEventSpan{})
+			})
+			for i, span := range answers {
+				byGroup[groups[i]] = span
+			}
+			return byGroup, err
+		})
+	}
+	if !n.clustered {
+		return read(ctx)
+	}
+	spans, err = promptly(ctx, probePatience, read)
 	if err == nil {
 		n.groupsHeard.Store(new(time.Now()))
 	}
@@ -116,7 +200,7 @@ func (n *Node) eventSpans(ctx context.Context) ([]*op.EventSpan, error) {
 }
 
 func (n *Node) readEvents(ctx context.Context, from group.Index, r *op.ReadEvents) (events []Event, left int, err error) {
-	answer, err := call[op.Events](ctx, n, from, r)
+	answer, err := callOccupied[op.Events](ctx, n, from, r)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -124,6 +208,9 @@ func (n *Node) readEvents(ctx context.Context, from group.Index, r *op.ReadEvent
 	for i, e := range answer.Events {
 		events[i].At = e.At
 		events[i].Body, err = codec.Unpack(e.Body)
+		if invoice, ok := events[i].Body.(*op.Invoice); ok && err == nil {
+			err = n.completeInvoice(ctx, invoice)
+		}
 		if err != nil {
 			return nil, 0, err
 		}
@@ -131,56 +218,17 @@ func (n *Node) readEvents(ctx context.Context, from group.Index, r *op.ReadEvent
 	return events, answer.Left, nil
 }
 
-// place is the number of the next event wanted from a group, and the op.Stamp of the one before, or zero.
-type place struct {
-	number uint64
-	after  uint32
-}
-
-// startOf returns a place for each group.
-func (n *Node) startOf(ctx context.Context, w Watch) ([]place, error) {
+// completeInvoice fetches the text of an event's invoice if that has moved to another shard, since events do not store it.
+func (n *Node) completeInvoice(ctx context.Context, invoice *op.Invoice) error {
+	if invoice.Text != "" || invoice.Keysend || !n.cfg.Coordinator {
+		return nil
+	}
+	stored, err := n.GetInvoice(ctx, &op.GetInvoice{Hash: invoice.Hash})
 	switch {
-	case len(w.Cursor) > 0 && w.FromStart:
-		return nil, op.BadField("from_start", "cannot be given together with a cursor")
-	case len(w.Cursor) > 0:
-		return n.parseCursor(w.Cursor)
+	case err == nil:
+		invoice.Text = stored.Text
+	case !hasCode(err, op.NotFound): // Otherwise it has been pruned.
+		return err
 	}
-	spans, err := n.eventSpans(ctx)
-	next := make([]place, len(spans))
-	for i, span := range spans {
-		next[i] = place{span.Next, span.Last}
-		if w.FromStart {
-			next[i] = place{number: span.Oldest}
-		}
-	}
-	return next, err
-}
-
-// A cursor begins with some of the node's id, so that another node's is refused. Then come the numbers, and then the stamps.
-func (n *Node) cursor(next []place) []byte {
-	id := n.ID()
-	cursor := bytes.Clone(id[1:5])
-	for _, p := range next {
-		cursor = binary.AppendUvarint(cursor, p.number)
-	}
-	for _, p := range next {
-		cursor = binary.BigEndian.AppendUint32(cursor, p.after)
-	}
-	return cursor
-}
-
-func (n *Node) parseCursor(cursor []byte) ([]place, error) {
-	next := make([]place, 1+n.cfg.Shards)
-	rest, ok := bytes.CutPrefix(cursor, n.cursor(nil))
-	for i := 0; ok && i < len(next); i++ {
-		number, size := binary.Uvarint(rest)
-		next[i].number, rest, ok = number, rest[max(0, size):], size > 0
-	}
-	if !ok || len(rest) != 4*len(next) {
-		return nil, op.BadField("cursor", "is not one that this node gave")
-	}
-	for i := range next {
-		next[i].after = binary.BigEndian.Uint32(rest[4*i:])
-	}
-	return next, nil
+	return nil
 }

@@ -35,8 +35,7 @@ func (h *heirs) update(n *Node) (changed bool) {
 	}
 	members := n.members()
 	var addrs []string
-	for i := range n.cfg.Shards {
-		shard := group.Shard(i)
+	for _, shard := range n.slots().Owners() {
 		machines, cutOff := n.cfg.Host.Heirs(n.groupID(shard))
 		addrs = addrs[:0]
 		for _, machine := range machines {

@@ -29,7 +29,7 @@ type Info struct {
 func (n *Node) Info() Info {
 	return Info{
 		ID: n.ID(), Network: n.cfg.Params.Name, Height: n.cfg.Chain.Tip().Height, FeeRate: n.cfg.Chain.FeeRate(),
-		Coordinator: n.cfg.Coordinator, Shards: n.cfg.Shards, PeerAddrs: n.peerAddrs(), Policy: n.cfg.Policy, Blind: n.Sight().Reason,
+		Coordinator: n.cfg.Coordinator, Shards: len(n.slots().Owners()), PeerAddrs: n.peerAddrs(), Policy: n.cfg.Policy, Blind: n.Sight().Reason,
 	}
 }
 

@@ -27,7 +27,6 @@ import (
 	"harborlane.example/spliced/internal/groups/refusal"
 	"harborlane.example/spliced/internal/groups/shard"
 	"harborlane.example/spliced/internal/groups/shard/admission"
-	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lsps"
@@ -58,8 +57,10 @@ type Config struct {
 	GossipFile string
 	// Tenant tells apart the nodes that share a Host.
 	Tenant uint32
-	// Shards is 1 if zero. It can never change.
+	// Shards is how many the node was founded with, and 1 if zero. It can never change.
 	Shards int
+	// NoAutoSplit leaves it to the operator of a cluster to add more.
+	NoAutoSplit bool
 
 	// Coordinator makes the node a hub, which gathers its peers' splices into settlements.
 	Coordinator bool
@@ -132,7 +133,8 @@ const DefaultHold = 20 * time.Second
 
 // Node is a running node, as seen from one of its machines.
 type Node struct {
-	directory atomic.Pointer[slot.Directory]
+	routes routes
+	added  addedGroups
 
 	cfg   Config
 	ring  *keys.Ring
@@ -181,7 +183,7 @@ func Start(cfg Config) (*Node, error) {
 	n.peers = peer.NewManager(peer.Config{
 		Key: n.ring.NodeKey(), Chain: *cfg.Params.GenesisHash, Coordinator: cfg.Coordinator, StandardOnly: cfg.StandardOnly, Trampoline: cfg.Trampoline,
 		Locate: n.locate, Moved: n.moved, Heirs: n.heirsOf, Siblings: n.siblings(), Gossiper: n.gossiper(),
-		Deliver: n.deliver, Dial: cfg.Dial, Tap: cfg.Tap, TapTimer: cfg.TapTimer, Log: cfg.Log,
+		Route: n.route, Dial: cfg.Dial, Tap: cfg.Tap, TapTimer: cfg.TapTimer, Log: cfg.Log,
 	})
 	pool, gap := 0, uint32(wallet.PhoneGap)
 	if cfg.Coordinator {
@@ -193,15 +195,17 @@ func Start(cfg Config) (*Node, error) {
 	running, stop := context.WithCancel(context.Background())
 	n.stop = stop
 	upgrades := &upgrader{node: n}
+	n.added.node = n
+	moves := n.added.config()
 	n.add(group.Control, control.Start(control.Config{
-		Ring: n.ring, Shards: cfg.Shards, Chain: cfg.Chain, Coordinator: cfg.Coordinator,
+		Ring: n.ring, Shards: cfg.Shards, Moves: moves, Chain: cfg.Chain, Coordinator: cfg.Coordinator,
 		SettleEvery: cfg.SettleEvery, SettleWait: max(0, cmp.Or(cfg.SettleWait, DefaultHold)),
 		CompleteUpgrade: func(final format.Number) { go upgrades.complete(running, final) },
 		MaxMembers:      cfg.MaxMembers, Fees: cfg.Fees, Birth: cmp.Or(cfg.Birth, cfg.FirstHeight), AnchorReserve: cfg.AnchorReserve,
 		Disk: cfg.Host.Disk(), Pool: pool, Gap: cmp.Or(cfg.WalletGap, gap), Describe: n.describe, Strangers: cfg.Strangers, Clock: time.Now, Glances: cfg.Glances, Observer: cfg.Observer, Log: cfg.Log,
 	}))
 	startShard := shard.Start(n.withGraph(shard.Config{
-		Ring: n.ring, Params: cfg.Params, Shards: cfg.Shards, Chain: cfg.Chain, Dialer: n.peers, Prefer: n.peers.Prefer, Learn: n.peers.Learn,
+		Ring: n.ring, Params: cfg.Params, Shards: cfg.Shards, Moves: moves, Chain: cfg.Chain, Dialer: n.peers, Prefer: n.peers.Prefer, Learn: n.peers.Learn,
 		Recall: n.peers.Recall, Strangers: cfg.Strangers, RenewAfter: cfg.RenewAfter, Named: cfg.Named, Sell: cfg.Sell, Admission: &n.admission, Clock: time.Now, AlwaysOn: cfg.AlwaysOn,
 		Coordinator: cfg.Coordinator, Policy: cfg.Policy, Trampoline: cfg.Trampoline, HoldFor: cfg.HoldFor, Birth: cfg.Birth, FirstHeight: cfg.FirstHeight, MayBeCopy: cfg.MayBeCopy,
 		Disk: cfg.Host.Disk(), PhoneClaim: shard.PhoneDeadlines.Claim,
@@ -210,6 +214,10 @@ func Start(cfg Config) (*Node, error) {
 	}))
 	for i := range cfg.Shards {
 		n.add(group.Shard(i), startShard)
+	}
+	n.added.begin(running, startShard)
+	if n.clustered && cfg.Coordinator {
+		go n.keepSplitting(running)
 	}
 	if n.clustered {
 		cfg.Host.Attach(door{n})
@@ -244,8 +252,8 @@ func (n *Node) serve() {
 // groups on this machine. Their records stay.
 func (n *Node) Close() {
 	groups := []replica.GroupID{n.groupID(group.Control)}
-	for i := range n.cfg.Shards {
-		groups = append(groups, n.groupID(group.Shard(i)))
+	for _, shard := range n.shards() {
+		groups = append(groups, n.groupID(shard))
 	}
 	n.cfg.Host.AnnounceStop(groups)
 	n.stop()
@@ -254,7 +262,7 @@ func (n *Node) Close() {
 	}
 	n.cfg.Host.HandOver(groups)
 	n.peers.Close()
-	for _, id := range groups {
+	for _, id := range append(groups, n.added.end()...) {
 		n.cfg.Host.Remove(id)
 	}
 	if n.graph != nil {
@@ -307,6 +315,7 @@ func (n *Node) observe(event any) {
 	n.cfg.Observer(event)
 }
 
-func (n *Node) deliver(id ln.NodeID, event any) {
-	n.cfg.Host.Submit(n.groupID(n.shardOf(id[:])), event)
+func (n *Node) route(id ln.NodeID) func(ln.NodeID, any) {
+	host, shard := n.cfg.Host, n.groupID(n.shardOf(id[:]))
+	return func(_ ln.NodeID, event any) { host.Submit(shard, event) }
 }

@@ -30,6 +30,7 @@ type groups struct {
 func (g *groups) Call(_ context.Context, id replica.GroupID, request any) (any, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	request = op.Unscoped(request)
 	if keyed, ok := request.(*op.Keyed); ok {
 		request = keyed.Request
 	}

@@ -7,6 +7,7 @@ import (
 
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/feed"
+	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -64,35 +65,38 @@ func listTable[T any](ctx context.Context, n *Node, table op.Table, p Page) (*Li
 	if p.Size < 1 {
 		return nil, op.BadField("page_size", "must be at least 1")
 	}
-	answers, err := callShards[op.Rows](ctx, n, &op.ListRows{Table: table, After: p.After, Filter: p.Filter, Limit: min(p.Size, 2*p.Size/n.cfg.Shards+16)})
+	answers, err := onOneMap(ctx, n, func(m *slot.Map) ([]*op.Rows, error) {
+		return callOwners[op.Rows](ctx, n, m, &op.ListRows{Table: table, After: p.After, Filter: p.Filter, Limit: min(p.Size, 2*p.Size/len(m.Owners())+16)})
+	})
 	if err != nil {
 		return nil, err
 	}
 	return merge[T](answers, p.Size), nil
 }
 
-// merge ends the page where the first group that has more left off, since past that it would have gaps.
 func merge[T any](answers []*op.Rows, size int) *Listing[T] {
-	var rows []op.Row
-	list := &Listing[T]{}
-	for _, a := range answers {
-		rows = append(rows, a.Rows...)
-		if a.More {
-			if last := a.Last(); list.Next == nil || bytes.Compare(last, list.Next) < 0 {
-				list.Next = last
-			}
-		}
-	}
-	slices.SortFunc(rows, func(a, b op.Row) int { return bytes.Compare(a.Key, b.Key) })
-	for i, row := range rows {
-		if list.Next != nil && bytes.Compare(row.Key, list.Next) > 0 {
-			break
-		}
-		if i == size {
-			list.Next = rows[i-1].Key
-			break
-		}
+	page := mergeRows(answers, size)
+	list := &Listing[T]{Next: page.Passed}
+	for _, row := range page.Rows {
 		list.Items = append(list.Items, *codec.Stored[T](row.Value))
 	}
 	return list
+}
+
+// mergeRows ends the page where the first group that has more left off, since past that it would have gaps.
+func mergeRows(answers []*op.Rows, size int) *op.Rows {
+	var rows []op.Row
+	var end []byte
+	for _, a := range answers {
+		rows = append(rows, a.Rows...)
+		if a.More && (end == nil || bytes.Compare(a.Last(), end) < 0) {
+			end = a.Last()
+		}
+	}
+	rows = slices.DeleteFunc(rows, func(row op.Row) bool { return end != nil && bytes.Compare(row.Key, end) > 0 })
+	slices.SortFunc(rows, func(a, b op.Row) int { return bytes.Compare(a.Key, b.Key) })
+	if len(rows) > size {
+		rows, end = rows[:size], rows[size-1].Key
+	}
+	return &op.Rows{Rows: rows, More: end != nil, Passed: end}
 }

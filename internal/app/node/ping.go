@@ -14,6 +14,6 @@ func (n *Node) Heard(ctx context.Context, id ln.NodeID, since time.Time) (bool, 
 	if !n.peers.Heard(id, since) {
 		return false, nil
 	}
-	_, err := call[op.Done](ctx, n, n.shardOf(id[:]), &op.Mark{})
+	_, err := callOccupied[op.Done](ctx, n, n.shardOf(id[:]), &op.Mark{})
 	return err == nil, err
 }

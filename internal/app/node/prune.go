@@ -2,9 +2,11 @@ package node
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -24,28 +26,34 @@ func (n *Node) PruneHistory(ctx context.Context, before *time.Time) (*PruneCount
 	if before.IsZero() || now.Sub(*before) < keptAtLeast {
 		return nil, op.BadField("before", "must be at least 30 days ago")
 	}
-	groups, err := fanOut(ctx, group.Control, group.Shard(n.cfg.Shards), func(ctx context.Context, to group.Index) (*PruneCounts, error) {
-		var c PruneCounts
-		tables := map[op.Table]*int64{0: &c.Events}
-		if to != group.Control {
-			tables[op.PaymentTable], tables[op.InvoiceTable] = &c.Payments, &c.Invoices
-		}
-		for table, count := range tables {
-			for after, more := []byte(nil), true; more; {
-				done, err := call[op.Pruning](ctx, n, to, &op.Prune{Before: *before, Table: table, After: after})
-				if err != nil {
-					return nil, err
-				}
-				*count, after, more = *count+done.Count, done.Next, len(done.Next) > 0
-			}
-		}
-		return &c, nil
-	})
-	sum := &PruneCounts{}
-	for _, c := range groups {
-		if c != nil {
-			sum.Payments, sum.Invoices, sum.Events = sum.Payments+c.Payments, sum.Invoices+c.Invoices, sum.Events+c.Events
-		}
+	var payments, invoices, events atomic.Int64
+	if err := n.pruneTable(ctx, nil, group.Control, op.Prune{Before: *before}, &events); err != nil {
+		return nil, err
 	}
-	return sum, err
+	// A shard whose slots change begins again, since some rows may have left before it came to them.
+	_, err = onOneMap(ctx, n, func(m *slot.Map) ([]op.Done, error) {
+		return fanOut(ctx, m.Owners(), func(ctx context.Context, to group.Index) (done op.Done, _ error) {
+			for table, count := range map[op.Table]*atomic.Int64{0: &events, op.PaymentTable: &payments, op.InvoiceTable: &invoices} {
+				if err := n.pruneTable(ctx, m, to, op.Prune{Before: *before, Table: table}, count); err != nil {
+					return done, err
+				}
+			}
+			return done, nil
+		})
+	})
+	return &PruneCounts{Payments: payments.Load(), Invoices: invoices.Load(), Events: events.Load()}, err
+}
+
+func (n *Node) pruneTable(ctx context.Context, m *slot.Map, to group.Index, r op.Prune, count *atomic.Int64) error {
+	for {
+		done, err := callScoped[op.Pruning](ctx, n, m, to, new(r))
+		if err != nil {
+			return err
+		}
+		count.Add(done.Count)
+		if len(done.Next) == 0 {
+			return nil
+		}
+		r.After = done.Next
+	}
 }

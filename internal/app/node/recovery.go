@@ -41,12 +41,16 @@ func (n *Node) acceptOnceRecovered(ctx context.Context) {
 }
 
 func (n *Node) sumRecovery(ctx context.Context, request any) (*op.Recovery, error) {
-	groups, err := callRange[op.Recovery](ctx, n, group.Control, group.Shard(n.cfg.Shards), request)
+	control, err := call[op.Recovery](ctx, n, group.Control, request)
+	if err != nil {
+		return nil, err
+	}
+	shards, err := callShards[op.Recovery](ctx, n, request)
 	if err != nil {
 		return nil, err
 	}
 	sum := new(op.Recovery)
-	for _, r := range groups {
+	for _, r := range append([]*op.Recovery{control}, shards...) {
 		sum.Add(r)
 	}
 	return sum, nil

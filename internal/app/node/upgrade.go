@@ -81,10 +81,14 @@ func (u *upgrader) rewrite(ctx context.Context, final format.Number) error {
 	shards, shardsCtx := errgroup.WithContext(ctx)
 	shards.SetLimit(rewritingGroups)
 	var done atomic.Int32
-	for i := range n.cfg.Shards {
+	if err := n.added.enlistPlanned(); err != nil {
+		return err
+	}
+	all := n.shards()
+	for _, shard := range all {
 		shards.Go(func() error {
-			defer func() { n.cfg.Host.SetMigrating(1 + n.cfg.Shards - int(done.Add(1))) }()
-			return rewriteGroup(shardsCtx, group.Shard(i))
+			defer func() { n.cfg.Host.SetMigrating(1 + len(all) - int(done.Add(1))) }()
+			return rewriteGroup(shardsCtx, shard)
 		})
 	}
 	if err := shards.Wait(); err != nil {

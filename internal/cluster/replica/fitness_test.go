@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/cluster/replica"
+	"harborlane.example/spliced/internal/groups/slot"
 )
 
 // leads counts the groups that a machine leads, as another sees it.
@@ -48,6 +49,8 @@ type relocations struct{ atomic.Int32 }
 func (*relocations) Bypassed() bool                { return false }
 func (*relocations) Connections() (open, most int) { return 0, 0 }
 func (*relocations) Relist()                       {}
+func (*relocations) Bulletin() []byte              { return nil }
+func (*relocations) Map() *slot.Map                { return nil }
 func (r *relocations) Relocate()                   { r.Add(1) }
 
 func TestAHungDiskCostsItsMachineItsLeads(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"harborlane.example/spliced/internal/cluster/replica/balance"
 	"harborlane.example/spliced/internal/cluster/replica/core"
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/sys/bell"
 )
@@ -76,6 +77,12 @@ type report struct {
 	Echoes map[int]time.Duration `cbor:"17,keyasint"`
 	// Handovers are those that the sender has announced.
 	Handovers []core.Wish `cbor:"18,keyasint,omitzero"`
+	// Catalog is sent only while some machine reports another CatalogSum.
+	Catalog    []AddedGroup `cbor:"50,keyasint,omitzero"`
+	CatalogSum uint64       `cbor:"51,keyasint,omitzero"`
+	// Map and Bulletin are the Door's.
+	Bulletin []byte    `cbor:"53,keyasint,omitzero"`
+	Map      *slot.Map `cbor:"52,keyasint,omitzero"`
 }
 
 // hearsay is another machine's last report.
@@ -91,7 +98,11 @@ type Door interface {
 	Connections() (open, most int)
 	// Bypassed reports whether peers come only by way of the other machines.
 	Bypassed() bool
-	// Relist says that Members or Heirs may have changed.
+	// Map returns the newest map of slots among the groups that lead here, or nil if none does.
+	Map() *slot.Map
+	// Bulletin returns whatever else the node has to tell its other machines.
+	Bulletin() []byte
+	// Relist says that Members, Heirs, the Catalog or the Maps may have changed.
 	Relist()
 	// Relocate says that Leader has changed for groups whose Apps cannot be stopped.
 	Relocate()
@@ -102,6 +113,22 @@ func (h *Host) Attach(d Door) {
 	h.gossip.door.Store(&d)
 	h.gossip.news.Ring()
 }
+
+// Maps returns what the other machines' Doors have said of late.
+func (h *Host) Maps() (all []*slot.Map) {
+	for _, theirs := range h.recentReports() {
+		if theirs.Map != nil {
+			all = append(all, theirs.Map)
+		}
+	}
+	return all
+}
+
+// Bulletin returns the last of another machine's Door.
+func (h *Host) Bulletin(machine int) []byte { return h.heard(machine).Bulletin }
+
+// ReportSoon has the other machines told of a change in the Door's Map or Bulletin. It does not block.
+func (h *Host) ReportSoon() { h.gossip.due.Ring() }
 
 // conditions returns what each machine says of itself. Nothing is known of one that cannot be reached.
 func (h *Host) conditions(machines int) []balance.Condition {
@@ -177,6 +204,9 @@ func (h *Host) receiveRoster(from int, body []byte) {
 	if !h.gossip.roster.knows(theirs.Roster) || !slices.Equal(theirs.Handovers, h.gossip.heard[from].Handovers) {
 		h.gossip.news.Ring()
 	}
+	if last := h.gossip.heard[from]; !theirs.Map.Equal(last.Map) || theirs.Catalog != nil && theirs.CatalogSum != h.catalog.Load().sum {
+		h.gossip.news.Ring()
+	}
 	h.gossip.heard[from] = heard
 }
 
@@ -205,8 +235,13 @@ func (h *Host) amend(edit func(roster) (roster, error)) error {
 	return nil
 }
 
-// storeHearsay adds what the others have told this machine to its roster.
+// storeHearsay adds what the others have told this machine to its catalog and its roster.
 func (h *Host) storeHearsay() error {
+	for _, theirs := range h.recentReports() {
+		if err := h.Enlist(theirs.Catalog...); err != nil {
+			return err
+		}
+	}
 	return h.amend(func(r roster) (roster, error) {
 		h.gossip.mu.Lock()
 		defer h.gossip.mu.Unlock()
@@ -244,6 +279,10 @@ func (h *Host) report() report {
 	}
 	mine.Handovers = h.gossip.announcing.wishes(time.Now())
 	mine.Version = h.Version(h.cfg.Self)
+	mine.Catalog, mine.CatalogSum = h.catalogToReport()
+	if d := h.gossip.door.Load(); d != nil {
+		mine.Map, mine.Bulletin = (*d).Map(), (*d).Bulletin()
+	}
 	mine.Sent, mine.Echoes = h.echoes()
 	mine.Referred, mine.Deserted = h.arrivals.referrals(), h.arrivals.deserted.Load() > 0
 	mine.Date, mine.Estimate = time.Now(), ln.FeeRate(h.gossip.estimate.Load())
@@ -282,7 +321,8 @@ func (h *Host) relist(members []Member, groups []GroupStatus) {
 	h.mesh.Relist(addrs)
 	h.noteCrews(groups)
 	h.noteAnnounced()
-	if joined := len(groups) > 0 && !slices.ContainsFunc(groups, waits); h.gossip.joined.Swap(joined) != joined {
+	joined := len(groups) > 0 && !slices.ContainsFunc(groups, waits) && h.hasWholeCatalog(groups)
+	if h.gossip.joined.Swap(joined) != joined {
 		h.gossip.due.Ring()
 	}
 	if d := h.gossip.door.Load(); d != nil {

@@ -51,6 +51,7 @@ type Host struct {
 	leaders    sync.Map // GroupID to machine
 	moves      sync.Map // GroupID to the channel that Moved has returned
 	gossip     gossip
+	catalog    atomic.Pointer[catalog]
 	fitness    fitness
 	versioning versioning
 	founding   bool
@@ -141,6 +142,9 @@ func (h *Host) open() (err error) {
 	}
 	if err := h.openFormat(); err != nil {
 		return err
+	}
+	if err := h.loadCatalog(); err != nil {
+		return fmt.Errorf("data directory %s: %w", cfg.Dir, err)
 	}
 	db, err := store.Open(cfg.FS, h.dir.State, cfg.CacheBytes)
 	if err != nil {
@@ -319,12 +323,17 @@ func (h *Host) Err() error {
 	return nil
 }
 
-// Add starts a group, creating it if it is new. Every machine must add every group.
+// Add starts a group, creating it if it is new. Every machine must add every group. One that the node did not
+// begin with must be in the Catalog first.
 func (h *Host) Add(id GroupID, start group.Start) {
 	if id == registryGroup && h.cfg.clustered() {
 		start = withRegistry(start)
 	}
-	h.worker(id).Resume(core.Do(func(c *core.Core) { c.Add(id, start) }))
+	add := func(c *core.Core) { c.Add(id, start) }
+	if g, listed := h.catalog.Load().find(id); listed {
+		add = func(c *core.Core) { c.AddLater(id, start, core.VotersOf(g.Founders...)) }
+	}
+	h.worker(id).Resume(core.Do(add))
 	h.added.Store(true)
 }
 
@@ -393,6 +402,7 @@ func (h *Host) Status() []GroupStatus {
 	for _, w := range h.workers {
 		all = append(all, w.status()...)
 	}
+	all = slices.DeleteFunc(all, h.catalog.Load().unfounded)
 	slices.SortFunc(all, func(a, b GroupStatus) int { return a.ID.Compare(b.ID) })
 	return all
 }

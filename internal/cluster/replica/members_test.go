@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/cluster/replica"
+	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -247,7 +248,9 @@ func (d *crowded) Connections() (open, most int) { return int(d.open.Load()), 10
 
 func (*crowded) Relist() {}
 
-func (*crowded) Relocate() {}
+func (*crowded) Relocate()        {}
+func (*crowded) Bulletin() []byte { return nil }
+func (*crowded) Map() *slot.Map   { return nil }
 
 func TestAFullMachineIsReportedByTheOthers(t *testing.T) {
 	t.Parallel()

@@ -45,19 +45,6 @@ func (r roster) placement(machines int) balance.Placement {
 	return p
 }
 
-// ChooseVoters returns the machines that a new group should begin with, by the rules that place all others.
-// It reports false while too few of them, or too few zones, are working.
-func (h *Host) ChooseVoters() (core.Voters, bool) {
-	members := h.Members()
-	standings := make([]balance.Standing, len(members))
-	for machine, m := range members {
-		if !m.Drained && h.working(machine) {
-			standings[machine] = balance.Ready
-		}
-	}
-	return h.Placement().Choose(standings, h.Status())
-}
-
 // arrangement asks the registry for another placement. The caller has a roster, and knows of so many Machines.
 type arrangement struct {
 	// Replicas is zero if it is to stay as it is.

@@ -32,8 +32,15 @@ func Restore(cfg Config, backup Backup) (err error) {
 		return err
 	}
 	c := core.New(core.Config{Self: cfg.Self, Machines: cfg.machines(), DB: db, Log: cfg.Log})
-	restoreGroup := func(from Origin, rows Rows) error { return c.Restore(from, withoutMachines(rows)) }
+	var groups []AddedGroup // It does no harm that the founding ones are among them.
+	restoreGroup := func(from Origin, rows Rows) error {
+		groups = append(groups, AddedGroup{ID: GroupID{Index: from.Group}, Begun: true})
+		return c.Restore(from, withoutMachines(rows))
+	}
 	if err := errors.Join(backup(restoreGroup), db.Close()); err != nil {
+		return err
+	}
+	if err := dir.Save(catalogFile, groups); err != nil {
 		return err
 	}
 	// A state without a log would be taken for a directory that has lost its log.

@@ -101,7 +101,7 @@ func (f *Feed) Call(call *group.Call) bool {
 	case *op.Mark:
 		call.Reply(&op.Done{})
 	case *op.GetEventSpan:
-		call.Reply(&op.EventSpan{Oldest: f.promised(), Next: f.next, Last: f.stampBefore(f.next)})
+		call.Reply(&op.EventSpan{Oldest: f.promised(), Next: f.next, Last: f.stampBefore(f.next), Origin: f.origin()})
 	case *op.ReadEvents:
 		f.read(r, call)
 	case *op.Prune:

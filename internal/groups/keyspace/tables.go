@@ -84,6 +84,7 @@ var (
 	Events          = local("Ee") // number
 	FirstEvent      = local("Eo")
 	NextEvent       = local("En")
+	EventOrigin     = local("Ea")
 	LatestDate      = local("Ed")
 	RunningForwards = local("Ef")
 	PaymentRows     = owned("Etp", hashAt(8))  // inverted time, hash, idempotency key

@@ -158,13 +158,20 @@ func (h *host) sort(event any) {
 func (h *host) stepTenant() time.Time {
 	events := h.queue[:0]
 	for _, event := range h.queue {
-		if admitted := h.tenant.admit(event); admitted != nil {
+		if call, ok := event.(*group.Call); ok && h.outOfScope(call.Request) {
+			call.Reply(&slot.WrongGroup{Map: h.dir.Map})
+		} else if admitted := h.tenant.admit(event); admitted != nil {
 			events = append(events, admitted)
 		}
 	}
 	wake := h.tenant.app.Step(events)
 	h.queue = slices.Delete(h.queue, 0, len(h.queue))
 	return wake
+}
+
+func (h *host) outOfScope(request any) bool {
+	s, ok := request.(*op.Scoped)
+	return ok && (!slices.Equal(s.Slots, h.tenant.view.slots) || s.Steady && !h.steady())
 }
 
 // standIn takes the events of a group that has no shard yet. Callers and peers can hear of a handover before the

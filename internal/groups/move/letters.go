@@ -2,6 +2,7 @@ package move
 
 import (
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/groups/mail"
@@ -58,8 +59,9 @@ type (
 	}
 	// handover gives the target the slots, and the new map.
 	handover struct {
-		Token  uint64 `cbor:"1,keyasint"`
-		Claims claims `cbor:"2,keyasint"`
+		Token   uint64        `cbor:"1,keyasint"`
+		Claims  claims        `cbor:"2,keyasint"`
+		History feed.Handover `cbor:"10,keyasint"`
 	}
 	adopted struct {
 		Token uint64 `cbor:"1,keyasint"`

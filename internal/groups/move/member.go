@@ -48,7 +48,11 @@ func loadPlacement(s interface{ Get([]byte) []byte }) (p placement, found bool) 
 // Steady reads a group's rows. It returns the version of its map, or false if a switch that involves it is under way.
 func Steady(s interface{ Get(key []byte) []byte }) (version uint64, ok bool) {
 	p, _ := loadPlacement(s)
-	return p.Claims.version(), len(p.Early) == 0 && !p.Out.handedOver() && (p.In == nil || !p.In.Adopted)
+	return p.Claims.version(), p.steady()
+}
+
+func (p *placement) steady() bool {
+	return len(p.Early) == 0 && !p.Out.handedOver() && (p.In == nil || !p.In.Adopted)
 }
 
 // member is what every group does about moves, whether or not it is a party to them.

@@ -57,6 +57,8 @@ type Config struct {
 	// Known lists the groups that this machine knows to exist. After an override they are asked what they own, even
 	// if no group's records name them any more. It is called from the groups' Steps.
 	Known func() []group.Index
+	// LastListed returns the highest index that this machine has seen in any Plan, which an override must not give out again.
+	LastListed func() group.Index
 	// OnMap is given a group's map at each start, and each change of it once that is committed. It must not block.
 	OnMap func(group.Index, *slot.Map)
 	// OnPlan is the same for the control group's Plan, which it must not change.

@@ -23,6 +23,8 @@ type (
 	// Cancel gives up a move that has not begun to switch. The answer is its Status, which says Cancelled a moment later.
 	Cancel struct {
 		ID uint64 `cbor:"1,keyasint"`
+		// Reason, if set, is for a move that is still Founding. One that has got further goes on.
+		Reason string `cbor:"2,keyasint,omitzero"`
 	}
 	// GetPlan is answered with the Plan.
 	GetPlan struct{}

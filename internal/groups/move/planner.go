@@ -94,7 +94,7 @@ func (p *Planner) call(request any) (answer any) {
 	case *Request:
 		return p.request(r)
 	case *Cancel:
-		return p.cancel(r.ID)
+		return p.cancel(r)
 	case *GetPlan:
 		return p.snapshot()
 	case *GetMap:
@@ -153,6 +153,9 @@ func (p *Planner) check(r *Request) *op.Error {
 func (p *Planner) vacancy(members []int) *Group {
 	m := p.member
 	last := slices.Max(distinct(m.Claims.owners(), m.known(), []group.Index{group.Shard(m.Shards - 1)}))
+	if m.LastListed != nil {
+		last = max(last, m.LastListed())
+	}
 	for i, g := range p.plan.Groups {
 		// One that never started may have been given machines that are gone.
 		if len(m.dir.Slots(g.Index)) == 0 && !p.plan.Busy(g.Index) && (!g.Founding || slices.Equal(g.Members, members)) && !g.Used {
@@ -167,13 +170,14 @@ func (p *Planner) vacancy(members []int) *Group {
 	return &p.plan.Groups[len(p.plan.Groups)-1]
 }
 
-func (p *Planner) cancel(id uint64) any {
-	s := p.plan.Find(id)
+func (p *Planner) cancel(r *Cancel) any {
+	s := p.plan.Find(r.ID)
 	switch {
 	case s == nil:
 		return op.Errorf(op.NotFound, "there is no such move")
 	case s.Phase == Founding:
-		p.end(s, Cancelled, "it was cancelled")
+		p.end(s, Cancelled, cmp.Or(r.Reason, "it was cancelled"))
+	case r.Reason != "":
 	case s.Phase < Switching:
 		s.Cancelling, p.changed = true, true
 		p.instruct(s)

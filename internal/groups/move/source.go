@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 
+	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/groups/mail"
@@ -234,7 +235,7 @@ func (s *source) handOver() {
 	out.Version = s.Claims.version() + 1
 	s.enter(handed)
 	out.Uncut = bystanders(s.working(), out.Move)
-	s.box.Send(out.Move.To, &handover{Token: out.Token, Claims: s.working()})
+	s.box.Send(out.Move.To, &handover{Token: out.Token, Claims: s.working(), History: feed.HandOver(s.env)})
 	s.Log.Info("handed over slots", "slots", out.Move.Slots, "from", s.self, "to", out.Move.To)
 }
 

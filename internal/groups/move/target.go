@@ -1,6 +1,7 @@
 package move
 
 import (
+	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/groups/group"
 )
 
@@ -75,6 +76,7 @@ func (t target) adopt(h *handover) {
 	ours := h.Claims.within(move.Slots)
 	t.learn(move.From, h.Claims)
 	t.Claims, t.Vacant = t.Claims.merge(ours...), false
+	feed.Continue(t.env, h.History)
 	in.Adopted, in.Awaited = true, bystanders(h.Claims, move)
 	for _, g := range in.Awaited {
 		t.box.Send(g, &arrived{Claim: ours[0]})

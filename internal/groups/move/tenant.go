@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/op"
 )
 
 // tenant is one shard that a group has started.
@@ -35,7 +36,7 @@ func (t *tenant) admit(event any) any {
 		t.called++
 		number := t.called
 		t.calls[number] = e
-		return &group.Call{Request: e.Request, Reply: func(answer any) {
+		return &group.Call{Request: op.Unscoped(e.Request), Reply: func(answer any) {
 			delete(t.calls, number)
 			e.Reply(answer)
 		}}

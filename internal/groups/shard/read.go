@@ -26,6 +26,7 @@ func (s *shard) received(e *peer.Received) {
 		s.intake.add(r, s.shared.Now)
 	}
 	r.unread = append(r.unread, e)
+	s.loadMeter.count(r, len(e.Messages))
 	if r.payer.waiting != nil && slices.ContainsFunc(e.Messages, beginsSplice) {
 		s.admitter.review(r)
 	}

@@ -23,6 +23,7 @@ type sideJobs struct {
 	repayments repayments
 	shortfalls shortfalls
 	queries    queries
+	loadMeter  loadMeter
 	evictor    evictor
 	repricer   repricer
 	bookkeeper bookkeeper
@@ -55,6 +56,7 @@ func (s *shard) makeServices() {
 		shortfalls: newShortfalls(h),
 		lost:       lostChannels{host: h, htlcSwitch: s.htlcSwitch},
 		doubted:    doubtedParts{host: h, htlcSwitch: s.htlcSwitch, lost: &s.lost},
+		loadMeter:  loadMeter{host: h},
 		queries:    queries{host: h, doubts: s.lost.doubts, strangers: &s.strangers},
 		market:     market{host: h, liveness: &s.liveness, shortfalls: &s.shortfalls, strangers: &s.strangers},
 	}
@@ -97,5 +99,6 @@ func (s *shard) startServices(old bool) {
 	s.bookkeeper.start(r)
 	s.evictor.start(r)
 	s.repricer.start(r)
+	s.loadMeter.start(r)
 	service.Answer(r, func(*upgrade.Rewrite) *upgrade.Progress { return upgrade.Advance(s.env) })
 }

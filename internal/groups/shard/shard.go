@@ -138,6 +138,7 @@ func (s *shard) remove(e *entry) {
 // Step implements group.App.
 func (s *shard) Step(events []any) (wake time.Time) {
 	s.liveness.steps++
+	s.loadMeter.beginStep()
 	s.warmEvents(events)
 	s.shared.Now = s.env.Now()
 	s.trust.NoteProofs(s.htlcSwitch.Proofs())

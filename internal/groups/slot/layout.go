@@ -33,6 +33,9 @@ func (l Layout) Shard(shard int) Range {
 	return Range{Slot(shard * l.width()), Slot((shard+1)*l.width() - 1)}
 }
 
+// Keyed returns the slots that keys fall in.
+func (l Layout) Keyed() Range { return Range{0, Slot(int(l)*l.width() - 1)} }
+
 // ShardOf returns the founding shard of a slot.
 func (l Layout) ShardOf(s Slot) int { return min(int(s)/l.width(), int(l)-1) }
 

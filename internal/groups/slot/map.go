@@ -32,6 +32,11 @@ func Founding(shards int) *Map {
 	return m
 }
 
+// Equal takes nil maps too.
+func (m *Map) Equal(other *Map) bool {
+	return m == other || m != nil && other != nil && m.Version == other.Version && slices.Equal(m.Spans, other.Spans)
+}
+
 // Owner returns the group that has a slot.
 func (m *Map) Owner(s Slot) group.Index {
 	// Every forward comes here, and a search of package slices would call a function at each step.
@@ -84,6 +89,17 @@ func (m *Map) Owners() []group.Index {
 	owners := make([]group.Index, len(m.Spans))
 	for i, span := range m.Spans {
 		owners[i] = span.Owner
+	}
+	slices.Sort(owners)
+	return slices.Compact(owners)
+}
+
+// OwnersOf lists the groups that own any of some slots, in ascending order.
+func (m *Map) OwnersOf(slots Set) (owners []group.Index) {
+	for span, owner := range m.Ranges() {
+		if slices.ContainsFunc(slots, func(r Range) bool { return r.First <= span.Last && span.First <= r.Last }) {
+			owners = append(owners, owner)
+		}
 	}
 	slices.Sort(owners)
 	return slices.Compact(owners)

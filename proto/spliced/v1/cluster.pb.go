@@ -9,6 +9,7 @@ package splicedv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -199,7 +200,9 @@ type Group struct {
 	// Those of them that do not answer the leader, or are over a second behind it.
 	Behind []int32 `protobuf:"varint,8,rep,packed,name=behind,proto3" json:"behind,omitempty"`
 	// The one that has no say because it fell silent. The other two can then restart without it.
-	Sidelined     *int32 `protobuf:"varint,9,opt,name=sidelined,proto3,oneof" json:"sidelined,omitempty"`
+	Sidelined *int32 `protobuf:"varint,9,opt,name=sidelined,proto3,oneof" json:"sidelined,omitempty"`
+	// The ranges of slots that a shard owns, such as "0-1364,2000".
+	Slots         string `protobuf:"bytes,30,opt,name=slots,proto3" json:"slots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -297,6 +300,133 @@ func (x *Group) GetSidelined() int32 {
 	return 0
 }
 
+func (x *Group) GetSlots() string {
+	if x != nil {
+		return x.Slots
+	}
+	return ""
+}
+
+// Move is the transfer of some slots, with their peers, to another shard.
+type Move struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Id        uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Slots     string                 `protobuf:"bytes,2,opt,name=slots,proto3" json:"slots,omitempty"`
+	FromShard int32                  `protobuf:"varint,3,opt,name=from_shard,json=fromShard,proto3" json:"from_shard,omitempty"`
+	ToShard   int32                  `protobuf:"varint,4,opt,name=to_shard,json=toShard,proto3" json:"to_shard,omitempty"`
+	// In order: "founding", "copying", "copied", "switching", "cleaning", and "done" or "cancelled".
+	Phase string `protobuf:"bytes,5,opt,name=phase,proto3" json:"phase,omitempty"`
+	// Why it was begun, and why it was cancelled if it was.
+	Why          string                 `protobuf:"bytes,6,opt,name=why,proto3" json:"why,omitempty"`
+	CancelReason string                 `protobuf:"bytes,7,opt,name=cancel_reason,json=cancelReason,proto3" json:"cancel_reason,omitempty"`
+	CopiedBytes  uint64                 `protobuf:"varint,8,opt,name=copied_bytes,json=copiedBytes,proto3" json:"copied_bytes,omitempty"`
+	BeganAt      *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=began_at,json=beganAt,proto3" json:"began_at,omitempty"`
+	// Absent until it is done or cancelled.
+	EndedAt       *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Move) Reset() {
+	*x = Move{}
+	mi := &file_spliced_v1_cluster_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Move) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Move) ProtoMessage() {}
+
+func (x *Move) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_cluster_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Move.ProtoReflect.Descriptor instead.
+func (*Move) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Move) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Move) GetSlots() string {
+	if x != nil {
+		return x.Slots
+	}
+	return ""
+}
+
+func (x *Move) GetFromShard() int32 {
+	if x != nil {
+		return x.FromShard
+	}
+	return 0
+}
+
+func (x *Move) GetToShard() int32 {
+	if x != nil {
+		return x.ToShard
+	}
+	return 0
+}
+
+func (x *Move) GetPhase() string {
+	if x != nil {
+		return x.Phase
+	}
+	return ""
+}
+
+func (x *Move) GetWhy() string {
+	if x != nil {
+		return x.Why
+	}
+	return ""
+}
+
+func (x *Move) GetCancelReason() string {
+	if x != nil {
+		return x.CancelReason
+	}
+	return ""
+}
+
+func (x *Move) GetCopiedBytes() uint64 {
+	if x != nil {
+		return x.CopiedBytes
+	}
+	return 0
+}
+
+func (x *Move) GetBeganAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.BeganAt
+	}
+	return nil
+}
+
+func (x *Move) GetEndedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.EndedAt
+	}
+	return nil
+}
+
 // Placement compares the groups with what the operator has asked for.
 type Placement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -314,7 +444,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_spliced_v1_cluster_proto_msgTypes[2]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -326,7 +456,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_cluster_proto_msgTypes[2]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -339,7 +469,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{2}
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Placement) GetReplicas() int32 {
@@ -378,7 +508,7 @@ type GetClusterRequest struct {
 
 func (x *GetClusterRequest) Reset() {
 	*x = GetClusterRequest{}
-	mi := &file_spliced_v1_cluster_proto_msgTypes[3]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -390,7 +520,7 @@ func (x *GetClusterRequest) String() string {
 func (*GetClusterRequest) ProtoMessage() {}
 
 func (x *GetClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_cluster_proto_msgTypes[3]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -403,7 +533,7 @@ func (x *GetClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{3}
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 type GetClusterResponse struct {
@@ -421,14 +551,16 @@ type GetClusterResponse struct {
 	// do, and "migrating" from FinalizeUpgrade until the old data is rewritten. Otherwise it is empty.
 	Upgrade string `protobuf:"bytes,21,opt,name=upgrade,proto3" json:"upgrade,omitempty"`
 	// Absent on a node of one machine.
-	Placement     *Placement `protobuf:"bytes,22,opt,name=placement,proto3" json:"placement,omitempty"`
+	Placement *Placement `protobuf:"bytes,22,opt,name=placement,proto3" json:"placement,omitempty"`
+	// The splits that are under way. It is empty while the control group has no leader.
+	Moves         []*Move `protobuf:"bytes,30,rep,name=moves,proto3" json:"moves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetClusterResponse) Reset() {
 	*x = GetClusterResponse{}
-	mi := &file_spliced_v1_cluster_proto_msgTypes[4]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -440,7 +572,7 @@ func (x *GetClusterResponse) String() string {
 func (*GetClusterResponse) ProtoMessage() {}
 
 func (x *GetClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_cluster_proto_msgTypes[4]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -453,7 +585,7 @@ func (x *GetClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterResponse.ProtoReflect.Descriptor instead.
 func (*GetClusterResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{4}
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetClusterResponse) GetMachine() int32 {
@@ -505,6 +637,13 @@ func (x *GetClusterResponse) GetPlacement() *Placement {
 	return nil
 }
 
+func (x *GetClusterResponse) GetMoves() []*Move {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
+}
+
 type AddMachineRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Where the other machines will reach it, as HOST:PORT.
@@ -519,7 +658,7 @@ type AddMachineRequest struct {
 
 func (x *AddMachineRequest) Reset() {
 	*x = AddMachineRequest{}
-	mi := &file_spliced_v1_cluster_proto_msgTypes[5]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +670,7 @@ func (x *AddMachineRequest) String() string {
 func (*AddMachineRequest) ProtoMessage() {}
 
 func (x *AddMachineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_cluster_proto_msgTypes[5]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +683,7 @@ func (x *AddMachineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMachineRequest.ProtoReflect.Descriptor instead.
 func (*AddMachineRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AddMachineRequest) GetMeshAddress() string {
@@ -582,7 +721,7 @@ type AddMachineResponse struct {
 
 func (x *AddMachineResponse) Reset() {
 	*x = AddMachineResponse{}
-	mi := &file_spliced_v1_cluster_proto_msgTypes[6]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -594,7 +733,7 @@ func (x *AddMachineResponse) String() string {
 func (*AddMachineResponse) ProtoMessage() {}
 
 func (x *AddMachineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_cluster_proto_msgTypes[6]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -607,7 +746,7 @@ func (x *AddMachineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddMachineResponse.ProtoReflect.Descriptor instead.
 func (*AddMachineResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AddMachineResponse) GetMachine() int32 {
@@ -648,7 +787,7 @@ type DrainMachineRequest struct {
 
 func (x *DrainMachineRequest) Reset() {
 	*x = DrainMachineRequest{}
-	mi := &file_spliced_v1_cluster_proto_msgTypes[7]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +799,7 @@ func (x *DrainMachineRequest) String() string {
 func (*DrainMachineRequest) ProtoMessage() {}
 
 func (x *DrainMachineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_cluster_proto_msgTypes[7]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +812,7 @@ func (x *DrainMachineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainMachineRequest.ProtoReflect.Descriptor instead.
 func (*DrainMachineRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DrainMachineRequest) GetMachine() int32 {
@@ -692,7 +831,7 @@ type DrainMachineResponse struct {
 
 func (x *DrainMachineResponse) Reset() {
 	*x = DrainMachineResponse{}
-	mi := &file_spliced_v1_cluster_proto_msgTypes[8]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +843,7 @@ func (x *DrainMachineResponse) String() string {
 func (*DrainMachineResponse) ProtoMessage() {}
 
 func (x *DrainMachineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_cluster_proto_msgTypes[8]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +856,7 @@ func (x *DrainMachineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainMachineResponse.ProtoReflect.Descriptor instead.
 func (*DrainMachineResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DrainMachineResponse) GetMachine() *Machine {
@@ -735,7 +874,7 @@ type FinalizeUpgradeRequest struct {
 
 func (x *FinalizeUpgradeRequest) Reset() {
 	*x = FinalizeUpgradeRequest{}
-	mi := &file_spliced_v1_cluster_proto_msgTypes[9]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +886,7 @@ func (x *FinalizeUpgradeRequest) String() string {
 func (*FinalizeUpgradeRequest) ProtoMessage() {}
 
 func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_cluster_proto_msgTypes[9]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +899,7 @@ func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 type FinalizeUpgradeResponse struct {
@@ -773,7 +912,7 @@ type FinalizeUpgradeResponse struct {
 
 func (x *FinalizeUpgradeResponse) Reset() {
 	*x = FinalizeUpgradeResponse{}
-	mi := &file_spliced_v1_cluster_proto_msgTypes[10]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +924,7 @@ func (x *FinalizeUpgradeResponse) String() string {
 func (*FinalizeUpgradeResponse) ProtoMessage() {}
 
 func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_cluster_proto_msgTypes[10]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +937,7 @@ func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FinalizeUpgradeResponse) GetFormat() int32 {
@@ -818,7 +957,7 @@ type SetReplicasRequest struct {
 
 func (x *SetReplicasRequest) Reset() {
 	*x = SetReplicasRequest{}
-	mi := &file_spliced_v1_cluster_proto_msgTypes[11]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +969,7 @@ func (x *SetReplicasRequest) String() string {
 func (*SetReplicasRequest) ProtoMessage() {}
 
 func (x *SetReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_cluster_proto_msgTypes[11]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +982,7 @@ func (x *SetReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetReplicasRequest.ProtoReflect.Descriptor instead.
 func (*SetReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SetReplicasRequest) GetReplicas() int32 {
@@ -861,7 +1000,7 @@ type SetReplicasResponse struct {
 
 func (x *SetReplicasResponse) Reset() {
 	*x = SetReplicasResponse{}
-	mi := &file_spliced_v1_cluster_proto_msgTypes[12]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +1012,7 @@ func (x *SetReplicasResponse) String() string {
 func (*SetReplicasResponse) ProtoMessage() {}
 
 func (x *SetReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_cluster_proto_msgTypes[12]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +1025,7 @@ func (x *SetReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetReplicasResponse.ProtoReflect.Descriptor instead.
 func (*SetReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 type MachineZone struct {
@@ -901,7 +1040,7 @@ type MachineZone struct {
 
 func (x *MachineZone) Reset() {
 	*x = MachineZone{}
-	mi := &file_spliced_v1_cluster_proto_msgTypes[13]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +1052,7 @@ func (x *MachineZone) String() string {
 func (*MachineZone) ProtoMessage() {}
 
 func (x *MachineZone) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_cluster_proto_msgTypes[13]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +1065,7 @@ func (x *MachineZone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineZone.ProtoReflect.Descriptor instead.
 func (*MachineZone) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MachineZone) GetMachine() int32 {
@@ -953,7 +1092,7 @@ type SetZonesRequest struct {
 
 func (x *SetZonesRequest) Reset() {
 	*x = SetZonesRequest{}
-	mi := &file_spliced_v1_cluster_proto_msgTypes[14]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +1104,7 @@ func (x *SetZonesRequest) String() string {
 func (*SetZonesRequest) ProtoMessage() {}
 
 func (x *SetZonesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_cluster_proto_msgTypes[14]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +1117,7 @@ func (x *SetZonesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetZonesRequest.ProtoReflect.Descriptor instead.
 func (*SetZonesRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SetZonesRequest) GetZones() []*MachineZone {
@@ -996,7 +1135,7 @@ type SetZonesResponse struct {
 
 func (x *SetZonesResponse) Reset() {
 	*x = SetZonesResponse{}
-	mi := &file_spliced_v1_cluster_proto_msgTypes[15]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +1147,7 @@ func (x *SetZonesResponse) String() string {
 func (*SetZonesResponse) ProtoMessage() {}
 
 func (x *SetZonesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_cluster_proto_msgTypes[15]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +1160,282 @@ func (x *SetZonesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetZonesResponse.ProtoReflect.Descriptor instead.
 func (*SetZonesResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{16}
+}
+
+type SplitShardRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Required. A repeat returns the first move, for as long as ListMoves has that.
+	IdempotencyKey string `protobuf:"bytes,1,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	// Give either the number of a shard to halve, or the id of a peer whose slot is to have a shard of its own.
+	Shard         *int32 `protobuf:"varint,2,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
+	NodeId        string `protobuf:"bytes,3,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SplitShardRequest) Reset() {
+	*x = SplitShardRequest{}
+	mi := &file_spliced_v1_cluster_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SplitShardRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SplitShardRequest) ProtoMessage() {}
+
+func (x *SplitShardRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_cluster_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SplitShardRequest.ProtoReflect.Descriptor instead.
+func (*SplitShardRequest) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *SplitShardRequest) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
+}
+
+func (x *SplitShardRequest) GetShard() int32 {
+	if x != nil && x.Shard != nil {
+		return *x.Shard
+	}
+	return 0
+}
+
+func (x *SplitShardRequest) GetNodeId() string {
+	if x != nil {
+		return x.NodeId
+	}
+	return ""
+}
+
+type SplitShardResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Move          *Move                  `protobuf:"bytes,1,opt,name=move,proto3" json:"move,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SplitShardResponse) Reset() {
+	*x = SplitShardResponse{}
+	mi := &file_spliced_v1_cluster_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SplitShardResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SplitShardResponse) ProtoMessage() {}
+
+func (x *SplitShardResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_cluster_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SplitShardResponse.ProtoReflect.Descriptor instead.
+func (*SplitShardResponse) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *SplitShardResponse) GetMove() *Move {
+	if x != nil {
+		return x.Move
+	}
+	return nil
+}
+
+type ListMovesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListMovesRequest) Reset() {
+	*x = ListMovesRequest{}
+	mi := &file_spliced_v1_cluster_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListMovesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListMovesRequest) ProtoMessage() {}
+
+func (x *ListMovesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_cluster_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListMovesRequest.ProtoReflect.Descriptor instead.
+func (*ListMovesRequest) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{19}
+}
+
+type ListMovesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last 64 and any older ones that are open, oldest first.
+	Moves         []*Move `protobuf:"bytes,1,rep,name=moves,proto3" json:"moves,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListMovesResponse) Reset() {
+	*x = ListMovesResponse{}
+	mi := &file_spliced_v1_cluster_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListMovesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListMovesResponse) ProtoMessage() {}
+
+func (x *ListMovesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_cluster_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListMovesResponse.ProtoReflect.Descriptor instead.
+func (*ListMovesResponse) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ListMovesResponse) GetMoves() []*Move {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
+}
+
+type CancelMoveRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancelMoveRequest) Reset() {
+	*x = CancelMoveRequest{}
+	mi := &file_spliced_v1_cluster_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelMoveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelMoveRequest) ProtoMessage() {}
+
+func (x *CancelMoveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_cluster_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelMoveRequest.ProtoReflect.Descriptor instead.
+func (*CancelMoveRequest) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *CancelMoveRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+type CancelMoveResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Move          *Move                  `protobuf:"bytes,1,opt,name=move,proto3" json:"move,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancelMoveResponse) Reset() {
+	*x = CancelMoveResponse{}
+	mi := &file_spliced_v1_cluster_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelMoveResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelMoveResponse) ProtoMessage() {}
+
+func (x *CancelMoveResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_cluster_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelMoveResponse.ProtoReflect.Descriptor instead.
+func (*CancelMoveResponse) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *CancelMoveResponse) GetMove() *Move {
+	if x != nil {
+		return x.Move
+	}
+	return nil
 }
 
 type OverrideRestartRequest struct {
@@ -1034,7 +1448,7 @@ type OverrideRestartRequest struct {
 
 func (x *OverrideRestartRequest) Reset() {
 	*x = OverrideRestartRequest{}
-	mi := &file_spliced_v1_cluster_proto_msgTypes[16]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1460,7 @@ func (x *OverrideRestartRequest) String() string {
 func (*OverrideRestartRequest) ProtoMessage() {}
 
 func (x *OverrideRestartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_cluster_proto_msgTypes[16]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1473,7 @@ func (x *OverrideRestartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverrideRestartRequest.ProtoReflect.Descriptor instead.
 func (*OverrideRestartRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *OverrideRestartRequest) GetThisDiskIsCurrent() bool {
@@ -1079,7 +1493,7 @@ type OverrideRestartResponse struct {
 
 func (x *OverrideRestartResponse) Reset() {
 	*x = OverrideRestartResponse{}
-	mi := &file_spliced_v1_cluster_proto_msgTypes[17]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1505,7 @@ func (x *OverrideRestartResponse) String() string {
 func (*OverrideRestartResponse) ProtoMessage() {}
 
 func (x *OverrideRestartResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_cluster_proto_msgTypes[17]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1518,7 @@ func (x *OverrideRestartResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverrideRestartResponse.ProtoReflect.Descriptor instead.
 func (*OverrideRestartResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *OverrideRestartResponse) GetGroups() int32 {
@@ -1119,7 +1533,7 @@ var File_spliced_v1_cluster_proto protoreflect.FileDescriptor
 const file_spliced_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x18spliced/v1/cluster.proto\x12\n" +
-	"spliced.v1\"\x91\x03\n" +
+	"spliced.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x91\x03\n" +
 	"\aMachine\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x05R\x05index\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1c\n" +
@@ -1135,7 +1549,7 @@ const file_spliced_v1_cluster_proto_rawDesc = "" +
 	"\x0fhandicap_reason\x18\v \x01(\tR\x0ehandicapReason\x12\x18\n" +
 	"\arelease\x18\x14 \x01(\tR\arelease\x12#\n" +
 	"\rnewest_format\x18\x15 \x01(\x05R\fnewestFormat\x12\x12\n" +
-	"\x04zone\x18\x16 \x01(\tR\x04zone\"\x8f\x02\n" +
+	"\x04zone\x18\x16 \x01(\tR\x04zone\"\xa5\x02\n" +
 	"\x05Group\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\x06leader\x18\x02 \x01(\x05H\x00R\x06leader\x88\x01\x01\x12\x12\n" +
@@ -1145,16 +1559,30 @@ const file_spliced_v1_cluster_proto_rawDesc = "" +
 	"\awaiting\x18\x06 \x01(\tR\awaiting\x12\x1a\n" +
 	"\bmachines\x18\a \x03(\x05R\bmachines\x12\x16\n" +
 	"\x06behind\x18\b \x03(\x05R\x06behind\x12!\n" +
-	"\tsidelined\x18\t \x01(\x05H\x01R\tsidelined\x88\x01\x01B\t\n" +
+	"\tsidelined\x18\t \x01(\x05H\x01R\tsidelined\x88\x01\x01\x12\x14\n" +
+	"\x05slots\x18\x1e \x01(\tR\x05slotsB\t\n" +
 	"\a_leaderB\f\n" +
 	"\n" +
-	"_sidelined\"\xc5\x01\n" +
+	"_sidelined\"\xc4\x02\n" +
+	"\x04Move\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
+	"\x05slots\x18\x02 \x01(\tR\x05slots\x12\x1d\n" +
+	"\n" +
+	"from_shard\x18\x03 \x01(\x05R\tfromShard\x12\x19\n" +
+	"\bto_shard\x18\x04 \x01(\x05R\atoShard\x12\x14\n" +
+	"\x05phase\x18\x05 \x01(\tR\x05phase\x12\x10\n" +
+	"\x03why\x18\x06 \x01(\tR\x03why\x12#\n" +
+	"\rcancel_reason\x18\a \x01(\tR\fcancelReason\x12!\n" +
+	"\fcopied_bytes\x18\b \x01(\x04R\vcopiedBytes\x125\n" +
+	"\bbegan_at\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\abeganAt\x125\n" +
+	"\bended_at\x18\n" +
+	" \x01(\v2\x1a.google.protobuf.TimestampR\aendedAt\"\xc5\x01\n" +
 	"\tPlacement\x12\x1a\n" +
 	"\breplicas\x18\x01 \x01(\x05R\breplicas\x126\n" +
 	"\x17under_replicated_groups\x18\x02 \x01(\x05R\x15underReplicatedGroups\x120\n" +
 	"\x14zone_majority_groups\x18\x03 \x01(\x05R\x12zoneMajorityGroups\x122\n" +
 	"\x15zone_dependent_groups\x18\x04 \x01(\x05R\x13zoneDependentGroups\"\x13\n" +
-	"\x11GetClusterRequest\"\x8f\x02\n" +
+	"\x11GetClusterRequest\"\xb7\x02\n" +
 	"\x12GetClusterResponse\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\x05R\amachine\x12/\n" +
 	"\bmachines\x18\x02 \x03(\v2\x13.spliced.v1.MachineR\bmachines\x12)\n" +
@@ -1162,7 +1590,8 @@ const file_spliced_v1_cluster_proto_rawDesc = "" +
 	"\tunsettled\x18\x04 \x01(\tR\tunsettled\x12\x16\n" +
 	"\x06format\x18\x14 \x01(\x05R\x06format\x12\x18\n" +
 	"\aupgrade\x18\x15 \x01(\tR\aupgrade\x123\n" +
-	"\tplacement\x18\x16 \x01(\v2\x15.spliced.v1.PlacementR\tplacement\"d\n" +
+	"\tplacement\x18\x16 \x01(\v2\x15.spliced.v1.PlacementR\tplacement\x12&\n" +
+	"\x05moves\x18\x1e \x03(\v2\x10.spliced.v1.MoveR\x05moves\"d\n" +
 	"\x11AddMachineRequest\x12!\n" +
 	"\fmesh_address\x18\x01 \x01(\tR\vmeshAddress\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -1191,7 +1620,21 @@ const file_spliced_v1_cluster_proto_rawDesc = "" +
 	"\b_machine\"@\n" +
 	"\x0fSetZonesRequest\x12-\n" +
 	"\x05zones\x18\x01 \x03(\v2\x17.spliced.v1.MachineZoneR\x05zones\"\x12\n" +
-	"\x10SetZonesResponse\"I\n" +
+	"\x10SetZonesResponse\"z\n" +
+	"\x11SplitShardRequest\x12'\n" +
+	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x19\n" +
+	"\x05shard\x18\x02 \x01(\x05H\x00R\x05shard\x88\x01\x01\x12\x17\n" +
+	"\anode_id\x18\x03 \x01(\tR\x06nodeIdB\b\n" +
+	"\x06_shard\":\n" +
+	"\x12SplitShardResponse\x12$\n" +
+	"\x04move\x18\x01 \x01(\v2\x10.spliced.v1.MoveR\x04move\"\x12\n" +
+	"\x10ListMovesRequest\";\n" +
+	"\x11ListMovesResponse\x12&\n" +
+	"\x05moves\x18\x01 \x03(\v2\x10.spliced.v1.MoveR\x05moves\"#\n" +
+	"\x11CancelMoveRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\":\n" +
+	"\x12CancelMoveResponse\x12$\n" +
+	"\x04move\x18\x01 \x01(\v2\x10.spliced.v1.MoveR\x04move\"I\n" +
 	"\x16OverrideRestartRequest\x12/\n" +
 	"\x14this_disk_is_current\x18\x01 \x01(\bR\x11thisDiskIsCurrent\"1\n" +
 	"\x17OverrideRestartResponse\x12\x16\n" +
@@ -1209,39 +1652,53 @@ func file_spliced_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_spliced_v1_cluster_proto_rawDescData
 }
 
-var file_spliced_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_spliced_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_spliced_v1_cluster_proto_goTypes = []any{
 	(*Machine)(nil),                 // 0: spliced.v1.Machine
 	(*Group)(nil),                   // 1: spliced.v1.Group
-	(*Placement)(nil),               // 2: spliced.v1.Placement
-	(*GetClusterRequest)(nil),       // 3: spliced.v1.GetClusterRequest
-	(*GetClusterResponse)(nil),      // 4: spliced.v1.GetClusterResponse
-	(*AddMachineRequest)(nil),       // 5: spliced.v1.AddMachineRequest
-	(*AddMachineResponse)(nil),      // 6: spliced.v1.AddMachineResponse
-	(*DrainMachineRequest)(nil),     // 7: spliced.v1.DrainMachineRequest
-	(*DrainMachineResponse)(nil),    // 8: spliced.v1.DrainMachineResponse
-	(*FinalizeUpgradeRequest)(nil),  // 9: spliced.v1.FinalizeUpgradeRequest
-	(*FinalizeUpgradeResponse)(nil), // 10: spliced.v1.FinalizeUpgradeResponse
-	(*SetReplicasRequest)(nil),      // 11: spliced.v1.SetReplicasRequest
-	(*SetReplicasResponse)(nil),     // 12: spliced.v1.SetReplicasResponse
-	(*MachineZone)(nil),             // 13: spliced.v1.MachineZone
-	(*SetZonesRequest)(nil),         // 14: spliced.v1.SetZonesRequest
-	(*SetZonesResponse)(nil),        // 15: spliced.v1.SetZonesResponse
-	(*OverrideRestartRequest)(nil),  // 16: spliced.v1.OverrideRestartRequest
-	(*OverrideRestartResponse)(nil), // 17: spliced.v1.OverrideRestartResponse
+	(*Move)(nil),                    // 2: spliced.v1.Move
+	(*Placement)(nil),               // 3: spliced.v1.Placement
+	(*GetClusterRequest)(nil),       // 4: spliced.v1.GetClusterRequest
+	(*GetClusterResponse)(nil),      // 5: spliced.v1.GetClusterResponse
+	(*AddMachineRequest)(nil),       // 6: spliced.v1.AddMachineRequest
+	(*AddMachineResponse)(nil),      // 7: spliced.v1.AddMachineResponse
+	(*DrainMachineRequest)(nil),     // 8: spliced.v1.DrainMachineRequest
+	(*DrainMachineResponse)(nil),    // 9: spliced.v1.DrainMachineResponse
+	(*FinalizeUpgradeRequest)(nil),  // 10: spliced.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil), // 11: spliced.v1.FinalizeUpgradeResponse
+	(*SetReplicasRequest)(nil),      // 12: spliced.v1.SetReplicasRequest
+	(*SetReplicasResponse)(nil),     // 13: spliced.v1.SetReplicasResponse
+	(*MachineZone)(nil),             // 14: spliced.v1.MachineZone
+	(*SetZonesRequest)(nil),         // 15: spliced.v1.SetZonesRequest
+	(*SetZonesResponse)(nil),        // 16: spliced.v1.SetZonesResponse
+	(*SplitShardRequest)(nil),       // 17: spliced.v1.SplitShardRequest
+	(*SplitShardResponse)(nil),      // 18: spliced.v1.SplitShardResponse
+	(*ListMovesRequest)(nil),        // 19: spliced.v1.ListMovesRequest
+	(*ListMovesResponse)(nil),       // 20: spliced.v1.ListMovesResponse
+	(*CancelMoveRequest)(nil),       // 21: spliced.v1.CancelMoveRequest
+	(*CancelMoveResponse)(nil),      // 22: spliced.v1.CancelMoveResponse
+	(*OverrideRestartRequest)(nil),  // 23: spliced.v1.OverrideRestartRequest
+	(*OverrideRestartResponse)(nil), // 24: spliced.v1.OverrideRestartResponse
+	(*timestamppb.Timestamp)(nil),   // 25: google.protobuf.Timestamp
 }
 var file_spliced_v1_cluster_proto_depIdxs = []int32{
-	0,  // 0: spliced.v1.GetClusterResponse.machines:type_name -> spliced.v1.Machine
-	1,  // 1: spliced.v1.GetClusterResponse.groups:type_name -> spliced.v1.Group
-	2,  // 2: spliced.v1.GetClusterResponse.placement:type_name -> spliced.v1.Placement
-	0,  // 3: spliced.v1.AddMachineResponse.machines:type_name -> spliced.v1.Machine
-	0,  // 4: spliced.v1.DrainMachineResponse.machine:type_name -> spliced.v1.Machine
-	13, // 5: spliced.v1.SetZonesRequest.zones:type_name -> spliced.v1.MachineZone
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	25, // 0: spliced.v1.Move.began_at:type_name -> google.protobuf.Timestamp
+	25, // 1: spliced.v1.Move.ended_at:type_name -> google.protobuf.Timestamp
+	0,  // 2: spliced.v1.GetClusterResponse.machines:type_name -> spliced.v1.Machine
+	1,  // 3: spliced.v1.GetClusterResponse.groups:type_name -> spliced.v1.Group
+	3,  // 4: spliced.v1.GetClusterResponse.placement:type_name -> spliced.v1.Placement
+	2,  // 5: spliced.v1.GetClusterResponse.moves:type_name -> spliced.v1.Move
+	0,  // 6: spliced.v1.AddMachineResponse.machines:type_name -> spliced.v1.Machine
+	0,  // 7: spliced.v1.DrainMachineResponse.machine:type_name -> spliced.v1.Machine
+	14, // 8: spliced.v1.SetZonesRequest.zones:type_name -> spliced.v1.MachineZone
+	2,  // 9: spliced.v1.SplitShardResponse.move:type_name -> spliced.v1.Move
+	2,  // 10: spliced.v1.ListMovesResponse.moves:type_name -> spliced.v1.Move
+	2,  // 11: spliced.v1.CancelMoveResponse.move:type_name -> spliced.v1.Move
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_spliced_v1_cluster_proto_init() }
@@ -1250,15 +1707,16 @@ func file_spliced_v1_cluster_proto_init() {
 		return
 	}
 	file_spliced_v1_cluster_proto_msgTypes[1].OneofWrappers = []any{}
-	file_spliced_v1_cluster_proto_msgTypes[7].OneofWrappers = []any{}
-	file_spliced_v1_cluster_proto_msgTypes[13].OneofWrappers = []any{}
+	file_spliced_v1_cluster_proto_msgTypes[8].OneofWrappers = []any{}
+	file_spliced_v1_cluster_proto_msgTypes[14].OneofWrappers = []any{}
+	file_spliced_v1_cluster_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_spliced_v1_cluster_proto_rawDesc), len(file_spliced_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -51,6 +51,9 @@ type Condition struct {
 	Shaken bool
 }
 
+// HasRoom reports whether the machine could take more work.
+func (c Condition) HasRoom() bool { return c.Slow == "" && c.Busy < roomyBusy }
+
 // Adviser returns the machine that should run Plan: the first that is present, and not slow if any is not.
 func Adviser(standings []Standing, conditions []Condition) int {
 	for machine, standing := range standings {

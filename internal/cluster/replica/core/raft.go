@@ -50,6 +50,8 @@ type raftGroup struct {
 	trusted bool
 	// caughtUp is like trusted, but lasts through a later poll.
 	caughtUp bool
+	// addedLater and founding are set by AddLater and Found.
+	addedLater, founding bool
 	// replacing says that a snapshot is not durable yet, so that no Change may build on it.
 	replacing bool
 	erasing   bool

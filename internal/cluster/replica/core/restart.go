@@ -151,14 +151,14 @@ func (s *raftGroup) question(machine int, nonce uint64) {
 func (s *raftGroup) report(nonce uint64) *report {
 	return &report{
 		Nonce: nonce, Term: s.term, Last: s.log.last(), Blank: s.blank(),
-		Copied: s.core.Copied, Stale: s.core.Stale && !s.caughtUp,
+		Copied: s.core.Copied && !s.fresh(), Stale: s.core.Stale && !s.caughtUp && !s.fresh(),
 		Floor: s.floor, Joined: s.trusted, Led: s.leader != Nobody, Settled: s.settled(), Condition: s.core.fitness.condition(),
 		Retiring: s.retiring, Heard: s.heard(), DoubtsSideline: s.doubtsSideline(), Lineage: s.core.lineage(),
 	}
 }
 
 // blank reports whether the disk was found empty, and has not been filled. A fence gives it a term, and nothing else.
-func (s *raftGroup) blank() bool { return !s.core.Founder && !s.caughtUp && s.log.lastIndex() == 0 }
+func (s *raftGroup) blank() bool { return !s.founder() && !s.caughtUp && s.log.lastIndex() == 0 }
 
 func (s *raftGroup) onQuestion(from int, q *question) error {
 	c := s.contact(from)
@@ -334,7 +334,7 @@ func (s *raftGroup) tickOutside() {
 		return
 	}
 	s.waited++
-	if s.waited%complainTicks == 0 {
+	if s.waited%complainTicks == 0 && !s.mayNeverBegin() {
 		s.core.Log.Warn("a group is waiting", "group", s.id, "reason", s.waiting())
 	}
 	if p := s.polling; p != nil {

@@ -49,6 +49,12 @@ const (
 	NodeServiceSetReplicasProcedure = "/spliced.v1.NodeService/SetReplicas"
 	// NodeServiceSetZonesProcedure is the fully-qualified name of the NodeService's SetZones RPC.
 	NodeServiceSetZonesProcedure = "/spliced.v1.NodeService/SetZones"
+	// NodeServiceSplitShardProcedure is the fully-qualified name of the NodeService's SplitShard RPC.
+	NodeServiceSplitShardProcedure = "/spliced.v1.NodeService/SplitShard"
+	// NodeServiceListMovesProcedure is the fully-qualified name of the NodeService's ListMoves RPC.
+	NodeServiceListMovesProcedure = "/spliced.v1.NodeService/ListMoves"
+	// NodeServiceCancelMoveProcedure is the fully-qualified name of the NodeService's CancelMove RPC.
+	NodeServiceCancelMoveProcedure = "/spliced.v1.NodeService/CancelMove"
 	// NodeServiceOverrideRestartProcedure is the fully-qualified name of the NodeService's
 	// OverrideRestart RPC.
 	NodeServiceOverrideRestartProcedure = "/spliced.v1.NodeService/OverrideRestart"
@@ -197,6 +203,12 @@ type NodeServiceClient interface {
 	SetReplicas(context.Context, *v1.SetReplicasRequest) (*v1.SetReplicasResponse, error)
 	// SetZones puts machines in a zone. Replicas then move until no zone holds a majority of a group.
 	SetZones(context.Context, *v1.SetZonesRequest) (*v1.SetZonesResponse, error)
+	// SplitShard begins to move half of a hub's shard, or one peer, to a new shard.
+	SplitShard(context.Context, *v1.SplitShardRequest) (*v1.SplitShardResponse, error)
+	// ListMoves lists the splits that are under way, and the last that have ended.
+	ListMoves(context.Context, *v1.ListMovesRequest) (*v1.ListMovesResponse, error)
+	// CancelMove gives up a split that has not begun to switch. ListMoves says when that is done.
+	CancelMove(context.Context, *v1.CancelMoveRequest) (*v1.CancelMoveResponse, error)
 	// OverrideRestart lets this machine's waiting groups go on with the replicas that answer. If
 	// their disks are old, confirmed records are lost, and with them the money in those channels.
 	OverrideRestart(context.Context, *v1.OverrideRestartRequest) (*v1.OverrideRestartResponse, error)
@@ -347,6 +359,24 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+NodeServiceSetZonesProcedure,
 			connect.WithSchema(nodeServiceMethods.ByName("SetZones")),
+			connect.WithClientOptions(opts...),
+		),
+		splitShard: connect.NewClient[v1.SplitShardRequest, v1.SplitShardResponse](
+			httpClient,
+			baseURL+NodeServiceSplitShardProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("SplitShard")),
+			connect.WithClientOptions(opts...),
+		),
+		listMoves: connect.NewClient[v1.ListMovesRequest, v1.ListMovesResponse](
+			httpClient,
+			baseURL+NodeServiceListMovesProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("ListMoves")),
+			connect.WithClientOptions(opts...),
+		),
+		cancelMove: connect.NewClient[v1.CancelMoveRequest, v1.CancelMoveResponse](
+			httpClient,
+			baseURL+NodeServiceCancelMoveProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("CancelMove")),
 			connect.WithClientOptions(opts...),
 		),
 		overrideRestart: connect.NewClient[v1.OverrideRestartRequest, v1.OverrideRestartResponse](
@@ -661,6 +691,9 @@ type nodeServiceClient struct {
 	finalizeUpgrade    *connect.Client[v1.FinalizeUpgradeRequest, v1.FinalizeUpgradeResponse]
 	setReplicas        *connect.Client[v1.SetReplicasRequest, v1.SetReplicasResponse]
 	setZones           *connect.Client[v1.SetZonesRequest, v1.SetZonesResponse]
+	splitShard         *connect.Client[v1.SplitShardRequest, v1.SplitShardResponse]
+	listMoves          *connect.Client[v1.ListMovesRequest, v1.ListMovesResponse]
+	cancelMove         *connect.Client[v1.CancelMoveRequest, v1.CancelMoveResponse]
 	overrideRestart    *connect.Client[v1.OverrideRestartRequest, v1.OverrideRestartResponse]
 	backup             *connect.Client[v1.BackupRequest, v1.BackupResponse]
 	getRecovery        *connect.Client[v1.GetRecoveryRequest, v1.GetRecoveryResponse]
@@ -770,6 +803,33 @@ func (c *nodeServiceClient) SetReplicas(ctx context.Context, req *v1.SetReplicas
 // SetZones calls spliced.v1.NodeService.SetZones.
 func (c *nodeServiceClient) SetZones(ctx context.Context, req *v1.SetZonesRequest) (*v1.SetZonesResponse, error) {
 	response, err := c.setZones.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SplitShard calls spliced.v1.NodeService.SplitShard.
+func (c *nodeServiceClient) SplitShard(ctx context.Context, req *v1.SplitShardRequest) (*v1.SplitShardResponse, error) {
+	response, err := c.splitShard.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListMoves calls spliced.v1.NodeService.ListMoves.
+func (c *nodeServiceClient) ListMoves(ctx context.Context, req *v1.ListMovesRequest) (*v1.ListMovesResponse, error) {
+	response, err := c.listMoves.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CancelMove calls spliced.v1.NodeService.CancelMove.
+func (c *nodeServiceClient) CancelMove(ctx context.Context, req *v1.CancelMoveRequest) (*v1.CancelMoveResponse, error) {
+	response, err := c.cancelMove.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1233,6 +1293,12 @@ type NodeServiceHandler interface {
 	SetReplicas(context.Context, *v1.SetReplicasRequest) (*v1.SetReplicasResponse, error)
 	// SetZones puts machines in a zone. Replicas then move until no zone holds a majority of a group.
 	SetZones(context.Context, *v1.SetZonesRequest) (*v1.SetZonesResponse, error)
+	// SplitShard begins to move half of a hub's shard, or one peer, to a new shard.
+	SplitShard(context.Context, *v1.SplitShardRequest) (*v1.SplitShardResponse, error)
+	// ListMoves lists the splits that are under way, and the last that have ended.
+	ListMoves(context.Context, *v1.ListMovesRequest) (*v1.ListMovesResponse, error)
+	// CancelMove gives up a split that has not begun to switch. ListMoves says when that is done.
+	CancelMove(context.Context, *v1.CancelMoveRequest) (*v1.CancelMoveResponse, error)
 	// OverrideRestart lets this machine's waiting groups go on with the replicas that answer. If
 	// their disks are old, confirmed records are lost, and with them the money in those channels.
 	OverrideRestart(context.Context, *v1.OverrideRestartRequest) (*v1.OverrideRestartResponse, error)
@@ -1379,6 +1445,24 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		NodeServiceSetZonesProcedure,
 		svc.SetZones,
 		connect.WithSchema(nodeServiceMethods.ByName("SetZones")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServiceSplitShardHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceSplitShardProcedure,
+		svc.SplitShard,
+		connect.WithSchema(nodeServiceMethods.ByName("SplitShard")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServiceListMovesHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceListMovesProcedure,
+		svc.ListMoves,
+		connect.WithSchema(nodeServiceMethods.ByName("ListMoves")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServiceCancelMoveHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceCancelMoveProcedure,
+		svc.CancelMove,
+		connect.WithSchema(nodeServiceMethods.ByName("CancelMove")),
 		connect.WithHandlerOptions(opts...),
 	)
 	nodeServiceOverrideRestartHandler := connect.NewUnaryHandlerSimple(
@@ -1697,6 +1781,12 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServiceSetReplicasHandler.ServeHTTP(w, r)
 		case NodeServiceSetZonesProcedure:
 			nodeServiceSetZonesHandler.ServeHTTP(w, r)
+		case NodeServiceSplitShardProcedure:
+			nodeServiceSplitShardHandler.ServeHTTP(w, r)
+		case NodeServiceListMovesProcedure:
+			nodeServiceListMovesHandler.ServeHTTP(w, r)
+		case NodeServiceCancelMoveProcedure:
+			nodeServiceCancelMoveHandler.ServeHTTP(w, r)
 		case NodeServiceOverrideRestartProcedure:
 			nodeServiceOverrideRestartHandler.ServeHTTP(w, r)
 		case NodeServiceBackupProcedure:
@@ -1832,6 +1922,18 @@ func (UnimplementedNodeServiceHandler) SetReplicas(context.Context, *v1.SetRepli
 
 func (UnimplementedNodeServiceHandler) SetZones(context.Context, *v1.SetZonesRequest) (*v1.SetZonesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.SetZones is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) SplitShard(context.Context, *v1.SplitShardRequest) (*v1.SplitShardResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.SplitShard is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) ListMoves(context.Context, *v1.ListMovesRequest) (*v1.ListMovesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.ListMoves is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) CancelMove(context.Context, *v1.CancelMoveRequest) (*v1.CancelMoveResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.CancelMove is not implemented"))
 }
 
 func (UnimplementedNodeServiceHandler) OverrideRestart(context.Context, *v1.OverrideRestartRequest) (*v1.OverrideRestartResponse, error) {
