@@ -38,7 +38,7 @@ In 820232 one pinned close collected seven small coins only to overbid. The wall
 
 A recall spends a fee that a pinned child might never have paid. Only children are recalled, so a batch of claims keeps its coins while it has a deadline.
 And no order of lending helps a reserve that cannot pay the market for all the closes and claims. Seed 820232 still loses a payment of 5,367 sat: four pinned children followed
-a spike, and recalling them at those fees used up most of the 100,000 sat. That stays open as reserve-2, with `TestOpenBugASpikeDuringAPinUsesUpASmallReserve`.
+a spike, and recalling them at those fees used up most of the 100,000 sat. That is reserve-2, which [a later change](scarce-coins.md#children-of-pinned-closes) narrowed.
 
 Of 500 further seeds of `thieving-peers`, two lost a payment, each at a hub with only that reserve. Seed 850052 is reserve-2 again. In 830129, blocks passed over a claim of three small HTLCs,
 which raised its bid only in its last two blocks, just as the market doubled. We guessed that it had been refused a second coin, and let a claim in its last 3 blocks have any coin of the reserve.

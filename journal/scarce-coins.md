@@ -18,3 +18,17 @@ Every claim weighs about the same, so the most money is saved by paying the mark
 
 A seeded test of rising markets found what the first version missed, in 7 of 40 seeds. A claim pays at most half of what it recovers, and that can be less than the larger batch had bid.
 A smaller batch may now pay all that it recovers to replace the larger one.
+
+## Children of pinned closes
+
+In reserve-2, eight pinned children followed a two-block spike with their whole coins, so that nothing was left to [recall](recalling-coins.md). It failed at spikes of 16 to 60 sat/vB.
+The cure is the batch's: a transaction leaves what its replacement needs. A child leaves the fee of one claim if it cannot reach the market anyway, or if blocks have passed it over while it did.
+A peer that can pin a close can take that close's payments whatever we bid, so little is given up. To leave change always was rejected on paper: eight honest closes with one coin each would then all stay unmined.
+
+What remains is a wallet that cannot pay the market once for each close. Only that bid shows a pin, and a peer could use up the same money by letting the closes be mined. We tried recalling several
+children that had each kept only 2,000 sat. The pinned closes that had not yet had a turn took those coins too, the reserve was burned, and the payment was still lost. It was not kept.
+
+## The last bid
+
+A claim used to start at the market's rate however near its deadline was, so a preimage that came in the last block was lost to any rise. We first let every claim start at twice the market
+if its deadline called for that. It doubled the fee of timeouts that were merely late, which `TestHazard50BlocksMissedWhileDown` forbids. The rule now holds only where an HTLC can be lost within 3 blocks.

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
@@ -103,18 +104,58 @@ func TestARecallOutlastsACrashInEveryBlock(t *testing.T) {
 	s.Must(s.claimed(s.payers[8]), "the payment is claimed")
 }
 
-// Each child had to bid its whole coin to pay the market, so nothing is left with which to replace it.
-func TestOpenBugASpikeDuringAPinUsesUpASmallReserve(t *testing.T) {
+// A child that bid its whole coin to follow the market would leave nothing with which to replace it.
+func TestASpikeDuringAPinLeavesEnoughOfASmallReserve(t *testing.T) {
 	t.Parallel()
+	for _, spike := range []float64{12, 16, 20, 24, 30, 60} {
+		t.Run(fmt.Sprint(spike, " sat per vB"), func(t *testing.T) {
+			t.Parallel()
+			s := newSmallReserve(t, 9)
+			s.payAndVanish(s.payers[:8], true)
+			pass(s.World, 25)
+			s.payAndVanish(s.payers[8:], false)
+			s.Chain.SetFeeRate(ln.SatPerVByte(5))
+			pass(s.World, blocksLeft(s.World, s.payers[0]))
+			s.Chain.SetFeeRate(ln.SatPerVByte(spike))
+			pass(s.World, 2)
+			s.Chain.SetFeeRate(ln.SatPerVByte(5))
+			pass(s.World, blocksLeft(s.World, s.payers[8]))
+			s.Must(s.claimed(s.payers[8]), "a payment is claimed after the spike")
+		})
+	}
+}
+
+// claimsAfterPinsInASpike has eight pinned closes begin while fees are high, and a ninth after they have fallen.
+func claimsAfterPinsInASpike(t *testing.T, spike float64) bool {
 	s := newSmallReserve(t, 9)
 	s.payAndVanish(s.payers[:8], true)
 	pass(s.World, 25)
 	s.payAndVanish(s.payers[8:], false)
-	s.Chain.SetFeeRate(ln.SatPerVByte(5))
+	s.Chain.SetFeeRate(ln.SatPerVByte(spike))
 	pass(s.World, blocksLeft(s.World, s.payers[0]))
-	s.Chain.SetFeeRate(ln.SatPerVByte(30))
-	pass(s.World, 2)
 	s.Chain.SetFeeRate(ln.SatPerVByte(5))
 	pass(s.World, blocksLeft(s.World, s.payers[8]))
-	openbugs.Expect(t, "reserve-2", s.claimed(s.payers[8]), "a payment is claimed after the spike")
+	return s.claimed(s.payers[8])
+}
+
+func TestClosesThatArePinnedFromTheStartOfASpikeLeaveEnoughOfASmallReserve(t *testing.T) {
+	t.Parallel()
+	require.True(t, claimsAfterPinsInASpike(t, 20))
+}
+
+// Only a bid at the market's rate shows that a close is pinned, and eight of those take the whole reserve.
+func TestOpenBugClosesThatBeginInASpikeUseUpASmallReserve(t *testing.T) {
+	t.Parallel()
+	openbugs.Expect(t, "reserve-2", claimsAfterPinsInASpike(t, 24), "a payment is claimed after the spike")
+}
+
+// At this rate a coin pays for one close, and leaves next to nothing for its claim.
+func TestASmallReserveIsNotSpentOnClosesWhoseClaimsItCannotPayFor(t *testing.T) {
+	t.Parallel()
+	s := newSmallReserve(t, 8)
+	s.payAndVanish(s.payers, false)
+	s.Chain.SetFeeRate(ln.SatPerVByte(24))
+	pass(s.World, blocksLeft(s.World, s.payers[0]))
+	unclaimed := slices.DeleteFunc(slices.Clone(s.payers), s.claimed)
+	s.Must(len(unclaimed) <= 4, "half of the payments are claimed", len(unclaimed))
 }

@@ -101,7 +101,7 @@ func (t *turn) prepaidFee(s spend) ln.Sat {
 
 // lostAfter is the last block for which a spend can wait.
 func (t *turn) lostAfter(s spend) int32 {
-	if s.Terms.Offered {
+	if s.Role != roleHTLC || s.Terms.Offered || t.state.Close.Kind == Revoked {
 		return s.deadline
 	}
 	return s.lastSafeBlock()

@@ -181,7 +181,7 @@ func (n *node) at(ours int, theirs ...int) *Snapshot {
 		s.Theirs = append(s.Theirs, describe(number))
 	}
 	for _, p := range live {
-		h := HTLC{Offered: p.from == n, ID: p.id, Amount: p.amount.Msat(), Hash: p.preimage.Hash(), Expiry: p.expiry, Windowed: p.windowed, Origin: []byte{byte(p.id)}}
+		h := HTLC{Offered: p.from == n, ID: p.id, Amount: p.amount.Msat(), Hash: p.preimage.Hash(), Expiry: p.expiry, Windowed: p.windowed, Origin: []byte{0, byte(p.id)}}
 		if !h.Offered {
 			h.Fee = p.prepaid
 		}

@@ -115,10 +115,19 @@ type funds struct {
 	enough bool
 }
 
+// usable is how much a transaction can pay with so many coins, and still leave what it must. A child's change gives way
+// to the market's rate, unless the close is pinned: then to follow the market would probably only burn the coin.
+func (t *turn) usable(q quote, coins int, available ln.Sat) ln.Sat {
+	if q.change > 0 && !t.state.Pinned && t.marketFee(q, q.weightWith(coins)) <= available {
+		return available
+	}
+	return available - q.headroom(coins) - q.change
+}
+
 // mayBid is how much of the funds a transaction may bid.
 func (t *turn) mayBid(q quote, f funds) ln.Sat {
 	coins, last := len(f.coins), t.replaced(q)
-	weight, most := q.weightWith(coins), f.available-q.headroom(coins)
+	weight, most := q.weightWith(coins), t.usable(q, coins, f.available)
 	if q.claims > 1 && t.marketFee(q, weight) > most { // it will probably have to shrink, perhaps by only one claim
 		most -= ln.MinFeeRate.Fee(weight)
 	}
@@ -170,7 +179,7 @@ func (t *turn) gather(q quote, surplus ln.Sat) funds {
 	}
 	for {
 		next := t.nextBid(q, q.weightWith(max(1, len(coins))), q.limit)
-		available := total - q.headroom(max(1, len(coins)))
+		available := t.usable(q, max(1, len(coins)), total)
 		paysMarket := len(coins) > 0 && available >= max(t.marketFee(q, q.weightWith(len(coins))), q.prepaid)
 		wanted := min(next.Fee, t.essentialFee(q, len(coins)))
 		overbids := wanted < next.Fee && available >= wanted
@@ -191,10 +200,7 @@ func (t *turn) gather(q quote, surplus ln.Sat) funds {
 			// A close that is pinned bids ever more, and must not take the coins that other closes need to pay the market.
 			need.Further, need.Overbids, need.PassedOver = paysMarket, overbids, t.blocksPassedOver()
 			if !paysMarket {
-				need.Budget = q.limit
-			}
-			if !paysMarket && q.least > 0 {
-				need.Least = max(1, t.FeeRate.Fee(q.weightWith(len(coins))-q.weight+q.least)-total)
+				need.Budget, need.Least = q.limit, max(1, t.leastFee(q, len(coins))-total)
 			}
 			t.lack(q.id.Purse, need)
 			return funds{coins, total, false}
@@ -203,6 +209,18 @@ func (t *turn) gather(q quote, surplus ln.Sat) funds {
 		held.Purse, held.UsedAt, held.Tries = q.id.Purse, t.Height, 0
 		coins, total = append(coins, held.Coin), total+held.Coin.Amount
 	}
+}
+
+// leastFee is the least that is of any use to a transaction, apart from the fees of the coins that it has yet to get.
+func (t *turn) leastFee(q quote, coins int) ln.Sat {
+	if q.least > 0 {
+		return t.FeeRate.Fee(q.weightWith(coins) - q.weight + q.least)
+	}
+	fee := max(t.marketFee(q, q.weightWith(coins)), q.prepaid) + q.headroom(coins+1)
+	if t.state.Pinned {
+		fee += q.change
+	}
+	return fee
 }
 
 // need asks for no more coins than the limit can carry at the market's rate.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/feebump"
 	"harborlane.example/spliced/internal/ln"
 )
@@ -57,6 +58,8 @@ type quote struct {
 	fallback feebump.Bid
 	// least, if set, is the weight to which a batch may shrink for lack of coins.
 	least ln.Weight
+	// change is what a CPFP child should leave of its coins, for a claim.
+	change ln.Sat
 	// cushion is the most that it pays to start at twice the market's rate.
 	cushion ln.Sat
 
@@ -83,16 +86,31 @@ const (
 // cushionShare is the part of an output that a phone spends to get ahead of the market: a twentieth.
 const cushionShare = 20
 
-// cushion is for a spend that the peer can take from us at its deadline. A phone's first bid may be its only one,
-// so it must outlast a low estimate or a small rise.
+// cushion is for a spend that the peer can take from us at its deadline. A bid in the last blocks may be the last, and a phone's
+// first bid may be its only one. Those must outlast a low estimate or a small rise.
 func (t *turn) cushion(s spend) ln.Sat {
 	switch {
+	case t.lastChance(s):
+		return feebump.ClaimBudget(s.Amount)
 	case !t.MaySleep || s.deadline == noDeadline || t.timesOut(s.output):
 		return 0
 	case s.presigned: // its coin must cover the prepaid fee anyway, and a larger need could be refused
 		return min(s.Amount/cushionShare, s.Terms.Fee)
 	}
 	return s.Amount / cushionShare
+}
+
+// lastChance reports whether a spend has too few blocks left to raise its bid step by step.
+func (t *turn) lastChance(s spend) bool {
+	if !t.timesOut(s.output) {
+		return t.lostAfter(s)-t.Height <= lastBlocks
+	}
+	if s.HTLC == noHTLC {
+		return false
+	}
+	h := &t.snap.HTLCs[s.HTLC]
+	left := h.upstreamExpiry() - t.Height
+	return h.lostByDelay() && left > 0 && left <= lastBlocks+chain.FinalDepth
 }
 
 // marketFee is what a transaction of that weight must pay to be mined, with its ancestors.
@@ -127,8 +145,8 @@ func (t *turn) waitingSince(at wire.OutPoint) int32 { return cmp.Or(t.state.Wait
 // Our estimate may be low. It stops at twice that, or at the greater of a twentieth of what it recovers and its prepaid fee.
 const doubtEstimateAfter = 2
 
-// raise returns the last bid with its rate brought up to date. A claim starts at the market's rate,
-// however late it is. After each block that passes it over, the rate may double toward what is due.
+// raise returns the last bid with its rate brought up to date. A claim starts at the market's rate, or
+// with its cushion. After each block that passes it over, the rate may double toward what is due.
 func (t *turn) raise(q quote, weight ln.Weight) bid {
 	b := t.state.Bids[q.id]
 	tx := q.tx(weight)

@@ -9,6 +9,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/feebump"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/risk"
 )
@@ -86,6 +87,9 @@ func (t *turn) stake(q quote) quote {
 		q.add(h.Amount.Sat(), h.target()-commitmentLead, t.Height)
 		if h.Windowed && !h.lostByDelay() {
 			q.due, q.wanted = due, q.wanted+q.due-due
+		}
+		if left := h.upstreamExpiry() - t.Height; h.lostByDelay() && left > 0 && left <= lastBlocks+1 { // its claim takes a block more
+			q.cushion += feebump.ClaimBudget(h.Amount.Sat())
 		}
 		q.pressing = q.pressing || t.Height >= h.target() && t.Height <= h.upstreamExpiry()
 	}
@@ -165,6 +169,10 @@ func (t *turn) bump(funding int, d *draft) {
 		}
 		q.limit += t.patientFee(q.id.Output, d.balance, q.weightWith(1)+q.parentWeight) + d.forfeit // the balance is in no hurry
 		t.outpriced = t.outpriced || q.pressing && t.FeeRate > q.parent().Rate() && !t.affordable(q)
+		if t.KeepsReserve {
+			q.change = risk.ClaimFee(t.FeeRate)
+			t.notePin(q)
+		}
 	}
 
 	tx := &wire.MsgTx{Version: txVersion, TxIn: []*wire.TxIn{{PreviousOutPoint: q.id.Output, Sequence: replaceable}}}

@@ -42,6 +42,13 @@ func (t *turn) blocksPassedOver() int32 {
 	return s.PassedOver + t.Height - cmp.Or(s.ChildSince, t.Height)
 }
 
+// notePin must come before the child's next bid.
+func (t *turn) notePin(q quote) {
+	last := t.state.Bids[q.id]
+	paidMarket := last.Fee > 0 && last.Fee >= t.marketFee(q, last.Weight) && t.Height > last.Height
+	t.state.Pinned = t.state.Pinned || paidMarket && t.blocksPassedOver() >= wallet.StallBlocks
+}
+
 // Recall has the next Act return the coins of the commitment's child, unless the commitment is mined by then.
 func (c *Closer) Recall() { c.recalled = true }
 

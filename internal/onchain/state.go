@@ -101,6 +101,8 @@ type state struct {
 	// those that were recalled.
 	ChildSince int32 `cbor:"60,keyasint,omitzero"`
 	PassedOver int32 `cbor:"61,keyasint,omitzero"`
+	// Pinned says that they have passed over a child that paid the market.
+	Pinned bool `cbor:"62,keyasint,omitzero"`
 }
 
 // htlcSet holds indexes into Snapshot.HTLCs, in order.

@@ -174,7 +174,7 @@ func (n *node) act() Result {
 	}
 	for _, o := range r.Outcomes {
 		require.NotContains(n.t, n.outcomes, o.ID, "a second outcome")
-		require.Equal(n.t, []byte{byte(o.ID)}, o.Origin)
+		require.Equal(n.t, []byte{0, byte(o.ID)}, o.Origin)
 		n.outcomes[o.ID] = o
 	}
 	for _, tx := range r.Broadcast {
@@ -327,7 +327,7 @@ func (n *node) expectPaid(payments ...*payment) {
 func (n *node) expectFailed(payments ...*payment) {
 	n.t.Helper()
 	for _, p := range payments {
-		require.Equal(n.t, Outcome{ID: p.id, Origin: []byte{byte(p.id)}}, n.outcomes[p.id])
+		require.Equal(n.t, Outcome{ID: p.id, Origin: []byte{0, byte(p.id)}}, n.outcomes[p.id])
 	}
 }
 

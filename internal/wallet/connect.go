@@ -36,7 +36,7 @@ func (w *Wallet) Connect(b *chain.Block) (changed bool) {
 	// While catching up, the blocks still to come may hold these transactions.
 	if b.Height >= w.source.Tip().Height {
 		w.rebroadcast()
-		w.watchPool()
+		w.Splitter.watch()
 		w.seekHopeless()
 		w.seekMissed()
 	}

@@ -13,6 +13,17 @@ import (
 	"harborlane.example/spliced/internal/op"
 )
 
+// Lender decides which closes get the wallet's coins. When there are too few, it cuts large ones (splitcoins.go) or
+// recalls those of pinned closes (recall.go).
+type Lender struct {
+	wallet *Wallet
+	wants  wants
+	// stalls has the latest Stall of each close.
+	stalls map[ln.ShortID]recallable
+	// backed has the height at which a close was last chosen to pay for each splice.
+	backed map[chainhash.Hash]int32
+}
+
 // Returned is a coin that a close has no more use for.
 type Returned struct {
 	Coin Coin `cbor:"1,keyasint"`
@@ -40,64 +51,66 @@ type Loan struct {
 var errLastCoins = op.Errorf(op.InsufficientFunds, "other closes need the wallet's last coins")
 
 // lendsToOthers reports whether other closes have or want coins.
-func (w *Wallet) lendsToOthers(claimant ln.ShortID) bool {
-	others := len(w.coinsWhere(func(c *coin) bool { return c.Claimant != 0 && c.Claimant != claimant })) + len(w.wants.byChannel)
-	if _, own := w.wants.byChannel[claimant]; own {
+func (l *Lender) lendsToOthers(claimant ln.ShortID) bool {
+	others := len(l.wallet.coinsWhere(func(c *coin) bool { return c.Claimant != 0 && c.Claimant != claimant })) + len(l.wants.byChannel)
+	if _, own := l.wants.byChannel[claimant]; own {
 		others--
 	}
 	return others > 0
 }
 
 // Lend is Reserve for the fee of a close. Closes that can wait leave coins for those that cannot.
-func (w *Wallet) Lend(owner string, n Need) (Loan, *op.Error) {
+func (l *Lender) Lend(owner string, n Need) (Loan, *op.Error) {
 	var loan Loan
-	if n.Overbids && w.lendsToOthers(n.Claimant) && Sum(w.coming(true)) < min(w.AnchorReserve/2+n.cost(), sparePieces*pieceFor(n.cost())) {
+	if n.Overbids && l.lendsToOthers(n.Claimant) && Sum(l.coming(true)) < min(l.wallet.AnchorReserve/2+n.cost(), sparePieces*pieceFor(n.cost())) {
 		return loan, errLastCoins
 	}
-	chosen, err := w.pickFrom(w.lendable(n), n)
+	chosen, err := l.wallet.pickFrom(l.lendable(n), n)
 	if err != nil && n.Pressing {
-		chosen, err = w.pickFrom(append(w.lendable(n), w.outbiddable(n)...), n)
+		chosen, err = l.wallet.pickFrom(append(l.lendable(n), l.outbiddable(n)...), n)
 	}
 	if err != nil && n.Least > 0 {
-		chosen, err = w.pickMost(w.lendable(n), n)
+		chosen, err = l.pickMost(l.lendable(n), n)
 	}
-	if err == nil && w.yields(n, chosen) {
+	if err == nil && l.yields(n, chosen) {
 		err = errLastCoins
 	}
 	if err != nil {
-		w.noteWant(n)
-		loan.Recalls = w.recall(n)
+		l.noteWant(n)
+		loan.Recalls = l.recall(n)
 		return loan, err
 	}
-	w.forgetNeed(n.Claimant)
+	l.forgetNeed(n.Claimant)
 	for _, c := range chosen {
 		c.Claimant = n.Claimant
-		w.hold(owner, c)
+		l.wallet.hold(owner, c)
 	}
 	loan.Coins = plain(chosen)
 	return loan, nil
 }
 
-// pickMost is for a need that cannot be met in full. The smaller transaction will pay no more than the market's rate.
-func (w *Wallet) pickMost(coins []*coin, n Need) ([]*coin, *op.Error) {
-	n.FeeRate = min(n.FeeRate, w.source.FeeRate())
+// pickMost is for a need that cannot be met in full. Coins are short then, so it lends none to outbid the market.
+func (l *Lender) pickMost(coins []*coin, n Need) ([]*coin, *op.Error) {
+	if market := l.wallet.source.FeeRate(); market < n.FeeRate {
+		n.Amount, n.FeeRate = n.Amount*ln.Sat(market)/ln.Sat(n.FeeRate), market
+	}
 	cost := n.FeeRate.Fee(bolt3.KeyInputWeight)
 	coins = slices.DeleteFunc(coins, func(c *coin) bool { return c.Amount <= cost })
 	_, most := choose(coins, n.Amount, cost, n.MaxCoins)
 	n.Amount = max(n.Least, most)
-	return w.pickFrom(coins, n)
+	return l.wallet.pickFrom(coins, n)
 }
 
 // lendable returns the free coins that a need may have. Half of the reserve is for the first coin of a close with a
 // deadline. Once many coins are out the largest is kept too, since more can be cut from it.
-func (w *Wallet) lendable(n Need) []*coin {
-	lent := w.coinsWhere(func(c *coin) bool { return c.Claimant != 0 })
-	reserveLent := len(slices.DeleteFunc(slices.Clone(lent), func(c *coin) bool { return !w.fitsReserve(c.Amount) }))
-	coins := w.free(n.Pressing && !n.Further || reserveLent < len(w.reserve(w.promised())))
-	if w.AnchorReserve == 0 || len(lent) < anchorCoins/2 || len(coins) == 0 {
+func (l *Lender) lendable(n Need) []*coin {
+	lent := l.wallet.coinsWhere(func(c *coin) bool { return c.Claimant != 0 })
+	reserveLent := len(slices.DeleteFunc(slices.Clone(lent), func(c *coin) bool { return !l.wallet.fitsReserve(c.Amount) }))
+	coins := l.wallet.free(n.Pressing && !n.Further || reserveLent < len(l.wallet.reserve(l.wallet.promised())))
+	if l.wallet.AnchorReserve == 0 || len(lent) < anchorCoins/2 || len(coins) == 0 {
 		return coins
 	}
-	largest := slices.MaxFunc(w.free(true), byAmount)
+	largest := slices.MaxFunc(l.wallet.free(true), byAmount)
 	return slices.DeleteFunc(coins, func(c *coin) bool { return c == largest && c.Amount >= sparePieces*pieceFor(n.cost()) })
 }
 
@@ -105,20 +118,20 @@ func byAmount(a, b *coin) int { return cmp.Compare(a.Amount, b.Amount) }
 
 // outbiddable returns the coins that wait for a refund, if a need's transaction would replace both that and its
 // rival. A close gets over the loss of its coin to either.
-func (w *Wallet) outbiddable(n Need) (coins []*coin) {
-	for _, r := range w.refunds {
+func (l *Lender) outbiddable(n Need) (coins []*coin) {
+	for _, r := range l.wallet.refunds {
 		if r.Rival == nil || r.recalled() || n.Amount < 2*max(r.Fee, r.Rival.Fee) || n.FeeRate.Fee(r.weight(len(r.Coins))) <= r.Fee {
 			continue
 		}
-		coins = append(coins, w.unlent(r)...)
+		coins = append(coins, l.unlent(r)...)
 	}
 	return coins
 }
 
 // unlent returns those of a refund's coins that a close could have.
-func (w *Wallet) unlent(r *refund) (coins []*coin) {
+func (l *Lender) unlent(r *refund) (coins []*coin) {
 	for _, held := range r.Coins {
-		if c := w.coins[held.OutPoint]; !w.Spent(held) && c.Owner == "" && c.ripe(w.state.Height) {
+		if c := l.wallet.coins[held.OutPoint]; !l.wallet.Spent(held) && c.Owner == "" && c.ripe(l.wallet.state.Height) {
 			coins = append(coins, c)
 		}
 	}
@@ -129,31 +142,31 @@ func (w *Wallet) unlent(r *refund) (coins []*coin) {
 const backingBlocks = 3
 
 // Back reports whether the close that asks should pay what an unconfirmed splice lacks. A new leader lets one more do so.
-func (w *Wallet) Back(splice chainhash.Hash) bool {
-	maps.DeleteFunc(w.backed, func(_ chainhash.Hash, since int32) bool { return w.state.Height >= since+backingBlocks })
-	if _, taken := w.backed[splice]; taken {
+func (l *Lender) Back(splice chainhash.Hash) bool {
+	maps.DeleteFunc(l.backed, func(_ chainhash.Hash, since int32) bool { return l.wallet.state.Height >= since+backingBlocks })
+	if _, taken := l.backed[splice]; taken {
 		return false
 	}
-	if w.backed == nil {
-		w.backed = map[chainhash.Hash]int32{}
+	if l.backed == nil {
+		l.backed = map[chainhash.Hash]int32{}
 	}
-	w.backed[splice] = w.state.Height
+	l.backed[splice] = l.wallet.state.Height
 	return true
 }
 
 // TakeBack ends some of owner's loans, and refunds the coins that have a rival. Height is as for ReleaseAt.
-func (w *Wallet) TakeBack(owner string, returned []Returned, height int32) {
+func (l *Lender) TakeBack(owner string, returned []Returned, height int32) {
 	var rivals []Rival
 	signed := map[Rival][]Coin{}
 	for _, r := range returned {
-		if c := w.coins[r.Coin.OutPoint]; c != nil && c.Owner == owner {
-			w.release(c, height)
+		if c := l.wallet.coins[r.Coin.OutPoint]; c != nil && c.Owner == owner {
+			l.wallet.release(c, height)
 		}
-		switch earlier := w.refundOf(r.Coin); {
+		switch earlier := l.wallet.refundOf(r.Coin); {
 		case r.Rival == nil:
 		case earlier != nil:
 			earlier.Rival = r.Rival
-			w.saveRefund(earlier)
+			l.wallet.saveRefund(earlier)
 		default:
 			if signed[*r.Rival] == nil {
 				rivals = append(rivals, *r.Rival)
@@ -162,6 +175,6 @@ func (w *Wallet) TakeBack(owner string, returned []Returned, height int32) {
 		}
 	}
 	for _, rival := range rivals {
-		w.startRefund(&refund{Coins: signed[rival], Rival: &rival}, 0)
+		l.wallet.startRefund(&refund{Coins: signed[rival], Rival: &rival}, 0)
 	}
 }

@@ -74,53 +74,60 @@ func (w *Wallet) Room() (used, left int) {
 	return used, left
 }
 
+// Splitter fills the pool and the anchor reserve from a large coin that nothing else spends.
+type Splitter struct {
+	wallet *Wallet
+	// splitAt is when it will, or zero.
+	splitAt time.Time
+}
+
 // toSplit returns the largest free coin, if the pool or the reserve is under half full and that coin would help.
-func (w *Wallet) toSplit() *coin {
-	if w.Pool == 0 {
+func (s *Splitter) toSplit() *coin {
+	if s.wallet.Pool == 0 {
 		return nil
 	}
-	free := w.free(false)
+	free := s.wallet.free(false)
 	if len(free) == 0 {
 		return nil
 	}
 	largest := slices.MaxFunc(free, func(a, b *coin) int { return cmp.Compare(a.Amount, b.Amount) })
-	forPool := w.PoolShort(w.Pool/2, splitOwner) > 0 && largest.Amount >= ln.Sat(w.Pool)*PoolCoin
-	if !forPool && w.AnchorsToAdd(largest.Amount) <= anchorCoins/2 {
+	forPool := s.wallet.PoolShort(s.wallet.Pool/2, splitOwner) > 0 && largest.Amount >= ln.Sat(s.wallet.Pool)*PoolCoin
+	if !forPool && s.wallet.AnchorsToAdd(largest.Amount) <= anchorCoins/2 {
 		return nil
 	}
 	return largest
 }
 
-// watchPool starts or ends the wait before a split.
-func (w *Wallet) watchPool() {
-	if w.toSplit() == nil {
-		w.splitAt = time.Time{}
-	} else if w.splitAt.IsZero() {
-		w.splitAt = w.env.Now().Add(splitAfter)
+// watch starts or ends the wait before a split.
+func (s *Splitter) watch() {
+	if s.toSplit() == nil {
+		s.splitAt = time.Time{}
+	} else if s.splitAt.IsZero() {
+		s.splitAt = s.wallet.env.Now().Add(splitAfter)
 	}
 }
 
 // Tick splits a large coin that has lain unused while the pool was short. It returns when to call it again.
-func (w *Wallet) Tick() (wake time.Time) {
-	if w.splitAt.IsZero() || w.env.Now().Before(w.splitAt) {
-		return w.splitAt
+func (s *Splitter) Tick() (wake time.Time) {
+	if s.splitAt.IsZero() || s.wallet.env.Now().Before(s.splitAt) {
+		return s.splitAt
 	}
-	w.splitAt = time.Time{}
-	c := w.toSplit()
-	if c == nil || len(w.state.Earmarks) > 0 {
-		return w.splitAt
+	s.splitAt = time.Time{}
+	c := s.toSplit()
+	if c == nil || len(s.wallet.state.Earmarks) > 0 {
+		return s.splitAt
 	}
-	d := w.newDraft(w.source.FeeRate())
+	d := s.wallet.newDraft(s.wallet.source.FeeRate())
 	d.addAnchors(c.Amount)
 	// A fee spike can be sat out: the next block starts another wait.
-	if d.rate.Fee(d.weight+ln.Weight(w.Pool)*changeWeight) > c.Amount/1000 {
-		return w.splitAt
+	if d.rate.Fee(d.weight+ln.Weight(s.wallet.Pool)*changeWeight) > c.Amount/1000 {
+		return s.splitAt
 	}
-	w.hold(splitOwner, c)
+	s.wallet.hold(splitOwner, c)
 	coins := []Coin{c.Coin}
 	fee := d.finish(splitOwner, coins)
-	w.Send(d.tx, coins, false)
-	w.Release(splitOwner)
-	w.Log.Info("splitting a large coin, to have free ones for openings and settlements", "txid", d.tx.TxHash(), "fee_sat", fee)
-	return w.splitAt
+	s.wallet.Send(d.tx, coins, false)
+	s.wallet.Release(splitOwner)
+	s.wallet.Log.Info("splitting a large coin, to have free ones for openings and settlements", "txid", d.tx.TxHash(), "fee_sat", fee)
+	return s.splitAt
 }

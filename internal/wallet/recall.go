@@ -48,77 +48,85 @@ type recallFor struct {
 func outranks(passedOver, other int32) bool { return other >= turnFactor*passedOver+StallBlocks }
 
 // NoteStall takes a close's report.
-func (w *Wallet) NoteStall(holder ln.ShortID, s Stall) {
-	if w.stalls == nil {
-		w.stalls = map[ln.ShortID]recallable{}
+func (l *Lender) NoteStall(holder ln.ShortID, s Stall) {
+	if l.stalls == nil {
+		l.stalls = map[ln.ShortID]recallable{}
 	}
-	w.stalls[holder] = recallable{Stall: s, holder: holder, reportedAt: w.state.Height}
+	l.stalls[holder] = recallable{Stall: s, holder: holder, reportedAt: l.wallet.state.Height}
+}
+
+// resume takes over the needs that an earlier leader has stored.
+func (l *Lender) resume() {
+	l.forgetStalls()
+	for _, r := range l.wallet.state.Recalls {
+		l.noteWant(r.Need)
+	}
 }
 
 // forgetStalls drops the reports and the needs that were not repeated.
-func (w *Wallet) forgetStalls() {
-	maps.DeleteFunc(w.stalls, func(_ ln.ShortID, c recallable) bool { return c.reportedAt+StallBlocks < w.state.Height })
-	maps.DeleteFunc(w.state.Recalls, func(_ ln.ShortID, r recallFor) bool { return r.Height+StallBlocks < w.state.Height })
+func (l *Lender) forgetStalls() {
+	maps.DeleteFunc(l.stalls, func(_ ln.ShortID, c recallable) bool { return c.reportedAt+StallBlocks < l.wallet.state.Height })
+	maps.DeleteFunc(l.wallet.state.Recalls, func(_ ln.ShortID, r recallFor) bool { return r.Height+StallBlocks < l.wallet.state.Height })
 }
 
 // recall starts to free coins for a need that has been refused. It returns the closes that must give theirs back.
-func (w *Wallet) recall(n Need) (holders []ln.ShortID) {
-	if !n.Pressing || n.Budget == 0 || w.AnchorReserve == 0 {
+func (l *Lender) recall(n Need) (holders []ln.ShortID) {
+	if !n.Pressing || n.Budget == 0 || l.wallet.AnchorReserve == 0 {
 		return nil
 	}
-	w.awaitRecall(n)
-	lacking := min(n.cost(), w.shortfall(w.supply(n), func(other want) bool { return !outranks(n.PassedOver, other.passedOver) }))
-	for _, c := range n.cheapest(w.recallables(), lacking) {
+	l.awaitRecall(n)
+	lacking := min(n.cost(), l.shortfall(l.supply(n), func(other want) bool { return !outranks(n.PassedOver, other.passedOver) }))
+	for _, c := range n.cheapest(l.recallables(), lacking) {
 		if c.refund == nil {
 			holders = append(holders, c.holder)
-			delete(w.stalls, c.holder)
+			delete(l.stalls, c.holder)
 			continue
 		}
 		c.refund.Rival.Recalled = true
-		w.renew(c.refund, c.refund.outbid())
-		w.saveRefund(c.refund)
+		l.wallet.renew(c.refund, c.refund.outbid())
+		l.wallet.saveRefund(c.refund)
 	}
 	return holders
 }
 
 // awaitRecall stores a need while there are pinned closes that could take the coins which are freed for it.
-func (w *Wallet) awaitRecall(n Need) {
-	_, known := w.state.Recalls[n.Claimant]
-	if !known && (len(w.state.Recalls) >= anchorCoins || len(w.stalls) == 0 && !slices.ContainsFunc(w.refunds, (*refund).recalled)) {
+func (l *Lender) awaitRecall(n Need) {
+	_, known := l.wallet.state.Recalls[n.Claimant]
+	if !known && (len(l.wallet.state.Recalls) >= anchorCoins || len(l.stalls) == 0 && !slices.ContainsFunc(l.wallet.refunds, (*refund).recalled)) {
 		return
 	}
-	if w.state.Recalls == nil {
-		w.state.Recalls = map[ln.ShortID]recallFor{}
+	if l.wallet.state.Recalls == nil {
+		l.wallet.state.Recalls = map[ln.ShortID]recallFor{}
 	}
-	w.state.Recalls[n.Claimant] = recallFor{n, w.state.Height}
-	w.saveState()
+	l.wallet.state.Recalls[n.Claimant] = recallFor{n, l.wallet.state.Height}
+	l.wallet.saveState()
 }
 
 // forgetNeed is for a close that has got its coins.
-func (w *Wallet) forgetNeed(claimant ln.ShortID) {
-	delete(w.wants.byChannel, claimant)
-	if _, stored := w.state.Recalls[claimant]; stored {
-		delete(w.state.Recalls, claimant)
-		w.saveState()
+func (l *Lender) forgetNeed(claimant ln.ShortID) {
+	delete(l.wants.byChannel, claimant)
+	if _, stored := l.wallet.state.Recalls[claimant]; stored {
+		delete(l.wallet.state.Recalls, claimant)
+		l.wallet.saveState()
 	}
 }
 
 // yields reports whether a close that blocks have passed over must leave the chosen ones to closes that outrank it.
-func (w *Wallet) yields(n Need, chosen []*coin) bool {
+func (l *Lender) yields(n Need, chosen []*coin) bool {
 	if n.PassedOver == 0 {
 		return false
 	}
-	supply := w.supply(n)
+	supply := l.supply(n)
 	all := Sum(supply)
-	supply = slices.DeleteFunc(supply, func(c Coin) bool { return slices.Contains(chosen, w.coins[c.OutPoint]) })
-	return w.shortfall(supply, func(other want) bool { return outranks(other.passedOver, n.PassedOver) && other.amount <= all }) > 0
+	supply = slices.DeleteFunc(supply, func(c Coin) bool { return slices.Contains(chosen, l.wallet.coins[c.OutPoint]) })
+	return l.shortfall(supply, func(other want) bool { return outranks(other.passedOver, n.PassedOver) && other.amount <= all }) > 0
 }
 
 // supply returns the coins that the wallet will have for closes within a few blocks, if they are worth spending.
-func (w *Wallet) supply(n Need) []Coin {
-	coins := w.coming(true)
-	for _, r := range w.refunds {
-		if r.recalled() && !w.Spent(r.Coins[0]) {
+func (l *Lender) supply(n Need) []Coin {
+	coins := l.coming(true)
+	for _, r := range l.wallet.refunds {
+		if r.recalled() && !l.wallet.Spent(r.Coins[0]) {
 			coins = append(coins, Coin{Amount: Sum(r.Coins) - r.outbid()})
 		}
 	}
@@ -127,10 +135,10 @@ func (w *Wallet) supply(n Need) []Coin {
 
 // shortfall is what those coins lack for the matching closes that cannot pay the market. Each needs a coin of its own,
 // unless there is enough to cut pieces from.
-func (w *Wallet) shortfall(supply []Coin, match func(want) bool) ln.Sat {
+func (l *Lender) shortfall(supply []Coin, match func(want) bool) ln.Sat {
 	var wanted, largest ln.Sat
 	claims := 0
-	for _, one := range w.wants.byChannel {
+	for _, one := range l.wants.byChannel {
 		if one.essential && match(one) {
 			wanted, largest, claims = wanted+one.amount*ln.Sat(one.claims), max(largest, one.amount), claims+one.claims
 		}
@@ -144,15 +152,15 @@ func (w *Wallet) shortfall(supply []Coin, match func(want) bool) ln.Sat {
 	return max(0, wanted-Sum(supply))
 }
 
-func (w *Wallet) recallables() (all []recallable) {
-	for _, r := range w.refunds {
-		if r.Rival != nil && !r.recalled() && len(w.unlent(r)) == len(r.Coins) {
+func (l *Lender) recallables() (all []recallable) {
+	for _, r := range l.wallet.refunds {
+		if r.Rival != nil && !r.recalled() && len(l.unlent(r)) == len(r.Coins) {
 			all = append(all, recallable{Stall: Stall{r.Coins, r.Rival.Fee, math.MaxInt32}, refund: r})
 		}
 	}
-	for _, holder := range slices.Sorted(maps.Keys(w.stalls)) {
-		gone := func(c Coin) bool { return w.Spent(c) || w.coins[c.OutPoint].Claimant != holder }
-		if c := w.stalls[holder]; !slices.ContainsFunc(c.Coins, gone) {
+	for _, holder := range slices.Sorted(maps.Keys(l.stalls)) {
+		gone := func(c Coin) bool { return l.wallet.Spent(c) || l.wallet.coins[c.OutPoint].Claimant != holder }
+		if c := l.stalls[holder]; !slices.ContainsFunc(c.Coins, gone) {
 			all = append(all, c)
 		}
 	}

@@ -41,7 +41,7 @@ type Need struct {
 	PassedOver int32  `cbor:"11,keyasint,omitzero"`
 	// Overbids says that the coins would only raise a CPFP child far over the market's rate.
 	Overbids bool `cbor:"12,keyasint,omitzero"`
-	// Least, if set, is a smaller amount that would pay for some of a close's claims. If the wallet cannot lend Amount, it
+	// Least, if set, is a smaller amount that would pay the market's rate, if only for some claims. If the wallet cannot lend Amount, it
 	// lends as much as it can, provided that is no less.
 	Least ln.Sat `cbor:"13,keyasint,omitzero"`
 }

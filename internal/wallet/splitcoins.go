@@ -56,51 +56,53 @@ func (n Need) cost() ln.Sat { return n.Amount + n.FeeRate.Fee(bolt3.KeyInputWeig
 
 func pieceFor(cost ln.Sat) ln.Sat { return max(leastPiece, pieceMargin*cost) }
 
-func (w *Wallet) noteWant(n Need) {
-	if !n.Pressing || w.AnchorReserve == 0 {
+func (l *Lender) noteWant(n Need) {
+	if !n.Pressing || l.wallet.AnchorReserve == 0 {
 		return
 	}
-	if len(w.wants.byChannel) == 0 {
-		w.wants.byChannel, w.wants.cutFor = map[ln.ShortID]want{}, w.state.Height
+	if len(l.wants.byChannel) == 0 {
+		l.wants.byChannel, l.wants.cutFor = map[ln.ShortID]want{}, l.wallet.state.Height
 	}
 	claims := 1 + n.Behind
-	if old := w.wants.byChannel[n.Claimant]; old.height == w.state.Height {
+	if old := l.wants.byChannel[n.Claimant]; old.height == l.wallet.state.Height {
 		claims = max(claims, old.claims)
 	}
-	w.wants.byChannel[n.Claimant] = want{n.cost(), w.state.Height, n.Further, claims, n.Budget > 0, n.PassedOver}
-	if w.wants.cutAt.IsZero() {
-		w.wants.cutAt = w.env.Now().Add(gatherWants)
+	l.wants.byChannel[n.Claimant] = want{n.cost(), l.wallet.state.Height, n.Further, claims, n.Budget > 0, n.PassedOver}
+	if l.wants.cutAt.IsZero() {
+		l.wants.cutAt = l.wallet.env.Now().Add(gatherWants)
 	}
 }
 
 // CutForCloses makes coins for the closes that Lend has had to refuse. Call it after each block, before the coins
 // that have ripened are lent whole, and at the time that it returns.
-func (w *Wallet) CutForCloses() (wake time.Time) {
-	all := &w.wants
-	if all.cutFor != w.state.Height {
-		w.forgetStalls()
+func (l *Lender) CutForCloses() (wake time.Time) {
+	all := &l.wants
+	if all.cutFor != l.wallet.state.Height {
+		l.forgetStalls()
 	}
-	due := all.cutFor != w.state.Height || !all.cutAt.IsZero() && !w.env.Now().Before(all.cutAt)
+	due := all.cutFor != l.wallet.state.Height || !all.cutAt.IsZero() && !l.wallet.env.Now().Before(all.cutAt)
 	if len(all.byChannel) > 0 && !due {
 		return all.cutAt
 	}
-	all.cutAt, all.cutFor = time.Time{}, w.state.Height
-	maps.DeleteFunc(all.byChannel, func(_ ln.ShortID, old want) bool { return chain.Depth(old.height, w.state.Height) > chain.FinalDepth })
-	if len(all.byChannel) > 0 && w.state.Height >= w.source.Tip().Height {
-		w.cutPieces()
+	all.cutAt, all.cutFor = time.Time{}, l.wallet.state.Height
+	maps.DeleteFunc(all.byChannel, func(_ ln.ShortID, old want) bool {
+		return chain.Depth(old.height, l.wallet.state.Height) > chain.FinalDepth
+	})
+	if len(all.byChannel) > 0 && l.wallet.state.Height >= l.wallet.source.Tip().Height {
+		l.cutPieces()
 	}
 	return time.Time{}
 }
 
 // unmet returns the wants that no coin is sure to meet once it is ripe, smallest first. The coin that is kept for cutting
 // meets none, and nor does change that may never be mined.
-func (w *Wallet) unmet(kept *coin) (costs []ln.Sat) {
+func (l *Lender) unmet(kept *coin) (costs []ln.Sat) {
 	further := false
-	for _, one := range w.wants.byChannel {
+	for _, one := range l.wants.byChannel {
 		costs, further = append(costs, slices.Repeat([]ln.Sat{one.amount}, one.claims)...), further || one.further
 	}
 	var amounts []ln.Sat
-	for _, c := range w.coming(!further) {
+	for _, c := range l.coming(!further) {
 		if c.OutPoint != kept.OutPoint {
 			amounts = append(amounts, c.Amount)
 		}
@@ -116,9 +118,9 @@ func (w *Wallet) unmet(kept *coin) (costs []ln.Sat) {
 }
 
 // coming returns the coins that are free, or will be once they are ripe.
-func (w *Wallet) coming(withReserve bool) (coins []Coin) {
-	for _, c := range w.View().Coins {
-		sure := c.Confirmations > 0 || c.OutPoint.Hash == w.wants.cut && w.state.Height < w.wants.sentAt+bumpAfter
+func (l *Lender) coming(withReserve bool) (coins []Coin) {
+	for _, c := range l.wallet.View().Coins {
+		sure := c.Confirmations > 0 || c.OutPoint.Hash == l.wants.cut && l.wallet.state.Height < l.wants.sentAt+bumpAfter
 		if sure && (c.ReservedBy == "" || c.ReservedBy == anchorOwner && withReserve) {
 			coins = append(coins, Coin{OutPoint: c.OutPoint, Amount: c.Amount})
 		}
@@ -126,20 +128,20 @@ func (w *Wallet) coming(withReserve bool) (coins []Coin) {
 	return coins
 }
 
-func (w *Wallet) cutPieces() {
-	free := w.free(true)
+func (l *Lender) cutPieces() {
+	free := l.wallet.free(true)
 	if len(free) == 0 {
 		return
 	}
 	slices.SortStableFunc(free, func(a, b *coin) int { return byAmount(b, a) })
-	costs := w.unmet(free[0])
+	costs := l.unmet(free[0])
 	if len(costs) == 0 {
 		return
 	}
 	costs = append(costs, slices.Repeat(costs[:1], sparePieces)...)
 
 	// Every one of those closes waits for it, so it pays over the market.
-	d := w.newDraft(w.source.FeeRate() * 3 / 2)
+	d := l.wallet.newDraft(l.wallet.source.FeeRate() * 3 / 2)
 	d.weight += countWeight(maxPieces)
 	var taken []*coin
 	left := -d.rate.Fee(d.weight + changeWeight)
@@ -156,7 +158,7 @@ func (w *Wallet) cutPieces() {
 			left += free[len(taken)].Amount - d.rate.Fee(bolt3.KeyInputWeight) - 1
 			taken = free[:len(taken)+1]
 		}
-		if left -= price; left < 0 || d.pay(wire.NewTxOut(int64(piece), w.NewScript(true))) != nil {
+		if left -= price; left < 0 || d.pay(wire.NewTxOut(int64(piece), l.wallet.NewScript(true))) != nil {
 			break
 		}
 	}
@@ -165,12 +167,12 @@ func (w *Wallet) cutPieces() {
 		return
 	}
 	for _, c := range taken {
-		w.hold(piecesOwner, c)
+		l.wallet.hold(piecesOwner, c)
 	}
 	coins := plain(taken)
 	fee := d.finish(piecesOwner, coins)
-	w.Send(d.tx, coins, false)
-	w.Release(piecesOwner)
-	w.wants.cut, w.wants.sentAt = d.tx.TxHash(), w.state.Height
-	w.Log.Info("cutting coins for the fees of closes", "txid", d.tx.TxHash(), "pieces", pieces, "fee_sat", fee)
+	l.wallet.Send(d.tx, coins, false)
+	l.wallet.Release(piecesOwner)
+	l.wants.cut, l.wants.sentAt = d.tx.TxHash(), l.wallet.state.Height
+	l.wallet.Log.Info("cutting coins for the fees of closes", "txid", d.tx.TxHash(), "pieces", pieces, "fee_sat", fee)
 }

@@ -16,8 +16,8 @@ func TestAPressingCloseDoesNotWaitForChangeThatIsStuck(t *testing.T) {
 	lend := func(channel ln.ShortID) (err *op.Error) {
 		r.do(func() {
 			r.w.AnchorReserve = 2_000_000
-			r.w.CutForCloses()
-			_, err = r.w.Lend(channel.String(), Need{Amount: 2000, FeeRate: market, ForClose: true, Pressing: true, Claimant: channel})
+			r.w.Lender.CutForCloses()
+			_, err = r.w.Lender.Lend(channel.String(), Need{Amount: 2000, FeeRate: market, ForClose: true, Pressing: true, Claimant: channel})
 		})
 		return err
 	}

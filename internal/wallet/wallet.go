@@ -8,7 +8,6 @@ import (
 	"encoding/binary"
 	"log/slog"
 	"slices"
-	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
@@ -108,6 +107,9 @@ type Wallet struct {
 	Feed *feed.Feed
 	// Stale, if set, says why the blocks that it has been given may not be all.
 	Stale func() string
+	// Lender pays the fees of closes.
+	Lender   Lender
+	Splitter Splitter
 
 	env    group.Env
 	ring   *keys.Ring
@@ -122,8 +124,6 @@ type Wallet struct {
 	relay
 	// inherited says that an earlier self may have given out addresses, and wide that they are looked for.
 	inherited, wide bool
-	// splitAt is when a large coin will be split to fill the pool, or zero.
-	splitAt time.Time
 	// young holds the coins that are not yet final.
 	young   []*coin
 	scripts map[string]*address
@@ -131,11 +131,6 @@ type Wallet struct {
 	published []*published
 	spends    map[chainhash.Hash]int
 	refunds   []*refund
-	wants     wants
-	// stalls has the latest Stall of each close.
-	stalls map[ln.ShortID]recallable
-	// backed has the height at which a close was last chosen to pay for each splice.
-	backed map[chainhash.Hash]int32
 }
 
 // Load reads the wallet from its group's store, and broadcasts again what is still unconfirmed.
@@ -156,6 +151,7 @@ func Load(env group.Env, ring *keys.Ring, source chain.Source) *Wallet {
 		}
 		return true
 	})
+	w.Lender.wallet, w.Splitter.wallet = w, w
 	w.loadPublished()
 	w.loadRefunds()
 	w.rebroadcast()
@@ -167,10 +163,7 @@ func Load(env group.Env, ring *keys.Ring, source chain.Source) *Wallet {
 func (w *Wallet) Resume(height int32) {
 	w.state.Height = max(w.state.Height, height)
 	w.findBeaten(w.published...) // which an earlier release did not
-	w.forgetStalls()
-	for _, r := range w.state.Recalls {
-		w.noteWant(r.Need)
-	}
+	w.Lender.resume()
 }
 
 // Height is that of the last block connected.

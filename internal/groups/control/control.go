@@ -147,8 +147,8 @@ func (c *control) Step(events []any) (wake time.Time) {
 	if !c.blocks.Deliver(events, c.handle) {
 		wake = c.blocks.Retry()
 	} else {
-		wake = group.Sooner(c.coordinator.Tick(), group.Sooner(c.tickOpens(), c.wallet.Tick()))
-		wake = group.Sooner(wake, group.Sooner(c.wallet.CutForCloses(), c.wallet.Overdue(c.askLapse)))
+		wake = group.Sooner(c.coordinator.Tick(), group.Sooner(c.tickOpens(), c.wallet.Splitter.Tick()))
+		wake = group.Sooner(wake, group.Sooner(c.wallet.Lender.CutForCloses(), c.wallet.Overdue(c.askLapse)))
 	}
 	wake = group.Sooner(wake, c.moves.Tick())
 	c.recountLoans()
@@ -177,7 +177,7 @@ func (c *control) handle(event any) {
 		c.uncrowd()
 		c.expireUnpaid(e.Height)
 		c.announceNode(false)
-		c.wallet.CutForCloses()
+		c.wallet.Lender.CutForCloses()
 		if inWallet {
 			c.tellSpends(e.Height)
 		}
@@ -253,13 +253,13 @@ func (c *control) letter(from group.Index, body any) {
 	case *letters.NeedCoins:
 		if splice := m.Need.Back; splice == (chainhash.Hash{}) {
 			c.tell(&letters.Granted{Channel: m.Channel, Grant: c.grant(m.Channel, m.Need)})
-		} else if c.wallet.Back(splice) {
+		} else if c.wallet.Lender.Back(splice) {
 			c.tell(&letters.Granted{Channel: m.Channel, Grant: letters.Grant{Back: splice}})
 		}
 	case *letters.ReleaseCoins:
 		c.release(m)
 	case *letters.Stalled:
-		c.wallet.NoteStall(m.Channel, m.Stall)
+		c.wallet.Lender.NoteStall(m.Channel, m.Stall)
 	case *letters.Earmark:
 		c.wallet.Earmark(channelOwner(m.Channel, false), m.Amount)
 	case *letters.Lapse:
@@ -286,7 +286,7 @@ func (c *control) letter(from group.Index, body any) {
 func (c *control) release(m *letters.ReleaseCoins) {
 	owner := channelOwner(m.Channel, m.Claims)
 	if len(m.Only) > 0 {
-		c.wallet.TakeBack(owner, m.Only, m.Height)
+		c.wallet.Lender.TakeBack(owner, m.Only, m.Height)
 		return
 	}
 	if len(m.Signed) > 0 {
@@ -313,7 +313,7 @@ func channelOwner(alias ln.ShortID, claims bool) string {
 // lend fills in the grant for a close.
 func (c *control) lend(alias ln.ShortID, need wallet.Need, g *letters.Grant) {
 	need.Claimant = alias
-	loan, err := c.wallet.Lend(channelOwner(alias, true), need)
+	loan, err := c.wallet.Lender.Lend(channelOwner(alias, true), need)
 	if err != nil {
 		g.Refusal = err.Message
 	}
