@@ -3,6 +3,7 @@ package channel
 import (
 	"bytes"
 	"iter"
+	"slices"
 
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/groups/keyspace"
@@ -44,4 +45,39 @@ func (c *Channel) Recalled(r *htlc.Recalled) {
 			h.Onion = r.Onion
 		}
 	}
+}
+
+// Awaited names the incoming HTLCs that the switch has yet to answer.
+func Awaited(c *Channel) (all []htlc.Incoming) {
+	for _, h := range c.commits.HTLCs() {
+		if c.withSwitch(h) {
+			all = append(all, htlc.Incoming{Channel: c.Alias, ID: h.ID})
+		}
+	}
+	return all
+}
+
+// KnowsOffer reports whether the channel has an offer with that origin, made or doubted. It then reports the outcome unasked, or has.
+func KnowsOffer(c *Channel, origin []byte) bool {
+	return MayHavePaid(c, origin) ||
+		slices.ContainsFunc(c.commits.HTLCs(), func(h *commitments.HTLC) bool { return !h.Incoming && htlc.SameOrigin(h.Origin, origin) })
+}
+
+// Settled returns an incoming HTLC whose preimage the channel has, or nil.
+func Settled(c *Channel, id uint64) *htlc.Settled {
+	h := c.commits.Find(true, id)
+	if h == nil || h.Preimage == nil {
+		return nil
+	}
+	return &htlc.Settled{Channel: c.Alias, ID: id, Amount: h.Amount, Expiry: h.Expiry, Preimage: *h.Preimage}
+}
+
+// SettledBetween lists those that got it at a range of heights.
+func SettledBetween(c *Channel, first, last int32) (all []*htlc.Settled) {
+	for _, h := range c.commits.HTLCs() {
+		if h.Incoming && h.Preimage != nil && first <= h.ClaimedAt && h.ClaimedAt <= last {
+			all = append(all, Settled(c, h.ID))
+		}
+	}
+	return all
 }

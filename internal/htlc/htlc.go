@@ -42,6 +42,15 @@ type Offer struct {
 // Bare reports whether it is an unsigned forward as format 5 stored them, with nothing but its origin.
 func (o *Offer) Bare() bool { return o.Expiry == 0 && o.Origin[0] == OriginForward }
 
+// Settled is an incoming HTLC with its preimage.
+type Settled struct {
+	Channel  ln.ShortID
+	ID       uint64
+	Amount   ln.Msat
+	Expiry   uint32
+	Preimage ln.Preimage
+}
+
 // Incoming is an HTLC that a peer has irrevocably committed to.
 type Incoming struct {
 	Channel ln.ShortID

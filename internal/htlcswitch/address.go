@@ -7,7 +7,7 @@ import (
 )
 
 // This file says which slot each letter is for, so that one which is in the mail when its slot moves can follow it.
-// Only void and laneFull are for whoever gets them.
+// Only void, laneFull and secondCopy are for whoever gets them.
 
 func (l *offer) Addressee(d *slot.Directory) (slot.Slot, bool) {
 	if s, ok := d.OfID(l.Channel); ok {

@@ -46,7 +46,10 @@ func (s *costShard) Rollbacks() uint32                          { return 0 }
 func (s *costShard) Overrides() uint32                          { return 0 }
 func (s *costShard) Height() int32                              { return 1000 }
 func (s *costShard) Blind() string                              { return "" }
-func (s *costShard) Resolve(ln.ShortID, uint64, htlc.Outcome)   { s.settled++ }
+func (s *costShard) Resolve(ln.ShortID, uint64, htlc.Outcome) *htlc.Settled {
+	s.settled++
+	return nil
+}
 
 func (s *costShard) Send(_ group.Index, body any) {
 	s.other.inbox = append(s.other.inbox, group.Message{From: s.self, Body: body})
@@ -59,7 +62,7 @@ func (s *costShard) Offer(o htlc.Offer) *op.Error {
 
 func (s *costShard) step(work func()) {
 	for i := range s.inbox {
-		s.sw.box.Receive(&s.inbox[i], func(_ group.Index, body any) { s.sw.Receive(body.(Letter)) })
+		s.sw.box.Receive(&s.inbox[i], func(from group.Index, body any) { s.sw.Receive(from, body.(Letter)) })
 	}
 	s.inbox = s.inbox[:0]
 	work()

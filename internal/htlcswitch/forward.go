@@ -71,6 +71,9 @@ func (sw *Switch) dispatch(from upstream, in *htlc.Incoming, peeled *peeling) *o
 	if p == nil {
 		return &onion.Failure{Code: onion.InvalidPayload}
 	}
+	if in.Inherited {
+		(*lostRelays)(sw).unbook(in)
+	}
 	// What stands in a forward's way today need not have stopped a state that we have lost.
 	doubtful := in.Inherited && layer.Next != nil && p.Channel != nil
 	switch {
@@ -200,6 +203,10 @@ func (sw *Switch) offerHere(o *htlc.Offer) *op.Error {
 		return op.Errorf(op.NotFound, "this node does not forward")
 	}
 	o.Doubtful = sw.doubtful(o)
+	answered := o.Doubtful && sw.carrier.repeatKept(o)
+	if answered {
+		return nil
+	}
 	if err := sw.blind(); err != nil && !o.Doubtful {
 		return err
 	}

@@ -91,7 +91,7 @@ func init() {
 }
 
 // Receive handles a letter.
-func (sw *Switch) Receive(letter Letter) {
+func (sw *Switch) Receive(from group.Index, letter Letter) {
 	switch l := letter.(type) {
 	case *offer:
 		sw.endIfRefused(&l.Offer, sw.admitOffer(&l.Offer))
@@ -105,7 +105,15 @@ func (sw *Switch) Receive(letter Letter) {
 	case *part:
 		sw.receiveIfSeeing(l)
 	case *resolution:
-		sw.channels.Resolve(l.HTLC.Channel, l.HTLC.ID, l.Outcome)
+		sw.carrier.resolve(from, l)
+	case *secondCopy:
+		sw.carrier.keep(l.Origin, &l.Preimage)
+	case *lateCopy:
+		sw.carrier.keep(l.Origin, &l.Preimage)
+	case *repeatedOffer:
+		sw.lostOffers.take(l)
+	case *unknownChannel:
+		sw.lostOffers.watch(l.HTLC)
 	case *recall:
 		sw.errands = append(sw.errands, l)
 	case *unsealed:
@@ -129,10 +137,10 @@ func (sw *Switch) Receive(letter Letter) {
 	case *overridden:
 		sw.beginSeeking()
 		sw.carrier.beginRepeating(l.Shard)
+		sw.lostOffers.list(l.Shard)
 		sw.MayBeRestored()
 	case *partResult:
-		(*lostRelays)(sw).book(l)
-		sw.payer.Result(htlc.ReadPart(l.Origin), l.Outcome)
+		sw.carrier.result(l)
 	case *partInquiry:
 		sw.carrier.inquiries = append(sw.carrier.inquiries, payer.Inquiry(*l))
 	case *partReply:

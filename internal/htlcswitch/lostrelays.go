@@ -75,7 +75,7 @@ type lostRelays Switch
 
 func (l *lostRelays) book(r *partResult) {
 	part, preimage := htlc.ReadPart(r.Origin), r.Outcome.Preimage
-	if preimage == nil || !part.Of.IsRelay() || !l.channels.Unseen(part.Of.Channel, part.Of.HTLC) {
+	if preimage == nil || part.Amount == 0 || !part.Of.IsRelay() || !l.channels.Unseen(part.Of.Channel, part.Of.HTLC) {
 		return
 	}
 	(*Switch)(l).SettledUnseen(part.Of.Channel, part.Of.HTLC, *preimage)
@@ -86,7 +86,7 @@ func (l *lostRelays) book(r *partResult) {
 	}
 }
 
-// unbook is for a relay that is made again, and will book all of its parts when it ends.
+// unbook is for an HTLC that is locked in after all. It is then booked in the usual way.
 func (l *lostRelays) unbook(in *htlc.Incoming) {
 	i := l.lost.indexOfKnown(in.Channel, in.Hash)
 	if i < 0 {

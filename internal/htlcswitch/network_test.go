@@ -138,11 +138,16 @@ func (s *testShard) Offer(o htlc.Offer) *op.Error {
 	}
 }
 
-func (s *testShard) Resolve(channel ln.ShortID, id uint64, o htlc.Outcome) {
+func (s *testShard) Resolve(channel ln.ShortID, id uint64, o htlc.Outcome) *htlc.Settled {
 	if o.Local != nil || !s.once(s.end(channel, ln.NodeID{}).key(resolved, id), &o) {
 		s.node.net.t.Fatalf("HTLC %d of %v was resolved twice, or with a local error", id, channel)
 	}
+	return nil
 }
+
+func (*testShard) Untold(int32) []*htlc.Settled { return nil }
+func (*testShard) Awaited() []htlc.Incoming     { return nil }
+func (*testShard) Review(htlc.Offer) *op.Error  { return nil }
 
 func (*testShard) CheckSettle(ln.ShortID, uint64) *op.Error { return nil }
 
@@ -171,11 +176,11 @@ func (s *testShard) Step(events []any) time.Time {
 		case *group.Call:
 			s.Call(event)
 		case *group.Message:
-			s.box.Receive(event, func(_ group.Index, body any) {
+			s.box.Receive(event, func(from group.Index, body any) {
 				if letter, ok := body.(slot.Addressed); ok {
 					require.Equal(s.node.net.t, s.env.Self(), s.cfg.Slots.OwnerOf(letter), "%T is sent where its address says", letter)
 				}
-				s.Receive(body.(Letter))
+				s.Receive(from, body.(Letter))
 			})
 		case htlc.Incoming:
 			if s.once(s.end(event.Channel, ln.NodeID{}).key(arrived, event.ID), event) {

@@ -26,6 +26,9 @@ type orphanage struct {
 	Orphans []orphan `cbor:"3,keyasint"`
 	// Repetition is the carrier's work after an override.
 	Repetition repetition `cbor:"4,keyasint,omitzero"`
+	// Awaited has the HTLCs whose forwards lostOffers has yet to repeat, and Watched those whose outgoing channel is unknown.
+	Awaited []awaited `cbor:"5,keyasint,omitzero"`
+	Watched []htlcID  `cbor:"6,keyasint,omitzero"`
 }
 
 type orphan struct {
@@ -41,7 +44,8 @@ func (sw *Switch) MayBeRestored() { sw.payer.Doubt() }
 
 func (sw *Switch) beginSeeking() {
 	if sw.cfg.Feed != nil {
-		sw.orphanage = orphanage{Seeking: true, Repetition: sw.orphanage.Repetition}
+		o := &sw.orphanage
+		o.Seeking, o.After, o.Orphans = true, nil, nil
 		sw.saveOrphans()
 	}
 }

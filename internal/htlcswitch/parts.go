@@ -10,6 +10,7 @@ import (
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/payer"
 )
 
@@ -66,15 +67,20 @@ func paidPartsAt(horizon uint32) []byte {
 	return binary.BigEndian.AppendUint32([]byte(keyspace.PaidParts), horizon)
 }
 
-// ended keeps a preimage until its payment expires, since an override may take back the shard that it is mailed to.
 func (c *carrier) ended(origin []byte, o htlc.Outcome) {
+	if o.Preimage != nil {
+		c.keep(origin, o.Preimage)
+	}
+	c.sw.deliver(c.sw.shardOfPayment(htlc.ReadPart(origin).Of), &partResult{Origin: origin, Outcome: o})
+}
+
+// keep stores a preimage until its payment expires, since an override may take back the payment's shard.
+func (c *carrier) keep(origin []byte, preimage *ln.Preimage) {
 	sw, part := c.sw, htlc.ReadPart(origin)
-	to := sw.shardOfPayment(part.Of)
-	if o.Preimage != nil && to != sw.env.Self() {
-		sw.env.Put(append(paidPartsAt(part.Horizon), origin...), o.Preimage[:])
+	if sw.shardOfPayment(part.Of) != sw.env.Self() {
+		sw.env.Put(append(paidPartsAt(part.Horizon), origin...), preimage[:])
 		c.firstHorizon = min(c.firstHorizon, part.Horizon)
 	}
-	sw.deliver(to, &partResult{Origin: origin, Outcome: o})
 }
 
 func (c *carrier) tick() {
@@ -91,17 +97,22 @@ func (c *carrier) tick() {
 
 func (c *carrier) behind() bool { return len(c.inquiries) > 0 || c.pruning || c.repeating }
 
-func (c *carrier) answer(q payer.Inquiry) {
-	sw, head := c.sw, paidPartsAt(q.Horizon)
+// repeatFor sends again the preimages that are kept for a payment, and counts them.
+func (c *carrier) repeatFor(id htlc.PaymentID, horizon uint32) int {
 	var results []*partResult
-	sw.env.Scan(append(head, q.Payment.Prefix()...), nil, func(key, value []byte) bool {
+	c.sw.env.Scan(append(paidPartsAt(horizon), id.Prefix()...), nil, func(key, value []byte) bool {
 		results = append(results, storedResult(key, value))
 		return true
 	})
-	to := sw.shardOfPayment(q.Payment)
 	for _, r := range results {
-		sw.deliver(to, r)
+		c.sw.deliver(c.sw.shardOfPayment(id), r)
 	}
+	return len(results)
+}
+
+func (c *carrier) answer(q payer.Inquiry) {
+	sw, to := c.sw, c.sw.shardOfPayment(q.Payment)
+	c.repeatFor(q.Payment, q.Horizon)
 	q.Carried = sw.channels.CarriesPartOf(q.Payment)
 	sw.deliver(to, (*partReply)(&q))
 }

@@ -218,6 +218,8 @@ func (sw *Switch) Block(height int32) {
 	}
 	sw.giveUpOrphans(height)
 	sw.payer.Block()
+	sw.lostOffers.block()
+	sw.carrier.copyUntold(height)
 	sw.carrier.pruning = (len(sw.cfg.Slots.Spans) > 1 || sw.cfg.Slots.Version > 0) && int64(height) > int64(sw.carrier.firstHorizon)
 }
 

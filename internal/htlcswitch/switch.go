@@ -65,8 +65,15 @@ type Channels interface {
 	// Bars refuses one of our own payments before an onion is built for it: with NotFound, or with
 	// Busy if the peer has asked for fewer. The arguments are as in an Offer.
 	Bars(channel ln.ShortID, peer ln.NodeID, age time.Duration) *op.Error
-	// Resolve durably settles or fails an incoming HTLC. The Outcome is never Local.
-	Resolve(channel ln.ShortID, id uint64, o htlc.Outcome)
+	// Resolve durably settles or fails an incoming HTLC. The Outcome is never Local. It returns the HTLC if that is
+	// settled, and its payer is away.
+	Resolve(channel ln.ShortID, id uint64, o htlc.Outcome) (untold *htlc.Settled)
+	// Untold lists such HTLCs that were settled at a height, or just before.
+	Untold(height int32) []*htlc.Settled
+	// Awaited has the Channel and ID of each incoming HTLC that is locked in and unanswered.
+	Awaited() []htlc.Incoming
+	// Review is Offer for a doubtful forward that a channel may have taken before, in any way.
+	Review(htlc.Offer) *op.Error
 	// CheckSettle refuses with Unavailable while an incoming HTLC could not be enforced.
 	CheckSettle(channel ln.ShortID, id uint64) *op.Error
 	// Unanswered returns an incoming HTLC that was given to Committed, as the store has it, unless it has
@@ -133,6 +140,7 @@ type Switch struct {
 	signedUpdates map[[32]byte]curve.Signature
 	payer         *payer.Payer
 	carrier       carrier
+	lostOffers    lostOffers
 
 	// waiting holds the Pay calls that await each pending payment.
 	waiting map[ln.Hash][]*group.Call
@@ -185,7 +193,7 @@ func New(env group.Env, box *mail.Box, channels Channels, cfg Config) *Switch {
 	}
 	sw.hasPruned = env.Get([]byte(keyspace.PrunedPayments)) != nil
 	sw.policies = loadPolicies(env, cfg.Policy)
-	sw.carrier.sw = sw
+	sw.carrier.sw, sw.lostOffers.sw = sw, sw
 	sw.payer = payer.New(env, (*payerHost)(sw), payer.Config{
 		Self: sw.id, Slots: cfg.Slots, Routes: cfg.Routes, RoutingPeers: cfg.RoutingPeers, Price: cfg.Trampoline, Feed: cfg.Feed, Meter: cfg.Meter,
 	})
@@ -238,6 +246,7 @@ func (sw *Switch) Tick() (wake time.Time) {
 	sw.reviewSome()
 	sw.seekOrphans()
 	sw.carrier.tick()
+	sw.lostOffers.tick()
 	wake = group.Sooner(sw.payer.Tick(), sw.expiryWake())
 	wake = group.Sooner(wake, sw.tellFullLanes())
 	return group.Sooner(group.Sooner(sw.timeOutSets(), sw.timeOutSettlings()), wake)
@@ -245,13 +254,13 @@ func (sw *Switch) Tick() (wake time.Time) {
 
 // Behind reports whether Tick has more to do at once.
 func (sw *Switch) Behind() bool {
-	return sw.reviewing() || sw.orphanage.Seeking || sw.payer.Behind() || sw.carrier.behind()
+	return sw.reviewing() || sw.orphanage.Seeking || sw.payer.Behind() || sw.carrier.behind() || sw.lostOffers.behind()
 }
 
 // deliver hands a letter to a shard's Switch, which may be this one.
 func (sw *Switch) deliver(to group.Index, letter Letter) {
 	if to == sw.env.Self() {
-		sw.Receive(letter)
+		sw.Receive(to, letter)
 	} else {
 		sw.box.Send(to, letter)
 	}

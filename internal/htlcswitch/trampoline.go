@@ -35,7 +35,6 @@ func (sw *Switch) relay(from upstream, in *htlc.Incoming, outer *onion.Payload, 
 		f = sw.refusedRelay(r)
 	}
 	if f == nil {
-		(*lostRelays)(sw).unbook(in)
 		sw.payer.Relay(r)
 	} else {
 		sw.cfg.Meter.Count(meter.RelayRefused)

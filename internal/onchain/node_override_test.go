@@ -1,13 +1,16 @@
 package onchain_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/books"
 	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
@@ -209,7 +212,38 @@ func TestAnOverriddenShardCollectsAForwardThatItHadNotTaken(t *testing.T) {
 }
 
 // The payer's shard has lost nothing, and has dropped the offer since the payee's shard had acknowledged it.
-func TestOpenBugOverride1AHubCollectsAForwardThatOnlyThePayeesShardHasLost(t *testing.T) {
+func TestAHubCollectsAForwardThatOnlyThePayeesShardHasLost(t *testing.T) {
+	t.Parallel()
+	for _, scene := range []string{"the payee settles afterwards", "the payee has settled unheard", "the payee's channel is lost too"} {
+		t.Run(scene, func(t *testing.T) {
+			t.Parallel()
+			w := newTown(t)
+			old, payee := w.hub.Backup(), w.payee
+			if scene == "the payee's channel is lost too" {
+				payee = w.Open(w.hub, rig.Capacity/4, 0, w.payee.Node)[0].Far
+			}
+			p := w.payer.Hold(payee, stake.Msat())
+			w.Advance(3 * time.Second)
+			if scene == "the payee has settled unheard" {
+				payee.Wire.Cut()
+				p.Settle()
+			}
+			w.hub.OverrideOne(w.payee.Far.Shard(), old)
+			w.hub.Crash()
+			w.Heal()
+			w.Advance(time.Minute)
+			p.Settle()
+			w.mineUntil(250, func() bool { return w.status(w.payer, p) != op.PaymentPending })
+			require.Equal(t, op.InvoicePaid, invoiceOf(payee, p).Status)
+			require.Equal(t, op.PaymentSucceeded, w.status(w.payer, p))
+			require.Equal(t, op.ChannelOpen, w.payer.View().Status)
+			w.Mine(6)
+			w.exported(w.payer.Far)
+		})
+	}
+}
+
+func TestAnUnpaidForwardThatThePayeesShardHasLostFailsWithoutAClose(t *testing.T) {
 	t.Parallel()
 	w := newTown(t)
 	old := w.hub.Backup()
@@ -217,24 +251,86 @@ func TestOpenBugOverride1AHubCollectsAForwardThatOnlyThePayeesShardHasLost(t *te
 	w.Advance(3 * time.Second)
 	w.hub.OverrideOne(w.payee.Far.Shard(), old)
 	w.Heal()
-	p.Settle()
-	w.Mine(10)
-	require.Equal(t, op.InvoicePaid, invoiceOf(w.payee, p).Status)
-	status := w.status(w.payer, p)
-	openbugs.Expect(t, "override-1", status == op.PaymentSucceeded, "the hub collects from the payer", status)
+	w.mineUntil(700, func() bool { return w.status(w.payer, p) != op.PaymentPending })
+	require.Equal(t, op.PaymentFailed, w.status(w.payer, p))
+	require.Equal(t, op.ChannelOpen, w.payer.View().Status)
 }
 
-// The payee's channel has lost nothing, so it stays open and its peer does not repeat the preimage.
-func TestOpenBugOverride2AHubCollectsAForwardWhosePreimageOnlyThePayersShardHasLost(t *testing.T) {
+func TestAnOverrideDoesNotFailAForwardThatIsStillCarried(t *testing.T) {
 	t.Parallel()
 	w := newTown(t)
 	p := w.payer.Hold(w.payee, stake.Msat())
 	w.Advance(3 * time.Second)
-	old := w.hub.Backup()
-	w.payer.Wire.Cut()
+	for range 2 {
+		w.hub.OverrideOne(w.payee.Far.Shard(), w.hub.Backup())
+		w.Heal()
+		w.Advance(time.Minute)
+	}
 	p.Settle()
-	w.Advance(time.Minute)
-	require.Equal(t, op.InvoicePaid, invoiceOf(w.payee, p).Status)
+	w.Mine(10)
+	require.Equal(t, op.PaymentSucceeded, w.status(w.payer, p))
+	w.exported(w.payer.Far)
+}
+
+// The payee's channel has lost nothing, so it stays open and its peer does not repeat the preimage.
+func TestAHubCollectsAForwardWhosePreimageOnlyThePayersShardHasLost(t *testing.T) {
+	t.Parallel()
+	for _, beforeHTLC := range []bool{false, true} {
+		for _, payer := range []string{"offline", "silent", "gone since"} {
+			t.Run(fmt.Sprint("payer ", payer, ", HTLC lost too: ", beforeHTLC), func(t *testing.T) {
+				t.Parallel()
+				w := newTown(t)
+				old := w.hub.Backup()
+				p := w.payer.Hold(w.payee, stake.Msat())
+				w.Advance(time.Second)
+				if !beforeHTLC {
+					old = w.hub.Backup()
+				}
+				w.payer.Far.Out.Hold()
+				switch payer {
+				case "offline":
+					w.payer.Wire.Cut()
+				case "silent":
+					w.Advance(6 * time.Second)
+				}
+				p.Settle()
+				w.Advance(time.Second)
+				w.payer.Wire.Cut()
+				if payer == "gone since" {
+					w.Mine(1)
+				}
+				w.payer.Far.Out.Release()
+				w.Advance(time.Minute) // The payee's shard drops its acknowledged letter.
+				require.Equal(t, op.InvoicePaid, invoiceOf(w.payee, p).Status)
+				require.Equal(t, op.PaymentPending, w.status(w.payer, p))
+
+				w.hub.OverrideOne(w.payer.Far.Shard(), old)
+				w.Heal()
+				w.Mine(10)
+				require.Equal(t, op.PaymentSucceeded, w.status(w.payer, p))
+				if payer == "gone since" && beforeHTLC {
+					summary, err := books.Export(bookkeeper{w.World, w.hub}, func(*ledger.Entry) error { return nil })
+					require.NoError(t, err)
+					openbugs.Expect(t, "relay-5", summary.Reconciled(), "the export adds up to the balances", *summary)
+				}
+				w.exported(w.payee.Far)
+			})
+		}
+	}
+}
+
+func TestOpenBugAPreimageIsLostWithAShardThatTookItsPayerForPresent(t *testing.T) {
+	t.Parallel()
+	w := newTown(t)
+	p := w.payer.Hold(w.payee, stake.Msat())
+	w.Advance(time.Second)
+	old := w.hub.Backup()
+	w.payer.Far.Out.Hold()
+	p.Settle()
+	w.Advance(time.Second)
+	w.payer.Wire.Cut()
+	w.payer.Far.Out.Release()
+	w.Advance(time.Minute) // The payee's shard drops its acknowledged letter.
 	w.hub.OverrideOne(w.payer.Far.Shard(), old)
 	w.Heal()
 	w.Mine(10)

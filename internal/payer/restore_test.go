@@ -2,6 +2,7 @@ package payer_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -132,6 +133,26 @@ func TestARelayThatIsMadeAgainIsBookedOnce(t *testing.T) {
 	sums := w.books(w.hub)
 	require.Zero(t, sums[ledger.Loss]+sums[ledger.Gain])
 	require.Equal(t, w.held()-w.began, sums[ledger.Forwarding])
+}
+
+// On real machines every group that lost its quorum is overridden, even if it has lost nothing.
+func TestAForwardIsRepeatedWhenManyShardsAreOverriddenAtOnce(t *testing.T) {
+	t.Parallel()
+	for router := range 2 {
+		w := newNetwork(t, setup{})
+		out, old := w.out[router], w.hub.Backup()
+		b := w.bill(out.Far.Node, small, true)
+		b.Hints = [][]ln.Hop{{out.Far.Hint()}}
+		b.paidBy(w.phone.Node)
+		w.Advance(time.Minute)
+		disk, lost := w.hub.Backup(), slices.Index(w.hub.Groups, out.Shard())
+		disk[lost] = old[lost]
+		w.hub.Override(disk)
+		w.settle()
+		b.accept()
+		w.pass(10)
+		w.succeeded(b.at(w.phone.Node), rig.Policy.Fee(small))
+	}
 }
 
 func TestASecondOverrideLeavesAnUnknownPaymentUnknown(t *testing.T) {

@@ -8,4 +8,4 @@ An index by channel would repeat fewer, and cost every relay another record. `Te
 nobody that the hub can ask has it. The hub could put such preimages in the peer storage of its routing peers, but that is optional for them, holds 64 KB and may be written once a minute,
 so it would narrow the loss and not end it. It was not built. `TestOpenBugRelay1ARestoredHubCollectsForPartsThatALostStateSettled`.
 
-**Left by choice for plain forwards.** Their outgoing shard keeps no preimage once the payer's shard has acknowledged it. Keeping them would add a stored record to every forward, against the loss of two disks of three.
+Plain forwards are [override-2](override-2-the-payers-shard-forgets-a-preimage.md).

@@ -6,3 +6,5 @@
 are noted beside the preimage. And the relay is made again if its HTLC was only waiting to be locked in, so that first takes the loss back.
 
 **Tests.** `TestThePartsOfALostRelayAreBookedOnce`, `TestARelayThatIsMadeAgainIsBookedOnce`.
+
+**Still open for plain forwards.** Their preimage travels in a letter that has no amount, so the payer's shard has nothing to book. To add one would cost every payment some stored bytes.

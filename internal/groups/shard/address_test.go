@@ -23,5 +23,5 @@ func TestEveryLetterToAShardSaysWhichSlotsItIsFor(t *testing.T) {
 			forTheGroup = append(forTheGroup, kind.Name())
 		}
 	}
-	require.ElementsMatch(t, []string{"LeaseGrant", "LeaseRecall", "laneFull", "void"}, forTheGroup)
+	require.ElementsMatch(t, []string{"LeaseGrant", "LeaseRecall", "laneFull", "secondCopy", "void"}, forTheGroup)
 }

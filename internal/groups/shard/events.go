@@ -5,6 +5,7 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/htlc"
@@ -149,11 +150,17 @@ func (l *links) Height() int32 { return l.blocks.Tip() }
 func (l *links) Blind() string { return l.blocks.Blind() }
 
 // Resolve implements htlcswitch.Channels.
-func (l *links) Resolve(alias ln.ShortID, id uint64, o htlc.Outcome) {
+func (l *links) Resolve(alias ln.ShortID, id uint64, o htlc.Outcome) (untold *htlc.Settled) {
 	l.admitter.end(paymentKey{alias, id})
-	if e := l.table.Use(alias); e != nil {
-		e.Resolve(id, o)
+	e := l.table.Use(alias)
+	if e == nil {
+		return nil
 	}
+	e.Resolve(id, o)
+	if o.Preimage == nil || !l.needsCopy(e) {
+		return nil
+	}
+	return channel.Settled(e.Channel, id)
 }
 
 // Unanswered implements htlcswitch.Channels.

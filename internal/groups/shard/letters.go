@@ -18,7 +18,7 @@ func (s *shard) letter(from group.Index, body any) {
 	if from != group.Control {
 		s.bookkeeper.note(from, body)
 		if letter, ok := body.(htlcswitch.Letter); ok {
-			s.htlcSwitch.Receive(letter)
+			s.htlcSwitch.Receive(from, letter)
 		} else {
 			s.services.Event(body)
 		}

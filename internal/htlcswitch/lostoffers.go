@@ -1,0 +1,163 @@
+package htlcswitch
+
+import (
+	"slices"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/slot"
+	"harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/ledger"
+	"harborlane.example/spliced/internal/op"
+)
+
+// An override may take a shard back to before an offer that it had acknowledged, and nobody would ever answer that forward. So each
+// shard repeats the unanswered forwards that went there, as doubtful offers. See journal/one-shard-goes-back.md.
+
+type (
+	// repeatedOffer goes the way that the forward's offer went. Only the Overridden shard answers it.
+	repeatedOffer struct {
+		Offer      htlc.Offer  `cbor:"1,keyasint,omitzero"`
+		Overridden group.Index `cbor:"2,keyasint,omitzero"`
+	}
+	// unknownChannel answers one whose channel may be younger than that shard's disk, and so may have carried the forward.
+	unknownChannel struct {
+		HTLC htlcID `cbor:"1,keyasint,omitzero"`
+	}
+)
+
+func (*repeatedOffer) betweenSwitches()  {}
+func (*unknownChannel) betweenSwitches() {}
+
+func (l *repeatedOffer) Addressee(d *slot.Directory) (slot.Slot, bool) {
+	return (&offer{l.Offer}).Addressee(d)
+}
+
+func (l *unknownChannel) Addressee(d *slot.Directory) (slot.Slot, bool) {
+	return d.OfID(l.HTLC.Channel)
+}
+
+func init() { codec.Register(codec.Messages{373: &repeatedOffer{}, 374: &unknownChannel{}}) }
+
+// awaited is an incoming HTLC that had no answer when a shard was overridden.
+type awaited struct {
+	HTLC       htlcID      `cbor:"1,keyasint,omitzero"`
+	Overridden group.Index `cbor:"2,keyasint,omitzero"`
+}
+
+// lostOffers does that work at both ends. What it stores is in the orphanage.
+type lostOffers struct {
+	sw *Switch
+	// justListed holds the repeats back for a Step, so that none overtakes the offer of an HTLC that this Step has locked in.
+	justListed bool
+}
+
+func (l *lostOffers) list(overridden group.Index) {
+	sw := l.sw
+	if overridden == sw.env.Self() { // it has lost both HTLCs of such a forward, or neither
+		return
+	}
+	for _, in := range sw.channels.Awaited() {
+		sw.orphanage.Awaited = append(sw.orphanage.Awaited, awaited{htlcID{Channel: in.Channel, ID: in.ID}, overridden})
+	}
+	l.justListed = true
+	sw.saveOrphans()
+}
+
+func (l *lostOffers) behind() bool { return len(l.sw.orphanage.Awaited) > 0 }
+
+func (l *lostOffers) tick() {
+	sw, all := l.sw, l.sw.orphanage.Awaited
+	if l.justListed || len(all) == 0 {
+		l.justListed = false
+		return
+	}
+	var htlcs []htlc.Incoming
+	all = slices.DeleteFunc(all, func(a awaited) bool {
+		in, unanswered := sw.channels.Unanswered(a.HTLC.Channel, a.HTLC.ID)
+		if unanswered {
+			htlcs = append(htlcs, in)
+		}
+		return !unanswered
+	})
+	for i, p := range sw.peel(htlcs) {
+		if p.payload != nil && p.layer.Next != nil && p.payload.Channel != nil {
+			o := sw.onward(upstream{HTLC: all[i].HTLC, Secret: p.layer.Secret}, &htlcs[i], p.layer, p.payload, nil)
+			o.Doubtful, o.Onion = true, nil
+			l.take(&repeatedOffer{o, all[i].Overridden})
+		}
+	}
+	sw.orphanage.Awaited, sw.peeled = nil, nil
+	sw.saveOrphans()
+}
+
+// take passes a repeat on, or answers it. The forward fails only if its payee's channels know that they never carried it.
+func (l *lostOffers) take(r *repeatedOffer) {
+	sw, o := l.sw, &r.Offer
+	o.Channel = sw.aliasOf(o.Channel)
+	switch to := sw.shardOfOffer(o.Channel, o.Peer); {
+	case to != r.Overridden && (to == sw.env.Self() || !sw.isPlace(o.Channel)):
+	case to != sw.env.Self():
+		sw.box.Send(to, r)
+	default:
+		l.review(o)
+	}
+}
+
+func (l *lostOffers) review(o *htlc.Offer) {
+	sw, refusal := l.sw, htlc.ErrNoChannel
+	answered := sw.carrier.repeatKept(o)
+	if answered {
+		return
+	}
+	if o.Channel.IsAlias() {
+		refusal = sw.channels.Review(*o)
+	}
+	if refusal == nil || refusal.Code != op.NotFound {
+		sw.endIfRefused(o, refusal)
+		return
+	}
+	in := readForward(o.Origin).htlc
+	to, _ := sw.shardOfAlias(in.Channel)
+	sw.deliver(to, &unknownChannel{in})
+}
+
+// watch has a forward wait for its payee's claim to be found on chain.
+func (l *lostOffers) watch(id htlcID) {
+	if o := &l.sw.orphanage; !slices.Contains(o.Watched, id) {
+		o.Watched = append(o.Watched, id)
+		l.sw.saveOrphans()
+	}
+}
+
+// block offers the watched forwards to the claims that have been found, and forgets those that have ended.
+func (l *lostOffers) block() {
+	sw := l.sw
+	for _, id := range slices.Clone(sw.orphanage.Watched) {
+		in, unanswered := sw.channels.Unanswered(id.Channel, id.ID)
+		if !unanswered {
+			l.forget(id)
+		} else if len(sw.lost.all) > 0 {
+			sw.FoundPayer(id.Channel, id.ID, in.Hash, in.Amount)
+		}
+	}
+}
+
+// settling books the incoming HTLC of a watched forward. The outgoing one was in a channel that our books never had.
+func (l *lostOffers) settling(id htlcID) {
+	sw := l.sw
+	if !slices.Contains(sw.orphanage.Watched, id) {
+		return
+	}
+	in, unanswered := sw.channels.Unanswered(id.Channel, id.ID)
+	if unanswered && slices.ContainsFunc(sw.lost.all, func(f *lostForward) bool { return f.Preimage.Hash() == in.Hash }) {
+		sw.cfg.Feed.Post(ledger.Lost(sw.env.Now(), id.Channel, in.Hash, -in.Amount))
+	}
+	l.forget(id)
+}
+
+func (l *lostOffers) forget(id htlcID) {
+	o := &l.sw.orphanage
+	o.Watched = slices.DeleteFunc(o.Watched, func(other htlcID) bool { return other == id })
+	l.sw.saveOrphans()
+}

@@ -1,0 +1,29 @@
+# When one shard goes back
+
+## The problem
+
+Shards drop a letter once it is acknowledged. An override can take the receiver back to before that letter while the sender loses nothing, and then neither owes the other a word.
+That lost forwards in both directions ([override-1](bugs/override-1-the-payees-shard-forgets-a-forward.md), [override-2](bugs/override-2-the-payers-shard-forgets-a-preimage.md)),
+and relays ([relay-1](bugs/relay-1-a-restored-hub-loses-a-settled-relay.md), [relay-5](bugs/relay-5-the-parts-of-a-lost-relay-are-not-booked.md)).
+
+## The model
+
+The overridden shard announces itself, and each other shard repeats the letters that still matter. Both kinds can be repeated without harm.
+
+**Offers** follow from the stored onions, so nothing more is stored for them. A repeat is doubtful: it is never sent to the peer. It must never fail a forward that may still be paid, so only the overridden shard
+answers it, it waits a Step for any first offer to go ahead of it, and an unknown channel is no refusal. In that last case the payer's shard matches the HTLC with the claims that are found on chain.
+Matching every unanswered HTLC that way would be simpler, but would never end an unpaid forward, and one part of a payment could take another's claim.
+
+**Preimages** follow from nothing, so they must be kept. Only the last of these options was built.
+
+| Option | Why not |
+| --- | --- |
+| Keep every forward's preimage until its expiry | A stored record for each payment, for days |
+| Keep it until the payer has signed | A third letter and two more writes for each payment |
+| Ask the payee again | Only a spliced payee could answer, only when online, and the hub may not know the hash to ask for |
+| **Keep it only if the payer is away** | It costs a usual payment nothing, and serves every payee |
+
+## What is left
+
+A payer that seems present gets no second copy until a block finds it away. So the hub still loses a forward whose payer never got the preimage, or withholds its signature, if two of that shard's three disks are lost just then.
+Only the first two options close that gap.
