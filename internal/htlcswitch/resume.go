@@ -13,6 +13,8 @@ import (
 // onion this shard stores anyway. Peeling that again gives the same offer.
 type forwardStub htlcID
 
+func (*forwardStub) StandsForLetter() {}
+
 func (s *forwardStub) Walk(w *codec.Walker) {
 	codec.Number(w, &s.Channel)
 	codec.Number(w, &s.ID)

@@ -61,9 +61,12 @@ func (o Owner) Slot(d *slot.Directory) slot.Slot {
 	return s
 }
 
-// Place says what a move does to the row of a declared key. Only an Owned key has a slot.
+// Place says what a move does to the row of a key. Only an Owned key has a slot.
 func Place(key []byte, d *slot.Directory) (Class, slot.Slot) {
 	t := TableOf(key)
+	if t == nil { // Only the replica can write such a key, for itself.
+		return Local, 0
+	}
 	if owner, ok := t.Owner(key); ok {
 		return Owned, owner.Slot(d)
 	}

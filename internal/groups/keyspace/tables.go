@@ -137,6 +137,7 @@ var (
 
 	Placement = local("Ms")
 	MovePlan  = local("Mp")
+	SetAside  = local("Mx") // the key of a shared row
 
 	Version   = local("\xffversion")
 	Machines  = local("\xffmachines")

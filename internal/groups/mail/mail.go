@@ -143,9 +143,15 @@ func (b *Box) Send(to group.Index, body any) {
 	b.add(to, letter, letter)
 }
 
+// Stub is what is stored in place of a letter that can be made again from the group's rows.
+type Stub interface {
+	codec.Flat
+	StandsForLetter()
+}
+
 // SendDerived is Send for a letter that follows from what the group stores anyway. Only the stub is stored
 // with it, and a group that sends such letters must call Rederive.
-func (b *Box) SendDerived(to group.Index, body any, stub codec.Flat) {
+func (b *Box) SendDerived(to group.Index, body any, stub Stub) {
 	start := len(b.stubs)
 	b.stubs = append(b.stubs, b.record.Pack(stub)...)
 	b.add(to, b.pack(body), b.stubs[start:])

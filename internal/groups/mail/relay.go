@@ -33,7 +33,10 @@ type origin struct {
 	Era      uint64      `cbor:"3,keyasint,omitzero"`
 }
 
-func init() { codec.Register(codec.Messages{301: &relayed{}}) }
+// blank only uses up a number.
+type blank struct{}
+
+func init() { codec.Register(codec.Messages{301: &relayed{}, 708: &blank{}}) }
 
 // Mover is a group's part in moves.
 type Mover interface {
@@ -50,7 +53,7 @@ func (b *Box) take(r numbered, handle func(group.Index, any)) {
 	if letter, ok := body.(MoveLetter); ok {
 		b.mover.Read(r.From, letter)
 		b.deliverReleased(handle)
-	} else if !b.hold(r) {
+	} else if _, empty := body.(*blank); !empty && !b.hold(r) {
 		b.deliver(r, body, handle)
 	}
 }
@@ -67,7 +70,7 @@ func (b *Box) deliver(r numbered, body any, handle func(group.Index, any)) {
 		}
 		first, r.Letter = late.Origin, late.Received.Letter
 		body = readable(b.unpacker.Unpack(r.Letter))
-	} else if b.dir.Version == 0 && b.dir.Self < group.Shard(int(b.dir.Layout)) { // Nothing has moved.
+	} else if b.dir.Version == 0 && b.overrides == 0 { // Nothing has moved.
 		handle(r.From, body)
 		return
 	}
@@ -119,6 +122,17 @@ func (b *Box) StoreInFull() {
 		l.stored = counters{Oldest: l.acked, Expected: l.expected}
 		b.env.Put(b.key(keyspace.MailCounters, l.peer), b.record.Flatten(&l.stored))
 		b.save(l)
+	}
+}
+
+// BlankStubs takes the place of Rederive in a group that has none of the rows that its stubs refer to.
+func (b *Box) BlankStubs() {
+	for _, e := range b.busy {
+		for i, letter := range e.link.queue {
+			if _, ok := readable(codec.Unpack(letter)).(Stub); ok {
+				e.link.queue[i] = codec.Pack(&blank{})
+			}
+		}
 	}
 }
 

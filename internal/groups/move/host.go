@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/groups/mail"
@@ -40,7 +41,7 @@ type host struct {
 	source source
 	target target
 	start  StartShard
-	// tenant is nil in a vacant group, and during a survey.
+	// tenant is nil while the group is idle, and during a survey.
 	tenant *tenant
 	// queue has the events for the shard's next Step.
 	queue []any
@@ -52,7 +53,10 @@ type host struct {
 func (h *host) breakOffMoves() {
 	var partners []group.Index
 	if h.Out != nil {
-		partners, h.Out = append(partners, h.Out.Move.To), nil
+		partners = append(partners, h.Out.Move.To)
+	}
+	if !h.Out.handedOver() {
+		h.Out = nil
 	}
 	if h.In != nil { // It ends with the survey, which may find that this copy is all that is left.
 		partners = append(partners, h.In.from())
@@ -62,13 +66,27 @@ func (h *host) breakOffMoves() {
 
 // resume takes up the group's work, once it knows its slots.
 func (h *host) resume() {
-	h.holdLetters()
+	h.react()
 	if h.Vacant {
-		h.useMap()
 		h.box.Send(group.Control, &founded{Used: h.used()})
+	}
+	if h.idle() {
+		h.box.BlankStubs()
+		h.remind()
 	} else {
 		h.startTenant()
 	}
+}
+
+// idle reports whether the group must run no shard. The target of a merge waits for its own last letters to the
+// slots to come back from the source, since a shard would now deliver the next ones at once.
+func (h *host) idle() bool {
+	return len(h.working().of(h.self)) == 0 || h.In != nil && slices.Contains(h.In.Awaited, h.self)
+}
+
+// between reports whether a group without a shard is about to have one, or may be. Calls and peers then wait.
+func (h *host) between() bool {
+	return !h.idle() || h.In != nil && h.In.Imminent || h.Out != nil && h.Out.Stage < published
 }
 
 // used reports whether the group has had slots, or may have.
@@ -79,13 +97,17 @@ func (h *host) startTenant() {
 	h.box.Route(h.dir, h)
 	h.box.Pause(false)
 	t := &tenant{view: &view{Env: h.env, source: &h.source, slots: h.dir.Mine(), epoch: h.epoch()}, calls: map[uint64]*group.Call{}}
-	t.view.watchful = h.watchful()
+	t.view.watchful, h.dir.Merging = h.watchful(), h.merging()
 	t.app, h.tenant = h.start(t.view, h.box, h.dir), t
 	h.remind()
 }
 
 func (h *host) watchful() bool {
 	return h.Out != nil || h.In != nil || h.Sweep != nil || h.Audit != nil
+}
+
+func (h *host) merging() bool {
+	return h.Out != nil && h.Out.Move.Merge || h.In != nil && h.In.Proposal.Move.Merge
 }
 
 func (h *host) remind() {
@@ -109,7 +131,7 @@ func (h *host) Step(events []any) (wake time.Time) {
 		h.save()
 		return wake
 	}
-	if h.tenant == nil && !h.Vacant {
+	if h.tenant == nil && !h.idle() {
 		h.startTenant()
 	}
 	if h.dirty {
@@ -117,7 +139,7 @@ func (h *host) Step(events []any) (wake time.Time) {
 	}
 	if h.serving() {
 		wake = h.stepTenant()
-	} else if h.Vacant {
+	} else if h.tenant == nil {
 		h.standIn()
 	}
 	if h.dirty || !h.serving() || h.Out != nil || h.In != nil || h.Sweep != nil || len(h.Survey.Silent) > 0 {
@@ -174,18 +196,17 @@ func (h *host) outOfScope(request any) bool {
 	return ok && (!slices.Equal(s.Slots, h.tenant.view.slots) || s.Steady && !h.steady())
 }
 
-// standIn takes the events of a group that has no shard yet. Callers and peers can hear of a handover before the
-// target does, so they wait for one that is imminent.
+// standIn takes the events of a group that has no shard.
 func (h *host) standIn() {
 	h.queue = slices.DeleteFunc(h.queue, func(event any) bool {
 		m, ok := event.(*group.Message)
-		return ok && h.box.Receive(m, func(group.Index, any) {}) // All letters for slots are relayed.
+		return ok && h.box.Receive(m, func(group.Index, any) {}) // All letters for slots are held or relayed.
 	})
-	if !h.Vacant || h.In != nil && h.In.Imminent {
+	if h.between() {
 		return
 	}
 	for _, event := range h.queue {
-		if call, ok := event.(*group.Call); ok {
+		if call, ok := event.(*group.Call); ok && !h.readHistory(call) {
 			at, _ := op.SlotOf(call.Request, h.dir)
 			call.Reply(&slot.WrongGroup{Slot: at, Map: h.dir.Map})
 		}
@@ -194,11 +215,18 @@ func (h *host) standIn() {
 	h.queue = nil
 }
 
+// readHistory answers a call for what stays with a group that a merge has emptied: its events and its sums.
+func (h *host) readHistory(call *group.Call) bool {
+	if rows, lists := call.Request.(*op.ListRows); h.Vacant || h.Out != nil || lists && feed.Moves(rows.Table) {
+		return false
+	}
+	return feed.Open(h.env).Call(call)
+}
+
 // advance does the work of moves, after the shard's own.
 func (h *host) advance() (wake time.Time) {
-	if h.serving() {
-		h.source.advance()
-	}
+	wake = h.source.advance()
+	h.target.advance()
 	if h.dirty {
 		h.react()
 		h.remind()
@@ -208,14 +236,13 @@ func (h *host) advance() (wake time.Time) {
 		h.tenant.end()
 		h.useMap()
 	}
-	if h.serving() || h.Vacant { // A scan must not delay the record of a handover.
-		wake = h.sweepSome()
+	if h.serving() || h.tenant == nil && h.idle() { // A scan must not delay the record of a handover.
+		wake = group.Sooner(wake, h.sweepSome())
 	}
-	h.target.advance()
 	if h.serving() {
 		h.tenant.view.watchful = h.watchful()
 	}
-	if h.tenant == nil && !h.Vacant || h.serving() && len(h.queue) > 0 {
+	if h.tenant == nil && !h.idle() || (h.serving() || !h.between()) && len(h.queue) > 0 {
 		wake = h.env.Now()
 	}
 	return group.Sooner(group.Sooner(wake, h.ask()), h.box.Flush())
@@ -230,20 +257,22 @@ func (h *host) outdated() bool {
 // react brings the mail into line with the placement. The very next letter may depend on it.
 func (h *host) react() {
 	h.holdLetters()
-	if h.tenant == nil {
-		h.box.Pause(!h.Vacant)
+	switch {
+	case h.tenant == nil:
+		// A vacant group is sent letters only if it has lost a handover, which its source then repeats.
+		h.box.Pause(h.Vacant || h.between())
 		h.useMap()
 		return
-	}
-	if !h.outdated() {
-		h.useMap()
-	} else {
+	case h.outdated():
 		h.box.Pause(true)
 		if !h.mine().Covers(h.tenant.view.slots) {
 			h.startSweep()
 		}
+	default:
+		h.box.Pause(h.In != nil && h.In.handover != nil)
+		h.useMap()
 	}
-	h.tenant.view.watchful = h.watchful()
+	h.tenant.view.watchful, h.dir.Merging = h.watchful(), h.merging()
 }
 
 // Overlooked implements mail.Mover.
@@ -276,9 +305,13 @@ func (h *host) Read(from group.Index, letter mail.MoveLetter) {
 		}
 	case *handover:
 		if t.has(l.Token) {
-			t.adopt(l)
+			h.In.handover, h.dirty = l, true
 		} else {
 			h.close(from, l.Token, 0)
+		}
+	case *declined:
+		if s.has(l.Token) {
+			s.declined(l)
 		}
 	case *adopted:
 		if s.has(l.Token) {
@@ -327,6 +360,9 @@ func (h *host) conclude() (wake time.Time) {
 	}
 	forgotten, in := h.forgotten(), h.In
 	whole := in != nil && in.Complete && in.Proposal.Move.Slots.Covers(forgotten)
+	if len(forgotten) > 0 && whole {
+		whole = h.target.mergeShared() == nil
+	}
 	if len(forgotten) > 0 && !whole {
 		// Part of a channel's rows cannot be loaded. Without any, it is recovered like one from a lost disk.
 		if !h.purged {
@@ -353,6 +389,9 @@ func (h *host) conclude() (wake time.Time) {
 	if in != nil {
 		h.target.abandon()
 	}
+	if h.Out != nil {
+		h.source.recheck()
+	}
 	h.resume()
 	waiting := h.queue
 	h.queue = nil
@@ -364,7 +403,7 @@ func (h *host) conclude() (wake time.Time) {
 
 // Priority implements group.Prioritized.
 func (h *host) Priority() group.Priority {
-	if !h.serving() && (!h.Vacant || h.In != nil && h.In.Imminent) {
+	if !h.serving() && h.between() {
 		return group.Urgent // slots are out of service
 	}
 	if h.serving() {

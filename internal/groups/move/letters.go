@@ -38,10 +38,13 @@ type (
 		Epoch epoch `cbor:"2,keyasint"`
 		// Survey names the source's last one.
 		Survey uint64 `cbor:"3,keyasint,omitzero"`
+		// Attempt is random. Again says that an earlier one got as far as the handover.
+		Attempt uint64 `cbor:"4,keyasint"`
+		Again   bool   `cbor:"5,keyasint,omitzero"`
 	}
 	accepted struct {
-		ID    uint64 `cbor:"1,keyasint"`
-		Token uint64 `cbor:"2,keyasint,omitzero"`
+		Attempt uint64 `cbor:"1,keyasint"`
+		Token   uint64 `cbor:"2,keyasint,omitzero"`
 		// Refusal takes the place of a token.
 		Refusal string `cbor:"3,keyasint,omitzero"`
 	}
@@ -56,6 +59,13 @@ type (
 	}
 	stored struct {
 		Token uint64 `cbor:"1,keyasint"`
+	}
+	// declined takes the place of the last stored, or of adopted, if the two shards' rows cannot be merged.
+	declined struct {
+		Token  uint64 `cbor:"1,keyasint"`
+		Reason string `cbor:"2,keyasint"`
+		// ForNow says that one has only to catch up with the other.
+		ForNow bool `cbor:"3,keyasint,omitzero"`
 	}
 	// handover gives the target the slots, and the new map.
 	handover struct {
@@ -116,6 +126,7 @@ func (*proposal) AboutMove()     {}
 func (*accepted) AboutMove()     {}
 func (*writes) AboutMove()       {}
 func (*stored) AboutMove()       {}
+func (*declined) AboutMove()     {}
 func (*handover) AboutMove()     {}
 func (*adopted) AboutMove()      {}
 func (*check) AboutMove()        {}
@@ -128,6 +139,7 @@ func (*announcement) AboutMove() {}
 func init() {
 	keyspace.Declare(keyspace.Placement, new(placement))
 	keyspace.Declare(keyspace.MovePlan, new(Plan))
+	keyspace.Declare(keyspace.SetAside, keyspace.Bytes("a zero byte, and then the row if there is one"))
 	codec.Register(codec.Messages{
 		302: &founded{},
 		303: &instruction{},
@@ -153,5 +165,6 @@ func init() {
 		704: &Status{},
 		705: &GetMap{},
 		706: &GroupMap{},
+		707: &declined{},
 	})
 }

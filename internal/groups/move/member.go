@@ -55,6 +55,17 @@ func (p *placement) steady() bool {
 	return len(p.Early) == 0 && !p.Out.handedOver() && (p.In == nil || !p.In.Adopted)
 }
 
+// Serves reads a group's rows, and returns the slots that a shard on them would serve.
+func Serves(s interface{ Get(key []byte) []byte }, self group.Index, shards int) slot.Set {
+	p, found := loadPlacement(s)
+	if p.Survey.Open {
+		return nil
+	} else if !found {
+		p.Claims = foundingClaims(shards)
+	}
+	return p.working().of(self).slots()
+}
+
 // member is what every group does about moves, whether or not it is a party to them.
 type member struct {
 	Node
@@ -90,11 +101,11 @@ func newMember(node Node, env group.Env, box *mail.Box) *member {
 }
 
 // working is the map that the group goes by.
-func (m *member) working() claims {
-	if m.Out.handedOver() {
-		return m.Claims.merge(m.Out.claim())
+func (p *placement) working() claims {
+	if p.Out.handedOver() {
+		return p.Claims.without(p.Out.Move.Slots.Intersect(p.Claims.of(p.Out.Move.From).slots())).merge(p.Out.claim())
 	}
-	return m.Claims
+	return p.Claims
 }
 
 func (m *member) mine() slot.Set { return m.Claims.of(m.self).slots() }
@@ -123,11 +134,13 @@ func (m *member) bystand(from group.Index, letter mail.MoveLetter) {
 // holdLetters has the Box hold the letters that could overtake others which are on their way through a source.
 func (m *member) holdLetters() {
 	m.Early = slices.DeleteFunc(m.Early, func(c claim) bool { return m.Claims.within(c.Slots).version() >= c.Version })
-	senders := claims(m.Early).owners()
-	if m.In != nil {
-		senders = append(senders, m.In.Awaited...)
+	held := claims(m.Early).owners()
+	if in := m.In; in != nil && in.handover != nil {
+		held = append(held, senders(in.handover.Claims, in.Proposal.Move)...)
+	} else if in != nil {
+		held = append(held, in.Awaited...)
 	}
-	m.box.Hold(senders)
+	m.box.Hold(held)
 }
 
 // bystanders lists the groups that exchange letters with slots, apart from a move's two ends.
@@ -135,9 +148,17 @@ func bystanders(c claims, move Move) []group.Index {
 	return except(append(c.owners(), group.Control), move.From, move.To)
 }
 
+// senders lists the groups that may have letters for the slots on their way to the source.
+func senders(c claims, move Move) []group.Index {
+	if move.Merge {
+		return append(bystanders(c, move), move.To)
+	}
+	return bystanders(c, move)
+}
+
 func (m *member) announce(also ...group.Index) {
 	for _, g := range except(distinct(m.Claims.owners(), also, []group.Index{group.Control}), m.self) {
-		m.box.Send(g, &announcement{Claims: m.Claims.of(m.self)})
+		m.box.Send(g, &announcement{Claims: m.working().of(m.self)})
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -39,6 +40,8 @@ type hub struct {
 	shown  map[uint64]uint64
 	// doubted counts the loads of an actor in another epoch than its own.
 	doubted int
+	// height is the tip of a chain that every shard reads, at its own pace.
+	height  uint64
 	late    []func()
 	backups map[*grouptest.Group][]grouptest.Disk
 }
@@ -104,6 +107,9 @@ func (h *hub) override(g *grouptest.Group, to grouptest.Disk) {
 func (h *hub) someRequest(m *slot.Map) *move.Request {
 	owners := m.Owners()
 	slots := m.Slots(owners[h.rand.IntN(len(owners))])
+	if h.rand.IntN(3) == 0 {
+		return &move.Request{ID: h.rand.Uint64(), Slots: slots, To: owners[h.rand.IntN(len(owners))]}
+	}
 	a, b := slot.Slot(h.rand.Uint32()), slot.Slot(h.rand.Uint32())
 	return &move.Request{ID: h.rand.Uint64(), Slots: slots.Intersect(slot.Set{{First: min(a, b), Last: max(a, b)}})}
 }
@@ -136,6 +142,8 @@ func (h *hub) shake(overrides bool) {
 			}
 			asked = h.control().Call(&move.GetPlan{})
 		case x < 66:
+		case x >= 1990:
+			h.height++
 		case x < 76 && g.App() != nil:
 			g.CrashMidFlush()
 		case x < 78:
@@ -197,7 +205,7 @@ func (h *hub) settle() *move.Plan {
 			h.fail("a slot ended with no owner, or two")
 		}
 		for _, key := range g.Keys("") {
-			if class, at := keyspace.Place([]byte(key), dir); class == keyspace.Owned && dir.Owner(at) != self {
+			if class, at := keyspace.Place([]byte(key), dir); class == keyspace.Owned && dir.Owner(at) != self || strings.HasPrefix(key, keyspace.SetAside) {
 				h.fail("a row was left behind")
 			}
 		}
@@ -242,7 +250,7 @@ func sweep(t *testing.T, overrides bool) {
 		h.shake(overrides)
 		if h.failure == "" {
 			for _, s := range h.settle().Moves {
-				outcomes[fmt.Sprint(s.Phase, " ", s.Reason)]++
+				outcomes[fmt.Sprint(map[bool]string{true: "merge ", false: "split "}[s.Merge], s.Phase, " ", s.Reason)]++
 			}
 		}
 		if h.failure != "" {
@@ -253,7 +261,8 @@ func sweep(t *testing.T, overrides bool) {
 	for rule, seeds := range failures {
 		t.Errorf("%s: %d seeds, such as %v", rule, len(seeds), seeds[:min(5, len(seeds))])
 	}
-	require.Greater(t, outcomes["done "], int(*seeds)/2)
+	require.Greater(t, outcomes["split done "], int(*seeds)/2)
+	require.Greater(t, outcomes["merge done "], int(*seeds)/20)
 }
 
 func TestMovesUnderCrashesAndABadNetwork(t *testing.T) {

@@ -24,6 +24,8 @@ type Move struct {
 	Slots slot.Set    `cbor:"2,keyasint"`
 	From  group.Index `cbor:"3,keyasint"`
 	To    group.Index `cbor:"4,keyasint"`
+	// Merge says that these are all of the source's slots, and that the target has others. Otherwise the target has none.
+	Merge bool `cbor:"5,keyasint,omitzero"`
 }
 
 // Phase is how far a move has come.

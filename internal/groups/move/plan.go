@@ -10,7 +10,7 @@ import (
 
 // The calls of the control group.
 type (
-	// Request moves some slots, all of one group, to a new group. The answer is the move's Status, at once.
+	// Request moves some slots, all of one group, to another. The answer is the move's Status, at once.
 	Request struct {
 		// ID is random. A request that repeats one is answered with that move's Status.
 		ID    uint64   `cbor:"1,keyasint"`
@@ -19,6 +19,8 @@ type (
 		Members []int `cbor:"3,keyasint,omitempty"`
 		// Why is shown to the operator.
 		Why string `cbor:"4,keyasint,omitzero"`
+		// To is the shard to merge into, which must get all of the source's slots. Zero means a new group.
+		To group.Index `cbor:"5,keyasint,omitzero"`
 	}
 	// Cancel gives up a move that has not begun to switch. The answer is its Status, which says Cancelled a moment later.
 	Cancel struct {

@@ -114,11 +114,14 @@ func (p *Planner) request(r *Request) any {
 	if err := p.check(r); err != nil {
 		return err
 	}
-	to := p.vacancy(r.Members)
-	if to == nil {
-		return op.Errorf(op.Rejected, "a hub has at most %d shards", ln.MaxShards)
+	move := Move{ID: r.ID, Slots: r.Slots, From: p.member.dir.Owner(r.Slots[0].First), To: r.To, Merge: r.To != 0}
+	if !move.Merge {
+		to := p.vacancy(r.Members)
+		if to == nil {
+			return op.Errorf(op.Rejected, "a hub has at most %d shards", ln.MaxShards)
+		}
+		move.To = to.Index
 	}
-	move := Move{ID: r.ID, Slots: r.Slots, From: p.member.dir.Owner(r.Slots[0].First), To: to.Index}
 	status := Status{Move: move, Phase: Founding, Why: r.Why, Began: p.member.env.Now()}
 	p.plan.Moves, p.changed = append(p.plan.Moves, status), true
 	return &status
@@ -139,9 +142,13 @@ func (p *Planner) check(r *Request) *op.Error {
 	switch {
 	case !m.dir.Slots(from).Covers(r.Slots):
 		return op.BadField("slots", "belong to more than one shard")
-	case r.Slots.Covers(m.dir.Slots(from)):
+	case r.To == 0 && r.Slots.Covers(m.dir.Slots(from)):
 		return op.BadField("slots", "are all that their shard has")
-	case p.plan.Busy(from):
+	case r.To != 0 && !r.Slots.Covers(m.dir.Slots(from)):
+		return op.BadField("slots", "must be all that their shard has, for a merge")
+	case r.To != 0 && (r.To == from || len(m.dir.Slots(r.To)) == 0):
+		return op.BadField("into", "must be another shard that has slots")
+	case p.plan.Busy(from) || p.plan.Busy(r.To):
 		return op.Errorf(op.Busy, "that shard is in another move")
 	case p.Barred != nil:
 		return p.Barred()
@@ -324,7 +331,7 @@ func (p *Planner) conduct() {
 	switching := slices.ContainsFunc(p.plan.Moves, func(s Status) bool { return s.Phase == Switching })
 	for i := range p.plan.Moves {
 		switch s := &p.plan.Moves[i]; {
-		case s.Phase == Founding && !p.plan.group(s.To).Founding:
+		case s.Phase == Founding && (s.Merge || !p.plan.group(s.To).Founding):
 			p.instruct(s)
 			s.Phase, p.changed = Copying, true
 		case s.Phase == Copied && !s.Cancelling && !switching:

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"time"
 
 	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/groups/group"
@@ -17,6 +18,8 @@ const (
 	// A move is given up before the switch if so many letters wait for the target, since mirrored writes would pile
 	// up without end. The source sends one for each Step.
 	maxBacklog = 2048
+	// A merge waits so often, and for so long each time, for both shards to be at the same block.
+	maxDeclines, declineWait = 50, 200 * time.Millisecond
 )
 
 // departure is the source's part in a move.
@@ -29,14 +32,20 @@ type departure struct {
 	// Unconfirmed says that the target has yet to answer the last writes that asked it to.
 	Unconfirmed bool   `cbor:"5,keyasint,omitzero"`
 	Bytes       uint64 `cbor:"6,keyasint,omitzero"`
-	// Version is that of the target's claim.
+	// Version is that of the target's claim, from the first handover on. If an override costs the target that,
+	// the stages begin again, and the slots stay out of service.
 	Version uint64 `cbor:"7,keyasint,omitzero"`
 	// Checks counts those that were sent.
 	Checks uint64 `cbor:"8,keyasint,omitzero"`
 	// Uncut lists the groups whose cut has yet to come.
-	Uncut []group.Index `cbor:"9,keyasint,omitempty"`
+	Uncut   []group.Index `cbor:"9,keyasint,omitempty"`
+	Attempt uint64        `cbor:"10,keyasint"`
+	// Declines counts the times that a merge has had to wait.
+	Declines int `cbor:"11,keyasint,omitzero"`
 
 	marks mail.MarkReader
+	// retryAt is when a declined merge is tried again.
+	retryAt time.Time
 }
 
 type stage uint8
@@ -47,6 +56,8 @@ const (
 	// scanned waits for the target to store the last chunk, and mirroring for the control group.
 	scanned
 	mirroring
+	// cleared may switch.
+	cleared
 	// draining waits for the target to catch up, so that the slots are not handed to one that is down or far behind.
 	draining
 	handed
@@ -54,7 +65,7 @@ const (
 	published
 )
 
-func (d *departure) handedOver() bool { return d != nil && d.Stage >= handed }
+func (d *departure) handedOver() bool { return d != nil && d.Version != 0 }
 
 func (d *departure) claim() claim {
 	return claim{Slots: d.Move.Slots, Owner: d.Move.To, Version: d.Version}
@@ -65,17 +76,17 @@ func (d *departure) progress() *progress {
 		return nil
 	}
 	phase := Copying
-	if d.Stage == mirroring {
-		phase = Copied
-	} else if d.Stage > mirroring {
+	if d.Stage > mirroring || d.handedOver() {
 		phase = Switching
+	} else if d.Stage == mirroring {
+		phase = Copied
 	}
 	return &progress{Move: d.Move, Phase: phase, Bytes: d.Bytes}
 }
 
 // covers reports whether the scan has passed a key, so that a write to it must be mirrored.
 func (d *departure) covers(key []byte) bool {
-	return d.Stage == scanning && bytes.Compare(key, d.Next) < 0 || d.Stage > scanning && d.Stage < handed
+	return d.Stage == scanning && bytes.Compare(key, d.Next) < 0 || d.Stage > scanning
 }
 
 // source gives slots away.
@@ -101,16 +112,14 @@ func (s *source) obey(in *instruction) {
 	switch out := s.Out; {
 	case out == nil || out.Move.ID != in.Move.ID:
 		s.begin(in)
-	case in.Want == Cancelled && !out.handedOver():
-		s.cancel("it was cancelled")
-	case in.Want == Switching && out.Stage < mirroring:
-		s.cancel("the source has lost its records of it")
-	case in.Want == Switching && out.Stage == mirroring:
-		s.enter(draining)
-		out.Unconfirmed = true
-		s.box.Send(out.Move.To, &writes{Token: out.Token, Confirm: true, Complete: true})
-	default:
+	case out.handedOver() || in.Want == Copied:
 		s.box.Send(group.Control, out.progress())
+	case in.Want == Cancelled:
+		s.cancel("it was cancelled")
+	case out.Stage < mirroring:
+		s.cancel("the source has lost its records of it")
+	case out.Stage == mirroring:
+		s.enter(cleared)
 	}
 }
 
@@ -129,17 +138,26 @@ func (s *source) begin(in *instruction) {
 	case s.Out != nil || s.In != nil:
 		report.Reason = "the source is busy with another move"
 	default:
-		s.Out, s.dirty = &departure{Move: move}, true
-		s.box.Send(move.To, &proposal{Move: move, Epoch: s.epoch(), Survey: s.Survey.ID})
+		s.propose(&departure{Move: move})
 		s.box.Send(group.Control, s.Out.progress())
 		return
 	}
 	s.box.Send(group.Control, report)
 }
 
+func (s *source) propose(out *departure) {
+	out.Attempt = s.env.Rand().Uint64()
+	p := &proposal{Move: out.Move, Epoch: s.epoch(), Survey: s.Survey.ID, Attempt: out.Attempt, Again: out.handedOver()}
+	if p.Again { // The target may have served the slots in records that it has lost.
+		p.Epoch.Overrides++
+	}
+	s.Out, s.dirty = out, true
+	s.box.Send(out.Move.To, p)
+}
+
 func (s *source) accept(from group.Index, a *accepted) {
 	switch out := s.Out; {
-	case out == nil || out.Move.ID != a.ID || out.Stage != proposed:
+	case out == nil || out.Attempt != a.Attempt || out.Stage != proposed:
 		if a.Refusal == "" {
 			s.close(from, a.Token, 0)
 		}
@@ -157,22 +175,41 @@ func (s *source) travels(key []byte) bool {
 	return class == keyspace.Shared || class == keyspace.Owned && s.Out.Move.Slots.Has(at)
 }
 
+// mirror precedes each write of the shard's.
 func (s *source) mirror(key, value []byte) {
-	if s.Out != nil && s.Out.covers(key) && s.travels(key) {
+	switch {
+	case s.Out.handedOver():
+		if isShared(key, s.dir) && s.env.Get(asideKey(key)) == nil {
+			s.preserve(key)
+		}
+	case s.Out != nil && s.Out.covers(key) && s.travels(key):
 		s.rows = append(s.rows, row{Key: bytes.Clone(key), Value: bytes.Clone(value)})
 	}
 }
 
-// advance follows each of the shard's Steps.
-func (s *source) advance() {
-	switch out := s.Out; {
-	case out == nil || out.handedOver():
+// preserve keeps a shared row as it was at the handover.
+func (s *source) preserve(key []byte) {
+	was := bytes.Clone(s.env.Get(key))
+	setAside(s.env, key, was)
+	if s.Out.Stage == scanning { // The scan may be past the place where it is kept.
+		s.rows = append(s.rows, row{Key: bytes.Clone(key), Value: was})
+	}
+}
+
+// advance follows each of the shard's Steps. It returns when it is next due, or the zero time.
+func (s *source) advance() (wake time.Time) {
+	out := s.Out
+	switch {
+	case out == nil || out.Stage >= handed:
 	case !s.mine().Covers(out.Move.Slots):
 		s.cancel("the source no longer owns those slots")
-	case s.box.Backlog(out.Move.To) >= maxBacklog:
+	case s.box.Backlog(out.Move.To) >= maxBacklog && !out.handedOver():
 		s.cancel("the target does not keep up")
-	case out.Stage == scanning && !out.Unconfirmed:
+	case out.Stage == scanning && !out.Unconfirmed && (s.Sweep == nil || out.handedOver()):
 		s.scan()
+		s.send(true)
+	case out.Stage == cleared && !s.env.Now().Before(out.retryAt):
+		s.enter(draining)
 		s.send(true)
 	case out.Stage == draining && !out.Unconfirmed:
 		s.send(false)
@@ -180,12 +217,17 @@ func (s *source) advance() {
 	case len(s.rows) > 0:
 		s.send(false)
 	}
+	if out != nil && out.Stage == cleared {
+		return out.retryAt
+	}
+	return wake
 }
 
 func (s *source) scan() {
 	size := 0
 	s.Out.Next = s.scanChunk(s.Out.Next, func(key, value []byte) bool {
-		if s.travels(key) {
+		key, value = s.toCopy(key, value)
+		if len(value) > 0 {
 			s.rows, size = append(s.rows, row{Key: bytes.Clone(key), Value: bytes.Clone(value)}), size+len(key)+len(value)
 		}
 		return size < chunkBytes
@@ -194,6 +236,18 @@ func (s *source) scan() {
 	if s.Out.Next == nil {
 		s.enter(scanned)
 	}
+}
+
+// toCopy returns the row to send for a stored one, or an empty value. A second copy has the shared rows as they were at
+// the first handover. With the present block cursor, the slots would miss every block since.
+func (s *source) toCopy(key, value []byte) (_, _ []byte) {
+	switch again := s.Out.handedOver(); {
+	case again && isAside(key):
+		return fromAside(key, value)
+	case !s.travels(key) || again && s.env.Get(asideKey(key)) != nil:
+		return nil, nil
+	}
+	return key, value
 }
 
 // scanChunk visits a bounded number of the group's keys. It returns the first of the rest, or nil if there are none.
@@ -221,27 +275,51 @@ func (s *source) send(confirm bool) {
 
 func (s *source) confirmed() {
 	s.Out.Unconfirmed, s.dirty = false, true
-	if s.Out.Stage == scanned {
+	if s.Out.Stage == scanned && s.Out.handedOver() {
+		s.enter(cleared)
+	} else if s.Out.Stage == scanned {
 		s.enter(mirroring)
 	}
+}
+
+// declined says that the target of a merge has not adopted the slots, and will not without another handover.
+func (s *source) declined(d *declined) {
+	out := s.Out
+	if out.handedOver() {
+		s.takeBack()
+	}
+	out.Declines++
+	if !d.ForNow || out.Declines >= maxDeclines {
+		s.cancel(d.Reason)
+		return
+	}
+	out.Unconfirmed, out.retryAt = false, s.env.Now().Add(declineWait)
+	s.enter(cleared)
+}
+
+// takeBack is only for a merge. Its source has run no shard since the handover, so all its rows are as they were.
+func (s *source) takeBack() {
+	s.Claims = s.Claims.merge(claim{Slots: s.mine(), Owner: s.self, Version: s.working().version() + outbid})
+	s.Out.Version = 0
+	s.announce(s.Out.Move.To)
 }
 
 // handOver is the commit point of a move. The shard takes no further Step.
 func (s *source) handOver() {
 	out := s.Out
-	if s.Audit != nil {
+	if s.Audit != nil && !out.handedOver() {
 		s.Audit(s.env, s.dir, out.Move)
 	}
-	out.Version = s.Claims.version() + 1
+	out.Version = s.working().version() + 1
 	s.enter(handed)
-	out.Uncut = bystanders(s.working(), out.Move)
+	out.Uncut = senders(s.working(), out.Move)
 	s.box.Send(out.Move.To, &handover{Token: out.Token, Claims: s.working(), History: feed.HandOver(s.env)})
 	s.Log.Info("handed over slots", "slots", out.Move.Slots, "from", s.self, "to", out.Move.To)
 }
 
 func (s *source) publish() {
 	s.enter(published)
-	for _, g := range s.Out.Uncut {
+	for _, g := range bystanders(s.working(), s.Out.Move) {
 		s.box.Send(g, &moved{Token: s.Out.Token, Claim: s.Out.claim()})
 	}
 }
@@ -257,7 +335,7 @@ func (s *source) passOn(c *cut) {
 func (s *source) questioned(by group.Index) {
 	switch out := s.Out; {
 	case out == nil:
-	case by == out.Move.To && !out.handedOver():
+	case by == out.Move.To && out.Stage < handed:
 		s.cancel("the target has had an override")
 	case by == out.Move.To:
 		out.Checks, s.dirty = out.Checks+1, true
@@ -267,43 +345,62 @@ func (s *source) questioned(by group.Index) {
 	}
 }
 
-// finish takes the target's last word.
-func (s *source) finish(c *closed) {
+// recheck follows the source's own override, after a handover. Letters under the old token may be repeats.
+func (s *source) recheck() {
 	out := s.Out
-	if !out.handedOver() {
-		s.cancel("the target has given it up")
-		return
-	}
-	if c.Check != out.Checks { // It may be from before the target's override.
-		s.box.Send(out.Move.To, &check{Token: out.Token, Number: out.Checks})
-		return
-	}
-	s.learn(out.Move.To, c.Claims)
-	if back := out.Move.Slots.Intersect(s.mine()); len(back) > 0 {
-		// The target may have served the slots in records that it has lost, so our rows may be stale.
-		s.Offset.Overrides++
-		s.Claims = s.Claims.merge(claim{Slots: back, Owner: s.self, Version: s.working().version() + outbid})
-		s.announce(out.Move.To)
-		s.cancel("the target lost the slots in an override, and the source has taken them back")
-		return
-	}
-	s.Out = nil
-	s.startSweep()
-	s.Sweep.Moves = append(s.Sweep.Moves, out.Move)
-	s.box.Send(group.Control, &progress{Move: out.Move, Phase: Cleaning, Bytes: out.Bytes})
+	out.Stage, out.Token, out.Checks = handed, s.env.Rand().Uint64(), 1
+	s.box.Send(out.Move.To, &check{Token: out.Token, Number: out.Checks})
 }
 
+// finish takes the target's last word.
+func (s *source) finish(c *closed) {
+	switch out := s.Out; {
+	case out.Stage < handed:
+		s.cancel("the target has given it up")
+	case c.Check != out.Checks: // It may be from before the target's override.
+		s.box.Send(out.Move.To, &check{Token: out.Token, Number: out.Checks})
+	default:
+		s.learn(out.Move.To, c.Claims)
+		s.conclude()
+	}
+}
+
+// conclude follows a handover, once the target has the slots or is known to have lost them.
+func (s *source) conclude() {
+	out := s.Out
+	switch lost := out.Move.Slots.Intersect(s.mine()); {
+	case len(lost) == 0:
+		s.Out = nil
+		s.startSweep()
+		s.Sweep.Moves = append(s.Sweep.Moves, out.Move)
+		s.box.Send(group.Control, &progress{Move: out.Move, Phase: Cleaning, Bytes: out.Bytes})
+	case out.Move.Merge:
+		s.Offset.Overrides++ // The target may have served them in records that it has lost.
+		s.takeBack()
+		s.cancel("the target lost the slots in an override, and the source has taken them back")
+	default:
+		out.Move.Slots = lost
+		s.propose(&departure{Move: out.Move, Version: out.Version, Uncut: out.Uncut})
+	}
+}
+
+// cancel ends one attempt. A split that has been handed over cannot go back, so another follows.
 func (s *source) cancel(reason string) {
 	out := s.Out
-	s.Out, s.rows, s.dirty = nil, nil, true
+	s.rows, s.dirty = nil, true
 	if out.Stage > proposed {
 		s.close(out.Move.To, out.Token, 0)
 	}
+	if out.handedOver() {
+		s.conclude()
+		return
+	}
+	s.Out = nil
 	s.box.Send(group.Control, &progress{Move: out.Move, Phase: Cancelled, Reason: reason})
 }
 
 func (m *member) close(partner group.Index, token, check uint64) {
-	m.box.Send(partner, &closed{Token: token, Claims: m.Claims.of(m.self), Check: check})
+	m.box.Send(partner, &closed{Token: token, Claims: m.working().of(m.self), Check: check})
 }
 
 // epoch is the shard's.

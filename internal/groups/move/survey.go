@@ -99,7 +99,10 @@ func (m *member) reply(to group.Index, q *question, a answer) {
 		// so we must not take them on the strength of that.
 		m.rivals, m.poll = append(m.rivals, q.Survey), poll{named: m.poll.named}
 	}
-	a.Round, a.Claims = q.Round, m.Claims
+	a.Round, a.Claims = q.Round, m.working()
+	if m.Out != nil && m.Out.Move.To == to { // If it has lost the slots, it must wait for our rows.
+		a.Claims = m.Claims
+	}
 	m.env.Fence() // A deposed leader would not know of the last handover.
 	m.env.Send(to, &a)
 }
@@ -141,11 +144,16 @@ func (m *member) forgotten() slot.Set {
 
 // decide ends the survey. What a group says of itself counts for more than any hearsay, because it has the rows.
 func (m *member) decide() {
-	p, own := &m.poll, m.Claims.of(m.self)
-	heard := m.Claims.merge(p.heard...)
+	p, heard := &m.poll, m.Claims.merge(m.poll.heard...)
+	own := m.working().of(m.self)
 	ours := own.merge(p.claimed...).of(m.self).slots().Union(m.forgotten())
-	disowned := heard.of(m.self).slots().Without(ours)
-	next := heard.without(disowned).merge(p.claimed.within(disowned)...)
+	next := heard
+	overrule := func(with claims) { next = next.without(with.slots()).merge(with...) }
+	overrule(p.claimed.within(heard.of(m.self).slots().Without(ours)))
+	if m.Out.handedOver() { // We keep the rows for the target, unless it has adopted them, or even passed them on.
+		unmoved := heard.of(m.self).slots().Union(heard.of(m.Out.Move.To).slots())
+		overrule(m.Claims.of(m.self).within(m.Out.Move.Slots.Intersect(unmoved)).merge(p.claimed...).of(m.self))
+	}
 	if !reflect.DeepEqual(heard.within(ours), own.within(ours)) {
 		next = next.merge(claim{Slots: ours, Owner: m.self, Version: heard.version() + outbid})
 	}

@@ -37,10 +37,22 @@ func (m *member) sweepSome() (wake time.Time) {
 		return s.last.Add(sweepEvery)
 	}
 	var strays [][]byte
-	mine := m.mine()
+	kept, arriving := m.mine(), m.In != nil && m.In.Token != 0 && !m.In.Adopted && !m.Survey.Open
+	if arriving {
+		kept = kept.Union(m.In.Proposal.Move.Slots)
+	}
+	stray := func(key []byte) bool {
+		switch class, at := keyspace.Place(key, m.dir); {
+		case class == keyspace.Owned:
+			return !kept.Has(at)
+		case isAside(key):
+			return !arriving && !m.Out.handedOver()
+		default:
+			return m.Vacant && (class == keyspace.Shared || bytes.HasPrefix(key, []byte(keyspace.RelayMarks)))
+		}
+	}
 	s.Next = m.scanChunk(s.Next, func(key, _ []byte) bool {
-		class, at := keyspace.Place(key, m.dir)
-		if class == keyspace.Owned && !mine.Has(at) || m.Vacant && (class == keyspace.Shared || bytes.HasPrefix(key, []byte(keyspace.RelayMarks))) {
+		if stray(key) {
 			strays = append(strays, bytes.Clone(key))
 		}
 		return true
@@ -56,5 +68,5 @@ func (m *member) sweepSome() (wake time.Time) {
 		m.box.Send(group.Control, &progress{Move: move, Phase: Done})
 	}
 	m.Sweep = nil
-	return wake
+	return now // A move may have waited for this.
 }

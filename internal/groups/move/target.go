@@ -1,8 +1,12 @@
 package move
 
 import (
+	"errors"
+	"fmt"
+
 	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/keyspace"
 )
 
 // arrival is the target's part in a move.
@@ -17,6 +21,9 @@ type arrival struct {
 	Awaited []group.Index `cbor:"5,keyasint,omitempty"`
 	// Imminent says that the handover is next.
 	Imminent bool `cbor:"6,keyasint,omitzero"`
+
+	// handover waits for the end of the Step that has read it.
+	handover *handover
 }
 
 func (a *arrival) from() group.Index { return a.Proposal.Move.From }
@@ -27,13 +34,20 @@ type target struct{ *member }
 func (t target) has(token uint64) bool { return t.In != nil && t.In.Token != 0 && t.In.Token == token }
 
 func (t target) consider(p *proposal) {
-	refusal := &accepted{ID: p.Move.ID}
-	switch {
+	if t.In != nil && t.In.from() == p.Move.From {
+		t.abandon()
+	}
+	refusal := &accepted{Attempt: p.Attempt}
+	switch merge := p.Move.Merge; {
 	case t.In != nil || t.Out != nil:
 		refusal.Refusal = "the target is busy with another move"
-	case !t.Vacant:
+	case merge && len(t.mine()) == 0:
+		refusal.Refusal = "the target has no slots"
+	case merge && p.Epoch != t.epoch(): // No one count would tell the stale channels of both from the current ones.
+		refusal.Refusal = "the shards have had different numbers of overrides"
+	case !merge && !t.Vacant:
 		refusal.Refusal = "the target has had slots before"
-	case t.Survey.ID != 0: // It may have had slots in the records that it has lost, and letters for them may be on their way.
+	case !merge && !p.Again && t.Survey.ID != 0: // It may have had some in the records that it has lost.
 		refusal.Refusal = "the target has had an override"
 	default:
 		t.In, t.dirty = &arrival{Proposal: *p}, true
@@ -44,31 +58,86 @@ func (t target) consider(p *proposal) {
 
 // advance comes at the end of each Step.
 func (t target) advance() {
-	in := t.In
-	if in == nil || in.Token != 0 || t.Sweep != nil {
-		return
+	switch in := t.In; {
+	case in == nil:
+	case in.handover != nil:
+		h := in.handover
+		in.handover, t.dirty = nil, true
+		if err := t.mergeShared(); err != nil {
+			t.decline(err)
+		} else {
+			t.adopt(h)
+		}
+	case in.Token == 0 && t.Sweep == nil:
+		// From here on the shard's counts continue the source's. An override of this group raises them, and so
+		// casts doubt on the copy.
+		theirs := in.Proposal.Epoch
+		t.Offset = epoch{theirs.Overrides - t.env.Overrides(), theirs.Rollbacks - t.env.Rollbacks()}
+		in.Token, t.dirty = t.env.Rand().Uint64()|1, true
+		t.box.Send(in.from(), &accepted{Attempt: in.Proposal.Attempt, Token: in.Token})
 	}
-	// From here on the shard's counts continue the source's. An override of this group raises them, and so
-	// casts doubt on the copy.
-	theirs := in.Proposal.Epoch
-	t.Offset = epoch{theirs.Overrides - t.env.Overrides(), theirs.Rollbacks - t.env.Rollbacks()}
-	in.Token, t.dirty = t.env.Rand().Uint64()|1, true
-	t.box.Send(in.from(), &accepted{ID: in.Proposal.Move.ID, Token: in.Token})
 }
 
 func (t target) store(w *writes) {
+	in := t.In
 	for _, r := range w.Rows {
-		if len(r.Value) == 0 {
+		switch {
+		case in.Proposal.Move.Merge && isShared(r.Key, t.dir):
+			if !keyspace.MergeEarly(t.env, r.Key, r.Value) {
+				setAside(t.env, r.Key, r.Value)
+			}
+		case len(r.Value) == 0:
 			t.env.Delete(r.Key)
-		} else {
+		default:
 			t.env.Put(r.Key, r.Value)
 		}
 	}
 	t.box.Inherit(w.Marks)
-	if w.Confirm {
-		t.In.Imminent, t.In.Complete, t.dirty = t.In.Complete, w.Complete, true
-		t.box.Send(t.In.from(), &stored{Token: w.Token})
+	if !w.Confirm {
+		return
 	}
+	in.Imminent, in.Complete, t.dirty = in.Complete, w.Complete, true
+	if in.Imminent {
+		if _, err := t.mergedRows(); err != nil { // That spares the source a stop for nothing.
+			t.decline(err)
+			return
+		}
+	}
+	t.box.Send(in.from(), &stored{Token: w.Token})
+}
+
+func (t target) decline(err error) {
+	t.box.Send(t.In.from(), &declined{Token: t.In.Token, Reason: err.Error(), ForNow: errors.Is(err, keyspace.ErrNotNow)})
+}
+
+// maxMergedRows bounds the one record in which a merge joins the shared rows.
+const maxMergedRows = 100_000
+
+// mergedRows returns what a merge would write now.
+func (t target) mergedRows() ([]keyspace.Write, error) {
+	if !t.In.Proposal.Move.Merge {
+		return nil, nil
+	}
+	count := 0
+	rows, err := keyspace.MergeShared(t.env, func(yield func(key, value []byte) bool) {
+		t.env.Scan([]byte(keyspace.SetAside), nil, func(key, value []byte) bool {
+			key, value = fromAside(key, value)
+			count++
+			return count <= maxMergedRows && (len(value) == 0 || yield(key, value))
+		})
+	})
+	if count > maxMergedRows {
+		return nil, fmt.Errorf("the source has over %d shared rows", maxMergedRows)
+	}
+	return rows, err
+}
+
+func (t target) mergeShared() error {
+	rows, err := t.mergedRows()
+	for _, r := range rows {
+		t.env.Put(r.Key, r.Value)
+	}
+	return err
 }
 
 func (t target) adopt(h *handover) {
@@ -77,11 +146,15 @@ func (t target) adopt(h *handover) {
 	t.learn(move.From, h.Claims)
 	t.Claims, t.Vacant = t.Claims.merge(ours...), false
 	feed.Continue(t.env, h.History)
-	in.Adopted, in.Awaited = true, bystanders(h.Claims, move)
-	for _, g := range in.Awaited {
+	in.Adopted, in.Awaited = true, senders(h.Claims, move)
+	for _, g := range bystanders(h.Claims, move) {
 		t.box.Send(g, &arrived{Claim: ours[0]})
 	}
 	t.box.Send(move.From, &adopted{Token: in.Token})
+	if move.Merge {
+		t.startSweep() // of the rows that were set aside
+		t.box.Send(move.From, &cut{Token: in.Token, Of: t.self, Target: t.self})
+	}
 	if t.Audit != nil {
 		t.Audit(t.env, t.dir, move)
 	}
@@ -115,7 +188,7 @@ func (t target) abandon() {
 		t.startSweep()
 	}
 	if in.Token == 0 {
-		t.box.Send(in.from(), &accepted{ID: in.Proposal.Move.ID, Refusal: "one of its ends has had an override"})
+		t.box.Send(in.from(), &accepted{Attempt: in.Proposal.Attempt, Refusal: "one of its ends has had an override"})
 	} else {
 		t.close(in.from(), in.Token, 0)
 	}

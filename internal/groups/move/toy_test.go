@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/blockcursor"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/groups/mail"
@@ -38,6 +39,8 @@ const (
 	stateRow
 	epochRow
 	lineageRow
+	// The heightRow counts the blocks that the actor has been given.
+	heightRow
 )
 
 func (a actor) key(kind byte, numbers ...uint64) []byte {
@@ -69,6 +72,8 @@ type (
 func init() {
 	codec.Register(codec.Messages{715: &note{}, 716: &circular{}, 717: &bulletin{}, 718: &stub{}, 719: &whoHas{}})
 }
+
+func (*stub) StandsForLetter() {}
 
 func (s *stub) Walk(w *codec.Walker) {
 	codec.Number(w, &s.From)
@@ -165,6 +170,32 @@ func (t *toy) load(a actor) {
 	t.env.After(func() { h.owners[a] = self })
 }
 
+func (t *toy) cursor() (at blockcursor.Place) {
+	if row := t.env.Get([]byte(keyspace.BlockCursor)); row != nil {
+		codec.StoredIn(row, &at)
+	}
+	return at
+}
+
+// readBlocks gives each actor every block once.
+func (t *toy) readBlocks() {
+	at := t.cursor()
+	if uint64(at.Height) == t.hub.height || t.env.Rand().Uint64()%2 == 0 {
+		return
+	}
+	for a := range conductor {
+		if !t.has(a) {
+			continue
+		}
+		if read := t.get(a.key(heightRow)); read != 0 && read != uint64(at.Height) {
+			t.hub.fail("a slot missed a block, or got one twice")
+		}
+		t.put(a.key(heightRow), t.hub.height)
+	}
+	at.Height = int32(t.hub.height)
+	t.env.Put([]byte(keyspace.BlockCursor), codec.Marshal(&at))
+}
+
 // change is an actor's new state, which the world gets to see.
 func (t *toy) change(a actor) {
 	h, self, state, lineage := t.hub, t.env.Self(), t.count(a.key(stateRow))+1, t.get(a.key(lineageRow))
@@ -224,11 +255,19 @@ func (t *toy) read(_ group.Index, body any) {
 		}
 	case *bulletin:
 		for _, n := range l.Notes {
-			if t.has(n.To) && t.get(n.seenKey()) == 0 { // A broadcast may come twice.
+			if t.has(n.To) && t.due(n) {
 				t.take(n)
 			}
 		}
 	}
+}
+
+// due picks out a broadcast's copy that is in order. In a merge it comes by two ways, so there may be another before or after.
+func (t *toy) due(n note) bool {
+	if t.hub.overridden {
+		return t.get(n.seenKey()) == 0
+	}
+	return t.get(n.To.key(gotRow, uint64(n.From))) == n.Number
 }
 
 func (n *note) seenKey() []byte { return n.To.key(seenRow, n.Lineage, n.Number) }
@@ -250,6 +289,7 @@ func (t *toy) take(n note) {
 }
 
 func (t *toy) Step(events []any) (wake time.Time) {
+	t.readBlocks()
 	for _, event := range events {
 		if t.planner != nil && t.planner.Handle(event) {
 			continue

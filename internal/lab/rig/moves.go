@@ -72,6 +72,19 @@ func (n *Node) BeginMove(slots slot.Set) uint64 {
 	return id
 }
 
+// BeginMerge is BeginMove for all of one shard's slots, to another shard.
+func (n *Node) BeginMerge(from, to group.Index) uint64 {
+	id := n.world.Sim.Rand.Uint64()
+	n.Control().Call(&move.Request{ID: id, Slots: n.Slots().Slots(from), To: to})
+	return id
+}
+
+// Merge moves all of one shard's slots to another.
+func (n *Node) Merge(from, to group.Index) {
+	n.world.T.Helper()
+	Equal(n.world, "the merge", n.AwaitMove(n.BeginMerge(from, to)), move.Done)
+}
+
 // MovePhase is zero for a move that the control group has not opened.
 func (n *Node) MovePhase(id uint64) move.Phase {
 	if s := n.routing.plan.Find(id); s != nil {

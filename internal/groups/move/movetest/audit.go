@@ -27,7 +27,7 @@ func Audit(fail func(format string, args ...any)) func(group.Env, *slot.Director
 func digest(s group.Store, dir *slot.Directory, m move.Move) string {
 	sum := sha256.New()
 	s.Scan(nil, nil, func(key, value []byte) bool {
-		if class, at := keyspace.Place(key, dir); class == keyspace.Shared || class == keyspace.Owned && m.Slots.Has(at) {
+		if class, at := keyspace.Place(key, dir); class == keyspace.Shared && !m.Merge || class == keyspace.Owned && m.Slots.Has(at) {
 			fmt.Fprintf(sum, "%d %d %s%s", len(key), len(value), key, value)
 		}
 		return true

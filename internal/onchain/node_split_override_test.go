@@ -1,0 +1,105 @@
+package onchain_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/move"
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/op"
+)
+
+// soleOwner fails unless every slot has one owner, by each group's own account.
+func (w *town) soleOwner() {
+	w.t.Helper()
+	plan := rig.Ask[move.Plan](w.hub, &move.GetPlan{})
+	require.False(w.t, plan.Open(), "%+v", plan.Moves)
+	for i, g := range w.hub.Groups {
+		own := g.Ask(&move.GetMap{}).(*move.GroupMap).Map
+		require.Equal(w.t, plan.Map.Slots(group.Index(i)), own.Slots(group.Index(i)), "group %d", i)
+	}
+}
+
+// Some of the parties go back to a turn of the move, after the channel has gone on at the target.
+func TestAnOverrideToEveryTurnOfASplitPublishesNoRevokedCommitment(t *testing.T) {
+	t.Parallel()
+	for _, parties := range [][]string{{"source"}, {"target"}, {"control"}, {"other"}, {"source", "target"}, {"source", "control"}, {"source", "target", "control", "other"}} {
+		t.Run(fmt.Sprint(parties), func(t *testing.T) {
+			t.Parallel()
+			rig.Sweep(t, 30, func(t *testing.T, turn int) bool {
+				w := newTown(t)
+				funding, source := w.payee.View().Funding, w.hub.Slots().OwnerOfKey(w.payee.ID[:])
+				var old rig.Disk
+				struck := w.AtTurn(2*turn, func() { old = w.hub.Backup() })
+				w.hub.Move(w.hub.SlotsOf(w.payee.Node))
+				w.BeforeTurn = nil
+				if !*struck {
+					return false
+				}
+				w.payer.Pay(w.payee, stake.Msat()).Succeeds()
+				current := w.payee.Far.Commitments()[0].Tx.TxHash()
+				w.payee.Stop()
+
+				disks := w.hub.Backup()
+				old = append(old, make(rig.Disk, 1)...) // The target may not have been founded.
+				indexes := map[string]group.Index{"source": source, "target": group.Shard(2), "control": group.Control, "other": 3 - source}
+				for _, party := range parties {
+					disks[indexes[party]] = old[indexes[party]]
+					w.hub.Groups[indexes[party]].Overrides++
+				}
+				w.hub.Restore(disks)
+				w.Advance(20 * time.Second)
+				w.soleOwner()
+
+				call := w.hub.Call(&op.Close{Channel: w.payee.Far.Alias, Force: true})
+				w.Mine(3)
+				if slices.Contains(parties, "target") {
+					require.IsType(t, &op.Error{}, call.Answer)
+					require.Empty(t, published(w.hub, funding))
+				} else {
+					require.Equal(t, current, w.payee.Far.View().ClosingTx)
+				}
+				return true
+			})
+		})
+	}
+}
+
+// The source reads on without the slots, so its own block cursor is of no use to them.
+func TestABreachIsPunishedThatCameWhileTheTargetOfASplitWasLost(t *testing.T) {
+	t.Parallel()
+	for _, sourceToo := range []bool{false, true} {
+		t.Run(fmt.Sprint("the source is overridden too: ", sourceToo), func(t *testing.T) {
+			w := newTown(t)
+			tx, source := w.revoke()[0].Tx, w.hub.ShardOf(w.payee.ID[:])
+			id := w.hub.BeginMove(w.hub.SlotsOf(w.payee.Node))
+			w.BeforeTurn = func() {
+				if owner := w.hub.ShardOf(w.payee.ID[:]); owner != source {
+					owner.Stop()
+				}
+			}
+			w.Run()
+			w.BeforeTurn = nil
+			w.force(tx)
+			w.Mine(40)
+
+			disks := w.hub.Backup()
+			disks[group.Shard(2)] = make(rig.Disk, 1)[0]
+			w.hub.Groups[group.Shard(2)].Overrides++
+			if sourceToo {
+				source.Overrides++
+			}
+			w.hub.Restore(disks)
+			w.payee.Stop()
+			w.Advance(20 * time.Second)
+			w.punished(tx)
+			require.Equal(t, move.Done, w.hub.MovePhase(id))
+			w.soleOwner()
+		})
+	}
+}
