@@ -83,3 +83,7 @@ it pays 3,900 in fees. So this cure would let any stranger rob the hub, with no 
 The dearer fee would be paid in every coinless claim, also in a calm market. A second prepaid claim avoids that for one more signature, but can save no more than these rows.
 It would help against a hub that steals a large forward, which it cannot split. A payer that chooses its own parts defeats it, and with small enough parts defeats a coin too.
 That is the limit which every Lightning node has: a claim can cost more than it brings. `TestWhatAPayerCanTakeByChoosingWhenAPhonesCommitmentIsMined` pins the bound that the manual states.
+
+**A fee output that the phone can spend at once.** A third cure would move part of the phone's balance into an undelayed output of its own commitment. No penalty reaches that output, so it can safely hold only the
+channel's reserve, which is 20,000 sat of 2,000,000. We stood in a wallet coin for it, in the scene of the table, once [short coins](scarce-coins.md) could pay for part of a batch. Coins of 10,000 and 20,000 sat claimed nothing.
+One of 50,000 claimed the payment in 1 part, and 1 of 10 parts; 100,000 claimed 3 of 10. So a safe output is too small to help, and it was not built.

@@ -410,7 +410,7 @@ func (s *settlement) finish(reason string) {
 	}
 	if reason != "" && s.Asked {
 		// Members keep what they have signed until one of its inputs is spent.
-		s.c.Wallet.Refund(s.Coins, s.FeeRate, cmp.Or(s.Budget, ln.MaxMoney))
+		s.c.Wallet.Refunder.Refund(s.Coins, s.FeeRate, cmp.Or(s.Budget, ln.MaxMoney))
 	}
 	s.c.Wallet.Release(s.owner())
 	s.Reason = reason

@@ -40,7 +40,7 @@ func (w *Wallet) Connect(b *chain.Block) (changed bool) {
 		w.seekHopeless()
 		w.seekMissed()
 	}
-	refunded := w.followRefunds()
+	refunded := w.Refunder.follow()
 	bumped := b.Height >= w.present() && w.chase()
 	lifted := b.Height >= w.present() && w.liftCloses()
 	changed = lifted || undone || received || len(spent) > 0 || kept || ripened || decided || refunded || bumped

@@ -119,7 +119,7 @@ func byAmount(a, b *coin) int { return cmp.Compare(a.Amount, b.Amount) }
 // outbiddable returns the coins that wait for a refund, if a need's transaction would replace both that and its
 // rival. A close gets over the loss of its coin to either.
 func (l *Lender) outbiddable(n Need) (coins []*coin) {
-	for _, r := range l.wallet.refunds {
+	for _, r := range l.wallet.Refunder.all {
 		if r.Rival == nil || r.recalled() || n.Amount < 2*max(r.Fee, r.Rival.Fee) || n.FeeRate.Fee(r.weight(len(r.Coins))) <= r.Fee {
 			continue
 		}
@@ -162,11 +162,11 @@ func (l *Lender) TakeBack(owner string, returned []Returned, height int32) {
 		if c := l.wallet.coins[r.Coin.OutPoint]; c != nil && c.Owner == owner {
 			l.wallet.release(c, height)
 		}
-		switch earlier := l.wallet.refundOf(r.Coin); {
+		switch earlier := l.wallet.Refunder.of(r.Coin); {
 		case r.Rival == nil:
 		case earlier != nil:
 			earlier.Rival = r.Rival
-			l.wallet.saveRefund(earlier)
+			l.wallet.Refunder.save(earlier)
 		default:
 			if signed[*r.Rival] == nil {
 				rivals = append(rivals, *r.Rival)
@@ -175,6 +175,6 @@ func (l *Lender) TakeBack(owner string, returned []Returned, height int32) {
 		}
 	}
 	for _, rival := range rivals {
-		l.wallet.startRefund(&refund{Coins: signed[rival], Rival: &rival}, 0)
+		l.wallet.Refunder.start(&refund{Coins: signed[rival], Rival: &rival}, 0)
 	}
 }

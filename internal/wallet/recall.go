@@ -83,8 +83,8 @@ func (l *Lender) recall(n Need) (holders []ln.ShortID) {
 			continue
 		}
 		c.refund.Rival.Recalled = true
-		l.wallet.renew(c.refund, c.refund.outbid())
-		l.wallet.saveRefund(c.refund)
+		l.wallet.Refunder.renew(c.refund, c.refund.outbid())
+		l.wallet.Refunder.save(c.refund)
 	}
 	return holders
 }
@@ -92,7 +92,7 @@ func (l *Lender) recall(n Need) (holders []ln.ShortID) {
 // awaitRecall stores a need while there are pinned closes that could take the coins which are freed for it.
 func (l *Lender) awaitRecall(n Need) {
 	_, known := l.wallet.state.Recalls[n.Claimant]
-	if !known && (len(l.wallet.state.Recalls) >= anchorCoins || len(l.stalls) == 0 && !slices.ContainsFunc(l.wallet.refunds, (*refund).recalled)) {
+	if !known && (len(l.wallet.state.Recalls) >= anchorCoins || len(l.stalls) == 0 && !slices.ContainsFunc(l.wallet.Refunder.all, (*refund).recalled)) {
 		return
 	}
 	if l.wallet.state.Recalls == nil {
@@ -125,7 +125,7 @@ func (l *Lender) yields(n Need, chosen []*coin) bool {
 // supply returns the coins that the wallet will have for closes within a few blocks, if they are worth spending.
 func (l *Lender) supply(n Need) []Coin {
 	coins := l.coming(true)
-	for _, r := range l.wallet.refunds {
+	for _, r := range l.wallet.Refunder.all {
 		if r.recalled() && !l.wallet.Spent(r.Coins[0]) {
 			coins = append(coins, Coin{Amount: Sum(r.Coins) - r.outbid()})
 		}
@@ -153,7 +153,7 @@ func (l *Lender) shortfall(supply []Coin, match func(want) bool) ln.Sat {
 }
 
 func (l *Lender) recallables() (all []recallable) {
-	for _, r := range l.wallet.refunds {
+	for _, r := range l.wallet.Refunder.all {
 		if r.Rival != nil && !r.recalled() && len(l.unlent(r)) == len(r.Coins) {
 			all = append(all, recallable{Stall: Stall{r.Coins, r.Rival.Fee, math.MaxInt32}, refund: r})
 		}

@@ -15,6 +15,12 @@ import (
 	"harborlane.example/spliced/internal/ln"
 )
 
+// Refunder follows the wallet's refunds.
+type Refunder struct {
+	wallet *Wallet
+	all    []*refund
+}
+
 // refund pays coins back to the wallet. It follows the market within a limit, and lasts until each is spent for good.
 type refund struct {
 	Coins  []Coin `cbor:"1,keyasint"`
@@ -34,20 +40,20 @@ type refund struct {
 // Refund ends the transactions that have been signed with these coins and are no longer wanted. Such a one
 // stays valid until an input is spent, and would kill whatever was given its coin next. The first fee is at
 // the market's rate, or at least rate, and none is over limit. With no limit it waits out a spike.
-func (w *Wallet) Refund(coins []Coin, rate ln.FeeRate, limit ln.Sat) {
-	w.startRefund(&refund{Coins: coins, Limit: limit}, rate)
+func (f *Refunder) Refund(coins []Coin, rate ln.FeeRate, limit ln.Sat) {
+	f.start(&refund{Coins: coins, Limit: limit}, rate)
 }
 
-func (w *Wallet) startRefund(r *refund, rate ln.FeeRate) {
-	r.Change, r.Since, r.key = w.NewScript(true), w.present(), append([]byte(keyspace.Refunds), coinKey(r.Coins[0].OutPoint)...)
-	w.refunds = append(w.refunds, r)
-	w.renew(r, rate.Fee(r.weight(len(r.Coins))))
-	w.saveRefund(r)
+func (f *Refunder) start(r *refund, rate ln.FeeRate) {
+	r.Change, r.Since, r.key = f.wallet.NewScript(true), f.wallet.present(), append([]byte(keyspace.Refunds), coinKey(r.Coins[0].OutPoint)...)
+	f.all = append(f.all, r)
+	f.renew(r, rate.Fee(r.weight(len(r.Coins))))
+	f.save(r)
 }
 
-func (w *Wallet) refundOf(c Coin) *refund {
-	if i := slices.IndexFunc(w.refunds, func(r *refund) bool { return slices.Contains(r.Coins, c) }); i >= 0 {
-		return w.refunds[i]
+func (f *Refunder) of(c Coin) *refund {
+	if i := slices.IndexFunc(f.all, func(r *refund) bool { return slices.Contains(r.Coins, c) }); i >= 0 {
+		return f.all[i]
 	}
 	return nil
 }
@@ -73,54 +79,48 @@ func (r *refund) outbid() ln.Sat {
 
 // Outbid takes the mempool's refusal of a transaction. If that is a refund, and its rival pays too little to be
 // mined, the rival is what keeps it out.
-func (w *Wallet) Outbid(refused *Refused) {
-	i := slices.IndexFunc(w.published, func(p *published) bool { return p.id == refused.TxID })
+func (f *Refunder) Outbid(refused *Refused) {
+	i := slices.IndexFunc(f.wallet.published, func(p *published) bool { return p.id == refused.TxID })
 	if i < 0 {
 		return
 	}
-	c := w.coins[w.published[i].tx.TxIn[0].PreviousOutPoint]
+	c := f.wallet.coins[f.wallet.published[i].tx.TxIn[0].PreviousOutPoint]
 	if c == nil {
 		return
 	}
-	r := w.refundOf(c.Coin)
+	r := f.of(c.Coin)
 	if r == nil || r.Rival == nil {
 		return
 	}
 	// A dear rival is left to be mined or dropped: what it recovers would have to be paid for again.
-	cheap := r.Rival.Fee < w.source.FeeRate().Fee(r.Rival.Weight) && r.outbid() <= feebump.PatientFee(Sum(r.Coins), r.weight(len(r.Coins)), 0)
+	cheap := r.Rival.Fee < f.wallet.source.FeeRate().Fee(r.Rival.Weight) && r.outbid() <= feebump.PatientFee(Sum(r.Coins), r.weight(len(r.Coins)), 0)
 	if cheap || r.recalled() {
-		w.renew(r, r.outbid())
-		w.saveRefund(r)
+		f.renew(r, r.outbid())
+		f.save(r)
 	}
 }
 
-func (w *Wallet) loadRefunds() {
-	w.env.Scan([]byte(keyspace.Refunds), nil, func(key, value []byte) bool {
+func (f *Refunder) load() {
+	f.wallet.env.Scan([]byte(keyspace.Refunds), nil, func(key, value []byte) bool {
 		r := codec.Stored[refund](value)
 		r.key = bytes.Clone(key)
-		w.refunds = append(w.refunds, r)
+		f.all = append(f.all, r)
 		return true
 	})
 }
 
-func (w *Wallet) saveRefund(r *refund) { w.env.Put(r.key, codec.Marshal(r)) }
-
-// Spent reports whether the blocks so far have taken a coin from the wallet.
-func (w *Wallet) Spent(c Coin) bool {
-	record := w.coins[c.OutPoint]
-	return record == nil || !record.unspent()
-}
+func (f *Refunder) save(r *refund) { f.wallet.env.Put(r.key, codec.Marshal(r)) }
 
 // renew publishes a refund's next transaction, if the last has lost a coin, or pays less than the market or than
 // wanted. It leaves alone one whose coin has been lent to a close.
-func (w *Wallet) renew(r *refund, wanted ln.Sat) (renewed bool) {
+func (f *Refunder) renew(r *refund, wanted ln.Sat) (renewed bool) {
 	var coins []Coin
 	var without []wire.OutPoint
 	for _, c := range r.Coins {
 		switch {
-		case w.Spent(c):
+		case f.wallet.Spent(c):
 			without = append(without, c.OutPoint)
-		case r.Rival != nil && w.coins[c.OutPoint].Claimant != 0:
+		case r.Rival != nil && f.wallet.coins[c.OutPoint].Claimant != 0:
 			return false
 		default:
 			coins = append(coins, c)
@@ -129,12 +129,12 @@ func (w *Wallet) renew(r *refund, wanted ln.Sat) (renewed bool) {
 	weight := r.weight(len(coins))
 	next := feebump.Tx{Weight: weight}
 	if r.Fee != 0 && slices.Equal(without, r.Without) {
-		if w.state.Height < w.present() {
+		if f.wallet.state.Height < f.wallet.present() {
 			return false // A block that we have yet to read may hold the last.
 		}
 		next.Replaces = feebump.Bid{Fee: r.Fee, Weight: weight}
 	}
-	fee, ok := next.Next(max(next.Needs(w.source.FeeRate()), wanted), r.limit(Sum(coins), weight, w.state.Height))
+	fee, ok := next.Next(max(next.Needs(f.wallet.source.FeeRate()), wanted), r.limit(Sum(coins), weight, f.wallet.state.Height))
 	if !ok {
 		return false
 	}
@@ -143,29 +143,29 @@ func (w *Wallet) renew(r *refund, wanted ln.Sat) (renewed bool) {
 	for _, c := range coins {
 		tx.AddTxIn(&wire.TxIn{PreviousOutPoint: c.OutPoint, Sequence: wire.MaxTxInSequenceNum - 2})
 	}
-	w.SignBuilt(tx, coins)
-	w.Publish(tx)
-	w.Log.Info("spending coins to end a transaction that was given up", "txid", tx.TxHash(), "fee_sat", r.Fee)
+	f.wallet.SignBuilt(tx, coins)
+	f.wallet.Publish(tx)
+	f.wallet.Log.Info("spending coins to end a transaction that was given up", "txid", tx.TxHash(), "fee_sat", r.Fee)
 	return true
 }
 
-// followRefunds renews the refunds that need it after a block, and drops those that are over.
-func (w *Wallet) followRefunds() (changed bool) {
+// follow renews the refunds that need it after a block, and drops those that are over.
+func (f *Refunder) follow() (changed bool) {
 	open := func(c Coin) bool {
-		record := w.coins[c.OutPoint]
-		return record != nil && chain.Depth(record.SpentAt, w.state.Height) < chain.FinalDepth
+		record := f.wallet.coins[c.OutPoint]
+		return record != nil && chain.Depth(record.SpentAt, f.wallet.state.Height) < chain.FinalDepth
 	}
-	w.refunds = slices.DeleteFunc(w.refunds, func(r *refund) bool {
+	f.all = slices.DeleteFunc(f.all, func(r *refund) bool {
 		over := !slices.ContainsFunc(r.Coins, open)
 		var wanted ln.Sat
-		if r.recalled() && w.state.Height > r.Since+1 { // the miners may have a rival that our server lacks
+		if r.recalled() && f.wallet.state.Height > r.Since+1 { // the miners may have a rival that our server lacks
 			wanted = r.outbid()
 		}
 		switch {
 		case over:
-			w.env.Delete(r.key)
-		case w.renew(r, wanted):
-			w.saveRefund(r)
+			f.wallet.env.Delete(r.key)
+		case f.renew(r, wanted):
+			f.save(r)
 		default:
 			return false
 		}

@@ -123,6 +123,12 @@ func choose(free []*coin, amount, cost ln.Sat, limit int) (chosen []*coin, worth
 // MinedAt is the height of the block that made one of the wallet's coins.
 func (w *Wallet) MinedAt(c Coin) int32 { return w.coins[c.OutPoint].Height }
 
+// Spent reports whether the blocks so far have taken a coin from the wallet.
+func (w *Wallet) Spent(c Coin) bool {
+	record := w.coins[c.OutPoint]
+	return record == nil || !record.unspent()
+}
+
 // Held returns the unspent coins that owner has reserved.
 func (w *Wallet) Held(owner string) []Coin {
 	return plain(w.coinsWhere(func(c *coin) bool { return c.Owner == owner && c.Owner != "" && c.unspent() }))

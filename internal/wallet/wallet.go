@@ -107,9 +107,10 @@ type Wallet struct {
 	Feed *feed.Feed
 	// Stale, if set, says why the blocks that it has been given may not be all.
 	Stale func() string
-	// Lender pays the fees of closes.
+
 	Lender   Lender
 	Splitter Splitter
+	Refunder Refunder
 
 	env    group.Env
 	ring   *keys.Ring
@@ -130,7 +131,6 @@ type Wallet struct {
 	// published is in order of publication, and spends counts their inputs by the transaction that each comes from.
 	published []*published
 	spends    map[chainhash.Hash]int
-	refunds   []*refund
 }
 
 // Load reads the wallet from its group's store, and broadcasts again what is still unconfirmed.
@@ -151,9 +151,9 @@ func Load(env group.Env, ring *keys.Ring, source chain.Source) *Wallet {
 		}
 		return true
 	})
-	w.Lender.wallet, w.Splitter.wallet = w, w
+	w.Lender.wallet, w.Splitter.wallet, w.Refunder.wallet = w, w, w
 	w.loadPublished()
-	w.loadRefunds()
+	w.Refunder.load()
 	w.rebroadcast()
 	return w
 }

@@ -28,3 +28,5 @@ A second model tried to refute this, by reading. A claim on the peer's commitmen
 Closing as soon as a pile is unsigned, before any rise, would burn half of it for every honest payer that sleeps for an hour, and a jump within those blocks would still pass it.
 
 **Later.** Between spliced nodes, [the claim window](../claim-window.md) keeps a delayed close from losing the payment.
+
+[Leaving claims out of a batch](../scarce-coins.md) cannot help here, since every one of them costs more than it brings. To claim them anyway from the wallet would deny the payer its gain, and increase our loss. Neither was built.

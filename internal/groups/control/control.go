@@ -192,7 +192,7 @@ func (c *control) handle(event any) {
 			c.call(call)
 		}
 	case *wallet.Refused:
-		c.wallet.Outbid(e)
+		c.wallet.Refunder.Outbid(e)
 		c.coordinator.Event(e)
 	default:
 		c.coordinator.Event(e)
@@ -290,7 +290,7 @@ func (c *control) release(m *letters.ReleaseCoins) {
 		return
 	}
 	if len(m.Signed) > 0 {
-		c.wallet.Refund(m.Signed, 0, 0)
+		c.wallet.Refunder.Refund(m.Signed, 0, 0)
 	}
 	c.wallet.ReleaseAt(owner, m.Height)
 }

@@ -3,7 +3,6 @@ package sim
 import (
 	"time"
 
-	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 )
 
@@ -41,7 +40,7 @@ func (e *end) checkNeed() {
 		}
 	}
 	switch {
-	case !due && e.nearlyOutrun() && recent(max(e.other().node.hindered.own, phone.hindered.link)):
+	case !due && e.rise().unsignedCannotWait() && recent(max(e.other().node.hindered.own, phone.hindered.link)), !due && e.rise().closeTooExpensive():
 		e.count("closes ahead of a rise")
 	case !due:
 		e.fail("%v is force-closing, and nobody asked for that: %s", e, e.stored.Channel.CloseReason)
@@ -51,28 +50,6 @@ func (e *end) checkNeed() {
 		e.fail("%v is force-closing, and had only to wake its peer or wait for it: %s", e, e.stored.Channel.CloseReason)
 	}
 	e.closing, e.forcing = true, true
-}
-
-// nearlyOutrun is the manual's ground for an early close: a node with no coin has settled over 100,000 sat, which
-// has been on its way for 6 blocks, and the market is within a quarter of what its commitment pays.
-func (e *end) nearlyOutrun() bool {
-	const grace = 6
-	amounts := map[uint64]ln.Msat{}
-	for _, u := range e.inFlight()[1-e.side] {
-		p := e.byHash[u.hash]
-		if p == nil || len(p.orders) == 0 || p.orders[0].height+grace > e.chain.Tip().Height {
-			continue
-		}
-		if p.intent == accept || p.intent == keysend || p.released > 0 {
-			amounts[u.id] = u.amount
-		}
-	}
-	var owed ln.Msat
-	for _, amount := range amounts {
-		owed += amount
-	}
-	market, pays := e.chain.FeeRate(), e.stored.Channel.CommitFeeRate
-	return e.node.coinless && owed > 100_000_000 && market <= pays && 4*market >= 3*pays
 }
 
 // inFlight lists the HTLCs in the commitments that can still be published, by the side that offered them.

@@ -1,0 +1,74 @@
+package sim
+
+import (
+	"slices"
+
+	"harborlane.example/spliced/internal/ln"
+)
+
+// rise is what decides whether a rise in fees may close a channel before any deadline. Its rules follow "After a rise in fees"
+// in docs/exposure.md, and share no code with the node. They leave out the peer's revoked commitments and padded witnesses.
+type rise struct {
+	market, commitmentRate ln.FeeRate
+	coinless               bool
+	// inFlight has the HTLCs of both sides, and unsigned those to us that have been settled, and on their way for 6 blocks.
+	inFlight, unsigned []ln.Sat
+	// spliceLacks is the most that an unconfirmed standard splice is short of the market.
+	spliceLacks ln.Sat
+}
+
+// These weights are rounded up from BOLT 3's.
+const (
+	batchedClaimWeight ln.Weight = 750
+	bumpedCloseWeight  ln.Weight = 1900
+	htlcOutputWeight   ln.Weight = 172
+)
+
+// unsignedCannotWait has the grounds that need a payer which has not signed.
+func (r rise) unsignedCannotWait() bool {
+	slipping := where(r.unsigned, func(amount ln.Sat) bool { return 2*r.market.Fee(batchedClaimWeight) > amount })
+	nearlyOutrun := r.coinless && r.market <= r.commitmentRate && 4*r.market >= 3*r.commitmentRate
+	return sumOfSats(slipping) > 100_000 || sumOfSats(r.unsigned) > 100_000 && nearlyOutrun
+}
+
+// closeTooExpensive has the grounds that hold for any payments.
+func (r rise) closeTooExpensive() bool {
+	outputs := max(0, r.market-r.commitmentRate).Fee(ln.Weight(len(r.inFlight)) * htlcOutputWeight)
+	atStake := sumOfSats(r.inFlight)
+	return atStake > 200_000 && outputs+r.market.Fee(bumpedCloseWeight) > 200_000 || atStake > 100_000 && r.spliceLacks > 50_000
+}
+
+func sumOfSats(amounts []ln.Sat) (sum ln.Sat) {
+	for _, amount := range amounts {
+		sum += amount
+	}
+	return sum
+}
+
+func (e *end) rise() rise {
+	const grace = 6
+	r := rise{market: e.chain.FeeRate(), commitmentRate: e.stored.Channel.CommitFeeRate, coinless: e.node.coinless}
+	for side, offered := range e.inFlight() {
+		var counted []uint64 // several commitments can have one HTLC
+		for _, u := range offered {
+			if slices.Contains(counted, u.id) {
+				continue
+			}
+			counted, r.inFlight = append(counted, u.id), append(r.inFlight, u.amount.Sat())
+			p := e.byHash[u.hash]
+			if side == e.side || p == nil || len(p.orders) == 0 || p.orders[0].height+grace > e.chain.Tip().Height {
+				continue
+			}
+			if p.intent == accept || p.intent == keysend || p.released > 0 {
+				r.unsigned = append(r.unsigned, u.amount.Sat())
+			}
+		}
+	}
+	for _, k := range e.stored.Channel.Candidates {
+		if splice, known := e.chain.Lookup(k.Funding.Hash); known && splice.Height == 0 && k.Settlement == 0 && !k.Dead {
+			weight := ln.Weight(3*splice.Tx.SerializeSizeStripped() + splice.Tx.SerializeSize())
+			r.spliceLacks = max(r.spliceLacks, r.market.Fee(weight)-splice.Fee)
+		}
+	}
+	return r
+}
