@@ -32,7 +32,8 @@ func sweep(m *clitest.Machine, peers ...*clitest.Machine) {
 	})
 }
 
-// The backup is taken under load, with a settlement open. The hub goes on for a while, and then loses its whole site.
+// The backup is taken under load, with a settlement open, one shard split and another splitting.
+// The hub goes on for a while, and then loses its whole site.
 func TestAHubIsRestoredFromItsBackup(t *testing.T) {
 	t.Parallel()
 	for name, site := range map[string]struct{ machines, newHosts int }{
@@ -63,7 +64,11 @@ func (c *changing) backUpAndGoOn() (file string) {
 	c.bob.Text("splice", "out", c.bob.channelID, "150000sat")
 	settlement := c.settleWithBump()
 	c.whilePaying(func() {
-		for _, m := range c.hub {
+		c.anyHub().Text("cluster", "isolate", c.alice.ID, "--wait")
+		for i, m := range c.hub {
+			if i == len(c.hub)-1 {
+				m.Text("cluster", "isolate", c.bob.ID)
+			}
 			require.NoError(c, os.RemoveAll(file))
 			m.Text("backup", file)
 			require.Contains(c, m.Text("backup", "--verify", file), "is a whole backup")

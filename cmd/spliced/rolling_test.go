@@ -119,6 +119,7 @@ func (r *rolling) thereAndBack() {
 		for _, m := range r.hub[:2] {
 			require.Contains(r, m.Refusal("cluster", "finalize").Message, "machine 1 runs release")
 		}
+		r.hub[0].Text("cluster", "isolate", r.alice.ID, "--wait")
 		repeat()
 		r.restart(r.next, r.hub[1:]...)
 		r.requireStage("unfinalized", format.Newest)
@@ -127,6 +128,7 @@ func (r *rolling) thereAndBack() {
 		r.requireStage("", format.Newest)
 		r.restart(r.next, r.hub...)
 		r.Until("the sleeper's channel is only on disk", func() bool { return strings.Contains(r.metrics(), "spliced_channels_evicted 1") })
+		r.hub[0].Text("cluster", "isolate", sleeper.ID)
 		require.EqualValues(r, format.Newest+1, clitest.Answer[pb.FinalizeUpgradeResponse](r.hub[2], "cluster", "finalize").Format)
 		r.requireStage("", format.Newest+1)
 		r.hub[0].Text("cluster", "finalize")

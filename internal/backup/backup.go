@@ -26,8 +26,9 @@ import (
 
 const (
 	// An attempt fails if it meets an election, a handover of slots or a slow machine.
-	attempts     = 10
-	attemptPause = time.Second
+	attempts        = 10
+	attemptPause    = time.Second
+	confirmPatience = 4 * time.Second
 	// bytesPerSecond leaves the disks and the network to the payments.
 	bytesPerSecond = 64 << 20
 	// stallLimit ends a backup that makes no progress, since its snapshots hold on to memory and disk space.
@@ -45,8 +46,8 @@ type Node struct {
 	Header Header
 	// Switching reports whether a group's rows show a handover of slots under way.
 	Switching func(rows *store.Pinned) bool
-	// Confirm must have every group answer a call. That proves their earlier records durable.
-	Confirm func(context.Context) error
+	// Confirm lists the groups that a backup must have. Each must first answer a call, which proves its earlier records durable.
+	Confirm func(context.Context) ([]group.Index, error)
 }
 
 // source is a machine that leads some groups.
@@ -79,9 +80,6 @@ func (n Node) write(ctx context.Context, out io.Writer, advance func(bytes int) 
 		return err
 	}
 	n.Header.TakenAt, n.Header.Format = time.Now().UTC().Truncate(time.Second), format.Active()
-	if err := n.Confirm(ctx); err != nil {
-		return err
-	}
 	file, err := newWriter(out, n.Ring, n.Header)
 	if err != nil {
 		return err
@@ -119,7 +117,7 @@ func (n Node) snapshot(ctx context.Context) ([]*source, error) {
 	for attempt := 1; ; attempt++ {
 		sources, err := n.connect(ctx)
 		if err == nil {
-			err = n.pin(sources)
+			err = n.pin(ctx, sources)
 		}
 		if err == nil {
 			return sources, nil
@@ -138,17 +136,10 @@ func (n Node) snapshot(ctx context.Context) ([]*source, error) {
 	}
 }
 
-func (n Node) groups() []replica.GroupStatus {
-	return slices.DeleteFunc(n.Host.Status(), func(g replica.GroupStatus) bool { return g.ID.Node != n.Tenant })
-}
-
 // connect also returns the connections that it made before a failure.
 func (n Node) connect(ctx context.Context) (sources []*source, err error) {
-	for _, g := range n.groups() {
-		if g.Leader < 0 {
-			return sources, fmt.Errorf("group %d has no leader", g.ID.Index)
-		}
-		if slices.ContainsFunc(sources, func(s *source) bool { return s.machine == g.Leader }) {
+	for _, g := range n.Host.Status() {
+		if g.ID.Node != n.Tenant || g.Leader < 0 || slices.ContainsFunc(sources, func(s *source) bool { return s.machine == g.Leader }) {
 			continue
 		}
 		conn, err := n.dial(ctx, g.Leader)
@@ -171,7 +162,7 @@ func (n Node) dial(ctx context.Context, machine int) (net.Conn, error) {
 }
 
 // pin has the sources take their snapshots and then resume, and checks that they have each group exactly once.
-func (n Node) pin(sources []*source) error {
+func (n Node) pin(ctx context.Context, sources []*source) error {
 	for range 2 {
 		var step errgroup.Group
 		for _, s := range sources {
@@ -181,18 +172,25 @@ func (n Node) pin(sources []*source) error {
 			return err
 		}
 	}
-	var have, want []group.Index
+	have := map[group.Index]bool{}
 	for _, s := range sources {
 		for _, from := range s.Groups {
-			have = append(have, from.Group)
+			if have[from.Group] {
+				return fmt.Errorf("group %d is changing its leader", from.Group)
+			}
+			have[from.Group] = true
 		}
 	}
-	for _, g := range n.groups() {
-		want = append(want, g.ID.Index)
+	ctx, cancel := context.WithTimeout(ctx, confirmPatience)
+	defer cancel()
+	needed, err := n.Confirm(ctx)
+	if err != nil {
+		return fmt.Errorf("not every group answers: %w", err)
 	}
-	slices.Sort(have)
-	if len(want) == 0 || !slices.Equal(have, want) {
-		return errors.New("a group is changing its leader")
+	for _, g := range needed {
+		if !have[g] {
+			return fmt.Errorf("group %d had no leader", g)
+		}
 	}
 	return nil
 }

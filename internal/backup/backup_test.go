@@ -89,7 +89,8 @@ func startRace(t *testing.T) (nodes []Node, laps *atomic.Int64) {
 		for g := range group.Index(runners) {
 			host.Add(replica.GroupID{Index: g}, func(env group.Env) group.App { return runner{env, laps} })
 		}
-		n := Node{Host: host, Ring: keys.NewRing(seed), Switching: func(*store.Pinned) bool { return false }, Confirm: func(context.Context) error { return nil }}
+		n := Node{Host: host, Ring: keys.NewRing(seed), Switching: func(*store.Pinned) bool { return false }}
+		n.Confirm = func(context.Context) ([]group.Index, error) { return []group.Index{0, 1, 2}, nil }
 		host.Side(mesh.Backup).Handle(func(conn net.Conn) { n.Serve(t.Context(), &late{conn, time.Duration(machine) * 30 * time.Millisecond}) })
 		nodes = append(nodes, n)
 	}

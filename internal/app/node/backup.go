@@ -8,6 +8,9 @@ import (
 	"harborlane.example/spliced/internal/backup"
 	"harborlane.example/spliced/internal/cluster/mesh"
 	"harborlane.example/spliced/internal/cluster/store"
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/groups/move"
 )
 
@@ -22,11 +25,30 @@ func (n *Node) serveBackups(running context.Context) {
 func (n *Node) backedUp() backup.Node {
 	return backup.Node{
 		Host: n.cfg.Host, Tenant: n.cfg.Tenant, Ring: n.ring,
-		Header: backup.Header{Network: n.cfg.Params.Name, Hub: n.cfg.Coordinator, Shards: n.cfg.Shards},
-		Switching: func(rows *store.Pinned) bool {
-			_, steady := move.Steady(rows)
-			return !steady
+		Header:    backup.Header{Network: n.cfg.Params.Name, Hub: n.cfg.Coordinator, Shards: n.cfg.Shards},
+		Switching: switching,
+		Confirm: func(ctx context.Context) ([]group.Index, error) {
+			err := n.Ready(ctx) // It also brings the map up to date.
+			needed := append(n.shards(), group.Control)
+			for _, owner := range n.slots().Ranges() {
+				needed = append(needed, owner)
+			}
+			return needed, err
 		},
-		Confirm: n.Ready,
 	}
+}
+
+// switching is also true while a group is being founded, since that names machines which a restored hub may not have.
+func switching(rows *store.Pinned) bool {
+	var plan move.Plan
+	if stored := rows.Get([]byte(keyspace.MovePlan)); stored != nil {
+		codec.StoredIn(stored, &plan)
+	}
+	for _, m := range plan.Moves {
+		if m.Phase == move.Founding {
+			return true
+		}
+	}
+	_, steady := move.Steady(rows)
+	return !steady
 }

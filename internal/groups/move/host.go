@@ -9,6 +9,7 @@ import (
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/groups/mail"
 	"harborlane.example/spliced/internal/groups/slot"
+	"harborlane.example/spliced/internal/groups/upgrade"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -159,6 +160,10 @@ func (h *host) sort(event any) {
 	case *group.Call:
 		if _, ok := e.Request.(*GetMap); ok && !h.Survey.Open {
 			e.Reply(&GroupMap{Map: h.working().asMap(h.Shards)})
+			return
+		}
+		if _, ok := e.Request.(*upgrade.Rewrite); ok && h.Vacant { // It has no shard to answer.
+			e.Reply(upgrade.Advance(h.env))
 			return
 		}
 	case *group.Message:

@@ -66,3 +66,18 @@ func TestTheRewriteAndMovesTakeTurns(t *testing.T) {
 	require.Contains(t, another.Answer.(*op.Error).Message, "while an upgrade")
 	require.Equal(t, &upgrade.Status{Pending: true}, after.Answer)
 }
+
+func TestAGroupWithNoSlotsIsRewrittenToo(t *testing.T) {
+	w := rig.New(t, 1)
+	hub, alice := w.Node("hub", rig.Options{Hub: true, Shards: 2}), w.Node("alice", rig.Options{})
+	w.Run()
+	id := hub.BeginMove(hub.SlotsOf(alice))
+	hub.Control().Call(&move.Cancel{ID: id})
+	require.Equal(t, move.Cancelled, hub.AwaitMove(id))
+	require.Len(t, hub.Groups, 4)
+	for _, g := range hub.Groups {
+		call := g.Call(&upgrade.Rewrite{})
+		w.Advance(time.Second)
+		require.Equal(t, &upgrade.Progress{Format: format.Newest}, call.Answer)
+	}
+}
