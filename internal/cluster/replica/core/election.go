@@ -87,11 +87,25 @@ func (s *raftGroup) onVoteRequest(from int, m *raftMessage, reply messageKind) {
 	}
 	if reply == voteReply {
 		s.vote = from
-	} else if s.term+1 < m.Term {
+	} else {
+		s.grantPreVote(from, m)
+	}
+	s.promise(from, raftMessage{Kind: reply, Term: m.Term})
+}
+
+func (s *raftGroup) grantPreVote(rival int, m *raftMessage) {
+	if s.term+1 < m.Term {
 		// The fence relies on this: no term begins until a majority has flushed the one before.
 		s.become(following, m.Term-1, Nobody)
 	}
-	s.promise(from, raftMessage{Kind: reply, Term: m.Term})
+	if s.membership.Voters.Len() == MinReplicas {
+		return
+	}
+	// Where many votes are needed, two candidates at once usually both fail. So the rival gets a moment to itself.
+	s.timeout = max(s.timeout, s.silence+preVoteTicks)
+	if s.state == preCandidate && (rival < s.core.Self || m.At.compare(s.log.last()) > 0) {
+		s.become(following, s.term, Nobody)
+	}
 }
 
 // countVote takes a machine's support for a term, if this replica is still in the state that asked for it.

@@ -11,7 +11,7 @@ import "time"
 //  3. It asks again with the fence T+1. Each member, in Raft or not, flushes at least that term, with its vote spent,
 //     before it answers. No earlier term can then commit anything that the second reports do not show.
 //  4. It copies the best log of those, and joins at T+1 or later, with its vote spent.
-//  5. Nobody stands for a term until a majority has flushed the one before, so no forgotten vote is past T+1: see onVoteRequest.
+//  5. Nobody stands for a term until a majority has flushed the one before, so no forgotten vote is past T+1: see grantPreVote.
 //
 // No step relies on a clock. The price is one election. See journal/replicas-and-the-fence.md.
 
