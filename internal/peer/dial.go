@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"time"
 
@@ -172,11 +173,13 @@ func (k *keeper) connect(ctx context.Context, failures int) (*session, error) {
 	return s, err
 }
 
-// startElsewhere keeps a machine that hangs from holding up every pass.
+// startElsewhere keeps a machine that hangs from holding up every pass. Heirs after the second keep their places,
+// since a hub lists its dead machines last.
 func (k *keeper) startElsewhere() {
 	k.m.mu.Lock()
 	defer k.m.mu.Unlock()
-	k.last, k.heirs = "", rotate(k.heirs)
+	likely := min(len(k.heirs), 2)
+	k.last, k.heirs = "", append(rotate(k.heirs[:likely]), k.heirs[likely:]...)
 }
 
 // dialPlan describes one pass over a peer's addresses.
@@ -189,9 +192,11 @@ type dialPlan struct {
 	doubted string
 }
 
-// pass gives each address one try, however many machines send us to it.
+// pass gives each address one try, however many machines send us to it. The exception is a machine that turned us away
+// a while before we are sent to it: it has probably been elected since, and the addresses that are left may all be dead.
 func (k *keeper) pass(ctx context.Context, r dialPlan) (s *session, err error) {
 	tried, err := []string{"", r.doubted}, errNoAddress
+	refused := refusals{}
 	for _, addr := range r.addrs {
 		for hop := 0; hop <= maxRedirects && !slices.Contains(tried, addr) && ctx.Err() == nil; hop++ {
 			tried = append(tried, addr)
@@ -211,11 +216,35 @@ func (k *keeper) pass(ctx context.Context, r dialPlan) (s *session, err error) {
 				if err = fmt.Errorf("redirected to %q, which did not take us", next); next == r.doubted {
 					return nil, err
 				}
+				forgiven := refused.forgive(next)
+				if forgiven {
+					tried = slices.DeleteFunc(tried, func(addr string) bool { return addr == next })
+				}
+			} else {
+				refused.note(addr, err)
 			}
 			err, addr = fmt.Errorf("%q: %w", addr, err), next
 		}
 	}
 	return nil, err
+}
+
+// refusals has when each address first turned us away in a pass, or the zero time once it has been given a second try.
+type refusals map[string]time.Time
+
+func (r refusals) note(addr string, err error) {
+	failure, fromNetwork := errors.AsType[net.Error](err)
+	if _, again := r[addr]; !again && (!fromNetwork || !failure.Timeout()) {
+		r[addr] = time.Now()
+	}
+}
+
+func (r refusals) forgive(addr string) bool {
+	if r[addr].IsZero() || time.Since(r[addr]) < firstRetry {
+		return false
+	}
+	r[addr] = time.Time{}
+	return true
 }
 
 // knowsHeirs reports whether the peer is a hub that outlives its machines, and so is worth trying again at once.

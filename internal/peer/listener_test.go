@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -57,6 +58,25 @@ func TestRedirectsAreBounded(t *testing.T) {
 	_, err = k.connect(t.Context(), 0)
 	require.ErrorContains(t, err, "host:port")
 	require.Len(t, phone.takeDials(), 1)
+}
+
+func TestAMachineThatTurnedUsAwayIsTriedAgainOnceItLeads(t *testing.T) {
+	t.Parallel()
+	elected, other, phone := start(t, hubKey), start(t, hubKey), start(t, phoneKey)
+	other.leader.Store(elected)
+	dial, restarting := phone.cfg.Dial, true
+	phone.cfg.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
+		if restarting {
+			restarting = false
+			return nil, syscall.ECONNREFUSED
+		}
+		time.Sleep(firstRetry) // as if the other machine waited for an election
+		return dial(ctx, addr)
+	}
+	k := &keeper{m: phone.Manager, peer: id(hubKey), last: elected.addr, heirs: []string{other.addr}}
+	s, err := k.connect(t.Context(), 1)
+	require.NoError(t, err)
+	require.Equal(t, elected.addr, s.conn.addr)
 }
 
 func TestStandardPeerIsRelayed(t *testing.T) {
