@@ -319,7 +319,8 @@ func (h *Host) relist(members []Member, groups []GroupStatus) {
 		}
 	}
 	h.mesh.Relist(addrs)
-	h.noteCrews(groups)
+	zones := h.Placement().Zones
+	h.noteCrews(groups, zones)
 	h.noteAnnounced()
 	joined := len(groups) > 0 && !slices.ContainsFunc(groups, waits) && h.hasWholeCatalog(groups)
 	if h.gossip.joined.Swap(joined) != joined {
@@ -328,5 +329,8 @@ func (h *Host) relist(members []Member, groups []GroupStatus) {
 	if d := h.gossip.door.Load(); d != nil {
 		(*d).Relist()
 	}
-	h.tellCores(func(c *core.Core) { c.Grow(len(members)) })
+	h.tellCores(func(c *core.Core) {
+		c.Grow(len(members))
+		c.SetZones(zones)
+	})
 }

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -35,12 +36,25 @@ func TestARunningClusterIsGivenZonesAndSixReplicasAndOutlivesAZone(t *testing.T)
 	require.Equal(t, "c", c.hosts[3].Members()[5].Zone)
 	require.ErrorContains(t, c.hosts[3].DrainMember(t.Context(), 0), "each group needs 6")
 
+	for g := range c.groups {
+		eventually(t, "peers try the leader's own zone last", func() bool {
+			heirs, _ := c.hosts[3].Heirs(shard(g))
+			return slices.Index(heirs, 2) == 4
+		})
+	}
+
 	for m := range 3 {
 		c.stop(m)
 		c.wipe(m)
 	}
 	c.start(2)
 	c.check(2, 40)
+	for g := range c.groups {
+		eventually(t, "peers try the lost zone last", func() bool {
+			heirs, _ := c.hosts[3].Heirs(shard(g))
+			return slices.Max(heirs[3:]) == 1
+		})
+	}
 	c.start(0)
 	c.start(1)
 	c.placed(0, 6)

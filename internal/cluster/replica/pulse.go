@@ -23,6 +23,8 @@ const (
 	suspectAfter     = 500 * time.Millisecond
 	// Machines that fall silent within togetherBeats of each other suggest that this one is cut off.
 	togetherBeats = 4
+	// Peers are told to try a machine last once it has been silent for dialLastAfter. A false alarm should not cost a message to each.
+	dialLastAfter = 5 * time.Second
 )
 
 // pulses is what a machine knows of those that it shares groups with, its mates.
@@ -38,10 +40,11 @@ type crews struct {
 	mates []int
 	// voters has those of every group, held or not.
 	voters []core.Voters
+	zones  []string
 }
 
-func (h *Host) noteCrews(groups []GroupStatus) {
-	next := &crews{of: map[GroupID]core.Membership{}}
+func (h *Host) noteCrews(groups []GroupStatus, zones []string) {
+	next := &crews{of: map[GroupID]core.Membership{}, zones: zones}
 	for _, g := range groups {
 		if !slices.Contains(next.voters, g.Membership.Voters) {
 			next.voters = append(next.voters, g.Membership.Voters)
@@ -130,8 +133,11 @@ func (h *Host) Heirs(id GroupID) (heirs []int, cutOff bool) {
 	if !held {
 		return nil, false
 	}
-	heirs = membership.Heirs(id, h.cfg.Self, h.cfg.machines())
+	heirs = membership.Heirs(id, h.cfg.Self, h.cfg.machines(), c.zones)
 	heirs = preferring(heirs, func(machine int) bool { return !h.reluctant(machine) })
+	if membership.Voters.Len() > core.MinReplicas { // Of three, no heir could take over beside a dead one.
+		heirs = preferring(heirs, func(machine int) bool { return h.mesh.Silence(machine) < dialLastAfter })
+	}
 	if successor, ok := h.Successor(id, h.cfg.Self); ok {
 		return preferring(heirs, func(machine int) bool { return machine == successor }), true
 	}
@@ -151,15 +157,19 @@ func preferring(machines []int, preferred func(machine int) bool) []int {
 	return append(first, rest...)
 }
 
+// missed returns the beats for which a mate has been silent, or zero.
+func (p *pulses) missed(machine int) int {
+	if silent := p.silent.Load(); silent != nil {
+		return (*silent)[machine]
+	}
+	return 0
+}
+
 // lostTogether counts the machines that fell silent at about the same time as the last of them did.
 func (p *pulses) lostTogether(machines []int) int {
-	silent := p.silent.Load()
-	if silent == nil {
-		return 0
-	}
 	var beats []int
 	for _, machine := range machines {
-		if missed := (*silent)[machine]; missed > 0 {
+		if missed := p.missed(machine); missed > 0 {
 			beats = append(beats, missed)
 		}
 	}

@@ -21,7 +21,7 @@ func (p Placement) Wanted() int { return max(p.Replicas, core.MinReplicas) }
 // neighbours counts those of some machines that are in one machine's zone.
 func (p Placement) neighbours(machine int, among []int) (count int) {
 	for _, other := range among {
-		if other == machine || max(machine, other) < len(p.Zones) && p.Zones[machine] != "" && p.Zones[machine] == p.Zones[other] {
+		if other == machine || core.SameZone(p.Zones, machine, other) {
 			count++
 		}
 	}

@@ -137,6 +137,7 @@ type Core struct {
 	known   int          // how many machines there are by now
 	stopped map[int]bool // by machine
 	reach   map[int]Reach
+	zones   []string
 	// lastWord may be nil.
 	lastWord LastWord
 

@@ -20,14 +20,37 @@ const successionTicks = 2
 
 // Heirs returns the other voters than the leader. If it dies, the first takes over unless its log is the
 // shorter. A founder's groups take turns, so that each of their followers inherits as many.
-func (c Membership) Heirs(id GroupID, leader, founders int) []int {
-	heirs := slices.DeleteFunc(c.Voters.List(), func(machine int) bool { return machine == leader })
+// Those in the leader's zone come last, since they may die with it. zones has each machine's, or is nil.
+func (c Membership) Heirs(id GroupID, leader, founders int, zones []string) []int {
+	var far, near []int
+	for _, machine := range c.Voters.List() {
+		switch {
+		case machine == leader:
+		case SameZone(zones, machine, leader):
+			near = append(near, machine)
+		default:
+			far = append(far, machine)
+		}
+	}
 	turn := int(id.Index) / founders
 	if c.Voters.Len() == MinReplicas {
 		turn += turn / 2 // The turns go 0, 1, 1, 0, because every other group may have other followers.
 	}
-	first := turn % len(heirs)
-	return slices.Concat(heirs[first:], heirs[:first])
+	first := turn % max(len(far), 1)
+	return slices.Concat(far[first:], far[:first], near)
+}
+
+// SameZone reports whether two machines are known to share a zone.
+func SameZone(zones []string, a, b int) bool {
+	return max(a, b) < len(zones) && zones[a] != "" && zones[a] == zones[b]
+}
+
+// SetZones takes each machine's zone, by number. That affects only the order of the heirs.
+func (c *Core) SetZones(zones []string) { c.zones = zones }
+
+// placeInLine is this replica's among the heirs of the leader that it misses.
+func (s *raftGroup) placeInLine() int {
+	return slices.Index(s.membership.Heirs(s.id, s.vacancy.leader, s.core.Machines, s.core.zones), s.core.Self)
 }
 
 // Miss says that another machine has no pulse. It should be repeated every tick or so while that lasts.
@@ -57,8 +80,7 @@ func (s *raftGroup) hasTurn() bool {
 	if s.membership.Voters.Len() == MinReplicas {
 		return true
 	}
-	place := slices.Index(s.membership.Heirs(s.id, s.vacancy.leader, s.core.Machines), s.core.Self)
-	return s.ticks-s.vacancy.since >= place*successionTicks
+	return s.ticks-s.vacancy.since >= s.placeInLine()*successionTicks
 }
 
 // succeeds reports whether this replica is after the place of a leader that it misses.
@@ -73,6 +95,5 @@ func (s *raftGroup) precedes(theirs position) bool {
 	if !s.succeeds() || s.silentTicks(s.vacancy.leader) > electionTicks {
 		return false
 	}
-	heirs := s.membership.Heirs(s.id, s.vacancy.leader, s.core.Machines)
-	return heirs[0] == s.core.Self && s.log.last().compare(theirs) >= 0
+	return s.placeInLine() == 0 && s.log.last().compare(theirs) >= 0
 }

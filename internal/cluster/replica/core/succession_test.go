@@ -37,7 +37,7 @@ func TestAMissedLeaderIsSucceededByItsFirstHeirs(t *testing.T) {
 		w.bereave()
 		after := w.machines[1].life.core.Status()
 		for group, heir := range map[int]int{0: 1, 3: 2} {
-			require.Equal(t, heir, before[group].Membership.Heirs(before[group].ID, 0, 3)[0])
+			require.Equal(t, heir, before[group].Membership.Heirs(before[group].ID, 0, 3, nil)[0])
 			require.Equal(t, heir, after[group].Leader, "seed %d", seed)
 			require.Equal(t, before[group].Term+1, after[group].Term, "the vote was not split")
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/cluster/replica/core"
+	"harborlane.example/spliced/internal/groups/group"
 )
 
 // These are the tests of groups with more than three voters.
@@ -243,4 +244,38 @@ func TestWideGroupsLoseNothing(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTheLeadersZoneInheritsLastAndTheOthersEvenly(t *testing.T) {
+	membership, inherited := core.Membership{Voters: core.VotersOf(0, 1, 2, 3, 4, 5)}, map[int]int{}
+	for index := range group.Index(48) {
+		heirs := membership.Heirs(core.GroupID{Index: index}, 0, 6, []string{"a", "a", "b", "b", "c", "c"})
+		require.Equal(t, 1, heirs[4])
+		inherited[heirs[0]]++
+	}
+	require.Equal(t, map[int]int{2: 12, 3: 12, 4: 12, 5: 12}, inherited)
+}
+
+// With a bare majority running, any two candidates at once fail, and each such term doubles the wait.
+func TestABareMajorityDoesNotSplitItsVoteAfterAFence(t *testing.T) {
+	var split int
+	const runs = 60
+	for seed := range uint64(runs) {
+		w := wide(t, seed, 6)
+		w.intercept = func(from, to int, packet []byte) bool {
+			w.after(20*time.Millisecond, func() { w.deliver(from, to, packet) })
+			return true
+		}
+		for _, m := range w.machines[3:] {
+			m.crash()
+		}
+		w.run(3*time.Second, nil)
+		fence := w.machines[0].status().Term + 1
+		w.machines[3].start()
+		require.True(t, w.reads(0, time.Minute), "seed %d", seed)
+		if w.machines[0].status().Term > fence+1 {
+			split++
+		}
+	}
+	require.Zero(t, split, "of %d runs", runs)
 }
