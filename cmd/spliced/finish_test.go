@@ -39,7 +39,24 @@ func TestStoredFormatsMidway(t *testing.T) {
 	}
 }
 
-func (w *midway) finish(dir string) {
+// Their aliases name no slot, and all that is under way must find them on shards that the release never had.
+func TestStoredFormatsAreSplitMidway(t *testing.T) {
+	t.Parallel()
+	for _, format := range releasedFormats {
+		t.Run(fmt.Sprint("format", format), func(t *testing.T) {
+			t.Parallel()
+			w := newMidway(t, "", "")
+			w.finish(pinnedData(format), func() {
+				for _, shard := range []string{"0", "1", "0", "1", "2", "3"} {
+					w.anyHub().Text("cluster", "split", shard, "--wait", "--timeout", "3m")
+				}
+			})
+		})
+	}
+}
+
+// finish makes the changes once the nodes have started, and before they meet.
+func (w *midway) finish(dir string, changes ...func()) {
 	restoreStored(w.World, dir, w.machines())
 	text, err := os.ReadFile(filepath.Join(dir, revokedsFile))
 	require.NoError(w, err)
@@ -60,6 +77,9 @@ func (w *midway) finish(dir string) {
 		m.Kill()
 	}
 	clitest.Start(w.machines()...)
+	for _, change := range changes {
+		change()
+	}
 	w.takeStock()
 	w.connect(w.phones()...)
 	w.finishPayments()

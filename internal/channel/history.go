@@ -152,6 +152,11 @@ func LoadPruner(store group.Store) *Pruner {
 	return &Pruner{store: store, chores: group.All[chore](store, []byte(keyspace.HistoryPruning))}
 }
 
+// Keep drops the chores of the channels whose slots have moved to another shard.
+func (p *Pruner) Keep(owns func(ln.ShortID) bool) {
+	p.chores = slices.DeleteFunc(p.chores, func(c *chore) bool { return !owns(c.Alias) })
+}
+
 func (p *Pruner) add(alias ln.ShortID, below uint64) {
 	c := &chore{Alias: alias, Below: below}
 	p.chores = append(slices.DeleteFunc(p.chores, func(old *chore) bool { return old.Alias == alias }), c)

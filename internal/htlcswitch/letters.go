@@ -3,6 +3,7 @@ package htlcswitch
 import (
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -40,7 +41,7 @@ type (
 	// outdated and overridden go to every shard.
 	outdated   struct{}
 	overridden struct {
-		Shard group.Index `cbor:"1,keyasint,omitzero"`
+		Slots slot.Set `cbor:"1,keyasint,omitempty"`
 	}
 )
 
@@ -136,8 +137,8 @@ func (sw *Switch) Receive(from group.Index, letter Letter) {
 		sw.beginReview()
 	case *overridden:
 		sw.beginSeeking()
-		sw.carrier.beginRepeating(l.Shard)
-		sw.lostOffers.list(l.Shard)
+		sw.carrier.beginRepeating(l.Slots)
+		sw.lostOffers.list(l.Slots)
 		sw.MayBeRestored()
 	case *partResult:
 		sw.carrier.result(l)

@@ -34,6 +34,8 @@ type (
 		Booked [][]byte `cbor:"23,keyasint,omitzero"`
 		// Nonce tells a claim from an equal one. A shard that takes over another's slots may be told of it by both.
 		Nonce uint64 `cbor:"30,keyasint,omitzero"`
+		// Postings counts the changes to Booked, which tells the later of two copies.
+		Postings int `cbor:"31,keyasint,omitzero"`
 	}
 	// lostPayer offers an incoming HTLC for one. The answer, if any, is a resolution.
 	lostPayer struct {

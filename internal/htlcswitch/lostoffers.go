@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ledger"
@@ -15,10 +14,10 @@ import (
 // shard repeats the unanswered forwards that went there, as doubtful offers. See journal/one-shard-goes-back.md.
 
 type (
-	// repeatedOffer goes the way that the forward's offer went. Only the Overridden shard answers it.
+	// repeatedOffer goes the way that the forward's offer went. Only an owner of the Overridden slots answers it.
 	repeatedOffer struct {
-		Offer      htlc.Offer  `cbor:"1,keyasint,omitzero"`
-		Overridden group.Index `cbor:"2,keyasint,omitzero"`
+		Offer      htlc.Offer `cbor:"1,keyasint,omitzero"`
+		Overridden slot.Set   `cbor:"2,keyasint,omitzero"`
 	}
 	// unknownChannel answers one whose channel may be younger than that shard's disk, and so may have carried the forward.
 	unknownChannel struct {
@@ -41,8 +40,8 @@ func init() { codec.Register(codec.Messages{373: &repeatedOffer{}, 374: &unknown
 
 // awaited is an incoming HTLC that had no answer when a shard was overridden.
 type awaited struct {
-	HTLC       htlcID      `cbor:"1,keyasint,omitzero"`
-	Overridden group.Index `cbor:"2,keyasint,omitzero"`
+	HTLC       htlcID   `cbor:"1,keyasint,omitzero"`
+	Overridden slot.Set `cbor:"2,keyasint,omitzero"`
 }
 
 // lostOffers does that work at both ends. What it stores is in the orphanage.
@@ -52,9 +51,9 @@ type lostOffers struct {
 	justListed bool
 }
 
-func (l *lostOffers) list(overridden group.Index) {
+func (l *lostOffers) list(overridden slot.Set) {
 	sw := l.sw
-	if overridden == sw.env.Self() { // it has lost both HTLCs of such a forward, or neither
+	if sw.cfg.Slots.Mine().Covers(overridden) { // it has lost both HTLCs of such a forward, or neither
 		return
 	}
 	for _, in := range sw.channels.Awaited() {
@@ -95,8 +94,9 @@ func (l *lostOffers) tick() {
 func (l *lostOffers) take(r *repeatedOffer) {
 	sw, o := l.sw, &r.Offer
 	o.Channel = sw.aliasOf(o.Channel)
-	switch to := sw.shardOfOffer(o.Channel, o.Peer); {
-	case to != r.Overridden && (to == sw.env.Self() || !sw.isPlace(o.Channel)):
+	at, _ := r.Addressee(sw.cfg.Slots)
+	switch to := sw.cfg.Slots.Owner(at); {
+	case !r.Overridden.Has(at) && (to == sw.env.Self() || !sw.isPlace(o.Channel)):
 	case to != sw.env.Self():
 		sw.box.Send(to, r)
 	default:

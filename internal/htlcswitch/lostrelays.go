@@ -8,6 +8,7 @@ import (
 	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
@@ -19,8 +20,8 @@ import (
 
 // repetition is how far the stored preimages have been repeated.
 type repetition struct {
-	// To has the overridden shards, and is empty when there is nothing to do.
-	To []group.Index `cbor:"1,keyasint,omitzero"`
+	// To has the slots of the overridden shards, and is empty when there is nothing to do.
+	To slot.Set `cbor:"1,keyasint,omitzero"`
 	// From is the key to go on from.
 	From []byte `cbor:"2,keyasint,omitzero"`
 }
@@ -29,9 +30,9 @@ type repetition struct {
 const repeatBacklog = maxBacklog / 8
 
 // beginRepeating starts from the first preimage, also for shards that have had some already.
-func (c *carrier) beginRepeating(to group.Index) {
+func (c *carrier) beginRepeating(to slot.Set) {
 	r := &c.sw.orphanage.Repetition
-	*r = repetition{To: append(r.To, to)}
+	*r = repetition{To: r.To.Union(to)}
 	c.sw.saveOrphans()
 }
 
@@ -39,7 +40,10 @@ func (c *carrier) beginRepeating(to group.Index) {
 func (c *carrier) repeat() {
 	sw, r := c.sw, &c.sw.orphanage.Repetition
 	c.repeating = false
-	if len(r.To) == 0 || slices.ContainsFunc(r.To, func(to group.Index) bool { return sw.box.Backlog(to) >= repeatBacklog }) {
+	behind := func(to group.Index) bool {
+		return sw.box.Backlog(to) >= repeatBacklog && len(sw.cfg.Slots.Slots(to).Intersect(r.To)) > 0
+	}
+	if len(r.To) == 0 || slices.ContainsFunc(sw.cfg.Slots.Owners(), behind) {
 		return
 	}
 	var results []*partResult
@@ -53,7 +57,8 @@ func (c *carrier) repeat() {
 		return true
 	})
 	for _, result := range results {
-		if id := htlc.ReadPart(result.Origin).Of; id.IsRelay() && slices.Contains(r.To, sw.shardOfPayment(id)) {
+		id := htlc.ReadPart(result.Origin).Of
+		if at, _ := ofPayment(sw.cfg.Slots, id); id.IsRelay() && r.To.Has(at) {
 			sw.deliver(sw.shardOfPayment(id), result)
 		}
 	}
@@ -108,6 +113,7 @@ func (l *lostRelays) unbook(in *htlc.Incoming) {
 // post enters a loss for a lostForward, and stores that.
 func (l *lostRelays) post(i int, amount ln.Msat) {
 	f := l.lost.all[i]
+	f.Postings++
 	l.cfg.Feed.Post(ledger.Lost(l.env.Now(), f.Payer.Channel, f.Preimage.Hash(), amount))
 	l.env.Put(l.lost.key(i), codec.Marshal(f))
 }

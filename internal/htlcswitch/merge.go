@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
@@ -25,16 +24,14 @@ func (c *lastCopy) merge(other *lastCopy) error {
 }
 
 func (o *orphanage) merge(other *orphanage) error {
-	if o.Seeking || other.Seeking {
+	if o.busy() || other.busy() {
 		return fmt.Errorf("%w: one is going through its payments after an override", keyspace.ErrNotNow)
 	}
-	for _, theirs := range other.Orphans {
-		if !slices.Contains(o.Orphans, theirs) {
-			o.Orphans = append(o.Orphans, theirs)
-		}
-	}
+	o.Orphans, o.Watched = keyspace.Union(o.Orphans, other.Orphans), keyspace.Union(o.Watched, other.Watched)
 	return nil
 }
+
+func (o *orphanage) busy() bool { return o.Seeking || len(o.Repetition.To) > 0 || len(o.Awaited) > 0 }
 
 // merge keeps what the owner of the hash has decided.
 func (f *lostForward) merge(other *lostForward) error {
@@ -42,5 +39,8 @@ func (f *lostForward) merge(other *lostForward) error {
 		return errors.New("the shards have different records of the forwards that an earlier release lost")
 	}
 	f.Payer, f.PartOf = cmp.Or(f.Payer, other.Payer), cmp.Or(f.PartOf, other.PartOf)
+	if other.Postings > f.Postings {
+		f.Booked, f.Postings = other.Booked, other.Postings
+	}
 	return nil
 }

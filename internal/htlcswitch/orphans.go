@@ -37,7 +37,7 @@ type orphan struct {
 }
 
 // Overridden says that this shard's group has begun a new era.
-func (sw *Switch) Overridden() { sw.tellAll(&overridden{Shard: sw.env.Self()}) }
+func (sw *Switch) Overridden() { sw.tellAll(&overridden{Slots: sw.cfg.Slots.Mine()}) }
 
 // MayBeRestored says that this shard or another may have lost records, once the channels can take offers.
 func (sw *Switch) MayBeRestored() { sw.payer.Doubt() }

@@ -113,6 +113,7 @@ func (c *carrier) repeatFor(id htlc.PaymentID, horizon uint32) int {
 func (c *carrier) answer(q payer.Inquiry) {
 	sw, to := c.sw, c.sw.shardOfPayment(q.Payment)
 	c.repeatFor(q.Payment, q.Horizon)
+	q.Slots = q.Slots.Intersect(sw.cfg.Slots.Mine())
 	q.Carried = sw.channels.CarriesPartOf(q.Payment)
 	sw.deliver(to, (*partReply)(&q))
 }

@@ -147,6 +147,11 @@ func New(env group.Env, host Host, cfg Config) *Payer {
 	return py
 }
 
+// Keep drops from memory the payments whose slots have moved to another shard.
+func (py *Payer) Keep(owns func(htlc.PaymentID) bool) {
+	maps.DeleteFunc(py.payments, func(id htlc.PaymentID, _ *payment) bool { return !owns(id) })
+}
+
 // Searches reports whether the node finds routes of its own through the network.
 func (py *Payer) Searches() bool { return py.cfg.Routes != nil && len(py.cfg.RoutingPeers) > 0 }
 

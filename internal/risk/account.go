@@ -33,3 +33,11 @@ func (a *Account) Count(change ln.Msat) {
 	a.stake += change
 	a.lease.used += change
 }
+
+// Release ends an Account, if there is one, whose peer has moved to another shard. Its part of the lease goes with it.
+func (a *Account) Release() {
+	if a != nil {
+		a.lease.held -= min(a.stake, a.lease.held)
+		a.Count(-a.stake)
+	}
+}

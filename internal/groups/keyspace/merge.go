@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"iter"
+	"slices"
 
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
@@ -40,6 +41,16 @@ func MergerOf[T any](merge func(ours, theirs *T) error) Merger {
 // SameHistory is the Merger for a row by which channels are trusted. No one value would be right for both shards' channels.
 func SameHistory(_, _ []byte) ([]byte, error) {
 	return nil, errors.New("the shards have been through different recoveries")
+}
+
+// Union is for a Merger's lists. It adds to ours what only theirs has.
+func Union[T comparable](ours, theirs []T) []T {
+	for _, v := range theirs {
+		if !slices.Contains(ours, v) {
+			ours = append(ours, v)
+		}
+	}
+	return ours
 }
 
 // Write is a row to store.

@@ -238,8 +238,13 @@ func (h *host) advance() (wake time.Time) {
 	}
 	if h.serving() && h.dirty && h.outdated() {
 		h.box.StoreInFull()
-		h.tenant.end()
 		h.useMap()
+		released := h.release()
+		if released {
+			wake = h.env.Now()
+		} else {
+			h.tenant.end()
+		}
 	}
 	if h.serving() || h.tenant == nil && h.idle() { // A scan must not delay the record of a handover.
 		wake = group.Sooner(wake, h.sweepSome())

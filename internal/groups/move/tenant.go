@@ -36,12 +36,17 @@ func (t *tenant) admit(event any) any {
 		t.called++
 		number := t.called
 		t.calls[number] = e
-		return &group.Call{Request: op.Unscoped(e.Request), Reply: func(answer any) {
-			delete(t.calls, number)
-			e.Reply(answer)
-		}}
+		return &group.Call{Request: op.Unscoped(e.Request), Reply: func(answer any) { t.reply(number, answer) }}
 	}
 	return event
+}
+
+// reply passes over the shard's own answer to a call that has been sent on to a new owner.
+func (t *tenant) reply(number uint64, answer any) {
+	if call := t.calls[number]; call != nil {
+		delete(t.calls, number)
+		call.Reply(answer)
+	}
 }
 
 func (t *tenant) end() {

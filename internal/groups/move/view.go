@@ -65,10 +65,10 @@ func (v *view) write(key, value []byte) {
 
 func (v *view) Delete(key []byte) {
 	if v.watchful {
-		if v.foreign(key) { // To this shard there is no such row.
+		if v.foreign(key) && v.Env.Get(key) == nil {
 			return
 		}
-		v.source.mirror(key, nil)
+		v.write(key, nil)
 	}
 	v.Env.Delete(key)
 }

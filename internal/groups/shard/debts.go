@@ -28,6 +28,7 @@ type repayments struct {
 func (s *repayments) start(r *service.Registry) {
 	s.debts = group.All[debt](s.env, []byte(keyspace.Debts))
 	r.OnStep(service.Prepare, s.tickDebts)
+	r.OnRelease(func() { s.debts = slices.DeleteFunc(s.debts, func(d *debt) bool { return !s.slots.OwnsID(d.Lost) }) })
 	r.OnStep(service.Review, func() time.Time { return s.repayAt })
 }
 

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"time"
 
 	"harborlane.example/spliced/internal/groups/shard/service"
@@ -34,6 +35,7 @@ func (f *firstHops) start(r *service.Registry) {
 			f.routing = append(f.routing, firstHop{id, f.env.Now()})
 		}
 	}
+	r.OnRelease(func() { f.routing = slices.DeleteFunc(f.routing, func(hop firstHop) bool { return !f.owns(hop.peer) }) })
 	if f.SetRoom != nil && len(f.routing) > 0 {
 		r.OnStep(service.Finish, f.report)
 	}

@@ -24,7 +24,7 @@ type host struct {
 	trust  halt.Gate
 	blocks *blockcursor.Reader
 	box    *mail.Box
-	// slots never changes in what it says of this shard. A move starts the shard anew.
+	// slots may come to give the shard fewer, at a Release. To gain any, it is started anew.
 	slots *slot.Directory
 	feed  *feed.Feed
 	table table

@@ -100,11 +100,7 @@ func (p *progress) merge(other *progress) error {
 	}
 	p.From, p.Claimed = min(cmp.Or(p.From, other.From), cmp.Or(other.From, p.From)), max(p.Claimed, other.Claimed)
 	p.LostHTLCs, p.Lasting = p.LostHTLCs || other.LostHTLCs, p.Lasting || other.Lasting
-	for _, u := range other.Unexplained {
-		if !slices.Contains(p.Unexplained, u) {
-			p.Unexplained = append(p.Unexplained, u)
-		}
-	}
+	p.Unexplained = keyspace.Union(p.Unexplained, other.Unexplained)
 	return nil
 }
 

@@ -34,6 +34,7 @@ type spendsSeen struct{ txs []*wire.MsgTx }
 // from a stale disk must be frozen. And a commitment that a lost state has published may leave the mempool later.
 func (s *pager) open(r *service.Registry) (needed []ln.NodeID) {
 	service.OnEvent(r, s.spendsSeen)
+	r.OnRelease(func() { s.evicted = s.evicted.Reopen() })
 	s.table.load = s.loadChannel
 	s.evicted = paging.Open(s.env, func(peer ln.NodeID, c *channel.Summary) {
 		switch guard := c.Guard(s.trust.Trust); {

@@ -92,6 +92,7 @@ func (s *parking) start(registry *service.Registry, doubt func([]*entry, htlc.Of
 		return due
 	})
 	registry.OnStep(service.Review, s.due)
+	registry.OnRelease(s.release)
 	for _, p := range group.All[parked](s.env, []byte(keyspace.Parked)) {
 		r := new(remote) // for one whose channel has closed
 		if choices := s.choices(p.offer.Channel, p.offer.Peer); doubt(choices, p.offer) {
@@ -106,6 +107,14 @@ func (s *parking) start(registry *service.Registry, doubt func([]*entry, htlc.Of
 		}
 		p.hinted = p.offer.Channel
 		s.addParked(p, r)
+	}
+}
+
+func (s *parking) release() {
+	for _, p := range s.all() {
+		if _, at := keyspace.Place(p.key(), s.slots); p.remote != nil && !s.slots.Owns(at) {
+			*p, s.count = parked{due: p.due}, s.count-1
+		}
 	}
 }
 

@@ -99,8 +99,7 @@ func (peers peerSet) ids() []ln.NodeID {
 
 func (s *shard) up(link peer.Link, dialled string) {
 	if !s.owns(link.Peer()) { // Its slot has just moved. The peer's next connection finds the owner.
-		s.env.After(link.Close)
-		s.leaving = append(s.leaving, link)
+		s.turnAway(link)
 		return
 	}
 	if r := s.peers[link.Peer()]; r != nil {

@@ -31,8 +31,8 @@ func (s *shard) noteSplicing(e *entry, splicing bool) {
 }
 
 // notePause counts the channels that are paused.
-func (s *shard) notePause(e *entry) {
-	switch paused := e.Paused(); {
+func (s *shard) notePause(e *entry, paused bool) {
+	switch {
 	case paused == e.isPaused:
 	case paused:
 		e.isPaused, s.paused = true, s.paused+1

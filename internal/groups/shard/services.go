@@ -85,6 +85,7 @@ func (s *shard) startServices(old bool) {
 		s.seller.Surrender(s.doubted.doubtPart)
 	}
 	oldIDs{&s.host, s.seller, &s.repayments, &s.doubted}.start(r)
+	r.OnRelease(func() { s.seller.Keep(s.slots.OwnsID) })
 	s.market.tellUnpaid()
 	r.OnStep(service.Prepare, s.htlcSwitch.Tick)
 	service.OnEvent(r, s.htlcSwitch.Found)

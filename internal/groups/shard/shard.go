@@ -253,9 +253,9 @@ func (s *shard) save() {
 		if s.Saved != nil {
 			s.Saved(e.Channel)
 		}
-		s.waitlist.note(e)
+		s.waitlist.note(e, e.Splicer.Waiting())
 		s.noteSplicing(e, e.Splicing())
-		s.notePause(e)
+		s.notePause(e, e.Paused())
 		if !e.remote.vouched && !e.Opening.Unproven() && !e.Closed() {
 			s.vouch(e.remote)
 		}

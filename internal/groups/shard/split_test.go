@@ -10,8 +10,10 @@ import (
 
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/groups/slot"
+	"harborlane.example/spliced/internal/htlcswitch"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -42,11 +44,14 @@ func TestASplitAtEveryTurnOfAForward(t *testing.T) {
 					a := phones[0]
 					b := phones[max(1, slices.IndexFunc(phones, func(p *rig.End) bool { return p.Far.Shard() != a.Far.Shard() }))]
 					split.Arm(hub, hub.SlotsOf([]*rig.End{a, b}[i].Node))
+					stays := []*rig.End{b, a}[i]
+					stays.Wire.Sent = nil
 					p := a.Pay(b, some)
 					w.Run()
 					split.Finish()
 					w.Advance(10 * time.Second)
 					paysInTheEnd(w, p, a, b)
+					require.Empty(t, rig.Sent[*lnwire.ChannelReestablish](stays.Out), "the peer that stays keeps its connection")
 				})
 			})
 		}
@@ -160,4 +165,34 @@ func TestOnlyTheOwnerOfASlotAnswers(t *testing.T) {
 	}
 	w.Run()
 	phone.Agree(0)
+}
+
+// If the source kept them in memory, it would fail both payments when their time is up, and count the channel twice.
+func TestTheSourceOfASplitForgetsWhatHasMoved(t *testing.T) {
+	t.Parallel()
+	w, hub, phones := rig.Star(t, 1, 3, rig.Options{HoldFor: holdFor})
+	payer, sleeper, absent := phones[0], phones[1], phones[2]
+	sleeper.Wire.Cut()
+	absent.Wire.Cut()
+	w.Mine(1)
+	held, parked := payer.Hold(payer.Far, some), payer.Pay(sleeper, some)
+	w.Advance(time.Second)
+	source, hash := payer.Far.Shard(), held.Preimage.Hash()
+	require.Equal(t, 1, source.Ask(&op.GetCensus{}).(*op.Census).Evicted)
+
+	hub.BeginMove(hub.SlotsOf(sleeper.Node, absent.Node).Union(slot.Only(hub.Slots().OfKey(hash[:]))))
+	w.Advance(time.Second)
+	census := source.Ask(&op.GetCensus{}).(*op.Census)
+	require.Equal(t, []int{1, 1, 0}, []int{census.Channels[op.ChannelOpen], census.ConnectedPeers, census.Evicted})
+	payer.Wire.Cut()
+	hub.ShardOf(hash[:]).Stop()
+	w.Advance(2 * holdFor)
+	w.Mine(int(rig.Sent[*lnwire.UpdateAddHTLC](payer.Out)[0].Expiry) - int(w.Chain.Tip().Height) - htlcswitch.HoldMargin)
+	payer.Wire.Connect()
+	w.Run()
+	require.Nil(t, parked.Answer, "only the owner of the payee may refuse it")
+	require.Nil(t, held.Answer, "only the owner of the hash may give it back")
+	w.Heal()
+	require.NotNil(t, held.Failure())
+	parked.Fails(op.PeerOffline)
 }

@@ -111,6 +111,19 @@ func (t *table) Evict(r *remote) {
 	}
 }
 
+// DropReleased forgets the channels that have been marked as gone because their slots have moved.
+func (t *table) DropReleased() {
+	gone := func(e *entry) bool { return e.gone }
+	for _, e := range t.ordered {
+		if e.gone {
+			delete(t.byAlias, e.Alias)
+			t.idle.remove(e)
+		}
+	}
+	t.ordered, t.active = slices.DeleteFunc(t.ordered, gone), slices.DeleteFunc(t.Active(), gone)
+	t.ready, t.touched, t.sorted = slices.DeleteFunc(t.ready, gone), slices.DeleteFunc(t.touched, gone), len(t.active)
+}
+
 // Len counts the channels in memory.
 func (t *table) Len() int { return len(t.ordered) }
 
@@ -150,7 +163,7 @@ func (t *table) Touch(e *entry) {
 	}
 	if !e.isTouched {
 		if e.isEvicted { // Saving this copy could overwrite a later state.
-			panic(fmt.Errorf("channel %v is used after its eviction", e.Alias))
+			panic(fmt.Errorf("channel %v is used after it has left memory", e.Alias))
 		}
 		e.isTouched, t.touched = true, append(t.touched, e)
 		t.activate(e)

@@ -27,8 +27,8 @@ func (s *waitlist) start(r *service.Registry) {
 }
 
 // note is shown each channel that has been saved.
-func (s *waitlist) note(e *entry) {
-	switch waiting := e.Splicer.Waiting(); {
+func (s *waitlist) note(e *entry, waiting bool) {
+	switch {
 	case waiting == e.isWaiting:
 	case waiting:
 		e.isWaiting, s.waiting = true, s.waiting+1
@@ -67,7 +67,7 @@ func (s *waitlist) answerMusters() (wake time.Time) {
 		return until
 	}
 	for _, m := range s.musters {
-		answer := &letters.Mustered{ID: m.ID, Slots: m.Slots}
+		answer := &letters.Mustered{ID: m.ID, Slots: m.Slots.Intersect(s.slots.Mine())}
 		for _, e := range s.table.Active() {
 			at, _ := s.slots.OfID(e.Alias)
 			if m.Slots.Has(at) && e.Splicer.Waiting() && (e.Online() || m.Sleepers && e.Splicer.WorthWaitingFor()) {

@@ -30,6 +30,12 @@ func (d *Directory) Owns(s Slot) bool { return d.Owner(s) == d.Self }
 // OwnsKey reports whether the group has a node id, a payment hash or an idempotency key.
 func (d *Directory) OwnsKey(key []byte) bool { return d.OwnerOfKey(key) == d.Self }
 
+// OwnsID reports whether the group has a channel or an order.
+func (d *Directory) OwnsID(id ln.ShortID) bool {
+	owner, ok := d.OwnerOfID(id)
+	return ok && owner == d.Self
+}
+
 // Mine returns the group's slots.
 func (d *Directory) Mine() Set { return d.Slots(d.Self) }
 

@@ -216,10 +216,27 @@ func (s *Seller) tickOrders() {
 			continue
 		}
 		s.env.Delete(o.key())
-		delete(b.byID, o.ID)
-		b.perPeer[o.Peer]--
-		if b.perPeer[o.Peer] == 0 {
-			delete(b.perPeer, o.Peer)
+		b.forget(o)
+	}
+}
+
+func (b *orderBook) forget(o *order) {
+	delete(b.byID, o.ID)
+	b.perPeer[o.Peer]--
+	if b.perPeer[o.Peer] == 0 {
+		delete(b.perPeer, o.Peer)
+	}
+}
+
+// Keep drops from memory the orders whose slots have moved to another shard.
+func (s *Seller) Keep(owns func(ln.ShortID) bool) {
+	b, moved := &s.orders, func(o *order) bool { return !owns(o.ID) }
+	for _, o := range b.all {
+		if moved(o) {
+			b.forget(o)
+			b.parts -= len(o.Parts)
+			delete(b.opening, o.Peer)
 		}
 	}
+	b.all, b.active = slices.DeleteFunc(b.all, moved), slices.DeleteFunc(b.active, moved)
 }

@@ -94,6 +94,15 @@ func Open(store group.Store, visit func(ln.NodeID, *channel.Summary)) *Index {
 	return x
 }
 
+// Reopen returns the Index of the rows that are left after some slots have moved away.
+func (x *Index) Reopen() *Index {
+	left := Open(x.store, func(ln.NodeID, *channel.Summary) {})
+	for s := range left.All {
+		*s = *x.Find(s.Alias)
+	}
+	return left
+}
+
 func (x *Index) stub(at int) *Stub { return &x.pages[at/pageSize][at%pageSize] }
 
 // add leaves it to the caller to enter the stub in ordered and byOutPoint.

@@ -36,6 +36,7 @@ const (
 type Registry struct {
 	ticks    [phases][]func() time.Time
 	blocks   []func(*chain.Block) bool
+	releases []func()
 	calls    byType[func(*group.Call)]
 	events   byType[func(any)]
 	messages byType[func(ln.NodeID, lnwire.Message)]
@@ -64,6 +65,10 @@ func (r *Registry) OnStep(p Phase, tick func() (due time.Time)) {
 func (r *Registry) OnBlock(handle func(*chain.Block) (changed bool)) {
 	r.blocks = append(r.blocks, handle)
 }
+
+// OnRelease has forget called when some of the shard's slots have moved away. A service that keeps Owned rows in memory
+// must drop those of the slots that are gone, and do nothing more for them.
+func (r *Registry) OnRelease(forget func()) { r.releases = append(r.releases, forget) }
 
 // OnCall has handle take the requests of one type. It must reply to each, in this Step or a later one.
 func OnCall[R any](r *Registry, handle func(R, *group.Call)) {
@@ -99,6 +104,13 @@ func (r *Registry) Block(b *chain.Block) (changed bool) {
 		changed = handle(b) || changed
 	}
 	return changed
+}
+
+// Release tells the services that some slots have moved away.
+func (r *Registry) Release() {
+	for _, forget := range r.releases {
+		forget()
+	}
 }
 
 // Call reports whether a service has taken a call.

@@ -1,0 +1,56 @@
+package shard
+
+import "harborlane.example/spliced/internal/peer"
+
+// Release implements move.Releaser. It follows the Step in which some of the shard's slots were handed to another
+// group, and drops them from memory without writing or sending anything for them. The other peers notice nothing.
+//
+// A shard that is looking for what it may have lost declines, and is started again from its rows instead.
+func (s *shard) Release() bool {
+	if s.lost.search != nil || len(s.doubted.parts) > 0 {
+		return false
+	}
+	for _, id := range s.peers.ids() {
+		if !s.owns(id) {
+			s.releasePeer(s.peers[id])
+		}
+	}
+	s.table.DropReleased()
+	s.shared.Pruner.Keep(s.slots.OwnsID)
+	s.htlcSwitch.Release()
+	s.services.Release()
+	s.outbox = nil
+	return true
+}
+
+// releasePeer leaves a peer with no link and no channels, which is how the services' queues know to pass over it.
+func (s *shard) releasePeer(r *remote) {
+	for _, e := range r.unread {
+		s.finish(e)
+	}
+	if link := r.link; link != nil {
+		s.turnAway(link)
+		s.admitter.disconnect(r)
+	}
+	for _, account := range r.accounts {
+		account.Release()
+	}
+	for _, e := range r.channels {
+		s.noteSplicing(e, false)
+		s.notePause(e, false)
+		s.waitlist.note(e, false)
+		e.gone, e.isEvicted, e.watch.needed = true, true, false
+	}
+	delete(s.peers, r.id)
+	*r = remote{id: r.id, payer: r.payer}
+}
+
+// turnAway ends the link of a peer that is another shard's. That shard is the one that hears of the end.
+func (s *shard) turnAway(link peer.Link) {
+	env := s.env
+	s.leaving = append(s.leaving, link)
+	env.After(func() {
+		link.Close()
+		env.Post(&peer.Down{Link: link})
+	})
+}
