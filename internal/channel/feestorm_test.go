@@ -62,6 +62,44 @@ func TestADeepCutIsRaisedWhenThePeerUsesIt(t *testing.T) {
 	ours.Wire.Civil()
 }
 
+// quietPhone has been away and has come back, without ever having had a payment.
+func quietPhone(t *testing.T) (*rig.World, *rig.End) {
+	t.Helper()
+	w, ends := calmPhones(t, "phone")
+	ours := ends[0]
+	ours.Wire.Cut()
+	w.Advance(time.Minute)
+	ours.Wire.Connect()
+	w.Advance(5 * time.Second)
+	return w, ours
+}
+
+func TestAQuietChannelNeedsNoCutInASpike(t *testing.T) {
+	t.Parallel()
+	w, ours := quietPhone(t)
+	for market := 7.5; market <= 30; market += 2.5 {
+		moveMarket(w, market)
+		ours.Far.Pay(ours, 8_000_000).Succeeds()
+	}
+	rig.Equal(w, "cuts", len(rig.Sent[*lnwire.Allowance](ours.Out))+len(rig.Sent[*lnwire.Allowance](ours.Far.Out)), 0)
+}
+
+func TestAQuietChannelIsAllowedMoreOnceItIsBusy(t *testing.T) {
+	t.Parallel()
+	for _, toHub := range []bool{true, false} {
+		w, payee := quietPhone(t)
+		if !toHub {
+			payee = payee.Far
+		}
+		for range 100 {
+			payee.Far.Hold(payee, 12_000_000)
+			w.Run()
+		}
+		rig.Equal(w, "HTLCs", payee.View().HTLCs, 100)
+		payee.Wire.Civil()
+	}
+}
+
 func TestAPhonesOwnPaymentWaitsForTheAnswerToACutOnlyIfItIsLarge(t *testing.T) {
 	for amount, waits := range map[ln.Msat]bool{150_000_000: false, 250_000_000: true} {
 		w, ends := calmPhones(t, "phone")

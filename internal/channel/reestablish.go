@@ -45,7 +45,7 @@ func (c *Channel) greet(conn *Conn) {
 	c.beginSession(conn)
 	m := c.numbers()
 	m.Estimate = c.rates.TellEstimate()
-	m.Allowance = c.allowance.Greet()
+	m.Allowance = c.allowance.Greet(c.Routing.IsPublic())
 	c.Splicer.Greet(m, c.Opening.ReadySent)
 	if c.Routing.IsPublic() {
 		c.Routing.announcer().Greet(m)

@@ -38,6 +38,8 @@ type Node struct {
 	Trust *recovery.Trust
 
 	Now time.Time
+	// Began is when the node last started or woke.
+	Began time.Time
 	// Stays says that the node will not stop without notice.
 	Stays bool
 	// Crowded says that the machine has so many payments that its packets hold each other up.

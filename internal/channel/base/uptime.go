@@ -55,6 +55,7 @@ func (n *Node) RecheckBy(t time.Time) {
 // BeginRun says that the node has started or woken.
 func (n *Node) BeginRun() {
 	n.resume()
+	n.Began = n.Now
 	n.Grace.run++
 	if !n.Coordinator {
 		n.RecheckBy(n.Now)

@@ -50,6 +50,11 @@ func (p *Past) Join(other Past) {
 	p.LocalReach, p.RemoteReach = shorter(p.LocalReach, other.LocalReach), shorter(p.RemoteReach, other.RemoteReach)
 }
 
+// AlwaysFewHTLCs reports whether the channel has fewer than eight HTLCs, and no commitment on its funding has had eight outputs for them.
+func (s *State) AlwaysFewHTLCs() bool {
+	return len(s.htlcs) < peakStep && s.funding.LocalPeak == 0 && s.funding.RemotePeak == 0
+}
+
 // shorter takes zero for no limit.
 func shorter(a, b ln.FeeRate) ln.FeeRate { return min(cmp.Or(a, b), cmp.Or(b, a)) }
 

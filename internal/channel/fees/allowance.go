@@ -3,6 +3,7 @@ package fees
 import (
 	"cmp"
 	"errors"
+	"time"
 
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/risk"
@@ -22,6 +23,8 @@ type allowances struct {
 	given, got uint16
 	// asking says that the peer has yet to answer the one given, and firm that no HTLC from before that can still come.
 	asking, firm bool
+	// quiet says that the channel had never had many HTLCs at once when it reconnected, and has not since.
+	quiet bool
 }
 
 // fixedAllowance is the max_accepted_htlcs of a new channel whose peer takes no other. An opener pays for the outputs, so its
@@ -89,13 +92,36 @@ func nextAllowance(given, due uint16, inUse int) uint16 {
 	return given
 }
 
+// next keeps a quiet channel to ampleOutputs, so that most fee spikes need no cut. A cut in channel_reestablish is free.
+// One in a spike stops the channel's payments for a round trip, and comes to all of a hub's channels at once.
+func (a *Allowance) next(given, due uint16, inUse int) uint16 {
+	next := nextAllowance(given, due, inUse)
+	if a.quiet {
+		return min(next, ampleOutputs)
+	}
+	return next
+}
+
+// reconnectStorm is how long after a hub's start its peers may all be returning, some with a backlog of payments.
+const reconnectStorm = 30 * time.Second
+
+// beginsQuiet is true only where a cut is cheap: between a hub and its peer, with no HTLC to repeat, and outside a storm.
+func (a *Allowance) beginsQuiet() bool {
+	cheap := a.host.Conn().Init.Coordinator
+	if node := a.rates.node; node.Coordinator {
+		cheap = !cheap && node.Now.Sub(node.Began).Abs() >= reconnectStorm
+	}
+	return a.commits.AlwaysFewHTLCs() && (cheap && len(a.commits.HTLCs()) == 0 || a.Allowed == ampleOutputs)
+}
+
 // Greet returns the one for channel_reestablish. It needs no answer, unless it is a cut and the peer may have HTLCs to repeat.
-func (a *Allowance) Greet() uint16 {
+func (a *Allowance) Greet(public bool) uint16 {
 	if !a.rates.TakesAllowance() {
 		return 0
 	}
 	o := a.host.Outline()
-	a.given = nextAllowance(a.Allowed, a.DueAllowance(&o), o.Outputs.Theirs)
+	a.quiet = !public && a.beginsQuiet() // A public channel's allowance is divided among its payers.
+	a.given = a.next(a.Allowed, a.DueAllowance(&o), o.Outputs.Theirs)
 	a.raiseAllowed(a.given)
 	a.firm = a.Allowed == a.given
 	return a.given % MaxHTLCs
@@ -127,7 +153,8 @@ func (a *Allowance) Update() (unanswered bool) {
 	}
 	o := a.host.Outline()
 	due := a.DueAllowance(&o)
-	if next := nextAllowance(a.given, due, o.Outputs.Theirs); !a.asking && (next != a.given || !a.firm) {
+	a.quiet = a.quiet && a.commits.AlwaysFewHTLCs()
+	if next := a.next(a.given, due, o.Outputs.Theirs); !a.asking && (next != a.given || !a.firm) {
 		a.given, a.asking, a.firm = next, true, a.firm && next > a.given
 		a.raiseAllowed(next)
 		a.host.Conn().Send(&lnwire.Allowance{On: a.host.On(), Outputs: next})
