@@ -257,3 +257,19 @@ func TestAPayerBacksOffFromAHubThatDoesNotAnswer(t *testing.T) {
 		h.Advance(wait)
 	}
 }
+
+func TestAPayerThatIsSentAwayForLongHoldsOffItsNewPayments(t *testing.T) {
+	h := newOverloadedHub(t)
+	rig.Replace(h.phone.Far.Out, func(m *lnwire.AdmissionReply) []lnwire.Message {
+		return []lnwire.Message{&lnwire.AdmissionReply{Request: m.Request, RetryAfterMs: 20_000}}
+	})
+	for range 3 {
+		p := h.phone.Pay(h.payee, 1000)
+		h.Advance(time.Second)
+		p.Fails(op.Busy)
+	}
+	rig.Equal(h.World, "requests", len(rig.Sent[*lnwire.AdmissionRequest](h.phone.Out)), 1)
+	h.phone.Far.Out.Release()
+	h.Advance(2 * time.Second)
+	h.phone.Pay(h.payee, 1000).Succeeds()
+}

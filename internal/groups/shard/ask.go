@@ -21,8 +21,7 @@ const throttleLasts = 10 * time.Second
 
 // overload is what a hub has said of its load on one connection.
 type overload struct {
-	// Retries of payments that were begun at begun or later do not ask before until.
-	begun, until time.Time
+	admission.Backoff
 	// A hub from before Version3 cannot be asked. Since throttled, it wants only a share of payments.
 	throttled time.Time
 	share     uint16
@@ -80,25 +79,16 @@ func (l *links) Bars(channel ln.ShortID, peer ln.NodeID, age time.Duration) *op.
 		return htlc.ErrNoChannel
 	}
 	o, now := choices[0].remote.overload, l.shared.Now
-	if o != nil && now.Sub(o.throttled).Abs() < throttleLasts && l.env.Rand().Uint64()%lnwire.WholeShare >= uint64(o.share) {
-		return errOverloaded(0)
-	}
-	return o.bars(now, age)
-}
-
-func (o *overload) left(now time.Time) time.Duration {
-	if left := o.until.Sub(now); left <= longestBackoff { // A later time comes from a clock that has gone back.
-		return max(left, 0)
-	}
-	return 0
-}
-
-// bars refuses a retry that would fare no better than an older one just has. It is told to come back after that one.
-func (o *overload) bars(now time.Time, age time.Duration) *op.Error {
-	if o == nil || age == 0 || o.left(now) == 0 || now.Add(-age).Before(o.begun) {
+	if o == nil {
 		return nil
 	}
-	return errOverloaded(min(o.left(now)+now.Add(-age).Sub(o.begun), longestBackoff))
+	if now.Sub(o.throttled).Abs() < throttleLasts && l.env.Rand().Uint64()%lnwire.WholeShare >= uint64(o.share) {
+		return errOverloaded(0)
+	}
+	if wait := o.Wait(now, age); wait > 0 {
+		return errOverloaded(wait)
+	}
+	return nil
 }
 
 func (s *asker) mustAsk(r *remote, o *htlc.Offer) bool {
@@ -144,8 +134,8 @@ func (s *asker) proceed() {
 func (s *asker) refuse(p *parked, after time.Duration) {
 	// Payers that were refused together should not come back together.
 	after -= after * time.Duration(s.env.Rand().Uint64()%64) / 256
-	if last, now := p.remote.overload, s.shared.Now; last != nil && (last.left(now) == 0 || p.begun.Before(last.begun)) {
-		*last = overload{begun: p.begun, until: now.Add(after)}
+	if o := p.remote.overload; o != nil {
+		o.Refused(s.shared.Now, p.begun, p.offer.Age == 0, after)
 	}
 	s.htlcSwitch.Resolved(s.parking.unpark(p).Origin, htlc.Outcome{Local: errOverloaded(after)})
 }

@@ -23,6 +23,8 @@ const (
 	// Each waits between shortestRetry and LongestRetry.
 	retryRatio                  = 1.25
 	shortestRetry, LongestRetry = 200 * time.Millisecond, 20 * time.Second
+	// Once payers hold off, each comes back with several payments, and holdOffRatio is enough.
+	holdOffRatio = 0.4
 	// Payments that are admitted together reach each later stage together. So they are admitted at paceRatio
 	// times the capacity at most, with paceBurst's worth at once. The margin makes up for the time lost in stalls.
 	paceRatio = 2
@@ -180,8 +182,16 @@ func (c *Controller) decide(now time.Time) {
 		r.client.decided = append(r.client.decided, r)
 		c.limiter.period.refused = true
 		c.refused++
-		c.refusals.add(now, 1, retryRatio*c.limiter.capacity())
+		c.refusals.add(now, 1, c.retryRate(now))
 	})
+}
+
+// retryRate is how many refused payers should come back in a second.
+func (c *Controller) retryRate(now time.Time) float64 {
+	if c.refusals.level(now) > holdOffFrom {
+		return holdOffRatio * c.limiter.capacity()
+	}
+	return retryRatio * c.limiter.capacity()
 }
 
 func (c *Controller) hasRoom(now time.Time, inFlight int) bool {

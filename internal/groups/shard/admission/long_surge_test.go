@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
-
-	"harborlane.example/spliced/internal/lab/openbugs"
 )
 
 // longSurge stands at peak from 10 to 60 s. That outlasts the 30 s for which payers retry, so retries reach their full number.
@@ -32,14 +30,21 @@ func TestAStallJustUnderCapacityCausesNoRefusal(t *testing.T) {
 	}
 }
 
-func TestOpenBugALongSurgeLowersGoodput(t *testing.T) {
-	goodput, p99 := 1.0, time.Duration(0)
+func TestALongSurgeKeepsGoodput(t *testing.T) {
 	for seed := range 8 {
 		m := longSurge(seed, 4).run()
-		goodput, p99 = min(goodput, m.leanest(11, 60)), max(p99, m.p99())
+		assert.Greater(t, m.leanest(11, 60), 0.9)
+		assert.Less(t, m.p99(), 1500*time.Millisecond)
 		assert.Zero(t, total(m.asked[100:]), "nobody asks once the retries have ended")
 	}
-	assert.Greater(t, goodput, 0.85, "it must get no worse")
-	openbugs.Expect(t, "surge-1", goodput > 0.9 && p99 < 1500*time.Millisecond,
-		"at four times the capacity, goodput stays over 90% and admitted payments have a p99 under 1.5 s", goodput, p99)
+}
+
+func TestRequestsDoNotGrowWithTheSurge(t *testing.T) {
+	for seed, peak := range []float64{4, 8} {
+		s := longSurge(seed, peak)
+		s.length, s.askCost = 60*second, 2*askCost
+		m := s.run()
+		assert.Less(t, total(m.asked[20:60]), 3*40*modelCapacity, "requests at %v times the capacity", peak)
+		assert.Greater(t, total(m.paid[20:60]), 40*modelCapacity*9/10)
+	}
 }

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -15,13 +16,16 @@ const (
 	modelCapacity = 500
 	// askCost is in stages.
 	askCost = 0.1
-	giveUp  = 30 * time.Second
+	// modelPayers are so many that each pays about once a second at four times the capacity.
+	modelPayers = 4 * modelCapacity
+	giveUp      = 30 * time.Second
 )
 
 type payment struct {
 	due, tried, queued time.Duration
 	stage              int
 	asking, granted    bool
+	payer              *Backoff
 }
 
 // scenario gives the load and the processor's speed over time, as multiples of the capacity.
@@ -32,6 +36,8 @@ type scenario struct {
 	// blackout is for how long from 20 s the network holds everything back.
 	blackout  time.Duration
 	noRetries bool
+	// askCost, if set, replaces the usual one.
+	askCost float64
 }
 
 // model is a machine with a noisy processor, and payers who hear from it late and retry as it advises.
@@ -41,9 +47,10 @@ type model struct {
 	client *Client
 	now    time.Duration
 	// later holds what is due in each tick.
-	later [1 << 12][]func()
-	queue []*payment
-	noise float64
+	later  [1 << 12][]func()
+	queue  []*payment
+	payers [modelPayers]Backoff
+	noise  float64
 	// credit is the work that the processor may still do, in stages.
 	credit float64
 	report Report
@@ -62,7 +69,7 @@ func (s scenario) run() *model {
 	m := &model{scenario: s, rand: rand.New(rand.NewPCG(s.seed, 0)), client: new(Controller).Join(), noise: 1}
 	for arrival := 0.0; m.now < s.length; m.now += tick {
 		for arrival += s.offered(m.now) * modelCapacity * tick.Seconds(); arrival > 0; arrival -= m.rand.ExpFloat64() {
-			m.try(&payment{due: m.now})
+			m.try(&payment{due: m.now, payer: &m.payers[int(modelPayers*math.Pow(m.rand.Float64(), 2))]})
 		}
 		due := m.due(m.now)
 		for _, f := range *due {
@@ -86,7 +93,11 @@ func (m *model) after(least, most time.Duration, f func()) {
 
 func (m *model) try(p *payment) {
 	p.tried, p.asking = m.now, m.told
-	m.travel(p)
+	if wait := p.payer.Wait(epoch.Add(m.now), m.now-p.due); p.asking && wait > 0 {
+		m.refuse(p, wait)
+	} else {
+		m.travel(p)
+	}
 }
 
 func (m *model) travel(p *payment) {
@@ -123,9 +134,6 @@ func (m *model) work(speed float64) {
 }
 
 func (m *model) answer(p *payment, admitted bool, retryAfter time.Duration) {
-	if !admitted && p.tried == p.due {
-		m.refused[p.due/time.Second]++
-	}
 	switch {
 	case admitted && !p.asking:
 		p.granted, p.queued, m.queue = true, m.now, append(m.queue, p)
@@ -134,16 +142,27 @@ func (m *model) answer(p *payment, admitted bool, retryAfter time.Duration) {
 		p.asking, p.granted = false, true
 		m.report.InFlight++
 		m.travel(p)
-	case m.noRetries || m.now+retryAfter > p.due+giveUp:
-		m.abandoned++
 	default:
-		m.after(retryAfter*3/4, retryAfter, func() { m.try(p) })
+		retryAfter -= time.Duration(m.rand.Int64N(int64(retryAfter / 4)))
+		p.payer.Refused(epoch.Add(m.now), epoch.Add(p.due), p.tried == p.due, retryAfter)
+		m.refuse(p, retryAfter)
+	}
+}
+
+func (m *model) refuse(p *payment, retryAfter time.Duration) {
+	if p.tried == p.due {
+		m.refused[p.due/time.Second]++
+	}
+	if m.noRetries || m.now+retryAfter > p.due+giveUp {
+		m.abandoned++
+	} else {
+		m.after(retryAfter+tick, retryAfter+2*tick, func() { m.try(p) })
 	}
 }
 
 func (m *model) serve(p *payment) {
 	if p.asking {
-		m.credit -= askCost
+		m.credit -= cmp.Or(m.askCost, askCost)
 		m.asked[m.now/time.Second]++
 		m.report.Requests = append(m.report.Requests, &Request{Payments: 1, Age: p.tried - p.due, Peer: p})
 		return
