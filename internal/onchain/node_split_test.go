@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/group/grouptest"
 	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/lab/rig"
@@ -93,4 +94,19 @@ func TestALostChannelOfASplitShardIsClaimedOnce(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Each shard has taken the close of the other's channel for a stranger's, and kept it in its index.
+func TestAMergeMakesNoKnownCloseLookLost(t *testing.T) {
+	t.Parallel()
+	w := newTown(t)
+	w.hub.Override(w.hub.Backup())
+	w.Advance(time.Minute)
+	w.Heal()
+	w.forceClose(w.payee)
+	w.Mine(1)
+	w.hub.Merge(group.Shard(1), group.Shard(0))
+	w.Mine(10)
+	require.NotContains(t, w.hub.Log.String(), "no record of")
+	require.Equal(t, op.ChannelClosed, w.payee.Far.View().Status)
 }

@@ -87,7 +87,7 @@ func (c *Coordinator) Mustered(answer *letters.Mustered) {
 			continue
 		}
 		for _, w := range answer.Channels {
-			if s, _ := c.Slots.OfID(w.Channel); m.missing.Has(s) { // A slot that was asked twice counts once.
+			if m.missing.Has(c.Slots.OfKey(w.Peer[:])) { // A slot that was asked twice counts once.
 				m.waiters = append(m.waiters, w)
 			}
 		}

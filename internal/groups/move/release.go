@@ -34,7 +34,6 @@ func (h *host) release() bool {
 			t.reply(number, &slot.WrongGroup{Map: h.dir.Map})
 		}
 	}
-	h.box.Pause(false)
 	h.react()
 	h.remind()
 	return true

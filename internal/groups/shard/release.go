@@ -1,6 +1,10 @@
 package shard
 
-import "harborlane.example/spliced/internal/peer"
+import (
+	"slices"
+
+	"harborlane.example/spliced/internal/peer"
+)
 
 // Release implements move.Releaser. It follows the Step in which some of the shard's slots were handed to another
 // group, and drops them from memory without writing or sending anything for them. The other peers notice nothing.
@@ -10,11 +14,16 @@ func (s *shard) Release() bool {
 	if s.lost.search != nil || len(s.doubted.parts) > 0 {
 		return false
 	}
-	for _, id := range s.peers.ids() {
-		if !s.owns(id) {
-			s.releasePeer(s.peers[id])
+	var links []peer.Link
+	for _, id := range slices.DeleteFunc(s.peers.ids(), s.owns) {
+		r := s.peers[id]
+		if r.link != nil {
+			links = append(links, r.link)
+			s.admitter.disconnect(r)
 		}
+		s.releasePeer(r)
 	}
+	s.turnAway(links...)
 	s.table.DropReleased()
 	s.shared.Pruner.Keep(s.slots.OwnsID)
 	s.htlcSwitch.Release()
@@ -27,10 +36,6 @@ func (s *shard) Release() bool {
 func (s *shard) releasePeer(r *remote) {
 	for _, e := range r.unread {
 		s.finish(e)
-	}
-	if link := r.link; link != nil {
-		s.turnAway(link)
-		s.admitter.disconnect(r)
 	}
 	for _, account := range r.accounts {
 		account.Release()
@@ -45,12 +50,19 @@ func (s *shard) releasePeer(r *remote) {
 	*r = remote{id: r.id, payer: r.payer}
 }
 
-// turnAway ends the link of a peer that is another shard's. That shard is the one that hears of the end.
-func (s *shard) turnAway(link peer.Link) {
+// turnedAway is the event that says that some links have been closed.
+type turnedAway map[peer.Link]bool
+
+// turnAway ends the links of peers that are another shard's. That shard is the one that hears of their end.
+func (s *shard) turnAway(links ...peer.Link) {
 	env := s.env
-	s.leaving = append(s.leaving, link)
+	s.leaving = append(s.leaving, links...)
 	env.After(func() {
-		link.Close()
-		env.Post(&peer.Down{Link: link})
+		closed := make(turnedAway, len(links))
+		for _, link := range links {
+			link.Close()
+			closed[link] = true
+		}
+		env.Post(closed)
 	})
 }

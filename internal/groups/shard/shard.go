@@ -11,6 +11,7 @@ package shard
 import (
 	"cmp"
 	"log/slog"
+	"slices"
 	"time"
 
 	"harborlane.example/spliced/internal/chain"
@@ -199,6 +200,8 @@ func (s *shard) handle(event any) {
 		s.env.After(e.Handled)
 	case *peer.Down:
 		s.down(e.Link)
+	case turnedAway:
+		s.leaving = slices.DeleteFunc(s.leaving, func(l peer.Link) bool { return e[l] })
 	case *group.Message:
 		s.receiveMail(e)
 	case *group.Call:
