@@ -4,15 +4,13 @@ package sharedtest
 import (
 	"os"
 	"path/filepath"
-	"runtime"
 	"testing"
 )
 
 // Path returns the path of a shared file. Without the file it skips the test, or fails it in CI.
 func Path(t testing.TB, name string) string {
 	t.Helper()
-	_, here, _, _ := runtime.Caller(0)
-	path := filepath.Join(filepath.Dir(here), "..", "..", "..", "shared", name)
+	path := filepath.Join(moduleRoot(t), "..", "shared", name)
 	if _, err := os.Stat(path); err != nil {
 		if os.Getenv("SPLICED_REQUIRE_SHARED") != "" {
 			t.Fatal(err)
@@ -30,4 +28,20 @@ func Read(t testing.TB, name string) []byte {
 		t.Fatal(err)
 	}
 	return data
+}
+
+// moduleRoot starts from the test's working directory, because a build with -trimpath does not know where its source is.
+func moduleRoot(t testing.TB) string {
+	t.Helper()
+	dir, err := os.Getwd()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for ; dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
+		if _, err := os.Stat(filepath.Join(dir, "go.mod")); err == nil {
+			return dir
+		}
+	}
+	t.Fatal("the test runs outside the repository")
+	return ""
 }
