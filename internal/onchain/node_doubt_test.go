@@ -8,6 +8,7 @@ import (
 
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 )
@@ -220,5 +221,25 @@ func TestARestartedPhoneRevokesNothingBeforeItHasSeenTheMempool(t *testing.T) {
 				w.payee.Agree(0)
 			}
 		})
+	}
+}
+
+func TestAParkedForwardDoesNotHurryACloseThatBeganBeforeTheRestart(t *testing.T) {
+	t.Parallel()
+	w := newTownWith(t, rig.Options{Alone: true, HoldFor: time.Minute}, rig.Options{})
+	closing := w.Open(w.hub, rig.Capacity/4, 0, w.payee.Node)[0]
+	w.payee.Wire.Cut()
+	w.Chain.Hold(closing.View().Funding)
+	w.forceClose(closing)
+	p := w.payer.Hold(w.payee, stake.Msat())
+	w.Advance(time.Second)
+	require.Equal(t, op.PaymentPending, w.status(w.payer, p))
+
+	w.hub.Crash()
+	w.Chain.SetFeeRate(ln.SatPerVByte(20))
+	w.Mine(230)
+	for _, tx := range w.hub.Broadcast {
+		record, _ := w.Chain.Lookup(tx.TxHash())
+		require.Less(t, record.Fee, ln.Sat(20_000), "the close has no deadline")
 	}
 }

@@ -363,6 +363,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [sim-1](sim-1-an-uncollected-payment-is-booked-as-a-fee.md) | a payment that a close never brings in is booked as a fee, or as a gain |
 | [sim-2](sim-2-a-first-payment-fails-for-good-when-its-channel-closes.md) | a first payment fails for good when the channel that it waits on closes |
 | [sim-3](sim-3-a-payment-beside-a-signed-close-is-unknown.md) | a payment that never left is called `unknown`, after a crash in a cooperative close |
+| [sim-4](sim-4-a-parked-forward-hurries-an-older-close.md) | a parked forward hurries a close that cannot have carried it |
 | [sim](sim-a-copy-that-begins-again.md) | a copy that begins again at its source never ends |
 | [sim-207](sim-answer-to-an-earlier-roll-call.md) | a hub takes the answer to one roll call for that to the next |
 | [simulator-closes-a-store-under-a-copy](simulator-closes-a-store-under-a-copy.md) | the simulator panics in about one seed of 500 |

@@ -32,6 +32,13 @@ func (s *shard) doubt(choices []*entry, o htlc.Offer) (taken bool) {
 	return taken
 }
 
+// doubtParked is doubt for an offer that the disk has as parked. A channel that the same disk has as force-closed cannot have carried
+// it since, and would raise its fee for the offer's deadline. So that one takes it only if no other does, to keep it from being made.
+func (s *shard) doubtParked(choices []*entry, o htlc.Offer) bool {
+	open := slices.DeleteFunc(slices.Clone(choices), func(e *entry) bool { return e.Closing.Forced })
+	return s.doubt(open, o) || s.doubt(choices, o)
+}
+
 // ended passes on how an offer ended in one channel. The failure of a doubted forward waits for the peer's others.
 func (s *shard) ended(e *entry, origin []byte, o htlc.Outcome) {
 	elsewhere := func(other *entry) bool { return other != e && channel.MayHavePaid(other.Channel, origin) }

@@ -68,7 +68,7 @@ func (s *shard) startServices(old bool) {
 	r := &s.services
 	s.strangers.start(r)
 	s.storage.start(r)
-	s.parking.start(r, func(choices []*entry, o htlc.Offer) bool { return old && s.doubt(choices, o) })
+	s.parking.start(r, func(choices []*entry, o htlc.Offer) bool { return old && s.doubtParked(choices, o) })
 	s.repayments.start(r)
 
 	proposals{&s.host}.start()
