@@ -25,5 +25,5 @@ Matching every unanswered HTLC that way would be simpler, but would never end an
 
 ## What is left
 
-A payer that seems present gets no second copy until a block finds it away. So the hub still loses a forward whose payer never got the preimage, or withholds its signature, if two of that shard's three disks are lost just then.
+A payer that seems present gets no second copy until a block finds it away, or a whole block has passed without its signature. So the hub still loses a forward whose payer never got the preimage, or withholds its signature, if two of that shard's three disks are lost just then.
 Only the first two options close that gap.

@@ -68,7 +68,7 @@ type Channels interface {
 	// Resolve durably settles or fails an incoming HTLC. The Outcome is never Local. It returns the HTLC if that is
 	// settled, and its payer is away.
 	Resolve(channel ln.ShortID, id uint64, o htlc.Outcome) (untold *htlc.Settled)
-	// Untold lists such HTLCs that were settled at a height, or just before.
+	// Untold lists such HTLCs that were settled at a height, and any that are still there from the height before.
 	Untold(height int32) []*htlc.Settled
 	// Awaited has the Channel and ID of each incoming HTLC that is locked in and unanswered.
 	Awaited() []htlc.Incoming

@@ -276,7 +276,7 @@ func TestAnOverrideDoesNotFailAForwardThatIsStillCarried(t *testing.T) {
 func TestAHubCollectsAForwardWhosePreimageOnlyThePayersShardHasLost(t *testing.T) {
 	t.Parallel()
 	for _, beforeHTLC := range []bool{false, true} {
-		for _, payer := range []string{"offline", "silent", "gone since"} {
+		for _, payer := range []string{"offline", "silent", "gone since", "not signing"} {
 			t.Run(fmt.Sprint("payer ", payer, ", HTLC lost too: ", beforeHTLC), func(t *testing.T) {
 				t.Parallel()
 				w := newTown(t)
@@ -295,6 +295,9 @@ func TestAHubCollectsAForwardWhosePreimageOnlyThePayersShardHasLost(t *testing.T
 				}
 				p.Settle()
 				w.Advance(time.Second)
+				if payer == "not signing" {
+					w.Mine(2)
+				}
 				w.payer.Wire.Cut()
 				if payer == "gone since" {
 					w.Mine(1)
@@ -308,7 +311,7 @@ func TestAHubCollectsAForwardWhosePreimageOnlyThePayersShardHasLost(t *testing.T
 				w.Heal()
 				w.Mine(10)
 				require.Equal(t, op.PaymentSucceeded, w.status(w.payer, p))
-				if payer == "gone since" && beforeHTLC {
+				if (payer == "gone since" || payer == "not signing") && beforeHTLC {
 					summary, err := books.Export(bookkeeper{w.World, w.hub}, func(*ledger.Entry) error { return nil })
 					require.NoError(t, err)
 					openbugs.Expect(t, "relay-5", summary.Reconciled(), "the export adds up to the balances", *summary)

@@ -30,9 +30,12 @@ func (l *links) Review(o htlc.Offer) *op.Error {
 // Untold implements htlcswitch.Channels.
 func (l *links) Untold(height int32) (all []*htlc.Settled) {
 	for _, e := range l.table.Active() {
-		if l.needsCopy(e) {
-			// A payer that left just before a block was not yet away at that one.
+		switch {
+		case l.trust.Alone:
+		case l.needsCopy(e):
 			all = append(all, channel.SettledBetween(e.Channel, height-1, height)...)
+		default: // its peer has had a whole block to sign
+			all = append(all, channel.SettledBetween(e.Channel, height-1, height-1)...)
 		}
 	}
 	return all
