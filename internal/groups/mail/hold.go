@@ -70,7 +70,7 @@ func (b *Box) Reminder() *group.Message {
 	if len(b.held.released) == 0 {
 		return nil
 	}
-	return &group.Message{From: b.env.Self(), Body: reminder{}}
+	return &group.Message{From: group.Control, Body: reminder{}} // A shard reads that group's mail at once.
 }
 
 // hold keeps a letter if it must wait, and reports whether it has.

@@ -50,21 +50,6 @@ type host struct {
 	purged bool
 }
 
-// breakOffMoves follows an override. The other end may have had writes from the lost records, or a handover.
-func (h *host) breakOffMoves() {
-	var partners []group.Index
-	if h.Out != nil {
-		partners = append(partners, h.Out.Move.To)
-	}
-	if !h.Out.handedOver() {
-		h.Out = nil
-	}
-	if h.In != nil { // It ends with the survey, which may find that this copy is all that is left.
-		partners = append(partners, h.In.from())
-	}
-	h.beginSurvey(partners...)
-}
-
 // resume takes up the group's work, once it knows its slots.
 func (h *host) resume() {
 	h.react()
@@ -113,7 +98,7 @@ func (h *host) merging() bool {
 
 func (h *host) remind() {
 	if m := h.box.Reminder(); m != nil {
-		h.queue = append(h.queue, m)
+		h.queue = slices.Insert(h.queue, 0, any(m)) // No other event may cause a letter that overtakes those.
 	}
 }
 
@@ -125,7 +110,7 @@ func (h *host) Step(events []any) (wake time.Time) {
 		h.sort(event)
 	}
 	if h.Survey.Open {
-		wake = h.conclude()
+		wake = h.endSurvey()
 	}
 	if h.Survey.Open {
 		wake = group.Sooner(wake, h.ask())
@@ -283,132 +268,6 @@ func (h *host) react() {
 		h.useMap()
 	}
 	h.tenant.view.watchful, h.dir.Merging = h.watchful(), h.merging()
-}
-
-// Overlooked implements mail.Mover.
-func (h *host) Overlooked(sender group.Index) (group.Index, bool) {
-	if !h.Out.handedOver() {
-		return 0, false
-	}
-	return h.Out.Move.To, slices.Contains(h.Out.Uncut, sender)
-}
-
-// Read implements mail.Mover.
-func (h *host) Read(from group.Index, letter mail.MoveLetter) {
-	s, t := &h.source, h.target
-	switch l := letter.(type) {
-	case *instruction:
-		s.obey(l)
-	case *proposal:
-		t.consider(l)
-	case *accepted:
-		s.accept(from, l)
-	case *writes:
-		if t.has(l.Token) {
-			t.store(l)
-		} else if l.Confirm {
-			h.close(from, l.Token, 0)
-		}
-	case *stored:
-		if s.has(l.Token) {
-			s.confirmed()
-		}
-	case *handover:
-		if t.has(l.Token) {
-			h.In.handover, h.dirty = l, true
-		} else {
-			h.close(from, l.Token, 0)
-		}
-	case *declined:
-		if s.has(l.Token) {
-			s.declined(l)
-		}
-	case *adopted:
-		if s.has(l.Token) {
-			s.publish()
-		}
-	case *cut:
-		if l.Target != h.self {
-			s.passOn(l)
-		} else if t.has(l.Token) {
-			t.release(l.Of)
-		}
-	case *check:
-		if !t.has(l.Token) {
-			h.close(from, l.Token, l.Number)
-		}
-	case *closed:
-		if s.has(l.Token) {
-			s.finish(l)
-		} else if t.has(l.Token) {
-			t.abandon()
-		}
-	default:
-		h.bystand(from, letter)
-	}
-	if h.dirty {
-		h.react()
-	}
-}
-
-func (h *host) questioned(by group.Index, q *question) {
-	if !h.Survey.Open {
-		h.source.questioned(by)
-		h.target.questioned(by, q)
-	}
-	a := answer{Moving: h.Out.progress(), Groups: h.Survey.Partners, Used: h.used()}
-	if h.Out != nil {
-		a.Groups = []group.Index{h.Out.Move.To}
-	}
-	h.reply(by, q, a)
-}
-
-// conclude ends the survey if it can.
-func (h *host) conclude() (wake time.Time) {
-	if !h.heardEnough() {
-		return wake
-	}
-	forgotten, in := h.forgotten(), h.In
-	whole := in != nil && in.Complete && in.Proposal.Move.Slots.Covers(forgotten)
-	if len(forgotten) > 0 && whole {
-		whole = h.target.mergeShared() == nil
-	}
-	if len(forgotten) > 0 && !whole {
-		// Part of a channel's rows cannot be loaded. Without any, it is recovered like one from a lost disk.
-		if !h.purged {
-			h.purged = true
-			h.startSweep()
-			h.Sweep.Moves = nil // The control group asks again.
-			if in != nil {
-				in.Complete = false
-			}
-		}
-		wake = h.sweepSome()
-		if h.Sweep != nil {
-			return wake
-		}
-	}
-	if len(forgotten) > 0 {
-		h.Log.Error("this group had adopted slots in records that it has lost", "group", h.self, "slots", forgotten, "has_older_copy", whole)
-		h.Vacant = false
-	}
-	h.decide()
-	if h.Claims.version() > 0 {
-		h.startSweep()
-	}
-	if in != nil {
-		h.target.abandon()
-	}
-	if h.Out != nil {
-		h.source.recheck()
-	}
-	h.resume()
-	waiting := h.queue
-	h.queue = nil
-	for _, event := range waiting {
-		h.sort(event)
-	}
-	return time.Time{}
 }
 
 // Priority implements group.Prioritized.

@@ -127,6 +127,9 @@ func (m *member) bystand(from group.Index, letter mail.MoveLetter) {
 		m.Early, m.dirty = append(m.Early, l.Claim), true
 	case *announcement:
 		m.learn(from, l.Claims)
+		if len(l.Claims.within(m.working().of(m.self).slots())) > 0 { // It gave up waiting for us, and has served some of ours.
+			m.Offset.Overrides++
+		}
 		m.Early = slices.DeleteFunc(m.Early, func(c claim) bool { return c.Owner == from })
 	}
 }

@@ -32,6 +32,8 @@ type hub struct {
 	mail   *grouptest.Node
 	node   move.Node
 	groups []*grouptest.Group
+	// shownPlan is the last that the control group has stored.
+	shownPlan *move.Plan
 	// failure is the first rule that was broken.
 	failure    string
 	overridden bool
@@ -74,6 +76,7 @@ func (h *hub) known() (all []group.Index) {
 }
 
 func (h *hub) found(p *move.Plan) {
+	h.shownPlan = p
 	for _, g := range p.Groups {
 		h.grow(g.Index)
 	}

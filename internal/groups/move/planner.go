@@ -74,6 +74,14 @@ func (p *Planner) founded() (groups []group.Index) {
 	return groups
 }
 
+// sure reports whether every group that has run has said what it owns, since our last override.
+func (p *Planner) sure() bool {
+	hasRun := func(g group.Index) bool {
+		return p.plan.group(g) == nil || !p.plan.group(g).Founding || slices.Contains(p.member.known(), g)
+	}
+	return !p.member.Survey.Open && !slices.ContainsFunc(p.member.Survey.Silent, hasRun)
+}
+
 // Handle takes an event, or returns false if it is not the Planner's.
 func (p *Planner) Handle(event any) bool {
 	switch e := event.(type) {
@@ -135,7 +143,7 @@ func (p *Planner) check(r *Request) *op.Error {
 		return op.Errorf(op.Unsupported, "only a hub moves slots")
 	case len(r.Slots) == 0 || len(r.Slots) > maxRanges || slices.ContainsFunc(r.Slots, backwards) || !slices.Equal(r.Slots, r.Slots.Union(nil)):
 		return op.BadField("slots", "must be 1 to %d ascending ranges that do not touch", maxRanges)
-	case m.Survey.Open || slices.ContainsFunc(m.Survey.Silent, func(g group.Index) bool { return len(m.dir.Slots(g)) > 0 }):
+	case !p.sure():
 		return op.Errorf(op.Unavailable, "since an override, not every shard has said which slots it owns")
 	}
 	from := m.dir.Owner(r.Slots[0].First)
@@ -282,7 +290,13 @@ func (p *Planner) note(l *progress) {
 func (p *Planner) message(e *group.Message) bool {
 	switch body := e.Body.(type) {
 	case *question:
-		p.member.reply(e.From, body, answer{Groups: p.founded()})
+		a := answer{Groups: p.founded(), Sure: p.sure()}
+		for _, s := range p.plan.Moves {
+			if !s.Phase.Over() && (s.From == e.From || s.To == e.From) {
+				a.Partners = append(a.Partners, s.From, s.To)
+			}
+		}
+		p.member.reply(e.From, body, a)
 	case *answer:
 		if p.member.hear(e.From, body) {
 			p.heardFrom(e.From, body.Used)

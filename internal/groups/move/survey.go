@@ -15,8 +15,8 @@ import (
 
 const (
 	askEvery = 250 * time.Millisecond
-	// patience is how long a survey waits for a silent group if nothing says that it has slots of ours. It may have lost
-	// all its disks. It is asked until it answers, and if it does have some, we give them up then.
+	// patience is how long a survey waits for a silent group that cannot have slots of ours. It may have lost all its
+	// disks, which must not stop the rest of the hub.
 	patience = 10 * time.Second
 )
 
@@ -46,6 +46,9 @@ type (
 		// Moving is the move that the group is the source of.
 		Moving *progress `cbor:"4,keyasint,omitzero"`
 		Used   bool      `cbor:"5,keyasint,omitzero"`
+		// Sure is the control group's word that it knows of every handover, except to the Partners of the asker's open moves.
+		Sure     bool          `cbor:"6,keyasint,omitzero"`
+		Partners []group.Index `cbor:"7,keyasint,omitempty"`
 	}
 )
 
@@ -57,6 +60,8 @@ type poll struct {
 	named, answered []group.Index
 	// heard merges all that the answers say, and claimed what each group says of itself.
 	heard, claimed claims
+	sure           bool
+	partners       []group.Index
 }
 
 // overridden reports whether the group has had an override that no survey has been begun for.
@@ -120,6 +125,7 @@ func (m *member) hear(from group.Index, a *answer) bool {
 	}
 	p := &m.poll
 	p.answered, p.named = append(p.answered, from), distinct(p.named, a.Claims.owners(), a.Groups)
+	p.sure, p.partners = p.sure || a.Sure, append(p.partners, a.Partners...)
 	p.heard, p.claimed = p.heard.merge(a.Claims...), p.claimed.merge(a.Claims.of(from)...)
 	if len(m.silent()) >= len(silent) { // it has named another group
 		p.askedAt = time.Time{}
@@ -133,8 +139,17 @@ func (m *member) heardEnough() bool {
 	if len(silent) == 0 {
 		return true
 	}
-	suspects := distinct(m.Survey.Partners, m.Claims.merge(m.poll.heard...).within(m.mine()).owners())
-	return !m.poll.began.IsZero() && m.env.Now().Sub(m.poll.began).Abs() >= patience && len(except(silent, suspects...)) == len(silent)
+	if m.poll.began.IsZero() || m.env.Now().Sub(m.poll.began).Abs() < patience {
+		return false
+	}
+	silent = except(silent, group.Control)
+	if m.self == group.Control || len(silent) == 0 {
+		return true
+	}
+	heard := m.Claims.merge(m.poll.heard...)
+	neverMoved := heard.version() == 0 && slices.Max(silent) < group.Shard(m.Shards)
+	suspects := distinct(m.Survey.Partners, m.poll.partners, heard.within(m.mine()).owners())
+	return (m.poll.sure || neverMoved) && len(except(silent, suspects...)) == len(silent)
 }
 
 // forgotten returns the slots that the group adopted in records that it has lost, and that no other group still claims.

@@ -25,6 +25,7 @@ type Divisible interface {
 }
 
 // Broadcast is a letter that every group with slots must get. It does no harm if one gets it twice.
+// In a merge, one copy may also come ahead of earlier letters.
 type Broadcast interface{ ToEveryOwner() }
 
 // Divide yields the part of a letter for each group that owns some of its Addressees.
