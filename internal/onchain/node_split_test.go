@@ -10,6 +10,7 @@ import (
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/group/grouptest"
 	"harborlane.example/spliced/internal/groups/slot"
+	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/recovery"
@@ -109,4 +110,22 @@ func TestAMergeMakesNoKnownCloseLookLost(t *testing.T) {
 	w.Mine(10)
 	require.NotContains(t, w.hub.Log.String(), "no record of")
 	require.Equal(t, op.ChannelClosed, w.payee.Far.View().Status)
+}
+
+func TestOpenBugALostCloseIsPartedFromItsPeer(t *testing.T) {
+	t.Parallel()
+	w := newTown(t)
+	phone := w.Node("young", rig.Options{})
+	w.hub.Move(w.hub.SlotsOf(phone))
+	old := w.hub.Backup()
+	young := w.Open(w.hub, 1_000_000, 200_000_000, phone)[0].Far
+	w.hub.Override(old)
+	w.Advance(time.Minute)
+	w.forceClose(young)
+	w.Mine(1)
+	w.Advance(5 * time.Second)
+	w.Heal()
+	found := recovered(w.hub)
+	require.Len(t, found, 1)
+	openbugs.Expect(t, "split-1", found[0].Peer == phone.ID, "the close is matched with the backup that its peer returns later")
 }

@@ -25,7 +25,17 @@ func TestASplitAtEveryTurnOfARelay(t *testing.T) {
 				b.begin(w.phone.Node)
 				w.Run()
 				split.Finish()
-				w.agree(b)
+				w.settle()
+				for _, c := range w.hub.Channels() {
+					require.Zero(t, c.HTLCs)
+				}
+				paid := b.status() == op.InvoicePaid
+				require.Equal(t, paid, b.at(w.phone.Node).Status == op.PaymentSucceeded)
+				require.Equal(t, paid, w.held() > w.began)
+				require.GreaterOrEqual(t, w.held(), w.began)
+				if !split.Merge { // The export of these tests cannot read a group that has been emptied.
+					w.agree(b)
+				}
 			})
 		})
 	}

@@ -51,7 +51,7 @@ func TestASplitAtEveryTurnOfAForward(t *testing.T) {
 					split.Finish()
 					w.Advance(10 * time.Second)
 					paysInTheEnd(w, p, a, b)
-					require.Empty(t, rig.Sent[*lnwire.ChannelReestablish](stays.Out), "the peer that stays keeps its connection")
+					require.True(t, split.Merge || len(rig.Sent[*lnwire.ChannelReestablish](stays.Out)) == 0, "the peer that stays keeps its connection")
 				})
 			})
 		}

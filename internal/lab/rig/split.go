@@ -3,6 +3,7 @@ package rig
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/group/grouptest"
@@ -19,9 +20,7 @@ func (n *Node) Upgrade() {
 	wires := n.connected()
 	n.shard.OldIDs = false
 	n.Crash()
-	for _, x := range wires {
-		x.Connect()
-	}
+	reconnect(wires)
 	n.world.Run()
 }
 
@@ -33,6 +32,8 @@ func (n *Node) connected() []*Wire {
 type Split struct {
 	// OldIDs must be given to the hub's Options.
 	OldIDs bool
+	// Merge gives the slots a shard of their own beforehand, and merges that into another from the turn on.
+	Merge bool
 
 	turn int
 	// lateMail loses the mail between the source and the other groups from that turn until the handover.
@@ -43,11 +44,11 @@ type Split struct {
 	strike   func()
 }
 
-// SweepSplits plays a scene once for each of its turns, in two ways: on a new hub, and on an upgraded one whose
-// letters to and from the slots are still in the mail at the handover. A scene calls Arm once, and then Finish.
+// SweepSplits plays a scene once for each of its turns, in three ways: on a new hub, on an upgraded one whose letters
+// to and from the slots are still in the mail at the handover, and with a merge for the split. A scene calls Arm once, and then Finish.
 func SweepSplits(t *testing.T, least int, scene func(*testing.T, *Split)) {
 	t.Helper()
-	for name, way := range map[string]Split{"prompt mail": {}, "late mail and old ids": {OldIDs: true, lateMail: true}} {
+	for name, way := range map[string]Split{"prompt mail": {}, "late mail and old ids": {OldIDs: true, lateMail: true}, "a merge": {Merge: true}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			Sweep(t, least, func(t *testing.T, turn int) bool {
@@ -66,8 +67,41 @@ func (s *Split) Arm(hub *Node, slots slot.Set) {
 	w := hub.world
 	w.T.Helper()
 	hub.Upgrade()
+	s.hub = hub
+	if s.Merge {
+		s.prepareMerge(slots)
+	} else {
+		s.prepare(slots)
+	}
+	w.AtTurn(s.turn, func() {
+		s.struck = true
+		s.strike()
+	})
+}
+
+func (s *Split) prepareMerge(slots slot.Set) {
+	hub, wires := s.hub, s.hub.connected()
+	hub.BeginMove(slots)
+	hub.world.Advance(time.Second)
+	reconnect(wires)
+	hub.world.Run()
+	s.strike = func() {
+		s.strike, wires = func() {}, hub.connected()
+		s.id = hub.BeginMerge(hub.Slots().Owner(slots[0].First), group.Shard(s.turn%hub.Shards))
+		hub.world.BeforeTurn = func() { reconnect(wires) }
+	}
+}
+
+func reconnect(wires []*Wire) {
+	for _, x := range wires {
+		x.Connect()
+	}
+}
+
+func (s *Split) prepare(slots slot.Set) {
+	hub, w := s.hub, s.hub.world
 	source := hub.Slots().Owner(slots[0].First)
-	s.hub, s.id = hub, hub.BeginMove(slots)
+	s.id = hub.BeginMove(slots)
 	// The source hands over as soon as the target confirms that it is running.
 	target := func() *grouptest.Group { return hub.Groups[len(hub.Groups)-1] }
 	w.BeforeTurn = func() {
@@ -91,18 +125,12 @@ func (s *Split) Arm(hub *Node, slots slot.Set) {
 		resume, _ := countdown(wait, hub.Restart)
 		w.BeforeTurn = func() {
 			resume()
-			for _, x := range wires {
-				if hub.MovePhase(s.id) == move.Switching {
-					x.Connect()
-				}
+			if hub.MovePhase(s.id) == move.Switching {
+				reconnect(wires)
 			}
 		}
 		w.BeforeTurn()
 	}
-	w.AtTurn(s.turn, func() {
-		s.struck = true
-		s.strike()
-	})
 }
 
 // lateTurns is enough for a payment to reach its next letter.
