@@ -183,6 +183,7 @@ func (c *crowd) locateHub(ctx context.Context) error {
 	if err := errors.Join(hubsErr, err); err != nil {
 		return err
 	}
+	hubs = hubs[:c.founders()]
 	// A node keeps only so many addresses, and any machine redirects to the right one.
 	_, err = askEach(ctx, c.hands, peers.Locate, func(h *hand) peers.Hub {
 		to := peers.Hub{ID: identity.ID}

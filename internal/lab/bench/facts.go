@@ -58,6 +58,8 @@ const (
 	channels board.Log[[]record.Channel] = "channels"
 	// gauges.Of(round) has each hub machine's reading at the stages metering and weighing.
 	gauges board.Log[int64] = "gauges"
+	// added says that the machines after the founders have their numbers.
+	added board.Log[bool] = "added"
 	// zero is time 0 by the lead's clock.
 	zero board.Log[time.Time] = "zero"
 	// pulses come from hub hosts and tallies from peers hosts. totals has the lead's sums of those.

@@ -60,12 +60,16 @@ func (h *host) resolve(c cue, earlier []fault) (fault, bool) {
 	if !hitsOneMachine(f.Fault) {
 		return f, true
 	}
+	if f.Kind.Resizes() {
+		f.machine, f.span.End = 0, c.At
+		return f, true
+	}
 	if f.Kind.IsPlanned() {
 		f.machine, f.span.End = nextToChange(f.Kind, h.HubMachines, earlier), c.At
 		return f, true
 	}
 	var running, fresh []int
-	for m := range h.HubMachines {
+	for m := range h.serving(earlier) {
 		if slices.ContainsFunc(earlier, func(e fault) bool {
 			return e.hits(m) && (e.cutsPower() || e.Kind == workload.Pause) && e.span.Contains(c.At)
 		}) {

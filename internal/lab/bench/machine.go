@@ -75,6 +75,10 @@ func (m *machine) play(ctx context.Context) (*audit.Result, error) {
 		if err := m.join(ctx); err != nil {
 			return err
 		}
+		if m.number >= m.founders() {
+			m.locked(func() { m.off++ })
+			m.spawn(m.serveWhileNeeded)
+		}
 		for _, task := range []func(context.Context) error{
 			m.setUpClock, m.keepWatch, m.operate, m.keepImages, m.keepGauging, m.onceBegun(m.sendPulses), m.onceBegun(m.keepBeat),
 			m.onceBegun(m.keepMeter), m.onceBegun(m.playFaults), m.onceBegun(m.profile), m.onceBegun(m.timeListings),
@@ -123,6 +127,7 @@ func (m *machine) join(ctx context.Context) (err error) {
 	m.config = hub.Config{Seed: m.file.Seed, Dir: config.Dir(m.dataDir(m.name)), Self: m.number, Shards: m.HubShards, Workers: m.HubWorkers}
 	m.config.MayLag, m.config.MayStall = m.file.Has(workload.SlowLink), m.file.Has(workload.Blind)
 	m.config.Sell, m.config.Layout = len(m.file.Intakes) > 0, m.file.Hub
+	m.config.Founders = m.founders()
 	m.config.NamePeers(m.file, m.Scale)
 	for _, h := range hubs {
 		m.config.MeshAddrs, m.config.PeerAddrs = append(m.config.MeshAddrs, h.Mesh), append(m.config.PeerAddrs, h.Door)

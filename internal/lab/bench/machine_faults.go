@@ -57,7 +57,7 @@ func (m *machine) playFaults(ctx context.Context) error {
 
 func (m *machine) playFault(ctx context.Context, f fault) error {
 	if f.Kind.IsPlanned() {
-		return m.playUpgradeStep(ctx, f)
+		return m.playPlanned(ctx, f)
 	}
 	var did strike
 	var err error

@@ -122,6 +122,7 @@ func (o Options) spread(w *workload.Workload) (layout, error) {
 	l, peers := layout{Options: o, asked: o.Shape, hubCPUs: cpus, peerCPUs: cpus}, w.PeerCount(o.Scale)
 	l.PeerHosts, l.HubShards = cmp.Or(o.PeerHosts, 1), cmp.Or(o.HubShards, config.Default(config.Hub).Shards)
 	l.HubMachines = cmp.Or(o.HubMachines, w.Hub.Machines(), w.Hub.Replicas)
+	l.HubMachines = cmp.Or(l.HubMachines, w.GrowsTo())
 	l.makeRoom(w)
 	mostCores := map[Role]int{All: len(cpus), Hub: len(cpus) * l.HubMachines}[o.Role]
 	inRange := func(name string, n, most int) error {
@@ -130,7 +131,7 @@ func (o Options) spread(w *workload.Workload) (layout, error) {
 		}
 		return nil
 	}
-	if err := cmp.Or(inRange("hub-machines", o.HubMachines, maxHosts), inRange("peer-hosts", o.PeerHosts, min(peers, maxHosts)),
+	if err := cmp.Or(inRange("hub-machines", cmp.Or(o.HubMachines, w.GrowsTo()), maxHosts), inRange("peer-hosts", o.PeerHosts, min(peers, maxHosts)),
 		inRange("hub-cores", o.HubCores, cmp.Or(mostCores, math.MaxInt16)), inRange("hub-shards", o.HubShards, 1024),
 		inRange("hub-workers", o.HubWorkers, 1024), inRange("lone-peers", o.LonePeers, min(peers, maxProcesses*l.PeerHosts)),
 		inRange("peer-processes", o.PeerProcesses, min(peers-o.LonePeers, maxProcesses*l.PeerHosts)), inRange("turn-size", o.TurnSize, peers), l.checkPlace()); err != nil {

@@ -38,15 +38,18 @@ func (l *lead) awaitEarlierSteps(ctx context.Context, n int) error {
 	return nil
 }
 
-func (m *machine) playUpgradeStep(ctx context.Context, f fault) error {
+func (m *machine) playPlanned(ctx context.Context, f fault) error {
 	err := m.insist(ctx, hub.CheckSettled)
 	if err != nil {
 		return err
 	}
 	m.say("the cluster is settled, and the operator begins to %s at hub machine %d", f.Kind, m.number)
-	if f.Kind == workload.Finalize {
+	switch {
+	case f.Kind == workload.Finalize:
 		err = m.insist(ctx, hub.Finalize)
-	} else {
+	case f.Kind.Resizes():
+		err = m.resize(ctx, f)
+	default:
 		err = m.changeProgram(ctx, f)
 	}
 	if err != nil {
@@ -90,12 +93,19 @@ func (m *machine) program() (path string) {
 
 // insist repeats an operator's command, across power cuts, until it succeeds.
 func (m *machine) insist(ctx context.Context, command proc.Method[proc.None, proc.None]) error {
-	return poll(ctx, retryEvery, func() (bool, error) {
+	_, err := insistOn(ctx, m, command, proc.None{})
+	return err
+}
+
+func insistOn[R, A any](ctx context.Context, m *machine, command proc.Method[R, A], request R) (answer A, _ error) {
+	err := poll(ctx, retryEvery, func() (bool, error) {
 		child := m.awake()
 		if child == nil {
 			return false, nil
 		}
-		_, refusal := command.Call(ctx, child, proc.None{})
+		var refusal error
+		answer, refusal = command.Call(ctx, child, request)
 		return refusal == nil, nil
 	})
+	return answer, err
 }

@@ -201,6 +201,7 @@ func Register(s *proc.Server) {
 		BumpSettlement.Handle(s, n.BumpSettlement)
 		ListSettlements.Handle(s, n.ListSettlements)
 		m.handleUpgrades(s, n)
+		m.handleResizing(s, n)
 		m.host.Store(host)
 		return Access{"http://" + d.Addr().String(), m.config.secrets().Token}, nil
 	})
@@ -262,7 +263,7 @@ func behind(host *replica.Host) (lag Arrears) {
 // the lab's disk under its data.
 func (m *machine) mount(ctx context.Context, cfg Config) (_ proc.None, err error) {
 	if cfg.Format {
-		if err := cmp.Or(os.RemoveAll(string(cfg.Dir)), os.RemoveAll(cfg.StateDir()), cfg.Dir.Create(cfg.settings(), cfg.secrets())); err != nil {
+		if err := cmp.Or(os.RemoveAll(string(cfg.Dir)), os.RemoveAll(cfg.StateDir()), cfg.create()); err != nil {
 			return proc.None{}, err
 		}
 	}

@@ -17,6 +17,8 @@ type Config struct {
 	// Format is set at the machine's first start only.
 	Format bool
 	Self   int
+	// Founders is how many of the machines the hub begins with.
+	Founders int
 	// MeshAddrs and PeerAddrs hold every machine's addresses.
 	MeshAddrs, PeerAddrs []string
 	// Workers is zero for the default.
@@ -51,6 +53,18 @@ func (c Config) settings() *config.Config {
 		}
 	}
 	return s
+}
+
+// create makes the directory as `spliced init` or `spliced cluster add` would.
+func (c Config) create() error {
+	s := c.settings()
+	if c.Founders < len(c.MeshAddrs) {
+		s.Cluster.Founders, s.Cluster.Machines = c.Founders, s.Cluster.Machines[:max(c.Founders, c.Self+1)]
+	}
+	if c.Self >= c.Founders {
+		return c.Dir.Join(s, c.secrets())
+	}
+	return c.Dir.Create(s, c.secrets())
 }
 
 func (c Config) secrets() config.Secrets {

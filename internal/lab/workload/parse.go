@@ -194,13 +194,16 @@ func parseFault(t *table) Fault {
 	f := Fault{
 		At:      t.seconds("at_s", 0, anyTime),
 		Step:    choice(t, "step", "", steps...),
-		Kind:    choice(t, "kind", "", Kill, Pause, Partition, SlowDisk, Wipe, Rollback, Drop, SlowCPU, SlowLink, HungDisk, Blind, Upgrade, Downgrade, Finalize),
+		Kind:    choice(t, "kind", "", Kill, Pause, Partition, SlowDisk, Wipe, Rollback, Drop, SlowCPU, SlowLink, HungDisk, Blind, Upgrade, Downgrade, Finalize, Grow, Shrink, Split),
 		Target:  choice(t, "target", TargetOne, TargetOne, TargetSettler, TargetAll),
 		Write:   t.millis("write_ms", 40),
 		Delay:   t.millis("delay_ms", 60),
 		Zone:    read(t, "zone", false, "true or false", as[bool]),
 		Backlog: t.integer("backlog", 0, anyCount),
 		Share:   t.number("share", 0.1, fraction),
+	}
+	if f.Kind == Grow {
+		f.Machines = t.integer("machines", 6, anyCount)
 	}
 	f.For = read(t, "for_s", 10*time.Second, "inf or a number "+anyTime.String(), func(v any) (time.Duration, bool) {
 		if v == math.Inf(1) {
@@ -258,6 +261,7 @@ func (w *Workload) crossCheck(t *table) {
 		}
 	}
 	w.checkOutside(t)
+	w.checkGrowth(t)
 	inOrder := func(table string, i int, at time.Duration, last *time.Duration) {
 		key := fmt.Sprintf("%s[%d].at_s", table, i+1)
 		if at < *last {

@@ -184,6 +184,10 @@ const (
 	Upgrade   FaultKind = "upgrade"
 	Downgrade FaultKind = "downgrade"
 	Finalize  FaultKind = "finalize"
+	// Grow adds machines to a hub of three, Shrink drains them, and Split halves the largest shard.
+	Grow   FaultKind = "grow"
+	Shrink FaultKind = "shrink"
+	Split  FaultKind = "split"
 )
 
 // Sigkill ends a machine's process and, unlike Kill, leaves it the writes that it had not flushed.
@@ -195,8 +199,11 @@ func (k FaultKind) OpensWindow() bool {
 	return k != SlowDisk && k != Drop && k != Blind && !k.Cripples() && !k.IsPlanned()
 }
 
-// IsPlanned reports whether it is a step of a rolling upgrade.
-func (k FaultKind) IsPlanned() bool { return k.Restarts() || k == Finalize }
+// IsPlanned reports whether it is the operator's own doing.
+func (k FaultKind) IsPlanned() bool { return k.Restarts() || k == Finalize || k.Resizes() }
+
+// Resizes reports whether it changes the number of machines or shards.
+func (k FaultKind) Resizes() bool { return k == Grow || k == Shrink || k == Split }
 
 // Restarts reports whether it changes a machine's program.
 func (k FaultKind) Restarts() bool { return k == Upgrade || k == Downgrade }
@@ -227,6 +234,8 @@ type Fault struct {
 	Write, Delay time.Duration
 	Backlog      int
 	Share        float64
+	// Machines is how many the hub has after a Grow.
+	Machines int
 	// Zone has the fault hit all the machines of its target's zone.
 	Zone bool
 }
