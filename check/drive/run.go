@@ -188,6 +188,8 @@ func (c client) round(number int) {
 	// Its draws are its own, so that each seed keeps its order of faults.
 	policies := client{c.run, rand.New(rand.NewPCG(c.config.Seed, uint64(number)+1)), ""}
 	clients.Go(func() { policies.setPolicies(load) })
+	splits := client{c.run, rand.New(rand.NewPCG(^c.config.Seed, uint64(number))), ""}
+	clients.Go(func() { splits.splitShards(load) })
 	if c.config.moves(number) && !c.config.loses(number) {
 		start(client.drainSoon)
 	}

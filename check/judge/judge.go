@@ -130,6 +130,7 @@ func Judge(whole *record.Record) Verdict {
 	j.checkAccess(trespasses)
 	j.checkMajority()
 	j.checkMachines()
+	j.checkSplits()
 	j.checkZones()
 	j.checkNeverBack()
 	j.checkChannels()
