@@ -62,6 +62,21 @@ func TestTheOperatorSplitsShards(t *testing.T) {
 	s.run(s.checkBooks, s.payInvoices, s.close)
 }
 
+func TestTheOperatorMergesShards(t *testing.T) {
+	t.Parallel()
+	s := newSplitting(t, "")
+	s.amidWork(func() {
+		s.split("split", "0")
+		s.split("merge", "0", "1")
+		s.split("split", "1")
+		s.split("merge", "2", "3")
+		require.Equal(t, "done", s.split("merge", "1", "3").Phase)
+		require.Equal(t, "0-65535", s.status().Groups[4].Slots)
+	})
+	require.Equal(t, "not_found", s.anyHub().Refusal("cluster", "merge", "3", "0").Code)
+	require.Equal(t, "into", s.anyHub().Refusal("cluster", "merge", "3", "3").Field)
+}
+
 func TestAHubOfOneMachineSplitsShards(t *testing.T) {
 	t.Parallel()
 	v := newVillage(t)

@@ -23,6 +23,8 @@ type Events struct {
 	Events []Event `cbor:"1,keyasint"`
 	// Left counts the events after those.
 	Left int `cbor:"2,keyasint"`
+	// Origins are those of the slots that the group adopted just before the first of the Events.
+	Origins []EventOrigin `cbor:"3,keyasint,omitempty"`
 }
 
 // Event is a stored change.
@@ -45,11 +47,9 @@ type EventSpan struct {
 	Next   uint64 `cbor:"2,keyasint"`
 	// Last is the Stamp of the event before Next, or zero.
 	Last uint32 `cbor:"3,keyasint"`
-	// Origin is set in a group that got its slots from another.
-	Origin *EventOrigin `cbor:"4,keyasint,omitzero"`
 }
 
-// EventOrigin says that a group's events follow those of another Group, up to but without Next.
+// EventOrigin says that some slots came from another Group, whose events up to but without Next are therefore earlier.
 type EventOrigin struct {
 	Group group.Index `cbor:"1,keyasint"`
 	Next  uint64      `cbor:"2,keyasint,omitzero"`

@@ -19,7 +19,7 @@ func TestScopedTokensMoveNoMoney(t *testing.T) {
 	admin := []string{
 		"Withdraw", "OpenChannels", "CloseChannel", "SetChannelPolicy", "PayInvoice", "Keysend", "SpliceIn", "SpliceOut", "CancelSplice", "BumpSplice",
 		"RunSettlement", "BumpSettlement", "AddMachine", "DrainMachine", "FinalizeUpgrade", "OverrideRestart", "ConnectPeer", "DisconnectPeer", "NewAddress",
-		"SetReplicas", "SetZones", "SplitShard", "CancelMove",
+		"SetReplicas", "SetZones", "SplitShard", "MergeShards", "CancelMove",
 		"BuyInbound", "SetForeground", "PruneHistory", "Recover",
 	}
 	all := slices.Concat(invoices, both, reading, admin)

@@ -21,6 +21,17 @@ func (s *service) SplitShard(ctx context.Context, r *pb.SplitShardRequest) (*pb.
 	return ask(ctx, p, s.node.Split, request, func(m *move.Status) *pb.SplitShardResponse { return &pb.SplitShardResponse{Move: moveView(m)} })
 }
 
+func (s *service) MergeShards(ctx context.Context, r *pb.MergeShardsRequest) (*pb.MergeShardsResponse, error) {
+	p := s.parser()
+	if r.Shard == nil {
+		p.fail("shard", "is required")
+	} else if r.Into == nil {
+		p.fail("into", "is required")
+	}
+	request := &node.Merge{Key: p.key(r.IdempotencyKey), Shard: int(r.GetShard()), Into: int(r.GetInto())}
+	return ask(ctx, p, s.node.Merge, request, func(m *move.Status) *pb.MergeShardsResponse { return &pb.MergeShardsResponse{Move: moveView(m)} })
+}
+
 func (s *service) ListMoves(ctx context.Context, _ *pb.ListMovesRequest) (*pb.ListMovesResponse, error) {
 	moves, err := s.node.Moves(ctx)
 	if err != nil {

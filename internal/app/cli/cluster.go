@@ -19,7 +19,7 @@ import (
 func (a *app) clusterCommand() *cobra.Command {
 	return parent("cluster", "Look after the node's machines",
 		a.clusterStatusCommand(), a.clusterAddCommand(), a.clusterDrainCommand(), a.clusterReplicasCommand(), a.clusterZoneCommand(),
-		a.clusterSplitCommand(), a.clusterIsolateCommand(), a.clusterMovesCommand(), a.clusterCancelCommand(),
+		a.clusterSplitCommand(), a.clusterIsolateCommand(), a.clusterMergeCommand(), a.clusterMovesCommand(), a.clusterCancelCommand(),
 		a.clusterFinalizeCommand(), a.clusterOverrideCommand())
 }
 

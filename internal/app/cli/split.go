@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -18,13 +19,10 @@ import (
 
 func (a *app) clusterSplitCommand() *cobra.Command {
 	c := a.moveCommand(command("split SHARD", "Move half of a shard's peers to a new shard"), func(arg string) (*pb.SplitShardRequest, error) {
-		shard, err := strconv.ParseUint(arg, 10, 31)
-		if err != nil {
-			return nil, op.BadField("SHARD", "must be a shard's number, as in spliced cluster status --all")
-		}
-		return &pb.SplitShardRequest{Shard: new(int32(shard))}, nil
+		shard, err := shardNumber("SHARD", arg)
+		return &pb.SplitShardRequest{Shard: shard}, err
 	})
-	c.Long = c.Short + ".\n\nThe shard serves while its rows are copied. Then its peers reconnect once. A cluster also splits shards\n" +
+	c.Long = c.Short + ".\n\nThe shard serves while its rows are copied. Then the moved peers reconnect once. A cluster also splits shards\n" +
 		"by itself, when machines are added and when a shard stays busy."
 	return c
 }
@@ -38,7 +36,7 @@ func (a *app) clusterIsolateCommand() *cobra.Command {
 }
 
 func (a *app) moveCommand(c *cobra.Command, parse func(arg string) (*pb.SplitShardRequest, error)) *cobra.Command {
-	wait := c.Flags().Bool("wait", false, "wait, up to --timeout, until the move has ended")
+	wait := waitFlag(c)
 	return a.keyed(remote(a, c,
 		func(ctx context.Context, node api.Client, args []string) (*pb.SplitShardResponse, error) {
 			request, err := parse(strings.TrimSpace(args[0]))
@@ -53,6 +51,38 @@ func (a *app) moveCommand(c *cobra.Command, parse func(arg string) (*pb.SplitSha
 			return begun, err
 		},
 		func(p *page, r *pb.SplitShardResponse) { showMoves(p, []*pb.Move{r.Move}, "") }))
+}
+
+func (a *app) clusterMergeCommand() *cobra.Command {
+	c := command("merge SHARD INTO", "Move all of a shard's peers to another shard")
+	c.Long = c.Short + ".\n\nThe peers of both reconnect once. The emptied shard stays, with its old events and totals."
+	wait := waitFlag(c)
+	return a.keyed(remote(a, c,
+		func(ctx context.Context, node api.Client, args []string) (*pb.MergeShardsResponse, error) {
+			shard, err := shardNumber("SHARD", args[0])
+			into, intoErr := shardNumber("INTO", args[1])
+			if err := cmp.Or(err, intoErr); err != nil {
+				return nil, err
+			}
+			begun, err := node.MergeShards(ctx, &pb.MergeShardsRequest{IdempotencyKey: a.key, Shard: shard, Into: into})
+			if err == nil && *wait {
+				begun.Move, err = awaitMove(ctx, node, begun.Move)
+			}
+			return begun, err
+		},
+		func(p *page, r *pb.MergeShardsResponse) { showMoves(p, []*pb.Move{r.Move}, "") }))
+}
+
+func shardNumber(name, arg string) (*int32, error) {
+	shard, err := strconv.ParseUint(strings.TrimSpace(arg), 10, 31)
+	if err != nil {
+		return nil, op.BadField(name, "must be a shard's number, as in spliced cluster status --all")
+	}
+	return new(int32(shard)), nil
+}
+
+func waitFlag(c *cobra.Command) *bool {
+	return c.Flags().Bool("wait", false, "wait, up to --timeout, until the move has ended")
 }
 
 func awaitMove(ctx context.Context, node api.Client, m *pb.Move) (*pb.Move, error) {
@@ -75,7 +105,7 @@ func awaitMove(ctx context.Context, node api.Client, m *pb.Move) (*pb.Move, erro
 }
 
 func (a *app) clusterMovesCommand() *cobra.Command {
-	return remote(a, command("moves", "List the splits that are under way, and the last that have ended"),
+	return remote(a, command("moves", "List the splits and merges that are under way, and the last that have ended"),
 		func(ctx context.Context, node api.Client, _ []string) (*pb.ListMovesResponse, error) {
 			return node.ListMoves(ctx, &pb.ListMovesRequest{})
 		},
@@ -83,7 +113,7 @@ func (a *app) clusterMovesCommand() *cobra.Command {
 }
 
 func (a *app) clusterCancelCommand() *cobra.Command {
-	return remote(a, command("cancel MOVE", "Give up a split that is still copying"),
+	return remote(a, command("cancel MOVE", "Give up a move that is still copying"),
 		func(ctx context.Context, node api.Client, args []string) (*pb.CancelMoveResponse, error) {
 			id, err := strconv.ParseUint(strings.TrimSpace(args[0]), 10, 64)
 			if err != nil {

@@ -77,7 +77,7 @@ func (s *splitter) round(ctx context.Context, plan *move.Plan) error {
 		if len(advice) == 0 {
 			return nil
 		}
-		status, err := n.beginMove(ctx, plan, moveID(NewKey()), advice[0])
+		status, err := n.beginSplit(ctx, plan, moveID(NewKey()), advice[0])
 		if err != nil {
 			return err
 		}
@@ -119,9 +119,11 @@ func (s *splitter) cancelUnfounded(ctx context.Context, plan *move.Plan) error {
 func (n *Node) unsplit(c *Cluster) string {
 	switch {
 	case len(c.Moves) > 0:
-		return "some shards are being split"
-	case n.clustered && n.cfg.Coordinator && !n.cfg.NoAutoSplit && n.hub(&move.Plan{Map: c.Map}, n.cfg.Host.Fleet()).Outgrown():
+		return "some shards are being split or merged"
+	case n.splitsByItself() && n.hub(&move.Plan{Map: c.Map}, n.cfg.Host.Fleet()).Outgrown():
 		return "some shards are to be split for the added machines"
 	}
 	return ""
 }
+
+func (n *Node) splitsByItself() bool { return n.clustered && n.cfg.Coordinator && !n.cfg.NoAutoSplit }

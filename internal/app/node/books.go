@@ -23,7 +23,13 @@ const apartWait = 250 * time.Millisecond
 // ExportBooks passes write each entry of the node's accounts, and then sets them against its balances.
 func (n *Node) ExportBooks(ctx context.Context, write func(*ledger.Entry) error) (*books.Summary, error) {
 	for patience := time.Now().Add(readPatience); ; {
-		summary, err := onOneMap(ctx, n, func(m *slot.Map) (*books.Summary, error) { return booksSource{ctx, n, m}.export(write, patience) })
+		summary, err := onOneMap(ctx, n, func(m *slot.Map) (*books.Summary, error) {
+			emptied, err := promptly(ctx, readPatience, func(ctx context.Context) ([]group.Index, error) { return n.emptied(ctx, m) })
+			if err != nil {
+				return nil, err
+			}
+			return booksSource{ctx, n, m, emptied}.export(write, patience)
+		})
 		if !errors.Is(err, books.ErrApart) || time.Now().After(patience) {
 			return summary, err
 		}
@@ -38,9 +44,10 @@ func (n *Node) ExportBooks(ctx context.Context, write func(*ledger.Entry) error)
 // booksSource shows an export the shards of one map, for as long as it runs. A move during the snapshot has it begin again.
 // After that, each shard's rows are read from whichever groups have its slots by then.
 type booksSource struct {
-	ctx    context.Context
-	node   *Node
-	shards *slot.Map
+	ctx     context.Context
+	node    *Node
+	shards  *slot.Map
+	emptied []group.Index
 }
 
 // export fails with slotsMoved only if it is worth another try.
@@ -62,6 +69,9 @@ func (s booksSource) Ask(to group.Index, request any) (any, error) {
 
 func (s booksSource) AskShards(request any) ([]any, error) {
 	owners := s.shards.Owners()
+	if feed.ReadsSums(request) {
+		owners = append(owners, s.emptied...)
+	}
 	answers, err := fanOut(s.ctx, owners, func(ctx context.Context, to group.Index) (any, error) { return s.ask(ctx, to, request) })
 	byShard := make([]any, slices.Max(owners))
 	for i, answer := range answers {
@@ -74,7 +84,7 @@ func (s booksSource) ask(ctx context.Context, to group.Index, request any) (any,
 	return promptly(ctx, readPatience, func(ctx context.Context) (any, error) {
 		rows, lists := request.(*op.ListRows)
 		switch {
-		case to == group.Control || !s.node.cfg.Coordinator || lists && !feed.Moves(rows.Table):
+		case to == group.Control || !s.node.cfg.Coordinator || lists && !feed.Moves(rows.Table) || slices.Contains(s.emptied, to):
 			return s.node.ask(ctx, to, request)
 		case lists:
 			return s.rows(ctx, s.shards.Slots(to), rows)

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -50,19 +49,12 @@ func (n *Node) SubscribeEvents(ctx context.Context, w Watch, deliver func(events
 		return err
 	}
 	readers, ctx := errgroup.WithContext(ctx)
-	s := &stream{node: n, deliver: deliver, readers: readers, shared: semaphore.NewWeighted(sharedEvents), next: next, started: map[group.Index]bool{}}
+	s := &stream{node: n, deliver: deliver, readers: readers, shared: semaphore.NewWeighted(sharedEvents), next: next, followed: map[group.Index]bool{}, waiting: map[group.Index]op.EventOrigin{}}
 	if n.clustered {
 		readers.Go(func() error { return n.watchGroups(ctx) })
 	}
-	for ctx.Err() == nil {
-		changed := n.routes.nextChange()
-		s.follow(ctx, append(n.slots().Owners(), group.Control)...)
-		select {
-		case <-changed:
-		case <-ctx.Done():
-		}
-	}
-	return cmp.Or(readers.Wait(), ctx.Err())
+	readers.Go(func() error { return s.followAll(ctx) })
+	return readers.Wait()
 }
 
 // stream has a reader for each group.
@@ -73,10 +65,28 @@ type stream struct {
 	shared  *semaphore.Weighted
 
 	// turn is held for each delivery, and guards the rest.
-	turn sync.Mutex
-	next []place
-	// started has the groups that have a reader, and says whether that is past its wait for the group's origin.
-	started map[group.Index]bool
+	turn     sync.Mutex
+	next     []place
+	followed map[group.Index]bool
+	// waiting has what each group's reader waits for, if it does.
+	waiting map[group.Index]op.EventOrigin
+}
+
+// followAll starts the readers, and another whenever a shard is added.
+func (s *stream) followAll(ctx context.Context) error {
+	for {
+		changed := s.node.routes.nextChange()
+		groups, err := s.node.withHistory(ctx, s.node.slots().Map)
+		if err != nil {
+			return err
+		}
+		s.follow(ctx, groups...)
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 }
 
 // follow starts a reader for each of the groups that has none.
@@ -84,27 +94,21 @@ func (s *stream) follow(ctx context.Context, groups ...group.Index) {
 	s.turn.Lock()
 	defer s.turn.Unlock()
 	for _, g := range groups {
-		if _, followed := s.started[g]; !followed {
-			s.started[g], s.next = false, reaching(s.next, g)
-			s.readers.Go(func() error { return s.read(ctx, g) })
+		if !s.followed[g] {
+			s.followed[g], s.next = true, reaching(s.next, g)
+			from := s.next[g]
+			s.readers.Go(func() error { return s.read(ctx, g, from) })
 		}
 	}
 }
 
-func (s *stream) read(ctx context.Context, g group.Index) error {
-	if err := s.awaitOrigin(ctx, g); err != nil {
-		return err
-	}
-	s.turn.Lock()
-	s.started[g] = true
-	at := s.next[g]
-	s.turn.Unlock()
+func (s *stream) read(ctx context.Context, g group.Index, at place) error {
 	for left := 0; ; {
 		extra := min(max(left-ownEvents, 0), sharedEvents)
 		for extra > 0 && !s.shared.TryAcquire(int64(extra)) {
 			extra /= 2
 		}
-		events, more, err := s.node.readEvents(ctx, g, &op.ReadEvents{From: at.number, After: at.after, Most: ownEvents + extra})
+		events, more, err := s.fetch(ctx, g, &op.ReadEvents{From: at.number, After: at.after, Most: ownEvents + extra})
 		if err == nil && len(events) > 0 {
 			at = place{at.number + uint64(len(events)), op.Stamp(events[len(events)-1].At)}
 			s.turn.Lock()
@@ -123,22 +127,15 @@ func (s *stream) read(ctx context.Context, g group.Index) error {
 	}
 }
 
-// awaitOrigin keeps the events of moved slots in order. It waits until those from before the move have been delivered.
-func (s *stream) awaitOrigin(ctx context.Context, g group.Index) error {
-	if g < group.Shard(s.node.cfg.Shards) {
-		return nil
-	}
-	span, err := callOccupied[op.EventSpan](ctx, s.node, g, &op.GetEventSpan{})
-	if err != nil || span.Origin == nil {
-		return err
-	}
-	from := span.Origin.Group
-	s.follow(ctx, from)
-	source, err := callOccupied[op.EventSpan](ctx, s.node, from, &op.GetEventSpan{})
+// awaitOrigin keeps the events of moved slots in order. It holds a group's back until those from before the move have been delivered.
+func (s *stream) awaitOrigin(ctx context.Context, g group.Index, origin op.EventOrigin) error {
+	s.follow(ctx, origin.Group)
+	source, err := callOccupied[op.EventSpan](ctx, s.node, origin.Group, &op.GetEventSpan{})
 	if err != nil {
 		return err
 	}
-	for !s.reached(from, min(span.Origin.Next, source.Next)) { // A restore may have cost the source its last events.
+	origin.Next = min(origin.Next, source.Next) // A restore may have cost the source its last events.
+	for s.wait(g, origin) {
 		select {
 		case <-time.After(readGap):
 		case <-ctx.Done():
@@ -148,10 +145,19 @@ func (s *stream) awaitOrigin(ctx context.Context, g group.Index) error {
 	return nil
 }
 
-func (s *stream) reached(g group.Index, number uint64) bool {
+// wait notes whether a group's reader must wait for an origin. It never waits in a circle, which only a restore can make.
+func (s *stream) wait(g group.Index, origin op.EventOrigin) bool {
 	s.turn.Lock()
 	defer s.turn.Unlock()
-	return s.started[g] && s.next[g].number >= number
+	unread := func(o op.EventOrigin) bool { return s.next[o.Group].number < o.Next }
+	delete(s.waiting, g)
+	for o := origin; unread(o); o = s.waiting[o.Group] {
+		if o.Group == g {
+			return false
+		}
+	}
+	s.waiting[g] = origin
+	return unread(origin)
 }
 
 // callOccupied is call for a request that is about a group itself. It waits while that has yet to adopt its slots.
@@ -179,7 +185,11 @@ func (n *Node) watchGroups(ctx context.Context) error {
 func (n *Node) eventSpans(ctx context.Context) (spans map[group.Index]*op.EventSpan, err error) {
 	read := func(ctx context.Context) (map[group.Index]*op.EventSpan, error) {
 		return onOneMap(ctx, n, func(m *slot.Map) (map[group.Index]*op.EventSpan, error) {
-			groups, byGroup := append(m.Owners(), group.Control), map[group.Index]*op.EventSpan{}
+			groups, err := n.withHistory(ctx, m)
+			if err != nil {
+				return nil, err
+			}
+			byGroup := map[group.Index]*op.EventSpan{}
 			answers, err := fanOut(ctx, groups, func(ctx context.Context, to group.Index) (*op.EventSpan, error) {
 				return callScoped[op.EventSpan](ctx, n, m, to, &op.GetEventSpan{})
 			})
@@ -199,17 +209,23 @@ func (n *Node) eventSpans(ctx context.Context) (spans map[group.Index]*op.EventS
 	return spans, err
 }
 
-func (n *Node) readEvents(ctx context.Context, from group.Index, r *op.ReadEvents) (events []Event, left int, err error) {
-	answer, err := callOccupied[op.Events](ctx, n, from, r)
+// fetch returns a group's next events, once they may be delivered.
+func (s *stream) fetch(ctx context.Context, from group.Index, r *op.ReadEvents) (events []Event, left int, err error) {
+	answer, err := callOccupied[op.Events](ctx, s.node, from, r)
 	if err != nil {
 		return nil, 0, err
+	}
+	for _, origin := range answer.Origins {
+		if err := s.awaitOrigin(ctx, from, origin); err != nil {
+			return nil, 0, err
+		}
 	}
 	events = make([]Event, len(answer.Events))
 	for i, e := range answer.Events {
 		events[i].At = e.At
 		events[i].Body, err = codec.Unpack(e.Body)
 		if invoice, ok := events[i].Body.(*op.Invoice); ok && err == nil {
-			err = n.completeInvoice(ctx, invoice)
+			err = s.node.completeInvoice(ctx, invoice)
 		}
 		if err != nil {
 			return nil, 0, err

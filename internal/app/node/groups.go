@@ -10,6 +10,7 @@ import (
 	"harborlane.example/spliced/internal/cluster/replica"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/move"
+	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/sys/bell"
 )
 
@@ -159,4 +160,28 @@ func (n *Node) shards() (all []group.Index) {
 
 func (n *Node) plan(ctx context.Context) (*move.Plan, error) {
 	return call[move.Plan](ctx, n, group.Control, &move.GetPlan{})
+}
+
+// emptied lists the shards that have had slots, and have none on a map. They keep their events and sums.
+func (n *Node) emptied(ctx context.Context, m *slot.Map) (shards []group.Index, _ error) {
+	if m.Version == 0 {
+		return nil, nil
+	}
+	plan, err := n.plan(ctx)
+	if err != nil {
+		return nil, err
+	}
+	shards = slot.Founding(n.cfg.Shards).Owners()
+	for _, g := range plan.Groups {
+		if g.Used {
+			shards = append(shards, g.Index)
+		}
+	}
+	return slices.DeleteFunc(shards, func(g group.Index) bool { return len(m.Slots(g)) > 0 }), nil
+}
+
+// withHistory lists the groups that may have events.
+func (n *Node) withHistory(ctx context.Context, m *slot.Map) ([]group.Index, error) {
+	emptied, err := n.emptied(ctx, m)
+	return slices.Concat([]group.Index{group.Control}, m.Owners(), emptied), err
 }

@@ -25,11 +25,21 @@ type groups struct {
 	to     []group.Index
 	asked  []any
 	script func(to group.Index, request any) any
+	// check, if set, may answer first.
+	check func(to group.Index, request any) any
 }
 
-func (g *groups) Call(_ context.Context, id replica.GroupID, request any) (any, error) {
+func (g *groups) Call(ctx context.Context, id replica.GroupID, request any) (any, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if g.check != nil {
+		if wrong := g.check(id.Index, request); wrong != nil {
+			return wrong, nil
+		}
+	}
 	request = op.Unscoped(request)
 	if keyed, ok := request.(*op.Keyed); ok {
 		request = keyed.Request

@@ -27,13 +27,18 @@ func (n *Node) PruneHistory(ctx context.Context, before *time.Time) (*PruneCount
 		return nil, op.BadField("before", "must be at least 30 days ago")
 	}
 	var payments, invoices, events atomic.Int64
-	if err := n.pruneTable(ctx, nil, group.Control, op.Prune{Before: *before}, &events); err != nil {
-		return nil, err
-	}
 	// A shard whose slots change begins again, since some rows may have left before it came to them.
 	_, err = onOneMap(ctx, n, func(m *slot.Map) ([]op.Done, error) {
-		return fanOut(ctx, m.Owners(), func(ctx context.Context, to group.Index) (done op.Done, _ error) {
-			for table, count := range map[op.Table]*atomic.Int64{0: &events, op.PaymentTable: &payments, op.InvoiceTable: &invoices} {
+		groups, err := n.withHistory(ctx, m)
+		if err != nil {
+			return nil, err
+		}
+		return fanOut(ctx, groups, func(ctx context.Context, to group.Index) (done op.Done, _ error) {
+			tables := map[op.Table]*atomic.Int64{0: &events}
+			if len(m.Slots(to)) > 0 {
+				tables[op.PaymentTable], tables[op.InvoiceTable] = &payments, &invoices
+			}
+			for table, count := range tables {
 				if err := n.pruneTable(ctx, m, to, op.Prune{Before: *before, Table: table}, count); err != nil {
 					return done, err
 				}

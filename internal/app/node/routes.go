@@ -47,18 +47,10 @@ func (r *routes) firstHand(leadsHere func(group.Index) bool) (newest *slot.Map) 
 func (r *routes) newestOf(counts func(group.Index) bool) (newest *slot.Map) {
 	for g, m := range r.ofGroup {
 		if counts(g) {
-			newest = newer(newest, m)
+			newest = slot.Newer(newest, m)
 		}
 	}
 	return newest
-}
-
-// newer prefers the first, which may be nil.
-func newer(a, b *slot.Map) *slot.Map {
-	if a == nil || b.Version > a.Version {
-		return b
-	}
-	return a
 }
 
 // review reports whether the view has changed.
@@ -67,7 +59,7 @@ func (r *routes) review(leadsHere func(group.Index) bool, reported func() []*slo
 	defer r.mu.Unlock()
 	newest := r.newestOf(leadsHere)
 	for _, m := range reported() {
-		newest = newer(newest, m)
+		newest = slot.Newer(newest, m)
 	}
 	if now := r.current.Load(); newest == nil || now != nil && now.Equal(newest) {
 		return false
@@ -158,7 +150,7 @@ func onOneMap[A any](ctx context.Context, n *Node, read func(*slot.Map) (A, erro
 
 // scoped returns what to send an owner for all its slots. Those of a node that is no hub never move.
 func (n *Node) scoped(m *slot.Map, to group.Index, request any) any {
-	if !n.cfg.Coordinator || to == group.Control {
+	if !n.cfg.Coordinator || len(m.Slots(to)) == 0 {
 		return request
 	}
 	return &op.Scoped{Request: request, Slots: m.Slots(to)}

@@ -26,32 +26,65 @@ type Split struct {
 
 // Split begins a move, and does not wait for it.
 func (n *Node) Split(ctx context.Context, r *Split) (*move.Status, error) {
-	if err := cmp.Or(n.checkMovable(), checkKey(r.Key)); err != nil {
-		return nil, err
-	}
 	if (r.Shard == nil) == (r.Peer == ln.NodeID{}) {
 		return nil, op.BadField("shard", "or a peer is required, and not both")
+	}
+	return n.moveOnce(ctx, r.Key, r.why(), func(plan *move.Plan, id uint64) (*move.Status, error) {
+		slots, err := r.slots(plan.Map)
+		if err != nil {
+			return nil, err
+		}
+		return n.beginSplit(ctx, plan, id, split.Advice{Slots: slots, Why: r.why()})
+	})
+}
+
+// Merge asks that all of a Shard's slots go Into another.
+type Merge struct {
+	Key         string
+	Shard, Into int
+}
+
+// Merge begins a move, and does not wait for it.
+func (n *Node) Merge(ctx context.Context, r *Merge) (*move.Status, error) {
+	why := fmt.Sprintf("the operator merged shard %d into shard %d", r.Shard, r.Into)
+	return n.moveOnce(ctx, r.Key, why, func(plan *move.Plan, id uint64) (*move.Status, error) {
+		moving, err := slotsOf(plan.Map, "shard", r.Shard)
+		staying, intoErr := slotsOf(plan.Map, "into", r.Into)
+		if err := cmp.Or(err, intoErr); err != nil {
+			return nil, err
+		}
+		if n.splitsByItself() && n.hub(plan, n.cfg.Host.Fleet()).TooLarge(moving.Union(staying)) {
+			return nil, op.Errorf(op.Conflict, "the merged shard would be too large for so many machines, and would be split again")
+		}
+		return call[move.Status](ctx, n, group.Control, &move.Request{ID: id, Slots: moving, To: group.Shard(r.Into), Why: why})
+	})
+}
+
+// moveOnce calls begin unless the key has begun a move already. why stands for the request.
+func (n *Node) moveOnce(ctx context.Context, key, why string, begin func(plan *move.Plan, id uint64) (*move.Status, error)) (*move.Status, error) {
+	if err := cmp.Or(n.checkMovable(), checkKey(key)); err != nil {
+		return nil, err
 	}
 	plan, err := n.plan(ctx)
 	if err != nil {
 		return nil, err
 	}
-	id := moveID(cmp.Or(r.Key, NewKey()))
+	id := moveID(cmp.Or(key, NewKey()))
 	status := plan.Find(id)
 	if status == nil {
-		slots, err := r.slots(plan.Map)
-		if err != nil {
-			return nil, err
-		}
-		status, err = n.beginMove(ctx, plan, id, split.Advice{Slots: slots, Why: r.why()})
-		if err != nil {
-			return nil, err
-		}
+		status, err = begin(plan, id)
 	}
-	if status.Why != r.why() {
-		return nil, &op.Error{Code: op.Conflict, Field: "idempotency_key", Message: "was used for another split"}
+	if err == nil && status.Why != why {
+		return nil, &op.Error{Code: op.Conflict, Field: "idempotency_key", Message: "was used for another move"}
 	}
-	return status, nil
+	return status, err
+}
+
+func slotsOf(m *slot.Map, field string, shard int) (slot.Set, error) {
+	if slots := m.Slots(group.Shard(shard)); 0 <= shard && shard < ln.MaxShards && len(slots) > 0 {
+		return slots, nil
+	}
+	return nil, &op.Error{Code: op.NotFound, Field: field, Message: "no shard with that number has any slots"}
 }
 
 func (r *Split) why() string {
@@ -69,14 +102,11 @@ func (r *Split) slots(m *slot.Map) (slot.Set, error) {
 		}
 		return slot.Only(at), nil
 	}
-	switch slots := m.Slots(group.Shard(*r.Shard)); {
-	case *r.Shard < 0 || *r.Shard >= ln.MaxShards || len(slots) == 0:
-		return nil, &op.Error{Code: op.NotFound, Field: "shard", Message: "no shard with that number has any slots"}
-	case slots.Len() == 1:
+	slots, err := slotsOf(m, "shard", *r.Shard)
+	if slots.Len() == 1 {
 		return nil, op.Errorf(op.Conflict, "shard %d has only one slot", *r.Shard)
-	default:
-		return split.Half(slots), nil
 	}
+	return split.Half(slots), err
 }
 
 func moveID(key string) uint64 {
@@ -84,13 +114,13 @@ func moveID(key string) uint64 {
 	return binary.BigEndian.Uint64(sum[:])
 }
 
-// beginMove spreads the new group away from those of the plan that are being founded.
-func (n *Node) beginMove(ctx context.Context, plan *move.Plan, id uint64, a split.Advice) (*move.Status, error) {
+// beginSplit spreads the new group away from those of the plan that are being founded.
+func (n *Node) beginSplit(ctx context.Context, plan *move.Plan, id uint64, a split.Advice) (*move.Status, error) {
 	request := &move.Request{ID: id, Slots: a.Slots, Why: a.Why}
 	if n.clustered {
 		var pending [][]int
 		for _, g := range plan.Groups {
-			if _, led := n.cfg.Host.Leader(n.groupID(g.Index)); g.Founding && plan.Busy(g.Index) && !led {
+			if !g.Used && plan.Busy(g.Index) {
 				pending = append(pending, g.Members)
 			}
 		}

@@ -6,6 +6,8 @@ import (
 
 	"harborlane.example/spliced/internal/cluster/replica/balance"
 	"harborlane.example/spliced/internal/cluster/replica/core"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/slot"
 )
 
 // Fleet sums up a cluster's machines, for the decision to add a group.
@@ -56,7 +58,9 @@ func (h *Host) ChooseFounders(pending [][]int) []int {
 	}
 	leads := map[int]int{}
 	for _, g := range groups {
-		leads[g.Leader]++
+		if !g.Empty {
+			leads[g.Leader]++
+		}
 	}
 	founders := voters.List()
 	for _, machine := range founders {
@@ -66,4 +70,24 @@ func (h *Host) ChooseFounders(pending [][]int) []int {
 	}
 	slices.SortStableFunc(founders, func(a, b int) int { return cmp.Compare(leads[a], leads[b]) })
 	return founders
+}
+
+// markEmpty keeps the shards that merges have emptied from counting as a machine's work.
+func (h *Host) markEmpty(groups []GroupStatus) {
+	d := h.gossip.door.Load()
+	if d == nil {
+		return
+	}
+	newest := (*d).Map()
+	for _, m := range h.Maps() {
+		newest = slot.Newer(newest, m)
+	}
+	if newest == nil {
+		return
+	}
+	owners := newest.Owners()
+	for i, g := range groups {
+		_, owns := slices.BinarySearch(owners, g.ID.Index)
+		groups[i].Empty = !owns && g.ID.Index != group.Control
+	}
 }

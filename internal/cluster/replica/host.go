@@ -403,6 +403,7 @@ func (h *Host) Status() []GroupStatus {
 		all = append(all, w.status()...)
 	}
 	all = slices.DeleteFunc(all, h.catalog.Load().unfounded)
+	h.markEmpty(all)
 	slices.SortFunc(all, func(a, b GroupStatus) int { return a.ID.Compare(b.ID) })
 	return all
 }

@@ -43,6 +43,7 @@ type Feed struct {
 	InvoiceText func(ln.Hash) string
 	// first is the oldest event that has not been pruned.
 	first, next uint64
+	origins     origins
 	waiting     []*group.Call
 	// forwards is the last row that was counted in, and unflushed says that it is not written yet.
 	forwards  op.Forwards
@@ -69,6 +70,7 @@ func Open(env group.Env) *Feed {
 		f.forwards = op.Forwards(*codec.Stored[running](data))
 	}
 	f.loadLatest()
+	f.loadOrigins()
 	return f
 }
 
@@ -87,7 +89,7 @@ func (f *Feed) Add(body any) {
 	f.next++
 	f.env.Put(nextKey, binary.BigEndian.AppendUint64(nil, f.next))
 	for _, call := range f.waiting {
-		call.Reply(&op.Events{Events: []op.Event{{At: event.At, Body: codec.Pack(body)}}})
+		call.Reply(&op.Events{Events: []op.Event{{At: event.At, Body: codec.Pack(body)}}, Origins: f.origins[f.next-1]})
 	}
 	f.waiting = nil
 }
@@ -101,7 +103,7 @@ func (f *Feed) Call(call *group.Call) bool {
 	case *op.Mark:
 		call.Reply(&op.Done{})
 	case *op.GetEventSpan:
-		call.Reply(&op.EventSpan{Oldest: f.promised(), Next: f.next, Last: f.stampBefore(f.next), Origin: f.origin()})
+		call.Reply(&op.EventSpan{Oldest: f.promised(), Next: f.next, Last: f.stampBefore(f.next)})
 	case *op.ReadEvents:
 		f.read(r, call)
 	case *op.Prune:
@@ -146,10 +148,11 @@ func (f *Feed) read(r *op.ReadEvents, call *group.Call) {
 		}
 	default:
 		end := min(f.next, from+most)
-		answer := &op.Events{Left: int(f.next - end)}
-		for n := from; n < end; n++ {
+		answer := &op.Events{Origins: f.origins[from]}
+		for n := from; n < end && (n == from || f.origins[n] == nil); n++ {
 			answer.Events = append(answer.Events, f.wholeEvent(*codec.Stored[op.Event](f.env.Get(eventKey(n)))))
 		}
+		answer.Left = int(f.next-from) - len(answer.Events)
 		call.Reply(answer)
 	}
 }

@@ -1,6 +1,9 @@
 package feed
 
 import (
+	"cmp"
+	"maps"
+	"slices"
 	"time"
 
 	"harborlane.example/spliced/internal/codec"
@@ -11,29 +14,49 @@ import (
 
 var originKey = []byte(keyspace.EventOrigin)
 
+// origins has, by the number of an event, those of the slots that were adopted just before it.
+type origins map[uint64][]op.EventOrigin
+
 // Handover is where a group's history stood when it handed over some slots. Their earlier events stay with that group.
 type Handover struct {
-	Origin op.EventOrigin `cbor:"1,keyasint"`
-	Latest time.Time      `cbor:"2,keyasint"`
+	Origins []op.EventOrigin `cbor:"1,keyasint"`
+	Latest  time.Time        `cbor:"2,keyasint"`
 }
 
-// HandOver must follow the last Step in which the group had the slots.
+// HandOver must follow the last Step in which the group had the slots. It passes on the origins that no event of its own has followed.
 func HandOver(env group.Env) Handover {
 	f := Open(env)
-	return Handover{Origin: op.EventOrigin{Group: env.Self(), Next: f.next}, Latest: f.Horizon()}
+	return Handover{Origins: append(f.origins[f.next], op.EventOrigin{Group: env.Self(), Next: f.next}), Latest: f.Horizon()}
 }
 
-// Continue is for a group that adopts its first slots. It must precede Open.
+// Continue is for a group that adopts slots. Its Feed must be opened again afterwards.
 func Continue(env group.Env, h Handover) {
-	env.Put(originKey, codec.Marshal(&h.Origin))
-	env.Put(latestKey, codec.Marshal(&h.Latest))
+	f := Open(env)
+	all := slices.Concat(f.origins[f.next], h.Origins)
+	slices.SortFunc(all, func(a, b op.EventOrigin) int {
+		return cmp.Or(cmp.Compare(a.Group, b.Group), cmp.Compare(b.Next, a.Next))
+	})
+	stored := origins{}
+	maps.Copy(stored, f.origins)
+	stored[f.next] = slices.CompactFunc(all, func(a, b op.EventOrigin) bool { return a.Group == b.Group })
+	env.Put(originKey, codec.Marshal(stored))
+	env.Put(latestKey, codec.Marshal(new(later(f.latest, h.Latest))))
 }
 
-func (f *Feed) origin() *op.EventOrigin {
+func (f *Feed) loadOrigins() {
 	if data := f.env.Get(originKey); data != nil {
-		return codec.Stored[op.EventOrigin](data)
+		f.origins = *codec.Stored[origins](data)
 	}
-	return nil
+}
+
+// Books is what an export needs of a shard that a merge has emptied.
+func (f *Feed) Books() *op.ShardBooks { return &op.ShardBooks{At: f.Horizon(), Forwards: f.Forwards()} }
+
+// ReadsSums reports whether a request of an export is for such a shard too.
+func ReadsSums(request any) bool {
+	rows, lists := request.(*op.ListRows)
+	_, books := request.(*op.GetBooks)
+	return books || lists && !Moves(rows.Table)
 }
 
 // Moves reports whether a shard's table has rows that go with their slots. The others hold sums, which stay.

@@ -12,7 +12,7 @@ func init() {
 	keyspace.Declare(keyspace.Events, new(op.Event))
 	keyspace.Declare(keyspace.FirstEvent, keyspace.Bytes("a big-endian uint64"))
 	keyspace.Declare(keyspace.NextEvent, keyspace.Bytes("a big-endian uint64"))
-	keyspace.Declare(keyspace.EventOrigin, new(op.EventOrigin))
+	keyspace.Declare(keyspace.EventOrigin, new(origins))
 	keyspace.Declare(keyspace.LatestDate, new(time.Time))
 	keyspace.Declare(keyspace.RunningForwards, new(running))
 	keyspace.Declare(keyspace.PaymentRows, new(op.Payment))

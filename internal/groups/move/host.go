@@ -207,8 +207,17 @@ func (h *host) standIn() {
 
 // readHistory answers a call for what stays with a group that a merge has emptied: its events and its sums.
 func (h *host) readHistory(call *group.Call) bool {
-	if rows, lists := call.Request.(*op.ListRows); h.Vacant || h.Out != nil || lists && feed.Moves(rows.Table) {
+	if h.Out != nil {
 		return false
+	}
+	switch r := call.Request.(type) {
+	case *op.GetBooks:
+		call.Reply(feed.Open(h.env).Books())
+		return true
+	case *op.ListRows:
+		return !feed.Moves(r.Table) && feed.Open(h.env).Call(call)
+	case *op.ReadEvents: // One that waits here would not be told of a later shard's events.
+		return !h.Vacant && feed.Open(h.env).Call(call)
 	}
 	return feed.Open(h.env).Call(call)
 }

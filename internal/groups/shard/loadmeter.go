@@ -50,10 +50,18 @@ func (m *loadMeter) count(from *remote, messages int) {
 	}
 }
 
+// busiest returns nil unless one peer is sure to have sent most of the messages.
+func (m *loadMeter) busiest() *remote {
+	if 2*m.sent > m.messages {
+		return m.candidate
+	}
+	return nil
+}
+
 func (m *loadMeter) read(*op.GetLoad) *op.Load {
 	load := &op.Load{Channels: m.table.Len() + m.pager.evicted.Len(), Busy: m.busy, Span: m.stepBegan.Sub(m.since)}
-	if 2*m.sent > m.messages {
-		load.Hot = new(m.slots.OfKey(m.candidate.id[:]))
+	if hot := m.busiest(); hot != nil {
+		load.Hot = new(m.slots.OfKey(hot.id[:]))
 	}
 	*m = loadMeter{host: m.host, since: m.stepBegan, stepBegan: m.stepBegan}
 	return load

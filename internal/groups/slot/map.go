@@ -32,6 +32,14 @@ func Founding(shards int) *Map {
 	return m
 }
 
+// Newer returns the map with the higher version, or else the first, which may be nil.
+func Newer(a, b *Map) *Map {
+	if a == nil || b.Version > a.Version {
+		return b
+	}
+	return a
+}
+
 // Equal takes nil maps too.
 func (m *Map) Equal(other *Map) bool {
 	return m == other || m != nil && other != nil && m.Version == other.Version && slices.Equal(m.Spans, other.Spans)

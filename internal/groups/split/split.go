@@ -1,6 +1,6 @@
 // Package split decides which of a hub's shards should be split, and where. It has no clock or I/O.
 //
-// A split disconnects the shard's peers once, and every further shard costs a little CPU for good. So each rule waits
+// A split disconnects the moved peers once, and every further shard costs a little CPU for good. So each rule waits
 // for a lasting need. Its advice can only cost time if it is wrong. See journal/when-to-split.md.
 package split
 
@@ -111,21 +111,23 @@ func (a *Adviser) judge(hub Hub, g group.Index, shards int) (_ Advice, due bool)
 		return Advice{Half(slots), "the shard has used half of a thread for a minute"}, true
 	case h.Channels > maxChannels:
 		return Advice{Half(slots), fmt.Sprintf("the shard has %d channels", h.Channels)}, true
-	case hub.tooLarge(slots):
+	case hub.TooLarge(slots):
 		return Advice{Half(slots), fmt.Sprintf("the hub has grown to %d machines", hub.Machines)}, true
 	}
 	return Advice{}, false
 }
 
-// tooLarge leaves alone a hub that has not grown, whose operator may have chosen few shards.
-func (h Hub) tooLarge(slots slot.Set) bool {
+// TooLarge reports whether so many slots are too large a part of one machine's share.
+// It leaves alone a hub that has not grown, whose operator may have chosen few shards.
+func (h Hub) TooLarge(slots slot.Set) bool {
 	keyed := slots.Intersect(slot.Set{h.Map.Layout.Keyed()}).Len()
-	return h.Machines > h.Founders && keyed > 1+slot.Count/(PerMachine*h.Machines)
+	const rounding = 0.98 // Halves are not exactly equal.
+	return h.Machines > h.Founders && rounding*float64(keyed*PerMachine*h.Machines) > slot.Count
 }
 
 // Outgrown reports whether some shard is to be split because of the number of machines.
 func (h Hub) Outgrown() bool {
-	return slices.ContainsFunc(h.Map.Owners(), func(g group.Index) bool { return h.tooLarge(h.Map.Slots(g)) })
+	return slices.ContainsFunc(h.Map.Owners(), func(g group.Index) bool { return h.TooLarge(h.Map.Slots(g)) })
 }
 
 func sizes(m *slot.Map) map[group.Index]int {

@@ -1269,6 +1269,112 @@ func (x *SplitShardResponse) GetMove() *Move {
 	return nil
 }
 
+type MergeShardsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Required, as in SplitShardRequest.
+	IdempotencyKey string `protobuf:"bytes,1,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	// Required: the shard to empty, and the one that gets its slots.
+	Shard         *int32 `protobuf:"varint,2,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
+	Into          *int32 `protobuf:"varint,3,opt,name=into,proto3,oneof" json:"into,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MergeShardsRequest) Reset() {
+	*x = MergeShardsRequest{}
+	mi := &file_spliced_v1_cluster_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MergeShardsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MergeShardsRequest) ProtoMessage() {}
+
+func (x *MergeShardsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_cluster_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MergeShardsRequest.ProtoReflect.Descriptor instead.
+func (*MergeShardsRequest) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *MergeShardsRequest) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
+}
+
+func (x *MergeShardsRequest) GetShard() int32 {
+	if x != nil && x.Shard != nil {
+		return *x.Shard
+	}
+	return 0
+}
+
+func (x *MergeShardsRequest) GetInto() int32 {
+	if x != nil && x.Into != nil {
+		return *x.Into
+	}
+	return 0
+}
+
+type MergeShardsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Move          *Move                  `protobuf:"bytes,1,opt,name=move,proto3" json:"move,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MergeShardsResponse) Reset() {
+	*x = MergeShardsResponse{}
+	mi := &file_spliced_v1_cluster_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MergeShardsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MergeShardsResponse) ProtoMessage() {}
+
+func (x *MergeShardsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_spliced_v1_cluster_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MergeShardsResponse.ProtoReflect.Descriptor instead.
+func (*MergeShardsResponse) Descriptor() ([]byte, []int) {
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *MergeShardsResponse) GetMove() *Move {
+	if x != nil {
+		return x.Move
+	}
+	return nil
+}
+
 type ListMovesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1277,7 +1383,7 @@ type ListMovesRequest struct {
 
 func (x *ListMovesRequest) Reset() {
 	*x = ListMovesRequest{}
-	mi := &file_spliced_v1_cluster_proto_msgTypes[19]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1289,7 +1395,7 @@ func (x *ListMovesRequest) String() string {
 func (*ListMovesRequest) ProtoMessage() {}
 
 func (x *ListMovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_cluster_proto_msgTypes[19]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1302,7 +1408,7 @@ func (x *ListMovesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMovesRequest.ProtoReflect.Descriptor instead.
 func (*ListMovesRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 type ListMovesResponse struct {
@@ -1315,7 +1421,7 @@ type ListMovesResponse struct {
 
 func (x *ListMovesResponse) Reset() {
 	*x = ListMovesResponse{}
-	mi := &file_spliced_v1_cluster_proto_msgTypes[20]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1433,7 @@ func (x *ListMovesResponse) String() string {
 func (*ListMovesResponse) ProtoMessage() {}
 
 func (x *ListMovesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_cluster_proto_msgTypes[20]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1446,7 @@ func (x *ListMovesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMovesResponse.ProtoReflect.Descriptor instead.
 func (*ListMovesResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListMovesResponse) GetMoves() []*Move {
@@ -1359,7 +1465,7 @@ type CancelMoveRequest struct {
 
 func (x *CancelMoveRequest) Reset() {
 	*x = CancelMoveRequest{}
-	mi := &file_spliced_v1_cluster_proto_msgTypes[21]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1477,7 @@ func (x *CancelMoveRequest) String() string {
 func (*CancelMoveRequest) ProtoMessage() {}
 
 func (x *CancelMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_cluster_proto_msgTypes[21]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1490,7 @@ func (x *CancelMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMoveRequest.ProtoReflect.Descriptor instead.
 func (*CancelMoveRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CancelMoveRequest) GetId() uint64 {
@@ -1403,7 +1509,7 @@ type CancelMoveResponse struct {
 
 func (x *CancelMoveResponse) Reset() {
 	*x = CancelMoveResponse{}
-	mi := &file_spliced_v1_cluster_proto_msgTypes[22]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1415,7 +1521,7 @@ func (x *CancelMoveResponse) String() string {
 func (*CancelMoveResponse) ProtoMessage() {}
 
 func (x *CancelMoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_cluster_proto_msgTypes[22]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1428,7 +1534,7 @@ func (x *CancelMoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelMoveResponse.ProtoReflect.Descriptor instead.
 func (*CancelMoveResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CancelMoveResponse) GetMove() *Move {
@@ -1448,7 +1554,7 @@ type OverrideRestartRequest struct {
 
 func (x *OverrideRestartRequest) Reset() {
 	*x = OverrideRestartRequest{}
-	mi := &file_spliced_v1_cluster_proto_msgTypes[23]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1566,7 @@ func (x *OverrideRestartRequest) String() string {
 func (*OverrideRestartRequest) ProtoMessage() {}
 
 func (x *OverrideRestartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_cluster_proto_msgTypes[23]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +1579,7 @@ func (x *OverrideRestartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverrideRestartRequest.ProtoReflect.Descriptor instead.
 func (*OverrideRestartRequest) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *OverrideRestartRequest) GetThisDiskIsCurrent() bool {
@@ -1493,7 +1599,7 @@ type OverrideRestartResponse struct {
 
 func (x *OverrideRestartResponse) Reset() {
 	*x = OverrideRestartResponse{}
-	mi := &file_spliced_v1_cluster_proto_msgTypes[24]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1611,7 @@ func (x *OverrideRestartResponse) String() string {
 func (*OverrideRestartResponse) ProtoMessage() {}
 
 func (x *OverrideRestartResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_spliced_v1_cluster_proto_msgTypes[24]
+	mi := &file_spliced_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1624,7 @@ func (x *OverrideRestartResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverrideRestartResponse.ProtoReflect.Descriptor instead.
 func (*OverrideRestartResponse) Descriptor() ([]byte, []int) {
-	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{24}
+	return file_spliced_v1_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *OverrideRestartResponse) GetGroups() int32 {
@@ -1627,6 +1733,14 @@ const file_spliced_v1_cluster_proto_rawDesc = "" +
 	"\anode_id\x18\x03 \x01(\tR\x06nodeIdB\b\n" +
 	"\x06_shard\":\n" +
 	"\x12SplitShardResponse\x12$\n" +
+	"\x04move\x18\x01 \x01(\v2\x10.spliced.v1.MoveR\x04move\"\x84\x01\n" +
+	"\x12MergeShardsRequest\x12'\n" +
+	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x19\n" +
+	"\x05shard\x18\x02 \x01(\x05H\x00R\x05shard\x88\x01\x01\x12\x17\n" +
+	"\x04into\x18\x03 \x01(\x05H\x01R\x04into\x88\x01\x01B\b\n" +
+	"\x06_shardB\a\n" +
+	"\x05_into\";\n" +
+	"\x13MergeShardsResponse\x12$\n" +
 	"\x04move\x18\x01 \x01(\v2\x10.spliced.v1.MoveR\x04move\"\x12\n" +
 	"\x10ListMovesRequest\";\n" +
 	"\x11ListMovesResponse\x12&\n" +
@@ -1652,7 +1766,7 @@ func file_spliced_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_spliced_v1_cluster_proto_rawDescData
 }
 
-var file_spliced_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_spliced_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_spliced_v1_cluster_proto_goTypes = []any{
 	(*Machine)(nil),                 // 0: spliced.v1.Machine
 	(*Group)(nil),                   // 1: spliced.v1.Group
@@ -1673,17 +1787,19 @@ var file_spliced_v1_cluster_proto_goTypes = []any{
 	(*SetZonesResponse)(nil),        // 16: spliced.v1.SetZonesResponse
 	(*SplitShardRequest)(nil),       // 17: spliced.v1.SplitShardRequest
 	(*SplitShardResponse)(nil),      // 18: spliced.v1.SplitShardResponse
-	(*ListMovesRequest)(nil),        // 19: spliced.v1.ListMovesRequest
-	(*ListMovesResponse)(nil),       // 20: spliced.v1.ListMovesResponse
-	(*CancelMoveRequest)(nil),       // 21: spliced.v1.CancelMoveRequest
-	(*CancelMoveResponse)(nil),      // 22: spliced.v1.CancelMoveResponse
-	(*OverrideRestartRequest)(nil),  // 23: spliced.v1.OverrideRestartRequest
-	(*OverrideRestartResponse)(nil), // 24: spliced.v1.OverrideRestartResponse
-	(*timestamppb.Timestamp)(nil),   // 25: google.protobuf.Timestamp
+	(*MergeShardsRequest)(nil),      // 19: spliced.v1.MergeShardsRequest
+	(*MergeShardsResponse)(nil),     // 20: spliced.v1.MergeShardsResponse
+	(*ListMovesRequest)(nil),        // 21: spliced.v1.ListMovesRequest
+	(*ListMovesResponse)(nil),       // 22: spliced.v1.ListMovesResponse
+	(*CancelMoveRequest)(nil),       // 23: spliced.v1.CancelMoveRequest
+	(*CancelMoveResponse)(nil),      // 24: spliced.v1.CancelMoveResponse
+	(*OverrideRestartRequest)(nil),  // 25: spliced.v1.OverrideRestartRequest
+	(*OverrideRestartResponse)(nil), // 26: spliced.v1.OverrideRestartResponse
+	(*timestamppb.Timestamp)(nil),   // 27: google.protobuf.Timestamp
 }
 var file_spliced_v1_cluster_proto_depIdxs = []int32{
-	25, // 0: spliced.v1.Move.began_at:type_name -> google.protobuf.Timestamp
-	25, // 1: spliced.v1.Move.ended_at:type_name -> google.protobuf.Timestamp
+	27, // 0: spliced.v1.Move.began_at:type_name -> google.protobuf.Timestamp
+	27, // 1: spliced.v1.Move.ended_at:type_name -> google.protobuf.Timestamp
 	0,  // 2: spliced.v1.GetClusterResponse.machines:type_name -> spliced.v1.Machine
 	1,  // 3: spliced.v1.GetClusterResponse.groups:type_name -> spliced.v1.Group
 	3,  // 4: spliced.v1.GetClusterResponse.placement:type_name -> spliced.v1.Placement
@@ -1692,13 +1808,14 @@ var file_spliced_v1_cluster_proto_depIdxs = []int32{
 	0,  // 7: spliced.v1.DrainMachineResponse.machine:type_name -> spliced.v1.Machine
 	14, // 8: spliced.v1.SetZonesRequest.zones:type_name -> spliced.v1.MachineZone
 	2,  // 9: spliced.v1.SplitShardResponse.move:type_name -> spliced.v1.Move
-	2,  // 10: spliced.v1.ListMovesResponse.moves:type_name -> spliced.v1.Move
-	2,  // 11: spliced.v1.CancelMoveResponse.move:type_name -> spliced.v1.Move
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	2,  // 10: spliced.v1.MergeShardsResponse.move:type_name -> spliced.v1.Move
+	2,  // 11: spliced.v1.ListMovesResponse.moves:type_name -> spliced.v1.Move
+	2,  // 12: spliced.v1.CancelMoveResponse.move:type_name -> spliced.v1.Move
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_spliced_v1_cluster_proto_init() }
@@ -1710,13 +1827,14 @@ func file_spliced_v1_cluster_proto_init() {
 	file_spliced_v1_cluster_proto_msgTypes[8].OneofWrappers = []any{}
 	file_spliced_v1_cluster_proto_msgTypes[14].OneofWrappers = []any{}
 	file_spliced_v1_cluster_proto_msgTypes[17].OneofWrappers = []any{}
+	file_spliced_v1_cluster_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_spliced_v1_cluster_proto_rawDesc), len(file_spliced_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -5478,7 +5478,7 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"from_start\x18\x02 \x01(\bR\tfromStart\"\\\n" +
 	"\x17SubscribeEventsResponse\x12)\n" +
 	"\x06events\x18\x01 \x03(\v2\x11.spliced.v1.EventR\x06events\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor2\x95&\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor2\xe5&\n" +
 	"\vNodeService\x12B\n" +
 	"\aGetInfo\x12\x1a.spliced.v1.GetInfoRequest\x1a\x1b.spliced.v1.GetInfoResponse\x12K\n" +
 	"\n" +
@@ -5490,7 +5490,8 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\vSetReplicas\x12\x1e.spliced.v1.SetReplicasRequest\x1a\x1f.spliced.v1.SetReplicasResponse\x12E\n" +
 	"\bSetZones\x12\x1b.spliced.v1.SetZonesRequest\x1a\x1c.spliced.v1.SetZonesResponse\x12K\n" +
 	"\n" +
-	"SplitShard\x12\x1d.spliced.v1.SplitShardRequest\x1a\x1e.spliced.v1.SplitShardResponse\x12H\n" +
+	"SplitShard\x12\x1d.spliced.v1.SplitShardRequest\x1a\x1e.spliced.v1.SplitShardResponse\x12N\n" +
+	"\vMergeShards\x12\x1e.spliced.v1.MergeShardsRequest\x1a\x1f.spliced.v1.MergeShardsResponse\x12H\n" +
 	"\tListMoves\x12\x1c.spliced.v1.ListMovesRequest\x1a\x1d.spliced.v1.ListMovesResponse\x12K\n" +
 	"\n" +
 	"CancelMove\x12\x1d.spliced.v1.CancelMoveRequest\x1a\x1e.spliced.v1.CancelMoveResponse\x12Z\n" +
@@ -5679,35 +5680,37 @@ var file_spliced_v1_service_proto_goTypes = []any{
 	(*SetReplicasRequest)(nil),         // 109: spliced.v1.SetReplicasRequest
 	(*SetZonesRequest)(nil),            // 110: spliced.v1.SetZonesRequest
 	(*SplitShardRequest)(nil),          // 111: spliced.v1.SplitShardRequest
-	(*ListMovesRequest)(nil),           // 112: spliced.v1.ListMovesRequest
-	(*CancelMoveRequest)(nil),          // 113: spliced.v1.CancelMoveRequest
-	(*OverrideRestartRequest)(nil),     // 114: spliced.v1.OverrideRestartRequest
-	(*BackupRequest)(nil),              // 115: spliced.v1.BackupRequest
-	(*GetRecoveryRequest)(nil),         // 116: spliced.v1.GetRecoveryRequest
-	(*RecoverRequest)(nil),             // 117: spliced.v1.RecoverRequest
-	(*ExportBooksRequest)(nil),         // 118: spliced.v1.ExportBooksRequest
-	(*GetGraphRequest)(nil),            // 119: spliced.v1.GetGraphRequest
-	(*ListGraphChannelsRequest)(nil),   // 120: spliced.v1.ListGraphChannelsRequest
-	(*GetGraphNodeRequest)(nil),        // 121: spliced.v1.GetGraphNodeRequest
-	(*GetRouteRequest)(nil),            // 122: spliced.v1.GetRouteRequest
-	(*GetClusterResponse)(nil),         // 123: spliced.v1.GetClusterResponse
-	(*AddMachineResponse)(nil),         // 124: spliced.v1.AddMachineResponse
-	(*DrainMachineResponse)(nil),       // 125: spliced.v1.DrainMachineResponse
-	(*FinalizeUpgradeResponse)(nil),    // 126: spliced.v1.FinalizeUpgradeResponse
-	(*SetReplicasResponse)(nil),        // 127: spliced.v1.SetReplicasResponse
-	(*SetZonesResponse)(nil),           // 128: spliced.v1.SetZonesResponse
-	(*SplitShardResponse)(nil),         // 129: spliced.v1.SplitShardResponse
-	(*ListMovesResponse)(nil),          // 130: spliced.v1.ListMovesResponse
-	(*CancelMoveResponse)(nil),         // 131: spliced.v1.CancelMoveResponse
-	(*OverrideRestartResponse)(nil),    // 132: spliced.v1.OverrideRestartResponse
-	(*BackupResponse)(nil),             // 133: spliced.v1.BackupResponse
-	(*GetRecoveryResponse)(nil),        // 134: spliced.v1.GetRecoveryResponse
-	(*RecoverResponse)(nil),            // 135: spliced.v1.RecoverResponse
-	(*ExportBooksResponse)(nil),        // 136: spliced.v1.ExportBooksResponse
-	(*GetGraphResponse)(nil),           // 137: spliced.v1.GetGraphResponse
-	(*ListGraphChannelsResponse)(nil),  // 138: spliced.v1.ListGraphChannelsResponse
-	(*GetGraphNodeResponse)(nil),       // 139: spliced.v1.GetGraphNodeResponse
-	(*GetRouteResponse)(nil),           // 140: spliced.v1.GetRouteResponse
+	(*MergeShardsRequest)(nil),         // 112: spliced.v1.MergeShardsRequest
+	(*ListMovesRequest)(nil),           // 113: spliced.v1.ListMovesRequest
+	(*CancelMoveRequest)(nil),          // 114: spliced.v1.CancelMoveRequest
+	(*OverrideRestartRequest)(nil),     // 115: spliced.v1.OverrideRestartRequest
+	(*BackupRequest)(nil),              // 116: spliced.v1.BackupRequest
+	(*GetRecoveryRequest)(nil),         // 117: spliced.v1.GetRecoveryRequest
+	(*RecoverRequest)(nil),             // 118: spliced.v1.RecoverRequest
+	(*ExportBooksRequest)(nil),         // 119: spliced.v1.ExportBooksRequest
+	(*GetGraphRequest)(nil),            // 120: spliced.v1.GetGraphRequest
+	(*ListGraphChannelsRequest)(nil),   // 121: spliced.v1.ListGraphChannelsRequest
+	(*GetGraphNodeRequest)(nil),        // 122: spliced.v1.GetGraphNodeRequest
+	(*GetRouteRequest)(nil),            // 123: spliced.v1.GetRouteRequest
+	(*GetClusterResponse)(nil),         // 124: spliced.v1.GetClusterResponse
+	(*AddMachineResponse)(nil),         // 125: spliced.v1.AddMachineResponse
+	(*DrainMachineResponse)(nil),       // 126: spliced.v1.DrainMachineResponse
+	(*FinalizeUpgradeResponse)(nil),    // 127: spliced.v1.FinalizeUpgradeResponse
+	(*SetReplicasResponse)(nil),        // 128: spliced.v1.SetReplicasResponse
+	(*SetZonesResponse)(nil),           // 129: spliced.v1.SetZonesResponse
+	(*SplitShardResponse)(nil),         // 130: spliced.v1.SplitShardResponse
+	(*MergeShardsResponse)(nil),        // 131: spliced.v1.MergeShardsResponse
+	(*ListMovesResponse)(nil),          // 132: spliced.v1.ListMovesResponse
+	(*CancelMoveResponse)(nil),         // 133: spliced.v1.CancelMoveResponse
+	(*OverrideRestartResponse)(nil),    // 134: spliced.v1.OverrideRestartResponse
+	(*BackupResponse)(nil),             // 135: spliced.v1.BackupResponse
+	(*GetRecoveryResponse)(nil),        // 136: spliced.v1.GetRecoveryResponse
+	(*RecoverResponse)(nil),            // 137: spliced.v1.RecoverResponse
+	(*ExportBooksResponse)(nil),        // 138: spliced.v1.ExportBooksResponse
+	(*GetGraphResponse)(nil),           // 139: spliced.v1.GetGraphResponse
+	(*ListGraphChannelsResponse)(nil),  // 140: spliced.v1.ListGraphChannelsResponse
+	(*GetGraphNodeResponse)(nil),       // 141: spliced.v1.GetGraphNodeResponse
+	(*GetRouteResponse)(nil),           // 142: spliced.v1.GetRouteResponse
 }
 var file_spliced_v1_service_proto_depIdxs = []int32{
 	87,  // 0: spliced.v1.GetInfoResponse.policy:type_name -> spliced.v1.Policy
@@ -5769,120 +5772,122 @@ var file_spliced_v1_service_proto_depIdxs = []int32{
 	109, // 56: spliced.v1.NodeService.SetReplicas:input_type -> spliced.v1.SetReplicasRequest
 	110, // 57: spliced.v1.NodeService.SetZones:input_type -> spliced.v1.SetZonesRequest
 	111, // 58: spliced.v1.NodeService.SplitShard:input_type -> spliced.v1.SplitShardRequest
-	112, // 59: spliced.v1.NodeService.ListMoves:input_type -> spliced.v1.ListMovesRequest
-	113, // 60: spliced.v1.NodeService.CancelMove:input_type -> spliced.v1.CancelMoveRequest
-	114, // 61: spliced.v1.NodeService.OverrideRestart:input_type -> spliced.v1.OverrideRestartRequest
-	115, // 62: spliced.v1.NodeService.Backup:input_type -> spliced.v1.BackupRequest
-	116, // 63: spliced.v1.NodeService.GetRecovery:input_type -> spliced.v1.GetRecoveryRequest
-	117, // 64: spliced.v1.NodeService.Recover:input_type -> spliced.v1.RecoverRequest
-	2,   // 65: spliced.v1.NodeService.GetBalance:input_type -> spliced.v1.GetBalanceRequest
-	85,  // 66: spliced.v1.NodeService.SubscribeEvents:input_type -> spliced.v1.SubscribeEventsRequest
-	118, // 67: spliced.v1.NodeService.ExportBooks:input_type -> spliced.v1.ExportBooksRequest
-	4,   // 68: spliced.v1.NodeService.ConnectPeer:input_type -> spliced.v1.ConnectPeerRequest
-	6,   // 69: spliced.v1.NodeService.DisconnectPeer:input_type -> spliced.v1.DisconnectPeerRequest
-	8,   // 70: spliced.v1.NodeService.SetForeground:input_type -> spliced.v1.SetForegroundRequest
-	10,  // 71: spliced.v1.NodeService.ListPeers:input_type -> spliced.v1.ListPeersRequest
-	12,  // 72: spliced.v1.NodeService.NewAddress:input_type -> spliced.v1.NewAddressRequest
-	14,  // 73: spliced.v1.NodeService.GetWallet:input_type -> spliced.v1.GetWalletRequest
-	16,  // 74: spliced.v1.NodeService.Withdraw:input_type -> spliced.v1.WithdrawRequest
-	18,  // 75: spliced.v1.NodeService.ListTransactions:input_type -> spliced.v1.ListTransactionsRequest
-	20,  // 76: spliced.v1.NodeService.BumpTransaction:input_type -> spliced.v1.BumpTransactionRequest
-	22,  // 77: spliced.v1.NodeService.OpenChannels:input_type -> spliced.v1.OpenChannelsRequest
-	25,  // 78: spliced.v1.NodeService.ListChannels:input_type -> spliced.v1.ListChannelsRequest
-	27,  // 79: spliced.v1.NodeService.GetChannel:input_type -> spliced.v1.GetChannelRequest
-	31,  // 80: spliced.v1.NodeService.CloseChannel:input_type -> spliced.v1.CloseChannelRequest
-	29,  // 81: spliced.v1.NodeService.SetChannelPolicy:input_type -> spliced.v1.SetChannelPolicyRequest
-	33,  // 82: spliced.v1.NodeService.QuoteChannel:input_type -> spliced.v1.QuoteChannelRequest
-	36,  // 83: spliced.v1.NodeService.CreateInvoice:input_type -> spliced.v1.CreateInvoiceRequest
-	38,  // 84: spliced.v1.NodeService.SettleInvoice:input_type -> spliced.v1.SettleInvoiceRequest
-	40,  // 85: spliced.v1.NodeService.CancelInvoice:input_type -> spliced.v1.CancelInvoiceRequest
-	42,  // 86: spliced.v1.NodeService.GetInvoice:input_type -> spliced.v1.GetInvoiceRequest
-	77,  // 87: spliced.v1.NodeService.ListInvoices:input_type -> spliced.v1.ListInvoicesRequest
-	43,  // 88: spliced.v1.NodeService.DecodeInvoice:input_type -> spliced.v1.DecodeInvoiceRequest
-	46,  // 89: spliced.v1.NodeService.QuotePayment:input_type -> spliced.v1.QuotePaymentRequest
-	51,  // 90: spliced.v1.NodeService.PayInvoice:input_type -> spliced.v1.PayInvoiceRequest
-	53,  // 91: spliced.v1.NodeService.Keysend:input_type -> spliced.v1.KeysendRequest
-	55,  // 92: spliced.v1.NodeService.GetPayment:input_type -> spliced.v1.GetPaymentRequest
-	79,  // 93: spliced.v1.NodeService.ListPayments:input_type -> spliced.v1.ListPaymentsRequest
-	119, // 94: spliced.v1.NodeService.GetGraph:input_type -> spliced.v1.GetGraphRequest
-	120, // 95: spliced.v1.NodeService.ListGraphChannels:input_type -> spliced.v1.ListGraphChannelsRequest
-	121, // 96: spliced.v1.NodeService.GetGraphNode:input_type -> spliced.v1.GetGraphNodeRequest
-	122, // 97: spliced.v1.NodeService.GetRoute:input_type -> spliced.v1.GetRouteRequest
-	48,  // 98: spliced.v1.NodeService.PruneHistory:input_type -> spliced.v1.PruneHistoryRequest
-	83,  // 99: spliced.v1.NodeService.QuoteSplice:input_type -> spliced.v1.QuoteSpliceRequest
-	57,  // 100: spliced.v1.NodeService.SpliceIn:input_type -> spliced.v1.SpliceInRequest
-	59,  // 101: spliced.v1.NodeService.SpliceOut:input_type -> spliced.v1.SpliceOutRequest
-	81,  // 102: spliced.v1.NodeService.BuyInbound:input_type -> spliced.v1.BuyInboundRequest
-	61,  // 103: spliced.v1.NodeService.CancelSplice:input_type -> spliced.v1.CancelSpliceRequest
-	63,  // 104: spliced.v1.NodeService.BumpSplice:input_type -> spliced.v1.BumpSpliceRequest
-	65,  // 105: spliced.v1.NodeService.ListSplices:input_type -> spliced.v1.ListSplicesRequest
-	67,  // 106: spliced.v1.NodeService.RunSettlement:input_type -> spliced.v1.RunSettlementRequest
-	69,  // 107: spliced.v1.NodeService.BumpSettlement:input_type -> spliced.v1.BumpSettlementRequest
-	71,  // 108: spliced.v1.NodeService.ListSettlements:input_type -> spliced.v1.ListSettlementsRequest
-	75,  // 109: spliced.v1.NodeService.GetSettlement:input_type -> spliced.v1.GetSettlementRequest
-	73,  // 110: spliced.v1.NodeService.ListSpliceRequests:input_type -> spliced.v1.ListSpliceRequestsRequest
-	1,   // 111: spliced.v1.NodeService.GetInfo:output_type -> spliced.v1.GetInfoResponse
-	123, // 112: spliced.v1.NodeService.GetCluster:output_type -> spliced.v1.GetClusterResponse
-	124, // 113: spliced.v1.NodeService.AddMachine:output_type -> spliced.v1.AddMachineResponse
-	125, // 114: spliced.v1.NodeService.DrainMachine:output_type -> spliced.v1.DrainMachineResponse
-	126, // 115: spliced.v1.NodeService.FinalizeUpgrade:output_type -> spliced.v1.FinalizeUpgradeResponse
-	127, // 116: spliced.v1.NodeService.SetReplicas:output_type -> spliced.v1.SetReplicasResponse
-	128, // 117: spliced.v1.NodeService.SetZones:output_type -> spliced.v1.SetZonesResponse
-	129, // 118: spliced.v1.NodeService.SplitShard:output_type -> spliced.v1.SplitShardResponse
-	130, // 119: spliced.v1.NodeService.ListMoves:output_type -> spliced.v1.ListMovesResponse
-	131, // 120: spliced.v1.NodeService.CancelMove:output_type -> spliced.v1.CancelMoveResponse
-	132, // 121: spliced.v1.NodeService.OverrideRestart:output_type -> spliced.v1.OverrideRestartResponse
-	133, // 122: spliced.v1.NodeService.Backup:output_type -> spliced.v1.BackupResponse
-	134, // 123: spliced.v1.NodeService.GetRecovery:output_type -> spliced.v1.GetRecoveryResponse
-	135, // 124: spliced.v1.NodeService.Recover:output_type -> spliced.v1.RecoverResponse
-	3,   // 125: spliced.v1.NodeService.GetBalance:output_type -> spliced.v1.GetBalanceResponse
-	86,  // 126: spliced.v1.NodeService.SubscribeEvents:output_type -> spliced.v1.SubscribeEventsResponse
-	136, // 127: spliced.v1.NodeService.ExportBooks:output_type -> spliced.v1.ExportBooksResponse
-	5,   // 128: spliced.v1.NodeService.ConnectPeer:output_type -> spliced.v1.ConnectPeerResponse
-	7,   // 129: spliced.v1.NodeService.DisconnectPeer:output_type -> spliced.v1.DisconnectPeerResponse
-	9,   // 130: spliced.v1.NodeService.SetForeground:output_type -> spliced.v1.SetForegroundResponse
-	11,  // 131: spliced.v1.NodeService.ListPeers:output_type -> spliced.v1.ListPeersResponse
-	13,  // 132: spliced.v1.NodeService.NewAddress:output_type -> spliced.v1.NewAddressResponse
-	15,  // 133: spliced.v1.NodeService.GetWallet:output_type -> spliced.v1.GetWalletResponse
-	17,  // 134: spliced.v1.NodeService.Withdraw:output_type -> spliced.v1.WithdrawResponse
-	19,  // 135: spliced.v1.NodeService.ListTransactions:output_type -> spliced.v1.ListTransactionsResponse
-	21,  // 136: spliced.v1.NodeService.BumpTransaction:output_type -> spliced.v1.BumpTransactionResponse
-	24,  // 137: spliced.v1.NodeService.OpenChannels:output_type -> spliced.v1.OpenChannelsResponse
-	26,  // 138: spliced.v1.NodeService.ListChannels:output_type -> spliced.v1.ListChannelsResponse
-	28,  // 139: spliced.v1.NodeService.GetChannel:output_type -> spliced.v1.GetChannelResponse
-	32,  // 140: spliced.v1.NodeService.CloseChannel:output_type -> spliced.v1.CloseChannelResponse
-	30,  // 141: spliced.v1.NodeService.SetChannelPolicy:output_type -> spliced.v1.SetChannelPolicyResponse
-	34,  // 142: spliced.v1.NodeService.QuoteChannel:output_type -> spliced.v1.QuoteChannelResponse
-	37,  // 143: spliced.v1.NodeService.CreateInvoice:output_type -> spliced.v1.CreateInvoiceResponse
-	39,  // 144: spliced.v1.NodeService.SettleInvoice:output_type -> spliced.v1.SettleInvoiceResponse
-	41,  // 145: spliced.v1.NodeService.CancelInvoice:output_type -> spliced.v1.CancelInvoiceResponse
-	50,  // 146: spliced.v1.NodeService.GetInvoice:output_type -> spliced.v1.GetInvoiceResponse
-	78,  // 147: spliced.v1.NodeService.ListInvoices:output_type -> spliced.v1.ListInvoicesResponse
-	44,  // 148: spliced.v1.NodeService.DecodeInvoice:output_type -> spliced.v1.DecodeInvoiceResponse
-	47,  // 149: spliced.v1.NodeService.QuotePayment:output_type -> spliced.v1.QuotePaymentResponse
-	52,  // 150: spliced.v1.NodeService.PayInvoice:output_type -> spliced.v1.PayInvoiceResponse
-	54,  // 151: spliced.v1.NodeService.Keysend:output_type -> spliced.v1.KeysendResponse
-	56,  // 152: spliced.v1.NodeService.GetPayment:output_type -> spliced.v1.GetPaymentResponse
-	80,  // 153: spliced.v1.NodeService.ListPayments:output_type -> spliced.v1.ListPaymentsResponse
-	137, // 154: spliced.v1.NodeService.GetGraph:output_type -> spliced.v1.GetGraphResponse
-	138, // 155: spliced.v1.NodeService.ListGraphChannels:output_type -> spliced.v1.ListGraphChannelsResponse
-	139, // 156: spliced.v1.NodeService.GetGraphNode:output_type -> spliced.v1.GetGraphNodeResponse
-	140, // 157: spliced.v1.NodeService.GetRoute:output_type -> spliced.v1.GetRouteResponse
-	49,  // 158: spliced.v1.NodeService.PruneHistory:output_type -> spliced.v1.PruneHistoryResponse
-	84,  // 159: spliced.v1.NodeService.QuoteSplice:output_type -> spliced.v1.QuoteSpliceResponse
-	58,  // 160: spliced.v1.NodeService.SpliceIn:output_type -> spliced.v1.SpliceInResponse
-	60,  // 161: spliced.v1.NodeService.SpliceOut:output_type -> spliced.v1.SpliceOutResponse
-	82,  // 162: spliced.v1.NodeService.BuyInbound:output_type -> spliced.v1.BuyInboundResponse
-	62,  // 163: spliced.v1.NodeService.CancelSplice:output_type -> spliced.v1.CancelSpliceResponse
-	64,  // 164: spliced.v1.NodeService.BumpSplice:output_type -> spliced.v1.BumpSpliceResponse
-	66,  // 165: spliced.v1.NodeService.ListSplices:output_type -> spliced.v1.ListSplicesResponse
-	68,  // 166: spliced.v1.NodeService.RunSettlement:output_type -> spliced.v1.RunSettlementResponse
-	70,  // 167: spliced.v1.NodeService.BumpSettlement:output_type -> spliced.v1.BumpSettlementResponse
-	72,  // 168: spliced.v1.NodeService.ListSettlements:output_type -> spliced.v1.ListSettlementsResponse
-	76,  // 169: spliced.v1.NodeService.GetSettlement:output_type -> spliced.v1.GetSettlementResponse
-	74,  // 170: spliced.v1.NodeService.ListSpliceRequests:output_type -> spliced.v1.ListSpliceRequestsResponse
-	111, // [111:171] is the sub-list for method output_type
-	51,  // [51:111] is the sub-list for method input_type
+	112, // 59: spliced.v1.NodeService.MergeShards:input_type -> spliced.v1.MergeShardsRequest
+	113, // 60: spliced.v1.NodeService.ListMoves:input_type -> spliced.v1.ListMovesRequest
+	114, // 61: spliced.v1.NodeService.CancelMove:input_type -> spliced.v1.CancelMoveRequest
+	115, // 62: spliced.v1.NodeService.OverrideRestart:input_type -> spliced.v1.OverrideRestartRequest
+	116, // 63: spliced.v1.NodeService.Backup:input_type -> spliced.v1.BackupRequest
+	117, // 64: spliced.v1.NodeService.GetRecovery:input_type -> spliced.v1.GetRecoveryRequest
+	118, // 65: spliced.v1.NodeService.Recover:input_type -> spliced.v1.RecoverRequest
+	2,   // 66: spliced.v1.NodeService.GetBalance:input_type -> spliced.v1.GetBalanceRequest
+	85,  // 67: spliced.v1.NodeService.SubscribeEvents:input_type -> spliced.v1.SubscribeEventsRequest
+	119, // 68: spliced.v1.NodeService.ExportBooks:input_type -> spliced.v1.ExportBooksRequest
+	4,   // 69: spliced.v1.NodeService.ConnectPeer:input_type -> spliced.v1.ConnectPeerRequest
+	6,   // 70: spliced.v1.NodeService.DisconnectPeer:input_type -> spliced.v1.DisconnectPeerRequest
+	8,   // 71: spliced.v1.NodeService.SetForeground:input_type -> spliced.v1.SetForegroundRequest
+	10,  // 72: spliced.v1.NodeService.ListPeers:input_type -> spliced.v1.ListPeersRequest
+	12,  // 73: spliced.v1.NodeService.NewAddress:input_type -> spliced.v1.NewAddressRequest
+	14,  // 74: spliced.v1.NodeService.GetWallet:input_type -> spliced.v1.GetWalletRequest
+	16,  // 75: spliced.v1.NodeService.Withdraw:input_type -> spliced.v1.WithdrawRequest
+	18,  // 76: spliced.v1.NodeService.ListTransactions:input_type -> spliced.v1.ListTransactionsRequest
+	20,  // 77: spliced.v1.NodeService.BumpTransaction:input_type -> spliced.v1.BumpTransactionRequest
+	22,  // 78: spliced.v1.NodeService.OpenChannels:input_type -> spliced.v1.OpenChannelsRequest
+	25,  // 79: spliced.v1.NodeService.ListChannels:input_type -> spliced.v1.ListChannelsRequest
+	27,  // 80: spliced.v1.NodeService.GetChannel:input_type -> spliced.v1.GetChannelRequest
+	31,  // 81: spliced.v1.NodeService.CloseChannel:input_type -> spliced.v1.CloseChannelRequest
+	29,  // 82: spliced.v1.NodeService.SetChannelPolicy:input_type -> spliced.v1.SetChannelPolicyRequest
+	33,  // 83: spliced.v1.NodeService.QuoteChannel:input_type -> spliced.v1.QuoteChannelRequest
+	36,  // 84: spliced.v1.NodeService.CreateInvoice:input_type -> spliced.v1.CreateInvoiceRequest
+	38,  // 85: spliced.v1.NodeService.SettleInvoice:input_type -> spliced.v1.SettleInvoiceRequest
+	40,  // 86: spliced.v1.NodeService.CancelInvoice:input_type -> spliced.v1.CancelInvoiceRequest
+	42,  // 87: spliced.v1.NodeService.GetInvoice:input_type -> spliced.v1.GetInvoiceRequest
+	77,  // 88: spliced.v1.NodeService.ListInvoices:input_type -> spliced.v1.ListInvoicesRequest
+	43,  // 89: spliced.v1.NodeService.DecodeInvoice:input_type -> spliced.v1.DecodeInvoiceRequest
+	46,  // 90: spliced.v1.NodeService.QuotePayment:input_type -> spliced.v1.QuotePaymentRequest
+	51,  // 91: spliced.v1.NodeService.PayInvoice:input_type -> spliced.v1.PayInvoiceRequest
+	53,  // 92: spliced.v1.NodeService.Keysend:input_type -> spliced.v1.KeysendRequest
+	55,  // 93: spliced.v1.NodeService.GetPayment:input_type -> spliced.v1.GetPaymentRequest
+	79,  // 94: spliced.v1.NodeService.ListPayments:input_type -> spliced.v1.ListPaymentsRequest
+	120, // 95: spliced.v1.NodeService.GetGraph:input_type -> spliced.v1.GetGraphRequest
+	121, // 96: spliced.v1.NodeService.ListGraphChannels:input_type -> spliced.v1.ListGraphChannelsRequest
+	122, // 97: spliced.v1.NodeService.GetGraphNode:input_type -> spliced.v1.GetGraphNodeRequest
+	123, // 98: spliced.v1.NodeService.GetRoute:input_type -> spliced.v1.GetRouteRequest
+	48,  // 99: spliced.v1.NodeService.PruneHistory:input_type -> spliced.v1.PruneHistoryRequest
+	83,  // 100: spliced.v1.NodeService.QuoteSplice:input_type -> spliced.v1.QuoteSpliceRequest
+	57,  // 101: spliced.v1.NodeService.SpliceIn:input_type -> spliced.v1.SpliceInRequest
+	59,  // 102: spliced.v1.NodeService.SpliceOut:input_type -> spliced.v1.SpliceOutRequest
+	81,  // 103: spliced.v1.NodeService.BuyInbound:input_type -> spliced.v1.BuyInboundRequest
+	61,  // 104: spliced.v1.NodeService.CancelSplice:input_type -> spliced.v1.CancelSpliceRequest
+	63,  // 105: spliced.v1.NodeService.BumpSplice:input_type -> spliced.v1.BumpSpliceRequest
+	65,  // 106: spliced.v1.NodeService.ListSplices:input_type -> spliced.v1.ListSplicesRequest
+	67,  // 107: spliced.v1.NodeService.RunSettlement:input_type -> spliced.v1.RunSettlementRequest
+	69,  // 108: spliced.v1.NodeService.BumpSettlement:input_type -> spliced.v1.BumpSettlementRequest
+	71,  // 109: spliced.v1.NodeService.ListSettlements:input_type -> spliced.v1.ListSettlementsRequest
+	75,  // 110: spliced.v1.NodeService.GetSettlement:input_type -> spliced.v1.GetSettlementRequest
+	73,  // 111: spliced.v1.NodeService.ListSpliceRequests:input_type -> spliced.v1.ListSpliceRequestsRequest
+	1,   // 112: spliced.v1.NodeService.GetInfo:output_type -> spliced.v1.GetInfoResponse
+	124, // 113: spliced.v1.NodeService.GetCluster:output_type -> spliced.v1.GetClusterResponse
+	125, // 114: spliced.v1.NodeService.AddMachine:output_type -> spliced.v1.AddMachineResponse
+	126, // 115: spliced.v1.NodeService.DrainMachine:output_type -> spliced.v1.DrainMachineResponse
+	127, // 116: spliced.v1.NodeService.FinalizeUpgrade:output_type -> spliced.v1.FinalizeUpgradeResponse
+	128, // 117: spliced.v1.NodeService.SetReplicas:output_type -> spliced.v1.SetReplicasResponse
+	129, // 118: spliced.v1.NodeService.SetZones:output_type -> spliced.v1.SetZonesResponse
+	130, // 119: spliced.v1.NodeService.SplitShard:output_type -> spliced.v1.SplitShardResponse
+	131, // 120: spliced.v1.NodeService.MergeShards:output_type -> spliced.v1.MergeShardsResponse
+	132, // 121: spliced.v1.NodeService.ListMoves:output_type -> spliced.v1.ListMovesResponse
+	133, // 122: spliced.v1.NodeService.CancelMove:output_type -> spliced.v1.CancelMoveResponse
+	134, // 123: spliced.v1.NodeService.OverrideRestart:output_type -> spliced.v1.OverrideRestartResponse
+	135, // 124: spliced.v1.NodeService.Backup:output_type -> spliced.v1.BackupResponse
+	136, // 125: spliced.v1.NodeService.GetRecovery:output_type -> spliced.v1.GetRecoveryResponse
+	137, // 126: spliced.v1.NodeService.Recover:output_type -> spliced.v1.RecoverResponse
+	3,   // 127: spliced.v1.NodeService.GetBalance:output_type -> spliced.v1.GetBalanceResponse
+	86,  // 128: spliced.v1.NodeService.SubscribeEvents:output_type -> spliced.v1.SubscribeEventsResponse
+	138, // 129: spliced.v1.NodeService.ExportBooks:output_type -> spliced.v1.ExportBooksResponse
+	5,   // 130: spliced.v1.NodeService.ConnectPeer:output_type -> spliced.v1.ConnectPeerResponse
+	7,   // 131: spliced.v1.NodeService.DisconnectPeer:output_type -> spliced.v1.DisconnectPeerResponse
+	9,   // 132: spliced.v1.NodeService.SetForeground:output_type -> spliced.v1.SetForegroundResponse
+	11,  // 133: spliced.v1.NodeService.ListPeers:output_type -> spliced.v1.ListPeersResponse
+	13,  // 134: spliced.v1.NodeService.NewAddress:output_type -> spliced.v1.NewAddressResponse
+	15,  // 135: spliced.v1.NodeService.GetWallet:output_type -> spliced.v1.GetWalletResponse
+	17,  // 136: spliced.v1.NodeService.Withdraw:output_type -> spliced.v1.WithdrawResponse
+	19,  // 137: spliced.v1.NodeService.ListTransactions:output_type -> spliced.v1.ListTransactionsResponse
+	21,  // 138: spliced.v1.NodeService.BumpTransaction:output_type -> spliced.v1.BumpTransactionResponse
+	24,  // 139: spliced.v1.NodeService.OpenChannels:output_type -> spliced.v1.OpenChannelsResponse
+	26,  // 140: spliced.v1.NodeService.ListChannels:output_type -> spliced.v1.ListChannelsResponse
+	28,  // 141: spliced.v1.NodeService.GetChannel:output_type -> spliced.v1.GetChannelResponse
+	32,  // 142: spliced.v1.NodeService.CloseChannel:output_type -> spliced.v1.CloseChannelResponse
+	30,  // 143: spliced.v1.NodeService.SetChannelPolicy:output_type -> spliced.v1.SetChannelPolicyResponse
+	34,  // 144: spliced.v1.NodeService.QuoteChannel:output_type -> spliced.v1.QuoteChannelResponse
+	37,  // 145: spliced.v1.NodeService.CreateInvoice:output_type -> spliced.v1.CreateInvoiceResponse
+	39,  // 146: spliced.v1.NodeService.SettleInvoice:output_type -> spliced.v1.SettleInvoiceResponse
+	41,  // 147: spliced.v1.NodeService.CancelInvoice:output_type -> spliced.v1.CancelInvoiceResponse
+	50,  // 148: spliced.v1.NodeService.GetInvoice:output_type -> spliced.v1.GetInvoiceResponse
+	78,  // 149: spliced.v1.NodeService.ListInvoices:output_type -> spliced.v1.ListInvoicesResponse
+	44,  // 150: spliced.v1.NodeService.DecodeInvoice:output_type -> spliced.v1.DecodeInvoiceResponse
+	47,  // 151: spliced.v1.NodeService.QuotePayment:output_type -> spliced.v1.QuotePaymentResponse
+	52,  // 152: spliced.v1.NodeService.PayInvoice:output_type -> spliced.v1.PayInvoiceResponse
+	54,  // 153: spliced.v1.NodeService.Keysend:output_type -> spliced.v1.KeysendResponse
+	56,  // 154: spliced.v1.NodeService.GetPayment:output_type -> spliced.v1.GetPaymentResponse
+	80,  // 155: spliced.v1.NodeService.ListPayments:output_type -> spliced.v1.ListPaymentsResponse
+	139, // 156: spliced.v1.NodeService.GetGraph:output_type -> spliced.v1.GetGraphResponse
+	140, // 157: spliced.v1.NodeService.ListGraphChannels:output_type -> spliced.v1.ListGraphChannelsResponse
+	141, // 158: spliced.v1.NodeService.GetGraphNode:output_type -> spliced.v1.GetGraphNodeResponse
+	142, // 159: spliced.v1.NodeService.GetRoute:output_type -> spliced.v1.GetRouteResponse
+	49,  // 160: spliced.v1.NodeService.PruneHistory:output_type -> spliced.v1.PruneHistoryResponse
+	84,  // 161: spliced.v1.NodeService.QuoteSplice:output_type -> spliced.v1.QuoteSpliceResponse
+	58,  // 162: spliced.v1.NodeService.SpliceIn:output_type -> spliced.v1.SpliceInResponse
+	60,  // 163: spliced.v1.NodeService.SpliceOut:output_type -> spliced.v1.SpliceOutResponse
+	82,  // 164: spliced.v1.NodeService.BuyInbound:output_type -> spliced.v1.BuyInboundResponse
+	62,  // 165: spliced.v1.NodeService.CancelSplice:output_type -> spliced.v1.CancelSpliceResponse
+	64,  // 166: spliced.v1.NodeService.BumpSplice:output_type -> spliced.v1.BumpSpliceResponse
+	66,  // 167: spliced.v1.NodeService.ListSplices:output_type -> spliced.v1.ListSplicesResponse
+	68,  // 168: spliced.v1.NodeService.RunSettlement:output_type -> spliced.v1.RunSettlementResponse
+	70,  // 169: spliced.v1.NodeService.BumpSettlement:output_type -> spliced.v1.BumpSettlementResponse
+	72,  // 170: spliced.v1.NodeService.ListSettlements:output_type -> spliced.v1.ListSettlementsResponse
+	76,  // 171: spliced.v1.NodeService.GetSettlement:output_type -> spliced.v1.GetSettlementResponse
+	74,  // 172: spliced.v1.NodeService.ListSpliceRequests:output_type -> spliced.v1.ListSpliceRequestsResponse
+	112, // [112:173] is the sub-list for method output_type
+	51,  // [51:112] is the sub-list for method input_type
 	51,  // [51:51] is the sub-list for extension type_name
 	51,  // [51:51] is the sub-list for extension extendee
 	0,   // [0:51] is the sub-list for field type_name

@@ -142,9 +142,9 @@ func (p *planner) count(g core.Status) {
 	if g.Leader == core.Nobody {
 		return
 	}
-	p.machines[g.Leader].leads++
+	p.machines[g.Leader].leads += oneIf(!g.Empty)
 	p.machines[g.Leader].load += g.Load
-	if !pinned(g) {
+	if !pinned(g) && !g.Empty {
 		p.machines[g.Leader].shards++
 	}
 	if !g.Membership.Moving() {

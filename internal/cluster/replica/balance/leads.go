@@ -58,7 +58,7 @@ func (g gain) relieves() bool { return g[0] > 0 || g[1] > 0 }
 // bestMove returns the handover of one of a machine's groups that gains most.
 func (p *planner) bestMove(from int, worth func(g core.Status, to int) gain) (best move, ok bool) {
 	for _, g := range p.groups {
-		if g.Leader != from {
+		if g.Leader != from || g.Empty {
 			continue
 		}
 		for _, to := range p.heirs(g) {
@@ -150,7 +150,7 @@ func (p *planner) makeRoom() bool {
 	plain := func(m machine) bool { return m.Verdict == Verdict{} && m.load < hotLoad/4 }
 	for _, surplus := range p.groups {
 		from := p.machines[surplus.Leader]
-		if pinned(surplus) || !plain(from) || p.failingOver() {
+		if pinned(surplus) || surplus.Empty || !plain(from) || p.failingOver() {
 			continue
 		}
 		for _, third := range p.heirs(surplus) {

@@ -36,6 +36,8 @@ type Status struct {
 	// leader's last word.
 	Behind []int
 	Load   int
+	// Empty is set by the Host, for a shard that has no slots.
+	Empty bool
 	// Reason says what the group waits for on this machine. It is empty if all is well.
 	Reason string
 	// Blocked says that the group has stopped, and that this machine knows no safe way on without a

@@ -51,6 +51,8 @@ const (
 	NodeServiceSetZonesProcedure = "/spliced.v1.NodeService/SetZones"
 	// NodeServiceSplitShardProcedure is the fully-qualified name of the NodeService's SplitShard RPC.
 	NodeServiceSplitShardProcedure = "/spliced.v1.NodeService/SplitShard"
+	// NodeServiceMergeShardsProcedure is the fully-qualified name of the NodeService's MergeShards RPC.
+	NodeServiceMergeShardsProcedure = "/spliced.v1.NodeService/MergeShards"
 	// NodeServiceListMovesProcedure is the fully-qualified name of the NodeService's ListMoves RPC.
 	NodeServiceListMovesProcedure = "/spliced.v1.NodeService/ListMoves"
 	// NodeServiceCancelMoveProcedure is the fully-qualified name of the NodeService's CancelMove RPC.
@@ -205,9 +207,11 @@ type NodeServiceClient interface {
 	SetZones(context.Context, *v1.SetZonesRequest) (*v1.SetZonesResponse, error)
 	// SplitShard begins to move half of a hub's shard, or one peer, to a new shard.
 	SplitShard(context.Context, *v1.SplitShardRequest) (*v1.SplitShardResponse, error)
-	// ListMoves lists the splits that are under way, and the last that have ended.
+	// MergeShards begins to move all of a shard's slots to another.
+	MergeShards(context.Context, *v1.MergeShardsRequest) (*v1.MergeShardsResponse, error)
+	// ListMoves lists the splits and merges that are under way, and the last that have ended.
 	ListMoves(context.Context, *v1.ListMovesRequest) (*v1.ListMovesResponse, error)
-	// CancelMove gives up a split that has not begun to switch. ListMoves says when that is done.
+	// CancelMove gives up a move that has not begun to switch. ListMoves says when that is done.
 	CancelMove(context.Context, *v1.CancelMoveRequest) (*v1.CancelMoveResponse, error)
 	// OverrideRestart lets this machine's waiting groups go on with the replicas that answer. If
 	// their disks are old, confirmed records are lost, and with them the money in those channels.
@@ -365,6 +369,12 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+NodeServiceSplitShardProcedure,
 			connect.WithSchema(nodeServiceMethods.ByName("SplitShard")),
+			connect.WithClientOptions(opts...),
+		),
+		mergeShards: connect.NewClient[v1.MergeShardsRequest, v1.MergeShardsResponse](
+			httpClient,
+			baseURL+NodeServiceMergeShardsProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("MergeShards")),
 			connect.WithClientOptions(opts...),
 		),
 		listMoves: connect.NewClient[v1.ListMovesRequest, v1.ListMovesResponse](
@@ -692,6 +702,7 @@ type nodeServiceClient struct {
 	setReplicas        *connect.Client[v1.SetReplicasRequest, v1.SetReplicasResponse]
 	setZones           *connect.Client[v1.SetZonesRequest, v1.SetZonesResponse]
 	splitShard         *connect.Client[v1.SplitShardRequest, v1.SplitShardResponse]
+	mergeShards        *connect.Client[v1.MergeShardsRequest, v1.MergeShardsResponse]
 	listMoves          *connect.Client[v1.ListMovesRequest, v1.ListMovesResponse]
 	cancelMove         *connect.Client[v1.CancelMoveRequest, v1.CancelMoveResponse]
 	overrideRestart    *connect.Client[v1.OverrideRestartRequest, v1.OverrideRestartResponse]
@@ -812,6 +823,15 @@ func (c *nodeServiceClient) SetZones(ctx context.Context, req *v1.SetZonesReques
 // SplitShard calls spliced.v1.NodeService.SplitShard.
 func (c *nodeServiceClient) SplitShard(ctx context.Context, req *v1.SplitShardRequest) (*v1.SplitShardResponse, error) {
 	response, err := c.splitShard.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// MergeShards calls spliced.v1.NodeService.MergeShards.
+func (c *nodeServiceClient) MergeShards(ctx context.Context, req *v1.MergeShardsRequest) (*v1.MergeShardsResponse, error) {
+	response, err := c.mergeShards.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1295,9 +1315,11 @@ type NodeServiceHandler interface {
 	SetZones(context.Context, *v1.SetZonesRequest) (*v1.SetZonesResponse, error)
 	// SplitShard begins to move half of a hub's shard, or one peer, to a new shard.
 	SplitShard(context.Context, *v1.SplitShardRequest) (*v1.SplitShardResponse, error)
-	// ListMoves lists the splits that are under way, and the last that have ended.
+	// MergeShards begins to move all of a shard's slots to another.
+	MergeShards(context.Context, *v1.MergeShardsRequest) (*v1.MergeShardsResponse, error)
+	// ListMoves lists the splits and merges that are under way, and the last that have ended.
 	ListMoves(context.Context, *v1.ListMovesRequest) (*v1.ListMovesResponse, error)
-	// CancelMove gives up a split that has not begun to switch. ListMoves says when that is done.
+	// CancelMove gives up a move that has not begun to switch. ListMoves says when that is done.
 	CancelMove(context.Context, *v1.CancelMoveRequest) (*v1.CancelMoveResponse, error)
 	// OverrideRestart lets this machine's waiting groups go on with the replicas that answer. If
 	// their disks are old, confirmed records are lost, and with them the money in those channels.
@@ -1451,6 +1473,12 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		NodeServiceSplitShardProcedure,
 		svc.SplitShard,
 		connect.WithSchema(nodeServiceMethods.ByName("SplitShard")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServiceMergeShardsHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceMergeShardsProcedure,
+		svc.MergeShards,
+		connect.WithSchema(nodeServiceMethods.ByName("MergeShards")),
 		connect.WithHandlerOptions(opts...),
 	)
 	nodeServiceListMovesHandler := connect.NewUnaryHandlerSimple(
@@ -1783,6 +1811,8 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServiceSetZonesHandler.ServeHTTP(w, r)
 		case NodeServiceSplitShardProcedure:
 			nodeServiceSplitShardHandler.ServeHTTP(w, r)
+		case NodeServiceMergeShardsProcedure:
+			nodeServiceMergeShardsHandler.ServeHTTP(w, r)
 		case NodeServiceListMovesProcedure:
 			nodeServiceListMovesHandler.ServeHTTP(w, r)
 		case NodeServiceCancelMoveProcedure:
@@ -1926,6 +1956,10 @@ func (UnimplementedNodeServiceHandler) SetZones(context.Context, *v1.SetZonesReq
 
 func (UnimplementedNodeServiceHandler) SplitShard(context.Context, *v1.SplitShardRequest) (*v1.SplitShardResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.SplitShard is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) MergeShards(context.Context, *v1.MergeShardsRequest) (*v1.MergeShardsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.MergeShards is not implemented"))
 }
 
 func (UnimplementedNodeServiceHandler) ListMoves(context.Context, *v1.ListMovesRequest) (*v1.ListMovesResponse, error) {
