@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/books"
+	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/group/grouptest"
 	"harborlane.example/spliced/internal/groups/keyspace"
@@ -235,8 +236,11 @@ type source struct{ *rig.Node }
 func (s source) Ask(to group.Index, request any) (any, error) { return s.Groups[to].Ask(request), nil }
 
 func (s source) AskShards(request any) (answers []any, _ error) {
-	for _, g := range s.Groups[1:] {
-		answers = append(answers, g.Ask(request))
+	answers = make([]any, len(s.Groups)-1)
+	for i, g := range s.Groups[1:] {
+		if len(s.Slots().Slots(group.Shard(i))) > 0 || feed.ReadsSums(request) {
+			answers[i] = g.Ask(request)
+		}
 	}
 	return answers, nil
 }

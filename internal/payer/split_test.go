@@ -33,9 +33,7 @@ func TestASplitAtEveryTurnOfARelay(t *testing.T) {
 				require.Equal(t, paid, b.at(w.phone.Node).Status == op.PaymentSucceeded)
 				require.Equal(t, paid, w.held() > w.began)
 				require.GreaterOrEqual(t, w.held(), w.began)
-				if !split.Merge { // The export of these tests cannot read a group that has been emptied.
-					w.agree(b)
-				}
+				w.agree(b)
 			})
 		})
 	}
