@@ -29,7 +29,8 @@ A machine that skips a release raises its own directory. If its peers took that 
 
 The tests build two later releases through the compiler's overlay. The first run crashed every new leader: HTLC rows have a second, partial reader, which the conversion did not name.
 A `change` now lists all its types. No test would find such a reader by itself, so a release must be run against its predecessor.
-A group that a cancelled move had left empty refused the rewrite, which then never ended.
+A group that a cancelled move had left empty refused the rewrite, which then never ended. And a group that was founded just after the rise took itself for rewritten,
+although its move then brought it old rows. We had wrongly guessed that a new group could simply start at the cluster's format. The third release, which reads no old row, showed that.
 
 ## Runs
 

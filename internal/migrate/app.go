@@ -18,7 +18,7 @@ func Before(log *slog.Logger, start group.Start) group.Start { return before(log
 func before(log *slog.Logger, budget int, start group.Start) group.Start {
 	return func(env group.Env) group.App {
 		if isEmpty(env) {
-			first := version{Steps: len(stepsTo(format.Active()))} // The format may rise while the App writes.
+			first := version{Steps: len(stepsTo(format.Active())), Assumed: true} // The format may rise while the App writes.
 			// The App may ask whether the store is empty too, so it goes first.
 			app := start(keyspace.Guard(env))
 			env.Put(versionKey, codec.Marshal(&first))

@@ -43,6 +43,8 @@ type version struct {
 	Steps int `cbor:"1,keyasint"`
 	// From is the first key that the next step has yet to rewrite.
 	From []byte `cbor:"2,keyasint,omitempty"`
+	// Assumed says that the group began with these Steps, and has never run one.
+	Assumed bool `cbor:"3,keyasint,omitzero"`
 }
 
 var versionKey = []byte(keyspace.Version)
@@ -74,6 +76,10 @@ func FormatOf(s group.Store) format.Number {
 
 // Advance rewrites a batch of a running App's rows in the active format. As in Before, a failure stops the process.
 func Advance(s group.Store) {
+	// A group that began in the new format can have got old rows, by a move that was open when the format rose.
+	if versionOf(s).Assumed {
+		s.Put(versionKey, codec.Marshal(&version{Steps: len(stepsTo(format.Oldest))}))
+	}
 	if _, err := advance(s, format.Active(), batchBytes); err != nil {
 		panic(fmt.Errorf("migrating a group: %w", err))
 	}
@@ -105,7 +111,7 @@ func advance(s group.Store, target format.Number, budget int) (done bool, err er
 				return false, fmt.Errorf("step %d (%s) cannot rewrite the row %q: %w", v.Steps, step.name, r.key, err)
 			}
 		}
-		v.From = next
+		v.From, v.Assumed = next, false
 		if next == nil {
 			v.Steps++
 		}
