@@ -77,6 +77,9 @@ func (r *run) post(n *rig.Node, c *record.Call, timeout time.Duration) error {
 	if request, ok := c.Request.(*pb.ExportBooksRequest); ok {
 		return r.export(ctx, n, c, request)
 	}
+	if request, ok := c.Request.(*pb.BackupRequest); ok {
+		return r.backUp(ctx, n, c, request)
+	}
 	body, err := protojson.Marshal(c.Request)
 	if err != nil {
 		return err

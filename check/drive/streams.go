@@ -41,9 +41,26 @@ func (r *run) export(ctx context.Context, n *rig.Node, c *record.Call, request *
 	if err != nil {
 		return err
 	}
+	return mergeStream(c, stream)
+}
+
+// backUp is the same for a backup.
+func (r *run) backUp(ctx context.Context, n *rig.Node, c *record.Call, request *pb.BackupRequest) error {
+	ctx, service := r.streamer(ctx, n, c)
+	stream, err := service.Backup(ctx, request)
+	if err != nil {
+		return err
+	}
+	return mergeStream(c, stream)
+}
+
+func mergeStream[T any, P interface {
+	*T
+	proto.Message
+}](c *record.Call, stream *connect.ServerStreamForClient[T]) error {
 	defer stream.Close()
-	for c.Result, c.Response = record.OK, new(pb.ExportBooksResponse); stream.Receive(); {
-		proto.Merge(c.Response, stream.Msg())
+	for c.Result, c.Response = record.OK, P(new(T)); stream.Receive(); {
+		proto.Merge(c.Response, P(stream.Msg()))
 	}
 	if refused(c, stream.Err()) {
 		return nil

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"mime"
 	"net/http"
+	"slices"
 
 	"harborlane.example/spliced/proto/spliced/v1/splicedv1connect"
 )
@@ -14,8 +15,12 @@ import (
 // envelopeHead is a byte of flags and the message's length.
 const envelopeHead = 5
 
+var streams = []string{
+	splicedv1connect.NodeServiceSubscribeEventsProcedure, splicedv1connect.NodeServiceExportBooksProcedure, splicedv1connect.NodeServiceBackupProcedure,
+}
+
 func wantsLines(r *http.Request) bool {
-	if r.URL.Path != splicedv1connect.NodeServiceSubscribeEventsProcedure && r.URL.Path != splicedv1connect.NodeServiceExportBooksProcedure {
+	if !slices.Contains(streams, r.URL.Path) {
 		return false
 	}
 	kind, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type"))
