@@ -84,3 +84,38 @@ func TestALoneHubThatBecomesAClusterOnAStaleDiskHalts(t *testing.T) {
 	clitest.Start(append(others, first)...)
 	require.Contains(t, others[0].Try("invoice", "create", "1000sat").Stderr, "stale backup")
 }
+
+func TestALoneHubThatHasRecoveredBecomesAClusterWithItsChannels(t *testing.T) {
+	t.Parallel()
+	for name, fromFile := range map[string]bool{"from a copy": false, "from a backup file and then a copy": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := &changing{life: &life{World: clitest.NewWorld(t), shards: 5}}
+			c.startWith(1)
+			if old, file := c.hub[0], filepath.Join(c.Root, "hub.backup"); fromFile {
+				listen := clitest.Answer[pb.GetInfoResponse](old, "info").Addresses[0]
+				old.Text("backup", file)
+				old.Kill()
+				c.hub = c.InitNode("restored", 1, append(restoreFlags(old, file), "--listen", listen)...)
+				clitest.Start(c.hub...)
+			}
+			first := c.hub[0]
+			first.Kill()
+			first.Text("recover", "--declare-stale")
+			clitest.Start(first)
+			first.Text("recover")
+			for _, p := range c.phones() {
+				p.Text("connect", first.ID+"@"+clitest.Answer[pb.GetInfoResponse](first, "info").Addresses[0])
+			}
+			c.Until("the hub has both peers", func() bool { return strings.Count(first.Text("peers"), " yes ") == 2 })
+			c.open()
+
+			c.hub = append(c.hub, c.extend()...)
+			first.Kill()
+			clitest.Start(c.hub...)
+			require.False(t, recoveryOf(first).Needed)
+			require.Zero(t, recoveryOf(first).StaleChannels)
+			c.whilePaying(func() {})
+		})
+	}
+}

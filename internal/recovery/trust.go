@@ -2,8 +2,10 @@ package recovery
 
 // History is what a group stores about the times that its disk was found stale.
 type History struct {
-	// Verdict names the last such finding that the group has dealt with.
-	Verdict uint64 `cbor:"1,keyasint,omitzero"`
+	// Verdict and Replicated are the Evidence's Rollback and Rollbacks at the last such finding that the group has dealt with.
+	// They are apart because only the second outlasts a single machine's becoming a cluster.
+	Verdict    uint64 `cbor:"1,keyasint,omitzero"`
+	Replicated uint32 `cbor:"4,keyasint,omitzero"`
 	// Rollbacks counts them. A channel that was made under a lower count is stale for good.
 	Rollbacks uint32 `cbor:"2,keyasint,omitzero"`
 	// Halted says that the operator has yet to order the recovery from the last. Until then the node begins nothing.
@@ -34,8 +36,8 @@ type Trust struct {
 func Assess(e Evidence, stored History) *Trust {
 	t := &Trust{History: stored, Alone: e.Alone, signs: e.Imprint + uint64(e.Overrides)}
 	// A mark that has been lost since says zero, which accuses nothing.
-	if verdict := e.Rollback + uint64(e.Rollbacks); verdict != 0 && verdict != stored.Verdict {
-		t.History, t.RolledBack = History{Verdict: verdict, Rollbacks: stored.Rollbacks + 1, Halted: true}, true
+	if e.Rollback != 0 && e.Rollback != stored.Verdict || e.Rollbacks != 0 && e.Rollbacks != stored.Replicated {
+		t.History, t.RolledBack = History{Verdict: e.Rollback, Replicated: e.Rollbacks, Rollbacks: stored.Rollbacks + 1, Halted: true}, true
 	}
 	return t
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"harborlane.example/spliced/internal/cluster/freshness"
 	"harborlane.example/spliced/internal/cluster/mesh"
 	"harborlane.example/spliced/internal/cluster/replica/core"
 	"harborlane.example/spliced/internal/cluster/store"
@@ -135,7 +136,8 @@ func (c *Config) claim(founder bool) (*store.Directory, error) {
 		return nil, err
 	}
 	if c.BeganAlone && c.Self == 0 && c.clustered() {
-		if err := store.BecomeFounder(c.FS, c.Dir, c.machines()); err != nil {
+		// A single machine keeps its findings after it has recovered from them. A cluster would take them for new ones.
+		if err := store.BecomeFounder(c.FS, c.Dir, c.machines(), freshness.Clear); err != nil {
 			return nil, err
 		}
 	}

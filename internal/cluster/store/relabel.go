@@ -7,8 +7,8 @@ import (
 )
 
 // BecomeFounder makes a single machine's directory that of the first of so many machines. It can never run alone again.
-// Any other directory is left for Claim to judge.
-func BecomeFounder(files vfs.FS, path string, machines int) (err error) {
+// prepare comes just before that, and again if a crash falls between. Any other directory is left for Claim to judge.
+func BecomeFounder(files vfs.FS, path string, machines int, prepare func(*Directory) error) (err error) {
 	if labelled, err := Labelled(files, path); err != nil || !labelled {
 		return err
 	}
@@ -19,6 +19,9 @@ func BecomeFounder(files vfs.FS, path string, machines int) (err error) {
 	defer func() { err = errors.Join(err, d.Close()) }()
 	var label labelFile
 	if err := d.Load(labelName, &label); err != nil || label.Machines != 1 {
+		return err
+	}
+	if err := prepare(d); err != nil {
 		return err
 	}
 	label.Machines = machines
