@@ -69,9 +69,10 @@ type Box struct {
 	// wrote says that this Step has a record in any case.
 	wrote bool
 	// dir and mover are nil on a node whose slots cannot move.
-	dir   *slot.Directory
-	mover Mover
-	held  held
+	dir             *slot.Directory
+	mover           Mover
+	held            held
+	checksAddresses bool
 
 	unpacker codec.Unpacker
 	// stubs holds those of this Step.

@@ -42,24 +42,31 @@ func (b *Box) repeated(via group.Index, late *relayed) bool {
 	if first := late.Origin; first.Receiver == b.env.Self() && first.Era != b.touch(first.Author).past.era() {
 		return true // It has come back from a target that lost the slots, and since our override its author has repeated it.
 	}
-	return !b.advanceMark(&Mark{Via: via, From: late.Received.From, Next: late.Received.Number + 1, Era: late.Era})
+	m := &Mark{Via: via, From: late.Received.From, Next: late.Received.Number + 1, Era: late.Era}
+	if old := b.storedMark(m); old.Era != m.Era && old.Next >= m.Next {
+		return true
+	}
+	b.env.Put(b.markKey(m), codec.Marshal(m))
+	return false
 }
 
 // Inherit stores the marks of slots that are arriving.
 func (b *Box) Inherit(marks []*Mark) {
 	for _, m := range marks {
-		b.advanceMark(m)
+		if b.storedMark(m).Next < m.Next {
+			b.env.Put(b.markKey(m), codec.Marshal(m))
+		}
 	}
 }
 
-// advanceMark returns false if the slots had come that far in another era.
-func (b *Box) advanceMark(m *Mark) bool {
-	key := binary.BigEndian.AppendUint16(b.key(keyspace.RelayMarks, m.Via), uint16(m.From))
-	if stored := b.env.Get(key); stored != nil {
-		if old := codec.Stored[Mark](stored); old.Era != m.Era && old.Next >= m.Next {
-			return false
-		}
+func (b *Box) markKey(m *Mark) []byte {
+	return binary.BigEndian.AppendUint16(b.key(keyspace.RelayMarks, m.Via), uint16(m.From))
+}
+
+// storedMark returns the zero value if there is none for that pair of groups.
+func (b *Box) storedMark(like *Mark) (m Mark) {
+	if data := b.env.Get(b.markKey(like)); data != nil {
+		codec.StoredIn(data, &m)
 	}
-	b.env.Put(key, codec.Marshal(m))
-	return true
+	return m
 }

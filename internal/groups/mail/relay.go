@@ -48,6 +48,9 @@ type Mover interface {
 // Route has the Box relay the letters for slots that dir gives to other groups.
 func (b *Box) Route(dir *slot.Directory, mover Mover) { b.dir, b.mover = dir, mover }
 
+// CheckAddresses says that the group has heard of a move or had an override. Until then every letter is for its own slots.
+func (b *Box) CheckAddresses() { b.checksAddresses = true }
+
 func (b *Box) take(r numbered, handle func(group.Index, any)) {
 	body := readable(b.unpacker.Unpack(r.Letter))
 	if letter, ok := body.(MoveLetter); ok {
@@ -70,7 +73,7 @@ func (b *Box) deliver(r numbered, body any, handle func(group.Index, any)) {
 		}
 		first, r.Letter = late.Origin, late.Received.Letter
 		body = readable(b.unpacker.Unpack(r.Letter))
-	} else if b.dir.Version == 0 && b.overrides == 0 { // Nothing has moved.
+	} else if !b.checksAddresses {
 		handle(r.From, body)
 		return
 	}

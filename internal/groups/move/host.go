@@ -75,9 +75,6 @@ func (h *host) between() bool {
 	return !h.idle() || h.In != nil && h.In.Imminent || h.Out != nil && h.Out.Stage < published
 }
 
-// used reports whether the group has had slots, or may have.
-func (h *host) used() bool { return !h.Vacant || h.Survey.ID != 0 }
-
 func (h *host) startTenant() {
 	h.dir = keyspace.NewDirectory(h.env, h.working().asMap(h.Shards))
 	h.box.Route(h.dir, h)

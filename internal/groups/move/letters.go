@@ -38,9 +38,9 @@ type (
 		Epoch epoch `cbor:"2,keyasint"`
 		// Survey names the source's last one.
 		Survey uint64 `cbor:"3,keyasint,omitzero"`
-		// Attempt is random. Again says that an earlier one got as far as the handover.
+		// Attempt is random. Lost is the version of an earlier handover, if the target has lost one.
 		Attempt uint64 `cbor:"4,keyasint"`
-		Again   bool   `cbor:"5,keyasint,omitzero"`
+		Lost    uint64 `cbor:"5,keyasint,omitzero"`
 	}
 	accepted struct {
 		Attempt uint64 `cbor:"1,keyasint"`

@@ -89,6 +89,9 @@ func newMember(node Node, env group.Env, box *mail.Box) *member {
 		var found bool
 		m.placement, found = loadPlacement(env)
 		box.LoadHeld()
+		if found {
+			box.CheckAddresses()
+		}
 		if !found && m.self >= group.Shard(node.Shards) {
 			m.Vacant, m.dirty = true, true
 		}
@@ -109,6 +112,9 @@ func (p *placement) working() claims {
 }
 
 func (m *member) mine() slot.Set { return m.Claims.of(m.self).slots() }
+
+// used reports whether the group has had slots, or may have.
+func (m *member) used() bool { return !m.Vacant || m.Survey.ID != 0 }
 
 // learn takes the newer of another group's claims. Hearsay about our own slots counts for nothing, and no word gives
 // us a slot, since we would lack its rows.
@@ -185,6 +191,9 @@ func (m *member) save() {
 
 // useMap has the group go by its claims from now on.
 func (m *member) useMap() {
+	if m.dirty {
+		m.box.CheckAddresses()
+	}
 	if next := m.working().asMap(m.Shards); next.Version != m.dir.Version || !slices.Equal(next.Spans, m.dir.Spans) {
 		m.dir.Map = next
 	}

@@ -121,7 +121,12 @@ func (h *hub) someRequest(m *slot.Map) *move.Request {
 func (h *hub) shake(overrides bool) {
 	r, lateness := h.rand, h.rand.Float64()*0.3
 	h.world.Loss = r.Float64() * 0.1
+	// Letters overtake each other only while one way between two groups is slower than a way round it.
+	cut := map[[2]group.Index]bool{}
 	h.mail.Drop = func(from, to group.Index, body any) bool {
+		if cut[[2]group.Index{from, to}] {
+			return true
+		}
 		if r.Float64() > lateness {
 			return false
 		}
@@ -131,10 +136,10 @@ func (h *hub) shake(overrides bool) {
 	talkers := r.Perm(actors + 1)[:4+r.IntN(actors-2)] // With few, a race between one pair is likelier.
 	talker := func() actor { return actor(talkers[r.IntN(len(talkers))]) }
 	asked := h.control().Call(&move.GetPlan{})
-	for turn := 0; turn < 15_000 && h.failure == ""; turn++ {
+	for turn := 0; turn < 20_000 && h.failure == ""; turn++ {
 		g := h.groups[r.IntN(len(h.groups))]
 		switch x := r.IntN(2000); {
-		case x < 60:
+		case x < 60 || x >= 1800 && x < 1950 && h.switching():
 			h.say(chat{talker(), talker(), r.IntN(24)})
 		case x < 66 && len(h.groups) < 8:
 			if plan, ok := asked.Answer.(*move.Plan); ok {
@@ -145,8 +150,13 @@ func (h *hub) shake(overrides bool) {
 			}
 			asked = h.control().Call(&move.GetPlan{})
 		case x < 66:
-		case x >= 1990:
+		case x >= 1994:
 			h.height++
+		case x >= 1984:
+			clear(cut)
+			for range len(h.groups) {
+				cut[[2]group.Index{group.Index(r.IntN(len(h.groups))), group.Index(r.IntN(len(h.groups)))}] = true
+			}
 		case x < 76 && g.App() != nil:
 			g.CrashMidFlush()
 		case x < 78:
@@ -169,6 +179,10 @@ func (h *hub) shake(overrides bool) {
 			h.world.Turn()
 		}
 	}
+}
+
+func (h *hub) switching() bool {
+	return slices.ContainsFunc(h.shownPlan.Moves, func(s move.Status) bool { return s.Phase == move.Switching })
 }
 
 // loseDisks takes one group or several back, mostly by little.
@@ -195,7 +209,15 @@ func (h *hub) settle() *move.Plan {
 	for _, g := range h.groups {
 		h.revive(g)
 	}
-	h.world.Advance(time.Minute)
+	for range 300 {
+		for turns := 0; h.world.Turn(); turns++ {
+			if turns > 20_000 {
+				h.fail("the groups never went quiet")
+				return h.shownPlan
+			}
+		}
+		h.world.Skip(200 * time.Millisecond)
+	}
 	plan := h.plan()
 	if plan.Open() {
 		h.fail("a move never ended")

@@ -143,7 +143,7 @@ func TestTheTargetOfACancelledSplitServesTheNext(t *testing.T) {
 func TestACallThatWaitsAtTheSourceIsSentOn(t *testing.T) {
 	for _, request := range []*move.Request{split(), merge()} {
 		h := newHub(1, 3)
-		call := h.groups[source].Call(&whoHas{leaver})
+		call := h.groups[source].Call(leaver.call())
 		to := h.control().Ask(request).(*move.Status).To
 		require.Equal(t, to, call.Answer.(*slot.WrongGroup).Map.Owner(leaver.slot(founding)))
 	}
@@ -185,7 +185,7 @@ func TestAnOverriddenShardWaitsOnlyForAGroupThatMayHaveItsSlots(t *testing.T) {
 		h.groups[silent].Stop()
 		h.override(h.groups[source], before)
 		h.groups[source].Restart()
-		call := h.groups[source].Call(&whoHas{leaver})
+		call := h.groups[source].Call(leaver.call())
 		h.world.Advance(time.Minute)
 		require.Equal(t, serves, call.Answer != nil)
 		require.Equal(t, fresh, h.settled(t).Map.Owner(leaver.slot(founding)))

@@ -38,13 +38,14 @@ type departure struct {
 	// Checks counts those that were sent.
 	Checks uint64 `cbor:"8,keyasint,omitzero"`
 	// Uncut lists the groups whose cut has yet to come.
-	Uncut   []group.Index `cbor:"9,keyasint,omitempty"`
-	Attempt uint64        `cbor:"10,keyasint"`
+	Uncut []group.Index `cbor:"9,keyasint,omitempty"`
+	// Attempt is zero while a second copy that was refused waits to be proposed again.
+	Attempt uint64 `cbor:"10,keyasint"`
 	// Declines counts the times that a merge has had to wait.
 	Declines int `cbor:"11,keyasint,omitzero"`
 
 	marks mail.MarkReader
-	// retryAt is when a declined merge is tried again.
+	// retryAt is when that is, or when a declined merge is tried again.
 	retryAt time.Time
 }
 
@@ -147,8 +148,8 @@ func (s *source) begin(in *instruction) {
 
 func (s *source) propose(out *departure) {
 	out.Attempt = s.env.Rand().Uint64()
-	p := &proposal{Move: out.Move, Epoch: s.epoch(), Survey: s.Survey.ID, Attempt: out.Attempt, Again: out.handedOver()}
-	if p.Again { // The target may have served the slots in records that it has lost.
+	p := &proposal{Move: out.Move, Epoch: s.epoch(), Survey: s.Survey.ID, Attempt: out.Attempt, Lost: out.Version}
+	if out.handedOver() { // The target may have served the slots in records that it has lost.
 		p.Epoch.Overrides++
 	}
 	s.Out, s.dirty = out, true
@@ -161,6 +162,8 @@ func (s *source) accept(from group.Index, a *accepted) {
 		if a.Refusal == "" {
 			s.close(from, a.Token, 0)
 		}
+	case a.Refusal != "" && out.handedOver():
+		out.Attempt, out.retryAt, s.dirty = 0, s.env.Now().Add(declineWait), true
 	case a.Refusal != "":
 		s.cancel(a.Refusal)
 	default:
@@ -205,6 +208,8 @@ func (s *source) advance() (wake time.Time) {
 		s.cancel("the source no longer owns those slots")
 	case s.box.Backlog(out.Move.To) >= maxBacklog && !out.handedOver():
 		s.cancel("the target does not keep up")
+	case out.Attempt == 0 && !s.env.Now().Before(out.retryAt):
+		s.propose(out)
 	case out.Stage == scanning && !out.Unconfirmed && (s.Sweep == nil || out.handedOver()):
 		s.scan()
 		s.send(true)
@@ -217,7 +222,7 @@ func (s *source) advance() (wake time.Time) {
 	case len(s.rows) > 0:
 		s.send(false)
 	}
-	if out != nil && out.Stage == cleared {
+	if out != nil && (out.Stage == cleared || out.Stage == proposed && out.Attempt == 0) {
 		return out.retryAt
 	}
 	return wake

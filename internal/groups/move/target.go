@@ -45,11 +45,13 @@ func (t target) consider(p *proposal) {
 		refusal.Refusal = "the target has no slots"
 	case merge && p.Epoch != t.epoch(): // No one count would tell the stale channels of both from the current ones.
 		refusal.Refusal = "the shards have had different numbers of overrides"
-	case !merge && !t.Vacant:
-		refusal.Refusal = "the target has had slots before"
-	case !merge && !p.Again && t.Survey.ID != 0: // It may have had some in the records that it has lost.
-		refusal.Refusal = "the target has had an override"
+	case !merge && p.Lost == 0 && t.used():
+		refusal.Refusal = "the target has had slots before, or an override"
 	default:
+		if !merge && !t.Vacant && len(t.mine()) == 0 {
+			t.Vacant = true
+			t.startSweep()
+		}
 		t.In, t.dirty = &arrival{Proposal: *p}, true
 		return
 	}
@@ -68,7 +70,10 @@ func (t target) advance() {
 		} else {
 			t.adopt(h)
 		}
-	case in.Token == 0 && t.Sweep == nil:
+	case in.Token != 0 || t.Sweep != nil:
+	case !in.Proposal.Move.Merge && !t.Vacant:
+		t.takeWithoutRows()
+	default:
 		// From here on the shard's counts continue the source's. An override of this group raises them, and so
 		// casts doubt on the copy.
 		theirs := in.Proposal.Epoch
@@ -76,6 +81,19 @@ func (t target) advance() {
 		in.Token, t.dirty = t.env.Rand().Uint64()|1, true
 		t.box.Send(in.from(), &accepted{Attempt: in.Proposal.Attempt, Token: in.Token})
 	}
+}
+
+// takeWithoutRows is for a second copy that comes when the group has other slots, at another block. That takes
+// overrides which go back past several moves. Somebody must own the slots, and their channels are then lost ones.
+func (t target) takeWithoutRows() {
+	p := t.In.Proposal
+	if lost := p.Move.Slots.Without(t.mine()); len(lost) > 0 {
+		t.Log.Error("this group had adopted slots in records that it has lost", "group", t.self, "slots", lost, "has_older_copy", false)
+		t.Offset.Overrides++
+	}
+	t.Claims = t.Claims.merge(claim{Slots: p.Move.Slots, Owner: t.self, Version: max(t.Claims.version(), p.Lost) + outbid})
+	t.announce(p.Move.From)
+	t.abandon()
 }
 
 func (t target) store(w *writes) {

@@ -12,6 +12,8 @@ import (
 	"harborlane.example/spliced/internal/groups/mail"
 	"harborlane.example/spliced/internal/groups/move"
 	"harborlane.example/spliced/internal/groups/slot"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
 )
 
 // An actor stands for a channel. It lives in one slot, numbers the notes that it sends, and checks those that it gets.
@@ -26,6 +28,9 @@ const (
 func (a actor) name() []byte { return append(make([]byte, 31), byte(a)) }
 
 func (a actor) slot(d *slot.Directory) slot.Slot { return d.OfKey(a.name()) }
+
+// call is one that the actor's shard answers at its next chat.
+func (a actor) call() any { return &op.GetPayment{Hash: ln.Hash(a.name())} }
 
 // The kinds of an actor's rows.
 const (
@@ -65,12 +70,10 @@ type (
 		from, to actor
 		kind     int
 	}
-	// whoHas is a call that the actor's shard answers at its next chat.
-	whoHas struct{ Actor actor }
 )
 
 func init() {
-	codec.Register(codec.Messages{715: &note{}, 716: &circular{}, 717: &bulletin{}, 718: &stub{}, 719: &whoHas{}})
+	codec.Register(codec.Messages{715: &note{}, 716: &circular{}, 717: &bulletin{}, 718: &stub{}})
 }
 
 func (*stub) StandsForLetter() {}
@@ -132,6 +135,7 @@ func (h *hub) startShard(env group.Env, box *mail.Box, dir *slot.Directory) grou
 			t.load(a)
 		}
 	}
+	t.checkRows()
 	return t
 }
 
@@ -159,16 +163,43 @@ func (t *toy) count(key []byte) (before uint64) {
 }
 
 func (t *toy) load(a actor) {
-	h, self, epoch := t.hub, t.env.Self(), uint64(t.env.Overrides())+1
-	if t.get(a.key(epochRow)) != epoch {
-		t.put(a.key(epochRow), epoch)
-		t.put(a.key(lineageRow), t.env.Rand().Uint64())
+	h, self := t.hub, t.env.Self()
+	if t.get(a.key(epochRow)) == 0 {
+		t.confirm(a)
+	} else if t.doubts(a) {
 		h.doubted++
 	} else if t.get(a.key(stateRow)) < h.shown[t.get(a.key(lineageRow))] {
 		h.fail("a stale state was taken for current")
 	}
 	t.env.After(func() { h.owners[a] = self })
 }
+
+func (t *toy) epoch() uint64 { return uint64(t.env.Overrides()) + 1 }
+
+func (t *toy) doubts(a actor) bool { return t.get(a.key(epochRow)) != t.epoch() }
+
+// confirm ends an actor's doubt. Like a channel's, that lasts until it is next used.
+func (t *toy) confirm(a actor) {
+	if t.doubts(a) {
+		t.put(a.key(epochRow), t.epoch())
+		t.put(a.key(lineageRow), t.env.Rand().Uint64())
+	}
+}
+
+// checkRows sees that the store shows no actor of another group's.
+func (t *toy) checkRows() {
+	for a := range conductor {
+		t.env.Scan(a.key(epochRow), nil, func(_, _ []byte) bool {
+			if !t.has(a) {
+				t.hub.fail("a shard was shown another's row")
+			}
+			return false
+		})
+	}
+}
+
+// Release implements move.Releaser.
+func (t *toy) Release() bool { return t.env.Rand().Uint64()%2 == 0 }
 
 func (t *toy) cursor() (at blockcursor.Place) {
 	if row := t.env.Get([]byte(keyspace.BlockCursor)); row != nil {
@@ -198,6 +229,7 @@ func (t *toy) readBlocks() {
 
 // change is an actor's new state, which the world gets to see.
 func (t *toy) change(a actor) {
+	t.confirm(a)
 	h, self, state, lineage := t.hub, t.env.Self(), t.count(a.key(stateRow))+1, t.get(a.key(lineageRow))
 	t.env.After(func() {
 		h.shown[lineage] = state
@@ -298,7 +330,7 @@ func (t *toy) Step(events []any) (wake time.Time) {
 		case *group.Message:
 			t.box.Receive(e, t.read)
 		case *group.Call:
-			if t.has(e.Request.(*whoHas).Actor) {
+			if op.Misdirected(e.Request, t.dir) == nil {
 				t.calls = append(t.calls, e)
 			} else {
 				e.Reply(&slot.WrongGroup{Map: t.dir.Map})
