@@ -41,8 +41,8 @@ So the preimage is still drawn until its hash has the same owner as the key, and
 ## Closes of lost channels
 
 The first plan gave each payment key a slot, whose owner would search for it. That leaves money unclaimed: only a shard that has lost records searches at all, and it need not own the key's slot.
-Now every searching shard looks for all the keys of its founding shards, and asks the other owners before it claims. One case [stays open](../docs/known-issues.md) as split-1. It would need a recovered close to
-move to its peer's shard, which we did not try.
+Now every searching shard looks for all the keys of its founding shards, and asks the other owners before it claims. A close that is found before its peer has returned the backup can end up on another shard than that peer,
+which at first lost its HTLCs. Moving the stand-in would have meant a new alias for its ledger rows and wallet loans. It exchanges only three kinds of message with its peer, so those go by mail instead.
 
 ## What the tests found
 

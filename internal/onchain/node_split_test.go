@@ -1,6 +1,7 @@
 package onchain_test
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"testing"
 	"time"
@@ -10,7 +11,7 @@ import (
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/group/grouptest"
 	"harborlane.example/spliced/internal/groups/slot"
-	"harborlane.example/spliced/internal/lab/openbugs"
+	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/recovery"
@@ -112,7 +113,7 @@ func TestAMergeMakesNoKnownCloseLookLost(t *testing.T) {
 	require.Equal(t, op.ChannelClosed, w.payee.Far.View().Status)
 }
 
-func TestOpenBugALostCloseIsPartedFromItsPeer(t *testing.T) {
+func TestALostCloseOnAnotherShardIsMatchedWithItsPeer(t *testing.T) {
 	t.Parallel()
 	w := newTown(t)
 	phone := w.Node("young", rig.Options{})
@@ -127,5 +128,45 @@ func TestOpenBugALostCloseIsPartedFromItsPeer(t *testing.T) {
 	w.Heal()
 	found := recovered(w.hub)
 	require.Len(t, found, 1)
-	openbugs.Expect(t, "split-1", found[0].Peer == phone.ID, "the close is matched with the backup that its peer returns later")
+	require.Equal(t, phone.ID, found[0].Peer)
+}
+
+// The peer closes before it has returned its backup, so the hub cannot tell whose close that is.
+func TestTheHTLCsOfALostCloseAreCollectedWithAPeerOnAnotherShard(t *testing.T) {
+	t.Parallel()
+	younger := keys.NewRing(sha256.Sum256([]byte("younger"))).NodeID()
+	for _, payerLost := range []bool{true, false} {
+		for _, when := range []string{"before the backup", "after the close", "after the peer is back"} {
+			t.Run(fmt.Sprintf("the payer's channel: %t, split %s", payerLost, when), func(t *testing.T) {
+				t.Parallel()
+				w := newTownWith(t, rig.Options{Alone: true}, rig.Options{})
+				split := func(now string) {
+					if now == when {
+						w.hub.Move(slot.Only(w.hub.Slots().OfKey(younger[:])))
+					}
+				}
+				phone := &w.payee
+				if payerLost {
+					phone = &w.payer
+				}
+				split("before the backup")
+				p, old := lostScene{youngerChannel: true}.stage(w, phone)
+				w.hub.RollBack(old)
+				w.forceClose(*phone)
+				w.Mine(1)
+				w.Advance(5 * time.Second)
+				(*phone).Stop()
+				split("after the close")
+				w.Heal()
+				split("after the peer is back")
+				w.hub.Crash()
+				if payerLost {
+					p.Settle()
+				} else {
+					p.Cancel()
+				}
+				w.requireNothingLost()
+			})
+		}
+	}
 }

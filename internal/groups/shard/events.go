@@ -11,7 +11,6 @@ import (
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/wallet"
@@ -123,9 +122,7 @@ func (s *shard) act(e *entry, event events.Event) {
 	case *events.Broadcast:
 		s.broadcastClose(e.Alias, ev.Txs)
 	case *events.Tell:
-		if conn := e.remote.conn; conn != nil && conn.Init.Has(lnwire.Settlements) {
-			conn.Out = append(conn.Out, ev.Message)
-		}
+		remoteStandIns{&s.lost}.tellPeer(e, ev.Message)
 	case *events.Peek:
 		env, alias := s.env, e.Alias
 		s.Chain.Mempool(ev.Outputs, func(txs []*wire.MsgTx) { env.Post(&overheard{alias, txs}) })

@@ -41,6 +41,14 @@ func (s *host) owns(peer ln.NodeID) bool { return s.slots.OwnsKey(peer[:]) }
 
 func (s *host) tell(letter letters.ToControl) { s.box.Send(group.Control, letter) }
 
+// holderOf returns the id under which a peer's channels are kept. The zero id has the stand-ins of other shards' peers.
+func (s *host) holderOf(peer ln.NodeID) ln.NodeID {
+	if s.slots.Version == 0 || s.owns(peer) {
+		return peer
+	}
+	return ln.NodeID{}
+}
+
 // report stores an event for the API's stream, and tells the Observer.
 func (s *host) report(event any) {
 	s.feed.Add(event)

@@ -45,6 +45,7 @@ func (s *lostChannels) start(r *service.Registry) {
 	r.OnStep(service.Prepare, s.tickFollowUps)
 	service.OnEvent(r, func(e *rescanned) { s.rescanned(e.block) })
 	s.claims.start(r, s)
+	remoteStandIns{s}.start(r)
 	s.startSearch()
 }
 
@@ -54,6 +55,9 @@ func (s *lostChannels) connected(r *remote) {
 		s.followUp(r)
 	}
 	s.claimFrom(r)
+	if s.search != nil {
+		remoteStandIns{s}.introduce(s.search.leads.lost(r.id))
+	}
 }
 
 // foundAll reports whether every close up to a height has been looked at.
@@ -350,7 +354,7 @@ func (s *lostChannels) identify(e *entry, lost *lostChannel) {
 		return
 	}
 	e.Identify(lost.peer, &lost.Backup)
-	s.table.Reassign(e, s.pager.enter(lost.peer))
+	s.table.Reassign(e, s.pager.enter(s.holderOf(lost.peer)))
 	s.peers.tidy(from)
 	s.nameUnexplained(e)
 	s.noteYounger(e)
@@ -375,6 +379,7 @@ func (s *lostChannels) learnOfLost(r *remote, backups []onchain.Backup) {
 		return
 	}
 	x.leads.add(r.id, s.payout(r), news)
+	remoteStandIns{s}.introduce(news)
 	x.due = true
 	for _, lost := range news {
 		x.strays.Revisit(lost.First.Hint())
@@ -391,10 +396,14 @@ func (s *lostChannels) learnOfLost(r *remote, backups []onchain.Backup) {
 // standInFor returns the stand-in that a message concerns, or nil. It takes only what the peer says about the close.
 func standInFor(r *remote, m lnwire.ChannelMessage) *entry {
 	i := slices.IndexFunc(r.channels, func(e *entry) bool { return e.Recovers() && e.ID == m.Channel() && !e.Gone() })
-	if i < 0 || m.Channel() == (ln.ChannelID{}) || m.Type() != lnwire.TypePaidHTLCs && m.Type() != lnwire.TypeCloseDetails {
+	if i < 0 || m.Channel() == (ln.ChannelID{}) || !describesClose(m) {
 		return nil
 	}
 	return r.channels[i]
+}
+
+func describesClose(m lnwire.Message) bool {
+	return m.Type() == lnwire.TypePaidHTLCs || m.Type() == lnwire.TypeCloseDetails
 }
 
 // disown answers channel_reestablish for a channel that we have no record of.

@@ -67,7 +67,7 @@ func (s *pager) start(r *service.Registry, dial func(*service.Registry)) {
 	for _, alias := range loaded {
 		c := s.decode(alias)
 		channel.Restart(c, false)
-		s.insert(c, s.peers.add(c.Peer))
+		s.insert(c, s.peers.add(s.holderOf(c.Peer)))
 	}
 	for _, id := range needed {
 		s.peer(id)

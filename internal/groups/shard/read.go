@@ -178,6 +178,10 @@ func (s *shard) dispatch(r *remote, message lnwire.Message) error {
 		e = standInFor(r, m)
 	}
 	if e == nil {
+		passed := remoteStandIns{&s.lost}.passOn(r, m)
+		if passed {
+			return nil
+		}
 		if m, ok := m.(*lnwire.ChannelReestablish); ok {
 			s.lost.disown(r, m)
 		}

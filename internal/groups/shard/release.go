@@ -11,7 +11,7 @@ import (
 //
 // A shard that is looking for what it may have lost declines, and is started again from its rows instead.
 func (s *shard) Release() bool {
-	if s.lost.search != nil || len(s.doubted.parts) > 0 {
+	if s.lost.search != nil || len(s.doubted.parts) > 0 || slices.ContainsFunc(s.table.Active(), (*entry).Recovers) {
 		return false
 	}
 	var links []peer.Link
