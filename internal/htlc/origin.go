@@ -64,11 +64,45 @@ func ToStore(origin, onion []byte) (storedOrigin, storedOnion []byte) {
 	return origin, onion
 }
 
-// SameOrigin compares two origins, of which either may have come from the store.
+// Forward is what the origin of a forward says in every stored format: the incoming HTLC, and how its amount is divided.
+type Forward struct {
+	Channel     ln.ShortID
+	ID          uint64
+	Amount, Fee ln.Msat
+}
+
+// ReadForward reads an OriginForward or an OriginForward4. The shared secret is empty if it was not stored.
+func ReadForward(origin []byte) (f Forward, secret []byte) {
+	var rest []byte
+	number := func() uint64 {
+		n, size := binary.Uvarint(rest)
+		rest = rest[size:]
+		return n
+	}
+	f.Channel = CameBy(origin)
+	if origin[0] == OriginForward4 {
+		f.ID, secret, rest = binary.BigEndian.Uint64(origin[9:]), origin[17:49], origin[49:]
+	} else {
+		secret, rest = origin[origin[1]:], origin[10:]
+		f.ID = number()
+	}
+	f.Amount, f.Fee = ln.Msat(number()), ln.Msat(number())
+	return f, secret
+}
+
+// SameOrigin reports whether two origins are those of one offer. Either may have come from the store. A forward's origin that
+// is made again from its onion has other bytes than an earlier release stored, so those are compared by what they say.
 func SameOrigin(a, b []byte) bool {
-	a, _ = ToStore(a, nil)
-	b, _ = ToStore(b, nil)
-	return bytes.Equal(a, b)
+	if !isPlainForward(a) || !isPlainForward(b) {
+		return bytes.Equal(a, b)
+	}
+	first, _ := ReadForward(a)
+	second, _ := ReadForward(b)
+	return first == second
+}
+
+func isPlainForward(origin []byte) bool {
+	return len(origin) > 0 && (origin[0] == OriginForward || origin[0] == OriginForward4)
 }
 
 // Recalled is the onion of a forward, peeled again for a leader that found the forward without it.

@@ -28,22 +28,9 @@ type forwarded struct {
 	secret []byte
 }
 
-func readForward(origin []byte) (f forwarded) {
-	var rest []byte
-	number := func() uint64 {
-		n, size := binary.Uvarint(rest)
-		rest = rest[size:]
-		return n
-	}
-	if origin[0] == htlc.OriginForward4 {
-		f.htlc = htlcID{Channel: ln.ShortID(binary.BigEndian.Uint64(origin[1:])), ID: binary.BigEndian.Uint64(origin[9:])}
-		f.secret, rest = origin[17:49], origin[49:]
-	} else {
-		f.htlc.Channel, f.secret, rest = ln.ShortID(binary.BigEndian.Uint64(origin[2:])), origin[origin[1]:], origin[10:]
-		f.htlc.ID = number()
-	}
-	f.amount, f.fee = ln.Msat(number()), ln.Msat(number())
-	return f
+func readForward(origin []byte) forwarded {
+	f, secret := htlc.ReadForward(origin)
+	return forwarded{htlc: htlcID{Channel: f.Channel, ID: f.ID}, amount: f.Amount, fee: f.Fee, secret: secret}
 }
 
 // upstream is what it takes to answer an incoming HTLC.
