@@ -33,12 +33,17 @@ type Heirs struct {
 	// CutOff says that the sender has just lost touch with them, so that they may be doing so now.
 	CutOff bool
 	Addrs  []string
+	// SpreadMs, if set, is how long they would need for all the sender's peers, besides their payments.
+	SpreadMs *uint16
 	Extension
 }
 
 func (m *Heirs) layout(c *Coder) {
 	c.Bool(&m.CutOff)
 	List(c, &m.Addrs, 2, (*Coder).Text)
+	if Optional(c, extensionRecord, &m.SpreadMs) {
+		c.U16(m.SpreadMs)
+	}
 }
 
 // Relay comes in place of Init from another machine of the same node. What follows is Peer's.

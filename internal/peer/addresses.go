@@ -59,7 +59,7 @@ func (s *session) news() (news []lnwire.Message) {
 	}
 	if s.m.cfg.Heirs != nil {
 		if heirs := s.m.cfg.Heirs(s.peer); heirs != nil && heirs != s.heirs && fitToDial(heirs.Addrs) {
-			s.heirs, news = heirs, append(news, heirs)
+			s.heirs, news = heirs, append(news, s.m.withSpread(*heirs))
 		}
 	}
 	return news
@@ -77,7 +77,7 @@ func (s *session) learnHeirs(heirs *lnwire.Heirs) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.life.wary.cutOff = heirs.CutOff
+	s.life.wary.cutOff, s.life.wary.spread = heirs.CutOff, spreadOf(heirs)
 }
 
 // Recall says where a peer's last link was made before this node restarted, when it was given addrs.

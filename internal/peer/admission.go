@@ -27,6 +27,7 @@ type admission struct {
 	// While longQueue links wait, each handshake takes one of the credits that the queue earns by moving.
 	longQueue int
 	credits   chan struct{}
+	slowStart *slowStart
 
 	mu            sync.Mutex
 	inside        int
@@ -39,6 +40,7 @@ func newAdmission(l Limits) *admission {
 	return &admission{
 		most: l.Admissions, patience: l.Admission, preferred: map[ln.NodeID]struct{}{}, waiting: map[ln.NodeID]*ticket{},
 		longQueue: max(l.Admissions, admissionsPerThread), credits: make(chan struct{}, handshakesPerAdmission*l.Admissions),
+		slowStart: newSlowStart(cores()),
 	}
 }
 
@@ -50,9 +52,10 @@ type ticket struct {
 	called chan struct{}
 
 	// Guarded by a.mu.
-	queue   *list.List // nil unless it waits
-	element *list.Element
-	expiry  *time.Timer // nil unless it has a place
+	queue    *list.List // nil unless it waits
+	element  *list.Element
+	expiry   *time.Timer // nil unless it has a place
+	admitted time.Time
 }
 
 // Prefer says whether a peer is in the middle of a splice. If it is, it is dialled more often while it
@@ -84,6 +87,10 @@ func (a *admission) prefers(peer ln.NodeID) bool {
 // paceHandshake returns when another handshake may begin, or false if stop closes first. Unpaced, a crowd's
 // handshakes would take the processor from the shards, only for its links to wait here.
 func (a *admission) paceHandshake(stop <-chan struct{}) bool {
+	// Each wait lets a few through, which then share a batch on the curve.
+	if delay := a.slowStart.delay(time.Now()); delay > 0 && !sleep(delay+handshakeTick, stop, nil) {
+		return false
+	}
 	a.mu.Lock()
 	long := len(a.waiting) >= a.longQueue
 	a.mu.Unlock()
@@ -131,7 +138,7 @@ func (t *ticket) leaveQueue() {
 }
 
 func (t *ticket) admit() {
-	t.a.inside++
+	t.a.inside, t.admitted = t.a.inside+1, time.Now()
 	t.expiry = time.AfterFunc(t.a.patience, t.release)
 	close(t.called)
 }
@@ -152,6 +159,7 @@ func (t *ticket) release() {
 		t.expiry.Stop()
 		t.expiry = nil
 		a.inside--
+		a.slowStart.observe(time.Since(t.admitted))
 		if front := cmp.Or(a.first.Front(), a.others.Front()); front != nil {
 			next := front.Value.(*ticket)
 			next.leaveQueue()

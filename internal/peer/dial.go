@@ -85,6 +85,16 @@ func (m *Manager) Forget(peer ln.NodeID) {
 		k.forget()
 		m.parted = k
 	}
+	// The shard cannot close a link whose Up is still on its way.
+	if s := m.links[peer]; s != nil && s.dialled {
+		s.end(errClosedHere, linger)
+	}
+}
+
+func (k *keeper) forgotten() bool {
+	k.m.mu.Lock()
+	defer k.m.mu.Unlock()
+	return k.m.kept[k.peer] == nil
 }
 
 // forget needs m.mu.
@@ -324,5 +334,8 @@ func (k *keeper) introduce(ctx context.Context, c *conn) (s *session, next strin
 		return nil, "", ctx.Err()
 	}
 	s, err = k.m.link(c, k.peer, init)
+	if s != nil && k.forgotten() {
+		s.end(errClosedHere, linger)
+	}
 	return s, "", err
 }

@@ -25,6 +25,8 @@ type wariness struct {
 	served bool
 	// cutOff is the machine's own word that it may have been replaced, which no answer of its dispels.
 	cutOff bool
+	// spread is the time over which it wants its peers to reach the heirs if it fails.
+	spread time.Duration
 	// overloaded is its word that it has no time for pings.
 	overloaded bool
 	roundTrip  time.Duration // the handshake's

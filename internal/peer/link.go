@@ -95,6 +95,6 @@ func (r *Received) Dropped() {
 type Dialer interface {
 	// Keep dials peer at once unless it is connected, and again whenever its link ends.
 	Keep(peer ln.NodeID, addrs []string)
-	// Forget stops dialling. It leaves an existing link alone.
+	// Forget stops dialling, and ends a link that was dialled.
 	Forget(peer ln.NodeID)
 }

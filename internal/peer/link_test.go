@@ -25,7 +25,9 @@ func TestLinkCarriesMessagesInOrderAndClosesAfterThem(t *testing.T) {
 	}
 	require.Equal(t, messages, hub.collect(len(messages)))
 
-	phone.Forget(id(hubKey))
+	phone.mu.Lock()
+	phone.kept[id(hubKey)].forget()
+	phone.mu.Unlock()
 	far.Send(messages[:100]...)
 	far.Close()
 	far.Send(messages[100])
@@ -33,6 +35,15 @@ func TestLinkCarriesMessagesInOrderAndClosesAfterThem(t *testing.T) {
 	require.Same(t, near, next[Down](phone).Link)
 	require.Same(t, far, next[Down](hub).Link)
 	phone.quiet(moment)
+}
+
+// A dial may finish just as the user disconnects, and the shard has then closed only the link before it.
+func TestForgettingAPeerEndsALinkThatItsShardHasYetToSee(t *testing.T) {
+	t.Parallel()
+	hub, phone := start(t, hubKey), start(t, phoneKey)
+	near, _ := connect(phone, hub, hub.addr)
+	phone.Forget(id(hubKey))
+	require.Same(t, near, next[Down](phone).Link)
 }
 
 func TestBadInitIsRefused(t *testing.T) {

@@ -113,7 +113,7 @@ func (m *Manager) identify(v *visitor) (err error) {
 	if err := v.socket.SetDeadline(v.began.Add(m.cfg.Limits.Handshake)); err != nil {
 		return err
 	}
-	paced := &handshaking{v.socket, m.turnstile}
+	paced := &handshaking{ReadWriter: v.socket, turnstile: m.turnstile}
 	v.Conn, err = m.identity.Respond(paced)
 	paced.turnstile = nil
 	if err != nil {

@@ -49,6 +49,7 @@ type Manager struct {
 	bypassed   atomic.Bool
 	backlog    backlog
 	unread     atomic.Int64 // the sum of the links'
+	linked     atomic.Int64 // counts the links
 	expected   expectations
 	addresses  atomic.Pointer[lnwire.Addresses]
 	crowded    rate.Sometimes
@@ -126,6 +127,7 @@ func (m *Manager) register(s *session) (old *session, err error) {
 		m.ways.count(old, -1)
 	}
 	m.links[s.peer] = s
+	m.linked.Store(int64(len(m.links)))
 	if m.ways.count(s, 1); m.ways.straight == 0 && m.ways.stranded >= bypassedBy {
 		m.bypassed.Store(true)
 	}
@@ -152,6 +154,7 @@ func (m *Manager) unregister(s *session) {
 	defer m.mu.Unlock()
 	if m.links[s.peer] == s {
 		delete(m.links, s.peer)
+		m.linked.Store(int64(len(m.links)))
 		m.ways.count(s, -1)
 	}
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lnwire"
 )
 
@@ -243,15 +242,16 @@ func TestHandshakesKeepPaceWithALongQueueForTheShards(t *testing.T) {
 	require.NoError(t, <-answered)
 }
 
-func TestOpenBugACrowdsFirstHandshakesAreNotPaced(t *testing.T) {
+func TestACrowdsFirstHandshakesArePaced(t *testing.T) {
 	t.Parallel()
 	limits := Limits{Admissions: 64}.withDefaults()
 	shards, door, stop := newAdmission(limits), newHandshakes(limits), make(chan struct{})
+	shards.slowStart = newSlowStart(1)
 	close(stop) // so that whatever would wait fails
 	begun := 0
 	for begun < limits.Handshakes && shards.paceHandshake(stop) && door.enter(&caller{ip: "127.0.0.1"}, stop) != nil {
 		begun++
 	}
 	require.GreaterOrEqual(t, begun, limits.Admissions)
-	openbugs.Expect(t, "handshakes-1", begun <= 4*limits.Admissions, "few handshakes begin before the shards have answered any link")
+	require.LessOrEqual(t, begun, 4*limits.Admissions, "few handshakes begin before the shards have answered any link")
 }

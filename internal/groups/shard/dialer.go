@@ -118,13 +118,13 @@ func (s *dialer) disconnect(request *op.Disconnect) *op.Done {
 		s.dial(&op.Connect{Peer: id})
 		return &op.Done{}
 	}
-	s.env.After(func() { s.Dialer.Forget(id) })
 	r.addrs = nil
 	s.trust(r, false)
 	if len(r.channels) == 0 {
 		s.forgetAddresses(r)
 	}
 	s.hangUp(r)
+	s.env.After(func() { s.Dialer.Forget(id) })
 	return &op.Done{}
 }
 

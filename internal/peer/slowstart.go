@@ -1,0 +1,75 @@
+package peer
+
+import (
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	// leastHandshakeRate is for each core. So many connections a second take a fifth of a slow one.
+	leastHandshakeRate = 400
+	// handshakeBurst, also for each core, lets a few callers that come together in at once.
+	handshakeBurst = 64
+	// handshakeTick is added to each wait for a turn.
+	handshakeTick = 5 * time.Millisecond
+	// The rate is multiplied or divided by rateStep in each ratePeriod.
+	rateStep   = 1.2
+	ratePeriod = 100 * time.Millisecond
+	// promptAdmission is the longest that shards which keep up take over a new link.
+	promptAdmission = 50 * time.Millisecond
+)
+
+func cores() int { return min(runtime.GOMAXPROCS(0), runtime.NumCPU()) }
+
+// slowStart paces the handshakes of a crowd. Their rate begins low, and grows for as long as the shards
+// handle new links promptly, since a payment waits as long at each of its own steps.
+type slowStart struct {
+	least   rate.Limit
+	limiter *rate.Limiter
+
+	mu      sync.Mutex
+	revised time.Time
+	// Since then, so many links have taken so long in all, and a caller has or has not been delayed.
+	links   int
+	took    time.Duration
+	delayed bool
+}
+
+func newSlowStart(cores int) *slowStart {
+	least := rate.Limit(leastHandshakeRate * cores)
+	return &slowStart{least: least, limiter: rate.NewLimiter(least, handshakeBurst*cores)}
+}
+
+// delay returns how long the next handshake has to wait.
+func (s *slowStart) delay(now time.Time) time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if age := now.Sub(s.revised); age >= ratePeriod {
+		s.limiter.SetLimitAt(now, s.nextRate(age))
+		s.revised, s.links, s.took, s.delayed = now, 0, 0, false
+	}
+	delay := s.limiter.ReserveN(now, 1).DelayFrom(now)
+	s.delayed = s.delayed || delay > 0
+	return delay
+}
+
+func (s *slowStart) nextRate(age time.Duration) rate.Limit {
+	now := s.limiter.Limit()
+	switch {
+	case age > 10*ratePeriod:
+		return s.least
+	case s.delayed && s.took <= time.Duration(s.links)*promptAdmission:
+		return now * rateStep
+	}
+	return max(now/rateStep, s.least)
+}
+
+// observe takes the time from a link's admission until its shard had answered it.
+func (s *slowStart) observe(took time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.links, s.took = s.links+1, s.took+took
+}
