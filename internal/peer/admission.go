@@ -11,7 +11,7 @@ import (
 
 // admissionsPerThread sets the pace of a crowd. Each link brings about half a millisecond of work in this step and the
 // next few, and in a crowd a payment waits behind that much for every place, at each of its own steps.
-const admissionsPerThread = 32
+const admissionsPerThread = 64
 
 // handshakesPerAdmission is how far handshakes run ahead of a long queue. They must gain on it, because a preferred peer
 // is known only after its handshake, and a caller waits for that only so long.

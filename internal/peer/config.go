@@ -73,7 +73,7 @@ type Limits struct {
 	// Handshake is how long a connection may take to send init (10 s). While others wait for its
 	// place it has a fifth of that.
 	Handshake time.Duration
-	// Admissions is the most new links whose Up the shards have not handled (32 for each thread, and at least 64).
+	// Admissions is the most new links whose Up the shards have not handled (64 for each thread, and at least 128).
 	Admissions int
 	// Admission is how long a link counts as one of those (2 s).
 	Admission time.Duration

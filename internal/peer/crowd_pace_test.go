@@ -1,8 +1,8 @@
 package peer
 
 import (
-	"bytes"
-	"io"
+	"net"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/noise"
 	"harborlane.example/spliced/internal/sys/socket"
 )
 
@@ -58,33 +57,25 @@ func TestThePeersOfACrowdedMachineSpreadTheirDials(t *testing.T) {
 	require.Zero(t, longestDelay(2000, lnwire.Heirs{CutOff: true}, 2*time.Second), "a handover")
 }
 
-// scriptedCaller is a socket that has sent some bytes, and has then hung up or is waiting.
-type scriptedCaller struct {
-	socket.Conn
-	sent, answer bytes.Buffer
-	hungUp       bool
-}
-
-func (c *scriptedCaller) Read(p []byte) (int, error)  { return c.sent.Read(p) }
-func (c *scriptedCaller) Write(p []byte) (int, error) { return c.answer.Write(p) }
-func (*scriptedCaller) SetDeadline(time.Time) error   { return nil }
-
-func (c *scriptedCaller) TryRead([]byte) (int, error) {
-	if c.hungUp {
-		return 0, io.EOF
-	}
-	return 0, nil
-}
-
-func TestACallerThatHasHungUpGetsNoHandshake(t *testing.T) {
+func TestACallerThatHasHungUpTakesNoTurn(t *testing.T) {
 	t.Parallel()
-	hub := NewManager(Config{Key: secret(hubKey)})
-	for _, hungUp := range []bool{false, true} {
-		dialled := new(scriptedCaller)
-		_, err := noise.NewIdentity(secret(phoneKey)).Initiate(dialled, hub.identity.Public())
-		require.ErrorIs(t, err, io.EOF)
-		c := &scriptedCaller{sent: dialled.answer, hungUp: hungUp}
-		require.Error(t, hub.identify(&visitor{conn: &conn{socket: c}}))
-		require.Equal(t, hungUp, c.answer.Len() == 0)
+	if runtime.GOOS != "linux" {
+		t.Skip("only the poller of Linux reports a hang-up")
 	}
+	hub := start(t, hubKey)
+	listener, err := socket.Listen("127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	dialled, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	accepted, err := listener.Accept()
+	require.NoError(t, err)
+	require.False(t, abandoned(accepted))
+
+	dialled.Close()
+	require.Eventually(t, func() bool { return abandoned(accepted) }, patience, time.Millisecond)
+	taken, _ := hub.accept(accepted)
+	require.True(t, taken)
+	hub.admit(accepted)
+	require.Zero(t, hub.admission.slowStart.revised)
 }

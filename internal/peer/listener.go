@@ -70,9 +70,13 @@ func (m *Manager) lineUp(socket net.Conn, line *line) {
 	}
 }
 
+// abandoned reports whether a caller has hung up in line. If such callers took their turns, they would keep
+// those behind them waiting until they too hung up.
+func abandoned(caller net.Conn) bool { return socket.HungUp(caller) }
+
 func (m *Manager) admit(socket net.Conn) {
 	var leave func()
-	if m.admission.paceHandshake(m.ctx.Done()) {
+	if !abandoned(socket) && m.admission.paceHandshake(m.ctx.Done()) {
 		leave = m.handshakes.enter(socket, m.ctx.Done())
 	}
 	if leave == nil {

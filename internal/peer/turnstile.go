@@ -1,13 +1,10 @@
 package peer
 
 import (
-	"errors"
 	"io"
 	"runtime"
 
 	"golang.org/x/time/rate"
-
-	"harborlane.example/spliced/internal/sys/socket"
 )
 
 // turnstileWidth handshakes take a few milliseconds.
@@ -41,35 +38,12 @@ func (t *turnstile) pass() {
 type handshaking struct {
 	io.ReadWriter
 	turnstile *turnstile
-	// answered says that the first act has been read.
-	answered bool
 }
 
 func (h *handshaking) Read(p []byte) (int, error) {
 	n, err := h.ReadWriter.Read(p)
-	if err != nil || h.turnstile == nil {
-		return n, err
+	if err == nil && h.turnstile != nil {
+		h.turnstile.pass()
 	}
-	h.turnstile.pass()
-	if n < len(p) || h.answered {
-		return n, nil
-	}
-	h.answered = true
-	if h.abandoned() {
-		return 0, errAbandoned
-	}
-	return n, nil
-}
-
-var errAbandoned = errors.New("the caller has not waited for an answer")
-
-// abandoned follows the first act, after which a caller must be silent. In a crowd many have hung up by the time that their turn
-// comes, and to answer those would keep the next ones waiting until they too hung up.
-func (h *handshaking) abandoned() bool {
-	polled, ok := h.ReadWriter.(socket.Conn)
-	if !ok {
-		return false
-	}
-	n, err := polled.TryRead(make([]byte, 1))
-	return n > 0 || err != nil
+	return n, err
 }

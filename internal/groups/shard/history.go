@@ -10,6 +10,9 @@ func (s *shard) viewChanged(e *entry) {
 	if view.Status != e.logged {
 		e.logged = view.Status
 		s.feed.Add(view)
+		if view.Status == op.ChannelForceClosing {
+			s.complain(e.remote, "a channel is closing on chain", "channel", e.Alias.String(), "reason", view.CloseReason)
+		}
 	}
 	if e.Gone() {
 		s.feed.File(e.Books())

@@ -34,8 +34,8 @@ func notIdle(ends []op.Channel) (s stock) {
 		}
 		s.Busy++
 		if s.Busy == 1 {
-			s.Example = fmt.Sprintf("%v (%s, online %t, synced %t, paused %t, settled %t, fee update due %t, %d payments, %d candidates, alarm %q)",
-				c.ID, c.Status, c.Online, c.Synced, c.Paused, c.Settled, c.FeeUpdateDue, c.HTLCs, len(c.Candidates), c.Alarm)
+			s.Example = fmt.Sprintf("%v (%s, online %t, synced %t, paused %t, settled %t, fee update due %t, %d payments, %d candidates, %q)",
+				c.ID, c.Status, c.Online, c.Synced, c.Paused, c.Settled, c.FeeUpdateDue, c.HTLCs, len(c.Candidates), cmp.Or(c.CloseReason, c.Alarm))
 		}
 	}
 	return s

@@ -16,9 +16,9 @@ import (
 
 const (
 	// callsAtOnce bounds the calls of set-up and audit, and is enough to fill the log's group commits.
-	callsAtOnce = 256
+	callsAtOnce = 1024
 	// dialsAtOnce is larger, since each takes several round trips.
-	dialsAtOnce = 1024
+	dialsAtOnce = 2048
 )
 
 // peersOf returns those of a turn that this process runs.
@@ -137,7 +137,7 @@ func (p *peer) opened(end op.Channel) record.Channel {
 // gather brings back those who are needed at time 0.
 func (p *process) gather(ctx context.Context) error {
 	wanted := func(peer *peer) bool { return !peer.isRunning() && (!peer.transient() || peer.nextBoot(0) <= 0) }
-	return each(p.peersWhere(wanted), 4*dialsAtOnce, func(peer *peer) error {
+	return each(p.peersWhere(wanted), 2*dialsAtOnce, func(peer *peer) error {
 		if err := peer.boot(); err != nil || peer.startsOffline() {
 			return err
 		}

@@ -27,6 +27,16 @@ func Quiet(conn net.Conn) (quiet time.Duration) {
 	return quiet
 }
 
+// HungUp reports whether the poller has seen the other side end its stream, or send urgent data, as no Lightning node does.
+func HungUp(conn net.Conn) bool {
+	c, ok := conn.(*Driven)
+	if !ok {
+		return false
+	}
+	t, ok := c.Wire.(*tcp)
+	return ok && t.drain.Load()
+}
+
 func quietOf(fd int) time.Duration {
 	var info unix.TCPInfo
 	if rawTCPInfo(fd, &info) != nil {

@@ -9,3 +9,6 @@ import (
 
 // Quiet is unknown on this system.
 func Quiet(net.Conn) time.Duration { return 0 }
+
+// HungUp is never known on this system.
+func HungUp(net.Conn) bool { return false }

@@ -165,7 +165,8 @@ func (c *Controller) decide(now time.Time) {
 	if !c.limiter.active {
 		c.queue.backlog = 0
 	}
-	c.limiter.period.expecting = c.refusals.level(now) > 0
+	retryAfter := c.refusals.level(now)
+	c.limiter.period.expecting, c.limiter.period.deep = retryAfter > 0, retryAfter > LongestRetry/2
 	if c.queue.empty() {
 		return
 	}

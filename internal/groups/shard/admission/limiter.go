@@ -16,7 +16,8 @@ const (
 	// queue then empties, and taking fewer payments would only leave the machine idle.
 	standingPeriods = 10
 	// It is at least the mean divided by mostSwing, so that one short wait cannot hide a second of long ones.
-	mostSwing = 3
+	// In a deep overload there is work to spare, and the bound is deepSwing.
+	mostSwing, deepSwing = 3, 2
 	// The limit is set so as to hold the standing wait at aimedWait. The machine then always has work, in full batches.
 	aimedWait = 50 * time.Millisecond
 	// Requests cost time, so a machine could stay overloaded by a load that it would carry without them. Once new
@@ -74,6 +75,8 @@ type period struct {
 	limited, refused bool
 	// expecting says that payers who were refused have yet to come back.
 	expecting bool
+	// deep says that they are sent away for long. They hold off their new payments, so the demand is more than is offered.
+	deep bool
 }
 
 // episode is a run of periods in which there was a queue.
@@ -219,13 +222,17 @@ func (l *limiter) standingWait() time.Duration {
 	for _, wait := range l.waits {
 		sum += wait
 	}
-	return max(slices.Min(l.waits[:]), sum/standingPeriods/mostSwing)
+	swing := time.Duration(mostSwing)
+	if l.period.deep {
+		swing = deepSwing
+	}
+	return max(slices.Min(l.waits[:]), sum/standingPeriods/swing)
 }
 
 func (l *limiter) atOnset() bool { return l.age < onsetLength && !l.fixed }
 
 func (l *limiter) aim() time.Duration {
-	if !l.atOnset() && l.demand < drainRatio*l.slowRate {
+	if !l.atOnset() && !l.period.deep && l.demand < drainRatio*l.slowRate {
 		return drainWait
 	}
 	return aimedWait
