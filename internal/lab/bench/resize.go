@@ -61,7 +61,7 @@ func (m *machine) resize(ctx context.Context, f fault) (err error) {
 		return fmt.Errorf("during a %s, %s", f.Kind, seen.Wrong)
 	}
 	m.say("the cluster has settled %v after the %s, with %s; %s and listings were right meanwhile, and no slot went over %v without answering",
-		time.Since(began).Round(100*time.Millisecond), f.Kind, count(seen.Shards, "shard"), count(seen.Audits, "export"), seen.Outage.Round(time.Millisecond))
+		seen.At.Sub(began).Round(100*time.Millisecond), f.Kind, count(seen.Shards, "shard"), count(seen.Audits, "export"), seen.Outage.Round(time.Millisecond))
 	return nil
 }
 

@@ -18,6 +18,8 @@ import (
 
 // Resized is what an operator saw while waiting for the cluster to settle.
 type Resized struct {
+	// At is when it did.
+	At     time.Time
 	Shards int
 	// Audits counts the exports that reconciled, each with a listing that had every channel once.
 	Audits int
@@ -93,7 +95,7 @@ func awaitSettled(ctx context.Context, n *node.Node, channels []ln.ShortID) (r R
 	}
 	watchers.Go(func() error {
 		for r.Wrong == "" && watching.Err() == nil {
-			if wrong, err := audit(watching, n, channels); err == nil { // A fault may deny an answer, but not give a wrong one.
+			if wrong, err := audit(ctx, n, channels); err == nil { // A fault may deny an answer, but not give a wrong one.
 				r.Audits, r.Wrong = r.Audits+1, wrong
 			}
 			pause(watching, auditEvery)
@@ -103,9 +105,10 @@ func awaitSettled(ctx context.Context, n *node.Node, channels []ln.ShortID) (r R
 	for pause(ctx, probeEvery); ctx.Err() == nil && n.Cluster().Unsettled != ""; {
 		pause(ctx, probeEvery)
 	}
+	at := time.Now()
 	settled()
 	err := errors.Join(watchers.Wait(), ctx.Err())
-	r.Shards, r.Outage = n.Info().Shards, slices.Max(outages)
+	r.At, r.Shards, r.Outage = at, n.Info().Shards, slices.Max(outages)
 	return r, err
 }
 
