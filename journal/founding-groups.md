@@ -31,10 +31,10 @@ A wrong view costs a redirect, since each shard checks what it is asked. A peer'
 ## Listings, exports and cursors
 
 The design had each answer name the slots that it covers. We turned that round: the request names the slots that the caller expects, and any other shard answers `WrongGroup`.
-That is one envelope, and no answer's type changed.
+That is one envelope, and no answer's type changed. It first lacked the version of the map. After a split and a merge back, the founding map then fitted every owner, and a machine that had just started left the emptied shard out of an export.
 
 An export streams for as long as it likes, so it cannot begin again. It keeps the map of its snapshot, and reads each of those shards' rows from whoever has the slots by then.
-The snapshot itself is refused while a shard holds or relays letters, whose money it would miss. A merge during an export fails it, since the rows of two shards can no longer be told apart without the slot of each.
+The snapshot itself is refused while a shard holds or relays letters, which its count of the money between shards does not cover. A merge during an export fails it, since the rows of two shards can no longer be told apart without the slot of each.
 
 Events stay where they were logged. A group notes at which of its event numbers it adopted slots, and from which number of which group. A batch of events ends at such a point, and the next
 names what must be delivered first. Our first version kept one origin for each group, which merges broke.

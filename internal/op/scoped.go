@@ -1,6 +1,8 @@
 package op
 
 import (
+	"slices"
+
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/slot"
 )
@@ -10,8 +12,15 @@ import (
 type Scoped struct {
 	Request any
 	Slots   slot.Set
+	// Version is that of the caller's map. A shard that knows a later one refuses too, since slots may have left and come back.
+	Version uint64
 	// Steady asks for WrongGroup also while the shard holds or relays letters for slots that have just moved.
 	Steady bool
+}
+
+// Fits reports whether a shard that has some slots, on a map of some version, may answer.
+func (s *Scoped) Fits(slots slot.Set, version uint64) bool {
+	return slices.Equal(s.Slots, slots) && s.Version >= version
 }
 
 // Unscoped returns the request that a Scoped carries, and any other as it is.
@@ -29,6 +38,7 @@ func (s *Scoped) Walk(w *codec.Walker) {
 		codec.Number(w, &r.First)
 		codec.Number(w, &r.Last)
 	})
+	codec.Number(w, &s.Version)
 	w.Flags(&s.Steady)
 }
 

@@ -89,7 +89,7 @@ func (s booksSource) ask(ctx context.Context, to group.Index, request any) (any,
 		case lists:
 			return s.rows(ctx, s.shards.Slots(to), rows)
 		}
-		return s.node.ask(ctx, to, &op.Scoped{Request: request, Slots: s.shards.Slots(to), Steady: true})
+		return s.node.ask(ctx, to, &op.Scoped{Request: request, Slots: s.shards.Slots(to), Version: s.shards.Version, Steady: true})
 	})
 }
 

@@ -153,7 +153,7 @@ func (n *Node) scoped(m *slot.Map, to group.Index, request any) any {
 	if !n.cfg.Coordinator || len(m.Slots(to)) == 0 {
 		return request
 	}
-	return &op.Scoped{Request: request, Slots: m.Slots(to)}
+	return &op.Scoped{Request: request, Slots: m.Slots(to), Version: m.Version}
 }
 
 // callScoped asks one owner about all the slots that a map gives it.

@@ -30,9 +30,9 @@ func splitHub(truth *atomic.Pointer[slot.Map], script func(group.Index, any) any
 	g.check = func(to group.Index, request any) any {
 		m := truth.Load()
 		if _, ok := request.(*move.GetPlan); ok {
-			return &move.Plan{Map: m}
+			return &move.Plan{Map: m, Groups: []move.Group{{Index: 2, Used: true}}}
 		}
-		if s, ok := request.(*op.Scoped); ok && s.Slots.String() != m.Slots(to).String() {
+		if s, ok := request.(*op.Scoped); ok && !s.Fits(m.Slots(to), m.Version) {
 			return &slot.WrongGroup{Map: m}
 		}
 		return op.Misdirected(request, slot.NewDirectory(to, m))
@@ -160,4 +160,11 @@ func TestReadersDoNotWaitForEachOtherInACircle(t *testing.T) {
 	s := &stream{next: make([]place, 3), waiting: map[group.Index]op.EventOrigin{}}
 	require.True(t, s.wait(2, op.EventOrigin{Group: 1, Next: 5}))
 	require.False(t, s.wait(1, op.EventOrigin{Group: 2, Next: 5}))
+}
+
+func TestAnEmptiedShardIsReadThoughTheOwnersAreTheFoundingOnesAgain(t *testing.T) {
+	n, _ := splitHub(truthOf(halvedMap.Move(slot.All(), 1)), func(group.Index, any) any { return &op.EventSpan{Next: 4} })
+	next, err := n.startOf(t.Context(), Watch{})
+	require.NoError(t, err)
+	require.Equal(t, []place{{number: 4}, {number: 4}, {number: 4}}, next)
 }

@@ -180,7 +180,7 @@ func (h *host) stepTenant() time.Time {
 
 func (h *host) outOfScope(request any) bool {
 	s, ok := request.(*op.Scoped)
-	return ok && (!slices.Equal(s.Slots, h.tenant.view.slots) || s.Steady && !h.steady())
+	return ok && (!s.Fits(h.tenant.view.slots, h.dir.Version) || s.Steady && !h.steady())
 }
 
 // standIn takes the events of a group that has no shard.

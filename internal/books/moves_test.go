@@ -1,0 +1,66 @@
+package books_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/books"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/move"
+	"harborlane.example/spliced/internal/groups/slot"
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ledger"
+	"harborlane.example/spliced/internal/op"
+)
+
+// scopedHub asks the owners on a map, as a node's front does.
+type scopedHub struct {
+	busyHub
+	owners *slot.Map
+}
+
+var errUnsteady = errors.New("a shard is in a switch")
+
+func (s scopedHub) AskShards(request any) (answers []any, _ error) {
+	for _, g := range s.owners.Owners() {
+		answer, _ := s.Ask(g, &op.Scoped{Request: request, Slots: s.owners.Slots(g), Version: s.owners.Version, Steady: true})
+		if _, wrong := answer.(*slot.WrongGroup); wrong {
+			return nil, errUnsteady
+		}
+		answers = append(answers, answer)
+	}
+	return answers, nil
+}
+
+func TestAnExportWaitsWhileASwitchHoldsLetters(t *testing.T) {
+	h := newHarbor(t, 8)
+	h.BeforeTurn = func() { h.Sim.Skip(time.Nanosecond) }
+	shardOf := func(n *rig.Node) group.Index { return h.hub.Slots().Owner(h.hub.SlotsOf(n)[0].First) }
+	payee, payer := h.phones[0], h.phones[1]
+	for i := 2; shardOf(payer.Node) == shardOf(payee.Node); i++ {
+		payer = h.phones[i]
+	}
+	source, bystander, slots := shardOf(payee.Node), shardOf(payer.Node), h.hub.SlotsOf(payee.Node)
+	s := scopedHub{busyHub{h, func(any) {}, map[bool]int{}}, h.hub.Slots().Move(slots, group.Shard(h.hub.Shards))}
+	held := payer.Hold(payee, 5_000_000)
+	h.Advance(2 * time.Second)
+
+	h.hub.Mail.Drop = func(from, to group.Index, _ any) bool { return from == source && to == bystander }
+	id := h.hub.BeginMove(slots)
+	h.Advance(5 * time.Second)
+	require.Equal(t, move.Switching, h.hub.MovePhase(id))
+	payee.Wire.Connect()
+	held.Settle()
+	h.Advance(time.Second)
+	summary, err := books.Export(s, func(*ledger.Entry) error { return nil })
+	require.ErrorIs(t, err, errUnsteady, "%+v", summary)
+
+	h.hub.Mail.Drop = nil
+	require.Equal(t, move.Done, h.hub.AwaitMove(id))
+	summary, err = books.Export(s, func(*ledger.Entry) error { return nil })
+	require.NoError(t, err)
+	require.True(t, summary.Reconciled(), "%+v", summary)
+}
