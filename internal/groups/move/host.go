@@ -13,8 +13,8 @@ import (
 	"harborlane.example/spliced/internal/op"
 )
 
-// StartShard builds a shard from its rows. It owns the same slots for all its life, but dir.Map is replaced when
-// other slots move. It must pass each group.Message to box.Receive, and end each Step with box.Flush.
+// StartShard builds a shard from its rows. It never gains a slot, and loses some only if it is a Releaser. dir.Map is
+// replaced when slots move. It must pass each group.Message to box.Receive, and end each Step with box.Flush.
 type StartShard func(env group.Env, box *mail.Box, dir *slot.Directory) group.App
 
 // Shard returns the state machine of a group that can own slots.

@@ -1,8 +1,8 @@
 // Package move moves slots from one group of a hub to another while both serve.
 //
 // The source copies the slots' rows to the target by mail, and mirrors what it writes meanwhile. When the control
-// group's Planner gives the word, the source stops its shard and hands the slots over in one record. Both groups then
-// start a new shard from their rows, so to a channel a move looks like a change of leader.
+// group's Planner gives the word, the source hands the slots over in one record. The target then
+// starts a new shard from its rows, so to a channel a move looks like a change of leader.
 //
 // Four things hold throughout. A slot has at most one owner. The target adopts exactly the source's last rows. Letters
 // between two slots arrive once and in order. And a channel trusts its state no further than it did at the source.

@@ -8,7 +8,7 @@ import (
 	"harborlane.example/spliced/internal/groups/slot"
 )
 
-// view is the group.Env of one shard, from its start to its stop. Its slots and its epoch never change.
+// view is the group.Env of one shard, from its start to its stop. Its epoch never changes, and it gains no slots.
 type view struct {
 	group.Env
 	source *source

@@ -2,9 +2,11 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"harborlane.example/spliced/internal/books"
+	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/op"
@@ -21,9 +23,13 @@ func (n *node) Ask(to group.Index, request any) (any, error) {
 
 // AskShards implements books.Source.
 func (n *node) AskShards(request any) (answers []any, err error) {
-	answers = make([]any, n.shards)
-	for i := 0; i < n.shards && err == nil; i++ {
-		answers[i], err = n.Ask(group.Shard(i), request)
+	owners := n.slots.Owners()
+	if feed.ReadsSums(request) {
+		owners = append(owners, n.emptied()...)
+	}
+	answers = make([]any, slices.Max(owners))
+	for i := 0; i < len(owners) && err == nil; i++ {
+		answers[owners[i]-group.Shard(0)], err = n.Ask(owners[i], request)
 	}
 	return answers, err
 }

@@ -35,6 +35,8 @@ type corner struct {
 	thieves thieves
 	// network has payments to a far node take the place of the whole run.
 	network bool
+	// splits has every run split the hub's shards, and override groups meanwhile.
+	splits bool
 }
 
 // AnyCorner has each seed draw its own corner.
@@ -61,6 +63,7 @@ var corners = []corner{
 
 // namedCorners are run only by name. To draw them too would change the seeds of AnyCorner that tests have pinned.
 var namedCorners = []corner{
+	{name: "splits", splits: true, often: []string{"payments"}},
 	{name: "lost-closes", lostCloses: true, often: []string{"disconnect"}},
 	{name: "public-channels", public: true, often: []string{"opens", "splices", "crash", "disconnect", "clock-jump"}},
 	{name: "stale-deadlines", long: true, absent: true, often: []string{"hub-rollback", "hub-rollback", "hub-rollback", "hub-rollback"}},

@@ -40,6 +40,7 @@ func (w *world) end() {
 	})
 
 	w.say("script", "DRAINING")
+	w.awaitMoves()
 	w.miner.gap = func() time.Duration { return 700 * ms }
 	w.await(5*time.Minute, "every payment and other request must be answered", func() string { return w.unanswered(w.needsCoin) })
 	w.await(2*time.Minute, "every splice must lock, die or give way to a cancel", w.openSplice)

@@ -61,7 +61,7 @@ func Faults() (names []string) {
 			names = append(names, f.name)
 		}
 	}
-	return append(names, "sleeping-members", "no-coin", "foreground", "crowded", "overload", "eviction", "renewals", "estimates", "stranger-limit", "move", "scarce-coins", "long-storm", "override", "bad-routes")
+	return append(names, "sleeping-members", "no-coin", "foreground", "crowded", "overload", "eviction", "renewals", "estimates", "stranger-limit", "move", "scarce-coins", "long-storm", "override", "bad-routes", "split")
 }
 
 func (w *world) has(fault string) bool { return !slices.Contains(w.Without, fault) }

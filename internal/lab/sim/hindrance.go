@@ -3,8 +3,6 @@ package sim
 import (
 	"slices"
 	"time"
-
-	"harborlane.example/spliced/internal/groups/group"
 )
 
 // Once blocks pass by the hundred, a fault can rightly cost a channel or a payment. This file notes
@@ -83,7 +81,7 @@ func (m *machine) surelyBlind() bool { return m.life == nil || m.life.knownBlind
 
 // led reports whether each of the node's groups has a leader that is fit.
 func (n *node) led(fit func(*machine) bool) bool {
-	for index := range group.Index(n.shards + 1) {
+	for index := range n.groups() {
 		if !slices.ContainsFunc(n.machines, func(m *machine) bool { return m.life != nil && m.life.leads(index) && fit(m) }) {
 			return false
 		}

@@ -8,6 +8,7 @@ import (
 	"harborlane.example/spliced/internal/cluster/replica/core"
 	"harborlane.example/spliced/internal/cluster/store"
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/recovery"
 )
@@ -33,6 +34,8 @@ type history struct {
 	state store.Group
 	at    position
 	terms []uint64 // of those entries
+	// owned is the slots that this state serves, in a run with splits.
+	owned slot.Set
 }
 
 func newHistory(n *node) *history {
@@ -111,12 +114,13 @@ func (h *history) apply(record []byte) {
 		return
 	}
 	var changed []ln.ShortID
+	owned, adopted := h.followOwnership(record)
 	h.must(store.EachWrite(record, func(key, _ []byte) {
 		if alias, ok := lnchannel.AliasOfKey(key); ok && !slices.Contains(changed, alias) {
 			changed = append(changed, alias)
 		}
 	}))
-	for _, alias := range changed {
+	for _, alias := range append(where(changed, owned), adopted...) {
 		draft := store.NewDraft(&h.state)
 		stored := lnchannel.Inspect(&lnchannel.Env{
 			Node: base.Node{Store: draft, Curve: h.curve, Ring: h.ring, Txs: base.LoadTxWatcher(draft), Coordinator: h.node == h.hub, Height: h.chain.Tip().Height, Trust: &recovery.Trust{}},

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/cluster/replica/core"
+	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/peer"
@@ -30,6 +31,8 @@ type link struct {
 	*life
 	conn  *conn
 	other *link
+	// shard is the group that it was brought to.
+	shard group.Index
 	// closed stops its writes, and down says that its shard has been told.
 	closed, down bool
 	// busy is when the last thing sent will arrive. Nothing overtakes it.
@@ -161,7 +164,7 @@ func (k *link) receive(batch [][]byte) {
 
 func (k *link) deliver(event any) {
 	if k.silenced == nil {
-		k.Submit(core.GroupID{Index: k.shardOfPeer(k.other.node)}, event)
+		k.Submit(core.GroupID{Index: k.shard}, event)
 	}
 }
 
@@ -265,6 +268,7 @@ func (l *life) dial(to *node) bool {
 			old.Close()
 		}
 		k.links[k.other.node], k.talks = k, map[*channel]*talk{}
+		k.shard = k.shardOfPeer(k.other.node)
 		if k.thief {
 			k.silenced = cmp.Or(k.silence, k.other.silence)
 		}

@@ -155,7 +155,7 @@ func (m *machine) start() {
 		m.must(err)
 		m.must(l.core.Replay(change))
 	}
-	for index := range group.Index(m.shards + 1) {
+	for index := range m.groups() {
 		l.core.Add(core.GroupID{Index: index}, l.app(index))
 	}
 	l.wakeAt(m.now)
@@ -252,6 +252,7 @@ func (l *life) Append(records [][]byte, flushed func()) {
 		l.terms[change.Index] = change.Term
 		l.histories[change.Index].proposed(change)
 		l.network.noteRecord(l, change)
+		l.noteMoveRecord(change)
 		w.changes = append(w.changes, change)
 	}
 	if l.hasty {

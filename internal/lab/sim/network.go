@@ -25,8 +25,6 @@ type network struct {
 	payee           *node
 	graph           *route.Graph
 	orders          []*outsidePayment
-	// rewinds has the states that each of the hub's groups has been taken back to.
-	rewinds map[group.Index][]rows
 	// mayRewind says that this run has that fault, and so none of the traffic that an override is allowed to lose.
 	mayRewind, rewinding bool
 	// records counts those that have written a relay or a part's preimage. diesAt says after which of them the writer dies.
@@ -49,7 +47,7 @@ func (w *network) run() {
 
 func (w *network) populate() {
 	w.hub, w.strangerLimit = w.addNode("hub", 3, 3), defaultStrangerLimit
-	w.graph, w.rewinds = route.NewGraph(w.hub.ring.NodeID()), map[group.Index][]rows{}
+	w.graph = route.NewGraph(w.hub.ring.NodeID())
 	add := func(name string) *node {
 		n := w.addNode(name, 1, 1)
 		n.latency = pick(w.world, ms, 10*ms, 30*ms)
@@ -181,6 +179,7 @@ func (w *network) storm() {
 	w.storming, w.calmAt = true, w.now+stormLength
 	w.miner = miner{gap: func() time.Duration { return w.between(2*time.Second, 6*time.Second) }, lag: 300 * ms}
 	w.repeatedly(1500*ms, w.payAny)
+	w.splitOften(6 * time.Second)
 	for _, f := range append(where(faults, func(f fault) bool { return slices.Contains(usualNetworkFaults, f.name) }), networkFaults...) {
 		w.strikeOften(f, w.interval(f))
 	}
@@ -198,6 +197,7 @@ func (w *network) end() {
 		w.payee.call(group.Shard(0), &op.CancelInvoice{Hash: p.order.Hash}, nil)
 	}
 	w.say("script", "DRAINING")
+	w.awaitMoves()
 	w.miner = miner{gap: func() time.Duration { return 700 * ms }, lag: 20 * ms}
 	w.await(20*time.Minute, "every payment must end", w.unfinished)
 	for _, p := range w.orders {

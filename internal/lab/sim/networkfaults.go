@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
@@ -25,16 +24,10 @@ var (
 
 // startShard is shard.Start, with what a run in a network adds.
 func (l *life) startShard(cfg shard.Config) group.Start {
-	w := l.network
-	if w == nil {
-		return shard.Start(cfg)
+	if l.network != nil {
+		l.network.configure(l, &cfg)
 	}
-	w.configure(l, &cfg)
-	start := shard.Start(cfg)
-	if l.node != w.hub {
-		return start
-	}
-	return func(env group.Env) group.App { return start(w.rewind(env)) }
+	return l.rewindable(shard.Start(cfg))
 }
 
 // search is the real one, run in line. Its answer may be late, and with the fault "bad-routes" it may be past any of the query's limits.
@@ -82,22 +75,6 @@ func (w *network) noteRecord(l *life, change *core.Change) {
 	}
 }
 
-// rows is a copy of a group's store.
-type rows [][2][]byte
-
-// rewoundKey counts the rewinds that a group has had. Like the replica's own keys it begins with 0xff, and is not taken back.
-var rewoundKey = []byte("\xffrewound")
-
-func rowsOf(s group.Store) (all rows) {
-	s.Scan(nil, nil, func(key, value []byte) bool {
-		if key[0] != 0xff {
-			all = append(all, [2][]byte{bytes.Clone(key), bytes.Clone(value)})
-		}
-		return true
-	})
-	return all
-}
-
 // overrideShard takes one shard back by some seconds while the others keep what they have, as an override can. Its own
 // peers are cut off for that time. So its channels stay current, and nothing excuses a loss.
 func (w *network) overrideShard() {
@@ -109,7 +86,13 @@ func (w *network) overrideShard() {
 			return
 		}
 		index, span := w.hub.shardOfPeer(k.other.node), min(w.upTo(pick(w.world, time.Second, 8*time.Second)), w.calmAt-w.now-ms)
-		cut := where(w.peers(), func(n *node) bool { return n != w.payee && w.hub.shardOfPeer(n) == index })
+		// A peer that is moved away meanwhile goes on, so the shard gets back revoked commitments that it must not touch.
+		var leaver *node
+		if w.hub.splitting() && !w.oneIn(3) {
+			leaver = k.other.node
+			w.splitOff(leaver)
+		}
+		cut := where(w.peers(), func(n *node) bool { return n != w.payee && n != leaver && w.hub.shardOfPeer(n) == index })
 		for _, c := range slices.Clone(w.conns) {
 			for _, end := range c.ends {
 				if end.node == w.hub && slices.Contains(cut, end.other.node) {
@@ -124,9 +107,16 @@ func (w *network) overrideShard() {
 		earlier := rowsOf(store.NewDraft(&w.hub.histories[index].state))
 		w.rewinding = true
 		w.after(span, func() {
+			w.rewinding = false
+			if leaver != nil {
+				if w.hub.shardOfPeer(leaver) == index {
+					return
+				}
+				w.count("sources taken back to before their handover")
+			}
 			w.say(w.hub, "has group %d TAKEN BACK by %v", index, span)
 			w.count("shards overridden")
-			w.rewinds[index], w.rewinding = append(w.rewinds[index], earlier), false
+			w.rewinds[index] = append(w.rewinds[index], earlier)
 			for _, m := range w.hub.machines {
 				m.reboot()
 			}
@@ -147,28 +137,6 @@ func (w *network) onRelay(strike func(*link)) {
 		w.tripwires = append(w.tripwires, revocation)
 	}})
 }
-
-// rewind has a new leader begin by putting back the rows of the last override, unless an earlier leader has.
-func (w *network) rewind(env group.Env) group.Env {
-	rewinds := w.rewinds[env.Self()]
-	if count := []byte{byte(len(rewinds))}; len(rewinds) > 0 && !bytes.Equal(env.Get(rewoundKey), count) {
-		for _, row := range rowsOf(env) {
-			env.Delete(row[0])
-		}
-		for _, row := range rewinds[len(rewinds)-1] {
-			env.Put(row[0], row[1])
-		}
-		env.Put(rewoundKey, count)
-	}
-	return overridden{env, uint32(len(rewinds))}
-}
-
-type overridden struct {
-	group.Env
-	times uint32
-}
-
-func (o overridden) Overrides() uint32 { return o.Env.Overrides() + o.times }
 
 // restoreHub leaves out the runs that have had an override.
 func (w *network) restoreHub() {

@@ -38,6 +38,7 @@ type node struct {
 	name      string
 	ring      *keys.Ring
 	shards    int
+	slots     *slot.Map
 	machines  []*machine
 	refusals  refusal.Front
 	gossip    owngossip.Log
@@ -100,7 +101,10 @@ func (n *node) hasWindow() bool {
 	return !n.standard && !n.plain
 }
 
-func (n *node) shardOf(key []byte) group.Index { return slot.Founding(n.shards).OwnerOfKey(key) }
+func (n *node) shardOf(key []byte) group.Index { return n.slots.OwnerOfKey(key) }
+
+// groups counts the control group, the shards, and those that wait for slots.
+func (n *node) groups() group.Index { return group.Index(len(n.histories)) }
 
 func (n *node) shardOfPeer(peer *node) group.Index {
 	id := peer.ring.NodeID()
@@ -148,7 +152,8 @@ func (w *world) addNode(name string, machines, shards int) *node {
 	n.hindered = hindrances{idle: map[int32]bool{}, ranBefore: map[int32]bool{}, apart: map[int32]bool{}}
 	n.verdict.Alone = machines == 1
 	n.anchorReserve, w.nodes = pick[ln.Sat](w, 0, 100_000), append(w.nodes, n)
-	for range shards + 1 {
+	n.slots = slot.Founding(shards)
+	for range 1 + shards + n.spareGroups() {
 		n.histories = append(n.histories, newHistory(n))
 	}
 	for number := range machines {
@@ -173,17 +178,17 @@ func (l *life) app(index group.Index) group.Start {
 	}
 	l.nameRoutingPeers(peers)
 	if index == group.Control {
-		return control.Start(control.Config{
-			Ring: l.ring, Shards: l.shards, Chain: source{l}, Coordinator: hub, Disk: l.verdict, Strangers: strangers, SettleEvery: l.settleEvery,
+		return l.rewindable(control.Start(control.Config{
+			Moves: l.followMoves(), Ring: l.ring, Shards: l.shards, Chain: source{l}, Coordinator: hub, Disk: l.verdict, Strangers: strangers, SettleEvery: l.settleEvery,
 			SettleWait: l.settleWait, MaxMembers: l.maxMembers, AnchorReserve: l.anchorReserve, Pool: l.pool, Clock: l.steadyClock, Birth: l.birth, Observer: l.observe, Log: log,
-		})
+		}))
 	}
 	return l.startShard(shard.Config{
 		Ring: l.ring, Params: &chaincfg.RegressionNetParams, Shards: l.shards, Chain: source{l}, Dialer: l,
 		Coordinator: hub, AlwaysOn: l.claimsForeground(), Disk: l.verdict, Strangers: strangers, Named: peers, Policy: l.policy, HoldFor: l.holdFor, Birth: l.birth, Observer: l.observe, Log: log,
 		Crowded: hub && l.has("crowded") && l.ring.NodeID()[4]%2 == 0, // in one run of two
 		Sell:    terms, SettleEvery: l.settleEvery, KeepsReserve: l.anchorReserve > 0, AskHeights: true, Deadlines: l.deadlines, EvictAfter: l.evictAfter(), RenewAfter: l.renewAfter(), Saved: l.checkSaved, Skipped: l.checkSkipped, Clock: l.steadyClock,
-		Admission: l.admission(), Announce: l.checkGossip,
+		Admission: l.admission(), Announce: l.checkGossip, Moves: l.followMoves(),
 	})
 }
 
@@ -195,6 +200,7 @@ func (n *node) claimsForeground() bool {
 // request is a client's call. The client repeats it at another machine if the one that it asked dies.
 type request struct {
 	to     group.Index
+	slots  slot.Set // of that group, at first
 	body   any
 	answer func(any)
 	done   bool
@@ -202,7 +208,7 @@ type request struct {
 
 // call returns at once. answer may be nil.
 func (n *node) call(to group.Index, body any, answer func(any)) {
-	r := &request{to: to, body: body, answer: answer}
+	r := &request{to: to, slots: n.slots.Slots(to), body: body, answer: answer}
 	n.waiting = append(n.waiting, r)
 	n.send(r)
 }
@@ -228,7 +234,9 @@ func (n *node) send(r *request) {
 		}
 		r.done, l.asked = true, slices.DeleteFunc(l.asked, func(other *request) bool { return other == r })
 		n.describe(l, "answers", answer)
-		if r.answer != nil {
+		if wrong, ok := answer.(*slot.WrongGroup); ok {
+			n.redirect(r, wrong)
+		} else if r.answer != nil {
 			n.after(0, func() { r.answer(answer) })
 		}
 	}})

@@ -7,7 +7,6 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/cluster/replica/core"
-	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/recovery"
@@ -95,7 +94,7 @@ func (n *node) override() {
 	waiting := where(n.machines, func(m *machine) bool { return m.stale })
 	for _, m := range where(waiting, func(m *machine) bool { return m.life != nil }) {
 		m.life.Resume(core.Do(func(c *core.Core) {
-			for index := range group.Index(n.shards + 1) {
+			for index := range n.groups() {
 				c.Override(core.GroupID{Index: index})
 			}
 		}))
@@ -154,7 +153,7 @@ func (n *node) recover() {
 		return
 	}
 	n.halted = false
-	for index := range group.Index(n.shards + 1) {
+	for index := range n.groups() {
 		n.call(index, &op.Recover{}, nil)
 	}
 }

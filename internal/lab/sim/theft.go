@@ -107,6 +107,7 @@ func (w *world) theft() {
 			w.strikeOften(f, 12*f.every)
 		}
 	}
+	w.splitOften(30 * time.Second)
 	w.until(24*time.Hour, func() bool { return w.chain.Tip().Height >= w.plot.end })
 	w.calmAt = w.now + 12*time.Second // the longest outage
 	w.sleep(w.calmAt - w.now)

@@ -154,6 +154,7 @@ func (w *world) storm() {
 		w.repeatedly(4*time.Second, w.welcome)
 		w.repeatedly(2*time.Second, w.buyInbound)
 	}
+	w.splitOften(w.paced(6 * time.Second))
 	for _, t := range traffic {
 		w.repeatedly(w.thinned(w.interval(t)), func() { t.strike(w) })
 	}

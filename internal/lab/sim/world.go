@@ -11,6 +11,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/lab/simchain"
 	"harborlane.example/spliced/internal/ln"
 )
@@ -76,6 +77,9 @@ type world struct {
 	calmAt       time.Duration
 	lastRestored *machine
 	tripwires    []*tripwire
+	splits       splits
+	// rewinds has the rows that each override of one of the hub's groups took it back to, or nil if it lost none.
+	rewinds map[group.Index][]rows
 }
 
 func newWorld(seed uint64, options Options) *world {
@@ -83,7 +87,7 @@ func newWorld(seed uint64, options Options) *world {
 		Options: options, policy: stormPolicy, rand: rand.New(rand.NewPCG(seed, 0x5b11ced)), curve: curve.NewBatchFrom(rand.NewChaCha8([32]byte{})),
 		counts: map[string]int{}, chain: simchain.New(epoch), market: map[int32]ln.FeeRate{}, minedAt: map[int32]time.Duration{}, byHash: map[ln.Hash]*payment{},
 		byID: map[ln.ChannelID]*channel{}, byFunding: map[wire.OutPoint]*channel{},
-		txs: map[chainhash.Hash]*wire.MsgTx{}, publishers: map[chainhash.Hash][]*node{},
+		txs: map[chainhash.Hash]*wire.MsgTx{}, publishers: map[chainhash.Hash][]*node{}, rewinds: map[group.Index][]rows{},
 	}
 }
 

@@ -1,0 +1,61 @@
+package sim
+
+import (
+	"bytes"
+
+	"harborlane.example/spliced/internal/groups/group"
+)
+
+// This file takes one of the hub's groups back while the others keep what they have, as an override can.
+
+// rows is a copy of a group's store.
+type rows [][2][]byte
+
+// rewoundKey counts the rewinds that a group has had. Like the replica's own keys it begins with 0xff, and is not taken back.
+var rewoundKey = []byte("\xffrewound")
+
+func rowsOf(s group.Store) (all rows) {
+	s.Scan(nil, nil, func(key, value []byte) bool {
+		if key[0] != 0xff {
+			all = append(all, [2][]byte{bytes.Clone(key), bytes.Clone(value)})
+		}
+		return true
+	})
+	return all
+}
+
+// rewindable has a new leader begin by putting back the rows of its group's overrides, unless an earlier leader has.
+func (l *life) rewindable(start group.Start) group.Start {
+	if l.node != l.hub {
+		return start
+	}
+	return func(env group.Env) group.App {
+		rewinds, done := l.rewinds[env.Self()], 0
+		if count := env.Get(rewoundKey); count != nil {
+			done = int(count[0])
+		}
+		for _, earlier := range rewinds[done:] {
+			if earlier != nil {
+				replaceRows(env, earlier)
+			}
+			env.Put(rewoundKey, []byte{byte(len(rewinds))})
+		}
+		return start(overridden{env, uint32(len(rewinds))})
+	}
+}
+
+func replaceRows(s group.Store, with rows) {
+	for _, row := range rowsOf(s) {
+		s.Delete(row[0])
+	}
+	for _, row := range with {
+		s.Put(row[0], row[1])
+	}
+}
+
+type overridden struct {
+	group.Env
+	times uint32
+}
+
+func (o overridden) Overrides() uint32 { return o.Env.Overrides() + o.times }
