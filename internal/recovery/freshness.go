@@ -33,4 +33,7 @@ type Disk struct {
 	// Rollback takes a new, random value at each start that finds the freshness mark ahead of the log, and keeps
 	// it at later starts. It is zero if none has.
 	Rollback uint64
+	// Process is random for each start of a hub that is Alone, and otherwise zero. A move of slots starts a shard
+	// within one process, and what that process has stored cannot have been restored since.
+	Process uint64
 }

@@ -19,6 +19,8 @@ type Guard struct {
 	AskUntil int32 `cbor:"5,keyasint,omitzero"`
 	// LeftToPeer says that the peer asked for the close before we had revoked anything, so its word confirms nothing.
 	LeftToPeer bool `cbor:"6,keyasint,omitzero"`
+	// Process goes with Epoch.
+	Process uint64 `cbor:"10,keyasint,omitzero"`
 
 	trust   *Trust
 	witness witness
@@ -52,7 +54,7 @@ func (g *Guard) Load(t *Trust) {
 	switch {
 	case g.RolledBack():
 		g.witness = nobody
-	case !t.Doubts(g.Epoch):
+	case !t.Doubts(g.Epoch) || t.Process != 0 && g.Process == t.Process && g.Epoch == t.Epoch():
 		g.witness = ourselves
 	case !t.Alone && g.Confirmed == t.Epoch() && !g.LeftToPeer:
 		g.witness = thePeer
@@ -64,7 +66,7 @@ func (g *Guard) Load(t *Trust) {
 // Stamp precedes each saving of the channel.
 func (g *Guard) Stamp(t *Trust) {
 	if g.witness == ourselves {
-		g.Epoch, g.Rollbacks = t.Epoch(), t.Rollbacks
+		g.Epoch, g.Rollbacks, g.Process = t.Epoch(), t.Rollbacks, t.Process
 	}
 }
 

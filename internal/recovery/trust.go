@@ -23,8 +23,9 @@ type Evidence struct {
 // Trust is a running group's view of its own records.
 type Trust struct {
 	History
-	// Alone is the Disk's.
-	Alone bool
+	// Alone and Process are the Disk's.
+	Alone   bool
+	Process uint64
 	// RolledBack says that this start is the first to deal with a finding that the records are stale.
 	RolledBack bool
 	// signs comes from the Evidence, and proofs from the peers.
@@ -34,7 +35,7 @@ type Trust struct {
 // Assess weighs the evidence against what the group has stored. If the result has RolledBack, the group must store
 // its History in the same record as all that it does about that.
 func Assess(e Evidence, stored History) *Trust {
-	t := &Trust{History: stored, Alone: e.Alone, signs: e.Imprint + uint64(e.Overrides)}
+	t := &Trust{History: stored, Alone: e.Alone, Process: e.Process, signs: e.Imprint + uint64(e.Overrides)}
 	// A mark that has been lost since says zero, which accuses nothing.
 	if e.Rollback != 0 && e.Rollback != stored.Verdict || e.Rollbacks != 0 && e.Rollbacks != stored.Replicated {
 		t.History, t.RolledBack = History{Verdict: e.Rollback, Replicated: e.Rollbacks, Rollbacks: stored.Rollbacks + 1, Halted: true}, true

@@ -2,10 +2,12 @@ package node
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/recovery"
 )
 
 // Recovery says whether the node runs on a stale backup, and how many of that backup's channels have yet to close.
@@ -54,4 +56,13 @@ func (n *Node) sumRecovery(ctx context.Context, request any) (*op.Recovery, erro
 		sum.Add(r)
 	}
 	return sum, nil
+}
+
+// shardsDisk is called once for each start of the node.
+func (n *Node) shardsDisk() recovery.Disk {
+	disk := n.cfg.Host.Disk()
+	if disk.Alone && n.cfg.Coordinator {
+		disk.Process = rand.Uint64() | 1
+	}
+	return disk
 }

@@ -20,6 +20,8 @@ func init() {
 	keyspace.Declare(keyspace.RecoveryHistory, new(recovery.History))
 	keyspace.DeclareMerger(keyspace.RecoveryHistory, keyspace.SameHistory)
 	keyspace.DeclareMerger(keyspace.RecoveryEpoch, keyspace.SameHistory)
+	keyspace.Declare(keyspace.RecoveryProcess, keyspace.Bytes("a uvarint"))
+	keyspace.DeclareMerger(keyspace.RecoveryProcess, func(_, _ []byte) ([]byte, error) { return []byte{0}, nil }) // which no process has
 }
 
 // Gate keeps one group's Trust.
@@ -78,14 +80,20 @@ func (g Gate) Check(request any, begun func(request any) bool) *op.Error {
 
 // EnterEpoch reports whether what waits in the store may be from before a loss. A cluster's first leader
 // of an epoch deals with all of that, so a later one finds only what has come since.
+// The same holds for a lone hub's first shard in a process.
 func (g Gate) EnterEpoch() (old bool) {
-	if g.Alone || !g.MayHaveLostRecords() {
-		return g.Alone
+	if g.Alone {
+		return g.Process == 0 || g.enter(keyspace.RecoveryProcess, g.Process)
 	}
-	key, epoch := []byte(keyspace.RecoveryEpoch), binary.AppendUvarint(nil, g.Epoch())
-	if bytes.Equal(g.store.Get(key), epoch) {
+	return g.MayHaveLostRecords() && g.enter(keyspace.RecoveryEpoch, g.Epoch())
+}
+
+// enter stores a number, and reports whether it is new.
+func (g Gate) enter(key string, number uint64) bool {
+	value := binary.AppendUvarint(nil, number)
+	if bytes.Equal(g.store.Get([]byte(key)), value) {
 		return false
 	}
-	g.store.Put(key, epoch)
+	g.store.Put([]byte(key), value)
 	return true
 }

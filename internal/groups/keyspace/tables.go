@@ -66,6 +66,7 @@ var (
 var (
 	BlockCursor      = shared("B")
 	RecoveryEpoch    = shared("Re")
+	RecoveryProcess  = shared("Rp")
 	RecoveryHistory  = shared("Rh")
 	RecoverySearch   = shared("N")
 	StrayCommitments = shared("U")             // txid

@@ -68,6 +68,8 @@ type Box struct {
 	busy []errand
 	// wrote says that this Step has a record in any case.
 	wrote bool
+	// running says that Rederive has been called.
+	running bool
 	// dir and mover are nil on a node whose slots cannot move.
 	dir             *slot.Directory
 	mover           Mover
@@ -174,6 +176,7 @@ func (b *Box) add(to group.Index, letter, stored []byte) {
 // Rederive replaces the loaded stubs of type S with the letters that derive returns for them, in the same
 // order. It belongs between Open and the first Flush.
 func Rederive[S any](b *Box, derive func(stubs []*S) (bodies []any)) {
+	b.running = true
 	var stubs []*S
 	var places []*[]byte
 	for _, e := range b.busy {

@@ -14,8 +14,9 @@ import (
 
 // routing stands in for what a hub's machines know of its slots.
 type routing struct {
-	slots *slot.Map
-	plan  *move.Plan
+	slots   *slot.Map
+	plan    *move.Plan
+	process uint64
 	// calls may yet be sent on to another group.
 	calls []*grouptest.Call
 }
@@ -48,7 +49,19 @@ func (n *Node) followMoves() move.Config {
 }
 
 func (n *Node) addShard() {
-	start := func(env group.Env) group.App { return shard.Start(n.shard)(env) }
+	again := false
+	start := func(env group.Env) group.App {
+		// Any restart stands for that of the whole process.
+		if again || n.routing.process == 0 {
+			n.routing.process++
+		}
+		again = true
+		cfg := n.shard
+		if n.Hub && n.Alone {
+			cfg.Disk.Process = n.routing.process
+		}
+		return shard.Start(cfg)(env)
+	}
 	n.Groups = append(n.Groups, n.Mail.Add(group.Index(len(n.Groups)), start))
 }
 
