@@ -52,7 +52,7 @@ func TestThePeersOfACrowdedMachineSpreadTheirDials(t *testing.T) {
 	const about = float64(500 * time.Millisecond)
 	require.Zero(t, longestDelay(100, lnwire.Heirs{}, 2*time.Second), "a few peers need no spreading")
 	require.InDelta(t, 4*time.Second, longestDelay(2000, lnwire.Heirs{}, 2*time.Second), about)
-	require.InDelta(t, longestSpread, longestDelay(50_000, lnwire.Heirs{}, 2*time.Second), about)
+	require.InDelta(t, LongestSpread, longestDelay(50_000, lnwire.Heirs{}, 2*time.Second), about)
 	require.Less(t, longestDelay(2000, lnwire.Heirs{}, 10*time.Millisecond), time.Second, "a busy link")
 	require.Zero(t, longestDelay(2000, lnwire.Heirs{CutOff: true}, 2*time.Second), "a handover")
 }

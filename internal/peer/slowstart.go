@@ -19,7 +19,7 @@ const (
 	rateStep   = 1.2
 	ratePeriod = 100 * time.Millisecond
 	// promptAdmission is the longest that shards which keep up take over a new link.
-	promptAdmission = 50 * time.Millisecond
+	promptAdmission = 80 * time.Millisecond
 )
 
 func cores() int { return min(runtime.GOMAXPROCS(0), runtime.NumCPU()) }

@@ -17,9 +17,9 @@ const (
 	inUseFor = 10 * time.Second
 
 	// A machine with many peers asks them to take spreadPerLink longer for each of its links, divided by its cores.
-	// longestSpread is half of the time for which a hub holds a payment for an absent peer.
+	// LongestSpread is half of the time for which a hub holds a payment for an absent peer.
 	spreadPerLink                 = 2 * time.Millisecond
-	shortestSpread, longestSpread = 500 * time.Millisecond, 10 * time.Second
+	shortestSpread, LongestSpread = 500 * time.Millisecond, 10 * time.Second
 	// A peer takes at most quietWeight times as long as its link has gone without a signature, so one that forwards all the time loses little.
 	quietWeight = 8
 )
@@ -28,16 +28,27 @@ const (
 func (m *Manager) withSpread(heirs lnwire.Heirs) *lnwire.Heirs {
 	spread := time.Duration(m.linked.Load()) * spreadPerLink / time.Duration(cores())
 	if spread >= shortestSpread && !heirs.CutOff {
-		heirs.SpreadMs = new(uint16(min(spread, longestSpread).Milliseconds()))
+		heirs.SpreadMs = new(uint16(min(spread, LongestSpread).Milliseconds()))
 	}
 	return &heirs
+}
+
+// Spread returns for how long the hub has asked us to put off the next dial, at most, if this link is lost.
+func Spread(link Link) time.Duration {
+	s, ok := link.(*session)
+	if !ok || s.life.wary == nil {
+		return 0
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.life.wary.spread
 }
 
 func spreadOf(heirs *lnwire.Heirs) time.Duration {
 	if heirs.SpreadMs == nil {
 		return 0
 	}
-	return min(time.Duration(*heirs.SpreadMs)*time.Millisecond, longestSpread)
+	return min(time.Duration(*heirs.SpreadMs)*time.Millisecond, LongestSpread)
 }
 
 // standBack lets others reach the heir first, after news that all of a machine's peers get at once. Most

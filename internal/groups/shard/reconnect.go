@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/peer"
 )
 
 // reconnectGrace is for how long after a link to a hub has ended payments wait for the next. A payer that
@@ -13,7 +14,7 @@ const reconnectGrace = 2 * time.Second
 // noteLoss comes before the end of a link that we did not end ourselves.
 func (s *parking) noteLoss(r *remote) {
 	if r.link != nil && r.link.Init().Coordinator {
-		r.graceUntil = s.shared.Now.Add(reconnectGrace)
+		r.graceUntil = s.shared.Now.Add(reconnectGrace + peer.Spread(r.link))
 	}
 }
 
@@ -22,8 +23,10 @@ func (s *parking) noteLoss(r *remote) {
 func (s *parking) awaitReconnection(e *entry, o htlc.Offer) bool {
 	r := e.remote
 	left := r.graceUntil.Sub(s.shared.Now)
-	if len(r.addrs) == 0 || left <= 0 || left > reconnectGrace || htlc.IsForward(o.Origin) {
+	if len(r.addrs) == 0 || left <= 0 || left > reconnectGrace+peer.LongestSpread || htlc.IsForward(o.Origin) {
 		return false
 	}
+	// The dial may have been put off, but a payment begins it at once.
+	r.graceUntil = s.shared.Now.Add(min(left, reconnectGrace))
 	return s.park(e, o, time.Time{}, maxProbingOnChannel)
 }
