@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 )
@@ -157,4 +158,25 @@ func TestAStayHoldsUpNoSplice(t *testing.T) {
 		e.Agree(1)
 		rig.Equal(w, "commitments for a payment meanwhile, on two fundings", stream(w, alice, 1), 8)
 	}
+}
+
+// A second payment keeps the first in the payee's commitment for another wait. With a block every 3 s, the two
+// waits were longer than a payee with no coin gives its payer while fees rise, and it closed the channel.
+func TestAStayDoesNotMakeAnHonestPayerLookLate(t *testing.T) {
+	w, _, phones := rig.Star(t, 1, 2, rig.Options{})
+	payer, payee := phones[0], phones[1]
+	moveMarket(w, 5)
+	pass(w, 20) // A node that has just started closes nothing.
+	setForeground(payee.Node, true)
+	for _, rates := range [][]float64{{5, 5, 5}, {5, 5, 8}} {
+		payer.Pay(payee, 110_000_000).Succeeds()
+		for _, rate := range rates {
+			w.Advance(2900 * time.Millisecond)
+			w.Chain.SetFeeRate(ln.SatPerVByte(rate))
+			w.Mine(1)
+		}
+	}
+	rig.Equal(w, "why it has closed", payee.View().CloseReason, "")
+	w.Advance(15 * time.Second)
+	payee.Agree(0)
 }

@@ -16,8 +16,7 @@ import (
 const (
 	// lapseBlocks is how long an honest peer's HTLCs can go on crossing a rise.
 	lapseBlocks = 2
-	// riseGrace is how many blocks the peer has to end its HTLCs before a rise closes the channel. It outlasts the
-	// longest wait for a signature, even with a block every few seconds.
+	// riseGrace is how many blocks the peer has to end its HTLCs before a rise closes the channel.
 	riseGrace = 6
 )
 
@@ -60,6 +59,11 @@ func (r rise) over(node *base.Node) bool { return node.Lasted(r.TooExpensive, ri
 // longUnsigned reports whether the payer of a settled payment has had its time to sign.
 func (w *Watch) longUnsigned(h *commitments.HTLC) bool {
 	return h.Incoming && h.Preimage != nil && w.node.Height >= h.ClaimedAt+riseGrace
+}
+
+// HalfwayToLate reports whether the payer of a settled payment has had half of that time. It must then be asked to sign.
+func HalfwayToLate(node *base.Node, h *commitments.HTLC) bool {
+	return h.Incoming && h.Preimage != nil && node.Height >= h.ClaimedAt+riseGrace/2
 }
 
 // slipping reports whether a settled payment cannot wait for its deadline.

@@ -71,7 +71,14 @@ func (p *Pacer) hasTime() bool {
 	nearExpiry := func(h *commitments.HTLC) bool { return p.node.BlocksLeft(h) < stayBlocks }
 	// A splice pauses many channels at once, and each would have to end its wait within the pause.
 	return p.node.Stays && !t.pressed && !p.node.Now.Before(t.last) && p.unhurried() && !p.host.SpliceDue() &&
-		!slices.ContainsFunc(p.commits.HTLCs(), nearExpiry)
+		!slices.ContainsFunc(p.commits.HTLCs(), nearExpiry) && !p.wouldLookLate()
+}
+
+// wouldLookLate reports whether more waiting could bring settled payments to where a rise in fees closes the channel for
+// them. That takes blocks seconds apart, and a next payment, which keeps them in our commitment for a second wait.
+func (p *Pacer) wouldLookLate() bool {
+	halfway := func(h *commitments.HTLC) bool { return deadlines.HalfwayToLate(p.node, h) }
+	return slices.ContainsFunc(p.commits.HTLCs(), halfway) && Lingering(p.commits) > p.host.Limits().MaxSmall.Msat()
 }
 
 // littleStays needs no hurry when it turns false: the end that has settled one too many signs for it.

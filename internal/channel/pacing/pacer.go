@@ -6,6 +6,7 @@ import (
 	"harborlane.example/spliced/internal/channel/base"
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/risk"
 )
 
 // Host is what a Pacer asks of its channel.
@@ -15,6 +16,7 @@ type Host interface {
 	Draining() bool
 	// SpliceDue reports whether a splice is requested or has candidates.
 	SpliceDue() bool
+	Limits() *risk.Policy
 }
 
 // Pacer decides when a channel signs, and when a preimage may wait for the next write. Nothing of it is stored.
