@@ -11,8 +11,18 @@ and relays ([relay-1](bugs/relay-1-a-restored-hub-loses-a-settled-relay.md), [re
 The overridden shard announces itself, and each other shard repeats the letters that still matter. Both kinds can be repeated without harm.
 
 **Offers** follow from the stored onions, so nothing more is stored for them. A repeat is doubtful: it is never sent to the peer. It must never fail a forward that may still be paid, so only the overridden shard
-answers it, it waits a Step for any first offer to go ahead of it, and an unknown channel is no refusal. In that last case the payer's shard matches the HTLC with the claims that are found on chain.
+answers it, it waits a Step for any first offer to go ahead of it, and an unknown channel is no refusal. For an order or an unknown short channel id, the payer's shard matches the HTLC with the claims that are found on chain.
 Matching every unanswered HTLC that way would be simpler, but would never end an unpaid forward, and one part of a payment could take another's claim.
+
+The first version left a repeat to the payee's known channels, and lost forwards in three ways.
+
+| Cause | Cure |
+| --- | --- |
+| It compared origins as bytes, and formats 4 and 5 stored other bytes, so it failed forwards that were still carried | Compare what they say |
+| Non-strict forwarding had taken a younger channel. The named one was confirmed as current, and failed the forward | The shard doubts it as it does a first payment, which also goes by a channel that the disk lacks |
+| An unknown alias led to the peer with the zero id, which holds the closes of unknown peers. They refused the forward | That id is no peer |
+
+The last two also applied to an offer that was still in the mail, so every doubtful forward of such a shard now takes this one path.
 
 **Preimages** follow from nothing, so they must be kept. Only the last of these options was built.
 

@@ -7,7 +7,7 @@ import (
 	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ledger"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/ln"
 )
 
 // An override may take a shard back to before an offer that it had acknowledged, and nobody would ever answer that forward. So each
@@ -19,7 +19,7 @@ type (
 		Offer      htlc.Offer `cbor:"1,keyasint,omitzero"`
 		Overridden slot.Set   `cbor:"2,keyasint,omitzero"`
 	}
-	// unknownChannel answers one whose channel may be younger than that shard's disk, and so may have carried the forward.
+	// unknownChannel answers one that names an order, or a place in the chain that the disk lacks. Any channel may be carrying it.
 	unknownChannel struct {
 		HTLC htlcID `cbor:"1,keyasint,omitzero"`
 	}
@@ -105,21 +105,29 @@ func (l *lostOffers) take(r *repeatedOffer) {
 }
 
 func (l *lostOffers) review(o *htlc.Offer) {
-	sw, refusal := l.sw, htlc.ErrNoChannel
+	sw := l.sw
 	answered := sw.carrier.repeatKept(o)
 	if answered {
 		return
 	}
 	if o.Channel.IsAlias() {
-		refusal = sw.channels.Review(*o)
-	}
-	if refusal == nil || refusal.Code != op.NotFound {
-		sw.endIfRefused(o, refusal)
+		sw.channels.Review(*o)
 		return
 	}
 	in := readForward(o.Origin).htlc
 	to, _ := sw.shardOfAlias(in.Channel)
 	sw.deliver(to, &unknownChannel{in})
+}
+
+// Collect settles the incoming HTLC of a reviewed forward, and books nothing. Either Resolved or BookCollected must follow.
+func (sw *Switch) Collect(origin []byte, preimage ln.Preimage) {
+	sw.answer(upstream{HTLC: readForward(origin).htlc}, htlc.Outcome{Preimage: &preimage})
+}
+
+// BookCollected enters that HTLC as a gain, since the outgoing one was in a channel that our books never had.
+func (sw *Switch) BookCollected(o *htlc.Offer) {
+	f := readForward(o.Origin)
+	sw.cfg.Feed.Post(ledger.Lost(sw.env.Now(), o.Channel, o.Hash, -f.amount-f.fee))
 }
 
 // watch has a forward wait for its payee's claim to be found on chain.

@@ -147,7 +147,7 @@ func (s *testShard) Resolve(channel ln.ShortID, id uint64, o htlc.Outcome) *htlc
 
 func (*testShard) Untold(int32) []*htlc.Settled { return nil }
 func (*testShard) Awaited() []htlc.Incoming     { return nil }
-func (*testShard) Review(htlc.Offer) *op.Error  { return nil }
+func (*testShard) Review(htlc.Offer)            {}
 
 func (*testShard) CheckSettle(ln.ShortID, uint64) *op.Error { return nil }
 

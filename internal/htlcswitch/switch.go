@@ -72,8 +72,8 @@ type Channels interface {
 	Untold(height int32) []*htlc.Settled
 	// Awaited has the Channel and ID of each incoming HTLC that is locked in and unanswered.
 	Awaited() []htlc.Incoming
-	// Review is Offer for a doubtful forward that a channel may have taken before, in any way.
-	Review(htlc.Offer) *op.Error
+	// Review takes a doubtful forward that a channel may have taken before, in any way, and even one that the disk lacks.
+	Review(htlc.Offer)
 	// CheckSettle refuses with Unavailable while an incoming HTLC could not be enforced.
 	CheckSettle(channel ln.ShortID, id uint64) *op.Error
 	// Unanswered returns an incoming HTLC that was given to Committed, as the store has it, unless it has

@@ -21,7 +21,7 @@ func shownKey(height int32) []byte {
 
 // keepShown takes a block, and reports whether it has stored anything.
 func (s *doubtedParts) keepShown(b *chain.Block) (changed bool) {
-	if len(s.parts) == 0 && (s.Sell == nil || !s.trust.MayHaveLostRecords()) {
+	if len(s.parts) == 0 && (s.Sell == nil && s.trust.Alone || !s.trust.MayHaveLostRecords()) {
 		return false
 	}
 	expired := group.DeleteBelow(s.env, []byte(keyspace.ShownPreimages), shownKey(b.Height-htlcswitch.MaxExpiry))
@@ -48,8 +48,12 @@ func claimsWith(witness [][]byte) (preimage ln.Preimage, ok bool) {
 	return preimage, bytes.Contains(witness[n-1], short[:])
 }
 
+// shownPreimages also has those that payees have given for HTLCs which the disk lacks.
 func (s *doubtedParts) shownPreimages() map[ln.Hash]ln.Preimage {
 	shown := map[ln.Hash]ln.Preimage{}
+	for _, preimage := range s.htlcSwitch.LostForwards() {
+		shown[preimage.Hash()] = preimage
+	}
 	s.env.Scan([]byte(keyspace.ShownPreimages), nil, func(key, value []byte) bool {
 		shown[ln.Hash(key[len(key)-len(ln.Hash{}):])] = ln.Preimage(value)
 		return true

@@ -39,8 +39,14 @@ func (s *shard) doubtParked(choices []*entry, o htlc.Offer) bool {
 	return s.doubt(open, o) || s.doubt(choices, o)
 }
 
-// ended passes on how an offer ended in one channel. The failure of a doubted forward waits for the peer's others.
+// ended passes on how an offer ended in one channel. The failure of a doubted forward waits for the peer's others, known or lost.
 func (s *shard) ended(e *entry, origin []byte, o htlc.Outcome) {
+	if p := s.doubted.repeated(origin); p != nil {
+		if o.Preimage == nil {
+			return
+		}
+		s.doubted.drop(p)
+	}
 	elsewhere := func(other *entry) bool { return other != e && channel.MayHavePaid(other.Channel, origin) }
 	if o.Preimage != nil || !htlc.IsForward(origin) || !slices.ContainsFunc(e.remote.channels, elsewhere) {
 		s.htlcSwitch.Resolved(origin, o)
@@ -59,6 +65,9 @@ func carries(e *entry, o htlc.Offer) bool {
 func (l *links) MayBeOld(channel ln.ShortID, peer ln.NodeID) bool {
 	if _, epoch, ok := l.seller.Order(channel); ok {
 		return l.trust.Doubts(epoch)
+	}
+	if forward := peer == (ln.NodeID{}); forward && l.mayHaveGoneBack() && channel.IsAlias() && l.payeeOf(channel) == (ln.NodeID{}) {
+		return true // The channel may be younger than the disk.
 	}
 	return l.trust.Alone || slices.ContainsFunc(l.choices(channel, peer), func(e *entry) bool { return e.Guard.Restored() })
 }

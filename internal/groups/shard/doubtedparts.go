@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
@@ -20,11 +21,16 @@ import (
 
 // A state that we have lost may have passed a first payment on, by a channel that this disk has never heard of.
 // So no channel can take care of its parts, and the shard looks for their preimages in whole blocks.
+// The same goes for any forward that an override has made this shard forget, and that its payer's shard has repeated.
 
-// doubtedPart is a part of a first payment from before the restart.
+// doubtedPart is a part of a first payment from before the restart, or such a forward.
 type doubtedPart struct {
 	// Offer has as its Peer the one who can show that it was never made, or none.
 	Offer htlc.Offer `cbor:"1,keyasint"`
+	// Repeated says that it is such a forward. Its payee's known channels may be in doubt about it too, and it outlasts their failures.
+	Repeated bool `cbor:"2,keyasint,omitzero"`
+	// Collected says that its preimage has been passed on. It waits only to learn whether one of those channels will book it.
+	Collected bool `cbor:"3,keyasint,omitzero"`
 }
 
 func (p *doubtedPart) key() []byte {
@@ -57,12 +63,31 @@ func (s *doubtedParts) tickDoubtedParts() (due time.Time) {
 
 // doubtPart takes no payee if the order has been forgotten.
 func (s *doubtedParts) doubtPart(payee ln.NodeID, offer htlc.Offer) {
-	offer.Origin, _ = htlc.ToStore(offer.Origin, nil)
-	offer.Onion, offer.Peer = nil, payee
-	p := &doubtedPart{offer}
+	offer.Peer = payee
+	s.add(&doubtedPart{Offer: offer})
+}
+
+func (s *doubtedParts) add(p *doubtedPart) {
+	p.Offer.Origin, _ = htlc.ToStore(p.Offer.Origin, nil)
+	p.Offer.Onion = nil
 	s.parts, s.newlyDoubted = append(s.parts, p), true
 	s.env.Put(p.key(), codec.Marshal(p))
 	s.seekPayee(p)
+}
+
+// repeated returns the Repeated part with that origin, or nil.
+func (s *doubtedParts) repeated(origin []byte) *doubtedPart {
+	for _, p := range s.parts {
+		if p.Repeated && htlc.CameBy(p.Offer.Origin) == htlc.CameBy(origin) && htlc.SameOrigin(p.Offer.Origin, origin) {
+			return p
+		}
+	}
+	return nil
+}
+
+func (s *doubtedParts) drop(p *doubtedPart) {
+	s.parts = slices.DeleteFunc(s.parts, func(other *doubtedPart) bool { return other == p })
+	s.env.Delete(p.key())
 }
 
 func (s *doubtedParts) seekPayee(p *doubtedPart) {
@@ -141,18 +166,43 @@ func (s *doubtedParts) reviewDoubtedParts(b *chain.Block) bool {
 
 // endDoubtedParts ends those whose preimage has been shown, and the others that have a failure.
 func (s *doubtedParts) endDoubtedParts(failure func(*htlc.Offer) *htlc.Outcome) {
-	parts, shown := s.parts, s.shownPreimages()
-	s.parts, s.newlyDoubted = nil, false
-	for _, p := range parts {
+	shown := s.shownPreimages()
+	s.newlyDoubted = false
+	for _, p := range slices.Clone(s.parts) {
 		o := failure(&p.Offer)
 		if preimage, ok := shown[p.Offer.Hash]; ok {
 			o = &htlc.Outcome{Preimage: &preimage}
 		}
-		if o != nil {
-			s.env.Delete(p.key())
+		switch {
+		case p.Repeated:
+			s.endRepeated(p, o)
+		case o != nil:
+			s.drop(p)
 			s.htlcSwitch.Resolved(p.Offer.Origin, *o)
-		} else {
-			s.parts = append(s.parts, p)
 		}
+	}
+}
+
+// endRepeated takes nil while the forward is undecided. It leaves the last word to any known channel that may have carried it.
+func (s *doubtedParts) endRepeated(p *doubtedPart, o *htlc.Outcome) {
+	if o != nil && o.Preimage != nil && !p.Collected {
+		p.Collected = true
+		s.env.Put(p.key(), codec.Marshal(p))
+		s.htlcSwitch.Collect(p.Offer.Origin, *o.Preimage)
+	}
+	if o == nil && !p.Collected {
+		return
+	}
+	inDoubt := slices.ContainsFunc(s.choices(p.Offer.Channel, ln.NodeID{}), func(e *entry) bool { return channel.MayHavePaid(e.Channel, p.Offer.Origin) })
+	switch {
+	case p.Collected && inDoubt:
+	case p.Collected:
+		s.drop(p)
+		s.htlcSwitch.BookCollected(&p.Offer)
+	case inDoubt:
+		s.drop(p)
+	default:
+		s.drop(p)
+		s.htlcSwitch.Resolved(p.Offer.Origin, *o)
 	}
 }

@@ -32,6 +32,9 @@ func (s *host) choices(alias ln.ShortID, peer ln.NodeID) []*entry {
 	if forward {
 		peer = channel.PeerOfClosed(s.env, alias)
 	}
+	if peer == (ln.NodeID{}) { // That id holds the lost channels of unknown peers, which are no choice for anybody's payment.
+		return nil
+	}
 	if r := s.pager.peer(peer); r != nil && (forward || alias == 0) {
 		return r.channels
 	}
@@ -54,6 +57,10 @@ func usable(choices []*entry, o *htlc.Offer) []*entry {
 // A payment waits only for the channel that said so.
 func (l *links) Offer(o htlc.Offer) (refusal *op.Error) {
 	choices := l.choices(o.Channel, o.Peer)
+	if o.Doubtful && o.Origin[0] == htlc.OriginForward && l.mayHaveGoneBack() {
+		l.Review(o)
+		return nil
+	}
 	if o.Doubtful && len(choices) > 0 {
 		if slices.ContainsFunc(choices, func(e *entry) bool { return carries(e, o) }) || (*shard)(l).doubt(choices, o) {
 			return nil

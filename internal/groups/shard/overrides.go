@@ -6,7 +6,7 @@ import (
 
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/htlc"
-	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/ln"
 )
 
 // This file is what the switch needs of the channels, so that an override of one shard loses no forward.
@@ -19,12 +19,27 @@ func (l *links) Awaited() (all []htlc.Incoming) {
 	return all
 }
 
-// Review implements htlcswitch.Channels.
-func (l *links) Review(o htlc.Offer) *op.Error {
-	if slices.ContainsFunc(l.choices(o.Channel, o.Peer), func(e *entry) bool { return channel.KnowsOffer(e.Channel, o.Origin) }) {
-		return nil
+// Review implements htlcswitch.Channels. Whichever channel a forward names, it may have gone by one that is younger than the disk.
+func (l *links) Review(o htlc.Offer) {
+	choices := l.choices(o.Channel, o.Peer)
+	knows := func(e *entry) bool { return channel.KnowsOffer(e.Channel, o.Origin) || carries(e, o) }
+	if slices.ContainsFunc(choices, knows) || l.doubted.repeated(o.Origin) != nil {
+		return
 	}
-	return l.Offer(o)
+	(*shard)(l).doubt(choices, o)
+	o.Peer = l.payeeOf(o.Channel)
+	l.doubted.add(&doubtedPart{Offer: o, Repeated: true})
+}
+
+// mayHaveGoneBack reports whether this shard of a cluster may have lost records that the others have kept.
+func (s *host) mayHaveGoneBack() bool { return !s.trust.Alone && s.trust.MayHaveLostRecords() }
+
+// payeeOf returns the peer of an open or closed channel, or zero.
+func (s *host) payeeOf(alias ln.ShortID) ln.NodeID {
+	if e := s.table.Get(alias); e != nil {
+		return e.Peer
+	}
+	return channel.PeerOfClosed(s.env, alias)
 }
 
 // Untold implements htlcswitch.Channels.

@@ -1,0 +1,92 @@
+package onchain_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/op"
+)
+
+// youngForward is held on a channel that is younger than a backup of the hub.
+type youngForward struct {
+	*town
+	*rig.Payment
+	carrier *rig.End
+	old     rig.Disk
+}
+
+// eachYoungForward varies which channel the forward names, and whether its offer is still in the mail.
+func eachYoungForward(t *testing.T, test func(*testing.T, youngForward)) {
+	for _, strict := range []bool{true, false} {
+		for _, age := range []time.Duration{time.Second, time.Minute} {
+			t.Run(fmt.Sprint("names its channel: ", strict, ", age ", age), func(t *testing.T) {
+				t.Parallel()
+				w := newTown(t)
+				for w.payee.Far.View().Spendable >= stake.Msat() {
+					w.payee.Far.Pay(w.payee, stake.Msat()).Succeeds()
+				}
+				w.Advance(time.Minute)
+				f, named := youngForward{town: w, old: w.hub.Backup()}, w.payee
+				f.carrier = w.Open(w.hub, rig.Capacity/4, 0, w.payee.Node)[0].Far
+				if strict {
+					named = f.carrier
+				}
+				f.Payment = w.payer.Hold(named, stake.Msat())
+				w.Advance(age)
+				require.EqualValues(t, 1, f.carrier.View().HTLCs)
+				test(t, f)
+			})
+		}
+	}
+}
+
+func (f youngForward) override() { f.hub.OverrideOne(f.carrier.Far.Shard(), f.old) }
+
+func (f youngForward) ends(want op.PaymentStatus) {
+	f.mineUntil(700, func() bool { return f.status(f.payer, f.Payment) != op.PaymentPending })
+	require.Equal(f.t, want, f.status(f.payer, f.Payment))
+	require.Equal(f.t, op.ChannelOpen, f.payer.View().Status)
+}
+
+func TestAHubCollectsAForwardThatWentByAChannelWhichAnOverrideHasLost(t *testing.T) {
+	t.Parallel()
+	eachYoungForward(t, func(_ *testing.T, f youngForward) {
+		f.override()
+		f.Heal()
+		f.Advance(time.Minute)
+		f.hub.Crash()
+		f.Heal()
+		f.Settle()
+		f.ends(op.PaymentSucceeded)
+		f.Mine(6)
+		f.exported(f.payer.Far)
+	})
+}
+
+func TestAHubCollectsAForwardThatWasClaimedFromALostChannelWhosePayeeStaysAway(t *testing.T) {
+	t.Parallel()
+	eachYoungForward(t, func(_ *testing.T, f youngForward) {
+		f.hub.Stop()
+		f.Settle()
+		f.forceClose(f.carrier)
+		f.Mine(3)
+		f.override()
+		f.payer.Wire.Connect()
+		f.ends(op.PaymentSucceeded)
+		f.Mine(400) // The payee's known channel is in doubt until then.
+		f.exported(f.payer.Far)
+	})
+}
+
+func TestAnUnpaidForwardOfALostChannelFailsWithoutAClose(t *testing.T) {
+	t.Parallel()
+	eachYoungForward(t, func(_ *testing.T, f youngForward) {
+		f.override()
+		f.Heal()
+		f.ends(op.PaymentFailed)
+	})
+}
