@@ -24,6 +24,9 @@ The first version left a repeat to the payee's known channels, and lost forwards
 
 The last two also applied to an offer that was still in the mail, so every doubtful forward of such a shard now takes this one path.
 
+An acknowledgement waits for a second, so a sender whose leader outlived the override still had the last offers, and they were taken for new ones. An overridden group now reads
+no letter until its sender has heard of the override, and the sender then marks its waiting offers, as a new leader does.
+
 **Preimages** follow from nothing, so they must be kept. Only the last of these options was built.
 
 | Option | Why not |

@@ -22,7 +22,7 @@ type Offer struct {
 	Onion   []byte     `cbor:"6,keyasint"`
 	// ExtraFee is what we keep of the amount in the onion. Amount is without it.
 	ExtraFee ln.Msat `cbor:"7,keyasint,omitzero"`
-	// Resumed says that an earlier leader left it in the mail.
+	// Resumed says that an earlier leader left it in the mail, or that it was there when another group was overridden.
 	Resumed bool `cbor:"8,keyasint,omitzero"`
 	// Doubtful says that a state which we have lost may have made it. It is never made, so it has no onion.
 	Doubtful bool `cbor:"9,keyasint,omitzero"`

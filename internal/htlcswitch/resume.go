@@ -23,6 +23,12 @@ func (s *forwardStub) Walk(w *codec.Walker) {
 // Resume makes again the offers that an earlier leader left in the mail.
 func (sw *Switch) Resume() {
 	mail.Rederive(sw.box, sw.offersOf)
+	sw.markResumed()
+	sw.box.OnOverride = sw.markResumed
+}
+
+// markResumed has the offers in the mail say that their receivers may have had them before.
+func (sw *Switch) markResumed() {
 	mail.Rederive(sw.box, func(offers []*offer) (bodies []any) {
 		for _, o := range offers {
 			o.Resumed, bodies = true, append(bodies, o)

@@ -90,3 +90,25 @@ func TestAnUnpaidForwardOfALostChannelFailsWithoutAClose(t *testing.T) {
 		f.ends(op.PaymentFailed)
 	})
 }
+
+// An acknowledgement waits for a second, so a leader that outlives the override still has the offer, and sends it again.
+func TestAnOfferThatIsStillInTheMailIsNotTakenForNewAfterAnOverride(t *testing.T) {
+	t.Parallel()
+	w := newTown(t)
+	shard := w.payee.Far.Shard()
+	old := shard.Disk()
+	p := w.payer.Hold(w.payee, stake.Msat())
+	w.Advance(50 * time.Millisecond)
+	require.Equal(t, op.InvoiceHeld, invoiceOf(w.payee, p).Status)
+
+	w.payee.Wire.Cut()
+	shard.Stop()
+	shard.SetDisk(old)
+	shard.Overrides++
+	shard.Restart()
+	w.Advance(time.Minute)
+	w.Heal()
+	p.Settle()
+	w.mineUntil(250, func() bool { return w.status(w.payer, p) != op.PaymentPending })
+	require.Equal(t, op.PaymentSucceeded, w.status(w.payer, p))
+}

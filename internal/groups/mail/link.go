@@ -135,6 +135,9 @@ func (l *link) receive(p *packet, now time.Time) [][]byte {
 		}
 		l.acknowledge(p, now)
 	}
+	if p.Eras.Yours < l.past.era() { // Its sender must hear of our override first, and then sends the letters again.
+		return nil
+	}
 	if p.First > l.expected {
 		l.missing = l.missing || p.Poll || !l.inGap
 		l.inGap = true

@@ -60,6 +60,9 @@ func (b *bundle) Walk(w *codec.Walker) {
 // Box is one group's end of all its links.
 type Box struct {
 	env group.Env
+	// OnOverride, if set, is called on hearing that another group has been overridden, before that group can read any waiting letter.
+	// It may have acted on those in records that it has lost, so this is the time to Rederive them.
+	OnOverride func()
 	// overrides is the group's count of them, once its links have been loaded.
 	overrides uint32
 	// links is by group, and nil for one that there has been no mail with.
@@ -232,7 +235,11 @@ func (b *Box) Receive(m *group.Message, handle func(from group.Index, body any))
 		return m.Body == reminder{}
 	}
 	l := b.touch(m.From)
+	era := l.past.stored.Theirs
 	fresh := l.receive(p, b.env.Now())
+	if l.past.stored.Theirs != era && b.OnOverride != nil {
+		b.OnOverride()
+	}
 	for i, letter := range fresh {
 		b.wrote = true
 		b.take(numbered{From: m.From, Number: l.expected - uint64(len(fresh)-i), Letter: letter}, handle)
