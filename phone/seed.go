@@ -2,17 +2,45 @@ package phone
 
 import (
 	"crypto/rand"
-	"errors"
-	"fmt"
-	"strings"
+	"time"
 
 	bip39 "github.com/blinklabs-io/go-bip39"
+
+	"harborlane.example/spliced/internal/keys"
 )
 
-// Seed is a node's root secret. Whoever has it can spend the node's money.
+// Phrase is a node's root secret, as BIP 39 words. Whoever has it can spend the node's money. It gives other keys on each network.
+type Phrase struct {
+	// Words are 12 to 24 English words, in any case and spacing.
+	Words string
+	// Passphrase may be empty. Each other passphrase gives another, empty, wallet.
+	Passphrase string
+}
+
+// Check says what is wrong with a phrase that a user has typed. Its errors quote none of the words.
+func (p Phrase) Check() error {
+	_, err := keys.ParsePhrase(p.Words, p.Passphrase)
+	return err
+}
+
+// Seed is a raw root secret, which serves only on regtest.
 type Seed [32]byte
 
-// NewPhrase returns a new BIP 39 phrase of 12 English words.
+// Secret is a [Phrase] or a [Seed].
+type Secret interface{ Phrase | Seed | [32]byte }
+
+func rootOf[S Secret](secret S) (keys.Root, error) {
+	switch s := any(secret).(type) {
+	case Phrase:
+		return keys.ParsePhrase(s.Words, s.Passphrase)
+	case Seed:
+		return keys.Seed(s), nil
+	default:
+		return keys.Seed(s.([32]byte)), nil
+	}
+}
+
+// NewPhrase returns a new BIP 39 phrase of 12 English words. It has no birthday, so a restore must be given a height or read the whole chain.
 func NewPhrase() string {
 	entropy := make([]byte, 16)
 	rand.Read(entropy)
@@ -20,20 +48,11 @@ func NewPhrase() string {
 	return phrase
 }
 
-// SeedFromPhrase reads a BIP 39 phrase in any case and spacing. Its errors quote none of the words.
+// NewDatedPhrase returns a new BIP 39 phrase of 24 English words. They also hold today's date, from which [Restore] reads the chain.
+func NewDatedPhrase() string { return keys.NewPhrase(time.Now()).Text() }
+
+// SeedFromPhrase returns the Seed that has the same keys on regtest as the phrase. Its errors are those of [Phrase.Check].
 func SeedFromPhrase(phrase, passphrase string) (Seed, error) {
-	words := strings.Fields(strings.ToLower(strings.TrimPrefix(phrase, "\ufeff")))
-	if n := len(words); n < 12 || n > 24 || n%3 != 0 {
-		return Seed{}, fmt.Errorf("the phrase has %d words, and must have 12, 15, 18, 21 or 24", n)
-	}
-	for i, word := range words {
-		if _, listed := bip39.GetWordIndex(word); !listed {
-			return Seed{}, fmt.Errorf("word %d of the phrase is not on BIP 39's English list", i+1)
-		}
-	}
-	seed, err := bip39.NewSeedWithErrorChecking(strings.Join(words, " "), passphrase)
-	if err != nil {
-		return Seed{}, errors.New("the phrase does not add up: a word is wrong or out of place")
-	}
-	return Seed(seed), nil
+	parsed, err := keys.ParsePhrase(phrase, passphrase)
+	return Seed(parsed.RegtestSeed()), err
 }

@@ -18,7 +18,6 @@ import (
 	"harborlane.example/spliced/internal/app/machine"
 	"harborlane.example/spliced/internal/app/node"
 	"harborlane.example/spliced/internal/cluster/replica"
-	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/network/graph"
@@ -98,7 +97,7 @@ func (h *publicHub) startPeer(dir config.Dir) graphtest.Node {
 	})
 	h.theirs, err = n.Graph()
 	require.NoError(h, err)
-	return graphtest.Node{Key: keys.NewRing(seed).NodeKey(), ID: n.ID()}
+	return graphtest.Node{Key: cfg.Ring.NodeKey(), ID: n.ID()}
 }
 
 // invent funds a row of channels, and tells the routing peer of them. Their gossip is a day old, so only a query finds it.

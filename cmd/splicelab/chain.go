@@ -7,13 +7,14 @@ import (
 	"net"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
-	"github.com/btcsuite/btcd/chaincfg/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/spf13/cobra"
 
 	"harborlane.example/spliced/internal/app/api"
+	"harborlane.example/spliced/internal/chain/consensus"
 	"harborlane.example/spliced/internal/lab/simchain"
 	"harborlane.example/spliced/internal/ln"
 )
@@ -24,9 +25,9 @@ type chainFlags struct{ listen, user, password string }
 func chainCommand() *cobra.Command {
 	var at chainFlags
 	var every time.Duration
-	var feeRate string
+	var feeRate, network string
 	cmd := &cobra.Command{
-		Use: "chain", Short: "Serve a simulated regtest chain over bitcoind's JSON-RPC, until stopped", Args: cobra.NoArgs,
+		Use: "chain", Short: "Serve a simulated regtest chain or signet over bitcoind's JSON-RPC, until stopped", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			rate, err := parseFeeRate(feeRate)
 			if err != nil {
@@ -35,13 +36,20 @@ func chainCommand() *cobra.Command {
 			if every < 0 || every > 0 && every < 10*time.Millisecond {
 				return errors.New("block-every: must be 0, or at least 10ms")
 			}
+			if network != consensus.Regtest.Name && network != simchain.Signet.Name {
+				return errors.New("network: must be regtest or signet")
+			}
 			listener, err := at.open()
 			if err != nil {
 				return fmt.Errorf("listen: %w", err)
 			}
 			chain := simchain.New(time.Now())
+			if network == simchain.Signet.Name {
+				chain = simchain.NewOn(simchain.Signet, time.Now())
+				fmt.Fprintf(cmd.OutOrStdout(), "make nodes with --network signet --signet-challenge %x\n", simchain.Signet.Challenge)
+			}
 			chain.SetFeeRate(rate)
-			fmt.Fprintf(cmd.OutOrStdout(), "serving a regtest chain at http://%v\n", listener.Addr())
+			fmt.Fprintf(cmd.OutOrStdout(), "serving a %s chain at http://%v\n", network, listener.Addr())
 			return at.serve(chain, listener, every)
 		},
 	}
@@ -49,6 +57,7 @@ func chainCommand() *cobra.Command {
 	cmd.PersistentFlags().StringVar(&at.user, "user", "", "the JSON-RPC user")
 	cmd.PersistentFlags().StringVar(&at.password, "password", "", "the JSON-RPC password, which any address but loopback needs")
 	cmd.Flags().DurationVar(&every, "block-every", 3*time.Second, "time between blocks; 0 mines only on command")
+	cmd.Flags().StringVar(&network, "network", consensus.Regtest.Name, "regtest, or signet, whose blocks each take about a second of CPU")
 	cmd.Flags().StringVar(&feeRate, "feerate", "5", "market feerate in sat/vB")
 	cmd.AddCommand(
 		at.command("fund ADDRESS SAT", "Pay an address from a running chain's faucet, in the next block", 2, parseFund),
@@ -114,7 +123,11 @@ func (f *chainFlags) command(use, short string, args int, parse func(args []stri
 }
 
 func parseFund(args []string) (chainOrder, error) {
-	script, err := api.AddressScript(args[0], &chaincfg.RegressionNetParams)
+	network := consensus.Regtest
+	if strings.HasPrefix(strings.ToLower(args[0]), simchain.Signet.Bech32HRPSegwit+"1") {
+		network = simchain.Signet
+	}
+	script, err := api.AddressScript(args[0], network.Params)
 	if err != nil {
 		return nil, fmt.Errorf("address: %w", err)
 	}

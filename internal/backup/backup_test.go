@@ -109,7 +109,7 @@ func TestABackupIsOfOneMoment(t *testing.T) {
 		awaitLaps(t, laps)
 		var file bytes.Buffer
 		require.NoError(t, nodes[0].Write(t.Context(), &file))
-		r, err := NewReader(&file, seed)
+		r, err := NewReader(&file, keys.NewRing(seed))
 		require.NoError(t, err)
 		var counts []int
 		require.NoError(t, r.Groups(func(_ replica.Origin, rows replica.Rows) error {

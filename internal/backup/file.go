@@ -113,8 +113,8 @@ type Reader struct {
 }
 
 // NewReader reads the header, and checks that the backup is this seed's and that this program can open it.
-func NewReader(file io.Reader, seed keys.Seed) (*Reader, error) {
-	r, ring := &Reader{in: bufio.NewReaderSize(file, maxHeader)}, keys.NewRing(seed)
+func NewReader(file io.Reader, ring *keys.Ring) (*Reader, error) {
+	r := &Reader{in: bufio.NewReaderSize(file, maxHeader)}
 	start, err := r.in.Peek(len(magic))
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
@@ -134,7 +134,7 @@ func NewReader(file io.Reader, seed keys.Seed) (*Reader, error) {
 	case json.Unmarshal(header, &r.Header) != nil:
 		return nil, fmt.Errorf("%w in its header", ErrDamaged)
 	case r.NodeID != ring.NodeID().String():
-		return nil, fmt.Errorf("%w: it names node %q, and the seed is that of %s", ErrForeign, r.NodeID, ring.NodeID())
+		return nil, fmt.Errorf("%w: it names node %q on %q, and the seed is that of %s", ErrForeign, r.NodeID, r.Network, ring.NodeID())
 	}
 	if r.sealer, err = newSealer(ring, header); err != nil {
 		return nil, err

@@ -34,7 +34,7 @@ func sample(t testing.TB, h Header) (file []byte, ends []int) {
 }
 
 func read(file []byte, seed keys.Seed) (parts []string, err error) {
-	r, err := NewReader(bytes.NewReader(file), seed)
+	r, err := NewReader(bytes.NewReader(file), keys.NewRing(seed))
 	if err != nil {
 		return nil, err
 	}

@@ -12,12 +12,12 @@ import (
 type File struct {
 	Header
 	path string
-	seed keys.Seed
+	ring *keys.Ring
 }
 
 // Verify reads all of a backup.
-func Verify(path string, seed keys.Seed) (*File, error) {
-	f := &File{path: path, seed: seed}
+func Verify(path string, ring *keys.Ring) (*File, error) {
+	f := &File{path: path, ring: ring}
 	err := f.Groups(func(_ replica.Origin, rows replica.Rows) error { return rows(func([]byte) error { return nil }) })
 	return f, err
 }
@@ -29,7 +29,7 @@ func (f *File) Groups(visit func(replica.Origin, replica.Rows) error) error {
 		return err
 	}
 	defer file.Close()
-	r, err := NewReader(file, f.seed)
+	r, err := NewReader(file, f.ring)
 	switch {
 	case err != nil:
 	case f.Salt != "" && f.Salt != r.Salt: // Replicas that were filled from two backups would differ for good.

@@ -63,7 +63,7 @@ func roundTrip(t testing.TB, mebibytes int) (backingUp, restoring time.Duration)
 	require.NoError(t, n.Write(t.Context(), out))
 	backingUp = time.Since(began)
 
-	file, err := Verify(out.Name(), seed)
+	file, err := Verify(out.Name(), n.Ring)
 	require.NoError(t, err)
 	restored := replica.Config{Dir: t.TempDir()}
 	require.NoError(t, replica.Format(restored))

@@ -13,13 +13,18 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/chain/consensus"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/sys/bell"
 )
 
 // Config says how to reach a bitcoind or btcd.
 type Config struct {
+	// Network is regtest if nil.
+	Network             *consensus.Network
 	URL, User, Password string
+	// CookieFile, if set, is bitcoind's, and replaces User and Password.
+	CookieFile string
 	// Fallbacks take over from a server that fails or falls behind.
 	Fallbacks []Server
 	// MaxTipAge and Quorum are the Lookout's. Paced has the tip's age judged by the chain's own Pace.
@@ -59,6 +64,7 @@ type Client struct {
 	paced        bool
 	serversClock bool
 	fees         feeSource
+	network      *consensus.Network
 	genesis      chainhash.Hash
 	lookout      *Lookout
 	stop         context.CancelFunc
@@ -75,6 +81,8 @@ type Client struct {
 	prices     prices
 	inquiry    inquiry
 	dates      dates
+	// headers end at the tip. They are nil on regtest.
+	headers *consensus.Headers
 	// work is the tip's, if the server says.
 	work Hex
 	// window is how many blocks to ask for at once.
@@ -108,7 +116,7 @@ var _ Source = (*Client)(nil)
 // waits out any absence.
 func Dial(ctx context.Context, cfg Config) (*Client, error) {
 	log, poll := cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)), cmp.Or(max(cfg.Poll, 0), 250*time.Millisecond)
-	rpc, err := newServers(append([]Server{{cfg.URL, cfg.User, cfg.Password}}, cfg.Fallbacks...), log)
+	rpc, err := newServers(append([]Server{{cfg.URL, cfg.User, cfg.Password, cfg.CookieFile}}, cfg.Fallbacks...), log)
 	if err != nil {
 		return nil, err
 	}
@@ -117,12 +125,16 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{
-		rpc: rpc, log: log, poll: poll, paced: cfg.Paced, serversClock: cfg.ServersClock, fees: fees, feeRate: fees.initial,
+		network: cmp.Or(cfg.Network, consensus.Regtest),
+		rpc:     rpc, log: log, poll: poll, paced: cfg.Paced, serversClock: cfg.ServersClock, fees: fees, feeRate: fees.initial,
 		lookout: &Lookout{MaxTipAge: cfg.MaxTipAge, Quorum: cfg.Quorum, Period: min(poll, maxBeat), Floating: fees.method != ""},
 		asked:   bell.New(), posted: bell.New(), peeked: bell.New(),
 		outputs: map[wire.OutPoint]remembered{}, best: map[int32]chainhash.Hash{},
 		blocks:  blockCache{byHash: map[chainhash.Hash]*Block{}},
 		waiting: map[Cursor][]func(*Block){}, sending: map[chainhash.Hash]*outgoing{},
+	}
+	if c.network.Public() {
+		c.genesis = *c.network.GenesisHash
 	}
 	if err := c.meet(ctx, cfg.Offline); err != nil {
 		c.rpc.Close()
@@ -292,7 +304,7 @@ func (c *Client) beat(ctx context.Context) {
 // inspect keeps an eye on one of several servers.
 func (c *Client) inspect(ctx context.Context, one *server) {
 	c.repeat(ctx, "inspecting "+one.name, inspectPolls*c.poll, make(chan struct{}), func(ctx context.Context) error {
-		height, err := c.rpc.inspect(ctx, one, c.genesis)
+		height, err := c.rpc.inspect(ctx, one, c.genesis, c.network.Challenge)
 		if err == nil {
 			c.lookout.Witness(time.Now(), "the server "+one.name, height)
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/btcsuite/btcd/blockchain"
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 )
@@ -71,7 +72,8 @@ func (c *Client) block(ctx context.Context, at Cursor) (*Block, error) {
 	if time.Now().Before(last.retry) {
 		return nil, last.err
 	}
-	msg, err := fetch(ctx, c, verifyBlock, "getblock", at.Hash, 0)
+	verify := func(_ chainhash.Hash, raw []byte) (*wire.MsgBlock, error) { return c.verifyBlock(at, raw) }
+	msg, err := fetch(ctx, c, verify, "getblock", at.Hash, 0)
 	if errors.Is(err, errCorrupt) {
 		pause := min(max(2*last.pause, c.poll), longestRetry)
 		c.corrupt = corruptBlock{at.Hash, err, time.Now().Add(pause), pause}
@@ -87,7 +89,7 @@ func (c *Client) block(ctx context.Context, at Cursor) (*Block, error) {
 func (c *Client) keep(height int32, msg *wire.MsgBlock) *Block {
 	b, size := NewBlock(height, msg), msg.SerializeSize()
 	if height > c.tip.Height-pricedBlocks {
-		c.prices.note(height, msg)
+		c.prices.note(height, msg, blockchain.CalcBlockSubsidy(height, c.network.Params))
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -104,7 +106,7 @@ func (c *Client) fitWindow(blocks, size int) {
 // server refuses or corrupts is left for block to ask for by itself.
 func (c *Client) readAhead(ctx context.Context, from int32) error {
 	count := min(c.window, c.tip.Height-from+1)
-	if count < 2 || c.blocks.byHash[c.best[from]] != nil {
+	if count < 2 || c.blocks.byHash[c.best[from]] != nil || c.headers != nil && from < c.headers.Base() {
 		return nil
 	}
 	hashes, raws := make([]chainhash.Hash, count), make([]Hex, count)
@@ -125,8 +127,8 @@ func (c *Client) readAhead(ctx context.Context, from int32) error {
 	size := 0
 	for i, raw := range raws {
 		at := Cursor{from + int32(i), hashes[i]}
-		msg, _ := verifyBlock(at.Hash, raw)
-		if msg == nil {
+		msg, _ := c.verifyBlock(at, raw)
+		if msg == nil || c.headers != nil && c.headers.Hash(at.Height) != at.Hash {
 			return nil
 		}
 		c.keep(at.Height, msg)

@@ -12,6 +12,8 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/chain/consensus"
 )
 
 const maxBestHashes = 1 << 14
@@ -59,7 +61,7 @@ func (c *Client) follow(ctx context.Context) error {
 
 // again repeats at once a turn that ended through no fault of the server's: a new block, a suspension or a change of server.
 func (c *Client) again(err error) error {
-	if errors.Is(err, errTipMoved) || errors.Is(err, context.Canceled) {
+	if errors.Is(err, errTipMoved) || errors.Is(err, errMoreHeaders) || errors.Is(err, context.Canceled) {
 		c.asked.Ring()
 		return nil
 	}
@@ -140,6 +142,15 @@ func (c *Client) adopt(ctx context.Context, hash chainhash.Hash) error {
 		return fmt.Errorf("the server has gone back from height %d to %d", c.tip.Height, header.Height)
 	}
 	tip, extends := Cursor{header.Height, hash}, header.Prev == c.tip.Hash
+	var checked *consensus.Headers
+	if c.network.Public() {
+		var err error
+		checked, err = c.checkTip(ctx, tip, header.Prev)
+		if err != nil {
+			return err
+		}
+		extends, header.Time = checked.Hash(tip.Height-1) == c.tip.Hash, checked.Time().Unix()
+	}
 	if extends && len(c.outputs) > 0 {
 		b, err := c.block(ctx, tip)
 		if err != nil && !withheld(err) { // Whoever waits for a withheld block hears why.
@@ -154,7 +165,7 @@ func (c *Client) adopt(ctx context.Context, hash chainhash.Hash) error {
 	if !extends {
 		clear(c.best)
 	}
-	c.tip, c.work, c.dates = tip, header.Work, dates{stamp: time.Unix(header.Time, 0)}
+	c.tip, c.headers, c.work, c.dates = tip, checked, header.Work, dates{stamp: time.Unix(header.Time, 0)}
 	c.noteBest(tip)
 	return nil
 }
@@ -179,6 +190,10 @@ func (c *Client) atTip(ctx context.Context, calls ...*call) error {
 	if before != c.tip.Hash || after != c.tip.Hash {
 		return errTipMoved
 	}
+	return firstRefusal(calls)
+}
+
+func firstRefusal(calls []*call) error {
 	for _, call := range calls {
 		if call.err != nil {
 			return call.err
@@ -268,7 +283,7 @@ func (c *Client) forkHeight(ctx context.Context, from Cursor) (int32, error) {
 			at = Cursor{at.Height - 1, b.Prev}
 			continue
 		}
-		header, err := fetch(ctx, c, verifyHeader, "getblockheader", at.Hash, false)
+		header, err := fetch(ctx, c, c.verifyHeader, "getblockheader", at.Hash, false)
 		if HasCode(err, CodeNotFound) {
 			// Another server gave the reader that block. All that was not final may be lost with it, or more, which only the reader can tell.
 			c.log.Warn("chain server never saw a block that we did; reading the last blocks again", "height", at.Height, "hash", at.Hash)
@@ -287,7 +302,13 @@ func (c *Client) hashAt(ctx context.Context, height int32) (chainhash.Hash, erro
 	if ok {
 		return hash, nil
 	}
-	if err := c.atTip(ctx, newCall(&hash, "getblockhash", height)); err != nil {
+	var err error
+	if c.headers != nil {
+		hash, err = c.checkedHash(ctx, height)
+	} else {
+		err = c.atTip(ctx, newCall(&hash, "getblockhash", height))
+	}
+	if err != nil {
 		return hash, err
 	}
 	c.mu.Lock()

@@ -63,14 +63,14 @@ type prices [pricedBlocks]struct {
 	rate ln.FeeRate
 }
 
-func (p *prices) note(height int32, b *wire.MsgBlock) {
+func (p *prices) note(height int32, b *wire.MsgBlock, subsidy int64) {
 	price := &p[height%pricedBlocks]
 	price.height, price.rate = height, 0
 	weight := int64(3*b.SerializeSizeStripped() + b.SerializeSize())
 	if weight < fullBlock {
 		return
 	}
-	fees := -(int64(50e8) >> (height / network.SubsidyReductionInterval))
+	fees := -subsidy
 	for _, out := range b.Transactions[0].TxOut {
 		fees += out.Value
 	}

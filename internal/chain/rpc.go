@@ -64,6 +64,7 @@ const (
 // RPC makes JSON-RPC calls in bitcoind's dialect. It is safe for concurrent use.
 type RPC struct {
 	url, user, password string
+	cookieFile          string
 	http                *http.Client
 	silence             time.Duration
 	// ahead is by how much our clock was ahead of the server's, when that last told the time.
@@ -201,8 +202,12 @@ func (r *RPC) post(ctx context.Context, calls []*call, most int, heard func()) e
 		return err
 	}
 	req.Header.Set("Content-Type", "application/json")
-	if r.user != "" || r.password != "" {
-		req.SetBasicAuth(r.user, r.password)
+	user, password, err := r.credentials()
+	if err != nil {
+		return err
+	}
+	if user != "" || password != "" {
+		req.SetBasicAuth(user, password)
 	}
 	asked := time.Now()
 	resp, err := r.http.Do(req)

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -25,7 +26,7 @@ const (
 var errWrongNetwork = errors.New("it is on another network")
 
 // Server says how to reach a bitcoind or btcd.
-type Server struct{ URL, User, Password string }
+type Server struct{ URL, User, Password, CookieFile string }
 
 // server is a Server with what it last said.
 type server struct {
@@ -41,6 +42,8 @@ type server struct {
 type chainInfo struct {
 	Blocks, Headers      int32
 	InitialBlockDownload bool
+	// Challenge is left out by btcd, and by bitcoind before 29.
+	Challenge Hex `json:"signet_challenge"`
 }
 
 // servers passes calls to one of several servers, and leaves that one when another is better.
@@ -65,7 +68,9 @@ func newServers(list []Server, log *slog.Logger) (*servers, error) {
 			// The text is left out, since a URL can hold a password.
 			return nil, errors.New("chain url: must look like http://127.0.0.1:8332")
 		}
-		s.all = append(s.all, &server{RPC: NewRPC(one.URL, one.User, one.Password), name: u.Host})
+		rpc := NewRPC(one.URL, one.User, one.Password)
+		rpc.cookieFile = one.CookieFile
+		s.all = append(s.all, &server{RPC: rpc, name: u.Host})
 	}
 	return s, nil
 }
@@ -159,10 +164,10 @@ func (s *servers) trails(one *server) bool {
 }
 
 // inspect asks one server where it is, and returns its height.
-func (s *servers) inspect(ctx context.Context, one *server, genesis chainhash.Hash) (int32, error) {
+func (s *servers) inspect(ctx context.Context, one *server, genesis chainhash.Hash, challenge []byte) (int32, error) {
 	ctx, cancel := context.WithTimeout(ctx, inspectTimeout)
 	defer cancel()
-	info, err := one.describe(ctx, genesis)
+	info, err := one.describe(ctx, genesis, challenge)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	one.info = info
@@ -177,7 +182,7 @@ func (s *servers) inspect(ctx context.Context, one *server, genesis chainhash.Ha
 	return info.Blocks, nil
 }
 
-func (one *server) describe(ctx context.Context, genesis chainhash.Hash) (*chainInfo, error) {
+func (one *server) describe(ctx context.Context, genesis chainhash.Hash, challenge []byte) (*chainInfo, error) {
 	var info chainInfo
 	var first chainhash.Hash
 	calls := []*call{newCall(&info, "getblockchaininfo"), newCall(&first, "getblockhash", 0)}
@@ -186,6 +191,9 @@ func (one *server) describe(ctx context.Context, genesis chainhash.Hash) (*chain
 	}
 	if err := cmp.Or(calls[1].err, checkNetwork(first, genesis)); err != nil {
 		return nil, err
+	}
+	if info.Challenge != nil && !bytes.Equal(info.Challenge, challenge) {
+		return nil, fmt.Errorf("%w, a signet with another challenge", errWrongNetwork)
 	}
 	if calls[0].err != nil { // as it is for btcd's limited user
 		if err := one.Call(ctx, &info.Blocks, "getblockcount"); err != nil {

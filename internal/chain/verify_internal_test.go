@@ -6,9 +6,13 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/chain/consensus"
 )
 
 func TestABlockNeedsProofOfWork(t *testing.T) {
+	network := consensus.Regtest
+	c := &Client{network: network}
 	for bits, want := range map[uint32]string{
 		0x1d00ffff: "block hash of",              // a target that it misses
 		0x2100ffff: "block target difficulty of", // one that is easier than the network allows
@@ -17,9 +21,9 @@ func TestABlockNeedsProofOfWork(t *testing.T) {
 		block.Header.Bits = bits
 		var raw bytes.Buffer
 		require.NoError(t, block.Serialize(&raw))
-		_, err := verifyBlock(block.BlockHash(), raw.Bytes())
+		_, err := c.verifyBlock(Cursor{Hash: block.BlockHash()}, raw.Bytes())
 		require.ErrorContains(t, err, want)
-		_, err = verifyHeader(block.BlockHash(), raw.Bytes()[:wire.MaxBlockHeaderPayload])
+		_, err = c.verifyHeader(block.BlockHash(), raw.Bytes()[:wire.MaxBlockHeaderPayload])
 		require.ErrorContains(t, err, want)
 	}
 }

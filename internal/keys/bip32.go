@@ -5,6 +5,8 @@ import (
 	"crypto/sha512"
 	"encoding/binary"
 
+	"github.com/btcsuite/btcd/address/v2"
+
 	"harborlane.example/spliced/internal/curve"
 )
 
@@ -40,10 +42,25 @@ func (e extended) child(index uint32) extended {
 	return c
 }
 
-// branches are the two chains of addresses in the first account of BIP 84.
-type branches struct{ receive, change extended }
+func (e extended) fingerprint() [4]byte { return [4]byte(address.Hash160(new(curve.Public(e.key))[:])) }
 
-func newBranches(seed []byte) *branches {
-	account := split([]byte("Bitcoin seed"), seed).child(hardened + 84).child(hardened).child(hardened).withPoint()
-	return &branches{receive: account.child(0).withPoint(), change: account.child(1).withPoint()}
+const accountDepth = 3
+
+// account is the first account of BIP 84.
+type account struct {
+	extended
+	receive, change extended
+	coinType        uint32
+	// master and parent are those keys' fingerprints.
+	master, parent [4]byte
+}
+
+func newAccount(seed []byte, coinType uint32) *account {
+	master := split([]byte("Bitcoin seed"), seed)
+	parent := master.child(hardened + 84).child(hardened + coinType)
+	key := parent.child(hardened).withPoint()
+	return &account{
+		extended: key, receive: key.child(0).withPoint(), change: key.child(1).withPoint(),
+		coinType: coinType, master: master.fingerprint(), parent: parent.fingerprint(),
+	}
 }

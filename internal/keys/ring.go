@@ -14,20 +14,19 @@ import (
 	"harborlane.example/spliced/internal/ln"
 )
 
-// Seed is a node's root secret.
-type Seed [32]byte
-
 // Ring derives keys from a seed. It is immutable and safe for concurrent use.
 type Ring struct {
 	seed    Seed
 	nodeKey curve.Scalar
 	nodeID  ln.NodeID
-	wallet  func() *branches
+	wallet  func() *account
 }
 
-// NewRing returns the ring of a seed.
-func NewRing(seed Seed) *Ring {
-	r := &Ring{seed: seed, wallet: sync.OnceValue(func() *branches { return newBranches(seed[:]) })}
+// NewRing returns the ring of a raw seed, which is also its wallet's BIP 32 seed. Its coin type is 0.
+func NewRing(seed Seed) *Ring { return newRing(seed, seed[:], 0) }
+
+func newRing(seed Seed, walletSeed []byte, coinType uint32) *Ring {
+	r := &Ring{seed: seed, wallet: sync.OnceValue(func() *account { return newAccount(walletSeed, coinType) })}
 	r.nodeKey = r.Secret("node")
 	r.nodeID = curve.Public(r.nodeKey)
 	return r
@@ -90,8 +89,7 @@ func (r *Ring) Funding(salt [32]byte, n uint64) curve.Scalar {
 	return r.Secret("channel/funding", salt[:], binary.BigEndian.AppendUint64(nil, n))
 }
 
-// Wallet returns the key at m/84'/0'/0'/change/index, with the seed as the seed of BIP 32. The path
-// is the same on every network.
+// Wallet returns the key at m/84'/coin_type'/0'/change/index.
 func (r *Ring) Wallet(change bool, index uint32) curve.Scalar {
 	if change {
 		return r.wallet().change.child(index).key

@@ -43,7 +43,7 @@ func startHub(t *testing.T) (*replica.Host, *node.Node) {
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, host.Close()) })
 	n, err := node.Start(node.Config{
-		Seed: keys.Seed{1}, Params: &chaincfg.RegressionNetParams, Host: host,
+		Ring: keys.NewRing(keys.Seed{1}), Params: &chaincfg.RegressionNetParams, Host: host,
 		Chain: simchain.New(time.Now()).Source(), Shards: 4, Coordinator: true,
 	})
 	require.NoError(t, err)

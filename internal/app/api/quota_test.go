@@ -38,7 +38,7 @@ func withoutMajority(t *testing.T) *node.Node {
 	require.NoError(t, err)
 	t.Cleanup(func() { host.Close() })
 	n, err := node.Start(node.Config{
-		Seed: keys.Seed{1}, Params: &chaincfg.RegressionNetParams, Host: host, PeerAddrs: []string{"a:1", "b:1", "c:1"},
+		Ring: keys.NewRing(keys.Seed{1}), Params: &chaincfg.RegressionNetParams, Host: host, PeerAddrs: []string{"a:1", "b:1", "c:1"},
 		Chain: simchain.New(time.Now()).Source(), Shards: 4, Coordinator: true,
 	})
 	require.NoError(t, err)

@@ -13,6 +13,7 @@ import (
 	"harborlane.example/spliced/internal/app/config"
 	"harborlane.example/spliced/internal/backup"
 	"harborlane.example/spliced/internal/cluster/replica"
+	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/op"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
@@ -79,11 +80,11 @@ func (a *app) verifyBackup(path string) error {
 	if err != nil {
 		return err
 	}
-	seed, err := dir.Seed()
+	ring, err := dir.Ring()
 	if err != nil {
 		return err
 	}
-	file, err := backup.Verify(path, seed)
+	file, err := backup.Verify(path, ring)
 	if err != nil {
 		return err
 	}
@@ -100,7 +101,7 @@ func (a *app) tell(value any, sentence string) error {
 }
 
 // openBackup verifies the file that init is to restore, if there is one, and takes from it the settings that its rows depend on.
-func (p *plan) openBackup() (replica.Backup, error) {
+func (p *plan) openBackup(ring *keys.Ring) (replica.Backup, error) {
 	switch {
 	case p.fromBackup == "":
 		return nil, nil
@@ -109,11 +110,7 @@ func (p *plan) openBackup() (replica.Backup, error) {
 	case p.restoreHeight != 0:
 		return nil, op.BadField("--restore-height", "is not for --from-backup, which knows how far it had read the chain")
 	}
-	seed, err := config.ReadSeed(p.restore)
-	if err != nil {
-		return nil, op.BadField("--restore", "%v", err)
-	}
-	file, err := backup.Verify(p.fromBackup, seed)
+	file, err := backup.Verify(p.fromBackup, ring)
 	switch {
 	case err != nil:
 		return nil, op.BadField("--from-backup", "%v", err)
@@ -122,6 +119,6 @@ func (p *plan) openBackup() (replica.Backup, error) {
 	case (p.hub || p.lone) && !file.Hub:
 		return nil, op.BadField("--hub", "does not fit the backup, which is not a hub's")
 	}
-	p.hub, p.shards, p.network = file.Hub, file.Shards, file.Network
+	p.hub, p.shards = file.Hub, file.Shards
 	return file.Groups, nil
 }

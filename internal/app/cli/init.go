@@ -2,17 +2,20 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"fmt"
 	"net"
+	"path/filepath"
 	"regexp"
 	"strconv"
 	"strings"
 
-	"github.com/btcsuite/btcd/chaincfg/v2"
 	"github.com/spf13/cobra"
 
 	"harborlane.example/spliced/internal/app/config"
+	"harborlane.example/spliced/internal/app/machine"
+	"harborlane.example/spliced/internal/chain/consensus"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/op"
 )
@@ -40,8 +43,7 @@ type plan struct {
 	restore            string
 	restoreHeight      int64
 	fromBackup         string
-	// network is set by a backup.
-	network string
+	network, challenge string
 }
 
 func (a *app) initCommand() *cobra.Command {
@@ -50,8 +52,10 @@ func (a *app) initCommand() *cobra.Command {
 		"Address flags and --zone then take one value per machine, with commas between them."
 	c.Example = "  spliced init --dir alice --api 127.0.0.1:9801\n  spliced init --dir hub --hub --machines 3"
 	defaults := config.Default(config.Hub)
-	p := plan{chain: defaults.Chain}
+	var p plan
 	flags := c.Flags()
+	flags.StringVar(&p.network, "network", defaults.Network, "regtest, signet or mainnet")
+	flags.StringVar(&p.challenge, "signet-challenge", "", "the challenge of a custom signet, in `hex`")
 	flags.BoolVar(&p.hub, "hub", false, "make a hub, which coordinates settlements, instead of a phone")
 	flags.IntVar(&p.machines, "machines", 1, "how many machines run the node: 1, or at least 3")
 	flags.IntVar(&p.replicas, "replicas", 0, "how many machines hold each group, from 3 to 6; with 4 or more, a restart need not wait for a dead machine (default 3)")
@@ -62,25 +66,31 @@ func (a *app) initCommand() *cobra.Command {
 	flags.StringSliceVar(&p.tlsHosts, "tls-host", nil, "another `host` name or IP address for that certificate")
 	flags.StringSliceVar(&p.listen, "listen", nil, fmt.Sprintf("the `address` for peers (default 127.0.0.1:%d; none for a phone)", firstPeerPort))
 	flags.StringSliceVar(&p.mesh, "mesh", nil, fmt.Sprintf("the `address` for the other machines (default 127.0.0.1:%d)", firstMeshPort))
-	flags.StringVar(&p.chain.URL, "chain-url", p.chain.URL, "the JSON-RPC server of a Bitcoin node")
+	flags.StringVar(&p.chain.URL, "chain-url", "", "the JSON-RPC server of a Bitcoin node (default bitcoind's port for the network, at http://127.0.0.1)")
 	flags.StringVar(&p.chain.User, "chain-user", "", "the user for it")
 	flags.StringVar(&p.passwordFile, "chain-password-file", "", "a `file` that holds that user's password")
-	flags.StringVar(&p.chain.Fees, "chain-fees", p.chain.Fees, "estimatesmartfee, estimatefee, or a fixed rate in sat/vB")
+	flags.StringVar(&p.chain.CookieFile, "chain-cookie-file", "", "bitcoind's .cookie `file`, in place of a user and password")
+	flags.BoolVar(&p.chain.TrustedLink, "chain-trusted-link", false, "outside regtest, allow plain HTTP to a server that has no loopback or private IP address")
+	flags.StringVar(&p.chain.Fees, "chain-fees", defaults.Chain.Fees, "estimatesmartfee, estimatefee, or a fixed rate in sat/vB")
 	flags.StringVar(&p.settleEvery, "settle-every", "", fmt.Sprintf("the `period` of a hub's settlement timer, or never (default %s)", defaults.Settlement.Every))
 	flags.BoolVar(&p.sell, "sell-liquidity", false, "have a hub sell channels and inbound capacity, at the prices in its settings")
 	flags.StringVar(&p.restore, "restore", "", "take the seed from this `file`, to get a lost node's money back; its channels will close")
-	flags.Int64Var(&p.restoreHeight, "restore-height", 0, "a block `height` from before that node's first coin or channel (default 1)")
+	flags.Int64Var(&p.restoreHeight, "restore-height", 0, "a block `height` from before that node's first coin or channel (default that of the seed's birthday, or 1)")
 	flags.StringVar(&p.fromBackup, "from-backup", "", "with --restore, begin with the data in this `file` from spliced backup")
-	c.RunE = func(*cobra.Command, []string) error { return a.initialize(&p) }
+	c.RunE = func(c *cobra.Command, _ []string) error { return a.initialize(c.Context(), &p) }
 	return c
 }
 
-func (a *app) initialize(p *plan) error {
+func (a *app) initialize(ctx context.Context, p *plan) error {
 	root, err := a.dir()
 	if err != nil {
 		return err
 	}
-	restored, err := p.openBackup()
+	secrets, ring, err := p.secrets()
+	if err != nil {
+		return err
+	}
+	secrets.Backup, err = p.openBackup(ring)
 	if err != nil {
 		return err
 	}
@@ -91,18 +101,19 @@ func (a *app) initialize(p *plan) error {
 	if err := root.CheckUnused(); err != nil {
 		return err
 	}
-	secrets := config.NewSecrets()
-	secrets.Backup = restored
-	if p.restore != "" {
-		secrets.Seed, err = config.ReadSeed(p.restore)
+	if p.restore != "" && p.fromBackup == "" && p.restoreHeight == 0 {
+		height, err := machine.RestoreHeight(ctx, configs[0], secrets.Seed)
 		if err != nil {
-			return op.BadField("--restore", "%v", err)
+			return op.BadField("--restore-height", "is needed: %v", err)
+		}
+		for _, c := range configs {
+			c.Wallet.RestoreHeight = height
 		}
 	}
 	made := struct {
 		NodeID string       `json:"node_id"`
 		Dirs   []config.Dir `json:"dirs"`
-	}{NodeID: keys.NewRing(secrets.Seed).NodeID().String()}
+	}{NodeID: ring.NodeID().String()}
 	if made.Dirs, err = root.CreateNode(configs, secrets, p.tlsHosts); err != nil {
 		return err
 	}
@@ -119,6 +130,24 @@ func (a *app) initialize(p *plan) error {
 	}
 	a.noteUnwritten(out.flush())
 	return nil
+}
+
+// secrets returns those of a new node, with the seed that is to be restored if there is one.
+func (p *plan) secrets() (config.Secrets, *keys.Ring, error) {
+	c := p.defaults()
+	if err := c.Check(); err != nil {
+		return config.Secrets{}, nil, err
+	}
+	network := c.Consensus()
+	secrets := config.NewSecrets(network)
+	if p.restore != "" {
+		seed, err := config.ReadSeed(p.restore)
+		if err := cmp.Or(err, keys.CheckRoot(seed, network)); err != nil {
+			return secrets, nil, op.BadField("--restore", "%v", err)
+		}
+		secrets.Seed = seed
+	}
+	return secrets, secrets.Seed.Ring(network), nil
 }
 
 // configs returns each machine's settings, all checked before anything is written.
@@ -184,32 +213,47 @@ func (p *plan) base() (*config.Config, error) {
 			return nil, op.BadField("--tls-host", "%q must be a host name or an IP address, with no port", host)
 		}
 	}
-	c := config.Default(config.Phone)
-	if p.hub {
-		c = config.Default(config.Hub)
-	}
-	c.Network = cmp.Or(p.network, c.Network)
+	c := p.defaults()
 	if err := p.checkReplication(c.Network); err != nil {
 		return nil, err
 	}
-	c.Shards, c.Chain = cmp.Or(p.shards, c.Shards), p.chain
+	c.Shards = cmp.Or(p.shards, c.Shards)
 	c.Settlement.Every = cmp.Or(config.Period(p.settleEvery), c.Settlement.Every)
 	c.Liquidity.Sell = p.sell
-	if p.restore != "" && p.fromBackup == "" {
-		c.Wallet.RestoreHeight = cmp.Or(p.restoreHeight, 1)
+	c.Wallet.RestoreHeight = p.restoreHeight
+	return c, p.setServer(&c.Chain)
+}
+
+func (p *plan) defaults() *config.Config {
+	role := config.Phone
+	if p.hub {
+		role = config.Hub
+	}
+	c := config.DefaultOn(strings.TrimSpace(p.network), role)
+	c.SignetChallenge = strings.TrimSpace(p.challenge)
+	return c
+}
+
+func (p *plan) setServer(c *config.Chain) (err error) {
+	c.URL, c.User, c.Fees, c.TrustedLink = cmp.Or(p.chain.URL, c.URL), p.chain.User, p.chain.Fees, p.chain.TrustedLink
+	if p.chain.CookieFile != "" {
+		c.CookieFile, err = filepath.Abs(p.chain.CookieFile)
+		if err != nil {
+			return op.BadField("--chain-cookie-file", "%v", err)
+		}
 	}
 	// A password given as a flag would show in the process list and the shell's history.
 	if p.passwordFile != "" {
 		password, err := config.ReadWord(p.passwordFile)
 		if err != nil {
-			return nil, op.BadField("--chain-password-file", "%v", err)
+			return op.BadField("--chain-password-file", "%v", err)
 		}
 		if password == "" || strings.ContainsAny(password, "\r\n") {
-			return nil, op.BadField("--chain-password-file", "%s must hold the password, on one line", p.passwordFile)
+			return op.BadField("--chain-password-file", "%s must hold the password, on one line", p.passwordFile)
 		}
-		c.Chain.Password = password
+		c.Password = password
 	}
-	return c, nil
+	return nil
 }
 
 // checkReplication keeps real money off a hub of one machine by default. No backup holds the forwards since it was taken.
@@ -217,7 +261,7 @@ func (p *plan) checkReplication(network string) error {
 	switch {
 	case p.lone && p.machines != 1:
 		return op.BadField("--lone-hub", "is only for one machine")
-	case p.hub && !p.lone && p.machines == 1 && network != chaincfg.RegressionNetParams.Name:
+	case p.hub && !p.lone && p.machines == 1 && network != consensus.Regtest.Name:
 		return op.BadField("--machines", "must be at least %d for a hub on %s; to risk one machine all the same, use --lone-hub", config.MinMachines, network)
 	}
 	return nil

@@ -3,9 +3,13 @@ package config
 import (
 	"cmp"
 	"fmt"
+	"net/netip"
 	"net/url"
+	"path/filepath"
 	"strconv"
 	"time"
+
+	"harborlane.example/spliced/internal/chain/consensus"
 )
 
 // maxFallbacks bounds the servers that a machine polls besides its first.
@@ -16,27 +20,32 @@ const Auto Period = "auto"
 
 // Chain says how to reach a Bitcoin node.
 type Chain struct {
-	URL      string `toml:"url"`
-	User     string `toml:"user"`
-	Password string `toml:"password"`
-	Fees     string `toml:"fees"`
-	Poll     Period `toml:"poll"`
+	URL        string `toml:"url"`
+	User       string `toml:"user"`
+	Password   string `toml:"password"`
+	CookieFile string `toml:"cookie_file"`
+	Fees       string `toml:"fees"`
+	Poll       Period `toml:"poll"`
 	// MaxTipAge is how old the newest block may be before the server is taken to have stalled.
 	MaxTipAge Period     `toml:"max_tip_age"`
 	Fallbacks []Fallback `toml:"fallback"`
+	// TrustedLink allows plain HTTP to any host on a public network.
+	TrustedLink bool `toml:"trusted_link"`
 }
 
 // Fallback is a server that takes over from one that fails or falls behind.
 type Fallback struct {
-	URL      string `toml:"url"`
-	User     string `toml:"user"`
-	Password string `toml:"password"`
+	URL        string `toml:"url"`
+	User       string `toml:"user"`
+	Password   string `toml:"password"`
+	CookieFile string `toml:"cookie_file"`
 }
 
-func (c Chain) check() error {
+func (c Chain) check(network *consensus.Network) error {
+	needTLS := network.Public() && !c.TrustedLink
 	rate, _ := strconv.ParseFloat(c.Fees, 64)
 	err := cmp.Or(
-		checkServer("chain", c.URL),
+		Fallback{c.URL, c.User, c.Password, c.CookieFile}.check("chain", needTLS),
 		expect(c.Fees == "estimatesmartfee" || c.Fees == "estimatefee" || (rate >= 1 && rate <= 10_000), "chain.fees",
 			`is %q, but must be "estimatesmartfee", "estimatefee" or a rate from "1" to "10000" sat/vB`, c.Fees),
 		c.Poll.check("chain.poll", 10*time.Millisecond),
@@ -45,15 +54,22 @@ func (c Chain) check() error {
 		expect(len(c.Fallbacks) <= maxFallbacks, "chain.fallback", "there are %d, and the limit is %d", len(c.Fallbacks), maxFallbacks),
 	)
 	for i, f := range c.Fallbacks {
-		err = cmp.Or(err, checkServer(fmt.Sprintf("chain.fallback[%d]", i), f.URL))
+		err = cmp.Or(err, f.check(fmt.Sprintf("chain.fallback[%d]", i), needTLS))
 	}
 	return err
 }
 
-func checkServer(table, address string) error {
-	u, err := url.Parse(address)
+func (f Fallback) check(table string, needTLS bool) error {
+	u, err := url.Parse(f.URL)
 	if err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https") {
 		return expect(false, table+".url", "must look like http://HOST:PORT")
 	}
-	return expect(u.User == nil, table+".url", "must hold no credentials; use %s.user and %[1]s.password", table)
+	ip, _ := netip.ParseAddr(u.Hostname())
+	return cmp.Or(
+		expect(u.User == nil, table+".url", "must hold no credentials; use %s.user and %[1]s.password", table),
+		expect(!needTLS || u.Scheme == "https" || IsLoopback(u.Hostname()) || ip.IsPrivate(), table+".url",
+			"must use https, or a loopback or private IP address; if nobody else can read or alter that traffic, set chain.trusted_link"),
+		expect(f.CookieFile == "" || f.User+f.Password == "", table+".cookie_file", "cannot be used with a user or password"),
+		expect(f.CookieFile == "" || filepath.IsAbs(f.CookieFile), table+".cookie_file", "is %q, but must be an absolute path", f.CookieFile),
+	)
 }

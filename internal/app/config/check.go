@@ -30,8 +30,9 @@ const (
 // Check returns an error that names the first setting that is wrong.
 func (c *Config) Check() error {
 	_, knownLevel := logLevels[c.LogLevel]
+	_, networkErr := c.network()
 	return cmp.Or(
-		expect(c.Network == c.Params().Name, "network", "is %q, but only %q is supported", c.Network, c.Params().Name),
+		networkErr,
 		expect(c.Role == Hub || c.Role == Phone, "role", "is %q, but must be %q or %q", c.Role, Hub, Phone),
 		within("shards", c.Shards, 1, ln.MaxShards),
 		expect(knownLevel, "log_level", "is %q, but must be debug, info, warn or error", c.LogLevel),
@@ -39,7 +40,7 @@ func (c *Config) Check() error {
 		c.API.check(),
 		c.Peer.check(),
 		c.Peer.checkAnnouncement(),
-		c.Chain.check(),
+		c.Chain.check(c.Consensus()),
 		c.Wallet.check(),
 		within("forwarding.base_fee_msat", c.Forwarding.BaseFeeMsat, 0, math.MaxUint32),
 		within("forwarding.fee_ppm", c.Forwarding.FeePPM, 0, 1_000_000),

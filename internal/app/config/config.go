@@ -13,12 +13,12 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"github.com/btcsuite/btcd/chaincfg/v2"
 	"github.com/pelletier/go-toml/v2"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
 	"harborlane.example/spliced/internal/app/node"
+	"harborlane.example/spliced/internal/chain/consensus"
 	"harborlane.example/spliced/internal/groups/shard"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/risk"
@@ -54,6 +54,8 @@ type Config struct {
 	Cluster    Cluster    `toml:"cluster"`
 
 	NamedPeers []NamedPeer `toml:"named_peer"`
+	// SignetChallenge, in hex, names another signet than the default one.
+	SignetChallenge string `toml:"signet_challenge"`
 }
 
 // API says how the API is served.
@@ -122,10 +124,10 @@ func (p Period) Duration() time.Duration {
 	return d
 }
 
-// Default returns the settings that a file for the given role leaves out.
+// Default returns the settings that a file for the given role leaves out, on regtest.
 func Default(role Role) *Config {
 	c := &Config{
-		Network: chaincfg.RegressionNetParams.Name, Role: role, Shards: 1, AutoSplit: true, LogLevel: "info",
+		Network: consensus.Regtest.Name, Role: role, Shards: 1, AutoSplit: true, LogLevel: "info",
 		API:        API{Listen: "127.0.0.1:9835"},
 		Peer:       Peer{Onions: node.AutoOnions, Announce: []string{}},
 		Chain:      Chain{URL: "http://127.0.0.1:18443", Fees: "estimatesmartfee", Poll: "250ms", MaxTipAge: Auto},
@@ -146,7 +148,7 @@ func Default(role Role) *Config {
 
 // Parse reads the text of a config file, and checks it.
 func Parse(data []byte) (*Config, error) {
-	// The other defaults depend on the role, so it is read first.
+	// The other defaults depend on the network and the role, so those are read first.
 	first := &Config{Role: Phone}
 	if err := decodeTOML(data, first); err != nil {
 		return nil, err
@@ -156,7 +158,7 @@ func Parse(data []byte) (*Config, error) {
 		return nil, errors.New("network: is required")
 	}
 	first.Trim()
-	c := Default(first.Role)
+	c := DefaultOn(first.Network, first.Role)
 	if err := decodeTOML(data, c); err != nil {
 		return nil, err
 	}
@@ -171,9 +173,9 @@ func (c *Config) Trim() {
 		(*string)(&c.Role), (*string)(&c.Peer.Onions), (*string)(&c.Chain.Poll), (*string)(&c.Forwarding.HoldFor), (*string)(&c.Settlement.Every),
 		(*string)(&c.Settlement.WaitFor),
 	}
-	values = append(values, (*string)(&c.Chain.MaxTipAge))
+	values = append(values, (*string)(&c.Chain.MaxTipAge), &c.SignetChallenge, &c.Chain.CookieFile)
 	for i := range c.Chain.Fallbacks {
-		values = append(values, &c.Chain.Fallbacks[i].URL, &c.Chain.Fallbacks[i].User)
+		values = append(values, &c.Chain.Fallbacks[i].URL, &c.Chain.Fallbacks[i].User, &c.Chain.Fallbacks[i].CookieFile)
 	}
 	for i := range c.Cluster.Machines {
 		values = append(values, &c.Cluster.Machines[i].Mesh, &c.Cluster.Machines[i].Peer, &c.Cluster.Machines[i].Zone)
@@ -233,9 +235,6 @@ func decodeTOML(data []byte, into any) error {
 	}
 	return err
 }
-
-// Params returns the network. Check allows only one so far.
-func (c *Config) Params() *chaincfg.Params { return &chaincfg.RegressionNetParams }
 
 // Policy returns the forwarding terms.
 func (c *Config) Policy() ln.Policy {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
 
+	"harborlane.example/spliced/internal/chain/consensus"
 	"harborlane.example/spliced/internal/keys"
 )
 
@@ -49,8 +50,8 @@ func TestDefaultsFollowTheRole(t *testing.T) {
 	require.Negative(t, phone.Forwarding.Hold())
 	_, err = Parse(nil)
 	require.ErrorContains(t, err, "network: is required")
-	_, err = Parse([]byte(`network = "mainnet"`))
-	require.ErrorContains(t, err, `only "regtest"`)
+	_, err = Parse([]byte(`network = "testnet"`))
+	require.ErrorContains(t, err, `must be "regtest", "signet" or "mainnet"`)
 }
 
 func TestPastedValuesLoseTheirSpaces(t *testing.T) {
@@ -106,9 +107,9 @@ func TestMistakesAreNamed(t *testing.T) {
 func hubOf(machines string) string { return "role = \"hub\"\ncluster.machines = [" + machines + "]" }
 
 func TestSecretsSurviveEditorsButNotOpenPermissions(t *testing.T) {
-	d, secrets := Dir(t.TempDir()), NewSecrets()
+	d, secrets := Dir(t.TempDir()), NewSecrets(consensus.Regtest)
 	require.NoError(t, d.Create(Default(Phone), secrets))
-	require.ErrorContains(t, d.Create(Default(Phone), NewSecrets()), "not empty")
+	require.ErrorContains(t, d.Create(Default(Phone), NewSecrets(consensus.Regtest)), "not empty")
 	seed, err := d.Seed()
 	require.NoError(t, err)
 	require.Equal(t, secrets.Seed, seed)
@@ -127,7 +128,7 @@ func TestSecretsSurviveEditorsButNotOpenPermissions(t *testing.T) {
 }
 
 func TestOnlyAClusterMachineClaimsAnEmptyDisk(t *testing.T) {
-	d, c, secrets := Dir(t.TempDir()), clustered(), NewSecrets()
+	d, c, secrets := Dir(t.TempDir()), clustered(), NewSecrets(consensus.Regtest)
 	require.NoError(t, d.Create(c, secrets))
 	require.NoError(t, os.Remove(d.identityPath()))
 	require.ErrorContains(t, d.Claim(c, secrets.Seed), "nothing says whose data this is")

@@ -1,7 +1,6 @@
 package config
 
 import (
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -164,7 +163,7 @@ func (d Dir) writeFiles(c *Config, secrets Secrets) error {
 	}
 	files := [][2]string{{tokenFile, secrets.Token + "\n"}, {configFile, string(text)}}
 	if !secrets.KeptElsewhere {
-		files = append(files, [2]string{seedFile, hex.EncodeToString(secrets.Seed[:]) + "\n"})
+		files = append(files, [2]string{seedFile, secrets.Seed.Text() + "\n"})
 	}
 	for _, old := range secrets.OldTokens {
 		files = append(files, [2]string{oldTokenFile, old + "\n"})

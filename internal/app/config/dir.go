@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/rand"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +12,7 @@ import (
 	"path/filepath"
 	"runtime"
 
+	"harborlane.example/spliced/internal/chain/consensus"
 	"harborlane.example/spliced/internal/cluster/freshness"
 	"harborlane.example/spliced/internal/cluster/replica"
 	"harborlane.example/spliced/internal/cluster/replica/lastword"
@@ -36,7 +36,7 @@ const (
 
 // Secrets are what all the machines of a node share.
 type Secrets struct {
-	Seed  keys.Seed
+	Seed  keys.Root
 	Token string
 	// OldTokens has one during a rotation.
 	OldTokens []string
@@ -47,10 +47,8 @@ type Secrets struct {
 }
 
 // NewSecrets makes the secrets of a new node.
-func NewSecrets() Secrets {
-	s := Secrets{Token: rand.Text()}
-	rand.Read(s.Seed[:])
-	return s
+func NewSecrets(network *consensus.Network) Secrets {
+	return Secrets{Seed: newSeed(network), Token: rand.Text()}
 }
 
 // Path resolves a name that may be relative to the directory.
@@ -65,9 +63,9 @@ func (d Dir) Path(name string) string {
 func (d Dir) Data() string { return d.Path(dataDir) }
 
 // Replica returns the settings of the Host that keeps this machine's records.
-func (d Dir) Replica(c *Config, seed keys.Seed) replica.Config {
+func (d Dir) Replica(c *Config, seed keys.Root) replica.Config {
 	// The key depends on the fixed settings, so that a machine which disagrees about them cannot join.
-	secret := keys.NewRing(seed).Secret("mesh", fmt.Appendf(nil, "%s %s %d", c.Network, c.Role, c.Shards))
+	secret := seed.Ring(c.Consensus()).Secret("mesh", fmt.Appendf(nil, "%s %s %d", c.Network, c.Role, c.Shards))
 	return replica.Config{
 		Dir: d.records(), Self: c.Cluster.Self, Machines: c.meshAddrs(), Founders: c.Cluster.Founders, Secret: secret, Memory: lastword.Folder,
 		StateDir: cmp.Or(c.StateDir, hostStateDir()), FromSeed: c.Wallet.RestoreHeight != 0,
@@ -124,35 +122,6 @@ func (d Dir) Config() (*Config, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return c, nil
-}
-
-// SeedPath names the file that holds the seed.
-func (d Dir) SeedPath() string { return d.Path(seedFile) }
-
-// Seed reads the seed.
-func (d Dir) Seed() (keys.Seed, error) {
-	text, err := d.readSecret(seedFile)
-	if err != nil {
-		return keys.Seed{}, err
-	}
-	return parseSeed(d.SeedPath(), text)
-}
-
-// ReadSeed reads a copy of a node's seed.
-func ReadSeed(path string) (keys.Seed, error) {
-	text, err := ReadWord(path)
-	if err != nil {
-		return keys.Seed{}, err
-	}
-	return parseSeed(path, text)
-}
-
-func parseSeed(path, text string) (keys.Seed, error) {
-	seed, err := hex.DecodeString(text)
-	if err != nil || len(seed) != len(keys.Seed{}) {
-		return keys.Seed{}, fmt.Errorf("%s must hold 64 hex digits", path)
-	}
-	return keys.Seed(seed), nil
 }
 
 // Token reads the API's token.

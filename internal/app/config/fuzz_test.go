@@ -1,7 +1,6 @@
 package config
 
 import (
-	"encoding/hex"
 	"os"
 	"strings"
 	"testing"
@@ -14,7 +13,7 @@ import (
 
 func FuzzSeedFile(f *testing.F) {
 	digits := strings.Repeat("0aF9", 16)
-	for _, seed := range []string{digits + "\n", "\ufeff" + digits + "\r\n", digits[1:], digits + "00", "\xff\xfe0\x00a\x00"} {
+	for _, seed := range []string{digits + "\n", "\ufeff" + digits + "\r\n", digits[1:], strings.Repeat("Zoo\r\n", 11) + "wrong", strings.Repeat("zoo ", 12), digits + "00", "\xff\xfe0\x00a\x00"} {
 		f.Add([]byte(seed))
 	}
 	dir := Dir(f.TempDir())
@@ -22,11 +21,13 @@ func FuzzSeedFile(f *testing.F) {
 		require.NoError(t, os.WriteFile(dir.SeedPath(), data, 0o600))
 		seed, err := dir.Seed()
 		if err != nil {
-			require.EqualError(t, err, dir.SeedPath()+" must hold 64 hex digits", "an error quotes nothing of a secret")
+			require.Regexp(t, `^( must hold 64 hex digits or a BIP 39 phrase|: the phrase has \d+ words, and must have 12, 15, 18, 21 or 24|`+
+				`: word \d+ of the phrase is not on BIP 39's English list|: the phrase does not add up: a word is wrong or out of place)$`,
+				strings.TrimPrefix(err.Error(), dir.SeedPath()), "an error quotes nothing of a secret")
 			return
 		}
 		// Without its zero bytes, UTF-16 reads as ASCII.
-		require.Contains(t, strings.ToLower(strings.ReplaceAll(string(data), "\x00", "")), hex.EncodeToString(seed[:]))
+		require.Contains(t, strings.Join(strings.Fields(strings.ToLower(strings.ReplaceAll(string(data), "\x00", ""))), " "), seed.Text())
 	})
 }
 

@@ -28,9 +28,9 @@ type identity struct {
 	Machines int    `toml:"machines"`
 }
 
-func identityOf(c *Config, seed keys.Seed) identity {
+func identityOf(c *Config, seed keys.Root) identity {
 	return identity{
-		Version: identityVersion, NodeID: keys.NewRing(seed).NodeID().String(), Network: c.Network, Role: c.Role,
+		Version: identityVersion, NodeID: seed.Ring(c.Consensus()).NodeID().String(), Network: c.Consensus().ID(), Role: c.Role,
 		Shards: c.Shards, Machine: c.Cluster.Self, Machines: c.Cluster.founders(),
 	}
 }
@@ -47,7 +47,10 @@ func (d Dir) writeIdentity(id identity) error {
 
 // Claim refuses a data directory that was made for another seed or other fixed settings. It takes
 // over an empty one only in a cluster, where the other machines can refill it.
-func (d Dir) Claim(c *Config, seed keys.Seed) error {
+func (d Dir) Claim(c *Config, seed keys.Root) error {
+	if err := keys.CheckRoot(seed, c.Consensus()); err != nil {
+		return err
+	}
 	want := identityOf(c, seed)
 	labelled, err := store.Labelled(vfs.Default, d.records())
 	if err != nil {
@@ -82,8 +85,8 @@ func (d Dir) Claim(c *Config, seed keys.Seed) error {
 		name       string
 		have, want any
 	}{
-		{"seed", "node " + have.NodeID, "node " + want.NodeID},
 		{"network", have.Network, want.Network},
+		{"seed", "node " + have.NodeID, "node " + want.NodeID},
 		{"role", have.Role, want.Role},
 		{"shards", have.Shards, want.Shards},
 		{"cluster.machines", have.Machines, want.Machines},

@@ -16,6 +16,7 @@ import (
 	"harborlane.example/spliced/internal/app/node"
 	"harborlane.example/spliced/internal/app/release"
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/chain/consensus"
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/cluster/replica"
 	"harborlane.example/spliced/internal/keys"
@@ -29,6 +30,9 @@ import (
 // hubQuorum keeps any one peer from blinding a hub. A phone has only its hub to ask.
 const hubQuorum = 2
 
+// mainnetTipAge is a gap between blocks that comes by chance about once in a thousand years.
+const mainnetTipAge = 3 * time.Hour
+
 // Setup is a directory that has been read and checked.
 type Setup struct {
 	Dir    config.Dir
@@ -39,7 +43,7 @@ type Setup struct {
 	InApp bool
 	// Locked, if set, is called once the directory is locked, and before the node meets anybody. Its error ends the start.
 	Locked func() error
-	seed   keys.Seed
+	seed   keys.Root
 }
 
 // Hardware stands between a machine and its disk and network. What is left zero is the operating system's.
@@ -59,7 +63,7 @@ type Hardware struct {
 func Load(dir config.Dir) (Setup, error) { return LoadWith(dir, dir.Seed) }
 
 // LoadWith is Load for a seed that is kept elsewhere.
-func LoadWith(dir config.Dir, seed func() (keys.Seed, error)) (s Setup, err error) {
+func LoadWith(dir config.Dir, seed func() (keys.Root, error)) (s Setup, err error) {
 	s.Dir = dir
 	s.Config, err = dir.Config()
 	if err != nil {
@@ -144,21 +148,21 @@ func (m *Machine) awaitFirstStart(log *slog.Logger) (end func()) {
 	}
 }
 
-// offline is patient at a first start, which has nothing to show yet, and without a tip must read the whole chain. A
-// cluster's machine does not wait for its server, since the others cannot restart until it reports.
+// offline is patient at a first start, which has nothing to show yet, and without a tip must read the whole chain. That is
+// out of the question on a public network. A cluster's machine does not wait for its server, since the others cannot restart until it reports.
 func (s Setup) offline(host *replica.Host) *chain.Offline {
 	var after time.Duration
 	switch {
 	case host.Machines() > 1 && !host.Founding():
 		after = 5 * time.Second
-	case !s.InApp:
+	case !s.InApp, host.FirstRun() && s.Config.Consensus().Public() && s.Config.Wallet.RestoreHeight == 0:
 		return nil
 	case host.FirstRun():
 		after = 20 * time.Second
 	default:
 		after = time.Second
 	}
-	return &chain.Offline{Genesis: *s.Config.Params().GenesisHash, After: after}
+	return &chain.Offline{Genesis: *s.Config.Consensus().GenesisHash, After: after}
 }
 
 // Close stops the machine.
@@ -177,8 +181,11 @@ func DialChain(ctx context.Context, cfg *config.Config, log *slog.Logger) (*chai
 func dialChain(ctx context.Context, cfg *config.Config, log *slog.Logger, offline *chain.Offline) (*chain.Client, error) {
 	c := cfg.Chain
 	settings := chain.Config{
-		URL: c.URL, User: c.User, Password: c.Password, Fees: c.Fees, Poll: c.Poll.Duration(), Log: log,
+		Network: cfg.Consensus(), URL: c.URL, User: c.User, Password: c.Password, CookieFile: c.CookieFile, Fees: c.Fees, Poll: c.Poll.Duration(), Log: log,
 		MaxTipAge: c.MaxTipAge.Duration(), Paced: c.MaxTipAge == config.Auto, Offline: offline, ServersClock: cfg.Role != config.Hub,
+	}
+	if settings.Paced && settings.Network == consensus.Mainnet {
+		settings.MaxTipAge = mainnetTipAge
 	}
 	for _, f := range c.Fallbacks {
 		settings.Fallbacks = append(settings.Fallbacks, chain.Server(f))
@@ -190,7 +197,7 @@ func dialChain(ctx context.Context, cfg *config.Config, log *slog.Logger, offlin
 	if err != nil {
 		return nil, fmt.Errorf("chain.url: %w", err)
 	}
-	if genesis := source.Genesis(); genesis != *cfg.Params().GenesisHash {
+	if genesis := source.Genesis(); genesis != *cfg.Consensus().GenesisHash {
 		source.Close()
 		return nil, fmt.Errorf("wrong network: chain.url does not serve %s; its first block is %s", cfg.Network, genesis)
 	}
@@ -204,9 +211,9 @@ func dialChain(ctx context.Context, cfg *config.Config, log *slog.Logger, offlin
 }
 
 // NodeConfig turns the settings into a node's. The caller adds what it runs on.
-func NodeConfig(c *config.Config, seed keys.Seed) node.Config {
+func NodeConfig(c *config.Config, seed keys.Root) node.Config {
 	cfg := node.Config{
-		Seed: seed, Params: c.Params(), Shards: c.Shards, NoAutoSplit: !c.AutoSplit,
+		Ring: seed.Ring(c.Consensus()), Params: c.Consensus().Params, Shards: c.Shards, NoAutoSplit: !c.AutoSplit,
 		Policy: c.Policy(), Trampoline: c.TrampolinePrice(), PeerAddrs: c.PeerAddrs(), HoldFor: c.Forwarding.Hold(),
 		Onions: c.Peer.Onions, AlwaysOn: c.Peer.AlwaysOn, Birth: int32(c.Wallet.RestoreHeight), AnchorReserve: ln.Sat(c.Wallet.AnchorReserveSat),
 		Fees:      settlement.Fees{Budget: ln.Sat(c.Settlement.FeeBudgetSat), Deadline: int32(c.Settlement.DeadlineBlocks)},

@@ -44,7 +44,7 @@ import (
 // Config describes one node on one machine. Every machine of a node must agree on all but Host,
 // Listener and the functions.
 type Config struct {
-	Seed   keys.Seed
+	Ring   *keys.Ring
 	Params *chaincfg.Params
 	// Glances has balances and lists answered while the node is still reading the chain.
 	Glances bool
@@ -158,10 +158,8 @@ type Node struct {
 func Start(cfg Config) (*Node, error) {
 	cfg.Shards = cmp.Or(cfg.Shards, 1)
 	switch {
-	case cfg.Params == nil || cfg.Host == nil || cfg.Chain == nil:
-		return nil, errors.New("a node needs Params, Host and Chain")
-	case cfg.Seed == keys.Seed{}:
-		return nil, errors.New("a node needs a Seed")
+	case cfg.Ring == nil || cfg.Params == nil || cfg.Host == nil || cfg.Chain == nil:
+		return nil, errors.New("a node needs Ring, Params, Host and Chain")
 	case cfg.Shards < 1 || cfg.Shards > ln.MaxShards:
 		return nil, fmt.Errorf("a node has 1 to %d shards, not %d", ln.MaxShards, cfg.Shards)
 	}
@@ -175,7 +173,7 @@ func Start(cfg Config) (*Node, error) {
 	}
 
 	splice.Prepare()
-	n := &Node{cfg: cfg, ring: keys.NewRing(cfg.Seed), host: tabbed{cfg.Host}, clustered: cfg.Host.Machines() > 1}
+	n := &Node{cfg: cfg, ring: cfg.Ring, host: tabbed{cfg.Host}, clustered: cfg.Host.Machines() > 1}
 	if cfg.Coordinator {
 		n.meters = new(meter.Set)
 	}

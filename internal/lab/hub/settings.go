@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 
 	"harborlane.example/spliced/internal/app/config"
+	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/lab/miner"
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/record"
@@ -69,7 +70,7 @@ func (c Config) create() error {
 
 func (c Config) secrets() config.Secrets {
 	token := record.Derive(c.Seed, "token", 0)
-	return config.Secrets{Seed: record.Derive(c.Seed, "hub", 0), Token: hex.EncodeToString(token[:])}
+	return config.Secrets{Seed: keys.Seed(record.Derive(c.Seed, "hub", 0)), Token: hex.EncodeToString(token[:])}
 }
 
 // NamePeers names a workload's routing peers, and its merchants if it gives them a risk_sat.

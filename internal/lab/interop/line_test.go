@@ -11,7 +11,6 @@ import (
 	"harborlane.example/spliced/internal/app/cli/clitest"
 	"harborlane.example/spliced/internal/app/config"
 	"harborlane.example/spliced/internal/groups/slot"
-	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/noise"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
@@ -96,9 +95,9 @@ func (l *line) name(n foreign, tapped bool) {
 	key, addr := n.identity()
 	entry := fmt.Sprintf("[[named_peer]]\nid = %q\nrouting = true\n", idOf(n))
 	if tapped {
-		seed, err := config.Dir(l.hub.Dir).Seed()
+		ring, err := config.Dir(l.hub.Dir).Ring()
 		require.NoError(l, err)
-		l.taps[n] = newTap(l.T, noise.NewIdentity(keys.NewRing(seed).NodeKey()), noise.NewIdentity(key))
+		l.taps[n] = newTap(l.T, noise.NewIdentity(ring.NodeKey()), noise.NewIdentity(key))
 	} else {
 		entry += fmt.Sprintf("addresses = [%q]\n", addr)
 	}

@@ -11,7 +11,6 @@ import (
 	"harborlane.example/spliced/internal/app/cli/clitest"
 	"harborlane.example/spliced/internal/app/config"
 	"harborlane.example/spliced/internal/groups/slot"
-	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/noise"
 	pb "harborlane.example/spliced/proto/spliced/v1"
@@ -51,10 +50,10 @@ func newScene(t *testing.T, start implementation) *scene {
 	s.hub, s.phone = s.machines[0], s.InitNode("phone", 1)[0]
 	clitest.Start(append(s.machines, s.phone)...)
 	s.info, s.them = clitest.Answer[pb.GetInfoResponse](s.hub, "info"), start(s.World)
-	seed, err := config.Dir(s.hub.Dir).Seed()
+	ring, err := config.Dir(s.hub.Dir).Ring()
 	require.NoError(t, err)
 	key, _ := s.them.identity()
-	s.tap = newTap(t, noise.NewIdentity(keys.NewRing(seed).NodeKey()), noise.NewIdentity(key))
+	s.tap = newTap(t, noise.NewIdentity(ring.NodeKey()), noise.NewIdentity(key))
 	s.theirID = s.tap.peer.Public()
 
 	for range 8 {

@@ -21,6 +21,7 @@ import (
 	"harborlane.example/spliced/internal/app/machine"
 	"harborlane.example/spliced/internal/app/node"
 	"harborlane.example/spliced/internal/cluster/replica"
+	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/lab/miner"
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/record"
@@ -268,7 +269,7 @@ func (p *process) start(ctx context.Context, cfg Config) (proc.None, error) {
 	}
 	blocks, index := &blockStore{Source: source}, source.Index()
 	p.configFor = func(seed [32]byte, tenant int) node.Config {
-		c := machine.NodeConfig(settings, seed)
+		c := machine.NodeConfig(settings, keys.Seed(seed))
 		c.Host, c.Tenant, c.Chain, c.ChainIndex, c.Log = host, uint32(tenant), blocks, index, log
 		return c
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/chain/consensus"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -28,9 +29,6 @@ func btc(amount ln.Sat) json.Number {
 
 // relayFee is per 1,000 virtual bytes.
 var relayFee = btc(1000)
-
-// regtestDifficulty is that of the easiest target.
-const regtestDifficulty = 4.656542373906925e-10
 
 func (s *server) addBitcoind() {
 	c := s.c
@@ -79,17 +77,24 @@ func networkInfo() any {
 	}
 }
 
-func chainWork(b *block) string {
-	return fmt.Sprintf("%064x", new(big.Int).Mul(blockchain.CalcWork(params.PowLimitBits), big.NewInt(int64(b.Height)+1)))
+func chainWork(b *block) string { return fmt.Sprintf("%064x", b.work) }
+
+func difficulty(b *block) float64 {
+	ratio, _ := new(big.Rat).SetFrac(blockchain.CompactToBig(consensus.Mainnet.PowLimitBits), blockchain.CompactToBig(b.msg.Header.Bits)).Float64()
+	return ratio
 }
 
 func (c *Chain) chainInfo() any {
 	tip := c.tip()
-	return object{
-		"chain": "regtest", "blocks": tip.Height, "headers": tip.Height, "bestblockhash": tip.Hash,
-		"time": tip.msg.Header.Timestamp.Unix(), "mediantime": tip.medianTime().Unix(), "difficulty": regtestDifficulty,
+	info := object{
+		"chain": c.network.Name, "blocks": tip.Height, "headers": tip.Height, "bestblockhash": tip.Hash,
+		"time": tip.msg.Header.Timestamp.Unix(), "mediantime": tip.medianTime().Unix(), "difficulty": difficulty(tip),
 		"chainwork": chainWork(tip), "verificationprogress": 1, "initialblockdownload": false, "pruned": false,
 	}
+	if c.network.Challenge != nil {
+		info["signet_challenge"] = chain.Hex(c.network.Challenge)
+	}
+	return info
 }
 
 func (c *Chain) deploymentInfo() any {
@@ -137,7 +142,7 @@ func (c *Chain) describeHeader(b *block) object {
 	info := object{
 		"hash": b.Hash, "height": b.Height, "confirmations": -1, "version": h.Version, "versionHex": fmt.Sprintf("%08x", h.Version),
 		"merkleroot": h.MerkleRoot, "time": h.Timestamp.Unix(), "mediantime": b.medianTime().Unix(), "nonce": h.Nonce,
-		"bits": strconv.FormatUint(uint64(h.Bits), 16), "difficulty": regtestDifficulty, "chainwork": chainWork(b), "nTx": len(b.Txs),
+		"bits": strconv.FormatUint(uint64(h.Bits), 16), "difficulty": difficulty(b), "chainwork": chainWork(b), "nTx": len(b.Txs),
 	}
 	if b.parent != nil {
 		info["previousblockhash"] = b.Prev

@@ -1,4 +1,4 @@
-// Package simchain is a Bitcoin regtest chain for the lab and for tests. It checks transactions
+// Package simchain is a Bitcoin regtest chain, or a signet, for the lab and for tests. It checks transactions
 // with btcd's consensus, script and standardness code, keeps a mempool with replacement, mines by
 // ancestor feerate, and reorganises on command. It differs from regtest in one rule: block 1 pays
 // twenty million bitcoin to a faucet.
@@ -9,24 +9,23 @@ package simchain
 import (
 	"errors"
 	"fmt"
+	"math/big"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/btcsuite/btcd/blockchain"
 	"github.com/btcsuite/btcd/btcutil/v2"
-	"github.com/btcsuite/btcd/chaincfg/v2"
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/chain/consensus"
 	"harborlane.example/spliced/internal/ln"
 )
 
-var params = &chaincfg.RegressionNetParams
-
-// StartHeight is the height of a new chain: the faucet's coin has just matured.
+// StartHeight is the height of a new regtest chain: the faucet's coin has just matured.
 const StartHeight = 101
 
 // entry is a transaction that was accepted at some time.
@@ -52,6 +51,7 @@ type block struct {
 	*chain.Block
 	msg     *wire.MsgBlock
 	parent  *block
+	work    *big.Int // of the chain up to it
 	entries []*entry // the coinbase first
 	spent   []spentOutput
 }
@@ -74,6 +74,8 @@ func (b *block) medianTime() time.Time {
 // Chain is the chain, its mempool and its miner. It is safe for concurrent use, and the same calls
 // in the same order give the same blocks.
 type Chain struct {
+	network *consensus.Network
+
 	mu      sync.RWMutex
 	best    []*block
 	blocks  map[chainhash.Hash]*block
@@ -90,11 +92,12 @@ type Chain struct {
 }
 
 // New returns a chain of StartHeight blocks, stamped now, with a market feerate of 5 sat/vB.
-func New(now time.Time) *Chain { return newChain(now, faucetSubsidy) }
+func New(now time.Time) *Chain { return newChain(consensus.Regtest, now, faucetSubsidy) }
 
-func newChain(now time.Time, firstSubsidy ln.Sat) *Chain {
-	genesis := &block{Block: chain.NewBlock(0, params.GenesisBlock), msg: params.GenesisBlock}
+func newChain(network *consensus.Network, now time.Time, firstSubsidy ln.Sat) *Chain {
+	genesis := &block{Block: chain.NewBlock(0, network.GenesisBlock), msg: network.GenesisBlock, work: blockchain.CalcWork(network.GenesisBlock.Header.Bits)}
 	c := &Chain{
+		network: network,
 		best:    []*block{genesis},
 		blocks:  map[chainhash.Hash]*block{genesis.Hash: genesis},
 		utxos:   map[wire.OutPoint]*blockchain.UtxoEntry{},
@@ -106,12 +109,14 @@ func newChain(now time.Time, firstSubsidy ln.Sat) *Chain {
 
 		firstSubsidy: firstSubsidy,
 	}
-	for range StartHeight {
+	for range c.startHeight() {
 		c.connect(c.assemble(now, nil))
 	}
 	c.faucet = wire.OutPoint{Hash: c.best[1].Txs[0].ID}
 	return c
 }
+
+func (c *Chain) startHeight() int { return int(c.network.CoinbaseMaturity) + 1 }
 
 func (c *Chain) tip() *block { return c.best[len(c.best)-1] }
 
@@ -132,6 +137,13 @@ func (c *Chain) Block(height int32) *chain.Block {
 		return nil
 	}
 	return c.best[height].Block
+}
+
+// Wire returns a copy of the best chain's block at a height that it has, with its header.
+func (c *Chain) Wire(height int32) *wire.MsgBlock {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.best[height].msg.Copy()
 }
 
 // Output looks an output up in the best chain, ignoring the mempool.
@@ -207,7 +219,7 @@ func (c *Chain) Reorg(now time.Time, depth int, tip ...*wire.MsgTx) error {
 	defer c.notify()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if most := int(c.tip().Height) - StartHeight; depth < 1 || depth > most {
+	if most := int(c.tip().Height) - c.startHeight(); depth < 1 || depth > most {
 		return fmt.Errorf("depth: must be from 1 to the %d blocks mined so far, not %d", most, depth)
 	}
 	fork := len(c.best) - depth

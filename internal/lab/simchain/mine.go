@@ -114,7 +114,7 @@ func (c *Chain) assemble(now time.Time, entries []*entry) *block {
 	parent := c.tip()
 	height := parent.Height + 1
 	reward, _, _ := totals(entries)
-	reward += ln.Sat(blockchain.CalcBlockSubsidy(height, params))
+	reward += ln.Sat(blockchain.CalcBlockSubsidy(height, c.network.Params))
 	if height == 1 {
 		reward = c.firstSubsidy
 	}
@@ -133,22 +133,23 @@ func (c *Chain) assemble(now time.Time, entries []*entry) *block {
 	witnessRoot := blockchain.CalcMerkleRoot(txs, true)
 	commitment := chainhash.DoubleHashB(append(witnessRoot[:], reserved[:]...))
 	coinbase.AddTxOut(wire.NewTxOut(0, slices.Concat(blockchain.WitnessMagicBytes, commitment)))
-	txs[0] = btcutil.NewTx(coinbase)
 
 	msg := &wire.MsgBlock{Header: wire.BlockHeader{
-		Version:    0x20000000,
-		PrevBlock:  parent.Hash,
-		MerkleRoot: blockchain.CalcMerkleRoot(txs, false),
-		Timestamp:  time.Unix(max(now.Unix(), parent.medianTime().Unix()+1), 0),
-		Bits:       params.PowLimitBits,
+		Version:   0x20000000,
+		PrevBlock: parent.Hash,
+		Timestamp: time.Unix(max(now.Unix(), parent.medianTime().Unix()+1), 0),
+		Bits:      c.nextBits(),
 	}}
 	for _, tx := range txs {
 		msg.Transactions = append(msg.Transactions, tx.MsgTx())
 	}
-	target := blockchain.CompactToBig(msg.Header.Bits)
-	for hash := msg.BlockHash(); blockchain.HashToBig(&hash).Cmp(target) > 0; hash = msg.BlockHash() {
-		msg.Header.Nonce++
+	if c.network.Challenge != nil {
+		c.sign(msg)
 	}
+	txs[0] = btcutil.NewTx(coinbase)
+	msg.Header.MerkleRoot = blockchain.CalcMerkleRoot(txs, false)
+	Solve(&msg.Header)
+	work := blockchain.CalcWork(msg.Header.Bits)
 	first := &entry{Tx: txs[0], id: *txs[0].Hash()}
-	return &block{Block: chain.NewBlock(height, msg), msg: msg, parent: parent, entries: append([]*entry{first}, entries...)}
+	return &block{Block: chain.NewBlock(height, msg), msg: msg, parent: parent, work: work.Add(work, parent.work), entries: append([]*entry{first}, entries...)}
 }

@@ -16,6 +16,7 @@ import (
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/chain/chaintest"
+	"harborlane.example/spliced/internal/chain/consensus"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -158,11 +159,11 @@ func churn(t *testing.T, c *Chain, seed uint64, visit func(*block)) (coins []wir
 // and end with the same coins.
 func TestBlocksPassFullValidation(t *testing.T) {
 	for seed := range uint64(3) {
-		db, err := database.Create("ffldb", t.TempDir(), params.Net)
+		db, err := database.Create("ffldb", t.TempDir(), consensus.Regtest.Net)
 		require.NoError(t, err)
-		judge, err := blockchain.New(&blockchain.Config{DB: db, ChainParams: params, TimeSource: blockchain.NewMedianTime(), UtxoCacheMaxSize: 1 << 20})
+		judge, err := blockchain.New(&blockchain.Config{DB: db, ChainParams: consensus.Regtest.Params, TimeSource: blockchain.NewMedianTime(), UtxoCacheMaxSize: 1 << 20})
 		require.NoError(t, err)
-		c, mined := newChain(epoch, 50e8), 0
+		c, mined := newChain(consensus.Regtest, epoch, 50e8), 0
 		coins := churn(t, c, seed, func(b *block) {
 			_, _, err := judge.ProcessBlock(btcutil.NewBlock(b.msg), blockchain.BFNone)
 			require.NoError(t, err, "seed %d, height %d", seed, b.Height)

@@ -162,7 +162,7 @@ func (c *Chain) checkInputs(tx *btcutil.Tx) (*blockchain.UtxoViewpoint, ln.Sat, 
 	if !blockchain.SequenceLockActive(&lock, height, now) {
 		return nil, 0, reject("non-BIP68-final")
 	}
-	fee, err := blockchain.CheckTransactionInputs(tx, height, view, params)
+	fee, err := blockchain.CheckTransactionInputs(tx, height, view, c.network.Params)
 	if err != nil {
 		return nil, 0, reject("bad-txns-inputs, %v", err)
 	}

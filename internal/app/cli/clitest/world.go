@@ -2,6 +2,8 @@
 package clitest
 
 import (
+	"cmp"
+	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"net/http/httptest"
@@ -13,12 +15,12 @@ import (
 	"time"
 
 	"github.com/btcsuite/btcd/address/v2"
-	"github.com/btcsuite/btcd/chaincfg/v2"
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/chain/consensus"
 	"harborlane.example/spliced/internal/lab/proc"
 	"harborlane.example/spliced/internal/lab/simchain"
 	pb "harborlane.example/spliced/proto/spliced/v1"
@@ -66,8 +68,15 @@ func (s simMiner) Fund(outputs ...*wire.TxOut) error {
 }
 
 // NewWorld makes a World on the simulated chain.
-func NewWorld(t *testing.T) *World {
-	sim, cfg := simchain.New(time.Now()), chain.Config{User: "user", Password: Password, Fees: "estimatesmartfee"}
+func NewWorld(t *testing.T) *World { return newSimWorld(t, simchain.New(time.Now()), nil) }
+
+// NewSignetWorld makes a World on the lab's signet, where a block takes about a second of CPU.
+func NewSignetWorld(t *testing.T) *World {
+	return newSimWorld(t, simchain.NewOn(simchain.Signet, time.Now().AddDate(0, -1, 0)), simchain.Signet)
+}
+
+func newSimWorld(t *testing.T, sim *simchain.Chain, network *consensus.Network) *World {
+	cfg := chain.Config{Network: network, User: "user", Password: Password, Fees: "estimatesmartfee"}
 	server := httptest.NewServer(simchain.NewServer(sim, simchain.ServerConfig{User: cfg.User, Password: cfg.Password}))
 	t.Cleanup(server.Close)
 	cfg.URL = server.URL
@@ -104,6 +113,9 @@ func FreeAddrs(n int) string {
 func (w *World) InitNode(name string, machines int, flags ...string) []*Machine {
 	args := []string{"init", "--json", "--machines", fmt.Sprint(machines), "--api", FreeAddrs(machines), "--chain-url", w.Server.URL,
 		"--chain-user", w.Server.User, "--chain-password-file", w.passwordFile(), "--chain-fees", w.Server.Fees}
+	if n := w.Server.Network; n != nil {
+		args = append(args, "--network", n.Name, "--signet-challenge", hex.EncodeToString(n.Challenge))
+	}
 	if machines > 1 {
 		args = append(args, "--mesh", FreeAddrs(machines))
 	}
@@ -185,7 +197,7 @@ func (w *World) Fee(tx *wire.MsgTx) (fee int64) {
 
 // Script returns the output script of an address.
 func (w *World) Script(text string) []byte {
-	to, err := address.DecodeAddress(text, &chaincfg.RegressionNetParams)
+	to, err := address.DecodeAddress(text, cmp.Or(w.Server.Network, consensus.Regtest).Params)
 	require.NoError(w, err)
 	script, err := txscript.PayToAddrScript(to)
 	require.NoError(w, err)

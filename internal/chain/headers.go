@@ -1,0 +1,134 @@
+package chain
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/chain/consensus"
+)
+
+// On a public network the Client takes no tip on its server's word. It checks the headers that lead there, and
+// every block that it delivers is one of those.
+
+// errMoreHeaders ends a turn that has made progress, so that a long walk back does not hold up the polls.
+var errMoreHeaders = errors.New("earlier headers are still to be read")
+
+// checkTip returns the checked headers that end at a server's tip. They have at least the work of the Client's own.
+func (c *Client) checkTip(ctx context.Context, tip Cursor, prev chainhash.Hash) (*consensus.Headers, error) {
+	anchor, err := c.network.Anchor(tip.Height)
+	if err != nil {
+		return nil, err
+	}
+	branch, fork, err := c.findFork(ctx, tip, prev, anchor)
+	if err != nil {
+		return nil, err
+	}
+	for more := true; more; more = fork < tip.Height {
+		headers, err := c.readHeaders(ctx, fork+1, min(tip.Height-fork, c.network.Period()))
+		if err != nil {
+			return nil, err
+		}
+		branch, err = branch.Extend(fork, headers, time.Now())
+		if err != nil {
+			return nil, err
+		}
+		fork = branch.Height()
+	}
+	switch {
+	case branch.Hash(tip.Height) != tip.Hash:
+		return nil, fmt.Errorf("its best block, %v, is not the one that it has at height %d", tip.Hash, tip.Height)
+	case c.headers != nil && branch.CompareWork(c.headers) < 0:
+		return nil, fmt.Errorf("the server has gone from height %d to a chain with less work, at %d", c.tip.Height, tip.Height)
+	}
+	return branch, c.checkTipBlock(ctx, tip)
+}
+
+// checkTipBlock proves what headers cannot: the height, and that a signet's signers have built on this chain. Readers then find the block in the cache.
+func (c *Client) checkTipBlock(ctx context.Context, tip Cursor) error {
+	_, err := c.block(ctx, tip)
+	if errors.Is(err, consensus.ErrUnsigned) {
+		return fmt.Errorf("%w: its block %d is not signed for this signet's challenge", errWrongNetwork, tip.Height)
+	}
+	return err
+}
+
+// findFork returns checked headers, and a height up to which the server's chain has them.
+func (c *Client) findFork(ctx context.Context, tip Cursor, prev chainhash.Hash, anchor int32) (*consensus.Headers, int32, error) {
+	if c.headers == nil {
+		first, err := c.readHeaders(ctx, anchor, 1)
+		if err != nil {
+			return nil, 0, err
+		}
+		begun, err := c.network.NewHeaders(anchor, &first[0])
+		return begun, anchor, err
+	}
+	if (Cursor{tip.Height - 1, prev}) == c.tip {
+		return c.headers, c.tip.Height, nil
+	}
+	for fork, step := min(tip.Height, c.tip.Height), int32(1); ; fork, step = max(fork-step, c.headers.Base()), 2*step {
+		var theirs chainhash.Hash
+		if err := c.rpc.Call(ctx, &theirs, "getblockhash", fork); err != nil {
+			return nil, 0, err
+		}
+		if fork >= c.headers.Base() && theirs == c.headers.Hash(fork) {
+			return c.headers, fork, nil
+		}
+		if fork <= c.headers.Base() {
+			return nil, 0, fmt.Errorf("its chain, which ends at height %d, has none of our blocks since %d", tip.Height, c.headers.Base())
+		}
+	}
+}
+
+// checkedHash returns the hash at a height up to the tip's.
+func (c *Client) checkedHash(ctx context.Context, height int32) (chainhash.Hash, error) {
+	if period := c.network.Period(); height < c.headers.Base() {
+		earlier, err := c.readHeaders(ctx, c.headers.Base()-period, period)
+		if err != nil {
+			return chainhash.Hash{}, err
+		}
+		longer, err := c.headers.Prepend(earlier)
+		if err != nil {
+			return chainhash.Hash{}, corrupt("the chain before block", c.headers.Hash(c.headers.Base()), err)
+		}
+		c.headers = longer
+	}
+	if height < c.headers.Base() {
+		return chainhash.Hash{}, errMoreHeaders
+	}
+	return c.headers.Hash(height), nil
+}
+
+// readHeaders downloads consecutive headers of the server's best chain.
+func (c *Client) readHeaders(ctx context.Context, from, count int32) ([]wire.BlockHeader, error) {
+	if count == 0 {
+		return nil, nil
+	}
+	hashes, raws := make([]chainhash.Hash, count), make([]Hex, count)
+	var byHeight, byHash []*call
+	for i := range count {
+		byHeight = append(byHeight, newCall(&hashes[i], "getblockhash", from+i))
+		byHash = append(byHash, newCall(&raws[i], "getblockheader", &hashes[i], false))
+	}
+	for _, calls := range [][]*call{byHeight, byHash} {
+		if err := c.download(ctx, exchange{calls: calls}); err != nil {
+			return nil, err
+		}
+		if err := firstRefusal(calls); err != nil {
+			return nil, err
+		}
+	}
+	headers := make([]wire.BlockHeader, count)
+	for i, raw := range raws {
+		header, err := c.verifyHeader(hashes[i], raw)
+		if err != nil {
+			return nil, err
+		}
+		headers[i] = *header
+	}
+	return headers, nil
+}

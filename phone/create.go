@@ -1,0 +1,112 @@
+package phone
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"strings"
+
+	"harborlane.example/spliced/internal/app/config"
+	"harborlane.example/spliced/internal/app/machine"
+	"harborlane.example/spliced/internal/backup"
+	"harborlane.example/spliced/internal/keys"
+)
+
+// Network is a Bitcoin network. A node stays on the one that it was created for.
+type Network string
+
+// The networks.
+const (
+	Regtest Network = "regtest"
+	Signet  Network = "signet"
+	Mainnet Network = "mainnet"
+)
+
+// Chain is a Bitcoin network, and the JSON-RPC server of a node on it.
+type Chain struct {
+	URL, User, Password string
+	// Fees is "estimatesmartfee" (bitcoind, and the default), "estimatefee" (btcd), or a rate in sat/vB.
+	Fees string
+	// Network is Regtest if empty.
+	Network Network
+	// SignetChallenge, in hex, names another signet than the default one.
+	SignetChallenge string
+	// CookieFile is the absolute path of bitcoind's cookie, in place of User and Password.
+	CookieFile string
+	// TrustedLink allows plain HTTP, outside regtest, to a server that has no loopback or private IP address.
+	TrustedLink bool
+}
+
+func (chain Chain) settings() (*config.Config, error) {
+	c := config.DefaultOn(strings.TrimSpace(string(cmp.Or(chain.Network, Regtest))), config.Phone)
+	c.SignetChallenge = chain.SignetChallenge
+	c.Chain.URL, c.Chain.User, c.Chain.Password, c.Chain.CookieFile = chain.URL, chain.User, chain.Password, chain.CookieFile
+	c.Chain.Fees, c.Chain.TrustedLink = cmp.Or(chain.Fees, c.Chain.Fees), chain.TrustedLink
+	c.Trim()
+	return c, c.Check()
+}
+
+// Create makes a new node in dir, which must be empty or absent. It is the directory that
+// `spliced init` makes. Have the user keep a copy of the file "seed" in it.
+func Create(dir string, chain Chain) error {
+	c, err := chain.settings()
+	if err != nil {
+		return err
+	}
+	return config.Dir(dir).Create(c, config.NewSecrets(c.Consensus()))
+}
+
+// CreateWith is Create for a new secret that the app keeps. It is written nowhere, so start the node with
+// [StartWith]. One that has been used before needs [Restore].
+func CreateWith[S Secret](dir string, chain Chain, secret S) error {
+	c, secrets, err := prepare(chain, secret)
+	if err != nil {
+		return err
+	}
+	return config.Dir(dir).Create(c, secrets)
+}
+
+// Restore is CreateWith for the secret of a node whose directory is lost. Its old channels close. The node reads the chain from
+// a height before its first coin or channel. If that is zero, Restore asks the chain server for the height of the phrase's birthday.
+// With no birthday, or on regtest, the node reads from the start.
+func Restore[S Secret](dir string, chain Chain, secret S, height int32) error {
+	c, secrets, err := prepare(chain, secret)
+	if err != nil {
+		return err
+	}
+	c.Wallet.RestoreHeight = int64(height)
+	if height == 0 {
+		c.Wallet.RestoreHeight, err = machine.RestoreHeight(context.Background(), c, secrets.Seed)
+	}
+	if err := cmp.Or(err, c.Check()); err != nil {
+		return err
+	}
+	return config.Dir(dir).Create(c, secrets)
+}
+
+// RestoreBackup is Restore from a file that the method Backup wrote. That also brings back the node's history, and lets it
+// punish commitments that were revoked by then. Its old channels close once the app calls Recover.
+func RestoreBackup[S Secret](dir string, chain Chain, secret S, file string) error {
+	c, secrets, err := prepare(chain, secret)
+	if err != nil {
+		return err
+	}
+	verified, err := backup.Verify(file, secrets.Seed.Ring(c.Consensus()))
+	if err != nil {
+		return err
+	}
+	if verified.Hub || verified.Shards != 1 {
+		return errors.New("the backup is not a phone's")
+	}
+	secrets.Backup = verified.Groups
+	return config.Dir(dir).Create(c, secrets)
+}
+
+// prepare checks what is to be written for a secret that the app keeps.
+func prepare[S Secret](chain Chain, secret S) (*config.Config, config.Secrets, error) {
+	c, settingsErr := chain.settings()
+	root, err := rootOf(secret)
+	secrets := config.NewSecrets(c.Consensus())
+	secrets.Seed, secrets.KeptElsewhere = root, true
+	return c, secrets, cmp.Or(err, keys.CheckRoot(root, c.Consensus()), settingsErr)
+}

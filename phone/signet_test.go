@@ -1,0 +1,54 @@
+// The race detector makes real proof of work too slow.
+//go:build !race
+
+package phone_test
+
+import (
+	"encoding/hex"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/app/cli/clitest"
+	"harborlane.example/spliced/phone"
+	pb "harborlane.example/spliced/proto/spliced/v1"
+)
+
+func TestAPhoneOnASignetIsRestoredFromItsPhrase(t *testing.T) {
+	w, ctx := clitest.NewSignetWorld(t), t.Context()
+	net := newNetwork(t, w.Server.URL)
+	chain := phone.Chain{
+		Network: phone.Signet, SignetChallenge: hex.EncodeToString(w.Server.Network.Challenge),
+		URL: net.url, User: w.Server.User, Password: w.Server.Password,
+	}
+	lost, phrase := filepath.Join(w.Root, "lost"), phone.Phrase{Words: phone.NewDatedPhrase(), Passphrase: "x"}
+	require.ErrorContains(t, phone.CreateWith(lost, chain, phone.Seed{1}), "only for regtest")
+	require.ErrorContains(t, phone.CreateWith(lost, chain, phone.Phrase{Words: strings.Repeat("zoo ", 12)}), "does not add up")
+	require.NoError(t, phone.CreateWith(lost, chain, phrase))
+	_, err := phone.StartWith(ctx, lost, phone.Phrase{Words: phrase.Words}, nil)
+	require.ErrorContains(t, err, "wrong seed")
+
+	net.delay.Store(-1)
+	_, err = phone.StartWith(ctx, lost, phrase, nil)
+	require.ErrorContains(t, err, "chain server", "without a tip it would have to read the whole chain")
+	net.delay.Store(0)
+	p, err := phone.StartWith(ctx, lost, phrase, nil)
+	require.NoError(t, err)
+	made, err := p.NewAddress(ctx, &pb.NewAddressRequest{})
+	require.NoError(t, err)
+	require.NoError(t, p.Close())
+	w.Send(made.Address, 70_000)
+	w.Mine(3)
+
+	found := filepath.Join(w.Root, "found")
+	require.NoError(t, phone.Restore(found, chain, phrase, 0))
+	p, err = phone.Options{Phrase: &phrase}.Start(ctx, found)
+	require.NoError(t, err)
+	defer p.Close()
+	w.Until("the coin is found", func() bool {
+		wallet, _ := p.GetWallet(ctx, &pb.GetWalletRequest{})
+		return wallet.GetBalance().GetSpendableSat() == 70_000
+	})
+}
