@@ -36,6 +36,7 @@ func TestARollingUpgrade(t *testing.T) {
 		"keeps the old release out once finalized":  (*rolling).oldProgramsReturn,
 		"is not forced by a machine that skips it":  (*rolling).oneSkips,
 		"finishes by itself after a crash":          (*rolling).crashWhileFinalizing,
+		"rewrites a shard that a merge has emptied": (*rolling).afterAMerge,
 		"can be replaced by a stop":                 (*rolling).allSkip,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -227,6 +228,19 @@ func (r *rolling) crashWhileFinalizing() {
 		r.hub[1].Text("cluster", "finalize") // This only waits, since the format is committed.
 		r.crashAll(r.later)
 	})
+	r.checkBooks()
+}
+
+func (r *rolling) afterAMerge() {
+	r.run(r.keysend)
+	emptied, kept := fmt.Sprint(r.shardOf(r.alice.ID)), fmt.Sprint(r.shardOf(r.bob.ID))
+	r.hub[0].Text("cluster", "merge", emptied, kept, "--wait")
+	r.crashAll(r.next)
+	r.requireStage("unfinalized", format.Newest)
+	r.hub[0].Text("cluster", "finalize")
+	r.crashAll(r.later)
+	r.status(r.hub[0])
+	r.whilePaying(func() { r.hub[0].Text("cluster", "split", kept, "--wait") })
 	r.checkBooks()
 }
 

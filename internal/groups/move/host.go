@@ -144,10 +144,6 @@ func (h *host) sort(event any) {
 			e.Reply(&GroupMap{Map: h.working().asMap(h.Shards)})
 			return
 		}
-		if _, ok := e.Request.(*upgrade.Rewrite); ok && h.Vacant { // It has no shard to answer.
-			e.Reply(upgrade.Advance(h.env))
-			return
-		}
 	case *group.Message:
 		switch body := e.Body.(type) {
 		case *question:
@@ -193,13 +189,21 @@ func (h *host) standIn() {
 		return
 	}
 	for _, event := range h.queue {
-		if call, ok := event.(*group.Call); ok && !h.readHistory(call) {
-			at, _ := op.SlotOf(call.Request, h.dir)
-			call.Reply(&slot.WrongGroup{Slot: at, Map: h.dir.Map})
+		if call, ok := event.(*group.Call); ok {
+			h.answerWithoutShard(call)
 		}
 		drop(event)
 	}
 	h.queue = nil
+}
+
+func (h *host) answerWithoutShard(call *group.Call) {
+	if _, ok := call.Request.(*upgrade.Rewrite); ok {
+		call.Reply(upgrade.Advance(h.env))
+	} else if !h.readHistory(call) {
+		at, _ := op.SlotOf(call.Request, h.dir)
+		call.Reply(&slot.WrongGroup{Slot: at, Map: h.dir.Map})
+	}
 }
 
 // readHistory answers a call for what stays with a group that a merge has emptied: its events and its sums.
