@@ -33,7 +33,7 @@ func TestInitRefusesALayoutThatCannotBeMet(t *testing.T) {
 
 func TestARunningHubIsGivenZonesAndOutlivesOne(t *testing.T) {
 	t.Parallel()
-	c := &changing{life: &life{World: clitest.NewWorld(t), shards: 5}}
+	c := &changing{life: &life{World: clitest.NewWorld(t), shards: 5, fixedShards: true}}
 	c.start()
 	c.open()
 	c.machines = append(c.machines, c.hub...)
