@@ -24,7 +24,7 @@ A shard's number is in more places than its peers' hash. A split would have to k
 | Event cursors, which clients hold, with a number for each shard | A new form that still takes the old |
 | Payment keys, dealt by shard; settlements that name their members' shards | A new deal; a wait until none is open |
 
-Each is a way to lose money, in code that runs a few times in a hub's life. **We made shards cheap, and did not build the split.**
+Each is a way to lose money, in code that runs a few times in a hub's life. **We made shards cheap, and did not build the split** until [later](when-to-split.md).
 
 ## What each change gained
 
