@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"harborlane.example/spliced/internal/ln"
@@ -16,35 +15,6 @@ const (
 	maxOfflineDraws = 1_000_000
 	backlogSat      = 1000
 )
-
-// lottery draws peers of one group by rank.
-type lottery struct {
-	ranked []int
-	// cumulative is nil for a uniform draw.
-	cumulative []float64
-}
-
-func (s *Schedule) newLottery(g Group, exponent float64) lottery {
-	first, n := s.members(g)
-	l := lottery{ranked: s.stream(streamRanks + slices.Index([]Group{Phones, Merchants, Everyone, Outside}, g)).Perm(n)}
-	sum := 0.0
-	for rank := range l.ranked {
-		l.ranked[rank] += first
-		if exponent > 0 {
-			sum += math.Pow(float64(rank+1), -exponent)
-			l.cumulative = append(l.cumulative, sum)
-		}
-	}
-	return l
-}
-
-func (l lottery) draw(r *rand.Rand) int {
-	if l.cumulative == nil {
-		return l.ranked[r.IntN(len(l.ranked))]
-	}
-	rank, _ := slices.BinarySearch(l.cumulative, r.Float64()*l.cumulative[len(l.cumulative)-1])
-	return l.ranked[rank]
-}
 
 // members returns a group's first peer and its size.
 func (s *Schedule) members(g Group) (first, n int) {
@@ -93,6 +63,7 @@ func (s *Schedule) drawPayments(yield func(Payment) bool) error {
 		flows[i].advance(s.Scale * s.Load)
 	}
 	caps := buckets{rate: s.ChannelCap, fullAt: make([]float64, len(s.Channels))}
+	online := s.newAttendance()
 	for backlogs := s.Backlogs; ; {
 		a := flows[0]
 		for _, other := range flows[1:] {
@@ -112,7 +83,7 @@ func (s *Schedule) drawPayments(yield func(Payment) bool) error {
 		if at >= s.Duration {
 			return nil
 		}
-		from, to, err := s.drawEnds(a, at, caps)
+		from, to, err := s.drawEnds(a, at, caps, online)
 		if err != nil {
 			return fmt.Errorf("flow[%d]: at %.1f s %w", a.index+1, at.Seconds(), err)
 		}
@@ -130,7 +101,7 @@ func (s *Schedule) drawPayments(yield func(Payment) bool) error {
 }
 
 // drawEnds chooses a payment's two channels.
-func (s *Schedule) drawEnds(a *arrivals, at time.Duration, caps buckets) (from, to int, err error) {
+func (s *Schedule) drawEnds(a *arrivals, at time.Duration, caps buckets, online attendance) (from, to int, err error) {
 	if a.Even {
 		first, n := s.members(a.From)
 		if a.turn == 0 {
@@ -140,7 +111,7 @@ func (s *Schedule) drawEnds(a *arrivals, at time.Duration, caps buckets) (from, 
 		a.turn = (a.turn + 1) % n
 		return from, to, nil
 	}
-	from, err = s.drawEnd(a, a.payers, caps, func(peer int) bool { return s.Peers[peer].InSession(at) })
+	from, err = s.drawEnd(a, a.payers, caps, func(peer int) bool { return online.inSession(peer, at) })
 	if err != nil {
 		return 0, 0, err
 	}
