@@ -125,6 +125,9 @@ func (s *source) batch() []job {
 			field := pick(s, [][]byte{j.p[:], j.q[:], j.y[:], j.sig[:]})
 			field[s.IntN(len(field))] ^= 1 << s.IntN(8)
 		}
+		if j.kind == kindVerify && j.y[0]%2 == 0 { // as VerifyRecurring makes it
+			j.derived, j.q, j.x = j.p != Point{}, j.p, Scalar{}
+		}
 	}
 	return jobs
 }
