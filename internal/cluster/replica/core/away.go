@@ -15,8 +15,9 @@ import (
 // A group is away from the start of its Step until its record is proposed. Nothing but its inbox may be touched
 // meanwhile, so its packets, flushes and ticks are put off. Whatever is rarer first waits for all groups to return.
 
-// gatherTime is how long Steps that have ended wait for those still running, to share a flush with them.
-const gatherTime = turnTime
+// gatherTime is how long Steps that have ended wait for those still running, to share a flush with them. Their groups
+// can take no Step meanwhile, so a longer wait leaves threads idle. See journal/near-the-limit.md.
+const gatherTime = 2 * time.Millisecond
 
 // errand is a share of Steps, from when it is dealt until their records are proposed.
 type errand struct {

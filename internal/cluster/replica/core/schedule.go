@@ -19,7 +19,7 @@ const (
 	maxTurnEvents = 512
 	// A replicated turn is also full at about turnTime. Its effects wait for it and for the next, so when
 	// there is more to do than that, several short turns answer sooner than a long one.
-	turnTime = 8 * time.Millisecond
+	turnTime = 4 * time.Millisecond
 )
 
 // Submit queues an event for a group's App if it leads here, and drops it otherwise.

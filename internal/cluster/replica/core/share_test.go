@@ -27,9 +27,9 @@ func TestATurnEndsByTheTimeThatItWillTake(t *testing.T) {
 		want int
 	}{
 		"cheap events all fit":         {waiting(2, 10*time.Microsecond, 30, 30, 30, 30, 30, 30), 6},
-		"dear ones do not":             {waiting(2, 300*time.Microsecond, 30, 30, 30, 30, 30, 30), 2},
-		"each thread takes its part":   {waiting(4, 300*time.Microsecond, 30, 30, 30, 30, 30, 30), 4},
-		"a long Step takes one thread": {waiting(2, 300*time.Microsecond, 120, 20, 20, 20, 20, 20), 3},
+		"dear ones do not":             {waiting(2, turnTime/26, 30, 30, 30, 30, 30, 30), 2},
+		"each thread takes its part":   {waiting(4, turnTime/26, 30, 30, 30, 30, 30, 30), 4},
+		"a long Step takes one thread": {waiting(2, turnTime/26, 120, 20, 20, 20, 20, 20), 3},
 	} {
 		turn, _ := test.core.nextTurn(test.core.Threads)
 		require.Len(t, turn, test.want, name)
