@@ -48,4 +48,19 @@ We expected a fifth off the curve. These are the best times of two alternating s
 | Checking, IFMA | 3.5, 3.6 | 3.4, 4.5 |
 
 **Counting instructions misled us.** The affine formula is one chain of four multiplications, each waiting for the last, so it took 297 ns against 348. Each inversion costs 3 us more.
-Splitting that chain over several kernels might gain 2% of the hub, at the price of 300 kB of cache and a second way to handle secrets. It was not kept.
+
+A second version, which is the one in the patch, split that chain over four kernels so that the processor could overlap different pairs. These are from a quiet Zen 3 host, with one full-size run of each at `load` 1.35.
+
+| | Without | With |
+| --- | --- | --- |
+| Signing, in batches of 32, us | 5.5 | 4.9 |
+| Checking, us | 8.8 | 8.0 |
+| The curve's share of the hub in the rush | 23.4% | 22.2% |
+| Loading channels into the cache | 4.8% | 5.2% |
+| The hub's CPU for a payment, us | 478 | 473 |
+
+That is 1% of the hub, for a second way to handle secrets and formulas that are right only by a proof about their inputs. It was not kept.
+
+## How it was checked
+
+Half of the checks in `TestRandomOperationsMatchLibsecp` now use combs. A comb names its whole key, so a key with another's tag never uses it. Only a valid key gets one, and only public factors index it.
