@@ -340,3 +340,19 @@ func TestOpenBugAPreimageIsLostWithAShardThatTookItsPayerForPresent(t *testing.T
 	status := w.status(w.payer, p)
 	openbugs.Expect(t, "override-2", status == op.PaymentSucceeded, "the hub collects from the payer", status)
 }
+
+func TestOpenBugAFailureIsLostWithThePayersShard(t *testing.T) {
+	t.Parallel()
+	w := newTown(t)
+	p := w.payer.Hold(w.payee, stake.Msat())
+	w.Advance(time.Minute)
+	old := w.hub.Backup()
+	w.payer.Wire.Cut()
+	p.Cancel()
+	w.Advance(time.Minute) // The payee's shard drops its acknowledged letter.
+	w.hub.OverrideOne(w.payer.Far.Shard(), old)
+	w.Heal()
+	w.mineUntil(900, func() bool { return w.status(w.payer, p) == op.PaymentFailed })
+	status := w.payer.View().Status
+	openbugs.Expect(t, "override-3", status == op.ChannelOpen, "the payer's channel stays open", status)
+}

@@ -110,9 +110,9 @@ func (w *network) setUp() {
 	}
 }
 
-// outsidePayment is one to the far node.
+// outsidePayment is one to the far node, or a plain forward to the other phone.
 type outsidePayment struct {
-	from     *node
+	from, to *node
 	order    *op.Pay
 	preimage ln.Preimage
 	intent   intent
@@ -137,8 +137,12 @@ func (w *network) payAny() {
 }
 
 func (w *network) pay(from *node, amount ln.Msat, intent intent) *outsidePayment {
-	p := &outsidePayment{from: from, preimage: w.secret(), intent: intent}
-	p.order = &op.Pay{Key: w.newKey(), Payee: w.payee.ring.NodeID(), Hash: p.preimage.Hash(), Amount: amount, Secret: w.secret(), FinalDelta: 120, MultiPart: true}
+	return w.payTo(from, w.payee, amount, intent, nil)
+}
+
+func (w *network) payTo(from, to *node, amount ln.Msat, intent intent, hints [][]ln.Hop) *outsidePayment {
+	p := &outsidePayment{from: from, to: to, preimage: w.secret(), intent: intent}
+	p.order = &op.Pay{Key: w.newKey(), Payee: to.ring.NodeID(), Hash: p.preimage.Hash(), Amount: amount, Secret: w.secret(), FinalDelta: 120, MultiPart: hints == nil, Hints: hints}
 	invoice := &op.AddInvoice{Hash: p.order.Hash, Secret: p.order.Secret, Amount: amount, FinalDelta: htlcswitch.MinFinalDelta}
 	switch intent {
 	case accept:
@@ -147,7 +151,7 @@ func (w *network) pay(from *node, amount ln.Msat, intent intent) *outsidePayment
 		invoice.Secret = w.secret()
 	}
 	w.orders = append(w.orders, p)
-	w.payee.call(group.Shard(0), invoice, func(any) { w.send(p, 2) })
+	p.to.call(group.Shard(0), invoice, func(any) { w.send(p, 2) })
 	return p
 }
 
@@ -166,9 +170,9 @@ func (w *network) send(p *outsidePayment, retries int) {
 
 // endHold cancels what it cannot settle, so that a payment that comes late is not held for ever.
 func (w *network) endHold(p *outsidePayment) {
-	cancel := func(any) { w.payee.call(group.Shard(0), &op.CancelInvoice{Hash: p.order.Hash}, nil) }
+	cancel := func(any) { p.to.call(group.Shard(0), &op.CancelInvoice{Hash: p.order.Hash}, nil) }
 	if p.intent == holdThenSettle {
-		w.payee.call(group.Shard(0), &op.SettleInvoice{Preimage: p.preimage}, cancel)
+		p.to.call(group.Shard(0), &op.SettleInvoice{Preimage: p.preimage}, cancel)
 	} else {
 		cancel(nil)
 	}
@@ -191,10 +195,12 @@ func (w *network) end() {
 	w.heal()
 	if w.has("vanish") && w.hub.sound() && w.oneIn(4) {
 		w.strand()
+	} else if w.mayRewind && !w.hub.backedUp {
+		w.forgetForwards()
 	}
 	w.sleep(15 * time.Second)
 	for _, p := range w.orders {
-		w.payee.call(group.Shard(0), &op.CancelInvoice{Hash: p.order.Hash}, nil)
+		p.to.call(group.Shard(0), &op.CancelInvoice{Hash: p.order.Hash}, nil)
 	}
 	w.say("script", "DRAINING")
 	w.awaitMoves()

@@ -12,7 +12,7 @@ func TestPaymentsIntoTheNetworkKeepThePromises(t *testing.T) {
 	t.Parallel()
 	seeds, want := uint64(60), []string{
 		"outside payments in parts", "bad routes", "outside payments split by a phone", "leaders killed at a relay's record",
-		"shards overridden", "outside payments paid and timed out in part",
+		"shards overridden", "forwards forgotten by one shard", "outside payments paid and timed out in part",
 	}
 	if testing.Short() || raceEnabled {
 		seeds, want = 4, want[:2]

@@ -92,19 +92,7 @@ func (w *network) overrideShard() {
 			leaver = k.other.node
 			w.splitOff(leaver)
 		}
-		cut := where(w.peers(), func(n *node) bool { return n != w.payee && n != leaver && w.hub.shardOfPeer(n) == index })
-		for _, c := range slices.Clone(w.conns) {
-			for _, end := range c.ends {
-				if end.node == w.hub && slices.Contains(cut, end.other.node) {
-					end.closed = true // What is on its way to the hub may still arrive.
-					w.after(min(span, 200*ms), func() { w.sever(c) })
-				}
-			}
-		}
-		for _, n := range cut {
-			n.offline = max(n.offline, w.now+span+ms)
-		}
-		earlier := rowsOf(store.NewDraft(&w.hub.histories[index].state))
+		earlier := w.cutOffShard(index, leaver, min(span, 200*ms), span)
 		w.rewinding = true
 		w.after(span, func() {
 			w.rewinding = false
@@ -114,15 +102,36 @@ func (w *network) overrideShard() {
 				}
 				w.count("sources taken back to before their handover")
 			}
-			w.say(w.hub, "has group %d TAKEN BACK by %v", index, span)
-			w.count("shards overridden")
-			w.rewinds[index] = append(w.rewinds[index], earlier)
-			for _, m := range w.hub.machines {
-				m.reboot()
-			}
+			w.takeBack(index, earlier)
 		})
 	}
 	w.onRelay(strike)
+}
+
+// cutOffShard keeps a shard from reaching its peers for a span, apart from any leaver, and returns its rows. It notices only after a while.
+func (w *network) cutOffShard(index group.Index, leaver *node, unnoticed, span time.Duration) rows {
+	cut := where(w.peers(), func(n *node) bool { return n != w.payee && n != leaver && w.hub.shardOfPeer(n) == index })
+	for _, c := range slices.Clone(w.conns) {
+		for _, end := range c.ends {
+			if end.node == w.hub && slices.Contains(cut, end.other.node) {
+				end.closed = true // What is on its way to the hub may still arrive.
+				w.after(unnoticed, func() { w.sever(c) })
+			}
+		}
+	}
+	for _, n := range cut {
+		n.offline = max(n.offline, w.now+span+ms)
+	}
+	return rowsOf(store.NewDraft(&w.hub.histories[index].state))
+}
+
+func (w *network) takeBack(index group.Index, earlier rows) {
+	w.say(w.hub, "has group %d TAKEN BACK", index)
+	w.count("shards overridden")
+	w.rewinds[index] = append(w.rewinds[index], earlier)
+	for _, m := range w.hub.machines {
+		m.reboot()
+	}
 }
 
 // onRelay strikes at a revocation. Mostly that is the one which makes a phone's HTLC irrevocable, so that all of its parts come later.

@@ -165,7 +165,7 @@ func (w *network) checkEnded(p *outsidePayment) {
 	hash := p.order.Hash
 	f := w.flows()[hash]
 	stored, _ := p.from.try(p.from.shardOf(hash[:]), &op.GetPayment{Hash: hash}).(*op.Payment)
-	invoice := ask[op.Invoice](w.payee, group.Shard(0), &op.GetInvoice{Hash: hash})
+	invoice := ask[op.Invoice](p.to, group.Shard(0), &op.GetInvoice{Hash: hash})
 	succeeded := stored != nil && stored.Status == op.PaymentSucceeded
 	switch {
 	case !p.from.sound():
