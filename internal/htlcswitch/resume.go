@@ -21,21 +21,10 @@ func (s *forwardStub) Walk(w *codec.Walker) {
 }
 
 // Resume makes again the offers that an earlier leader left in the mail.
-func (sw *Switch) Resume() {
-	mail.Rederive(sw.box, sw.offersOf)
-	sw.markResumed()
-	sw.box.OnOverride = sw.markResumed
-}
+func (sw *Switch) Resume() { mail.Rederive(sw.box, sw.offersOf) }
 
-// markResumed has the offers in the mail say that their receivers may have had them before.
-func (sw *Switch) markResumed() {
-	mail.Rederive(sw.box, func(offers []*offer) (bodies []any) {
-		for _, o := range offers {
-			o.Resumed, bodies = true, append(bodies, o)
-		}
-		return bodies
-	})
-}
+// MarkResumed implements mail.Resumable.
+func (o *offer) MarkResumed() { o.Resumed = true }
 
 // offersOf gives a void for an HTLC that is over. Either its offer has arrived, since it was answered, and
 // the receiver skips the repeat; or the HTLC has ended on chain, and nothing must be paid for it.

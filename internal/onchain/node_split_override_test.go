@@ -103,3 +103,41 @@ func TestABreachIsPunishedThatCameWhileTheTargetOfASplitWasLost(t *testing.T) {
 		})
 	}
 }
+
+// The disks are copied while the offer is being relayed or held, and the lost state goes on to make it.
+func TestARestoredHubCollectsAForwardThatWasFollowingAMove(t *testing.T) {
+	t.Parallel()
+	for _, caught := range []string{"relayed", "held"} {
+		t.Run(caught, func(t *testing.T) {
+			t.Parallel()
+			w := newTownWith(t, rig.Options{Alone: caught == "relayed"}, rig.Options{})
+			w.hub.Move(w.hub.SlotsOf(w.payer.Node))
+			sender, source, target := group.Shard(2), w.hub.Slots().OwnerOfKey(w.payee.ID[:]), group.Shard(3)
+			cut := map[string][][2]group.Index{"relayed": {{source, sender}}, "held": {{sender, source}}}[caught]
+			w.hub.Mail.Drop = func(from, to group.Index, _ any) bool { return slices.Contains(cut, [2]group.Index{from, to}) }
+			id := w.hub.BeginMove(w.hub.SlotsOf(w.payee.Node))
+			w.Run()
+			w.Heal()
+			cut = append(cut, [2]group.Index{source, target})
+			p := w.payer.Hold(w.payee, stake.Msat())
+			w.Advance(3 * time.Second)
+			if caught == "relayed" { // so that its sender has heard that it arrived
+				cut = cut[1:]
+			}
+			w.Advance(5 * time.Second)
+			require.Zero(t, w.payee.View().HTLCs)
+			old := w.hub.Backup()
+
+			cut = nil
+			require.Equal(t, move.Done, w.hub.AwaitMove(id))
+			require.Equal(t, 1, w.payee.View().HTLCs)
+			w.hub.RollBack(old)
+			w.payee.Stop()
+			w.payer.Wire.Connect()
+			w.Mine(3)
+			w.payee.Restart()
+			p.Settle()
+			w.requireNothingLost()
+		})
+	}
+}

@@ -35,6 +35,7 @@ type reminder struct{}
 // LoadHeld reads the letters that an earlier leader was holding. Hold must follow.
 func (b *Box) LoadHeld() {
 	for _, l := range group.All[heldLetter](b.env, []byte(keyspace.HeldLetters)) {
+		l.Received.Letter = resumed(l.Received.Letter)
 		b.held.add(l)
 	}
 }

@@ -60,9 +60,6 @@ func (b *bundle) Walk(w *codec.Walker) {
 // Box is one group's end of all its links.
 type Box struct {
 	env group.Env
-	// OnOverride, if set, is called on hearing that another group has been overridden, before that group can read any waiting letter.
-	// It may have acted on those in records that it has lost, so this is the time to Rederive them.
-	OnOverride func()
 	// overrides is the group's count of them, once its links have been loaded.
 	overrides uint32
 	// links is by group, and nil for one that there has been no mail with.
@@ -71,8 +68,6 @@ type Box struct {
 	busy []errand
 	// wrote says that this Step has a record in any case.
 	wrote bool
-	// running says that Rederive has been called.
-	running bool
 	// dir and mover are nil on a node whose slots cannot move.
 	dir             *slot.Directory
 	mover           Mover
@@ -120,6 +115,7 @@ func Open(env group.Env) *Box {
 	for _, e := range b.busy {
 		e.link.past.begin(b.overrides, e.link.end(), env.Now())
 	}
+	b.markUnacknowledged()
 	return b
 }
 
@@ -179,7 +175,6 @@ func (b *Box) add(to group.Index, letter, stored []byte) {
 // Rederive replaces the loaded stubs of type S with the letters that derive returns for them, in the same
 // order. It belongs between Open and the first Flush.
 func Rederive[S any](b *Box, derive func(stubs []*S) (bodies []any)) {
-	b.running = true
 	var stubs []*S
 	var places []*[]byte
 	for _, e := range b.busy {
@@ -190,7 +185,7 @@ func Rederive[S any](b *Box, derive func(stubs []*S) (bodies []any)) {
 		}
 	}
 	for i, body := range derive(stubs) {
-		*places[i] = codec.Pack(body)
+		*places[i] = resumed(codec.Pack(body))
 	}
 }
 
@@ -237,8 +232,8 @@ func (b *Box) Receive(m *group.Message, handle func(from group.Index, body any))
 	l := b.touch(m.From)
 	era := l.past.stored.Theirs
 	fresh := l.receive(p, b.env.Now())
-	if l.past.stored.Theirs != era && b.OnOverride != nil {
-		b.OnOverride()
+	if l.past.stored.Theirs != era { // That group may have acted on our letters in records that it has lost.
+		b.markUnacknowledged()
 	}
 	for i, letter := range fresh {
 		b.wrote = true

@@ -139,9 +139,6 @@ func (b *Box) BlankStubs() {
 	}
 }
 
-// Running reports whether an earlier shard has used the Box, so that its letters are not those of another leader.
-func (b *Box) Running() bool { return b.running }
-
 // AskAgain has every other group repeat what this one has not read, as a new leader does.
 func (b *Box) AskAgain() {
 	for _, l := range b.links {

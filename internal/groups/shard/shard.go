@@ -116,9 +116,7 @@ func Start(cfg Config) group.Start {
 		s.makeServices()
 		s.pager.host = &s.host
 		s.pager.start(&s.services, s.dialer.start)
-		if !box.Running() {
-			s.htlcSwitch.Resume()
-		}
+		s.htlcSwitch.Resume()
 		old := s.trust.EnterEpoch()
 		s.startServices(old)
 		if old && s.trust.Alone {

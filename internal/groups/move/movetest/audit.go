@@ -13,12 +13,12 @@ import (
 
 // Audit returns a move.Config.Audit that calls fail unless the target adopts exactly the rows that the source handed over.
 func Audit(fail func(format string, args ...any)) func(group.Env, *slot.Directory, move.Move) {
-	handed := map[uint64]string{}
+	handed, slots := map[uint64]string{}, map[uint64]slot.Set{}
 	return func(env group.Env, dir *slot.Directory, m move.Move) {
 		sum := digest(env, dir, m)
 		if env.Self() == m.From { // The last one counts, since a crash may undo an earlier.
-			handed[m.ID] = sum
-		} else if sum != handed[m.ID] {
+			handed[m.ID], slots[m.ID] = sum, m.Slots
+		} else if sum != handed[m.ID] && m.Slots.Covers(slots[m.ID]) { // A second copy may leave out slots that have moved on.
 			fail("group %d adopted slots %v with other rows than group %d handed over", m.To, m.Slots, m.From)
 		}
 	}
