@@ -1,6 +1,8 @@
 package htlcswitch
 
 import (
+	"cmp"
+	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 
@@ -107,7 +109,17 @@ func (sw *Switch) SettledUnseen(channel ln.ShortID, id uint64, preimage ln.Preim
 	}
 }
 
-// known returns such a preimage, or nil. A close does not show an HTLC's id, so any of that channel and hash will do.
+// keepIfForgotten is SettledUnseen for an HTLC whose whole channel is lost. The close of that channel gets a new alias, perhaps on
+// another shard, so the preimage is passed round like a payee's claim. The Nonce follows from the HTLC, so a repeat collects nothing more.
+func (sw *Switch) keepIfForgotten(in htlcID, preimage *ln.Preimage) {
+	if sw.env.Overrides() == 0 || !sw.channels.Unknown(in.Channel) {
+		return
+	}
+	hash, name := preimage.Hash(), sha256.Sum256(htlc.PaymentID{Channel: in.Channel, HTLC: in.ID}.Prefix())
+	sw.deliver(sw.shardOf(hash[:]), &lostClaim{Preimage: *preimage, Height: sw.channels.Height(), Nonce: binary.BigEndian.Uint64(name[:])})
+}
+
+// known returns a preimage of SettledUnseen, or nil. A close does not show an HTLC's id, so any of that channel and hash will do.
 func (l *lostForwards) known(channel ln.ShortID, hash ln.Hash) *ln.Preimage {
 	if i := l.indexOfKnown(channel, hash); i >= 0 {
 		return &l.all[i].Preimage
@@ -133,7 +145,7 @@ func (sw *Switch) FoundPayer(channel ln.ShortID, id uint64, hash ln.Hash, amount
 
 func (sw *Switch) keepLostForward(f lostForward) {
 	if !f.Relayed {
-		f.Relayed, f.Nonce = true, sw.env.Rand().Uint64()
+		f.Relayed, f.Nonce = true, cmp.Or(f.Nonce, sw.env.Rand().Uint64())
 		sw.tellAll(&f)
 		return
 	}

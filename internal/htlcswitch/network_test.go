@@ -101,6 +101,7 @@ func (*testShard) OwnTerms(ln.ShortID) *htlc.Terms       { return nil }
 func (*testShard) MayBeOld(ln.ShortID, ln.NodeID) bool   { return false }
 
 func (*testShard) Outlets() []op.Outlet              { return nil }
+func (*testShard) Unknown(ln.ShortID) bool           { return false }
 func (*testShard) Unseen(ln.ShortID, uint64) bool    { return false }
 func (*testShard) MayRelay(ln.ShortID, uint64) bool  { return false }
 func (*testShard) CarriesPartOf(htlc.PaymentID) bool { return false }

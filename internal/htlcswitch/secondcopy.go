@@ -43,6 +43,7 @@ func (c *carrier) resolve(from group.Index, r *resolution) {
 	sw := c.sw
 	if r.Outcome.Preimage != nil {
 		sw.lostOffers.settling(r.HTLC)
+		sw.keepIfForgotten(r.HTLC, r.Outcome.Preimage)
 	}
 	untold := sw.channels.Resolve(r.HTLC.Channel, r.HTLC.ID, r.Outcome)
 	if untold != nil && from != sw.env.Self() {
@@ -53,7 +54,11 @@ func (c *carrier) resolve(from group.Index, r *resolution) {
 // result takes the outcome of a part, or a copy that has come back.
 func (c *carrier) result(r *partResult) {
 	(*lostRelays)(c.sw).book(r)
-	if part := htlc.ReadPart(r.Origin); part.Number == copyNumber {
+	part := htlc.ReadPart(r.Origin)
+	if r.Outcome.Preimage != nil && part.Of.IsRelay() {
+		c.sw.keepIfForgotten(htlcID{Channel: part.Of.Channel, ID: part.Of.HTLC}, r.Outcome.Preimage)
+	}
+	if part.Number == copyNumber {
 		c.sw.channels.Resolve(part.Of.Channel, part.Of.HTLC, r.Outcome)
 	} else {
 		c.sw.payer.Result(part, r.Outcome)

@@ -81,6 +81,8 @@ type Channels interface {
 	Unanswered(channel ln.ShortID, id uint64) (htlc.Incoming, bool)
 	// Unseen reports whether a channel has yet to lock in an incoming HTLC.
 	Unseen(channel ln.ShortID, id uint64) bool
+	// Unknown reports whether an alias of this shard names no channel, open or closed.
+	Unknown(channel ln.ShortID) bool
 	// Recalled answers Recall, unless the incoming HTLC is over.
 	Recalled(*htlc.Recalled)
 	// Outlets lists the open channels. Only a node that is no hub asks.

@@ -211,6 +211,41 @@ func TestAnOverriddenShardCollectsAForwardThatItHadNotTaken(t *testing.T) {
 	}
 }
 
+// The close of such a channel is recovered under another alias than the forward names.
+func TestAHubCollectsAForwardWhosePayersWholeChannelIsLost(t *testing.T) {
+	t.Parallel()
+	for _, settled := range []string{"before the override", "before the close", "after the close"} {
+		t.Run("settled "+settled, func(t *testing.T) {
+			t.Parallel()
+			w := newTown(t)
+			old := w.hub.Backup()
+			payer := w.Open(w.hub, rig.Capacity, (rig.Capacity / 2).Msat(), w.payer.Node)[0].Far
+			p := payer.Hold(w.payee, stake.Msat())
+			settle := func(when string) {
+				w.Advance(3 * time.Second)
+				if when == settled {
+					p.Settle()
+					w.Advance(time.Minute)
+				}
+			}
+			w.Advance(3 * time.Second)
+			require.Equal(t, 1, payer.View().HTLCs)
+			payer.Wire.Cut()
+			settle("before the override")
+			w.hub.OverrideOne(payer.Far.Shard(), old)
+			w.payee.Wire.Connect()
+			settle("before the close")
+			w.hub.Crash()
+			w.Heal()
+			w.Mine(4)
+			settle("after the close")
+			w.Mine(10)
+			require.Equal(t, op.InvoicePaid, invoiceOf(w.payee, p).Status)
+			require.Equal(t, op.PaymentSucceeded, w.status(payer, p))
+		})
+	}
+}
+
 // The payer's shard has lost nothing, and has dropped the offer since the payee's shard had acknowledged it.
 func TestAHubCollectsAForwardThatOnlyThePayeesShardHasLost(t *testing.T) {
 	t.Parallel()

@@ -50,6 +50,25 @@ func TestAnOverriddenShardCollectsForARelayThatItNeverSaw(t *testing.T) {
 	}
 }
 
+func TestAnOverriddenShardCollectsForARelayWhoseChannelItHasLost(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, setup{})
+	disk, old := w.hub.Backup(), w.phone
+	w.Open(w.hub, 4*rig.Capacity, 4*rig.Half.Msat(), old.Node)
+	rig.Ask[op.Channel](old.Node, &op.Close{Channel: old.Alias})
+	w.pass(6)
+	b := w.holdInvoice(large)
+	b.paidBy(old.Node)
+	w.hub.OverrideOne(old.Far.Shard(), disk)
+	w.settle()
+	w.pass(4)
+	b.accept()
+	w.settle()
+	w.pass(10)
+	require.Equal(t, op.InvoicePaid, b.status())
+	w.succeeded(b.at(old.Node), price.Fee(large))
+}
+
 // settledUnheard has a relay's parts settled while the phone is away. It returns backups from before and after the phone's HTLC.
 func (w *network) settledUnheard() (b *bill, before, after rig.Disk) {
 	before, b = w.hub.Backup(), w.holdInvoice(large)

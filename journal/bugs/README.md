@@ -256,6 +256,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [override-1](override-1-the-payees-shard-forgets-a-forward.md) | the hub loses a forward that only the payee's shard has forgotten |
 | [override-2](override-2-the-payers-shard-forgets-a-preimage.md) | the hub loses a forward whose preimage only the payer's shard has forgotten |
 | [override-3](override-3-the-payers-shard-forgets-a-failure.md) | a payer closes for a forward whose failure its shard has forgotten |
+| [override-4](override-4-a-preimage-for-a-lost-channel-is-dropped.md) | the hub drops the preimage of a forward whose payer's whole channel is lost |
 | [payments-2](payments-2-a-phone-forwards.md) | a phone forwards any HTLC, so its hub can rob it |
 | [payments-3](payments-3-a-peer-burns-our-balance-as-fees.md) | nothing bounds a commitment's whole fee |
 | [payments-4](payments-4-held-call-pays-after-a-failure.md) | a call that was held up between machines pays after its key has reported a failure |

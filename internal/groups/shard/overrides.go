@@ -42,6 +42,11 @@ func (s *host) payeeOf(alias ln.ShortID) ln.NodeID {
 	return channel.PeerOfClosed(s.env, alias)
 }
 
+// Unknown implements htlcswitch.Channels.
+func (l *links) Unknown(alias ln.ShortID) bool {
+	return l.table.Get(alias) == nil && channel.PeerOfClosed(l.env, alias) == ln.NodeID{}
+}
+
 // Untold implements htlcswitch.Channels.
 func (l *links) Untold(height int32) (all []*htlc.Settled) {
 	for _, e := range l.table.Active() {
