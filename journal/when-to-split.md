@@ -6,7 +6,7 @@ A split disconnects the moved peers once, and [each shard costs some CPU](many-s
 
 The design said six, now that a hub can split. The rush of `harbor.toml` at full size and load 1.35, on three machines, one run each:
 
-| Shards | CPU for a payment | Bytes of records | Peak memory | p99, clear and splicing |
+| Shards | CPU for a payment | Bytes of records | Peak memory | The two p99s |
 | --- | --- | --- | --- | --- |
 | 12 | 453 us | 1,359 | 3,813 MB | 928 and 981 ms |
 | 48 | 473 us | 1,518 | 4,219 MB | 923 and 977 ms |
