@@ -33,3 +33,8 @@ The day becomes a height at `init --restore`, and not at each start. Otherwise a
 An easier target would have needed a setting that Bitcoin Core lacks, and tests would have skipped the real rules. So the lab mines at signet's true
 minimum, about 4.8 million hashes a block. It begins at height 1 with no coinbase maturity, since 101 blocks would take a minute of CPU. The tests of
 retargeting and reorgs use a miniature network with periods of 20 blocks.
+
+## Which mempool the lab has
+
+Core 31's rules are a choice, and 28's stay the default. The node supports both, and for chains of its own transactions 28 is the stricter.
+With 31 as the default, the tests of `wallet`, `settlement` and `onchain` passed, but for three whose pin of 25 descendants no longer pins.

@@ -26,6 +26,7 @@ func chainCommand() *cobra.Command {
 	var at chainFlags
 	var every time.Duration
 	var feeRate, network string
+	var policy simchain.Policy
 	cmd := &cobra.Command{
 		Use: "chain", Short: "Serve a simulated regtest chain or signet over bitcoind's JSON-RPC, until stopped", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -39,6 +40,9 @@ func chainCommand() *cobra.Command {
 			if network != consensus.Regtest.Name && network != simchain.Signet.Name {
 				return errors.New("network: must be regtest or signet")
 			}
+			if policy != simchain.Core28 && policy != simchain.Core31 {
+				return errors.New("core: must be 28 or 31")
+			}
 			listener, err := at.open()
 			if err != nil {
 				return fmt.Errorf("listen: %w", err)
@@ -49,6 +53,7 @@ func chainCommand() *cobra.Command {
 				fmt.Fprintf(cmd.OutOrStdout(), "make nodes with --network signet --signet-challenge %x\n", simchain.Signet.Challenge)
 			}
 			chain.SetFeeRate(rate)
+			chain.SetPolicy(policy)
 			fmt.Fprintf(cmd.OutOrStdout(), "serving a %s chain at http://%v\n", network, listener.Addr())
 			return at.serve(chain, listener, every)
 		},
@@ -58,11 +63,13 @@ func chainCommand() *cobra.Command {
 	cmd.PersistentFlags().StringVar(&at.password, "password", "", "the JSON-RPC password, which any address but loopback needs")
 	cmd.Flags().DurationVar(&every, "block-every", 3*time.Second, "time between blocks; 0 mines only on command")
 	cmd.Flags().StringVar(&network, "network", consensus.Regtest.Name, "regtest, or signet, whose blocks each take about a second of CPU")
+	cmd.Flags().IntVar((*int)(&policy), "core", int(simchain.Core28), "the release of Bitcoin Core whose mempool rules apply: 28 or 31")
 	cmd.Flags().StringVar(&feeRate, "feerate", "5", "market feerate in sat/vB")
 	cmd.AddCommand(
 		at.command("fund ADDRESS SAT", "Pay an address from a running chain's faucet, in the next block", 2, parseFund),
 		at.command("mine BLOCKS", "Make a running chain mine now", 1, parseMine),
 		at.command("feerate SAT_PER_VB", "Set a running chain's market feerate", 1, parseSetFeeRate),
+		at.command("minfee SAT_PER_VB", "Make a running chain's mempool evict and refuse what pays less, as a full one does; 0 undoes it", 1, parseMinFee),
 	)
 	return cmd
 }
@@ -159,6 +166,16 @@ func parseSetFeeRate(args []string) (chainOrder, error) {
 	rate, err := parseFeeRate(args[0])
 	return func(ctx context.Context, c *simchain.Control) (string, error) {
 		return fmt.Sprint(rate.SatPerVByte(), " sat/vB"), c.SetFeeRate(ctx, rate)
+	}, err
+}
+
+func parseMinFee(args []string) (order chainOrder, err error) {
+	var rate ln.FeeRate
+	if args[0] != "0" {
+		rate, err = parseFeeRate(args[0])
+	}
+	return func(ctx context.Context, c *simchain.Control) (string, error) {
+		return fmt.Sprint(rate.SatPerVByte(), " sat/vB"), c.SetMempoolMinFee(ctx, rate)
 	}, err
 }
 

@@ -177,6 +177,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [known-12](known-12-shorter-chain-with-more-work.md) | a reorg to a shorter chain with more work is ignored |
 | [known-13](known-13-coins-held-after-a-strangers-spend.md) | the wallet may hold coins for 2,016 blocks after a stranger's input was spent |
 | [known-14, the splice](known-14-a-peer-pins-or-keeps-open-a-splice.md) | a peer can pin a splice, keep it open, or keep its own channel paused |
+| [mempool-1](mempool-1-a-full-cluster-stops-a-settlements-bump.md) | a full cluster stops a settlement's automatic bump |
 | [known-14](known-14-closes-pin-a-shared-funding.md) | closes pin a shared funding |
 | [known-15](known-15-a-forward-with-no-onion.md) | a forward whose onion is missing after a failover is left to expire |
 | [known-16](known-16-checkpoints-fall-behind.md) | nothing slows writers when checkpoints fall behind |

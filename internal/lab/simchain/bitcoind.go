@@ -48,7 +48,7 @@ func (s *server) addBitcoind() {
 		"getpeerinfo":      fact(func() any { return []any{} }),
 		"uptime":           fact(func() any { return int64(s.Now().Sub(s.started).Seconds()) }),
 		"estimatefee":      fact(func() any { return perKvB() }),
-		"getnetworkinfo":   fact(networkInfo),
+		"getnetworkinfo":   locked(fact(c.networkInfo)),
 		"estimatesmartfee": func(a arguments) (any, error) {
 			var target int
 			err := a.read(1, &target)
@@ -65,14 +65,15 @@ func (s *server) addBitcoind() {
 		"getrawmempool":        c.getRawMempool,
 		"gettxspendingprevout": locked(c.getTxSpendingPrevOut),
 		"testmempoolaccept":    locked(c.testMempoolAccept),
+		"submitpackage":        c.submitPackage,
 		"sendrawtransaction":   c.sendRawTransaction,
 	})
 }
 
 // networkInfo gives the version of Bitcoin Core whose calls and mempool rules these follow.
-func networkInfo() any {
+func (c *Chain) networkInfo() any {
 	return object{
-		"version": 280000, "subversion": "/Satoshi:28.0.0(simchain)/", "protocolversion": wire.ProtocolVersion,
+		"version": 10_000 * c.policy, "subversion": fmt.Sprintf("/Satoshi:%d.0.0(simchain)/", c.policy), "protocolversion": wire.ProtocolVersion,
 		"localrelay": true, "connections": 0, "networkactive": false, "relayfee": relayFee, "incrementalfee": relayFee,
 	}
 }
@@ -108,7 +109,7 @@ func (c *Chain) deploymentInfo() any {
 func (c *Chain) mempoolInfo() any {
 	return object{
 		"loaded": true, "size": len(c.pool.byID), "bytes": c.pool.vsize, "maxmempool": maxPoolVSize, "fullrbf": true,
-		"mempoolminfee": relayFee, "minrelaytxfee": relayFee, "incrementalrelayfee": relayFee,
+		"mempoolminfee": btc(max(1000, c.minFeeFor(1000))), "minrelaytxfee": relayFee, "incrementalrelayfee": relayFee,
 	}
 }
 
@@ -316,7 +317,7 @@ func (c *Chain) sendRawTransaction(a arguments) (any, error) {
 	return tx.TxHash(), c.Submit(tx)
 }
 
-// testMempoolAccept judges each transaction alone, since this mempool takes no packages.
+// testMempoolAccept judges each transaction alone.
 func (c *Chain) testMempoolAccept(a arguments) (any, error) {
 	var texts []string
 	if err := a.read(1, &texts); err != nil {

@@ -85,6 +85,8 @@ type Chain struct {
 	history map[wire.OutPoint][]*entry
 	held    map[wire.OutPoint]bool
 	feeRate ln.FeeRate
+	policy  Policy
+	minFee  ln.FeeRate
 	faucet  wire.OutPoint
 	waiting []waiter
 	// firstSubsidy is what block 1 pays.
@@ -106,6 +108,7 @@ func newChain(network *consensus.Network, now time.Time, firstSubsidy ln.Sat) *C
 		history: map[wire.OutPoint][]*entry{},
 		held:    map[wire.OutPoint]bool{},
 		feeRate: ln.SatPerVByte(5),
+		policy:  Core28,
 
 		firstSubsidy: firstSubsidy,
 	}

@@ -58,6 +58,11 @@ func (c *Control) SetFeeRate(ctx context.Context, rate ln.FeeRate) error {
 	return c.rpc.Call(ctx, nil, "lab_setfeerate", rate)
 }
 
+// SetMempoolMinFee is Chain.SetMempoolMinFee.
+func (c *Control) SetMempoolMinFee(ctx context.Context, rate ln.FeeRate) error {
+	return c.rpc.Call(ctx, nil, "lab_setminfee", rate)
+}
+
 // Hold is Chain.Hold.
 func (c *Control) Hold(ctx context.Context, outpoints ...wire.OutPoint) error {
 	return c.rpc.Call(ctx, nil, "lab_hold", outpoints)
@@ -120,6 +125,16 @@ func (s *server) addControls() {
 			return nil, nil
 		}
 	}
+	onRate := func(f func(ln.FeeRate)) method {
+		return func(a arguments) (any, error) {
+			var rate uint32
+			if err := a.read(1, &rate); err != nil {
+				return nil, err
+			}
+			f(ln.FeeRate(rate))
+			return nil, nil
+		}
+	}
 	maps.Copy(s.methods, map[string]method{
 		"lab_hold":    onOutPoints(c.Hold),
 		"lab_release": onOutPoints(c.Release),
@@ -136,14 +151,8 @@ func (s *server) addControls() {
 			}
 			return c.Fund(outputs...)
 		},
-		"lab_setfeerate": func(a arguments) (any, error) {
-			var rate uint32
-			if err := a.read(1, &rate); err != nil {
-				return nil, err
-			}
-			c.SetFeeRate(ln.FeeRate(rate))
-			return nil, nil
-		},
+		"lab_setfeerate": onRate(c.SetFeeRate),
+		"lab_setminfee":  onRate(c.SetMempoolMinFee),
 		"lab_spenders": func(a arguments) (any, error) {
 			var o wire.OutPoint
 			err := a.read(1, &o)

@@ -11,14 +11,6 @@ import (
 	"harborlane.example/spliced/internal/ln"
 )
 
-// Bitcoin Core's default limits.
-const (
-	maxEvictions   = 100
-	maxFamily      = 25 // a transaction with its ancestors, or with its descendants
-	maxFamilyVSize = 101_000
-	maxPoolVSize   = 300_000_000
-)
-
 // pool is the mempool: transactions that the next block could hold, none in conflict with another.
 type pool struct {
 	byID     map[chainhash.Hash]*entry
@@ -37,6 +29,10 @@ func (p *pool) add(e *entry) {
 	}
 	p.arrivals++
 	e.arrival = p.arrivals
+	p.index(e)
+}
+
+func (p *pool) index(e *entry) {
 	p.byID[e.id] = e
 	p.vsize += e.vsize()
 	for _, in := range e.MsgTx().TxIn {
@@ -55,11 +51,13 @@ func (p *pool) remove(e *entry) {
 	}
 }
 
-func (p *pool) replace(evicted []*entry, e *entry) {
+func (p *pool) replace(evicted []*entry, added ...*entry) {
 	for _, old := range evicted {
 		p.remove(old)
 	}
-	p.add(e)
+	for _, e := range added {
+		p.add(e)
+	}
 }
 
 func byArrival(a, b *entry) int { return cmp.Compare(a.arrival, b.arrival) }
@@ -105,11 +103,13 @@ func (p *pool) descendants(of ...*entry) []*entry {
 	})
 }
 
-// conflicts returns the entries that share an input with e, and those with their descendants.
-func (p *pool) conflicts(e *entry) (direct, all []*entry) {
-	for _, in := range e.MsgTx().TxIn {
-		if rival := p.spender[in.PreviousOutPoint]; rival != nil && !slices.Contains(direct, rival) {
-			direct = append(direct, rival)
+// conflicts returns the entries that share an input with any of the given ones, and those with their descendants.
+func (p *pool) conflicts(added ...*entry) (direct, all []*entry) {
+	for _, e := range added {
+		for _, in := range e.MsgTx().TxIn {
+			if rival := p.spender[in.PreviousOutPoint]; rival != nil && !slices.Contains(direct, rival) {
+				direct = append(direct, rival)
+			}
 		}
 	}
 	all = append(p.descendants(direct...), direct...)
@@ -122,58 +122,4 @@ func totals(entries []*entry) (fee ln.Sat, weight ln.Weight, vsize int64) {
 		fee, weight, vsize = fee+e.fee, weight+e.weight, vsize+e.vsize()
 	}
 	return fee, weight, vsize
-}
-
-// checkReplacement applies BIP 125 without its need to signal, and Bitcoin Core's rule that the
-// feerate must rise.
-func (p *pool) checkReplacement(e *entry, direct, evicted []*entry) error {
-	if len(direct) == 0 {
-		return nil
-	}
-	if len(evicted) > maxEvictions {
-		return reject("too many potential replacements, %d > %d", len(evicted), maxEvictions)
-	}
-	if slices.ContainsFunc(evicted, func(old *entry) bool { return old.forced }) {
-		return reject("txn-mempool-conflict, a miner has chosen another spend")
-	}
-	oldParents := map[chainhash.Hash]bool{}
-	for _, old := range direct {
-		if float64(e.fee)/float64(e.vsize()) <= float64(old.fee)/float64(old.vsize()) {
-			return reject("insufficient fee, rejecting replacement %v; its feerate is no higher than that of %v", e.id, old.id)
-		}
-		for _, in := range old.MsgTx().TxIn {
-			oldParents[in.PreviousOutPoint.Hash] = true
-		}
-	}
-	for _, in := range e.MsgTx().TxIn {
-		if parent := in.PreviousOutPoint.Hash; p.byID[parent] != nil && !oldParents[parent] {
-			return reject("replacement-adds-unconfirmed")
-		}
-	}
-	lost, _, _ := totals(evicted)
-	if need := lost + ln.Sat(e.vsize()); e.fee < need {
-		return reject("insufficient fee, rejecting replacement %v; it must pay for what it evicts and for its own relay, %d < %d", e.id, e.fee, need)
-	}
-	return nil
-}
-
-func (p *pool) checkLimits(e *entry, evicted []*entry) error {
-	if p.vsize+e.vsize() > maxPoolVSize {
-		return reject("mempool full")
-	}
-	tooBig := func(relatives []*entry) bool {
-		_, _, vsize := totals(relatives)
-		return len(relatives)+1 > maxFamily || vsize+e.vsize() > maxFamilyVSize
-	}
-	ancestors := p.ancestors(e, nil)
-	if tooBig(ancestors) {
-		return reject("too-long-mempool-chain, too many unconfirmed ancestors")
-	}
-	for _, a := range ancestors {
-		staying := slices.DeleteFunc(p.descendants(a), func(d *entry) bool { return slices.Contains(evicted, d) })
-		if tooBig(append(staying, a)) {
-			return reject("too-long-mempool-chain, too many descendants for tx %v", a.id)
-		}
-	}
-	return nil
 }

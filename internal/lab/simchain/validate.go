@@ -18,11 +18,12 @@ import (
 )
 
 // rules says how strictly a transaction is judged.
-type rules bool
+type rules int
 
 const (
-	asMiner rules = false // consensus alone
-	asRelay rules = true  // and what nodes ask before they pass it on
+	asMiner   rules = iota // consensus alone
+	inPackage              // and standardness
+	asRelay                // and the mempool's fees and limits
 )
 
 const (
@@ -74,22 +75,21 @@ func (c *Chain) check(msg *wire.MsgTx, by rules) (e *entry, evicted []*entry, er
 	if e.weight > blockRoom || e.sigOps > blockchain.MaxBlockSigOpsCost {
 		return nil, nil, reject("bad-txns-oversize")
 	}
-	direct, evicted := c.pool.conflicts(e)
+	_, evicted = c.pool.conflicts(e)
 	for _, ancestor := range c.pool.ancestors(e, nil) {
 		if slices.Contains(evicted, ancestor) {
 			return nil, nil, reject("bad-txns-spends-conflicting-tx")
 		}
 	}
 	flags := consensusFlags
-	if by == asRelay {
+	if by != asMiner {
 		flags = txscript.StandardVerifyFlags
 		if err := c.checkStandard(e, view); err != nil {
 			return nil, nil, err
 		}
-		if err := c.pool.checkReplacement(e, direct, evicted); err != nil {
-			return nil, nil, err
-		}
-		if err := c.pool.checkLimits(e, evicted); err != nil {
+	}
+	if by == asRelay {
+		if err := c.checkPolicy(e); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -178,8 +178,6 @@ func (c *Chain) checkStandard(e *entry, view *blockchain.UtxoViewpoint) error {
 		return reject("tx-size-small")
 	case e.sigOps > maxStandardSigOps:
 		return reject("bad-txns-too-many-sigops")
-	case int64(e.fee) < e.vsize():
-		return reject("min relay fee not met, %d < %d", e.fee, e.vsize())
 	}
 	for _, in := range e.MsgTx().TxIn {
 		script := view.LookupEntry(in.PreviousOutPoint).PkScript()
