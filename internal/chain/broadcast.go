@@ -27,9 +27,8 @@ var ErrBacklog = errors.New("too many transactions are waiting for the chain ser
 type outgoing struct {
 	raw       Hex
 	id, wtxid chainhash.Hash
-	// parents made its inputs. A child that pays for another spends it first.
-	parents []chainhash.Hash
-	done    []func(error)
+	spends    []wire.OutPoint
+	done      []func(error)
 }
 
 // Broadcast implements Source. Transactions leave in order, and wait while the server is away. One
@@ -38,7 +37,7 @@ type outgoing struct {
 func (c *Client) Broadcast(tx *wire.MsgTx, done func(error)) {
 	out := &outgoing{raw: EncodeTx(tx), id: tx.TxHash(), wtxid: tx.WitnessHash()}
 	for _, in := range tx.TxIn {
-		out.parents = append(out.parents, in.PreviousOutPoint.Hash)
+		out.spends = append(out.spends, in.PreviousOutPoint)
 	}
 	if !c.enqueue(out, done) && done != nil {
 		done(ErrBacklog)
@@ -103,6 +102,10 @@ func (c *Client) send(ctx context.Context) error {
 	return nil
 }
 
+func (out *outgoing) childOf(other *outgoing) bool {
+	return slices.ContainsFunc(out.spends, func(o wire.OutPoint) bool { return o.Hash == other.id })
+}
+
 func (out *outgoing) call() *call { return newCall(nil, "sendrawtransaction", out.raw, anyFeeRate) }
 
 // sendYielding gives up a request that takes long while any transaction but first waits for it.
@@ -161,7 +164,7 @@ func (c *Client) conclude(ctx context.Context, out *outgoing, verdict error) (re
 	switch {
 	case verdict == nil || alreadyKnown(verdict):
 		verdict = nil
-	case slices.ContainsFunc(c.aside, func(other *outgoing) bool { return slices.Contains(out.parents, other.id) }):
+	case slices.ContainsFunc(c.aside, out.childOf):
 		c.aside = append(c.aside, out)
 		return false
 	default:

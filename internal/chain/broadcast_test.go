@@ -13,6 +13,8 @@ import (
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/chain/chaintest"
+	"harborlane.example/spliced/internal/lab/simchain"
+	"harborlane.example/spliced/internal/ln"
 )
 
 // crowded puts two rules of bitcoind's before a chain: a full mempool's minimum, which one transaction
@@ -91,4 +93,24 @@ func childCarriesParent(t *testing.T, floor string) {
 	require.NoError(t, broadcast(t, c, chaintest.Spend([]wire.OutPoint{anchor}, worth-50_000)))
 	require.Len(t, r.Mempool(), 2)
 	require.ErrorContains(t, broadcast(t, c, chaintest.Spend([]wire.OutPoint{{Hash: anchor.Hash, Index: 1}}, 1000)), "transaction failed; sendrawtransaction")
+}
+
+func TestAPackageHasEveryParentThatTheServerNeeds(t *testing.T) {
+	for _, policy := range []simchain.Policy{simchain.Core28, simchain.Core31} {
+		r := newRig(t, 4)
+		r.SetPolicy(policy)
+		r.SetMempoolMinFee(ln.SatPerVByte(20))
+		c, mined := dial(t, chain.Config{URL: r.url}), chaintest.Spend(r.coins[3:], worth-200)
+		require.Error(t, broadcast(t, c, mined))
+		require.NoError(t, r.Force(mined))
+		r.mine(1)
+		inputs := chaintest.Out(mined, 0)
+		for i, fee := range []int64{5000, 200, 200} {
+			parent := chaintest.Spend(r.coins[i:i+1], worth-fee)
+			require.Equal(t, fee == 200, broadcast(t, c, parent) != nil)
+			inputs = append(inputs, chaintest.Out(parent, 0)...)
+		}
+		require.NoError(t, broadcast(t, c, chaintest.Spend(inputs, 4*worth-50_000)))
+		require.Len(t, r.Mempool(), 4)
+	}
 }

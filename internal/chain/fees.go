@@ -147,11 +147,12 @@ var errNoEstimate = errors.New("the server has too little data for an estimate")
 func (f feeSource) estimate(ctx context.Context, ask func(ctx context.Context, result any, method string, params ...any) error) (ln.FeeRate, error) {
 	// Both calls answer in bitcoin per 1,000 virtual bytes.
 	var smart struct{ FeeRate float64 }
-	var result any = &smart
+	// The mode is named because its default changed in Bitcoin Core 28.
+	result, params := any(&smart), []any{feeTarget, "economical"}
 	if f.method == "estimatefee" {
-		result = &smart.FeeRate
+		result, params = &smart.FeeRate, params[:1]
 	}
-	if err := ask(ctx, result, f.method, feeTarget); err != nil {
+	if err := ask(ctx, result, f.method, params...); err != nil {
 		return 0, err
 	}
 	if smart.FeeRate <= 0 {

@@ -3,6 +3,7 @@ package chain
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -38,15 +39,49 @@ func (c *Client) sendWithParent(ctx context.Context, out *outgoing, refusal erro
 		c.cheap.add(out.id, out.raw)
 		return refusal
 	}
-	if !HasCode(refusal, CodeVerify) || len(out.parents) == 0 { // the code for an input that is missing
+	if !HasCode(refusal, CodeVerify) { // the code for an input that is missing
 		return refusal
 	}
-	parent := c.cheap.byID[out.parents[0]]
-	if parent == nil {
+	parents := c.cheapParents(ctx, out)
+	if len(parents) == 0 {
 		return refusal
 	}
+	err := c.submitPackage(ctx, parents, out)
+	if err == nil || !strings.Contains(err.Error(), "not-child-with-unconfirmed-parents") {
+		return err
+	}
+	// Bitcoin Core 28 and 29 also want the parents that they already have.
+	for _, spent := range out.spends {
+		var known struct {
+			Hex           Hex
+			Confirmations int
+		}
+		if c.rpc.Call(ctx, &known, "getrawtransaction", spent.Hash, 1) == nil && known.Confirmations == 0 {
+			parents[spent.Hash] = known.Hex
+		}
+	}
+	return c.submitPackage(ctx, parents, out)
+}
+
+// cheapParents leaves out any that has been mined since it was refused, which would spoil the package.
+func (c *Client) cheapParents(ctx context.Context, child *outgoing) map[chainhash.Hash]Hex {
+	parents := map[chainhash.Hash]Hex{}
+	for _, spent := range child.spends {
+		raw := c.cheap.byID[spent.Hash]
+		if raw == nil {
+			continue
+		}
+		var mined *struct{}
+		if c.rpc.Call(ctx, &mined, "gettxout", spent.Hash, spent.Index, false) != nil || mined == nil {
+			parents[spent.Hash] = raw
+		}
+	}
+	return parents
+}
+
+func (c *Client) submitPackage(ctx context.Context, parents map[chainhash.Hash]Hex, child *outgoing) error {
 	var result packageResult
-	if err := c.rpc.Call(ctx, &result, "submitpackage", []Hex{parent, out.raw}, anyFeeRate); err != nil {
+	if err := c.rpc.Call(ctx, &result, "submitpackage", append(slices.Collect(maps.Values(parents)), child.raw), anyFeeRate); err != nil {
 		return err
 	}
 	return result.err()

@@ -59,10 +59,12 @@ func TestASpliceThatCouldHoldUpACloseWaitsForLargePayments(t *testing.T) {
 			s := alice.Splice()
 			w.Must(s.Status == op.SpliceQueued && strings.Contains(s.Reason, "hold up a close"), "it waits", s)
 			w.Must(len(rig.Sent[*lnwire.TxSignatures](bob.Out)) == 0, "Bob has signed no input")
+			w.Must(rig.Last[*lnwire.SpliceAck](bob.Out).RequireConfirmed, "Bob has said what he needs")
 			held.Settle()
 			w.Mine(1)
 			w.Advance(rest)
 			alice.Agree(1)
+			w.Must(!rig.Last[*lnwire.SpliceAck](bob.Out).RequireConfirmed, "Bob needs it no longer")
 		})
 	}
 }

@@ -75,7 +75,7 @@ func (s *session) receiveOpen(m lnwire.Message) error {
 	case *lnwire.UpdateAddShort:
 		return s.receiveAdd(&m.UpdateAddHTLC)
 	case *lnwire.UpdateFulfillHTLC:
-		return s.receiveRemoval(m.HTLC, Outcome{Preimage: &m.Preimage})
+		return s.receiveFulfill(m)
 	case *lnwire.UpdateFailHTLC:
 		return s.receiveRemoval(m.HTLC, Outcome{Reason: append([]byte{}, htlc.BoundReason(m.Reason)...)})
 	case *lnwire.UpdateFailMalformedHTLC:

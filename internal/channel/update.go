@@ -219,6 +219,15 @@ func (s *session) receiveRemoval(id uint64, o Outcome) error {
 	return c.commits.ReceiveRemoval(h, o)
 }
 
+// receiveFulfill keeps the preimage even of a message for which BOLT 2 has the channel failed.
+func (s *session) receiveFulfill(m *lnwire.UpdateFulfillHTLC) error {
+	err := s.receiveRemoval(m.HTLC, Outcome{Preimage: &m.Preimage})
+	if err == nil && m.PayloadTooLong() {
+		s.c.fail("fulfillment_payload is over 32 KiB")
+	}
+	return err
+}
+
 // retire ends an HTLC whose removal is irrevocable. Only now is a failure passed on.
 func (c *Channel) retire(h *commitments.HTLC) {
 	switch o := h.Outcome(); {

@@ -325,6 +325,15 @@ func TestHazard57NewerFeaturesAndRecordsAreIgnored(t *testing.T) {
 	alice.Wire.Civil()
 }
 
+func TestAFulfillmentPayloadOver32KiBFailsTheChannel(t *testing.T) {
+	for size, errors := range map[int]int{32 << 10: 0, 32<<10 + 1: 1} {
+		w, alice, bob := standardPair(t)
+		rig.Edit(bob.Out, func(m *lnwire.UpdateFulfillHTLC) { m.Extra = []lnwire.Record{{Type: 3, Value: make([]byte, size)}} })
+		alice.Pay(bob, some).Succeeds()
+		rig.Equal(w, "errors", min(1, len(rig.Sent[*lnwire.Error](alice.Out))), errors)
+	}
+}
+
 func TestAnUnreadableOnionIsFailedAsMalformed(t *testing.T) {
 	_, alice, bob := standardPair(t)
 	rig.Edit(alice.Out, func(m *lnwire.UpdateAddHTLC) { m.Onion[100]++ })

@@ -1,6 +1,8 @@
 package lnwire
 
 import (
+	"slices"
+
 	"github.com/btcsuite/btcd/chainhash/v2"
 
 	"harborlane.example/spliced/internal/curve"
@@ -70,6 +72,12 @@ func (m *UpdateFulfillHTLC) layout(c *Coder) {
 	m.code(c)
 	c.U64(&m.HTLC)
 	c.Fixed(m.Preimage[:])
+}
+
+// PayloadTooLong reports whether it has a fulfillment_payload over BOLT 2's limit. We relay none, and so do not decode it.
+func (m *UpdateFulfillHTLC) PayloadTooLong() bool {
+	const payloadRecord, maxPayload = 3, 32 << 10
+	return slices.ContainsFunc(m.Extra, func(r Record) bool { return r.Type == payloadRecord && len(r.Value) > maxPayload })
 }
 
 // UpdateFailHTLC returns an HTLC with an encrypted reason.

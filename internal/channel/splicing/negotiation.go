@@ -72,10 +72,10 @@ func (n *negotiation) begin() {
 }
 
 func (n *negotiation) propose() {
-	if sp := n.sp; sp.splice.candidateCount() > 0 {
-		sp.send(&lnwire.TxInitRBF{On: sp.host.On(), LockTime: n.lockTime, FeeRate: n.rate, Contribution: new(n.share.Delta)})
+	if sp, confirmed := n.sp, n.sp.needsConfirmedCoins(); sp.splice.candidateCount() > 0 {
+		sp.send(&lnwire.TxInitRBF{On: sp.host.On(), LockTime: n.lockTime, FeeRate: n.rate, Contribution: new(n.share.Delta), RequireConfirmed: confirmed})
 	} else {
-		sp.send(&lnwire.SpliceInit{On: sp.host.On(), Contribution: n.share.Delta, FeeRate: n.rate, LockTime: n.lockTime, FundingKey: n.funding.LocalKey})
+		sp.send(&lnwire.SpliceInit{On: sp.host.On(), Contribution: n.share.Delta, FeeRate: n.rate, LockTime: n.lockTime, FundingKey: n.funding.LocalKey, RequireConfirmed: confirmed})
 	}
 }
 

@@ -288,9 +288,9 @@ func (g *negotiator) receiveProposal(n *negotiation, delta ln.Sat, key *curve.Po
 	case err != nil:
 		g.abort(err)
 	case key == nil:
-		sp.send(&lnwire.TxAckRBF{On: sp.host.On(), Contribution: new(n.share.Delta)})
+		sp.send(&lnwire.TxAckRBF{On: sp.host.On(), Contribution: new(n.share.Delta), RequireConfirmed: sp.needsConfirmedCoins()})
 	default:
-		sp.send(&lnwire.SpliceAck{On: sp.host.On(), Contribution: n.share.Delta, FundingKey: n.funding.LocalKey})
+		sp.send(&lnwire.SpliceAck{On: sp.host.On(), Contribution: n.share.Delta, FundingKey: n.funding.LocalKey, RequireConfirmed: sp.needsConfirmedCoins()})
 	}
 	return nil
 }

@@ -57,10 +57,16 @@ func (k *standardCandidate) unvouched() bool {
 	return !k.Vouched && slices.ContainsFunc(k.Tx.Inputs, isPeerCoin)
 }
 
+// needsConfirmedCoins reports whether so much is in flight that no splice may hold up a close. The peer is told by require_confirmed_inputs.
+func (sp *Splicer) needsConfirmedCoins() bool {
+	p := sp.host.Position()
+	return p.Pending().Total > limits.MaxAtRisk.Msat()
+}
+
 // checkAsParent is asked before we sign anything for k. It returns errWaiting until the chain has answered.
 func (s *standardSplice) checkAsParent(k *standardCandidate) error {
 	switch p := s.sp.host.Position(); {
-	case p.Pending().Total <= limits.MaxAtRisk.Msat():
+	case !s.sp.needsConfirmedCoins():
 	case k.asParent(s.sp.node).MayLack(p.Market) > limits.MaxArrears(p) || k.unvouched() && k.looked:
 		return errHoldsUpClose
 	case k.unvouched():
