@@ -130,5 +130,6 @@ func TestInitForMainnet(t *testing.T) {
 	node = w.Machine(filepath.Join(w.Root, "restored"), "")
 	require.Regexp(t, "restore-height.*another network", try("--restore", made, "--chain-url", w.Server.URL, "--chain-user", w.Server.User,
 		"--chain-password-file", filepath.Join(w.Root, "password")).Stderr)
+	require.Contains(t, node.Try("init", "--restore", made).Stderr, "is needed to restore a phrase")
 	require.Zero(t, try("--restore", made, "--restore-height", "900000").Status)
 }

@@ -54,7 +54,7 @@ func (a *app) initCommand() *cobra.Command {
 	defaults := config.Default(config.Hub)
 	var p plan
 	flags := c.Flags()
-	flags.StringVar(&p.network, "network", defaults.Network, "regtest, signet or mainnet")
+	flags.StringVar(&p.network, "network", "", "regtest, signet or mainnet (default regtest)")
 	flags.StringVar(&p.challenge, "signet-challenge", "", "the challenge of a custom signet, in `hex`")
 	flags.BoolVar(&p.hub, "hub", false, "make a hub, which coordinates settlements, instead of a phone")
 	flags.IntVar(&p.machines, "machines", 1, "how many machines run the node: 1, or at least 3")
@@ -145,6 +145,9 @@ func (p *plan) secrets() (config.Secrets, *keys.Ring, error) {
 		if err := cmp.Or(err, keys.CheckRoot(seed, network)); err != nil {
 			return secrets, nil, op.BadField("--restore", "%v", err)
 		}
+		if _, phrase := seed.(keys.Phrase); phrase && p.network == "" {
+			return secrets, nil, op.BadField("--network", "is needed to restore a phrase, which has other keys on each")
+		}
 		secrets.Seed = seed
 	}
 	return secrets, secrets.Seed.Ring(network), nil
@@ -229,7 +232,7 @@ func (p *plan) defaults() *config.Config {
 	if p.hub {
 		role = config.Hub
 	}
-	c := config.DefaultOn(strings.TrimSpace(p.network), role)
+	c := config.DefaultOn(strings.TrimSpace(cmp.Or(p.network, consensus.Regtest.Name)), role)
 	c.SignetChallenge = strings.TrimSpace(p.challenge)
 	return c
 }

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
 	"github.com/btcsuite/btcd/blockchain"
@@ -16,7 +17,8 @@ func (n *Network) CheckBlock(msg *wire.MsgBlock) error {
 	if err := blockchain.CheckBlockSanity(block, n.PowLimit, blockClock{now: msg.Header.Timestamp}); err != nil {
 		return err
 	}
-	if err := blockchain.ValidateWitnessCommitment(block); err != nil {
+	beforeSegwit := msg.Header.Timestamp.Before(n.SegwitBy) && !slices.ContainsFunc(msg.Transactions, (*wire.MsgTx).HasWitness)
+	if err := blockchain.ValidateWitnessCommitment(block); err != nil && !beforeSegwit {
 		return err
 	}
 	return n.checkSignature(msg)

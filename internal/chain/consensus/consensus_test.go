@@ -189,6 +189,16 @@ func TestASignetBlockMustBeSigned(t *testing.T) {
 	require.NoError(t, chaintest.Miniature(open).CheckBlock(block), "a trivial challenge needs no solution")
 }
 
+func TestOnlyABlockFromBeforeSegwitMayLackTheWitnessThatItCommitsTo(t *testing.T) {
+	network := chaintest.Miniature(consensus.Mainnet)
+	block := simchain.NewOn(network, now).Wire(1)
+	block.Transactions[0].TxIn[0].Witness = nil
+	network.SegwitBy = now
+	require.ErrorContains(t, network.CheckBlock(block), "witness")
+	network.SegwitBy = now.Add(time.Second)
+	require.NoError(t, network.CheckBlock(block))
+}
+
 func FuzzSignetSolution(f *testing.F) {
 	signet := chaintest.Miniature(simchain.Signet)
 	block := signedBlock(f, signet)

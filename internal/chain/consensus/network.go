@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"time"
 
 	"github.com/btcsuite/btcd/chaincfg/v2"
 	"github.com/btcsuite/btcd/txscript/v2"
@@ -23,6 +24,8 @@ type Network struct {
 	// MaxTarget, if set, is the easiest target that is believed of a recent header. It is what makes a chain
 	// of headers costly to forge although it does not begin at the genesis block.
 	MaxTarget *big.Int
+	// SegwitBy is a date by which segwit was active. Before it, miners made witness commitments in blocks that had no witness.
+	SegwitBy time.Time
 }
 
 // The networks that have a name.
@@ -30,7 +33,10 @@ var (
 	Regtest = &Network{Params: &chaincfg.RegressionNetParams, RPCPort: 18443}
 	Signet  = &Network{Params: &chaincfg.SigNetParams, Challenge: chaincfg.DefaultSignetChallenge, RPCPort: 38332}
 	// Mainnet's MaxTarget is a difficulty of 2^44, which is a fifth of that at MinHeight.
-	Mainnet = &Network{Params: &chaincfg.MainNetParams, RPCPort: 8332, MinHeight: 840_000, MaxTarget: new(big.Int).Lsh(big.NewInt(0xffff), 208-44)}
+	Mainnet = &Network{
+		Params: &chaincfg.MainNetParams, RPCPort: 8332, SegwitBy: time.Date(2017, time.August, 25, 0, 0, 0, 0, time.UTC),
+		MinHeight: 840_000, MaxTarget: new(big.Int).Lsh(big.NewInt(0xffff), 208-44),
+	}
 )
 
 // Named returns the network with that name, or nil.
