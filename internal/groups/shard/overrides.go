@@ -49,17 +49,31 @@ func (l *links) Unknown(alias ln.ShortID) bool {
 
 // Untold implements htlcswitch.Channels.
 func (l *links) Untold(height int32) (all []*htlc.Settled) {
+	quick := l.shared.Now.Sub(l.lastBlock).Abs() < longestStay
+	l.lastBlock = l.shared.Now
 	for _, e := range l.table.Active() {
+		upTo := height - 1 // its peer has had a whole block to sign
 		switch {
-		case l.trust.Alone:
+		case l.trust.Alone || !e.HasHTLCs():
+			continue
 		case l.needsCopy(e):
-			all = append(all, channel.SettledBetween(e.Channel, height-1, height)...)
-		default: // its peer has had a whole block to sign
-			all = append(all, channel.SettledBetween(e.Channel, height-1, height-1)...)
+			upTo = height
 		}
+		if quick && !e.Unfinished().RestsUntil.IsZero() {
+			upTo = height - stayBlocks
+		}
+		all = append(all, channel.SettledBetween(e.Channel, min(e.copiedTo+1, upTo), upTo)...)
+		e.copiedTo = upTo
 	}
 	return all
 }
+
+// An honest payer in the foreground leaves a settled HTLC unsigned, and is quiet, for up to longestStay. While blocks
+// come more quickly than that it gets stayBlocks of them, or every shard would keep a copy of nearly every preimage.
+const (
+	longestStay = 21 * time.Second
+	stayBlocks  = 12
+)
 
 // awayAfter is longer than a forward takes on an overloaded hub, so that overload causes no second copies.
 const awayAfter = 5 * time.Second

@@ -57,6 +57,8 @@ type shard struct {
 	// leaving holds the links that we have hung up on and that are not down yet. Their Close waits at
 	// the gate, and is discarded with it if leadership ends.
 	leaving []peer.Link
+	// lastBlock is when the last one was read.
+	lastBlock time.Time
 	// usualInit is the latest peer's.
 	usualInit *lnwire.Init
 	// splicing counts the channels that are mid-splice, and paused those that are quiescent or becoming so.

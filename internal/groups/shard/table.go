@@ -29,6 +29,8 @@ type entry struct {
 	// logged is the status in its last event.
 	logged op.ChannelStatus
 	watch  watch
+	// copiedTo is the height up to which other shards have been sent the preimages that its peer has not signed for.
+	copiedTo int32
 }
 
 // table is the only way to a shard's channels. It finds them by alias, by peer (in remote.channels, which only it
