@@ -96,6 +96,25 @@ We have not repeated the run of `rush.toml`.
 | 13517ff9, two runs | 6,002 and 10,622 | 0 | 7.7 and 10.5 s |
 | That, with the bound on the mean and the backoff (chosen) | 30,031 | 2 | 26.3 s |
 
+## Holding off
+
+Every first attempt asked the hub, so the refusals grew with the surge. Now a payer that is told to wait for over 1 s fails its new payments itself for the excess, up to 5 s. That needed no new message.
+We did not bring back a share of payments: it needs an estimate of the demand that a dishonest peer could inflate, whereas a hold-off affects only the payer that was refused.
+
+These are means of eight seeds of the model, with a request at 4% of the cost of a payment. Requests are in multiples of the capacity.
+
+| Design | Goodput at four times | Requests | Goodput at eight times | Requests |
+| --- | --- | --- | --- | --- |
+| No hold-off | 87% | 4.7 | 71% | 8.7 |
+| Hold-off | 95% | 2.7 | 94% | 3.2 |
+| That, and refused payers then return at 0.4 times the capacity, not 1.25 (chosen) | 99% | 2.1 | 99% | 2.7 |
+
+In a real surge of 18,000 a second the hub got 8,000 requests, but its mean wait was 160 to 550 ms. The hidden demand may have made the limiter take its aim for draining a backlog, so a deep
+overload now keeps the lower aim, and bounds the mean at twice that. Applied from a `retry_after` of 2 s, that kept a stalling host limited in the model. It applies from 10 s. Its real gain is not measured.
+
+**The real runs were spoilt by another change.** Payers in the foreground leave settled HTLCs unsigned for 10 s, which is three of the lab's blocks. The hub took that for a payer that would not sign, and
+mailed each preimage to all 48 shards. A payment logged 5,500 bytes instead of 1,350, and the hub's CPU doubled in the second of each block. Such payers now get 12 blocks while blocks are that quick, and the figure is 1,310.
+
 ## Left open
 
 - **The targets of 90% goodput and a p99 of 1.5 s are missed** on the whole of `surge.toml`: [22ad7b22 reached](../docs/performance.md#overload) 66% and 1.65 s, at 2.8 times the capacity that a ramp showed.
@@ -106,6 +125,5 @@ We have not repeated the run of `rush.toml`.
 - The limit keeps rising while the bottleneck is elsewhere, as with those slow peers. When they recover, the machine has several seconds of work in flight.
 - A grant that is sent more than 1 s after the request is never used, but takes up room for 1 to 2 s.
 - A machine steers by its own queue. If one machine is overloaded by payments *to* its peers, the others do not slow their payers until their mail to it is full.
-- Connections are not limited by load. When 30,000 phones connected at once to machines of one core, shards waited 2 s and payments stood still for 5 to 8 s.
-  The lab does that at the end of each run, which fails the last payments to waking phones.
+- The lab's phones wake for every payment that is scheduled, admitted or not. A surge thus doubles the connections, to 1,000 a second, and the hub cannot refuse those cheaply.
 - A peer asks once for each payment. For channels that carry dozens a second, one grant for several would be cheaper.

@@ -64,3 +64,13 @@ gave the reason only in its verdict, and now prints it at once. The same schedul
 
 Set-up used under half of the cores, at the hub and at the peers. Each round waits for its slowest step, and the lead mines and matches channels between rounds.
 Letting each turn advance by itself, bounded only by the connections, is the next thing to try.
+
+## Why the drain did not end
+
+A run of the whole schedule ended all 540,000 payments, but 5 of 46,800 ends never became idle. We first guessed that the peers were short of CPU, and then of descriptors. Both were wrong. Smaller runs found two bugs in the node.
+
+- **A merchant closed its channel on an honest hub.** A second payment kept a settled HTLC in its commitment for a second wait of 10 s. That made 6 blocks, after which a payee with no coin closes in a fee rise.
+  A run with 196,000 channels ended with such a close, with two HTLCs, and `TestAStayDoesNotMakeAnHonestPayerLookLate` reproduces one. The payee now asks for the signature after 3 blocks.
+- **A link outlived `Disconnect`,** if its dial finished meanwhile. The lab then stopped a phone that it took for offline, in the middle of a payment. We inferred that from the records of three small runs.
+
+The reason for the five ends was not recorded, so it is likely, and not proved, that the first bug was theirs.

@@ -55,8 +55,25 @@ The phones of one process also share their workers. When the hub had a core for 
 - **A higher priority for the lab's last payers and payees** in their shared run queue gave a p99 of 3.0 and 4.4 s, against 2.4 without it. Their effects still waited up to 0.6 s and 1.5 s at the gate,
   on a host that was busy. It was not committed.
 - **Connecting the lab's phones a few at a time** would have spread the crowd, and so made the benchmark easier.
-- **A fixed limit on the rate of handshakes** would bound the first thousand, which begin before any link has queued. No one rate suits both fast and slow cores, so that is [still open](../docs/known-issues.md).
+- **A fixed limit on the rate of handshakes** would bound the first thousand, which begin before any link has queued. No one rate suits both fast and slow cores, so the rate [now adapts](#slow-start-and-spread-dials).
 
 **The regression itself did not show at this size.** In the run on one core, 5e3de31 made 13,089 handshakes and 523 pings, and its last payment ended only after 29 s.
 The pings and the fee rounds are work that it did not do, so they are the likely difference at full size, but that is not proved. We did not explain the peers' extra fifth of CPU, or
 look at the drain with a million channels.
+
+## Slow start and spread dials
+
+Handshakes now begin at 400 a second for each core, and speed up while the shards answer new links promptly. With that in front, the places for new links went back up to 64 for each thread.
+A machine also tells its peers how long its heirs would need for them all, and those with no payment spread their dials over that time. Before, any phone that had paid in the last 10 s dialled at once.
+
+One of three machines was killed, with 12,300 peers connected, 900 payments a second and one core each, on a busy host. This is one pair of runs, and the changes were not run apart.
+
+| | Before | After |
+| --- | --- | --- |
+| Payments over 1 s in the fault window | 2,114 | 1,248 |
+| Paid in the leanest second | 116 | 471 |
+| Median and p99 of the payments that the kill hit, ms | 2,312 and 3,003 | 1,056 and 2,616 |
+| Until the last idle phone was back | 3 s | 11 s |
+
+At the end of `rush.toml --load 0.9`, cut to 12 s, 29,000 phones connected within 3 s and 17 payments took over 1 s. That run had no control, and a lower rate than the whole rush.
+Our first version let callers that had hung up use their turns, which can keep a line longer than the dial's timeout for ever. They are now dropped first.
