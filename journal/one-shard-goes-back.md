@@ -39,4 +39,4 @@ no letter until its sender has heard of the override, and the sender then marks 
 ## What is left
 
 A payer that seems present gets no second copy until a block finds it away, or a whole block has passed without its signature. So the hub still loses a forward whose payer never got the preimage, or withholds its signature, if two of that shard's three disks are lost just then.
-Only the first two options close that gap.
+Only the first two options close that gap. While blocks are seconds apart, a payer in the foreground gets 12 of them, since [copying sooner quadrupled the records](admission.md#holding-off).
