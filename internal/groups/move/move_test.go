@@ -250,3 +250,22 @@ func TestAMergeThatOnlyItsSilentTargetRemembersEndsInDoubt(t *testing.T) {
 	require.Empty(t, h.settled(t).Map.Slots(source))
 	require.Equal(t, actors, h.doubted)
 }
+
+// The target hears that the source has let the slots go, and the source is then taken back to before that.
+func TestTwoSurveysAtOnceLeaveOneOwner(t *testing.T) {
+	h := newHub(1, 3)
+	before := h.groups[source].Disk()
+	h.control().Call(split())
+	h.settled(t)
+	h.mail.Drop = func(from, _ group.Index, _ any) bool { return from == bystander } // which keeps both surveys open
+	h.override(h.groups[fresh], grouptest.Disk{})
+	h.groups[fresh].Restart()
+	h.world.Advance(time.Second)
+	h.override(h.groups[source], before)
+	h.groups[source].Restart()
+	h.world.Advance(time.Second)
+	h.mail.Drop = func(from, to group.Index, _ any) bool { return from == bystander && to == source }
+	h.world.Advance(time.Second)
+	require.Empty(t, h.groups[fresh].Ask(&move.GetMap{}).(*move.GroupMap).Map.Slots(fresh), "it has told the source that it has none")
+	require.Equal(t, source, h.settled(t).Map.Owner(leaver.slot(founding)))
+}

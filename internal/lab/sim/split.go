@@ -55,7 +55,7 @@ func (l *life) followMoves() move.Config {
 		OnMap: func(of group.Index, m *slot.Map) {
 			// A group's word on its own slots also follows a restore, which takes the version back.
 			if own := m.Slots(of); l.alive() && !l.replaced(of) && !l.slots.Slots(of).Covers(own) {
-				l.node.slots = l.slots.Move(own, of)
+				l.slots = l.slots.Move(own, of)
 			}
 		},
 	}
