@@ -124,6 +124,11 @@ func (sw *Switch) receive(p *part) {
 	}
 
 	s, known := sw.sets[p.Hash]
+	if known && p.Stated >= p.Total {
+		// A whole payment has no other parts, so those that wait are another payer's.
+		sw.giveBack(s, (*part).rejection)
+		known = false
+	}
 	if !known {
 		s = &set{Deadline: sw.env.Now().Add(setTimeout)}
 	}

@@ -105,6 +105,26 @@ func TestIncompleteSetIsGivenBack(t *testing.T) {
 	expect(t, leftovers(hub.shard(pay.Hash[:])), "[]")
 }
 
+func TestAWholePaymentDoesNotCompleteAnotherPayersParts(t *testing.T) {
+	for _, held := range []bool{false, true} {
+		n, hub, a, b := twoPhones(t)
+		pay, preimage := hub.bill(nil)
+		if held {
+			pay, preimage = hub.bill(hold)
+		}
+		partial := sendPart(a.far, pay, 400_000)
+		restart(hub)
+		whole := sendPart(b.far, pay, 1_000_000)
+		restart(hub)
+		if held {
+			hub.shard(pay.Hash[:]).Call(&op.SettleInvoice{Preimage: preimage})
+		}
+		n.pass(2 * setTimeout)
+		expect(t, []any{partial, whole, hub.invoiceOf(pay.Hash).Received}, "["+rejected+" claimed 1000000]")
+		expect(t, leftovers(hub.shard(pay.Hash[:])), "[]")
+	}
+}
+
 func TestAPaymentHasAtMost128Parts(t *testing.T) {
 	for count, want := range map[int]string{128: "claimed", 129: rejected} {
 		_, hub, a, _ := twoPhones(t)
