@@ -117,6 +117,8 @@ mailed each preimage to all 48 shards. A payment logged 5,500 bytes instead of 1
 
 ## Left open
 
+- **The hold-off has not been shown to help on real processes, and may hurt.** Three machines shared one core of a busy host, and were offered 4,800 a second. It halved the requests, but goodput was
+  lower in all three pairs: 199 against 345 with the hold-off alone, and 880 and 781 against 1,164 and 1,651 with all of 071f4ad2 against 5d67ce5c. The host's load varied greatly, so this needs a quiet one.
 - **The targets of 90% goodput and a p99 of 1.5 s are missed** on the whole of `surge.toml`: [22ad7b22 reached](../docs/performance.md#overload) 66% and 1.65 s, at 2.8 times the capacity that a ramp showed.
   Goodput was 3,100 to 4,300 until the first bump, and about 2,100 for the next 9 s. We have not profiled that, and the host took CPU away during the run.
 - **Real surges on a shared core are far from the targets, and too noisy to rank these designs.** We ran a shortened `surge.toml` at scale 0.15, offering 3,600 a second to three machines on one core of a busy host.
