@@ -8,9 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/books"
+	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/move"
 	"harborlane.example/spliced/internal/groups/slot"
+	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/op"
@@ -63,4 +65,43 @@ func TestAnExportWaitsWhileASwitchHoldsLetters(t *testing.T) {
 	summary, err = books.Export(s, func(*ledger.Entry) error { return nil })
 	require.NoError(t, err)
 	require.True(t, summary.Reconciled(), "%+v", summary)
+}
+
+// mergedHub asks an emptied shard only for its sums.
+type mergedHub struct{ source }
+
+func (s mergedHub) AskShards(request any) ([]any, error) {
+	answers := make([]any, s.Shards)
+	for i := range answers {
+		if len(s.Slots().Slots(group.Shard(i))) > 0 || feed.ReadsSums(request) {
+			answers[i], _ = s.Ask(group.Shard(i), request)
+		}
+	}
+	return answers, nil
+}
+
+func TestOpenBugAnOverrideOfAnEmptiedShardLosesItsForwardingFees(t *testing.T) {
+	h := newHarbor(t, 2)
+	export := func() *books.Summary {
+		h.Heal()
+		h.Advance(time.Minute)
+		summary, err := books.Export(mergedHub{source{h.hub, h.World}}, func(*ledger.Entry) error { return nil })
+		require.NoError(t, err)
+		return summary
+	}
+	emptied := h.hub.Slots().Owner(h.hub.SlotsOf(h.phones[1].Node)[0].First) // The shard of the payee counts a forward.
+	beforeForward := h.hub.Backup()
+	h.phones[0].Pay(h.phones[1], 1_000_000).Succeeds()
+	h.Advance(time.Minute)
+	afterForward := h.hub.Backup()
+	h.hub.Merge(emptied, group.Shard(int(emptied)%h.hub.Shards))
+
+	h.hub.OverrideOne(h.hub.Groups[emptied], afterForward)
+	whole := export()
+	require.True(t, whole.Reconciled(), "%+v", whole)
+
+	h.hub.OverrideOne(h.hub.Groups[emptied], beforeForward)
+	summary := export()
+	require.Equal(t, whole.Channels, summary.Channels, "no money is lost")
+	openbugs.Expect(t, "merge-1", summary.Reconciled(), "the export reconciles", summary.Channels-summary.Entries.Channels)
 }
