@@ -18,6 +18,9 @@ A light client can begin the same `consensus.Headers` at a checkpoint.
 Headers show neither a height nor a signet's signature, so the tip's block is read before the tip is taken. Its signature covers its parent's hash,
 and so vouches for the whole chain. Regtest is left unchecked, since work is free there.
 
+Two first choices failed in testing. With Bitcoin's limit of two hours, a node with a slow clock never read another block, so the limit is now 50 hours.
+And a fallback on a refused chain still counted as being ahead, which blinded a node whose other server was good.
+
 btcd checks a header's context too, but through two interfaces with eleven methods, and it keeps its retargeting private, which the lab's miner needs.
 Our rules are about 30 lines. In a single trial they passed mainnet's first 100,000 headers, and the signature of the default signet's block 1. Neither is in the repository.
 

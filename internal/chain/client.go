@@ -306,10 +306,19 @@ func (c *Client) inspect(ctx context.Context, one *server) {
 	c.repeat(ctx, "inspecting "+one.name, inspectPolls*c.poll, make(chan struct{}), func(ctx context.Context) error {
 		height, err := c.rpc.inspect(ctx, one, c.genesis, c.network.Challenge)
 		if err == nil {
-			c.lookout.Witness(time.Now(), "the server "+one.name, height)
+			c.witness(one, height)
+		} else if errors.Is(err, errRefusedTip) {
+			c.witness(one, 0)
+		}
+		if c.network.Public() && height-maxLag > c.Tip().Height { // Its claim is checked before it can blind the node.
+			c.asked.Ring()
 		}
 		return err
 	})
+}
+
+func (c *Client) witness(one *server, height int32) {
+	c.lookout.Witness(time.Now(), "the server "+one.name, height)
 }
 
 // repeat runs turn once a period and at each signal. While turn fails it ignores signals, and the

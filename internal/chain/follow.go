@@ -127,6 +127,7 @@ func (c *Client) adopt(ctx context.Context, hash chainhash.Hash) error {
 	if hash == c.tip.Hash {
 		return nil
 	}
+	from, _ := c.rpc.current()
 	var header blockHeader
 	var first chainhash.Hash
 	// The server may have been started again on another network.
@@ -145,7 +146,7 @@ func (c *Client) adopt(ctx context.Context, hash chainhash.Hash) error {
 	var checked *consensus.Headers
 	if c.network.Public() {
 		var err error
-		checked, err = c.checkTip(ctx, tip, header.Prev)
+		checked, err = c.vetTip(ctx, from, tip, header.Prev)
 		if err != nil {
 			return err
 		}

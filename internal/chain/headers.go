@@ -18,11 +18,36 @@ import (
 // errMoreHeaders ends a turn that has made progress, so that a long walk back does not hold up the polls.
 var errMoreHeaders = errors.New("earlier headers are still to be read")
 
+// slowClock is how far behind our clock may be. A node that refused true blocks for its own clock's sake could not punish
+// a cheat, while a forger gains at most an eighth off the difficulty by dating its blocks that much later.
+const slowClock = 48 * time.Hour
+
+// badChainError is about the chain that a server is on, and so holds for as long as it has the same tip.
+type badChainError struct{ error }
+
+func (e badChainError) Unwrap() error { return e.error }
+
+func badChain(err error) error {
+	if err == nil {
+		return nil
+	}
+	return badChainError{err}
+}
+
+// vetTip is checkTip that sets a server aside if its chain is bad. Its height must neither draw the Client to it, nor make a good server look behind.
+func (c *Client) vetTip(ctx context.Context, from *server, tip Cursor, prev chainhash.Hash) (*consensus.Headers, error) {
+	checked, err := c.checkTip(ctx, tip, prev)
+	if _, bad := errors.AsType[badChainError](err); bad && c.rpc.refuse(from, tip.Hash) {
+		c.witness(from, 0)
+	}
+	return checked, err
+}
+
 // checkTip returns the checked headers that end at a server's tip. They have at least the work of the Client's own.
 func (c *Client) checkTip(ctx context.Context, tip Cursor, prev chainhash.Hash) (*consensus.Headers, error) {
 	anchor, err := c.network.Anchor(tip.Height)
 	if err != nil {
-		return nil, err
+		return nil, badChain(err)
 	}
 	branch, fork, err := c.findFork(ctx, tip, prev, anchor)
 	if err != nil {
@@ -33,17 +58,17 @@ func (c *Client) checkTip(ctx context.Context, tip Cursor, prev chainhash.Hash) 
 		if err != nil {
 			return nil, err
 		}
-		branch, err = branch.Extend(fork, headers, time.Now())
+		branch, err = branch.Extend(fork, headers, time.Now().Add(slowClock))
 		if err != nil {
-			return nil, err
+			return nil, badChain(err)
 		}
 		fork = branch.Height()
 	}
 	switch {
 	case branch.Hash(tip.Height) != tip.Hash:
-		return nil, fmt.Errorf("its best block, %v, is not the one that it has at height %d", tip.Hash, tip.Height)
+		return nil, badChain(fmt.Errorf("its best block, %v, is not the one that it has at height %d", tip.Hash, tip.Height))
 	case c.headers != nil && branch.CompareWork(c.headers) < 0:
-		return nil, fmt.Errorf("the server has gone from height %d to a chain with less work, at %d", c.tip.Height, tip.Height)
+		return nil, badChain(fmt.Errorf("the server has gone from height %d to a chain with less work, at %d", c.tip.Height, tip.Height))
 	}
 	return branch, c.checkTipBlock(ctx, tip)
 }
@@ -52,7 +77,10 @@ func (c *Client) checkTip(ctx context.Context, tip Cursor, prev chainhash.Hash) 
 func (c *Client) checkTipBlock(ctx context.Context, tip Cursor) error {
 	_, err := c.block(ctx, tip)
 	if errors.Is(err, consensus.ErrUnsigned) {
-		return fmt.Errorf("%w: its block %d is not signed for this signet's challenge", errWrongNetwork, tip.Height)
+		return badChain(fmt.Errorf("%w: its block %d is not signed for this signet's challenge", errWrongNetwork, tip.Height))
+	}
+	if errors.Is(err, errCorrupt) {
+		return badChain(err)
 	}
 	return err
 }
@@ -65,7 +93,7 @@ func (c *Client) findFork(ctx context.Context, tip Cursor, prev chainhash.Hash, 
 			return nil, 0, err
 		}
 		begun, err := c.network.NewHeaders(anchor, &first[0])
-		return begun, anchor, err
+		return begun, anchor, badChain(err)
 	}
 	if (Cursor{tip.Height - 1, prev}) == c.tip {
 		return c.headers, c.tip.Height, nil
@@ -79,7 +107,7 @@ func (c *Client) findFork(ctx context.Context, tip Cursor, prev chainhash.Hash, 
 			return c.headers, fork, nil
 		}
 		if fork <= c.headers.Base() {
-			return nil, 0, fmt.Errorf("its chain, which ends at height %d, has none of our blocks since %d", tip.Height, c.headers.Base())
+			return nil, 0, badChain(fmt.Errorf("its chain, which ends at height %d, has none of our blocks since %d", tip.Height, c.headers.Base()))
 		}
 	}
 }
@@ -126,7 +154,7 @@ func (c *Client) readHeaders(ctx context.Context, from, count int32) ([]wire.Blo
 	for i, raw := range raws {
 		header, err := c.verifyHeader(hashes[i], raw)
 		if err != nil {
-			return nil, err
+			return nil, badChain(err)
 		}
 		headers[i] = *header
 	}

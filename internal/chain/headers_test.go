@@ -5,6 +5,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -85,7 +86,7 @@ func TestAServerThatBreaksTheRulesIsNotFollowed(t *testing.T) {
 			sim.Network().PoWNoRetargeting = true
 			mineTo(sim, height+3)
 		},
-		"two hours ahead": func(sim *simchain.Chain, _ *swappable) { sim.Mine(time.Now().Add(3 * time.Hour)) },
+		"in the future": func(sim *simchain.Chain, _ *swappable) { sim.Mine(time.Now().Add(51 * time.Hour)) },
 		"not signed": func(sim *simchain.Chain, s *swappable) {
 			forger := mineTo(simchain.NewOn(sim.Network(), lastWeek), height)
 			forger.Network().Challenge = anyone.Challenge
@@ -150,4 +151,29 @@ func TestACookieIsReadAgainAfterTheServerRestarts(t *testing.T) {
 	c, at := dial(t, cfg), sim.Tip()
 	restart("second")
 	require.Equal(t, sim.Mine(time.Now()).Cursor, next(t, c, at).Cursor)
+}
+
+func TestASlowClockStillFollowsTheChain(t *testing.T) {
+	network := chaintest.Miniature(simchain.Signet)
+	sim := simchain.NewOn(network, time.Now().Add(26*time.Hour))
+	require.Equal(t, sim.Tip(), dial(t, chain.Config{Network: network, URL: serve(t, sim).url}).Tip())
+}
+
+func TestAServerWhoseChainIsRefusedDoesNotCountAsAhead(t *testing.T) {
+	network := chaintest.Miniature(consensus.Mainnet)
+	sound, forged := mineTo(simchain.NewOn(network, lastWeek), 5), mineTo(simchain.NewOn(network, lastWeek), 20)
+	forged.Mine(time.Now().AddDate(1, 0, 0))
+	good, bad := serve(t, sound), serve(t, forged)
+	clients := []*chain.Client{
+		dial(t, chain.Config{Network: network, URL: good.url, Fallbacks: []chain.Server{{URL: bad.url}}}),
+		dial(t, chain.Config{Network: network, URL: bad.url, Fallbacks: []chain.Server{{URL: good.url}}}),
+	}
+	behind := func(c *chain.Client) bool { return c.Lookout().Sight(time.Now()).Blind == chain.Behind }
+	require.Never(t, func() bool { return slices.ContainsFunc(clients, behind) }, 6*time.Second, 50*time.Millisecond)
+
+	mended := mineTo(simchain.NewOn(network, lastWeek), 20)
+	bad.swap(mended)
+	for _, c := range clients {
+		require.Eventually(t, func() bool { return c.Tip() == mended.Tip() }, patience, time.Millisecond)
+	}
 }

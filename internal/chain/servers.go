@@ -23,7 +23,10 @@ const (
 	disgraceFor = time.Minute
 )
 
-var errWrongNetwork = errors.New("it is on another network")
+var (
+	errWrongNetwork = errors.New("it is on another network")
+	errRefusedTip   = errors.New("its best block is still one that was refused")
+)
 
 // Server says how to reach a bitcoind or btcd.
 type Server struct{ URL, User, Password, CookieFile string }
@@ -36,12 +39,15 @@ type server struct {
 	info *chainInfo
 	// failed is when it last failed a call that the node needed, which inspection may not show.
 	failed time.Time
+	// refused is the last of its tips that failed our checks.
+	refused chainhash.Hash
 }
 
 // chainInfo is the part of getblockchaininfo's answer that we read.
 type chainInfo struct {
 	Blocks, Headers      int32
 	InitialBlockDownload bool
+	BestBlockHash        chainhash.Hash
 	// Challenge is left out by btcd, and by bitcoind before 29.
 	Challenge Hex `json:"signet_challenge"`
 }
@@ -134,6 +140,16 @@ func (s *servers) leave(failed *server, height int32) {
 	}
 }
 
+// refuse has a server count as absent while it has that tip. It does nothing if another has taken over, whose answers may be the ones that failed.
+func (s *servers) refuse(one *server, tip chainhash.Hash) (refused bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.active == one {
+		one.refused, one.info = tip, nil
+	}
+	return s.active == one
+}
+
 // change needs mu.
 func (s *servers) change(to *server) {
 	s.log.Warn("changing to another chain server", "from", s.active.name, "to", to.name)
@@ -170,6 +186,9 @@ func (s *servers) inspect(ctx context.Context, one *server, genesis chainhash.Ha
 	info, err := one.describe(ctx, genesis, challenge)
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if err == nil && one.refused != (chainhash.Hash{}) && info.BestBlockHash == one.refused {
+		info, err = nil, errRefusedTip
+	}
 	one.info = info
 	for _, other := range s.all {
 		if other.beats(s.active) {
@@ -196,7 +215,8 @@ func (one *server) describe(ctx context.Context, genesis chainhash.Hash, challen
 		return nil, fmt.Errorf("%w, a signet with another challenge", errWrongNetwork)
 	}
 	if calls[0].err != nil { // as it is for btcd's limited user
-		if err := one.Call(ctx, &info.Blocks, "getblockcount"); err != nil {
+		calls = []*call{newCall(&info.Blocks, "getblockcount"), newCall(&info.BestBlockHash, "getbestblockhash")}
+		if err := cmp.Or(one.batch(ctx, calls...), firstRefusal(calls)); err != nil {
 			return nil, err
 		}
 	}

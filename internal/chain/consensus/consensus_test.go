@@ -79,7 +79,7 @@ func TestEachRuleOfAHeaderIsChecked(t *testing.T) {
 			{"and must be", func(h *wire.BlockHeader) { h.Bits-- }},
 			{"median", func(h *wire.BlockHeader) { h.Timestamp = chain[height-6].Timestamp }},
 			{"", func(h *wire.BlockHeader) { h.Timestamp = chain[height-6].Timestamp.Add(time.Second) }},
-			{"two hours ahead", func(h *wire.BlockHeader) { h.Timestamp = now.Add(2*time.Hour + time.Second) }},
+			{"in the future", func(h *wire.BlockHeader) { h.Timestamp = now.Add(2*time.Hour + time.Second) }},
 			{"", func(h *wire.BlockHeader) { h.Timestamp = now.Add(2 * time.Hour) }},
 		} {
 			header := chain[height]

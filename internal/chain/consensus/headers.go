@@ -116,7 +116,7 @@ func (h *Headers) checkNext(header *wire.BlockHeader, now time.Time) error {
 	case header.Timestamp.Unix() <= h.medianTime():
 		return errors.New("it is dated no later than the median of the blocks before it")
 	case header.Timestamp.After(now.Add(maxFuture)):
-		return fmt.Errorf("it is dated %s, over two hours ahead of this machine's clock", header.Timestamp.UTC().Format(time.RFC3339))
+		return fmt.Errorf("it is dated %s, which is in the future unless this machine's clock is wrong", header.Timestamp.UTC().Format(time.RFC3339))
 	}
 	return h.network.checkWork(header)
 }
