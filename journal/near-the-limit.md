@@ -111,3 +111,15 @@ It lasts until the log recycles its segments, which begins with the third of 256
 
 **Huge pages do not explain the 20% more memory.** *Short* at scale 0.2 peaked at 1,508 MB with them, and 1,545 MB with them disabled. Half of its live heap was records that wait for a checkpoint or a slow replica.
 We did not find the cause. Combs add about 100 MB over three machines at full size.
+
+## Full channels, against 0.3.0
+
+These are three alternating runs of `saturate.toml` cut to 18 s, with `--scale 0.003 --hub-cores 3` and AVX2, on pinned cores of a busy Zen 5 host. So they are rough, and smaller than the aims name.
+
+| | 0.3.0 | bc98ac0f | Medians | Aim |
+| --- | --- | --- | --- | --- |
+| Hub CPU for a payment, us | 532, 551, 544 | 372, 373, 381 | 0.69 times | 0.5, missed |
+| Peers' CPU, us | 696, 724, 709 | 674, 668, 684 | 0.95 times | 0.6, missed |
+| Median latency, ms | 710, 699, 757 | 549, 583, 564 | 146 less | 80 less |
+
+The ratios of CPU are as they were before this work. Such channels check few signatures for a payment. Three candidates were not measured again.
