@@ -328,6 +328,8 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [relay-4](relay-4-an-unknown-outcome-is-reported-as-failed.md) | a payment with an undecided part is reported as failed |
 | [relay-5](relay-5-the-parts-of-a-lost-relay-are-not-booked.md) | the parts of a relay that an override has lost are not booked |
 | [merge-1](merge-1-an-override-loses-an-emptied-shards-totals.md) | an override loses the forwarding totals of an emptied shard |
+| [moves-1](moves-1-an-overridden-target-loses-the-moved-rows.md) | a target that is overridden to before its copy loses the moved rows |
+| [moves-2](moves-2-two-groups-own-a-forgotten-merge.md) | two groups own the slots of a first merge that only its silent target remembers |
 | [relay-6](relay-6-an-offline-payee-is-retried-by-trampoline.md) | a payment to an offline peer of the hub is retried at the trampoline price |
 | [relics-1](relics-1-a-hair-of-margin.md) | a commitment 1 sat/kw over the market switches off a phone's early close |
 | [relics-2](relics-2-a-phone-with-no-coin-holds-through-a-rise.md) | a phone with no coin holds a payment while the market passes its commitment |
