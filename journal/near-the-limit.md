@@ -123,3 +123,18 @@ These are three alternating runs of `saturate.toml` cut to 18 s, with `--scale 0
 | Median latency, ms | 710, 699, 757 | 549, 583, 564 | 146 less | 80 less |
 
 The ratios of CPU are as they were before this work. Such channels check few signatures for a payment. Three candidates were not measured again.
+
+## Fault runs
+
+Each whole file ran at `--scale 0.08` with AVX2, after all the changes above, on a host that was also running test suites. Every audit was exact. **Two files missed their latency limits, and have not been run on a quiet host since.**
+
+| File | Hub cores | p99 clear / splicing, ms | |
+| --- | --- | --- | --- |
+| `slow-disk.toml` | 3 | 846 / 952 | Passed |
+| `gray.toml` | 3 | 678 / 583 | Passed |
+| `restart-storm.toml` | 3 | 949 / 1,041 | **Failed.** Payments were late only from 140 to 145 s |
+| `pockets.toml` | 3 | 7,935 / 629 | **Failed.** For its first 26 s the hub was nearly idle and wrote almost nothing |
+| `restart-storm.toml`, at bc98ac0f | 2 | 1,528 / 1,716 | **Failed.** The hub ran for 215 s and waited 607 s for a core |
+| `pockets.toml`, at bc98ac0f | 2 | 2,125 / 3,080 | **Failed.** It ran for 222 s and waited 643 s |
+
+The host's load average was about 200 around the first two failures, and over 500 at the end of the last two. So we suspect its disk and cores, but did not prove that.
