@@ -321,19 +321,30 @@ func (c *Client) witness(one *server, height int32) {
 	c.lookout.Witness(time.Now(), "the server "+one.name, height)
 }
 
-// repeat runs turn once a period and at each signal. While turn fails it ignores signals, and the
-// log hears when that begins and ends.
+// firstRetry is well under failingFor, so that one failure between long polls does not blind the node.
+const firstRetry = 250 * time.Millisecond
+
+// repeat runs turn once a period and at each signal. While turn fails it ignores signals and backs off
+// from firstRetry to the period, and the log hears when that begins and ends.
 func (c *Client) repeat(ctx context.Context, job string, period time.Duration, signal <-chan struct{}, turn func(context.Context) error) {
 	ticker := time.NewTicker(period)
 	defer ticker.Stop()
+	var retry <-chan time.Time
+	backoff := firstRetry
 	for listening := signal; ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
 		case <-listening:
+		case <-retry:
 		}
 		err := turn(ctx)
+		if err == nil {
+			retry, backoff = nil, firstRetry
+		} else if backoff < period {
+			retry, backoff = time.After(backoff), 2*backoff
+		}
 		switch {
 		case err != nil && listening != nil && ctx.Err() == nil:
 			c.log.Warn("chain server is not answering; trying again", "while", job, "error", err)
