@@ -484,3 +484,39 @@ Each hub machine now has its own cores when one is to be killed. A slow disk now
 The open tests of reserve-1 and hints-1 became plain tests with the same assertions or more.
 
 `TestACommitmentFollowsTheMarketUpAndDown` now expects a returning channel that pays under the market to be repriced at once, and no longer after 1.5 s. That is stricter.
+
+## From 5d67ce5c
+
+A model that wrote none of these changes read the difference up to 75188983, and compared the names of all tests at both ends. The verdicts come from reading, except that the restored tests were run.
+
+### Restored
+
+The tests of shard splits were written over `settlement/split_test.go`, which deleted `TestACrowdThatWithholdsInTurnIsSetApart` and
+`TestACrowdCannotPushTheOthersOutOfABroadcastSettlement`. They are back unchanged in `setapart_test.go`, and pass.
+
+### Looser, with a cause
+
+| Test | Verdict |
+| --- | --- |
+| Simulator: needless closes | The old rule was wrong, since it lacked grounds that the manual gives. The new one is wider than the manual: it excuses an expensive close without the wait of 1 or 6 blocks, and counts a phone's outgoing payments. No failing seed called for that, and it has not been tightened |
+| override-1 waits 250 blocks, not 10 | It adds a crash, a lost channel, and checks of the payer's channel and the export. The longer wait also covers the original scene, so a slow collection there would now pass |
+| Raft's adversary forgets a vote for itself when a disk goes back | Sound, because only the dead process counted it. A term that it won, and votes for others, are still judged |
+| The audit of a move skips the digest of a second copy with fewer slots | The old comparison was of different sets. The rows of such a copy are now not compared at all; a digest for each slot would mend that |
+| The test of moves accepts an early copy of a broadcast | A merge sends it by two ways. The copy that is in order is still picked out |
+| `TestCatchingUpServesAPollerThatPauses` | The timer that it awaited is gone, so it checks the deadline that replaced it |
+
+### As strict, or stricter
+
+| Test | Verdict |
+| --- | --- |
+| reserve-2, batch-2, relay-1, relay-5 and handshakes-1 | Expected failures became assertions, most in more scenes. reserve-2, relay-1 and relay-5 keep expected failures for what is left. handshakes-1 is fixed at one core's burst |
+| The admission model | It has other random draws, and the real back-off. Its floor for goodput rose from 0.85 to 0.9, and the p99 is now asserted |
+| `auto_split = false` in two tests of changing machines | They count groups, and keep their workload. The outside check adds machines with splits on |
+| The outside check | It adds splits and zones. It takes the replica count from the hub's own answer, but never under 3. Only runs with `-zones` leave out drains and sidelining |
+| The simulator's splits and forgotten forwards | These add work and a required count. A quarter of the seeds take another course, so a pinned seed may no longer reach its old scene; that was not checked |
+| `TestLinkCarriesMessagesInOrderAndClosesAfterThem` | `Forget` now ends a link, so the set-up stops only the dialling. The assertions are the same |
+| `onchain`'s fake origins and lender, the shares of a turn, the mesh's fuzzed greeting | They follow changes of the product, with the same expected results |
+| The lab's audit and bench | They add a limit for a lost zone, and count its machines' faults. No older workload changed |
+
+The two tests of busy keys' tables went when combs replaced those tables. The future block of `TestAServerThatBreaksTheRulesIsNotFollowed` moved from 3 to 51 hours
+after 75188983, with the product's rule; that change was not read.
