@@ -7,7 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/books"
+	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ledger"
+	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -111,4 +115,85 @@ func TestAnOfferThatIsStillInTheMailIsNotTakenForNewAfterAnOverride(t *testing.T
 	p.Settle()
 	w.mineUntil(250, func() bool { return w.status(w.payer, p) != op.PaymentPending })
 	require.Equal(t, op.PaymentSucceeded, w.status(w.payer, p))
+}
+
+// openWhileAway opens another channel to the payee, whose first stays offline until that is ready.
+func (w *town) openWhileAway() *rig.End {
+	var withheld lnwire.Message
+	ready := false
+	rig.Replace(w.payee.Out, func(m *lnwire.ChannelReestablish) []lnwire.Message {
+		if ready {
+			return []lnwire.Message{m}
+		}
+		withheld = m
+		return nil
+	})
+	rig.Replace(w.payee.Out, func(m *lnwire.ChannelReady) []lnwire.Message {
+		if ready {
+			return []lnwire.Message{m}
+		}
+		ready = true
+		return []lnwire.Message{m, withheld}
+	})
+	w.payee.Wire.Connect()
+	return w.Open(w.hub, rig.Capacity/4, 0, w.payee.Node)[0].Far
+}
+
+func TestAForwardThatABackupHasAsParkedMayHaveGoneByAYoungerChannel(t *testing.T) {
+	t.Parallel()
+	for _, everyShard := range []bool{false, true} {
+		for _, want := range []op.PaymentStatus{op.PaymentSucceeded, op.PaymentFailed} {
+			t.Run(fmt.Sprint("every shard: ", everyShard, ", ", want), func(t *testing.T) {
+				t.Parallel()
+				w := newTownWith(t, rig.Options{HoldFor: time.Minute}, rig.Options{})
+				for w.payee.Far.View().Spendable >= stake.Msat() {
+					w.payee.Far.Pay(w.payee, stake.Msat()).Succeeds()
+				}
+				w.Advance(time.Minute)
+				w.payee.Wire.Cut()
+				f := youngForward{town: w, Payment: w.payer.Hold(w.payee, stake.Msat())}
+				w.Advance(3 * time.Second)
+				f.old = w.hub.Backup()
+				f.carrier = w.openWhileAway()
+				w.Advance(2 * time.Second)
+				require.EqualValues(t, 1, f.carrier.View().HTLCs)
+				if everyShard {
+					w.hub.Override(f.old)
+				} else {
+					f.override()
+				}
+				w.Heal()
+				w.Advance(2 * time.Minute)
+				if want == op.PaymentSucceeded {
+					f.Settle()
+					w.Advance(time.Second)
+					require.Equal(t, op.InvoicePaid, invoiceOf(f.carrier, f.Payment).Status)
+				}
+				f.ends(want)
+				w.Mine(6)
+				w.exported(w.payer.Far)
+			})
+		}
+	}
+}
+
+// The payer's shard has long had its answer, so it does not repeat the forward, and nothing books it again.
+func TestOpenBugASecondOverrideLosesTheEntryOfACollectedForward(t *testing.T) {
+	t.Parallel()
+	eachYoungForward(t, func(t *testing.T, f youngForward) {
+		f.override()
+		f.Heal()
+		f.Advance(time.Minute)
+		f.Settle()
+		f.ends(op.PaymentSucceeded)
+		f.Mine(6)
+		f.exported(f.payer.Far)
+		f.override()
+		f.Heal()
+		f.Advance(time.Minute)
+		f.Mine(400)
+		summary, err := books.Export(bookkeeper{f.World, f.hub}, func(*ledger.Entry) error { return nil })
+		require.NoError(t, err)
+		openbugs.Expect(t, "override-6", summary.Reconciled(), "the export adds up to the balances", *summary)
+	})
 }

@@ -35,6 +35,10 @@ func (s *shard) doubt(choices []*entry, o htlc.Offer) (taken bool) {
 // doubtParked is doubt for an offer that the disk has as parked. A channel that the same disk has as force-closed cannot have carried
 // it since, and would raise its fee for the offer's deadline. So that one takes it only if no other does, to keep it from being made.
 func (s *shard) doubtParked(choices []*entry, o htlc.Offer) bool {
+	if len(o.Origin) > 0 && o.Origin[0] == htlc.OriginForward && s.mayHaveGoneBack() {
+		(*links)(s).Review(o) // It may have gone by a channel that is younger than the disk.
+		return true
+	}
 	open := slices.DeleteFunc(slices.Clone(choices), func(e *entry) bool { return e.Closing.Forced })
 	return s.doubt(open, o) || s.doubt(choices, o)
 }
