@@ -115,10 +115,29 @@ overload now keeps the lower aim, and bounds the mean at twice that. Applied fro
 **The real runs were spoilt by another change.** Payers in the foreground leave settled HTLCs unsigned for 10 s, which is three of the lab's blocks. The hub took that for a payer that would not sign, and
 mailed each preimage to all 48 shards. A payment logged 5,500 bytes instead of 1,350, and the hub's CPU doubled in the second of each block. Such payers now get 12 blocks while blocks are that quick, and the figure is 1,310.
 
+## Did these changes lower goodput?
+
+Three pairs of runs with all machines on one core suggested so: 199 a second against 345, 880 against 1,164, and 781 against 1,651. Their new side still copied those preimages.
+So we compared cd160663 with itself less the hold-off, the tighter limiter and the paced handshakes (1f8d2ebc, 7cea8784, 5675ef17, and ee70c5d3, which builds on the last).
+
+The workload was `surge.toml --hub-cores 3 --own-cores` with no settlement, a surge from 6 to 20 s, and a drain of only 3 s. Tests were using the same cores throughout, and we did not measure the capacity.
+In the first row the programs took turns. In the others they ran at the same time, and swapped cores after each pair. The first and last rows count the payments that succeeded from 10 to 20 s.
+
+| Offered a second | Channels | Host's load average | Goodput with the changes | Without them | 5d67ce5c |
+| --- | --- | --- | --- | --- | --- |
+| 12,000 | 10,000 | 250 to 520 | 193; 38 | 383; 252 | 72; 105 |
+| 4,790, near the capacity | 5,000 | About 150 to 250 | 4,401; 4,709; 4,744; 4,760 | 3,954; 4,330; 4,761; 4,744 | |
+| 16,000 | 10,000 | About 100 to 150 | 3,735; 2,681 | 2,582; 2,886 | |
+
+In the second row, admitted attempts had a p99 of 3.3, 1.8, 2.0 and 0.7 s with the changes, and 5.5, 2.6, 1.4 and 0.7 s without. The runs of the last row were stopped before they reported one.
+One unpaired run of cd160663, with a settlement, 20,000 channels and 20,000 a second, had a goodput of 688 and a p99 of 56 s.
+
+We kept the changes, because the six simultaneous pairs ranged from 7% worse to 45% better. That shows no gain either, and on the starved host of the first row both pairs were again worse.
+
 ## Left open
 
-- **The hold-off has not been shown to help on real processes, and may hurt.** Three machines shared one core of a busy host, and were offered 4,800 a second. It halved the requests, but goodput was
-  lower in all three pairs: 199 against 345 with the hold-off alone, and 880 and 781 against 1,164 and 1,651 with all of 071f4ad2 against 5d67ce5c. The host's load varied greatly, so this needs a quiet one.
+- **The hold-off has not been shown to help on real processes, and may hurt machines that are starved of CPU.** [The comparison](#did-these-changes-lower-goodput) needs a quiet host.
+- **`restart-storm.toml` has not passed with paced handshakes.** At scale 0.3 on the starved host, cd160663 had paid 35,078 and failed 49,703 after 176 s, and 5d67ce5c had paid 43,570 and failed 41,769. We stopped both before their audits.
 - **The targets of 90% goodput and a p99 of 1.5 s are missed** on the whole of `surge.toml`: [22ad7b22 reached](../docs/performance.md#overload) 66% and 1.65 s, at 2.8 times the capacity that a ramp showed.
   Goodput was 3,100 to 4,300 until the first bump, and about 2,100 for the next 9 s. We have not profiled that, and the host took CPU away during the run.
 - **Real surges on a shared core are far from the targets, and too noisy to rank these designs.** We ran a shortened `surge.toml` at scale 0.15, offering 3,600 a second to three machines on one core of a busy host.
