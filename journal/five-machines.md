@@ -7,3 +7,42 @@ One host of 32 cores carries `million.toml` only at `load` 0.15, where the lab's
 1. Do five hub machines of 8 cores carry a million channels at 20,000 payments a second, when one of them loses power at that peak?
    The peers need about 2 ms of CPU for each payment and a third of a millisecond a second for each online phone, so the smallest cluster is five hub machines, twelve for the peers and one for the chain.
 2. What does one machine of 8 cores carry on `saturate.toml`, in a hub of four? The aim is 40,000 payments a second. On one host the peers run out of cores first.
+
+## A million channels
+
+One run of each commit, on the same virtual machines with AVX-512 IFMA. The same work took from 3 to 7 minutes of CPU on different ones. Both runs locked all 3,000 splices and had exact audits, and both failed.
+
+| | e8257a0b | 2973c9d3, with the profiler on |
+| --- | --- | --- |
+| Failed payments, of 3,601,623 | 6,000 | 0 |
+| Median and p99, clear | 837 and 7,922 ms | 509 and 1,671 ms |
+| p99 of those that the power cut hit | 13,462 ms | 5,462 ms |
+| Failover | 3.9 s | 2.6 s |
+| Hub CPU per payment | 1,137 us | 914 us |
+| Record bytes and allocated bytes per payment | 3,417 and 128,000 | 1,347 and 38,000 |
+| Longest pause | 1,842 ms | 864 ms |
+
+The first commit had a regression. A fix for [a shard that goes back](one-shard-goes-back.md) copied preimages to every shard at each block of ordinary traffic. No test failed on it.
+The count of record bytes showed it at once, where the times were lost in the noise of the hosts.
+
+In the second run, under 1% of payments were late in most of the first 100 s, at 12,500 a second. The late ones came in three spells:
+
+- From 100 to 110 s, as the load reached its peak and 3,000 splices were ordered: 27,000.
+- For the rest of the peak before the power cut: about 5% of payments.
+- From 200 to 220 s, which begins 10 s after the machine came back: 30,000. We think that is the return of its leads, since a shard is not loaded before it is handed over.
+
+The hub was not short of CPU on average. Each machine used 2.5 to 3 of its 8 cores, but 1.2 to 1.8 threads were waiting for one, and it handled about 60,000 packets a second.
+These runs cannot tell the tunnels' share of that from the product's. On one machine, system calls took 17% of the CPU, delivering blocks 8.5%, loading evicted peers 7.9%, and batched curve arithmetic only 6.6%.
+Blocks and loading are the costs that 50,000 channels do not show, and they are the next to look at.
+
+Just after the last peers had left, the lab read 2,379 bytes of heap for each channel, 2.2 idle cores, 32 ms of CPU for a block and 84 ms for `GetBalance`. The aims are 300 bytes, 20 ms and 50 ms.
+It reads them within 10 s, while a peer is evicted only after 30 s, so about 100,000 channels were probably still in memory. Caches of a fixed size count too, such as 140 MB of combs on each machine.
+We have not confirmed that this explains the whole difference.
+
+## Four machines on `saturate.toml`
+
+2973c9d3 was offered 100,000 payments a second (`--scale 0.08`), with thirteen machines for the peers. **It collapsed:** 30% of the payments succeeded, at 20,000 a second, and the drain did not end. Every balance was exact.
+
+It paid about 70,000 a second for the first 20 s. Round trips from one machine then took 840 ms, its links fell seconds behind, and followers began to copy whole groups, on those same links.
+Leads were handed over more than a hundred times. Admission control did not bring the load back to what the links could carry.
+So the aim of 40,000 a machine is missed, and a hub whose bottleneck is the network between its machines needs work of its own.
