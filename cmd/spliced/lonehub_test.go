@@ -49,6 +49,8 @@ func TestALoneHubBecomesACluster(t *testing.T) {
 	first.Kill()
 	first.Launch()
 	require.Equal(t, []int32{6, 6, 6}, c.settled(first))
+	// The phones know only the first machine's address until they have reconnected to it.
+	c.whilePaying(func() {})
 
 	first.Kill()
 	c.hub = others
