@@ -50,7 +50,11 @@ func TestALoneHubBecomesACluster(t *testing.T) {
 	first.Launch()
 	require.Equal(t, []int32{6, 6, 6}, c.settled(first))
 	// The phones know only the first machine's address until they have reconnected to it.
-	c.whilePaying(func() {})
+	for _, p := range c.phones() {
+		c.Until("the phone has reconnected", func() bool {
+			return clitest.Answer[pb.ListChannelsResponse](p.Machine, "channels").Channels[0].Online
+		})
+	}
 
 	first.Kill()
 	c.hub = others
