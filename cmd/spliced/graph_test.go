@@ -60,6 +60,8 @@ func newPublicHub(t *testing.T, channels int) *publicHub {
 	them.Edit("spliced.toml", "[chain]", fmt.Sprintf("[[named_peer]]\nid = %q\nrouting = true\n[chain]", hub.ID))
 	for _, m := range h.machines {
 		m.Edit("spliced.toml", "[chain]", fmt.Sprintf("[[named_peer]]\nid = %q\nrouting = true\naddresses = [%q]\n[chain]", them.ID, addr))
+		// Measuring the shards' load commits a record in each every 5 s, which would hide whether gossip does.
+		m.Edit("spliced.toml", "auto_split = true", "auto_split = false")
 	}
 	h.invent(h.startPeer(config.Dir(them.Dir)), channels)
 	clitest.Start(h.machines...)
