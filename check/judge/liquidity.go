@@ -8,8 +8,13 @@ import (
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
-// openingFee is the hub's default price in docs/liquidity.md, rounded up.
-func openingFee(amountMsat int64) int64 { return max(2_000_000, (amountMsat+99)/100) }
+// openingFees are the hub's default prices in docs/liquidity.md, rounded up, at each feerate that a run sets. Those up to 5 sat/vB give the same.
+func openingFees(amountMsat int64) (fees []int64) {
+	for _, rate := range []int64{5, 7, 8} {
+		fees = append(fees, max(2_000_000, (amountMsat+99)/100, (153*rate*5/4+170*rate)*1000))
+	}
+	return fees
+}
 
 func isNewcomer(node string) bool { return strings.HasPrefix(node, record.Newcomer) }
 
@@ -48,13 +53,13 @@ func (j *judge) checkOffers() {
 	for _, c := range j.Calls {
 		switch answer := c.Response.(type) {
 		case *pb.QuoteChannelResponse:
-			if amount := c.Request.(*pb.QuoteChannelRequest).AmountMsat; answer.OpeningFeeMsat != openingFee(amount) {
+			if amount := c.Request.(*pb.QuoteChannelRequest).AmountMsat; !slices.Contains(openingFees(amount), answer.OpeningFeeMsat) {
 				j.breach(Quotes, "a channel for %d msat is quoted at %d in %v", amount, answer.OpeningFeeMsat, c)
 			}
 		case *pb.CreateInvoiceResponse:
 			request, fee := c.Request.(*pb.CreateInvoiceRequest), answer.Invoice.GetOpeningFeeMsat()
 			terms := request.BuyChannel
-			if terms != nil && !terms.TrustUnconfirmed || fee > terms.GetOpeningFeeLimitMsat() || fee != 0 && fee != openingFee(request.AmountMsat) {
+			if terms != nil && !terms.TrustUnconfirmed || fee > terms.GetOpeningFeeLimitMsat() || fee != 0 && !slices.Contains(openingFees(request.AmountMsat), fee) {
 				j.breach(FirstPayment, "{%v} got an invoice with an opening fee of %d msat in %v", request, fee, c)
 			}
 		case *pb.GetBalanceResponse:

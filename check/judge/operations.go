@@ -75,7 +75,11 @@ func (j *judge) checkSplice(op string, calls []*record.Call, ends []*pb.Splice) 
 		}
 	case *pb.BuyInboundRequest:
 		inbound, limit = request.AmountSat, request.FeeLimitSat
-		amount = -(openingFee(inbound*1000) + 999) / 1000
+		for _, fee := range openingFees(inbound * 1000) {
+			if price := (fee + 999) / 1000; amount == 0 || len(ends) > 0 && ends[0].AmountSat == -price {
+				amount = -price
+			}
+		}
 	}
 	s := &pb.Splice{}
 	switch {

@@ -59,7 +59,7 @@ func TestTheFeeRoundsUpAndNeverOverflows(t *testing.T) {
 
 func TestAPromiseCoversItsQuoteAndBuyer(t *testing.T) {
 	ring, buyer, now := keys.NewRing(keys.Seed{1}), ln.NodeID{2}, time.Unix(2e9, 0)
-	menu, _ := (&Terms{MinFee: 5000, MaxPayment: 1e6}).Menu(ring, buyer, "", now)
+	menu, _ := (&Terms{MinFee: 5000, MaxPayment: 1e6}).Menu(ring, buyer, "", 0, now)
 	p := BuyParams{Quote: menu.Quotes[0], Amount: new(Amount(1e6))}
 	require.Nil(t, p.Check(ring, buyer, now))
 	require.Equal(t, BadQuote, p.Check(ring, ln.NodeID{3}, now).Code)

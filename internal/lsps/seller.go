@@ -4,8 +4,6 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/hex"
-	"errors"
-	"fmt"
 	"time"
 
 	"harborlane.example/spliced/internal/keys"
@@ -25,7 +23,7 @@ const (
 
 // Terms are what a hub sells channels and inbound capacity for.
 type Terms struct {
-	// The fee is FeePPM of the payment, or of the capacity, and at least MinFee.
+	// The fee is FeePPM of the payment, or of the capacity, and at least MinFee. Quote raises it with the feerate.
 	MinFee ln.Msat
 	FeePPM uint32
 	// MaxPayment is the largest first payment, and the most capacity that one request buys.
@@ -38,31 +36,8 @@ type Terms struct {
 	Token string
 }
 
-// Price is the least that buys that much inbound capacity: the fee of a payment of that size, in whole satoshis.
-func (t *Terms) Price(inbound ln.Sat) (ln.Sat, error) {
-	if t == nil {
-		return 0, errors.New("we sell no inbound capacity")
-	}
-	q := t.quote()
-	fee, refusal := q.Fee(inbound.Msat())
-	if refusal != nil {
-		return 0, fmt.Errorf("we sell from %d to %d sat of inbound capacity", t.MinFee.Sat()+1, t.MaxPayment.Sat())
-	}
-	return RoundUp(fee), nil
-}
-
-// RoundUp turns a fee into what a splice can move.
-func RoundUp(fee ln.Msat) ln.Sat { return (fee + 999).Sat() }
-
-func (t *Terms) quote() Quote {
-	return Quote{
-		MinFee: Amount(t.MinFee), FeePPM: t.FeePPM, MinLifetime: Lifetime, MaxDelay: maxDelay,
-		MinPayment: Amount(t.MinFee + 1), MaxPayment: Amount(t.MaxPayment),
-	}
-}
-
 // Menu answers GetInfo. Nil Terms sell nothing.
-func (t *Terms) Menu(ring *keys.Ring, buyer ln.NodeID, token string, now time.Time) (*Menu, *Error) {
+func (t *Terms) Menu(ring *keys.Ring, buyer ln.NodeID, token string, rate ln.FeeRate, now time.Time) (*Menu, *Error) {
 	if t == nil {
 		return &Menu{Quotes: []Quote{}}, nil
 	}
@@ -70,7 +45,7 @@ func (t *Terms) Menu(ring *keys.Ring, buyer ln.NodeID, token string, now time.Ti
 	if subtle.ConstantTimeCompare(given[:], wanted[:]) != 1 {
 		return nil, &Error{Code: BadToken, Message: "unrecognized_or_stale_token"}
 	}
-	q := t.quote()
+	q := t.Quote(FirstChannel, rate)
 	q.ValidUntil = now.Add(quoteLasts).UTC().Format(timeLayout)
 	q.Promise = q.promise(ring, buyer)
 	return &Menu{Quotes: []Quote{q}}, nil

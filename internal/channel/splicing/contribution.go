@@ -9,6 +9,7 @@ import (
 	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lsps"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/splice"
 	"harborlane.example/spliced/internal/wallet"
@@ -34,6 +35,8 @@ func (r *request) share(rate ln.FeeRate, common ln.Weight) (splice.Share, error)
 	if h := as[*hubSplice](sp); h != nil && r.draws() {
 		if r.Sale == nil { // it pays as it was quoted
 			common += bolt3.KeyInputWeight + bolt3.OutputWeight(bolt3.KeyOutput(curve.Point{}))
+		} else if err := lsps.Inbound.Covered(r.Sale.Price.Msat(), rate); err != nil {
+			return splice.Share{}, err
 		}
 		return r.draw(h.Roll, splice.Draw(r.Amount, rate, common))
 	}

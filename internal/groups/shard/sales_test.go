@@ -79,7 +79,7 @@ func TestAFirstChannelCarriesItsPaymentInADearMarket(t *testing.T) {
 	for _, c := range []struct {
 		spare, amount ln.Sat
 		perVByte      ln.FeeRate
-	}{{0, 200_000, 100}, {200_000, 100_000, 200}, {200_000, 400_000, 400}, {0, 3000, 150}} {
+	}{{0, 200_000, 100}, {200_000, 100_000, 200}, {200_000, 400_000, 400}, {0, 57_000, 150}} {
 		m := newMarket(t, func(terms *lsps.Terms) { terms.Spare = c.spare })
 		m.Chain.SetFeeRate(250 * c.perVByte)
 		p := m.pay(m.hub, m.invoice(c.amount.Msat()), 5*time.Second)
@@ -89,8 +89,9 @@ func TestAFirstChannelCarriesItsPaymentInADearMarket(t *testing.T) {
 
 func TestNoChannelIsOpenedUnaskedAtAnyPrice(t *testing.T) {
 	m := newMarket(t)
+	pay := m.invoice(10_000_000)
 	m.Chain.SetFeeRate(250 * 2000)
-	rig.Equal(m.World, "code", m.pay(m.hub, m.invoice(10_000_000), 5*time.Second).Failure.Code, op.Unavailable)
+	rig.Equal(m.World, "code", m.pay(m.hub, pay, 5*time.Second).Failure.Code, op.Unavailable)
 	require.Empty(t, m.Chain.Mempool())
 }
 

@@ -25,7 +25,9 @@ type Onboarded struct {
 }
 
 // openingFee is the default of docs/liquidity.md.
-func openingFee(amount ln.Msat) ln.Msat { return max(2_000_000, amount/100) }
+func openingFee(amount ln.Msat, rate ln.FeeRate) ln.Msat {
+	return max(2_000_000, amount/100, (rate.Fee(4*153)*5/4 + rate.Fee(4*170)).Msat())
+}
 
 // checkNewcomers checks that each new user was paid once and in time, over one channel that both ends and the chain agree on.
 func (a *auditor) checkNewcomers() {
@@ -69,7 +71,7 @@ func (a *auditor) checkNewcomers() {
 			a.fail("New user %d has %d channels, and the hub has %d with it", n.Number, len(r.Channels), len(ends[r.ID]))
 			continue
 		}
-		a.checkBought(n, r.Channels[0], ends[r.ID][0])
+		a.checkBought(n, r.Invoice.OpeningFee, r.Channels[0], ends[r.ID][0])
 		fundings[r.Channels[0].Funding.Hash] = true
 	}
 	sum.Took, sum.Fundings = max(0, last-a.plan.Newcomers[0].At).Seconds(), len(fundings)
@@ -88,8 +90,10 @@ func reasonOf(r *record.Newcomer) string {
 }
 
 func (a *auditor) checkFirstPayment(n workload.Newcomer, r *record.Newcomer, kept []export.Entry) {
-	amount, fee := n.Amount.Msat(), openingFee(n.Amount.Msat())
+	amount, fee := n.Amount.Msat(), r.Invoice.OpeningFee
 	switch p, rows := r.Payment, r.Export.Rows; {
+	case fee < openingFee(amount, 0) || fee > openingFee(amount, ln.SatPerVByte(a.plan.Chain.FeeRate.Peak())):
+		a.fail("New user %d was quoted %d msat, which is not the price at any feerate of the run", n.Number, fee)
 	case p.Status != op.PaymentSucceeded || p.Amount != amount || p.Fee != 0 || p.Preimage.Hash() != r.Invoice.Hash:
 		a.fail("The payment to new user %d is %s at its payer, for %d msat and a fee of %d, or lacks its proof", n.Number, p.Status, p.Amount, p.Fee)
 	case r.Invoice.Status != op.InvoicePaid || r.Invoice.Received != amount-fee:
@@ -101,8 +105,8 @@ func (a *auditor) checkFirstPayment(n workload.Newcomer, r *record.Newcomer, kep
 	}
 }
 
-func (a *auditor) checkBought(n workload.Newcomer, own, hub op.Channel) {
-	received := n.Amount.Msat() - openingFee(n.Amount.Msat())
+func (a *auditor) checkBought(n workload.Newcomer, fee ln.Msat, own, hub op.Channel) {
+	received := n.Amount.Msat() - fee
 	switch onChain := a.ledger.unspent(own.Funding).Msat(); {
 	case !record.Idle(own) || !record.Idle(hub) || hub.Owed != 0:
 		a.fail("The channel of new user %d is not open, confirmed, idle and paid for at both ends", n.Number)

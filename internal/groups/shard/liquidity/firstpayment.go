@@ -12,6 +12,7 @@ import (
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/htlcswitch"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lsps"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/risk"
 )
@@ -237,7 +238,7 @@ func (s *Seller) openFor(o *order, f *firstPayment, ordered ln.Msat) {
 		s.refuseParts(o, htlc.ErrNoChannel, f.members())
 		return
 	}
-	if err := letters.CheckUnasked(s.chain.FeeRate(), max(size, leastCapacity)); err != nil {
+	if err := s.checkMarket(f.openingFee, size); err != nil {
 		s.shard.Shortfall(o.Peer, o.ID, f.amount, err.Message)
 		s.refuseParts(o, err, f.members())
 		return
@@ -258,6 +259,14 @@ func (s *Seller) openFor(o *order, f *firstPayment, ordered ln.Msat) {
 	})
 	o.Opening, s.orders.opening[o.Peer] = f.openingFee, true
 	s.saveOrder(o)
+}
+
+// checkMarket refuses a channel that the feerate has made too dear. The payer may try again when that has fallen.
+func (s *Seller) checkMarket(fee ln.Msat, size ln.Sat) *op.Error {
+	if err := lsps.FirstChannel.Covered(fee, s.chain.FeeRate()); err != nil {
+		return op.Errorf(op.Unavailable, "%v", err)
+	}
+	return letters.CheckUnasked(s.chain.FeeRate(), max(size, leastCapacity))
 }
 
 // ChannelOpened takes the control group's one answer to an OpenChannel.

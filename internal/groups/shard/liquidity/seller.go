@@ -115,7 +115,7 @@ func (s *Seller) serve(buyer ln.NodeID, r *lsps.Request) (any, *lsps.Error) {
 		if err := r.Bind(&p, "token"); err != nil {
 			return nil, err
 		}
-		menu, refusal := s.shared.Sell.Menu(s.shared.Ring, buyer, p.Token, s.shared.Now)
+		menu, refusal := s.shared.Sell.Menu(s.shared.Ring, buyer, p.Token, s.chain.FeeRate(), s.shared.Now)
 		if refusal == nil && len(s.shard.ChannelsOf(buyer)) > 0 {
 			splicing.AdmitBuyer(&s.shared.Node, buyer)
 		}

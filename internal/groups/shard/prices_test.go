@@ -1,0 +1,84 @@
+package shard_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lsps"
+	"harborlane.example/spliced/internal/op"
+)
+
+var satsPerVByte = []ln.FeeRate{1, 5, 20, 150, 500}
+
+func (m *market) setRate(perVByte ln.FeeRate) {
+	m.Chain.SetFeeRate(max(250*perVByte, ln.MinFeeRate))
+	m.Mine(1)
+}
+
+// hubWorth counts the hub's coins, and all of each channel that is not its peer's.
+func (m *market) hubWorth() ln.Msat {
+	w := m.hub.Wallet()
+	worth := (w.Spendable + w.Reserved + w.Pending).Msat()
+	for _, c := range m.hub.Channels() {
+		worth += c.Capacity.Msat() - c.Remote
+	}
+	return worth
+}
+
+func (m *market) buyAtTheQuote() {
+	m.phone = m.payer.Node
+	price := lsps.RoundUp(m.order(op.OrderChannel{Amount: inbound.Msat()}).(*op.ChannelOrder).Fee)
+	rig.Ask[op.Splice](m.phone, &op.RequestSplice{Key: m.Key(), Channel: m.payer.Alias, Amount: -price, Inbound: inbound, FeeLimit: 100_000})
+	m.Run()
+}
+
+func TestNoSaleBringsLessThanItCosts(t *testing.T) {
+	for _, rate := range satsPerVByte {
+		m := newMarket(t)
+		m.setRate(rate)
+		before := m.hubWorth()
+		m.succeeds(m.invoice(200_000_000))
+		m.Mine(6)
+		require.Greater(t, m.hubWorth(), before, "a first channel at %d sat/vB", rate)
+
+		m = newMarket(t)
+		m.setRate(rate)
+		before = m.hubWorth()
+		m.buyAtTheQuote()
+		m.settle()
+		m.Must(m.payer.Splice().Status == op.SpliceLocked, "the purchase locks", rate, m.payer.Splice())
+		require.Greater(t, m.hubWorth(), before, "inbound capacity at %d sat/vB", rate)
+	}
+}
+
+func TestAFirstPaymentIsRefusedWhileItsFeeDoesNotPayForTheFunding(t *testing.T) {
+	m := newMarket(t)
+	m.setRate(5)
+	pay := m.invoice(firstAmount)
+	m.setRate(14)
+	rig.Equal(m.World, "code", m.pay(m.payer.Node, pay, 5*time.Second).Failure.Code, op.Unavailable)
+	require.Empty(t, m.Chain.Mempool())
+	require.Len(t, rig.Events[op.Shortfall](m.hub), 1)
+
+	m.setRate(13)
+	pay.Key = m.Key()
+	m.succeeds(pay)
+	m.paidOnce()
+}
+
+func TestAPurchaseWaitsWhileItsPriceDoesNotPayTheHubsShare(t *testing.T) {
+	m := newMarket(t)
+	m.buy(inbound, inboundPrice)
+	m.setRate(36)
+	m.settle()
+	m.Must(m.payer.Splice().Status == op.SpliceQueued && m.payer.Splice().Reason != "", "it waits, and says so", m.payer.Splice())
+	m.soldNothing()
+
+	m.setRate(35)
+	m.settle()
+	m.boughtOnce()
+}
