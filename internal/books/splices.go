@@ -38,8 +38,16 @@ func (c *onChain) enterSplice(r *op.Resized) {
 	}
 }
 
-// splice returns a splice's entry, and the deposit of what it sent to an address of our own. They explain that much of its transaction.
-func (c *onChain) splice(r *op.Resized) []ledger.Entry {
+// splice returns the entries of all our requests in a splice.
+func (c *onChain) splice(r *op.Resized) (entries []ledger.Entry) {
+	for _, one := range r.ByRequest() {
+		entries = append(entries, c.request(&one)...)
+	}
+	return entries
+}
+
+// request returns one request's entry, and the deposit of what it sent to an address of our own. They explain that much of its transaction.
+func (c *onChain) request(r *op.Resized) []ledger.Entry {
 	entries := []ledger.Entry{ledger.OfSplice(r)}
 	tx := c.byID[r.TxID]
 	if tx == nil {

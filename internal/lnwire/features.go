@@ -42,6 +42,8 @@ const (
 	FixedKeys Feature = 330
 	// LocalOnions lets a payment between two peers of one node go without an onion layer for that node.
 	LocalOnions Feature = 340
+	// BatchedPayouts lets a member add 16 outputs to a settlement.
+	BatchedPayouts Feature = 324
 	// PrepaidClaims is our extension for an end with no coin: HTLC transactions and commitments that pay their own fee.
 	PrepaidClaims Feature = 302
 	// SupportsLSPS marks another implementation that answers bLIP 50. Our hubs are known by their init.
@@ -57,7 +59,7 @@ type Features []byte
 func Offered() Features {
 	return Features(nil).
 		Require(DataLossProtect, VarOnion, StaticRemoteKey, PaymentSecret, ChannelType).
-		Offer(BasicMPP, LargeChannels, Anchors, AnySegwit, Quiesce, ProvideStorage, ScidAlias, ZeroConf, Keysend, Splice, Settlements, PrepaidClaims, SharedFee, Resets, Lingering, Allowances, Withdrawals, ClaimWindow, FixedKeys, LocalOnions)
+		Offer(BasicMPP, LargeChannels, Anchors, AnySegwit, Quiesce, ProvideStorage, ScidAlias, ZeroConf, Keysend, Splice, Settlements, PrepaidClaims, SharedFee, Resets, Lingering, Allowances, Withdrawals, ClaimWindow, BatchedPayouts, FixedKeys, LocalOnions)
 }
 
 // AnchorChannel returns the channel_type that we use. Add ScidAlias to it with Require.

@@ -160,4 +160,6 @@ type Resized struct {
 	Script []byte `cbor:"11,keyasint,omitempty"`
 	// BookedAtLock is false in formats 4 and 5, whose exports dated a splice by its block if it touched the wallet.
 	BookedAtLock bool `cbor:"12,keyasint,omitzero"`
+	// Payouts are our further splice-outs in it. LocalDelta and Fee include them, and Sent does not.
+	Payouts []Payout `cbor:"16,keyasint,omitzero"`
 }

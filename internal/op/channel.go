@@ -141,9 +141,10 @@ type Channel struct {
 	Receivable ln.Msat `cbor:"17,keyasint"`
 	// Pending is what the newest candidate will add to Local when it locks; negative for a splice-out.
 	Pending ln.Sat `cbor:"18,keyasint"`
-	// Queued is the same for our request while it has no candidate.
-	Queued ln.Sat `cbor:"19,keyasint,omitzero"`
-	HTLCs  int    `cbor:"20,keyasint"`
+	// Queued is the same for our requests that have no candidate, and QueuedIn for a splice-in among them.
+	Queued   ln.Sat `cbor:"19,keyasint,omitzero"`
+	QueuedIn ln.Sat `cbor:"58,keyasint,omitzero"`
+	HTLCs    int    `cbor:"20,keyasint"`
 	// Settled means that both commitments hold every update and no revocation is awaited.
 	Settled       bool        `cbor:"21,keyasint"`
 	LocalNumber   uint64      `cbor:"22,keyasint"`

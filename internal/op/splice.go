@@ -24,7 +24,7 @@ const (
 )
 
 // RequestSplice answers with the Splice as soon as it is stored. A channel has at most one
-// unfinished request from each end.
+// unfinished request from each end, besides a member's splice-outs for a settlement.
 type RequestSplice struct {
 	Key     string     `cbor:"1,keyasint"`
 	Channel ln.ShortID `cbor:"2,keyasint"`

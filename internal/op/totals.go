@@ -56,8 +56,8 @@ func (t *Totals) Count(c *Channel) {
 		t.LargestReceivable = max(t.LargestReceivable, c.Receivable)
 		t.PendingIn += max(c.Pending, 0)
 		t.PendingOut += max(-c.Pending, 0)
-		t.QueuedIn += max(c.Queued, 0)
-		t.QueuedOut += max(-c.Queued, 0)
+		t.QueuedIn += c.QueuedIn
+		t.QueuedOut += c.QueuedIn - c.Queued
 	case ChannelClosing, ChannelForceClosing:
 		t.Closing += c.Recovering.Msat()
 		return

@@ -12,8 +12,8 @@ import (
 )
 
 // The member splits its change, and pays for each new output, so only their number can be wrong.
-func TestAMemberHasAtMostTwoOutputs(t *testing.T) {
-	for outputs, drafted := range map[int]bool{2: true, 3: false} {
+func TestAMemberHasAtMostSixteenOutputs(t *testing.T) {
+	for outputs, drafted := range map[int]bool{16: true, 17: false} {
 		h := queued(t, 2)
 		p := h.phones[0]
 		rig.Edit(p.Out, func(m *lnwire.RollAnswer) {
@@ -24,7 +24,7 @@ func TestAMemberHasAtMostTwoOutputs(t *testing.T) {
 			}
 		})
 		h.settle(long)
-		h.Must(len(rig.Sent[*lnwire.Draft](p.Far.Out)) > 0 == drafted, "two outputs get into a draft, and three do not", outputs)
+		h.Must(len(rig.Sent[*lnwire.Draft](p.Far.Out)) > 0 == drafted, "16 outputs get into a draft, and 17 do not", outputs)
 		h.Mine(3)
 		h.locked(h.phones[1])
 		h.finish()

@@ -3,6 +3,7 @@ package settlement
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	"github.com/btcsuite/btcd/wire/v2"
 
@@ -28,10 +29,14 @@ const (
 	inputBytes = 41
 )
 
-// fit leaves out the members that would make the transaction too big to relay or to send.
+// fit leaves out the members that would make the transaction too big to relay or to send. Those with many
+// payouts come last, so that they crowd out nobody else.
 func (s *settlement) fit() {
 	weight, size := hubRoom, int(hubRoom/4)
-	for _, m := range s.present() {
+	payouts := func(m *member) int { return max(len(m.Part.Member.Outputs), splice.BasicOutputs) }
+	members := s.present()
+	slices.SortStableFunc(members, func(a, b *member) int { return cmp.Compare(payouts(a), payouts(b)) })
+	for _, m := range members {
 		partSize := (1 + len(m.Part.Coins())) * inputBytes
 		for _, out := range m.Part.Outputs() {
 			partSize += out.SerializeSize()

@@ -18,7 +18,9 @@ import (
 // The most that one side of a channel may add, so that no member crowds out the others.
 const (
 	MaxCoins   = wallet.MemberCoins
-	MaxOutputs = 2
+	MaxOutputs = 16
+	// BasicOutputs is the limit at a hub without lnwire.BatchedPayouts.
+	BasicOutputs = 2
 )
 
 // MaxCandidates keeps a channel's batch of signatures within BOLT 2's 20.

@@ -189,7 +189,7 @@ func TestBadFieldsAreNamed(t *testing.T) {
 		{"SpliceIn", `{$KEY,"channel":"$ALIAS","amount_sat":-5000}`, "invalid", "amount_sat"},
 		{"SpliceOut", `{$KEY,"channel":"$ALIAS","amount_sat":-5000}`, "invalid", "amount_sat"},
 		{"SpliceOut", `{$KEY,"channel":"$ALIAS","amount_sat":5000,"mode":7}`, "invalid", "mode"},
-		{"SpliceOut", `{$KEY,"channel":"$ALIAS","amount_sat":5000,"address":"mipcBbFg9gMiCh81Kj8tqqdgoZub1ZJRfn"}`, "invalid", "address"},
+		{"SpliceOut", `{$KEY,"channel":"$ALIAS","amount_sat":5000,"address":"1BvBMSEYstWetqTFn5Au4m4GFg7xJaNVN2"}`, "invalid", "address"},
 		{"BumpSplice", `{"channel":"$ALIAS"}`, "invalid", "fee_rate_sat_per_vbyte"},
 		{"BumpSettlement", `{"fee_rate_sat_per_vbyte":5}`, "invalid", "settlement_id"},
 		{"GetSettlement", `{"settlement_id":12}`, "not_found", "settlement_id"},

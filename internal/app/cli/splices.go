@@ -27,9 +27,9 @@ func (a *app) spliceCommand() *cobra.Command {
 				return allPages(ctx, node.ListSplices, request, &request.PageToken)
 			},
 			func(p *page, r *pb.ListSplicesResponse) {
-				heading := []any{"CREATED", "CHANNEL", "STATUS", "AMOUNT", "FEE", "TRANSACTION", "REASON"}
+				heading := []any{"CREATED", "CHANNEL", "STATUS", "AMOUNT", "FEE", "TRANSACTION", "KEY", "REASON"}
 				table(p, r.Splices, "No splices.", heading, func(s *pb.Splice) []any {
-					return []any{s.CreatedAt, s.Channel, s.Status, change(s.AmountSat), sat(s.FeeSat), s.Txid, s.Reason}
+					return []any{s.CreatedAt, s.Channel, s.Status, change(s.AmountSat), sat(s.FeeSat), s.Txid, s.IdempotencyKey, s.Reason}
 				})
 			}),
 	)

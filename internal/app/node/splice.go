@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/btcsuite/btcd/txscript/v2"
-
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/op"
 )
@@ -69,9 +67,6 @@ func checkSplice(r *op.RequestSplice) error {
 		return nil
 	case r.Amount > 0:
 		return op.BadField("address", "is only for a splice-out")
-	case !txscript.IsWitnessProgram(r.Script):
-		// Some implementations abort a shared transaction over any other kind of output.
-		return op.BadField("address", "must be a segwit address")
 	}
 	return checkOutput(r.Script, size)
 }

@@ -82,7 +82,7 @@ func (sp *Splicer) AnnounceRequest() {
 // Conclude returns the coins that are no longer needed, and reports a change in the request's status.
 func (sp *Splicer) Conclude() {
 	sp.returnCoins()
-	if sp.Request != nil {
-		sp.Request.noteStatus()
+	for r := range sp.unfinished {
+		r.noteStatus()
 	}
 }

@@ -199,14 +199,20 @@ func (k *Candidate) fate(node *base.Node) chain.Fate { return node.Txs.Fate(k.Ou
 func (k *Candidate) confirmed(node *base.Node) bool  { return node.Final(k.fate(node).ConfirmedAt) }
 func (k *Candidate) conflicted(node *base.Node) bool { return node.Final(k.fate(node).ConflictAt) }
 
-// adopt makes a candidate the funding, and ends the request that it carries out.
+// adopt makes a candidate the funding, and ends the requests that it carries out.
 func (sp *Splicer) adopt(k *Candidate) {
 	k.ConfirmedAt = k.fate(sp.node).ConfirmedAt
 	sp.host.Raise((*events.Resized)(sp.Resized(k)))
 	sp.host.Adopt(&k.FundingOutput)
 	sp.Request.countReplacement(k)
-	if r := sp.Request; r != nil && r.ID == k.Request {
-		r.Fee, r.TxID = k.Fee, k.OutPoint.Hash
-		r.finish(op.SpliceLocked, "")
+	for r := range sp.unfinished {
+		if r.ID == k.Request {
+			r.Fee, r.TxID = r.feeIn(k), k.OutPoint.Hash
+		}
+	}
+	for r := range sp.unfinished { // only now, since the request's fee is what the payouts leave
+		if r.ID == k.Request {
+			r.finish(op.SpliceLocked, "")
+		}
 	}
 }

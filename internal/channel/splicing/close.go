@@ -19,10 +19,15 @@ func (sp *Splicer) LeaveSettlement() {
 	}
 }
 
-// FailQueued ends a request that a closing channel will never carry out.
+// FailQueued ends the requests that a closing channel will never carry out.
 func (sp *Splicer) FailQueued() {
-	if r := sp.Request; r != nil && !r.carried() && !r.Clears {
-		as[*standardSplice](sp).abortNegotiation(errClosing)
+	for r := range sp.unfinished {
+		if r.carried() || r.Clears {
+			continue
+		}
+		if r == sp.Request {
+			as[*standardSplice](sp).abortNegotiation(errClosing)
+		}
 		r.finish(op.SpliceFailed, errClosing.Error())
 	}
 }
@@ -38,12 +43,12 @@ func (sp *Splicer) Freeze() {
 // lost says that the channel closed in a state that this disk does not have.
 func (sp *Splicer) Closed(funding chainhash.Hash, lost bool) {
 	sp.splice.closedOn(funding)
-	switch {
-	case sp.Request == nil:
-	case lost:
-		sp.Request.finish(op.SpliceUnknown, errSpliceForgotten.Message)
-	default:
-		sp.Request.finish(op.SpliceFailed, "the channel closed")
+	for r := range sp.unfinished {
+		if lost {
+			r.finish(op.SpliceUnknown, errSpliceForgotten.Message)
+		} else {
+			r.finish(op.SpliceFailed, "the channel closed")
+		}
 	}
 }
 

@@ -74,6 +74,9 @@ func (s *memberSplice) answerRoll() {
 	if s.Phase != answering {
 		return
 	}
+	if s.request().isPayout() {
+		s.sp.chooseFirst(s.Rate)
+	}
 	// The member pays for moving the channel, unless only the hub wants it moved.
 	sp, r, common := s.sp, s.request(), ln.Weight(0)
 	if r != nil {

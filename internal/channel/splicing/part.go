@@ -120,6 +120,9 @@ func (p *part) layoutWith(member, hub splice.Share) *splice.Part {
 func (p *part) plan(r *request, common ln.Weight) error {
 	sp := p.sp
 	share, err := r.share(p.Rate, common)
+	if err == nil && r.isPayout() {
+		share, err = r.addPayouts(share, p.Rate)
+	}
 	if err == nil {
 		remote := p.Planned.Stake.RemoteDelta
 		p.Planned.Stake = sp.ownStake(share.Delta, true)
@@ -170,8 +173,12 @@ func (p *part) quit(reason error) {
 // peerLeft takes the peer's roll_end. agreed says that both shares had been fixed.
 func (p *part) peerLeft(reason error, agreed bool) {
 	p.quit(reason)
-	if !agreed || errors.Is(reason, lnwire.AbortAnswerRefused) {
-		p.request().hinder(reason.Error())
+	r, refused := p.request(), errors.Is(reason, lnwire.AbortAnswerRefused)
+	if refused && r.isPayout() {
+		r.RefusedOutputs = len(p.Own.Outputs)
+	}
+	if !agreed || refused {
+		r.hinder(reason.Error())
 	}
 }
 

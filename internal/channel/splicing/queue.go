@@ -53,12 +53,18 @@ func (r *request) kept() ln.Sat {
 // queued reports whether no negotiation or candidate has fixed what the request takes.
 func (r *request) queued() bool { return r != nil && !r.sp.splice.fixes(r.ID) && !r.carried() }
 
-// queuedStake is the funding that a queued splice-out will need, or nil. Payments must fit it too.
-func (r *request) queuedStake() *stake {
-	if !r.queued() || r.Amount > 0 {
+// queuedStake is the funding that the splice-outs will need while any is queued, or nil. Payments must fit it too.
+func (sp *Splicer) queuedStake() *stake {
+	kept, queued := ln.Sat(0), false
+	for r := range sp.unfinished {
+		if r.Amount <= 0 {
+			kept, queued = kept+r.kept(), queued || r.queued()
+		}
+	}
+	if !queued {
 		return nil
 	}
-	return new(r.sp.ownStake(-r.kept(), r.Mode == op.SpliceAuto))
+	return new(sp.ownStake(-max(kept, sp.promised()), sp.Request.Mode == op.SpliceAuto))
 }
 
 // review fails a queued splice-out as soon as the payments that it waited for have taken its

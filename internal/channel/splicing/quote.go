@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/bolt3"
@@ -111,7 +112,9 @@ func (sp *Splicer) admit(r *op.RequestSplice, p *op.PriceSplice) (ln.Sat, *op.Er
 		return 0, op.Errorf(op.Conflict, "channel %v is %s", sp.host.Alias(), status)
 	case !sp.terms.Splices:
 		return 0, op.Errorf(op.Unsupported, "the peer of channel %v does not support splicing", sp.host.Alias())
-	case sp.Request != nil:
+	case len(sp.Payouts) >= MaxPayouts:
+		return 0, op.Errorf(op.Conflict, "channel %v has %d unfinished splices, which is the limit", sp.host.Alias(), 1+MaxPayouts)
+	case sp.Request != nil && !sp.mayQueue(r):
 		return 0, op.Errorf(op.Conflict, "channel %v has an unfinished splice", sp.host.Alias())
 	case r.Inbound != 0 && !sp.isMember():
 		return 0, op.Errorf(op.Unsupported, "the peer of channel %v is not our hub", sp.host.Alias())
@@ -121,6 +124,9 @@ func (sp *Splicer) admit(r *op.RequestSplice, p *op.PriceSplice) (ln.Sat, *op.Er
 		return 0, op.BadField("amount_sat", "a splice moves at least %d sat", splice.MinOutput)
 	case r.Amount < 0 && len(r.Script) > 0 && !splice.Relays(wire.TxOut{Value: int64(-r.Amount), PkScript: r.Script}):
 		return 0, op.BadField("address", "a splice cannot pay this kind of address")
+	case len(r.Script) > 0 && !txscript.IsWitnessProgram(r.Script) && !sp.Settles && !sp.Withdraws:
+		// Only spliced has either feature. BOLT 2 lets any other peer abort over such an output.
+		return 0, op.BadField("address", "must be a segwit address, since the peer runs another implementation")
 	}
 	if err := sp.checkLink(); err != nil && !p.Quote.InSettlement && r.Mode != op.SpliceJoin {
 		return 0, err
@@ -132,7 +138,7 @@ func (sp *Splicer) admit(r *op.RequestSplice, p *op.PriceSplice) (ln.Sat, *op.Er
 		return 0, err
 	}
 	fee = min(fee, cmp.Or(r.FeeLimit, fee))
-	if err := sp.couldAfford(r.Amount, fee, p.Quote.InSettlement); err != nil {
+	if err := sp.couldAfford(r.Amount-sp.promised(), fee, p.Quote.InSettlement); err != nil {
 		return 0, &op.Error{Code: op.InsufficientFunds, Field: "amount_sat", Message: err.Error()}
 	}
 	return fee, nil

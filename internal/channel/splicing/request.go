@@ -30,6 +30,10 @@ type request struct {
 	// Clears is set on one that is made only to pay for replacing a withdrawn splice.
 	Clears  bool        `cbor:"10,keyasint,omitzero"`
 	Returns coinReturns `cbor:"11,keyasint,omitzero"`
+	// OutputFee is what a payout pays while it is batched with the channel's request.
+	OutputFee ln.Sat `cbor:"16,keyasint,omitzero"`
+	// RefusedOutputs counts the outputs of the last answer that the hub refused. Together they may have left the channel too small.
+	RefusedOutputs int `cbor:"17,keyasint,omitzero"`
 
 	sp    *Splicer
 	retry retry
@@ -40,8 +44,8 @@ type request struct {
 
 // RequestSplice queues a request. Repeating a key returns that request as it is now.
 func (sp *Splicer) RequestSplice(r *op.RequestSplice) (*op.Splice, *op.Error) {
-	if sp.Request != nil && sp.Request.Key == r.Key {
-		return sp.Splice(), nil
+	if made := sp.byKey(r.Key); made != nil {
+		return new(made.describe()), nil
 	}
 	if done := FinishedSplice(sp.node.Store, sp.host.Alias(), r.Key); done != nil {
 		return done, nil
@@ -54,7 +58,7 @@ func (sp *Splicer) RequestSplice(r *op.RequestSplice) (*op.Splice, *op.Error) {
 		return nil, err
 	}
 	sp.returnCoins() // those of a request that ended in this Step were chosen for that one
-	sp.Request = &request{
+	made := &request{
 		Splice: op.Splice{
 			Key: r.Key, Channel: sp.host.Alias(), Amount: r.Amount, FeeLimit: cmp.Or(r.FeeLimit, DefaultFeeLimit(cmp.Or(r.Inbound, r.Amount))), Created: sp.node.Now,
 			Inbound: r.Inbound,
@@ -62,12 +66,17 @@ func (sp *Splicer) RequestSplice(r *op.RequestSplice) (*op.Splice, *op.Error) {
 		ID: sp.host.Serial(), Script: r.Script, FeeRate: r.FeeRate, Mode: r.Mode, FirstFee: fee, sp: sp,
 	}
 	if r.Mode == op.SpliceAuto && !sp.Settles {
-		sp.Request.Mode = op.SpliceNow
+		made.Mode = op.SpliceNow
+	}
+	if sp.Request == nil {
+		sp.Request = made
+	} else {
+		sp.Payouts = append(sp.Payouts, made)
 	}
 	if r.Amount > 0 {
-		sp.host.Raise(&events.Earmark{Amount: sp.Request.kept()})
+		sp.host.Raise(&events.Earmark{Amount: made.kept()})
 	}
-	return sp.Splice(), nil
+	return new(made.describe()), nil
 }
 
 // settling returns the request if it is one for a settlement, and direct if it is one for a standard splice.
@@ -101,23 +110,18 @@ func (r *request) carriedBy(match func(Standing) bool) bool {
 	return false
 }
 
-// Splice describes the unfinished request, or returns nil.
-func (sp *Splicer) Splice() *op.Splice {
-	if sp.Request == nil {
-		return nil
-	}
-	return new(sp.Request.describe())
-}
-
 func (r *request) describe() op.Splice {
 	v := r.Splice
 	v.Status = op.SpliceQueued
+	if r.batched() {
+		v.Reason = r.sp.Request.Reason
+	}
 	if r.sp.splice.holds(r.ID) {
 		v.Status = op.SpliceNegotiating
 	}
 	for k, is := range r.sp.Candidates {
 		if k.Request == r.ID {
-			v.Fee, v.TxID = k.Fee, k.OutPoint.Hash
+			v.Fee, v.TxID = r.feeIn(k), k.OutPoint.Hash
 			if is.signed {
 				v.Status = op.SplicePending
 			} else if v.Status == op.SpliceQueued {
@@ -151,14 +155,20 @@ func (r *request) noteStatus() {
 // CancelSplice withdraws the request, unless a transaction that carries it out could still confirm.
 // With a key it touches no other request.
 func (sp *Splicer) CancelSplice(key string) (*op.Splice, *op.Error) {
-	if sp.Request == nil || key != "" && key != sp.Request.Key {
+	r := sp.Request
+	if key != "" {
+		r = sp.byKey(key)
+	}
+	if r == nil {
 		return nil, op.Errorf(op.NotFound, "channel %v has no unfinished splice to cancel", sp.host.Alias())
 	}
 	if sp.host.Condition().Freshness == recovery.Stale {
 		return nil, errSpliceForgotten
 	}
-	r := sp.Request
-	if r.release(); r.bound() {
+	if r == sp.Request {
+		r.release()
+	}
+	if r.bound() {
 		return nil, op.Errorf(op.Conflict, "the splice of channel %v is signed, and may still confirm", sp.host.Alias())
 	}
 	if sp.splice.holds(r.ID) {
@@ -180,7 +190,7 @@ func (r *request) finish(status op.SpliceStatus, reason string) *op.Splice {
 	if v.Amount > 0 {
 		sp.host.Raise(&events.Earmark{})
 	}
-	sp.Request = nil
+	sp.remove(r)
 	if status == op.SpliceLocked {
 		sp.purse.Script = nil
 	}

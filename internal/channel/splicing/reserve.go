@@ -73,7 +73,7 @@ func (sp *Splicer) PlannedStakes() (inPart, queued *stake) {
 	if p := sp.part(); p != nil {
 		inPart = &p.Planned.Stake
 	}
-	return inPart, sp.Request.queuedStake()
+	return inPart, sp.queuedStake()
 }
 
 // Room is what is left for one more HTLC. It must also fit the fundings that are only planned.

@@ -24,8 +24,9 @@ func (sp *Splicer) Sized(request *op.RequestSplice) *op.RequestSplice {
 	p := sp.price(&r)
 	fee := leastFee(*p)
 	fee = min(fee, cmp.Or(r.FeeLimit, fee))
+	promised := sp.promised()
 	most := sort.Search(int(sp.host.Funding().Capacity), func(amount int) bool {
-		delta := -ln.Sat(amount+1) - fee
+		delta := -ln.Sat(amount+1) - fee - promised
 		return cmp.Or(sp.checkOwnDelta(delta, sp.commits.Newest(), p.Quote.InSettlement), sp.couldAfford(delta+fee, fee, p.Quote.InSettlement)) != nil
 	})
 	if ln.Sat(most) < splice.MinOutput {

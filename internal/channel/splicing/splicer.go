@@ -55,6 +55,8 @@ type State struct {
 	// Withdraws says that it had Withdrawals then.
 	Withdraws bool     `cbor:"12,keyasint,omitzero"`
 	Request   *request `cbor:"22,keyasint,omitzero"`
+	// Payouts are a member's further splice-outs. There are none without a Request.
+	Payouts []*request `cbor:"36,keyasint,omitzero"`
 	// PeerRequest and Missed are a hub's notes on the member.
 	PeerRequest *peerRequest `cbor:"26,keyasint,omitzero"`
 	Missed      missed       `cbor:"27,keyasint,omitzero"`
@@ -83,8 +85,8 @@ type Splicer struct {
 // Attach gives a new Splicer its channel.
 func (sp *Splicer) Attach(host Host, p base.Parts, state *State) {
 	*sp = Splicer{State: state, splice: noSplice{}, host: host, node: p.Node, terms: p.Terms, commits: p.Commits, pause: p.Pause, purse: p.Purse}
-	if sp.Request != nil {
-		sp.Request.sp = sp
+	for r := range sp.unfinished {
+		r.sp = sp
 	}
 }
 

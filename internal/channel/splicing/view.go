@@ -29,6 +29,7 @@ func (sp *Splicer) Resized(k *Candidate) *op.Resized {
 	change := &op.Resized{
 		Channel: sp.host.Alias(), Peer: sp.host.Peer(), TxID: k.OutPoint.Hash, Capacity: k.Capacity,
 		LocalDelta: k.Stake.LocalDelta, RemoteDelta: k.Stake.RemoteDelta, Fee: k.Fee, At: sp.node.Now, BookedAtLock: true,
+		Payouts: sp.payoutsIn(k),
 	}
 	if r := sp.Request; r != nil && r.ID == k.Request {
 		change.Sent, change.Key, change.Script = -r.Sale.price(), r.Key, r.Script
@@ -98,8 +99,11 @@ func (sp *Splicer) Needed() bool {
 func (sp *Splicer) Describe(v *op.Channel) {
 	v.PeerSplice = sp.peerSplice()
 	if v.Status == op.ChannelOpen {
-		if r := sp.Request; r != nil && !r.carried() {
-			v.Queued = r.Amount
+		for r := range sp.unfinished {
+			if !r.carried() {
+				v.Queued += r.Amount
+				v.QueuedIn += max(r.Amount, 0)
+			}
 		}
 		v.NextSettlement = sp.nextSettlement()
 	}

@@ -89,7 +89,7 @@ func (s *shard) begun(request any) bool {
 		return s.htlcSwitch.Begun(request)
 	}
 	e := s.table.Use(r.Channel)
-	return e != nil && e.Request != nil && e.Request.Key == r.Key || splicing.FinishedSplice(s.env, r.Channel, r.Key) != nil
+	return e != nil && e.Splicer.Has(r.Key) || splicing.FinishedSplice(s.env, r.Channel, r.Key) != nil
 }
 
 // setForeground is not stored, since an app that restarts may be in the background.

@@ -19,8 +19,8 @@ func (s *shard) viewChanged(e *entry) {
 		s.repayments.channelEnded(e)
 	}
 	// A bump changes a request's fee and txid, but not its status.
-	if e.Request != nil {
-		s.feed.File(e.Splicer.Splice())
+	for _, v := range e.Splicer.Splices() {
+		s.feed.File(&v)
 	}
 	s.observe(view)
 }

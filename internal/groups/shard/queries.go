@@ -133,7 +133,7 @@ func (s *queries) listSplices(r *op.ListSplices) *op.Splices {
 	}
 	for _, e := range s.table.Active() {
 		if e.Request != nil && cmp.Or(r.Channel, e.Alias) == e.Alias {
-			list.Splices = append(list.Splices, *e.Splicer.Splice())
+			list.Splices = append(list.Splices, e.Splicer.Splices()...)
 		}
 	}
 	return list

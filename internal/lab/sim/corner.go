@@ -25,6 +25,8 @@ type corner struct {
 	small bool
 	// newcomers has phones buy channels for their first payments.
 	newcomers bool
+	// payouts has phones queue many splice-outs.
+	payouts bool
 	// absences has phones stay away with nothing under way, so that the hub evicts their channels.
 	absences bool
 	// public has the hub and half of its peers name each other as routing peers.
@@ -64,6 +66,7 @@ var corners = []corner{
 // namedCorners are run only by name. To draw them too would change the seeds of AnyCorner that tests have pinned.
 var namedCorners = []corner{
 	{name: "splits", splits: true, often: []string{"payments"}},
+	{name: "payouts", payouts: true, often: []string{"bumps", "market"}},
 	{name: "lost-closes", lostCloses: true, often: []string{"disconnect"}},
 	{name: "public-channels", public: true, often: []string{"opens", "splices", "crash", "disconnect", "clock-jump"}},
 	{name: "stale-deadlines", long: true, absent: true, often: []string{"hub-rollback", "hub-rollback", "hub-rollback", "hub-rollback"}},

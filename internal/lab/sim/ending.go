@@ -154,6 +154,8 @@ func (w *world) openSplice() (why string) {
 				why = fmt.Sprintf("%v: %v", e, refusal)
 			} else if v := e.view(); len(v.Candidates) > 0 || v.HTLCs > 0 && !w.anyUnsound() || !v.Settled {
 				why = fmt.Sprintf("%v has %d candidates and %d HTLCs", e, len(v.Candidates), v.HTLCs)
+			} else if v.Queued < 0 {
+				why = fmt.Sprintf("%v has more payouts to cancel", e)
 			}
 		}
 	}

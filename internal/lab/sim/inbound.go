@@ -2,8 +2,11 @@ package sim
 
 import (
 	"slices"
+	"time"
 
+	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -22,6 +25,20 @@ func (w *world) buyInbound() {
 		e.wanted = append(e.wanted, inbound)
 	}
 	e.node.call(e.shard(), &op.RequestSplice{Key: w.newKey(), Channel: e.alias, Amount: -price, Inbound: inbound, FeeLimit: feeLimit}, nil)
+	if w.oneIn(8) { // at a feerate that only the larger purchases pay for
+		w.after(time.Second, func() { w.hub.call(group.Control, &op.Settle{Key: w.newKey(), FeeRate: 6000}, nil) })
+	}
+}
+
+// checkSale holds the hub to adding no capacity for less than its own part of a settlement's fee.
+func (e *end) checkSale(m *lnwire.RollCall) {
+	const hubWeight = 4 * 114
+	for _, inbound := range e.wanted {
+		price, _ := terms.Price(inbound)
+		if m.Request != 0 && m.HubDelta == inbound+price && m.FeeRate.Fee(hubWeight) > price {
+			e.fail("%v sells capacity for %d sat at a cost of %d", e, price, m.FeeRate.Fee(hubWeight))
+		}
+	}
 }
 
 // priceIn returns what a splice paid the hub for capacity, going by what it added to the hub's balance.

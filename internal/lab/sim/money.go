@@ -32,11 +32,19 @@ func (c *channel) checkBalances() {
 			r, _ := c.chain.Lookup(f.at.Hash)
 			// Whoever replaces the other's splice pays for that, and asks for nothing.
 			asked := -r.Fee <= moved && moved <= 0
-			if i := slices.IndexFunc(locked, func(s op.Splice) bool { return s.TxID == f.at.Hash }); i >= 0 {
-				s := locked[i]
-				asked = s.Fee <= feeLimit && (s.Amount > 0 && moved == s.Amount || s.Amount < 0 && moved == s.Amount-s.Fee)
-				asked = asked && (s.Inbound == 0 || c.priceIn(f) == -s.Amount)
-				locked = slices.Delete(locked, i, i+1)
+			inIt := func(s op.Splice) bool { return s.TxID == f.at.Hash }
+			if carried := where(locked, inIt); len(carried) > 0 {
+				rest := moved
+				asked = true
+				for _, s := range carried {
+					rest -= s.Amount
+					if s.Amount < 0 {
+						rest += s.Fee
+					}
+					asked = asked && s.Fee <= feeLimit && (s.Inbound == 0 || c.priceIn(f) == -s.Amount)
+				}
+				asked = asked && rest == 0
+				locked = slices.DeleteFunc(locked, inIt)
 			}
 			if !asked {
 				c.fail("splice %v moved %d sat for %v, which is not what it asked for", f.at.Hash, moved, e)
@@ -62,6 +70,7 @@ func (w *world) countMoney() {
 	for _, n := range w.nodes {
 		due[n] = n.earned
 	}
+	w.chargePayouts(due)
 	for _, p := range where(w.payments, func(p *payment) bool { return !p.followed }) {
 		amount := p.order.Amount
 		if p.sent {

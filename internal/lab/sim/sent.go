@@ -61,6 +61,8 @@ func (k *link) checkSent(message lnwire.Message) {
 		k.checkOffer(e, &m.UpdateAddHTLC)
 	case *lnwire.UpdateFulfillHTLC:
 		k.checkClaim(m)
+	case *lnwire.RollCall:
+		e.checkSale(m)
 	case *lnwire.FundingSigned:
 		e.checkSigned(e.first.at.Hash)
 	case *lnwire.TxSignatures:

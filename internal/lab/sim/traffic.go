@@ -150,6 +150,9 @@ func (w *world) storm() {
 	if w.corner.lostCloses {
 		w.loseCloses()
 	}
+	if w.corner.payouts {
+		w.repeatedly(2*time.Second, w.payOut)
+	}
 	if w.corner.newcomers {
 		w.repeatedly(4*time.Second, w.welcome)
 		w.repeatedly(2*time.Second, w.buyInbound)

@@ -60,6 +60,7 @@ type world struct {
 	byHash   map[ln.Hash]*payment
 	// firstPayments are those that order a channel. Each joins payments when the hub passes it on.
 	firstPayments []*payment
+	payouts       []payout
 	newcomers     int
 	// requests counts the idempotency keys that have been made up.
 	requests      int

@@ -3418,7 +3418,7 @@ type SpliceOutRequest struct {
 	// For a standard splice that this node starts.
 	FeeRateSatPerVbyte float64    `protobuf:"fixed64,5,opt,name=fee_rate_sat_per_vbyte,json=feeRateSatPerVbyte,proto3" json:"fee_rate_sat_per_vbyte,omitempty"`
 	Mode               SpliceMode `protobuf:"varint,6,opt,name=mode,proto3,enum=spliced.v1.SpliceMode" json:"mode,omitempty"`
-	// A segwit address. One of our own wallet if empty.
+	// One of our own wallet if empty. It must be a segwit address only if the peer is not spliced.
 	Address string `protobuf:"bytes,7,opt,name=address,proto3" json:"address,omitempty"`
 	// In place of amount_sat: the most that the channel can pay now, after its reserve and the fee.
 	All bool `protobuf:"varint,8,opt,name=all,proto3" json:"all,omitempty"`
