@@ -48,10 +48,14 @@ func (chain Chain) settings() (*config.Config, error) {
 
 // Create makes a new node in dir, which must be empty or absent. It is the directory that
 // `spliced init` makes. Have the user keep a copy of the file "seed" in it.
+// That file is not encrypted, so on mainnet use [CreateEncrypted] or [CreateWith].
 func Create(dir string, chain Chain) error {
 	c, err := chain.settings()
 	if err != nil {
 		return err
+	}
+	if Network(c.Network) == Mainnet {
+		return errors.New("a seed for mainnet is not stored unencrypted; use CreateEncrypted, or CreateWith")
 	}
 	return config.Dir(dir).Create(c, config.NewSecrets(c.Consensus()))
 }

@@ -50,6 +50,8 @@ type Options struct {
 	// Phrase, or on regtest Seed, is for an app that keeps the secret itself.
 	Phrase *Phrase
 	Seed   *Seed
+	// Password opens the seed of a directory that [CreateEncrypted] made.
+	Password string
 	// StateDir is a persistent folder that the system never backs up or restores, such as Android's noBackupFilesDir. The node keeps
 	// a freshness mark there, by which it knows when its own directory has been restored from a stale backup. The default is that
 	// of the setting state_dir. Android and iOS have none, so an app should always set it.
@@ -67,7 +69,7 @@ func (o Options) Start(ctx context.Context, dir string) (*Phone, error) {
 	case o.Seed != nil:
 		return o.start(ctx, dir, func() (keys.Root, error) { return rootOf(*o.Seed) })
 	}
-	return o.start(ctx, dir, config.Dir(dir).Seed)
+	return o.start(ctx, dir, func() (keys.Root, error) { return unlock(dir, o.Password) })
 }
 
 func (o Options) start(ctx context.Context, dir string, seed func() (keys.Root, error)) (*Phone, error) {

@@ -113,7 +113,7 @@ func TestInitForMainnet(t *testing.T) {
 		require.Contains(t, try(flags...).Stderr, want)
 		require.NoDirExists(t, node.Dir)
 	}
-	require.Zero(t, try("--lone-hub", "--chain-cookie-file", filepath.Join(w.Root, "cookie")).Status)
+	require.Zero(t, try("--lone-hub", "--plain-seed", "--chain-cookie-file", filepath.Join(w.Root, "cookie")).Status)
 	require.Contains(t, node.Read("spliced.toml"), `url = "http://127.0.0.1:8332"`)
 	require.Len(t, strings.Fields(node.Read("seed")), 24)
 
@@ -131,5 +131,5 @@ func TestInitForMainnet(t *testing.T) {
 	require.Regexp(t, "restore-height.*another network", try("--restore", made, "--chain-url", w.Server.URL, "--chain-user", w.Server.User,
 		"--chain-password-file", filepath.Join(w.Root, "password")).Stderr)
 	require.Contains(t, node.Try("init", "--restore", made).Stderr, "is needed to restore a phrase")
-	require.Zero(t, try("--restore", made, "--restore-height", "900000").Status)
+	require.Zero(t, try("--restore", made, "--plain-seed", "--restore-height", "900000").Status)
 }

@@ -30,7 +30,9 @@ FILE must not exist yet, and appears only once it is whole. If it is -, the back
 	verify := c.Flags().Bool("verify", false, "only read FILE, and check that it is whole and is this node's")
 	c.RunE = func(c *cobra.Command, args []string) error {
 		if *verify {
-			return a.verifyBackup(args[0])
+			return a.withSeed(func(_ context.Context, dir config.Dir, seed keys.Root) error {
+				return a.verifyBackup(dir, seed, args[0])
+			})(c, args)
 		}
 		ctx, cancel, err := a.timeoutIfGiven(c)
 		if err != nil {
@@ -75,12 +77,8 @@ func (a *app) takeBackup(ctx context.Context, path string) error {
 	return nil
 }
 
-func (a *app) verifyBackup(path string) error {
-	dir, err := a.dir()
-	if err != nil {
-		return err
-	}
-	ring, err := dir.Ring()
+func (a *app) verifyBackup(dir config.Dir, seed keys.Root, path string) error {
+	ring, err := dir.RingOf(seed)
 	if err != nil {
 		return err
 	}

@@ -43,6 +43,8 @@ type app struct {
 	url     string
 	json    bool
 	timeout time.Duration
+	// password is that of the seed, once an encrypted one has been read.
+	passwordFile, password string
 	// key is the command's idempotency key, if it has one.
 	key string
 }
@@ -87,6 +89,7 @@ func (a *app) root() *cobra.Command {
 	flags := root.PersistentFlags()
 	flags.StringVarP(&a.dirFlag, "dir", "d", "", "the node's directory (default $SPLICED_DIR, or else ~/.spliced)")
 	flags.StringVar(&a.url, "url", "", "the API to call (default: the one in the directory's settings)")
+	flags.StringVar(&a.passwordFile, passwordFlag, "", "a `file` that holds the password of an encrypted seed (default $"+passwordVariable+", or else ask)")
 	flags.BoolVar(&a.json, "json", false, "print JSON")
 	flags.DurationVar(&a.timeout, "timeout", api.DefaultTimeout, "how long to wait for an answer")
 
@@ -95,7 +98,7 @@ func (a *app) root() *cobra.Command {
 		title    string
 		commands []*cobra.Command
 	}{
-		{"Node:", []*cobra.Command{a.initCommand(), a.runCommand(), a.tokenCommand(), a.pageCommand(), a.infoCommand(), a.clusterCommand(), a.backupCommand(), a.recoverCommand(), a.balanceCommand(), a.eventsCommand(), a.exportCommand()}},
+		{"Node:", []*cobra.Command{a.initCommand(), a.runCommand(), a.seedCommand(), a.tokenCommand(), a.pageCommand(), a.infoCommand(), a.clusterCommand(), a.backupCommand(), a.recoverCommand(), a.balanceCommand(), a.eventsCommand(), a.exportCommand()}},
 		{"On chain:", []*cobra.Command{a.addressCommand(), a.walletCommand(), a.descriptorsCommand(), a.transactionsCommand(), a.withdrawCommand(), a.bumpCommand()}},
 		{"Channels:", []*cobra.Command{
 			a.connectCommand(), a.disconnectCommand(), a.peersCommand(), a.openCommand(), a.channelsCommand(),

@@ -167,12 +167,12 @@ func (a *app) addMachine(ctx context.Context, node api.Client, j *joiner) (*pb.A
 		return nil, err
 	}
 	cfg, cfgErr := here.Config()
-	seed, seedErr := here.Seed()
+	seed, seedErr := here.Unlock(a.seedPassword(ctx))
 	tokens, tokenErr := here.AdminTokens()
 	if err := cmp.Or(j.dir.CheckUnused(), cfgErr, seedErr, tokenErr); err != nil {
 		return nil, err
 	}
-	secrets := config.Secrets{Seed: seed, Token: tokens[0], OldTokens: tokens[1:]}
+	secrets := config.Secrets{Seed: seed, Password: a.password, Token: tokens[0], OldTokens: tokens[1:]}
 	if cfg.Role == config.Hub && len(cfg.Cluster.Machines) == 0 {
 		return j.extendLoneHub(ctx, node, here, secrets)
 	}

@@ -2,11 +2,13 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"harborlane.example/spliced/internal/app/config"
 	"harborlane.example/spliced/internal/keys"
 )
 
@@ -14,19 +16,16 @@ func (a *app) descriptorsCommand() *cobra.Command {
 	c := command("descriptors", "Print the output descriptors by which another wallet finds this node's on-chain coins")
 	c.Long = c.Short + ".\n\nIt reads the node's directory, so the node need not run. Money in channels is not covered."
 	private := c.Flags().Bool("private", false, "include the private keys, with which anybody can spend those coins")
-	c.RunE = func(*cobra.Command, []string) error { return a.printDescriptors(*private) }
+	c.RunE = a.withSeed(func(_ context.Context, dir config.Dir, seed keys.Root) error {
+		return a.printDescriptors(dir, seed, *private)
+	})
 	return c
 }
 
-func (a *app) printDescriptors(private bool) error {
-	dir, err := a.dir()
-	if err != nil {
-		return err
-	}
+func (a *app) printDescriptors(dir config.Dir, seed keys.Root, private bool) error {
 	cfg, cfgErr := dir.Config()
-	seed, seedErr := dir.Seed()
-	ring, ringErr := dir.Ring()
-	if err := cmp.Or(cfgErr, seedErr, ringErr); err != nil {
+	ring, ringErr := dir.RingOf(seed)
+	if err := cmp.Or(cfgErr, ringErr); err != nil {
 		return err
 	}
 	shown := struct {

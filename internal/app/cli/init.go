@@ -44,6 +44,7 @@ type plan struct {
 	restoreHeight      int64
 	fromBackup         string
 	network, challenge string
+	encrypt, plain     bool
 }
 
 func (a *app) initCommand() *cobra.Command {
@@ -77,6 +78,9 @@ func (a *app) initCommand() *cobra.Command {
 	flags.StringVar(&p.restore, "restore", "", "take the seed from this `file`, to get a lost node's money back; its channels will close")
 	flags.Int64Var(&p.restoreHeight, "restore-height", 0, "a block `height` from before that node's first coin or channel (default that of the seed's birthday, or 1)")
 	flags.StringVar(&p.fromBackup, "from-backup", "", "with --restore, begin with the data in this `file` from spliced backup")
+	flags.BoolVar(&p.encrypt, "encrypt-seed", false, "encrypt the seed under a password (the default on mainnet, with --"+passwordFlag+", and for a seed that is encrypted already)")
+	flags.BoolVar(&p.plain, "plain-seed", false, "store the seed unencrypted even then")
+	c.MarkFlagsMutuallyExclusive("encrypt-seed", "plain-seed")
 	c.RunE = func(c *cobra.Command, _ []string) error { return a.initialize(c.Context(), &p) }
 	return c
 }
@@ -86,7 +90,7 @@ func (a *app) initialize(ctx context.Context, p *plan) error {
 	if err != nil {
 		return err
 	}
-	secrets, ring, err := p.secrets()
+	secrets, ring, err := p.secrets(a.seedPassword(ctx))
 	if err != nil {
 		return err
 	}
@@ -110,6 +114,10 @@ func (a *app) initialize(ctx context.Context, p *plan) error {
 			c.Wallet.RestoreHeight = height
 		}
 	}
+	secrets.Password, err = a.initialPassword(ctx, p, root, configs[0])
+	if err != nil {
+		return err
+	}
 	made := struct {
 		NodeID string       `json:"node_id"`
 		Dirs   []config.Dir `json:"dirs"`
@@ -123,7 +131,12 @@ func (a *app) initialize(ctx context.Context, p *plan) error {
 	}
 	out := newPage(a.stdout)
 	out.row(fmt.Sprintf("Made %s %s.", configs[0].Role, made.NodeID))
-	out.row(fmt.Sprintf("Keep a copy of %s somewhere safe. To start:", made.Dirs[0].SeedPath()))
+	if secrets.Password == "" {
+		out.row(fmt.Sprintf("Keep a copy of %s somewhere safe. To start:", made.Dirs[0].SeedPath()))
+	} else {
+		out.row("The seed is encrypted, and nobody can recover its password.")
+		out.row(fmt.Sprintf("Write down what `spliced seed show --dir %s` prints, and keep it somewhere safe. To start:", made.Dirs[0]))
+	}
 	out.gap()
 	for _, dir := range made.Dirs {
 		out.row("  spliced run --dir " + string(dir))
@@ -132,8 +145,25 @@ func (a *app) initialize(ctx context.Context, p *plan) error {
 	return nil
 }
 
+// initialPassword returns the password of a new node's seed, or none if that is not to be encrypted.
+func (a *app) initialPassword(ctx context.Context, p *plan, root config.Dir, c *config.Config) (string, error) {
+	switch {
+	case p.plain:
+		return "", nil
+	case a.password != "": // that of the seed which is being restored
+		return a.password, nil
+	case p.encrypt || a.passwordPath() != "" || c.Consensus() == consensus.Mainnet:
+		password, err := a.newPassword(ctx, root, passwordFlag, a.passwordPath())
+		if err != nil {
+			return "", fmt.Errorf("%w (--plain-seed does without a password)", err)
+		}
+		return password, nil
+	}
+	return "", nil
+}
+
 // secrets returns those of a new node, with the seed that is to be restored if there is one.
-func (p *plan) secrets() (config.Secrets, *keys.Ring, error) {
+func (p *plan) secrets(password config.Password) (config.Secrets, *keys.Ring, error) {
 	c := p.defaults()
 	if err := c.Check(); err != nil {
 		return config.Secrets{}, nil, err
@@ -141,7 +171,7 @@ func (p *plan) secrets() (config.Secrets, *keys.Ring, error) {
 	network := c.Consensus()
 	secrets := config.NewSecrets(network)
 	if p.restore != "" {
-		seed, err := config.ReadSeed(p.restore)
+		seed, err := config.ReadSeed(p.restore, password)
 		if err := cmp.Or(err, keys.CheckRoot(seed, network)); err != nil {
 			return secrets, nil, op.BadField("--restore", "%v", err)
 		}

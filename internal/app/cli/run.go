@@ -17,7 +17,7 @@ func (a *app) runCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		setup, err := daemon.Load(dir)
+		setup, err := daemon.Load(dir, a.seedPassword(c.Context()))
 		if err != nil {
 			return err
 		}

@@ -163,7 +163,11 @@ func (d Dir) writeFiles(c *Config, secrets Secrets) error {
 	}
 	files := [][2]string{{tokenFile, secrets.Token + "\n"}, {configFile, string(text)}}
 	if !secrets.KeptElsewhere {
-		files = append(files, [2]string{seedFile, secrets.Seed.Text() + "\n"})
+		seed, err := seedText(secrets.Seed, secrets.Password)
+		if err != nil {
+			return err
+		}
+		files = append(files, [2]string{seedFile, seed})
 	}
 	for _, old := range secrets.OldTokens {
 		files = append(files, [2]string{oldTokenFile, old + "\n"})

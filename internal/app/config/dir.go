@@ -40,6 +40,8 @@ type Secrets struct {
 	Token string
 	// OldTokens has one during a rotation.
 	OldTokens []string
+	// Password, if set, encrypts the seed in the directory.
+	Password string
 	// KeptElsewhere leaves the seed out of the directory.
 	KeptElsewhere bool
 	// Backup, if set, has the records that a new node begins with.

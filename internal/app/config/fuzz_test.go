@@ -1,6 +1,7 @@
 package config
 
 import (
+	"errors"
 	"os"
 	"strings"
 	"testing"
@@ -16,10 +17,15 @@ func FuzzSeedFile(f *testing.F) {
 	for _, seed := range []string{digits + "\n", "\ufeff" + digits + "\r\n", digits[1:], strings.Repeat("Zoo\r\n", 11) + "wrong", strings.Repeat("zoo ", 12), digits + "00", "\xff\xfe0\x00a\x00"} {
 		f.Add([]byte(seed))
 	}
+	f.Add([]byte(encryptSeed(digits, "a long password")))
+	f.Add([]byte(encryptedLabel + "AAAA"))
 	dir := Dir(f.TempDir())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		require.NoError(t, os.WriteFile(dir.SeedPath(), data, 0o600))
 		seed, err := dir.Seed()
+		if errors.Is(err, ErrNoPassword) || errors.Is(err, errSeedDamaged) || errors.Is(err, errSeedVersion) {
+			return
+		}
 		if err != nil {
 			require.Regexp(t, `^( must hold 64 hex digits or a BIP 39 phrase|: the phrase has \d+ words, and must have 12, 15, 18, 21 or 24|`+
 				`: word \d+ of the phrase is not on BIP 39's English list|: the phrase does not add up: a word is wrong or out of place)$`,

@@ -33,8 +33,8 @@ type Setup struct {
 }
 
 // Load checks the settings, the secrets and whose data it is.
-func Load(dir config.Dir) (s Setup, err error) {
-	s.Setup, err = machine.Load(dir)
+func Load(dir config.Dir, password config.Password) (s Setup, err error) {
+	s.Setup, err = machine.Load(dir, password)
 	if err != nil {
 		return s, err
 	}

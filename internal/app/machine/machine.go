@@ -60,7 +60,9 @@ type Hardware struct {
 }
 
 // Load refuses a directory whose settings, seed and data do not belong together.
-func Load(dir config.Dir) (Setup, error) { return LoadWith(dir, dir.Seed) }
+func Load(dir config.Dir, password config.Password) (Setup, error) {
+	return LoadWith(dir, func() (keys.Root, error) { return dir.Unlock(password) })
+}
 
 // LoadWith is Load for a seed that is kept elsewhere.
 func LoadWith(dir config.Dir, seed func() (keys.Root, error)) (s Setup, err error) {

@@ -267,7 +267,7 @@ func (m *machine) mount(ctx context.Context, cfg Config) (_ proc.None, err error
 			return proc.None{}, err
 		}
 	}
-	m.setup, err = daemon.Load(cfg.Dir)
+	m.setup, err = daemon.Load(cfg.Dir, config.Given(""))
 	if err != nil {
 		return proc.None{}, err
 	}

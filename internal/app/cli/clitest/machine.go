@@ -46,6 +46,8 @@ type Machine struct {
 	Files int
 	// Program is the binary that runs the machine and its commands. If it is empty, this code does.
 	Program string
+	// Env is added to the environment of its processes.
+	Env []string
 	// Output, if set, takes all that its processes print.
 	Output  *os.File
 	process *exec.Cmd
@@ -54,6 +56,7 @@ type Machine struct {
 func (m *Machine) command(args ...string) *exec.Cmd {
 	c := exec.CommandContext(m.Context(), cmp.Or(m.Program, os.Args[0]), append([]string{"--dir", m.Dir}, args...)...)
 	c.Env = append(os.Environ(), asProgram+"=1", "GORACE=atexit_sleep_ms=0", "XDG_STATE_HOME="+m.StateDir())
+	c.Env = append(c.Env, m.Env...)
 	return c
 }
 
