@@ -51,6 +51,8 @@ type Open struct {
 	Channels []NewChannel `cbor:"2,keyasint"`
 	// FeeRate is the market's if zero.
 	FeeRate ln.FeeRate `cbor:"3,keyasint"`
+	// FeeLimit is as in Withdraw.
+	FeeLimit ln.Sat `cbor:"15,keyasint,omitzero"`
 }
 
 // NewChannel is one channel of an Open.

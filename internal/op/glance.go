@@ -3,7 +3,8 @@ package op
 // Glances reports whether a request only reads what is stored, so that a group may answer it from an old block.
 func Glances(request any) bool {
 	switch request.(type) {
-	case *GetTotals, *GetWallet, *ListChannels, *ListPeers, *ListSplices, *ListRows, *ListWalletTxs, *GetPayment, *GetInvoice, *GetEventSpan, *ReadEvents:
+	case *GetTotals, *GetWallet, *ListChannels, *ListPeers, *ListSplices, *ListRows, *ListWalletTxs, *GetPayment, *GetInvoice, *GetEventSpan, *ReadEvents,
+		*CheckToken, *ListAuditLog:
 		return true
 	}
 	return false
@@ -14,7 +15,7 @@ func IsRoutine(request any) bool {
 	switch r := request.(type) {
 	case *Scoped:
 		return IsRoutine(r.Request)
-	case *GetCensus, *GetLoad, *GetRecovery, *GetBooks, *LogTransit, *GetTransit, *ListSettlements, *EndHolds, *SetForeground:
+	case *GetCensus, *GetLoad, *GetRecovery, *GetBooks, *LogTransit, *GetTransit, *ListSettlements, *EndHolds, *SetForeground, *ListTokens, *RecordCalls:
 		return true
 	}
 	return Glances(request)

@@ -57,6 +57,16 @@ type Withdraw struct {
 	FeeRate ln.FeeRate `cbor:"4,keyasint"`
 	// All sends every free coin, less the fee, in place of an Amount.
 	All bool `cbor:"5,keyasint,omitzero"`
+	// FeeLimit, if set, refuses a higher fee. A key is not bound to it.
+	FeeLimit ln.Sat `cbor:"15,keyasint,omitzero"`
+}
+
+// CheckFeeLimit refuses the fee of a withdrawal or an opening if it has a limit and is over that.
+func CheckFeeLimit(fee, limit ln.Sat) *Error {
+	if limit != 0 && fee > limit {
+		return BadField("fee_limit_sat", "the fee would be %d sat, and the limit is %d", fee, limit)
+	}
+	return nil
 }
 
 // Withdrawn answers Withdraw.

@@ -69,8 +69,11 @@ func (w *Wallet) payAmount(r *op.Withdraw, rate ln.FeeRate) (*wire.MsgTx, ln.Sat
 	if err != nil {
 		return nil, 0, err
 	}
+	defer w.Release(withdrawalOwner)
+	if err := op.CheckFeeLimit(fee, r.FeeLimit); err != nil {
+		return nil, 0, err
+	}
 	w.send(tx, coins, own{BumpAt: w.bumpAt(r.FeeRate != 0), Key: r.Key})
-	w.Release(withdrawalOwner)
 	return tx, fee, nil
 }
 
@@ -95,6 +98,9 @@ func (w *Wallet) payAll(r *op.Withdraw, rate ln.FeeRate) (*wire.MsgTx, ln.Sat, *
 	amount := d.spend(coins)
 	if amount -= d.rate.Fee(d.weight); amount < bolt3.DustLimit(r.Script) {
 		return nil, 0, op.Errorf(op.InsufficientFunds, "the wallet's spendable coins leave nothing to send after the fee and the reserve for closes")
+	}
+	if err := op.CheckFeeLimit(d.rate.Fee(d.weight), r.FeeLimit); err != nil {
+		return nil, 0, err
 	}
 	d.tx.AddTxOut(wire.NewTxOut(int64(amount), bytes.Clone(r.Script)))
 	for range d.anchors {

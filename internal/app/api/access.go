@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"crypto/subtle"
@@ -16,9 +17,6 @@ import (
 	"harborlane.example/spliced/internal/op"
 )
 
-// Forbidden means that the token is good, but not for this method.
-const Forbidden op.Code = "forbidden"
-
 // Calls a second on one machine, which may also come all at once. Each token has its own allowance,
 // so a busy shop or dashboard takes none of the operator's.
 const (
@@ -28,74 +26,82 @@ const (
 
 // grant is what one token may do.
 type grant struct {
+	// scope is the token's name.
 	scope config.Scope
 	// digests has one for each admin token. They share the rate and the quota.
 	digests [][32]byte
-	allows  func(method string) bool
-	pace    *rate.Limiter
-	quota   *quota
+	// claim is set instead for a named token, whose calls need visit.authorize too.
+	claim  *op.CheckToken
+	allows func(method string) bool
+	pace   *rate.Limiter
+	quota  *quota
+}
+
+func newGrant(scope config.Scope, perSecond int, q *quota, allows func(string) bool) grant {
+	return grant{scope: scope, allows: allows, pace: rate.NewLimiter(rate.Limit(perSecond), perSecond), quota: q}
 }
 
 // access holds a grant for each token.
-type access []grant
+type access struct {
+	builtIn []grant
+	named   *namedTokens
+}
 
 func newAccess(admins ...string) access {
-	of := func(scope config.Scope, perSecond int, q *quota, allows func(string) bool) grant {
-		digests := each(admins, func(admin *string) [32]byte { return sha256.Sum256([]byte(scope.Token(*admin))) })
-		return grant{scope, digests, allows, rate.NewLimiter(rate.Limit(perSecond), perSecond), q}
+	a := access{named: &namedTokens{issuers: each(admins, func(admin *string) issuer { return issuer(*admin) })}}
+	for _, g := range []grant{
+		newGrant(config.Admin, AdminRate, newQuota(MaxCalls, MaxBytes), func(string) bool { return true }),
+		newGrant(config.InvoiceOnly, ScopedRate, newQuota(ScopedCalls, ScopedBytes), receives),
+		newGrant(config.ReadOnly, ScopedRate, newQuota(ScopedCalls, ScopedBytes), reads),
+		newGrant(config.Channels, ScopedRate, newQuota(ScopedCalls, ScopedBytes), opens),
+	} {
+		g.digests = each(admins, func(admin *string) [32]byte { return sha256.Sum256([]byte(g.scope.Token(*admin))) })
+		a.builtIn = append(a.builtIn, g)
 	}
-	return access{
-		of(config.Admin, AdminRate, newQuota(MaxCalls, MaxBytes), func(string) bool { return true }),
-		of(config.InvoiceOnly, ScopedRate, newQuota(ScopedCalls, ScopedBytes), receives),
-		of(config.ReadOnly, ScopedRate, newQuota(ScopedCalls, ScopedBytes), reads),
-		of(config.Channels, ScopedRate, newQuota(ScopedCalls, ScopedBytes), opens),
-	}
+	return a
 }
 
-func receives(method string) bool {
-	return slices.Contains([]string{"GetInfo", "CreateInvoice", "SettleInvoice", "CancelInvoice", "GetInvoice", "ListInvoices", "DecodeInvoice"}, method)
-}
-
-func opens(method string) bool {
-	return reads(method) || method == "ConnectPeer" || method == "OpenChannels"
-}
-
-// reads goes by the verb, so a method with any other is the admin's alone.
-func reads(method string) bool {
-	return slices.ContainsFunc([]string{"Get", "List", "Quote", "Subscribe", "Export", "Decode"}, func(verb string) bool { return strings.HasPrefix(method, verb) })
-}
-
-// find returns nil unless a request bears a token. Comparing hashes hides the token's length too.
-func (a access) find(header http.Header) *grant {
+func bearerOf(header http.Header) string {
 	scheme, token, _ := strings.Cut(header.Get("Authorization"), " ")
-	given := sha256.Sum256([]byte(strings.TrimSpace(token)))
-	same := func(digest [32]byte) bool { return subtle.ConstantTimeCompare(given[:], digest[:]) == 1 }
-	i := slices.IndexFunc(a, func(g grant) bool { return slices.ContainsFunc(g.digests, same) })
-	if i < 0 || !strings.EqualFold(scheme, "Bearer") {
-		return nil
+	if !strings.EqualFold(scheme, "Bearer") {
+		return ""
 	}
-	return &a[i]
+	return strings.TrimSpace(token)
 }
 
-// admit returns why a call is refused, if it is.
-func (a access) admit(header http.Header, method string) *op.Error {
-	switch g := a.find(header); {
+// find returns nil for what is no token. Comparing hashes hides the token's length too.
+func (a access) find(bearer string) *grant {
+	given := sha256.Sum256([]byte(bearer))
+	same := func(digest [32]byte) bool { return subtle.ConstantTimeCompare(given[:], digest[:]) == 1 }
+	if i := slices.IndexFunc(a.builtIn, func(g grant) bool { return slices.ContainsFunc(g.digests, same) }); i >= 0 {
+		return &a.builtIn[i]
+	}
+	return a.named.find(bearer)
+}
+
+// admit returns why a call is refused, if it is. g may be nil.
+func (g *grant) admit(method string) *op.Error {
+	switch {
 	case g == nil:
 		return op.Errorf(Unauthenticated, "send the node's token as \"Authorization: Bearer TOKEN\"")
 	case !g.allows(method):
-		return op.Errorf(Forbidden, "the %s token may not call %s", g.scope, method)
+		return errForbidden(g.scope, method)
 	case !g.pace.Allow():
 		return op.Errorf(op.Busy, "the %s token may make %d calls a second", g.scope, g.pace.Burst())
 	}
 	return nil
 }
 
+func errForbidden(scope config.Scope, method string) *op.Error {
+	return op.Errorf(Forbidden, "the %s token may not call %s", scope, method)
+}
+
 // gate reads the body only of a call that it lets through.
-func (a access) gate(ctx context.Context, spec connect.Spec, _ connect.Peer, header http.Header) (context.Context, error) {
-	if refusal := a.admit(header, path.Base(spec.Procedure)); refusal != nil {
+func gate(ctx context.Context, spec connect.Spec, _ connect.Peer, _ http.Header) (context.Context, error) {
+	v := visitOf(ctx)
+	if refusal := v.grant.admit(path.Base(spec.Procedure)); refusal != nil {
 		return nil, wireError(refusal)
 	}
-	v := visitOf(ctx)
 	if !v.admitted || spec.StreamType != connect.StreamTypeUnary && !v.take(usage{streams: 1}) {
 		return nil, wireError(v.errNoRoom())
 	}
@@ -111,18 +117,22 @@ type Route struct {
 	Public bool
 }
 
-func (a access) protect(route Route) http.Handler {
+func (g *guard) protect(route Route) http.Handler {
 	if route.Public {
 		return route.Handler
 	}
 	statusOf := map[op.Code]int{Unauthenticated: http.StatusUnauthorized, Forbidden: http.StatusForbidden, op.Busy: http.StatusTooManyRequests}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		v, refusal := visitOf(r.Context()), a.admit(r.Header, "Get "+r.URL.Path)
+		v, method := visitOf(r.Context()), "Get "+r.URL.Path
+		refusal := v.grant.admit(method)
 		if refusal == nil && (!v.admitted || v.awaitTurn(r.Context(), route.Pattern) != nil) {
 			refusal = v.errNoRoom()
 		}
+		if refusal == nil {
+			refusal = g.explain(method, v.authorizePromptly(r.Context(), g.node, method))
+		}
 		if refusal != nil {
-			http.Error(w, refusal.Error(), statusOf[refusal.Code])
+			http.Error(w, refusal.Error(), cmp.Or(statusOf[refusal.Code], http.StatusServiceUnavailable))
 			return
 		}
 		route.Handler.ServeHTTP(w, r)

@@ -20,7 +20,7 @@ func TestScopedTokensMoveNoMoney(t *testing.T) {
 		"Withdraw", "OpenChannels", "CloseChannel", "SetChannelPolicy", "PayInvoice", "Keysend", "SpliceIn", "SpliceOut", "CancelSplice", "BumpSplice",
 		"RunSettlement", "BumpSettlement", "AddMachine", "DrainMachine", "FinalizeUpgrade", "OverrideRestart", "ConnectPeer", "DisconnectPeer", "NewAddress",
 		"SetReplicas", "SetZones", "SplitShard", "MergeShards", "CancelMove",
-		"BuyInbound", "SetForeground", "PruneHistory", "Recover",
+		"BuyInbound", "SetForeground", "PruneHistory", "Recover", "CreateToken", "RevokeToken", "PruneAuditLog",
 	}
 	all := slices.Concat(invoices, both, reading, admin)
 	for scope, allowed := range map[config.Scope][]string{
@@ -55,9 +55,9 @@ func TestTheChannelsTokenGivesNothingAway(t *testing.T) {
 func TestEachTokenHasItsOwnRate(t *testing.T) {
 	a := newAccess(token)
 	call := func(scope config.Scope) *op.Error {
-		return a.admit(http.Header{"Authorization": {"Bearer " + scope.Token(token)}}, "GetInfo")
+		return a.find(scope.Token(token)).admit("GetInfo")
 	}
-	for _, g := range a {
+	for _, g := range a.builtIn {
 		g.pace.SetLimit(1e-6) // Nothing refills, however slow the test.
 	}
 	for range ScopedRate {

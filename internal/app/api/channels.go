@@ -51,7 +51,7 @@ func (s *service) OpenChannels(ctx context.Context, r *pb.OpenChannelsRequest) (
 		open = s.node.OpenScoped
 	}
 	p := s.parser()
-	request := &op.Open{Key: p.key(r.IdempotencyKey), FeeRate: p.feeRate(r.FeeRateSatPerVbyte)}
+	request := &op.Open{Key: p.key(r.IdempotencyKey), FeeRate: p.feeRate(r.FeeRateSatPerVbyte), FeeLimit: ln.Sat(r.FeeLimitSat)}
 	for i, c := range r.Channels {
 		request.Channels = append(request.Channels, op.NewChannel{
 			Peer:     p.nodeID(fmt.Sprintf("channels[%d].node_id", i), c.NodeId),
@@ -106,6 +106,9 @@ func (s *service) GetChannel(ctx context.Context, r *pb.GetChannelRequest) (*pb.
 }
 
 func (s *service) CloseChannel(ctx context.Context, r *pb.CloseChannelRequest) (*pb.CloseChannelResponse, error) {
+	if scope := visitOf(ctx).grant.scope; r.AcceptRisk && scope != config.Admin {
+		return nil, op.Errorf(Forbidden, "the %s token may not risk a revoked commitment", scope)
+	}
 	p := s.parser()
 	channel, err := ask(ctx, p, s.node.CloseChannel, &op.Close{Channel: p.channel(ctx, r.Channel), Force: r.Force, AcceptRisk: r.AcceptRisk}, channelView)
 	return &pb.CloseChannelResponse{Channel: channel}, err

@@ -21,7 +21,7 @@ const grace = 500 * time.Millisecond
 
 // connections bounds a server's connections. Strangers give way to new ones, so that whoever fills
 // the places cannot lock the operator out. A stranger has shown no token, or a lesser one that
-// holds its quarter of the places already.
+// holds its share of the places already.
 type connections struct {
 	most int
 
@@ -87,11 +87,25 @@ func (c *connections) changed(conn net.Conn, state http.ConnState) {
 func (c *connections) trust(conn net.Conn, scope config.Scope) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if holder, open := c.holders[conn]; open && holder == "" && (scope == config.Admin || c.held[scope] < c.most/4) {
+	if holder, open := c.holders[conn]; open && holder == "" && c.held[scope] < c.share(scope) {
 		c.forget(conn)
 		c.holders[conn] = scope
 		c.held[scope]++
 	}
+}
+
+// namedHolders stands for all the named tokens, which keep their places together.
+const namedHolders config.Scope = "named tokens"
+
+// share leaves some places that only the admin token can keep.
+func (c *connections) share(scope config.Scope) int {
+	switch scope {
+	case config.Admin:
+		return c.most
+	case namedHolders:
+		return c.most / 8
+	}
+	return c.most / 4
 }
 
 func (c *connections) forget(conn net.Conn) {

@@ -18,8 +18,8 @@ import (
 
 // Failures that only a remote caller can meet.
 const (
-	// Unauthenticated means that the token is missing or wrong.
-	Unauthenticated op.Code = "unauthenticated"
+	// Unauthenticated means that the token is no good, and Forbidden that it is not for this call.
+	Unauthenticated, Forbidden = op.Unauthenticated, op.Forbidden
 	// NoAnswer means that the outcome is unknown. Repeating the call under its key finds it out.
 	NoAnswer = op.NoAnswer
 	// Internal is a bug.
@@ -42,6 +42,7 @@ var statusOf = map[op.Code]connect.Code{
 	op.Busy:              connect.CodeResourceExhausted,
 	Unauthenticated:      connect.CodeUnauthenticated,
 	Forbidden:            connect.CodePermissionDenied,
+	op.LimitExceeded:     connect.CodePermissionDenied,
 	NoAnswer:             connect.CodeDeadlineExceeded,
 }
 

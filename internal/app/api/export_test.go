@@ -19,7 +19,7 @@ func TestExportsTakeTurns(t *testing.T) {
 	}
 	require.True(t, export(t.Context()))
 
-	turns, err := front.tokens[0].quota.awaitTurn(t.Context(), "ExportBooks")
+	turns, err := front.tokens.builtIn[0].quota.awaitTurn(t.Context(), "ExportBooks")
 	require.NoError(t, err)
 	require.NoError(t, turns.Acquire(t.Context(), maxTurns-1))
 	brief, cancel := context.WithTimeout(t.Context(), time.Second)

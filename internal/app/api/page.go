@@ -75,6 +75,8 @@ func (p *parser) filter(request pageRequest) (f op.Filter) {
 	case *pb.ListInvoicesRequest:
 		f = p.span("created_from", r.CreatedFrom, "created_until", r.CreatedUntil)
 		f.Status, f.ExternalID = p.statusName(r.Status), r.ExternalId
+	case *pb.ListAuditLogRequest:
+		f = p.span("from", r.From, "until", r.Until)
 	case *pb.ListPaymentsRequest:
 		f = p.span("created_from", r.CreatedFrom, "created_until", r.CreatedUntil)
 		f.Status = p.statusName(r.Status)

@@ -47,7 +47,7 @@ func withoutMajority(t *testing.T) *node.Node {
 }
 
 func (f *front) grantOf(scope config.Scope) *grant {
-	return &f.tokens[slices.IndexFunc(f.tokens, func(g grant) bool { return g.scope == scope })]
+	return &f.tokens.builtIn[slices.IndexFunc(f.tokens.builtIn, func(g grant) bool { return g.scope == scope })]
 }
 
 func (f *front) await(t *testing.T, scope config.Scope, done func(usage) bool) {

@@ -40,18 +40,21 @@ const (
 )
 
 // service implements splicedv1connect.NodeServiceHandler.
-type service struct{ node *node.Node }
+type service struct {
+	node    *node.Node
+	issuers []issuer
+}
 
 // NewServer returns a server for n that answers to the admin tokens and those derived from them. Cancelling ctx
 // ends the calls that are waiting, so that Shutdown need not wait for a held payment.
 func NewServer(ctx context.Context, n *node.Node, admins []string, log *slog.Logger, routes ...Route) *http.Server {
-	g := &guard{stop: ctx, log: log}
+	g := &guard{node: n, stop: ctx, log: log}
 	mux, tokens := http.NewServeMux(), newAccess(admins...)
 	for _, route := range routes {
-		mux.Handle(route.Pattern, tokens.protect(route))
+		mux.Handle(route.Pattern, g.protect(route))
 	}
-	mux.Handle(splicedv1connect.NewNodeServiceHandler(&service{n},
-		connect.WithRequestGate(tokens.gate),
+	mux.Handle(splicedv1connect.NewNodeServiceHandler(&service{n, tokens.named.issuers},
+		connect.WithRequestGate(gate),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(g.intercept), streamGuard{passCalls, g}),
 		connect.WithReadMaxBytes(MaxRequestBytes),
 		connect.WithCompressMinBytes(4096),
@@ -85,6 +88,7 @@ func NewServer(ctx context.Context, n *node.Node, admins []string, log *slog.Log
 
 // guard is what every call passes through.
 type guard struct {
+	node *node.Node
 	stop context.Context
 	log  *slog.Logger
 }
@@ -106,17 +110,38 @@ func (g *guard) intercept(next connect.UnaryFunc) connect.UnaryFunc {
 		defer cancel()
 		defer context.AfterFunc(g.stop, cancel)()
 
-		if method := path.Base(request.Spec().Procedure); answersAtLength(method) {
-			if err := visitOf(ctx).awaitTurn(ctx, method); err != nil {
-				return nil, wireError(g.explain(request.Spec().Procedure, err))
-			}
-		}
-		response, err := next(ctx, request)
+		response, err := g.call(ctx, request, next)
 		if err != nil {
 			return nil, wireError(g.explain(request.Spec().Procedure, err))
 		}
 		return response, nil
 	}
+}
+
+// call carries out a request if its token may, and has it recorded.
+func (g *guard) call(ctx context.Context, request connect.AnyRequest, next connect.UnaryFunc) (response connect.AnyResponse, _ error) {
+	v, method := visitOf(ctx), path.Base(request.Spec().Procedure)
+	named, err := v.authorize(ctx, g.node, method)
+	if err == nil && answersAtLength(method) {
+		err = v.awaitTurn(ctx, method)
+	}
+	if err != nil {
+		return nil, err
+	}
+	record := audited(v, g.node, method, request.Any().(proto.Message))
+	if record == nil {
+		return next(ctx, request)
+	}
+	err = record.begin(ctx, named)
+	if err == nil {
+		response, err = next(ctx, request)
+	}
+	if failure := g.explain(request.Spec().Procedure, err); failure != nil {
+		record.end(ctx, nil, failure, g.log)
+		return nil, failure
+	}
+	record.end(ctx, response.Any(), nil, g.log)
+	return response, nil
 }
 
 // accept takes a request from its codec.
@@ -139,6 +164,8 @@ func (g *guard) explain(procedure string, err error) *op.Error {
 		return failure
 	}
 	switch {
+	case err == nil:
+		return nil
 	case errors.Is(err, context.Canceled):
 		return op.Errorf(NoAnswer, "this machine is stopping; the request may still take effect")
 	case errors.Is(err, context.DeadlineExceeded):

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"path"
 
 	"connectrpc.com/connect"
 )
@@ -20,7 +21,9 @@ func (s streamGuard) WrapStreamingHandler(next connect.StreamingHandlerFunc) con
 		ctx, cancel := context.WithCancel(caller)
 		defer cancel()
 		defer context.AfterFunc(s.guard.stop, cancel)()
-		err := next(ctx, strictConn{conn, ctx})
+		err := visitOf(ctx).whileAuthorized(ctx, s.guard.node, path.Base(conn.Spec().Procedure), func(ctx context.Context) error {
+			return next(ctx, strictConn{conn, ctx})
+		})
 		if _, described := err.(*connect.Error); err == nil || described { //nolint:errorlint // Only an unwrapped one is Connect's own.
 			return err
 		}

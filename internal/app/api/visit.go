@@ -36,6 +36,9 @@ const (
 type visit struct {
 	http.ResponseWriter
 	control *http.ResponseController
+	// bearer is what the request gives as its token, and caller the address that it came from.
+	bearer, caller string
+	connections    *connections
 	// grant is nil without a token. admitted says that its quota had room.
 	grant    *grant
 	admitted bool
@@ -71,12 +74,15 @@ func (f *front) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	ctx := dated(r.Context(), conn)
 	placed := arrive(conn)
 	v := &visit{
-		ResponseWriter: w, control: http.NewResponseController(w), grant: f.tokens.find(r.Header),
+		ResponseWriter: w, control: http.NewResponseController(w), bearer: bearerOf(r.Header), caller: r.RemoteAddr, connections: f.connections,
 		source: r.Body, compressed: isCompressed(r.Header),
 	}
+	v.grant = f.tokens.find(v.bearer)
 	size, overflow := headerBytes(r), &f.overflow
-	if v.grant != nil {
+	if v.grant != nil && v.grant.claim == nil {
 		f.connections.trust(conn, v.grant.scope)
+	}
+	if v.grant != nil {
 		v.admitted, overflow = v.take(usage{calls: 1, bytes: size}), &v.grant.quota.overflow
 	}
 	if v.admitted {

@@ -41,7 +41,7 @@ func (s *service) Withdraw(ctx context.Context, r *pb.WithdrawRequest) (*pb.With
 	p := s.parser()
 	request := &op.Withdraw{
 		Key: p.key(r.IdempotencyKey), Script: p.script(r.Address), Amount: ln.Sat(r.AmountSat), FeeRate: p.feeRate(r.FeeRateSatPerVbyte),
-		All: r.All,
+		All: r.All, FeeLimit: ln.Sat(r.FeeLimitSat),
 	}
 	return ask(ctx, p, s.node.Withdraw, request, func(w *op.Withdrawn) *pb.WithdrawResponse {
 		return &pb.WithdrawResponse{Txid: w.TxID.String(), FeeSat: int64(w.Fee), AmountSat: int64(w.Amount), Warning: s.warning(ctx, w.TxID)}

@@ -62,14 +62,14 @@ func (a *app) openCommand() *cobra.Command {
 	c := a.keyed(command("open NODE_ID AMOUNT...", "Open channels to connected peers, all in one transaction"))
 	c.Example = "  spliced open $ALICE 1000000sat\n  spliced open $ALICE 0.01btc $BOB 0.02btc --push 50000sat"
 	push := c.Flags().String("push", "", "an `amount` of each channel to give to its peer")
-	rate := addFeeRate(c)
+	rate, limit := addFeeRate(c), addChainFeeLimit(c)
 	return remote(a, c,
 		func(ctx context.Context, node api.Client, args []string) (*pb.OpenChannelsResponse, error) {
 			if len(args)%2 != 0 {
 				return nil, op.Errorf(op.Invalid, "each NODE_ID needs an AMOUNT after it")
 			}
 			var parse amounts
-			request := &pb.OpenChannelsRequest{IdempotencyKey: a.key, FeeRateSatPerVbyte: *rate}
+			request := &pb.OpenChannelsRequest{IdempotencyKey: a.key, FeeRateSatPerVbyte: *rate, FeeLimitSat: parse.sat("--fee-limit", parse.limit(*limit))}
 			for ; len(args) > 0; args = args[2:] {
 				request.Channels = append(request.Channels,
 					&pb.NewChannel{NodeId: args[0], CapacitySat: parse.sat("AMOUNT", args[1]), PushMsat: parse.msat("--push", *push)})

@@ -98,7 +98,7 @@ func (a *app) root() *cobra.Command {
 		title    string
 		commands []*cobra.Command
 	}{
-		{"Node:", []*cobra.Command{a.initCommand(), a.runCommand(), a.seedCommand(), a.tokenCommand(), a.pageCommand(), a.infoCommand(), a.clusterCommand(), a.backupCommand(), a.recoverCommand(), a.balanceCommand(), a.eventsCommand(), a.exportCommand()}},
+		{"Node:", []*cobra.Command{a.initCommand(), a.runCommand(), a.seedCommand(), a.tokenCommand(), a.auditCommand(), a.pageCommand(), a.infoCommand(), a.clusterCommand(), a.backupCommand(), a.recoverCommand(), a.balanceCommand(), a.eventsCommand(), a.exportCommand()}},
 		{"On chain:", []*cobra.Command{a.addressCommand(), a.walletCommand(), a.descriptorsCommand(), a.transactionsCommand(), a.withdrawCommand(), a.bumpCommand()}},
 		{"Channels:", []*cobra.Command{
 			a.connectCommand(), a.disconnectCommand(), a.peersCommand(), a.openCommand(), a.channelsCommand(),

@@ -14,7 +14,8 @@ import (
 )
 
 func (a *app) tokenCommand() *cobra.Command {
-	c := command("token SCOPE", "Print the API token of a scope: admin, invoice, read-only or channels")
+	c := command("token SCOPE", "Print the API token of a scope: admin, invoice, read-only or channels; or manage named tokens")
+	c.AddCommand(a.tokenCreateCommand(), a.tokenListCommand(), a.tokenRevokeCommand())
 	for _, scope := range config.Scopes {
 		c.ValidArgs = append(c.ValidArgs, string(scope))
 	}

@@ -55,12 +55,13 @@ func showWalletBalance(p *page, w *pb.WalletBalance) {
 
 func (a *app) withdrawCommand() *cobra.Command {
 	c := a.keyed(command("withdraw ADDRESS AMOUNT", "Pay from the on-chain wallet. AMOUNT may be all"))
-	rate := addFeeRate(c)
+	rate, limit := addFeeRate(c), addChainFeeLimit(c)
 	return remote(a, c,
 		func(ctx context.Context, node api.Client, args []string) (*pb.WithdrawResponse, error) {
 			var parse amounts
 			amount, all := parse.satOrAll("AMOUNT", args[1])
 			request := &pb.WithdrawRequest{IdempotencyKey: a.key, Address: args[0], AmountSat: amount, All: all, FeeRateSatPerVbyte: *rate}
+			request.FeeLimitSat = parse.sat("--fee-limit", parse.limit(*limit))
 			return send(ctx, parse, node.Withdraw, request)
 		},
 		func(p *page, r *pb.WithdrawResponse) {
@@ -69,6 +70,10 @@ func (a *app) withdrawCommand() *cobra.Command {
 			p.field("Fee", sat(r.FeeSat))
 			p.field("Warning", r.Warning)
 		})
+}
+
+func addChainFeeLimit(c *cobra.Command) *string {
+	return c.Flags().String("fee-limit", "", "refuse a fee over this `amount`")
 }
 
 func (a *app) transactionsCommand() *cobra.Command {

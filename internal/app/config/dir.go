@@ -101,6 +101,9 @@ func (d Dir) DeclareStale() error { return freshness.Declare(d.records()) }
 // GossipFile is the cache of the public graph. It may be deleted at any time.
 func (d Dir) GossipFile() string { return d.Path("gossip.cache") }
 
+// AuditFolder holds the audit records that are on their way to the control group.
+func (d Dir) AuditFolder() string { return d.Path("audit-spool") }
+
 func (d Dir) records() string { return filepath.Join(d.Data(), "records") }
 
 // Config reads and checks the settings.

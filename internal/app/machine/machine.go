@@ -240,6 +240,7 @@ func (s Setup) startNode(ctx context.Context, m *Machine, log *slog.Logger, obse
 	}
 	cfg.Host, cfg.Chain, cfg.Observer, cfg.Log = m.Host, m.chain, observer, log
 	cfg.ChainIndex, cfg.GossipFile, cfg.Glances = m.chain.Index(), s.Dir.GossipFile(), s.InApp
+	cfg.AuditFolder = s.Dir.AuditFolder()
 	if c.Peer.Listen != "" {
 		var err error
 		cfg.Listener, err = socket.Listen(c.Peer.Listen)

@@ -50,12 +50,14 @@ func (n *Node) OpenScoped(ctx context.Context, request *op.Open) (*op.Opened, er
 
 func (n *Node) open(ctx context.Context, request *op.Open, scoped bool) (*op.Opened, error) {
 	r, arrived := *request, n.arrival(ctx)
-	if err := cmp.Or(n.checkNewChannels(r.Channels), settleFeeRate(&r.FeeRate, false)); err != nil {
+	if err := cmp.Or(n.checkNewChannels(r.Channels), checkAmount("fee_limit_sat", r.FeeLimit, 0), settleFeeRate(&r.FeeRate, false)); err != nil {
 		return nil, err
 	}
+	r.FeeLimit = 0 // A retry may bring another.
 	if err := n.bindOpen(ctx, &r, scoped); err != nil {
 		return nil, err
 	}
+	r.FeeLimit = request.FeeLimit
 	return callKeyed[op.Opened](ctx, n, arrived, group.Control, &r, nil)
 }
 

@@ -66,10 +66,15 @@ func (n *Node) storeBinding(ctx context.Context, b *op.BindKey) (*op.Bound, erro
 
 func (n *Node) storeBindingOn(ctx context.Context, shard group.Index, b *op.BindKey) (*op.Bound, error) {
 	bound, err := call[op.Bound](ctx, n, shard, b)
+	return bound, unheard(err)
+}
+
+// unheard is for the failure of a step before a keyed call, which cannot say that the key has done nothing.
+func unheard(err error) error {
 	if failure, ok := errors.AsType[*op.Error](err); ok && failure.Code.Retryable() {
-		return nil, refusal.Unheard(failure)
+		return refusal.Unheard(failure)
 	}
-	return bound, err
+	return err
 }
 
 // callKeyed is call for a request with a key, whose call arrived at the given time. obstacle is what went wrong in

@@ -18,6 +18,7 @@ import (
 
 	"github.com/btcsuite/btcd/chaincfg/v2"
 
+	"harborlane.example/spliced/internal/app/auditlog"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/cluster/replica"
@@ -55,6 +56,8 @@ type Config struct {
 	ChainIndex chain.Index
 	// GossipFile, if set, keeps the public graph across restarts.
 	GossipFile string
+	// AuditFolder, if set, keeps the audit records that the control group does not have yet.
+	AuditFolder string
 	// Tenant tells apart the nodes that share a Host.
 	Tenant uint32
 	// Shards is how many the node was founded with, and 1 if zero. It can never change.
@@ -141,6 +144,7 @@ type Node struct {
 	host  caller
 	peers *peer.Manager
 	graph *graph.Graph // nil without routing peers
+	audit *auditlog.Spool
 	stop  context.CancelFunc
 	// meters has one for each shard of a hub.
 	meters    *meter.Set
@@ -227,6 +231,7 @@ func Start(cfg Config) (*Node, error) {
 		go door{n}.knock(running)
 		go n.arrivals.watch(running)
 	}
+	n.audit = auditlog.Open(running, cfg.AuditFolder, n.recordCalls, cfg.Log)
 	if cfg.Listener != nil {
 		go n.serve()
 	}
@@ -249,6 +254,7 @@ func (n *Node) serve() {
 // Close hands the groups that lead here to other machines, ends the node's connections and stops its
 // groups on this machine. Their records stay.
 func (n *Node) Close() {
+	n.audit.Close()
 	groups := []replica.GroupID{n.groupID(group.Control)}
 	for _, shard := range n.shards() {
 		groups = append(groups, n.groupID(shard))

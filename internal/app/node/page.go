@@ -7,6 +7,7 @@ import (
 
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/feed"
+	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -72,6 +73,15 @@ func listTable[T any](ctx context.Context, n *Node, table op.Table, p Page) (*Li
 		return nil, err
 	}
 	return merge[T](answers, p.Size), nil
+}
+
+// listControl is for a request that the control group answers with Rows.
+func listControl[T any](ctx context.Context, n *Node, request any, size int) (*Listing[T], error) {
+	rows, err := call[op.Rows](ctx, n, group.Control, request)
+	if err != nil {
+		return nil, err
+	}
+	return merge[T]([]*op.Rows{rows}, size), nil
 }
 
 func merge[T any](answers []*op.Rows, size int) *Listing[T] {

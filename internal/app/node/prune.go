@@ -19,16 +19,12 @@ type PruneCounts struct{ Payments, Invoices, Events int64 }
 // PruneHistory deletes finished payments and invoices, and events, from before a time. It works a batch at a
 // time, so that payments go on.
 func (n *Node) PruneHistory(ctx context.Context, before *time.Time) (*PruneCounts, error) {
-	now, err := n.date()
-	if err != nil {
+	if err := n.checkPruning(*before); err != nil {
 		return nil, err
-	}
-	if before.IsZero() || now.Sub(*before) < keptAtLeast {
-		return nil, op.BadField("before", "must be at least 30 days ago")
 	}
 	var payments, invoices, events atomic.Int64
 	// A shard whose slots change begins again, since some rows may have left before it came to them.
-	_, err = onOneMap(ctx, n, func(m *slot.Map) ([]op.Done, error) {
+	_, err := onOneMap(ctx, n, func(m *slot.Map) ([]op.Done, error) {
 		groups, err := n.withHistory(ctx, m)
 		if err != nil {
 			return nil, err
@@ -47,6 +43,17 @@ func (n *Node) PruneHistory(ctx context.Context, before *time.Time) (*PruneCount
 		})
 	})
 	return &PruneCounts{Payments: payments.Load(), Invoices: invoices.Load(), Events: events.Load()}, err
+}
+
+func (n *Node) checkPruning(before time.Time) error {
+	now, err := n.date()
+	if err != nil {
+		return err
+	}
+	if before.IsZero() || now.Sub(before) < keptAtLeast {
+		return op.BadField("before", "must be at least 30 days ago")
+	}
+	return nil
 }
 
 func (n *Node) pruneTable(ctx context.Context, m *slot.Map, to group.Index, r op.Prune, count *atomic.Int64) error {

@@ -44,9 +44,14 @@ func (n *Node) Withdraw(ctx context.Context, request *op.Withdraw) (*op.Withdraw
 	if err := cmp.Or(checkAll(r.All, r.Amount), checkOutput(r.Script, cmp.Or(r.Amount, leastOfAll(r.All))), settleFeeRate(&r.FeeRate, false)); err != nil {
 		return nil, err
 	}
+	if err := checkAmount("fee_limit_sat", r.FeeLimit, 0); err != nil {
+		return nil, err
+	}
+	r.FeeLimit = 0 // A retry may bring another.
 	if err := n.bind(ctx, &r.Key, &r); err != nil {
 		return nil, err
 	}
+	r.FeeLimit = request.FeeLimit
 	return callKeyed[op.Withdrawn](ctx, n, arrived, group.Control, &r, nil)
 }
 
@@ -70,11 +75,7 @@ func (n *Node) Transactions(ctx context.Context, p Page) (*Listing[op.WalletTx],
 	if p.Size < 1 {
 		return nil, op.BadField("page_size", "must be at least 1")
 	}
-	rows, err := call[op.Rows](ctx, n, group.Control, &op.ListWalletTxs{After: p.After, Limit: p.Size})
-	if err != nil {
-		return nil, err
-	}
-	return merge[op.WalletTx]([]*op.Rows{rows}, p.Size), nil
+	return listControl[op.WalletTx](ctx, n, &op.ListWalletTxs{After: p.After, Limit: p.Size}, p.Size)
 }
 
 // BumpTx brings an unconfirmed withdrawal or opening up to a fee rate.

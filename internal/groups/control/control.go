@@ -21,6 +21,7 @@ import (
 	"harborlane.example/spliced/internal/groups/move"
 	"harborlane.example/spliced/internal/groups/refusal"
 	"harborlane.example/spliced/internal/groups/slot"
+	"harborlane.example/spliced/internal/groups/tokens"
 	"harborlane.example/spliced/internal/groups/upgrade"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
@@ -89,6 +90,7 @@ type control struct {
 	wallet      *wallet.Wallet
 	coordinator *settlement.Coordinator
 	refusals    *refusal.Ledger
+	tokens      *tokens.Registry
 	trust       halt.Gate
 	upgrades    upgrade.Control
 	// lentBy is the map by which the limits on strangers were last shared out.
@@ -129,8 +131,10 @@ func Start(cfg Config) group.Start {
 			Owner:  func(alias ln.ShortID) string { return channelOwner(alias, false) },
 			Height: c.blocks.Height, Unpriced: c.blocks.Unpriced, Feed: c.feed, Observer: cfg.Observer, Log: cfg.Log,
 		})
+		c.tokens = tokens.Open(env)
 		if c.trust.RolledBack {
 			c.coordinator.RolledBack()
+			c.tokens.RevokeAll()
 		}
 		c.upgrades = upgrade.Open(env, c.moves.Open, cfg.CompleteUpgrade)
 		c.moves.Barred = c.upgrades.BarsMoves
@@ -224,7 +228,7 @@ func (c *control) call(call *group.Call) {
 			return
 		}
 	}
-	if !c.wallet.Call(call) && !c.coordinator.Call(call) && !c.feed.Call(call) && !c.upgrades.Call(call) {
+	if !c.wallet.Call(call) && !c.coordinator.Call(call) && !c.feed.Call(call) && !c.upgrades.Call(call) && !c.tokens.Call(call) {
 		call.Reply(op.Errorf(op.Unsupported, "%T is not a request for the control group", call.Request))
 	}
 }

@@ -174,6 +174,14 @@ func (c *control) fund(batch []*open) {
 		c.failOpen(batch[0], err)
 		return
 	}
+	perChannel := (fee + ln.Sat(len(outputs)) - 1) / ln.Sat(len(outputs))
+	for _, o := range batch {
+		if err := op.CheckFeeLimit(min(fee, perChannel*ln.Sat(len(o.outputs))), o.Request.FeeLimit); err != nil {
+			c.wallet.Release(owner)
+			c.failOpen(o, err)
+			return
+		}
+	}
 	f := &funding{owner: owner, opens: slices.Clone(batch), tx: tx, coins: coins, fee: fee, began: c.env.Now()}
 	c.fundings = append(c.fundings, f)
 	at := wire.OutPoint{Hash: tx.TxHash()}

@@ -111,6 +111,11 @@ var (
 	PayeePool         = local("Ow")
 	FinalFormat       = local("Ov")
 
+	Tokens      = local("Kt") // name
+	Charges     = local("Kc") // a hash of the token's name and the request
+	ChargeTimes = local("Kd") // time, that hash
+	AuditLog    = local("Ka") // inverted time, the call's id
+
 	Coordinator         = local("sh")
 	Settlements         = local("so") // id
 	SettlementMembers   = local("sm") // id, alias

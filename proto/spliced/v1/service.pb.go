@@ -823,7 +823,9 @@ type WithdrawRequest struct {
 	// In place of amount_sat: every free coin, less the fee. The anchor reserve stays.
 	All bool `protobuf:"varint,5,opt,name=all,proto3" json:"all,omitempty"`
 	// Optional: "first", or the attempt_token of this request's last failure.
-	AttemptToken  string `protobuf:"bytes,6,opt,name=attempt_token,json=attemptToken,proto3" json:"attempt_token,omitempty"`
+	AttemptToken string `protobuf:"bytes,6,opt,name=attempt_token,json=attemptToken,proto3" json:"attempt_token,omitempty"`
+	// Refuses a higher fee, but does not bound later bumps. Zero is no limit, unless the token has a daily one.
+	FeeLimitSat   int64 `protobuf:"varint,15,opt,name=fee_limit_sat,json=feeLimitSat,proto3" json:"fee_limit_sat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -898,6 +900,13 @@ func (x *WithdrawRequest) GetAttemptToken() string {
 		return x.AttemptToken
 	}
 	return ""
+}
+
+func (x *WithdrawRequest) GetFeeLimitSat() int64 {
+	if x != nil {
+		return x.FeeLimitSat
+	}
+	return 0
 }
 
 type WithdrawResponse struct {
@@ -1185,7 +1194,9 @@ type OpenChannelsRequest struct {
 	Channels           []*NewChannel          `protobuf:"bytes,2,rep,name=channels,proto3" json:"channels,omitempty"`
 	FeeRateSatPerVbyte float64                `protobuf:"fixed64,3,opt,name=fee_rate_sat_per_vbyte,json=feeRateSatPerVbyte,proto3" json:"fee_rate_sat_per_vbyte,omitempty"`
 	// Optional: "first", or the attempt_token of this request's last failure.
-	AttemptToken  string `protobuf:"bytes,4,opt,name=attempt_token,json=attemptToken,proto3" json:"attempt_token,omitempty"`
+	AttemptToken string `protobuf:"bytes,4,opt,name=attempt_token,json=attemptToken,proto3" json:"attempt_token,omitempty"`
+	// Refuses a higher fee, but does not bound later bumps. Zero is no limit, unless the token has a daily one.
+	FeeLimitSat   int64 `protobuf:"varint,15,opt,name=fee_limit_sat,json=feeLimitSat,proto3" json:"fee_limit_sat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1246,6 +1257,13 @@ func (x *OpenChannelsRequest) GetAttemptToken() string {
 		return x.AttemptToken
 	}
 	return ""
+}
+
+func (x *OpenChannelsRequest) GetFeeLimitSat() int64 {
+	if x != nil {
+		return x.FeeLimitSat
+	}
+	return 0
 }
 
 type NewChannel struct {
@@ -5112,7 +5130,7 @@ var File_spliced_v1_service_proto protoreflect.FileDescriptor
 const file_spliced_v1_service_proto_rawDesc = "" +
 	"\n" +
 	"\x18spliced/v1/service.proto\x12\n" +
-	"spliced.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16spliced/v1/books.proto\x1a\x18spliced/v1/cluster.proto\x1a\x16spliced/v1/graph.proto\x1a\x19spliced/v1/recovery.proto\x1a\x16spliced/v1/types.proto\"\x10\n" +
+	"spliced.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16spliced/v1/books.proto\x1a\x18spliced/v1/cluster.proto\x1a\x16spliced/v1/graph.proto\x1a\x19spliced/v1/recovery.proto\x1a\x17spliced/v1/tokens.proto\x1a\x16spliced/v1/types.proto\"\x10\n" +
 	"\x0eGetInfoRequest\"\xa5\x02\n" +
 	"\x0fGetInfoResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x18\n" +
@@ -5159,7 +5177,7 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\x11GetWalletResponse\x12!\n" +
 	"\fblock_height\x18\x01 \x01(\x05R\vblockHeight\x123\n" +
 	"\abalance\x18\x02 \x01(\v2\x19.spliced.v1.WalletBalanceR\abalance\x12&\n" +
-	"\x05coins\x18\x03 \x03(\v2\x10.spliced.v1.CoinR\x05coins\"\xde\x01\n" +
+	"\x05coins\x18\x03 \x03(\v2\x10.spliced.v1.CoinR\x05coins\"\x82\x02\n" +
 	"\x0fWithdrawRequest\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1d\n" +
@@ -5167,7 +5185,8 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"amount_sat\x18\x03 \x01(\x03R\tamountSat\x122\n" +
 	"\x16fee_rate_sat_per_vbyte\x18\x04 \x01(\x01R\x12feeRateSatPerVbyte\x12\x10\n" +
 	"\x03all\x18\x05 \x01(\bR\x03all\x12#\n" +
-	"\rattempt_token\x18\x06 \x01(\tR\fattemptToken\"x\n" +
+	"\rattempt_token\x18\x06 \x01(\tR\fattemptToken\x12\"\n" +
+	"\rfee_limit_sat\x18\x0f \x01(\x03R\vfeeLimitSat\"x\n" +
 	"\x10WithdrawResponse\x12\x12\n" +
 	"\x04txid\x18\x01 \x01(\tR\x04txid\x12\x17\n" +
 	"\afee_sat\x18\x02 \x01(\x03R\x06feeSat\x12\x1d\n" +
@@ -5186,12 +5205,13 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\x16fee_rate_sat_per_vbyte\x18\x02 \x01(\x01R\x12feeRateSatPerVbyte\"F\n" +
 	"\x17BumpTransactionResponse\x12\x12\n" +
 	"\x04txid\x18\x01 \x01(\tR\x04txid\x12\x17\n" +
-	"\afee_sat\x18\x02 \x01(\x03R\x06feeSat\"\xcb\x01\n" +
+	"\afee_sat\x18\x02 \x01(\x03R\x06feeSat\"\xef\x01\n" +
 	"\x13OpenChannelsRequest\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x122\n" +
 	"\bchannels\x18\x02 \x03(\v2\x16.spliced.v1.NewChannelR\bchannels\x122\n" +
 	"\x16fee_rate_sat_per_vbyte\x18\x03 \x01(\x01R\x12feeRateSatPerVbyte\x12#\n" +
-	"\rattempt_token\x18\x04 \x01(\tR\fattemptToken\"e\n" +
+	"\rattempt_token\x18\x04 \x01(\tR\fattemptToken\x12\"\n" +
+	"\rfee_limit_sat\x18\x0f \x01(\x03R\vfeeLimitSat\"e\n" +
 	"\n" +
 	"NewChannel\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12!\n" +
@@ -5478,7 +5498,7 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"from_start\x18\x02 \x01(\bR\tfromStart\"\\\n" +
 	"\x17SubscribeEventsResponse\x12)\n" +
 	"\x06events\x18\x01 \x03(\v2\x11.spliced.v1.EventR\x06events\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor2\xe5&\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor2\xfb)\n" +
 	"\vNodeService\x12B\n" +
 	"\aGetInfo\x12\x1a.spliced.v1.GetInfoRequest\x1a\x1b.spliced.v1.GetInfoResponse\x12K\n" +
 	"\n" +
@@ -5498,7 +5518,13 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\x0fOverrideRestart\x12\".spliced.v1.OverrideRestartRequest\x1a#.spliced.v1.OverrideRestartResponse\x12A\n" +
 	"\x06Backup\x12\x19.spliced.v1.BackupRequest\x1a\x1a.spliced.v1.BackupResponse0\x01\x12N\n" +
 	"\vGetRecovery\x12\x1e.spliced.v1.GetRecoveryRequest\x1a\x1f.spliced.v1.GetRecoveryResponse\x12B\n" +
-	"\aRecover\x12\x1a.spliced.v1.RecoverRequest\x1a\x1b.spliced.v1.RecoverResponse\x12K\n" +
+	"\aRecover\x12\x1a.spliced.v1.RecoverRequest\x1a\x1b.spliced.v1.RecoverResponse\x12N\n" +
+	"\vCreateToken\x12\x1e.spliced.v1.CreateTokenRequest\x1a\x1f.spliced.v1.CreateTokenResponse\x12N\n" +
+	"\vRevokeToken\x12\x1e.spliced.v1.RevokeTokenRequest\x1a\x1f.spliced.v1.RevokeTokenResponse\x12K\n" +
+	"\n" +
+	"ListTokens\x12\x1d.spliced.v1.ListTokensRequest\x1a\x1e.spliced.v1.ListTokensResponse\x12Q\n" +
+	"\fListAuditLog\x12\x1f.spliced.v1.ListAuditLogRequest\x1a .spliced.v1.ListAuditLogResponse\x12T\n" +
+	"\rPruneAuditLog\x12 .spliced.v1.PruneAuditLogRequest\x1a!.spliced.v1.PruneAuditLogResponse\x12K\n" +
 	"\n" +
 	"GetBalance\x12\x1d.spliced.v1.GetBalanceRequest\x1a\x1e.spliced.v1.GetBalanceResponse\x12\\\n" +
 	"\x0fSubscribeEvents\x12\".spliced.v1.SubscribeEventsRequest\x1a#.spliced.v1.SubscribeEventsResponse0\x01\x12P\n" +
@@ -5687,30 +5713,40 @@ var file_spliced_v1_service_proto_goTypes = []any{
 	(*BackupRequest)(nil),              // 116: spliced.v1.BackupRequest
 	(*GetRecoveryRequest)(nil),         // 117: spliced.v1.GetRecoveryRequest
 	(*RecoverRequest)(nil),             // 118: spliced.v1.RecoverRequest
-	(*ExportBooksRequest)(nil),         // 119: spliced.v1.ExportBooksRequest
-	(*GetGraphRequest)(nil),            // 120: spliced.v1.GetGraphRequest
-	(*ListGraphChannelsRequest)(nil),   // 121: spliced.v1.ListGraphChannelsRequest
-	(*GetGraphNodeRequest)(nil),        // 122: spliced.v1.GetGraphNodeRequest
-	(*GetRouteRequest)(nil),            // 123: spliced.v1.GetRouteRequest
-	(*GetClusterResponse)(nil),         // 124: spliced.v1.GetClusterResponse
-	(*AddMachineResponse)(nil),         // 125: spliced.v1.AddMachineResponse
-	(*DrainMachineResponse)(nil),       // 126: spliced.v1.DrainMachineResponse
-	(*FinalizeUpgradeResponse)(nil),    // 127: spliced.v1.FinalizeUpgradeResponse
-	(*SetReplicasResponse)(nil),        // 128: spliced.v1.SetReplicasResponse
-	(*SetZonesResponse)(nil),           // 129: spliced.v1.SetZonesResponse
-	(*SplitShardResponse)(nil),         // 130: spliced.v1.SplitShardResponse
-	(*MergeShardsResponse)(nil),        // 131: spliced.v1.MergeShardsResponse
-	(*ListMovesResponse)(nil),          // 132: spliced.v1.ListMovesResponse
-	(*CancelMoveResponse)(nil),         // 133: spliced.v1.CancelMoveResponse
-	(*OverrideRestartResponse)(nil),    // 134: spliced.v1.OverrideRestartResponse
-	(*BackupResponse)(nil),             // 135: spliced.v1.BackupResponse
-	(*GetRecoveryResponse)(nil),        // 136: spliced.v1.GetRecoveryResponse
-	(*RecoverResponse)(nil),            // 137: spliced.v1.RecoverResponse
-	(*ExportBooksResponse)(nil),        // 138: spliced.v1.ExportBooksResponse
-	(*GetGraphResponse)(nil),           // 139: spliced.v1.GetGraphResponse
-	(*ListGraphChannelsResponse)(nil),  // 140: spliced.v1.ListGraphChannelsResponse
-	(*GetGraphNodeResponse)(nil),       // 141: spliced.v1.GetGraphNodeResponse
-	(*GetRouteResponse)(nil),           // 142: spliced.v1.GetRouteResponse
+	(*CreateTokenRequest)(nil),         // 119: spliced.v1.CreateTokenRequest
+	(*RevokeTokenRequest)(nil),         // 120: spliced.v1.RevokeTokenRequest
+	(*ListTokensRequest)(nil),          // 121: spliced.v1.ListTokensRequest
+	(*ListAuditLogRequest)(nil),        // 122: spliced.v1.ListAuditLogRequest
+	(*PruneAuditLogRequest)(nil),       // 123: spliced.v1.PruneAuditLogRequest
+	(*ExportBooksRequest)(nil),         // 124: spliced.v1.ExportBooksRequest
+	(*GetGraphRequest)(nil),            // 125: spliced.v1.GetGraphRequest
+	(*ListGraphChannelsRequest)(nil),   // 126: spliced.v1.ListGraphChannelsRequest
+	(*GetGraphNodeRequest)(nil),        // 127: spliced.v1.GetGraphNodeRequest
+	(*GetRouteRequest)(nil),            // 128: spliced.v1.GetRouteRequest
+	(*GetClusterResponse)(nil),         // 129: spliced.v1.GetClusterResponse
+	(*AddMachineResponse)(nil),         // 130: spliced.v1.AddMachineResponse
+	(*DrainMachineResponse)(nil),       // 131: spliced.v1.DrainMachineResponse
+	(*FinalizeUpgradeResponse)(nil),    // 132: spliced.v1.FinalizeUpgradeResponse
+	(*SetReplicasResponse)(nil),        // 133: spliced.v1.SetReplicasResponse
+	(*SetZonesResponse)(nil),           // 134: spliced.v1.SetZonesResponse
+	(*SplitShardResponse)(nil),         // 135: spliced.v1.SplitShardResponse
+	(*MergeShardsResponse)(nil),        // 136: spliced.v1.MergeShardsResponse
+	(*ListMovesResponse)(nil),          // 137: spliced.v1.ListMovesResponse
+	(*CancelMoveResponse)(nil),         // 138: spliced.v1.CancelMoveResponse
+	(*OverrideRestartResponse)(nil),    // 139: spliced.v1.OverrideRestartResponse
+	(*BackupResponse)(nil),             // 140: spliced.v1.BackupResponse
+	(*GetRecoveryResponse)(nil),        // 141: spliced.v1.GetRecoveryResponse
+	(*RecoverResponse)(nil),            // 142: spliced.v1.RecoverResponse
+	(*CreateTokenResponse)(nil),        // 143: spliced.v1.CreateTokenResponse
+	(*RevokeTokenResponse)(nil),        // 144: spliced.v1.RevokeTokenResponse
+	(*ListTokensResponse)(nil),         // 145: spliced.v1.ListTokensResponse
+	(*ListAuditLogResponse)(nil),       // 146: spliced.v1.ListAuditLogResponse
+	(*PruneAuditLogResponse)(nil),      // 147: spliced.v1.PruneAuditLogResponse
+	(*ExportBooksResponse)(nil),        // 148: spliced.v1.ExportBooksResponse
+	(*GetGraphResponse)(nil),           // 149: spliced.v1.GetGraphResponse
+	(*ListGraphChannelsResponse)(nil),  // 150: spliced.v1.ListGraphChannelsResponse
+	(*GetGraphNodeResponse)(nil),       // 151: spliced.v1.GetGraphNodeResponse
+	(*GetRouteResponse)(nil),           // 152: spliced.v1.GetRouteResponse
 }
 var file_spliced_v1_service_proto_depIdxs = []int32{
 	87,  // 0: spliced.v1.GetInfoResponse.policy:type_name -> spliced.v1.Policy
@@ -5779,115 +5815,125 @@ var file_spliced_v1_service_proto_depIdxs = []int32{
 	116, // 63: spliced.v1.NodeService.Backup:input_type -> spliced.v1.BackupRequest
 	117, // 64: spliced.v1.NodeService.GetRecovery:input_type -> spliced.v1.GetRecoveryRequest
 	118, // 65: spliced.v1.NodeService.Recover:input_type -> spliced.v1.RecoverRequest
-	2,   // 66: spliced.v1.NodeService.GetBalance:input_type -> spliced.v1.GetBalanceRequest
-	85,  // 67: spliced.v1.NodeService.SubscribeEvents:input_type -> spliced.v1.SubscribeEventsRequest
-	119, // 68: spliced.v1.NodeService.ExportBooks:input_type -> spliced.v1.ExportBooksRequest
-	4,   // 69: spliced.v1.NodeService.ConnectPeer:input_type -> spliced.v1.ConnectPeerRequest
-	6,   // 70: spliced.v1.NodeService.DisconnectPeer:input_type -> spliced.v1.DisconnectPeerRequest
-	8,   // 71: spliced.v1.NodeService.SetForeground:input_type -> spliced.v1.SetForegroundRequest
-	10,  // 72: spliced.v1.NodeService.ListPeers:input_type -> spliced.v1.ListPeersRequest
-	12,  // 73: spliced.v1.NodeService.NewAddress:input_type -> spliced.v1.NewAddressRequest
-	14,  // 74: spliced.v1.NodeService.GetWallet:input_type -> spliced.v1.GetWalletRequest
-	16,  // 75: spliced.v1.NodeService.Withdraw:input_type -> spliced.v1.WithdrawRequest
-	18,  // 76: spliced.v1.NodeService.ListTransactions:input_type -> spliced.v1.ListTransactionsRequest
-	20,  // 77: spliced.v1.NodeService.BumpTransaction:input_type -> spliced.v1.BumpTransactionRequest
-	22,  // 78: spliced.v1.NodeService.OpenChannels:input_type -> spliced.v1.OpenChannelsRequest
-	25,  // 79: spliced.v1.NodeService.ListChannels:input_type -> spliced.v1.ListChannelsRequest
-	27,  // 80: spliced.v1.NodeService.GetChannel:input_type -> spliced.v1.GetChannelRequest
-	31,  // 81: spliced.v1.NodeService.CloseChannel:input_type -> spliced.v1.CloseChannelRequest
-	29,  // 82: spliced.v1.NodeService.SetChannelPolicy:input_type -> spliced.v1.SetChannelPolicyRequest
-	33,  // 83: spliced.v1.NodeService.QuoteChannel:input_type -> spliced.v1.QuoteChannelRequest
-	36,  // 84: spliced.v1.NodeService.CreateInvoice:input_type -> spliced.v1.CreateInvoiceRequest
-	38,  // 85: spliced.v1.NodeService.SettleInvoice:input_type -> spliced.v1.SettleInvoiceRequest
-	40,  // 86: spliced.v1.NodeService.CancelInvoice:input_type -> spliced.v1.CancelInvoiceRequest
-	42,  // 87: spliced.v1.NodeService.GetInvoice:input_type -> spliced.v1.GetInvoiceRequest
-	77,  // 88: spliced.v1.NodeService.ListInvoices:input_type -> spliced.v1.ListInvoicesRequest
-	43,  // 89: spliced.v1.NodeService.DecodeInvoice:input_type -> spliced.v1.DecodeInvoiceRequest
-	46,  // 90: spliced.v1.NodeService.QuotePayment:input_type -> spliced.v1.QuotePaymentRequest
-	51,  // 91: spliced.v1.NodeService.PayInvoice:input_type -> spliced.v1.PayInvoiceRequest
-	53,  // 92: spliced.v1.NodeService.Keysend:input_type -> spliced.v1.KeysendRequest
-	55,  // 93: spliced.v1.NodeService.GetPayment:input_type -> spliced.v1.GetPaymentRequest
-	79,  // 94: spliced.v1.NodeService.ListPayments:input_type -> spliced.v1.ListPaymentsRequest
-	120, // 95: spliced.v1.NodeService.GetGraph:input_type -> spliced.v1.GetGraphRequest
-	121, // 96: spliced.v1.NodeService.ListGraphChannels:input_type -> spliced.v1.ListGraphChannelsRequest
-	122, // 97: spliced.v1.NodeService.GetGraphNode:input_type -> spliced.v1.GetGraphNodeRequest
-	123, // 98: spliced.v1.NodeService.GetRoute:input_type -> spliced.v1.GetRouteRequest
-	48,  // 99: spliced.v1.NodeService.PruneHistory:input_type -> spliced.v1.PruneHistoryRequest
-	83,  // 100: spliced.v1.NodeService.QuoteSplice:input_type -> spliced.v1.QuoteSpliceRequest
-	57,  // 101: spliced.v1.NodeService.SpliceIn:input_type -> spliced.v1.SpliceInRequest
-	59,  // 102: spliced.v1.NodeService.SpliceOut:input_type -> spliced.v1.SpliceOutRequest
-	81,  // 103: spliced.v1.NodeService.BuyInbound:input_type -> spliced.v1.BuyInboundRequest
-	61,  // 104: spliced.v1.NodeService.CancelSplice:input_type -> spliced.v1.CancelSpliceRequest
-	63,  // 105: spliced.v1.NodeService.BumpSplice:input_type -> spliced.v1.BumpSpliceRequest
-	65,  // 106: spliced.v1.NodeService.ListSplices:input_type -> spliced.v1.ListSplicesRequest
-	67,  // 107: spliced.v1.NodeService.RunSettlement:input_type -> spliced.v1.RunSettlementRequest
-	69,  // 108: spliced.v1.NodeService.BumpSettlement:input_type -> spliced.v1.BumpSettlementRequest
-	71,  // 109: spliced.v1.NodeService.ListSettlements:input_type -> spliced.v1.ListSettlementsRequest
-	75,  // 110: spliced.v1.NodeService.GetSettlement:input_type -> spliced.v1.GetSettlementRequest
-	73,  // 111: spliced.v1.NodeService.ListSpliceRequests:input_type -> spliced.v1.ListSpliceRequestsRequest
-	1,   // 112: spliced.v1.NodeService.GetInfo:output_type -> spliced.v1.GetInfoResponse
-	124, // 113: spliced.v1.NodeService.GetCluster:output_type -> spliced.v1.GetClusterResponse
-	125, // 114: spliced.v1.NodeService.AddMachine:output_type -> spliced.v1.AddMachineResponse
-	126, // 115: spliced.v1.NodeService.DrainMachine:output_type -> spliced.v1.DrainMachineResponse
-	127, // 116: spliced.v1.NodeService.FinalizeUpgrade:output_type -> spliced.v1.FinalizeUpgradeResponse
-	128, // 117: spliced.v1.NodeService.SetReplicas:output_type -> spliced.v1.SetReplicasResponse
-	129, // 118: spliced.v1.NodeService.SetZones:output_type -> spliced.v1.SetZonesResponse
-	130, // 119: spliced.v1.NodeService.SplitShard:output_type -> spliced.v1.SplitShardResponse
-	131, // 120: spliced.v1.NodeService.MergeShards:output_type -> spliced.v1.MergeShardsResponse
-	132, // 121: spliced.v1.NodeService.ListMoves:output_type -> spliced.v1.ListMovesResponse
-	133, // 122: spliced.v1.NodeService.CancelMove:output_type -> spliced.v1.CancelMoveResponse
-	134, // 123: spliced.v1.NodeService.OverrideRestart:output_type -> spliced.v1.OverrideRestartResponse
-	135, // 124: spliced.v1.NodeService.Backup:output_type -> spliced.v1.BackupResponse
-	136, // 125: spliced.v1.NodeService.GetRecovery:output_type -> spliced.v1.GetRecoveryResponse
-	137, // 126: spliced.v1.NodeService.Recover:output_type -> spliced.v1.RecoverResponse
-	3,   // 127: spliced.v1.NodeService.GetBalance:output_type -> spliced.v1.GetBalanceResponse
-	86,  // 128: spliced.v1.NodeService.SubscribeEvents:output_type -> spliced.v1.SubscribeEventsResponse
-	138, // 129: spliced.v1.NodeService.ExportBooks:output_type -> spliced.v1.ExportBooksResponse
-	5,   // 130: spliced.v1.NodeService.ConnectPeer:output_type -> spliced.v1.ConnectPeerResponse
-	7,   // 131: spliced.v1.NodeService.DisconnectPeer:output_type -> spliced.v1.DisconnectPeerResponse
-	9,   // 132: spliced.v1.NodeService.SetForeground:output_type -> spliced.v1.SetForegroundResponse
-	11,  // 133: spliced.v1.NodeService.ListPeers:output_type -> spliced.v1.ListPeersResponse
-	13,  // 134: spliced.v1.NodeService.NewAddress:output_type -> spliced.v1.NewAddressResponse
-	15,  // 135: spliced.v1.NodeService.GetWallet:output_type -> spliced.v1.GetWalletResponse
-	17,  // 136: spliced.v1.NodeService.Withdraw:output_type -> spliced.v1.WithdrawResponse
-	19,  // 137: spliced.v1.NodeService.ListTransactions:output_type -> spliced.v1.ListTransactionsResponse
-	21,  // 138: spliced.v1.NodeService.BumpTransaction:output_type -> spliced.v1.BumpTransactionResponse
-	24,  // 139: spliced.v1.NodeService.OpenChannels:output_type -> spliced.v1.OpenChannelsResponse
-	26,  // 140: spliced.v1.NodeService.ListChannels:output_type -> spliced.v1.ListChannelsResponse
-	28,  // 141: spliced.v1.NodeService.GetChannel:output_type -> spliced.v1.GetChannelResponse
-	32,  // 142: spliced.v1.NodeService.CloseChannel:output_type -> spliced.v1.CloseChannelResponse
-	30,  // 143: spliced.v1.NodeService.SetChannelPolicy:output_type -> spliced.v1.SetChannelPolicyResponse
-	34,  // 144: spliced.v1.NodeService.QuoteChannel:output_type -> spliced.v1.QuoteChannelResponse
-	37,  // 145: spliced.v1.NodeService.CreateInvoice:output_type -> spliced.v1.CreateInvoiceResponse
-	39,  // 146: spliced.v1.NodeService.SettleInvoice:output_type -> spliced.v1.SettleInvoiceResponse
-	41,  // 147: spliced.v1.NodeService.CancelInvoice:output_type -> spliced.v1.CancelInvoiceResponse
-	50,  // 148: spliced.v1.NodeService.GetInvoice:output_type -> spliced.v1.GetInvoiceResponse
-	78,  // 149: spliced.v1.NodeService.ListInvoices:output_type -> spliced.v1.ListInvoicesResponse
-	44,  // 150: spliced.v1.NodeService.DecodeInvoice:output_type -> spliced.v1.DecodeInvoiceResponse
-	47,  // 151: spliced.v1.NodeService.QuotePayment:output_type -> spliced.v1.QuotePaymentResponse
-	52,  // 152: spliced.v1.NodeService.PayInvoice:output_type -> spliced.v1.PayInvoiceResponse
-	54,  // 153: spliced.v1.NodeService.Keysend:output_type -> spliced.v1.KeysendResponse
-	56,  // 154: spliced.v1.NodeService.GetPayment:output_type -> spliced.v1.GetPaymentResponse
-	80,  // 155: spliced.v1.NodeService.ListPayments:output_type -> spliced.v1.ListPaymentsResponse
-	139, // 156: spliced.v1.NodeService.GetGraph:output_type -> spliced.v1.GetGraphResponse
-	140, // 157: spliced.v1.NodeService.ListGraphChannels:output_type -> spliced.v1.ListGraphChannelsResponse
-	141, // 158: spliced.v1.NodeService.GetGraphNode:output_type -> spliced.v1.GetGraphNodeResponse
-	142, // 159: spliced.v1.NodeService.GetRoute:output_type -> spliced.v1.GetRouteResponse
-	49,  // 160: spliced.v1.NodeService.PruneHistory:output_type -> spliced.v1.PruneHistoryResponse
-	84,  // 161: spliced.v1.NodeService.QuoteSplice:output_type -> spliced.v1.QuoteSpliceResponse
-	58,  // 162: spliced.v1.NodeService.SpliceIn:output_type -> spliced.v1.SpliceInResponse
-	60,  // 163: spliced.v1.NodeService.SpliceOut:output_type -> spliced.v1.SpliceOutResponse
-	82,  // 164: spliced.v1.NodeService.BuyInbound:output_type -> spliced.v1.BuyInboundResponse
-	62,  // 165: spliced.v1.NodeService.CancelSplice:output_type -> spliced.v1.CancelSpliceResponse
-	64,  // 166: spliced.v1.NodeService.BumpSplice:output_type -> spliced.v1.BumpSpliceResponse
-	66,  // 167: spliced.v1.NodeService.ListSplices:output_type -> spliced.v1.ListSplicesResponse
-	68,  // 168: spliced.v1.NodeService.RunSettlement:output_type -> spliced.v1.RunSettlementResponse
-	70,  // 169: spliced.v1.NodeService.BumpSettlement:output_type -> spliced.v1.BumpSettlementResponse
-	72,  // 170: spliced.v1.NodeService.ListSettlements:output_type -> spliced.v1.ListSettlementsResponse
-	76,  // 171: spliced.v1.NodeService.GetSettlement:output_type -> spliced.v1.GetSettlementResponse
-	74,  // 172: spliced.v1.NodeService.ListSpliceRequests:output_type -> spliced.v1.ListSpliceRequestsResponse
-	112, // [112:173] is the sub-list for method output_type
-	51,  // [51:112] is the sub-list for method input_type
+	119, // 66: spliced.v1.NodeService.CreateToken:input_type -> spliced.v1.CreateTokenRequest
+	120, // 67: spliced.v1.NodeService.RevokeToken:input_type -> spliced.v1.RevokeTokenRequest
+	121, // 68: spliced.v1.NodeService.ListTokens:input_type -> spliced.v1.ListTokensRequest
+	122, // 69: spliced.v1.NodeService.ListAuditLog:input_type -> spliced.v1.ListAuditLogRequest
+	123, // 70: spliced.v1.NodeService.PruneAuditLog:input_type -> spliced.v1.PruneAuditLogRequest
+	2,   // 71: spliced.v1.NodeService.GetBalance:input_type -> spliced.v1.GetBalanceRequest
+	85,  // 72: spliced.v1.NodeService.SubscribeEvents:input_type -> spliced.v1.SubscribeEventsRequest
+	124, // 73: spliced.v1.NodeService.ExportBooks:input_type -> spliced.v1.ExportBooksRequest
+	4,   // 74: spliced.v1.NodeService.ConnectPeer:input_type -> spliced.v1.ConnectPeerRequest
+	6,   // 75: spliced.v1.NodeService.DisconnectPeer:input_type -> spliced.v1.DisconnectPeerRequest
+	8,   // 76: spliced.v1.NodeService.SetForeground:input_type -> spliced.v1.SetForegroundRequest
+	10,  // 77: spliced.v1.NodeService.ListPeers:input_type -> spliced.v1.ListPeersRequest
+	12,  // 78: spliced.v1.NodeService.NewAddress:input_type -> spliced.v1.NewAddressRequest
+	14,  // 79: spliced.v1.NodeService.GetWallet:input_type -> spliced.v1.GetWalletRequest
+	16,  // 80: spliced.v1.NodeService.Withdraw:input_type -> spliced.v1.WithdrawRequest
+	18,  // 81: spliced.v1.NodeService.ListTransactions:input_type -> spliced.v1.ListTransactionsRequest
+	20,  // 82: spliced.v1.NodeService.BumpTransaction:input_type -> spliced.v1.BumpTransactionRequest
+	22,  // 83: spliced.v1.NodeService.OpenChannels:input_type -> spliced.v1.OpenChannelsRequest
+	25,  // 84: spliced.v1.NodeService.ListChannels:input_type -> spliced.v1.ListChannelsRequest
+	27,  // 85: spliced.v1.NodeService.GetChannel:input_type -> spliced.v1.GetChannelRequest
+	31,  // 86: spliced.v1.NodeService.CloseChannel:input_type -> spliced.v1.CloseChannelRequest
+	29,  // 87: spliced.v1.NodeService.SetChannelPolicy:input_type -> spliced.v1.SetChannelPolicyRequest
+	33,  // 88: spliced.v1.NodeService.QuoteChannel:input_type -> spliced.v1.QuoteChannelRequest
+	36,  // 89: spliced.v1.NodeService.CreateInvoice:input_type -> spliced.v1.CreateInvoiceRequest
+	38,  // 90: spliced.v1.NodeService.SettleInvoice:input_type -> spliced.v1.SettleInvoiceRequest
+	40,  // 91: spliced.v1.NodeService.CancelInvoice:input_type -> spliced.v1.CancelInvoiceRequest
+	42,  // 92: spliced.v1.NodeService.GetInvoice:input_type -> spliced.v1.GetInvoiceRequest
+	77,  // 93: spliced.v1.NodeService.ListInvoices:input_type -> spliced.v1.ListInvoicesRequest
+	43,  // 94: spliced.v1.NodeService.DecodeInvoice:input_type -> spliced.v1.DecodeInvoiceRequest
+	46,  // 95: spliced.v1.NodeService.QuotePayment:input_type -> spliced.v1.QuotePaymentRequest
+	51,  // 96: spliced.v1.NodeService.PayInvoice:input_type -> spliced.v1.PayInvoiceRequest
+	53,  // 97: spliced.v1.NodeService.Keysend:input_type -> spliced.v1.KeysendRequest
+	55,  // 98: spliced.v1.NodeService.GetPayment:input_type -> spliced.v1.GetPaymentRequest
+	79,  // 99: spliced.v1.NodeService.ListPayments:input_type -> spliced.v1.ListPaymentsRequest
+	125, // 100: spliced.v1.NodeService.GetGraph:input_type -> spliced.v1.GetGraphRequest
+	126, // 101: spliced.v1.NodeService.ListGraphChannels:input_type -> spliced.v1.ListGraphChannelsRequest
+	127, // 102: spliced.v1.NodeService.GetGraphNode:input_type -> spliced.v1.GetGraphNodeRequest
+	128, // 103: spliced.v1.NodeService.GetRoute:input_type -> spliced.v1.GetRouteRequest
+	48,  // 104: spliced.v1.NodeService.PruneHistory:input_type -> spliced.v1.PruneHistoryRequest
+	83,  // 105: spliced.v1.NodeService.QuoteSplice:input_type -> spliced.v1.QuoteSpliceRequest
+	57,  // 106: spliced.v1.NodeService.SpliceIn:input_type -> spliced.v1.SpliceInRequest
+	59,  // 107: spliced.v1.NodeService.SpliceOut:input_type -> spliced.v1.SpliceOutRequest
+	81,  // 108: spliced.v1.NodeService.BuyInbound:input_type -> spliced.v1.BuyInboundRequest
+	61,  // 109: spliced.v1.NodeService.CancelSplice:input_type -> spliced.v1.CancelSpliceRequest
+	63,  // 110: spliced.v1.NodeService.BumpSplice:input_type -> spliced.v1.BumpSpliceRequest
+	65,  // 111: spliced.v1.NodeService.ListSplices:input_type -> spliced.v1.ListSplicesRequest
+	67,  // 112: spliced.v1.NodeService.RunSettlement:input_type -> spliced.v1.RunSettlementRequest
+	69,  // 113: spliced.v1.NodeService.BumpSettlement:input_type -> spliced.v1.BumpSettlementRequest
+	71,  // 114: spliced.v1.NodeService.ListSettlements:input_type -> spliced.v1.ListSettlementsRequest
+	75,  // 115: spliced.v1.NodeService.GetSettlement:input_type -> spliced.v1.GetSettlementRequest
+	73,  // 116: spliced.v1.NodeService.ListSpliceRequests:input_type -> spliced.v1.ListSpliceRequestsRequest
+	1,   // 117: spliced.v1.NodeService.GetInfo:output_type -> spliced.v1.GetInfoResponse
+	129, // 118: spliced.v1.NodeService.GetCluster:output_type -> spliced.v1.GetClusterResponse
+	130, // 119: spliced.v1.NodeService.AddMachine:output_type -> spliced.v1.AddMachineResponse
+	131, // 120: spliced.v1.NodeService.DrainMachine:output_type -> spliced.v1.DrainMachineResponse
+	132, // 121: spliced.v1.NodeService.FinalizeUpgrade:output_type -> spliced.v1.FinalizeUpgradeResponse
+	133, // 122: spliced.v1.NodeService.SetReplicas:output_type -> spliced.v1.SetReplicasResponse
+	134, // 123: spliced.v1.NodeService.SetZones:output_type -> spliced.v1.SetZonesResponse
+	135, // 124: spliced.v1.NodeService.SplitShard:output_type -> spliced.v1.SplitShardResponse
+	136, // 125: spliced.v1.NodeService.MergeShards:output_type -> spliced.v1.MergeShardsResponse
+	137, // 126: spliced.v1.NodeService.ListMoves:output_type -> spliced.v1.ListMovesResponse
+	138, // 127: spliced.v1.NodeService.CancelMove:output_type -> spliced.v1.CancelMoveResponse
+	139, // 128: spliced.v1.NodeService.OverrideRestart:output_type -> spliced.v1.OverrideRestartResponse
+	140, // 129: spliced.v1.NodeService.Backup:output_type -> spliced.v1.BackupResponse
+	141, // 130: spliced.v1.NodeService.GetRecovery:output_type -> spliced.v1.GetRecoveryResponse
+	142, // 131: spliced.v1.NodeService.Recover:output_type -> spliced.v1.RecoverResponse
+	143, // 132: spliced.v1.NodeService.CreateToken:output_type -> spliced.v1.CreateTokenResponse
+	144, // 133: spliced.v1.NodeService.RevokeToken:output_type -> spliced.v1.RevokeTokenResponse
+	145, // 134: spliced.v1.NodeService.ListTokens:output_type -> spliced.v1.ListTokensResponse
+	146, // 135: spliced.v1.NodeService.ListAuditLog:output_type -> spliced.v1.ListAuditLogResponse
+	147, // 136: spliced.v1.NodeService.PruneAuditLog:output_type -> spliced.v1.PruneAuditLogResponse
+	3,   // 137: spliced.v1.NodeService.GetBalance:output_type -> spliced.v1.GetBalanceResponse
+	86,  // 138: spliced.v1.NodeService.SubscribeEvents:output_type -> spliced.v1.SubscribeEventsResponse
+	148, // 139: spliced.v1.NodeService.ExportBooks:output_type -> spliced.v1.ExportBooksResponse
+	5,   // 140: spliced.v1.NodeService.ConnectPeer:output_type -> spliced.v1.ConnectPeerResponse
+	7,   // 141: spliced.v1.NodeService.DisconnectPeer:output_type -> spliced.v1.DisconnectPeerResponse
+	9,   // 142: spliced.v1.NodeService.SetForeground:output_type -> spliced.v1.SetForegroundResponse
+	11,  // 143: spliced.v1.NodeService.ListPeers:output_type -> spliced.v1.ListPeersResponse
+	13,  // 144: spliced.v1.NodeService.NewAddress:output_type -> spliced.v1.NewAddressResponse
+	15,  // 145: spliced.v1.NodeService.GetWallet:output_type -> spliced.v1.GetWalletResponse
+	17,  // 146: spliced.v1.NodeService.Withdraw:output_type -> spliced.v1.WithdrawResponse
+	19,  // 147: spliced.v1.NodeService.ListTransactions:output_type -> spliced.v1.ListTransactionsResponse
+	21,  // 148: spliced.v1.NodeService.BumpTransaction:output_type -> spliced.v1.BumpTransactionResponse
+	24,  // 149: spliced.v1.NodeService.OpenChannels:output_type -> spliced.v1.OpenChannelsResponse
+	26,  // 150: spliced.v1.NodeService.ListChannels:output_type -> spliced.v1.ListChannelsResponse
+	28,  // 151: spliced.v1.NodeService.GetChannel:output_type -> spliced.v1.GetChannelResponse
+	32,  // 152: spliced.v1.NodeService.CloseChannel:output_type -> spliced.v1.CloseChannelResponse
+	30,  // 153: spliced.v1.NodeService.SetChannelPolicy:output_type -> spliced.v1.SetChannelPolicyResponse
+	34,  // 154: spliced.v1.NodeService.QuoteChannel:output_type -> spliced.v1.QuoteChannelResponse
+	37,  // 155: spliced.v1.NodeService.CreateInvoice:output_type -> spliced.v1.CreateInvoiceResponse
+	39,  // 156: spliced.v1.NodeService.SettleInvoice:output_type -> spliced.v1.SettleInvoiceResponse
+	41,  // 157: spliced.v1.NodeService.CancelInvoice:output_type -> spliced.v1.CancelInvoiceResponse
+	50,  // 158: spliced.v1.NodeService.GetInvoice:output_type -> spliced.v1.GetInvoiceResponse
+	78,  // 159: spliced.v1.NodeService.ListInvoices:output_type -> spliced.v1.ListInvoicesResponse
+	44,  // 160: spliced.v1.NodeService.DecodeInvoice:output_type -> spliced.v1.DecodeInvoiceResponse
+	47,  // 161: spliced.v1.NodeService.QuotePayment:output_type -> spliced.v1.QuotePaymentResponse
+	52,  // 162: spliced.v1.NodeService.PayInvoice:output_type -> spliced.v1.PayInvoiceResponse
+	54,  // 163: spliced.v1.NodeService.Keysend:output_type -> spliced.v1.KeysendResponse
+	56,  // 164: spliced.v1.NodeService.GetPayment:output_type -> spliced.v1.GetPaymentResponse
+	80,  // 165: spliced.v1.NodeService.ListPayments:output_type -> spliced.v1.ListPaymentsResponse
+	149, // 166: spliced.v1.NodeService.GetGraph:output_type -> spliced.v1.GetGraphResponse
+	150, // 167: spliced.v1.NodeService.ListGraphChannels:output_type -> spliced.v1.ListGraphChannelsResponse
+	151, // 168: spliced.v1.NodeService.GetGraphNode:output_type -> spliced.v1.GetGraphNodeResponse
+	152, // 169: spliced.v1.NodeService.GetRoute:output_type -> spliced.v1.GetRouteResponse
+	49,  // 170: spliced.v1.NodeService.PruneHistory:output_type -> spliced.v1.PruneHistoryResponse
+	84,  // 171: spliced.v1.NodeService.QuoteSplice:output_type -> spliced.v1.QuoteSpliceResponse
+	58,  // 172: spliced.v1.NodeService.SpliceIn:output_type -> spliced.v1.SpliceInResponse
+	60,  // 173: spliced.v1.NodeService.SpliceOut:output_type -> spliced.v1.SpliceOutResponse
+	82,  // 174: spliced.v1.NodeService.BuyInbound:output_type -> spliced.v1.BuyInboundResponse
+	62,  // 175: spliced.v1.NodeService.CancelSplice:output_type -> spliced.v1.CancelSpliceResponse
+	64,  // 176: spliced.v1.NodeService.BumpSplice:output_type -> spliced.v1.BumpSpliceResponse
+	66,  // 177: spliced.v1.NodeService.ListSplices:output_type -> spliced.v1.ListSplicesResponse
+	68,  // 178: spliced.v1.NodeService.RunSettlement:output_type -> spliced.v1.RunSettlementResponse
+	70,  // 179: spliced.v1.NodeService.BumpSettlement:output_type -> spliced.v1.BumpSettlementResponse
+	72,  // 180: spliced.v1.NodeService.ListSettlements:output_type -> spliced.v1.ListSettlementsResponse
+	76,  // 181: spliced.v1.NodeService.GetSettlement:output_type -> spliced.v1.GetSettlementResponse
+	74,  // 182: spliced.v1.NodeService.ListSpliceRequests:output_type -> spliced.v1.ListSpliceRequestsResponse
+	117, // [117:183] is the sub-list for method output_type
+	51,  // [51:117] is the sub-list for method input_type
 	51,  // [51:51] is the sub-list for extension type_name
 	51,  // [51:51] is the sub-list for extension extendee
 	0,   // [0:51] is the sub-list for field type_name
@@ -5902,6 +5948,7 @@ func file_spliced_v1_service_proto_init() {
 	file_spliced_v1_cluster_proto_init()
 	file_spliced_v1_graph_proto_init()
 	file_spliced_v1_recovery_proto_init()
+	file_spliced_v1_tokens_proto_init()
 	file_spliced_v1_types_proto_init()
 	file_spliced_v1_service_proto_msgTypes[29].OneofWrappers = []any{}
 	file_spliced_v1_service_proto_msgTypes[51].OneofWrappers = []any{}

@@ -66,6 +66,18 @@ const (
 	NodeServiceGetRecoveryProcedure = "/spliced.v1.NodeService/GetRecovery"
 	// NodeServiceRecoverProcedure is the fully-qualified name of the NodeService's Recover RPC.
 	NodeServiceRecoverProcedure = "/spliced.v1.NodeService/Recover"
+	// NodeServiceCreateTokenProcedure is the fully-qualified name of the NodeService's CreateToken RPC.
+	NodeServiceCreateTokenProcedure = "/spliced.v1.NodeService/CreateToken"
+	// NodeServiceRevokeTokenProcedure is the fully-qualified name of the NodeService's RevokeToken RPC.
+	NodeServiceRevokeTokenProcedure = "/spliced.v1.NodeService/RevokeToken"
+	// NodeServiceListTokensProcedure is the fully-qualified name of the NodeService's ListTokens RPC.
+	NodeServiceListTokensProcedure = "/spliced.v1.NodeService/ListTokens"
+	// NodeServiceListAuditLogProcedure is the fully-qualified name of the NodeService's ListAuditLog
+	// RPC.
+	NodeServiceListAuditLogProcedure = "/spliced.v1.NodeService/ListAuditLog"
+	// NodeServicePruneAuditLogProcedure is the fully-qualified name of the NodeService's PruneAuditLog
+	// RPC.
+	NodeServicePruneAuditLogProcedure = "/spliced.v1.NodeService/PruneAuditLog"
 	// NodeServiceGetBalanceProcedure is the fully-qualified name of the NodeService's GetBalance RPC.
 	NodeServiceGetBalanceProcedure = "/spliced.v1.NodeService/GetBalance"
 	// NodeServiceSubscribeEventsProcedure is the fully-qualified name of the NodeService's
@@ -223,6 +235,16 @@ type NodeServiceClient interface {
 	// Recover has a node go on from a stale backup: it asks its peers to close the old channels, and takes new requests.
 	// On any other node it does nothing.
 	Recover(context.Context, *v1.RecoverRequest) (*v1.RecoverResponse, error)
+	// CreateToken makes a named token. A repeat with the same terms returns the same secret.
+	CreateToken(context.Context, *v1.CreateTokenRequest) (*v1.CreateTokenResponse, error)
+	// RevokeToken ends a named token. Once it has answered, no machine begins a call with that token.
+	RevokeToken(context.Context, *v1.RevokeTokenRequest) (*v1.RevokeTokenResponse, error)
+	// ListTokens lists the named tokens in order of name, without their secrets.
+	ListTokens(context.Context, *v1.ListTokensRequest) (*v1.ListTokensResponse, error)
+	// ListAuditLog lists the calls that could move money or that administer the node, newest first.
+	ListAuditLog(context.Context, *v1.ListAuditLogRequest) (*v1.ListAuditLogResponse, error)
+	// PruneAuditLog deletes the records from before a time. It is safe to repeat.
+	PruneAuditLog(context.Context, *v1.PruneAuditLogRequest) (*v1.PruneAuditLogResponse, error)
 	GetBalance(context.Context, *v1.GetBalanceRequest) (*v1.GetBalanceResponse, error)
 	// SubscribeEvents streams changes once they are durable. Any machine resumes from a cursor.
 	SubscribeEvents(context.Context, *v1.SubscribeEventsRequest) (*connect.ServerStreamForClient[v1.SubscribeEventsResponse], error)
@@ -411,6 +433,36 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+NodeServiceRecoverProcedure,
 			connect.WithSchema(nodeServiceMethods.ByName("Recover")),
+			connect.WithClientOptions(opts...),
+		),
+		createToken: connect.NewClient[v1.CreateTokenRequest, v1.CreateTokenResponse](
+			httpClient,
+			baseURL+NodeServiceCreateTokenProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("CreateToken")),
+			connect.WithClientOptions(opts...),
+		),
+		revokeToken: connect.NewClient[v1.RevokeTokenRequest, v1.RevokeTokenResponse](
+			httpClient,
+			baseURL+NodeServiceRevokeTokenProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("RevokeToken")),
+			connect.WithClientOptions(opts...),
+		),
+		listTokens: connect.NewClient[v1.ListTokensRequest, v1.ListTokensResponse](
+			httpClient,
+			baseURL+NodeServiceListTokensProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("ListTokens")),
+			connect.WithClientOptions(opts...),
+		),
+		listAuditLog: connect.NewClient[v1.ListAuditLogRequest, v1.ListAuditLogResponse](
+			httpClient,
+			baseURL+NodeServiceListAuditLogProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("ListAuditLog")),
+			connect.WithClientOptions(opts...),
+		),
+		pruneAuditLog: connect.NewClient[v1.PruneAuditLogRequest, v1.PruneAuditLogResponse](
+			httpClient,
+			baseURL+NodeServicePruneAuditLogProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("PruneAuditLog")),
 			connect.WithClientOptions(opts...),
 		),
 		getBalance: connect.NewClient[v1.GetBalanceRequest, v1.GetBalanceResponse](
@@ -709,6 +761,11 @@ type nodeServiceClient struct {
 	backup             *connect.Client[v1.BackupRequest, v1.BackupResponse]
 	getRecovery        *connect.Client[v1.GetRecoveryRequest, v1.GetRecoveryResponse]
 	recover            *connect.Client[v1.RecoverRequest, v1.RecoverResponse]
+	createToken        *connect.Client[v1.CreateTokenRequest, v1.CreateTokenResponse]
+	revokeToken        *connect.Client[v1.RevokeTokenRequest, v1.RevokeTokenResponse]
+	listTokens         *connect.Client[v1.ListTokensRequest, v1.ListTokensResponse]
+	listAuditLog       *connect.Client[v1.ListAuditLogRequest, v1.ListAuditLogResponse]
+	pruneAuditLog      *connect.Client[v1.PruneAuditLogRequest, v1.PruneAuditLogResponse]
 	getBalance         *connect.Client[v1.GetBalanceRequest, v1.GetBalanceResponse]
 	subscribeEvents    *connect.Client[v1.SubscribeEventsRequest, v1.SubscribeEventsResponse]
 	exportBooks        *connect.Client[v1.ExportBooksRequest, v1.ExportBooksResponse]
@@ -882,6 +939,51 @@ func (c *nodeServiceClient) GetRecovery(ctx context.Context, req *v1.GetRecovery
 // Recover calls spliced.v1.NodeService.Recover.
 func (c *nodeServiceClient) Recover(ctx context.Context, req *v1.RecoverRequest) (*v1.RecoverResponse, error) {
 	response, err := c.recover.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CreateToken calls spliced.v1.NodeService.CreateToken.
+func (c *nodeServiceClient) CreateToken(ctx context.Context, req *v1.CreateTokenRequest) (*v1.CreateTokenResponse, error) {
+	response, err := c.createToken.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// RevokeToken calls spliced.v1.NodeService.RevokeToken.
+func (c *nodeServiceClient) RevokeToken(ctx context.Context, req *v1.RevokeTokenRequest) (*v1.RevokeTokenResponse, error) {
+	response, err := c.revokeToken.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListTokens calls spliced.v1.NodeService.ListTokens.
+func (c *nodeServiceClient) ListTokens(ctx context.Context, req *v1.ListTokensRequest) (*v1.ListTokensResponse, error) {
+	response, err := c.listTokens.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListAuditLog calls spliced.v1.NodeService.ListAuditLog.
+func (c *nodeServiceClient) ListAuditLog(ctx context.Context, req *v1.ListAuditLogRequest) (*v1.ListAuditLogResponse, error) {
+	response, err := c.listAuditLog.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// PruneAuditLog calls spliced.v1.NodeService.PruneAuditLog.
+func (c *nodeServiceClient) PruneAuditLog(ctx context.Context, req *v1.PruneAuditLogRequest) (*v1.PruneAuditLogResponse, error) {
+	response, err := c.pruneAuditLog.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1331,6 +1433,16 @@ type NodeServiceHandler interface {
 	// Recover has a node go on from a stale backup: it asks its peers to close the old channels, and takes new requests.
 	// On any other node it does nothing.
 	Recover(context.Context, *v1.RecoverRequest) (*v1.RecoverResponse, error)
+	// CreateToken makes a named token. A repeat with the same terms returns the same secret.
+	CreateToken(context.Context, *v1.CreateTokenRequest) (*v1.CreateTokenResponse, error)
+	// RevokeToken ends a named token. Once it has answered, no machine begins a call with that token.
+	RevokeToken(context.Context, *v1.RevokeTokenRequest) (*v1.RevokeTokenResponse, error)
+	// ListTokens lists the named tokens in order of name, without their secrets.
+	ListTokens(context.Context, *v1.ListTokensRequest) (*v1.ListTokensResponse, error)
+	// ListAuditLog lists the calls that could move money or that administer the node, newest first.
+	ListAuditLog(context.Context, *v1.ListAuditLogRequest) (*v1.ListAuditLogResponse, error)
+	// PruneAuditLog deletes the records from before a time. It is safe to repeat.
+	PruneAuditLog(context.Context, *v1.PruneAuditLogRequest) (*v1.PruneAuditLogResponse, error)
 	GetBalance(context.Context, *v1.GetBalanceRequest) (*v1.GetBalanceResponse, error)
 	// SubscribeEvents streams changes once they are durable. Any machine resumes from a cursor.
 	SubscribeEvents(context.Context, *v1.SubscribeEventsRequest, *connect.ServerStream[v1.SubscribeEventsResponse]) error
@@ -1515,6 +1627,36 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		NodeServiceRecoverProcedure,
 		svc.Recover,
 		connect.WithSchema(nodeServiceMethods.ByName("Recover")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServiceCreateTokenHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceCreateTokenProcedure,
+		svc.CreateToken,
+		connect.WithSchema(nodeServiceMethods.ByName("CreateToken")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServiceRevokeTokenHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceRevokeTokenProcedure,
+		svc.RevokeToken,
+		connect.WithSchema(nodeServiceMethods.ByName("RevokeToken")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServiceListTokensHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceListTokensProcedure,
+		svc.ListTokens,
+		connect.WithSchema(nodeServiceMethods.ByName("ListTokens")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServiceListAuditLogHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceListAuditLogProcedure,
+		svc.ListAuditLog,
+		connect.WithSchema(nodeServiceMethods.ByName("ListAuditLog")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServicePruneAuditLogHandler := connect.NewUnaryHandlerSimple(
+		NodeServicePruneAuditLogProcedure,
+		svc.PruneAuditLog,
+		connect.WithSchema(nodeServiceMethods.ByName("PruneAuditLog")),
 		connect.WithHandlerOptions(opts...),
 	)
 	nodeServiceGetBalanceHandler := connect.NewUnaryHandlerSimple(
@@ -1825,6 +1967,16 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServiceGetRecoveryHandler.ServeHTTP(w, r)
 		case NodeServiceRecoverProcedure:
 			nodeServiceRecoverHandler.ServeHTTP(w, r)
+		case NodeServiceCreateTokenProcedure:
+			nodeServiceCreateTokenHandler.ServeHTTP(w, r)
+		case NodeServiceRevokeTokenProcedure:
+			nodeServiceRevokeTokenHandler.ServeHTTP(w, r)
+		case NodeServiceListTokensProcedure:
+			nodeServiceListTokensHandler.ServeHTTP(w, r)
+		case NodeServiceListAuditLogProcedure:
+			nodeServiceListAuditLogHandler.ServeHTTP(w, r)
+		case NodeServicePruneAuditLogProcedure:
+			nodeServicePruneAuditLogHandler.ServeHTTP(w, r)
 		case NodeServiceGetBalanceProcedure:
 			nodeServiceGetBalanceHandler.ServeHTTP(w, r)
 		case NodeServiceSubscribeEventsProcedure:
@@ -1984,6 +2136,26 @@ func (UnimplementedNodeServiceHandler) GetRecovery(context.Context, *v1.GetRecov
 
 func (UnimplementedNodeServiceHandler) Recover(context.Context, *v1.RecoverRequest) (*v1.RecoverResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.Recover is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) CreateToken(context.Context, *v1.CreateTokenRequest) (*v1.CreateTokenResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.CreateToken is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) RevokeToken(context.Context, *v1.RevokeTokenRequest) (*v1.RevokeTokenResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.RevokeToken is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) ListTokens(context.Context, *v1.ListTokensRequest) (*v1.ListTokensResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.ListTokens is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) ListAuditLog(context.Context, *v1.ListAuditLogRequest) (*v1.ListAuditLogResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.ListAuditLog is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) PruneAuditLog(context.Context, *v1.PruneAuditLogRequest) (*v1.PruneAuditLogResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.PruneAuditLog is not implemented"))
 }
 
 func (UnimplementedNodeServiceHandler) GetBalance(context.Context, *v1.GetBalanceRequest) (*v1.GetBalanceResponse, error) {

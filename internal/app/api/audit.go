@@ -1,0 +1,167 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"harborlane.example/spliced/internal/app/auditlog"
+	"harborlane.example/spliced/internal/app/node"
+	"harborlane.example/spliced/internal/op"
+	pb "harborlane.example/spliced/proto/spliced/v1"
+)
+
+const (
+	// settleTimeout is how long an answer waits for its charge to be corrected, so that the caller's next call has the room.
+	settleTimeout = time.Second
+	// The most bytes that a record keeps of one text, and of an invoice or a list.
+	maxRecordedText = 200
+	maxRecordedList = 2000
+)
+
+// auditedCall is a call that the audit log records.
+type auditedCall struct {
+	op.AuditRecord
+	node    *node.Node
+	request proto.Message
+}
+
+// audited returns nil for a call that is not recorded.
+func audited(v *visit, n *node.Node, method string, request proto.Message) *auditedCall {
+	invoice, _ := request.(*pb.CreateInvoiceRequest)
+	if !classOf(method).recorded() && invoice.GetBuyChannel() == nil {
+		return nil
+	}
+	return &auditedCall{node: n, request: request, AuditRecord: op.AuditRecord{
+		ID: rand.Uint64(), At: time.Now(), Machine: n.Machine(), Caller: v.caller,
+		Token: string(v.grant.scope), Method: method, Request: describeFields(request.ProtoReflect()),
+	}}
+}
+
+// begin makes only a named token's call wait for the control group, which may refuse it.
+func (c *auditedCall) begin(ctx context.Context, named *op.Token) (err error) {
+	if named == nil {
+		c.node.AuditSpool().Add(c.AuditRecord)
+		return nil
+	}
+	begin := &op.BeginCall{Nonce: named.Nonce}
+	if !named.Unlimited && classOf(c.Method) != spendsNothing {
+		c.Charge, begin.Most, err = chargeFor(named.Name, c.request)
+		if err != nil {
+			return err
+		}
+	}
+	begin.Record = c.AuditRecord
+	begun, err := c.node.BeginCall(ctx, begin)
+	if err == nil && begun.Repeat {
+		forbidRoutingFee(c.request)
+	}
+	return err
+}
+
+// end takes the call's answer, or else its failure.
+func (c *auditedCall) end(ctx context.Context, answer any, failure *op.Error, log *slog.Logger) {
+	if failure != nil {
+		c.Outcome = failure.Code
+	} else {
+		c.Outcome = op.Succeeded
+		c.Cost, c.Reference = resultOf(c.request, answer)
+	}
+	c.node.AuditSpool().Add(c.AuditRecord)
+	// Payments are too many for the process's log.
+	if !slices.Contains([]string{"PayInvoice", "Keysend", "SettleInvoice", "CancelInvoice"}, c.Method) {
+		log.Info("audit", auditlog.Attrs(&c.AuditRecord)...)
+	}
+	if c.Charge != nil {
+		ctx, cancel := context.WithTimeout(ctx, settleTimeout)
+		defer cancel()
+		_ = c.node.AuditSpool().Flush(ctx) // The spool goes on trying.
+	}
+}
+
+// unrecordedFields are secret, or say nothing about what was asked.
+var unrecordedFields = []protoreflect.Name{"preimage", "token", "attempt_token", "hints"}
+
+// describeFields bounds each field by itself, so that padding one hides no other.
+func describeFields(m protoreflect.Message) string {
+	var parts []string
+	fields := m.Descriptor().Fields()
+	for i := range fields.Len() {
+		field := fields.Get(i)
+		if !m.Has(field) || slices.Contains(unrecordedFields, field.Name()) {
+			continue
+		}
+		describe := describeValue
+		if field.IsList() {
+			describe = describeList
+		}
+		parts = append(parts, string(field.Name())+"="+describe(field, m.Get(field)))
+	}
+	return strings.Join(parts, " ")
+}
+
+func describeList(field protoreflect.FieldDescriptor, value protoreflect.Value) string {
+	var items []string
+	for i, size := 0, 0; i < value.List().Len(); i++ {
+		if size > maxRecordedList {
+			items = append(items, fmt.Sprintf("and %d more", value.List().Len()-i))
+			break
+		}
+		items = append(items, describeValue(field, value.List().Get(i)))
+		size += len(items[i]) + 1
+	}
+	return "[" + strings.Join(items, " ") + "]"
+}
+
+func describeValue(field protoreflect.FieldDescriptor, value protoreflect.Value) string {
+	switch v := value.Interface().(type) {
+	case string:
+		most := maxRecordedText
+		if field.Name() == "invoice" {
+			most = maxRecordedList
+		}
+		quoted := strconv.QuoteToASCII(strings.Join(strings.Fields(v), " "))
+		if len(quoted) > most {
+			return strings.TrimRight(quoted[:most], `\`) + `..."`
+		}
+		return quoted
+	case protoreflect.Message:
+		if at, ok := v.Interface().(*timestamppb.Timestamp); ok {
+			return at.AsTime().Format(time.RFC3339)
+		}
+		return "{" + describeFields(v) + "}"
+	case protoreflect.EnumNumber:
+		if known := field.Enum().Values().ByNumber(v); known != nil {
+			return string(known.Name())
+		}
+	}
+	return value.String()
+}
+
+func (s *service) ListAuditLog(ctx context.Context, r *pb.ListAuditLogRequest) (*pb.ListAuditLogResponse, error) {
+	records, next, err := onePage(ctx, s.parser(), r, func(ctx context.Context, page node.Page) (*node.Listing[op.AuditRecord], error) {
+		return s.node.AuditLog(ctx, strings.TrimSpace(r.TokenName), page)
+	}, func(r *op.AuditRecord) *pb.AuditRecord {
+		return &pb.AuditRecord{
+			At: timestamp(r.At), TokenName: r.Token, Method: r.Method, Request: r.Request, Outcome: string(r.Outcome),
+			CostMsat: int64(r.Cost), Reference: r.Reference, Machine: int32(r.Machine), Caller: r.Caller,
+		}
+	})
+	return &pb.ListAuditLogResponse{Records: records, NextPageToken: next}, err
+}
+
+func (s *service) PruneAuditLog(ctx context.Context, r *pb.PruneAuditLogRequest) (*pb.PruneAuditLogResponse, error) {
+	p := s.parser()
+	return ask(ctx, p, s.node.PruneAuditLog, new(p.time("before", r.Before)), func(count *int64) *pb.PruneAuditLogResponse {
+		return &pb.PruneAuditLogResponse{Records: *count}
+	})
+}

@@ -1,0 +1,78 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"harborlane.example/spliced/internal/app/auditlog"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/op"
+)
+
+// CreateToken stores a named API token. Package api checks its name and methods.
+func (n *Node) CreateToken(ctx context.Context, r *op.CreateToken) (*op.Token, error) {
+	if err := checkAmount("daily_limit_msat", r.Token.DailyLimit, 0); err != nil {
+		return nil, err
+	}
+	return call[op.Token](ctx, n, group.Control, r)
+}
+
+// RevokeToken ends a named token on every machine.
+func (n *Node) RevokeToken(ctx context.Context, r *op.RevokeToken) (*op.Token, error) {
+	return call[op.Token](ctx, n, group.Control, r)
+}
+
+// CheckToken returns a named token, if that is in force.
+func (n *Node) CheckToken(ctx context.Context, r *op.CheckToken) (*op.Token, error) {
+	t, err := call[op.Token](ctx, n, group.Control, r)
+	return t, unheard(err)
+}
+
+// Tokens lists the named tokens in order of name.
+func (n *Node) Tokens(ctx context.Context, p Page) (*Listing[op.Token], error) {
+	return listControl[op.Token](ctx, n, &op.ListTokens{After: p.After, Limit: p.Size}, p.Size)
+}
+
+// BeginCall records a named token's call and charges its limit. The call may go on only if this succeeds.
+func (n *Node) BeginCall(ctx context.Context, r *op.BeginCall) (*op.CallBegun, error) {
+	begun, err := call[op.CallBegun](ctx, n, group.Control, r)
+	return begun, unheard(err)
+}
+
+// AuditSpool takes the records for which no call has to wait.
+func (n *Node) AuditSpool() *auditlog.Spool { return n.audit }
+
+// Machine returns this machine's number.
+func (n *Node) Machine() int { return n.cfg.Host.Self() }
+
+func (n *Node) recordCalls(ctx context.Context, records []op.AuditRecord) error {
+	_, err := call[op.Done](ctx, n, group.Control, &op.RecordCalls{Records: records})
+	return err
+}
+
+// AuditLog lists the recorded calls of one token, or of all if that is empty, newest first.
+func (n *Node) AuditLog(ctx context.Context, token string, p Page) (*Listing[op.AuditRecord], error) {
+	if err := n.audit.Flush(ctx); err != nil {
+		return nil, err
+	}
+	r := &op.ListAuditLog{After: p.After, Limit: p.Size, Token: token, From: p.Filter.From, Until: p.Filter.Until}
+	return listControl[op.AuditRecord](ctx, n, r, p.Size)
+}
+
+// PruneAuditLog deletes the records from before a time, and returns their number.
+func (n *Node) PruneAuditLog(ctx context.Context, before *time.Time) (*int64, error) {
+	if err := n.checkPruning(*before); err != nil {
+		return nil, err
+	}
+	var count int64
+	for after := []byte(nil); ; {
+		done, err := call[op.Pruning](ctx, n, group.Control, &op.PruneAuditLog{Before: *before, After: after})
+		if err != nil {
+			return nil, err
+		}
+		count, after = count+done.Count, done.Next
+		if len(after) == 0 {
+			return &count, nil
+		}
+	}
+}

@@ -1,0 +1,130 @@
+package tokens
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+const (
+	// Window is how long a charge counts. It slides, since a limit that began again at midnight could be spent twice in a minute.
+	Window = 24 * time.Hour
+	// maxOpenCalls bounds the calls that a charge lists, and maxExpired the charges that one call clears away.
+	maxOpenCalls = 16
+	maxExpired   = 1024
+)
+
+// charge is what one payment, withdrawal, opening or splice counts toward a limit, however often its call is repeated.
+// Amount is the most that it may have cost, and falls only when the outcome is certain.
+type charge struct {
+	Token  string    `cbor:"1,keyasint"`
+	At     time.Time `cbor:"2,keyasint"`
+	Amount ln.Msat   `cbor:"3,keyasint"`
+	// Open has the IDs of the calls that have not ended. Unsure says that some other call may have taken effect.
+	Open   []uint64 `cbor:"4,keyasint,omitzero"`
+	Unsure bool     `cbor:"5,keyasint,omitzero"`
+	// Done says that it has taken effect, so that a repeat costs nothing.
+	Done bool `cbor:"6,keyasint,omitzero"`
+}
+
+func chargeKey(id []byte) []byte { return append([]byte(keyspace.Charges), id...) }
+
+func chargeTimeKey(at time.Time, id []byte) []byte {
+	return append(binary.BigEndian.AppendUint64([]byte(keyspace.ChargeTimes), uint64(max(at.UnixNano(), 0))), id...)
+}
+
+// reserve raises a charge to the most that a call could cost. It dates the charge anew, since this may be the call that spends.
+func (r *Registry) reserve(t *op.Token, c *charge, call *op.AuditRecord, most ln.Msat) *op.Error {
+	if c.Done || slices.Contains(c.Open, call.ID) {
+		return nil
+	}
+	more, left := max(most-c.Amount, 0), t.DailyLimit-t.Spent
+	if more > left {
+		return op.Errorf(op.LimitExceeded, "the call could cost %d msat with its fee limit, and the %s token has %d msat left of its %d for 24 hours",
+			most, t.Name, left+c.Amount, t.DailyLimit)
+	}
+	t.Spent += more
+	r.save(t)
+
+	if !c.At.IsZero() {
+		r.env.Delete(chargeTimeKey(c.At, call.Charge))
+	}
+	c.At, c.Amount, c.Open = r.env.Now(), c.Amount+more, append(c.Open, call.ID)
+	if len(c.Open) > maxOpenCalls {
+		c.Open, c.Unsure = c.Open[1:], true
+	}
+	dated := chargeTimeKey(c.At, call.Charge)
+	r.env.Put(dated, []byte{1})
+	r.env.Put(chargeKey(call.Charge), codec.Marshal(c))
+	if bytes.Compare(dated, r.oldestCharge) < 0 { // The clock has been set back.
+		r.oldestCharge = dated
+	}
+	return nil
+}
+
+// settle corrects a charge when one of its calls has ended. A failure frees it only if no other call can have spent it, or still can.
+func (r *Registry) settle(call *op.AuditRecord) {
+	if call.Charge == nil || call.Outcome == "" {
+		return
+	}
+	c := load[charge](r.env, chargeKey(call.Charge))
+	if c == nil || !slices.Contains(c.Open, call.ID) {
+		return
+	}
+	c.Open = slices.DeleteFunc(c.Open, func(id uint64) bool { return id == call.ID })
+	switch {
+	case call.Outcome == op.Succeeded:
+		r.addSpent(c.Token, call.Cost-c.Amount)
+		*c = charge{Token: c.Token, At: c.At, Amount: call.Cost, Done: true}
+	case !movedNothing(call.Outcome):
+		c.Unsure = true
+	case len(c.Open) == 0 && !c.Unsure:
+		r.dropCharge(call.Charge, c)
+		return
+	}
+	r.env.Put(chargeKey(call.Charge), codec.Marshal(c))
+}
+
+// movedNothing lists the failures that are certain, so that a new kind counts as spending until it is added here.
+func movedNothing(failure op.Code) bool {
+	return failure.Retryable() || slices.Contains([]op.Code{
+		op.Invalid, op.NotFound, op.Conflict, op.Unsupported, op.InsufficientFunds, op.NoRoute, op.Rejected, op.Forbidden, op.Unauthenticated, op.LimitExceeded,
+	}, failure)
+}
+
+func (r *Registry) addSpent(name string, amount ln.Msat) {
+	t := r.token(name)
+	t.Spent += amount
+	r.save(t)
+}
+
+func (r *Registry) dropCharge(id []byte, c *charge) {
+	r.addSpent(c.Token, -c.Amount)
+	r.env.Delete(chargeKey(id))
+	r.env.Delete(chargeTimeKey(c.At, id))
+}
+
+// expireCharges drops those of all tokens that have left the Window.
+func (r *Registry) expireCharges() {
+	end := chargeTimeKey(r.env.Now().Add(-Window), nil)
+	var expired [][]byte
+	from := r.oldestCharge
+	r.oldestCharge = chargeTimeKey(r.env.Now(), nil)
+	r.env.Scan([]byte(keyspace.ChargeTimes), from, func(key, _ []byte) bool {
+		if bytes.Compare(key, end) >= 0 || len(expired) == maxExpired {
+			r.oldestCharge = bytes.Clone(key)
+			return false
+		}
+		expired = append(expired, bytes.Clone(key[len(end):]))
+		return true
+	})
+	for _, id := range expired {
+		r.dropCharge(id, load[charge](r.env, chargeKey(id)))
+	}
+}

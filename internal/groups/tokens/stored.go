@@ -1,0 +1,23 @@
+package tokens
+
+import (
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/op"
+)
+
+func init() {
+	keyspace.Declare(keyspace.Tokens, new(op.Token))
+	keyspace.Declare(keyspace.Charges, new(charge))
+	keyspace.Declare(keyspace.ChargeTimes, keyspace.Bytes("a 1"))
+	keyspace.Declare(keyspace.AuditLog, new(op.AuditRecord))
+}
+
+func load[T any](s group.Store, key []byte) *T {
+	data := s.Get(key)
+	if data == nil {
+		return nil
+	}
+	return codec.Stored[T](data)
+}

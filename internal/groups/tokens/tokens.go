@@ -1,0 +1,132 @@
+// Package tokens is the part of the control group that keeps the named API tokens, their daily limits and the audit log.
+// Every machine asks it about each call of a named token, so a revocation or a limit holds on all of them at once.
+package tokens
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/feed"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/op"
+)
+
+// Registry belongs to the control group's App. All its state is in the store.
+type Registry struct {
+	env group.Env
+	// oldestCharge is a key below which ChargeTimes is empty. It spares each call a scan over deleted keys.
+	oldestCharge []byte
+}
+
+// Open returns the control group's Registry.
+func Open(env group.Env) *Registry { return &Registry{env: env} }
+
+// Call reports whether a call was the Registry's to answer.
+func (r *Registry) Call(call *group.Call) bool {
+	var answer any = &op.Done{}
+	var err *op.Error
+	switch q := call.Request.(type) {
+	case *op.CreateToken:
+		answer, err = r.create(q.Token)
+	case *op.RevokeToken:
+		answer, err = r.revoke(q.Name)
+	case *op.CheckToken:
+		answer, err = r.check(q.Name, q.Nonce)
+	case *op.ListTokens:
+		r.expireCharges()
+		answer = feed.Page(r.env, []byte(keyspace.Tokens), q.After, q.Limit)
+	case *op.BeginCall:
+		answer, err = r.begin(q)
+	case *op.RecordCalls:
+		for i := range q.Records {
+			r.record(&q.Records[i])
+			r.settle(&q.Records[i])
+		}
+	case *op.ListAuditLog:
+		answer = r.list(q)
+	case *op.PruneAuditLog:
+		answer = r.prune(q)
+	default:
+		return false
+	}
+	if err != nil {
+		answer = err
+	}
+	call.Reply(answer)
+	return true
+}
+
+func (r *Registry) token(name string) *op.Token {
+	return load[op.Token](r.env, []byte(keyspace.Tokens+name))
+}
+
+func (r *Registry) save(t *op.Token) { r.env.Put([]byte(keyspace.Tokens+t.Name), codec.Marshal(t)) }
+
+// create never gives a name twice, so that a name in the audit log stands for one token.
+func (r *Registry) create(t op.Token) (*op.Token, *op.Error) {
+	switch old := r.token(t.Name); {
+	case old == nil:
+		t.Nonce, t.Created = r.env.Rand().Uint64(), r.env.Now()
+		r.save(&t)
+		return &t, nil
+	case old.Revoked.IsZero() && sameTerms(old, &t):
+		return old, nil
+	}
+	return nil, &op.Error{Code: op.Conflict, Field: "name", Message: "has been given to another token, and a name is never used twice"}
+}
+
+func sameTerms(a, b *op.Token) bool {
+	return slices.Equal(a.Methods, b.Methods) && a.DailyLimit == b.DailyLimit && a.Unlimited == b.Unlimited && a.Expires.Equal(b.Expires) && a.Issuer == b.Issuer
+}
+
+func (r *Registry) revoke(name string) (*op.Token, *op.Error) {
+	t := r.token(name)
+	if t == nil {
+		return nil, &op.Error{Code: op.NotFound, Field: "name", Message: "is not that of a named token"}
+	}
+	if t.Revoked.IsZero() {
+		t.Revoked = r.env.Now()
+		r.save(t)
+	}
+	return t, nil
+}
+
+// RevokeAll is for a stale backup, which has forgotten the revocations and the spending since it was taken.
+func (r *Registry) RevokeAll() {
+	for _, t := range group.All[op.Token](r.env, []byte(keyspace.Tokens)) {
+		_, _ = r.revoke(t.Name) // It exists.
+	}
+}
+
+func (r *Registry) check(name string, nonce uint64) (*op.Token, *op.Error) {
+	switch t := r.token(name); {
+	case t == nil || t.Nonce != nonce:
+		return nil, op.Errorf(op.Unauthenticated, "the node has no record of the %s token", name)
+	case !t.Revoked.IsZero():
+		return nil, op.Errorf(op.Unauthenticated, "the %s token has been revoked", name)
+	case t.ExpiredAt(r.env.Now()):
+		return nil, op.Errorf(op.Unauthenticated, "the %s token expired at %s", name, t.Expires.UTC().Format(time.RFC3339))
+	default:
+		return t, nil
+	}
+}
+
+func (r *Registry) begin(q *op.BeginCall) (*op.CallBegun, *op.Error) {
+	r.expireCharges()
+	t, err := r.check(q.Record.Token, q.Nonce)
+	if err != nil {
+		return nil, err
+	}
+	stored := r.record(&q.Record)
+	if !stored {
+		return nil, op.Errorf(op.Conflict, "the call has ended") // This is a copy that was held up.
+	}
+	if t.Unlimited || q.Record.Charge == nil {
+		return &op.CallBegun{}, nil
+	}
+	c := cmp.Or(load[charge](r.env, chargeKey(q.Record.Charge)), &charge{Token: t.Name})
+	return &op.CallBegun{Repeat: c.Done}, r.reserve(t, c, &q.Record, q.Most)
+}
