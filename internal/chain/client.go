@@ -97,6 +97,8 @@ type Client struct {
 	peeksFail time.Time
 	pool      poolInputs
 
+	scan mempoolScan
+
 	mu      sync.Mutex
 	tip     Cursor
 	feeRate ln.FeeRate
@@ -128,7 +130,7 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 		network: cmp.Or(cfg.Network, consensus.Regtest),
 		rpc:     rpc, log: log, poll: poll, paced: cfg.Paced, serversClock: cfg.ServersClock, fees: fees, feeRate: fees.initial,
 		lookout: &Lookout{MaxTipAge: cfg.MaxTipAge, Quorum: cfg.Quorum, Period: min(poll, maxBeat), Floating: fees.method != ""},
-		asked:   bell.New(), posted: bell.New(), peeked: bell.New(),
+		asked:   bell.New(), posted: bell.New(), peeked: bell.New(), scan: mempoolScan{wanted: bell.New()},
 		outputs: map[wire.OutPoint]remembered{}, best: map[int32]chainhash.Hash{},
 		blocks:  blockCache{byHash: map[chainhash.Hash]*Block{}},
 		waiting: map[Cursor][]func(*Block){}, sending: map[chainhash.Hash]*outgoing{},
@@ -144,6 +146,7 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 	c.running.Go(func() { c.repeat(ctx, "following the chain", poll, c.asked, c.follow) })
 	c.running.Go(func() { c.repeat(ctx, "broadcasting", poll, c.posted, c.send) })
 	c.running.Go(func() { c.repeat(ctx, "looking into the mempool", poll, c.peeked, c.servePeeks) })
+	c.running.Go(func() { c.serveScans(ctx) })
 	c.running.Go(func() { c.beat(ctx) })
 	if len(rpc.all) > 1 {
 		for _, one := range rpc.all {

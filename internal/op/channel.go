@@ -51,6 +51,8 @@ type Open struct {
 	Channels []NewChannel `cbor:"2,keyasint"`
 	// FeeRate is the market's if zero.
 	FeeRate ln.FeeRate `cbor:"3,keyasint"`
+	// All gives its only channel all that the wallet can spare, in place of a Capacity.
+	All bool `cbor:"8,keyasint,omitzero"`
 	// FeeLimit is as in Withdraw.
 	FeeLimit ln.Sat `cbor:"15,keyasint,omitzero"`
 }

@@ -42,6 +42,12 @@ type RequestSplice struct {
 	All bool `cbor:"8,keyasint,omitzero"`
 	// Inbound, if not zero, has the hub add that much to its side. Amount is then paid to the hub.
 	Inbound ln.Sat `cbor:"9,keyasint,omitzero"`
+	// AllIn splices in all that the wallet can give. A quote turns it into a Total, before a channel takes the request.
+	AllIn bool `cbor:"14,keyasint,omitzero"`
+	// Total, if set, is what a splice-in takes from the wallet, fee included. Amount is then an estimate.
+	Total ln.Sat `cbor:"15,keyasint,omitzero"`
+	// SwapIn takes only deposits to swap-in addresses.
+	SwapIn bool `cbor:"16,keyasint,omitzero"`
 }
 
 // QuoteSplice asks a channel's shard to check a request, and answers with a PriceSplice.
@@ -65,6 +71,9 @@ type PriceSplice struct {
 	Channel  ln.ShortID `cbor:"7,keyasint,omitzero"`
 	// At is when the channel admitted the request, by its shard's clock.
 	At time.Time `cbor:"8,keyasint,omitzero"`
+	// AllIn and Total are the request's.
+	AllIn bool   `cbor:"14,keyasint,omitzero"`
+	Total ln.Sat `cbor:"15,keyasint,omitzero"`
 }
 
 // A wallet that admits a splice-in keeps the money, and after PromiseFor asks the channel's shard whether it must still.

@@ -9,7 +9,10 @@ import (
 )
 
 // NewAddress asks the control group for an Address.
-type NewAddress struct{}
+type NewAddress struct {
+	// SwapIn has what is paid to it spliced into a channel.
+	SwapIn bool `cbor:"1,keyasint,omitzero"`
+}
 
 // Address is an unused P2WPKH script of the wallet.
 type Address struct {
@@ -17,7 +20,9 @@ type Address struct {
 }
 
 // GetWallet asks the control group for the Wallet.
-type GetWallet struct{}
+type GetWallet struct {
+	WithAddresses bool `cbor:"1,keyasint,omitzero"`
+}
 
 // Wallet is the node's money on chain. The three amounts do not overlap.
 type Wallet struct {
@@ -37,6 +42,8 @@ type Wallet struct {
 	FreeCoins int `cbor:"8,keyasint,omitzero"`
 	// Doubts are in addition to the shards'.
 	Doubts Doubts `cbor:"9,keyasint,omitzero"`
+	// Addresses, if they were asked for, are the scripts that NewAddress has given out most lately.
+	Addresses [][]byte `cbor:"15,keyasint,omitzero"`
 }
 
 // Coin is one unspent output of the wallet.

@@ -21,11 +21,13 @@ type shop struct {
 	*harbor
 	end   *rig.End
 	asked []*op.RequestSplice
+	// savings is what its wallet began with.
+	savings ln.Sat
 }
 
 func newShop(t *testing.T, o rig.Options) *shop {
 	h := newHarbor(t, 1, o)
-	return &shop{harbor: h, end: h.phones[0]}
+	return &shop{harbor: h, end: h.phones[0], savings: h.phones[0].Wallet().Spendable}
 }
 
 func (s *shop) payout(amount, limit ln.Sat) *op.RequestSplice {
@@ -68,7 +70,7 @@ func (s *shop) settleAndLock() {
 func (s *shop) paid(n int) {
 	s.T.Helper()
 	require.Equal(s.T, n, s.count(op.SpliceLocked))
-	left := ln.Sat(rig.Half)
+	left := rig.Half
 	for _, r := range s.asked {
 		v, got := s.state(r), ln.Sat(0)
 		for height := int32(simchain.StartHeight); height <= s.Chain.Tip().Height; height++ {
@@ -169,7 +171,7 @@ func TestATightFeeLimitHoldsUpNoOtherPayout(t *testing.T) {
 
 func TestQueuedPayoutsKeepTheirMoney(t *testing.T) {
 	s := newShop(t, rig.Options{})
-	third := ln.Sat(rig.Half / 3)
+	third := rig.Half / 3
 	s.pay(third, 0)
 	s.settle(brief)
 	s.pay(third, 0)

@@ -67,6 +67,24 @@ func Plan(amount ln.Sat, script []byte, coins []wallet.Coin, rate ln.FeeRate, co
 	return s, 0
 }
 
+// PlanTotal is Plan for a splice-in that takes a total from the coins, and pays its fee out of that. So a change in the
+// feerate changes what the channel gains, and never calls for more coins. Change that is too small to keep goes into the channel.
+func PlanTotal(total ln.Sat, script []byte, coins []wallet.Coin, rate ln.FeeRate, common ln.Weight) (s Share, short ln.Sat) {
+	change := wallet.Sum(coins) - total
+	if change < 0 {
+		return s, -change
+	}
+	s.Coins = coins
+	if change >= MinOutput {
+		s.Outputs = []wire.TxOut{{Value: int64(change), PkScript: script}}
+	} else {
+		total += change
+	}
+	s.Fee = rate.Fee(common + ShareWeight(s))
+	s.Delta = total - s.Fee
+	return s, 0
+}
+
 // Draw is Plan for a hub's splice-in in a settlement.
 func Draw(amount ln.Sat, rate ln.FeeRate, common ln.Weight) Share {
 	fee := rate.Fee(common)

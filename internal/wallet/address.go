@@ -63,7 +63,7 @@ func (w *Wallet) pastLostAddresses() uint32 {
 }
 
 // newAddress never gives two callers one address, nor goes further than the seed alone would find.
-func (w *Wallet) newAddress() (*op.Address, *op.Error) {
+func (w *Wallet) newAddress(swapIn bool) (*op.Address, *op.Error) {
 	b := &w.state.Receive
 	index := max(b.Issued, b.Seen)
 	if b.LostFrom != nil {
@@ -77,7 +77,20 @@ func (w *Wallet) newAddress() (*op.Address, *op.Error) {
 	if b.LostFrom != nil && w.Stale() == "" { // or unread blocks may show that the lost state had got further
 		b.LostFrom = nil
 	}
+	if swapIn {
+		w.state.SwapIns = w.state.SwapIns.with(index)
+	}
 	return &op.Address{Script: w.issue(b, index)}, nil
+}
+
+// latestAddresses returns the scripts of the last PhoneGap addresses that were given out.
+func (w *Wallet) latestAddresses() (scripts [][]byte) {
+	w.lookAhead()
+	b := &w.state.Receive
+	for _, a := range b.derived[b.Issued-min(b.Issued, PhoneGap) : b.Issued] {
+		scripts = append(scripts, a.script)
+	}
+	return scripts
 }
 
 // NewScript returns a script for the wallet's own use. It never goes further than the seed

@@ -44,6 +44,8 @@ type Need struct {
 	// Least, if set, is a smaller amount that would pay the market's rate, if only for some claims. If the wallet cannot lend Amount, it
 	// lends as much as it can, provided that is no less.
 	Least ln.Sat `cbor:"13,keyasint,omitzero"`
+	// SwapIn allows only deposits to swap-in addresses.
+	SwapIn bool `cbor:"14,keyasint,omitzero"`
 }
 
 // Reserve sets final coins aside for owner, which must not be empty, until Release. It adds to what
@@ -86,7 +88,7 @@ func (w *Wallet) pickFrom(coins []*coin, n Need) ([]*coin, *op.Error) {
 			leftOut += c.Amount
 		}
 	}
-	coins = slices.DeleteFunc(coins, func(c *coin) bool { return c.Amount <= cost || tooBig(c) })
+	coins = slices.DeleteFunc(coins, func(c *coin) bool { return c.Amount <= cost || tooBig(c) || n.SwapIn && !w.isSwapIn(c) })
 	chosen, worth := choose(coins, n.Amount, cost, n.MaxCoins)
 	if chosen != nil {
 		return chosen, nil

@@ -79,6 +79,8 @@ type state struct {
 	Promises map[string]promise `cbor:"5,keyasint,omitempty"`
 	// Recalls has the needs for which coins have lately been recalled, so that a new leader keeps those for them too.
 	Recalls map[ln.ShortID]recallFor `cbor:"6,keyasint,omitzero"`
+	// SwapIns has the receiving addresses whose deposits are to join a channel.
+	SwapIns indexSet `cbor:"7,keyasint,omitzero"`
 }
 
 func coinKey(o wire.OutPoint) []byte {
@@ -283,9 +285,13 @@ func answer[A any](a *A, err *op.Error) any {
 func (w *Wallet) Call(call *group.Call) bool {
 	switch request := call.Request.(type) {
 	case *op.NewAddress:
-		call.Reply(answer(w.newAddress()))
+		call.Reply(answer(w.newAddress(request.SwapIn)))
 	case *op.GetWallet:
-		call.Reply(w.View())
+		view := w.View()
+		if request.WithAddresses {
+			view.Addresses = w.latestAddresses()
+		}
+		call.Reply(view)
 	case *op.GetBooks:
 		call.Reply(w.books())
 	case *op.Withdraw:

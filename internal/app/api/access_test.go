@@ -46,7 +46,7 @@ func TestTheInvoiceTokenBuysNoChannel(t *testing.T) {
 
 func TestTheChannelsTokenGivesNothingAway(t *testing.T) {
 	url, _ := serve(t)
-	for _, request := range []string{`{"channels": [{"push_msat": 1}]}`, `{"fee_rate_sat_per_vbyte": 9000}`} {
+	for _, request := range []string{`{"channels": [{"push_msat": 1}]}`, `{"fee_rate_sat_per_vbyte": 9000}`, `{"all": true}`} {
 		status, _, _ := post(t, url, "Bearer "+config.Channels.Token(token), "OpenChannels", request)
 		require.Equal(t, http.StatusForbidden, status, request)
 	}

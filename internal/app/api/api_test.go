@@ -113,7 +113,7 @@ func TestJSONNamesItsUnitsAndShowsZeros(t *testing.T) {
 	for _, body := range []string{"{}", "", "\ufeff{}\r\n"} {
 		status, _, answer := post(t, url, "bearer "+token, "GetBalance", body)
 		require.Equal(t, http.StatusOK, status)
-		require.Equal(t, map[string]any{"spendable_sat": "0", "pending_sat": "0", "reserved_sat": "0", "anchor_reserve_sat": "0"}, answer["wallet"])
+		require.Equal(t, map[string]any{"spendable_sat": "0", "pending_sat": "0", "incoming_sat": "0", "reserved_sat": "0", "anchor_reserve_sat": "0"}, answer["wallet"])
 	}
 }
 

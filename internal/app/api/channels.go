@@ -42,16 +42,16 @@ func (s *service) ListPeers(ctx context.Context, r *pb.ListPeersRequest) (*pb.Li
 
 func (s *service) OpenChannels(ctx context.Context, r *pb.OpenChannelsRequest) (*pb.OpenChannelsResponse, error) {
 	// A gift to a peer, or to a miner, would be a withdrawal by another name.
-	gives := r.FeeRateSatPerVbyte != 0 || slices.ContainsFunc(r.Channels, func(c *pb.NewChannel) bool { return c.PushMsat != 0 })
+	gives := r.All || r.FeeRateSatPerVbyte != 0 || slices.ContainsFunc(r.Channels, func(c *pb.NewChannel) bool { return c.PushMsat != 0 })
 	open := s.node.Open
 	if scope := visitOf(ctx).grant.scope; scope != config.Admin {
 		if gives {
-			return nil, op.Errorf(Forbidden, "the %s token may not push money or choose a fee rate", scope)
+			return nil, op.Errorf(Forbidden, "the %s token may not push money, choose a fee rate or take the whole wallet", scope)
 		}
 		open = s.node.OpenScoped
 	}
 	p := s.parser()
-	request := &op.Open{Key: p.key(r.IdempotencyKey), FeeRate: p.feeRate(r.FeeRateSatPerVbyte), FeeLimit: ln.Sat(r.FeeLimitSat)}
+	request := &op.Open{Key: p.key(r.IdempotencyKey), FeeRate: p.feeRate(r.FeeRateSatPerVbyte), FeeLimit: ln.Sat(r.FeeLimitSat), All: r.All}
 	for i, c := range r.Channels {
 		request.Channels = append(request.Channels, op.NewChannel{
 			Peer:     p.nodeID(fmt.Sprintf("channels[%d].node_id", i), c.NodeId),

@@ -30,8 +30,8 @@ var spendings = map[protoreflect.Name]spending{
 	"PayInvoiceRequest":   {"invoice amount_msat fee_limit_msat channel trust_hub", ""},
 	"KeysendRequest":      {"node_id amount_msat fee_limit_msat channel hints", ""},
 	"WithdrawRequest":     {"address amount_sat fee_limit_sat", "all fee_rate_sat_per_vbyte"}, // The node would pay to bump a low rate.
-	"OpenChannelsRequest": {"channels fee_limit_sat", "fee_rate_sat_per_vbyte"},
-	"SpliceInRequest":     {"channel amount_sat fee_limit_sat fee_rate_sat_per_vbyte mode", ""},
+	"OpenChannelsRequest": {"channels fee_limit_sat", "fee_rate_sat_per_vbyte all"},
+	"SpliceInRequest":     {"channel amount_sat fee_limit_sat fee_rate_sat_per_vbyte mode", "all"},
 	"SpliceOutRequest":    {"channel amount_sat fee_limit_sat fee_rate_sat_per_vbyte mode address", "all"},
 	"BuyInboundRequest":   {"channel amount_sat fee_limit_sat price_limit_sat token", ""},
 }

@@ -18,6 +18,7 @@ type spliceRequest interface {
 	GetAmountSat() int64
 	GetFeeLimitSat() int64
 	GetFeeRateSatPerVbyte() float64
+	GetAll() bool
 	GetMode() pb.SpliceMode
 }
 
@@ -28,8 +29,8 @@ var spliceModes = map[pb.SpliceMode]op.SpliceMode{
 }
 
 func (p *parser) splice(ctx context.Context, r spliceRequest) *op.RequestSplice {
-	out, isOut := r.(*pb.SpliceOutRequest)
-	all := isOut && out.GetAll()
+	_, isOut := r.(*pb.SpliceOutRequest)
+	all := r.GetAll()
 	// A negative amount would turn the splice round.
 	if r.GetAmountSat() < 1 && !all {
 		p.fail("amount_sat", "must be at least 1")
@@ -40,7 +41,7 @@ func (p *parser) splice(ctx context.Context, r spliceRequest) *op.RequestSplice 
 	}
 	return &op.RequestSplice{
 		Key: r.GetIdempotencyKey(), Amount: ln.Sat(r.GetAmountSat()), FeeLimit: ln.Sat(r.GetFeeLimitSat()),
-		FeeRate: p.feeRate(r.GetFeeRateSatPerVbyte()), Mode: mode, Channel: p.channel(ctx, r.GetChannel()), All: all,
+		FeeRate: p.feeRate(r.GetFeeRateSatPerVbyte()), Mode: mode, Channel: p.channel(ctx, r.GetChannel()), All: all && isOut, AllIn: all && !isOut,
 	}
 }
 

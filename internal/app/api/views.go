@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 	pb "harborlane.example/spliced/proto/spliced/v1"
@@ -76,9 +77,14 @@ func policyView(p ln.Policy) *pb.Policy {
 	return &pb.Policy{BaseFeeMsat: int64(p.BaseFee), FeePpm: p.FeePPM, ExpiryDeltaBlocks: uint32(p.ExpiryDelta)}
 }
 
-func walletView(w *op.Wallet) *pb.WalletBalance {
+func walletView(w *op.Wallet, incoming []chain.Incoming) *pb.WalletBalance {
+	var unconfirmed ln.Sat
+	for _, d := range incoming {
+		unconfirmed += d.Amount
+	}
 	return &pb.WalletBalance{
 		SpendableSat: int64(w.Spendable), PendingSat: int64(w.Pending), ReservedSat: int64(w.Reserved), AnchorReserveSat: int64(w.AnchorReserve),
+		IncomingSat: int64(unconfirmed),
 	}
 }
 

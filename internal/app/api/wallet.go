@@ -7,13 +7,18 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/txscript/v2"
 
+	"harborlane.example/spliced/internal/app/config"
+	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
-func (s *service) NewAddress(ctx context.Context, _ *pb.NewAddressRequest) (*pb.NewAddressResponse, error) {
-	answer, err := s.node.NewAddress(ctx, &op.NewAddress{})
+func (s *service) NewAddress(ctx context.Context, r *pb.NewAddressRequest) (*pb.NewAddressResponse, error) {
+	if r.SwapIn && visitOf(ctx).grant.scope != config.Admin {
+		return nil, op.Errorf(Forbidden, "only the admin token may make a swap-in address, since the node pays fees for its deposits")
+	}
+	answer, err := s.node.NewAddress(ctx, &op.NewAddress{SwapIn: r.SwapIn})
 	if err != nil {
 		return nil, err
 	}
@@ -30,11 +35,17 @@ func (s *service) address(script []byte) string {
 }
 
 func (s *service) GetWallet(ctx context.Context, _ *pb.GetWalletRequest) (*pb.GetWalletResponse, error) {
-	wallet, err := s.node.GetWallet(ctx, &op.GetWallet{})
+	wallet, err := s.node.GetWallet(ctx, &op.GetWallet{WithAddresses: true})
 	if err != nil {
 		return nil, err
 	}
-	return &pb.GetWalletResponse{BlockHeight: wallet.Height, Balance: walletView(wallet), Coins: each(wallet.Coins, coinView)}, nil
+	incoming := s.node.Incoming(ctx, wallet)
+	return &pb.GetWalletResponse{
+		BlockHeight: wallet.Height, Balance: walletView(wallet, incoming), Coins: each(wallet.Coins, coinView),
+		Incoming: each(incoming, func(d *chain.Incoming) *pb.Deposit {
+			return &pb.Deposit{Outpoint: d.OutPoint.String(), Address: s.address(d.Script), AmountSat: int64(d.Amount)}
+		}),
+	}, nil
 }
 
 func (s *service) Withdraw(ctx context.Context, r *pb.WithdrawRequest) (*pb.WithdrawResponse, error) {

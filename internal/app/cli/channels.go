@@ -59,7 +59,7 @@ func (a *app) peersCommand() *cobra.Command {
 }
 
 func (a *app) openCommand() *cobra.Command {
-	c := a.keyed(command("open NODE_ID AMOUNT...", "Open channels to connected peers, all in one transaction"))
+	c := a.keyed(command("open NODE_ID AMOUNT...", "Open channels to connected peers, all in one transaction. The AMOUNT of a single one may be all"))
 	c.Example = "  spliced open $ALICE 1000000sat\n  spliced open $ALICE 0.01btc $BOB 0.02btc --push 50000sat"
 	push := c.Flags().String("push", "", "an `amount` of each channel to give to its peer")
 	rate, limit := addFeeRate(c), addChainFeeLimit(c)
@@ -71,8 +71,9 @@ func (a *app) openCommand() *cobra.Command {
 			var parse amounts
 			request := &pb.OpenChannelsRequest{IdempotencyKey: a.key, FeeRateSatPerVbyte: *rate, FeeLimitSat: parse.sat("--fee-limit", parse.limit(*limit))}
 			for ; len(args) > 0; args = args[2:] {
-				request.Channels = append(request.Channels,
-					&pb.NewChannel{NodeId: args[0], CapacitySat: parse.sat("AMOUNT", args[1]), PushMsat: parse.msat("--push", *push)})
+				capacity, all := parse.satOrAll("AMOUNT", args[1])
+				request.All = request.All || all
+				request.Channels = append(request.Channels, &pb.NewChannel{NodeId: args[0], CapacitySat: capacity, PushMsat: parse.msat("--push", *push)})
 			}
 			return send(ctx, parse, node.OpenChannels, request)
 		},

@@ -80,8 +80,9 @@ func addSpliceFlags(c *cobra.Command) *spliceFlags {
 }
 
 func (f *spliceFlags) in(parse *amounts, key string, args []string) *pb.SpliceInRequest {
+	amount, all := parse.satOrAll("AMOUNT", args[1])
 	return &pb.SpliceInRequest{
-		IdempotencyKey: key, Channel: args[0], AmountSat: parse.sat("AMOUNT", args[1]), Mode: f.mode,
+		IdempotencyKey: key, Channel: args[0], AmountSat: amount, All: all, Mode: f.mode,
 		FeeLimitSat: parse.sat("--fee-limit", parse.limit(*f.feeLimit)), FeeRateSatPerVbyte: *f.rate,
 	}
 }
@@ -95,7 +96,7 @@ func (f *spliceFlags) out(parse *amounts, key string, args []string) *pb.SpliceO
 }
 
 func (a *app) spliceInCommand() *cobra.Command {
-	c := a.keyed(command("in CHANNEL AMOUNT", "Add to a channel from the wallet, which also pays the fee"))
+	c := a.keyed(command("in CHANNEL AMOUNT", "Add to a channel from the wallet, which also pays the fee. AMOUNT may be all"))
 	flags := addSpliceFlags(c)
 	return remote(a, c,
 		func(ctx context.Context, node api.Client, args []string) (*pb.SpliceInResponse, error) {

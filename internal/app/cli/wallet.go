@@ -23,9 +23,11 @@ func requireFeeRate(c *cobra.Command) *float64 {
 }
 
 func (a *app) addressCommand() *cobra.Command {
-	return remote(a, command("address", "Print an address of the on-chain wallet"),
+	c := command("address", "Print an address of the on-chain wallet")
+	swapIn := c.Flags().Bool("swap-in", false, "splice whatever is paid to it into the largest channel")
+	return remote(a, c,
 		func(ctx context.Context, node api.Client, _ []string) (*pb.NewAddressResponse, error) {
-			return node.NewAddress(ctx, &pb.NewAddressRequest{})
+			return node.NewAddress(ctx, &pb.NewAddressRequest{SwapIn: *swapIn})
 		},
 		func(p *page, r *pb.NewAddressResponse) { p.row(r.Address) })
 }
@@ -40,6 +42,11 @@ func (a *app) walletCommand() *cobra.Command {
 			table(p, w.Coins, "No coins.", []any{"COIN", "AMOUNT", "CONFIRMATIONS", "RESERVED BY"}, func(c *pb.Coin) []any {
 				return []any{c.Outpoint, sat(c.AmountSat), c.Confirmations, c.ReservedBy}
 			})
+			if len(w.Incoming) > 0 {
+				table(p, w.Incoming, "", []any{"UNCONFIRMED DEPOSIT", "AMOUNT", "ADDRESS"}, func(d *pb.Deposit) []any {
+					return []any{d.Outpoint, sat(d.AmountSat), d.Address}
+				})
+			}
 		})
 }
 
@@ -50,6 +57,9 @@ func showWalletBalance(p *page, w *pb.WalletBalance) {
 	p.row("  reserved", sat(w.GetReservedSat()))
 	if w.GetAnchorReserveSat() > 0 {
 		p.row("  kept for closes", sat(w.GetAnchorReserveSat()))
+	}
+	if w.GetIncomingSat() > 0 {
+		p.row("Unconfirmed deposits", sat(w.GetIncomingSat()))
 	}
 }
 

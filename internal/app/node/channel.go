@@ -50,7 +50,7 @@ func (n *Node) OpenScoped(ctx context.Context, request *op.Open) (*op.Opened, er
 
 func (n *Node) open(ctx context.Context, request *op.Open, scoped bool) (*op.Opened, error) {
 	r, arrived := *request, n.arrival(ctx)
-	if err := cmp.Or(n.checkNewChannels(r.Channels), checkAmount("fee_limit_sat", r.FeeLimit, 0), settleFeeRate(&r.FeeRate, false)); err != nil {
+	if err := cmp.Or(n.checkNewChannels(r.Channels, r.All), checkAmount("fee_limit_sat", r.FeeLimit, 0), settleFeeRate(&r.FeeRate, false)); err != nil {
 		return nil, err
 	}
 	r.FeeLimit = 0 // A retry may bring another.
@@ -61,7 +61,13 @@ func (n *Node) open(ctx context.Context, request *op.Open, scoped bool) (*op.Ope
 	return callKeyed[op.Opened](ctx, n, arrived, group.Control, &r, nil)
 }
 
-func (n *Node) checkNewChannels(channels []op.NewChannel) error {
+func (n *Node) checkNewChannels(channels []op.NewChannel, all bool) error {
+	if all {
+		if len(channels) != 1 || channels[0].Capacity != 0 {
+			return op.BadField("all", "needs exactly one channel, with no capacity_sat")
+		}
+		return cmp.Or(n.checkPeer("channels[0].node_id", channels[0].Peer), checkAmount("channels[0].push_msat", channels[0].Push, 0))
+	}
 	if len(channels) == 0 || len(channels) > MaxOpen {
 		return op.BadField("channels", "must hold 1 to %d channels", MaxOpen)
 	}

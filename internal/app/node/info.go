@@ -45,7 +45,7 @@ func (n *Node) Balance(ctx context.Context) (*Balance, error) {
 	var wallet *op.Wallet
 	var reading errgroup.Group
 	reading.Go(func() (err error) {
-		wallet, err = n.GetWallet(ctx, &op.GetWallet{})
+		wallet, err = n.GetWallet(ctx, &op.GetWallet{WithAddresses: true})
 		return err
 	})
 	shards, err := callShards[op.Totals](ctx, n, &op.GetTotals{})

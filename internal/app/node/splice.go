@@ -20,6 +20,9 @@ func (n *Node) RequestSplice(ctx context.Context, request *op.RequestSplice) (*o
 	if err := n.bind(ctx, &r.Key, &r); err != nil {
 		return nil, err
 	}
+	if refusal := n.sizeAllIn(ctx, &r); refusal != nil {
+		return callKeyed[op.Splice](ctx, n, arrived, to, &r, refusal)
+	}
 	until, refusal := n.checkCoins(ctx, &r)
 	return callKeyedUntil[op.Splice](ctx, n, arrived, until, to, &r, refusal)
 }
@@ -30,8 +33,23 @@ func (n *Node) QuoteSplice(ctx context.Context, request *op.RequestSplice) (*op.
 	if err := cmp.Or(checkSplice(&r), settleFeeRate(&r.FeeRate, false)); err != nil {
 		return nil, err
 	}
+	if err := n.sizeAllIn(ctx, &r); err != nil {
+		return nil, err
+	}
 	quote, _, err := n.price(ctx, &op.QuoteSplice{Request: r})
 	return quote, err
+}
+
+// sizeAllIn turns a request for the whole wallet into one for what that holds now.
+func (n *Node) sizeAllIn(ctx context.Context, r *op.RequestSplice) error {
+	if !r.AllIn {
+		return nil
+	}
+	quote, _, err := n.price(ctx, &op.QuoteSplice{Request: *r})
+	if err == nil {
+		r.AllIn, r.Amount, r.Total = false, quote.Delta, quote.Delta+quote.Fee
+	}
+	return err
 }
 
 // price also returns when the channel admitted the request, if it was asked to.
@@ -56,8 +74,8 @@ func (n *Node) checkCoins(ctx context.Context, r *op.RequestSplice) (until time.
 }
 
 func checkSplice(r *op.RequestSplice) error {
-	size := max(r.Amount, -r.Amount, leastOfAll(r.All))
-	if err := cmp.Or(checkAll(r.All, r.Amount), checkAmount("amount_sat", size, 1), checkAmount("fee_limit_sat", r.FeeLimit, 0)); err != nil {
+	size := max(r.Amount, -r.Amount, leastOfAll(r.All || r.AllIn))
+	if err := cmp.Or(checkAll(r.All || r.AllIn, r.Amount), checkAmount("amount_sat", size, 1), checkAmount("fee_limit_sat", r.FeeLimit, 0)); err != nil {
 		return err
 	}
 	switch {

@@ -203,14 +203,14 @@ func (k *Candidate) conflicted(node *base.Node) bool { return node.Final(k.fate(
 func (sp *Splicer) adopt(k *Candidate) {
 	k.ConfirmedAt = k.fate(sp.node).ConfirmedAt
 	sp.host.Raise((*events.Resized)(sp.Resized(k)))
+	for r := range sp.unfinished {
+		if r.ID == k.Request {
+			r.showIn(k, &r.Splice)
+		}
+	}
 	sp.host.Adopt(&k.FundingOutput)
 	sp.Request.countReplacement(k)
 	for r := range sp.unfinished {
-		if r.ID == k.Request {
-			r.Fee, r.TxID = r.feeIn(k), k.OutPoint.Hash
-		}
-	}
-	for r := range sp.unfinished { // only now, since the request's fee is what the payouts leave
 		if r.ID == k.Request {
 			r.finish(op.SpliceLocked, "")
 		}

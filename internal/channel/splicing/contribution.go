@@ -45,7 +45,11 @@ func (r *request) share(rate ln.FeeRate, common ln.Weight) (splice.Share, error)
 		script = p.Script
 	}
 	inSettlement := r.Mode == op.SpliceAuto
-	s, need := Plan(&op.PriceSplice{Quote: op.SpliceQuote{InSettlement: inSettlement, FeeRate: rate}, Amount: r.Amount, Script: script, Common: common}, p.Coins)
+	terms := &op.PriceSplice{Quote: op.SpliceQuote{InSettlement: inSettlement, FeeRate: rate}, Amount: r.Amount, Script: script, Common: common}
+	if r.Total != 0 {
+		terms.Total = r.Total - r.Returns.fees()
+	}
+	s, need := Plan(terms, p.Coins)
 	switch {
 	case need != nil && p.Refusal != "":
 		if p.Passing && !inSettlement {
@@ -55,6 +59,7 @@ func (r *request) share(rate ln.FeeRate, common ln.Weight) (splice.Share, error)
 	case need != nil && r.retry.pending(sp.node):
 		return s, errUnripe
 	case need != nil:
+		need.SwapIn = r.SwapIn
 		sp.purse.Ask(sp.host, *need)
 		return s, errWaiting
 	case script == nil:
@@ -75,6 +80,9 @@ func takeRefusal(p *base.Purse) error {
 func (r *request) checkFee(s splice.Share) error {
 	if err := CheckFee(s.Fee, r.FeeLimit); err != nil {
 		return errors.New(err.Message)
+	}
+	if r.Total != 0 && s.Delta < splice.MinOutput {
+		return fmt.Errorf("its fee of %d sat is above the limit that its coins can pay", s.Fee)
 	}
 	if len(r.Returns) > 0 && s.Fee > r.feeLeft() {
 		return fmt.Errorf("its fee of %d sat, with the %d that the return of its coins has cost, is above the limit of %d", s.Fee, r.Returns.fees(), r.FeeLimit)

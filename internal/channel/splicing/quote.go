@@ -29,15 +29,25 @@ func Plan(p *op.PriceSplice, coins []wallet.Coin) (splice.Share, *wallet.Need) {
 	if len(script) == 0 {
 		script = bolt3.KeyOutput(curve.Point{}) // as large as the one that the wallet will give
 	}
-	share, short := splice.Plan(p.Amount, script, coins, p.Quote.FeeRate, p.Common)
+	plan, amount, need := splice.Plan, p.Amount, NeedOf(p)
+	if p.Total != 0 { // which pays for its coins' weight
+		plan, amount, need.FeeRate = splice.PlanTotal, p.Total, 0
+	}
+	share, short := plan(amount, script, coins, p.Quote.FeeRate, p.Common)
 	if short == 0 {
 		return share, nil
 	}
-	need := &wallet.Need{Amount: short, FeeRate: p.Quote.FeeRate, WithPrevTx: !p.Quote.InSettlement}
+	need.Amount = short
+	return share, &need
+}
+
+// NeedOf says what kind of coins a splice-in can use.
+func NeedOf(p *op.PriceSplice) wallet.Need {
+	need := wallet.Need{FeeRate: p.Quote.FeeRate, WithPrevTx: !p.Quote.InSettlement}
 	if p.Quote.InSettlement {
 		need.MaxCoins = splice.MaxCoins
 	}
-	return share, need
+	return need
 }
 
 // CheckFee holds a fee to a limit, unless that is zero.
@@ -52,6 +62,12 @@ func CheckFee(fee, limit ln.Sat) *op.Error {
 // leaves out the default fee limit, since a quote is how a caller learns to name a higher one.
 func (sp *Splicer) Quote(r *op.RequestSplice) (*op.PriceSplice, *op.Error) {
 	p := sp.price(r)
+	switch {
+	case r.AllIn && p.Quote.InSettlement && sp.isHub():
+		return p, op.BadField("all", "would leave a hub nothing to pay for the settlement; name an amount, or use the mode now")
+	case r.AllIn: // the rest is checked once the wallet has sized it
+		return p, sp.checkPriced(r)
+	}
 	_, err := sp.admit(r, p)
 	return p, cmp.Or(err, sp.checkPriced(r))
 }
@@ -84,7 +100,7 @@ func (sp *Splicer) admitWithDefault(r *op.RequestSplice) (p *op.PriceSplice, fee
 // price sets the terms of a request at the market's rate. One that names its limit and does not set the
 // rate itself waits for a rate that is within it, so the limit is no reason to refuse it now.
 func (sp *Splicer) price(r *op.RequestSplice) *op.PriceSplice {
-	p := &op.PriceSplice{Channel: sp.host.Alias(), Amount: r.Amount, Script: r.Script}
+	p := &op.PriceSplice{Channel: sp.host.Alias(), Amount: r.Amount, Script: r.Script, AllIn: r.AllIn, Total: r.Total}
 	rate := sp.node.Surely()
 	switch {
 	case r.Mode == op.SpliceAuto && sp.Settles:
@@ -98,6 +114,7 @@ func (sp *Splicer) price(r *op.RequestSplice) *op.PriceSplice {
 
 // leastFee is what a splice pays if one coin funds it exactly.
 func leastFee(p op.PriceSplice) ln.Sat {
+	p.Total = 0
 	share, need := Plan(&p, nil)
 	if need != nil {
 		return need.Amount - p.Amount + p.Quote.FeeRate.Fee(bolt3.KeyInputWeight)

@@ -30,6 +30,9 @@ type request struct {
 	// Clears is set on one that is made only to pay for replacing a withdrawn splice.
 	Clears  bool        `cbor:"10,keyasint,omitzero"`
 	Returns coinReturns `cbor:"11,keyasint,omitzero"`
+	// Total and SwapIn are as in op.RequestSplice.
+	Total  ln.Sat `cbor:"14,keyasint,omitzero"`
+	SwapIn bool   `cbor:"15,keyasint,omitzero"`
 	// OutputFee is what a payout pays while it is batched with the channel's request.
 	OutputFee ln.Sat `cbor:"16,keyasint,omitzero"`
 	// RefusedOutputs counts the outputs of the last answer that the hub refused. Together they may have left the channel too small.
@@ -63,7 +66,7 @@ func (sp *Splicer) RequestSplice(r *op.RequestSplice) (*op.Splice, *op.Error) {
 			Key: r.Key, Channel: sp.host.Alias(), Amount: r.Amount, FeeLimit: cmp.Or(r.FeeLimit, DefaultFeeLimit(cmp.Or(r.Inbound, r.Amount))), Created: sp.node.Now,
 			Inbound: r.Inbound,
 		},
-		ID: sp.host.Serial(), Script: r.Script, FeeRate: r.FeeRate, Mode: r.Mode, FirstFee: fee, sp: sp,
+		ID: sp.host.Serial(), Script: r.Script, FeeRate: r.FeeRate, Mode: r.Mode, FirstFee: fee, Total: r.Total, SwapIn: r.SwapIn, sp: sp,
 	}
 	if r.Mode == op.SpliceAuto && !sp.Settles {
 		made.Mode = op.SpliceNow
@@ -121,7 +124,7 @@ func (r *request) describe() op.Splice {
 	}
 	for k, is := range r.sp.Candidates {
 		if k.Request == r.ID {
-			v.Fee, v.TxID = r.feeIn(k), k.OutPoint.Hash
+			r.showIn(k, &v)
 			if is.signed {
 				v.Status = op.SplicePending
 			} else if v.Status == op.SpliceQueued {
@@ -133,6 +136,14 @@ func (r *request) describe() op.Splice {
 		v.Status = op.SpliceUnknown
 	}
 	return v
+}
+
+// showIn sets what a candidate that carries out the request makes of it.
+func (r *request) showIn(k *Candidate, v *op.Splice) {
+	v.Fee, v.TxID = r.feeIn(k), k.OutPoint.Hash
+	if r.Total != 0 {
+		v.Amount = k.Stake.LocalDelta
+	}
 }
 
 // noteStatus tells observers when that has changed.

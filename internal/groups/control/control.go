@@ -95,6 +95,8 @@ type control struct {
 	upgrades    upgrade.Control
 	// lentBy is the map by which the limits on strangers were last shared out.
 	lentBy *slot.Map
+	// swapInAt is the height at which deposits were last offered to the shard.
+	swapInAt int32
 	opener
 }
 
@@ -153,6 +155,7 @@ func (c *control) Step(events []any) (wake time.Time) {
 	} else {
 		wake = group.Sooner(c.coordinator.Tick(), group.Sooner(c.tickOpens(), c.wallet.Splitter.Tick()))
 		wake = group.Sooner(wake, group.Sooner(c.wallet.Lender.CutForCloses(), c.wallet.Overdue(c.askLapse)))
+		c.offerSwapIn()
 	}
 	wake = group.Sooner(wake, c.moves.Tick())
 	c.recountLoans()
@@ -222,6 +225,11 @@ func (c *control) call(call *group.Call) {
 	case *op.PriceSplice:
 		call.Reply(c.price(r))
 		return
+	case *op.NewAddress:
+		if r.SwapIn && !c.takesSwapIns() {
+			call.Reply(op.Errorf(op.Unsupported, "a hub, or any node with several shards, has no swap-in addresses"))
+			return
+		}
 	case *op.Settle:
 		if !c.Coordinator {
 			call.Reply(op.Errorf(op.Unsupported, "only a hub runs settlements"))

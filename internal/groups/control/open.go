@@ -95,7 +95,12 @@ func (c *control) open(r *op.Open, call *group.Call) {
 		o.calls = append(o.calls, call)
 		return
 	}
-	c.begin(&open{openRecord: openRecord{Request: *r}, calls: []*group.Call{call}})
+	sized, err := c.sizeOpen(*r)
+	if err != nil {
+		call.Reply(err)
+		return
+	}
+	c.begin(&open{openRecord: openRecord{Request: sized}, calls: []*group.Call{call}})
 }
 
 // openUnder returns the request that is under way for a caller's key, or nil.

@@ -11,6 +11,9 @@ import (
 
 // price plans a splice as its channel would, with the coins that the wallet would give it.
 func (c *control) price(r *op.PriceSplice) any {
+	if r.AllIn {
+		return c.priceEverything(*r)
+	}
 	share, need := splicing.Plan(r, nil)
 	if need != nil {
 		coins, err := c.wallet.Foresee(channelOwner(r.Channel, false), *need)

@@ -25,7 +25,7 @@ type corner struct {
 	small bool
 	// newcomers has phones buy channels for their first payments.
 	newcomers bool
-	// payouts has phones queue many splice-outs.
+	// payouts has phones queue many splice-outs, and be paid at swap-in addresses.
 	payouts bool
 	// absences has phones stay away with nothing under way, so that the hub evicts their channels.
 	absences bool

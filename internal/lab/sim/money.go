@@ -71,6 +71,7 @@ func (w *world) countMoney() {
 		due[n] = n.earned
 	}
 	w.chargePayouts(due)
+	w.checkSwapIns()
 	for _, p := range where(w.payments, func(p *payment) bool { return !p.followed }) {
 		amount := p.order.Amount
 		if p.sent {

@@ -45,6 +45,8 @@ type node struct {
 	histories []*history // by group
 	waiting   []*request // and some that have been answered since
 
+	// swappedIn is what its swap-in addresses have been paid.
+	swappedIn ln.Sat
 	// standard makes it a peer that knows only BOLT 2's splices.
 	standard bool
 	// plain makes it a peer that lacks the claim window and speaks version 1 of our extension, as release 3576d47a does.

@@ -50,8 +50,8 @@ func (w *world) chargePayouts(due map[*node]ln.Msat) {
 	}
 	listed := map[*end][]op.Splice{}
 	for _, p := range w.payouts {
-		e, script := p.from, string(p.request.Script)
-		due[e.node] -= paid[script].Msat()
+		e, got := p.from, paid[string(p.request.Script)]
+		due[e.node] -= got.Msat()
 		if !e.node.sound() {
 			continue
 		}
@@ -64,8 +64,8 @@ func (w *world) chargePayouts(due map[*node]ln.Msat) {
 			w.count("payouts " + string(s.Status))
 		}
 		locked := s.Status == op.SpliceLocked
-		if locked && (paid[script] != -p.request.Amount || by[script] != s.TxID || s.Fee > p.request.FeeLimit) || !locked && paid[script] != 0 {
-			w.fail("payout %s of %v is %q with a fee of %d sat, and its address got %d sat of %d", p.request.Key, e, s.Status, s.Fee, paid[script], -p.request.Amount)
+		if locked && (got != -p.request.Amount || by[string(p.request.Script)] != s.TxID || s.Fee > p.request.FeeLimit) || !locked && got != 0 {
+			w.fail("payout %s of %v is %q with a fee of %d sat, and its address got %d sat of %d", p.request.Key, e, s.Status, s.Fee, got, -p.request.Amount)
 		}
 	}
 }

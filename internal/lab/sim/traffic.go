@@ -152,6 +152,7 @@ func (w *world) storm() {
 	}
 	if w.corner.payouts {
 		w.repeatedly(2*time.Second, w.payOut)
+		w.repeatedly(3*time.Second, w.swapIn)
 	}
 	if w.corner.newcomers {
 		w.repeatedly(4*time.Second, w.welcome)

@@ -638,7 +638,9 @@ func (x *ListPeersResponse) GetNextPageToken() string {
 }
 
 type NewAddressRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Whatever is paid to the address is spliced into the largest channel. Not for a hub.
+	SwapIn        bool `protobuf:"varint,1,opt,name=swap_in,json=swapIn,proto3" json:"swap_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -671,6 +673,13 @@ func (x *NewAddressRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use NewAddressRequest.ProtoReflect.Descriptor instead.
 func (*NewAddressRequest) Descriptor() ([]byte, []int) {
 	return file_spliced_v1_service_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *NewAddressRequest) GetSwapIn() bool {
+	if x != nil {
+		return x.SwapIn
+	}
+	return false
 }
 
 type NewAddressResponse struct {
@@ -756,9 +765,11 @@ func (*GetWalletRequest) Descriptor() ([]byte, []int) {
 type GetWalletResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last block that the wallet has seen.
-	BlockHeight   int32          `protobuf:"varint,1,opt,name=block_height,json=blockHeight,proto3" json:"block_height,omitempty"`
-	Balance       *WalletBalance `protobuf:"bytes,2,opt,name=balance,proto3" json:"balance,omitempty"`
-	Coins         []*Coin        `protobuf:"bytes,3,rep,name=coins,proto3" json:"coins,omitempty"`
+	BlockHeight int32          `protobuf:"varint,1,opt,name=block_height,json=blockHeight,proto3" json:"block_height,omitempty"`
+	Balance     *WalletBalance `protobuf:"bytes,2,opt,name=balance,proto3" json:"balance,omitempty"`
+	Coins       []*Coin        `protobuf:"bytes,3,rep,name=coins,proto3" json:"coins,omitempty"`
+	// The deposits that are in the mempool. Their senders can still take them back.
+	Incoming      []*Deposit `protobuf:"bytes,4,rep,name=incoming,proto3" json:"incoming,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -810,6 +821,13 @@ func (x *GetWalletResponse) GetBalance() *WalletBalance {
 func (x *GetWalletResponse) GetCoins() []*Coin {
 	if x != nil {
 		return x.Coins
+	}
+	return nil
+}
+
+func (x *GetWalletResponse) GetIncoming() []*Deposit {
+	if x != nil {
+		return x.Incoming
 	}
 	return nil
 }
@@ -1196,7 +1214,9 @@ type OpenChannelsRequest struct {
 	// Optional: "first", or the attempt_token of this request's last failure.
 	AttemptToken string `protobuf:"bytes,4,opt,name=attempt_token,json=attemptToken,proto3" json:"attempt_token,omitempty"`
 	// Refuses a higher fee, but does not bound later bumps. Zero is no limit, unless the token has a daily one.
-	FeeLimitSat   int64 `protobuf:"varint,15,opt,name=fee_limit_sat,json=feeLimitSat,proto3" json:"fee_limit_sat,omitempty"`
+	FeeLimitSat int64 `protobuf:"varint,15,opt,name=fee_limit_sat,json=feeLimitSat,proto3" json:"fee_limit_sat,omitempty"`
+	// In place of the capacity_sat of a single channel: the wallet's spendable coins, less the fee, the anchor reserve and 20,000 sat for fee bumps.
+	All           bool `protobuf:"varint,6,opt,name=all,proto3" json:"all,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1264,6 +1284,13 @@ func (x *OpenChannelsRequest) GetFeeLimitSat() int64 {
 		return x.FeeLimitSat
 	}
 	return 0
+}
+
+func (x *OpenChannelsRequest) GetAll() bool {
+	if x != nil {
+		return x.All
+	}
+	return false
 }
 
 type NewChannel struct {
@@ -3299,7 +3326,9 @@ type SpliceInRequest struct {
 	FeeRateSatPerVbyte float64    `protobuf:"fixed64,5,opt,name=fee_rate_sat_per_vbyte,json=feeRateSatPerVbyte,proto3" json:"fee_rate_sat_per_vbyte,omitempty"`
 	Mode               SpliceMode `protobuf:"varint,6,opt,name=mode,proto3,enum=spliced.v1.SpliceMode" json:"mode,omitempty"`
 	// Optional: "first", or the attempt_token of this request's last failure.
-	AttemptToken  string `protobuf:"bytes,7,opt,name=attempt_token,json=attemptToken,proto3" json:"attempt_token,omitempty"`
+	AttemptToken string `protobuf:"bytes,7,opt,name=attempt_token,json=attemptToken,proto3" json:"attempt_token,omitempty"`
+	// In place of amount_sat: the wallet's spendable coins, less the fee and the anchor reserve.
+	All           bool `protobuf:"varint,8,opt,name=all,proto3" json:"all,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3381,6 +3410,13 @@ func (x *SpliceInRequest) GetAttemptToken() string {
 		return x.AttemptToken
 	}
 	return ""
+}
+
+func (x *SpliceInRequest) GetAll() bool {
+	if x != nil {
+		return x.All
+	}
+	return false
 }
 
 type SpliceInResponse struct {
@@ -5169,15 +5205,17 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"page_token\x18\x02 \x01(\tR\tpageToken\"c\n" +
 	"\x11ListPeersResponse\x12&\n" +
 	"\x05peers\x18\x01 \x03(\v2\x10.spliced.v1.PeerR\x05peers\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x13\n" +
-	"\x11NewAddressRequest\".\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\",\n" +
+	"\x11NewAddressRequest\x12\x17\n" +
+	"\aswap_in\x18\x01 \x01(\bR\x06swapIn\".\n" +
 	"\x12NewAddressResponse\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\"\x12\n" +
-	"\x10GetWalletRequest\"\x93\x01\n" +
+	"\x10GetWalletRequest\"\xc4\x01\n" +
 	"\x11GetWalletResponse\x12!\n" +
 	"\fblock_height\x18\x01 \x01(\x05R\vblockHeight\x123\n" +
 	"\abalance\x18\x02 \x01(\v2\x19.spliced.v1.WalletBalanceR\abalance\x12&\n" +
-	"\x05coins\x18\x03 \x03(\v2\x10.spliced.v1.CoinR\x05coins\"\x82\x02\n" +
+	"\x05coins\x18\x03 \x03(\v2\x10.spliced.v1.CoinR\x05coins\x12/\n" +
+	"\bincoming\x18\x04 \x03(\v2\x13.spliced.v1.DepositR\bincoming\"\x82\x02\n" +
 	"\x0fWithdrawRequest\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1d\n" +
@@ -5205,13 +5243,14 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\x16fee_rate_sat_per_vbyte\x18\x02 \x01(\x01R\x12feeRateSatPerVbyte\"F\n" +
 	"\x17BumpTransactionResponse\x12\x12\n" +
 	"\x04txid\x18\x01 \x01(\tR\x04txid\x12\x17\n" +
-	"\afee_sat\x18\x02 \x01(\x03R\x06feeSat\"\xef\x01\n" +
+	"\afee_sat\x18\x02 \x01(\x03R\x06feeSat\"\x81\x02\n" +
 	"\x13OpenChannelsRequest\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x122\n" +
 	"\bchannels\x18\x02 \x03(\v2\x16.spliced.v1.NewChannelR\bchannels\x122\n" +
 	"\x16fee_rate_sat_per_vbyte\x18\x03 \x01(\x01R\x12feeRateSatPerVbyte\x12#\n" +
 	"\rattempt_token\x18\x04 \x01(\tR\fattemptToken\x12\"\n" +
-	"\rfee_limit_sat\x18\x0f \x01(\x03R\vfeeLimitSat\"e\n" +
+	"\rfee_limit_sat\x18\x0f \x01(\x03R\vfeeLimitSat\x12\x10\n" +
+	"\x03all\x18\x06 \x01(\bR\x03all\"e\n" +
 	"\n" +
 	"NewChannel\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12!\n" +
@@ -5364,7 +5403,7 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\fpayment_hash\x18\x01 \x01(\tR\vpaymentHash\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\"C\n" +
 	"\x12GetPaymentResponse\x12-\n" +
-	"\apayment\x18\x01 \x01(\v2\x13.spliced.v1.PaymentR\apayment\"\x9c\x02\n" +
+	"\apayment\x18\x01 \x01(\v2\x13.spliced.v1.PaymentR\apayment\"\xae\x02\n" +
 	"\x0fSpliceInRequest\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x18\n" +
 	"\achannel\x18\x02 \x01(\tR\achannel\x12\x1d\n" +
@@ -5373,7 +5412,8 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\rfee_limit_sat\x18\x04 \x01(\x03R\vfeeLimitSat\x122\n" +
 	"\x16fee_rate_sat_per_vbyte\x18\x05 \x01(\x01R\x12feeRateSatPerVbyte\x12*\n" +
 	"\x04mode\x18\x06 \x01(\x0e2\x16.spliced.v1.SpliceModeR\x04mode\x12#\n" +
-	"\rattempt_token\x18\a \x01(\tR\fattemptToken\">\n" +
+	"\rattempt_token\x18\a \x01(\tR\fattemptToken\x12\x10\n" +
+	"\x03all\x18\b \x01(\bR\x03all\">\n" +
 	"\x10SpliceInResponse\x12*\n" +
 	"\x06splice\x18\x01 \x01(\v2\x12.spliced.v1.SpliceR\x06splice\"\xc9\x02\n" +
 	"\x10SpliceOutRequest\x12'\n" +
@@ -5686,67 +5726,68 @@ var file_spliced_v1_service_proto_goTypes = []any{
 	(*WalletBalance)(nil),              // 89: spliced.v1.WalletBalance
 	(*Peer)(nil),                       // 90: spliced.v1.Peer
 	(*Coin)(nil),                       // 91: spliced.v1.Coin
-	(*Transaction)(nil),                // 92: spliced.v1.Transaction
-	(*Channel)(nil),                    // 93: spliced.v1.Channel
-	(*Invoice)(nil),                    // 94: spliced.v1.Invoice
-	(*timestamppb.Timestamp)(nil),      // 95: google.protobuf.Timestamp
-	(*Hint)(nil),                       // 96: spliced.v1.Hint
-	(*Payment)(nil),                    // 97: spliced.v1.Payment
-	(SpliceMode)(0),                    // 98: spliced.v1.SpliceMode
-	(*Splice)(nil),                     // 99: spliced.v1.Splice
-	(*Settlement)(nil),                 // 100: spliced.v1.Settlement
-	(*SpliceRequest)(nil),              // 101: spliced.v1.SpliceRequest
-	(InvoiceStatus)(0),                 // 102: spliced.v1.InvoiceStatus
-	(PaymentStatus)(0),                 // 103: spliced.v1.PaymentStatus
-	(*Event)(nil),                      // 104: spliced.v1.Event
-	(*GetClusterRequest)(nil),          // 105: spliced.v1.GetClusterRequest
-	(*AddMachineRequest)(nil),          // 106: spliced.v1.AddMachineRequest
-	(*DrainMachineRequest)(nil),        // 107: spliced.v1.DrainMachineRequest
-	(*FinalizeUpgradeRequest)(nil),     // 108: spliced.v1.FinalizeUpgradeRequest
-	(*SetReplicasRequest)(nil),         // 109: spliced.v1.SetReplicasRequest
-	(*SetZonesRequest)(nil),            // 110: spliced.v1.SetZonesRequest
-	(*SplitShardRequest)(nil),          // 111: spliced.v1.SplitShardRequest
-	(*MergeShardsRequest)(nil),         // 112: spliced.v1.MergeShardsRequest
-	(*ListMovesRequest)(nil),           // 113: spliced.v1.ListMovesRequest
-	(*CancelMoveRequest)(nil),          // 114: spliced.v1.CancelMoveRequest
-	(*OverrideRestartRequest)(nil),     // 115: spliced.v1.OverrideRestartRequest
-	(*BackupRequest)(nil),              // 116: spliced.v1.BackupRequest
-	(*GetRecoveryRequest)(nil),         // 117: spliced.v1.GetRecoveryRequest
-	(*RecoverRequest)(nil),             // 118: spliced.v1.RecoverRequest
-	(*CreateTokenRequest)(nil),         // 119: spliced.v1.CreateTokenRequest
-	(*RevokeTokenRequest)(nil),         // 120: spliced.v1.RevokeTokenRequest
-	(*ListTokensRequest)(nil),          // 121: spliced.v1.ListTokensRequest
-	(*ListAuditLogRequest)(nil),        // 122: spliced.v1.ListAuditLogRequest
-	(*PruneAuditLogRequest)(nil),       // 123: spliced.v1.PruneAuditLogRequest
-	(*ExportBooksRequest)(nil),         // 124: spliced.v1.ExportBooksRequest
-	(*GetGraphRequest)(nil),            // 125: spliced.v1.GetGraphRequest
-	(*ListGraphChannelsRequest)(nil),   // 126: spliced.v1.ListGraphChannelsRequest
-	(*GetGraphNodeRequest)(nil),        // 127: spliced.v1.GetGraphNodeRequest
-	(*GetRouteRequest)(nil),            // 128: spliced.v1.GetRouteRequest
-	(*GetClusterResponse)(nil),         // 129: spliced.v1.GetClusterResponse
-	(*AddMachineResponse)(nil),         // 130: spliced.v1.AddMachineResponse
-	(*DrainMachineResponse)(nil),       // 131: spliced.v1.DrainMachineResponse
-	(*FinalizeUpgradeResponse)(nil),    // 132: spliced.v1.FinalizeUpgradeResponse
-	(*SetReplicasResponse)(nil),        // 133: spliced.v1.SetReplicasResponse
-	(*SetZonesResponse)(nil),           // 134: spliced.v1.SetZonesResponse
-	(*SplitShardResponse)(nil),         // 135: spliced.v1.SplitShardResponse
-	(*MergeShardsResponse)(nil),        // 136: spliced.v1.MergeShardsResponse
-	(*ListMovesResponse)(nil),          // 137: spliced.v1.ListMovesResponse
-	(*CancelMoveResponse)(nil),         // 138: spliced.v1.CancelMoveResponse
-	(*OverrideRestartResponse)(nil),    // 139: spliced.v1.OverrideRestartResponse
-	(*BackupResponse)(nil),             // 140: spliced.v1.BackupResponse
-	(*GetRecoveryResponse)(nil),        // 141: spliced.v1.GetRecoveryResponse
-	(*RecoverResponse)(nil),            // 142: spliced.v1.RecoverResponse
-	(*CreateTokenResponse)(nil),        // 143: spliced.v1.CreateTokenResponse
-	(*RevokeTokenResponse)(nil),        // 144: spliced.v1.RevokeTokenResponse
-	(*ListTokensResponse)(nil),         // 145: spliced.v1.ListTokensResponse
-	(*ListAuditLogResponse)(nil),       // 146: spliced.v1.ListAuditLogResponse
-	(*PruneAuditLogResponse)(nil),      // 147: spliced.v1.PruneAuditLogResponse
-	(*ExportBooksResponse)(nil),        // 148: spliced.v1.ExportBooksResponse
-	(*GetGraphResponse)(nil),           // 149: spliced.v1.GetGraphResponse
-	(*ListGraphChannelsResponse)(nil),  // 150: spliced.v1.ListGraphChannelsResponse
-	(*GetGraphNodeResponse)(nil),       // 151: spliced.v1.GetGraphNodeResponse
-	(*GetRouteResponse)(nil),           // 152: spliced.v1.GetRouteResponse
+	(*Deposit)(nil),                    // 92: spliced.v1.Deposit
+	(*Transaction)(nil),                // 93: spliced.v1.Transaction
+	(*Channel)(nil),                    // 94: spliced.v1.Channel
+	(*Invoice)(nil),                    // 95: spliced.v1.Invoice
+	(*timestamppb.Timestamp)(nil),      // 96: google.protobuf.Timestamp
+	(*Hint)(nil),                       // 97: spliced.v1.Hint
+	(*Payment)(nil),                    // 98: spliced.v1.Payment
+	(SpliceMode)(0),                    // 99: spliced.v1.SpliceMode
+	(*Splice)(nil),                     // 100: spliced.v1.Splice
+	(*Settlement)(nil),                 // 101: spliced.v1.Settlement
+	(*SpliceRequest)(nil),              // 102: spliced.v1.SpliceRequest
+	(InvoiceStatus)(0),                 // 103: spliced.v1.InvoiceStatus
+	(PaymentStatus)(0),                 // 104: spliced.v1.PaymentStatus
+	(*Event)(nil),                      // 105: spliced.v1.Event
+	(*GetClusterRequest)(nil),          // 106: spliced.v1.GetClusterRequest
+	(*AddMachineRequest)(nil),          // 107: spliced.v1.AddMachineRequest
+	(*DrainMachineRequest)(nil),        // 108: spliced.v1.DrainMachineRequest
+	(*FinalizeUpgradeRequest)(nil),     // 109: spliced.v1.FinalizeUpgradeRequest
+	(*SetReplicasRequest)(nil),         // 110: spliced.v1.SetReplicasRequest
+	(*SetZonesRequest)(nil),            // 111: spliced.v1.SetZonesRequest
+	(*SplitShardRequest)(nil),          // 112: spliced.v1.SplitShardRequest
+	(*MergeShardsRequest)(nil),         // 113: spliced.v1.MergeShardsRequest
+	(*ListMovesRequest)(nil),           // 114: spliced.v1.ListMovesRequest
+	(*CancelMoveRequest)(nil),          // 115: spliced.v1.CancelMoveRequest
+	(*OverrideRestartRequest)(nil),     // 116: spliced.v1.OverrideRestartRequest
+	(*BackupRequest)(nil),              // 117: spliced.v1.BackupRequest
+	(*GetRecoveryRequest)(nil),         // 118: spliced.v1.GetRecoveryRequest
+	(*RecoverRequest)(nil),             // 119: spliced.v1.RecoverRequest
+	(*CreateTokenRequest)(nil),         // 120: spliced.v1.CreateTokenRequest
+	(*RevokeTokenRequest)(nil),         // 121: spliced.v1.RevokeTokenRequest
+	(*ListTokensRequest)(nil),          // 122: spliced.v1.ListTokensRequest
+	(*ListAuditLogRequest)(nil),        // 123: spliced.v1.ListAuditLogRequest
+	(*PruneAuditLogRequest)(nil),       // 124: spliced.v1.PruneAuditLogRequest
+	(*ExportBooksRequest)(nil),         // 125: spliced.v1.ExportBooksRequest
+	(*GetGraphRequest)(nil),            // 126: spliced.v1.GetGraphRequest
+	(*ListGraphChannelsRequest)(nil),   // 127: spliced.v1.ListGraphChannelsRequest
+	(*GetGraphNodeRequest)(nil),        // 128: spliced.v1.GetGraphNodeRequest
+	(*GetRouteRequest)(nil),            // 129: spliced.v1.GetRouteRequest
+	(*GetClusterResponse)(nil),         // 130: spliced.v1.GetClusterResponse
+	(*AddMachineResponse)(nil),         // 131: spliced.v1.AddMachineResponse
+	(*DrainMachineResponse)(nil),       // 132: spliced.v1.DrainMachineResponse
+	(*FinalizeUpgradeResponse)(nil),    // 133: spliced.v1.FinalizeUpgradeResponse
+	(*SetReplicasResponse)(nil),        // 134: spliced.v1.SetReplicasResponse
+	(*SetZonesResponse)(nil),           // 135: spliced.v1.SetZonesResponse
+	(*SplitShardResponse)(nil),         // 136: spliced.v1.SplitShardResponse
+	(*MergeShardsResponse)(nil),        // 137: spliced.v1.MergeShardsResponse
+	(*ListMovesResponse)(nil),          // 138: spliced.v1.ListMovesResponse
+	(*CancelMoveResponse)(nil),         // 139: spliced.v1.CancelMoveResponse
+	(*OverrideRestartResponse)(nil),    // 140: spliced.v1.OverrideRestartResponse
+	(*BackupResponse)(nil),             // 141: spliced.v1.BackupResponse
+	(*GetRecoveryResponse)(nil),        // 142: spliced.v1.GetRecoveryResponse
+	(*RecoverResponse)(nil),            // 143: spliced.v1.RecoverResponse
+	(*CreateTokenResponse)(nil),        // 144: spliced.v1.CreateTokenResponse
+	(*RevokeTokenResponse)(nil),        // 145: spliced.v1.RevokeTokenResponse
+	(*ListTokensResponse)(nil),         // 146: spliced.v1.ListTokensResponse
+	(*ListAuditLogResponse)(nil),       // 147: spliced.v1.ListAuditLogResponse
+	(*PruneAuditLogResponse)(nil),      // 148: spliced.v1.PruneAuditLogResponse
+	(*ExportBooksResponse)(nil),        // 149: spliced.v1.ExportBooksResponse
+	(*GetGraphResponse)(nil),           // 150: spliced.v1.GetGraphResponse
+	(*ListGraphChannelsResponse)(nil),  // 151: spliced.v1.ListGraphChannelsResponse
+	(*GetGraphNodeResponse)(nil),       // 152: spliced.v1.GetGraphNodeResponse
+	(*GetRouteResponse)(nil),           // 153: spliced.v1.GetRouteResponse
 }
 var file_spliced_v1_service_proto_depIdxs = []int32{
 	87,  // 0: spliced.v1.GetInfoResponse.policy:type_name -> spliced.v1.Policy
@@ -5755,188 +5796,189 @@ var file_spliced_v1_service_proto_depIdxs = []int32{
 	90,  // 3: spliced.v1.ListPeersResponse.peers:type_name -> spliced.v1.Peer
 	89,  // 4: spliced.v1.GetWalletResponse.balance:type_name -> spliced.v1.WalletBalance
 	91,  // 5: spliced.v1.GetWalletResponse.coins:type_name -> spliced.v1.Coin
-	92,  // 6: spliced.v1.ListTransactionsResponse.transactions:type_name -> spliced.v1.Transaction
-	23,  // 7: spliced.v1.OpenChannelsRequest.channels:type_name -> spliced.v1.NewChannel
-	93,  // 8: spliced.v1.ListChannelsResponse.channels:type_name -> spliced.v1.Channel
-	93,  // 9: spliced.v1.GetChannelResponse.channel:type_name -> spliced.v1.Channel
-	93,  // 10: spliced.v1.SetChannelPolicyResponse.channel:type_name -> spliced.v1.Channel
-	93,  // 11: spliced.v1.CloseChannelResponse.channel:type_name -> spliced.v1.Channel
-	35,  // 12: spliced.v1.CreateInvoiceRequest.buy_channel:type_name -> spliced.v1.BuyChannel
-	94,  // 13: spliced.v1.CreateInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
-	94,  // 14: spliced.v1.SettleInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
-	94,  // 15: spliced.v1.CancelInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
-	95,  // 16: spliced.v1.DecodeInvoiceResponse.created_at:type_name -> google.protobuf.Timestamp
-	95,  // 17: spliced.v1.DecodeInvoiceResponse.expires_at:type_name -> google.protobuf.Timestamp
-	45,  // 18: spliced.v1.DecodeInvoiceResponse.route_hints:type_name -> spliced.v1.RouteHint
-	96,  // 19: spliced.v1.RouteHint.hops:type_name -> spliced.v1.Hint
-	95,  // 20: spliced.v1.PruneHistoryRequest.before:type_name -> google.protobuf.Timestamp
-	94,  // 21: spliced.v1.GetInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
-	97,  // 22: spliced.v1.PayInvoiceResponse.payment:type_name -> spliced.v1.Payment
-	96,  // 23: spliced.v1.KeysendRequest.hints:type_name -> spliced.v1.Hint
-	97,  // 24: spliced.v1.KeysendResponse.payment:type_name -> spliced.v1.Payment
-	97,  // 25: spliced.v1.GetPaymentResponse.payment:type_name -> spliced.v1.Payment
-	98,  // 26: spliced.v1.SpliceInRequest.mode:type_name -> spliced.v1.SpliceMode
-	99,  // 27: spliced.v1.SpliceInResponse.splice:type_name -> spliced.v1.Splice
-	98,  // 28: spliced.v1.SpliceOutRequest.mode:type_name -> spliced.v1.SpliceMode
-	99,  // 29: spliced.v1.SpliceOutResponse.splice:type_name -> spliced.v1.Splice
-	99,  // 30: spliced.v1.CancelSpliceResponse.splice:type_name -> spliced.v1.Splice
-	93,  // 31: spliced.v1.BumpSpliceResponse.channel:type_name -> spliced.v1.Channel
-	99,  // 32: spliced.v1.ListSplicesResponse.splices:type_name -> spliced.v1.Splice
-	100, // 33: spliced.v1.RunSettlementResponse.settlements:type_name -> spliced.v1.Settlement
-	100, // 34: spliced.v1.BumpSettlementResponse.settlement:type_name -> spliced.v1.Settlement
-	100, // 35: spliced.v1.ListSettlementsResponse.settlements:type_name -> spliced.v1.Settlement
-	95,  // 36: spliced.v1.ListSettlementsResponse.next_settlement_at:type_name -> google.protobuf.Timestamp
-	101, // 37: spliced.v1.ListSpliceRequestsResponse.requests:type_name -> spliced.v1.SpliceRequest
-	100, // 38: spliced.v1.GetSettlementResponse.settlement:type_name -> spliced.v1.Settlement
-	95,  // 39: spliced.v1.ListInvoicesRequest.created_from:type_name -> google.protobuf.Timestamp
-	95,  // 40: spliced.v1.ListInvoicesRequest.created_until:type_name -> google.protobuf.Timestamp
-	102, // 41: spliced.v1.ListInvoicesRequest.status:type_name -> spliced.v1.InvoiceStatus
-	94,  // 42: spliced.v1.ListInvoicesResponse.invoices:type_name -> spliced.v1.Invoice
-	95,  // 43: spliced.v1.ListPaymentsRequest.created_from:type_name -> google.protobuf.Timestamp
-	95,  // 44: spliced.v1.ListPaymentsRequest.created_until:type_name -> google.protobuf.Timestamp
-	103, // 45: spliced.v1.ListPaymentsRequest.status:type_name -> spliced.v1.PaymentStatus
-	97,  // 46: spliced.v1.ListPaymentsResponse.payments:type_name -> spliced.v1.Payment
-	99,  // 47: spliced.v1.BuyInboundResponse.splice:type_name -> spliced.v1.Splice
-	57,  // 48: spliced.v1.QuoteSpliceRequest.splice_in:type_name -> spliced.v1.SpliceInRequest
-	59,  // 49: spliced.v1.QuoteSpliceRequest.splice_out:type_name -> spliced.v1.SpliceOutRequest
-	104, // 50: spliced.v1.SubscribeEventsResponse.events:type_name -> spliced.v1.Event
-	0,   // 51: spliced.v1.NodeService.GetInfo:input_type -> spliced.v1.GetInfoRequest
-	105, // 52: spliced.v1.NodeService.GetCluster:input_type -> spliced.v1.GetClusterRequest
-	106, // 53: spliced.v1.NodeService.AddMachine:input_type -> spliced.v1.AddMachineRequest
-	107, // 54: spliced.v1.NodeService.DrainMachine:input_type -> spliced.v1.DrainMachineRequest
-	108, // 55: spliced.v1.NodeService.FinalizeUpgrade:input_type -> spliced.v1.FinalizeUpgradeRequest
-	109, // 56: spliced.v1.NodeService.SetReplicas:input_type -> spliced.v1.SetReplicasRequest
-	110, // 57: spliced.v1.NodeService.SetZones:input_type -> spliced.v1.SetZonesRequest
-	111, // 58: spliced.v1.NodeService.SplitShard:input_type -> spliced.v1.SplitShardRequest
-	112, // 59: spliced.v1.NodeService.MergeShards:input_type -> spliced.v1.MergeShardsRequest
-	113, // 60: spliced.v1.NodeService.ListMoves:input_type -> spliced.v1.ListMovesRequest
-	114, // 61: spliced.v1.NodeService.CancelMove:input_type -> spliced.v1.CancelMoveRequest
-	115, // 62: spliced.v1.NodeService.OverrideRestart:input_type -> spliced.v1.OverrideRestartRequest
-	116, // 63: spliced.v1.NodeService.Backup:input_type -> spliced.v1.BackupRequest
-	117, // 64: spliced.v1.NodeService.GetRecovery:input_type -> spliced.v1.GetRecoveryRequest
-	118, // 65: spliced.v1.NodeService.Recover:input_type -> spliced.v1.RecoverRequest
-	119, // 66: spliced.v1.NodeService.CreateToken:input_type -> spliced.v1.CreateTokenRequest
-	120, // 67: spliced.v1.NodeService.RevokeToken:input_type -> spliced.v1.RevokeTokenRequest
-	121, // 68: spliced.v1.NodeService.ListTokens:input_type -> spliced.v1.ListTokensRequest
-	122, // 69: spliced.v1.NodeService.ListAuditLog:input_type -> spliced.v1.ListAuditLogRequest
-	123, // 70: spliced.v1.NodeService.PruneAuditLog:input_type -> spliced.v1.PruneAuditLogRequest
-	2,   // 71: spliced.v1.NodeService.GetBalance:input_type -> spliced.v1.GetBalanceRequest
-	85,  // 72: spliced.v1.NodeService.SubscribeEvents:input_type -> spliced.v1.SubscribeEventsRequest
-	124, // 73: spliced.v1.NodeService.ExportBooks:input_type -> spliced.v1.ExportBooksRequest
-	4,   // 74: spliced.v1.NodeService.ConnectPeer:input_type -> spliced.v1.ConnectPeerRequest
-	6,   // 75: spliced.v1.NodeService.DisconnectPeer:input_type -> spliced.v1.DisconnectPeerRequest
-	8,   // 76: spliced.v1.NodeService.SetForeground:input_type -> spliced.v1.SetForegroundRequest
-	10,  // 77: spliced.v1.NodeService.ListPeers:input_type -> spliced.v1.ListPeersRequest
-	12,  // 78: spliced.v1.NodeService.NewAddress:input_type -> spliced.v1.NewAddressRequest
-	14,  // 79: spliced.v1.NodeService.GetWallet:input_type -> spliced.v1.GetWalletRequest
-	16,  // 80: spliced.v1.NodeService.Withdraw:input_type -> spliced.v1.WithdrawRequest
-	18,  // 81: spliced.v1.NodeService.ListTransactions:input_type -> spliced.v1.ListTransactionsRequest
-	20,  // 82: spliced.v1.NodeService.BumpTransaction:input_type -> spliced.v1.BumpTransactionRequest
-	22,  // 83: spliced.v1.NodeService.OpenChannels:input_type -> spliced.v1.OpenChannelsRequest
-	25,  // 84: spliced.v1.NodeService.ListChannels:input_type -> spliced.v1.ListChannelsRequest
-	27,  // 85: spliced.v1.NodeService.GetChannel:input_type -> spliced.v1.GetChannelRequest
-	31,  // 86: spliced.v1.NodeService.CloseChannel:input_type -> spliced.v1.CloseChannelRequest
-	29,  // 87: spliced.v1.NodeService.SetChannelPolicy:input_type -> spliced.v1.SetChannelPolicyRequest
-	33,  // 88: spliced.v1.NodeService.QuoteChannel:input_type -> spliced.v1.QuoteChannelRequest
-	36,  // 89: spliced.v1.NodeService.CreateInvoice:input_type -> spliced.v1.CreateInvoiceRequest
-	38,  // 90: spliced.v1.NodeService.SettleInvoice:input_type -> spliced.v1.SettleInvoiceRequest
-	40,  // 91: spliced.v1.NodeService.CancelInvoice:input_type -> spliced.v1.CancelInvoiceRequest
-	42,  // 92: spliced.v1.NodeService.GetInvoice:input_type -> spliced.v1.GetInvoiceRequest
-	77,  // 93: spliced.v1.NodeService.ListInvoices:input_type -> spliced.v1.ListInvoicesRequest
-	43,  // 94: spliced.v1.NodeService.DecodeInvoice:input_type -> spliced.v1.DecodeInvoiceRequest
-	46,  // 95: spliced.v1.NodeService.QuotePayment:input_type -> spliced.v1.QuotePaymentRequest
-	51,  // 96: spliced.v1.NodeService.PayInvoice:input_type -> spliced.v1.PayInvoiceRequest
-	53,  // 97: spliced.v1.NodeService.Keysend:input_type -> spliced.v1.KeysendRequest
-	55,  // 98: spliced.v1.NodeService.GetPayment:input_type -> spliced.v1.GetPaymentRequest
-	79,  // 99: spliced.v1.NodeService.ListPayments:input_type -> spliced.v1.ListPaymentsRequest
-	125, // 100: spliced.v1.NodeService.GetGraph:input_type -> spliced.v1.GetGraphRequest
-	126, // 101: spliced.v1.NodeService.ListGraphChannels:input_type -> spliced.v1.ListGraphChannelsRequest
-	127, // 102: spliced.v1.NodeService.GetGraphNode:input_type -> spliced.v1.GetGraphNodeRequest
-	128, // 103: spliced.v1.NodeService.GetRoute:input_type -> spliced.v1.GetRouteRequest
-	48,  // 104: spliced.v1.NodeService.PruneHistory:input_type -> spliced.v1.PruneHistoryRequest
-	83,  // 105: spliced.v1.NodeService.QuoteSplice:input_type -> spliced.v1.QuoteSpliceRequest
-	57,  // 106: spliced.v1.NodeService.SpliceIn:input_type -> spliced.v1.SpliceInRequest
-	59,  // 107: spliced.v1.NodeService.SpliceOut:input_type -> spliced.v1.SpliceOutRequest
-	81,  // 108: spliced.v1.NodeService.BuyInbound:input_type -> spliced.v1.BuyInboundRequest
-	61,  // 109: spliced.v1.NodeService.CancelSplice:input_type -> spliced.v1.CancelSpliceRequest
-	63,  // 110: spliced.v1.NodeService.BumpSplice:input_type -> spliced.v1.BumpSpliceRequest
-	65,  // 111: spliced.v1.NodeService.ListSplices:input_type -> spliced.v1.ListSplicesRequest
-	67,  // 112: spliced.v1.NodeService.RunSettlement:input_type -> spliced.v1.RunSettlementRequest
-	69,  // 113: spliced.v1.NodeService.BumpSettlement:input_type -> spliced.v1.BumpSettlementRequest
-	71,  // 114: spliced.v1.NodeService.ListSettlements:input_type -> spliced.v1.ListSettlementsRequest
-	75,  // 115: spliced.v1.NodeService.GetSettlement:input_type -> spliced.v1.GetSettlementRequest
-	73,  // 116: spliced.v1.NodeService.ListSpliceRequests:input_type -> spliced.v1.ListSpliceRequestsRequest
-	1,   // 117: spliced.v1.NodeService.GetInfo:output_type -> spliced.v1.GetInfoResponse
-	129, // 118: spliced.v1.NodeService.GetCluster:output_type -> spliced.v1.GetClusterResponse
-	130, // 119: spliced.v1.NodeService.AddMachine:output_type -> spliced.v1.AddMachineResponse
-	131, // 120: spliced.v1.NodeService.DrainMachine:output_type -> spliced.v1.DrainMachineResponse
-	132, // 121: spliced.v1.NodeService.FinalizeUpgrade:output_type -> spliced.v1.FinalizeUpgradeResponse
-	133, // 122: spliced.v1.NodeService.SetReplicas:output_type -> spliced.v1.SetReplicasResponse
-	134, // 123: spliced.v1.NodeService.SetZones:output_type -> spliced.v1.SetZonesResponse
-	135, // 124: spliced.v1.NodeService.SplitShard:output_type -> spliced.v1.SplitShardResponse
-	136, // 125: spliced.v1.NodeService.MergeShards:output_type -> spliced.v1.MergeShardsResponse
-	137, // 126: spliced.v1.NodeService.ListMoves:output_type -> spliced.v1.ListMovesResponse
-	138, // 127: spliced.v1.NodeService.CancelMove:output_type -> spliced.v1.CancelMoveResponse
-	139, // 128: spliced.v1.NodeService.OverrideRestart:output_type -> spliced.v1.OverrideRestartResponse
-	140, // 129: spliced.v1.NodeService.Backup:output_type -> spliced.v1.BackupResponse
-	141, // 130: spliced.v1.NodeService.GetRecovery:output_type -> spliced.v1.GetRecoveryResponse
-	142, // 131: spliced.v1.NodeService.Recover:output_type -> spliced.v1.RecoverResponse
-	143, // 132: spliced.v1.NodeService.CreateToken:output_type -> spliced.v1.CreateTokenResponse
-	144, // 133: spliced.v1.NodeService.RevokeToken:output_type -> spliced.v1.RevokeTokenResponse
-	145, // 134: spliced.v1.NodeService.ListTokens:output_type -> spliced.v1.ListTokensResponse
-	146, // 135: spliced.v1.NodeService.ListAuditLog:output_type -> spliced.v1.ListAuditLogResponse
-	147, // 136: spliced.v1.NodeService.PruneAuditLog:output_type -> spliced.v1.PruneAuditLogResponse
-	3,   // 137: spliced.v1.NodeService.GetBalance:output_type -> spliced.v1.GetBalanceResponse
-	86,  // 138: spliced.v1.NodeService.SubscribeEvents:output_type -> spliced.v1.SubscribeEventsResponse
-	148, // 139: spliced.v1.NodeService.ExportBooks:output_type -> spliced.v1.ExportBooksResponse
-	5,   // 140: spliced.v1.NodeService.ConnectPeer:output_type -> spliced.v1.ConnectPeerResponse
-	7,   // 141: spliced.v1.NodeService.DisconnectPeer:output_type -> spliced.v1.DisconnectPeerResponse
-	9,   // 142: spliced.v1.NodeService.SetForeground:output_type -> spliced.v1.SetForegroundResponse
-	11,  // 143: spliced.v1.NodeService.ListPeers:output_type -> spliced.v1.ListPeersResponse
-	13,  // 144: spliced.v1.NodeService.NewAddress:output_type -> spliced.v1.NewAddressResponse
-	15,  // 145: spliced.v1.NodeService.GetWallet:output_type -> spliced.v1.GetWalletResponse
-	17,  // 146: spliced.v1.NodeService.Withdraw:output_type -> spliced.v1.WithdrawResponse
-	19,  // 147: spliced.v1.NodeService.ListTransactions:output_type -> spliced.v1.ListTransactionsResponse
-	21,  // 148: spliced.v1.NodeService.BumpTransaction:output_type -> spliced.v1.BumpTransactionResponse
-	24,  // 149: spliced.v1.NodeService.OpenChannels:output_type -> spliced.v1.OpenChannelsResponse
-	26,  // 150: spliced.v1.NodeService.ListChannels:output_type -> spliced.v1.ListChannelsResponse
-	28,  // 151: spliced.v1.NodeService.GetChannel:output_type -> spliced.v1.GetChannelResponse
-	32,  // 152: spliced.v1.NodeService.CloseChannel:output_type -> spliced.v1.CloseChannelResponse
-	30,  // 153: spliced.v1.NodeService.SetChannelPolicy:output_type -> spliced.v1.SetChannelPolicyResponse
-	34,  // 154: spliced.v1.NodeService.QuoteChannel:output_type -> spliced.v1.QuoteChannelResponse
-	37,  // 155: spliced.v1.NodeService.CreateInvoice:output_type -> spliced.v1.CreateInvoiceResponse
-	39,  // 156: spliced.v1.NodeService.SettleInvoice:output_type -> spliced.v1.SettleInvoiceResponse
-	41,  // 157: spliced.v1.NodeService.CancelInvoice:output_type -> spliced.v1.CancelInvoiceResponse
-	50,  // 158: spliced.v1.NodeService.GetInvoice:output_type -> spliced.v1.GetInvoiceResponse
-	78,  // 159: spliced.v1.NodeService.ListInvoices:output_type -> spliced.v1.ListInvoicesResponse
-	44,  // 160: spliced.v1.NodeService.DecodeInvoice:output_type -> spliced.v1.DecodeInvoiceResponse
-	47,  // 161: spliced.v1.NodeService.QuotePayment:output_type -> spliced.v1.QuotePaymentResponse
-	52,  // 162: spliced.v1.NodeService.PayInvoice:output_type -> spliced.v1.PayInvoiceResponse
-	54,  // 163: spliced.v1.NodeService.Keysend:output_type -> spliced.v1.KeysendResponse
-	56,  // 164: spliced.v1.NodeService.GetPayment:output_type -> spliced.v1.GetPaymentResponse
-	80,  // 165: spliced.v1.NodeService.ListPayments:output_type -> spliced.v1.ListPaymentsResponse
-	149, // 166: spliced.v1.NodeService.GetGraph:output_type -> spliced.v1.GetGraphResponse
-	150, // 167: spliced.v1.NodeService.ListGraphChannels:output_type -> spliced.v1.ListGraphChannelsResponse
-	151, // 168: spliced.v1.NodeService.GetGraphNode:output_type -> spliced.v1.GetGraphNodeResponse
-	152, // 169: spliced.v1.NodeService.GetRoute:output_type -> spliced.v1.GetRouteResponse
-	49,  // 170: spliced.v1.NodeService.PruneHistory:output_type -> spliced.v1.PruneHistoryResponse
-	84,  // 171: spliced.v1.NodeService.QuoteSplice:output_type -> spliced.v1.QuoteSpliceResponse
-	58,  // 172: spliced.v1.NodeService.SpliceIn:output_type -> spliced.v1.SpliceInResponse
-	60,  // 173: spliced.v1.NodeService.SpliceOut:output_type -> spliced.v1.SpliceOutResponse
-	82,  // 174: spliced.v1.NodeService.BuyInbound:output_type -> spliced.v1.BuyInboundResponse
-	62,  // 175: spliced.v1.NodeService.CancelSplice:output_type -> spliced.v1.CancelSpliceResponse
-	64,  // 176: spliced.v1.NodeService.BumpSplice:output_type -> spliced.v1.BumpSpliceResponse
-	66,  // 177: spliced.v1.NodeService.ListSplices:output_type -> spliced.v1.ListSplicesResponse
-	68,  // 178: spliced.v1.NodeService.RunSettlement:output_type -> spliced.v1.RunSettlementResponse
-	70,  // 179: spliced.v1.NodeService.BumpSettlement:output_type -> spliced.v1.BumpSettlementResponse
-	72,  // 180: spliced.v1.NodeService.ListSettlements:output_type -> spliced.v1.ListSettlementsResponse
-	76,  // 181: spliced.v1.NodeService.GetSettlement:output_type -> spliced.v1.GetSettlementResponse
-	74,  // 182: spliced.v1.NodeService.ListSpliceRequests:output_type -> spliced.v1.ListSpliceRequestsResponse
-	117, // [117:183] is the sub-list for method output_type
-	51,  // [51:117] is the sub-list for method input_type
-	51,  // [51:51] is the sub-list for extension type_name
-	51,  // [51:51] is the sub-list for extension extendee
-	0,   // [0:51] is the sub-list for field type_name
+	92,  // 6: spliced.v1.GetWalletResponse.incoming:type_name -> spliced.v1.Deposit
+	93,  // 7: spliced.v1.ListTransactionsResponse.transactions:type_name -> spliced.v1.Transaction
+	23,  // 8: spliced.v1.OpenChannelsRequest.channels:type_name -> spliced.v1.NewChannel
+	94,  // 9: spliced.v1.ListChannelsResponse.channels:type_name -> spliced.v1.Channel
+	94,  // 10: spliced.v1.GetChannelResponse.channel:type_name -> spliced.v1.Channel
+	94,  // 11: spliced.v1.SetChannelPolicyResponse.channel:type_name -> spliced.v1.Channel
+	94,  // 12: spliced.v1.CloseChannelResponse.channel:type_name -> spliced.v1.Channel
+	35,  // 13: spliced.v1.CreateInvoiceRequest.buy_channel:type_name -> spliced.v1.BuyChannel
+	95,  // 14: spliced.v1.CreateInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
+	95,  // 15: spliced.v1.SettleInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
+	95,  // 16: spliced.v1.CancelInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
+	96,  // 17: spliced.v1.DecodeInvoiceResponse.created_at:type_name -> google.protobuf.Timestamp
+	96,  // 18: spliced.v1.DecodeInvoiceResponse.expires_at:type_name -> google.protobuf.Timestamp
+	45,  // 19: spliced.v1.DecodeInvoiceResponse.route_hints:type_name -> spliced.v1.RouteHint
+	97,  // 20: spliced.v1.RouteHint.hops:type_name -> spliced.v1.Hint
+	96,  // 21: spliced.v1.PruneHistoryRequest.before:type_name -> google.protobuf.Timestamp
+	95,  // 22: spliced.v1.GetInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
+	98,  // 23: spliced.v1.PayInvoiceResponse.payment:type_name -> spliced.v1.Payment
+	97,  // 24: spliced.v1.KeysendRequest.hints:type_name -> spliced.v1.Hint
+	98,  // 25: spliced.v1.KeysendResponse.payment:type_name -> spliced.v1.Payment
+	98,  // 26: spliced.v1.GetPaymentResponse.payment:type_name -> spliced.v1.Payment
+	99,  // 27: spliced.v1.SpliceInRequest.mode:type_name -> spliced.v1.SpliceMode
+	100, // 28: spliced.v1.SpliceInResponse.splice:type_name -> spliced.v1.Splice
+	99,  // 29: spliced.v1.SpliceOutRequest.mode:type_name -> spliced.v1.SpliceMode
+	100, // 30: spliced.v1.SpliceOutResponse.splice:type_name -> spliced.v1.Splice
+	100, // 31: spliced.v1.CancelSpliceResponse.splice:type_name -> spliced.v1.Splice
+	94,  // 32: spliced.v1.BumpSpliceResponse.channel:type_name -> spliced.v1.Channel
+	100, // 33: spliced.v1.ListSplicesResponse.splices:type_name -> spliced.v1.Splice
+	101, // 34: spliced.v1.RunSettlementResponse.settlements:type_name -> spliced.v1.Settlement
+	101, // 35: spliced.v1.BumpSettlementResponse.settlement:type_name -> spliced.v1.Settlement
+	101, // 36: spliced.v1.ListSettlementsResponse.settlements:type_name -> spliced.v1.Settlement
+	96,  // 37: spliced.v1.ListSettlementsResponse.next_settlement_at:type_name -> google.protobuf.Timestamp
+	102, // 38: spliced.v1.ListSpliceRequestsResponse.requests:type_name -> spliced.v1.SpliceRequest
+	101, // 39: spliced.v1.GetSettlementResponse.settlement:type_name -> spliced.v1.Settlement
+	96,  // 40: spliced.v1.ListInvoicesRequest.created_from:type_name -> google.protobuf.Timestamp
+	96,  // 41: spliced.v1.ListInvoicesRequest.created_until:type_name -> google.protobuf.Timestamp
+	103, // 42: spliced.v1.ListInvoicesRequest.status:type_name -> spliced.v1.InvoiceStatus
+	95,  // 43: spliced.v1.ListInvoicesResponse.invoices:type_name -> spliced.v1.Invoice
+	96,  // 44: spliced.v1.ListPaymentsRequest.created_from:type_name -> google.protobuf.Timestamp
+	96,  // 45: spliced.v1.ListPaymentsRequest.created_until:type_name -> google.protobuf.Timestamp
+	104, // 46: spliced.v1.ListPaymentsRequest.status:type_name -> spliced.v1.PaymentStatus
+	98,  // 47: spliced.v1.ListPaymentsResponse.payments:type_name -> spliced.v1.Payment
+	100, // 48: spliced.v1.BuyInboundResponse.splice:type_name -> spliced.v1.Splice
+	57,  // 49: spliced.v1.QuoteSpliceRequest.splice_in:type_name -> spliced.v1.SpliceInRequest
+	59,  // 50: spliced.v1.QuoteSpliceRequest.splice_out:type_name -> spliced.v1.SpliceOutRequest
+	105, // 51: spliced.v1.SubscribeEventsResponse.events:type_name -> spliced.v1.Event
+	0,   // 52: spliced.v1.NodeService.GetInfo:input_type -> spliced.v1.GetInfoRequest
+	106, // 53: spliced.v1.NodeService.GetCluster:input_type -> spliced.v1.GetClusterRequest
+	107, // 54: spliced.v1.NodeService.AddMachine:input_type -> spliced.v1.AddMachineRequest
+	108, // 55: spliced.v1.NodeService.DrainMachine:input_type -> spliced.v1.DrainMachineRequest
+	109, // 56: spliced.v1.NodeService.FinalizeUpgrade:input_type -> spliced.v1.FinalizeUpgradeRequest
+	110, // 57: spliced.v1.NodeService.SetReplicas:input_type -> spliced.v1.SetReplicasRequest
+	111, // 58: spliced.v1.NodeService.SetZones:input_type -> spliced.v1.SetZonesRequest
+	112, // 59: spliced.v1.NodeService.SplitShard:input_type -> spliced.v1.SplitShardRequest
+	113, // 60: spliced.v1.NodeService.MergeShards:input_type -> spliced.v1.MergeShardsRequest
+	114, // 61: spliced.v1.NodeService.ListMoves:input_type -> spliced.v1.ListMovesRequest
+	115, // 62: spliced.v1.NodeService.CancelMove:input_type -> spliced.v1.CancelMoveRequest
+	116, // 63: spliced.v1.NodeService.OverrideRestart:input_type -> spliced.v1.OverrideRestartRequest
+	117, // 64: spliced.v1.NodeService.Backup:input_type -> spliced.v1.BackupRequest
+	118, // 65: spliced.v1.NodeService.GetRecovery:input_type -> spliced.v1.GetRecoveryRequest
+	119, // 66: spliced.v1.NodeService.Recover:input_type -> spliced.v1.RecoverRequest
+	120, // 67: spliced.v1.NodeService.CreateToken:input_type -> spliced.v1.CreateTokenRequest
+	121, // 68: spliced.v1.NodeService.RevokeToken:input_type -> spliced.v1.RevokeTokenRequest
+	122, // 69: spliced.v1.NodeService.ListTokens:input_type -> spliced.v1.ListTokensRequest
+	123, // 70: spliced.v1.NodeService.ListAuditLog:input_type -> spliced.v1.ListAuditLogRequest
+	124, // 71: spliced.v1.NodeService.PruneAuditLog:input_type -> spliced.v1.PruneAuditLogRequest
+	2,   // 72: spliced.v1.NodeService.GetBalance:input_type -> spliced.v1.GetBalanceRequest
+	85,  // 73: spliced.v1.NodeService.SubscribeEvents:input_type -> spliced.v1.SubscribeEventsRequest
+	125, // 74: spliced.v1.NodeService.ExportBooks:input_type -> spliced.v1.ExportBooksRequest
+	4,   // 75: spliced.v1.NodeService.ConnectPeer:input_type -> spliced.v1.ConnectPeerRequest
+	6,   // 76: spliced.v1.NodeService.DisconnectPeer:input_type -> spliced.v1.DisconnectPeerRequest
+	8,   // 77: spliced.v1.NodeService.SetForeground:input_type -> spliced.v1.SetForegroundRequest
+	10,  // 78: spliced.v1.NodeService.ListPeers:input_type -> spliced.v1.ListPeersRequest
+	12,  // 79: spliced.v1.NodeService.NewAddress:input_type -> spliced.v1.NewAddressRequest
+	14,  // 80: spliced.v1.NodeService.GetWallet:input_type -> spliced.v1.GetWalletRequest
+	16,  // 81: spliced.v1.NodeService.Withdraw:input_type -> spliced.v1.WithdrawRequest
+	18,  // 82: spliced.v1.NodeService.ListTransactions:input_type -> spliced.v1.ListTransactionsRequest
+	20,  // 83: spliced.v1.NodeService.BumpTransaction:input_type -> spliced.v1.BumpTransactionRequest
+	22,  // 84: spliced.v1.NodeService.OpenChannels:input_type -> spliced.v1.OpenChannelsRequest
+	25,  // 85: spliced.v1.NodeService.ListChannels:input_type -> spliced.v1.ListChannelsRequest
+	27,  // 86: spliced.v1.NodeService.GetChannel:input_type -> spliced.v1.GetChannelRequest
+	31,  // 87: spliced.v1.NodeService.CloseChannel:input_type -> spliced.v1.CloseChannelRequest
+	29,  // 88: spliced.v1.NodeService.SetChannelPolicy:input_type -> spliced.v1.SetChannelPolicyRequest
+	33,  // 89: spliced.v1.NodeService.QuoteChannel:input_type -> spliced.v1.QuoteChannelRequest
+	36,  // 90: spliced.v1.NodeService.CreateInvoice:input_type -> spliced.v1.CreateInvoiceRequest
+	38,  // 91: spliced.v1.NodeService.SettleInvoice:input_type -> spliced.v1.SettleInvoiceRequest
+	40,  // 92: spliced.v1.NodeService.CancelInvoice:input_type -> spliced.v1.CancelInvoiceRequest
+	42,  // 93: spliced.v1.NodeService.GetInvoice:input_type -> spliced.v1.GetInvoiceRequest
+	77,  // 94: spliced.v1.NodeService.ListInvoices:input_type -> spliced.v1.ListInvoicesRequest
+	43,  // 95: spliced.v1.NodeService.DecodeInvoice:input_type -> spliced.v1.DecodeInvoiceRequest
+	46,  // 96: spliced.v1.NodeService.QuotePayment:input_type -> spliced.v1.QuotePaymentRequest
+	51,  // 97: spliced.v1.NodeService.PayInvoice:input_type -> spliced.v1.PayInvoiceRequest
+	53,  // 98: spliced.v1.NodeService.Keysend:input_type -> spliced.v1.KeysendRequest
+	55,  // 99: spliced.v1.NodeService.GetPayment:input_type -> spliced.v1.GetPaymentRequest
+	79,  // 100: spliced.v1.NodeService.ListPayments:input_type -> spliced.v1.ListPaymentsRequest
+	126, // 101: spliced.v1.NodeService.GetGraph:input_type -> spliced.v1.GetGraphRequest
+	127, // 102: spliced.v1.NodeService.ListGraphChannels:input_type -> spliced.v1.ListGraphChannelsRequest
+	128, // 103: spliced.v1.NodeService.GetGraphNode:input_type -> spliced.v1.GetGraphNodeRequest
+	129, // 104: spliced.v1.NodeService.GetRoute:input_type -> spliced.v1.GetRouteRequest
+	48,  // 105: spliced.v1.NodeService.PruneHistory:input_type -> spliced.v1.PruneHistoryRequest
+	83,  // 106: spliced.v1.NodeService.QuoteSplice:input_type -> spliced.v1.QuoteSpliceRequest
+	57,  // 107: spliced.v1.NodeService.SpliceIn:input_type -> spliced.v1.SpliceInRequest
+	59,  // 108: spliced.v1.NodeService.SpliceOut:input_type -> spliced.v1.SpliceOutRequest
+	81,  // 109: spliced.v1.NodeService.BuyInbound:input_type -> spliced.v1.BuyInboundRequest
+	61,  // 110: spliced.v1.NodeService.CancelSplice:input_type -> spliced.v1.CancelSpliceRequest
+	63,  // 111: spliced.v1.NodeService.BumpSplice:input_type -> spliced.v1.BumpSpliceRequest
+	65,  // 112: spliced.v1.NodeService.ListSplices:input_type -> spliced.v1.ListSplicesRequest
+	67,  // 113: spliced.v1.NodeService.RunSettlement:input_type -> spliced.v1.RunSettlementRequest
+	69,  // 114: spliced.v1.NodeService.BumpSettlement:input_type -> spliced.v1.BumpSettlementRequest
+	71,  // 115: spliced.v1.NodeService.ListSettlements:input_type -> spliced.v1.ListSettlementsRequest
+	75,  // 116: spliced.v1.NodeService.GetSettlement:input_type -> spliced.v1.GetSettlementRequest
+	73,  // 117: spliced.v1.NodeService.ListSpliceRequests:input_type -> spliced.v1.ListSpliceRequestsRequest
+	1,   // 118: spliced.v1.NodeService.GetInfo:output_type -> spliced.v1.GetInfoResponse
+	130, // 119: spliced.v1.NodeService.GetCluster:output_type -> spliced.v1.GetClusterResponse
+	131, // 120: spliced.v1.NodeService.AddMachine:output_type -> spliced.v1.AddMachineResponse
+	132, // 121: spliced.v1.NodeService.DrainMachine:output_type -> spliced.v1.DrainMachineResponse
+	133, // 122: spliced.v1.NodeService.FinalizeUpgrade:output_type -> spliced.v1.FinalizeUpgradeResponse
+	134, // 123: spliced.v1.NodeService.SetReplicas:output_type -> spliced.v1.SetReplicasResponse
+	135, // 124: spliced.v1.NodeService.SetZones:output_type -> spliced.v1.SetZonesResponse
+	136, // 125: spliced.v1.NodeService.SplitShard:output_type -> spliced.v1.SplitShardResponse
+	137, // 126: spliced.v1.NodeService.MergeShards:output_type -> spliced.v1.MergeShardsResponse
+	138, // 127: spliced.v1.NodeService.ListMoves:output_type -> spliced.v1.ListMovesResponse
+	139, // 128: spliced.v1.NodeService.CancelMove:output_type -> spliced.v1.CancelMoveResponse
+	140, // 129: spliced.v1.NodeService.OverrideRestart:output_type -> spliced.v1.OverrideRestartResponse
+	141, // 130: spliced.v1.NodeService.Backup:output_type -> spliced.v1.BackupResponse
+	142, // 131: spliced.v1.NodeService.GetRecovery:output_type -> spliced.v1.GetRecoveryResponse
+	143, // 132: spliced.v1.NodeService.Recover:output_type -> spliced.v1.RecoverResponse
+	144, // 133: spliced.v1.NodeService.CreateToken:output_type -> spliced.v1.CreateTokenResponse
+	145, // 134: spliced.v1.NodeService.RevokeToken:output_type -> spliced.v1.RevokeTokenResponse
+	146, // 135: spliced.v1.NodeService.ListTokens:output_type -> spliced.v1.ListTokensResponse
+	147, // 136: spliced.v1.NodeService.ListAuditLog:output_type -> spliced.v1.ListAuditLogResponse
+	148, // 137: spliced.v1.NodeService.PruneAuditLog:output_type -> spliced.v1.PruneAuditLogResponse
+	3,   // 138: spliced.v1.NodeService.GetBalance:output_type -> spliced.v1.GetBalanceResponse
+	86,  // 139: spliced.v1.NodeService.SubscribeEvents:output_type -> spliced.v1.SubscribeEventsResponse
+	149, // 140: spliced.v1.NodeService.ExportBooks:output_type -> spliced.v1.ExportBooksResponse
+	5,   // 141: spliced.v1.NodeService.ConnectPeer:output_type -> spliced.v1.ConnectPeerResponse
+	7,   // 142: spliced.v1.NodeService.DisconnectPeer:output_type -> spliced.v1.DisconnectPeerResponse
+	9,   // 143: spliced.v1.NodeService.SetForeground:output_type -> spliced.v1.SetForegroundResponse
+	11,  // 144: spliced.v1.NodeService.ListPeers:output_type -> spliced.v1.ListPeersResponse
+	13,  // 145: spliced.v1.NodeService.NewAddress:output_type -> spliced.v1.NewAddressResponse
+	15,  // 146: spliced.v1.NodeService.GetWallet:output_type -> spliced.v1.GetWalletResponse
+	17,  // 147: spliced.v1.NodeService.Withdraw:output_type -> spliced.v1.WithdrawResponse
+	19,  // 148: spliced.v1.NodeService.ListTransactions:output_type -> spliced.v1.ListTransactionsResponse
+	21,  // 149: spliced.v1.NodeService.BumpTransaction:output_type -> spliced.v1.BumpTransactionResponse
+	24,  // 150: spliced.v1.NodeService.OpenChannels:output_type -> spliced.v1.OpenChannelsResponse
+	26,  // 151: spliced.v1.NodeService.ListChannels:output_type -> spliced.v1.ListChannelsResponse
+	28,  // 152: spliced.v1.NodeService.GetChannel:output_type -> spliced.v1.GetChannelResponse
+	32,  // 153: spliced.v1.NodeService.CloseChannel:output_type -> spliced.v1.CloseChannelResponse
+	30,  // 154: spliced.v1.NodeService.SetChannelPolicy:output_type -> spliced.v1.SetChannelPolicyResponse
+	34,  // 155: spliced.v1.NodeService.QuoteChannel:output_type -> spliced.v1.QuoteChannelResponse
+	37,  // 156: spliced.v1.NodeService.CreateInvoice:output_type -> spliced.v1.CreateInvoiceResponse
+	39,  // 157: spliced.v1.NodeService.SettleInvoice:output_type -> spliced.v1.SettleInvoiceResponse
+	41,  // 158: spliced.v1.NodeService.CancelInvoice:output_type -> spliced.v1.CancelInvoiceResponse
+	50,  // 159: spliced.v1.NodeService.GetInvoice:output_type -> spliced.v1.GetInvoiceResponse
+	78,  // 160: spliced.v1.NodeService.ListInvoices:output_type -> spliced.v1.ListInvoicesResponse
+	44,  // 161: spliced.v1.NodeService.DecodeInvoice:output_type -> spliced.v1.DecodeInvoiceResponse
+	47,  // 162: spliced.v1.NodeService.QuotePayment:output_type -> spliced.v1.QuotePaymentResponse
+	52,  // 163: spliced.v1.NodeService.PayInvoice:output_type -> spliced.v1.PayInvoiceResponse
+	54,  // 164: spliced.v1.NodeService.Keysend:output_type -> spliced.v1.KeysendResponse
+	56,  // 165: spliced.v1.NodeService.GetPayment:output_type -> spliced.v1.GetPaymentResponse
+	80,  // 166: spliced.v1.NodeService.ListPayments:output_type -> spliced.v1.ListPaymentsResponse
+	150, // 167: spliced.v1.NodeService.GetGraph:output_type -> spliced.v1.GetGraphResponse
+	151, // 168: spliced.v1.NodeService.ListGraphChannels:output_type -> spliced.v1.ListGraphChannelsResponse
+	152, // 169: spliced.v1.NodeService.GetGraphNode:output_type -> spliced.v1.GetGraphNodeResponse
+	153, // 170: spliced.v1.NodeService.GetRoute:output_type -> spliced.v1.GetRouteResponse
+	49,  // 171: spliced.v1.NodeService.PruneHistory:output_type -> spliced.v1.PruneHistoryResponse
+	84,  // 172: spliced.v1.NodeService.QuoteSplice:output_type -> spliced.v1.QuoteSpliceResponse
+	58,  // 173: spliced.v1.NodeService.SpliceIn:output_type -> spliced.v1.SpliceInResponse
+	60,  // 174: spliced.v1.NodeService.SpliceOut:output_type -> spliced.v1.SpliceOutResponse
+	82,  // 175: spliced.v1.NodeService.BuyInbound:output_type -> spliced.v1.BuyInboundResponse
+	62,  // 176: spliced.v1.NodeService.CancelSplice:output_type -> spliced.v1.CancelSpliceResponse
+	64,  // 177: spliced.v1.NodeService.BumpSplice:output_type -> spliced.v1.BumpSpliceResponse
+	66,  // 178: spliced.v1.NodeService.ListSplices:output_type -> spliced.v1.ListSplicesResponse
+	68,  // 179: spliced.v1.NodeService.RunSettlement:output_type -> spliced.v1.RunSettlementResponse
+	70,  // 180: spliced.v1.NodeService.BumpSettlement:output_type -> spliced.v1.BumpSettlementResponse
+	72,  // 181: spliced.v1.NodeService.ListSettlements:output_type -> spliced.v1.ListSettlementsResponse
+	76,  // 182: spliced.v1.NodeService.GetSettlement:output_type -> spliced.v1.GetSettlementResponse
+	74,  // 183: spliced.v1.NodeService.ListSpliceRequests:output_type -> spliced.v1.ListSpliceRequestsResponse
+	118, // [118:184] is the sub-list for method output_type
+	52,  // [52:118] is the sub-list for method input_type
+	52,  // [52:52] is the sub-list for extension type_name
+	52,  // [52:52] is the sub-list for extension extendee
+	0,   // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_spliced_v1_service_proto_init() }

@@ -699,8 +699,10 @@ type WalletBalance struct {
 	ReservedSat int64 `protobuf:"varint,3,opt,name=reserved_sat,json=reservedSat,proto3" json:"reserved_sat,omitempty"`
 	// Kept for the fees of force-closes.
 	AnchorReserveSat int64 `protobuf:"varint,4,opt,name=anchor_reserve_sat,json=anchorReserveSat,proto3" json:"anchor_reserve_sat,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Deposits that are in the mempool. Their senders can still take them back, so they are no part of the wallet's money.
+	IncomingSat   int64 `protobuf:"varint,5,opt,name=incoming_sat,json=incomingSat,proto3" json:"incoming_sat,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WalletBalance) Reset() {
@@ -757,6 +759,13 @@ func (x *WalletBalance) GetReservedSat() int64 {
 func (x *WalletBalance) GetAnchorReserveSat() int64 {
 	if x != nil {
 		return x.AnchorReserveSat
+	}
+	return 0
+}
+
+func (x *WalletBalance) GetIncomingSat() int64 {
+	if x != nil {
+		return x.IncomingSat
 	}
 	return 0
 }
@@ -929,7 +938,7 @@ func (x *Transaction) GetWarning() string {
 	return ""
 }
 
-// Deposit says that a payment to an address from NewAddress has three confirmations.
+// Deposit is a payment to an address from NewAddress. As an event, it says that the payment has three confirmations.
 type Deposit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// TXID:INDEX.
@@ -3243,13 +3252,14 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\rqueued_in_sat\x18\t \x01(\x03R\vqueuedInSat\x12$\n" +
 	"\x0equeued_out_sat\x18\n" +
 	" \x01(\x03R\fqueuedOutSat\x12)\n" +
-	"\x10unconfirmed_msat\x18\v \x01(\x03R\x0funconfirmedMsat\"\xa6\x01\n" +
+	"\x10unconfirmed_msat\x18\v \x01(\x03R\x0funconfirmedMsat\"\xc9\x01\n" +
 	"\rWalletBalance\x12#\n" +
 	"\rspendable_sat\x18\x01 \x01(\x03R\fspendableSat\x12\x1f\n" +
 	"\vpending_sat\x18\x02 \x01(\x03R\n" +
 	"pendingSat\x12!\n" +
 	"\freserved_sat\x18\x03 \x01(\x03R\vreservedSat\x12,\n" +
-	"\x12anchor_reserve_sat\x18\x04 \x01(\x03R\x10anchorReserveSat\"\x88\x01\n" +
+	"\x12anchor_reserve_sat\x18\x04 \x01(\x03R\x10anchorReserveSat\x12!\n" +
+	"\fincoming_sat\x18\x05 \x01(\x03R\vincomingSat\"\x88\x01\n" +
 	"\x04Coin\x12\x1a\n" +
 	"\boutpoint\x18\x01 \x01(\tR\boutpoint\x12\x1d\n" +
 	"\n" +

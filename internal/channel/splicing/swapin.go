@@ -1,0 +1,39 @@
+package splicing
+
+import (
+	"fmt"
+	"time"
+
+	"harborlane.example/spliced/internal/groups/letters"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// swapInRest is the time from the making of a swap-in that has failed to the next.
+const swapInRest = 24 * time.Hour
+
+// SwapInFeeLimit is the most that a deposit pays to join a channel. It is below the DefaultFeeLimit, since nobody has seen a quote.
+func SwapInFeeLimit(total ln.Sat) ln.Sat { return min(total*3/100, 10_000) }
+
+// SwapIn requests a splice-in of some deposits, if the channel is free and the fee is within the limit. Otherwise they wait for a later block.
+func (sp *Splicer) SwapIn(m *letters.SwapIn) {
+	r := &op.RequestSplice{Key: sp.swapInKey(m), Channel: sp.host.Alias(), Total: m.Total, SwapIn: true, FeeLimit: SwapInFeeLimit(m.Total)}
+	share, _ := Plan(sp.price(r), m.Coins)
+	if r.Key != "" && share.Fee <= r.FeeLimit {
+		r.Amount = share.Delta
+		_, _ = sp.RequestSplice(r) // a refusal leaves the deposits in the wallet
+	}
+}
+
+// swapInKey returns an unused key, or "" if the last request for these deposits was cancelled or has failed lately.
+func (sp *Splicer) swapInKey(m *letters.SwapIn) string {
+	for try := 1; ; try++ {
+		key := fmt.Sprintf("swap-in-%v-%d", m.Newest, try)
+		switch done := FinishedSplice(sp.node.Store, sp.host.Alias(), key); {
+		case done == nil:
+			return key
+		case done.Status == op.SpliceCancelled, done.Status != op.SpliceLocked && sp.node.Now.Sub(done.Created) < swapInRest:
+			return ""
+		}
+	}
+}

@@ -1,0 +1,66 @@
+package control
+
+import (
+	"cmp"
+
+	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/channel/splicing"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/letters"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/splice"
+	"harborlane.example/spliced/internal/wallet"
+)
+
+// This file sizes the requests that move whole coins into a channel. See journal/deposits.md.
+
+func errNothingToSweep(field string) *op.Error {
+	return &op.Error{Code: op.InsufficientFunds, Field: field, Message: "the wallet's spendable coins leave nothing after the fee and what it keeps for fee bumps"}
+}
+
+// offerSwapIn runs once for each tip that the wallet reaches.
+func (c *control) offerSwapIn() {
+	if !c.takesSwapIns() || c.swapInAt == c.blocks.Height() || c.blocks.Behind() || c.blocks.Unpriced() || c.blocks.Stale() != "" || c.trust.Halted {
+		return
+	}
+	c.swapInAt = c.blocks.Height()
+	if sweep, newest := c.wallet.SwapIn(); sweep.Total > 0 {
+		c.tellGroup(group.Shard(0), &letters.SwapIn{Sweep: sweep, Newest: newest})
+	}
+}
+
+func (c *control) takesSwapIns() bool { return !c.Coordinator && c.Shards == 1 }
+
+// priceEverything quotes a splice-in of the whole wallet.
+func (c *control) priceEverything(r op.PriceSplice) any {
+	sweep, err := c.wallet.Everything(splicing.NeedOf(&r), 0)
+	if err != nil {
+		return err
+	}
+	r.Total = max(0, sweep.Total)
+	share, _ := splicing.Plan(&r, sweep.Coins)
+	if share.Delta < splice.MinOutput {
+		return errNothingToSweep("amount_sat")
+	}
+	r.Quote.Fee, r.Quote.Delta = share.Fee, share.Delta
+	return &r.Quote
+}
+
+// sizeOpen gives an Open of the whole wallet its capacity. It leaves change, without which a funding could not be bumped.
+func (c *control) sizeOpen(r op.Open) (op.Open, *op.Error) {
+	if !r.All {
+		return r, nil
+	}
+	rate, channel := cmp.Or(r.FeeRate, c.Chain.FeeRate()), r.Channels[0]
+	sweep, err := c.wallet.Everything(wallet.Need{FeeRate: rate}, wallet.BumpMoney)
+	if err != nil {
+		return r, err
+	}
+	channel.Capacity = sweep.Total - rate.Fee(bolt3.TxBaseWeight+2*bolt3.FundingOutputWeight+ln.Weight(len(sweep.Coins))*bolt3.KeyInputWeight)
+	if channel.Capacity.Msat() <= channel.Push {
+		return r, errNothingToSweep("channels[0].capacity_sat")
+	}
+	r.Channels = []op.NewChannel{channel}
+	return r, nil
+}

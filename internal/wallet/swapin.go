@@ -1,0 +1,71 @@
+package wallet
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// BumpMoney is what a swap-in, or a channel that takes everything, leaves in the wallet. It pays for the CPFP of
+// a commitment at about 40 sat/vB.
+const BumpMoney ln.Sat = 20_000
+
+// indexSet is a set of address indexes, with a bit for each.
+type indexSet []byte
+
+func (s indexSet) has(index uint32) bool {
+	return int(index/8) < len(s) && s[index/8]>>(index%8)&1 == 1
+}
+
+func (s indexSet) with(index uint32) indexSet {
+	s = append(s, make(indexSet, max(0, int(index/8)+1-len(s)))...)
+	s[index/8] |= 1 << (index % 8)
+	return s
+}
+
+func (w *Wallet) isSwapIn(c *coin) bool { return !c.Path.Change && w.state.SwapIns.has(c.Path.Index) }
+
+// Sweep is the most that some coins can give to a channel.
+type Sweep struct {
+	Coins []Coin `cbor:"1,keyasint"`
+	// Total is for the channel and the fee together. The rest of the coins is to stay in the wallet.
+	Total ln.Sat `cbor:"2,keyasint"`
+}
+
+// sweep takes the largest free coins that a need allows and that are worth their fee, and leaves at least keep in the wallet.
+func (w *Wallet) sweep(n Need, keep ln.Sat) Sweep {
+	coins := slices.DeleteFunc(w.free(false), func(c *coin) bool {
+		return c.Amount <= n.FeeRate.Fee(bolt3.KeyInputWeight) || n.WithPrevTx && c.BigParent || n.SwapIn && !w.isSwapIn(c)
+	})
+	slices.SortStableFunc(coins, func(a, b *coin) int { return byAmount(b, a) })
+	coins = coins[:min(len(coins), cmp.Or(n.MaxCoins, maxCoins))]
+	taken := Sum(plain(coins))
+	return Sweep{Coins: plain(coins), Total: min(taken, Sum(plain(w.free(true)))-keep)}
+}
+
+// Everything returns what the free coins can give, besides the anchor reserve and a sum that is to be their change.
+func (w *Wallet) Everything(n Need, change ln.Sat) (Sweep, *op.Error) {
+	s := w.sweep(n, w.AnchorReserve)
+	s.Total -= change
+	return s, w.checkSweep()
+}
+
+// SwapIn returns the final deposits to swap-in addresses that may go into a channel now, and the newest such
+// deposit, by which a repeat is known. There are none while any splice-in is queued.
+func (w *Wallet) SwapIn() (s Sweep, newest wire.OutPoint) {
+	if len(w.state.SwapIns) == 0 || len(w.state.Earmarks)+len(w.state.Promises) > 0 {
+		return s, newest
+	}
+	height := int32(0)
+	for _, c := range w.free(false) {
+		if w.isSwapIn(c) && c.Height > height {
+			height, newest = c.Height, c.OutPoint
+		}
+	}
+	return w.sweep(Need{FeeRate: w.source.FeeRate(), MaxCoins: MemberCoins, SwapIn: true}, max(w.AnchorReserve, BumpMoney)), newest
+}
