@@ -10,14 +10,19 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/chain/consensus"
+	"harborlane.example/spliced/internal/curve"
 )
 
 // signetKey is no secret. It signs only the lab's blocks.
-var signetKey, _ = btcec.PrivKeyFromBytes(new(sha256.Sum256([]byte("splicelab signet")))[:])
+// If btcec derived its point, it would load its tables at the start of every process that links the lab.
+var (
+	signetKey   = curve.Scalar(sha256.Sum256([]byte("splicelab signet")))
+	signetPoint = curve.Public(signetKey)
+)
 
 // Signet is the lab's signet, whose challenge is a 1-of-1 multisig.
 var Signet, _ = consensus.CustomSignet(slices.Concat(
-	[]byte{txscript.OP_1, txscript.OP_DATA_33}, signetKey.PubKey().SerializeCompressed(), []byte{txscript.OP_1, txscript.OP_CHECKMULTISIG}))
+	[]byte{txscript.OP_1, txscript.OP_DATA_33}, signetPoint[:], []byte{txscript.OP_1, txscript.OP_CHECKMULTISIG}))
 
 // NewOn is New for a network with real proof of work, such as Signet. A block there takes about five million hashes, so the
 // chain begins with only the faucet's, and coinbases can be spent at once.
@@ -40,7 +45,8 @@ func (c *Chain) sign(block *wire.MsgBlock) {
 		out.PkScript = must(txscript.NewScriptBuilder().AddOps(commitment).AddData(append([]byte(consensus.SignetMarker), solution...)).Script())
 	}
 	place()
-	signature := must(txscript.RawTxInSignature(must(c.network.SignetSpend(block)), 0, c.network.Challenge, txscript.SigHashAll, signetKey))
+	key, _ := btcec.PrivKeyFromBytes(signetKey[:])
+	signature := must(txscript.RawTxInSignature(must(c.network.SignetSpend(block)), 0, c.network.Challenge, txscript.SigHashAll, key))
 	script := must(txscript.NewScriptBuilder().AddOp(txscript.OP_0).AddData(signature).Script())
 	const noWitness = 0
 	place(slices.Concat([]byte{byte(len(script))}, script, []byte{noWitness})...)
