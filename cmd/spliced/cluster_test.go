@@ -236,17 +236,19 @@ func (c *changing) loseTwo() {
 	c.whilePaying(func() { time.Sleep(time.Second) })
 	c.checkBooks()
 	lost := clitest.Answer[pb.GetClusterResponse](survivor, "cluster", "status", "--wait").Machines[4]
-	c.Until("the survivor has every record", func() bool {
-		ours := clitest.Answer[pb.GetClusterResponse](survivor, "cluster", "status").Groups
-		for _, m := range c.hub {
-			for i, g := range clitest.Answer[pb.GetClusterResponse](m, "cluster", "status").Groups {
-				if g.AppliedIndex != ours[i].AppliedIndex {
+	// An idle hub still commits a record for each reading of its load, so the machines need not ever be seen at the same index.
+	for _, m := range c.hub {
+		theirs := clitest.Answer[pb.GetClusterResponse](m, "cluster", "status").Groups
+		c.Until("the survivor has every record", func() bool {
+			ours := clitest.Answer[pb.GetClusterResponse](survivor, "cluster", "status").Groups
+			for i, g := range theirs {
+				if ours[i].AppliedIndex < g.AppliedIndex {
 					return false
 				}
 			}
-		}
-		return true
-	})
+			return true
+		})
+	}
 
 	restored.Kill()
 	destroyed.Kill()
