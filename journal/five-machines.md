@@ -47,3 +47,22 @@ We have not confirmed that this explains the whole difference.
 It paid about 70,000 a second for the first 20 s. Round trips from one machine then took 840 ms, its links fell seconds behind, and followers began to copy whole groups, on those same links.
 Leads were handed over more than a hundred times. Admission control did not bring the load back to what the links could carry.
 So the aim of 40,000 a machine is missed, and a hub whose bottleneck is the network between its machines needs work of its own.
+
+At 60,000 a second the same four machines passed, at 178 us a payment. 0.3.0 passed there too, at 230 us.
+
+## 24 and 44 machines on `saturate.toml`
+
+3010a419 ran once at each size, with about 12,000 payments a second for each hub machine and four shards on each.
+
+| Hub + peers' machines | Payments a second | p99 clear / splicing, ms | Hub CPU per payment | Verdict |
+| --- | --- | --- | --- | --- |
+| 24 + 48 | 287,500 | 836 / 854 | 185 us | Passed. 28,750,000 payments, none failed, exact |
+| 44 + 84 | 512,500 | 886 / 883 | 190 us | Passed. 51,249,999 payments, none failed, exact. 305 took over 5 s |
+
+So a payment costs 7% more on 44 machines than on four. We had expected the slowest of 129 virtual machines to fail the second run, as it did [at 300,000 and 400,000](large-runs.md).
+It may be that a payment's shorter path now leaves room for such a machine, but these runs do not show why they passed.
+
+Scale 1 would need about 310 such machines with its peers, which was more than we could have.
+
+`three-candidates.toml --scale 0.3` then ran on the 44, at 375,000 a second. Its progress showed no failed payment, and all 15,000 splices of its 50 settlements locked after the reorg.
+**That run has no verdict:** we gave the machines back by mistake while it was still auditing, so neither its latency nor its books are known.
