@@ -69,6 +69,18 @@ func browse(t *testing.T, url string) string {
 	return string(dom)
 }
 
+// browseUntil loads a page again until it has all the texts, since it shows only what the node answers in time.
+func browseUntil(t *testing.T, url string, texts ...string) string {
+	for deadline := time.Now().Add(3 * clitest.Patience); ; {
+		dom := browse(t, url)
+		missing := slices.IndexFunc(texts, func(text string) bool { return !strings.Contains(dom, text) })
+		if missing < 0 {
+			return dom
+		}
+		require.True(t, time.Now().Before(deadline), "%q is not in:\n%s", texts[missing], dom)
+	}
+}
+
 // The hub is one machine, because the counts are exact only while no leader changes.
 func TestMetricsAndPage(t *testing.T) {
 	t.Parallel()

@@ -96,7 +96,9 @@ type Channel struct {
 	unsaved unsaved
 	// savedSlow is for the slow state and the splice that the store has.
 	savedSlow digests
-	events    []events.Event
+	// savedActivity is what the store has of Activity.
+	Activity, savedActivity Activity
+	events                  []events.Event
 	// inline is what session and events usually point to. Each allocation of their own would be
 	// another page for a payment to wait for.
 	inline struct {

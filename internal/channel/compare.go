@@ -34,6 +34,8 @@ func (c *Channel) compareWithStore() error {
 		return errors.New(describeChange(&c.slowState, &loaded.slowState))
 	case !bytes.Equal(store.Get(c.key(spliceKind)), c.Splicer.Encode()):
 		return errors.New("its splice")
+	case loaded.Activity != c.Activity:
+		return errors.New("its activity")
 	case !bytes.Equal(store.Get(c.key(frozenKind)), frozen):
 		return errors.New("its snapshot")
 	case !bytes.Equal(store.Get(c.key(closerKind)), closer):

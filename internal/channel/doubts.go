@@ -151,7 +151,7 @@ func (c *Channel) expireDoubted() {
 		return
 	}
 	for _, o := range c.Doubts.Expire(c.env.Height) {
-		c.raise(&events.Ended{Origin: o.Origin, Outcome: Outcome{Local: op.Errorf(op.PeerOffline, "channel %v has been offline since a restart", c.Alias)}})
+		c.raise(&events.Ended{Origin: o.Origin, Hash: o.Hash, Outcome: Outcome{Local: op.Errorf(op.PeerOffline, "channel %v has been offline since a restart", c.Alias)}})
 	}
 }
 

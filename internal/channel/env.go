@@ -49,6 +49,7 @@ type Env struct {
 	record   codec.Walker
 	writer   commitments.Writer
 	digester codec.Digester
+	walker   codec.Walker
 	slabs    slabs
 	position risk.Position
 }

@@ -1,6 +1,7 @@
 package channel
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"slices"
@@ -93,7 +94,7 @@ func (r *resolver) advance() (wake time.Time) {
 		if o.Preimage != nil {
 			r.bookPaid(o.ID, o.Preimage)
 		}
-		c.raise(&events.Ended{Origin: o.Origin, Outcome: r.outcome(o)})
+		c.raise(&events.Ended{Origin: o.Origin, Hash: r.hashOf(o), Outcome: r.outcome(o)})
 	}
 	for _, v := range act.Revisions {
 		r.revise(v)
@@ -302,4 +303,17 @@ func (c *Channel) alarm() string {
 func (c *Channel) forcedInVain() bool {
 	cl := &c.Closing
 	return cl.Forced && c.Guard.MayPublish() && cl.SignedAt != 0 && !c.spent() && c.env.Height >= cl.SignedAt+base.StuckBlocks
+}
+
+// hashOf is zero for a failed HTLC that only a lost state had.
+func (r *resolver) hashOf(o onchain.Outcome) ln.Hash {
+	if o.Preimage != nil {
+		return o.Preimage.Hash()
+	}
+	for _, h := range r.frozen.HTLCs {
+		if bytes.Equal(h.Origin, o.Origin) {
+			return h.Hash
+		}
+	}
+	return ln.Hash{}
 }

@@ -14,12 +14,13 @@ import (
 	"harborlane.example/spliced/internal/op"
 )
 
-// The records of a channel that is not closed. Those of its commitments sort after the first two.
+// The records of a channel that is not closed. Those of its commitments sort after the first three.
 const (
-	slowKind   = 'b'
-	spliceKind = 'c'
-	frozenKind = 'x'
-	closerKind = onchain.StateKind
+	slowKind     = 'b'
+	spliceKind   = 'c'
+	activityKind = 'd'
+	frozenKind   = 'x'
+	closerKind   = onchain.StateKind
 )
 
 // unsaved lists what has changed since the last Save, besides the slow state and the commitments.
@@ -72,6 +73,10 @@ func (c *Channel) Save() (viewChanged bool) {
 	default:
 		store.Delete(c.key(spliceKind))
 	}
+	if c.Activity != c.savedActivity {
+		c.savedActivity = c.Activity
+		store.Put(c.key(activityKind), c.env.walker.Flatten(&c.Activity))
+	}
 	c.commits.Save(&c.env.writer, store, c.prefix(keyspace.Channels))
 	if r := c.resolver(); r != nil {
 		r.save()
@@ -119,6 +124,9 @@ func Decode(env *Env, alias ln.ShortID) *Channel {
 		case spliceKind:
 			c.Splicer.Decode(value)
 			c.savedSlow = c.digest()
+		case activityKind:
+			codec.StoredIn(value, &c.Activity)
+			c.savedActivity = c.Activity
 		case frozenKind: // sorts before the Closer's state
 			r := c.resolver()
 			r.frozen = codec.Stored[onchain.Snapshot](value)

@@ -12,6 +12,7 @@ import (
 func init() {
 	keyspace.DeclareKind(keyspace.Channels, slowKind, new(slowState))
 	keyspace.DeclareKind(keyspace.Channels, spliceKind, new(splicing.Record))
+	keyspace.DeclareKind(keyspace.Channels, activityKind, new(Activity))
 	keyspace.DeclareKind(keyspace.Channels, frozenKind, new(onchain.Snapshot))
 	keyspace.Declare(keyspace.ClosedChannels, new(op.Channel))
 	keyspace.Declare(keyspace.PenaltyHistory, new(pastRow))

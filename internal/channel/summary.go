@@ -22,6 +22,7 @@ type Summary struct {
 	// Epoch and Rollbacks are its Guard's.
 	Epoch     uint64
 	Rollbacks uint32
+	Idleness  Idleness
 }
 
 // Walk implements codec.Flat. A new leader reads every Summary of its shard.
@@ -39,6 +40,7 @@ func (s *Summary) Walk(w *codec.Walker) {
 	codec.Number(w, &s.Receivable)
 	codec.Number(w, &s.Epoch)
 	codec.Number(w, &s.Rollbacks)
+	s.Idleness.Walk(w)
 }
 
 // Guard returns what Restart would make of the channel's Guard, as far as RolledBack and MayHaveForked go.
@@ -61,6 +63,7 @@ func Summarize(c *Channel) (s Summary, evictable bool) {
 	return Summary{
 		Alias: c.Alias, ID: c.ID, Fundings: c.AppendFundings(nil), Height: due.Height, ConfirmedAt: due.ConfirmedAt,
 		Local: v.Local, Spendable: v.Spendable, Receivable: v.Receivable, Epoch: c.Guard.Epoch, Rollbacks: c.Guard.Rollbacks,
+		Idleness: c.Activity.Idleness,
 	}, true
 }
 

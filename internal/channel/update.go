@@ -211,7 +211,7 @@ func (s *session) receiveRemoval(id uint64, o Outcome) error {
 	case h.Preimage == nil:
 		// Even from a message that breaks the rules, since the peer could claim with it on chain.
 		c.claimed(h, o.Preimage)
-		c.raise(c.env.slabs.ended.New(events.Ended{Origin: h.Origin, Outcome: o}))
+		c.raise(c.env.slabs.ended.New(events.Ended{Origin: h.Origin, Hash: h.Hash, Outcome: o}))
 	}
 	if err := s.mayUpdate(); err != nil {
 		return err
@@ -233,7 +233,7 @@ func (c *Channel) retire(h *commitments.HTLC) {
 	switch o := h.Outcome(); {
 	case h.Incoming || o.Preimage != nil:
 	case h.Preimage == nil:
-		c.raise(&events.Ended{Origin: h.Origin, Outcome: *o})
+		c.raise(&events.Ended{Origin: h.Origin, Hash: h.Hash, Outcome: *o})
 	default:
 		c.bookUncollected(h)
 	}
@@ -249,5 +249,5 @@ func (c *Channel) takeBack(h *commitments.HTLC) {
 	if !htlc.IsForward(h.Origin) {
 		offer.Peer = c.Peer // An offer that names no peer may take any of the peer's channels.
 	}
-	c.raise(&events.Ended{Origin: h.Origin, Outcome: Outcome{Local: op.Errorf(op.PeerOffline, "channel %v went offline", c.Alias)}, Unsigned: offer})
+	c.raise(&events.Ended{Origin: h.Origin, Hash: h.Hash, Outcome: Outcome{Local: op.Errorf(op.PeerOffline, "channel %v went offline", c.Alias)}, Unsigned: offer})
 }

@@ -52,6 +52,7 @@ func (c *Channel) View() *op.Channel {
 	} else {
 		v.HintDue = c.Opening.beingPaidFor()
 	}
+	v.Activity = c.Activity.view(c.Opening.Height)
 	c.Splicer.Describe(v)
 	c.Routing.describe(v)
 	return v

@@ -21,5 +21,5 @@ type Router interface {
 	// Offer tries it again.
 	Offer(*Offer)
 	// Resolved ends it.
-	Resolved(origin []byte, o Outcome)
+	Resolved(offered *Offer, o Outcome)
 }

@@ -90,7 +90,7 @@ func loneForward(tb testing.TB) (forward, peel func(), in, out *costShard) {
 	forward = func() {
 		in.step(func() { in.sw.Committed(htlcs) })
 		out.step(func() {})
-		out.step(func() { out.sw.Resolved(out.offered[0].Origin, htlc.Outcome{Preimage: &preimage}) })
+		out.step(func() { out.sw.Resolved(&out.offered[0], htlc.Outcome{Preimage: &preimage}) })
 		out.offered = out.offered[:0]
 		in.step(func() {})
 	}

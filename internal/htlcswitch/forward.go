@@ -29,6 +29,7 @@ func (sw *Switch) Committed(htlcs []htlc.Incoming) {
 		if f := sw.dispatch(from, in, &peeled[i]); f != nil {
 			if layer.Next != nil {
 				sw.cfg.Meter.Failed(causeOf(f), sw.env.Now())
+				sw.cfg.History.Add(sw.refusedForward(in, peeled[i].payload, f))
 			}
 			sw.refuse(from, peeled[i].payload, *f, nil)
 		}
@@ -228,7 +229,9 @@ func (sw *Switch) offerHere(o *htlc.Offer) *op.Error {
 }
 
 // forwardEnded takes the channel that has refused the forward, or zero.
-func (sw *Switch) forwardEnded(f forwarded, o htlc.Outcome, refuser ln.ShortID) {
+func (sw *Switch) forwardEnded(offered *htlc.Offer, o htlc.Outcome, refuser ln.ShortID) {
+	f := readForward(offered.Origin)
+	sw.cfg.History.Add(endedForward(offered, &f, &o))
 	switch {
 	case o.Preimage != nil:
 		sw.cfg.Meter.Settled(sw.offeredAt[f.htlc], sw.env.Now())
@@ -240,7 +243,7 @@ func (sw *Switch) forwardEnded(f forwarded, o htlc.Outcome, refuser ln.ShortID) 
 	delete(sw.offeredAt, f.htlc)
 	switch {
 	case o.Preimage != nil:
-		sw.answer(upstream{HTLC: f.htlc}, htlc.Outcome{Preimage: o.Preimage})
+		sw.sendResolution(resolution{HTLC: f.htlc, Outcome: htlc.Outcome{Preimage: o.Preimage}, Amount: f.amount, Fee: f.fee})
 		sw.cfg.Feed.Forwarded(f.amount, f.fee)
 	case len(f.secret) == 0, o.Local != nil && carriesUpdate(failureFor(o.Local, f.amount).Code): // only the onion names the payer's channel
 		sw.sendErrand(&unsealed{HTLC: f.htlc, Amount: f.amount, Outcome: o, Terms: sw.ownTerms(refuser)})
@@ -285,7 +288,11 @@ func (sw *Switch) fail(from upstream, f onion.Failure) {
 }
 
 func (sw *Switch) answer(from upstream, o htlc.Outcome) {
-	to, _ := sw.shardOfAlias(from.HTLC.Channel)
-	sw.draft.resolution = resolution{HTLC: from.HTLC, Outcome: o}
+	sw.sendResolution(resolution{HTLC: from.HTLC, Outcome: o})
+}
+
+func (sw *Switch) sendResolution(r resolution) {
+	to, _ := sw.shardOfAlias(r.HTLC.Channel)
+	sw.draft.resolution = r
 	sw.deliver(to, &sw.draft.resolution)
 }

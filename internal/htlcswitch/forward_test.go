@@ -117,7 +117,7 @@ func TestHazard47PreimageWinsOverAFailure(t *testing.T) {
 	expect(t, a.node.pay(pay), "pending")
 	origin := a.offers()[0].Origin
 	for _, o := range []htlc.Outcome{{Local: op.Errorf(op.PeerOffline, "gone")}, {Preimage: &preimage}, {Reason: []byte{1}}} {
-		a.group.Submit(func(s *testShard) { s.Resolved(origin, o) })
+		a.group.Submit(func(s *testShard) { s.Resolved(&htlc.Offer{Origin: origin}, o) })
 		n.Run()
 		a.group.Crash()
 	}

@@ -23,6 +23,8 @@ type (
 	resolution struct {
 		HTLC    htlcID
 		Outcome htlc.Outcome
+		// Amount and Fee are set once for each settled forward, and not in a repeat.
+		Amount, Fee ln.Msat
 	}
 	// result goes to the shard of one of our own payments.
 	result struct {
@@ -166,9 +168,9 @@ func (sw *Switch) endIfRefused(o *htlc.Offer, refusal *op.Error) {
 	switch {
 	case refusal == nil:
 	case o.Origin[0] == htlc.OriginForward:
-		sw.forwardEnded(readForward(o.Origin), htlc.Outcome{Local: refusal}, o.Channel)
+		sw.forwardEnded(o, htlc.Outcome{Local: refusal}, o.Channel)
 	default:
-		sw.Resolved(o.Origin, htlc.Outcome{Local: refusal})
+		sw.Resolved(o, htlc.Outcome{Local: refusal})
 	}
 }
 

@@ -273,7 +273,7 @@ func (e *end) finish(id uint64, outcome htlc.Outcome) {
 	origin := codec.Stored[htlc.Offer](e.group.Committed(e.key(offered, id))).Origin
 	e.group.Submit(func(s *testShard) {
 		if s.once(e.key(ended, id), true) {
-			s.Resolved(origin, outcome)
+			s.Resolved(&htlc.Offer{Origin: origin}, outcome)
 		}
 	})
 }

@@ -64,16 +64,17 @@ func (a attemptID) origin() []byte {
 
 // Resolved takes the end of an HTLC that was offered: a preimage as soon as it is known, or a failure
 // once that is irrevocable. It must be called once, in the Step that stores the fact. Only a payment of
-// ours that was given op.OutcomeUnknown may have one more.
-func (sw *Switch) Resolved(origin []byte, o htlc.Outcome) {
+// ours that was given op.OutcomeUnknown may have one more. Of the offer it reads only Origin, Hash and Channel.
+func (sw *Switch) Resolved(offered *htlc.Offer, o htlc.Outcome) {
+	origin := offered.Origin
 	switch kind, data := origin[0], origin[1:]; kind {
 	case htlc.OriginForward, htlc.OriginForward4:
-		sw.forwardEnded(readForward(origin), o, 0)
+		sw.forwardEnded(offered, o, 0)
 	case htlc.OriginPayment:
 		a := attemptID{Hash: ln.Hash(data), Round: binary.BigEndian.Uint32(data[32:]), Route: binary.BigEndian.Uint32(data[36:])}
 		sw.deliver(sw.shardOf(a.Hash[:]), &result{Attempt: a, Outcome: o})
 	case htlc.OriginRelay, htlc.OriginPart:
-		sw.carrier.ended(origin, o)
+		sw.carrier.ended(origin, offered.Channel, o)
 	default:
 		panic(fmt.Sprintf("stored HTLC has an origin of unknown kind %d", kind))
 	}

@@ -21,6 +21,8 @@ type (
 	partResult struct {
 		Origin  []byte
 		Outcome htlc.Outcome
+		// Channel is the one that it went by. It is zero in a repeat.
+		Channel ln.ShortID
 	}
 	// partInquiry goes to every shard, and partReply answers it.
 	partInquiry payer.Inquiry
@@ -34,6 +36,9 @@ func (*partReply) betweenSwitches()   {}
 func (r *partResult) Walk(w *codec.Walker) {
 	codec.Bytes(w, &r.Origin)
 	r.Outcome.Walk(w)
+	if w.More(r.Channel != 0) {
+		codec.Number(w, &r.Channel)
+	}
 }
 
 func init() {
@@ -67,11 +72,11 @@ func paidPartsAt(horizon uint32) []byte {
 	return binary.BigEndian.AppendUint32([]byte(keyspace.PaidParts), horizon)
 }
 
-func (c *carrier) ended(origin []byte, o htlc.Outcome) {
+func (c *carrier) ended(origin []byte, channel ln.ShortID, o htlc.Outcome) {
 	if o.Preimage != nil {
 		c.keep(origin, o.Preimage)
 	}
-	c.sw.deliver(c.sw.shardOfPayment(htlc.ReadPart(origin).Of), &partResult{Origin: origin, Outcome: o})
+	c.sw.deliver(c.sw.shardOfPayment(htlc.ReadPart(origin).Of), &partResult{Origin: origin, Outcome: o, Channel: channel})
 }
 
 // keep stores a preimage until its payment expires, since an override may take back the payment's shard.

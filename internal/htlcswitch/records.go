@@ -12,6 +12,10 @@ func (r *resolution) Walk(w *codec.Walker) {
 	codec.Number(w, &r.HTLC.Channel)
 	codec.Number(w, &r.HTLC.ID)
 	r.Outcome.Walk(w)
+	if w.More(r.Amount != 0) {
+		codec.Number(w, &r.Amount)
+		codec.Number(w, &r.Fee)
+	}
 }
 
 func (p *payment) Walk(w *codec.Walker) {

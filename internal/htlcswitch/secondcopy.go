@@ -45,6 +45,9 @@ func (c *carrier) resolve(from group.Index, r *resolution) {
 		sw.lostOffers.settling(r.HTLC)
 		sw.keepIfForgotten(r.HTLC, r.Outcome.Preimage)
 	}
+	if r.Amount != 0 {
+		sw.cfg.PaidIn(r.HTLC.Channel, r.Amount, r.Fee)
+	}
 	untold := sw.channels.Resolve(r.HTLC.Channel, r.HTLC.ID, r.Outcome)
 	if untold != nil && from != sw.env.Self() {
 		sw.box.Send(from, copyOf(untold))
@@ -61,6 +64,7 @@ func (c *carrier) result(r *partResult) {
 	if part.Number == copyNumber {
 		c.sw.channels.Resolve(part.Of.Channel, part.Of.HTLC, r.Outcome)
 	} else {
+		c.sw.payer.WentBy(part.Of, r.Channel)
 		c.sw.payer.Result(part, r.Outcome)
 	}
 }

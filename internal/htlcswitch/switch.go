@@ -13,6 +13,7 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 
 	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/forwards"
 	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
@@ -111,16 +112,19 @@ type Config struct {
 	Trampoline   ln.Policy
 	// Shed, if set, is told the incoming channel of each forward that is refused for a full channel without asking it.
 	Shed func(ln.ShortID)
+	// PaidIn, if set, is told of each settled forward, on the shard of its incoming channel.
+	PaidIn func(channel ln.ShortID, amount, fee ln.Msat)
 	// Imprint changes when the node's one disk has been copied.
 	Imprint uint64
 	// FinalDelta is that of an invoice which names none. Zero means DefaultFinalDelta.
 	FinalDelta uint32
 	// DateUnknown, if set, says that the clock may be far off, so that no invoice may expire.
 	DateUnknown func() bool
-	// Refusals, ShortOfSpace, Feed, Meter, Observer and Log may be nil.
+	// Refusals, ShortOfSpace, Feed, History, Meter, Observer and Log may be nil.
 	Refusals     *refusal.Ledger
 	ShortOfSpace func() bool
 	Feed         *feed.Feed
+	History      *forwards.Recorder
 	Meter        *meter.Meter
 	Observer     op.Observer
 	Log          *slog.Logger
@@ -185,6 +189,9 @@ func New(env group.Env, box *mail.Box, channels Channels, cfg Config) *Switch {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
+	if cfg.PaidIn == nil {
+		cfg.PaidIn = func(ln.ShortID, ln.Msat, ln.Msat) {}
+	}
 	sw := &Switch{
 		env: env, box: box, channels: channels, cfg: cfg, key: cfg.Ring.NodeKey(), id: cfg.Ring.NodeID(),
 		settlings: settlings{byHash: map[ln.Hash]*settling{}},
@@ -198,6 +205,7 @@ func New(env group.Env, box *mail.Box, channels Channels, cfg Config) *Switch {
 	sw.carrier.sw, sw.lostOffers.sw = sw, sw
 	sw.payer = payer.New(env, (*payerHost)(sw), payer.Config{
 		Self: sw.id, Slots: cfg.Slots, Routes: cfg.Routes, RoutingPeers: cfg.RoutingPeers, Price: cfg.Trampoline, Feed: cfg.Feed, Meter: cfg.Meter,
+		History: cfg.History, PaidIn: cfg.PaidIn,
 	})
 	sw.loadPublic()
 	sw.loadSets()

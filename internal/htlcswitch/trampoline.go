@@ -38,6 +38,7 @@ func (sw *Switch) relay(from upstream, in *htlc.Incoming, outer *onion.Payload, 
 		sw.payer.Relay(r)
 	} else {
 		sw.cfg.Meter.Count(meter.RelayRefused)
+		sw.cfg.History.Add(refusedTrampoline(in, r.Payload, f))
 		sw.answer(from, htlc.Outcome{Reason: r.Secrets.Fail(*f)})
 	}
 	return nil

@@ -97,6 +97,25 @@ type ListChannels struct {
 	Requesting bool `cbor:"7,keyasint,omitzero"`
 	// Online leaves out all but those that are, so that nothing is read from disk.
 	Online bool `cbor:"20,keyasint,omitzero"`
+	// IdleSince leaves out all but the open channels that have not been used after that time.
+	IdleSince UnixTime `cbor:"25,keyasint,omitzero"`
+	// MinLocal leaves out all but the open channels in which we have that much.
+	MinLocal ln.Msat `cbor:"26,keyasint,omitzero"`
+	// Alarmed leaves out all but the live channels that have an alarm.
+	Alarmed bool `cbor:"27,keyasint,omitzero"`
+}
+
+// OnlyOpen reports whether IdleSince or MinLocal is set.
+func (r *ListChannels) OnlyOpen() bool { return r.IdleSince != 0 || r.MinLocal != 0 }
+
+// Admits applies those two to an open channel.
+func (r *ListChannels) Admits(lastUsed UnixTime, local ln.Msat) bool {
+	return local >= r.MinLocal && (r.IdleSince == 0 || lastUsed != 0 && lastUsed <= r.IdleSince)
+}
+
+// Wants applies them and Alarmed.
+func (r *ListChannels) Wants(c *Channel) bool {
+	return (!r.Alarmed || c.Alarm != "") && (!r.OnlyOpen() || c.Status == ChannelOpen && r.Admits(c.Activity.LastUsed, c.Local))
 }
 
 // Channels answers ListChannels.
@@ -182,7 +201,8 @@ type Channel struct {
 	// FeeUpdateDue says that the commitment's feerate is too far from the estimate, and this end will soon see to that.
 	FeeUpdateDue bool `cbor:"37,keyasint,omitzero"`
 	// Routing is nil for a private channel that has always had the node's policy.
-	Routing *Routing `cbor:"45,keyasint,omitzero"`
+	Routing  *Routing `cbor:"45,keyasint,omitzero"`
+	Activity Activity `cbor:"56,keyasint,omitzero"`
 }
 
 // Candidate is a funding output that may replace the current one.

@@ -54,6 +54,10 @@ const (
 	WakeSettlement
 	// WakeSplice is a standard splice of ours that cannot begin, or any that the chain has decided and the peer has not.
 	WakeSplice
+	// WakeClose is a cooperative close that the peer has yet to sign.
+	WakeClose
 )
 
-func (r WakeReason) String() string { return [...]string{"payment", "htlc", "settlement", "splice"}[r] }
+func (r WakeReason) String() string {
+	return [...]string{"payment", "htlc", "settlement", "splice", "close"}[r]
+}

@@ -113,11 +113,14 @@ type BumpSplice struct {
 // ListSplices asks one shard for its Splices, the finished ones first. A zero Channel matches all.
 type ListSplices struct {
 	Channel ln.ShortID `cbor:"1,keyasint"`
+	// ResizedSince, if set, also asks for the splices of either end that have locked on the Channel from then on.
+	ResizedSince time.Time `cbor:"5,keyasint,omitzero"`
 }
 
 // Splices answers ListSplices.
 type Splices struct {
-	Splices []Splice `cbor:"1,keyasint"`
+	Splices []Splice  `cbor:"1,keyasint"`
+	Resizes []Resized `cbor:"5,keyasint,omitempty"`
 }
 
 // SpliceStatus is where a request is in its life.

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/forwards"
 	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
@@ -74,9 +75,12 @@ type Config struct {
 	RoutingPeers []ln.NodeID
 	// Price is what we ask for a relay, or zero if we make none.
 	Price ln.Policy
-	// Feed and Meter may be nil.
-	Feed  *feed.Feed
-	Meter *meter.Meter
+	// PaidIn is told of each settled relay.
+	PaidIn func(channel ln.ShortID, amount, fee ln.Msat)
+	// Feed, History and Meter may be nil.
+	History *forwards.Recorder
+	Feed    *feed.Feed
+	Meter   *meter.Meter
 }
 
 // payment is the stored state of one that is sent in parts.

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/forwards"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -20,6 +21,8 @@ type relay struct {
 	Secrets Secrets `cbor:"2,keyasint,omitzero"`
 	// Reason, if set, is the failure to answer with: the payee's refusal, or a higher price.
 	Reason []byte `cbor:"3,keyasint,omitempty"`
+	// Out is the channel of the first part that was paid, or else of the last that failed.
+	Out ln.ShortID `cbor:"4,keyasint,omitzero"`
 }
 
 // Secrets are those of a trampoline payment's two onions.
@@ -109,10 +112,29 @@ func (py *Payer) namePrice(p *payment, paths []route.Path) {
 	py.stop(p, op.Errorf(op.NoRoute, "every route costs more than the payer has paid"))
 }
 
+// WentBy comes before a part's Result, and notes its channel for the history.
+func (py *Payer) WentBy(id htlc.PaymentID, channel ln.ShortID) {
+	if p := py.payments[id]; p != nil && p.Relay != nil && p.Preimage == nil && channel != 0 {
+		p.Relay.Out = channel
+	}
+}
+
+// forward describes a relay that has ended.
+func (p *payment) forward() forwards.Forward {
+	f := forwards.Forward{Hash: p.To.Hash, In: p.ID.Channel, Out: p.Relay.Out, Amount: p.spent(), Trampoline: true}
+	if p.Preimage == nil {
+		f.Amount, f.Cause, f.Detail = p.Deliver, p.Failure.Code, p.Failure.Message
+	}
+	f.Fee = p.Relay.In - f.Amount
+	return f
+}
+
 // endRelay books a relay that was paid, and fails the incoming HTLC of one that was not.
 func (py *Payer) endRelay(p *payment) {
+	py.cfg.History.Add(p.forward())
 	if p.Preimage != nil {
 		py.cfg.Feed.Forwarded(p.spent(), p.Relay.In-p.spent())
+		py.cfg.PaidIn(p.ID.Channel, p.spent(), p.Relay.In-p.spent())
 		py.cfg.Meter.Count(meter.RelaySettled)
 		return
 	}

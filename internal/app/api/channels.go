@@ -67,7 +67,13 @@ func (s *service) OpenChannels(ctx context.Context, r *pb.OpenChannelsRequest) (
 
 func (s *service) ListChannels(ctx context.Context, r *pb.ListChannelsRequest) (*pb.ListChannelsResponse, error) {
 	p := s.parser()
-	request := &op.ListChannels{}
+	request := &op.ListChannels{MinLocal: ln.Msat(r.MinLocalMsat)}
+	if r.MinLocalMsat < 0 {
+		p.fail("min_local_msat", "must not be negative")
+	}
+	if r.IdleSince != nil {
+		request.IdleSince = max(1, op.Unix(p.time("idle_since", r.IdleSince)))
+	}
 	if r.NodeId != "" {
 		request.Peer = p.nodeID("node_id", r.NodeId)
 	}

@@ -113,7 +113,7 @@ func channelView(c *op.Channel) *pb.Channel {
 		CommitmentFeeRateSatPerVbyte: c.CommitFeeRate.SatPerVByte(), Candidates: each(c.Candidates, candidateView),
 		ClosingTxid: txid(c.ClosingTx), CloseReason: text(c.CloseReason), RecoveringSat: int64(c.Recovering), Alarm: text(c.Alarm),
 		NextSettlementAt: timestamp(c.NextSettlement), Needed: c.Needed, QueuedSat: int64(c.Queued),
-		Unconfirmed: c.Unconfirmed, OwedMsat: int64(c.Owed), Routing: routingView(c.Routing),
+		Unconfirmed: c.Unconfirmed, OwedMsat: int64(c.Owed), Routing: routingView(c.Routing), Activity: activityView(&c.Activity),
 	}
 	if c.Hint.Channel != 0 {
 		view.Hint = hintView(&c.Hint)

@@ -94,12 +94,24 @@ func allChannels(ctx context.Context, node api.Client, peer string) (*pb.ListCha
 
 func (a *app) channelsCommand() *cobra.Command {
 	c := command("channels", "List channels, with their candidates and alarms")
-	peer := c.Flags().String("peer", "", "only those with this `node-id`")
+	request := &pb.ListChannelsRequest{}
+	c.Flags().StringVar(&request.NodeId, "peer", "", "only those with this `node-id`")
+	addIdleFlag(c, &request.IdleSince)
+	minLocal := c.Flags().String("min-local", "", "only open ones in which this node has at least this `amount`")
+	activity := c.Flags().Bool("activity", false, "show each channel's age, last visit, volume and fees, as --idle does")
 	return remote(a, c,
 		func(ctx context.Context, node api.Client, _ []string) (*pb.ListChannelsResponse, error) {
-			return allChannels(ctx, node, *peer)
+			var parse amounts
+			request.MinLocalMsat = parse.msat("--min-local", *minLocal)
+			return send(ctx, parse, func(ctx context.Context, r *pb.ListChannelsRequest) (*pb.ListChannelsResponse, error) {
+				return allPages(ctx, node.ListChannels, r, &r.PageToken)
+			}, request)
 		},
 		func(p *page, r *pb.ListChannelsResponse) {
+			if *activity || request.IdleSince != nil {
+				showActivities(p, r.Channels)
+				return
+			}
 			heading := []any{"CHANNEL", "PEER", "STATUS", "CAPACITY", "LOCAL", "SPENDABLE", "RECEIVABLE", "PENDING"}
 			table(p, r.Channels, "No channels.", heading, func(c *pb.Channel) []any {
 				return []any{c.Alias, short(c.NodeId), channelState(c), sat(c.CapacitySat), msat(c.LocalMsat),
@@ -178,6 +190,7 @@ func showChannel[A interface{ GetChannel() *pb.Channel }](p *page, answer A) {
 	if c.NextSettlementAt != nil {
 		p.field("Next settlement", c.NextSettlementAt)
 	}
+	showActivity(p, c)
 	showRouting(p, c.Routing)
 	p.field("Closing transaction", c.ClosingTxid)
 	p.field("Close reason", c.CloseReason)

@@ -104,7 +104,7 @@ func (a *app) root() *cobra.Command {
 			a.connectCommand(), a.disconnectCommand(), a.peersCommand(), a.openCommand(), a.channelsCommand(),
 			a.channelCommand(), a.policyCommand(), a.closeCommand(), a.spliceCommand(), a.settlementCommand(),
 		}},
-		{"Payments:", []*cobra.Command{a.invoiceCommand(), a.quoteCommand(), a.payCommand(), a.hintCommand(), a.keysendCommand(), a.paymentCommand(), a.paymentsCommand(), a.graphCommand(), a.pruneCommand()}},
+		{"Payments:", []*cobra.Command{a.invoiceCommand(), a.quoteCommand(), a.payCommand(), a.hintCommand(), a.keysendCommand(), a.paymentCommand(), a.paymentsCommand(), a.forwardsCommand(), a.graphCommand(), a.pruneCommand()}},
 	} {
 		root.AddGroup(&cobra.Group{ID: section.title, Title: section.title})
 		for _, c := range section.commands {

@@ -22,12 +22,18 @@ func (a *app) exportCommand() *cobra.Command {
 	c := command("export", "Print every payment, splice and fee as CSV, and reconcile them with the balances")
 	request := &pb.ExportBooksRequest{}
 	addSpanFlags(c, &request.From, &request.Until)
+	byChannel := c.Flags().Bool("by-channel", false, "print each channel's forwarded volume and fees instead, over its whole life")
+	c.MarkFlagsMutuallyExclusive("by-channel", "from")
+	c.MarkFlagsMutuallyExclusive("by-channel", "until")
 	c.RunE = func(c *cobra.Command, _ []string) error {
 		ctx, cancel, err := a.timeoutIfGiven(c)
 		if err != nil {
 			return err
 		}
 		defer cancel()
+		if *byChannel {
+			return a.exportByChannel(ctx)
+		}
 		books, err := a.readBooks(ctx, request)
 		if err != nil {
 			return err

@@ -52,6 +52,8 @@ func (c *Config) Check() error {
 		c.checkNamed(),
 		c.Settlement.check(),
 		c.Liquidity.check(c.Role),
+		c.History.check(),
+		c.checkTreasury(),
 		c.checkCluster(),
 	)
 }

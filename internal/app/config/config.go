@@ -51,6 +51,8 @@ type Config struct {
 	Risk       Risk       `toml:"risk"`
 	Settlement Settlement `toml:"settlement"`
 	Liquidity  Liquidity  `toml:"liquidity"`
+	History    History    `toml:"history"`
+	Treasury   Treasury   `toml:"treasury"`
 	Cluster    Cluster    `toml:"cluster"`
 
 	NamedPeers []NamedPeer `toml:"named_peer"`
@@ -133,6 +135,8 @@ func Default(role Role) *Config {
 		Chain:      Chain{URL: "http://127.0.0.1:18443", Fees: "estimatesmartfee", Poll: "250ms", MaxTipAge: Auto},
 		Forwarding: Forwarding{BaseFeeMsat: 1000, FeePPM: 100, ExpiryDeltaBlocks: risk.DefaultExpiryDelta, HoldFor: Never},
 		Trampoline: defaultTrampoline,
+		History:    defaultHistory,
+		Treasury:   defaultTreasury,
 		Accept:     Accept{Opens: true, OpensFrom: []string{}, StandardSplices: true},
 		Risk:       Risk{StrangerLimitSat: int64(risk.DefaultStrangerLimit), PayeeLimitSat: int64(risk.DefaultPayeeLimit), RenewAfterHTLCs: shard.DefaultRenewAfter},
 		Settlement: Settlement{Every: "1h", WaitFor: Period(node.DefaultHold.String()), MaxMembers: maxMembers, FeeBudgetSat: 2_000_000, DeadlineBlocks: 6},

@@ -100,6 +100,8 @@ func (d *Daemon) routes() []api.Route {
 		api.Route{Pattern: "GET /page.css", Handler: statuspage.Shell(), Public: true},
 		api.Route{Pattern: "GET /page.js", Handler: statuspage.Shell(), Public: true},
 		api.Route{Pattern: "GET /status", Handler: statuspage.Body(n)},
+		api.Route{Pattern: "GET /funds", Handler: statuspage.Funds(n)},
+		api.Route{Pattern: "GET /search", Handler: statuspage.Search(n)},
 	)
 }
 

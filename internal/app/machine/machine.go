@@ -19,6 +19,7 @@ import (
 	"harborlane.example/spliced/internal/chain/consensus"
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/cluster/replica"
+	"harborlane.example/spliced/internal/forwards/archive"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -83,6 +84,8 @@ type Machine struct {
 	Node  *node.Node
 	Host  *replica.Host
 	chain *chain.Client
+	// archive is nil unless the node keeps its forwards.
+	archive *archive.Archive
 	// endWait stops what waits for the first start to be complete.
 	endWait func()
 }
@@ -100,6 +103,8 @@ func (s Setup) Start(ctx context.Context, log *slog.Logger, observer op.Observer
 	if s.Config.Role == config.Hub {
 		gctuner.Keep(gctuner.ForHub(runtime.GOMAXPROCS(0)))
 	}
+	history, tap := s.newArchive()
+	settings.Tap = tap
 	host, err := replica.Open(settings)
 	if err != nil {
 		return nil, err
@@ -110,16 +115,17 @@ func (s Setup) Start(ctx context.Context, log *slog.Logger, observer op.Observer
 			return nil, err
 		}
 	}
-	m := &Machine{Host: host}
+	m := &Machine{Host: host, archive: history}
+	s.startArchive(m, log)
 	m.chain, err = dialChain(ctx, s.Config, log, s.offline(host))
 	if err != nil {
-		host.Close()
+		_ = m.closeHost() // The first error says more.
 		return nil, err
 	}
 	m.Node, err = s.startNode(ctx, m, log, observer)
 	if err != nil {
 		m.chain.Close()
-		host.Close()
+		_ = m.closeHost() // The first error says more.
 		return nil, err
 	}
 	m.endWait = m.awaitFirstStart(log)
@@ -172,7 +178,7 @@ func (m *Machine) Close() error {
 	m.endWait()
 	m.Node.Close()
 	m.chain.Close()
-	return m.Host.Close()
+	return m.closeHost()
 }
 
 // DialChain connects to the chain server that the settings name, and checks them against its chain.
@@ -227,6 +233,7 @@ func NodeConfig(c *config.Config, seed keys.Root) node.Config {
 	}
 	if c.Role == config.Hub {
 		cfg.Coordinator, cfg.SettleEvery, cfg.MaxMembers = true, c.Settlement.Every.Duration(), c.Settlement.MaxMembers
+		cfg.Treasury = c.Treasury.Rules()
 		cfg.SettleWait, cfg.Sell = c.Settlement.Wait(), c.Liquidity.Terms()
 	}
 	return cfg
@@ -239,6 +246,7 @@ func (s Setup) startNode(ctx context.Context, m *Machine, log *slog.Logger, obse
 		cfg.MayBeCopy, cfg.FirstHeight = true, m.chain.HeightSince(ctx, made)
 	}
 	cfg.Host, cfg.Chain, cfg.Observer, cfg.Log = m.Host, m.chain, observer, log
+	cfg.Forwards = m.archive
 	cfg.ChainIndex, cfg.GossipFile, cfg.Glances = m.chain.Index(), s.Dir.GossipFile(), s.InApp
 	cfg.AuditFolder = s.Dir.AuditFolder()
 	if c.Peer.Listen != "" {

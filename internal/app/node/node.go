@@ -23,6 +23,7 @@ import (
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/cluster/replica"
 	"harborlane.example/spliced/internal/format"
+	"harborlane.example/spliced/internal/forwards/archive"
 	"harborlane.example/spliced/internal/groups/control"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/refusal"
@@ -39,6 +40,7 @@ import (
 	"harborlane.example/spliced/internal/risk"
 	"harborlane.example/spliced/internal/settlement"
 	"harborlane.example/spliced/internal/splice"
+	"harborlane.example/spliced/internal/treasury"
 	"harborlane.example/spliced/internal/wallet"
 )
 
@@ -91,6 +93,10 @@ type Config struct {
 	StandardOnly bool
 	// Sell, if set, has a hub sell channels and inbound capacity.
 	Sell *lsps.Terms
+	// Treasury has a hub's rules for its own money.
+	Treasury treasury.Rules
+	// Forwards, if set, has the shards record their forwards. The Host's Tap must feed it, and it stays the caller's to close.
+	Forwards *archive.Archive
 	// Policy is what the node charges to forward. A zero ExpiryDelta means risk.DefaultExpiryDelta.
 	Policy ln.Policy
 	// Trampoline is a hub's price for paying any invoice for a peer, or zero if it does not.
@@ -210,7 +216,7 @@ func Start(cfg Config) (*Node, error) {
 		Ring: n.ring, Params: cfg.Params, Shards: cfg.Shards, Moves: moves, Chain: cfg.Chain, Dialer: n.peers, Prefer: n.peers.Prefer, Learn: n.peers.Learn,
 		Recall: n.peers.Recall, Strangers: cfg.Strangers, RenewAfter: cfg.RenewAfter, Named: cfg.Named, Sell: cfg.Sell, Admission: &n.admission, Clock: time.Now, AlwaysOn: cfg.AlwaysOn,
 		Coordinator: cfg.Coordinator, Policy: cfg.Policy, Trampoline: cfg.Trampoline, HoldFor: cfg.HoldFor, Birth: cfg.Birth, FirstHeight: cfg.FirstHeight, MayBeCopy: cfg.MayBeCopy,
-		Disk: n.shardsDisk(), PhoneClaim: shard.PhoneDeadlines.Claim,
+		Disk: n.shardsDisk(), PhoneClaim: shard.PhoneDeadlines.Claim, Treasury: cfg.Treasury, RecordsForwards: cfg.Forwards != nil,
 		Deadlines: n.deadlines(), AskHeights: cfg.Chain.Lookout() != nil, ShortOfSpace: cfg.Host.ShortOfSpace, DateUnknown: cfg.Host.DateUnknown, Glances: cfg.Glances,
 		SettleEvery: cfg.SettleEvery, KeepsReserve: cfg.AnchorReserve > 0, Accept: cfg.Accept, NoHistory: cfg.NoHistory, Observer: n.observe, Log: cfg.Log, Meters: n.meters,
 	}))
@@ -224,6 +230,7 @@ func Start(cfg Config) (*Node, error) {
 	if n.clustered {
 		cfg.Host.Attach(door{n})
 		n.serveBackups(running)
+		n.serveForwards(running)
 		go n.compareViews(running)
 		if cfg.Host.Displaces() {
 			go n.acceptOnceRecovered(running)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"slices"
 	"time"
 
@@ -124,5 +125,11 @@ func (n *Node) GetKeysend(ctx context.Context, r *op.FindKey) (*op.Payment, erro
 
 // GetPayment returns a payment that this node sent, as it is now.
 func (n *Node) GetPayment(ctx context.Context, r *op.GetPayment) (*op.Payment, error) {
-	return call[op.Payment](ctx, n, n.shardOf(r.Hash[:]), r)
+	p, err := call[op.Payment](ctx, n, n.shardOf(r.Hash[:]), r)
+	if failure, ok := errors.AsType[*op.Error](err); ok && failure.Code == op.NotFound && n.cfg.Forwards != nil {
+		hinted := *failure
+		hinted.Message += "; look up a customer's payment with `spliced forwards`"
+		return nil, &hinted
+	}
+	return p, err
 }

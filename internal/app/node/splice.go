@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -173,4 +174,9 @@ func (n *Node) checkCoordinator() error {
 		return op.Errorf(op.Unsupported, "only a hub runs settlements, and this node is not one")
 	}
 	return nil
+}
+
+// ChannelSplices returns this node's requests on a channel, and the splices of either end that have locked since a time.
+func (n *Node) ChannelSplices(ctx context.Context, channel ln.ShortID, since time.Time) (*op.Splices, error) {
+	return callChannel[op.Splices](ctx, n, channel, &op.ListSplices{Channel: channel, ResizedSince: since})
 }

@@ -2,7 +2,12 @@ package node
 
 import (
 	"context"
+	"time"
 
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/feed"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/meter"
 	"harborlane.example/spliced/internal/op"
 )
@@ -14,6 +19,30 @@ func (n *Node) Traffic(ctx context.Context, r *meter.Read) (*meter.Reading, erro
 		return nil, err
 	}
 	return meter.Merge(readings), nil
+}
+
+// HourlyForwards returns the totals of the last hours, oldest first. The last of them is still under way.
+func (n *Node) HourlyForwards(ctx context.Context, count int) ([]op.Forwards, error) {
+	before := time.Now().Truncate(time.Hour).Add(-time.Duration(count) * time.Hour)
+	table, after := feed.Place(&op.Forwards{Hour: before})
+	answers, err := onOneMap(ctx, n, func(m *slot.Map) ([]*op.Rows, error) {
+		emptied, err := n.emptied(ctx, m)
+		if err != nil {
+			return nil, err
+		}
+		return fanOut(ctx, append(emptied, m.Owners()...), func(ctx context.Context, to group.Index) (*op.Rows, error) {
+			return call[op.Rows](ctx, n, to, &op.ListRows{Table: table, After: after, Limit: count})
+		})
+	})
+	hours := make([]op.Forwards, count)
+	for _, answer := range answers {
+		for _, row := range answer.Rows {
+			h := codec.Stored[op.Forwards](row.Value)
+			sum := &hours[min(int(h.Hour.Sub(before)/time.Hour), count)-1]
+			*sum = op.Forwards{Hour: h.Hour, Count: sum.Count + h.Count, Amount: sum.Amount + h.Amount, Fees: sum.Fees + h.Fees}
+		}
+	}
+	return hours, err
 }
 
 // ForwardedHere returns what this machine has counted since it started. It asks no group.

@@ -1,5 +1,5 @@
-// Package statuspage is a hub's read-only status page: a shell that anyone may load, and a body that the
-// shell fetches each second with a token.
+// Package statuspage is a hub's read-only status page: a shell that anyone may load, and three parts that the
+// shell fetches with a token: the cluster's state, the funds, and the result of a search.
 package statuspage
 
 import (
@@ -20,9 +20,9 @@ const patience = 2 * time.Second
 var (
 	//go:embed index.html page.css page.js
 	shell embed.FS
-	//go:embed body.html
-	bodyText string
-	body     = template.Must(template.New("").Funcs(formats).Parse(bodyText))
+	//go:embed body.html funds.html search.html
+	partFiles embed.FS
+	parts     = template.Must(template.New("").Funcs(formats).ParseFS(partFiles, "*"))
 )
 
 // Shell serves the files that hold no data.
@@ -47,13 +47,17 @@ func Body(n *node.Node) http.Handler {
 		}
 		ctx, cancel := context.WithTimeout(r.Context(), patience)
 		defer cancel()
-		var html bytes.Buffer
-		if err := body.Execute(&html, look(ctx, n, chosen)); err != nil {
-			http.Error(w, err.Error(), http.StatusInternalServerError)
-			return
-		}
-		w.Header().Set("Content-Type", "text/html; charset=utf-8")
-		w.Header().Set("Cache-Control", "no-store")
-		_, _ = html.WriteTo(w) // The reader has gone.
+		render(w, "body.html", look(ctx, n, chosen))
 	})
+}
+
+func render(w http.ResponseWriter, part string, data any) {
+	var html bytes.Buffer
+	if err := parts.ExecuteTemplate(&html, part, data); err != nil {
+		http.Error(w, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	w.Header().Set("Content-Type", "text/html; charset=utf-8")
+	w.Header().Set("Cache-Control", "no-store")
+	_, _ = html.WriteTo(w) // The reader has gone.
 }

@@ -1,4 +1,5 @@
-const [main, form, trouble] = ["main", "form", "#trouble"].map((name) => document.querySelector(name));
+const [main, status, funds, found, login, search, trouble] =
+  ["main", "#status", "#funds", "#found", "#login", "#search", "#trouble"].map((name) => document.querySelector(name));
 
 // A link may bring the token in its fragment, which is never sent. It must not stay in the address bar.
 function fragment() {
@@ -8,6 +9,8 @@ function fragment() {
     params.delete("token");
     history.replaceState(null, "", params.size ? "#" + params : location.pathname);
   }
+  login.hidden = Boolean(sessionStorage.token);
+  search.hidden = !login.hidden;
   return params;
 }
 
@@ -17,42 +20,88 @@ function warn(text) {
   main.classList.toggle("stale", Boolean(text));
 }
 
-async function refresh() {
-  const query = fragment();
-  form.hidden = Boolean(sessionStorage.token);
-  if (!sessionStorage.token) return;
+// load returns nothing if there is no good token, and otherwise the server's HTML or what went wrong.
+async function load(path, patience) {
+  const token = sessionStorage.token;
+  if (!token) return;
   try {
-    const headers = { Authorization: "Bearer " + sessionStorage.token };
-    const answer = await fetch("status?" + query, { headers, signal: AbortSignal.timeout(10000) });
+    const answer = await fetch(path, { headers: { Authorization: "Bearer " + token }, signal: AbortSignal.timeout(patience) });
     const text = await answer.text();
-    if (answer.status === 401 || answer.status === 403) {
-      sessionStorage.removeItem("token");
-      form.hidden = false;
-      main.replaceChildren();
-      return warn("The node refused that token.");
-    }
-    warn(answer.ok ? "" : text);
-    // The server has escaped it. Replacing it would undo a selection, or lose the keyboard's place.
-    if (answer.ok && getSelection().isCollapsed) {
-      const focused = document.activeElement.hash;
-      main.innerHTML = text;
-      [...main.querySelectorAll("a")].find((link) => link.hash === focused)?.focus({ preventScroll: true });
-    }
+    if (token !== sessionStorage.token) return;
+    if (answer.status !== 401 && answer.status !== 403) return answer.ok ? { html: text } : { problem: text };
+    sessionStorage.removeItem("token");
+    fragment();
+    for (const part of main.children) part.replaceChildren();
+    warn("The node refused that token.");
   } catch {
-    warn("This machine does not answer. What is shown is out of date.");
+    return { problem: "This machine does not answer. What is shown is out of date." };
   }
 }
 
-form.addEventListener("submit", (event) => {
-  event.preventDefault();
-  // A token is printable ASCII, and a header cannot hold the invisible characters that a paste may bring.
-  sessionStorage.token = form.querySelector("input").value.replace(/[^!-~]/g, "");
-  form.reset();
-  refresh();
-});
-addEventListener("hashchange", refresh);
+// The server has escaped the HTML. Replacing it must not lose the keyboard's place.
+function show(part, html) {
+  const focused = part.contains(document.activeElement) && document.activeElement.hash;
+  part.innerHTML = html;
+  [...part.querySelectorAll("a")].find((link) => link.hash === focused)?.focus({ preventScroll: true });
+}
 
-(async function poll() {
+function say(part, className, textContent) {
+  part.replaceChildren(Object.assign(document.createElement("p"), { className, textContent }));
+}
+
+const hasSelection = (part) => !getSelection().isCollapsed && getSelection().containsNode(part, true);
+
+async function refreshStatus() {
+  const settlement = fragment().get("settlement") ?? "";
+  const answer = await load("status?" + new URLSearchParams({ settlement }), 10000);
+  if (!answer) return;
+  warn(answer.problem ?? "");
+  if (answer.html && !hasSelection(status)) show(status, answer.html);
+}
+
+async function refreshFunds() {
+  const answer = await load("funds", 10000);
+  if (answer?.problem) say(funds, "problem", answer.problem);
+  if (answer?.html && !hasSelection(funds)) show(funds, answer.html);
+}
+
+async function refreshSearch() {
+  const q = fragment().get("q");
+  search.elements.q.value = q;
+  if (!q || !sessionStorage.token) return found.replaceChildren();
+  say(found, "quiet", "Searching…");
+  const answer = await load("search?" + new URLSearchParams({ q }), 40000);
+  if (q !== fragment().get("q")) return;
+  if (answer?.problem) say(found, "problem", answer.problem);
+  if (answer?.html) show(found, answer.html);
+}
+
+// Tokens and ids are printable ASCII, and a paste may bring invisible characters.
+const pasted = (form) => form.querySelector("input").value.replace(/[^!-~]/g, "");
+
+const refreshAll = () => Promise.all([refreshStatus(), refreshFunds(), refreshSearch()]);
+
+login.addEventListener("submit", (event) => {
+  event.preventDefault();
+  sessionStorage.token = pasted(login);
+  login.reset();
+  refreshAll();
+});
+search.addEventListener("submit", (event) => {
+  event.preventDefault();
+  history.pushState(null, "", "#" + new URLSearchParams({ q: pasted(search) }));
+  refreshSearch();
+});
+addEventListener("hashchange", () => {
+  if (fragment().has("q")) scrollTo(0, 0);
+  refreshAll();
+});
+
+async function poll(refresh, gap) {
   if (!document.hidden) await refresh();
-  setTimeout(poll, 1000);
-})();
+  setTimeout(poll, gap, refresh, gap);
+}
+
+refreshSearch();
+poll(refreshStatus, 1000);
+poll(refreshFunds, 5000);

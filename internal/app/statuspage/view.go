@@ -12,6 +12,7 @@ import (
 	"golang.org/x/text/message"
 
 	"harborlane.example/spliced/internal/app/node"
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/meter"
 	"harborlane.example/spliced/internal/op"
 )
@@ -87,11 +88,15 @@ func (v *view) Latency(q float64) string {
 // Peak is the busiest second of the chart.
 func (v *view) Peak() uint64 { return slices.Max(v.Traffic.PerSecond[:]) }
 
-// Bars is the chart's outline, as an SVG path.
-func (v *view) Bars() string {
+// Bars is the chart of the last minute.
+func (v *view) Bars() string { return bars(v.Traffic.PerSecond[:]) }
+
+// bars is a chart's outline, as an SVG path.
+func bars(values []uint64) string {
 	var path strings.Builder
-	for x, n := range v.Traffic.PerSecond {
-		fmt.Fprintf(&path, "M%d %dv-%.1fh.8V%[2]dz", x, chartHeight, chartHeight*float64(n)/float64(max(v.Peak(), 1)))
+	peak := slices.Max(values)
+	for x, n := range values {
+		fmt.Fprintf(&path, "M%d %dv-%.1fh.8V%[2]dz", x, chartHeight, chartHeight*float64(n)/float64(max(peak, 1)))
 	}
 	return path.String()
 }
@@ -126,9 +131,27 @@ func millis(d time.Duration) string { return numbers.Sprintf("%d ms", d.Millisec
 
 func words(status op.SettlementStatus) string { return strings.ReplaceAll(string(status), "_", " ") }
 
+// sat is exact, with no zeros after the point.
+func sat(amount ln.Msat) string {
+	if amount < 0 {
+		return "-" + sat(-amount)
+	}
+	return numbers.Sprint(int64(amount/1000)) + strings.TrimRight(fmt.Sprintf(".%03d", int64(amount%1000)), ".0")
+}
+
+func date(t time.Time) string {
+	if t.IsZero() {
+		return "–"
+	}
+	return t.UTC().Format(time.DateTime + " UTC")
+}
+
 var formats = template.FuncMap{
 	"number": func(n any) string { return numbers.Sprint(n) },
 	"millis": millis,
+	"sat":    sat,
+	"date":   date,
+	"known":  func(id ln.NodeID) bool { return id != ln.NodeID{} },
 	"words":  words,
 	"clock":  func(t time.Time) string { return t.UTC().Format("2 Jan 15:04:05 UTC") },
 	"short":  func(id fmt.Stringer) string { return id.String()[:16] + "…" },

@@ -32,6 +32,7 @@ type (
 	// Ended says what became of an HTLC that we offered: once, or again after op.OutcomeUnknown.
 	Ended struct {
 		Origin  []byte
+		Hash    ln.Hash
 		Outcome htlc.Outcome
 		// Unsigned is set if a disconnection took it back, so that it may be offered again instead.
 		Unsigned *htlc.Offer

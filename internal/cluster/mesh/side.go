@@ -24,6 +24,7 @@ const (
 	asLink Purpose = iota
 	Gossip
 	Backup
+	Forwards
 )
 
 // Side returns the mesh's Side for a purpose.

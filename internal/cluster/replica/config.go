@@ -73,6 +73,8 @@ type Config struct {
 	// are any to take them. The default is 10 minutes.
 	ReplaceAfter time.Duration
 	Log          *slog.Logger
+	// Tap may be left out.
+	Tap core.Tap
 }
 
 // MaxMachines is how many machines a node can have in its life.

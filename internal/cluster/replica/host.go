@@ -156,7 +156,7 @@ func (h *Host) open() (err error) {
 		w := &worker{Host: h, inputs: mailbox[core.Input]{ready: bell.New()}}
 		c := core.Config{
 			Self: cfg.Self, Machines: cfg.machines(), Founder: h.dir.Founder, Copied: h.copied, Beat: beat,
-			RetainBytes: cfg.RetainBytes, DB: db, Outside: w, Log: cfg.Log, Meter: &h.meter,
+			RetainBytes: cfg.RetainBytes, DB: db, Outside: w, Log: cfg.Log, Meter: &h.meter, Tap: cfg.Tap,
 		}
 		// The many nodes that can share a single machine fill its workers by themselves.
 		if cfg.clustered() || i == 0 {

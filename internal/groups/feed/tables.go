@@ -113,6 +113,22 @@ func (f *Feed) FeesKept(channel ln.ShortID) (sum ln.Msat) {
 	return sum
 }
 
+// Resizes lists a channel's locked splices from a time on, oldest first. It passes over the keys of all other channels' since then.
+func (f *Feed) Resizes(channel ln.ShortID, since time.Time) (list []op.Resized) {
+	if f == nil {
+		return nil
+	}
+	prefix, alias := prefixOf(op.ResizeTable), number(uint64(channel))
+	from := slices.Concat(prefix, oldestFirst(since))
+	f.env.Scan(prefix, from, func(key, value []byte) bool {
+		if bytes.HasPrefix(key[len(from):], alias) {
+			list = append(list, *codec.Stored[op.Resized](value))
+		}
+		return true
+	})
+	return list
+}
+
 // Rows reads a page of a table.
 func (f *Feed) Rows(r *op.ListRows) *op.Rows {
 	var answer *op.Rows

@@ -88,6 +88,7 @@ var (
 	EventOrigin     = local("Ea")
 	LatestDate      = local("Ed")
 	RunningForwards = local("Ef")
+	LatestForwards  = local("L")
 	PaymentRows     = owned("Etp", hashAt(8))  // inverted time, hash, idempotency key
 	InvoiceRows     = owned("Eti", hashAt(8))  // inverted time, hash
 	SpliceRows      = owned("Ets", aliasAt(8)) // time, alias, idempotency key

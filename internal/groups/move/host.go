@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"harborlane.example/spliced/internal/forwards"
 	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
@@ -200,6 +201,8 @@ func (h *host) standIn() {
 func (h *host) answerWithoutShard(call *group.Call) {
 	if _, ok := call.Request.(*upgrade.Rewrite); ok {
 		call.Reply(upgrade.Advance(h.env))
+	} else if _, ok := call.Request.(*forwards.GetHead); ok {
+		call.Reply(forwards.StoredHead(h.env))
 	} else if !h.readHistory(call) {
 		at, _ := op.SlotOf(call.Request, h.dir)
 		call.Reply(&slot.WrongGroup{Slot: at, Map: h.dir.Map})

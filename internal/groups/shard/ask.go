@@ -137,5 +137,5 @@ func (s *asker) refuse(p *parked, after time.Duration) {
 	if o := p.remote.overload; o != nil {
 		o.Refused(s.shared.Now, p.begun, p.offer.Age == 0, after)
 	}
-	s.htlcSwitch.Resolved(s.parking.unpark(p).Origin, htlc.Outcome{Local: errOverloaded(after)})
+	s.htlcSwitch.Resolved(s.parking.unpark(p), htlc.Outcome{Local: errOverloaded(after)})
 }

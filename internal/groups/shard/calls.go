@@ -40,6 +40,7 @@ func (s *shard) call(call *group.Call) {
 				return nil, op.Errorf(op.Conflict, "the peer has bought this channel, and was promised it for %d more blocks", promised)
 			default:
 				e.Close()
+				s.waker.wakeFor(e, op.Wake{Reason: op.WakeClose})
 			}
 			return e.View(), nil
 		})

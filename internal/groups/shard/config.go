@@ -21,6 +21,7 @@ import (
 	"harborlane.example/spliced/internal/peer"
 	"harborlane.example/spliced/internal/recovery"
 	"harborlane.example/spliced/internal/risk"
+	"harborlane.example/spliced/internal/treasury"
 )
 
 // Config is the same for all of a node's shards. Observer and Log may be nil.
@@ -63,6 +64,8 @@ type Config struct {
 	Trampoline ln.Policy
 	// Sell, if set, has a hub sell channels and inbound capacity.
 	Sell *lsps.Terms
+	// Treasury is for a hub.
+	Treasury treasury.Rules
 	// HoldFor is how long a forwarded payment waits for a peer that is offline.
 	HoldFor time.Duration
 	// RenewAfter is the HTLCs after which a node that forwards splices a channel. Zero means DefaultRenewAfter.
@@ -85,6 +88,8 @@ type Config struct {
 	MayBeCopy bool
 	// Glances is as for a blockcursor.Reader.
 	Glances bool
+	// RecordsForwards has the shard write the batches of package forwards.
+	RecordsForwards bool
 	// NoHistory leaves out the event log and the tables.
 	NoHistory bool
 	Observer  op.Observer

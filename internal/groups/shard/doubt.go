@@ -44,7 +44,10 @@ func (s *shard) doubtParked(choices []*entry, o htlc.Offer) bool {
 }
 
 // ended passes on how an offer ended in one channel. The failure of a doubted forward waits for the peer's others, known or lost.
-func (s *shard) ended(e *entry, origin []byte, o htlc.Outcome) {
+func (s *shard) ended(e *entry, origin []byte, hash ln.Hash, o htlc.Outcome) {
+	if o.Preimage != nil {
+		activity{&s.host}.paidOut(e, origin)
+	}
 	if p := s.doubted.repeated(origin); p != nil {
 		if o.Preimage == nil {
 			return
@@ -53,7 +56,7 @@ func (s *shard) ended(e *entry, origin []byte, o htlc.Outcome) {
 	}
 	elsewhere := func(other *entry) bool { return other != e && channel.MayHavePaid(other.Channel, origin) }
 	if o.Preimage != nil || !htlc.IsForward(origin) || !slices.ContainsFunc(e.remote.channels, elsewhere) {
-		s.htlcSwitch.Resolved(origin, o)
+		s.htlcSwitch.Resolved(&htlc.Offer{Origin: origin, Hash: hash, Channel: e.Alias}, o)
 	}
 }
 
@@ -82,8 +85,8 @@ func (s *shard) cleared(e *entry, o htlc.Offer) {
 	switch {
 	case own && s.doubt(others, o):
 	case own && slices.ContainsFunc(others, func(e *entry) bool { return e.Guard.Proved && !e.Progress().Settled }):
-		s.htlcSwitch.Resolved(o.Origin, htlc.Outcome{OnChain: true, Local: errMayBeMade})
+		s.htlcSwitch.Resolved(&o, htlc.Outcome{OnChain: true, Local: errMayBeMade})
 	default:
-		s.ended(e, o.Origin, htlc.Outcome{Local: errInterrupted})
+		s.ended(e, o.Origin, o.Hash, htlc.Outcome{Local: errInterrupted})
 	}
 }

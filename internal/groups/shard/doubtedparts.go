@@ -178,7 +178,7 @@ func (s *doubtedParts) endDoubtedParts(failure func(*htlc.Offer) *htlc.Outcome) 
 			s.endRepeated(p, o)
 		case o != nil:
 			s.drop(p)
-			s.htlcSwitch.Resolved(p.Offer.Origin, *o)
+			s.htlcSwitch.Resolved(&p.Offer, *o)
 		}
 	}
 }
@@ -203,6 +203,6 @@ func (s *doubtedParts) endRepeated(p *doubtedPart, o *htlc.Outcome) {
 		s.drop(p)
 	default:
 		s.drop(p)
-		s.htlcSwitch.Resolved(p.Offer.Origin, *o)
+		s.htlcSwitch.Resolved(&p.Offer, *o)
 	}
 }

@@ -45,7 +45,7 @@ func (s *shard) act(e *entry, event events.Event) {
 		if ev.Unsigned != nil && ev.Unsigned.Bare() {
 			s.htlcSwitch.Describe(ev.Origin)
 		} else if ev.Unsigned == nil || !s.parking.awaitReconnection(e, *ev.Unsigned) {
-			s.ended(e, ev.Origin, ev.Outcome)
+			s.ended(e, ev.Origin, ev.Hash, ev.Outcome)
 		}
 	case *events.Cleared:
 		s.cleared(e, htlc.Offer(*ev))
@@ -73,6 +73,7 @@ func (s *shard) act(e *entry, event events.Event) {
 	case *events.SpliceChanged:
 		s.report((*op.Splice)(ev))
 	case *events.Resized:
+		activity{&s.host}.used(e)
 		s.report((*op.Resized)(ev))
 	case *events.Wake:
 		s.wake(e, op.Wake(*ev))
@@ -154,6 +155,9 @@ func (l *links) Resolve(alias ln.ShortID, id uint64, o htlc.Outcome) (untold *ht
 		return nil
 	}
 	e.Resolve(id, o)
+	if o.Preimage != nil {
+		activity{&l.host}.used(e)
+	}
 	if o.Preimage == nil || !l.needsCopy(e) {
 		return nil
 	}

@@ -39,8 +39,10 @@ func (s *queries) candidates(r *op.ListChannels) iter.Seq[*channel.Channel] {
 				aliases = append(aliases, stub.Alias)
 			}
 		}
+	case r.Alarmed: // No evicted channel has an alarm.
+		add(s.table.All(), func(e *entry) bool { return e.Listed() })
 	default:
-		return s.channelsFrom(r.After)
+		return s.channelsWhere(r.After, func(idle channel.Idleness, local ln.Msat) bool { return r.Admits(idle.LastUsed, local) })
 	}
 	slices.Sort(aliases)
 	return func(yield func(*channel.Channel) bool) {
@@ -75,6 +77,11 @@ func (s *queries) aliasesOf(peer ln.NodeID) (aliases []ln.ShortID) {
 
 // channelsFrom visits all live channels in order, from an alias on.
 func (s *host) channelsFrom(from ln.ShortID) iter.Seq[*channel.Channel] {
+	return s.channelsWhere(from, func(channel.Idleness, ln.Msat) bool { return true })
+}
+
+// channelsWhere is channelsFrom, but reads an evicted channel only if it is wanted.
+func (s *host) channelsWhere(from ln.ShortID, wanted func(idle channel.Idleness, local ln.Msat) bool) iter.Seq[*channel.Channel] {
 	return func(yield func(*channel.Channel) bool) {
 		loaded := s.table.From(from)
 		for stub := range s.pager.evicted.From(from) {
@@ -83,7 +90,7 @@ func (s *host) channelsFrom(from ln.ShortID) iter.Seq[*channel.Channel] {
 					return
 				}
 			}
-			if !yield(s.pager.decode(stub.Alias)) {
+			if wanted(stub.Idleness, stub.Local) && !yield(s.pager.decode(stub.Alias)) {
 				return
 			}
 		}

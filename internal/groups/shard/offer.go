@@ -87,6 +87,7 @@ func (l *links) Offer(o htlc.Offer) (refusal *op.Error) {
 	// filled is a channel that is full, but only until its peer has answered.
 	var refuser, filled *entry
 	for _, e := range drainingLast(choices) {
+		l.treasurer.yield(e)
 		err := e.Offer(o)
 		if err == nil || e.RegretsStaying() {
 			l.table.Touch(e)
@@ -119,6 +120,9 @@ func (l *links) Offer(o htlc.Offer) (refusal *op.Error) {
 	}
 	if refusal.Code == op.PeerOffline && (l.parking.awaitReconnection(refuser, o) || l.parking.hold(refuser, o)) {
 		return nil
+	}
+	if refusal.Code == op.PeerOffline && !htlc.IsForward(o.Origin) {
+		l.waker.wakeFor(refuser, op.Wake{Reason: op.WakePayment, Hash: o.Hash, Amount: o.Amount, Until: l.shared.Now.Add(max(0, l.HoldFor))})
 	}
 	return refusal
 }

@@ -270,9 +270,9 @@ func (s *parking) expireParked() {
 		switch {
 		case p.asking():
 			failure := errUnanswered(s.shared.Now.Sub(p.begun))
-			s.htlcSwitch.Resolved(s.unpark(p).Origin, htlc.Outcome{Local: failure})
+			s.htlcSwitch.Resolved(s.unpark(p), htlc.Outcome{Local: failure})
 		case !p.offer.WaitingSince.IsZero():
-			s.htlcSwitch.Resolved(s.unpark(p).Origin, htlc.Outcome{Local: op.Errorf(op.Busy, "the channel is full, and its peer does not answer")})
+			s.htlcSwitch.Resolved(s.unpark(p), htlc.Outcome{Local: op.Errorf(op.Busy, "the channel is full, and its peer does not answer")})
 		default:
 			hinted := p.hinted
 			o := s.unpark(p) // Its row's key has the channel that it waited for.
@@ -286,7 +286,7 @@ func (s *parking) expireParked() {
 		if s.forgetLapses(r); len(r.channels) > 1 {
 			r.lapses = append(r.lapses, lapse{o.Hash, hinted, s.shared.Now})
 		}
-		s.htlcSwitch.Resolved(o.Origin, htlc.Outcome{Local: htlc.ErrAbsent(o.Channel)})
+		s.htlcSwitch.Resolved(o, htlc.Outcome{Local: htlc.ErrAbsent(o.Channel)})
 	}
 }
 
@@ -296,7 +296,7 @@ func (s *parking) close() {
 	for _, p := range s.all() {
 		if p.remote != nil {
 			o := s.unpark(p)
-			s.htlcSwitch.Resolved(o.Origin, htlc.Outcome{Local: htlc.ErrAbsent(o.Channel)})
+			s.htlcSwitch.Resolved(o, htlc.Outcome{Local: htlc.ErrAbsent(o.Channel)})
 		}
 	}
 }

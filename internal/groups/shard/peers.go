@@ -155,6 +155,7 @@ func (s *shard) hangUp(r *remote) {
 		r.overload = nil
 		r.link, r.conn, r.probed = nil, nil, time.Time{}
 		for _, e := range s.table.UseAll(r) {
+			activity{&s.host}.seen(e)
 			e.Disconnect()
 		}
 	}

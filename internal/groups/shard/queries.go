@@ -105,10 +105,12 @@ func (s *queries) listChannels(r *op.ListChannels) *op.Channels {
 			break
 		}
 		if e.Listed() && match(e.Alias, e.ID, e.Peer) && (!r.Online || e.Online()) && (!r.Requesting || e.PeerRequest != nil && e.Status() == op.ChannelOpen) {
-			list = append(list, *e.View())
+			if v := e.View(); r.Wants(v) {
+				list = append(list, *v)
+			}
 		}
 	}
-	if !r.Live && !r.Online && !r.Requesting && (r.Alias == 0 || len(list) == 0) {
+	if !r.Live && !r.Online && !r.Requesting && !r.Alarmed && !r.OnlyOpen() && (r.Alias == 0 || len(list) == 0) {
 		live := len(list)
 		for v := range channel.Closed(s.env, max(r.After, r.Alias)) {
 			if r.Limit > 0 && len(list)-live == r.Limit || r.Alias != 0 && v.Alias != r.Alias {
@@ -128,6 +130,9 @@ func (s *queries) listChannels(r *op.ListChannels) *op.Channels {
 
 func (s *queries) listSplices(r *op.ListSplices) *op.Splices {
 	list := &op.Splices{}
+	if !r.ResizedSince.IsZero() {
+		list.Resizes = s.feed.Resizes(r.Channel, r.ResizedSince)
+	}
 	for _, v := range splicing.FinishedSplices(s.env, r.Channel) {
 		list.Splices = append(list.Splices, *v)
 	}

@@ -117,15 +117,23 @@ func (s rebalancer) plan(r *remote) (*entry, ln.Sat) {
 }
 
 func (s rebalancer) splice(e *entry, amount ln.Sat, d *drift) {
-	s.table.Touch(e)
 	request := &op.RequestSplice{
 		Key: fmt.Sprintf("rebalance-%v-%d", e.Alias, d.Since), Channel: e.Alias, Amount: amount, FeeLimit: s.Named[e.Peer].RebalanceFee, Mode: op.SpliceNow,
 	}
-	event := &op.Rebalance{Peer: e.Peer, Channel: e.Alias, Amount: amount}
-	if _, refusal := e.Splicer.RequestSplice(request); refusal != nil {
-		event.Refusal = refusal.Message
-	} else {
+	taken := s.rebalance(e, request)
+	if taken {
 		d.Channel, d.Key, d.Asked = e.Alias, request.Key, s.shared.Now
 	}
+}
+
+// rebalance asks for a splice that a rule of the operator's wants, and tells the operator.
+func (s *host) rebalance(e *entry, request *op.RequestSplice) (taken bool) {
+	s.table.Touch(e)
+	event := &op.Rebalance{Peer: e.Peer, Channel: e.Alias, Amount: request.Amount}
+	_, refusal := e.Splicer.RequestSplice(request)
+	if refusal != nil {
+		event.Refusal = refusal.Message
+	}
 	s.report(event)
+	return refusal == nil
 }

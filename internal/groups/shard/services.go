@@ -26,6 +26,7 @@ type sideJobs struct {
 	loadMeter  loadMeter
 	evictor    evictor
 	repricer   repricer
+	treasurer  treasurer
 	bookkeeper bookkeeper
 	market     market
 	lost       lostChannels
@@ -52,6 +53,7 @@ func (s *shard) makeServices() {
 		bookkeeper: bookkeeper{host: h, htlcSwitch: s.htlcSwitch},
 		evictor:    evictor{host: h},
 		repricer:   repricer{host: h},
+		treasurer:  treasurer{host: h},
 		repayments: repayments{host: h},
 		shortfalls: newShortfalls(h),
 		lost:       lostChannels{host: h, htlcSwitch: s.htlcSwitch},
@@ -100,6 +102,7 @@ func (s *shard) startServices(old bool) {
 	s.bookkeeper.start(r)
 	s.evictor.start(r)
 	s.repricer.start(r)
+	s.treasurer.start(r)
 	s.loadMeter.start(r)
 	service.Answer(r, func(*upgrade.Rewrite) *upgrade.Progress { return upgrade.Advance(s.env) })
 }

@@ -17,6 +17,7 @@ import (
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/channel/base"
+	"harborlane.example/spliced/internal/forwards"
 	"harborlane.example/spliced/internal/groups/blockcursor"
 	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/groups/group"
@@ -40,6 +41,7 @@ type shard struct {
 	htlcSwitch *htlcswitch.Switch
 	refusals   *refusal.Ledger
 	meter      *meter.Meter
+	history    *forwards.Recorder
 
 	intake   intake
 	lateness lateness
@@ -100,11 +102,17 @@ func Start(cfg Config) group.Start {
 		if !cfg.NoHistory {
 			s.feed = feed.Open(env)
 		}
+		if cfg.RecordsForwards {
+			s.history = forwards.NewRecorder(env)
+			service.Answer(&s.services, func(*forwards.GetHead) *forwards.Head { return forwards.StoredHead(env) })
+		} else {
+			forwards.Interrupt(env)
+		}
 		s.meter = cfg.Meters.Of(int(env.Self()))
 		s.htlcSwitch = htlcswitch.New(env, s.box, (*links)(s), htlcswitch.Config{
 			Ring: cfg.Ring, Slots: s.slots, Chain: s.shared.Chain, Policy: cfg.Policy, FinalDelta: cfg.Deadlines.Claim, Observer: cfg.Observer, Log: cfg.Log,
 			Shed: s.admitter.askFirst, Imprint: cfg.Disk.Imprint, Refusals: s.refusals, Feed: s.feed, Meter: s.meter, ShortOfSpace: cfg.ShortOfSpace, DateUnknown: cfg.DateUnknown, Forwards: cfg.forwards(),
-			Hub: cfg.Coordinator, Routes: cfg.Routes, RoutingPeers: cfg.Named.Routing(), Trampoline: cfg.Trampoline,
+			Hub: cfg.Coordinator, Routes: cfg.Routes, RoutingPeers: cfg.Named.Routing(), Trampoline: cfg.Trampoline, History: s.history, PaidIn: activity{&s.host}.paidIn,
 		})
 		s.shared.Policies, s.shared.Named, s.shared.DateUnknown = s.htlcSwitch.Policies(), cfg.Named, cfg.DateUnknown
 		s.shared.IsPublic = s.htlcSwitch.IsPublic
@@ -188,6 +196,7 @@ func (s *shard) Step(events []any) (wake time.Time) {
 		s.sweep()
 	}
 	wake = group.Sooner(wake, group.Sooner(s.shared.Grace.Wake(), s.intake.wake()))
+	s.history.Flush()
 	s.lateness.asked = group.Sooner(group.Sooner(wake, s.table.timers.next()), s.box.Flush())
 	s.outbox = nil
 	return s.lateness.asked
@@ -245,6 +254,7 @@ func (s *shard) save() {
 		if !e.isBackedUp {
 			s.storage.backUp(e)
 		}
+		activity{&s.host}.saving(e)
 		if s.waker.saveWatched(e) && e.Listed() {
 			s.viewChanged(e)
 		} else if e.Gone() {

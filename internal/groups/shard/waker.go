@@ -24,6 +24,7 @@ const (
 	soonestRewake = 10 * time.Second
 	firstRewake   = 30 * time.Second
 	lastRewake    = time.Hour
+	closeRewake   = 24 * time.Hour
 )
 
 // watch is the waker's note on one channel. It is not stored: a new leader starts afresh.
@@ -141,6 +142,24 @@ func (s *waker) block(b *chain.Block) (changed bool) {
 		if !e.watch.due.at.IsZero() && b.Height >= e.watch.height {
 			s.lookBy(e, s.shared.Now)
 		}
+		if s.closeOverdue(e) {
+			s.wakeFor(e, op.Wake{Reason: op.WakeClose})
+		}
 	}
 	return false
+}
+
+// closeOverdue reports whether a cooperative close has waited long for a peer that is offline.
+func (s *waker) closeOverdue(e *entry) bool {
+	now := s.shared.Now
+	return e.Status() == op.ChannelClosing && !e.Closing.Signed() && !e.Online() && now.Sub(s.started) > reconnectTime && now.Sub(e.watch.woken) >= closeRewake
+}
+
+// wakeFor has a hub's customer woken for something other than an HTLC, unless it is known to be running.
+func (s *waker) wakeFor(e *entry, w op.Wake) {
+	running := e.Online() && s.liveness.heardLately(e.remote)
+	if s.Coordinator && !running && !s.Named.Routes(e.Peer) && s.shared.Now.Sub(e.watch.woken).Abs() >= soonestRewake {
+		e.watch.woken = s.shared.Now
+		s.wake(e, w)
+	}
 }

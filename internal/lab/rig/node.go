@@ -29,6 +29,7 @@ import (
 	"harborlane.example/spliced/internal/recovery"
 	"harborlane.example/spliced/internal/risk"
 	"harborlane.example/spliced/internal/settlement"
+	"harborlane.example/spliced/internal/treasury"
 )
 
 // Policy is what every node charges to forward.
@@ -62,6 +63,8 @@ type Options struct {
 	AlwaysOn   bool
 	// RenewAfter is as in shard.Config.
 	RenewAfter uint64
+	// Treasury is as in shard.Config.
+	Treasury treasury.Rules
 	// EvictAfter is as in shard.Config, except that the default is shard.EvictAtOnce.
 	EvictAfter time.Duration
 	// Crowded has it act as a machine with very many payments.
@@ -161,7 +164,7 @@ func (w *World) Node(name string, o Options) *Node {
 		SettleEvery: o.SettleEvery, Sell: o.Sell, Strangers: o.Strangers, Named: o.Named, Announce: n.announce, PhoneClaim: o.PhoneClaim, AlwaysOn: o.AlwaysOn,
 		Recall: func(_ ln.NodeID, _ []string, served string) { n.Recalled = served },
 		Learn:  func(id ln.NodeID, addrs []string) { n.Learned[id] = addrs }, Saved: n.checkSaved, Skipped: n.checkSkipped, KeepsReserve: o.AnchorReserve > 0,
-		AskHeights: o.Watchful, KeysByPeer: o.KeysByPeer, OldIDs: o.OldIDs, Crowded: o.Crowded, RenewAfter: o.RenewAfter, EvictAfter: cmp.Or(o.EvictAfter, shard.EvictAtOnce), Deadlines: o.Deadlines, Trampoline: o.Trampoline,
+		AskHeights: o.Watchful, KeysByPeer: o.KeysByPeer, OldIDs: o.OldIDs, Crowded: o.Crowded, RenewAfter: o.RenewAfter, Treasury: o.Treasury, RecordsForwards: o.Hub, EvictAfter: cmp.Or(o.EvictAfter, shard.EvictAtOnce), Deadlines: o.Deadlines, Trampoline: o.Trampoline,
 	}
 	n.shard.Moves = n.followMoves()
 	if o.InFlight > 0 {

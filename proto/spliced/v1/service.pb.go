@@ -1431,7 +1431,11 @@ type ListChannelsRequest struct {
 	// At most 1000, which is also the default.
 	PageSize int32 `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	// The previous page's next_page_token.
-	PageToken     string `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	PageToken string `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// Only open channels whose activity.last_used_at is no later than this, if set.
+	IdleSince *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=idle_since,json=idleSince,proto3" json:"idle_since,omitempty"`
+	// Only open channels with at least this local_msat, if set.
+	MinLocalMsat  int64 `protobuf:"varint,5,opt,name=min_local_msat,json=minLocalMsat,proto3" json:"min_local_msat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1485,6 +1489,20 @@ func (x *ListChannelsRequest) GetPageToken() string {
 		return x.PageToken
 	}
 	return ""
+}
+
+func (x *ListChannelsRequest) GetIdleSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.IdleSince
+	}
+	return nil
+}
+
+func (x *ListChannelsRequest) GetMinLocalMsat() int64 {
+	if x != nil {
+		return x.MinLocalMsat
+	}
+	return 0
 }
 
 type ListChannelsResponse struct {
@@ -5166,7 +5184,7 @@ var File_spliced_v1_service_proto protoreflect.FileDescriptor
 const file_spliced_v1_service_proto_rawDesc = "" +
 	"\n" +
 	"\x18spliced/v1/service.proto\x12\n" +
-	"spliced.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16spliced/v1/books.proto\x1a\x18spliced/v1/cluster.proto\x1a\x16spliced/v1/graph.proto\x1a\x19spliced/v1/recovery.proto\x1a\x17spliced/v1/tokens.proto\x1a\x16spliced/v1/types.proto\"\x10\n" +
+	"spliced.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16spliced/v1/books.proto\x1a\x18spliced/v1/cluster.proto\x1a\x19spliced/v1/forwards.proto\x1a\x16spliced/v1/graph.proto\x1a\x19spliced/v1/recovery.proto\x1a\x17spliced/v1/tokens.proto\x1a\x16spliced/v1/types.proto\"\x10\n" +
 	"\x0eGetInfoRequest\"\xa5\x02\n" +
 	"\x0fGetInfoResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x18\n" +
@@ -5260,12 +5278,15 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\x04txid\x18\x01 \x01(\tR\x04txid\x12\x17\n" +
 	"\afee_sat\x18\x02 \x01(\x03R\x06feeSat\x12\x1a\n" +
 	"\bchannels\x18\x03 \x03(\tR\bchannels\x12\x18\n" +
-	"\awarning\x18\x04 \x01(\tR\awarning\"j\n" +
+	"\awarning\x18\x04 \x01(\tR\awarning\"\xcb\x01\n" +
 	"\x13ListChannelsRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\x05R\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x03 \x01(\tR\tpageToken\"o\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\x129\n" +
+	"\n" +
+	"idle_since\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\tidleSince\x12$\n" +
+	"\x0emin_local_msat\x18\x05 \x01(\x03R\fminLocalMsat\"o\n" +
 	"\x14ListChannelsResponse\x12/\n" +
 	"\bchannels\x18\x01 \x03(\v2\x13.spliced.v1.ChannelR\bchannels\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"-\n" +
@@ -5538,7 +5559,7 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"from_start\x18\x02 \x01(\bR\tfromStart\"\\\n" +
 	"\x17SubscribeEventsResponse\x12)\n" +
 	"\x06events\x18\x01 \x03(\v2\x11.spliced.v1.EventR\x06events\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor2\xfb)\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor2\xce*\n" +
 	"\vNodeService\x12B\n" +
 	"\aGetInfo\x12\x1a.spliced.v1.GetInfoRequest\x1a\x1b.spliced.v1.GetInfoResponse\x12K\n" +
 	"\n" +
@@ -5599,7 +5620,8 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\aKeysend\x12\x1a.spliced.v1.KeysendRequest\x1a\x1b.spliced.v1.KeysendResponse\x12K\n" +
 	"\n" +
 	"GetPayment\x12\x1d.spliced.v1.GetPaymentRequest\x1a\x1e.spliced.v1.GetPaymentResponse\x12Q\n" +
-	"\fListPayments\x12\x1f.spliced.v1.ListPaymentsRequest\x1a .spliced.v1.ListPaymentsResponse\x12E\n" +
+	"\fListPayments\x12\x1f.spliced.v1.ListPaymentsRequest\x1a .spliced.v1.ListPaymentsResponse\x12Q\n" +
+	"\fListForwards\x12\x1f.spliced.v1.ListForwardsRequest\x1a .spliced.v1.ListForwardsResponse\x12E\n" +
 	"\bGetGraph\x12\x1b.spliced.v1.GetGraphRequest\x1a\x1c.spliced.v1.GetGraphResponse\x12`\n" +
 	"\x11ListGraphChannels\x12$.spliced.v1.ListGraphChannelsRequest\x1a%.spliced.v1.ListGraphChannelsResponse\x12Q\n" +
 	"\fGetGraphNode\x12\x1f.spliced.v1.GetGraphNodeRequest\x1a .spliced.v1.GetGraphNodeResponse\x12E\n" +
@@ -5728,9 +5750,9 @@ var file_spliced_v1_service_proto_goTypes = []any{
 	(*Coin)(nil),                       // 91: spliced.v1.Coin
 	(*Deposit)(nil),                    // 92: spliced.v1.Deposit
 	(*Transaction)(nil),                // 93: spliced.v1.Transaction
-	(*Channel)(nil),                    // 94: spliced.v1.Channel
-	(*Invoice)(nil),                    // 95: spliced.v1.Invoice
-	(*timestamppb.Timestamp)(nil),      // 96: google.protobuf.Timestamp
+	(*timestamppb.Timestamp)(nil),      // 94: google.protobuf.Timestamp
+	(*Channel)(nil),                    // 95: spliced.v1.Channel
+	(*Invoice)(nil),                    // 96: spliced.v1.Invoice
 	(*Hint)(nil),                       // 97: spliced.v1.Hint
 	(*Payment)(nil),                    // 98: spliced.v1.Payment
 	(SpliceMode)(0),                    // 99: spliced.v1.SpliceMode
@@ -5760,34 +5782,36 @@ var file_spliced_v1_service_proto_goTypes = []any{
 	(*ListAuditLogRequest)(nil),        // 123: spliced.v1.ListAuditLogRequest
 	(*PruneAuditLogRequest)(nil),       // 124: spliced.v1.PruneAuditLogRequest
 	(*ExportBooksRequest)(nil),         // 125: spliced.v1.ExportBooksRequest
-	(*GetGraphRequest)(nil),            // 126: spliced.v1.GetGraphRequest
-	(*ListGraphChannelsRequest)(nil),   // 127: spliced.v1.ListGraphChannelsRequest
-	(*GetGraphNodeRequest)(nil),        // 128: spliced.v1.GetGraphNodeRequest
-	(*GetRouteRequest)(nil),            // 129: spliced.v1.GetRouteRequest
-	(*GetClusterResponse)(nil),         // 130: spliced.v1.GetClusterResponse
-	(*AddMachineResponse)(nil),         // 131: spliced.v1.AddMachineResponse
-	(*DrainMachineResponse)(nil),       // 132: spliced.v1.DrainMachineResponse
-	(*FinalizeUpgradeResponse)(nil),    // 133: spliced.v1.FinalizeUpgradeResponse
-	(*SetReplicasResponse)(nil),        // 134: spliced.v1.SetReplicasResponse
-	(*SetZonesResponse)(nil),           // 135: spliced.v1.SetZonesResponse
-	(*SplitShardResponse)(nil),         // 136: spliced.v1.SplitShardResponse
-	(*MergeShardsResponse)(nil),        // 137: spliced.v1.MergeShardsResponse
-	(*ListMovesResponse)(nil),          // 138: spliced.v1.ListMovesResponse
-	(*CancelMoveResponse)(nil),         // 139: spliced.v1.CancelMoveResponse
-	(*OverrideRestartResponse)(nil),    // 140: spliced.v1.OverrideRestartResponse
-	(*BackupResponse)(nil),             // 141: spliced.v1.BackupResponse
-	(*GetRecoveryResponse)(nil),        // 142: spliced.v1.GetRecoveryResponse
-	(*RecoverResponse)(nil),            // 143: spliced.v1.RecoverResponse
-	(*CreateTokenResponse)(nil),        // 144: spliced.v1.CreateTokenResponse
-	(*RevokeTokenResponse)(nil),        // 145: spliced.v1.RevokeTokenResponse
-	(*ListTokensResponse)(nil),         // 146: spliced.v1.ListTokensResponse
-	(*ListAuditLogResponse)(nil),       // 147: spliced.v1.ListAuditLogResponse
-	(*PruneAuditLogResponse)(nil),      // 148: spliced.v1.PruneAuditLogResponse
-	(*ExportBooksResponse)(nil),        // 149: spliced.v1.ExportBooksResponse
-	(*GetGraphResponse)(nil),           // 150: spliced.v1.GetGraphResponse
-	(*ListGraphChannelsResponse)(nil),  // 151: spliced.v1.ListGraphChannelsResponse
-	(*GetGraphNodeResponse)(nil),       // 152: spliced.v1.GetGraphNodeResponse
-	(*GetRouteResponse)(nil),           // 153: spliced.v1.GetRouteResponse
+	(*ListForwardsRequest)(nil),        // 126: spliced.v1.ListForwardsRequest
+	(*GetGraphRequest)(nil),            // 127: spliced.v1.GetGraphRequest
+	(*ListGraphChannelsRequest)(nil),   // 128: spliced.v1.ListGraphChannelsRequest
+	(*GetGraphNodeRequest)(nil),        // 129: spliced.v1.GetGraphNodeRequest
+	(*GetRouteRequest)(nil),            // 130: spliced.v1.GetRouteRequest
+	(*GetClusterResponse)(nil),         // 131: spliced.v1.GetClusterResponse
+	(*AddMachineResponse)(nil),         // 132: spliced.v1.AddMachineResponse
+	(*DrainMachineResponse)(nil),       // 133: spliced.v1.DrainMachineResponse
+	(*FinalizeUpgradeResponse)(nil),    // 134: spliced.v1.FinalizeUpgradeResponse
+	(*SetReplicasResponse)(nil),        // 135: spliced.v1.SetReplicasResponse
+	(*SetZonesResponse)(nil),           // 136: spliced.v1.SetZonesResponse
+	(*SplitShardResponse)(nil),         // 137: spliced.v1.SplitShardResponse
+	(*MergeShardsResponse)(nil),        // 138: spliced.v1.MergeShardsResponse
+	(*ListMovesResponse)(nil),          // 139: spliced.v1.ListMovesResponse
+	(*CancelMoveResponse)(nil),         // 140: spliced.v1.CancelMoveResponse
+	(*OverrideRestartResponse)(nil),    // 141: spliced.v1.OverrideRestartResponse
+	(*BackupResponse)(nil),             // 142: spliced.v1.BackupResponse
+	(*GetRecoveryResponse)(nil),        // 143: spliced.v1.GetRecoveryResponse
+	(*RecoverResponse)(nil),            // 144: spliced.v1.RecoverResponse
+	(*CreateTokenResponse)(nil),        // 145: spliced.v1.CreateTokenResponse
+	(*RevokeTokenResponse)(nil),        // 146: spliced.v1.RevokeTokenResponse
+	(*ListTokensResponse)(nil),         // 147: spliced.v1.ListTokensResponse
+	(*ListAuditLogResponse)(nil),       // 148: spliced.v1.ListAuditLogResponse
+	(*PruneAuditLogResponse)(nil),      // 149: spliced.v1.PruneAuditLogResponse
+	(*ExportBooksResponse)(nil),        // 150: spliced.v1.ExportBooksResponse
+	(*ListForwardsResponse)(nil),       // 151: spliced.v1.ListForwardsResponse
+	(*GetGraphResponse)(nil),           // 152: spliced.v1.GetGraphResponse
+	(*ListGraphChannelsResponse)(nil),  // 153: spliced.v1.ListGraphChannelsResponse
+	(*GetGraphNodeResponse)(nil),       // 154: spliced.v1.GetGraphNodeResponse
+	(*GetRouteResponse)(nil),           // 155: spliced.v1.GetRouteResponse
 }
 var file_spliced_v1_service_proto_depIdxs = []int32{
 	87,  // 0: spliced.v1.GetInfoResponse.policy:type_name -> spliced.v1.Policy
@@ -5799,186 +5823,189 @@ var file_spliced_v1_service_proto_depIdxs = []int32{
 	92,  // 6: spliced.v1.GetWalletResponse.incoming:type_name -> spliced.v1.Deposit
 	93,  // 7: spliced.v1.ListTransactionsResponse.transactions:type_name -> spliced.v1.Transaction
 	23,  // 8: spliced.v1.OpenChannelsRequest.channels:type_name -> spliced.v1.NewChannel
-	94,  // 9: spliced.v1.ListChannelsResponse.channels:type_name -> spliced.v1.Channel
-	94,  // 10: spliced.v1.GetChannelResponse.channel:type_name -> spliced.v1.Channel
-	94,  // 11: spliced.v1.SetChannelPolicyResponse.channel:type_name -> spliced.v1.Channel
-	94,  // 12: spliced.v1.CloseChannelResponse.channel:type_name -> spliced.v1.Channel
-	35,  // 13: spliced.v1.CreateInvoiceRequest.buy_channel:type_name -> spliced.v1.BuyChannel
-	95,  // 14: spliced.v1.CreateInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
-	95,  // 15: spliced.v1.SettleInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
-	95,  // 16: spliced.v1.CancelInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
-	96,  // 17: spliced.v1.DecodeInvoiceResponse.created_at:type_name -> google.protobuf.Timestamp
-	96,  // 18: spliced.v1.DecodeInvoiceResponse.expires_at:type_name -> google.protobuf.Timestamp
-	45,  // 19: spliced.v1.DecodeInvoiceResponse.route_hints:type_name -> spliced.v1.RouteHint
-	97,  // 20: spliced.v1.RouteHint.hops:type_name -> spliced.v1.Hint
-	96,  // 21: spliced.v1.PruneHistoryRequest.before:type_name -> google.protobuf.Timestamp
-	95,  // 22: spliced.v1.GetInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
-	98,  // 23: spliced.v1.PayInvoiceResponse.payment:type_name -> spliced.v1.Payment
-	97,  // 24: spliced.v1.KeysendRequest.hints:type_name -> spliced.v1.Hint
-	98,  // 25: spliced.v1.KeysendResponse.payment:type_name -> spliced.v1.Payment
-	98,  // 26: spliced.v1.GetPaymentResponse.payment:type_name -> spliced.v1.Payment
-	99,  // 27: spliced.v1.SpliceInRequest.mode:type_name -> spliced.v1.SpliceMode
-	100, // 28: spliced.v1.SpliceInResponse.splice:type_name -> spliced.v1.Splice
-	99,  // 29: spliced.v1.SpliceOutRequest.mode:type_name -> spliced.v1.SpliceMode
-	100, // 30: spliced.v1.SpliceOutResponse.splice:type_name -> spliced.v1.Splice
-	100, // 31: spliced.v1.CancelSpliceResponse.splice:type_name -> spliced.v1.Splice
-	94,  // 32: spliced.v1.BumpSpliceResponse.channel:type_name -> spliced.v1.Channel
-	100, // 33: spliced.v1.ListSplicesResponse.splices:type_name -> spliced.v1.Splice
-	101, // 34: spliced.v1.RunSettlementResponse.settlements:type_name -> spliced.v1.Settlement
-	101, // 35: spliced.v1.BumpSettlementResponse.settlement:type_name -> spliced.v1.Settlement
-	101, // 36: spliced.v1.ListSettlementsResponse.settlements:type_name -> spliced.v1.Settlement
-	96,  // 37: spliced.v1.ListSettlementsResponse.next_settlement_at:type_name -> google.protobuf.Timestamp
-	102, // 38: spliced.v1.ListSpliceRequestsResponse.requests:type_name -> spliced.v1.SpliceRequest
-	101, // 39: spliced.v1.GetSettlementResponse.settlement:type_name -> spliced.v1.Settlement
-	96,  // 40: spliced.v1.ListInvoicesRequest.created_from:type_name -> google.protobuf.Timestamp
-	96,  // 41: spliced.v1.ListInvoicesRequest.created_until:type_name -> google.protobuf.Timestamp
-	103, // 42: spliced.v1.ListInvoicesRequest.status:type_name -> spliced.v1.InvoiceStatus
-	95,  // 43: spliced.v1.ListInvoicesResponse.invoices:type_name -> spliced.v1.Invoice
-	96,  // 44: spliced.v1.ListPaymentsRequest.created_from:type_name -> google.protobuf.Timestamp
-	96,  // 45: spliced.v1.ListPaymentsRequest.created_until:type_name -> google.protobuf.Timestamp
-	104, // 46: spliced.v1.ListPaymentsRequest.status:type_name -> spliced.v1.PaymentStatus
-	98,  // 47: spliced.v1.ListPaymentsResponse.payments:type_name -> spliced.v1.Payment
-	100, // 48: spliced.v1.BuyInboundResponse.splice:type_name -> spliced.v1.Splice
-	57,  // 49: spliced.v1.QuoteSpliceRequest.splice_in:type_name -> spliced.v1.SpliceInRequest
-	59,  // 50: spliced.v1.QuoteSpliceRequest.splice_out:type_name -> spliced.v1.SpliceOutRequest
-	105, // 51: spliced.v1.SubscribeEventsResponse.events:type_name -> spliced.v1.Event
-	0,   // 52: spliced.v1.NodeService.GetInfo:input_type -> spliced.v1.GetInfoRequest
-	106, // 53: spliced.v1.NodeService.GetCluster:input_type -> spliced.v1.GetClusterRequest
-	107, // 54: spliced.v1.NodeService.AddMachine:input_type -> spliced.v1.AddMachineRequest
-	108, // 55: spliced.v1.NodeService.DrainMachine:input_type -> spliced.v1.DrainMachineRequest
-	109, // 56: spliced.v1.NodeService.FinalizeUpgrade:input_type -> spliced.v1.FinalizeUpgradeRequest
-	110, // 57: spliced.v1.NodeService.SetReplicas:input_type -> spliced.v1.SetReplicasRequest
-	111, // 58: spliced.v1.NodeService.SetZones:input_type -> spliced.v1.SetZonesRequest
-	112, // 59: spliced.v1.NodeService.SplitShard:input_type -> spliced.v1.SplitShardRequest
-	113, // 60: spliced.v1.NodeService.MergeShards:input_type -> spliced.v1.MergeShardsRequest
-	114, // 61: spliced.v1.NodeService.ListMoves:input_type -> spliced.v1.ListMovesRequest
-	115, // 62: spliced.v1.NodeService.CancelMove:input_type -> spliced.v1.CancelMoveRequest
-	116, // 63: spliced.v1.NodeService.OverrideRestart:input_type -> spliced.v1.OverrideRestartRequest
-	117, // 64: spliced.v1.NodeService.Backup:input_type -> spliced.v1.BackupRequest
-	118, // 65: spliced.v1.NodeService.GetRecovery:input_type -> spliced.v1.GetRecoveryRequest
-	119, // 66: spliced.v1.NodeService.Recover:input_type -> spliced.v1.RecoverRequest
-	120, // 67: spliced.v1.NodeService.CreateToken:input_type -> spliced.v1.CreateTokenRequest
-	121, // 68: spliced.v1.NodeService.RevokeToken:input_type -> spliced.v1.RevokeTokenRequest
-	122, // 69: spliced.v1.NodeService.ListTokens:input_type -> spliced.v1.ListTokensRequest
-	123, // 70: spliced.v1.NodeService.ListAuditLog:input_type -> spliced.v1.ListAuditLogRequest
-	124, // 71: spliced.v1.NodeService.PruneAuditLog:input_type -> spliced.v1.PruneAuditLogRequest
-	2,   // 72: spliced.v1.NodeService.GetBalance:input_type -> spliced.v1.GetBalanceRequest
-	85,  // 73: spliced.v1.NodeService.SubscribeEvents:input_type -> spliced.v1.SubscribeEventsRequest
-	125, // 74: spliced.v1.NodeService.ExportBooks:input_type -> spliced.v1.ExportBooksRequest
-	4,   // 75: spliced.v1.NodeService.ConnectPeer:input_type -> spliced.v1.ConnectPeerRequest
-	6,   // 76: spliced.v1.NodeService.DisconnectPeer:input_type -> spliced.v1.DisconnectPeerRequest
-	8,   // 77: spliced.v1.NodeService.SetForeground:input_type -> spliced.v1.SetForegroundRequest
-	10,  // 78: spliced.v1.NodeService.ListPeers:input_type -> spliced.v1.ListPeersRequest
-	12,  // 79: spliced.v1.NodeService.NewAddress:input_type -> spliced.v1.NewAddressRequest
-	14,  // 80: spliced.v1.NodeService.GetWallet:input_type -> spliced.v1.GetWalletRequest
-	16,  // 81: spliced.v1.NodeService.Withdraw:input_type -> spliced.v1.WithdrawRequest
-	18,  // 82: spliced.v1.NodeService.ListTransactions:input_type -> spliced.v1.ListTransactionsRequest
-	20,  // 83: spliced.v1.NodeService.BumpTransaction:input_type -> spliced.v1.BumpTransactionRequest
-	22,  // 84: spliced.v1.NodeService.OpenChannels:input_type -> spliced.v1.OpenChannelsRequest
-	25,  // 85: spliced.v1.NodeService.ListChannels:input_type -> spliced.v1.ListChannelsRequest
-	27,  // 86: spliced.v1.NodeService.GetChannel:input_type -> spliced.v1.GetChannelRequest
-	31,  // 87: spliced.v1.NodeService.CloseChannel:input_type -> spliced.v1.CloseChannelRequest
-	29,  // 88: spliced.v1.NodeService.SetChannelPolicy:input_type -> spliced.v1.SetChannelPolicyRequest
-	33,  // 89: spliced.v1.NodeService.QuoteChannel:input_type -> spliced.v1.QuoteChannelRequest
-	36,  // 90: spliced.v1.NodeService.CreateInvoice:input_type -> spliced.v1.CreateInvoiceRequest
-	38,  // 91: spliced.v1.NodeService.SettleInvoice:input_type -> spliced.v1.SettleInvoiceRequest
-	40,  // 92: spliced.v1.NodeService.CancelInvoice:input_type -> spliced.v1.CancelInvoiceRequest
-	42,  // 93: spliced.v1.NodeService.GetInvoice:input_type -> spliced.v1.GetInvoiceRequest
-	77,  // 94: spliced.v1.NodeService.ListInvoices:input_type -> spliced.v1.ListInvoicesRequest
-	43,  // 95: spliced.v1.NodeService.DecodeInvoice:input_type -> spliced.v1.DecodeInvoiceRequest
-	46,  // 96: spliced.v1.NodeService.QuotePayment:input_type -> spliced.v1.QuotePaymentRequest
-	51,  // 97: spliced.v1.NodeService.PayInvoice:input_type -> spliced.v1.PayInvoiceRequest
-	53,  // 98: spliced.v1.NodeService.Keysend:input_type -> spliced.v1.KeysendRequest
-	55,  // 99: spliced.v1.NodeService.GetPayment:input_type -> spliced.v1.GetPaymentRequest
-	79,  // 100: spliced.v1.NodeService.ListPayments:input_type -> spliced.v1.ListPaymentsRequest
-	126, // 101: spliced.v1.NodeService.GetGraph:input_type -> spliced.v1.GetGraphRequest
-	127, // 102: spliced.v1.NodeService.ListGraphChannels:input_type -> spliced.v1.ListGraphChannelsRequest
-	128, // 103: spliced.v1.NodeService.GetGraphNode:input_type -> spliced.v1.GetGraphNodeRequest
-	129, // 104: spliced.v1.NodeService.GetRoute:input_type -> spliced.v1.GetRouteRequest
-	48,  // 105: spliced.v1.NodeService.PruneHistory:input_type -> spliced.v1.PruneHistoryRequest
-	83,  // 106: spliced.v1.NodeService.QuoteSplice:input_type -> spliced.v1.QuoteSpliceRequest
-	57,  // 107: spliced.v1.NodeService.SpliceIn:input_type -> spliced.v1.SpliceInRequest
-	59,  // 108: spliced.v1.NodeService.SpliceOut:input_type -> spliced.v1.SpliceOutRequest
-	81,  // 109: spliced.v1.NodeService.BuyInbound:input_type -> spliced.v1.BuyInboundRequest
-	61,  // 110: spliced.v1.NodeService.CancelSplice:input_type -> spliced.v1.CancelSpliceRequest
-	63,  // 111: spliced.v1.NodeService.BumpSplice:input_type -> spliced.v1.BumpSpliceRequest
-	65,  // 112: spliced.v1.NodeService.ListSplices:input_type -> spliced.v1.ListSplicesRequest
-	67,  // 113: spliced.v1.NodeService.RunSettlement:input_type -> spliced.v1.RunSettlementRequest
-	69,  // 114: spliced.v1.NodeService.BumpSettlement:input_type -> spliced.v1.BumpSettlementRequest
-	71,  // 115: spliced.v1.NodeService.ListSettlements:input_type -> spliced.v1.ListSettlementsRequest
-	75,  // 116: spliced.v1.NodeService.GetSettlement:input_type -> spliced.v1.GetSettlementRequest
-	73,  // 117: spliced.v1.NodeService.ListSpliceRequests:input_type -> spliced.v1.ListSpliceRequestsRequest
-	1,   // 118: spliced.v1.NodeService.GetInfo:output_type -> spliced.v1.GetInfoResponse
-	130, // 119: spliced.v1.NodeService.GetCluster:output_type -> spliced.v1.GetClusterResponse
-	131, // 120: spliced.v1.NodeService.AddMachine:output_type -> spliced.v1.AddMachineResponse
-	132, // 121: spliced.v1.NodeService.DrainMachine:output_type -> spliced.v1.DrainMachineResponse
-	133, // 122: spliced.v1.NodeService.FinalizeUpgrade:output_type -> spliced.v1.FinalizeUpgradeResponse
-	134, // 123: spliced.v1.NodeService.SetReplicas:output_type -> spliced.v1.SetReplicasResponse
-	135, // 124: spliced.v1.NodeService.SetZones:output_type -> spliced.v1.SetZonesResponse
-	136, // 125: spliced.v1.NodeService.SplitShard:output_type -> spliced.v1.SplitShardResponse
-	137, // 126: spliced.v1.NodeService.MergeShards:output_type -> spliced.v1.MergeShardsResponse
-	138, // 127: spliced.v1.NodeService.ListMoves:output_type -> spliced.v1.ListMovesResponse
-	139, // 128: spliced.v1.NodeService.CancelMove:output_type -> spliced.v1.CancelMoveResponse
-	140, // 129: spliced.v1.NodeService.OverrideRestart:output_type -> spliced.v1.OverrideRestartResponse
-	141, // 130: spliced.v1.NodeService.Backup:output_type -> spliced.v1.BackupResponse
-	142, // 131: spliced.v1.NodeService.GetRecovery:output_type -> spliced.v1.GetRecoveryResponse
-	143, // 132: spliced.v1.NodeService.Recover:output_type -> spliced.v1.RecoverResponse
-	144, // 133: spliced.v1.NodeService.CreateToken:output_type -> spliced.v1.CreateTokenResponse
-	145, // 134: spliced.v1.NodeService.RevokeToken:output_type -> spliced.v1.RevokeTokenResponse
-	146, // 135: spliced.v1.NodeService.ListTokens:output_type -> spliced.v1.ListTokensResponse
-	147, // 136: spliced.v1.NodeService.ListAuditLog:output_type -> spliced.v1.ListAuditLogResponse
-	148, // 137: spliced.v1.NodeService.PruneAuditLog:output_type -> spliced.v1.PruneAuditLogResponse
-	3,   // 138: spliced.v1.NodeService.GetBalance:output_type -> spliced.v1.GetBalanceResponse
-	86,  // 139: spliced.v1.NodeService.SubscribeEvents:output_type -> spliced.v1.SubscribeEventsResponse
-	149, // 140: spliced.v1.NodeService.ExportBooks:output_type -> spliced.v1.ExportBooksResponse
-	5,   // 141: spliced.v1.NodeService.ConnectPeer:output_type -> spliced.v1.ConnectPeerResponse
-	7,   // 142: spliced.v1.NodeService.DisconnectPeer:output_type -> spliced.v1.DisconnectPeerResponse
-	9,   // 143: spliced.v1.NodeService.SetForeground:output_type -> spliced.v1.SetForegroundResponse
-	11,  // 144: spliced.v1.NodeService.ListPeers:output_type -> spliced.v1.ListPeersResponse
-	13,  // 145: spliced.v1.NodeService.NewAddress:output_type -> spliced.v1.NewAddressResponse
-	15,  // 146: spliced.v1.NodeService.GetWallet:output_type -> spliced.v1.GetWalletResponse
-	17,  // 147: spliced.v1.NodeService.Withdraw:output_type -> spliced.v1.WithdrawResponse
-	19,  // 148: spliced.v1.NodeService.ListTransactions:output_type -> spliced.v1.ListTransactionsResponse
-	21,  // 149: spliced.v1.NodeService.BumpTransaction:output_type -> spliced.v1.BumpTransactionResponse
-	24,  // 150: spliced.v1.NodeService.OpenChannels:output_type -> spliced.v1.OpenChannelsResponse
-	26,  // 151: spliced.v1.NodeService.ListChannels:output_type -> spliced.v1.ListChannelsResponse
-	28,  // 152: spliced.v1.NodeService.GetChannel:output_type -> spliced.v1.GetChannelResponse
-	32,  // 153: spliced.v1.NodeService.CloseChannel:output_type -> spliced.v1.CloseChannelResponse
-	30,  // 154: spliced.v1.NodeService.SetChannelPolicy:output_type -> spliced.v1.SetChannelPolicyResponse
-	34,  // 155: spliced.v1.NodeService.QuoteChannel:output_type -> spliced.v1.QuoteChannelResponse
-	37,  // 156: spliced.v1.NodeService.CreateInvoice:output_type -> spliced.v1.CreateInvoiceResponse
-	39,  // 157: spliced.v1.NodeService.SettleInvoice:output_type -> spliced.v1.SettleInvoiceResponse
-	41,  // 158: spliced.v1.NodeService.CancelInvoice:output_type -> spliced.v1.CancelInvoiceResponse
-	50,  // 159: spliced.v1.NodeService.GetInvoice:output_type -> spliced.v1.GetInvoiceResponse
-	78,  // 160: spliced.v1.NodeService.ListInvoices:output_type -> spliced.v1.ListInvoicesResponse
-	44,  // 161: spliced.v1.NodeService.DecodeInvoice:output_type -> spliced.v1.DecodeInvoiceResponse
-	47,  // 162: spliced.v1.NodeService.QuotePayment:output_type -> spliced.v1.QuotePaymentResponse
-	52,  // 163: spliced.v1.NodeService.PayInvoice:output_type -> spliced.v1.PayInvoiceResponse
-	54,  // 164: spliced.v1.NodeService.Keysend:output_type -> spliced.v1.KeysendResponse
-	56,  // 165: spliced.v1.NodeService.GetPayment:output_type -> spliced.v1.GetPaymentResponse
-	80,  // 166: spliced.v1.NodeService.ListPayments:output_type -> spliced.v1.ListPaymentsResponse
-	150, // 167: spliced.v1.NodeService.GetGraph:output_type -> spliced.v1.GetGraphResponse
-	151, // 168: spliced.v1.NodeService.ListGraphChannels:output_type -> spliced.v1.ListGraphChannelsResponse
-	152, // 169: spliced.v1.NodeService.GetGraphNode:output_type -> spliced.v1.GetGraphNodeResponse
-	153, // 170: spliced.v1.NodeService.GetRoute:output_type -> spliced.v1.GetRouteResponse
-	49,  // 171: spliced.v1.NodeService.PruneHistory:output_type -> spliced.v1.PruneHistoryResponse
-	84,  // 172: spliced.v1.NodeService.QuoteSplice:output_type -> spliced.v1.QuoteSpliceResponse
-	58,  // 173: spliced.v1.NodeService.SpliceIn:output_type -> spliced.v1.SpliceInResponse
-	60,  // 174: spliced.v1.NodeService.SpliceOut:output_type -> spliced.v1.SpliceOutResponse
-	82,  // 175: spliced.v1.NodeService.BuyInbound:output_type -> spliced.v1.BuyInboundResponse
-	62,  // 176: spliced.v1.NodeService.CancelSplice:output_type -> spliced.v1.CancelSpliceResponse
-	64,  // 177: spliced.v1.NodeService.BumpSplice:output_type -> spliced.v1.BumpSpliceResponse
-	66,  // 178: spliced.v1.NodeService.ListSplices:output_type -> spliced.v1.ListSplicesResponse
-	68,  // 179: spliced.v1.NodeService.RunSettlement:output_type -> spliced.v1.RunSettlementResponse
-	70,  // 180: spliced.v1.NodeService.BumpSettlement:output_type -> spliced.v1.BumpSettlementResponse
-	72,  // 181: spliced.v1.NodeService.ListSettlements:output_type -> spliced.v1.ListSettlementsResponse
-	76,  // 182: spliced.v1.NodeService.GetSettlement:output_type -> spliced.v1.GetSettlementResponse
-	74,  // 183: spliced.v1.NodeService.ListSpliceRequests:output_type -> spliced.v1.ListSpliceRequestsResponse
-	118, // [118:184] is the sub-list for method output_type
-	52,  // [52:118] is the sub-list for method input_type
-	52,  // [52:52] is the sub-list for extension type_name
-	52,  // [52:52] is the sub-list for extension extendee
-	0,   // [0:52] is the sub-list for field type_name
+	94,  // 9: spliced.v1.ListChannelsRequest.idle_since:type_name -> google.protobuf.Timestamp
+	95,  // 10: spliced.v1.ListChannelsResponse.channels:type_name -> spliced.v1.Channel
+	95,  // 11: spliced.v1.GetChannelResponse.channel:type_name -> spliced.v1.Channel
+	95,  // 12: spliced.v1.SetChannelPolicyResponse.channel:type_name -> spliced.v1.Channel
+	95,  // 13: spliced.v1.CloseChannelResponse.channel:type_name -> spliced.v1.Channel
+	35,  // 14: spliced.v1.CreateInvoiceRequest.buy_channel:type_name -> spliced.v1.BuyChannel
+	96,  // 15: spliced.v1.CreateInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
+	96,  // 16: spliced.v1.SettleInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
+	96,  // 17: spliced.v1.CancelInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
+	94,  // 18: spliced.v1.DecodeInvoiceResponse.created_at:type_name -> google.protobuf.Timestamp
+	94,  // 19: spliced.v1.DecodeInvoiceResponse.expires_at:type_name -> google.protobuf.Timestamp
+	45,  // 20: spliced.v1.DecodeInvoiceResponse.route_hints:type_name -> spliced.v1.RouteHint
+	97,  // 21: spliced.v1.RouteHint.hops:type_name -> spliced.v1.Hint
+	94,  // 22: spliced.v1.PruneHistoryRequest.before:type_name -> google.protobuf.Timestamp
+	96,  // 23: spliced.v1.GetInvoiceResponse.invoice:type_name -> spliced.v1.Invoice
+	98,  // 24: spliced.v1.PayInvoiceResponse.payment:type_name -> spliced.v1.Payment
+	97,  // 25: spliced.v1.KeysendRequest.hints:type_name -> spliced.v1.Hint
+	98,  // 26: spliced.v1.KeysendResponse.payment:type_name -> spliced.v1.Payment
+	98,  // 27: spliced.v1.GetPaymentResponse.payment:type_name -> spliced.v1.Payment
+	99,  // 28: spliced.v1.SpliceInRequest.mode:type_name -> spliced.v1.SpliceMode
+	100, // 29: spliced.v1.SpliceInResponse.splice:type_name -> spliced.v1.Splice
+	99,  // 30: spliced.v1.SpliceOutRequest.mode:type_name -> spliced.v1.SpliceMode
+	100, // 31: spliced.v1.SpliceOutResponse.splice:type_name -> spliced.v1.Splice
+	100, // 32: spliced.v1.CancelSpliceResponse.splice:type_name -> spliced.v1.Splice
+	95,  // 33: spliced.v1.BumpSpliceResponse.channel:type_name -> spliced.v1.Channel
+	100, // 34: spliced.v1.ListSplicesResponse.splices:type_name -> spliced.v1.Splice
+	101, // 35: spliced.v1.RunSettlementResponse.settlements:type_name -> spliced.v1.Settlement
+	101, // 36: spliced.v1.BumpSettlementResponse.settlement:type_name -> spliced.v1.Settlement
+	101, // 37: spliced.v1.ListSettlementsResponse.settlements:type_name -> spliced.v1.Settlement
+	94,  // 38: spliced.v1.ListSettlementsResponse.next_settlement_at:type_name -> google.protobuf.Timestamp
+	102, // 39: spliced.v1.ListSpliceRequestsResponse.requests:type_name -> spliced.v1.SpliceRequest
+	101, // 40: spliced.v1.GetSettlementResponse.settlement:type_name -> spliced.v1.Settlement
+	94,  // 41: spliced.v1.ListInvoicesRequest.created_from:type_name -> google.protobuf.Timestamp
+	94,  // 42: spliced.v1.ListInvoicesRequest.created_until:type_name -> google.protobuf.Timestamp
+	103, // 43: spliced.v1.ListInvoicesRequest.status:type_name -> spliced.v1.InvoiceStatus
+	96,  // 44: spliced.v1.ListInvoicesResponse.invoices:type_name -> spliced.v1.Invoice
+	94,  // 45: spliced.v1.ListPaymentsRequest.created_from:type_name -> google.protobuf.Timestamp
+	94,  // 46: spliced.v1.ListPaymentsRequest.created_until:type_name -> google.protobuf.Timestamp
+	104, // 47: spliced.v1.ListPaymentsRequest.status:type_name -> spliced.v1.PaymentStatus
+	98,  // 48: spliced.v1.ListPaymentsResponse.payments:type_name -> spliced.v1.Payment
+	100, // 49: spliced.v1.BuyInboundResponse.splice:type_name -> spliced.v1.Splice
+	57,  // 50: spliced.v1.QuoteSpliceRequest.splice_in:type_name -> spliced.v1.SpliceInRequest
+	59,  // 51: spliced.v1.QuoteSpliceRequest.splice_out:type_name -> spliced.v1.SpliceOutRequest
+	105, // 52: spliced.v1.SubscribeEventsResponse.events:type_name -> spliced.v1.Event
+	0,   // 53: spliced.v1.NodeService.GetInfo:input_type -> spliced.v1.GetInfoRequest
+	106, // 54: spliced.v1.NodeService.GetCluster:input_type -> spliced.v1.GetClusterRequest
+	107, // 55: spliced.v1.NodeService.AddMachine:input_type -> spliced.v1.AddMachineRequest
+	108, // 56: spliced.v1.NodeService.DrainMachine:input_type -> spliced.v1.DrainMachineRequest
+	109, // 57: spliced.v1.NodeService.FinalizeUpgrade:input_type -> spliced.v1.FinalizeUpgradeRequest
+	110, // 58: spliced.v1.NodeService.SetReplicas:input_type -> spliced.v1.SetReplicasRequest
+	111, // 59: spliced.v1.NodeService.SetZones:input_type -> spliced.v1.SetZonesRequest
+	112, // 60: spliced.v1.NodeService.SplitShard:input_type -> spliced.v1.SplitShardRequest
+	113, // 61: spliced.v1.NodeService.MergeShards:input_type -> spliced.v1.MergeShardsRequest
+	114, // 62: spliced.v1.NodeService.ListMoves:input_type -> spliced.v1.ListMovesRequest
+	115, // 63: spliced.v1.NodeService.CancelMove:input_type -> spliced.v1.CancelMoveRequest
+	116, // 64: spliced.v1.NodeService.OverrideRestart:input_type -> spliced.v1.OverrideRestartRequest
+	117, // 65: spliced.v1.NodeService.Backup:input_type -> spliced.v1.BackupRequest
+	118, // 66: spliced.v1.NodeService.GetRecovery:input_type -> spliced.v1.GetRecoveryRequest
+	119, // 67: spliced.v1.NodeService.Recover:input_type -> spliced.v1.RecoverRequest
+	120, // 68: spliced.v1.NodeService.CreateToken:input_type -> spliced.v1.CreateTokenRequest
+	121, // 69: spliced.v1.NodeService.RevokeToken:input_type -> spliced.v1.RevokeTokenRequest
+	122, // 70: spliced.v1.NodeService.ListTokens:input_type -> spliced.v1.ListTokensRequest
+	123, // 71: spliced.v1.NodeService.ListAuditLog:input_type -> spliced.v1.ListAuditLogRequest
+	124, // 72: spliced.v1.NodeService.PruneAuditLog:input_type -> spliced.v1.PruneAuditLogRequest
+	2,   // 73: spliced.v1.NodeService.GetBalance:input_type -> spliced.v1.GetBalanceRequest
+	85,  // 74: spliced.v1.NodeService.SubscribeEvents:input_type -> spliced.v1.SubscribeEventsRequest
+	125, // 75: spliced.v1.NodeService.ExportBooks:input_type -> spliced.v1.ExportBooksRequest
+	4,   // 76: spliced.v1.NodeService.ConnectPeer:input_type -> spliced.v1.ConnectPeerRequest
+	6,   // 77: spliced.v1.NodeService.DisconnectPeer:input_type -> spliced.v1.DisconnectPeerRequest
+	8,   // 78: spliced.v1.NodeService.SetForeground:input_type -> spliced.v1.SetForegroundRequest
+	10,  // 79: spliced.v1.NodeService.ListPeers:input_type -> spliced.v1.ListPeersRequest
+	12,  // 80: spliced.v1.NodeService.NewAddress:input_type -> spliced.v1.NewAddressRequest
+	14,  // 81: spliced.v1.NodeService.GetWallet:input_type -> spliced.v1.GetWalletRequest
+	16,  // 82: spliced.v1.NodeService.Withdraw:input_type -> spliced.v1.WithdrawRequest
+	18,  // 83: spliced.v1.NodeService.ListTransactions:input_type -> spliced.v1.ListTransactionsRequest
+	20,  // 84: spliced.v1.NodeService.BumpTransaction:input_type -> spliced.v1.BumpTransactionRequest
+	22,  // 85: spliced.v1.NodeService.OpenChannels:input_type -> spliced.v1.OpenChannelsRequest
+	25,  // 86: spliced.v1.NodeService.ListChannels:input_type -> spliced.v1.ListChannelsRequest
+	27,  // 87: spliced.v1.NodeService.GetChannel:input_type -> spliced.v1.GetChannelRequest
+	31,  // 88: spliced.v1.NodeService.CloseChannel:input_type -> spliced.v1.CloseChannelRequest
+	29,  // 89: spliced.v1.NodeService.SetChannelPolicy:input_type -> spliced.v1.SetChannelPolicyRequest
+	33,  // 90: spliced.v1.NodeService.QuoteChannel:input_type -> spliced.v1.QuoteChannelRequest
+	36,  // 91: spliced.v1.NodeService.CreateInvoice:input_type -> spliced.v1.CreateInvoiceRequest
+	38,  // 92: spliced.v1.NodeService.SettleInvoice:input_type -> spliced.v1.SettleInvoiceRequest
+	40,  // 93: spliced.v1.NodeService.CancelInvoice:input_type -> spliced.v1.CancelInvoiceRequest
+	42,  // 94: spliced.v1.NodeService.GetInvoice:input_type -> spliced.v1.GetInvoiceRequest
+	77,  // 95: spliced.v1.NodeService.ListInvoices:input_type -> spliced.v1.ListInvoicesRequest
+	43,  // 96: spliced.v1.NodeService.DecodeInvoice:input_type -> spliced.v1.DecodeInvoiceRequest
+	46,  // 97: spliced.v1.NodeService.QuotePayment:input_type -> spliced.v1.QuotePaymentRequest
+	51,  // 98: spliced.v1.NodeService.PayInvoice:input_type -> spliced.v1.PayInvoiceRequest
+	53,  // 99: spliced.v1.NodeService.Keysend:input_type -> spliced.v1.KeysendRequest
+	55,  // 100: spliced.v1.NodeService.GetPayment:input_type -> spliced.v1.GetPaymentRequest
+	79,  // 101: spliced.v1.NodeService.ListPayments:input_type -> spliced.v1.ListPaymentsRequest
+	126, // 102: spliced.v1.NodeService.ListForwards:input_type -> spliced.v1.ListForwardsRequest
+	127, // 103: spliced.v1.NodeService.GetGraph:input_type -> spliced.v1.GetGraphRequest
+	128, // 104: spliced.v1.NodeService.ListGraphChannels:input_type -> spliced.v1.ListGraphChannelsRequest
+	129, // 105: spliced.v1.NodeService.GetGraphNode:input_type -> spliced.v1.GetGraphNodeRequest
+	130, // 106: spliced.v1.NodeService.GetRoute:input_type -> spliced.v1.GetRouteRequest
+	48,  // 107: spliced.v1.NodeService.PruneHistory:input_type -> spliced.v1.PruneHistoryRequest
+	83,  // 108: spliced.v1.NodeService.QuoteSplice:input_type -> spliced.v1.QuoteSpliceRequest
+	57,  // 109: spliced.v1.NodeService.SpliceIn:input_type -> spliced.v1.SpliceInRequest
+	59,  // 110: spliced.v1.NodeService.SpliceOut:input_type -> spliced.v1.SpliceOutRequest
+	81,  // 111: spliced.v1.NodeService.BuyInbound:input_type -> spliced.v1.BuyInboundRequest
+	61,  // 112: spliced.v1.NodeService.CancelSplice:input_type -> spliced.v1.CancelSpliceRequest
+	63,  // 113: spliced.v1.NodeService.BumpSplice:input_type -> spliced.v1.BumpSpliceRequest
+	65,  // 114: spliced.v1.NodeService.ListSplices:input_type -> spliced.v1.ListSplicesRequest
+	67,  // 115: spliced.v1.NodeService.RunSettlement:input_type -> spliced.v1.RunSettlementRequest
+	69,  // 116: spliced.v1.NodeService.BumpSettlement:input_type -> spliced.v1.BumpSettlementRequest
+	71,  // 117: spliced.v1.NodeService.ListSettlements:input_type -> spliced.v1.ListSettlementsRequest
+	75,  // 118: spliced.v1.NodeService.GetSettlement:input_type -> spliced.v1.GetSettlementRequest
+	73,  // 119: spliced.v1.NodeService.ListSpliceRequests:input_type -> spliced.v1.ListSpliceRequestsRequest
+	1,   // 120: spliced.v1.NodeService.GetInfo:output_type -> spliced.v1.GetInfoResponse
+	131, // 121: spliced.v1.NodeService.GetCluster:output_type -> spliced.v1.GetClusterResponse
+	132, // 122: spliced.v1.NodeService.AddMachine:output_type -> spliced.v1.AddMachineResponse
+	133, // 123: spliced.v1.NodeService.DrainMachine:output_type -> spliced.v1.DrainMachineResponse
+	134, // 124: spliced.v1.NodeService.FinalizeUpgrade:output_type -> spliced.v1.FinalizeUpgradeResponse
+	135, // 125: spliced.v1.NodeService.SetReplicas:output_type -> spliced.v1.SetReplicasResponse
+	136, // 126: spliced.v1.NodeService.SetZones:output_type -> spliced.v1.SetZonesResponse
+	137, // 127: spliced.v1.NodeService.SplitShard:output_type -> spliced.v1.SplitShardResponse
+	138, // 128: spliced.v1.NodeService.MergeShards:output_type -> spliced.v1.MergeShardsResponse
+	139, // 129: spliced.v1.NodeService.ListMoves:output_type -> spliced.v1.ListMovesResponse
+	140, // 130: spliced.v1.NodeService.CancelMove:output_type -> spliced.v1.CancelMoveResponse
+	141, // 131: spliced.v1.NodeService.OverrideRestart:output_type -> spliced.v1.OverrideRestartResponse
+	142, // 132: spliced.v1.NodeService.Backup:output_type -> spliced.v1.BackupResponse
+	143, // 133: spliced.v1.NodeService.GetRecovery:output_type -> spliced.v1.GetRecoveryResponse
+	144, // 134: spliced.v1.NodeService.Recover:output_type -> spliced.v1.RecoverResponse
+	145, // 135: spliced.v1.NodeService.CreateToken:output_type -> spliced.v1.CreateTokenResponse
+	146, // 136: spliced.v1.NodeService.RevokeToken:output_type -> spliced.v1.RevokeTokenResponse
+	147, // 137: spliced.v1.NodeService.ListTokens:output_type -> spliced.v1.ListTokensResponse
+	148, // 138: spliced.v1.NodeService.ListAuditLog:output_type -> spliced.v1.ListAuditLogResponse
+	149, // 139: spliced.v1.NodeService.PruneAuditLog:output_type -> spliced.v1.PruneAuditLogResponse
+	3,   // 140: spliced.v1.NodeService.GetBalance:output_type -> spliced.v1.GetBalanceResponse
+	86,  // 141: spliced.v1.NodeService.SubscribeEvents:output_type -> spliced.v1.SubscribeEventsResponse
+	150, // 142: spliced.v1.NodeService.ExportBooks:output_type -> spliced.v1.ExportBooksResponse
+	5,   // 143: spliced.v1.NodeService.ConnectPeer:output_type -> spliced.v1.ConnectPeerResponse
+	7,   // 144: spliced.v1.NodeService.DisconnectPeer:output_type -> spliced.v1.DisconnectPeerResponse
+	9,   // 145: spliced.v1.NodeService.SetForeground:output_type -> spliced.v1.SetForegroundResponse
+	11,  // 146: spliced.v1.NodeService.ListPeers:output_type -> spliced.v1.ListPeersResponse
+	13,  // 147: spliced.v1.NodeService.NewAddress:output_type -> spliced.v1.NewAddressResponse
+	15,  // 148: spliced.v1.NodeService.GetWallet:output_type -> spliced.v1.GetWalletResponse
+	17,  // 149: spliced.v1.NodeService.Withdraw:output_type -> spliced.v1.WithdrawResponse
+	19,  // 150: spliced.v1.NodeService.ListTransactions:output_type -> spliced.v1.ListTransactionsResponse
+	21,  // 151: spliced.v1.NodeService.BumpTransaction:output_type -> spliced.v1.BumpTransactionResponse
+	24,  // 152: spliced.v1.NodeService.OpenChannels:output_type -> spliced.v1.OpenChannelsResponse
+	26,  // 153: spliced.v1.NodeService.ListChannels:output_type -> spliced.v1.ListChannelsResponse
+	28,  // 154: spliced.v1.NodeService.GetChannel:output_type -> spliced.v1.GetChannelResponse
+	32,  // 155: spliced.v1.NodeService.CloseChannel:output_type -> spliced.v1.CloseChannelResponse
+	30,  // 156: spliced.v1.NodeService.SetChannelPolicy:output_type -> spliced.v1.SetChannelPolicyResponse
+	34,  // 157: spliced.v1.NodeService.QuoteChannel:output_type -> spliced.v1.QuoteChannelResponse
+	37,  // 158: spliced.v1.NodeService.CreateInvoice:output_type -> spliced.v1.CreateInvoiceResponse
+	39,  // 159: spliced.v1.NodeService.SettleInvoice:output_type -> spliced.v1.SettleInvoiceResponse
+	41,  // 160: spliced.v1.NodeService.CancelInvoice:output_type -> spliced.v1.CancelInvoiceResponse
+	50,  // 161: spliced.v1.NodeService.GetInvoice:output_type -> spliced.v1.GetInvoiceResponse
+	78,  // 162: spliced.v1.NodeService.ListInvoices:output_type -> spliced.v1.ListInvoicesResponse
+	44,  // 163: spliced.v1.NodeService.DecodeInvoice:output_type -> spliced.v1.DecodeInvoiceResponse
+	47,  // 164: spliced.v1.NodeService.QuotePayment:output_type -> spliced.v1.QuotePaymentResponse
+	52,  // 165: spliced.v1.NodeService.PayInvoice:output_type -> spliced.v1.PayInvoiceResponse
+	54,  // 166: spliced.v1.NodeService.Keysend:output_type -> spliced.v1.KeysendResponse
+	56,  // 167: spliced.v1.NodeService.GetPayment:output_type -> spliced.v1.GetPaymentResponse
+	80,  // 168: spliced.v1.NodeService.ListPayments:output_type -> spliced.v1.ListPaymentsResponse
+	151, // 169: spliced.v1.NodeService.ListForwards:output_type -> spliced.v1.ListForwardsResponse
+	152, // 170: spliced.v1.NodeService.GetGraph:output_type -> spliced.v1.GetGraphResponse
+	153, // 171: spliced.v1.NodeService.ListGraphChannels:output_type -> spliced.v1.ListGraphChannelsResponse
+	154, // 172: spliced.v1.NodeService.GetGraphNode:output_type -> spliced.v1.GetGraphNodeResponse
+	155, // 173: spliced.v1.NodeService.GetRoute:output_type -> spliced.v1.GetRouteResponse
+	49,  // 174: spliced.v1.NodeService.PruneHistory:output_type -> spliced.v1.PruneHistoryResponse
+	84,  // 175: spliced.v1.NodeService.QuoteSplice:output_type -> spliced.v1.QuoteSpliceResponse
+	58,  // 176: spliced.v1.NodeService.SpliceIn:output_type -> spliced.v1.SpliceInResponse
+	60,  // 177: spliced.v1.NodeService.SpliceOut:output_type -> spliced.v1.SpliceOutResponse
+	82,  // 178: spliced.v1.NodeService.BuyInbound:output_type -> spliced.v1.BuyInboundResponse
+	62,  // 179: spliced.v1.NodeService.CancelSplice:output_type -> spliced.v1.CancelSpliceResponse
+	64,  // 180: spliced.v1.NodeService.BumpSplice:output_type -> spliced.v1.BumpSpliceResponse
+	66,  // 181: spliced.v1.NodeService.ListSplices:output_type -> spliced.v1.ListSplicesResponse
+	68,  // 182: spliced.v1.NodeService.RunSettlement:output_type -> spliced.v1.RunSettlementResponse
+	70,  // 183: spliced.v1.NodeService.BumpSettlement:output_type -> spliced.v1.BumpSettlementResponse
+	72,  // 184: spliced.v1.NodeService.ListSettlements:output_type -> spliced.v1.ListSettlementsResponse
+	76,  // 185: spliced.v1.NodeService.GetSettlement:output_type -> spliced.v1.GetSettlementResponse
+	74,  // 186: spliced.v1.NodeService.ListSpliceRequests:output_type -> spliced.v1.ListSpliceRequestsResponse
+	120, // [120:187] is the sub-list for method output_type
+	53,  // [53:120] is the sub-list for method input_type
+	53,  // [53:53] is the sub-list for extension type_name
+	53,  // [53:53] is the sub-list for extension extendee
+	0,   // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_spliced_v1_service_proto_init() }
@@ -5988,6 +6015,7 @@ func file_spliced_v1_service_proto_init() {
 	}
 	file_spliced_v1_books_proto_init()
 	file_spliced_v1_cluster_proto_init()
+	file_spliced_v1_forwards_proto_init()
 	file_spliced_v1_graph_proto_init()
 	file_spliced_v1_recovery_proto_init()
 	file_spliced_v1_tokens_proto_init()

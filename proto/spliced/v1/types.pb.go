@@ -405,6 +405,8 @@ const (
 	WakeReason_WAKE_REASON_SETTLEMENT WakeReason = 3
 	// A standard splice of ours that cannot begin, or any that the chain has decided and the peer has not.
 	WakeReason_WAKE_REASON_SPLICE WakeReason = 4
+	// A cooperative close that it has yet to sign.
+	WakeReason_WAKE_REASON_CLOSE WakeReason = 5
 )
 
 // Enum value maps for WakeReason.
@@ -415,6 +417,7 @@ var (
 		2: "WAKE_REASON_HTLC",
 		3: "WAKE_REASON_SETTLEMENT",
 		4: "WAKE_REASON_SPLICE",
+		5: "WAKE_REASON_CLOSE",
 	}
 	WakeReason_value = map[string]int32{
 		"WAKE_REASON_UNSPECIFIED": 0,
@@ -422,6 +425,7 @@ var (
 		"WAKE_REASON_HTLC":        2,
 		"WAKE_REASON_SETTLEMENT":  3,
 		"WAKE_REASON_SPLICE":      4,
+		"WAKE_REASON_CLOSE":       5,
 	}
 )
 
@@ -1272,8 +1276,10 @@ type Channel struct {
 	Routing *ChannelRouting `protobuf:"bytes,35,opt,name=routing,proto3" json:"routing,omitempty"`
 	// The peer's price for paying any invoice, if it does that and is online.
 	TrampolinePrice *Policy `protobuf:"bytes,36,opt,name=trampoline_price,json=trampolinePrice,proto3" json:"trampoline_price,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Absent on a node that does not forward.
+	Activity      *ChannelActivity `protobuf:"bytes,45,opt,name=activity,proto3" json:"activity,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Channel) Reset() {
@@ -1530,6 +1536,13 @@ func (x *Channel) GetTrampolinePrice() *Policy {
 	return nil
 }
 
+func (x *Channel) GetActivity() *ChannelActivity {
+	if x != nil {
+		return x.Activity
+	}
+	return nil
+}
+
 type ChannelRouting struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Whether the channel is announced to the network, or will be at 6 confirmations.
@@ -1620,7 +1633,8 @@ func (x *ChannelRouting) GetPolicyChangesAt() *timestamppb.Timestamp {
 	return nil
 }
 
-// Rebalance says that the node has asked for a splice, to bring its balance with a routing peer back to balance_sat.
+// Rebalance says that the node has asked for a splice, to bring its balance with a routing peer back to balance_sat,
+// or for a rule of its treasury.
 type Rebalance struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	NodeId  string                 `protobuf:"bytes,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
@@ -3229,7 +3243,7 @@ var File_spliced_v1_types_proto protoreflect.FileDescriptor
 const file_spliced_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"\x16spliced/v1/types.proto\x12\n" +
-	"spliced.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xf0\x01\n" +
+	"spliced.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x19spliced/v1/forwards.proto\"\xf0\x01\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x14\n" +
 	"\x05field\x18\x02 \x01(\tR\x05field\x12\x18\n" +
@@ -3296,7 +3310,8 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\x04Hint\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x14\n" +
 	"\x05alias\x18\x02 \x01(\tR\x05alias\x12*\n" +
-	"\x06policy\x18\x03 \x01(\v2\x12.spliced.v1.PolicyR\x06policy\"\xdd\t\n" +
+	"\x06policy\x18\x03 \x01(\v2\x12.spliced.v1.PolicyR\x06policy\"\x96\n" +
+	"\n" +
 	"\aChannel\x12\x14\n" +
 	"\x05alias\x18\x01 \x01(\tR\x05alias\x12\x1d\n" +
 	"\n" +
@@ -3337,7 +3352,8 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\vunconfirmed\x18\x1d \x01(\bR\vunconfirmed\x12\x1b\n" +
 	"\towed_msat\x18\x1e \x01(\x03R\bowedMsat\x124\n" +
 	"\arouting\x18# \x01(\v2\x1a.spliced.v1.ChannelRoutingR\arouting\x12=\n" +
-	"\x10trampoline_price\x18$ \x01(\v2\x12.spliced.v1.PolicyR\x0ftrampolinePrice\"\x9b\x02\n" +
+	"\x10trampoline_price\x18$ \x01(\v2\x12.spliced.v1.PolicyR\x0ftrampolinePrice\x127\n" +
+	"\bactivity\x18- \x01(\v2\x1b.spliced.v1.ChannelActivityR\bactivity\"\x9b\x02\n" +
 	"\x0eChannelRouting\x12\x16\n" +
 	"\x06public\x18\x01 \x01(\bR\x06public\x12(\n" +
 	"\x10short_channel_id\x18\x02 \x01(\tR\x0eshortChannelId\x12\x1a\n" +
@@ -3552,14 +3568,15 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\x1bSETTLEMENT_STATUS_BROADCAST\x10\x05\x12\x1c\n" +
 	"\x18SETTLEMENT_STATUS_LOCKED\x10\x06\x12\x1f\n" +
 	"\x1bSETTLEMENT_STATUS_ABANDONED\x10\a\x12\x1d\n" +
-	"\x19SETTLEMENT_STATUS_UNKNOWN\x10\b*\x8c\x01\n" +
+	"\x19SETTLEMENT_STATUS_UNKNOWN\x10\b*\xa3\x01\n" +
 	"\n" +
 	"WakeReason\x12\x1b\n" +
 	"\x17WAKE_REASON_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13WAKE_REASON_PAYMENT\x10\x01\x12\x14\n" +
 	"\x10WAKE_REASON_HTLC\x10\x02\x12\x1a\n" +
 	"\x16WAKE_REASON_SETTLEMENT\x10\x03\x12\x16\n" +
-	"\x12WAKE_REASON_SPLICE\x10\x04B7Z5harborlane.example/spliced/proto/spliced/v1;splicedv1b\x06proto3"
+	"\x12WAKE_REASON_SPLICE\x10\x04\x12\x15\n" +
+	"\x11WAKE_REASON_CLOSE\x10\x05B7Z5harborlane.example/spliced/proto/spliced/v1;splicedv1b\x06proto3"
 
 var (
 	file_spliced_v1_types_proto_rawDescOnce sync.Once
@@ -3610,6 +3627,7 @@ var file_spliced_v1_types_proto_goTypes = []any{
 	(*Wake)(nil),                  // 31: spliced.v1.Wake
 	(*durationpb.Duration)(nil),   // 32: google.protobuf.Duration
 	(*timestamppb.Timestamp)(nil), // 33: google.protobuf.Timestamp
+	(*ChannelActivity)(nil),       // 34: spliced.v1.ChannelActivity
 }
 var file_spliced_v1_types_proto_depIdxs = []int32{
 	32, // 0: spliced.v1.Error.refused_ago:type_name -> google.protobuf.Duration
@@ -3621,45 +3639,46 @@ var file_spliced_v1_types_proto_depIdxs = []int32{
 	33, // 6: spliced.v1.Channel.next_settlement_at:type_name -> google.protobuf.Timestamp
 	17, // 7: spliced.v1.Channel.routing:type_name -> spliced.v1.ChannelRouting
 	14, // 8: spliced.v1.Channel.trampoline_price:type_name -> spliced.v1.Policy
-	14, // 9: spliced.v1.ChannelRouting.policy:type_name -> spliced.v1.Policy
-	14, // 10: spliced.v1.ChannelRouting.chosen_policy:type_name -> spliced.v1.Policy
-	33, // 11: spliced.v1.ChannelRouting.policy_changes_at:type_name -> google.protobuf.Timestamp
-	14, // 12: spliced.v1.Announced.policy:type_name -> spliced.v1.Policy
-	4,  // 13: spliced.v1.SpliceRequest.status:type_name -> spliced.v1.SpliceStatus
-	33, // 14: spliced.v1.SpliceRequest.received_at:type_name -> google.protobuf.Timestamp
-	1,  // 15: spliced.v1.Invoice.status:type_name -> spliced.v1.InvoiceStatus
-	33, // 16: spliced.v1.Invoice.created_at:type_name -> google.protobuf.Timestamp
-	33, // 17: spliced.v1.Invoice.expires_at:type_name -> google.protobuf.Timestamp
-	33, // 18: spliced.v1.Invoice.paid_at:type_name -> google.protobuf.Timestamp
-	2,  // 19: spliced.v1.Payment.status:type_name -> spliced.v1.PaymentStatus
-	7,  // 20: spliced.v1.Payment.failure:type_name -> spliced.v1.Error
-	33, // 21: spliced.v1.Payment.created_at:type_name -> google.protobuf.Timestamp
-	4,  // 22: spliced.v1.Splice.status:type_name -> spliced.v1.SpliceStatus
-	33, // 23: spliced.v1.Splice.created_at:type_name -> google.protobuf.Timestamp
-	5,  // 24: spliced.v1.Settlement.status:type_name -> spliced.v1.SettlementStatus
-	26, // 25: spliced.v1.Settlement.members:type_name -> spliced.v1.Member
-	27, // 26: spliced.v1.Settlement.transactions:type_name -> spliced.v1.SettlementTransaction
-	33, // 27: spliced.v1.Settlement.created_at:type_name -> google.protobuf.Timestamp
-	33, // 28: spliced.v1.SettlementTransaction.released_at:type_name -> google.protobuf.Timestamp
-	33, // 29: spliced.v1.Event.at:type_name -> google.protobuf.Timestamp
-	16, // 30: spliced.v1.Event.channel:type_name -> spliced.v1.Channel
-	24, // 31: spliced.v1.Event.splice:type_name -> spliced.v1.Splice
-	25, // 32: spliced.v1.Event.settlement:type_name -> spliced.v1.Settlement
-	22, // 33: spliced.v1.Event.invoice:type_name -> spliced.v1.Invoice
-	23, // 34: spliced.v1.Event.payment:type_name -> spliced.v1.Payment
-	29, // 35: spliced.v1.Event.resized:type_name -> spliced.v1.Resized
-	31, // 36: spliced.v1.Event.wake:type_name -> spliced.v1.Wake
-	12, // 37: spliced.v1.Event.deposit:type_name -> spliced.v1.Deposit
-	30, // 38: spliced.v1.Event.shortfall:type_name -> spliced.v1.Shortfall
-	19, // 39: spliced.v1.Event.announced:type_name -> spliced.v1.Announced
-	18, // 40: spliced.v1.Event.rebalance:type_name -> spliced.v1.Rebalance
-	33, // 41: spliced.v1.Wake.until:type_name -> google.protobuf.Timestamp
-	6,  // 42: spliced.v1.Wake.reason:type_name -> spliced.v1.WakeReason
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	34, // 9: spliced.v1.Channel.activity:type_name -> spliced.v1.ChannelActivity
+	14, // 10: spliced.v1.ChannelRouting.policy:type_name -> spliced.v1.Policy
+	14, // 11: spliced.v1.ChannelRouting.chosen_policy:type_name -> spliced.v1.Policy
+	33, // 12: spliced.v1.ChannelRouting.policy_changes_at:type_name -> google.protobuf.Timestamp
+	14, // 13: spliced.v1.Announced.policy:type_name -> spliced.v1.Policy
+	4,  // 14: spliced.v1.SpliceRequest.status:type_name -> spliced.v1.SpliceStatus
+	33, // 15: spliced.v1.SpliceRequest.received_at:type_name -> google.protobuf.Timestamp
+	1,  // 16: spliced.v1.Invoice.status:type_name -> spliced.v1.InvoiceStatus
+	33, // 17: spliced.v1.Invoice.created_at:type_name -> google.protobuf.Timestamp
+	33, // 18: spliced.v1.Invoice.expires_at:type_name -> google.protobuf.Timestamp
+	33, // 19: spliced.v1.Invoice.paid_at:type_name -> google.protobuf.Timestamp
+	2,  // 20: spliced.v1.Payment.status:type_name -> spliced.v1.PaymentStatus
+	7,  // 21: spliced.v1.Payment.failure:type_name -> spliced.v1.Error
+	33, // 22: spliced.v1.Payment.created_at:type_name -> google.protobuf.Timestamp
+	4,  // 23: spliced.v1.Splice.status:type_name -> spliced.v1.SpliceStatus
+	33, // 24: spliced.v1.Splice.created_at:type_name -> google.protobuf.Timestamp
+	5,  // 25: spliced.v1.Settlement.status:type_name -> spliced.v1.SettlementStatus
+	26, // 26: spliced.v1.Settlement.members:type_name -> spliced.v1.Member
+	27, // 27: spliced.v1.Settlement.transactions:type_name -> spliced.v1.SettlementTransaction
+	33, // 28: spliced.v1.Settlement.created_at:type_name -> google.protobuf.Timestamp
+	33, // 29: spliced.v1.SettlementTransaction.released_at:type_name -> google.protobuf.Timestamp
+	33, // 30: spliced.v1.Event.at:type_name -> google.protobuf.Timestamp
+	16, // 31: spliced.v1.Event.channel:type_name -> spliced.v1.Channel
+	24, // 32: spliced.v1.Event.splice:type_name -> spliced.v1.Splice
+	25, // 33: spliced.v1.Event.settlement:type_name -> spliced.v1.Settlement
+	22, // 34: spliced.v1.Event.invoice:type_name -> spliced.v1.Invoice
+	23, // 35: spliced.v1.Event.payment:type_name -> spliced.v1.Payment
+	29, // 36: spliced.v1.Event.resized:type_name -> spliced.v1.Resized
+	31, // 37: spliced.v1.Event.wake:type_name -> spliced.v1.Wake
+	12, // 38: spliced.v1.Event.deposit:type_name -> spliced.v1.Deposit
+	30, // 39: spliced.v1.Event.shortfall:type_name -> spliced.v1.Shortfall
+	19, // 40: spliced.v1.Event.announced:type_name -> spliced.v1.Announced
+	18, // 41: spliced.v1.Event.rebalance:type_name -> spliced.v1.Rebalance
+	33, // 42: spliced.v1.Wake.until:type_name -> google.protobuf.Timestamp
+	6,  // 43: spliced.v1.Wake.reason:type_name -> spliced.v1.WakeReason
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_spliced_v1_types_proto_init() }
@@ -3667,6 +3686,7 @@ func file_spliced_v1_types_proto_init() {
 	if File_spliced_v1_types_proto != nil {
 		return
 	}
+	file_spliced_v1_forwards_proto_init()
 	file_spliced_v1_types_proto_msgTypes[21].OneofWrappers = []any{
 		(*Event_Channel)(nil),
 		(*Event_Splice)(nil),

@@ -111,6 +111,7 @@ type Config struct {
 	Log     *slog.Logger
 	// Meter may be shared with other Cores, or left out.
 	Meter *Meter
+	Tap   Tap
 }
 
 // maxUnflushed is how much a Core may have waiting for the disk before it takes on no more.

@@ -125,6 +125,7 @@ func (g *leadership) finishStep() {
 		record := g.Seal()
 		g.proposed++
 		g.backlogBytes += len(record)
+		r.core.Tap.proposed(g, record)
 		r.propose(record)
 	}
 	g.gate.hold(g.proposed, g.effects, g.Now())

@@ -244,6 +244,7 @@ func (r *replica) apply(e *entry) error {
 		}
 	}
 	prefetch.Slice(e.Data) // It is checked from one length to the next.
+	r.core.Tap.applied(r, e.Data)
 	return r.data.Apply(e.Data)
 }
 

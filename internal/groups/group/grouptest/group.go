@@ -17,6 +17,8 @@ type Group struct {
 	Records int
 	// Overrides and Rollbacks are what the App is told. Raise them only while the group is stopped.
 	Overrides, Rollbacks uint32
+	// OnWrite, if set, is shown each write as it is committed.
+	OnWrite func(key string, value []byte)
 
 	node        *Node
 	index       group.Index
@@ -161,6 +163,9 @@ func (g *Group) flushOne() (effects []func()) {
 	g.uncommitted = slices.Delete(g.uncommitted, 0, 1)
 	for key, value := range r.writes {
 		apply(g.disk, key, value)
+		if g.OnWrite != nil {
+			g.OnWrite(key, value)
+		}
 	}
 	if r.needsFlush() {
 		g.Records++

@@ -185,7 +185,7 @@ func (s *Seller) takeParts(o *order, match func(*orderPart) bool) (taken []htlc.
 
 func (s *Seller) refuseParts(o *order, why *op.Error, match func(*orderPart) bool) {
 	for _, offer := range s.takeParts(o, match) {
-		s.htlcSwitch.Resolved(offer.Origin, htlc.Outcome{Local: why})
+		s.htlcSwitch.Resolved(&offer, htlc.Outcome{Local: why})
 	}
 }
 

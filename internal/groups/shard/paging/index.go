@@ -24,7 +24,10 @@ type Stub struct {
 	Alias                 ln.ShortID
 	spendable, receivable ln.Msat
 	height, confirmedAt   int32
-	Memo                  recovery.Memo
+	// Local and Idleness let the treasury and listings find idle money without reading the store.
+	Local    ln.Msat
+	Idleness channel.Idleness
+	Memo     recovery.Memo
 	// Restarted says that this leader has had the channel in memory, and so that Memo holds.
 	Restarted bool
 	Peer      ln.NodeID
@@ -117,7 +120,7 @@ func (x *Index) add(peer ln.NodeID, s *channel.Summary) (at int) {
 	}
 	*x.stub(at) = Stub{
 		Alias: s.Alias, Peer: peer, idPrefix: [6]byte(s.ID[:]), height: s.Height, confirmedAt: s.ConfirmedAt,
-		spendable: s.Spendable, receivable: s.Receivable,
+		spendable: s.Spendable, receivable: s.Receivable, Local: s.Local, Idleness: s.Idleness,
 	}
 	x.firstHeight, x.lastConfirmed = min(x.firstHeight, s.Height), max(x.lastConfirmed, s.ConfirmedAt)
 	x.totals.Add(&op.Totals{Local: s.Local, Spendable: s.Spendable, Receivable: s.Receivable, LargestSpendable: s.Spendable, LargestReceivable: s.Receivable})

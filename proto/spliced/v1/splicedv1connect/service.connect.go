@@ -153,6 +153,9 @@ const (
 	// NodeServiceListPaymentsProcedure is the fully-qualified name of the NodeService's ListPayments
 	// RPC.
 	NodeServiceListPaymentsProcedure = "/spliced.v1.NodeService/ListPayments"
+	// NodeServiceListForwardsProcedure is the fully-qualified name of the NodeService's ListForwards
+	// RPC.
+	NodeServiceListForwardsProcedure = "/spliced.v1.NodeService/ListForwards"
 	// NodeServiceGetGraphProcedure is the fully-qualified name of the NodeService's GetGraph RPC.
 	NodeServiceGetGraphProcedure = "/spliced.v1.NodeService/GetGraph"
 	// NodeServiceListGraphChannelsProcedure is the fully-qualified name of the NodeService's
@@ -298,6 +301,8 @@ type NodeServiceClient interface {
 	GetPayment(context.Context, *v1.GetPaymentRequest) (*v1.GetPaymentResponse, error)
 	// ListPayments lists this node's own payments, newest first. Forwarded ones are not recorded.
 	ListPayments(context.Context, *v1.ListPaymentsRequest) (*v1.ListPaymentsResponse, error)
+	// ListForwards searches a hub's history of forwarded payments, newest first.
+	ListForwards(context.Context, *v1.ListForwardsRequest) (*v1.ListForwardsResponse, error)
 	// GetGraph describes this machine's copy of the public graph. Only a node with routing peers has one.
 	GetGraph(context.Context, *v1.GetGraphRequest) (*v1.GetGraphResponse, error)
 	// ListGraphChannels lists public channels in the chain's order.
@@ -639,6 +644,12 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(nodeServiceMethods.ByName("ListPayments")),
 			connect.WithClientOptions(opts...),
 		),
+		listForwards: connect.NewClient[v1.ListForwardsRequest, v1.ListForwardsResponse](
+			httpClient,
+			baseURL+NodeServiceListForwardsProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("ListForwards")),
+			connect.WithClientOptions(opts...),
+		),
 		getGraph: connect.NewClient[v1.GetGraphRequest, v1.GetGraphResponse](
 			httpClient,
 			baseURL+NodeServiceGetGraphProcedure,
@@ -795,6 +806,7 @@ type nodeServiceClient struct {
 	keysend            *connect.Client[v1.KeysendRequest, v1.KeysendResponse]
 	getPayment         *connect.Client[v1.GetPaymentRequest, v1.GetPaymentResponse]
 	listPayments       *connect.Client[v1.ListPaymentsRequest, v1.ListPaymentsResponse]
+	listForwards       *connect.Client[v1.ListForwardsRequest, v1.ListForwardsResponse]
 	getGraph           *connect.Client[v1.GetGraphRequest, v1.GetGraphResponse]
 	listGraphChannels  *connect.Client[v1.ListGraphChannelsRequest, v1.ListGraphChannelsResponse]
 	getGraphNode       *connect.Client[v1.GetGraphNodeRequest, v1.GetGraphNodeResponse]
@@ -1243,6 +1255,15 @@ func (c *nodeServiceClient) ListPayments(ctx context.Context, req *v1.ListPaymen
 	return nil, err
 }
 
+// ListForwards calls spliced.v1.NodeService.ListForwards.
+func (c *nodeServiceClient) ListForwards(ctx context.Context, req *v1.ListForwardsRequest) (*v1.ListForwardsResponse, error) {
+	response, err := c.listForwards.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetGraph calls spliced.v1.NodeService.GetGraph.
 func (c *nodeServiceClient) GetGraph(ctx context.Context, req *v1.GetGraphRequest) (*v1.GetGraphResponse, error) {
 	response, err := c.getGraph.CallUnary(ctx, connect.NewRequest(req))
@@ -1496,6 +1517,8 @@ type NodeServiceHandler interface {
 	GetPayment(context.Context, *v1.GetPaymentRequest) (*v1.GetPaymentResponse, error)
 	// ListPayments lists this node's own payments, newest first. Forwarded ones are not recorded.
 	ListPayments(context.Context, *v1.ListPaymentsRequest) (*v1.ListPaymentsResponse, error)
+	// ListForwards searches a hub's history of forwarded payments, newest first.
+	ListForwards(context.Context, *v1.ListForwardsRequest) (*v1.ListForwardsResponse, error)
 	// GetGraph describes this machine's copy of the public graph. Only a node with routing peers has one.
 	GetGraph(context.Context, *v1.GetGraphRequest) (*v1.GetGraphResponse, error)
 	// ListGraphChannels lists public channels in the chain's order.
@@ -1833,6 +1856,12 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(nodeServiceMethods.ByName("ListPayments")),
 		connect.WithHandlerOptions(opts...),
 	)
+	nodeServiceListForwardsHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceListForwardsProcedure,
+		svc.ListForwards,
+		connect.WithSchema(nodeServiceMethods.ByName("ListForwards")),
+		connect.WithHandlerOptions(opts...),
+	)
 	nodeServiceGetGraphHandler := connect.NewUnaryHandlerSimple(
 		NodeServiceGetGraphProcedure,
 		svc.GetGraph,
@@ -2035,6 +2064,8 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServiceGetPaymentHandler.ServeHTTP(w, r)
 		case NodeServiceListPaymentsProcedure:
 			nodeServiceListPaymentsHandler.ServeHTTP(w, r)
+		case NodeServiceListForwardsProcedure:
+			nodeServiceListForwardsHandler.ServeHTTP(w, r)
 		case NodeServiceGetGraphProcedure:
 			nodeServiceGetGraphHandler.ServeHTTP(w, r)
 		case NodeServiceListGraphChannelsProcedure:
@@ -2272,6 +2303,10 @@ func (UnimplementedNodeServiceHandler) GetPayment(context.Context, *v1.GetPaymen
 
 func (UnimplementedNodeServiceHandler) ListPayments(context.Context, *v1.ListPaymentsRequest) (*v1.ListPaymentsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.ListPayments is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) ListForwards(context.Context, *v1.ListForwardsRequest) (*v1.ListForwardsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.ListForwards is not implemented"))
 }
 
 func (UnimplementedNodeServiceHandler) GetGraph(context.Context, *v1.GetGraphRequest) (*v1.GetGraphResponse, error) {

@@ -1,0 +1,163 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/app/cli/clitest"
+	pb "harborlane.example/spliced/proto/spliced/v1"
+)
+
+// ticketFee is the hub's, in msat, for what payBob pays.
+const ticketFee = 1432
+
+func (v *village) payBob() (hash string) {
+	invoice := clitest.Answer[pb.CreateInvoiceResponse](v.bob, "invoice", "create", "4321sat").Invoice
+	v.Until("bob is paid", func() bool { return v.alice.Try("pay", invoice.Text).Status == 0 })
+	return invoice.PaymentHash
+}
+
+// completeForwards waits out the gaps that a slow shard causes.
+func (v *village) completeForwards(m *clitest.Machine, args ...string) (page *pb.ListForwardsResponse) {
+	v.Until("the history is complete", func() bool {
+		page = clitest.Answer[pb.ListForwardsResponse](m, append([]string{"forwards"}, args...)...)
+		for _, f := range page.Forwards {
+			if f.IncomingNodeId == "" || f.OutgoingNodeId == "" {
+				return false
+			}
+		}
+		return len(page.Gaps) == 0
+	})
+	return page
+}
+
+func forwardedHashes(page *pb.ListForwardsResponse) (hashes []string) {
+	for _, f := range page.Forwards {
+		hashes = append(hashes, f.PaymentHash)
+	}
+	return hashes
+}
+
+func TestSupportFindsACustomersPayments(t *testing.T) {
+	t.Parallel()
+	v := newVillage(t)
+	v.open()
+	paid, cancelled := v.payBob(), invoiceFrom(v.bob)
+	v.bob.Text("invoice", "cancel", cancelled.PaymentHash)
+	v.Until("bob refuses", func() bool { return !v.alice.Refusal("pay", cancelled.Text).Retryable })
+	v.rest()
+	v.hub.Kill()
+	clitest.Start(v.hub)
+	v.rest()
+
+	page := v.completeForwards(v.hub, paid, "--status", "settled")
+	require.Len(t, page.Forwards, 1)
+	f := page.Forwards[0]
+	require.Equal(t, []any{v.channels[0], v.channels[1], v.alice.ID, v.bob.ID, int64(4_321_000), int64(ticketFee), ""},
+		[]any{f.IncomingChannel, f.OutgoingChannel, f.IncomingNodeId, f.OutgoingNodeId, f.AmountMsat, f.FeeMsat, f.Cause})
+	require.Contains(t, v.hub.Refusal("payment", paid).Message, "spliced forwards")
+	require.Contains(t, v.hub.Text("forwards", cancelled.PaymentHash), "the next node failed it (rejected)")
+	page = v.completeForwards(v.hub, "--peer", v.bob.ID, "--page-size", "1")
+	require.Equal(t, []string{cancelled.PaymentHash}, forwardedHashes(page))
+	require.Contains(t, forwardedHashes(v.completeForwards(v.hub, "--channel", v.channels[0], "--page-token="+page.NextPageToken)), paid)
+	require.Contains(t, v.hub.Text("forwards", "--until", "2020-01-01"), "No forwards were found")
+	for field, args := range map[string][]string{
+		"payment_hash": {strings.Repeat("0", 64)}, "node_id": {"--peer", "alice"}, "page_token": {"--page-token", "AA"},
+		"channel": {"--peer", v.bob.ID, "--channel", v.channels[0]},
+	} {
+		require.Equal(t, field, v.hub.Refusal(append([]string{"forwards"}, args...)...).Field)
+	}
+	require.Equal(t, "unsupported", v.alice.Refusal("forwards").Code)
+
+	require.Regexp(t, fmt.Sprintf("(?m)^%s,%s,open,.*,1,4321000,%d,0,0,0$", v.channels[0], v.alice.ID, ticketFee), v.hub.Text("export", "--by-channel"))
+	require.Equal(t, "No channels.", v.hub.Text("channels", "--idle", "30d"))
+	rich := v.hub.Text("channels", "--idle", "0d", "--min-local", "600000sat")
+	require.Regexp(t, v.channels[0]+" .* 4321sat +1432msat", rich)
+	require.NotContains(t, rich, v.channels[1])
+
+	readOnly := v.hub.Text("token", "read-only")
+	for _, path := range []string{"/funds", "/search?q=" + v.alice.ID} {
+		for token, want := range map[string]int{"": 401, v.hub.Text("token", "invoice"): 403} {
+			status, _ := get(v.hub, path, token)
+			require.Equal(t, want, status, path)
+		}
+	}
+	t.Run("browser", func(t *testing.T) {
+		link := v.hub.Text("page")
+		for query, wanted := range map[string][]string{
+			v.alice.ID:        {"Customer", v.channels[0], paid, "failed: the next node failed it", `<span id="fees">1.432<`, `<dd id="local">1,200,001<`, "<h2>Alarms"},
+			paid:              {`href="#q=` + v.alice.ID, `href="#q=` + v.bob.ID, `<td class="good">settled`},
+			"%3Cimg%20src%3E": {"Search for a node id of 66 hex digits"},
+		} {
+			dom := browseUntil(t, link+"&q="+query, wanted...)
+			require.NotContains(t, dom, readOnly)
+			require.NotContains(t, dom, "<img")
+		}
+	})
+
+	v.hub.Stop(syscall.SIGTERM)
+	turnOn := v.hub.Edit("spliced.toml", "keep_days = 30", "keep_days = 0")
+	clitest.Start(v.hub)
+	unrecorded := v.payBob()
+	require.Equal(t, "unsupported", v.hub.Refusal("forwards").Code)
+	v.hub.Stop(syscall.SIGTERM)
+	turnOn()
+	clitest.Start(v.hub)
+	require.Contains(t, v.hub.Text("forwards", unrecorded), "Incomplete: forwards that ended from")
+}
+
+func TestTheHistoryOutlivesAMachineAndAMerge(t *testing.T) {
+	t.Parallel()
+	w, addrs := clitest.NewWorld(t), clitest.FreeAddrs(3)
+	hub := w.InitNode("hub", 3, "--hub", "--shards", "2", "--listen", addrs)
+	v := &village{World: w, hub: hub[0], alice: w.InitNode("alice", 1)[0], bob: w.InitNode("bob", 1)[0], addr: addrs}
+	hub[1].Launch()
+	hub[2].Launch()
+	v.open()
+	paid := []string{v.payBob()}
+	move := clitest.Answer[pb.SplitShardResponse](v.hub, "cluster", "isolate", v.bob.ID, "--wait", "--timeout", "3m").Move
+	paid = append(paid, v.payBob())
+	v.hub.Text("cluster", "merge", fmt.Sprint(move.ToShard), fmt.Sprint(move.FromShard), "--wait", "--timeout", "3m")
+	paid = append(paid, v.payBob())
+	hub[1].Kill()
+	paid = append(paid, v.payBob())
+	require.ElementsMatch(t, paid, forwardedHashes(v.completeForwards(hub[2], "--peer", v.alice.ID, "--status", "settled")))
+
+	require.NoError(t, os.RemoveAll(filepath.Join(hub[1].Dir, "forwards")))
+	require.NoError(t, os.RemoveAll(filepath.Join(hub[1].Dir, "data")))
+	clitest.Start(hub[1])
+	require.ElementsMatch(t, paid, forwardedHashes(v.completeForwards(hub[1], "--peer", v.bob.ID, "--status", "settled")))
+	require.EqualValues(t, len(paid)*ticketFee, v.hub.Channel(v.channels[1]).Activity.Outgoing.FeesMsat)
+}
+
+func TestTheTreasuryTopsUpAndReclaims(t *testing.T) {
+	t.Parallel()
+	v := newVillage(t)
+	v.open()
+	v.hub.Stop(syscall.SIGTERM)
+	v.hub.Edit("spliced.toml", `every = "1h"`, `every = "never"`)
+	v.hub.Edit("spliced.toml", `reclaim_after = "never"`, `reclaim_after = "1s"`)
+	v.hub.Edit("spliced.toml", "# To keep a merchant", fmt.Sprintf("[[treasury.top_up]]\nid = %q\nbelow_sat = 700000\nto_sat = 900000\n#", v.bob.ID))
+	undo := v.hub.Edit("spliced.toml", "to_sat = 900000", "to_sat = 9000")
+	refuses(v.hub, "treasury.top_up[0].to_sat", "run", "--check")
+	undo()
+	clitest.Start(v.hub)
+	v.Until("both are queued", func() bool {
+		return clitest.Answer[pb.ListSettlementsResponse](v.hub, "settlement", "list").Waiting == 2 &&
+			v.hub.Channel(v.channels[0]).Online && v.hub.Channel(v.channels[1]).Online
+	})
+	v.Until("both have locked", func() bool {
+		v.hub.Try("settlement", "run")
+		v.Mine(1, v.hub, v.alice, v.bob)
+		return v.hub.Channel(v.channels[0]).LocalMsat <= 55_000_000 && v.hub.Channel(v.channels[1]).LocalMsat == 900_000_000
+	})
+	reclaimed := v.hub.Channel(v.channels[0])
+	require.GreaterOrEqual(t, reclaimed.LocalMsat, int64(50_000_000))
+	require.EqualValues(t, 400_000_000, reclaimed.RemoteMsat)
+}

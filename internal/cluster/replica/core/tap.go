@@ -1,0 +1,43 @@
+package core
+
+import (
+	"bytes"
+	"slices"
+
+	"harborlane.example/spliced/internal/cluster/store"
+)
+
+// Tap is shown each committed value of one key, on every replica. A restart repeats those since the last checkpoint, and a
+// replica that catches up by a copy misses some. The zero Tap is shown nothing.
+type Tap struct {
+	Key byte
+	// Take must not block, or keep the value. Several goroutines may call it at once.
+	Take func(GroupID, []byte)
+}
+
+func (t *Tap) find(record []byte) []byte {
+	if t.Take == nil {
+		return nil
+	}
+	return store.Find(record, t.Key)
+}
+
+// applied leaves out what a single replica applies as it leads, since that has not been flushed yet.
+func (t *Tap) applied(r *replica, record []byte) {
+	if r.core.alone() && r.leadership != nil {
+		return
+	}
+	if value := t.find(record); value != nil {
+		t.Take(r.id, value)
+	}
+}
+
+// proposed has such a record shown when it passes the gate, ahead of its other effects.
+func (t *Tap) proposed(g *leadership, record []byte) {
+	if !g.replica.core.alone() {
+		return
+	}
+	if value := bytes.Clone(t.find(record)); value != nil {
+		g.effects = slices.Insert(g.effects, 0, func() { t.Take(g.replica.id, value) })
+	}
+}

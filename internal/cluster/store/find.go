@@ -1,0 +1,15 @@
+package store
+
+// Find returns the last value that a record writes under a key of one byte, or nil. The result is a part of the record.
+func Find(record []byte, key byte) (value []byte) {
+	var first byte // of the key that the reader is on
+	for r := (reader{record: record}); r.next(); {
+		if r.shared == 0 && len(r.rest) > 0 {
+			first = r.rest[0]
+		}
+		if first == key && r.shared+len(r.rest) == 1 {
+			value = r.value
+		}
+	}
+	return value
+}

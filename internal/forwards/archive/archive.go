@@ -1,0 +1,159 @@
+// Package archive keeps, on one machine, the forwards of the shards that it holds.
+//
+// It appends their batches to segment files, and indexes each segment by hash and by channel. Nothing waits for it:
+// if its disk is slow or fails, it drops batches, and searches then report the gap unless another machine fills it.
+package archive
+
+import (
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/sys/bell"
+)
+
+const (
+	// maxQueued bounds the batches that wait for the disk.
+	maxQueued = 32 << 20
+	// Batches gather for gatherFor before they are written. An idle archive looks for expired segments every tidyEvery.
+	gatherFor = 250 * time.Millisecond
+	tidyEvery = time.Minute
+	// retryAfter is the pause after a failure of the disk.
+	retryAfter = 10 * time.Second
+)
+
+var errClosed = errors.New("the archive of forwards is closed")
+
+// Config has no optional fields.
+type Config struct {
+	FS  vfs.FS
+	Dir string
+	// The oldest segments are deleted once they are older than KeepFor, once all take MaxBytes, or while DiskLow.
+	KeepFor  time.Duration
+	MaxBytes int64
+	DiskLow  func() bool
+	// DateUnknown says that Now may be far off, so that nothing may expire.
+	Now         func() time.Time
+	DateUnknown func() bool
+	Log         *slog.Logger
+}
+
+// Archive is safe for concurrent use.
+type Archive struct {
+	mu     sync.Mutex
+	queued []byte
+	news   bell.Bell
+
+	// snapshots takes the requests of searches, and searching has a token while one runs.
+	snapshots     chan chan snapshot
+	searching     chan struct{}
+	stop, stopped chan struct{}
+	cfg           Config
+
+	// The rest belongs to run. writer is nil after a failure, until retryAt.
+	writer  *writer
+	failure error
+	retryAt time.Time
+	spare   []byte
+}
+
+type snapshot struct {
+	segments []*segment
+	err      error
+}
+
+// New returns an Archive that only queues until Start, so that it can be fed while the write-ahead log is replayed.
+func New() *Archive {
+	return &Archive{
+		news: bell.New(), snapshots: make(chan chan snapshot), searching: make(chan struct{}, 1),
+		stop: make(chan struct{}), stopped: make(chan struct{}),
+	}
+}
+
+// Start returns at once, and reads the directory in the background.
+func (a *Archive) Start(cfg Config) {
+	a.cfg = cfg
+	go a.run()
+}
+
+// Close follows Start. It writes what is queued.
+func (a *Archive) Close() {
+	close(a.stop)
+	<-a.stopped
+}
+
+// KeepFor is as in the Config.
+func (a *Archive) KeepFor() time.Duration { return a.cfg.KeepFor }
+
+// Append copies an encoded forwards.Batch that has been committed. It never waits for the disk. A repeat does no harm.
+func (a *Archive) Append(shard group.Index, batch []byte) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if len(a.queued) == 0 {
+		a.news.Ring()
+	}
+	if len(a.queued)+batchHeader+len(batch) <= maxQueued {
+		a.queued = appendBatch(a.queued, shard, batch)
+	}
+}
+
+func (a *Archive) run() {
+	defer close(a.stopped)
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-a.news:
+			timer.Reset(gatherFor)
+		case <-timer.C:
+			a.flush()
+			timer.Reset(tidyEvery)
+		case reply := <-a.snapshots:
+			a.flush()
+			if a.writer == nil {
+				reply <- snapshot{err: a.failure}
+			} else {
+				reply <- snapshot{segments: a.writer.snapshot()}
+			}
+		case <-a.stop:
+			a.flush()
+			if a.writer != nil {
+				a.check(a.writer.close())
+			}
+			return
+		}
+	}
+}
+
+func (a *Archive) flush() {
+	if a.writer == nil && !a.cfg.Now().Before(a.retryAt) {
+		w, err := openWriter(&a.cfg)
+		a.writer = w
+		a.check(err)
+	}
+	if a.writer == nil {
+		return
+	}
+	a.mu.Lock()
+	a.queued, a.spare = a.spare[:0], a.queued
+	a.mu.Unlock()
+	a.check(a.writer.write(a.spare))
+	if cap(a.spare) > maxQueued/16 { // as after a replay
+		a.spare = nil
+	}
+}
+
+func (a *Archive) check(err error) {
+	if err == nil {
+		return
+	}
+	if a.writer != nil {
+		err = errors.Join(err, a.writer.close())
+	}
+	a.writer, a.failure, a.retryAt = nil, err, a.cfg.Now().Add(retryAfter)
+	a.cfg.Log.Warn("cannot write this machine's history of forwards", "directory", a.cfg.Dir, "err", err)
+}

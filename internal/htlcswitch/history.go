@@ -1,0 +1,45 @@
+package htlcswitch
+
+import (
+	"harborlane.example/spliced/internal/forwards"
+	"harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/onion"
+	"harborlane.example/spliced/internal/op"
+)
+
+// This file words the end of a forward for the history.
+
+// endedForward describes a forward that reached the shard of its outgoing channel.
+func endedForward(offered *htlc.Offer, f *forwarded, o *htlc.Outcome) forwards.Forward {
+	r := forwards.Forward{Hash: offered.Hash, In: f.htlc.Channel, Out: offered.Channel, Amount: f.amount, Fee: f.fee}
+	switch {
+	case o.Preimage != nil:
+	case o.Local != nil:
+		r.Cause, r.Detail = o.Local.Code, o.Local.Message
+	case o.OnionHash == lostOnionHash:
+		r.Cause, r.Detail = op.Unavailable, "a failover interrupted it"
+	case o.Malformed != 0:
+		r.Cause, r.Detail = op.Rejected, "the next node could not read the onion"
+	default:
+		r.Cause, r.Detail = op.Rejected, "the next node failed it"
+	}
+	return r
+}
+
+// refusedForward describes one that the shard of its incoming channel has refused. p may be nil.
+func (sw *Switch) refusedForward(in *htlc.Incoming, p *onion.Payload, f *onion.Failure) forwards.Forward {
+	r := forwards.Forward{Hash: in.Hash, In: in.Channel, Amount: in.Amount, Cause: causeOf(f), Detail: f.Code.String()}
+	if p != nil && p.Channel != nil {
+		r.Out, r.Amount, r.Fee = sw.aliasOf(*p.Channel), p.Amount, max(0, in.Amount-p.Amount)
+	}
+	return r
+}
+
+// refusedTrampoline is the same for a trampoline payment. asked may be nil.
+func refusedTrampoline(in *htlc.Incoming, asked *onion.TrampolinePayload, f *onion.Failure) forwards.Forward {
+	r := forwards.Forward{Hash: in.Hash, In: in.Channel, Amount: in.Amount, Trampoline: true, Cause: causeOf(f), Detail: f.Code.String()}
+	if asked != nil {
+		r.Amount, r.Fee = asked.Amount, max(0, in.Amount-asked.Amount)
+	}
+	return r
+}
