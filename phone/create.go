@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"strings"
 
 	"harborlane.example/spliced/internal/app/config"
@@ -22,7 +23,7 @@ const (
 	Mainnet Network = "mainnet"
 )
 
-// Chain is a Bitcoin network, and the JSON-RPC server of a node on it.
+// Chain is a Bitcoin network, and either the JSON-RPC server of a node on it or some Electrum servers.
 type Chain struct {
 	URL, User, Password string
 	// Fees is "estimatesmartfee" (bitcoind, and the default), "estimatefee" (btcd), or a rate in sat/vB.
@@ -35,6 +36,9 @@ type Chain struct {
 	CookieFile string
 	// TrustedLink allows plain HTTP, outside regtest, to a server that has no loopback or private IP address.
 	TrustedLink bool
+	// Electrum, in place of URL, makes a light phone. It lists servers that the hub's operator does not control, and HubElectrum
+	// any that it does. Each is ssl://HOST:PORT, followed for a self-signed certificate by # and its SHA-256 fingerprint.
+	Electrum, HubElectrum []string
 }
 
 func (chain Chain) settings() (*config.Config, error) {
@@ -42,6 +46,7 @@ func (chain Chain) settings() (*config.Config, error) {
 	c.SignetChallenge = chain.SignetChallenge
 	c.Chain.URL, c.Chain.User, c.Chain.Password, c.Chain.CookieFile = chain.URL, chain.User, chain.Password, chain.CookieFile
 	c.Chain.Fees, c.Chain.TrustedLink = cmp.Or(chain.Fees, c.Chain.Fees), chain.TrustedLink
+	c.Chain.Electrum, c.Chain.HubElectrum = slices.Clone(chain.Electrum), slices.Clone(chain.HubElectrum)
 	c.Trim()
 	return c, c.Check()
 }

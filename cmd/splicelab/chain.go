@@ -27,6 +27,7 @@ func chainCommand() *cobra.Command {
 	var every time.Duration
 	var feeRate, network string
 	var policy simchain.Policy
+	var electrum []string
 	cmd := &cobra.Command{
 		Use: "chain", Short: "Serve a simulated regtest chain or signet over bitcoind's JSON-RPC, until stopped", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -54,6 +55,13 @@ func chainCommand() *cobra.Command {
 			}
 			chain.SetFeeRate(rate)
 			chain.SetPolicy(policy)
+			for _, spec := range electrum {
+				url, err := serveElectrum(cmd.Context(), chain, spec)
+				if err != nil {
+					return fmt.Errorf("electrum: %w", err)
+				}
+				fmt.Fprintln(cmd.OutOrStdout(), "serving Electrum at", url)
+			}
 			fmt.Fprintf(cmd.OutOrStdout(), "serving a %s chain at http://%v\n", network, listener.Addr())
 			return at.serve(chain, listener, every)
 		},
@@ -65,6 +73,7 @@ func chainCommand() *cobra.Command {
 	cmd.Flags().StringVar(&network, "network", consensus.Regtest.Name, "regtest, or signet, whose blocks each take about a second of CPU")
 	cmd.Flags().IntVar((*int)(&policy), "core", int(simchain.Core28), "the release of Bitcoin Core whose mempool rules apply: 28 or 31")
 	cmd.Flags().StringVar(&feeRate, "feerate", "5", "market feerate in sat/vB")
+	cmd.Flags().StringSliceVar(&electrum, "electrum", nil, fmt.Sprintf("also serve Electrum at this loopback `address`; ADDRESS=LIE has it behave as one of %v", simchain.Lies))
 	cmd.AddCommand(
 		at.command("fund ADDRESS SAT", "Pay an address from a running chain's faucet, in the next block", 2, parseFund),
 		at.command("mine BLOCKS", "Make a running chain mine now", 1, parseMine),

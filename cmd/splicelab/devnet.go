@@ -45,6 +45,7 @@ func devnetCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().IntVar(&options.Phones, "phones", 2, "how many phones")
+	cmd.Flags().BoolVar(&options.Light, "light", false, "have the phones read the chain through the devnet's two Electrum servers")
 	cmd.Flags().StringVar(&options.SettleEvery, "settle-every", "30s", "the `period` of the hub's settlement timer, or never")
 	cmd.Flags().DurationVar(&blockEvery, "block-every", 3*time.Second, "time between blocks")
 	return cmd
@@ -58,6 +59,12 @@ func runDevnet(options devnet.Options, blockEvery time.Duration, out io.Writer) 
 		return err
 	}
 	options.Chain, options.ChainAddr = simchain.New(time.Now()), listener.Addr().String()
+	for _, url := range []*string{&options.Electrum, &options.HubElectrum} {
+		*url, err = serveElectrum(ctx, options.Chain, "127.0.0.1:0")
+		if err != nil {
+			return err
+		}
+	}
 	chainEnded := make(chan error, 1)
 	go func() { chainEnded <- new(chainFlags).serve(options.Chain, listener, blockEvery) }()
 

@@ -47,6 +47,10 @@ type Block struct {
 	// Stamp is the time in its header.
 	Stamp time.Time
 	Txs   []*Tx
+	// Filter is set if Txs has only the transactions that match it.
+	Filter *Filter
+	// Replay says that the reader has had this block, but without one of these. It must undo it and all later ones, as for a reorg.
+	Replay bool
 
 	byID     map[chainhash.Hash]*Tx
 	spenders map[wire.OutPoint]*Tx
@@ -55,24 +59,31 @@ type Block struct {
 
 // NewBlock indexes b, and keeps its transactions.
 func NewBlock(height int32, b *wire.MsgBlock) *Block {
+	txs := make([]*Tx, len(b.Transactions))
+	for i, msg := range b.Transactions {
+		txs[i] = &Tx{MsgTx: msg, ID: msg.TxHash(), Index: i}
+	}
+	return indexBlock(height, &b.Header, txs)
+}
+
+func indexBlock(height int32, header *wire.BlockHeader, txs []*Tx) *Block {
 	block := &Block{
-		Cursor:   Cursor{height, b.BlockHash()},
-		Prev:     b.Header.PrevBlock,
-		Stamp:    b.Header.Timestamp,
-		Txs:      make([]*Tx, len(b.Transactions)),
-		byID:     make(map[chainhash.Hash]*Tx, len(b.Transactions)),
+		Cursor:   Cursor{height, header.BlockHash()},
+		Prev:     header.PrevBlock,
+		Stamp:    header.Timestamp,
+		Txs:      txs,
+		byID:     make(map[chainhash.Hash]*Tx, len(txs)),
 		spenders: map[wire.OutPoint]*Tx{},
 		paying:   map[string][]wire.OutPoint{},
 	}
-	for i, msg := range b.Transactions {
-		tx := &Tx{MsgTx: msg, ID: msg.TxHash(), Index: i}
-		block.Txs[i], block.byID[tx.ID] = tx, tx
-		for _, in := range msg.TxIn {
+	for _, tx := range txs {
+		block.byID[tx.ID] = tx
+		for _, in := range tx.TxIn {
 			if in.PreviousOutPoint != coinbaseInput {
 				block.spenders[in.PreviousOutPoint] = tx
 			}
 		}
-		for n, out := range msg.TxOut {
+		for n, out := range tx.TxOut {
 			script := string(out.PkScript)
 			block.paying[script] = append(block.paying[script], wire.OutPoint{Hash: tx.ID, Index: uint32(n)})
 		}

@@ -162,7 +162,7 @@ func (c *Client) retryAside(ctx context.Context) {
 // conclude reports a verdict to those who wait for it. A child that is refused while its parent is aside joins that instead.
 func (c *Client) conclude(ctx context.Context, out *outgoing, verdict error) (reported bool) {
 	switch {
-	case verdict == nil || alreadyKnown(verdict):
+	case verdict == nil || AlreadyKnown(verdict):
 		verdict = nil
 	case slices.ContainsFunc(c.aside, out.childOf):
 		c.aside = append(c.aside, out)
@@ -179,14 +179,14 @@ func (c *Client) conclude(ctx context.Context, out *outgoing, verdict error) (re
 	return true
 }
 
-// alreadyKnown reads the text, because neither server has a code for "in the mempool".
-func alreadyKnown(err error) bool {
+// AlreadyKnown reads the text, because neither server has a code for "in the mempool".
+func AlreadyKnown(err error) bool {
 	return HasCode(err, CodeAlreadyInChain) ||
-		says(err, "txn-already-in-mempool", "txn-already-known", "already have transaction", "transaction already exists")
+		Says(err, "txn-already-in-mempool", "txn-already-known", "already have transaction", "transaction already exists")
 }
 
-// says reports whether err is a refusal with any of the phrases in its text.
-func says(err error, phrases ...string) bool {
+// Says reports whether err is a refusal with any of the phrases in its text.
+func Says(err error, phrases ...string) bool {
 	var refusal *RPCError
 	return errors.As(err, &refusal) && slices.ContainsFunc(phrases, func(phrase string) bool { return strings.Contains(refusal.Message, phrase) })
 }

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// feeTarget is the number of blocks within which an estimate aims to confirm.
-	feeTarget = 6
+	// FeeTarget is the number of blocks within which an estimate aims to confirm.
+	FeeTarget = 6
 	// unknownFeeRate, in sat/vB, stands in until a server has an estimate. A node that refused to start without
 	// one could not defend its channels.
 	unknownFeeRate = 10
@@ -148,7 +148,7 @@ func (f feeSource) estimate(ctx context.Context, ask func(ctx context.Context, r
 	// Both calls answer in bitcoin per 1,000 virtual bytes.
 	var smart struct{ FeeRate float64 }
 	// The mode is named because its default changed in Bitcoin Core 28.
-	result, params := any(&smart), []any{feeTarget, "economical"}
+	result, params := any(&smart), []any{FeeTarget, "economical"}
 	if f.method == "estimatefee" {
 		result, params = &smart.FeeRate, params[:1]
 	}
@@ -158,5 +158,16 @@ func (f feeSource) estimate(ctx context.Context, ask func(ctx context.Context, r
 	if smart.FeeRate <= 0 {
 		return 0, errNoEstimate
 	}
-	return max(ln.SatPerVByte(min(smart.FeeRate*1e5, maxFeeRate)), ln.MinFeeRate), nil
+	return EstimatedRate(smart.FeeRate), nil
+}
+
+// EstimatedRate converts a server's estimate, in bitcoin per 1,000 virtual bytes, and keeps it to the rates that relay.
+func EstimatedRate(estimate float64) ln.FeeRate {
+	return max(ln.SatPerVByte(min(estimate*1e5, maxFeeRate)), ln.MinFeeRate)
+}
+
+// InitialRate returns the rate that a Source with this Config.Fees begins with, and whether estimates are to replace it.
+func InitialRate(setting string) (rate ln.FeeRate, floating bool, err error) {
+	fees, err := parseFees(setting)
+	return fees.initial, fees.method != "", err
 }

@@ -18,9 +18,9 @@ import (
 // errMoreHeaders ends a turn that has made progress, so that a long walk back does not hold up the polls.
 var errMoreHeaders = errors.New("earlier headers are still to be read")
 
-// slowClock is how far behind our clock may be. A node that refused true blocks for its own clock's sake could not punish
+// SlowClock is how far behind our clock may be. A node that refused true blocks for its own clock's sake could not punish
 // a cheat, while a forger gains at most an eighth off the difficulty by dating its blocks that much later.
-const slowClock = 48 * time.Hour
+const SlowClock = 48 * time.Hour
 
 // badChainError is about the chain that a server is on, and so holds for as long as it has the same tip.
 type badChainError struct{ error }
@@ -58,7 +58,7 @@ func (c *Client) checkTip(ctx context.Context, tip Cursor, prev chainhash.Hash) 
 		if err != nil {
 			return nil, err
 		}
-		branch, err = branch.Extend(fork, headers, time.Now().Add(slowClock))
+		branch, err = branch.Extend(fork, headers, time.Now().Add(SlowClock))
 		if err != nil {
 			return nil, badChain(err)
 		}

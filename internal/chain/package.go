@@ -27,15 +27,15 @@ func (c *cheapTxs) add(id chainhash.Hash, raw Hex) {
 	c.byID[id] = raw
 }
 
-// belowFloor reports whether a transaction was refused for its own feerate: by a full mempool, or by the server's -minrelaytxfee.
-func belowFloor(refusal error) bool {
-	return says(refusal, "mempool min fee not met", "mempool full", "min relay fee not met")
+// BelowFloor reports whether a transaction was refused for its own feerate: by a full mempool, or by the server's -minrelaytxfee.
+func BelowFloor(refusal error) bool {
+	return Says(refusal, "mempool min fee not met", "mempool full", "min relay fee not met")
 }
 
 // sendWithParent takes a refused transaction. A commitment cannot raise its fee, so below the mempool's floor
 // it gets in only together with its child. The result replaces the refusal.
 func (c *Client) sendWithParent(ctx context.Context, out *outgoing, refusal error) error {
-	if belowFloor(refusal) {
+	if BelowFloor(refusal) {
 		c.cheap.add(out.id, out.raw)
 		return refusal
 	}

@@ -17,28 +17,37 @@ const (
 // HeightSince returns a height from before every block that was found after t, or zero if the tip is older than t.
 // If the server fails, it errs toward the past.
 func (c *Client) HeightSince(ctx context.Context, t time.Time) int32 {
-	height, err := c.searchDates(ctx, t)
+	height, err := SearchDates(c.Tip().Height, t, func(height int32) (time.Time, error) {
+		var hash chainhash.Hash
+		var header struct{ Time int64 }
+		err := c.rpc.Call(ctx, &hash, "getblockhash", height)
+		if err == nil {
+			err = c.rpc.Call(ctx, &header, "getblockheader", &hash, true)
+		}
+		return time.Unix(header.Time, 0), err
+	})
 	if err != nil {
 		c.log.Warn("cannot read the dates of blocks", "error", err)
-		return int32(max(1, int64(c.Tip().Height)-misdated-int64(max(0, time.Since(t))/quickestPace)))
+		return GuessHeightSince(c.Tip().Height, t)
 	}
 	return height
 }
 
-func (c *Client) searchDates(ctx context.Context, t time.Time) (int32, error) {
+// GuessHeightSince is HeightSince without a server.
+func GuessHeightSince(tip int32, t time.Time) int32 {
+	return int32(max(1, int64(tip)-misdated-int64(max(0, time.Since(t))/quickestPace)))
+}
+
+// SearchDates is HeightSince for any way to read a block's date.
+func SearchDates(tip int32, t time.Time, dateAt func(height int32) (time.Time, error)) (int32, error) {
 	// The block at newer is not older than t. Dates do not always rise, but nearly.
-	tip := c.Tip().Height
 	older, newer := int32(0), tip+1
 	for at := tip; at > older; at = (older + newer) / 2 {
-		var hash chainhash.Hash
-		var header struct{ Time int64 }
-		if err := c.rpc.Call(ctx, &hash, "getblockhash", at); err != nil {
+		date, err := dateAt(at)
+		if err != nil {
 			return 0, err
 		}
-		if err := c.rpc.Call(ctx, &header, "getblockheader", &hash, true); err != nil {
-			return 0, err
-		}
-		if header.Time < t.Unix() {
+		if date.Unix() < t.Unix() {
 			older = at
 		} else {
 			newer = at

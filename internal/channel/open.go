@@ -367,7 +367,8 @@ func (o *opening) findFunding(b *chain.Block) {
 	if o.Undated {
 		o.Since, o.Undated = max(o.Since, b.Height), o.Height == 0 && (c.env.Blind || b.Height < c.env.Tip)
 	}
-	if c.Opening.Unfunded() && !c.Opener && b.Height > o.Since+forgetAfter {
+	mayBeHidden := b.Filter != nil && c.env.Blind
+	if c.Opening.Unfunded() && !c.Opener && b.Height > o.Since+forgetAfter && !mayBeHidden {
 		c.Abandon("the funding transaction did not confirm")
 	}
 }

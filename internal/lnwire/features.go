@@ -44,6 +44,8 @@ const (
 	LocalOnions Feature = 340
 	// BatchedPayouts lets a member add 16 outputs to a settlement.
 	BatchedPayouts Feature = 324
+	// GivesDraftScripts says that the node, as a hub, answers ask_draft_scripts.
+	GivesDraftScripts Feature = 350
 	// PrepaidClaims is our extension for an end with no coin: HTLC transactions and commitments that pay their own fee.
 	PrepaidClaims Feature = 302
 	// SupportsLSPS marks another implementation that answers bLIP 50. Our hubs are known by their init.
@@ -59,7 +61,7 @@ type Features []byte
 func Offered() Features {
 	return Features(nil).
 		Require(DataLossProtect, VarOnion, StaticRemoteKey, PaymentSecret, ChannelType).
-		Offer(BasicMPP, LargeChannels, Anchors, AnySegwit, Quiesce, ProvideStorage, ScidAlias, ZeroConf, Keysend, Splice, Settlements, PrepaidClaims, SharedFee, Resets, Lingering, Allowances, Withdrawals, ClaimWindow, BatchedPayouts, FixedKeys, LocalOnions)
+		Offer(BasicMPP, LargeChannels, Anchors, AnySegwit, Quiesce, ProvideStorage, ScidAlias, ZeroConf, Keysend, Splice, Settlements, PrepaidClaims, SharedFee, Resets, Lingering, Allowances, Withdrawals, ClaimWindow, BatchedPayouts, FixedKeys, LocalOnions, GivesDraftScripts)
 }
 
 // AnchorChannel returns the channel_type that we use. Add ScidAlias to it with Require.

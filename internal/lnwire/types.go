@@ -76,6 +76,8 @@ const (
 	TypePaidHTLCs               Type = 41051
 	TypeAskCloseDetails         Type = 41055
 	TypeCloseDetails            Type = 41057
+	TypeAskDraftScripts         Type = 41201
+	TypeDraftScripts            Type = 41203
 	TypeHeirs                   Type = 41061
 	TypeChannelReset            Type = 41091
 	TypeAskHeight               Type = 41071
@@ -167,6 +169,8 @@ var kinds = map[Type]struct {
 	TypeSettlementNotice:        {"settlement_notice", func() Message { return new(SettlementNotice) }},
 	TypeAskCloseDetails:         {"ask_close_details", func() Message { return new(AskCloseDetails) }},
 	TypeCloseDetails:            {"close_details", func() Message { return new(CloseDetails) }},
+	TypeAskDraftScripts:         {"ask_draft_scripts", func() Message { return new(AskDraftScripts) }},
+	TypeDraftScripts:            {"draft_scripts", func() Message { return new(DraftScripts) }},
 	TypePaidHTLCs:               {"paid_htlcs", func() Message { return new(PaidHTLCs) }},
 	TypeChannelReset:            {"channel_reset", func() Message { return new(ChannelReset) }},
 	TypeFeeEstimate:             {"fee_estimate", func() Message { return new(FeeEstimate) }},

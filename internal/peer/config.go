@@ -45,6 +45,8 @@ type Config struct {
 	Deliver func(peer ln.NodeID, event any)
 	// Route, if set, returns the Deliver for a new link. All its events then reach one shard, even if the peer moves to another.
 	Route func(peer ln.NodeID) (deliver func(peer ln.NodeID, event any))
+	// Metered has an idle link to a hub pinged as seldom as the hub allows, at the cost of noticing a dead one later.
+	Metered bool
 	// Dial opens a connection. Nil means TCP.
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
 	// Tap, if set, wraps each link's messages from after init.
@@ -130,4 +132,9 @@ func (l Limits) withDefaults() Limits {
 
 func dialTCP(ctx context.Context, addr string) (net.Conn, error) {
 	return new(net.Dialer).DialContext(ctx, "tcp", addr)
+}
+
+// dialMetered leaves out TCP's keep-alives, which would fall between the slower pings.
+func dialMetered(ctx context.Context, addr string) (net.Conn, error) {
+	return (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", addr)
 }

@@ -99,6 +99,8 @@ func (s *session) idleLimit() time.Duration {
 		return limits.Idle
 	case s.m.expected.any():
 		return min(limits.Idle/2, 2*s.patience())
+	case s.m.cfg.Metered: // only just before the hub would
+		return limits.Idle * 7 / 5
 	default:
 		return limits.Idle / 2
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/op"
 )
@@ -49,6 +50,7 @@ func (w *Wallet) gap() uint32 { return max(gapLimit, w.Gap) }
 // LostRecords says that an earlier self may have given out addresses of which there is no record.
 func (w *Wallet) LostRecords() {
 	w.state.Receive.LostFrom = new(w.state.Receive.Issued)
+	w.state.Searching = chain.IsLight(w.source)
 	w.saveState()
 }
 
@@ -122,11 +124,18 @@ func (w *Wallet) lookAhead() []*address {
 		if w.wide && !change {
 			end = max(end, b.Seen+w.gap())
 		}
-		for index := uint32(len(b.derived)); index < end; index++ {
-			a := &address{path: Path{change, index}}
-			w.env.Curve().Public(w.ring.Wallet(change, index), &a.key)
-			b.derived, added = append(b.derived, a), append(added, a)
-		}
+		added = append(added, w.derive(change, end)...)
+	}
+	return added
+}
+
+// derive extends a branch to end addresses, and returns the new ones.
+func (w *Wallet) derive(change bool, end uint32) (added []*address) {
+	b := w.branch(change)
+	for index := uint32(len(b.derived)); index < end; index++ {
+		a := &address{path: Path{change, index}}
+		w.env.Curve().Public(w.ring.Wallet(change, index), &a.key)
+		b.derived, added = append(b.derived, a), append(added, a)
 	}
 	if len(added) > 0 {
 		w.env.Curve().Wait()

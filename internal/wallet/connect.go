@@ -43,7 +43,7 @@ func (w *Wallet) Connect(b *chain.Block) (changed bool) {
 	refunded := w.Refunder.follow()
 	bumped := b.Height >= w.present() && w.chase()
 	lifted := b.Height >= w.present() && w.liftCloses()
-	changed = lifted || undone || received || len(spent) > 0 || kept || ripened || decided || refunded || bumped
+	changed = w.endSearch(b) || lifted || undone || received || len(spent) > 0 || kept || ripened || decided || refunded || bumped
 	if changed {
 		w.prune()
 		w.saveState()
@@ -177,7 +177,7 @@ func (w *Wallet) prune() {
 			return c.RestsUntil < old && c.Owner == "" && w.spends[c.OutPoint.Hash] == 0 && !w.missed(c)
 		}
 		// A spent coin is the sign that its owner's earmark has been served.
-		return c.SpentAt != 0 && c.SpentAt < old && w.state.Earmarks[c.Owner] == 0
+		return c.SpentAt != 0 && c.SpentAt < w.state.Height-w.keepSpent() && w.state.Earmarks[c.Owner] == 0
 	}) {
 		delete(w.coins, c.OutPoint)
 		w.env.Delete(coinKey(c.OutPoint))

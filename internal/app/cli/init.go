@@ -71,6 +71,8 @@ func (a *app) initCommand() *cobra.Command {
 	flags.StringVar(&p.chain.User, "chain-user", "", "the user for it")
 	flags.StringVar(&p.passwordFile, "chain-password-file", "", "a `file` that holds that user's password")
 	flags.StringVar(&p.chain.CookieFile, "chain-cookie-file", "", "bitcoind's .cookie `file`, in place of a user and password")
+	flags.StringSliceVar(&p.chain.Electrum, "electrum", nil, "make a light phone, which reads the chain from this Electrum `server` (ssl://HOST:PORT); its hub's operator must not control it")
+	flags.StringSliceVar(&p.chain.HubElectrum, "hub-electrum", nil, "with --electrum, a further `server` that the hub's operator does control")
 	flags.BoolVar(&p.chain.TrustedLink, "chain-trusted-link", false, "outside regtest, allow plain HTTP to a server that has no loopback or private IP address")
 	flags.StringVar(&p.chain.Fees, "chain-fees", defaults.Chain.Fees, "estimatesmartfee, estimatefee, or a fixed rate in sat/vB")
 	flags.StringVar(&p.settleEvery, "settle-every", "", fmt.Sprintf("the `period` of a hub's settlement timer, or never (default %s)", defaults.Settlement.Every))
@@ -268,6 +270,9 @@ func (p *plan) defaults() *config.Config {
 }
 
 func (p *plan) setServer(c *config.Chain) (err error) {
+	if p.chain.Light() {
+		c.URL, c.Electrum, c.HubElectrum = "", p.chain.Electrum, p.chain.HubElectrum
+	}
 	c.URL, c.User, c.Fees, c.TrustedLink = cmp.Or(p.chain.URL, c.URL), p.chain.User, p.chain.Fees, p.chain.TrustedLink
 	if p.chain.CookieFile != "" {
 		c.CookieFile, err = filepath.Abs(p.chain.CookieFile)

@@ -31,6 +31,9 @@ type Chain struct {
 	Fallbacks []Fallback `toml:"fallback"`
 	// TrustedLink allows plain HTTP to any host on a public network.
 	TrustedLink bool `toml:"trusted_link"`
+	// Electrum and HubElectrum replace the Bitcoin node for a light phone. The second lists the servers that its hub's operator controls.
+	Electrum    []string `toml:"electrum"`
+	HubElectrum []string `toml:"hub_electrum"`
 }
 
 // Fallback is a server that takes over from one that fails or falls behind.
@@ -44,8 +47,12 @@ type Fallback struct {
 func (c Chain) check(network *consensus.Network) error {
 	needTLS := network.Public() && !c.TrustedLink
 	rate, _ := strconv.ParseFloat(c.Fees, 64)
-	err := cmp.Or(
-		Fallback{c.URL, c.User, c.Password, c.CookieFile}.check("chain", needTLS),
+	var err error
+	if !c.Light() {
+		err = Fallback{c.URL, c.User, c.Password, c.CookieFile}.check("chain", needTLS)
+	}
+	err = cmp.Or(
+		err,
 		expect(c.Fees == "estimatesmartfee" || c.Fees == "estimatefee" || (rate >= 1 && rate <= 10_000), "chain.fees",
 			`is %q, but must be "estimatesmartfee", "estimatefee" or a rate from "1" to "10000" sat/vB`, c.Fees),
 		c.Poll.check("chain.poll", 10*time.Millisecond),

@@ -55,6 +55,7 @@ func (c *Config) Check() error {
 		c.History.check(),
 		c.checkTreasury(),
 		c.checkCluster(),
+		c.checkLight(),
 	)
 }
 

@@ -178,6 +178,11 @@ func (c *Config) Trim() {
 		(*string)(&c.Settlement.WaitFor),
 	}
 	values = append(values, (*string)(&c.Chain.MaxTipAge), &c.SignetChallenge, &c.Chain.CookieFile)
+	for _, servers := range [][]string{c.Chain.Electrum, c.Chain.HubElectrum} {
+		for i := range servers {
+			values = append(values, &servers[i])
+		}
+	}
 	for i := range c.Chain.Fallbacks {
 		values = append(values, &c.Chain.Fallbacks[i].URL, &c.Chain.Fallbacks[i].User, &c.Chain.Fallbacks[i].CookieFile)
 	}

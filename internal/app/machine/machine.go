@@ -16,7 +16,6 @@ import (
 	"harborlane.example/spliced/internal/app/node"
 	"harborlane.example/spliced/internal/app/release"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/chain/consensus"
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/cluster/replica"
 	"harborlane.example/spliced/internal/forwards/archive"
@@ -27,12 +26,6 @@ import (
 	"harborlane.example/spliced/internal/sys/gctuner"
 	"harborlane.example/spliced/internal/sys/socket"
 )
-
-// hubQuorum keeps any one peer from blinding a hub. A phone has only its hub to ask.
-const hubQuorum = 2
-
-// mainnetTipAge is a gap between blocks that comes by chance about once in a thousand years.
-const mainnetTipAge = 3 * time.Hour
 
 // Setup is a directory that has been read and checked.
 type Setup struct {
@@ -83,7 +76,7 @@ func LoadWith(dir config.Dir, seed func() (keys.Root, error)) (s Setup, err erro
 type Machine struct {
 	Node  *node.Node
 	Host  *replica.Host
-	chain *chain.Client
+	chain Chain
 	// archive is nil unless the node keeps its forwards.
 	archive *archive.Archive
 	// endWait stops what waits for the first start to be complete.
@@ -117,7 +110,7 @@ func (s Setup) Start(ctx context.Context, log *slog.Logger, observer op.Observer
 	}
 	m := &Machine{Host: host, archive: history}
 	s.startArchive(m, log)
-	m.chain, err = dialChain(ctx, s.Config, log, s.offline(host))
+	m.chain, err = dialChain(ctx, s.Config, log, s.offline(host), s.Dir)
 	if err != nil {
 		_ = m.closeHost() // The first error says more.
 		return nil, err
@@ -181,43 +174,6 @@ func (m *Machine) Close() error {
 	return m.closeHost()
 }
 
-// DialChain connects to the chain server that the settings name, and checks them against its chain.
-func DialChain(ctx context.Context, cfg *config.Config, log *slog.Logger) (*chain.Client, error) {
-	return dialChain(ctx, cfg, log, nil)
-}
-
-func dialChain(ctx context.Context, cfg *config.Config, log *slog.Logger, offline *chain.Offline) (*chain.Client, error) {
-	c := cfg.Chain
-	settings := chain.Config{
-		Network: cfg.Consensus(), URL: c.URL, User: c.User, Password: c.Password, CookieFile: c.CookieFile, Fees: c.Fees, Poll: c.Poll.Duration(), Log: log,
-		MaxTipAge: c.MaxTipAge.Duration(), Paced: c.MaxTipAge == config.Auto, Offline: offline, ServersClock: cfg.Role != config.Hub,
-	}
-	if settings.Paced && settings.Network == consensus.Mainnet {
-		settings.MaxTipAge = mainnetTipAge
-	}
-	for _, f := range c.Fallbacks {
-		settings.Fallbacks = append(settings.Fallbacks, chain.Server(f))
-	}
-	if cfg.Role == config.Hub {
-		settings.Quorum = hubQuorum
-	}
-	source, err := chain.Dial(ctx, settings)
-	if err != nil {
-		return nil, fmt.Errorf("chain.url: %w", err)
-	}
-	if genesis := source.Genesis(); genesis != *cfg.Consensus().GenesisHash {
-		source.Close()
-		return nil, fmt.Errorf("wrong network: chain.url does not serve %s; its first block is %s", cfg.Network, genesis)
-	}
-	// Such a node would read no block until then, and show an empty wallet as the truth.
-	sight := source.Lookout().Sight(time.Now())
-	if from, tip := cfg.Wallet.RestoreHeight, source.Tip().Height; from > int64(tip)+1 && sight.Blind == "" && !sight.Waking {
-		source.Close()
-		return nil, fmt.Errorf("wallet.restore_height %d is past the chain's tip, %d: set it from before the node's first coin or channel", from, tip)
-	}
-	return source, nil
-}
-
 // NodeConfig turns the settings into a node's. The caller adds what it runs on.
 func NodeConfig(c *config.Config, seed keys.Root) node.Config {
 	cfg := node.Config{
@@ -247,8 +203,11 @@ func (s Setup) startNode(ctx context.Context, m *Machine, log *slog.Logger, obse
 	}
 	cfg.Host, cfg.Chain, cfg.Observer, cfg.Log = m.Host, m.chain, observer, log
 	cfg.Forwards = m.archive
-	cfg.ChainIndex, cfg.GossipFile, cfg.Glances = m.chain.Index(), s.Dir.GossipFile(), s.InApp
 	cfg.AuditFolder = s.Dir.AuditFolder()
+	cfg.GossipFile, cfg.Glances = s.Dir.GossipFile(), s.InApp
+	if full, ok := m.chain.(*chain.Client); ok {
+		cfg.ChainIndex = full.Index()
+	}
 	if c.Peer.Listen != "" {
 		var err error
 		cfg.Listener, err = socket.Listen(c.Peer.Listen)

@@ -191,13 +191,15 @@ func Start(cfg Config) (*Node, error) {
 	n.peers = peer.NewManager(peer.Config{
 		Key: n.ring.NodeKey(), Chain: *cfg.Params.GenesisHash, Coordinator: cfg.Coordinator, StandardOnly: cfg.StandardOnly, Trampoline: cfg.Trampoline,
 		Locate: n.locate, Moved: n.moved, Heirs: n.heirsOf, Siblings: n.siblings(), Gossiper: n.gossiper(),
-		Route: n.route, Dial: cfg.Dial, Tap: cfg.Tap, TapTimer: cfg.TapTimer, Log: cfg.Log,
+		Route: n.route, Metered: chain.IsLight(cfg.Chain), Dial: cfg.Dial, Tap: cfg.Tap, TapTimer: cfg.TapTimer, Log: cfg.Log,
 	})
 	pool, gap := 0, uint32(wallet.PhoneGap)
 	if cfg.Coordinator {
 		pool = control.HubPool
 	}
-	if cfg.Coordinator || cfg.Birth != 0 {
+	if chain.IsLight(cfg.Chain) {
+		gap = wallet.LightGap
+	} else if cfg.Coordinator || cfg.Birth != 0 {
 		gap = wallet.HubGap
 	}
 	running, stop := context.WithCancel(context.Background())

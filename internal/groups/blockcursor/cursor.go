@@ -45,6 +45,7 @@ type Reader struct {
 
 	env      group.Env
 	source   chain.Source
+	scanner  Scanner
 	at       Place
 	stored   int32
 	storedAt time.Time
@@ -89,8 +90,39 @@ func Open(env group.Env, source chain.Source, birth int32) *Reader {
 	}
 	r.Look()
 	r.known = r.Tip()
-	r.ask(r.at.Cursor)
+	r.scanner.Source = source
+	switch since := r.at.Read.Since; {
+	case chain.IsLight(source):
+	case since > 0: // A light phone has moved to a Bitcoin node, which may show what its servers hid.
+		r.at.Hash, r.at.Trail = chainhash.Hash{}, nil
+		r.ask(chain.Cursor{Height: since - 1})
+	default:
+		r.ask(r.at.Cursor)
+	}
 	return r
+}
+
+// Watch must be called once the group has loaded its state. A chain.LightSource is asked for no block before then.
+func (r *Reader) Watch(watch Watch) {
+	if chain.IsLight(r.source) {
+		r.scanner.Name, r.scanner.Watch = fmt.Sprint("group ", r.env.Self()), watch
+		r.ask(r.at.Cursor)
+	}
+}
+
+// Rewatch tells a chain.LightSource of anything new that the group watches, so that a replay need not wait for the next block.
+func (r *Reader) Rewatch() {
+	if r.scanner.query.Filter != nil {
+		r.scanner.widen(nil)
+	}
+}
+
+// AlsoRead takes an earlier block that the group has read by itself, so that its transactions cause no replay.
+func (r *Reader) AlsoRead(b *chain.Block) {
+	if b.Filter != nil && len(b.Txs) > 0 {
+		r.at.Read.Add(b)
+		r.store()
+	}
 }
 
 func (r *Reader) store() {
@@ -108,7 +140,7 @@ func (r *Reader) Sync() {
 func (r *Reader) ask(after chain.Cursor) {
 	env, wait := r.env, r.source.Lookout().Await(after.Height+1)
 	r.wait = wait
-	r.source.Next(after, func(b *chain.Block) {
+	r.scanner.Ask(after, r.at.Read, func(b *chain.Block) {
 		wait.End(true)
 		env.Post(b)
 	})
@@ -195,6 +227,7 @@ func (r *Reader) noteDate(date time.Time) bool {
 func (r *Reader) Done(b *chain.Block, changed bool) {
 	r.known, r.read = max(r.known, b.Height), r.env.Now()
 	r.at.MoveTo(b)
+	r.at.Read.MoveTo(b)
 	// A run may be too short for storeEvery blocks, and must not leave the next with the same ones.
 	if changed || b.Height >= r.stored+storeEvery || r.Behind() && r.read.Sub(r.storedAt).Abs() >= storeAfter {
 		r.store()
@@ -227,6 +260,9 @@ func (r *Reader) Deliver(events []any, handle func(event any)) (flowing bool) {
 }
 
 func (r *Reader) offer(b *chain.Block, handle func(event any)) {
+	if !r.scanner.Complete(b) {
+		return
+	}
 	if after, needed := r.at.Detour(b); needed {
 		r.ask(after)
 	} else {

@@ -22,6 +22,8 @@ type Place struct {
 	chain.Cursor `cbor:"1,keyasint"`
 	// Trail has the blocks before it, oldest first. Formats 4 and 5 have none.
 	Trail []mark `cbor:"2,keyasint,omitempty"`
+	// Read is kept only by a light phone.
+	Read chain.Receipts `cbor:"3,keyasint,omitzero"`
 }
 
 // markAt is not known above the last block, nor below the trail.
@@ -38,7 +40,7 @@ func (p *Place) markAt(height int32) (m mark, known bool) {
 
 // Detour says what to ask the source for instead, if b is not the first block that the group lacks.
 func (p *Place) Detour(b *chain.Block) (after chain.Cursor, needed bool) {
-	if m, known := p.markAt(b.Height); known && m == markOf(b.Hash) {
+	if m, known := p.markAt(b.Height); known && m == markOf(b.Hash) && !b.Replay {
 		return b.Cursor, true
 	}
 	if m, known := p.markAt(b.Height - 1); known && m != markOf(b.Prev) {

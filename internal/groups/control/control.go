@@ -143,6 +143,7 @@ func Start(cfg Config) group.Start {
 		c.loadUnpaid()
 		c.resumeOpens()
 		c.announceNode(false)
+		c.blocks.Watch(c.wallet.Watch)
 		return c
 	})
 }

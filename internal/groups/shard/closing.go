@@ -49,7 +49,10 @@ func (s *shard) fundingSpent(e *entry, ev *events.Spent) {
 
 // checkReorg raises the alarm if a block displaces more than the node's promises allow for.
 func (s *shard) checkReorg(b *chain.Block) {
-	if depth := chain.Depth(b.Height, s.shared.Height); depth >= chain.FinalDepth {
+	switch depth := chain.Depth(b.Height, s.shared.Height); {
+	case b.Replay:
+		s.Log.Warn("a transaction has turned up in a block that was already read; reading again from there", "depth", depth, "from_height", b.Height)
+	case depth >= chain.FinalDepth:
 		s.Log.Error("a reorg has undone blocks that were taken as final; check the channels' alarms", "depth", depth, "from_height", b.Height)
 	}
 }

@@ -104,7 +104,7 @@ func (s *shard) act(e *entry, event events.Event) {
 	case *events.OpenFailed:
 		s.tell(&letters.Opening{Ticket: e.Opening.Ticket, Channel: e.Alias, Failure: ev.Err})
 	case *events.CheckInputs:
-		s.lookUp(e.Alias, ev)
+		s.inputs.check(e, ev)
 	case *events.CameBack:
 		s.env.Fence() // as for a new link
 	case *events.Placed:

@@ -57,9 +57,9 @@ func (s *evictor) note(r *remote) {
 }
 
 // pinned reports whether a peer stays in memory whatever its channels do. A node with no reserve keeps all, since
-// its channels raise alarms when the feerate rises.
+// its channels raise alarms when the feerate rises. So does a light phone, which must name their scripts.
 func (s *evictor) pinned(r *remote) bool {
-	return r.link != nil || len(r.addrs) > 0 || r.trusted || s.Named.Has(r.id) || s.shared.Unreserved()
+	return r.link != nil || len(r.addrs) > 0 || r.trusted || s.Named.Has(r.id) || s.shared.Unreserved() || s.light()
 }
 
 func (s *evictor) enqueue(r *remote) {

@@ -34,6 +34,8 @@ type lostChannel struct {
 	Backup onchain.Backup `cbor:"1,keyasint"`
 	First  bolt3.Obscured `cbor:"2,keyasint"`
 	peer   ln.NodeID
+	// marks are the Backup's, once a light phone has needed them.
+	marks [][]byte
 }
 
 // leads finds them by what a commitment shows.

@@ -43,7 +43,7 @@ type lostChannels struct {
 func (s *lostChannels) start(r *service.Registry) {
 	r.OnBlock(s.findStrays)
 	r.OnStep(service.Prepare, s.tickFollowUps)
-	service.OnEvent(r, func(e *rescanned) { s.rescanned(e.block) })
+	service.OnEvent(r, s.rescanned)
 	s.claims.start(r, s)
 	remoteStandIns{s}.start(r)
 	s.startSearch()
@@ -78,6 +78,8 @@ type search struct {
 	pool map[stray.Script]keys.PaymentKey
 	// due says that the index has changed, or a peer has come, since they were last compared.
 	due bool
+	// scanner has asked for the block that a search which is Behind needs next.
+	scanner *blockcursor.Scanner
 }
 
 type progress struct {
@@ -109,7 +111,10 @@ func (p *progress) merge(other *progress) error {
 }
 
 // rescanned is the event that brings a search that is behind its next block.
-type rescanned struct{ block *chain.Block }
+type rescanned struct {
+	by    *blockcursor.Scanner
+	block *chain.Block
+}
 
 // paymentKeys returns the whole pool, or the small one.
 func (s *lostChannels) paymentKeys(whole bool) channel.PaymentKeys {
@@ -169,18 +174,23 @@ func (s *lostChannels) rescan() {
 }
 
 func (s *lostChannels) rescanAfter(after chain.Cursor) {
-	env := s.env
-	s.Chain.Next(after, func(b *chain.Block) { env.Post(&rescanned{b}) })
+	env, scanner := s.env, &blockcursor.Scanner{Source: s.Chain, Name: fmt.Sprint("search ", s.env.Self()), Watch: s.watch}
+	s.search.scanner = scanner
+	scanner.Ask(after, chain.Receipts{}, func(b *chain.Block) { env.Post(&rescanned{scanner, b}) })
 }
 
-func (s *lostChannels) rescanned(b *chain.Block) {
-	x := s.search
+func (s *lostChannels) rescanned(e *rescanned) {
+	x, b := s.search, e.block
+	if e.by != x.scanner || !x.scanner.Complete(b) {
+		return
+	}
 	if after, needed := x.Behind.Detour(b); needed {
 		s.rescanAfter(after)
 		return
 	}
 	changed := s.index(b)
 	x.Behind.MoveTo(b)
+	s.blocks.AlsoRead(b)
 	if b.Height >= s.shared.Height {
 		x.Behind = nil
 	}
@@ -258,6 +268,9 @@ func (s *lostChannels) evictedPayees() (peers []ln.NodeID) {
 func (s *lostChannels) claimFrom(r *remote) {
 	switch x := s.search; {
 	case x == nil || r.id == ln.NodeID{}:
+	case s.light() && s.Birth > 0 && x.leads.byPeer[r.id] == nil && len(r.addrs) > 0:
+		x.leads.suspect(r.id, s.payout(r))
+		s.searchAgain()
 	case !s.searchIsCurrent():
 		x.due = true
 	case !x.strays.Empty():
@@ -283,7 +296,7 @@ func (s *lostChannels) payout(r *remote) stray.Script {
 // pool has the keys of each founding shard that has slots here.
 func (s *lostChannels) pool() map[stray.Script]keys.PaymentKey {
 	if x := s.search; x.pool == nil {
-		all := s.paymentKeys(s.Coordinator || s.Birth > 0)
+		all := s.paymentKeys(s.Coordinator || s.Birth > 0 && !s.light())
 		x.pool = map[stray.Script]keys.PaymentKey{}
 		for _, shard := range all.Layout.ShardsOf(s.slots.Mine()) {
 			for n := range all.Count(shard) {
@@ -380,6 +393,7 @@ func (s *lostChannels) learnOfLost(r *remote, backups []onchain.Backup) {
 	}
 	x.leads.add(r.id, s.payout(r), news)
 	remoteStandIns{s}.introduce(news)
+	s.searchAgain()
 	x.due = true
 	for _, lost := range news {
 		x.strays.Revisit(lost.First.Hint())

@@ -38,7 +38,7 @@ func (s *pager) open(r *service.Registry) (needed []ln.NodeID) {
 	s.table.load = s.loadChannel
 	s.evicted = paging.Open(s.env, func(peer ln.NodeID, c *channel.Summary) {
 		switch guard := c.Guard(s.trust.Trust); {
-		case guard.RolledBack() || s.shared.Unreserved() || s.Named.Has(peer):
+		case guard.RolledBack() || s.shared.Unreserved() || s.light() || s.Named.Has(peer):
 			needed = append(needed, peer)
 		case guard.MayHaveForked():
 			s.unchecked = append(s.unchecked, c.Fundings[len(c.Fundings)-1])

@@ -19,6 +19,7 @@ type sideJobs struct {
 	storage    peerStorage
 	dialer     dialer
 	survey     survey
+	inputs     inputChecker
 	firstHops  firstHops
 	repayments repayments
 	shortfalls shortfalls
@@ -49,6 +50,7 @@ func (s *shard) makeServices() {
 		storage:    peerStorage{host: h, learnOfLost: s.lost.learnOfLost},
 		dialer:     dialer{host: h, named: s.lost.claimFrom, hangUp: s.hangUp},
 		survey:     survey{host: h},
+		inputs:     inputChecker{host: h},
 		firstHops:  firstHops{host: h},
 		bookkeeper: bookkeeper{host: h, htlcSwitch: s.htlcSwitch},
 		evictor:    evictor{host: h},
@@ -93,6 +95,7 @@ func (s *shard) startServices(old bool) {
 	service.OnEvent(r, s.htlcSwitch.Found)
 	s.buyer = liquidity.StartBuyer(r, s.env, &s.shared, &s.market)
 	s.survey.start(r)
+	s.inputs.start(r)
 	s.firstHops.start(r)
 	s.waitlist.start(r)
 	s.waker.start(r)

@@ -135,6 +135,7 @@ func Start(cfg Config) group.Start {
 			s.htlcSwitch.Overridden()
 		}
 		s.recallOnions()
+		s.blocks.Watch(watchAll(&s.table, &s.lost))
 		return s
 	}))
 }
@@ -186,6 +187,7 @@ func (s *shard) Step(events []any) (wake time.Time) {
 	if s.slots.Merging {
 		s.blocks.Sync()
 	}
+	s.blocks.Rewatch()
 	s.feed.Flush()
 	wake = group.Sooner(wake, s.services.Tick(service.Finish))
 	wake = group.Sooner(wake, s.shared.Pruner.Tick(s.shared.Now))
@@ -222,10 +224,6 @@ func (s *shard) handle(event any) {
 	case *overheard:
 		if c := s.table.Use(e.channel); c != nil {
 			c.Overheard(e.txs)
-		}
-	case *inputsChecked:
-		if c := s.table.Use(e.channel); c != nil {
-			c.Splicer.InputsChecked(e.id, e.outputs)
 		}
 	default:
 		s.services.Event(e)

@@ -27,6 +27,8 @@ type rhythm struct{ inDoubt, otherwise time.Duration }
 var (
 	hubRhythm  = rhythm{4 * time.Second, 12 * time.Second}
 	peerRhythm = rhythm{20 * time.Second, 10 * time.Minute}
+	// A light phone pays for its bytes, and has several chain servers to compare.
+	lightRhythm = rhythm{10 * time.Minute, 10 * time.Minute}
 )
 
 // survey is the service that asks peers for their block height.
@@ -53,6 +55,8 @@ func (s *survey) askHeights() (wake time.Time) {
 	now, every := s.shared.Now, peerRhythm
 	if s.Coordinator {
 		every = hubRhythm
+	} else if s.light() {
+		every = lightRhythm
 	}
 	if s.tip != s.shared.Tip {
 		s.tip, s.moved = s.shared.Tip, now

@@ -43,6 +43,9 @@ type Options struct {
 	// Chain is served at ChainAddr.
 	Chain     *simchain.Chain
 	ChainAddr string
+	// Electrum and HubElectrum are the URLs of two more servers of it. Light has the phones use those.
+	Electrum, HubElectrum string
+	Light                 bool
 }
 
 // Network is a running devnet.
@@ -91,9 +94,13 @@ func (n *Network) initialize(ctx context.Context) error {
 	for i := range hubMachines {
 		n.hub = append(n.hub, filepath.Join(hub, fmt.Sprint("machine", i)))
 	}
+	initPhone := []string{"init", chainURL}
+	if n.options.Light {
+		initPhone = []string{"init", "--electrum=" + n.options.Electrum, "--hub-electrum=" + n.options.HubElectrum}
+	}
 	for i := 0; i < n.options.Phones && err == nil; i++ {
 		n.phones = append(n.phones, filepath.Join(n.options.Dir, fmt.Sprint("phone", i)))
-		_, err = n.run(ctx, n.phones[i], "init", chainURL, "--api="+take(1))
+		_, err = n.run(ctx, n.phones[i], append(initPhone, "--api="+take(1))...)
 	}
 	return err
 }
@@ -184,6 +191,8 @@ func (n *Network) describe(ctx context.Context) error {
 	var env strings.Builder
 	set := func(name, value string) { fmt.Fprintf(&env, "%s='%s'\n", name, strings.ReplaceAll(value, "'", `'\''`)) }
 	set("CHAIN", n.options.ChainAddr)
+	set("ELECTRUM", n.options.Electrum)
+	set("HUB_ELECTRUM", n.options.HubElectrum)
 	set("HUB", n.hub[0])
 	set("HUB_URI", n.hubURI)
 	for i, dir := range n.phones {

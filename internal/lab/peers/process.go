@@ -20,6 +20,7 @@ import (
 	"harborlane.example/spliced/internal/app/config"
 	"harborlane.example/spliced/internal/app/machine"
 	"harborlane.example/spliced/internal/app/node"
+	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/cluster/replica"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/lab/miner"
@@ -267,7 +268,7 @@ func (p *process) start(ctx context.Context, cfg Config) (proc.None, error) {
 	if err != nil {
 		return proc.None{}, err
 	}
-	blocks, index := &blockStore{Source: source}, source.Index()
+	blocks, index := &blockStore{Source: source}, source.(*chain.Client).Index()
 	p.configFor = func(seed [32]byte, tenant int) node.Config {
 		c := machine.NodeConfig(settings, keys.Seed(seed))
 		c.Host, c.Tenant, c.Chain, c.ChainIndex, c.Log = host, uint32(tenant), blocks, index, log

@@ -55,6 +55,8 @@ type Options struct {
 	Alone         bool
 	AnchorReserve ln.Sat
 	Pool          int
+	// Light gives it blocks with only the transactions that it asks for.
+	Light bool
 	// Watchful has it judge its chain server, and ask its peers where the chain is.
 	Watchful  bool
 	Deadlines shard.Deadlines
@@ -120,6 +122,11 @@ type Node struct {
 	EmptyMempool bool
 	// Stranger gives it a server that never saw a losing branch, so that it guesses the fork as a chain.Client does.
 	Stranger bool
+	// Hidden, if set, picks the transactions that a Light node's servers hide. Replays counts the blocks that it had to read again, and
+	// Hints holds the scripts that its hub has given it.
+	Hidden  func(*chain.Tx) bool
+	Replays int
+	Hints   [][]byte
 	// Skipped counts the times that an idle channel has not been given a block.
 	Skipped int
 	// Preferred holds the peers that its shards say are mid-splice.
@@ -145,7 +152,7 @@ type Node struct {
 
 // Node starts a node whose seed follows from its name.
 func (w *World) Node(name string, o Options) *Node {
-	o.Shards = cmp.Or(o.Shards, 1)
+	o.Shards, o.Light = cmp.Or(o.Shards, 1), o.Light || allLight && !o.Hub
 	if o.Features == nil {
 		o.Features = lnwire.Offered()
 	}
@@ -159,7 +166,7 @@ func (w *World) Node(name string, o Options) *Node {
 	}
 	log := slog.New(slog.NewTextHandler(&n.Log, nil))
 	n.shard = shard.Config{
-		Ring: ring, Params: &chaincfg.RegressionNetParams, Shards: o.Shards, Chain: n.shardView, Dialer: noDialer{}, Prefer: n.prefer,
+		Ring: ring, Params: &chaincfg.RegressionNetParams, Shards: o.Shards, Chain: n.shardView.source(), Dialer: noDialer{}, Prefer: n.prefer,
 		Coordinator: o.Hub, Policy: Policy, HoldFor: o.HoldFor, Accept: o.Accept, Disk: recovery.Disk{Alone: o.Alone}, Observer: n.observe, Log: log,
 		SettleEvery: o.SettleEvery, Sell: o.Sell, Strangers: o.Strangers, Named: o.Named, Announce: n.announce, PhoneClaim: o.PhoneClaim, AlwaysOn: o.AlwaysOn,
 		Recall: func(_ ln.NodeID, _ []string, served string) { n.Recalled = served },
@@ -172,7 +179,7 @@ func (w *World) Node(name string, o Options) *Node {
 	}
 	n.Groups = append(n.Groups, n.Mail.Add(group.Control, func(env group.Env) group.App {
 		return control.Start(control.Config{
-			Ring: ring, Shards: o.Shards, Moves: n.shard.Moves, Chain: n.walletView, Coordinator: o.Hub, SettleEvery: o.SettleEvery, SettleWait: o.SettleWait,
+			Ring: ring, Shards: o.Shards, Moves: n.shard.Moves, Chain: n.walletView.source(), Coordinator: o.Hub, SettleEvery: o.SettleEvery, SettleWait: o.SettleWait,
 			Strangers: o.Strangers, MaxMembers: o.MaxMembers, Fees: o.Fees, Birth: n.shard.Birth, Disk: n.shard.Disk, AnchorReserve: o.AnchorReserve, Pool: o.Pool, Describe: n.describe, Observer: n.observe, Log: log,
 		})(env)
 	}))

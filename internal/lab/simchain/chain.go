@@ -3,7 +3,7 @@
 // ancestor feerate, and reorganises on command. It differs from regtest in one rule: block 1 pays
 // twenty million bitcoin to a faucet.
 //
-// Chain has no clock or sockets. NewServer puts it behind bitcoind's JSON-RPC.
+// Chain has no clock or sockets. NewServer puts it behind bitcoind's JSON-RPC, and NewElectrum behind the Electrum protocol.
 package simchain
 
 import (
@@ -89,6 +89,7 @@ type Chain struct {
 	minFee  ln.FeeRate
 	faucet  wire.OutPoint
 	waiting []waiter
+	changed chan struct{}
 	// firstSubsidy is what block 1 pays.
 	firstSubsidy ln.Sat
 }
@@ -147,6 +148,13 @@ func (c *Chain) Wire(height int32) *wire.MsgBlock {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	return c.best[height].msg.Copy()
+}
+
+// Header returns that of a block of any branch.
+func (c *Chain) Header(hash chainhash.Hash) *wire.BlockHeader {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return new(c.blocks[hash].msg.Header)
 }
 
 // Output looks an output up in the best chain, ignoring the mempool.
@@ -280,6 +288,7 @@ func (c *Chain) connect(b *block) {
 	}
 	c.best = append(c.best, b)
 	c.blocks[b.Hash] = b
+	c.noteChange()
 }
 
 // rewind disconnects blocks until length are left.

@@ -56,4 +56,5 @@ func (c *Chain) remember(e *entry) {
 		}
 	}
 	c.known[e.id] = e
+	c.noteChange()
 }

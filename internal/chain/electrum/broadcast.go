@@ -1,0 +1,153 @@
+package electrum
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/chain"
+)
+
+const (
+	// maxOutbox bounds the transactions that wait for a server, and the callbacks that wait for one of them.
+	maxOutbox = 2048
+	// offerFor is how long a transaction that has its verdict is kept for the servers that were away.
+	offerFor = 10 * time.Minute
+	// maxCheap bounds the transactions that wait for a child. Each is sent again in the next block.
+	maxCheap = 64
+)
+
+type outgoing struct {
+	tx    *wire.MsgTx
+	wtxid chainhash.Hash
+	done  []func(error)
+	// verdicts has nil for a server that has taken it.
+	verdicts  map[*server]error
+	concluded time.Time
+}
+
+// Broadcast implements chain.Source. Every server is given every transaction, in order, since any may only pretend to relay it.
+func (c *Client) Broadcast(tx *wire.MsgTx, done func(error)) {
+	wtxid := tx.WitnessHash()
+	if done == nil {
+		done = func(error) {}
+	}
+	c.update(func() {
+		full := len(c.outbox) >= maxOutbox
+		c.outbox = slices.DeleteFunc(c.outbox, func(out *outgoing) bool { return !out.concluded.IsZero() && (full || out.wtxid == wtxid) })
+		switch i := slices.IndexFunc(c.outbox, func(out *outgoing) bool { return out.wtxid == wtxid }); {
+		case i < 0 && len(c.outbox) < maxOutbox:
+			c.outbox = append(c.outbox, &outgoing{tx: tx, wtxid: wtxid, done: []func(error){done}, verdicts: map[*server]error{}})
+		case i >= 0 && len(c.outbox[i].done) < maxOutbox:
+			c.outbox[i].done = append(c.outbox[i].done, done)
+		default:
+			c.callbacks = append(c.callbacks, func() { done(chain.ErrBacklog) })
+		}
+		for _, one := range c.servers {
+			if one.session != nil {
+				one.session.posted.Ring()
+			}
+		}
+	})
+}
+
+func (c *Client) concludeBroadcasts(now time.Time) {
+	c.outbox = slices.DeleteFunc(c.outbox, func(out *outgoing) bool {
+		if by := c.decider(out); by != nil && out.concluded.IsZero() {
+			out.concluded = now
+			verdict := out.verdicts[by]
+			for _, done := range out.done {
+				c.callbacks = append(c.callbacks, func() { done(verdict) })
+			}
+		}
+		return !out.concluded.IsZero() && (len(out.verdicts) == len(c.servers) || now.Sub(out.concluded) > offerFor)
+	})
+}
+
+// decider returns the server whose verdict counts, or nil if a better one may come. An independent server's counts before the
+// hub's, and then an acceptance before a refusal.
+func (c *Client) decider(out *outgoing) (best *server) {
+	awaited := false
+	for _, one := range c.servers {
+		switch verdict, given := out.verdicts[one]; {
+		case !given:
+			awaited = awaited || one.answering()
+		case one.Independent && verdict == nil:
+			return one
+		case best == nil || !best.Independent && (one.Independent || verdict == nil):
+			best = one
+		}
+	}
+	if awaited {
+		return nil
+	}
+	return best
+}
+
+func (c *Client) unsent(to *server) *outgoing {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, out := range c.outbox {
+		if _, sent := out.verdicts[to]; !sent {
+			return out
+		}
+	}
+	return nil
+}
+
+// broadcast runs until the session ends.
+func (s *session) broadcast() error {
+	for cheap := (txSet{}); s.ctx.Err() == nil; {
+		out := s.client.unsent(s.server)
+		if out == nil {
+			select {
+			case <-s.posted:
+			case <-s.ctx.Done():
+			}
+			continue
+		}
+		verdict := s.offer(out.tx, cheap)
+		if s.ctx.Err() == nil {
+			s.client.update(func() { out.verdicts[s.server] = verdict })
+		}
+	}
+	return context.Cause(s.ctx)
+}
+
+// offer keeps in cheap what the mempool refuses for its own fee. A commitment cannot raise that, and gets in only together with its child.
+func (s *session) offer(tx *wire.MsgTx, cheap txSet) error {
+	refusal := s.call(new(json.RawMessage), "blockchain.transaction.broadcast", chain.Hex(chain.EncodeTx(tx)))
+	switch {
+	case refusal == nil || chain.AlreadyKnown(refusal) || chain.Says(refusal, "already in block chain", "already in utxo set"):
+		delete(cheap, tx.TxHash())
+		return nil
+	case chain.BelowFloor(refusal):
+		if len(cheap) >= maxCheap {
+			clear(cheap)
+		}
+		cheap[tx.TxHash()] = tx
+		return refusal
+	}
+	var txs []chain.Hex
+	for id, parent := range cheap {
+		if slices.ContainsFunc(tx.TxIn, func(in *wire.TxIn) bool { return in.PreviousOutPoint.Hash == id }) {
+			txs = append(txs, chain.EncodeTx(parent))
+		}
+	}
+	if len(txs) == 0 || !chain.Says(refusal, "missingorspent", "Missing inputs", "missing-inputs") {
+		return refusal
+	}
+	var result struct {
+		Success bool
+		Errors  json.RawMessage
+	}
+	if err := s.call(&result, "blockchain.transaction.broadcast_package", append(txs, chain.EncodeTx(tx))); err != nil || result.Success {
+		return err
+	}
+	return fmt.Errorf("the package is refused: %.*q", maxReason, result.Errors)
+}

@@ -1,0 +1,106 @@
+package electrum
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"maps"
+	"os"
+	"slices"
+	"sync"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/fxamacker/cbor/v2"
+)
+
+const (
+	maxCachedBytes   = 16 << 20
+	maxCachedOutputs = 8192
+)
+
+// cache holds what any server has given, so that no other is asked for it. It is safe for concurrent use.
+type cache struct {
+	mu      sync.Mutex
+	txs     map[chainhash.Hash]*wire.MsgTx
+	bytes   int
+	outputs map[wire.OutPoint]knownOutput
+	// unsaved says that outputs has changed. They are kept in a file, since the transaction of one may be a whole settlement.
+	unsaved bool
+}
+
+// knownOutput is what an outpoint stands for, spent or not.
+type knownOutput struct {
+	_   struct{} `cbor:",toarray"`
+	At  wire.OutPoint
+	Out *wire.TxOut
+	// Certain says that it is from its transaction or the node's own records, and not from a server's list.
+	Certain bool
+}
+
+func newCache() *cache {
+	return &cache{txs: map[chainhash.Hash]*wire.MsgTx{}, outputs: map[wire.OutPoint]knownOutput{}}
+}
+
+// tx returns a transaction whose witnesses may be false, or nil.
+func (c *cache) tx(id chainhash.Hash) *wire.MsgTx {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.txs[id]
+}
+
+func (c *cache) addTx(id chainhash.Hash, tx *wire.MsgTx) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.bytes > maxCachedBytes {
+		clear(c.txs)
+		c.bytes = 0
+	}
+	c.txs[id], c.bytes = tx, c.bytes+tx.SerializeSize()
+}
+
+func (c *cache) output(at wire.OutPoint) knownOutput {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.outputs[at]
+}
+
+func (c *cache) addOutput(o knownOutput) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.outputs[o.At].Certain {
+		return
+	}
+	if len(c.outputs) >= maxCachedOutputs {
+		clear(c.outputs)
+	}
+	// The script may be a slice of all its transaction's.
+	o.Out = wire.NewTxOut(o.Out.Value, bytes.Clone(o.Out.PkScript))
+	c.outputs[o.At], c.unsaved = o, true
+}
+
+// load ignores a file that is not whole.
+func (c *cache) load(path string) {
+	data, err := os.ReadFile(path)
+	var outputs []knownOutput
+	if err != nil || len(data) < sha256.Size || [sha256.Size]byte(data) != sha256.Sum256(data[sha256.Size:]) || cbor.Unmarshal(data[sha256.Size:], &outputs) != nil {
+		return
+	}
+	for _, o := range outputs {
+		c.outputs[o.At] = o
+	}
+}
+
+func (c *cache) save(path string) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.unsaved {
+		return nil
+	}
+	c.unsaved = false
+	data, err := cbor.Marshal(slices.Collect(maps.Values(c.outputs)))
+	if err != nil {
+		return err
+	}
+	sum := sha256.Sum256(data)
+	return os.WriteFile(path, append(sum[:], data...), 0o600)
+}

@@ -1,0 +1,143 @@
+package electrum
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+
+	"harborlane.example/spliced/internal/chain"
+)
+
+// stragglerPatience is how long a block that one server has searched waits for the others. What they find later causes a replay.
+const stragglerPatience = 3 * time.Second
+
+// reader is someone who follows the chain.
+type reader struct {
+	chain.Query
+	// deliver is nil once the Query has been answered.
+	deliver func(*chain.Block)
+	// ready is when a server first had the answer.
+	ready time.Time
+	// replaying says that the answer was a replay, and once that the reader will not ask again.
+	replaying, once bool
+}
+
+// Next implements chain.Source.
+func (c *Client) Next(after chain.Cursor, deliver func(*chain.Block)) {
+	r := &reader{Query: chain.Query{After: after, Filter: chain.NewFilter()}, deliver: deliver, once: true}
+	r.Reader = fmt.Sprintf("%p", r)
+	c.ask(r)
+}
+
+// NextMatching implements chain.LightSource.
+func (c *Client) NextMatching(q chain.Query, deliver func(*chain.Block)) {
+	for at, out := range q.Filter.Outputs {
+		if out != nil {
+			c.cache.addOutput(knownOutput{At: at, Out: out, Certain: true})
+		}
+	}
+	c.ask(&reader{Query: q, deliver: deliver})
+}
+
+func (c *Client) ask(r *reader) {
+	c.update(func() {
+		// A reader at the tip waits for no block, but may have been deceived in its last run.
+		if c.readers[r.Reader] == nil && r.Read.Since > 0 && c.sighted {
+			c.lookout.Expected(time.Now())
+		}
+		c.readers[r.Reader] = r
+	})
+}
+
+func (c *Client) queries() (all []chain.Query) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, r := range c.readers {
+		all = append(all, r.Query)
+	}
+	return all
+}
+
+// resultFor returns what a server has found for a reader's present Query, on the present chain, or nil.
+func (c *Client) resultFor(one *server, r *reader) *result {
+	if f := one.findings; f != nil && c.best.has(f.upTo) && f.byReader[r.Reader].serves(&r.Query) {
+		return f.byReader[r.Reader]
+	}
+	return nil
+}
+
+// serveReaders gives a block to each waiting reader for whom there is one.
+func (c *Client) serveReaders(now time.Time) {
+	for _, r := range c.readers {
+		if r.deliver == nil || c.best == nil {
+			continue
+		}
+		// The fork is a guess, which the reader checks.
+		if at := r.After; at.Hash != (chainhash.Hash{}) && c.best.spans(at.Height) && !c.best.has(at) {
+			r.After = chain.Cursor{Height: at.Height - 1}
+		}
+		b := c.blockFor(r, now)
+		if b == nil {
+			continue
+		}
+		deliver := r.deliver
+		c.callbacks, r.deliver, r.replaying = append(c.callbacks, func() { deliver(b) }), nil, b.Replay
+		if r.once {
+			delete(c.readers, r.Reader)
+		}
+	}
+}
+
+func (c *Client) blockFor(r *reader, now time.Time) *chain.Block {
+	height, filter := r.After.Height+1, r.Filter.Clone()
+	var results []*result
+	var searched, vouched, awaited bool
+	for _, one := range c.servers {
+		found := c.resultFor(one, r)
+		if found != nil {
+			results = append(results, found)
+			maps.Copy(filter.Foreign, found.foreign)
+		} else if one.session != nil {
+			one.session.news.Ring()
+		}
+		if found != nil && one.findings.upTo.Height >= height {
+			searched, vouched = true, vouched || one.Independent
+		} else if one.failure == nil && !one.late {
+			one.late = !r.ready.IsZero() && now.Sub(r.ready) >= stragglerPatience
+			awaited = awaited || !one.late
+		}
+	}
+	for _, found := range results {
+		if missed := firstMissed(&r.Query, filter, found.txs); missed > max(0, found.after) {
+			height = min(height, missed)
+		}
+	}
+	if searched && r.ready.IsZero() {
+		r.ready = now
+	}
+	replay := height <= r.After.Height
+	// What is hidden this deep would never be found by a replay, so the hub's servers alone will not do.
+	unchecked := !vouched && c.best.Height()-height >= chain.RecheckDepth
+	if !c.best.spans(height) || !replay && (!searched || awaited || unchecked) {
+		return nil
+	}
+	b := chain.NewFilteredBlock(height, c.best.at(height), r.Filter, filter.Select(minedAt(height, results)))
+	b.Replay = replay
+	return b
+}
+
+// minedAt returns all that any server has proved to be in a block, in its order.
+func minedAt(height int32, results []*result) []*chain.Tx {
+	byID := map[chainhash.Hash]*chain.Tx{}
+	for _, r := range results {
+		for _, tx := range r.txs {
+			if tx.block.Height == height && (!r.lean || byID[tx.ID] == nil) {
+				byID[tx.ID] = tx.Tx
+			}
+		}
+	}
+	return slices.SortedFunc(maps.Values(byID), func(a, b *chain.Tx) int { return a.Index - b.Index })
+}

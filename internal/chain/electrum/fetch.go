@@ -1,0 +1,220 @@
+package electrum
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/chain"
+)
+
+// These methods download and check transactions. Any goroutine may call them.
+
+// turnPatience is how long a server waits for another's download, which would probably spare it its own.
+const turnPatience = 2 * time.Second
+
+// takeTurn returns the function that ends the turn.
+func (s *session) takeTurn() (done func()) {
+	select {
+	case s.client.downloading <- struct{}{}:
+		// A server that stalls in its turn must not slow the others each time.
+		release := func() { <-s.client.downloading }
+		overdue := time.AfterFunc(turnPatience, release)
+		return func() {
+			if overdue.Stop() {
+				release()
+			}
+		}
+	case <-s.ctx.Done():
+		return func() {}
+	}
+}
+
+type txSet map[chainhash.Hash]*wire.MsgTx
+
+// fetch is download for those that are not in the cache.
+func (s *session) fetch(ids ...chainhash.Hash) (txSet, error) {
+	found := txSet{}
+	cached := func(id chainhash.Hash) bool {
+		found[id] = s.client.cache.tx(id)
+		return found[id] != nil
+	}
+	ids = slices.DeleteFunc(slices.Clone(ids), cached)
+	if len(ids) == 0 {
+		return found, nil
+	}
+	defer s.takeTurn()()
+	rest, err := s.download(slices.DeleteFunc(ids, cached)...)
+	for id, tx := range rest {
+		found[id] = tx
+	}
+	return found, err
+}
+
+// download leaves out the transactions that the server says it does not have.
+func (s *session) download(ids ...chainhash.Hash) (txSet, error) {
+	ids = slices.Compact(slices.SortedFunc(slices.Values(ids), func(a, b chainhash.Hash) int { return slices.Compare(a[:], b[:]) }))
+	raws, requests := make([]chain.Hex, len(ids)), make([]*request, len(ids))
+	for i, id := range ids {
+		requests[i] = newRequest(&raws[i], "blockchain.transaction.get", id)
+	}
+	if err := s.batch(requests...); err != nil {
+		return nil, err
+	}
+	txs := txSet{}
+	for i, r := range requests {
+		if chain.Says(r.refusal, "No such", "no such", "not found", "missing transaction") {
+			continue
+		} else if r.refusal != nil {
+			return nil, r.refusal
+		}
+		tx, err := decodeTx(ids[i], raws[i])
+		if err != nil {
+			return nil, s.fail(err)
+		}
+		txs[ids[i]] = tx
+		s.client.cache.addTx(ids[i], tx)
+	}
+	return txs, nil
+}
+
+// withTrueWitnesses returns tx if it passes checkWitnesses. If not, it may be another server's copy, so this one's is tried.
+func (s *session) withTrueWitnesses(id chainhash.Hash, tx *wire.MsgTx, spent func(wire.OutPoint) *wire.TxOut) (*wire.MsgTx, error) {
+	forgery := checkWitnesses(tx, spent)
+	if forgery == nil {
+		return tx, nil
+	}
+	own, err := s.download(id)
+	if err != nil {
+		return nil, err
+	}
+	if own[id] == nil {
+		return nil, forgery
+	}
+	return own[id], checkWitnesses(own[id], spent)
+}
+
+// locate proves that transactions are in their blocks, and returns their positions there.
+func (s *session) locate(in *headers, txs ...chain.Receipt) ([]int, error) {
+	proofs, requests := make([]proof, len(txs)), make([]*request, len(txs))
+	for i, tx := range txs {
+		if !in.spans(tx.Height) {
+			return nil, fmt.Errorf("it puts %v in block %d, of which there is no header", tx.ID, tx.Height)
+		}
+		requests[i] = newRequest(&proofs[i], "blockchain.transaction.get_merkle", tx.ID, tx.Height)
+	}
+	if err := s.demand(requests...); err != nil {
+		return nil, err
+	}
+	positions := make([]int, len(txs))
+	for i, tx := range txs {
+		if err := proofs[i].check(tx.ID, in.at(tx.Height).MerkleRoot); err != nil {
+			return nil, err
+		}
+		positions[i] = int(proofs[i].Position)
+	}
+	return positions, nil
+}
+
+// minedTx is a transaction that has been proved to be in a block.
+type minedTx struct {
+	*chain.Tx
+	block chain.Cursor
+}
+
+func (m minedTx) receipt() chain.Receipt { return chain.Receipt{Height: m.block.Height, ID: m.ID} }
+
+// prove downloads mined transactions with their proofs.
+func (s *session) prove(wanted ...chain.Receipt) ([]minedTx, error) {
+	lowest, ids := s.client.Tip().Height, make([]chainhash.Hash, len(wanted))
+	for i, tx := range wanted {
+		lowest, ids[i] = min(lowest, tx.Height), tx.ID
+	}
+	best, err := s.reach(lowest)
+	if err != nil {
+		return nil, err
+	}
+	positions, err := s.locate(best, wanted...)
+	if err != nil {
+		return nil, err
+	}
+	txs, err := s.fetch(ids...)
+	if err != nil {
+		return nil, err
+	}
+	mined := make([]minedTx, len(wanted))
+	for i, tx := range wanted {
+		if txs[tx.ID] == nil {
+			return nil, fmt.Errorf("it lists transaction %v, but does not give it", tx.ID)
+		}
+		mined[i] = minedTx{&chain.Tx{MsgTx: txs[tx.ID], ID: tx.ID, Index: positions[i]}, best.cursor(tx.Height)}
+	}
+	return mined, nil
+}
+
+type outputSet map[wire.OutPoint]knownOutput
+
+// certain returns nil for an output that is unknown, or only a server's word.
+func (set outputSet) certain(at wire.OutPoint) *wire.TxOut {
+	if o := set[at]; o.Certain {
+		return o.Out
+	}
+	return nil
+}
+
+// resolve finds what outpoints stand for, from the cache or else from their transactions. It leaves out those that do not exist.
+func (s *session) resolve(outpoints []wire.OutPoint) (outputSet, error) {
+	set := outputSet{}
+	var ids []chainhash.Hash
+	for _, at := range outpoints {
+		if o := s.client.cache.output(at); o.Out != nil {
+			set[at] = o
+		} else {
+			ids = append(ids, at.Hash)
+		}
+	}
+	parents, err := s.fetch(ids...)
+	for _, at := range outpoints {
+		if out := parents.output(at); out != nil {
+			set[at] = knownOutput{At: at, Out: out, Certain: true}
+			s.client.cache.addOutput(set[at])
+		}
+	}
+	return set, err
+}
+
+func (txs txSet) output(at wire.OutPoint) *wire.TxOut {
+	if tx := txs[at.Hash]; tx != nil && at.Index < uint32(len(tx.TxOut)) {
+		return tx.TxOut[at.Index]
+	}
+	return nil
+}
+
+// readLists calls get_history or listunspent for each script. A list is nil if it is too long for the server.
+func (c *conn) readLists(method string, scripts []scriptHash) (map[scriptHash]*list[entry], error) {
+	lists := map[scriptHash]*list[entry]{}
+	var requests []*request
+	for _, script := range scripts {
+		if lists[script] == nil {
+			lists[script] = new(list[entry])
+			requests = append(requests, newRequest(lists[script], "blockchain.scripthash."+method, script))
+		}
+	}
+	err := c.batch(requests...)
+	for _, r := range requests {
+		if err == nil && !tooLong(r.refusal) {
+			err = r.refusal
+		}
+	}
+	return lists, err
+}
+
+// tooLong reports whether a server has refused a list for its length, which asking again would not change.
+func tooLong(err error) bool { return chain.Says(err, "too large", "too many", "Too many") }
+
+func spends(tx *wire.MsgTx, at wire.OutPoint) bool {
+	return tx != nil && slices.ContainsFunc(tx.TxIn, func(in *wire.TxIn) bool { return in.PreviousOutPoint == at })
+}

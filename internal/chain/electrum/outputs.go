@@ -1,0 +1,163 @@
+package electrum
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/ln"
+)
+
+// Electrum has no gettxout. An output is looked up in the list of its script's unspent ones. That list leaves out what the
+// mempool spends, as it does all the inputs of a settlement that is being bumped, so for those the script's history decides.
+
+const (
+	// maxParents bounds the transactions that one look-up downloads for want of hints. Each may be a whole settlement.
+	maxParents = 64
+	// maxWaiting bounds the unconfirmed transactions of one script that are downloaded to see whether they spend an output.
+	maxWaiting = 16
+)
+
+// Outputs implements chain.Source. It never sets Coinbase.
+func (c *Client) Outputs(outpoints []wire.OutPoint, done func([]chain.Output)) {
+	c.OutputsPaying(outpoints, make([][]byte, len(outpoints)), done)
+}
+
+// OutputsPaying implements chain.LightSource. No proof shows that an output is unspent, so all the independent servers
+// that answer must say so. The hub's are not asked.
+func (c *Client) OutputsPaying(outpoints []wire.OutPoint, scripts [][]byte, done func([]chain.Output)) {
+	outpoints = slices.Clone(outpoints)
+	c.background(func() {
+		for {
+			tip := c.Tip()
+			answers, err := gather(c.ctx, c, func(s *session, tip int32) (map[wire.OutPoint]chain.Output, error) {
+				if !s.server.Independent {
+					return nil, nil
+				}
+				found, err := s.readOutputs(outpoints, scripts, tip)
+				if errors.Is(err, errOversized) { // It would end the next session too.
+					return nil, nil
+				}
+				return found, err
+			})
+			if err != nil {
+				return
+			}
+			// A block that has been delivered meanwhile may have spent one.
+			if tip == c.Tip() {
+				done(c.agreed(outpoints, slices.DeleteFunc(answers, func(a answer[map[wire.OutPoint]chain.Output]) bool { return !a.independent })))
+				return
+			}
+		}
+	})
+}
+
+func (c *Client) agreed(outpoints []wire.OutPoint, answers []answer[map[wire.OutPoint]chain.Output]) []chain.Output {
+	outputs := make([]chain.Output, len(outpoints))
+	for i, at := range outpoints {
+		out := answers[0].value[at]
+		for _, a := range answers[1:] {
+			if other := a.value[at]; !other.Unspent || other.Amount != out.Amount || !bytes.Equal(other.Script, out.Script) {
+				out = chain.Output{}
+			}
+		}
+		if out.Unspent {
+			c.cache.addOutput(knownOutput{At: at, Out: wire.NewTxOut(int64(out.Amount), out.Script)})
+		}
+		outputs[i] = out
+	}
+	return outputs
+}
+
+// readOutputs returns those that the server shows as mined and unspent.
+func (s *session) readOutputs(outpoints []wire.OutPoint, hints [][]byte, tip int32) (map[wire.OutPoint]chain.Output, error) {
+	var unhinted []wire.OutPoint
+	open := outputSet{}
+	for i, at := range outpoints {
+		if len(hints[i]) > 0 && !s.client.cache.output(at).Certain {
+			open[at] = knownOutput{At: at, Out: wire.NewTxOut(0, hints[i])}
+		} else {
+			unhinted = append(unhinted, at)
+		}
+	}
+	known, err := s.resolveFew(unhinted)
+	if err != nil {
+		return nil, err
+	}
+	maps.Copy(open, known)
+	lists, err := s.readLists("listunspent", open.scripts())
+	if err != nil {
+		return nil, err
+	}
+	found := map[wire.OutPoint]chain.Output{}
+	add := func(at wire.OutPoint, out *wire.TxOut, height int32) {
+		if height > 0 && height <= tip && out.Value >= 0 && ln.Sat(out.Value) <= ln.MaxMoney {
+			found[at] = chain.Output{Unspent: true, Amount: ln.Sat(out.Value), Script: out.PkScript, Confirmations: chain.Depth(height, tip)}
+		}
+	}
+	var unlisted []wire.OutPoint
+	for at, o := range open {
+		unspent := *lists[hashScript(o.Out.PkScript)]
+		switch i := slices.IndexFunc(unspent, func(e entry) bool { return e.ID.hash == at.Hash && e.Index == at.Index }); {
+		case i < 0:
+			unlisted = append(unlisted, at)
+		case o.Certain:
+			add(at, o.Out, unspent[i].Height)
+		default:
+			add(at, wire.NewTxOut(unspent[i].Value, o.Out.PkScript), unspent[i].Height)
+		}
+	}
+	return found, s.readUnlisted(unlisted, add)
+}
+
+// resolveFew is resolve, but leaves out all that are not in the cache if they are too many.
+func (s *session) resolveFew(outpoints []wire.OutPoint) (outputSet, error) {
+	cached := slices.DeleteFunc(slices.Clone(outpoints), func(at wire.OutPoint) bool { return s.client.cache.output(at).Out == nil })
+	if len(outpoints)-len(cached) > maxParents {
+		outpoints = cached
+	}
+	return s.resolve(outpoints)
+}
+
+// readUnlisted shows unspent the outputs that no mined transaction in their scripts' histories spends.
+func (s *session) readUnlisted(outpoints []wire.OutPoint, unspent func(wire.OutPoint, *wire.TxOut, int32)) error {
+	outputs, err := s.resolveFew(outpoints)
+	if err != nil {
+		return err
+	}
+	histories, err := s.readLists("get_history", outputs.scripts())
+	if err != nil {
+		return err
+	}
+	for at, o := range outputs {
+		entries := *histories[hashScript(o.Out.PkScript)]
+		parent := slices.IndexFunc(entries, func(e entry) bool { return e.ID.hash == at.Hash && e.Height > 0 })
+		if parent < 0 {
+			continue
+		}
+		spent, err := s.spentInChain(at, entries[parent].Height, entries)
+		if err != nil {
+			return err
+		}
+		if !spent {
+			unspent(at, o.Out, entries[parent].Height)
+		}
+	}
+	return nil
+}
+
+// spentInChain downloads nothing unless the script has been used again. In doubt it says yes.
+func (s *session) spentInChain(at wire.OutPoint, made int32, history []entry) (bool, error) {
+	suspects := slices.DeleteFunc(slices.Clone(history), func(e entry) bool { return e.Height < made || e.ID.hash == at.Hash })
+	waiting := unconfirmed(history)
+	if len(suspects) == 0 || len(waiting) == 0 || len(waiting) > maxWaiting {
+		return len(suspects) > 0, nil
+	}
+	// What the mempool spends, no block has.
+	txs, err := s.fetch(waiting...)
+	return !slices.ContainsFunc(slices.Collect(maps.Values(txs)), func(tx *wire.MsgTx) bool { return spends(tx, at) }), err
+}

@@ -1,0 +1,221 @@
+package electrum
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"golang.org/x/sync/singleflight"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/sys/bell"
+)
+
+const (
+	// The wait before a new connection doubles from firstRetry. A dial that fails costs little, but a session that fails may have
+	// subscribed to every script. One that has lasted steady starts the waits over.
+	firstRetry, lastDialRetry, lastRetry = 250 * time.Millisecond, 8 * time.Second, 4 * time.Minute
+	steady                               = time.Minute
+	// feesEvery is the time between estimates while no block comes. They are also all that keeps a connection alive.
+	feesEvery = 2 * time.Minute
+)
+
+// server is what the Client knows of one. Its mu guards the fields from session on.
+type server struct {
+	Server
+	// redial cuts the wait for a new connection short.
+	redial bell.Bell
+	// leanUntil is when its sessions may search for foreign outputs again.
+	leanUntil time.Time
+	// session is nil while there is no connection, and failure then says why, unless the first is still being made.
+	session *session
+	failure error
+	// findings are those of the session's last pass, or nil.
+	findings *findings
+	// late says that it has kept a reader waiting, and is not waited for again until it has caught up.
+	late bool
+}
+
+// findings are what one server has shown at one tip.
+type findings struct {
+	// upTo is the last block that its chain shared with the best one.
+	upTo     chain.Cursor
+	estimate ln.FeeRate
+	byReader map[string]*result
+	// waiting has the unconfirmed transactions of the watched scripts.
+	waiting map[scriptHash][]chainhash.Hash
+}
+
+// session is one connection to a server, with the state that lasts only as long.
+type session struct {
+	*conn
+	client *Client
+	server *server
+	// news and posted wake the goroutines that search and broadcast.
+	news, posted bell.Bell
+	prefetching  singleflight.Group
+
+	noticeMu sync.Mutex
+	tip      *announcement
+	// statuses has each subscribed script. It is nil for one whose subscription is unanswered.
+	statuses map[scriptHash]*status
+
+	searcher
+}
+
+// keepConnected runs one session after another.
+func (c *Client) keepConnected(ctx context.Context, to *server) {
+	for wait := firstRetry; ; wait *= 2 {
+		began := time.Now()
+		subscribed, err := c.runSession(ctx, to)
+		if ctx.Err() != nil {
+			return
+		}
+		c.lose(to, err)
+		switch {
+		case time.Since(began) >= steady:
+			wait = firstRetry
+		case subscribed:
+			wait = min(wait, lastRetry)
+		default:
+			wait = min(wait, lastDialRetry)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-to.redial:
+			wait = firstRetry
+		case <-time.After(wait):
+		}
+	}
+}
+
+func (c *Client) runSession(ctx context.Context, to *server) (subscribed bool, err error) {
+	dialing, cancel := context.WithTimeout(ctx, silence)
+	defer cancel()
+	socket, err := c.dial(dialing, to.Addr)
+	if err != nil {
+		return false, err
+	}
+	s := &session{
+		conn: newConn(ctx, socket, to.secure(socket)), client: c, server: to, news: bell.New(), posted: bell.New(),
+		statuses: map[scriptHash]*status{}, searcher: newSearcher(),
+	}
+	c.update(func() { to.session = s })
+	var running sync.WaitGroup
+	defer running.Wait()
+	running.Go(func() { s.end(s.read(s.notify)) })
+	if err := s.greet(); err != nil {
+		return false, s.fail(err)
+	}
+	running.Go(func() { s.end(s.broadcast()) })
+	return true, s.fail(s.watch())
+}
+
+func (c *Client) lose(one *server, err error) {
+	c.update(func() {
+		one.session, one.findings = nil, nil
+		if errors.Is(err, errWoken) {
+			return
+		}
+		if one.failure == nil {
+			c.log.Warn("Electrum server fails; trying again", "server", one.Addr, "error", err)
+		}
+		one.failure = err
+	})
+}
+
+func (s *session) greet() error {
+	if err := s.call(new(json.RawMessage), "server.version", "spliced", []string{"1.4", "1.6"}); err != nil {
+		return err
+	}
+	var genesis chain.Hex
+	tip := new(announcement)
+	if err := s.demand(newRequest(&genesis, "blockchain.block.header", 0), newRequest(tip, subscribeHeaders)); err != nil {
+		return err
+	}
+	if first := chainhash.DoubleHashH(genesis); first != *s.client.network.GenesisHash {
+		return fmt.Errorf("%w: it does not serve %s; its first block is %v", errWrongNetwork, s.client.network.Name, first)
+	}
+	s.noticeMu.Lock()
+	defer s.noticeMu.Unlock()
+	if s.tip == nil { // A notification is newer.
+		s.tip = tip
+	}
+	return nil
+}
+
+func (s *session) notify(m message) {
+	s.noticeMu.Lock()
+	defer s.noticeMu.Unlock()
+	if m.tip != nil {
+		s.tip = m.tip
+	} else if _, subscribed := s.statuses[*m.script]; subscribed {
+		s.statuses[*m.script] = &m.status
+	}
+	s.news.Ring()
+}
+
+// watch makes a pass whenever the server or a reader has news. A pass that has nothing new to ask sends nothing.
+func (s *session) watch() error {
+	var last findings
+	var followed *announcement
+	var best chain.Cursor
+	for priced := (time.Time{}); ; {
+		s.noticeMu.Lock()
+		tip := s.tip
+		s.noticeMu.Unlock()
+		var err error
+		if now := s.client.Tip(); tip != followed || now != best {
+			best = now
+			last.upTo, err = s.follow(tip)
+		}
+		// A server tells of a block before it tells of the scripts in it. This round trip usually lets those come first.
+		if err == nil && (tip != followed || time.Since(priced) >= feesEvery) {
+			last.estimate, err = s.readEstimate()
+			followed, priced = tip, time.Now()
+		}
+		if err == nil {
+			last.byReader, err = s.search(s.client.queries(), last.upTo.Height)
+		}
+		if err != nil {
+			return err
+		}
+		last.waiting = s.listWaiting()
+		s.client.take(s, last)
+		select {
+		case <-s.ctx.Done():
+			return context.Cause(s.ctx)
+		case <-s.news:
+		case <-time.After(time.Until(priced.Add(feesEvery))):
+		}
+	}
+}
+
+// take ignores a session that a suspension has ended.
+func (c *Client) take(from *session, f findings) {
+	c.update(func() {
+		if from.ctx.Err() != nil {
+			return
+		}
+		one := from.server
+		if one.failure != nil {
+			c.log.Info("Electrum server is back", "server", one.Addr)
+		}
+		one.findings, one.failure = &f, nil
+		one.late = one.late && !c.current(one, 0)
+	})
+}
+
+func (c *Client) ringSessions() {
+	for _, one := range c.servers {
+		if one.session != nil {
+			one.session.news.Ring()
+		}
+	}
+}

@@ -1,0 +1,92 @@
+package electrum
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"harborlane.example/spliced/internal/chain"
+)
+
+// errWoken ends the sessions from before a suspension. They have probably died unnoticed, and all that they know is old.
+var errWoken = errors.New("the process has been suspended")
+
+// current reports whether a server has searched for every reader, up to at most lag blocks below the best tip.
+func (c *Client) current(one *server, lag int32) bool {
+	if one.findings == nil || !c.best.has(one.findings.upTo) || one.findings.upTo.Height+lag < c.best.Height() {
+		return false
+	}
+	for _, r := range c.readers {
+		if r.replaying || c.resultFor(one, r) == nil {
+			return false
+		}
+	}
+	return true
+}
+
+// noticeSuspension comes before anything is concluded from the servers' findings.
+func (c *Client) noticeSuspension(now time.Time) {
+	c.lookout.Beat(now)
+	awake := c.lookout.Sight(now).Awake
+	if awake.Equal(c.awake) {
+		return
+	}
+	c.awake = awake
+	for _, one := range c.servers {
+		if one.session != nil {
+			one.session.end(errWoken)
+		}
+		one.findings, one.failure, one.late = nil, nil, false
+		one.redial.Ring()
+	}
+}
+
+// tellLookout leaves the node blind unless an independent server is current. No proof shows that a channel has not
+// been closed, and the hub, which would gain by hiding that, must not be the only witness.
+func (c *Client) tellLookout(now time.Time) {
+	c.lookout.Asked(now)
+	c.sighted = slices.ContainsFunc(c.servers, func(one *server) bool {
+		return one.Independent && c.current(one, chain.FinalDepth-1) && c.fault(one) == nil
+	})
+	if !c.sighted {
+		c.lookout.Failed(c.independentFailure())
+		return
+	}
+	report := chain.Report{Height: c.best.Height(), Headers: c.best.Height(), Stamp: c.best.at(c.best.Height()).Timestamp}
+	if c.paced {
+		report.Pace = c.best.pace()
+	}
+	c.lookout.Answered(now, report)
+}
+
+// independentFailure is nil while any independent server may only be slow.
+func (c *Client) independentFailure() (failure error) {
+	for _, one := range c.servers {
+		if !one.Independent {
+			continue
+		}
+		fault := c.fault(one)
+		if fault == nil {
+			return nil
+		}
+		failure = fmt.Errorf("the independent server %s: %w", one.Addr, fault)
+	}
+	return failure
+}
+
+func (c *Client) fault(one *server) error {
+	f := one.findings
+	if f == nil {
+		return one.failure
+	}
+	if f.upTo.Height+chain.FinalDepth <= c.best.Height() {
+		return fmt.Errorf("it has the best chain only up to block %d of %d", f.upTo.Height, c.best.Height())
+	}
+	for _, r := range f.byReader {
+		if r.gap != nil {
+			return r.gap
+		}
+	}
+	return nil
+}

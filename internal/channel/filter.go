@@ -1,0 +1,28 @@
+package channel
+
+import (
+	"harborlane.example/spliced/internal/chain"
+)
+
+// Watch adds to a filter all that the channel's Block looks for.
+func Watch(c *Channel, f *chain.Filter) {
+	if !c.Stored() || c.Gone() {
+		return
+	}
+	if r := c.resolver(); r != nil {
+		r.closer.Watch(f)
+	} else {
+		c.Splicer.Watch(f)
+	}
+	if c.Recovers() {
+		return
+	}
+	for _, funding := range c.fundings() {
+		out := funding.TxOut()
+		f.AddScript(out.PkScript)
+		// Until a block has shown it, the first outpoint is only the opener's word, and could be anybody's coin.
+		if c.Opening.Height != 0 {
+			f.AddOutput(funding.OutPoint, &out)
+		}
+	}
+}

@@ -1,0 +1,52 @@
+package onchain
+
+import (
+	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/curve"
+)
+
+// Watch adds to a filter all that Connect looks for, except the fundings, which the channel knows.
+func (c *Closer) Watch(f *chain.Filter) {
+	s := &c.state
+	for i := range s.Outputs {
+		if o := &s.Outputs[i]; o.Role == roleOther {
+			f.AddForeign(o.OutPoint)
+		} else {
+			f.AddOutput(o.OutPoint, nil)
+		}
+	}
+	for i := range s.Coins {
+		f.AddOutput(s.Coins[i].Coin.OutPoint, nil)
+	}
+	if c.snap.Found != nil {
+		script, _ := c.foundScript()
+		f.AddScript(bolt3.ScriptOutput(script))
+	} else if c.lostSplice() {
+		f.AddScript(bolt3.ScriptOutput(c.toRemote))
+		for _, id := range c.LostSplices() {
+			f.AddParent(id)
+		}
+		for _, ours := range s.Forgotten {
+			f.AddScript(bolt3.ScriptOutput(ours.Script))
+		}
+	}
+}
+
+// markedKeys is how many of a lost channel's funding keys Marks covers. A splice uses about three.
+const markedKeys = 64
+
+// Marks returns scripts of which a commitment of ours in the channel pays at least one, whatever its number: the peer's
+// balance, or our anchor. A node that cannot read whole blocks finds the commitment by them.
+func (k *Backup) Marks(cfg Config) [][]byte {
+	keys := make([]curve.Point, markedKeys)
+	for i := range keys {
+		cfg.Curve.Public(cfg.Ring.Funding(k.Salt, uint64(i)), &keys[i])
+	}
+	cfg.Curve.Wait()
+	scripts := [][]byte{bolt3.ScriptOutput(bolt3.RemoteScript(k.Payment))}
+	for _, key := range keys {
+		scripts = append(scripts, bolt3.ScriptOutput(bolt3.AnchorScript(key)))
+	}
+	return scripts
+}

@@ -1,0 +1,118 @@
+package onchain_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+var lightPhone = rig.Options{Light: true, Alone: true}
+
+func hideAll(*chain.Tx) bool { return true }
+
+func TestALightPhonePunishesItsHub(t *testing.T) {
+	t.Parallel()
+	for _, hiddenFor := range []int{0, 1, 200} {
+		t.Run(fmt.Sprint("hidden for ", hiddenFor), func(t *testing.T) {
+			w := newTownOf(t, lightPhone)
+			w.spliceIn(op.SpliceAuto)
+			w.Mine(3)
+			p, _ := w.hold(stake)
+			cheat := w.payee.Far.Commitments()[0].Tx
+			p.Settle()
+			p.Succeeds()
+
+			w.hub.Stop()
+			w.payee.Wire.Cut()
+			w.payer.Wire.Cut()
+			if hiddenFor > 0 {
+				w.payee.Hidden = hideAll
+			}
+			w.force(cheat)
+			w.Mine(hiddenFor)
+			w.payee.Hidden = nil
+			w.payee.Crash()
+			w.Mine(8)
+			require.Contains(t, w.payee.View().CloseReason, "revoked")
+			require.Equal(t, op.ChannelClosed, w.payee.View().Status)
+			require.InDelta(t, int64(w.opening[w.payee.Node]+rig.Half), int64(w.worth(w.payee.Node)), float64(feeSlack))
+			require.Equal(t, hiddenFor > 0, w.payee.Replays > 0)
+		})
+	}
+}
+
+func TestABitcoinNodeShowsALightPhoneWhatItsServersHid(t *testing.T) {
+	t.Parallel()
+	w := busyTown(t, rig.Options{}, rig.Options{})
+	w.payee.SetLight(true)
+	w.payee.Crash()
+	w.payee.Hidden = hideAll
+	w.closeUnheard(w.payee.Far)
+	w.Mine(20)
+	require.Equal(t, op.ChannelOpen, w.payee.View().Status)
+	w.payee.SetLight(false)
+	w.payee.Crash()
+	w.balance(gains{payer: -stake, payee: stake})
+	require.Equal(t, op.ChannelClosed, w.payee.View().Status)
+}
+
+func TestADeepReplayChangesNothingElse(t *testing.T) {
+	t.Parallel()
+	const deposit ln.Sat = 54_321
+	w := newTownOf(t, lightPhone)
+	phone := w.payee.Node
+	phone.Hidden = func(tx *chain.Tx) bool { return tx.TxOut[0].Value == int64(deposit) }
+	w.Fund([]*rig.Node{phone}, deposit)
+	w.spliceIn(op.SpliceAuto)
+	w.Mine(160) // until the old funding is forgotten, and a full node would forget the spent coin
+	w.spliceIn(op.SpliceAuto)
+	w.Mine(3)
+	p, _ := w.hold(stake)
+	worth, deposits := w.worth(phone), w.deposits(phone)
+	require.Zero(t, phone.Replays)
+
+	phone.Hidden = nil
+	w.Mine(4)
+	require.Positive(t, phone.Replays)
+	require.Equal(t, worth+deposit, w.worth(phone))
+	require.Equal(t, deposits+1, w.deposits(phone))
+	p.Settle()
+	p.Succeeds()
+}
+
+func (w *town) deposits(n *rig.Node) (count int) {
+	for _, e := range rig.Ask[op.Events](n, &op.ReadEvents{From: 1}).Events {
+		event, err := codec.Unpack(e.Body)
+		require.NoError(w.t, err)
+		if _, ok := event.(*op.Deposit); ok {
+			count++
+		}
+	}
+	return count
+}
+
+func TestALightPhoneWithOnlyItsSeed(t *testing.T) {
+	t.Parallel()
+	for name, before := range map[string]func(w *town){
+		"its channel is open": func(*town) {},
+		"its hub has closed":  func(w *town) { w.closeUnheard(w.payee.Far) },
+		"it has closed":       func(w *town) { w.closeUnheard(w.payee) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := busyTown(t, rig.Options{}, lightPhone)
+			before(w)
+			w.Mine(5)
+			w.payee.RestoreSeed(w.start - 10)
+			w.Mine(1)
+			w.Heal()
+			w.balance(gains{payer: -stake, payee: stake})
+		})
+	}
+}
