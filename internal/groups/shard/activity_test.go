@@ -143,9 +143,8 @@ func TestASleepingPhoneIsWokenForARefundAndForAClose(t *testing.T) {
 	w.Heal()
 	alice.Far.Pay(alice, ticket).Succeeds()
 
-	w.Advance(time.Minute)
 	alice.Wire.Cut()
-	w.Advance(time.Minute)
+	w.Run()
 	rig.Ask[op.Channel](hub, &op.Close{Channel: alice.Far.Alias})
 	w.Advance(time.Minute)
 	w.Mine(2)

@@ -158,7 +158,8 @@ func (s *waker) closeOverdue(e *entry) bool {
 // wakeFor has a hub's customer woken for something other than an HTLC, unless it is known to be running.
 func (s *waker) wakeFor(e *entry, w op.Wake) {
 	running := e.Online() && s.liveness.heardLately(e.remote)
-	if s.Coordinator && !running && !s.Named.Routes(e.Peer) && s.shared.Now.Sub(e.watch.woken).Abs() >= soonestRewake {
+	retried := w.Reason == op.WakePayment && s.shared.Now.Sub(e.watch.woken).Abs() < soonestRewake
+	if s.Coordinator && !running && !retried && !s.Named.Routes(e.Peer) {
 		e.watch.woken = s.shared.Now
 		s.wake(e, w)
 	}
