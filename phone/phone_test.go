@@ -182,6 +182,33 @@ func TestANewPhoneIsPaid(t *testing.T) {
 		requests := clitest.Answer[pb.ListSpliceRequestsResponse](hub, "settlement", "requests").Requests
 		return len(requests) == 1 && requests[0].InboundSat == 500_000
 	})
+
+	// A payment that the channel has no room for is spliced into it.
+	w.Until("the funding is in the mempool", func() bool { return len(w.Mempool()) > 0 })
+	w.Mine(3, hub)
+	w.Until("the channel has confirmed at both ends", func() bool {
+		own, err := p.ListChannels(ctx, &pb.ListChannelsRequest{})
+		return err == nil && !own.Channels[0].Unconfirmed && !clitest.Answer[pb.ListChannelsResponse](hub, "channels").Channels[0].Unconfirmed
+	})
+	request.AmountMsat, request.BuyChannel.OpeningFeeLimitMsat = 400_000_000, 4_000_000
+	made, err = p.CreateInvoice(ctx, request)
+	require.NoError(t, err)
+	hub.Text("pay", made.Invoice.Text)
+	w.Until("the splice is in the mempool", func() bool { return len(w.Mempool()) > 0 })
+	arriving, err := p.GetInvoice(ctx, &pb.GetInvoiceRequest{PaymentHash: made.Invoice.PaymentHash})
+	require.NoError(t, err)
+	require.Equal(t, pb.InvoiceStatus_INVOICE_STATUS_ARRIVING, arriving.Invoice.Status)
+	balance, err := p.GetBalance(ctx, &pb.GetBalanceRequest{})
+	require.NoError(t, err)
+	require.EqualValues(t, 396_000, balance.Channels.PendingInSat)
+	w.Mine(3, hub)
+	_, err = p.WaitPaid(ctx, made.Invoice.PaymentHash)
+	require.NoError(t, err)
+	channels, err = p.ListChannels(ctx, &pb.ListChannelsRequest{})
+	require.NoError(t, err)
+	require.Len(t, channels.Channels, 1)
+	require.EqualValues(t, 693_000_000, channels.Channels[0].LocalMsat)
+	require.Regexp(t, `arrival,.*,396000000,`, hub.Text("export"))
 }
 
 func TestTheFreshnessMarkIsKeptWhereTheAppSays(t *testing.T) {

@@ -54,7 +54,8 @@ func (p *Phone) WaitPaid(ctx context.Context, paymentHash string) (*pb.Invoice, 
 	return await(ctx, p, func() (*pb.Invoice, error) {
 		answer, err := p.GetInvoice(ctx, &pb.GetInvoiceRequest{PaymentHash: paymentHash})
 		switch status := answer.GetInvoice().GetStatus(); {
-		case err != nil || status == pb.InvoiceStatus_INVOICE_STATUS_OPEN || status == pb.InvoiceStatus_INVOICE_STATUS_HELD:
+		case err != nil || status == pb.InvoiceStatus_INVOICE_STATUS_OPEN || status == pb.InvoiceStatus_INVOICE_STATUS_HELD,
+			status == pb.InvoiceStatus_INVOICE_STATUS_ARRIVING:
 			return nil, err
 		case status != pb.InvoiceStatus_INVOICE_STATUS_PAID:
 			return nil, fmt.Errorf("invoice %s is %s", paymentHash, api.StatusName(status))

@@ -15,7 +15,7 @@ import (
 // Each round has a newcomer of each kind.
 const (
 	eager    = iota // makes two invoices at once, and then buys inbound capacity
-	drowsy          // is off until the hub wakes it
+	drowsy          // is off until the hub wakes it, and from the second round on outgrows its channel
 	leaving         // takes everything out again
 	newKinds = iota
 )
@@ -65,10 +65,30 @@ func (c client) join(round context.Context, n *rig.Node, kind int) {
 	switch one := c.fork(c.name("splice")); kind {
 	case eager:
 		one.buyInbound(n, channel)
+	case drowsy:
+		if slices.Index(c.rig.Newcomers, n) >= newKinds {
+			c.outgrow(round, n)
+		}
 	case leaving:
 		one.twice(n, &pb.SpliceOutRequest{IdempotencyKey: one.op, Channel: channel, All: true, FeeLimitSat: spliceFeeLimit})
 		c.grant(n, 2, 50_000)
 	}
+}
+
+// outgrow has a phone paid more than its channel can receive, once that has confirmed, while the phone is harmed.
+func (c client) outgrow(round context.Context, n *rig.Node) {
+	ch := c.roomiest(n)
+	for ; ch.GetUnconfirmed() && round.Err() == nil; ch = c.roomiest(n) {
+		sleep(round, time.Second)
+	}
+	var running sync.WaitGroup
+	paying, paid := context.WithCancel(round)
+	v := victim{c.fork(""), n, 0}
+	c.fork(c.name("pay")).payFirst(n, ch.GetRemoteMsat()+10_000_000, func() {
+		running.Go(func() { v.harmPhones(paying, []*rig.Node{n}, 100*time.Millisecond) })
+	})
+	paid()
+	running.Wait()
 }
 
 // payFirst has a phone pay an invoice that buys a channel, and reads the balance that it leaves.

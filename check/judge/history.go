@@ -99,6 +99,8 @@ func (h history) addInvoice(c *record.Call) {
 	}
 	switch inv := invoiceIn(c); {
 	case inv == nil:
+	case inv.Status == arriving:
+		h.add(c, "invoice", inv.PaymentHash, uint64(pb.InvoiceStatus_INVOICE_STATUS_HELD), false, inv.Status)
 	case inv.Status >= pb.InvoiceStatus_INVOICE_STATUS_PAID:
 		h.add(c, "invoice", inv.PaymentHash, uint64(pb.InvoiceStatus_INVOICE_STATUS_PAID), true, inv.Status, inv.AmountMsat)
 	default:

@@ -99,6 +99,8 @@ type judge struct {
 	// buying has the calls for an invoice that buys a channel, and openingsPaid counts each node's opening fees.
 	buying       []*record.Call
 	openingsPaid map[string]int
+	// pushes has the hub's splices that deliver a payment, by its hash, until that payment has been judged to have succeeded.
+	pushes map[string]*pb.Splice
 	// bought counts the newcomers' channels in each transaction.
 	bought map[string]int
 	// purchases counts those of inbound capacity that have locked, less the hub's sales.

@@ -107,6 +107,10 @@ func (j *judge) kept(p *payment) int64 {
 		return 0
 	}
 	kept := p.amount - p.received.GetReceivedMsat()
+	if s := j.pushes[p.sent.PaymentHash]; s != nil {
+		j.enterPush(p, s)
+		return kept
+	}
 	switch kept {
 	case p.openingFee:
 		j.openingsPaid[p.payee]++
@@ -162,9 +166,7 @@ func (j *judge) enterSales(splices map[string][]*pb.Splice) {
 		}
 		if s.Status == pb.SpliceStatus_SPLICE_STATUS_LOCKED {
 			j.purchases[sale{s.Txid, s.AmountSat}]--
-			j.paid[s.Txid] += s.FeeSat
-			j.ledger[record.Hub].wallet -= s.AmountSat + s.FeeSat
-			j.ledger[record.Hub].channels += s.AmountSat * 1000
+			j.enterHubSplice(s)
 		}
 	}
 	for s, unmatched := range sorted(j.purchases) {
@@ -172,4 +174,11 @@ func (j *judge) enterSales(splices map[string][]*pb.Splice) {
 			j.breach(Inbound, "transaction %s has %d more purchases of %d sat than sales", s.tx, unmatched, s.sat)
 		}
 	}
+}
+
+// enterHubSplice enters a splice-in that has locked, and that no client asked the hub for.
+func (j *judge) enterHubSplice(s *pb.Splice) {
+	j.paid[s.Txid] += s.FeeSat
+	j.ledger[record.Hub].wallet -= s.AmountSat + s.FeeSat
+	j.ledger[record.Hub].channels += s.AmountSat * 1000
 }

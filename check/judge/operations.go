@@ -19,6 +19,7 @@ func (j *judge) checkOperations() {
 			splices[s.IdempotencyKey] = append(splices[s.IdempotencyKey], s)
 		}
 	}
+	j.pushes = j.takePushes(splices)
 	for op, calls := range sorted(j.ops) {
 		switch kind, _, _ := strings.Cut(op, "-"); kind {
 		case "pay":
@@ -33,6 +34,9 @@ func (j *judge) checkOperations() {
 		case "settle":
 			j.checkSettle(op, calls)
 		}
+	}
+	for _, s := range sorted(j.pushes) {
+		j.breach(SplicedOnce, "no payment has succeeded for the push {%v}", s)
 	}
 	j.enterSales(splices)
 	for key := range sorted(splices) {

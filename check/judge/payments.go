@@ -118,7 +118,7 @@ func (j *judge) checkOutcome(p *payment) {
 		case c.OK() && slices.Contains(p.sends, c) && !says, (says || c.OK() && c.Method == "SettleInvoice") && !succeeded:
 			j.breach(OneOutcome, "%s: %v does not fit the final {%v}", p.op, c, p.sent)
 		case told != nil && c.Method == "GetInvoice" && c.Start > told.End && (c.OK() || c.Refused()) &&
-			invoiceIn(c).GetStatus() != pb.InvoiceStatus_INVOICE_STATUS_PAID:
+			invoiceIn(c).GetStatus() != pb.InvoiceStatus_INVOICE_STATUS_PAID && !j.mayBeArriving(invoiceIn(c)):
 			j.breach(OneOutcome, "%s succeeded in %v, and is not paid in %v", p.op, told, c)
 		case says && told == nil:
 			told = c

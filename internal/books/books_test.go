@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/books"
+	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/lab/simchain"
@@ -36,9 +37,11 @@ func (s source) Ask(to group.Index, request any) (any, error) {
 }
 
 func (s source) AskShards(request any) (answers []any, _ error) {
-	for i := range s.Shards {
-		answer, _ := s.Ask(group.Shard(i), request)
-		answers = append(answers, answer)
+	answers = make([]any, len(s.Groups)-1)
+	for i := range answers {
+		if to := group.Shard(i); len(s.Slots().Slots(to)) > 0 || feed.ReadsSums(request) {
+			answers[i], _ = s.Ask(to, request)
+		}
 	}
 	return answers, nil
 }

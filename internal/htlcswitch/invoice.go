@@ -41,6 +41,8 @@ type invoice struct {
 	Key, ExternalID   string
 	// Channel is as in op.Invoice.
 	Channel ln.ShortID
+	// Owed is what the hub has yet to push to us for it. See arrival.go.
+	Owed ln.Msat
 }
 
 func (inv *invoice) view() *op.Invoice {
@@ -117,7 +119,7 @@ func (sw *Switch) invoiceText(hash ln.Hash) string {
 func (sw *Switch) invoice(hash ln.Hash) *invoice {
 	inv := load[invoice](sw.env, hashKey(keyspace.Invoices, hash))
 	sw.doubtInvoice(inv)
-	if inv != nil && inv.Status == op.InvoiceOpen && sw.hasPassed(inv.Expires) {
+	if inv != nil && inv.Status == op.InvoiceOpen && !inv.promised() && sw.hasPassed(inv.Expires) {
 		inv.Inherited = inv.Created.Before(sw.outset.At)
 		sw.withdraw(inv, op.InvoiceExpired)
 	}
@@ -137,8 +139,11 @@ func (sw *Switch) withInvoice(hash ln.Hash, act func(*invoice) *op.Error) any {
 }
 
 func (sw *Switch) cancel(inv *invoice) *op.Error {
+	if inv.promised() {
+		return errPromised
+	}
 	switch inv.Status {
-	case op.InvoicePaid, op.InvoiceReversed, op.InvoiceUnknown:
+	case op.InvoicePaid, op.InvoiceArriving, op.InvoiceReversed, op.InvoiceUnknown:
 		return op.Errorf(op.Conflict, "the invoice is already %s", inv.Status)
 	case op.InvoiceOpen, op.InvoiceHeld:
 		sw.withdraw(inv, op.InvoiceCancelled)
@@ -155,6 +160,10 @@ func (sw *Switch) Reverse(part *htlc.Reversal) {
 	inv := sw.invoice(part.Hash)
 	if inv == nil {
 		return // It has been pruned. The export has the loss all the same.
+	}
+	if inv.Owed > 0 && inv.Received > 0 && part.Amount < 0 { // It is arriving, or was until a restore.
+		sw.creditPush(inv, -part.Amount)
+		return
 	}
 	before := inv.Reversed
 	switch inv.Reversed += part.Amount; {

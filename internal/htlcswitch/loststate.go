@@ -213,7 +213,7 @@ func (sw *Switch) reviewPayment(row *op.Payment) {
 }
 
 func (sw *Switch) reviewInvoice(row *op.Invoice) {
-	if row.Status == op.InvoiceOpen || row.Status == op.InvoiceHeld || row.Status == op.InvoiceExpired {
+	if row.Status == op.InvoiceOpen || row.Status == op.InvoiceHeld || row.Status == op.InvoiceArriving || row.Status == op.InvoiceExpired {
 		sw.invoice(row.Hash)
 	}
 }
@@ -224,6 +224,8 @@ func (sw *Switch) doubtInvoice(inv *invoice) {
 	case inv == nil || !sw.reviewing() || inv.Created.After(r.until()):
 	case inv.Status == op.InvoiceOpen, inv.Status == op.InvoiceExpired && inv.Inherited && !expiryTime(inv.Expires).Before(r.FirstExpiry):
 		sw.withdraw(inv, op.InvoiceUnknown)
+	case inv.Status == op.InvoiceArriving: // The lock may have been lost.
+		sw.setStatus(inv, op.InvoiceUnknown)
 	case inv.Status == op.InvoiceHeld && r.Frozen:
 		sw.doubtHeld(inv)
 	}

@@ -97,7 +97,7 @@ func (sw *Switch) pruneInvoice(row *op.Invoice, before time.Time) bool {
 	if row.Status == op.InvoiceExpired || row.Status == op.InvoiceCancelled {
 		ended = row.Expires // The time of a cancellation is not stored.
 	}
-	if row.Status == op.InvoiceOpen || row.Status == op.InvoiceHeld || row.Status == op.InvoiceUnknown || !ended.Before(before) {
+	if row.Status == op.InvoiceOpen || row.Status == op.InvoiceHeld || row.Status == op.InvoiceArriving || row.Status == op.InvoiceUnknown || !ended.Before(before) {
 		return false
 	}
 	if row.Received > 0 || row.Key != "" {

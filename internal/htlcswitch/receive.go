@@ -122,6 +122,10 @@ func (sw *Switch) receive(p *part) {
 		sw.fail(p.From, p.rejection())
 		return
 	}
+	if inv.promised() { // The hub may have dropped its offer of a splice, and sent this instead.
+		sw.fail(p.From, onion.Failure{Code: onion.TemporaryNodeFailure, Cause: onion.CauseBusy})
+		return
+	}
 
 	s, known := sw.sets[p.Hash]
 	if known && p.Stated >= p.Total {

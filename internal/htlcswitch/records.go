@@ -70,7 +70,11 @@ func (inv *invoice) Walk(w *codec.Walker) {
 	codec.Number(w, &inv.FinalDelta)
 	codec.Bytes(w, &inv.Status)
 	reversed, buys, named := inv.Reversed != 0, inv.OpeningFee != 0, inv.Key != "" || inv.ExternalID != ""
-	w.Flags(&inv.Keysend, &reversed, &buys, &named, &inv.Inherited)
+	owed := inv.Owed != 0
+	w.Flags(&inv.Keysend, &reversed, &buys, &named, &inv.Inherited, &owed)
+	if owed {
+		codec.Number(w, &inv.Owed)
+	}
 	if named {
 		codec.Bytes(w, &inv.Key)
 		codec.Bytes(w, &inv.ExternalID)

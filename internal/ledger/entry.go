@@ -23,6 +23,7 @@ const (
 	Receipt       Kind = "receipt"
 	Forwarding    Kind = "forwarding"
 	OpeningFee    Kind = "opening_fee"
+	Arrival       Kind = "arrival"
 	Loss          Kind = "loss"
 	PossibleLoss  Kind = "possible_loss"
 	Gain          Kind = "gain"

@@ -88,6 +88,12 @@ func FeeKept(at time.Time, channel ln.ShortID, hash ln.Hash, amount ln.Msat) *Po
 	return &Posting{At: at, Kind: OpeningFee, Channel: channel, Hash: hash, From: Others, To: Channels, Amount: amount}
 }
 
+// Owed books a payment that a hub has collected and will deliver as a push. For the payee the amount is negative, and offsets
+// its receipt. At both ends, the row of the splice or opening that delivers the push has the opposite amount.
+func Owed(at time.Time, channel ln.ShortID, hash ln.Hash, amount ln.Msat) *Posting {
+	return &Posting{At: at, Kind: Arrival, Channel: channel, Hash: hash, From: Others, To: Channels, Amount: amount}
+}
+
 // Entry is the posting's line in the books.
 func (p *Posting) Entry() Entry {
 	return Entry{At: p.At, Kind: p.Kind, Channel: p.Channel, Reference: p.Hash.String(), Sums: Move(p.Amount, p.From, p.To)}

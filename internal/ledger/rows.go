@@ -10,7 +10,7 @@ func OfPayment(p *op.Payment) (Entry, bool) {
 
 // OfInvoice reports false for an invoice that has brought no money. One that was paid keeps its entry, and what goes back is a Loss.
 func OfInvoice(inv *op.Invoice) (Entry, bool) {
-	claimed := inv.Status == op.InvoicePaid || inv.Status == op.InvoiceReversed || inv.Status == op.InvoiceUnknown && inv.Received > 0
+	claimed := inv.Status == op.InvoicePaid || inv.Status == op.InvoiceArriving || inv.Status == op.InvoiceReversed || inv.Status == op.InvoiceUnknown && inv.Received > 0
 	sums := Move(inv.Received, Others, Channels).And(inv.FeeKept, Others, Fees)
 	return Entry{At: inv.Paid, Kind: Receipt, Reference: inv.Hash.String(), Sums: sums, Key: inv.Key, ExternalID: inv.ExternalID}, claimed
 }
@@ -35,7 +35,7 @@ func OfForwards(f *op.Forwards) Entry {
 func OfSplice(r *op.Resized) Entry {
 	return Entry{
 		At: r.At, Kind: Splice, Channel: r.Channel, Reference: r.TxID.String(), PeerChange: r.RemoteDelta, Peer: r.Peer, Key: r.Key, Script: r.Script,
-		Sums: Move(r.LocalDelta.Msat(), Wallet, Channels).And(r.Sent.Msat(), Wallet, Others).And(r.Fee.Msat(), Wallet, Fees),
+		Sums: Move(r.LocalDelta.Msat(), Wallet, Channels).And(r.Sent.Msat(), Wallet, Others).And(r.Fee.Msat(), Wallet, Fees).And(r.Pushed.Msat(), Others, Wallet),
 	}
 }
 

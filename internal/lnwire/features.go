@@ -46,6 +46,8 @@ const (
 	BatchedPayouts Feature = 324
 	// GivesDraftScripts says that the node, as a hub, answers ask_draft_scripts.
 	GivesDraftScripts Feature = 350
+	// SpliceOnArrival lets a hub deliver a payment that a channel has no room for as the push of a splice.
+	SpliceOnArrival Feature = 360
 	// PrepaidClaims is our extension for an end with no coin: HTLC transactions and commitments that pay their own fee.
 	PrepaidClaims Feature = 302
 	// SupportsLSPS marks another implementation that answers bLIP 50. Our hubs are known by their init.
@@ -61,7 +63,7 @@ type Features []byte
 func Offered() Features {
 	return Features(nil).
 		Require(DataLossProtect, VarOnion, StaticRemoteKey, PaymentSecret, ChannelType).
-		Offer(BasicMPP, LargeChannels, Anchors, AnySegwit, Quiesce, ProvideStorage, ScidAlias, ZeroConf, Keysend, Splice, Settlements, PrepaidClaims, SharedFee, Resets, Lingering, Allowances, Withdrawals, ClaimWindow, BatchedPayouts, FixedKeys, LocalOnions, GivesDraftScripts)
+		Offer(BasicMPP, LargeChannels, Anchors, AnySegwit, Quiesce, ProvideStorage, ScidAlias, ZeroConf, Keysend, Splice, Settlements, PrepaidClaims, SharedFee, Resets, Lingering, Allowances, Withdrawals, ClaimWindow, BatchedPayouts, FixedKeys, LocalOnions, GivesDraftScripts, SpliceOnArrival)
 }
 
 // AnchorChannel returns the channel_type that we use. Add ScidAlias to it with Require.

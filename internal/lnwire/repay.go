@@ -1,8 +1,12 @@
 package lnwire
 
-import "harborlane.example/spliced/internal/ln"
+import (
+	"errors"
 
-// repaysRecord, in open_channel, lists what its push pays back.
+	"harborlane.example/spliced/internal/ln"
+)
+
+// repaysRecord, in open_channel and roll_call, lists what its push pays back.
 const repaysRecord = 41115
 
 // Repayment is an HTLC that the sender collected from its payer, and then took back from the receiver on chain.
@@ -17,5 +21,21 @@ func codeRepayments(c *Coder, list *[]Repayment) {
 			c.Fixed(r.Hash[:])
 			c.Msat("amount_msat", &r.Amount)
 		})
+	}
+}
+
+// Push is a payment that the sender has collected for the receiver, and delivers in a splice.
+type Push struct {
+	Hash   ln.Hash `cbor:"1,keyasint"`
+	Amount ln.Sat  `cbor:"2,keyasint"`
+}
+
+func (p *Push) code(c *Coder) {
+	if c.Record(repaysRecord, p.Amount != 0) {
+		c.Fixed(p.Hash[:])
+		c.Sat("push", &p.Amount)
+		if p.Amount == 0 {
+			c.Fail(errors.New("the push is zero"))
+		}
 	}
 }

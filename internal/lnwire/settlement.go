@@ -156,6 +156,8 @@ type RollCall struct {
 	Request    uint64
 	HubDelta   ln.Sat
 	FundingKey curve.Point
+	// Push is the part of HubDelta that goes to the member, or zero.
+	Push Push
 	Extension
 }
 
@@ -166,6 +168,7 @@ func (m *RollCall) layout(c *Coder) {
 	c.U64(&m.Request)
 	c.SignedSat("hub_delta", &m.HubDelta)
 	c.Fixed(m.FundingKey[:])
+	m.Push.code(c)
 }
 
 // ProvenInput is a P2WPKH coin, with a signature that shows the sender can spend it.

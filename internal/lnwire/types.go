@@ -85,6 +85,9 @@ const (
 	TypeOverload                Type = 41081
 	TypeAdmissionRequest        Type = 41083
 	TypeAdmissionReply          Type = 41085
+	TypeArrivalOffer            Type = 41121
+	TypeArrivalAnswer           Type = 41123
+	TypeArrivalResult           Type = 41125
 	TypeFeeEstimate             Type = 41053
 	TypeHurry                   Type = 41101
 	TypeAllowance               Type = 41111
@@ -163,6 +166,9 @@ var kinds = map[Type]struct {
 	TypeOverload:                {"overload", func() Message { return new(Overload) }},
 	TypeAdmissionRequest:        {"admission_request", func() Message { return new(AdmissionRequest) }},
 	TypeAdmissionReply:          {"admission_reply", func() Message { return new(AdmissionReply) }},
+	TypeArrivalOffer:            {"arrival_offer", func() Message { return new(ArrivalOffer) }},
+	TypeArrivalAnswer:           {"arrival_answer", func() Message { return new(ArrivalAnswer) }},
+	TypeArrivalResult:           {"arrival_result", func() Message { return new(ArrivalResult) }},
 	TypeThrottle:                {"throttle", func() Message { return new(Throttle) }},
 	TypeAddresses:               {"addresses", func() Message { return new(Addresses) }},
 	TypeHeirs:                   {"heirs", func() Message { return new(Heirs) }},
@@ -259,6 +265,9 @@ func (*Height) Type() Type                  { return TypeHeight }
 func (*Overload) Type() Type                { return TypeOverload }
 func (*AdmissionRequest) Type() Type        { return TypeAdmissionRequest }
 func (*AdmissionReply) Type() Type          { return TypeAdmissionReply }
+func (*ArrivalOffer) Type() Type            { return TypeArrivalOffer }
+func (*ArrivalAnswer) Type() Type           { return TypeArrivalAnswer }
+func (*ArrivalResult) Type() Type           { return TypeArrivalResult }
 func (*Throttle) Type() Type                { return TypeThrottle }
 func (*Addresses) Type() Type               { return TypeAddresses }
 func (*Heirs) Type() Type                   { return TypeHeirs }

@@ -162,4 +162,6 @@ type Resized struct {
 	BookedAtLock bool `cbor:"12,keyasint,omitzero"`
 	// Payouts are our further splice-outs in it. LocalDelta and Fee include them, and Sent does not.
 	Payouts []Payout `cbor:"16,keyasint,omitzero"`
+	// Pushed is the payment that it delivered from the hub to its peer. For the hub that is negative.
+	Pushed ln.Sat `cbor:"20,keyasint,omitzero"`
 }

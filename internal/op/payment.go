@@ -135,6 +135,8 @@ const (
 	InvoiceReversed InvoiceStatus = "reversed"
 	// InvoiceUnknown is one whose payment a state that we have lost may have claimed, or given back.
 	InvoiceUnknown InvoiceStatus = "unknown"
+	// InvoiceArriving is one whose payment the hub has collected, and will deliver in a splice.
+	InvoiceArriving InvoiceStatus = "arriving"
 )
 
 // Invoice is one of ours, or the record of a keysend payment to us.
@@ -145,7 +147,7 @@ type Invoice struct {
 	Status           InvoiceStatus
 	Keysend          bool
 	Created, Expires time.Time
-	// Paid is zero until it is.
+	// Paid is zero until it is paid or arriving.
 	Paid time.Time
 	Text string
 	// Reversed is the part of Received that went back.

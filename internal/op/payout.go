@@ -17,6 +17,7 @@ func (r *Resized) ByRequest() []Resized {
 	for _, p := range r.Payouts {
 		one := list[0]
 		one.Key, one.Script, one.Fee, one.LocalDelta, one.RemoteDelta, one.Sent = p.Key, p.Script, p.Fee, -p.Amount-p.Fee, 0, 0
+		one.Pushed = 0
 		if len(p.Script) > 0 {
 			one.Sent = p.Amount
 		}

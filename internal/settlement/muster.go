@@ -134,13 +134,7 @@ func (c *Coordinator) tickMusters() (wake time.Time) {
 
 // settleWaiters begins settlements for the channels that have been named so far.
 func (c *Coordinator) settleWaiters(m *muster) {
-	// A settlement that is still looking for its coin has not told its channels that they are taken.
-	waiters := slices.DeleteFunc(m.waiters, func(w letters.Waiter) bool {
-		return slices.ContainsFunc(c.open, func(s *settlement) bool {
-			m := s.byChannel[w.Channel]
-			return s.Phase <= calling && m != nil && m.LeftOut == ""
-		})
-	})
+	waiters := slices.DeleteFunc(m.waiters, func(w letters.Waiter) bool { return c.taken(w.Channel) })
 	slices.SortFunc(waiters, func(a, b letters.Waiter) int { return cmp.Compare(a.Channel, b.Channel) })
 	// Sleepers go last, so that as few settlements as possible wait for them.
 	waiters = append(slices.DeleteFunc(slices.Clone(waiters), func(w letters.Waiter) bool { return w.Asleep }),

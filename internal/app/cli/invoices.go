@@ -40,8 +40,8 @@ func (a *app) newInvoiceCommand(c *cobra.Command, hold bool) *cobra.Command {
 	expiry := c.Flags().Duration("expiry", node.DefaultExpiry, "how long the invoice can be paid")
 	externalID := c.Flags().String("external-id", "", "your own name for it, such as an order number")
 	buy := &pb.BuyChannel{}
-	feeLimit := c.Flags().String("buy-channel", "", "if no channel can receive the amount, buy one from the hub for at most this `fee`")
-	c.Flags().BoolVar(&buy.TrustUnconfirmed, "trust-unconfirmed", false, "use that channel at once; until it confirms, the hub could take the payment back")
+	feeLimit := c.Flags().String("buy-channel", "", "if no channel can receive the amount, have the hub resize or open one for at most this `fee`")
+	c.Flags().BoolVar(&buy.TrustUnconfirmed, "trust-unconfirmed", false, "take the payment at once; until that transaction confirms, the hub could take the payment back")
 	addHubFlags(c, &buy.NodeId, &buy.Token)
 	return remote(a, a.keyed(c),
 		func(ctx context.Context, client api.Client, args []string) (*pb.CreateInvoiceResponse, error) {

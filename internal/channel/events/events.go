@@ -82,6 +82,10 @@ type (
 	Bumped struct{ Err *op.Error }
 	// Report is for the coordinator of a settlement.
 	Report letters.Report
+	// SettleNow asks that coordinator for a settlement.
+	SettleNow letters.SettleNow
+	// Unpushed says that no splice of the channel will deliver a payment that we owe the peer.
+	Unpushed lnwire.Push
 	// Wake asks for the peer's app to be woken.
 	Wake op.Wake
 	// Paused tells of a pause that has ended.
@@ -193,10 +197,12 @@ func (*ReleaseCoins) event()  {}
 func (*Report) event()        {}
 func (*Resized) event()       {}
 func (*Reversed) event()      {}
+func (*SettleNow) event()     {}
 func (*Spent) event()         {}
 func (*SpliceChanged) event() {}
 func (*Stalled) event()       {}
 func (*Tell) event()          {}
 func (*Unclaimable) event()   {}
+func (*Unpushed) event()      {}
 func (*Untold) event()        {}
 func (*Wake) event()          {}

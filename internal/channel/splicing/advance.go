@@ -68,7 +68,7 @@ func (sp *Splicer) AwaitPeer() (wake time.Time) {
 
 // Review fails a request that can no longer be carried out, and wakes a peer that a splice waits for.
 func (sp *Splicer) Review() (wake time.Time) {
-	wake = sp.Request.review()
+	wake = group.Sooner(sp.Request.review(), sp.pursuePush())
 	return group.Sooner(wake, sp.remind())
 }
 

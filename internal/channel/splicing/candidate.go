@@ -24,6 +24,8 @@ type Candidate struct {
 	// Request is the one of ours that it carries out, at a cost to us of Fee.
 	Request uint64 `cbor:"3,keyasint,omitzero"`
 	Fee     ln.Sat `cbor:"4,keyasint,omitzero"`
+	// Push is the payment that it delivers to the member, if any. Its Stake includes that.
+	Push lnwire.Push `cbor:"20,keyasint,omitzero"`
 }
 
 func (k *Candidate) base() *Candidate { return k }
@@ -209,6 +211,7 @@ func (sp *Splicer) adopt(k *Candidate) {
 		}
 	}
 	sp.host.Adopt(&k.FundingOutput)
+	sp.notePushLocked(k)
 	sp.Request.countReplacement(k)
 	for r := range sp.unfinished {
 		if r.ID == k.Request {

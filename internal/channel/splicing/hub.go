@@ -257,8 +257,11 @@ func (s *hubSplice) callRoll() {
 	err := s.plan(r, common)
 	switch {
 	case err == nil:
-		s.Phase = called
-		s.ask(&lnwire.RollCall{On: s.sp.host.On(), Settlement: s.Roll, FeeRate: s.Rate, Request: s.PeerRequest, HubDelta: s.Own.Delta, FundingKey: s.Planned.LocalKey})
+		s.Phase, s.Push = called, r.push()
+		r.countCall(s.Roll)
+		s.ask(&lnwire.RollCall{
+			On: s.sp.host.On(), Settlement: s.Roll, FeeRate: s.Rate, Request: s.PeerRequest, HubDelta: s.Own.Delta, FundingKey: s.Planned.LocalKey, Push: s.Push,
+		})
 	case errors.Is(err, errWaiting):
 	case r == nil || s.PeerRequest == 0:
 		s.leave(err)

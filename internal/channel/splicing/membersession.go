@@ -101,6 +101,8 @@ func (e *memberSession) receiveRollCall(m *lnwire.RollCall) {
 	} else if m.Request != 0 && r.Inbound != 0 && m.HubDelta < r.Inbound-r.Amount {
 		refusal = errors.New("the hub does not add the capacity that was bought")
 		r.hinder(refusal.Error())
+	} else if m.Push.Amount > max(0, m.HubDelta) {
+		refusal = errors.New("the hub pushes more than it adds")
 	} else if !curve.Valid(m.FundingKey) || m.FeeRate < ln.MinFeeRate {
 		refusal = errors.New("the roll call has a bad key or fee rate")
 	} else if err := sp.node.Accept.CheckSize(sp.host.Funding().Capacity+m.HubDelta, m.HubDelta-r.bought(m.Request)); err != nil {
@@ -116,6 +118,7 @@ func (e *memberSession) receiveRollCall(m *lnwire.RollCall) {
 	s.join(m.Settlement, m.FeeRate)
 	s.Pace = pace{Market: sp.node.Market(), Since: sp.node.Height}
 	s.Request, s.Planned.RemoteKey, s.Planned.Stake.RemoteDelta = m.Request, m.FundingKey, m.HubDelta
+	s.Push = m.Push
 	s.setInRound(true)
 	sp.splice = s
 }

@@ -27,6 +27,8 @@ type part struct {
 	Own     splice.Share
 	Request uint64
 	Draft   chainhash.Hash
+	// Push is that of the roll call.
+	Push lnwire.Push
 	// Over says that it holds nothing but dead candidates, and takes no more drafts.
 	Over bool
 
@@ -143,8 +145,11 @@ func (p *part) plan(r *request, common ln.Weight) error {
 	return err
 }
 
-// fixCapacity follows the agreement on both shares.
+// fixCapacity follows the agreement on both shares, neither of which includes the push.
 func (p *part) fixCapacity() {
+	pushed := p.sp.pushedToUs(p.Push)
+	p.Planned.Stake.LocalDelta += pushed
+	p.Planned.Stake.RemoteDelta -= pushed
 	p.Planned.Capacity = p.sp.host.Funding().Capacity + p.Planned.Stake.LocalDelta + p.Planned.Stake.RemoteDelta
 }
 

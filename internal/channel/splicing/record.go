@@ -10,6 +10,7 @@ import (
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/splice"
 	"harborlane.example/spliced/internal/wallet"
 )
@@ -65,6 +66,7 @@ type partRecord struct {
 	Over               bool           `cbor:"15,keyasint,omitzero"`
 	DraftedAt          int32          `cbor:"16,keyasint,omitzero"`
 	Pace               pace           `cbor:"17,keyasint,omitzero"`
+	Push               lnwire.Push    `cbor:"20,keyasint,omitzero"`
 }
 
 // Encode returns the stored Record, or nil.
@@ -125,7 +127,7 @@ func (r *Record) standard(sp *Splicer) *standardSplice {
 
 func (r *Record) putPart(p *part) {
 	r.LockSent, r.LockGot, r.Owed = p.Lock.Sent, p.Lock.Got, p.Owed
-	r.Part = &partRecord{FundingOutput: p.Planned, Roll: p.Roll, Rate: p.Rate, Request: p.Request, Draft: p.Draft, Over: p.Over}
+	r.Part = &partRecord{FundingOutput: p.Planned, Roll: p.Roll, Rate: p.Rate, Request: p.Request, Draft: p.Draft, Over: p.Over, Push: p.Push}
 	for _, k := range p.Candidates {
 		r.Candidates = append(r.Candidates, &candidateRecord{
 			Candidate: k.Candidate, Roll: p.Roll, Asked: k.Phase == asked, Signed: k.Phase == memberSigned,
@@ -137,7 +139,7 @@ func (r *Record) putPart(p *part) {
 func (r *Record) getPart(p *part) {
 	p.Lock, p.Owed = lock{Sent: r.LockSent, Got: r.LockGot}, r.Owed
 	p.Planned, p.Roll, p.Rate, p.Request, p.Draft = r.Part.FundingOutput, r.Part.Roll, r.Part.Rate, r.Part.Request, r.Part.Draft
-	p.Over = r.Part.Over
+	p.Over, p.Push = r.Part.Over, r.Part.Push
 	for _, stored := range r.Candidates {
 		k := &settlementCandidate{Candidate: stored.Candidate}
 		if stored.Signed {

@@ -42,6 +42,9 @@ func (sp *Splicer) remind() (wake time.Time) {
 
 func (sp *Splicer) awaitsPeer() bool {
 	if sp.splice.candidateCount() == 0 {
+		if sp.Owed().Amount > 0 {
+			return !sp.host.Online()
+		}
 		return sp.Request != nil && sp.Request.Mode == op.SpliceNow && (!sp.host.Online() || sp.session.negotiator.abortSent)
 	}
 	return sp.splice.locks().Sent != (chainhash.Hash{}) || sp.part().announced(base.ByUs) || as[*standardSplice](sp).unfinished() != nil && !sp.host.Online()

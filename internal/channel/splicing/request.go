@@ -6,6 +6,7 @@ import (
 	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/recovery"
 )
@@ -37,6 +38,9 @@ type request struct {
 	OutputFee ln.Sat `cbor:"16,keyasint,omitzero"`
 	// RefusedOutputs counts the outputs of the last answer that the hub refused. Together they may have left the channel too small.
 	RefusedOutputs int `cbor:"17,keyasint,omitzero"`
+	// Push is the part of a hub's splice-in that it owes the member. Tries then counts its settlements, of which calledIn is the last.
+	Push     lnwire.Push `cbor:"20,keyasint,omitzero"`
+	calledIn uint64
 
 	sp    *Splicer
 	retry retry
@@ -142,7 +146,7 @@ func (r *request) describe() op.Splice {
 func (r *request) showIn(k *Candidate, v *op.Splice) {
 	v.Fee, v.TxID = r.feeIn(k), k.OutPoint.Hash
 	if r.Total != 0 {
-		v.Amount = k.Stake.LocalDelta
+		v.Amount = k.Stake.LocalDelta - r.sp.pushedToUs(k.Push)
 	}
 }
 
@@ -197,6 +201,7 @@ func (sp *Splicer) CancelSplice(key string) (*op.Splice, *op.Error) {
 func (r *request) finish(status op.SpliceStatus, reason string) *op.Splice {
 	sp, v := r.sp, r.Splice
 	v.Status, v.Reason = status, reason
+	r.handOverPush(&v)
 	sp.node.Store.Put(requestKey(sp.host.Alias(), v.Key), codec.Marshal(&v))
 	if v.Amount > 0 {
 		sp.host.Raise(&events.Earmark{})

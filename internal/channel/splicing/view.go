@@ -30,6 +30,7 @@ func (sp *Splicer) Resized(k *Candidate) *op.Resized {
 		Channel: sp.host.Alias(), Peer: sp.host.Peer(), TxID: k.OutPoint.Hash, Capacity: k.Capacity,
 		LocalDelta: k.Stake.LocalDelta, RemoteDelta: k.Stake.RemoteDelta, Fee: k.Fee, At: sp.node.Now, BookedAtLock: true,
 		Payouts: sp.payoutsIn(k),
+		Pushed:  sp.pushedToUs(k.Push),
 	}
 	if r := sp.Request; r != nil && r.ID == k.Request {
 		change.Sent, change.Key, change.Script = -r.Sale.price(), r.Key, r.Script
@@ -129,8 +130,12 @@ func (sp *Splicer) Describe(v *op.Channel) {
 
 // PendingDelta is what the likeliest candidate adds to our balance, if the wallet already counts its other side.
 func (sp *Splicer) PendingDelta() ln.Sat {
-	if k, is := sp.likeliest(); is.signed && sp.walletShows(k) {
+	switch k, is := sp.likeliest(); {
+	case !is.signed:
+		return 0
+	case sp.walletShows(k):
 		return k.Stake.LocalDelta
+	default: // A push has no other side there.
+		return sp.pushedToUs(k.Push)
 	}
-	return 0
 }

@@ -289,6 +289,10 @@ func (c *control) letter(from group.Index, body any) {
 		}
 	case *letters.Waiting:
 		c.coordinator.Waiting(from, m.Count)
+	case *letters.CheckFunds:
+		c.tell(&letters.FundsChecked{Order: m.Order, Ticket: m.Ticket, Enough: !c.trust.Halted && c.coordinator.CanDraw(m.Channel, m.Amount)})
+	case *letters.SettleNow:
+		c.coordinator.SettleNow(m)
 	case *letters.Mustered:
 		c.coordinator.Mustered(m)
 	case *letters.Report:

@@ -29,6 +29,7 @@ var (
 	PeerLeads     = owned("Q", hashOfRest)  // node id
 	PeerBlobs     = owned("S", hashOfRest)  // node id
 	TrustedPeers  = owned("T", hashOfRest)  // node id
+	Acceptances   = owned("Ra", hashAt(0))  // payment hash
 	AdmittedPeers = owned("Rt", hashOfRest) // node id
 	StrangerLease = shared("Rs")
 	PayeeLease    = shared("Rw")

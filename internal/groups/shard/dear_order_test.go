@@ -6,10 +6,13 @@ import (
 
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
 )
 
 func TestAnOrderGetsAChannelIfTheOldOneCannotPayTheMarket(t *testing.T) {
 	m := newMarket(t)
+	m.phone = m.Node("released", rig.Options{Features: lnwire.Offered().Without(lnwire.SpliceOnArrival)})
+	m.wire = m.Connect(m.phone, m.hub)
 	m.succeeds(m.invoice(firstAmount))
 	m.Mine(3)
 	m.Chain.SetFeeRate(ln.SatPerVByte(200))

@@ -16,8 +16,8 @@ import (
 	"harborlane.example/spliced/internal/op"
 )
 
-// repayments is the service that pays a peer back, as the balance of a new channel: what it held in one whose funding was double-spent, or a
-// forward that we collected from its payer and that our timeout then took back.
+// repayments is the service that pays a peer back, as the balance of a new channel: what it held in one whose funding was double-spent, a
+// forward that we collected from its payer and that our timeout then took back, or a push that no splice has delivered.
 type repayments struct {
 	*host
 	// debts are looked at in every Step, and repayAt asks for one.
@@ -61,13 +61,29 @@ func (s *repayments) saveDebt(d *debt) { s.env.Put(d.key(), codec.Marshal(d)) }
 func (s *repayments) channelEnded(e *entry) {
 	s.discharge(e.Alias)
 	if owed := e.Opening.OwedToPeer(); owed > 0 {
-		s.owe(e, owed, nil)
+		s.owe(e.Alias, e.Peer, owed, nil)
 	}
 }
 
-// owe enters a channel's one debt.
-func (s *repayments) owe(e *entry, amount ln.Msat, parts []lnwire.Repayment) {
-	d := &debt{Lost: e.Alias, Peer: e.Peer, Amount: amount, Parts: parts}
+// owePush enters a debt under an unused alias, since a channel may leave several of these.
+func (s *repayments) owePush(peer ln.NodeID, push lnwire.Push) {
+	id := s.newAlias(peer)
+	for slices.ContainsFunc(s.debts, func(d *debt) bool { return d.Lost == id }) {
+		id = s.newAlias(peer)
+	}
+	s.owe(id, peer, push.Amount.Msat(), []lnwire.Repayment{{Hash: push.Hash, Amount: push.Amount.Msat()}})
+}
+
+// owes reports whether a debt to a peer is for the payment with that hash.
+func (s *repayments) owes(peer ln.NodeID, hash ln.Hash) bool {
+	return slices.ContainsFunc(s.debts, func(d *debt) bool {
+		return d.Peer == peer && slices.ContainsFunc(d.Parts, func(p lnwire.Repayment) bool { return p.Hash == hash })
+	})
+}
+
+// owe enters the one debt that an alias can have.
+func (s *repayments) owe(lost ln.ShortID, peer ln.NodeID, amount ln.Msat, parts []lnwire.Repayment) {
+	d := &debt{Lost: lost, Peer: peer, Amount: amount, Parts: parts}
 	s.debts = append(s.debts, d)
 	s.repayAt = s.shared.Now
 	s.saveDebt(d)

@@ -11,6 +11,7 @@ import (
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/wallet"
@@ -132,7 +133,11 @@ func (s *shard) act(e *entry, event events.Event) {
 	case *events.FindClose:
 		s.tell(&letters.FindClose{Channel: e.Alias, Funding: ev.Funding})
 	case *events.Owes:
-		s.repayments.owe(e, ev.Amount(), ev.Parts)
+		s.repayments.owe(e.Alias, e.Peer, ev.Amount(), ev.Parts)
+	case *events.Unpushed:
+		s.repayments.owePush(e.Peer, lnwire.Push(*ev))
+	case *events.SettleNow:
+		s.tell((*letters.SettleNow)(ev))
 	case *events.Spent:
 		s.fundingSpent(e, ev)
 	}

@@ -12,6 +12,7 @@ import (
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/lsps"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/risk"
 )
 
 const (
@@ -369,4 +370,22 @@ func TestAnOrderPaysForItsChannelThoughRoomComesMeanwhile(t *testing.T) {
 	m.succeeds(small)
 	sold := m.sold()
 	m.Must(len(sold) == 2 && sold[0].Owed+sold[1].Owed == 0, "both channels are paid for", sold)
+}
+
+func TestFirstPaymentsThatAreParkedPayForTheirChannelOnce(t *testing.T) {
+	m := newMarketOn(t, rig.Options{Strangers: risk.Strangers{Limit: 1_000_000}})
+	m.phone = m.Node("released", rig.Options{Features: rig.Plain()})
+	m.wire = m.Connect(m.phone, m.hub)
+	first, second := m.invoice(firstAmount), m.invoice(firstAmount)
+	refused := m.invoice(firstAmount)
+	refused.Secret[0]++
+	m.pay(m.payer.Node, refused, 3*time.Second) // which leaves an unpaid channel
+
+	m.hub.Crash() // A new leader parks a stranger's payments until it has a lease.
+	m.Heal()
+	m.Advance(time.Minute)
+	m.payer.Call(first)
+	m.succeeds(second)
+	rig.Equal(m.World, "channels", len(m.sold()), 1)
+	rig.Equal(m.World, "the phone's balance", m.totals().Local, 2*firstAmount-openingFee-rig.Policy.Fee(firstAmount))
 }

@@ -45,6 +45,8 @@ func (s *shard) letter(from group.Index, body any) {
 		if !s.repayments.repaid(m) {
 			s.seller.ChannelOpened(m)
 		}
+	case *letters.FundsChecked:
+		s.seller.FundsChecked(m)
 	case *letters.Granted:
 		if e := s.table.Use(m.Channel); e != nil {
 			e.Granted(&m.Grant)

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/groups/shard/liquidity"
@@ -18,6 +20,7 @@ type market struct {
 	liveness   *liveness
 	shortfalls *shortfalls
 	strangers  *strangers
+	repayments *repayments
 }
 
 func (e *entry) orNil() *channel.Channel {
@@ -84,6 +87,17 @@ func (m *market) JudgeForward(id ln.NodeID, amount ln.Msat) risk.Verdict {
 	verdict := account.Judge(amount)
 	m.strangers.orderWaits = m.strangers.orderWaits || verdict == risk.Wait
 	return verdict
+}
+
+// Owes implements liquidity.Shard.
+func (m *market) Owes(id ln.NodeID, hash ln.Hash) bool {
+	pushes := func(c *channel.Channel) bool { return c.Splicer.Owed().Hash == hash }
+	return slices.ContainsFunc(m.ChannelsOf(id), pushes) || m.repayments.owes(id, hash)
+}
+
+// Parks implements liquidity.Shard.
+func (m *market) Parks(alias ln.ShortID) bool {
+	return slices.ContainsFunc(m.table.Get(alias).remote.parked, func(p *parked) bool { return p.offer.Channel == alias })
 }
 
 // Tell implements liquidity.Shard.

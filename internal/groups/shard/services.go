@@ -62,7 +62,7 @@ func (s *shard) makeServices() {
 		doubted:    doubtedParts{host: h, htlcSwitch: s.htlcSwitch, lost: &s.lost},
 		loadMeter:  loadMeter{host: h},
 		queries:    queries{host: h, doubts: s.lost.doubts, strangers: &s.strangers},
-		market:     market{host: h, liveness: &s.liveness, shortfalls: &s.shortfalls, strangers: &s.strangers},
+		market:     market{host: h, repayments: &s.repayments, liveness: &s.liveness, shortfalls: &s.shortfalls, strangers: &s.strangers},
 	}
 	s.sender = sender{gate: s.env, writing: s.admitter.review}
 }
@@ -93,7 +93,7 @@ func (s *shard) startServices(old bool) {
 	s.market.tellUnpaid()
 	r.OnStep(service.Prepare, s.htlcSwitch.Tick)
 	service.OnEvent(r, s.htlcSwitch.Found)
-	s.buyer = liquidity.StartBuyer(r, s.env, &s.shared, &s.market)
+	s.buyer = liquidity.StartBuyer(r, s.env, &s.shared, &s.market, s.htlcSwitch)
 	s.survey.start(r)
 	s.inputs.start(r)
 	s.firstHops.start(r)

@@ -23,7 +23,7 @@ const (
 	maxReclaims = 150
 	// reclaimPatience is how long a reclaim stays queued, if no missed settlements end it sooner.
 	reclaimPatience = 24 * time.Hour
-	reclaimPrefix   = "treasury reclaim "
+	reclaimPrefix   = splicing.TreasuryPrefix + "reclaim "
 )
 
 // treasurer is the service that applies the treasury.Rules. Its splices are ordinary requests, so a new leader needs no more state than those.
@@ -79,7 +79,7 @@ func (s *treasurer) topUp(rule treasury.TopUp) {
 	if largest == nil || amount == 0 {
 		return
 	}
-	key := fmt.Sprintf("treasury top-up %v-%.8s-%d", largest.Alias, largest.Funding.OutPoint.Hash, s.shared.Height/topUpPeriod)
+	key := fmt.Sprintf(splicing.TreasuryPrefix+"top-up %v-%.8s-%d", largest.Alias, largest.Funding.OutPoint.Hash, s.shared.Height/topUpPeriod)
 	if key == s.refused[rule.Peer] || splicing.FinishedSplice(s.env, largest.Alias, key) != nil {
 		return
 	}

@@ -35,6 +35,9 @@ type channel struct {
 	flooded bool
 	// wanted has the inbound capacities that its phone has offered the right price for.
 	wanted []ln.Sat
+	// calledPush is that of the hub's last roll call, and pushes has the one in each settlement's transaction.
+	calledPush lnwire.Push
+	pushes     map[chainhash.Hash]lnwire.Push
 	// censored has the blocks that its fundings' spends were kept out of, and censoredUntil is the last that will be.
 	censored      map[int32]bool
 	censoredUntil int32
@@ -155,7 +158,7 @@ func (w *world) endsOf(n *node) []*end {
 func (k *link) addChannel(proposal *lnwire.OpenChannel, at wire.OutPoint) *channel {
 	first := &funding{at: at, balances: [2]ln.Msat{proposal.Funding.Msat() - proposal.Push, proposal.Push}}
 	c := &channel{world: k.world, id: ln.NewChannelID(at), proposal: proposal, first: first, fundings: map[chainhash.Hash]*funding{at.Hash: first}}
-	c.since, c.censored = k.other.knownTip(), map[int32]bool{}
+	c.since, c.censored, c.pushes = k.other.knownTip(), map[int32]bool{}, map[chainhash.Hash]lnwire.Push{}
 	for side, n := range []*node{k.node, k.other.node} {
 		c.ends[side] = &end{
 			channel: c, node: n, side: side, contents: map[uint64]content{0: {}}, numbers: map[chainhash.Hash]uint64{},

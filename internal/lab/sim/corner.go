@@ -27,6 +27,8 @@ type corner struct {
 	newcomers bool
 	// payouts has phones queue many splice-outs, and be paid at swap-in addresses.
 	payouts bool
+	// arrivals has phones take payments as the pushes of splices. Elsewhere they lack that feature, as those of 0.3.0 do.
+	arrivals bool
 	// absences has phones stay away with nothing under way, so that the hub evicts their channels.
 	absences bool
 	// public has the hub and half of its peers name each other as routing peers.
@@ -65,6 +67,7 @@ var corners = []corner{
 
 // namedCorners are run only by name. To draw them too would change the seeds of AnyCorner that tests have pinned.
 var namedCorners = []corner{
+	{name: "arrivals", newcomers: true, arrivals: true, often: []string{"reorg", "bumps", "double-spend"}},
 	{name: "splits", splits: true, often: []string{"payments"}},
 	{name: "payouts", payouts: true, often: []string{"bumps", "market"}},
 	{name: "lost-closes", lostCloses: true, often: []string{"disconnect"}},
@@ -119,6 +122,9 @@ func (w *world) dwellsOn(name string) bool { return slices.Contains(w.corner.oft
 func (w *world) interval(f fault) time.Duration {
 	if w.corner.absences && f.name == "splices" { // a request keeps its channel in memory
 		f.every *= 8
+	}
+	if w.corner.arrivals && f.name == "splices" { // an open splice leaves no room for a push
+		f.every *= 4
 	}
 	return f.every >> (2 * len(where(w.corner.often, func(name string) bool { return name == f.name })))
 }

@@ -43,6 +43,7 @@ func (w *world) end() {
 	w.awaitMoves()
 	w.miner.gap = func() time.Duration { return 700 * ms }
 	w.await(5*time.Minute, "every payment and other request must be answered", func() string { return w.unanswered(w.needsCoin) })
+	w.awaitArrivals()
 	w.await(2*time.Minute, "every splice must lock, die or give way to a cancel", w.openSplice)
 	w.await(convergeWithin, "coins that no candidate needs must be released", w.reservedCoin)
 	w.welcomeInCalm()
@@ -65,6 +66,10 @@ func (w *world) end() {
 	}
 	w.await(5*time.Minute, "every payment and other request must be answered", func() string { return w.unanswered(w.needsCoin) })
 	w.await(10*time.Minute, "every channel must close", w.unclosed)
+	if w.undelivered() != "" { // A close has left a push to a new channel.
+		w.awaitArrivals()
+		w.await(10*time.Minute, "every channel must close", w.unclosed)
+	}
 	w.await(time.Minute, "every payment must end with its channel", func() string { return w.unanswered(func(*request) bool { return false }) })
 	w.await(time.Minute, "a seed alone must find its balance", w.unrecovered)
 	if w.corner.lostCloses {
@@ -77,6 +82,7 @@ func (w *world) end() {
 		}
 	}
 	w.checkPurchases()
+	w.checkArrivals()
 	w.checkLosses()
 	w.checkStaleLosses()
 	w.checkStrangerLimit()

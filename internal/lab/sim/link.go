@@ -63,6 +63,9 @@ func (k *link) Init() *lnwire.Init {
 	default:
 		init.Version = lnwire.OurVersion
 	}
+	if !k.corner.arrivals {
+		init.Features = init.Features.Without(lnwire.SpliceOnArrival)
+	}
 	if !k.conn.offersFixedKeys() {
 		init.Features = init.Features.Without(lnwire.FixedKeys)
 	}

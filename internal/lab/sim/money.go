@@ -25,7 +25,7 @@ func (c *channel) checkBalances() {
 			return s.Status == op.SpliceLocked
 		})
 		for ; f.parent != nil; f = f.parent {
-			moved := (f.balances[e.side] - f.parent.balances[e.side]).Sat()
+			moved := (f.balances[e.side] - f.parent.balances[e.side]).Sat() - e.pushedIn(f)
 			if e.node == c.hub {
 				moved -= c.priceIn(f)
 			}

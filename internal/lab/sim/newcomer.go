@@ -22,6 +22,9 @@ const maxNewcomers = 5
 type purchase struct {
 	// agreed is the fee that its payee was quoted, and kept what the hub took from the last HTLC.
 	agreed, kept ln.Msat
+	// push is what the hub has offered to deliver by a splice, and collected says that it has told the payee that it owes that.
+	push      ln.Msat
+	collected bool
 }
 
 // addNewcomer starts a phone with no coin and no channel.
@@ -44,18 +47,24 @@ func (w *world) welcome() {
 	}
 	for range pick(w, 1, 1, 1, 2) {
 		w.orderChannel(n, ln.Msat(5_000_000+w.rand.IntN(pick(w, 20_000_000, 300_000_000))), pick(w, accept, accept, accept, reject), func(p *payment) {
-			if !w.storming {
-				return
-			}
-			if w.oneIn(4) {
-				n.putAway(w.upTo(10*time.Second), w.oneIn(4))
-			}
-			if strike := pick(w, nil, (*link).disconnect, func(k *link) { k.reboot() }); strike != nil && w.has("crash") && w.has("disconnect") {
-				w.tripwires = append(w.tripwires, &tripwire{types: openingTypes, skip: w.rand.IntN(8), on: n, strike: strike})
-			}
-			p.sendFirst()
+			w.sendAmidFaults(p, openingTypes)
 		})
 	}
+}
+
+// sendAmidFaults may put the payee to sleep, and have a fault strike at one of its messages of those types.
+func (w *world) sendAmidFaults(p *payment, types []lnwire.Type) {
+	n := p.to.node
+	if !w.storming {
+		return
+	}
+	if w.oneIn(4) {
+		n.putAway(w.upTo(10*time.Second), w.oneIn(4))
+	}
+	if strike := pick(w, nil, (*link).disconnect, func(k *link) { k.reboot() }); strike != nil && w.has("crash") && w.has("disconnect") {
+		w.tripwires = append(w.tripwires, &tripwire{types: types, skip: w.rand.IntN(8), on: n, strike: strike})
+	}
+	p.sendFirst()
 }
 
 var openingTypes = []lnwire.Type{
@@ -205,7 +214,7 @@ func (w *world) checkPurchases() {
 		}
 	}
 	for _, p := range w.firstPayments {
-		if p.to.proposal == nil && p.from.node.sound() && p.answer != nil && p.answer.Status == op.PaymentSucceeded {
+		if p.to.proposal == nil && p.purchase.push == 0 && p.from.node.sound() && p.answer != nil && p.answer.Status == op.PaymentSucceeded {
 			w.fail("%v succeeded, and the hub never passed it on", p)
 		}
 	}

@@ -12,7 +12,7 @@ var listedFailures = []string{
 	"after 144 blocks", "the peer never finished signing",
 	"the channel is closing", "the channel closed", "state was lost",
 	"the wallet cannot fund", "is above the limit", "with its fee of", "reserve",
-	"the hub refuses it", "the peer refuses it",
+	"the hub refuses it", "the peer refuses it", "settlements came to nothing",
 }
 
 // checkFailure holds honest nodes to the rule that a request outlasts whatever may pass.

@@ -24,6 +24,7 @@ func (k *link) endFor(message lnwire.Message) *end {
 
 // checkSent judges a message as it leaves, against what the sender's disks hold at that moment.
 func (k *link) checkSent(message lnwire.Message) {
+	k.noteArrival(message)
 	switch m := message.(type) {
 	case *lnwire.OpenChannel:
 		k.conn.proposals[m.ID] = m
@@ -187,6 +188,8 @@ func (l *life) observe(event any) {
 		}
 	case *op.Channel:
 		l.needed[e.Alias] = e.Needed
+	case *op.Invoice:
+		l.checkArrived(e)
 	case *op.Wake:
 		l.describe(l, "raises", e)
 		l.nodeByID(e.Peer).push()

@@ -63,6 +63,22 @@ func TestFirstPaymentsKeepThePromises(t *testing.T) {
 	require.Greater(t, bought, int(seeds))
 }
 
+func TestArrivalsKeepThePromises(t *testing.T) {
+	t.Parallel()
+	seeds := uint64(12)
+	if testing.Short() || raceEnabled {
+		seeds = 3
+	}
+	spliced := 0
+	RunMany(t.Context(), 1, seeds, runtime.GOMAXPROCS(0), Options{Corner: "arrivals"}, func(r Result) {
+		if r.Err != nil {
+			t.Errorf("splicelab sim --corner arrivals --seed %d --trace: %v", r.Seed, r.Err)
+		}
+		spliced += r.Counts["payments spliced in"]
+	})
+	require.Positive(t, spliced)
+}
+
 func TestASeedReplaysExactly(t *testing.T) {
 	t.Parallel()
 	digests := map[uint64]bool{}

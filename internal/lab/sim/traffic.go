@@ -154,6 +154,9 @@ func (w *world) storm() {
 		w.repeatedly(2*time.Second, w.payOut)
 		w.repeatedly(3*time.Second, w.swapIn)
 	}
+	if w.corner.arrivals {
+		w.repeatedly(w.paced(time.Second), w.outgrow)
+	}
 	if w.corner.newcomers {
 		w.repeatedly(4*time.Second, w.welcome)
 		w.repeatedly(2*time.Second, w.buyInbound)

@@ -55,6 +55,8 @@ const (
 	EntryKind_ENTRY_KIND_PRUNED_RECEIPTS EntryKind = 17
 	// Outputs of a close that a restored node could neither spend nor attribute. It moves no money.
 	EntryKind_ENTRY_KIND_POSSIBLE_LOSS EntryKind = 18
+	// A payment that a hub has collected and owes its payee. The splice or opening that delivers it has the opposite amount.
+	EntryKind_ENTRY_KIND_ARRIVAL EntryKind = 19
 )
 
 // Enum value maps for EntryKind.
@@ -79,6 +81,7 @@ var (
 		16: "ENTRY_KIND_PRUNED_PAYMENTS",
 		17: "ENTRY_KIND_PRUNED_RECEIPTS",
 		18: "ENTRY_KIND_POSSIBLE_LOSS",
+		19: "ENTRY_KIND_ARRIVAL",
 	}
 	EntryKind_value = map[string]int32{
 		"ENTRY_KIND_UNSPECIFIED":     0,
@@ -100,6 +103,7 @@ var (
 		"ENTRY_KIND_PRUNED_PAYMENTS": 16,
 		"ENTRY_KIND_PRUNED_RECEIPTS": 17,
 		"ENTRY_KIND_POSSIBLE_LOSS":   18,
+		"ENTRY_KIND_ARRIVAL":         19,
 	}
 )
 
@@ -569,7 +573,7 @@ const file_spliced_v1_books_proto_rawDesc = "" +
 	"\x13opening_wallet_msat\x18\x06 \x01(\x03R\x11openingWalletMsat\x122\n" +
 	"\x15opening_channels_msat\x18\a \x01(\x03R\x13openingChannelsMsat\x12.\n" +
 	"\x13closing_wallet_msat\x18\b \x01(\x03R\x11closingWalletMsat\x122\n" +
-	"\x15closing_channels_msat\x18\t \x01(\x03R\x13closingChannelsMsat*\xf2\x03\n" +
+	"\x15closing_channels_msat\x18\t \x01(\x03R\x13closingChannelsMsat*\x8a\x04\n" +
 	"\tEntryKind\x12\x1a\n" +
 	"\x16ENTRY_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12ENTRY_KIND_DEPOSIT\x10\x01\x12\x19\n" +
@@ -590,7 +594,8 @@ const file_spliced_v1_books_proto_rawDesc = "" +
 	"\x16ENTRY_KIND_OPENING_FEE\x10\x0f\x12\x1e\n" +
 	"\x1aENTRY_KIND_PRUNED_PAYMENTS\x10\x10\x12\x1e\n" +
 	"\x1aENTRY_KIND_PRUNED_RECEIPTS\x10\x11\x12\x1c\n" +
-	"\x18ENTRY_KIND_POSSIBLE_LOSS\x10\x12B7Z5harborlane.example/spliced/proto/spliced/v1;splicedv1b\x06proto3"
+	"\x18ENTRY_KIND_POSSIBLE_LOSS\x10\x12\x12\x16\n" +
+	"\x12ENTRY_KIND_ARRIVAL\x10\x13B7Z5harborlane.example/spliced/proto/spliced/v1;splicedv1b\x06proto3"
 
 var (
 	file_spliced_v1_books_proto_rawDescOnce sync.Once

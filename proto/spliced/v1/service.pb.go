@@ -2074,7 +2074,8 @@ type CreateInvoiceRequest struct {
 	// If set, the caller keeps the preimage, and the payment is held until settled or cancelled.
 	PaymentHash string `protobuf:"bytes,4,opt,name=payment_hash,json=paymentHash,proto3" json:"payment_hash,omitempty"`
 	// Nothing is bought if a channel can receive the amount. Otherwise the invoice expires with the hub's
-	// price, if that is sooner.
+	// price, if that is sooner. If the node has a channel, the hub splices the payment into it, and the invoice is
+	// arriving until that locks.
 	BuyChannel *BuyChannel `protobuf:"bytes,5,opt,name=buy_channel,json=buyChannel,proto3" json:"buy_channel,omitempty"`
 	// A repeat gets the first call's invoice. Invoices' keys are apart from those of other calls.
 	IdempotencyKey string `protobuf:"bytes,6,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`

@@ -94,6 +94,8 @@ const (
 	InvoiceStatus_INVOICE_STATUS_REVERSED InvoiceStatus = 6
 	// The node runs on an old disk, and the state that it lost may have claimed the payment or given it back.
 	InvoiceStatus_INVOICE_STATUS_UNKNOWN InvoiceStatus = 7
+	// The payer has paid, and the hub is splicing the money into the channel. It becomes paid when that splice locks.
+	InvoiceStatus_INVOICE_STATUS_ARRIVING InvoiceStatus = 8
 )
 
 // Enum value maps for InvoiceStatus.
@@ -107,6 +109,7 @@ var (
 		5: "INVOICE_STATUS_EXPIRED",
 		6: "INVOICE_STATUS_REVERSED",
 		7: "INVOICE_STATUS_UNKNOWN",
+		8: "INVOICE_STATUS_ARRIVING",
 	}
 	InvoiceStatus_value = map[string]int32{
 		"INVOICE_STATUS_UNSPECIFIED": 0,
@@ -117,6 +120,7 @@ var (
 		"INVOICE_STATUS_EXPIRED":     5,
 		"INVOICE_STATUS_REVERSED":    6,
 		"INVOICE_STATUS_UNKNOWN":     7,
+		"INVOICE_STATUS_ARRIVING":    8,
 	}
 )
 
@@ -3529,7 +3533,7 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\x13CHANNEL_STATUS_OPEN\x10\x02\x12\x1a\n" +
 	"\x16CHANNEL_STATUS_CLOSING\x10\x03\x12 \n" +
 	"\x1cCHANNEL_STATUS_FORCE_CLOSING\x10\x04\x12\x19\n" +
-	"\x15CHANNEL_STATUS_CLOSED\x10\x05*\xed\x01\n" +
+	"\x15CHANNEL_STATUS_CLOSED\x10\x05*\x8a\x02\n" +
 	"\rInvoiceStatus\x12\x1e\n" +
 	"\x1aINVOICE_STATUS_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13INVOICE_STATUS_OPEN\x10\x01\x12\x17\n" +
@@ -3538,7 +3542,8 @@ const file_spliced_v1_types_proto_rawDesc = "" +
 	"\x18INVOICE_STATUS_CANCELLED\x10\x04\x12\x1a\n" +
 	"\x16INVOICE_STATUS_EXPIRED\x10\x05\x12\x1b\n" +
 	"\x17INVOICE_STATUS_REVERSED\x10\x06\x12\x1a\n" +
-	"\x16INVOICE_STATUS_UNKNOWN\x10\a*\xa0\x01\n" +
+	"\x16INVOICE_STATUS_UNKNOWN\x10\a\x12\x1b\n" +
+	"\x17INVOICE_STATUS_ARRIVING\x10\b*\xa0\x01\n" +
 	"\rPaymentStatus\x12\x1e\n" +
 	"\x1aPAYMENT_STATUS_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16PAYMENT_STATUS_PENDING\x10\x01\x12\x1c\n" +

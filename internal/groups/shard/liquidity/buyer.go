@@ -26,12 +26,13 @@ type Buyer struct {
 }
 
 // StartBuyer returns a shard's Buyer. A hub's refuses every request.
-func StartBuyer(r *service.Registry, env group.Env, shared *channel.Env, peers Peers) *Buyer {
+func StartBuyer(r *service.Registry, env group.Env, shared *channel.Env, peers Peers, invoices Invoices) *Buyer {
 	s := &Buyer{env: env, shared: shared, peers: peers}
 	service.OnCall(r, s.inquire)
 	if !shared.Coordinator {
 		service.OnMessage(r, s.receiveAnswer)
 		r.OnStep(service.Prepare, s.tickInquiries)
+		(&acceptor{Buyer: s, invoices: invoices}).start(r)
 	}
 	return s
 }

@@ -124,6 +124,10 @@ func (s *Seller) pursue(o *order, asks *int) {
 	if o.Opening != 0 || o.Opened && unpaid != nil {
 		paid = nil
 	}
+	spliced := s.channelToSplice(o, f)
+	if o.arrival != nil && o.arrival.phase != declined && (spliced == nil || unpaid != nil) {
+		s.voidOffer(o)
+	}
 	switch {
 	case paid != nil:
 		s.deliver(o, f, paid, min(fee, s.shared.Policy.Fee(f.amount)))
@@ -133,11 +137,14 @@ func (s *Seller) pursue(o *order, asks *int) {
 		s.refuseParts(o, htlc.ErrNoChannel, f.members())
 	case !s.rouse(o, f):
 	case unpaid != nil:
-		if unpaid.Online() && unpaid.Status() != op.ChannelOpening && !unpaid.Offering() {
-			s.deliver(o, f, unpaid, s.resell(unpaid, o, fee))
-		} else if unpaid.Offering() {
+		if s.carrying(unpaid) {
 			o.hinder(now)
+		} else if unpaid.Online() && unpaid.Status() != op.ChannelOpening {
+			s.deliver(o, f, unpaid, s.resell(unpaid, o, fee))
 		}
+	case spliced != nil:
+		s.pursueArrival(o, f, spliced)
+	case s.awaitsLock(o, f):
 	case s.awaitsRoom(o, f):
 		o.hinder(now)
 	case *asks > 0 && s.shared.Sell != nil && !now.Before(o.retryAt):
@@ -155,9 +162,12 @@ func (o *order) hinder(now time.Time) {
 	}
 }
 
+// carrying reports whether a channel has been given a payment that has yet to end. That may still be parked.
+func (s *Seller) carrying(e *channel.Channel) bool { return e.Offering() || s.shard.Parks(e.Alias) }
+
 // outwaited reports whether an order has waited long enough for the HTLC with which another pays for a channel.
 func (s *Seller) outwaited(o *order, e *channel.Channel) bool {
-	return e.Offering() && e.Opening.ZeroConf.Order != o.ID && !o.hindered.IsZero() && s.shared.Now.Sub(o.hindered) >= roomPatience
+	return s.carrying(e) && e.Opening.ZeroConf.Order != o.ID && !o.hindered.IsZero() && s.shared.Now.Sub(o.hindered) >= roomPatience
 }
 
 // resell has an order pay for a channel, and returns what is still owed. If that was opened for another, the other may have a new one.
@@ -204,7 +214,7 @@ func (s *Seller) awaitsRoom(o *order, f *firstPayment) bool {
 			return false
 		}
 		buyer := s.orders.byID[e.Opening.ZeroConf.Order]
-		return e.Offering() || buyer != nil && buyer.complete() != nil
+		return s.carrying(e) || buyer != nil && buyer.complete() != nil
 	})
 }
 

@@ -1,13 +1,15 @@
 // Package liquidity sells and buys just-in-time channels, as in bLIP 52 (LSPS2).
 //
 // A Buyer orders a channel from its hub, and puts the order's id in an invoice. The hub's Seller holds the payment that names
-// that id, opens a zero-conf channel, and forwards the payment less the opening fee. Both are services of a shard.
+// that id, opens a zero-conf channel, and forwards the payment less the opening fee. If the buyer has a channel already, the
+// Seller splices the payment into that one instead. Both are services of a shard.
 package liquidity
 
 import (
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/risk"
 )
@@ -20,6 +22,14 @@ type Peers interface {
 	Flush(ln.NodeID)
 	// Complain logs something that a connected peer can cause at will.
 	Complain(peer ln.NodeID, text string, args ...any)
+	// ChannelsOf returns a peer's channels to read.
+	ChannelsOf(ln.NodeID) []*channel.Channel
+}
+
+// send queues a message for a connected peer.
+func send(peers Peers, to ln.NodeID, m lnwire.Message) {
+	conn := peers.Conn(to)
+	conn.Out = append(conn.Out, m)
 }
 
 // Shard is all that a Seller can do to its shard.
@@ -28,8 +38,10 @@ type Shard interface {
 	// Get returns a channel to read, and Use one to change. Both return nil if there is none.
 	Get(alias ln.ShortID) *channel.Channel
 	Use(alias ln.ShortID) *channel.Channel
-	// ChannelsOf returns a peer's channels to read.
-	ChannelsOf(ln.NodeID) []*channel.Channel
+	// Owes reports whether we have collected a payment for a peer, and have yet to deliver it.
+	Owes(peer ln.NodeID, hash ln.Hash) bool
+	// Parks reports whether a payment is parked for a channel.
+	Parks(alias ln.ShortID) bool
 	// Probe pings a peer if it may have been suspended.
 	Probe(ln.NodeID) Presence
 	// JudgeForward says whether the limit on strangers has room for a forward to a connected peer.

@@ -41,7 +41,7 @@ type order struct {
 	Parts  []orderPart `cbor:"5,keyasint,omitempty"`
 	// Opening is the fee of the channel that the control group has been asked for, until it answers.
 	Opening ln.Msat `cbor:"6,keyasint,omitzero"`
-	// Opened says that the order has had its one channel, and that no other order has taken that over.
+	// Opened says that the order has had its one channel or splice, and that no other order has taken that over.
 	Opened bool `cbor:"7,keyasint,omitzero"`
 	// Epoch is the shard's when the order was taken.
 	Epoch uint64 `cbor:"8,keyasint,omitzero"`
@@ -52,6 +52,8 @@ type order struct {
 	woken, isActive bool
 	// withheld is why the control group would open no channel at the last try, if a bound was the reason.
 	withheld string
+	// arrival is set while its payment is being offered as the push of a splice.
+	arrival *arrival
 }
 
 // orderPart is an HTLC that waits, until then at the latest.
@@ -177,6 +179,7 @@ func (s *Seller) takeParts(o *order, match func(*orderPart) bool) (taken []htlc.
 	})
 	if len(taken) > 0 {
 		s.orders.parts -= len(taken)
+		s.voidOffer(o)
 		o.hindered = time.Time{}
 		s.saveOrder(o)
 	}

@@ -56,6 +56,7 @@ func StartSeller(r *service.Registry, cfg SellerConfig) *Seller {
 	r.OnStep(service.Review, s.orders.due)
 	if s.shared.Coordinator {
 		service.OnMessage(r, s.receive)
+		service.OnMessage(r, s.receiveAnswer)
 	}
 	return s
 }

@@ -9,4 +9,5 @@ import (
 func init() {
 	keyspace.Declare(keyspace.TrustedPeers, new(time.Time))
 	keyspace.Declare(keyspace.Orders, new(order))
+	keyspace.Declare(keyspace.Acceptances, new(acceptance))
 }

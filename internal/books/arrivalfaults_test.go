@@ -1,0 +1,129 @@
+package books_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
+)
+
+func TestACloseOfTheOldFundingIsRepaidInANewChannel(t *testing.T) {
+	a := newArrival(t, rig.Options{}, rig.Options{})
+	a.send()
+	require.NoError(t, a.Chain.Force(a.phone.Commitments()[0].Tx))
+	a.mine(3)
+	a.hub.Crash()
+	require.Equal(t, op.InvoiceArriving, a.status())
+	a.windDown(5)
+	a.paidOnce(2)
+}
+
+func TestACloseThatAReorgReplacesWithTheSpliceIsNotRepaid(t *testing.T) {
+	a := newArrival(t, rig.Options{}, rig.Options{})
+	a.send()
+	splice := a.splice()
+	require.NoError(t, a.Chain.Force(a.phone.Commitments()[0].Tx))
+	a.windDown(2)
+	require.NoError(t, a.Chain.Reorg(a.Now(), 2, splice))
+	a.windDown(8)
+	a.paidOnce(1)
+}
+
+func TestAPushOutlastsTheFateOfItsTransaction(t *testing.T) {
+	bump := func(a *arrival) {
+		first := a.splice()
+		rig.Ask[op.Settlement](a.hub, &op.BumpSettlement{ID: 1, FeeRate: 3 * a.Chain.FeeRate()})
+		a.Advance(3 * time.Second)
+		require.NotEqual(a.T, first.TxHash(), a.splice().TxHash())
+	}
+	for name, fate := range map[string]func(*arrival){
+		"replaced": bump,
+		"mined in spite of its replacement": func(a *arrival) {
+			first := a.splice()
+			bump(a)
+			require.NoError(a.T, a.Chain.Force(first))
+		},
+		"reorged": func(a *arrival) {
+			a.mine(2)
+			require.NoError(a.T, a.Chain.Reorg(a.Now(), 2))
+			a.mine(1)
+		},
+		"double-spent": func(a *arrival) {
+			inputs := a.splice().TxIn
+			a.doubleSpend(inputs[slices.IndexFunc(inputs, func(in *wire.TxIn) bool { return len(in.Witness) == 2 })])
+			a.mine(3)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a := newArrival(t, rig.Options{}, rig.Options{})
+			a.send()
+			fate(a)
+			require.Equal(t, op.InvoiceArriving, a.status())
+			a.windDown(8)
+			a.paidOnce(1)
+		})
+	}
+}
+
+func TestAPhoneThatNeverSignsIsPaidInANewChannel(t *testing.T) {
+	a := newArrival(t, rig.Options{}, rig.Options{})
+	rig.Replace(a.phone.Far.Out, func(*lnwire.AskSignatures) []lnwire.Message { return nil })
+	a.send()
+	for range 20 {
+		a.Advance(time.Minute)
+		a.mine(1)
+	}
+	require.Len(t, rig.Sent[*lnwire.RollCall](a.phone.Far.Out), 4)
+	a.paidOnce(2)
+}
+
+func TestAPhoneThatWalksAwayIsWokenAndPaidWhenItReturns(t *testing.T) {
+	a := newArrival(t, rig.Options{}, rig.Options{})
+	a.phone.Far.Out.HoldAt(lnwire.TypeRollCall)
+	broadcast := len(a.hub.Broadcast)
+	a.send()
+	a.phone.Wire.Cut()
+	a.Advance(24 * time.Hour)
+	a.Mine(300)
+	require.Len(t, a.hub.Broadcast, broadcast)
+	require.Zero(t, a.hub.Wallet().Reserved)
+	require.NotEmpty(t, rig.Events[op.Wake](a.hub))
+	a.windDown(3)
+	a.paidOnce(1)
+}
+
+func TestACancelledPushIsStillOwed(t *testing.T) {
+	a := newArrival(t, rig.Options{}, rig.Options{})
+	a.phone.Far.Out.HoldAt(lnwire.TypeArrivalResult)
+	a.send()
+	a.phone.Wire.Cut()
+	rig.Ask[op.Splice](a.hub, &op.CancelSplice{Channel: a.phone.Far.Alias})
+	a.windDown(4)
+	a.paidOnce(2)
+}
+
+func TestARestoredHubDoesNotRepayAPushThatItMayHaveDelivered(t *testing.T) {
+	a := newArrival(t, rig.Options{}, rig.Options{})
+	a.phone.Far.Out.HoldAt(lnwire.TypeRollCall)
+	a.payer.Call(a.pay)
+	a.Advance(time.Second)
+	backup := a.hub.Backup()
+	a.windDown(3)
+	a.paidOnce(1)
+
+	a.hub.Override(backup)
+	for range 12 {
+		a.Heal()
+		a.Advance(time.Minute)
+		a.Mine(1)
+	}
+	require.Equal(t, pushed, a.delivered())
+	require.Equal(t, op.SpliceUnknown, a.phone.Far.Splice().Status)
+	require.Contains(t, a.phone.Far.Splice().Reason, "owed 298001 sat")
+}

@@ -1,0 +1,123 @@
+package liquidity
+
+import (
+	"slices"
+	"time"
+
+	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/groups/shard/service"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+)
+
+// Invoices is the switch, as far as a payment by splice needs it.
+type Invoices interface {
+	JudgeArrival(*lnwire.ArrivalOffer) (answer *lnwire.ArrivalAnswer, kept ln.Msat)
+	EndArrival(m *lnwire.ArrivalResult, channel ln.ShortID, kept ln.Msat)
+}
+
+// acceptance is an offer to which we have given our preimage. We repeat that on each connection until the hub says what came of it.
+type acceptance struct {
+	lnwire.ArrivalID `cbor:"1,keyasint"`
+	Peer             ln.NodeID   `cbor:"2,keyasint"`
+	Preimage         ln.Preimage `cbor:"3,keyasint"`
+	Channel          ln.ShortID  `cbor:"4,keyasint"`
+	// Kept is the hub's fee.
+	Kept ln.Msat `cbor:"5,keyasint"`
+
+	sentOn *channel.Conn
+}
+
+func (a *acceptance) key() []byte { return append([]byte(keyspace.Acceptances), a.Hash[:]...) }
+
+// acceptor is the payee's end of a payment by splice. arrival.go has the hub's.
+type acceptor struct {
+	*Buyer
+	invoices Invoices
+	// offers wait for a Step in which we have caught up with the chain.
+	offers   []offerFrom
+	accepted []*acceptance
+}
+
+type offerFrom struct {
+	*lnwire.ArrivalOffer
+	peer ln.NodeID
+}
+
+func (s *acceptor) start(r *service.Registry) {
+	s.accepted = group.All[acceptance](s.env, []byte(keyspace.Acceptances))
+	service.OnMessage(r, s.receiveOffer)
+	service.OnMessage(r, s.receiveResult)
+	r.OnStep(service.Prepare, s.judgeOffers)
+	// This phase also runs while we catch up, so the hub's result always comes before we sign for the push.
+	r.OnStep(service.Advanced, s.sendAcceptances)
+}
+
+// receiveOffer may drop one, since the hub repeats it.
+func (s *acceptor) receiveOffer(from ln.NodeID, m *lnwire.ArrivalOffer) {
+	switch {
+	case !s.Trusts(from):
+		send(s.peers, from, &lnwire.ArrivalAnswer{ArrivalID: m.ArrivalID})
+	case len(s.offers) < maxOrdersPerPeer:
+		s.offers = append(s.offers, offerFrom{m, from})
+	}
+}
+
+func (s *acceptor) judgeOffers() (due time.Time) {
+	for _, o := range s.offers {
+		if s.peers.Conn(o.peer) != nil {
+			s.judge(o)
+			s.peers.Flush(o.peer)
+		}
+	}
+	s.offers = nil
+	return due
+}
+
+func (s *acceptor) judge(o offerFrom) {
+	channels := s.peers.ChannelsOf(o.peer)
+	i := slices.IndexFunc(channels, func(e *channel.Channel) bool { return e.Named(o.Via) })
+	if i < 0 || s.shared.Accept.CheckSize(channels[i].Funding.Capacity+o.Added, o.Added) != nil {
+		send(s.peers, o.peer, &lnwire.ArrivalAnswer{ArrivalID: o.ArrivalID})
+		return
+	}
+	if !channels[i].Online() { // The offer came on an earlier connection.
+		return
+	}
+	answer, kept := s.invoices.JudgeArrival(o.ArrivalOffer)
+	switch {
+	case answer == nil:
+	case answer.Preimage == nil:
+		send(s.peers, o.peer, answer)
+	default:
+		a := &acceptance{ArrivalID: o.ArrivalID, Peer: o.peer, Preimage: *answer.Preimage, Channel: channels[i].Alias, Kept: kept}
+		s.accepted = append(s.accepted, a)
+		s.env.Put(a.key(), codec.Marshal(a))
+	}
+}
+
+func (s *acceptor) sendAcceptances() (due time.Time) {
+	for _, a := range s.accepted {
+		if conn := s.peers.Conn(a.Peer); conn != nil && conn != a.sentOn {
+			a.sentOn = conn
+			send(s.peers, a.Peer, &lnwire.ArrivalAnswer{ArrivalID: a.ArrivalID, Preimage: &a.Preimage})
+			s.peers.Flush(a.Peer)
+		}
+	}
+	return due
+}
+
+func (s *acceptor) receiveResult(from ln.NodeID, m *lnwire.ArrivalResult) {
+	i := slices.IndexFunc(s.accepted, func(a *acceptance) bool { return a.Peer == from && a.ArrivalID == m.ArrivalID })
+	if i < 0 {
+		return
+	}
+	a := s.accepted[i]
+	s.accepted = slices.Delete(s.accepted, i, i+1)
+	s.offers = slices.DeleteFunc(s.offers, func(o offerFrom) bool { return o.ArrivalID == m.ArrivalID })
+	s.env.Delete(a.key())
+	s.invoices.EndArrival(m, a.Channel, a.Kept)
+}

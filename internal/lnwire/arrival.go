@@ -1,0 +1,76 @@
+package lnwire
+
+import "harborlane.example/spliced/internal/ln"
+
+// ArrivalID names one ArrivalOffer.
+type ArrivalID struct {
+	// Order is the bLIP 52 order that the payment names.
+	Order ln.ShortID `cbor:"1,keyasint"`
+	// Number is random, and new whenever the offer differs.
+	Number uint64  `cbor:"2,keyasint"`
+	Hash   ln.Hash `cbor:"3,keyasint"`
+}
+
+func (id *ArrivalID) code(c *Coder) {
+	c.ShortID(&id.Order)
+	c.U64(&id.Number)
+	c.Fixed(id.Hash[:])
+}
+
+// ArrivalOffer proposes to deliver a payment as the push of a splice, since no channel has room for it.
+type ArrivalOffer struct {
+	ArrivalID
+	// The splice would add Added to the channel Via, and Push of that to the receiver's balance.
+	Via         ln.ChannelID
+	Added, Push ln.Sat
+	Parts       []ArrivalPart
+	Extension
+}
+
+// ArrivalPart is an HTLC that the sender holds for the receiver.
+type ArrivalPart struct {
+	Expiry uint32
+	Onion  []byte
+}
+
+func (m *ArrivalOffer) layout(c *Coder) {
+	m.code(c)
+	c.Fixed(m.Via[:])
+	c.Sat("added", &m.Added)
+	c.Sat("push", &m.Push)
+	List(c, &m.Parts, 4+2, func(c *Coder, p *ArrivalPart) {
+		c.U32(&p.Expiry)
+		c.Var(&p.Onion)
+	})
+}
+
+// ArrivalAnswer accepts an ArrivalOffer with a Preimage, or fails its payment with Failures. With neither it
+// asks for the payment in HTLCs, over a new channel.
+type ArrivalAnswer struct {
+	ArrivalID
+	// Failures has the reason of an update_fail_htlc for each part.
+	Failures [][]byte
+	Preimage *ln.Preimage
+	Extension
+}
+
+func (m *ArrivalAnswer) layout(c *Coder) {
+	m.code(c)
+	List(c, &m.Failures, 2, (*Coder).Var)
+	if Optional(c, extensionRecord, &m.Preimage) {
+		c.Fixed(m.Preimage[:])
+	}
+}
+
+// ArrivalResult follows an ArrivalAnswer that has a preimage.
+type ArrivalResult struct {
+	ArrivalID
+	// Collected says that the sender has settled with the payer, and owes the push. Otherwise it never will on that offer.
+	Collected bool
+	Extension
+}
+
+func (m *ArrivalResult) layout(c *Coder) {
+	m.code(c)
+	c.Bool(&m.Collected)
+}

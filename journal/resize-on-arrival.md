@@ -1,0 +1,58 @@
+# Resizing on arrival
+
+## The problem
+
+A wallet that received 150,000 sat and then 300,000 got two channels, and a third for 400,000. Each has its own reserve and will need its own close. Splicing exists to avoid that,
+but the only splice that added room had to be bought beforehand, and counted half an hour later.
+
+With this change the same payments, on a hub of three machines, leave one channel with 445,000 sat, from which 350,000 are paid in one part.
+
+## How the payment gets into the channel
+
+Only the last design was built. The verdicts on the others are reasoning, not measurements.
+
+| Option | Verdict |
+| --- | --- |
+| Hold the HTLC until the splice locks, and then forward it | No trust, but the payer waits three blocks, and so does every channel on its route |
+| Use the splice before it confirms, as bLIP 36 assumes | It gives up the promise that a splice counts only at 3 confirmations, and needs chains of unconfirmed splices |
+| Collect at once, splice in, and pay by an HTLC after the lock | No change to splicing. But the hub holds the money until the phone next runs, which may be weeks after the confirmation |
+| Push the payment in the splice, and have the phone send its preimage with `tx_signatures` | The first plan. The payer's HTLCs, the invoice and the settlement's rounds become one state machine. A phone could also make the hub reserve a coin and spend it back, for free, by stopping at the last message |
+| Exchange the preimage for a debt first, and then push that debt in a splice | Chosen |
+
+The fourth looks safer for the phone than the fifth, and is not. A member never gets the hub's input signatures, so in both the hub can take the preimage and broadcast nothing.
+Since the trust is the same, the exchange can come first, and then there are two small problems:
+
+1. **Does the hub owe the payment?** One record settles the payer's HTLCs and stores the debt. The offer before it binds nobody, so it is not stored, and everything that fails an order's payment works as before.
+   The phone stores its acceptance and asks until it is told.
+2. **Is the debt paid once?** The debt is the hub's splice request. Such a request already locked at most once through bumps, reorgs, double-spends and moves of its slot. If it ends in any other way, the one function
+   that ends requests passes it to the service that repays by a new channel. No part of signing or locking changed.
+
+The price of this order is that the hub takes the money before it has reserved a coin. So it first asks its wallet whether it could pay. Two payments within that one round trip can both be told yes for the same money, and one then waits for a deposit.
+Keeping the money from the question on was written and taken out again: a stranger could have tied up the wallet by refusing its own payments.
+
+## The invoice between the preimage and the result
+
+Calling it `arriving` as soon as the preimage leaves would need a way back to `open`, if the answer is lost and the payer is refused after 90 s. A shop may have handed over its goods by then.
+So the invoice stays `open`, but cannot expire, be cancelled or be paid. `arriving` always means that the payer has paid.
+
+## The books
+
+The `splice` and `open` rows already count whatever a transaction adds to a channel. Leaving the push out of them would have needed a special case in each, and one more for a push that arrives after a restore.
+Instead, one posting at each end records the debt, and the row that delivers it has the opposite amount.
+
+## What it costs
+
+A settlement of one is 253 vB. With a least fee of 2,000 sat and no proportional one, in `internal/lab/rig`:
+
+| Feerate, sat/vB | 2 | 20 | 150 | 500 |
+| --- | --- | --- | --- | --- |
+| The hub keeps, sat | 1,999 | 7,224 | 54,186 | 180,624 |
+| It pays the miners | 507 | 5,065 | 37,988 | 126,625 |
+
+A forward runs no new code. A hub keeps 16 coins, and each settlement ties one up for three blocks, so settlements of one would stop at about 32 an hour. Arrivals that wait for a coin therefore share the next one.
+
+## What testing found
+
+- A phone that sleeps through a splice's confirmations is woken by its next payment, while that splice is still open. It would have got a second channel. The payment now waits for the lock.
+- The simulator's new corner found an older fault. First payments to a phone with no claim window are parked while their shard borrows from the limit on strangers, and the seller did not count parked ones as paying for a channel. Three paid for the same one, and a fourth was refused for good.
+- A debt that outlived the simulator's last close looked like a loss. The phone had only just come back, and the hub was waiting out its minute between tries.
