@@ -159,6 +159,9 @@ func (sw *Switch) keepLostForward(f lostForward) {
 // fits reports whether an incoming amount could have been forwarded as an outgoing one. It allows for a fee that has changed
 // or was overpaid, and for parts that are nearly equal to take each other's places.
 func (sw *Switch) fits(in, out ln.Msat) bool {
+	if fee := sw.cfg.OpeningFee; fee != nil && in > out && in-out <= 2*fee(in) { // It may have bought its channel.
+		return true
+	}
 	return out == 0 || max(in-out, out-in) <= 2*max(sw.cfg.Policy.Fee(out), sw.cfg.Trampoline.Fee(out))+htlc.MaxOwnPolicy.Fee(out)
 }
 

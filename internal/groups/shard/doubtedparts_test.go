@@ -194,3 +194,21 @@ func TestALoneHubThatIsStoppedRefusesAFirstPaymentThatWaits(t *testing.T) {
 		})
 	}
 }
+
+func TestARestoredHubCollectsAForgottenFirstPaymentWhoseFeeWasAFifth(t *testing.T) {
+	m := newMarket(t)
+	pay := m.invoice(5 * openingFee)
+	old := m.hub.Backup()
+	m.payer.Far.Out.HoldAt(lnwire.TypeUpdateFulfillHTLC)
+	m.wire.From(m.phone).HoldAt(lnwire.TypeUpdateFulfillHTLC)
+	call := m.payer.Call(pay)
+	m.Advance(3 * time.Second)
+	m.Mine(3)
+	m.hub.Override(old)
+	for range 12 {
+		m.Heal()
+		m.Advance(10 * time.Second)
+		m.Mine(1)
+	}
+	rig.Equal(m.World, "the payment", rig.Answer[op.Payment](m.World, call).Status, op.PaymentSucceeded)
+}

@@ -9,6 +9,7 @@ import (
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/lsps"
 	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/risk"
@@ -162,4 +163,14 @@ func unpaidCloseFee(e *entry) ln.Sat {
 	default: // never zero, which would leave out the funding's fee too
 		return max(1, e.Funding.Capacity-e.View().Remote.Sat()-progress.Swept)
 	}
+}
+
+// openingFee is the present price of a channel for a first payment, or zero if none is sold.
+func (cfg *Config) openingFee(payment ln.Msat) ln.Msat {
+	if cfg.Sell == nil {
+		return 0
+	}
+	quote := cfg.Sell.Quote(lsps.FirstChannel, cfg.Chain.FeeRate())
+	fee, _ := quote.Fee(payment) // A payment may be too small for the price as it is now.
+	return max(fee, quote.MinFee.Msat())
 }
