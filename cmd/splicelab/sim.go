@@ -59,6 +59,7 @@ func simCommand() *cobra.Command {
 	cmd.MarkFlagsMutuallyExclusive("trace", "json")
 	flags.StringSliceVar(&options.Without, "without", nil, "`FAULTS` to leave out: "+strings.Join(sim.Faults(), ", "))
 	flags.StringVar(&options.Corner, "corner", "", "the `CORNER` to dwell on: "+strings.Join(sim.Corners(), ", "))
+	flags.BoolVar(&options.Light, "light", false, "make the phones light ones, whose servers show some transactions a block late")
 	return cmd
 }
 

@@ -181,12 +181,12 @@ func (l *life) app(index group.Index) group.Start {
 	l.nameRoutingPeers(peers)
 	if index == group.Control {
 		return l.rewindable(control.Start(control.Config{
-			Moves: l.followMoves(), Ring: l.ring, Shards: l.shards, Chain: source{l}, Coordinator: hub, Disk: l.verdict, Strangers: strangers, SettleEvery: l.settleEvery,
+			Moves: l.followMoves(), Ring: l.ring, Shards: l.shards, Chain: l.chainSource(!hub), Coordinator: hub, Disk: l.verdict, Strangers: strangers, SettleEvery: l.settleEvery,
 			SettleWait: l.settleWait, MaxMembers: l.maxMembers, AnchorReserve: l.anchorReserve, Pool: l.pool, Clock: l.steadyClock, Birth: l.birth, Observer: l.observe, Log: log,
 		}))
 	}
 	return l.startShard(shard.Config{
-		Ring: l.ring, Params: &chaincfg.RegressionNetParams, Shards: l.shards, Chain: source{l}, Dialer: l,
+		Ring: l.ring, Params: &chaincfg.RegressionNetParams, Shards: l.shards, Chain: l.chainSource(!hub), Dialer: l,
 		Coordinator: hub, AlwaysOn: l.claimsForeground(), Disk: l.verdict, Strangers: strangers, Named: peers, Policy: l.policy, HoldFor: l.holdFor, Birth: l.birth, Observer: l.observe, Log: log,
 		Crowded: hub && l.has("crowded") && l.ring.NodeID()[4]%2 == 0, // in one run of two
 		Sell:    terms, SettleEvery: l.settleEvery, KeepsReserve: l.anchorReserve > 0, AskHeights: true, Deadlines: l.deadlines, EvictAfter: l.evictAfter(), RenewAfter: l.renewAfter(), Saved: l.checkSaved, Skipped: l.checkSkipped, Clock: l.steadyClock,

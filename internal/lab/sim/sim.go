@@ -20,6 +20,8 @@ type Options struct {
 	Without []string
 	// Corner, if set, is one of Corners. The run then dwells on faults that plain seeds seldom bring together.
 	Corner string
+	// Light has every node but the hub read filtered blocks, as a light phone does.
+	Light bool
 	// Trace, if set, gets a line for everything that happens.
 	Trace io.Writer
 
