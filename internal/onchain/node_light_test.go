@@ -70,8 +70,11 @@ func TestADeepReplayChangesNothingElse(t *testing.T) {
 	phone := w.payee.Node
 	phone.Hidden = func(tx *chain.Tx) bool { return tx.TxOut[0].Value == int64(deposit) }
 	w.Fund([]*rig.Node{phone}, deposit)
-	w.spliceIn(op.SpliceAuto)
+	w.Fund([]*rig.Node{phone}, rig.Coin)
+	w.payee.Request(3*rig.Coin+spliced, op.SpliceAuto) // which needs that coin too
+	w.settle()
 	w.Mine(160) // until the old funding is forgotten, and a full node would forget the spent coin
+	w.Fund([]*rig.Node{phone}, rig.Coin)
 	w.spliceIn(op.SpliceAuto)
 	w.Mine(3)
 	p, _ := w.hold(stake)
@@ -113,6 +116,7 @@ func TestALightPhoneWithOnlyItsSeed(t *testing.T) {
 			w.Mine(1)
 			w.Heal()
 			w.balance(gains{payer: -stake, payee: stake})
+			require.Zero(t, w.payee.Replays, "which would not reach an older close")
 		})
 	}
 }

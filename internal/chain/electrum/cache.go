@@ -3,9 +3,7 @@ package electrum
 import (
 	"bytes"
 	"crypto/sha256"
-	"maps"
 	"os"
-	"slices"
 	"sync"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -24,6 +22,8 @@ type cache struct {
 	txs     map[chainhash.Hash]*wire.MsgTx
 	bytes   int
 	outputs map[wire.OutPoint]knownOutput
+	// order has their keys, oldest first.
+	order []wire.OutPoint
 	// unsaved says that outputs has changed. They are kept in a file, since the transaction of one may be a whole settlement.
 	unsaved bool
 }
@@ -67,11 +67,15 @@ func (c *cache) output(at wire.OutPoint) knownOutput {
 func (c *cache) addOutput(o knownOutput) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.outputs[o.At].Certain {
+	switch old, known := c.outputs[o.At]; {
+	case old.Certain:
 		return
+	case !known:
+		c.order = append(c.order, o.At)
 	}
-	if len(c.outputs) >= maxCachedOutputs {
-		clear(c.outputs)
+	if len(c.order) > maxCachedOutputs {
+		delete(c.outputs, c.order[0])
+		c.order = c.order[1:]
 	}
 	// The script may be a slice of all its transaction's.
 	o.Out = wire.NewTxOut(o.Out.Value, bytes.Clone(o.Out.PkScript))
@@ -86,7 +90,7 @@ func (c *cache) load(path string) {
 		return
 	}
 	for _, o := range outputs {
-		c.outputs[o.At] = o
+		c.outputs[o.At], c.order = o, append(c.order, o.At)
 	}
 }
 
@@ -97,7 +101,11 @@ func (c *cache) save(path string) error {
 		return nil
 	}
 	c.unsaved = false
-	data, err := cbor.Marshal(slices.Collect(maps.Values(c.outputs)))
+	outputs := make([]knownOutput, len(c.order))
+	for i, at := range c.order {
+		outputs[i] = c.outputs[at]
+	}
+	data, err := cbor.Marshal(outputs)
 	if err != nil {
 		return err
 	}

@@ -70,7 +70,8 @@ type Client struct {
 	outbox  []*outgoing
 	feeRate ln.FeeRate
 	sighted bool
-	awake   time.Time
+	// awake is the last suspension that has been acted on, and charged the last call of chargeStragglers.
+	awake, charged time.Time
 	// callbacks run when mu is released, and updated is then closed and replaced.
 	callbacks []func()
 	updated   chan struct{}

@@ -317,7 +317,8 @@ func TestAFloodedScriptHoldsUpNoOther(t *testing.T) {
 		inWorld(t, func(w *world) {
 			flooded := w.fund(output(10))[0]
 			f, funding := w.watchFunding()
-			if f.query.Filter.AddForeign(flooded); ours {
+			f.query.Filter.AddForeign(flooded)
+			if ours {
 				f.query.Filter.AddOutput(flooded, nil)
 			}
 			for range 3 {

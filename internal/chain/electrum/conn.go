@@ -19,8 +19,9 @@ import (
 const (
 	// maxLine has room for the largest transaction, in hex.
 	maxLine = 2*wire.MaxBlockPayload + 1024
-	// maxAnswers bounds the bytes that answer one batch.
-	maxAnswers = 32 << 20
+	// maxAnswers bounds the bytes that answer one batch. Any linesAtOnce answers fit.
+	linesAtOnce = 4
+	maxAnswers  = linesAtOnce * maxLine
 	// window is how many requests are sent before their answers are awaited.
 	window = 500
 	// A server is given up if it owes an answer and sends nothing for silence, or has not answered a window after slowest.

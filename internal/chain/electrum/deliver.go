@@ -11,16 +11,34 @@ import (
 	"harborlane.example/spliced/internal/chain"
 )
 
-// stragglerPatience is how long a block that one server has searched waits for the others. What they find later causes a replay.
-const stragglerPatience = 3 * time.Second
+// Blocks that one server has searched wait for another for stragglerPatience in all, and what it finds later causes a replay.
+// It earns that time back forgiveness times more slowly, so no rhythm of answers lets it slow a catch-up much.
+const stragglerPatience, forgiveness = 3 * time.Second, 20
+
+func (one *server) late() bool { return one.held >= stragglerPatience }
+
+// chargeStragglers accounts for the time since its last call.
+func (c *Client) chargeStragglers(now time.Time) {
+	passed := min(now.Sub(c.charged), beat)
+	c.charged = now
+	for _, one := range c.servers {
+		if one.holding {
+			one.held += passed
+		} else {
+			one.held = max(0, one.held-passed/forgiveness)
+		}
+		if one.holding && one.late() { // or the first moment of forgiveness would end it
+			one.held = stragglerPatience + beat
+		}
+		one.holding = false
+	}
+}
 
 // reader is someone who follows the chain.
 type reader struct {
 	chain.Query
 	// deliver is nil once the Query has been answered.
 	deliver func(*chain.Block)
-	// ready is when a server first had the answer.
-	ready time.Time
 	// replaying says that the answer was a replay, and once that the reader will not ask again.
 	replaying, once bool
 }
@@ -71,6 +89,7 @@ func (c *Client) resultFor(one *server, r *reader) *result {
 
 // serveReaders gives a block to each waiting reader for whom there is one.
 func (c *Client) serveReaders(now time.Time) {
+	c.chargeStragglers(now)
 	for _, r := range c.readers {
 		if r.deliver == nil || c.best == nil {
 			continue
@@ -79,7 +98,7 @@ func (c *Client) serveReaders(now time.Time) {
 		if at := r.After; at.Hash != (chainhash.Hash{}) && c.best.spans(at.Height) && !c.best.has(at) {
 			r.After = chain.Cursor{Height: at.Height - 1}
 		}
-		b := c.blockFor(r, now)
+		b := c.blockFor(r)
 		if b == nil {
 			continue
 		}
@@ -91,10 +110,11 @@ func (c *Client) serveReaders(now time.Time) {
 	}
 }
 
-func (c *Client) blockFor(r *reader, now time.Time) *chain.Block {
+func (c *Client) blockFor(r *reader) *chain.Block {
 	height, filter := r.After.Height+1, r.Filter.Clone()
 	var results []*result
-	var searched, vouched, awaited bool
+	var stragglers []*server
+	var searched, vouched bool
 	for _, one := range c.servers {
 		found := c.resultFor(one, r)
 		if found != nil {
@@ -105,9 +125,8 @@ func (c *Client) blockFor(r *reader, now time.Time) *chain.Block {
 		}
 		if found != nil && one.findings.upTo.Height >= height {
 			searched, vouched = true, vouched || one.Independent
-		} else if one.failure == nil && !one.late {
-			one.late = !r.ready.IsZero() && now.Sub(r.ready) >= stragglerPatience
-			awaited = awaited || !one.late
+		} else if one.failure == nil && !one.late() {
+			stragglers = append(stragglers, one)
 		}
 	}
 	for _, found := range results {
@@ -115,13 +134,13 @@ func (c *Client) blockFor(r *reader, now time.Time) *chain.Block {
 			height = min(height, missed)
 		}
 	}
-	if searched && r.ready.IsZero() {
-		r.ready = now
+	for _, one := range stragglers {
+		one.holding = one.holding || searched
 	}
 	replay := height <= r.After.Height
 	// What is hidden this deep would never be found by a replay, so the hub's servers alone will not do.
 	unchecked := !vouched && c.best.Height()-height >= chain.RecheckDepth
-	if !c.best.spans(height) || !replay && (!searched || awaited || unchecked) {
+	if !c.best.spans(height) || !replay && (!searched || len(stragglers) > 0 || unchecked) {
 		return nil
 	}
 	b := chain.NewFilteredBlock(height, c.best.at(height), r.Filter, filter.Select(minedAt(height, results)))
@@ -129,12 +148,14 @@ func (c *Client) blockFor(r *reader, now time.Time) *chain.Block {
 	return b
 }
 
-// minedAt returns all that any server has proved to be in a block, in its order.
+// minedAt returns all that any server has proved to be in a block, in its order. Two servers may have checked different witnesses
+// of a transaction, so a copy stays only if it also passes the other's checks.
 func minedAt(height int32, results []*result) []*chain.Tx {
 	byID := map[chainhash.Hash]*chain.Tx{}
 	for _, r := range results {
 		for _, tx := range r.txs {
-			if tx.block.Height == height && (!r.lean || byID[tx.ID] == nil) {
+			other := byID[tx.ID]
+			if tx.block.Height == height && (other == nil || other.MsgTx != tx.MsgTx && checkWitnesses(other.MsgTx, tx.witnessed.at) != nil) {
 				byID[tx.ID] = tx.Tx
 			}
 		}

@@ -1,6 +1,7 @@
 package electrum
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -99,19 +100,25 @@ func (s *session) withTrueWitnesses(id chainhash.Hash, tx *wire.MsgTx, spent fun
 
 // locate proves that transactions are in their blocks, and returns their positions there.
 func (s *session) locate(in *headers, txs ...chain.Receipt) ([]int, error) {
-	proofs, requests := make([]proof, len(txs)), make([]*request, len(txs))
+	var requests []*request
+	proofs, coinbases := make([]proof, len(txs)), map[int32]*coinbaseProof{}
 	for i, tx := range txs {
 		if !in.spans(tx.Height) {
 			return nil, fmt.Errorf("it puts %v in block %d, of which there is no header", tx.ID, tx.Height)
 		}
-		requests[i] = newRequest(&proofs[i], "blockchain.transaction.get_merkle", tx.ID, tx.Height)
+		requests = append(requests, newRequest(&proofs[i], "blockchain.transaction.get_merkle", tx.ID, tx.Height))
+		if coinbases[tx.Height] == nil {
+			coinbases[tx.Height] = new(coinbaseProof)
+			requests = append(requests, newRequest(coinbases[tx.Height], "blockchain.transaction.id_from_pos", tx.Height, 0, true))
+		}
 	}
 	if err := s.demand(requests...); err != nil {
 		return nil, err
 	}
 	positions := make([]int, len(txs))
 	for i, tx := range txs {
-		if err := proofs[i].check(tx.ID, in.at(tx.Height).MerkleRoot); err != nil {
+		root := in.at(tx.Height).MerkleRoot
+		if err := cmp.Or(proofs[i].check(tx.ID, root), coinbases[tx.Height].checkDepth(proofs[i], root)); err != nil {
 			return nil, err
 		}
 		positions[i] = int(proofs[i].Position)
@@ -123,7 +130,13 @@ func (s *session) locate(in *headers, txs ...chain.Receipt) ([]int, error) {
 type minedTx struct {
 	*chain.Tx
 	block chain.Cursor
+	// witnessed holds the outputs whose spends in it have passed checkWitnesses. It is replaced, and never changed.
+	witnessed spentOutputs
 }
+
+type spentOutputs map[wire.OutPoint]*wire.TxOut
+
+func (s spentOutputs) at(o wire.OutPoint) *wire.TxOut { return s[o] }
 
 func (m minedTx) receipt() chain.Receipt { return chain.Receipt{Height: m.block.Height, ID: m.ID} }
 
@@ -150,7 +163,7 @@ func (s *session) prove(wanted ...chain.Receipt) ([]minedTx, error) {
 		if txs[tx.ID] == nil {
 			return nil, fmt.Errorf("it lists transaction %v, but does not give it", tx.ID)
 		}
-		mined[i] = minedTx{&chain.Tx{MsgTx: txs[tx.ID], ID: tx.ID, Index: positions[i]}, best.cursor(tx.Height)}
+		mined[i] = minedTx{Tx: &chain.Tx{MsgTx: txs[tx.ID], ID: tx.ID, Index: positions[i]}, block: best.cursor(tx.Height)}
 	}
 	return mined, nil
 }

@@ -15,7 +15,7 @@ const (
 	lastLookUpRetry = time.Minute
 )
 
-func (one *server) answering() bool { return one.findings != nil && !one.late }
+func (one *server) answering() bool { return one.findings != nil && !one.late() }
 
 // answer is one server's to a question.
 type answer[T any] struct {
@@ -88,7 +88,7 @@ func (c *Client) sessionsAtTip(ctx context.Context) ([]*session, int32, error) {
 		c.mu.Lock()
 		tip, updated := c.best.tip(), c.updated
 		for _, one := range c.servers {
-			if one.findings != nil && one.findings.upTo == tip && (one.Independent || !one.late) {
+			if one.findings != nil && one.findings.upTo == tip && (one.Independent || !one.late()) {
 				sessions = append(sessions, one.session)
 			}
 		}

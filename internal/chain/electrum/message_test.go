@@ -81,9 +81,10 @@ func TestMerkleProofs(t *testing.T) {
 	require.ErrorContains(t, proof{list[txID]{{a}, {cc}}, 5}.check(b, root), "impossible")
 	require.ErrorContains(t, proof{list[txID]{{c}, {ab}}, 3}.check(c, root), "past the end")
 
-	inner := &wire.MsgTx{TxIn: []*wire.TxIn{{}}, TxOut: []*wire.TxOut{{PkScript: make([]byte, 4)}}}
-	_, err := decodeTx(inner.TxHash(), chain.EncodeTx(inner))
-	require.ErrorContains(t, err, "64 bytes")
+	// Here ab stands for the coinbase, and cc for a transaction of 64 bytes.
+	below := proof{list[txID]{{c}, {ab}}, 2}
+	require.ErrorContains(t, coinbaseProof{txID{ab}, list[txID]{{cc}}}.checkDepth(below, root), "differ in length")
+	require.ErrorContains(t, coinbaseProof{txID{ab}, list[txID]{{ab}, {cc}}}.checkDepth(below, root), "does not lead")
 }
 
 func TestABadAnswerEndsTheConnection(t *testing.T) {

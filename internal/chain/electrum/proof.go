@@ -15,8 +15,6 @@ import (
 const (
 	// maxBranch is deeper than the tree of a block full of the smallest transactions.
 	maxBranch = 20
-	// innerNodeSize is that of two hashes. A transaction of that size cannot be told from an inner node of the tree.
-	innerNodeSize = 2 * chainhash.HashSize
 	// witnessRules are consensus rules only, since a miner need obey no others.
 	witnessRules = txscript.ScriptBip16 | txscript.ScriptVerifyWitness | txscript.ScriptVerifyDERSignatures | txscript.ScriptStrictMultiSig |
 		txscript.ScriptVerifyCheckLockTimeVerify | txscript.ScriptVerifyCheckSequenceVerify
@@ -50,6 +48,21 @@ func (p proof) check(id, root chainhash.Hash) error {
 	return nil
 }
 
+// coinbaseProof answers blockchain.transaction.id_from_pos for position 0.
+type coinbaseProof struct {
+	ID     txID       `json:"tx_hash"`
+	Branch list[txID] `json:"merkle"`
+}
+
+// checkDepth fails unless p is as long as the coinbase's proof. A mined transaction of 64 bytes can pose as an inner node
+// of the tree, with a false transaction one level below it (CVE-2017-12842). A coinbase cannot.
+func (c coinbaseProof) checkDepth(p proof, root chainhash.Hash) error {
+	if len(c.Branch) != len(p.Branch) {
+		return errors.New("its Merkle proofs for one block differ in length")
+	}
+	return proof{Branch: c.Branch}.check(c.ID.hash, root)
+}
+
 // decodeTx decodes the transaction with the given id.
 func decodeTx(id chainhash.Hash, raw []byte) (*wire.MsgTx, error) {
 	tx, err := chain.DecodeTx(raw)
@@ -57,8 +70,6 @@ func decodeTx(id chainhash.Hash, raw []byte) (*wire.MsgTx, error) {
 	case err != nil:
 	case tx.TxHash() != id:
 		err = errors.New("it has another hash")
-	case tx.SerializeSizeStripped() == innerNodeSize:
-		err = errors.New("it has 64 bytes, so no proof of it would hold")
 	default:
 		return tx, nil
 	}

@@ -19,10 +19,14 @@ import (
 const (
 	maxEntries     = 200_000
 	maxProvedBytes = 64 << 20
+	// Past floodBytes, a session downloads only from scripts that have at most shortHistory transactions.
+	floodBytes, shortHistory = maxProvedBytes / 2, 4
 )
 
 // foreignPatience bounds a search for foreign outputs, and leanFor is how long they are left out after one has failed.
 const foreignPatience, leanFor = 10 * time.Second, time.Hour
+
+var errFlooded = errors.New("it lists more new transactions than a phone can download at once")
 
 var errSlowForeign = errors.New("it is slow to search for the spends of others' outputs")
 
@@ -32,7 +36,7 @@ type searcher struct {
 	entries   int
 	// unlisted has the scripts whose histories are too long for the server.
 	unlisted map[scriptHash]bool
-	proved   map[chain.Receipt]*provedTx
+	proved   map[chain.Receipt]minedTx
 	bytes    int
 }
 
@@ -41,14 +45,8 @@ type history struct {
 	entries []entry
 }
 
-type provedTx struct {
-	minedTx
-	// witnessed holds the outputs whose spends in it have passed checkWitnesses.
-	witnessed map[wire.OutPoint]bool
-}
-
 func newSearcher() searcher {
-	return searcher{histories: map[scriptHash]history{}, unlisted: map[scriptHash]bool{}, proved: map[chain.Receipt]*provedTx{}}
+	return searcher{histories: map[scriptHash]history{}, unlisted: map[scriptHash]bool{}, proved: map[chain.Receipt]minedTx{}}
 }
 
 // result is what one server has proved for a Query. It also serves the reader's later ones, until the filter grows.
@@ -61,18 +59,14 @@ type result struct {
 	// txs has all that may match above the height after, and any below that were unread.
 	after int32
 	txs   []minedTx
-	// lean says that the foreign outputs were left out, so that the witnesses which spend them are unchecked.
-	lean bool
 }
 
-// makeLean drops the transactions that could match only by those.
-func (r *result) makeLean(own *chain.Filter) {
-	all := make([]*chain.Tx, len(r.txs))
-	for i, tx := range r.txs {
-		all[i] = tx.Tx
+// makeLean drops the spends of foreign outputs, whose witnesses are unchecked, unless they also spend one of ours.
+func (r *result) makeLean() {
+	foreign := func(in *wire.TxIn) bool {
+		return r.filter.Foreign[in.PreviousOutPoint] || r.filter.Parents[in.PreviousOutPoint.Hash]
 	}
-	matches := own.Select(all)
-	r.lean, r.txs = true, slices.DeleteFunc(r.txs, func(tx minedTx) bool { return !slices.Contains(matches, tx.Tx) })
+	r.txs = slices.DeleteFunc(r.txs, func(tx minedTx) bool { return len(tx.witnessed) == 0 && slices.ContainsFunc(tx.TxIn, foreign) })
 }
 
 func (r *result) serves(q *chain.Query) bool {
@@ -91,7 +85,7 @@ func (s *session) search(queries []chain.Query, upTo int32) (results map[string]
 		case time.Now().After(s.server.leanUntil):
 			r, err = s.searchForeign(q, upTo)
 		default:
-			r.makeLean(own)
+			r.makeLean()
 		}
 		if err != nil {
 			return nil, err
@@ -127,7 +121,12 @@ func (s *session) searchFor(q chain.Query, filter *chain.Filter, upTo int32) (*r
 	}
 	for {
 		r := &result{filter: q.Filter, foreign: filter.Foreign, after: q.After.Height, gap: s.findGap(filter, outputs)}
-		r.txs, err = s.proveAll(slices.DeleteFunc(slices.Clone(listed), func(tx chain.Receipt) bool { return !q.Unread(tx) }), filter, outputs)
+		wanted := maps.Clone(listed)
+		maps.DeleteFunc(wanted, func(tx chain.Receipt, _ int) bool { return !q.Unread(tx) })
+		r.txs, err = s.proveAll(wanted, filter, outputs)
+		if len(r.txs) < len(wanted) {
+			r.gap = errFlooded
+		}
 		missed := firstMissed(&q, filter, r.txs)
 		if err != nil || missed == 0 {
 			return r, err
@@ -165,6 +164,7 @@ func (s *session) resolveFilter(f *chain.Filter) (outputSet, error) {
 	for id, tx := range parents {
 		if tx != nil {
 			f.ResolveParent(id, tx)
+			delete(f.Parents, id)
 		}
 	}
 	all := slices.AppendSeq(slices.Collect(maps.Keys(f.Outputs)), maps.Keys(f.Foreign))
@@ -177,8 +177,11 @@ func (s *session) resolveFilter(f *chain.Filter) (outputSet, error) {
 	return outputs, err
 }
 
+// listing gives for each transaction the length of the shortest history that has it.
+type listing map[chain.Receipt]int
+
 // listMined returns the transactions up to a height that the server says may match.
-func (s *session) listMined(f *chain.Filter, outputs outputSet, upTo int32) ([]chain.Receipt, error) {
+func (s *session) listMined(f *chain.Filter, outputs outputSet, upTo int32) (listing, error) {
 	// The transaction that made an output cannot spend it, and may be large. made has it, unless there are other reasons to ask.
 	made := map[scriptHash]chainhash.Hash{}
 	for at, o := range outputs {
@@ -194,71 +197,83 @@ func (s *session) listMined(f *chain.Filter, outputs outputSet, upTo int32) ([]c
 	if err := s.refresh(slices.Collect(maps.Keys(made))); err != nil {
 		return nil, err
 	}
-	listed := map[chain.Receipt]bool{}
+	listed := listing{}
 	for script, parent := range made {
-		for _, e := range s.histories[script].entries {
+		entries := s.histories[script].entries
+		for _, e := range entries {
 			if e.Height > 0 && e.Height <= upTo && e.ID.hash != parent {
-				listed[e.receipt()] = true
+				listed[e.receipt()] = min(len(entries), cmp.Or(listed[e.receipt()], len(entries)))
 			}
 		}
 	}
-	return slices.Collect(maps.Keys(listed)), nil
+	return listed, nil
 }
 
-// proveAll returns the transactions in the chain's order. It asks only for those that this session has yet to prove.
-func (s *session) proveAll(wanted []chain.Receipt, f *chain.Filter, outputs outputSet) ([]minedTx, error) {
+// proveNew proves what this session has yet to. Short histories go first, so that a flood of one script hides no other's.
+func (s *session) proveNew(wanted listing) error {
 	best := s.client.headers()
-	fresh, err := s.prove(slices.DeleteFunc(slices.Clone(wanted), func(tx chain.Receipt) bool { return s.proved[tx] != nil && best.has(s.proved[tx].block) })...)
-	if err != nil {
+	maps.DeleteFunc(s.proved, func(_ chain.Receipt, tx minedTx) bool { return !best.has(tx.block) })
+	fresh := slices.SortedFunc(maps.Keys(wanted), func(a, b chain.Receipt) int { return wanted[a] - wanted[b] })
+	fresh = slices.DeleteFunc(fresh, func(tx chain.Receipt) bool { return s.proved[tx].Tx != nil })
+	for some := range slices.Chunk(fresh, linesAtOnce) {
+		if s.bytes > floodBytes && wanted[some[0]] > shortHistory {
+			break
+		}
+		txs, err := s.prove(some...)
+		if err != nil {
+			return err
+		}
+		for _, tx := range txs {
+			s.proved[tx.receipt()], s.bytes = tx, s.bytes+tx.SerializeSize()
+		}
+		if s.bytes > maxProvedBytes {
+			return errOversized
+		}
+	}
+	return nil
+}
+
+// proveAll returns the transactions in the chain's order, with true witnesses. It leaves some out only in a flood.
+func (s *session) proveAll(wanted listing, f *chain.Filter, outputs outputSet) (txs []minedTx, err error) {
+	if err := s.proveNew(wanted); err != nil {
 		return nil, err
 	}
-	for _, tx := range fresh {
-		s.proved[tx.receipt()], s.bytes = &provedTx{tx, map[wire.OutPoint]bool{}}, s.bytes+tx.SerializeSize()
-	}
-	if s.bytes > maxProvedBytes {
-		return nil, errOversized
-	}
 	all := txSet{}
-	for _, tx := range wanted {
-		all[tx.ID] = s.proved[tx].MsgTx
-	}
-	spent := func(at wire.OutPoint) *wire.TxOut {
-		if out := all.output(at); out != nil && f.Scripts[string(out.PkScript)] {
-			return out
+	for receipt := range wanted {
+		if tx, proved := s.proved[receipt]; proved {
+			txs, all[tx.ID] = append(txs, tx), tx.MsgTx
 		}
-		return outputs.certain(at)
 	}
-	txs := make([]minedTx, len(wanted))
-	for i, tx := range wanted {
-		if err := s.witness(s.proved[tx], spent); err != nil {
+	for i, tx := range txs {
+		spent := spentOutputs{}
+		for _, in := range tx.TxIn {
+			at := in.PreviousOutPoint
+			switch _, watched := f.Outputs[at]; {
+			case all.output(at) != nil && f.Scripts[string(all.output(at).PkScript)]:
+				spent[at] = all.output(at)
+			case outputs.certain(at) != nil:
+				spent[at] = outputs.certain(at)
+			case (watched || f.Foreign[at] || f.Parents[at.Hash]) && outputs[at].Out == nil:
+				return nil, fmt.Errorf("it lists a spend of %v, but does not give that output's transaction", at)
+			}
+		}
+		txs[i], err = s.witness(tx, spent)
+		if err != nil {
 			return nil, err
 		}
-		txs[i] = s.proved[tx].minedTx
+		s.proved[tx.receipt()] = txs[i]
 	}
 	slices.SortFunc(txs, func(a, b minedTx) int { return cmp.Or(cmp.Compare(a.block.Height, b.block.Height), a.Index-b.Index) })
 	return txs, nil
 }
 
-// witness checks those of a transaction's witnesses that have come to matter since its last pass.
-func (s *session) witness(p *provedTx, spent func(wire.OutPoint) *wire.TxOut) error {
-	matters := map[wire.OutPoint]bool{}
-	unchecked := false
-	for _, in := range p.TxIn {
-		if at := in.PreviousOutPoint; spent(at) != nil {
-			matters[at], unchecked = true, unchecked || !p.witnessed[at]
+// witness checks a transaction's witnesses again if more of them matter than at its last pass.
+func (s *session) witness(m minedTx, spent spentOutputs) (minedTx, error) {
+	for at := range spent {
+		if m.witnessed[at] == nil {
+			tx, err := s.withTrueWitnesses(m.ID, m.MsgTx, spent.at)
+			return minedTx{&chain.Tx{MsgTx: tx, ID: m.ID, Index: m.Index}, m.block, spent}, err
 		}
 	}
-	if !unchecked {
-		return nil
-	}
-	tx, err := s.withTrueWitnesses(p.ID, p.MsgTx, spent)
-	if err != nil {
-		return err
-	}
-	if tx != p.MsgTx {
-		p.Tx = &chain.Tx{MsgTx: tx, ID: p.ID, Index: p.Index}
-		clear(p.witnessed)
-	}
-	maps.Copy(p.witnessed, matters)
-	return nil
+	return m, nil
 }

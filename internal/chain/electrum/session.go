@@ -37,8 +37,9 @@ type server struct {
 	failure error
 	// findings are those of the session's last pass, or nil.
 	findings *findings
-	// late says that it has kept a reader waiting, and is not waited for again until it has caught up.
-	late bool
+	// holding says that a block is waiting for it, and held for how long blocks have lately done so.
+	holding bool
+	held    time.Duration
 }
 
 // findings are what one server has shown at one tip.
@@ -208,7 +209,6 @@ func (c *Client) take(from *session, f findings) {
 			c.log.Info("Electrum server is back", "server", one.Addr)
 		}
 		one.findings, one.failure = &f, nil
-		one.late = one.late && !c.current(one, 0)
 	})
 }
 

@@ -12,9 +12,9 @@ import (
 // errWoken ends the sessions from before a suspension. They have probably died unnoticed, and all that they know is old.
 var errWoken = errors.New("the process has been suspended")
 
-// current reports whether a server has searched for every reader, up to at most lag blocks below the best tip.
-func (c *Client) current(one *server, lag int32) bool {
-	if one.findings == nil || !c.best.has(one.findings.upTo) || one.findings.upTo.Height+lag < c.best.Height() {
+// current reports whether a server has searched for every reader, up to the best tip or a block or two below it.
+func (c *Client) current(one *server) bool {
+	if one.findings == nil || !c.best.has(one.findings.upTo) || one.findings.upTo.Height+chain.FinalDepth <= c.best.Height() {
 		return false
 	}
 	for _, r := range c.readers {
@@ -37,7 +37,7 @@ func (c *Client) noticeSuspension(now time.Time) {
 		if one.session != nil {
 			one.session.end(errWoken)
 		}
-		one.findings, one.failure, one.late = nil, nil, false
+		one.findings, one.failure, one.held = nil, nil, 0
 		one.redial.Ring()
 	}
 }
@@ -47,7 +47,7 @@ func (c *Client) noticeSuspension(now time.Time) {
 func (c *Client) tellLookout(now time.Time) {
 	c.lookout.Asked(now)
 	c.sighted = slices.ContainsFunc(c.servers, func(one *server) bool {
-		return one.Independent && c.current(one, chain.FinalDepth-1) && c.fault(one) == nil
+		return one.Independent && c.current(one) && c.fault(one) == nil
 	})
 	if !c.sighted {
 		c.lookout.Failed(c.independentFailure())

@@ -121,6 +121,7 @@ func (r *Reader) Rewatch() {
 func (r *Reader) AlsoRead(b *chain.Block) {
 	if b.Filter != nil && len(b.Txs) > 0 {
 		r.at.Read.Add(b)
+		r.scanner.query.Read = r.at.Read
 		r.store()
 	}
 }

@@ -90,7 +90,11 @@ func (c *electrumClient) answer(method string, params []json.RawMessage) (any, e
 			if height < 0 || height > c.height() || int(position) >= len(c.chain.best[height].Txs) {
 				return nil, errNoSuchTx
 			}
-			return c.chain.best[height].Txs[position].ID, nil
+			id := c.chain.best[height].Txs[position].ID
+			if len(params) > 2 && string(params[2]) == "true" {
+				return c.merkleProof(id, height)
+			}
+			return id, nil
 		})
 	case "blockchain.transaction.broadcast":
 		return with(params, func(raw chain.Hex, _ any) (any, error) { return c.broadcast(raw) })
@@ -201,7 +205,7 @@ func (e *Electrum) transaction(id chainhash.Hash, _ any) (any, error) {
 
 func (e *Electrum) merkleProof(id chainhash.Hash, height int32) (any, error) {
 	if e.lie == ForgeProofs {
-		return map[string]any{"block_height": height, "merkle": []chainhash.Hash{{1}}, "pos": 1}, nil
+		return map[string]any{"tx_hash": id, "block_height": height, "merkle": []chainhash.Hash{{1}}, "pos": 1}, nil
 	}
 	if height < 0 || height > e.height() || e.chain.best[height].Tx(id) == nil {
 		return nil, fmt.Errorf("tx %v not in block at height %d", id, height)
@@ -219,7 +223,7 @@ func (e *Electrum) merkleProof(id chainhash.Hash, height int32) (any, error) {
 		}
 		level = above
 	}
-	return map[string]any{"block_height": height, "merkle": branch, "pos": b.Tx(id).Index}, nil
+	return map[string]any{"tx_hash": id, "block_height": height, "merkle": branch, "pos": b.Tx(id).Index}, nil
 }
 
 // broadcast submits one transaction or a package, and returns the id of the last.
