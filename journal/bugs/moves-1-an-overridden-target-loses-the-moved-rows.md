@@ -1,6 +1,11 @@
 # moves-1: a target that is overridden to before its copy loses the moved rows
 
-**Open.** The source of a move deletes its rows once the target has them on a majority of disks. If an override then takes the target back to before its copy was complete, it owns the slots without their rows.
-An override otherwise loses only what was written since the surviving disk. Here it also loses older state, which the source once had.
+The source of a move deleted its rows once the target had them on a majority of disks. An override that went on from the remaining disk then owned the slots without their rows.
+An override otherwise loses only the last records. Here it lost whole channels, however old.
 
-`TestOpenBugATargetOverriddenToBeforeItsCopyLosesTheMovedRows` shows it after a merge, with the real protocol between toy shards. The cost in money follows from what a lost channel costs, and that test does not measure it.
+**Fix.** The target confirms its copy only when every replica has flushed it, so any surviving disk has a complete one. The wait comes before the switch, while the source still serves.
+Waiting before the deletion would have held up exports, backups and other moves for as long as a machine is down. Keeping the rows for some weeks would need a second copy into a shard that is at another block.
+See `TestSlotsAreNotHandedOverUntilEveryReplicaOfTheTargetHasTheirRows`.
+
+**Still open** if the target alone is restored from before the move: `TestOpenBugATargetRestoredFromABackupBeforeItsCopyLosesTheMovedRows`, with toy shards. By reading, a merge's target also drops a complete copy
+if it goes back to a moment at which the two shards were at different blocks.

@@ -1,6 +1,7 @@
 # moves-2: two groups own the slots of a first merge that only its silent target remembers
 
-**Open.** If the target of a hub's first merge is down, and every other group is overridden to before it, the hub looks like one that has never moved a slot and has lost a shard for good.
-Such a hub must go on, so the source serves its old slots as suspect. Waiting for the silent group would stop every hub that has really lost a shard.
+If the target of a hub's first merge was down, and every other group was overridden to before it, the hub looked like one that had never moved a slot and had lost a shard for good.
+The source took it for that after 10 s, and served slots that the target still owned.
 
-`TestOpenBugTwoGroupsServeTheSlotsOfAForgottenFirstMerge` shows it with the real protocol between toy shards. The cost in money follows from what a suspect channel may publish, and that test does not measure it.
+**Fix.** That guess is gone, and the shard waits. The price is that a hub which has really lost a shard, and has overridden its control group, serves no overridden shard until the operator has started the lost one on empty disks.
+The operator is there anyway, for the override. See `TestASourceWaitsForTheSilentTargetOfAMergeThatNobodyElseRemembers`.

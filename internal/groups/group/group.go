@@ -63,6 +63,9 @@ type Env interface {
 	// Fence makes this Step commit a record even if it wrote nothing, which proves to its effects
 	// that this replica still leads.
 	Fence()
+	// Replication returns the number that this Step's record will have, and a number up to which every replica, not only a
+	// majority, has flushed the records. No Step is taken when the second grows.
+	Replication() (next, everywhere uint64)
 	// Post queues an event for this App from any goroutine. It is dropped if the App has stopped.
 	Post(event any)
 }

@@ -229,7 +229,7 @@ func (h *host) readHistory(call *group.Call) bool {
 // advance does the work of moves, after the shard's own.
 func (h *host) advance() (wake time.Time) {
 	wake = h.source.advance()
-	h.target.advance()
+	wake = group.Sooner(wake, h.target.advance())
 	if h.dirty {
 		h.react()
 		h.remind()

@@ -234,21 +234,63 @@ type committed struct{ *grouptest.Group }
 func (c committed) Get(key []byte) []byte { return c.Committed(string(key)) }
 
 // This hub looks like one that has never moved a slot, and has lost a shard for good.
-func TestAMergeThatOnlyItsSilentTargetRemembersEndsInDoubt(t *testing.T) {
-	h := newHub(1, 2)
-	control, before := h.control().Disk(), h.groups[source].Disk()
-	h.control().Call(&move.Request{ID: moveID, Slots: slot.Founding(2).Slots(source), To: neighbour})
-	h.settled(t)
-	h.groups[neighbour].Stop()
-	h.override(h.control(), control)
-	h.override(h.groups[source], before)
-	h.control().Restart()
-	h.groups[source].Restart()
-	h.world.Advance(time.Minute)
-	require.Contains(t, h.owners, source)
-	h.doubted = 0
-	require.Empty(t, h.settled(t).Map.Slots(source))
-	require.Equal(t, actors, h.doubted)
+func TestASourceWaitsForTheSilentTargetOfAMergeThatNobodyElseRemembers(t *testing.T) {
+	for _, disksLost := range []bool{false, true} {
+		h, slots := newHub(1, 2), slot.Founding(2).Slots(source)
+		control, before := h.control().Disk(), h.groups[source].Disk()
+		h.control().Call(&move.Request{ID: moveID, Slots: slots, To: neighbour})
+		h.settled(t)
+		h.groups[neighbour].Stop()
+		h.override(h.control(), control)
+		h.override(h.groups[source], before)
+		h.control().Restart()
+		h.groups[source].Restart()
+		h.world.Advance(time.Minute)
+		require.NotContains(t, h.owners, source)
+
+		if disksLost {
+			h.override(h.groups[neighbour], grouptest.Disk{})
+			require.Equal(t, slots, h.settled(t).Map.Slots(source))
+		} else {
+			h.doubted = 0 // The control group has doubted its own actor.
+			require.Empty(t, h.settled(t).Map.Slots(source))
+			require.Zero(t, h.doubted)
+		}
+	}
+}
+
+// An override goes on from whichever replica is left, and the source deletes its own rows after the switch.
+func TestSlotsAreNotHandedOverUntilEveryReplicaOfTheTargetHasTheirRows(t *testing.T) {
+	for to, request := range map[group.Index]*move.Request{fresh: split(), neighbour: merge()} {
+		h := newHub(1, 3)
+		h.control().Call(request)
+		h.runUntil(t, move.Copying)
+		target := h.groups[to]
+		target.Lagging = true
+		for range 2 {
+			h.world.Advance(time.Minute)
+			require.Equal(t, move.Copying, h.plan().Find(moveID).Phase)
+			require.Equal(t, source, h.owners[leaver])
+			target.CrashMidFlush()
+		}
+
+		slowest := target.Disk()
+		target.Lagging = false
+		require.Equal(t, move.Done, h.settled(t).Find(moveID).Phase)
+		h.override(target, slowest)
+		require.Equal(t, to, h.settled(t).Map.Owner(leaver.slot(founding)))
+		require.GreaterOrEqual(t, h.doubted, h.owned(to), "an actor that has no rows starts afresh, and is not doubted")
+	}
+}
+
+// owned counts a group's actors.
+func (h *hub) owned(by group.Index) (count int) {
+	for _, owner := range h.owners {
+		if owner == by {
+			count++
+		}
+	}
+	return count
 }
 
 // The target hears that the source has let the slots go, and the source is then taken back to before that.

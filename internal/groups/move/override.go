@@ -61,6 +61,7 @@ func (h *host) salvage(forgotten slot.Set) (whole bool) {
 // endSurvey does so if it can. Otherwise it returns when it is next due, or the zero time.
 func (h *host) endSurvey() (wake time.Time) {
 	if !h.heardEnough() {
+		h.warnIfStuck()
 		return wake
 	}
 	if forgotten := h.forgotten(); len(forgotten) > 0 {

@@ -62,6 +62,7 @@ type poll struct {
 	heard, claimed claims
 	sure           bool
 	partners       []group.Index
+	warned         bool
 }
 
 // overridden reports whether the group has had an override that no survey has been begun for.
@@ -147,9 +148,17 @@ func (m *member) heardEnough() bool {
 		return true
 	}
 	heard := m.Claims.merge(m.poll.heard...)
-	neverMoved := heard.version() == 0 && slices.Max(silent) < group.Shard(m.Shards)
 	suspects := distinct(m.Survey.Partners, m.poll.partners, heard.within(m.mine()).owners())
-	return (m.poll.sure || neverMoved) && len(except(silent, suspects...)) == len(silent)
+	return m.poll.sure && len(except(silent, suspects...)) == len(silent)
+}
+
+// warnIfStuck tells the operator, once, whom a survey still waits for when its patience has run out.
+func (m *member) warnIfStuck() {
+	if p := &m.poll; !p.warned && !p.began.IsZero() && m.env.Now().Sub(p.began).Abs() >= patience {
+		p.warned = true
+		m.Log.Error("this group has had an override, and serves nothing until the groups that may have its slots answer; start their machines, on empty disks if need be",
+			"group", m.self, "silent", m.silent())
+	}
 }
 
 // forgotten returns the slots that the group adopted in records that it has lost, and that no other group still claims.

@@ -3,6 +3,7 @@ package move
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/groups/group"
@@ -21,7 +22,11 @@ type arrival struct {
 	Awaited []group.Index `cbor:"5,keyasint,omitempty"`
 	// Imminent says that the handover is next.
 	Imminent bool `cbor:"6,keyasint,omitzero"`
+	// Replicating says that the answer to the last chunk waits until every replica has the copy.
+	Replicating bool `cbor:"7,keyasint,omitzero"`
 
+	// record is the one that this leader waits for them to flush.
+	record uint64
 	// handover waits for the end of the Step that has read it.
 	handover *handover
 }
@@ -58,10 +63,12 @@ func (t target) consider(p *proposal) {
 	t.box.Send(p.Move.From, refusal)
 }
 
-// advance comes at the end of each Step.
-func (t target) advance() {
+// advance comes at the end of each Step. It returns when it is next due, or the zero time.
+func (t target) advance() (wake time.Time) {
 	switch in := t.In; {
 	case in == nil:
+	case in.Replicating:
+		return t.awaitReplicas()
 	case in.handover != nil:
 		h := in.handover
 		in.handover, t.dirty = nil, true
@@ -81,6 +88,26 @@ func (t target) advance() {
 		in.Token, t.dirty = t.env.Rand().Uint64()|1, true
 		t.box.Send(in.from(), &accepted{Attempt: in.Proposal.Attempt, Token: in.Token})
 	}
+	return wake
+}
+
+// replicasEvery is how often a target looks whether its replicas have caught up.
+const replicasEvery = 100 * time.Millisecond
+
+// awaitReplicas confirms a complete copy. A majority is not enough for that: the source will delete its rows, and an override
+// that went on from a replica without them would lose whole channels, not just their last records. The source serves meanwhile.
+func (t target) awaitReplicas() (wake time.Time) {
+	in := t.In
+	next, everywhere := t.env.Replication()
+	if in.record == 0 {
+		in.record, t.dirty = next, true
+	}
+	if everywhere < in.record {
+		return t.env.Now().Add(replicasEvery)
+	}
+	in.Replicating, t.dirty = false, true
+	t.box.Send(in.from(), &stored{Token: in.Token})
+	return wake
 }
 
 // takeWithoutRows is for a second copy that comes when the group has other slots, at another block. That takes
@@ -121,7 +148,12 @@ func (t target) store(w *writes) {
 			return
 		}
 	}
-	t.box.Send(in.from(), &stored{Token: w.Token})
+	in.Replicating = in.Complete && !in.Imminent && in.Proposal.Lost == 0 // During a second copy nobody serves the slots.
+	if in.Replicating {
+		t.awaitReplicas()
+	} else {
+		t.box.Send(in.from(), &stored{Token: w.Token})
+	}
 }
 
 func (t target) decline(err error) {

@@ -156,6 +156,13 @@ func (g *leadership) Curve() *curve.Batch { return &g.curve }
 func (g *leadership) After(effect func()) { g.effects = append(g.effects, effect) }
 func (g *leadership) Fence()              { g.fenced = true }
 
+func (g *leadership) Replication() (next, everywhere uint64) {
+	if g.replica.core.alone() { // The gate waits for its only replica.
+		return g.proposed + 1, g.proposed + 1
+	}
+	return g.proposed + 1, g.replica.floor
+}
+
 func (g *leadership) Send(to group.Index, message any) {
 	g.After(func() {
 		c, id := g.replica.core, GroupID{g.replica.id.Node, to}

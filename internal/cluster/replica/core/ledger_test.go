@@ -36,6 +36,8 @@ type truth struct {
 	overrides, rollbacks uint32                     // as the newest App was told
 	memberships          map[uint32]core.Membership // by epoch
 	membership           core.Membership            // the newest
+	// nextRecord and everywhere are what Replication said in the last Step.
+	nextRecord, everywhere uint64
 }
 
 func (tr *truth) sawMembership(membership core.Membership) {
@@ -118,6 +120,7 @@ func (l *ledger) Step(events []any) time.Time {
 		}
 	}
 	h := l.head()
+	l.nextRecord, l.everywhere = l.env.Replication()
 	l.env.After(func() {
 		if l.stopped {
 			l.t.Fatalf("group %v released an effect of a stopped App", l.id)

@@ -46,6 +46,14 @@ func (e *env) After(effect func())   { e.open.effects = append(e.open.effects, e
 func (e *env) Get(key []byte) []byte { return e.store[string(key)] }
 func (e *env) Delete(key []byte)     { e.write(key, nil) }
 
+func (e *env) Replication() (next, everywhere uint64) {
+	next = uint64(e.group.Records) + 1
+	if e.group.Lagging {
+		return next, 0
+	}
+	return next, next
+}
+
 func (e *env) Put(key, value []byte) {
 	if len(value) == 0 {
 		panic("grouptest: Put of an empty value")

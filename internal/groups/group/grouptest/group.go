@@ -13,6 +13,8 @@ import (
 type Group struct {
 	// Stalled keeps the World from committing this group's Steps, like a disk that hangs.
 	Stalled bool
+	// Lagging tells the App that one of its replicas flushes nothing.
+	Lagging bool
 	// Records counts the committed Steps that wrote or fenced, each of which would cost a flush.
 	Records int
 	// Overrides and Rollbacks are what the App is told. Raise them only while the group is stopped.
