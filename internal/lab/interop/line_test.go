@@ -40,12 +40,14 @@ type line struct {
 // newLine returns one in which each of the four other nodes knows every channel.
 func newLine(t *testing.T) *line {
 	l := startLine(t, false)
+	l.openAll()
 	l.mine(6)
 	l.converge()
 	return l
 }
 
-// startLine returns one whose fundings are in the mempool. If it is tapped, the routing peers dial the hub through taps.
+// startLine returns one whose hub has no channels yet. The far nodes' fundings are in the mempool.
+// If it is tapped, the routing peers dial the hub through taps.
 func startLine(t *testing.T, tapped bool) *line {
 	startLND := lightningDaemon(t, "--gossip.sub-batch-delay=50ms", "--caches.rpc-graph-cache-duration=0")
 	startCLN := coreLightning(t, "--dev-fast-gossip")
@@ -79,8 +81,12 @@ func startLine(t *testing.T, tapped bool) *line {
 	}
 	l.connect(l.phone)
 	l.awaitPeers()
-	l.toLND, l.toCLN, l.toPhone = l.open(idOf(l.lnd)), l.open(idOf(l.cln)), l.open(l.phone.ID)
 	return l
+}
+
+// openAll has the hub open its three channels.
+func (l *line) openAll() {
+	l.toLND, l.toCLN, l.toPhone = l.open(idOf(l.lnd)), l.open(idOf(l.cln)), l.open(l.phone.ID)
 }
 
 func idOf(n foreign) string {

@@ -127,10 +127,15 @@ func TestFarNodesLearnOfChannelsThroughFaults(t *testing.T) {
 		for _, failover := range []bool{false, true} {
 			t.Run(fmt.Sprint(lost, ", failover ", failover), func(t *testing.T) {
 				l := startLine(t, true)
+				// On each connection lnd asks only for gossip from then on. So the far nodes' own channels must be known before any cut.
+				l.Until("lnd has asked for gossip", func() bool { return l.taps[l.lnd].count(step{byPeer, lnwire.TypeGossipTimestampFilter}) > 0 })
+				l.mine(6)
+				l.converge()
+				updates := func(n foreign) int { return l.taps[n].count(step{byHub, lnwire.TypeChannelUpdate}) }
+				toLND, toCLN := updates(l.lnd), updates(l.cln)
+				l.openAll()
 				l.mine(5)
-				l.Until("the channels are open", func() bool {
-					return l.taps[l.lnd].count(step{byHub, lnwire.TypeChannelUpdate})*l.taps[l.cln].count(step{byHub, lnwire.TypeChannelUpdate}) > 0
-				})
+				l.Until("the channels are open", func() bool { return updates(l.lnd) > toLND && updates(l.cln) > toCLN })
 				for _, tap := range l.taps {
 					if tap.count(lost) == 0 || lost.kind != lnwire.TypeAnnouncementSignatures { // Core Lightning has sent its own
 						tap.lose(lost)
