@@ -10,8 +10,8 @@ and relays ([relay-1](bugs/relay-1-a-restored-hub-loses-a-settled-relay.md), [re
 
 The overridden shard announces itself, and each other shard repeats the letters that still matter. Both kinds can be repeated without harm.
 
-**Offers** follow from the stored onions, so nothing more is stored for them. A repeat is doubtful: it is never sent to the peer. It must never fail a forward that may still be paid, so only the overridden shard
-answers it, it waits a Step for any first offer to go ahead of it, and an unknown channel is no refusal. For an order or an unknown short channel id, the payer's shard matches the HTLC with the claims that are found on chain.
+**Offers** follow from the stored onions, so nothing more is stored for them. A repeat is doubtful: it is never sent to the peer. It must never fail a forward that may still be paid, so it
+waits a Step for any first offer to go ahead of it, and an unknown channel is no refusal. The overridden shard repeats its own offers too, since it may have lost their failures. For an unknown short channel id, the payer's shard matches the HTLC with the claims that are found on chain.
 Matching every unanswered HTLC that way would be simpler, but would never end an unpaid forward, and one part of a payment could take another's claim.
 
 The first version left a repeat to the payee's known channels, and lost forwards in three ways.
@@ -40,3 +40,14 @@ no letter until its sender has heard of the override, and the sender then marks 
 
 A payer that seems present gets no second copy until a block finds it away, or a whole block has passed without its signature. So the hub still loses a forward whose payer never got the preimage, or withholds its signature, if two of that shard's three disks are lost just then.
 Only the first two options close that gap. While blocks are seconds apart, a payer in the foreground gets 12 of them, since [copying sooner quadrupled the records](admission.md#holding-off).
+
+## The books
+
+A forward changes two channels' balances and one hourly total, often on two shards. If one of them goes back, the export does not add up. merge-1, relay-5 and override-6 are scenes of that one fault, and it is open. None of these cures was built.
+
+| Option | Why not |
+| --- | --- |
+| Book the difference as an `unknown` row | The export would agree by construction ever after an override, and hide any later fault |
+| Book it once, at the override | Forwards that were in flight go on changing it for days |
+| Have both ends of each link between shards store the sum that has crossed it | It would explain the difference independently, but adds stored bytes to every record with a forward, and a move would have to hand over a share of it |
+| Book each scene where it is noticed | That is how relays and doubted forwards are booked. Each needs its own guard against counting twice, and a forward that has ended leaves nothing to notice |

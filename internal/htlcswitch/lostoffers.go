@@ -11,15 +11,16 @@ import (
 )
 
 // An override may take a shard back to before an offer that it had acknowledged, and nobody would ever answer that forward. So each
-// shard repeats the unanswered forwards that went there, as doubtful offers. See journal/one-shard-goes-back.md.
+// shard repeats the unanswered forwards that went there, as doubtful offers. The overridden shard repeats its own too, since it may have lost their failures.
+// See journal/one-shard-goes-back.md.
 
 type (
-	// repeatedOffer goes the way that the forward's offer went. Only an owner of the Overridden slots answers it.
+	// repeatedOffer goes the way that the forward's offer went. Only an owner of the Across slots answers it.
 	repeatedOffer struct {
-		Offer      htlc.Offer `cbor:"1,keyasint,omitzero"`
-		Overridden slot.Set   `cbor:"2,keyasint,omitzero"`
+		Offer  htlc.Offer `cbor:"1,keyasint,omitzero"`
+		Across slot.Set   `cbor:"2,keyasint,omitzero"`
 	}
-	// unknownChannel answers one that names an order, or a place in the chain that the disk lacks. Any channel may be carrying it.
+	// unknownChannel answers one that names a place in the chain that the disk lacks. Any channel may be carrying it.
 	unknownChannel struct {
 		HTLC htlcID `cbor:"1,keyasint,omitzero"`
 	}
@@ -40,8 +41,8 @@ func init() { codec.Register(codec.Messages{373: &repeatedOffer{}, 374: &unknown
 
 // awaited is an incoming HTLC that had no answer when a shard was overridden.
 type awaited struct {
-	HTLC       htlcID   `cbor:"1,keyasint,omitzero"`
-	Overridden slot.Set `cbor:"2,keyasint,omitzero"`
+	HTLC   htlcID   `cbor:"1,keyasint,omitzero"`
+	Across slot.Set `cbor:"2,keyasint,omitzero"`
 }
 
 // lostOffers does that work at both ends. What it stores is in the orphanage.
@@ -51,13 +52,14 @@ type lostOffers struct {
 	justListed bool
 }
 
+// list has the forwards repeated that cross the border of the overridden slots. Any other has lost both its HTLCs, or neither.
 func (l *lostOffers) list(overridden slot.Set) {
-	sw := l.sw
-	if sw.cfg.Slots.Mine().Covers(overridden) { // it has lost both HTLCs of such a forward, or neither
-		return
+	sw, across := l.sw, overridden
+	if sw.cfg.Slots.Mine().Covers(overridden) {
+		across = slot.All().Without(overridden)
 	}
 	for _, in := range sw.channels.Awaited() {
-		sw.orphanage.Awaited = append(sw.orphanage.Awaited, awaited{htlcID{Channel: in.Channel, ID: in.ID}, overridden})
+		sw.orphanage.Awaited = append(sw.orphanage.Awaited, awaited{htlcID{Channel: in.Channel, ID: in.ID}, across})
 	}
 	l.justListed = true
 	sw.saveOrphans()
@@ -83,7 +85,7 @@ func (l *lostOffers) tick() {
 		if p.payload != nil && p.layer.Next != nil && p.payload.Channel != nil {
 			o := sw.onward(upstream{HTLC: all[i].HTLC, Secret: p.layer.Secret}, &htlcs[i], p.layer, p.payload, nil)
 			o.Doubtful, o.Onion = true, nil
-			l.take(&repeatedOffer{o, all[i].Overridden})
+			l.take(&repeatedOffer{o, all[i].Across})
 		}
 	}
 	sw.orphanage.Awaited, sw.peeled = nil, nil
@@ -96,7 +98,7 @@ func (l *lostOffers) take(r *repeatedOffer) {
 	o.Channel = sw.aliasOf(o.Channel)
 	at, _ := r.Addressee(sw.cfg.Slots)
 	switch to := sw.cfg.Slots.Owner(at); {
-	case !r.Overridden.Has(at) && (to == sw.env.Self() || !sw.isPlace(o.Channel)):
+	case !r.Across.Has(at) && (to == sw.env.Self() || !sw.isPlace(o.Channel)):
 	case to != sw.env.Self():
 		sw.box.Send(to, r)
 	default:
@@ -107,16 +109,17 @@ func (l *lostOffers) take(r *repeatedOffer) {
 func (l *lostOffers) review(o *htlc.Offer) {
 	sw := l.sw
 	answered := sw.carrier.repeatKept(o)
-	if answered {
-		return
-	}
-	if o.Channel.IsAlias() {
+	switch {
+	case answered:
+	case o.Channel.IsOrder():
+		sw.endIfRefused(o, sw.channels.HoldForOrder(*o))
+	case o.Channel.IsAlias():
 		sw.channels.Review(*o)
-		return
+	default:
+		in := readForward(o.Origin).htlc
+		to, _ := sw.shardOfAlias(in.Channel)
+		sw.deliver(to, &unknownChannel{in})
 	}
-	in := readForward(o.Origin).htlc
-	to, _ := sw.shardOfAlias(in.Channel)
-	sw.deliver(to, &unknownChannel{in})
 }
 
 // Collect settles the incoming HTLC of a reviewed forward, and books nothing. Either Resolved or BookCollected must follow.
@@ -128,6 +131,15 @@ func (sw *Switch) Collect(origin []byte, preimage ln.Preimage) {
 func (sw *Switch) BookCollected(o *htlc.Offer) {
 	f := readForward(o.Origin)
 	sw.cfg.Feed.Post(ledger.Lost(sw.env.Now(), o.Channel, o.Hash, -f.amount-f.fee))
+}
+
+// ResolvedOffBooks is Resolved for an offer that no channel has a record of. If it was paid, that took nothing from the balances that
+// the books have, which is a gain.
+func (sw *Switch) ResolvedOffBooks(o *htlc.Offer, outcome htlc.Outcome) {
+	if outcome.Preimage != nil {
+		sw.cfg.Feed.Post(ledger.Lost(sw.env.Now(), o.Channel, o.Hash, -o.Amount))
+	}
+	sw.Resolved(o, outcome)
 }
 
 // watch has a forward wait for its payee's claim to be found on chain.

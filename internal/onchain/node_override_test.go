@@ -376,7 +376,7 @@ func TestOpenBugAPreimageIsLostWithAShardThatTookItsPayerForPresent(t *testing.T
 	openbugs.Expect(t, "override-2", status == op.PaymentSucceeded, "the hub collects from the payer", status)
 }
 
-func TestOpenBugAFailureIsLostWithThePayersShard(t *testing.T) {
+func TestAFailureThatThePayersShardHasLostNeedsNoClose(t *testing.T) {
 	t.Parallel()
 	w := newTown(t)
 	p := w.payer.Hold(w.payee, stake.Msat())
@@ -388,6 +388,41 @@ func TestOpenBugAFailureIsLostWithThePayersShard(t *testing.T) {
 	w.hub.OverrideOne(w.payer.Far.Shard(), old)
 	w.Heal()
 	w.mineUntil(900, func() bool { return w.status(w.payer, p) == op.PaymentFailed })
-	status := w.payer.View().Status
-	openbugs.Expect(t, "override-3", status == op.ChannelOpen, "the payer's channel stays open", status)
+	require.Equal(t, op.ChannelOpen, w.payer.View().Status)
+}
+
+// The payee's shard has lost nothing, so it must know the forward again wherever that waits.
+func TestAForwardThatThePayersOverriddenShardRepeatsIsPaidAndBookedOnce(t *testing.T) {
+	t.Parallel()
+	for _, place := range []string{"parked", "held", "on chain"} {
+		t.Run(place, func(t *testing.T) {
+			t.Parallel()
+			w := newTownWith(t, rig.Options{HoldFor: 5 * time.Minute}, rig.Options{})
+			w.hub.Override(w.hub.Backup()) // From here on a payee's word can end a doubt.
+			w.Heal()
+			w.payer.Pay(w.payee, 1000).Succeeds()
+			w.Advance(time.Minute)
+			if place == "parked" {
+				w.payee.Wire.Cut()
+			}
+			p := w.payer.Hold(w.payee, stake.Msat())
+			w.Advance(time.Minute)
+			if place == "on chain" {
+				w.forceClose(w.payee)
+				w.Mine(4)
+			}
+			shard := w.payer.Far.Shard()
+			w.payer.Wire.Cut()
+			shard.Stop()
+			shard.Overrides++
+			shard.Restart()
+			w.Advance(time.Minute)
+			w.Heal()
+			w.Advance(time.Minute)
+			p.Settle()
+			w.Mine(10)
+			require.Equal(t, op.PaymentSucceeded, w.status(w.payer, p))
+			require.Zero(t, w.exported(w.payer.Far)[ledger.Gain])
+		})
+	}
 }

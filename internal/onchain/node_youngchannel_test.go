@@ -139,42 +139,71 @@ func (w *town) openWhileAway() *rig.End {
 	return w.Open(w.hub, rig.Capacity/4, 0, w.payee.Node)[0].Far
 }
 
+// parkedInTheBackup returns a forward that was waiting for its payee when the backup was taken.
+func parkedInTheBackup(t *testing.T, alone bool) youngForward {
+	w := newTownWith(t, rig.Options{HoldFor: time.Minute, Alone: alone}, rig.Options{})
+	for w.payee.Far.View().Spendable >= stake.Msat() {
+		w.payee.Far.Pay(w.payee, stake.Msat()).Succeeds()
+	}
+	w.Advance(time.Minute)
+	w.payee.Wire.Cut()
+	f := youngForward{town: w, Payment: w.payer.Hold(w.payee, stake.Msat())}
+	w.Advance(3 * time.Second)
+	f.old = w.hub.Backup()
+	f.carrier = w.openWhileAway()
+	w.Advance(2 * time.Second)
+	require.EqualValues(t, 1, f.carrier.View().HTLCs)
+	return f
+}
+
 func TestAForwardThatABackupHasAsParkedMayHaveGoneByAYoungerChannel(t *testing.T) {
 	t.Parallel()
-	for _, everyShard := range []bool{false, true} {
+	for name, c := range map[string]struct {
+		alone, closesAll bool
+		restore          func(youngForward)
+	}{
+		"one shard is overridden":   {restore: youngForward.override},
+		"every shard is overridden": {restore: func(f youngForward) { f.hub.Override(f.old) }},
+		"a lone hub is copied":      {alone: true, restore: func(f youngForward) { f.hub.RestoreCopy(f.old) }},
+		"a lone hub is stale":       {alone: true, closesAll: true, restore: func(f youngForward) { f.hub.RollBack(f.old) }},
+	} {
 		for _, want := range []op.PaymentStatus{op.PaymentSucceeded, op.PaymentFailed} {
-			t.Run(fmt.Sprint("every shard: ", everyShard, ", ", want), func(t *testing.T) {
+			t.Run(fmt.Sprint(name, ", ", want), func(t *testing.T) {
 				t.Parallel()
-				w := newTownWith(t, rig.Options{HoldFor: time.Minute}, rig.Options{})
-				for w.payee.Far.View().Spendable >= stake.Msat() {
-					w.payee.Far.Pay(w.payee, stake.Msat()).Succeeds()
-				}
-				w.Advance(time.Minute)
-				w.payee.Wire.Cut()
-				f := youngForward{town: w, Payment: w.payer.Hold(w.payee, stake.Msat())}
-				w.Advance(3 * time.Second)
-				f.old = w.hub.Backup()
-				f.carrier = w.openWhileAway()
-				w.Advance(2 * time.Second)
-				require.EqualValues(t, 1, f.carrier.View().HTLCs)
-				if everyShard {
-					w.hub.Override(f.old)
-				} else {
-					f.override()
-				}
-				w.Heal()
-				w.Advance(2 * time.Minute)
+				f := parkedInTheBackup(t, c.alone)
+				c.restore(f)
+				f.Heal()
+				f.Advance(2 * time.Minute)
 				if want == op.PaymentSucceeded {
 					f.Settle()
-					w.Advance(time.Second)
+					f.Advance(time.Second)
 					require.Equal(t, op.InvoicePaid, invoiceOf(f.carrier, f.Payment).Status)
 				}
-				f.ends(want)
-				w.Mine(6)
-				w.exported(w.payer.Far)
+				if c.closesAll {
+					f.mineUntil(700, func() bool { return f.status(f.payer, f.Payment) != op.PaymentPending })
+					require.Equal(t, want, f.status(f.payer, f.Payment))
+				} else {
+					f.ends(want)
+				}
+				f.Mine(6)
+				f.exported(f.payer.Far)
 			})
 		}
 	}
+}
+
+// Nothing tells this start from a restart, so the word of the payee's known channel is taken.
+func TestOpenBugASnapshotOfALoneHubRefundsAForwardThatWentByAYoungerChannel(t *testing.T) {
+	t.Parallel()
+	f := parkedInTheBackup(t, true)
+	f.hub.Restore(f.old)
+	f.Heal()
+	f.Advance(2 * time.Minute)
+	f.Settle()
+	f.mineUntil(700, func() bool { return f.status(f.payer, f.Payment) != op.PaymentPending })
+	require.Equal(t, op.InvoicePaid, invoiceOf(f.carrier, f.Payment).Status)
+	status := f.status(f.payer, f.Payment)
+	openbugs.Expect(t, "known-4", status == op.PaymentSucceeded, "the hub collects from the payer", status)
 }
 
 // The payer's shard has long had its answer, so it does not repeat the forward, and nothing books it again.

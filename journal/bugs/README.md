@@ -259,6 +259,8 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [override-3](override-3-the-payers-shard-forgets-a-failure.md) | a payer closes for a forward whose failure its shard has forgotten |
 | [override-4](override-4-a-preimage-for-a-lost-channel-is-dropped.md) | the hub drops the preimage of a forward whose payer's whole channel is lost |
 | [override-5](override-5-a-parked-forward-goes-by-a-younger-channel.md) | a forward that a backup has as parked is refunded, though a younger channel carried it |
+| [books-1](books-1-a-doubted-first-payment-is-not-booked.md) | a first payment that went by a lost channel is not booked |
+| [override-7](override-7-a-carried-first-payment-is-refunded.md) | a first payment is refunded while a known channel carries it |
 | [override-6](override-6-a-second-override-loses-a-gain.md) | a second override loses the entry of a collected forward |
 | [payments-2](payments-2-a-phone-forwards.md) | a phone forwards any HTLC, so its hub can rob it |
 | [payments-3](payments-3-a-peer-burns-our-balance-as-fees.md) | nothing bounds a commitment's whole fee |

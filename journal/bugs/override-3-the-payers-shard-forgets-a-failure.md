@@ -1,8 +1,8 @@
 # override-3: a payer closes for a forward whose failure its shard has forgotten
 
-Open. Found by sending plain forwards through the simulator's overrides. The payee's shard drops a failure once it is acknowledged, and an overridden shard does not ask about its own unanswered forwards.
+Found by sending plain forwards through the simulator's overrides. The payee's shard drops a failure once it is acknowledged, and an overridden shard did not ask about its own unanswered forwards.
 
-It could repeat them as doubtful offers, which the payee's shard would refuse. That was not built, because it would also refund at once a forward whose preimage was lost
-([override-2](override-2-the-payers-shard-forgets-a-preimage.md)), and the export would then have no `possible_loss` for it.
+**Fix.** It repeats them as doubtful offers, as the other shards do theirs. The payee's shard ignores one that it still has, and fails any other by its expiry.
+We had feared that this would cost [override-2](override-2-the-payers-shard-forgets-a-preimage.md) its `possible_loss`. In the scene that is still open, the export had no such row before the fix either, and reported the forward as a difference.
 
-See `TestOpenBugAFailureIsLostWithThePayersShard`.
+See `TestAFailureThatThePayersShardHasLostNeedsNoClose` and `TestAForwardThatThePayersOverriddenShardRepeatsIsPaidAndBookedOnce`.

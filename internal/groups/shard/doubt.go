@@ -35,7 +35,7 @@ func (s *shard) doubt(choices []*entry, o htlc.Offer) (taken bool) {
 // doubtParked is doubt for an offer that the disk has as parked. A channel that the same disk has as force-closed cannot have carried
 // it since, and would raise its fee for the offer's deadline. So that one takes it only if no other does, to keep it from being made.
 func (s *shard) doubtParked(choices []*entry, o htlc.Offer) bool {
-	if len(o.Origin) > 0 && o.Origin[0] == htlc.OriginForward && s.mayHaveGoneBack() {
+	if len(o.Origin) > 0 && o.Origin[0] == htlc.OriginForward && s.mayLackChannels(choices) {
 		(*links)(s).Review(o) // It may have gone by a channel that is younger than the disk.
 		return true
 	}
@@ -73,7 +73,7 @@ func (l *links) MayBeOld(channel ln.ShortID, peer ln.NodeID) bool {
 	if _, epoch, ok := l.seller.Order(channel); ok {
 		return l.trust.Doubts(epoch)
 	}
-	if forward := peer == (ln.NodeID{}); forward && l.mayHaveGoneBack() && channel.IsAlias() && l.payeeOf(channel) == (ln.NodeID{}) {
+	if forward := peer == (ln.NodeID{}); forward && l.trust.MayHaveLostRecords() && channel.IsAlias() && l.payeeOf(channel) == (ln.NodeID{}) {
 		return true // The channel may be younger than the disk.
 	}
 	return l.trust.Alone || slices.ContainsFunc(l.choices(channel, peer), func(e *entry) bool { return e.Guard.Restored() })

@@ -63,6 +63,9 @@ func (s *doubtedParts) tickDoubtedParts() (due time.Time) {
 
 // doubtPart takes no payee if the order has been forgotten.
 func (s *doubtedParts) doubtPart(payee ln.NodeID, offer htlc.Offer) {
+	if slices.ContainsFunc(s.parts, func(p *doubtedPart) bool { return p.Offer.Hash == offer.Hash && htlc.SameOrigin(p.Offer.Origin, offer.Origin) }) {
+		return
+	}
 	offer.Peer = payee
 	s.add(&doubtedPart{Offer: offer})
 }
@@ -178,7 +181,7 @@ func (s *doubtedParts) endDoubtedParts(failure func(*htlc.Offer) *htlc.Outcome) 
 			s.endRepeated(p, o)
 		case o != nil:
 			s.drop(p)
-			s.htlcSwitch.Resolved(&p.Offer, *o)
+			s.htlcSwitch.ResolvedOffBooks(&p.Offer, *o)
 		}
 	}
 }

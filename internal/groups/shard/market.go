@@ -129,8 +129,7 @@ func (l *links) HoldForOrder(offer htlc.Offer) *op.Error {
 	if !offer.Doubtful {
 		return l.seller.Hold(offer)
 	}
-	payee, _, _ := l.seller.Order(offer.Channel)
-	l.doubted.doubtPart(payee, offer)
+	l.reviewPart(offer)
 	return nil
 }
 

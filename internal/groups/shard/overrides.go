@@ -7,6 +7,7 @@ import (
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/recovery"
 )
 
 // This file is what the switch needs of the channels, so that an override of one shard loses no forward.
@@ -22,8 +23,7 @@ func (l *links) Awaited() (all []htlc.Incoming) {
 // Review implements htlcswitch.Channels. Whichever channel a forward names, it may have gone by one that is younger than the disk.
 func (l *links) Review(o htlc.Offer) {
 	choices := l.choices(o.Channel, o.Peer)
-	knows := func(e *entry) bool { return channel.KnowsOffer(e.Channel, o.Origin) || carries(e, o) }
-	if slices.ContainsFunc(choices, knows) || l.doubted.repeated(o.Origin) != nil {
+	if anyKnows(choices, o) || l.doubted.repeated(o.Origin) != nil {
 		return
 	}
 	(*shard)(l).doubt(choices, o)
@@ -31,8 +31,31 @@ func (l *links) Review(o htlc.Offer) {
 	l.doubted.add(&doubtedPart{Offer: o, Repeated: true})
 }
 
-// mayHaveGoneBack reports whether this shard of a cluster may have lost records that the others have kept.
-func (s *host) mayHaveGoneBack() bool { return !s.trust.Alone && s.trust.MayHaveLostRecords() }
+// reviewPart is Review for an offer that names an order. If the order has been forgotten, any channel may be carrying it.
+func (l *links) reviewPart(o htlc.Offer) {
+	payee, _, known := l.seller.Order(o.Channel)
+	carriers := l.table.Active()
+	if known {
+		carriers = l.choices(0, payee)
+	}
+	if !l.seller.Holds(&o) && !anyKnows(carriers, o) {
+		l.doubted.doubtPart(payee, o)
+	}
+}
+
+// anyKnows reports whether one of the channels will answer for an offer, or has.
+func anyKnows(channels []*entry, o htlc.Offer) bool {
+	return slices.ContainsFunc(channels, func(e *entry) bool { return channel.KnowsOffer(e.Channel, o.Origin) || carries(e, o) })
+}
+
+// mayLackChannels reports whether a payee may have younger channels than those. A hub of one machine doubts its disk at every start,
+// and a reviewed forward to a payee that is not spliced waits for its expiry. So that hub asks for a sign of a restore.
+func (s *host) mayLackChannels(known []*entry) bool {
+	if s.trust.Alone {
+		return slices.ContainsFunc(known, func(e *entry) bool { return e.Guard.Restored() || e.Guard.Freshness() == recovery.Stale })
+	}
+	return s.trust.MayHaveLostRecords()
+}
 
 // payeeOf returns the peer of an open or closed channel, or zero.
 func (s *host) payeeOf(alias ln.ShortID) ln.NodeID {

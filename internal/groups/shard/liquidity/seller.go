@@ -2,6 +2,7 @@ package liquidity
 
 import (
 	"log/slog"
+	"slices"
 	"time"
 
 	"harborlane.example/spliced/internal/channel"
@@ -67,6 +68,12 @@ func (s *Seller) Order(id ln.ShortID) (peer ln.NodeID, epoch uint64, ok bool) {
 		return o.Peer, o.Epoch, true
 	}
 	return peer, 0, false
+}
+
+// Holds reports whether an offer is waiting with its order.
+func (s *Seller) Holds(offer *htlc.Offer) bool {
+	o := s.orders.byID[offer.Channel]
+	return o != nil && slices.ContainsFunc(o.Parts, func(p orderPart) bool { return htlc.SameOrigin(p.Origin, offer.Origin) })
 }
 
 // Orders yields the id of each order with its peer.
