@@ -268,7 +268,7 @@ func TestAHubCollectsAForwardThatOnlyThePayeesShardHasLost(t *testing.T) {
 			w.Heal()
 			w.Advance(time.Minute)
 			p.Settle()
-			w.mineUntil(250, func() bool { return w.status(w.payer, p) != op.PaymentPending })
+			w.Mine(10)
 			require.Equal(t, op.InvoicePaid, invoiceOf(payee, p).Status)
 			require.Equal(t, op.PaymentSucceeded, w.status(w.payer, p))
 			require.Equal(t, op.ChannelOpen, w.payer.View().Status)

@@ -5,9 +5,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lnwire"
 )
 
@@ -45,6 +47,23 @@ func TestLearnedAddressesAreTriedBeforeGivenOnes(t *testing.T) {
 
 	k := &keeper{last: "last", told: []string{"told"}, addrs: []string{"given"}}
 	require.Equal(t, []string{"last", "told", "given"}, k.known())
+}
+
+func TestOpenBugAPhoneCannotFindMachinesThatWereAddedWhileItWasAway(t *testing.T) {
+	t.Parallel()
+	first, added := start(t, hubKey), start(t, hubKey)
+	for _, m := range []*Manager{first.Manager, added.Manager} {
+		m.Advertise([]string{first.addr, added.addr})
+	}
+	first.Close()
+	phone := start(t, phoneKey)
+	phone.Keep(id(hubKey), []string{first.addr})
+	var dials []string
+	require.Eventually(t, func() bool {
+		dials = append(dials, phone.takeDials()...)
+		return len(dials) >= 2
+	}, time.Minute, 10*time.Millisecond)
+	openbugs.Expect(t, "lone-1", slices.Contains(dials, added.addr), "the phone tries the other machine", dials)
 }
 
 func TestARestartedPhoneSkipsTheRedirect(t *testing.T) {

@@ -259,6 +259,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [override-3](override-3-the-payers-shard-forgets-a-failure.md) | a payer closes for a forward whose failure its shard has forgotten |
 | [override-4](override-4-a-preimage-for-a-lost-channel-is-dropped.md) | the hub drops the preimage of a forward whose payer's whole channel is lost |
 | [override-5](override-5-a-parked-forward-goes-by-a-younger-channel.md) | a forward that a backup has as parked is refunded, though a younger channel carried it |
+| [lone-1](lone-1-a-phone-knows-only-a-dead-address.md) | a phone knows only the address of a dead machine |
 | [books-1](books-1-a-doubted-first-payment-is-not-booked.md) | a first payment that went by a lost channel is not booked |
 | [override-7](override-7-a-carried-first-payment-is-refunded.md) | a first payment is refunded while a known channel carries it |
 | [override-6](override-6-a-second-override-loses-a-gain.md) | a second override loses the entry of a collected forward |

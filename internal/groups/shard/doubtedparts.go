@@ -63,7 +63,9 @@ func (s *doubtedParts) tickDoubtedParts() (due time.Time) {
 
 // doubtPart takes no payee if the order has been forgotten.
 func (s *doubtedParts) doubtPart(payee ln.NodeID, offer htlc.Offer) {
-	if slices.ContainsFunc(s.parts, func(p *doubtedPart) bool { return p.Offer.Hash == offer.Hash && htlc.SameOrigin(p.Offer.Origin, offer.Origin) }) {
+	if slices.ContainsFunc(s.parts, func(p *doubtedPart) bool {
+		return p.Offer.Hash == offer.Hash && htlc.SameOrigin(p.Offer.Origin, offer.Origin)
+	}) {
 		return
 	}
 	offer.Peer = payee

@@ -50,6 +50,7 @@ func (w *world) noteBlock(b *chain.Block) {
 	w.minedAt[b.Height], w.market[b.Height] = w.now, w.chain.FeeRate()
 	w.surveyBlock(b.Height)
 	w.checkLoans(b.Height)
+	w.noteRises()
 	if w.Trace != nil {
 		var ids []string
 		for _, tx := range b.Txs[1:] {

@@ -67,6 +67,8 @@ type end struct {
 	contents map[uint64]content
 	// offered has the last HTLC that it has sent with each hash.
 	offered map[ln.Hash]update
+	// expensiveFor counts the last blocks at which its close was too expensive.
+	expensiveFor int
 	// secrets is the most revocations that can have reached it.
 	secrets uint64
 	// revoked counts the revocations that it has sent, and numbers gives each commitment that it has held.

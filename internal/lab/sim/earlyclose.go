@@ -13,6 +13,8 @@ type rise struct {
 	coinless               bool
 	// inFlight has the HTLCs of both sides, and unsigned those to us that have been settled, and on their way for 6 blocks.
 	inFlight, unsigned []ln.Sat
+	// uncounted is the sum of those in flight that a close would not save: a phone's own payments.
+	uncounted ln.Sat
 	// spliceLacks is the most that an unconfirmed standard splice is short of the market.
 	spliceLacks ln.Sat
 }
@@ -28,14 +30,37 @@ const (
 func (r rise) unsignedCannotWait() bool {
 	slipping := where(r.unsigned, func(amount ln.Sat) bool { return 2*r.market.Fee(batchedClaimWeight) > amount })
 	nearlyOutrun := r.coinless && r.market <= r.commitmentRate && 4*r.market >= 3*r.commitmentRate
-	return sumOfSats(slipping) > 100_000 || sumOfSats(r.unsigned) > 100_000 && nearlyOutrun
+	return sumOfSats(slipping) > 100_000 || sumOfSats(r.unsigned) > 100_000 && (nearlyOutrun || r.closeTooExpensive())
 }
 
 // closeTooExpensive has the grounds that hold for any payments.
 func (r rise) closeTooExpensive() bool {
-	outputs := max(0, r.market-r.commitmentRate).Fee(ln.Weight(len(r.inFlight)) * htlcOutputWeight)
-	atStake := sumOfSats(r.inFlight)
-	return atStake > 200_000 && outputs+r.market.Fee(bumpedCloseWeight) > 200_000 || atStake > 100_000 && r.spliceLacks > 50_000
+	return r.atStake() > 200_000 && r.commitmentCost() > 200_000 || r.atStake() > 100_000 && r.spliceLacks > 50_000
+}
+
+// waitedEnough reports whether those grounds call for a close, once they have held at so many blocks.
+func (r rise) waitedEnough(blocks int) bool {
+	urgent := 3*(r.commitmentCost()+r.spliceLacks) >= 2*r.atStake()
+	return r.closeTooExpensive() && (blocks >= 6 || blocks >= 1 && urgent)
+}
+
+func (r rise) atStake() ln.Sat { return sumOfSats(r.inFlight) - r.uncounted }
+
+func (r rise) commitmentCost() ln.Sat {
+	return max(0, r.market-r.commitmentRate).Fee(ln.Weight(len(r.inFlight))*htlcOutputWeight) + r.market.Fee(bumpedCloseWeight)
+}
+
+// noteRises follows each block.
+func (w *world) noteRises() {
+	for _, c := range w.channels {
+		for _, e := range c.ends {
+			if e.stored != nil && !e.forcing && e.stored.Channel.HTLCs > 0 && e.rise().closeTooExpensive() {
+				e.expensiveFor++
+			} else {
+				e.expensiveFor = 0
+			}
+		}
+	}
 }
 
 func sumOfSats(amounts []ln.Sat) (sum ln.Sat) {
@@ -55,6 +80,9 @@ func (e *end) rise() rise {
 				continue
 			}
 			counted, r.inFlight = append(counted, u.id), append(r.inFlight, u.amount.Sat())
+			if side == e.side && e.node != e.hub {
+				r.uncounted += u.amount.Sat()
+			}
 			p := e.byHash[u.hash]
 			if side == e.side || p == nil || len(p.orders) == 0 || p.orders[0].height+grace > e.chain.Tip().Height {
 				continue

@@ -40,7 +40,7 @@ func (e *end) checkNeed() {
 		}
 	}
 	switch {
-	case !due && e.rise().unsignedCannotWait() && recent(max(e.other().node.hindered.own, phone.hindered.link)), !due && e.rise().closeTooExpensive():
+	case !due && e.rise().unsignedCannotWait() && recent(max(e.other().node.hindered.own, phone.hindered.link)), !due && e.rise().waitedEnough(e.expensiveFor):
 		e.count("closes ahead of a rise")
 	case !due:
 		e.fail("%v is force-closing, and nobody asked for that: %s", e, e.stored.Channel.CloseReason)

@@ -4,6 +4,7 @@ package movetest
 import (
 	"crypto/sha256"
 	"fmt"
+	"maps"
 
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
@@ -13,24 +14,43 @@ import (
 
 // Audit returns a move.Config.Audit that calls fail unless the target adopts exactly the rows that the source handed over.
 func Audit(fail func(format string, args ...any)) func(group.Env, *slot.Directory, move.Move) {
-	handed, slots := map[uint64]string{}, map[uint64]slot.Set{}
+	handed := map[uint64]digests{}
 	return func(env group.Env, dir *slot.Directory, m move.Move) {
-		sum := digest(env, dir, m)
+		sums := digest(env, dir, m)
 		if env.Self() == m.From { // The last one counts, since a crash may undo an earlier.
-			handed[m.ID], slots[m.ID] = sum, m.Slots
-		} else if sum != handed[m.ID] && m.Slots.Covers(slots[m.ID]) { // A second copy may leave out slots that have moved on.
+			handed[m.ID] = sums
+			return
+		}
+		// A second copy may leave out slots that have moved on.
+		want := maps.Clone(handed[m.ID])
+		maps.DeleteFunc(want, func(p place, _ [sha256.Size]byte) bool { return !p.shared && !m.Slots.Has(p.slot) })
+		if !maps.Equal(sums, want) {
 			fail("group %d adopted slots %v with other rows than group %d handed over", m.To, m.Slots, m.From)
 		}
 	}
 }
 
-func digest(s group.Store, dir *slot.Directory, m move.Move) string {
-	sum := sha256.New()
+// digests has a hash of each slot's rows, and one of the shared rows.
+type digests map[place][sha256.Size]byte
+
+type place struct {
+	shared bool
+	slot   slot.Slot
+}
+
+func digest(s group.Store, dir *slot.Directory, m move.Move) digests {
+	sums := digests{}
+	add := func(p place, key, value []byte) {
+		sums[p] = sha256.Sum256(fmt.Appendf(nil, "%x %d %d %s%s", sums[p], len(key), len(value), key, value))
+	}
 	s.Scan(nil, nil, func(key, value []byte) bool {
-		if class, at := keyspace.Place(key, dir); class == keyspace.Shared && !m.Merge || class == keyspace.Owned && m.Slots.Has(at) {
-			fmt.Fprintf(sum, "%d %d %s%s", len(key), len(value), key, value)
+		switch class, at := keyspace.Place(key, dir); {
+		case class == keyspace.Shared && !m.Merge:
+			add(place{shared: true}, key, value)
+		case class == keyspace.Owned && m.Slots.Has(at):
+			add(place{slot: at}, key, value)
 		}
 		return true
 	})
-	return string(sum.Sum(nil))
+	return sums
 }
