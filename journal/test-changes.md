@@ -498,10 +498,10 @@ The tests of shard splits were written over `settlement/split_test.go`, which de
 
 | Test | Verdict |
 | --- | --- |
-| Simulator: needless closes | The old rule was wrong, since it lacked grounds that the manual gives. The new one is wider than the manual: it excuses an expensive close without the wait of 1 or 6 blocks, and counts a phone's outgoing payments. No failing seed called for that, and it has not been tightened |
-| override-1 waits 250 blocks, not 10 | It adds a crash, a lost channel, and checks of the payer's channel and the export. The longer wait also covers the original scene, so a slow collection there would now pass |
+| Simulator: needless closes | The old rule was wrong, since it lacked grounds that the manual gives. The new one is wider than the manual: it excuses an expensive close without the wait of 1 or 6 blocks, and counts a phone's outgoing payments. No failing seed called for that, and both have since been tightened |
+| override-1 waits 250 blocks, not 10 | It adds a crash, a lost channel, and checks of the payer's channel and the export. The longer wait also covers the original scene, so a slow collection there would have passed. Every scene has 10 blocks again |
 | Raft's adversary forgets a vote for itself when a disk goes back | Sound, because only the dead process counted it. A term that it won, and votes for others, are still judged |
-| The audit of a move skips the digest of a second copy with fewer slots | The old comparison was of different sets. The rows of such a copy are now not compared at all; a digest for each slot would mend that |
+| The audit of a move skips the digest of a second copy with fewer slots | The old comparison was of different sets. The rows of such a copy were then not compared at all. Each slot now has its own digest |
 | The test of moves accepts an early copy of a broadcast | A merge sends it by two ways. The copy that is in order is still picked out |
 | `TestCatchingUpServesAPollerThatPauses` | The timer that it awaited is gone, so it checks the deadline that replaced it |
 
