@@ -70,10 +70,13 @@ func sumOfSats(amounts []ln.Sat) (sum ln.Sat) {
 	return sum
 }
 
-func (e *end) rise() rise {
+func (e *end) rise() rise { return e.riseWith(e.inFlight()) }
+
+// riseWith takes the HTLCs by the side that offered them.
+func (e *end) riseWith(open [2][]update) rise {
 	const grace = 6
 	r := rise{market: e.chain.FeeRate(), commitmentRate: e.stored.Channel.CommitFeeRate, coinless: e.node.coinless}
-	for side, offered := range e.inFlight() {
+	for side, offered := range open {
 		var counted []uint64 // several commitments can have one HTLC
 		for _, u := range offered {
 			if slices.Contains(counted, u.id) {
@@ -99,4 +102,10 @@ func (e *end) rise() rise {
 		}
 	}
 	return r
+}
+
+// riseIsWorthTheRisk reports whether a rise lets a node publish a commitment that its peer has not confirmed since a restart.
+func (e *end) riseIsWorthTheRisk(open [2][]update) bool {
+	r := e.riseWith(open)
+	return r.unsignedCannotWait() && (e.node.anchorReserve > 0 || 8*sumOfSats(r.unsigned) >= e.stored.Channel.Local.Sat())
 }

@@ -245,7 +245,11 @@ func (e *end) mayRisk(number uint64) bool {
 		return true
 	}
 	unheard := e.node.silence != nil || e.now-max(e.node.hindered.link, e.hub.hindered.own) < reconnectWithin
-	return unheard && (noSign || !e.windowed()) && slices.ContainsFunc(e.contents[number].sheet(e.first.balances, 0).open[1-e.side], func(u update) bool {
+	open := e.contents[number].sheet(e.first.balances, 0).open
+	if unheard && noSign && e.stored != nil && e.riseIsWorthTheRisk(open) {
+		return true
+	}
+	return unheard && (noSign || !e.windowed()) && slices.ContainsFunc(open[1-e.side], func(u update) bool {
 		return (tip < u.expiry || e.windowed()) && u.expiry-tip <= claimAhead+spliceLead
 	})
 }
