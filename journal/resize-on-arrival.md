@@ -55,4 +55,15 @@ A forward runs no new code. A hub keeps 16 coins, and each settlement ties one u
 
 - A phone that sleeps through a splice's confirmations is woken by its next payment, while that splice is still open. It would have got a second channel. The payment now waits for the lock.
 - The simulator's new corner found an older fault. First payments to a phone with no claim window are parked while their shard borrows from the limit on strangers, and the seller did not count parked ones as paying for a channel. Three paid for the same one, and a fourth was refused for good.
+- That fix changed an old seed's course, and it found a loss. A restored hub matches a payee's claim with a payer's HTLC by amount, and allowed only for a forwarding fee between them. A first payment of 26,710 sat with a fee of 2,000 went back to its payer.
 - A debt that outlived the simulator's last close looked like a loss. The phone had only just come back, and the hub was waiting out its minute between tries.
+- A restored hub at first repaid no push at all, for fear of paying twice. But a close of the funding that its backup has shows that there was no splice, so it now repays then.
+
+The simulator's rules were checked by breaking the node:
+
+| The node | Seeds that fail |
+| --- | --- |
+| Repays a push that has locked | 7 of 9 |
+| Calls the invoice paid when the hub collects | 9 of 9 |
+| Forgets a push whose splice has failed | 3 of 36 |
+| Tells a phone that asks again that nothing was collected | 8 of 36 |

@@ -162,6 +162,20 @@ func TestTheHubsOwnPaymentArrivesBySplice(t *testing.T) {
 	a.paidOnce(1)
 }
 
+func TestAPaymentInPartsArrivesInOnePush(t *testing.T) {
+	a := newArrival(t, rig.Options{}, rig.Options{})
+	payer := a.Node("payer", rig.Options{})
+	for range 2 {
+		a.payer = a.Open(a.hub, 500_000, 200_000_000, payer)[0].Far
+	}
+	a.pay.MultiPart = true
+	a.send()
+	require.Len(t, rig.Last[*lnwire.ArrivalOffer](a.phone.Far.Out).Parts, 2)
+	a.windDown(3)
+	a.paidOnce(1)
+	require.Equal(t, 400_000_000-largeAmount, a.export(payer).Channels)
+}
+
 func TestAPaymentThatCannotBeSplicedInGetsASecondChannel(t *testing.T) {
 	t.Run("a phone of 0.3.0", func(t *testing.T) {
 		a := newArrival(t, rig.Options{}, rig.Options{Features: lnwire.Offered().Without(lnwire.SpliceOnArrival)})

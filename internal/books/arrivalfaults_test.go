@@ -8,7 +8,9 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 )
@@ -98,6 +100,21 @@ func TestAPhoneThatWalksAwayIsWokenAndPaidWhenItReturns(t *testing.T) {
 	a.paidOnce(1)
 }
 
+func TestAPushWaitsOutAFeeSpike(t *testing.T) {
+	a := newArrival(t, rig.Options{}, rig.Options{})
+	a.phone.Far.Out.HoldAt(lnwire.TypeRollCall)
+	a.send()
+	a.phone.Wire.Cut()
+	usual := a.Chain.FeeRate()
+	a.Chain.SetFeeRate(ln.SatPerVByte(150))
+	a.Advance(2 * time.Minute)
+	a.windDown(5)
+	require.Len(t, rig.Ask[op.Settlements](a.hub, &op.ListSettlements{}).Settlements, 1)
+	a.Chain.SetFeeRate(usual)
+	a.windDown(5)
+	a.paidOnce(1)
+}
+
 func TestACancelledPushIsStillOwed(t *testing.T) {
 	a := newArrival(t, rig.Options{}, rig.Options{})
 	a.phone.Far.Out.HoldAt(lnwire.TypeArrivalResult)
@@ -106,6 +123,16 @@ func TestACancelledPushIsStillOwed(t *testing.T) {
 	rig.Ask[op.Splice](a.hub, &op.CancelSplice{Channel: a.phone.Far.Alias})
 	a.windDown(4)
 	a.paidOnce(2)
+}
+
+func (a *arrival) restoreHub(backup rig.Disk) {
+	a.hub.RollBack(backup)
+	a.hub.Recover()
+	for range 12 {
+		a.Heal()
+		a.Advance(time.Minute)
+		a.Mine(1)
+	}
 }
 
 func TestARestoredHubDoesNotRepayAPushThatItMayHaveDelivered(t *testing.T) {
@@ -117,13 +144,26 @@ func TestARestoredHubDoesNotRepayAPushThatItMayHaveDelivered(t *testing.T) {
 	a.windDown(3)
 	a.paidOnce(1)
 
-	a.hub.Override(backup)
-	for range 12 {
-		a.Heal()
-		a.Advance(time.Minute)
-		a.Mine(1)
-	}
+	a.restoreHub(backup)
 	require.Equal(t, pushed, a.delivered())
 	require.Equal(t, op.SpliceUnknown, a.phone.Far.Splice().Status)
 	require.Contains(t, a.phone.Far.Splice().Reason, "owed 298001 sat")
+}
+
+func TestARestoredHubRepaysAPushThatNoSpliceHasDelivered(t *testing.T) {
+	a := newArrival(t, rig.Options{}, rig.Options{})
+	a.phone.Far.Out.HoldAt(lnwire.TypeRollCall)
+	a.send()
+	a.restoreHub(a.hub.Backup())
+	a.paidOnce(2)
+}
+
+func TestOpenBugARestoredHubForgetsAPushThatIsYoungerThanItsBackup(t *testing.T) {
+	a := newArrival(t, rig.Options{}, rig.Options{})
+	backup := a.hub.Backup()
+	a.phone.Far.Out.HoldAt(lnwire.TypeRollCall)
+	a.send()
+	require.Equal(t, op.PaymentSucceeded, a.payment().Status)
+	a.restoreHub(backup)
+	openbugs.Expect(t, "push-1", a.delivered() == pushed, "the phone gets its payment", a.status())
 }

@@ -11,6 +11,7 @@ import (
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/lsps"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/recovery"
 )
@@ -94,16 +95,20 @@ func (sp *Splicer) pursuePush() (wake time.Time) {
 	case r.rest.pending(sp.node):
 		return r.rest.at
 	}
-	sp.host.Raise(&events.SettleNow{Waiter: letters.Waiter{Channel: sp.host.Alias(), Peer: sp.host.Peer()}, Draw: r.Amount})
+	if err := CheckFee(lsps.Arrival.Cost(sp.node.Market()), r.FeeLimit); err != nil {
+		r.hinder(err.Message)
+	} else {
+		sp.host.Raise(&events.SettleNow{Waiter: letters.Waiter{Channel: sp.host.Alias(), Peer: sp.host.Peer()}, Draw: r.Amount})
+	}
 	r.rest.later(sp.node)
 	return r.rest.at
 }
 
-// handOverPush follows the end of a request. A stale channel hands over nothing, since the state that was lost may have paid.
+// handOverPush follows the end of a request. A stale channel hands it over only if its close has shown that no lost splice paid it.
 func (r *request) handOverPush(v *op.Splice) {
-	switch {
+	switch is := r.sp.host.Condition(); {
 	case r.Push.Amount == 0 || v.Status == op.SpliceLocked:
-	case v.Status == op.SpliceUnknown || r.sp.host.Condition().Freshness == recovery.Stale:
+	case v.Status == op.SpliceUnknown || is.Active && is.Freshness == recovery.Stale:
 		v.Status = op.SpliceUnknown
 		v.Reason = fmt.Sprintf("%s; if it was not, the peer is owed %d sat", errSpliceForgotten.Message, r.Push.Amount)
 	default:
