@@ -40,8 +40,8 @@ ECDH uses the bundle's wrapper around the constant-time multiplication.
 We assumed that this package, under a BSD licence, stood alone. `go list -deps` showed otherwise: in
 1.17.10 it imports `common/math`, which is under the LGPL, and that package's initialiser ends up in
 the binary. Version 1.16.0 has the same libsecp256k1 source and no such import, and passes our tests.
-It lacks a later range check in the wrapper, which our parsed points do not need. We kept the current
-version and recorded the licence; 1.16.0 is the way out for anyone who cannot accept it.
+It lacks a later range check in the wrapper, which our parsed points do not need. We kept the newer
+version at first, and went back to 1.16.0 for [the bindings](bindings.md).
 
 ## How protocol code batches
 

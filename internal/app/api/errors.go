@@ -118,3 +118,18 @@ func Detail(err error) *pb.Error {
 	}
 	return errorMessage(op.Errorf(NoAnswer, "no answer (%s); the request may still take effect", failed.Message()))
 }
+
+// localFailure is the code of an error that has none of its own, such as a file that cannot be read.
+const localFailure op.Code = "local"
+
+// Describe is Detail for any error, including those of a client's own.
+func Describe(err error) *pb.Error {
+	if failure := Detail(err); failure != nil {
+		return failure
+	}
+	local, ok := errors.AsType[*op.Error](err)
+	if !ok {
+		local = op.Errorf(localFailure, "%v", err)
+	}
+	return &pb.Error{Code: string(local.Code), Field: text(local.Field), Message: text(local.Message), Retryable: local.Code.Retryable()}
+}

@@ -4,7 +4,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -31,9 +30,6 @@ const (
 	// exitRetry is EX_TEMPFAIL of sysexits.h.
 	exitRetry = 75
 )
-
-// localFailure is the code of an error that has none of its own, such as a file that cannot be read.
-const localFailure op.Code = "local"
 
 // app is the state of one invocation.
 type app struct {
@@ -172,15 +168,7 @@ func (a *app) dir() (config.Dir, error) {
 
 // report prints a failure and returns the exit status.
 func (a *app) report(err error) int {
-	failure := api.Detail(err)
-	isRemote := failure != nil
-	if !isRemote {
-		local, ok := errors.AsType[*op.Error](err)
-		if !ok {
-			local = op.Errorf(localFailure, "%v", err)
-		}
-		failure = &pb.Error{Code: string(local.Code), Field: local.Field, Message: strings.ToValidUTF8(local.Message, "?"), Retryable: local.Code.Retryable()}
-	}
+	failure, isRemote := api.Describe(err), api.Detail(err) != nil
 	if failure.Code == string(op.NoAnswer) {
 		failure.Message += a.keyAdvice("To find out")
 	}

@@ -1,3 +1,6 @@
+// Before Android 11, a process that calls statx is killed.
+//go:build !android
+
 package store
 
 import (

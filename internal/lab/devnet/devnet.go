@@ -89,7 +89,7 @@ func (n *Network) initialize(ctx context.Context) error {
 		return strings.Join(addrs[:count], ",")
 	}
 	hub, chainURL := filepath.Join(n.options.Dir, "hub"), "--chain-url=http://"+n.options.ChainAddr
-	_, err = n.run(ctx, hub, "init", chainURL, "--hub", "--shards=6", "--settle-every="+n.options.SettleEvery, fmt.Sprint("--machines=", hubMachines),
+	_, err = n.run(ctx, hub, "init", chainURL, "--hub", "--shards=6", "--sell-liquidity", "--settle-every="+n.options.SettleEvery, fmt.Sprint("--machines=", hubMachines),
 		"--api="+take(hubMachines), "--listen="+take(hubMachines), "--mesh="+take(hubMachines))
 	for i := range hubMachines {
 		n.hub = append(n.hub, filepath.Join(hub, fmt.Sprint("machine", i)))

@@ -1,0 +1,63 @@
+package mobile
+
+import (
+	"context"
+	"reflect"
+
+	"google.golang.org/protobuf/proto"
+)
+
+// Stream is the answers of SubscribeEvents, ExportBooks or Backup. The app reads them at its own pace, on a thread of its own.
+type Stream struct {
+	messages chan proto.Message
+	// err is set before messages is closed.
+	err    error
+	cancel context.CancelFunc
+}
+
+// Open begins a stream, with a request in JSON.
+func (n *Node) Open(method, request string) (*Stream, error) {
+	ctx, cancel := context.WithCancel(n.running)
+	source, err := n.invoke(ctx, method, true, fromJSON(request))
+	if err != nil {
+		cancel()
+		return nil, failure(err)
+	}
+	s := &Stream{messages: make(chan proto.Message), cancel: cancel}
+	go func() {
+		defer cancel()
+		defer close(s.messages)
+		s.err = s.relay(ctx, source)
+	}()
+	return s, nil
+}
+
+// relay reads a *connect.ServerStreamForClient of any message.
+func (s *Stream) relay(ctx context.Context, source reflect.Value) error {
+	stream := source.Interface().(interface {
+		Receive() bool
+		Err() error
+		Close() error
+	})
+	defer stream.Close()
+	for stream.Receive() {
+		select {
+		case s.messages <- source.MethodByName("Msg").Call(nil)[0].Interface().(proto.Message):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return stream.Err()
+}
+
+// Next waits for the next message, and returns it as JSON. It returns an empty text only at the end of a stream that is whole.
+func (s *Stream) Next() (string, error) {
+	message, more := <-s.messages
+	if !more {
+		return "", failure(s.err)
+	}
+	return toJSON(message)
+}
+
+// Close ends the stream. A Next that is waiting on another thread then fails.
+func (s *Stream) Close() { s.cancel() }
