@@ -38,7 +38,8 @@ type auditedCall struct {
 // audited returns nil for a call that is not recorded.
 func audited(v *visit, n *node.Node, method string, request proto.Message) *auditedCall {
 	invoice, _ := request.(*pb.CreateInvoiceRequest)
-	if !classOf(method).recorded() && invoice.GetBuyChannel() == nil {
+	address, _ := request.(*pb.NewAddressRequest)
+	if !classOf(method).recorded() && invoice.GetBuyChannel() == nil && !address.GetSwapIn() {
 		return nil
 	}
 	return &auditedCall{node: n, request: request, AuditRecord: op.AuditRecord{
