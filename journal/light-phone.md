@@ -61,6 +61,9 @@ The first is a proof, and the second is the independent servers' word. The phone
 A ping and its pong are 78 bytes, and about 230 with TCP's headers and an acknowledgement. Every 10 s, that is 2 MB a day. The hub pings after 30 s of silence, so 28 s is the slowest
 that needs no change to hubs. Go's TCP keep-alives, every 15 s, would then begin to fire, so they are off. The question about the hub's height goes every 10 minutes, in place of every 20 s without a block.
 
+We had reckoned an idle day at 1.5 MB from those, and the real programs used 13 MB. The hub asks 32 peers for their height every 4 s while no block comes, so a hub with few phones asks each of them every time, and each
+answer draws a ping. A light phone now says in `init` that it is metered, and is asked every 10 minutes. Between those it counts as silent. Leaving it out of the sample instead would let two other peers blind the hub.
+
 ## Not tried
 
 No real Electrum server was run, so their limits on requests and the wording of their errors are taken on trust. A restore subscribes to about 1,200 scripts, which a public server may throttle.

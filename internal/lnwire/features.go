@@ -46,6 +46,8 @@ const (
 	BatchedPayouts Feature = 324
 	// GivesDraftScripts says that the node, as a hub, answers ask_draft_scripts.
 	GivesDraftScripts Feature = 350
+	// Metered says that the node pays for its traffic, so that its peer seldom asks for its height.
+	Metered Feature = 352
 	// SpliceOnArrival lets a hub deliver a payment that a channel has no room for as the push of a splice.
 	SpliceOnArrival Feature = 360
 	// PrepaidClaims is our extension for an end with no coin: HTLC transactions and commitments that pay their own fee.

@@ -3,6 +3,7 @@ package onchain_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -10,6 +11,7 @@ import (
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -119,4 +121,12 @@ func TestALightPhoneWithOnlyItsSeed(t *testing.T) {
 			require.Zero(t, w.payee.Replays, "which would not reach an older close")
 		})
 	}
+}
+
+func TestASmallHubSeldomAsksALightPhoneForItsHeight(t *testing.T) {
+	t.Parallel()
+	w := newMixedTown(t, rig.Options{Watchful: true}, rig.Options{}, rig.Options{Light: true, Features: lnwire.Offered().Offer(lnwire.Metered)})
+	w.Advance(15 * time.Minute)
+	require.Greater(t, len(rig.Sent[*lnwire.Height](w.payer.Out)), 200)
+	require.Len(t, rig.Sent[*lnwire.Height](w.payee.Out), 2)
 }

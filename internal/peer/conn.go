@@ -132,6 +132,9 @@ func (m *Manager) open(ctx context.Context, addr string, peer ln.NodeID, timeout
 
 func initFor(cfg *Config) *lnwire.Init {
 	features := offered
+	if cfg.Metered {
+		features = features.Offer(lnwire.Metered)
+	}
 	if cfg.Gossiper != nil {
 		features = features.Offer(lnwire.GossipQueries, lnwire.GossipQueriesEx)
 	}

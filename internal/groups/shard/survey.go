@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"maps"
 	"time"
 
 	"harborlane.example/spliced/internal/groups/group"
@@ -40,9 +41,12 @@ type survey struct {
 	moved time.Time
 	// open holds the peers that have yet to answer.
 	open map[*remote]bool
+	// resting has the time of each recent question to a metered peer.
+	resting map[ln.NodeID]time.Time
 }
 
 func (s *survey) start(r *service.Registry) {
+	s.resting = map[ln.NodeID]time.Time{}
 	service.OnMessage(r, func(from ln.NodeID, _ *lnwire.AskHeight) { s.tellHeight(s.peers[from]) })
 	r.OnStep(service.Prepare, s.askHeights)
 }
@@ -77,6 +81,7 @@ func (s *survey) askHeights() (wake time.Time) {
 }
 
 func (s *survey) askSome() {
+	maps.DeleteFunc(s.resting, func(_ ln.NodeID, at time.Time) bool { return s.shared.Now.Sub(at).Abs() >= lightRhythm.otherwise })
 	size := s.slots.Share(surveySize)
 	for e := range s.table.Sample(s.env.Rand().Uint64(), surveyReach) {
 		if len(s.open) >= max(2, size) {
@@ -86,10 +91,21 @@ func (s *survey) askSome() {
 			s.open[r] = true
 			// Until it answers it counts against those who do, or a few could speak for many that cannot.
 			s.Chain.Lookout().Hearsay(s.shared.Now, r.id, 0)
-			r.conn.Out = append(r.conn.Out, &lnwire.AskHeight{})
-			s.flush(r)
+			s.askUnlessResting(r)
 		}
 	}
+}
+
+// askUnlessResting spares the light phones of a small hub, which would be in every sample. One that is spared counts as silent.
+func (s *survey) askUnlessResting(r *remote) {
+	if _, resting := s.resting[r.id]; resting {
+		return
+	}
+	if r.conn.Init.Has(lnwire.Metered) {
+		s.resting[r.id] = s.shared.Now
+	}
+	r.conn.Out = append(r.conn.Out, &lnwire.AskHeight{})
+	s.flush(r)
 }
 
 // tellHeight answers only with what the shard has read, so that nodes cannot talk each other into blocks
