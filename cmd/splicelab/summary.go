@@ -26,6 +26,7 @@ func summarise(w io.Writer, r *audit.Result) {
 		fmt.Fprintf(w, "  refusals   %s\n", strings.TrimSuffix(strings.TrimPrefix(fmt.Sprint(r.Refusals), "map["), "]"))
 	}
 	fmt.Fprintf(w, "  in all     %s\n", describe(r.Outcomes))
+	listSlowPeriods(w, r.SlowPeriods)
 	if s := r.Surge; s.Payments > 0 {
 		fmt.Fprintf(w, "surge        from %.0f to %.0f s: %.0f a second offered, goodput %.0f, and %.0f in the leanest 5 s; admitted p99 %v\n",
 			s.Start, s.End, s.Offered, s.Goodput, s.Least, s.P99Admitted)
@@ -89,4 +90,24 @@ func summarise(w io.Writer, r *audit.Result) {
 
 func describe(o audit.Outcomes) string {
 	return fmt.Sprintf("%d payments, %d failed, %d over 1 s, %d over 5 s, slowest %v", o.Payments, o.Failed, o.Over1s, o.Over5s, o.Slowest)
+}
+
+// shownPeriods is how many of the slow periods the summary has room for.
+const shownPeriods = 8
+
+// listSlowPeriods prints those with the most slow payments, in order of time.
+func listSlowPeriods(w io.Writer, all []audit.SlowPeriod) {
+	worst := slices.SortedStableFunc(slices.Values(all), func(a, b audit.SlowPeriod) int { return b.Slow - a.Slow })
+	worst = worst[:min(len(worst), shownPeriods)]
+	slices.SortFunc(worst, func(a, b audit.SlowPeriod) int { return a.Start - b.Start })
+	for _, p := range worst {
+		share := func(s audit.Suspect) string { return fmt.Sprintf("%d %d%%", s.Number, 100*s.Slow/p.Slow) }
+		fmt.Fprintf(w, "  slow       %d of %d from %d to %d s; through machine %s, shard %s, peer %s, peers host %s\n",
+			p.Slow, p.Offered, p.Start, p.End, share(p.Machine), share(p.Shard), share(p.Peer), share(p.PeerHost))
+		if p.Machine.Number < len(p.Machines) {
+			m := p.Machines[p.Machine.Number]
+			fmt.Fprintf(w, "    machine  %.1f cores, its host %.1f and %.1f stolen; gate %v, flush %v, round trip %v; in all, loads %v, long steps %v, stalls %v\n",
+				m.Cores, m.Busy, m.Stolen, m.Gate, m.Flush, m.RoundTrip, m.Loads, m.LongSteps, m.Stalls)
+		}
+	}
 }

@@ -64,6 +64,9 @@ type saving struct {
 	logged  int64
 }
 
+// Checkpointing reports whether a checkpoint is under way.
+func (h *Host) Checkpointing() bool { return h.saving.Load() != nil }
+
 // urgency has a checkpoint done well before the next is due, and at once if other work waits behind it.
 func (h *Host) urgency() float64 {
 	s := h.saving.Load()

@@ -65,8 +65,8 @@ func (f *flushTimer) take() (mean, underWay time.Duration) {
 // Meter counts this machine's elections and handovers since it started.
 func (h *Host) Meter() *core.Meter { return &h.meter }
 
-// RoundTrip is the usual one to the other machines, with the waits of both ends' links.
-func (h *Host) RoundTrip() time.Duration { return h.health(h.cfg.Self).Vitals.RoundTrip }
+// Vitals returns what this machine measured in the last round.
+func (h *Host) Vitals() balance.Vitals { return h.health(h.cfg.Self).Vitals }
 
 // Verdict is a machine's last word on its own speed. Nothing is known of one that cannot be reached.
 func (h *Host) Verdict(machine int) balance.Verdict { return h.health(machine).Verdict }

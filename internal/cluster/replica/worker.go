@@ -110,7 +110,10 @@ func (w *worker) run() {
 			timer.Stop()
 			timer = time.NewTimer(time.Until(alarm.at))
 		}
-		w.began.Store(nil)
+		took := time.Since(*w.began.Swap(nil))
+		if took >= core.Long {
+			w.meter.StallTime.Add(int64(took))
+		}
 		w.resting.Store(w.core.Resting())
 	}
 }

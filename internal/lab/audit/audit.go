@@ -45,6 +45,7 @@ type auditor struct {
 	recoveries []time.Duration
 	bystanders []*bystanders
 	overload   overload
+	slowness   slowness
 	// firstPayments is what the merchants paid to new users.
 	firstPayments ln.Msat
 	// remotes has one for each public channel.
@@ -106,6 +107,7 @@ func Judge(plan *workload.Schedule, run *record.Run, pages iter.Seq[record.Page]
 	a.checkSettlements()
 	a.checkClosing()
 	a.measureUsage()
+	a.reportSlowPeriods()
 	a.reportGrowth()
 
 	for _, b := range a.breaches {

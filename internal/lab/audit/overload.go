@@ -48,6 +48,9 @@ func (a *auditor) countOverload(p *outcome) {
 	if s := a.second(p.At); s != nil {
 		s.count(p, a.plan.Limits.P99)
 	}
+	if p.slow(a.plan.Limits.P99) {
+		a.countSlow(p.Payment)
+	}
 	if p.waking {
 		return
 	}
@@ -69,6 +72,12 @@ func (a *auditor) countOverload(p *outcome) {
 	}
 }
 
+func (p *outcome) slow(limit time.Duration) bool {
+	return p.latency > limit && !p.waking && p.class != Paused
+}
+
+func abnormal(s Second) bool { return 100*s.Slow > s.Offered }
+
 // count takes a payment that was scheduled in this second.
 func (s *Second) count(p *outcome, limit time.Duration) {
 	s.Offered++
@@ -78,7 +87,7 @@ func (s *Second) count(p *outcome, limit time.Duration) {
 	if p.failed() {
 		s.Failed++
 	}
-	if p.latency <= limit || p.waking || p.class == Paused {
+	if !p.slow(limit) {
 		return
 	}
 	s.Slow++
@@ -145,7 +154,6 @@ func (a *auditor) leastGoodput(s span) (least float64) {
 // recovery is the time from t until new payments were normal: at most 1% were slow, in each of steadySeconds
 // in a row. It is infinite if the arrivals ended first.
 func (a *auditor) recovery(t time.Duration) Millis {
-	abnormal := func(s Second) bool { return 100*s.Slow > s.Offered }
 	for from := int(t / time.Second); from+steadySeconds <= int(a.plan.Duration/time.Second); from++ {
 		if !slices.ContainsFunc(a.seconds(from, from+steadySeconds), abnormal) {
 			return Millis(max(0, time.Duration(from)*time.Second-t))

@@ -109,6 +109,8 @@ type Result struct {
 	Outages    []Outage    `json:"outages"`
 	Broadcasts []Broadcast `json:"broadcasts"`
 	Timeline   []Second    `json:"timeline"`
+
+	SlowPeriods []SlowPeriod `json:"slow_periods,omitempty"`
 }
 
 // Leads counts how groups changed their leaders. SlowMoves are among the Handovers.
@@ -193,6 +195,8 @@ type Second struct {
 	HubLiveHeap  int64  `json:"hub_live_heap_bytes"`
 	PeerCPU      int64  `json:"peer_cpu_us"`
 	Leads
+	Machines  []Machine `json:"machines,omitempty"`
+	PeerHosts []Host    `json:"peers_hosts,omitempty"`
 }
 
 // Millis is a time that is written in milliseconds, or as null if it is infinite.
@@ -242,7 +246,7 @@ func (a *auditor) measureUsage() {
 	r.HubPeakRSS, r.Drain = a.run.PeakRSS, (a.run.Drained - a.plan.Duration).Seconds()
 	r.Opening, r.ClockDoubt = a.run.Opening.Seconds(), Millis(a.run.ClockDoubt)
 	r.Scrapes, r.Events, r.Wakes = a.run.Scrapes, a.run.Events, a.run.Wakes
-	r.Machines = machines(a.run.Machines)
+	r.Machines = a.machines(int(a.plan.Warmup/time.Second), int(a.plan.Duration/time.Second))
 	r.LoneRSS = sizes(a.run.Lone, func(m record.Memory) int64 { return m.RSS })
 	r.LonePrivate = sizes(a.run.Lone, func(m record.Memory) int64 { return m.Private })
 	var bytes, peerSeconds, logged, allocations, allocated float64
@@ -253,7 +257,7 @@ func (a *auditor) measureUsage() {
 		counted := usage[i].Plus(-1, usage[i-1].Counters)
 		r.Leads = leadsOf(usage[i].Plus(-1, usage[0].Counters))
 		if s := a.second(start); s != nil {
-			s.Leads = leadsOf(counted)
+			s.Leads, s.Machines, s.PeerHosts = leadsOf(counted), a.machines(s.T, s.T+1), a.peerHosts(s.T)
 			s.HubRSS, s.HubHeap, s.HubLiveHeap, s.PeerCPU = usage[i].RSS, usage[i].Heap, usage[i].LiveHeap, peerCPU.Microseconds()
 			s.HubCPU, s.HubWait, s.HubDiskBytes = cpu.Microseconds(), wait.Microseconds(), written
 		}

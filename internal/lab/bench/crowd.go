@@ -38,8 +38,9 @@ type crowd struct {
 	// onDuty ends with the drain.
 	onDuty  context.Context
 	relieve context.CancelFunc
-	// The host's mutex guards usage.
-	usage []usage
+	// The host's mutex guards these.
+	usage     []usage
+	stallTime int64
 }
 
 func newCrowd(b *Bench, index int) *crowd {
@@ -257,6 +258,8 @@ func (c *crowd) keepMeter(ctx context.Context) error {
 			used, _ := h.child.CPU() // its death ends the run
 			sum.PeerCPU += used
 		}
+		sum.HostBusy, sum.HostStolen = proc.HostCPU()
+		c.locked(func() { sum.StallTime = c.stallTime })
 		return sum
 	}, func(u usage) { c.locked(func() { c.usage = append(c.usage, u) }) })
 	return nil
@@ -273,6 +276,7 @@ func (c *crowd) keepTally(ctx context.Context) error {
 		for _, p := range all {
 			t.Add(p)
 		}
+		c.locked(func() { c.stallTime = t.StallTime })
 		n++
 		return false, tallies.Post(ctx, c.board, fmt.Sprint(c.index, n), t)
 	})
@@ -322,7 +326,7 @@ func (c *crowd) readSamples(ctx context.Context) error {
 
 // finish ends the schedule, and posts what the processes have used.
 func (c *crowd) finish(ctx context.Context) error {
-	var r report
+	r := report{Host: c.index}
 	for _, h := range c.hands {
 		if h.lone {
 			used, _ := h.child.Usage() // its death ends the run

@@ -252,6 +252,7 @@ const (
 
 // report is what the processes of a peers host have used.
 type report struct {
+	Host  int
 	Usage []usage
 	Lone  []record.Memory
 }

@@ -120,9 +120,10 @@ func (l *lead) gatherReports(ctx context.Context) error {
 	if err := cmp.Or(reportsErr, samplesErr); err != nil {
 		return err
 	}
-	l.run.Samples = slices.Concat(sampled...)
+	l.run.Samples, l.run.PeerHosts = slices.Concat(sampled...), make([]record.HostUsage, l.PeerHosts)
 	for _, r := range all {
 		l.use(r.Usage)
+		l.run.PeerHosts[r.Host] = bySecond(r.Usage)
 		l.run.Lone = append(l.run.Lone, r.Lone...)
 	}
 	var total record.Usage
@@ -133,7 +134,7 @@ func (l *lead) gatherReports(ctx context.Context) error {
 	}
 	for _, m := range l.machines {
 		l.run.PeakRSS += m.peakRSS
-		l.run.Machines = append(l.run.Machines, m.measured)
+		l.run.Machines = append(l.run.Machines, bySecond(m.used))
 	}
 	return nil
 }

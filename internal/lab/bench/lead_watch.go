@@ -24,10 +24,10 @@ const (
 // machineView is what the lead has heard from a hub host, and when it last did.
 type machineView struct {
 	status
-	heard    time.Duration
-	lives    lives
-	peakRSS  int64
-	measured record.MachineUsage
+	heard   time.Duration
+	lives   lives
+	peakRSS int64
+	used    []usage
 }
 
 type crowdView struct {
@@ -54,18 +54,21 @@ func (l *lead) takePulses(ctx context.Context) error {
 			l.run.Scrapes += p.Scrapes
 			l.run.Growth.Scrape = max(l.run.Growth.Scrape, p.SlowestScrape)
 			l.use(p.Usage)
-			for _, u := range p.Usage {
-				if end := time.Duration(u.Second) * time.Second; end > l.Plan.Warmup && end <= l.Plan.Duration {
-					m.measured.Seconds++
-					m.measured.Add(u.Usage)
-				}
-			}
+			m.used = append(m.used, p.Usage...)
 		})
 		for _, line := range p.News {
 			l.say("%s", line)
 		}
 		return nil
 	})
+}
+
+func bySecond(seconds []usage) record.HostUsage {
+	all := record.HostUsage{}
+	for _, u := range seconds {
+		all[u.Second-1] = u.Usage
+	}
+	return all
 }
 
 // use needs mu.

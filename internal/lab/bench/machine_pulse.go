@@ -117,6 +117,7 @@ func (m *machine) keepMeter(ctx context.Context) error {
 	measure := func() record.Usage {
 		u := m.measure()
 		u.Packets, u.NetworkBytes = traffic()
+		u.HostBusy, u.HostStolen = proc.HostCPU()
 		return u
 	}
 	m.meter(ctx, measure, func(u usage) { m.locked(func() { m.unsent.Usage = append(m.unsent.Usage, u) }) })

@@ -231,7 +231,12 @@ func (m *machine) watch(_ context.Context, c record.Clock) (Sight, error) {
 		sight.Settler, n.Logged = ok && leader == host.Self(), host.Logged()
 		n.Elections, n.Handovers, n.SlowHandovers = meter.Elections.Load(), meter.Handovers.Load(), meter.SlowHandovers.Load()
 		n.StepTime, n.Events, n.GateTime, n.Effects = meter.StepTime.Load(), meter.Events.Load(), meter.GateTime.Load(), meter.Effects.Load()
-		sight.Standing = record.Standing{Leads: host.Leads(), RoundTrip: host.RoundTrip()}
+		n.LoadTime, n.LongStepTime, n.StallTime = meter.LoadTime.Load(), meter.LongStepTime.Load(), meter.StallTime.Load()
+		vitals := host.Vitals()
+		sight.Standing = record.Standing{Leads: host.Leads(), RoundTrip: vitals.RoundTrip, Flush: vitals.Flush}
+		if host.Checkpointing() {
+			sight.Standing.Checkpoints = 1
+		}
 	}
 	return sight, nil
 }

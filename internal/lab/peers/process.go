@@ -77,13 +77,15 @@ type Progress struct {
 	Splicing, Waiting, Locked int64
 	// Episodes has the members' stalls and absences.
 	Episodes []record.Episode
+	// StallTime is as in core.Meter.
+	StallTime int64
 }
 
 // Add adds another process's progress.
 func (p *Progress) Add(o Progress) {
 	*p = Progress{
 		p.Paid + o.Paid, p.Unpaid + o.Unpaid, p.Connections + o.Connections, p.Joining + o.Joining,
-		p.Splicing + o.Splicing, p.Waiting + o.Waiting, p.Locked + o.Locked, append(p.Episodes, o.Episodes...),
+		p.Splicing + o.Splicing, p.Waiting + o.Waiting, p.Locked + o.Locked, append(p.Episodes, o.Episodes...), p.StallTime + o.StallTime,
 	}
 }
 
@@ -173,6 +175,7 @@ const (
 const lonePoll config.Period = "1s"
 
 type process struct {
+	host     *replica.Host
 	plan     workload.Part
 	payments string
 	// peers is by their numbers, and owners by those of their channels.
@@ -269,6 +272,7 @@ func (p *process) start(ctx context.Context, cfg Config) (proc.None, error) {
 		return proc.None{}, err
 	}
 	blocks, index := &blockStore{Source: source}, source.(*chain.Client).Index()
+	p.host = host
 	p.configFor = func(seed [32]byte, tenant int) node.Config {
 		c := machine.NodeConfig(settings, keys.Seed(seed))
 		c.Host, c.Tenant, c.Chain, c.ChainIndex, c.Log = host, uint32(tenant), blocks, index, log
@@ -412,6 +416,7 @@ func (p *process) begin(_ context.Context, clock record.Clock) (proc.None, error
 
 func (p *process) poll(context.Context, proc.None) (Progress, error) {
 	progress := Progress{Paid: p.paid.Load(), Unpaid: p.unpaid.Load(), Connections: p.connections.Load(), Joining: p.joining.Load()}
+	progress.StallTime = p.host.Meter().StallTime.Load()
 	for _, peer := range p.members {
 		peer.countSplices(&progress)
 	}

@@ -22,6 +22,18 @@ func TrafficAt(addr string) func() (packets, bytes int64) {
 	}
 }
 
+// HostCPU returns the nanoseconds for which the host's cores have run anything, the kernel included, and for which
+// its hypervisor has kept them waiting. They are zero where the kernel does not tell.
+func HostCPU() (busy, stolen int64) {
+	fs, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0, 0
+	}
+	stat, _ := fs.Stat()
+	c := stat.CPUTotal
+	return int64(1e9 * (c.User + c.Nice + c.System + c.IRQ + c.SoftIRQ)), int64(1e9 * c.Steal)
+}
+
 func interfaceAt(addr string) (name string) {
 	own, err := net.ResolveTCPAddr("tcp", addr)
 	if err != nil || own.IP.IsLoopback() {

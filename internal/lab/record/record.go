@@ -51,8 +51,8 @@ type Run struct {
 	// Usage has the totals at each whole second.
 	Usage   []Usage
 	PeakRSS int64
-	// Machines has each hub machine's sums over the seconds that are measured.
-	Machines []MachineUsage
+	// Machines and PeerHosts have the parts of those totals.
+	Machines, PeerHosts []HostUsage
 	// Lone has the memory of each process that ran one peer, after the drain.
 	Lone []Memory
 	// ClockDoubt is the most by which a host's times may be off the lead's.
@@ -99,24 +99,24 @@ type Usage struct {
 
 // Standing is a hub machine's at one moment.
 type Standing struct {
-	Leads     int
-	RoundTrip time.Duration
+	// Checkpoints is 1 while one is under way.
+	Leads, Checkpoints int
+	RoundTrip, Flush   time.Duration
 }
 
-// MachineUsage is the sum of one machine's Usage in some Seconds.
-type MachineUsage struct {
-	Seconds int
-	Usage
-}
+// HostUsage is what one hub machine or peers host used in the second from each time. It lacks those in which the host was down.
+type HostUsage map[int]Usage
 
 // Counters is what the hub has counted itself.
 type Counters struct {
 	Logged, Allocations, Allocated      int64
 	Elections, Handovers, SlowHandovers int64
 	// These are as in core.Meter.
-	StepTime, Events, GateTime, Effects int64
+	StepTime, Events, GateTime, Effects, LoadTime, LongStepTime, StallTime int64
 	// Packets and NetworkBytes are the kernel's, in and out, for the interface that has the machine's address.
 	Packets, NetworkBytes int64
+	// HostBusy and HostStolen are as from proc.HostCPU.
+	HostBusy, HostStolen int64
 }
 
 // Plus returns c with o added so many times.
@@ -125,7 +125,8 @@ func (c Counters) Plus(times int64, o Counters) Counters {
 		c.Logged + times*o.Logged, c.Allocations + times*o.Allocations, c.Allocated + times*o.Allocated,
 		c.Elections + times*o.Elections, c.Handovers + times*o.Handovers, c.SlowHandovers + times*o.SlowHandovers,
 		c.StepTime + times*o.StepTime, c.Events + times*o.Events, c.GateTime + times*o.GateTime, c.Effects + times*o.Effects,
-		c.Packets + times*o.Packets, c.NetworkBytes + times*o.NetworkBytes,
+		c.LoadTime + times*o.LoadTime, c.LongStepTime + times*o.LongStepTime, c.StallTime + times*o.StallTime,
+		c.Packets + times*o.Packets, c.NetworkBytes + times*o.NetworkBytes, c.HostBusy + times*o.HostBusy, c.HostStolen + times*o.HostStolen,
 	}
 }
 
@@ -136,7 +137,8 @@ type Memory struct{ RSS, Private int64 }
 func (u *Usage) Add(o Usage) {
 	*u = Usage{
 		u.CPU + o.CPU, u.Wait + o.Wait, u.PeerCPU + o.PeerCPU, u.DiskBytes + o.DiskBytes, u.Plus(1, o.Counters),
-		u.RSS + o.RSS, u.Heap + o.Heap, u.LiveHeap + o.LiveHeap, Standing{u.Leads + o.Leads, u.RoundTrip + o.RoundTrip},
+		u.RSS + o.RSS, u.Heap + o.Heap, u.LiveHeap + o.LiveHeap,
+		Standing{u.Leads + o.Leads, u.Checkpoints + o.Checkpoints, u.RoundTrip + o.RoundTrip, u.Flush + o.Flush},
 	}
 }
 

@@ -102,6 +102,9 @@ func (c *Core) gather() {
 			c.cost.add(took, e.weight)
 			c.Meter.StepTime.Add(int64(took))
 			c.Meter.Events.Add(int64(e.weight))
+			if took >= Long {
+				c.Meter.LongStepTime.Add(int64(took))
+			}
 		}
 		c.batches = append(c.batches, e.batch)
 		done.work += took
