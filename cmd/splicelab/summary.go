@@ -52,8 +52,10 @@ func summarise(w io.Writer, r *audit.Result) {
 		r.HubCPUPerPayment, r.HubBytesPerPayment, r.HubPeakRSS>>20, r.HubCPUSeconds, r.HubWaitSeconds)
 	fmt.Fprintf(w, "  each       %.0f bytes of records on a replica; %.0f allocations of %.0f bytes in all\n", r.HubRecordBytes, r.HubAllocations, r.HubAllocatedBytes)
 	if g := r.Growth; g != (audit.Growth{}) {
-		fmt.Fprintf(w, "  offline    %d bytes of heap for each channel; %.2f cores idle, and %v of CPU a block; GetBalance %v; metrics %v; all returned in %.0f s\n",
-			g.Heap, g.IdleCores, g.BlockCPU, g.Balance, r.SlowestScrape, g.Return)
+		fmt.Fprintf(w, "  offline    %d bytes of heap for each channel, besides %d MB of curve tables; %d channels not evicted; all returned in %.0f s\n",
+			g.Heap, g.CurveCache/1e6, g.InMemory, g.Return)
+		fmt.Fprintf(w, "             %.2f cores idle, and %v of CPU a block; GetBalance %v; fresh metrics %v, and at most %v under load\n",
+			g.IdleCores, g.BlockCPU, g.Balance, g.Metrics, r.SlowestScrape)
 	}
 	fmt.Fprintf(w, "peers        %.0f us of CPU per payment; their channels took %.1f s to open\n", r.PeerCPUPerPayment, r.Opening)
 	fmt.Fprintf(w, "audit        %d payments, %d signed commitments, every balance and wallet: %s\n", r.Scheduled, r.CommitmentsChecked, r.Balances)

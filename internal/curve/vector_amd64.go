@@ -23,6 +23,9 @@ func vectorBackends() (all []candidate) {
 	return all
 }
 
+// CacheBytes returns the memory that holds precomputed multiples of the keys in use. It has a fixed limit.
+func CacheBytes() int64 { return lanes.CacheBytes() }
+
 func (v vector) name() string { return v.target.Name }
 
 // passSize bounds the working memory. A longer pass would gain nothing.

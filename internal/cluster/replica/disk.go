@@ -64,8 +64,11 @@ type saving struct {
 	logged  int64
 }
 
-// Checkpointing reports whether a checkpoint is under way.
-func (h *Host) Checkpointing() bool { return h.saving.Load() != nil }
+// BeginCheckpoint has one made without waiting for the log's segment to end.
+func (h *Host) BeginCheckpoint() { h.rotated.Ring() }
+
+// Checkpointing reports whether a checkpoint is due or under way.
+func (h *Host) Checkpointing() bool { return len(h.rotated) > 0 || h.saving.Load() != nil }
 
 // urgency has a checkpoint done well before the next is due, and at once if other work waits behind it.
 func (h *Host) urgency() float64 {

@@ -4,12 +4,18 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"unsafe"
 )
 
 // The cache holds the combs of 65,536 keys, or 32,768 channels. At 2.3 kB each, that is 151 MB at the most.
 // A peer that grinds keys to push another's out costs that one about what it would pay with no cache.
 const combSets, combWays = 8192, 8
+
+var cachedCombs atomic.Int64
+
+// CacheBytes returns the size of the combs that are cached.
+func CacheBytes() int64 { return cachedCombs.Load() * int64(unsafe.Sizeof(comb{})) }
 
 // combCache is shared by all threads.
 type combCache [combSets]combSet
@@ -45,6 +51,9 @@ func (s *combSet) find(key *[33]byte) *comb {
 func (s *combSet) add(c *comb) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.combs[combWays-1] == nil {
+		cachedCombs.Add(1)
+	}
 	s.replace(combWays-1, tagOf(&c.key), c)
 }
 

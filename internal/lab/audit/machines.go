@@ -12,14 +12,11 @@ type Machine struct {
 	Cores     float64 `json:"cores_used"`
 	Waiting   float64 `json:"threads_waiting"`
 	EventCost float64 `json:"event_us"`
-	Gate      Millis  `json:"gate_ms"`
 	Flush     Millis  `json:"flush_ms"`
 	RoundTrip Millis  `json:"round_trip_ms"`
 	Packets   float64 `json:"packets_per_s"`
 	Network   float64 `json:"network_bytes_per_s"`
 	Disk      float64 `json:"disk_bytes_per_s"`
-	// Checkpointing is the share of the seconds that ended during a checkpoint.
-	Checkpointing float64 `json:"checkpointing"`
 	// Loads is the whole time that it spent loading groups.
 	Loads Millis `json:"loads_ms"`
 	Host
@@ -30,6 +27,9 @@ type Host struct {
 	// Busy counts the cores that any program or the kernel used, and Stolen those that the hypervisor withheld.
 	Busy   float64 `json:"host_cores_used"`
 	Stolen float64 `json:"host_cores_stolen"`
+	Gate   Millis  `json:"gate_ms"`
+	// Checkpoints is how many were under way.
+	Checkpoints float64 `json:"checkpoints"`
 	// These are sums, as in core.Meter.
 	LongSteps Millis `json:"long_steps_ms"`
 	Stalls    Millis `json:"stalls_ms"`
@@ -51,6 +51,7 @@ func usageIn(used record.HostUsage, first, end int) (sum record.Usage, seconds f
 func hostOf(u record.Usage, seconds float64) Host {
 	return Host{
 		Busy: time.Duration(u.HostBusy).Seconds() / seconds, Stolen: time.Duration(u.HostStolen).Seconds() / seconds,
+		Gate: Millis(u.GateTime / max(u.Effects, 1)), Checkpoints: float64(u.Checkpoints) / seconds,
 		LongSteps: Millis(u.LongStepTime), Stalls: Millis(u.StallTime),
 	}
 }
@@ -63,9 +64,9 @@ func (a *auditor) machines(first, end int) []Machine {
 		all[i] = Machine{
 			Leads: float64(u.Leads) / seconds, Cores: u.CPU.Seconds() / seconds, Waiting: u.Wait.Seconds() / seconds,
 			EventCost: float64(u.StepTime) / float64(max(u.Events, 1)) / float64(time.Microsecond),
-			Gate:      Millis(u.GateTime / max(u.Effects, 1)), Flush: Millis(float64(u.Flush) / seconds), RoundTrip: Millis(float64(u.RoundTrip) / seconds),
+			Flush:     Millis(float64(u.Flush) / seconds), RoundTrip: Millis(float64(u.RoundTrip) / seconds),
 			Packets: float64(u.Packets) / seconds, Network: float64(u.NetworkBytes) / seconds, Disk: float64(u.DiskBytes) / seconds,
-			Checkpointing: float64(u.Checkpoints) / seconds, Loads: Millis(u.LoadTime), Host: hostOf(u, seconds),
+			Loads: Millis(u.LoadTime), Host: hostOf(u, seconds),
 		}
 		for second := first; second < end; second++ {
 			all[i].Slow += a.slowness.bySecond[second].machines[i]

@@ -39,8 +39,8 @@ type crowd struct {
 	onDuty  context.Context
 	relieve context.CancelFunc
 	// The host's mutex guards these.
-	usage     []usage
-	stallTime int64
+	usage   []usage
+	tallied peers.Progress
 }
 
 func newCrowd(b *Bench, index int) *crowd {
@@ -258,8 +258,8 @@ func (c *crowd) keepMeter(ctx context.Context) error {
 			used, _ := h.child.CPU() // its death ends the run
 			sum.PeerCPU += used
 		}
+		c.locked(func() { sum.Counters, sum.Checkpoints = c.tallied.Counters, c.tallied.Checkpoints })
 		sum.HostBusy, sum.HostStolen = proc.HostCPU()
-		c.locked(func() { sum.StallTime = c.stallTime })
 		return sum
 	}, func(u usage) { c.locked(func() { c.usage = append(c.usage, u) }) })
 	return nil
@@ -276,7 +276,7 @@ func (c *crowd) keepTally(ctx context.Context) error {
 		for _, p := range all {
 			t.Add(p)
 		}
-		c.locked(func() { c.stallTime = t.StallTime })
+		c.locked(func() { c.tallied = t.Progress })
 		n++
 		return false, tallies.Post(ctx, c.board, fmt.Sprint(c.index, n), t)
 	})

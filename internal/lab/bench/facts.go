@@ -56,7 +56,7 @@ const (
 	aliases  board.Log[[]ln.ShortID]     = "aliases"
 	peerEnds board.Log[[]record.Channel] = "peer-ends"
 	channels board.Log[[]record.Channel] = "channels"
-	// gauges.Of(round) has each hub machine's reading at the stages metering and weighing.
+	// gauges.Of(round) has each hub machine's reading at a stage that has one.
 	gauges board.Log[int64] = "gauges"
 	// added says that the machines after the founders have their numbers.
 	added board.Log[bool] = "added"
@@ -96,6 +96,8 @@ const (
 	metering
 	reading
 	balancing
+	evicting
+	weighingCache
 )
 
 // milestone says that the run has reached a stage, and the chain a height, if that matters.
@@ -123,8 +125,9 @@ type stock struct {
 	Onboarding *record.Onboarding
 	// Fundings has the transactions of a round of opening.
 	Fundings []chainhash.Hash
-	// Balance is how long GetBalance took, at the stage balancing.
-	Balance time.Duration
+	// Balance and Metrics are as in record.Growth, at the stage balancing, and so is InMemory at evicting.
+	Balance, Metrics time.Duration
+	InMemory         int
 	// Doubt is the most by which the host's times may be off the lead's.
 	Doubt time.Duration
 }

@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"context"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -18,24 +19,43 @@ const (
 	gaugeTrials = 3
 	gaugeBlocks = 5
 	gaugeSpan   = time.Second
+	// evictPatience is several times what a hub takes to evict the last peers that have left.
+	evictPatience = time.Minute
 )
+
+// readings has the call behind each stage at which the machines are read.
+var readings = map[stage]proc.Method[proc.None, int64]{weighing: hub.LiveHeap, weighingCache: hub.CurveCache, metering: hub.CPU}
 
 // keepGauging adds this machine's reading at each milestone that asks for one. A machine that is down reads zero.
 func (m *machine) keepGauging(ctx context.Context) error {
 	round := -1
-	return milestones.Follow(ctx, m.board, func(at milestone) (err error) {
+	return milestones.Follow(ctx, m.board, func(at milestone) error {
 		round++
-		if at.Stage != weighing && at.Stage != metering {
+		method, ok := readings[at.Stage]
+		if !ok {
 			return nil
 		}
-		var reading int64
-		if child := m.awake(); child != nil && at.Stage == weighing {
-			reading, err = hub.LiveHeap.Call(ctx, child, proc.None{})
-		} else if child != nil {
-			reading, err = hub.CPU.Call(ctx, child, proc.None{})
-		}
+		reading, err := m.read(ctx, method)
 		return cmp.Or(err, gauges.Of(round).Post(ctx, m.board, m.number, reading))
 	})
+}
+
+func (m *machine) read(ctx context.Context, method proc.Method[proc.None, int64]) (int64, error) {
+	child := m.awake()
+	if child == nil {
+		return 0, nil
+	}
+	if method != hub.LiveHeap || !m.hasBegun() {
+		return method.Call(ctx, child, proc.None{})
+	}
+	if _, err := hub.Checkpoint.Call(ctx, child, proc.None{}); err != nil {
+		return 0, err
+	}
+	live, err := method.Call(ctx, child, proc.None{})
+	if err == nil && m.Profile {
+		_, err = proc.EndProfile.Call(ctx, child, filepath.Join(m.Dir, m.name+".offline.heap.pprof"))
+	}
+	return live, err
 }
 
 // gauge sums the machines' readings.
@@ -62,6 +82,9 @@ func (l *lead) measureGrowth(ctx context.Context) error {
 	defer cancel()
 	l.say("measuring the hub with every channel offline")
 	g := &l.run.Growth
+	if err := l.weighOffline(ctx); err != nil {
+		return err
+	}
 	var idle, perBlock []time.Duration
 	for range gaugeTrials {
 		calm, calmFor, calmErr := l.cpuFor(ctx, 0)
@@ -74,11 +97,27 @@ func (l *lead) measureGrowth(ctx context.Context) error {
 	}
 	g.IdleCPU, g.BlockCPU = median(idle), median(perBlock)
 	s, err := l.reach(ctx, milestone{Stage: balancing})
+	g.Balance, g.Metrics = s.Balance, s.Metrics
+	return err
+}
+
+// weighOffline reads the heap once the hub has evicted every channel, or has had ample time to.
+func (l *lead) weighOffline(ctx context.Context) error {
+	defer l.keepMining()()
+	g, deadline := &l.run.Growth, time.Now().Add(evictPatience)
+	err := poll(ctx, gaugeSpan, func() (bool, error) {
+		s, err := l.reach(ctx, milestone{Stage: evicting})
+		g.InMemory = s.InMemory
+		return g.InMemory == 0 || time.Now().After(deadline), err
+	})
 	if err != nil {
 		return err
 	}
-	g.Balance = s.Balance
 	g.FullHeap, err = l.gauge(ctx, weighing)
+	if err != nil {
+		return err
+	}
+	g.CurveCache, err = l.gauge(ctx, weighingCache)
 	return err
 }
 
@@ -98,14 +137,27 @@ func (l *lead) cpuFor(ctx context.Context, blocks int) (used, took time.Duration
 
 func median(all []time.Duration) time.Duration { return slices.Sorted(slices.Values(all))[len(all)/2] }
 
-// timeBalance times GetBalance through the API.
-func (o *operator) timeBalance(ctx context.Context) (time.Duration, error) {
+// timeReads times GetBalance and the metrics through the API. A scrape may use a recent census, so a new one is added to each.
+func (o *operator) timeReads(ctx context.Context) (balance, metrics time.Duration, err error) {
 	var access hub.Access
 	o.locked(func() { access = o.access })
-	client, times := access.Client(), make([]time.Duration, gaugeTrials)
+	client := access.Client()
+	balance, balanceErr := medianTime(func() error {
+		_, err := client.GetBalance(ctx, &pb.GetBalanceRequest{})
+		return err
+	})
+	metrics, err = medianTime(func() error {
+		_, err := ask(ctx, o.node, hub.InMemory, proc.None{})
+		return cmp.Or(err, access.Get(ctx, "/metrics"))
+	})
+	return balance, metrics, cmp.Or(balanceErr, err)
+}
+
+func medianTime(do func() error) (time.Duration, error) {
+	times := make([]time.Duration, gaugeTrials)
 	for i := range times {
 		began := time.Now()
-		if _, err := client.GetBalance(ctx, &pb.GetBalanceRequest{}); err != nil {
+		if err := do(); err != nil {
 			return 0, err
 		}
 		times[i] = time.Since(began)

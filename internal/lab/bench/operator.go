@@ -136,7 +136,9 @@ func (o *operator) takeStock(ctx context.Context, m milestone) (s stock, err err
 	case closing:
 		s, err = o.surveyCloses(ctx)
 	case balancing:
-		s.Balance, err = o.timeBalance(ctx)
+		s.Balance, s.Metrics, err = o.timeReads(ctx)
+	case evicting:
+		s.InMemory, err = ask(ctx, o.node, hub.InMemory, proc.None{})
 	}
 	s.HubWallet = wallet
 	return s, err

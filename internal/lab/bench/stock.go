@@ -16,6 +16,7 @@ func (s *stock) add(o stock) {
 	s.Busy, s.Example, s.Settling = s.Busy+o.Busy, cmp.Or(s.Example, o.Example), s.Settling+o.Settling
 	s.HubWallet, s.Wallets, s.Doubt = cmp.Or(s.HubWallet, o.HubWallet), append(s.Wallets, o.Wallets...), max(s.Doubt, o.Doubt)
 	s.Onboarding, s.Fundings, s.Balance = cmp.Or(s.Onboarding, o.Onboarding), append(s.Fundings, o.Fundings...), max(s.Balance, o.Balance)
+	s.Metrics, s.InMemory = max(s.Metrics, o.Metrics), s.InMemory+o.InMemory
 	s.addBeyond(o.Beyond)
 }
 

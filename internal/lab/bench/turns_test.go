@@ -52,6 +52,7 @@ func TestPeersThatComeInTurnsAreAllAudited(t *testing.T) {
 	require.Equal(t, 6, result.Closed)
 	require.Positive(t, result.Outages[0].Failover)
 	require.Positive(t, result.Growth.Balance)
+	require.Zero(t, result.Growth.InMemory)
 
 	// The audit is as strict with a phone that was not seen between its two turns.
 	absent := find(b.Record.Sleeps, func(s record.Sleep) bool { return s.Start == 0 && s.End > b.Record.Drained }).Peer

@@ -203,6 +203,7 @@ func Register(s *proc.Server) {
 		ListSettlements.Handle(s, n.ListSettlements)
 		m.handleUpgrades(s, n)
 		m.handleResizing(s, n)
+		handleRest(s, n, host)
 		m.host.Store(host)
 		return Access{"http://" + d.Addr().String(), m.config.secrets().Token}, nil
 	})

@@ -77,15 +77,17 @@ type Progress struct {
 	Splicing, Waiting, Locked int64
 	// Episodes has the members' stalls and absences.
 	Episodes []record.Episode
-	// StallTime is as in core.Meter.
-	StallTime int64
+	// Counters has what its workers have waited, and Checkpoints counts those under way.
+	Counters    record.Counters
+	Checkpoints int
 }
 
 // Add adds another process's progress.
 func (p *Progress) Add(o Progress) {
 	*p = Progress{
 		p.Paid + o.Paid, p.Unpaid + o.Unpaid, p.Connections + o.Connections, p.Joining + o.Joining,
-		p.Splicing + o.Splicing, p.Waiting + o.Waiting, p.Locked + o.Locked, append(p.Episodes, o.Episodes...), p.StallTime + o.StallTime,
+		p.Splicing + o.Splicing, p.Waiting + o.Waiting, p.Locked + o.Locked, append(p.Episodes, o.Episodes...),
+		p.Counters.Plus(1, o.Counters), p.Checkpoints + o.Checkpoints,
 	}
 }
 
@@ -416,7 +418,11 @@ func (p *process) begin(_ context.Context, clock record.Clock) (proc.None, error
 
 func (p *process) poll(context.Context, proc.None) (Progress, error) {
 	progress := Progress{Paid: p.paid.Load(), Unpaid: p.unpaid.Load(), Connections: p.connections.Load(), Joining: p.joining.Load()}
-	progress.StallTime = p.host.Meter().StallTime.Load()
+	meter := p.host.Meter()
+	progress.Counters = record.Counters{GateTime: meter.GateTime.Load(), Effects: meter.Effects.Load(), LongStepTime: meter.LongStepTime.Load(), StallTime: meter.StallTime.Load()}
+	if p.host.Checkpointing() {
+		progress.Checkpoints = 1
+	}
 	for _, peer := range p.members {
 		peer.countSplices(&progress)
 	}

@@ -8,8 +8,12 @@ type Growth struct {
 	EmptyHeap, FullHeap int64
 	// IdleCPU is what the machines then used in a second, and BlockCPU what an empty block added to that.
 	IdleCPU, BlockCPU time.Duration
-	// Balance is how long GetBalance then took.
-	Balance time.Duration
+	// CurveCache is the part of the heap's growth that went to a cache of fixed size.
+	CurveCache int64
+	// InMemory counts the channels that the hub had not evicted by then.
+	InMemory int
+	// Balance is how long GetBalance then took, and Metrics fresh metrics.
+	Balance, Metrics time.Duration
 	// Scrape is the slowest reading of the metrics before the first fault.
 	Scrape time.Duration
 }
