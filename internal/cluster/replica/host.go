@@ -363,7 +363,7 @@ func (h *Host) Call(ctx context.Context, id GroupID, request any) (any, error) {
 	case answer := <-answers:
 		return answer, nil
 	case <-ctx.Done():
-		w.Resume(core.Do(func(c *core.Core) { c.Cancel(call) }))
+		w.Resume(core.Routine(func(c *core.Core) { c.Cancel(call) }))
 		return nil, ctx.Err()
 	case <-h.stopping:
 		return nil, errStopped()

@@ -110,7 +110,7 @@ func (h *Host) announce(w core.Wish) {
 }
 
 func (h *Host) advise(w core.Wish) {
-	h.worker(w.Group).Resume(core.Do(func(c *core.Core) { c.Steer(w) }))
+	h.worker(w.Group).Resume(core.Routine(func(c *core.Core) { c.Steer(w) }))
 }
 
 // AnnounceStop begins to hand over the groups that lead here, with notice to their peers. HandOver must follow.

@@ -158,7 +158,7 @@ func (w *worker) SetLeader(id GroupID, machine int) {
 	}
 }
 
-func (h *Host) tellCores(do core.Do) {
+func (h *Host) tellCores(do core.Routine) {
 	for _, w := range h.workers {
 		w.Resume(do)
 	}

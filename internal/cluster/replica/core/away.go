@@ -55,10 +55,24 @@ func (c *Core) newErrand(s share) *errand {
 	return e
 }
 
-// running counts the threads that have Steps.
+func (c *Core) sendAway(e *errand) {
+	outside := c.Outside
+	c.Go(func() {
+		e.run()
+		outside.Resume(e)
+	})
+}
+
+// finish runs the Steps on this thread, or waits for the one that has them.
+func (e *errand) finish() {
+	e.run()
+	e.ended = true
+}
+
+// running counts the threads that have Steps, other than loads.
 func (c *Core) running() (n int) {
 	for _, e := range c.errands {
-		if !e.ended {
+		if !e.ended && !e.loads {
 			n++
 		}
 	}
@@ -67,10 +81,10 @@ func (c *Core) running() (n int) {
 
 // gathers returns when Steps that have ended will be finished, or the zero time if there are none.
 func (c *Core) gathers() time.Time {
-	switch running := c.running(); {
-	case running == len(c.errands):
+	switch {
+	case !slices.ContainsFunc(c.errands, func(e *errand) bool { return e.ended }):
 		return time.Time{}
-	case running == 0 || c.now.Sub(c.gathered).Abs() >= gatherTime:
+	case c.running() == 0 || c.now.Sub(c.gathered).Abs() >= gatherTime:
 		return c.now
 	}
 	return c.gathered.Add(gatherTime)
@@ -79,8 +93,7 @@ func (c *Core) gathers() time.Time {
 // recall waits for all Steps, and finishes them.
 func (c *Core) recall() {
 	for _, e := range c.errands {
-		e.run()
-		e.ended = true
+		e.finish()
 	}
 	c.gather()
 }
@@ -130,7 +143,7 @@ func (c *Core) gather() {
 // comeBack finishes a Step and does all that was put off. It returns how many records the Step made.
 func (g *leadership) comeBack() (records int) {
 	r, putOff := g.replica, g.putOff
-	g.away, g.events, g.putOff, g.tickDue = false, slices.Delete(g.events, 0, len(g.events)), nil, false
+	g.away, g.events, g.putOff, g.ticksAway = false, slices.Delete(g.events, 0, len(g.events)), nil, 0
 	if r.core.Err() != nil {
 		return 0 // An App may have been told that a key is absent when it could not be read.
 	}
@@ -155,16 +168,25 @@ func (r *replica) whenBack(do func()) {
 	}
 }
 
-// tickOrPutOff does not let a group miss two ticks. The Core waits for so long a Step, and its Host then
-// sees that it is busy, and speaks for it.
+// mostTicksAway is for how long the other groups go on beside a Step. The Core then waits for it, so that its Host can
+// tell if it hangs.
+const mostTicksAway = 20
+
+// tickOrPutOff gives a group one tick at its return, however many it has missed. Its followers hear meanwhile that it is busy.
 func (r *replica) tickOrPutOff() {
-	if r.isAway() && r.leadership.tickDue {
+	if r.isAway() && r.leadership.ticksAway == mostTicksAway {
 		r.core.recall()
 	}
-	if r.isAway() {
-		r.leadership.tickDue = true
-		r.putOff(r.tick)
-	} else {
+	if !r.isAway() {
 		r.tick()
+		return
+	}
+	g := r.leadership
+	g.ticksAway++
+	if g.ticksAway == 1 {
+		r.putOff(r.tick)
+	}
+	if g.ticksAway%heartbeatTicks == 0 {
+		r.raft.keepAlive()
 	}
 }

@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -12,6 +13,10 @@ import (
 // addThreads makes Steps seem so dear that most are sent away. Some stay there for several ticks.
 func (l *life) addThreads(cfg *core.Config) {
 	cfg.Threads = 2
+	if l.errandTime != 0 {
+		cfg.Go = func(job func()) { l.after(l.errandTime, job) }
+		return
+	}
 	cfg.Parallel = func(n int, task func(int)) time.Duration {
 		for i := range n {
 			task(i)
@@ -32,4 +37,31 @@ func TestStepsOnOtherThreadsLoseNothing(t *testing.T) {
 		require.Positive(t, w.seen["errands"])
 		return w
 	})
+}
+
+// A Core that waits for a Step runs it at once in this world. So a load that ends early has held up the other groups.
+func TestOtherGroupsGoOnWhileOneIsLoaded(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 3, 13)
+	w.threaded, w.errandTime = true, 900*time.Millisecond
+	require.True(t, w.run(time.Minute, w.whole))
+	w.run(10*time.Second, nil)
+
+	before := w.machines[0].life.core.Status()
+	moved := before[1]
+	spared := before[1+slices.IndexFunc(before[1:], func(s core.Status) bool { return s.Leader != moved.Leader })]
+	heir := w.machines[spared.Leader]
+	c := heir.life.core
+	loaded := c.Meter.LoadTime.Load()
+	heir.life.Resume(core.Routine(func(c *core.Core) {
+		c.Steer(core.Wish{Group: moved.ID, Epoch: moved.Membership.Epoch, Kind: core.MoveLead, From: moved.Leader, To: heir.number})
+	}))
+	require.True(t, w.run(time.Second, func() bool { return c.Status()[1].Role == core.Leader }))
+	w.run(600*time.Millisecond, nil)
+
+	require.True(t, w.run(100*time.Millisecond, w.call(heir, w.groups[spared.ID.Index], &write{1})))
+	require.Equal(t, loaded, c.Meter.LoadTime.Load(), "the load is still under way")
+	require.True(t, w.run(time.Second, w.call(heir, w.groups[1], &write{1})))
+	w.run(3*time.Second, nil)
+	require.Equal(t, moved.Term+1, c.Status()[1].Term, "its followers have waited for it")
 }

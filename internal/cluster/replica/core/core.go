@@ -49,7 +49,8 @@ func (do Do) Enter(c *Core) {
 	do(c)
 }
 
-// Routine is a Do that does not wait for Steps, because it calls only Submit, Receive, Miss, Prepare or Status.
+// Routine is a Do that does not wait for Steps, because it calls only Submit, Receive, Cancel, Miss, Steer, Prepare, Status,
+// Grow or the setters.
 type Routine func(*Core)
 
 // Enter calls the function.
@@ -154,6 +155,7 @@ type Core struct {
 	gathered   time.Time // when Steps were last finished, or began after a gap
 	runnable   runQueue
 	stalled    []*replica // would be runnable, but for the disk
+	unloaded   []*replica // wait for a thread to load them
 	cost       cost
 	pace       pace
 	fitness    fitness

@@ -38,10 +38,11 @@ type leadership struct {
 	callers  map[uint64]*caller // by life
 
 	// While the group is away, its Step has these events and this time, and all else for it is put off.
-	away, tickDue bool
-	events        []any
-	now           time.Time
-	putOff        []func()
+	away      bool
+	ticksAway int
+	events    []any
+	now       time.Time
+	putOff    []func()
 
 	// What the running Step has done.
 	effects []func()

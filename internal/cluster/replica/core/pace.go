@@ -68,5 +68,5 @@ func (p *pace) restsUntil(now time.Time) (next time.Time, resting bool) {
 // then, an event for an App is no reason to call Run.
 func (c *Core) Resting() bool {
 	_, resting := c.pace.restsUntil(c.now)
-	return resting || c.running() == c.Threads
+	return resting || c.running() >= c.Threads
 }

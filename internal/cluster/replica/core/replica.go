@@ -28,7 +28,7 @@ type replica struct {
 
 	raft       *raftGroup  // nil on a single machine
 	leadership *leadership // nil unless this replica leads
-	queued     bool        // listed in Core.runnable or stalled
+	queued     bool        // listed in Core.runnable, stalled or unloaded
 	// soloFlushed is the last durable entry of a group that has one replica.
 	soloFlushed uint64
 
@@ -212,7 +212,7 @@ func (r *replica) whenFlushed(then func()) {
 		return
 	}
 	w := r.core.nextWrite()
-	w.then = append(w.then, then)
+	w.then = append(w.then, func() { r.whenBack(then) })
 }
 
 // applyTo carries out the entries up to a committed index.

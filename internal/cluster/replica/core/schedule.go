@@ -52,9 +52,14 @@ func (r *replica) wantsStep() bool {
 }
 
 func (r *replica) schedule() {
-	if !r.queued && r.wantsStep() {
-		r.queued = true
-		r.core.runnable.add(r)
+	if r.queued || !r.wantsStep() {
+		return
+	}
+	r.queued = true
+	if c := r.core; c.Go != nil && r.leadership.loads() {
+		c.unloaded = append(c.unloaded, r)
+	} else {
+		c.runnable.add(r)
 	}
 }
 
@@ -77,6 +82,8 @@ func (c *Core) stepApps() {
 	}
 	if c.overloaded() {
 		c.stalled = append(c.stalled, c.runnable.drain()...)
+	} else if c.Err() == nil {
+		c.startLoads()
 	}
 	free := c.Threads - c.running()
 	turn, events := c.nextTurn(free)
@@ -88,24 +95,41 @@ func (c *Core) stepApps() {
 	if c.pace.full {
 		c.pace.rest = 0
 	}
-	shares := c.deal(turn, c.cost.within(shareTime), free, (*leadership).work)
-	if len(c.errands) == 0 {
+	c.runTurn(turn, free)
+}
+
+// runTurn deals Steps out to so many free threads.
+func (c *Core) runTurn(turn []*leadership, free int) {
+	threaded := c.Go != nil && c.Threads > 1
+	idle := !slices.ContainsFunc(c.errands, func(e *errand) bool { return !e.loads })
+	if idle {
 		c.gathered = c.now
 	}
+	// The control group's Steps are long while it has settlements, and the shards of its share would wait for them.
+	if i := slices.IndexFunc(turn, (*leadership).controls); i >= 0 && threaded && !c.alone() {
+		c.sendAway(c.newErrand(turn[i].ownShare()))
+		turn = slices.Delete(turn, i, i+1)
+		if len(turn) == 0 {
+			return
+		}
+	}
+	shares := c.deal(turn, c.cost.within(shareTime), free, (*leadership).work)
 	// A light turn is not worth the waking of a thread.
-	here := c.Go == nil || c.Threads == 1 || len(shares) == 1 && len(c.errands) == 0 && !c.pace.full
+	here := !threaded || len(shares) == 1 && idle && !c.pace.full
 	for _, s := range shares {
-		if e, outside := c.newErrand(s), c.Outside; !here {
-			c.Go(func() {
-				e.run()
-				outside.Resume(e)
-			})
+		e := c.newErrand(s)
+		if here {
+			e.finish()
+		} else {
+			c.sendAway(e)
 		}
 	}
 	if here {
-		c.recall()
+		c.gather()
 	}
 }
+
+func (g *leadership) controls() bool { return g.Self() == group.Control }
 
 // nextTurn takes Apps from the queue until so many threads have enough to do.
 func (c *Core) nextTurn(threads int) (turn []*leadership, events int) {
@@ -127,9 +151,6 @@ func (c *Core) nextTurn(threads int) (turn []*leadership, events int) {
 	}
 	return turn, events
 }
-
-// loads reports whether the next Step begins by loading a replicated group, which is slow.
-func (g *leadership) loads() bool { return g.app == nil && g.replica.raft != nil }
 
 // beginStep gives the next Step its events. From here on the group is away.
 func (g *leadership) beginStep() {

@@ -50,6 +50,8 @@ type share struct {
 	weight      int
 }
 
+func (g *leadership) ownShare() share { return share{[]*leadership{g}, g.work()} }
+
 // deal divides leaderships into up to most even shares that weigh about least or more, and puts the heaviest first.
 func (c *Core) deal(leaderships []*leadership, least, most int, weigh func(*leadership) int) []share {
 	total := 0

@@ -38,7 +38,7 @@ func (c *Core) Steer(w Wish) {
 		return
 	}
 	if r.leader == c.Self {
-		r.raft.grant(&w)
+		r.whenBack(func() { r.raft.grant(&w) })
 	} else {
 		r.raft.tell(r.leader, wishPacket, &w)
 	}

@@ -30,6 +30,8 @@ type world struct {
 	hasty bool
 	// threaded has Steps run apart from their Core, and late.
 	threaded bool
+	// errandTime, if set, is how late. Light turns are then run by the Core itself.
+	errandTime time.Duration
 	// resizing has an upheaval add and remove replicas too.
 	resizing bool
 

@@ -48,9 +48,6 @@ func (c *Core) submitWrite() {
 
 // Enter says that the records are durable.
 func (w *write) Enter(c *Core) {
-	if len(w.then) > 0 {
-		c.recall()
-	}
 	c.unflushed -= w.bytes
 	for _, log := range w.logs {
 		if r := log.replica; r.isAway() {

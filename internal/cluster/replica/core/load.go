@@ -1,0 +1,26 @@
+package core
+
+// A new leader's first Step loads its group, which takes a large shard a hundred times as long as a turn. So each load
+// has a thread to itself, besides those of the turns, and the Core's other groups go on serving and holding elections.
+// See journal/loading-beside-the-turns.md.
+
+// loads reports whether the next Step begins by loading a replicated group.
+func (g *leadership) loads() bool { return g.app == nil && g.replica.raft != nil }
+
+// startLoads begins as many as half the threads can run. More would only slow each other, and the heartbeats.
+func (c *Core) startLoads() {
+	room := (c.Threads + 1) / 2
+	for _, e := range c.errands {
+		if e.loads && !e.ended {
+			room--
+		}
+	}
+	for room > 0 && len(c.unloaded) > 0 {
+		r := c.unloaded[0]
+		c.unloaded, r.queued = c.unloaded[1:], false
+		if r.wantsStep() {
+			c.sendAway(c.newErrand(r.leadership.ownShare()))
+			room--
+		}
+	}
+}
