@@ -66,6 +66,16 @@ func inOrder(list []*entry) []*entry {
 	return list
 }
 
+// merged joins two lists that are in order of alias into a new one. It reads few of the first one's entries, since each is a cache miss.
+func merged(many, few []*entry) []*entry {
+	all := make([]*entry, 0, len(many)+len(few))
+	for _, e := range few {
+		at, _ := slices.BinarySearchFunc(many, e.alias, compareAlias)
+		all, many = append(append(all, many[:at]...), e), many[at:]
+	}
+	return append(all, many...)
+}
+
 func without(list []*entry, e *entry) []*entry {
 	return slices.DeleteFunc(list, func(other *entry) bool { return other == e })
 }
@@ -97,8 +107,10 @@ func (t *table) Reassign(e *entry, r *remote) {
 
 // Remove forgets a channel that is Gone.
 func (t *table) Remove(e *entry) {
-	t.active = withoutSorted(t.Active(), e)
-	t.sorted = len(t.active)
+	if e.isActive {
+		t.active = withoutSorted(t.Active(), e)
+		t.sorted = len(t.active)
+	}
 	t.ordered, e.remote.channels = withoutSorted(t.ordered, e), without(e.remote.channels, e)
 	delete(t.byAlias, e.Alias)
 	t.idle.remove(e)
@@ -183,7 +195,7 @@ func (t *table) activate(e *entry) {
 func (t *table) Active() []*entry {
 	if t.sorted < len(t.active) {
 		// A caller further up may be ranging over the old list.
-		t.active = inOrder(t.active)
+		t.active = merged(t.active[:t.sorted], inOrder(t.active[t.sorted:]))
 		t.sorted = len(t.active)
 	}
 	return t.active
