@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	// defaultEvictAfter spares the writes for a peer that reconnects, and outlasts the short-lived limits on a peer.
-	defaultEvictAfter = 30 * time.Second
+	// defaultEvictAfter outlasts the return of a failed machine's peers, and the short-lived limits on a peer. It is no
+	// longer because a new leader must decode every channel that was in memory.
+	defaultEvictAfter = 12 * time.Second
 	// EvictAtOnce is the Config.EvictAfter that evicts an idle peer at the end of every Step.
 	EvictAtOnce time.Duration = -1
 	// A Step evicts at most evictBatch peers. It waits evictGap for others to join the first.
