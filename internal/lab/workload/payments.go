@@ -35,6 +35,8 @@ type arrivals struct {
 	index          int
 	rand           *rand.Rand
 	payers, payees lottery
+	// siftedUntil is when the payers need a new sieve.
+	siftedUntil time.Duration
 	// next is in seconds.
 	next float64
 	// turn and shift place an even flow within its round.
@@ -111,6 +113,11 @@ func (s *Schedule) drawEnds(a *arrivals, at time.Duration, caps buckets, online 
 		a.turn = (a.turn + 1) % n
 		return from, to, nil
 	}
+	if at >= a.siftedUntil {
+		slice := at / online.slice
+		a.payers.sift(online.bits[slice])
+		a.siftedUntil = (slice + 1) * online.slice
+	}
 	from, err = s.drawEnd(a, a.payers, caps, func(peer int) bool { return online.inSession(peer, at) })
 	if err != nil {
 		return 0, 0, err
@@ -123,7 +130,7 @@ func (s *Schedule) drawEnd(a *arrivals, l lottery, caps buckets, eligible func(p
 	failed := 0
 	for range maxOfflineDraws {
 		peer := l.draw(a.rand)
-		if !eligible(peer) {
+		if peer == nobody || !eligible(peer) {
 			continue
 		}
 		if channel, ok := caps.take(s.Peers[peer].Channels, a.next); ok {
