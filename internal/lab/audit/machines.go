@@ -57,11 +57,10 @@ func hostOf(u record.Usage, seconds float64) Host {
 }
 
 // machines covers the seconds from first until before end.
-func (a *auditor) machines(first, end int) []Machine {
-	all := make([]Machine, len(a.run.Machines))
+func (a *auditor) machines(first, end int) (all []Machine) {
 	for i, used := range a.run.Machines {
 		u, seconds := usageIn(used, first, end)
-		all[i] = Machine{
+		m := Machine{
 			Leads: float64(u.Leads) / seconds, Cores: u.CPU.Seconds() / seconds, Waiting: u.Wait.Seconds() / seconds,
 			EventCost: float64(u.StepTime) / float64(max(u.Events, 1)) / float64(time.Microsecond),
 			Flush:     Millis(float64(u.Flush) / seconds), RoundTrip: Millis(float64(u.RoundTrip) / seconds),
@@ -69,16 +68,16 @@ func (a *auditor) machines(first, end int) []Machine {
 			Loads: Millis(u.LoadTime), Host: hostOf(u, seconds),
 		}
 		for second := first; second < end; second++ {
-			all[i].Slow += a.slowness.bySecond[second].machines[i]
+			m.Slow += a.slowness.bySecond[second].machines[i]
 		}
+		all = append(all, m)
 	}
 	return all
 }
 
-func (a *auditor) peerHosts(second int) []Host {
-	all := make([]Host, len(a.run.PeerHosts))
+func (a *auditor) peerHosts(second int) (all []Host) {
 	for i, used := range a.run.PeerHosts {
-		all[i] = hostOf(used[second], 1)
+		all = append(all, hostOf(used[second], 1))
 		all[i].Slow = a.slowness.bySecond[second].peerHosts[i]
 	}
 	return all
