@@ -131,6 +131,14 @@ func (r *Reader) store() {
 	r.stored, r.storedAt = r.at.Height, r.env.Now()
 }
 
+// Piggyback is for a Step that makes a record anyway. It stores the cursor if that has advanced, so that the next leader
+// has no blocks to download and replay while its peers wait.
+func (r *Reader) Piggyback() {
+	if r.stored != r.at.Height {
+		r.store()
+	}
+}
+
 // Sync stores the cursor, unless the stored one is that of the last block.
 func (r *Reader) Sync() {
 	if codec.Stored[Place](r.env.Get(cursorKey)).Cursor != r.at.Cursor {

@@ -49,6 +49,9 @@ func newReader(t *testing.T, birth int32) *reader {
 					}
 				} else {
 					r.seen = append(r.seen, 0)
+					if event == "payment" {
+						f.Piggyback()
+					}
 				}
 			})
 			return time.Time{}
@@ -84,6 +87,16 @@ func TestARestartReplaysOnlyBlocksThatChangedNothing(t *testing.T) {
 	r.sees(start+1, start+2, start+3, start+4)
 	r.Crash()
 	r.sees(start+3, start+4)
+}
+
+func TestABusyGroupsNextLeaderReplaysNoBlock(t *testing.T) {
+	r := newReader(t, 0)
+	r.mine(4)
+	r.sees(start+1, start+2, start+3, start+4)
+	r.Submit("payment")
+	r.sees(0)
+	r.Crash()
+	r.sees()
 }
 
 func TestHazard35QuietBlocksCostFewWrites(t *testing.T) {

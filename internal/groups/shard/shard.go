@@ -186,6 +186,8 @@ func (s *shard) Step(events []any) (wake time.Time) {
 	}
 	if s.slots.Merging {
 		s.blocks.Sync()
+	} else if s.Coordinator && s.intake.spent > 0 {
+		s.blocks.Piggyback()
 	}
 	s.blocks.Rewatch()
 	s.feed.Flush()
