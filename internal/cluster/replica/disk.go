@@ -64,11 +64,8 @@ type saving struct {
 	logged  int64
 }
 
-// BeginCheckpoint has one made without waiting for the log's segment to end.
-func (h *Host) BeginCheckpoint() { h.rotated.Ring() }
-
-// Checkpointing reports whether a checkpoint is due or under way.
-func (h *Host) Checkpointing() bool { return len(h.rotated) > 0 || h.saving.Load() != nil }
+// Checkpointing reports whether a checkpoint is under way.
+func (h *Host) Checkpointing() bool { return h.saving.Load() != nil }
 
 // urgency has a checkpoint done well before the next is due, and at once if other work waits behind it.
 func (h *Host) urgency() float64 {
@@ -88,8 +85,11 @@ func (h *Host) backlogged() bool {
 	return s != nil && h.log.Logged()-s.logged > max(h.cfg.SegmentBytes*3/2, leastBacklog)
 }
 
-// checkpoint moves what the closed segments hold into the DB, and then deletes them.
-func (h *Host) checkpoint() error {
+// Checkpoint moves the applied records into the DB, and then deletes the closed segments. The Host calls it whenever a
+// segment ends. Any other call must return before the Host is closed.
+func (h *Host) Checkpoint() error {
+	h.checkpointing.Lock()
+	defer h.checkpointing.Unlock()
 	segment := h.log.Segment()
 	h.saving.Store(&saving{segment, h.log.Logged()})
 	defer func() {

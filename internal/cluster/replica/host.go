@@ -68,6 +68,9 @@ type Host struct {
 	arrivals     arrivals
 	meter        core.Meter
 
+	// checkpointing keeps checkpoints from overlapping.
+	checkpointing sync.Mutex
+
 	appended bell.Bell
 	rotated  bell.Bell
 	jobs     mailbox[func() error]
@@ -107,7 +110,7 @@ func Open(cfg Config) (*Host, error) {
 	}
 	h.running.Go(h.flushLog)
 	h.running.Go(h.runJobs)
-	h.running.Go(func() { h.until(h.rotated, h.checkpoint) })
+	h.running.Go(func() { h.until(h.rotated, h.Checkpoint) })
 	if h.mesh != nil {
 		h.running.Go(h.steer)
 		h.running.Go(h.keepReporting)

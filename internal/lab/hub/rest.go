@@ -2,7 +2,6 @@ package hub
 
 import (
 	"context"
-	"time"
 
 	"harborlane.example/spliced/internal/app/node"
 	"harborlane.example/spliced/internal/cluster/replica"
@@ -20,8 +19,6 @@ const (
 	CurveCache proc.Method[proc.None, int64] = "curve cache"
 )
 
-const checkpointPoll = 20 * time.Millisecond
-
 func handleRest(s *proc.Server, n *node.Node, host *replica.Host) {
 	InMemory.Handle(s, func(ctx context.Context, _ proc.None) (int, error) {
 		census, err := n.Census(ctx)
@@ -34,12 +31,6 @@ func handleRest(s *proc.Server, n *node.Node, host *replica.Host) {
 		}
 		return all - census.Evicted, nil
 	})
-	Checkpoint.Handle(s, func(ctx context.Context, _ proc.None) (proc.None, error) {
-		host.BeginCheckpoint()
-		for host.Checkpointing() && ctx.Err() == nil {
-			time.Sleep(checkpointPoll)
-		}
-		return proc.None{}, ctx.Err()
-	})
+	Checkpoint.Handle(s, func(context.Context, proc.None) (proc.None, error) { return proc.None{}, host.Checkpoint() })
 	CurveCache.Handle(s, func(context.Context, proc.None) (int64, error) { return curve.CacheBytes(), nil })
 }
