@@ -50,6 +50,7 @@ func TestShardsRowsMergeOnlyAtTheSameBlockAndAfterTheSameRecoveries(t *testing.T
 	w.Mine(20)
 	require.ErrorIs(t, bothWays(), keyspace.ErrNotNow)
 	w.Heal()
+	a.Pay(b, 1000).Succeeds() // Both shards store their cursors with it, as they would for a merge.
 	require.NoError(t, bothWays())
 
 	hub.Override(hub.Backup())
