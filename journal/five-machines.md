@@ -34,7 +34,7 @@ In the second run, under 1% of payments were late in most of the first 100 s, at
 
 The hub was not short of CPU on average. Each machine used 2.5 to 3 of its 8 cores, but 1.2 to 1.8 threads were waiting for one, and it handled about 60,000 packets a second.
 These runs cannot tell the tunnels' share of that from the product's. On one machine, system calls took 17% of the CPU, delivering blocks 8.5%, loading evicted peers 7.9%, and batched curve arithmetic only 6.6%.
-Blocks and loading are the costs that 50,000 channels do not show, and they are the next to look at.
+Blocks and loading are the costs that 50,000 channels do not show, and they are the next to look at. We had [misread the figure for blocks](loading-beside-the-turns.md#wrong-guesses), which is 0.6%.
 
 Just after the last peers had left, the lab read 2,379 bytes of heap for each channel, 2.2 idle cores, 32 ms of CPU for a block and 84 ms for `GetBalance`. The aims are 300 bytes, 20 ms and 50 ms.
 It reads them within 10 s, while a peer is evicted only after 30 s, so about 100,000 channels were probably still in memory. Caches of a fixed size count too, such as 140 MB of combs on each machine.
