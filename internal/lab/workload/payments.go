@@ -114,9 +114,8 @@ func (s *Schedule) drawEnds(a *arrivals, at time.Duration, caps buckets, online 
 		return from, to, nil
 	}
 	if at >= a.siftedUntil {
-		slice := at / online.slice
-		a.payers.sift(online.bits[slice])
-		a.siftedUntil = (slice + 1) * online.slice
+		a.payers.sift(online.bits[at/online.slice])
+		a.siftedUntil = at.Truncate(online.slice) + online.slice
 	}
 	from, err = s.drawEnd(a, a.payers, caps, func(peer int) bool { return online.inSession(peer, at) })
 	if err != nil {
