@@ -23,5 +23,5 @@ func TestEveryLetterToAShardSaysWhichSlotsItIsFor(t *testing.T) {
 			forTheGroup = append(forTheGroup, kind.Name())
 		}
 	}
-	require.ElementsMatch(t, []string{"LeaseGrant", "LeaseRecall", "laneFull", "secondCopy", "void"}, forTheGroup)
+	require.ElementsMatch(t, []string{"LeaseGrant", "LeaseRecall", "SwapIn", "laneFull", "secondCopy", "void"}, forTheGroup)
 }
