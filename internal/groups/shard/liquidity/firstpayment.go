@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/htlcswitch"
@@ -57,13 +58,14 @@ func (f *firstPayment) members() func(*orderPart) bool {
 	}
 }
 
-// complete returns nil while every payment lacks a part.
+// complete returns the payment that was the first to have all its parts, or nil. No later part can change the answer, so
+// a payment that has been offered to its payee stays the order's until parts are taken away.
 func (o *order) complete() *firstPayment {
-	for _, first := range o.Parts {
-		f := &firstPayment{hash: first.Hash, until: first.Until}
-		for _, p := range o.Parts {
-			if p.Hash == f.hash && (f.parts == 0 || f.amount < o.Amount) {
-				f.amount, f.parts = f.amount+p.Amount, f.parts+1
+	for i := range o.Parts {
+		f := &firstPayment{hash: o.Parts[i].Hash}
+		for _, p := range o.Parts[:i+1] {
+			if p.Hash == f.hash {
+				f.amount, f.parts, f.until = f.amount+p.Amount, f.parts+1, group.Sooner(f.until, p.Until)
 			}
 		}
 		if f.amount >= o.Amount {
