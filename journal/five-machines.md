@@ -8,6 +8,7 @@ One host of 32 cores carries `million.toml` only at `load` 0.15, where the lab's
    The peers need about 2 ms of CPU for each payment and a third of a millisecond a second for each online phone, so the smallest cluster is five hub machines, twelve for the peers and one for the chain.
 2. What does one machine of 8 cores carry on `saturate.toml`, in a hub of four? The aim is 40,000 payments a second. On one host the peers run out of cores first.
 3. Do 24 such machines keep 80% of that each? Four passed at 15,000 each, so the question is 288,000 a second. Its peers need about 48 machines.
+4. Once shards load beside the turns, does the first run pass? Its slow peak did not show with 200,000 channels on one host.
 
 ## A million channels
 
