@@ -30,6 +30,7 @@ A replay is a reorg to the same blocks, which they already survive. The cursor k
 That also closes a race in the protocol: a server tells of a block before the scripts in it, and nothing says when it has told of all. Polling every script at each block would cost several MB a day.
 
 We had guessed that a deep replay would need no change. But the wallet forgot a spent coin after 144 blocks, and a replay would announce it as a new deposit, so a light wallet keeps it for 4,032.
+A replay also gave the wallet's transactions new dates, as a reorg does, and so moved weeks of rows in the export. The wallet now stores their dates until it has read their blocks again.
 In the simulator, where the servers show a quarter of the transactions a block late, 60 plain seeds with 610 replays and 50 seeds of all corners kept every promise.
 
 ## What a Merkle proof leaves open

@@ -51,6 +51,8 @@ type Block struct {
 	Filter *Filter
 	// Replay says that the reader has had this block, but without one of these. It must undo it and all later ones, as for a reorg.
 	Replay bool
+	// Provisional says that an independent server has yet to search up to this block, so a Replay may follow.
+	Provisional bool
 
 	byID     map[chainhash.Hash]*Tx
 	spenders map[wire.OutPoint]*Tx

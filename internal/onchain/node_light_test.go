@@ -5,14 +5,18 @@ import (
 	"testing"
 	"time"
 
+	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/wallet"
 )
 
 var lightPhone = rig.Options{Light: true, Alone: true}
@@ -129,4 +133,50 @@ func TestASmallHubSeldomAsksALightPhoneForItsHeight(t *testing.T) {
 	w.Advance(15 * time.Minute)
 	require.Greater(t, len(rig.Sent[*lnwire.Height](w.payer.Out)), 200)
 	require.Len(t, rig.Sent[*lnwire.Height](w.payee.Out), 2)
+}
+
+func TestARestoredLightPhoneSeesALaterDepositToALostAddress(t *testing.T) {
+	t.Parallel()
+	w := rig.New(t, 1)
+	phone := w.Node("phone", lightPhone)
+	script := bolt3.KeyOutput(curve.Public(phone.Ring.Wallet(false, wallet.LightGap-1)))
+	w.Mine(2)
+	phone.RestoreSeed(w.Chain.Tip().Height - 5)
+	w.Mine(2)
+	phone.Crash()
+	_, err := w.Chain.Fund(wire.NewTxOut(54_321, script))
+	require.NoError(t, err)
+	w.Mine(3)
+	require.Len(t, walletRows(phone), 1)
+}
+
+func walletRows(n *rig.Node) (rows []*op.WalletTx) {
+	for _, row := range rig.Ask[op.Rows](n, &op.ListWalletTxs{Limit: 100}).Rows {
+		rows = append(rows, codec.Stored[op.WalletTx](row.Value))
+	}
+	return rows
+}
+
+func TestAReplayKeepsTheDatesOfTheWalletsTransactions(t *testing.T) {
+	t.Parallel()
+	for _, staysLight := range []bool{true, false} {
+		w := rig.New(t, 1)
+		phone := w.Node("phone", lightPhone)
+		hide := func(amount int64) { phone.Hidden = func(tx *chain.Tx) bool { return tx.TxOut[0].Value == amount } }
+		hide(54_321)
+		w.Fund([]*rig.Node{phone}, 54_321)
+		w.Fund([]*rig.Node{phone}, 70_000)
+		before := walletRows(phone)
+		require.Len(t, before, 1)
+
+		w.Advance(time.Minute)
+		hide(70_000) // so that a restart falls between its undoing and its return
+		for range 2 {
+			phone.SetLight(staysLight)
+			phone.Crash()
+			w.Mine(1)
+			hide(0)
+		}
+		require.Equal(t, before, walletRows(phone)[1:])
+	}
 }

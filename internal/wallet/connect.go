@@ -23,6 +23,9 @@ const (
 // Connect takes in the next block from the chain source, first undoing what it displaces. If it
 // reports a change, the caller must store its cursor in the same Step. Otherwise it wrote nothing.
 func (w *Wallet) Connect(b *chain.Block) (changed bool) {
+	if b.Replay {
+		w.keepDates(b.Height)
+	}
 	undone := b.Height <= w.state.Height && w.undo(b.Height)
 	w.state.Height = b.Height
 	received := w.receive(b)
@@ -172,6 +175,7 @@ func (w *Wallet) ripen() (changed bool) {
 func (w *Wallet) prune() {
 	old := w.state.Height - keepDepth
 	w.pruneMined(old)
+	w.state.Refiling = slices.DeleteFunc(w.state.Refiling, func(f filing) bool { return f.Tx.Height <= w.state.Height-chain.RecheckDepth })
 	for _, c := range w.coinsWhere(func(c *coin) bool {
 		if c.Height == 0 { // It is the sign that what spends it is unfunded, or that a close is missing.
 			return c.RestsUntil < old && c.Owner == "" && w.spends[c.OutPoint.Hash] == 0 && !w.missed(c)

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
@@ -31,12 +32,43 @@ func (w *Wallet) file(b *chain.Block) {
 	slices.SortFunc(txs, func(a, b *chain.Tx) int { return a.Index - b.Index })
 	for _, tx := range slices.Compact(txs) {
 		row := w.describe(tx.ID, tx.MsgTx, map[wire.OutPoint]ln.Sat{})
-		row.Height, row.Index, row.At = b.Height, tx.Index, w.env.Now()
+		row.Height, row.Index, row.At = b.Height, tx.Index, w.takeDate(chain.Receipt{Height: b.Height, ID: tx.ID})
 		if p := w.find(tx.ID); p != nil {
 			row.Order = &p.Order
 		}
 		w.Feed.File(row)
 	}
+}
+
+// filing says when a mined transaction was first recorded.
+type filing struct {
+	Tx chain.Receipt `cbor:"1,keyasint,omitzero"`
+	At time.Time     `cbor:"2,keyasint,omitzero"`
+}
+
+// keepDates comes before a replay, which can go back four weeks and must not move their rows into the export's present period.
+func (w *Wallet) keepDates(from int32) {
+	for _, row := range w.rowsAbove(from - 1) {
+		w.state.Refiling = append(w.state.Refiling, filing{chain.Receipt{Height: row.Height, ID: row.TxID}, row.At})
+	}
+}
+
+func (w *Wallet) takeDate(tx chain.Receipt) time.Time {
+	i := slices.IndexFunc(w.state.Refiling, func(f filing) bool { return f.Tx == tx })
+	if i < 0 {
+		return w.env.Now()
+	}
+	at := w.state.Refiling[i].At
+	w.state.Refiling = slices.Delete(w.state.Refiling, i, i+1)
+	return at
+}
+
+func (w *Wallet) rowsAbove(height int32) (rows []*op.WalletTx) {
+	_, last := feed.Place(&op.WalletTx{Height: height, Index: math.MaxInt32})
+	for _, stored := range w.Feed.Rows(&op.ListRows{Table: op.WalletTable, After: last, Limit: math.MaxInt}).Rows {
+		rows = append(rows, codec.Stored[op.WalletTx](stored.Value))
+	}
+	return rows
 }
 
 // describe is given the wallet's outputs that no block has yet, and adds the transaction's to them.
@@ -106,13 +138,8 @@ func (w *Wallet) transactions(r *op.ListWalletTxs) *op.Rows {
 }
 
 // unminedAt lists, as they are now, the published transactions that no block up to a height has. So one that is mined between two pages keeps its place.
-func (w *Wallet) unminedAt(height int32) (rows []*op.WalletTx) {
-	_, last := feed.Place(&op.WalletTx{Height: height, Index: math.MaxInt32})
-	for _, stored := range w.Feed.Rows(&op.ListRows{Table: op.WalletTable, After: last, Limit: math.MaxInt}).Rows {
-		if row := codec.Stored[op.WalletTx](stored.Value); row.Order != nil {
-			rows = append(rows, row)
-		}
-	}
+func (w *Wallet) unminedAt(height int32) []*op.WalletTx {
+	rows := slices.DeleteFunc(w.rowsAbove(height), func(row *op.WalletTx) bool { return row.Order == nil })
 	w.lookAhead()
 	unmined := map[wire.OutPoint]ln.Sat{}
 	for _, p := range w.expected() {

@@ -83,6 +83,10 @@ type state struct {
 	SwapIns indexSet `cbor:"7,keyasint,omitzero"`
 	// Searching says that a light wallet has been restored, and has yet to read up to the tip.
 	Searching bool `cbor:"30,keyasint,omitzero"`
+	// LostUpTo is one past the last receiving address that a light wallet may have given out before it was restored.
+	LostUpTo uint32 `cbor:"31,keyasint,omitzero"`
+	// Refiling has the dates of the transactions that a replay has undone, until their blocks bring them again.
+	Refiling []filing `cbor:"32,keyasint,omitzero"`
 }
 
 func coinKey(o wire.OutPoint) []byte {

@@ -15,10 +15,14 @@ const LightGap = 100
 func (w *Wallet) Watch(f *chain.Filter, b *chain.Block) {
 	for _, change := range []bool{false, true} {
 		branch, gap := w.branch(change), uint32(gapLimit)
+		issued := branch.Issued
+		if !change {
+			issued = max(issued, w.state.LostUpTo)
+		}
 		if w.state.Searching && !change {
 			gap = PhoneGap
 		}
-		for index, end := uint32(0), max(branch.Seen+gap, branch.Issued); index < end; index++ {
+		for index, end := uint32(0), max(branch.Seen+gap, issued); index < end; index++ {
 			w.derive(change, end)
 			script := branch.derived[index].script
 			f.AddScript(script)
@@ -49,8 +53,11 @@ func (w *Wallet) endSearch(b *chain.Block) bool {
 		return false
 	}
 	sight := w.source.Lookout().Sight(w.env.Now())
-	w.state.Searching = sight.Blind != "" || sight.Waking
-	return !w.state.Searching
+	if b.Provisional || sight.Blind != "" || sight.Waking {
+		return false
+	}
+	w.state.Searching, w.state.LostUpTo = false, w.state.Receive.Seen+LightGap
+	return true
 }
 
 // keepSpent is how long a spent coin stays on record. A replay must not find it a second time, and take it for a new deposit.

@@ -20,6 +20,8 @@ const (
 	offerFor = 10 * time.Minute
 	// maxCheap bounds the transactions that wait for a child. Each is sent again in the next block.
 	maxCheap = 64
+	// drainPatience is how long Close waits for the outbox.
+	drainPatience = 5 * time.Second
 )
 
 type outgoing struct {
@@ -90,8 +92,6 @@ func (c *Client) decider(out *outgoing) (best *server) {
 }
 
 func (c *Client) unsent(to *server) *outgoing {
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	for _, out := range c.outbox {
 		if _, sent := out.verdicts[to]; !sent {
 			return out
@@ -100,10 +100,31 @@ func (c *Client) unsent(to *server) *outgoing {
 	return nil
 }
 
+// drainOutbox waits for the connected servers' verdicts. An app may close the node as soon as it has read a revoked commitment,
+// and not run it again for a day.
+func (c *Client) drainOutbox() {
+	for enough := time.After(drainPatience); ; {
+		c.mu.Lock()
+		owed := slices.ContainsFunc(c.servers, func(one *server) bool { return one.session != nil && one.failure == nil && c.unsent(one) != nil })
+		updated := c.updated
+		c.mu.Unlock()
+		if !owed {
+			return
+		}
+		select {
+		case <-updated:
+		case <-enough:
+			return
+		}
+	}
+}
+
 // broadcast runs until the session ends.
 func (s *session) broadcast() error {
 	for cheap := (txSet{}); s.ctx.Err() == nil; {
+		s.client.mu.Lock()
 		out := s.client.unsent(s.server)
+		s.client.mu.Unlock()
 		if out == nil {
 			select {
 			case <-s.posted:

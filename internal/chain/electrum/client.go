@@ -189,8 +189,9 @@ func (c *Client) update(change func()) {
 	}
 }
 
-// Close returns once no callback can run any more. Those still owed never do.
+// Close first sends what is still to be broadcast. It returns once no callback can run any more. Those still owed never do.
 func (c *Client) Close() {
+	c.drainOutbox()
 	c.mu.Lock() // so that no look-up starts after the wait has
 	c.stop()
 	c.mu.Unlock()

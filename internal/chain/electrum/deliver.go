@@ -62,8 +62,8 @@ func (c *Client) NextMatching(q chain.Query, deliver func(*chain.Block)) {
 
 func (c *Client) ask(r *reader) {
 	c.update(func() {
-		// A reader at the tip waits for no block, but may have been deceived in its last run.
-		if c.readers[r.Reader] == nil && r.Read.Since > 0 && c.sighted {
+		// No independent server has searched for a new reader. Even one at the tip may have been deceived in its last run.
+		if c.readers[r.Reader] == nil && !r.once && c.sighted {
 			c.lookout.Expected(time.Now())
 		}
 		c.readers[r.Reader] = r
@@ -81,10 +81,14 @@ func (c *Client) queries() (all []chain.Query) {
 
 // resultFor returns what a server has found for a reader's present Query, on the present chain, or nil.
 func (c *Client) resultFor(one *server, r *reader) *result {
-	if f := one.findings; f != nil && c.best.has(f.upTo) && f.byReader[r.Reader].serves(&r.Query) {
-		return f.byReader[r.Reader]
+	if one.findings == nil || !c.best.has(one.findings.upTo) {
+		return nil
 	}
-	return nil
+	found := one.findings.byReader[r.Reader]
+	if !found.serves(&r.Query) || slices.ContainsFunc(found.txs, func(tx minedTx) bool { return !c.best.has(tx.block) }) {
+		return nil
+	}
+	return found
 }
 
 // serveReaders gives a block to each waiting reader for whom there is one.
@@ -114,7 +118,7 @@ func (c *Client) blockFor(r *reader) *chain.Block {
 	height, filter := r.After.Height+1, r.Filter.Clone()
 	var results []*result
 	var stragglers []*server
-	var searched, vouched bool
+	var searched, vouched, searching bool
 	for _, one := range c.servers {
 		found := c.resultFor(one, r)
 		if found != nil {
@@ -122,6 +126,7 @@ func (c *Client) blockFor(r *reader) *chain.Block {
 			maps.Copy(filter.Foreign, found.foreign)
 		} else if one.session != nil {
 			one.session.news.Ring()
+			searching = searching || one.Independent && one.failure == nil
 		}
 		if found != nil && one.findings.upTo.Height >= height {
 			searched, vouched = true, vouched || one.Independent
@@ -144,7 +149,7 @@ func (c *Client) blockFor(r *reader) *chain.Block {
 		return nil
 	}
 	b := chain.NewFilteredBlock(height, c.best.at(height), r.Filter, filter.Select(minedAt(height, results)))
-	b.Replay = replay
+	b.Replay, b.Provisional = replay, !vouched || searching
 	return b
 }
 

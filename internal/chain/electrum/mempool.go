@@ -1,18 +1,31 @@
 package electrum
 
 import (
+	"errors"
 	"maps"
 	"slices"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/chain"
 )
 
 // Mempool implements chain.Source. A server cannot invent a spend, since its witness is checked.
 func (c *Client) Mempool(outpoints []wire.OutPoint, done func([]*wire.MsgTx)) {
 	outpoints = slices.Clone(outpoints)
 	c.background(func() {
-		answers, err := gather(c.ctx, c, func(s *session, _ int32) (txSet, error) { return s.readSpenders(outpoints) })
+		answers, err := gather(c.ctx, c, func(s *session, _ int32) (txSet, error) {
+			// A close also asks about the other outputs of its settlement, which can pay the busiest addresses in the chain.
+			if s.server.overflowed.Load() {
+				return s.readSpenders(c.watchedAmong(outpoints))
+			}
+			spenders, err := s.readSpenders(outpoints)
+			if errors.Is(err, errOversized) {
+				s.server.overflowed.Store(true)
+			}
+			return spenders, err
+		})
 		if err != nil {
 			return
 		}
@@ -21,6 +34,18 @@ func (c *Client) Mempool(outpoints []wire.OutPoint, done func([]*wire.MsgTx)) {
 			maps.Copy(all, a.value)
 		}
 		done(slices.Collect(maps.Values(all)))
+	})
+}
+
+// watchedAmong leaves out foreign outputs.
+func (c *Client) watchedAmong(outpoints []wire.OutPoint) []wire.OutPoint {
+	queries := c.queries()
+	return slices.DeleteFunc(slices.Clone(outpoints), func(at wire.OutPoint) bool {
+		return !slices.ContainsFunc(queries, func(q chain.Query) bool {
+			_, named := q.Filter.Outputs[at]
+			out := c.cache.output(at).Out
+			return named || out != nil && q.Filter.Scripts[string(out.PkScript)]
+		})
 	})
 }
 

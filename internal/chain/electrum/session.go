@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -32,6 +33,8 @@ type server struct {
 	redial bell.Bell
 	// leanUntil is when its sessions may search for foreign outputs again.
 	leanUntil time.Time
+	// overflowed says that a look into its mempool has been too large, so later ones are only for what the readers watch.
+	overflowed atomic.Bool
 	// session is nil while there is no connection, and failure then says why, unless the first is still being made.
 	session *session
 	failure error

@@ -272,6 +272,10 @@ func (r *Reader) offer(b *chain.Block, handle func(event any)) {
 	if !r.scanner.Complete(b) {
 		return
 	}
+	if b.Filter == nil && r.at.Read.Since > 0 && b.Height <= r.at.Height { // the first block after a light phone's move to a Bitcoin node
+		replay := *b
+		b, replay.Replay = &replay, true
+	}
 	if after, needed := r.at.Detour(b); needed {
 		r.ask(after)
 	} else {

@@ -51,7 +51,7 @@ func (s *shard) fundingSpent(e *entry, ev *events.Spent) {
 func (s *shard) checkReorg(b *chain.Block) {
 	switch depth := chain.Depth(b.Height, s.shared.Height); {
 	case b.Replay:
-		s.Log.Warn("a transaction has turned up in a block that was already read; reading again from there", "depth", depth, "from_height", b.Height)
+		s.Log.Warn("reading blocks again, for transactions that the Electrum servers may have left out", "depth", depth, "from_height", b.Height)
 	case depth >= chain.FinalDepth:
 		s.Log.Error("a reorg has undone blocks that were taken as final; check the channels' alarms", "depth", depth, "from_height", b.Height)
 	}
