@@ -50,6 +50,10 @@ func TestAnAppCallsBacksUpAndRestoresItsNode(t *testing.T) {
 	_, err = node.Call("WaitPaid", byHash, 1)
 	require.Equal(t, "no_answer", failureOf(t, err).Code)
 
+	decoded, err := node.Call("DecodeDestination", fmt.Sprintf(`{"destination": "bitcoin:?lightning=%s"}`, made.Invoice.Text), 0)
+	require.NoError(t, err)
+	require.Contains(t, decoded, `"`+made.Invoice.Text+`"`)
+
 	backup, err := node.Open("Backup", "")
 	require.NoError(t, err)
 	var whole []byte

@@ -42,12 +42,14 @@ func (sw *Switch) bound(key string) *op.Bound {
 	return &op.Bound{}
 }
 
-// Begun reports whether a Pay or an AddInvoice would be answered from what an earlier call did, and begin nothing.
+// Begun reports whether a Pay, an AddInvoice or a BindKey would be answered from what an earlier call did, and begin nothing.
 func (sw *Switch) Begun(request any) bool {
 	switch r := request.(type) {
 	case *op.Pay:
 		p, rival := sw.paymentFor(r)
 		return p.final() || p.Status == op.PaymentPending || rival != nil && rival.Status != op.PaymentFailed || sw.prunedPayment(r.Hash) != nil || sw.mayHavePaid(r)
+	case *op.BindKey:
+		return sw.env.Get(bindingKey(r.Key)) != nil
 	case *op.AddInvoice:
 		return r.Preimage != nil && sw.env.Get(invoiceKeyKey(r.Key)) != nil || sw.invoice(r.Hash) != nil || sw.prunedInvoice(r.Hash) != nil
 	}

@@ -21,7 +21,7 @@ import (
 type UnsupportedError struct{ Kind string }
 
 func (e *UnsupportedError) Error() string {
-	return "it is " + e.Kind + ", and this node pays only BOLT 11 invoices"
+	return "it is " + e.Kind + ", and only BOLT 11 invoices are taken here"
 }
 
 // otherKinds has those requests by the part before their separator.

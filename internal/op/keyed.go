@@ -6,7 +6,7 @@ import (
 	"harborlane.example/spliced/internal/codec"
 )
 
-// Keyed carries a Pay, AddInvoice, RequestSplice, Withdraw, Open or Settle to the group that owns it. It answers
+// Keyed carries a Pay, AddInvoice, RequestSplice, Withdraw, Open, Settle or BindKey to the group that owns it. It answers
 // with the request's result, or with Overtaken or Refused.
 type Keyed struct {
 	Request any
@@ -58,7 +58,7 @@ type BindKey struct {
 	Digest [32]byte `cbor:"2,keyasint"`
 	// Former, if set, is the digest that format 5 made of the same request.
 	Former [32]byte `cbor:"3,keyasint,omitzero"`
-	// Salt is kept with a key that is new.
+	// Salt is kept with a key that is new. It decides the payment hash: it is random for a keysend, and the invoice for a Lightning address.
 	Salt []byte `cbor:"4,keyasint,omitzero"`
 	// Twin, if set, is another token's name for the key. If that stands for the same request, nothing is bound.
 	Twin string `cbor:"5,keyasint,omitzero"`

@@ -73,6 +73,10 @@ func (c *tokenClient) PayInvoice(ctx context.Context, r *pb.PayInvoiceRequest) (
 	return attempt(ctx, c, c.Client.PayInvoice, r, "\x00"+text[max(0, len(text)-signatureLength):])
 }
 
+func (c *tokenClient) PayLightningAddress(ctx context.Context, r *pb.PayLightningAddressRequest) (*pb.PayLightningAddressResponse, error) {
+	return attempt(ctx, c, c.Client.PayLightningAddress, r, r.GetIdempotencyKey())
+}
+
 func (c *tokenClient) Withdraw(ctx context.Context, r *pb.WithdrawRequest) (*pb.WithdrawResponse, error) {
 	return attempt(ctx, c, c.Client.Withdraw, r, r.GetIdempotencyKey())
 }

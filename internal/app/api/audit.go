@@ -79,7 +79,7 @@ func (c *auditedCall) end(ctx context.Context, answer any, failure *op.Error, lo
 	}
 	c.node.AuditSpool().Add(c.AuditRecord)
 	// Payments are too many for the process's log.
-	if !slices.Contains([]string{"PayInvoice", "Keysend", "SettleInvoice", "CancelInvoice"}, c.Method) {
+	if !slices.Contains([]string{"PayInvoice", "PayLightningAddress", "Keysend", "SettleInvoice", "CancelInvoice"}, c.Method) {
 		log.Info("audit", auditlog.Attrs(&c.AuditRecord)...)
 	}
 	if c.Charge != nil {

@@ -21,7 +21,7 @@ func TestAnAddressIsPaidAsWrittenOrRefused(t *testing.T) {
 	_, n := serve(t)
 	script := func(text string) []byte {
 		p := &parser{node: n}
-		if script := p.script(text); p.err == nil {
+		if script := p.script(text, 0); p.err == nil {
 			return script
 		}
 		return nil

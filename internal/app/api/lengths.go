@@ -16,7 +16,8 @@ const MaxTextBytes = 4096
 // textLimits has the fields that may be longer, and those that are copied to every shard.
 var textLimits = map[protoreflect.Name]int{
 	"invoice":     2 * invoice.MaxLength, // with a scheme, or broken into lines
-	"cursor":      64 << 10,              // a number for each shard
+	"destination": 2 * invoice.MaxLength,
+	"cursor":      64 << 10, // a number for each shard
 	"page_token":  256,
 	"external_id": node.MaxKeyBytes,
 }

@@ -18,6 +18,7 @@ func Local(n *node.Node, log *slog.Logger) (Client, io.Closer) {
 	listener.open, listener.close = context.WithCancel(context.Background())
 	server := NewServer(listener.open, n, []string{token}, log)
 	go server.Serve(listener) //nolint:errcheck // Only Close ends it.
+	go DeliverWebhooks(listener.open, n)
 	return WithAttemptTokens(clientOver(&http.Transport{DialContext: listener.dial}, "http://local", token)), server
 }
 

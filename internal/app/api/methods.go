@@ -15,7 +15,7 @@ const (
 	readsOnly
 	// movesNoMoney changes something else.
 	movesNoMoney
-	// spendsNothing accepts or calls off a movement of money, and is recorded.
+	// spendsNothing accepts or calls off a movement of money, or speaks for the node, and is recorded.
 	spendsNothing
 	// spendsBounded is recorded, and counts toward a daily limit. It needs an entry in spendings.
 	spendsBounded
@@ -43,9 +43,12 @@ var classes = map[string]class{
 
 	"Backup": movesNoMoney, // Only the seed opens it.
 
+	"ResolveLightningAddress": movesNoMoney, // It has the node call a server of the caller's choice.
+
 	"CancelInvoice": spendsNothing,
 	"CancelSplice":  spendsNothing,
 	"SettleInvoice": spendsNothing,
+	"SignMessage":   spendsNothing,
 
 	"BuyInbound":   spendsBounded,
 	"Keysend":      spendsBounded,
@@ -54,6 +57,8 @@ var classes = map[string]class{
 	"SpliceIn":     spendsBounded,
 	"SpliceOut":    spendsBounded,
 	"Withdraw":     spendsBounded,
+
+	"PayLightningAddress": spendsBounded,
 
 	"BumpSettlement":   spendsUnbounded,
 	"BumpSplice":       spendsUnbounded,
@@ -65,6 +70,8 @@ var classes = map[string]class{
 	"AddMachine":      administers,
 	"CancelMove":      administers,
 	"CreateToken":     administers,
+	"CreateWebhook":   administers,
+	"DeleteWebhook":   administers,
 	"DrainMachine":    administers,
 	"FinalizeUpgrade": administers,
 	"MergeShards":     administers,
@@ -80,7 +87,7 @@ var classes = map[string]class{
 
 // reads goes by the verb. It is all that the read-only token may call.
 func reads(method string) bool {
-	return slices.ContainsFunc([]string{"Get", "List", "Quote", "Subscribe", "Export", "Decode"}, func(verb string) bool { return strings.HasPrefix(method, verb) })
+	return slices.ContainsFunc([]string{"Get", "List", "Quote", "Subscribe", "Export", "Decode", "Verify"}, func(verb string) bool { return strings.HasPrefix(method, verb) })
 }
 
 func receives(method string) bool {

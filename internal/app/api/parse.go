@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"harborlane.example/spliced/internal/app/node"
+	"harborlane.example/spliced/internal/bip21"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 	pb "harborlane.example/spliced/proto/spliced/v1"
@@ -118,7 +119,25 @@ func (p *parser) feeRate(rate float64) ln.FeeRate {
 	return ln.SatPerVByte(rate)
 }
 
-func (p *parser) script(value string) []byte {
+// addressInURI checks a request's amount against the URI's. It never supplies one, so that the request alone bounds what it spends.
+func (p *parser) addressInURI(value string, amountSat int64) string {
+	uri, err := bip21.Parse(value)
+	switch {
+	case err != nil:
+		p.fail("address", "%v", err)
+	case uri.Address == "":
+		p.fail("address", "the URI has no Bitcoin address")
+	case uri.Amount != 0 && uri.Amount != ln.Sat(amountSat):
+		p.fail("amount_sat", "must be the %d sat that the URI asks for", uri.Amount)
+	}
+	return uri.Address
+}
+
+// script reads an address, or a bitcoin: URI, that is to be paid an amount.
+func (p *parser) script(value string, amountSat int64) []byte {
+	if bip21.Is(value) {
+		value = p.addressInURI(value, amountSat)
+	}
 	if value == "" {
 		p.fail("address", "is required")
 		return nil

@@ -21,6 +21,10 @@ func (s *service) CreateInvoice(ctx context.Context, r *pb.CreateInvoiceRequest)
 	if r.PaymentHash != "" {
 		request.Hold = new(p.hash(r.PaymentHash))
 	}
+	if r.DescriptionHash != "" {
+		request.DescriptionHash = new([32]byte)
+		p.hex("description_hash", r.DescriptionHash, request.DescriptionHash[:])
+	}
 	if b := r.BuyChannel; b != nil {
 		// A peer that is trusted can make any invoice look paid.
 		if scope := visitOf(ctx).grant.scope; scope != config.Admin {
@@ -140,7 +144,7 @@ func (s *service) GetPayment(ctx context.Context, r *pb.GetPaymentRequest) (*pb.
 	case r.IdempotencyKey == "":
 		request.Hash = p.hash(r.PaymentHash)
 	case r.PaymentHash == "":
-		payment, err := ask(ctx, p, s.node.GetKeysend, &op.FindKey{Key: r.IdempotencyKey}, paymentView)
+		payment, err := ask(ctx, p, s.node.GetPaymentByKey, &op.FindKey{Key: r.IdempotencyKey}, paymentView)
 		return &pb.GetPaymentResponse{Payment: payment}, err
 	default:
 		p.fail("idempotency_key", "cannot be given together with payment_hash")

@@ -34,6 +34,8 @@ var spendings = map[protoreflect.Name]spending{
 	"SpliceInRequest":     {"channel amount_sat fee_limit_sat fee_rate_sat_per_vbyte mode", "all"},
 	"SpliceOutRequest":    {"channel amount_sat fee_limit_sat fee_rate_sat_per_vbyte mode address", "all"},
 	"BuyInboundRequest":   {"channel amount_sat fee_limit_sat price_limit_sat token", ""},
+
+	"PayLightningAddressRequest": {"address amount_msat fee_limit_msat channel", ""},
 }
 
 func (s spending) allows(field protoreflect.Name) bool {
@@ -69,6 +71,8 @@ func worstCase(request proto.Message) (cost, error) {
 		}
 		return paymentCost(inv.Hash.String(), cmp.Or(int64(inv.Amount), r.AmountMsat), r.FeeLimitMsat), nil
 	case *pb.KeysendRequest:
+		return paymentCost(r.IdempotencyKey, r.AmountMsat, r.FeeLimitMsat), nil
+	case *pb.PayLightningAddressRequest:
 		return paymentCost(r.IdempotencyKey, r.AmountMsat, r.FeeLimitMsat), nil
 	case *pb.WithdrawRequest:
 		r.FeeLimitSat = chainFeeLimit(r.FeeLimitSat, r.AmountSat)

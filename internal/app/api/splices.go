@@ -56,7 +56,7 @@ func (p *parser) spliceOut(ctx context.Context, r *pb.SpliceOutRequest) *op.Requ
 	request := p.splice(ctx, r)
 	request.Amount = -request.Amount
 	if r.GetAddress() != "" {
-		request.Script = p.script(r.Address)
+		request.Script = p.script(r.Address, r.AmountSat)
 	}
 	return request
 }

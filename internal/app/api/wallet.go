@@ -51,7 +51,7 @@ func (s *service) GetWallet(ctx context.Context, _ *pb.GetWalletRequest) (*pb.Ge
 func (s *service) Withdraw(ctx context.Context, r *pb.WithdrawRequest) (*pb.WithdrawResponse, error) {
 	p := s.parser()
 	request := &op.Withdraw{
-		Key: p.key(r.IdempotencyKey), Script: p.script(r.Address), Amount: ln.Sat(r.AmountSat), FeeRate: p.feeRate(r.FeeRateSatPerVbyte),
+		Key: p.key(r.IdempotencyKey), Script: p.script(r.Address, r.AmountSat), Amount: ln.Sat(r.AmountSat), FeeRate: p.feeRate(r.FeeRateSatPerVbyte),
 		All: r.All, FeeLimit: ln.Sat(r.FeeLimitSat),
 	}
 	return ask(ctx, p, s.node.Withdraw, request, func(w *op.Withdrawn) *pb.WithdrawResponse {

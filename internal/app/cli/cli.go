@@ -58,12 +58,12 @@ func Main(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 	return 0
 }
 
-// unpadded drops the spaces that come with a pasted value. A description is the user's own text.
+// unpadded drops the spaces that come with a pasted value. A description or a message is the user's own text.
 func unpadded(args []string) []string {
 	args = slices.Clone(args)
 	for i, arg := range args {
-		attached := strings.HasPrefix(arg, "--description=") || strings.HasPrefix(arg, "-m")
-		if !attached && (i == 0 || args[i-1] != "--description" && args[i-1] != "-m") {
+		attached := strings.HasPrefix(arg, "--description=") || strings.HasPrefix(arg, "--message=") || strings.HasPrefix(arg, "-m")
+		if !attached && (i == 0 || !slices.Contains([]string{"--description", "--message", "-m"}, args[i-1])) {
 			args[i] = strings.TrimSpace(arg)
 		}
 	}
@@ -94,13 +94,13 @@ func (a *app) root() *cobra.Command {
 		title    string
 		commands []*cobra.Command
 	}{
-		{"Node:", []*cobra.Command{a.initCommand(), a.runCommand(), a.seedCommand(), a.tokenCommand(), a.auditCommand(), a.pageCommand(), a.infoCommand(), a.clusterCommand(), a.backupCommand(), a.recoverCommand(), a.balanceCommand(), a.eventsCommand(), a.exportCommand()}},
+		{"Node:", []*cobra.Command{a.initCommand(), a.runCommand(), a.seedCommand(), a.tokenCommand(), a.auditCommand(), a.pageCommand(), a.infoCommand(), a.clusterCommand(), a.backupCommand(), a.recoverCommand(), a.balanceCommand(), a.eventsCommand(), a.webhookCommand(), a.messageCommand(), a.exportCommand()}},
 		{"On chain:", []*cobra.Command{a.addressCommand(), a.walletCommand(), a.descriptorsCommand(), a.transactionsCommand(), a.withdrawCommand(), a.bumpCommand()}},
 		{"Channels:", []*cobra.Command{
 			a.connectCommand(), a.disconnectCommand(), a.peersCommand(), a.openCommand(), a.channelsCommand(),
 			a.channelCommand(), a.policyCommand(), a.closeCommand(), a.spliceCommand(), a.settlementCommand(),
 		}},
-		{"Payments:", []*cobra.Command{a.invoiceCommand(), a.quoteCommand(), a.payCommand(), a.hintCommand(), a.keysendCommand(), a.paymentCommand(), a.paymentsCommand(), a.forwardsCommand(), a.graphCommand(), a.pruneCommand()}},
+		{"Payments:", []*cobra.Command{a.invoiceCommand(), a.destinationCommand(), a.resolveCommand(), a.quoteCommand(), a.payCommand(), a.hintCommand(), a.keysendCommand(), a.paymentCommand(), a.paymentsCommand(), a.forwardsCommand(), a.graphCommand(), a.pruneCommand()}},
 	} {
 		root.AddGroup(&cobra.Group{ID: section.title, Title: section.title})
 		for _, c := range section.commands {

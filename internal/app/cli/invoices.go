@@ -37,6 +37,7 @@ func (a *app) invoiceCommand() *cobra.Command {
 
 func (a *app) newInvoiceCommand(c *cobra.Command, hold bool) *cobra.Command {
 	description := c.Flags().StringP("description", "m", "", "what the payment is for")
+	descriptionHash := c.Flags().String("description-hash", "", "the SHA-256, in `hex`, of a description that the payer gets another way")
 	expiry := c.Flags().Duration("expiry", node.DefaultExpiry, "how long the invoice can be paid")
 	externalID := c.Flags().String("external-id", "", "your own name for it, such as an order number")
 	buy := &pb.BuyChannel{}
@@ -49,6 +50,7 @@ func (a *app) newInvoiceCommand(c *cobra.Command, hold bool) *cobra.Command {
 				return nil, op.BadField("--expiry", "must be from 1s to %.0fh", node.MaxExpiry.Hours())
 			}
 			request := &pb.CreateInvoiceRequest{Description: *description, ExpirySeconds: uint32(expiry.Seconds()), IdempotencyKey: a.key, ExternalId: *externalID}
+			request.DescriptionHash = *descriptionHash
 			if hold {
 				request.PaymentHash, args = args[0], args[1:]
 			}

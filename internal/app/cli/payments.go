@@ -28,20 +28,6 @@ func addTrustFlag(c *cobra.Command) *bool {
 	return c.Flags().Bool("trust-hub", false, "let the hub find the route for an invoice with no amount, although it could deliver less")
 }
 
-func (a *app) payCommand() *cobra.Command {
-	c := a.keyed(command("pay INVOICE [AMOUNT]", "Pay an invoice; the amount is for one that has none"))
-	flags, trust := addPayFlags(c), addTrustFlag(c)
-	return remote(a, c,
-		func(ctx context.Context, node api.Client, args []string) (*pb.PayInvoiceResponse, error) {
-			var parse amounts
-			request := &pb.PayInvoiceRequest{
-				IdempotencyKey: a.key, Invoice: args[0], AmountMsat: parse.optionalMsat(args[1:]),
-				FeeLimitMsat: parse.paymentLimit(flags.feeLimit), Channel: flags.channel, TrustHub: *trust,
-			}
-			return send(ctx, parse, node.PayInvoice, request)
-		}, showPayment)
-}
-
 func (a *app) quoteCommand() *cobra.Command {
 	c := command("quote INVOICE [AMOUNT]", "Say what paying an invoice would cost")
 	channel := c.Flags().String("channel", "", "the only one of our channels to use")
@@ -159,7 +145,7 @@ func parseHint(text string) (*pb.Hint, error) {
 
 func (a *app) paymentCommand() *cobra.Command {
 	c := command("payment [PAYMENT_HASH]", "Look up a payment that this node sent")
-	key := c.Flags().String("keysend-key", "", "find a keysend by its idempotency key instead")
+	key := c.Flags().String("keysend-key", "", "find a keysend, or a payment to a Lightning address, by its idempotency key instead")
 	return remote(a, c,
 		func(ctx context.Context, node api.Client, args []string) (*pb.GetPaymentResponse, error) {
 			return node.GetPayment(ctx, &pb.GetPaymentRequest{PaymentHash: optional(args), IdempotencyKey: *key})

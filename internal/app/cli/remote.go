@@ -87,7 +87,7 @@ func (a *app) timeoutIfGiven(c *cobra.Command) (context.Context, context.CancelF
 // wantedForItself reports whether a command is no use without this answer. The others have had their effect by then.
 func wantedForItself(answer proto.Message) bool {
 	name := string(answer.ProtoReflect().Descriptor().Name())
-	return slices.ContainsFunc([]string{"Get", "List", "Quote", "Decode", "NewAddress", "CreateInvoice", "CreateToken", "Hint"}, func(prefix string) bool {
+	return slices.ContainsFunc([]string{"Get", "List", "Quote", "Decode", "NewAddress", "CreateInvoice", "CreateToken", "CreateWebhook", "Hint", "Resolve", "Sign"}, func(prefix string) bool {
 		return strings.HasPrefix(name, prefix)
 	})
 }

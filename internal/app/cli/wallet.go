@@ -73,13 +73,14 @@ func (a *app) withdrawCommand() *cobra.Command {
 			request := &pb.WithdrawRequest{IdempotencyKey: a.key, Address: args[0], AmountSat: amount, All: all, FeeRateSatPerVbyte: *rate}
 			request.FeeLimitSat = parse.sat("--fee-limit", parse.limit(*limit))
 			return send(ctx, parse, node.Withdraw, request)
-		},
-		func(p *page, r *pb.WithdrawResponse) {
-			p.field("Transaction", r.Txid)
-			p.field("Amount", sat(r.AmountSat))
-			p.field("Fee", sat(r.FeeSat))
-			p.field("Warning", r.Warning)
-		})
+		}, showWithdrawal)
+}
+
+func showWithdrawal(p *page, r *pb.WithdrawResponse) {
+	p.field("Transaction", r.Txid)
+	p.field("Amount", sat(r.AmountSat))
+	p.field("Fee", sat(r.FeeSat))
+	p.field("Warning", r.Warning)
 }
 
 func addChainFeeLimit(c *cobra.Command) *string {

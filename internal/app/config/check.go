@@ -53,6 +53,7 @@ func (c *Config) Check() error {
 		c.Settlement.check(),
 		c.Liquidity.check(c.Role),
 		c.History.check(),
+		c.LNURL.check(),
 		c.checkTreasury(),
 		c.checkCluster(),
 		c.checkLight(),

@@ -53,6 +53,7 @@ type Config struct {
 	Liquidity  Liquidity  `toml:"liquidity"`
 	History    History    `toml:"history"`
 	Treasury   Treasury   `toml:"treasury"`
+	LNURL      LNURL      `toml:"lnurl"`
 	Cluster    Cluster    `toml:"cluster"`
 
 	NamedPeers []NamedPeer `toml:"named_peer"`

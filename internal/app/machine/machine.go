@@ -182,6 +182,7 @@ func NodeConfig(c *config.Config, seed keys.Root) node.Config {
 		Onions: c.Peer.Onions, AlwaysOn: c.Peer.AlwaysOn, Birth: int32(c.Wallet.RestoreHeight), AnchorReserve: ln.Sat(c.Wallet.AnchorReserveSat),
 		Fees:      settlement.Fees{Budget: ln.Sat(c.Settlement.FeeBudgetSat), Deadline: int32(c.Settlement.DeadlineBlocks)},
 		Strangers: c.Risk.Strangers(), RenewAfter: uint64(c.Risk.RenewAfterHTLCs), Named: c.Named(), Announce: c.Peer.Announcement(), StandardOnly: c.Peer.StandardOnly,
+		PrivateLNURLHosts: c.LNURL.PrivateHosts,
 		Accept: channel.Acceptance{
 			NoOpens: !c.Accept.Opens, OpensFrom: c.Accept.Peers(), NoStandardSplices: !c.Accept.StandardSplices,
 			MinCapacity: ln.Sat(c.Accept.MinChannelSat), MaxCapacity: ln.Sat(c.Accept.MaxChannelSat),

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -18,13 +19,22 @@ import (
 type Watch struct {
 	Cursor    []byte
 	FromStart bool
+	// SpanGaps has the stream go on where it would fail because a group lacks the events after the cursor. It
+	// then delivers a Gap, and that group's events from the oldest kept.
+	SpanGaps bool
 }
 
 // Event is a change that is durable. Body is one of the types that op.Event lists.
 type Event struct {
 	At   time.Time
 	Body any
+	// Group and Number are its place among the node's events. A restored node uses numbers again.
+	Group  group.Index
+	Number uint64
 }
+
+// Gap is the Body of an Event that stands for some that are lost.
+type Gap struct{}
 
 const (
 	// readGap lets a busy group's events gather, since each read costs it a record.
@@ -49,7 +59,7 @@ func (n *Node) SubscribeEvents(ctx context.Context, w Watch, deliver func(events
 		return err
 	}
 	readers, ctx := errgroup.WithContext(ctx)
-	s := &stream{node: n, deliver: deliver, readers: readers, shared: semaphore.NewWeighted(sharedEvents), next: next, followed: map[group.Index]bool{}, waiting: map[group.Index]op.EventOrigin{}}
+	s := &stream{node: n, spanGaps: w.SpanGaps, deliver: deliver, readers: readers, shared: semaphore.NewWeighted(sharedEvents), next: next, followed: map[group.Index]bool{}, waiting: map[group.Index]op.EventOrigin{}}
 	if n.clustered {
 		readers.Go(func() error { return n.watchGroups(ctx) })
 	}
@@ -59,10 +69,11 @@ func (n *Node) SubscribeEvents(ctx context.Context, w Watch, deliver func(events
 
 // stream has a reader for each group.
 type stream struct {
-	node    *Node
-	deliver func(events []Event, cursor []byte) error
-	readers *errgroup.Group
-	shared  *semaphore.Weighted
+	node     *Node
+	deliver  func(events []Event, cursor []byte) error
+	readers  *errgroup.Group
+	shared   *semaphore.Weighted
+	spanGaps bool
 
 	// turn is held for each delivery, and guards the rest.
 	turn     sync.Mutex
@@ -111,10 +122,9 @@ func (s *stream) read(ctx context.Context, g group.Index, at place) error {
 		events, more, err := s.fetch(ctx, g, &op.ReadEvents{From: at.number, After: at.after, Most: ownEvents + extra})
 		if err == nil && len(events) > 0 {
 			at = place{at.number + uint64(len(events)), op.Stamp(events[len(events)-1].At)}
-			s.turn.Lock()
-			s.next[g] = at
-			err = s.deliver(events, s.node.cursor(s.next))
-			s.turn.Unlock()
+			err = s.deliverUpTo(g, at, events)
+		} else if failure, ok := errors.AsType[*op.Error](err); ok && failure.Field == "cursor" && s.spanGaps {
+			at, err = s.spanGap(ctx, g)
 		}
 		s.shared.Release(int64(extra))
 		if err != nil {
@@ -125,6 +135,23 @@ func (s *stream) read(ctx context.Context, g group.Index, at place) error {
 			time.Sleep(readGap)
 		}
 	}
+}
+
+func (s *stream) deliverUpTo(g group.Index, next place, events []Event) error {
+	s.turn.Lock()
+	defer s.turn.Unlock()
+	s.next[g] = next
+	return s.deliver(events, s.node.cursor(s.next))
+}
+
+// spanGap delivers a Gap, and returns the place of a group's oldest event.
+func (s *stream) spanGap(ctx context.Context, g group.Index) (place, error) {
+	span, err := callOccupied[op.EventSpan](ctx, s.node, g, &op.GetEventSpan{})
+	if err != nil {
+		return place{}, err
+	}
+	oldest := place{number: span.Oldest}
+	return oldest, s.deliverUpTo(g, oldest, []Event{{At: time.Now(), Body: &Gap{}, Group: g, Number: span.Oldest}})
 }
 
 // awaitOrigin keeps the events of moved slots in order. It holds a group's back until those from before the move have been delivered.
@@ -222,7 +249,7 @@ func (s *stream) fetch(ctx context.Context, from group.Index, r *op.ReadEvents) 
 	}
 	events = make([]Event, len(answer.Events))
 	for i, e := range answer.Events {
-		events[i].At = e.At
+		events[i] = Event{At: e.At, Group: from, Number: r.From + uint64(i)}
 		events[i].Body, err = codec.Unpack(e.Body)
 		if invoice, ok := events[i].Body.(*op.Invoice); ok && err == nil {
 			err = s.node.completeInvoice(ctx, invoice)

@@ -41,3 +41,31 @@ func TestAStreamThatIsNotReadHoldsFewEvents(t *testing.T) {
 	require.LessOrEqual(t, most, int64((shards+1)*ownEvents+sharedEvents))
 	require.Greater(t, largest, ownEvents)
 }
+
+func TestAStreamCanSpanLostEvents(t *testing.T) {
+	const oldest = 70
+	n, _ := scripted(1, 1, func(_ group.Index, request any) any {
+		switch r, ok := request.(*op.ReadEvents); {
+		case !ok:
+			return &op.EventSpan{Oldest: oldest, Next: 2 * oldest}
+		case r.From < oldest:
+			return &op.Error{Code: op.NotFound, Field: "cursor"}
+		}
+		return &op.Events{Events: []op.Event{{Body: codec.Pack(&op.Wake{})}}}
+	})
+	var seen []Event
+	enough, watch := errors.New("enough"), Watch{Cursor: n.cursor(make([]place, 2))}
+	deliver := func(events []Event, _ []byte) error {
+		seen = append(seen, slices.DeleteFunc(events, func(e Event) bool { return e.Group != group.Shard(0) })...)
+		if len(seen) >= 2 {
+			return enough
+		}
+		return nil
+	}
+	require.True(t, hasCode(n.SubscribeEvents(t.Context(), watch, deliver), op.NotFound))
+	watch.SpanGaps = true
+	require.ErrorIs(t, n.SubscribeEvents(t.Context(), watch, deliver), enough)
+	require.IsType(t, &Gap{}, seen[0].Body)
+	require.IsType(t, &op.Wake{}, seen[1].Body)
+	require.EqualValues(t, oldest, seen[1].Number)
+}

@@ -33,6 +33,8 @@ type NewInvoice struct {
 	// Amount is zero if the payer chooses.
 	Amount      ln.Msat
 	Description string
+	// DescriptionHash, if set, takes the place of Description.
+	DescriptionHash *[32]byte
 	// Expiry is DefaultExpiry if zero.
 	Expiry time.Duration
 	// Hold, if set, is the hash of a preimage that the caller keeps. The payment then waits for
@@ -51,6 +53,9 @@ func (n *Node) CreateInvoice(ctx context.Context, r *NewInvoice) (*op.Invoice, e
 	arrived := n.arrival(ctx)
 	if expiry := r.expiry(); expiry < time.Second || expiry > MaxExpiry {
 		return nil, op.BadField("expiry_seconds", "must be from 1 to %.0f", MaxExpiry.Seconds())
+	}
+	if r.DescriptionHash != nil && r.Description != "" {
+		return nil, op.BadField("description_hash", "cannot be given together with description")
 	}
 	if err := cmp.Or(checkInvoice(r.Amount, r.Description), r.Buy.check(r.Amount)); err != nil {
 		return nil, err
@@ -147,7 +152,7 @@ func (n *Node) writeInvoice(ctx context.Context, r *NewInvoice, add *op.AddInvoi
 		return "", err
 	}
 	inv := invoice.Invoice{
-		Network: invoice.Network(n.cfg.Params), Payee: n.ID(), Amount: r.Amount, Description: r.Description,
+		Network: invoice.Network(n.cfg.Params), Payee: n.ID(), Amount: r.Amount, Description: r.Description, DescriptionHash: r.DescriptionHash,
 		Hash: add.Hash, Secret: add.Secret, Created: now.Truncate(time.Second), Expiry: r.expiry().Truncate(time.Second),
 		FinalDelta: n.deadlines().Claim, Hints: hints, Features: invoice.OwnFeatures(short),
 	}
@@ -184,6 +189,9 @@ func (n *Node) bindInvoice(ctx context.Context, r *NewInvoice) (*op.Invoice, err
 	}
 	// The invoice token must not be able to use up a key of the admin's.
 	b := binding("\x00"+r.Key, terms)
+	if r.DescriptionHash != nil {
+		b.Digest = sha256.Sum256(slices.Concat(b.Digest[:], r.DescriptionHash[:]))
+	}
 	// The key also stands for whether it may buy a channel. A repeat may bring another limit or token.
 	b.Former, b.Digest = b.Digest, sha256.Sum256(strconv.AppendBool(b.Digest[:], r.Buy != nil))
 	if _, err := n.storeBinding(ctx, b); r.Buy == nil || err != nil {

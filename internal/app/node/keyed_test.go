@@ -131,6 +131,14 @@ func keyedCallsIn(ctx context.Context) map[string]func(s *stage) keyedCall {
 				return paid(m.Keysend(ctx, &Keysend{Key: "k", Payee: s.phone.ID, Amount: 50_000}))
 			})
 		},
+		"PayAddress": func(s *stage) keyedCall {
+			server := &addressServer{stage: s}
+			return offline(s, func(m *machine) error { return paid(server.pay(ctx, m)) })
+		},
+		"PayAddress whose server is down": func(s *stage) keyedCall {
+			server := &addressServer{stage: s, down: true}
+			return keyedCall{func(m *machine) error { return paid(server.pay(ctx, m)) }, func() { server.down = false }}
+		},
 		"Open": func(s *stage) keyedCall {
 			r := &op.Open{Key: "k", Channels: []op.NewChannel{{Peer: s.phone.ID, Capacity: rig.Capacity}}}
 			return offline(s, func(m *machine) error { return errOf(m.Open(ctx, r)) })
@@ -335,7 +343,7 @@ func TestAKeysendKeepsItsHashUntilItsKeyIsForgotten(t *testing.T) {
 			require.Equal(s.t, first.Hash, send("k").Hash)
 			require.NotEqual(s.t, first.Hash, send("l").Hash)
 			require.NotEqual(s.t, send("").Hash, send("").Hash)
-			found, err := s.machine().GetKeysend(s.t.Context(), &op.FindKey{Key: "k"})
+			found, err := s.machine().GetPaymentByKey(s.t.Context(), &op.FindKey{Key: "k"})
 			require.NoError(s.t, err)
 			require.Equal(s.t, first.Preimage, found.Preimage)
 			hashes = append(hashes, first.Hash)
@@ -351,7 +359,7 @@ func TestAKeysendOfFormat5IsNotPaidAgain(t *testing.T) {
 		again, err := m.Keysend(s.t.Context(), &Keysend{Key: "k", Payee: s.phone.ID, Amount: 1000})
 		require.NoError(s.t, err)
 		require.Equal(s.t, preimage, again.Preimage)
-		found, err := m.GetKeysend(s.t.Context(), &op.FindKey{Key: "k"})
+		found, err := m.GetPaymentByKey(s.t.Context(), &op.FindKey{Key: "k"})
 		require.NoError(s.t, err)
 		require.Equal(s.t, preimage, found.Preimage)
 	})
@@ -387,7 +395,7 @@ func TestPruningGoesByWhenAPaymentEnded(t *testing.T) {
 		c.lift()
 		require.NoError(s.t, c.call(m))
 		s.prunePayments(between)
-		require.NoError(s.t, paid(m.GetKeysend(s.t.Context(), &op.FindKey{Key: "k"})))
+		require.NoError(s.t, paid(m.GetPaymentByKey(s.t.Context(), &op.FindKey{Key: "k"})))
 		s.wait(time.Minute)
 		s.prunePayments(s.Now())
 		require.ErrorContains(s.t, c.call(m), "pruned")
@@ -401,7 +409,7 @@ func TestAFinalFailureOutlastsAPruning(t *testing.T) {
 		s.phone.Pay(s.phone.Far, rig.Half.Msat()/2)
 		s.wait(time.Minute)
 		s.prunePayments(s.Now())
-		require.True(s.t, hasCode(errOf(m.GetKeysend(s.t.Context(), &op.FindKey{Key: "k"})), op.NotFound))
+		require.True(s.t, hasCode(errOf(m.GetPaymentByKey(s.t.Context(), &op.FindKey{Key: "k"})), op.NotFound))
 		require.True(s.t, hasCode(paid(m.Keysend(s.t.Context(), r)), op.InsufficientFunds))
 		r.Key = "l"
 		require.NoError(s.t, paid(m.Keysend(s.t.Context(), r)))

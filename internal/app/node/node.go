@@ -19,6 +19,7 @@ import (
 	"github.com/btcsuite/btcd/chaincfg/v2"
 
 	"harborlane.example/spliced/internal/app/auditlog"
+	"harborlane.example/spliced/internal/app/webhook"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/cluster/replica"
@@ -31,6 +32,7 @@ import (
 	"harborlane.example/spliced/internal/groups/shard/admission"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnurl"
 	"harborlane.example/spliced/internal/lsps"
 	"harborlane.example/spliced/internal/meter"
 	"harborlane.example/spliced/internal/network/graph"
@@ -127,6 +129,8 @@ type Config struct {
 	PeerAddrs []string
 	// Dial reaches a peer. It is plain TCP if nil.
 	Dial func(ctx context.Context, addr string) (net.Conn, error)
+	// PrivateLNURLHosts is as in lnurl.NewClient.
+	PrivateLNURLHosts []string
 	// Tap, if set, wraps the decrypted messages of each connection.
 	Tap func(ln.NodeID, peer.Stream) peer.Stream
 	// TapGroup, if set, wraps each state machine, and TapTimer may hold up the timers of links. With
@@ -158,6 +162,8 @@ type Node struct {
 	heirs     heirs
 	refusals  refusal.Front
 	arrivals  arrivals
+	lnurl     lnurlClient
+	webhooks  *webhook.Dispatcher
 	// clustered says that the node has several machines, and groupsHeard when every group last answered a stream.
 	clustered   bool
 	groupsHeard atomic.Pointer[time.Time]
@@ -187,6 +193,7 @@ func Start(cfg Config) (*Node, error) {
 	if cfg.Coordinator {
 		n.meters = new(meter.Set)
 	}
+	n.lnurl, n.webhooks = lnurl.NewClient(cfg.PrivateLNURLHosts), webhook.NewDispatcher(cfg.Log)
 	n.startGraph()
 	n.peers = peer.NewManager(peer.Config{
 		Key: n.ring.NodeKey(), Chain: *cfg.Params.GenesisHash, Coordinator: cfg.Coordinator, StandardOnly: cfg.StandardOnly, Trampoline: cfg.Trampoline,
@@ -211,6 +218,7 @@ func Start(cfg Config) (*Node, error) {
 		Ring: n.ring, Shards: cfg.Shards, Moves: moves, Chain: cfg.Chain, Coordinator: cfg.Coordinator,
 		SettleEvery: cfg.SettleEvery, SettleWait: max(0, cmp.Or(cfg.SettleWait, DefaultHold)),
 		CompleteUpgrade: func(final format.Number) { go upgrades.complete(running, final) },
+		AssignWebhooks:  n.webhooks.Assign,
 		MaxMembers:      cfg.MaxMembers, Fees: cfg.Fees, Birth: cmp.Or(cfg.Birth, cfg.FirstHeight), AnchorReserve: cfg.AnchorReserve,
 		Disk: cfg.Host.Disk(), Pool: pool, Gap: cmp.Or(cfg.WalletGap, gap), Describe: n.describe, Strangers: cfg.Strangers, Clock: time.Now, Glances: cfg.Glances, Observer: cfg.Observer, Log: cfg.Log,
 	}))

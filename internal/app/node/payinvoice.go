@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"harborlane.example/spliced/internal/bip21"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/htlcswitch"
 	"harborlane.example/spliced/internal/invoice"
@@ -40,6 +41,9 @@ func decodeInvoice(text string) (*invoice.Invoice, error) {
 	if text == "" {
 		return nil, op.BadField("invoice", "is required")
 	}
+	if bip21.Is(text) {
+		return invoiceInURI(text)
+	}
 	inv, err := invoice.Decode(text)
 	if err == nil {
 		return inv, nil
@@ -52,6 +56,22 @@ func decodeInvoice(text string) (*invoice.Invoice, error) {
 		refusal.Code = op.Unsupported
 	}
 	return nil, refusal
+}
+
+// invoiceInURI lets the invoice ask for less than the URI, whose amount may include a surcharge for paying on chain.
+func invoiceInURI(text string) (*invoice.Invoice, error) {
+	uri, err := bip21.Parse(text)
+	switch {
+	case err != nil:
+		return nil, op.BadField("invoice", "%v", err)
+	case uri.Lightning == "":
+		return nil, op.BadField("invoice", "the URI has no BOLT 11 invoice; pay its address with a withdrawal or a splice")
+	}
+	inv, err := decodeInvoice(uri.Lightning)
+	if inv != nil && uri.Amount != 0 && inv.Amount >= (uri.Amount+1).Msat() {
+		return nil, op.BadField("invoice", "the URI asks for %d sat, but its invoice for %d msat", uri.Amount, inv.Amount)
+	}
+	return inv, err
 }
 
 // PayInvoice pays an invoice, as Pay does.

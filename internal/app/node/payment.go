@@ -111,8 +111,8 @@ func (n *Node) keysendPreimage(key string, salt []byte) ln.Preimage {
 	return n.ring.Secret("salted keysend preimage", slices.Concat(salt, []byte(key)))
 }
 
-// GetKeysend is GetPayment for the keysend with an idempotency key.
-func (n *Node) GetKeysend(ctx context.Context, r *op.FindKey) (*op.Payment, error) {
+// GetPaymentByKey is GetPayment for the keysend, or the payment to a Lightning address, with an idempotency key.
+func (n *Node) GetPaymentByKey(ctx context.Context, r *op.FindKey) (*op.Payment, error) {
 	if err := checkKey(r.Key); err != nil {
 		return nil, err
 	}
@@ -120,7 +120,15 @@ func (n *Node) GetKeysend(ctx context.Context, r *op.FindKey) (*op.Payment, erro
 	if err != nil {
 		return nil, err
 	}
-	return n.GetPayment(ctx, &op.GetPayment{Hash: n.keysendPreimage(r.Key, bound.Salt).Hash()})
+	fetched, _ := decodeInvoice(string(bound.Salt))
+	if fetched == nil {
+		return n.GetPayment(ctx, &op.GetPayment{Hash: n.keysendPreimage(r.Key, bound.Salt).Hash()})
+	}
+	payment, err := n.GetPayment(ctx, &op.GetPayment{Hash: fetched.Hash})
+	if err == nil && payment.Key != r.Key { // A server may give one invoice twice.
+		return nil, op.Errorf(op.Conflict, "this key has paid nothing, and its invoice's payment %v belongs to another key", fetched.Hash)
+	}
+	return payment, err
 }
 
 // GetPayment returns a payment that this node sent, as it is now.

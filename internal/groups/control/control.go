@@ -23,6 +23,7 @@ import (
 	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/groups/tokens"
 	"harborlane.example/spliced/internal/groups/upgrade"
+	"harborlane.example/spliced/internal/groups/webhooks"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -73,6 +74,8 @@ type Config struct {
 	Disk recovery.Disk
 	// CompleteUpgrade is as for upgrade.Open.
 	CompleteUpgrade func(format.Number)
+	// AssignWebhooks, if set, is told which webhooks this machine is to deliver. It must not block.
+	AssignWebhooks func([]op.Webhook)
 	// Birth is the height to scan from. Zero means the tip at the first start.
 	Birth    int32
 	Observer op.Observer
@@ -91,6 +94,7 @@ type control struct {
 	coordinator *settlement.Coordinator
 	refusals    *refusal.Ledger
 	tokens      *tokens.Registry
+	webhooks    *webhooks.Registry
 	trust       halt.Gate
 	upgrades    upgrade.Control
 	// lentBy is the map by which the limits on strangers were last shared out.
@@ -134,6 +138,7 @@ func Start(cfg Config) group.Start {
 			Height: c.blocks.Height, Unpriced: c.blocks.Unpriced, Feed: c.feed, Observer: cfg.Observer, Log: cfg.Log,
 		})
 		c.tokens = tokens.Open(env)
+		c.webhooks = webhooks.Open(env, c.AssignWebhooks)
 		if c.trust.RolledBack {
 			c.coordinator.RolledBack()
 			c.tokens.RevokeAll()
@@ -237,7 +242,7 @@ func (c *control) call(call *group.Call) {
 			return
 		}
 	}
-	if !c.wallet.Call(call) && !c.coordinator.Call(call) && !c.feed.Call(call) && !c.upgrades.Call(call) && !c.tokens.Call(call) {
+	if !c.wallet.Call(call) && !c.coordinator.Call(call) && !c.feed.Call(call) && !c.upgrades.Call(call) && !c.tokens.Call(call) && !c.webhooks.Call(call) {
 		call.Reply(op.Errorf(op.Unsupported, "%T is not a request for the control group", call.Request))
 	}
 }

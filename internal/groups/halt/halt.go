@@ -66,6 +66,9 @@ func (g Gate) Check(request any, begun func(request any) bool) *op.Error {
 	}
 	if keyed, ok := request.(*op.Keyed); ok {
 		request = keyed.Request
+		if _, binds := request.(*op.BindKey); binds && !begun(request) { // The lost state may have bound it to another invoice.
+			return errHalted
+		}
 	}
 	switch request.(type) {
 	case *op.Pay, *op.AddInvoice, *op.Open, *op.Withdraw, *op.RequestSplice, *op.Settle:

@@ -59,7 +59,7 @@ var (
 var (
 	Bindings        = owned("k", hashOfRest)  // idempotency key
 	TwinBindings    = shared("k\x01")         // SHA-512 of an idempotency key, in hex
-	Refusals        = shared("Rf")            // 'i' or 'k', idempotency key
+	Refusals        = shared("Rf")            // 'b', 'i' or 'k', idempotency key
 	PaymentRefusals = owned("Rfp", hashAt(0)) // hash
 )
 
@@ -117,6 +117,7 @@ var (
 	Charges     = local("Kc") // a hash of the token's name and the request
 	ChargeTimes = local("Kd") // time, that hash
 	AuditLog    = local("Ka") // inverted time, the call's id
+	Webhooks    = local("Kw") // name
 
 	Coordinator         = local("sh")
 	Settlements         = local("so") // id

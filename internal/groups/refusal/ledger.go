@@ -36,6 +36,8 @@ func nameOf(request any) string {
 		return paymentName(r.Hash)
 	case *op.AddInvoice:
 		return "i" + r.Key
+	case *op.BindKey:
+		return "b" + r.Key
 	case *op.RequestSplice:
 		return "k" + r.Key
 	case *op.Withdraw:

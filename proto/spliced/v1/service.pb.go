@@ -833,11 +833,12 @@ func (x *GetWalletResponse) GetIncoming() []*Deposit {
 }
 
 type WithdrawRequest struct {
-	state              protoimpl.MessageState `protogen:"open.v1"`
-	IdempotencyKey     string                 `protobuf:"bytes,1,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
-	Address            string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	AmountSat          int64                  `protobuf:"varint,3,opt,name=amount_sat,json=amountSat,proto3" json:"amount_sat,omitempty"`
-	FeeRateSatPerVbyte float64                `protobuf:"fixed64,4,opt,name=fee_rate_sat_per_vbyte,json=feeRateSatPerVbyte,proto3" json:"fee_rate_sat_per_vbyte,omitempty"`
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	IdempotencyKey string                 `protobuf:"bytes,1,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	// It may be a bitcoin: URI. If that has an amount, amount_sat must equal it.
+	Address            string  `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	AmountSat          int64   `protobuf:"varint,3,opt,name=amount_sat,json=amountSat,proto3" json:"amount_sat,omitempty"`
+	FeeRateSatPerVbyte float64 `protobuf:"fixed64,4,opt,name=fee_rate_sat_per_vbyte,json=feeRateSatPerVbyte,proto3" json:"fee_rate_sat_per_vbyte,omitempty"`
 	// In place of amount_sat: every free coin, less the fee. The anchor reserve stays.
 	All bool `protobuf:"varint,5,opt,name=all,proto3" json:"all,omitempty"`
 	// Optional: "first", or the attempt_token of this request's last failure.
@@ -2082,9 +2083,11 @@ type CreateInvoiceRequest struct {
 	// The caller's own name for it, such as an order number, of up to 128 bytes. The payer does not see it.
 	ExternalId string `protobuf:"bytes,7,opt,name=external_id,json=externalId,proto3" json:"external_id,omitempty"`
 	// Optional: "first", or the attempt_token of this request's last failure.
-	AttemptToken  string `protobuf:"bytes,8,opt,name=attempt_token,json=attemptToken,proto3" json:"attempt_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AttemptToken string `protobuf:"bytes,8,opt,name=attempt_token,json=attemptToken,proto3" json:"attempt_token,omitempty"`
+	// The SHA-256 of a description that the payer gets another way, as in LNURL-pay. It takes the place of description.
+	DescriptionHash string `protobuf:"bytes,9,opt,name=description_hash,json=descriptionHash,proto3" json:"description_hash,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CreateInvoiceRequest) Reset() {
@@ -2169,6 +2172,13 @@ func (x *CreateInvoiceRequest) GetExternalId() string {
 func (x *CreateInvoiceRequest) GetAttemptToken() string {
 	if x != nil {
 		return x.AttemptToken
+	}
+	return ""
+}
+
+func (x *CreateInvoiceRequest) GetDescriptionHash() string {
+	if x != nil {
+		return x.DescriptionHash
 	}
 	return ""
 }
@@ -2958,7 +2968,7 @@ func (x *GetInvoiceResponse) GetInvoice() *Invoice {
 type PayInvoiceRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	IdempotencyKey string                 `protobuf:"bytes,1,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
-	// BOLT 11.
+	// BOLT 11, or a bitcoin: URI that has such an invoice.
 	Invoice string `protobuf:"bytes,2,opt,name=invoice,proto3" json:"invoice,omitempty"`
 	// For an invoice that has no amount.
 	AmountMsat int64 `protobuf:"varint,3,opt,name=amount_msat,json=amountMsat,proto3" json:"amount_msat,omitempty"`
@@ -3241,7 +3251,7 @@ type GetPaymentRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Give one of the two.
 	PaymentHash string `protobuf:"bytes,1,opt,name=payment_hash,json=paymentHash,proto3" json:"payment_hash,omitempty"`
-	// The key of a keysend, whose hash a caller that got no answer does not know.
+	// The key of a keysend or of a payment to a Lightning address, whose hash a caller that got no answer does not know.
 	IdempotencyKey string `protobuf:"bytes,2,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -3492,6 +3502,7 @@ type SpliceOutRequest struct {
 	FeeRateSatPerVbyte float64    `protobuf:"fixed64,5,opt,name=fee_rate_sat_per_vbyte,json=feeRateSatPerVbyte,proto3" json:"fee_rate_sat_per_vbyte,omitempty"`
 	Mode               SpliceMode `protobuf:"varint,6,opt,name=mode,proto3,enum=spliced.v1.SpliceMode" json:"mode,omitempty"`
 	// One of our own wallet if empty. It must be a segwit address only if the peer is not spliced.
+	// It may be a bitcoin: URI, as in WithdrawRequest.
 	Address string `protobuf:"bytes,7,opt,name=address,proto3" json:"address,omitempty"`
 	// In place of amount_sat: the most that the channel can pay now, after its reserve and the fee.
 	All bool `protobuf:"varint,8,opt,name=all,proto3" json:"all,omitempty"`
@@ -5185,7 +5196,7 @@ var File_spliced_v1_service_proto protoreflect.FileDescriptor
 const file_spliced_v1_service_proto_rawDesc = "" +
 	"\n" +
 	"\x18spliced/v1/service.proto\x12\n" +
-	"spliced.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16spliced/v1/books.proto\x1a\x18spliced/v1/cluster.proto\x1a\x19spliced/v1/forwards.proto\x1a\x16spliced/v1/graph.proto\x1a\x19spliced/v1/recovery.proto\x1a\x17spliced/v1/tokens.proto\x1a\x16spliced/v1/types.proto\"\x10\n" +
+	"spliced.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x16spliced/v1/books.proto\x1a\x18spliced/v1/cluster.proto\x1a\x1dspliced/v1/destinations.proto\x1a\x19spliced/v1/forwards.proto\x1a\x16spliced/v1/graph.proto\x1a\x19spliced/v1/recovery.proto\x1a\x18spliced/v1/signing.proto\x1a\x17spliced/v1/tokens.proto\x1a\x16spliced/v1/types.proto\x1a\x19spliced/v1/webhooks.proto\"\x10\n" +
 	"\x0eGetInfoRequest\"\xa5\x02\n" +
 	"\x0fGetInfoResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x18\n" +
@@ -5328,7 +5339,7 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\x16opening_fee_limit_msat\x18\x01 \x01(\x03R\x13openingFeeLimitMsat\x12+\n" +
 	"\x11trust_unconfirmed\x18\x02 \x01(\bR\x10trustUnconfirmed\x12\x17\n" +
 	"\anode_id\x18\x03 \x01(\tR\x06nodeId\x12\x14\n" +
-	"\x05token\x18\x04 \x01(\tR\x05token\"\xcb\x02\n" +
+	"\x05token\x18\x04 \x01(\tR\x05token\"\xf6\x02\n" +
 	"\x14CreateInvoiceRequest\x12\x1f\n" +
 	"\vamount_msat\x18\x01 \x01(\x03R\n" +
 	"amountMsat\x12 \n" +
@@ -5340,7 +5351,8 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\x0fidempotency_key\x18\x06 \x01(\tR\x0eidempotencyKey\x12\x1f\n" +
 	"\vexternal_id\x18\a \x01(\tR\n" +
 	"externalId\x12#\n" +
-	"\rattempt_token\x18\b \x01(\tR\fattemptToken\"`\n" +
+	"\rattempt_token\x18\b \x01(\tR\fattemptToken\x12)\n" +
+	"\x10description_hash\x18\t \x01(\tR\x0fdescriptionHash\"`\n" +
 	"\x15CreateInvoiceResponse\x12-\n" +
 	"\ainvoice\x18\x01 \x01(\v2\x13.spliced.v1.InvoiceR\ainvoice\x12\x18\n" +
 	"\awarning\x18\x02 \x01(\tR\awarning\"2\n" +
@@ -5560,7 +5572,7 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"from_start\x18\x02 \x01(\bR\tfromStart\"\\\n" +
 	"\x17SubscribeEventsResponse\x12)\n" +
 	"\x06events\x18\x01 \x03(\v2\x11.spliced.v1.EventR\x06events\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor2\xce*\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor2\xae0\n" +
 	"\vNodeService\x12B\n" +
 	"\aGetInfo\x12\x1a.spliced.v1.GetInfoRequest\x1a\x1b.spliced.v1.GetInfoResponse\x12K\n" +
 	"\n" +
@@ -5586,7 +5598,12 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\n" +
 	"ListTokens\x12\x1d.spliced.v1.ListTokensRequest\x1a\x1e.spliced.v1.ListTokensResponse\x12Q\n" +
 	"\fListAuditLog\x12\x1f.spliced.v1.ListAuditLogRequest\x1a .spliced.v1.ListAuditLogResponse\x12T\n" +
-	"\rPruneAuditLog\x12 .spliced.v1.PruneAuditLogRequest\x1a!.spliced.v1.PruneAuditLogResponse\x12K\n" +
+	"\rPruneAuditLog\x12 .spliced.v1.PruneAuditLogRequest\x1a!.spliced.v1.PruneAuditLogResponse\x12T\n" +
+	"\rCreateWebhook\x12 .spliced.v1.CreateWebhookRequest\x1a!.spliced.v1.CreateWebhookResponse\x12T\n" +
+	"\rDeleteWebhook\x12 .spliced.v1.DeleteWebhookRequest\x1a!.spliced.v1.DeleteWebhookResponse\x12N\n" +
+	"\vGetWebhooks\x12\x1e.spliced.v1.GetWebhooksRequest\x1a\x1f.spliced.v1.GetWebhooksResponse\x12N\n" +
+	"\vSignMessage\x12\x1e.spliced.v1.SignMessageRequest\x1a\x1f.spliced.v1.SignMessageResponse\x12T\n" +
+	"\rVerifyMessage\x12 .spliced.v1.VerifyMessageRequest\x1a!.spliced.v1.VerifyMessageResponse\x12K\n" +
 	"\n" +
 	"GetBalance\x12\x1d.spliced.v1.GetBalanceRequest\x1a\x1e.spliced.v1.GetBalanceResponse\x12\\\n" +
 	"\x0fSubscribeEvents\x12\".spliced.v1.SubscribeEventsRequest\x1a#.spliced.v1.SubscribeEventsResponse0\x01\x12P\n" +
@@ -5617,7 +5634,10 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"\rDecodeInvoice\x12 .spliced.v1.DecodeInvoiceRequest\x1a!.spliced.v1.DecodeInvoiceResponse\x12Q\n" +
 	"\fQuotePayment\x12\x1f.spliced.v1.QuotePaymentRequest\x1a .spliced.v1.QuotePaymentResponse\x12K\n" +
 	"\n" +
-	"PayInvoice\x12\x1d.spliced.v1.PayInvoiceRequest\x1a\x1e.spliced.v1.PayInvoiceResponse\x12B\n" +
+	"PayInvoice\x12\x1d.spliced.v1.PayInvoiceRequest\x1a\x1e.spliced.v1.PayInvoiceResponse\x12`\n" +
+	"\x11DecodeDestination\x12$.spliced.v1.DecodeDestinationRequest\x1a%.spliced.v1.DecodeDestinationResponse\x12r\n" +
+	"\x17ResolveLightningAddress\x12*.spliced.v1.ResolveLightningAddressRequest\x1a+.spliced.v1.ResolveLightningAddressResponse\x12f\n" +
+	"\x13PayLightningAddress\x12&.spliced.v1.PayLightningAddressRequest\x1a'.spliced.v1.PayLightningAddressResponse\x12B\n" +
 	"\aKeysend\x12\x1a.spliced.v1.KeysendRequest\x1a\x1b.spliced.v1.KeysendResponse\x12K\n" +
 	"\n" +
 	"GetPayment\x12\x1d.spliced.v1.GetPaymentRequest\x1a\x1e.spliced.v1.GetPaymentResponse\x12Q\n" +
@@ -5657,162 +5677,178 @@ func file_spliced_v1_service_proto_rawDescGZIP() []byte {
 
 var file_spliced_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 87)
 var file_spliced_v1_service_proto_goTypes = []any{
-	(*GetInfoRequest)(nil),             // 0: spliced.v1.GetInfoRequest
-	(*GetInfoResponse)(nil),            // 1: spliced.v1.GetInfoResponse
-	(*GetBalanceRequest)(nil),          // 2: spliced.v1.GetBalanceRequest
-	(*GetBalanceResponse)(nil),         // 3: spliced.v1.GetBalanceResponse
-	(*ConnectPeerRequest)(nil),         // 4: spliced.v1.ConnectPeerRequest
-	(*ConnectPeerResponse)(nil),        // 5: spliced.v1.ConnectPeerResponse
-	(*DisconnectPeerRequest)(nil),      // 6: spliced.v1.DisconnectPeerRequest
-	(*DisconnectPeerResponse)(nil),     // 7: spliced.v1.DisconnectPeerResponse
-	(*SetForegroundRequest)(nil),       // 8: spliced.v1.SetForegroundRequest
-	(*SetForegroundResponse)(nil),      // 9: spliced.v1.SetForegroundResponse
-	(*ListPeersRequest)(nil),           // 10: spliced.v1.ListPeersRequest
-	(*ListPeersResponse)(nil),          // 11: spliced.v1.ListPeersResponse
-	(*NewAddressRequest)(nil),          // 12: spliced.v1.NewAddressRequest
-	(*NewAddressResponse)(nil),         // 13: spliced.v1.NewAddressResponse
-	(*GetWalletRequest)(nil),           // 14: spliced.v1.GetWalletRequest
-	(*GetWalletResponse)(nil),          // 15: spliced.v1.GetWalletResponse
-	(*WithdrawRequest)(nil),            // 16: spliced.v1.WithdrawRequest
-	(*WithdrawResponse)(nil),           // 17: spliced.v1.WithdrawResponse
-	(*ListTransactionsRequest)(nil),    // 18: spliced.v1.ListTransactionsRequest
-	(*ListTransactionsResponse)(nil),   // 19: spliced.v1.ListTransactionsResponse
-	(*BumpTransactionRequest)(nil),     // 20: spliced.v1.BumpTransactionRequest
-	(*BumpTransactionResponse)(nil),    // 21: spliced.v1.BumpTransactionResponse
-	(*OpenChannelsRequest)(nil),        // 22: spliced.v1.OpenChannelsRequest
-	(*NewChannel)(nil),                 // 23: spliced.v1.NewChannel
-	(*OpenChannelsResponse)(nil),       // 24: spliced.v1.OpenChannelsResponse
-	(*ListChannelsRequest)(nil),        // 25: spliced.v1.ListChannelsRequest
-	(*ListChannelsResponse)(nil),       // 26: spliced.v1.ListChannelsResponse
-	(*GetChannelRequest)(nil),          // 27: spliced.v1.GetChannelRequest
-	(*GetChannelResponse)(nil),         // 28: spliced.v1.GetChannelResponse
-	(*SetChannelPolicyRequest)(nil),    // 29: spliced.v1.SetChannelPolicyRequest
-	(*SetChannelPolicyResponse)(nil),   // 30: spliced.v1.SetChannelPolicyResponse
-	(*CloseChannelRequest)(nil),        // 31: spliced.v1.CloseChannelRequest
-	(*CloseChannelResponse)(nil),       // 32: spliced.v1.CloseChannelResponse
-	(*QuoteChannelRequest)(nil),        // 33: spliced.v1.QuoteChannelRequest
-	(*QuoteChannelResponse)(nil),       // 34: spliced.v1.QuoteChannelResponse
-	(*BuyChannel)(nil),                 // 35: spliced.v1.BuyChannel
-	(*CreateInvoiceRequest)(nil),       // 36: spliced.v1.CreateInvoiceRequest
-	(*CreateInvoiceResponse)(nil),      // 37: spliced.v1.CreateInvoiceResponse
-	(*SettleInvoiceRequest)(nil),       // 38: spliced.v1.SettleInvoiceRequest
-	(*SettleInvoiceResponse)(nil),      // 39: spliced.v1.SettleInvoiceResponse
-	(*CancelInvoiceRequest)(nil),       // 40: spliced.v1.CancelInvoiceRequest
-	(*CancelInvoiceResponse)(nil),      // 41: spliced.v1.CancelInvoiceResponse
-	(*GetInvoiceRequest)(nil),          // 42: spliced.v1.GetInvoiceRequest
-	(*DecodeInvoiceRequest)(nil),       // 43: spliced.v1.DecodeInvoiceRequest
-	(*DecodeInvoiceResponse)(nil),      // 44: spliced.v1.DecodeInvoiceResponse
-	(*RouteHint)(nil),                  // 45: spliced.v1.RouteHint
-	(*QuotePaymentRequest)(nil),        // 46: spliced.v1.QuotePaymentRequest
-	(*QuotePaymentResponse)(nil),       // 47: spliced.v1.QuotePaymentResponse
-	(*PruneHistoryRequest)(nil),        // 48: spliced.v1.PruneHistoryRequest
-	(*PruneHistoryResponse)(nil),       // 49: spliced.v1.PruneHistoryResponse
-	(*GetInvoiceResponse)(nil),         // 50: spliced.v1.GetInvoiceResponse
-	(*PayInvoiceRequest)(nil),          // 51: spliced.v1.PayInvoiceRequest
-	(*PayInvoiceResponse)(nil),         // 52: spliced.v1.PayInvoiceResponse
-	(*KeysendRequest)(nil),             // 53: spliced.v1.KeysendRequest
-	(*KeysendResponse)(nil),            // 54: spliced.v1.KeysendResponse
-	(*GetPaymentRequest)(nil),          // 55: spliced.v1.GetPaymentRequest
-	(*GetPaymentResponse)(nil),         // 56: spliced.v1.GetPaymentResponse
-	(*SpliceInRequest)(nil),            // 57: spliced.v1.SpliceInRequest
-	(*SpliceInResponse)(nil),           // 58: spliced.v1.SpliceInResponse
-	(*SpliceOutRequest)(nil),           // 59: spliced.v1.SpliceOutRequest
-	(*SpliceOutResponse)(nil),          // 60: spliced.v1.SpliceOutResponse
-	(*CancelSpliceRequest)(nil),        // 61: spliced.v1.CancelSpliceRequest
-	(*CancelSpliceResponse)(nil),       // 62: spliced.v1.CancelSpliceResponse
-	(*BumpSpliceRequest)(nil),          // 63: spliced.v1.BumpSpliceRequest
-	(*BumpSpliceResponse)(nil),         // 64: spliced.v1.BumpSpliceResponse
-	(*ListSplicesRequest)(nil),         // 65: spliced.v1.ListSplicesRequest
-	(*ListSplicesResponse)(nil),        // 66: spliced.v1.ListSplicesResponse
-	(*RunSettlementRequest)(nil),       // 67: spliced.v1.RunSettlementRequest
-	(*RunSettlementResponse)(nil),      // 68: spliced.v1.RunSettlementResponse
-	(*BumpSettlementRequest)(nil),      // 69: spliced.v1.BumpSettlementRequest
-	(*BumpSettlementResponse)(nil),     // 70: spliced.v1.BumpSettlementResponse
-	(*ListSettlementsRequest)(nil),     // 71: spliced.v1.ListSettlementsRequest
-	(*ListSettlementsResponse)(nil),    // 72: spliced.v1.ListSettlementsResponse
-	(*ListSpliceRequestsRequest)(nil),  // 73: spliced.v1.ListSpliceRequestsRequest
-	(*ListSpliceRequestsResponse)(nil), // 74: spliced.v1.ListSpliceRequestsResponse
-	(*GetSettlementRequest)(nil),       // 75: spliced.v1.GetSettlementRequest
-	(*GetSettlementResponse)(nil),      // 76: spliced.v1.GetSettlementResponse
-	(*ListInvoicesRequest)(nil),        // 77: spliced.v1.ListInvoicesRequest
-	(*ListInvoicesResponse)(nil),       // 78: spliced.v1.ListInvoicesResponse
-	(*ListPaymentsRequest)(nil),        // 79: spliced.v1.ListPaymentsRequest
-	(*ListPaymentsResponse)(nil),       // 80: spliced.v1.ListPaymentsResponse
-	(*BuyInboundRequest)(nil),          // 81: spliced.v1.BuyInboundRequest
-	(*BuyInboundResponse)(nil),         // 82: spliced.v1.BuyInboundResponse
-	(*QuoteSpliceRequest)(nil),         // 83: spliced.v1.QuoteSpliceRequest
-	(*QuoteSpliceResponse)(nil),        // 84: spliced.v1.QuoteSpliceResponse
-	(*SubscribeEventsRequest)(nil),     // 85: spliced.v1.SubscribeEventsRequest
-	(*SubscribeEventsResponse)(nil),    // 86: spliced.v1.SubscribeEventsResponse
-	(*Policy)(nil),                     // 87: spliced.v1.Policy
-	(*ChannelBalance)(nil),             // 88: spliced.v1.ChannelBalance
-	(*WalletBalance)(nil),              // 89: spliced.v1.WalletBalance
-	(*Peer)(nil),                       // 90: spliced.v1.Peer
-	(*Coin)(nil),                       // 91: spliced.v1.Coin
-	(*Deposit)(nil),                    // 92: spliced.v1.Deposit
-	(*Transaction)(nil),                // 93: spliced.v1.Transaction
-	(*timestamppb.Timestamp)(nil),      // 94: google.protobuf.Timestamp
-	(*Channel)(nil),                    // 95: spliced.v1.Channel
-	(*Invoice)(nil),                    // 96: spliced.v1.Invoice
-	(*Hint)(nil),                       // 97: spliced.v1.Hint
-	(*Payment)(nil),                    // 98: spliced.v1.Payment
-	(SpliceMode)(0),                    // 99: spliced.v1.SpliceMode
-	(*Splice)(nil),                     // 100: spliced.v1.Splice
-	(*Settlement)(nil),                 // 101: spliced.v1.Settlement
-	(*SpliceRequest)(nil),              // 102: spliced.v1.SpliceRequest
-	(InvoiceStatus)(0),                 // 103: spliced.v1.InvoiceStatus
-	(PaymentStatus)(0),                 // 104: spliced.v1.PaymentStatus
-	(*Event)(nil),                      // 105: spliced.v1.Event
-	(*GetClusterRequest)(nil),          // 106: spliced.v1.GetClusterRequest
-	(*AddMachineRequest)(nil),          // 107: spliced.v1.AddMachineRequest
-	(*DrainMachineRequest)(nil),        // 108: spliced.v1.DrainMachineRequest
-	(*FinalizeUpgradeRequest)(nil),     // 109: spliced.v1.FinalizeUpgradeRequest
-	(*SetReplicasRequest)(nil),         // 110: spliced.v1.SetReplicasRequest
-	(*SetZonesRequest)(nil),            // 111: spliced.v1.SetZonesRequest
-	(*SplitShardRequest)(nil),          // 112: spliced.v1.SplitShardRequest
-	(*MergeShardsRequest)(nil),         // 113: spliced.v1.MergeShardsRequest
-	(*ListMovesRequest)(nil),           // 114: spliced.v1.ListMovesRequest
-	(*CancelMoveRequest)(nil),          // 115: spliced.v1.CancelMoveRequest
-	(*OverrideRestartRequest)(nil),     // 116: spliced.v1.OverrideRestartRequest
-	(*BackupRequest)(nil),              // 117: spliced.v1.BackupRequest
-	(*GetRecoveryRequest)(nil),         // 118: spliced.v1.GetRecoveryRequest
-	(*RecoverRequest)(nil),             // 119: spliced.v1.RecoverRequest
-	(*CreateTokenRequest)(nil),         // 120: spliced.v1.CreateTokenRequest
-	(*RevokeTokenRequest)(nil),         // 121: spliced.v1.RevokeTokenRequest
-	(*ListTokensRequest)(nil),          // 122: spliced.v1.ListTokensRequest
-	(*ListAuditLogRequest)(nil),        // 123: spliced.v1.ListAuditLogRequest
-	(*PruneAuditLogRequest)(nil),       // 124: spliced.v1.PruneAuditLogRequest
-	(*ExportBooksRequest)(nil),         // 125: spliced.v1.ExportBooksRequest
-	(*ListForwardsRequest)(nil),        // 126: spliced.v1.ListForwardsRequest
-	(*GetGraphRequest)(nil),            // 127: spliced.v1.GetGraphRequest
-	(*ListGraphChannelsRequest)(nil),   // 128: spliced.v1.ListGraphChannelsRequest
-	(*GetGraphNodeRequest)(nil),        // 129: spliced.v1.GetGraphNodeRequest
-	(*GetRouteRequest)(nil),            // 130: spliced.v1.GetRouteRequest
-	(*GetClusterResponse)(nil),         // 131: spliced.v1.GetClusterResponse
-	(*AddMachineResponse)(nil),         // 132: spliced.v1.AddMachineResponse
-	(*DrainMachineResponse)(nil),       // 133: spliced.v1.DrainMachineResponse
-	(*FinalizeUpgradeResponse)(nil),    // 134: spliced.v1.FinalizeUpgradeResponse
-	(*SetReplicasResponse)(nil),        // 135: spliced.v1.SetReplicasResponse
-	(*SetZonesResponse)(nil),           // 136: spliced.v1.SetZonesResponse
-	(*SplitShardResponse)(nil),         // 137: spliced.v1.SplitShardResponse
-	(*MergeShardsResponse)(nil),        // 138: spliced.v1.MergeShardsResponse
-	(*ListMovesResponse)(nil),          // 139: spliced.v1.ListMovesResponse
-	(*CancelMoveResponse)(nil),         // 140: spliced.v1.CancelMoveResponse
-	(*OverrideRestartResponse)(nil),    // 141: spliced.v1.OverrideRestartResponse
-	(*BackupResponse)(nil),             // 142: spliced.v1.BackupResponse
-	(*GetRecoveryResponse)(nil),        // 143: spliced.v1.GetRecoveryResponse
-	(*RecoverResponse)(nil),            // 144: spliced.v1.RecoverResponse
-	(*CreateTokenResponse)(nil),        // 145: spliced.v1.CreateTokenResponse
-	(*RevokeTokenResponse)(nil),        // 146: spliced.v1.RevokeTokenResponse
-	(*ListTokensResponse)(nil),         // 147: spliced.v1.ListTokensResponse
-	(*ListAuditLogResponse)(nil),       // 148: spliced.v1.ListAuditLogResponse
-	(*PruneAuditLogResponse)(nil),      // 149: spliced.v1.PruneAuditLogResponse
-	(*ExportBooksResponse)(nil),        // 150: spliced.v1.ExportBooksResponse
-	(*ListForwardsResponse)(nil),       // 151: spliced.v1.ListForwardsResponse
-	(*GetGraphResponse)(nil),           // 152: spliced.v1.GetGraphResponse
-	(*ListGraphChannelsResponse)(nil),  // 153: spliced.v1.ListGraphChannelsResponse
-	(*GetGraphNodeResponse)(nil),       // 154: spliced.v1.GetGraphNodeResponse
-	(*GetRouteResponse)(nil),           // 155: spliced.v1.GetRouteResponse
+	(*GetInfoRequest)(nil),                  // 0: spliced.v1.GetInfoRequest
+	(*GetInfoResponse)(nil),                 // 1: spliced.v1.GetInfoResponse
+	(*GetBalanceRequest)(nil),               // 2: spliced.v1.GetBalanceRequest
+	(*GetBalanceResponse)(nil),              // 3: spliced.v1.GetBalanceResponse
+	(*ConnectPeerRequest)(nil),              // 4: spliced.v1.ConnectPeerRequest
+	(*ConnectPeerResponse)(nil),             // 5: spliced.v1.ConnectPeerResponse
+	(*DisconnectPeerRequest)(nil),           // 6: spliced.v1.DisconnectPeerRequest
+	(*DisconnectPeerResponse)(nil),          // 7: spliced.v1.DisconnectPeerResponse
+	(*SetForegroundRequest)(nil),            // 8: spliced.v1.SetForegroundRequest
+	(*SetForegroundResponse)(nil),           // 9: spliced.v1.SetForegroundResponse
+	(*ListPeersRequest)(nil),                // 10: spliced.v1.ListPeersRequest
+	(*ListPeersResponse)(nil),               // 11: spliced.v1.ListPeersResponse
+	(*NewAddressRequest)(nil),               // 12: spliced.v1.NewAddressRequest
+	(*NewAddressResponse)(nil),              // 13: spliced.v1.NewAddressResponse
+	(*GetWalletRequest)(nil),                // 14: spliced.v1.GetWalletRequest
+	(*GetWalletResponse)(nil),               // 15: spliced.v1.GetWalletResponse
+	(*WithdrawRequest)(nil),                 // 16: spliced.v1.WithdrawRequest
+	(*WithdrawResponse)(nil),                // 17: spliced.v1.WithdrawResponse
+	(*ListTransactionsRequest)(nil),         // 18: spliced.v1.ListTransactionsRequest
+	(*ListTransactionsResponse)(nil),        // 19: spliced.v1.ListTransactionsResponse
+	(*BumpTransactionRequest)(nil),          // 20: spliced.v1.BumpTransactionRequest
+	(*BumpTransactionResponse)(nil),         // 21: spliced.v1.BumpTransactionResponse
+	(*OpenChannelsRequest)(nil),             // 22: spliced.v1.OpenChannelsRequest
+	(*NewChannel)(nil),                      // 23: spliced.v1.NewChannel
+	(*OpenChannelsResponse)(nil),            // 24: spliced.v1.OpenChannelsResponse
+	(*ListChannelsRequest)(nil),             // 25: spliced.v1.ListChannelsRequest
+	(*ListChannelsResponse)(nil),            // 26: spliced.v1.ListChannelsResponse
+	(*GetChannelRequest)(nil),               // 27: spliced.v1.GetChannelRequest
+	(*GetChannelResponse)(nil),              // 28: spliced.v1.GetChannelResponse
+	(*SetChannelPolicyRequest)(nil),         // 29: spliced.v1.SetChannelPolicyRequest
+	(*SetChannelPolicyResponse)(nil),        // 30: spliced.v1.SetChannelPolicyResponse
+	(*CloseChannelRequest)(nil),             // 31: spliced.v1.CloseChannelRequest
+	(*CloseChannelResponse)(nil),            // 32: spliced.v1.CloseChannelResponse
+	(*QuoteChannelRequest)(nil),             // 33: spliced.v1.QuoteChannelRequest
+	(*QuoteChannelResponse)(nil),            // 34: spliced.v1.QuoteChannelResponse
+	(*BuyChannel)(nil),                      // 35: spliced.v1.BuyChannel
+	(*CreateInvoiceRequest)(nil),            // 36: spliced.v1.CreateInvoiceRequest
+	(*CreateInvoiceResponse)(nil),           // 37: spliced.v1.CreateInvoiceResponse
+	(*SettleInvoiceRequest)(nil),            // 38: spliced.v1.SettleInvoiceRequest
+	(*SettleInvoiceResponse)(nil),           // 39: spliced.v1.SettleInvoiceResponse
+	(*CancelInvoiceRequest)(nil),            // 40: spliced.v1.CancelInvoiceRequest
+	(*CancelInvoiceResponse)(nil),           // 41: spliced.v1.CancelInvoiceResponse
+	(*GetInvoiceRequest)(nil),               // 42: spliced.v1.GetInvoiceRequest
+	(*DecodeInvoiceRequest)(nil),            // 43: spliced.v1.DecodeInvoiceRequest
+	(*DecodeInvoiceResponse)(nil),           // 44: spliced.v1.DecodeInvoiceResponse
+	(*RouteHint)(nil),                       // 45: spliced.v1.RouteHint
+	(*QuotePaymentRequest)(nil),             // 46: spliced.v1.QuotePaymentRequest
+	(*QuotePaymentResponse)(nil),            // 47: spliced.v1.QuotePaymentResponse
+	(*PruneHistoryRequest)(nil),             // 48: spliced.v1.PruneHistoryRequest
+	(*PruneHistoryResponse)(nil),            // 49: spliced.v1.PruneHistoryResponse
+	(*GetInvoiceResponse)(nil),              // 50: spliced.v1.GetInvoiceResponse
+	(*PayInvoiceRequest)(nil),               // 51: spliced.v1.PayInvoiceRequest
+	(*PayInvoiceResponse)(nil),              // 52: spliced.v1.PayInvoiceResponse
+	(*KeysendRequest)(nil),                  // 53: spliced.v1.KeysendRequest
+	(*KeysendResponse)(nil),                 // 54: spliced.v1.KeysendResponse
+	(*GetPaymentRequest)(nil),               // 55: spliced.v1.GetPaymentRequest
+	(*GetPaymentResponse)(nil),              // 56: spliced.v1.GetPaymentResponse
+	(*SpliceInRequest)(nil),                 // 57: spliced.v1.SpliceInRequest
+	(*SpliceInResponse)(nil),                // 58: spliced.v1.SpliceInResponse
+	(*SpliceOutRequest)(nil),                // 59: spliced.v1.SpliceOutRequest
+	(*SpliceOutResponse)(nil),               // 60: spliced.v1.SpliceOutResponse
+	(*CancelSpliceRequest)(nil),             // 61: spliced.v1.CancelSpliceRequest
+	(*CancelSpliceResponse)(nil),            // 62: spliced.v1.CancelSpliceResponse
+	(*BumpSpliceRequest)(nil),               // 63: spliced.v1.BumpSpliceRequest
+	(*BumpSpliceResponse)(nil),              // 64: spliced.v1.BumpSpliceResponse
+	(*ListSplicesRequest)(nil),              // 65: spliced.v1.ListSplicesRequest
+	(*ListSplicesResponse)(nil),             // 66: spliced.v1.ListSplicesResponse
+	(*RunSettlementRequest)(nil),            // 67: spliced.v1.RunSettlementRequest
+	(*RunSettlementResponse)(nil),           // 68: spliced.v1.RunSettlementResponse
+	(*BumpSettlementRequest)(nil),           // 69: spliced.v1.BumpSettlementRequest
+	(*BumpSettlementResponse)(nil),          // 70: spliced.v1.BumpSettlementResponse
+	(*ListSettlementsRequest)(nil),          // 71: spliced.v1.ListSettlementsRequest
+	(*ListSettlementsResponse)(nil),         // 72: spliced.v1.ListSettlementsResponse
+	(*ListSpliceRequestsRequest)(nil),       // 73: spliced.v1.ListSpliceRequestsRequest
+	(*ListSpliceRequestsResponse)(nil),      // 74: spliced.v1.ListSpliceRequestsResponse
+	(*GetSettlementRequest)(nil),            // 75: spliced.v1.GetSettlementRequest
+	(*GetSettlementResponse)(nil),           // 76: spliced.v1.GetSettlementResponse
+	(*ListInvoicesRequest)(nil),             // 77: spliced.v1.ListInvoicesRequest
+	(*ListInvoicesResponse)(nil),            // 78: spliced.v1.ListInvoicesResponse
+	(*ListPaymentsRequest)(nil),             // 79: spliced.v1.ListPaymentsRequest
+	(*ListPaymentsResponse)(nil),            // 80: spliced.v1.ListPaymentsResponse
+	(*BuyInboundRequest)(nil),               // 81: spliced.v1.BuyInboundRequest
+	(*BuyInboundResponse)(nil),              // 82: spliced.v1.BuyInboundResponse
+	(*QuoteSpliceRequest)(nil),              // 83: spliced.v1.QuoteSpliceRequest
+	(*QuoteSpliceResponse)(nil),             // 84: spliced.v1.QuoteSpliceResponse
+	(*SubscribeEventsRequest)(nil),          // 85: spliced.v1.SubscribeEventsRequest
+	(*SubscribeEventsResponse)(nil),         // 86: spliced.v1.SubscribeEventsResponse
+	(*Policy)(nil),                          // 87: spliced.v1.Policy
+	(*ChannelBalance)(nil),                  // 88: spliced.v1.ChannelBalance
+	(*WalletBalance)(nil),                   // 89: spliced.v1.WalletBalance
+	(*Peer)(nil),                            // 90: spliced.v1.Peer
+	(*Coin)(nil),                            // 91: spliced.v1.Coin
+	(*Deposit)(nil),                         // 92: spliced.v1.Deposit
+	(*Transaction)(nil),                     // 93: spliced.v1.Transaction
+	(*timestamppb.Timestamp)(nil),           // 94: google.protobuf.Timestamp
+	(*Channel)(nil),                         // 95: spliced.v1.Channel
+	(*Invoice)(nil),                         // 96: spliced.v1.Invoice
+	(*Hint)(nil),                            // 97: spliced.v1.Hint
+	(*Payment)(nil),                         // 98: spliced.v1.Payment
+	(SpliceMode)(0),                         // 99: spliced.v1.SpliceMode
+	(*Splice)(nil),                          // 100: spliced.v1.Splice
+	(*Settlement)(nil),                      // 101: spliced.v1.Settlement
+	(*SpliceRequest)(nil),                   // 102: spliced.v1.SpliceRequest
+	(InvoiceStatus)(0),                      // 103: spliced.v1.InvoiceStatus
+	(PaymentStatus)(0),                      // 104: spliced.v1.PaymentStatus
+	(*Event)(nil),                           // 105: spliced.v1.Event
+	(*GetClusterRequest)(nil),               // 106: spliced.v1.GetClusterRequest
+	(*AddMachineRequest)(nil),               // 107: spliced.v1.AddMachineRequest
+	(*DrainMachineRequest)(nil),             // 108: spliced.v1.DrainMachineRequest
+	(*FinalizeUpgradeRequest)(nil),          // 109: spliced.v1.FinalizeUpgradeRequest
+	(*SetReplicasRequest)(nil),              // 110: spliced.v1.SetReplicasRequest
+	(*SetZonesRequest)(nil),                 // 111: spliced.v1.SetZonesRequest
+	(*SplitShardRequest)(nil),               // 112: spliced.v1.SplitShardRequest
+	(*MergeShardsRequest)(nil),              // 113: spliced.v1.MergeShardsRequest
+	(*ListMovesRequest)(nil),                // 114: spliced.v1.ListMovesRequest
+	(*CancelMoveRequest)(nil),               // 115: spliced.v1.CancelMoveRequest
+	(*OverrideRestartRequest)(nil),          // 116: spliced.v1.OverrideRestartRequest
+	(*BackupRequest)(nil),                   // 117: spliced.v1.BackupRequest
+	(*GetRecoveryRequest)(nil),              // 118: spliced.v1.GetRecoveryRequest
+	(*RecoverRequest)(nil),                  // 119: spliced.v1.RecoverRequest
+	(*CreateTokenRequest)(nil),              // 120: spliced.v1.CreateTokenRequest
+	(*RevokeTokenRequest)(nil),              // 121: spliced.v1.RevokeTokenRequest
+	(*ListTokensRequest)(nil),               // 122: spliced.v1.ListTokensRequest
+	(*ListAuditLogRequest)(nil),             // 123: spliced.v1.ListAuditLogRequest
+	(*PruneAuditLogRequest)(nil),            // 124: spliced.v1.PruneAuditLogRequest
+	(*CreateWebhookRequest)(nil),            // 125: spliced.v1.CreateWebhookRequest
+	(*DeleteWebhookRequest)(nil),            // 126: spliced.v1.DeleteWebhookRequest
+	(*GetWebhooksRequest)(nil),              // 127: spliced.v1.GetWebhooksRequest
+	(*SignMessageRequest)(nil),              // 128: spliced.v1.SignMessageRequest
+	(*VerifyMessageRequest)(nil),            // 129: spliced.v1.VerifyMessageRequest
+	(*ExportBooksRequest)(nil),              // 130: spliced.v1.ExportBooksRequest
+	(*DecodeDestinationRequest)(nil),        // 131: spliced.v1.DecodeDestinationRequest
+	(*ResolveLightningAddressRequest)(nil),  // 132: spliced.v1.ResolveLightningAddressRequest
+	(*PayLightningAddressRequest)(nil),      // 133: spliced.v1.PayLightningAddressRequest
+	(*ListForwardsRequest)(nil),             // 134: spliced.v1.ListForwardsRequest
+	(*GetGraphRequest)(nil),                 // 135: spliced.v1.GetGraphRequest
+	(*ListGraphChannelsRequest)(nil),        // 136: spliced.v1.ListGraphChannelsRequest
+	(*GetGraphNodeRequest)(nil),             // 137: spliced.v1.GetGraphNodeRequest
+	(*GetRouteRequest)(nil),                 // 138: spliced.v1.GetRouteRequest
+	(*GetClusterResponse)(nil),              // 139: spliced.v1.GetClusterResponse
+	(*AddMachineResponse)(nil),              // 140: spliced.v1.AddMachineResponse
+	(*DrainMachineResponse)(nil),            // 141: spliced.v1.DrainMachineResponse
+	(*FinalizeUpgradeResponse)(nil),         // 142: spliced.v1.FinalizeUpgradeResponse
+	(*SetReplicasResponse)(nil),             // 143: spliced.v1.SetReplicasResponse
+	(*SetZonesResponse)(nil),                // 144: spliced.v1.SetZonesResponse
+	(*SplitShardResponse)(nil),              // 145: spliced.v1.SplitShardResponse
+	(*MergeShardsResponse)(nil),             // 146: spliced.v1.MergeShardsResponse
+	(*ListMovesResponse)(nil),               // 147: spliced.v1.ListMovesResponse
+	(*CancelMoveResponse)(nil),              // 148: spliced.v1.CancelMoveResponse
+	(*OverrideRestartResponse)(nil),         // 149: spliced.v1.OverrideRestartResponse
+	(*BackupResponse)(nil),                  // 150: spliced.v1.BackupResponse
+	(*GetRecoveryResponse)(nil),             // 151: spliced.v1.GetRecoveryResponse
+	(*RecoverResponse)(nil),                 // 152: spliced.v1.RecoverResponse
+	(*CreateTokenResponse)(nil),             // 153: spliced.v1.CreateTokenResponse
+	(*RevokeTokenResponse)(nil),             // 154: spliced.v1.RevokeTokenResponse
+	(*ListTokensResponse)(nil),              // 155: spliced.v1.ListTokensResponse
+	(*ListAuditLogResponse)(nil),            // 156: spliced.v1.ListAuditLogResponse
+	(*PruneAuditLogResponse)(nil),           // 157: spliced.v1.PruneAuditLogResponse
+	(*CreateWebhookResponse)(nil),           // 158: spliced.v1.CreateWebhookResponse
+	(*DeleteWebhookResponse)(nil),           // 159: spliced.v1.DeleteWebhookResponse
+	(*GetWebhooksResponse)(nil),             // 160: spliced.v1.GetWebhooksResponse
+	(*SignMessageResponse)(nil),             // 161: spliced.v1.SignMessageResponse
+	(*VerifyMessageResponse)(nil),           // 162: spliced.v1.VerifyMessageResponse
+	(*ExportBooksResponse)(nil),             // 163: spliced.v1.ExportBooksResponse
+	(*DecodeDestinationResponse)(nil),       // 164: spliced.v1.DecodeDestinationResponse
+	(*ResolveLightningAddressResponse)(nil), // 165: spliced.v1.ResolveLightningAddressResponse
+	(*PayLightningAddressResponse)(nil),     // 166: spliced.v1.PayLightningAddressResponse
+	(*ListForwardsResponse)(nil),            // 167: spliced.v1.ListForwardsResponse
+	(*GetGraphResponse)(nil),                // 168: spliced.v1.GetGraphResponse
+	(*ListGraphChannelsResponse)(nil),       // 169: spliced.v1.ListGraphChannelsResponse
+	(*GetGraphNodeResponse)(nil),            // 170: spliced.v1.GetGraphNodeResponse
+	(*GetRouteResponse)(nil),                // 171: spliced.v1.GetRouteResponse
 }
 var file_spliced_v1_service_proto_depIdxs = []int32{
 	87,  // 0: spliced.v1.GetInfoResponse.policy:type_name -> spliced.v1.Policy
@@ -5888,122 +5924,138 @@ var file_spliced_v1_service_proto_depIdxs = []int32{
 	122, // 70: spliced.v1.NodeService.ListTokens:input_type -> spliced.v1.ListTokensRequest
 	123, // 71: spliced.v1.NodeService.ListAuditLog:input_type -> spliced.v1.ListAuditLogRequest
 	124, // 72: spliced.v1.NodeService.PruneAuditLog:input_type -> spliced.v1.PruneAuditLogRequest
-	2,   // 73: spliced.v1.NodeService.GetBalance:input_type -> spliced.v1.GetBalanceRequest
-	85,  // 74: spliced.v1.NodeService.SubscribeEvents:input_type -> spliced.v1.SubscribeEventsRequest
-	125, // 75: spliced.v1.NodeService.ExportBooks:input_type -> spliced.v1.ExportBooksRequest
-	4,   // 76: spliced.v1.NodeService.ConnectPeer:input_type -> spliced.v1.ConnectPeerRequest
-	6,   // 77: spliced.v1.NodeService.DisconnectPeer:input_type -> spliced.v1.DisconnectPeerRequest
-	8,   // 78: spliced.v1.NodeService.SetForeground:input_type -> spliced.v1.SetForegroundRequest
-	10,  // 79: spliced.v1.NodeService.ListPeers:input_type -> spliced.v1.ListPeersRequest
-	12,  // 80: spliced.v1.NodeService.NewAddress:input_type -> spliced.v1.NewAddressRequest
-	14,  // 81: spliced.v1.NodeService.GetWallet:input_type -> spliced.v1.GetWalletRequest
-	16,  // 82: spliced.v1.NodeService.Withdraw:input_type -> spliced.v1.WithdrawRequest
-	18,  // 83: spliced.v1.NodeService.ListTransactions:input_type -> spliced.v1.ListTransactionsRequest
-	20,  // 84: spliced.v1.NodeService.BumpTransaction:input_type -> spliced.v1.BumpTransactionRequest
-	22,  // 85: spliced.v1.NodeService.OpenChannels:input_type -> spliced.v1.OpenChannelsRequest
-	25,  // 86: spliced.v1.NodeService.ListChannels:input_type -> spliced.v1.ListChannelsRequest
-	27,  // 87: spliced.v1.NodeService.GetChannel:input_type -> spliced.v1.GetChannelRequest
-	31,  // 88: spliced.v1.NodeService.CloseChannel:input_type -> spliced.v1.CloseChannelRequest
-	29,  // 89: spliced.v1.NodeService.SetChannelPolicy:input_type -> spliced.v1.SetChannelPolicyRequest
-	33,  // 90: spliced.v1.NodeService.QuoteChannel:input_type -> spliced.v1.QuoteChannelRequest
-	36,  // 91: spliced.v1.NodeService.CreateInvoice:input_type -> spliced.v1.CreateInvoiceRequest
-	38,  // 92: spliced.v1.NodeService.SettleInvoice:input_type -> spliced.v1.SettleInvoiceRequest
-	40,  // 93: spliced.v1.NodeService.CancelInvoice:input_type -> spliced.v1.CancelInvoiceRequest
-	42,  // 94: spliced.v1.NodeService.GetInvoice:input_type -> spliced.v1.GetInvoiceRequest
-	77,  // 95: spliced.v1.NodeService.ListInvoices:input_type -> spliced.v1.ListInvoicesRequest
-	43,  // 96: spliced.v1.NodeService.DecodeInvoice:input_type -> spliced.v1.DecodeInvoiceRequest
-	46,  // 97: spliced.v1.NodeService.QuotePayment:input_type -> spliced.v1.QuotePaymentRequest
-	51,  // 98: spliced.v1.NodeService.PayInvoice:input_type -> spliced.v1.PayInvoiceRequest
-	53,  // 99: spliced.v1.NodeService.Keysend:input_type -> spliced.v1.KeysendRequest
-	55,  // 100: spliced.v1.NodeService.GetPayment:input_type -> spliced.v1.GetPaymentRequest
-	79,  // 101: spliced.v1.NodeService.ListPayments:input_type -> spliced.v1.ListPaymentsRequest
-	126, // 102: spliced.v1.NodeService.ListForwards:input_type -> spliced.v1.ListForwardsRequest
-	127, // 103: spliced.v1.NodeService.GetGraph:input_type -> spliced.v1.GetGraphRequest
-	128, // 104: spliced.v1.NodeService.ListGraphChannels:input_type -> spliced.v1.ListGraphChannelsRequest
-	129, // 105: spliced.v1.NodeService.GetGraphNode:input_type -> spliced.v1.GetGraphNodeRequest
-	130, // 106: spliced.v1.NodeService.GetRoute:input_type -> spliced.v1.GetRouteRequest
-	48,  // 107: spliced.v1.NodeService.PruneHistory:input_type -> spliced.v1.PruneHistoryRequest
-	83,  // 108: spliced.v1.NodeService.QuoteSplice:input_type -> spliced.v1.QuoteSpliceRequest
-	57,  // 109: spliced.v1.NodeService.SpliceIn:input_type -> spliced.v1.SpliceInRequest
-	59,  // 110: spliced.v1.NodeService.SpliceOut:input_type -> spliced.v1.SpliceOutRequest
-	81,  // 111: spliced.v1.NodeService.BuyInbound:input_type -> spliced.v1.BuyInboundRequest
-	61,  // 112: spliced.v1.NodeService.CancelSplice:input_type -> spliced.v1.CancelSpliceRequest
-	63,  // 113: spliced.v1.NodeService.BumpSplice:input_type -> spliced.v1.BumpSpliceRequest
-	65,  // 114: spliced.v1.NodeService.ListSplices:input_type -> spliced.v1.ListSplicesRequest
-	67,  // 115: spliced.v1.NodeService.RunSettlement:input_type -> spliced.v1.RunSettlementRequest
-	69,  // 116: spliced.v1.NodeService.BumpSettlement:input_type -> spliced.v1.BumpSettlementRequest
-	71,  // 117: spliced.v1.NodeService.ListSettlements:input_type -> spliced.v1.ListSettlementsRequest
-	75,  // 118: spliced.v1.NodeService.GetSettlement:input_type -> spliced.v1.GetSettlementRequest
-	73,  // 119: spliced.v1.NodeService.ListSpliceRequests:input_type -> spliced.v1.ListSpliceRequestsRequest
-	1,   // 120: spliced.v1.NodeService.GetInfo:output_type -> spliced.v1.GetInfoResponse
-	131, // 121: spliced.v1.NodeService.GetCluster:output_type -> spliced.v1.GetClusterResponse
-	132, // 122: spliced.v1.NodeService.AddMachine:output_type -> spliced.v1.AddMachineResponse
-	133, // 123: spliced.v1.NodeService.DrainMachine:output_type -> spliced.v1.DrainMachineResponse
-	134, // 124: spliced.v1.NodeService.FinalizeUpgrade:output_type -> spliced.v1.FinalizeUpgradeResponse
-	135, // 125: spliced.v1.NodeService.SetReplicas:output_type -> spliced.v1.SetReplicasResponse
-	136, // 126: spliced.v1.NodeService.SetZones:output_type -> spliced.v1.SetZonesResponse
-	137, // 127: spliced.v1.NodeService.SplitShard:output_type -> spliced.v1.SplitShardResponse
-	138, // 128: spliced.v1.NodeService.MergeShards:output_type -> spliced.v1.MergeShardsResponse
-	139, // 129: spliced.v1.NodeService.ListMoves:output_type -> spliced.v1.ListMovesResponse
-	140, // 130: spliced.v1.NodeService.CancelMove:output_type -> spliced.v1.CancelMoveResponse
-	141, // 131: spliced.v1.NodeService.OverrideRestart:output_type -> spliced.v1.OverrideRestartResponse
-	142, // 132: spliced.v1.NodeService.Backup:output_type -> spliced.v1.BackupResponse
-	143, // 133: spliced.v1.NodeService.GetRecovery:output_type -> spliced.v1.GetRecoveryResponse
-	144, // 134: spliced.v1.NodeService.Recover:output_type -> spliced.v1.RecoverResponse
-	145, // 135: spliced.v1.NodeService.CreateToken:output_type -> spliced.v1.CreateTokenResponse
-	146, // 136: spliced.v1.NodeService.RevokeToken:output_type -> spliced.v1.RevokeTokenResponse
-	147, // 137: spliced.v1.NodeService.ListTokens:output_type -> spliced.v1.ListTokensResponse
-	148, // 138: spliced.v1.NodeService.ListAuditLog:output_type -> spliced.v1.ListAuditLogResponse
-	149, // 139: spliced.v1.NodeService.PruneAuditLog:output_type -> spliced.v1.PruneAuditLogResponse
-	3,   // 140: spliced.v1.NodeService.GetBalance:output_type -> spliced.v1.GetBalanceResponse
-	86,  // 141: spliced.v1.NodeService.SubscribeEvents:output_type -> spliced.v1.SubscribeEventsResponse
-	150, // 142: spliced.v1.NodeService.ExportBooks:output_type -> spliced.v1.ExportBooksResponse
-	5,   // 143: spliced.v1.NodeService.ConnectPeer:output_type -> spliced.v1.ConnectPeerResponse
-	7,   // 144: spliced.v1.NodeService.DisconnectPeer:output_type -> spliced.v1.DisconnectPeerResponse
-	9,   // 145: spliced.v1.NodeService.SetForeground:output_type -> spliced.v1.SetForegroundResponse
-	11,  // 146: spliced.v1.NodeService.ListPeers:output_type -> spliced.v1.ListPeersResponse
-	13,  // 147: spliced.v1.NodeService.NewAddress:output_type -> spliced.v1.NewAddressResponse
-	15,  // 148: spliced.v1.NodeService.GetWallet:output_type -> spliced.v1.GetWalletResponse
-	17,  // 149: spliced.v1.NodeService.Withdraw:output_type -> spliced.v1.WithdrawResponse
-	19,  // 150: spliced.v1.NodeService.ListTransactions:output_type -> spliced.v1.ListTransactionsResponse
-	21,  // 151: spliced.v1.NodeService.BumpTransaction:output_type -> spliced.v1.BumpTransactionResponse
-	24,  // 152: spliced.v1.NodeService.OpenChannels:output_type -> spliced.v1.OpenChannelsResponse
-	26,  // 153: spliced.v1.NodeService.ListChannels:output_type -> spliced.v1.ListChannelsResponse
-	28,  // 154: spliced.v1.NodeService.GetChannel:output_type -> spliced.v1.GetChannelResponse
-	32,  // 155: spliced.v1.NodeService.CloseChannel:output_type -> spliced.v1.CloseChannelResponse
-	30,  // 156: spliced.v1.NodeService.SetChannelPolicy:output_type -> spliced.v1.SetChannelPolicyResponse
-	34,  // 157: spliced.v1.NodeService.QuoteChannel:output_type -> spliced.v1.QuoteChannelResponse
-	37,  // 158: spliced.v1.NodeService.CreateInvoice:output_type -> spliced.v1.CreateInvoiceResponse
-	39,  // 159: spliced.v1.NodeService.SettleInvoice:output_type -> spliced.v1.SettleInvoiceResponse
-	41,  // 160: spliced.v1.NodeService.CancelInvoice:output_type -> spliced.v1.CancelInvoiceResponse
-	50,  // 161: spliced.v1.NodeService.GetInvoice:output_type -> spliced.v1.GetInvoiceResponse
-	78,  // 162: spliced.v1.NodeService.ListInvoices:output_type -> spliced.v1.ListInvoicesResponse
-	44,  // 163: spliced.v1.NodeService.DecodeInvoice:output_type -> spliced.v1.DecodeInvoiceResponse
-	47,  // 164: spliced.v1.NodeService.QuotePayment:output_type -> spliced.v1.QuotePaymentResponse
-	52,  // 165: spliced.v1.NodeService.PayInvoice:output_type -> spliced.v1.PayInvoiceResponse
-	54,  // 166: spliced.v1.NodeService.Keysend:output_type -> spliced.v1.KeysendResponse
-	56,  // 167: spliced.v1.NodeService.GetPayment:output_type -> spliced.v1.GetPaymentResponse
-	80,  // 168: spliced.v1.NodeService.ListPayments:output_type -> spliced.v1.ListPaymentsResponse
-	151, // 169: spliced.v1.NodeService.ListForwards:output_type -> spliced.v1.ListForwardsResponse
-	152, // 170: spliced.v1.NodeService.GetGraph:output_type -> spliced.v1.GetGraphResponse
-	153, // 171: spliced.v1.NodeService.ListGraphChannels:output_type -> spliced.v1.ListGraphChannelsResponse
-	154, // 172: spliced.v1.NodeService.GetGraphNode:output_type -> spliced.v1.GetGraphNodeResponse
-	155, // 173: spliced.v1.NodeService.GetRoute:output_type -> spliced.v1.GetRouteResponse
-	49,  // 174: spliced.v1.NodeService.PruneHistory:output_type -> spliced.v1.PruneHistoryResponse
-	84,  // 175: spliced.v1.NodeService.QuoteSplice:output_type -> spliced.v1.QuoteSpliceResponse
-	58,  // 176: spliced.v1.NodeService.SpliceIn:output_type -> spliced.v1.SpliceInResponse
-	60,  // 177: spliced.v1.NodeService.SpliceOut:output_type -> spliced.v1.SpliceOutResponse
-	82,  // 178: spliced.v1.NodeService.BuyInbound:output_type -> spliced.v1.BuyInboundResponse
-	62,  // 179: spliced.v1.NodeService.CancelSplice:output_type -> spliced.v1.CancelSpliceResponse
-	64,  // 180: spliced.v1.NodeService.BumpSplice:output_type -> spliced.v1.BumpSpliceResponse
-	66,  // 181: spliced.v1.NodeService.ListSplices:output_type -> spliced.v1.ListSplicesResponse
-	68,  // 182: spliced.v1.NodeService.RunSettlement:output_type -> spliced.v1.RunSettlementResponse
-	70,  // 183: spliced.v1.NodeService.BumpSettlement:output_type -> spliced.v1.BumpSettlementResponse
-	72,  // 184: spliced.v1.NodeService.ListSettlements:output_type -> spliced.v1.ListSettlementsResponse
-	76,  // 185: spliced.v1.NodeService.GetSettlement:output_type -> spliced.v1.GetSettlementResponse
-	74,  // 186: spliced.v1.NodeService.ListSpliceRequests:output_type -> spliced.v1.ListSpliceRequestsResponse
-	120, // [120:187] is the sub-list for method output_type
-	53,  // [53:120] is the sub-list for method input_type
+	125, // 73: spliced.v1.NodeService.CreateWebhook:input_type -> spliced.v1.CreateWebhookRequest
+	126, // 74: spliced.v1.NodeService.DeleteWebhook:input_type -> spliced.v1.DeleteWebhookRequest
+	127, // 75: spliced.v1.NodeService.GetWebhooks:input_type -> spliced.v1.GetWebhooksRequest
+	128, // 76: spliced.v1.NodeService.SignMessage:input_type -> spliced.v1.SignMessageRequest
+	129, // 77: spliced.v1.NodeService.VerifyMessage:input_type -> spliced.v1.VerifyMessageRequest
+	2,   // 78: spliced.v1.NodeService.GetBalance:input_type -> spliced.v1.GetBalanceRequest
+	85,  // 79: spliced.v1.NodeService.SubscribeEvents:input_type -> spliced.v1.SubscribeEventsRequest
+	130, // 80: spliced.v1.NodeService.ExportBooks:input_type -> spliced.v1.ExportBooksRequest
+	4,   // 81: spliced.v1.NodeService.ConnectPeer:input_type -> spliced.v1.ConnectPeerRequest
+	6,   // 82: spliced.v1.NodeService.DisconnectPeer:input_type -> spliced.v1.DisconnectPeerRequest
+	8,   // 83: spliced.v1.NodeService.SetForeground:input_type -> spliced.v1.SetForegroundRequest
+	10,  // 84: spliced.v1.NodeService.ListPeers:input_type -> spliced.v1.ListPeersRequest
+	12,  // 85: spliced.v1.NodeService.NewAddress:input_type -> spliced.v1.NewAddressRequest
+	14,  // 86: spliced.v1.NodeService.GetWallet:input_type -> spliced.v1.GetWalletRequest
+	16,  // 87: spliced.v1.NodeService.Withdraw:input_type -> spliced.v1.WithdrawRequest
+	18,  // 88: spliced.v1.NodeService.ListTransactions:input_type -> spliced.v1.ListTransactionsRequest
+	20,  // 89: spliced.v1.NodeService.BumpTransaction:input_type -> spliced.v1.BumpTransactionRequest
+	22,  // 90: spliced.v1.NodeService.OpenChannels:input_type -> spliced.v1.OpenChannelsRequest
+	25,  // 91: spliced.v1.NodeService.ListChannels:input_type -> spliced.v1.ListChannelsRequest
+	27,  // 92: spliced.v1.NodeService.GetChannel:input_type -> spliced.v1.GetChannelRequest
+	31,  // 93: spliced.v1.NodeService.CloseChannel:input_type -> spliced.v1.CloseChannelRequest
+	29,  // 94: spliced.v1.NodeService.SetChannelPolicy:input_type -> spliced.v1.SetChannelPolicyRequest
+	33,  // 95: spliced.v1.NodeService.QuoteChannel:input_type -> spliced.v1.QuoteChannelRequest
+	36,  // 96: spliced.v1.NodeService.CreateInvoice:input_type -> spliced.v1.CreateInvoiceRequest
+	38,  // 97: spliced.v1.NodeService.SettleInvoice:input_type -> spliced.v1.SettleInvoiceRequest
+	40,  // 98: spliced.v1.NodeService.CancelInvoice:input_type -> spliced.v1.CancelInvoiceRequest
+	42,  // 99: spliced.v1.NodeService.GetInvoice:input_type -> spliced.v1.GetInvoiceRequest
+	77,  // 100: spliced.v1.NodeService.ListInvoices:input_type -> spliced.v1.ListInvoicesRequest
+	43,  // 101: spliced.v1.NodeService.DecodeInvoice:input_type -> spliced.v1.DecodeInvoiceRequest
+	46,  // 102: spliced.v1.NodeService.QuotePayment:input_type -> spliced.v1.QuotePaymentRequest
+	51,  // 103: spliced.v1.NodeService.PayInvoice:input_type -> spliced.v1.PayInvoiceRequest
+	131, // 104: spliced.v1.NodeService.DecodeDestination:input_type -> spliced.v1.DecodeDestinationRequest
+	132, // 105: spliced.v1.NodeService.ResolveLightningAddress:input_type -> spliced.v1.ResolveLightningAddressRequest
+	133, // 106: spliced.v1.NodeService.PayLightningAddress:input_type -> spliced.v1.PayLightningAddressRequest
+	53,  // 107: spliced.v1.NodeService.Keysend:input_type -> spliced.v1.KeysendRequest
+	55,  // 108: spliced.v1.NodeService.GetPayment:input_type -> spliced.v1.GetPaymentRequest
+	79,  // 109: spliced.v1.NodeService.ListPayments:input_type -> spliced.v1.ListPaymentsRequest
+	134, // 110: spliced.v1.NodeService.ListForwards:input_type -> spliced.v1.ListForwardsRequest
+	135, // 111: spliced.v1.NodeService.GetGraph:input_type -> spliced.v1.GetGraphRequest
+	136, // 112: spliced.v1.NodeService.ListGraphChannels:input_type -> spliced.v1.ListGraphChannelsRequest
+	137, // 113: spliced.v1.NodeService.GetGraphNode:input_type -> spliced.v1.GetGraphNodeRequest
+	138, // 114: spliced.v1.NodeService.GetRoute:input_type -> spliced.v1.GetRouteRequest
+	48,  // 115: spliced.v1.NodeService.PruneHistory:input_type -> spliced.v1.PruneHistoryRequest
+	83,  // 116: spliced.v1.NodeService.QuoteSplice:input_type -> spliced.v1.QuoteSpliceRequest
+	57,  // 117: spliced.v1.NodeService.SpliceIn:input_type -> spliced.v1.SpliceInRequest
+	59,  // 118: spliced.v1.NodeService.SpliceOut:input_type -> spliced.v1.SpliceOutRequest
+	81,  // 119: spliced.v1.NodeService.BuyInbound:input_type -> spliced.v1.BuyInboundRequest
+	61,  // 120: spliced.v1.NodeService.CancelSplice:input_type -> spliced.v1.CancelSpliceRequest
+	63,  // 121: spliced.v1.NodeService.BumpSplice:input_type -> spliced.v1.BumpSpliceRequest
+	65,  // 122: spliced.v1.NodeService.ListSplices:input_type -> spliced.v1.ListSplicesRequest
+	67,  // 123: spliced.v1.NodeService.RunSettlement:input_type -> spliced.v1.RunSettlementRequest
+	69,  // 124: spliced.v1.NodeService.BumpSettlement:input_type -> spliced.v1.BumpSettlementRequest
+	71,  // 125: spliced.v1.NodeService.ListSettlements:input_type -> spliced.v1.ListSettlementsRequest
+	75,  // 126: spliced.v1.NodeService.GetSettlement:input_type -> spliced.v1.GetSettlementRequest
+	73,  // 127: spliced.v1.NodeService.ListSpliceRequests:input_type -> spliced.v1.ListSpliceRequestsRequest
+	1,   // 128: spliced.v1.NodeService.GetInfo:output_type -> spliced.v1.GetInfoResponse
+	139, // 129: spliced.v1.NodeService.GetCluster:output_type -> spliced.v1.GetClusterResponse
+	140, // 130: spliced.v1.NodeService.AddMachine:output_type -> spliced.v1.AddMachineResponse
+	141, // 131: spliced.v1.NodeService.DrainMachine:output_type -> spliced.v1.DrainMachineResponse
+	142, // 132: spliced.v1.NodeService.FinalizeUpgrade:output_type -> spliced.v1.FinalizeUpgradeResponse
+	143, // 133: spliced.v1.NodeService.SetReplicas:output_type -> spliced.v1.SetReplicasResponse
+	144, // 134: spliced.v1.NodeService.SetZones:output_type -> spliced.v1.SetZonesResponse
+	145, // 135: spliced.v1.NodeService.SplitShard:output_type -> spliced.v1.SplitShardResponse
+	146, // 136: spliced.v1.NodeService.MergeShards:output_type -> spliced.v1.MergeShardsResponse
+	147, // 137: spliced.v1.NodeService.ListMoves:output_type -> spliced.v1.ListMovesResponse
+	148, // 138: spliced.v1.NodeService.CancelMove:output_type -> spliced.v1.CancelMoveResponse
+	149, // 139: spliced.v1.NodeService.OverrideRestart:output_type -> spliced.v1.OverrideRestartResponse
+	150, // 140: spliced.v1.NodeService.Backup:output_type -> spliced.v1.BackupResponse
+	151, // 141: spliced.v1.NodeService.GetRecovery:output_type -> spliced.v1.GetRecoveryResponse
+	152, // 142: spliced.v1.NodeService.Recover:output_type -> spliced.v1.RecoverResponse
+	153, // 143: spliced.v1.NodeService.CreateToken:output_type -> spliced.v1.CreateTokenResponse
+	154, // 144: spliced.v1.NodeService.RevokeToken:output_type -> spliced.v1.RevokeTokenResponse
+	155, // 145: spliced.v1.NodeService.ListTokens:output_type -> spliced.v1.ListTokensResponse
+	156, // 146: spliced.v1.NodeService.ListAuditLog:output_type -> spliced.v1.ListAuditLogResponse
+	157, // 147: spliced.v1.NodeService.PruneAuditLog:output_type -> spliced.v1.PruneAuditLogResponse
+	158, // 148: spliced.v1.NodeService.CreateWebhook:output_type -> spliced.v1.CreateWebhookResponse
+	159, // 149: spliced.v1.NodeService.DeleteWebhook:output_type -> spliced.v1.DeleteWebhookResponse
+	160, // 150: spliced.v1.NodeService.GetWebhooks:output_type -> spliced.v1.GetWebhooksResponse
+	161, // 151: spliced.v1.NodeService.SignMessage:output_type -> spliced.v1.SignMessageResponse
+	162, // 152: spliced.v1.NodeService.VerifyMessage:output_type -> spliced.v1.VerifyMessageResponse
+	3,   // 153: spliced.v1.NodeService.GetBalance:output_type -> spliced.v1.GetBalanceResponse
+	86,  // 154: spliced.v1.NodeService.SubscribeEvents:output_type -> spliced.v1.SubscribeEventsResponse
+	163, // 155: spliced.v1.NodeService.ExportBooks:output_type -> spliced.v1.ExportBooksResponse
+	5,   // 156: spliced.v1.NodeService.ConnectPeer:output_type -> spliced.v1.ConnectPeerResponse
+	7,   // 157: spliced.v1.NodeService.DisconnectPeer:output_type -> spliced.v1.DisconnectPeerResponse
+	9,   // 158: spliced.v1.NodeService.SetForeground:output_type -> spliced.v1.SetForegroundResponse
+	11,  // 159: spliced.v1.NodeService.ListPeers:output_type -> spliced.v1.ListPeersResponse
+	13,  // 160: spliced.v1.NodeService.NewAddress:output_type -> spliced.v1.NewAddressResponse
+	15,  // 161: spliced.v1.NodeService.GetWallet:output_type -> spliced.v1.GetWalletResponse
+	17,  // 162: spliced.v1.NodeService.Withdraw:output_type -> spliced.v1.WithdrawResponse
+	19,  // 163: spliced.v1.NodeService.ListTransactions:output_type -> spliced.v1.ListTransactionsResponse
+	21,  // 164: spliced.v1.NodeService.BumpTransaction:output_type -> spliced.v1.BumpTransactionResponse
+	24,  // 165: spliced.v1.NodeService.OpenChannels:output_type -> spliced.v1.OpenChannelsResponse
+	26,  // 166: spliced.v1.NodeService.ListChannels:output_type -> spliced.v1.ListChannelsResponse
+	28,  // 167: spliced.v1.NodeService.GetChannel:output_type -> spliced.v1.GetChannelResponse
+	32,  // 168: spliced.v1.NodeService.CloseChannel:output_type -> spliced.v1.CloseChannelResponse
+	30,  // 169: spliced.v1.NodeService.SetChannelPolicy:output_type -> spliced.v1.SetChannelPolicyResponse
+	34,  // 170: spliced.v1.NodeService.QuoteChannel:output_type -> spliced.v1.QuoteChannelResponse
+	37,  // 171: spliced.v1.NodeService.CreateInvoice:output_type -> spliced.v1.CreateInvoiceResponse
+	39,  // 172: spliced.v1.NodeService.SettleInvoice:output_type -> spliced.v1.SettleInvoiceResponse
+	41,  // 173: spliced.v1.NodeService.CancelInvoice:output_type -> spliced.v1.CancelInvoiceResponse
+	50,  // 174: spliced.v1.NodeService.GetInvoice:output_type -> spliced.v1.GetInvoiceResponse
+	78,  // 175: spliced.v1.NodeService.ListInvoices:output_type -> spliced.v1.ListInvoicesResponse
+	44,  // 176: spliced.v1.NodeService.DecodeInvoice:output_type -> spliced.v1.DecodeInvoiceResponse
+	47,  // 177: spliced.v1.NodeService.QuotePayment:output_type -> spliced.v1.QuotePaymentResponse
+	52,  // 178: spliced.v1.NodeService.PayInvoice:output_type -> spliced.v1.PayInvoiceResponse
+	164, // 179: spliced.v1.NodeService.DecodeDestination:output_type -> spliced.v1.DecodeDestinationResponse
+	165, // 180: spliced.v1.NodeService.ResolveLightningAddress:output_type -> spliced.v1.ResolveLightningAddressResponse
+	166, // 181: spliced.v1.NodeService.PayLightningAddress:output_type -> spliced.v1.PayLightningAddressResponse
+	54,  // 182: spliced.v1.NodeService.Keysend:output_type -> spliced.v1.KeysendResponse
+	56,  // 183: spliced.v1.NodeService.GetPayment:output_type -> spliced.v1.GetPaymentResponse
+	80,  // 184: spliced.v1.NodeService.ListPayments:output_type -> spliced.v1.ListPaymentsResponse
+	167, // 185: spliced.v1.NodeService.ListForwards:output_type -> spliced.v1.ListForwardsResponse
+	168, // 186: spliced.v1.NodeService.GetGraph:output_type -> spliced.v1.GetGraphResponse
+	169, // 187: spliced.v1.NodeService.ListGraphChannels:output_type -> spliced.v1.ListGraphChannelsResponse
+	170, // 188: spliced.v1.NodeService.GetGraphNode:output_type -> spliced.v1.GetGraphNodeResponse
+	171, // 189: spliced.v1.NodeService.GetRoute:output_type -> spliced.v1.GetRouteResponse
+	49,  // 190: spliced.v1.NodeService.PruneHistory:output_type -> spliced.v1.PruneHistoryResponse
+	84,  // 191: spliced.v1.NodeService.QuoteSplice:output_type -> spliced.v1.QuoteSpliceResponse
+	58,  // 192: spliced.v1.NodeService.SpliceIn:output_type -> spliced.v1.SpliceInResponse
+	60,  // 193: spliced.v1.NodeService.SpliceOut:output_type -> spliced.v1.SpliceOutResponse
+	82,  // 194: spliced.v1.NodeService.BuyInbound:output_type -> spliced.v1.BuyInboundResponse
+	62,  // 195: spliced.v1.NodeService.CancelSplice:output_type -> spliced.v1.CancelSpliceResponse
+	64,  // 196: spliced.v1.NodeService.BumpSplice:output_type -> spliced.v1.BumpSpliceResponse
+	66,  // 197: spliced.v1.NodeService.ListSplices:output_type -> spliced.v1.ListSplicesResponse
+	68,  // 198: spliced.v1.NodeService.RunSettlement:output_type -> spliced.v1.RunSettlementResponse
+	70,  // 199: spliced.v1.NodeService.BumpSettlement:output_type -> spliced.v1.BumpSettlementResponse
+	72,  // 200: spliced.v1.NodeService.ListSettlements:output_type -> spliced.v1.ListSettlementsResponse
+	76,  // 201: spliced.v1.NodeService.GetSettlement:output_type -> spliced.v1.GetSettlementResponse
+	74,  // 202: spliced.v1.NodeService.ListSpliceRequests:output_type -> spliced.v1.ListSpliceRequestsResponse
+	128, // [128:203] is the sub-list for method output_type
+	53,  // [53:128] is the sub-list for method input_type
 	53,  // [53:53] is the sub-list for extension type_name
 	53,  // [53:53] is the sub-list for extension extendee
 	0,   // [0:53] is the sub-list for field type_name
@@ -6016,11 +6068,14 @@ func file_spliced_v1_service_proto_init() {
 	}
 	file_spliced_v1_books_proto_init()
 	file_spliced_v1_cluster_proto_init()
+	file_spliced_v1_destinations_proto_init()
 	file_spliced_v1_forwards_proto_init()
 	file_spliced_v1_graph_proto_init()
 	file_spliced_v1_recovery_proto_init()
+	file_spliced_v1_signing_proto_init()
 	file_spliced_v1_tokens_proto_init()
 	file_spliced_v1_types_proto_init()
+	file_spliced_v1_webhooks_proto_init()
 	file_spliced_v1_service_proto_msgTypes[29].OneofWrappers = []any{}
 	file_spliced_v1_service_proto_msgTypes[51].OneofWrappers = []any{}
 	file_spliced_v1_service_proto_msgTypes[53].OneofWrappers = []any{}

@@ -78,6 +78,19 @@ const (
 	// NodeServicePruneAuditLogProcedure is the fully-qualified name of the NodeService's PruneAuditLog
 	// RPC.
 	NodeServicePruneAuditLogProcedure = "/spliced.v1.NodeService/PruneAuditLog"
+	// NodeServiceCreateWebhookProcedure is the fully-qualified name of the NodeService's CreateWebhook
+	// RPC.
+	NodeServiceCreateWebhookProcedure = "/spliced.v1.NodeService/CreateWebhook"
+	// NodeServiceDeleteWebhookProcedure is the fully-qualified name of the NodeService's DeleteWebhook
+	// RPC.
+	NodeServiceDeleteWebhookProcedure = "/spliced.v1.NodeService/DeleteWebhook"
+	// NodeServiceGetWebhooksProcedure is the fully-qualified name of the NodeService's GetWebhooks RPC.
+	NodeServiceGetWebhooksProcedure = "/spliced.v1.NodeService/GetWebhooks"
+	// NodeServiceSignMessageProcedure is the fully-qualified name of the NodeService's SignMessage RPC.
+	NodeServiceSignMessageProcedure = "/spliced.v1.NodeService/SignMessage"
+	// NodeServiceVerifyMessageProcedure is the fully-qualified name of the NodeService's VerifyMessage
+	// RPC.
+	NodeServiceVerifyMessageProcedure = "/spliced.v1.NodeService/VerifyMessage"
 	// NodeServiceGetBalanceProcedure is the fully-qualified name of the NodeService's GetBalance RPC.
 	NodeServiceGetBalanceProcedure = "/spliced.v1.NodeService/GetBalance"
 	// NodeServiceSubscribeEventsProcedure is the fully-qualified name of the NodeService's
@@ -146,6 +159,15 @@ const (
 	NodeServiceQuotePaymentProcedure = "/spliced.v1.NodeService/QuotePayment"
 	// NodeServicePayInvoiceProcedure is the fully-qualified name of the NodeService's PayInvoice RPC.
 	NodeServicePayInvoiceProcedure = "/spliced.v1.NodeService/PayInvoice"
+	// NodeServiceDecodeDestinationProcedure is the fully-qualified name of the NodeService's
+	// DecodeDestination RPC.
+	NodeServiceDecodeDestinationProcedure = "/spliced.v1.NodeService/DecodeDestination"
+	// NodeServiceResolveLightningAddressProcedure is the fully-qualified name of the NodeService's
+	// ResolveLightningAddress RPC.
+	NodeServiceResolveLightningAddressProcedure = "/spliced.v1.NodeService/ResolveLightningAddress"
+	// NodeServicePayLightningAddressProcedure is the fully-qualified name of the NodeService's
+	// PayLightningAddress RPC.
+	NodeServicePayLightningAddressProcedure = "/spliced.v1.NodeService/PayLightningAddress"
 	// NodeServiceKeysendProcedure is the fully-qualified name of the NodeService's Keysend RPC.
 	NodeServiceKeysendProcedure = "/spliced.v1.NodeService/Keysend"
 	// NodeServiceGetPaymentProcedure is the fully-qualified name of the NodeService's GetPayment RPC.
@@ -248,6 +270,16 @@ type NodeServiceClient interface {
 	ListAuditLog(context.Context, *v1.ListAuditLogRequest) (*v1.ListAuditLogResponse, error)
 	// PruneAuditLog deletes the records from before a time. It is safe to repeat.
 	PruneAuditLog(context.Context, *v1.PruneAuditLogRequest) (*v1.PruneAuditLogResponse, error)
+	// CreateWebhook has the node post its events from now on to a URL. A repeat with the same terms returns the same secret.
+	CreateWebhook(context.Context, *v1.CreateWebhookRequest) (*v1.CreateWebhookResponse, error)
+	// DeleteWebhook also gives up the events that it has not been sent.
+	DeleteWebhook(context.Context, *v1.DeleteWebhookRequest) (*v1.DeleteWebhookResponse, error)
+	// GetWebhooks returns all of them in order of name, each with the state of its deliveries.
+	GetWebhooks(context.Context, *v1.GetWebhooksRequest) (*v1.GetWebhooksResponse, error)
+	// SignMessage signs a text with the node's key, as lnd and Core Lightning do.
+	SignMessage(context.Context, *v1.SignMessageRequest) (*v1.SignMessageResponse, error)
+	// VerifyMessage says whether a node, which need not be known to this one, has signed a text.
+	VerifyMessage(context.Context, *v1.VerifyMessageRequest) (*v1.VerifyMessageResponse, error)
 	GetBalance(context.Context, *v1.GetBalanceRequest) (*v1.GetBalanceResponse, error)
 	// SubscribeEvents streams changes once they are durable. Any machine resumes from a cursor.
 	SubscribeEvents(context.Context, *v1.SubscribeEventsRequest) (*connect.ServerStreamForClient[v1.SubscribeEventsResponse], error)
@@ -296,6 +328,12 @@ type NodeServiceClient interface {
 	QuotePayment(context.Context, *v1.QuotePaymentRequest) (*v1.QuotePaymentResponse, error)
 	// PayInvoice succeeds only if the payment has. A payment hash is never paid twice.
 	PayInvoice(context.Context, *v1.PayInvoiceRequest) (*v1.PayInvoiceResponse, error)
+	// DecodeDestination says how to pay what a user has scanned or pasted. It asks no server, and refuses what is for another network.
+	DecodeDestination(context.Context, *v1.DecodeDestinationRequest) (*v1.DecodeDestinationResponse, error)
+	// ResolveLightningAddress asks the server of a Lightning address or an LNURL-pay code which amounts it takes.
+	ResolveLightningAddress(context.Context, *v1.ResolveLightningAddressRequest) (*v1.ResolveLightningAddressResponse, error)
+	// PayLightningAddress gets an invoice from that server and pays it. It succeeds only if the payment has.
+	PayLightningAddress(context.Context, *v1.PayLightningAddressRequest) (*v1.PayLightningAddressResponse, error)
 	// Keysend pays without an invoice, and succeeds only if the payment has.
 	Keysend(context.Context, *v1.KeysendRequest) (*v1.KeysendResponse, error)
 	GetPayment(context.Context, *v1.GetPaymentRequest) (*v1.GetPaymentResponse, error)
@@ -470,6 +508,36 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(nodeServiceMethods.ByName("PruneAuditLog")),
 			connect.WithClientOptions(opts...),
 		),
+		createWebhook: connect.NewClient[v1.CreateWebhookRequest, v1.CreateWebhookResponse](
+			httpClient,
+			baseURL+NodeServiceCreateWebhookProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("CreateWebhook")),
+			connect.WithClientOptions(opts...),
+		),
+		deleteWebhook: connect.NewClient[v1.DeleteWebhookRequest, v1.DeleteWebhookResponse](
+			httpClient,
+			baseURL+NodeServiceDeleteWebhookProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("DeleteWebhook")),
+			connect.WithClientOptions(opts...),
+		),
+		getWebhooks: connect.NewClient[v1.GetWebhooksRequest, v1.GetWebhooksResponse](
+			httpClient,
+			baseURL+NodeServiceGetWebhooksProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("GetWebhooks")),
+			connect.WithClientOptions(opts...),
+		),
+		signMessage: connect.NewClient[v1.SignMessageRequest, v1.SignMessageResponse](
+			httpClient,
+			baseURL+NodeServiceSignMessageProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("SignMessage")),
+			connect.WithClientOptions(opts...),
+		),
+		verifyMessage: connect.NewClient[v1.VerifyMessageRequest, v1.VerifyMessageResponse](
+			httpClient,
+			baseURL+NodeServiceVerifyMessageProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("VerifyMessage")),
+			connect.WithClientOptions(opts...),
+		),
 		getBalance: connect.NewClient[v1.GetBalanceRequest, v1.GetBalanceResponse](
 			httpClient,
 			baseURL+NodeServiceGetBalanceProcedure,
@@ -626,6 +694,24 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(nodeServiceMethods.ByName("PayInvoice")),
 			connect.WithClientOptions(opts...),
 		),
+		decodeDestination: connect.NewClient[v1.DecodeDestinationRequest, v1.DecodeDestinationResponse](
+			httpClient,
+			baseURL+NodeServiceDecodeDestinationProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("DecodeDestination")),
+			connect.WithClientOptions(opts...),
+		),
+		resolveLightningAddress: connect.NewClient[v1.ResolveLightningAddressRequest, v1.ResolveLightningAddressResponse](
+			httpClient,
+			baseURL+NodeServiceResolveLightningAddressProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("ResolveLightningAddress")),
+			connect.WithClientOptions(opts...),
+		),
+		payLightningAddress: connect.NewClient[v1.PayLightningAddressRequest, v1.PayLightningAddressResponse](
+			httpClient,
+			baseURL+NodeServicePayLightningAddressProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("PayLightningAddress")),
+			connect.WithClientOptions(opts...),
+		),
 		keysend: connect.NewClient[v1.KeysendRequest, v1.KeysendResponse](
 			httpClient,
 			baseURL+NodeServiceKeysendProcedure,
@@ -757,73 +843,81 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 
 // nodeServiceClient implements NodeServiceClient.
 type nodeServiceClient struct {
-	getInfo            *connect.Client[v1.GetInfoRequest, v1.GetInfoResponse]
-	getCluster         *connect.Client[v1.GetClusterRequest, v1.GetClusterResponse]
-	addMachine         *connect.Client[v1.AddMachineRequest, v1.AddMachineResponse]
-	drainMachine       *connect.Client[v1.DrainMachineRequest, v1.DrainMachineResponse]
-	finalizeUpgrade    *connect.Client[v1.FinalizeUpgradeRequest, v1.FinalizeUpgradeResponse]
-	setReplicas        *connect.Client[v1.SetReplicasRequest, v1.SetReplicasResponse]
-	setZones           *connect.Client[v1.SetZonesRequest, v1.SetZonesResponse]
-	splitShard         *connect.Client[v1.SplitShardRequest, v1.SplitShardResponse]
-	mergeShards        *connect.Client[v1.MergeShardsRequest, v1.MergeShardsResponse]
-	listMoves          *connect.Client[v1.ListMovesRequest, v1.ListMovesResponse]
-	cancelMove         *connect.Client[v1.CancelMoveRequest, v1.CancelMoveResponse]
-	overrideRestart    *connect.Client[v1.OverrideRestartRequest, v1.OverrideRestartResponse]
-	backup             *connect.Client[v1.BackupRequest, v1.BackupResponse]
-	getRecovery        *connect.Client[v1.GetRecoveryRequest, v1.GetRecoveryResponse]
-	recover            *connect.Client[v1.RecoverRequest, v1.RecoverResponse]
-	createToken        *connect.Client[v1.CreateTokenRequest, v1.CreateTokenResponse]
-	revokeToken        *connect.Client[v1.RevokeTokenRequest, v1.RevokeTokenResponse]
-	listTokens         *connect.Client[v1.ListTokensRequest, v1.ListTokensResponse]
-	listAuditLog       *connect.Client[v1.ListAuditLogRequest, v1.ListAuditLogResponse]
-	pruneAuditLog      *connect.Client[v1.PruneAuditLogRequest, v1.PruneAuditLogResponse]
-	getBalance         *connect.Client[v1.GetBalanceRequest, v1.GetBalanceResponse]
-	subscribeEvents    *connect.Client[v1.SubscribeEventsRequest, v1.SubscribeEventsResponse]
-	exportBooks        *connect.Client[v1.ExportBooksRequest, v1.ExportBooksResponse]
-	connectPeer        *connect.Client[v1.ConnectPeerRequest, v1.ConnectPeerResponse]
-	disconnectPeer     *connect.Client[v1.DisconnectPeerRequest, v1.DisconnectPeerResponse]
-	setForeground      *connect.Client[v1.SetForegroundRequest, v1.SetForegroundResponse]
-	listPeers          *connect.Client[v1.ListPeersRequest, v1.ListPeersResponse]
-	newAddress         *connect.Client[v1.NewAddressRequest, v1.NewAddressResponse]
-	getWallet          *connect.Client[v1.GetWalletRequest, v1.GetWalletResponse]
-	withdraw           *connect.Client[v1.WithdrawRequest, v1.WithdrawResponse]
-	listTransactions   *connect.Client[v1.ListTransactionsRequest, v1.ListTransactionsResponse]
-	bumpTransaction    *connect.Client[v1.BumpTransactionRequest, v1.BumpTransactionResponse]
-	openChannels       *connect.Client[v1.OpenChannelsRequest, v1.OpenChannelsResponse]
-	listChannels       *connect.Client[v1.ListChannelsRequest, v1.ListChannelsResponse]
-	getChannel         *connect.Client[v1.GetChannelRequest, v1.GetChannelResponse]
-	closeChannel       *connect.Client[v1.CloseChannelRequest, v1.CloseChannelResponse]
-	setChannelPolicy   *connect.Client[v1.SetChannelPolicyRequest, v1.SetChannelPolicyResponse]
-	quoteChannel       *connect.Client[v1.QuoteChannelRequest, v1.QuoteChannelResponse]
-	createInvoice      *connect.Client[v1.CreateInvoiceRequest, v1.CreateInvoiceResponse]
-	settleInvoice      *connect.Client[v1.SettleInvoiceRequest, v1.SettleInvoiceResponse]
-	cancelInvoice      *connect.Client[v1.CancelInvoiceRequest, v1.CancelInvoiceResponse]
-	getInvoice         *connect.Client[v1.GetInvoiceRequest, v1.GetInvoiceResponse]
-	listInvoices       *connect.Client[v1.ListInvoicesRequest, v1.ListInvoicesResponse]
-	decodeInvoice      *connect.Client[v1.DecodeInvoiceRequest, v1.DecodeInvoiceResponse]
-	quotePayment       *connect.Client[v1.QuotePaymentRequest, v1.QuotePaymentResponse]
-	payInvoice         *connect.Client[v1.PayInvoiceRequest, v1.PayInvoiceResponse]
-	keysend            *connect.Client[v1.KeysendRequest, v1.KeysendResponse]
-	getPayment         *connect.Client[v1.GetPaymentRequest, v1.GetPaymentResponse]
-	listPayments       *connect.Client[v1.ListPaymentsRequest, v1.ListPaymentsResponse]
-	listForwards       *connect.Client[v1.ListForwardsRequest, v1.ListForwardsResponse]
-	getGraph           *connect.Client[v1.GetGraphRequest, v1.GetGraphResponse]
-	listGraphChannels  *connect.Client[v1.ListGraphChannelsRequest, v1.ListGraphChannelsResponse]
-	getGraphNode       *connect.Client[v1.GetGraphNodeRequest, v1.GetGraphNodeResponse]
-	getRoute           *connect.Client[v1.GetRouteRequest, v1.GetRouteResponse]
-	pruneHistory       *connect.Client[v1.PruneHistoryRequest, v1.PruneHistoryResponse]
-	quoteSplice        *connect.Client[v1.QuoteSpliceRequest, v1.QuoteSpliceResponse]
-	spliceIn           *connect.Client[v1.SpliceInRequest, v1.SpliceInResponse]
-	spliceOut          *connect.Client[v1.SpliceOutRequest, v1.SpliceOutResponse]
-	buyInbound         *connect.Client[v1.BuyInboundRequest, v1.BuyInboundResponse]
-	cancelSplice       *connect.Client[v1.CancelSpliceRequest, v1.CancelSpliceResponse]
-	bumpSplice         *connect.Client[v1.BumpSpliceRequest, v1.BumpSpliceResponse]
-	listSplices        *connect.Client[v1.ListSplicesRequest, v1.ListSplicesResponse]
-	runSettlement      *connect.Client[v1.RunSettlementRequest, v1.RunSettlementResponse]
-	bumpSettlement     *connect.Client[v1.BumpSettlementRequest, v1.BumpSettlementResponse]
-	listSettlements    *connect.Client[v1.ListSettlementsRequest, v1.ListSettlementsResponse]
-	getSettlement      *connect.Client[v1.GetSettlementRequest, v1.GetSettlementResponse]
-	listSpliceRequests *connect.Client[v1.ListSpliceRequestsRequest, v1.ListSpliceRequestsResponse]
+	getInfo                 *connect.Client[v1.GetInfoRequest, v1.GetInfoResponse]
+	getCluster              *connect.Client[v1.GetClusterRequest, v1.GetClusterResponse]
+	addMachine              *connect.Client[v1.AddMachineRequest, v1.AddMachineResponse]
+	drainMachine            *connect.Client[v1.DrainMachineRequest, v1.DrainMachineResponse]
+	finalizeUpgrade         *connect.Client[v1.FinalizeUpgradeRequest, v1.FinalizeUpgradeResponse]
+	setReplicas             *connect.Client[v1.SetReplicasRequest, v1.SetReplicasResponse]
+	setZones                *connect.Client[v1.SetZonesRequest, v1.SetZonesResponse]
+	splitShard              *connect.Client[v1.SplitShardRequest, v1.SplitShardResponse]
+	mergeShards             *connect.Client[v1.MergeShardsRequest, v1.MergeShardsResponse]
+	listMoves               *connect.Client[v1.ListMovesRequest, v1.ListMovesResponse]
+	cancelMove              *connect.Client[v1.CancelMoveRequest, v1.CancelMoveResponse]
+	overrideRestart         *connect.Client[v1.OverrideRestartRequest, v1.OverrideRestartResponse]
+	backup                  *connect.Client[v1.BackupRequest, v1.BackupResponse]
+	getRecovery             *connect.Client[v1.GetRecoveryRequest, v1.GetRecoveryResponse]
+	recover                 *connect.Client[v1.RecoverRequest, v1.RecoverResponse]
+	createToken             *connect.Client[v1.CreateTokenRequest, v1.CreateTokenResponse]
+	revokeToken             *connect.Client[v1.RevokeTokenRequest, v1.RevokeTokenResponse]
+	listTokens              *connect.Client[v1.ListTokensRequest, v1.ListTokensResponse]
+	listAuditLog            *connect.Client[v1.ListAuditLogRequest, v1.ListAuditLogResponse]
+	pruneAuditLog           *connect.Client[v1.PruneAuditLogRequest, v1.PruneAuditLogResponse]
+	createWebhook           *connect.Client[v1.CreateWebhookRequest, v1.CreateWebhookResponse]
+	deleteWebhook           *connect.Client[v1.DeleteWebhookRequest, v1.DeleteWebhookResponse]
+	getWebhooks             *connect.Client[v1.GetWebhooksRequest, v1.GetWebhooksResponse]
+	signMessage             *connect.Client[v1.SignMessageRequest, v1.SignMessageResponse]
+	verifyMessage           *connect.Client[v1.VerifyMessageRequest, v1.VerifyMessageResponse]
+	getBalance              *connect.Client[v1.GetBalanceRequest, v1.GetBalanceResponse]
+	subscribeEvents         *connect.Client[v1.SubscribeEventsRequest, v1.SubscribeEventsResponse]
+	exportBooks             *connect.Client[v1.ExportBooksRequest, v1.ExportBooksResponse]
+	connectPeer             *connect.Client[v1.ConnectPeerRequest, v1.ConnectPeerResponse]
+	disconnectPeer          *connect.Client[v1.DisconnectPeerRequest, v1.DisconnectPeerResponse]
+	setForeground           *connect.Client[v1.SetForegroundRequest, v1.SetForegroundResponse]
+	listPeers               *connect.Client[v1.ListPeersRequest, v1.ListPeersResponse]
+	newAddress              *connect.Client[v1.NewAddressRequest, v1.NewAddressResponse]
+	getWallet               *connect.Client[v1.GetWalletRequest, v1.GetWalletResponse]
+	withdraw                *connect.Client[v1.WithdrawRequest, v1.WithdrawResponse]
+	listTransactions        *connect.Client[v1.ListTransactionsRequest, v1.ListTransactionsResponse]
+	bumpTransaction         *connect.Client[v1.BumpTransactionRequest, v1.BumpTransactionResponse]
+	openChannels            *connect.Client[v1.OpenChannelsRequest, v1.OpenChannelsResponse]
+	listChannels            *connect.Client[v1.ListChannelsRequest, v1.ListChannelsResponse]
+	getChannel              *connect.Client[v1.GetChannelRequest, v1.GetChannelResponse]
+	closeChannel            *connect.Client[v1.CloseChannelRequest, v1.CloseChannelResponse]
+	setChannelPolicy        *connect.Client[v1.SetChannelPolicyRequest, v1.SetChannelPolicyResponse]
+	quoteChannel            *connect.Client[v1.QuoteChannelRequest, v1.QuoteChannelResponse]
+	createInvoice           *connect.Client[v1.CreateInvoiceRequest, v1.CreateInvoiceResponse]
+	settleInvoice           *connect.Client[v1.SettleInvoiceRequest, v1.SettleInvoiceResponse]
+	cancelInvoice           *connect.Client[v1.CancelInvoiceRequest, v1.CancelInvoiceResponse]
+	getInvoice              *connect.Client[v1.GetInvoiceRequest, v1.GetInvoiceResponse]
+	listInvoices            *connect.Client[v1.ListInvoicesRequest, v1.ListInvoicesResponse]
+	decodeInvoice           *connect.Client[v1.DecodeInvoiceRequest, v1.DecodeInvoiceResponse]
+	quotePayment            *connect.Client[v1.QuotePaymentRequest, v1.QuotePaymentResponse]
+	payInvoice              *connect.Client[v1.PayInvoiceRequest, v1.PayInvoiceResponse]
+	decodeDestination       *connect.Client[v1.DecodeDestinationRequest, v1.DecodeDestinationResponse]
+	resolveLightningAddress *connect.Client[v1.ResolveLightningAddressRequest, v1.ResolveLightningAddressResponse]
+	payLightningAddress     *connect.Client[v1.PayLightningAddressRequest, v1.PayLightningAddressResponse]
+	keysend                 *connect.Client[v1.KeysendRequest, v1.KeysendResponse]
+	getPayment              *connect.Client[v1.GetPaymentRequest, v1.GetPaymentResponse]
+	listPayments            *connect.Client[v1.ListPaymentsRequest, v1.ListPaymentsResponse]
+	listForwards            *connect.Client[v1.ListForwardsRequest, v1.ListForwardsResponse]
+	getGraph                *connect.Client[v1.GetGraphRequest, v1.GetGraphResponse]
+	listGraphChannels       *connect.Client[v1.ListGraphChannelsRequest, v1.ListGraphChannelsResponse]
+	getGraphNode            *connect.Client[v1.GetGraphNodeRequest, v1.GetGraphNodeResponse]
+	getRoute                *connect.Client[v1.GetRouteRequest, v1.GetRouteResponse]
+	pruneHistory            *connect.Client[v1.PruneHistoryRequest, v1.PruneHistoryResponse]
+	quoteSplice             *connect.Client[v1.QuoteSpliceRequest, v1.QuoteSpliceResponse]
+	spliceIn                *connect.Client[v1.SpliceInRequest, v1.SpliceInResponse]
+	spliceOut               *connect.Client[v1.SpliceOutRequest, v1.SpliceOutResponse]
+	buyInbound              *connect.Client[v1.BuyInboundRequest, v1.BuyInboundResponse]
+	cancelSplice            *connect.Client[v1.CancelSpliceRequest, v1.CancelSpliceResponse]
+	bumpSplice              *connect.Client[v1.BumpSpliceRequest, v1.BumpSpliceResponse]
+	listSplices             *connect.Client[v1.ListSplicesRequest, v1.ListSplicesResponse]
+	runSettlement           *connect.Client[v1.RunSettlementRequest, v1.RunSettlementResponse]
+	bumpSettlement          *connect.Client[v1.BumpSettlementRequest, v1.BumpSettlementResponse]
+	listSettlements         *connect.Client[v1.ListSettlementsRequest, v1.ListSettlementsResponse]
+	getSettlement           *connect.Client[v1.GetSettlementRequest, v1.GetSettlementResponse]
+	listSpliceRequests      *connect.Client[v1.ListSpliceRequestsRequest, v1.ListSpliceRequestsResponse]
 }
 
 // GetInfo calls spliced.v1.NodeService.GetInfo.
@@ -996,6 +1090,51 @@ func (c *nodeServiceClient) ListAuditLog(ctx context.Context, req *v1.ListAuditL
 // PruneAuditLog calls spliced.v1.NodeService.PruneAuditLog.
 func (c *nodeServiceClient) PruneAuditLog(ctx context.Context, req *v1.PruneAuditLogRequest) (*v1.PruneAuditLogResponse, error) {
 	response, err := c.pruneAuditLog.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CreateWebhook calls spliced.v1.NodeService.CreateWebhook.
+func (c *nodeServiceClient) CreateWebhook(ctx context.Context, req *v1.CreateWebhookRequest) (*v1.CreateWebhookResponse, error) {
+	response, err := c.createWebhook.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// DeleteWebhook calls spliced.v1.NodeService.DeleteWebhook.
+func (c *nodeServiceClient) DeleteWebhook(ctx context.Context, req *v1.DeleteWebhookRequest) (*v1.DeleteWebhookResponse, error) {
+	response, err := c.deleteWebhook.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetWebhooks calls spliced.v1.NodeService.GetWebhooks.
+func (c *nodeServiceClient) GetWebhooks(ctx context.Context, req *v1.GetWebhooksRequest) (*v1.GetWebhooksResponse, error) {
+	response, err := c.getWebhooks.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SignMessage calls spliced.v1.NodeService.SignMessage.
+func (c *nodeServiceClient) SignMessage(ctx context.Context, req *v1.SignMessageRequest) (*v1.SignMessageResponse, error) {
+	response, err := c.signMessage.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// VerifyMessage calls spliced.v1.NodeService.VerifyMessage.
+func (c *nodeServiceClient) VerifyMessage(ctx context.Context, req *v1.VerifyMessageRequest) (*v1.VerifyMessageResponse, error) {
+	response, err := c.verifyMessage.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1222,6 +1361,33 @@ func (c *nodeServiceClient) QuotePayment(ctx context.Context, req *v1.QuotePayme
 // PayInvoice calls spliced.v1.NodeService.PayInvoice.
 func (c *nodeServiceClient) PayInvoice(ctx context.Context, req *v1.PayInvoiceRequest) (*v1.PayInvoiceResponse, error) {
 	response, err := c.payInvoice.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// DecodeDestination calls spliced.v1.NodeService.DecodeDestination.
+func (c *nodeServiceClient) DecodeDestination(ctx context.Context, req *v1.DecodeDestinationRequest) (*v1.DecodeDestinationResponse, error) {
+	response, err := c.decodeDestination.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ResolveLightningAddress calls spliced.v1.NodeService.ResolveLightningAddress.
+func (c *nodeServiceClient) ResolveLightningAddress(ctx context.Context, req *v1.ResolveLightningAddressRequest) (*v1.ResolveLightningAddressResponse, error) {
+	response, err := c.resolveLightningAddress.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// PayLightningAddress calls spliced.v1.NodeService.PayLightningAddress.
+func (c *nodeServiceClient) PayLightningAddress(ctx context.Context, req *v1.PayLightningAddressRequest) (*v1.PayLightningAddressResponse, error) {
+	response, err := c.payLightningAddress.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1464,6 +1630,16 @@ type NodeServiceHandler interface {
 	ListAuditLog(context.Context, *v1.ListAuditLogRequest) (*v1.ListAuditLogResponse, error)
 	// PruneAuditLog deletes the records from before a time. It is safe to repeat.
 	PruneAuditLog(context.Context, *v1.PruneAuditLogRequest) (*v1.PruneAuditLogResponse, error)
+	// CreateWebhook has the node post its events from now on to a URL. A repeat with the same terms returns the same secret.
+	CreateWebhook(context.Context, *v1.CreateWebhookRequest) (*v1.CreateWebhookResponse, error)
+	// DeleteWebhook also gives up the events that it has not been sent.
+	DeleteWebhook(context.Context, *v1.DeleteWebhookRequest) (*v1.DeleteWebhookResponse, error)
+	// GetWebhooks returns all of them in order of name, each with the state of its deliveries.
+	GetWebhooks(context.Context, *v1.GetWebhooksRequest) (*v1.GetWebhooksResponse, error)
+	// SignMessage signs a text with the node's key, as lnd and Core Lightning do.
+	SignMessage(context.Context, *v1.SignMessageRequest) (*v1.SignMessageResponse, error)
+	// VerifyMessage says whether a node, which need not be known to this one, has signed a text.
+	VerifyMessage(context.Context, *v1.VerifyMessageRequest) (*v1.VerifyMessageResponse, error)
 	GetBalance(context.Context, *v1.GetBalanceRequest) (*v1.GetBalanceResponse, error)
 	// SubscribeEvents streams changes once they are durable. Any machine resumes from a cursor.
 	SubscribeEvents(context.Context, *v1.SubscribeEventsRequest, *connect.ServerStream[v1.SubscribeEventsResponse]) error
@@ -1512,6 +1688,12 @@ type NodeServiceHandler interface {
 	QuotePayment(context.Context, *v1.QuotePaymentRequest) (*v1.QuotePaymentResponse, error)
 	// PayInvoice succeeds only if the payment has. A payment hash is never paid twice.
 	PayInvoice(context.Context, *v1.PayInvoiceRequest) (*v1.PayInvoiceResponse, error)
+	// DecodeDestination says how to pay what a user has scanned or pasted. It asks no server, and refuses what is for another network.
+	DecodeDestination(context.Context, *v1.DecodeDestinationRequest) (*v1.DecodeDestinationResponse, error)
+	// ResolveLightningAddress asks the server of a Lightning address or an LNURL-pay code which amounts it takes.
+	ResolveLightningAddress(context.Context, *v1.ResolveLightningAddressRequest) (*v1.ResolveLightningAddressResponse, error)
+	// PayLightningAddress gets an invoice from that server and pays it. It succeeds only if the payment has.
+	PayLightningAddress(context.Context, *v1.PayLightningAddressRequest) (*v1.PayLightningAddressResponse, error)
 	// Keysend pays without an invoice, and succeeds only if the payment has.
 	Keysend(context.Context, *v1.KeysendRequest) (*v1.KeysendResponse, error)
 	GetPayment(context.Context, *v1.GetPaymentRequest) (*v1.GetPaymentResponse, error)
@@ -1682,6 +1864,36 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(nodeServiceMethods.ByName("PruneAuditLog")),
 		connect.WithHandlerOptions(opts...),
 	)
+	nodeServiceCreateWebhookHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceCreateWebhookProcedure,
+		svc.CreateWebhook,
+		connect.WithSchema(nodeServiceMethods.ByName("CreateWebhook")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServiceDeleteWebhookHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceDeleteWebhookProcedure,
+		svc.DeleteWebhook,
+		connect.WithSchema(nodeServiceMethods.ByName("DeleteWebhook")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServiceGetWebhooksHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceGetWebhooksProcedure,
+		svc.GetWebhooks,
+		connect.WithSchema(nodeServiceMethods.ByName("GetWebhooks")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServiceSignMessageHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceSignMessageProcedure,
+		svc.SignMessage,
+		connect.WithSchema(nodeServiceMethods.ByName("SignMessage")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServiceVerifyMessageHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceVerifyMessageProcedure,
+		svc.VerifyMessage,
+		connect.WithSchema(nodeServiceMethods.ByName("VerifyMessage")),
+		connect.WithHandlerOptions(opts...),
+	)
 	nodeServiceGetBalanceHandler := connect.NewUnaryHandlerSimple(
 		NodeServiceGetBalanceProcedure,
 		svc.GetBalance,
@@ -1836,6 +2048,24 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		NodeServicePayInvoiceProcedure,
 		svc.PayInvoice,
 		connect.WithSchema(nodeServiceMethods.ByName("PayInvoice")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServiceDecodeDestinationHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceDecodeDestinationProcedure,
+		svc.DecodeDestination,
+		connect.WithSchema(nodeServiceMethods.ByName("DecodeDestination")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServiceResolveLightningAddressHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceResolveLightningAddressProcedure,
+		svc.ResolveLightningAddress,
+		connect.WithSchema(nodeServiceMethods.ByName("ResolveLightningAddress")),
+		connect.WithHandlerOptions(opts...),
+	)
+	nodeServicePayLightningAddressHandler := connect.NewUnaryHandlerSimple(
+		NodeServicePayLightningAddressProcedure,
+		svc.PayLightningAddress,
+		connect.WithSchema(nodeServiceMethods.ByName("PayLightningAddress")),
 		connect.WithHandlerOptions(opts...),
 	)
 	nodeServiceKeysendHandler := connect.NewUnaryHandlerSimple(
@@ -2006,6 +2236,16 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServiceListAuditLogHandler.ServeHTTP(w, r)
 		case NodeServicePruneAuditLogProcedure:
 			nodeServicePruneAuditLogHandler.ServeHTTP(w, r)
+		case NodeServiceCreateWebhookProcedure:
+			nodeServiceCreateWebhookHandler.ServeHTTP(w, r)
+		case NodeServiceDeleteWebhookProcedure:
+			nodeServiceDeleteWebhookHandler.ServeHTTP(w, r)
+		case NodeServiceGetWebhooksProcedure:
+			nodeServiceGetWebhooksHandler.ServeHTTP(w, r)
+		case NodeServiceSignMessageProcedure:
+			nodeServiceSignMessageHandler.ServeHTTP(w, r)
+		case NodeServiceVerifyMessageProcedure:
+			nodeServiceVerifyMessageHandler.ServeHTTP(w, r)
 		case NodeServiceGetBalanceProcedure:
 			nodeServiceGetBalanceHandler.ServeHTTP(w, r)
 		case NodeServiceSubscribeEventsProcedure:
@@ -2058,6 +2298,12 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServiceQuotePaymentHandler.ServeHTTP(w, r)
 		case NodeServicePayInvoiceProcedure:
 			nodeServicePayInvoiceHandler.ServeHTTP(w, r)
+		case NodeServiceDecodeDestinationProcedure:
+			nodeServiceDecodeDestinationHandler.ServeHTTP(w, r)
+		case NodeServiceResolveLightningAddressProcedure:
+			nodeServiceResolveLightningAddressHandler.ServeHTTP(w, r)
+		case NodeServicePayLightningAddressProcedure:
+			nodeServicePayLightningAddressHandler.ServeHTTP(w, r)
 		case NodeServiceKeysendProcedure:
 			nodeServiceKeysendHandler.ServeHTTP(w, r)
 		case NodeServiceGetPaymentProcedure:
@@ -2189,6 +2435,26 @@ func (UnimplementedNodeServiceHandler) PruneAuditLog(context.Context, *v1.PruneA
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.PruneAuditLog is not implemented"))
 }
 
+func (UnimplementedNodeServiceHandler) CreateWebhook(context.Context, *v1.CreateWebhookRequest) (*v1.CreateWebhookResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.CreateWebhook is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) DeleteWebhook(context.Context, *v1.DeleteWebhookRequest) (*v1.DeleteWebhookResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.DeleteWebhook is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) GetWebhooks(context.Context, *v1.GetWebhooksRequest) (*v1.GetWebhooksResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.GetWebhooks is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) SignMessage(context.Context, *v1.SignMessageRequest) (*v1.SignMessageResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.SignMessage is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) VerifyMessage(context.Context, *v1.VerifyMessageRequest) (*v1.VerifyMessageResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.VerifyMessage is not implemented"))
+}
+
 func (UnimplementedNodeServiceHandler) GetBalance(context.Context, *v1.GetBalanceRequest) (*v1.GetBalanceResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.GetBalance is not implemented"))
 }
@@ -2291,6 +2557,18 @@ func (UnimplementedNodeServiceHandler) QuotePayment(context.Context, *v1.QuotePa
 
 func (UnimplementedNodeServiceHandler) PayInvoice(context.Context, *v1.PayInvoiceRequest) (*v1.PayInvoiceResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.PayInvoice is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) DecodeDestination(context.Context, *v1.DecodeDestinationRequest) (*v1.DecodeDestinationResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.DecodeDestination is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) ResolveLightningAddress(context.Context, *v1.ResolveLightningAddressRequest) (*v1.ResolveLightningAddressResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.ResolveLightningAddress is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) PayLightningAddress(context.Context, *v1.PayLightningAddressRequest) (*v1.PayLightningAddressResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("spliced.v1.NodeService.PayLightningAddress is not implemented"))
 }
 
 func (UnimplementedNodeServiceHandler) Keysend(context.Context, *v1.KeysendRequest) (*v1.KeysendResponse, error) {

@@ -1,0 +1,95 @@
+package node
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+
+	"harborlane.example/spliced/internal/app/webhook"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/op"
+)
+
+// CreateWebhook stores a webhook that begins with the next event. Package api checks its name, URL and events.
+func (n *Node) CreateWebhook(ctx context.Context, w *op.Webhook) (*op.Webhook, error) {
+	next, err := n.startOf(ctx, Watch{})
+	if err != nil {
+		return nil, err
+	}
+	r := &op.CreateWebhook{Webhook: *w}
+	r.Webhook.Progress.Cursor = n.cursor(next)
+	return call[op.Webhook](ctx, n, group.Control, r)
+}
+
+// DeleteWebhook ends a webhook's deliveries.
+func (n *Node) DeleteWebhook(ctx context.Context, r *op.DeleteWebhook) (*op.Done, error) {
+	return call[op.Done](ctx, n, group.Control, r)
+}
+
+// GetWebhooks returns them all.
+func (n *Node) GetWebhooks(ctx context.Context, r *op.GetWebhooks) (*op.Webhooks, error) {
+	return call[op.Webhooks](ctx, n, group.Control, r)
+}
+
+// WebhookSecret is the same on every machine.
+func (n *Node) WebhookSecret(w *op.Webhook) webhook.Secret {
+	secret := n.ring.Secret("webhook secret", binary.BigEndian.AppendUint64([]byte(w.Name), w.Nonce))
+	return secret[:]
+}
+
+// WebhookBody returns what to post to a webhook for an event, or nil if it does not want that one.
+type WebhookBody func(*op.Webhook, *Event) ([]byte, error)
+
+// DeliverWebhooks posts events whenever this machine leads the control group, until ctx ends. Call it once.
+func (n *Node) DeliverWebhooks(ctx context.Context, body WebhookBody) {
+	n.webhooks.Run(ctx, webhookSource{n, body})
+}
+
+// webhookSource implements webhook.Source.
+type webhookSource struct {
+	node *Node
+	body WebhookBody
+}
+
+func (s webhookSource) Follow(ctx context.Context, w *op.Webhook, cursor []byte, deliver func([]webhook.Message, []byte) error) error {
+	// The stream's other readers may deliver once more after a failure, with a cursor that is past the events which failed.
+	var failure error
+	return s.node.SubscribeEvents(ctx, Watch{Cursor: cursor, SpanGaps: true}, func(events []Event, cursor []byte) error {
+		var messages []webhook.Message
+		if failure == nil {
+			messages, failure = s.messages(w, events)
+		}
+		if failure == nil {
+			failure = deliver(messages, cursor)
+		}
+		return failure
+	})
+}
+
+func (s webhookSource) messages(w *op.Webhook, events []Event) (messages []webhook.Message, _ error) {
+	for _, e := range events {
+		body, err := s.body(w, &e)
+		if err != nil {
+			return nil, err
+		}
+		if body != nil {
+			// The time tells apart two events that a restore has given one number.
+			id := sha256.Sum256(fmt.Appendf(nil, "%s %d %d %d", s.node.ID(), e.Group, e.Number, e.At.UnixMilli()))
+			messages = append(messages, webhook.Message{ID: fmt.Sprintf("msg_%x", id[:16]), Body: body})
+		}
+	}
+	return messages, nil
+}
+
+func (s webhookSource) Advance(ctx context.Context, r *op.AdvanceWebhook) error {
+	_, err := call[op.Done](ctx, s.node, group.Control, r)
+	return err
+}
+
+func (s webhookSource) Leads() bool {
+	leader, known := s.node.cfg.Host.Leader(s.node.groupID(group.Control))
+	return known && leader == s.node.Machine()
+}
+
+func (s webhookSource) Secret(w *op.Webhook) webhook.Secret { return s.node.WebhookSecret(w) }

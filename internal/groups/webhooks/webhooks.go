@@ -1,0 +1,111 @@
+// Package webhooks is the part of the control group that keeps the webhooks, and how far each has got. Package app/webhook delivers them.
+package webhooks
+
+import (
+	"slices"
+
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/op"
+)
+
+// Max bounds a node's webhooks, since each reads every shard's events.
+const Max = 8
+
+// Registry belongs to the control group's App. All its state is in the store.
+type Registry struct {
+	env    group.Env
+	assign func([]op.Webhook)
+}
+
+// Open takes the webhooks over from the last leader. assign, which may be nil, is given them all, then and whenever one is made or deleted.
+func Open(env group.Env, assign func([]op.Webhook)) *Registry {
+	r := &Registry{env: env, assign: assign}
+	hooks := r.all()
+	for i := range hooks {
+		hooks[i].Lease = env.Rand().Uint64()
+		r.save(&hooks[i])
+	}
+	if len(hooks) > 0 {
+		r.announce()
+	}
+	return r
+}
+
+// Call reports whether a call was the Registry's to answer.
+func (r *Registry) Call(call *group.Call) bool {
+	switch q := call.Request.(type) {
+	case *op.CreateWebhook:
+		call.Reply(r.create(q.Webhook))
+	case *op.DeleteWebhook:
+		call.Reply(r.delete(q.Name))
+	case *op.GetWebhooks:
+		call.Reply(&op.Webhooks{Webhooks: r.all()})
+	case *op.AdvanceWebhook:
+		call.Reply(r.advance(q))
+	default:
+		return false
+	}
+	return true
+}
+
+func key(name string) []byte { return []byte(keyspace.Webhooks + name) }
+
+func (r *Registry) all() (hooks []op.Webhook) {
+	for _, w := range group.All[op.Webhook](r.env, key("")) {
+		hooks = append(hooks, *w)
+	}
+	return hooks
+}
+
+func (r *Registry) load(name string) *op.Webhook {
+	data := r.env.Get(key(name))
+	if data == nil {
+		return nil
+	}
+	return codec.Stored[op.Webhook](data)
+}
+
+func (r *Registry) save(w *op.Webhook) { r.env.Put(key(w.Name), codec.Marshal(w)) }
+
+func (r *Registry) announce() {
+	if r.assign != nil {
+		hooks := r.all()
+		r.env.After(func() { r.assign(hooks) })
+	}
+}
+
+func (r *Registry) create(w op.Webhook) any {
+	switch old := r.load(w.Name); {
+	case old != nil && old.URL == w.URL && slices.Equal(old.Events, w.Events):
+		return old
+	case old != nil:
+		return &op.Error{Code: op.Conflict, Field: "name", Message: "is that of a webhook with another URL or other events"}
+	case len(r.all()) >= Max:
+		return op.Errorf(op.Invalid, "a node can have %d webhooks; delete one first", Max)
+	}
+	w.Created, w.Nonce, w.Lease = r.env.Now(), r.env.Rand().Uint64(), r.env.Rand().Uint64()
+	r.save(&w)
+	r.announce()
+	return &w
+}
+
+func (r *Registry) delete(name string) any {
+	if r.load(name) == nil {
+		return &op.Error{Code: op.NotFound, Field: "name", Message: "is not that of a webhook"}
+	}
+	r.env.Delete(key(name))
+	r.announce()
+	return &op.Done{}
+}
+
+func (r *Registry) advance(q *op.AdvanceWebhook) any {
+	w := r.load(q.Name)
+	if w == nil || w.Lease != q.Lease {
+		return op.Errorf(op.NotFound, "the webhook has been deleted, or has another sender")
+	}
+	w.Progress = q.Progress
+	r.save(w)
+	return &op.Done{}
+}

@@ -1,0 +1,67 @@
+package op
+
+import (
+	"time"
+
+	"harborlane.example/spliced/internal/codec"
+)
+
+// Webhook is an endpoint to which the node posts its events.
+type Webhook struct {
+	Name string `cbor:"1,keyasint"`
+	URL  string `cbor:"2,keyasint"`
+	// Events has the kinds to send, in order of name. It is empty for all.
+	Events  []string  `cbor:"3,keyasint,omitzero"`
+	Created time.Time `cbor:"4,keyasint,omitzero"`
+	// Nonce and the seed give the signing secret, which is not stored.
+	Nonce uint64 `cbor:"5,keyasint,omitzero"`
+	// Lease is a fencing token. It changes with each leader of the control group, whose machine does the posting.
+	Lease    uint64          `cbor:"6,keyasint,omitzero"`
+	Progress WebhookProgress `cbor:"7,keyasint"`
+}
+
+// WebhookProgress is how far a webhook's deliveries have got.
+type WebhookProgress struct {
+	// Cursor resumes the stream of events. The endpoint has accepted all that it wants of those before it.
+	Cursor    []byte    `cbor:"1,keyasint"`
+	Delivered time.Time `cbor:"2,keyasint,omitzero"`
+	// Failure is empty unless the last attempt failed.
+	Failure      string    `cbor:"3,keyasint,omitzero"`
+	FailingSince time.Time `cbor:"4,keyasint,omitzero"`
+}
+
+// CreateWebhook answers with the stored Webhook.
+type CreateWebhook struct {
+	Webhook Webhook `cbor:"1,keyasint"`
+}
+
+// DeleteWebhook answers Done.
+type DeleteWebhook struct {
+	Name string `cbor:"1,keyasint"`
+}
+
+// GetWebhooks answers Webhooks.
+type GetWebhooks struct{}
+
+// Webhooks has all of a node's, in order of name.
+type Webhooks struct {
+	Webhooks []Webhook `cbor:"1,keyasint,omitzero"`
+}
+
+// AdvanceWebhook stores a webhook's progress. It answers Done, or NotFound if the lease has ended.
+type AdvanceWebhook struct {
+	Name     string          `cbor:"1,keyasint"`
+	Lease    uint64          `cbor:"2,keyasint"`
+	Progress WebhookProgress `cbor:"3,keyasint"`
+}
+
+func init() {
+	codec.Register(codec.Messages{
+		600: &Webhook{},
+		601: &CreateWebhook{},
+		602: &DeleteWebhook{},
+		603: &GetWebhooks{},
+		604: &Webhooks{},
+		605: &AdvanceWebhook{},
+	})
+}
