@@ -1,6 +1,8 @@
 package forwards
 
 import (
+	"bytes"
+
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
@@ -9,7 +11,7 @@ import (
 // maxDetail bounds the bytes that a failed payment adds to the history.
 const maxDetail = 160
 
-var batchKey = []byte(keyspace.LatestForwards)
+var batchKey, epochKey = []byte(keyspace.LatestForwards), []byte(keyspace.ForwardsEpoch)
 
 // GetHead asks a shard for its Head.
 type GetHead struct{}
@@ -21,6 +23,7 @@ type Head struct {
 
 func init() {
 	keyspace.Declare(keyspace.LatestForwards, new(Batch))
+	keyspace.Declare(keyspace.ForwardsEpoch, new(Epoch))
 	codec.Register(codec.Messages{560: &GetHead{}, 561: &Head{}})
 }
 
@@ -31,15 +34,38 @@ type Recorder struct {
 	walker codec.Walker
 }
 
-// NewRecorder goes on from the last leader's Batch.
-func NewRecorder(env group.Env) *Recorder {
+// Epoch is what a shard knows of the restores that it has been through. It is stored while the history is being kept.
+type Epoch struct {
+	// Signs changes with each sign of a restore, and is zero if there has been none. Rollbacks counts those that were proved.
+	Signs     uint64 `cbor:"1,keyasint,omitzero"`
+	Rollbacks uint32 `cbor:"2,keyasint,omitzero"`
+	// FromSeed says that the shard stands for a node which may have forwarded before it was restored from its seed.
+	FromSeed bool `cbor:"3,keyasint,omitzero"`
+}
+
+// continues reports whether every forward so far has been put in a Batch that the stored head covers.
+func (e Epoch) continues(store group.Store) bool {
+	stored := store.Get(epochKey)
+	if stored == nil {
+		return !e.FromSeed && store.Get(batchKey) == nil && store.Get([]byte(keyspace.RunningForwards)) == nil
+	}
+	last := codec.Stored[Epoch](stored)
+	// The signs begin again from zero when a lone hub becomes a cluster.
+	return e.Rollbacks == last.Rollbacks && (e.Signs == last.Signs || e.Signs == 0)
+}
+
+// NewRecorder goes on from the last leader's Batch. If forwards may have ended since then, it writes an empty Span,
+// which leaves a gap for that time.
+func NewRecorder(env group.Env, epoch Epoch) *Recorder {
 	r := &Recorder{env: env}
 	r.batch.Through = StoredHead(env).Through
-	if r.batch.Through == 0 && env.Get([]byte(keyspace.RunningForwards)) != nil {
-		// The shard has forwarded without a history. An empty Span leaves a gap for all that came before.
-		now := StampOf(env.Now())
+	if !epoch.continues(env) {
+		now := max(StampOf(env.Now()), r.batch.Through+1)
 		r.batch.Span = Span{now, now}
 		env.Put(batchKey, codec.Marshal(&r.batch))
+	}
+	if value := codec.Marshal(&epoch); !bytes.Equal(value, env.Get(epochKey)) {
+		env.Put(epochKey, value)
 	}
 	return r
 }
@@ -54,8 +80,8 @@ func StoredHead(store group.Store) *Head {
 
 // Interrupt is for a leader that keeps no history. The next Recorder then leaves a gap for its time.
 func Interrupt(store group.Store) {
-	if store.Get(batchKey) != nil {
-		store.Delete(batchKey)
+	if store.Get(epochKey) != nil {
+		store.Delete(epochKey)
 	}
 }
 

@@ -90,6 +90,7 @@ var (
 	LatestDate      = local("Ed")
 	RunningForwards = local("Ef")
 	LatestForwards  = local("L")
+	ForwardsEpoch   = local("Eh")
 	PaymentRows     = owned("Etp", hashAt(8))  // inverted time, hash, idempotency key
 	InvoiceRows     = owned("Eti", hashAt(8))  // inverted time, hash
 	SpliceRows      = owned("Ets", aliasAt(8)) // time, alias, idempotency key

@@ -103,7 +103,9 @@ func Start(cfg Config) group.Start {
 			s.feed = feed.Open(env)
 		}
 		if cfg.RecordsForwards {
-			s.history = forwards.NewRecorder(env)
+			s.history = forwards.NewRecorder(env, forwards.Epoch{
+				Signs: s.trust.Epoch(), Rollbacks: s.trust.Rollbacks, FromSeed: s.shared.FromSeed && env.Self() == group.Shard(0),
+			})
 			service.Answer(&s.services, func(*forwards.GetHead) *forwards.Head { return forwards.StoredHead(env) })
 		} else {
 			forwards.Interrupt(env)
