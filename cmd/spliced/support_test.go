@@ -155,9 +155,9 @@ func TestTheTreasuryTopsUpAndReclaims(t *testing.T) {
 	v.Until("both have locked", func() bool {
 		v.hub.Try("settlement", "run")
 		v.Mine(1, v.hub, v.alice, v.bob)
-		return v.hub.Channel(v.channels[0]).LocalMsat <= 55_000_000 && v.hub.Channel(v.channels[1]).LocalMsat == 900_000_000
+		return v.hub.Channel(v.channels[0]).LocalMsat <= 100_000_000 && v.hub.Channel(v.channels[1]).LocalMsat == 900_000_000
 	})
 	reclaimed := v.hub.Channel(v.channels[0])
-	require.GreaterOrEqual(t, reclaimed.LocalMsat, int64(50_000_000))
+	require.GreaterOrEqual(t, reclaimed.LocalMsat, int64(60_000_000), "what it keeps, and its reserve")
 	require.EqualValues(t, 400_000_000, reclaimed.RemoteMsat)
 }

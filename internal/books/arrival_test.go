@@ -319,7 +319,7 @@ func TestASpliceOfAllCoinsDoesNotCountThePush(t *testing.T) {
 
 func TestAQueuedTopUpGivesWayToAPush(t *testing.T) {
 	a := newArrival(t, rig.Options{}, rig.Options{})
-	rig.Ask[op.Splice](a.hub, &op.RequestSplice{Key: "treasury top-up", Channel: a.phone.Far.Alias, Amount: 100_000})
+	rig.Ask[op.Splice](a.hub, &op.RequestSplice{ByRule: true, Key: "treasury top-up", Channel: a.phone.Far.Alias, Amount: 100_000})
 	a.send()
 	a.windDown(3)
 	a.paidOnce(1)

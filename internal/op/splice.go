@@ -48,6 +48,8 @@ type RequestSplice struct {
 	Total ln.Sat `cbor:"15,keyasint,omitzero"`
 	// SwapIn takes only deposits to swap-in addresses.
 	SwapIn bool `cbor:"16,keyasint,omitzero"`
+	// ByRule says that a treasury rule has made it, and no caller.
+	ByRule bool `cbor:"17,keyasint,omitzero"`
 }
 
 // QuoteSplice asks a channel's shard to check a request, and answers with a PriceSplice.

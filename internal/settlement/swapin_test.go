@@ -7,6 +7,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/chain/chaintest"
 	"harborlane.example/spliced/internal/channel/base"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
@@ -118,4 +119,43 @@ func TestADepositJoinsAChannelWithNoHubWhicheverBumpIsMined(t *testing.T) {
 		s.Mine(4)
 		s.joined(deposit)
 	}
+}
+
+func (s *shop) withdraw(amount ln.Sat) {
+	rig.Ask[op.Withdrawn](s.end.Node, &op.Withdraw{Key: s.Key(), Script: chaintest.AnyAddress(0), Amount: amount})
+}
+
+func TestAWithdrawalLeavesADepositToItsSwapIn(t *testing.T) {
+	for name, rate := range map[string]ln.FeeRate{"queued": market, "waiting for a lower feerate": 6 * market} {
+		t.Run(name, func(t *testing.T) {
+			s := newShop(t, rig.Options{})
+			s.Chain.SetFeeRate(rate)
+			s.deposit(deposit)
+			s.withdraw(deposit / 4)
+			s.withdraw(deposit / 4) // from the first one's change
+			s.Mine(3)
+			s.Chain.SetFeeRate(market)
+			s.Mine(1)
+			s.savings = s.end.Wallet().Spendable - deposit
+			s.settleAndLock()
+			s.joined(deposit)
+		})
+	}
+}
+
+func TestACancelledSwapInStaysCancelledWhenOneOfItsDepositsIsSpent(t *testing.T) {
+	s := newShop(t, rig.Options{})
+	s.pay(10_000, 0) // keeps the channel busy, so that both deposits go into one request
+	s.deposit(8 * s.savings)
+	s.deposit(4 * s.savings)
+	for range 2 {
+		rig.Ask[op.Splice](s.end.Node, &op.CancelSplice{Channel: s.end.Alias})
+		s.Mine(1)
+	}
+	s.withdraw(2 * s.savings)
+	s.end.Crash()
+	s.Heal()
+	s.Advance(24 * time.Hour)
+	s.Mine(3)
+	require.Len(t, s.splices(), 2)
 }

@@ -38,9 +38,9 @@ func (w *Wallet) cut(spender string, change ln.Sat) (pieces int, each ln.Sat) {
 }
 
 // spare returns the free coins without a quarter of the pool, its smallest. Those are for settlements and
-// splices, whose peers take only confirmed coins.
+// splices, whose peers take only confirmed coins. Nor are deposits to swap-in addresses spare.
 func (w *Wallet) spare() []*coin {
-	coins := w.free(false)
+	coins := slices.DeleteFunc(w.free(false), w.isSwapIn)
 	slices.SortStableFunc(coins, func(a, b *coin) int { return cmp.Compare(a.Amount, b.Amount) })
 	first, _ := slices.BinarySearchFunc(coins, PoolCoin, func(c *coin, least ln.Sat) int { return cmp.Compare(c.Amount, least) })
 	return slices.Delete(coins, first, min(first+w.Pool/4, len(coins)))

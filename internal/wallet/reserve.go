@@ -75,8 +75,13 @@ func (w *Wallet) free(withReserve bool) []*coin {
 	})
 }
 
-// pickFrom chooses among coins that count as free.
+// pickFrom chooses among coins that count as free. Deposits that are to join a channel serve another purpose only if the rest cannot.
 func (w *Wallet) pickFrom(coins []*coin, n Need) ([]*coin, *op.Error) {
+	if !n.SwapIn && slices.ContainsFunc(coins, w.isSwapIn) {
+		if chosen, err := w.pickFrom(slices.DeleteFunc(slices.Clone(coins), w.isSwapIn), n); err == nil {
+			return chosen, nil
+		}
+	}
 	if n.MaxCoins <= 0 || n.MaxCoins > maxCoins {
 		n.MaxCoins = maxCoins
 	}

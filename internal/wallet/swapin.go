@@ -7,6 +7,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -55,6 +56,12 @@ func (w *Wallet) Everything(n Need, change ln.Sat) (Sweep, *op.Error) {
 	return s, w.checkSweep()
 }
 
+// DeclineSwapIn keeps the final deposits in the wallet until there is another.
+func (w *Wallet) DeclineSwapIn() {
+	w.state.DeclinedThrough = w.state.Height - chain.FinalDepth + 1
+	w.saveState()
+}
+
 // SwapIn returns the final deposits to swap-in addresses that may go into a channel now, and the newest such
 // deposit, by which a repeat is known. There are none while any splice-in is queued.
 func (w *Wallet) SwapIn() (s Sweep, newest wire.OutPoint) {
@@ -66,6 +73,13 @@ func (w *Wallet) SwapIn() (s Sweep, newest wire.OutPoint) {
 		if w.isSwapIn(c) && c.Height > height {
 			height, newest = c.Height, c.OutPoint
 		}
+	}
+	if height <= w.state.DeclinedThrough {
+		return s, newest
+	}
+	if w.state.DeclinedThrough != 0 {
+		w.state.DeclinedThrough = 0
+		w.saveState()
 	}
 	return w.sweep(Need{FeeRate: w.source.FeeRate(), MaxCoins: MemberCoins, SwapIn: true}, max(w.AnchorReserve, BumpMoney)), newest
 }

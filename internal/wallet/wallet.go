@@ -81,6 +81,8 @@ type state struct {
 	Recalls map[ln.ShortID]recallFor `cbor:"6,keyasint,omitzero"`
 	// SwapIns has the receiving addresses whose deposits are to join a channel.
 	SwapIns indexSet `cbor:"7,keyasint,omitzero"`
+	// DeclinedThrough, if set, is the last block that was final when a swap-in was cancelled. Only a later deposit starts another.
+	DeclinedThrough int32 `cbor:"14,keyasint,omitzero"`
 	// Searching says that a light wallet has been restored, and has yet to read up to the tip.
 	Searching bool `cbor:"30,keyasint,omitzero"`
 	// LostUpTo is one past the last receiving address that a light wallet may have given out before it was restored.

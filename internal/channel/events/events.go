@@ -48,8 +48,11 @@ type (
 	}
 	// Stalled tells the wallet that blocks pass over the CPFP child of the close.
 	Stalled wallet.Stall
-	// Earmark has the wallet keep an amount for the channel's splice-in, or with zero stop.
-	Earmark struct{ Amount ln.Sat }
+	// Earmark has the wallet keep an amount for the channel's splice-in, or with zero stop. Declined is as in letters.Earmark.
+	Earmark struct {
+		Amount   ln.Sat
+		Declined bool
+	}
 	// CheckInputs asks the chain about a draft's inputs. InputsChecked answers it.
 	CheckInputs struct {
 		TxID   chainhash.Hash

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 
+	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel/base"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lsps"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/splice"
 )
@@ -34,6 +36,18 @@ func (s *sale) price() ln.Sat {
 // withdrawn reports whether the member no longer asks for it.
 func (s *sale) withdrawn(sp *Splicer) bool {
 	return s != nil && (sp.PeerRequest == nil || *s != saleFor(sp.PeerRequest))
+}
+
+// noteSale takes a candidate that has locked. A push comes with spare capacity, which its fee has paid for.
+func (sp *Splicer) noteSale(k *Candidate) {
+	if r := sp.Request; r != nil && r.ID == k.Request && (r.Sale != nil || r.Push.Amount > 0) {
+		sp.SoldAt = k.ConfirmedAt
+	}
+}
+
+// CapacityPromised reports whether a hub has sold capacity in the channel within the lifetime that its quotes promise.
+func (sp *Splicer) CapacityPromised() bool {
+	return sp.SoldAt != 0 && chain.Depth(sp.SoldAt, sp.node.Height) < lsps.Lifetime
 }
 
 // ownRequestDue and peerRequestDue report whether the hub's next roll call would hold that request.

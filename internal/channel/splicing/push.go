@@ -2,7 +2,6 @@ package splicing
 
 import (
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -24,13 +23,10 @@ import (
 // The one after those is the last, since each that fails can cost the hub a transaction.
 var pushRests = [...]time.Duration{5 * time.Second, time.Minute, 10 * time.Minute}
 
-// TreasuryPrefix begins the key of a request that a treasury rule has made. While that is queued it gives way to a push, since its rule will ask again.
-const TreasuryPrefix = "treasury "
-
-// CanPush reports whether Push may be called.
+// CanPush reports whether Push may be called. A treasury rule's queued request gives way, since the rule will ask again.
 func (sp *Splicer) CanPush() bool {
 	is := sp.host.Condition()
-	free := sp.Request == nil || strings.HasPrefix(sp.Request.Key, TreasuryPrefix)
+	free := sp.Request == nil || sp.Request.ByRule
 	return sp.isHub() && free && sp.Kind() == None && sp.cannotJoin() == "" && !is.Closing && !is.Unpaid && is.Freshness != recovery.Stale
 }
 
@@ -50,7 +46,7 @@ func (sp *Splicer) Push(push lnwire.Push, amount, feeLimit ln.Sat) {
 		Splice: op.Splice{Key: fmt.Sprintf("arrival %v-%d", push.Hash, id), Channel: sp.host.Alias(), Amount: amount, FeeLimit: feeLimit, Created: sp.node.Now},
 		ID:     id, Push: push, sp: sp,
 	}
-	sp.host.Raise(&events.Earmark{Amount: sp.Request.kept()})
+	sp.Request.earmark()
 }
 
 // Owed is the push that we have yet to deliver, or zero.

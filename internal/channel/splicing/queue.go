@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/channel/base"
+	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -48,6 +49,14 @@ func (r *request) awaitsPrice() bool {
 // kept is what the request keeps from other uses while it is queued.
 func (r *request) kept() ln.Sat {
 	return max(r.Amount, -r.Amount) + min(r.FeeLimit, feeHeadroom*r.FirstFee)
+}
+
+// earmark has the wallet keep a splice-in's money. It keeps none for a treasury rule, which asks without knowing what the
+// wallet holds, and again after each failure. That could stop all openings and withdrawals for good.
+func (r *request) earmark() {
+	if r.Amount > 0 && !r.ByRule {
+		r.sp.host.Raise(&events.Earmark{Amount: r.kept()})
+	}
 }
 
 // queued reports whether no negotiation or candidate has fixed what the request takes.

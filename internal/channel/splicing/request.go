@@ -31,9 +31,10 @@ type request struct {
 	// Clears is set on one that is made only to pay for replacing a withdrawn splice.
 	Clears  bool        `cbor:"10,keyasint,omitzero"`
 	Returns coinReturns `cbor:"11,keyasint,omitzero"`
-	// Total and SwapIn are as in op.RequestSplice.
+	// Total, SwapIn and ByRule are as in op.RequestSplice.
 	Total  ln.Sat `cbor:"14,keyasint,omitzero"`
 	SwapIn bool   `cbor:"15,keyasint,omitzero"`
+	ByRule bool   `cbor:"18,keyasint,omitzero"`
 	// OutputFee is what a payout pays while it is batched with the channel's request.
 	OutputFee ln.Sat `cbor:"16,keyasint,omitzero"`
 	// RefusedOutputs counts the outputs of the last answer that the hub refused. Together they may have left the channel too small.
@@ -70,7 +71,7 @@ func (sp *Splicer) RequestSplice(r *op.RequestSplice) (*op.Splice, *op.Error) {
 			Key: r.Key, Channel: sp.host.Alias(), Amount: r.Amount, FeeLimit: cmp.Or(r.FeeLimit, DefaultFeeLimit(cmp.Or(r.Inbound, r.Amount))), Created: sp.node.Now,
 			Inbound: r.Inbound,
 		},
-		ID: sp.host.Serial(), Script: r.Script, FeeRate: r.FeeRate, Mode: r.Mode, FirstFee: fee, Total: r.Total, SwapIn: r.SwapIn, sp: sp,
+		ID: sp.host.Serial(), Script: r.Script, FeeRate: r.FeeRate, Mode: r.Mode, FirstFee: fee, Total: r.Total, SwapIn: r.SwapIn, ByRule: r.ByRule, sp: sp,
 	}
 	if r.Mode == op.SpliceAuto && !sp.Settles {
 		made.Mode = op.SpliceNow
@@ -80,9 +81,7 @@ func (sp *Splicer) RequestSplice(r *op.RequestSplice) (*op.Splice, *op.Error) {
 	} else {
 		sp.Payouts = append(sp.Payouts, made)
 	}
-	if r.Amount > 0 {
-		sp.host.Raise(&events.Earmark{Amount: made.kept()})
-	}
+	made.earmark()
 	return new(made.describe()), nil
 }
 
@@ -160,7 +159,7 @@ func (r *request) noteStatus() {
 		if r.draws() && r.Sale == nil && v.Status == op.SplicePending {
 			r.sp.host.Raise(&events.Earmark{})
 		} else if r.draws() && r.Sale == nil && r.Status == op.SplicePending {
-			r.sp.host.Raise(&events.Earmark{Amount: r.kept()})
+			r.earmark()
 		}
 		r.Status = v.Status
 		r.sp.host.Raise(new(events.SpliceChanged(v)))
@@ -204,7 +203,7 @@ func (r *request) finish(status op.SpliceStatus, reason string) *op.Splice {
 	r.handOverPush(&v)
 	sp.node.Store.Put(requestKey(sp.host.Alias(), v.Key), codec.Marshal(&v))
 	if v.Amount > 0 {
-		sp.host.Raise(&events.Earmark{})
+		sp.host.Raise(&events.Earmark{Declined: r.SwapIn && status == op.SpliceCancelled})
 	}
 	sp.remove(r)
 	if status == op.SpliceLocked {

@@ -60,6 +60,8 @@ type State struct {
 	// PeerRequest and Missed are a hub's notes on the member.
 	PeerRequest *peerRequest `cbor:"26,keyasint,omitzero"`
 	Missed      missed       `cbor:"27,keyasint,omitzero"`
+	// SoldAt is the height of the last splice by which a hub added capacity that the member paid for.
+	SoldAt int32 `cbor:"37,keyasint,omitzero"`
 	// Schedule is the hub's, as last told. The hub repeats it until the member holds commitment NoticeUntil.
 	Schedule    splice.Schedule `cbor:"28,keyasint,omitzero"`
 	NoticeUntil uint64          `cbor:"29,keyasint,omitzero"`

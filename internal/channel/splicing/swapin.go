@@ -25,14 +25,14 @@ func (sp *Splicer) SwapIn(m *letters.SwapIn) {
 	}
 }
 
-// swapInKey returns an unused key, or "" if the last request for these deposits was cancelled or has failed lately.
+// swapInKey returns an unused key, or "" if the last request for these deposits has failed lately. The wallet remembers a cancel.
 func (sp *Splicer) swapInKey(m *letters.SwapIn) string {
 	for try := 1; ; try++ {
 		key := fmt.Sprintf("swap-in-%v-%d", m.Newest, try)
 		switch done := FinishedSplice(sp.node.Store, sp.host.Alias(), key); {
 		case done == nil:
 			return key
-		case done.Status == op.SpliceCancelled, done.Status != op.SpliceLocked && sp.node.Now.Sub(done.Created) < swapInRest:
+		case done.Status != op.SpliceLocked && done.Status != op.SpliceCancelled && sp.node.Now.Sub(done.Created) < swapInRest:
 			return ""
 		}
 	}

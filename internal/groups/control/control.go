@@ -280,6 +280,9 @@ func (c *control) letter(from group.Index, body any) {
 		c.wallet.Lender.NoteStall(m.Channel, m.Stall)
 	case *letters.Earmark:
 		c.wallet.Earmark(channelOwner(m.Channel, false), m.Amount)
+		if m.Declined {
+			c.wallet.DeclineSwapIn()
+		}
 	case *letters.Lapse:
 		c.wallet.Lapsed(m.Owner, m.Until)
 	case *letters.Publish:

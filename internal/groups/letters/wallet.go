@@ -88,6 +88,8 @@ type (
 	Earmark struct {
 		Channel ln.ShortID `cbor:"1,keyasint"`
 		Amount  ln.Sat     `cbor:"2,keyasint"`
+		// Declined says that the request was a swap-in, and has been cancelled.
+		Declined bool `cbor:"3,keyasint,omitzero"`
 	}
 	// Publish has the wallet broadcast a transaction until it or a conflict confirms.
 	// It supersedes any other that spends Funding.

@@ -95,7 +95,7 @@ func (s *shard) act(e *entry, event events.Event) {
 	case *events.Stalled:
 		s.tell(&letters.Stalled{Channel: e.Alias, Stall: wallet.Stall(*ev)})
 	case *events.Earmark:
-		s.tell(&letters.Earmark{Channel: e.Alias, Amount: ev.Amount})
+		s.tell(&letters.Earmark{Channel: e.Alias, Amount: ev.Amount, Declined: ev.Declined})
 	case *events.Publish:
 		s.tell(&letters.Publish{Tx: ev.Tx, Funding: ev.Funding, Shared: ev.Shared, Close: ev.Close})
 	case *events.Accepted:

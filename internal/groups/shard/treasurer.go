@@ -3,7 +3,6 @@ package shard
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"harborlane.example/spliced/internal/channel"
@@ -18,12 +17,11 @@ const (
 	treasuryEvery = 5 * time.Second
 	// A top-up that has failed or been cancelled is asked for again in the next period of topUpPeriod blocks.
 	topUpPeriod = 6
-	// maxReclaims is shared by the founding shards. It leaves half of a settlement to customers, and bounds the offline
+	// maxReclaims is shared by all the shards. It leaves half of a settlement to customers, and bounds the offline
 	// channels that their requests keep in memory.
 	maxReclaims = 150
 	// reclaimPatience is how long a reclaim stays queued, if no missed settlements end it sooner.
 	reclaimPatience = 24 * time.Hour
-	reclaimPrefix   = splicing.TreasuryPrefix + "reclaim "
 )
 
 // treasurer is the service that applies the treasury.Rules. Its splices are ordinary requests, so a new leader needs no more state than those.
@@ -79,7 +77,7 @@ func (s *treasurer) topUp(rule treasury.TopUp) {
 	if largest == nil || amount == 0 {
 		return
 	}
-	key := fmt.Sprintf(splicing.TreasuryPrefix+"top-up %v-%.8s-%d", largest.Alias, largest.Funding.OutPoint.Hash, s.shared.Height/topUpPeriod)
+	key := fmt.Sprintf("treasury top-up %v-%.8s-%d", largest.Alias, largest.Funding.OutPoint.Hash, s.shared.Height/topUpPeriod)
 	if key == s.refused[rule.Peer] || splicing.FinishedSplice(s.env, largest.Alias, key) != nil {
 		return
 	}
@@ -112,11 +110,11 @@ func (s *treasurer) channelsIfLow(rule treasury.TopUp) []*entry {
 }
 
 func (s *treasurer) splice(e *entry, key string, amount ln.Sat) (taken bool) {
-	return s.rebalance(e, &op.RequestSplice{Key: key, Channel: e.Alias, Amount: amount, FeeLimit: s.Treasury.FeeLimit, Mode: op.SpliceAuto})
+	return s.rebalance(e, &op.RequestSplice{Key: key, Channel: e.Alias, Amount: amount, FeeLimit: s.Treasury.FeeLimit, Mode: op.SpliceAuto, ByRule: true})
 }
 
 func reclaiming(e *entry) bool {
-	return e.Request != nil && strings.HasPrefix(e.Request.Key, reclaimPrefix)
+	return e.Request != nil && e.Request.ByRule && e.Request.Amount < 0
 }
 
 // yield withdraws a channel's reclaim, unless that is signed, because the customer needs the money after all.
@@ -129,7 +127,7 @@ func (s *treasurer) yield(e *entry) {
 }
 
 func (s *treasurer) reclaimIdle() {
-	room := max(1, maxReclaims/s.Shards)
+	room := max(1, s.slots.Share(maxReclaims))
 	for _, e := range s.table.Active() {
 		if reclaiming(e) && s.outdated(e) {
 			s.yield(e)
@@ -179,11 +177,12 @@ func (s *treasurer) exempt(peer ln.NodeID) bool {
 }
 
 // reclaim counts as a try even if it asks for nothing, so that the channel is not loaded again at each review.
-// It leaves a sold channel whole for as long as that was promised.
+// It leaves what a customer has bought for as long as that was promised. What it keeps must be spendable, so that comes on top of our reserve.
 func (s *treasurer) reclaim(e *entry) {
-	amount := min(s.reclaimable(e.Activity.Idleness, e.Balance()), e.View().Spendable.Sat()-s.Treasury.FeeLimit)
+	amount := s.reclaimable(e.Activity.Idleness, e.View().Spendable)
 	e.Activity.LastReclaim = op.Unix(s.shared.Now)
-	if amount >= s.Treasury.Reclaim.Min && e.Settles && e.Opening.PromisedFor() == 0 && e.Splicer.WorthWaitingFor() {
-		s.splice(e, fmt.Sprintf("%s%v-%d", reclaimPrefix, e.Alias, e.Activity.LastReclaim), -amount)
+	promised := e.Opening.PromisedFor() > 0 || e.Splicer.CapacityPromised()
+	if amount > 0 && e.Settles && !promised && e.Splicer.WorthWaitingFor() {
+		s.splice(e, fmt.Sprintf("treasury reclaim %v-%d", e.Alias, e.Activity.LastReclaim), -amount)
 	}
 }

@@ -6,8 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/chain/chaintest"
+	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lsps"
 	"harborlane.example/spliced/internal/network/named"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/treasury"
@@ -51,7 +55,7 @@ func TestOneSettlementTopsUpAMerchantAndReclaimsIdleMoney(t *testing.T) {
 	require.Len(t, rig.Events[op.Rebalance](hub), 2, "a new leader repeats neither")
 	shop.Far.Owns(1_500_000_000)
 	require.Equal(t, shop.View().Funding.Hash, idle.View().Funding.Hash)
-	idle.Far.Owns((reclaimSoon.Keep + treasuryFee - idle.Far.Splice().Fee).Msat())
+	require.Equal(t, (reclaimSoon.Keep + treasuryFee - idle.Far.Splice().Fee).Msat(), idle.Far.View().Spendable)
 	idle.Owns(rig.Half.Msat())
 	require.Equal(t, rig.Capacity, buyer.View().Capacity)
 }
@@ -138,4 +142,44 @@ func TestReclaimsAreFewAtATimeAndSpareMerchantsAndNamedPeers(t *testing.T) {
 	require.Len(t, rig.Events[op.Rebalance](hub), len(shards))
 	require.Zero(t, phones[0].Far.View().Queued)
 	require.Zero(t, phones[1].Far.View().Queued)
+}
+
+func TestATopUpThatTheWalletCannotAffordHoldsUpNoOtherSpending(t *testing.T) {
+	const tooMuch = 1000 * rig.Capacity
+	w, hub, phones := treasuryHub(t, 1, []treasury.TopUp{{Peer: rig.IDOf("phone0"), Below: rig.Capacity, To: tooMuch, MaxCapacity: tooMuch}}, treasury.Reclaim{})
+	w.Advance(10 * time.Second)
+	require.Greater(t, phones[0].Far.View().Queued, hub.Wallet().Spendable)
+	rig.Ask[op.Withdrawn](hub, &op.Withdraw{Key: w.Key(), Script: chaintest.AnyAddress(0), Amount: 50_000})
+}
+
+func TestAReclaimLeavesRoomToReceiveBesidesTheReserve(t *testing.T) {
+	w, hub, phones := treasuryHub(t, 1, nil, reclaimSoon)
+	w.Advance(11 * time.Minute)
+	settleAndLock(w, hub)
+	require.Less(t, phones[0].View().Capacity, rig.Capacity)
+	phones[0].Far.Pay(phones[0], reclaimSoon.Keep.Msat()).Succeeds()
+}
+
+func TestBoughtCapacityIsNotReclaimedWhileItIsPromised(t *testing.T) {
+	m := newMarketOn(t, rig.Options{Treasury: treasury.Rules{Reclaim: reclaimSoon, FeeLimit: treasuryFee}})
+	m.buyAtTheQuote()
+	m.settle()
+	require.Equal(t, op.SpliceLocked, m.payer.Splice().Status)
+	bought, _ := m.Chain.Lookup(m.payer.Splice().TxID)
+	m.hub.Crash()
+	m.Heal()
+	m.Mine(lsps.Lifetime - 1 - chain.Depth(bought.Height, m.Chain.Tip().Height))
+	m.Advance(11 * time.Minute)
+	require.Empty(t, rig.Events[op.Rebalance](m.hub))
+	m.Mine(1)
+	m.Advance(11 * time.Minute)
+	require.Negative(t, m.payer.Far.View().Queued)
+}
+
+func TestASplitDividesTheLimitOnReclaims(t *testing.T) {
+	w, hub, _ := rig.Star(t, 1, 160, rig.Options{Shards: 1, Treasury: treasury.Rules{Reclaim: reclaimSoon, FeeLimit: treasuryFee}})
+	hub.Move(slot.Set{{First: 0, Last: slot.Count/2 - 1}})
+	w.Starve(10 * time.Minute)
+	w.Advance(20 * time.Second)
+	require.InDelta(t, 140, len(rig.Events[op.Rebalance](hub)), 10)
 }
