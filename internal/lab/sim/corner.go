@@ -29,6 +29,8 @@ type corner struct {
 	payouts bool
 	// arrivals has phones take payments as the pushes of splices. Elsewhere they lack that feature, as those of 0.3.0 do.
 	arrivals bool
+	// treasury has the hub top up its first peer, and reclaim idle money from the others.
+	treasury bool
 	// absences has phones stay away with nothing under way, so that the hub evicts their channels.
 	absences bool
 	// public has the hub and half of its peers name each other as routing peers.
@@ -70,6 +72,7 @@ var namedCorners = []corner{
 	{name: "arrivals", newcomers: true, arrivals: true, often: []string{"reorg", "bumps", "double-spend"}},
 	{name: "splits", splits: true, often: []string{"payments"}},
 	{name: "payouts", payouts: true, often: []string{"bumps", "market"}},
+	{name: "treasury", treasury: true, newcomers: true, often: []string{"settlements"}},
 	{name: "lost-closes", lostCloses: true, often: []string{"disconnect"}},
 	{name: "public-channels", public: true, often: []string{"opens", "splices", "crash", "disconnect", "clock-jump"}},
 	{name: "stale-deadlines", long: true, absent: true, often: []string{"hub-rollback", "hub-rollback", "hub-rollback", "hub-rollback"}},

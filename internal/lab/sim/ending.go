@@ -199,8 +199,8 @@ func (w *world) useAgain() {
 					spendable -= p.order.Amount
 				}
 			}
-			unpaid := c.ends[0].stored.Channel.Owed > 0                // The hub may close it at any moment.
-			renews := e.node.renewAfter() != 0 || e.node.swappedIn > 0 // It may have a request of its own at any moment.
+			unpaid := c.ends[0].stored.Channel.Owed > 0                                                        // The hub may close it at any moment.
+			renews := e.node.renewAfter() != 0 || e.node.swappedIn > 0 || e.node == w.hub && w.corner.treasury // It may have a request of its own at any moment.
 			return !unpaid && !renews && !e.stuck() && spendable > 4*amount.Msat()
 		})...)
 		if e != nil {

@@ -190,7 +190,7 @@ func (l *life) app(index group.Index) group.Start {
 		Coordinator: hub, AlwaysOn: l.claimsForeground(), Disk: l.verdict, Strangers: strangers, Named: peers, Policy: l.policy, HoldFor: l.holdFor, Birth: l.birth, Observer: l.observe, Log: log,
 		Crowded: hub && l.has("crowded") && l.ring.NodeID()[4]%2 == 0, // in one run of two
 		Sell:    terms, SettleEvery: l.settleEvery, KeepsReserve: l.anchorReserve > 0, AskHeights: true, Deadlines: l.deadlines, EvictAfter: l.evictAfter(), RenewAfter: l.renewAfter(), Saved: l.checkSaved, Skipped: l.checkSkipped, Clock: l.steadyClock,
-		Admission: l.admission(), Announce: l.checkGossip, Moves: l.followMoves(),
+		Admission: l.admission(), Announce: l.checkGossip, Moves: l.followMoves(), Treasury: l.treasuryRules(),
 	})
 }
 

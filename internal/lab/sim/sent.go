@@ -196,6 +196,9 @@ func (l *life) observe(event any) {
 	case *op.Splice:
 		l.describe(l, "reports", e)
 		l.checkFailure(e)
+		l.countTreasury(e)
+	case *op.Rebalance:
+		l.checkTreasury(e)
 	case *op.Settlement:
 		l.describe(l, "reports", e)
 	}
