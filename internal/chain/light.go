@@ -93,13 +93,15 @@ type Filter struct {
 	// Foreign is like Outputs, for those whose scripts somebody else has chosen. One may be the busiest address in the
 	// chain, so the source may put these off rather than hold up the rest.
 	Foreign map[wire.OutPoint]bool
-	// Parents adds to Foreign the P2WSH outputs of these transactions.
+	// Witnessed has those of Foreign whose witnesses the reader looks at. Each is of a transaction that it has been given.
+	Witnessed map[wire.OutPoint]bool
+	// Parents adds to Witnessed the P2WSH outputs of these transactions.
 	Parents map[chainhash.Hash]bool
 }
 
 // NewFilter returns one that matches nothing.
 func NewFilter() *Filter {
-	return &Filter{map[string]bool{}, map[wire.OutPoint]*wire.TxOut{}, map[wire.OutPoint]bool{}, map[chainhash.Hash]bool{}}
+	return &Filter{map[string]bool{}, map[wire.OutPoint]*wire.TxOut{}, map[wire.OutPoint]bool{}, map[wire.OutPoint]bool{}, map[chainhash.Hash]bool{}}
 }
 
 // AddScript asks for the payments to a script.
@@ -112,8 +114,11 @@ func (f *Filter) AddOutput(at wire.OutPoint, out *wire.TxOut) {
 	}
 }
 
-// AddForeign asks for the spend of an output that may be anybody's.
+// AddForeign asks for the spend of an output that may be anybody's. Its witness may be false.
 func (f *Filter) AddForeign(at wire.OutPoint) { f.Foreign[at] = true }
+
+// AddWitnessed is AddForeign for an output of a close, whose spend must come with a true witness.
+func (f *Filter) AddWitnessed(at wire.OutPoint) { f.Foreign[at], f.Witnessed[at] = true, true }
 
 // AddParent asks for the spends of a transaction's P2WSH outputs.
 func (f *Filter) AddParent(id chainhash.Hash) { f.Parents[id] = true }
@@ -122,20 +127,20 @@ func (f *Filter) AddParent(id chainhash.Hash) { f.Parents[id] = true }
 func (f *Filter) ResolveParent(id chainhash.Hash, tx *wire.MsgTx) {
 	for n, out := range tx.TxOut {
 		if txscript.IsPayToWitnessScriptHash(out.PkScript) {
-			f.AddForeign(wire.OutPoint{Hash: id, Index: uint32(n)})
+			f.AddWitnessed(wire.OutPoint{Hash: id, Index: uint32(n)})
 		}
 	}
 }
 
 // Clone returns a Filter that may be added to.
 func (f *Filter) Clone() *Filter {
-	return &Filter{maps.Clone(f.Scripts), maps.Clone(f.Outputs), maps.Clone(f.Foreign), maps.Clone(f.Parents)}
+	return &Filter{maps.Clone(f.Scripts), maps.Clone(f.Outputs), maps.Clone(f.Foreign), maps.Clone(f.Witnessed), maps.Clone(f.Parents)}
 }
 
 // Covers reports whether f matches all that the other does.
 func (f *Filter) Covers(other *Filter) bool {
 	return f == other || hasKeys(f.Scripts, other.Scripts) && hasKeys(f.Outputs, other.Outputs) &&
-		hasKeys(f.Foreign, other.Foreign) && hasKeys(f.Parents, other.Parents)
+		hasKeys(f.Foreign, other.Foreign) && hasKeys(f.Witnessed, other.Witnessed) && hasKeys(f.Parents, other.Parents)
 }
 
 func hasKeys[K comparable, V any](all, some map[K]V) bool {

@@ -11,7 +11,7 @@ func (c *Closer) Watch(f *chain.Filter) {
 	s := &c.state
 	for i := range s.Outputs {
 		if o := &s.Outputs[i]; o.Role == roleOther {
-			f.AddForeign(o.OutPoint)
+			f.AddWitnessed(o.OutPoint)
 		} else {
 			f.AddOutput(o.OutPoint, nil)
 		}

@@ -2,6 +2,7 @@ package onchain_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -179,4 +181,36 @@ func TestAReplayKeepsTheDatesOfTheWalletsTransactions(t *testing.T) {
 		}
 		require.Equal(t, before, walletRows(phone)[1:])
 	}
+}
+
+// restoredAfterSplices reports whether a phone's seed finds a channel that it closed, in which the hub has no balance.
+func restoredAfterSplices(t *testing.T, splices int, light bool) bool {
+	w := rig.New(t, 1)
+	hub, phone := w.Node("hub", rig.Options{Hub: true}), w.Node("phone", lightPhone)
+	birth := w.Chain.Tip().Height
+	w.Fund([]*rig.Node{phone}, 2*rig.Capacity)
+	e := w.Open(phone, rig.Capacity, 0, hub)[0]
+	for range splices {
+		w.Advance(time.Minute)
+		e.Request(-2000, op.SpliceNow)
+		w.Advance(time.Second)
+		w.Mine(3)
+		require.Equal(t, op.SpliceLocked, e.Splice().Status)
+	}
+	e.Wire.Cut()
+	rig.Ask[op.Channel](phone, &op.Close{Channel: e.Alias, Force: true})
+	w.Mine(5)
+	phone.SetLight(light)
+	phone.RestoreSeed(birth)
+	w.Mine(1)
+	w.Heal()
+	w.Mine(5)
+	return slices.ContainsFunc(phone.Channels(), func(c op.Channel) bool { return c.Recovering > 0 })
+}
+
+func TestOpenBugALightRestoreMissesItsCloseAfterManySplices(t *testing.T) {
+	t.Parallel()
+	require.True(t, restoredAfterSplices(t, 10, true))
+	require.True(t, restoredAfterSplices(t, 65, false))
+	openbugs.Expect(t, "light-2", restoredAfterSplices(t, 65, true), "the seed and the peer's backup find our own commitment")
 }

@@ -224,6 +224,8 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [ledger-3](ledger-3-an-override-stops-the-mail.md) | after an override that lost records, a shard never exchanges another letter |
 | [ledger-4](ledger-4-a-first-pruning-forgets-a-final-failure.md) | a shard's first pruning forgets a final failure, and its key then pays |
 | [ledger-5](ledger-5-a-ghost-of-the-lost-history.md) | after an override, a machine stays sidelined by a history that was lost |
+| [light-1](light-1-a-flood-hides-a-close.md) | a flood of the funding's script hides a close from a light phone |
+| [light-2](light-2-a-restore-misses-its-own-close.md) | a light restore misses the phone's own close after many splices |
 | [links-2](links-2-a-blind-start-hangs-payments.md) | a phone that starts without its chain server goes online and drops the hub's signature |
 | [links-3](links-3-first-payment-priced-out.md) | in a spike an invoice that buys a channel gets none, and is busy at every try |
 | [links-4](links-4-a-mined-splice-never-locks.md) | a splice that is mined and never locked raises no alarm |

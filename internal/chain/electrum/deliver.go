@@ -116,9 +116,9 @@ func (c *Client) serveReaders(now time.Time) {
 
 func (c *Client) blockFor(r *reader) *chain.Block {
 	height, filter := r.After.Height+1, r.Filter.Clone()
-	var results []*result
+	var results, independents []*result
 	var stragglers []*server
-	var searched, vouched, searching bool
+	var searched, vouched, searching, ahead bool
 	for _, one := range c.servers {
 		found := c.resultFor(one, r)
 		if found != nil {
@@ -128,13 +128,24 @@ func (c *Client) blockFor(r *reader) *chain.Block {
 			one.session.news.Ring()
 			searching = searching || one.Independent && one.failure == nil
 		}
+		if one.Independent && one.findings != nil {
+			ahead = ahead || one.findings.upTo.Height >= height
+		}
+		if one.Independent && found != nil {
+			independents = append(independents, found)
+		}
 		if found != nil && one.findings.upTo.Height >= height {
 			searched, vouched = true, vouched || one.Independent
 		} else if one.failure == nil && !one.late() {
 			stragglers = append(stragglers, one)
 		}
 	}
-	for _, found := range results {
+	// The hub's servers cause a replay only at the tip, or they could keep a reader from ever getting there.
+	replayers := results
+	if ahead {
+		replayers = independents
+	}
+	for _, found := range replayers {
 		if missed := firstMissed(&r.Query, filter, found.txs); missed > max(0, found.after) {
 			height = min(height, missed)
 		}

@@ -126,3 +126,49 @@ func TestAFullCacheKeepsTheNewestOutputs(t *testing.T) {
 	require.Nil(t, c.output(wire.OutPoint{Index: 9}).Out)
 	require.NotNil(t, c.output(wire.OutPoint{Index: 10}).Out)
 }
+
+func TestAForeignWitnessIsCheckedThoughItsSearchIsPutOff(t *testing.T) {
+	for _, byParent := range []bool{false, true} {
+		inWorld(t, func(w *world) {
+			foreign := w.fund(output(10))[0]
+			f, funding := w.watchFunding()
+			if byParent {
+				f.query.Filter.AddParent(foreign.Hash)
+			} else {
+				f.query.Filter.AddWitnessed(foreign)
+			}
+			claim := spend(funding, 0, 190_000)
+			claim.AddTxIn(spend(foreign, 10, 0).TxIn[0])
+			require.NoError(w, w.sim.Submit(claim))
+			w.mine(1)
+			w.cfg.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
+				link, err := w.dial(ctx, addr)
+				return choking{link, hashScript(output(10).PkScript)}, err
+			}
+			w.start()
+			forged := claim.Copy()
+			clear(forged.TxIn[1].Witness)
+			w.client.cache.addTx(claim.TxHash(), forged) // as a server that answers first does
+			f.read(time.Minute)
+			f.requireOnly(claim)
+		})
+	}
+}
+
+// The hub's server could otherwise show two old transactions by turns, and keep the phone from ever reaching a later block.
+func TestAReplayForTheHubsServerWaitsUntilTheTip(t *testing.T) {
+	inWorld(t, func(w *world) {
+		f, funding := w.watchFunding()
+		old := spend(funding, 0, 90_000)
+		require.NoError(w, w.sim.Submit(old))
+		w.mine(2)
+		f.query.After, f.query.Read.Since = w.sim.Tip(), f.query.After.Height
+		w.mine(1)
+		w.fronts[independent].Tell(simchain.Hide)
+		w.start()
+		next := await(func(done func(*chain.Block)) { w.client.NextMatching(f.query, done) })
+		require.Equal(w, w.sim.Tip(), next.Cursor)
+		f.read(time.Minute)
+		f.requireOnly(old)
+	})
+}

@@ -61,14 +61,6 @@ type result struct {
 	txs   []minedTx
 }
 
-// makeLean drops the spends of foreign outputs, whose witnesses are unchecked, unless they also spend one of ours.
-func (r *result) makeLean() {
-	foreign := func(in *wire.TxIn) bool {
-		return r.filter.Foreign[in.PreviousOutPoint] || r.filter.Parents[in.PreviousOutPoint.Hash]
-	}
-	r.txs = slices.DeleteFunc(r.txs, func(tx minedTx) bool { return len(tx.witnessed) == 0 && slices.ContainsFunc(tx.TxIn, foreign) })
-}
-
 func (r *result) serves(q *chain.Query) bool {
 	return r != nil && r.after <= q.After.Height && r.filter.Covers(q.Filter)
 }
@@ -80,12 +72,11 @@ func (s *session) search(queries []chain.Query, upTo int32) (results map[string]
 		clear(own.Foreign)
 		clear(own.Parents)
 		r, err := s.searchFor(q, own, upTo)
-		switch {
-		case err != nil || own.Covers(q.Filter):
-		case time.Now().After(s.server.leanUntil):
+		if err == nil && !own.Covers(q.Filter) && time.Now().After(s.server.leanUntil) {
 			r, err = s.searchForeign(q, upTo)
-		default:
-			r.makeLean()
+		}
+		if err == nil {
+			err = s.witnessForeign(r)
 		}
 		if err != nil {
 			return nil, err
@@ -254,7 +245,7 @@ func (s *session) proveAll(wanted listing, f *chain.Filter, outputs outputSet) (
 			case outputs.certain(at) != nil:
 				spent[at] = outputs.certain(at)
 			case (watched || f.Foreign[at] || f.Parents[at.Hash]) && outputs[at].Out == nil:
-				return nil, fmt.Errorf("it lists a spend of %v, but does not give that output's transaction", at)
+				return nil, withheld(at)
 			}
 		}
 		txs[i], err = s.witness(tx, spent)
@@ -265,6 +256,35 @@ func (s *session) proveAll(wanted listing, f *chain.Filter, outputs outputSet) (
 	}
 	slices.SortFunc(txs, func(a, b minedTx) int { return cmp.Or(cmp.Compare(a.block.Height, b.block.Height), a.Index-b.Index) })
 	return txs, nil
+}
+
+// witnessForeign checks the Witnessed outputs' spends that the search has not, as when it has left those outputs out. That takes no history.
+func (s *session) witnessForeign(r *result) error {
+	for i, tx := range r.txs {
+		spent := spentOutputs{}
+		maps.Copy(spent, tx.witnessed)
+		for _, in := range tx.TxIn {
+			at := in.PreviousOutPoint
+			if spent[at] != nil || !r.filter.Witnessed[at] && !r.filter.Parents[at.Hash] {
+				continue
+			}
+			parent, err := s.fetch(at.Hash)
+			spent[at] = parent.output(at)
+			if spent[at] == nil {
+				return cmp.Or(err, withheld(at))
+			}
+		}
+		checked, err := s.witness(tx, spent)
+		if err != nil {
+			return err
+		}
+		r.txs[i], s.proved[tx.receipt()] = checked, checked
+	}
+	return nil
+}
+
+func withheld(at wire.OutPoint) error {
+	return fmt.Errorf("it lists a spend of %v, but does not give that output's transaction", at)
 }
 
 // witness checks a transaction's witnesses again if more of them matter than at its last pass.

@@ -57,7 +57,7 @@ func (s *lostChannels) watch(f *chain.Filter, b *chain.Block) {
 		}
 	}
 	for _, u := range x.Unexplained {
-		f.AddForeign(u.Output)
+		f.AddWitnessed(u.Output)
 	}
 	x.strays.Watch(f)
 	watchCloses(f, b)

@@ -1,0 +1,9 @@
+# light-1: a flood of the funding's script hides a close from a light phone
+
+An Electrum server finds a spend only in the history of the spent script, and refuses a history that is too long. Anybody who knows a channel's funding script can pay it that often.
+The phone notices the refusal and is blind, but it cannot punish what it cannot see.
+
+It is open. The phone downloads short histories first, so a flood of another script hides nothing: with 40 MB paid to a wallet address, a real phone still punished its hub.
+Watching the commitment's own outputs would only raise the price, since the hub can flood those too. A cure needs a look-up by outpoint, which the protocol versions that we speak lack.
+
+Test: `TestOpenBugAFloodOfTheFundingsScriptHidesItsSpend`.
