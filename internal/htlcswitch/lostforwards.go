@@ -159,10 +159,27 @@ func (sw *Switch) keepLostForward(f lostForward) {
 // fits reports whether an incoming amount could have been forwarded as an outgoing one. It allows for a fee that has changed
 // or was overpaid, and for parts that are nearly equal to take each other's places.
 func (sw *Switch) fits(in, out ln.Msat) bool {
-	if fee := sw.cfg.OpeningFee; fee != nil && in > out && in-out <= 2*fee(in) { // It may have bought its channel.
-		return true
-	}
 	return out == 0 || max(in-out, out-in) <= 2*max(sw.cfg.Policy.Fee(out), sw.cfg.Trampoline.Fee(out))+htlc.MaxOwnPolicy.Fee(out)
+}
+
+// guessPart returns the index of the largest claim that may be what was passed on of a larger HTLC, or -1. It may be one
+// part of a trampoline payment, or what an opening fee has left of a first payment.
+func (sw *Switch) guessPart(p *lostPayer) int {
+	best, mostKept := -1, ln.Msat(0)
+	if sw.cfg.OpeningFee != nil {
+		mostKept = 2 * sw.cfg.OpeningFee(p.Amount)
+	}
+	for i, f := range sw.lost.all {
+		bought := f.Payer == htlcID{} && p.Amount-f.Amount <= mostKept
+		switch {
+		case f.Amount >= p.Amount || f.Preimage.Hash() != p.Hash:
+		case f.PartOf == p.HTLC:
+			return i
+		case f.PartOf == htlcID{} && (f.MayBePart || bought) && (best < 0 || f.Amount > sw.lost.all[best].Amount):
+			best = i
+		}
+	}
+	return best
 }
 
 func (sw *Switch) matchLostPayer(p *lostPayer) {
@@ -177,9 +194,7 @@ func (sw *Switch) matchLostPayer(p *lostPayer) {
 	}
 	whole := i >= 0
 	if !whole {
-		i = slices.IndexFunc(sw.lost.all, func(f *lostForward) bool {
-			return f.MayBePart && f.Amount < p.Amount && f.Preimage.Hash() == p.Hash && (f.PartOf == htlcID{} || f.PartOf == p.HTLC)
-		})
+		i = sw.guessPart(p)
 	}
 	to, ok := sw.shardOfAlias(p.HTLC.Channel)
 	if i < 0 || !ok {
