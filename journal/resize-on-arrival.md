@@ -27,7 +27,8 @@ Since the trust is the same, the exchange can come first, and then there are two
 2. **Is the debt paid once?** The debt is the hub's splice request. Such a request already locked at most once through bumps, reorgs, double-spends and moves of its slot. If it ends in any other way, the one function
    that ends requests passes it to the service that repays by a new channel. No part of signing or locking changed.
 
-The price of this order is that the hub takes the money before it has reserved a coin. So it first asks its wallet whether it could pay. Two payments within that one round trip can both be told yes for the same money, and one then waits for a deposit.
+The price of this order is that the hub takes the money before it has reserved a coin. So it asks its wallet twice: before the offer whether it could pay, and after the acceptance to keep the money.
+With only the first question, four payments that came together were all collected against the coins for one.
 Keeping the money from the question on was written and taken out again: a stranger could have tied up the wallet by refusing its own payments.
 
 ## The invoice between the preimage and the result
@@ -56,6 +57,8 @@ A forward runs no new code. A hub keeps 16 coins, and each settlement ties one u
 - A phone that sleeps through a splice's confirmations is woken by its next payment, while that splice is still open. It would have got a second channel. The payment now waits for the lock.
 - The simulator's new corner found an older fault. First payments to a phone with no claim window are parked while their shard borrows from the limit on strangers, and the seller did not count parked ones as paying for a channel. Three paid for the same one, and a fourth was refused for good.
 - That fix changed an old seed's course, and it found a loss. A restored hub matches a payee's claim with a payer's HTLC by amount, and allowed only for a forwarding fee between them. A first payment of 26,710 sat with a fee of 2,000 went back to its payer.
+- Allowing for the opening fee in every match was itself a loss: the larger part of an ordinary payment took the claim of the smaller, which then fitted nothing. Such a match is now a guess, and leaves the claim free for an HTLC that fits.
+- An order's payment was the first hash to arrive that was complete. A thief sent half of a bogus payment, then a real one, and the other half while that was on offer. The hub answered the bogus HTLCs with the real preimage, refunded the real ones, and still pushed 396,000 sat. The payment that is complete first now stays the order's.
 - A debt that outlived the simulator's last close looked like a loss. The phone had only just come back, and the hub was waiting out its minute between tries.
 - A restored hub at first repaid no push at all, for fear of paying twice. But a close of the funding that its backup has shows that there was no splice, so it now repays then.
 

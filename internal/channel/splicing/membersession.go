@@ -98,7 +98,7 @@ func (e *memberSession) receiveRollCall(m *lnwire.RollCall) {
 	var refusal error
 	if r := sp.Request.settling(); m.Request != 0 && (r == nil || r.ID != m.Request) {
 		refusal = errRequestCancelled
-	} else if m.Request != 0 && r.Inbound != 0 && m.HubDelta < r.Inbound-r.Amount {
+	} else if m.Request != 0 && r.Inbound != 0 && m.HubDelta-m.Push.Amount < r.Inbound-r.Amount {
 		refusal = errors.New("the hub does not add the capacity that was bought")
 		r.hinder(refusal.Error())
 	} else if m.Push.Amount > max(0, m.HubDelta) {

@@ -298,7 +298,7 @@ func (c *control) letter(from group.Index, body any) {
 	case *letters.Waiting:
 		c.coordinator.Waiting(from, m.Count)
 	case *letters.CheckFunds:
-		c.tell(&letters.FundsChecked{Order: m.Order, Ticket: m.Ticket, Enough: !c.trust.Halted && c.coordinator.CanDraw(m.Channel, m.Amount)})
+		c.checkFunds(m)
 	case *letters.SettleNow:
 		c.coordinator.SettleNow(m)
 	case *letters.Mustered:

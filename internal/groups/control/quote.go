@@ -33,6 +33,14 @@ func (c *control) price(r *op.PriceSplice) any {
 	return &quote
 }
 
+func (c *control) checkFunds(m *letters.CheckFunds) {
+	enough := !c.trust.Halted && c.coordinator.CanDraw(m.Channel, m.Amount)
+	if enough && m.Keep {
+		c.wallet.Promise(channelOwner(m.Channel, false), m.Channel, m.Amount)
+	}
+	c.tell(&letters.FundsChecked{Order: m.Order, Ticket: m.Ticket, Enough: enough})
+}
+
 // askLapse is for a promise whose earmark has not come in time.
 func (c *control) askLapse(owner string, alias ln.ShortID, until time.Time) {
 	c.tell(&letters.Lapse{Owner: owner, Until: until, Channel: alias})

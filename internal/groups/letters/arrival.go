@@ -12,6 +12,8 @@ type CheckFunds struct {
 	Ticket  uint64     `cbor:"2,keyasint"`
 	Channel ln.ShortID `cbor:"3,keyasint"`
 	Amount  ln.Sat     `cbor:"4,keyasint"`
+	// Keep has the wallet promise the amount to that channel, if it has enough.
+	Keep bool `cbor:"5,keyasint,omitzero"`
 }
 
 // FundsChecked answers CheckFunds.

@@ -12,6 +12,7 @@ import (
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/lsps"
+	"harborlane.example/spliced/internal/op"
 )
 
 // This file is the hub's end of a payment by splice, for a peer whose channel is too small. The hub offers the
@@ -27,12 +28,14 @@ const (
 )
 
 // arrival is the offer of an order's complete payment. It binds the hub to nothing, so it is not stored: it is
-// void once the order's parts or the shard's leader have changed.
+// void once the order has lost a part, or the shard's leader has changed.
 type arrival struct {
 	offer     lnwire.ArrivalOffer
 	channel   ln.ShortID
 	phase     arrivalPhase
 	reofferAt time.Time
+	// collectBy is until when the wallet is sure to keep the money.
+	collectBy time.Time
 	// answer waits for the order's next review.
 	answer *lnwire.ArrivalAnswer
 }
@@ -42,15 +45,23 @@ type arrivalPhase uint8
 const (
 	checkingFunds arrivalPhase = iota
 	offering
+	// reserving says that the payee has accepted, and that the wallet has been asked to keep the money.
+	reserving
+	reserved
 	// declined says that the wallet or the payee would not, so that the payment needs a channel of its own.
 	declined
 )
+
+// stands reports whether we may yet collect on an offer that the payee has seen. It takes a nil arrival.
+func (a *arrival) stands(id lnwire.ArrivalID) bool {
+	return a != nil && a.offer.ArrivalID == id && a.phase != checkingFunds && a.phase != declined
+}
 
 // maySplice reports whether an order's payment may be a push, given a channel for it.
 func (s *Seller) maySplice(o *order, f *firstPayment) bool {
 	conn := s.shard.Conn(o.Peer)
 	return conn != nil && conn.Init.Has(lnwire.SpliceOnArrival) && s.shared.Sell != nil && (o.arrival == nil || o.arrival.phase != declined) &&
-		lsps.Arrival.Covered(f.openingFee, s.chain.FeeRate()) == nil
+		f.spare >= 0 && lsps.Arrival.Covered(f.openingFee, s.chain.FeeRate()) == nil
 }
 
 // awaitsLock reports whether a payment should wait for its payee to lock a splice that confirmed while it slept.
@@ -79,11 +90,14 @@ func (s *Seller) pursueArrival(o *order, f *firstPayment, e *channel.Channel) {
 	case !e.Online(): // It is being re-established, which may show it to be stale.
 	case a == nil:
 		s.prepareOffer(o, f, e)
-	case a.phase == checkingFunds:
+	case a.phase == checkingFunds || a.phase == reserving:
 	case a.answer == nil:
 		s.sendOffer(o)
-	case a.answer.Preimage != nil:
+	case a.phase == reserved && s.shared.Now.Before(a.collectBy):
 		s.collect(o, f)
+	case a.answer.Preimage != nil:
+		a.phase, a.collectBy = reserving, s.shared.Now.Add(op.AdmittedFor)
+		s.checkFunds(o)
 	case len(a.answer.Failures) == f.parts && !slices.ContainsFunc(a.answer.Failures, func(reason []byte) bool { return len(reason) == 0 }):
 		for i, p := range s.takeParts(o, f.members()) {
 			s.htlcSwitch.Resolved(&p, htlc.Outcome{Reason: htlc.BoundReason(a.answer.Failures[i])})
@@ -93,22 +107,28 @@ func (s *Seller) pursueArrival(o *order, f *firstPayment, e *channel.Channel) {
 	}
 }
 
-// prepareOffer asks the wallet first, so that we take no payment that we could not deliver.
+// prepareOffer asks the wallet first, so that we take no preimage for a payment that we could not deliver.
 func (s *Seller) prepareOffer(o *order, f *firstPayment, e *channel.Channel) {
 	a := &arrival{channel: e.Alias}
 	o.arrival = a
 	m := &a.offer
 	m.ArrivalID, m.Via = lnwire.ArrivalID{Order: o.ID, Number: s.env.Rand().Uint64(), Hash: f.hash}, e.ID
 	m.Push = lsps.RoundUp(f.amount - f.openingFee)
-	m.Added = m.Push + max(0, s.shared.Sell.Spare-e.SoonSpendable().Sat())
+	m.Added = m.Push + max(0, f.spare-e.SoonSpendable().Sat())
 	member := f.members()
 	for _, p := range o.Parts {
 		if member(&p) {
 			m.Parts = append(m.Parts, lnwire.ArrivalPart{Expiry: p.Expiry, Onion: p.Onion})
 		}
 	}
-	amount := m.Added + lsps.Arrival.Cost(s.chain.FeeRate())
-	s.shard.Tell(&letters.CheckFunds{Order: o.ID, Ticket: m.Number, Channel: e.Alias, Amount: amount})
+	s.checkFunds(o)
+}
+
+// checkFunds has the money kept only once the payee has accepted, since a payment that is refused costs a stranger nothing.
+func (s *Seller) checkFunds(o *order) {
+	a := o.arrival
+	amount := a.offer.Added + lsps.Arrival.Cost(s.chain.FeeRate())
+	s.shard.Tell(&letters.CheckFunds{Order: o.ID, Ticket: a.offer.Number, Channel: a.channel, Amount: amount, Keep: a.phase == reserving})
 }
 
 // FundsChecked takes the control group's answer to a CheckFunds.
@@ -117,9 +137,14 @@ func (s *Seller) FundsChecked(m *letters.FundsChecked) {
 	if o == nil || o.arrival == nil || o.arrival.offer.Number != m.Ticket {
 		return
 	}
-	o.arrival.phase = declined
-	if m.Enough {
-		o.arrival.phase = offering
+	switch a := o.arrival; {
+	case !m.Enough:
+		s.voidOffer(o)
+		o.arrival = &arrival{phase: declined}
+	case a.phase == reserving:
+		a.phase = reserved
+	default:
+		a.phase = offering
 	}
 	s.orders.activate(o, s.shared.Now)
 }
@@ -137,7 +162,7 @@ func (s *Seller) receiveAnswer(from ln.NodeID, m *lnwire.ArrivalAnswer) {
 	switch o := s.orders.byID[m.Order]; {
 	case m.Preimage != nil && m.Preimage.Hash() != m.Hash:
 		s.shard.Complain(from, "ignoring an arrival_answer with a wrong preimage")
-	case o != nil && o.Peer == from && o.arrival != nil && o.arrival.phase == offering && o.arrival.offer.ArrivalID == m.ArrivalID:
+	case o != nil && o.Peer == from && o.arrival.stands(m.ArrivalID):
 		// The answer to a repeat may differ, and a payee that has accepted waits for the result.
 		if o.arrival.answer == nil || m.Preimage != nil {
 			o.arrival.answer = m

@@ -45,6 +45,8 @@ type firstPayment struct {
 	parts      int
 	until      time.Time
 	openingFee ln.Msat
+	// spare is the further room that its fee buys. Overpaying uses that up, and can make it negative.
+	spare ln.Sat
 }
 
 // members returns a match for its parts, which must be shown the order's in turn.
@@ -120,7 +122,10 @@ func (s *Seller) pursue(o *order, asks *int) {
 		s.refuseParts(o, htlc.ErrNoChannel, f.members())
 		return
 	}
-	f.openingFee = fee
+	f.openingFee, f.spare = fee, min(f.amount, ordered+ordered/100).Sat()-f.amount.Sat()
+	if s.shared.Sell != nil {
+		f.spare += s.shared.Sell.Spare
+	}
 	paid, unpaid := s.channelsFor(o, f)
 	// A channel that was opened for the order would never be paid for if its payment went another way.
 	if o.Opening != 0 || o.Opened && unpaid != nil {
@@ -151,7 +156,7 @@ func (s *Seller) pursue(o *order, asks *int) {
 		o.hinder(now)
 	case *asks > 0 && s.shared.Sell != nil && !now.Before(o.retryAt):
 		*asks--
-		s.openFor(o, f, ordered)
+		s.openFor(o, f)
 	}
 }
 
@@ -243,10 +248,10 @@ func Tag(id ln.ShortID) (tag ln.Hash) {
 	return tag
 }
 
-// openFor sizes the channel by the amount that its fee is for. Overpaying uses up the spare room, and buys no more.
-func (s *Seller) openFor(o *order, f *firstPayment, ordered ln.Msat) {
-	size := min(f.amount, ordered+ordered/100).Sat() + s.shared.Sell.Spare
-	if f.amount.Sat() > size {
+// openFor sizes the channel by the amount that its fee is for.
+func (s *Seller) openFor(o *order, f *firstPayment) {
+	size := f.amount.Sat() + f.spare
+	if f.spare < 0 {
 		s.refuseParts(o, htlc.ErrNoChannel, f.members())
 		return
 	}

@@ -1,0 +1,79 @@
+package books_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
+)
+
+// spendAllBut puts the rest of the hub's wallet into a channel.
+func (a *arrival) spendAllBut(left ln.Sat) {
+	a.Open(a.hub, a.hub.Wallet().Spendable-left, 0, a.Node("sink", rig.Options{}))
+}
+
+func TestPaymentsThatArriveTogetherAreNotCollectedAgainstTheSameCoins(t *testing.T) {
+	a := newArrival(t, rig.Options{}, rig.Options{})
+	a.Open(a.payer.Node, 4_000_000, 0, a.hub)
+	for i := range 3 {
+		a.addPhone(fmt.Sprint("payee ", i), rig.Options{})
+	}
+	a.spendAllBut(400_000)
+	var pays []*op.Pay
+	for _, payee := range a.phones[1:] {
+		pays = append(pays, a.invoice(payee.Node, largeAmount))
+	}
+	for _, pay := range pays {
+		a.payer.Call(pay)
+	}
+	a.windDown(5)
+
+	ends := map[string]int{}
+	for i, payee := range a.phones[1:] {
+		a.phone, a.pay = payee, pays[i]
+		ends[fmt.Sprint(a.payment().Status, ", ", a.status())]++
+	}
+	require.Equal(t, map[string]int{"succeeded, paid": 1, "failed, open": 3}, ends)
+}
+
+func TestAHubCollectsNothingIfItsCoinsGoWhileThePayeeAnswers(t *testing.T) {
+	a := newArrival(t, rig.Options{}, rig.Options{})
+	a.phone.Out.HoldAt(lnwire.TypeArrivalAnswer)
+	a.send()
+	a.spendAllBut(100_000)
+	a.phone.Out.Release()
+	a.Advance(3 * time.Second)
+	require.Equal(t, op.PaymentFailed, a.payment().Status)
+	require.True(t, a.payment().Failure.Code.Retryable())
+	rig.Ask[op.Invoice](a.phone.Node, &op.CancelInvoice{Hash: a.pay.Hash})
+}
+
+func TestAnAcceptanceThatIsRepeatedAtEveryTurnGetsOneResult(t *testing.T) {
+	a := newArrival(t, rig.Options{}, rig.Options{})
+	a.phone.Out.HoldAt(lnwire.TypeArrivalAnswer)
+	a.send()
+	answer, repeats := rig.Last[*lnwire.ArrivalAnswer](a.phone.Out), 0
+	a.phone.Out.Release()
+	a.Run()
+	a.BeforeTurn = func() {
+		if repeats++; repeats < 30 {
+			a.phone.Out.Slip(answer)
+		}
+	}
+	for range 30 {
+		repeats = 0
+		a.Advance(5 * time.Millisecond)
+	}
+	a.BeforeTurn = nil
+	for _, result := range rig.Sent[*lnwire.ArrivalResult](a.phone.Far.Out) {
+		require.True(t, result.Collected)
+	}
+	a.windDown(3)
+	a.paidOnce(1)
+}
