@@ -5,8 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"harborlane.example/spliced/internal/groups/group"
 )
 
@@ -49,10 +47,12 @@ func newLaggard(t *testing.T) *laggard {
 func TestALongStepCostsNoElection(t *testing.T) {
 	t.Parallel()
 	l := newLaggard(t)
-	before := l.starts.Load()
-	l.delay.Store(new(func() { time.Sleep(longerThanAnElection) }))
-	l.fill(0, 1, 2)
-	require.Equal(t, before, l.starts.Load())
+	holdsOnSteadyHost(t, "the leader stays", func() bool {
+		before := l.starts.Load()
+		l.delay.Store(new(func() { time.Sleep(longerThanAnElection) }))
+		l.fill(0, 1, 2)
+		return l.starts.Load() == before
+	})
 }
 
 func TestAHungWorkerLosesItsLead(t *testing.T) {

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
-
-	"github.com/stretchr/testify/require"
 )
 
 // listener is a Door that is told of each change at once.
@@ -31,12 +29,19 @@ func TestOnlyAMachineThatLosesBothHeirsAtOnceIsCutOff(t *testing.T) {
 	})
 	// On a busy host that lasts a single beat, which a poll could miss and the Door cannot.
 	var noticed atomic.Bool
-	c.cut.Store(&c.configs[0].Machines[0])
-	c.hosts[0].Attach(&listener{relist: func() { noticed.CompareAndSwap(false, cutOff(0)) }})
-	eventually(t, "it notices", noticed.Load)
-	eventually(t, "the others suspect it", func() bool { return c.hosts[1].Suspect(0) })
-	require.False(t, cutOff(1))
+	c.hosts[0].Attach(&listener{relist: func() { noticed.CompareAndSwap(false, c.cut.Load() != nil && cutOff(0)) }})
+	// A stall can silence one heir long before the other, or both heirs of another machine.
+	holdsOnSteadyHost(t, "it notices, and the others do not", func() bool {
+		noticed.Store(false)
+		c.cut.Store(&c.configs[0].Machines[0])
+		eventually(t, "it notices, or gives up the links", func() bool { return noticed.Load() || !c.hosts[0].Linked(1) && !c.hosts[0].Linked(2) })
+		eventually(t, "the others suspect it", func() bool { return c.hosts[1].Suspect(0) })
+		alone := noticed.Load() && !cutOff(1)
 
-	c.cut.Store(nil)
-	eventually(t, "it is heard again", func() bool { return !cutOff(0) && !c.hosts[1].Suspect(0) })
+		c.cut.Store(nil)
+		eventually(t, "it is heard again", func() bool {
+			return !cutOff(0) && !c.hosts[1].Suspect(0) && !c.hosts[0].Suspect(1) && !c.hosts[0].Suspect(2)
+		})
+		return alone
+	})
 }

@@ -7,10 +7,11 @@ import (
 
 const (
 	// A healthy machine is never quiet for over usualBeats. It is missed after missedBeats, which allows
-	// TCP to repeat a lost packet. From lastBeat on, Raft's own timers have taken over.
+	// TCP to repeat a lost packet. From lastBeat on, Raft's own timers have taken over. That leaves even
+	// the most strained machine time to miss, in one beat, the mates that fell silent together.
 	usualBeats  = 3
 	missedBeats = 6
-	lastBeat    = 30
+	lastBeat    = missedBeats + 2*mostStrain + togetherBeats
 	// A delay is remembered as mostStrain beats at most, and one beat of it is forgotten each easeBeats.
 	mostStrain = 12
 	easeBeats  = 20

@@ -39,3 +39,16 @@ func TestAMachineIsMissedLaterAfterADelay(t *testing.T) {
 	all.beat(5 * beatEvery)
 	require.Equal(t, 1, all.missed(1, true, true), "a closed connection counts at once")
 }
+
+// A cut leaves the last packets of two mates some beats apart. The machine must still see that it has lost both.
+func TestAStrainedMachineMissesTogetherTheMatesThatFellSilentTogether(t *testing.T) {
+	for gap := range togetherBeats + 1 {
+		all, together := newSilences(), false
+		for beat := range 2 * lastBeat {
+			all.beat(mostStrain * beatEvery)
+			first, second := all.missed(1, false, false), all.missed(2, beat < gap, false)
+			together = together || first > 0 && second > 0
+		}
+		require.True(t, together, "%d beats apart", gap)
+	}
+}

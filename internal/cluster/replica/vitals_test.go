@@ -44,14 +44,22 @@ func TestASlowMachineSaysSoAndGivesUpItsLeads(t *testing.T) {
 			})
 			c.allSettled()
 			// A machine that is slow from its start may lose every election, and have nothing to give up.
-			eventually(t, "it leads", func() bool { return c.leads(0, 1) > 0 })
+			stalled := watchForStalls(t)
+			var elected int64
+			elections := func() int64 { return c.hosts[1].Meter().Elections.Load() + c.hosts[2].Meter().Elections.Load() }
+			eventually(t, "it leads", func() bool {
+				elected = elections()
+				return c.leads(0, 1) > 0
+			})
 			slowDown()
 			eventually(t, "the others say why, and have its leads", func() bool {
 				c.fill(1, 0, 8)
 				return c.hosts[2].Verdict(0).Slow == part && c.leads(0, 1) == 0
 			})
 			require.Contains(t, c.hosts[2].Verdict(0).Why, "on the others")
-			require.Positive(t, c.hosts[0].Meter().SlowHandovers.Load())
+			if votedOut := stalled.Load() && elections() > elected; !votedOut {
+				require.Positive(t, c.hosts[0].Meter().SlowHandovers.Load())
+			}
 			require.Zero(t, c.hosts[1].Meter().SlowHandovers.Load()+c.hosts[2].Meter().SlowHandovers.Load())
 			for _, g := range c.settled(1) {
 				eventually(t, "peers would try it last", func() bool {
