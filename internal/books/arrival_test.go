@@ -270,6 +270,13 @@ func TestAnInvoiceOutlastsItsExpiryUntilThePhoneHearsTheResult(t *testing.T) {
 			require.Equal(t, op.InvoiceOpen, a.status())
 			a.windDown(3)
 			require.Equal(t, want, a.status())
+			opened := 0
+			for _, e := range rig.Events[op.Invoice](a.phone.Node) {
+				if e.Hash == a.pay.Hash && e.Status == op.InvoiceOpen {
+					opened++
+				}
+			}
+			require.Equal(t, 1, opened, "an event says that the status has changed")
 			require.Len(t, a.phone.Channels(), 1)
 		})
 	}

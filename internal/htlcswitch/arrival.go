@@ -93,7 +93,7 @@ func (sw *Switch) EndArrival(m *lnwire.ArrivalResult, channel ln.ShortID, kept l
 		sw.setStatus(inv, op.InvoiceArriving)
 	default:
 		inv.Owed = 0
-		sw.setStatus(inv, op.InvoiceOpen)
+		sw.storeStatus(inv, op.InvoiceOpen) // It has read as open all along.
 	}
 }
 

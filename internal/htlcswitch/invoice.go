@@ -187,6 +187,11 @@ func (sw *Switch) withdraw(inv *invoice, status op.InvoiceStatus) {
 
 // setStatus stores an invoice, and keeps it in the index of expiries for as long as it is open.
 func (sw *Switch) setStatus(inv *invoice, status op.InvoiceStatus) {
+	sw.storeStatus(inv, status)
+	sw.announce(inv.view())
+}
+
+func (sw *Switch) storeStatus(inv *invoice, status op.InvoiceStatus) {
 	if at := expiryTime(inv.Expires); !inv.Expires.IsZero() {
 		if status == op.InvoiceOpen {
 			sw.env.Put(expiryKey(at, inv.Hash), []byte{0})
@@ -197,7 +202,6 @@ func (sw *Switch) setStatus(inv *invoice, status op.InvoiceStatus) {
 	}
 	inv.Status = status
 	sw.env.Put(hashKey(keyspace.Invoices, inv.Hash), codec.Marshal(inv))
-	sw.announce(inv.view())
 }
 
 func (sw *Switch) expireInvoices() {
