@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harborlane.example/spliced/internal/codec"
@@ -40,6 +41,9 @@ type Spool struct {
 	log     *slog.Logger
 	// turn is held by whoever sends.
 	turn chan struct{}
+	// begun counts the sendings, and stored is the number of the last that succeeded. Both change only during a turn.
+	begun  atomic.Uint64
+	stored uint64
 
 	mu sync.Mutex
 	// waiting has the latest record of each call, and sending counts those that have been taken from it.
@@ -152,14 +156,19 @@ func (s *Spool) schedule() {
 	}
 }
 
-// Flush returns nil once every record that was added before has been stored.
+// Flush returns nil once every record that was added before has been stored. Callers that wait together share one sending.
 func (s *Spool) Flush(ctx context.Context) error {
+	earlier := s.begun.Load()
 	select {
 	case s.turn <- struct{}{}:
 		defer func() { <-s.turn }()
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+	if s.stored > earlier {
+		return nil
+	}
+	number := s.begun.Add(1)
 	records, paths := s.take()
 	for len(records) > 0 {
 		batch := records[:min(len(records), maxBatch)]
@@ -169,6 +178,7 @@ func (s *Spool) Flush(ctx context.Context) error {
 		}
 		records = records[len(batch):]
 	}
+	s.stored = number
 	s.putBack(nil, nil)
 	for _, path := range paths {
 		os.Remove(path) // One that stays is only sent again at the next start.

@@ -6,8 +6,13 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"slices"
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/op"
@@ -61,6 +66,36 @@ func TestAFullSpoolLogsWhatItCannotKeep(t *testing.T) {
 	require.Contains(t, c.logged.String(), "token=admin method=Withdraw")
 	require.NoError(t, s.Flush(t.Context()))
 	require.Equal(t, MaxWaiting, len(c.stored))
+}
+
+func TestCallsThatWaitTogetherShareAFlush(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const flush = 10 * time.Millisecond
+		var stored sync.Map
+		s := Open(t.Context(), "", func(_ context.Context, records []op.AuditRecord) error {
+			time.Sleep(flush)
+			for _, r := range records {
+				stored.Store(r.ID, true)
+			}
+			return nil
+		}, slog.New(slog.DiscardHandler))
+
+		var calls sync.WaitGroup
+		waits := make([]time.Duration, 500)
+		for id := range uint64(len(waits)) {
+			calls.Go(func() {
+				began := time.Now()
+				s.Add(op.AuditRecord{ID: id})
+				assert.NoError(t, s.Flush(t.Context()))
+				_, safe := stored.Load(id)
+				assert.True(t, safe)
+				waits[id] = time.Since(began)
+			})
+			time.Sleep(flush / 10)
+		}
+		calls.Wait()
+		require.LessOrEqual(t, slices.Max(waits), 2*flush, "the one under way, and its own")
+	})
 }
 
 func FuzzSpoolFile(f *testing.F) {
