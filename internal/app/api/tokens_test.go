@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -11,9 +12,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"harborlane.example/spliced/internal/app/config"
 	"harborlane.example/spliced/internal/app/node"
 	"harborlane.example/spliced/internal/cluster/replica"
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/op"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
@@ -62,6 +65,15 @@ func TestANamedTokenCallsOnlyItsMethods(t *testing.T) {
 	require.Equal(t, http.StatusForbidden, scrape(t, url, payer))
 	require.Equal(t, http.StatusOK, scrape(t, url, unlimitedToken(t, admin, "reader", "read-only")))
 	require.Equal(t, http.StatusUnauthorized, scrape(t, url, strings.Replace(payer, "payer", "reader", 1)))
+}
+
+func TestANamedTokenInTheFileIsNotTakenForTheAdminToken(t *testing.T) {
+	dir := config.Dir(t.TempDir())
+	require.NoError(t, os.WriteFile(dir.Path("token"), []byte(issuer(token).secret(op.CheckToken{Name: "pay_outs-2"})), 0o600))
+	_, err := dir.AdminTokens()
+	require.ErrorContains(t, err, "holds the pay_outs-2 token")
+	_, err = dir.ScopedToken(config.ReadOnly)
+	require.ErrorContains(t, err, "holds the pay_outs-2 token")
 }
 
 func TestUnsafeTokensAreNotCreated(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base32"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -33,9 +34,12 @@ func (s Scope) Token(admin string) string {
 	return string(s) + "." + base32.StdEncoding.EncodeToString(mac.Sum(nil)[:20])
 }
 
-// scopeOf says what a token claims to be.
+// namedToken is the form of the secrets that package api gives to named tokens.
+var namedToken = regexp.MustCompile(`^[a-z0-9_-]+\.[0-9a-f]{56}$`)
+
+// scopeOf says what a token claims to be. For a named token that is its name.
 func scopeOf(token string) Scope {
-	if prefix, _, _ := strings.Cut(token, "."); slices.Contains(Scopes, Scope(prefix)) {
+	if prefix, _, _ := strings.Cut(token, "."); slices.Contains(Scopes, Scope(prefix)) || namedToken.MatchString(token) {
 		return Scope(prefix)
 	}
 	return Admin
