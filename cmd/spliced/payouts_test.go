@@ -41,6 +41,7 @@ func newMerchant(t *testing.T, hubProgram string) *merchant {
 	m.Until("the channel is open", func() bool { return clitest.AtRest(m.Channel(m.channel)) })
 	change := 1_000_000 - opened.FeeSat - m.Channel(m.channel).CapacitySat
 	require.InDelta(t, 20_050, change, 50)
+	require.Equal(t, 1000*(1_000_000-change), clitest.Answer[pb.ListAuditLogResponse](m.Machine, "audit").Records[0].CostMsat)
 	m.awaitSpendable(change)
 	return m
 }

@@ -73,6 +73,8 @@ type Opened struct {
 	TxID     chainhash.Hash `cbor:"1,keyasint"`
 	Fee      ln.Sat         `cbor:"2,keyasint"`
 	Channels []ln.ShortID   `cbor:"3,keyasint"`
+	// Capacity is that of all the channels together. Formats before 7 did not keep it.
+	Capacity ln.Sat `cbor:"4,keyasint,omitzero"`
 }
 
 // Close starts to close a channel and answers with the Channel.

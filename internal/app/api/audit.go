@@ -75,7 +75,7 @@ func (c *auditedCall) end(ctx context.Context, answer any, failure *op.Error, lo
 		c.Outcome = failure.Code
 	} else {
 		c.Outcome = op.Succeeded
-		c.Cost, c.Reference = resultOf(c.request, answer)
+		c.Cost, c.Reference = resultOf(answer)
 	}
 	c.node.AuditSpool().Add(c.AuditRecord)
 	// Payments are too many for the process's log.

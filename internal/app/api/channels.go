@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -61,6 +62,7 @@ func (s *service) OpenChannels(ctx context.Context, r *pb.OpenChannelsRequest) (
 	return ask(ctx, p, open, request, func(o *op.Opened) *pb.OpenChannelsResponse {
 		return &pb.OpenChannelsResponse{
 			Txid: o.TxID.String(), FeeSat: int64(o.Fee), Channels: each(o.Channels, (*ln.ShortID).String), Warning: s.warning(ctx, o.TxID),
+			CapacitySat: cmp.Or(int64(o.Capacity), capacityOf(r)),
 		}
 	})
 }

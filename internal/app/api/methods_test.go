@@ -66,3 +66,9 @@ func TestARecordHasNoSecretAndPaddingHidesNothing(t *testing.T) {
 	require.Contains(t, described, ` address="bc1q" amount_sat=5`)
 	require.Less(t, len(described), 2*maxRecordedText)
 }
+
+func TestABumpIsRecordedWithItsFee(t *testing.T) {
+	spent, reference := resultOf(&pb.BumpTransactionResponse{Txid: "child", FeeSat: 24_000})
+	require.Equal(t, ln.Msat(24_000_000), spent)
+	require.Equal(t, "child", reference)
+}

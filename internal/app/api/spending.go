@@ -97,7 +97,7 @@ func forbidRoutingFee(request proto.Message) {
 }
 
 // resultOf reads from an answer what its call cost, and its txid or payment hash. A splice's fee is not known until its lock, so its limit counts.
-func resultOf(request proto.Message, answer any) (spent ln.Msat, reference string) {
+func resultOf(answer any) (spent ln.Msat, reference string) {
 	switch a := answer.(type) {
 	case interface{ GetPayment() *pb.Payment }:
 		p := a.GetPayment()
@@ -105,15 +105,15 @@ func resultOf(request proto.Message, answer any) (spent ln.Msat, reference strin
 	case *pb.WithdrawResponse:
 		return inMsat(a.AmountSat + a.FeeSat), a.Txid
 	case *pb.OpenChannelsResponse:
-		return inMsat(capacityOf(request.(*pb.OpenChannelsRequest)) + a.FeeSat), a.Txid
+		return inMsat(a.CapacitySat + a.FeeSat), a.Txid
+	case *pb.BumpTransactionResponse:
+		return inMsat(a.FeeSat), a.Txid
 	case *pb.CancelSpliceResponse:
 	case interface{ GetSplice() *pb.Splice }:
 		s := a.GetSplice()
 		return inMsat(max(s.GetAmountSat(), -s.GetAmountSat()) + s.GetFeeLimitSat()), s.GetTxid()
 	case interface{ GetInvoice() *pb.Invoice }:
 		return 0, a.GetInvoice().GetPaymentHash()
-	case interface{ GetTxid() string }:
-		return 0, a.GetTxid()
 	}
 	return 0, ""
 }

@@ -236,7 +236,7 @@ func (c *control) publish(f *funding) {
 	for _, o := range f.opens {
 		share := f.fee * ln.Sat(len(o.aliases)) / ln.Sat(channels)
 		f.fee, channels = f.fee-share, channels-len(o.aliases)
-		c.succeed(o, &op.Opened{TxID: id, Fee: share, Channels: o.aliases})
+		c.succeed(o, &op.Opened{TxID: id, Fee: share, Channels: o.aliases, Capacity: o.capacity()})
 	}
 }
 

@@ -1362,7 +1362,9 @@ type OpenChannelsResponse struct {
 	// The aliases, in the order of the request.
 	Channels []string `protobuf:"bytes,3,rep,name=channels,proto3" json:"channels,omitempty"`
 	// As in WithdrawResponse.
-	Warning       string `protobuf:"bytes,4,opt,name=warning,proto3" json:"warning,omitempty"`
+	Warning string `protobuf:"bytes,4,opt,name=warning,proto3" json:"warning,omitempty"`
+	// The capacity of all the channels together.
+	CapacitySat   int64 `protobuf:"varint,5,opt,name=capacity_sat,json=capacitySat,proto3" json:"capacity_sat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1423,6 +1425,13 @@ func (x *OpenChannelsResponse) GetWarning() string {
 		return x.Warning
 	}
 	return ""
+}
+
+func (x *OpenChannelsResponse) GetCapacitySat() int64 {
+	if x != nil {
+		return x.CapacitySat
+	}
+	return 0
 }
 
 type ListChannelsRequest struct {
@@ -5285,12 +5294,13 @@ const file_spliced_v1_service_proto_rawDesc = "" +
 	"NewChannel\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12!\n" +
 	"\fcapacity_sat\x18\x02 \x01(\x03R\vcapacitySat\x12\x1b\n" +
-	"\tpush_msat\x18\x03 \x01(\x03R\bpushMsat\"y\n" +
+	"\tpush_msat\x18\x03 \x01(\x03R\bpushMsat\"\x9c\x01\n" +
 	"\x14OpenChannelsResponse\x12\x12\n" +
 	"\x04txid\x18\x01 \x01(\tR\x04txid\x12\x17\n" +
 	"\afee_sat\x18\x02 \x01(\x03R\x06feeSat\x12\x1a\n" +
 	"\bchannels\x18\x03 \x03(\tR\bchannels\x12\x18\n" +
-	"\awarning\x18\x04 \x01(\tR\awarning\"\xcb\x01\n" +
+	"\awarning\x18\x04 \x01(\tR\awarning\x12!\n" +
+	"\fcapacity_sat\x18\x05 \x01(\x03R\vcapacitySat\"\xcb\x01\n" +
 	"\x13ListChannelsRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\tR\x06nodeId\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\x05R\bpageSize\x12\x1d\n" +
