@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
@@ -84,8 +83,7 @@ func (a *app) seedPassword(ctx context.Context) config.Password {
 
 // newPassword gets the password under which a seed in dir is to be encrypted.
 func (a *app) newPassword(ctx context.Context, dir config.Dir, flag, file string) (string, error) {
-	path, err := filepath.Abs(file)
-	if err == nil && file != "" && dir.Contains(path) {
+	if dir.Contains(file) {
 		return "", op.BadField("--"+flag, "must be outside the node's directory, or it would be copied with the seed")
 	}
 	password, err := a.readPassword(ctx, flag, file, "New password for the seed: ")

@@ -90,9 +90,20 @@ func hostStateDir() string {
 
 // Contains reports whether a path lies in the directory, and so would be backed up with it.
 func (d Dir) Contains(path string) bool {
-	root, err := filepath.Abs(string(d))
-	inside, outside := filepath.Rel(root, path)
-	return err == nil && outside == nil && filepath.IsLocal(inside)
+	inside, err := filepath.Rel(realPath(string(d)), realPath(path))
+	return path != "" && err == nil && filepath.IsLocal(inside)
+}
+
+// realPath makes a path absolute, and follows the symlinks in as much of it as exists.
+func realPath(path string) string {
+	absolute, err := filepath.Abs(path)
+	if err != nil || filepath.Dir(absolute) == absolute {
+		return cmp.Or(absolute, path)
+	}
+	if target, err := filepath.EvalSymlinks(absolute); err == nil {
+		return target
+	}
+	return filepath.Join(realPath(filepath.Dir(absolute)), filepath.Base(absolute))
 }
 
 // DeclareStale tells a stopped machine that its data has been restored from a backup.
