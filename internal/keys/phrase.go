@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	bip39 "github.com/blinklabs-io/go-bip39"
 
@@ -49,6 +50,9 @@ func birthdayTag(dated []byte) []byte {
 
 // ParsePhrase reads English words in any case and spacing. Its errors quote none of them.
 func ParsePhrase(text, passphrase string) (Phrase, error) {
+	if !utf8.ValidString(passphrase) {
+		return Phrase{}, errors.New("the passphrase must be UTF-8, or no other wallet could be given it")
+	}
 	words := strings.Fields(strings.ToLower(strings.TrimPrefix(text, "\ufeff")))
 	if n := len(words); n < 12 || n > 24 || n%3 != 0 {
 		return Phrase{}, fmt.Errorf("the phrase has %d words, and must have 12, 15, 18, 21 or 24", n)

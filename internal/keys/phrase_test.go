@@ -97,3 +97,8 @@ func TestDescriptorsGiveTheWalletsKeys(t *testing.T) {
 		}
 	}
 }
+
+func TestAPassphraseMustBeUTF8(t *testing.T) {
+	_, err := ParsePhrase(abandon.Text(), "caf\xe9")
+	require.ErrorContains(t, err, "UTF-8")
+}
