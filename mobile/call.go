@@ -16,6 +16,9 @@ import (
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
+// errStopped has a code of its own, since an app would take a final one of the API's for the outcome of the payment that it is retrying.
+var errStopped = op.Errorf("stopped", "the node has been stopped; an earlier call that got no answer may still take effect")
+
 // Call makes one call of the API, or one of package phone's waits, in JSON.
 func (n *Node) Call(method, request string, timeoutMs int32) (string, error) {
 	answer, err := n.call(method, fromJSON(request), timeoutMs)
@@ -61,7 +64,7 @@ func (n *Node) invoke(ctx context.Context, name string, streams bool, decode dec
 	var method reflect.Value
 	switch described := api.Methods().ByName(protoreflect.Name(name)); {
 	case n.running.Err() != nil:
-		return answer, op.Errorf(op.Invalid, "the node has been stopped")
+		return answer, errStopped
 	case described != nil && described.IsStreamingServer() == streams:
 		method = reflect.ValueOf(n.phone).MethodByName(name)
 	case !streams:

@@ -32,6 +32,8 @@ func TestAnAppCallsBacksUpAndRestoresItsNode(t *testing.T) {
 	require.NoError(t, mobile.Create(dir, chain, words, ""))
 	_, err := mobile.Start(dir, "", words, "", 0)
 	require.Equal(t, "stateDir", failureOf(t, err).Field)
+	_, err = mobile.Start(dir, filepath.Join(dir, "state"), words, "", 0)
+	require.Contains(t, failureOf(t, err).Message, "must be outside")
 	node, err := mobile.Start(dir, w.StateDir(), words, "", 0)
 	require.NoError(t, err)
 	defer func() { require.NoError(t, node.Stop()) }()
@@ -77,6 +79,7 @@ func TestAnAppCallsBacksUpAndRestoresItsNode(t *testing.T) {
 	require.Error(t, err, "a stream that was cut short does not look whole")
 	_, err = node.Call("GetInfo", "", 0)
 	require.False(t, failureOf(t, err).Retryable)
+	require.Equal(t, "stopped", failureOf(t, err).Code, "no code of the API's would leave the outcome of an earlier call open")
 
 	file, restored := filepath.Join(w.Root, "backup"), filepath.Join(w.Root, "restored")
 	require.NoError(t, os.WriteFile(file, whole, 0o600))

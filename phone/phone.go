@@ -64,6 +64,8 @@ func (o Options) Start(ctx context.Context, dir string) (*Phone, error) {
 	switch {
 	case o.Phrase != nil && o.Seed != nil:
 		return nil, errors.New("the options have both a Phrase and a Seed")
+	case config.Dir(dir).Contains(o.StateDir):
+		return nil, errors.New("the state directory must be outside the node's, or a stale backup would bring back its freshness mark too")
 	case o.Phrase != nil:
 		return o.start(ctx, dir, func() (keys.Root, error) { return rootOf(*o.Phrase) })
 	case o.Seed != nil:

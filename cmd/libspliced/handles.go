@@ -6,7 +6,8 @@ import (
 	"sync/atomic"
 )
 
-var errNoHandle = errors.New(`{"code":"invalid","field":"","message":"the handle is unknown, or has been ended","retryable":false}`)
+// errNoHandle has the code that package mobile gives for a stopped node.
+var errNoHandle = errors.New(`{"code":"stopped","field":"","message":"the handle is unknown, or has been ended","retryable":false}`)
 
 // handles numbers the values that C holds. Unlike with cgo.Handle, a stale number does not crash the app.
 type handles[T any] struct {
