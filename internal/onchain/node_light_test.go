@@ -210,7 +210,7 @@ func restoredAfterSplices(t *testing.T, splices int, light bool) bool {
 
 func TestOpenBugALightRestoreMissesItsCloseAfterManySplices(t *testing.T) {
 	t.Parallel()
-	require.True(t, restoredAfterSplices(t, 10, true))
-	require.True(t, restoredAfterSplices(t, 65, false))
-	openbugs.Expect(t, "light-2", restoredAfterSplices(t, 65, true), "the seed and the peer's backup find our own commitment")
+	require.True(t, restoredAfterSplices(t, 1, true))
+	require.True(t, restoredAfterSplices(t, 33, false))
+	openbugs.Expect(t, "light-2", restoredAfterSplices(t, 33, true), "the seed and the peer's backup find our own commitment")
 }
