@@ -154,9 +154,12 @@ func (db *DB) get(key []byte) (value []byte) {
 }
 
 // write commits one batch, all or nothing.
-func (db *DB) write(fill func(*pebble.Batch) error) error {
+func (db *DB) write(fill func(*pebble.Batch) error) error { return db.writeSized(0, fill) }
+
+// writeSized is write with room for that many bytes from the start.
+func (db *DB) writeSized(size int, fill func(*pebble.Batch) error) error {
 	return db.await(func() error {
-		b := db.pebble.NewBatch()
+		b := db.pebble.NewBatchWithSize(size)
 		defer b.Close()
 		if err := errors.Join(fill(b), db.Err()); err != nil {
 			return err

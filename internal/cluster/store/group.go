@@ -126,7 +126,11 @@ func (g *Group) Freeze(mark []byte) *Checkpoint {
 
 // Save writes a checkpoint into pebble, from any goroutine. It is durable after the next Sync.
 func (c *Checkpoint) Save() error {
-	err := c.db.write(c.fill)
+	pacer := c.db.newPacer(false)
+	table := c.table() // A leader's read may be waiting for this, so it does not pause.
+	pacer.pause()
+	cells := table.sorted(nil, nil)
+	err := c.db.writeSized(c.batchSize(cells), func(b *pebble.Batch) error { return c.fill(b, cells, pacer) })
 	if err != nil || c.filter.hasRoom() {
 		return err
 	}
@@ -143,12 +147,20 @@ func (c *Checkpoint) Save() error {
 // cellsPerPause is about a tenth of a slice.
 const cellsPerPause = 1024
 
-func (c *Checkpoint) fill(b *pebble.Batch) (err error) {
-	pacer := c.db.newPacer(false)
-	table := c.table() // A leader's read may be waiting for this, so it does not pause.
-	pacer.pause()
+// batchSize is enough for fill. A batch that has to grow copies itself.
+func (c *Checkpoint) batchSize(cells []cell) int {
+	const kindAndLengths = 5
+	overhead := len(c.key(nil, nil)) + kindAndLengths
+	size := len(c.mark) + 2*overhead // with the batch's header
+	for _, cell := range cells {
+		size += overhead + len(cell.key) + len(cell.value)
+	}
+	return size
+}
+
+func (c *Checkpoint) fill(b *pebble.Batch, cells []cell, pacer *pacer) (err error) {
 	var key []byte
-	for i, cell := range table.sorted(nil, nil) {
+	for i, cell := range cells {
 		if i%cellsPerPause == 0 {
 			pacer.pause()
 		}

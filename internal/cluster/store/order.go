@@ -2,6 +2,8 @@ package store
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/binary"
 	"slices"
 	"sort"
 )
@@ -24,14 +26,17 @@ const walksPerSort = 16
 // With no prefix it leaves the order alone, so a checkpoint may call it while its group scans the same table.
 func (t *table) sorted(prefix, from []byte) (cells []cell) {
 	t.index(0)
-	rest := t.entries
 	if len(prefix) == 0 {
-		cells = make([]cell, 0, t.used)
-	} else {
-		cells = t.search(prefix, from)
-		rest = t.entries[t.order.end:]
+		slots := t.sortedSince(0, t.used)
+		cells = make([]cell, 0, len(slots))
+		for _, slot := range slots[t.rank(slots, from):] {
+			e := t.entry(slot)
+			cells = append(cells, cell{e.key(), t.value(e)})
+		}
+		return cells
 	}
-	for e := entry(rest); len(e) > 0; e = e.next() {
+	cells = t.search(prefix, from)
+	for e := entry(t.entries[t.order.end:]); len(e) > 0; e = e.next() {
 		if key := e.key(); e[0]&free == 0 && bytes.HasPrefix(key, prefix) && bytes.Compare(key, from) >= 0 {
 			cells = append(cells, cell{key, t.value(e)})
 		}
@@ -68,15 +73,38 @@ func (t *table) rank(slots []uint64, key []byte) int {
 	return sort.Search(len(slots), func(i int) bool { return bytes.Compare(t.entry(slots[i]).key(), key) >= 0 })
 }
 
-func (t *table) extendOrder() {
-	o := &t.order
-	var added []uint64
-	for e := entry(t.entries[o.end:]); len(e) > 0; e = e.next() {
+// abbreviation has the first 16 bytes of an entry's key, so that a sort seldom has to fetch the entry from memory.
+type abbreviation struct{ high, low, slot uint64 }
+
+// sortedSince lists the live entries from an offset on, as order.slots does. It expects about that many.
+func (t *table) sortedSince(offset, expected int) []uint64 {
+	list := make([]abbreviation, 0, expected)
+	for e := entry(t.entries[offset:]); len(e) > 0; e = e.next() {
 		if e[0]&free == 0 {
-			added = append(added, uint64(len(t.entries)-len(e)+1))
+			var start [16]byte
+			copy(start[:], e.key())
+			list = append(list, abbreviation{binary.BigEndian.Uint64(start[:]), binary.BigEndian.Uint64(start[8:]), uint64(len(t.entries) - len(e) + 1)})
 		}
 	}
-	slices.SortFunc(added, func(a, b uint64) int { return bytes.Compare(t.entry(a).key(), t.entry(b).key()) })
+	slices.SortFunc(list, func(a, b abbreviation) int {
+		switch {
+		case a.high != b.high:
+			return cmp.Compare(a.high, b.high)
+		case a.low != b.low:
+			return cmp.Compare(a.low, b.low)
+		}
+		return bytes.Compare(t.entry(a.slot).key(), t.entry(b.slot).key())
+	})
+	slots := make([]uint64, len(list))
+	for i := range list {
+		slots[i] = list[i].slot
+	}
+	return slots
+}
+
+func (t *table) extendOrder() {
+	o := &t.order
+	added := t.sortedSince(o.end, (len(t.entries)-o.end)/(entryHead+usualKey))
 	// Merging from the back moves each old slot once, and reads few of their keys.
 	old := len(o.slots)
 	o.slots = append(o.slots, added...)

@@ -85,6 +85,28 @@ func TestABusyTableReadsAsAMap(t *testing.T) {
 	}
 }
 
+func TestKeysSortByAllTheirBytes(t *testing.T) {
+	random, draft, g := rand.New(rand.NewPCG(1, 1)), NewDraft(new(Group)), new(Group)
+	keys := map[string]bool{}
+	for range 3000 {
+		// Mostly zeros, which an abbreviation cannot tell from the end of a key.
+		key := make([]byte, 1+random.IntN(20))
+		key[random.IntN(len(key))] = byte(random.IntN(3) * 127)
+		keys[string(key)] = true
+		draft.Put(key, key)
+	}
+	require.NoError(t, g.Apply(draft.Seal()))
+	want := slices.Sorted(maps.Keys(keys))
+	for _, first := range []int{0, len(want) / 2} {
+		var got []string
+		for _, c := range g.dirty.sorted(nil, []byte(want[first])) {
+			require.Equal(t, c.key, c.value)
+			got = append(got, string(c.key))
+		}
+		require.Equal(t, want[first:], got)
+	}
+}
+
 func TestAGroupThatIsNotReadIndexesOnlyWhatBoundsTheNextRead(t *testing.T) {
 	g, value := new(Group), strings.Repeat("v", 64<<10)
 	for i := range 2 * maxLag / len(value) {
@@ -145,4 +167,20 @@ func BenchmarkFollow(b *testing.B) {
 		g.Get(keys[0])
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(keys)*writesEach), "ns/write")
+}
+
+// BenchmarkCheckpoint saves what one shard of a busy hub has changed.
+func BenchmarkCheckpoint(b *testing.B) {
+	const channels, rowsEach = 1000, 10
+	g, _ := open(b, vfs.NewMem()).Group(1)
+	random, draft, value := rand.New(rand.NewPCG(1, 1)), NewDraft(g), make([]byte, 120)
+	for _, row := range random.Perm(channels * rowsEach) {
+		draft.Put(fmt.Appendf(nil, "c%08dv%d", row/rowsEach, row%rowsEach), value)
+	}
+	require.NoError(b, g.Apply(draft.Seal()))
+	c := g.Freeze(nil)
+	b.ReportAllocs()
+	for b.Loop() {
+		require.NoError(b, c.Save())
+	}
 }
