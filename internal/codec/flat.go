@@ -200,7 +200,17 @@ func Present[T any](w *Walker, field **T) bool {
 }
 
 // List walks a slice, each of whose elements must take at least a byte.
-func List[S ~[]T, T any](w *Walker, field *S, walk func(*T, *Walker)) {
+func List[S ~[]T, T any](w *Walker, field *S, walk func(*T, *Walker)) { list(w, field, nil, walk) }
+
+// ReusedList is List, but a reader overwrites the slice's memory if that is large enough.
+func ReusedList[S ~[]T, T any](w *Walker, field *S, walk func(*T, *Walker)) {
+	if w.reading {
+		*field = (*field)[:0]
+	}
+	list(w, field, *field, walk)
+}
+
+func list[S ~[]T, T any](w *Walker, field *S, room S, walk func(*T, *Walker)) {
 	n := uint64(len(*field))
 	Number(w, &n)
 	if w.reading && n > 0 {
@@ -208,7 +218,12 @@ func List[S ~[]T, T any](w *Walker, field *S, walk func(*T, *Walker)) {
 			w.data, w.broken = nil, true
 			return
 		}
-		*field = make(S, n)
+		if n <= uint64(cap(room)) {
+			*field = room[:n]
+			clear(*field)
+		} else {
+			*field = make(S, n)
+		}
 	}
 	for i := range *field {
 		walk(&(*field)[i], w)

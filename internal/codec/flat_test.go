@@ -59,3 +59,18 @@ func FuzzFlat(f *testing.F) {
 		}
 	})
 }
+
+type reusedSamples []sample
+
+func (s *reusedSamples) Walk(w *Walker) { ReusedList(w, s, (*sample).Walk) }
+
+func TestAReusedListKeepsNothingOfItsLastValues(t *testing.T) {
+	var read reusedSamples
+	for _, want := range []reusedSamples{{*full, *full}, {{}}, {}, {{}, {}, *full}} {
+		StoredIn(Marshal(&want), &read)
+		require.Equal(t, want, read)
+	}
+	first := &read[0]
+	StoredIn(Marshal(&reusedSamples{{}}), &read)
+	require.Same(t, first, &read[0])
+}

@@ -77,5 +77,5 @@ func (b *Batch) Walk(w *codec.Walker) {
 	codec.Number(w, &length)
 	codec.Number(w, &b.Ahead)
 	b.After = b.Through - length
-	codec.List(w, &b.Forwards, (*Forward).Walk)
+	codec.ReusedList(w, &b.Forwards, (*Forward).Walk)
 }

@@ -59,14 +59,15 @@ func appendBatch(body []byte, shard group.Index, batch []byte) []byte {
 // batchSize is that of the first batch, with its header.
 func batchSize(body []byte) int64 { return batchHeader + int64(binary.BigEndian.Uint32(body[2:])) }
 
+// eachBatch reuses one Batch, so visit must copy the forwards that it keeps.
 func eachBatch(body []byte, visit func(group.Index, *forwards.Batch)) error {
 	var b forwards.Batch
 	for len(body) > 0 {
 		if len(body) < batchHeader || batchSize(body) > int64(len(body)) {
 			return errDamaged
 		}
-		b = forwards.Batch{}
-		if err := codec.Unmarshal(body[batchHeader:batchSize(body)], &b); err != nil {
+		b = forwards.Batch{Forwards: b.Forwards}
+		if err := codec.Borrow(body[batchHeader:batchSize(body)], &b); err != nil {
 			return err
 		}
 		visit(group.Index(binary.BigEndian.Uint16(body)), &b)
