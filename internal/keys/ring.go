@@ -4,13 +4,12 @@
 package keys
 
 import (
-	"crypto/hmac"
-	"crypto/sha256"
 	"encoding/binary"
 	"sync"
 
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/hashes"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -47,9 +46,7 @@ func (r *Ring) Secret(purpose string, data ...[]byte) [32]byte {
 	for _, d := range data {
 		input = append(binary.BigEndian.AppendUint32(input, uint32(len(d))), d...)
 	}
-	mac := hmac.New(sha256.New, r.seed[:])
-	mac.Write(input)
-	return [32]byte(mac.Sum(input[:0]))
+	return hashes.HMAC(r.seed[:], input)
 }
 
 // PaymentKey names the key to which a peer's commitments pay our balance. Each from 1 to PoolSize may
