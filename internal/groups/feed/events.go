@@ -43,8 +43,10 @@ type Feed struct {
 	InvoiceText func(ln.Hash) string
 	// first is the oldest event that has not been pruned.
 	first, next uint64
-	origins     origins
-	waiting     []*group.Call
+	// newest is the stamp of the event before next, or zero if an earlier leader added that.
+	newest  uint32
+	origins origins
+	waiting []*group.Call
 	// forwards is the last row that was counted in, and unflushed says that it is not written yet.
 	forwards  op.Forwards
 	unflushed bool
@@ -86,7 +88,7 @@ func (f *Feed) Add(body any) {
 	if f.next >= Kept+slack {
 		f.env.Delete(eventKey(f.next - Kept - slack))
 	}
-	f.next++
+	f.next, f.newest = f.next+1, op.Stamp(event.At)
 	f.env.Put(nextKey, binary.BigEndian.AppendUint64(nil, f.next))
 	for _, call := range f.waiting {
 		call.Reply(&op.Events{Events: []op.Event{{At: event.At, Body: codec.Pack(body)}}, Origins: f.origins[f.next-1]})
@@ -127,6 +129,9 @@ func (f *Feed) promised() uint64 { return max(f.first, f.next-min(f.next, Kept))
 func (f *Feed) stampBefore(n uint64) uint32 {
 	if n <= f.oldest() {
 		return 0
+	}
+	if n == f.next && f.newest != 0 { // A reader that keeps up asks for it after each event.
+		return f.newest
 	}
 	return op.Stamp(codec.Stored[op.Event](f.env.Get(eventKey(n - 1))).At)
 }
