@@ -145,15 +145,20 @@ func (d *Daemon) Serve(ctx context.Context) (err error) {
 
 // logEvent reports what an operator follows. It leaves payments out: there are too many.
 func logEvent(log *slog.Logger, event any) {
+	debugging := log.Enabled(context.Background(), slog.LevelDebug) // A hub has thousands of those events a second.
 	switch e := event.(type) {
 	case *op.Settlement:
 		log.Info("settlement", "id", e.ID, "status", e.Status, "called", len(e.Members), "reason", e.Reason)
 	case *op.Splice:
 		log.Info("splice", "channel", e.Channel.String(), "status", e.Status, "amount_sat", e.Amount, "reason", e.Reason)
 	case *op.Wake:
-		log.Debug("wake", "node_id", e.Peer.String(), "channel", e.Channel.String(), "until", e.Until)
+		if debugging {
+			log.Debug("wake", "node_id", e.Peer.String(), "channel", e.Channel.String(), "until", e.Until)
+		}
 	case *op.Channel:
-		log.Debug("channel", "channel", e.Alias.String(), "status", e.Status, "online", e.Online, "candidates", len(e.Candidates))
+		if debugging {
+			log.Debug("channel", "channel", e.Alias.String(), "status", e.Status, "online", e.Online, "candidates", len(e.Candidates))
+		}
 	}
 }
 

@@ -110,9 +110,11 @@ func (s *waker) look(e *entry) (next time.Time) {
 		if h.Settled {
 			patience = quietForSettled
 		}
-		if silence := r.link.Silence(); r.probed.IsZero() && silence < patience {
-			s.lookAgainBefore(v, h)
-			return now.Add(max(patience-silence, min(2*(age-patience), lastRewake)))
+		if r.probed.IsZero() { // Silence costs a system call.
+			if silence := r.link.Silence(); silence < patience {
+				s.lookAgainBefore(v, h)
+				return now.Add(max(patience-silence, min(2*(age-patience), lastRewake)))
+			}
 		}
 		s.liveness.probe(r)
 		return now.Add(lookEvery)
