@@ -41,6 +41,15 @@ Just after the last peers had left, the lab read 2,379 bytes of heap for each ch
 It reads them within 10 s, while a peer is evicted only after 30 s, so about 100,000 channels were probably still in memory. Caches of a fixed size count too, such as 140 MB of combs on each machine.
 We have not confirmed that this explains the whole difference.
 
+## The million again
+
+1b93aed0 [loads a shard beside the turns](loading-beside-the-turns.md). It ran once, on other virtual machines and without the profiler, so the differences are not the code's alone. It also failed, with no failed payment and an exact audit.
+
+- The clear p99 was 1,094 ms. One of the twelve hosts of the peers had a part in 41% to 91% of the slow payments in four of the eight slow spells, so some of that tail is the lab's.
+- The return of the machine's leads made about 4,400 payments slow, where it had made up to 30,000.
+- **The failover still took 2.5 s,** and the payments that it hit had a p99 of 7.4 s, which is worse. One survivor spent 6.2 s in all on loading its new shards. We had expected 0.3 s for each, from their CPU time.
+- The heap was 742 bytes a channel, where we had expected 400.
+
 ## Four machines on `saturate.toml`
 
 2973c9d3 was offered 100,000 payments a second (`--scale 0.08`), with thirteen machines for the peers. **It collapsed:** 30% of the payments succeeded, at 20,000 a second, and the drain did not end. Every balance was exact.
