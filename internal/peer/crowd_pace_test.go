@@ -32,6 +32,22 @@ func TestHandshakesSpeedUpOnlyWhileTheShardsKeepUp(t *testing.T) {
 	require.InDelta(t, leastHandshakeRate+handshakeBurst, inASecond(2*promptAdmission), 2, "the next crowd starts slowly too")
 }
 
+func TestTheFirstCallersAfterATakeoverDoNotWait(t *testing.T) {
+	t.Parallel()
+	undelayed := func(after time.Duration) (handshakes int) {
+		s, now := newSlowStart(2), time.Unix(1e9, 0)
+		for range 4 { // A failed machine's shards come together, and share one burst.
+			s.tookOver(now)
+		}
+		for s.delay(now.Add(after)) == 0 {
+			handshakes++
+		}
+		return handshakes
+	}
+	require.Equal(t, 2*(takeoverBurst+handshakeBurst), undelayed(time.Second))
+	require.Equal(t, 2*handshakeBurst, undelayed(takeoverWindow), "a later crowd is paced as usual")
+}
+
 func TestThePeersOfACrowdedMachineSpreadTheirDials(t *testing.T) {
 	t.Parallel()
 	hub, phone := NewManager(Config{Key: secret(hubKey)}), NewManager(Config{Key: secret(phoneKey)})

@@ -13,6 +13,9 @@ const (
 	leastHandshakeRate = 400
 	// handshakeBurst, also for each core, lets a few callers that come together in at once.
 	handshakeBurst = 64
+	// For takeoverWindow after a machine takes over a shard, takeoverBurst more for each core need not wait. The peers that
+	// dial at once are those with a payment waiting, since the idle ones spread their dials by themselves.
+	takeoverBurst, takeoverWindow = 800, 3 * time.Second
 	// handshakeTick is added to each wait for a turn.
 	handshakeTick = 5 * time.Millisecond
 	// The rate is multiplied or divided by rateStep in each ratePeriod.
@@ -27,6 +30,7 @@ func cores() int { return min(runtime.GOMAXPROCS(0), runtime.NumCPU()) }
 // slowStart paces the handshakes of a crowd. Their rate begins low, and grows for as long as the shards
 // handle new links promptly, since a payment waits as long at each of its own steps.
 type slowStart struct {
+	cores   int
 	least   rate.Limit
 	limiter *rate.Limiter
 
@@ -36,11 +40,23 @@ type slowStart struct {
 	links   int
 	took    time.Duration
 	delayed bool
+	// exempt is how many more handshakes skip the limiter until exemptUntil.
+	exempt      int
+	exemptUntil time.Time
 }
 
 func newSlowStart(cores int) *slowStart {
 	least := rate.Limit(leastHandshakeRate * cores)
-	return &slowStart{least: least, limiter: rate.NewLimiter(least, handshakeBurst*cores)}
+	return &slowStart{cores: cores, least: least, limiter: rate.NewLimiter(least, handshakeBurst*cores)}
+}
+
+// TookOver says that this machine has begun to lead a shard, whose peers are about to connect.
+func (m *Manager) TookOver() { m.admission.slowStart.tookOver(time.Now()) }
+
+func (s *slowStart) tookOver(now time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.exempt, s.exemptUntil = takeoverBurst*s.cores, now.Add(takeoverWindow)
 }
 
 // delay returns how long the next handshake has to wait.
@@ -50,6 +66,10 @@ func (s *slowStart) delay(now time.Time) time.Duration {
 	if age := now.Sub(s.revised); age >= ratePeriod {
 		s.limiter.SetLimitAt(now, s.nextRate(age))
 		s.revised, s.links, s.took, s.delayed = now, 0, 0, false
+	}
+	if s.exempt > 0 && now.Before(s.exemptUntil) {
+		s.exempt--
+		return 0
 	}
 	delay := s.limiter.ReserveN(now, 1).DelayFrom(now)
 	s.delayed = s.delayed || delay > 0
