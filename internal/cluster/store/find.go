@@ -1,9 +1,10 @@
 package store
 
-// Find returns the last value that a record writes under a key of one byte, or nil. The result is a part of the record.
-func Find(record []byte, key byte) (value []byte) {
+// Find checks a record, and returns the last value that it writes under a key of one byte, or nil. The result is a part of the record.
+func Find(record []byte, key byte) (value []byte, _ error) {
 	var first byte // of the key that the reader is on
-	for r := (reader{record: record}); r.next(); {
+	r := reader{record: record}
+	for r.next() {
 		if r.shared == 0 && len(r.rest) > 0 {
 			first = r.rest[0]
 		}
@@ -11,5 +12,5 @@ func Find(record []byte, key byte) (value []byte) {
 			value = r.value
 		}
 	}
-	return value
+	return value, r.err()
 }

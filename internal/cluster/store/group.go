@@ -68,14 +68,21 @@ func (db *DB) Group(id uint64) (g *Group, mark []byte) {
 
 // Apply carries out a record that a Draft made. It keeps the record, which must never change.
 func (g *Group) Apply(record []byte) error {
-	if err := checkRecord(record); err != nil || len(record) == 0 {
-		return err
+	_, err := g.ApplyAndFind(record, 0)
+	return err
+}
+
+// ApplyAndFind is Apply and Find in one pass over the record.
+func (g *Group) ApplyAndFind(record []byte, key byte) ([]byte, error) {
+	value, err := Find(record, key)
+	if err != nil || len(record) == 0 {
+		return nil, err
 	}
 	g.dirty.add(record)
 	if g.dirty.lag > maxLag {
 		g.dirty.index(maxLag - stride)
 	}
-	return nil
+	return value, nil
 }
 
 // Index spares the next read the wait for what has been applied so far.

@@ -111,14 +111,6 @@ func (r *reader) err() error {
 	return nil
 }
 
-func checkRecord(record []byte) error {
-	r := reader{record: record}
-	for more := true; more; {
-		more = r.next()
-	}
-	return r.err()
-}
-
 // EachWrite visits a record's writes in order. A nil value deletes its key. visit must copy a key that it keeps.
 func EachWrite(record []byte, visit func(key, value []byte)) error {
 	r, key := reader{record: record}, []byte{}

@@ -24,8 +24,8 @@ func TestKeysShareTheirBeginnings(t *testing.T) {
 	require.Equal(t, pairs, read)
 	require.Less(t, len(w.record), len(record(pairs...))-maxShared)
 
-	require.Error(t, checkRecord([]byte{runStart, 2, 1, 0}), "it shares with nothing")
-	require.Error(t, checkRecord(w.record[:len(w.record)-1]))
+	require.Error(t, EachWrite([]byte{runStart, 2, 1, 0}, func(_, _ []byte) {}), "it shares with nothing")
+	require.Error(t, EachWrite(w.record[:len(w.record)-1], func(_, _ []byte) {}))
 }
 
 // Keys come and go in thousands, so that slots collide, move up and are used again. A Snapshot that is

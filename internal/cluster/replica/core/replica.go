@@ -244,8 +244,9 @@ func (r *replica) apply(e *entry) error {
 		}
 	}
 	prefetch.Slice(e.Data) // It is checked from one length to the next.
-	r.core.Tap.applied(r, e.Data)
-	return r.data.Apply(e.Data)
+	tapped, err := r.data.ApplyAndFind(e.Data, r.core.Tap.Key)
+	r.core.Tap.applied(r, tapped)
+	return err
 }
 
 // committed is the last entry that is flushed on a majority of disks, as far as this replica knows.

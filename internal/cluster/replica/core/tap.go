@@ -15,29 +15,23 @@ type Tap struct {
 	Take func(GroupID, []byte)
 }
 
-func (t *Tap) find(record []byte) []byte {
-	if t.Take == nil {
-		return nil
-	}
-	return store.Find(record, t.Key)
-}
-
 // applied leaves out what a single replica applies as it leads, since that has not been flushed yet.
-func (t *Tap) applied(r *replica, record []byte) {
+func (t *Tap) applied(r *replica, value []byte) {
 	if r.core.alone() && r.leadership != nil {
 		return
 	}
-	if value := t.find(record); value != nil {
+	if t.Take != nil && value != nil {
 		t.Take(r.id, value)
 	}
 }
 
 // proposed has such a record shown when it passes the gate, ahead of its other effects.
 func (t *Tap) proposed(g *leadership, record []byte) {
-	if !g.replica.core.alone() {
+	if t.Take == nil || !g.replica.core.alone() {
 		return
 	}
-	if value := bytes.Clone(t.find(record)); value != nil {
+	found, _ := store.Find(record, t.Key) // Applying it reports any error.
+	if value := bytes.Clone(found); value != nil {
 		g.effects = slices.Insert(g.effects, 0, func() { t.Take(g.replica.id, value) })
 	}
 }
