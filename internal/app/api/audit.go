@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -16,6 +17,7 @@ import (
 
 	"harborlane.example/spliced/internal/app/auditlog"
 	"harborlane.example/spliced/internal/app/node"
+	"harborlane.example/spliced/internal/bip21"
 	"harborlane.example/spliced/internal/op"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
@@ -130,7 +132,7 @@ func describeValue(field protoreflect.FieldDescriptor, value protoreflect.Value)
 		if field.Name() == "invoice" {
 			most = maxRecordedList
 		}
-		quoted := strconv.QuoteToASCII(strings.Join(strings.Fields(v), " "))
+		quoted := strconv.QuoteToASCII(strings.Join(strings.Fields(payeeIn(field.Name(), v)), " "))
 		if len(quoted) > most {
 			return strings.TrimRight(quoted[:most], `\`) + `..."`
 		}
@@ -146,6 +148,20 @@ func describeValue(field protoreflect.FieldDescriptor, value protoreflect.Value)
 		}
 	}
 	return value.String()
+}
+
+// payeeIn reduces a bitcoin: URI to the part that the field pays, which a long label could otherwise push out of the record.
+func payeeIn(field protoreflect.Name, value string) string {
+	if !bip21.Is(value) {
+		return value
+	}
+	switch uri, _ := bip21.Parse(value); field {
+	case "address":
+		return cmp.Or(uri.Address, value)
+	case "invoice":
+		return cmp.Or(uri.Lightning, value)
+	}
+	return value
 }
 
 func (s *service) ListAuditLog(ctx context.Context, r *pb.ListAuditLogRequest) (*pb.ListAuditLogResponse, error) {

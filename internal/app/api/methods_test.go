@@ -72,3 +72,9 @@ func TestABumpIsRecordedWithItsFee(t *testing.T) {
 	require.Equal(t, ln.Msat(24_000_000), spent)
 	require.Equal(t, "child", reference)
 }
+
+func TestPaddingAURIDoesNotHideItsPayee(t *testing.T) {
+	uri := "bitcoin:?label=" + strings.Repeat("x", maxRecordedList) + "&bc=bc1payee&lightning=lnbc1payee"
+	require.Equal(t, `address="bc1payee"`, describeFields((&pb.SpliceOutRequest{Address: uri}).ProtoReflect()))
+	require.Equal(t, `invoice="lnbc1payee"`, describeFields((&pb.PayInvoiceRequest{Invoice: uri}).ProtoReflect()))
+}
