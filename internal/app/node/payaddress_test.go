@@ -138,3 +138,14 @@ func TestAnUnpayableInvoiceLeavesTheKeyFree(t *testing.T) {
 		require.NoError(s.t, paid(server.pay(s.t.Context(), s.machine())))
 	})
 }
+
+func TestAURIsAmountBindsAnInvoiceThatHasNone(t *testing.T) {
+	onStage(t, func(s *stage) {
+		ctx, m := s.t.Context(), s.machine()
+		text, err := (&addressServer{stage: s}).Invoice(ctx, nil, 0)
+		require.NoError(s.t, err)
+		uri := "bitcoin:?amount=0.0000005&lightning=" + text
+		require.ErrorContains(s.t, paid(m.PayInvoice(ctx, &PayInvoice{Invoice: uri, Amount: 500_000})), "must be the 50000 msat")
+		require.NoError(s.t, paid(m.PayInvoice(ctx, &PayInvoice{Invoice: uri, Amount: 50_000})))
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"harborlane.example/spliced/internal/bip21"
@@ -74,6 +75,12 @@ func invoiceInURI(text string) (*invoice.Invoice, error) {
 	return inv, err
 }
 
+// amountInURI is zero for a bare invoice. It never stands in for a request's amount, which a daily limit has been charged.
+func amountInURI(text string) ln.Msat {
+	uri, _ := bip21.Parse(text)
+	return uri.Amount.Msat()
+}
+
 // PayInvoice pays an invoice, as Pay does.
 func (n *Node) PayInvoice(ctx context.Context, r *PayInvoice) (*op.Payment, error) {
 	arrived := n.arrival(ctx)
@@ -142,6 +149,8 @@ func (n *Node) payFor(ctx context.Context, r *PayInvoice) (*op.Pay, error) {
 		return nil, err
 	case inv.Network != invoice.Network(n.cfg.Params):
 		return nil, op.BadField("invoice", "is for another network than %s", n.cfg.Params.Name)
+	case inv.Amount == 0 && !slices.Contains([]ln.Msat{0, r.Amount}, amountInURI(r.Invoice)):
+		return nil, op.BadField("amount_msat", "must be the %d msat that the URI asks for", amountInURI(r.Invoice))
 	case inv.Amount == 0 && r.Amount == 0:
 		return nil, op.BadField("amount_msat", "is required, because the invoice has no amount")
 	case inv.Amount != 0 && r.Amount != 0 && r.Amount != inv.Amount:
