@@ -29,11 +29,14 @@ type arrival struct {
 	pay          *op.Pay
 }
 
-func newArrival(t *testing.T, hub, phone rig.Options) *arrival {
+func newArrival(t *testing.T, hub, phone rig.Options, watch ...func(hub *rig.Node)) *arrival {
 	a := &arrival{harbor: &harbor{}}
 	hub.Shards, hub.Sell = 3, &lsps.Terms{MinFee: openingFee, MaxPayment: 100 * largeAmount, Spare: 200_000, MaxUnpaid: 3}
 	a.World, a.hub, a.phones = rig.Star(t, 1, 1, hub)
 	a.payer = a.phones[0]
+	for _, begin := range watch {
+		begin(a.hub)
+	}
 	a.phone = a.addPhone("phone", phone)
 	a.pay = a.invoice(a.phone.Node, largeAmount)
 	return a
@@ -370,4 +373,17 @@ func TestNoArrivalBringsLessThanItCosts(t *testing.T) {
 		require.Positive(t, r.Fee)
 		require.GreaterOrEqual(t, invoice.FeeKept.Sat(), r.Fee)
 	}
+}
+
+func TestAnArrivalCountsAsAForwardOverThePayeesChannel(t *testing.T) {
+	var history *rig.History
+	a := newArrival(t, rig.Options{}, rig.Options{}, func(hub *rig.Node) { history = rig.KeepHistory(hub) })
+	before := a.phone.Far.View().Activity.Out
+	a.send()
+	a.windDown(3)
+	require.NotEmpty(t, history.Forwards)
+	last := history.Forwards[len(history.Forwards)-1]
+	require.Equal(t, a.pay.Hash, last.Hash)
+	require.Equal(t, a.phone.Far.Alias, last.Out)
+	require.Equal(t, before.Amount+largeAmount, a.phone.Far.View().Activity.Out.Amount)
 }

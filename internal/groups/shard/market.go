@@ -96,6 +96,11 @@ func (m *market) Owes(id ln.NodeID, hash ln.Hash) bool {
 	return slices.ContainsFunc(m.ChannelsOf(id), pushes) || m.repayments.owes(id, hash)
 }
 
+// CountPaidOut implements liquidity.Shard.
+func (m *market) CountPaidOut(alias ln.ShortID, origin []byte) {
+	activity{m.host}.paidOut(m.table.Use(alias), origin)
+}
+
 // Parks implements liquidity.Shard.
 func (m *market) Parks(alias ln.ShortID) bool {
 	return slices.ContainsFunc(m.table.Get(alias).remote.parked, func(p *parked) bool { return p.offer.Channel == alias })

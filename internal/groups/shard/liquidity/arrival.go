@@ -179,6 +179,8 @@ func (s *Seller) collect(o *order, f *firstPayment) {
 	m := &a.offer
 	o.arrival, o.Opened = nil, true
 	for _, p := range s.takeParts(o, f.members()) {
+		p.Channel = a.channel
+		s.shard.CountPaidOut(a.channel, p.Origin)
 		s.htlcSwitch.Resolved(&p, htlc.Outcome{Preimage: a.answer.Preimage})
 	}
 	feeLimit := max(splicing.DefaultFeeLimit(m.Added), pushFeeFactor*f.openingFee.Sat())

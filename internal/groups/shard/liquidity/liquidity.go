@@ -40,6 +40,8 @@ type Shard interface {
 	Use(alias ln.ShortID) *channel.Channel
 	// Owes reports whether we have collected a payment for a peer, and have yet to deliver it.
 	Owes(peer ln.NodeID, hash ln.Hash) bool
+	// CountPaidOut adds a settled offer to a channel's activity.
+	CountPaidOut(alias ln.ShortID, origin []byte)
 	// Parks reports whether a payment is parked for a channel.
 	Parks(alias ln.ShortID) bool
 	// Probe pings a peer if it may have been suspended.
