@@ -225,6 +225,13 @@ func (w *midway) keepRevoked(earlier, dir string) {
 	gina, hana := w.named["gina"], w.named["hana"]
 	machines := append(slices.Clone(w.hub), gina.Machine, hana.Machine)
 	putBack(earlier, machines)
+	// On its own host each would know that it is stale, and publish nothing.
+	for _, m := range machines {
+		m.LoseMark()
+		word, err := w.lastWord(m)
+		require.NoError(w, err)
+		require.NoError(w, os.RemoveAll(word))
+	}
 	clitest.Start(machines...)
 	w.both(gina, "usable", usable)
 	w.both(hana, "usable", usable)
