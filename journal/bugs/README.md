@@ -226,6 +226,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [ledger-5](ledger-5-a-ghost-of-the-lost-history.md) | after an override, a machine stays sidelined by a history that was lost |
 | [light-1](light-1-a-flood-hides-a-close.md) | a flood of the funding's script hides a close from a light phone |
 | [light-2](light-2-a-restore-misses-its-own-close.md) | a light restore misses the phone's own close after many splices |
+| [light-3](light-3-a-large-history-is-never-read.md) | a light restore never ends if the wallet's transactions pass 64 MB |
 | [links-2](links-2-a-blind-start-hangs-payments.md) | a phone that starts without its chain server goes online and drops the hub's signature |
 | [links-3](links-3-first-payment-priced-out.md) | in a spike an invoice that buys a channel gets none, and is busy at every try |
 | [links-4](links-4-a-mined-splice-never-locks.md) | a splice that is mined and never locked raises no alarm |

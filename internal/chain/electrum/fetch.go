@@ -130,6 +130,8 @@ func (s *session) locate(in *headers, txs ...chain.Receipt) ([]int, error) {
 type minedTx struct {
 	*chain.Tx
 	block chain.Cursor
+	// size is that of its first download, whose witnesses may since have been replaced.
+	size int
 	// witnessed holds the outputs whose spends in it have passed checkWitnesses. It is replaced, and never changed.
 	witnessed spentOutputs
 }
@@ -163,7 +165,7 @@ func (s *session) prove(wanted ...chain.Receipt) ([]minedTx, error) {
 		if txs[tx.ID] == nil {
 			return nil, fmt.Errorf("it lists transaction %v, but does not give it", tx.ID)
 		}
-		mined[i] = minedTx{Tx: &chain.Tx{MsgTx: txs[tx.ID], ID: tx.ID, Index: positions[i]}, block: best.cursor(tx.Height)}
+		mined[i] = minedTx{Tx: &chain.Tx{MsgTx: txs[tx.ID], ID: tx.ID, Index: positions[i]}, block: best.cursor(tx.Height), size: txs[tx.ID].SerializeSize()}
 	}
 	return mined, nil
 }

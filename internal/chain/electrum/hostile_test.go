@@ -118,6 +118,37 @@ func TestAFloodOfLargeTransactionsHidesNoOtherScripts(t *testing.T) {
 	})
 }
 
+// bulk is the size of a transaction from mineBulky.
+const bulk = 3 << 20
+
+func (w *world) mineBulky(out *wire.TxOut) {
+	anyone := append([]byte{txscript.OP_2, 2}, 1, 1)
+	coin := w.fund(wire.NewTxOut(2*out.Value, anyone))[0]
+	w.mine(1)
+	require.NoError(w, w.sim.Force(&wire.MsgTx{Version: 2, TxIn: []*wire.TxIn{wire.NewTxIn(&coin, nil, wire.TxWitness{make([]byte, bulk)})}, TxOut: []*wire.TxOut{out}}))
+	w.mine(1)
+}
+
+func TestWhatASessionHasReadIsNoFlood(t *testing.T) {
+	inWorld(t, func(w *world) {
+		f, _ := w.watchFunding()
+		f.query.Filter.AddScript(output(10).PkScript)
+		w.start()
+		for _, one := range w.client.servers {
+			one.session.bytes = floodBytes - bulk/2 // so that one transaction fills the budget
+		}
+		w.mineBulky(output(10))
+		for range shortHistory + 1 {
+			f.read(time.Minute)
+			w.fund(output(10))
+			w.mine(1)
+		}
+		f.read(time.Minute)
+		require.Len(w, f.query.Read.Txs, shortHistory+2)
+		require.Empty(w, w.sight().Blind, w.sight().Reason)
+	})
+}
+
 func TestAFullCacheKeepsTheNewestOutputs(t *testing.T) {
 	c := newCache()
 	for n := range uint32(maxCachedOutputs + 10) {

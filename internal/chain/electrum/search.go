@@ -83,7 +83,32 @@ func (s *session) search(queries []chain.Query, upTo int32) (results map[string]
 		}
 		results[q.Reader] = r
 	}
+	s.forgetRead(results)
 	return results, nil
+}
+
+// forgetRead frees the room of the transactions that no reader needs any more. In a flood they stay, since the rest of it
+// would cause a replay that needs them again, without end.
+func (s *searcher) forgetRead(results map[string]*result) {
+	needed := map[chain.Receipt]bool{}
+	for _, r := range results {
+		if errors.Is(r.gap, errFlooded) {
+			return
+		}
+		for _, tx := range r.txs {
+			needed[tx.receipt()] = true
+		}
+	}
+	s.forget(func(tx minedTx) bool { return !needed[tx.receipt()] })
+}
+
+func (s *searcher) forget(match func(minedTx) bool) {
+	for receipt, tx := range s.proved {
+		if match(tx) {
+			delete(s.proved, receipt)
+			s.bytes -= tx.size
+		}
+	}
 }
 
 // searchForeign is searchFor the whole filter. A cheat could name an output whose script has a huge history, to keep the phone from
@@ -203,7 +228,7 @@ func (s *session) listMined(f *chain.Filter, outputs outputSet, upTo int32) (lis
 // proveNew proves what this session has yet to. Short histories go first, so that a flood of one script hides no other's.
 func (s *session) proveNew(wanted listing) error {
 	best := s.client.headers()
-	maps.DeleteFunc(s.proved, func(_ chain.Receipt, tx minedTx) bool { return !best.has(tx.block) })
+	s.forget(func(tx minedTx) bool { return !best.has(tx.block) })
 	fresh := slices.SortedFunc(maps.Keys(wanted), func(a, b chain.Receipt) int { return wanted[a] - wanted[b] })
 	fresh = slices.DeleteFunc(fresh, func(tx chain.Receipt) bool { return s.proved[tx].Tx != nil })
 	for some := range slices.Chunk(fresh, linesAtOnce) {
@@ -215,7 +240,7 @@ func (s *session) proveNew(wanted listing) error {
 			return err
 		}
 		for _, tx := range txs {
-			s.proved[tx.receipt()], s.bytes = tx, s.bytes+tx.SerializeSize()
+			s.proved[tx.receipt()], s.bytes = tx, s.bytes+tx.size
 		}
 		if s.bytes > maxProvedBytes {
 			return errOversized
@@ -292,7 +317,7 @@ func (s *session) witness(m minedTx, spent spentOutputs) (minedTx, error) {
 	for at := range spent {
 		if m.witnessed[at] == nil {
 			tx, err := s.withTrueWitnesses(m.ID, m.MsgTx, spent.at)
-			return minedTx{&chain.Tx{MsgTx: tx, ID: m.ID, Index: m.Index}, m.block, spent}, err
+			return minedTx{&chain.Tx{MsgTx: tx, ID: m.ID, Index: m.Index}, m.block, m.size, spent}, err
 		}
 	}
 	return m, nil
