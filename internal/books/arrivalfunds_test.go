@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/chain/chaintest"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -76,4 +77,53 @@ func TestAnAcceptanceThatIsRepeatedAtEveryTurnGetsOneResult(t *testing.T) {
 	}
 	a.windDown(3)
 	a.paidOnce(1)
+}
+
+func TestNothingElseTakesTheMoneyOfAPaymentThatWaitsForItsPayee(t *testing.T) {
+	topUp := func(a *arrival, end *rig.End, amount ln.Sat, mode op.SpliceMode) {
+		rig.Ask[op.Splice](a.hub, &op.RequestSplice{ByRule: true, Key: a.Key(), Channel: end.Far.Alias, Amount: amount, Mode: mode})
+	}
+	for name, spend := range map[string]func(*arrival){
+		"a sale": func(a *arrival) {
+			rig.Ask[op.Splice](a.payer.Node, &op.RequestSplice{Key: a.Key(), Channel: a.payer.Alias, Amount: -openingFee.Sat(), Inbound: 400_000})
+		},
+		"a top-up":                      func(a *arrival) { topUp(a, a.payer, 400_000, op.SpliceAuto) },
+		"a top-up by a standard splice": func(a *arrival) { topUp(a, a.payer, 400_000, op.SpliceNow) },
+		"two top-ups that each fit alone": func(a *arrival) {
+			topUp(a, a.payer, 150_000, op.SpliceAuto)
+			topUp(a, a.phones[2], 150_000, op.SpliceAuto)
+			a.settleAndLock()
+			require.ElementsMatch(a.T, []bool{true, false}, []bool{a.payer.Far.Splice().Status == op.SpliceLocked, a.phones[2].Far.Splice().Status == op.SpliceLocked})
+		},
+		"the largest withdrawal": func(a *arrival) {
+			for amount := ln.Sat(220_000); ; amount -= 100 {
+				if _, sent := a.hub.Groups[0].Ask(&op.Withdraw{Key: a.Key(), Script: chaintest.AnyAddress(0), Amount: amount}).(*op.Withdrawn); sent {
+					return
+				}
+				require.Greater(a.T, amount, ln.Sat(170_000))
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a := newArrival(t, rig.Options{}, rig.Options{})
+			a.phones = append(a.phones, a.Open(a.hub, 200_000, 0, a.Node("merchant", rig.Options{}))[0].Far)
+			a.spendAllBut(500_000)
+			a.phone.Far.Out.HoldAt(lnwire.TypeRollCall)
+			a.send()
+			require.Equal(t, op.InvoiceArriving, a.status())
+			a.phone.Wire.Cut()
+			a.Advance(2 * time.Minute)
+			spend(a)
+			a.settleAndLock()
+			a.windDown(5)
+			a.paidOnce(1)
+		})
+	}
+}
+
+func (a *arrival) settleAndLock() {
+	a.Run()
+	a.hub.Call(&op.Settle{Key: a.Key()})
+	a.Advance(2 * time.Minute)
+	a.Mine(3)
 }

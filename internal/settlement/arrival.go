@@ -12,7 +12,7 @@ import (
 // CanDraw reports whether a settlement could splice an amount into a channel, now or once the wallet's coins have confirmed.
 func (c *Coordinator) CanDraw(channel ln.ShortID, amount ln.Sat) bool {
 	rate := c.rateFor(0)
-	_, err := c.Wallet.Foresee(c.Owner(channel), wallet.Need{Amount: amount + minCoin, FeeRate: rate, MaxCoins: splice.MaxCoins})
+	_, err := c.Wallet.Foresee(c.Owner(channel), wallet.Need{Amount: amount + splice.MinHubChange, FeeRate: rate, MaxCoins: splice.MaxCoins})
 	return rate != 0 && err == nil
 }
 

@@ -17,8 +17,6 @@ import (
 )
 
 const (
-	// minCoin is the least change that the hub keeps, so that it always has an output to bump with.
-	minCoin ln.Sat = 10_000
 	// The hub's change is split while its wallet has fewer than poolSize coins of wallet.PoolCoin or more,
 	// so that several settlements can be open at once.
 	poolSize = 4

@@ -24,14 +24,40 @@ func (c *Coordinator) draw(r *letters.Report) {
 		if s.Roll != r.Roll || m == nil || m.LeftOut != "" || !s.inRound() {
 			continue
 		}
-		m.Draws, grant.Refusal = r.Draw, ""
-		if err := s.cover(s.drawn() + minCoin - wallet.Sum(s.Coins)); err != nil {
+		grant.Refusal = ""
+		err := s.grant(m, r.Draw)
+		if err != nil {
 			m.Draws, grant.Refusal = 0, err.Message
 			grant.Passing = c.Wallet.MayPass(c.Owner(r.Channel), wallet.Need{Amount: r.Draw, FeeRate: s.FeeRate, MaxCoins: splice.MaxCoins})
 		}
 		s.saveMember(m)
 	}
 	c.Tell(c.shardOf(r.Channel), &letters.Granted{Channel: r.Channel, Grant: grant})
+}
+
+// grant finds the coins for a draw. The wallet keeps nothing for a queued sale or top-up, so those get only what the
+// other splice-ins can spare. The settlement then earmarks their sum, until its coins have left the wallet.
+func (s *settlement) grant(m *member, amount ln.Sat) *op.Error {
+	unmarked := func(m *member) bool {
+		return m.LeftOut == "" && !m.Released && !s.c.Wallet.Earmarked(s.c.Owner(m.Channel))
+	}
+	m.Draws = amount
+	short := s.drawn() + splice.MinHubChange - wallet.Sum(s.Coins)
+	if !unmarked(m) {
+		return s.cover(short)
+	}
+	var sum ln.Sat
+	for _, other := range s.where(unmarked) {
+		sum += other.Draws
+	}
+	err := s.c.Wallet.CheckSpare(s.owner(), wallet.Need{Amount: sum, FeeRate: s.FeeRate})
+	if err == nil {
+		err = s.cover(short)
+	}
+	if err == nil {
+		s.c.Wallet.Earmark(s.owner(), sum)
+	}
+	return err
 }
 
 // drawn is what this round's members have been promised.

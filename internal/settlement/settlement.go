@@ -330,7 +330,7 @@ func (s *settlement) fund() {
 	// A coin that can pay for several bumps is best, but any will do.
 	weight, drawn := ln.Weight(len(s.members))*2*splice.ChannelWeight, s.drawn()
 	switch {
-	case !s.rationed() && (s.reserve(drawn+max(8*s.FeeRate.Fee(weight), 2*minCoin), 1) == nil || s.reserve(drawn+minCoin, splice.MaxCoins) == nil):
+	case !s.rationed() && (s.reserve(drawn+max(8*s.FeeRate.Fee(weight), 2*splice.MinHubChange), 1) == nil || s.reserve(drawn+splice.MinHubChange, splice.MaxCoins) == nil):
 		s.Reason = ""
 		s.enter(queued)
 		s.c.head.FundedAt = s.c.Height()
@@ -413,6 +413,7 @@ func (s *settlement) finish(reason string) {
 		s.c.Wallet.Refunder.Refund(s.Coins, s.FeeRate, cmp.Or(s.Budget, ln.MaxMoney))
 	}
 	s.c.Wallet.Release(s.owner())
+	s.c.Wallet.Earmark(s.owner(), 0)
 	s.Reason = reason
 	s.enter(finished)
 }

@@ -21,6 +21,8 @@ const (
 	MaxOutputs = 16
 	// BasicOutputs is the limit at a hub without lnwire.BatchedPayouts.
 	BasicOutputs = 2
+	// MinHubChange is the least change that the hub keeps in a settlement, so that it always has an output to bump with.
+	MinHubChange ln.Sat = 10_000
 )
 
 // MaxCandidates keeps a channel's batch of signatures within BOLT 2's 20.

@@ -122,10 +122,8 @@ func (w *Wallet) Build(owner string, outputs []*wire.TxOut, rate ln.FeeRate) (tx
 	if len(outputs) == 0 {
 		need.Amount += d.rate.Fee(changeWeight) + changeDust
 	}
-	if len(w.state.Earmarks)+len(w.state.Promises) > 0 {
-		if _, err = w.Foresee(owner, need); err != nil {
-			return nil, nil, 0, err
-		}
+	if err = w.CheckSpare(owner, need); err != nil {
+		return nil, nil, 0, err
 	}
 	chosen, err := w.gather(need, d.weight)
 	if err != nil {

@@ -145,6 +145,18 @@ func (w *Wallet) Foresee(owner string, n Need) ([]Coin, *op.Error) {
 	return plain(chosen), nil
 }
 
+// Earmarked reports whether the wallet keeps any money for owner.
+func (w *Wallet) Earmarked(owner string) bool { return w.state.Earmarks[owner] > 0 }
+
+// CheckSpare refuses a need that would take money which is kept for others than owner.
+func (w *Wallet) CheckSpare(owner string, n Need) *op.Error {
+	if len(w.state.Earmarks)+len(w.state.Promises) == 0 {
+		return nil
+	}
+	_, err := w.Foresee(owner, n)
+	return err
+}
+
 // MayPass reports whether a refusal of Reserve's could end with no new money: a reorg may have undone a coin for a while.
 func (w *Wallet) MayPass(owner string, n Need) bool {
 	_, err := w.Foresee(owner, n)

@@ -26,7 +26,7 @@ var pushRests = [...]time.Duration{5 * time.Second, time.Minute, 10 * time.Minut
 // CanPush reports whether Push may be called. A treasury rule's queued request gives way, since the rule will ask again.
 func (sp *Splicer) CanPush() bool {
 	is := sp.host.Condition()
-	free := sp.Request == nil || sp.Request.ByRule
+	free := sp.Request == nil || sp.Request.ByTreasury()
 	return sp.isHub() && free && sp.Kind() == None && sp.cannotJoin() == "" && !is.Closing && !is.Unpaid && is.Freshness != recovery.Stale
 }
 
@@ -44,7 +44,7 @@ func (sp *Splicer) Push(push lnwire.Push, amount, feeLimit ln.Sat) {
 	id := sp.host.Serial()
 	sp.Request = &request{
 		Splice: op.Splice{Key: fmt.Sprintf("arrival %v-%d", push.Hash, id), Channel: sp.host.Alias(), Amount: amount, FeeLimit: feeLimit, Created: sp.node.Now},
-		ID:     id, Push: push, sp: sp,
+		ID:     id, Push: push, FirstFee: lsps.Arrival.Cost(sp.node.Market()), sp: sp,
 	}
 	sp.Request.earmark()
 }

@@ -10,6 +10,7 @@ import (
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/splice"
 )
 
 const (
@@ -48,10 +49,14 @@ func (r *request) awaitsPrice() bool {
 
 // kept is what the request keeps from other uses while it is queued.
 func (r *request) kept() ln.Sat {
-	return max(r.Amount, -r.Amount) + min(r.FeeLimit, feeHeadroom*r.FirstFee)
+	kept := max(r.Amount, -r.Amount) + min(r.FeeLimit, feeHeadroom*r.FirstFee)
+	if r.Push.Amount > 0 { // It gets a settlement of its own.
+		kept += splice.MinHubChange
+	}
+	return kept
 }
 
-// earmark has the wallet keep a splice-in's money. It keeps none for a treasury rule, which asks without knowing what the
+// earmark has the wallet keep a splice-in's money. It keeps none for a rule, which asks without knowing what the
 // wallet holds, and again after each failure. That could stop all openings and withdrawals for good.
 func (r *request) earmark() {
 	if r.Amount > 0 && !r.ByRule {

@@ -100,6 +100,9 @@ func (r *request) direct() *request {
 	return r
 }
 
+// ByTreasury reports whether a rule has queued it for a settlement.
+func (r *request) ByTreasury() bool { return r.settling() != nil && r.ByRule }
+
 // carried reports whether a candidate carries it out, and bound whether one does that we may not drop.
 func (r *request) carried() bool { return r.carriedBy(func(Standing) bool { return true }) }
 func (r *request) bound() bool   { return r.carriedBy(func(is Standing) bool { return is.binding }) }

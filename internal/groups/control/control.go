@@ -360,7 +360,7 @@ func (c *control) grant(alias ln.ShortID, n letters.CoinRequest) letters.Grant {
 		c.lend(alias, n.Need, &g)
 		return g
 	}
-	coins, err := c.wallet.Reserve(channelOwner(alias, false), n.Need)
+	coins, err := c.reserve(channelOwner(alias, false), n.Need)
 	if err != nil {
 		g.Refusal, g.Passing = err.Message, c.wallet.MayPass(channelOwner(alias, false), n.Need)
 		return g

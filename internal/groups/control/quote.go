@@ -7,6 +7,7 @@ import (
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/wallet"
 )
 
 // price plans a splice as its channel would, with the coins that the wallet would give it.
@@ -39,6 +40,16 @@ func (c *control) checkFunds(m *letters.CheckFunds) {
 		c.wallet.Promise(channelOwner(m.Channel, false), m.Channel, m.Amount)
 	}
 	c.tell(&letters.FundsChecked{Order: m.Order, Ticket: m.Ticket, Enough: enough})
+}
+
+// reserve gives a splice-in that has no earmark only what the others can spare.
+func (c *control) reserve(owner string, n wallet.Need) ([]wallet.Coin, *op.Error) {
+	if !n.ForClose && !c.wallet.Earmarked(owner) {
+		if err := c.wallet.CheckSpare(owner, n); err != nil {
+			return nil, err
+		}
+	}
+	return c.wallet.Reserve(owner, n)
 }
 
 // askLapse is for a promise whose earmark has not come in time.

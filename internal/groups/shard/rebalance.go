@@ -130,6 +130,7 @@ func (s rebalancer) splice(e *entry, amount ln.Sat, d *drift) {
 func (s *host) rebalance(e *entry, request *op.RequestSplice) (taken bool) {
 	s.table.Touch(e)
 	event := &op.Rebalance{Peer: e.Peer, Channel: e.Alias, Amount: request.Amount}
+	request.ByRule = true
 	_, refusal := e.Splicer.RequestSplice(request)
 	if refusal != nil {
 		event.Refusal = refusal.Message

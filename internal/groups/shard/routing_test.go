@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/chain/chaintest"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -189,6 +190,15 @@ func TestARebalancingThatCannotBeMadeIsReported(t *testing.T) {
 		require.Contains(t, events[0].Refusal, why)
 		require.Equal(t, gatewayCapacity, g.peers[0].View().Capacity)
 	}
+}
+
+func TestARebalancingThatTheWalletCannotAffordHoldsUpNoOtherSpending(t *testing.T) {
+	t.Parallel()
+	g := newGateway(t, 1, named.Peer{Balance: 50 * gatewayCapacity, RebalanceFee: 20_000}, rig.Standard(), "peer")
+	g.peers[0].Wire.Cut()
+	g.Mine(8)
+	require.Greater(t, g.peers[0].Far.View().Queued, g.hub.Wallet().Spendable)
+	rig.Ask[op.Withdrawn](g.hub, &op.Withdraw{Key: g.Key(), Script: chaintest.AnyAddress(0), Amount: 50_000})
 }
 
 func TestANamedMerchantsChannelHoldsManySmallPayments(t *testing.T) {

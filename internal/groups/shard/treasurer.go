@@ -110,11 +110,11 @@ func (s *treasurer) channelsIfLow(rule treasury.TopUp) []*entry {
 }
 
 func (s *treasurer) splice(e *entry, key string, amount ln.Sat) (taken bool) {
-	return s.rebalance(e, &op.RequestSplice{Key: key, Channel: e.Alias, Amount: amount, FeeLimit: s.Treasury.FeeLimit, Mode: op.SpliceAuto, ByRule: true})
+	return s.rebalance(e, &op.RequestSplice{Key: key, Channel: e.Alias, Amount: amount, FeeLimit: s.Treasury.FeeLimit, Mode: op.SpliceAuto})
 }
 
 func reclaiming(e *entry) bool {
-	return e.Request != nil && e.Request.ByRule && e.Request.Amount < 0
+	return e.Request.ByTreasury() && e.Request.Amount < 0
 }
 
 // yield withdraws a channel's reclaim, unless that is signed, because the customer needs the money after all.
