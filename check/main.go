@@ -43,6 +43,7 @@ func main() {
 	flag.DurationVar(&config.Round, "round", 40*time.Second, "the length of a round")
 	flag.BoolVar(&config.Zones, "zones", false, "give the hub six machines in three zones, and destroy one in each round; not with -hosts")
 	flag.StringVar(&config.Bin, "bin", "", "a `folder` with spliced and splicelab (default: build them)")
+	flag.StringVar(&config.From, "from", "", "a `folder` with the spliced of an earlier release, from which the nodes are upgraded under load; needs 2 rounds, and not with -hosts or -zones")
 	flag.StringVar(&config.Dir, "dir", "", "a `folder` that keeps every run's record, logs and data (default: a temporary one, kept if a run fails)")
 	runs := flag.Int("runs", 1, "how many runs")
 	saved := flag.String("judge", "", "judge this saved `record`, with any hosts' logs that follow the flags, and run nothing")
@@ -57,7 +58,7 @@ func main() {
 	start := flag.Int64("start", 0, "with -here, the Unix `time` at which every host begins")
 	flag.Parse()
 	if flag.NArg() > 0 && *saved == "" || config.Phones < 2 || config.Phones > 200 || !(config.Rate >= 1 && config.Rate <= 10000) ||
-		config.Zones && config.Hosts != nil ||
+		config.Zones && config.Hosts != nil || config.From != "" && (config.Zones || config.Hosts != nil || config.Here >= 0 || config.Rounds < 2) ||
 		config.Rounds < 1 || config.Round <= 0 || *runs < 1 || config.Here >= rig.HostCount || (config.Here >= 0) != (*start > 0) ||
 		(config.Hosts != nil || config.Here >= 0) && (config.Dir == "" || config.Bin == "") {
 		fmt.Fprintln(os.Stderr, "check takes only these flags. Each number must be in its range, and -hosts and -here need -dir and -bin:")

@@ -18,7 +18,10 @@ func (c client) trespass(round context.Context) {
 	for sleep(round, c.between(20*time.Millisecond, 200*time.Millisecond)) {
 		method, scope := methods.Get(c.IntN(methods.Len())), pick(c, []string{"invoice", "read-only", "channels", record.WrongToken})
 		if method.Name() != record.Subscribe && !judge.Allows(scope, string(method.Name())) {
-			c.trespassOn(pick(c, []*rig.Node{c.rig.Hub, pick(c, c.rig.Phones)}), method, scope)
+			// An earlier release lacks some of the methods.
+			if n := pick(c, []*rig.Node{c.rig.Hub, pick(c, c.rig.Phones)}); !n.Outdated() {
+				c.trespassOn(n, method, scope)
+			}
 		}
 	}
 }

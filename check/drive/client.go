@@ -89,7 +89,7 @@ func (r *run) post(n *rig.Node, c *record.Call, timeout time.Duration) error {
 	if err != nil {
 		return err
 	}
-	authorize(request.Header, n, c)
+	r.authorize(request.Header, n, c)
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set("Connect-Timeout-Ms", strconv.FormatInt(timeout.Milliseconds(), 10))
 	response, err := r.http.Do(request)
@@ -112,8 +112,12 @@ func (r *run) post(n *rig.Node, c *record.Call, timeout time.Duration) error {
 	return nil
 }
 
-func authorize(header http.Header, n *rig.Node, c *record.Call) {
-	header.Set("Authorization", "Bearer "+n.Tokens[cmp.Or(c.Token, rig.Admin)])
+func (r *run) authorize(header http.Header, n *rig.Node, c *record.Call) {
+	secret := n.Tokens[cmp.Or(c.Token, rig.Admin)]
+	if named, ok := r.secrets.Load(c.NamedToken); ok {
+		secret = named.(string)
+	}
+	header.Set("Authorization", "Bearer "+secret)
 }
 
 // client makes the calls of one operation, each at a machine drawn at random.
@@ -128,6 +132,17 @@ func (c client) fork(op string) client {
 	return client{c.run, rand.New(rand.NewPCG(c.Uint64(), c.Uint64())), op}
 }
 
+// The streams of draws that apart gives.
+const (
+	providerDraws = (iota + 1) << 32
+	webhookDraws
+)
+
+// apart returns a client whose draws are its own, so that each seed keeps its order of faults.
+func (r *run) apart(stream uint64, round int) client {
+	return client{r, rand.New(rand.NewPCG(r.config.Seed, stream+uint64(round))), ""}
+}
+
 func (c client) chance(p float64) bool { return c.Float64() < p }
 
 func (c client) between(low, high time.Duration) time.Duration {
@@ -138,11 +153,16 @@ func pick[T any](c client, from []T) T { return from[c.IntN(len(from))] }
 
 // once makes one call. Some deadlines are so short that they pass while the work is being done.
 func (c client) once(n *rig.Node, request proto.Message) *record.Call {
+	return c.onceAs("", n, request)
+}
+
+// onceAs is once with a named token, or with "" the admin's.
+func (c client) onceAs(token string, n *rig.Node, request proto.Message) *record.Call {
 	timeout := c.between(time.Second, patience)
 	if c.chance(0.15) {
 		timeout = c.between(time.Millisecond, 40*time.Millisecond)
 	}
-	return c.send(n, pick(c, c.serving(n)), c.op, request, timeout)
+	return c.call(n, &record.Call{Machine: pick(c, c.serving(n)), Op: c.op, NamedToken: token, Request: request}, timeout)
 }
 
 // until repeats a call until its outcome is enough, or the run is over.

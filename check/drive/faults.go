@@ -90,6 +90,10 @@ func (v victim) slowLink() {
 }
 
 func (v victim) lagChain() {
+	if v.process().Light() {
+		v.cut("stall electrum", rig.Cut{Routes: rig.Blocks, Deaf: true}, v.longOutage)
+		return
+	}
 	defer v.process().Lag()()
 	v.during("lag chain", v.longOutage)
 }

@@ -75,7 +75,7 @@ func (c client) route(payer *rig.Node) string {
 func (c client) keysend(p payment, amount int64) {
 	request := &pb.KeysendRequest{IdempotencyKey: c.op, NodeId: c.ids[p.payee.Name], AmountMsat: amount, Channel: c.route(p.payer)}
 	if p.payer != c.rig.Hub && p.payee != c.rig.Hub {
-		request.Hints = []*pb.Hint{c.first[p.payee].GetHint()}
+		request.Hints = []*pb.Hint{c.hint(p)}
 	}
 	if c.transfer(p, request).OK() && c.chance(0.1) {
 		other := proto.CloneOf(request)

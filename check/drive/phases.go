@@ -60,7 +60,11 @@ func (c client) setUp() {
 	c.await("the chain", limit, func() bool { _, err := c.sampleTip(); return err == nil })
 	c.startAll()
 	for _, n := range c.rig.Nodes() {
-		c.ids[n.Name] = answer[*pb.GetInfoResponse](c.need(n, &pb.GetInfoRequest{})).GetNodeId()
+		info := answer[*pb.GetInfoResponse](c.need(n, &pb.GetInfoRequest{}))
+		c.ids[n.Name] = info.GetNodeId()
+		if n == c.rig.Hub {
+			c.expiryDelta = info.GetPolicy().GetExpiryDeltaBlocks()
+		}
 	}
 	c.grant(c.rig.Hub, 16, int64(len(c.rig.Phones))*10_000_000)
 	c.each(c.rig.Phones, func(c client, phone *rig.Node) { c.grant(phone, 4, 5_000_000) })
@@ -256,6 +260,11 @@ func (c client) audit() {
 	}
 	c.need(c.rig.Hub, &pb.GetClusterRequest{})
 	c.need(c.rig.Hub, &pb.ListSpliceRequestsRequest{})
+	if c.config.full() {
+		for _, request := range []proto.Message{&pb.ListTokensRequest{}, &pb.ListAuditLogRequest{}, &pb.ListForwardsRequest{}} {
+			c.need(c.rig.Hub, request)
+		}
+	}
 	c.each(c.rig.Nodes(), func(c client, n *rig.Node) {
 		for _, request := range []proto.Message{&pb.ListChannelsRequest{}, &pb.ListSplicesRequest{}, &pb.GetWalletRequest{}, &pb.GetBalanceRequest{}, &pb.ListTransactionsRequest{}} {
 			c.need(n, request)

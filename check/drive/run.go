@@ -30,6 +30,7 @@ type Config struct {
 	Round  time.Duration // of load and faults, after which the nodes must converge
 	Zones  bool          // as in rig.Config; each round then begins with the loss of one
 	Hosts  []string      // as in rig.Config
+	From   string        // as in rig.Config; the first round then begins with the upgrade
 
 	// The rest differs from host to host, or is not known when a run is laid out.
 	Bin, Dir string    `json:"-"`
@@ -37,6 +38,9 @@ type Config struct {
 	Start    time.Time `json:"-"` // of the timetable
 	Progress io.Writer `json:"-"`
 }
+
+// full reports whether a run has light phones, payouts, named tokens, searches of forwards and a webhook.
+func (c Config) full() bool { return c.Rounds > 1 && c.Hosts == nil }
 
 type run struct {
 	config Config
@@ -47,14 +51,17 @@ type run struct {
 	stop   context.CancelCauseFunc
 
 	// Fixed once the nodes are set up.
-	ids   map[string]string
-	first map[*rig.Node]*pb.Channel // each phone's first channel, which is never closed under load
+	ids         map[string]string
+	expiryDelta uint32                    // the hub's setting
+	first       map[*rig.Node]*pb.Channel // each phone's first channel, which is never closed under load
 
 	deck           []card        // the hub's faults to come
 	joining        sync.Map      // the keys of splices that wait for the peer's
 	added, retired atomic.Int32  // how many of the hub's machines
 	arrived        atomic.Int32  // how many of the newcomers
 	waiting        sync.Map      // by node id, a channel to close at its next wake event
+	secrets        sync.Map      // of the hub's named tokens, by name
+	hubUpgraded    chan struct{} // closed once the hub runs this release
 	keepDisk       atomic.Bool   // another disk may not have caught up
 	joined         time.Duration // when this host began to follow the timetable
 
@@ -67,8 +74,11 @@ type run struct {
 
 func newRun(ctx context.Context, config Config) (r *run, err error) {
 	r = &run{
-		config: config, began: time.Now(),
+		config: config, began: time.Now(), hubUpgraded: make(chan struct{}),
 		ids: map[string]string{}, first: map[*rig.Node]*pb.Channel{}, names: map[string]int{}, open: map[*rig.Node][]string{},
+	}
+	if config.From == "" {
+		close(r.hubUpgraded)
 	}
 	if config.Hosts != nil {
 		r.began = r.began.Add(time.Until(config.Start))
@@ -76,7 +86,7 @@ func newRun(ctx context.Context, config Config) (r *run, err error) {
 	r.record = record.Record{Seed: config.Seed, Began: r.began, Cores: runtime.NumCPU(), Nodes: r.ids}
 	r.rig, err = rig.New(rig.Config{
 		Bin: config.Bin, Dir: config.Dir, Phones: config.Phones, Newcomers: config.Rounds * newKinds, Spares: config.Rounds / 2,
-		Zones: config.Zones, Hosts: config.Hosts, Here: config.Here, Exited: r.exited,
+		Zones: config.Zones, Hosts: config.Hosts, Here: config.Here, Exited: r.exited, From: config.From, Light: config.full(),
 		AutoBump: config.Seed%2 == 0, // in the others, cheap settlements wait for the clients' bumps
 	})
 	if err != nil {
@@ -141,6 +151,10 @@ func (c client) play() {
 		follower := c.fork("")
 		watchers.Go(func() { follower.follow(watching, n) })
 	}
+	if c.config.full() {
+		receiver := c.apart(webhookDraws, 0)
+		watchers.Go(func() { receiver.onceUpgraded(watching, client.receivePosts) })
+	}
 
 	for i := 0; i < c.config.Rounds && c.ctx.Err() == nil; i++ {
 		c.say("round %d of %d", i+1, c.config.Rounds)
@@ -187,9 +201,16 @@ func (c client) round(number int) {
 	}
 	// Its draws are its own, so that each seed keeps its order of faults.
 	policies := client{c.run, rand.New(rand.NewPCG(c.config.Seed, uint64(number)+1)), ""}
-	clients.Go(func() { policies.setPolicies(load) })
+	clients.Go(func() { policies.onceUpgraded(load, client.setPolicies) })
 	splits := client{c.run, rand.New(rand.NewPCG(^c.config.Seed, uint64(number))), ""}
-	clients.Go(func() { splits.splitShards(load) })
+	clients.Go(func() { splits.onceUpgraded(load, client.splitShards) })
+	if c.config.full() {
+		provider := c.apart(providerDraws, number)
+		for _, work := range []func(client, context.Context){client.queuePayouts, client.delegate, client.searchForwards} {
+			worker := provider.fork("")
+			clients.Go(func() { worker.onceUpgraded(load, work) })
+		}
+	}
 	if c.config.moves(number) && !c.config.loses(number) {
 		start(client.drainSoon)
 	}
@@ -210,6 +231,9 @@ func blacksOut(round int) bool { return round%3 == 0 }
 
 // harmFreely does a round's faults on one host, where each begins when the last is over.
 func (c client) harmFreely(round int) {
+	if c.config.From != "" {
+		c.upgrade(round)
+	}
 	if c.config.overloads(round) {
 		c.overload()
 	}

@@ -18,7 +18,7 @@ import (
 // streamer returns the generated client for a call, since a stream is not plain JSON.
 func (r *run) streamer(ctx context.Context, n *rig.Node, c *record.Call) (context.Context, splicedv1connect.NodeServiceClient) {
 	ctx, info := connect.NewClientContext(ctx)
-	authorize(info.RequestHeader(), n, c)
+	r.authorize(info.RequestHeader(), n, c)
 	return ctx, splicedv1connect.NewNodeServiceClient(r.http, n.Machines[c.Machine].URL)
 }
 

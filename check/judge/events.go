@@ -134,5 +134,8 @@ func (j *judge) checkEvents() (missing int) {
 	return missing
 }
 
-// AwaitsEvents reports whether the final reads found something that no stream has told of yet.
-func AwaitsEvents(r *record.Record) bool { return newJudge(r).checkEvents() > 0 }
+// AwaitsEvents reports whether the final reads found something that no stream has told of yet, or the webhook and the hub's stream still differ.
+func AwaitsEvents(r *record.Record) bool {
+	j := newJudge(r)
+	return j.checkEvents()+j.checkWebhook() > 0
+}

@@ -50,6 +50,11 @@ const (
 	Suspended     Promise = "suspended"
 	AfterClose    Promise = "after-close"
 	Policies      Promise = "policies"
+	Payouts       Promise = "payouts"
+	Tokens        Promise = "tokens"
+	AuditLog      Promise = "audit-log"
+	Forwards      Promise = "forwards"
+	Webhooks      Promise = "webhooks"
 )
 
 const (
@@ -122,6 +127,7 @@ type view struct {
 // Judge checks a record.
 func Judge(whole *record.Record) Verdict {
 	whole, trespasses := withoutTrespasses(whole)
+	whole, delegated := withoutDeniedCalls(whole)
 	r := beforeRecovery(whole)
 	j := newJudge(r)
 	for _, f := range r.Faults {
@@ -146,6 +152,11 @@ func Judge(whole *record.Record) Verdict {
 		j.checkLists()
 		j.checkExports()
 		j.checkEvents()
+		j.checkWebhook()
+		j.checkPayouts()
+		j.checkTokens(delegated)
+		j.checkAuditLog(delegated)
+		j.checkForwards()
 		j.checkDeposits()
 		j.checkSleepers()
 		j.checkSuspended()

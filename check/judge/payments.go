@@ -232,6 +232,7 @@ func (j *judge) checkRefusals(p *payment) {
 		switch channel := c.Request.(interface{ GetChannel() string }).GetChannel(); {
 		case c.Result == "conflict" && len(rivals) > 0:
 		case c.Result == "rejected" && actedBy(calling(p.calls, "CancelInvoice"), c.End):
+		case c.Result == "no_route" && j.hintOutdated(p, c):
 		case c.Result != "conflict" && j.askedToClose(channel, c.End):
 		default:
 			j.breach(Refusals, "%s from %s to %s was refused for good, for no cause that a client gave: %v", p.op, p.payer, p.payee, c)

@@ -24,6 +24,8 @@ const (
 	Asleep = "pay-asleep"
 	// InFlight begins the name of one that is held while its channels are force-closed.
 	InFlight = "in-flight"
+	// Payout begins the name of a splice-out that is queued beside others.
+	Payout = "splice-payout"
 	// Narrowed names the final reads that ask for part of a list or an export.
 	Narrowed = "narrowed"
 	// Promised begins the name of the hub's try to close a channel that it has promised to keep.
@@ -59,7 +61,8 @@ type Record struct {
 	Stopped string
 	Tips    []Tip
 	Txs     []Tx
-	Calls   []*Call `json:"-"` // in order of Start
+	Posts   []Post  `json:",omitempty"` // in order of arrival
+	Calls   []*Call `json:"-"`          // in order of Start
 }
 
 // Call is one request and its answer.
@@ -69,7 +72,8 @@ type Call struct {
 	Machine    int
 	Op         string `json:",omitempty"` // shared by the calls about one payment, splice, open or withdrawal
 	Method     string
-	Token      string `json:",omitempty"` // its scope, unless it was the admin's
+	Token      string `json:",omitempty"` // its scope, if it was a built-in one other than the admin's
+	NamedToken string `json:",omitempty"` // its name, if it was one of those
 	Result     string
 	Retryable  bool          `json:",omitempty"`
 	Message    string        `json:",omitempty"`
@@ -97,6 +101,13 @@ func (c *Call) String() string {
 	return s + "]"
 }
 
+// Post is a request that the hub made to a webhook's server, and that the server accepted.
+type Post struct {
+	At                       float64
+	ID, Timestamp, Signature string // the headers
+	Body                     string
+}
+
 // Grant is a payment from the faucet to a node's wallet.
 type Grant struct {
 	Node, Address string
@@ -112,6 +123,8 @@ const (
 	// SuspendIdle freezes a phone with no payment under way, and SuspendHolding one that holds a payment, until it is woken.
 	SuspendIdle    = "suspend when idle"
 	SuspendHolding = "suspend in a payment"
+	// Upgrade stops a node of the earlier release, which then starts as this one.
+	Upgrade = "upgrade"
 )
 
 // Fault is something done to a machine. It was in force for all of Start to End.

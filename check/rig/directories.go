@@ -31,7 +31,7 @@ func (r *Rig) initAll() error {
 	for _, host := range r.config.Hosts {
 		args = append(args, "--tls-host", host)
 	}
-	err := run(r.spliced(), args...)
+	err := run(r.spliced(founders[0]), args...)
 	for _, p := range founders {
 		if err == nil {
 			err = r.configure(p)
@@ -46,7 +46,7 @@ func (r *Rig) initAll() error {
 }
 
 func (r *Rig) initPhone(p *Process, flags ...string) error {
-	if err := run(r.spliced(), append([]string{"init", "--dir", p.Dir, "--api", p.listen, "--listen", p.peer}, flags...)...); err != nil {
+	if err := run(r.spliced(p), append([]string{"init", "--dir", p.Dir, "--api", p.listen, "--listen", p.peer}, flags...)...); err != nil {
 		return err
 	}
 	return r.configure(p)
@@ -65,7 +65,7 @@ func (r *Rig) readCredentials(n *Node) error {
 	}
 	n.Tokens = map[string]string{}
 	for _, scope := range []string{Admin, "invoice", "read-only", "channels"} {
-		token, err := exec.Command(r.spliced(), "token", scope, "--dir", n.Machines[0].Dir).Output()
+		token, err := exec.Command(r.spliced(n.Machines[0]), "token", scope, "--dir", n.Machines[0].Dir).Output()
 		if err != nil {
 			return fmt.Errorf("the %s token of %s: %w", scope, n.Name, err)
 		}
@@ -98,7 +98,7 @@ func (r *Rig) Add(machine, asked int) error {
 	if err := os.RemoveAll(p.Dir); err != nil {
 		return err
 	}
-	err := run(r.spliced(), "cluster", "add", p.Dir, "--mesh", p.door, "--listen", r.Hub.Addresses[machine],
+	err := run(r.spliced(p), "cluster", "add", p.Dir, "--mesh", p.door, "--listen", r.Hub.Addresses[machine],
 		"--dir", r.Hub.Machines[0].Dir, "--url", r.Hub.Machines[asked].URL)
 	if err != nil {
 		return err
@@ -126,6 +126,12 @@ func (r *Rig) configure(p *Process) error {
 		return nil
 	}
 	err = errors.Join(set("chain", "url", "http://"+p.chain), set("peer", "listen", p.peer), set("api", "listen", p.listen))
+	if chain, ok := settings["chain"].(map[string]any); ok && p.Light() {
+		for _, key := range []string{"url", "user", "password"} {
+			delete(chain, key)
+		}
+		chain["electrum"] = []string{"tcp://" + p.electrum}
+	}
 	if p.machines != nil {
 		err = errors.Join(err, set("cluster", "machines", p.machines))
 	}

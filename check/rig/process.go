@@ -24,7 +24,8 @@ type Process struct {
 	ip                 string              // of its host, if the run has several
 	listen, peer, mesh string              // where it listens for calls, peers and the hub's other machines
 	chain              string              // its proxy to the chain
-	server             *server             // behind that proxy
+	electrum           string              // its proxy to the Electrum server, if it is a light phone once it runs this release
+	server             *server             // behind the proxy to the chain
 	door               string              // the proxy to mesh, for machines that learn its address from the hub
 	machines           []map[string]string // the hub's machines up to itself, as it reaches them
 
@@ -32,9 +33,10 @@ type Process struct {
 	log     string
 	exited  func(p *Process, status string)
 
-	mu      sync.Mutex
-	running *os.Process
-	done    chan struct{}
+	mu       sync.Mutex
+	outdated bool
+	running  *os.Process
+	done     chan struct{}
 }
 
 func (p *Process) hasTLS() bool { return p.ip != "" && p.host != Clients }

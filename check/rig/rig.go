@@ -48,6 +48,8 @@ const firstPort = 11000
 // Config describes a rig.
 type Config struct {
 	Bin       string // holds spliced and splicelab
+	From      string // if set, holds the spliced that each node runs until it is upgraded
+	Light     bool   // makes every fourth phone a light one, on one host
 	Dir       string // gets the data and the logs
 	Phones    int
 	Newcomers int                             // more phones, on the clients' host
@@ -78,6 +80,7 @@ type Rig struct {
 
 	config   Config
 	loopback string
+	electrum string // where the chain serves light phones
 	port     int
 	reserved map[string]net.Listener
 	failure  error // of a port or a proxy, while they are laid out
@@ -129,6 +132,10 @@ func New(config Config) (*Rig, error) {
 func (r *Rig) lay() {
 	r.Chain = &Chain{r.process("chain", "", Clients)}
 	r.Chain.command = []string{filepath.Join(r.config.Bin, "splicelab"), "chain", "--listen", r.Chain.listen, "--block-every", BlockEvery.String()}
+	if r.config.Light {
+		r.electrum = r.address(Clients)
+		r.Chain.command = append(r.Chain.command, "--electrum", r.electrum)
+	}
 	if r.config.Hosts != nil { // by a proxy that is never cut
 		r.Chain.URL = "http://" + r.proxy(Clients, 0, r.Chain.Process, r.Chain.Process, r.Chain.listen)
 	}
@@ -147,7 +154,11 @@ func (r *Rig) lay() {
 			if other != self {
 				address = r.proxy(self.host, Mesh, self, other, address)
 			}
-			self.machines = append(self.machines, map[string]string{"mesh": address, "peer": r.Hub.Addresses[j], "zone": other.Zone})
+			machine := map[string]string{"mesh": address, "peer": r.Hub.Addresses[j]}
+			if other.Zone != "" {
+				machine["zone"] = other.Zone
+			}
+			self.machines = append(self.machines, machine)
 		}
 	}
 	for i := range r.config.Phones {
@@ -162,6 +173,11 @@ func (r *Rig) lay() {
 		n := &Node{Name: fmt.Sprint(record.Newcomer, i)}
 		r.Newcomers = append(r.Newcomers, n)
 		r.addMachine(n, n.Name, n.Name, Clients)
+	}
+	for i, n := range r.Nodes()[1:] {
+		if p := n.Machines[0]; r.config.Light && i%4 == i/4%4 { // so that they fall on each role that goes by a phone's number
+			p.electrum = r.proxy(Clients, Blocks, p, r.Chain.Process, r.electrum)
+		}
 	}
 }
 
@@ -225,7 +241,8 @@ func (r *Rig) process(name, dir string, host int) *Process {
 
 func (r *Rig) addMachine(n *Node, name, dir string, host int) *Process {
 	p := r.process(name, dir, host)
-	p.command = []string{r.spliced(), "run", "--dir", p.Dir}
+	p.outdated = r.config.From != ""
+	p.command = []string{r.spliced(p), "run", "--dir", p.Dir}
 	p.server = &server{chain: r.Chain.URL, tips: map[string]json.RawMessage{}}
 	own := r.listen(host, func(listener net.Listener) {
 		go http.Serve(listener, p.server) //nolint:errcheck // it ends with the listener
@@ -239,7 +256,13 @@ func (r *Rig) addMachine(n *Node, name, dir string, host int) *Process {
 	return p
 }
 
-func (r *Rig) spliced() string { return filepath.Join(r.config.Bin, "spliced") }
+// spliced returns the program of the release that a process runs.
+func (r *Rig) spliced(p *Process) string {
+	if p.Outdated() {
+		return filepath.Join(r.config.From, "spliced")
+	}
+	return filepath.Join(r.config.Bin, "spliced")
+}
 
 // Nodes returns the hub, the phones and the newcomers.
 func (r *Rig) Nodes() []*Node { return slices.Concat([]*Node{r.Hub}, r.Phones, r.Newcomers) }

@@ -1,0 +1,30 @@
+package rig
+
+import (
+	"path/filepath"
+	"slices"
+)
+
+// Outdated reports whether the process still has the earlier release.
+func (p *Process) Outdated() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.outdated
+}
+
+// Outdated reports whether any of the node's machines still has the earlier release.
+func (n *Node) Outdated() bool { return slices.ContainsFunc(n.Machines, (*Process).Outdated) }
+
+// Light reports whether the process reads the chain through Electrum.
+func (p *Process) Light() bool { return p.electrum != "" && !p.Outdated() }
+
+// Upgrade has a stopped process run this release from its next start. A phone that is to be light becomes so now.
+func (r *Rig) Upgrade(p *Process) error {
+	p.mu.Lock()
+	p.outdated, p.command[0] = false, filepath.Join(r.config.Bin, "spliced")
+	p.mu.Unlock()
+	if p.Light() {
+		return r.configure(p)
+	}
+	return nil
+}
