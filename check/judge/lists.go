@@ -104,7 +104,8 @@ func (j *judge) checkLists() {
 // inOrder sorts an export's entries, which the API sends in no particular order.
 func inOrder(entries []*pb.Entry) []*pb.Entry {
 	return slices.SortedFunc(slices.Values(entries), func(a, b *pb.Entry) int {
-		return cmp.Or(cmp.Compare(a.Reference, b.Reference), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Channel, b.Channel), a.At.AsTime().Compare(b.At.AsTime()))
+		return cmp.Or(cmp.Compare(a.Reference, b.Reference), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Channel, b.Channel), a.At.AsTime().Compare(b.At.AsTime()),
+			cmp.Compare(a.IdempotencyKey, b.IdempotencyKey)) // payouts share all the rest
 	})
 }
 
