@@ -143,6 +143,10 @@ func (a *app) initialize(ctx context.Context, p *plan) error {
 	for _, dir := range made.Dirs {
 		out.row("  spliced run --dir " + string(dir))
 	}
+	if p.fromBackup != "" {
+		out.gap()
+		out.row(fmt.Sprintf("It will take no new request until you run `spliced recover --dir %s`, which has all its channels closed.", made.Dirs[0]))
+	}
 	a.noteUnwritten(out.flush())
 	return nil
 }

@@ -32,7 +32,7 @@ a move, so use --declare-stale on each of its machines before you start them.`
 			return &pb.GetRecoveryResponse{Recovery: r.GetRecovery()}, err
 		},
 		func(p *page, r *pb.GetRecoveryResponse) {
-			p.field("Recovery", map[bool]string{true: "needed: the data directory is a stale backup", false: "not needed"}[r.Recovery.Needed])
+			p.field("Recovery", recoveryStage(r.Recovery))
 			p.field("Stale channels to close", r.Recovery.StaleChannels)
 			p.field("Our share of them", sat(r.Recovery.StaleBalanceSat))
 		}).RunE
@@ -43,6 +43,17 @@ a move, so use --declare-stale on each of its machines before you start them.`
 		return ask(c, args)
 	}
 	return c
+}
+
+func recoveryStage(r *pb.Recovery) string {
+	switch {
+	case r.Needed:
+		return "needed: the data directory is a stale backup"
+	case r.StaleChannels > 0:
+		return "under way: the node is in service, and waits for its stale channels to close"
+	default:
+		return "not needed: the node is in service"
+	}
 }
 
 func (a *app) declareStale() error {

@@ -84,7 +84,10 @@ func (n *Node) onlyDialled(ctx context.Context) (ln.NodeID, error) {
 			}
 		}
 	}
-	if len(dialled) != 1 {
+	if len(dialled) == 0 {
+		return ln.NodeID{}, op.BadField("node_id", "must name the hub, since the node dials no peer; connect to the hub first")
+	}
+	if len(dialled) > 1 {
 		return ln.NodeID{}, op.BadField("node_id", "must name the hub, since the node dials %d peers", len(dialled))
 	}
 	return dialled[0], nil
