@@ -29,7 +29,10 @@ This is one pair of runs on a quiet host with the AVX2 curve, so it gives no rat
 | Clear p99 | 703 ms | 684 ms |
 | Payments over 5 s, and the slowest | 2, and 11 s | 5, and **20 s** |
 
-The payments over 5 s all fell in the fault's window. We did not trace them. 20 s is the time for which the hub holds a payment for an absent payee.
+The payments over 5 s all fell in the fault's window, so we first suspected the failover. A third run with `--history` had three such payments, the slowest of 14 s.
+All came from one phone, whose own node refused them as `busy`. Those refusals began when fees reached 25 sat/vB, 8 s before the kill, and a second kill at a lower feerate had no such payment.
+That phone was paying many sleeping payees at once, which fits the [limit on small payments in flight](../docs/exposure.md). With no fault, such a channel took seven waiting payments
+of 13,000 sat at 25 sat/vB and then answered `busy`, while at 5 sat/vB it took all fourteen.
 
 **The tail of the large run did not appear at this size,** even before the changes. They remove its bursts at handovers, but the 5% of slow payments during its peak are not explained.
 The lab now reports each machine's figures for each second, and what the slow payments had in common.
