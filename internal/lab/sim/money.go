@@ -15,15 +15,13 @@ import (
 // the chain against the request behind it.
 func (c *channel) checkBalances() {
 	for _, e := range c.ends {
-		v := e.view()
+		v, splices := e.viewWithSplices()
 		f := c.fundings[v.Funding.Hash]
 		want := e.contents[v.LocalNumber].sheet(f.balances, 0).balances
 		if v.Settled && (v.Local != want[e.side] || v.Remote != want[1-e.side]) {
 			c.fail("%v shows balances of %d and %d msat, not %d and %d", e, v.Local, v.Remote, want[e.side], want[1-e.side])
 		}
-		locked := where(ask[op.Splices](e.node, e.shard(), &op.ListSplices{Channel: e.alias}).Splices, func(s op.Splice) bool {
-			return s.Status == op.SpliceLocked
-		})
+		locked := where(splices, func(s op.Splice) bool { return s.Status == op.SpliceLocked })
 		for ; f.parent != nil; f = f.parent {
 			moved := (f.balances[e.side] - f.parent.balances[e.side]).Sat() - e.pushedIn(f)
 			if e.node == c.hub {
@@ -52,6 +50,16 @@ func (c *channel) checkBalances() {
 		}
 		if len(locked) > 0 {
 			c.fail("%v reports request %s locked, and the chain has no such splice", e, locked[0].Key)
+		}
+	}
+}
+
+// viewWithSplices reads both on one funding. A treasury rule's splice can lock between two questions.
+func (e *end) viewWithSplices() (*op.Channel, []op.Splice) {
+	for {
+		v, splices := e.view(), ask[op.Splices](e.node, e.shard(), &op.ListSplices{Channel: e.alias}).Splices
+		if !e.corner.treasury || e.view().Funding == v.Funding {
+			return v, splices
 		}
 	}
 }

@@ -41,6 +41,10 @@ func (l *life) checkTreasury(r *op.Rebalance) {
 	for _, e := range ends {
 		v := &e.stored.Channel
 		local, capacity = local+v.Capacity-v.Remote.Sat(), capacity+v.Capacity
+		// The hub may have failed any of the merchant's own HTLCs, which is not stored until it is signed.
+		for _, u := range e.contents[v.LocalNumber].sheet([2]ln.Msat{}, 0).open[1-e.side] {
+			local -= u.amount.Sat() + 1
+		}
 		if r.Amount < 0 && e.alias == r.Channel {
 			l.checkReclaim(e, -r.Amount)
 		}
