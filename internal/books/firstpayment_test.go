@@ -101,3 +101,25 @@ func TestAFirstPaymentThatAKnownChannelCarriesIsNeitherRefundedNorBookedTwice(t 
 		})
 	}
 }
+
+func TestARestoredHubBooksTheFeeOfAPaymentThatWasParkedForAChannelWithRoom(t *testing.T) {
+	a := newArrival(t, rig.Options{HoldFor: time.Minute}, rig.Options{})
+	a.phone.Far.Pay(a.phone, 150_000_000).Succeeds()
+	a.pay = a.invoice(a.phone.Node, 120_000_000)
+	a.phone.Pay(a.phone.Far, 150_000_000).Succeeds()
+	a.phone.Wire.Cut()
+	a.send()
+	old := a.hub.Backup()
+	a.Heal()
+	a.Advance(3 * time.Second)
+	kept := rig.Ask[op.Invoice](a.phone.Node, &op.GetInvoice{Hash: a.pay.Hash}).FeeKept
+	require.Positive(t, kept)
+
+	a.hub.Override(old)
+	for range 12 {
+		a.Heal()
+		a.Advance(10 * time.Second)
+		a.Mine(1)
+	}
+	require.Equal(t, openingFee+kept, a.export(a.hub).by[ledger.OpeningFee].Amount)
+}

@@ -118,7 +118,11 @@ func (r *resolver) bookPaid(id uint64, preimage *ln.Preimage) {
 	if h := r.c.commits.Find(false, id); h != nil {
 		r.c.claimed(h, preimage)
 	} else {
-		r.Forfeited += r.offer(id).Amount
+		offer := r.offer(id)
+		r.Forfeited += offer.Amount
+		if offer.ExtraFee != 0 {
+			r.c.raise((*events.Booked)(ledger.FeeKept(r.c.env.Now, r.c.Alias, offer.Hash, offer.ExtraFee)))
+		}
 	}
 }
 

@@ -161,7 +161,7 @@ func freezeDoubted(list []onchain.HTLC, d *recovery.Doubts) []onchain.HTLC {
 	for i, o := range slices.Concat(open, refunded) {
 		list = append(list, onchain.HTLC{
 			Offered: true, ID: onchain.UnrecordedID + uint64(len(list)), Amount: o.Amount, Hash: o.Hash, Expiry: o.Expiry, Origin: o.Origin, Own: !htlc.IsForward(o.Origin),
-			Windowed: risk.UnrecordedForward(o.Expiry, htlc.Slack(o.Origin)).Windowed, Reported: i >= len(open),
+			Windowed: risk.UnrecordedForward(o.Expiry, htlc.Slack(o.Origin)).Windowed, Reported: i >= len(open), ExtraFee: o.ExtraFee,
 		})
 	}
 	return list

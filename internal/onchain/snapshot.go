@@ -106,6 +106,8 @@ type HTLC struct {
 	Preimage *ln.Preimage `cbor:"9,keyasint"`
 	// Reported says that an offered HTLC has had its outcome already.
 	Reported bool `cbor:"10,keyasint"`
+	// ExtraFee is what we have kept of an unrecorded offer's payment. It is only for the books.
+	ExtraFee ln.Msat `cbor:"21,keyasint,omitzero"`
 }
 
 // UnrecordedID is the first of the ids of offers that only a lost state can have made. No peer counts so far.
