@@ -58,6 +58,7 @@ A forward runs no new code. A hub keeps 16 coins, and each settlement ties one u
 - The simulator's new corner found an older fault. First payments to a phone with no claim window are parked while their shard borrows from the limit on strangers, and the seller did not count parked ones as paying for a channel. Three paid for the same one, and a fourth was refused for good.
 - That fix changed an old seed's course, and it found a loss. A restored hub matches a payee's claim with a payer's HTLC by amount, and allowed only for a forwarding fee between them. A first payment of 26,710 sat with a fee of 2,000 went back to its payer.
 - Allowing for the opening fee in every match was itself a loss: the larger part of an ordinary payment took the claim of the smaller, which then fitted nothing. Such a match is now a guess, and leaves the claim free for an HTLC that fits.
+- That guess allowed twice the opening fee at the present feerate, so it missed a payment of 50,000 sat that had been priced at 50 sat/vB, once fees had fallen. The old feerate is lost with the disk. So the guess now allows any fee, but only on a channel that the backup lacks or shows as unpaid. On such a channel it can also collect a second payer's larger HTLC with the same hash, as it can for a routing peer's claim.
 - An order's payment was the first hash to arrive that was complete. A thief sent half of a bogus payment, then a real one, and the other half while that was on offer. The hub answered the bogus HTLCs with the real preimage, refunded the real ones, and still pushed 396,000 sat. The payment that is complete first now stays the order's.
 - A debt that outlived the simulator's last close looked like a loss. The phone had only just come back, and the hub was waiting out its minute between tries.
 - A restored hub at first repaid no push at all, for fear of paying twice. But a close of the funding that its backup has shows that there was no splice, so it now repays then.

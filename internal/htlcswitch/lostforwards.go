@@ -28,6 +28,8 @@ type (
 		Payer   htlcID `cbor:"5,keyasint"`
 		// MayBePart says that a routing peer claimed it, so it may be any fraction of a trampoline payment.
 		MayBePart bool `cbor:"20,keyasint,omitzero"`
+		// MayBeFirst says that it may have paid for its channel. That fee can be any fraction, since its feerate is forgotten.
+		MayBeFirst bool `cbor:"24,keyasint,omitzero"`
 		// PartOf is the larger HTLC that it has been taken to be a part of. That guess does not keep it from a Payer that fits.
 		PartOf htlcID `cbor:"21,keyasint,omitzero"`
 		// Known says that Payer is no guess, since the outgoing HTLC was not lost. Only the payer's shard has such a one.
@@ -93,12 +95,15 @@ func (l *lostForwards) add(f *lostForward) {
 const maxTold = 50_000
 
 // PaidOut takes a payee's claim of an HTLC that the disk lacks, once. amount is zero if the payee has not given it.
-func (sw *Switch) PaidOut(peer ln.NodeID, preimage ln.Preimage, amount ln.Msat, onChain bool) {
+// mayBeFirst says that we may have kept an opening fee from it.
+func (sw *Switch) PaidOut(peer ln.NodeID, preimage ln.Preimage, amount ln.Msat, onChain, mayBeFirst bool) {
 	hash := preimage.Hash()
 	if !onChain && len(sw.lost.all) >= maxTold {
 		return
 	}
-	sw.deliver(sw.shardOf(hash[:]), &lostClaim{Preimage: preimage, Amount: amount, Height: sw.channels.Height(), MayBePart: slices.Contains(sw.cfg.RoutingPeers, peer)})
+	sw.deliver(sw.shardOf(hash[:]), &lostClaim{
+		Preimage: preimage, Amount: amount, Height: sw.channels.Height(), MayBePart: slices.Contains(sw.cfg.RoutingPeers, peer), MayBeFirst: mayBeFirst,
+	})
 }
 
 // SettledUnseen keeps the preimage of an incoming HTLC that an override has lost, or left not yet locked in, while the shard of the
@@ -165,12 +170,9 @@ func (sw *Switch) fits(in, out ln.Msat) bool {
 // guessPart returns the index of the largest claim that may be what was passed on of a larger HTLC, or -1. It may be one
 // part of a trampoline payment, or what an opening fee has left of a first payment.
 func (sw *Switch) guessPart(p *lostPayer) int {
-	best, mostKept := -1, ln.Msat(0)
-	if sw.cfg.OpeningFee != nil {
-		mostKept = 2 * sw.cfg.OpeningFee(p.Amount)
-	}
+	best := -1
 	for i, f := range sw.lost.all {
-		bought := f.Payer == htlcID{} && p.Amount-f.Amount <= mostKept
+		bought := f.MayBeFirst && f.Payer == htlcID{}
 		switch {
 		case f.Amount >= p.Amount || f.Preimage.Hash() != p.Hash:
 		case f.PartOf == p.HTLC:

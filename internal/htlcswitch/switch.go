@@ -110,8 +110,6 @@ type Config struct {
 	Routes       route.Finder
 	RoutingPeers []ln.NodeID
 	Trampoline   ln.Policy
-	// OpeningFee, if set, is what the node would now keep of a first payment.
-	OpeningFee func(payment ln.Msat) ln.Msat
 	// Shed, if set, is told the incoming channel of each forward that is refused for a full channel without asking it.
 	Shed func(ln.ShortID)
 	// PaidIn, if set, is told of each settled forward, on the shard of its incoming channel.

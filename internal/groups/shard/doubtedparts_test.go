@@ -195,20 +195,41 @@ func TestALoneHubThatIsStoppedRefusesAFirstPaymentThatWaits(t *testing.T) {
 	}
 }
 
-func TestARestoredHubCollectsAForgottenFirstPaymentWhoseFeeWasAFifth(t *testing.T) {
-	m := newMarket(t)
-	pay := m.invoice(5 * openingFee)
-	old := m.hub.Backup()
-	m.payer.Far.Out.HoldAt(lnwire.TypeUpdateFulfillHTLC)
-	m.wire.From(m.phone).HoldAt(lnwire.TypeUpdateFulfillHTLC)
-	call := m.payer.Call(pay)
-	m.Advance(3 * time.Second)
-	m.Mine(3)
-	m.hub.Override(old)
-	for range 12 {
-		m.Heal()
-		m.Advance(10 * time.Second)
-		m.Mine(1)
+func TestARestoredHubCollectsAForgottenFirstPaymentWhateverItsFee(t *testing.T) {
+	for name, c := range map[string]struct {
+		amount   ln.Msat
+		perVByte float64
+		unpaid   bool
+	}{
+		"a fifth":                       {5 * openingFee, 1, false},
+		"priced in a spike":             {firstAmount, 50, false},
+		"for a channel that was unpaid": {firstAmount, 50, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newMarket(t)
+			calm := m.Chain.FeeRate()
+			m.Chain.SetFeeRate(max(calm, ln.SatPerVByte(c.perVByte)))
+			pay := m.invoice(c.amount)
+			if c.unpaid {
+				refused := m.invoice(c.amount)
+				refused.Secret[0]++
+				m.pay(m.payer.Node, refused, 3*time.Second)
+				rig.Equal(m.World, "channels", len(m.sold()), 1)
+			}
+			old := m.hub.Backup()
+			m.payer.Far.Out.HoldAt(lnwire.TypeUpdateFulfillHTLC)
+			m.wire.From(m.phone).HoldAt(lnwire.TypeUpdateFulfillHTLC)
+			call := m.payer.Call(pay)
+			m.Advance(3 * time.Second)
+			m.Mine(3)
+			m.Chain.SetFeeRate(calm)
+			m.hub.Override(old)
+			for range 12 {
+				m.Heal()
+				m.Advance(10 * time.Second)
+				m.Mine(1)
+			}
+			rig.Equal(m.World, "the payment", rig.Answer[op.Payment](m.World, call).Status, op.PaymentSucceeded)
+		})
 	}
-	rig.Equal(m.World, "the payment", rig.Answer[op.Payment](m.World, call).Status, op.PaymentSucceeded)
 }

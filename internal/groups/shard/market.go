@@ -9,7 +9,6 @@ import (
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
-	"harborlane.example/spliced/internal/lsps"
 	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/risk"
@@ -169,12 +168,8 @@ func unpaidCloseFee(e *entry) ln.Sat {
 	}
 }
 
-// openingFee is the present price of a channel for a first payment, or zero if none is sold.
-func (cfg *Config) openingFee(payment ln.Msat) ln.Msat {
-	if cfg.Sell == nil {
-		return 0
-	}
-	quote := cfg.Sell.Quote(lsps.FirstChannel, cfg.Chain.FeeRate())
-	fee, _ := quote.Fee(payment) // A payment may be too small for the price as it is now.
-	return max(fee, quote.MinFee.Msat())
+// mayBeUnpaid reports whether, for all that an old disk shows, a channel's opening fee was still to come.
+func mayBeUnpaid(e *entry) bool {
+	z := e.Opening.ZeroConf
+	return e.Recovers() || z != nil && (z.Owed > 0 || z.Paid == 0)
 }
