@@ -167,3 +167,23 @@ func TestOpenBugARestoredHubForgetsAPushThatIsYoungerThanItsBackup(t *testing.T)
 	a.restoreHub(backup)
 	openbugs.Expect(t, "push-1", a.delivered() == pushed, "the phone gets its payment", a.status())
 }
+
+func TestOpenBugNoMoneyIsKeptForAPushThatANewChannelIsToRepay(t *testing.T) {
+	a := newArrival(t, rig.Options{}, rig.Options{})
+	a.send()
+	a.phone.Wire.Cut()
+	require.NoError(t, a.Chain.Force(a.phone.Commitments()[0].Tx))
+	a.mine(12)
+	sink := a.Node("sink", rig.Options{})
+	a.Connect(sink, a.hub)
+	a.Run()
+	a.hub.Call(&op.Open{Key: a.Key(), Channels: []op.NewChannel{{Peer: sink.ID, Capacity: a.hub.Wallet().Spendable - 100_000}}})
+	a.Advance(time.Minute)
+	a.windDown(8)
+	status := a.status()
+
+	a.Fund([]*rig.Node{a.hub}, 1_000_000)
+	a.windDown(8)
+	a.paidOnce(2)
+	openbugs.Expect(t, "push-2", status == op.InvoicePaid, "the phone is paid with no deposit", status)
+}

@@ -308,6 +308,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [pulses-2](pulses-2-a-link-that-stalls-is-trusted-again.md) | a link that connects and then stalls is never avoided |
 | [pulses-3](pulses-3-a-stalling-machine-gets-its-leads-back.md) | a machine that keeps stalling gets its leads back each time |
 | [push-1](push-1-a-restored-hub-forgets-a-push.md) | a restored hub forgets a payment that it has collected and not yet spliced in |
+| [push-2](push-2-no-money-is-kept-for-a-debt.md) | the wallet keeps nothing for a debt that a new channel is to repay |
 | [quota-1](quota-1-unsigned-failures-give-a-fresh-quota.md) | a payee gets a fresh quota for failures that it does not sign |
 | [quorum-1](quorum-1-any-start-wipes-the-last-word.md) | any start wipes the last word |
 | [quorum-2](quorum-2-a-mute-machine-is-never-spared.md) | a machine that can be dialled and sends nothing is never spared |
