@@ -43,10 +43,10 @@ type scene struct {
 	theirs []*book
 }
 
-func newScene(t *testing.T, start implementation) *scene {
+func newScene(t *testing.T, start implementation, hubFlags ...string) *scene {
 	t.Parallel()
 	s := &scene{World: clitest.NewWorld(t)}
-	s.machines = s.InitNode("hub", 3, "--hub", "--listen", clitest.FreeAddrs(3), "--shards", fmt.Sprint(shards), "--settle-every", "never")
+	s.machines = s.InitNode("hub", 3, append(hubFlags, "--hub", "--listen", clitest.FreeAddrs(3), "--shards", fmt.Sprint(shards), "--settle-every", "never")...)
 	s.hub, s.phone = s.machines[0], s.InitNode("phone", 1)[0]
 	clitest.Start(append(s.machines, s.phone)...)
 	s.info, s.them = clitest.Answer[pb.GetInfoResponse](s.hub, "info"), start(s.World)
