@@ -8,9 +8,9 @@ import (
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
-// openingFees are the hub's default prices in docs/liquidity.md, rounded up, at each feerate that a run sets. Those up to 5 sat/vB give the same.
+// openingFees are the hub's default prices in docs/liquidity.md, rounded up, at each feerate that a run sets while it buys. Those up to 5 sat/vB give the same.
 func openingFees(amountMsat int64) (fees []int64) {
-	for _, rate := range []int64{5, 7, 8} {
+	for _, rate := range []int64{5, 7} {
 		fees = append(fees, max(2_000_000, (amountMsat+99)/100, (153*rate*5/4+170*rate)*1000))
 	}
 	return fees

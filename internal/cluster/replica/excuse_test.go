@@ -47,12 +47,10 @@ func newLaggard(t *testing.T) *laggard {
 func TestALongStepCostsNoElection(t *testing.T) {
 	t.Parallel()
 	l := newLaggard(t)
-	holdsOnSteadyHost(t, "the leader stays", func() bool {
-		before := l.starts.Load()
-		l.delay.Store(new(func() { time.Sleep(longerThanAnElection) }))
-		l.fill(0, 1, 2)
-		return l.starts.Load() == before
-	})
+	stalled, before := watchForStalls(t), l.starts.Load()
+	l.delay.Store(new(func() { time.Sleep(longerThanAnElection) }))
+	l.fill(0, 1, 2)
+	requireUnlessStalled(t, stalled.Load(), l.starts.Load() == before, "the leader stays")
 }
 
 func TestAHungWorkerLosesItsLead(t *testing.T) {

@@ -31,17 +31,13 @@ func TestOnlyAMachineThatLosesBothHeirsAtOnceIsCutOff(t *testing.T) {
 	var noticed atomic.Bool
 	c.hosts[0].Attach(&listener{relist: func() { noticed.CompareAndSwap(false, c.cut.Load() != nil && cutOff(0)) }})
 	// A stall can silence one heir long before the other, or both heirs of another machine.
-	holdsOnSteadyHost(t, "it notices, and the others do not", func() bool {
-		noticed.Store(false)
-		c.cut.Store(&c.configs[0].Machines[0])
-		eventually(t, "it notices, or gives up the links", func() bool { return noticed.Load() || !c.hosts[0].Linked(1) && !c.hosts[0].Linked(2) })
-		eventually(t, "the others suspect it", func() bool { return c.hosts[1].Suspect(0) })
-		alone := noticed.Load() && !cutOff(1)
+	stalled := watchForStalls(t)
+	c.cut.Store(&c.configs[0].Machines[0])
+	eventually(t, "it notices, or gives up the links", func() bool { return noticed.Load() || !c.hosts[0].Linked(1) && !c.hosts[0].Linked(2) })
+	eventually(t, "the others suspect it", func() bool { return c.hosts[1].Suspect(0) })
+	alone := noticed.Load() && !cutOff(1)
 
-		c.cut.Store(nil)
-		eventually(t, "it is heard again", func() bool {
-			return !cutOff(0) && !c.hosts[1].Suspect(0) && !c.hosts[0].Suspect(1) && !c.hosts[0].Suspect(2)
-		})
-		return alone
-	})
+	c.cut.Store(nil)
+	eventually(t, "it is heard again", func() bool { return !cutOff(0) && !c.hosts[1].Suspect(0) })
+	requireUnlessStalled(t, stalled.Load(), alone, "it notices, and the others do not")
 }

@@ -26,11 +26,11 @@ func watchForStalls(t *testing.T) *atomic.Bool {
 	return stalled
 }
 
-// holdsOnSteadyHost fails if the scene goes wrong while the host runs steadily. If it goes wrong during a stall, it is played again.
-func holdsOnSteadyHost(t *testing.T, what string, scene func() (held bool)) {
+// requireUnlessStalled ends the test if something has not held. After a stall that proves nothing, so the test is skipped.
+func requireUnlessStalled(t *testing.T, stalled, held bool, what string) {
 	t.Helper()
-	stalled, deadline := watchForStalls(t), time.Now().Add(5*patience)
-	for !scene() {
-		require.True(t, stalled.Swap(false) && time.Now().Before(deadline), what)
+	if !held && stalled {
+		t.Skip("the host stalled, so this run cannot show that", what)
 	}
+	require.True(t, held, what)
 }

@@ -57,9 +57,9 @@ func TestASlowMachineSaysSoAndGivesUpItsLeads(t *testing.T) {
 				return c.hosts[2].Verdict(0).Slow == part && c.leads(0, 1) == 0
 			})
 			require.Contains(t, c.hosts[2].Verdict(0).Why, "on the others")
-			if votedOut := stalled.Load() && elections() > elected; !votedOut {
-				require.Positive(t, c.hosts[0].Meter().SlowHandovers.Load())
-			}
+			handedOver := c.hosts[0].Meter().SlowHandovers.Load() > 0
+			require.True(t, handedOver || elections() > elected, "it hands its leads over, or is voted out")
+			defer requireUnlessStalled(t, stalled.Load(), handedOver, "it hands its leads over") // after the checks that no stall excuses
 			require.Zero(t, c.hosts[1].Meter().SlowHandovers.Load()+c.hosts[2].Meter().SlowHandovers.Load())
 			for _, g := range c.settled(1) {
 				eventually(t, "peers would try it last", func() bool {

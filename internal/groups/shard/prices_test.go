@@ -36,6 +36,17 @@ func (m *market) buyAtTheQuote() {
 	m.Run()
 }
 
+func TestAQuoteIsTheManualsPriceAtThePresentFeerate(t *testing.T) {
+	m := newMarket(t)
+	for _, c := range []struct {
+		perVByte ln.FeeRate
+		price    ln.Sat
+	}{{5, 2000}, {150, 54_187}, {500, 180_625}, {20, 7225}, {1, 2000}} {
+		m.setRate(c.perVByte)
+		require.Equal(t, c.price.Msat(), m.order(op.OrderChannel{Amount: 200_000_000}).(*op.ChannelOrder).Fee)
+	}
+}
+
 func TestNoSaleBringsLessThanItCosts(t *testing.T) {
 	for _, rate := range satsPerVByte {
 		m := newMarket(t)

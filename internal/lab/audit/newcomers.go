@@ -90,9 +90,9 @@ func reasonOf(r *record.Newcomer) string {
 }
 
 func (a *auditor) checkFirstPayment(n workload.Newcomer, r *record.Newcomer, kept []export.Entry) {
-	amount, fee := n.Amount.Msat(), r.Invoice.OpeningFee
+	amount, fee, rates := n.Amount.Msat(), r.Invoice.OpeningFee, a.plan.Chain.FeeRate
 	switch p, rows := r.Payment, r.Export.Rows; {
-	case fee < openingFee(amount, 0) || fee > openingFee(amount, ln.SatPerVByte(a.plan.Chain.FeeRate.Peak())):
+	case fee < openingFee(amount, ln.SatPerVByte(rates.Lowest())) || fee > openingFee(amount, ln.SatPerVByte(rates.Peak())):
 		a.fail("New user %d was quoted %d msat, which is not the price at any feerate of the run", n.Number, fee)
 	case p.Status != op.PaymentSucceeded || p.Amount != amount || p.Fee != 0 || p.Preimage.Hash() != r.Invoice.Hash:
 		a.fail("The payment to new user %d is %s at its payer, for %d msat and a fee of %d, or lacks its proof", n.Number, p.Status, p.Amount, p.Fee)

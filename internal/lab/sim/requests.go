@@ -12,12 +12,13 @@ var listedFailures = []string{
 	"after 144 blocks", "the peer never finished signing",
 	"the channel is closing", "the channel closed", "state was lost",
 	"the wallet cannot fund", "is above the limit", "with its fee of", "reserve",
-	"the hub refuses it", "the peer refuses it", "settlements came to nothing",
+	"the hub refuses it", "the peer refuses it",
 }
 
 // checkFailure holds honest nodes to the rule that a request outlasts whatever may pass.
 func (l *life) checkFailure(s *op.Splice) {
 	listed := slices.ContainsFunc(listedFailures, func(reason string) bool { return strings.Contains(s.Reason, reason) })
+	listed = listed || strings.HasPrefix(s.Key, "arrival ") && strings.HasPrefix(s.Reason, "4 settlements came to nothing")
 	if s.Status == op.SpliceFailed && !listed && !l.anyUnsound() {
 		l.fail("%v failed a splice that it had accepted: %s", l, s.Reason)
 	}

@@ -42,6 +42,15 @@ func (c Curve) Peak() float64 {
 	return peak
 }
 
+// Lowest returns the lowest value.
+func (c Curve) Lowest() float64 {
+	lowest := c[0].Value
+	for _, p := range c {
+		lowest = min(lowest, p.Value)
+	}
+	return lowest
+}
+
 // segment returns the value at t, and the slope and the end of the straight part that t is on.
 func (c Curve) segment(t float64) (value, slope, end float64) {
 	if t < c[0].Seconds {
