@@ -155,7 +155,7 @@ func TestACookieIsReadAgainAfterTheServerRestarts(t *testing.T) {
 
 func TestASlowClockStillFollowsTheChain(t *testing.T) {
 	network := chaintest.Miniature(simchain.Signet)
-	sim := simchain.NewOn(network, time.Now().Add(26*time.Hour))
+	sim := simchain.NewOn(network, time.Now().Add(48*time.Hour))
 	require.Equal(t, sim.Tip(), dial(t, chain.Config{Network: network, URL: serve(t, sim).url}).Tip())
 }
 
