@@ -519,4 +519,45 @@ The tests of shard splits were written over `settlement/split_test.go`, which de
 | The lab's audit and bench | They add a limit for a lost zone, and count its machines' faults. No older workload changed |
 
 The two tests of busy keys' tables went when combs replaced those tables. The future block of `TestAServerThatBreaksTheRulesIsNotFollowed` moved from 3 to 51 hours
-after 75188983, with the product's rule; that change was not read.
+after 75188983, with the product's rule. Its verdict is below.
+
+## From 3010a419
+
+Every line that was removed from a test, the lab or the outside check was read by someone other than its author.
+
+### Looser than they had to be
+
+| Test | What it let through | Now |
+| --- | --- | --- |
+| `TestALongStepCostsNoElection` and `TestOnlyAMachineThatLosesBothHeirsAtOnceIsCutOff` | The old tests were wrong, because a stall of the host rightly causes an election. But the new ones replayed a failure after a stall until it passed, so on a busy host they passed a fault that shows only sometimes | Each runs once. A failure during a stall is a skip that says so, and any other fails. Under the race detector on three crowded cores, each passed 6 runs of 6, and failed 4 of 4 with its mechanism removed |
+| `TestASlowMachineSaysSoAndGivesUpItsLeads` | After a stall and an election it passed without having seen a handover | That is a skip too, after the other checks |
+| The outside check: the opening fee | Prices follow the feerate, so one fixed price was wrong. It also accepted the price at 8 sat/vB, which is set only after the last purchase | It accepts two exact prices. It does not ask which held at the time, since the feerate changes every 3 to 9 s and a machine can be cut off from the chain for longer. `TestAQuoteIsTheManualsPriceAtThePresentFeerate` checks that on virtual time |
+| The lab's audit: the opening fee | Any price from that at a feerate of zero, so a hub that ignored the feerate passed | The range begins at the run's lowest feerate. At a constant feerate it is one price again |
+| The simulator: why a splice may fail | Any request could fail because its settlements came to nothing | Only a push may, and another rule requires its delivery by a new channel |
+| The future block, from 3 to 51 hours | It follows the documented bound of 50 hours, but the test of a slow clock went only to 26 | That test goes to 48 |
+
+### Looser, with a cause
+
+| Test | Verdict |
+| --- | --- |
+| The simulator: a restored phone may publish ahead of a rise in fees | The old rule was wrong for a node with a reserve, since the manual had that case. For claims of an eighth of the balance, the manual was changed to match the node, so that is a weaker promise. It applies only where nothing shows the restore (known-4) and the peer cannot be reached. Like the older grounds, it does not check the wait of 2 blocks |
+| The simulator: the hub's export after a source goes back to before its handover | The old rule was right, and the node is wrong: this excuses the open bug merge-1. The excuse is narrow. It needs that fault, covers only a surplus at the hub, is bounded by the fees that the shard lost, and is counted. It must go when the bug does |
+| The simulator: a top-up's threshold | The old rule was wrong, since it counted the merchant's failed but unsigned HTLCs as the hub's. The new one subtracts all the merchant's open HTLCs, so it would miss a top-up that is early by that much |
+| The simulator: the last splice of each channel | It leaves out an end with swap-ins or treasury rules, which may have a request of its own. Only the two new corners have those |
+| The outside check: an invoice after its payer's success | It may be `open` or `arriving` only if the hub lists a push for its hash. It must end with the exact amount, and not be `paid` before 3 confirmations |
+| The outside check: `no_route`, receipts and slots around an upgrade | Each allowance needs a node that ran 0.3.0, so no older run has one. The first has forgeries that must be refused |
+| The lab's heap for each channel | It leaves out the curve's cache, which has a fixed size and is reported beside it. No limit depends on it |
+| `-parallel 8` and `-cpu 1` under the race detector | No test or limit changed. The graph's tests see fewer interleavings there, and still run on all threads without it |
+
+### As strict, or stricter
+
+| Test | Verdict |
+| --- | --- |
+| `TestPaymentsFlowWhileTheMachinesChange` | Payments have stopped, so reaching each machine's earlier index gives the survivor every record that matters. Equal indexes need never be seen |
+| `auto_split = false` in the test that counts gossip's records | The splitter's own records made its condition unreachable. The assertion is the same |
+| `TestFarNodesLearnOfChannelsThroughFaults` | Only the far nodes' own channels spread before the cuts. The hub's announcements still meet every cut |
+| The payment that was added to the test of merging rows | It stores the cursors, as a merge does. No assertion changed |
+| Sales in a dear market, 16 outputs for a member, legacy addresses, and a phone without bit 361 | They follow changes of the product, and each still tests its boundary or its old scene |
+| The simulator's balances | They sum all the requests and the push of a splice, and must still match to the satoshi. Reading again after a lock only makes the two answers agree on the funding |
+| moves-2, override-1, override-3, and the simulator's wait before an early close | Expected failures became assertions, and earlier loosenings were undone |
+| The outside check: `Verify` for the read-only token, the order of payouts' rows, and the CLTV delta from `GetInfo` | They follow the manual, and compare the same things |

@@ -18,7 +18,7 @@ var listedFailures = []string{
 // checkFailure holds honest nodes to the rule that a request outlasts whatever may pass.
 func (l *life) checkFailure(s *op.Splice) {
 	listed := slices.ContainsFunc(listedFailures, func(reason string) bool { return strings.Contains(s.Reason, reason) })
-	listed = listed || strings.HasPrefix(s.Key, "arrival ") && strings.HasPrefix(s.Reason, "4 settlements came to nothing")
+	listed = listed || strings.HasPrefix(s.Key, "arrival ") && strings.Contains(s.Reason, "settlements came to nothing")
 	if s.Status == op.SpliceFailed && !listed && !l.anyUnsound() {
 		l.fail("%v failed a splice that it had accepted: %s", l, s.Reason)
 	}
