@@ -51,6 +51,7 @@ func (k *link) noteArrival(message lnwire.Message) {
 	case *lnwire.ArrivalResult:
 		if p := k.purchaseOf(m.Hash); p != nil && m.Collected && k.node == k.hub {
 			p.purchase.collected = true
+			p.forgetFailedHTLC()
 		}
 	case *lnwire.RollCall:
 		if e := k.endFor(m); e != nil && k.node == k.hub {
@@ -60,6 +61,14 @@ func (k *link) noteArrival(message lnwire.Message) {
 		if e := k.endFor(m); e != nil && k.node == k.hub {
 			e.pushes[m.TxID] = e.calledPush
 		}
+	}
+}
+
+// forgetFailedHTLC has a collected payment judged as a push, though an earlier attempt was offered to its payee as an HTLC.
+func (p *payment) forgetFailedHTLC() {
+	if e := p.to; e.proposal != nil && e.hub.sound() {
+		e.payments = slices.DeleteFunc(e.payments, func(other *payment) bool { return other == p })
+		p.purchase.offeredTo, p.to = e, &end{channel: &channel{world: e.world}, node: e.node}
 	}
 }
 
@@ -134,6 +143,9 @@ func (w *world) checkArrivals() {
 				w.fail("%v was delivered both as a push and as an HTLC", p)
 			}
 			continue
+		}
+		if e := p.purchase.offeredTo; e != nil && w.hub.sound() && e.node.sound() && e.other().legOf(p.order.Hash).fate == delivered {
+			w.fail("%v was delivered as an HTLC, and collected for a push too", p)
 		}
 		in := p.from.legOf(p.order.Hash)
 		p.owe(p.from.node, -in.amount, in.fate != returned)

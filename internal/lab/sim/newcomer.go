@@ -25,6 +25,8 @@ type purchase struct {
 	// push is what the hub has offered to deliver by a splice, and collected says that it has told the payee that it owes that.
 	push      ln.Msat
 	collected bool
+	// offeredTo is the end that was offered it as an HTLC before that, if any.
+	offeredTo *end
 }
 
 // addNewcomer starts a phone with no coin and no channel.
