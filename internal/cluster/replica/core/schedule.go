@@ -18,8 +18,9 @@ const (
 	// each thread, so that acknowledgements and heartbeats never wait long.
 	maxTurnEvents = 512
 	// A replicated turn is also full at about turnTime. Its effects wait for it and for the next, so when
-	// there is more to do than that, several short turns answer sooner than a long one.
-	turnTime = 4 * time.Millisecond
+	// there is more to do than that, several short turns answer sooner than a long one. But each costs a flush and
+	// packets, just when the machine is behind, and this time includes any wait for a core. See journal/near-the-limit.md.
+	turnTime = 12 * time.Millisecond
 )
 
 // Submit queues an event for a group's App if it leads here, and drops it otherwise.
