@@ -134,12 +134,32 @@ One unpaired run of cd160663, with a settlement, 20,000 channels and 20,000 a se
 
 We kept the changes, because the six simultaneous pairs ranged from 7% worse to 45% better. That shows no gain either, and on the starved host of the first row both pairs were again worse.
 
+## Why admitted payments are slow
+
+On a quiet host at full size, the design above had a goodput of 4,017 a second against a capacity of 4,400. So the hold-off does not cause a collapse there, though we did not run without it.
+A trace of the limiter showed why the p99 is missed. Each machine's wait swings between 10 and 400 ms. The least wait shows a queue a second late, and a machine with a short wait raises its limit while its payments
+are queued on another. The model has one machine, so it shows neither.
+
+These are single runs on three machines of one core with 50,000 channels. The second and third were cut to 38 s, so their retries met the crowd at the end of the run.
+
+| Steering | Offered a second | Goodput | Admitted p99 by second, from 16 to 33 s | Over all attempts |
+| --- | --- | --- | --- | --- |
+| As it is | 20,000 | 4,017 | 1.5 to 2.8 s, by pairs of seconds | 2.4 s |
+| The mean of two periods at 45 ms, while demand is far over the capacity | 20,000 | 4,283 | 1.0 to 2.1 s | 2.8 s |
+| That at 30 ms, with a proportional term and longer turns | 20,000 | 4,409 | 1.1 to 1.9 s | 2.7 s |
+| The mean less the longest stall, at all times, with longer turns | 18,000 | 4,046 | 1.6 to 4.5 s | 3.1 s |
+
+Steering by the mean near the capacity kept stalling hosts limited in the model. From these we built [a patch](admission-mean.patch) that uses the mean only far over the capacity, does not raise the limit while payments are slow,
+and notices a surge sooner. Over 20 seeds of the model, it took the mean p99 from 1.50 to 1.40 s, all of it by the last change, and the leanest 5 s from 99% to 96%.
+
+**We did not adopt it.** Its only full-size runs, which are the starved ones and `restart-storm.toml` in [the manual](../docs/performance.md#overload), fell on a host that took much of the CPU away, and two of them collapsed.
+In a small pair that was limited by its peers, it had 2,573 a second and 5.6 s against 2,777 and 4.9 s. It needs a pair on a quiet host.
+
 ## Left open
 
 - **The hold-off has not been shown to help on real processes, and may hurt machines that are starved of CPU.** [The comparison](#did-these-changes-lower-goodput) needs a quiet host.
-- **`restart-storm.toml` has not passed with paced handshakes.** At scale 0.3 on the starved host, cd160663 had paid 35,078 and failed 49,703 after 176 s, and 5d67ce5c had paid 43,570 and failed 41,769. We stopped both before their audits.
-- **The targets of 90% goodput and a p99 of 1.5 s are missed** on the whole of `surge.toml`: [22ad7b22 reached](../docs/performance.md#overload) 66% and 1.65 s, at 2.8 times the capacity that a ramp showed.
-  Goodput was 3,100 to 4,300 until the first bump, and about 2,100 for the next 9 s. We have not profiled that, and the host took CPU away during the run.
+- **The target of a p99 of 1.5 s is missed** on the whole of `surge.toml`, which [reached](../docs/performance.md#overload) 91% goodput and 2.4 s.
+- **On a starved host, some admitted attempts wait for up to 30 s and then end together.** The timeline's p99 falls by a second each second. We saw that with and without the last patch above, and did not find what holds them.
 - **Real surges on a shared core are far from the targets, and too noisy to rank these designs.** We ran a shortened `surge.toml` at scale 0.15, offering 3,600 a second to three machines on one core of a busy host.
   Goodput and admitted p99 were 682 a second and 14 s when steering by two periods; 915 and 8 s by the standing wait; 476 and 14 s with the backoff too; and 325 and 38 s with the bound on the mean,
   in a run in which the peers got less than one core for a time. In the second run's profile the curve took 22%, socket calls 13%, handshakes 5%, blocks 4% and the admitter itself 2%.

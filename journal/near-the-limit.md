@@ -57,13 +57,38 @@ The host drifts by more than these settings gain, so one run switched among them
 
 A queue carries over from one second to the next, so this shows latency better than capacity. We chose turns of 4 ms and a wait of 2 ms, between the third and fourth rows. With no wait at all, a machine with many threads would write to the mesh for each share.
 
+### And longer again
+
+That run compared latency, and we had guessed that capacity would follow. Whole runs near the limit showed otherwise. A turn is cut short only when the machine is behind, which is when it can least afford a flush and
+packets for every one or two groups. And its length is taken by the clock, so where threads wait for a core, 4 ms hold much less than 4 ms of work.
+
+These are `rush.toml --scale 0.3 --hub-cores 2`, with the hub on AVX2, on pinned cores of a busy host. The settings took turns, and a cell lists its runs.
+
+| `load` | Turn, ms | Least share, ms | Hub CPU for a payment, us | Median, clear, ms | p99, splicing, ms |
+| --- | --- | --- | --- | --- | --- |
+| 0.9 | 4 | 3 | 823; 830 | 341; 353 | 968; 1,035 |
+| | 4, with rests of 10 to 16 ms | 3 | 836 | 363 | 1,151 |
+| | 12 | 9 | 768; 811 | 324; 334 | 988; 845 |
+| | 12, with those rests | 9 | 800 | 346 | 909 |
+| 1.05 | 4 | 3 | 729; 735; 731 | 449; 485; 403 | 1,947; 12,482; 6,823 |
+| | 4 | 8 | 737 | 453 | 3,471 |
+| | 10 | 8 | 709; 722 | 447; 419 | 1,390; 6,649 |
+| | **12** | **3** | 718 | 386 | 1,633 |
+| | 20 | 15 | 709 | 369 | 1,379 |
+
+Longer turns save about 2% of the CPU, which near the limit decides whether a queue builds. Longer rests and larger shares gained nothing by themselves. We chose 12 ms and left the shares alone, so a machine that keeps up behaves as before.
+
+One pair at full size, `rush.toml --hub-cores 6 --load 1.5`, compared 4 and 3 ms with 10 and 8. Turns fell from about 250 a second to 150, refusals from 307,362 to 51,080, and the p99 from 20 s to 3.2 s. Both failed.
+The cores waited 44 s for their host in the first run and 4 s in the second, so that pair overstates the gain.
+
 ## Smaller changes
 
-These two are credited by their shares of a profile, and were not timed alone.
+These are credited by their shares of a profile, and were not timed alone.
 
 | | Was |
 | --- | --- |
 | Resetting a pending timer in each turn. Go then walks all the timers of that thread, and a hub has one for each peer | 0.9% of the hub |
+| A second pass over each record, to find its forwards for the archive. The pass that checks the record now finds them | 0.2 to 0.35% of the hub |
 | A new goroutine for each share, whose stack had to grow | Growing stacks was 0.4% of the hub at full size, and is 0.2%. It was 1% of a small hub |
 
 | Tried and dropped | Result |

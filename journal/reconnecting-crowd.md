@@ -77,3 +77,18 @@ One of three machines was killed, with 12,300 peers connected, 900 payments a se
 
 At the end of `rush.toml --load 0.9`, cut to 12 s, 29,000 phones connected within 3 s and 17 payments took over 1 s. That run had no control, and a lower rate than the whole rush.
 Our first version let callers that had hung up use their turns, which can keep a line longer than the dial's timeout for ever. They are now dropped first.
+
+## A burst after a takeover
+
+Slow start had a cost that those runs missed. After a failure the survivors are busy, so the rate never grew, and phones that come and go already used half of it. The peers with a payment waiting
+queued for the rest. Idle peers spread their dials by themselves, so those who dial at once are the ones to serve. For 3 s after it takes over a shard, a machine now lets 800 more handshakes for each core begin at once.
+
+This is one pair of runs of `peak-loss.toml` cut to 44 s, with 50,000 channels and 3,500 payments a second on four machines of one core, on a quiet host. The trial simply raised the burst from 64 to 800.
+
+| p99, ms | Before | After |
+| --- | --- | --- |
+| Payments that the kill hit | 3,689 | 2,303 |
+| Other payments just after the kill | 2,880 | 1,839 |
+| Payments that the freeze hit | 2,452 | 1,959 |
+
+We did not keep the larger burst at all times. Any other crowd is mostly idle phones, and their handshakes would hold up payments.
