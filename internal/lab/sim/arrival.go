@@ -68,7 +68,7 @@ func (k *link) noteArrival(message lnwire.Message) {
 func (p *payment) forgetFailedHTLC() {
 	if e := p.to; e.proposal != nil && e.hub.sound() {
 		e.payments = slices.DeleteFunc(e.payments, func(other *payment) bool { return other == p })
-		p.purchase.offeredTo, p.to = e, &end{channel: &channel{world: e.world}, node: e.node}
+		p.purchase.offeredTo, p.to = e, e.unbornEnd(e.node)
 	}
 }
 

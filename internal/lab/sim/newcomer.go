@@ -89,10 +89,7 @@ func (w *world) orderChannel(payee *node, amount ln.Msat, intent intent, ready f
 		if !ok || from == nil {
 			return
 		}
-		// The payee's end is a stand-in until the hub offers the HTLC.
-		unborn := &channel{world: w}
-		unborn.ends = [2]*end{{channel: unborn, node: w.hub}, {channel: unborn, node: payee, side: 1}}
-		p := &payment{from: from, to: unborn.ends[1], preimage: w.secret(), intent: intent, purchase: &purchase{agreed: order.Fee}}
+		p := &payment{from: from, to: w.unbornEnd(payee), preimage: w.secret(), intent: intent, purchase: &purchase{agreed: order.Fee}}
 		p.order = &op.Pay{
 			Key: w.newKey(), Payee: payee.ring.NodeID(), Hash: p.preimage.Hash(), Amount: amount, Secret: w.secret(),
 			FinalDelta: 120, Channel: from.alias, Hints: [][]ln.Hop{{order.Hint}},
@@ -227,4 +224,11 @@ func (p *payment) orderSpent() bool {
 	return p.purchase != nil && slices.ContainsFunc(p.from.channels, func(c *channel) bool {
 		return c.zeroConf() && c.endOf(p.to.node) != nil && c.closing
 	})
+}
+
+// unbornEnd stands in for a payee's end while no channel carries the payment as an HTLC.
+func (w *world) unbornEnd(payee *node) *end {
+	unborn := &channel{world: w}
+	unborn.ends = [2]*end{{channel: unborn, node: w.hub}, {channel: unborn, node: payee, side: 1}}
+	return unborn.ends[1]
 }
