@@ -561,3 +561,4 @@ Every line that was removed from a test, the lab or the outside check was read b
 | The simulator's balances | They sum all the requests and the push of a splice, and must still match to the satoshi. Reading again after a lock only makes the two answers agree on the funding |
 | moves-2, override-1, override-3, and the simulator's wait before an early close | Expected failures became assertions, and earlier loosenings were undone |
 | The outside check: `Verify` for the read-only token, the order of payouts' rows, and the CLTV delta from `GetInfo` | They follow the manual, and compare the same things |
+| The simulator: a push that follows a failed HTLC | The old rule judged the payment by that HTLC, and so missed its delivery. It is now held to the rules for a push, and the HTLC must not have been delivered |
