@@ -197,13 +197,14 @@ func TestALoneHubThatIsStoppedRefusesAFirstPaymentThatWaits(t *testing.T) {
 
 func TestARestoredHubCollectsAForgottenFirstPaymentWhateverItsFee(t *testing.T) {
 	for name, c := range map[string]struct {
-		amount   ln.Msat
-		perVByte float64
-		unpaid   bool
+		amount           ln.Msat
+		perVByte         float64
+		unpaid, salesOff bool
 	}{
-		"a fifth":                       {5 * openingFee, 1, false},
-		"priced in a spike":             {firstAmount, 50, false},
-		"for a channel that was unpaid": {firstAmount, 50, true},
+		"a fifth":                                   {5 * openingFee, 1, false, false},
+		"priced in a spike":                         {firstAmount, 50, false, false},
+		"for a channel that was unpaid":             {firstAmount, 50, true, false},
+		"with default settings, which sell nothing": {5 * openingFee, 1, false, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := newMarket(t)
@@ -223,6 +224,9 @@ func TestARestoredHubCollectsAForgottenFirstPaymentWhateverItsFee(t *testing.T) 
 			m.Advance(3 * time.Second)
 			m.Mine(3)
 			m.Chain.SetFeeRate(calm)
+			if c.salesOff {
+				m.hub.StopSelling()
+			}
 			m.hub.Override(old)
 			for range 12 {
 				m.Heal()

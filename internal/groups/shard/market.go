@@ -169,6 +169,7 @@ func unpaidCloseFee(e *entry) ln.Sat {
 }
 
 // mayBeUnpaid reports whether, for all that an old disk shows, a channel's opening fee was still to come.
+// The settings cannot rule that out, since a restored hub may have other ones than it had.
 func mayBeUnpaid(e *entry) bool {
 	z := e.Opening.ZeroConf
 	return e.Recovers() || z != nil && (z.Owed > 0 || z.Paid == 0)

@@ -109,3 +109,6 @@ func (n *Node) SetPolicy(p ln.Policy) { n.shard.Policy = p }
 
 // SetAlone changes Options.Alone, as of the node's next start.
 func (n *Node) SetAlone(alone bool) { n.Alone, n.shard.Disk.Alone = alone, alone }
+
+// StopSelling turns the node's sales off from its next start.
+func (n *Node) StopSelling() { n.Sell, n.shard.Sell = nil, nil }
