@@ -184,30 +184,48 @@ func (sw *Switch) guessPart(p *lostPayer) int {
 	return best
 }
 
-func (sw *Switch) matchLostPayer(p *lostPayer) {
-	with := func(payer htlcID) int {
-		return slices.IndexFunc(sw.lost.all, func(f *lostForward) bool {
+// displaced returns the index of a claim that another part may have taken from an HTLC, before its own was known, or -1.
+// The sign of that is a claim of the same hash for which nothing has been collected.
+func (sw *Switch) displaced(p *lostPayer) int {
+	uncollected := func(f *lostForward) bool {
+		return f.Payer == htlcID{} && f.PartOf == htlcID{} && f.Preimage.Hash() == p.Hash
+	}
+	if !slices.ContainsFunc(sw.lost.all, uncollected) {
+		return -1
+	}
+	return slices.IndexFunc(sw.lost.all, func(f *lostForward) bool {
+		return !f.Known && (sw.fits(p.Amount, f.Amount) || f.MayBeFirst && f.Amount < p.Amount) && f.Preimage.Hash() == p.Hash
+	})
+}
+
+// takeClaim gives an HTLC a claim, and returns its index, or -1.
+func (sw *Switch) takeClaim(p *lostPayer) int {
+	for _, payer := range []htlcID{p.HTLC, {}} {
+		i := slices.IndexFunc(sw.lost.all, func(f *lostForward) bool {
 			return f.Payer == payer && sw.fits(p.Amount, f.Amount) && f.Preimage.Hash() == p.Hash
 		})
+		if i >= 0 {
+			sw.lost.all[i].Payer = p.HTLC
+			return i
+		}
 	}
-	i := with(p.HTLC)
-	if i < 0 {
-		i = with(htlcID{})
+	if i := sw.guessPart(p); i >= 0 {
+		sw.lost.all[i].PartOf = p.HTLC
+		return i
 	}
-	whole := i >= 0
-	if !whole {
-		i = sw.guessPart(p)
-	}
+	return sw.displaced(p)
+}
+
+func (sw *Switch) matchLostPayer(p *lostPayer) {
 	to, ok := sw.shardOfAlias(p.HTLC.Channel)
-	if i < 0 || !ok {
+	if !ok {
+		return
+	}
+	i := sw.takeClaim(p)
+	if i < 0 {
 		return
 	}
 	f := sw.lost.all[i]
-	if whole {
-		f.Payer = p.HTLC
-	} else {
-		f.PartOf = p.HTLC
-	}
 	sw.env.Put(sw.lost.key(i), codec.Marshal(f))
 	sw.deliver(to, &resolution{HTLC: p.HTLC, Outcome: htlc.Outcome{Preimage: &f.Preimage}})
 }

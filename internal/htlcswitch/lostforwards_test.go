@@ -9,19 +9,25 @@ import (
 	"harborlane.example/spliced/internal/ln"
 )
 
-// collected shows a seller's switch some claims and then some payers' HTLCs, all of one hash, and counts those that it settles.
-func collected(t *testing.T, claims, payers []ln.Sat, mayBeFirst bool) (count int) {
+// collected shows a seller's switch some claims, a few at once, and after each lot the payers' HTLCs that are still open.
+// All have one hash. It counts those that are settled.
+func collected(t *testing.T, claims, payers []ln.Sat, atOnce int, mayBeFirst bool) (count int) {
 	n := newNetwork(t, 1)
 	in, preimage := n.connect(n.newNode(1), n.newNode(1)), ln.Preimage{1}
-	in.group.Submit(func(s *testShard) {
-		for _, amount := range claims {
-			s.PaidOut(ln.NodeID{}, preimage, amount.Msat(), true, mayBeFirst)
-		}
+	for lot := range slices.Chunk(claims, atOnce) {
+		in.group.Submit(func(s *testShard) {
+			for _, amount := range lot {
+				s.PaidOut(ln.NodeID{}, preimage, amount.Msat(), true, mayBeFirst)
+			}
+		})
+		n.Run()
 		for id, amount := range payers {
-			s.FoundPayer(in.alias, uint64(id), preimage.Hash(), amount.Msat())
+			if in.outcome(uint64(id)) == nil {
+				in.group.Submit(func(s *testShard) { s.FoundPayer(in.alias, uint64(id), preimage.Hash(), amount.Msat()) })
+			}
 		}
-	})
-	n.Run()
+		n.Run()
+	}
 	for id := range payers {
 		if in.outcome(uint64(id)) != nil {
 			count++
@@ -39,13 +45,19 @@ func TestARestoredSellerMatchesClaimsWithPayersInAnyOrder(t *testing.T) {
 		"a first payment in parts":            {[]ln.Sat{9_091, 10_909}, []ln.Sat{10_000, 12_000}, 2},
 		"parts whose fee was most of them":    {[]ln.Sat{1_000, 5_000}, []ln.Sat{10_000, 50_000}, 2},
 		"a part that fits another's claim":    {[]ln.Sat{9_048, 9_952}, []ln.Sat{10_000, 11_000}, 2},
+		"three parts that are far apart":      {[]ln.Sat{9_000, 27_000, 45_000}, []ln.Sat{10_000, 30_000, 50_000}, 3},
+		"ordinary parts that are far apart":   {[]ln.Sat{10_000, 50_000, 20_000}, []ln.Sat{10_004, 20_004, 50_004}, 3},
+		"a smaller payer than was claimed":    {[]ln.Sat{9_000, 45_000}, []ln.Sat{5_000, 10_000, 50_000}, 2},
+		"parts that each fit the next":        {[]ln.Sat{10_100, 10_200, 10_000}, []ln.Sat{10_002, 10_102, 10_202}, 3},
 		"two payers of a first payment":       {[]ln.Sat{8_000}, []ln.Sat{10_000, 10_000}, 1},
 		"two payers of another payment":       {[]ln.Sat{25_000}, []ln.Sat{25_004, 25_004}, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			for range 2 {
 				for range 2 {
-					require.Equal(t, c.want, collected(t, c.claims, c.payers, true), "claims %v, payers %v", c.claims, c.payers)
+					for atOnce := 1; atOnce <= len(c.claims); atOnce++ {
+						require.Equal(t, c.want, collected(t, c.claims, c.payers, atOnce, true), "claims %v, %d at once, payers %v", c.claims, atOnce, c.payers)
+					}
 					slices.Reverse(c.payers)
 				}
 				slices.Reverse(c.claims)
@@ -55,5 +67,11 @@ func TestARestoredSellerMatchesClaimsWithPayersInAnyOrder(t *testing.T) {
 }
 
 func TestNoOpeningFeeIsAllowedForOnAChannelThatWasPaidFor(t *testing.T) {
-	require.Zero(t, collected(t, []ln.Sat{8_000}, []ln.Sat{10_000}, false))
+	require.Zero(t, collected(t, []ln.Sat{8_000}, []ln.Sat{10_000}, 1, false))
+}
+
+func TestNearlyEqualPartsOfAnOrdinaryPaymentAreAllCollected(t *testing.T) {
+	for atOnce := 1; atOnce <= 3; atOnce++ {
+		require.Equal(t, 3, collected(t, []ln.Sat{10_100, 10_200, 10_000}, []ln.Sat{10_002, 10_102, 10_202}, atOnce, false))
+	}
 }
