@@ -80,12 +80,8 @@ var (
 // Open judges a directory by its mark, stores the finding in the directory, and only then makes the mark agree. The
 // log must not have begun a new segment, which would pass for progress if this start died. Only the directory can make it fail.
 func Open(cfg Config, dir *store.Directory, end wal.Position) (*Mark, error) {
-	var h history
-	if err := dir.Load(historyFile, &h); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	var declared bool
-	if err := dir.Load(declaredFile, &declared); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	h, declared, err := load(dir)
+	if err != nil {
 		return nil, err
 	}
 	cfg.KnownStale = cfg.KnownStale || declared
@@ -103,6 +99,22 @@ func Open(cfg Config, dir *store.Directory, end wal.Position) (*Mark, error) {
 	}
 	m.Found, m.Remembered, m.Displaces = h.Findings, m.last.cluster, m.last.superseded != point{}
 	return m, nil
+}
+
+// Verify refuses the damage that Open would. It changes nothing, so it can precede the opening of the store.
+func Verify(dir *store.Directory) error {
+	_, _, err := load(dir)
+	return err
+}
+
+func load(dir *store.Directory) (h history, declared bool, err error) {
+	if err := dir.Load(historyFile, &h); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return h, false, err
+	}
+	if err := dir.Load(declaredFile, &declared); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return h, false, err
+	}
+	return h, declared, nil
 }
 
 // open reads the mark even if it cannot be written.

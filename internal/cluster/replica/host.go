@@ -139,6 +139,9 @@ func (h *Host) open() (err error) {
 	if err := h.dir.Verify(); err != nil {
 		return err
 	}
+	if err := freshness.Verify(h.dir); err != nil {
+		return err
+	}
 	h.copied = h.wasCopied()
 	if err := h.upgrade(); err != nil {
 		return err

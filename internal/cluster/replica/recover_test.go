@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"errors"
 	"io"
 	"math/rand/v2"
 	"strings"
@@ -149,6 +150,11 @@ func TestNoLossOfFilesIsTakenForNoData(t *testing.T) {
 	t.Parallel()
 	c, disks, confirmed := agedDisks(t, 1)
 	cfg := &c.configs[0]
+	// A kill can leave a table that the store has yet to list, and deletes as soon as it is opened.
+	unlisted, err := disks["killed in its first life"].Create(cfg.Dir+"/state/000099.sst", vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = unlisted.Write([]byte("half a table"))
+	require.NoError(t, errors.Join(err, unlisted.Close()))
 	refusals := 0
 	for age, whole := range disks {
 		for name, damage := range damages(t, whole, cfg.Dir) {
