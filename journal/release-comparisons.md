@@ -1,8 +1,81 @@
 # Comparing releases
 
-[Performance](../docs/performance.md#against-the-last-release) has the newest comparisons. This entry says how they were set up and what they cannot show, and keeps the ones that they replaced.
+[Performance](../docs/performance.md#against-the-last-release) has the newest comparisons. This entry keeps the runs behind them and the ones that they replaced, and says what they cannot show.
 
-## Measuring 0.4.0
+## The main job during 0.4.0
+
+Each is one run of `harbor.toml --hub-cores 6` on a host of 32 cores. They were taken on different hosts of one kind, and not alternately.
+
+| Commit | Result |
+| --- | --- |
+| 0.3.0 | Failed at `load` 0.5, 0.36 and 0.29. Its latency was within the limits at 0.36, but not at 0.5 |
+| 2973c9d3, with AVX2 | Passed at 1.4, with 7,616 payments a second, 558 us each and a p99 of 848 ms. Failed at 1.6, while other tenants took CPU from the host |
+| d486b953, with AVX2 | In this order, failed at 1.5, passed at 1.3, failed at 1.4 and passed at 1.35. [The manual](../docs/performance.md#the-main-job) has the figures |
+
+The manual quotes 1.35 and not 1.4, because 2973c9d3 lacks [later features](cost-of-the-features.md) that cost each payment a little. These runs do not show whether the highest load has fallen:
+the host took 13 of the 32 cores away during the newer commit's run at 1.4, and 5.5 while payments were late at 1.5.
+
+## Earlier: the rush, before and after the work on speed
+
+`rush.toml` is the hardest minute of the main job. This compares commit e9cc4849 with 6719a2dc, which is 0.4.0 before its work on speed.
+Each ran `rush.toml --hub-cores 6 --load 0.6` three times, alternately, with 50,000 channels on a host of 32 cores with AVX2. A cell lists its runs in order.
+
+**The hub passed a load that it had failed before, with 0.68 times the CPU for each payment.** That ratio of medians includes what the overloaded older hub spent on refusals.
+Against the older commit's best run it is 0.72. The peers' ratios are 0.78 and 0.87, which miss the aim of 0.6. These runs do not show the highest load that either commit passes.
+
+| | Before: 6719a2dc | After: e9cc4849 |
+| --- | --- | --- |
+| Verdict | **Failed** all three | Passed all three |
+| Cores' wait for their host, s | 404 / 2 / 1 | 3 / 1 / 2 |
+| Payments that succeeded | 70.4% / 94.7% / 99.1% | All, at 4,960 a second |
+| Hub CPU per payment, us | 1,351 / 1,070 / 1,007 | 776 / 694 / 730 |
+| Peers' CPU per payment, us | 4,659 / 2,544 / 2,258 | 1,994 / 1,884 / 1,973 |
+| Median, clear, ms | 1,108 / 527 / 471 | 313 / 304 / 311 |
+| p99, clear, ms | Unbounded / unbounded / 27,560 | 715 / 694 / 724 |
+| p99, splicing, ms | Unbounded / unbounded / 28,905 | 675 / 673 / 686 |
+| Longest pause, ms | 570 / 479 / 542 | 460 / 573 / 448 |
+| 300 splices, from the order to the broadcast, s | 2.2 / 2.2 / 1.9 | 1.6 / 1.6 / 1.6 |
+| Drain at the end of the run, s | 24.9 / 23.2 / 13.2 | 5.9 / 5.8 / 5.7 |
+| Refusals as `busy` | 3,662,866 / 867,937 / 370,626 | 4 / 4 / 4 |
+| Refusals as `paused` | 934 / 1,363 / 1,522 | 698 / 808 / 798 |
+| Record bytes on a replica, per payment | 1,759 / 1,727 / 1,718 | 1,559 / 1,552 / 1,556 |
+| Allocations per payment | 98 / 87 / 85 | 86 / 84 / 84 |
+| Written per payment, kB | 9.3 / 9.0 / 8.7 | 10.4 / 10.3 / 10.3 |
+| Peak memory, three machines, MB | 3,556 / 3,487 / 3,666 | 4,273 / 4,274 / 4,228 |
+
+Two costs rose: the hub writes 15% more to disk for each payment, and its peak memory is 20% higher. All six runs locked all 300 splices, and every balance was exact.
+
+## Earlier: full channels, against 0.3.0
+
+This compares commit e1634a9a with 0.3.0 on channels that each carry 50 payments a second, in three alternating runs with `--hub-cores 6` on a host of 32 cores with AVX2. Both workloads were shortened:
+
+- `saturate.toml` ran for 18 s without its settlement, at `--scale 0.006` (300 channels) and 0.012.
+- `three-candidates.toml` ran for 24 s without its reorg, at `--scale 0.006`. Every channel spliced at 1 s, and the settlement was bumped at 4 s and 7 s and mined at 24 s.
+
+The last 12 s of each were measured. **Other tenants took CPU from the host throughout, so the latencies and verdicts are rough.** Over each set of three workloads, the cores waited
+577, 856 and 1,017 s for their host with 0.3.0, and 183, 992 and 484 s with e1634a9a. The second pair is thus the fairest. Every payment succeeded, and every balance was exact.
+
+| Workload and payments a second | Version | Hub CPU per payment, us | Peers' CPU, us | Median, ms | p99, ms | Passed |
+| --- | --- | --- | --- | --- | --- | --- |
+| Saturate, 7,500 | 0.3.0 | 439 / 414 / 388 | 1,069 / 1,035 / 949 | 772 / 680 / 939 | 1,116 / 996 / 1,355 | 1 of 3 |
+| | e1634a9a | 259 / 276 / 296 | 946 / 981 / 1,080 | 449 / 506 / 457 | 706 / 843 / 698 | 3 of 3 |
+| Three candidates, 7,500 | 0.3.0 | 528 / 541 / 504 | 986 / 1,130 / 1,141 | 555 / 825 / 1,001 | 838 / 1,167 / 19,287 | 1 of 3 |
+| | e1634a9a | 331 / 337 / 409 | 951 / 950 / 1,188 | 411 / 747 / 452 | 669 / 1,066 / 707 | 2 of 3 |
+| Saturate, 15,000 | 0.3.0 | 236 / 265 / 277 | 717 / 728 / 744 | 1,358 / 1,009 / 948 | 19,731 / 18,910 / 18,212 | 0 of 3 |
+| | e1634a9a | 201 / 194 / 213 | 623 / 584 / 645 | 421 / 777 / 684 | 654 / 1,270 / 956 | 2 of 3 |
+
+None of the three aims for CPU was met. These ratios are at 7,500 payments a second, and each is the median of three pairs, with their range.
+
+| | Ratio | Aim |
+| --- | --- | --- |
+| Hub CPU on `saturate.toml`, against 0.3.0 | 0.67 (0.59 to 0.76) | 0.5 |
+| Peers' CPU on `saturate.toml`, against 0.3.0 | 0.95 (0.88 to 1.14), which shows no gain | 0.6 |
+| Hub CPU with three candidates, against none | 1.28 (1.22 to 1.38). For 0.3.0 it was 1.30 (1.20 to 1.31) | 1.25 |
+| Hub CPU with three candidates, against 0.3.0 | 0.63 (0.62 to 0.81) | |
+
+On `saturate.toml` at that rate, **the hub writes 1.9 times as much to disk as 0.3.0:** 5.3 kB for each payment against 2.8, although its records shrank from 854 to 817 bytes on a replica. The difference is the zeros that the log writes ahead of itself, until it recycles its segments after about 512 MiB.
+
+## How those two were measured
 
 Each commit ran with its own lab and its own peers. The two workloads with full channels were shortened, so that six runs of each would fit in a quarter of an hour:
 
@@ -51,6 +124,26 @@ Three results are less favourable:
   Only one of these runs, of the release, met the latency limits. A third run of the newer commit broke off when the host's disk filled.
 - The calmest pair measured, with waits of 3 s and 8 s, was of the earlier commit f61d4665. It took 1,081 us against the release's 1,035, with a p99 of 10.6 s against 1.5 s, and 75,939 `busy` refusals against 26.
   No run of e59362de had so calm a host. That commit also failed the audit of balances, which did not yet allow for a payment that arrives over a merchant's other channel.
+
+## Earlier: the main job in 0.2.0
+
+`harbor.toml --hub-cores 6`, on one host of 32 cores whose other 26 run the peers. One run each, with AVX-512 IFMA.
+
+| | `--load` | Payments a second | Per core | CPU per payment | Written per payment | Median | p99 clear / splicing | Longest pause |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Just before 186f83f | 0.95 | **5,170** | **862** | 757 us | 6.9 kB | 344 ms | 692 / 807 ms | 440 ms |
+| 0.1.0, with 6 shards. **Failed** | 0.65 | 3,537 | 590 | 1,074 us | 12.3 kB | 378 ms | 810 / 1,119 ms | 426 ms |
+
+At `load` 1.1 the hub refuses payments in the rush, and fails.
+
+| In the run that passed | |
+| --- | --- |
+| 300 splices, from the order to the broadcast | 1.8 s, and 5.8 s when members fail |
+| A payment | 1,375 bytes of records on each replica, and 69 allocations of 17 kB in all |
+| Peak memory, three machines | 4.0 GB |
+
+`pockets.toml` suspends phones without notice. At f212c0f, shortly before 0.2.0, on three machines of 8 cores, it passed at 2,501 payments a second and 1,528 us each. Its p99 was 647 ms, and its longest pause 691 ms.
+With nine members in ten asleep, a settlement is broadcast after 17 to 20 s.
 
 ## Earlier: against 0.1.0
 
