@@ -562,3 +562,8 @@ Every line that was removed from a test, the lab or the outside check was read b
 | moves-2, override-1, override-3, and the simulator's wait before an early close | Expected failures became assertions, and earlier loosenings were undone |
 | The outside check: `Verify` for the read-only token, the order of payouts' rows, and the CLTV delta from `GetInfo` | They follow the manual, and compare the same things |
 | The simulator: a push that follows a failed HTLC | The old rule judged the payment by that HTLC, and so missed its delivery. It is now held to the rules for a push, and the HTLC must not have been delivered |
+| `TestARestoredHubCollectsAForgottenFirstPaymentWhateverItsFee` | It gains a restore with sales off. The three older scenes and the assertion are the same |
+| `TestARestoredSellerMatchesClaimsWithPayersInAnyOrder` | Every older scene keeps its count, with all claims at once as before and now also in smaller lots. Its two payers always pay equal amounts, so it misses forwards-2 |
+| `TestNoLossOfFilesIsTakenForNoData` | One disk now always has a table that the store has not listed, which a kill used to leave only sometimes. No assertion changed |
+| `TestPinFormat`: `keepRevoked` deletes the marks and last words | It does so after the pinned directories are saved, and only to make the earlier copies publish their revoked commitments. The test that reads the pin still requires both penalties |
+| `internal/migrate` in the real-clock stages of `.ci/run` | Its test of three machines starved at the lowest priority. No test or limit changed, and the whole package still runs with and without the race detector |

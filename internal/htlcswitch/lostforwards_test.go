@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -74,4 +75,11 @@ func TestNearlyEqualPartsOfAnOrdinaryPaymentAreAllCollected(t *testing.T) {
 	for atOnce := 1; atOnce <= 3; atOnce++ {
 		require.Equal(t, 3, collected(t, []ln.Sat{10_100, 10_200, 10_000}, []ln.Sat{10_002, 10_102, 10_202}, atOnce, false))
 	}
+}
+
+func TestOpenBugOneClaimCollectsFromTwoPayers(t *testing.T) {
+	claim := []ln.Sat{25_000}
+	require.Equal(t, 1, collected(t, claim, []ln.Sat{25_004, 90_010}, 1, true))
+	count := collected(t, claim, []ln.Sat{90_010, 25_004}, 1, true)
+	openbugs.Expect(t, "forwards-2", count == 1, "one HTLC is collected for one claim", count)
 }

@@ -127,6 +127,8 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [flakes-9](flakes-9-the-simulations-starve-the-real-clock.md) | without the race detector, CI ran the real-clock tests beside the simulations |
 | [flakes-10](flakes-10-a-cheat-waits-as-long-as-its-test.md) | the tests of penalties on btcd fail now and then |
 | [flakes-11](flakes-11-a-child-keeps-the-lock.md) | a phone that has just stopped cannot start again, if its app is starting another program |
+| [forwards-1](forwards-1-a-retry-is-taken-for-the-first-attempt.md) | a restored hub takes the claim of a retry for that of the attempt in its backup, and loses the forward |
+| [forwards-2](forwards-2-one-claim-collects-twice.md) | a restored hub collects two payers' HTLCs for one claim |
 | [gauze-1](gauze-1-a-stalling-adviser-blames-the-others.md) | while the adviser keeps stalling, no lead moves |
 | [gauze-2](gauze-2-a-spikes-rate-stays.md) | a channel that was opened to lnd in a spike keeps that rate, and carries one payment at a time |
 | [gauze-3](gauze-3-a-claim-collects-another-amount.md) | a payee's claim collects an HTLC of another amount |
