@@ -82,3 +82,13 @@ Neither run that was cut off had printed a failure, but neither counts as a pass
 
 What remains: the lab's tests go by the real clock, so a bump must be out before `mine_s`, and a fault waits 20 s for its step. We saw the
 second missed once, at a load of over 300 on 32 cores, and neither at about 150.
+
+## Four rare failures of 0.4.0
+
+Two were faults of the node, and two came from one false assumption in the tests.
+
+- **A second hangup killed a stopping node.** It went from catching the signal to ignoring it, and for a moment neither applies. It now catches it for good. Our own runs had missed this, because under `nohup` the test skips.
+- **A refusal deleted a file.** A damaged `HISTORY` was read only after the store had been opened, and opening deletes a table that a kill left half written. The test met such a table in about one run of ten. It now always has one, and `HISTORY` is checked first.
+- **Two tests assumed that an idle hub commits nothing.** It reads each shard's load every 5 s, and each answer commits a record. So they could never pass once a round of their commands took over 5 s.
+
+Those commands were slow because the lab's signet key made every test process load btcec's tables. That was 200 of the 285 ms in which one starts under the race detector.
