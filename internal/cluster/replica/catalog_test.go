@@ -30,6 +30,13 @@ func (c *cluster) found(founders ...int) {
 		c.hosts[m].Found(addedShard)
 	}
 	call(c.t, c.hosts[0], addedShard, &put{Key: number(1), Value: number(2)})
+	// The answer shows only that two have begun. Losing one of their disks then would leave two that are empty.
+	for _, m := range founders {
+		eventually(c.t, "each founder has joined", func() bool {
+			all := c.hosts[m].Status()
+			return len(all) == 2 && all[1].Reason == "" && all[1].Applied > 0
+		})
+	}
 }
 
 func (c *cluster) requireSilent(m int) {
