@@ -58,3 +58,15 @@ The figures are microseconds of hub CPU for a payment, in runs of 35 s.
 - **A forward that waits for room is offered again, and stored again, whenever its channel is touched.** That took 1.3 to 1.8% of a starved hub in a fee spike, and 0.1 to 0.3% in four other runs.
   Offering less often would let newer forwards take the room first.
 - **The history's 128 bytes** are a hash, two channel ids, two amounts, and one row of totals for each channel. Storing a row's times as differences would save 8 of them.
+
+## At full size
+
+`rush.toml --hub-cores 6 --load 0.8` ran three times on each commit, alternately, with AVX2. All six runs passed with exact audits. The cores waited 67 to 219 s for their host.
+
+| | 3010a419 | 704460a3 |
+| --- | --- | --- |
+| Hub CPU per payment, us | 664 / 648 / 633 | 675 / 648 / 653 |
+| Clear p99, ms | 765 / 758 / 739 | 782 / 746 / 738 |
+| Record bytes and bytes written per payment, medians | 1,488 and 9.1 kB | 1,633 and 10.2 kB |
+
+So all the features, less the savings made beside them, cost 0 to 3% of the CPU, and 12% more writing.

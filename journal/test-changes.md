@@ -567,3 +567,5 @@ Every line that was removed from a test, the lab or the outside check was read b
 | `TestNoLossOfFilesIsTakenForNoData` | One disk now always has a table that the store has not listed, which a kill used to leave only sometimes. No assertion changed |
 | `TestPinFormat`: `keepRevoked` deletes the marks and last words | It does so after the pinned directories are saved, and only to make the earlier copies publish their revoked commitments. The test that reads the pin still requires both penalties |
 | `internal/migrate` in the real-clock stages of `.ci/run` | Its test of three machines starved at the lowest priority. No test or limit changed, and the whole package still runs with and without the race detector |
+| `found`, in the tests of added groups, waits for every founder | In 2 of 240 runs one had stored nothing when another was wiped, and the group rightly waited. The reader found it as strict |
+| `electrum`, `auditlog` and `webhook` race on one thread | A precaution against the detector's crash inside synctest, which was seen only in `graph`. The reader found it less strict, since one thread tries fewer interleavings |
