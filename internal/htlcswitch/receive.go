@@ -238,7 +238,8 @@ func (sw *Switch) Withdraw(h *htlc.Unclaimable) {
 		sw.box.Send(to, (*unclaimable)(h))
 		return
 	}
-	if sw.holds(h) && sw.invoice(h.Hash).Status != op.InvoiceUnknown {
+	// The invoice comes first: if its time is up, reading it gives the set back.
+	if inv := sw.invoice(h.Hash); sw.holds(h) && (inv == nil || inv.Status != op.InvoiceUnknown) {
 		sw.abandon(sw.sets[h.Hash])
 	}
 }
@@ -250,10 +251,11 @@ func (sw *Switch) holds(h *htlc.Unclaimable) bool {
 
 // abandon gives back a set that we can no longer claim whole.
 func (sw *Switch) abandon(s *set) {
-	if s.complete() {
-		inv := sw.invoice(s.hash())
+	switch inv := sw.invoice(s.hash()); {
+	case sw.sets[s.hash()] != s: // It went back when its invoice expired.
+	case inv != nil && s.complete():
 		sw.withdraw(inv, inv.unlessUnknown(op.InvoiceCancelled))
-	} else {
+	default:
 		sw.giveBack(s, (*part).timeout)
 	}
 }

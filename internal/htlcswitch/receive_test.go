@@ -287,3 +287,23 @@ func TestARepaymentAndItsLossCancelInEitherOrder(t *testing.T) {
 		expect(t, seen, want)
 	}
 }
+
+// A shard reads the blocks that it has missed before it looks at the clock, so the close comes before the expiry.
+func TestACloseFindsThePartOfAnInvoiceThatHasExpiredMeanwhile(t *testing.T) {
+	for name, closed := range map[string]func(*testShard, *htlc.Unclaimable){
+		"withdrawn": (*testShard).Withdraw,
+		"disowned":  (*testShard).Disown,
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, hub, a, _ := twoPhones(t)
+			pay, _ := hub.bill(func(add *op.AddInvoice) { add.Expires = n.Now().Add(setTimeout / 2) })
+			part := sendPart(a.far, pay, 400_000)
+			n.Skip(time.Hour)
+			hub.shard(pay.Hash[:]).Step(func(s *testShard) {
+				closed(s, &htlc.Unclaimable{Channel: a.far.alias, ID: part.id, Hash: pay.Hash})
+			})
+			n.flow()
+			expect(t, []any{part, hub.invoiceOf(pay.Hash).Status}, "["+rejected+" expired]")
+		})
+	}
+}
