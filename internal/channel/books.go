@@ -25,8 +25,8 @@ func (c *Channel) bookLoss(hash ln.Hash, amount ln.Msat) {
 }
 
 // bookUncollected posts the gain of an offer that came back although its peer had shown the preimage. It makes no loss good.
-func (c *Channel) bookUncollected(h *commitments.HTLC) {
-	c.raise((*events.Booked)(ledger.Lost(c.env.Now, c.Alias, h.Hash, -h.Amount)))
+func (c *Channel) bookUncollected(hash ln.Hash, amount ln.Msat) {
+	c.raise((*events.Booked)(ledger.Lost(c.env.Now, c.Alias, hash, -amount)))
 }
 
 // settleRisk takes the switch's word on an incoming HTLC. lost says that it brought a preimage too late.
@@ -70,8 +70,7 @@ func (r *resolver) revise(v onchain.Revision) {
 	h, lost := c.commits.Find(!v.Offered, v.ID), v.Now.Lost-v.Was.Lost
 	switch {
 	case v.Offered && lost < 0:
-		h.Preimage = nil
-		c.bookUncollected(h)
+		r.unbookPaid(v.ID)
 		return
 	case v.Offered:
 		r.Forfeited += lost
@@ -124,6 +123,17 @@ func (r *resolver) bookPaid(id uint64, preimage *ln.Preimage) {
 			r.c.raise((*events.Booked)(ledger.FeeKept(r.c.env.Now, r.c.Alias, offer.Hash, offer.ExtraFee)))
 		}
 	}
+}
+
+// unbookPaid takes such an offer back into the balance, as a gain.
+func (r *resolver) unbookPaid(id uint64) {
+	offer := r.offer(id)
+	if h := r.c.commits.Find(false, id); h != nil {
+		h.Preimage = nil
+	} else {
+		r.Forfeited -= offer.Amount
+	}
+	r.c.bookUncollected(offer.Hash, offer.Amount)
 }
 
 // offer finds one of the snapshot's, which also has those that are in no commitment.

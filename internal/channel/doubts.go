@@ -125,6 +125,15 @@ func (r *resolver) provedOld() bool {
 	return c.Guard.Proved || unrecorded && c.Opening.Height != 0
 }
 
+// noteLostClose finds a cooperative close that only a later state can have signed. An HTLC that we have not let in is
+// no sign of that, since the peer can add one while it holds our signature.
+func (r *resolver) noteLostClose() {
+	c := r.c
+	if r.closer.ClosedAs() == onchain.Mutual && (c.Closing.RemoteScript == nil || slices.ContainsFunc(c.commits.HTLCs(), c.commits.LetIn)) {
+		r.closer.MarkBehind()
+	}
+}
+
 // noteOutdated follows each Act.
 func (r *resolver) noteOutdated() {
 	if c := r.c; !r.outdated && r.provedOld() && !c.Recovers() && !c.Guard.RolledBack() {

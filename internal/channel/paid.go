@@ -116,7 +116,7 @@ func (r *resolver) proof(h *commitments.HTLC) *ln.Preimage {
 }
 
 func (r *resolver) receivePaid(m *lnwire.PaidHTLCs) {
-	if r.c.Guard.MayHaveForked() || r.closer.Behind() {
+	if r.needsTestimony() {
 		r.takeTestimony(m)
 	}
 	for _, h := range m.HTLCs {
@@ -132,6 +132,14 @@ func (r *resolver) receivePaid(m *lnwire.PaidHTLCs) {
 	if !m.Reply { // its channel may have been open until now, and then has ignored our question
 		r.telling.asked, r.telling.askedAbout = true, chainhash.Hash{}
 	}
+}
+
+// needsTestimony reports whether a lost state may have had HTLCs. The spend of a funding that the peer has only named is
+// no sign of one.
+func (r *resolver) needsTestimony() bool {
+	c := r.c
+	funded := c.Opening.Height != 0 || c.Opener || c.Recovers() || c.Opening.ZeroConf != nil || c.Guard.Freshness() == recovery.Stale
+	return funded && (c.Guard.MayHaveForked() || r.closer.Behind())
 }
 
 // takeTestimony keeps what the peer says of HTLCs that our state may lack, or may lack the end of.

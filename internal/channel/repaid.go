@@ -19,7 +19,7 @@ func (r *resolver) owe(ids []uint64) {
 	}
 	owes := new(events.Owes)
 	for _, id := range ids {
-		h := r.c.commits.Find(false, id)
+		h := r.offer(id)
 		owes.Parts = append(owes.Parts, lnwire.Repayment{Hash: h.Hash, Amount: h.Amount})
 	}
 	r.c.raise(owes)

@@ -235,14 +235,14 @@ func (c *Channel) retire(h *commitments.HTLC) {
 	case h.Preimage == nil:
 		c.raise(&events.Ended{Origin: h.Origin, Hash: h.Hash, Outcome: *o})
 	default:
-		c.bookUncollected(h)
+		c.bookUncollected(h.Hash, h.Amount)
 	}
 }
 
 // takeBack ends an HTLC that we offered, and had not signed when the connection ended.
 func (c *Channel) takeBack(h *commitments.HTLC) {
 	if h.Preimage != nil {
-		c.bookUncollected(h)
+		c.bookUncollected(h.Hash, h.Amount)
 		return
 	}
 	offer := &htlc.Offer{Channel: c.Alias, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Onion: h.Onion, Origin: h.Origin}

@@ -30,6 +30,9 @@ func (c *Channel) signingWork() int { return len(c.commits.HTLCs()) * (1 + c.Spl
 
 // Work is what a message may cost, beyond reading it.
 func (c *Channel) Work(m lnwire.Message) int {
+	if r := c.resolver(); r != nil {
+		return r.work(m)
+	}
 	switch m.(type) {
 	case *lnwire.UpdateAddHTLC, *lnwire.UpdateAddShort, *lnwire.UpdateFulfillHTLC, *lnwire.UpdateFailHTLC,
 		*lnwire.UpdateFailMalformedHTLC, *lnwire.StartBatch:
@@ -43,4 +46,13 @@ func (c *Channel) Work(m lnwire.Message) int {
 		return c.signingWork()
 	}
 	return len(c.commits.HTLCs())
+}
+
+// work counts the testimony too, since any message has the Closer go through all of its state.
+func (r *resolver) work(m lnwire.Message) int {
+	work := len(r.frozen.HTLCs) + r.closer.Heard()
+	if list, ok := m.(*lnwire.PaidHTLCs); ok {
+		work += len(list.HTLCs) + len(list.Received)
+	}
+	return work
 }

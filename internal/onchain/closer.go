@@ -70,6 +70,8 @@ type Closer struct {
 	// tried says that nothing new can be read in an Unread commitment, but with the LostForwards from triedForwards on.
 	tried         bool
 	triedForwards int
+	// words is the index of the Testimony.
+	words map[wordID]int
 	// weighedTimeouts counts the Config.Timeouts that have been set against our own.
 	weighedTimeouts int
 	arrivals        arrivals

@@ -30,7 +30,7 @@ func (c *Closer) recognise(funding int, tx *chain.Tx, height int32) {
 	default:
 		closed.Kind = Lost
 	}
-	if closed.Kind == Unknown || closed.Kind == Lost || closed.Kind == Mutual && len(s.HTLCs) > 0 {
+	if closed.Kind == Unknown || closed.Kind == Lost {
 		// Our signature is on something that we do not remember. That stays true after a reorg.
 		c.MarkBehind()
 	}

@@ -26,15 +26,37 @@ type Testimony struct {
 // maxTestimony has room for a full commitment, and for the receipts that an honest peer adds.
 const maxTestimony = 2400
 
+// wordID names the HTLC that a Testimony is about.
+type wordID struct {
+	offered bool
+	id      uint64
+}
+
+// testimonyOn returns an index into the Testimony, or noTestimony.
+func (c *Closer) testimonyOn(offered bool, id uint64) int {
+	if c.words == nil {
+		c.words = map[wordID]int{}
+	}
+	for i := len(c.words); i < len(c.state.Testimony); i++ {
+		c.words[wordID{c.state.Testimony[i].Offered, c.state.Testimony[i].ID}] = i
+	}
+	if i, found := c.words[wordID{offered, id}]; found {
+		return i
+	}
+	return noTestimony
+}
+
+// Heard counts the HTLCs on which the peer's word is kept.
+func (c *Closer) Heard() int { return len(c.state.Testimony) }
+
 // Hear adds to what the peer has said of an HTLC. Nothing comes of it until our state is Behind.
 func (c *Closer) Hear(word Testimony) {
-	all := &c.state.Testimony
-	i := slices.IndexFunc(*all, func(t Testimony) bool { return t.ID == word.ID && t.Offered == word.Offered })
+	all, i := &c.state.Testimony, c.testimonyOn(word.Offered, word.ID)
 	switch {
 	case word.Offered && word.Preimage != nil && c.takingBack(word.Hash): // only a block can now say who is paid
-	case i < 0 && len(*all) < maxTestimony:
+	case i == noTestimony && len(*all) < maxTestimony:
 		*all, c.tried = append(*all, word), false
-	case i >= 0 && word.Preimage != nil && (*all)[i].Preimage == nil && (*all)[i].Hash == word.Hash:
+	case i != noTestimony && word.Preimage != nil && (*all)[i].Preimage == nil && (*all)[i].Hash == word.Hash:
 		(*all)[i].Preimage, c.tried = word.Preimage, false
 	}
 }

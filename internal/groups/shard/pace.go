@@ -61,7 +61,7 @@ func (s *shard) affords(r *remote, message lnwire.Message) bool {
 	if !s.intake.strain.Admits(work) {
 		return false
 	}
-	if m.Type() == lnwire.TypeChannelReestablish {
+	if m.Type() == lnwire.TypeChannelReestablish || m.Type() == lnwire.TypePaidHTLCs {
 		r.pace.charge(s.shared.Now, time.Duration(work)*repeatPrice)
 	}
 	if add := newHTLC(message); add != nil {
