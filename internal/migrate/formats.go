@@ -1,4 +1,7 @@
 package migrate
 
-// laterFormats lists the formats after 7, in order. Each is described in a file of its own.
-var laterFormats = []laterFormat{}
+// laterFormats lists the formats after 7, in order.
+var laterFormats = []laterFormat{format8}
+
+// format8 only adds fields, tables and messages, so it converts nothing.
+var format8 = laterFormat{number: 8}

@@ -44,7 +44,7 @@ func (r Release) edits() []edit {
 		{"format", "Oldest Number =", fmt.Sprint(format.Oldest), fmt.Sprint(oldest)},
 		{"format", "Newest Number =", fmt.Sprint(format.Newest), fmt.Sprint(format.Newest + 1)},
 		{"app/release", "const Number =", "\"\n", "-" + string(r) + "\"\n"},
-		{"migrate", "var laterFormats =", "}", "nextFormat}"},
+		{"migrate", "var laterFormats =", "}", ", nextFormat}"},
 		tagged("channel/commitments", "addRecord"),
 		tagged("channel/commitments", "addReader"),
 		tagged("channel/commitments", "sigsRecord"),
