@@ -58,6 +58,7 @@ func PreimageIn(w wire.TxWitness) (ln.Preimage, bool) {
 type ShownHTLC struct {
 	Scheme  Scheme
 	Offered bool // by the owner
+	Bonded  bool
 	// ShortHash is the RIPEMD-160 of the payment hash.
 	ShortHash [20]byte
 }
@@ -77,6 +78,7 @@ func ReadHTLCScript(script []byte) (h ShownHTLC, ok bool) {
 		h.Offered, h.ShortHash = true, [20]byte(script[offeredHash:])
 	case len(script) > offeredSize && script[kind] == txscript.OP_IF:
 		h.ShortHash = [20]byte(script[receivedHash:])
+		h.Bonded = script[receivedHash+len(h.ShortHash)+1] == txscript.OP_DROP
 	default:
 		return ShownHTLC{}, false
 	}

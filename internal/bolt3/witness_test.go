@@ -16,7 +16,7 @@ func everyHTLCScript(visit func(script []byte, want ShownHTLC)) {
 			h := HTLC{Hash: ln.Hash{7}, Expiry: expiry}
 			for _, kind := range h.ReceivedKinds() {
 				for _, kind.Offered = range []bool{false, true} {
-					visit(keys.HTLCScript(kind), ShownHTLC{Scheme: scheme, Offered: kind.Offered, ShortHash: h.ScriptHash()})
+					visit(keys.HTLCScript(kind), ShownHTLC{Scheme: scheme, Offered: kind.Offered, Bonded: !kind.HasSecondStage(), ShortHash: h.ScriptHash()})
 				}
 			}
 		}

@@ -133,7 +133,11 @@ func (c *Channel) freeze() {
 }
 
 func (r *resolver) startCloser(saved []byte) {
-	r.closer = onchain.New(onchain.Config{Ring: r.c.env.Ring, Curve: r.c.env.Curve, Past: r.past, Limits: r.c.limits, LostForwards: r.c.env.LostForwards, Timeouts: r.c.env.Timeouts}, r.frozen, saved)
+	env := r.c.env
+	r.closer = onchain.New(onchain.Config{
+		Ring: env.Ring, Curve: env.Curve, Tip: func() int32 { return max(env.Height, env.Tip) }, Past: r.past, Limits: r.c.limits,
+		LostForwards: env.LostForwards, Timeouts: env.Timeouts,
+	}, r.frozen, saved)
 }
 
 func (r *resolver) snapshot() *onchain.Snapshot {

@@ -35,6 +35,8 @@ type Config struct {
 	Curve *curve.Batch
 	// Limits are the channel's. Nil means risk.Default.
 	Limits *risk.Policy
+	// Tip returns the best height known. It may be nil.
+	Tip func() int32
 	// Past shows visit some of the HTLCs that may have been in the peer's revoked commitment with that number, until
 	// it returns false. It goes on from what its last call returned, which is nil at the end. Extra ones do no harm,
 	// and those in the snapshot may be left out. It may be nil.

@@ -128,7 +128,7 @@ func (c *Closer) startFound() {
 		i := slices.IndexFunc(c.state.Outputs, func(o output) bool { return o.OutPoint == known.OutPoint && o.Role == roleOther })
 		if i >= 0 && known.SpentAt != 0 {
 			o := &c.state.Outputs[i]
-			o.SpentAt, o.TimedOut = known.SpentAt, known.Spend.Preimage == nil
+			o.SpentAt, o.TimedOut = known.SpentAt, c.seemsToGoBack(o, &known.Spend)
 			c.readYounger(o, known.Spend)
 		}
 	}

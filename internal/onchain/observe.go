@@ -90,16 +90,29 @@ func (c *Closer) spent(o *output, tx *chain.Tx, height int32) {
 		return
 	}
 	input := slices.IndexFunc(tx.TxIn, func(in *wire.TxIn) bool { return in.PreviousOutPoint == o.OutPoint })
-	o.TimedOut = !c.readSpend(o, tx.TxIn[input].Witness, c.accept)
-	c.forgetBid(o, tx)
-	if shown, ok := bolt3.ReadHTLCScript(bolt3.WitnessScript(tx.TxIn[input].Witness)); ok {
-		c.nameUnread(o, shown.ShortHash)
+	witness, spend := tx.TxIn[input].Witness, stray.ReadSpend(tx.MsgTx, input)
+	shown, isHTLC := bolt3.ReadHTLCScript(bolt3.WitnessScript(witness))
+	if isHTLC {
 		c.tryFixedKeys(func(k *bolt3.Keys) bool { return c.keyedAsOurs() && k.Scheme == shown.Scheme })
 	}
-	c.readYounger(o, stray.ReadSpend(tx.MsgTx, input))
-	if o.TimedOut && c.timesOut(o) {
-		c.state.TimingOut.add(o.HTLC) // our disk may be from before we sent it
+	o.TimedOut = spend.Preimage == nil
+	if c.state.Close.Kind != Revoked { // whose second stages we punish, whatever they show
+		o.TimedOut = c.wentBack(o, tx.MsgTx, input, &spend)
 	}
+	switch {
+	case !o.TimedOut:
+		c.readSpend(o, witness, c.accept)
+	case c.timesOut(o):
+		c.state.TimingOut.add(o.HTLC) // our disk may be from before we sent it
+		if spend.Preimage != nil {
+			c.acceptUnmined(o.HTLC, *spend.Preimage) // in case of a reorg
+		}
+	}
+	c.forgetBid(o, tx)
+	if isHTLC {
+		c.nameUnread(o, shown.ShortHash)
+	}
+	c.readYounger(o, spend)
 
 	// However many HTLC transactions were merged, SIGHASH_SINGLE keeps each output beside its input.
 	var next role

@@ -33,9 +33,21 @@ func (c *Closer) Acknowledge(id uint64, preimage ln.Preimage) {
 // Learn takes the peer's word that it claims the offered HTLC with that id, unless we are taking that back
 // already. Another of the same hash may be a second payment, which the peer will never claim.
 func (c *Closer) Learn(id uint64, preimage ln.Preimage) {
-	if i := c.find(true, id, preimage); i != noHTLC && !c.state.TimingOut.has(i) && !c.takingBack(preimage.Hash()) {
+	if i := c.find(true, id, preimage); i != noHTLC && !c.state.TimingOut.has(i) && !c.takingBack(preimage.Hash()) && !c.pastConceding(i) {
 		c.accept(i, preimage)
 	}
+}
+
+// concedeAhead is the least that must be left of an incoming HTLC. Its channel refunds it with one block left, and may
+// read each block before this one does.
+const concedeAhead = 3
+
+// pastConceding reports whether a forward's payer may have been refunded, while the forward can still be taken back.
+// From then on only a mined claim makes it paid. So the peer is never left, or owed, money that we could not collect.
+func (c *Closer) pastConceding(index int) bool {
+	h := &c.snap.HTLCs[index]
+	mayBeGone := c.state.Behind || h.ID >= UnrecordedID || c.isDust(h)
+	return c.cfg.Tip != nil && !h.Own && !mayBeGone && h.upstreamExpiry() > int32(h.Expiry) && h.upstreamExpiry()-c.cfg.Tip() < concedeAhead
 }
 
 func (c *Closer) find(offered bool, id uint64, preimage ln.Preimage) int {
@@ -82,6 +94,7 @@ func (c *Closer) Overhear(tx *wire.MsgTx) {
 // of ours can wait for the winner. A forward can wait only while its incoming HTLC lasts, so its preimage is put by.
 func (c *Closer) acceptUnmined(index int, preimage ln.Preimage) {
 	switch s := &c.state; {
+	case s.Close.Kind != Revoked && c.pastConceding(index):
 	case !s.TimingOut.has(index) || s.Close.Kind == Revoked:
 		c.accept(index, preimage)
 	case c.snap.HTLCs[index].Own:
@@ -102,7 +115,10 @@ func (t *turn) endRace(index int, o *output) {
 	if !racing || o == nil || o.SpentAt != 0 {
 		return
 	}
-	if h := &t.snap.HTLCs[index]; t.hopeless(h) || t.reached(max(h.target(), h.upstreamExpiry()-collectAhead)) {
+	switch h := &t.snap.HTLCs[index]; {
+	case t.pastConceding(index):
+		delete(t.state.Racing, index)
+	case t.hopeless(h) || t.reached(max(h.target(), h.upstreamExpiry()-collectAhead)):
 		t.accept(index, preimage)
 	}
 }
@@ -113,13 +129,13 @@ func (c *Closer) conceded(index int) bool {
 	return racing || c.state.HTLCs[index].Preimage != nil
 }
 
-// readSpend gives accept each offered HTLC that a spend of an output claims, and reports whether that shows
-// a preimage. Only in an unrevoked commitment that the snapshot has do we know for certain which HTLC an output is.
-func (c *Closer) readSpend(o *output, witness wire.TxWitness, accept func(int, ln.Preimage)) (found bool) {
+// readSpend gives accept each offered HTLC that a spend of an output claims. Only in an unrevoked commitment that
+// the snapshot has do we know for certain which HTLC an output is.
+func (c *Closer) readSpend(o *output, witness wire.TxWitness, accept func(int, ln.Preimage)) {
 	certain := o.HTLC != noHTLC && c.state.Close.Kind != Revoked && !c.state.unread()
 	preimage, found := bolt3.PreimageIn(witness)
 	if !found {
-		return false
+		return
 	}
 	if c.state.unread() && !slices.Contains(c.state.Shown, preimage) {
 		c.state.Shown = append(c.state.Shown, preimage)
@@ -130,7 +146,6 @@ func (c *Closer) readSpend(o *output, witness wire.TxWitness, accept func(int, l
 			accept(i, preimage)
 		}
 	}
-	return true
 }
 
 // unread reports whether the channel was closed from a state that the snapshot lacks.

@@ -176,7 +176,7 @@ type output struct {
 	At       int32         `cbor:"4,keyasint"`
 	SpentAt  int32         `cbor:"5,keyasint"`
 	Swept    ln.Sat        `cbor:"6,keyasint"`  // what its spend paid to our wallet
-	TimedOut bool          `cbor:"7,keyasint"`  // its spend showed no preimage
+	TimedOut bool          `cbor:"7,keyasint"`  // its spend was no claim by a payee
 	Terms    *bolt3.HTLC   `cbor:"8,keyasint"`  // for roleHTLC, or if it is Cosigned
 	HTLC     int           `cbor:"9,keyasint"`  // index in the snapshot
 	Sig      int           `cbor:"10,keyasint"` // on our commitment, the index of the peer's HTLC signature

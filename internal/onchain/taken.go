@@ -21,7 +21,7 @@ func (c *Closer) TakenIn(b *chain.Block) (taken ln.Sat) {
 			if in.PreviousOutPoint != o.OutPoint {
 				continue
 			}
-			if penalty := len(bolt3.Selector(in.Witness)) > 0; penalty == (o.Role == roleOurDelayed) {
+			if bolt3.PunishesDelayed(in.Witness) == (o.Role == roleOurDelayed) {
 				taken += o.Amount
 			}
 		}

@@ -33,34 +33,27 @@ type PaidOut struct {
 // youngerWindow is how many blocks we allow the claim of such an HTLC, whose expiry is in no script that we can derive.
 const youngerWindow = 18
 
-// readYounger takes the spend of an HTLC output, or of what may be one.
+// readYounger takes the spend of an output that may be an HTLC, once that has its TimedOut.
 func (c *Closer) readYounger(o *output, spend stray.Spend) {
 	s, u := &c.state, c.unreadAt(o)
-	theirs := u != nil && !s.Unread.Ours
-	byPeer := theirs == spend.ByOwner()
+	shown, isHTLC := bolt3.ReadHTLCScript(spend.Script)
+	offered := shown.Offered == c.ownsOutput(o)
 	if u != nil {
 		u.TimedOut, u.TakenBack, u.LockTime = nil, nil, spend.LockTime // a reorg may have undone another spend
 	}
 	switch {
-	case spend.Preimage != nil:
+	case !isHTLC:
+	case !o.TimedOut:
 		known := slices.ContainsFunc(s.PaidOut, func(p PaidOut) bool { return p.Output == o.OutPoint })
-		if byPeer && !known && (u != nil || s.unread()) && c.cfg.LostForwards != nil {
+		if offered && spend.Preimage != nil && !known && (u != nil || s.unread()) && c.cfg.LostForwards != nil {
 			s.PaidOut = append(s.PaidOut, PaidOut{o.OutPoint, o.Amount, *spend.Preimage})
 		}
 	case u == nil:
-	case byPeer:
-		u.TimedOut, c.tried = shortHashIn(spend.Script, spend.Staged), false
+	case offered:
+		u.TakenBack = shown.ShortHash[:]
 	default:
-		u.TakenBack = shortHashIn(spend.Script, spend.Staged)
+		u.TimedOut, c.tried = shown.ShortHash[:], false
 	}
-}
-
-// shortHashIn returns the RIPEMD-160 of the payment hash in the script of an offered or a received HTLC, or nil.
-func shortHashIn(script []byte, offered bool) []byte {
-	if shown, ok := bolt3.ReadHTLCScript(script); ok && shown.Offered == offered {
-		return shown.ShortHash[:]
-	}
-	return nil
 }
 
 // receivedHash returns the short hash of an unread output that the peer has shown to be its offer, by a timeout or a signature.

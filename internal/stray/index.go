@@ -53,41 +53,6 @@ type Output struct {
 	Spend    Spend         `cbor:"6,keyasint,omitzero"`
 }
 
-// Spend is what the spend of a commitment's output shows, if that may be an HTLC.
-type Spend struct {
-	// Staged says that it is an HTLC transaction, which only the commitment's owner makes.
-	Staged bool `cbor:"1,keyasint,omitzero"`
-	// Preimage is nil in a timeout.
-	Preimage *ln.Preimage `cbor:"2,keyasint,omitzero"`
-	Script   []byte       `cbor:"3,keyasint,omitzero"`
-	LockTime uint32       `cbor:"4,keyasint,omitzero"`
-}
-
-// ByOwner reports whether the commitment's owner made it: by an HTLC transaction, or by claiming a bonded HTLC.
-func (s *Spend) ByOwner() bool {
-	shown, isHTLC := bolt3.ReadHTLCScript(s.Script)
-	return s.Staged || isHTLC && !shown.Offered && s.Preimage != nil
-}
-
-// ReadSpend returns the zero Spend for an input that is neither a claim nor a timeout by its shape.
-func ReadSpend(tx *wire.MsgTx, input int) Spend {
-	const directItems = 3
-	in := tx.TxIn[input]
-	n := len(in.Witness)
-	if n != directItems && !SpendsHTLC(in) || len(in.Witness[n-1]) > bolt3.MaxScript {
-		return Spend{}
-	}
-	s := Spend{Staged: SpendsHTLC(in), Script: slices.Clone(in.Witness[n-1]), LockTime: tx.LockTime}
-	switch item := in.Witness[n-2]; len(item) {
-	case len(ln.Preimage{}):
-		s.Preimage = new(ln.Preimage(item))
-	case 0:
-	default:
-		return Spend{}
-	}
-	return s
-}
-
 // Owes reports whether one of the outputs pays to the script, and is unspent.
 func (c *Commitment) Owes(script Script) bool {
 	return slices.ContainsFunc(c.Outputs, func(o Output) bool { return o.Script == script && o.SpentAt == 0 })
@@ -222,18 +187,12 @@ func appendOutput(outputs []Output, tx *chain.Tx, index int, height int32) []Out
 	return append(outputs, Output{OutPoint: at, Amount: ln.Sat(out.Value), Script: Script(out.PkScript[2:]), At: height})
 }
 
-// htlcWitnessItems counts the spare item, two signatures, the preimage or nothing, and the script.
-const htlcWitnessItems = 5
-
-// SpendsHTLC reports whether an input is that of an HTLC transaction.
-func SpendsHTLC(in *wire.TxIn) bool { return len(in.Witness) == htlcWitnessItems }
-
 func (x *Index) spend(c *Commitment, tx *chain.Tx, input int) {
 	in := tx.TxIn[input]
 	o := &c.Outputs[slices.IndexFunc(c.Outputs, func(o Output) bool { return o.OutPoint == in.PreviousOutPoint })]
 	o.SpentAt, o.Spend = x.height, ReadSpend(tx.MsgTx, input)
 	switch {
-	case in.PreviousOutPoint.Hash == c.TxID && SpendsHTLC(in) && input < len(tx.TxOut):
+	case in.PreviousOutPoint.Hash == c.TxID && o.Spend.Staged:
 		// However many HTLC transactions were merged, SIGHASH_SINGLE keeps each output beside its input.
 		x.unlink(c)
 		c.Outputs = appendOutput(c.Outputs, tx, input, x.height)

@@ -55,8 +55,12 @@ func randomBlock(random *rand.Rand, height int32, open unspent, closes int) *cha
 			continue
 		}
 		witness := make(wire.TxWitness, 3+2*random.IntN(2))
+		staged := len(witness) == 5
+		if staged {
+			witness[4] = new(bolt3.Keys).HTLCScript(bolt3.HTLC{Offered: true})
+		}
 		tx := pay(&wire.TxIn{PreviousOutPoint: at, Witness: witness}, 0, 1)
-		if open[at] && len(witness) == htlcWitnessItems {
+		if open[at] && staged {
 			open[wire.OutPoint{Hash: tx.TxHash()}] = false
 		}
 		delete(open, at)
