@@ -44,6 +44,8 @@ type Config struct {
 	Path string
 	// KnownEmpty says that a directory with no log is no surprise, because it will be rebuilt from the seed or from other machines.
 	KnownEmpty bool
+	// Unused says that a log which has been begun has never had an entry, and so counts as none.
+	Unused bool
 	// KnownStale says that another witness has proved the directory stale.
 	KnownStale bool
 	// Lazy has a directory that is new to this mark leave it alone until Engage. A copy that serves nobody then does not make the original stale.
@@ -136,7 +138,7 @@ func (m *Mark) open(cfg Config) (err error) {
 
 func (m *Mark) reconcile(cfg Config, dir *store.Directory, h *history, end wal.Position) error {
 	found := h.judge(end, &m.last)
-	excused := cfg.KnownEmpty && end == wal.Position{}
+	excused := cfg.KnownEmpty && (end == wal.Position{} || cfg.Unused)
 	byThisMark := found == stale && !excused
 	switch {
 	case excused:
@@ -161,7 +163,7 @@ func (m *Mark) reconcile(cfg Config, dir *store.Directory, h *history, end wal.P
 	} else if m.last.Lineage != h.Lineage {
 		m.last.superseded = point{}
 	}
-	foreign := m.last.Lineage != h.Lineage
+	foreign := m.last.Lineage != h.Lineage && (m.last.Lineage != 0 || !cfg.Unused)
 	m.last.Lineage, m.last.End = h.Lineage, end
 	if !h.Marked {
 		m.adopt = func() error {

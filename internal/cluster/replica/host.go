@@ -161,7 +161,7 @@ func (h *Host) open() (err error) {
 	for i := range cfg.cores() {
 		w := &worker{Host: h, inputs: mailbox[core.Input]{ready: bell.New()}}
 		c := core.Config{
-			Self: cfg.Self, Machines: cfg.machines(), Founder: h.dir.Founder, Copied: h.copied, Beat: beat,
+			Self: cfg.Self, Machines: cfg.machines(), Founder: h.dir.Founder, Copied: h.copied, Joining: h.joining, Beat: beat,
 			RetainBytes: cfg.RetainBytes, DB: db, Outside: w, Log: cfg.Log, Meter: &h.meter, Tap: cfg.Tap,
 		}
 		// The many nodes that can share a single machine fill its workers by themselves.
@@ -186,7 +186,7 @@ func (h *Host) open() (err error) {
 	if err := h.beginLastWord(word); err != nil {
 		return err
 	}
-	h.founding = h.dir.Founder && !h.worker(registryGroup).core.Begun(registryGroup)
+	h.founding = h.dir.Founder && (!h.used() || h.worker(registryGroup).core.HasYetToBegin(registryGroup))
 	h.heedMark()
 	if !h.copied {
 		if err := h.noteImprint(); err != nil {

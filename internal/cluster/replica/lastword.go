@@ -40,6 +40,9 @@ func (h *Host) beginLastWord(word *lastword.Word) error {
 			return err
 		}
 	}
+	if h.copied && h.mark.Found.Missing != 0 { // It may be a trial beside the original, whose log it must not seem to have carried on.
+		word.Disinherit()
+	}
 	if err := word.Begin(h.log, rand.Uint64()|1, h.stop); err != nil {
 		h.lacksMemory(err)
 		return nil

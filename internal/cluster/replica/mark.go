@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -33,9 +34,15 @@ func (h *Host) openMark(end wal.Position, knownStale bool) (err error) {
 	cfg := &h.cfg
 	h.mark, err = freshness.Open(freshness.Config{
 		Files: cmp.Or(cfg.StateFS, vfs.Default), Path: cfg.MarkPath(), Random: rand.Uint64, Log: cfg.Log,
-		KnownEmpty: cfg.FromSeed || cfg.clustered() && !h.dir.Founder, KnownStale: knownStale, Lazy: !cfg.clustered(),
+		KnownEmpty: cfg.FromSeed || cfg.clustered() && !h.dir.Founder, KnownStale: knownStale, Lazy: !cfg.clustered() || !h.used(),
+		Unused: cfg.clustered() && !h.used(),
 	}, h.dir, end)
 	return err
+}
+
+// used reports whether a cluster's machine has ever stored an entry in this directory. It comes before the workers run.
+func (h *Host) used() bool {
+	return slices.ContainsFunc(h.workers, func(w *worker) bool { return w.core.Used() })
 }
 
 // Displaces reports whether the directory has taken the place of a newer one, which can be put back until AcceptDisk.
@@ -53,8 +60,18 @@ func (h *Host) AcceptDisk() error {
 	return nil
 }
 
-// engageMark precedes any input that could make another copy of the directory stale.
+// joining has an empty directory take the mark, now that it is about to hold records.
+func (h *Host) joining() {
+	h.marker.mu.Lock()
+	defer h.marker.mu.Unlock()
+	h.marker.state.engaged = true
+}
+
+// engageMark precedes any input that could make another copy of a single machine's directory stale.
 func (h *Host) engageMark() {
+	if h.cfg.clustered() {
+		return
+	}
 	if err := h.mark.Engage(); err != nil {
 		h.cfg.Log.Warn("cannot note in the data directory that it has a freshness mark", "error", err)
 	}
@@ -90,6 +107,8 @@ type markWriter struct {
 type markState struct {
 	end     wal.Position
 	cluster freshness.Cluster
+	// engaged says that the machine has entered a group.
+	engaged bool
 	// joined says that the machine has, at some time in this run, been in all its groups.
 	joined bool
 	// accepted says that no group waits for a recovery.
@@ -139,6 +158,9 @@ func (w *markWriter) run(mark *freshness.Mark) {
 		w.mu.Unlock()
 		if state == written {
 			continue
+		}
+		if state.engaged {
+			_ = mark.Engage() // Only the data directory can fail it, and that stops the machine.
 		}
 		durable := mark.Write(state.end, state.cluster, state.joined && state.accepted)
 		if durable {

@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -151,4 +152,56 @@ func TestAClustersMarkOutlastsAPowerCut(t *testing.T) {
 	require.NotEmpty(t, before)
 	c.fill(0, 0, 1)
 	eventually(t, "the mark follows the log without a stop", func() bool { return afterCut() != before })
+}
+
+// withFounders runs all of a stopped cluster's machines on other settings for a while, and then on their own.
+func (c *cluster) withFounders(change func(*replica.Config), meanwhile func()) {
+	own := slices.Clone(c.configs)
+	for m := range c.hosts {
+		c.stop(m)
+	}
+	for m := range c.configs {
+		change(&c.configs[m])
+	}
+	c.restartFounders()
+	meanwhile()
+	for m := range c.configs {
+		c.configs[m].Dir, c.configs[m].StateDir = own[m].Dir, own[m].StateDir
+	}
+	c.restartFounders()
+}
+
+func TestStartsOnEmptyMountsLeaveTheRealDisksCurrent(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, marked(t))
+	mounts := []string{t.TempDir(), t.TempDir(), t.TempDir()}
+	for round := range 2 {
+		c.fill(0, round, round+1)
+		c.withFounders(func(cfg *replica.Config) { cfg.Dir = mounts[cfg.Self] }, func() { c.waitsFor(0, "old or empty disks") })
+		require.Zero(t, c.settled(0)[0].Term>>32)
+	}
+}
+
+func TestATrialWithItsOwnStateDirectoryLeavesTheOriginalCurrent(t *testing.T) {
+	t.Parallel()
+	memory := t.TempDir()
+	c := newCluster(t, 3, 1, func(cfg *replica.Config) {
+		marked(t)(cfg)
+		cfg.Memory = func() (string, error) { return memory, nil }
+	})
+	c.fill(0, 0, 1)
+	c.allSettled()
+	c.withFounders(func(cfg *replica.Config) { cfg.Dir, cfg.StateDir = c.copyOf(cfg.Dir), t.TempDir() }, func() { c.allSettled() })
+	require.Zero(t, c.settled(0)[0].Term>>44)
+}
+
+func TestAFounderWithoutTheControlGroupFoundsOnlyOnce(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4, 2, marked(t))
+	require.True(t, c.hosts[3].Founding())
+	eventually(t, "it has an entry", func() bool { return c.hosts[3].Status()[1].Applied > 0 })
+	require.NoError(t, c.hosts[3].Checkpoint())
+	c.stop(3)
+	c.start(3)
+	require.False(t, c.hosts[3].Founding())
 }

@@ -293,6 +293,7 @@ func (m *machine) restore(kind string) {
 	m.say(m, "has its DISK %s", what)
 	m.count(kind + " disks " + what)
 	m.mount(d)
+	m.replaced = true
 }
 
 func (w *world) losePeerDisk() {

@@ -40,8 +40,8 @@ func (w *world) survey() {
 		}
 	}
 	for _, m := range w.hub.machines {
-		if m.copied && m.whole() {
-			m.copied, m.stale = false, false
+		if (m.copied || m.replaced) && m.whole() {
+			m.copied, m.stale, m.replaced = false, false, false
 		}
 	}
 	w.hub.checkLeaders()
@@ -72,9 +72,17 @@ func (n *node) checkLeaders() {
 			n.fail("a blind machine still leads one of the hub's groups")
 		}
 	case n.now-n.hindered.led < handOver:
-	case len(down) == 0 || down[0].sidelined:
+	case len(down) == 0 || down[0].sidelined && !n.lacksVoucher():
 		n.fail("one of the hub's groups has no leader after %v of peace, with %d machines down", peace, len(down))
 	}
+}
+
+// lacksVoucher reports whether a replaced disk must wait for the sidelined machine. That is so if the third has restarted since
+// the hub last had its leaders, or may have been alone for 8 s, of which the first passed before they stepped down.
+func (n *node) lacksVoucher() bool {
+	h := &n.hindered
+	sound := where(n.machines, func(m *machine) bool { return m.life != nil && !m.replaced })
+	return len(sound) == 1 && (sound[0].started >= h.led || h.stirred-h.led >= 7*time.Second)
 }
 
 func (m *machine) surelyBlind() bool { return m.life == nil || m.life.knownBlind(m.now) }

@@ -48,6 +48,9 @@ type machine struct {
 	refuses, sidelined bool
 	// copied and stale are what a hub machine finds out about its disk when it starts, until it has caught up.
 	copied, stale bool
+	// replaced says that its disk has been wiped or rolled back, until then too.
+	replaced bool
+	started  time.Duration
 }
 
 func (m *machine) String() string {
@@ -148,7 +151,7 @@ func (m *machine) start() {
 		Threads:     1 + m.number,
 		RetainBytes: pick(m.world, 4<<10, 1<<20), DB: m.db, Outside: l, Log: slog.New(logger{l}),
 	})
-	m.life, m.sidelined, m.hindered.stirred = l, false, m.now
+	m.life, m.sidelined, m.started, m.hindered.stirred = l, false, m.now, m.now
 	l.startWatch()
 	for _, record := range m.disk.log {
 		change, err := core.DecodeChange(record)

@@ -89,6 +89,8 @@ type Config struct {
 	// Drained says that the host knows this machine to have been drained.
 	Remembered int
 	Drained    bool
+	// Joining, if set, is called before a replica enters Raft. Until the first call the disk has voted for and acknowledged nothing.
+	Joining func()
 	// Seed must be secret, and new at every start.
 	Seed [32]byte
 	// Beat, if set, is a time on which the ticks fall. Cores that share one wake together, and their
@@ -142,6 +144,8 @@ type Core struct {
 	zones   []string
 	// lastWord may be nil.
 	lastWord LastWord
+	// questions has the answers that wait for Run.
+	questions []func()
 
 	groups   map[GroupID]*replica
 	ticking  []*replica // all groups, if there are other machines
@@ -244,6 +248,7 @@ func (c *Core) Close() {
 // even without any, or the zero time.
 func (c *Core) Run(now time.Time) (wake time.Time) {
 	c.now = now
+	c.answerQuestions()
 	if c.gathers().Equal(now) {
 		c.gather()
 	}

@@ -39,3 +39,13 @@ func (s *raftGroup) founder() bool { return s.founding || s.core.Founder && !s.a
 func (s *raftGroup) mayNeverBegin() bool {
 	return s.addedLater && s.log.lastIndex() == 0 && s.leader == Nobody
 }
+
+// Used reports whether the disk has ever held an entry of one of this Core's groups. One that has moved away leaves its membership.
+func (c *Core) Used() bool {
+	for _, r := range c.groups {
+		if r.log.lastIndex() > 0 || r.raft != nil && r.term > 0 && !r.raft.member() {
+			return true
+		}
+	}
+	return false
+}

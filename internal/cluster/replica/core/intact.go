@@ -4,7 +4,7 @@ import "harborlane.example/spliced/internal/groups/group"
 
 // A process leaves word on its host of how far its log had got. If the next finds all that on the disk, it is of the same
 // lineage, and has forgotten nothing, unless a process of another lineage has joined in between, on some other host or disk.
-// While nobody is sidelined such a one has had to ask both others, so either can rule it out. The restart rule can then
+// While nobody is sidelined such a one has had to ask both others, so either can rule it out, unless it has been out of touch. The restart rule can then
 // do without the third. The argument is in journal/bugs/quorum-1-any-start-wipes-the-last-word.md.
 // A group with more than three voters uses the fence instead.
 
@@ -65,7 +65,10 @@ func (s *raftGroup) challenge(w *witness) uint64 { return s.core.life + w.change
 func (s *raftGroup) witnessReport(from int, r *report) {
 	w := &s.contact(from).witness
 	w.meet(r.Lineage)
-	w.proved = w.proved || r.Joined && r.Nonce == s.challenge(w)
+	if r.Joined && r.Nonce == s.challenge(w) {
+		w.proved = true
+		s.inTouch.kept = s.inTouch.kept || !r.DoubtsSideline && era(r.Term) == era(s.term)
+	}
 }
 
 // seekProof runs at each tick in Raft, so that this replica can vouch for a member by the time that it crashes.
@@ -74,7 +77,7 @@ func (s *raftGroup) seekProof() {
 		return
 	}
 	for _, machine := range s.membership.Voters.List() {
-		if w := &s.contact(machine).witness; machine != s.core.Self && !w.proved && (w.lineage != 0 || s.core.lastWord != nil) {
+		if w := &s.contact(machine).witness; machine != s.core.Self && (!s.inTouch.kept || !w.proved && (w.lineage != 0 || s.core.lastWord != nil)) {
 			s.question(machine, s.challenge(w))
 		}
 	}

@@ -69,7 +69,10 @@ func (c *Core) Override(id GroupID) bool {
 	}
 	c.Log.Warn("the operator has overridden the restart rule", "group", id, "reason", r.status().Reason)
 	if s.polling == nil {
-		s.waive()
+		if s.waiver == noWaiver {
+			s.waiver, s.ordered = waiverOrdered, s.ticks
+		}
+		s.ripenWaiver()
 		return true
 	}
 	s.override = new(override)
@@ -118,6 +121,9 @@ func (s *raftGroup) hindrance() string {
 		return fmt.Sprintf("the override waits until machines %v answer, or have been stopped for 10 s", awaited)
 	case len(lost) > 0:
 		return fmt.Sprintf("machines %v have fallen silent since the override, and may have the best log; bring them back, or override again", lost)
+	case !s.membership.majority(func(machine int) bool { return !slices.Contains(silent, machine) }):
+		// The new era would be stored for nothing, and would spread to sound disks that came back.
+		return fmt.Sprintf("an override needs a majority; start more of machines %v, on empty disks if theirs are lost", silent)
 	}
 	return ""
 }

@@ -66,6 +66,8 @@ type raftGroup struct {
 	// proposed is proposedMembership, for as long as the replica is in Raft.
 	proposed Membership
 	waiver   waiver
+	ordered  int // the tick at which the waiver was
+	inTouch  touch
 
 	vote       int   // in this term
 	supporters []int // of its campaign
@@ -115,6 +117,9 @@ func (s *raftGroup) lastReport(machine, ticks int) *report {
 // join enters Raft, once the log and the term are durable. An eager replica campaigns at once.
 func (s *raftGroup) join(eager bool) {
 	s.leave()
+	if s.core.Joining != nil {
+		s.core.Joining()
+	}
 	// This term's vote may have been cast before, so it counts as spent.
 	s.state, s.vote, s.trusted, s.waited = following, s.core.Self, true, 0
 	s.proposed, s.override, s.fruitless = s.proposedMembership(), nil, 0
@@ -160,6 +165,7 @@ func (s *raftGroup) tick() {
 	s.confess()
 	if s.state != outside {
 		s.seekProof()
+		s.ripenWaiver()
 	}
 	switch {
 	case s.state == outside:
@@ -307,7 +313,7 @@ func (s *raftGroup) commit(index uint64) {
 	if index <= s.applied {
 		return
 	}
-	if s.waiver == waiverGiven {
+	if s.waiver != waiverUsed {
 		s.waiver = noWaiver // The group can do without it.
 	}
 	s.applyTo(index)

@@ -138,8 +138,11 @@ func (c *Core) Replay(change *Change) error {
 	return c.Err()
 }
 
-// Begun reports whether this machine has any entry of a group.
-func (c *Core) Begun(id GroupID) bool { return c.group(id).log.lastIndex() > 0 }
+// HasYetToBegin reports whether this machine is one of a group's first members, and has stored no entry of it.
+func (c *Core) HasYetToBegin(id GroupID) bool {
+	s := c.group(id).raft
+	return s.member() && s.membership.Epoch == 0 && s.log.lastIndex() == 0
+}
 
 func (r *replica) touch() {
 	r.sequence++

@@ -55,6 +55,7 @@ type report struct {
 	// DoubtsSideline says that the sidelined machine may have been recalled.
 	DoubtsSideline bool `cbor:"13,keyasint"`
 	// Lineage is as in a question. Vouches says that the sender has heard no other lineage of the asker's machine since the asker's was in Raft.
+	// While a machine is sidelined, it says only that no override can have passed the sender over.
 	Lineage uint64 `cbor:"15,keyasint"`
 	Vouches bool   `cbor:"16,keyasint"`
 	// Fence is that of the question, which the sender has obeyed.
@@ -161,16 +162,22 @@ func (s *raftGroup) report(nonce uint64) *report {
 func (s *raftGroup) blank() bool { return !s.founder() && !s.caughtUp && s.log.lastIndex() == 0 }
 
 func (s *raftGroup) onQuestion(from int, q *question) error {
-	c := s.contact(from)
-	c.witness.meet(q.Lineage)
+	s.contact(from).witness.meet(q.Lineage)
 	if q.Fence != 0 && s.member() && s.membership.Has(from) {
 		s.onFence(from, q)
 		return nil
 	}
-	r := s.report(q.Nonce)
-	r.Vouches = c.witness.proved
-	s.tell(from, reportPacket, r)
+	s.core.questions = append(s.core.questions, func() { s.whenBack(func() { s.answer(from, q) }) })
 	return nil
+}
+
+func (s *raftGroup) answer(asker int, q *question) {
+	s.checkTouch()
+	r, w := s.report(q.Nonce), s.contact(asker).witness
+	if r.Vouches = w.proved && w.lineage == q.Lineage; s.membership.Sidelined() != Nobody {
+		r.Vouches = s.inTouch.kept
+	}
+	s.tell(asker, reportPacket, r)
 }
 
 func (s *raftGroup) onReport(from int, r *report) error {
@@ -236,7 +243,11 @@ func (s *raftGroup) doubtful() []int {
 
 // mayHaveLost reports whether several disks are doubtful, and the sound ones are too few to make up for them.
 func (s *raftGroup) mayHaveLost() bool {
-	return len(s.doubtful()) > 1 && s.membership.votes(s.core.Self) && !s.fenced()
+	doubtful := s.doubtful()
+	if dispensable := s.dispensable(); s.vouched() {
+		doubtful = slices.DeleteFunc(doubtful, func(machine int) bool { return machine == dispensable })
+	}
+	return len(doubtful) > 1 && s.membership.votes(s.core.Self) && !s.fenced()
 }
 
 // hesitation keeps doubtful disks from a new era for a moment. The group may since have moved to machines that none of them knows
@@ -287,6 +298,7 @@ func (s *raftGroup) decide() {
 			s.core.Log.Info("going on without a silent machine, on an intact disk", "group", s.id, "machine", dispensable)
 		}
 	}
+	s.inTouch.kept = true
 	term, best, source, led := uint64(1), s.log.last(), s.core.Self, false
 	for _, machine := range s.membership.Members() {
 		if r := p.reports[machine]; r != nil {

@@ -11,7 +11,7 @@ import (
 // its three voters, but whoever has that change in its log takes no vote or acknowledgement from the
 // sidelined machine, and that one does not campaign. The change, every record after it, and the change
 // that ends it are therefore flushed by both others before they count. Either can vouch for the other,
-// unless it holds such an end.
+// unless it holds such an end, or an override may have ended the sideline without it: see touch.go.
 //
 // The price is that the sidelined machine cannot stand in for one of the two, so it is recalled as soon as
 // it is heard. journal/one-down-another-restarts.md shows that no rule can allow both.
@@ -50,7 +50,7 @@ func (s *raftGroup) proposedMembership() Membership {
 
 // sidelines reports whether a machine has no say here.
 func (s *raftGroup) sidelines(machine int) bool {
-	return s.waiver == noWaiver && (s.membership.Sidelined() == machine || s.proposed.Sidelined() == machine)
+	return s.waiver < waiverGiven && (s.membership.Sidelined() == machine || s.proposed.Sidelined() == machine)
 }
 
 // waiver is the operator's word that the sidelined machine has its say again. Until that has spoken, the
@@ -59,6 +59,8 @@ type waiver uint8
 
 const (
 	noWaiver waiver = iota
+	// waiverOrdered has no effect until the partner must know that it may have been passed over.
+	waiverOrdered
 	waiverGiven
 	waiverUsed
 )
@@ -66,6 +68,13 @@ const (
 func (s *raftGroup) waive() {
 	if s.membership.Sidelined() != Nobody || s.proposedMembership().Sidelined() != Nobody {
 		s.waiver = max(s.waiver, waiverGiven)
+	}
+}
+
+// ripenWaiver runs at each tick.
+func (s *raftGroup) ripenWaiver() {
+	if s.waiver == waiverOrdered && (s.stalled() || s.missesPartner(spareTicks) || s.ticks-s.ordered >= spareTicks) {
+		s.waiver = waiverGiven
 	}
 }
 
@@ -93,7 +102,7 @@ func (s *raftGroup) doubtsSideline() bool {
 
 // dispensable returns the member whose report the restart rule can do without, or Nobody.
 func (s *raftGroup) dispensable() int {
-	sidelined, vouched := s.membership.Sidelined(), false
+	sidelined, joined := s.membership.Sidelined(), false
 	if sidelined == Nobody {
 		return s.spared()
 	}
@@ -104,10 +113,16 @@ func (s *raftGroup) dispensable() int {
 		if r.DoubtsSideline {
 			return Nobody
 		}
-		vouched = vouched || r.Joined && slices.Contains(s.membership.Voters.List(), machine)
+		joined = joined || r.Joined && slices.Contains(s.membership.Voters.List(), machine)
 	}
 	mayReport := s.polling.ticks < sidelineGraceTicks || s.core.reach[sidelined] == Answering
-	if sidelined == s.core.Self || !vouched && s.polling.reports[sidelined] == nil && mayReport {
+	switch {
+	case sidelined == s.core.Self:
+		return Nobody
+	case s.polling.reports[sidelined] != nil || s.vouched():
+	case len(s.doubtful()) > 0: // That disk may have been the only one of the two to know of an override.
+		return Nobody
+	case !joined && mayReport:
 		return Nobody
 	}
 	return sidelined
@@ -115,6 +130,7 @@ func (s *raftGroup) dispensable() int {
 
 // noteSpoken takes any packet. A machine that cannot hear is of no more use than one that is silent.
 func (s *raftGroup) noteSpoken(machine int) {
+	s.noteTouch(machine)
 	if s.core.reach[machine] == Answering {
 		s.noteHeard(machine)
 	}
@@ -217,9 +233,9 @@ func (s *raftGroup) stranded() string {
 	return fmt.Sprintf("no leader: machine %d was sidelined, so both of machines %v must be running and reach each other", sidelined, others)
 }
 
-// lacksPartner reports whether a replica that is not sidelined has long been silent.
-func (s *raftGroup) lacksPartner() bool {
+// missesPartner reports whether a replica that is not sidelined has been silent for over some ticks.
+func (s *raftGroup) missesPartner(ticks int) bool {
 	return slices.ContainsFunc(s.membership.Voters.List(), func(m int) bool {
-		return m != s.core.Self && !s.sidelines(m) && s.silentTicks(m) > sidelineGraceTicks
+		return m != s.core.Self && !s.sidelines(m) && s.silentTicks(m) > ticks
 	})
 }

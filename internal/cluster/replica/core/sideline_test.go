@@ -45,7 +45,16 @@ func TestAGroupWithOneDeadGoesOnWhenAnotherRestarts(t *testing.T) {
 						if m.restartOn(disks[disk]); both {
 							other.restartOn(other.copyDisk())
 						}
-						require.True(t, w.reads(m.number, 6*time.Second))
+						served := w.reads(m.number, 6*time.Second)
+						if both && (disk == "empty" || disk == "from before the sideline" && !served) {
+							// The other cannot know that no override passed it over while it was down.
+							require.False(t, served || w.reads(m.number, time.Minute))
+							w.machines[dead].start()
+							require.True(t, w.reads(m.number, 6*time.Second))
+							require.Zero(t, w.groups[0].overrides)
+							return
+						}
+						require.True(t, served)
 
 						other.restartEmpty() // The first has caught up, so it can vouch in its turn.
 						require.True(t, w.reads(other.number, 3*time.Second))

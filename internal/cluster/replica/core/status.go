@@ -87,7 +87,7 @@ func (r *replica) status() Status {
 	case s.state == outside:
 		status.Role, status.Reason = Copying, s.waiting()
 	case s.stranded() != "":
-		status.Reason, status.Blocked = s.stranded(), s.lacksPartner()
+		status.Reason, status.Blocked = s.stranded(), s.missesPartner(sidelineGraceTicks)
 	case s.sidelines(r.core.Self):
 		status.Reason = "this machine was silent, and has no say until the others recall it"
 	}

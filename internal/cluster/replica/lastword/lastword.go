@@ -102,6 +102,9 @@ func (w *Word) read(page []byte) (found bool) {
 	return err == nil
 }
 
+// Disinherit has Begin start a lineage, though the disk is as the last process left it.
+func (w *Word) Disinherit() { w.heir, w.intact = false, [size - groupsAt]byte{} }
+
 // Begin carries that word on if the disk is as it says. Otherwise it begins a lineage with a new name, which
 // is a random number other than zero. fail must stop the machine.
 func (w *Word) Begin(log *wal.Log, name uint64, fail func(error)) (err error) {

@@ -1,0 +1,57 @@
+package core
+
+import (
+	"slices"
+	"time"
+)
+
+// The restart rule does without one member on the word of another: see sideline.go and intact.go. Both arguments need the two
+// others to have done nothing without the one that speaks, and an override lets them. It passes over only a machine
+// that has been silent for SidelineAfter. So a replica vouches for nobody once it has restarted, or has heard no member
+// for nearly that long, until a member that is in Raft has answered a new question.
+
+// aloneAfter leaves some slack for packets that were on their way.
+const aloneAfter = SidelineAfter - 2*time.Second
+
+// touch is what a replica knows of whether an override can have passed it over.
+type touch struct {
+	// heard is the time of a member's last packet. Ticks would not count a time in which the process was frozen.
+	heard time.Time
+	// kept says that no override can have.
+	kept bool
+}
+
+// noteTouch takes any packet.
+func (s *raftGroup) noteTouch(from int) {
+	if s.checkTouch(); s.membership.Has(from) {
+		s.inTouch.heard = s.core.now
+	}
+}
+
+// checkTouch voids all that this replica could vouch for, and the questions that it has asked, if it has been alone for too long.
+func (s *raftGroup) checkTouch() {
+	if s.core.now.Sub(s.inTouch.heard) < aloneAfter {
+		return
+	}
+	s.inTouch.kept = false
+	for i := range s.contacts {
+		w := &s.contacts[i].witness
+		w.proved, w.changes = false, w.changes+1
+	}
+}
+
+// vouched reports whether a voter other than the sidelined one is in Raft, and cannot have been passed over.
+func (s *raftGroup) vouched() bool {
+	return slices.ContainsFunc(s.membership.Voters.List(), func(machine int) bool {
+		r := s.polling.reports[machine]
+		return r != nil && machine != s.membership.Sidelined() && r.Joined && r.Vouches
+	})
+}
+
+// answerQuestions runs once the Core knows the time. Its inputs come before that, perhaps at the end of a long freeze.
+func (c *Core) answerQuestions() {
+	for _, answer := range c.questions {
+		answer()
+	}
+	c.questions = slices.Delete(c.questions, 0, len(c.questions))
+}
