@@ -1,6 +1,7 @@
 package phone
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"fmt"
@@ -18,9 +19,10 @@ const poll = 200 * time.Millisecond
 // hubsTurn is the time for a hub to say what it wants of a phone that has just connected.
 const hubsTurn = 2 * time.Second
 
-// WaitCurrent waits until the node sees the chain and has read it, and returns the balance.
+// WaitCurrent waits until the node has heard its chain servers, read their blocks, and sent every penalty, claim and other
+// transaction that is due. It returns the balance.
 func (p *Phone) WaitCurrent(ctx context.Context) (*pb.GetBalanceResponse, error) {
-	return await(ctx, p, func() (*pb.GetBalanceResponse, error) {
+	return awaitOffDuty(ctx, p, func() (*pb.GetBalanceResponse, error) {
 		balance, err := p.GetBalance(ctx, &pb.GetBalanceRequest{})
 		if err != nil || balance.Stale != "" {
 			return nil, err
@@ -83,15 +85,15 @@ func (p *Phone) WaitLocked(ctx context.Context, splice *pb.Splice) (*pb.Splice, 
 	})
 }
 
-// WaitUnneeded waits until no splice or cooperative close would be held up if the node stopped. An app that the hub
-// has woken calls it before Close. It first waits to hear from the peer.
+// WaitUnneeded waits until no splice, payment or close needs the node to keep running. An app that the hub has woken
+// calls it before Close. It first waits as WaitCurrent does, and to hear from the peer of a channel that is not yet on chain.
 func (p *Phone) WaitUnneeded(ctx context.Context, channel string) error {
 	// Until the peer has been heard, what the channel shows may be from before a sleep.
 	since, free := time.Now(), time.Time{}
-	_, err := await(ctx, p, func() (*pb.Channel, error) {
+	_, err := awaitOffDuty(ctx, p, func() (*pb.Channel, error) {
 		answer, err := p.GetChannel(ctx, &pb.GetChannelRequest{Channel: channel})
 		c := answer.GetChannel()
-		if err != nil || !live(c) || c.ClosingTxid != "" {
+		if err != nil || !c.Needed && (!live(c) || c.ClosingTxid != "") {
 			return c, err
 		}
 		if c.Needed || !c.Online {
@@ -114,14 +116,14 @@ func (p *Phone) WaitUnneeded(ctx context.Context, channel string) error {
 	return err
 }
 
-// Leave is for an app that is about to be suspended. It ends the foreground, and waits until no channel
-// has an HTLC. One that is left when ctx ends is finished after the hub has had the app woken.
+// Leave is for an app that is about to be suspended. It ends the foreground, waits as WaitCurrent does, and
+// until no channel has an HTLC. One that is left when ctx ends is finished after the hub has had the app woken.
 func (p *Phone) Leave(ctx context.Context) error {
 	_, err := await(ctx, p, func() (*pb.SetForegroundResponse, error) { return p.SetForeground(ctx, &pb.SetForegroundRequest{}) })
 	if err != nil {
 		return err
 	}
-	_, err = await(ctx, p, func() (*pb.ListChannelsResponse, error) {
+	_, err = awaitOffDuty(ctx, p, func() (*pb.ListChannelsResponse, error) {
 		for request := new(pb.ListChannelsRequest); ; {
 			page, err := p.ListChannels(ctx, request)
 			if err != nil || slices.ContainsFunc(page.Channels, unfinished) {
@@ -160,6 +162,30 @@ func (p *Phone) findSplice(ctx context.Context, channel, key string) (*pb.Splice
 			return nil, fmt.Errorf("channel %s has no splice %q", channel, key)
 		}
 	}
+}
+
+// awaitOffDuty is await for the waits after which an app may stop the node. It looks only while the node has nothing left to do
+// about the chain. If ctx ends first, the error says what that was.
+func awaitOffDuty[T any](ctx context.Context, p *Phone, look func() (*T, error)) (*T, error) {
+	var last string
+	answer, err := await(ctx, p, func() (*T, error) {
+		duty, err := p.machine.Node.Duty(ctx)
+		if err != nil && p.stopped() {
+			_, refusal := look() // in the API's terms
+			return nil, cmp.Or(refusal, err)
+		}
+		if err == nil {
+			last = duty
+		}
+		if err == nil && duty == "" {
+			return look()
+		}
+		return nil, nil
+	})
+	if err != nil && ctx.Err() != nil && last != "" {
+		err = fmt.Errorf("%w: %s", err, last)
+	}
+	return answer, err
 }
 
 // await looks until there is an answer, or an error that a retry would not mend.

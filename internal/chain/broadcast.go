@@ -52,6 +52,7 @@ func (c *Client) enqueue(fresh *outgoing, done func(error)) bool {
 		out = fresh
 		c.sending[out.wtxid], c.outbox = out, append(c.outbox, out)
 		c.posted.Ring()
+		c.copyToOthers(out)
 	}
 	if out == nil || len(out.done) >= maxSharers {
 		return false

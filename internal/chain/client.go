@@ -69,6 +69,7 @@ type Client struct {
 	lookout      *Lookout
 	stop         context.CancelFunc
 	running      sync.WaitGroup
+	draining     sync.Once
 	// These wake the goroutines that follow, broadcast and look into the mempool.
 	asked, posted, peeked bell.Bell
 
@@ -110,6 +111,8 @@ type Client struct {
 	peeks   []peek
 	outbox  []*outgoing
 	sending map[chainhash.Hash]*outgoing
+	// copying counts the copies that the servers on standby have yet to answer for.
+	copying int
 }
 
 var _ Source = (*Client)(nil)
@@ -135,6 +138,7 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 		blocks:  blockCache{byHash: map[chainhash.Hash]*Block{}},
 		waiting: map[Cursor][]func(*Block){}, sending: map[chainhash.Hash]*outgoing{},
 	}
+	c.lookout.Unheard = c.unheard
 	if c.network.Public() {
 		c.genesis = *c.network.GenesisHash
 	}
@@ -151,7 +155,9 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 	if len(rpc.all) > 1 {
 		for _, one := range rpc.all {
 			c.running.Go(func() { c.inspect(ctx, one) })
+			c.running.Go(func() { c.sendCopies(ctx, one) })
 		}
+		rpc.inspectAll()
 	}
 	return c, nil
 }
@@ -189,6 +195,8 @@ func (c *Client) greetAny(ctx context.Context) error {
 			switch {
 			case err == nil:
 				return nil
+			case ctx.Err() != nil: // It stays in use, since nothing is known against it, or for the others.
+				return errors.Join(append(failures, err)...)
 			case hurried && errors.Is(err, context.DeadlineExceeded):
 				queue = append(queue, one)
 			default:
@@ -241,8 +249,9 @@ func (c *Client) greet(ctx context.Context) error {
 	return nil
 }
 
-// Close returns once no callback can run any more. Those still owed never do.
+// Close first sends what is still to be broadcast. It returns once no callback can run any more. Those still owed never do.
 func (c *Client) Close() {
+	c.draining.Do(c.drainOutbox)
 	c.stop()
 	c.running.Wait()
 	c.rpc.Close()
@@ -289,6 +298,7 @@ func (c *Client) beat(ctx context.Context) {
 		if sight.Waking && !sight.Awake.Equal(awake) {
 			awake = sight.Awake
 			c.rpc.renew()
+			c.rpc.inspectAll()
 		}
 		switch {
 		case sight.Waking:
@@ -306,14 +316,17 @@ func (c *Client) beat(ctx context.Context) {
 
 // inspect keeps an eye on one of several servers.
 func (c *Client) inspect(ctx context.Context, one *server) {
-	c.repeat(ctx, "inspecting "+one.name, inspectPolls*c.poll, make(chan struct{}), func(ctx context.Context) error {
+	c.repeat(ctx, "inspecting "+one.name, inspectPolls*c.poll, one.wanted, func(ctx context.Context) error {
+		defer c.rpc.noteInspection(one, time.Now())
+		before, _ := c.rpc.current()
 		height, err := c.rpc.inspect(ctx, one, c.genesis, c.network.Challenge)
 		if err == nil {
 			c.witness(one, height)
 		} else if errors.Is(err, errRefusedTip) {
 			c.witness(one, 0)
 		}
-		if c.network.Public() && height-maxLag > c.Tip().Height { // Its claim is checked before it can blind the node.
+		// On a public network its claim is checked before it can blind the node.
+		if active, _ := c.rpc.current(); active != before || c.network.Public() && height-maxLag > c.Tip().Height {
 			c.asked.Ring()
 		}
 		return err

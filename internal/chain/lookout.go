@@ -43,6 +43,8 @@ type Lookout struct {
 	Quorum int
 	// Floating says that the Source's fee rate comes from its server.
 	Floating bool
+	// Unheard, if set, is the Source's own part of Duty.
+	Unheard func(now time.Time) string
 
 	market market
 
@@ -304,7 +306,7 @@ func (l *Lookout) judge(now time.Time) (Blindness, string) {
 	case l.awaited.starving(now):
 		return Starved, l.awaited.reason
 	case l.doubt.who != "" && now.Sub(l.doubt.at) >= catchUpTime:
-		return Behind, fmt.Sprintf("the chain server is at block %d, and %s at %d", r.Height, l.doubt.who, l.doubt.height)
+		return Behind, l.behind()
 	case l.MaxTipAge > 0 && age > l.MaxTipAge:
 		return Stale, fmt.Sprintf("the chain server's newest block, %d, is dated %s", r.Height, r.Stamp.UTC().Format(time.RFC3339))
 	case r.stalled(min(age, now.Sub(l.watched))):

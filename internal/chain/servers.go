@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
+
+	"harborlane.example/spliced/internal/sys/bell"
 )
 
 const (
@@ -41,6 +43,11 @@ type server struct {
 	failed time.Time
 	// refused is the last of its tips that failed our checks.
 	refused chainhash.Hash
+	// wanted has it inspected out of turn, and inspected is when the last inspection that has ended began.
+	wanted    bell.Bell
+	inspected time.Time
+	// copies has the transactions that it is to be given while it stands by.
+	copies chan *outgoing
 }
 
 // chainInfo is the part of getblockchaininfo's answer that we read.
@@ -76,7 +83,7 @@ func newServers(list []Server, log *slog.Logger) (*servers, error) {
 		}
 		rpc := NewRPC(one.URL, one.User, one.Password)
 		rpc.cookieFile = one.CookieFile
-		s.all = append(s.all, &server{RPC: rpc, name: u.Host})
+		s.all = append(s.all, &server{RPC: rpc, name: u.Host, wanted: bell.New(), copies: make(chan *outgoing, maxCopies)})
 	}
 	return s, nil
 }
@@ -138,6 +145,34 @@ func (s *servers) leave(failed *server, height int32) {
 			s.change(other)
 		}
 	}
+	if s.active == failed { // Another may have come back.
+		s.inspectAll()
+	}
+}
+
+// inspectAll is for when what the servers last said is unknown or old: at a start, after a suspension, and at a failure.
+func (s *servers) inspectAll() {
+	for _, one := range s.all {
+		one.wanted.Ring()
+	}
+}
+
+func (s *servers) noteInspection(one *server, began time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	one.inspected = began
+}
+
+// uninspected returns one of several servers that has neither answered nor failed since a time, or nil.
+func (s *servers) uninspected(since time.Time) *server {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, one := range s.all {
+		if len(s.all) > 1 && !one.inspected.After(since) {
+			return one
+		}
+	}
+	return nil
 }
 
 // refuse has a server count as absent while it has that tip. It does nothing if another has taken over, whose answers may be the ones that failed.

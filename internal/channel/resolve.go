@@ -31,6 +31,8 @@ type resolver struct {
 	telling telling
 	// outdated says that Outdated has been raised.
 	outdated bool
+	// searching says that the Closer has more of the past to read.
+	searching bool
 	// peeking says that a Peek is unanswered. The last was sent at the height peekedAt, and the next is due at nextPeek.
 	peeking  bool
 	peekedAt int32
@@ -78,7 +80,7 @@ func (r *resolver) advance() (wake time.Time) {
 		r.nextPeek = time.Time{}
 		act.Status.NeedsCoins = act.Status.NeedsCoins || r.Progress.NeedsCoins
 	}
-	if act.Searching {
+	if r.searching = act.Searching; r.searching {
 		wake = group.Sooner(wake, c.env.Now.Add(pastGap))
 	}
 	if act.State != nil {

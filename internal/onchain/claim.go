@@ -204,3 +204,6 @@ const (
 	// lastBlocks is how close to its deadline a claim cannot wait for another block.
 	lastBlocks = 3
 )
+
+// AwaitsCoins reports whether the wallet has yet to answer a Need.
+func (c *Closer) AwaitsCoins() bool { return c.state.Asking > 0 }

@@ -4,7 +4,7 @@ package op
 func Glances(request any) bool {
 	switch request.(type) {
 	case *GetTotals, *GetWallet, *ListChannels, *ListPeers, *ListSplices, *ListRows, *ListWalletTxs, *GetPayment, *GetInvoice, *GetEventSpan, *ReadEvents,
-		*CheckToken, *ListAuditLog:
+		*CheckToken, *ListAuditLog, *GetDuty:
 		return true
 	}
 	return false

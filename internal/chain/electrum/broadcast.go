@@ -20,8 +20,6 @@ const (
 	offerFor = 10 * time.Minute
 	// maxCheap bounds the transactions that wait for a child. Each is sent again in the next block.
 	maxCheap = 64
-	// drainPatience is how long Close waits for the outbox.
-	drainPatience = 5 * time.Second
 )
 
 type outgoing struct {
@@ -103,7 +101,7 @@ func (c *Client) unsent(to *server) *outgoing {
 // drainOutbox waits for the connected servers' verdicts. An app may close the node as soon as it has read a revoked commitment,
 // and not run it again for a day.
 func (c *Client) drainOutbox() {
-	for enough := time.After(drainPatience); ; {
+	for enough := time.After(chain.DrainPatience); ; {
 		c.mu.Lock()
 		owed := slices.ContainsFunc(c.servers, func(one *server) bool { return one.session != nil && one.failure == nil && c.unsent(one) != nil })
 		updated := c.updated

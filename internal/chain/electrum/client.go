@@ -72,6 +72,8 @@ type Client struct {
 	sighted bool
 	// awake is the last suspension that has been acted on, and charged the last call of chargeStragglers.
 	awake, charged time.Time
+	// began is when the Client was dialled, or last woke.
+	began time.Time
 	// callbacks run when mu is released, and updated is then closed and replaced.
 	callbacks []func()
 	updated   chan struct{}
@@ -97,7 +99,8 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 		c.servers = append(c.servers, &server{Server: s, redial: bell.New()})
 	}
 	save := c.openFiles(cfg.Dir)
-	c.lookout.Expected(time.Now())
+	c.began, c.lookout.Unheard = time.Now(), c.unheard
+	c.lookout.Expected(c.began)
 	c.ctx, c.stop = context.WithCancel(context.WithoutCancel(ctx))
 	c.running.Go(func() { c.tick(save) })
 	for _, one := range c.servers {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
@@ -13,26 +12,6 @@ import (
 )
 
 // These methods download and check transactions. Any goroutine may call them.
-
-// turnPatience is how long a server waits for another's download, which would probably spare it its own.
-const turnPatience = 2 * time.Second
-
-// takeTurn returns the function that ends the turn.
-func (s *session) takeTurn() (done func()) {
-	select {
-	case s.client.downloading <- struct{}{}:
-		// A server that stalls in its turn must not slow the others each time.
-		release := func() { <-s.client.downloading }
-		overdue := time.AfterFunc(turnPatience, release)
-		return func() {
-			if overdue.Stop() {
-				release()
-			}
-		}
-	case <-s.ctx.Done():
-		return func() {}
-	}
-}
 
 type txSet map[chainhash.Hash]*wire.MsgTx
 

@@ -95,11 +95,11 @@ func (s *session) checkHeight(branch *headers) error {
 	if branch.Base() == 0 || !s.client.network.Public() {
 		return nil
 	}
-	var id txID
-	if err := s.call(&id, "blockchain.transaction.id_from_pos", branch.Height(), 0); err != nil {
+	var first coinbaseProof
+	if err := s.call(&first, "blockchain.transaction.id_from_pos", branch.Height(), 0, true); err != nil {
 		return err
 	}
-	coinbase := chain.Receipt{Height: branch.Height(), ID: id.hash}
+	coinbase := chain.Receipt{Height: branch.Height(), ID: first.id()}
 	positions, err := s.locate(branch, coinbase)
 	if err != nil {
 		return err

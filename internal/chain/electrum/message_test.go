@@ -83,8 +83,8 @@ func TestMerkleProofs(t *testing.T) {
 
 	// Here ab stands for the coinbase, and cc for a transaction of 64 bytes.
 	below := proof{list[txID]{{c}, {ab}}, 2}
-	require.ErrorContains(t, coinbaseProof{txID{ab}, list[txID]{{cc}}}.checkDepth(below, root), "differ in length")
-	require.ErrorContains(t, coinbaseProof{txID{ab}, list[txID]{{ab}, {cc}}}.checkDepth(below, root), "does not lead")
+	require.ErrorContains(t, coinbaseProof{ID: txID{ab}, Branch: list[txID]{{cc}}}.checkDepth(below, root), "differ in length")
+	require.ErrorContains(t, coinbaseProof{ID: txID{ab}, Branch: list[txID]{{ab}, {cc}}}.checkDepth(below, root), "does not lead")
 }
 
 func TestABadAnswerEndsTheConnection(t *testing.T) {

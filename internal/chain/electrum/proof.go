@@ -1,6 +1,7 @@
 package electrum
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -50,9 +51,13 @@ func (p proof) check(id, root chainhash.Hash) error {
 
 // coinbaseProof answers blockchain.transaction.id_from_pos for position 0.
 type coinbaseProof struct {
-	ID     txID       `json:"tx_hash"`
+	ID txID `json:"tx_hash"`
+	// OldID is where electrs has it, up to 0.11.0.
+	OldID  txID       `json:"tx_id"`
 	Branch list[txID] `json:"merkle"`
 }
+
+func (c coinbaseProof) id() chainhash.Hash { return cmp.Or(c.ID.hash, c.OldID.hash) }
 
 // checkDepth fails unless p is as long as the coinbase's proof. A mined transaction of 64 bytes can pose as an inner node
 // of the tree, with a false transaction one level below it (CVE-2017-12842). A coinbase cannot.
@@ -60,7 +65,7 @@ func (c coinbaseProof) checkDepth(p proof, root chainhash.Hash) error {
 	if len(c.Branch) != len(p.Branch) {
 		return errors.New("its Merkle proofs for one block differ in length")
 	}
-	return proof{Branch: c.Branch}.check(c.ID.hash, root)
+	return proof{Branch: c.Branch}.check(c.id(), root)
 }
 
 // decodeTx decodes the transaction with the given id.

@@ -31,6 +31,7 @@ type server struct {
 	Server
 	// redial cuts the wait for a new connection short.
 	redial bell.Bell
+	turns  patience
 	// leanUntil is when its sessions may search for foreign outputs again.
 	leanUntil time.Time
 	// overflowed says that a look into its mempool has been too large, so later ones are only for what the readers watch.
@@ -38,6 +39,8 @@ type server struct {
 	// session is nil while there is no connection, and failure then says why, unless the first is still being made.
 	session *session
 	failure error
+	// greeted says that the session has got past its greeting, and dropped that an earlier one failed after that, since the Client began.
+	greeted, dropped bool
 	// findings are those of the session's last pass, or nil.
 	findings *findings
 	// holding says that a block is waiting for it, and held for how long blocks have lately done so.
@@ -48,9 +51,11 @@ type server struct {
 // findings are what one server has shown at one tip.
 type findings struct {
 	// upTo is the last block that its chain shared with the best one.
-	upTo     chain.Cursor
-	estimate ln.FeeRate
-	byReader map[string]*result
+	upTo chain.Cursor
+	// announced is the tip that it had told of.
+	announced *announcement
+	estimate  ln.FeeRate
+	byReader  map[string]*result
 	// waiting has the unconfirmed transactions of the watched scripts.
 	waiting map[scriptHash][]chainhash.Hash
 }
@@ -117,20 +122,22 @@ func (c *Client) runSession(ctx context.Context, to *server) (subscribed bool, e
 	if err := s.greet(); err != nil {
 		return false, s.fail(err)
 	}
+	c.update(func() { to.greeted = true })
 	running.Go(func() { s.end(s.broadcast()) })
 	return true, s.fail(s.watch())
 }
 
 func (c *Client) lose(one *server, err error) {
 	c.update(func() {
-		one.session, one.findings = nil, nil
+		greeted := one.greeted
+		one.session, one.findings, one.greeted = nil, nil, false
 		if errors.Is(err, errWoken) {
 			return
 		}
 		if one.failure == nil {
 			c.log.Warn("Electrum server fails; trying again", "server", one.Addr, "error", err)
 		}
-		one.failure = err
+		one.failure, one.dropped = err, one.dropped || greeted
 	})
 }
 
@@ -165,15 +172,19 @@ func (s *session) notify(m message) {
 	s.news.Ring()
 }
 
+func (s *session) announced() *announcement {
+	s.noticeMu.Lock()
+	defer s.noticeMu.Unlock()
+	return s.tip
+}
+
 // watch makes a pass whenever the server or a reader has news. A pass that has nothing new to ask sends nothing.
 func (s *session) watch() error {
 	var last findings
 	var followed *announcement
 	var best chain.Cursor
 	for priced := (time.Time{}); ; {
-		s.noticeMu.Lock()
-		tip := s.tip
-		s.noticeMu.Unlock()
+		tip := s.announced()
 		var err error
 		if now := s.client.Tip(); tip != followed || now != best {
 			best = now
@@ -190,7 +201,7 @@ func (s *session) watch() error {
 		if err != nil {
 			return err
 		}
-		last.waiting = s.listWaiting()
+		last.announced, last.waiting = tip, s.listWaiting()
 		s.client.take(s, last)
 		select {
 		case <-s.ctx.Done():

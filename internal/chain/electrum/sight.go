@@ -14,7 +14,17 @@ var errWoken = errors.New("the process has been suspended")
 
 // current reports whether a server has searched for every reader, up to the best tip or a block or two below it.
 func (c *Client) current(one *server) bool {
-	if one.findings == nil || !c.best.has(one.findings.upTo) || one.findings.upTo.Height+chain.FinalDepth <= c.best.Height() {
+	return c.searched(one) && !c.trails(one)
+}
+
+// trails reports whether a server that has findings lacks blocks which could hold something final.
+func (c *Client) trails(one *server) bool {
+	return one.findings.upTo.Height+chain.FinalDepth <= c.best.Height()
+}
+
+// searched reports whether a server has searched for every reader, as far as it has the best chain.
+func (c *Client) searched(one *server) bool {
+	if one.findings == nil || !c.best.has(one.findings.upTo) {
 		return false
 	}
 	for _, r := range c.readers {
@@ -32,12 +42,12 @@ func (c *Client) noticeSuspension(now time.Time) {
 	if awake.Equal(c.awake) {
 		return
 	}
-	c.awake = awake
+	c.awake, c.began = awake, now
 	for _, one := range c.servers {
 		if one.session != nil {
 			one.session.end(errWoken)
 		}
-		one.findings, one.failure, one.held = nil, nil, 0
+		one.findings, one.failure, one.held, one.dropped = nil, nil, 0, false
 		one.redial.Ring()
 	}
 }
@@ -80,7 +90,7 @@ func (c *Client) fault(one *server) error {
 	if f == nil {
 		return one.failure
 	}
-	if f.upTo.Height+chain.FinalDepth <= c.best.Height() {
+	if c.trails(one) {
 		return fmt.Errorf("it has the best chain only up to block %d of %d", f.upTo.Height, c.best.Height())
 	}
 	for _, r := range f.byReader {

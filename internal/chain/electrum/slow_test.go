@@ -70,7 +70,7 @@ func TestCloseSendsWhatIsStillToBeBroadcast(t *testing.T) {
 		w.fronts[hubs].Tell(simchain.Stall)
 		began := time.Now()
 		w.client.Close()
-		require.LessOrEqual(w, time.Since(began), drainPatience)
+		require.LessOrEqual(w, time.Since(began), chain.DrainPatience)
 		time.Sleep(time.Minute)
 		require.Len(w, w.sim.Mempool(), len(at))
 	})

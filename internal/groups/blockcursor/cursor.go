@@ -50,6 +50,8 @@ type Reader struct {
 	stored   int32
 	storedAt time.Time
 	wait     *chain.Wait
+	// done counts the blocks that have been read since the group started.
+	done uint64
 
 	sight chain.Sight
 	tip   int32
@@ -235,6 +237,7 @@ func (r *Reader) noteDate(date time.Time) bool {
 // Done moves past b. changed says that the group has stored something because of it.
 func (r *Reader) Done(b *chain.Block, changed bool) {
 	r.known, r.read = max(r.known, b.Height), r.env.Now()
+	r.done++
 	r.at.MoveTo(b)
 	r.at.Read.MoveTo(b)
 	// A run may be too short for storeEvery blocks, and must not leave the next with the same ones.

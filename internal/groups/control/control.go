@@ -221,6 +221,9 @@ func (c *control) call(call *group.Call) {
 	case *op.Open:
 		c.open(r, call)
 		return
+	case *op.GetDuty:
+		call.Reply(c.blocks.Duty(c.box, c.slots.Owners()...))
+		return
 	case *op.Recover:
 		c.trust.Lift()
 		call.Reply(&op.Recovery{})

@@ -25,6 +25,7 @@ type queries struct {
 func (s *queries) start(r *service.Registry) {
 	service.Answer(r, s.totals)
 	service.Answer(r, s.census)
+	service.Answer(r, s.duty)
 	service.Answer(r, s.listPeers)
 	service.Answer(r, s.listChannels)
 	service.Answer(r, s.listSplices)

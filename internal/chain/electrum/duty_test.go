@@ -1,0 +1,126 @@
+package electrum
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/lab/simchain"
+)
+
+// link wraps the connections to one server. It must come before start.
+func (w *world) link(server int, wrap func(net.Conn) net.Conn) {
+	dial := w.cfg.Dial
+	w.cfg.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
+		link, err := dial(ctx, addr)
+		if err == nil && addr == fmt.Sprint(server) {
+			link = wrap(link)
+		}
+		return link, err
+	}
+}
+
+func (w *world) delay(server int, method string, by time.Duration) {
+	w.link(server, func(c net.Conn) net.Conn { return delaying{c, method, by} })
+}
+
+// runUntilOffDuty reads as an app's daily run does, and returns how long that took.
+func (f *follower) runUntilOffDuty() time.Duration {
+	began := time.Now()
+	for {
+		f.read(200 * time.Millisecond)
+		if sight := f.sight(); sight.Blind == "" && !sight.Waking && f.query.After == f.client.Tip() && f.client.Lookout().Duty(time.Now()) == "" {
+			return time.Since(began)
+		}
+		require.Less(f, time.Since(began), 10*time.Minute)
+	}
+}
+
+// stop lets the sleeps of the delaying links end.
+func (w *world) stop() {
+	w.client.Close()
+	time.Sleep(time.Minute)
+}
+
+func TestARunLastsUntilTheHonestServerHasBeenHeard(t *testing.T) {
+	for _, lie := range []simchain.Lie{simchain.Hide, simchain.Stall} {
+		for _, latency := range []time.Duration{0, 100 * time.Millisecond, 700 * time.Millisecond, 5 * time.Second} {
+			t.Run(fmt.Sprint(lie, " ", latency), func(t *testing.T) {
+				inWorld(t, func(w *world) {
+					f, funding := w.watchFunding()
+					cheat := spend(funding, 0, 90_000)
+					require.NoError(w, w.sim.Submit(cheat))
+					w.mine(144)
+					w.cfg.Servers[hubs].Independent = true
+					w.fronts[hubs].Tell(lie)
+					w.delay(independent, "", latency)
+					w.start()
+					defer w.stop()
+					f.runUntilOffDuty()
+					f.requireOnly(cheat)
+				})
+			})
+		}
+	}
+}
+
+func TestARunDoesNotWaitLongForAServerThatIsOff(t *testing.T) {
+	inWorld(t, func(w *world) {
+		f, _ := w.watchFunding()
+		w.cfg.Servers[hubs].Independent = true
+		w.down[hubs].Store(true)
+		w.start()
+		require.Less(w, f.runUntilOffDuty(), redialFor+time.Second)
+	})
+}
+
+func TestAServerThatIsSlowInItsTurnsSlowsNoOther(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.start()
+		slow, honest := w.client.servers[hubs].session, w.client.servers[independent].session
+		var waited time.Duration
+		for range 20 {
+			done := slow.takeTurn()
+			began := time.Now()
+			honest.takeTurn()()
+			waited += time.Since(began)
+			done()
+		}
+		require.Less(w, waited, 2*turnPatience)
+	})
+}
+
+// renaming is a link on which the server has another name, as long, for a field.
+type renaming struct {
+	net.Conn
+	from, to string
+}
+
+func (r renaming) Read(into []byte) (int, error) {
+	n, err := r.Conn.Read(into)
+	for line := range bytes.Lines(into[:n]) {
+		if bytes.Contains(line, []byte(`"merkle"`)) {
+			copy(line, bytes.ReplaceAll(line, []byte(r.from), []byte(r.to)))
+		}
+	}
+	return n, err
+}
+
+func TestTheProofsOfAnOldElectrsAreAccepted(t *testing.T) {
+	inWorld(t, func(w *world) {
+		f, funding := w.watchFunding()
+		cheat := spend(funding, 0, 90_000)
+		require.NoError(w, w.sim.Submit(cheat))
+		w.mine(3)
+		w.fronts[hubs].Tell(simchain.Hide)
+		w.link(independent, func(c net.Conn) net.Conn { return renaming{c, `"tx_hash"`, `  "tx_id"`} })
+		w.start()
+		f.read(time.Minute)
+		f.requireOnly(cheat)
+	})
+}

@@ -1,0 +1,53 @@
+package electrum
+
+import (
+	"sync"
+	"time"
+)
+
+// turnPatience is how long a server waits for the others' downloads, which would probably spare it its own. That is in all,
+// and it earns the time back as a straggler does, so a server that is slow in its turns cannot slow another by much.
+const turnPatience = 2 * time.Second
+
+// takeTurn returns the function that ends the turn. A server that has no patience left goes ahead without one.
+func (s *session) takeTurn() (done func()) {
+	c, began := s.client, time.Now()
+	select {
+	case c.downloading <- struct{}{}:
+	default:
+		defer func() { s.server.turns.spend(time.Since(began)) }()
+		select {
+		case c.downloading <- struct{}{}:
+		case <-time.After(s.server.turns.left()):
+			return func() {}
+		case <-s.ctx.Done():
+			return func() {}
+		}
+	}
+	release := func() { <-c.downloading }
+	overdue := time.AfterFunc(turnPatience, release)
+	return func() {
+		if overdue.Stop() {
+			release()
+		}
+	}
+}
+
+// patience is what a server has left of turnPatience.
+type patience struct {
+	mu sync.Mutex
+	// whole is when it will have earned all of it back.
+	whole time.Time
+}
+
+func (p *patience) left() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return turnPatience - max(0, time.Until(p.whole))/forgiveness
+}
+
+func (p *patience) spend(waited time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.whole = time.Now().Add(max(0, time.Until(p.whole)) + waited*forgiveness)
+}

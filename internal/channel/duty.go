@@ -1,0 +1,32 @@
+package channel
+
+import (
+	"slices"
+
+	"harborlane.example/spliced/internal/channel/base"
+	"harborlane.example/spliced/internal/channel/commitments"
+)
+
+// Duty names what the channel waits for before it can publish a transaction that is due at this height, or is empty.
+// It never names a wait for a block, so an app can afford to stay until it is over.
+func (c *Channel) Duty() string {
+	r := c.resolver()
+	switch {
+	case c.awaitsClose() && (r == nil || !r.closer.Published()) && c.asksPeerFirst():
+		return "a payment is due to be claimed on chain, unless the peer answers"
+	case r == nil || c.Closed():
+	case r.frozen.Sweep == nil || r.closer.AwaitsCoins():
+		return "a close is waiting for the wallet"
+	case r.searching:
+		return "a revoked commitment is being searched for HTLCs"
+	case r.peeking:
+		return "a close is waiting for a look into the mempool"
+	}
+	return ""
+}
+
+// asksPeerFirst reports whether a claim is overdue, and the peer still has its grace period in which to settle it.
+func (c *Channel) asksPeerFirst() bool {
+	overdue := func(h *commitments.HTLC) bool { return h.Incoming && h.Preimage != nil && c.watch.Overdue(h) }
+	return c.env.Now.Sub(c.env.Grace.Began()) <= base.GraceTime && slices.ContainsFunc(c.commits.HTLCs(), overdue)
+}

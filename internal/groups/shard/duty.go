@@ -1,0 +1,18 @@
+package shard
+
+import (
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/op"
+)
+
+// duty leaves out the evicted channels, which have nothing to do until a block or their peer has them loaded.
+func (s *queries) duty(*op.GetDuty) *op.Duty {
+	duty := s.blocks.Duty(s.box, group.Control)
+	for e := range s.table.All() {
+		if duty.Open != "" {
+			break
+		}
+		duty.Open = e.Duty()
+	}
+	return duty
+}
