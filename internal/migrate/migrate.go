@@ -85,10 +85,10 @@ func Advance(s group.Store) {
 	}
 }
 
-// Finish runs all the steps that a store lacks, at once.
+// Finish runs, at once, all the steps that a store needs before its App can start.
 func Finish(s group.Store) error {
 	for {
-		if done, err := advance(s, format.Active(), batchBytes); done || err != nil {
+		if done, err := advance(s, format.Oldest, batchBytes); done || err != nil {
 			return err
 		}
 	}

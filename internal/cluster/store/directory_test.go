@@ -7,6 +7,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/format"
 )
 
 func FuzzLabel(f *testing.F) {
@@ -50,7 +52,7 @@ func labelled(t *testing.T, version int) (*vfs.MemFS, Label) {
 }
 
 func TestANewerFormatIsRefused(t *testing.T) {
-	files, label := labelled(t, FormatVersion+1)
+	files, label := labelled(t, int(format.Newest)+1)
 	_, err := Claim(files, "/d", label)
 	require.ErrorContains(t, err, "run the newer release")
 }
