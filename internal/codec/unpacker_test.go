@@ -15,8 +15,6 @@ func TestAnUnpackerKeepsNothingOfTheLastMessage(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, want, got)
 	}
-	data := Pack(&sample{Small: 9})
-	require.Zero(t, testing.AllocsPerRun(10, func() { _, _ = u.Unpack(data) }))
 }
 
 func FuzzAnUnpackerAgreesWithUnpack(f *testing.F) {

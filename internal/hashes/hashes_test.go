@@ -51,15 +51,6 @@ func TestALongKeyIsRefused(t *testing.T) {
 	require.Panics(t, func() { HMAC(make([]byte, 65)) })
 }
 
-func TestNothingIsAllocated(t *testing.T) {
-	require.Zero(t, testing.AllocsPerRun(1000, func() {
-		var data [200]byte
-		Double(data[:])
-		Hash160(data[:])
-		HMAC(data[:32], data[:], data[:3])
-	}))
-}
-
 func BenchmarkHashes(b *testing.B) {
 	run := func(name string, f func()) {
 		b.Run(name, func(b *testing.B) {

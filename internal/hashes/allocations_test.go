@@ -1,0 +1,19 @@
+// Under the race detector a sync.Pool drops values at random, so allocations cannot be counted.
+//go:build !race
+
+package hashes
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestNothingIsAllocated(t *testing.T) {
+	require.Zero(t, testing.AllocsPerRun(1000, func() {
+		var data [200]byte
+		Double(data[:])
+		Hash160(data[:])
+		HMAC(data[:32], data[:], data[:3])
+	}))
+}
