@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/btcsuite/btcd/wire/v2"
+
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -207,4 +209,46 @@ func TestAStrangersForwardsTieUpLittleOfAPhoneThatPaysTheFee(t *testing.T) {
 	}
 	w.Advance(2 * time.Second)
 	w.Must(theirs.View().HTLCs == 0 && theirs.View().Spendable >= had-40_000_000, "at most a fiftieth is tied up, with its reserve", had, theirs.View())
+}
+
+// bondedCheat has a peer hold payments whose bond is at least the amount returned, and far more than its reserve.
+func bondedCheat(t *testing.T, cheatOpens bool) (w *rig.World, cheat *rig.End, bond ln.Sat) {
+	t.Helper()
+	w, cheat = cheapPair(t, lnwire.Offered(), cheatOpens)
+	held := holdMany(w, cheat, 400, 10_000)
+	w.Must(len(held) > 250, "many are held", len(held))
+	return w, cheat, ln.Sat(len(held))*1500 - 100_000
+}
+
+func TestASpliceOutOfEverythingLeavesTheBond(t *testing.T) {
+	t.Parallel()
+	for _, cheatOpens := range []bool{false, true} {
+		w, peer, bond := bondedCheat(t, cheatOpens)
+		rig.Ask[op.Splice](peer.Node, &op.RequestSplice{Key: w.Key(), Channel: peer.Alias, All: true, Mode: op.SpliceNow})
+		w.Advance(rest)
+		w.Mine(3)
+		left := peer.View().Local.Sat()
+		w.Must(peer.Splice().Status == op.SpliceLocked && left >= bond && left < 2*bond, "the bond is left", peer.Splice(), left, bond)
+	}
+}
+
+func TestAPeerCannotSpliceItsBondOut(t *testing.T) {
+	t.Parallel()
+	for _, mode := range []op.SpliceMode{op.SpliceNow, op.SpliceAuto} {
+		w, cheat, bond := bondedCheat(t, false)
+		most := cheat.View().Local.Sat() - bond + 10_000
+		rig.Edit(cheat.Out, func(m *lnwire.SpliceInit) { m.Contribution = -most })
+		rig.Edit(cheat.Out, func(m *lnwire.RollAnswer) {
+			more := most + m.Delta
+			m.Delta -= more
+			m.Outputs = []wire.TxOut{{Value: m.Outputs[0].Value + int64(more), PkScript: m.Outputs[0].PkScript}}
+		})
+		cheat.Request(-100_000, mode)
+		w.Run()
+		if mode == op.SpliceAuto {
+			cheat.Far.Call(&op.Settle{Key: w.Key()})
+		}
+		w.Advance(10 * time.Second)
+		rig.Equal(w, "what the hub has agreed to", len(rig.Sent[*lnwire.SpliceAck](cheat.Far.Out))+len(rig.Sent[*lnwire.AttemptSigned](cheat.Far.Out)), 0)
+	}
 }

@@ -315,6 +315,18 @@ func TestHazard43AnInflatedFeeIsRefused(t *testing.T) {
 	rig.Equal(w, "rate", bob.View().CommitFeeRate, market)
 }
 
+func TestAFeeThatNoServerBroadcastsIsRefusedEvenAsARepeat(t *testing.T) {
+	w := rig.New(t, 1)
+	us, peer := w.Node("us", rig.Options{}), w.Node("peer", rig.Options{})
+	w.Fund([]*rig.Node{peer}, 30_000_000)
+	theirs := w.Open(peer, 25_000_000, 0, us)[0]
+	us.Crash()
+	w.Heal()
+	theirs.Out.Inject(&lnwire.UpdateFee{On: theirs.On, FeeRate: ln.SatPerVByte(12_000)})
+	w.Run()
+	rig.Equal(w, "warnings", len(rig.Sent[*lnwire.Warning](theirs.Far.Out)), 1)
+}
+
 func TestHazard57NewerFeaturesAndRecordsAreIgnored(t *testing.T) {
 	w, alice, bob := rig.Pair(t, rig.Options{Features: rig.Standard().Offer(40, 80)})
 	rig.Edit(alice.Out, func(m *lnwire.UpdateAddHTLC) { m.Extra = []lnwire.Record{{Type: 1, Value: []byte{7}}} })

@@ -31,8 +31,9 @@ type negotiation struct {
 	alarm string
 
 	// The rest is for peers of other implementations. notBefore is the first time for our shutdown, and
-	// answerBy the last for the peer's.
+	// answerBy the last for what is awaited.
 	notBefore, answerBy time.Time
+	awaited             answer
 	// signAt is when we stop waiting for the peer to skip a fee update. owesRepeat says that we have signed for it before.
 	signAt     time.Time
 	owesRepeat bool
@@ -64,18 +65,19 @@ func (c *Cooperative) negotiate() (wake time.Time) {
 	case first && c.host.Standing().Opening:
 	case first && now.Before(c.notBefore):
 		return c.notBefore
+	case c.terms.Profile().Has(commitments.ShutdownOvertakesAdds) && c.commits.HasUnackedOffer():
 	case !c.shutdown.Has(base.ByUs) && c.commits.OwnSigned():
-		c.shutdown, c.answerBy = c.shutdown|base.ByUs, now.Add(shutdownWait)
+		c.shutdown |= base.ByUs
 		c.host.Conn().Send(&lnwire.Shutdown{On: c.host.On(), Script: c.LocalScript})
 	}
-	if c.terms.Profile().Has(commitments.MayIgnoreShutdown) && c.shutdown == base.ByUs {
-		if c.host.Standing().HasHTLCs { // some answer only when those have ended
-			c.answerBy = now.Add(shutdownWait)
-		}
+	if due := c.dueAnswer(); due != c.awaited {
+		c.awaited, c.answerBy = due, now.Add(shutdownWait)
+	}
+	if c.awaited != (answer{}) {
 		if now.Before(c.answerBy) {
 			return c.answerBy
 		}
-		c.host.Object("our shutdown has had no answer") // it is repeated on the next connection
+		c.host.Object("our " + c.awaited.to + " has had no answer") // it is repeated on the next connection
 		return wake
 	}
 	if c.terms.Opener && c.phase == noFeeOffered && c.ready() {
@@ -86,6 +88,24 @@ func (c *Cooperative) negotiate() (wake time.Time) {
 		c.offer(fee, &limits)
 	}
 	return wake
+}
+
+// answer is what a peer owes for one message of ours. The zero value is nothing.
+type answer struct {
+	to         string
+	commitment uint64
+}
+
+// dueAnswer is what a close waits for from a peer that may have stopped the channel while it still answers pings.
+func (c *Cooperative) dueAnswer() answer {
+	switch {
+	case !c.terms.Profile().Has(commitments.MayIgnoreShutdown):
+	case c.commits.AwaitsRevocation() && !c.peerMaySkipFee():
+		return answer{to: "commitment_signed", commitment: c.commits.AckedNumber()}
+	case c.shutdown == base.ByUs && !c.host.Standing().HasHTLCs: // some answer only when those have ended
+		return answer{to: "shutdown"}
+	}
+	return answer{}
 }
 
 // peerMaySkipFee reports whether all that is unsettled is a fee update, which changes nothing in a closing transaction.

@@ -2,6 +2,7 @@ package commitments
 
 import (
 	"errors"
+	"fmt"
 
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/ln"
@@ -20,6 +21,8 @@ type View struct {
 	localOutputs, remoteOutputs, crossed int
 	incoming                             int
 	incomingSum                          uint64
+	// hasHTLCs is never so for Folded and Paid.
+	hasHTLCs bool
 }
 
 // Folded holds only what is irrevocable. An HTLC counts for its offerer until its removal is.
@@ -58,6 +61,7 @@ func (s *State) view(at cut) View {
 		default:
 			v.Ours -= h.Amount
 		}
+		v.hasHTLCs = true
 		if !s.terms.Remote.Trims(h.Amount) {
 			v.remoteOutputs++
 		}
@@ -106,11 +110,12 @@ func (s *State) Room(rate ln.FeeRate, planned ...*Stake) Room {
 	}
 	for f := range s.fundings {
 		s.fit(&r, &f.Stake, rate)
-		s.keepBonds(&r, f, rate)
+		s.keepBonds(&r, &f.Stake, &f.Past, rate)
 	}
 	for _, stake := range planned {
 		if stake != nil {
 			s.fit(&r, stake, rate)
+			s.keepBonds(&r, stake, &Past{}, rate)
 		}
 	}
 	return r
@@ -208,24 +213,26 @@ func (s *State) overlooks(f *Funding) bool {
 // CheckStake checks a new funding against the Newest view.
 func (s *State) CheckStake(stake Stake) error { return s.CheckStakeIn(s.Newest(), stake) }
 
-// CheckStakeIn checks a new funding against v: nobody takes more than they have, whoever takes money
-// out keeps their reserve, and the opener can still pay for the commitment.
+// CheckStakeIn checks a new funding against Newest or Paid: nobody takes more than they have, whoever takes money
+// out keeps their reserve and their bond, and the opener can still pay for the commitment.
 func (s *State) CheckStakeIn(v View, stake Stake) error {
-	cost := bolt3.Cost(v.Rate, max(v.localOutputs, v.remoteOutputs))
-	fits := func(balance ln.Msat, delta, reserve ln.Sat, opener bool) bool {
-		if delta >= 0 {
-			return true
-		}
-		if opener {
-			reserve += cost
-		}
-		return balance+(delta-reserve).Msat() >= 0
+	if cost := bolt3.Cost(v.Rate, max(v.localOutputs, v.remoteOutputs)); s.terms.Opener {
+		stake.LocalReserve += cost
+	} else {
+		stake.RemoteReserve += cost
 	}
-	switch {
-	case !fits(v.Ours, stake.LocalDelta, stake.LocalReserve, s.terms.Opener):
+	keeps := func(balance ln.Msat, delta, least ln.Sat) bool {
+		return delta >= 0 || balance+(delta-least).Msat() >= 0
+	}
+	switch ourBond, theirBond := s.firstBonds(v); {
+	case !keeps(v.Ours, stake.LocalDelta, stake.LocalReserve):
 		return errors.New("the splice would take our balance below its reserve")
-	case !fits(v.Theirs, stake.RemoteDelta, stake.RemoteReserve, !s.terms.Opener):
+	case !keeps(v.Theirs, stake.RemoteDelta, stake.RemoteReserve):
 		return errors.New("the splice would take the peer's balance below its reserve")
+	case !keeps(v.Ours, stake.LocalDelta, ourBond):
+		return fmt.Errorf("the splice would take our balance below its bond of %d sat", ourBond)
+	case !keeps(v.Theirs, stake.RemoteDelta, theirBond):
+		return fmt.Errorf("the splice would take the peer's balance below its bond of %d sat", theirBond)
 	case s.funding.Capacity+stake.LocalDelta+stake.RemoteDelta > ln.MaxMoney:
 		return errors.New("the splice would make the channel impossibly large")
 	}

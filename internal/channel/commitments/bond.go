@@ -70,6 +70,19 @@ func (h *HTLC) burn(local bool) ln.Sat {
 
 // raiseBonds notes that a commitment of ours, or of the peer's, is signed on some fundings.
 func (s *State) raiseBonds(local bool, at cut, fundings []*Funding) {
+	past, v := s.pastOf(local, at), s.view(at)
+	for _, f := range fundings {
+		if local {
+			past.LocalReach = risk.Close{Outputs: v.localOutputs, Rate: v.Rate}.Reach(v.Ours.Sat()+f.Stake.LocalDelta-s.terms.Local.DustLimit, s.terms.Opener)
+		} else {
+			past.RemoteReach = risk.Close{Outputs: v.remoteOutputs, Rate: v.Rate}.Reach(v.Theirs.Sat()+f.Stake.RemoteDelta-s.terms.Remote.DustLimit, !s.terms.Opener)
+		}
+		f.Join(past)
+	}
+}
+
+// pastOf has the bond and the peaks that a commitment of ours, or of the peer's, brings to any funding.
+func (s *State) pastOf(local bool, at cut) Past {
 	owner := &s.terms.Remote
 	if local {
 		owner = &s.terms.Local
@@ -94,20 +107,25 @@ func (s *State) raiseBonds(local bool, at cut, fundings []*Funding) {
 		}
 	}
 	bond := bondFor(burn + min(bonded, maxBonded(owner.Reserve)) + bolt3.Cost(s.rateAt(at), outputs))
-	v := s.view(at)
-	for _, f := range fundings {
-		if local {
-			f.Join(Past{
-				LocalBond: bond, LocalPeak: all / peakStep * peakStep,
-				LocalReach: risk.Close{Outputs: all, Rate: v.Rate}.Reach(v.Ours.Sat()+f.Stake.LocalDelta-owner.DustLimit, s.terms.Opener),
-			})
-			continue
-		}
-		f.Join(Past{
-			RemoteBond: bond, RemotePeak: all / peakStep * peakStep, RemoteOffered: offered / peakStep * peakStep,
-			RemoteReach: risk.Close{Outputs: all, Rate: v.Rate}.Reach(v.Theirs.Sat()+f.Stake.RemoteDelta-owner.DustLimit, !s.terms.Opener),
-		})
+	if local {
+		return Past{LocalBond: bond, LocalPeak: all / peakStep * peakStep}
 	}
+	return Past{RemoteBond: bond, RemotePeak: all / peakStep * peakStep, RemoteOffered: offered / peakStep * peakStep}
+}
+
+// firstBonds are those that each side would have on a new funding, if v were the first commitment there.
+// Only a spliced peer holds us to ours.
+func (s *State) firstBonds(v View) (ours, theirs ln.Sat) {
+	past, empty := s.host.Inherited(), bondFor(bolt3.Cost(v.Rate, 0))
+	past.Join(Past{LocalBond: empty, RemoteBond: empty})
+	if v.hasHTLCs {
+		past.Join(s.pastOf(true, s.next))
+		past.Join(s.pastOf(false, s.next))
+	}
+	if s.terms.SharesFee {
+		ours = past.LocalBond
+	}
+	return ours, past.remoteBondIn(s.host.Market())
 }
 
 // peerKeeps is the peer's balance if it pays the HTLCs that match.
@@ -144,20 +162,20 @@ func (s *State) PeerSpare(match func(*HTLC) bool, market ln.FeeRate) ln.Msat {
 }
 
 // keepBonds narrows r to what both sides' bonds on one funding allow. Only a spliced peer holds us to ours.
-func (s *State) keepBonds(r *Room, f *Funding, rate ln.FeeRate) {
-	if f.RemoteBond > 0 {
-		r.Receive = min(r.Receive, r.theirs+(f.Stake.RemoteDelta-f.RemoteBond).Msat())
+func (s *State) keepBonds(r *Room, stake *Stake, past *Past, rate ln.FeeRate) {
+	if past.RemoteBond > 0 {
+		r.Receive = min(r.Receive, r.theirs+(stake.RemoteDelta-past.RemoteBond).Msat())
 	}
 	// The commitment that holds the next HTLC may be the dearest yet.
 	timeout := min(max(bolt3.MaxTimeoutFee(0), (3*rate).Fee(bolt3.TimeoutWeight)), bolt3.MaxTimeoutFee(r.ours))
 	next := bondFor(r.burn + min(r.bondedIn.Sat(), maxBonded(s.terms.Local.Reserve)) + punishPrice + timeout + bolt3.Cost(rate, r.outputs+1))
-	if s.terms.SharesFee && next > f.LocalBond {
+	if s.terms.SharesFee && next > past.LocalBond {
 		r.NextBond = next
 	}
-	if peers := bondFor(bolt3.Cost(rate, r.outputs+1)); !s.terms.Opener && peers > f.RemoteBond {
+	if peers := bondFor(bolt3.Cost(rate, r.outputs+1)); !s.terms.Opener && peers > past.RemoteBond {
 		r.NextBond = max(r.NextBond, peers)
 	}
-	if bond := max(f.LocalBond, next); bond > 0 && s.terms.SharesFee {
-		r.Send = min(r.Send, r.ours+(f.Stake.LocalDelta-bond).Msat())
+	if bond := max(past.LocalBond, next); bond > 0 && s.terms.SharesFee {
+		r.Send = min(r.Send, r.ours+(stake.LocalDelta-bond).Msat())
 	}
 }

@@ -45,7 +45,7 @@ func (s *State) worstShortfall(stake *Stake, r *Room) ln.Sat {
 // Its revocation does not rule that out, since after a reconnection it repeats them in another order.
 func (s *State) mayHaveCrossed(h *HTLC) bool { return !h.Incoming && !h.addedBy(s.held.cut) }
 
-// checkRelays checks that our commitment v pays enough to relay on each funding.
+// checkRelays checks that our commitment v would relay on each funding: it pays enough, and has an output.
 func (s *State) checkRelays(v View, fundings []*Funding) error {
 	for _, f := range fundings {
 		opener, other := v.Theirs.Sat()+f.Stake.RemoteDelta, v.Ours.Sat()+f.Stake.LocalDelta
@@ -54,6 +54,9 @@ func (s *State) checkRelays(v View, fundings []*Funding) error {
 		}
 		if missing := bolt3.Shortfall(opener, v.localOutputs); missing > 0 && (!s.terms.SharesFee || missing > other) {
 			return errors.New("the opener has too little left for a commitment that relays")
+		}
+		if v.localOutputs == 0 && max(opener-bolt3.Cost(v.Rate, 0), other) < s.terms.Local.DustLimit {
+			return errors.New("the commitment would have no output")
 		}
 	}
 	return nil

@@ -28,7 +28,9 @@ const (
 	StrictReserve
 	// IgnoresEarlyShutdown ignores a shutdown that comes before its channel is in use.
 	IgnoresEarlyShutdown
-	// MayIgnoreShutdown can leave our shutdown unanswered until the next connection.
+	// ShutdownOvertakesAdds can read our shutdown before the HTLCs that came ahead of it, and then stops the channel in silence.
+	ShutdownOvertakesAdds
+	// MayIgnoreShutdown can leave our shutdown, or a signature that follows its own, unanswered until the next connection.
 	MayIgnoreShutdown
 	// HangsUpOnClosingFee gives no other sign that it refuses a closing fee.
 	HangsUpOnClosingFee
@@ -43,7 +45,7 @@ func (t *Terms) Profile() PeerProfile {
 	case !t.Foreign:
 		return 0
 	case t.Splices: // so it is not lnd
-		return all &^ (StrictReserve | IgnoresEarlyShutdown)
+		return all &^ (StrictReserve | IgnoresEarlyShutdown | ShutdownOvertakesAdds)
 	}
 	return all
 }

@@ -134,6 +134,11 @@ func (s *State) HasSignedOffer() bool {
 	return slices.ContainsFunc(s.htlcs, func(h *HTLC) bool { return !h.Incoming && h.addedBy(s.latest.cut) })
 }
 
+// HasUnackedOffer reports whether we have offered an HTLC that the peer has yet to revoke for.
+func (s *State) HasUnackedOffer() bool {
+	return slices.ContainsFunc(s.htlcs, func(h *HTLC) bool { return !h.Incoming && !h.addedBy(s.acked.cut) })
+}
+
 // Offered counts the HTLCs that both ends have ever offered.
 func (s *State) Offered() uint64 { return s.nextIDs.own + s.nextIDs.peer }
 

@@ -22,6 +22,9 @@ const (
 	minSelfPaidRate                ln.FeeRate = 1250
 	maxSelfPaidRate                ln.FeeRate = 125_000
 	marginPercent, selfPaidPercent            = 3, risk.FeePercent
+	// maxRelayedRate is 5,000 sat/vB. Servers refuse to broadcast at twice that, and trimmed HTLCs add to a commitment's fee.
+	// No commitment of ours pays more, whatever the market or the peer says.
+	maxRelayedRate ln.FeeRate = 1_250_000
 	// greetingWait is how long a new connection is given to bring a commitment that a fee update can ride on, unless that is urgent.
 	greetingWait = 1500 * time.Millisecond
 )
@@ -37,7 +40,9 @@ type estimates struct {
 func CommitRate(node *base.Node) ln.FeeRate { return min(node.Market(), MaxCommitRate) }
 
 // maxPeerRate is the highest fee rate that we take a peer's word for.
-func maxPeerRate(node *base.Node) ln.FeeRate { return 10 * max(node.FeeRate, MaxCommitRate) }
+func maxPeerRate(node *base.Node) ln.FeeRate {
+	return min(10*max(node.FeeRate, MaxCommitRate), maxRelayedRate)
+}
 
 // MaxCommitRateOf is the highest commitment fee rate that we accept from a peer.
 func MaxCommitRateOf(node *base.Node, peer *lnwire.Init) ln.FeeRate {
@@ -279,10 +284,12 @@ func (r *Rates) UpdateFee() (until time.Time) {
 
 // ReceiveFee takes update_fee. repeating says that the peer may have signed it before this connection.
 func (r *Rates) ReceiveFee(m *lnwire.UpdateFee, repeating bool) error {
-	before := r.commits.NewestRate()
+	before, most := r.commits.NewestRate(), MaxCommitRateOf(r.node, r.host.Conn().Init)
+	if repeating { // One that the peer signed in a spike comes again on every connection. Its bond keeps such a rate from harming us.
+		most = maxRelayedRate
+	}
 	switch {
-	// One that the peer signed in a spike comes again on every connection. Its bond keeps such a rate from harming us.
-	case m.FeeRate < ln.MinFeeRate || m.FeeRate > MaxCommitRateOf(r.node, r.host.Conn().Init) && !repeating:
+	case m.FeeRate < ln.MinFeeRate || m.FeeRate > most:
 		return fmt.Errorf("commitment fee rate of %d sat/kw", m.FeeRate)
 	case m.FeeRate < min(before, r.FeeFloor/2):
 		return fmt.Errorf("commitment fee rate of %d sat/kw, with the market at %d", m.FeeRate, r.FeeFloor)

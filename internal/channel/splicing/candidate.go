@@ -55,8 +55,9 @@ type rivals[K interface{ base() *Candidate }] struct {
 	sp *Splicer
 }
 
-func (r *rivals[K]) candidateCount() int { return len(r.Candidates) }
-func (r *rivals[K]) locks() lock         { return r.Lock }
+func (r *rivals[K]) candidateCount() int         { return len(r.Candidates) }
+func (r *rivals[K]) inherited() commitments.Past { return r.Owed }
+func (r *rivals[K]) locks() lock                 { return r.Lock }
 
 func (r *rivals[K]) index(id chainhash.Hash) int {
 	return slices.IndexFunc(r.Candidates, func(k K) bool { return k.base().OutPoint.Hash == id })

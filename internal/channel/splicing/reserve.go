@@ -68,6 +68,9 @@ const spareHTLCs = 5
 
 type stake = commitments.Stake
 
+// Inherited has the bonds with which a new candidate begins.
+func (sp *Splicer) Inherited() commitments.Past { return sp.splice.inherited() }
+
 // PlannedStakes returns those of a settlement's part and of a queued request. Either may be nil.
 func (sp *Splicer) PlannedStakes() (inPart, queued *stake) {
 	if p := sp.part(); p != nil {

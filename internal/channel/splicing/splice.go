@@ -5,6 +5,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/lnwire"
 )
@@ -15,6 +16,7 @@ import (
 //
 //sumtype:decl
 type spliceState interface {
+	inherited() commitments.Past
 	// candidateCount and locks are for those who only look. Splicer.Candidates visits the candidates.
 	candidateCount() int
 	locks() lock
@@ -39,6 +41,7 @@ type spliceState interface {
 // noSplice is the state in which a channel spends most of its life. A request may be queued.
 type noSplice struct{}
 
+func (noSplice) inherited() commitments.Past      { return commitments.Past{} }
 func (noSplice) candidateCount() int              { return 0 }
 func (noSplice) locks() lock                      { return lock{} }
 func (noSplice) holds(uint64) bool                { return false }
