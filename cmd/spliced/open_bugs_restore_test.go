@@ -13,18 +13,9 @@ import (
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
-// withEarlierReleases runs a test with each program from before the last release.
+// withEarlierReleases runs a test with each program from before 0.3.0.
 func withEarlierReleases(t *testing.T, test func(*testing.T, release)) {
-	dir := releasesDir(t)
-	t.Parallel()
-	for commit, format := range releasedFormats {
-		if commit != lastRelease {
-			t.Run(commit, func(t *testing.T) {
-				t.Parallel()
-				test(t, release{filepath.Join(dir, commit, "spliced"), format})
-			})
-		}
-	}
+	withReleases(t, []string{"c30e0fd", "5e3de31"}, test)
 }
 
 // upgrade moves a machine from a release to this code, and lets it read some blocks.

@@ -125,8 +125,8 @@ func TestAMerchantsDepositsAndPayouts(t *testing.T) {
 	m.checkPaid(outputs, m.settle(10))
 }
 
-func TestTheLastReleasesHubTakesTwoPayoutsAtATime(t *testing.T) {
-	withLastRelease(t, func(t *testing.T, r release) {
+func TestAnOldHubTakesTwoPayoutsAtATime(t *testing.T) {
+	withReleases(t, []string{oldestPeer}, func(t *testing.T, r release) {
 		m := newMerchant(t, r.program)
 		outputs := m.payOut(3)
 		m.checkPaid(outputs, m.settle(2))

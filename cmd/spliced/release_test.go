@@ -21,10 +21,13 @@ type release struct {
 	format  int
 }
 
-var releasedFormats = map[string]int{"c30e0fd": 4, "5e3de31": 5, lastRelease: 6}
+var releasedFormats = map[string]int{"c30e0fd": 4, "5e3de31": 5, oldestPeer: 6, lastRelease: 7}
 
-// lastRelease is the only one whose program this one talks to.
-const lastRelease = "3576d47a"
+// This program talks to the releases from oldestPeer on, and shares a cluster with lastRelease.
+const (
+	oldestPeer  = "3576d47a"
+	lastRelease = "7a9505e0"
+)
 
 func pinnedData(format int) string { return fmt.Sprint("testdata/format", format) }
 
@@ -36,11 +39,16 @@ func releasesDir(t *testing.T) string {
 	return dir
 }
 
-// withLastRelease runs a test with that program.
-func withLastRelease(t *testing.T, test func(*testing.T, release)) {
+// withReleases runs a test with each of some programs.
+func withReleases(t *testing.T, commits []string, test func(*testing.T, release)) {
 	dir := releasesDir(t)
 	t.Parallel()
-	test(t, release{filepath.Join(dir, lastRelease, "spliced"), releasedFormats[lastRelease]})
+	for _, commit := range commits {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			test(t, release{filepath.Join(dir, commit, "spliced"), releasedFormats[commit]})
+		})
+	}
 }
 
 func TestAnOlderPhoneIsToldToUpgrade(t *testing.T) {
@@ -54,7 +62,7 @@ func TestAnOlderPhoneIsToldToUpgrade(t *testing.T) {
 	info := clitest.Answer[pb.GetInfoResponse](hub, "info")
 	address := info.NodeId + "@" + info.Addresses[0]
 	old.Try("connect", address)
-	w.Until("the phone has been told", func() bool { return strings.Contains(old.Logged(), "upgrade it to release "+lastRelease) })
+	w.Until("the phone has been told", func() bool { return strings.Contains(old.Logged(), "upgrade it to release "+oldestPeer) })
 	require.NotContains(t, hub.Text("peers"), " yes ")
 
 	old.Stop(syscall.SIGTERM)
@@ -75,7 +83,7 @@ func (r release) mixed(t *testing.T, test func(t *testing.T, hubProgram, phonePr
 }
 
 func TestReleasesFinishWhatWasUnderWay(t *testing.T) {
-	withLastRelease(t, func(t *testing.T, old release) {
+	withReleases(t, []string{oldestPeer, lastRelease}, func(t *testing.T, old release) {
 		old.mixed(t, func(t *testing.T, hubProgram, phoneProgram string) {
 			newMidway(t, hubProgram, phoneProgram).finish(pinnedData(old.format))
 		})
@@ -83,7 +91,7 @@ func TestReleasesFinishWhatWasUnderWay(t *testing.T) {
 }
 
 func TestReleasesShareAChannelFromOpenToClose(t *testing.T) {
-	withLastRelease(t, func(t *testing.T, old release) {
+	withReleases(t, []string{oldestPeer, lastRelease}, func(t *testing.T, old release) {
 		old.mixed(t, func(t *testing.T, hubProgram, phoneProgram string) {
 			l := beginMixed(t, hubProgram, phoneProgram)
 			l.run(l.payInvoices, l.keysend, l.holdInvoices, l.wake, l.standardSplice, l.orderedSettlement, l.close, l.withdraw)
@@ -91,9 +99,9 @@ func TestReleasesShareAChannelFromOpenToClose(t *testing.T) {
 	})
 }
 
-// The hub is upgraded as CHANGELOG.md says, and also one machine at a time, which stops it until the last.
+// A hub from before rolling upgrades is upgraded as CHANGELOG.md says, and also one machine at a time, which stops it until the last.
 func TestARunningHubIsUpgraded(t *testing.T) {
-	withLastRelease(t, func(t *testing.T, old release) {
+	withReleases(t, []string{oldestPeer}, func(t *testing.T, old release) {
 		for name, upgrade := range map[string]func(*life){"all at once": (*life).upgradeAtOnce, "one at a time": (*life).upgradeInTurn} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()

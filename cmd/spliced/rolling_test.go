@@ -46,6 +46,29 @@ func TestARollingUpgrade(t *testing.T) {
 	}
 }
 
+func TestARollingUpgradeFromTheLastRelease(t *testing.T) {
+	withReleases(t, []string{lastRelease}, func(t *testing.T, old release) {
+		r := &rolling{changing: &changing{life: beginMixed(t, old.program, old.program)}}
+		was := format.Number(old.format)
+
+		r.whilePaying(func() { r.restart("", r.hub[0]) })
+		r.requireStage("mixed", was)
+		r.run(r.keysend)
+		r.whilePaying(func() { r.restart("", r.hub[1:]...) })
+		r.requireStage("unfinalized", was)
+		r.run(r.payInvoices, r.holdInvoices, r.orderedSettlement) // The last release must be able to read what these store.
+		r.whilePaying(func() { r.restart(old.program, r.hub...) })
+		r.requireStage("", was)
+		r.run(r.keysend)
+		r.whilePaying(func() {
+			r.restart("", r.hub...)
+			r.hub[0].Text("cluster", "finalize")
+		})
+		r.requireStage("", format.Newest)
+		r.run(r.keysend, r.standardSplice, r.close, r.withdraw)
+	})
+}
+
 func (r *rolling) status(m *clitest.Machine) *pb.GetClusterResponse {
 	return clitest.Answer[pb.GetClusterResponse](m, "cluster", "status", "--wait", "--timeout", "3m")
 }

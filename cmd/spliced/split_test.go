@@ -94,7 +94,7 @@ func TestAHubGrowsByAddingMachines(t *testing.T) {
 }
 
 func TestAnUpgradedHubGrowsByAddingMachines(t *testing.T) {
-	withLastRelease(t, func(t *testing.T, old release) {
+	withReleases(t, []string{oldestPeer}, func(t *testing.T, old release) {
 		s := newSplitting(t, old.program)
 		s.markEvents()
 		s.Release = ""
