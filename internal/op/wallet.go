@@ -64,13 +64,20 @@ type Withdraw struct {
 	FeeRate ln.FeeRate `cbor:"4,keyasint"`
 	// All sends every free coin, less the fee, in place of an Amount.
 	All bool `cbor:"5,keyasint,omitzero"`
-	// FeeLimit, if set, refuses a higher fee. A key is not bound to it.
+	// FeeLimit refuses a higher fee. Zero means DefaultChainFeeLimit. A key is not bound to it.
 	FeeLimit ln.Sat `cbor:"15,keyasint,omitzero"`
 }
 
-// CheckFeeLimit refuses the fee of a withdrawal or an opening if it has a limit and is over that.
+// DefaultChainFeeLimit is the most that a splice, a withdrawal or an opening of that amount pays unless its request says otherwise:
+// 2,500 sat and 5%, and from 500,000 sat on only 0.5% of the rest. It is never over half the amount.
+func DefaultChainFeeLimit(amount ln.Sat) ln.Sat {
+	amount = max(amount, -amount)
+	return min(amount/2, 2_500+amount/20, 25_000+amount/200)
+}
+
+// CheckFeeLimit refuses the fee of a withdrawal or an opening that is over its limit.
 func CheckFeeLimit(fee, limit ln.Sat) *Error {
-	if limit != 0 && fee > limit {
+	if fee > limit {
 		return BadField("fee_limit_sat", "the fee would be %d sat, and the limit is %d", fee, limit)
 	}
 	return nil

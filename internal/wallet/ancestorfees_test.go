@@ -10,6 +10,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/chain/chaintest"
 	"harborlane.example/spliced/internal/ln"
@@ -20,7 +21,7 @@ import (
 func (r *rig) build(channels int) (tx *wire.MsgTx, coins []Coin) {
 	r.do(func() {
 		var err *op.Error
-		tx, coins, _, err = r.w.Build("opening", slices.Repeat([]*wire.TxOut{wire.NewTxOut(100_000, chaintest.Anyone)}, channels), r.chain.FeeRate())
+		tx, coins, _, err = r.w.Build("opening", slices.Repeat([]*wire.TxOut{wire.NewTxOut(100_000, chaintest.Anyone)}, channels), Terms{Rate: r.chain.FeeRate()})
 		require.Nil(r.t, err)
 	})
 	return tx, coins
@@ -139,7 +140,8 @@ func TestChangeOfAReserveCoinsSizeCanPayForABump(t *testing.T) {
 		r := funded(t, append(reserve, 1_000_000)...)
 		r.w.AnchorReserve = 2_000_000
 		r.chain.SetFeeRate(market)
-		sent := r.withdraw("k", 800_000, 0)
+		sent := r.withdraw("k", 750_000-market.Fee(bolt3.TxBaseWeight+bolt3.KeyInputWeight+bolt3.OutputWeight(chaintest.Anyone)+changeWeight), 0)
+		require.Equal(t, r.w.AnchorCoin(), r.view().Pending)
 		if len(reserve) == anchorCoins {
 			r.withdraw("the reserve is full without it", 10_000, 0)
 		}

@@ -1,15 +1,19 @@
 package wallet
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
 )
 
-// anchorCoins is how many coins the reserve for closes is kept in. Each close that needs a fee
-// holds one until its change is final.
+// The reserve for closes is an amount. As much of it as can be is kept in coins of its own, which only a close may have.
+// Foresee makes every other spend leave the rest, unless that spend is of money that is owed to a customer.
+
+// anchorCoins is how many new coins make up the reserve. Each close that needs a fee holds one until its change is final.
 const anchorCoins = 8
 
 // anchorOwner is how View names the reserve.
@@ -23,32 +27,99 @@ func (w *Wallet) fitsReserve(amount ln.Sat) bool {
 	return amount <= w.AnchorCoin() && 2*amount > w.AnchorCoin()
 }
 
-// reserve returns the coins that only a close may have: the largest free ones of about the right size.
-// It is worked out and not stored, so a change of AnchorReserve takes effect at once.
-func (w *Wallet) reserve(promised map[wire.OutPoint]*published) map[wire.OutPoint]bool {
-	kept := map[wire.OutPoint]bool{}
-	fit := w.coinsWhere(func(c *coin) bool {
-		return w.fitsReserve(c.Amount) && c.unspent() && c.Owner == "" && promised[c.OutPoint] == nil
-	})
-	slices.SortStableFunc(fit, func(a, b *coin) int { return byAmount(b, a) })
-	for _, c := range fit[:min(len(fit), anchorCoins)] {
-		kept[c.OutPoint] = true
+// fillReserve chooses among coins that may be the reserve's, as long as it has room: the ripe ones first, then the mined, and the largest of each.
+func (w *Wallet) fillReserve(coins []*coin) (kept map[wire.OutPoint]bool) {
+	readiness := func(c *coin) int {
+		switch {
+		case c.Height == 0:
+			return 0
+		case !c.ripe(w.state.Height):
+			return 1
+		}
+		return 2
+	}
+	slices.SortStableFunc(coins, func(a, b *coin) int { return cmp.Or(cmp.Compare(readiness(b), readiness(a)), byAmount(b, a)) })
+	kept = map[wire.OutPoint]bool{}
+	room := w.AnchorReserve
+	for _, c := range coins {
+		if w.fitsReserve(c.Amount) && c.Amount <= room {
+			kept[c.OutPoint], room = true, room-c.Amount
+		}
 	}
 	return kept
 }
 
+// mayReserve returns the mined coins of the reserve's size on which nothing else has a claim.
+func (w *Wallet) mayReserve(promised map[wire.OutPoint]*published) []*coin {
+	return w.coinsWhere(func(c *coin) bool {
+		return w.fitsReserve(c.Amount) && c.unspent() && c.Owner == "" && promised[c.OutPoint] == nil
+	})
+}
+
+// reserve returns the coins that only a close may have. It is worked out and not stored, so a change of AnchorReserve takes effect at once.
+func (w *Wallet) reserve(promised map[wire.OutPoint]*published) map[wire.OutPoint]bool {
+	return w.fillReserve(w.mayReserve(promised))
+}
+
+// forReserve returns the change that the reserve has, or lacks and will have once it is mined.
+func (w *Wallet) forReserve(change []*coin) map[wire.OutPoint]bool {
+	unmined := slices.DeleteFunc(slices.Clone(change), func(c *coin) bool { return c.Height != 0 })
+	return w.fillReserve(append(w.mayReserve(w.promised()), unmined...))
+}
+
+// uncut is the part of the reserve that has no coins of its own, nor will have when the wallet's transactions confirm.
+func (w *Wallet) uncut() ln.Sat {
+	left := w.AnchorReserve
+	for _, c := range w.View().Coins {
+		if c.ReservedBy == anchorOwner || c.ReservedBy == "" && c.Confirmations == 0 && w.fitsReserve(c.Amount) {
+			left -= c.Amount
+		}
+	}
+	return max(0, left)
+}
+
 // AnchorsToAdd returns how many outputs of AnchorCoin a transaction should add to fill the reserve.
-// They take at most a quarter of what is at hand. A transaction of its own would cost a fee, and tie
-// up what may be the wallet's only coin.
+// They take at most a quarter of what is at hand, so that a small wallet still has a coin for the fee of a settlement.
 func (w *Wallet) AnchorsToAdd(atHand ln.Sat) int {
 	if w.AnchorCoin() == 0 {
 		return 0
 	}
-	missing := anchorCoins
-	for _, c := range w.View().Coins {
-		if w.fitsReserve(c.Amount) && (c.ReservedBy == "" || c.ReservedBy == anchorOwner) {
-			missing--
+	return int(max(0, min(w.uncut(), atHand/4)/w.AnchorCoin()))
+}
+
+// cutsForReserve returns the coins that would make the reserve whole.
+func (w *Wallet) cutsForReserve() (amounts []ln.Sat) {
+	for left := w.uncut(); left >= changeDust; left -= w.AnchorCoin() {
+		amounts = append(amounts, min(left, w.AnchorCoin()))
+	}
+	return amounts
+}
+
+// owedToReserve is what owner must leave of the prospects, so that the reserve stays whole.
+// Those still count the coins of transactions that are being built.
+func (w *Wallet) owedToReserve(owner string, n Need) ln.Sat {
+	if w.AnchorReserve == 0 || n.ForClose || n.Owed {
+		return 0
+	}
+	lacking := w.AnchorReserve - w.View().AnchorReserve
+	if lacking == 0 {
+		return 0
+	}
+	for _, p := range w.building {
+		if p.owner == owner {
+			continue
+		}
+		lacking += Sum(p.Own.Coins)
+		for _, out := range p.tx.TxOut {
+			if w.scripts[string(out.PkScript)] != nil {
+				lacking -= ln.Sat(out.Value)
+			}
 		}
 	}
-	return max(0, min(missing, int(atHand/4/w.AnchorCoin())))
+	return lacking
+}
+
+func errReserve(need, spare ln.Sat) *op.Error {
+	return op.Errorf(op.InsufficientFunds, "need %d sat, and the wallet can spare %d sat; more is kept for force-closes, by the setting wallet.anchor_reserve_sat",
+		need, max(0, spare))
 }

@@ -2,6 +2,7 @@ package wallet
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/btcsuite/btcd/wire/v2"
@@ -33,6 +34,8 @@ type draft struct {
 	// paid includes the coins for the anchor reserve, which get their scripts last.
 	paid    ln.Sat
 	anchors int
+	// limit is the most that it may pay. It cuts no more coins for the reserve and the pool than that allows.
+	limit ln.Sat
 }
 
 func (w *Wallet) newDraft(rate ln.FeeRate) *draft {
@@ -40,7 +43,7 @@ func (w *Wallet) newDraft(rate ln.FeeRate) *draft {
 	// Miners gain nothing by remining the tip if waiting transactions cannot go in it.
 	tx.LockTime = uint32(w.state.Height)
 	// One satoshi a virtual byte is a little less than relays once sizes are rounded.
-	return &draft{w: w, tx: tx, rate: max(rate, ln.MinFeeRate), weight: bolt3.TxBaseWeight}
+	return &draft{w: w, tx: tx, rate: max(rate, ln.MinFeeRate), weight: bolt3.TxBaseWeight, limit: ln.MaxMoney}
 }
 
 // countWeight is what a count of inputs or outputs adds once it outgrows a byte.
@@ -56,9 +59,10 @@ func (d *draft) pay(out *wire.TxOut) *op.Error {
 	return nil
 }
 
-func (d *draft) addAnchors(atHand ln.Sat) {
-	d.anchors = d.w.AnchorsToAdd(atHand)
-	d.paid, d.weight = d.paid+ln.Sat(d.anchors)*d.w.AnchorCoin(), d.weight+ln.Weight(d.anchors)*changeWeight
+// addAnchors adds outputs for the reserve, or with a negative count takes some back.
+func (d *draft) addAnchors(count int) {
+	d.anchors += count
+	d.paid, d.weight = d.paid+ln.Sat(count)*d.w.AnchorCoin(), d.weight+ln.Weight(count)*changeWeight
 }
 
 func (d *draft) addInputs(coins []Coin) {
@@ -77,11 +81,22 @@ func (d *draft) spend(coins []Coin) ln.Sat {
 // finish spends the coins that owner holds, and adds the wallet's own outputs.
 func (d *draft) finish(owner string, coins []Coin) (fee ln.Sat) {
 	left := d.spend(coins)
+	arrears := Sum(coins) - d.paid - left
+	affords := func(pieces int) bool { return arrears+d.rate.Fee(d.weight+ln.Weight(pieces+1)*changeWeight) <= d.limit }
+	for ; d.anchors > 0 && !affords(0); left += d.w.AnchorCoin() {
+		d.addAnchors(-1)
+	}
 	keep := func(amount ln.Sat) { d.tx.AddTxOut(wire.NewTxOut(int64(amount), d.w.NewScript(true))) }
 	for range d.anchors {
 		keep(d.w.AnchorCoin())
 	}
 	pieces, each := d.w.cut(owner, left-d.rate.Fee(d.weight+ln.Weight(d.w.Pool)*changeWeight))
+	if d.rate > cheapRate && owner != splitOwner { // They may at most double the fee of a payment.
+		pieces = min(pieces, int(d.weight/changeWeight))
+	}
+	for pieces > 0 && (!affords(pieces) || d.rate.Fee(ln.Weight(pieces)*changeWeight) > left/splitShare) {
+		pieces--
+	}
 	for range pieces {
 		keep(each)
 	}
@@ -99,30 +114,43 @@ func feeOf(tx *wire.MsgTx, coins []Coin) ln.Sat {
 	return fee
 }
 
+// Terms say what a transaction from Build may cost.
+type Terms struct {
+	Rate ln.FeeRate
+	// FeeLimit, if set, bounds only the coins that are cut for the wallet itself. The caller checks the fee against it.
+	FeeLimit ln.Sat
+	// Owed is as in Need.
+	Owed bool
+}
+
 // Build reserves coins for owner and returns an unsigned transaction that pays the outputs, in their
 // order. Any coins for the anchor reserve and the pool follow. Change comes last, or goes to the fee if it
 // would be dust. coins are in the inputs' order, and may be the change of an earlier Send. The error is
 // Busy if the money is there, but nothing more that spends it would relay before the next block.
-func (w *Wallet) Build(owner string, outputs []*wire.TxOut, rate ln.FeeRate) (tx *wire.MsgTx, coins []Coin, fee ln.Sat, err *op.Error) {
-	d := w.newDraft(rate)
+func (w *Wallet) Build(owner string, outputs []*wire.TxOut, terms Terms) (tx *wire.MsgTx, coins []Coin, fee ln.Sat, err *op.Error) {
+	d := w.newDraft(terms.Rate)
+	d.limit = cmp.Or(terms.FeeLimit, d.limit)
 	for _, out := range outputs {
 		if err := d.pay(out); err != nil {
 			return nil, nil, 0, err
 		}
 	}
 	if w.AnchorReserve > 0 {
-		d.addAnchors(w.View().Spendable - d.paid - d.rate.Fee(d.weight))
+		d.addAnchors(w.AnchorsToAdd(w.View().Spendable - d.paid - d.rate.Fee(d.weight)))
 	}
 	d.weight += countWeight(len(outputs) + d.anchors + max(1, w.Pool))
 	room := int((maxStandardWeight - d.weight - ln.Weight(1+w.Pool)*changeWeight) / bolt3.KeyInputWeight)
 	if room < 1 {
 		return nil, nil, 0, op.Errorf(op.Invalid, "%d outputs do not fit in one standard transaction", len(outputs))
 	}
-	need := Need{Amount: d.paid + d.rate.Fee(d.weight), FeeRate: d.rate, MaxCoins: room}
+	need := Need{Amount: d.paid + d.rate.Fee(d.weight), FeeRate: d.rate, MaxCoins: room, Owed: terms.Owed}
 	if len(outputs) == 0 {
 		need.Amount += d.rate.Fee(changeWeight) + changeDust
 	}
-	if err = w.CheckSpare(owner, need); err != nil {
+	// The anchors stay in the wallet.
+	leaving := need
+	leaving.Amount -= ln.Sat(d.anchors) * w.AnchorCoin()
+	if err = w.CheckSpare(owner, leaving); err != nil {
 		return nil, nil, 0, err
 	}
 	chosen, err := w.gather(need, d.weight)

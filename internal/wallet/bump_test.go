@@ -16,7 +16,7 @@ import (
 
 func (r *rig) withdraw(key string, amount ln.Sat, rate ln.FeeRate) *op.Withdrawn {
 	r.t.Helper()
-	answer := r.group.Ask(&op.Withdraw{Key: key, Script: chaintest.Anyone, Amount: amount, FeeRate: rate, All: amount == 0})
+	answer := r.group.Ask(&op.Withdraw{Key: key, Script: chaintest.Anyone, Amount: amount, FeeRate: rate, All: amount == 0, FeeLimit: ln.MaxMoney})
 	require.IsType(r.t, &op.Withdrawn{}, answer, answer)
 	return answer.(*op.Withdrawn)
 }
@@ -104,7 +104,7 @@ func TestHeldChangeStaysHeldOnceMined(t *testing.T) {
 	r := funded(t, 1_000_000)
 	r.withdraw("k", 10_000, 0)
 	r.do(func() {
-		_, _, _, err := r.w.Build("opening", nil, market)
+		_, _, _, err := r.w.Build("opening", nil, Terms{Rate: market})
 		require.Nil(t, err)
 	})
 	r.mine(chain.FinalDepth)

@@ -124,8 +124,8 @@ func (w *Wallet) prospects(owner string) (coins []*coin, earmarked ln.Sat) {
 // shallow, unconfirmed or reserved have become free. It sets none aside.
 func (w *Wallet) Foresee(owner string, n Need) ([]Coin, *op.Error) {
 	chosen, err := w.pick(n)
-	promised := w.promisedBesides(owner)
-	if err == nil && len(w.state.Earmarks) == 0 && promised == 0 {
+	promised, reserve := w.promisedBesides(owner), w.owedToReserve(owner, n)
+	if err == nil && len(w.state.Earmarks) == 0 && promised+reserve == 0 {
 		return plain(chosen), nil
 	}
 	coins, earmarked := w.prospects(owner)
@@ -139,7 +139,9 @@ func (w *Wallet) Foresee(owner string, n Need) ([]Coin, *op.Error) {
 	case spare < cost && earmarked > 0:
 		return nil, op.Errorf(op.InsufficientFunds, "need %d sat, and the wallet has %d sat besides the %d sat kept for queued splices",
 			n.Amount, max(0, spare), earmarked)
-	case spare-promised < cost && promised > 0:
+	case spare-reserve < cost && reserve > 0:
+		return nil, errReserve(cost, spare-reserve)
+	case spare-reserve-promised < cost && promised > 0:
 		return nil, errPromised()
 	}
 	return plain(chosen), nil
@@ -148,9 +150,9 @@ func (w *Wallet) Foresee(owner string, n Need) ([]Coin, *op.Error) {
 // Earmarked reports whether the wallet keeps any money for owner.
 func (w *Wallet) Earmarked(owner string) bool { return w.state.Earmarks[owner] > 0 }
 
-// CheckSpare refuses a need that would take money which is kept for others than owner.
+// CheckSpare refuses a need that would take money which is kept for others than owner, or for closes.
 func (w *Wallet) CheckSpare(owner string, n Need) *op.Error {
-	if len(w.state.Earmarks)+len(w.state.Promises) == 0 {
+	if len(w.state.Earmarks)+len(w.state.Promises) == 0 && w.owedToReserve(owner, n) == 0 {
 		return nil
 	}
 	_, err := w.Foresee(owner, n)

@@ -81,17 +81,6 @@ func (w *Wallet) change() []*coin {
 	return change
 }
 
-// forReserve returns the change that the reserve for closes has, or lacks and will have once it is mined.
-func (w *Wallet) forReserve(change []*coin) map[wire.OutPoint]bool {
-	kept := w.reserve(w.promised())
-	fitting := slices.DeleteFunc(slices.Clone(change), func(c *coin) bool { return c.Height != 0 || !w.fitsReserve(c.Amount) })
-	slices.SortStableFunc(fitting, func(a, b *coin) int { return cmp.Compare(b.Amount, a.Amount) })
-	for _, c := range fitting[:min(len(fitting), max(0, anchorCoins-len(kept)))] {
-		kept[c.OutPoint] = true
-	}
-	return kept
-}
-
 // families groups the transactions that are not final, with those that are being built, and gives each group its change.
 func (w *Wallet) families() (all []*family) {
 	live := map[*published]bool{}

@@ -20,7 +20,7 @@ func TestASweepWhoseOutputIsReservedIsNotReplaced(t *testing.T) {
 				require.False(t, r.mined(sweep.TxID))
 			}
 			r.do(func() {
-				_, _, _, err := r.w.Build("opening", nil, market)
+				_, _, _, err := r.w.Build("opening", nil, Terms{Rate: market})
 				require.Nil(t, err)
 			})
 			require.IsType(t, &op.Error{}, r.group.Ask(&op.BumpTx{TxID: sweep.TxID, FeeRate: 10 * market}))

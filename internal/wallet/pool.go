@@ -14,6 +14,10 @@ const (
 	// splitAfter leaves the operator time to spend a deposit, which fills the pool for less.
 	splitAfter = 10 * time.Minute
 	splitOwner = "split"
+	// splitShare keeps the fee for new coins under a thousandth of what they are cut from.
+	splitShare = 1000
+	// cheapRate is 10 sat/vB. Up to that, one payment may fill the whole pool.
+	cheapRate ln.FeeRate = 2500
 )
 
 // PoolShort returns how many coins the wallet lacks of size, now or once its transactions confirm. Those
@@ -83,7 +87,7 @@ type Splitter struct {
 
 // toSplit returns the largest free coin, if the pool or the reserve is under half full and that coin would help.
 func (s *Splitter) toSplit() *coin {
-	if s.wallet.Pool == 0 {
+	if s.wallet.Pool == 0 && s.wallet.AnchorReserve == 0 {
 		return nil
 	}
 	free := s.wallet.free(false)
@@ -118,9 +122,9 @@ func (s *Splitter) Tick() (wake time.Time) {
 		return s.splitAt
 	}
 	d := s.wallet.newDraft(s.wallet.source.FeeRate())
-	d.addAnchors(c.Amount)
+	d.addAnchors(s.wallet.AnchorsToAdd(c.Amount))
 	// A fee spike can be sat out: the next block starts another wait.
-	if d.rate.Fee(d.weight+ln.Weight(s.wallet.Pool)*changeWeight) > c.Amount/1000 {
+	if d.rate.Fee(d.weight+ln.Weight(s.wallet.Pool)*changeWeight) > c.Amount/splitShare {
 		return s.splitAt
 	}
 	s.wallet.hold(splitOwner, c)

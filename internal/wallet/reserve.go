@@ -46,6 +46,8 @@ type Need struct {
 	Least ln.Sat `cbor:"13,keyasint,omitzero"`
 	// SwapIn allows only deposits to swap-in addresses.
 	SwapIn bool `cbor:"14,keyasint,omitzero"`
+	// Owed says that the money is a customer's, which comes before the part of the anchor reserve that has no coins of its own.
+	Owed bool `cbor:"-"`
 }
 
 // Reserve sets final coins aside for owner, which must not be empty, until Release. It adds to what

@@ -141,7 +141,7 @@ func (r *rig) signed(amount int64, rate ln.FeeRate, foreign ...wire.OutPoint) (t
 	r.do(func() {
 		var coins []Coin
 		var err *op.Error
-		tx, coins, fee, err = r.w.Build("test", []*wire.TxOut{wire.NewTxOut(amount, chaintest.Anyone)}, rate)
+		tx, coins, fee, err = r.w.Build("test", []*wire.TxOut{wire.NewTxOut(amount, chaintest.Anyone)}, Terms{Rate: rate})
 		require.Nil(r.t, err)
 		tx.TxIn = append(tx.TxIn, chaintest.Spend(foreign).TxIn...)
 		r.w.SignBuilt(tx, coins)

@@ -65,12 +65,13 @@ func (w *Wallet) withdraw(r *op.Withdraw) (*op.Withdrawn, *op.Error) {
 }
 
 func (w *Wallet) payAmount(r *op.Withdraw, rate ln.FeeRate) (*wire.MsgTx, ln.Sat, *op.Error) {
-	tx, coins, fee, err := w.Build(withdrawalOwner, []*wire.TxOut{wire.NewTxOut(int64(r.Amount), r.Script)}, rate)
+	limit := cmp.Or(r.FeeLimit, op.DefaultChainFeeLimit(r.Amount))
+	tx, coins, fee, err := w.Build(withdrawalOwner, []*wire.TxOut{wire.NewTxOut(int64(r.Amount), r.Script)}, Terms{Rate: rate, FeeLimit: limit})
 	if err != nil {
 		return nil, 0, err
 	}
 	defer w.Release(withdrawalOwner)
-	if err := op.CheckFeeLimit(fee, r.FeeLimit); err != nil {
+	if err := op.CheckFeeLimit(fee, limit); err != nil {
 		return nil, 0, err
 	}
 	w.send(tx, coins, own{BumpAt: w.bumpAt(r.FeeRate != 0), Key: r.Key})
@@ -94,17 +95,22 @@ func (w *Wallet) payAll(r *op.Withdraw, rate ln.FeeRate) (*wire.MsgTx, ln.Sat, *
 	coins := plain(append(free, slices.DeleteFunc(change, worthless)...))
 	slices.SortStableFunc(coins, func(a, b Coin) int { return cmp.Compare(b.Amount, a.Amount) })
 	coins = coins[:min(len(coins), maxSwept)]
-	d.addAnchors(ln.MaxMoney)
+	kept := w.cutsForReserve()
+	d.weight += ln.Weight(len(kept)) * changeWeight
+	for _, amount := range kept {
+		d.paid += amount
+	}
 	amount := d.spend(coins)
 	if amount -= d.rate.Fee(d.weight); amount < bolt3.DustLimit(r.Script) {
 		return nil, 0, op.Errorf(op.InsufficientFunds, "the wallet's spendable coins leave nothing to send after the fee and the reserve for closes")
 	}
-	if err := op.CheckFeeLimit(d.rate.Fee(d.weight), r.FeeLimit); err != nil {
+	// This is the whole fee, with what it pays for its unconfirmed ancestors.
+	if err := op.CheckFeeLimit(Sum(coins)-d.paid-amount, cmp.Or(r.FeeLimit, op.DefaultChainFeeLimit(amount))); err != nil {
 		return nil, 0, err
 	}
 	d.tx.AddTxOut(wire.NewTxOut(int64(amount), bytes.Clone(r.Script)))
-	for range d.anchors {
-		d.tx.AddTxOut(wire.NewTxOut(int64(w.AnchorCoin()), w.NewScript(true)))
+	for _, amount := range kept {
+		d.tx.AddTxOut(wire.NewTxOut(int64(amount), w.NewScript(true)))
 	}
 	w.send(d.tx, coins, own{Sweep: true, Key: r.Key})
 	return d.tx, feeOf(d.tx, coins), nil

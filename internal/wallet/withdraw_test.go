@@ -107,7 +107,7 @@ func TestAServedEarmarkKeepsNothing(t *testing.T) {
 	r.do(func() { r.w.Earmark("a", 900_000) })
 	require.Equal(t, op.InsufficientFunds, r.refusal("all", 0))
 	r.do(func() {
-		tx, coins, _, err := r.w.Build("a", []*wire.TxOut{wire.NewTxOut(900_000, chaintest.Anyone)}, market)
+		tx, coins, _, err := r.w.Build("a", []*wire.TxOut{wire.NewTxOut(900_000, chaintest.Anyone)}, Terms{Rate: market})
 		require.Nil(t, err)
 		r.w.SignBuilt(tx, coins)
 		signed = tx

@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"harborlane.example/spliced/internal/app/node"
-	"harborlane.example/spliced/internal/channel/splicing"
 	"harborlane.example/spliced/internal/htlcswitch"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -132,7 +131,7 @@ func paymentCost(once string, amount int64, feeLimit *int64) cost {
 }
 
 func chainFeeLimit(given, amount int64) int64 {
-	return cmp.Or(given, int64(splicing.DefaultFeeLimit(within(amount, ln.MaxMoney))), 1)
+	return cmp.Or(given, int64(op.DefaultChainFeeLimit(within(amount, ln.MaxMoney))), 1)
 }
 
 func capacityOf(r *pb.OpenChannelsRequest) int64 {

@@ -9,8 +9,6 @@ import (
 
 	"harborlane.example/spliced/internal/app/api"
 	"harborlane.example/spliced/internal/bip21"
-	"harborlane.example/spliced/internal/channel/splicing"
-	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnurl"
 	"harborlane.example/spliced/internal/op"
 	pb "harborlane.example/spliced/proto/spliced/v1"
@@ -65,7 +63,7 @@ func (a *app) payOnChain(ctx context.Context, node api.Client, args []string, am
 	if len(args) > 1 {
 		amountSat = parse.sat("AMOUNT", args[1])
 	}
-	limit := cmp.Or(parse.sat("--fee-limit", parse.limit(flags.feeLimit)), int64(splicing.DefaultFeeLimit(ln.Sat(amountSat))))
+	limit := parse.sat("--fee-limit", parse.limit(flags.feeLimit))
 	return send(ctx, parse, node.Withdraw, &pb.WithdrawRequest{IdempotencyKey: a.key, Address: args[0], AmountSat: amountSat, FeeLimitSat: limit})
 }
 

@@ -84,7 +84,7 @@ func showWithdrawal(p *page, r *pb.WithdrawResponse) {
 }
 
 func addChainFeeLimit(c *cobra.Command) *string {
-	return c.Flags().String("fee-limit", "", "refuse a fee over this `amount`")
+	return c.Flags().String("fee-limit", "", "refuse a fee over this `amount` (default: as for a splice)")
 }
 
 func (a *app) transactionsCommand() *cobra.Command {

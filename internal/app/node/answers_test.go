@@ -153,7 +153,7 @@ func TestAWithdrawalThatNoServerHasTakenSaysSo(t *testing.T) {
 		m, ctx := s.machine(), s.t.Context()
 		s.Fund([]*rig.Node{s.hub}, rig.Coin, rig.Coin, rig.Coin)
 		withdraw := func(rate float64) (refusal string, listed op.Relay) {
-			w := rig.Ask[op.Withdrawn](s.hub, &op.Withdraw{Key: s.Key(), Script: bolt3.KeyOutput(other.NodeID()), Amount: 5000, FeeRate: ln.SatPerVByte(rate)})
+			w := rig.Ask[op.Withdrawn](s.hub, &op.Withdraw{Key: s.Key(), Script: bolt3.KeyOutput(other.NodeID()), Amount: 5000, FeeRate: ln.SatPerVByte(rate), FeeLimit: 10_000})
 			list, err := m.Transactions(ctx, Page{Size: 100})
 			require.NoError(s.t, err)
 			return m.Refusal(ctx, w.TxID), list.Items[len(list.Items)-1].Relay

@@ -115,7 +115,7 @@ func (sp *Splicer) prepareSale() {
 	sp.returnCoins()
 	id := sp.host.Serial()
 	sp.Request = &request{
-		Splice: op.Splice{Key: fmt.Sprintf("sale %v-%d", sp.host.Alias(), id), Channel: sp.host.Alias(), Amount: r.Inbound, FeeLimit: DefaultFeeLimit(r.Inbound), Created: sp.node.Now},
+		Splice: op.Splice{Key: fmt.Sprintf("sale %v-%d", sp.host.Alias(), id), Channel: sp.host.Alias(), Amount: r.Inbound, FeeLimit: op.DefaultChainFeeLimit(r.Inbound), Created: sp.node.Now},
 		ID:     id, Sale: new(saleFor(r)), sp: sp,
 	}
 }

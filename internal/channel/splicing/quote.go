@@ -15,13 +15,6 @@ import (
 	"harborlane.example/spliced/internal/wallet"
 )
 
-// DefaultFeeLimit is the most that a splice of that amount pays unless its request says otherwise:
-// 2,500 sat and 5%, and from 500,000 sat on only 0.5% of the rest. It is never over half the amount.
-func DefaultFeeLimit(amount ln.Sat) ln.Sat {
-	amount = max(amount, -amount)
-	return min(amount/2, 2_500+amount/20, 25_000+amount/200)
-}
-
 // Plan works out a share from the coins, or says what more the wallet must give. A quote, the
 // admission of a request and its execution all come through here.
 func Plan(p *op.PriceSplice, coins []wallet.Coin) (splice.Share, *wallet.Need) {
@@ -91,7 +84,7 @@ func (sp *Splicer) Admit(r *op.RequestSplice) (*op.PriceSplice, *op.Error) {
 func (sp *Splicer) admitWithDefault(r *op.RequestSplice) (p *op.PriceSplice, fee ln.Sat, err *op.Error) {
 	p = sp.price(r)
 	if r.FeeLimit == 0 {
-		p.FeeLimit = DefaultFeeLimit(cmp.Or(r.Inbound, r.Amount))
+		p.FeeLimit = op.DefaultChainFeeLimit(cmp.Or(r.Inbound, r.Amount))
 	}
 	fee, err = sp.admit(r, p)
 	return p, fee, err

@@ -71,7 +71,7 @@ func (s *standardSplice) defaultLimit() ln.Sat {
 	if s.last().unvouched() {
 		moved.RemoteDelta = 0 // its coins may not exist
 	}
-	return DefaultFeeLimit(max(moved.LocalDelta, -moved.LocalDelta, moved.RemoteDelta, -moved.RemoteDelta, splice.MinOutput))
+	return op.DefaultChainFeeLimit(max(moved.LocalDelta, -moved.LocalDelta, moved.RemoteDelta, -moved.RemoteDelta, splice.MinOutput))
 }
 
 // checkKept refuses a bump that would only cancel the peer's sound splice, at our cost. Core Lightning puts nothing

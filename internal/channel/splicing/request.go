@@ -68,7 +68,7 @@ func (sp *Splicer) RequestSplice(r *op.RequestSplice) (*op.Splice, *op.Error) {
 	sp.returnCoins() // those of a request that ended in this Step were chosen for that one
 	made := &request{
 		Splice: op.Splice{
-			Key: r.Key, Channel: sp.host.Alias(), Amount: r.Amount, FeeLimit: cmp.Or(r.FeeLimit, DefaultFeeLimit(cmp.Or(r.Inbound, r.Amount))), Created: sp.node.Now,
+			Key: r.Key, Channel: sp.host.Alias(), Amount: r.Amount, FeeLimit: cmp.Or(r.FeeLimit, op.DefaultChainFeeLimit(cmp.Or(r.Inbound, r.Amount))), Created: sp.node.Now,
 			Inbound: r.Inbound,
 		},
 		ID: sp.host.Serial(), Script: r.Script, FeeRate: r.FeeRate, Mode: r.Mode, FirstFee: fee, Total: r.Total, SwapIn: r.SwapIn, ByRule: r.ByRule, sp: sp,

@@ -146,19 +146,21 @@ func (c *control) fund(batch []*open) {
 	var outputs []*wire.TxOut
 	var amount ln.Sat
 	rate := cmp.Or(batch[0].Request.FeeRate, c.Chain.FeeRate())
+	share, owed := ln.MaxMoney/maxOutputs, true // share is the most that each channel may pay
 	for _, o := range batch {
 		if err := letters.CheckUnasked(rate, o.capacity()); err != nil && o.Asker != nil {
 			c.failOpen(o, err)
 			return
 		}
 		outputs, amount = append(outputs, o.outputs...), amount+o.capacity()
+		share, owed = min(share, o.feeLimit()/ln.Sat(len(o.outputs))), owed && o.paysCustomer()
 	}
 	if len(c.fundings) > 0 && !c.wallet.CanSpare(amount, rate) {
 		c.shortOfCoins = true
 		return
 	}
 	owner := c.freeOwner()
-	tx, coins, fee, err := c.wallet.Build(owner, outputs, rate)
+	tx, coins, fee, err := c.wallet.Build(owner, outputs, wallet.Terms{Rate: rate, FeeLimit: share * ln.Sat(len(outputs)), Owed: owed})
 	switch {
 	case err == nil:
 	case len(c.fundings) > 0:
@@ -176,7 +178,7 @@ func (c *control) fund(batch []*open) {
 	}
 	perChannel := (fee + ln.Sat(len(outputs)) - 1) / ln.Sat(len(outputs))
 	for _, o := range batch {
-		if err := op.CheckFeeLimit(min(fee, perChannel*ln.Sat(len(o.outputs))), o.Request.FeeLimit); err != nil {
+		if err := op.CheckFeeLimit(min(fee, perChannel*ln.Sat(len(o.outputs))), o.feeLimit()); err != nil {
 			c.wallet.Release(owner)
 			c.failOpen(o, err)
 			return
@@ -193,6 +195,17 @@ func (c *control) fund(batch []*open) {
 		}
 	}
 }
+
+// feeLimit is the most that an opening may pay. CheckUnasked bounds those that no operator has asked for.
+func (o *open) feeLimit() ln.Sat {
+	if o.Asker != nil {
+		return ln.MaxMoney
+	}
+	return cmp.Or(o.Request.FeeLimit, op.DefaultChainFeeLimit(o.capacity()))
+}
+
+// paysCustomer reports whether an opening delivers a payment that the hub has collected, or repays one.
+func (o *open) paysCustomer() bool { return o.Asker != nil && o.Request.Channels[0].Push > 0 }
 
 func (o *opener) freeOwner() string {
 	return fundingOwners[slices.IndexFunc(fundingOwners, func(owner string) bool {

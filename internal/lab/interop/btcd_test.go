@@ -107,7 +107,7 @@ func channelsOf(m *clitest.Machine) []*pb.Channel {
 
 // open gives every phone that many channels, in one transaction.
 func (b *btcd) open(each int) {
-	args := []string{"open", "--push", sat(capacity / 2)}
+	args := []string{"open", "--push", sat(capacity / 2), "--fee-limit", sat(capacity)}
 	for _, p := range b.phones {
 		args = append(args, slices.Repeat([]string{p.ID, sat(capacity)}, each)...)
 	}

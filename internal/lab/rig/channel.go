@@ -41,7 +41,7 @@ func (w *World) Open(opener *Node, capacity ln.Sat, push ln.Msat, peers ...*Node
 	w.T.Helper()
 	w.roomy = opener.Roomy
 	defer func() { w.roomy = false }()
-	request := &op.Open{Key: w.Key()}
+	request := &op.Open{Key: w.Key(), FeeLimit: ln.MaxMoney}
 	for _, p := range peers {
 		w.Connect(opener, p)
 		request.Channels = append(request.Channels, op.NewChannel{Peer: p.ID, Capacity: capacity, Push: push})

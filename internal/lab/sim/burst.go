@@ -2,6 +2,7 @@ package sim
 
 import (
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -11,7 +12,7 @@ func (w *world) openBurst() {
 	for range 2 + w.rand.IntN(4) {
 		w.after(w.upTo(pick(w, 20*ms, 600*ms)), func() {
 			if w.storming {
-				w.hub.call(group.Control, &op.Open{Key: w.newKey(), Channels: []op.NewChannel{w.newChannel(pick(w, w.peers()...))}}, w.bumpOpened)
+				w.hub.call(group.Control, &op.Open{Key: w.newKey(), FeeLimit: ln.MaxMoney, Channels: []op.NewChannel{w.newChannel(pick(w, w.peers()...))}}, w.bumpOpened)
 			}
 		})
 	}

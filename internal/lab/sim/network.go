@@ -87,7 +87,7 @@ func (w *network) setUp() {
 	w.fund()
 	count := 0
 	open := func(from *node, capacity ln.Sat, push ln.Sat, peers ...*node) {
-		request := &op.Open{Key: w.newKey()}
+		request := &op.Open{Key: w.newKey(), FeeLimit: ln.MaxMoney}
 		for _, to := range peers {
 			ask[op.Done](to, to.shardOfPeer(from), &op.Connect{Peer: from.ring.NodeID(), Addrs: []string{from.name}, Wait: true})
 			request.Channels = append(request.Channels, op.NewChannel{Peer: to.ring.NodeID(), Capacity: capacity, Push: push.Msat()})

@@ -148,14 +148,14 @@ func (w *world) advancePlot() (pause time.Duration) {
 
 // makeCoinsScarce gives a thief more channels than the hub has coins for their closes, and leaves the hub only those coins.
 func (w *world) makeCoinsScarce() {
-	thief, batch := pick(w, where(w.peers(), func(n *node) bool { return n.thief })...), &op.Open{Key: w.newKey(), FeeRate: w.chain.FeeRate()}
+	thief, batch := pick(w, where(w.peers(), func(n *node) bool { return n.thief })...), &op.Open{Key: w.newKey(), FeeLimit: ln.MaxMoney, FeeRate: w.chain.FeeRate()}
 	for range 10 {
 		batch.Channels = append(batch.Channels, op.NewChannel{Peer: thief.ring.NodeID(), Capacity: 1_000_000, Push: 500_000_000})
 	}
 	ask[op.Opened](w.hub, group.Control, batch)
 	w.sleep(12 * theftGap)
 	elsewhere := bolt3.KeyOutput(curve.Public(w.secret()))
-	w.hub.earned -= ask[op.Withdrawn](w.hub, group.Control, &op.Withdraw{Key: w.newKey(), Script: elsewhere, All: true, FeeRate: w.chain.FeeRate()}).Amount.Msat()
+	w.hub.earned -= ask[op.Withdrawn](w.hub, group.Control, &op.Withdraw{Key: w.newKey(), FeeLimit: ln.MaxMoney, Script: elsewhere, All: true, FeeRate: w.chain.FeeRate()}).Amount.Msat()
 	w.sleep(2 * theftGap)
 	w.count("hubs left with only their reserve")
 }

@@ -63,7 +63,7 @@ func (w *world) setUp() {
 	for _, n := range w.peers() {
 		ask[op.Done](n, n.shardOfPeer(w.hub), &op.Connect{Peer: w.hub.ring.NodeID(), Addrs: []string{"hub"}, Wait: true})
 	}
-	batch := &op.Open{Key: w.newKey()}
+	batch := &op.Open{Key: w.newKey(), FeeLimit: ln.MaxMoney}
 	for i, n := range w.peers() {
 		if i == 0 || n.coinless || !w.oneIn(3) {
 			batch.Channels = append(batch.Channels, w.newChannel(n))
@@ -107,7 +107,7 @@ func (w *world) newChannel(to *node) op.NewChannel {
 }
 
 func (w *world) open(from, to *node) {
-	from.call(group.Control, &op.Open{Key: w.newKey(), Channels: []op.NewChannel{w.newChannel(to)}}, nil)
+	from.call(group.Control, &op.Open{Key: w.newKey(), FeeLimit: ln.MaxMoney, Channels: []op.NewChannel{w.newChannel(to)}}, nil)
 }
 
 // traffic is what clients and miners do. No seed leaves any of it out.

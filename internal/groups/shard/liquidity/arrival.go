@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/channel/splicing"
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ledger"
@@ -183,7 +182,7 @@ func (s *Seller) collect(o *order, f *firstPayment) {
 		s.shard.CountPaidOut(a.channel, p.Origin)
 		s.htlcSwitch.Resolved(&p, htlc.Outcome{Preimage: a.answer.Preimage})
 	}
-	feeLimit := max(splicing.DefaultFeeLimit(m.Added), pushFeeFactor*f.openingFee.Sat())
+	feeLimit := max(op.DefaultChainFeeLimit(m.Added), pushFeeFactor*f.openingFee.Sat())
 	s.shard.Use(a.channel).Splicer.Push(lnwire.Push{Hash: m.Hash, Amount: m.Push}, m.Added, feeLimit)
 	s.feed.Post(ledger.Owed(now, a.channel, m.Hash, m.Push.Msat()))
 	s.feed.Post(ledger.FeeKept(now, a.channel, m.Hash, f.amount-m.Push.Msat()))
