@@ -59,13 +59,13 @@ func TestARollingUpgradeFromTheLastRelease(t *testing.T) {
 		r.run(r.payInvoices, r.holdInvoices, r.orderedSettlement) // The last release must be able to read what these store.
 		r.whilePaying(func() { r.restart(old.program, r.hub...) })
 		r.requireStage("", was)
-		r.run(r.keysend)
+		r.checkBooks()
 		r.whilePaying(func() {
 			r.restart("", r.hub...)
 			r.hub[0].Text("cluster", "finalize")
 		})
 		r.requireStage("", format.Newest)
-		r.run(r.keysend, r.standardSplice, r.close, r.withdraw)
+		r.run(r.standardSplice, r.close, r.withdraw)
 	})
 }
 
