@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 )
@@ -72,5 +73,30 @@ func TestQuickBlocksDoNotMakeADisputeOfARefusedSplice(t *testing.T) {
 		w.Advance(5 * time.Second)
 		w.Must(ours.View().Online, "the channel is back at once")
 		w.Mine(1)
+	}
+}
+
+func TestASpliceThatAWarningHasFailedIsNotCarriedOut(t *testing.T) {
+	t.Parallel()
+	for name, amount := range map[string]ln.Sat{"out": -100_000, "in": 100_000} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w, ours := withForeign(t, likeCLN, true, market, 100_000)
+			w.Fund([]*rig.Node{ours.Node}, 1_000_000)
+			theirs, before := ours.Far, ours.View().Capacity
+			warning := &lnwire.Warning{On: theirs.On, Data: []byte("no")}
+			rig.Replace(theirs.Out, func(*lnwire.SpliceAck) []lnwire.Message { return []lnwire.Message{warning} })
+			ours.Request(amount, op.SpliceNow)
+			w.Advance(5 * time.Second)
+			ours.Wire.Cut()
+			w.Mine(150)
+			theirs.Out.Release()
+			rig.Replace(theirs.Out, func(ack *lnwire.SpliceAck) []lnwire.Message { return []lnwire.Message{warning, ack} })
+			ours.Wire.Connect()
+			w.Advance(time.Minute)
+			reunite(w)
+			rig.Equal(w, "status", ours.Splice().Status, op.SpliceFailed)
+			rig.Equal(w, "capacity", ours.View().Capacity, before)
+		})
 	}
 }

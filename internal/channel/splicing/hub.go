@@ -228,12 +228,14 @@ func (s *hubSplice) callForOne(reason error) bool {
 	case r == nil || r.Sale != nil:
 		return false
 	case errors.Is(reason, lnwire.AbortPolicy):
+		s.Phase = planning // the call is over, so the member's own request need not leave with ours
 		r.finish(op.SpliceFailed, "the peer refuses it: "+reason.Error())
 		s.without = base.ByUs
 	case s.PeerRequest != 0:
 		s.noteLeftOut(reason.Error())
 		s.without = base.ByPeer
 	case s.without == base.ByPeer:
+		s.Phase = planning
 		r.hinder(reason.Error())
 		s.without = base.ByUs
 	default:

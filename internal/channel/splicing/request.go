@@ -188,19 +188,30 @@ func (sp *Splicer) CancelSplice(key string) (*op.Splice, *op.Error) {
 	if r.bound() {
 		return nil, op.Errorf(op.Conflict, "the splice of channel %v is signed, and may still confirm", sp.host.Alias())
 	}
-	if sp.splice.holds(r.ID) {
-		switch s := sp.splice.(type) {
-		case *standardSplice:
-			s.abortNegotiation(errRequestCancelled)
-		case *memberSplice, *hubSplice:
-			sp.part().leave(errRequestCancelled)
-		case noSplice:
-		}
+	if p := sp.part(); p != nil && p.holds(r.ID) {
+		p.leave(errRequestCancelled)
 	}
 	return r.finish(op.SpliceCancelled, ""), nil
 }
 
+// detach aborts whatever could still sign for the request. A part that has not fixed our share goes on without it.
+func (r *request) detach() {
+	switch sp := r.sp; {
+	case !sp.splice.fixes(r.ID):
+	case sp.part() != nil:
+		sp.part().leave(errRequestCancelled)
+	default:
+		as[*standardSplice](sp).abortNegotiation(errRequestCancelled)
+	}
+}
+
+// finish is the only way in which a request ends. One that has ended is never carried out afterwards, so one that a
+// signed candidate may still carry out does not end.
 func (r *request) finish(status op.SpliceStatus, reason string) *op.Splice {
+	if r.bound() {
+		return new(r.describe())
+	}
+	r.detach()
 	sp, v := r.sp, r.Splice
 	v.Status, v.Reason = status, reason
 	r.handOverPush(&v)
