@@ -58,7 +58,7 @@ func (a *arrival) invoice(payee *rig.Node, amount ln.Msat, edit ...func(*op.AddI
 	a.Run()
 	order, key := rig.Answer[op.ChannelOrder](a.World, ordering), a.Key()
 	preimage := ln.Preimage(sha256.Sum256([]byte(key)))
-	add := &op.AddInvoice{Hash: preimage.Hash(), Preimage: &preimage, Amount: amount, OpeningFee: order.Fee, Expires: a.Now().Add(30 * time.Minute)}
+	add := &op.AddInvoice{Hash: preimage.Hash(), Preimage: &preimage, Amount: amount, Seller: &a.hub.ID, OpeningFee: order.Fee, Expires: a.Now().Add(30 * time.Minute)}
 	for _, change := range edit {
 		change(add)
 	}
@@ -209,8 +209,11 @@ func TestAPayeeKeepsItsPreimageFromABadOffer(t *testing.T) {
 		"a wrong secret": func(a *arrival) { a.pay.Secret[0]++ },
 		"cancelled":      func(a *arrival) { rig.Ask[op.Invoice](a.phone.Node, &op.CancelInvoice{Hash: a.pay.Hash}) },
 		"a higher fee":   func(a *arrival) { rig.Edit(a.phone.Far.Out, func(m *lnwire.ArrivalOffer) { m.Push-- }) },
+		"an invoice that trusts another hub": func(a *arrival) {
+			a.pay = a.invoice(a.phone.Node, largeAmount, func(add *op.AddInvoice) { add.Seller = new(rig.IDOf("another hub")) })
+		},
 		"an invoice that trusts nobody": func(a *arrival) {
-			a.pay = a.invoice(a.phone.Node, largeAmount, func(add *op.AddInvoice) { add.OpeningFee = 0 })
+			a.pay = a.invoice(a.phone.Node, largeAmount, func(add *op.AddInvoice) { add.OpeningFee, add.Seller = 0, nil })
 			rig.Edit(a.phone.Far.Out, func(m *lnwire.ArrivalOffer) { m.Push = largeAmount.Sat() + 1 })
 		},
 	} {

@@ -33,7 +33,7 @@ func newHeldFirst(t *testing.T) *heldFirst {
 	ordering := f.phone.Groups[1].Call(&op.OrderChannel{Peer: f.hub.ID, Amount: firstAmount, FeeLimit: openingFee})
 	f.Run()
 	f.hint = rig.Answer[op.ChannelOrder](f.World, ordering).Hint
-	rig.Ask[op.Invoice](f.phone, &op.AddInvoice{Hash: f.preimage.Hash(), Amount: firstAmount, OpeningFee: openingFee})
+	rig.Ask[op.Invoice](f.phone, &op.AddInvoice{Hash: f.preimage.Hash(), Amount: firstAmount, Seller: &f.hub.ID, OpeningFee: openingFee})
 	return f
 }
 

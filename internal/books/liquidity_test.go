@@ -30,7 +30,7 @@ func newcomer(t *testing.T, mute bool) (*harbor, *rig.Node) {
 	ordering := phone.Groups[1].Call(&op.OrderChannel{Peer: h.hub.ID, Amount: firstAmount, FeeLimit: openingFee})
 	h.Run()
 	hint := rig.Answer[op.ChannelOrder](h.World, ordering).Hint
-	rig.Ask[op.Invoice](phone, &op.AddInvoice{Hash: preimage.Hash(), Preimage: &preimage, Amount: firstAmount, OpeningFee: openingFee})
+	rig.Ask[op.Invoice](phone, &op.AddInvoice{Hash: preimage.Hash(), Preimage: &preimage, Amount: firstAmount, Seller: &h.hub.ID, OpeningFee: openingFee})
 	h.phones[0].Call(&op.Pay{Key: h.Key(), Payee: phone.ID, Hash: preimage.Hash(), Amount: firstAmount, Hints: [][]ln.Hop{{hint}}})
 	h.Advance(3 * time.Second)
 	return h, phone

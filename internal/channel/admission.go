@@ -80,7 +80,7 @@ func (c *Channel) passOn(list []*commitments.HTLC) {
 		admitted := admit(h)
 		c.raise(c.env.slabs.committed.New(events.Committed{
 			Channel: c.Alias, ID: h.ID, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Onion: h.Onion,
-			ExtraFee: h.ExtraFee, OnTrust: c.Opening.Unconfirmed() && !c.Opener, Refuse: !admitted,
+			ExtraFee: h.ExtraFee, OnTrust: c.Opening.Unconfirmed() && !c.Opener, Seller: c.Opening.sellerOf(h), Refuse: !admitted,
 			Oversized: !admitted && c.stranger.oversized(c, &h.Add), Quota: c.Routing.payeeQuota(h.ID, before, stake),
 		}))
 	}
@@ -91,6 +91,9 @@ func (c *Channel) limitView(v *op.Channel) (alarm string) {
 	p := c.position()
 	pricedOut := p.Coinless && c.rates.LeftBehind()
 	v.Receivable = min(v.Receivable, c.limits.Receivable(p, pricedOut), max(0, c.commits.PeerSpare(atStake, p.Market)))
+	if c.Opening.paysOnlyOrders() {
+		v.Receivable = 0
+	}
 	if !c.Format.HasWindow() && c.stranger.open(c) {
 		v.Receivable = min(v.Receivable, c.stranger.account.Most())
 	}

@@ -348,7 +348,7 @@ func (c *Channel) forget(why *op.Error) {
 }
 
 // findFunding looks in a block for the first funding. One with the wrong script or amount, or in a
-// coinbase, counts as never mined.
+// coinbase, counts as never mined, and fails a channel that is in use already.
 func (o *opening) findFunding(b *chain.Block) {
 	c := o.c
 	at := c.Funding.OutPoint
@@ -362,6 +362,8 @@ func (o *opening) findFunding(b *chain.Block) {
 			if !readBefore {
 				o.Start.At = c.env.Now
 			}
+		} else if o.Unconfirmed() && !o.Unfunded() && c.offChain() {
+			c.fail("the funding transaction does not have the channel's output")
 		}
 	}
 	if o.Undated {

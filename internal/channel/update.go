@@ -130,6 +130,9 @@ func (c *Channel) Resolve(id uint64, o Outcome) {
 	if c.commits.Resolve(h, o) {
 		h.ClaimedAt = c.env.Tip
 	}
+	if o.Preimage != nil {
+		c.Opening.noteBought()
+	}
 	// Even after a failure was sent, a commitment that holds the HTLC may yet confirm.
 	if r := c.resolver(); r != nil && o.Preimage != nil {
 		r.closer.Fulfil(id, *o.Preimage)

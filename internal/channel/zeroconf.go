@@ -6,6 +6,7 @@ import (
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/channel/events"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lsps"
@@ -33,10 +34,32 @@ type zeroConf struct {
 	Paid ln.Msat `cbor:"4,keyasint,omitzero"`
 	// Beaten says that another transaction has spent the funding's coins for good. Only the opener can know.
 	Beaten bool `cbor:"5,keyasint,omitzero"`
+	// Bought says that we have accepted the channel, and then a payment over it. The first can only be an order's.
+	Bought bool `cbor:"6,keyasint,omitzero"`
 }
 
 // Unconfirmed reports whether the channel rests on the opener's word that its funding will be mined.
 func (o *opening) Unconfirmed() bool { return o.ZeroConf != nil && !o.ZeroConf.Deep }
+
+// paysOnlyOrders reports whether the channel may pay only the invoices that trust its opener. An order extends that
+// trust to other invoices for the one channel that its payment comes over, and until the funding is overdue.
+func (o *opening) paysOnlyOrders() bool {
+	return o.Unconfirmed() && !o.c.Opener && format.Active() >= 8 && (!o.ZeroConf.Bought || o.fundingOverdue())
+}
+
+func (o *opening) noteBought() {
+	if o.paysOnlyOrders() {
+		o.ZeroConf.Bought = true
+	}
+}
+
+// sellerOf returns the peer if an incoming HTLC may pay only an invoice that has ordered a channel from it, or nil.
+func (o *opening) sellerOf(h *commitments.HTLC) *ln.NodeID {
+	if h.ExtraFee == 0 && !o.paysOnlyOrders() {
+		return nil
+	}
+	return new(o.c.Peer)
+}
 
 // mayBeReady reports whether we can send channel_ready.
 func (o *opening) mayBeReady() bool {

@@ -69,6 +69,8 @@ type Incoming struct {
 	Oversized bool
 	// OnTrust says that the peer could yet withhold the channel's funding, so it must not be forwarded.
 	OnTrust bool
+	// Seller is the peer, if the HTLC may pay only an invoice that has ordered a channel from that.
+	Seller *ln.NodeID
 	// Inherited says that it was loaded from a disk that may be old, so a later state may have forwarded it.
 	Inherited bool
 	// Abandoned says that it came as the node stopped, and must not be forwarded.

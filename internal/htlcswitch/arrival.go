@@ -24,9 +24,9 @@ func (inv *invoice) promised() bool { return inv.Status == op.InvoiceOpen && inv
 
 var errPromised = op.Errorf(op.Unavailable, "the hub has been given the preimage for a payment, and has yet to say whether it has collected that")
 
-// JudgeArrival checks an offer's parts as it would HTLCs. It returns no answer while it cannot judge. If it accepts,
+// JudgeArrival checks the parts of a peer's offer as it would HTLCs. It returns no answer while it cannot judge. If it accepts,
 // it also returns what the hub keeps, and EndArrival must follow.
-func (sw *Switch) JudgeArrival(m *lnwire.ArrivalOffer) (answer *lnwire.ArrivalAnswer, kept ln.Msat) {
+func (sw *Switch) JudgeArrival(from ln.NodeID, m *lnwire.ArrivalOffer) (answer *lnwire.ArrivalAnswer, kept ln.Msat) {
 	answer = &lnwire.ArrivalAnswer{ArrivalID: m.ArrivalID}
 	if sw.shardOf(m.Hash[:]) != sw.env.Self() {
 		return answer, 0
@@ -43,7 +43,7 @@ func (sw *Switch) JudgeArrival(m *lnwire.ArrivalOffer) (answer *lnwire.ArrivalAn
 	kept = max(0, stated-m.Push.Msat())
 	unfit := func(p *part) bool { return p.Total != s.Parts[0].Total || !inv.accepts(p, sw.blocksLeft(p.Expiry)) }
 	switch {
-	case inv == nil || inv.OpeningFee == 0 || kept > inv.OpeningFee || slices.ContainsFunc(s.Parts, unfit):
+	case inv == nil || !inv.orderedFrom(from) || kept > inv.OpeningFee || slices.ContainsFunc(s.Parts, unfit):
 		for _, p := range s.Parts {
 			answer.Failures = append(answer.Failures, onion.Fail(p.From.Secret, p.rejection()))
 		}

@@ -1,6 +1,7 @@
 package htlcswitch
 
 import (
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onion"
 	"harborlane.example/spliced/internal/op"
 )
@@ -26,10 +27,10 @@ func (sw *Switch) unable() *op.Error {
 	return sw.blind()
 }
 
-func (sw *Switch) receiveIfSeeing(p *part) {
+func (sw *Switch) receiveIfSeeing(p *part, seller *ln.NodeID) {
 	if sw.channels.Blind() != "" {
 		sw.fail(p.From, blindFailure)
 		return
 	}
-	sw.receive(p)
+	sw.receive(p, seller)
 }

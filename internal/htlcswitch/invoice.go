@@ -29,9 +29,11 @@ type invoice struct {
 	Reversed         ln.Msat
 	// OpeningFee is what the last hop may keep, and FeeKept what it has.
 	OpeningFee, FeeKept ln.Msat
-	FinalDelta          uint32
-	Status              op.InvoiceStatus
-	Keysend             bool
+	// Seller is as in op.AddInvoice. See ordered.go.
+	Seller     *ln.NodeID
+	FinalDelta uint32
+	Status     op.InvoiceStatus
+	Keysend    bool
 	// Inherited says that it expired in a later run than it was made in, so that it may have been open on a copy.
 	Inherited bool
 	// Expires is zero for never.
@@ -57,7 +59,7 @@ func (sw *Switch) addInvoice(add *op.AddInvoice) any {
 	inv := &invoice{
 		Hash: add.Hash, Preimage: add.Preimage, Secret: add.Secret, Amount: add.Amount,
 		FinalDelta: cmp.Or(add.FinalDelta, sw.cfg.FinalDelta, DefaultFinalDelta), Created: sw.env.Now(), Expires: add.Expires,
-		Description: add.Description, Text: add.Text, OpeningFee: add.OpeningFee, Key: add.Key, ExternalID: add.ExternalID,
+		Description: add.Description, Text: add.Text, OpeningFee: add.OpeningFee, Seller: add.Seller, Key: add.Key, ExternalID: add.ExternalID,
 	}
 	switch {
 	case inv.Preimage != nil && inv.Preimage.Hash() != inv.Hash:

@@ -15,7 +15,7 @@ import (
 //sumtype:decl
 type Letter interface{ betweenSwitches() }
 
-// The letters are part, naming, lostForward, lostPayer, staleTimeout, the errands and these.
+// The letters are part, orderedPart, naming, lostForward, lostPayer, staleTimeout, the errands and these.
 type (
 	// offer goes to the shard of the channel that is to carry it.
 	offer struct{ htlc.Offer }
@@ -90,6 +90,7 @@ func init() {
 		338: &staleTimeout{},
 		722: &lostClaim{},
 		723: &publicNaming{},
+		840: &orderedPart{},
 	})
 }
 
@@ -106,7 +107,9 @@ func (sw *Switch) Receive(from group.Index, letter Letter) {
 	case *laneFull:
 		sw.hearOfFullLane(l)
 	case *part:
-		sw.receiveIfSeeing(l)
+		sw.receiveIfSeeing(l, nil)
+	case *orderedPart:
+		sw.receiveIfSeeing(l.Part, &l.Seller)
 	case *resolution:
 		sw.carrier.resolve(from, l)
 	case *secondCopy:

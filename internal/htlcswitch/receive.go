@@ -107,12 +107,12 @@ func (sw *Switch) arrive(from upstream, in *htlc.Incoming, payload *onion.Payloa
 	if data := payload.Payment; data != nil {
 		p.Secret, p.Total = &data.Secret, data.Total
 	}
-	sw.deliver(to, p)
+	sw.deliver(to, letterFor(p, in.Seller))
 	return nil
 }
 
-// receive runs on the shard of the part's hash.
-func (sw *Switch) receive(p *part) {
+// receive runs on the shard of the part's hash. seller is as in htlc.Incoming.
+func (sw *Switch) receive(p *part, seller *ln.NodeID) {
 	p.Height = uint32(sw.channels.Height())
 	inv := sw.invoice(p.Hash)
 	if inv == nil {
@@ -120,6 +120,10 @@ func (sw *Switch) receive(p *part) {
 	}
 	if inv == nil || !inv.accepts(p, sw.blocksLeft(p.Expiry)) {
 		sw.fail(p.From, p.rejection())
+		return
+	}
+	if seller != nil && !inv.orderedFrom(*seller) { // It may yet be paid another way.
+		sw.fail(p.From, onion.Failure{Code: onion.TemporaryNodeFailure})
 		return
 	}
 	if inv.promised() { // The hub may have dropped its offer of a splice, and sent this instead.

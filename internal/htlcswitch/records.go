@@ -70,8 +70,11 @@ func (inv *invoice) Walk(w *codec.Walker) {
 	codec.Number(w, &inv.FinalDelta)
 	codec.Bytes(w, &inv.Status)
 	reversed, buys, named := inv.Reversed != 0, inv.OpeningFee != 0, inv.Key != "" || inv.ExternalID != ""
-	owed := inv.Owed != 0
-	w.Flags(&inv.Keysend, &reversed, &buys, &named, &inv.Inherited, &owed)
+	owed, sold := inv.Owed != 0, inv.Seller != nil
+	w.Flags(&inv.Keysend, &reversed, &buys, &named, &inv.Inherited, &owed, &sold)
+	if sold && codec.Present(w, &inv.Seller) {
+		w.Array(inv.Seller[:])
+	}
 	if owed {
 		codec.Number(w, &inv.Owed)
 	}

@@ -102,6 +102,8 @@ type AddInvoice struct {
 	// Key, if set, has a repeat get the first invoice. With a Preimage, Hash must be on the shard of Key: see InvoiceElsewhere.
 	Key        string `cbor:"10,keyasint,omitzero"`
 	ExternalID string `cbor:"11,keyasint,omitzero"`
+	// Seller is the peer from which it has ordered a channel, and the only one that it trusts. It came with format 8.
+	Seller *ln.NodeID `cbor:"12,keyasint,omitzero"`
 }
 
 // SettleInvoice accepts a held payment, and answers with the Invoice.

@@ -158,7 +158,7 @@ func (n *Node) writeInvoice(ctx context.Context, r *NewInvoice, add *op.AddInvoi
 	}
 	add.FinalDelta = inv.FinalDelta
 	if r.Buy != nil {
-		if add.OpeningFee, err = n.buyFor(ctx, &inv, r.Buy, receivable); err != nil {
+		if err = n.buyFor(ctx, &inv, add, r.Buy, receivable); err != nil {
 			return "", err
 		}
 	} else if !n.cfg.Coordinator {

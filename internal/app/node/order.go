@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/invoice"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lsps"
@@ -38,19 +39,23 @@ func (p *Purchase) check(amount ln.Msat) error {
 	return cmp.Or(checkAmount("amount_msat", amount, 1), checkAmount("opening_fee_limit_msat", p.FeeLimit, 1))
 }
 
-// buyFor orders a channel for an invoice that is more than can be received, and returns its fee.
-func (n *Node) buyFor(ctx context.Context, inv *invoice.Invoice, p *Purchase, receivable ln.Msat) (ln.Msat, error) {
+// buyFor orders a channel for an invoice that is more than can be received, and gives add its fee and its seller.
+func (n *Node) buyFor(ctx context.Context, inv *invoice.Invoice, add *op.AddInvoice, p *Purchase, receivable ln.Msat) error {
 	if inv.Amount <= receivable {
-		return 0, nil
+		return nil
 	}
 	order, err := n.OrderChannel(ctx, &op.OrderChannel{Peer: p.Peer, Token: p.Token, Amount: inv.Amount, FeeLimit: p.FeeLimit})
 	if err != nil {
-		return 0, err
+		return err
 	}
 	inv.Hints = [][]ln.Hop{{order.Hint}}
 	inv.Expiry = min(inv.Expiry, order.Expires.Sub(inv.Created).Truncate(time.Second))
 	inv.FinalDelta += openingBlocks
-	return order.Fee, nil
+	add.OpeningFee = order.Fee
+	if format.Active() >= 8 {
+		add.Seller = &order.Peer
+	}
+	return nil
 }
 
 // OrderChannel asks a peer for its price, and with a FeeLimit places the order. A zero Peer means the one that we dial.

@@ -27,7 +27,7 @@ func newFirstHold(t *testing.T, alone bool) *firstHold {
 	w.Fund([]*rig.Node{f.phone}, 1_000_000)
 	order := f.order(op.OrderChannel{Amount: firstAmount, FeeLimit: firstAmount}).(*op.ChannelOrder)
 	f.request = &op.Pay{Key: "first", Payee: f.phone.ID, Hash: f.preimage.Hash(), Amount: firstAmount, Secret: [32]byte{1}, FinalDelta: 200, Hints: [][]ln.Hop{{order.Hint}}}
-	rig.Ask[op.Invoice](f.phone, &op.AddInvoice{Hash: f.request.Hash, Secret: f.request.Secret, Amount: firstAmount, OpeningFee: order.Fee})
+	rig.Ask[op.Invoice](f.phone, &op.AddInvoice{Hash: f.request.Hash, Secret: f.request.Secret, Amount: firstAmount, Seller: &f.hub.ID, OpeningFee: order.Fee})
 	f.wire.Cut()
 	return f
 }

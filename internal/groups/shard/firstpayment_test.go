@@ -65,7 +65,7 @@ func (m *market) invoice(amount ln.Msat) *op.Pay {
 	key := m.Key()
 	preimage := ln.Preimage(sha256.Sum256([]byte(key)))
 	pay := &op.Pay{Key: key, Payee: m.phone.ID, Hash: preimage.Hash(), Amount: amount, Secret: [32]byte{1}, FinalDelta: 200, Hints: [][]ln.Hop{{order.Hint}}}
-	rig.Ask[op.Invoice](m.phone, &op.AddInvoice{Hash: pay.Hash, Preimage: &preimage, Secret: pay.Secret, Amount: amount, OpeningFee: order.Fee})
+	rig.Ask[op.Invoice](m.phone, &op.AddInvoice{Hash: pay.Hash, Preimage: &preimage, Secret: pay.Secret, Amount: amount, Seller: &m.hub.ID, OpeningFee: order.Fee})
 	return pay
 }
 
@@ -224,7 +224,7 @@ func TestAPhoneRefusesAFeeThatItDidNotAgreeTo(t *testing.T) {
 	pay := m.invoice(firstAmount)
 	preimage := ln.Preimage{7}
 	pay.Hash = preimage.Hash()
-	rig.Ask[op.Invoice](m.phone, &op.AddInvoice{Hash: pay.Hash, Preimage: &preimage, Secret: pay.Secret, Amount: pay.Amount, OpeningFee: openingFee - 1})
+	rig.Ask[op.Invoice](m.phone, &op.AddInvoice{Hash: pay.Hash, Preimage: &preimage, Secret: pay.Secret, Amount: pay.Amount, Seller: &m.hub.ID, OpeningFee: openingFee - 1})
 	rig.Equal(m.World, "failure", m.pay(m.payer.Node, pay, 3*time.Second).Failure.Code, op.Rejected)
 	rig.Equal(m.World, "balance", m.totals().Local, 0)
 }

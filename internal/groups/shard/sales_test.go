@@ -35,7 +35,7 @@ func TestAChannelThatIsHalfPaidForCostsTheOtherHalf(t *testing.T) {
 	m := newMarket(t)
 	half, preimage := m.invoice(firstAmount), ln.Preimage{7}
 	half.Hash, half.Amount = preimage.Hash(), firstAmount/2
-	rig.Ask[op.Invoice](m.phone, &op.AddInvoice{Hash: half.Hash, Preimage: &preimage, Secret: half.Secret, Amount: half.Amount, OpeningFee: openingFee})
+	rig.Ask[op.Invoice](m.phone, &op.AddInvoice{Hash: half.Hash, Preimage: &preimage, Secret: half.Secret, Amount: half.Amount, Seller: &m.hub.ID, OpeningFee: openingFee})
 	m.payer.Call(half)
 	m.hub.Call(half)
 	m.Advance(15 * time.Second)
@@ -59,7 +59,7 @@ func TestAHeldFirstPaymentDoesNotBlockTheNext(t *testing.T) {
 	m := newMarket(t)
 	held := m.invoice(firstAmount)
 	held.Hash[0]++
-	rig.Ask[op.Invoice](m.phone, &op.AddInvoice{Hash: held.Hash, Secret: held.Secret, Amount: held.Amount, OpeningFee: openingFee})
+	rig.Ask[op.Invoice](m.phone, &op.AddInvoice{Hash: held.Hash, Secret: held.Secret, Amount: held.Amount, Seller: &m.hub.ID, OpeningFee: openingFee})
 	call := m.payer.Call(held)
 	m.Advance(3 * time.Second)
 	p := m.pay(m.payer.Node, m.invoice(firstAmount/2), 10*time.Second)

@@ -96,7 +96,7 @@ func (w *world) orderChannel(payee *node, amount ln.Msat, intent intent, ready f
 		}
 		w.firstPayments, w.byHash[p.order.Hash] = append(w.firstPayments, p), p
 		invoice := &op.AddInvoice{
-			Hash: p.order.Hash, Preimage: &p.preimage, Secret: p.order.Secret, Amount: amount, FinalDelta: htlcswitch.MinFinalDelta, OpeningFee: order.Fee,
+			Hash: p.order.Hash, Preimage: &p.preimage, Secret: p.order.Secret, Amount: amount, FinalDelta: htlcswitch.MinFinalDelta, OpeningFee: order.Fee, Seller: &order.Peer,
 		}
 		if intent == reject {
 			invoice.Secret = w.secret()

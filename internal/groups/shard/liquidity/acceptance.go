@@ -15,7 +15,7 @@ import (
 
 // Invoices is the switch, as far as a payment by splice needs it.
 type Invoices interface {
-	JudgeArrival(*lnwire.ArrivalOffer) (answer *lnwire.ArrivalAnswer, kept ln.Msat)
+	JudgeArrival(ln.NodeID, *lnwire.ArrivalOffer) (answer *lnwire.ArrivalAnswer, kept ln.Msat)
 	EndArrival(m *lnwire.ArrivalResult, channel ln.ShortID, kept ln.Msat)
 }
 
@@ -87,7 +87,7 @@ func (s *acceptor) judge(o offerFrom) {
 	if !channels[i].Online() { // The offer came on an earlier connection.
 		return
 	}
-	answer, kept := s.invoices.JudgeArrival(o.ArrivalOffer)
+	answer, kept := s.invoices.JudgeArrival(o.peer, o.ArrivalOffer)
 	switch {
 	case answer == nil:
 	case answer.Preimage == nil:

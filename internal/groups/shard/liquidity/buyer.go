@@ -37,7 +37,8 @@ func StartBuyer(r *service.Registry, env group.Env, shared *channel.Env, peers P
 	return s
 }
 
-// Trusts reports whether we have ordered a channel from a peer, and so use its channels before they are confirmed.
+// Trusts reports whether we have ordered a channel from a peer, and so accept a zero-conf channel from it. Such a channel
+// pays no other invoice until it has paid one that ordered it.
 func (s *Buyer) Trusts(peer ln.NodeID) bool { return s.shared.Now.Before(s.trustedUntil(peer)) }
 
 func trustKey(id ln.NodeID) []byte { return append([]byte(keyspace.TrustedPeers), id[:]...) }
