@@ -10,6 +10,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ledger"
@@ -389,4 +390,29 @@ func TestAnArrivalCountsAsAForwardOverThePayeesChannel(t *testing.T) {
 	require.Equal(t, a.pay.Hash, last.Hash)
 	require.Equal(t, a.phone.Far.Alias, last.Out)
 	require.Equal(t, before.Amount+largeAmount, a.phone.Far.View().Activity.Out.Amount)
+}
+
+func TestPaymentsGrowNoChannelPastTheHubsLargest(t *testing.T) {
+	const largest = 400_000
+	a := newArrival(t, rig.Options{Accept: channel.Acceptance{MaxCapacity: largest}}, rig.Options{})
+	a.send()
+	a.paidBySecondChannel()
+	a.pay = a.invoice(a.phone.Node, 2*largeAmount)
+	a.send()
+	require.Equal(t, op.PaymentFailed, a.payment().Status)
+	for _, c := range a.phone.Channels() {
+		require.LessOrEqual(t, c.Capacity, ln.Sat(largest))
+	}
+}
+
+func TestAPushDoesNotFreeTheMoneyOfThePayoutBesideIt(t *testing.T) {
+	a := newArrival(t, rig.Options{}, rig.Options{})
+	a.phone.Request(-30_000, op.SpliceAuto)
+	a.Run()
+	a.send()
+	signed, v := a.phone.Splice(), a.phone.View()
+	require.Equal(t, op.SplicePending, signed.Status)
+	require.LessOrEqual(t, v.Spendable, v.Local-(30_000+signed.Fee).Msat())
+	totals := a.phone.Groups[1].Ask(&op.GetTotals{}).(*op.Totals)
+	require.Equal(t, []ln.Sat{pushed.Sat(), 30_000 + signed.Fee}, []ln.Sat{totals.PendingIn, totals.PendingOut})
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
@@ -117,10 +118,7 @@ func TestAPushWaitsOutAFeeSpike(t *testing.T) {
 
 func TestACancelledPushIsStillOwed(t *testing.T) {
 	a := newArrival(t, rig.Options{}, rig.Options{})
-	a.phone.Far.Out.HoldAt(lnwire.TypeArrivalResult)
-	a.send()
-	a.phone.Wire.Cut()
-	rig.Ask[op.Splice](a.hub, &op.CancelSplice{Channel: a.phone.Far.Alias})
+	a.owe()
 	a.windDown(4)
 	a.paidOnce(2)
 }
@@ -186,4 +184,29 @@ func TestOpenBugNoMoneyIsKeptForAPushThatANewChannelIsToRepay(t *testing.T) {
 	a.windDown(8)
 	a.paidOnce(2)
 	openbugs.Expect(t, "push-2", status == op.InvoicePaid, "the phone is paid with no deposit", status)
+}
+
+func TestAWalletsRulesDoNotRefuseTheChannelThatRepaysIt(t *testing.T) {
+	a := newArrival(t, rig.Options{}, rig.Options{Accept: channel.Acceptance{NoOpens: true}})
+	a.send()
+	require.NoError(t, a.Chain.Force(a.phone.Commitments()[0].Tx))
+	a.windDown(8)
+	a.paidOnce(2)
+}
+
+// owe leaves the hub with a debt to a phone that is offline.
+func (a *arrival) owe() {
+	a.phone.Far.Out.HoldAt(lnwire.TypeArrivalResult)
+	a.send()
+	a.phone.Wire.Cut()
+	rig.Ask[op.Splice](a.hub, &op.CancelSplice{Channel: a.phone.Far.Alias})
+}
+
+func TestAPhoneThatIsOwedAChannelIsWoken(t *testing.T) {
+	a := newArrival(t, rig.Options{}, rig.Options{})
+	a.owe()
+	a.Advance(5 * time.Minute)
+	before := len(rig.Events[op.Wake](a.hub))
+	a.Advance(time.Hour)
+	require.InDelta(t, 4, len(rig.Events[op.Wake](a.hub))-before, 2)
 }

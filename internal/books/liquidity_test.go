@@ -1,6 +1,7 @@
 package books_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -91,8 +92,30 @@ func TestAChannelInUseWhoseFundingIsDoubleSpentEndsAtBothEnds(t *testing.T) {
 	require.Zero(t, h.export(phone).Channels)
 }
 
+func TestADebtOutlastsTheFirstConfirmationOfItsChannel(t *testing.T) {
+	h, phone := newcomer(t, true)
+	h.doubleSpend(h.hub.Broadcast[len(h.hub.Broadcast)-1].TxIn[0])
+	h.hub.Mute = false
+	h.Mine(3)
+	h.Advance(time.Second)
+	repayment := h.hub.Broadcast[len(h.hub.Broadcast)-1]
+	rival := h.rivalOf(repayment.TxIn[0])
+	h.Mine(1)
+	h.Advance(time.Second)
+	require.NoError(t, h.Chain.Reorg(h.Now(), 1, rival))
+	for range 8 {
+		h.Advance(40 * time.Second)
+		h.Mine(1)
+	}
+	open := slices.DeleteFunc(phone.Channels(), func(c op.Channel) bool { return c.Status != op.ChannelOpen })
+	require.Len(t, open, 1)
+	require.Equal(t, firstAmount-openingFee, open[0].Local)
+}
+
 // doubleSpend takes an input of the hub's, as another wallet with its seed could.
-func (h *harbor) doubleSpend(in *wire.TxIn) {
+func (h *harbor) doubleSpend(in *wire.TxIn) { require.NoError(h.T, h.Chain.Force(h.rivalOf(in))) }
+
+func (h *harbor) rivalOf(in *wire.TxIn) *wire.MsgTx {
 	at := in.PreviousOutPoint
 	coin := wallet.Coin{OutPoint: at, Amount: h.Chain.Output(at).Amount, Key: curve.Point(in.Witness[1])}
 	for n := uint32(0); curve.Public(h.hub.Ring.Wallet(coin.Path.Change, coin.Path.Index)) != coin.Key; n++ {
@@ -100,5 +123,5 @@ func (h *harbor) doubleSpend(in *wire.TxIn) {
 	}
 	rival := chaintest.Spend([]wire.OutPoint{at}, int64(coin.Amount)/2)
 	rival.TxIn[0].Witness = wallet.Sign(curve.NewBatch(), h.hub.Ring, bolt3.NewHasher(rival), 0, coin)
-	require.NoError(h.T, h.Chain.Force(rival))
+	return rival
 }

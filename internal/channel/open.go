@@ -185,14 +185,19 @@ func Propose(env *Env, conn *Conn, alias ln.ShortID, ticket letters.Ticket, n op
 	return c, nil
 }
 
-// Accept answers a peer's proposal, or says why not. ordered says that we have bought a channel from that
-// peer, and trust it to fund one.
-func Accept(env *Env, conn *Conn, alias ln.ShortID, peer ln.NodeID, m *lnwire.OpenChannel, ordered bool) (*Channel, error) {
+// Expected says why we expect a channel from a peer. Our rules on what to accept do not bind such a one.
+type Expected struct {
+	// Ordered says that we have bought one, and trust the peer to fund it. Owed says that this one brings money that we are owed.
+	Ordered, Owed bool
+}
+
+// Accept answers a peer's proposal, or says why not.
+func Accept(env *Env, conn *Conn, alias ln.ShortID, peer ln.NodeID, m *lnwire.OpenChannel, expected Expected) (*Channel, error) {
 	zero, public := m.ChannelType != nil && m.ChannelType.Has(lnwire.ZeroConf), m.Flags&announceChannel != 0
 	switch err := checkFunds(m.Funding, m.Push, m.FeeRate); {
 	case m.Chain != env.Chain:
 		return nil, errors.New("that is not our chain")
-	case zero && !ordered:
+	case zero && !expected.Ordered:
 		return nil, errors.New("channel_type has option_zeroconf, and we have ordered no channel from this peer")
 	case public && !env.Named.Routes(peer):
 		return nil, errors.New("we take only private channels")
@@ -205,7 +210,7 @@ func Accept(env *Env, conn *Conn, alias ln.ShortID, peer ln.NodeID, m *lnwire.Op
 	case err != nil:
 		return nil, err
 	}
-	if err := env.Accept.CheckOpen(peer, m.Funding); err != nil && !zero {
+	if err := env.Accept.CheckOpen(peer, m.Funding); err != nil && !zero && !expected.Owed {
 		return nil, err
 	}
 	c := newChannel(env, conn, peer, alias, m.Funding, m.Push, m.FeeRate)

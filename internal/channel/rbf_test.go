@@ -281,3 +281,27 @@ func TestABumpDoesNotCancelThePeersSplice(t *testing.T) {
 		paysBothWays(ours)
 	}
 }
+
+func TestARefusedBumpLeavesTheFeeLimit(t *testing.T) {
+	w, alice, bob := standardPair(t)
+	rig.Ask[op.Splice](alice.Node, &op.RequestSplice{Key: "out", Channel: alice.Alias, Amount: -100_000, Mode: op.SpliceNow, FeeLimit: 1500})
+	w.Advance(rest)
+	refused := alice.Call(&op.BumpSplice{Channel: alice.Alias, FeeRate: 100 * market, FeeLimit: 5000})
+	w.Advance(rest)
+	rig.Equal(w, "the answer", rig.Answer[op.Error](w, refused).Code, op.Rejected)
+	rig.Equal(w, "the limit", alice.Splice().FeeLimit, 1500)
+	alice.Call(&op.BumpSplice{Channel: alice.Alias, FeeRate: 3 * market, FeeLimit: 5000})
+	w.Advance(rest)
+	bob.Agree(2)
+	rig.Equal(w, "the limit of a bump that was made", alice.Splice().FeeLimit, 5000)
+}
+
+func TestASpliceWithATimeLockIsRefused(t *testing.T) {
+	w, alice, bob := standardPair(t)
+	rig.Edit(bob.Out, func(m *lnwire.TxAddInput) { m.Sequence = 65_535 })
+	rig.Ask[op.Splice](bob.Node, &op.RequestSplice{Key: "in", Channel: bob.Alias, Amount: 200_000, Mode: op.SpliceJoin})
+	alice.Request(300_000, op.SpliceNow)
+	w.Advance(rest)
+	w.Must(len(rig.Sent[*lnwire.CommitmentSigned](alice.Out)) == 0, "nothing is signed for it")
+	w.Must(strings.Contains(alice.Splice().Reason, "time lock"), "the request says why", alice.Splice())
+}

@@ -81,6 +81,11 @@ func (o *opening) Sell(order ln.ShortID, fee ln.Msat) {
 // that pay it, and the peer is not told our policy, so that its invoices do not name the channel.
 func (o *opening) Unpaid() bool { return o.ZeroConf != nil && o.ZeroConf.Owed > 0 }
 
+// SeemsUnpaid is Unpaid as the accepter can tell it.
+func (o *opening) SeemsUnpaid() bool {
+	return o.ZeroConf != nil && !o.c.Opener && o.c.Hint.Policy == ln.Policy{}
+}
+
 // beingPaidFor reports whether we have claimed an HTLC that pays the peer for the channel, and that has not ended.
 func (o *opening) beingPaidFor() bool {
 	return o.ZeroConf != nil && slices.ContainsFunc(o.c.commits.HTLCs(), func(h *commitments.HTLC) bool {
@@ -145,6 +150,11 @@ func (o *opening) LoseFunding(reason string) {
 	o.ZeroConf.Beaten = true
 	c.fail(reason)
 	c.Closing.Reason = reason + ", so the peer is still owed its balance, which a new channel will bring"
+}
+
+// MayBeLost reports whether a channel that we have taken on trust has failed with no funding in the chain.
+func (o *opening) MayBeLost() bool {
+	return o.Unconfirmed() && !o.c.Opener && o.Height == 0 && !o.c.offChain()
 }
 
 // OwedToPeer is what the peer held in a channel of ours whose funding was lost.

@@ -97,6 +97,15 @@ func (sw *Switch) EndArrival(m *lnwire.ArrivalResult, channel ln.ShortID, kept l
 	}
 }
 
+// Awaits reports whether a repayment is for an invoice of this shard's that lacks its money.
+func (sw *Switch) Awaits(r lnwire.Repayment) bool {
+	if sw.shardOf(r.Hash[:]) != sw.env.Self() {
+		return false
+	}
+	inv := sw.invoice(r.Hash)
+	return inv != nil && (inv.Owed > 0 || inv.Reversed > 0)
+}
+
 // creditPush takes money that has reached a channel for an invoice that is arriving.
 func (sw *Switch) creditPush(inv *invoice, amount ln.Msat) {
 	inv.Owed = max(0, inv.Owed-amount)

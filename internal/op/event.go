@@ -52,7 +52,8 @@ const (
 	WakeHTLC
 	// WakeSettlement is a settlement or its replacement, which goes ahead without the peer at Until.
 	WakeSettlement
-	// WakeSplice is a standard splice of ours that cannot begin, or any that the chain has decided and the peer has not.
+	// WakeSplice is a standard splice of ours that cannot begin, or any that the chain has decided and the peer has not,
+	// or money that we owe and that needs a new channel.
 	WakeSplice
 	// WakeClose is a cooperative close that the peer has yet to sign.
 	WakeClose

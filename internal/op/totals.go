@@ -54,8 +54,8 @@ func (t *Totals) Count(c *Channel) {
 		t.Receivable += c.Receivable
 		t.LargestSpendable = max(t.LargestSpendable, c.Spendable)
 		t.LargestReceivable = max(t.LargestReceivable, c.Receivable)
-		t.PendingIn += max(c.Pending, 0)
-		t.PendingOut += max(-c.Pending, 0)
+		t.PendingIn += c.PendingPush + max(c.Pending-c.PendingPush, 0)
+		t.PendingOut += max(c.PendingPush-c.Pending, 0)
 		t.QueuedIn += c.QueuedIn
 		t.QueuedOut += c.QueuedIn - c.Queued
 	case ChannelClosing, ChannelForceClosing:

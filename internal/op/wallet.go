@@ -44,6 +44,8 @@ type Wallet struct {
 	Doubts Doubts `cbor:"9,keyasint,omitzero"`
 	// Addresses, if they were asked for, are the scripts that NewAddress has given out most lately.
 	Addresses [][]byte `cbor:"15,keyasint,omitzero"`
+	// Sent comes with those, from format 8. It has the wallet's own unconfirmed transactions, whose outputs are no deposits.
+	Sent []chainhash.Hash `cbor:"24,keyasint,omitzero"`
 }
 
 // Coin is one unspent output of the wallet.

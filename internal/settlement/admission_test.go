@@ -241,3 +241,30 @@ func TestABumpCanRaiseTheFeeLimit(t *testing.T) {
 	h.Advance(brief)
 	p.Agree(2)
 }
+
+func TestAHubAdmitsNoSpliceInThatLeavesItsSettlementNoChange(t *testing.T) {
+	h := newHarbor(t, 1, rig.Options{})
+	end := h.phones[0].Far
+	h.hub.Call(&op.Withdraw{Key: h.Key(), Script: chaintest.AnyAddress(0), All: true})
+	h.Mine(3)
+	h.Fund([]*rig.Node{h.hub}, 1_000_000)
+	h.Must(h.admission(end, op.RequestSplice{Amount: 992_000}) != nil, "it is refused")
+	h.Must(h.admission(end, op.RequestSplice{Amount: 980_000}) == nil, "a smaller one is not")
+	end.Request(980_000, op.SpliceAuto)
+	h.carryOut(end)
+}
+
+func TestAHubsSpliceInKeepsItsMoneyWhenAReplacementLeavesItOut(t *testing.T) {
+	h := newHarbor(t, 2, rig.Options{})
+	h.phones[0].Far.Request(in, op.SpliceAuto)
+	h.phones[1].Request(out, op.SpliceAuto)
+	h.Run()
+	h.settle(brief)
+	h.phones[0].Wire.Cut()
+	h.bump(2*market, long)
+	h.released(2, 1)
+	h.Mine(3)
+	all := h.hub.Call(&op.Withdraw{Key: h.Key(), Script: chaintest.AnyAddress(0), All: true})
+	h.Run()
+	rig.Equal(h.World, "a withdrawal of all", rig.Answer[op.Error](h.World, all).Code, op.InsufficientFunds)
+}

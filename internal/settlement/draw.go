@@ -28,7 +28,7 @@ func (c *Coordinator) draw(r *letters.Report) {
 		err := s.grant(m, r.Draw)
 		if err != nil {
 			m.Draws, grant.Refusal = 0, err.Message
-			grant.Passing = c.Wallet.MayPass(c.Owner(r.Channel), wallet.Need{Amount: r.Draw, FeeRate: s.FeeRate, MaxCoins: splice.MaxCoins})
+			grant.Passing = c.Wallet.MayPass(c.Owner(r.Channel), wallet.Need{Amount: r.Draw + splice.MinHubChange, FeeRate: s.FeeRate, MaxCoins: splice.MaxCoins})
 		}
 		s.saveMember(m)
 	}

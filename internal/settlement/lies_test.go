@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/chain/chaintest"
@@ -186,4 +189,21 @@ func FuzzAGarbledMessage(f *testing.F) {
 		h.Mine(3)
 		h.locked(h.phones[1])
 	})
+}
+
+func TestMembersThatObjectInTurnDoNotHoldUpTheRest(t *testing.T) {
+	const spoilers = 20
+	h := newHarbor(t, spoilers+1, rig.Options{})
+	h.Fund([]*rig.Node{h.hub}, slices.Repeat([]ln.Sat{rig.Coin}, 16)...)
+	spoiled := map[chainhash.Hash]bool{}
+	for _, p := range h.phones[:spoilers] {
+		rig.Edit(p.Out, func(m *lnwire.DraftAck) {
+			if !spoiled[m.TxID] {
+				spoiled[m.TxID], m.Refusal = true, "no"
+			}
+		})
+	}
+	h.request(h.phones...)
+	h.settle(45 * time.Second)
+	rig.Equal(h.World, "the honest member's request", h.phones[spoilers].Splice().Status, op.SplicePending)
 }

@@ -241,3 +241,31 @@ func TestALegacyAddressIsRefusedOnlyWithAnotherImplementation(t *testing.T) {
 	s.Mine(3)
 	s.paid(1)
 }
+
+func TestAPayoutOfAllLeavesTheOneBeforeItRoomForADearerMarket(t *testing.T) {
+	s := newShop(t, rig.Options{})
+	s.pay(100_000, 0)
+	rest := s.payout(0, 0)
+	rest.All = true
+	amount := rig.Ask[op.Splice](s.end.Node, rest).Amount
+	s.asked = append(s.asked, &op.RequestSplice{Key: rest.Key, Channel: rest.Channel, Script: rest.Script, Amount: amount})
+	s.Chain.SetFeeRate(3 * market)
+	s.Mine(1)
+	s.settleAndLock()
+	s.Chain.SetFeeRate(market)
+	s.Mine(1)
+	s.settleAndLock()
+	s.paid(2)
+}
+
+func TestAPayoutToTheHubIsNotItsMoneyUntilItIsMined(t *testing.T) {
+	s := newShop(t, rig.Options{})
+	total := func() ln.Sat { w := s.hub.Wallet(); return w.Spendable + w.Pending + w.Reserved }
+	before, r := total(), s.payout(400_000, 0)
+	r.Script = rig.Ask[op.Address](s.hub, &op.NewAddress{}).Script
+	rig.Ask[op.Splice](s.end.Node, r)
+	s.Run()
+	s.settle(brief)
+	s.released(1)
+	require.InDelta(t, int64(before), int64(total()), 2000)
+}

@@ -29,7 +29,7 @@ func (s *settlement) seekUnsent(b *chain.Block) (changed bool) {
 func (s *settlement) resend(mempool []*wire.MsgTx) {
 	for _, tx := range mempool {
 		if s.released(tx) == s.newest() {
-			s.c.Wallet.Publish(tx)
+			s.publish(tx)
 			return
 		}
 	}

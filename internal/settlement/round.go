@@ -1,6 +1,7 @@
 package settlement
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/letters"
+	"harborlane.example/spliced/internal/wallet"
 )
 
 const (
@@ -155,7 +157,8 @@ func (s *settlement) abortRound() {
 
 // redo starts a round again without the members that it lost.
 func (s *settlement) redo() {
-	if s.Phase != drafting {
+	// Honest objections come together, and are over by then.
+	if s.Phase != drafting || s.Rounds > maxObjections+1 {
 		s.Failures++
 	}
 	s.abortRound()
@@ -189,7 +192,7 @@ func (s *settlement) release() {
 		s.c.acquit(m)
 	}
 	// Also if an earlier one is in a block. The wallet then keeps this one back, in case of a reorg.
-	s.c.Wallet.Publish(tx)
+	s.publish(tx)
 	s.order(letters.Sent, present)
 	if len(s.Released) == 0 {
 		s.ReleasedAt = s.c.present()
@@ -199,4 +202,24 @@ func (s *settlement) release() {
 	s.ChildDue = s.ChildRate > d.FeeRate
 	s.c.Log.Info("settlement released", "settlement", s.ID, "txid", d.TxID, "members", d.Members, "fee_sat", d.Fee)
 	s.enter(watching)
+}
+
+// publish tells the wallet which outputs are the hub's: its own splice-outs, and the change at the end. What a member
+// pays to one of the hub's addresses is a deposit like any other.
+func (s *settlement) publish(tx *wire.MsgTx) {
+	var ours []int
+	for n := len(tx.TxOut) - 1; n >= 0 && bytes.Equal(tx.TxOut[n].PkScript, s.Change); n-- {
+		ours = append(ours, n)
+	}
+	for _, m := range s.where(func(m *member) bool { return m.Released }) {
+		for _, own := range m.Part.Hub.Outputs {
+			for n, out := range tx.TxOut {
+				if out.Value == own.Value && bytes.Equal(out.PkScript, own.PkScript) && !slices.Contains(ours, n) {
+					ours = append(ours, n)
+					break
+				}
+			}
+		}
+	}
+	s.c.Wallet.PublishSettlement(tx, wallet.Shared{Ours: ours})
 }

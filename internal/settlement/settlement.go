@@ -63,7 +63,7 @@ type record struct {
 	ReleasedAt int32  `cbor:"17,keyasint"`
 	// FundingSince is the height at which the wait for a coin began.
 	FundingSince int32 `cbor:"18,keyasint"`
-	// Rounds counts the drafts, and Failures those that lost a member after channels had paused.
+	// Rounds counts the drafts, and Failures those that lost a member after channels had paused, or after several drafts.
 	Rounds   uint32 `cbor:"19,keyasint"`
 	Failures uint32 `cbor:"20,keyasint"`
 	// TakeUps counts the replacements that were made only for members that came Back.

@@ -159,3 +159,14 @@ func TestACancelledSwapInStaysCancelledWhenOneOfItsDepositsIsSpent(t *testing.T)
 	s.Mine(3)
 	require.Len(t, s.splices(), 2)
 }
+
+func TestSmallDepositsDoNotKeepALargeOneOut(t *testing.T) {
+	s := newShop(t, rig.Options{})
+	s.Chain.SetFeeRate(ln.FeeRate(20 * 250))
+	s.deposit(1500, 1500, 1500, 1500, 1500, 1500, 1500)
+	require.Empty(t, s.splices())
+	s.deposit(10 * deposit)
+	s.settleAndLock()
+	require.Equal(t, op.SpliceLocked, s.end.Splice().Status)
+	require.Greater(t, s.end.Splice().Amount, 9*deposit)
+}

@@ -207,10 +207,19 @@ func (b *Builder) addInput(m *lnwire.TxAddInput, ours bool) error {
 	return nil
 }
 
+// TimeLocked reports whether a sequence could keep a transaction out of blocks, by BIP 68. A lock of one block could not,
+// and is what a coin from an anchor commitment needs.
+func TimeLocked(sequence uint32) bool {
+	return sequence&wire.SequenceLockTimeDisabled == 0 && sequence&wire.SequenceLockTimeMask > 1
+}
+
 // resolve finds what an input spends. The parent proves that it is segwit, so the txid cannot change.
 func (b *Builder) resolve(m *lnwire.TxAddInput) (Input, error) {
 	if m.Sequence > Sequence {
 		return Input{}, errors.New("its sequence forbids replacement")
+	}
+	if TimeLocked(m.Sequence) {
+		return Input{}, errors.New("its sequence is a time lock")
 	}
 	if len(m.PrevTx) == 0 || m.SharedTxID != nil {
 		if b.initiator || m.SharedTxID == nil || *m.SharedTxID != b.shared.OutPoint.Hash || m.PrevIndex != b.shared.OutPoint.Index {

@@ -55,7 +55,8 @@ func (w *Wallet) Connect(b *chain.Block) (changed bool) {
 }
 
 // undo forgets the blocks from a height up. A displaced spend is likely to be mined again, so its
-// coin rests until the new branch is final, whether or not it is reserved.
+// coin rests until the new branch is final, whether or not it is reserved. An undone coin rests
+// until the old tip, so that a long replay does not prune it, and announce it again, before reaching its block.
 func (w *Wallet) undo(from int32) bool {
 	coins := w.coinsWhere(func(c *coin) bool { return c.Height >= from || c.SpentAt >= from })
 	for _, c := range coins {
@@ -63,7 +64,7 @@ func (w *Wallet) undo(from int32) bool {
 			c.SpentAt, c.RestsUntil = 0, w.state.Height+chain.FinalDepth
 		}
 		if c.Height >= from {
-			c.Height, c.RestsUntil = 0, max(c.RestsUntil, from)
+			c.Height, c.RestsUntil = 0, max(c.RestsUntil, w.state.Height)
 		}
 		w.saveCoin(c)
 	}

@@ -21,6 +21,11 @@ func (w *Wallet) PublishShared(tx *wire.MsgTx, funding wire.OutPoint, shared *Sh
 	}
 }
 
+// PublishSettlement is Publish for a transaction of which only some outputs are ours.
+func (w *Wallet) PublishSettlement(tx *wire.MsgTx, ours Shared) {
+	w.publish(&published{Shared: &ours}, tx)
+}
+
 // trusted returns the transaction's outputs, with those that may be a peer's emptied.
 func (w *Wallet) trusted(p *published) []*wire.TxOut {
 	// Formats 4 and 5 do not say whose the outputs are.

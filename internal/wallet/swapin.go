@@ -8,6 +8,7 @@ import (
 
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -36,6 +37,8 @@ type Sweep struct {
 	Coins []Coin `cbor:"1,keyasint"`
 	// Total is for the channel and the fee together. The rest of the coins is to stay in the wallet.
 	Total ln.Sat `cbor:"2,keyasint"`
+	// Bulky has those of the coins that only a settlement can spend. It came with format 8.
+	Bulky []wire.OutPoint `cbor:"3,keyasint,omitzero"`
 }
 
 // sweep takes the largest free coins that a need allows and that are worth their fee, and leaves at least keep in the wallet.
@@ -46,7 +49,13 @@ func (w *Wallet) sweep(n Need, keep ln.Sat) Sweep {
 	slices.SortStableFunc(coins, func(a, b *coin) int { return byAmount(b, a) })
 	coins = coins[:min(len(coins), cmp.Or(n.MaxCoins, maxCoins))]
 	taken := Sum(plain(coins))
-	return Sweep{Coins: plain(coins), Total: min(taken, Sum(plain(w.free(true)))-keep)}
+	s := Sweep{Coins: plain(coins), Total: min(taken, Sum(plain(w.free(true)))-keep)}
+	for _, c := range coins {
+		if c.BigParent && format.Active() >= 8 {
+			s.Bulky = append(s.Bulky, c.OutPoint)
+		}
+	}
+	return s
 }
 
 // Everything returns what the free coins can give, besides the anchor reserve and a sum that is to be their change.

@@ -15,6 +15,7 @@ import (
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
@@ -282,6 +283,16 @@ func (w *Wallet) View() *op.Wallet {
 	return view
 }
 
+// sent lists the unconfirmed transactions that the wallet has built.
+func (w *Wallet) sent() (ids []chainhash.Hash) {
+	for _, p := range w.published {
+		if p.Own != nil && format.Active() >= 8 {
+			ids = append(ids, p.id)
+		}
+	}
+	return ids
+}
+
 func answer[A any](a *A, err *op.Error) any {
 	if err != nil {
 		return err
@@ -297,7 +308,7 @@ func (w *Wallet) Call(call *group.Call) bool {
 	case *op.GetWallet:
 		view := w.View()
 		if request.WithAddresses {
-			view.Addresses = w.latestAddresses()
+			view.Addresses, view.Sent = w.latestAddresses(), w.sent()
 		}
 		call.Reply(view)
 	case *op.GetBooks:

@@ -16,7 +16,7 @@ func (n *Node) Incoming(ctx context.Context, w *op.Wallet) []chain.Incoming {
 		return nil
 	}
 	found := slices.DeleteFunc(index.Incoming(ctx, w.Addresses), func(d chain.Incoming) bool {
-		return slices.ContainsFunc(w.Coins, func(c op.Coin) bool { return c.OutPoint == d.OutPoint })
+		return slices.Contains(w.Sent, d.OutPoint.Hash) || slices.ContainsFunc(w.Coins, func(c op.Coin) bool { return c.OutPoint == d.OutPoint })
 	})
 	slices.SortFunc(found, func(a, b chain.Incoming) int { return strings.Compare(a.OutPoint.String(), b.OutPoint.String()) })
 	return found

@@ -77,7 +77,9 @@ func (g *negotiator) plan() *negotiation {
 		n.lockTime = 0
 	}
 	if err == nil {
+		restore := s.underBumpLimit(r)
 		err = n.contribute(r, initiatorWeight)
+		restore()
 		if err != nil && !errors.Is(err, errWaiting) && s.bumping() && s.bump.clears && !r.carried() {
 			err = n.contribute(nil, initiatorWeight) // a new request can wait for its own splice
 		}

@@ -100,11 +100,11 @@ func (r *request) feeIn(k *Candidate) ln.Sat {
 	return fee
 }
 
-// promised is what the unfinished requests will take from our balance, at the fees that are known for them.
+// promised is what the unfinished requests may take from our balance. Neither a payment nor a later request gets any of it.
 func (sp *Splicer) promised() (sum ln.Sat) {
 	for r := range sp.unfinished {
-		if r.Amount < 0 {
-			sum += max(r.FirstFee, r.describe().Fee) - r.Amount
+		if r.Amount <= 0 {
+			sum += max(r.kept(), r.describe().Fee-r.Amount)
 		}
 	}
 	return sum

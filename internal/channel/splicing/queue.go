@@ -64,21 +64,36 @@ func (r *request) earmark() {
 	}
 }
 
+// followDraw lifts a draw's earmark for just as long as a transaction that may be mined has its money. The wallet cannot see that.
+func (r *request) followDraw() {
+	if !r.draws() || r.Sale != nil || r.drawn == nil && r.Status != op.SplicePending && !r.carriedBy(func(is Standing) bool { return is.signed }) {
+		return
+	}
+	drawn := false
+	for k, is := range r.sp.Candidates {
+		drawn = drawn || k.Request == r.ID && is.signed && k.fate(r.sp.node).ConflictAt == 0
+	}
+	switch {
+	case r.drawn != nil && *r.drawn == drawn:
+	case drawn:
+		r.sp.host.Raise(&events.Earmark{})
+	default:
+		r.earmark()
+	}
+	r.drawn = &drawn
+}
+
 // queued reports whether no negotiation or candidate has fixed what the request takes.
 func (r *request) queued() bool { return r != nil && !r.sp.splice.fixes(r.ID) && !r.carried() }
 
 // queuedStake is the funding that the splice-outs will need while any is queued, or nil. Payments must fit it too.
 func (sp *Splicer) queuedStake() *stake {
-	kept, queued := ln.Sat(0), false
 	for r := range sp.unfinished {
-		if r.Amount <= 0 {
-			kept, queued = kept+r.kept(), queued || r.queued()
+		if r.Amount <= 0 && r.queued() {
+			return new(sp.ownStake(-sp.promised(), sp.Request.Mode == op.SpliceAuto))
 		}
 	}
-	if !queued {
-		return nil
-	}
-	return new(sp.ownStake(-max(kept, sp.promised()), sp.Request.Mode == op.SpliceAuto))
+	return nil
 }
 
 // review fails a queued splice-out as soon as the payments that it waited for have taken its

@@ -17,7 +17,10 @@ type bump struct {
 	rate ln.FeeRate
 	// limit is for a replacement that holds no request of ours, since one has its own.
 	limit ln.Sat
-	tries int
+	// named says that the operator gave it, so that it holds for our request too. replaced is that request's limit from before we signed.
+	named    bool
+	replaced ln.Sat
+	tries    int
 	// clears says that no operator has ordered it: it is to end a withdrawn candidate.
 	clears bool
 }
@@ -58,11 +61,25 @@ func (sp *Splicer) Bump(rate ln.FeeRate, feeLimit ln.Sat) (done bool, err *op.Er
 	if last.Withdrawn && !sp.Request.carried() && sp.lacksFeeAt(rate) {
 		sp.coinBringer(fmt.Sprintf("replace %v, %d", last.OutPoint.Hash, sp.host.Serial()), limit).bringCoin()
 	}
-	if r := sp.Request.direct(); r != nil && feeLimit != 0 {
-		r.FeeLimit = feeLimit
-	}
-	s.bump = &bump{rate: rate, limit: limit}
+	s.bump = &bump{rate: rate, limit: limit, named: feeLimit != 0}
 	return false, nil
+}
+
+// underBumpLimit lends a request the limit of our own replacement, which must not outlast its refusal or serve the peer's.
+func (s *standardSplice) underBumpLimit(r *request) (restore func()) {
+	if r == nil || !s.bumping() || !s.bump.named {
+		return func() {}
+	}
+	limit := r.FeeLimit
+	r.FeeLimit = s.bump.limit
+	return func() { r.FeeLimit = limit }
+}
+
+// adoptBumpLimit gives a request the limit of the replacement that we are signing for it.
+func (s *standardSplice) adoptBumpLimit(n *negotiation) {
+	if r := s.sp.Request; n.initiator && s.bumping() && s.bump.named && r != nil && r.ID == n.request {
+		s.bump.replaced, r.FeeLimit = cmp.Or(s.bump.replaced, r.FeeLimit), s.bump.limit
+	}
 }
 
 // defaultLimit is that of a request which moves as much as the open splice does.
@@ -100,6 +117,9 @@ func (s *standardSplice) endBump(err *op.Error) {
 		}
 		if k := s.last(); err != nil && err.Code == op.Rejected && s.bump.clears && k != nil && k.Withdrawn {
 			s.notCleared(err.Message)
+		}
+		if r := s.sp.Request; err != nil && err.Code != op.NoAnswer && s.bump.replaced != 0 && r != nil {
+			r.FeeLimit = s.bump.replaced
 		}
 		s.bump = nil
 		s.sp.host.Raise(&events.Bumped{Err: err})

@@ -17,10 +17,20 @@ const (
 	firstReminder, lastReminder = 30 * time.Second, 24 * time.Hour
 )
 
-// reminder paces the wakes of a peer that a splice waits for.
-type reminder struct {
-	at  time.Time
+// Reminder paces the wakes of a peer that something waits for. The next is due At.
+type Reminder struct {
+	At  time.Time
 	gap time.Duration
+}
+
+// Due reports whether it is time for a wake, and if so counts it.
+func (r *Reminder) Due(now time.Time) bool {
+	if now.Before(r.At) {
+		return false
+	}
+	r.gap = min(max(2*r.gap, firstReminder), lastReminder)
+	r.At = now.Add(r.gap)
+	return true
 }
 
 // remind wakes a peer without whose word a splice that the chain has decided cannot end, or one of ours begin.
@@ -30,14 +40,16 @@ func (sp *Splicer) remind() (wake time.Time) {
 		return wake
 	}
 	if sp.reminder == nil {
-		sp.reminder = &reminder{at: sp.node.Now.Add(lockPatience)}
+		sp.reminder = &Reminder{At: sp.node.Now.Add(lockPatience)}
 	}
-	if r := sp.reminder; !sp.node.Now.Before(r.at) || r.gap == 0 && sp.host.Conn() == nil {
+	r := sp.reminder
+	if r.gap == 0 && sp.host.Conn() == nil {
+		r.At = sp.node.Now
+	}
+	if r.Due(sp.node.Now) {
 		sp.host.Raise(&events.Wake{Reason: op.WakeSplice})
-		r.gap = min(max(2*r.gap, firstReminder), lastReminder)
-		r.at = sp.node.Now.Add(r.gap)
 	}
-	return sp.reminder.at
+	return r.At
 }
 
 func (sp *Splicer) awaitsPeer() bool {

@@ -45,6 +45,8 @@ type request struct {
 
 	sp    *Splicer
 	retry retry
+	// drawn is what followDraw has last told the wallet, or nil.
+	drawn *bool
 	// refusals counts the peer's aborts, after the last of which it rests.
 	refusals int
 	rest     retry
@@ -157,13 +159,8 @@ func (r *request) noteStatus() {
 	if r.bound() {
 		r.Hindered = 0
 	}
+	r.followDraw()
 	if v := r.describe(); v.Status != r.Status {
-		// The wallet cannot see that a settlement's transaction has taken the money that it keeps for us.
-		if r.draws() && r.Sale == nil && v.Status == op.SplicePending {
-			r.sp.host.Raise(&events.Earmark{})
-		} else if r.draws() && r.Sale == nil && r.Status == op.SplicePending {
-			r.earmark()
-		}
 		r.Status = v.Status
 		r.sp.host.Raise(new(events.SpliceChanged(v)))
 	}

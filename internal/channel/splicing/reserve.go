@@ -75,6 +75,12 @@ func (sp *Splicer) Inherited() commitments.Past { return sp.splice.inherited() }
 func (sp *Splicer) PlannedStakes() (inPart, queued *stake) {
 	if p := sp.part(); p != nil {
 		inPart = &p.Planned.Stake
+		// A push is ours only from the lock, so it must not make up for what we take out beside it.
+		if s := as[*memberSplice](sp); s != nil && s.Phase == answered && !s.Over && s.Push.Amount > 0 {
+			own := *inPart
+			own.LocalDelta -= s.Push.Amount
+			inPart = &own
+		}
 	}
 	return inPart, sp.queuedStake()
 }

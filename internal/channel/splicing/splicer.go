@@ -74,7 +74,7 @@ type Splicer struct {
 	session session
 	// checking says that a CheckInputs is unanswered.
 	checking bool
-	reminder *reminder
+	reminder *Reminder
 
 	host    Host
 	node    *base.Node

@@ -2,11 +2,13 @@ package splicing
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/wallet"
 )
 
 // swapInRest is the time from the making of a swap-in that has failed to the next.
@@ -15,13 +17,18 @@ const swapInRest = 24 * time.Hour
 // SwapInFeeLimit is the most that a deposit pays to join a channel. It is below the DefaultFeeLimit, since nobody has seen a quote.
 func SwapInFeeLimit(total ln.Sat) ln.Sat { return min(total*3/100, 10_000) }
 
-// SwapIn requests a splice-in of some deposits, if the channel is free and the fee is within the limit. Otherwise they wait for a later block.
+// SwapIn requests a splice-in of as many of the largest deposits as the fee limit allows, if the channel is free. The rest wait for a later block.
 func (sp *Splicer) SwapIn(m *letters.SwapIn) {
-	r := &op.RequestSplice{Key: sp.swapInKey(m), Channel: sp.host.Alias(), Total: m.Total, SwapIn: true, FeeLimit: SwapInFeeLimit(m.Total)}
-	share, _ := Plan(sp.price(r), m.Coins)
-	if r.Key != "" && share.Fee <= r.FeeLimit {
-		r.Amount = share.Delta
-		_, _ = sp.RequestSplice(r) // a refusal leaves the deposits in the wallet
+	key := sp.swapInKey(m)
+	coins := slices.DeleteFunc(slices.Clone(m.Coins), func(c wallet.Coin) bool { return !sp.Settles && slices.Contains(m.Bulky, c.OutPoint) })
+	for ; key != "" && len(coins) > 0; coins = coins[:len(coins)-1] {
+		total := min(m.Total, wallet.Sum(coins))
+		r := &op.RequestSplice{Key: key, Channel: sp.host.Alias(), Total: total, SwapIn: true, FeeLimit: SwapInFeeLimit(total)}
+		if share, _ := Plan(sp.price(r), coins); share.Fee <= r.FeeLimit {
+			r.Amount = share.Delta
+			_, _ = sp.RequestSplice(r) // a refusal leaves the deposits in the wallet
+			return
+		}
 	}
 }
 

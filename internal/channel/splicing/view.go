@@ -6,6 +6,7 @@ import (
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel/base"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/splice"
@@ -115,6 +116,9 @@ func (sp *Splicer) Describe(v *op.Channel) {
 	likeliest, _ := sp.likeliest()
 	if likeliest != nil {
 		v.Pending = likeliest.Stake.LocalDelta
+		if format.Active() >= 8 {
+			v.PendingPush = max(0, sp.pushedToUs(likeliest.Push))
+		}
 	}
 	locking := likeliest != nil && likeliest.confirmed(sp.node)
 	for k, is := range sp.Candidates {

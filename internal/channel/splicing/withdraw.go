@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel/base"
@@ -107,7 +108,7 @@ func (s *standardSplice) recall() {
 		if k.Request != r.ID {
 			continue
 		}
-		if k.Withdrawn || !k.overdue(sp.node) || k.Phase == inputsComplete && (!k.looked || !k.unvouched()) {
+		if k.Withdrawn || !k.overdue(sp.node) || k.Phase == inputsComplete && (!k.looked || !k.unvouched()) && !s.timeLocked(k) {
 			return
 		}
 		held = append(held, k)
@@ -118,6 +119,11 @@ func (s *standardSplice) recall() {
 	for _, k := range held {
 		k.Withdrawn, k.FeeLimit = true, r.feeLeft()
 	}
+}
+
+// timeLocked finds the candidates that 0.4.0 did not refuse.
+func (s *standardSplice) timeLocked(k *standardCandidate) bool {
+	return slices.ContainsFunc(s.sp.node.Txs.Tx(k.OutPoint.Hash).TxIn, func(in *wire.TxIn) bool { return splice.TimeLocked(in.Sequence) })
 }
 
 func (s *standardSplice) spendBack(coins []wallet.Coin) {

@@ -7,6 +7,7 @@ import (
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/splice"
 	"harborlane.example/spliced/internal/wallet"
 )
 
@@ -17,6 +18,9 @@ func (c *control) price(r *op.PriceSplice) any {
 	}
 	share, need := splicing.Plan(r, nil)
 	if need != nil {
+		if c.Coordinator && r.Quote.InSettlement { // which the settlement keeps as its change
+			need.Amount += splice.MinHubChange
+		}
 		coins, err := c.wallet.Foresee(channelOwner(r.Channel, false), *need)
 		if err != nil {
 			return &op.Error{Code: err.Code, Field: "amount_sat", Message: err.Message}

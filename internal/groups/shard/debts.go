@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"harborlane.example/spliced/internal/channel/splicing"
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
@@ -41,11 +42,12 @@ type debt struct {
 	Amount ln.Msat    `cbor:"3,keyasint"`
 	// Parts are the forwards that it is for, if any.
 	Parts []lnwire.Repayment `cbor:"4,keyasint,omitempty"`
-	// Asked says that the control group has yet to answer. Channel is then the new one, until its funding is mined.
+	// Asked says that the control group has yet to answer. Channel is then the new one, until its funding is final.
 	Asked   bool       `cbor:"5,keyasint,omitzero"`
 	Channel ln.ShortID `cbor:"6,keyasint,omitzero"`
 
 	retryAt time.Time
+	wakes   splicing.Reminder
 }
 
 func (d *debt) key() []byte {
@@ -112,9 +114,14 @@ func (s *repayments) tickDebts() (due time.Time) {
 	for _, d := range slices.Clone(s.debts) {
 		e, r := s.table.Get(d.Channel), s.peers[d.Peer]
 		switch {
-		case e != nil && !e.Opening.Unfunded():
+		case e != nil && s.shared.Final(e.Opening.Height):
 			s.discharge(d.Channel)
-		case e != nil || d.Asked || r == nil || r.conn == nil:
+		case e != nil || d.Asked:
+		case r == nil || r.conn == nil:
+			if d.wakes.Due(now) {
+				s.report(&op.Wake{Reason: op.WakeSplice, Peer: d.Peer, Channel: d.Lost})
+			}
+			s.repayAt = group.Sooner(s.repayAt, d.wakes.At)
 		case now.Before(d.retryAt):
 			s.repayAt = group.Sooner(s.repayAt, d.retryAt)
 		default:
@@ -144,3 +151,13 @@ func (s *repayments) repaid(m *letters.ChannelOpened) bool {
 	}
 	return true
 }
+
+// bringsWhatIsOwed is the other end of a debt. It reports whether a proposal's push pays for an invoice that lacks its money, or
+// comes from a peer whose unconfirmed channel has failed.
+func (s *shard) bringsWhatIsOwed(r *remote, m *lnwire.OpenChannel) bool {
+	return m.Push > 0 && (slices.ContainsFunc(m.Repays[:min(len(m.Repays), repaymentsRead)], s.htlcSwitch.Awaits) ||
+		slices.ContainsFunc(r.channels, func(e *entry) bool { return e.Opening.MayBeLost() }))
+}
+
+// repaymentsRead bounds the invoices that one proposal has us read.
+const repaymentsRead = 16

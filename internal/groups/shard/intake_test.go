@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/peer"
 )
@@ -49,7 +51,8 @@ func TestASpliceGoesFirstAndStarvesNobody(t *testing.T) {
 
 func TestProposalsWalkTheChannelsOnceInAStep(t *testing.T) {
 	s := &shard{intake: newIntake()}
-	propose := func() { s.noRoom(new(remote), 0) }
+	s.slots = slot.NewDirectory(group.Shard(0), slot.Founding(1))
+	propose := func() { s.noRoom(new(remote), new(lnwire.OpenChannel)) }
 	propose()
 	s.table.active = []*entry{nil} // which no walk survives
 	require.NotPanics(t, propose)

@@ -64,10 +64,13 @@ func (s *pager) asked() []wire.OutPoint { return s.unchecked[:min(len(s.unchecke
 func (s *pager) start(r *service.Registry, dial func(*service.Registry)) {
 	needed, loaded := s.open(r), paging.Loaded(s.env)
 	dial(r)
+	var unproven unfunded
 	for _, alias := range loaded {
 		c := s.decode(alias)
+		peer := s.peers.add(s.holderOf(c.Peer))
+		unproven.shedRepayments(c, peer)
 		channel.Restart(c, false)
-		s.insert(c, s.peers.add(s.holderOf(c.Peer)))
+		s.insert(c, peer)
 	}
 	for _, id := range needed {
 		s.peer(id)

@@ -203,11 +203,11 @@ func (s *shard) accept(r *remote, m *lnwire.OpenChannel) error {
 		r.refuse(m.ID, errHalted.Message)
 		return nil
 	}
-	if why := s.noRoom(r, m.Push); why != "" {
+	if why := s.noRoom(r, m); why != "" {
 		r.refuse(m.ID, why)
 		return nil
 	}
-	if c, err := channel.Accept(&s.shared, r.conn, s.newAlias(r.id), r.id, m, s.buyer.Trusts(r.id)); err != nil {
+	if c, err := channel.Accept(&s.shared, r.conn, s.newAlias(r.id), r.id, m, channel.Expected{Ordered: s.buyer.Trusts(r.id), Owed: s.bringsWhatIsOwed(r, m)}); err != nil {
 		r.refuse(m.ID, err.Error())
 	} else {
 		s.unfundedNow().count(s.adopt(c))

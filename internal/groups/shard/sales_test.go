@@ -272,3 +272,30 @@ func TestAClosedChannelDoesNotHideARefusal(t *testing.T) {
 	w.Advance(time.Second)
 	rig.Equal(w, "code", rig.Answer[op.Payment](w, call).Failure.Code, op.InsufficientFunds)
 }
+
+func TestAnOrderThatNeedsNoChannelPaysItsChannelsOwnFee(t *testing.T) {
+	m := newMarket(t)
+	first, second := m.invoice(firstAmount), m.invoice(firstAmount)
+	m.succeeds(first)
+	policy := rig.Policy
+	policy.FeePPM = 10_000
+	m.hub.Call(&op.SetPolicy{Channel: m.sold()[0].Alias, FeePPM: &policy.FeePPM})
+	m.Run()
+	m.succeeds(second)
+	rig.Equal(m.World, "balance", m.totals().Local, 2*firstAmount-openingFee-policy.Fee(firstAmount))
+}
+
+func TestASwapInPassesOverAChannelThatWasNeverPaidFor(t *testing.T) {
+	m := newMarket(t)
+	m.succeeds(m.invoice(firstAmount))
+	probe := m.invoice(400_000_000)
+	probe.Hash[0]++
+	m.pay(m.payer.Node, probe, 3*time.Second)
+	_, err := m.Chain.Fund(wire.NewTxOut(500_000, rig.Ask[op.Address](m.phone, &op.NewAddress{SwapIn: true}).Script))
+	require.NoError(t, err)
+	m.Mine(4)
+	require.Len(t, m.phone.Channels(), 2)
+	for _, c := range m.phone.Channels() {
+		require.Equal(t, c.Local > 0, c.Queued > 0)
+	}
+}

@@ -11,7 +11,7 @@ type swapIns struct{ *host }
 func (s swapIns) offered(m *letters.SwapIn) {
 	var largest *entry
 	for e := range s.table.All() {
-		if e.Status() == op.ChannelOpen && e.Splices && (largest == nil || e.Funding.Capacity > largest.Funding.Capacity) {
+		if e.Status() == op.ChannelOpen && e.Splices && !e.Opening.SeemsUnpaid() && (largest == nil || e.Funding.Capacity > largest.Funding.Capacity) {
 			largest = e
 		}
 	}

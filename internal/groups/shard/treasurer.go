@@ -63,6 +63,9 @@ func (s *treasurer) topUp(rule treasury.TopUp) {
 	var local, capacity ln.Sat
 	for _, e := range s.channelsIfLow(rule) {
 		switch status := e.Status(); {
+		case status == op.ChannelClosing || status == op.ChannelForceClosing:
+			capacity += e.Funding.Capacity // the peer decides how long that keeps our money
+			continue
 		case status != op.ChannelOpen && (status != op.ChannelOpening || !e.Opener):
 			continue
 		case status == op.ChannelOpening || e.Request != nil || e.PeerRequest != nil && e.PeerRequest.Inbound != 0:

@@ -183,3 +183,17 @@ func TestASplitDividesTheLimitOnReclaims(t *testing.T) {
 	w.Advance(20 * time.Second)
 	require.InDelta(t, 140, len(rig.Events[op.Rebalance](hub)), 10)
 }
+
+func TestAChannelThatIsKeptClosingCountsTowardTheMaximumCapacity(t *testing.T) {
+	w, hub, phones := treasuryHub(t, 1, topUpFirst, treasury.Reclaim{})
+	shop := phones[0]
+	shop.Far.Hold(shop, 10_000)
+	w.Advance(time.Second)
+	shop.Call(&op.Close{Channel: shop.Alias})
+	w.Fund([]*rig.Node{shop.Node}, 1_000_000)
+	second := w.Open(shop.Node, 100_000, 0, hub)[0]
+	w.Advance(10 * time.Second)
+	settleAndLock(w, hub)
+	require.Equal(t, op.ChannelClosing, shop.View().Status)
+	require.Equal(t, topUpFirst[0].MaxCapacity, shop.View().Capacity+second.View().Capacity)
+}

@@ -2,8 +2,10 @@ package shard_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
+	"harborlane.example/spliced/internal/groups/group/grouptest"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -53,4 +55,41 @@ func TestStrangersCannotKeepOthersFromOpening(t *testing.T) {
 	w.Mine(1)
 	rig.Equal(w, "after a day", propose(stranger(), 20, 0), 20)
 	rig.Equal(w, "with a push, since those are all kept", propose(stranger(), 1, some), 0)
+}
+
+func TestWhatStrangersLeaveUnfundedIsBoundedForTheWholeNode(t *testing.T) {
+	w, hub, phones := rig.Star(t, 1, 1, rig.Options{Shards: 32})
+	w.Burst = true
+	phones[0].Far.Out.Hold()
+	w.Fund([]*rig.Node{phones[0].Node}, 2*rig.Capacity)
+	phones[0].Call(&op.Open{Key: "k", Channels: []op.NewChannel{{Peer: hub.ID, Capacity: rig.Capacity, Push: some}}})
+	w.Run()
+	open, strangers := *rig.Last[*lnwire.OpenChannel](phones[0].Out), 0
+	// propose returns how many of 512 proposals are accepted, from a new stranger in a shard that has no other channel.
+	var shard *grouptest.Group
+	used := []*grouptest.Group{phones[0].Far.Shard()}
+	propose := func() int {
+		name := ""
+		for name == "" {
+			strangers++
+			id := rig.IDOf(fmt.Sprint("stranger", strangers))
+			if at := hub.ShardOf(id[:]); at == shard || shard == nil && !slices.Contains(used, at) {
+				name, shard, used = fmt.Sprint("stranger", strangers), at, append(used, at)
+			}
+		}
+		from := w.Node(name, rig.Options{})
+		x := w.Connect(from, hub)
+		x.From(hub).Hold()
+		for n := range 512 {
+			open.ID = ln.ChannelID{1, byte(n), byte(n >> 8)}
+			x.From(from).Inject(&open)
+		}
+		w.Run()
+		return len(rig.Sent[*lnwire.AcceptChannel](x.From(hub)))
+	}
+	open.Push = 0
+	rig.Equal(w, "a shard's share", propose()+propose()+propose(), 32_768/32)
+	open.Push, open.Repays = some, slices.Repeat([]lnwire.Repayment{{Amount: 1}}, 483)
+	shard = nil
+	rig.Equal(w, "with repayments", propose(), 4096/483)
 }

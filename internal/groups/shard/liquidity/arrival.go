@@ -69,6 +69,8 @@ func (s *Seller) awaitsLock(o *order, f *firstPayment) bool {
 		slices.ContainsFunc(s.shard.ChannelsOf(o.Peer), func(e *channel.Channel) bool { return e.Splicer.AwaitsLock() })
 }
 
+func (f *firstPayment) push() ln.Sat { return lsps.RoundUp(f.amount - f.openingFee) }
+
 // channelToSplice returns the largest channel that could bring a payment as a push, or nil.
 func (s *Seller) channelToSplice(o *order, f *firstPayment) (best *channel.Channel) {
 	if !s.maySplice(o, f) {
@@ -76,7 +78,8 @@ func (s *Seller) channelToSplice(o *order, f *firstPayment) (best *channel.Chann
 	}
 	a := o.arrival
 	for _, e := range s.shard.ChannelsOf(o.Peer) {
-		if e.Splicer.CanPush() && (a == nil || a.channel == e.Alias) && (best == nil || e.Funding.Capacity > best.Funding.Capacity) {
+		fits := s.shared.Accept.CheckSize(e.Funding.Capacity+f.push(), 1) == nil
+		if fits && e.Splicer.CanPush() && (a == nil || a.channel == e.Alias) && (best == nil || e.Funding.Capacity > best.Funding.Capacity) {
 			best = e
 		}
 	}
@@ -112,8 +115,8 @@ func (s *Seller) prepareOffer(o *order, f *firstPayment, e *channel.Channel) {
 	o.arrival = a
 	m := &a.offer
 	m.ArrivalID, m.Via = lnwire.ArrivalID{Order: o.ID, Number: s.env.Rand().Uint64(), Hash: f.hash}, e.ID
-	m.Push = lsps.RoundUp(f.amount - f.openingFee)
-	m.Added = m.Push + max(0, f.spare-e.SoonSpendable().Sat())
+	m.Push = f.push()
+	m.Added = s.withinLargest(e.Funding.Capacity+m.Push+max(0, f.spare-e.SoonSpendable().Sat())) - e.Funding.Capacity
 	member := f.members()
 	for _, p := range o.Parts {
 		if member(&p) {

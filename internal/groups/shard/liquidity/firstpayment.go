@@ -137,7 +137,7 @@ func (s *Seller) pursue(o *order, asks *int) {
 	}
 	switch {
 	case paid != nil:
-		s.deliver(o, f, paid, min(fee, s.shared.Policy.Fee(f.amount)))
+		s.deliver(o, f, paid, min(fee, s.policyOf(paid).Fee(f.amount)))
 	case s.orders.opening[o.Peer]:
 		s.rouse(o, f)
 	case unpaid == nil && o.Opened:
@@ -158,6 +158,13 @@ func (s *Seller) pursue(o *order, asks *int) {
 		*asks--
 		s.openFor(o, f)
 	}
+}
+
+func (s *Seller) policyOf(e *channel.Channel) ln.Policy {
+	if own := e.Routing.Policies(); own != nil {
+		return own.Current
+	}
+	return s.shared.Policy
 }
 
 // Review has the orders that hold payments looked at in this Step.
@@ -237,6 +244,11 @@ func (s *Seller) rouse(o *order, f *firstPayment) bool {
 
 func (s *Seller) capacityFor(amount ln.Sat) ln.Sat { return CapacityFor(amount, s.chain.FeeRate()) }
 
+// withinLargest cuts the spare room of a channel that would be larger than the operator allows.
+func (s *Seller) withinLargest(capacity ln.Sat) ln.Sat {
+	return min(capacity, cmp.Or(s.shared.Accept.MaxCapacity, capacity))
+}
+
 // CapacityFor is the size of a channel over which its opener can send an amount, at a feerate.
 func CapacityFor(amount ln.Sat, market ln.FeeRate) ln.Sat {
 	return max(amount+amount/50+max(fundingMargin, market.Fee(marginWeight)), leastCapacity, market.Fee(capacityWeight))
@@ -260,6 +272,11 @@ func (s *Seller) openFor(o *order, f *firstPayment) {
 		s.refuseParts(o, err, f.members())
 		return
 	}
+	if err := s.shared.Accept.CheckSize(s.capacityFor(f.amount.Sat()), 1); err != nil {
+		s.shard.Shortfall(o.Peer, o.ID, f.amount, err.Error())
+		s.refuseParts(o, htlc.ErrNoChannel, f.members())
+		return
+	}
 	verdict := risk.Fits
 	if o.payer(f) != 0 { // We open no channel for a forward that we would then refuse ourselves.
 		verdict = s.shard.JudgeForward(o.Peer, f.amount-f.openingFee)
@@ -271,7 +288,7 @@ func (s *Seller) openFor(o *order, f *firstPayment) {
 		return
 	}
 	s.shard.Tell(&letters.OpenChannel{
-		Tag: Tag(o.ID), Channel: op.NewChannel{Peer: o.Peer, Capacity: s.capacityFor(size), ZeroConf: true},
+		Tag: Tag(o.ID), Channel: op.NewChannel{Peer: o.Peer, Capacity: s.withinLargest(s.capacityFor(size)), ZeroConf: true},
 		Sale: &letters.Sale{Payer: o.payer(f), MaxUnpaid: s.shared.Sell.MaxUnpaid},
 	})
 	o.Opening, s.orders.opening[o.Peer] = f.openingFee, true
