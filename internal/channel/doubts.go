@@ -1,6 +1,7 @@
 package channel
 
 import (
+	"iter"
 	"slices"
 
 	"harborlane.example/spliced/internal/channel/commitments"
@@ -37,14 +38,67 @@ func (c *Channel) doubt(o htlc.Offer) bool {
 
 // MayHavePaid reports whether a channel was given an offer to Doubt, and has not ruled out that the peer is paid for it.
 func MayHavePaid(c *Channel, origin []byte) bool {
-	if r := c.resolver(); r != nil {
-		for i, h := range r.frozen.HTLCs {
-			if h.ID >= onchain.UnrecordedID && h.Offered && htlc.SameOrigin(h.Origin, origin) && !r.closer.Failed(i) {
-				return true
-			}
+	for i := range c.doubted(origin) {
+		if !c.resolver().closer.Failed(i) {
+			return true
 		}
 	}
 	return c.Doubts.HasOffer(origin)
+}
+
+// doubted lists a Closer's doubted offers with an origin, or with any if that is nil.
+func (c *Channel) doubted(origin []byte) iter.Seq2[int, *onchain.HTLC] {
+	return func(yield func(int, *onchain.HTLC) bool) {
+		for i, r := 0, c.resolver(); r != nil && i < len(r.frozen.HTLCs); i++ {
+			h := &r.frozen.HTLCs[i]
+			if h.ID >= onchain.UnrecordedID && h.Offered && (origin == nil || htlc.SameOrigin(h.Origin, origin)) && !yield(i, h) {
+				return
+			}
+		}
+	}
+}
+
+// DoubtedForwards lists those of a closing channel that wait for a payout of their own.
+func DoubtedForwards(c *Channel) (offers []htlc.Offer) {
+	for i, h := range c.doubted(nil) {
+		if htlc.IsPlainForward(h.Origin) && c.resolver().closer.Open(i) {
+			offers = append(offers, htlc.Offer{Channel: c.Alias, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Origin: h.Origin})
+		}
+	}
+	return offers
+}
+
+// SettleDoubted has Ended follow for a doubted offer, if this channel has paid for its preimage, and reports whether so.
+func SettleDoubted(c *Channel, origin []byte, preimage ln.Preimage) bool {
+	for i, h := range c.doubted(origin) {
+		if closer := c.resolver().closer; !closer.Reported(i) && closer.HasPaid(h.Hash) {
+			closer.Concede(i, preimage)
+			return true
+		}
+	}
+	return false
+}
+
+// DismissDoubted forgets a doubted offer that is booked elsewhere, and reports whether the channel had it.
+// An Ended that it has raised for the offer in this Step must then be ignored.
+func DismissDoubted(c *Channel, origin []byte) bool {
+	if !MayHavePaid(c, origin) {
+		return false
+	}
+	c.Doubts.Offers = slices.DeleteFunc(c.Doubts.Offers, func(o *htlc.Offer) bool { return htlc.SameOrigin(o.Origin, origin) })
+	for i, h := range c.doubted(origin) {
+		if r := c.resolver(); r.closer.Dismiss(i) {
+			r.Forfeited -= h.Amount
+			r.dismissed = append(r.dismissed, h.Origin)
+		}
+	}
+	return true
+}
+
+// Dismissed reports whether an Ended is such a one.
+func Dismissed(c *Channel, origin []byte) bool {
+	r := c.resolver()
+	return r != nil && slices.ContainsFunc(r.dismissed, func(other []byte) bool { return htlc.SameOrigin(other, origin) })
 }
 
 // Carries reports whether the channel has an offer with that origin, and has yet to say how it ended.
@@ -179,12 +233,7 @@ func freezeDoubted(list []onchain.HTLC, d *recovery.Doubts) []onchain.HTLC {
 // learn takes the peer's word that it claims an HTLC of ours. Only the lost state knew the id of a doubted one.
 func (r *resolver) learn(id uint64, preimage ln.Preimage) {
 	if r.c.commits.Find(false, id) == nil {
-		hash := preimage.Hash()
-		for _, h := range r.frozen.HTLCs {
-			if h.ID >= onchain.UnrecordedID && h.Hash == hash {
-				r.closer.Learn(h.ID, preimage)
-			}
-		}
+		r.closer.LearnUnrecorded(preimage)
 	}
 	r.closer.Learn(id, preimage)
 }

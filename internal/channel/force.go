@@ -187,7 +187,7 @@ func frozenCommitment(at commitments.Commitment) onchain.Commitment {
 func (r *resolver) receive(m lnwire.Message) {
 	switch m := m.(type) {
 	case *lnwire.UpdateFulfillHTLC:
-		r.learn(m.HTLC, m.Preimage)
+		r.receivePaid(&lnwire.PaidHTLCs{Reply: true, HTLCs: []lnwire.PaidHTLC{{ID: m.HTLC, Preimage: m.Preimage}}})
 	case *lnwire.PaidHTLCs:
 		r.receivePaid(m)
 	case *lnwire.AskCloseDetails:

@@ -29,6 +29,8 @@ type resolver struct {
 	frozen  *onchain.Snapshot
 	closer  *onchain.Closer
 	telling telling
+	// dismissed has the origins of the doubted offers whose Ended has been taken back.
+	dismissed [][]byte
 	// outdated says that Outdated has been raised.
 	outdated bool
 	// searching says that the Closer has more of the past to read.

@@ -114,8 +114,8 @@ func (s *session) sendRemoval(h *commitments.HTLC) {
 
 // Resolve settles or fails an incoming HTLC. It is stored at once, and sent when the channel can.
 func (c *Channel) Resolve(id uint64, o Outcome) {
-	if r := c.resolver(); id >= youngerID && r != nil {
-		r.closer.CollectYounger(uint32(id-youngerID), *o.Preimage)
+	if r := c.resolver(); id >= htlc.YoungerID && r != nil {
+		r.closer.CollectYounger(uint32(id-htlc.YoungerID), *o.Preimage)
 		return
 	}
 	h := c.commits.Find(true, id)

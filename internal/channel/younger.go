@@ -1,20 +1,23 @@
 package channel
 
 import (
+	"github.com/btcsuite/btcd/wire/v2"
+
 	"harborlane.example/spliced/internal/channel/events"
+	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/onchain"
 )
 
-// youngerID, plus the index of its output, is the id that the switch knows such an incoming HTLC by.
-const youngerID = 1 << 63
-
 func (r *resolver) passYounger(act *onchain.Result) {
 	c := r.c
-	for i := range act.PaidOut {
-		c.raise((*events.PaidOut)(&act.PaidOut[i]))
+	for i := range act.Payouts {
+		c.raise((*events.PaidOut)(&act.Payouts[i]))
 	}
-	for _, y := range act.Younger {
-		c.raise(&events.FoundPayer{ID: youngerID + uint64(y.Index), Hash: y.Hash, Amount: y.Amount})
+	for _, y := range append(act.Unpaid, act.Younger...) {
+		c.raise(&events.FoundPayer{ID: htlc.YoungerID + uint64(y.Index), Hash: y.Hash, Amount: y.Amount})
+	}
+	for _, id := range act.Absent {
+		c.raise(&events.PayerAbsent{Channel: c.Alias, ID: id, Hash: c.commits.Find(true, id).Hash})
 	}
 	for i := range act.Timeouts {
 		c.raise((*events.TimedOut)(&act.Timeouts[i]))
@@ -47,4 +50,12 @@ func (r *resolver) bookMissed(s shortfall) {
 	if s.Amount > 0 {
 		r.c.Lately.prolong(&r.c.env.Node)
 	}
+}
+
+// ClosingOutputs lists the outputs of a close whose claims the channel accounts for. A stand-in may not.
+func ClosingOutputs(c *Channel) []wire.OutPoint {
+	if r := c.resolver(); r != nil && !c.Recovers() {
+		return r.closer.Outputs()
+	}
+	return nil
 }

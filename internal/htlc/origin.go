@@ -25,6 +25,9 @@ func IsForward(origin []byte) bool {
 	return origin[0] == OriginForward || origin[0] == OriginForward4 || origin[0] == OriginRelay
 }
 
+// YoungerID, plus the index of its output, is the id of an incoming HTLC that is known only from its channel's close.
+const YoungerID = 1 << 63
+
 // CameBy returns the channel of a forward's incoming HTLC, or zero for a payment of ours.
 func CameBy(origin []byte) ln.ShortID {
 	switch origin[0] {
@@ -93,7 +96,7 @@ func ReadForward(origin []byte) (f Forward, secret []byte) {
 // SameOrigin reports whether two origins are those of one offer. Either may have come from the store. A forward's origin that
 // is made again from its onion has other bytes than an earlier release stored, so those are compared by what they say.
 func SameOrigin(a, b []byte) bool {
-	if !isPlainForward(a) || !isPlainForward(b) {
+	if !IsPlainForward(a) || !IsPlainForward(b) {
 		return bytes.Equal(a, b)
 	}
 	first, _ := ReadForward(a)
@@ -101,7 +104,8 @@ func SameOrigin(a, b []byte) bool {
 	return first == second
 }
 
-func isPlainForward(origin []byte) bool {
+// IsPlainForward reports whether an offered HTLC is the only one that its incoming HTLC can cause.
+func IsPlainForward(origin []byte) bool {
 	return len(origin) > 0 && (origin[0] == OriginForward || origin[0] == OriginForward4)
 }
 

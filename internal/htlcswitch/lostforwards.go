@@ -7,13 +7,14 @@ import (
 	"slices"
 
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 )
 
 // A payee may claim an HTLC of ours that an old disk lacks. Every shard then gets its preimage, to look for the payer's HTLC
-// in the closes that it cannot read. Several may have that hash, so the hash's shard lets one be collected for each claim, if its amount fits.
+// in the closes that it cannot read.
 
 type (
 	// lostClaim brings such a claim to the shard of its hash.
@@ -23,15 +24,17 @@ type (
 		Preimage ln.Preimage `cbor:"1,keyasint"`
 		Amount   ln.Msat     `cbor:"2,keyasint"`
 		Height   int32       `cbor:"3,keyasint"`
-		// Relayed says that the shard of its hash has it. Only that one knows Payer, which is zero until it has found one.
+		// Relayed says that the shard of its hash has it. Only that one sets Payer, which is zero until it has found one.
 		Relayed bool   `cbor:"4,keyasint"`
 		Payer   htlcID `cbor:"5,keyasint"`
 		// MayBePart says that a routing peer claimed it, so it may be any fraction of a trampoline payment.
 		MayBePart bool `cbor:"20,keyasint,omitzero"`
 		// MayBeFirst says that it may have paid for its channel. That fee can be any fraction, since its feerate is forgotten.
 		MayBeFirst bool `cbor:"24,keyasint,omitzero"`
-		// PartOf is the larger HTLC that it has been taken to be a part of. That guess does not keep it from a Payer that fits.
-		PartOf htlcID `cbor:"21,keyasint,omitzero"`
+		// Former is a Payer that has turned out to be absent, or one that 0.4.0 has guessed at. Another may take its place.
+		Former htlcID `cbor:"21,keyasint,omitzero"`
+		// Collected is the amount of the Payer, or zero if that is unknown. It is stored from format 8 on.
+		Collected ln.Msat `cbor:"32,keyasint,omitzero"`
 		// Known says that Payer is no guess, since the outgoing HTLC was not lost. Only the payer's shard has such a one.
 		Known bool `cbor:"22,keyasint,omitzero"`
 		// Booked has the origins of the parts that lostRelays has booked for a Known one.
@@ -41,34 +44,51 @@ type (
 		// Postings counts the changes to Booked, which tells the later of two copies.
 		Postings int `cbor:"31,keyasint,omitzero"`
 	}
-	// lostPayer offers an incoming HTLC for one. The answer, if any, is a resolution.
-	lostPayer struct {
-		Hash   ln.Hash `cbor:"1,keyasint"`
-		HTLC   htlcID  `cbor:"2,keyasint"`
-		Amount ln.Msat `cbor:"3,keyasint"`
-	}
 )
 
 // lostForwards are stored in keyspace.LostForwards, and forgotten together.
 type lostForwards struct {
 	all       []*lostForward
 	preimages []ln.Preimage
+	byHash    map[ln.Hash][]*lostForward
+	// changes counts the savings.
+	changes uint64
+	// waiting has the height at which each incoming HTLC was first offered.
+	waiting map[htlcID]int32
 }
 
 // key tells a claim from the others that have its hash: by its Nonce, or for one of format 6 by its place among those.
-func (l *lostForwards) key(i int) []byte {
-	key := hashKey(keyspace.LostForwards, l.preimages[i].Hash())
-	if nonce := l.all[i].Nonce; nonce != 0 {
-		return binary.BigEndian.AppendUint64(key, nonce)
+func (l *lostForwards) key(f *lostForward) []byte {
+	hash := f.Preimage.Hash()
+	key, alike := hashKey(keyspace.LostForwards, hash), l.byHash[hash]
+	if f.Nonce != 0 {
+		return binary.BigEndian.AppendUint64(key, f.Nonce)
 	}
 	var earlier uint32
-	for _, f := range l.all[:i] {
-		if f.Nonce == 0 && f.Preimage == l.preimages[i] {
+	for _, other := range alike[:slices.Index(alike, f)] {
+		if other.Nonce == 0 {
 			earlier++
 		}
 	}
 	return binary.BigEndian.AppendUint32(key, earlier)
 }
+
+// stored returns a copy in the active format.
+func (f *lostForward) stored() *lostForward {
+	row := *f
+	if format.Active() < 8 {
+		row.Collected = 0
+	}
+	return &row
+}
+
+func (sw *Switch) saveLostForward(f *lostForward) {
+	sw.lost.changes++
+	sw.env.Put(sw.lost.key(f), codec.Marshal(f.stored()))
+}
+
+// PayoutChanges grows whenever PayoutFor may have a new answer.
+func (sw *Switch) PayoutChanges() uint64 { return sw.lost.changes }
 
 // loadLostForwards forgets them once none can have an HTLC left.
 func (sw *Switch) loadLostForwards() {
@@ -81,13 +101,18 @@ func (sw *Switch) loadLostForwards() {
 		sw.lost = stored
 		return
 	}
-	for i := range stored.all {
-		sw.env.Delete(stored.key(i))
+	for _, f := range stored.all {
+		sw.env.Delete(stored.key(f))
 	}
 }
 
 func (l *lostForwards) add(f *lostForward) {
 	l.all, l.preimages = append(l.all, f), append(l.preimages, f.Preimage)
+	if l.byHash == nil {
+		l.byHash = map[ln.Hash][]*lostForward{}
+	}
+	hash := f.Preimage.Hash()
+	l.byHash[hash] = append(l.byHash[hash], f)
 }
 
 // maxTold bounds the list, for claims that are not on chain. Those cost a peer nothing to make up, and each is
@@ -95,15 +120,22 @@ func (l *lostForwards) add(f *lostForward) {
 const maxTold = 50_000
 
 // PaidOut takes a payee's claim of an HTLC that the disk lacks, once. amount is zero if the payee has not given it.
-// mayBeFirst says that we may have kept an opening fee from it.
-func (sw *Switch) PaidOut(peer ln.NodeID, preimage ln.Preimage, amount ln.Msat, onChain, mayBeFirst bool) {
+// mayBeFirst says that we may have kept an opening fee from it. settled is the origin of a forward that is presumed to be its own, or nil.
+func (sw *Switch) PaidOut(peer ln.NodeID, preimage ln.Preimage, amount ln.Msat, onChain, mayBeFirst bool, settled []byte) {
 	hash := preimage.Hash()
 	if !onChain && len(sw.lost.all) >= maxTold {
 		return
 	}
-	sw.deliver(sw.shardOf(hash[:]), &lostClaim{
+	claim := &lostForward{
 		Preimage: preimage, Amount: amount, Height: sw.channels.Height(), MayBePart: slices.Contains(sw.cfg.RoutingPeers, peer), MayBeFirst: mayBeFirst,
-	})
+	}
+	if htlc.IsPlainForward(settled) {
+		claim.Payer, claim.Collected = readForward(settled).htlc, amount
+	} else if settled != nil {
+		relay := htlc.ReadPart(settled).Of
+		claim.Payer, claim.Collected = htlcID{Channel: relay.Channel, ID: relay.HTLC}, amount
+	}
+	sw.deliver(sw.shardOf(hash[:]), (*lostClaim)(claim.stored()))
 }
 
 // SettledUnseen keeps the preimage of an incoming HTLC that an override has lost, or left not yet locked in, while the shard of the
@@ -126,27 +158,23 @@ func (sw *Switch) keepIfForgotten(in htlcID, preimage *ln.Preimage) {
 
 // known returns a preimage of SettledUnseen, or nil. A close does not show an HTLC's id, so any of that channel and hash will do.
 func (l *lostForwards) known(channel ln.ShortID, hash ln.Hash) *ln.Preimage {
-	if i := l.indexOfKnown(channel, hash); i >= 0 {
-		return &l.all[i].Preimage
+	if f := l.findKnown(channel, hash); f != nil {
+		return &f.Preimage
 	}
 	return nil
 }
 
-func (l *lostForwards) indexOfKnown(channel ln.ShortID, hash ln.Hash) int {
-	return slices.IndexFunc(l.all, func(f *lostForward) bool { return f.Known && f.Payer.Channel == channel && f.Preimage.Hash() == hash })
+func (l *lostForwards) findKnown(channel ln.ShortID, hash ln.Hash) *lostForward {
+	for _, f := range l.byHash[hash] {
+		if f.Known && f.Payer.Channel == channel {
+			return f
+		}
+	}
+	return nil
 }
 
 // LostForwards lists the preimages of those claims, from all shards. While the Switch lives, the list only grows.
 func (sw *Switch) LostForwards() []ln.Preimage { return sw.lost.preimages }
-
-// FoundPayer takes an incoming HTLC with the hash of one. It is resolved if that has no other. It may be repeated.
-func (sw *Switch) FoundPayer(channel ln.ShortID, id uint64, hash ln.Hash, amount ln.Msat) {
-	if preimage := sw.lost.known(channel, hash); preimage != nil {
-		sw.channels.Resolve(channel, id, htlc.Outcome{Preimage: preimage})
-		return
-	}
-	sw.deliver(sw.shardOf(hash[:]), &lostPayer{Hash: hash, HTLC: htlcID{Channel: channel, ID: id}, Amount: amount})
-}
 
 func (sw *Switch) keepLostForward(f lostForward) {
 	if !f.Relayed {
@@ -154,78 +182,12 @@ func (sw *Switch) keepLostForward(f lostForward) {
 		sw.tellAll(&f)
 		return
 	}
-	if f.Nonce != 0 && slices.ContainsFunc(sw.lost.all, func(kept *lostForward) bool { return kept.Nonce == f.Nonce }) {
-		return
+	for _, kept := range sw.lost.byHash[f.Preimage.Hash()] {
+		if f.Nonce != 0 && kept.Nonce == f.Nonce {
+			sw.hearChoice(kept, &f)
+			return
+		}
 	}
 	sw.lost.add(&f)
-	sw.env.Put(sw.lost.key(len(sw.lost.all)-1), codec.Marshal(&f))
-}
-
-// fits reports whether an incoming amount could have been forwarded as an outgoing one. It allows for a fee that has changed
-// or was overpaid, and for parts that are nearly equal to take each other's places.
-func (sw *Switch) fits(in, out ln.Msat) bool {
-	return out == 0 || max(in-out, out-in) <= 2*max(sw.cfg.Policy.Fee(out), sw.cfg.Trampoline.Fee(out))+htlc.MaxOwnPolicy.Fee(out)
-}
-
-// guessPart returns the index of the largest claim that may be what was passed on of a larger HTLC, or -1. It may be one
-// part of a trampoline payment, or what an opening fee has left of a first payment.
-func (sw *Switch) guessPart(p *lostPayer) int {
-	best := -1
-	for i, f := range sw.lost.all {
-		bought := f.MayBeFirst && f.Payer == htlcID{}
-		switch {
-		case f.Amount >= p.Amount || f.Preimage.Hash() != p.Hash:
-		case f.PartOf == p.HTLC:
-			return i
-		case f.PartOf == htlcID{} && (f.MayBePart || bought) && (best < 0 || f.Amount > sw.lost.all[best].Amount):
-			best = i
-		}
-	}
-	return best
-}
-
-// displaced returns the index of a claim that another part may have taken from an HTLC, before its own was known, or -1.
-// The sign of that is a claim of the same hash for which nothing has been collected.
-func (sw *Switch) displaced(p *lostPayer) int {
-	uncollected := func(f *lostForward) bool {
-		return f.Payer == htlcID{} && f.PartOf == htlcID{} && f.Preimage.Hash() == p.Hash
-	}
-	if !slices.ContainsFunc(sw.lost.all, uncollected) {
-		return -1
-	}
-	return slices.IndexFunc(sw.lost.all, func(f *lostForward) bool {
-		return !f.Known && (sw.fits(p.Amount, f.Amount) || f.MayBeFirst && f.Amount < p.Amount) && f.Preimage.Hash() == p.Hash
-	})
-}
-
-// takeClaim gives an HTLC a claim, and returns its index, or -1.
-func (sw *Switch) takeClaim(p *lostPayer) int {
-	for _, payer := range []htlcID{p.HTLC, {}} {
-		i := slices.IndexFunc(sw.lost.all, func(f *lostForward) bool {
-			return f.Payer == payer && sw.fits(p.Amount, f.Amount) && f.Preimage.Hash() == p.Hash
-		})
-		if i >= 0 {
-			sw.lost.all[i].Payer = p.HTLC
-			return i
-		}
-	}
-	if i := sw.guessPart(p); i >= 0 {
-		sw.lost.all[i].PartOf = p.HTLC
-		return i
-	}
-	return sw.displaced(p)
-}
-
-func (sw *Switch) matchLostPayer(p *lostPayer) {
-	to, ok := sw.shardOfAlias(p.HTLC.Channel)
-	if !ok {
-		return
-	}
-	i := sw.takeClaim(p)
-	if i < 0 {
-		return
-	}
-	f := sw.lost.all[i]
-	sw.env.Put(sw.lost.key(i), codec.Marshal(f))
-	sw.deliver(to, &resolution{HTLC: p.HTLC, Outcome: htlc.Outcome{Preimage: &f.Preimage}})
+	sw.saveLostForward(&f)
 }

@@ -1,14 +1,30 @@
 package htlcswitch
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/lab/openbugs"
+	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 )
+
+func output(index int) uint64 { return htlc.YoungerID + uint64(index) }
+
+// offerAll repeats the open HTLCs at each block, as their closes do, until none waits any more.
+func offerAll(n *network, in *end, hash ln.Hash, payers []ln.Sat) {
+	for range guessWait + 1 {
+		for id, amount := range payers {
+			if in.outcome(output(id)) == nil {
+				in.group.Submit(func(s *testShard) { s.FoundPayer(in.alias, output(id), hash, amount.Msat()) })
+			}
+		}
+		n.Run()
+		n.mine(1)
+	}
+}
 
 // collected shows a seller's switch some claims, a few at once, and after each lot the payers' HTLCs that are still open.
 // All have one hash. It counts those that are settled.
@@ -18,19 +34,14 @@ func collected(t *testing.T, claims, payers []ln.Sat, atOnce int, mayBeFirst boo
 	for lot := range slices.Chunk(claims, atOnce) {
 		in.group.Submit(func(s *testShard) {
 			for _, amount := range lot {
-				s.PaidOut(ln.NodeID{}, preimage, amount.Msat(), true, mayBeFirst)
+				s.PaidOut(ln.NodeID{}, preimage, amount.Msat(), true, mayBeFirst, nil)
 			}
 		})
 		n.Run()
-		for id, amount := range payers {
-			if in.outcome(uint64(id)) == nil {
-				in.group.Submit(func(s *testShard) { s.FoundPayer(in.alias, uint64(id), preimage.Hash(), amount.Msat()) })
-			}
-		}
-		n.Run()
+		offerAll(n, in, preimage.Hash(), payers)
 	}
 	for id := range payers {
-		if in.outcome(uint64(id)) != nil {
+		if in.outcome(output(id)) != nil {
 			count++
 		}
 	}
@@ -77,9 +88,33 @@ func TestNearlyEqualPartsOfAnOrdinaryPaymentAreAllCollected(t *testing.T) {
 	}
 }
 
-func TestOpenBugOneClaimCollectsFromTwoPayers(t *testing.T) {
-	claim := []ln.Sat{25_000}
-	require.Equal(t, 1, collected(t, claim, []ln.Sat{25_004, 90_010}, 1, true))
-	count := collected(t, claim, []ln.Sat{90_010, 25_004}, 1, true)
-	openbugs.Expect(t, "forwards-2", count == 1, "one HTLC is collected for one claim", count)
+func TestOneClaimCollectsFromOnlyThePayerThatFits(t *testing.T) {
+	for right, payers := range [][]ln.Sat{{25_004, 90_010}, {90_010, 25_004}} {
+		n := newNetwork(t, 1)
+		in, preimage := n.connect(n.newNode(1), n.newNode(1)), ln.Preimage{1}
+		in.group.Submit(func(s *testShard) { s.PaidOut(ln.NodeID{}, preimage, 25_000_000, true, true, nil) })
+		offerAll(n, in, preimage.Hash(), payers)
+		require.NotNil(t, in.outcome(output(right)))
+		require.Nil(t, in.outcome(output(1-right)))
+	}
+}
+
+func TestEachPayoutCollectsExactlyOneHTLC(t *testing.T) {
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		mayBeFirst := random.IntN(2) == 0
+		var claims, payers []ln.Sat
+		for range 1 + random.IntN(5) {
+			out, fee := ln.Sat(10_000+100*random.IntN(6)), ln.Sat(2)
+			if mayBeFirst {
+				fee = ln.Sat(2 + random.IntN(20_000))
+			}
+			claims, payers = append(claims, out), append(payers, out+fee)
+		}
+		for range random.IntN(4) { // other payers of the invoice
+			payers = append(payers, ln.Sat(9_000+100*random.IntN(40)))
+		}
+		random.Shuffle(len(payers), func(i, j int) { payers[i], payers[j] = payers[j], payers[i] })
+		require.Equal(t, len(claims), collected(t, claims, payers, 1+random.IntN(len(claims)), mayBeFirst), "claims %v, payers %v", claims, payers)
+	}
 }

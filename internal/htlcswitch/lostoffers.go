@@ -122,14 +122,10 @@ func (l *lostOffers) review(o *htlc.Offer) {
 	}
 }
 
-// Collect settles the incoming HTLC of a reviewed forward, and books nothing. Either Resolved or BookCollected must follow.
-func (sw *Switch) Collect(origin []byte, preimage ln.Preimage) {
-	sw.answer(upstream{HTLC: readForward(origin).htlc}, htlc.Outcome{Preimage: &preimage})
-}
-
-// BookCollected enters that HTLC as a gain, since the outgoing one was in a channel that our books never had.
-func (sw *Switch) BookCollected(o *htlc.Offer) {
+// Collect settles the incoming HTLC of a doubted forward, and enters it as a gain, since the outgoing one is in none of our books.
+func (sw *Switch) Collect(o *htlc.Offer, preimage ln.Preimage) {
 	f := readForward(o.Origin)
+	sw.answer(upstream{HTLC: f.htlc}, htlc.Outcome{Preimage: &preimage})
 	sw.cfg.Feed.Post(ledger.Lost(sw.env.Now(), o.Channel, o.Hash, -f.amount-f.fee))
 }
 
@@ -157,7 +153,7 @@ func (l *lostOffers) block() {
 		in, unanswered := sw.channels.Unanswered(id.Channel, id.ID)
 		if !unanswered {
 			l.forget(id)
-		} else if len(sw.lost.all) > 0 {
+		} else if sw.HasPayout(in.Hash) {
 			sw.FoundPayer(id.Channel, id.ID, in.Hash, in.Amount)
 		}
 	}
@@ -170,7 +166,7 @@ func (l *lostOffers) settling(id htlcID) {
 		return
 	}
 	in, unanswered := sw.channels.Unanswered(id.Channel, id.ID)
-	if unanswered && slices.ContainsFunc(sw.lost.all, func(f *lostForward) bool { return f.Preimage.Hash() == in.Hash }) {
+	if unanswered && sw.HasPayout(in.Hash) {
 		sw.cfg.Feed.Post(ledger.Lost(sw.env.Now(), id.Channel, in.Hash, -in.Amount))
 	}
 	l.forget(id)

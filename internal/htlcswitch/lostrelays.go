@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
@@ -84,21 +83,21 @@ func (l *lostRelays) book(r *partResult) {
 		return
 	}
 	(*Switch)(l).SettledUnseen(part.Of.Channel, part.Of.HTLC, *preimage)
-	i := l.lost.indexOfKnown(part.Of.Channel, preimage.Hash())
-	if f := l.lost.all[i]; !slices.ContainsFunc(f.Booked, func(origin []byte) bool { return bytes.Equal(origin, r.Origin) }) {
+	f := l.lost.findKnown(part.Of.Channel, preimage.Hash())
+	if !slices.ContainsFunc(f.Booked, func(origin []byte) bool { return bytes.Equal(origin, r.Origin) }) {
 		f.Booked = append(f.Booked, bytes.Clone(r.Origin))
-		l.post(i, part.Amount)
+		l.post(f, part.Amount)
 	}
 }
 
 // unbook is for an HTLC that is locked in after all. It is then booked in the usual way.
 func (l *lostRelays) unbook(in *htlc.Incoming) {
-	i := l.lost.indexOfKnown(in.Channel, in.Hash)
-	if i < 0 {
+	f := l.lost.findKnown(in.Channel, in.Hash)
+	if f == nil {
 		return
 	}
 	var sum ln.Msat
-	l.lost.all[i].Booked = slices.DeleteFunc(l.lost.all[i].Booked, func(origin []byte) bool {
+	f.Booked = slices.DeleteFunc(f.Booked, func(origin []byte) bool {
 		part := htlc.ReadPart(origin)
 		if part.Of.HTLC == in.ID {
 			sum += part.Amount
@@ -106,14 +105,13 @@ func (l *lostRelays) unbook(in *htlc.Incoming) {
 		return part.Of.HTLC == in.ID
 	})
 	if sum > 0 {
-		l.post(i, -sum)
+		l.post(f, -sum)
 	}
 }
 
 // post enters a loss for a lostForward, and stores that.
-func (l *lostRelays) post(i int, amount ln.Msat) {
-	f := l.lost.all[i]
+func (l *lostRelays) post(f *lostForward, amount ln.Msat) {
 	f.Postings++
 	l.cfg.Feed.Post(ledger.Lost(l.env.Now(), f.Payer.Channel, f.Preimage.Hash(), amount))
-	l.env.Put(l.lost.key(i), codec.Marshal(f))
+	(*Switch)(l).saveLostForward(f)
 }

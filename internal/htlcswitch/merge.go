@@ -38,7 +38,7 @@ func (f *lostForward) merge(other *lostForward) error {
 	if f.Nonce == 0 && (f.Known || other.Known || f.Amount != other.Amount) {
 		return errors.New("the shards have different records of the forwards that an earlier release lost")
 	}
-	f.Payer, f.PartOf = cmp.Or(f.Payer, other.Payer), cmp.Or(f.PartOf, other.PartOf)
+	f.Payer, f.Former, f.Collected = cmp.Or(f.Payer, other.Payer), cmp.Or(f.Former, other.Former), cmp.Or(f.Collected, other.Collected)
 	if other.Postings > f.Postings {
 		f.Booked, f.Postings = other.Booked, other.Postings
 	}

@@ -77,7 +77,10 @@ type Closer struct {
 	// weighedTimeouts counts the Config.Timeouts that have been set against our own.
 	weighedTimeouts int
 	arrivals        arrivals
-	expiries        expirySearch
+	// unpaid has the Younger that have yet to be collected, which were last repeated at a height.
+	unpaid     []Younger
+	repeatedAt int32
+	expiries   expirySearch
 	// reported is the last Result.Stall, and recalled says that the wallet wants its coins.
 	reported wallet.Stall
 	recalled bool
@@ -117,8 +120,8 @@ func (c *Closer) Extend() {
 	for i := len(c.state.HTLCs); i < len(c.snap.HTLCs); i++ {
 		h := &c.snap.HTLCs[i]
 		c.state.HTLCs = append(c.state.HTLCs, progress{Preimage: h.Preimage, Reported: h.Reported})
-		if at := slices.IndexFunc(c.state.Shown, func(p ln.Preimage) bool { return p.Hash() == h.Hash }); at >= 0 && h.Offered {
-			c.accept(i, c.state.Shown[at])
+		if preimage := c.shownPreimage(h.Hash); preimage != nil && h.Offered && !c.needsOwnPayout(h) {
+			c.accept(i, *preimage)
 		}
 	}
 }
@@ -200,10 +203,13 @@ type Result struct {
 	Owed []uint64
 	// Unclaimable names, once each, the received HTLCs whose preimages would no longer bring us their money.
 	Unclaimable []uint64
-	// PaidOut has each offered HTLC that the snapshot lacks and the peer has claimed, once.
-	PaidOut []PaidOut
+	// Payouts has each offered HTLC that the snapshot may lack and the peer has claimed, once.
+	Payouts []LostPayout
+	// Absent names, at each block, the received HTLCs that were given to Fulfil and that a stale channel's close lacks.
+	Absent []uint64
 	// Younger names received HTLCs that the snapshot lacks, and that have the hash of one of the LostForwards.
-	Younger []Younger
+	// Unpaid repeats them at each block, until they are given to CollectYounger.
+	Younger, Unpaid []Younger
 	// Missed adds up those that were given to CollectYounger, and that the peer has now taken back for good, and our offers
 	// that have expired beyond our reach. It is negative for such an offer that is no loss after all.
 	Missed ln.Sat
@@ -262,6 +268,7 @@ func (t *turn) resolve() {
 	t.findArriving()
 	t.reportStranded()
 	t.report()
+	t.reportPayers()
 	t.obeyRecall()
 	if t.Height >= t.Tip {
 		if t.state.Close.Kind == Unspent {

@@ -80,6 +80,14 @@ func (c *Closer) Claimed() (ids []chainhash.Hash) {
 	return ids
 }
 
+// Outputs lists those that are watched.
+func (c *Closer) Outputs() (all []wire.OutPoint) {
+	for i := range c.state.Outputs {
+		all = append(all, c.state.Outputs[i].OutPoint)
+	}
+	return all
+}
+
 // spent records the spend of a watched output, and learns what it can from it.
 func (c *Closer) spent(o *output, tx *chain.Tx, height int32) {
 	o.SpentAt, o.Swept = height, 0

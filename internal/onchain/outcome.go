@@ -101,6 +101,9 @@ func (t *turn) reportOffered(index int, o *output) {
 	default: // waiting on would close the incoming channel too, which costs about as much as the HTLC
 		p.Reported = true
 	}
+	if outcome.Uncertain && t.HasPaid(h.Hash) {
+		t.ruleOutLoss(index)
+	}
 	t.result.Outcomes = append(t.result.Outcomes, outcome)
 }
 

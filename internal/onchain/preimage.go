@@ -38,6 +38,16 @@ func (c *Closer) Learn(id uint64, preimage ln.Preimage) {
 	}
 }
 
+// LearnUnrecorded is Learn for an id that only a lost state knew.
+func (c *Closer) LearnUnrecorded(preimage ln.Preimage) {
+	hash := preimage.Hash()
+	for i := range c.snap.HTLCs {
+		if h := &c.snap.HTLCs[i]; h.ID >= UnrecordedID && h.Hash == hash && !c.needsOwnPayout(h) {
+			c.Learn(h.ID, preimage)
+		}
+	}
+}
+
 // concedeAhead is the least that must be left of an incoming HTLC. Its channel refunds it with one block left, and may
 // read each block before this one does.
 const concedeAhead = 3
@@ -142,7 +152,7 @@ func (c *Closer) readSpend(o *output, witness wire.TxWitness, accept func(int, l
 	}
 	hash := preimage.Hash()
 	for i, h := range c.snap.HTLCs {
-		if h.Offered && h.Hash == hash && (i == o.HTLC || !certain) {
+		if h.Offered && h.Hash == hash && (i == o.HTLC || !certain && (!c.state.unread() || !c.needsOwnPayout(&h))) {
 			accept(i, preimage)
 		}
 	}

@@ -89,6 +89,8 @@ type state struct {
 	// Revealed has the received HTLCs whose claims we have published, and Unsure those that stand as PayerUnsure.
 	Revealed htlcSet `cbor:"31,keyasint,omitempty"`
 	Unsure   htlcSet `cbor:"32,keyasint,omitempty"`
+	// NoLoss has the offers that were failed or dismissed beside a payout of their hash, which was another's. It came with format 8.
+	NoLoss htlcSet `cbor:"33,keyasint,omitzero"`
 	// Testimony is in the order in which it was heard. TakingBack has the short hashes of those whose timeouts we have published.
 	Testimony  []Testimony `cbor:"40,keyasint,omitempty"`
 	TakingBack [][20]byte  `cbor:"41,keyasint,omitempty"`

@@ -23,6 +23,9 @@ type Testimony struct {
 	Used bool `cbor:"7,keyasint,omitzero"`
 }
 
+// isReceipt reports whether the HTLC is known to have left the commitments.
+func (word *Testimony) isReceipt() bool { return word.Amount != 0 && word.Expiry == 0 }
+
 // maxTestimony has room for a full commitment, and for the receipts that an honest peer adds.
 const maxTestimony = 2400
 
@@ -49,7 +52,7 @@ func (c *Closer) testimonyOn(offered bool, id uint64) int {
 // Heard counts the HTLCs on which the peer's word is kept.
 func (c *Closer) Heard() int { return len(c.state.Testimony) }
 
-// Hear adds to what the peer has said of an HTLC. Nothing comes of it until our state is Behind.
+// Hear adds to what the peer has said of an HTLC. Nothing comes of it until our state is Behind, unless it may be a doubted offer.
 func (c *Closer) Hear(word Testimony) {
 	all, i := &c.state.Testimony, c.testimonyOn(word.Offered, word.ID)
 	switch {
@@ -64,16 +67,25 @@ func (c *Closer) Hear(word Testimony) {
 // usePreimages acts on those that need no output of an unread commitment.
 func (t *turn) usePreimages() {
 	s := &t.state
-	if !s.Behind {
-		return
+	doubted := map[ln.Hash]int{}
+	for i := range t.snap.HTLCs {
+		if h := &t.snap.HTLCs[i]; h.ID >= UnrecordedID {
+			doubted[h.Hash]++
+		}
 	}
 	for i := range s.Testimony {
-		switch word := &s.Testimony[i]; {
-		case word.Used || word.Preimage == nil:
+		word := &s.Testimony[i]
+		expected := word.Offered && word.Preimage != nil && doubted[word.Hash] > 0
+		if expected {
+			doubted[word.Hash]--
+		}
+		switch {
+		case word.Used || word.Preimage == nil || !s.Behind && !expected:
 		case !word.Offered:
 			word.Used = t.Fulfil(word.ID, *word.Preimage)
 		case t.cfg.LostForwards != nil:
-			t.notePaidOut(PaidOut{Amount: word.Amount.Sat(), Preimage: *word.Preimage}, func() { word.Used = true })
+			t.reportTold(word)
+			word.Used = true
 		}
 	}
 }
@@ -133,25 +145,4 @@ func (c *Closer) timesOutUnread(u *unreadOutput) bool {
 // takingBack reports whether we have published the timeout of such an HTLC.
 func (c *Closer) takingBack(hash ln.Hash) bool {
 	return slices.Contains(c.state.TakingBack, hashes.RIPEMD160(hash))
-}
-
-// paidInLostState reports whether the peer has shown the preimage of a forward that has no known output in its newer commitment.
-func (t *turn) paidInLostState(index int) bool {
-	c := t.Closer
-	h := &c.snap.HTLCs[index]
-	alike := func(other HTLC) bool { return other.Offered && other.Hash == h.Hash }
-	if !c.state.unread() || h.Own || slices.IndexFunc(c.snap.HTLCs, alike) != index {
-		return false
-	}
-	for _, p := range c.state.PaidOut {
-		claimed := func(o output) bool {
-			return o.OutPoint == p.Output && o.HTLC == noHTLC && !o.TimedOut && t.final(o.SpentAt)
-		}
-		if p.Amount == h.Amount.Sat() && p.Preimage.Hash() == h.Hash && slices.ContainsFunc(c.state.Outputs, claimed) {
-			return true
-		}
-	}
-	return slices.ContainsFunc(c.state.Testimony, func(word Testimony) bool {
-		return word.Offered && word.Preimage != nil && word.Hash == h.Hash && (word.ID == h.ID || h.ID >= UnrecordedID)
-	})
 }

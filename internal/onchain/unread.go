@@ -167,7 +167,7 @@ func (t *turn) name(find func([]byte) []*output, forwards []ln.Preimage) bool {
 func (t *turn) takeKnown(find func([]byte) []*output) {
 	for i, named := range t.htlcOutputs() {
 		h := &t.snap.HTLCs[i]
-		if h.Offered && !t.mayTimeOut(i) {
+		if h.Offered && (!t.mayTimeOut(i) || t.needsOwnPayout(h) && t.superseded(h)) {
 			continue
 		}
 		for _, o := range find(t.state.Close.Keys.HTLCScript(h.terms(false))) {

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/btcsuite/btcd/wire/v2"
-
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/hashes"
 	"harborlane.example/spliced/internal/ln"
@@ -21,13 +19,6 @@ type Younger struct {
 	Index  uint32
 	Hash   ln.Hash
 	Amount ln.Sat
-}
-
-// PaidOut is such a payee's claim. One that it has only told us of has no Output, and may have no Amount.
-type PaidOut struct {
-	Output   wire.OutPoint `cbor:"1,keyasint"`
-	Amount   ln.Sat        `cbor:"2,keyasint"`
-	Preimage ln.Preimage   `cbor:"3,keyasint"`
 }
 
 // youngerWindow is how many blocks we allow the claim of such an HTLC, whose expiry is in no script that we can derive.
@@ -114,6 +105,7 @@ func (c *Closer) marks(hash ln.Hash) [2][]byte {
 // CollectYounger lets us claim a Younger. If the peer takes it back, or has, it is Missed.
 func (c *Closer) CollectYounger(index uint32, preimage ln.Preimage) {
 	marks := c.marks(preimage.Hash())
+	c.unpaid = slices.DeleteFunc(c.unpaid, func(y Younger) bool { return y.Index == index })
 	for i := range c.state.Outputs {
 		switch o := &c.state.Outputs[i]; {
 		case o.OutPoint.Index != index:
@@ -129,8 +121,8 @@ func (c *Closer) CollectYounger(index uint32, preimage ln.Preimage) {
 
 func (t *turn) reportYounger() {
 	s := &t.state
-	for s.ToldPaidOut < len(s.PaidOut) {
-		t.notePaidOut(s.PaidOut[s.ToldPaidOut], func() { s.ToldPaidOut++ })
+	for ; s.ToldPaidOut < len(s.PaidOut); s.ToldPaidOut++ {
+		t.reportClaimed(s.PaidOut[s.ToldPaidOut])
 	}
 	for i := range s.Outputs {
 		o := &s.Outputs[i]
@@ -145,38 +137,6 @@ func (t *turn) reportYounger() {
 			u.Missed, t.result.Missed = true, t.result.Missed+o.Amount
 		}
 	}
-}
-
-// notePaidOut reports a payment to the peer, unless count, which has it counted, shows it to be one that we knew of.
-func (t *turn) notePaidOut(p PaidOut, count func()) {
-	before := t.paidOut(p.Preimage)
-	count()
-	if t.paidOut(p.Preimage) > before {
-		t.result.PaidOut = append(t.result.PaidOut, p)
-	}
-}
-
-// paidOut counts the HTLCs of one hash that we are known to have offered. The snapshot, the peer's word and
-// its claims on chain may all tell of the same ones.
-func (c *Closer) paidOut(preimage ln.Preimage) int {
-	s, hash := &c.state, preimage.Hash()
-	var recorded, told, claimed int
-	for i := range c.snap.HTLCs {
-		if h := &c.snap.HTLCs[i]; h.Offered && h.Hash == hash {
-			recorded++
-		}
-	}
-	for i := range s.Testimony {
-		if word := &s.Testimony[i]; word.Offered && word.Used && word.Hash == hash {
-			told++
-		}
-	}
-	for _, p := range s.PaidOut[:s.ToldPaidOut] {
-		if p.Preimage == preimage {
-			claimed++
-		}
-	}
-	return max(recorded, told, claimed)
 }
 
 // youngerPath is path for an output with roleOther.

@@ -124,7 +124,9 @@ type (
 // The events of a close that has forwards which are younger than the disk.
 type (
 	// PaidOut says that the peer has claimed the outgoing HTLC of one.
-	PaidOut onchain.PaidOut
+	PaidOut onchain.LostPayout
+	// PayerAbsent names an incoming HTLC that was given a preimage, and that the lost state had removed.
+	PayerAbsent htlc.Unclaimable
 	// TimedOut says that an HTLC of a stale channel has gone back on chain.
 	TimedOut onchain.Timeout
 	// FoundPayer names an incoming HTLC with the hash of one. Resolve answers it, if it is to be collected.
@@ -189,6 +191,7 @@ func (*NeedCoins) event()     {}
 func (*OpenFailed) event()    {}
 func (*Outdated) event()      {}
 func (*Owes) event()          {}
+func (*PayerAbsent) event()   {}
 func (*TimedOut) event()      {}
 func (*PaidOut) event()       {}
 func (*Paused) event()        {}

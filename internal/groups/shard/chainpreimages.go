@@ -3,8 +3,12 @@ package shard
 import (
 	"bytes"
 	"encoding/binary"
+	"sync"
+
+	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/hashes"
@@ -13,7 +17,8 @@ import (
 )
 
 // A doubted part comes to light only when its payer is back, which may be long after its payee has claimed it.
-// So a shard that may get one keeps the preimages that blocks show, for as long as an HTLC can last.
+// So a shard that may get one keeps the preimages that blocks show, for as long as an HTLC can last. It leaves out
+// the closes of its own channels, which know whose HTLC each claim is, or report it as a payout.
 
 func shownKey(height int32) []byte {
 	return binary.BigEndian.AppendUint32([]byte(keyspace.ShownPreimages), uint32(max(height, 0)))
@@ -25,9 +30,18 @@ func (s *doubtedParts) keepShown(b *chain.Block) (changed bool) {
 		return false
 	}
 	expired := group.DeleteBelow(s.env, []byte(keyspace.ShownPreimages), shownKey(b.Height-htlcswitch.MaxExpiry))
+	watched := sync.OnceValue(func() map[wire.OutPoint]bool {
+		outputs := map[wire.OutPoint]bool{}
+		for _, e := range s.table.Active() {
+			for _, at := range channel.ClosingOutputs(e.Channel) {
+				outputs[at] = true
+			}
+		}
+		return outputs
+	})
 	for _, tx := range b.Txs {
 		for _, in := range tx.TxIn {
-			if preimage, ok := claimsWith(in.Witness); ok {
+			if preimage, ok := claimsWith(in.Witness); ok && !watched()[in.PreviousOutPoint] {
 				hash := preimage.Hash()
 				s.env.Put(append(shownKey(b.Height), hash[:]...), preimage[:])
 				changed = true
@@ -48,11 +62,10 @@ func claimsWith(witness [][]byte) (preimage ln.Preimage, ok bool) {
 	return preimage, bytes.Contains(witness[n-1], short[:])
 }
 
-// shownPreimages also has those that payees have given for HTLCs which the disk lacks.
 func (s *doubtedParts) shownPreimages() map[ln.Hash]ln.Preimage {
 	shown := map[ln.Hash]ln.Preimage{}
-	for _, preimage := range s.htlcSwitch.LostForwards() {
-		shown[preimage.Hash()] = preimage
+	if len(s.parts) == 0 {
+		return shown
 	}
 	s.env.Scan([]byte(keyspace.ShownPreimages), nil, func(key, value []byte) bool {
 		shown[ln.Hash(key[len(key)-len(ln.Hash{}):])] = ln.Preimage(value)

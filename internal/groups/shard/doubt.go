@@ -35,7 +35,7 @@ func (s *shard) doubt(choices []*entry, o htlc.Offer) (taken bool) {
 // doubtParked is doubt for an offer that the disk has as parked. A channel that the same disk has as force-closed cannot have carried
 // it since, and would raise its fee for the offer's deadline. So that one takes it only if no other does, to keep it from being made.
 func (s *shard) doubtParked(choices []*entry, o htlc.Offer) bool {
-	if len(o.Origin) > 0 && o.Origin[0] == htlc.OriginForward && s.mayLackChannels(choices) {
+	if len(o.Origin) > 0 && isReviewed(&o, choices) && s.mayLackChannels(choices) {
 		(*links)(s).Review(o) // It may have gone by a channel that is younger than the disk.
 		return true
 	}
@@ -45,8 +45,14 @@ func (s *shard) doubtParked(choices []*entry, o htlc.Offer) bool {
 
 // ended passes on how an offer ended in one channel. The failure of a doubted forward waits for the peer's others, known or lost.
 func (s *shard) ended(e *entry, origin []byte, hash ln.Hash, o htlc.Outcome) {
+	if channel.Dismissed(e.Channel, origin) {
+		return
+	}
 	if o.Preimage != nil {
 		activity{&s.host}.paidOut(e, origin)
+		s.dismissCopies(e, origin)
+	} else if s.awaitPayout(e, origin, hash, o) {
+		return
 	}
 	if p := s.doubted.repeated(origin); p != nil {
 		if o.Preimage == nil {
@@ -58,6 +64,31 @@ func (s *shard) ended(e *entry, origin []byte, hash ln.Hash, o htlc.Outcome) {
 	if o.Preimage != nil || !htlc.IsForward(origin) || !slices.ContainsFunc(e.remote.channels, elsewhere) {
 		s.htlcSwitch.Resolved(&htlc.Offer{Origin: origin, Hash: hash, Channel: e.Alias}, o)
 	}
+}
+
+// dismissCopies keeps the peer's other channels from booking a doubted offer that one of them has settled.
+func (s *shard) dismissCopies(e *entry, origin []byte) {
+	if !channel.MayHavePaid(e.Channel, origin) {
+		return
+	}
+	for _, other := range e.remote.channels {
+		if other != e && channel.DismissDoubted(other.Channel, origin) {
+			s.table.Touch(other)
+		}
+	}
+}
+
+// awaitPayout holds back a stale channel's failure of a forward, while a payout that it may be given has no payer.
+func (s *shard) awaitPayout(e *entry, origin []byte, hash ln.Hash, o htlc.Outcome) bool {
+	if !o.OnChain || o.Local.Code != op.OutcomeUnknown || !htlc.IsPlainForward(origin) || s.doubted.repeated(origin) != nil {
+		return false
+	}
+	offer := htlc.Offer{Channel: e.Alias, Hash: hash, Origin: origin}
+	preimage, pending := s.htlcSwitch.PayoutFor(&offer)
+	if preimage != nil || pending {
+		s.doubted.add(&doubtedPart{Offer: offer, Repeated: true})
+	}
+	return preimage != nil || pending
 }
 
 // carries reports whether a forward is under way here already: an override has taken back only its payer's shard.
@@ -87,6 +118,10 @@ func (s *shard) cleared(e *entry, o htlc.Offer) {
 	case own && slices.ContainsFunc(others, func(e *entry) bool { return e.Guard.Proved && !e.Progress().Settled }):
 		s.htlcSwitch.Resolved(&o, htlc.Outcome{OnChain: true, Local: errMayBeMade})
 	default:
+		// A routing peer need not be spliced, and says which channels it has only by reestablishing them.
+		if p := s.doubted.repeated(o.Origin); p != nil && o.Origin[0] == htlc.OriginRelay && e.remote.disowned == 0 {
+			s.doubted.drop(p)
+		}
 		s.ended(e, o.Origin, o.Hash, htlc.Outcome{Local: errInterrupted})
 	}
 }

@@ -29,7 +29,7 @@ type doubtedPart struct {
 	Offer htlc.Offer `cbor:"1,keyasint"`
 	// Repeated says that it is such a forward. Its payee's known channels may be in doubt about it too, and it outlasts their failures.
 	Repeated bool `cbor:"2,keyasint,omitzero"`
-	// Collected says that its preimage has been passed on. It waits only to learn whether one of those channels will book it.
+	// Collected is set only by 0.4.0. It says that its preimage has been passed on, and that it has yet to be booked.
 	Collected bool `cbor:"3,keyasint,omitzero"`
 }
 
@@ -45,17 +45,29 @@ type doubtedParts struct {
 	parts      []*doubtedPart
 	// newlyDoubted says that one of those has yet to be compared with the preimages that have been shown.
 	newlyDoubted bool
+	// payouts is what PayoutChanges was at the last comparison.
+	payouts uint64
 }
 
 func (s *doubtedParts) start(r *service.Registry) {
 	s.parts = group.All[doubtedPart](s.env, []byte(keyspace.DoubtedParts))
 	r.OnStep(service.Prepare, s.tickDoubtedParts)
+	r.OnStep(service.Review, func() (due time.Time) {
+		if s.hasNews() {
+			due = s.shared.Now
+		}
+		return due
+	})
 	r.OnBlock(s.keepShown)
 	r.OnBlock(s.reviewDoubtedParts)
 }
 
+func (s *doubtedParts) hasNews() bool {
+	return s.newlyDoubted || s.payouts != s.htlcSwitch.PayoutChanges()
+}
+
 func (s *doubtedParts) tickDoubtedParts() (due time.Time) {
-	if s.newlyDoubted {
+	if s.hasNews() {
 		s.endDoubtedParts(func(*htlc.Offer) *htlc.Outcome { return nil })
 	}
 	return due
@@ -150,6 +162,7 @@ func (s *doubtedParts) noteLostChannels() {
 // reviewDoubtedParts takes a block, and reports whether it may have stored anything.
 func (s *doubtedParts) reviewDoubtedParts(b *chain.Block) bool {
 	if len(s.parts) == 0 {
+		s.newlyDoubted = len(s.htlcSwitch.LostForwards()) > 0 // for the channels' own doubts
 		return false
 	}
 	s.noteLostChannels()
@@ -169,45 +182,71 @@ func (s *doubtedParts) reviewDoubtedParts(b *chain.Block) bool {
 	return true
 }
 
-// endDoubtedParts ends those whose preimage has been shown, and the others that have a failure.
+// endDoubtedParts ends the offers that were paid, in the channels too, and the parts that have a failure.
 func (s *doubtedParts) endDoubtedParts(failure func(*htlc.Offer) *htlc.Outcome) {
+	s.newlyDoubted, s.payouts = false, s.htlcSwitch.PayoutChanges()
 	shown := s.shownPreimages()
-	s.newlyDoubted = false
 	for _, p := range slices.Clone(s.parts) {
-		o := failure(&p.Offer)
-		if preimage, ok := shown[p.Offer.Hash]; ok {
-			o = &htlc.Outcome{Preimage: &preimage}
-		}
-		switch {
-		case p.Repeated:
-			s.endRepeated(p, o)
-		case o != nil:
+		preimage, pending := s.preimageOf(p, shown)
+		switch o := failure(&p.Offer); {
+		case preimage != nil && p.Repeated:
 			s.drop(p)
-			s.htlcSwitch.ResolvedOffBooks(&p.Offer, *o)
+			s.settle(&p.Offer, *preimage)
+		case preimage != nil:
+			s.drop(p)
+			s.htlcSwitch.ResolvedOffBooks(&p.Offer, htlc.Outcome{Preimage: preimage})
+		case o != nil && !pending:
+			s.drop(p)
+			// The last word is left to any known channel that may have carried it.
+			if !p.Repeated || len(s.holders(&p.Offer)) == 0 {
+				s.htlcSwitch.Resolved(&p.Offer, *o)
+			}
+		}
+	}
+	if len(s.htlcSwitch.LostForwards()) == 0 {
+		return
+	}
+	for _, e := range s.table.Active() {
+		for _, o := range channel.DoubtedForwards(e.Channel) {
+			if preimage, _ := s.htlcSwitch.PayoutFor(&o); preimage != nil && s.repeated(o.Origin) == nil {
+				s.settle(&o, *preimage)
+			}
 		}
 	}
 }
 
-// endRepeated takes nil while the forward is undecided. It leaves the last word to any known channel that may have carried it.
-func (s *doubtedParts) endRepeated(p *doubtedPart, o *htlc.Outcome) {
-	if o != nil && o.Preimage != nil && !p.Collected {
-		p.Collected = true
-		s.env.Put(p.key(), codec.Marshal(p))
-		s.htlcSwitch.Collect(p.Offer.Origin, *o.Preimage)
+func (s *doubtedParts) preimageOf(p *doubtedPart, shown map[ln.Hash]ln.Preimage) (_ *ln.Preimage, pending bool) {
+	// Once a payout is known, a block may be showing our own claim for it.
+	if preimage, ok := shown[p.Offer.Hash]; ok && !s.htlcSwitch.HasPayout(p.Offer.Hash) {
+		return &preimage, false
 	}
-	if o == nil && !p.Collected {
-		return
+	if p.Collected {
+		return s.htlcSwitch.PayoutFor(&htlc.Offer{Hash: p.Offer.Hash})
 	}
-	inDoubt := slices.ContainsFunc(s.choices(p.Offer.Channel, ln.NodeID{}), func(e *entry) bool { return channel.MayHavePaid(e.Channel, p.Offer.Origin) })
+	return s.htlcSwitch.PayoutFor(&p.Offer)
+}
+
+// holders lists the channels that are in doubt about an offer.
+func (s *doubtedParts) holders(o *htlc.Offer) []*entry {
+	return slices.DeleteFunc(slices.Clone(s.choices(o.Channel, ln.NodeID{})), func(e *entry) bool { return !channel.MayHavePaid(e.Channel, o.Origin) })
+}
+
+// settle has a doubted offer booked exactly once: by a channel that has paid for its preimage, or else as a gain.
+func (s *doubtedParts) settle(o *htlc.Offer, preimage ln.Preimage) {
+	booked := false
+	for _, e := range s.holders(o) {
+		s.table.Touch(e)
+		if !booked && channel.SettleDoubted(e.Channel, o.Origin, preimage) {
+			booked = true
+		} else {
+			channel.DismissDoubted(e.Channel, o.Origin)
+		}
+	}
 	switch {
-	case p.Collected && inDoubt:
-	case p.Collected:
-		s.drop(p)
-		s.htlcSwitch.BookCollected(&p.Offer)
-	case inDoubt:
-		s.drop(p)
+	case booked:
+	case htlc.IsPlainForward(o.Origin):
+		s.htlcSwitch.Collect(o, preimage)
 	default:
-		s.drop(p)
-		s.htlcSwitch.Resolved(&p.Offer, *o)
+		s.htlcSwitch.ResolvedOffBooks(o, htlc.Outcome{Preimage: &preimage})
 	}
 }

@@ -237,3 +237,22 @@ func TestARestoredHubCollectsAForgottenFirstPaymentWhateverItsFee(t *testing.T) 
 		})
 	}
 }
+
+func TestTheClaimOfAKnownHTLCCollectsNoDoubtedPayment(t *testing.T) {
+	f := newFirstHold(t, true)
+	second := f.Open(f.hub, rig.Capacity, rig.Half.Msat(), f.Node("second", rig.Options{}))[0].Far
+	f.start()
+	f.deliver()
+	f.wire.Cut()
+	second.Call(new(*f.request))
+	f.Advance(time.Second)
+	f.hub.Crash()
+	f.payer.Wire.Connect()
+	second.Wire.Connect()
+	f.phone.Call(&op.Close{Channel: f.phone.Channels()[0].Alias, Force: true})
+	f.claim()
+	rig.Equal(f.World, "the first payment", f.payment().Status, op.PaymentSucceeded)
+	f.Mine(400)
+	f.payer = second
+	rig.Equal(f.World, "the second", f.payment().Status, op.PaymentFailed)
+}

@@ -61,7 +61,9 @@ func (s *shard) act(e *entry, event events.Event) {
 	case *events.Untold:
 		s.htlcSwitch.Disown((*htlc.Unclaimable)(ev))
 	case *events.PaidOut:
-		s.htlcSwitch.PaidOut(e.Peer, ev.Preimage, ev.Amount.Msat(), ev.Output != wire.OutPoint{}, mayBeUnpaid(e))
+		s.htlcSwitch.PaidOut(e.Peer, ev.Preimage, ev.Amount.Msat(), ev.Output != wire.OutPoint{}, mayBeUnpaid(e), ev.For)
+	case *events.PayerAbsent:
+		s.htlcSwitch.PayerAbsent(ev.Channel, ev.ID, ev.Hash)
 	case *events.TimedOut:
 		s.htlcSwitch.ShareTimeout(onchain.Timeout(*ev))
 	case *events.FoundPayer:

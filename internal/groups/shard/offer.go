@@ -57,7 +57,7 @@ func usable(choices []*entry, o *htlc.Offer) []*entry {
 // A payment waits only for the channel that said so.
 func (l *links) Offer(o htlc.Offer) (refusal *op.Error) {
 	choices := l.choices(o.Channel, o.Peer)
-	if o.Doubtful && o.Origin[0] == htlc.OriginForward && l.mayLackChannels(choices) {
+	if o.Doubtful && isReviewed(&o, choices) && l.mayLackChannels(choices) {
 		l.Review(o)
 		return nil
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/recovery"
@@ -27,8 +28,16 @@ func (l *links) Review(o htlc.Offer) {
 		return
 	}
 	(*shard)(l).doubt(choices, o)
+	if len(choices) > 0 && o.Channel == 0 { // a relay's names only its peer
+		o.Channel = choices[0].Alias
+	}
 	o.Peer = l.payeeOf(o.Channel)
 	l.doubted.add(&doubtedPart{Offer: o, Repeated: true})
+}
+
+// isReviewed reports whether a doubtful offer is one for Review, which stores it under one of its payee's channels.
+func isReviewed(o *htlc.Offer, choices []*entry) bool {
+	return o.Origin[0] == htlc.OriginForward || o.Origin[0] == htlc.OriginRelay && len(choices) > 0 && format.Active() >= 8
 }
 
 // reviewPart is Review for an offer that names an order. If the order has been forgotten, any channel may be carrying it.

@@ -37,5 +37,6 @@ func (l *links) CarriesPartOf(payment htlc.PaymentID) bool {
 	prefix := payment.Prefix()
 	isPart := func(origin []byte) bool { return bytes.HasPrefix(origin, prefix) }
 	return slices.ContainsFunc(l.table.Active(), func(e *entry) bool { return channel.OwesOutcome(e.Channel, isPart) }) ||
-		slices.ContainsFunc(l.parking.all(), func(p *parked) bool { return isPart(p.offer.Origin) })
+		slices.ContainsFunc(l.parking.all(), func(p *parked) bool { return isPart(p.offer.Origin) }) ||
+		slices.ContainsFunc(l.doubted.parts, func(p *doubtedPart) bool { return p.Repeated && isPart(p.Offer.Origin) })
 }

@@ -1,0 +1,67 @@
+package payer_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/network/route"
+	"harborlane.example/spliced/internal/op"
+)
+
+// relayedAfterABackup has a backup in which a relay has yet to reach the first routing peer, its only way. meanwhile may
+// change that peer's channels. The hub is restored while the payee holds the payment.
+func (w *network) relayedAfterABackup(amount ln.Msat, meanwhile func()) *bill {
+	w.out[1].Wire.Cut()
+	w.routes.Graph.SetRoom(w.out[1].Far.ID, 0)
+	b := w.holdInvoice(amount)
+	w.out[0].Wire.Cut()
+	b.begin(w.phone.Node)
+	w.Advance(100 * time.Millisecond)
+	disk := w.hub.Backup()
+	w.out[0].Wire.Connect()
+	meanwhile()
+	w.Advance(10 * time.Second)
+	require.Equal(w.t, op.InvoiceHeld, b.status())
+	w.hub.RollBack(disk)
+	w.hub.Recover()
+	w.settle()
+	w.pass(20)
+	b.accept()
+	w.pass(10)
+	return b
+}
+
+func TestARestoredHubCollectsARelayThatWentByAYoungerChannel(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, setup{hub: rig.Options{Alone: true}, windowed: true})
+	b := w.relayedAfterABackup(small, func() {
+		old := w.out[0]
+		rig.Replace(old.Far.Out, func(*lnwire.ChannelReestablish) []lnwire.Message { return nil })
+		w.Open(old.Far.Node, rig.Capacity, rig.Half.Msat(), w.hub)
+	})
+	w.succeeded(b.awaitEnd(w.phone.Node), price.Fee(small))
+	w.pass(1200)
+	w.books(w.hub)
+}
+
+func TestARelayThatWentByTwoChannelsOfOnePeerIsBookedOnce(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, setup{hub: rig.Options{Alone: true}, windowed: true})
+	w.Open(w.out[0].Far.Node, rig.Capacity, rig.Half.Msat(), w.hub)
+	w.routes.Graph.SetRoom(w.out[0].Far.ID, 2*large)
+	w.routes.edit = func(q *route.Query, _ []route.Path) []route.Path {
+		half := *q
+		half.Amount /= 2
+		paths, _ := w.routes.Graph.Find(&half, w.Now())
+		return append(paths, paths...)
+	}
+	b := w.relayedAfterABackup(large, func() {})
+	w.succeeded(b.awaitEnd(w.phone.Node), price.Fee(large))
+	w.pass(1200)
+	w.books(w.hub)
+}
