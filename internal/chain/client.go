@@ -76,6 +76,9 @@ type Client struct {
 	// Only the following goroutine uses these.
 	outputs  map[wire.OutPoint]remembered
 	feesRead time.Time
+	// feesFrom is the server that was in use then, and feesAt its height.
+	feesFrom *server
+	feesAt   int32
 	// feesAstray is since when requests for an estimate have had no answer, if the last had none.
 	feesAstray time.Time
 	estimation *estimation

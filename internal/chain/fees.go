@@ -86,7 +86,9 @@ func (c *Client) askEstimate(ctx context.Context, now time.Time) (ln.FeeRate, er
 func (c *Client) readFees(ctx context.Context) error {
 	// By the wall clock, since the other stands still while a device sleeps.
 	now := time.Now().Round(0)
-	if c.fees.method == "" || now.Sub(c.feesRead).Abs() < feePolls*c.poll {
+	// An estimate is no newer than its server's blocks.
+	active, _ := c.rpc.current()
+	if c.fees.method == "" || now.Sub(c.feesRead).Abs() < feePolls*c.poll && active == c.feesFrom && c.tip.Height-maxLag <= c.feesAt {
 		return nil
 	}
 	rate, err := c.askEstimate(ctx, now)
@@ -110,7 +112,7 @@ func (c *Client) readFees(ctx context.Context) error {
 		c.feesAstray = at
 	}
 	if !c.awaitsEstimate() {
-		c.feesRead = now
+		c.feesRead, c.feesFrom, c.feesAt = now, active, c.tip.Height
 	}
 	if had := market.own.Swap(int64(rate)) != 0; rate == 0 && (had || !c.greeted) {
 		c.log.Warn("no chain server has a fee estimate", "last_sat_per_vbyte", last.SatPerVByte(), "error", err)
@@ -135,6 +137,10 @@ func (c *Client) estimateElsewhere(ctx context.Context) ln.FeeRate {
 	ctx, cancel := context.WithTimeout(ctx, c.rpc.patience/2)
 	defer cancel()
 	for _, other := range c.rpc.standby() {
+		var info struct{ Blocks int32 }
+		if other.Call(ctx, &info, "getblockchaininfo") != nil || c.tip.Height-maxLag > info.Blocks {
+			continue
+		}
 		if rate, err := c.fees.estimate(ctx, other.Call); err == nil {
 			return rate
 		}

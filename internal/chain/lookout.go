@@ -60,6 +60,8 @@ type Lookout struct {
 	waking  bool
 	// priced is when the server last answered with what can be taken for the present market.
 	priced time.Time
+	// pricedAt is its height then.
+	pricedAt int32
 
 	awaited blockWaits
 	missed  int32
@@ -177,7 +179,7 @@ func (l *Lookout) Answered(asked time.Time, r Report) {
 		if lags, _ := l.judge(asked); lags != "" && lags != Starved {
 			l.priced = time.Time{}
 		} else if !r.Unpriced {
-			l.priced = asked
+			l.priced, l.pricedAt = asked, r.Height
 		}
 	}
 	l.awaited.check(asked, l.awake, r.Height)
@@ -266,9 +268,9 @@ func (l *Lookout) Sight(now time.Time) Sight {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.checkBeat(now)
-	s := Sight{Awake: l.awake, Missed: l.missed, Guessing: l.Guessing()}
+	s := Sight{Awake: l.awake, Missed: l.missed, Guessing: l.Guessing(), Dearest: ln.FeeRate(l.market.dearest.Load())}
 	s.Blind, s.Reason = l.judge(now)
-	s.Unpriced = l.Floating && (l.priced.IsZero() || now.Sub(l.priced) >= rateLife)
+	s.Unpriced = l.Floating && (l.priced.IsZero() || now.Sub(l.priced) >= rateLife || l.report.Height-maxLag > l.pricedAt)
 	s.Waking = l.waking && s.Blind != Silent
 	if l.report.Headers-maxLag > l.report.Height && now.Sub(l.moved) < syncStall {
 		s.Coming = l.report.Headers

@@ -26,8 +26,8 @@ const (
 
 // market is what a Lookout holds about fees.
 type market struct {
-	own, others atomic.Int64
-	guessing    atomic.Bool
+	own, others, dearest atomic.Int64
+	guessing             atomic.Bool
 }
 
 // Estimate returns the market's rate by this machine's own servers, or zero.
@@ -52,6 +52,9 @@ func (l *Lookout) Quote(estimates []ln.FeeRate) {
 
 // Guess says whether the Source's fee rate rests on no server's estimate.
 func (l *Lookout) Guess(guessing bool) { l.market.guessing.Store(guessing) }
+
+// Dispute takes the highest estimate of the servers that may be the only honest one.
+func (l *Lookout) Dispute(dearest ln.FeeRate) { l.market.dearest.Store(int64(dearest)) }
 
 // Guessing returns what Guess last said.
 func (l *Lookout) Guessing() bool { return l != nil && l.market.guessing.Load() }

@@ -138,3 +138,27 @@ func TestAPhoneWithAFastClockSeesFromItsStart(t *testing.T) {
 		require.Equal(t, c.want, client.Lookout().Sight(time.Now()).Blind, "%+v", c)
 	}
 }
+
+func TestAStalledFallbackLendsNoEstimate(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	first, stalled := chaintest.NewFaulty(t, r.url), chaintest.NewFaulty(t, r.url)
+	stalled.Set(chaintest.Fault{StuckAt: r.Tip()})
+	r.mine(10)
+	c := dial(t, chain.Config{URL: first.URL, Fallbacks: []chain.Server{{URL: stalled.URL}}})
+	awaitOffDuty(t, c)
+	first.Set(chaintest.Fault{Refuses: "estimatesmartfee"})
+	require.Eventually(t, c.Lookout().Guessing, patience, time.Millisecond)
+}
+
+func TestAnEstimateDoesNotOutliveItsBlocks(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1)
+	c, err := chain.Dial(t.Context(), chain.Config{URL: r.url, Poll: time.Hour})
+	require.NoError(t, err)
+	defer c.Close()
+	r.SetFeeRate(ln.SatPerVByte(60))
+	r.mine(10)
+	next(t, c, chain.Cursor{Height: r.Tip().Height - 1})
+	require.Equal(t, ln.SatPerVByte(60), c.FeeRate())
+}

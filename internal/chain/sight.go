@@ -1,6 +1,10 @@
 package chain
 
-import "time"
+import (
+	"time"
+
+	"harborlane.example/spliced/internal/ln"
+)
 
 // Blindness names a reason why a Source's tip cannot be taken for the present.
 type Blindness string
@@ -28,6 +32,8 @@ type Sight struct {
 	Guessing bool
 	// Unpriced says that it may be long out of date: no server has answered lately, or since a start or a suspension.
 	Unpriced bool
+	// Dearest, if set, is what the market may cost by the highest of several estimates.
+	Dearest ln.FeeRate
 	// Blind, if set, says that blocks may exist which we do not have, and Reason says so in words.
 	Blind  Blindness
 	Reason string

@@ -36,3 +36,28 @@ func RefundBudget(amount ln.Sat, weight ln.Weight, waited int32) ln.Sat {
 // WalletBudget is what related transactions of the wallet may cost in all, unless the operator asks for more: a tenth of
 // what they pay out, and a hundredth of the change that waits with them.
 func WalletBudget(paidOut, change ln.Sat) ln.Sat { return paidOut/10 + change/100 }
+
+const (
+	// sightingLife is the most blocks for which two sightings of a dear market vouch. What it did in a longer gap is unknown.
+	sightingLife = 18
+	// sightingGap spares a write in each block.
+	sightingGap = 6
+)
+
+// Dear is a stretch in which the market has been over a PatientFee whenever we looked. The zero value is none.
+type Dear struct {
+	// Seen is the last sighting. Since is the first, moved forward by the blocks that nothing vouches for.
+	Since, Seen int32
+}
+
+// See adds a sighting.
+func (d Dear) See(height int32) Dear {
+	gap := height - max(d.Since, d.Seen)
+	switch {
+	case d.Since == 0:
+		return Dear{height, height}
+	case gap < sightingGap:
+		return d
+	}
+	return Dear{d.Since + max(0, gap-sightingLife), height}
+}

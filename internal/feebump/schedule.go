@@ -28,3 +28,13 @@ func SettlementRate(last, least, market ln.FeeRate, waited, deadline int32) ln.F
 	}
 	return max(market, min(max(last*3/2, least), maxOverMarket*market))
 }
+
+// sleepersSteps is how often the Due of a sleeper halves over a whole window: once a day, in the two weeks that a phone has to punish.
+const sleepersSteps = 14
+
+// SleepersDue is Due for a node that may run only now and then, and so miss the last blocks. Its steps are spread over the whole
+// window, from the height at which that opened, and the last is one step before the deadline.
+func SleepersDue(amount ln.Sat, opened, deadline, height int32) ln.Sat {
+	step := max(1, (deadline-opened)/sleepersSteps)
+	return Due(amount, (deadline-height)/step, 0)
+}

@@ -71,6 +71,7 @@ func (t *turn) addToBatch(q *quote, s spend) {
 		q.fallback.Fee, q.fallback.Weight = q.fallback.Fee+s.Terms.Fee, q.fallback.Weight+bolt3.TxBaseWeight+s.weight()
 	}
 	t.addSpend(q, s)
+	t.hasten(q, s)
 }
 
 // leaveOutAhead is how many blocks before an HTLC can be lost its batch stops waiting for lower fees or for more coins.
@@ -101,7 +102,7 @@ func (t *turn) prepaidFee(s spend) ln.Sat {
 
 // lostAfter is the last block for which a spend can wait.
 func (t *turn) lostAfter(s spend) int32 {
-	if s.Role != roleHTLC || s.Terms.Offered || t.state.Close.Kind == Revoked {
+	if s.Role != roleHTLC || t.timesOut(s.output) || t.state.Close.Kind == Revoked {
 		return s.deadline
 	}
 	return s.lastSafeBlock()

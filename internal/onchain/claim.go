@@ -111,6 +111,7 @@ const penaltyPatience = 144
 func (t *turn) sweep(s spend, patient ln.Sat) {
 	q := quote{id: claimID{Output: s.OutPoint}, weight: s.weightAlone(t.snap.Sweep)}
 	t.addSpend(&q, s)
+	t.hasten(&q, s)
 	if s.Terms != nil && s.Terms.Bonded && !t.timesOut(s.output) {
 		q.prepaid = t.fairPrepaid() // it may rise as far as the prepaid claim that it replaces
 	}
@@ -170,6 +171,12 @@ func (c *Closer) batchID(p purse) claimID {
 // forgetBid takes the spend of an HTLC output in a block. The batch that held it has left every mempool, so the
 // next claim of its purse replaces nothing.
 func (c *Closer) forgetBid(o *output, tx *chain.Tx) {
+	if o.Role == roleHTLC && o.Terms.Offered && c.ownCommitment() {
+		id := c.batchID((&turn{Closer: c}).timeoutPurse(o))
+		if b := c.state.Bids[id]; b.Claims > 0 {
+			c.state.Bids[id] = bid{Rate: b.Rate, Height: b.Height}
+		}
+	}
 	if c.state.Close.Kind != Ours || o.HTLC == noHTLC || c.state.HTLCs[o.HTLC].Preimage == nil || o.Terms.Offered {
 		return
 	}

@@ -8,6 +8,7 @@ import (
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/feebump"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -100,6 +101,13 @@ func (t *turn) cushion(s spend) ln.Sat {
 	return s.Amount / cushionShare
 }
 
+// hasten brings forward what is due for a spend that the peer can take at its deadline, unless the node is sure to be running then.
+func (t *turn) hasten(q *quote, s spend) {
+	if (t.MaySleep || !t.Stays) && s.deadline != noDeadline && !t.timesOut(s.output) {
+		q.due += feebump.SleepersDue(s.Amount, s.At, s.deadline, t.Height) - feebump.Due(s.Amount, s.deadline, t.Height)
+	}
+}
+
 // lastChance reports whether a spend has too few blocks left to raise its bid step by step.
 func (t *turn) lastChance(s spend) bool {
 	if !t.timesOut(s.output) {
@@ -125,10 +133,24 @@ func (t *turn) affordable(q quote) bool { return t.marketFee(q, q.weightWith(1))
 func (t *turn) patientFee(at wire.OutPoint, amount ln.Sat, weight ln.Weight) ln.Sat {
 	if t.FeeRate.Fee(weight) <= feebump.PatientFee(amount, weight, 0) {
 		delete(t.state.Waiting, at)
+		delete(t.state.DearAt, at)
 	} else {
-		t.wait(at)
+		t.seeDear(at)
 	}
 	return feebump.PatientFee(amount, weight, t.Height-t.waitingSince(at))
+}
+
+// seeDear keeps the blocks that the node has slept through out of an output's wait. Before format 8, which only a cluster can be, all count.
+func (t *turn) seeDear(at wire.OutPoint) {
+	t.wait(at)
+	if format.Active() < 8 {
+		return
+	}
+	if t.state.DearAt == nil {
+		t.state.DearAt = map[wire.OutPoint]int32{}
+	}
+	dear := feebump.Dear{Since: t.state.Waiting[at], Seen: t.state.DearAt[at]}.See(t.Height)
+	t.state.Waiting[at], t.state.DearAt[at] = dear.Since, dear.Seen
 }
 
 func (t *turn) wait(at wire.OutPoint) {
@@ -151,13 +173,19 @@ func (t *turn) raise(q quote, weight ln.Weight) bid {
 	b := t.state.Bids[q.id]
 	tx := q.tx(weight)
 	rate := max(b.Rate, t.FeeRate, tx.Parent.Rate(), min(2*t.FeeRate, tx.Reaches(q.cushion)))
+	due := tx.Reaches(q.due)
+	// A block that has voided a timeout says nothing about its fee, so the payee cannot raise it that way, until the last blocks.
+	voided := q.id.Purse.whole().Use == forTimeouts && b.Fee == 0 && q.cushion == 0
+	if voided {
+		due = 0
+	}
 	if b.Rate > 0 && t.Height > b.Height {
-		rate = max(rate, feebump.ClaimRate(b.Rate, t.FeeRate, tx.Reaches(q.due), q.racing))
+		rate = max(rate, feebump.ClaimRate(b.Rate, t.FeeRate, due, q.racing))
 	}
 	if b.Rate > 0 && t.Height >= b.Height+doubtEstimateAfter && cmp.Or(q.deadline, noDeadline) != noDeadline {
 		rate = max(rate, min(5*b.Rate/4, 2*t.FeeRate, tx.Reaches(max(2*q.limit/cushionShare, q.prepaid))))
 	}
-	if rate > b.Rate {
+	if rate > b.Rate || voided {
 		b.Rate, b.Height = rate, t.Height
 	}
 	return b

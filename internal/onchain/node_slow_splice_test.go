@@ -111,3 +111,18 @@ func TestForcingACloseThatStaysUnminedKeepsItsAlarm(t *testing.T) {
 	require.Len(t, w.Chain.Mempool(), 1, "no child pays for a spike")
 	require.Contains(t, w.payee.View().Alarm, "not being mined")
 }
+
+func TestOneSpikeAfterAWeekOffDoesNotBumpACooperativeClose(t *testing.T) {
+	t.Parallel()
+	w := newTown(t)
+	w.closeSlowly(ln.SatPerVByte(30))
+	w.hub.Stop()
+	w.payee.Stop()
+	w.Mine(1000)
+	w.Chain.SetFeeRate(ln.SatPerVByte(190))
+	w.payee.Restart()
+	w.Advance(time.Minute)
+	require.Len(t, w.Chain.Mempool(), 1, "the close has no child")
+	w.Mine(3 * 144)
+	require.Empty(t, w.Chain.Mempool(), "a market that stays dear is paid")
+}

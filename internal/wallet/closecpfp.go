@@ -10,6 +10,7 @@ import (
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/feebump"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -33,6 +34,9 @@ type Close struct {
 	ChildFee ln.Sat `cbor:"4,keyasint,omitzero"`
 	// Refused is the mempool's last answer.
 	Refused bool `cbor:"5,keyasint,omitzero"`
+	// These are the feebump.Dear of its child.
+	DearSince int32 `cbor:"6,keyasint,omitzero"`
+	DearAt    int32 `cbor:"7,keyasint,omitzero"`
 }
 
 // earlierCloses returns those that p was signed to replace, oldest first. A child of either end's may keep one in the mempool.
@@ -97,13 +101,16 @@ func (w *Wallet) lift(p *published) bool {
 			n = i
 		}
 	}
-	if waited < 0 || n < 0 {
+	if waited < 0 || n < 0 || w.source.Lookout().Sight(w.env.Now()).Unpriced {
 		return false
 	}
 	coin, rate := w.OwnCoin(wire.OutPoint{Hash: p.id, Index: uint32(n)}, p.tx.TxOut[n]), w.source.FeeRate()
 	own := bolt3.TxBaseWeight + bolt3.KeyInputWeight + changeWeight
 	next := feebump.Tx{Weight: own, Parent: feebump.Bid{Fee: p.Close.Fee, Weight: p.weight()}, Replaces: feebump.Bid{Fee: p.Close.ChildFee, Weight: own}}
 	fee := next.Needs(rate)
+	if format.Active() >= 8 {
+		waited = w.waitedForMarket(p, fee > feebump.PatientFee(coin.Amount, p.weight()+own, 0))
+	}
 	if rate.Fee(p.weight()) <= p.Close.Fee || fee < next.Least() ||
 		fee > min(feebump.PatientFee(coin.Amount, p.weight()+own, waited), coin.Amount-changeDust) {
 		return false
@@ -119,4 +126,18 @@ func (w *Wallet) lift(p *published) bool {
 	w.savePublished(p)
 	w.Log.Info("bumped a cooperative close", "txid", p.id, "by", child.TxHash(), "fee_sat", fee)
 	return true
+}
+
+// waitedForMarket notes whether a close's child is over its limit, and returns for how many blocks it has been seen to be.
+func (w *Wallet) waitedForMarket(p *published, over bool) (blocks int32) {
+	before, now := feebump.Dear{Since: p.Close.DearSince, Seen: p.Close.DearAt}, feebump.Dear{}
+	if over {
+		now = before.See(w.state.Height)
+		blocks = w.state.Height - now.Since
+	}
+	if now != before {
+		p.Close.DearSince, p.Close.DearAt = now.Since, now.Seen
+		w.savePublished(p)
+	}
+	return blocks
 }

@@ -19,7 +19,6 @@ import (
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/chain/consensus"
-	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/sys/bell"
 )
 
@@ -68,7 +67,7 @@ type Client struct {
 	best    *headers
 	readers map[string]*reader
 	outbox  []*outgoing
-	feeRate ln.FeeRate
+	fees    market
 	sighted bool
 	// awake is the last suspension that has been acted on, and charged the last call of chargeStragglers.
 	awake, charged time.Time
@@ -88,7 +87,8 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{
-		network: cfg.Network, dial: cfg.Dial, log: cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)), paced: cfg.Paced, feeRate: rate,
+		network: cfg.Network, dial: cfg.Dial, log: cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)), paced: cfg.Paced,
+		fees:    market{rate: rate, initial: rate},
 		lookout: &chain.Lookout{MaxTipAge: cfg.MaxTipAge, Period: beat, Floating: floating},
 		cache:   newCache(), downloading: make(chan struct{}, 1), readers: map[string]*reader{}, updated: make(chan struct{}),
 	}

@@ -19,7 +19,7 @@ func (c *Client) current(one *server) bool {
 
 // trails reports whether a server that has findings lacks blocks which could hold something final.
 func (c *Client) trails(one *server) bool {
-	return one.findings.upTo.Height+chain.FinalDepth <= c.best.Height()
+	return one.findings.upTo.Height+chain.FinalDepth <= c.best.tip().Height
 }
 
 // searched reports whether a server has searched for every reader, as far as it has the best chain.
@@ -64,6 +64,7 @@ func (c *Client) tellLookout(now time.Time) {
 		return
 	}
 	report := chain.Report{Height: c.best.Height(), Headers: c.best.Height(), Stamp: c.best.at(c.best.Height()).Timestamp}
+	report.Unpriced = c.lookout.Guessing() // A light phone has no blocks to guess from.
 	if c.paced {
 		report.Pace = c.best.pace()
 	}

@@ -55,6 +55,8 @@ type Node struct {
 	Guessing bool
 	// Unpriced says that it may be long out of date. What has no deadline waits for a server's answer.
 	Unpriced bool
+	// Dearest is as in chain.Sight.
+	Dearest ln.FeeRate
 	// Blind says that what the peers say cannot be checked against the chain just now.
 	Blind bool
 	Grace GracePeriod
@@ -73,6 +75,9 @@ func (n *Node) Surely() ln.FeeRate {
 	}
 	return n.Market()
 }
+
+// NoEstimate reports whether the rate is unknown although the servers answer, which may last.
+func (n *Node) NoEstimate() bool { return n.Unpriced && n.Guessing && !n.Blind }
 
 // Final reports whether something mined at that height is past any reorg that we allow for.
 func (n *Node) Final(height int32) bool { return chain.Depth(height, n.Height) >= chain.FinalDepth }

@@ -15,6 +15,7 @@ import (
 	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/channel/fees"
 	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/feebump"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/wallet"
@@ -81,7 +82,7 @@ func (c *Cooperative) negotiate() (wake time.Time) {
 		return wake
 	}
 	if c.terms.Opener && c.phase == noFeeOffered && c.ready() {
-		if c.node.Unpriced {
+		if c.node.Unpriced && !c.node.NoEstimate() {
 			return now.Add(base.PriceRetry)
 		}
 		fee, limits := c.fees()
@@ -170,6 +171,9 @@ func (c *Cooperative) stall(reason string) {
 // it has a limit of its own. The other side sees only to it that the transaction has an output.
 func (c *Cooperative) fees() (ln.Sat, lnwire.FeeRange) {
 	rate, weight := c.node.Surely(), c.weight()
+	if c.terms.Opener && c.node.NoEstimate() { // Waiting might never end, and the last rate may be a spike's.
+		rate = min(c.node.Market(), feebump.CalmRate)
+	}
 	ours, most := c.commits.Folded().Ours.Sat(), c.commits.Folded().Theirs.Sat()
 	switch {
 	case c.terms.Opener:

@@ -72,12 +72,14 @@ func (r *Rates) CheckClaimFees(m *lnwire.UpdateAddHTLC) error {
 // Unenforceable reports whether an incoming HTLC's preimage must stay secret, because its offerer could take
 // that and then keep the money, or have it burnt. A peer that has never offered prepaid transactions is trusted as before.
 func (r *Rates) Unenforceable(h *commitments.HTLC) bool {
-	market, fee := r.node.Market(), h.FeeOn(true)
+	market, fee := max(r.node.Market(), r.node.Dearest), h.FeeOn(true)
 	switch {
 	case fee > max(maxPeerRate(r.node), r.commits.Rate()).Fee(r.terms.Format.Scheme().SuccessWeight()):
 		return true
 	case !r.NeedsPrepaid() || h.Bonded || r.terms.Local.Trims(h.Amount):
 		return false
+	case r.node.NoEstimate(): // A prepaid fee cannot be raised, and nothing says whether this one would be mined.
+		return true
 	}
 	scheme := r.terms.LocalCutover.Scheme(r.commits.LocalNumber()) // one that was signed before an upgrade was priced for BOLT 3
 	return fee < ln.Sat(claimFee(&r.terms.Local.Party, scheme, h.Amount, modestFee(market, scheme.SuccessWeight(), h.Amount))) || r.crowdsOut(0, h.ID)

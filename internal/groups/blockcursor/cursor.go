@@ -13,6 +13,7 @@ import (
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -175,6 +176,9 @@ func (r *Reader) Awake() time.Time { return r.sight.Awake }
 
 // Guessing is as in chain.Sight.
 func (r *Reader) Guessing() bool { return r.sight.Guessing }
+
+// Dearest is as in chain.Sight.
+func (r *Reader) Dearest() ln.FeeRate { return r.sight.Dearest }
 
 // Unpriced is as in chain.Sight.
 func (r *Reader) Unpriced() bool { return r.sight.Unpriced }

@@ -25,6 +25,7 @@ func (s *shard) lookAtChain() {
 	s.shared.Tip, s.shared.Blind = s.blocks.Tip(), s.blocks.Blind() != ""
 	s.shared.Guessing, s.shared.Unpriced = s.blocks.Guessing(), s.blocks.Unpriced()
 	s.shared.FeeRate = s.Chain.FeeRate() // after the look, so that it is no older
+	s.shared.Dearest = s.blocks.Dearest()
 	s.repricer.noteEstimate()
 	if s.blocks.Awake().After(awake) {
 		s.shared.BeginRun()

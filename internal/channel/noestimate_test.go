@@ -1,0 +1,50 @@
+package channel_test
+
+import (
+	"testing"
+	"time"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+func TestACoinlessPhoneRefusesAPaymentWhoseClaimMayNotBeMined(t *testing.T) {
+	for name, mislead := range map[string]func(*rig.Node, *chain.Lookout){
+		"no server estimates": func(phone *rig.Node, l *chain.Lookout) {
+			l.Floating = true
+			l.Guess(true)
+			phone.Lose(rig.Estimating)
+		},
+		"one server estimates far more": func(_ *rig.Node, l *chain.Lookout) { l.Dispute(ln.SatPerVByte(200)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := rig.New(t, 1)
+			hub, phone := w.Node("hub", rig.Options{Hub: true}), w.Node("phone", rig.Options{Watchful: true})
+			w.Fund([]*rig.Node{hub}, 2*rig.Coin)
+			ours := w.Open(hub, 5_000_000, 0, phone)[0]
+			ours.Pay(ours.Far, 400_000_000).Succeeds()
+			mislead(phone, phone.Lookout())
+			w.Advance(11 * time.Minute)
+			ours.Pay(ours.Far, 400_000_000).Fails(op.Busy)
+		})
+	}
+}
+
+func TestACloseDoesNotWaitForAServerThatHasNoEstimate(t *testing.T) {
+	w := rig.New(t, 1)
+	hub, phone := w.Node("hub", rig.Options{Hub: true}), w.Node("phone", rig.Options{Watchful: true})
+	w.Fund([]*rig.Node{hub, phone}, 2*rig.Coin)
+	ours := w.Open(phone, 5_000_000, 0, hub)[0]
+	phone.Lookout().Floating = true
+	phone.Lookout().Guess(true)
+	phone.Lose(rig.Estimating)
+	w.Advance(11 * time.Minute)
+	phone.SetFeeRate(ln.SatPerVByte(300))
+	ours.Call(&op.Close{Channel: ours.Alias})
+	w.Advance(time.Minute)
+	rig.Equal(w, "closes in the mempool", len(w.Chain.Mempool()), 1)
+	tx, _ := w.Chain.Lookup(w.Chain.Mempool()[0])
+	w.Must(tx.Fee > 1000 && tx.Fee < 2000, "it pays 10 sat/vB", tx.Fee)
+}

@@ -1,0 +1,6 @@
+package rig
+
+import "harborlane.example/spliced/internal/chain"
+
+// Lookout is a Watchful node's.
+func (n *Node) Lookout() *chain.Lookout { return n.view.lookout }
