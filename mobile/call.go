@@ -16,8 +16,7 @@ import (
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
-// errStopped has a code of its own, since an app would take a final one of the API's for the outcome of the payment that it is retrying.
-var errStopped = op.Errorf("stopped", "the node has been stopped; an earlier call that got no answer may still take effect")
+var errStopped = api.Stopped("the node has been stopped")
 
 // Call makes one call of the API, or one of package phone's waits, in JSON.
 func (n *Node) Call(method, request string, timeoutMs int32) (string, error) {

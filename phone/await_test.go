@@ -2,6 +2,7 @@ package phone
 
 import (
 	"errors"
+	"path/filepath"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -9,6 +10,7 @@ import (
 
 	"harborlane.example/spliced/internal/app/machine"
 	"harborlane.example/spliced/internal/cluster/replica"
+	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
 func TestAWaitOutlastsRetryableFailuresUntilThePhoneIsClosed(t *testing.T) {
@@ -24,4 +26,21 @@ func TestAWaitOutlastsRetryableFailuresUntilThePhoneIsClosed(t *testing.T) {
 	})
 	require.ErrorIs(t, err, late)
 	require.Equal(t, 3, looks)
+}
+
+func TestANodeThatHasStoppedItselfSaysSo(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "phone")
+	require.NoError(t, Create(dir, Chain{URL: "http://127.0.0.1:1"}))
+	p, err := Options{StateDir: t.TempDir()}.Start(t.Context(), dir)
+	require.NoError(t, err)
+	defer p.Close()
+	require.NoError(t, p.machine.Host.Close())
+	_, call := p.GetInfo(t.Context(), &pb.GetInfoRequest{})
+	_, wait := p.WaitCurrent(t.Context())
+	_, stream := p.SubscribeEvents(t.Context(), &pb.SubscribeEventsRequest{})
+	for _, err := range []error{call, wait, stream} {
+		require.Equal(t, "stopped", Failure(err).GetCode(), err)
+		require.False(t, Failure(err).Retryable)
+		require.ErrorContains(t, err, "stopped itself")
+	}
 }

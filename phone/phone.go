@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"sync/atomic"
@@ -90,7 +91,7 @@ func (o Options) start(ctx context.Context, dir string, seed func() (keys.Root, 
 		return nil, errors.Join(err, m.Close())
 	}
 	p := &Phone{machine: m}
-	p.NodeServiceClient, p.server = api.Local(m.Node, log)
+	p.NodeServiceClient, p.server = api.Local(m.Node, log, api.UnlessStopped(p.whyStopped))
 	return p, nil
 }
 
@@ -100,7 +101,20 @@ func (p *Phone) Close() error {
 	return errors.Join(p.server.Close(), p.machine.Close())
 }
 
-func (p *Phone) stopped() bool { return p.closed.Load() || p.machine.Host.Err() != nil }
+func (p *Phone) stopped() bool { return p.whyStopped() != "" }
+
+// whyStopped is empty while the node runs. It stops itself if it cannot write, and nothing watches the chain until the app starts it again.
+func (p *Phone) whyStopped() string {
+	if p.closed.Load() {
+		return "the node has been stopped"
+	}
+	select {
+	case <-p.machine.Host.Done():
+		return fmt.Sprintf("the node has stopped itself, and must be closed and started again: %v", p.machine.Host.Err())
+	default:
+		return ""
+	}
+}
 
 // Failure gives the code of an error from one of the API's methods, and says whether to retry. It
 // returns nil for any other error.

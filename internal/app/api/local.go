@@ -8,18 +8,20 @@ import (
 	"net"
 	"net/http"
 
+	"connectrpc.com/connect"
+
 	"harborlane.example/spliced/internal/app/node"
 )
 
 // Local serves n to this process alone, over pipes, so that its client meets the same checks and
 // errors as a remote one. Closing it ends the calls under way.
-func Local(n *node.Node, log *slog.Logger) (Client, io.Closer) {
+func Local(n *node.Node, log *slog.Logger, options ...connect.ClientOption) (Client, io.Closer) {
 	token, listener := rand.Text(), &pipes{accepted: make(chan net.Conn)}
 	listener.open, listener.close = context.WithCancel(context.Background())
 	server := NewServer(listener.open, n, []string{token}, log)
 	go server.Serve(listener) //nolint:errcheck // Only Close ends it.
 	go DeliverWebhooks(listener.open, n)
-	return WithAttemptTokens(clientOver(&http.Transport{DialContext: listener.dial}, "http://local", token)), server
+	return WithAttemptTokens(clientOver(&http.Transport{DialContext: listener.dial}, "http://local", token, options...)), server
 }
 
 // pipes is a net.Listener that only its own dial can reach.
