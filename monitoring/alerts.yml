@@ -8,7 +8,8 @@ groups:
         labels: { severity: page }
         annotations: { summary: "A machine does not answer its scrape" }
       - alert: SplicedGroupsBlocked
-        expr: max by (job) (spliced_groups_blocked + spliced_groups_without_leader) > 0
+        # A machine that is cut off knows no leader, while the others serve every channel.
+        expr: min by (job) (spliced_groups_without_leader) > 0 or max by (job) (spliced_groups_blocked - spliced_groups_without_leader) > 0
         for: 1m
         labels: { severity: page }
         annotations: { summary: "Some channels carry no payments, and nobody watches their deadlines" }

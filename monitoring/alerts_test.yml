@@ -44,6 +44,20 @@ tests:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 230m
         exp_samples: [{ labels: "{}", value: 23 }]
+  # One machine is cut off, and then the leader that the others know commits nothing.
+  - interval: 1m
+    input_series:
+      - { series: 'spliced_groups_without_leader{job="spliced",instance="a"}', values: 5x20 }
+      - { series: 'spliced_groups_blocked{job="spliced",instance="a"}', values: 5x20 }
+      - { series: 'spliced_groups_without_leader{job="spliced",instance="b"}', values: 0x20 }
+      - { series: 'spliced_groups_blocked{job="spliced",instance="b"}', values: 0x10 1x10 }
+    alert_rule_test:
+      - { eval_time: 9m, alertname: SplicedGroupsBlocked }
+      - eval_time: 19m
+        alertname: SplicedGroupsBlocked
+        exp_alerts:
+          - exp_labels: { job: spliced, severity: page }
+            exp_annotations: { summary: "Some channels carry no payments, and nobody watches their deadlines" }
   - interval: 5m
     input_series:
       - { series: 'spliced_upgrade{job="spliced",instance="a",stage="unfinalized"}', values: 1x2100 }
