@@ -89,3 +89,22 @@ func TestInitMakesALightPhone(t *testing.T) {
 	w.Mine(3)
 	w.Until("the coin is found", func() bool { return clitest.Answer[pb.GetWalletResponse](m, "wallet").Balance.SpendableSat == 70_000 })
 }
+
+func TestADepositToANewAddressShowsBeforeItsBlock(t *testing.T) {
+	w := clitest.NewWorld(t)
+	dir := filepath.Join(w.Root, "phone")
+	require.NoError(t, phone.Create(dir, phone.Chain{Electrum: []string{serveElectrum(w, simchain.Honest)}}))
+	p, err := phone.Options{StateDir: w.StateDir()}.Start(t.Context(), dir)
+	require.NoError(t, err)
+	defer p.Close()
+	var last *pb.NewAddressResponse
+	for range 30 { // which is past the wallet's look-ahead
+		last, err = p.NewAddress(t.Context(), &pb.NewAddressRequest{})
+		require.NoError(t, err)
+	}
+	w.Send(last.Address, 70_000)
+	w.Until("it is incoming", func() bool {
+		balance, _ := p.GetBalance(t.Context(), &pb.GetBalanceRequest{})
+		return balance.GetWallet().GetIncomingSat() == 70_000
+	})
+}

@@ -23,6 +23,8 @@ type Wait struct {
 // blockWaits is what a Lookout knows of the blocks that are waited for.
 type blockWaits struct {
 	waits map[*Wait]struct{}
+	// wanted has the height that each group needs next.
+	wanted map[any]int32
 	// refusals holds the server's reasons, by the height that was wanted.
 	refusals map[int32]error
 	// starved is the last Wait that was found overdue, and at when.
@@ -100,4 +102,32 @@ func (b *blockWaits) check(now, awake time.Time, tip int32) {
 
 func (b *blockWaits) starving(now time.Time) bool {
 	return b.starved != nil && now.Sub(b.at) < starvedLife
+}
+
+// Reading says which block a group needs next, or with zero that it has stopped.
+func (l *Lookout) Reading(group any, height int32) {
+	if l == nil {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.awaited.wanted == nil {
+		l.awaited.wanted = map[any]int32{}
+	}
+	if l.awaited.wanted[group] = height; height == 0 {
+		delete(l.awaited.wanted, group)
+	}
+}
+
+// Unread returns how many of the server's blocks the slowest group has yet to read. It asks no group, since one that is catching up answers nothing.
+func (l *Lookout) Unread() (blocks int32) {
+	if l == nil {
+		return 0
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, height := range l.awaited.wanted {
+		blocks = max(blocks, l.report.Height-height+1)
+	}
+	return blocks
 }

@@ -70,6 +70,7 @@ type Client struct {
 	stop         context.CancelFunc
 	running      sync.WaitGroup
 	draining     sync.Once
+	dialled      time.Time
 	// These wake the goroutines that follow, broadcast and look into the mempool.
 	asked, posted, peeked bell.Bell
 
@@ -150,6 +151,7 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 		return nil, fmt.Errorf("chain server: %w", err)
 	}
 	ctx, c.stop = context.WithCancel(context.WithoutCancel(ctx))
+	c.dialled = time.Now()
 	c.running.Go(func() { c.repeat(ctx, "following the chain", poll, c.asked, c.follow) })
 	c.running.Go(func() { c.repeat(ctx, "broadcasting", poll, c.posted, c.send) })
 	c.running.Go(func() { c.repeat(ctx, "looking into the mempool", poll, c.peeked, c.servePeeks) })
@@ -180,10 +182,10 @@ func (c *Client) meet(ctx context.Context, offline *Offline) error {
 	}
 	if errors.Is(err, context.DeadlineExceeded) && offline.After < hangingFor {
 		c.lookout.Expected(began) // It may be only far away.
-		c.asked.Ring()
 	} else {
 		c.lookout.Absent(time.Now(), err)
 	}
+	c.asked.Ring()
 	return nil
 }
 
@@ -298,9 +300,10 @@ func (c *Client) beat(ctx context.Context) {
 		now := time.Now()
 		c.lookout.Beat(now)
 		sight := c.lookout.Sight(now)
-		if sight.Waking && !sight.Awake.Equal(awake) {
-			awake = sight.Awake
-			c.rpc.renew()
+		if !sight.Awake.Equal(awake) {
+			if awake = sight.Awake; sight.Waking {
+				c.rpc.renew()
+			}
 			c.rpc.inspectAll()
 		}
 		switch {
@@ -319,8 +322,8 @@ func (c *Client) beat(ctx context.Context) {
 
 // inspect keeps an eye on one of several servers.
 func (c *Client) inspect(ctx context.Context, one *server) {
-	c.repeat(ctx, "inspecting "+one.name, inspectPolls*c.poll, one.wanted, func(ctx context.Context) error {
-		defer c.rpc.noteInspection(one, time.Now())
+	c.repeatUrgently(ctx, "inspecting "+one.name, inspectPolls*c.poll, nil, one.wanted, func(ctx context.Context) error {
+		began := time.Now()
 		before, _ := c.rpc.current()
 		height, err := c.rpc.inspect(ctx, one, c.genesis, c.network.Challenge)
 		if err == nil {
@@ -332,6 +335,7 @@ func (c *Client) inspect(ctx context.Context, one *server) {
 		if active, _ := c.rpc.current(); active != before || c.network.Public() && height-maxLag > c.Tip().Height {
 			c.asked.Ring()
 		}
+		c.rpc.noteInspection(one, began, c.lookout.Sight(time.Now()).Awake, err)
 		return err
 	})
 }
@@ -346,16 +350,22 @@ const firstRetry = 250 * time.Millisecond
 // repeat runs turn once a period and at each signal. While turn fails it ignores signals and backs off
 // from firstRetry to the period, and the log hears when that begins and ends.
 func (c *Client) repeat(ctx context.Context, job string, period time.Duration, signal <-chan struct{}, turn func(context.Context) error) {
+	c.repeatUrgently(ctx, job, period, signal, nil, turn)
+}
+
+// repeatUrgently is repeat with a second signal, which is never ignored.
+func (c *Client) repeatUrgently(ctx context.Context, job string, period time.Duration, signal, urgent <-chan struct{}, turn func(context.Context) error) {
 	ticker := time.NewTicker(period)
 	defer ticker.Stop()
 	var retry <-chan time.Time
 	backoff := firstRetry
-	for listening := signal; ; {
+	for listening, failing := signal, false; ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
 		case <-listening:
+		case <-urgent:
 		case <-retry:
 		}
 		err := turn(ctx)
@@ -365,12 +375,12 @@ func (c *Client) repeat(ctx context.Context, job string, period time.Duration, s
 			retry, backoff = time.After(backoff), 2*backoff
 		}
 		switch {
-		case err != nil && listening != nil && ctx.Err() == nil:
+		case err != nil && !failing && ctx.Err() == nil:
 			c.log.Warn("chain server is not answering; trying again", "while", job, "error", err)
-			listening = nil
-		case err == nil && listening == nil:
+			listening, failing = nil, true
+		case err == nil && failing:
 			c.log.Info("chain server is back", "while", job)
-			listening = signal
+			listening, failing = signal, false
 		}
 	}
 }

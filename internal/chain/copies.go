@@ -1,6 +1,9 @@
 package chain
 
-import "context"
+import (
+	"context"
+	"time"
+)
 
 // The server in use may have lost its peers, or only pretend to relay. So the others get a copy of each transaction, in the
 // same order. Their verdicts count for nothing, and a copy is tried once: whatever is not mined is broadcast again after each block.
@@ -32,7 +35,7 @@ func (c *Client) sendCopies(ctx context.Context, to *server) {
 		for len(calls) < sendsAtOnce && len(to.copies) > 0 {
 			calls = append(calls, (<-to.copies).call())
 		}
-		if c.rpc.mayAnswer(to) {
+		if c.rpc.mayAnswer(to, c.lookout.Sight(time.Now()).Awake) {
 			brief, cancel := context.WithTimeout(ctx, c.rpc.patience)
 			_ = to.batch(brief, calls...) // Its inspection reports a server that fails.
 			cancel()
@@ -43,9 +46,9 @@ func (c *Client) sendCopies(ctx context.Context, to *server) {
 	}
 }
 
-// mayAnswer is false for a server that has failed its last inspection.
-func (s *servers) mayAnswer(one *server) bool {
+// mayAnswer is false for a server that has been found to fail since the process woke.
+func (s *servers) mayAnswer(one *server, awake time.Time) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return one.info != nil || one.inspected.IsZero()
+	return one.info != nil || !one.inspected.After(awake)
 }

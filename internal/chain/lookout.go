@@ -43,6 +43,8 @@ type Lookout struct {
 	Quorum int
 	// Floating says that the Source's fee rate comes from its server.
 	Floating bool
+	// ByArrival has a tip that was seen to arrive count as new for MaxTipAge. It is for a Source that has no clock but ours, which may be fast.
+	ByArrival bool
 	// Unheard, if set, is the Source's own part of Duty.
 	Unheard func(now time.Time) string
 
@@ -65,6 +67,8 @@ type Lookout struct {
 
 	awaited blockWaits
 	missed  int32
+	// unsearched counts the transactions of the mempool that are being downloaded for a first look.
+	unsearched int
 
 	witnesses map[string]int32
 	hearsay   map[ln.NodeID]claim
@@ -176,13 +180,19 @@ func (l *Lookout) Answered(asked time.Time, r Report) {
 	if !asked.Before(l.awake) {
 		l.open, l.failure, l.waking = time.Time{}, nil, false
 		// A server's estimate is no newer than its blocks.
-		if lags, _ := l.judge(asked); lags != "" && lags != Starved {
+		if lags, _ := l.judge(asked); lags != "" && lags != Starved && lags != Unsearched {
 			l.priced = time.Time{}
 		} else if !r.Unpriced {
 			l.priced, l.pricedAt = asked, r.Height
 		}
 	}
 	l.awaited.check(asked, l.awake, r.Height)
+}
+
+func (l *Lookout) downloading(unsearched int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.unsearched = unsearched
 }
 
 // Witness takes the height of another chain server or machine of ours, which is believed until it changes.
@@ -270,6 +280,7 @@ func (l *Lookout) Sight(now time.Time) Sight {
 	l.checkBeat(now)
 	s := Sight{Awake: l.awake, Missed: l.missed, Guessing: l.Guessing(), Dearest: ln.FeeRate(l.market.dearest.Load())}
 	s.Blind, s.Reason = l.judge(now)
+	s.Omission = l.report.Omission
 	s.Unpriced = l.Floating && (l.priced.IsZero() || now.Sub(l.priced) >= rateLife || l.report.Height-maxLag > l.pricedAt)
 	s.Waking = l.waking && s.Blind != Silent
 	if l.report.Headers-maxLag > l.report.Height && now.Sub(l.moved) < syncStall {
@@ -309,11 +320,16 @@ func (l *Lookout) judge(now time.Time) (Blindness, string) {
 		return Starved, l.awaited.reason
 	case l.doubt.who != "" && now.Sub(l.doubt.at) >= catchUpTime:
 		return Behind, l.behind()
-	case l.MaxTipAge > 0 && age > l.MaxTipAge:
+	case l.MaxTipAge > 0 && age > l.MaxTipAge && !l.ByArrival:
 		return Stale, fmt.Sprintf("the chain server's newest block, %d, is dated %s", r.Height, r.Stamp.UTC().Format(time.RFC3339))
+	case l.MaxTipAge > 0 && min(age, now.Sub(l.watched)) > l.MaxTipAge:
+		return Stale, fmt.Sprintf("the chain server's newest block, %d, is dated %s; either it has stalled, or this device's clock is fast",
+			r.Height, r.Stamp.UTC().Format(time.RFC3339))
 	case r.stalled(min(age, now.Sub(l.watched))):
 		return Stale, fmt.Sprintf("the chain server had a block every %v, but its newest, %d, is dated %s",
 			r.Pace.Round(time.Second), r.Height, r.Stamp.UTC().Format(time.RFC3339))
+	case l.unsearched > 0:
+		return Unsearched, fmt.Sprintf("the chain server refuses gettxspendingprevout, so the node is downloading %d transactions of its mempool", l.unsearched)
 	}
 	return "", ""
 }

@@ -12,6 +12,9 @@ import (
 // peekPatience is long enough for a server that fails every call to be known as silent.
 const peekPatience = 2 * hangingFor
 
+// firstLookBy is how long after a start a look is taken for the one that the node's channels wait for.
+const firstLookBy = time.Minute
+
 // peek is one call of Mempool.
 type peek struct {
 	outpoints []wire.OutPoint
@@ -111,7 +114,13 @@ func (c *Client) findSpenders(ctx context.Context, at batcher, outpoints []wire.
 	if refusal == nil {
 		return ids, nil
 	}
-	ids, err := c.pool.spenders(ctx, at, outpoints)
+	defer c.lookout.downloading(0)
+	ids, err := c.pool.spenders(ctx, at, outpoints, func(unseen int) {
+		// Until their first look has been answered channels sign nothing, so a payment would hang.
+		if unseen > txsPerCall && time.Since(c.dialled) < firstLookBy {
+			c.lookout.downloading(unseen)
+		}
+	})
 	if HasCode(err, CodeNoMethod) {
 		err = refusal
 	}
@@ -139,20 +148,25 @@ func askSpenders(ctx context.Context, at batcher, outpoints []wire.OutPoint) (id
 	return ids, nil
 }
 
-// txsPerCall keeps an answer within maxReply, if each is of the largest standard size.
-const txsPerCall = 64
+// Most transactions are small, so txsPerCall are tried. largeTxsPerCall keeps an answer within maxReply if each is of the largest standard size.
+const txsPerCall, largeTxsPerCall = 1024, 64
 
 // readTxs skips those that have left the mempool. It fails for one that is corrupt, but only after it has found the rest.
 func readTxs(ctx context.Context, at batcher, ids []chainhash.Hash, found func(chainhash.Hash, *wire.MsgTx)) error {
 	var corruption error
-	for ids := range slices.Chunk(ids, txsPerCall) {
+	for rest, atOnce := ids, txsPerCall; len(rest) > 0; {
+		ids := rest[:min(len(rest), atOnce)]
 		raw, calls := make([]Hex, len(ids)), make([]*call, len(ids))
 		for i, id := range ids {
 			calls[i] = newCall(&raw[i], "getrawtransaction", id, 0)
 		}
-		if err := at.batch(ctx, calls...); err != nil {
+		if err := at.batch(ctx, calls...); err != nil && len(ids) > largeTxsPerCall && ctx.Err() == nil {
+			atOnce = largeTxsPerCall // The answer, or for a proxy the request, may have been too long.
+			continue
+		} else if err != nil {
 			return err
 		}
+		rest = rest[len(ids):]
 		for i, c := range calls {
 			if HasCode(c.err, CodeNotFound) {
 				continue

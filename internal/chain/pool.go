@@ -12,8 +12,8 @@ import (
 // servers lack and btcd refuses to its limited user.
 type poolInputs map[chainhash.Hash][]wire.OutPoint
 
-// spenders downloads only the transactions that it has not seen, and keeps them even if it fails halfway.
-func (p *poolInputs) spenders(ctx context.Context, at batcher, outpoints []wire.OutPoint) (ids []chainhash.Hash, err error) {
+// spenders downloads only the transactions that it has not seen, and keeps them even if it fails halfway. It first tells begin how many those are.
+func (p *poolInputs) spenders(ctx context.Context, at batcher, outpoints []wire.OutPoint, begin func(unseen int)) (ids []chainhash.Hash, err error) {
 	var listed []chainhash.Hash
 	if err := callAt(ctx, at, &listed, "getrawmempool"); err != nil {
 		return nil, err
@@ -28,6 +28,7 @@ func (p *poolInputs) spenders(ctx context.Context, at batcher, outpoints []wire.
 		}
 	}
 	*p = pool
+	begin(len(unseen))
 	err = readTxs(ctx, at, unseen, func(id chainhash.Hash, tx *wire.MsgTx) {
 		for _, in := range tx.TxIn {
 			pool[id] = append(pool[id], in.PreviousOutPoint)

@@ -64,3 +64,29 @@ func TestAFailedDownloadHidesNoSpender(t *testing.T) {
 	f.Set(chaintest.Fault{})
 	require.Len(t, await(t, found), 1)
 }
+
+func TestANodeIsBlindWhileItDownloadsAMempoolForItsFirstLook(t *testing.T) {
+	t.Parallel()
+	const others = 1100
+	r := newRig(t, others+1)
+	for i := range others {
+		require.NoError(t, r.Submit(chaintest.Spend(r.coins[1+i:][:1], worth/2)))
+	}
+	f, release := chaintest.NewFaulty(t, r.url), make(chan struct{})
+	f.Set(chaintest.Fault{Lacks: "gettxspendingprevout", Corrupt: func(method string, raw []byte) []byte {
+		if method == "getrawtransaction" {
+			select {
+			case <-release:
+			case <-t.Context().Done():
+			}
+		}
+		return raw
+	}})
+	c := dial(t, chain.Config{URL: f.URL})
+	done, found := callback[[]*wire.MsgTx](1)
+	c.Mempool(r.coins[:2], done)
+	require.Eventually(t, func() bool { return c.Lookout().Sight(time.Now()).Blind == chain.Unsearched }, patience, time.Millisecond)
+	close(release)
+	require.Len(t, await(t, found), 1)
+	require.NotEqual(t, chain.Unsearched, c.Lookout().Sight(time.Now()).Blind)
+}

@@ -43,9 +43,10 @@ type server struct {
 	failed time.Time
 	// refused is the last of its tips that failed our checks.
 	refused chainhash.Hash
-	// wanted has it inspected out of turn, and inspected is when the last inspection that has ended began.
-	wanted    bell.Bell
-	inspected time.Time
+	// wanted has it inspected out of turn.
+	wanted bell.Bell
+	// inspected is when the last inspection began that has shown how it is, and missed the last that has failed.
+	inspected, missed time.Time
 	// copies has the transactions that it is to be given while it stands by.
 	copies chan *outgoing
 }
@@ -71,6 +72,8 @@ type servers struct {
 	// term ends with the use of the active server, and takes the calls that hang there with it.
 	term    context.Context
 	endTerm context.CancelFunc
+	// online is when an inspection first succeeded since the start, or the last suspension.
+	online time.Time
 }
 
 func newServers(list []Server, log *slog.Logger) (*servers, error) {
@@ -157,10 +160,32 @@ func (s *servers) inspectAll() {
 	}
 }
 
-func (s *servers) noteInspection(one *server, began time.Time) {
+// noteInspection takes a failure for the server's own only if the network was up, as another's answer shows, and it then
+// hangs or fails twice. A phone's radio may be waking.
+func (s *servers) noteInspection(one *server, began, awake time.Time, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	one.inspected = began
+	online, hung := s.online.After(awake), errors.Is(err, context.DeadlineExceeded)
+	switch {
+	case err == nil:
+		one.inspected = began
+		if !online && began.After(awake) {
+			s.online = time.Now()
+			for _, other := range s.all {
+				if other.missed.After(awake) && other.info == nil {
+					other.wanted.Ring()
+				}
+			}
+		}
+	case !online:
+	case one.missed.After(s.online) || hung && began.Add(time.Second).After(s.online):
+		one.inspected = began
+	default:
+		one.wanted.Ring()
+	}
+	if err != nil {
+		one.missed = began
+	}
 }
 
 // uninspected returns one of several servers that has neither answered nor failed since a time, or nil.

@@ -21,10 +21,12 @@ const (
 	Behind Blindness = "behind"
 	// Stale is a server whose newest block is too old.
 	Stale Blindness = "stale"
+	// Unsearched is a server that cannot search its mempool, while the node downloads all of that after a start.
+	Unsearched Blindness = "mempool"
 )
 
 // Blindnesses lists every kind.
-var Blindnesses = []Blindness{Silent, Syncing, Starved, Behind, Stale}
+var Blindnesses = []Blindness{Silent, Syncing, Starved, Behind, Stale, Unsearched}
 
 // Sight says how current a Source's tip is.
 type Sight struct {
@@ -37,6 +39,8 @@ type Sight struct {
 	// Blind, if set, says that blocks may exist which we do not have, and Reason says so in words.
 	Blind  Blindness
 	Reason string
+	// Omission, if set, says why the blocks may lack transactions of the wallet.
+	Omission string
 	// Waking says that the process has just been started or suspended, and the server is about to be heard again.
 	Waking bool
 	// Coming is the height that a syncing server is on its way to, and otherwise zero.
@@ -62,6 +66,8 @@ type Report struct {
 	Initial bool
 	// Unpriced says that its fee estimate has yet to come.
 	Unpriced bool
+	// Omission is as in Sight.
+	Omission string
 }
 
 // Present returns the best height that a Source has, or is about to have. A wait that is counted from

@@ -141,3 +141,30 @@ func TestHeightsThatWereNotAskedForCountForNothing(t *testing.T) {
 	require.Len(t, rig.Sent[*lnwire.AskHeight](w.payer.Far.Out), 2, "little is asked while blocks come")
 	require.Empty(t, rig.Sent[*lnwire.AskHeight](w.payer.Out))
 }
+
+func TestALightPhoneThatIsToldItIsBehindStaysBlind(t *testing.T) {
+	t.Parallel()
+	w := newWatchfulTown(t)
+	w.payee.SetLight(true)
+	w.payee.Lose(rig.Stalled)
+	w.Mine(15)
+	w.payee.Crash()
+	w.Heal()
+	w.Advance(10 * time.Second)
+	for range 30 {
+		w.Advance(5 * time.Second)
+		require.Equal(t, chain.Behind, w.payee.Sight().Blind)
+	}
+}
+
+func TestUnreadBlocksAreCountedWithoutAskingAGroup(t *testing.T) {
+	t.Parallel()
+	w := newWatchfulTown(t)
+	w.hub.Lose(rig.Pruned)
+	w.Mine(15)
+	w.hub.Sight()
+	require.EqualValues(t, 15, w.hub.Lookout().Unread())
+	w.hub.See()
+	w.Advance(time.Minute)
+	require.Zero(t, w.hub.Lookout().Unread())
+}

@@ -21,7 +21,7 @@ func (s *service) GetBalance(ctx context.Context, _ *pb.GetBalanceRequest) (*pb.
 		return nil, err
 	}
 	return &pb.GetBalanceResponse{
-		Wallet: walletView(&b.Wallet, s.node.Incoming(ctx, &b.Wallet)), Incomplete: (b.Doubts | b.Wallet.Doubts).Texts(), Stale: text(b.Stale),
+		Wallet: walletView(&b.Wallet, s.node.Incoming(ctx, &b.Wallet)), Incomplete: b.Incomplete(), Stale: text(b.Stale),
 		Channels: &pb.ChannelBalance{
 			LocalMsat: int64(b.Local), SpendableMsat: int64(b.LargestSpendable), ReceivableMsat: int64(b.LargestReceivable),
 			InFlightMsat: int64(b.InFlight), PendingInSat: int64(b.PendingIn), PendingOutSat: int64(b.PendingOut),

@@ -26,7 +26,6 @@ type censor struct {
 
 	mu     sync.Mutex
 	last   *node.Census
-	tip    int32 // when the last began
 	taken  time.Time
 	taking chan struct{} // closed when the one under way ends
 }
@@ -51,13 +50,12 @@ func (c *censor) refresh() <-chan struct{} {
 		defer close(done)
 		ctx, cancel := context.WithTimeout(context.Background(), censusPatience)
 		defer cancel()
-		tip := c.node.Info().Height
 		census, err := c.node.Census(ctx)
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.taking = nil
 		if err == nil { // A failure shows as the age of the last.
-			c.last, c.tip, c.taken = census, tip, time.Now()
+			c.last, c.taken = census, time.Now()
 		}
 	}()
 	return done
@@ -80,7 +78,7 @@ func (c *censor) Collect(to chan<- prometheus.Metric) {
 		gauges(to).set("spliced_census_age_seconds", "How old the figures for the whole node are.", nil, time.Since(c.taken).Seconds())
 		collectMoney(to, c.last)
 		collectRoutingPeers(to, c.last)
-		collectChannels(to, c.last, c.tip)
+		collectChannels(to, c.last)
 	}
 }
 
@@ -113,7 +111,7 @@ func collectRoutingPeers(to gauges, c *node.Census) {
 	}
 }
 
-func collectChannels(to gauges, c *node.Census, tip int32) {
+func collectChannels(to gauges, c *node.Census) {
 	for status, n := range c.Channels {
 		to.set("spliced_channels", "Channels that are not closed.", prometheus.Labels{"status": string(status)}, float64(n))
 	}
@@ -121,7 +119,6 @@ func collectChannels(to gauges, c *node.Census, tip int32) {
 	to.set("spliced_channels_alarmed", "Channels with an alarm.", nil, float64(c.Alarmed))
 	to.set("spliced_recovery_needed", "1 while the node runs on a stale backup, and waits for `spliced recover`.", nil, float64(count(c.Recovery.Halted)))
 	to.set("spliced_peers_connected", "Peers that are connected.", nil, float64(c.ConnectedPeers))
-	to.set("spliced_blocks_behind", "Blocks of the chain server's that some group has not read.", nil, float64(max(tip-c.Height, 0)))
 	if c.Settlements == nil {
 		return
 	}

@@ -130,6 +130,7 @@ func (s scraper) Collect(to chan<- prometheus.Metric) {
 	}
 	collectLeads(to, s.node.Meter())
 	gauge("spliced_block_height", "The chain server's tip.", nil, int(s.node.Info().Height))
+	gauge("spliced_blocks_behind", "Blocks of the chain server's that a group which this machine leads has not read.", nil, int(s.node.Unread()))
 	sight := s.node.Sight()
 	for _, kind := range chain.Blindnesses {
 		gauge("spliced_chain_blind", "1 while this machine cannot see the chain for that reason, and takes no new payment.",

@@ -38,6 +38,17 @@ func (n *Node) Info() Info {
 type Balance struct {
 	op.Totals
 	Wallet op.Wallet
+	// Omission is as in chain.Sight.
+	Omission string
+}
+
+// Incomplete gives the reasons why the node may own more.
+func (b *Balance) Incomplete() []string {
+	reasons := (b.Doubts | b.Wallet.Doubts).Texts()
+	if b.Omission != "" {
+		reasons = append(reasons, b.Omission)
+	}
+	return reasons
 }
 
 // Balance adds up the channels of every shard, and reads the wallet.
@@ -52,7 +63,7 @@ func (n *Node) Balance(ctx context.Context) (*Balance, error) {
 	if err := cmp.Or(err, reading.Wait()); err != nil {
 		return nil, err
 	}
-	b := &Balance{Wallet: *wallet, Totals: op.Totals{Stale: wallet.Stale}}
+	b := &Balance{Wallet: *wallet, Totals: op.Totals{Stale: wallet.Stale}, Omission: n.Sight().Omission}
 	for _, totals := range shards {
 		b.Add(totals)
 	}

@@ -15,6 +15,9 @@ const compareEvery = 250 * time.Millisecond
 // Sight says whether this machine can see the chain. While it cannot, it takes no new HTLC.
 func (n *Node) Sight() chain.Sight { return n.cfg.Chain.Lookout().Sight(time.Now()) }
 
+// Unread counts the chain server's blocks that a group which this machine leads has yet to read.
+func (n *Node) Unread() int32 { return n.cfg.Chain.Lookout().Unread() }
+
 // compareViews has a machine measure its chain server against those of the others, and give up its leads
 // before it would have to refuse payments.
 func (n *Node) compareViews(ctx context.Context) {

@@ -55,7 +55,7 @@ func (c *cache) addTx(id chainhash.Hash, tx *wire.MsgTx) {
 		clear(c.txs)
 		c.bytes = 0
 	}
-	c.txs[id], c.bytes = tx, c.bytes+tx.SerializeSize()
+	c.txs[id], c.bytes = tx, c.bytes+footprint(tx)
 }
 
 func (c *cache) output(at wire.OutPoint) knownOutput {

@@ -56,6 +56,8 @@ type Client struct {
 	cache   *cache
 	// downloading is held by the session whose turn it is.
 	downloading chan struct{}
+	// drafts is what the look-ups for peers share.
+	drafts draftChecks
 	// ctx ends at Close.
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -89,14 +91,14 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 	c := &Client{
 		network: cfg.Network, dial: cfg.Dial, log: cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)), paced: cfg.Paced,
 		fees:    market{rate: rate, initial: rate},
-		lookout: &chain.Lookout{MaxTipAge: cfg.MaxTipAge, Period: beat, Floating: floating},
+		lookout: &chain.Lookout{MaxTipAge: cfg.MaxTipAge, Period: beat, Floating: floating, ByArrival: true},
 		cache:   newCache(), downloading: make(chan struct{}, 1), readers: map[string]*reader{}, updated: make(chan struct{}),
 	}
 	if c.dial == nil {
 		c.dial = dialTCP
 	}
 	for _, s := range cfg.Servers {
-		c.servers = append(c.servers, &server{Server: s, redial: bell.New()})
+		c.servers = append(c.servers, &server{Server: s, redial: bell.New(), overlong: map[scriptHash]bool{}})
 	}
 	save := c.openFiles(cfg.Dir)
 	c.began, c.lookout.Unheard = time.Now(), c.unheard
@@ -121,7 +123,9 @@ func (c *Client) openFiles(dir string) (save func() error) {
 	file, outputs := &headerFile{path: filepath.Join(dir, headersFile)}, filepath.Join(dir, outputsFile)
 	c.best = file.load(c.network)
 	c.cache.load(outputs)
-	return func() error { return errors.Join(file.save(c.network, c.headers()), c.cache.save(outputs)) }
+	return func() error {
+		return errors.Join(file.save(c.network, c.headers(), c.lowestReader()), c.cache.save(outputs))
+	}
 }
 
 func (c *Client) meet(ctx context.Context, offline *chain.Offline) error {

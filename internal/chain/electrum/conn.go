@@ -11,6 +11,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/btcsuite/btcd/wire/v2"
@@ -22,8 +23,6 @@ const (
 	// maxAnswers bounds the bytes that answer one batch. Any linesAtOnce answers fit.
 	linesAtOnce = 4
 	maxAnswers  = linesAtOnce * maxLine
-	// window is how many requests are sent before their answers are awaited.
-	window = 500
 	// A server is given up if it owes an answer and sends nothing for silence, or has not answered a window after slowest.
 	silence = 15 * time.Second
 	slowest = 3 * time.Minute
@@ -46,10 +45,21 @@ func newRequest(result any, method string, params ...any) *request {
 
 // conn is one connection to a server. It is safe for concurrent use. Any fault but a refusal ends it.
 type conn struct {
+	*link
+	// allowance, if set, pays for its requests.
+	allowance *allowance
+}
+
+// link is what all the conns of one connection share.
+type link struct {
 	// ctx ends with the connection, and its cause says why.
 	ctx    context.Context
 	end    context.CancelCauseFunc
 	stream net.Conn
+	// window is how many requests are sent before their answers are awaited.
+	window atomic.Int64
+	// tooLarge has the ids of the transactions that the server will not give for their size.
+	tooLarge sync.Map
 
 	mu      sync.Mutex
 	lastID  uint64
@@ -57,7 +67,8 @@ type conn struct {
 }
 
 func newConn(ctx context.Context, socket, stream net.Conn) *conn {
-	c := &conn{stream: stream, waiting: map[uint64]chan<- message{}}
+	c := &conn{link: &link{stream: stream, waiting: map[uint64]chan<- message{}}}
+	c.window.Store(linesAtOnce)
 	c.ctx, c.end = context.WithCancelCause(ctx)
 	context.AfterFunc(c.ctx, func() { socket.Close() })
 	return c
@@ -81,6 +92,9 @@ func (c *conn) read(notify func(message)) error {
 		if m.tip != nil || m.script != nil {
 			notify(m)
 			continue
+		}
+		if throttles(m.refusal) { // Each request that is still open would fail too, and add to our cost.
+			return fmt.Errorf("%w: %w", errThrottled, m.refusal)
 		}
 		c.mu.Lock()
 		asker := c.waiting[m.id]
@@ -134,11 +148,16 @@ func (c *conn) demand(requests ...*request) error {
 
 // batch pipelines requests, and waits for all their answers.
 func (c *conn) batch(requests ...*request) error {
-	room := maxAnswers
-	for some := range slices.Chunk(requests, window) {
-		if err := c.exchange(some, &room); err != nil {
+	if len(requests) > 0 && !c.allowance.covers(len(requests)) {
+		return errOverdrawn
+	}
+	for room := maxAnswers; len(requests) > 0; {
+		count, began := min(len(requests), int(c.window.Load())), time.Now()
+		if err := c.exchange(requests[:count], &room); err != nil {
 			return c.fail(err)
 		}
+		c.window.Store(int64(nextWindow(count, time.Since(began))))
+		requests = requests[count:]
 	}
 	return nil
 }
@@ -158,6 +177,9 @@ func (c *conn) exchange(requests []*request, room *int) error {
 		*room -= len(m.result)
 		if *room < 0 {
 			return errOversized
+		}
+		if c.allowance.charge(m); !c.allowance.covers(-overdraft) {
+			return errOverdrawn
 		}
 		if m.refusal != nil {
 			r.refusal = fmt.Errorf("%s: %w", r.Method, m.refusal)

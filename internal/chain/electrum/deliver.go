@@ -79,6 +79,15 @@ func (c *Client) queries() (all []chain.Query) {
 	return all
 }
 
+// lowestReader returns the height of the reader that is furthest behind, or zero if there is none.
+func (c *Client) lowestReader() int32 {
+	queries := c.queries()
+	if len(queries) == 0 {
+		return 0
+	}
+	return slices.MinFunc(queries, func(a, b chain.Query) int { return int(a.After.Height - b.After.Height) }).After.Height
+}
+
 // resultFor returns what a server has found for a reader's present Query, on the present chain, or nil.
 func (c *Client) resultFor(one *server, r *reader) *result {
 	if one.findings == nil || !c.best.has(one.findings.upTo) {

@@ -1,12 +1,37 @@
 package electrum
 
 import (
+	"errors"
 	"fmt"
+	"net"
+	"slices"
 	"time"
 )
 
-// redialFor is how long after a start or a suspension a server that cannot be reached is still expected. A phone's radio may be waking.
-const redialFor = 4 * time.Second
+const (
+	// redialFor is how long a server that has begun to fail is still expected. A phone's radio may be waking, or changing cells.
+	redialFor = 4 * time.Second
+	// maxStrikes is how many connections it may lose after that.
+	maxStrikes = 2
+)
+
+// excuse is the evidence that a server is not worth waiting for, since it last answered all or the process woke.
+type excuse struct {
+	// since is when it began to fail.
+	since   time.Time
+	strikes int
+}
+
+func (e *excuse) note(err error, connected bool, now time.Time) {
+	if e.since.IsZero() {
+		e.since = now
+	}
+	if timeout, ok := errors.AsType[net.Error](err); ok && timeout.Timeout() || errors.Is(err, errThrottled) {
+		e.strikes = maxStrikes
+	} else if connected && now.Sub(e.since) >= redialFor {
+		e.strikes++
+	}
+}
 
 // unheard is the Client's chain.Lookout.Unheard. Any one server may be the only honest one, and the slowest.
 func (c *Client) unheard(now time.Time) string {
@@ -21,15 +46,23 @@ func (c *Client) unheard(now time.Time) string {
 			return fmt.Sprintf("the Electrum server %s has yet to answer for all that the node watches", one.Addr)
 		}
 	}
+	// No failure excuses these, or a wait would end as the network did.
+	if !c.sighted {
+		return "no independent Electrum server has answered for all that the node watches"
+	}
+	for _, out := range c.outbox {
+		if !slices.ContainsFunc(c.servers, func(one *server) bool { _, given := out.verdicts[one]; return given && one.Independent }) {
+			return "no independent Electrum server has answered for a transaction"
+		}
+	}
 	return ""
 }
 
-// expects reports whether a server is worth waiting for. An independent one is until it has failed, however slow it is. The hub's
+// expects reports whether a server is worth waiting for. An independent one is until it has an excuse, however slow it is. The hub's
 // is only for as long as it could be silent, or the hub could keep every wait from ending.
 func (c *Client) expects(one *server, now time.Time) bool {
-	running := now.Sub(c.began)
 	if !one.Independent {
-		return one.failure == nil && running < silence
+		return one.failure == nil && now.Sub(c.began) < silence
 	}
-	return one.failure == nil || running < redialFor || one.greeted && !one.dropped
+	return one.failure == nil || one.excuse.strikes < maxStrikes && (one.session != nil || now.Sub(one.excuse.since) < redialFor)
 }

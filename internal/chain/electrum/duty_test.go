@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"net"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/lab/simchain"
 )
 
@@ -122,5 +124,63 @@ func TestTheProofsOfAnOldElectrsAreAccepted(t *testing.T) {
 		w.start()
 		f.read(time.Minute)
 		f.requireOnly(cheat)
+	})
+}
+
+func TestALostNetworkEndsNoWait(t *testing.T) {
+	inWorld(t, func(w *world) {
+		f, funding := w.watchFunding()
+		w.start()
+		f.runUntilOffDuty()
+		w.down[independent].Store(true)
+		w.client.servers[independent].session.end(io.EOF)
+		w.fronts[hubs].Tell(simchain.Hide)
+		w.client.Broadcast(spend(funding, 0, 90_000), nil)
+		for range 100 {
+			f.read(200 * time.Millisecond)
+			require.NotEmpty(w, w.client.Lookout().Duty(time.Now()))
+		}
+		w.down[independent].Store(false)
+		f.runUntilOffDuty()
+		require.Len(w, w.sim.Mempool(), 1)
+	})
+}
+
+func TestOneLostConnectionDoesNotExcuseTheHonestServer(t *testing.T) {
+	for _, asleep := range []bool{false, true} {
+		inWorld(t, func(w *world) {
+			f, funding := w.watchFunding()
+			w.cfg.Servers[hubs].Independent = true
+			w.fronts[hubs].Tell(simchain.Hide)
+			w.delay(independent, "", time.Second)
+			w.start()
+			defer w.stop()
+			f.runUntilOffDuty()
+			w.client.servers[independent].session.end(io.EOF)
+			if asleep {
+				w.client.Lookout().Woke(time.Now())
+			}
+			cheat := spend(funding, 0, 90_000)
+			require.NoError(w, w.sim.Submit(cheat))
+			w.mine(144)
+			f.runUntilOffDuty()
+			f.requireOnly(cheat)
+		})
+	}
+}
+
+func TestOldHeadersComeFromOneServer(t *testing.T) {
+	inWorld(t, func(w *world) {
+		f, _ := w.watchFunding()
+		w.mine(12 * int(w.cfg.Network.Period()))
+		w.delay(independent, "block.headers", time.Second)
+		w.delay(hubs, "block.headers", time.Second)
+		w.start()
+		defer w.stop()
+		time.Sleep(time.Minute)
+		w.traffic()
+		old := int64(w.client.headers().Base())
+		await(func(done func(*chain.Block)) { w.client.NextMatching(f.query, done) })
+		require.Less(w, w.traffic(), old*2*headerSize*5/4)
 	})
 }

@@ -27,15 +27,16 @@ func (s *session) fetch(ids ...chainhash.Hash) (txSet, error) {
 		return found, nil
 	}
 	defer s.takeTurn()()
-	rest, err := s.download(slices.DeleteFunc(ids, cached)...)
+	rest, err := s.download(nil, slices.DeleteFunc(ids, cached)...)
 	for id, tx := range rest {
 		found[id] = tx
 	}
 	return found, err
 }
 
-// download leaves out the transactions that the server says it does not have.
-func (s *session) download(ids ...chainhash.Hash) (txSet, error) {
+// download leaves out the transactions that the server says it does not have, or finds too large. spent is as for decodeTx.
+func (s *session) download(spent func(wire.OutPoint) *wire.TxOut, ids ...chainhash.Hash) (txSet, error) {
+	ids = slices.DeleteFunc(slices.Clone(ids), s.withholds)
 	ids = slices.Compact(slices.SortedFunc(slices.Values(ids), func(a, b chainhash.Hash) int { return slices.Compare(a[:], b[:]) }))
 	raws, requests := make([]chain.Hex, len(ids)), make([]*request, len(ids))
 	for i, id := range ids {
@@ -48,10 +49,13 @@ func (s *session) download(ids ...chainhash.Hash) (txSet, error) {
 	for i, r := range requests {
 		if chain.Says(r.refusal, "No such", "no such", "not found", "missing transaction") {
 			continue
+		} else if chain.Says(r.refusal, "too large") {
+			s.tooLarge.Store(ids[i], true)
+			continue
 		} else if r.refusal != nil {
 			return nil, r.refusal
 		}
-		tx, err := decodeTx(ids[i], raws[i])
+		tx, err := decodeTx(ids[i], raws[i], spent)
 		if err != nil {
 			return nil, s.fail(err)
 		}
@@ -61,13 +65,19 @@ func (s *session) download(ids ...chainhash.Hash) (txSet, error) {
 	return txs, nil
 }
 
+// withholds reports whether the server has found a transaction too large to give.
+func (c *conn) withholds(id chainhash.Hash) bool {
+	_, refused := c.tooLarge.Load(id)
+	return refused
+}
+
 // withTrueWitnesses returns tx if it passes checkWitnesses. If not, it may be another server's copy, so this one's is tried.
 func (s *session) withTrueWitnesses(id chainhash.Hash, tx *wire.MsgTx, spent func(wire.OutPoint) *wire.TxOut) (*wire.MsgTx, error) {
 	forgery := checkWitnesses(tx, spent)
 	if forgery == nil {
 		return tx, nil
 	}
-	own, err := s.download(id)
+	own, err := s.download(spent, id)
 	if err != nil {
 		return nil, err
 	}
@@ -109,7 +119,7 @@ func (s *session) locate(in *headers, txs ...chain.Receipt) ([]int, error) {
 type minedTx struct {
 	*chain.Tx
 	block chain.Cursor
-	// size is that of its first download, whose witnesses may since have been replaced.
+	// size is the footprint of its first download, whose witnesses may since have been replaced.
 	size int
 	// witnessed holds the outputs whose spends in it have passed checkWitnesses. It is replaced, and never changed.
 	witnessed spentOutputs
@@ -121,7 +131,7 @@ func (s spentOutputs) at(o wire.OutPoint) *wire.TxOut { return s[o] }
 
 func (m minedTx) receipt() chain.Receipt { return chain.Receipt{Height: m.block.Height, ID: m.ID} }
 
-// prove downloads mined transactions with their proofs.
+// prove downloads mined transactions with their proofs. It leaves out those that the server withholds.
 func (s *session) prove(wanted ...chain.Receipt) ([]minedTx, error) {
 	lowest, ids := s.client.Tip().Height, make([]chainhash.Hash, len(wanted))
 	for i, tx := range wanted {
@@ -139,12 +149,13 @@ func (s *session) prove(wanted ...chain.Receipt) ([]minedTx, error) {
 	if err != nil {
 		return nil, err
 	}
-	mined := make([]minedTx, len(wanted))
+	var mined []minedTx
 	for i, tx := range wanted {
-		if txs[tx.ID] == nil {
+		if body := txs[tx.ID]; body != nil {
+			mined = append(mined, minedTx{Tx: &chain.Tx{MsgTx: body, ID: tx.ID, Index: positions[i]}, block: best.cursor(tx.Height), size: footprint(body)})
+		} else if !s.withholds(tx.ID) {
 			return nil, fmt.Errorf("it lists transaction %v, but does not give it", tx.ID)
 		}
-		mined[i] = minedTx{Tx: &chain.Tx{MsgTx: txs[tx.ID], ID: tx.ID, Index: positions[i]}, block: best.cursor(tx.Height), size: txs[tx.ID].SerializeSize()}
 	}
 	return mined, nil
 }

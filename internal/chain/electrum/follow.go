@@ -104,7 +104,7 @@ func (s *session) checkHeight(branch *headers) error {
 	if err != nil {
 		return err
 	}
-	txs, err := s.download(coinbase.ID)
+	txs, err := s.download(nil, coinbase.ID)
 	if err != nil {
 		return err
 	}
@@ -120,7 +120,8 @@ func (s *session) reach(height int32) (*headers, error) {
 		if best := s.client.headers(); best.Base() <= max(0, height) {
 			return best, nil
 		}
-		done := s.takeTurn()
+		// Each wait is worth it, since the others are after the same headers, which prove themselves.
+		done := s.takeTurnWith(new(patience))
 		var err error
 		if base := s.client.headers().Base(); base > max(0, height) {
 			var raw []byte

@@ -33,11 +33,11 @@ func (c *Client) background(lookUp func()) {
 	}
 }
 
-// gather asks every server that is at the best tip, and returns their answers once an independent one has given its own.
+// gather asks every server that is within lag blocks of the best tip, and returns their answers once an independent one has given its own.
 // It tries until then, and fails only with ctx.
-func gather[T any](ctx context.Context, c *Client, ask func(s *session, tip int32) (T, error)) ([]answer[T], error) {
+func gather[T any](ctx context.Context, c *Client, lag int32, ask func(s *session, tip int32) (T, error)) ([]answer[T], error) {
 	for wait := firstRetry; ; wait = min(2*wait, lastLookUpRetry) {
-		sessions, tip, err := c.sessionsAtTip(ctx)
+		sessions, tip, err := c.sessionsNearTip(ctx, lag)
 		if err != nil {
 			return nil, err
 		}
@@ -81,14 +81,14 @@ func collect[T any](coming <-chan answer[T], count int) (answers []answer[T], fa
 	return answers, failure
 }
 
-// sessionsAtTip waits until an independent server is among them.
-func (c *Client) sessionsAtTip(ctx context.Context) ([]*session, int32, error) {
+// sessionsNearTip waits until an independent server is among them.
+func (c *Client) sessionsNearTip(ctx context.Context, lag int32) ([]*session, int32, error) {
 	for {
 		var sessions []*session
 		c.mu.Lock()
 		tip, updated := c.best.tip(), c.updated
 		for _, one := range c.servers {
-			if one.findings != nil && one.findings.upTo == tip && (one.Independent || !one.late()) {
+			if one.findings != nil && c.best.has(one.findings.upTo) && one.findings.upTo.Height+lag >= tip.Height && (one.Independent || !one.late()) {
 				sessions = append(sessions, one.session)
 			}
 		}
@@ -111,7 +111,7 @@ const datesPatience = 20 * time.Second
 func (c *Client) HeightSince(ctx context.Context, t time.Time) (earliest int32) {
 	ctx, cancel := context.WithTimeout(ctx, datesPatience)
 	defer cancel()
-	answers, err := gather(ctx, c, func(s *session, tip int32) (int32, error) {
+	answers, err := gather(ctx, c, 0, func(s *session, tip int32) (int32, error) {
 		return chain.SearchDates(tip, t, func(height int32) (time.Time, error) {
 			raw, err := s.readHeaders(height, 1)
 			if err != nil {

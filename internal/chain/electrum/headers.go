@@ -123,13 +123,19 @@ func (f *headerFile) load(network *consensus.Network) *headers {
 	return h
 }
 
-// save appends, unless there has been a reorg or the anchor has moved.
-func (f *headerFile) save(network *consensus.Network, h *headers) error {
-	if h.tip() == f.last {
+// save appends, unless there has been a reorg or the first header has changed. Those before the anchor are kept until the lowest reader
+// has passed it, so that a restore downloads them only once, however often it is stopped.
+func (f *headerFile) save(network *consensus.Network, h *headers, lowest int32) error {
+	if h == nil {
 		return nil
 	}
-	anchor, _ := network.Anchor(h.Height())
-	base, mode := max(anchor, h.Base()), os.O_APPEND
+	base, mode := h.Base(), os.O_APPEND
+	if anchor, _ := network.Anchor(h.Height()); lowest >= anchor {
+		base = max(anchor, base)
+	}
+	if base == f.base && h.tip() == f.last {
+		return nil
+	}
 	var data []byte
 	if base == f.base && h.has(f.last) {
 		data = h.raw[h.offset(f.last.Height+1):]

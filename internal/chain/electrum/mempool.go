@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/chain"
@@ -15,7 +16,8 @@ import (
 func (c *Client) Mempool(outpoints []wire.OutPoint, done func([]*wire.MsgTx)) {
 	outpoints = slices.Clone(outpoints)
 	c.background(func() {
-		answers, err := gather(c.ctx, c, func(s *session, _ int32) (txSet, error) {
+		// Any server that lets the node see must do here too, or its channels would wait while it calls itself ready.
+		answers, err := gather(c.ctx, c, chain.FinalDepth-1, func(s *session, _ int32) (txSet, error) {
 			// A close also asks about the other outputs of its settlement, which can pay the busiest addresses in the chain.
 			if s.server.overflowed.Load() {
 				return s.readSpenders(c.watchedAmong(outpoints))
@@ -69,13 +71,27 @@ func (s *session) readSpenders(outpoints []wire.OutPoint) (txSet, error) {
 	spenders := txSet{}
 	for id, tx := range txs {
 		if slices.ContainsFunc(outpoints, func(at wire.OutPoint) bool { return outputs.certain(at) != nil && spends(tx, at) }) {
-			spenders[id], err = s.withTrueWitnesses(id, tx, outputs.certain)
-		}
-		if err != nil {
-			return nil, err
+			if tx, err = s.withTrueWitnesses(id, tx, outputs.certain); err != nil {
+				return nil, err
+			}
+			if !malleated(tx, outputs) {
+				spenders[id] = tx
+			}
 		}
 	}
 	return spenders, nil
+}
+
+// malleated reports whether a spend of a channel's funding has a scriptSig. No signature covers that, so a server can add one to
+// give a true splice a false id. No true one has any, since all its inputs must be native segwit.
+func malleated(tx *wire.MsgTx, outputs outputSet) bool {
+	return slices.ContainsFunc(tx.TxIn, func(in *wire.TxIn) bool { return len(in.SignatureScript) > 0 }) &&
+		slices.ContainsFunc(tx.TxIn, func(in *wire.TxIn) bool {
+			if outputs.certain(in.PreviousOutPoint) == nil || len(in.Witness) == 0 {
+				return false
+			}
+			return txscript.GetScriptClass(in.Witness[len(in.Witness)-1]) == txscript.MultiSigTy
+		})
 }
 
 func unconfirmed(entries []entry) (ids []chainhash.Hash) {

@@ -61,7 +61,7 @@ func FuzzMessage(f *testing.F) {
 		}
 		var raw chain.Hex
 		if json.Unmarshal(m.result, &raw) == nil {
-			if got, err := decodeTx(id, raw); err == nil && checkWitnesses(got, func(wire.OutPoint) *wire.TxOut { return output(0) }) == nil {
+			if got, err := decodeTx(id, raw, nil); err == nil && checkWitnesses(got, func(wire.OutPoint) *wire.TxOut { return output(0) }) == nil {
 				require.Equal(t, tx.WitnessHash(), got.WitnessHash())
 			}
 		}

@@ -24,20 +24,3 @@ func TestOpenBugAFloodOfTheFundingsScriptHidesItsSpend(t *testing.T) {
 		openbugs.Expect(w.T, "light-1", len(f.query.Read.Txs) > 0, "an honest server shows a close", w.sight().Reason)
 	})
 }
-
-func TestOpenBugAHistoryThatASessionCannotHoldIsNeverRead(t *testing.T) {
-	inWorld(t, func(w *world) {
-		f, _ := w.watchFunding()
-		for n := range 2 {
-			f.query.Filter.AddScript(output(10 + n).PkScript)
-			w.mineBulky(output(10 + n))
-		}
-		w.start()
-		for i, one := range w.client.servers {
-			one.session.bytes = maxProvedBytes - 3*bulk/2 // so that it can hold one of the two
-			w.down[i].Store(true)                         // A new session would lack that head start.
-		}
-		f.read(time.Minute)
-		openbugs.Expect(w.T, "light-3", len(f.query.Read.Txs) == 2, "a history of any size is read in the end", w.sight().Reason)
-	})
-}

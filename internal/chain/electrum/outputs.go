@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/btcsuite/btcd/wire/v2"
 
@@ -24,36 +25,83 @@ const (
 
 // Outputs implements chain.Source. It never sets Coinbase.
 func (c *Client) Outputs(outpoints []wire.OutPoint, done func([]chain.Output)) {
-	c.OutputsPaying(outpoints, make([][]byte, len(outpoints)), done)
-}
-
-// OutputsPaying implements chain.LightSource. No proof shows that an output is unspent, so all the independent servers
-// that answer must say so. The hub's are not asked.
-func (c *Client) OutputsPaying(outpoints []wire.OutPoint, scripts [][]byte, done func([]chain.Output)) {
 	outpoints = slices.Clone(outpoints)
 	c.background(func() {
-		for {
-			tip := c.Tip()
-			answers, err := gather(c.ctx, c, func(s *session, tip int32) (map[wire.OutPoint]chain.Output, error) {
-				if !s.server.Independent {
-					return nil, nil
-				}
-				found, err := s.readOutputs(outpoints, scripts, tip)
-				if errors.Is(err, errOversized) { // It would end the next session too.
-					return nil, nil
-				}
-				return found, err
-			})
-			if err != nil {
-				return
-			}
-			// A block that has been delivered meanwhile may have spent one.
-			if tip == c.Tip() {
-				done(c.agreed(outpoints, slices.DeleteFunc(answers, func(a answer[map[wire.OutPoint]chain.Output]) bool { return !a.independent })))
+		read := func(s *session, tip int32) (map[wire.OutPoint]chain.Output, error) {
+			return s.readOutputs(outpoints, make([][]byte, len(outpoints)), tip)
+		}
+		for c.ctx.Err() == nil {
+			if outputs, ok := c.lookUpAt(c.Tip(), outpoints, read); ok {
+				done(outputs)
 				return
 			}
 		}
 	})
+}
+
+// draftChecks lets one look-up for a peer run at a time, and remembers what those have found unspent at a tip.
+type draftChecks struct {
+	mu      sync.Mutex
+	tip     chain.Cursor
+	unspent map[wire.OutPoint]chain.Output
+}
+
+// OutputsPaying implements chain.LightSource. The bumps of a settlement name the same inputs again, and cost nothing until the next block.
+func (c *Client) OutputsPaying(outpoints []wire.OutPoint, scripts [][]byte, done func([]chain.Output)) {
+	outpoints = slices.Clone(outpoints)
+	c.background(func() {
+		for c.ctx.Err() == nil {
+			if outputs, ok := c.checkDraft(outpoints, scripts); ok {
+				done(outputs)
+				return
+			}
+		}
+	})
+}
+
+func (c *Client) checkDraft(outpoints []wire.OutPoint, scripts [][]byte) (outputs []chain.Output, ok bool) {
+	d := &c.drafts
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if tip := c.Tip(); tip != d.tip || d.unspent == nil || len(d.unspent) > maxCachedOutputs {
+		d.tip, d.unspent = tip, map[wire.OutPoint]chain.Output{}
+	}
+	var fresh []wire.OutPoint
+	var hints [][]byte
+	for i, at := range outpoints {
+		if !d.unspent[at].Unspent {
+			fresh, hints = append(fresh, at), append(hints, scripts[i])
+		}
+	}
+	found, ok := c.lookUpAt(d.tip, fresh, func(s *session, tip int32) (map[wire.OutPoint]chain.Output, error) {
+		return s.forPeer().readOutputs(fresh, hints, tip)
+	})
+	for i, out := range found {
+		d.unspent[fresh[i]] = out
+	}
+	for _, at := range outpoints {
+		outputs = append(outputs, d.unspent[at])
+	}
+	return outputs, ok
+}
+
+// lookUpAt fails if the tip moves, since a block that has been delivered meanwhile may have spent one. No proof shows that an output is
+// unspent, so all the independent servers that answer must say so. The hub's are not asked.
+func (c *Client) lookUpAt(tip chain.Cursor, outpoints []wire.OutPoint, read func(*session, int32) (map[wire.OutPoint]chain.Output, error)) ([]chain.Output, bool) {
+	answers, err := gather(c.ctx, c, 0, func(s *session, tip int32) (map[wire.OutPoint]chain.Output, error) {
+		if !s.server.Independent {
+			return nil, nil
+		}
+		found, err := read(s, tip)
+		if errors.Is(err, errOversized) || errors.Is(err, errOverdrawn) { // It would end the next session too.
+			return nil, nil
+		}
+		return found, err
+	})
+	if err != nil || tip != c.Tip() {
+		return nil, false
+	}
+	return c.agreed(outpoints, slices.DeleteFunc(answers, func(a answer[map[wire.OutPoint]chain.Output]) bool { return !a.independent })), true
 }
 
 func (c *Client) agreed(outpoints []wire.OutPoint, answers []answer[map[wire.OutPoint]chain.Output]) []chain.Output {

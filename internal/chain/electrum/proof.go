@@ -9,8 +9,6 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
-
-	"harborlane.example/spliced/internal/chain"
 )
 
 const (
@@ -66,19 +64,6 @@ func (c coinbaseProof) checkDepth(p proof, root chainhash.Hash) error {
 		return errors.New("its Merkle proofs for one block differ in length")
 	}
 	return proof{Branch: c.Branch}.check(c.id(), root)
-}
-
-// decodeTx decodes the transaction with the given id.
-func decodeTx(id chainhash.Hash, raw []byte) (*wire.MsgTx, error) {
-	tx, err := chain.DecodeTx(raw)
-	switch {
-	case err != nil:
-	case tx.TxHash() != id:
-		err = errors.New("it has another hash")
-	default:
-		return tx, nil
-	}
-	return nil, fmt.Errorf("its copy of transaction %v is refused: %w", id, err)
 }
 
 // checkWitnesses runs the scripts of the inputs for which spent gives an output. A txid does not cover witnesses, and

@@ -9,24 +9,16 @@ import (
 	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
-	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/chain"
 )
 
-// What one server can make us hold.
-const (
-	maxEntries     = 200_000
-	maxProvedBytes = 64 << 20
-	// Past floodBytes, a session downloads only from scripts that have at most shortHistory transactions.
-	floodBytes, shortHistory = maxProvedBytes / 2, 4
-)
+// maxEntries bounds the histories that one server can make us hold.
+const maxEntries = 200_000
 
 // foreignPatience bounds a search for foreign outputs, and leanFor is how long they are left out after one has failed.
 const foreignPatience, leanFor = 10 * time.Second, time.Hour
-
-var errFlooded = errors.New("it lists more new transactions than a phone can download at once")
 
 var errSlowForeign = errors.New("it is slow to search for the spends of others' outputs")
 
@@ -38,6 +30,8 @@ type searcher struct {
 	unlisted map[scriptHash]bool
 	proved   map[chain.Receipt]minedTx
 	bytes    int
+	// last has the results of the last pass.
+	last map[string]*result
 }
 
 type history struct {
@@ -54,19 +48,22 @@ type result struct {
 	// filter is the Query's, and foreign has the outputs that its Parents stand for.
 	filter  *chain.Filter
 	foreign map[wire.OutPoint]bool
-	// gap, if set, says why a close could be missing.
-	gap error
-	// txs has all that may match above the height after, and any below that were unread.
-	after int32
-	txs   []minedTx
+	// gap, if set, says why a close could be missing, and omission why a transaction of the wallet could.
+	gap, omission error
+	// txs has all that may match above the height after, and any below that were unread. If until is set, they end at that height.
+	after, until int32
+	txs          []minedTx
 }
 
 func (r *result) serves(q *chain.Query) bool {
-	return r != nil && r.after <= q.After.Height && r.filter.Covers(q.Filter)
+	return r != nil && r.after <= q.After.Height && (r.until == 0 || q.After.Height < r.until) && r.filter.Covers(q.Filter)
 }
 
 func (s *session) search(queries []chain.Query, upTo int32) (results map[string]*result, err error) {
 	results = map[string]*result{}
+	for _, q := range queries {
+		s.forgetWindow(&q)
+	}
 	for _, q := range queries {
 		own := q.Filter.Clone()
 		clear(own.Foreign)
@@ -84,31 +81,8 @@ func (s *session) search(queries []chain.Query, upTo int32) (results map[string]
 		results[q.Reader] = r
 	}
 	s.forgetRead(results)
+	s.last = results
 	return results, nil
-}
-
-// forgetRead frees the room of the transactions that no reader needs any more. In a flood they stay, since the rest of it
-// would cause a replay that needs them again, without end.
-func (s *searcher) forgetRead(results map[string]*result) {
-	needed := map[chain.Receipt]bool{}
-	for _, r := range results {
-		if errors.Is(r.gap, errFlooded) {
-			return
-		}
-		for _, tx := range r.txs {
-			needed[tx.receipt()] = true
-		}
-	}
-	s.forget(func(tx minedTx) bool { return !needed[tx.receipt()] })
-}
-
-func (s *searcher) forget(match func(minedTx) bool) {
-	for receipt, tx := range s.proved {
-		if match(tx) {
-			delete(s.proved, receipt)
-			s.bytes -= tx.size
-		}
-	}
 }
 
 // searchForeign is searchFor the whole filter. A cheat could name an output whose script has a huge history, to keep the phone from
@@ -135,30 +109,24 @@ func (s *session) searchFor(q chain.Query, filter *chain.Filter, upTo int32) (*r
 	if err != nil {
 		return nil, err
 	}
-	for {
-		r := &result{filter: q.Filter, foreign: filter.Foreign, after: q.After.Height, gap: s.findGap(filter, outputs)}
+	for next := q.After.Height + 1; ; {
+		r := &result{filter: q.Filter, foreign: filter.Foreign, after: q.After.Height}
 		wanted := maps.Clone(listed)
 		maps.DeleteFunc(wanted, func(tx chain.Receipt, _ int) bool { return !q.Unread(tx) })
-		r.txs, err = s.proveAll(wanted, filter, outputs)
-		if len(r.txs) < len(wanted) {
+		var flooded bool
+		if r.until, flooded, err = s.proveNew(wanted, next, guardsChannel(filter, outputs)); err != nil {
+			return nil, err
+		}
+		if r.gap, r.omission = s.findGaps(filter, outputs); flooded {
 			r.gap = errFlooded
 		}
+		r.txs, err = s.proveAll(wanted, filter, outputs)
 		missed := firstMissed(&q, filter, r.txs)
 		if err != nil || missed == 0 {
 			return r, err
 		}
 		q.After = chain.Cursor{Height: missed - 1} // A replay needs all from there on, read or not.
 	}
-}
-
-// findGap returns an error if the server cannot say whether an output of a channel is spent.
-func (s *session) findGap(f *chain.Filter, outputs outputSet) error {
-	for at := range f.Outputs {
-		if out := outputs[at].Out; out != nil && txscript.IsPayToWitnessScriptHash(out.PkScript) && s.unlisted[hashScript(out.PkScript)] {
-			return fmt.Errorf("it finds the history of %v too long to give", at)
-		}
-	}
-	return nil
 }
 
 // firstMissed returns the lowest height at which the reader has passed a transaction that matches, or zero.
@@ -225,35 +193,8 @@ func (s *session) listMined(f *chain.Filter, outputs outputSet, upTo int32) (lis
 	return listed, nil
 }
 
-// proveNew proves what this session has yet to. Short histories go first, so that a flood of one script hides no other's.
-func (s *session) proveNew(wanted listing) error {
-	best := s.client.headers()
-	s.forget(func(tx minedTx) bool { return !best.has(tx.block) })
-	fresh := slices.SortedFunc(maps.Keys(wanted), func(a, b chain.Receipt) int { return wanted[a] - wanted[b] })
-	fresh = slices.DeleteFunc(fresh, func(tx chain.Receipt) bool { return s.proved[tx].Tx != nil })
-	for some := range slices.Chunk(fresh, linesAtOnce) {
-		if s.bytes > floodBytes && wanted[some[0]] > shortHistory {
-			break
-		}
-		txs, err := s.prove(some...)
-		if err != nil {
-			return err
-		}
-		for _, tx := range txs {
-			s.proved[tx.receipt()], s.bytes = tx, s.bytes+tx.size
-		}
-		if s.bytes > maxProvedBytes {
-			return errOversized
-		}
-	}
-	return nil
-}
-
-// proveAll returns the transactions in the chain's order, with true witnesses. It leaves some out only in a flood.
+// proveAll returns the proved ones among the transactions, in the chain's order, with true witnesses.
 func (s *session) proveAll(wanted listing, f *chain.Filter, outputs outputSet) (txs []minedTx, err error) {
-	if err := s.proveNew(wanted); err != nil {
-		return nil, err
-	}
 	all := txSet{}
 	for receipt := range wanted {
 		if tx, proved := s.proved[receipt]; proved {
@@ -267,8 +208,9 @@ func (s *session) proveAll(wanted listing, f *chain.Filter, outputs outputSet) (
 			switch _, watched := f.Outputs[at]; {
 			case all.output(at) != nil && f.Scripts[string(all.output(at).PkScript)]:
 				spent[at] = all.output(at)
-			case outputs.certain(at) != nil:
-				spent[at] = outputs.certain(at)
+			// A peer can have any output cached on the servers' word, by naming it in a draft. That must not spare its spend the check.
+			case outputs.certain(at) != nil || watched && outputs[at].Out != nil:
+				spent[at] = outputs[at].Out
 			case (watched || f.Foreign[at] || f.Parents[at.Hash]) && outputs[at].Out == nil:
 				return nil, withheld(at)
 			}

@@ -32,6 +32,11 @@ type server struct {
 	// redial cuts the wait for a new connection short.
 	redial bell.Bell
 	turns  patience
+	// allowance is the peers'.
+	allowance allowance
+	// wary says that its histories have overwhelmed a session, so later ones ask for one at a time, and overlong has those that then did.
+	wary     bool
+	overlong map[scriptHash]bool
 	// leanUntil is when its sessions may search for foreign outputs again.
 	leanUntil time.Time
 	// overflowed says that a look into its mempool has been too large, so later ones are only for what the readers watch.
@@ -39,8 +44,7 @@ type server struct {
 	// session is nil while there is no connection, and failure then says why, unless the first is still being made.
 	session *session
 	failure error
-	// greeted says that the session has got past its greeting, and dropped that an earlier one failed after that, since the Client began.
-	greeted, dropped bool
+	excuse  excuse
 	// findings are those of the session's last pass, or nil.
 	findings *findings
 	// holding says that a block is waiting for it, and held for how long blocks have lately done so.
@@ -85,8 +89,10 @@ func (c *Client) keepConnected(ctx context.Context, to *server) {
 		if ctx.Err() != nil {
 			return
 		}
-		c.lose(to, err)
+		c.lose(to, err, began)
 		switch {
+		case errors.Is(err, errThrottled):
+			wait = min(max(wait, throttledRetry), lastRetry)
 		case time.Since(began) >= steady:
 			wait = firstRetry
 		case subscribed:
@@ -122,22 +128,23 @@ func (c *Client) runSession(ctx context.Context, to *server) (subscribed bool, e
 	if err := s.greet(); err != nil {
 		return false, s.fail(err)
 	}
-	c.update(func() { to.greeted = true })
 	running.Go(func() { s.end(s.broadcast()) })
 	return true, s.fail(s.watch())
 }
 
-func (c *Client) lose(one *server, err error) {
+// lose holds nothing against a server whose connection is from before a suspension.
+func (c *Client) lose(one *server, err error, dialled time.Time) {
 	c.update(func() {
-		greeted := one.greeted
-		one.session, one.findings, one.greeted = nil, nil, false
-		if errors.Is(err, errWoken) {
+		connected := one.session != nil
+		one.session, one.findings = nil, nil
+		if errors.Is(err, errWoken) || dialled.Before(c.awake) {
 			return
 		}
 		if one.failure == nil {
 			c.log.Warn("Electrum server fails; trying again", "server", one.Addr, "error", err)
 		}
-		one.failure, one.dropped = err, one.dropped || greeted
+		one.failure = err
+		one.excuse.note(err, connected, time.Now())
 	})
 }
 
@@ -222,7 +229,7 @@ func (c *Client) take(from *session, f findings) {
 		if one.failure != nil {
 			c.log.Info("Electrum server is back", "server", one.Addr)
 		}
-		one.findings, one.failure = &f, nil
+		one.findings, one.failure, one.excuse = &f, nil, excuse{}
 	})
 }
 

@@ -28,7 +28,7 @@ func (c *Client) searched(one *server) bool {
 		return false
 	}
 	for _, r := range c.readers {
-		if r.replaying || c.resultFor(one, r) == nil {
+		if found := c.resultFor(one, r); r.replaying || found == nil || found.until != 0 {
 			return false
 		}
 	}
@@ -47,7 +47,7 @@ func (c *Client) noticeSuspension(now time.Time) {
 		if one.session != nil {
 			one.session.end(errWoken)
 		}
-		one.findings, one.failure, one.held, one.dropped = nil, nil, 0, false
+		one.findings, one.failure, one.held, one.excuse = nil, nil, 0, excuse{}
 		one.redial.Ring()
 	}
 }
@@ -64,6 +64,7 @@ func (c *Client) tellLookout(now time.Time) {
 		return
 	}
 	report := chain.Report{Height: c.best.Height(), Headers: c.best.Height(), Stamp: c.best.at(c.best.Height()).Timestamp}
+	report.Omission = c.omission()
 	report.Unpriced = c.lookout.Guessing() // A light phone has no blocks to guess from.
 	if c.paced {
 		report.Pace = c.best.pace()

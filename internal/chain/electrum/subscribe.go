@@ -2,6 +2,7 @@ package electrum
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 )
 
@@ -11,10 +12,30 @@ func (s *session) refresh(scripts []scriptHash) error {
 	if err != nil {
 		return err
 	}
-	unchanged := func(script scriptHash) bool {
-		return s.unlisted[script] || s.histories[script].status == statuses[script]
+	changed := slices.DeleteFunc(scripts, func(script scriptHash) bool {
+		return s.unlisted[script] || s.server.overlong[script] || s.histories[script].status == statuses[script]
+	})
+	atOnce := max(1, len(changed))
+	if s.server.wary {
+		atOnce = 1
 	}
-	lists, err := s.readLists("get_history", slices.DeleteFunc(scripts, unchanged))
+	for some := range slices.Chunk(changed, atOnce) {
+		err := s.readHistories(some, statuses)
+		// One history that a phone cannot hold must not end every session, and so hide all the others.
+		if errors.Is(err, errOversized) && len(some) == 1 {
+			s.server.overlong[some[0]] = true
+		} else if errors.Is(err, errOversized) {
+			s.server.wary = true
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *session) readHistories(scripts []scriptHash, statuses map[scriptHash]status) error {
+	lists, err := s.readLists("get_history", scripts)
 	if err != nil {
 		return err
 	}

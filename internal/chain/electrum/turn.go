@@ -10,15 +10,17 @@ import (
 const turnPatience = 2 * time.Second
 
 // takeTurn returns the function that ends the turn. A server that has no patience left goes ahead without one.
-func (s *session) takeTurn() (done func()) {
+func (s *session) takeTurn() (done func()) { return s.takeTurnWith(&s.server.turns) }
+
+func (s *session) takeTurnWith(p *patience) (done func()) {
 	c, began := s.client, time.Now()
 	select {
 	case c.downloading <- struct{}{}:
 	default:
-		defer func() { s.server.turns.spend(time.Since(began)) }()
+		defer func() { p.spend(time.Since(began)) }()
 		select {
 		case c.downloading <- struct{}{}:
-		case <-time.After(s.server.turns.left()):
+		case <-time.After(p.left()):
 			return func() {}
 		case <-s.ctx.Done():
 			return func() {}

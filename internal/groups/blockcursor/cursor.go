@@ -152,6 +152,7 @@ func (r *Reader) Sync() {
 func (r *Reader) ask(after chain.Cursor) {
 	env, wait := r.env, r.source.Lookout().Await(after.Height+1)
 	r.wait = wait
+	r.source.Lookout().Reading(r, after.Height+1)
 	r.scanner.Ask(after, r.at.Read, func(b *chain.Block) {
 		wait.End(true)
 		env.Post(b)
@@ -329,6 +330,7 @@ func (r *Reader) Retry() time.Time { return r.env.Now().Add(lookEvery) }
 // Stop drops the events that were still waiting.
 func (r *Reader) Stop() {
 	r.wait.End(false)
+	r.source.Lookout().Reading(r, 0)
 	for _, event := range r.held {
 		if d, ok := event.(group.Droppable); ok {
 			d.Dropped()

@@ -165,6 +165,7 @@ func (c *control) Step(events []any) (wake time.Time) {
 	}
 	wake = group.Sooner(wake, c.moves.Tick())
 	c.recountLoans()
+	c.blocks.Rewatch()
 	return group.Sooner(wake, c.box.Flush())
 }
 

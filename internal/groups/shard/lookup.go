@@ -73,7 +73,7 @@ func (s *inputChecker) start(r *service.Registry) {
 func (s *inputChecker) check(e *entry, check *events.CheckInputs) {
 	r := e.remote
 	if !s.light() || e.Splicer.Kind() != splicing.AsMember || r.conn == nil || !r.conn.Init.Has(lnwire.GivesDraftScripts) {
-		s.lookUp(e.Alias, check, nil)
+		s.lookUp(e.Alias, check, make([][]byte, len(check.Inputs)))
 		return
 	}
 	s.awaiting = append(s.awaiting, awaitedScripts{check, e.Alias, r, r.conn, s.shared.Now})
@@ -114,8 +114,8 @@ func (s *inputChecker) lookUp(alias ln.ShortID, check *events.CheckInputs, scrip
 	env, source := s.env, s.Chain
 	done := func(outputs []chain.Output) { env.Post(&inputsChecked{alias, check.TxID, outputs}) }
 	ask := func(*chain.Block) {
-		if scripts != nil {
-			source.(chain.LightSource).OutputsPaying(check.Inputs, scripts, done)
+		if light, ok := source.(chain.LightSource); ok {
+			light.OutputsPaying(check.Inputs, scripts, done)
 		} else {
 			source.Outputs(check.Inputs, done)
 		}

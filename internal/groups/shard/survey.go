@@ -4,6 +4,7 @@ import (
 	"maps"
 	"time"
 
+	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/shard/service"
 	"harborlane.example/spliced/internal/ln"
@@ -28,7 +29,7 @@ type rhythm struct{ inDoubt, otherwise time.Duration }
 var (
 	hubRhythm  = rhythm{4 * time.Second, 12 * time.Second}
 	peerRhythm = rhythm{20 * time.Second, 10 * time.Minute}
-	// A light phone pays for its bytes, and has several chain servers to compare.
+	// A light phone pays for its bytes. So it asks once in each run, and more often only while it is told that it is behind.
 	lightRhythm = rhythm{10 * time.Minute, 10 * time.Minute}
 )
 
@@ -39,6 +40,9 @@ type survey struct {
 	// moved is when the shard first saw this tip.
 	tip   int32
 	moved time.Time
+	// heard is the highest answer to the last questions, and met when a peer was last there to be asked.
+	heard int32
+	met   time.Time
 	// open holds the peers that have yet to answer.
 	open map[*remote]bool
 	// resting has the time of each recent question to a metered peer.
@@ -59,7 +63,7 @@ func (s *survey) askHeights() (wake time.Time) {
 	now, every := s.shared.Now, peerRhythm
 	if s.Coordinator {
 		every = hubRhythm
-	} else if s.light() {
+	} else if s.light() && s.heard-s.shared.Tip < chain.FinalDepth {
 		every = lightRhythm
 	}
 	if s.tip != s.shared.Tip {
@@ -72,11 +76,14 @@ func (s *survey) askHeights() (wake time.Time) {
 	if s.moved.After(s.asked) && s.blocks.Blind() == "" {
 		due = group.Sooner(s.moved.Add(every.inDoubt), s.asked.Add(every.otherwise))
 	}
-	if now.Before(due) {
+	if first := s.light() && !s.met.After(s.blocks.Awake()); now.Before(due) && !first {
 		return due
 	}
 	s.asked, s.open = now, map[*remote]bool{}
 	s.askSome()
+	if len(s.open) > 0 {
+		s.heard, s.met = 0, now
+	}
 	return now.Add(every.inDoubt)
 }
 
@@ -117,6 +124,7 @@ func (s *survey) tellHeight(r *remote) {
 func (s *survey) heardHeight(r *remote, m *lnwire.Height) {
 	if s.open[r] {
 		delete(s.open, r)
+		s.heard = max(s.heard, int32(m.Height))
 		s.Chain.Lookout().Hearsay(s.shared.Now, r.id, int32(m.Height))
 	}
 }

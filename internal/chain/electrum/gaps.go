@@ -1,0 +1,67 @@
+package electrum
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/txscript/v2"
+
+	"harborlane.example/spliced/internal/chain"
+)
+
+// An honest server has limits, and anybody can pay a script past them. The rest is still delivered, but nothing is concluded from
+// what is missing: a gap in a channel's output makes the node blind, and one in the wallet makes its balance incomplete.
+
+// findGaps says why the server may not have shown the spend of a channel's output, and why not some other transaction of our own.
+func (s *session) findGaps(f *chain.Filter, outputs outputSet) (gap, omission error) {
+	for at := range f.Outputs {
+		switch out := outputs[at].Out; {
+		case out == nil && s.withholds(at.Hash):
+			gap = fmt.Errorf("it finds transaction %v too large to give", at.Hash)
+		case out == nil:
+		case txscript.IsPayToWitnessScriptHash(out.PkScript):
+			gap = cmp.Or(gap, s.gapIn(out.PkScript, at.Hash))
+		default:
+			omission = cmp.Or(omission, s.gapIn(out.PkScript, at.Hash))
+		}
+	}
+	for script := range f.Scripts {
+		omission = cmp.Or(omission, s.gapIn([]byte(script), chainhash.Hash{}))
+	}
+	return gap, omission
+}
+
+// gapIn says what is missing from a script's history, apart from a transaction that is of no interest.
+func (s *session) gapIn(script []byte, apart chainhash.Hash) error {
+	hash := hashScript(script)
+	if s.unlisted[hash] || s.server.overlong[hash] {
+		return fmt.Errorf("it finds the history of script %x too long to give", script)
+	}
+	for _, e := range s.histories[hash].entries {
+		if e.ID.hash != apart && s.withholds(e.ID.hash) {
+			return fmt.Errorf("it finds transaction %v too large to give", e.ID.hash)
+		}
+	}
+	return nil
+}
+
+// omission says why the wallet may own more than it shows, unless one independent server has given all for each reader.
+func (c *Client) omission() (why string) {
+	for _, r := range c.readers {
+		var reason string
+		for _, one := range c.servers {
+			found := c.resultFor(one, r)
+			if !one.Independent || found == nil {
+				continue
+			}
+			if found.omission == nil {
+				reason = ""
+				break
+			}
+			reason = fmt.Sprintf("the wallet may have more coins than the Electrum server %s shows: %v", one.Addr, found.omission)
+		}
+		why = max(why, reason)
+	}
+	return why
+}

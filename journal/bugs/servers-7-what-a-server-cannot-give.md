@@ -1,0 +1,14 @@
+# servers-7: deposits vanished once a server refused an address's history
+
+This also ends servers-8. Both were found by the model that tested chain servers.
+
+**How it showed.** The 501st deposit to an address never showed, and the balance was called complete. In servers-8 one transaction of 510 kB, which the server refused, ended every session, so a cheat went unpunished.
+
+**Cause.** A refused history counted only if it was a channel's, and a refused transaction or an overlong history failed the whole pass.
+
+**Fix.** Each is now a gap, and the rest is delivered. A gap in a channel's script makes the phone blind, and one in the wallet's makes the balance `incomplete`, unless another independent server has given it all.
+Blindness for both would let a stranger's dust stop a phone for good. A line that is too long to read names no request, so the next session asks for one history at a time to find it.
+
+**Tests.** `TestWhatAServerCannotGiveHidesNoCloseAndIsReported` and `TestASpendThatIsTooLargeToGiveLeavesThePhoneBlind`.
+
+**Left.** The coins themselves need a server with higher limits, or a Bitcoin node.
