@@ -86,13 +86,8 @@ func (r *review) until() time.Time {
 	return r.At
 }
 
-// Outdated says that the node's one disk has proved old.
-func (sw *Switch) Outdated() {
-	if !sw.toldOutdated {
-		sw.toldOutdated = true
-		sw.tellAll(&outdated{})
-	}
-}
+// Outdated says that a peer or the chain has proved the disk old.
+func (sw *Switch) Outdated() { sw.beginReview() }
 
 // Proofs changes with each run in which the disk has proved old, and is zero if it never has.
 func (sw *Switch) Proofs() uint64 {

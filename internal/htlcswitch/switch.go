@@ -164,11 +164,10 @@ type Switch struct {
 
 	outset outset
 	// review is nil unless a disk has proved old.
-	review       *review
-	toldOutdated bool
-	orphanage    orphanage
-	lost         lostForwards
-	timeouts     []onchain.Timeout
+	review    *review
+	orphanage orphanage
+	lost      lostForwards
+	timeouts  []onchain.Timeout
 
 	// errands wait for PeelAgain, within one Step.
 	errands []errand

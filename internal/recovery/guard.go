@@ -21,6 +21,8 @@ type Guard struct {
 	LeftToPeer bool `cbor:"6,keyasint,omitzero"`
 	// Process goes with Epoch.
 	Process uint64 `cbor:"10,keyasint,omitzero"`
+	// Testified says that the node has been given this channel's Proof.
+	Testified bool `cbor:"11,keyasint,omitzero"`
 
 	trust   *Trust
 	witness witness

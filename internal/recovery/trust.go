@@ -10,6 +10,8 @@ type History struct {
 	Rollbacks uint32 `cbor:"2,keyasint,omitzero"`
 	// Halted says that the operator has yet to order the recovery from the last. Until then the node begins nothing.
 	Halted bool `cbor:"3,keyasint,omitzero"`
+	// Proved is the signs of a restore as they stood when a peer or the chain last proved one.
+	Proved uint64 `cbor:"5,keyasint,omitzero"`
 }
 
 // Evidence is all that a group knows about its records when it starts.
@@ -30,6 +32,8 @@ type Trust struct {
 	RolledBack bool
 	// signs comes from the Evidence, and proofs from the peers.
 	signs, proofs uint64
+	// proved says that a Proof has been obeyed since the start.
+	proved bool
 }
 
 // Assess weighs the evidence against what the group has stored. If the result has RolledBack, the group must store

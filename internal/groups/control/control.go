@@ -128,7 +128,7 @@ func Start(cfg Config) group.Start {
 		c.wallet.Gap, c.wallet.Restored = cfg.Gap, cfg.Birth != 0 || hasRun
 		c.wallet.FromSeed = cfg.Birth != 0
 		c.wallet.Resume(c.blocks.Height())
-		if c.trust.RolledBack || c.wallet.FromSeed && !hasRun {
+		if c.wallet.FromSeed && !hasRun {
 			c.wallet.LostRecords()
 		}
 		c.coordinator = settlement.Load(settlement.Config{
@@ -140,8 +140,7 @@ func Start(cfg Config) group.Start {
 		c.tokens = tokens.Open(env)
 		c.webhooks = webhooks.Open(env, c.AssignWebhooks)
 		if c.trust.RolledBack {
-			c.coordinator.RolledBack()
-			c.tokens.RevokeAll()
+			c.provedStale()
 		}
 		c.upgrades = upgrade.Open(env, c.moves.Open, cfg.CompleteUpgrade)
 		c.moves.Barred = c.upgrades.BarsMoves
@@ -151,6 +150,13 @@ func Start(cfg Config) group.Start {
 		c.blocks.Watch(c.wallet.Watch)
 		return c
 	})
+}
+
+// provedStale follows every kind of proof that the group has lost records.
+func (c *control) provedStale() {
+	c.wallet.LostRecords()
+	c.coordinator.RolledBack()
+	c.tokens.RevokeAll()
 }
 
 // Step implements group.App.
@@ -264,6 +270,13 @@ func (c *control) letter(from group.Index, body any) {
 		m.Keep(c.env)
 	case *letters.AnnounceNode:
 		c.announceNode(true)
+	case *letters.ProvedStale:
+		if c.trust.Obey(recovery.Proof(*m)) {
+			c.provedStale()
+		}
+		for _, shard := range c.slots.Owners() {
+			c.tellGroup(shard, m)
+		}
 	case *letters.Unpaid:
 		c.hearUnpaid(m)
 	case *letters.LeaseReport:

@@ -27,7 +27,8 @@ func init() {
 // Gate keeps one group's Trust.
 type Gate struct {
 	*recovery.Trust
-	store group.Store
+	store group.Env
+	log   *slog.Logger
 }
 
 // Open comes first in the start of a group.
@@ -36,7 +37,7 @@ func Open(env group.Env, disk recovery.Disk, log *slog.Logger) Gate {
 	if data := env.Get([]byte(keyspace.RecoveryHistory)); data != nil {
 		stored = *codec.Stored[recovery.History](data)
 	}
-	g := Gate{recovery.Assess(recovery.Evidence{Disk: disk, Overrides: env.Overrides(), Rollbacks: env.Rollbacks()}, stored), env}
+	g := Gate{recovery.Assess(recovery.Evidence{Disk: disk, Overrides: env.Overrides(), Rollbacks: env.Rollbacks()}, stored), env, log}
 	if g.RolledBack {
 		g.save()
 	}
@@ -47,6 +48,16 @@ func Open(env group.Env, disk recovery.Disk, log *slog.Logger) Gate {
 }
 
 func (g Gate) save() { g.store.Put([]byte(keyspace.RecoveryHistory), codec.Marshal(&g.History)) }
+
+// Obey takes a proof, and reports whether it has halted the group. The group must then do what it does at a start on a stale disk.
+func (g Gate) Obey(p recovery.Proof) bool {
+	if !g.Trust.Obey(p) {
+		return false
+	}
+	g.save()
+	g.log.Error("a peer or the chain has proved the data directory stale, so nothing new is begun; see `spliced recover --help`", "group", g.store.Self())
+	return true
+}
 
 // Lift carries out the operator's order.
 func (g Gate) Lift() {

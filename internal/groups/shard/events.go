@@ -55,9 +55,7 @@ func (s *shard) act(e *entry, event events.Event) {
 	case *events.Unclaimable:
 		s.htlcSwitch.Withdraw((*htlc.Unclaimable)(ev))
 	case *events.Outdated:
-		if s.trust.Alone { // An override takes back one group, and says nothing of the others.
-			s.htlcSwitch.Outdated()
-		}
+		s.lost.testify(e)
 	case *events.Untold:
 		s.htlcSwitch.Disown((*htlc.Unclaimable)(ev))
 	case *events.PaidOut:

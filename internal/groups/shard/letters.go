@@ -69,6 +69,8 @@ func (s *shard) letter(from group.Index, body any) {
 		s.strangers.leases[m.Class].Recalled(risk.Recall(*m))
 	case *letters.NodeAnnounced:
 		publicChannels{&s.host}.nodeAnnounced(m)
+	case *letters.ProvedStale:
+		s.lost.obey(m)
 	case *letters.SwapIn:
 		swapIns{&s.host}.offered(m)
 	case *letters.Lapse:

@@ -44,6 +44,7 @@ func (s *lostChannels) start(r *service.Registry) {
 	r.OnBlock(s.findStrays)
 	r.OnStep(service.Prepare, s.tickFollowUps)
 	service.OnEvent(r, s.rescanned)
+	service.OnEvent(r, s.judgeAge)
 	s.claims.start(r, s)
 	remoteStandIns{s}.start(r)
 	s.startSearch()
@@ -483,18 +484,4 @@ func (s *lostChannels) doubts() (d op.Doubts) {
 		d |= op.DoubtPeers
 	}
 	return d
-}
-
-// noteYounger takes a stand-in that a backup of our own has identified. If this disk never had that channel, the disk is old.
-// A peer can pay us in the shape of one that it did have.
-func (s *lostChannels) noteYounger(e *entry) {
-	if !s.trust.Alone || s.Birth > 0 || s.trust.Rollbacks > 0 { // which explains it already
-		return
-	}
-	for closed := range channel.Closed(s.env, 0) {
-		if closed.ID == e.ID {
-			return
-		}
-	}
-	s.htlcSwitch.Outdated()
 }

@@ -115,6 +115,8 @@ func (s *strayClaims) start(r *service.Registry, lost *lostChannels) {
 func (s *strayClaims) begin(c *stray.Commitment, key keys.PaymentKey) {
 	claim := &strayClaim{commitment: c, key: key}
 	switch {
+	case s.lost.archived(c.Funding): // A merge has brought it from the index of a shard that never had the channel.
+		s.lost.search.strays.Remove(c)
 	case len(s.others(key)) == 0:
 		s.take(claim)
 	case !slices.ContainsFunc(s.open, func(open *strayClaim) bool { return open.commitment == c }):
@@ -181,6 +183,9 @@ func (s *strayClaims) judge(q *strayQuery) verdict {
 		case accounts:
 			return hasChannel
 		}
+	}
+	if s.lost.archived(q.Funding) {
+		return hasChannel
 	}
 	if unseen {
 		return askAgain

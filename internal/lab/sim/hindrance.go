@@ -45,6 +45,7 @@ func (w *world) survey() {
 		}
 	}
 	w.hub.checkLeaders()
+	w.recoverProved()
 	w.after(surveyEvery, w.survey)
 }
 

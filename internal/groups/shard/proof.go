@@ -1,0 +1,80 @@
+package shard
+
+import (
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/format"
+	"harborlane.example/spliced/internal/groups/letters"
+	"harborlane.example/spliced/internal/groups/slot"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/recovery"
+)
+
+// testify takes a channel that has turned out to have had a later state.
+func (s *lostChannels) testify(e *entry) {
+	if format.Active() < 8 {
+		return
+	}
+	if proof, first := e.Guard.Testify(s.trust.Trust); first {
+		s.table.Touch(e)
+		s.prove((*letters.ProvedStale)(&proof))
+	}
+}
+
+// prove has every group learn that the node has lost records.
+func (s *lostChannels) prove(proof *letters.ProvedStale) {
+	s.obey(proof)
+	s.tell(proof)
+}
+
+func (s *lostChannels) obey(proof *letters.ProvedStale) {
+	// Any start of a single machine may have been a further restore, with no sign.
+	if s.trust.Obey(recovery.Proof(*proof)) || s.trust.Alone {
+		s.htlcSwitch.Outdated()
+	}
+}
+
+// identified tells a peer's shard of a stand-in that a backup of our own has identified.
+type identified struct {
+	Peer    ln.NodeID    `cbor:"1,keyasint"`
+	Channel ln.ChannelID `cbor:"2,keyasint"`
+}
+
+func (l *identified) Addressee(d *slot.Directory) (slot.Slot, bool) { return d.OfKey(l.Peer[:]), true }
+
+func init() { codec.Register(codec.Messages{911: &identified{}}) }
+
+// noteYounger takes such a stand-in. If this disk never had that channel, the disk is old. Only the peer's shard can tell.
+func (s *lostChannels) noteYounger(e *entry) {
+	if !s.trust.Alone || s.Birth > 0 || s.trust.Rollbacks > 0 { // which explains it already
+		return
+	}
+	letter := &identified{e.Peer, e.ID}
+	if owner := s.slots.OwnerOf(letter); owner == s.env.Self() {
+		s.judgeAge(letter)
+	} else {
+		s.box.Send(owner, letter)
+	}
+}
+
+// judgeAge allows for a peer that pays us in the shape of a channel that the disk did have.
+func (s *lostChannels) judgeAge(l *identified) {
+	for closed := range channel.Closed(s.env, 0) {
+		if closed.ID == l.Channel {
+			return
+		}
+	}
+	s.prove(&letters.ProvedStale{Unexplained: s.htlcSwitch.Proofs() == 0})
+}
+
+// archived reports whether the shard has finished with the close of a channel on that funding.
+func (s *lostChannels) archived(funding wire.OutPoint) bool {
+	for closed := range channel.Closed(s.env, 0) {
+		if closed.Funding == funding {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,52 @@
+package shard_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/op"
+)
+
+func TestAPeersProofHaltsEveryGroupOnce(t *testing.T) {
+	for name, c := range map[string]struct {
+		alone   bool
+		restore func(*rig.Node, rig.Disk)
+	}{
+		"a lone hub's copy":     {true, (*rig.Node).RestoreCopy},
+		"a lone hub's snapshot": {true, (*rig.Node).Restore},
+		"a cluster's copies":    {false, (*rig.Node).Override},
+		"a cluster's snapshots": {false, (*rig.Node).Restore},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, hub, phones := rig.Star(t, 1, 2, rig.Options{Shards: 3, Alone: c.alone})
+			requireHalted := func(want bool) {
+				t.Helper()
+				w.Advance(5 * time.Second)
+				for i, g := range hub.Groups {
+					require.Equal(t, want, g.Ask(&op.GetRecovery{}).(*op.Recovery).Halted, "group %d", i)
+				}
+			}
+			token := hub.Control().Ask(&op.CreateToken{Token: op.Token{Name: "leaked", Nonce: 1}}).(*op.Token)
+			backup := hub.Backup()
+			given := rig.Ask[op.Address](hub, &op.NewAddress{})
+			phones[0].Pay(phones[1], 10_000_000).Succeeds()
+			c.restore(hub, backup)
+			requireHalted(false)
+
+			phones[0].Wire.Connect()
+			requireHalted(true)
+			require.IsType(t, &op.Error{}, hub.Control().Ask(&op.CheckToken{Name: token.Name, Nonce: token.Nonce}))
+			hub.Recover()
+			require.NotEqual(t, given, rig.Ask[op.Address](hub, &op.NewAddress{}))
+
+			hub.Restore(hub.Backup())
+			phones[0].Wire.Connect()
+			phones[1].Wire.Connect()
+			requireHalted(false)
+			require.Equal(t, 2, hub.Recover().Channels)
+		})
+	}
+}
