@@ -2,6 +2,7 @@ package mail
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
@@ -23,18 +24,42 @@ type Mark struct {
 // MarkReader follows a group's marks while its slots are copied. The zero value has read none.
 type MarkReader struct{ read map[group.Index]uint64 }
 
-// Changes returns the marks that are new since the last call.
-func (r *MarkReader) Changes(b *Box) (marks []*Mark) {
+// Changes returns the marks that are new since the last call. Slots that have been handed over get no more letters
+// here, so for those it returns only the stored marks: see KeepMarks.
+func (r *MarkReader) Changes(b *Box, handedOver bool) (marks []*Mark) {
 	if r.read == nil {
 		r.read, marks = map[group.Index]uint64{}, group.All[Mark](b.env, []byte(keyspace.RelayMarks))
 	}
 	for _, l := range b.links {
-		if l != nil && l.expected != r.read[l.peer] {
-			r.read[l.peer] = l.expected
-			marks = append(marks, &Mark{Via: b.env.Self(), From: l.peer, Next: l.expected, Era: l.past.era()})
+		if l == nil || handedOver {
+			continue
+		}
+		if m := b.mark(l); m.Next != r.read[l.peer] {
+			r.read[l.peer], marks = m.Next, append(marks, m)
 		}
 	}
 	return marks
+}
+
+// KeepMarks stores how far the group's slots have had their letters, as some are handed over. A second copy of their
+// rows needs these marks. Later ones would cover letters that the rows have never had, and that are being relayed.
+func (b *Box) KeepMarks() {
+	for _, l := range b.links {
+		if l != nil {
+			b.Inherit([]*Mark{b.mark(l)})
+		}
+	}
+}
+
+// mark stops short of the letters that are held.
+func (b *Box) mark(l *link) *Mark {
+	m := &Mark{Via: b.env.Self(), From: l.peer, Next: l.expected, Era: l.past.era()}
+	for _, held := range slices.Concat(b.held.released, b.held.waiting) {
+		if held.Received.From == l.peer {
+			m.Next = min(m.Next, held.Received.Number)
+		}
+	}
+	return m
 }
 
 // repeated notes a relayed letter, and reports whether the slots may have had it before.

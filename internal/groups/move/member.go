@@ -202,6 +202,9 @@ func (m *member) useMap() {
 // GetMap asks any group for its map. GroupMap is the answer.
 type GetMap struct{}
 
+// IsRoutine implements op.Routine.
+func (*GetMap) IsRoutine() {}
+
 // GroupMap is what one group goes by. A group without slots is not told of other groups' moves.
 type GroupMap struct {
 	Map *slot.Map `cbor:"1,keyasint"`

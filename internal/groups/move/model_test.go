@@ -35,8 +35,9 @@ type hub struct {
 	// shownPlan is the last that the control group has stored.
 	shownPlan *move.Plan
 	// failure is the first rule that was broken.
-	failure    string
-	overridden bool
+	failure string
+	// lossy says that an override may have lost records.
+	overridden, lossy bool
 	// owners has the group that last loaded each actor, and shown the last state of each lineage that has passed a gate.
 	owners [actors + 1]group.Index
 	shown  map[uint64]uint64
@@ -103,8 +104,24 @@ func (h *hub) override(g *grouptest.Group, to grouptest.Disk) {
 	g.Stop()
 	g.SetDisk(to)
 	g.Overrides++
+	h.overridden, h.lossy = true, true
+}
+
+// overrideInPlace is an override that loses nothing.
+func (h *hub) overrideInPlace(g *grouptest.Group) {
+	g.Stop()
+	g.Overrides++
 	h.overridden = true
 }
+
+// overrides says which kind a random run has.
+type overrides int
+
+const (
+	noOverrides overrides = iota
+	losslessOverrides
+	lossyOverrides
+)
 
 // someRequest draws a move from the map that the control group last showed.
 func (h *hub) someRequest(m *slot.Map) *move.Request {
@@ -118,7 +135,7 @@ func (h *hub) someRequest(m *slot.Map) *move.Request {
 }
 
 // shake runs traffic and moves under crashes, outages and a network that loses, delays and repeats.
-func (h *hub) shake(overrides bool) {
+func (h *hub) shake(kind overrides) {
 	r, lateness := h.rand, h.rand.Float64()*0.3
 	h.world.Loss = r.Float64() * 0.1
 	// Letters overtake each other only while one way between two groups is slower than a way round it.
@@ -171,9 +188,13 @@ func (h *hub) shake(overrides bool) {
 			h.late = slices.Delete(h.late, i, i+1)
 		case x < 340:
 			h.world.Skip(time.Duration(r.IntN(200)) * time.Millisecond)
-		case x < 420 && overrides:
+		case kind == losslessOverrides && (x < 341 || x < 350 && h.switching()):
+			for _, i := range r.Perm(len(h.groups))[:1+r.IntN(len(h.groups))] {
+				h.overrideInPlace(h.groups[i])
+			}
+		case x < 420 && kind == lossyOverrides:
 			h.backups[g] = append(h.backups[g], g.Disk())
-		case x < 423 && overrides:
+		case x < 423 && kind == lossyOverrides:
 			h.loseDisks()
 		default:
 			h.world.Turn()
@@ -239,7 +260,7 @@ func (h *hub) settle() *move.Plan {
 	return plan
 }
 
-// checkDelivery sees that every pair can talk now, and that only an override has lost a letter.
+// checkDelivery sees that every pair can talk now, and that only lost records have cost a letter.
 func (h *hub) checkDelivery(dir *slot.Directory) {
 	lost := func() (n int) {
 		home := func(a actor) *grouptest.Group { return h.groups[(&toy{dir: dir}).home(a)] }
@@ -252,7 +273,7 @@ func (h *hub) checkDelivery(dir *slot.Directory) {
 		return n
 	}
 	before := lost()
-	if before != 0 && !h.overridden {
+	if before != 0 && !h.lossy {
 		h.fail("a letter was lost")
 	}
 	for from := range conductor + 1 {
@@ -268,11 +289,11 @@ func (h *hub) checkDelivery(dir *slot.Directory) {
 	}
 }
 
-func sweep(t *testing.T, overrides bool) {
+func sweep(t *testing.T, kind overrides) {
 	failures, outcomes := map[string][]uint64{}, map[string]int{}
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		h := newHub(seed, 1+int(seed%3))
-		h.shake(overrides)
+		h.shake(kind)
 		if h.failure == "" {
 			for _, s := range h.settle().Moves {
 				outcomes[fmt.Sprint(map[bool]string{true: "merge ", false: "split "}[s.Merge], s.Phase, " ", s.Reason)]++
@@ -292,10 +313,15 @@ func sweep(t *testing.T, overrides bool) {
 
 func TestMovesUnderCrashesAndABadNetwork(t *testing.T) {
 	t.Parallel()
-	sweep(t, false)
+	sweep(t, noOverrides)
 }
 
 func TestMovesUnderOverrides(t *testing.T) {
 	t.Parallel()
-	sweep(t, true)
+	sweep(t, lossyOverrides)
+}
+
+func TestMovesUnderOverridesThatLoseNothing(t *testing.T) {
+	t.Parallel()
+	sweep(t, losslessOverrides)
 }

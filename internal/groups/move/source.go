@@ -274,7 +274,7 @@ func (s *source) send(confirm bool) {
 	if confirm {
 		out.Unconfirmed, s.dirty = true, true
 	}
-	s.box.Send(out.Move.To, &writes{Token: out.Token, Rows: s.rows, Confirm: confirm, Complete: out.Stage >= scanned, Marks: out.marks.Changes(s.box)})
+	s.box.Send(out.Move.To, &writes{Token: out.Token, Rows: s.rows, Confirm: confirm, Complete: out.Stage >= scanned, Marks: out.marks.Changes(s.box, out.handedOver())})
 	s.rows = nil
 }
 
@@ -315,6 +315,9 @@ func (s *source) handOver() {
 	if s.Audit != nil && !out.handedOver() {
 		s.Audit(s.env, s.dir, out.Move)
 	}
+	if !out.handedOver() {
+		s.box.KeepMarks()
+	}
 	out.Version = s.working().version() + 1
 	s.enter(handed)
 	out.Uncut = senders(s.working(), out.Move)
@@ -324,7 +327,7 @@ func (s *source) handOver() {
 
 func (s *source) publish() {
 	s.enter(published)
-	for _, g := range bystanders(s.working(), s.Out.Move) {
+	for _, g := range except(distinct(bystanders(s.working(), s.Out.Move), s.Out.Uncut), s.Out.Move.To) {
 		s.box.Send(g, &moved{Token: s.Out.Token, Claim: s.Out.claim()})
 	}
 }
@@ -333,6 +336,17 @@ func (s *source) passOn(c *cut) {
 	if s.has(c.Token) {
 		s.Out.Uncut, s.dirty = except(s.Out.Uncut, c.Of), true
 		s.box.Send(c.Target, c)
+		s.checkIfAllCut()
+	}
+}
+
+// allCut leaves out the target, whose last word follows all its letters.
+func (d *departure) allCut() bool { return len(except(d.Uncut, d.Move.To)) == 0 }
+
+// checkIfAllCut has a target that closed the move before the last cut say so again.
+func (s *source) checkIfAllCut() {
+	if out := s.Out; out.allCut() {
+		s.box.Send(out.Move.To, &check{Token: out.Token, Number: out.Checks})
 	}
 }
 
@@ -374,6 +388,11 @@ func (s *source) finish(c *closed) {
 func (s *source) conclude() {
 	out := s.Out
 	switch lost := out.Move.Slots.Intersect(s.mine()); {
+	case len(lost) == 0 && out.Stage < published:
+		// An override has ended the target's part early. Until their cuts, the others' broadcasts reach the slots only through us.
+		s.publish()
+		s.checkIfAllCut()
+	case len(lost) == 0 && !out.allCut():
 	case len(lost) == 0:
 		s.Out = nil
 		s.startSweep()

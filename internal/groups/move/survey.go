@@ -127,6 +127,10 @@ func (m *member) hear(from group.Index, a *answer) bool {
 	p := &m.poll
 	p.answered, p.named = append(p.answered, from), distinct(p.named, a.Claims.owners(), a.Groups)
 	p.sure, p.partners = p.sure || a.Sure, append(p.partners, a.Partners...)
+	if out := a.Moving; out != nil && out.Move.Merge && out.Move.To != m.self && len(out.Move.Slots.Intersect(m.mine())) == 0 {
+		// The source may yet take the slots back, and must have had our broadcasts then. A target that has adopted says so itself.
+		a = &answer{Claims: a.Claims.without(a.Claims.of(out.Move.To).slots().Intersect(out.Move.Slots))}
+	}
 	p.heard, p.claimed = p.heard.merge(a.Claims...), p.claimed.merge(a.Claims.of(from)...)
 	if len(m.silent()) >= len(silent) { // it has named another group
 		p.askedAt = time.Time{}
