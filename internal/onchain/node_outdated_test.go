@@ -87,6 +87,7 @@ func TestAnOpenInvoiceThatALostStateMayHaveBeenPaidIsUnknown(t *testing.T) {
 	w.Advance(time.Second)
 	want[w.invoice(w.payee, 2, time.Hour)] = op.InvoiceOpen
 	w.Heal()
+	w.payee.Recover()
 	want[w.invoice(w.payee, 3, time.Hour)] = op.InvoiceOpen
 	w.Advance(time.Second)
 	w.payee.Crash()
