@@ -179,3 +179,24 @@ func TestAnUnfitBackupRestoresNothing(t *testing.T) {
 	m.Edit("token", m.Read("token"), m.Text("token", "read-only"))
 	require.Equal(t, "forbidden", m.Refusal("backup", "-").Code)
 }
+
+func TestABackupOnOneLostMachineOfASoundHubOnlyCatchesUp(t *testing.T) {
+	t.Parallel()
+	w := clitest.NewWorld(t)
+	flags := []string{"--hub", "--shards", "2", "--listen", clitest.FreeAddrs(3)}
+	hub, file := w.InitNode("hub", 3, flags...), filepath.Join(w.Root, "hub.backup")
+	clitest.Start(hub...)
+	hub[0].Text("backup", file)
+	invoice := clitest.Answer[pb.CreateInvoiceResponse](hub[0], "invoice", "create", "5sat").Invoice
+	lost := hub[2]
+	lost.Kill()
+	lost.LoseMark()
+	restored := w.InitNode("restored", 3, append(flags, restoreFlags(hub[0], file)...)...)[2]
+	require.NoError(t, os.RemoveAll(filepath.Join(lost.Dir, "data")))
+	require.NoError(t, os.Rename(filepath.Join(restored.Dir, "data"), filepath.Join(lost.Dir, "data")))
+	clitest.Start(lost)
+	(&changing{life: &life{World: w, hub: hub}}).settled(lost)
+
+	require.False(t, recoveryOf(lost).Needed)
+	require.Contains(t, lost.Text("invoice", "show", invoice.PaymentHash), "open")
+}

@@ -16,6 +16,9 @@ var batchKey, epochKey = []byte(keyspace.LatestForwards), []byte(keyspace.Forwar
 // GetHead asks a shard for its Head.
 type GetHead struct{}
 
+// IsRoutine implements op.Routine.
+func (*GetHead) IsRoutine() {}
+
 // Head is the end of a shard's newest Batch. An answer is complete if the archives cover all up to there.
 type Head struct {
 	Through Stamp `cbor:"1,keyasint,omitzero"`

@@ -143,6 +143,9 @@ type Read struct {
 	Settlement uint64 `cbor:"1,keyasint"`
 }
 
+// IsRoutine implements op.Routine.
+func (*Read) IsRoutine() {}
+
 // Reading is the last minute, without the second that is under way.
 type Reading struct {
 	Forwards `cbor:"1,keyasint"`

@@ -108,6 +108,10 @@ func (p *plan) openBackup(ring *keys.Ring) (replica.Backup, error) {
 	case p.restoreHeight != 0:
 		return nil, op.BadField("--restore-height", "is not for --from-backup, which knows how far it had read the chain")
 	}
+	// It is read once before anything is written, and again for each machine.
+	if info, err := os.Stat(p.fromBackup); err == nil && !info.Mode().IsRegular() && !info.IsDir() {
+		return nil, op.BadField("--from-backup", "must be a regular file, since it is read more than once; save what the pipe gives first")
+	}
 	file, err := backup.Verify(p.fromBackup, ring)
 	switch {
 	case err != nil:

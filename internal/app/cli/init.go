@@ -59,7 +59,7 @@ func (a *app) initCommand() *cobra.Command {
 	flags.StringVar(&p.challenge, "signet-challenge", "", "the challenge of a custom signet, in `hex`")
 	flags.BoolVar(&p.hub, "hub", false, "make a hub, which coordinates settlements, instead of a phone")
 	flags.IntVar(&p.machines, "machines", 1, "how many machines run the node: 1, or at least 3")
-	flags.IntVar(&p.replicas, "replicas", 0, "how many machines hold each group, from 3 to 6; with 4 or more, a restart need not wait for a dead machine (default 3)")
+	flags.IntVar(&p.replicas, "replicas", 0, "how many machines hold each group, from 3 to 6; with 4 or more, a restart need not wait for a dead machine (default 4 if there are as many machines; 3 on regtest)")
 	flags.StringSliceVar(&p.zones, "zone", nil, "each machine's `zone`; no zone gets a majority of any group")
 	flags.BoolVar(&p.lone, "lone-hub", false, "make a hub of one machine, which can lose forwarded payments with its disk; outside regtest --hub needs 3")
 	flags.IntVar(&p.shards, "shards", 0, fmt.Sprintf("how many shards to begin with (default %d for a hub, 1 for a phone)", defaults.Shards))
@@ -212,7 +212,7 @@ func (p *plan) configs() ([]*config.Config, error) {
 			base.Cluster.Machines = append(base.Cluster.Machines, config.Machine{Mesh: mesh[i], Peer: listen[i]})
 		}
 	}
-	if err := p.place(&base.Cluster); err != nil {
+	if err := p.place(&base.Cluster, base.Network != consensus.Regtest.Name); err != nil {
 		return nil, err
 	}
 	configs := make([]*config.Config, p.machines)

@@ -35,7 +35,7 @@ func (j *joiner) extendLoneHub(ctx context.Context, node api.Client, here config
 			return nil, err
 		}
 	}
-	if err := (&plan{machines: count, zones: values(j.Zone)}).place(&cluster); err != nil {
+	if err := (&plan{machines: count, zones: values(j.Zone)}).place(&cluster, false); err != nil {
 		return nil, err
 	}
 	_, err := node.GetBalance(ctx, &pb.GetBalanceRequest{})

@@ -17,11 +17,14 @@ import (
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
+// safeReplicas is the default outside regtest, where there are enough machines.
+const safeReplicas = 4
+
 // noZone stands for a machine that has none.
 const noZone = "-"
 
 // place gives a new node's machines their zones and their count of replicas. It refuses a layout that could never be met.
-func (p *plan) place(cluster *config.Cluster) error {
+func (p *plan) place(cluster *config.Cluster, public bool) error {
 	switch {
 	case p.machines == 1 && p.zones != nil:
 		return op.BadField("--zone", "is only for several --machines")
@@ -30,7 +33,6 @@ func (p *plan) place(cluster *config.Cluster) error {
 	case p.zones != nil && len(p.zones) != p.machines:
 		return op.BadField("--zone", "has %d zones for %d machines; name each machine's", len(p.zones), p.machines)
 	}
-	cluster.Replicas = p.replicas
 	placement := balance.Placement{Replicas: p.replicas}
 	for i, given := range p.zones {
 		zone := strings.TrimSpace(given)
@@ -43,7 +45,15 @@ func (p *plan) place(cluster *config.Cluster) error {
 		cluster.Machines[i].Zone, placement.Zones = zone, append(placement.Zones, zone)
 	}
 	several := slices.ContainsFunc(placement.Zones, func(zone string) bool { return zone != placement.Zones[0] })
-	if several && placement.Capacity(p.machines, func(int) bool { return false }) < placement.Wanted() {
+	fits := func(wish balance.Placement) bool {
+		return !several || wish.Capacity(p.machines, func(int) bool { return false }) >= wish.Wanted()
+	}
+	// With three replicas, a restart beside a dead machine can stop the hub while deadlines run.
+	if safer := (balance.Placement{Replicas: safeReplicas, Zones: placement.Zones}); p.replicas == 0 && public && p.machines >= safeReplicas && fits(safer) {
+		placement = safer
+	}
+	cluster.Replicas = placement.Replicas
+	if !fits(placement) {
 		return op.BadField("--zone", "would give one zone a majority of a group's %d replicas; spread the machines over three zones", placement.Wanted())
 	}
 	return nil

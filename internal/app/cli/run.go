@@ -22,6 +22,9 @@ func (a *app) runCommand() *cobra.Command {
 			return err
 		}
 		if *check {
+			if err := setup.Config.CheckStateDir(); err != nil {
+				return err
+			}
 			_, err := fmt.Fprintln(a.stdout, "The directory is in order.")
 			return err
 		}

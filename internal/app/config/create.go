@@ -142,7 +142,7 @@ func (d Dir) found(c *Config, secrets Secrets) error {
 	if err := d.writeFiles(c, secrets); err != nil {
 		return err
 	}
-	if err := d.writeMade(); err != nil {
+	if err := d.writeMade(c); err != nil {
 		return err
 	}
 	records := d.Replica(c, secrets.Seed)
@@ -185,7 +185,15 @@ func writeFile(path string, content []byte) error { return CreateFile(path, writ
 
 // replaceFile is writeFile for a file that exists.
 func replaceFile(path string, content []byte) error {
-	return placeFile(path, writing(content), os.Rename)
+	return placeFile(path, writing(content), replace)
+}
+
+// replace keeps the owner, for an operator who acts as root.
+func replace(from, to string) error {
+	if err := inheritOwner(from, to); err != nil {
+		return err
+	}
+	return os.Rename(from, to)
 }
 
 func writing(content []byte) func(io.Writer) error {
@@ -197,7 +205,23 @@ func writing(content []byte) func(io.Writer) error {
 
 // CreateFile is writeFile for content that is streamed. Only the owner can read the file.
 func CreateFile(path string, fill func(io.Writer) error) error {
-	return placeFile(path, fill, os.Link) // Unlike a rename, a link fails if another process got there first.
+	return placeFile(path, fill, func(from, to string) error { return placeNew(from, to, os.Link) })
+}
+
+// placeNew fails if another process got there first, as a link does and a rename does not. Android, FAT and
+// mounted buckets refuse links. There an empty file reserves the name, and a crash can leave that behind.
+func placeNew(from, to string, link func(from, to string) error) error {
+	if err := link(from, to); err == nil || errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	reserved, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(reserved.Close(), os.Rename(from, to)); err != nil {
+		return errors.Join(err, os.Remove(to))
+	}
+	return nil
 }
 
 func placeFile(path string, fill func(io.Writer) error, place func(from, to string) error) error {

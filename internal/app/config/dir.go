@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"os/user"
 	"path/filepath"
 	"runtime"
 
@@ -80,12 +81,28 @@ func hostStateDir() string {
 	if state := os.Getenv("XDG_STATE_HOME"); filepath.IsAbs(state) {
 		return filepath.Join(state, "spliced")
 	}
-	home, err := os.UserHomeDir()
 	// On a phone Go names a home that is not the app's own.
-	if err != nil || runtime.GOOS == "android" || runtime.GOOS == "ios" {
+	if runtime.GOOS == "android" || runtime.GOOS == "ios" {
+		return ""
+	}
+	home, err := os.UserHomeDir()
+	if err != nil { // Some supervisors set no HOME.
+		if account, err := user.Current(); err == nil {
+			home = account.HomeDir
+		}
+	}
+	if home == "" {
 		return ""
 	}
 	return filepath.Join(home, ".local", "state", "spliced")
+}
+
+// CheckStateDir refuses to run a node that has no place for its freshness mark, since it would take a stale backup for current.
+func (c *Config) CheckStateDir() error {
+	if cmp.Or(c.StateDir, hostStateDir()) == "" {
+		return errors.New("there is no home directory for the freshness mark; set state_dir, or StateDir in an app, to a lasting folder that is not backed up")
+	}
+	return nil
 }
 
 // Contains reports whether a path lies in the directory, and so would be backed up with it.

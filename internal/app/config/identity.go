@@ -96,7 +96,7 @@ func (d Dir) Claim(c *Config, seed keys.Root) error {
 			return fmt.Errorf("wrong %s: %s was made for %v, not %v", f.name, d.Data(), f.have, f.want)
 		}
 	}
-	return nil
+	return d.checkRestoreHeight(c)
 }
 
 func (d Dir) lostIdentity(want identity, how error) error {

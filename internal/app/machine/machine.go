@@ -85,6 +85,9 @@ type Machine struct {
 
 // Start does not wait for the node's groups to have leaders. ctx bounds only the start.
 func (s Setup) Start(ctx context.Context, log *slog.Logger, observer op.Observer) (*Machine, error) {
+	if err := s.Config.CheckStateDir(); err != nil {
+		return nil, err
+	}
 	// The Host comes first, so that a second process hears of the directory's lock, not of a port.
 	settings := s.Dir.Replica(s.Config, s.seed)
 	hw := s.Hardware

@@ -17,6 +17,9 @@ func (n *Node) Recovery(ctx context.Context) (*op.Recovery, error) {
 
 // Recover has a node go on from a stale backup. On any other it does nothing, so it is safe to repeat.
 func (n *Node) Recover(ctx context.Context) (*op.Recovery, error) {
+	if r, err := n.Recovery(ctx); err != nil || *r == (op.Recovery{}) { // A copy that is only looked at must leave the mark alone.
+		return r, err
+	}
 	// The mark must follow this disk before anything is signed on it.
 	if err := n.cfg.Host.AcceptDisk(); err != nil {
 		return nil, op.Errorf(op.Unavailable, "cannot write the freshness mark: %v", err)

@@ -43,7 +43,8 @@ const (
 )
 
 // judge compares the end of the log with the mark, which is zero if the host has none.
-func (h *history) judge(end wal.Position, mark *record) verdict {
+// outlasted says that the directory has served since the mark was last written.
+func (h *history) judge(end wal.Position, mark *record, outlasted bool) verdict {
 	reaches := func(p point) bool { return p.Lineage != 0 && p.Lineage == h.Lineage && !end.Before(p.End) }
 	displaced := reaches(mark.superseded) || mark.superseded.Lineage != 0 && mark.Lineage != h.Lineage && h.accountsFor(mark.superseded)
 	switch absent := h.accountsFor(mark.point); {
@@ -51,8 +52,15 @@ func (h *history) judge(end wal.Position, mark *record) verdict {
 		return missing
 	case absent, reaches(mark.point):
 		return unremarkable
+	case outlasted && !h.hasMet(mark.Lineage):
+		return missing
 	}
 	return stale
+}
+
+// hasMet reports whether a lineage's positions compare with some that the directory knows. No date outweighs those.
+func (h *history) hasMet(lineage uint64) bool {
+	return lineage == h.Lineage || slices.ContainsFunc(h.Past, func(p point) bool { return p.Lineage == lineage })
 }
 
 func (h *history) accountsFor(mark point) bool {

@@ -1,7 +1,7 @@
 // Package freshness finds out whether a data directory is stale, that is, restored from a backup or snapshot.
 //
 // No disk can show that it is old, so a machine records how far its log has got in a mark outside the directory. A mark
-// that is ahead of the log, or that another copy of the directory wrote, proves the directory stale. A missing mark is
+// that is ahead of the log, or that another copy wrote after this one last served, proves the directory stale. A missing mark is
 // only a sign of a restore. A mark that matches proves nothing, since a snapshot of the whole host has one.
 //
 // The mark is always written after what it speaks of is durable, so no crash can make a sound directory look stale.
@@ -11,10 +11,12 @@ package freshness
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -49,7 +51,9 @@ type Config struct {
 	// KnownStale says that another witness has proved the directory stale.
 	KnownStale bool
 	// Lazy has a directory that is new to this mark leave it alone until Engage. A copy that serves nobody then does not make the original stale.
-	Lazy   bool
+	Lazy bool
+	// Alone says that the directory is that of a single machine.
+	Alone  bool
 	Random func() uint64
 	Log    *slog.Logger
 }
@@ -62,6 +66,12 @@ type Mark struct {
 	Remembered Cluster
 	// Displaces says that Accept had yet to be called then.
 	Displaces bool
+
+	dir *store.Directory
+	// written is when the mark that the start found was last written.
+	written time.Time
+	// saving is held while a file of the directory is changed.
+	saving sync.Mutex
 
 	mu      sync.Mutex
 	log     *slog.Logger
@@ -77,21 +87,24 @@ type Mark struct {
 var (
 	errNoPlace = errors.New("this host has no state directory; set state_dir")
 	errIdle    = errors.New("the node has served nobody yet")
+	// The other machines cannot stop a single one, as they stop an old directory of their own cluster.
+	errWasCluster = errors.New("this is the directory of a single machine, but the node that last ran on this host was a cluster, so it could run as a second hub; " +
+		"put this machine's present directory back, or if all the other machines are stopped for good, run spliced recover --declare-stale")
 )
 
 // Open judges a directory by its mark, stores the finding in the directory, and only then makes the mark agree. The
 // log must not have begun a new segment, which would pass for progress if this start died. Only the directory can make it fail.
 func Open(cfg Config, dir *store.Directory, end wal.Position) (*Mark, error) {
-	h, declared, err := load(dir)
+	h, last, declared, err := load(dir)
 	if err != nil {
 		return nil, err
 	}
 	cfg.KnownStale = cfg.KnownStale || declared
-	m := &Mark{log: cfg.Log}
+	m := &Mark{log: cfg.Log, dir: dir}
 	if err := m.open(cfg); err != nil {
 		m.fail(err)
 	}
-	if err := m.reconcile(cfg, dir, &h, end); err != nil {
+	if err := m.reconcile(cfg, &h, end, last.outlasts(m.written)); err != nil {
 		return nil, errors.Join(err, m.Close())
 	}
 	if declared {
@@ -105,24 +118,31 @@ func Open(cfg Config, dir *store.Directory, end wal.Position) (*Mark, error) {
 
 // Verify refuses the damage that Open would. It changes nothing, so it can precede the opening of the store.
 func Verify(dir *store.Directory) error {
-	_, _, err := load(dir)
+	_, _, _, err := load(dir)
 	return err
 }
 
-func load(dir *store.Directory) (h history, declared bool, err error) {
-	if err := dir.Load(historyFile, &h); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return h, false, err
+func load(dir *store.Directory) (h history, last served, declared bool, err error) {
+	optional := func(name string, into any) error {
+		if err := dir.Load(name, into); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		return nil
 	}
-	if err := dir.Load(declaredFile, &declared); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return h, false, err
+	err = cmp.Or(optional(historyFile, &h), optional(servedFile, &last), optional(declaredFile, &declared))
+	if err == nil && last.HasHistory && h.Lineage == 0 { // Without it, the directory would not know its own mark.
+		err = fmt.Errorf("%w: its %s file is gone", wal.ErrCorrupt, historyFile)
 	}
-	return h, declared, nil
+	return h, last, declared, err
 }
 
 // open reads the mark even if it cannot be written.
 func (m *Mark) open(cfg Config) (err error) {
 	if cfg.Path == "" {
 		return errNoPlace
+	}
+	if info, err := cfg.Files.Stat(cfg.Path); err == nil {
+		m.written = info.ModTime()
 	}
 	f, unwritable := openFile(cfg.Files, cfg.Path)
 	m.last, err = readRecord(cfg.Files, cfg.Path)
@@ -136,11 +156,13 @@ func (m *Mark) open(cfg Config) (err error) {
 	return nil
 }
 
-func (m *Mark) reconcile(cfg Config, dir *store.Directory, h *history, end wal.Position) error {
-	found := h.judge(end, &m.last)
+func (m *Mark) reconcile(cfg Config, h *history, end wal.Position, outlasted bool) error {
+	dir, found := m.dir, h.judge(end, &m.last, outlasted)
 	excused := cfg.KnownEmpty && (end == wal.Position{} || cfg.Unused)
 	byThisMark := found == stale && !excused
 	switch {
+	case byThisMark && cfg.Alone && m.last.cluster.Machines > 1 && !cfg.KnownStale && h.Lineage != 0: // A restore by init has none.
+		return errWasCluster
 	case excused:
 	case byThisMark || cfg.KnownStale:
 		found, h.Stale = stale, cfg.Random()|1
@@ -158,18 +180,20 @@ func (m *Mark) reconcile(cfg Config, dir *store.Directory, h *history, end wal.P
 			return err
 		}
 	}
-	if byThisMark {
+	// A cluster's empty directory may join some groups and wait in others, for which the disk that it stands in for is still current.
+	if byThisMark || cfg.Unused && m.last.Lineage != h.Lineage && m.last.Lineage != 0 {
 		m.last.superseded = cmp.Or(m.last.superseded, m.last.point)
 	} else if m.last.Lineage != h.Lineage {
 		m.last.superseded = point{}
 	}
-	foreign := m.last.Lineage != h.Lineage && (m.last.Lineage != 0 || !cfg.Unused)
+	if cfg.Alone {
+		m.last.cluster = Cluster{}
+	}
+	// Only a founder that finds no mark is known to stand in for no other disk.
+	foreign := m.last.Lineage != h.Lineage && (m.last.Lineage != 0 || !cfg.Unused || cfg.KnownEmpty)
 	m.last.Lineage, m.last.End = h.Lineage, end
 	if !h.Marked {
-		m.adopt = func() error {
-			h.Marked = true
-			return dir.Save(historyFile, h)
-		}
+		m.adopt = func() error { return m.amend(func(h *history) { h.Marked = true }) }
 	}
 	m.idle.Store(true)
 	if cfg.Lazy && foreign && !byThisMark { // which must record whom it has superseded
@@ -190,7 +214,11 @@ func (m *Mark) Engage() error {
 		return nil
 	}
 	err := m.put()
+	if err == nil {
+		err = m.file.Sync() // which keeps its date through a power cut
+	}
 	m.idle.Store(false)
+	m.NoteService()
 	if err == nil && m.adopt != nil {
 		return m.adopt()
 	}
@@ -258,7 +286,22 @@ func (m *Mark) Close() error {
 	return m.file.Close()
 }
 
-// Clear drops a directory's findings, once it has caught up from other machines.
+// amend changes what is stored, and not what the start saw, so that no late change brings back a finding.
+func (m *Mark) amend(change func(*history)) error {
+	m.saving.Lock()
+	defer m.saving.Unlock()
+	var h history
+	if err := m.dir.Load(historyFile, &h); err != nil {
+		return err
+	}
+	change(&h)
+	return m.dir.Save(historyFile, h)
+}
+
+// Clear drops the directory's findings, once it has caught up from other machines.
+func (m *Mark) Clear() error { return m.amend(func(h *history) { h.Findings = Findings{} }) }
+
+// Clear is Mark.Clear for a directory that has no Mark open.
 func Clear(dir *store.Directory) error {
 	var h history
 	if err := dir.Load(historyFile, &h); err != nil || h.Findings == (Findings{}) {

@@ -105,6 +105,7 @@ func Open(cfg Config) (*Host, error) {
 	h.db.Pace(h.urgency)
 	h.measureSpace()
 	h.running.Go(h.watchSpace)
+	h.running.Go(h.noteService)
 	for _, w := range h.workers {
 		h.running.Go(w.run)
 	}
@@ -143,6 +144,11 @@ func (h *Host) open() (err error) {
 		return err
 	}
 	h.copied = h.wasCopied()
+	if h.dir.LeftByEarlierRelease() {
+		if err := freshness.NoteEarlierRelease(h.dir, h.dir.LastWritten()); err != nil {
+			return err
+		}
+	}
 	if err := h.upgrade(); err != nil {
 		return err
 	}
@@ -157,12 +163,12 @@ func (h *Host) open() (err error) {
 		return err
 	}
 	h.db = db
-	beat, pool := time.Now(), workers.NewPool(h.stopping)
+	beat, pool, earlier := time.Now(), workers.NewPool(h.stopping), new(core.Earlier)
 	for i := range cfg.cores() {
 		w := &worker{Host: h, inputs: mailbox[core.Input]{ready: bell.New()}}
 		c := core.Config{
 			Self: cfg.Self, Machines: cfg.machines(), Founder: h.dir.Founder, Copied: h.copied, Joining: h.joining, Beat: beat,
-			RetainBytes: cfg.RetainBytes, DB: db, Outside: w, Log: cfg.Log, Meter: &h.meter, Tap: cfg.Tap,
+			RetainBytes: cfg.RetainBytes, DB: db, Outside: w, Log: cfg.Log, Meter: &h.meter, Tap: cfg.Tap, Earlier: earlier,
 		}
 		// The many nodes that can share a single machine fill its workers by themselves.
 		if cfg.clustered() || i == 0 {

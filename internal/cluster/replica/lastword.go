@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"harborlane.example/spliced/internal/cluster/freshness"
 	"harborlane.example/spliced/internal/cluster/replica/core"
 	"harborlane.example/spliced/internal/cluster/replica/lastword"
 	"harborlane.example/spliced/internal/cluster/wal"
@@ -40,7 +41,7 @@ func (h *Host) beginLastWord(word *lastword.Word) error {
 			return err
 		}
 	}
-	if h.copied && h.mark.Found.Missing != 0 { // It may be a trial beside the original, whose log it must not seem to have carried on.
+	if h.copied || h.mark.Found != (freshness.Findings{}) { // It may be a trial beside the original, whose log it must not seem to have carried on.
 		word.Disinherit()
 	}
 	if err := word.Begin(h.log, rand.Uint64()|1, h.stop); err != nil {

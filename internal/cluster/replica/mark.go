@@ -35,7 +35,7 @@ func (h *Host) openMark(end wal.Position, knownStale bool) (err error) {
 	h.mark, err = freshness.Open(freshness.Config{
 		Files: cmp.Or(cfg.StateFS, vfs.Default), Path: cfg.MarkPath(), Random: rand.Uint64, Log: cfg.Log,
 		KnownEmpty: cfg.FromSeed || cfg.clustered() && !h.dir.Founder, KnownStale: knownStale, Lazy: !cfg.clustered() || !h.used(),
-		Unused: cfg.clustered() && !h.used(),
+		Unused: cfg.clustered() && !h.used(), Alone: !cfg.clustered(),
 	}, h.dir, end)
 	return err
 }
@@ -74,6 +74,22 @@ func (h *Host) engageMark() {
 	}
 	if err := h.mark.Engage(); err != nil {
 		h.cfg.Log.Warn("cannot note in the data directory that it has a freshness mark", "error", err)
+	}
+}
+
+// serviceEvery is how old the directory's date of service can be after a crash.
+const serviceEvery = time.Hour
+
+// noteService keeps that date until the Host stops.
+func (h *Host) noteService() {
+	due := time.NewTicker(serviceEvery)
+	defer due.Stop()
+	for !h.stopped() {
+		select {
+		case <-due.C:
+		case <-h.stopping:
+		}
+		h.mark.NoteService()
 	}
 }
 

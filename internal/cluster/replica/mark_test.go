@@ -191,8 +191,13 @@ func TestATrialWithItsOwnStateDirectoryLeavesTheOriginalCurrent(t *testing.T) {
 	})
 	c.fill(0, 0, 1)
 	c.allSettled()
-	c.withFounders(func(cfg *replica.Config) { cfg.Dir, cfg.StateDir = c.copyOf(cfg.Dir), t.TempDir() }, func() { c.allSettled() })
-	require.Zero(t, c.settled(0)[0].Term>>44)
+	trial := t.TempDir()
+	for range 2 { // The second copy meets the first one's marks.
+		c.withFounders(func(cfg *replica.Config) { cfg.Dir, cfg.StateDir = c.copyOf(cfg.Dir), trial }, func() { c.allSettled() })
+		require.Zero(t, c.settled(0)[0].Term>>44)
+		c.fill(0, 0, 1)
+		c.allSettled()
+	}
 }
 
 func TestAFounderWithoutTheControlGroupFoundsOnlyOnce(t *testing.T) {

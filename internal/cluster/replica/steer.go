@@ -30,7 +30,7 @@ func (h *Host) steer() {
 		h.marker.noteCluster(freshness.Cluster{Machines: len(members), Drained: members[h.cfg.Self].Drained}, h.gossip.joined.Load())
 		if h.copied && h.gossip.joined.Load() {
 			h.copied = false
-			h.workers[0].Background(func() error { return errors.Join(freshness.Clear(h.dir), h.noteImprint()) })
+			h.workers[0].Background(func() error { return errors.Join(h.mark.Clear(), h.noteImprint()) })
 		}
 		if due {
 			h.weigh(members, groups, seen)

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -26,10 +27,13 @@ import (
 type DB struct {
 	pebble *pebble.DB
 	dir    string
+	files  *fencedFS
 
 	once   sync.Once
 	err    error
 	broken chan struct{}
+	// released is closed once a broken DB has given up its lock.
+	released chan struct{}
 
 	checkpointUrgency atomic.Pointer[Urgency]
 	// sublevels is how many of pebble's level 0 waited for compaction at the last Sync.
@@ -43,9 +47,10 @@ func Open(fs vfs.FS, dir string, cacheBytes int64) (*DB, error) {
 }
 
 func openDB(fs vfs.FS, dir string, cacheBytes int64, readOnly bool) (*DB, error) {
-	db := &DB{dir: dir, broken: make(chan struct{})}
+	db := &DB{dir: dir, broken: make(chan struct{}), released: make(chan struct{})}
+	db.files = &fencedFS{FS: fs, db: db}
 	options := &pebble.Options{
-		FS:                 pacedFS{orderedFS{fs, db}, db},
+		FS:                 pacedFS{orderedFS{db.files, db}, db},
 		ReadOnly:           readOnly,
 		DisableWAL:         true,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
@@ -64,16 +69,34 @@ func openDB(fs vfs.FS, dir string, cacheBytes int64, readOnly bool) (*DB, error)
 	// Keys, hashes and signatures do not compress.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	return db, db.await(func() (err error) {
+	return db, db.end(db.await(func() (err error) {
 		db.pebble, err = pebble.Open(dir, options)
 		return err
-	})
+	}))
+}
+
+// releasePatience bounds the wait for a broken DB's last writes, since the disk may hang.
+const releasePatience = 2 * time.Second
+
+// end passes on the result of the last use of a DB, once another can be opened in the place of a broken one.
+func (db *DB) end(err error) error {
+	if err != nil {
+		select {
+		case <-db.released:
+		case <-time.After(releasePatience):
+		}
+	}
+	return err
 }
 
 func (db *DB) fail(err error) {
 	db.once.Do(func() {
 		db.err = fmt.Errorf("stored state in %s: %w", db.dir, err)
 		close(db.broken)
+		go func() {
+			db.files.release()
+			close(db.released)
+		}()
 	})
 }
 
@@ -130,10 +153,10 @@ func (db *DB) Sync() error {
 // Bytes returns how much of the disk the DB took at the last Sync.
 func (db *DB) Bytes() int64 { return db.bytes.Load() }
 
-// Close drops what has been saved since the last Sync. A broken DB is left as it is.
+// Close drops what has been saved since the last Sync. A broken DB only gives up its lock.
 func (db *DB) Close() error {
 	db.checkpointUrgency.Store(nil) // Pebble waits for its compactions.
-	return db.await(db.pebble.Close)
+	return db.end(db.await(db.pebble.Close))
 }
 
 // get does not use pebble's Get, which skips the filters of the lowest level. Each new payment and invoice asks for keys that

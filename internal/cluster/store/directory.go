@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -169,6 +170,17 @@ func (d *Directory) Imprint() uint64 { return Imprint(d.files.PathJoin(d.path, l
 // It is false after Upgrade, since a run of ours on a copy would leave the same proof.
 func (d *Directory) LeftByEarlierRelease() bool {
 	return d.Version < FormatVersion && writtenInPlace(d.files.PathJoin(d.path, labelName), d.Log, d.State)
+}
+
+// LastWritten returns the date of the log's newest file.
+func (d *Directory) LastWritten() (at time.Time) {
+	names, _ := d.files.List(d.Log) // The log says what is wrong with it.
+	for _, name := range names {
+		if info, err := d.files.Stat(d.files.PathJoin(d.Log, name)); err == nil && info.ModTime().After(at) {
+			at = info.ModTime()
+		}
+	}
+	return at
 }
 
 // HoldsRecords reports whether a directory has a log or a state, whatever its label.

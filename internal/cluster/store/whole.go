@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"harborlane.example/spliced/internal/cluster/wal"
 )
@@ -34,7 +35,7 @@ func (d *Directory) Verify() error {
 	switch err := d.verify(); {
 	case err == nil, errors.Is(err, wal.ErrCorrupt):
 		return err
-	case errors.As(err, &failed) && !slices.Contains([]syscall.Errno{syscall.ENOENT, syscall.ENOTDIR, syscall.EISDIR}, failed):
+	case errors.Is(err, errLocked), errors.As(err, &failed) && !slices.Contains([]syscall.Errno{syscall.ENOENT, syscall.ENOTDIR, syscall.EISDIR}, failed):
 		return fmt.Errorf("reading the data directory: %w", err) // The data may well be there.
 	default:
 		return fmt.Errorf("%w: %w", wal.ErrCorrupt, err)
@@ -125,5 +126,12 @@ func (d *Directory) Starting() bool {
 	return err == nil
 }
 
-// Started ends that.
+// Unstarted reports the same of a directory that is not locked, and may never have been opened.
+func Unstarted(files vfs.FS, path string) bool {
+	d := &Directory{files: files, path: path}
+	var label labelFile
+	return d.Load(labelName, &label) == nil && label.New || d.Starting()
+}
+
+// Started ends the first start.
 func (d *Directory) Started() error { return d.files.Remove(d.files.PathJoin(d.path, startingName)) }

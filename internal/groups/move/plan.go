@@ -32,6 +32,9 @@ type (
 	GetPlan struct{}
 )
 
+// IsRoutine implements op.Routine.
+func (*GetPlan) IsRoutine() {}
+
 // Plan is what the control group knows of a hub's groups and moves.
 type Plan struct {
 	// Groups lists those that were added to the founding shards, in the order of their indexes. No index is used twice.

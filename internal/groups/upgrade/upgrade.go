@@ -32,6 +32,12 @@ type (
 	}
 )
 
+// IsRoutine implements op.Routine. A single machine rewrites its rows by itself, as it starts.
+func (*Finalize) IsRoutine() {}
+
+// IsRoutine implements op.Routine.
+func (*Rewrite) IsRoutine() {}
+
 var finalKey = []byte(keyspace.FinalFormat)
 
 func init() {

@@ -89,6 +89,8 @@ type Config struct {
 	// Drained says that the host knows this machine to have been drained.
 	Remembered int
 	Drained    bool
+	// Earlier may be left out.
+	Earlier *Earlier
 	// Joining, if set, is called before a replica enters Raft. Until the first call the disk has voted for and acknowledged nothing.
 	Joining func()
 	// Seed must be secret, and new at every start.
@@ -179,6 +181,9 @@ type Core struct {
 
 // New makes a Core. Replay must see the whole log before anything else is called.
 func New(cfg Config) *Core {
+	if cfg.Earlier == nil {
+		cfg.Earlier = new(Earlier)
+	}
 	c := &Core{Config: cfg, rand: rand.NewChaCha8(cfg.Seed), groups: map[GroupID]*replica{}, stopped: map[int]bool{}, reach: map[int]Reach{}}
 	c.Threads, c.Meter = max(1, c.Threads), cmp.Or(c.Meter, new(Meter))
 	c.lastCall = c.rand.Uint64() >> 1 // An answer to an earlier life of this machine must fit no call.

@@ -50,7 +50,7 @@ func (s *raftGroup) considerFence() {
 		return
 	}
 	for _, r := range p.reports {
-		p.fence = max(p.fence, r.Term+1)
+		p.fence = max(p.fence, s.termOf(r)+1)
 	}
 	s.core.Log.Info("fencing off earlier terms, to rejoin without every machine", "group", s.id, "term", p.fence)
 	s.ask()

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"harborlane.example/spliced/internal/cluster/store"
 	"harborlane.example/spliced/internal/codec"
@@ -29,24 +30,66 @@ func era(term uint64) uint32 { return uint32(term / overrideLeap) }
 func rollbacks(term uint64) uint32 { return uint32(term / rollbackLeap) }
 func overrides(term uint64) uint32 { return rollbacks(term) + era(term%rollbackLeap) }
 
-// leap is what a polling replica adds to the term if the group may have lost records. A stale disk proves such a loss
-// unless a sound one makes up for it. Beside two bad disks the sound one may have lagged, so there it must be ahead,
-// unless every majority includes a sound one.
+// leapFrom is what a polling replica adds to the highest term if the group may have lost records. One start leaps once, since
+// groups with different counts cannot merge. But a silent member may have entries in the era that another has leapt to.
+func (s *raftGroup) leapFrom(term uint64, best position) uint64 {
+	leap := s.leap()
+	silent := slices.ContainsFunc(s.membership.Members(), func(machine int) bool { return s.polling.reports[machine] == nil })
+	if !silent && term/leap > best.Term/leap {
+		return 0
+	}
+	return leap
+}
+
+// leap tells a rollback from an override. A stale disk proves a loss unless a sound one makes up for it,
+// or copied ones that the logs or the operator vouch for.
 func (s *raftGroup) leap() uint64 {
+	if s.soundCover() || s.undecided() {
+		return overrideLeap
+	}
+	return rollbackLeap
+}
+
+func (s *raftGroup) stale() []int { return s.votersWhose(func(r *report) bool { return r.Stale }) }
+
+// covered reports whether each stale disk has some voter that makes up for it. lead compares their logs.
+func (s *raftGroup) covered(by func(r *report, lead int) bool) bool {
+	return !slices.ContainsFunc(s.stale(), func(machine int) bool {
+		last := s.polling.reports[machine].Last
+		return len(s.votersWhose(func(r *report) bool { return by(r, r.Last.compare(last)) })) == 0
+	})
+}
+
+// soundCover reports whether sound disks make up for the stale ones. Beside two bad disks the sound one may have lagged,
+// so there it must be ahead, unless every majority includes a sound one.
+func (s *raftGroup) soundCover() bool {
 	floor := s.polling.floor()
 	bad := s.votersWhose(func(r *report) bool { return r.bad(floor) })
 	complete := len(bad) < 2 || s.membership.overlap(s.polling.whose(func(r *report) bool { return !r.doubtful(floor) })) > 0
-	uncovered := s.votersWhose(func(stale *report) bool {
-		covers := func(r *report) bool {
-			lead := r.Last.compare(stale.Last)
-			return !r.doubtful(floor) && (lead > 0 || lead == 0 && complete)
-		}
-		return stale.Stale && len(s.votersWhose(covers)) == 0
-	})
-	if len(uncovered) > 0 {
-		return rollbackLeap
+	return s.covered(func(r *report, lead int) bool { return !r.doubtful(floor) && (lead > 0 || lead == 0 && complete) })
+}
+
+// undecided reports whether a few disks are stale, and only copied ones could make up for them. That is a move with one
+// old disk, or a restore that one machine knows of. A guess would freeze every channel, or hide the restore, so the logs or the operator must say.
+func (s *raftGroup) undecided() bool {
+	floor := s.polling.floor()
+	unproved := func(r *report) bool { return !r.bad(floor) }
+	leapt := s.votersWhose(func(r *report) bool { return rollbacks(r.Term) > rollbacks(r.Last.Term) })
+	return len(leapt) == 0 && !s.soundCover() && s.membership.majority(s.polling.whose(unproved)) &&
+		s.covered(func(r *report, lead int) bool { return unproved(r) && lead >= 0 })
+}
+
+// Earlier has the machines whose stale disks are known to be from an earlier moment than the others'. A machine's Cores share one.
+type Earlier [MaxMachines]atomic.Bool
+
+// staleIsEarlier reports whether the stale disks lack entries that the others know them to have flushed. They are then no part of one
+// backup with those, and count like empty ones. An idle group cannot show that, so what any group shows holds for all.
+func (s *raftGroup) staleIsEarlier() bool {
+	earlier, floor := s.core.Earlier, s.polling.floor()
+	for _, machine := range s.votersWhose(func(r *report) bool { return r.Stale && r.Last.Index < floor }) {
+		earlier[machine].Store(true)
 	}
-	return overrideLeap
+	return !slices.ContainsFunc(s.stale(), func(machine int) bool { return !earlier[machine].Load() })
 }
 
 // override lasts until the replica joins.

@@ -115,12 +115,17 @@ func (s *raftGroup) votersWhose(is func(*report) bool) (machines []int) {
 // restored reports whether the whole group has been restored from one backup. No better disk is left to wait for, and a group
 // that waits does not watch the chain. So it goes on, and its App is told that its records are stale.
 func (s *raftGroup) restored() bool {
-	doubtful := s.doubtful()
-	return !slices.ContainsFunc(s.membership.Members(), func(machine int) bool {
-		r := s.polling.reports[machine]
-		wentFirst := r != nil && rollbacks(r.Term) > rollbacks(r.Last.Term)
-		return s.membership.votes(machine) && !slices.Contains(doubtful, machine) && !wentFirst
-	})
+	floor := s.polling.floor()
+	return s.allGoneBack(func(r *report) bool { return r.doubtful(floor) })
+}
+
+// allStale reports the same of backups from any moments. It takes proof of each, since a disk that is short may be an empty one.
+func (s *raftGroup) allStale() bool { return s.allGoneBack(func(r *report) bool { return r.Stale }) }
+
+// allGoneBack reports whether every voter shows a sign, or has gone first and made the leap.
+func (s *raftGroup) allGoneBack(shows func(*report) bool) bool {
+	gone := s.polling.whose(func(r *report) bool { return shows(r) || rollbacks(r.Term) > rollbacks(r.Last.Term) })
+	return !slices.ContainsFunc(s.membership.Members(), func(machine int) bool { return s.membership.votes(machine) && !gone(machine) })
 }
 
 // ranAlone reports whether the group's only records are those of a single machine that has just become a cluster. Such entries
@@ -227,9 +232,12 @@ func (s *raftGroup) obstacle() string {
 		return fmt.Sprintf("this machine has just started, and cannot tell whether its disk is current until more of machines %v answer", silent)
 	case len(silent) > 0:
 		return fmt.Sprintf("this machine has just started, and cannot tell whether its disk is current until machines %v answer", silent)
-	case s.ranAlone():
+	case s.ranAlone(), s.allStale():
 	case short > 1 || len(bad) > 1 && !s.restored():
 		return fmt.Sprintf("machines %v started with old or empty disks, so records may have been lost", bad)
+	case s.undecided() && !s.staleIsEarlier():
+		return fmt.Sprintf("machines %v started on stale disks, and the others on copied ones; override if those are current, "+
+			"or stop them and run spliced recover --declare-stale if they are backups too", s.stale())
 	}
 	return ""
 }
@@ -302,7 +310,7 @@ func (s *raftGroup) decide() {
 	term, best, source, led := uint64(1), s.log.last(), s.core.Self, false
 	for _, machine := range s.membership.Members() {
 		if r := p.reports[machine]; r != nil {
-			term, led = max(term, r.Term), led || r.Led
+			term, led = max(term, s.termOf(r)), led || r.Led
 			if r.Last.compare(best) > 0 {
 				best, source = r.Last, machine
 			}
@@ -315,16 +323,17 @@ func (s *raftGroup) decide() {
 		}
 	}
 	if s.obstacle() != "" {
-		term += s.leap()
+		term += s.leapFrom(term, best)
 		s.waive()
 	} else if s.mayHaveLost() {
 		s.core.Log.Warn("several machines have started on copied or empty disks, or on files that an upgrade cannot tell from a copy; if those are old, confirmed records are lost",
 			"group", s.id, "machines", s.doubtful())
-		term += s.leap()
+		term += s.leapFrom(term, best)
 	}
 	if source != s.core.Self {
+		unlabels := s.needless(p.reports[s.core.Self])
 		s.copyFrom(source, best)
-		s.copying.term, s.copying.eager = term, s.eager(led)
+		s.copying.term, s.copying.eager, s.copying.unlabels = term, s.eager(led), unlabels
 		return
 	}
 	s.leave()

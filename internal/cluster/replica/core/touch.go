@@ -30,7 +30,9 @@ func (s *raftGroup) noteTouch(from int) {
 
 // checkTouch voids all that this replica could vouch for, and the questions that it has asked, if it has been alone for too long.
 func (s *raftGroup) checkTouch() {
-	if s.core.now.Sub(s.inTouch.heard) < aloneAfter {
+	// The monotonic clock stands still while a host is suspended, so the date counts too.
+	now, heard := s.core.now, s.inTouch.heard
+	if max(now.Sub(heard), now.Round(0).Sub(heard.Round(0)).Abs()) < aloneAfter {
 		return
 	}
 	s.inTouch.kept = false

@@ -59,6 +59,8 @@ type copying struct {
 	atLeast position
 	term    uint64
 	eager   bool
+	// unlabels says that the replica's own term is a backup's label, which goes with the backup's rows.
+	unlabels bool
 	// A long copy is queued until it has a turn.
 	queued, hasTurn bool
 
@@ -220,6 +222,9 @@ func (s *raftGroup) install(final *piece) {
 		s.forgo(final.Fork.Index, last.Term)
 	}
 	s.leave()
+	if c.unlabels {
+		s.term = 0
+	}
 	s.term = max(s.term, c.term, last.Term)
 	join := s.still(func() { s.join(c.eager) })
 	if final.Snapshot {

@@ -1,0 +1,91 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// errLocked marks a refused lock, which says nothing of the data.
+var errLocked = errors.New("the state is in use")
+
+// fencedFS keeps a broken pebble, which cannot be closed, from changing any file. Its lock can then go, so that
+// an app which goes on running can open the directory again.
+type fencedFS struct {
+	vfs.FS
+	db *DB
+	// changing is held for reading by each change.
+	changing sync.RWMutex
+	unlock   func() error
+}
+
+func (fs *fencedFS) Unwrap() vfs.FS { return fs.FS }
+
+func (fs *fencedFS) change(do func() error) error {
+	fs.changing.RLock()
+	defer fs.changing.RUnlock()
+	if err := fs.db.Err(); err != nil {
+		return err
+	}
+	return do()
+}
+
+// release follows the DB's failure. It waits for the changes that are under way.
+func (fs *fencedFS) release() {
+	fs.changing.Lock()
+	defer fs.changing.Unlock()
+	if fs.unlock != nil {
+		_ = fs.unlock() // The failure says more.
+	}
+}
+
+type closerFunc func() error
+
+func (f closerFunc) Close() error { return f() }
+
+func (fs *fencedFS) Lock(name string) (held io.Closer, err error) {
+	err = fs.change(func() error {
+		lock, err := fs.FS.Lock(name)
+		if err != nil {
+			return fmt.Errorf("%w: %w", errLocked, err)
+		}
+		fs.unlock = sync.OnceValue(lock.Close)
+		held = closerFunc(fs.unlock)
+		return nil
+	})
+	return held, err
+}
+
+func (fs *fencedFS) Create(name string, category vfs.DiskWriteCategory) (f vfs.File, err error) {
+	err = fs.change(func() (err error) {
+		if f, err = fs.FS.Create(name, category); err == nil {
+			f = fencedFile{f, fs}
+		}
+		return err
+	})
+	return f, err
+}
+
+func (fs *fencedFS) Remove(name string) error {
+	return fs.change(func() error { return fs.FS.Remove(name) })
+}
+
+func (fs *fencedFS) Rename(from, to string) error {
+	return fs.change(func() error { return fs.FS.Rename(from, to) })
+}
+
+type fencedFile struct {
+	vfs.File
+	fs *fencedFS
+}
+
+func (f fencedFile) Write(p []byte) (n int, err error) {
+	err = f.fs.change(func() (err error) {
+		n, err = f.File.Write(p)
+		return err
+	})
+	return n, err
+}

@@ -1,0 +1,46 @@
+package store
+
+import (
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/cluster/wal"
+)
+
+func TestAProcessCanOpenAStateAgainAfterAFullDisk(t *testing.T) {
+	dir := t.TempDir()
+	var full atomic.Bool
+	files := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if full.Load() && op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, ".sst") {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	for _, fills := range []bool{true, true, false} {
+		db, err := Open(files, dir, 1<<20)
+		require.NoError(t, err)
+		full.Store(fills)
+		require.NoError(t, db.SetLogStart(1))
+		require.Equal(t, fills, db.Sync() != nil)
+		require.Equal(t, fills, db.Close() != nil)
+		full.Store(false)
+	}
+}
+
+func TestALockedStateIsNotCalledCorrupt(t *testing.T) {
+	files, label := ran(t)
+	d, err := Claim(files, "/d", label)
+	require.NoError(t, err)
+	db, err := Open(files, d.State, 1<<20)
+	require.NoError(t, err)
+	err = d.Verify()
+	require.Error(t, err)
+	require.NotErrorIs(t, err, wal.ErrCorrupt)
+	require.NoError(t, db.Close())
+}

@@ -1,0 +1,21 @@
+# backups-5, fringe-2, fringe-4, replicas-9: a mark of an unknown lineage was taken for proof
+
+Found by the models that tested backups, replicas and the operator's tools.
+
+**How it showed.** A hub that moved back to its old hosts, or to hosts where a restore had been rehearsed, froze every channel. So did an upgrade from 0.3.0 that followed a failed or rehearsed one (fringe-2),
+and one start without `records/HISTORY` (replicas-9). A copy from before a lone hub became a cluster ran as a second hub (fringe-4).
+
+**Cause.** Positions order a directory and a mark only within a lineage. `history.judge` answered "stale" for any other.
+
+**Fix.** A directory now keeps the date at which it last served, in `records/SERVED`. If that is after the mark was last written, and the directory has never met the mark's lineage, the mark counts as missing.
+A true backup stopped before the mark did, so it is still stale. No date outweighs a position, and a date in the future counts for nothing. For files that provably are those of 0.3.0's last run, the date is their log's.
+
+`SERVED` also shows that `HISTORY` once existed, so a directory without that is refused. A single machine that is stale by the mark of a cluster is refused until it is declared stale.
+
+**Tests.** Those of `cluster/freshness/served_test.go`.
+
+**Cost.** One small write at a start, at a stop and each hour. 0.4.0 ignores the file.
+
+**What was rejected.** Counting every unknown lineage as a move, which would excuse a backup from before a move. Holding the node for the operator, which adds a step to a documented move.
+
+**What remains.** A rehearsal that ran after the real node's last stop looks just like a later run of the node, and its mark must be deleted. A directory that 0.4.0 last ran on has no date until it has served once.

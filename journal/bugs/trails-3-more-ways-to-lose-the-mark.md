@@ -1,0 +1,17 @@
+# trails-1 to 6: what the fixes of backups-1, replicas-4 and replicas-6 had missed
+
+Found by the model that attacked those fixes.
+
+| Bug | How it showed | Fix | Test |
+| --- | --- | --- | --- |
+| trails-1 | A second trial of a copy carried on the original's note, and made it stale | Any copy, and any finding, begins its own lineage there | `TestATrialWithItsOwnStateDirectoryLeavesTheOriginalCurrent` |
+| trails-2 | A suspended host still vouched after an override, since its monotonic clock had stood still | The date counts too | Only a script: Go cannot make a time whose two clocks differ |
+| trails-3 | With four machines an empty mount joined some groups, and so made the real disk stale in all | The mark keeps what it displaced until the machine is in all its groups. The real disk then counts as a copy | `TestAnEmptyDirectoryDisplacesADiskOnlyOnceItIsInAllItsGroups` |
+| trails-6 | On a host with no mark, an empty mount took the mark as it started | Only a founder does | `TestAnEmptyDirectoryThatOnlyWaitsLeavesNoMarkOnANewHost` |
+
+A directory that took the mark late also stored its history as the start had seen it, and so brought back a finding that it had just cleared. `TestRestoredFoundersWaitForTheMachinesThatTheirHostsRemember` met that once a start leapt only once.
+
+With trails-3, a disk that is put back in that window is doubted in the groups that the empty one did join, where it used to be stale. One such disk catches up either way.
+
+**Not mended: trails-4 and trails-5.** Both are waits beside a dead machine that the fix of replicas-6 brought. A survivor that was alone for 8 s has seen the same packets as one that an override passed over,
+and the machine that returns has the same disk as in suspects-3. Going on, even as after an override, would deny confirmed payments there. A survivor on 0.4.0 cannot say whether it was alone, so it vouches for no empty disk.
