@@ -55,7 +55,7 @@ type Options struct {
 	Password string
 	// StateDir is a persistent folder that the system never backs up or restores, such as Android's noBackupFilesDir. The node keeps
 	// a freshness mark there, by which it knows when its own directory has been restored from a stale backup. The default is that
-	// of the setting state_dir. Android and iOS have none, so an app should always set it.
+	// of the setting state_dir. Android and iOS have none, so there Start fails without it.
 	StateDir string
 	Log      *slog.Logger
 }

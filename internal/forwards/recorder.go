@@ -44,6 +44,8 @@ type Epoch struct {
 	Rollbacks uint32 `cbor:"2,keyasint,omitzero"`
 	// FromSeed says that the shard stands for a node which may have forwarded before it was restored from its seed.
 	FromSeed bool `cbor:"3,keyasint,omitzero"`
+	// Alone says that the hub has one machine. It came with format 8.
+	Alone bool `cbor:"4,keyasint,omitzero"`
 }
 
 // continues reports whether every forward so far has been put in a Batch that the stored head covers.
@@ -53,8 +55,8 @@ func (e Epoch) continues(store group.Store) bool {
 		return !e.FromSeed && store.Get(batchKey) == nil && store.Get([]byte(keyspace.RunningForwards)) == nil
 	}
 	last := codec.Stored[Epoch](stored)
-	// The signs begin again from zero when a lone hub becomes a cluster.
-	return e.Rollbacks == last.Rollbacks && (e.Signs == last.Signs || e.Signs == 0)
+	// The signs begin again when a lone hub becomes a cluster, whose first start counts as one.
+	return e.Rollbacks == last.Rollbacks && (e.Signs == last.Signs || e.Signs == 0 || last.Alone && !e.Alone)
 }
 
 // NewRecorder goes on from the last leader's Batch. If forwards may have ended since then, it writes an empty Span,

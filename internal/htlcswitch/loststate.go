@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
@@ -49,6 +50,9 @@ func (sw *Switch) noteOutset() {
 	sw.outset, sw.review = outset{sw.env.Now(), last.FirstExpiry}, load[review](sw.env, []byte(keyspace.Review))
 }
 
+// ProcessBegan takes the zero time, or the start of a lone hub's process. A move restarts the Switch, but no disk can have gone back since then.
+func (sw *Switch) ProcessBegan(at time.Time) { sw.outset.At = group.Sooner(sw.outset.At, at) }
+
 // afterAllRecords is the time now, unless the clock has gone back behind the newest payment or invoice, as it may on another host.
 func (sw *Switch) afterAllRecords() time.Time {
 	times := []time.Time{sw.env.Now()}
@@ -76,6 +80,25 @@ type review struct {
 	Frozen bool `cbor:"4,keyasint,omitzero"`
 	// Newest, if it is after At, is the date of that disk's last record.
 	Newest time.Time `cbor:"5,keyasint,omitzero"`
+	// Ceiling, if set, replaces an At that came from a fast clock. At stays, since it is part of every channel's epoch.
+	Ceiling time.Time `cbor:"6,keyasint,omitzero"`
+}
+
+// restoredBy is a date that nothing of a lost state comes after.
+func (r *review) restoredBy() time.Time { return group.Sooner(r.Ceiling, r.At) }
+
+// blockSlack is how far the date of the newest block may be from the true time.
+const blockSlack = 3 * time.Hour
+
+// NoteTip takes the date of the chain's newest block. If the clock agrees with it, a restore that is dated later was dated wrongly.
+// The clock alone is not enough: a slow one would let an invoice be paid twice.
+func (sw *Switch) NoteTip(stamp time.Time) {
+	r, now := sw.review, sw.env.Now()
+	if r == nil || format.Active() < 8 || now.Sub(stamp).Abs() > blockSlack || r.restoredBy().Sub(now) <= 2*blockSlack {
+		return
+	}
+	r.Ceiling = slices.MaxFunc([]time.Time{now, stamp}, time.Time.Compare)
+	sw.env.Put([]byte(keyspace.Review), codec.Marshal(r))
 }
 
 // until is the last date that the review covers.
@@ -98,7 +121,8 @@ func (sw *Switch) Proofs() uint64 {
 }
 
 func (sw *Switch) beginReview() {
-	if sw.review == nil || !sw.review.At.Equal(sw.outset.At) {
+	// One that was begun since the outset has covered all that came before.
+	if r := sw.review; r == nil || r.At.Before(sw.outset.At) || r.At.After(sw.env.Now()) {
 		sw.replaceReview(sw.reviewing() && sw.review.Frozen)
 	}
 }
@@ -161,7 +185,7 @@ func (sw *Switch) reviewSome() {
 // mayBeRepeated reports whether a lost state may have repeated a payment that is about to fail here, under its key or another.
 func (sw *Switch) mayBeRepeated(p *payment) bool {
 	r := sw.review
-	return r != nil && (!p.Created.After(r.At) || p.Status == op.PaymentUnknown && !p.Created.After(r.until()))
+	return r != nil && (!p.Created.After(r.restoredBy()) || p.Status == op.PaymentUnknown && !p.Created.After(r.until()))
 }
 
 // doubtPayment makes a payment that has been read unknown, if a lost state may have made it. It stores nothing.
@@ -243,7 +267,7 @@ func (sw *Switch) settleUnknown(inv *invoice, preimage ln.Preimage) *op.Error {
 
 // missing returns the answer for a payment or an invoice of which there is no record.
 func (sw *Switch) missing(field, message string) *op.Error {
-	if sw.review != nil && sw.env.Now().Sub(sw.review.At) < forgetfulFor {
+	if sw.review != nil && sw.env.Now().Sub(sw.review.restoredBy()) < forgetfulFor {
 		return errForgotten
 	}
 	return &op.Error{Code: op.NotFound, Field: field, Message: message}
@@ -251,7 +275,7 @@ func (sw *Switch) missing(field, message string) *op.Error {
 
 // mayHavePaid reports whether an invoice that we have no record of paying is old enough for a lost state to have paid it.
 func (sw *Switch) mayHavePaid(pay *op.Pay) bool {
-	return sw.review != nil && pay.Issued != 0 && pay.Issued <= sw.review.At.Unix() && sw.env.Get(hashKey(keyspace.Payments, pay.Hash)) == nil
+	return sw.review != nil && pay.Issued != 0 && pay.Issued <= sw.review.restoredBy().Unix() && sw.env.Get(hashKey(keyspace.Payments, pay.Hash)) == nil
 }
 
 // Disown takes an HTLC that was unanswered on a disk which has proved old. Whatever has been done about its

@@ -5,6 +5,8 @@
 // It has no I/O, and knows nothing of channels but the values that it is given. docs/recovery.md is the manual.
 package recovery
 
+import "time"
+
 // Freshness is how far some stored state can be trusted. A greater value is worse.
 type Freshness uint8
 
@@ -36,4 +38,6 @@ type Disk struct {
 	// Process is random for each start of a hub that is Alone, and otherwise zero. A move of slots starts a shard
 	// within one process, and what that process has stored cannot have been restored since.
 	Process uint64
+	// Began is when that process did.
+	Began time.Time
 }

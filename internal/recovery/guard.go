@@ -11,7 +11,7 @@ type Guard struct {
 	// Epoch and Rollbacks are the Trust's from when the channel was made, or last revoked a commitment.
 	Epoch     uint64 `cbor:"1,keyasint,omitzero"`
 	Rollbacks uint32 `cbor:"2,keyasint,omitzero"`
-	// Confirmed is the last epoch in which the peer agreed with a cluster's channel. It outlasts a failover.
+	// Confirmed is the last span in which the peer agreed with the channel. It outlasts a failover, and a move of slots.
 	Confirmed uint64 `cbor:"3,keyasint,omitzero"`
 	// Proved says that the peer or the chain has shown a later state of this very channel.
 	Proved bool `cbor:"4,keyasint,omitzero"`
@@ -58,7 +58,7 @@ func (g *Guard) Load(t *Trust) {
 		g.witness = nobody
 	case !t.Doubts(g.Epoch) || t.Process != 0 && g.Process == t.Process && g.Epoch == t.Epoch():
 		g.witness = ourselves
-	case !t.Alone && g.Confirmed == t.Epoch() && !g.LeftToPeer:
+	case t.span() != 0 && g.Confirmed == t.span() && !g.LeftToPeer:
 		g.witness = thePeer
 	default:
 		g.witness = nobody
@@ -128,8 +128,8 @@ func (g *Guard) Hear(word Word, blind bool) (confirmed bool) {
 		return false
 	}
 	g.witness, g.AskUntil = min(g.witness, thePeer), 0
-	if g.Restored() && !g.trust.Alone {
-		g.Confirmed = g.trust.Epoch()
+	if g.MayHaveForked() && g.trust.span() != 0 {
+		g.Confirmed = g.trust.span()
 	}
 	return true
 }

@@ -54,6 +54,14 @@ func (t *Trust) NoteProofs(proofs uint64) { t.proofs = proofs }
 // Epoch changes with each sign of a restore, and is zero if there has been none.
 func (t *Trust) Epoch() uint64 { return t.signs + t.proofs }
 
+// span names a time in which no record can be lost: a cluster's epoch, or within that a lone hub's process. It is zero if there is none.
+func (t *Trust) span() uint64 {
+	if t.Alone && t.Process == 0 {
+		return 0
+	}
+	return t.Epoch() + t.Process
+}
+
 // MayHaveLostRecords reports whether any start, now or earlier, may have been on a restored disk.
 func (t *Trust) MayHaveLostRecords() bool { return t.Alone || t.Epoch() != 0 }
 

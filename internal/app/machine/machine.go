@@ -79,6 +79,7 @@ type Machine struct {
 	chain Chain
 	// archive is nil unless the node keeps its forwards.
 	archive *archive.Archive
+	tipDate tipDate
 	// endWait stops what waits for the first start to be complete.
 	endWait func()
 }
@@ -117,6 +118,9 @@ func (s Setup) Start(ctx context.Context, log *slog.Logger, observer op.Observer
 	if err != nil {
 		_ = m.closeHost() // The first error says more.
 		return nil, err
+	}
+	if client, full := m.chain.(*chain.Client); full { // A hub is never light.
+		m.tipDate.client.Store(client)
 	}
 	m.Node, err = s.startNode(ctx, m, log, observer)
 	if err != nil {

@@ -65,7 +65,7 @@ func (n *Node) sumRecovery(ctx context.Context, request any) (*op.Recovery, erro
 func (n *Node) shardsDisk() recovery.Disk {
 	disk := n.cfg.Host.Disk()
 	if disk.Alone && n.cfg.Coordinator {
-		disk.Process = rand.Uint64() | 1
+		disk.Process, disk.Began = rand.Uint64()|1, time.Now()
 	}
 	return disk
 }

@@ -16,6 +16,9 @@ func (h *Host) ToBeMarked() freshness.Cluster {
 	return h.marker.state.cluster
 }
 
+// Lead is how many more machines this one reaches than it does not.
+func (h *Host) Lead() int { return h.lead(h.Members(), h.Status()) }
+
 // ClaimAndDie is an AddMember that gets no further than the control group's log.
 func (h *Host) ClaimAndDie(ctx context.Context, mesh, peer string) error {
 	_, _, err := h.claimNumber(ctx, &claim{Mesh: mesh, Peer: peer, From: len(h.Members())})

@@ -152,6 +152,9 @@ func (h *Host) open() (err error) {
 	if err := h.upgrade(); err != nil {
 		return err
 	}
+	if err := h.dir.DropLeftovers(); err != nil {
+		return err
+	}
 	if err := h.openFormat(); err != nil {
 		return err
 	}

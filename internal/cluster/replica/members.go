@@ -70,8 +70,9 @@ func (h *Host) AddMember(ctx context.Context, mesh, peer, zone string) (machine 
 	if zone == "" && slices.ContainsFunc(all, func(m Member) bool { return m.Zone != "" && !m.Drained }) {
 		return 0, op.BadField("zone", "is required, since this node's machines have zones")
 	}
-	if h.lead(all, groups) <= 0 {
-		return 0, op.Errorf(op.Busy, "a machine can be added only while most of the others are reachable")
+	// The control group gives the number. It can outlast a zone that had most of the machines.
+	if h.lead(all, groups) <= 0 && !h.reachesRegistry() {
+		return 0, op.Errorf(op.Busy, "a machine can be added only while most of the others, or the control group's leader, are reachable")
 	}
 	machine, given, err := h.claimNumber(ctx, &claim{Mesh: mesh, Peer: peer, Zone: zone, From: len(all)})
 	if err != nil {

@@ -110,9 +110,15 @@ func (a *arrangement) apply(given roster) (roster, *op.Error) {
 	if active := all.active(a.Machines); active < a.Replicas {
 		return nil, op.BadField("replicas", "is more than the %d machines that are not drained; add some first", active)
 	}
+	machines := all.count(a.Machines)
+	fits := func() bool { return all.placement(machines).Capacity(machines, all.drained) > 0 }
+	fitted := fits()
 	l := all[0]
 	l.Replicas, l.ReplicasRevision = a.Replicas, l.ReplicasRevision+1
 	all[0] = l
+	if fitted && !fits() { // The groups would keep their size, and a drain would be judged by the smaller one.
+		return nil, op.BadField("replicas", "would give one zone a majority of each group; add a machine in another zone first")
+	}
 	return all, nil
 }
 

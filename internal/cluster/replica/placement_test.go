@@ -67,6 +67,27 @@ func TestARunningClusterIsGivenZonesAndSixReplicasAndOutlivesAZone(t *testing.T)
 	c.check(0, 40)
 }
 
+func TestACountThatTheZonesCannotHoldIsRefused(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4, 1, func(cfg *replica.Config) { cfg.Replicas, cfg.Zones = 4, []string{"a", "a", "b", "b"} })
+	c.allSettled()
+	require.ErrorContains(t, c.hosts[0].SetReplicas(t.Context(), 3), "one zone a majority")
+}
+
+func TestAMachineCanBeAddedWhenAZoneWithMostOfThemIsLost(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5, 1, func(cfg *replica.Config) { cfg.Zones = []string{"a", "b", "c", "c", "c"} })
+	c.placed(0, 3)
+	for m := 2; m < 5; m++ {
+		c.stop(m)
+	}
+	eventually(t, "it has missed them", func() bool { return c.hosts[0].Lead() < 0 })
+	eventually(t, "the control group gives a number", func() bool {
+		machine, err := c.hosts[0].AddMember(t.Context(), "new", "", "d")
+		return err == nil && machine == 5
+	})
+}
+
 func TestFourReplicasRestartWithoutAMachineThatStaysDead(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4, 4, func(cfg *replica.Config) { cfg.Replicas = 4 })

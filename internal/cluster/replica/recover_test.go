@@ -3,7 +3,10 @@ package replica_test
 import (
 	"errors"
 	"io"
+	"io/fs"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -207,4 +210,31 @@ func TestAMachineThatLostFilesRefusesOrCatchesUp(t *testing.T) {
 		c.stop(0)
 	}
 	require.Len(t, outcomes, 2)
+}
+
+func TestADirectoryThatIsCopiedOverAnEarlierCopyOfItselfOpens(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1, smallLog)
+	c.fill(0, 0, 10)
+	c.stop(0)
+	target := c.copyOf(c.configs[0].Dir)
+	for round := 1; round < 5; round++ {
+		c.start(0)
+		c.fill(0, 10*round, 10*round+10)
+		require.NoError(t, c.hosts[0].Checkpoint())
+		c.stop(0)
+	}
+	require.NoError(t, fs.WalkDir(os.DirFS(c.configs[0].Dir), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		content, err := os.ReadFile(filepath.Join(c.configs[0].Dir, name))
+		return errors.Join(err, os.WriteFile(filepath.Join(target, name), content, 0o600))
+	}))
+	c.configs[0].Dir = target
+	for range 2 {
+		c.start(0)
+		c.check(0, 50)
+		c.stop(0)
+	}
 }

@@ -73,16 +73,17 @@ func granted(answer any, err error) (machine int, given roster, _ error) {
 	return g.Machine, g.Given, nil
 }
 
+func (h *Host) reachesRegistry() bool {
+	leader, ok := h.Leader(registryGroup)
+	return ok && h.answers(leader)
+}
+
 // claimDrain returns the registry's listings, or none if that does not answer and the machine is spare. It asks only
 // once there is a leader, and refuses for want of one only if it never asked, since what was asked may take effect later.
 func (h *Host) claimDrain(ctx context.Context, d *drain) (given roster, err error) {
-	led := func() bool {
-		leader, ok := h.Leader(registryGroup)
-		return ok && h.answers(leader)
-	}
 	for asked := false; ; {
 		brief, cancel := context.WithTimeout(ctx, claimPatience)
-		if err = h.await(brief, led); err == nil {
+		if err = h.await(brief, h.reachesRegistry); err == nil {
 			if !asked && h.lead(h.Members(), h.Status()) < 0 { // Those may be draining the machines on this side as spare.
 				cancel()
 				return nil, op.Errorf(op.Busy, "a machine cannot be drained while most of the machines are out of reach")

@@ -67,6 +67,8 @@ type Directory struct {
 	lock       io.Closer
 	files      vfs.FS
 	path       string
+	// leftoversBefore is a segment of the log, or zero.
+	leftoversBefore uint64
 }
 
 // LockDirectory takes a directory as it is, for Load and Save.

@@ -55,6 +55,9 @@ func (d *Directory) verify() error {
 		return err
 	}
 	start := cmp.Or(state.logStart, d.use.LogStart)
+	if first < state.logStart && state.logStart <= last && wal.CheckLengths(d.files, d.Log, first, state.logStart) != nil {
+		first, d.leftoversBefore = state.logStart, state.logStart
+	}
 	switch {
 	case last == 0 && (start > 0 || state.exists):
 		return fmt.Errorf("%s holds no log", d.Log)
@@ -101,6 +104,10 @@ func (d *Directory) inspectState() (found stateFound, err error) {
 	})
 	return found, errors.Join(err, db.Close())
 }
+
+// DropLeftovers deletes the segments that Verify has passed over. A copy over an earlier copy leaves those, with a gap after them.
+// The state has all their records.
+func (d *Directory) DropLeftovers() error { return wal.RemoveBefore(d.files, d.Log, d.leftoversBefore) }
 
 // Begin notes that the directory has a log, before any record is added to it.
 func (d *Directory) Begin() error {

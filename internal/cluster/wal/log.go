@@ -117,6 +117,21 @@ func Extent(fs vfs.FS, dir string) (first, last uint64, err error) {
 	return first, last - 1, nil
 }
 
+// RemoveBefore deletes the earlier segments of a log that is not open, whatever gaps they have.
+func RemoveBefore(fs vfs.FS, dir string, number uint64) error {
+	l := &Log{fs: fs, dir: dir}
+	numbers, err := l.list(suffix)
+	for _, n := range numbers {
+		if n >= number || err != nil {
+			break
+		}
+		if err = fs.Remove(receiptPath(l.path(n))); err == nil || errors.Is(err, os.ErrNotExist) {
+			err = fs.Remove(l.path(n))
+		}
+	}
+	return err
+}
+
 // begun is false for a segment whose header may have been torn. It holds no record, and is made again.
 func (l *Log) begun(number uint64) (bool, error) {
 	s, err := l.openSegment(number)

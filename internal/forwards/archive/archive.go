@@ -39,7 +39,9 @@ type Config struct {
 	// DateUnknown says that Now may be far off, so that nothing may expire.
 	Now         func() time.Time
 	DateUnknown func() bool
-	Log         *slog.Logger
+	// TipDate is that of the chain's newest block, or the zero time. Nothing expires by the clock alone.
+	TipDate func() time.Time
+	Log     *slog.Logger
 }
 
 // Archive is safe for concurrent use.

@@ -25,6 +25,8 @@ import (
 
 // fixture is an Archive on a manual clock, with all that it has been given.
 type fixture struct {
+	// fast is how far the clock is ahead of the chain.
+	fast atomic.Int64
 	*Archive
 	t        testing.TB
 	settings Config
@@ -41,6 +43,7 @@ func newFixture(t testing.TB, maxBytes int64) *fixture {
 	f.settings = Config{
 		FS: vfs.Default, Dir: filepath.Join(t.TempDir(), "forwards"), KeepFor: 48 * time.Hour, MaxBytes: maxBytes, DiskLow: f.diskLow.Load,
 		Now: func() time.Time { return time.Unix(0, f.now.Load()) }, DateUnknown: func() bool { return false }, Log: slog.New(slog.DiscardHandler),
+		TipDate: func() time.Time { return time.Unix(0, f.now.Load()-f.fast.Load()) },
 	}
 	f.start()
 	t.Cleanup(func() { f.Close() })
@@ -199,7 +202,11 @@ func TestTheOldestGoAtEachLimit(t *testing.T) {
 	require.Greater(t, f.lost(), lost)
 	f.diskLow.Store(false)
 
+	lost = f.lost()
+	f.fast.Store(int64(49 * time.Hour))
 	f.now.Add(int64(49 * time.Hour))
+	require.Equal(t, lost, f.lost(), "the chain does not bear the clock out")
+	f.fast.Store(0)
 	require.Len(t, f.all, f.lost())
 	require.Empty(t, f.files(""))
 }

@@ -111,14 +111,18 @@ func (w *writer) tidy() error {
 	for _, s := range w.sealed {
 		total += s.bytes
 	}
-	oldest := forwards.StampOf(w.Now().Add(-w.KeepFor))
-	for len(w.sealed) > 0 && (total > w.MaxBytes || w.sealed[0].Last < oldest && !w.DateUnknown()) {
+	for len(w.sealed) > 0 && (total > w.MaxBytes || w.expired(w.sealed[0])) {
 		total -= w.sealed[0].bytes
 		if err := w.removeOldest(); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (w *writer) expired(s *segment) bool {
+	oldBy := func(date time.Time) bool { return !date.IsZero() && s.Last < forwards.StampOf(date.Add(-w.KeepFor)) }
+	return oldBy(w.Now()) && !w.DateUnknown() && oldBy(w.TipDate())
 }
 
 func (w *writer) segmentBytes() int64 { return min(maxSegmentBytes, w.MaxBytes/minSegments) }

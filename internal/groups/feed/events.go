@@ -154,6 +154,9 @@ func (f *Feed) read(r *op.ReadEvents, call *group.Call) {
 	default:
 		end := min(f.next, from+most)
 		answer := &op.Events{Origins: f.origins[from]}
+		if r.After == 0 { // A new reader may begin past an adoption whose event is no longer kept.
+			answer.Origins = f.origins.upTo(from)
+		}
 		for n := from; n < end && (n == from || f.origins[n] == nil); n++ {
 			answer.Events = append(answer.Events, f.wholeEvent(*codec.Stored[op.Event](f.env.Get(eventKey(n)))))
 		}

@@ -17,6 +17,24 @@ var originKey = []byte(keyspace.EventOrigin)
 // origins has, by the number of an event, those of the slots that were adopted just before it.
 type origins map[uint64][]op.EventOrigin
 
+// upTo returns all that an event follows.
+func (o origins) upTo(event uint64) (all []op.EventOrigin) {
+	for n, some := range o {
+		if n <= event {
+			all = append(all, some...)
+		}
+	}
+	return latestOfEach(all)
+}
+
+// latestOfEach keeps one origin for each group.
+func latestOfEach(all []op.EventOrigin) []op.EventOrigin {
+	slices.SortFunc(all, func(a, b op.EventOrigin) int {
+		return cmp.Or(cmp.Compare(a.Group, b.Group), cmp.Compare(b.Next, a.Next))
+	})
+	return slices.CompactFunc(all, func(a, b op.EventOrigin) bool { return a.Group == b.Group })
+}
+
 // Handover is where a group's history stood when it handed over some slots. Their earlier events stay with that group.
 type Handover struct {
 	Origins []op.EventOrigin `cbor:"1,keyasint"`
@@ -32,13 +50,9 @@ func HandOver(env group.Env) Handover {
 // Continue is for a group that adopts slots. Its Feed must be opened again afterwards.
 func Continue(env group.Env, h Handover) {
 	f := Open(env)
-	all := slices.Concat(f.origins[f.next], h.Origins)
-	slices.SortFunc(all, func(a, b op.EventOrigin) int {
-		return cmp.Or(cmp.Compare(a.Group, b.Group), cmp.Compare(b.Next, a.Next))
-	})
 	stored := origins{}
 	maps.Copy(stored, f.origins)
-	stored[f.next] = slices.CompactFunc(all, func(a, b op.EventOrigin) bool { return a.Group == b.Group })
+	stored[f.next] = latestOfEach(slices.Concat(f.origins[f.next], h.Origins))
 	env.Put(originKey, codec.Marshal(stored))
 	env.Put(latestKey, codec.Marshal(new(later(f.latest, h.Latest))))
 }

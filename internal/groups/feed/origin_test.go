@@ -37,4 +37,5 @@ func TestEventsNameTheShardsThatTheyFollow(t *testing.T) {
 	for _, after := range []*any{waiting, read(f, 2)} {
 		require.Equal(t, []op.EventOrigin{{Group: 1, Next: 3}, {Group: 2}}, (*after).(*op.Events).Origins)
 	}
+	require.Equal(t, []op.EventOrigin{{Group: 1, Next: 3}, {Group: 2}}, (*read(f, 3)).(*op.Events).Origins, "a reader that begins later follows them too")
 }

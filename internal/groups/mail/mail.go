@@ -73,6 +73,8 @@ type Box struct {
 	mover           Mover
 	held            held
 	checksAddresses bool
+	// Skipped, if set, is told of each letter that takes a number on its link, but is not for the state machine.
+	Skipped func(from group.Index)
 
 	unpacker codec.Unpacker
 	// stubs holds those of this Step.

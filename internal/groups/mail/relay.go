@@ -53,10 +53,15 @@ func (b *Box) CheckAddresses() { b.checksAddresses = true }
 
 func (b *Box) take(r numbered, handle func(group.Index, any)) {
 	body := readable(b.unpacker.Unpack(r.Letter))
-	if letter, ok := body.(MoveLetter); ok {
+	letter, aboutMove := body.(MoveLetter)
+	_, empty := body.(*blank)
+	if (aboutMove || empty) && b.Skipped != nil {
+		b.Skipped(r.From)
+	}
+	if aboutMove {
 		b.mover.Read(r.From, letter)
 		b.deliverReleased(handle)
-	} else if _, empty := body.(*blank); !empty && !b.hold(r) {
+	} else if !empty && !b.hold(r) {
 		b.deliver(r, body, handle)
 	}
 }

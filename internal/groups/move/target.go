@@ -1,6 +1,7 @@
 package move
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"time"
@@ -172,12 +173,15 @@ func (t target) mergedRows() ([]keyspace.Write, error) {
 	rows, err := keyspace.MergeShared(t.env, func(yield func(key, value []byte) bool) {
 		t.env.Scan([]byte(keyspace.SetAside), nil, func(key, value []byte) bool {
 			key, value = fromAside(key, value)
+			if len(key) > len(keyspace.TableOf(key).Prefix) && bytes.Equal(value, t.env.Get(key)) {
+				return true // Every shard of a lone hub has the same index of other people's closes.
+			}
 			count++
 			return count <= maxMergedRows && (len(value) == 0 || yield(key, value))
 		})
 	})
 	if count > maxMergedRows {
-		return nil, fmt.Errorf("the source has over %d shared rows", maxMergedRows)
+		return nil, fmt.Errorf("the source has over %d shared rows that the target lacks", maxMergedRows)
 	}
 	return rows, err
 }

@@ -41,6 +41,7 @@ func (s *bookkeeper) start(r *service.Registry) {
 	if s.feed == nil {
 		return
 	}
+	s.box.Skipped = func(from group.Index) { s.note(from, nil) }
 	service.Answer(r, s.logTransit)
 	service.OnCall(r, func(_ *op.GetBooks, call *group.Call) { s.snapshots = append(s.snapshots, call) })
 	service.OnCall(r, func(_ *op.GetTransit, call *group.Call) { s.transits = append(s.transits, call) })
@@ -63,7 +64,7 @@ func (s *bookkeeper) logTransit(*op.LogTransit) *op.Done {
 
 // note is shown each message from a shard, before the switch is.
 func (s *bookkeeper) note(from group.Index, letter any) {
-	if int(from) > len(s.log) {
+	if from == group.Control || int(from) > len(s.log) {
 		return
 	}
 	l := &s.log[from-group.Shard(0)]

@@ -111,6 +111,13 @@ func (s *dialer) tickConnecting() (wake time.Time) {
 
 func (s *dialer) disconnect(request *op.Disconnect) *op.Done {
 	id := request.Peer
+	// A call that went on waiting would be repeated to the next shard, and dial again.
+	s.connecting = slices.DeleteFunc(s.connecting, func(c *connecting) bool {
+		if c.peer == id {
+			c.call.Reply(op.Errorf(op.Conflict, "the peer was disconnected while this call waited"))
+		}
+		return c.peer == id
+	})
 	s.env.Delete(peerKey(id))
 	r := s.pager.enter(id)
 	if len(s.Named[id].Addrs) > 0 { // the settings keep it connected

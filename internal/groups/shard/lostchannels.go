@@ -41,7 +41,9 @@ type lostChannels struct {
 }
 
 func (s *lostChannels) start(r *service.Registry) {
+	s.htlcSwitch.ProcessBegan(s.Disk.Began)
 	r.OnBlock(s.findStrays)
+	r.OnBlock(s.noteTip)
 	r.OnStep(service.Prepare, s.tickFollowUps)
 	service.OnEvent(r, s.rescanned)
 	service.OnEvent(r, s.judgeAge)
@@ -439,7 +441,7 @@ func (s *lostChannels) disown(r *remote, m *lnwire.ChannelReestablish) {
 
 // countOpen stores how many lost channels a peer has yet to close. A new connection lowers that only at its follow-up.
 func (s *lostChannels) countOpen(r *remote, count int) {
-	if s.search != nil && s.Birth > 0 && (len(r.addrs) > 0 || count == 0) {
+	if s.search != nil && (s.Birth > 0 || s.trust.Rollbacks > 0) && (len(r.addrs) > 0 || count == 0) {
 		s.search.leads.setOpen(r.id, min(count, maxBackups))
 	}
 }
@@ -453,6 +455,9 @@ func (s *lostChannels) doubts() (d op.Doubts) {
 		d |= op.DoubtHTLCs
 	}
 	if slices.ContainsFunc(s.table.Active(), func(e *entry) bool { return e.Untraced() || s.reopened(e) }) {
+		d |= op.DoubtOpen
+	}
+	if (s.Birth > 0 || s.trust.Rollbacks > 0) && s.awaitsClose() { // A channel may be younger than the backup.
 		d |= op.DoubtOpen
 	}
 	if s.Birth == 0 {
@@ -475,9 +480,6 @@ func (s *lostChannels) doubts() (d op.Doubts) {
 		dials = true
 		if len(s.search.leads.lost(r.id)) == 0 {
 			d |= op.DoubtBackup
-		}
-		if r.disowned > 0 || s.search.leads.open(r.id) > 0 {
-			d |= op.DoubtOpen
 		}
 	}
 	if s.Coordinator || !dials {

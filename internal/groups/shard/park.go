@@ -108,6 +108,8 @@ func (s *parking) start(registry *service.Registry, doubt func([]*entry, htlc.Of
 		p.hinted = p.offer.Channel
 		s.addParked(p, r)
 	}
+	// The serial numbers of two merged shards are in no common order.
+	slices.SortStableFunc(s.held, func(a, b *parked) int { return a.due.Compare(b.due) })
 }
 
 func (s *parking) release() {

@@ -3,6 +3,7 @@ package shard
 import (
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/format"
@@ -34,6 +35,24 @@ func (s *lostChannels) obey(proof *letters.ProvedStale) {
 	if s.trust.Obey(recovery.Proof(*proof)) || s.trust.Alone {
 		s.htlcSwitch.Outdated()
 	}
+}
+
+// noteTip lets the chain correct the date of a restore.
+func (s *lostChannels) noteTip(b *chain.Block) (stored bool) {
+	if b.Height >= s.shared.Tip && !s.shared.Blind {
+		s.htlcSwitch.NoteTip(b.Stamp)
+	}
+	return false
+}
+
+// awaitsClose reports whether a peer that we dial has been asked to close a channel that the disk has no record of.
+func (s *lostChannels) awaitsClose() bool {
+	for _, r := range s.peers {
+		if len(r.addrs) > 0 && s.search != nil && (r.disowned > 0 || s.search.leads.open(r.id) > 0) {
+			return true
+		}
+	}
+	return false
 }
 
 // identified tells a peer's shard of a stand-in that a backup of our own has identified.

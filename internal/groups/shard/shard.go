@@ -104,7 +104,7 @@ func Start(cfg Config) group.Start {
 		}
 		if cfg.RecordsForwards {
 			s.history = forwards.NewRecorder(env, forwards.Epoch{
-				Signs: s.trust.Epoch(), Rollbacks: s.trust.Rollbacks, FromSeed: s.shared.FromSeed && env.Self() == group.Shard(0),
+				Signs: s.trust.Epoch(), Rollbacks: s.trust.Rollbacks, Alone: s.trust.Alone, FromSeed: s.shared.FromSeed && env.Self() == group.Shard(0),
 			})
 			service.Answer(&s.services, func(*forwards.GetHead) *forwards.Head { return forwards.StoredHead(env) })
 		} else {

@@ -16,6 +16,7 @@ import (
 type routing struct {
 	slots   *slot.Map
 	plan    *move.Plan
+	began   time.Time
 	process uint64
 	// calls may yet be sent on to another group.
 	calls []*grouptest.Call
@@ -53,12 +54,12 @@ func (n *Node) addShard() {
 	start := func(env group.Env) group.App {
 		// Any restart stands for that of the whole process.
 		if again || n.routing.process == 0 {
-			n.routing.process++
+			n.routing.process, n.routing.began = n.routing.process+1, env.Now()
 		}
 		again = true
 		cfg := n.shard
 		if n.Hub && n.Alone {
-			cfg.Disk.Process = n.routing.process
+			cfg.Disk.Process, cfg.Disk.Began = n.routing.process, n.routing.began
 		}
 		return shard.Start(cfg)(env)
 	}

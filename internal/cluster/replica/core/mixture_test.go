@@ -6,6 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/cluster/replica/core"
 )
 
 func (w *world) stopAll() {
@@ -111,4 +113,21 @@ func TestOneStartOnCopiesLeapsOnce(t *testing.T) {
 		require.NotNil(t, w.readHead(0))
 		require.EqualValues(t, 1, w.groups[0].overrides, "seed %d", seed)
 	}
+}
+
+func TestAGroupDropsNoLiveReplicaThatItNeedsBesideDeadOnes(t *testing.T) {
+	w := wide(t, 1, 5)
+	w.machines[3].crash()
+	w.machines[4].crash()
+	w.run(5*time.Second, nil)
+	drop := func(machine int) {
+		wish := core.Wish{Group: w.groups[0].id, Epoch: w.groups[0].membership.Epoch, Kind: core.MoveReplica, From: machine, To: core.Nobody}
+		w.machines[0].life.Resume(core.Do(func(c *core.Core) { c.Steer(wish) }))
+		w.run(3*time.Second, nil)
+		w.put(0)
+	}
+	drop(1)
+	require.Equal(t, 5, w.groups[0].membership.Voters.Len())
+	drop(4)
+	require.Equal(t, 4, w.groups[0].membership.Voters.Len())
 }

@@ -61,7 +61,7 @@ func (s *raftGroup) grant(w *Wish) {
 		return
 	}
 	switch {
-	case w.Kind == MoveReplica && s.membership.canMove(w.From, w.To):
+	case w.Kind == MoveReplica && s.membership.canMove(w.From, w.To) && (w.To != Nobody || s.canDrop(w.From)):
 		s.core.Log.Info("moving a replica", "group", s.id, "from", w.From, "to", w.To)
 		s.change(s.membership.begun(w.From, w.To))
 	case w.Kind == CancelMove && s.membership.learning():
@@ -73,6 +73,12 @@ func (s *raftGroup) grant(w *Wish) {
 			s.core.Meter.SlowHandovers.Add(1)
 		}
 	}
+}
+
+// canDrop reports whether most of the other voters are in step. A removal cannot be cancelled, and needs their majority from its first entry.
+func (s *raftGroup) canDrop(machine int) bool {
+	rest := s.membership.Voters.Replace(machine, Nobody)
+	return len(slices.DeleteFunc(rest.List(), func(voter int) bool { return !s.inStep(voter) })) >= rest.Majority()
 }
 
 // settled reports whether this replica leads, knows every change of membership that can have been

@@ -1,0 +1,52 @@
+package onchain_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+func TestTheChainCorrectsARestoreThatAFastClockDated(t *testing.T) {
+	t.Parallel()
+	const year = 365 * 24 * time.Hour
+	w := newPhoneTown(t)
+	phone, old, before := w.payer, w.payer.Backup(), w.Now()
+	phone.Pay(w.payee, 1000).Succeeds()
+	phone.Stop()
+	w.Sim.Skip(year)
+	phone.RollBack(old)
+	phone.Stop()
+	w.Sim.Skip(-year)
+	w.Heal()
+	phone.Recover()
+	w.Mine(6)
+	w.Sim.Skip(time.Hour)
+
+	pay := func(issued time.Time, n byte) *op.Pay {
+		return &op.Pay{Key: w.Key(), Payee: w.payee.ID, Hash: ln.Hash{n}, Amount: 1000, FinalDelta: 200, Issued: issued.Unix()}
+	}
+	require.Equal(t, op.OutcomeUnknown, refusal(phone.Node, pay(before, 1)).Code, "the lost state may have paid an invoice from before")
+	require.Equal(t, op.PaymentFailed, rig.Ask[op.Payment](phone.Node, pay(w.Now(), 2)).Status, "it is tried, though no channel is left")
+}
+
+func TestABalanceIsIncompleteUntilAChannelYoungerThanTheBackupHasClosed(t *testing.T) {
+	t.Parallel()
+	w := rig.New(t, 1)
+	hub, phone := w.Node("hub", rig.Options{Hub: true}), w.Node("phone", rig.Options{Alone: true})
+	w.Fund([]*rig.Node{hub}, rig.Coin, rig.Coin)
+	rig.Ask[op.Done](phone, &op.Connect{Peer: hub.ID, Addrs: []string{"hub:1"}})
+	old := phone.Backup()
+	w.Open(hub, rig.Capacity, stake.Msat(), phone)
+	phone.RollBack(old)
+	phone.Recover()
+	w.Heal()
+	doubts := func() op.Doubts { return (&town{World: w}).doubts(phone) }
+	require.Equal(t, op.DoubtOpen, doubts())
+	w.Mine(6)
+	require.Zero(t, doubts())
+}
