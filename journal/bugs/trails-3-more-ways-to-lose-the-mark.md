@@ -1,4 +1,4 @@
-# trails-1 to 6: what the fixes of backups-1, replicas-4 and replicas-6 had missed
+# trails-1 to 8: what the fixes of backups-1, replicas-4 and replicas-6 had missed
 
 Found by the model that attacked those fixes.
 
@@ -8,6 +8,7 @@ Found by the model that attacked those fixes.
 | trails-2 | A suspended host still vouched after an override, since its monotonic clock had stood still | The date counts too | Only a script: Go cannot make a time whose two clocks differ |
 | trails-3 | With four machines an empty mount joined some groups, and so made the real disk stale in all | The mark keeps what it displaced until the machine is in all its groups. The real disk then counts as a copy | `TestAnEmptyDirectoryDisplacesADiskOnlyOnceItIsInAllItsGroups` |
 | trails-6 | On a host with no mark, an empty mount took the mark as it started | Only a founder does | `TestAnEmptyDirectoryThatOnlyWaitsLeavesNoMarkOnANewHost` |
+| trails-7 | Two empty mounts beside a passed-over machine served its old state. The sidelined machine's blank report counted as its word | A bad disk's report no longer does, so the group waits | `TestTwoEmptyDisksWaitBesideAMachineThatAnOverridePassedOver` |
 
 A directory that took the mark late also stored its history as the start had seen it, and so brought back a finding that it had just cleared. `TestRestoredFoundersWaitForTheMachinesThatTheirHostsRemember` met that once a start leapt only once.
 
@@ -15,3 +16,5 @@ With trails-3, a disk that is put back in that window is doubted in the groups t
 
 **Not mended: trails-4 and trails-5.** Both are waits beside a dead machine that the fix of replicas-6 brought. A survivor that was alone for 8 s has seen the same packets as one that an override passed over,
 and the machine that returns has the same disk as in suspects-3. Going on, even as after an override, would deny confirmed payments there. A survivor on 0.4.0 cannot say whether it was alone, so it vouches for no empty disk.
+
+**Not mended: trails-8.** An override on one machine still stores its leap once a second machine has reported, though that one may stay out. The channels are then suspect until their peers connect.

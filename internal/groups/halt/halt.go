@@ -86,7 +86,7 @@ func (g Gate) Check(request any, begun func(request any) bool) *op.Error {
 		if !begun(request) {
 			return errHalted
 		}
-	case *op.OrderChannel, *op.CancelSplice, *op.BumpSplice, *op.BumpSettlement:
+	case *op.OrderChannel, *op.CancelSplice, *op.BumpSplice, *op.BumpTx, *op.BumpSettlement:
 		return errHalted
 	}
 	return nil

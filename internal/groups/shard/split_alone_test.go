@@ -1,6 +1,7 @@
 package shard_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -60,9 +61,10 @@ func TestAMoveOnALoneHubKeepsAPeersConfirmation(t *testing.T) {
 
 func TestAMergeLengthensNoHold(t *testing.T) {
 	t.Parallel()
-	w, hub, a, b := apartOn(t, rig.Options{Shards: 2, HoldFor: holdFor})
-	payer := w.Node("payer", rig.Options{})
-	from := w.Open(hub, rig.Capacity, rig.Capacity.Msat()/2, payer)[0]
+	w, hub, phones := rig.Star(t, 1, 4, rig.Options{Shards: 2, HoldFor: holdFor})
+	a := phones[0]
+	b := phones[slices.IndexFunc(phones, func(p *rig.End) bool { return p.Far.Shard() != a.Far.Shard() })]
+	from := phones[slices.IndexFunc(phones, func(p *rig.End) bool { return p != a && p != b })]
 	a.Wire.Cut()
 	b.Wire.Cut()
 	for range 3 {

@@ -119,7 +119,7 @@ func (s *raftGroup) dispensable() int {
 	switch {
 	case sidelined == s.core.Self:
 		return Nobody
-	case s.polling.reports[sidelined] != nil || s.vouched():
+	case s.vouched(), s.polling.whose(func(r *report) bool { return !r.bad(s.polling.floor()) })(sidelined): // A bad disk shows no override.
 	case len(s.doubtful()) > 0: // That disk may have been the only one of the two to know of an override.
 		return Nobody
 	case !joined && mayReport:

@@ -134,3 +134,20 @@ func TestAnOverrideWithoutAMajorityLeavesNoTrace(t *testing.T) {
 	require.True(t, w.reads(0, 10*time.Second))
 	require.Zero(t, w.groups[0].overrides)
 }
+
+func TestTwoEmptyDisksWaitBesideAMachineThatAnOverridePassedOver(t *testing.T) {
+	w := running(t, 1, 1)
+	w.isolate(2)
+	w.sideline(2)
+	w.machines[1].crash()
+	clear(w.cut)
+	w.run(3*time.Second, nil)
+	require.True(t, w.machines[0].life.core.Override(w.groups[0].id))
+	require.True(t, w.reads(0, 2*core.SidelineAfter))
+	w.put(0)
+
+	w.machines[0].restartEmpty()
+	w.machines[2].restartEmpty()
+	w.machines[1].start()
+	require.False(t, w.reads(1, time.Minute))
+}
