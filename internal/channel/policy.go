@@ -50,13 +50,17 @@ func (s *session) announcePolicy() {
 	}
 }
 
-// ReceivePolicy takes the peer's channel_update if it is about this channel. The connection vouches
+// GoesBy reports whether a channel_update with that id is about this channel. Zero stands for the ids that it lacks.
+func (c *Channel) GoesBy(id ln.ShortID) bool {
+	return id != 0 && (id == c.Alias || id == c.Hint.Channel || id == c.Opening.ShortID || id == c.Funding.ShortID)
+}
+
+// ReceivePolicy takes the peer's channel_update for an id that the channel GoesBy. The connection vouches
 // for it, so its signature needs no check.
 func (c *Channel) ReceivePolicy(m *lnwire.ChannelUpdate) {
 	self := c.env.Ring.NodeID()
 	peerIsSecond := string(c.Peer[:]) > string(self[:])
-	named := m.ShortID == c.Alias || m.ShortID == c.Hint.Channel || m.ShortID == c.Opening.ShortID || m.ShortID == c.Funding.ShortID
-	if named && (m.ChannelFlags&lnwire.UpdateFromSecondNode != 0) == peerIsSecond && c.Hint.Policy != m.Policy {
+	if (m.ChannelFlags&lnwire.UpdateFromSecondNode != 0) == peerIsSecond {
 		c.Hint.Policy = m.Policy
 	}
 }

@@ -128,13 +128,12 @@ func TestANamedPeerIsOutsideTheLimit(t *testing.T) {
 	connect(true)
 	e.Pay(carol, 900_000_000).Fails(op.Unavailable) // a narrow token names nobody
 	connect(false)
-	connect(true)
+	e.Pay(carol, 900_000_000).Fails(op.Unavailable) // nor does the admin's
 	m.hub.Crash()
 	m.Heal()
-	m.Must(m.hold(e, carol, 900_000) != nil, "the admin does")
+	e.Pay(carol, 900_000_000).Fails(op.Unavailable)
+	m.Must(m.hold(m.strangers[1], carol, 50_000) != nil, "only the settings do")
 	rig.Equal(m.World, "the stake", m.stake(), 0)
-	rig.Ask[op.Done](m.hub, &op.Disconnect{Peer: e.ID})
-	m.Must(m.stake() > 900_000, "its payments count once it is no longer named")
 }
 
 func TestAStrangersPaymentSurvivesAFailoverOfTheControlGroup(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"reflect"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
@@ -22,6 +23,8 @@ var (
 // directions. Writing never modifies a field. After the first failed read the rest do nothing,
 // and Finish reports it.
 type Coder struct {
+	// held is the memory of the lists that have been read.
+	held    int
 	buf     []byte // what is left to read, or what has been written
 	reading bool
 	copying bool // the fields that are read must not alias buf
@@ -228,6 +231,7 @@ func List[T any](c *Coder, list *[]T, least int, each func(*Coder, *T)) {
 			return
 		}
 		*list = make([]T, n)
+		hold[T](c, int(n))
 	}
 	for i := range *list {
 		each(c, &(*list)[i])
@@ -288,3 +292,6 @@ func (c *Coder) BigSize(v *uint64) {
 	}
 	*v, c.buf = value, c.buf[size:]
 }
+
+// hold counts n elements of a list, each of which may take far more memory than it took bytes.
+func hold[T any](c *Coder, n int) { c.held += n * int(reflect.TypeFor[T]().Size()) }

@@ -144,3 +144,15 @@ func (f Features) Standard() Features {
 func (m *Init) Standard() *Init {
 	return &Init{GlobalFeatures: m.GlobalFeatures.Standard(), Features: m.Features.Standard(), Networks: m.Networks}
 }
+
+// maxFeatureBytes covers every Feature that we know.
+const maxFeatureBytes = int(LNDLeases)/8 + 1
+
+// Known returns a copy with only what a connection needs to remember, whose size the sender cannot choose.
+func (m *Init) Known() *Init {
+	known := func(f Features) Features { return slices.Clone(f[max(0, len(f)-maxFeatureBytes):]) }
+	kept := *m
+	kept.GlobalFeatures, kept.Features = known(m.GlobalFeatures), known(m.Features)
+	kept.Networks, kept.RemoteAddr, kept.Extra = nil, nil, nil
+	return &kept
+}

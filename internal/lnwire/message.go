@@ -66,6 +66,8 @@ func (m *Unknown) layout(c *Coder) { c.Rest(&m.Body) }
 // workspace is pooled, since a Coder passed through an interface would otherwise cost an allocation per message.
 type workspace struct {
 	coder Coder
+	// held is that of the last run.
+	held int
 	// The commonest messages, which nobody keeps beyond the Step that reads them.
 	signatures  slab.Of[CommitmentSigned]
 	revocations slab.Of[RevokeAndAck]
@@ -79,7 +81,7 @@ func (w *workspace) run(start Coder, m Message) (out []byte, unknown []Record, e
 	w.coder = start
 	m.layout(&w.coder)
 	unknown, err = w.coder.Finish()
-	out, w.coder = w.coder.buf, Coder{}
+	out, w.held, w.coder = w.coder.buf, w.coder.held, Coder{}
 	return out, unknown, err
 }
 
@@ -125,20 +127,26 @@ func TypeOf(data []byte) (t Type, ok bool) {
 
 // Decode parses one message. It keeps nothing of data.
 func Decode(data []byte) (Message, error) {
+	m, _, err := DecodeSized(data)
+	return m, err
+}
+
+// DecodeSized also returns about how much memory the message's fields hold.
+func DecodeSized(data []byte) (Message, int, error) {
 	t, ok := TypeOf(data)
 	if !ok {
-		return nil, errors.New("message has no type")
+		return nil, 0, errors.New("message has no type")
 	}
 	w := workspaces.Get().(*workspace)
 	defer workspaces.Put(w)
 	m := w.blank(t)
 	if m == nil {
-		return nil, fmt.Errorf("message type %d is even and unknown", uint16(t))
+		return nil, 0, fmt.Errorf("message type %d is even and unknown", uint16(t))
 	}
 	_, unknown, err := w.run(Coder{buf: data[2:], reading: true, copying: true, txids: &w.txids}, m)
 	if err != nil {
-		return nil, fmt.Errorf("%v: %w", t, err)
+		return nil, 0, fmt.Errorf("%v: %w", t, err)
 	}
 	m.extension().Extra = unknown
-	return m, nil
+	return m, len(data) + w.held, nil
 }

@@ -50,7 +50,7 @@ func samples() (all []Message) {
 	for _, t := range slices.Sorted(maps.Keys(kinds)) {
 		m := kinds[t].make()
 		fill(reflect.ValueOf(m).Elem(), random)
-		m.extension().Extra = []Record{{101, []byte("kept")}, {1<<40 + 1, nil}}
+		m.extension().Extra = []Record{{Type: 101, Value: []byte("kept")}, {Type: 1<<40 + 1}}
 		switch add := m.(type) {
 		case *UpdateAddHTLC:
 			add.Onion = bytes.Repeat([]byte{7}, OnionSize)
@@ -127,7 +127,7 @@ func TestRefusalsNameTheirCause(t *testing.T) {
 		"update_add_htlc: too short":            &UpdateAddHTLC{},
 		"stfu: TLV 8 is even and unknown":       &Stfu{Extension: Extension{[]Record{{Type: 8}}}},
 		"message type 64 is even and unknown":   &Unknown{Kind: 64},
-		"commitment_signed: TLV 1: too long":    &CommitmentSigned{Extension: Extension{[]Record{{1, make([]byte, 33)}}}},
+		"commitment_signed: TLV 1: too long":    &CommitmentSigned{Extension: Extension{[]Record{{Type: 1, Value: make([]byte, 33)}}}},
 		"commitment_signed: too short":          &Unknown{Kind: TypeCommitmentSigned, Body: append(make([]byte, 96), 0xff, 0xff)},
 		"tx_signatures: witness_data: too long": &Unknown{Kind: TypeTxSignatures, Body: append(make([]byte, 64), 0, 1, 0, 2, 0, 0)},
 	} {
@@ -150,7 +150,7 @@ func TestLongestDraftFits(t *testing.T) {
 }
 
 func TestChannelUpdateSignsAllButTheSignature(t *testing.T) {
-	m := &ChannelUpdate{Signature: curve.Signature{1}, Chain: chainhash.Hash{2}, Extension: Extension{[]Record{{55555, []byte{3}}}}}
+	m := &ChannelUpdate{Signature: curve.Signature{1}, Chain: chainhash.Hash{2}, Extension: Extension{[]Record{{Type: 55555, Value: []byte{3}}}}}
 	data := Encode(nil, m)
 	once := sha256.Sum256(data[bytes.Index(data, m.Chain[:]):])
 	require.Equal(t, sha256.Sum256(once[:]), m.SigHash())

@@ -226,6 +226,7 @@ func codeWitness(c *Coder, w *wire.TxWitness) {
 	if c.reading && c.err == nil {
 		var err error
 		*w, err = parseWitness(data)
+		hold[[]byte](c, len(*w))
 		if err != nil {
 			c.Fail(fmt.Errorf("witness_data: %w", err))
 		}

@@ -9,7 +9,12 @@ import (
 type Record struct {
 	Type  uint64 `cbor:"1,keyasint"`
 	Value []byte `cbor:"2,keyasint"`
+	// Following has the unknown records right after this one, as they came, once maxRecords have been kept apart.
+	// A Record for each would take many times the message's size. Only gossip needs them, for its signatures.
+	Following []byte `cbor:"-"`
 }
+
+const maxRecords = 8
 
 // recordState is a Coder's place in the TLV stream that ends its data.
 type recordState struct {
@@ -70,7 +75,7 @@ func (c *Coder) Finish() (unknown []Record, err error) {
 // seek reads up to record t, or to the end.
 func (c *Coder) seek(t uint64, toEnd bool) (found bool) {
 	r := &c.records
-	for len(c.buf) > 0 {
+	for earlier := len(r.unknown); len(c.buf) > 0; {
 		before := c.buf
 		var next, length uint64
 		c.BigSize(&next)
@@ -95,8 +100,11 @@ func (c *Coder) seek(t uint64, toEnd bool) (found bool) {
 			return true
 		case next%2 == 0:
 			c.Fail(fmt.Errorf("TLV %d is even and unknown", next))
+		case len(r.unknown) >= maxRecords && len(r.unknown) > earlier:
+			last := &r.unknown[len(r.unknown)-1]
+			last.Following = append(last.Following, before[:len(before)-len(c.buf)]...)
 		default:
-			r.unknown = append(r.unknown, Record{next, c.kept(value)})
+			r.unknown = append(r.unknown, Record{Type: next, Value: c.kept(value)})
 		}
 	}
 	return false
@@ -108,7 +116,7 @@ func (c *Coder) writeUnknown(t uint64, toEnd bool) {
 	for len(r.unknown) > 0 && (toEnd || r.unknown[0].Type < t) {
 		next := r.unknown[0]
 		c.buf = AppendBigSize(AppendBigSize(c.buf, next.Type), uint64(len(next.Value)))
-		c.buf = append(c.buf, next.Value...)
+		c.buf = append(append(c.buf, next.Value...), next.Following...)
 		r.unknown = r.unknown[1:]
 	}
 }
@@ -137,6 +145,7 @@ func untilEnd[T any](c *Coder, list *[]T, each func(*Coder, *T)) {
 	for i := 0; i < len(*list) || c.reading && len(c.buf) > 0; i++ {
 		if c.reading {
 			*list = append(*list, *new(T))
+			hold[T](c, 1)
 		}
 		each(c, &(*list)[i])
 	}

@@ -166,7 +166,7 @@ func (m *Manager) checkInit(c *conn, first lnwire.Message) (*lnwire.Init, error)
 			return nil, c.refuse(fmt.Errorf("init: required feature %d is not supported", bit))
 		}
 	}
-	init = m.cfg.spoken(init)
+	init = m.cfg.spoken(init.Known())
 	if err := init.CheckVersion(); err != nil {
 		return nil, c.refuse(fmt.Errorf("init: %w", err))
 	}

@@ -56,8 +56,8 @@ func (s *session) takeGossip(in *input, data []byte, work int) {
 	if !forShard {
 		return
 	}
-	if update, err := lnwire.Decode(data); err == nil {
-		in.add(update, len(data)+messageOverhead)
+	if update, size, err := lnwire.DecodeSized(data); err == nil {
+		in.add(update, size+messageOverhead)
 	}
 }
 

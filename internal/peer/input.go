@@ -173,7 +173,7 @@ func (s *session) take(in *input, data []byte) error {
 		s.takeGossip(in, data, work)
 		return nil
 	}
-	message, err := lnwire.Decode(data)
+	message, size, err := lnwire.DecodeSized(data)
 	if err != nil {
 		return err
 	}
@@ -197,10 +197,10 @@ func (s *session) take(in *input, data []byte) error {
 		s.learnHeirs(m)
 	case *lnwire.Overload:
 		s.noteOverload(m.Active)
-		in.add(message, len(data)+messageOverhead)
+		in.add(message, size+messageOverhead)
 	case *lnwire.RevokeAndAck:
 		in.revokes = true
-		in.add(message, len(data)+messageOverhead)
+		in.add(message, size+messageOverhead)
 	case *lnwire.Pong:
 		if len(m.Ignored) == timedPong {
 			s.takeTimedPong()
@@ -209,7 +209,7 @@ func (s *session) take(in *input, data []byte) error {
 		}
 	case *lnwire.Unknown, *lnwire.Relay:
 	default:
-		in.add(message, len(data)+messageOverhead)
+		in.add(message, size+messageOverhead)
 	}
 	return nil
 }

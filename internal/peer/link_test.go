@@ -190,3 +190,18 @@ func FuzzTake(f *testing.F) {
 		}
 	})
 }
+
+func TestALinkKeepsLittleOfALongInit(t *testing.T) {
+	t.Parallel()
+	hub := start(t, hubKey)
+	long := &lnwire.Init{Features: lnwire.Features(nil).Offer(lnwire.LNDLeases, 60_000), RemoteAddr: new(make([]byte, 10_000))}
+	for i := range uint64(10_000) {
+		long.Extra = append(long.Extra, lnwire.Record{Type: 1001 + 2*i})
+	}
+	c := hub.shake(phoneKey)
+	hear[*lnwire.Init](c)
+	c.say(long)
+	kept := next[Up](hub).Link.Init()
+	require.True(t, kept.Has(lnwire.LNDLeases))
+	require.Less(t, len(lnwire.Encode(nil, kept)), 300)
+}

@@ -124,8 +124,8 @@ func sever(conn net.Conn) {
 	conn.Close()
 }
 
-// dated gives a request the kernel's word on its age, since it may have waited while this process did not run.
-func dated(ctx context.Context, conn net.Conn) context.Context {
+// stamped gives a request the kernel's word on its age, since it may have waited while this process did not run.
+func stamped(ctx context.Context, conn net.Conn) context.Context {
 	d, ok := conn.(*door)
 	if !ok {
 		return ctx

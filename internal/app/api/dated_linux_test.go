@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/app/node"
 	"harborlane.example/spliced/internal/groups/refusal"
 	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/sys/socket"
@@ -50,7 +51,7 @@ func datedAfterAFreeze(t *testing.T, ahead time.Duration, later ...string) (date
 
 	dates, conns := make(chan time.Time, 1), newConnections(4)
 	next := http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { dates <- refusal.Arrival(r.Context(), time.Now()) })
-	server := &http.Server{Handler: &front{tokens: newAccess("token"), connections: conns, next: next}, ConnContext: conns.opened}
+	server := &http.Server{Handler: &front{tokens: newAccess("token"), connections: conns, dated: new(node.Node).Dated, next: next}, ConnContext: conns.opened}
 	go server.Serve(listener) //nolint:errcheck // It ends with Close.
 	defer server.Close()
 	return <-dates, refused

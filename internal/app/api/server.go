@@ -69,7 +69,7 @@ func NewServer(ctx context.Context, n *node.Node, admins []string, log *slog.Log
 	protocols.SetUnencryptedHTTP2(true)
 	conns := newConnections(descriptors.Ours().API)
 	return &http.Server{
-		Handler:           &front{tokens: tokens, connections: conns, next: mux},
+		Handler:           &front{tokens: tokens, connections: conns, dated: n.Dated, next: mux},
 		ConnContext:       conns.opened,
 		ConnState:         conns.changed,
 		Protocols:         protocols,

@@ -66,12 +66,14 @@ type front struct {
 	connections *connections
 	// overflow holds the requests that have no token.
 	overflow overflowPool
-	next     http.Handler
+	// dated gives a request the node's word on its age, which covers a freeze that later input hides from the kernel's.
+	dated func(context.Context) context.Context
+	next  http.Handler
 }
 
 func (f *front) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	conn := connOf(r.Context())
-	ctx := dated(r.Context(), conn)
+	ctx := f.dated(stamped(r.Context(), conn))
 	placed := arrive(conn)
 	v := &visit{
 		ResponseWriter: w, control: http.NewResponseController(w), bearer: bearerOf(r.Header), caller: r.RemoteAddr, connections: f.connections,

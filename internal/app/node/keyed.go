@@ -165,6 +165,12 @@ func (a *arrivals) earliest(now time.Time) time.Time {
 	return now
 }
 
+// Dated notes when a call that has just been read may have arrived. It must come before anything that can wait, such
+// as the check of a token, since a freeze is remembered only for as long as it takes to read what came during it.
+func (n *Node) Dated(ctx context.Context) context.Context {
+	return refusal.ArrivedBy(ctx, n.arrival(ctx))
+}
+
 func (n *Node) arrival(ctx context.Context) time.Time {
 	return refusal.Arrival(ctx, n.arrivals.earliest(time.Now()))
 }

@@ -426,3 +426,18 @@ func TestAKeyRefusesAnotherAmountAlsoOnceItsInvoiceHasExpired(t *testing.T) {
 		require.True(s.t, hasCode(paid(m.PayInvoice(s.t.Context(), r)), op.Conflict))
 	})
 }
+
+func TestACallKeepsTheAgeOfAFreezeHoweverLongItsChecksTake(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, frozen := new(Node), time.Now()
+		n.arrivals.ran = frozen
+		time.Sleep(4 * time.Second)
+		ctx := n.Dated(t.Context())
+		for range 3 * backlog / beat {
+			time.Sleep(beat)
+			n.arrivals.earliest(time.Now())
+		}
+		require.Equal(t, time.Now(), n.arrival(t.Context()), "the freeze is forgotten")
+		require.Equal(t, frozen, n.arrival(ctx))
+	})
+}

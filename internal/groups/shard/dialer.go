@@ -17,6 +17,7 @@ import (
 const connectTimeout = 15 * time.Second
 
 // dialer is the service that keeps us connected to the peers that our user has named, and remembers their addresses.
+// Dialling a peer trusts it with no money: only the settings can do that.
 type dialer struct {
 	*host
 	// named is told of each such peer, and hangUp ends a connection.
@@ -54,34 +55,18 @@ func (s *dialer) loadPeers() {
 
 func (s *dialer) dial(c *op.Connect) {
 	if addrs := s.Named[c.Peer].Addrs; len(addrs) > 0 { // no token may overrule the settings
-		c = &op.Connect{Peer: c.Peer, Addrs: addrs, Scoped: true} // its trust must end with its entry
+		c = &op.Connect{Peer: c.Peer, Addrs: addrs}
 	}
 	s.pager.enter(c.Peer).addrs = c.Addrs
-	s.trust(s.peers[c.Peer], !c.Scoped)
 	s.recallMachine(s.peers[c.Peer])
 	s.env.After(func() { s.Dialer.Keep(c.Peer, c.Addrs) })
 	s.recallAddresses(s.peers[c.Peer])
-}
-
-// trust takes a peer out of the limit on strangers, or puts it back.
-func (s *dialer) trust(r *remote, trusted bool) {
-	if r.trusted == trusted {
-		return
-	}
-	r.trusted = trusted
-	for _, e := range s.table.UseAll(r) {
-		e.CountStake()
-	}
 }
 
 func (s *dialer) connect(c *op.Connect, call *group.Call) {
 	if err := s.checkDialled(c); err != nil {
 		call.Reply(err)
 		return
-	}
-	if s.pager.enter(c.Peer).trusted { // a narrow token can neither give trust nor take it away
-		c = new(*c)
-		c.Scoped = false
 	}
 	s.env.Put(peerKey(c.Peer), codec.Marshal(c))
 	s.dial(c)
@@ -126,7 +111,6 @@ func (s *dialer) disconnect(request *op.Disconnect) *op.Done {
 		return &op.Done{}
 	}
 	r.addrs = nil
-	s.trust(r, false)
 	if len(r.channels) == 0 {
 		s.forgetAddresses(r)
 	}

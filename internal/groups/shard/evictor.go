@@ -60,7 +60,7 @@ func (s *evictor) note(r *remote) {
 // pinned reports whether a peer stays in memory whatever its channels do. A node with no reserve keeps all, since
 // its channels raise alarms when the feerate rises. So does a light phone, which must name their scripts.
 func (s *evictor) pinned(r *remote) bool {
-	return r.link != nil || len(r.addrs) > 0 || r.trusted || s.Named.Has(r.id) || s.shared.Unreserved() || s.light()
+	return r.link != nil || len(r.addrs) > 0 || s.Named.Has(r.id) || s.shared.Unreserved() || s.light()
 }
 
 func (s *evictor) enqueue(r *remote) {
@@ -105,7 +105,7 @@ func (s *evictor) evictDue() (wake time.Time) {
 // busy reports whether a service holds something for an offline peer that its Record would lose.
 func (s *evictor) busy(r *remote) bool {
 	now := s.shared.Now
-	return len(r.parked) > 0 || len(r.unread) > 0 || r.deferredBlob != nil || r.disowned > 0 || r.pace.owes(now.Add(-paceCredit)) ||
+	return len(r.parked) > 0 || len(r.unread) > 0 || r.deferredBlob != nil || r.disowned > 0 || r.pace.owes(now.Add(-paceCredit)) || r.resting(now) ||
 		slices.ContainsFunc(r.lapses, func(l lapse) bool { return l.recent(now) }) ||
 		slices.ContainsFunc(r.channels, func(e *entry) bool { return e.isTouched || len(e.bumps) > 0 })
 }

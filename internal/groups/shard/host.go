@@ -32,6 +32,8 @@ type host struct {
 	pager pager
 	sender
 	complaints complaints
+	// crowdUntil is the pace that all peers share.
+	crowdUntil time.Time
 	// started is when this leader took over.
 	started time.Time
 }

@@ -76,7 +76,7 @@ func newIntake() intake {
 func (q *intake) add(r *remote, now time.Time) {
 	switch {
 	case r.payer.waiting != nil: // The admitter queues it again.
-	case r.pace.owes(now):
+	case r.resting(now):
 		q.resting = append(q.resting, r)
 	default:
 		q.waiting = append(q.waiting, arrival{peer: r, at: now})
@@ -86,7 +86,7 @@ func (q *intake) add(r *remote, now time.Time) {
 // endRests queues the peers whose rest is over.
 func (q *intake) endRests(now time.Time) {
 	q.resting = slices.DeleteFunc(q.resting, func(r *remote) bool {
-		if r.pace.owes(now) {
+		if r.resting(now) {
 			return false
 		}
 		q.waiting = append(q.waiting, arrival{peer: r, at: now})

@@ -140,7 +140,7 @@ func (s *inputChecker) findScripts(from ln.NodeID, m *lnwire.AskDraftScripts) {
 		q.peer.conn.Out = append(q.peer.conn.Out, &lnwire.DraftScripts{TxID: m.TxID})
 	case !s.answering[q]:
 		s.answering[q] = true
-		q.peer.pace.charge(s.shared.Now, openPrice)
+		s.charge(q.peer, openPrice)
 		s.Chain.Outputs(s.shared.Txs.Inputs(m.TxID), func(outputs []chain.Output) { env.Post(&scriptsFound{q, outputs}) })
 	}
 }

@@ -3,8 +3,7 @@ package shard
 import (
 	"time"
 
-	"golang.org/x/time/rate"
-
+	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/lnwire"
 )
 
@@ -18,8 +17,16 @@ const (
 	openPrice = time.Millisecond
 	// refusalPrice is for an HTLC that overload has had us fail. A peer that runs out of credit by those rests for floodRest.
 	refusalPrice, floodRest = 20 * time.Millisecond, 500 * time.Millisecond
-	// mostDebt is more than any one message costs. A later time comes from a clock that has gone back.
+	// A message costs messagePrice, searchPrice for each channel of its sender, and visitPrice for each that it
+	// reaches. Each byte costs readPrice, or jsonPrice if it is parsed as JSON. They are several times the work.
+	messagePrice, searchPrice, visitPrice = 25 * time.Microsecond, 100 * time.Nanosecond, 20 * time.Microsecond
+	readPrice, jsonPrice                  = 20 * time.Nanosecond, 500 * time.Nanosecond
+	// A channel that is not funded costs greetPrice at each connection, and writePrice for each byte that is stored.
+	greetPrice, writePrice = 200 * time.Microsecond, 250 * time.Nanosecond
+	// mostDebt bounds what a peer owes. A later time comes from a clock that has gone back.
 	mostDebt = 2 * time.Second
+	// crowdCredit and mostCrowdDebt are for all of a shard's peers together.
+	crowdCredit, mostCrowdDebt = 5 * time.Second, 30 * time.Second
 )
 
 // pace is the time until which a peer's messages wait.
@@ -29,7 +36,7 @@ func (p *pace) charge(now time.Time, price time.Duration) {
 	if least := now.Add(-paceCredit); p.until.Before(least) || p.until.Sub(now) > mostDebt {
 		p.until = least
 	}
-	p.until = p.until.Add(price)
+	p.until = group.Sooner(p.until.Add(price), now.Add(mostDebt))
 }
 
 func (p *pace) chargeRefusal(now time.Time) {
@@ -44,24 +51,59 @@ func (p *pace) chargeRefusal(now time.Time) {
 
 func (p *pace) owes(now time.Time) bool { return p.until.After(now) && p.until.Sub(now) <= mostDebt }
 
-// affords reports whether this Step reads a peer's next message, and charges for it if so.
+// resting reports whether a peer's messages wait, for its own debt or for its turn among the others.
+func (r *remote) resting(now time.Time) bool {
+	return r.pace.owes(now) || r.turn.After(now) && r.turn.Sub(now) <= mostCrowdDebt
+}
+
+// charge has a peer pay for work that takes no funded channel to cause. Node ids are free, so all such work on a
+// shard also has one pace. Once that is in debt, those that add to it are read in turn, a message at a time.
+func (s *host) charge(r *remote, price time.Duration) {
+	now := s.shared.Now
+	r.pace.charge(now, price)
+	debt := s.crowdUntil.Sub(now)
+	if debt > mostCrowdDebt { // The clock has gone back.
+		debt = -crowdCredit
+	}
+	debt = min(max(debt, -crowdCredit)+price, mostCrowdDebt)
+	if s.crowdUntil = now.Add(debt); debt > 0 {
+		r.turn = s.crowdUntil
+	}
+}
+
+// visit touches a channel for a message that may be about any number of them.
+func (s *host) visit(e *entry) {
+	s.table.Touch(e)
+	s.charge(e.remote, visitPrice)
+}
+
+// free reports whether a channel has cost its peer nothing.
+func (e *entry) free() bool { return !e.Opener && !e.Recovers() && e.Opening.Unfunded() }
+
+// affords reports whether this Step reads a peer's next message, and charges for it if so. Every message has a
+// price, but for those about a funded channel and those that go with a customer's payments.
 func (s *shard) affords(r *remote, message lnwire.Message) bool {
-	if r.pace.owes(s.shared.Now) || r.payer.waiting != nil {
+	if r.resting(s.shared.Now) || r.payer.waiting != nil {
 		return false
 	}
-	m, ok := message.(lnwire.ChannelMessage)
-	if !ok {
-		return true
+	var e *entry
+	if m, ok := message.(lnwire.ChannelMessage); ok {
+		e = r.find(m.Channel())
 	}
-	e := r.find(m.Channel())
 	if e == nil {
+		if !r.vouched || !goesWithPayments(message) {
+			s.charge(r, s.priceOf(r, message))
+		}
 		return true
 	}
-	work := e.Work(m)
+	work := e.Work(message)
 	if !s.intake.strain.Admits(work) {
 		return false
 	}
-	if m.Type() == lnwire.TypeChannelReestablish || m.Type() == lnwire.TypePaidHTLCs {
+	if e.free() {
+		s.charge(r, s.priceOf(r, message)+visitPrice)
+	}
+	if message.Type() == lnwire.TypeChannelReestablish || message.Type() == lnwire.TypePaidHTLCs {
 		r.pace.charge(s.shared.Now, time.Duration(work)*repeatPrice)
 	}
 	if add := newHTLC(message); add != nil {
@@ -70,36 +112,35 @@ func (s *shard) affords(r *remote, message lnwire.Message) bool {
 	return true
 }
 
-// The lines that peers can cause in a shard's log: so many at once, and then one in each interval.
-const (
-	linesOfAPeer, linesOfAll = 10, 50
-	peerLineEvery, lineEvery = 10 * time.Second, time.Second
-)
-
-// complaints paces those lines.
-type complaints struct {
-	all *rate.Limiter
-	// omitted counts those left out since the last.
-	omitted int
+func goesWithPayments(m lnwire.Message) bool {
+	switch m.(type) {
+	case *lnwire.AdmissionRequest, *lnwire.AdmissionReply, *lnwire.Overload, *lnwire.Throttle:
+		return true
+	}
+	return false
 }
 
-func newComplaints() complaints {
-	return complaints{all: rate.NewLimiter(rate.Every(lineEvery), linesOfAll)}
+func (s *shard) priceOf(r *remote, m lnwire.Message) time.Duration {
+	perByte := readPrice
+	if _, isJSON := m.(*lnwire.LSPS); isJSON {
+		perByte = jsonPrice
+	}
+	s.encoded = lnwire.Encode(s.encoded[:0], m)
+	return messagePrice + time.Duration(len(r.channels))*searchPrice + time.Duration(len(s.encoded))*perByte
 }
 
-// complain logs something that a peer can cause at will.
-func (s *host) complain(r *remote, text string, args ...any) {
-	c, now := &s.complaints, s.shared.Now
-	if r.lines == nil {
-		r.lines = rate.NewLimiter(rate.Every(peerLineEvery), linesOfAPeer)
-	}
-	if !r.lines.AllowN(now, 1) || !c.all.AllowN(now, 1) {
-		c.omitted++
-		return
-	}
-	args = append([]any{"peer", r.id}, args...)
-	if c.omitted > 0 {
-		args, c.omitted = append(args, "lines_omitted", c.omitted), 0
-	}
-	s.Log.Warn(text, args...)
+// meteredStore counts the bytes that are written through it.
+type meteredStore struct {
+	group.Store
+	written int
+}
+
+func (m *meteredStore) Put(key, value []byte) {
+	m.written += len(key) + len(value)
+	m.Store.Put(key, value)
+}
+
+func (m *meteredStore) Create(key, value []byte) {
+	m.written += len(key) + len(value)
+	m.Store.Create(key, value)
 }

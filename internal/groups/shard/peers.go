@@ -21,8 +21,7 @@ type remote struct {
 	addrs    []string
 	channels []*entry
 	splicing int // how many of them are mid-splice
-	// trusted says that the operator has had us dial it. An account is nil until it has been a stranger with an HTLC of that class.
-	trusted  bool
+	// An account is nil until it has been a stranger with an HTLC of that class.
 	accounts [risk.Classes]*risk.Account
 	// draining is a channel that payments avoid, because the rebalancer is about to splice it.
 	draining *entry
@@ -45,6 +44,8 @@ type remote struct {
 	// readTo counts the messages of the first of those that have been read.
 	readTo int
 	pace   pace
+	// turn is when it may go on, after adding to the debt that all peers share.
+	turn time.Time
 	// lines paces what it has us log. It is nil until the first.
 	lines *rate.Limiter
 	presence
@@ -107,6 +108,10 @@ func (s *shard) up(link peer.Link, dialled string) {
 		s.hangUp(r)
 	}
 	r := s.pager.enter(link.Peer())
+	if r.resting(s.shared.Now) && len(r.addrs) == 0 && !slices.ContainsFunc(r.channels, func(e *entry) bool { return !e.free() }) {
+		s.turnAway(link) // A connection is work for each channel, and cannot be left unread.
+		return
+	}
 	r.link, r.dialled, r.conn = link, dialled, &channel.Conn{Init: s.shareInit(link.Init()), Link: link}
 	s.admitter.connect(r)
 	// A deposed leader's channel_reestablish would be out of date, and could close the channel.
@@ -119,6 +124,9 @@ func (s *shard) up(link peer.Link, dialled string) {
 	s.lost.connected(r)
 	for _, e := range s.table.UseAll(r) {
 		e.Connect(r.conn)
+		if e.free() {
+			s.charge(r, greetPrice)
+		}
 	}
 	s.doubted.askDoubtedPayee(r)
 }

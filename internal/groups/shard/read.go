@@ -123,8 +123,11 @@ func (r *remote) refuse(id ln.ChannelID, reason string) {
 func (s *shard) dispatch(r *remote, message lnwire.Message) error {
 	switch m := message.(type) {
 	case *lnwire.ChannelUpdate:
-		for _, e := range s.table.UseAll(r) {
-			e.ReceivePolicy(m)
+		for _, e := range r.channels {
+			if e.GoesBy(m.ShortID) {
+				s.visit(e)
+				e.ReceivePolicy(m)
+			}
 		}
 		return nil
 	case *lnwire.AnnouncementSignatures:
@@ -154,7 +157,7 @@ func (s *shard) dispatch(r *remote, message lnwire.Message) error {
 		s.storage.noteCustody(r)
 		for _, e := range r.channels {
 			if m.ID == (ln.ChannelID{}) || e.Named(m.ID) {
-				s.table.Touch(e)
+				s.visit(e)
 				e.PeerErred(m)
 			}
 		}
@@ -211,7 +214,7 @@ func (s *shard) accept(r *remote, m *lnwire.OpenChannel) error {
 		r.refuse(m.ID, err.Error())
 	} else {
 		s.unfundedNow().count(s.adopt(c))
-		r.pace.charge(s.shared.Now, openPrice)
+		s.charge(r, openPrice)
 	}
 	return nil
 }

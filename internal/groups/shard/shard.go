@@ -45,6 +45,10 @@ type shard struct {
 
 	intake   intake
 	lateness lateness
+	// channelStore is what the channels write through.
+	channelStore meteredStore
+	// encoded is room for a message that is being measured.
+	encoded []byte
 	// reading holds the peers whose messages this Step reads.
 	reading []*remote
 	// advancing is room for the channels that are being advanced, while others become ready.
@@ -82,6 +86,7 @@ func Start(cfg Config) group.Start {
 			blocks: blockcursor.Open(env, cfg.Chain, cmp.Or(cfg.Birth, cfg.FirstHeight)),
 			peers:  peerSet{}, table: newTable(), started: env.Now(), complaints: newComplaints(),
 		}}
+		s.channelStore.Store = env
 		s.refusals = refusal.Open(env, cfg.Clock)
 		s.trust = halt.Open(env, cfg.Disk, cfg.Log)
 		s.blocks.Glances = cfg.Glances
@@ -91,7 +96,7 @@ func Start(cfg Config) group.Start {
 			Chain: *cfg.Params.GenesisHash, Pruner: channel.LoadPruner(env), Delay: cfg.Deadlines.Punish,
 			Node: base.Node{
 				Policy: cfg.Policy, KeepsReserve: cfg.KeepsReserve, Trust: s.trust.Trust,
-				Store: env, Curve: env.Curve(), Rand: env.Rand(), Ring: cfg.Ring, Txs: base.LoadTxWatcher(env), Accept: cfg.Accept, Sell: cfg.Sell,
+				Store: &s.channelStore, Curve: env.Curve(), Rand: env.Rand(), Ring: cfg.Ring, Txs: base.LoadTxWatcher(env), Accept: cfg.Accept, Sell: cfg.Sell,
 				Coordinator: cfg.Coordinator, Stays: cfg.Coordinator || cfg.AlwaysOn, Now: env.Now(), Height: s.blocks.Height(),
 			},
 		}
@@ -252,7 +257,7 @@ func (s *shard) advance() {
 
 func (s *shard) save() {
 	for _, e := range s.table.touched {
-		e.isTouched = false
+		e.isTouched, s.channelStore.written = false, 0
 		if !e.isBackedUp {
 			s.storage.backUp(e)
 		}
@@ -261,6 +266,9 @@ func (s *shard) save() {
 			s.viewChanged(e)
 		} else if e.Gone() {
 			s.vanished(e)
+		}
+		if written := s.channelStore.written; written > 0 && e.free() && e.remote.link != nil {
+			s.charge(e.remote, time.Duration(written)*writePrice)
 		}
 		s.pager.enroll(e)
 		s.evictor.note(e.remote)

@@ -54,7 +54,7 @@ func (s *strangers) Account(peer ln.NodeID, class risk.Class) *risk.Account {
 	if r == nil { // for the View of an evicted channel, which has nothing at stake
 		return s.leases[class].NewAccount()
 	}
-	if r.trusted || s.Named.Has(peer) {
+	if s.Named.Has(peer) {
 		return nil
 	}
 	if r.accounts[class] == nil {

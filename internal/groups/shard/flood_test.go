@@ -1,0 +1,118 @@
+package shard_test
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
+)
+
+// neverFunded has a new stranger open n channels whose funding it keeps to itself.
+func neverFunded(w *rig.World, hub *rig.Node, n int) (*rig.Node, *rig.Wire) {
+	stranger := w.Node("stranger", rig.Options{})
+	w.Fund([]*rig.Node{stranger}, ln.Sat(n+1)*rig.Capacity)
+	stranger.Mute = true
+	x := w.Connect(stranger, hub)
+	w.Run()
+	stranger.Call(&op.Open{Key: "k", Channels: slices.Repeat([]op.NewChannel{{Peer: hub.ID, Capacity: rig.Capacity, Push: rig.Half.Msat()}}, n)})
+	w.Advance(2 * time.Second)
+	rig.Equal(w, "the stranger's channels", len(stranger.Channels()), n)
+	return stranger, x
+}
+
+func TestAnUpdateForNoIDChangesNoChannel(t *testing.T) {
+	w, hub, _ := rig.Star(t, 1, 1, rig.Options{Shards: 1})
+	stranger, x := neverFunded(w, hub, 3)
+	shard := hub.ShardOf(stranger.ID[:])
+	stored := func() (rows []byte) {
+		for _, key := range shard.Keys("c") {
+			rows = append(rows, shard.Committed(key)...)
+		}
+		return rows
+	}
+	before := stored()
+	x.From(stranger).Slip(&lnwire.ChannelUpdate{Policy: ln.Policy{BaseFee: 7}},
+		&lnwire.ChannelUpdate{Policy: ln.Policy{BaseFee: 7}, ChannelFlags: lnwire.UpdateFromSecondNode})
+	w.Run()
+	w.Must(bytes.Equal(before, stored()), "nothing is written")
+}
+
+// Whatever a stranger repeats, the hub soon stops reading it, serves its customers meanwhile, and loses none of it.
+func TestEveryMessageThatCostsAStrangerNothingIsPaced(t *testing.T) {
+	for name, flood := range map[string]struct {
+		lnwire.Message
+		count int
+	}{
+		"an error for all channels": {&lnwire.Error{Data: []byte("no")}, 2000},
+		"a long request":            {&lnwire.LSPS{JSON: bytes.Repeat([]byte{' '}, 4000)}, 600},
+		"an update":                 {&lnwire.ChannelUpdate{ShortID: 1}, 45_000},
+		"a warning":                 {&lnwire.Warning{}, 45_000},
+		"a backup":                  {&lnwire.PeerStorage{Blob: make([]byte, 60_000)}, 1000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w, hub, phones := rig.Star(t, 1, 2, rig.Options{Shards: 1})
+			stranger, x := neverFunded(w, hub, 32)
+			x.From(hub).Hold()
+			answers := func() int { return len(rig.Sent[*lnwire.Height](x.From(hub))) }
+			before := answers()
+			x.From(stranger).Slip(append(slices.Repeat([]lnwire.Message{flood.Message}, flood.count), &lnwire.AskHeight{})...)
+			w.Run()
+			rig.Equal(w, "answers to what follows the flood", answers(), before)
+			phones[0].Pay(phones[1], some).Succeeds()
+			w.Advance(3 * time.Second)
+			rig.Equal(w, "answers later", answers(), before+1)
+		})
+	}
+}
+
+func TestACrowdOfStrangersSharesOnePace(t *testing.T) {
+	t.Parallel()
+	w, hub, phones := rig.Star(t, 1, 2, rig.Options{Shards: 1})
+	var lanes []*rig.Lane
+	send := func(messages ...lnwire.Message) *rig.Lane {
+		stranger := w.Node(fmt.Sprint("stranger", len(lanes)), rig.Options{})
+		x := w.Connect(stranger, hub)
+		w.Run()
+		x.From(hub).Hold()
+		x.From(stranger).Slip(messages...)
+		lanes = append(lanes, x.From(hub))
+		return x.From(hub)
+	}
+	for range 30 { // Each stays within its own credit.
+		send(slices.Repeat([]lnwire.Message{&lnwire.LSPS{JSON: bytes.Repeat([]byte{' '}, 4000)}}, 400)...)
+	}
+	newcomer := send(&lnwire.AskHeight{}, &lnwire.AskHeight{}, &lnwire.AskHeight{})
+	w.Advance(time.Second)
+	answered := 0
+	for _, lane := range lanes {
+		answered += len(rig.Sent[*lnwire.LSPS](lane))
+	}
+	w.Must(0 < answered && answered < 3100, "about a quarter of the requests have been read", answered)
+	rig.Equal(w, "answers to a newcomer, who takes its turns", len(rig.Sent[*lnwire.Height](newcomer)), 3)
+	phones[0].Pay(phones[1], some).Succeeds()
+}
+
+func TestConnectingAgainAndAgainWithUnfundedChannelsIsPaced(t *testing.T) {
+	t.Parallel()
+	w, hub, _ := rig.Star(t, 1, 1, rig.Options{Shards: 1})
+	stranger, x := neverFunded(w, hub, 32)
+	greeted := func() bool {
+		x.Reconnect()
+		x.From(stranger).Hold()
+		x.From(hub).Hold()
+		w.Run()
+		return len(rig.Sent[*lnwire.ChannelReestablish](x.From(hub))) > 0
+	}
+	for n := 0; greeted(); n++ {
+		w.Must(n < 200, "the hub turns it away")
+	}
+	w.Advance(time.Second)
+	w.Must(greeted(), "it is let in once it has rested")
+}
