@@ -47,6 +47,11 @@ func (sw *Switch) JudgeArrival(from ln.NodeID, m *lnwire.ArrivalOffer) (answer *
 		for _, p := range s.Parts {
 			answer.Failures = append(answer.Failures, onion.Fail(p.From.Secret, p.rejection()))
 		}
+	case len(s.Parts) > 1 && slices.ContainsFunc(s.Parts, func(p *part) bool { return p.Stated >= p.Total }):
+		// A hub of 0.4.0 joins one payer's whole payment to another's parts. Either may try again.
+		for _, p := range s.Parts {
+			answer.Failures = append(answer.Failures, onion.Fail(p.From.Secret, onion.Failure{Code: onion.TemporaryNodeFailure, Cause: onion.CauseBusy}))
+		}
 	case s.complete() && inv.Preimage != nil:
 		answer.Preimage, inv.Owed = inv.Preimage, m.Push.Msat()
 		sw.env.Delete(expiryKey(expiryTime(inv.Expires), inv.Hash))

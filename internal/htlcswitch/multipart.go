@@ -110,6 +110,9 @@ func (sw *Switch) quote(c *group.Call, q *op.QuotePay) {
 // Found takes the answer of a route search.
 func (sw *Switch) Found(s *payer.Search) { sw.payer.Found(s) }
 
+// Connected says that a peer of this shard has.
+func (sw *Switch) Connected(peer ln.NodeID) { sw.payer.Connected(peer) }
+
 // payerHost is the Switch as its Payer sees it.
 type payerHost Switch
 
@@ -128,6 +131,13 @@ func (h *payerHost) Offer(o *htlc.Offer) *op.Error {
 
 func (h *payerHost) MayRelay(channel ln.ShortID, id uint64) bool {
 	return h.channels.MayRelay(channel, id)
+}
+
+func (h *payerHost) PeerOf(channel ln.ShortID) (ln.NodeID, bool) { return h.channels.PeerOf(channel) }
+
+func (h *payerHost) KeysendTerms() (delta, expiry uint32) {
+	to := recipient(&op.Pay{}, h.channels.Height())
+	return to.FinalDelta, to.Expiry
 }
 
 func (h *payerHost) Resolve(channel ln.ShortID, id uint64, o htlc.Outcome) {

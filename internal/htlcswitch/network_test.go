@@ -100,11 +100,12 @@ func (*testShard) OwnPolicies(ln.ShortID) *htlc.Policies { return nil }
 func (*testShard) OwnTerms(ln.ShortID) *htlc.Terms       { return nil }
 func (*testShard) MayBeOld(ln.ShortID, ln.NodeID) bool   { return false }
 
-func (*testShard) Outlets() []op.Outlet              { return nil }
-func (*testShard) Unknown(ln.ShortID) bool           { return false }
-func (*testShard) Unseen(ln.ShortID, uint64) bool    { return false }
-func (*testShard) MayRelay(ln.ShortID, uint64) bool  { return false }
-func (*testShard) CarriesPartOf(htlc.PaymentID) bool { return false }
+func (*testShard) Outlets() []op.Outlet                       { return nil }
+func (*testShard) Unknown(ln.ShortID) bool                    { return false }
+func (*testShard) Unseen(ln.ShortID, uint64) bool             { return false }
+func (*testShard) PeerOf(ln.ShortID) (_ ln.NodeID, open bool) { return }
+func (*testShard) MayRelay(ln.ShortID, uint64) bool           { return false }
+func (*testShard) CarriesPartOf(htlc.PaymentID) bool          { return false }
 
 func (*testShard) HoldForOrder(htlc.Offer) *op.Error {
 	return op.Errorf(op.NotFound, "there is no such order")

@@ -88,8 +88,9 @@ type Channels interface {
 	Recalled(*htlc.Recalled)
 	// Outlets lists the open channels. Only a node that is no hub asks.
 	Outlets() []op.Outlet
-	// MayRelay is as in payer.Host.
+	// MayRelay and PeerOf are as in payer.Host.
 	MayRelay(channel ln.ShortID, id uint64) bool
+	PeerOf(channel ln.ShortID) (peer ln.NodeID, open bool)
 	// CarriesPartOf reports whether an offer of a payment's has yet to end here, made or not.
 	CarriesPartOf(htlc.PaymentID) bool
 	Height() int32
@@ -204,7 +205,7 @@ func New(env group.Env, box *mail.Box, channels Channels, cfg Config) *Switch {
 	sw.carrier.sw, sw.lostOffers.sw = sw, sw
 	sw.payer = payer.New(env, (*payerHost)(sw), payer.Config{
 		Self: sw.id, Slots: cfg.Slots, Routes: cfg.Routes, RoutingPeers: cfg.RoutingPeers, Price: cfg.Trampoline, Feed: cfg.Feed, Meter: cfg.Meter,
-		History: cfg.History, PaidIn: cfg.PaidIn,
+		History: cfg.History, PaidIn: cfg.PaidIn, Log: cfg.Log,
 	})
 	sw.loadPublic()
 	sw.loadSets()

@@ -53,10 +53,11 @@ func (py *Payer) Doubt() {
 func (py *Payer) doubt(p *payment) {
 	// A node of one shard that makes no search starts a part only when an open one has failed. So their channels speak for any lost state.
 	alone := p.Relay == nil && len(py.cfg.Slots.Spans) == 1 && !py.Searches() && p.has(open)
-	if alone {
+	if alone || p.isRefund() && len(p.Parts) == 0 { // A payee takes a keysend once, and a wait for the routing peers could be long.
 		return
 	}
 	p.Doubted, p.inquiry = true, inquiry{}
+	p.distrust()
 	py.stop(p, errInterrupted)
 	if p.Preimage != nil {
 		return
@@ -92,8 +93,9 @@ func (py *Payer) isFirstPeer(p *payment, peer ln.NodeID) bool {
 	return slices.Contains(py.cfg.RoutingPeers, peer) || slices.Contains(py.firstPeers(p), peer)
 }
 
-// Block has the shards asked again about the payments that are in doubt.
+// Block has the shards asked again about the payments that are in doubt, and each refund tried once.
 func (py *Payer) Block() {
+	py.wakeRefunds(maxBackoffs-1, func(*payment) bool { return true })
 	for _, p := range py.sorted(func(p *payment) bool { return p.Doubted }) {
 		p.inquiry = inquiry{} // A shard that has lost its leader may never answer the last round.
 		py.queue(p)

@@ -192,7 +192,8 @@ func TestOnePartSettlesOnChainWhileAnotherFails(t *testing.T) {
 					paid += add.Amount
 				}
 				if sums := w.books(w.hub); relayed {
-					require.Equal(t, large+price.Fee(large)-paid, sums[ledger.Forwarding])
+					require.Equal(t, large+price.Fee(large)-paid, sums[ledger.Forwarding]+sums[ledger.Gain])
+					require.LessOrEqual(t, sums[ledger.Forwarding], price.Fee(large))
 				} else {
 					require.Equal(t, -paid, sums[ledger.Payment]+sums[ledger.Gain])
 				}

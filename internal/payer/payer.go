@@ -10,11 +10,13 @@
 //   - Only its channel's word ends a part. Time, a close or the payee's refusal only stop new ones (result.go).
 //   - The first preimage is passed on at once, by the part's origin, even if the payment is unknown (result.go).
 //   - A payment fails only when it is stopped and no part is open. It is then booked and deleted in one record (result.go).
+//   - What a payee does not take of a paid relay goes back to the payer (refund.go).
 //   - After a restore no part starts, and a payment fails only when no channel can be carrying one (doubt.go).
 package payer
 
 import (
 	"bytes"
+	"log/slog"
 	"maps"
 	"slices"
 	"time"
@@ -49,6 +51,10 @@ type Host interface {
 	ExpiryDelta() uint16
 	// MayRelay reports whether an incoming HTLC is unanswered, on an open channel whose state is known to be current.
 	MayRelay(channel ln.ShortID, id uint64) bool
+	// PeerOf returns the peer of an open channel of this shard.
+	PeerOf(channel ln.ShortID) (peer ln.NodeID, open bool)
+	// KeysendTerms returns the final delta and the expiry for a keysend that is sent now.
+	KeysendTerms() (delta, expiry uint32)
 	// Resolve settles or fails an incoming HTLC of this shard.
 	Resolve(channel ln.ShortID, id uint64, o htlc.Outcome)
 	// Ended reports on a payment of ours.
@@ -81,6 +87,7 @@ type Config struct {
 	History *forwards.Recorder
 	Feed    *feed.Feed
 	Meter   *meter.Meter
+	Log     *slog.Logger
 }
 
 // payment is the stored state of one that is sent in parts.
@@ -133,6 +140,8 @@ type Payer struct {
 	payments map[htlc.PaymentID]*payment
 	// ready lists the payments that the next Tick advances, and waiting those that back off.
 	ready, waiting []*payment
+	// refunds lists the payments that are those.
+	refunds []*payment
 	// found has the answers of searches that the next Tick takes.
 	found []*Search
 }
@@ -144,8 +153,7 @@ func New(env group.Env, host Host, cfg Config) *Payer {
 		for _, p := range group.All[payment](env, []byte(table)) {
 			// The last leader's clock may have been far ahead of ours.
 			p.Until = group.Sooner(p.Until, env.Now().Add(tryFor))
-			py.payments[p.ID] = p
-			py.queue(p)
+			py.enter(p)
 		}
 	}
 	return py
@@ -154,6 +162,7 @@ func New(env group.Env, host Host, cfg Config) *Payer {
 // Keep drops from memory the payments whose slots have moved to another shard.
 func (py *Payer) Keep(owns func(htlc.PaymentID) bool) {
 	maps.DeleteFunc(py.payments, func(id htlc.PaymentID, _ *payment) bool { return !owns(id) })
+	py.refunds = slices.DeleteFunc(py.refunds, func(p *payment) bool { return !owns(p.ID) })
 }
 
 // Searches reports whether the node finds routes of its own through the network.
@@ -186,8 +195,15 @@ func (py *Payer) begin(p *payment) {
 	// A lost state may have had a payment of this name. The failure of one of its parts must not end one of these.
 	p.Next = firstPartNumber + uint32(py.env.Rand().Uint64()>>33)
 	p.Until = py.env.Now().Add(tryFor)
-	py.payments[p.ID] = p
 	py.env.Create(p.key(), codec.Marshal(p))
+	py.enter(p)
+}
+
+func (py *Payer) enter(p *payment) {
+	py.payments[p.ID] = p
+	if p.isRefund() {
+		py.refunds = append(py.refunds, p)
+	}
 	py.queue(p)
 }
 

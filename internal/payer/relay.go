@@ -23,6 +23,8 @@ type relay struct {
 	Reason []byte `cbor:"3,keyasint,omitempty"`
 	// Out is the channel of the first part that was paid, or else of the last that failed.
 	Out ln.ShortID `cbor:"4,keyasint,omitzero"`
+	// Unsure says that a lost state, or a close, may have paid a part that is not listed as paid. It needs format 8.
+	Unsure bool `cbor:"5,keyasint,omitzero"`
 }
 
 // Secrets are those of a trampoline payment's two onions.
@@ -126,15 +128,20 @@ func (p *payment) forward() forwards.Forward {
 		f.Amount, f.Cause, f.Detail = p.Deliver, p.Failure.Code, p.Failure.Message
 	}
 	f.Fee = p.Relay.In - f.Amount
+	if p.Preimage != nil {
+		f.Fee -= p.undelivered()
+	}
 	return f
 }
 
 // endRelay books a relay that was paid, and fails the incoming HTLC of one that was not.
 func (py *Payer) endRelay(p *payment) {
-	py.cfg.History.Add(p.forward())
+	f := p.forward()
+	py.cfg.History.Add(f)
 	if p.Preimage != nil {
-		py.cfg.Feed.Forwarded(p.spent(), p.Relay.In-p.spent())
-		py.cfg.PaidIn(p.ID.Channel, p.spent(), p.Relay.In-p.spent())
+		py.cfg.Feed.Forwarded(f.Amount, f.Fee)
+		py.cfg.PaidIn(p.ID.Channel, f.Amount, f.Fee)
+		py.returnSurplus(p)
 		py.cfg.Meter.Count(meter.RelaySettled)
 		return
 	}

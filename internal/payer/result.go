@@ -2,6 +2,7 @@ package payer
 
 import (
 	"cmp"
+	"slices"
 
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/htlc"
@@ -31,6 +32,9 @@ func (py *Payer) Result(origin htlc.Part, o htlc.Outcome) {
 	default:
 		// Only the chain decides an undecided part. Any other refusal is of a doubtful offer that a later restart has repeated.
 		if pt := p.find(origin.Number); pt != nil && (pt.State == open || o.OnChain) {
+			if o.Local != nil && o.Local.Code == op.OutcomeUnknown {
+				p.distrust()
+			}
 			py.partFailed(p, pt, o)
 		}
 	}
@@ -53,7 +57,9 @@ func (py *Payer) partPaid(p *payment, origin htlc.Part, preimage *ln.Preimage) {
 	if pt.Searched && py.Searches() {
 		py.cfg.Routes.Learn(route.Result{Payee: p.To.Payee, Path: pt.path(), Kind: route.Paid})
 	}
-	if p.Preimage == nil {
+	if p.isRefund() {
+		p.Preimage = preimage
+	} else if p.Preimage == nil {
 		_, budget := p.left()
 		p.Preimage, p.Booked = preimage, max(p.Deliver, p.Budget-budget)
 		py.passOn(p.ID, Ending{Preimage: preimage, Sent: p.Booked, Parts: len(p.Parts)})
@@ -159,9 +165,13 @@ func (py *Payer) conclude(p *payment) {
 		py.env.Delete(p.key())
 		delete(py.payments, p.ID)
 	}
+	if final && p.isRefund() {
+		py.refunds = slices.DeleteFunc(py.refunds, func(other *payment) bool { return other == p })
+		py.retryRefund(p)
+	}
 }
 
-// rebook corrects the books of a payment of ours that succeeded, if a part has come back all the same.
+// rebook corrects the books of a payment of ours that succeeded, if a part has come back all the same. It also books a refund.
 func (py *Payer) rebook(p *payment) {
 	spent := p.spent()
 	if spent == p.Booked {
@@ -169,7 +179,11 @@ func (py *Payer) rebook(p *payment) {
 	}
 	// A row of the ledger belongs to the slot that its channel names, and the parts' channels may be in others.
 	here := py.cfg.Slots.OfKey(p.To.Hash[:]).Alias(0)
-	py.cfg.Feed.Post(ledger.Lost(py.env.Now(), here, p.To.Hash, spent-p.Booked))
+	hash := p.To.Hash
+	if p.isRefund() {
+		hash = ln.Hash(p.To.Metadata)
+	}
+	py.cfg.Feed.Post(ledger.Lost(py.env.Now(), here, hash, spent-p.Booked))
 	p.Booked = spent
 	py.save(p)
 }

@@ -63,6 +63,10 @@ func (py *Payer) advance(p *payment) {
 	if due == 0 || !p.resumeAt.IsZero() || p.search != nil && !p.search.answered {
 		return
 	}
+	if p.isRefund() {
+		py.advanceRefund(p)
+		return
+	}
 	answer := p.search
 	p.search = nil
 	switch unable := py.host.Unable(); {

@@ -26,6 +26,14 @@ func (l *links) MayRelay(alias ln.ShortID, id uint64) bool {
 	return e != nil && !l.stopping && !l.Named.Routes(e.Peer) && channel.AwaitsAnswer(e.Channel, id)
 }
 
+// PeerOf implements htlcswitch.Channels.
+func (l *links) PeerOf(alias ln.ShortID) (peer ln.NodeID, open bool) {
+	if e := l.table.Use(alias); e != nil {
+		return e.Peer, e.Status() == op.ChannelOpen
+	}
+	return peer, false
+}
+
 // Unseen implements htlcswitch.Channels.
 func (l *links) Unseen(alias ln.ShortID, id uint64) bool {
 	e := l.table.Use(alias)

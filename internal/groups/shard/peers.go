@@ -129,6 +129,7 @@ func (s *shard) up(link peer.Link, dialled string) {
 		}
 	}
 	s.doubted.askDoubtedPayee(r)
+	s.htlcSwitch.Connected(r.id)
 }
 
 // linked returns the peer whose current link this is, or nil.

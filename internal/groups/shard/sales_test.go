@@ -30,6 +30,19 @@ func TestTwoPayersOfOneFirstInvoicePayForOneChannel(t *testing.T) {
 	m.paidOnce()
 }
 
+func TestAWholeFirstPaymentIsNotJoinedToAnotherPayersPart(t *testing.T) {
+	m := newMarket(t)
+	whole := m.invoice(firstAmount)
+	part := *whole
+	part.Amount = firstAmount / 2
+	waiting := m.hub.Call(&part)
+	m.Advance(time.Second)
+	m.succeeds(whole)
+	rig.Equal(m.World, "the other payment", rig.Answer[op.Payment](m.World, waiting).Status, op.PaymentFailed)
+	rig.Equal(m.World, "owed", m.sold()[0].Owed, 0)
+	m.paidOnce()
+}
+
 // A payer sends two halves, and the phone's invoice takes the first for the whole.
 func TestAChannelThatIsHalfPaidForCostsTheOtherHalf(t *testing.T) {
 	m := newMarket(t)

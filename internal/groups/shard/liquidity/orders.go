@@ -1,6 +1,7 @@
 package liquidity
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -161,11 +162,20 @@ func (s *Seller) Hold(offer htlc.Offer) *op.Error {
 	case len(o.Parts) >= maxOrderParts || b.parts >= maxHeldParts:
 		return op.Errorf(op.Busy, "too many payments are waiting for new channels")
 	}
+	if offer.Amount >= o.Amount {
+		s.refuseRivals(o, offer.Hash)
+	}
 	o.Parts, o.woken = append(o.Parts, orderPart{Offer: offer, Until: s.shared.Now.Add(orderHold)}), false
 	b.parts++
 	b.activate(o, s.shared.Now)
 	s.saveOrder(o)
 	return nil
+}
+
+// refuseRivals makes way for a whole payment. It has no other parts, so those that wait for theirs are another payer's.
+func (s *Seller) refuseRivals(o *order, hash ln.Hash) {
+	ahead := cmp.Or(o.complete(), &firstPayment{}).members()
+	s.refuseParts(o, htlc.ErrNoChannel, func(p *orderPart) bool { return !ahead(p) && p.Hash == hash && p.Amount < o.Amount })
 }
 
 // takeParts removes the parts that match from an order.
