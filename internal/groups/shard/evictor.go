@@ -105,7 +105,7 @@ func (s *evictor) evictDue() (wake time.Time) {
 // busy reports whether a service holds something for an offline peer that its Record would lose.
 func (s *evictor) busy(r *remote) bool {
 	now := s.shared.Now
-	return len(r.parked) > 0 || len(r.unread) > 0 || r.deferredBlob != nil || r.disowned > 0 || r.pace.owes(now.Add(-paceCredit)) || r.resting(now) ||
+	return len(r.parked) > 0 || len(r.unread) > 0 || r.deferredBlob != nil || r.disowned > 0 || r.pace.owes(now.Add(-paceCredit/2)) || r.resting(now) ||
 		slices.ContainsFunc(r.lapses, func(l lapse) bool { return l.recent(now) }) ||
 		slices.ContainsFunc(r.channels, func(e *entry) bool { return e.isTouched || len(e.bumps) > 0 })
 }
