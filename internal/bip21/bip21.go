@@ -82,7 +82,9 @@ func (u *URI) set(name, value string, seen map[string]bool) (err error) {
 		if Is(value) {
 			return errors.New("the URI has another URI in place of an invoice")
 		}
-		u.Lightning = cmp.Or(u.Lightning, value)
+		if !strings.HasPrefix(strings.ToLower(value), "lno1") { // Some payees put a BOLT 12 offer here.
+			u.Lightning = cmp.Or(u.Lightning, value)
+		}
 	case "bc", "tb", "bcrt":
 		if !strings.HasPrefix(strings.ToLower(value), name+"1") {
 			return fmt.Errorf("the URI's parameter %s has no address of that network", name)

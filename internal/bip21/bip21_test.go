@@ -54,3 +54,11 @@ func FuzzParse(f *testing.F) {
 		require.Equal(t, u, again)
 	})
 }
+
+func TestAnOfferInPlaceOfAnInvoiceIsPassedOver(t *testing.T) {
+	uri, err := Parse("bitcoin:address?lightning=LNO1offer&lightning=lnbc1invoice")
+	require.NoError(t, err)
+	require.Equal(t, URI{Address: "address", Lightning: "lnbc1invoice"}, uri)
+	_, err = Parse("bitcoin:?lightning=lno1offer")
+	require.ErrorIs(t, err, ErrUnsupported)
+}

@@ -23,7 +23,7 @@ type Env struct {
 	Policies *htlc.Policies
 	// Named has the peers that the settings name.
 	Named named.Peers
-	// IsPublic reports whether an alias is that of a public channel, on any shard.
+	// IsPublic reports whether an alias or a place in the chain is that of a public channel, on any shard.
 	IsPublic func(ln.ShortID) bool
 	// NodeAnnouncement is ours, or nil.
 	NodeAnnouncement *lnwire.NodeAnnouncement

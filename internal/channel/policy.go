@@ -34,7 +34,8 @@ func termsOf(c *Channel) Terms {
 // announcePolicy keeps the peer's route hints for a private channel right.
 func (s *session) announcePolicy() {
 	c := s.c
-	if c.Opening.Unpaid() || c.Routing.IsPublic() {
+	// The peer chooses the id. An update for that of a public channel of ours would pass for that channel's.
+	if c.Opening.Unpaid() || c.Routing.IsPublic() || !c.Hint.Channel.IsAlias() && c.env.IsPublic(c.Hint.Channel) {
 		return
 	}
 	if c.Routing != nil {

@@ -308,3 +308,32 @@ func TestRepeatedSignaturesAreAnsweredOnce(t *testing.T) {
 	r.Run()
 	require.Len(t, rig.Sent[*lnwire.AnnouncementSignatures](r.hub.Out), 1)
 }
+
+func TestAMomentWithAFastClockDatesNoLaterUpdate(t *testing.T) {
+	r := newAnnounced(t)
+	const year = 365 * 24 * time.Hour
+	for _, jump := range []time.Duration{year, -year} {
+		r.Sim.Skip(jump)
+		r.hub.Crash()
+		r.Heal()
+		require.InDelta(t, r.Now().Unix(), r.announced().Timestamp, 3600)
+	}
+}
+
+func TestAPeerGetsNoUpdateSignedForThePublicChannelThatItNamesAsItsAlias(t *testing.T) {
+	r := newAnnounced(t)
+	public, stranger := r.announced().ShortID, r.Node("stranger", rig.Options{})
+	x := r.Connect(stranger, r.hub.Node)
+	x.From(stranger).Rewrite = func(m lnwire.Message) []lnwire.Message {
+		if ready, ok := m.(*lnwire.ChannelReady); ok {
+			ready.Alias = &public
+		}
+		return []lnwire.Message{m}
+	}
+	r.Run()
+	end := r.Open(r.hub.Node, rig.Capacity/2, 0, stranger)[0]
+	require.Equal(t, public, end.View().Hint.Channel)
+	for _, u := range rig.Sent[*lnwire.ChannelUpdate](x.From(r.hub.Node)) {
+		require.NotEqual(t, public, u.ShortID)
+	}
+}

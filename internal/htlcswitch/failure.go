@@ -52,7 +52,7 @@ func causeOf(f *onion.Failure) op.Code {
 		return op.Busy
 	case f.Code == onion.TemporaryChannelFailure:
 		return op.InsufficientFunds
-	case f.Code == onion.TemporaryNodeFailure:
+	case f.Code == onion.TemporaryNodeFailure, f.Code == onion.TemporaryTrampolineFailure:
 		return op.Unavailable
 	case f.Code == onion.UnknownNextPeer:
 		return op.NotFound

@@ -23,12 +23,17 @@ func (sw *Switch) bindKey(b *op.BindKey) any {
 
 func (sw *Switch) bind(b *op.BindKey) *op.Error {
 	stored := sw.env.Get(bindingKey(b.Key))
-	if stored == nil {
+	if vacantFor(b, stored) {
 		sw.env.Put(bindingKey(b.Key), slices.Concat(b.Digest[:], b.Salt))
 	} else if digest := [sha256.Size]byte(stored); digest != b.Digest && digest != b.Former {
 		return keyReused()
 	}
 	return nil
+}
+
+// vacantFor reports whether a key is new, or has only been kept for this request.
+func vacantFor(b *op.BindKey, stored []byte) bool {
+	return stored == nil || len(b.Salt) > 0 && bytes.Equal(stored, b.Former[:])
 }
 
 func keyReused() *op.Error {
@@ -49,7 +54,8 @@ func (sw *Switch) Begun(request any) bool {
 		p, rival := sw.paymentFor(r)
 		return p.final() || p.Status == op.PaymentPending || rival != nil && rival.Status != op.PaymentFailed || sw.prunedPayment(r.Hash) != nil || sw.mayHavePaid(r)
 	case *op.BindKey:
-		return sw.env.Get(bindingKey(r.Key)) != nil
+		stored := sw.env.Get(bindingKey(r.Key))
+		return stored != nil && !bytes.Equal(stored, r.Former[:])
 	case *op.AddInvoice:
 		return r.Preimage != nil && sw.env.Get(invoiceKeyKey(r.Key)) != nil || sw.invoice(r.Hash) != nil || sw.prunedInvoice(r.Hash) != nil
 	}

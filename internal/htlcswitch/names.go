@@ -61,7 +61,7 @@ func (sw *Switch) loadPublic() {
 	}
 }
 
-// IsPublic reports whether an alias is that of a public channel, on any shard.
+// IsPublic reports whether an alias or a place is that of a public channel, on any shard.
 func (sw *Switch) IsPublic(alias ln.ShortID) bool { return sw.public[alias] != 0 }
 
 func (sw *Switch) isPlace(id ln.ShortID) bool {

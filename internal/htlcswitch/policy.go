@@ -88,6 +88,9 @@ func (sw *Switch) updateFor(channel ln.ShortID, terms *htlc.Terms) *lnwire.Chann
 	if terms == nil {
 		terms = &htlc.Terms{Policy: sw.policies.Current, Min: 1, Max: ln.MaxMoney.Msat(), Timestamp: uint32(sw.env.Now().Unix())}
 		terms.Policy.ExpiryDelta += bolt3.ClaimWindow
+		if sw.IsPublic(channel) { // It must not replace that channel's own in anybody's graph.
+			terms.Timestamp = 1
+		}
 		if channel.IsOrder() { // its payee pays
 			terms.Policy.BaseFee, terms.Policy.FeePPM = 0, 0
 		}

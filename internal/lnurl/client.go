@@ -13,8 +13,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -23,21 +21,19 @@ const (
 	maxAnswerBytes = 256 << 10
 	maxHeaderBytes = 32 << 10
 	maxRedirects   = 3
-	// maxFetches is how many requests may be under way. The rest wait for a turn.
-	maxFetches = 64
-	// timeout bounds a request with that wait, its redirects and its answer. A payment's two then fit in the API's default deadline.
+	// timeout bounds a request with its wait for a turn, its redirects and its answer. A payment's two then fit in the API's default deadline.
 	timeout = 15 * time.Second
 )
 
 // Client fetches from public HTTPS servers. It is safe for concurrent use, and keeps no connections.
 type Client struct {
 	http  http.Client
-	turns *semaphore.Weighted
+	turns turns
 }
 
 // NewClient returns a Client that may also reach the private hosts, each of which is HOST or HOST:PORT as a URL has it.
 func NewClient(privateHosts []string) *Client {
-	return &Client{turns: semaphore.NewWeighted(maxFetches), http: http.Client{
+	return &Client{http: http.Client{
 		Transport: transport{privateHosts},
 		CheckRedirect: func(_ *http.Request, via []*http.Request) error {
 			if len(via) > maxRedirects {
@@ -84,10 +80,11 @@ func (t transport) RoundTrip(r *http.Request) (*http.Response, error) {
 func (c *Client) get(ctx context.Context, u *url.URL) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if c.turns.Acquire(ctx, 1) != nil {
-		return nil, op.Errorf(op.Busy, "this machine is waiting for the servers of %d other addresses", maxFetches)
+	release, ok := c.turns.take(ctx, u.Hostname())
+	if !ok {
+		return nil, op.Errorf(op.Busy, "this machine is waiting for the servers of too many other addresses")
 	}
-	defer c.turns.Release(1)
+	defer release()
 	request := &http.Request{Method: http.MethodGet, URL: u, Header: http.Header{"Accept": {"application/json"}}}
 	response, err := c.http.Do(request.WithContext(ctx))
 	if err != nil {
@@ -100,10 +97,10 @@ func (c *Client) get(ctx context.Context, u *url.URL) ([]byte, error) {
 		return nil, explain(err)
 	case len(body) > maxAnswerBytes:
 		return nil, errServer("answers with more than %d KiB", maxAnswerBytes>>10)
-	case refusal != nil:
-		return nil, refusal
 	case status == http.StatusTooManyRequests || status >= http.StatusInternalServerError:
 		return nil, op.Errorf(op.Unavailable, "the address's server answers with HTTP status %d", status)
+	case refusal != nil:
+		return nil, refusal
 	case status != http.StatusOK:
 		return nil, errServer("answers with HTTP status %d", status)
 	}

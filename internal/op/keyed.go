@@ -56,9 +56,11 @@ func (k *Keyed) Walk(w *codec.Walker) {
 type BindKey struct {
 	Key    string   `cbor:"1,keyasint"`
 	Digest [32]byte `cbor:"2,keyasint"`
-	// Former, if set, is the digest that format 5 made of the same request.
+	// Former, if set, is the digest that format 5 made of the same request. For a request with a Salt, it is
+	// instead the digest of a binding that only kept the key for it, and which this one replaces.
 	Former [32]byte `cbor:"3,keyasint,omitzero"`
-	// Salt is kept with a key that is new. It decides the payment hash: it is random for a keysend, and the invoice for a Lightning address.
+	// Salt is kept with a key that is new. It decides the payment hash: it is random for a keysend, the invoice for a
+	// Lightning address, and that hash itself for any other payment.
 	Salt []byte `cbor:"4,keyasint,omitzero"`
 	// Twin, if set, is another token's name for the key. If that stands for the same request, nothing is bound.
 	Twin string `cbor:"5,keyasint,omitzero"`

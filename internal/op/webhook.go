@@ -18,6 +18,8 @@ type Webhook struct {
 	// Lease is a fencing token. It changes with each leader of the control group, whose machine does the posting.
 	Lease    uint64          `cbor:"6,keyasint,omitzero"`
 	Progress WebhookProgress `cbor:"7,keyasint"`
+	// Issuer stands for the admin token that last created it, as in a Token. It is zero before format 8, and for an app's own node.
+	Issuer uint64 `cbor:"8,keyasint,omitzero"`
 }
 
 // WebhookProgress is how far a webhook's deliveries have got.

@@ -36,8 +36,13 @@ func (a *Account) Count(change ln.Msat) {
 
 // Release ends an Account, if there is one, whose peer has moved to another shard. Its part of the lease goes with it.
 func (a *Account) Release() {
-	if a != nil {
-		a.lease.held -= min(a.stake, a.lease.held)
-		a.Count(-a.stake)
+	if a == nil {
+		return
+	}
+	l := a.lease
+	l.held -= min(a.stake, l.held)
+	a.Count(-a.stake)
+	if l.asking() { // A Grant that is on its way would give that part back.
+		l.request, l.stalled, l.owed, l.news = Report{}, false, true, true
 	}
 }

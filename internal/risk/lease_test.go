@@ -184,3 +184,21 @@ func TestASilentPoolRefusesInTimeAndIsSentOneLetter(t *testing.T) {
 	}
 	require.Len(t, s.up, 1)
 }
+
+func TestAGrantFromBeforeAMoveDoesNotGiveBackWhatHasMoved(t *testing.T) {
+	lease, tickets, now := NewLease(1000, false, false), rand.NewPCG(1, 1), time.Now()
+	ask := func(amount ln.Msat) Grant {
+		require.Equal(t, Wait, lease.NewAccount().Judge(amount))
+		report, due := lease.EndStep(now, true, tickets)
+		require.True(t, due)
+		return Grant{Ticket: report.Ticket, Lease: 500_000}
+	}
+	moved := lease.NewAccount()
+	lease.Granted(ask(450_000))
+	moved.Count(450_000)
+	late := ask(450_000)
+	moved.Release()
+	lease.Granted(late)
+	require.True(t, lease.Retry(now))
+	ask(450_000)
+}

@@ -26,6 +26,10 @@ func withAttempt(ctx context.Context, request any) (context.Context, *op.Error) 
 		return ctx, nil
 	}
 	refusals, err := refusal.ParseToken(r.GetAttemptToken())
+	// A key that the node makes up has no earlier attempts. An invoice's are counted by its hash.
+	if _, byHash := r.(*pb.PayInvoiceRequest); r.GetIdempotencyKey() == "" && !byHash {
+		return ctx, err
+	}
 	return refusal.WithAttempt(ctx, refusals), err
 }
 

@@ -91,3 +91,10 @@ func TestAClientReplacesAStaleTokenOnlyIfTheRefusalIsOlderThanItsCall(t *testing
 		withdraw(op.StaleAttempt, "first")
 	})
 }
+
+func TestACallWithNoKeyIsNeverStale(t *testing.T) {
+	ctx, err := withAttempt(t.Context(), &pb.RunSettlementRequest{AttemptToken: refusal.Token(7)})
+	require.Nil(t, err)
+	_, named := refusal.Attempt(ctx)
+	require.False(t, named)
+}

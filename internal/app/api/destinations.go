@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"strings"
 
+	"harborlane.example/spliced/internal/app/config"
 	"harborlane.example/spliced/internal/app/node"
 	"harborlane.example/spliced/internal/bip21"
 	"harborlane.example/spliced/internal/invoice"
@@ -81,17 +82,25 @@ func (p *parser) lightningAddress(value string) *url.URL {
 	return address
 }
 
+// fetchingFor has a call's requests to other servers count toward its token's share.
+func fetchingFor(ctx context.Context) context.Context {
+	if scope := visitOf(ctx).grant.scope; scope != config.Admin {
+		return lnurl.ForToken(ctx, string(scope))
+	}
+	return ctx
+}
+
 func (s *service) ResolveLightningAddress(ctx context.Context, r *pb.ResolveLightningAddressRequest) (*pb.ResolveLightningAddressResponse, error) {
 	p := s.parser()
 	address := p.lightningAddress(r.Address)
-	return ask(ctx, p, s.node.ResolveAddress, address, func(t *lnurl.Terms) *pb.ResolveLightningAddressResponse {
+	return ask(fetchingFor(ctx), p, s.node.ResolveAddress, address, func(t *lnurl.Terms) *pb.ResolveLightningAddressResponse {
 		return &pb.ResolveLightningAddressResponse{Domain: text(address.Host), MinAmountMsat: int64(t.Min), MaxAmountMsat: int64(t.Max), Description: t.Description}
 	})
 }
 
 func (s *service) PayLightningAddress(ctx context.Context, r *pb.PayLightningAddressRequest) (*pb.PayLightningAddressResponse, error) {
 	p := s.parser()
-	payment, err := ask(ctx, p, mustSucceed(s.node.PayAddress), &node.PayAddress{
+	payment, err := ask(fetchingFor(ctx), p, mustSucceed(s.node.PayAddress), &node.PayAddress{
 		Key: p.key(r.IdempotencyKey), Address: p.lightningAddress(r.Address), Amount: ln.Msat(r.AmountMsat),
 		FeeLimit: ln.Msat(r.GetFeeLimitMsat()), NoFee: isZero(r.FeeLimitMsat), Channel: p.optionalChannel(ctx, r.Channel),
 	}, paymentView)

@@ -119,6 +119,12 @@ func Detail(err error) *pb.Error {
 	return errorMessage(op.Errorf(NoAnswer, "no answer (%s); the request may still take effect", failed.Message()))
 }
 
+// Unreached reports whether a call failed before any of it was sent.
+func Unreached(err error) bool {
+	dial, isNet := errors.AsType[*net.OpError](err)
+	return isNet && dial.Op == "dial" || errors.As(err, new(*tls.CertificateVerificationError))
+}
+
 // localFailure is the code of an error that has none of its own, such as a file that cannot be read.
 const localFailure op.Code = "local"
 

@@ -18,7 +18,7 @@ import (
 func Local(n *node.Node, log *slog.Logger, options ...connect.ClientOption) (Client, io.Closer) {
 	token, listener := rand.Text(), &pipes{accepted: make(chan net.Conn)}
 	listener.open, listener.close = context.WithCancel(context.Background())
-	server := NewServer(listener.open, n, []string{token}, log)
+	server := newServer(listener.open, &service{node: n, local: true}, []string{token}, log)
 	go server.Serve(listener) //nolint:errcheck // Only Close ends it.
 	go DeliverWebhooks(listener.open, n)
 	return WithAttemptTokens(clientOver(&http.Transport{DialContext: listener.dial}, "http://local", token, options...)), server

@@ -15,7 +15,7 @@ const (
 	readsOnly
 	// movesNoMoney changes something else.
 	movesNoMoney
-	// spendsNothing accepts or calls off a movement of money, or speaks for the node, and is recorded.
+	// spendsNothing accepts or calls off a movement of money, speaks for the node or copies its data, and is recorded.
 	spendsNothing
 	// spendsBounded is recorded, and counts toward a daily limit. It needs an entry in spendings.
 	spendsBounded
@@ -41,7 +41,7 @@ var classes = map[string]class{
 	"NewAddress":     movesNoMoney,
 	"SetForeground":  movesNoMoney,
 
-	"Backup": movesNoMoney, // Only the seed opens it.
+	"Backup": spendsNothing, // Only the seed opens it.
 
 	"ResolveLightningAddress": movesNoMoney, // It has the node call a server of the caller's choice.
 

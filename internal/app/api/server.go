@@ -43,17 +43,24 @@ const (
 type service struct {
 	node    *node.Node
 	issuers []issuer
+	// local says that the admin token was made up for this run.
+	local bool
 }
 
 // NewServer returns a server for n that answers to the admin tokens and those derived from them. Cancelling ctx
 // ends the calls that are waiting, so that Shutdown need not wait for a held payment.
 func NewServer(ctx context.Context, n *node.Node, admins []string, log *slog.Logger, routes ...Route) *http.Server {
-	g := &guard{node: n, stop: ctx, log: log}
+	return newServer(ctx, &service{node: n}, admins, log, routes...)
+}
+
+func newServer(ctx context.Context, s *service, admins []string, log *slog.Logger, routes ...Route) *http.Server {
+	g := &guard{node: s.node, stop: ctx, log: log}
 	mux, tokens := http.NewServeMux(), newAccess(admins...)
+	s.issuers = tokens.named.issuers
 	for _, route := range routes {
 		mux.Handle(route.Pattern, g.protect(route))
 	}
-	mux.Handle(splicedv1connect.NewNodeServiceHandler(&service{n, tokens.named.issuers},
+	mux.Handle(splicedv1connect.NewNodeServiceHandler(s,
 		connect.WithRequestGate(gate),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(g.intercept), streamGuard{passCalls, g}),
 		connect.WithReadMaxBytes(MaxRequestBytes),
@@ -69,7 +76,7 @@ func NewServer(ctx context.Context, n *node.Node, admins []string, log *slog.Log
 	protocols.SetUnencryptedHTTP2(true)
 	conns := newConnections(descriptors.Ours().API)
 	return &http.Server{
-		Handler:           &front{tokens: tokens, connections: conns, dated: n.Dated, next: mux},
+		Handler:           &front{tokens: tokens, connections: conns, dated: s.node.Dated, next: mux},
 		ConnContext:       conns.opened,
 		ConnState:         conns.changed,
 		Protocols:         protocols,

@@ -5,6 +5,7 @@ import (
 	"path"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/emptypb"
 )
 
 // streamGuard does for streams what guard.intercept does for calls. A stream has no default deadline.
@@ -21,8 +22,16 @@ func (s streamGuard) WrapStreamingHandler(next connect.StreamingHandlerFunc) con
 		ctx, cancel := context.WithCancel(caller)
 		defer cancel()
 		defer context.AfterFunc(s.guard.stop, cancel)()
-		err := visitOf(ctx).whileAuthorized(ctx, s.guard.node, path.Base(conn.Spec().Procedure), func(ctx context.Context) error {
-			return next(ctx, strictConn{conn, ctx})
+		v, method := visitOf(ctx), path.Base(conn.Spec().Procedure)
+		err := v.whileAuthorized(ctx, s.guard.node, method, func(ctx context.Context) error {
+			record := audited(v, s.guard.node, method, &emptypb.Empty{})
+			if record == nil {
+				return next(ctx, strictConn{conn, ctx})
+			}
+			s.guard.node.AuditSpool().Add(record.AuditRecord)
+			err := next(ctx, strictConn{conn, ctx})
+			record.end(ctx, nil, s.guard.explain(conn.Spec().Procedure, err), s.guard.log)
+			return err
 		})
 		if _, described := err.(*connect.Error); err == nil || described { //nolint:errorlint // Only an unwrapped one is Connect's own.
 			return err

@@ -12,6 +12,7 @@ import (
 
 	"harborlane.example/spliced/internal/app/config"
 	"harborlane.example/spliced/internal/app/node"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/op"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
@@ -26,6 +27,9 @@ func (s *service) CreateWebhook(ctx context.Context, r *pb.CreateWebhookRequest)
 	w := &op.Webhook{Name: strings.TrimSpace(r.Name), URL: p.webhookURL(r.Url), Events: p.eventKinds(r.Events)}
 	if !tokenName.MatchString(w.Name) {
 		p.fail("name", "must be 1 to 64 lower-case letters, digits, hyphens and underscores")
+	}
+	if !s.local && format.Active() >= 8 {
+		w.Issuer = issuer(visitOf(ctx).bearer).id()
 	}
 	return ask(ctx, p, s.node.CreateWebhook, w, func(w *op.Webhook) *pb.CreateWebhookResponse {
 		return &pb.CreateWebhookResponse{Webhook: webhookView(w), Secret: s.node.WebhookSecret(w).Text()}
@@ -64,8 +68,23 @@ func (s *service) DeleteWebhook(ctx context.Context, r *pb.DeleteWebhookRequest)
 
 func (s *service) GetWebhooks(ctx context.Context, _ *pb.GetWebhooksRequest) (*pb.GetWebhooksResponse, error) {
 	return ask(ctx, s.parser(), s.node.GetWebhooks, &op.GetWebhooks{}, func(all *op.Webhooks) *pb.GetWebhooksResponse {
-		return &pb.GetWebhooksResponse{Webhooks: each(all.Webhooks, webhookView)}
+		views := each(all.Webhooks, webhookView)
+		if visitOf(ctx).grant.scope != config.Admin {
+			for _, view := range views {
+				hideQuery(view)
+			}
+		}
+		return &pb.GetWebhooksResponse{Webhooks: views}
 	})
+}
+
+// hideQuery is for a lesser token, since many endpoints take a secret there. A failure may quote the URL.
+func hideQuery(w *pb.Webhook) {
+	for _, text := range []*string{&w.Url, &w.Failure} {
+		if before, _, found := strings.Cut(*text, "?"); found {
+			*text = before + "?..."
+		}
+	}
 }
 
 func webhookView(w *op.Webhook) *pb.Webhook {
@@ -76,8 +95,8 @@ func webhookView(w *op.Webhook) *pb.Webhook {
 }
 
 // DeliverWebhooks posts n's events in the API's JSON until ctx ends. Each machine must run it once.
-func DeliverWebhooks(ctx context.Context, n *node.Node) {
-	n.DeliverWebhooks(ctx, (&service{node: n}).webhookBody)
+func DeliverWebhooks(ctx context.Context, n *node.Node, admins ...string) {
+	n.DeliverWebhooks(ctx, each(admins, func(admin *string) uint64 { return issuer(*admin).id() }), (&service{node: n}).webhookBody)
 }
 
 // webhookPayload is the envelope that Standard Webhooks recommends.

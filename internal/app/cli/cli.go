@@ -43,13 +43,19 @@ type app struct {
 	passwordFile, password string
 	// key is the command's idempotency key, if it has one.
 	key string
+	// keyGiven says that the user chose it, so that an earlier command may have had it too.
+	keyGiven bool
 }
 
 // Main runs one command line and returns its exit status.
 func Main(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 	a := &app{stdout: stdout, stderr: stderr}
 	root := a.root()
-	root.SetArgs(unpadded(args))
+	args = unpadded(args)
+	if err := checkPlaces(root, args); err != nil {
+		return a.report(err)
+	}
+	root.SetArgs(args)
 	root.SetOut(stdout)
 	root.SetErr(stderr)
 	if err := root.ExecuteContext(ctx); err != nil {
@@ -108,6 +114,7 @@ func (a *app) root() *cobra.Command {
 			root.AddCommand(c)
 		}
 	}
+	readDecimals(root)
 	return root
 }
 
@@ -169,6 +176,9 @@ func (a *app) dir() (config.Dir, error) {
 // report prints a failure and returns the exit status.
 func (a *app) report(err error) int {
 	failure, isRemote := api.Describe(err), api.Detail(err) != nil
+	if a.keyGiven && api.Unreached(err) { // Any other code would say that the key has moved no money.
+		failure.Code, failure.Retryable = string(op.NoAnswer), true
+	}
 	if failure.Code == string(op.NoAnswer) {
 		failure.Message += a.keyAdvice("To find out")
 	}

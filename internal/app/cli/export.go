@@ -133,7 +133,11 @@ func asText(s string) string {
 		if begins && !unicode.IsLetter(r) && !unicode.IsDigit(r) {
 			out.WriteByte('\'')
 		}
-		out.WriteRune(r)
+		if unicode.IsControl(r) && !strings.ContainsRune("\t\r\n", r) { // A terminal would obey it.
+			out.WriteString(printable(string(r)))
+		} else {
+			out.WriteRune(r)
+		}
 		begins = strings.ContainsRune(";\t\r\n", r)
 	}
 	return out.String()

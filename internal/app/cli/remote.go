@@ -36,6 +36,7 @@ func remote[A proto.Message](a *app, c *cobra.Command,
 			return err
 		}
 		// A key made here, unlike one made by the node, can be shown if no answer comes.
+		a.keyGiven = a.key != ""
 		if c.Flags().Lookup("key") != nil && a.key == "" {
 			a.key = node.NewKey()
 		}

@@ -121,3 +121,39 @@ func TestNoCellOfAUsersTextIsAFormula(t *testing.T) {
 		require.Equal(t, want, asText(text))
 	}
 }
+
+func TestAStrangersTextIsNoFlagThatHarms(t *testing.T) {
+	run, keys := onLateNode(t)
+	for command, want := range map[string]string{
+		"pay --url=http://127.0.0.1:1 2100sat": "must come before", "pay -h 2100sat": "help was asked", "withdraw --help=true 5000sat": "help was asked",
+		"message verify node -hh --message text": "help was asked",
+	} {
+		status, said := run(strings.Split(command, " ")...)
+		require.Equal(t, exitFailed, status, command)
+		require.Contains(t, said, want)
+	}
+	run("invoice", "create", "5sat", "--description", "-h")
+	require.Len(t, keys, 1)
+	require.Zero(t, Main(t.Context(), []string{"pay", "--help"}, io.Discard, io.Discard))
+}
+
+func TestAKeyThatCannotBeAskedAboutHasNoAnswer(t *testing.T) {
+	flags := serveNode(t, lateNode{})
+	gone := httptest.NewServer(nil)
+	gone.Close()
+	var said bytes.Buffer
+	status := Main(t.Context(), []string{"--dir", flags[1], "--url", gone.URL, "--json", "withdraw", "address", "5000sat", "--key", "k"}, io.Discard, &said)
+	require.Equal(t, exitRetry, status)
+	require.Contains(t, said.String(), `"no_answer"`)
+}
+
+func TestTheExportHasNoControlCharacters(t *testing.T) {
+	require.Equal(t, `order\x1b[2J`, asText("order\x1b[2J"))
+}
+
+func TestANumberWithALeadingZeroIsDecimal(t *testing.T) {
+	policy, _, err := new(app).root().Find([]string{"policy"})
+	require.NoError(t, err)
+	require.NoError(t, policy.ParseFlags([]string{"--fee-ppm", "0250"}))
+	require.Equal(t, "250", policy.Flag("fee-ppm").Value.String())
+}

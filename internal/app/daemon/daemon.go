@@ -116,7 +116,7 @@ func (d *Daemon) Serve(ctx context.Context) (err error) {
 	server := api.NewServer(ctx, d.Node, d.setup.tokens, d.log, d.routes()...)
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(d.listener) }()
-	go api.DeliverWebhooks(ctx, d.Node)
+	go api.DeliverWebhooks(ctx, d.Node, d.setup.tokens...)
 	d.log.Info("started", "node_id", d.Node.ID().String(), "role", c.Role, "machine", c.Cluster.Self, "api", c.API.Listen, "listen", c.Peer.Listen)
 	go func() {
 		if d.Node.Ready(ctx) == nil {

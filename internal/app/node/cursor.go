@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"time"
 
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/ln"
@@ -34,6 +35,23 @@ func (n *Node) startOf(ctx context.Context, w Watch) ([]place, error) {
 		}
 	}
 	return next, err
+}
+
+// dropLostGroups clears the places in added groups that a restore has removed, and returns a Gap for each that had events.
+func (n *Node) dropLostGroups(ctx context.Context, next []place) (gaps []Event, _ error) {
+	if len(next) == 1+n.cfg.Shards {
+		return nil, nil
+	}
+	spans, err := n.eventSpans(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for g, at := range next {
+		if at.after != 0 && spans[group.Index(g)] == nil {
+			next[g], gaps = place{}, append(gaps, Event{At: time.Now(), Body: &Gap{}, Group: group.Index(g)})
+		}
+	}
+	return gaps, nil
 }
 
 // reaching returns places up to that of a group. All the events of a group that a cursor does not know are later than the cursor.

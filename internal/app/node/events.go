@@ -48,14 +48,21 @@ const (
 )
 
 // SubscribeEvents calls deliver, one call at a time, until ctx ends or something fails. The first call
-// has no events. Each has the cursor that resumes after its events, on any machine. Events of one
+// has no events but Gaps. Each has the cursor that resumes after its events, on any machine. Events of one
 // channel, invoice, payment or settlement come in order; others may not.
 func (n *Node) SubscribeEvents(ctx context.Context, w Watch, deliver func(events []Event, cursor []byte) error) error {
 	next, err := n.startOf(ctx, w)
 	if err != nil {
 		return err
 	}
-	if err := deliver(nil, n.cursor(next)); err != nil {
+	gaps, err := n.dropLostGroups(ctx, next)
+	if err == nil && gaps != nil && !w.SpanGaps {
+		err = op.BadField("cursor", "follows events that a restore has lost; read the lists, and subscribe without it")
+	}
+	if err != nil {
+		return err
+	}
+	if err := deliver(gaps, n.cursor(next)); err != nil {
 		return err
 	}
 	readers, ctx := errgroup.WithContext(ctx)
@@ -270,7 +277,7 @@ func (n *Node) completeInvoice(ctx context.Context, invoice *op.Invoice) error {
 	switch {
 	case err == nil:
 		invoice.Text = stored.Text
-	case !hasCode(err, op.NotFound): // Otherwise it has been pruned.
+	case !hasCode(err, op.NotFound) && !hasCode(err, op.Conflict) && !hasCode(err, op.OutcomeUnknown): // Those say that it was pruned or lost.
 		return err
 	}
 	return nil

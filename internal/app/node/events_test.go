@@ -69,3 +69,35 @@ func TestAStreamCanSpanLostEvents(t *testing.T) {
 	require.IsType(t, &op.Wake{}, seen[1].Body)
 	require.EqualValues(t, oldest, seen[1].Number)
 }
+
+func TestAnEventOfAPrunedInvoiceIsDelivered(t *testing.T) {
+	n, _ := scripted(1, 1, func(group.Index, any) any { return op.Errorf(op.Conflict, "its record has been pruned") })
+	n.cfg.Coordinator = true
+	require.NoError(t, n.completeInvoice(t.Context(), &op.Invoice{}))
+}
+
+func TestACursorThatFollowsTheEventsOfALostShardIsRefused(t *testing.T) {
+	n, _ := scripted(1, 1, func(group.Index, any) any { return &op.EventSpan{} })
+	enough, watch := errors.New("enough"), Watch{Cursor: n.cursor([]place{{}, {}, {10, 1}})}
+	var seen []Event
+	deliver := func(events []Event, _ []byte) error {
+		seen = events
+		return enough
+	}
+	require.True(t, hasCode(n.SubscribeEvents(t.Context(), watch, deliver), op.Invalid))
+	watch.SpanGaps = true
+	require.ErrorIs(t, n.SubscribeEvents(t.Context(), watch, deliver), enough)
+	require.Len(t, seen, 1)
+	require.IsType(t, &Gap{}, seen[0].Body)
+}
+
+func TestADeletionWhoseAnswerWasLostIsDone(t *testing.T) {
+	n, _ := scripted(1, 1, func(_ group.Index, request any) any {
+		if _, ok := request.(*op.GetWebhooks); ok {
+			return &op.Webhooks{Webhooks: []op.Webhook{{Name: "books"}}}
+		}
+		return op.Errorf(op.NotFound, "is not that of a webhook")
+	})
+	require.NoError(t, errOf(n.DeleteWebhook(t.Context(), &op.DeleteWebhook{Name: "books"})))
+	require.True(t, hasCode(errOf(n.DeleteWebhook(t.Context(), &op.DeleteWebhook{Name: "typo"})), op.NotFound))
+}

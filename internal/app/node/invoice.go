@@ -139,7 +139,7 @@ func (n *Node) warnOfHints(ctx context.Context, amount ln.Msat, hints [][]ln.Hop
 
 // writeInvoice gives add its text and the terms in that.
 func (n *Node) writeInvoice(ctx context.Context, r *NewInvoice, add *op.AddInvoice) (warning string, err error) {
-	hints, receivable, err := n.hints(ctx)
+	hints, receivable, err := n.hints(ctx, r.Buy)
 	if err != nil {
 		return "", err
 	}
@@ -216,7 +216,7 @@ func newPreimage(key string, owners *slot.Map) *ln.Preimage {
 
 // hints names the channels that can receive the most, and says how much the first can. A hub gives none: its
 // payers are its peers, and its channels are its customers.
-func (n *Node) hints(ctx context.Context) (hints [][]ln.Hop, receivable ln.Msat, err error) {
+func (n *Node) hints(ctx context.Context, buy *Purchase) (hints [][]ln.Hop, receivable ln.Msat, err error) {
 	if n.cfg.Coordinator {
 		return nil, 0, nil
 	}
@@ -224,15 +224,43 @@ func (n *Node) hints(ctx context.Context) (hints [][]ln.Hop, receivable ln.Msat,
 	if err != nil {
 		return nil, 0, err
 	}
-	for _, c := range channels {
-		if c.Hint.Channel != 0 && len(hints) < invoiceHints {
-			hints, receivable = append(hints, []ln.Hop{c.Hint}), max(receivable, c.Receivable)
+	current, forsaken, err := n.splitForsaken(ctx, channels, buy)
+	if err != nil {
+		return nil, 0, err
+	}
+	for i, c := range slices.Concat(current, forsaken) {
+		if c.Hint.Channel == 0 || len(hints) == invoiceHints {
+			continue
+		}
+		hints = append(hints, []ln.Hop{c.Hint})
+		if i < len(current) || buy == nil {
+			receivable = max(receivable, c.Receivable)
 		}
 	}
 	if len(hints) == 0 && slices.ContainsFunc(channels, func(c op.Channel) bool { return c.HintDue }) {
 		return nil, 0, op.Errorf(op.Unavailable, "the hub has yet to send the fees of the new channel, which the invoice must name")
 	}
 	return hints, receivable, nil
+}
+
+// splitForsaken sets apart the channels that are offline, and whose peer is not the hub that the wallet now uses.
+func (n *Node) splitForsaken(ctx context.Context, channels []op.Channel, buy *Purchase) (current, forsaken []op.Channel, err error) {
+	var hubs []ln.NodeID
+	switch {
+	case buy != nil && buy.Peer != ln.NodeID{}:
+		hubs = append(hubs, buy.Peer)
+	case buy == nil && len(channels) <= invoiceHints: // All are named.
+	case slices.ContainsFunc(channels, func(c op.Channel) bool { return !c.Online }):
+		hubs, err = n.dialled(ctx)
+	}
+	for _, c := range channels {
+		if c.Online || len(hubs) == 0 || slices.Contains(hubs, c.Peer) {
+			current = append(current, c)
+		} else {
+			forsaken = append(forsaken, c)
+		}
+	}
+	return current, forsaken, err
 }
 
 // openChannels puts first those that can receive the most.

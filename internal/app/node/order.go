@@ -76,18 +76,25 @@ func (n *Node) OrderChannel(ctx context.Context, request *op.OrderChannel) (*op.
 	return call[op.ChannelOrder](ctx, n, n.shardOf(r.Peer[:]), &r)
 }
 
-func (n *Node) onlyDialled(ctx context.Context) (ln.NodeID, error) {
+func (n *Node) dialled(ctx context.Context) (dialled []ln.NodeID, _ error) {
 	answers, err := callShards[op.Peers](ctx, n, &op.ListPeers{})
 	if err != nil {
-		return ln.NodeID{}, err
+		return nil, err
 	}
-	var dialled []ln.NodeID
 	for _, a := range answers {
 		for _, p := range a.Peers {
 			if len(p.Addrs) > 0 {
 				dialled = append(dialled, p.ID)
 			}
 		}
+	}
+	return dialled, nil
+}
+
+func (n *Node) onlyDialled(ctx context.Context) (ln.NodeID, error) {
+	dialled, err := n.dialled(ctx)
+	if err != nil {
+		return ln.NodeID{}, err
 	}
 	if len(dialled) == 0 {
 		return ln.NodeID{}, op.BadField("node_id", "must name the hub, since the node dials no peer; connect to the hub first")

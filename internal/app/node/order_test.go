@@ -66,3 +66,22 @@ func TestARepeatWarnsOfTheInvoiceThatItReturns(t *testing.T) {
 		})
 	}
 }
+
+func TestAChannelToAForsakenHubComesLastAndCountsForNoPurchase(t *testing.T) {
+	dead, live := ln.NodeID{1}, ln.NodeID{2}
+	n, _ := scripted(1, 1, func(_ group.Index, request any) any {
+		if _, ok := request.(*op.ListPeers); ok {
+			return &op.Peers{Peers: []op.Peer{{ID: live, Addrs: []string{"hub:9735"}}}}
+		}
+		return &op.Channels{Channels: []op.Channel{
+			{Status: op.ChannelOpen, Peer: dead, Hint: ln.Hop{Node: dead, Channel: 1}, Receivable: 9000},
+			{Status: op.ChannelOpen, Peer: live, Hint: ln.Hop{Node: live, Channel: 2}, Receivable: 1000},
+		}}
+	})
+	for _, buy := range []*Purchase{{}, {Peer: live}} {
+		hints, receivable, err := n.hints(t.Context(), buy)
+		require.NoError(t, err)
+		require.Equal(t, live, hints[0][0].Node)
+		require.EqualValues(t, 1000, receivable)
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"time"
 
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/groups/refusal"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnurl"
@@ -67,9 +68,18 @@ func (n *Node) bindAddress(ctx context.Context, arrived time.Time, key string, r
 		return "", unheard(err)
 	}
 	b := &op.BindKey{Key: key, Salt: bound.Salt, Digest: sha256.Sum256(fmt.Appendf(nil, "lnurl-pay %d %s", r.Amount, r.Address))}
+	kept := sha256.Sum256(b.Digest[:])
 	var obstacle error
 	if len(b.Salt) == 0 {
 		b.Salt, obstacle = n.fetchInvoice(ctx, r)
+	}
+	if format.Active() >= 8 { // 0.4.0 would never give such a key its invoice.
+		b.Former = kept
+	}
+	if obstacle != nil && b.Former == kept && r.Key != "" {
+		if _, err := n.storeBinding(ctx, &op.BindKey{Key: key, Digest: kept, Former: b.Digest}); err != nil {
+			return "", err
+		}
 	}
 	bound, err = callKeyed[op.Bound](ctx, n, arrived, n.shardOf([]byte(key)), b, obstacle)
 	if err != nil {

@@ -149,3 +149,25 @@ func TestAURIsAmountBindsAnInvoiceThatHasNone(t *testing.T) {
 		require.NoError(s.t, paid(m.PayInvoice(ctx, &PayInvoice{Invoice: uri, Amount: 50_000})))
 	})
 }
+
+func TestAKeyWhoseFetchHasFailedPaysNoOtherAddress(t *testing.T) {
+	onStage(t, func(s *stage) {
+		ctx, server, m := s.t.Context(), &addressServer{stage: s, down: true}, s.machine()
+		require.True(s.t, hasCode(paid(server.pay(ctx, m)), op.Unavailable))
+		server.down = false
+		elsewhere := toShop()
+		elsewhere.Address.Path = "/other"
+		require.True(s.t, hasCode(errOf(m.PayAddress(ctx, elsewhere)), op.Conflict))
+		require.NoError(s.t, paid(server.pay(ctx, m)))
+	})
+}
+
+func TestThePaymentOfAnInvoiceIsFoundByItsKey(t *testing.T) {
+	onStage(t, func(s *stage) {
+		ctx, m := s.t.Context(), s.machine()
+		text, err := (&addressServer{stage: s}).Invoice(ctx, nil, 50_000)
+		require.NoError(s.t, err)
+		require.NoError(s.t, paid(m.PayInvoice(ctx, &PayInvoice{Key: "payout-17", Invoice: text})))
+		require.NoError(s.t, paid(m.GetPaymentByKey(ctx, &op.FindKey{Key: "payout-17"})))
+	})
+}

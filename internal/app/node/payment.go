@@ -42,7 +42,11 @@ func (n *Node) pay(ctx context.Context, arrived time.Time, r op.Pay, obstacle er
 
 // payBinding has the key stand for who gets how much. A retry may bring new hints or another fee limit.
 func payBinding(r *op.Pay) *op.BindKey {
-	return binding(r.Key, &op.Pay{Payee: r.Payee, Hash: r.Hash, Amount: r.Amount})
+	b := binding(r.Key, &op.Pay{Payee: r.Payee, Hash: r.Hash, Amount: r.Amount})
+	if r.Keysend == nil {
+		b.Salt = slices.Clone(r.Hash[:])
+	}
+	return b
 }
 
 // checkPay leaves the keys along the route to the switch, which finds a bad one for free when it
@@ -111,7 +115,7 @@ func (n *Node) keysendPreimage(key string, salt []byte) ln.Preimage {
 	return n.ring.Secret("salted keysend preimage", slices.Concat(salt, []byte(key)))
 }
 
-// GetPaymentByKey is GetPayment for the keysend, or the payment to a Lightning address, with an idempotency key.
+// GetPaymentByKey is GetPayment for the payment with an idempotency key.
 func (n *Node) GetPaymentByKey(ctx context.Context, r *op.FindKey) (*op.Payment, error) {
 	if err := checkKey(r.Key); err != nil {
 		return nil, err
@@ -120,13 +124,18 @@ func (n *Node) GetPaymentByKey(ctx context.Context, r *op.FindKey) (*op.Payment,
 	if err != nil {
 		return nil, err
 	}
-	fetched, _ := decodeInvoice(string(bound.Salt))
-	if fetched == nil {
+	var hash ln.Hash
+	switch fetched, _ := decodeInvoice(string(bound.Salt)); {
+	case fetched != nil:
+		hash = fetched.Hash
+	case len(bound.Salt) == len(hash):
+		hash = ln.Hash(bound.Salt)
+	default:
 		return n.GetPayment(ctx, &op.GetPayment{Hash: n.keysendPreimage(r.Key, bound.Salt).Hash()})
 	}
-	payment, err := n.GetPayment(ctx, &op.GetPayment{Hash: fetched.Hash})
+	payment, err := n.GetPayment(ctx, &op.GetPayment{Hash: hash})
 	if err == nil && payment.Key != r.Key { // A server may give one invoice twice.
-		return nil, op.Errorf(op.Conflict, "this key has paid nothing, and its invoice's payment %v belongs to another key", fetched.Hash)
+		return nil, op.Errorf(op.Conflict, "this key has paid nothing, and its invoice's payment %v belongs to another key", hash)
 	}
 	return payment, err
 }

@@ -4,7 +4,9 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"slices"
 
 	"harborlane.example/spliced/internal/app/webhook"
 	"harborlane.example/spliced/internal/groups/group"
@@ -24,7 +26,15 @@ func (n *Node) CreateWebhook(ctx context.Context, w *op.Webhook) (*op.Webhook, e
 
 // DeleteWebhook ends a webhook's deliveries.
 func (n *Node) DeleteWebhook(ctx context.Context, r *op.DeleteWebhook) (*op.Done, error) {
-	return call[op.Done](ctx, n, group.Control, r)
+	all, err := n.GetWebhooks(ctx, &op.GetWebhooks{})
+	if err != nil {
+		return nil, err
+	}
+	done, err := call[op.Done](ctx, n, group.Control, r)
+	if hasCode(err, op.NotFound) && slices.ContainsFunc(all.Webhooks, func(w op.Webhook) bool { return w.Name == r.Name }) {
+		return &op.Done{}, nil // The call was repeated after its answer was lost.
+	}
+	return done, err
 }
 
 // GetWebhooks returns them all.
@@ -42,17 +52,24 @@ func (n *Node) WebhookSecret(w *op.Webhook) webhook.Secret {
 type WebhookBody func(*op.Webhook, *Event) ([]byte, error)
 
 // DeliverWebhooks posts events whenever this machine leads the control group, until ctx ends. Call it once.
-func (n *Node) DeliverWebhooks(ctx context.Context, body WebhookBody) {
-	n.webhooks.Run(ctx, webhookSource{n, body})
+// A webhook that has an Issuer gets them only while that is among the issuers.
+func (n *Node) DeliverWebhooks(ctx context.Context, issuers []uint64, body WebhookBody) {
+	n.webhooks.Run(ctx, webhookSource{n, issuers, body})
 }
 
 // webhookSource implements webhook.Source.
 type webhookSource struct {
-	node *Node
-	body WebhookBody
+	node    *Node
+	issuers []uint64
+	body    WebhookBody
 }
 
+var errRotated = errors.New("the admin token that created it has been rotated; create it again to go on, or delete it")
+
 func (s webhookSource) Follow(ctx context.Context, w *op.Webhook, cursor []byte, deliver func([]webhook.Message, []byte) error) error {
+	if w.Issuer != 0 && len(s.issuers) > 0 && !slices.Contains(s.issuers, w.Issuer) {
+		return errRotated
+	}
 	// The stream's other readers may deliver once more after a failure, with a cursor that is past the events which failed.
 	var failure error
 	return s.node.SubscribeEvents(ctx, Watch{Cursor: cursor, SpanGaps: true}, func(events []Event, cursor []byte) error {

@@ -63,6 +63,9 @@ func (s *sender) update(change func(*op.WebhookProgress)) {
 	s.progress.Store(&progress)
 }
 
+// unread begins a Failure that is not the endpoint's.
+const unread = "no events are read: "
+
 func (s *sender) follow(ctx context.Context) {
 	for {
 		err := s.source.Follow(ctx, s.hook, s.progress.Load().Cursor, func(messages []Message, cursor []byte) error {
@@ -71,13 +74,17 @@ func (s *sender) follow(ctx context.Context) {
 					return ctx.Err()
 				}
 			}
-			s.update(func(p *op.WebhookProgress) { p.Cursor = cursor })
+			s.update(func(p *op.WebhookProgress) {
+				if p.Cursor = cursor; strings.HasPrefix(p.Failure, unread) {
+					p.Failure, p.FailingSince = "", time.Time{}
+				}
+			})
 			return nil
 		})
 		if !sleep(ctx, firstRetry) {
 			return
 		}
-		s.log.Warn("cannot read the events for a webhook; trying again", "error", err)
+		s.noteFailure("cannot read the events for a webhook; trying again", fmt.Errorf("%s%w", unread, err))
 	}
 }
 
@@ -90,7 +97,7 @@ func (s *sender) deliver(ctx context.Context, m Message) bool {
 			return true
 		}
 		if ctx.Err() == nil {
-			s.noteFailure(err)
+			s.noteFailure("a webhook's endpoint has not accepted an event; trying again", err)
 			sleep(ctx, wait)
 		}
 	}
@@ -98,9 +105,9 @@ func (s *sender) deliver(ctx context.Context, m Message) bool {
 }
 
 // noteFailure bounds the text, which may quote the endpoint.
-func (s *sender) noteFailure(err error) {
+func (s *sender) noteFailure(line string, err error) {
 	failure := strings.ToValidUTF8(fmt.Sprintf("%.200s", err), "")
-	s.log.Warn("a webhook's endpoint has not accepted an event; trying again", "error", failure)
+	s.log.Warn(line, "error", failure)
 	s.update(func(p *op.WebhookProgress) {
 		if p.Failure == "" {
 			p.FailingSince = time.Now()

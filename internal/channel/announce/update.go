@@ -51,11 +51,11 @@ func (a Announcer) update(l Listing, anew bool) (signed bool, wake time.Time) {
 		next.Max = min(next.Max, a.Proof.Capacity.Msat())
 	}
 	refreshAt := func() time.Time { return time.Unix(int64(a.Terms.Timestamp), 0).Add(RefreshAfter) }
-	if anew || next != a.Terms || !l.Closing && !now.Before(refreshAt()) {
+	if anew || next != a.Terms || lnwire.Postdated(a.Terms.Timestamp, now) || !l.Closing && !now.Before(refreshAt()) {
 		if a.Undated {
 			return false, now.Add(undatedRetry)
 		}
-		next.Timestamp = max(uint32(now.Unix()), a.Terms.Timestamp+1)
+		next.Timestamp = lnwire.NextTimestamp(a.Terms.Timestamp, now)
 		a.Terms, a.session.told, signed = next, false, true
 		a.Signature = a.Node.Sign(a.Node.Ring.NodeKey(), a.signedUpdate().SigHash())
 	}

@@ -22,11 +22,11 @@ func (c *control) announceNode(anew bool) {
 	if stored := c.env.Get(key); stored != nil {
 		last := codec.Stored[letters.NodeAnnounced](stored).Message()
 		m.Timestamp = last.Timestamp
-		if !anew && m.SigHash() == last.SigHash() {
+		if !anew && m.SigHash() == last.SigHash() && !lnwire.Postdated(last.Timestamp, c.env.Now()) {
 			return
 		}
 	}
-	m.Timestamp = max(uint32(c.env.Now().Unix()), m.Timestamp+1)
+	m.Timestamp = lnwire.NextTimestamp(m.Timestamp, c.env.Now())
 	c.env.Curve().Sign(c.Ring.NodeKey(), m.SigHash(), &m.Signature)
 	c.env.Curve().Wait()
 	letter := &letters.NodeAnnounced{Encoded: lnwire.Encode(nil, m)}

@@ -169,7 +169,7 @@ func (c *control) Step(events []any) (wake time.Time) {
 		wake = group.Sooner(wake, group.Sooner(c.wallet.Lender.CutForCloses(), c.wallet.Overdue(c.askLapse)))
 		c.offerSwapIn()
 	}
-	wake = group.Sooner(wake, c.moves.Tick())
+	wake = group.Sooner(wake, group.Sooner(c.moves.Tick(), c.tokens.Tick()))
 	c.recountLoans()
 	c.blocks.Rewatch()
 	return group.Sooner(wake, c.box.Flush())

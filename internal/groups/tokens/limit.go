@@ -45,6 +45,9 @@ func (r *Registry) reserve(t *op.Token, c *charge, call *op.AuditRecord, most ln
 		return nil
 	}
 	more, left := max(most-c.Amount, 0), t.DailyLimit-t.Spent
+	if more > left && r.expiring {
+		return op.Errorf(op.Busy, "the charges that have lapsed are still being cleared")
+	}
 	if more > left {
 		return op.Errorf(op.LimitExceeded, "the call could cost %d msat with its fee limit, and the %s token has %d msat left of its %d for 24 hours",
 			most, t.Name, left+c.Amount, t.DailyLimit)
@@ -52,20 +55,26 @@ func (r *Registry) reserve(t *op.Token, c *charge, call *op.AuditRecord, most ln
 	t.Spent += more
 	r.save(t)
 
-	if !c.At.IsZero() {
-		r.env.Delete(chargeTimeKey(c.At, call.Charge))
-	}
-	c.At, c.Amount, c.Open = r.env.Now(), c.Amount+more, append(c.Open, call.ID)
+	c.Amount, c.Open = c.Amount+more, append(c.Open, call.ID)
 	if len(c.Open) > maxOpenCalls {
 		c.Open, c.Unsure = c.Open[1:], true
 	}
-	dated := chargeTimeKey(c.At, call.Charge)
+	r.date(call.Charge, c, r.env.Now())
+	return nil
+}
+
+// date stores a charge, which counts for a Window from that time.
+func (r *Registry) date(id []byte, c *charge, at time.Time) {
+	if !c.At.IsZero() {
+		r.env.Delete(chargeTimeKey(c.At, id))
+	}
+	c.At = at
+	dated := chargeTimeKey(at, id)
 	r.env.Put(dated, []byte{1})
-	r.env.Put(chargeKey(call.Charge), codec.Marshal(c))
-	if bytes.Compare(dated, r.oldestCharge) < 0 { // The clock has been set back.
+	r.env.Put(chargeKey(id), codec.Marshal(c))
+	if bytes.Compare(dated, r.oldestCharge) < 0 {
 		r.oldestCharge = dated
 	}
-	return nil
 }
 
 // settle corrects a charge when one of its calls has ended. A failure frees it only if no other call can have spent it, or still can.
@@ -127,4 +136,39 @@ func (r *Registry) expireCharges() {
 	for _, id := range expired {
 		r.dropCharge(id, load[charge](r.env, chargeKey(id)))
 	}
+	r.expiring = len(expired) == maxExpired
+	r.redateCharges()
+}
+
+// redateCharges gives the present date to those that a fast clock has dated, which would count until then.
+func (r *Registry) redateCharges() {
+	now := r.env.Now()
+	if now.Sub(r.redated).Abs() < time.Hour {
+		return
+	}
+	from := chargeTimeKey(now.Add(Window), nil)
+	var ahead [][]byte
+	r.env.Scan([]byte(keyspace.ChargeTimes), from, func(key, _ []byte) bool {
+		ahead = append(ahead, bytes.Clone(key[len(from):]))
+		return len(ahead) < maxExpired
+	})
+	for _, id := range ahead {
+		r.date(id, load[charge](r.env, chargeKey(id)), now)
+	}
+	if len(ahead) < maxExpired {
+		r.redated = now
+	}
+}
+
+// Tick clears lapsed charges a batch at a time, and returns when it next should.
+func (r *Registry) Tick() (wake time.Time) {
+	now := r.env.Now()
+	if r.expiring || now.Sub(r.expired).Abs() >= time.Hour {
+		r.expired = now
+		r.expireCharges()
+	}
+	if r.expiring {
+		return now
+	}
+	return wake
 }

@@ -19,6 +19,9 @@ type Registry struct {
 	env group.Env
 	// oldestCharge is a key below which ChargeTimes is empty. It spares each call a scan over deleted keys.
 	oldestCharge []byte
+	// expiring says that lapsed charges may be left. expired and redated are when those were last looked for.
+	expiring         bool
+	expired, redated time.Time
 }
 
 // Open returns the control group's Registry.

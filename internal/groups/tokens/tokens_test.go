@@ -36,7 +36,7 @@ func newScene(t *testing.T, seed uint64) *scene {
 			for _, e := range events {
 				require.True(t, r.Call(e.(*group.Call)))
 			}
-			return time.Time{}
+			return r.Tick()
 		})
 	})
 	s.token = s.control.Ask(&op.CreateToken{Token: op.Token{Name: "shop", DailyLimit: limit, Expires: s.Now().AddDate(1, 0, 0)}}).(*op.Token)
@@ -216,4 +216,27 @@ func TestTheAuditLogIsPagedFilteredAndPruned(t *testing.T) {
 		q.After = s.control.Ask(new(q)).(*op.Pruning).Next
 	}
 	require.Equal(t, []uint64{count - 1, count - 2}, list(op.ListAuditLog{}))
+}
+
+func TestNoLapsedChargeRefusesACallForGood(t *testing.T) {
+	s := newScene(t, 1)
+	for i := range 3 * maxExpired {
+		s.begin(fmt.Sprint(i), 0)
+	}
+	s.Skip(time.Second)
+	s.begin("last", limit)
+	s.Skip(Window + time.Second)
+	require.Equal(t, op.Busy, s.refusal(s.newCall("next", limit)))
+	s.Advance(time.Second)
+	s.begin("next", limit)
+}
+
+func TestAChargeThatAFastClockHasDatedLapsesADayAfterThatIsNoticed(t *testing.T) {
+	s := newScene(t, 1)
+	s.Skip(300 * Window)
+	s.begin("a", limit)
+	s.Skip(-300 * Window)
+	require.Equal(t, limit, s.spent())
+	s.Skip(Window + time.Second)
+	require.Zero(t, s.spent())
 }

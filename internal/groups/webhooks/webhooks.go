@@ -79,6 +79,7 @@ func (r *Registry) announce() {
 func (r *Registry) create(w op.Webhook) any {
 	switch old := r.load(w.Name); {
 	case old != nil && old.URL == w.URL && slices.Equal(old.Events, w.Events):
+		r.reissue(old, w.Issuer)
 		return old
 	case old != nil:
 		return &op.Error{Code: op.Conflict, Field: "name", Message: "is that of a webhook with another URL or other events"}
@@ -89,6 +90,19 @@ func (r *Registry) create(w op.Webhook) any {
 	r.save(&w)
 	r.announce()
 	return &w
+}
+
+// reissue hands a webhook to another admin token. The last one could read its secret, so that changes.
+func (r *Registry) reissue(w *op.Webhook, issuer uint64) {
+	if issuer == 0 || issuer == w.Issuer {
+		return
+	}
+	if w.Issuer != 0 {
+		w.Nonce = r.env.Rand().Uint64()
+	}
+	w.Issuer, w.Lease = issuer, r.env.Rand().Uint64()
+	r.save(w)
+	r.announce()
 }
 
 func (r *Registry) delete(name string) any {

@@ -4,6 +4,7 @@ package owngossip
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/ln"
@@ -14,9 +15,10 @@ import (
 type Log []lnwire.Message
 
 // Add returns an error unless each message is well signed, and an update follows its announcement and is dated after the last.
-func (l *Log) Add(node ln.NodeID, messages ...lnwire.Message) (err error) {
+// That does not count if it is too far ahead of now, the true time, for anybody to hold it.
+func (l *Log) Add(node ln.NodeID, now time.Time, messages ...lnwire.Message) (err error) {
 	for _, m := range messages {
-		if !l.allows(node, m) {
+		if !l.allows(node, now, m) {
 			err = fmt.Errorf("other nodes would drop its %v: %+v", m.Type(), m)
 		}
 		*l = append(*l, m)
@@ -24,7 +26,7 @@ func (l *Log) Add(node ln.NodeID, messages ...lnwire.Message) (err error) {
 	return err
 }
 
-func (l Log) allows(node ln.NodeID, message lnwire.Message) bool {
+func (l Log) allows(node ln.NodeID, now time.Time, message lnwire.Message) bool {
 	switch m := message.(type) {
 	case *lnwire.ChannelAnnouncement:
 		signed := func(i int) bool {
@@ -38,7 +40,7 @@ func (l Log) allows(node ln.NodeID, message lnwire.Message) bool {
 		})
 		last := l.Update(m.ShortID)
 		return announced && curve.Verify(node, m.SigHash(), m.Signature) && m.MessageFlags&lnwire.UpdateDontForward == 0 &&
-			(last == nil || last.Timestamp < m.Timestamp || last.Signature == m.Signature)
+			(last == nil || last.Timestamp < m.Timestamp || last.Signature == m.Signature || lnwire.Postdated(last.Timestamp, now))
 	case *lnwire.NodeAnnouncement:
 		return curve.Verify(node, m.SigHash(), m.Signature)
 	}

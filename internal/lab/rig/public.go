@@ -30,7 +30,7 @@ func (n *Node) describe() *lnwire.NodeAnnouncement {
 }
 
 func (n *Node) announce(messages ...lnwire.Message) {
-	if err := n.Gossip.Add(n.ID, messages...); err != nil {
+	if err := n.Gossip.Add(n.ID, n.world.Now(), messages...); err != nil {
 		n.world.T.Errorf("%s: %v", n.Name, err)
 	}
 }

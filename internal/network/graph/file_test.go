@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 )
 
@@ -35,6 +36,26 @@ func TestARestartReadsTheFileAndDropsWhatClosedMeanwhile(t *testing.T) {
 		again, err := os.ReadFile(path)
 		require.NoError(w, err)
 		require.True(w, bytes.Equal(written, again), "what was read is not written again")
+	})
+}
+
+func TestARestartKeepsAChannelThatMayBeSplicing(t *testing.T) {
+	inWorld(t, func(w *world) {
+		path, channels := filepath.Join(w.TempDir(), "gossip"), w.line(2)
+		g := w.start(inFile(path))
+		w.teach(g, channels...)
+		w.wait(time.Minute)
+		w.mine(channels[0])
+		w.wait(time.Minute)
+		g.Close()
+		w.locked(func() { w.readers = nil })
+		g = w.start(inFile(path))
+		w.wait(time.Minute)
+		require.Len(w, all(g), 2)
+		for range spentDepth {
+			w.mine()
+		}
+		require.Equal(w, []ln.ShortID{channels[1].ID}, idsOf(g))
 	})
 }
 

@@ -179,6 +179,31 @@ func TestOutputIsPacedForEachPeerAndForTheMachine(t *testing.T) {
 	})
 }
 
+func TestStrangersThatHaveLeftHoldUpNoGossip(t *testing.T) {
+	inWorld(t, func(w *world) {
+		g := w.start()
+		w.teach(g, w.line(5)...)
+		query := &lnwire.QueryShortChannelIDs{Chain: graphtest.Chain, ShortIDs: idsOf(g)}
+		for range 20 {
+			var conns []*conn
+			for range 100 {
+				c := connect(g, carol)
+				c.say(query)
+				conns = append(conns, c)
+			}
+			w.wait(0)
+			for _, c := range conns {
+				g.Left(c)
+				w.wait(0)
+			}
+		}
+		honest := connect(g, dave)
+		honest.say(query)
+		w.wait(time.Second)
+		require.Len(w, heard[*lnwire.ReplyShortChannelIDsEnd](honest), 1)
+	})
+}
+
 func TestACongestedLinkGetsTheLatestOnceItClears(t *testing.T) {
 	inWorld(t, func(w *world) {
 		g := w.start()

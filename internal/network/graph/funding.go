@@ -130,6 +130,9 @@ func (f *fundings) await(r received) {
 	if f.channel(m.ShortID) == nil {
 		f.blocks[height].channels[m.ShortID] = &awaitedChannel{since: time.Now()}
 	}
+	if r.due = height <= f.deepEnough(); r.due {
+		r.from.due.Add(1)
+	}
 	f.hold(&f.channel(m.ShortID).announcements, r)
 	for _, id := range m.Nodes {
 		if f.nodes[id] == nil {
@@ -149,6 +152,9 @@ func (f *fundings) remove(id ln.ShortID) (announcements, dependents []received) 
 	}
 	announcements, dependents = f.release(&c.announcements), f.release(&c.updates)
 	for _, r := range announcements {
+		if r.due {
+			r.from.due.Add(-1)
+		}
 		for _, end := range r.decoded.(*lnwire.ChannelAnnouncement).Nodes {
 			n := f.nodes[end]
 			n.channels--
@@ -161,9 +167,11 @@ func (f *fundings) remove(id ln.ShortID) (announcements, dependents []received) 
 	return announcements, dependents
 }
 
+func (f *fundings) deepEnough() (height int32) { return f.graph.cfg.Blocks.Tip().Height - minDepth + 1 }
+
 // lookUp starts as many look-ups as may run.
 func (f *fundings) lookUp(ctx context.Context) {
-	deepEnough, now := f.graph.cfg.Blocks.Tip().Height-minDepth+1, time.Now()
+	deepEnough, now := f.deepEnough(), time.Now()
 	for height, b := range f.blocks {
 		if f.lookups == maxLookups {
 			return
@@ -211,10 +219,10 @@ func (f *fundings) compare(r received, funding chain.PlacedOutput) {
 	m := r.decoded.(*lnwire.ChannelAnnouncement)
 	switch {
 	case funding.NoTransaction:
-		f.graph.store.Checked(m.ShortID, false)
+		f.graph.store.Checked(m.ShortID, false, m.ShortID.Height())
 		f.graph.reject(r)
 	case !funding.Unspent:
-		f.graph.store.Checked(m.ShortID, false)
+		f.graph.store.Checked(m.ShortID, false, m.ShortID.Height())
 		f.graph.counts.ignored.Add(1)
 		r.from.penalize(closedPenalty)
 	case !bytes.Equal(funding.Script, bolt3.FundingOutput(m.FundingKeys[0], m.FundingKeys[1])):

@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
-	"golang.org/x/time/rate"
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/ln"
@@ -67,7 +66,8 @@ type Graph struct {
 	arrived bell.Bell
 	// querying has a place for each peer whose answer we may be waiting for.
 	querying chan struct{}
-	output   *rate.Limiter
+
+	toRouters, toStrangers sharedOutput
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -89,7 +89,7 @@ func Start(cfg Config) *Graph {
 	routes := route.NewGraph(cfg.Self)
 	g := &Graph{
 		cfg: cfg, store: newStore(&cfg, routes), inboxes: map[ln.NodeID]*inbox{}, own: newInbox(cfg.Self, cfg.Log), arrived: bell.New(),
-		querying: make(chan struct{}, maxQuerying), output: rate.NewLimiter(machineOutputRate, outputBurst), links: map[peer.GossipLink]*link{},
+		querying: make(chan struct{}, maxQuerying), toRouters: newSharedOutput(), toStrangers: newSharedOutput(), links: map[peer.GossipLink]*link{},
 	}
 	g.router = newRouter(routes, &g.synced, cfg.RoutingPeers)
 	for _, id := range cfg.RoutingPeers {

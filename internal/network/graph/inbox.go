@@ -36,6 +36,7 @@ type received struct {
 	decoded lnwire.Message // nil until it leaves the queue
 	from    *inbox
 	origin  origin
+	due     bool // It counts in from.due.
 }
 
 // weight is how many messages it counts for while it waits for the chain.
@@ -49,6 +50,8 @@ type inbox struct {
 	rate *rate.Limiter
 	// held counts its messages that wait for the chain.
 	held atomic.Int32
+	// due counts those of them that are announcements of channels deep enough to be looked up.
+	due atomic.Int32
 	// lost says that some were dropped, so that the peer should be queried again.
 	lost atomic.Bool
 	// missing has channels that the peer seems to know, and we do not.

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"harborlane.example/spliced/internal/ln"
@@ -14,7 +15,8 @@ import (
 )
 
 const (
-	// Gossip leaves at up to these many bytes a second, in writes of about writeSize.
+	// Gossip leaves at up to these many bytes a second, in writes of about writeSize. The machine's rate holds
+	// once for its routing peers, and once for all others.
 	linkOutputRate    = 1_000_000
 	machineOutputRate = 4_000_000
 	writeSize         = 16 << 10
@@ -199,5 +201,27 @@ func (l *link) pace(size int) error {
 	if err := l.output.WaitN(l.ctx, size); err != nil {
 		return err
 	}
-	return l.graph.output.WaitN(l.ctx, size)
+	if l.inbox != nil {
+		return l.graph.toRouters.wait(l.ctx, size)
+	}
+	return l.graph.toStrangers.wait(l.ctx, size)
+}
+
+// sharedOutput is a rate that links take in turn. Only the first in the queue has a reservation, since one that is
+// cancelled is not refunded while others stand behind it, and links that have ended would leave a debt.
+type sharedOutput struct {
+	turn *semaphore.Weighted
+	rate *rate.Limiter
+}
+
+func newSharedOutput() sharedOutput {
+	return sharedOutput{semaphore.NewWeighted(1), rate.NewLimiter(machineOutputRate, outputBurst)}
+}
+
+func (o sharedOutput) wait(ctx context.Context, size int) error {
+	if err := o.turn.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer o.turn.Release(1)
+	return o.rate.WaitN(ctx, size)
 }

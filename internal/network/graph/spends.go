@@ -59,7 +59,7 @@ func (g *Graph) checkFundings(height int32) {
 		return
 	}
 	for i, id := range ids {
-		g.store.Checked(id, outputs[i].Unspent)
+		g.store.Checked(id, outputs[i].Unspent, height)
 	}
 }
 
@@ -78,12 +78,15 @@ func (s *store) Unchecked(height int32) (ids []ln.ShortID, fundings []wire.OutPo
 	return ids, fundings
 }
 
-// Checked takes the chain's word on a funding. A channel that was spent at an unknown height goes at once.
-func (s *store) Checked(id ln.ShortID, unspent bool) {
+// Checked takes the chain's word on a funding, as of a height or later. A channel that was spent at an unknown height goes at once.
+func (s *store) Checked(id ln.ShortID, unspent bool, height int32) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.unchecked, id)
 	if unspent {
+		if c := s.channels[id]; c != nil && c.spentAt != 0 && c.spentAt <= height { // A reorg has undone what the file says.
+			c.spentAt, s.closed = 0, recentIDs{}
+		}
 		return
 	}
 	s.closed.add(id)
@@ -99,12 +102,21 @@ func (s *store) Connect(b *chain.Block) {
 	for _, tx := range b.Txs {
 		for _, in := range tx.TxIn {
 			if c := s.byFunding[in.PreviousOutPoint]; c != nil {
-				c.spentAt = b.Height
-				s.closed.add(c.id)
+				c.spentAt = 0 // The chain overrules the file.
+				s.spend(c.id, b.Height, newOrigin())
 			}
 		}
 	}
 	s.removeIf(func(c *channel) bool { return c.spentAt != 0 && b.Height-c.spentAt >= spentDepth })
+}
+
+// spend has the file and the other machines told too, since the chain server cannot say when an output was spent.
+func (s *store) spend(id ln.ShortID, height int32, from origin) {
+	if c := s.channels[id]; c != nil && c.spentAt == 0 {
+		c.spentAt, c.announcement.origin = height, from
+		s.closed.add(id)
+		s.sequence.publish(&c.announcement)
+	}
 }
 
 // Undo takes back the blocks from a height on.

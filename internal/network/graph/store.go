@@ -7,15 +7,15 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/network/route"
 )
 
 const (
-	// staleAfter is the age at which an update is forgotten, and maxAhead how far in the future a timestamp may be.
+	// staleAfter is the age at which an update is forgotten.
 	staleAfter = 14 * 24 * time.Hour
-	maxAhead   = 24 * time.Hour
 	// One direction or node may change changeBurst times at once, and then once in changeSeconds. Faster changes
 	// are used here at once, but only the newest is passed on, when its turn comes.
 	changeBurst   = 10
@@ -77,7 +77,7 @@ func newStore(cfg *Config, routes *route.Graph) *store {
 func (s *store) now() uint32 { return uint32(s.cfg.Date().Unix()) }
 
 func (s *store) tooFarAhead(timestamp uint32) bool {
-	return time.Unix(int64(timestamp), 0).Sub(s.cfg.Date()) > maxAhead
+	return lnwire.Postdated(timestamp, s.cfg.Date())
 }
 
 func stale(timestamp, now uint32) bool {
@@ -94,12 +94,17 @@ type record struct {
 	// Funding and Capacity come with a channel_announcement.
 	Funding  wire.OutPoint `cbor:"2,keyasint,omitzero"`
 	Capacity ln.Sat        `cbor:"3,keyasint,omitzero"`
+	// SpentAt does too, from format 8 on. The announcement is then repeated when its funding is spent.
+	SpentAt int32 `cbor:"4,keyasint,omitzero"`
 }
 
 // Put reports whether a record was news. decoded is its message.
 func (s *store) Put(r record, decoded lnwire.Message, from origin) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if m, ok := decoded.(*lnwire.ChannelAnnouncement); ok && r.SpentAt != 0 {
+		defer s.spend(m.ShortID, r.SpentAt, from)
+	}
 	if !s.isNews(decoded) {
 		return false
 	}
@@ -143,12 +148,17 @@ func (s *store) isNews(decoded lnwire.Message) bool {
 		return s.channels[m.ShortID] == nil && !s.closed.has(m.ShortID)
 	case *lnwire.ChannelUpdate:
 		c := s.channels[m.ShortID]
-		return c != nil && m.Timestamp > c.updates[side(m)].timestamp && s.timely(m.Timestamp) && (c.spentAt == 0 || m.Disabled())
+		return c != nil && s.replaces(m.Timestamp, &c.updates[side(m)]) && s.timely(m.Timestamp) && (c.spentAt == 0 || m.Disabled())
 	case *lnwire.NodeAnnouncement:
 		n := s.nodes[m.Node]
-		return (n == nil || m.Timestamp > n.announcement.timestamp) && !s.tooFarAhead(m.Timestamp)
+		return (n == nil || s.replaces(m.Timestamp, &n.announcement)) && !s.tooFarAhead(m.Timestamp)
 	}
 	return false
+}
+
+// replaces also holds if the old message was taken while our clock was far ahead.
+func (s *store) replaces(timestamp uint32, old *message) bool {
+	return timestamp > old.timestamp || s.tooFarAhead(old.timestamp)
 }
 
 // side says which of a channel's ends has made an update.
@@ -264,6 +274,9 @@ func (s *store) Records(after cursor, reader origin) (records []record, next cur
 		r := record{Message: m.data}
 		if m.kind() == lnwire.TypeChannelAnnouncement {
 			r.Funding, r.Capacity = m.channel.funding, m.channel.capacity
+			if format.Active() >= 8 {
+				r.SpentAt = m.channel.spentAt
+			}
 		}
 		if m.origin != reader {
 			records = append(records, r)

@@ -73,7 +73,10 @@ func (l *link) compare() error {
 			return err
 		}
 	}
-	if !l.inbox.lost.Load() && !l.inbox.muted() {
+	if !l.graph.synced.Load() { // A slow chain server must not pass for an empty network.
+		l.waitUntil(func() bool { return l.inbox.due.Load() == 0 })
+	}
+	if !l.inbox.lost.Load() && !l.inbox.muted() && l.ctx.Err() == nil {
 		l.graph.synced.Store(true)
 	}
 	return nil

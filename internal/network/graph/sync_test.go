@@ -196,3 +196,19 @@ func TestAQueryGetsEachMessageOnceAndOnlyThoseFlagged(t *testing.T) {
 		require.Equal(w, []lnwire.Message{gossip[2], gossip[3], end}, heard[lnwire.Message](peer))
 	})
 }
+
+func TestAGraphIsNotSyncedWhileItsChannelsWaitForTheChainServer(t *testing.T) {
+	inWorld(t, func(w *world) {
+		theirs := w.start(as(alice))
+		w.teach(theirs, w.line(5)...)
+		w.locked(func() { w.down = true })
+		g := w.start()
+		join(g, theirs)
+		w.wait(time.Minute)
+		require.False(w, g.Status().Synced)
+		w.locked(func() { w.down = false })
+		w.wait(time.Minute)
+		require.True(w, g.Status().Synced)
+		require.Len(w, all(g), 5)
+	})
+}

@@ -1,0 +1,49 @@
+package api
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "harborlane.example/spliced/proto/spliced/v1"
+)
+
+func TestAWebhookStopsWithTheAdminTokenThatMadeIt(t *testing.T) {
+	const stolen = "the-old-admin-token"
+	_, n := startHub(t)
+	ctx, url := t.Context(), serveWith(t, n, token, stolen)
+	admin, request := NewClient(url, token, nil), &pb.CreateWebhookRequest{Name: "books", Url: "http://127.0.0.1:1/?key=secret", Events: []string{"wake"}}
+	old, err := NewClient(url, stolen, nil).CreateWebhook(ctx, request)
+	require.NoError(t, err)
+	go DeliverWebhooks(ctx, n, token)
+	stopped := func() bool {
+		all, err := admin.GetWebhooks(ctx, &pb.GetWebhooksRequest{})
+		return err == nil && all.Webhooks[0].Failure != ""
+	}
+	require.Eventually(t, stopped, time.Minute, 20*time.Millisecond)
+
+	renewed, err := admin.CreateWebhook(ctx, request)
+	require.NoError(t, err)
+	require.NotEqual(t, old.Secret, renewed.Secret)
+	require.Eventually(t, func() bool { return !stopped() }, time.Minute, 20*time.Millisecond)
+
+	seen, err := NewClient(url, unlimitedToken(t, admin, "reader", "read-only"), nil).GetWebhooks(ctx, &pb.GetWebhooksRequest{})
+	require.NoError(t, err)
+	require.NotContains(t, seen.Webhooks[0].Url, "secret")
+}
+
+func TestABackupIsRecorded(t *testing.T) {
+	_, n := startHub(t)
+	url := serveWith(t, n, token)
+	admin := NewClient(url, token, nil)
+	backup, err := NewClient(url, unlimitedToken(t, admin, "offsite", "Backup"), nil).Backup(t.Context(), &pb.BackupRequest{})
+	require.NoError(t, err)
+	for backup.Receive() {
+		require.NotEmpty(t, backup.Msg().Data)
+	}
+	require.Eventually(t, func() bool {
+		log, err := admin.ListAuditLog(t.Context(), &pb.ListAuditLogRequest{TokenName: "offsite"})
+		return err == nil && len(log.Records) == 1 && log.Records[0].Method == "Backup"
+	}, time.Minute, 20*time.Millisecond)
+}
