@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -50,7 +51,7 @@ func TestEveryMessageThatCostsAStrangerNothingIsPaced(t *testing.T) {
 		count int
 	}{
 		"an error for all channels": {&lnwire.Error{Data: []byte("no")}, 2000},
-		"a long request":            {&lnwire.LSPS{JSON: bytes.Repeat([]byte{' '}, 4000)}, 600},
+		"a long request":            {&lnwire.LSPS{JSON: bytes.Repeat([]byte{' '}, 1000)}, 600},
 		"an update":                 {&lnwire.ChannelUpdate{ShortID: 1}, 45_000},
 		"a warning":                 {&lnwire.Warning{}, 45_000},
 		"a backup":                  {&lnwire.PeerStorage{Blob: make([]byte, 60_000)}, 1000},
@@ -86,7 +87,7 @@ func TestACrowdOfStrangersSharesOnePace(t *testing.T) {
 		return x.From(hub)
 	}
 	for range 30 { // Each stays within its own credit.
-		send(slices.Repeat([]lnwire.Message{&lnwire.LSPS{JSON: bytes.Repeat([]byte{' '}, 4000)}}, 400)...)
+		send(slices.Repeat([]lnwire.Message{&lnwire.LSPS{JSON: bytes.Repeat([]byte{' '}, 1000)}}, 400)...)
 	}
 	newcomer := send(&lnwire.AskHeight{}, &lnwire.AskHeight{}, &lnwire.AskHeight{})
 	w.Advance(time.Second)
@@ -97,6 +98,22 @@ func TestACrowdOfStrangersSharesOnePace(t *testing.T) {
 	w.Must(0 < answered && answered < 3100, "about a quarter of the requests have been read", answered)
 	rig.Equal(w, "answers to a newcomer, who takes its turns", len(rig.Sent[*lnwire.Height](newcomer)), 3)
 	phones[0].Pay(phones[1], some).Succeeds()
+}
+
+func TestAStrangersCreditIsNotSpentInOneStep(t *testing.T) {
+	t.Parallel()
+	w, hub, _ := rig.Star(t, 1, 1, rig.Options{Shards: 1})
+	stranger := w.Node("stranger", rig.Options{})
+	x := w.Connect(stranger, hub)
+	w.Run()
+	x.From(hub).Hold()
+	x.From(stranger).Slip(slices.Repeat([]lnwire.Message{&lnwire.LSPS{JSON: bytes.Repeat([]byte{' '}, 1000)}}, 400)...)
+	for len(rig.Sent[*lnwire.LSPS](x.From(hub))) == 0 {
+		w.Must(w.Sim.Turn(), "the hub answers")
+	}
+	w.Must(len(rig.Sent[*lnwire.LSPS](x.From(hub))) < 40, "a few at a time")
+	w.Run()
+	rig.Equal(w, "answers", len(rig.Sent[*lnwire.LSPS](x.From(hub))), 400)
 }
 
 func TestConnectingAgainAndAgainWithUnfundedChannelsIsPaced(t *testing.T) {
@@ -115,4 +132,47 @@ func TestConnectingAgainAndAgainWithUnfundedChannelsIsPaced(t *testing.T) {
 	}
 	w.Advance(time.Second)
 	w.Must(greeted(), "it is let in once it has rested")
+}
+
+// blanks returns a message of each type that can be all zeros.
+func blanks() (all []lnwire.Message) {
+	for _, from := range []int{0, 37900, 41000} {
+		for kind := from; kind < from+300; kind++ {
+			for size := range 1500 {
+				m, err := lnwire.Decode(append([]byte{byte(kind >> 8), byte(kind)}, make([]byte, size)...))
+				switch m.(type) {
+				case nil, *lnwire.Unknown, *lnwire.Ping, *lnwire.Pong, *lnwire.ChannelAnnouncement, *lnwire.NodeAnnouncement: // No shard sees these.
+				default:
+					all = append(all, m)
+				}
+				if err == nil || strings.Contains(err.Error(), "even and unknown") {
+					break
+				}
+			}
+		}
+	}
+	return all
+}
+
+func TestNoTypeOfMessageIsFreeForAStranger(t *testing.T) {
+	t.Parallel()
+	w, hub, _ := rig.Star(t, 1, 1, rig.Options{Shards: 1})
+	shard, all := hub.ShardOf(hub.ID[:]), blanks()
+	w.Must(len(all) > 60, "most types are tried", len(all))
+	mostOfItsCredit := slices.Repeat([]lnwire.Message{&lnwire.LSPS{JSON: make([]byte, 61_000)}}, 8)
+	for _, m := range all {
+		stranger := w.Node(m.Type().String(), rig.Options{})
+		x := w.Connect(stranger, hub)
+		w.Advance(10 * time.Second)
+		x.From(hub).Hold()
+		answers, rows := len(rig.Sent[*lnwire.Height](x.From(hub))), len(shard.Keys(""))
+		x.From(stranger).Slip(slices.Concat(mostOfItsCredit, slices.Repeat([]lnwire.Message{m}, 1000), []lnwire.Message{&lnwire.AskHeight{}})...)
+		w.Run()
+		if m.Type() == lnwire.TypeAskHeight {
+			answers += 999
+		}
+		w.Must(len(rig.Sent[*lnwire.Height](x.From(hub))) <= answers, "it is cut off or made to wait", m.Type())
+		w.Must(len(shard.Keys("")) <= rows, "it has no row stored", m.Type())
+		x.Cut()
+	}
 }

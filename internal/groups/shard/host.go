@@ -34,6 +34,8 @@ type host struct {
 	complaints complaints
 	// crowdUntil is the pace that all peers share.
 	crowdUntil time.Time
+	// charged is what this Step has added to it.
+	charged time.Duration
 	// started is when this leader took over.
 	started time.Time
 }

@@ -20,9 +20,11 @@ const (
 	// A message costs messagePrice, searchPrice for each channel of its sender, and visitPrice for each that it
 	// reaches. Each byte costs readPrice, or jsonPrice if it is parsed as JSON. They are several times the work.
 	messagePrice, searchPrice, visitPrice = 25 * time.Microsecond, 100 * time.Nanosecond, 20 * time.Microsecond
-	readPrice, jsonPrice                  = 20 * time.Nanosecond, 500 * time.Nanosecond
+	readPrice, jsonPrice                  = 20 * time.Nanosecond, 2 * time.Microsecond
 	// A channel that is not funded costs greetPrice at each connection, and writePrice for each byte that is stored.
 	greetPrice, writePrice = 200 * time.Microsecond, 250 * time.Nanosecond
+	// A Step that has charged stepPrice reads no more from strangers, so that their credit is not spent in one.
+	stepPrice = 20 * time.Millisecond
 	// mostDebt bounds what a peer owes. A later time comes from a clock that has gone back.
 	mostDebt = 2 * time.Second
 	// crowdCredit and mostCrowdDebt are for all of a shard's peers together.
@@ -61,6 +63,7 @@ func (r *remote) resting(now time.Time) bool {
 func (s *host) charge(r *remote, price time.Duration) {
 	now := s.shared.Now
 	r.pace.charge(now, price)
+	s.charged += price
 	debt := s.crowdUntil.Sub(now)
 	if debt > mostCrowdDebt { // The clock has gone back.
 		debt = -crowdCredit
@@ -83,7 +86,7 @@ func (e *entry) free() bool { return !e.Opener && !e.Recovers() && e.Opening.Unf
 // affords reports whether this Step reads a peer's next message, and charges for it if so. Every message has a
 // price, but for those about a funded channel and those that go with a customer's payments.
 func (s *shard) affords(r *remote, message lnwire.Message) bool {
-	if r.resting(s.shared.Now) || r.payer.waiting != nil {
+	if r.resting(s.shared.Now) || r.payer.waiting != nil || s.charged >= stepPrice && !r.vouched {
 		return false
 	}
 	var e *entry

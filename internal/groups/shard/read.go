@@ -35,7 +35,7 @@ func (s *shard) received(e *peer.Received) {
 // read opens this Step's share of the letters, and gives its share of the messages to their channels.
 func (s *shard) read() {
 	arrivals := s.intake.take(s.shared.Now)
-	s.shared.Signing = 0
+	s.shared.Signing, s.charged = 0, 0
 	s.warmArrivals(arrivals)
 	for _, a := range arrivals {
 		if a.peer != nil {

@@ -26,7 +26,7 @@ func (n *node) nameRoutingPeers(table named.Peers) {
 
 // checkGossip excuses a node that has lost flushed writes, since that repeats an older update.
 func (n *node) checkGossip(messages ...lnwire.Message) {
-	if err := n.gossip.Add(n.ring.NodeID(), epoch.Add(n.world.now), messages...); err != nil && n.sound() {
+	if err := n.gossip.Add(n.ring.NodeID(), epoch.Add(n.now), messages...); err != nil && n.sound() {
 		n.fail("%v: %v", n, err)
 	}
 }
