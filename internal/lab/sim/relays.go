@@ -28,7 +28,11 @@ type flow struct {
 }
 
 // flows has those into the hub, and those out of it.
-type flows struct{ in, out flow }
+type flows struct {
+	in, out flow
+	// refunded is set for a hash that no client has ordered. Only the hub may send one, to return what a payee did not take.
+	refunded *node
+}
 
 func (w *network) flows() map[ln.Hash]*flows {
 	all := map[ln.Hash]*flows{}
@@ -58,6 +62,9 @@ func (w *network) addFlows(all map[ln.Hash]*flows, hub *end) {
 	s, taken := held.sheet(hub.first.balances, 0), map[int]bool{}
 	for side := range 2 {
 		flowOf := func(u update) *flow {
+			if all[u.hash] == nil {
+				all[u.hash] = &flows{refunded: peer.node}
+			}
 			if side == hub.side {
 				return &all[u.hash].out
 			}
@@ -110,6 +117,7 @@ func (w *network) checkRelays() {
 		return
 	}
 	all := w.flows()
+	w.checkRefunds(all)
 	for _, p := range w.orders {
 		f := all[p.order.Hash]
 		in, out := f.in.open+f.in.paid, f.out.open+f.out.paid
@@ -122,6 +130,26 @@ func (w *network) checkRelays() {
 			w.fail("the hub has sent %d msat for %v, of which %d is paid, and has only %d coming in", out, p, f.out.paid, in)
 		case f.in.paid == 0 && f.out.deadline > f.in.deadline:
 			w.fail("a part of %v needs the incoming HTLC until block %d, and that expires at %d", p, f.out.deadline, f.in.deadline)
+		}
+	}
+}
+
+// checkRefunds lets the hub return to a payer only what it has collected from it, beyond what it has sent on and its fee.
+func (w *network) checkRefunds(all map[ln.Hash]*flows) {
+	for _, n := range w.nodes {
+		var surplus, returned ln.Msat
+		for _, f := range all {
+			if f.refunded == n {
+				returned += f.out.open + f.out.paid
+			}
+		}
+		for _, p := range w.orders {
+			if f := all[p.order.Hash]; p.from == n && f.out.paid > 0 {
+				surplus += max(0, f.in.open+f.in.paid-f.out.paid-w.leastFee(f.out.paid))
+			}
+		}
+		if returned > surplus {
+			w.fail("the hub returns %d msat to %v, whose payments have left it %d", returned, n, surplus)
 		}
 	}
 }
