@@ -112,3 +112,37 @@ func TestAWithdrawalHasAFeeLimitByDefault(t *testing.T) {
 	_, err := r.try(op.Withdraw{Key: "dear", Amount: 10_000, FeeRate: 100_000, FeeLimit: 60_000})
 	require.Nil(t, err)
 }
+
+func TestACloseGetsAReserveThatWaitsInASlowWithdrawal(t *testing.T) {
+	for name, slow := range map[string]op.Withdraw{"an amount": {Amount: 20_000}, "all": {All: true}} {
+		t.Run(name, func(t *testing.T) {
+			r := funded(t, 260_000)
+			r.w.AnchorReserve = 200_000
+			r.chain.SetFeeRate(5 * market)
+			slow.Key, slow.FeeRate = "slow", ln.MinFeeRate
+			sent, err := r.try(slow)
+			require.Nil(t, err)
+			for range chain.FinalDepth + 3 {
+				r.do(func() {
+					r.w.Lender.CutForCloses()
+					_, err = r.w.Lender.Lend("close", Need{Amount: 5000, FeeRate: 5 * market, ForClose: true, Pressing: true, Claimant: 1, Budget: 100_000})
+				})
+				if err == nil {
+					break
+				}
+				r.mine(1)
+			}
+			require.Nil(t, err)
+			require.True(t, r.mined(sent.TxID), "the withdrawal is as it was answered")
+		})
+	}
+}
+
+func TestTheReserveIsNotCutFromADepositThatIsToJoinAChannel(t *testing.T) {
+	r := funded(t)
+	r.w.AnchorReserve = 200_000
+	_, err := r.chain.Fund(wire.NewTxOut(5_000_000, r.group.Ask(&op.NewAddress{SwapIn: true}).(*op.Address).Script))
+	require.NoError(t, err)
+	r.mine(chain.FinalDepth)
+	r.do(func() { require.Nil(t, r.w.Splitter.toSplit()) })
+}

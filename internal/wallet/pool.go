@@ -90,7 +90,7 @@ func (s *Splitter) toSplit() *coin {
 	if s.wallet.Pool == 0 && s.wallet.AnchorReserve == 0 {
 		return nil
 	}
-	free := s.wallet.free(false)
+	free := slices.DeleteFunc(s.wallet.free(false), s.wallet.isSwapIn)
 	if len(free) == 0 {
 		return nil
 	}

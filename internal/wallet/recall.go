@@ -139,7 +139,7 @@ func (l *Lender) shortfall(supply []Coin, match func(want) bool) ln.Sat {
 	var wanted, largest ln.Sat
 	claims := 0
 	for _, one := range l.wants.byChannel {
-		if one.essential && match(one) {
+		if one.budget > 0 && match(one) {
 			wanted, largest, claims = wanted+one.amount*ln.Sat(one.claims), max(largest, one.amount), claims+one.claims
 		}
 	}

@@ -46,8 +46,8 @@ type want struct {
 	further bool
 	// claims is how many of the close's claims lack a coin.
 	claims int
-	// essential says that it cannot pay the market without. passedOver is as in Stall.
-	essential  bool
+	// budget is as in Need, so it is zero if the close can pay the market without. passedOver is as in Stall.
+	budget     ln.Sat
 	passedOver int32
 }
 
@@ -67,7 +67,7 @@ func (l *Lender) noteWant(n Need) {
 	if old := l.wants.byChannel[n.Claimant]; old.height == l.wallet.state.Height {
 		claims = max(claims, old.claims)
 	}
-	l.wants.byChannel[n.Claimant] = want{n.cost(), l.wallet.state.Height, n.Further, claims, n.Budget > 0, n.PassedOver}
+	l.wants.byChannel[n.Claimant] = want{n.cost(), l.wallet.state.Height, n.Further, claims, n.Budget, n.PassedOver}
 	if l.wants.cutAt.IsZero() {
 		l.wants.cutAt = l.wallet.env.Now().Add(gatherWants)
 	}
@@ -85,6 +85,7 @@ func (l *Lender) CutForCloses() (wake time.Time) {
 		return all.cutAt
 	}
 	all.cutAt, all.cutFor = time.Time{}, l.wallet.state.Height
+	l.pullChange() // also in a burst of blocks, which no want outlasts
 	maps.DeleteFunc(all.byChannel, func(_ ln.ShortID, old want) bool {
 		return chain.Depth(old.height, l.wallet.state.Height) > chain.FinalDepth
 	})
