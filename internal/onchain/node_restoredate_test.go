@@ -20,6 +20,7 @@ func TestTheChainCorrectsARestoreThatAFastClockDated(t *testing.T) {
 	phone.Stop()
 	w.Sim.Skip(year)
 	phone.RollBack(old)
+	w.Run()
 	phone.Stop()
 	w.Sim.Skip(-year)
 	w.Heal()

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -34,9 +35,13 @@ func TestAProcessCanOpenAStateAgainAfterAFullDisk(t *testing.T) {
 }
 
 func TestALockedStateIsNotCalledCorrupt(t *testing.T) {
-	files, label := ran(t)
-	d, err := Claim(files, "/d", label)
+	files := vfs.Default // Its refusal of its own process has no number.
+	d, err := Claim(files, t.TempDir(), Label{Machines: 1})
 	require.NoError(t, err)
+	defer d.Close()
+	log, err := wal.Open(files, d.Log, 1<<20, nil)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(log.Close(), d.Begin()))
 	db, err := Open(files, d.State, 1<<20)
 	require.NoError(t, err)
 	err = d.Verify()
