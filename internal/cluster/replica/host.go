@@ -144,8 +144,8 @@ func (h *Host) open() (err error) {
 		return err
 	}
 	h.copied = h.wasCopied()
-	if h.dir.LeftByEarlierRelease() {
-		if err := freshness.NoteEarlierRelease(h.dir, h.dir.LastWritten()); err != nil {
+	if at := h.dir.EarlierReleaseRan(); !at.IsZero() {
+		if err := freshness.NoteEarlierRelease(h.dir, at); err != nil {
 			return err
 		}
 	}

@@ -174,13 +174,11 @@ func (d *Directory) LeftByEarlierRelease() bool {
 	return d.Version < FormatVersion && writtenInPlace(d.files.PathJoin(d.path, labelName), d.Log, d.State)
 }
 
-// LastWritten returns the date of the log's newest file.
-func (d *Directory) LastWritten() (at time.Time) {
-	names, _ := d.files.List(d.Log) // The log says what is wrong with it.
-	for _, name := range names {
-		if info, err := d.files.Stat(d.files.PathJoin(d.Log, name)); err == nil && info.ModTime().After(at) {
-			at = info.ModTime()
-		}
+// EarlierReleaseRan returns when an earlier release provably last ran on these files where they are, or the zero time.
+// They may have been a copy before that.
+func (d *Directory) EarlierReleaseRan() (at time.Time) {
+	if d.Version < FormatVersion {
+		at = lastRun(d.files.PathJoin(d.path, labelName), d.Log, d.State)
 	}
 	return at
 }

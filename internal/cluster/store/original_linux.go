@@ -63,3 +63,17 @@ func writtenInPlace(label string, folders ...string) (proved bool) {
 	}
 	return proved
 }
+
+// lastRun returns the end of the last run that began after the label was put here. Files from before may be another copy's.
+func lastRun(label string, folders ...string) (ended time.Time) {
+	placed, known := lifeOf(label)
+	for _, folder := range folders {
+		files, _ := os.ReadDir(folder) // which then proves nothing
+		for _, f := range files {
+			if l, _ := lifeOf(filepath.Join(folder, f.Name())); known && l.spansARun() && l.born.After(placed.changed) && l.written.After(ended) {
+				ended = l.written
+			}
+		}
+	}
+	return ended
+}

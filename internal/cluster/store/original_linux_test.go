@@ -130,3 +130,25 @@ func TestAnEarlierReleasesOwnFilesAreToldFromTheirBackup(t *testing.T) {
 		require.True(t, own(t, path))
 	})
 }
+
+func TestOnlyARunSinceTheCopyDatesAnEarlierReleasesFiles(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	label, receipt := filepath.Join(dir, labelName), filepath.Join(dir, "receipt")
+	write := func(path string) {
+		time.Sleep(20 * time.Millisecond) // Files are dated by a coarse clock.
+		require.NoError(t, os.WriteFile(path, []byte("x"), 0o600))
+	}
+	write(label)
+	if _, known := lifeOf(label); !known {
+		t.Skip("this file system does not say when a file was made")
+	}
+	require.NoError(t, os.Chtimes(label, time.Time{}, time.Now().Add(-time.Hour)))
+	write(receipt)
+	require.Zero(t, lastRun(label, dir), "a copy")
+	time.Sleep(copiedWithin)
+	write(receipt)
+	require.NotZero(t, lastRun(label, dir), "a run on that copy")
+	write(label)
+	require.Zero(t, lastRun(label, dir), "another copy over it")
+}
