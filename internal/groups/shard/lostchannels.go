@@ -38,12 +38,15 @@ type lostChannels struct {
 	search     *search
 	followUps  []*followUp
 	claims     strayClaims
+	// disowned has the peer of each channel that counts toward that peer's disowned, if we dial it.
+	disowned map[ln.ChannelID]ln.NodeID
 }
 
 func (s *lostChannels) start(r *service.Registry) {
 	s.htlcSwitch.ProcessBegan(s.Disk.Began)
 	r.OnBlock(s.findStrays)
 	r.OnBlock(s.noteTip)
+	r.OnBlock(s.findAgreedCloses)
 	r.OnStep(service.Prepare, s.tickFollowUps)
 	service.OnEvent(r, s.rescanned)
 	service.OnEvent(r, s.judgeAge)
@@ -432,6 +435,7 @@ func (s *lostChannels) disown(r *remote, m *lnwire.ChannelReestablish) {
 	r.conn.Out = append(r.conn.Out, answer...)
 	if !slices.ContainsFunc(r.channels, func(e *entry) bool { return e.Recovers() && e.ID == m.ID }) {
 		r.disowned++
+		s.watchForAgreedClose(r, m.ID)
 	}
 	if s.search != nil {
 		s.search.leads.suspect(r.id, s.payout(r))

@@ -61,11 +61,11 @@ func (s *raftGroup) covered(by func(r *report, lead int) bool) bool {
 }
 
 // soundCover reports whether sound disks make up for the stale ones. Beside two bad disks the sound one may have lagged,
-// so there it must be ahead, unless every majority includes a sound one.
+// so there it must be ahead in some group, unless every majority includes a sound one.
 func (s *raftGroup) soundCover() bool {
 	floor := s.polling.floor()
 	bad := s.votersWhose(func(r *report) bool { return r.bad(floor) })
-	complete := len(bad) < 2 || s.membership.overlap(s.polling.whose(func(r *report) bool { return !r.doubtful(floor) })) > 0
+	complete := len(bad) < 2 || s.staleIsEarlier() || s.membership.overlap(s.polling.whose(func(r *report) bool { return !r.doubtful(floor) })) > 0
 	return s.covered(func(r *report, lead int) bool { return !r.doubtful(floor) && (lead > 0 || lead == 0 && complete) })
 }
 
@@ -82,14 +82,21 @@ func (s *raftGroup) undecided() bool {
 // Earlier has the machines whose stale disks are known to be from an earlier moment than the others'. A machine's Cores share one.
 type Earlier [MaxMachines]atomic.Bool
 
-// staleIsEarlier reports whether the stale disks lack entries that the others know them to have flushed. They are then no part of one
-// backup with those, and count like empty ones. An idle group cannot show that, so what any group shows holds for all.
-func (s *raftGroup) staleIsEarlier() bool {
-	earlier, floor := s.core.Earlier, s.polling.floor()
-	for _, machine := range s.votersWhose(func(r *report) bool { return r.Stale && r.Last.Index < floor }) {
-		earlier[machine].Store(true)
+// noteEarlier looks for stale disks that lack an entry which a sound disk has, or which the others know them to have flushed.
+// An idle group cannot show that, so what any group shows holds for all.
+func (s *raftGroup) noteEarlier() {
+	floor := s.polling.floor()
+	for _, machine := range s.stale() {
+		last := s.polling.reports[machine].Last
+		if last.Index < floor || len(s.votersWhose(func(r *report) bool { return !r.doubtful(floor) && r.Last.compare(last) > 0 })) > 0 {
+			s.core.Earlier[machine].Store(true)
+		}
 	}
-	return !slices.ContainsFunc(s.stale(), func(machine int) bool { return !earlier[machine].Load() })
+}
+
+// staleIsEarlier reports whether the other disks are known to have run on after the stale ones were copied. Those then prove no more than empty ones.
+func (s *raftGroup) staleIsEarlier() bool {
+	return !slices.ContainsFunc(s.stale(), func(machine int) bool { return !s.core.Earlier[machine].Load() })
 }
 
 // override lasts until the replica joins.

@@ -207,6 +207,7 @@ func (s *raftGroup) obstacle() string {
 	if !s.membership.votes(s.core.Self) {
 		return s.newcomersObstacle()
 	}
+	s.noteEarlier()
 	floor := p.floor()
 	var silent, bad []int
 	var short int

@@ -51,3 +51,16 @@ func TestABalanceIsIncompleteUntilAChannelYoungerThanTheBackupHasClosed(t *testi
 	w.Mine(6)
 	require.Zero(t, doubts())
 }
+
+func TestTheWaitForALostChannelEndsWithItsCooperativeClose(t *testing.T) {
+	t.Parallel()
+	w := newPhoneTown(t)
+	w.payee.Call(&op.Close{Channel: w.payee.Alias})
+	w.Run()
+	w.payee.RestoreSeed(1)
+	rig.Ask[op.Done](w.payee.Node, &op.Connect{Peer: w.hub.ID, Addrs: []string{"hub:1"}})
+	w.Heal()
+	require.NotZero(t, w.doubts(w.payee.Node)&op.DoubtOpen)
+	w.Mine(6)
+	require.Zero(t, w.doubts(w.payee.Node)&op.DoubtOpen)
+}

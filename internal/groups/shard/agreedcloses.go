@@ -1,0 +1,49 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/btcsuite/btcd/txscript/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/ln"
+)
+
+// A lost channel may have signed a cooperative close already. That pays the wallet and leaves no stand-in, so nothing else would
+// end the wait for it until the peer next connects.
+
+func (s *lostChannels) watchForAgreedClose(r *remote, id ln.ChannelID) {
+	if len(r.addrs) == 0 || s.search == nil || len(s.disowned) >= maxBackups {
+		return
+	}
+	if s.disowned == nil {
+		s.disowned = map[ln.ChannelID]ln.NodeID{}
+	}
+	s.disowned[id] = r.id
+}
+
+// findAgreedCloses knows a close by the funding that a channel's id is made of.
+func (s *lostChannels) findAgreedCloses(b *chain.Block) (changed bool) {
+	if len(s.disowned) == 0 {
+		return false
+	}
+	for _, tx := range b.Txs {
+		if len(tx.TxIn) != 1 {
+			continue
+		}
+		id := ln.NewChannelID(tx.TxIn[0].PreviousOutPoint)
+		peer, lost := s.disowned[id]
+		if !lost {
+			continue
+		}
+		delete(s.disowned, id)
+		// Commitments and splices have such outputs, and the channel's money is still in them.
+		toScript := func(out *wire.TxOut) bool { return txscript.IsPayToWitnessScriptHash(out.PkScript) }
+		if r := s.peers[peer]; r != nil && !slices.ContainsFunc(tx.TxOut, toScript) {
+			r.disowned, changed = max(0, r.disowned-1), true
+			s.countOpen(r, max(r.disowned, s.search.leads.open(peer)-1))
+		}
+	}
+	return changed
+}
