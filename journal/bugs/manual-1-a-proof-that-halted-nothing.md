@@ -13,7 +13,9 @@ An override explains a proof, so a group that had none goes on. A node that 0.4.
 A false proof would now halt a sound hub, so shards-1 had to go first. After a merge, a shard claimed the close of a channel that another had archived, and took it for a channel younger than its disk.
 A claim now gives way to an archived channel on the same funding, and only the peer's shard judges whether a channel is younger.
 
-**Tests.** `TestAPeersProofHaltsEveryGroupOnce`. shards-1 has no Go test: only its script on the real programs shows it.
+The simulator found a second false proof: a revoked commitment of our own, as an older copy of the node may publish, passed for a later one. It now proves nothing.
+
+**Tests.** `TestAPeersProofHaltsEveryGroupOnce` and `TestOurOwnRevokedCommitmentHaltsNothing`. shards-1 has no Go test: only its script on the real programs shows it.
 
 **Cost.** Such a node needs `recover`. Format 8 has two more letters and two more fields, so a cluster gains this at `cluster finalize`.
 

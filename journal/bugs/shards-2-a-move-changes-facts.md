@@ -14,6 +14,7 @@ Found by the models that tested shards, traced the roots, tested suspected losse
 | roots-2 | One start with a fast clock dated a restore a year ahead, and no invoice could be paid until then | Once the clock and the newest block agree, they cap that date | `TestTheChainCorrectsARestoreThatAFastClockDated` |
 | roots-5 | Five seconds with a fast clock deleted all forwards | They expire only if the newest block's date agrees | `TestTheOldestGoAtEachLimit` |
 | suspects-24 | 100,000 closes of other people's barred a lone hub's merges | Rows that the target has too are not counted | Only its script |
+| suspects-27 | A restored phone waited for a cooperative close that had been mined | The close is known by the funding that the channel's id is made of. After a splice the peer's next connection still ends the wait | `TestTheWaitForALostChannelEndsWithItsCooperativeClose` |
 | embed-4 | A restored wallet showed a complete 0 while a channel younger than its backup was closing | Disowned channels count after any rollback | `TestABalanceIsIncompleteUntilAChannelYoungerThanTheBackupHasClosed` |
 
 **Cost.** A lone hub saves a channel at its first reconnection in each process. Format 8 has two more fields, so a cluster gains roots-2 at `cluster finalize`.

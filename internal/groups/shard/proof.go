@@ -15,7 +15,7 @@ import (
 
 // testify takes a channel that has turned out to have had a later state.
 func (s *lostChannels) testify(e *entry) {
-	if format.Active() < 8 {
+	if format.Active() < 8 || channel.ClosedByEarlierState(e.Channel) {
 		return
 	}
 	if proof, first := e.Guard.Testify(s.trust.Trust); first {

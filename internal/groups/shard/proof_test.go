@@ -50,3 +50,19 @@ func TestAPeersProofHaltsEveryGroupOnce(t *testing.T) {
 		})
 	}
 }
+
+func TestOurOwnRevokedCommitmentHaltsNothing(t *testing.T) {
+	w, hub, phones := rig.Star(t, 1, 2, rig.Options{Shards: 2})
+	old := hub.Backup()
+	phones[0].Pay(phones[1], 10_000_000).Succeeds()
+	current := hub.Backup()
+	phones[0].Stop()
+	phones[1].Stop()
+	hub.Restore(old)
+	hub.Call(&op.Close{Channel: phones[0].Far.Alias, Force: true})
+	w.Run()
+	hub.Restore(current)
+	w.Mine(3)
+	require.Len(t, w.Chain.Spenders(phones[0].Far.View().Funding), 1)
+	require.False(t, hub.Control().Ask(&op.GetRecovery{}).(*op.Recovery).Halted)
+}
