@@ -252,3 +252,25 @@ func TestAPeerCannotSpliceItsBondOut(t *testing.T) {
 		rig.Equal(w, "what the hub has agreed to", len(rig.Sent[*lnwire.SpliceAck](cheat.Far.Out))+len(rig.Sent[*lnwire.AttemptSigned](cheat.Far.Out)), 0)
 	}
 }
+
+func TestAnOpenerCannotBurnItsBondAsAFee(t *testing.T) {
+	t.Parallel()
+	for _, honest := range []bool{false, true} {
+		w, opener, _ := bondedCheat(t, true)
+		rig.Ask[op.Splice](opener.Node, &op.RequestSplice{Key: w.Key(), Channel: opener.Alias, All: true, Mode: op.SpliceNow})
+		w.Advance(rest)
+		w.Mine(3)
+		w.Must(opener.Splice().Status == op.SpliceLocked, "only its bond is left", opener.Splice())
+		dear := ln.SatPerVByte(20)
+		if !honest {
+			opener.Out.Inject(&lnwire.UpdateFee{On: opener.On, FeeRate: dear})
+		} else {
+			opener.SetFeeRate(dear)
+			w.Mine(1)
+		}
+		w.Advance(2 * time.Second)
+		refused := len(rig.Sent[*lnwire.Warning](opener.Far.Out))+len(rig.Sent[*lnwire.Error](opener.Far.Out)) > 0
+		rig.Equal(w, "whether the hub objects", refused, !honest)
+		w.Must(opener.Far.View().CommitFeeRate < dear/2, "the rate stays within the bond", opener.Far.View().CommitFeeRate)
+	}
+}

@@ -27,10 +27,6 @@ func (h *host) Secrets() *bolt3.Secrets { return (*Channel)(h).secrets() }
 
 func (h *host) FundingKey(index uint64) curve.Scalar { return h.env.Ring.Funding(h.Salt, index) }
 
-func (h *host) Market() ln.FeeRate { return h.env.Market() }
-
-func (h *host) Inherited() commitments.Past { return h.Splicer.Inherited() }
-
 func (h *host) Committed(list []*commitments.HTLC) { (*Channel)(h).passOn(list) }
 
 func (h *host) Withdrawn(x *commitments.HTLC) { (*Channel)(h).takeBack(x) }

@@ -6,7 +6,7 @@
 
 **Cause.** A new funding begins with no past, and its first commitments set its bonds. The check of a splice asked only for the channel reserve, so nothing compared the peer's new balance with that first bond.
 
-**Fix.** `CheckStakeIn` is the one check of standard splices and of parts of a settlement. It now works out the bonds that the first commitments would bring, with those inherited from dropped candidates and at the market's price. A side that takes money out must keep its bond. `Room` keeps the same bonds on a planned stake, so payments cannot undercut a splice that is queued.
+**Fix.** `CheckStake` is the one check of standard splices and of parts of a settlement. It now works out the bonds that the first commitments would bring, with those inherited from dropped candidates and at the market's price. A side that takes money out must keep its bond. `Room` keeps the same bonds on a planned stake, so payments cannot undercut a splice that is queued.
 
 **A wrong guess.** Storing the cut in `View`, to find its HTLCs again, made two equal views compare as different, and `TestTwoEndsAgreeWhateverTheOrder` failed.
 

@@ -168,9 +168,9 @@ func (s *State) fit(r *Room, stake *Stake, rate ln.FeeRate) {
 }
 
 // PayableRate is the highest fee rate that we, as the opener, have the money for on every funding, with one more HTLC.
-// A side that is taking money out must still keep its reserve.
+// A side that is taking money out must still keep its reserve, and the fee must leave our bond within our balance.
 func (s *State) PayableRate(planned ...*Stake) ln.FeeRate {
-	r, least := Room{ours: s.ours}, ln.Sat(0)
+	r, least, taken := Room{ours: s.ours}, ln.Sat(0), ln.Sat(0)
 	for _, h := range s.htlcs {
 		s.count(&r, h)
 	}
@@ -179,9 +179,10 @@ func (s *State) PayableRate(planned ...*Stake) ln.FeeRate {
 	}
 	for _, stake := range planned {
 		if stake != nil && stake.LocalDelta < 0 {
-			least = min(least, stake.LocalDelta-stake.LocalReserve)
+			least, taken = min(least, stake.LocalDelta-stake.LocalReserve), min(taken, stake.LocalDelta)
 		}
 	}
+	least = min(least, taken+maxBurn-bondStep-r.burn-min(r.bondedIn.Sat(), maxBonded(s.terms.Local.Reserve)))
 	return bolt3.RateFor(r.ours.Sat()+least, r.outputs+1)
 }
 
@@ -210,12 +211,10 @@ func (s *State) overlooks(f *Funding) bool {
 	return s.terms.Profile().Has(ChecksOnlyCurrentReserve) && s.terms.Format < Fixed && f != s.funding
 }
 
-// CheckStake checks a new funding against the Newest view.
-func (s *State) CheckStake(stake Stake) error { return s.CheckStakeIn(s.Newest(), stake) }
-
-// CheckStakeIn checks a new funding against Newest or Paid: nobody takes more than they have, whoever takes money
-// out keeps their reserve and their bond, and the opener can still pay for the commitment.
-func (s *State) CheckStakeIn(v View, stake Stake) error {
+// CheckStake checks a new funding against Newest or Paid: nobody takes more than they have, whoever takes money
+// out keeps their reserve and their bond, and the opener can still pay for the commitment. The funding would begin with
+// the inherited Past, and market is what a penalty would have to pay.
+func (s *State) CheckStake(v View, stake Stake, inherited Past, market ln.FeeRate) error {
 	if cost := bolt3.Cost(v.Rate, max(v.localOutputs, v.remoteOutputs)); s.terms.Opener {
 		stake.LocalReserve += cost
 	} else {
@@ -224,7 +223,7 @@ func (s *State) CheckStakeIn(v View, stake Stake) error {
 	keeps := func(balance ln.Msat, delta, least ln.Sat) bool {
 		return delta >= 0 || balance+(delta-least).Msat() >= 0
 	}
-	switch ourBond, theirBond := s.firstBonds(v); {
+	switch ourBond, theirBond := s.firstBonds(v, inherited, market); {
 	case !keeps(v.Ours, stake.LocalDelta, stake.LocalReserve):
 		return errors.New("the splice would take our balance below its reserve")
 	case !keeps(v.Theirs, stake.RemoteDelta, stake.RemoteReserve):

@@ -2,6 +2,7 @@ package commitments
 
 import (
 	"cmp"
+	"fmt"
 
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/ln"
@@ -115,8 +116,8 @@ func (s *State) pastOf(local bool, at cut) Past {
 
 // firstBonds are those that each side would have on a new funding, if v were the first commitment there.
 // Only a spliced peer holds us to ours.
-func (s *State) firstBonds(v View) (ours, theirs ln.Sat) {
-	past, empty := s.host.Inherited(), bondFor(bolt3.Cost(v.Rate, 0))
+func (s *State) firstBonds(v View, past Past, market ln.FeeRate) (ours, theirs ln.Sat) {
+	empty := bondFor(bolt3.Cost(v.Rate, 0))
 	past.Join(Past{LocalBond: empty, RemoteBond: empty})
 	if v.hasHTLCs {
 		past.Join(s.pastOf(true, s.next))
@@ -125,7 +126,18 @@ func (s *State) firstBonds(v View) (ours, theirs ln.Sat) {
 	if s.terms.SharesFee {
 		ours = past.LocalBond
 	}
-	return ours, past.remoteBondIn(s.host.Market())
+	return ours, past.remoteBondIn(market)
+}
+
+// checkRaisedBond refuses a fee rate that would raise an opening peer's bond past its balance, and so burn that bond as the fee.
+func (s *State) checkRaisedBond(at cut) error {
+	bond, theirs := s.pastOf(false, at).RemoteBond, s.view(at).Theirs.Sat()
+	for f := range s.fundings {
+		if bond > f.RemoteBond && theirs+f.Stake.RemoteDelta < bond {
+			return fmt.Errorf("the fee rate would raise the opener's bond to %d sat, which is more than it has", bond)
+		}
+	}
+	return nil
 }
 
 // peerKeeps is the peer's balance if it pays the HTLCs that match.

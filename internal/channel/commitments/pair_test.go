@@ -53,8 +53,6 @@ func scalar(words ...any) curve.Scalar { return sha256.Sum256(fmt.Append(nil, wo
 func (n *node) Curve() *curve.Batch                  { return n.batch }
 func (n *node) Secrets() *bolt3.Secrets              { return &n.keys }
 func (n *node) FundingKey(index uint64) curve.Scalar { return scalar(n.name, index) }
-func (n *node) Market() ln.FeeRate                   { return ln.MinFeeRate }
-func (n *node) Inherited() Past                      { return Past{} }
 func (n *node) Withdrawn(h *HTLC)                    { n.hear(&HTLC{Add: Add{Hash: ln.Hash(h.Origin[1:])}}, "withdrawn") }
 
 func (n *node) Committed(list []*HTLC) {

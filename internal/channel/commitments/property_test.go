@@ -88,7 +88,7 @@ func (w *walk) resize(n *node) {
 	n.settle()
 	if len(n.open) == 1 || len(n.open) < 4 && w.IntN(2) == 0 {
 		delta := ln.Sat(w.IntN(400_000) - 200_000)
-		if n.CheckStake(Stake{LocalDelta: delta, LocalReserve: 20_000}) == nil {
+		if n.CheckStake(n.Newest(), Stake{LocalDelta: delta, LocalReserve: 20_000}, Past{}, ln.MinFeeRate) == nil {
 			w.fundings++
 			n.splice(w.fundings, delta)
 		}

@@ -49,10 +49,6 @@ type Host interface {
 	Curve() *curve.Batch
 	Secrets() *bolt3.Secrets
 	FundingKey(index uint64) curve.Scalar
-	// Market is the fee rate that a penalty would have to pay now.
-	Market() ln.FeeRate
-	// Inherited is the Past with which a new candidate begins.
-	Inherited() Past
 
 	// Committed says that some incoming HTLCs are irrevocable, oldest first. It must not keep the list.
 	Committed(list []*HTLC)

@@ -95,7 +95,7 @@ func (s *State) ReceiveRate(rate ln.FeeRate) error {
 	if rate <= before {
 		return nil
 	}
-	return s.checkPeerBalance(s.view(s.nextHeld()), false)
+	return cmp.Or(s.checkPeerBalance(s.view(s.nextHeld()), false), s.checkRaisedBond(s.nextHeld()))
 }
 
 // Rate is the fee rate that is irrevocable.

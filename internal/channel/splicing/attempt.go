@@ -76,7 +76,7 @@ func (p *part) listAttempt() error {
 	if k.Capacity != sp.host.Funding().Capacity+k.Stake.LocalDelta+k.Stake.RemoteDelta {
 		return errors.New("the balances do not add up to the new funding")
 	}
-	if err := sp.commits.CheckStake(k.Stake); err != nil {
+	if err := sp.checkStake(k.Stake); err != nil {
 		return err
 	}
 	if !slices.Contains(p.Candidates, k) {

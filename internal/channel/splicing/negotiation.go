@@ -89,7 +89,7 @@ func (n *negotiation) build(delta ln.Sat, key *curve.Point) error {
 		f.RemoteKey = *key
 	}
 	f.Stake, f.Capacity = sp.standardStake(n.share.Delta, delta), sp.host.Funding().Capacity+n.share.Delta+delta
-	if err := cmp.Or(sp.commits.CheckStake(f.Stake), sp.checkOpenerStays(f), n.checkSize(delta)); err != nil {
+	if err := cmp.Or(sp.checkStake(f.Stake), sp.checkOpenerStays(f), n.checkSize(delta)); err != nil {
 		return err
 	}
 	n.builder = splice.NewBuilder(sp.host.On().ID, n.initiator, sp.host.Funding().OutPoint, sp.host.Funding().TxOut())

@@ -129,7 +129,7 @@ func (p *part) plan(r *request, common ln.Weight) error {
 		remote := p.Planned.Stake.RemoteDelta
 		p.Planned.Stake = sp.ownStake(share.Delta, true)
 		p.Planned.Stake.RemoteDelta = remote
-		err = sp.commits.CheckStake(p.Planned.Stake)
+		err = sp.checkStake(p.Planned.Stake)
 	}
 	switch {
 	case err == nil:

@@ -151,7 +151,7 @@ func (r *request) addPayouts(s splice.Share, rate ln.FeeRate) (splice.Share, err
 			return s, err
 		}
 		if err == nil {
-			err = sp.commits.CheckStake(sp.ownStake(s.Delta+own.Delta, true))
+			err = sp.checkStake(sp.ownStake(s.Delta+own.Delta, true))
 		}
 		if err != nil {
 			p.hinder(err.Error())

@@ -19,7 +19,7 @@ func (sp *Splicer) checkOwnDelta(delta ln.Sat, v commitments.View, inSettlement 
 	if delta < 0 && sp.terms.Profile().Has(commitments.NeedsOpenerAboveReserve) && sp.terms.Opener { // or Core Lightning would pay us nothing
 		s.LocalReserve += bolt3.Cost(v.Rate, spareHTLCs) - bolt3.Cost(v.Rate, 0)
 	}
-	return sp.commits.CheckStakeIn(v, s)
+	return sp.checkStakeIn(v, s)
 }
 
 // ownStake is that of a splice to which the peer adds nothing.
@@ -68,8 +68,12 @@ const spareHTLCs = 5
 
 type stake = commitments.Stake
 
-// Inherited has the bonds with which a new candidate begins.
-func (sp *Splicer) Inherited() commitments.Past { return sp.splice.inherited() }
+// checkStake checks a new funding against the newest view.
+func (sp *Splicer) checkStake(s stake) error { return sp.checkStakeIn(sp.commits.Newest(), s) }
+
+func (sp *Splicer) checkStakeIn(v commitments.View, s stake) error {
+	return sp.commits.CheckStake(v, s, sp.splice.inherited(), sp.node.Market())
+}
 
 // PlannedStakes returns those of a settlement's part and of a queued request. Either may be nil.
 func (sp *Splicer) PlannedStakes() (inPart, queued *stake) {
