@@ -8,6 +8,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/chain/chaintest"
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
@@ -166,7 +167,7 @@ func TestOpenBugARestoredHubForgetsAPushThatIsYoungerThanItsBackup(t *testing.T)
 	openbugs.Expect(t, "push-1", a.delivered() == pushed, "the phone gets its payment", a.status())
 }
 
-func TestOpenBugNoMoneyIsKeptForAPushThatANewChannelIsToRepay(t *testing.T) {
+func TestMoneyIsKeptForAPushThatANewChannelIsToRepay(t *testing.T) {
 	a := newArrival(t, rig.Options{}, rig.Options{})
 	a.send()
 	a.phone.Wire.Cut()
@@ -178,12 +179,8 @@ func TestOpenBugNoMoneyIsKeptForAPushThatANewChannelIsToRepay(t *testing.T) {
 	a.hub.Call(&op.Open{Key: a.Key(), Channels: []op.NewChannel{{Peer: sink.ID, Capacity: a.hub.Wallet().Spendable - 100_000}}})
 	a.Advance(time.Minute)
 	a.windDown(8)
-	status := a.status()
-
-	a.Fund([]*rig.Node{a.hub}, 1_000_000)
-	a.windDown(8)
 	a.paidOnce(2)
-	openbugs.Expect(t, "push-2", status == op.InvoicePaid, "the phone is paid with no deposit", status)
+	rig.Ask[op.Withdrawn](a.hub, &op.Withdraw{Key: a.Key(), Script: chaintest.Anyone, All: true})
 }
 
 func TestAWalletsRulesDoNotRefuseTheChannelThatRepaysIt(t *testing.T) {

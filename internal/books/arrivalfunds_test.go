@@ -127,3 +127,16 @@ func (a *arrival) settleAndLock() {
 	a.Advance(2 * time.Minute)
 	a.Mine(3)
 }
+
+func TestAPayeeThatAcceptsAndHangsUpTiesUpNothing(t *testing.T) {
+	rig.Sweep(t, 5, func(t *testing.T, n int) bool {
+		a := newArrival(t, rig.Options{}, rig.Options{})
+		struck := a.AtTurn(n, a.phone.Wire.Cut)
+		a.send()
+		a.BeforeTurn = nil
+		if a.payment().Status != op.PaymentSucceeded {
+			rig.Ask[op.Withdrawn](a.hub, &op.Withdraw{Key: a.Key(), Script: chaintest.Anyone, All: true})
+		}
+		return *struck
+	})
+}

@@ -2,6 +2,9 @@ package op
 
 import (
 	"cmp"
+	"slices"
+
+	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/ln"
 )
@@ -22,6 +25,8 @@ type Totals struct {
 	// PendingIn and PendingOut are what splices will add to and take from Local when they lock.
 	PendingIn  ln.Sat `cbor:"6,keyasint"`
 	PendingOut ln.Sat `cbor:"7,keyasint"`
+	// Unshown has the channels'.
+	Unshown []Unshown `cbor:"44,keyasint,omitzero"`
 	// QueuedIn and QueuedOut are the same for requests that have no candidate yet.
 	QueuedIn  ln.Sat `cbor:"8,keyasint"`
 	QueuedOut ln.Sat `cbor:"9,keyasint"`
@@ -56,6 +61,9 @@ func (t *Totals) Count(c *Channel) {
 		t.LargestReceivable = max(t.LargestReceivable, c.Receivable)
 		t.PendingIn += c.PendingPush + max(c.Pending-c.PendingPush, 0)
 		t.PendingOut += max(c.PendingPush-c.Pending, 0)
+		if c.Unshown != nil {
+			t.Unshown = append(t.Unshown, *c.Unshown)
+		}
 		t.QueuedIn += c.QueuedIn
 		t.QueuedOut += c.QueuedIn - c.Queued
 	case ChannelClosing, ChannelForceClosing:
@@ -78,10 +86,31 @@ func (t *Totals) Add(o *Totals) {
 	t.InFlight += o.InFlight
 	t.PendingIn += o.PendingIn
 	t.PendingOut += o.PendingOut
+	t.Unshown = append(t.Unshown, o.Unshown...)
 	t.QueuedIn += o.QueuedIn
 	t.QueuedOut += o.QueuedOut
 	t.Opening += o.Opening
 	t.Closing += o.Closing
 	t.Doubts |= o.Doubts
 	t.Stale = cmp.Or(t.Stale, o.Stale)
+}
+
+// Unshown is a splice-in whose transaction the wallet does not have, as a settlement's member never does.
+type Unshown struct {
+	Coins []wire.OutPoint `cbor:"1,keyasint"`
+	// Change is what comes back of them.
+	Change ln.Sat `cbor:"2,keyasint"`
+}
+
+// Show has the sums count such a splice as sent, unless the wallet has seen its coins go.
+func (w *Wallet) Show(u Unshown) {
+	var sum ln.Sat
+	for _, at := range u.Coins {
+		i := slices.IndexFunc(w.Coins, func(c Coin) bool { return c.OutPoint == at && c.ReservedBy != "" })
+		if i < 0 {
+			return
+		}
+		sum += w.Coins[i].Amount
+	}
+	w.Reserved, w.Pending = w.Reserved-sum, w.Pending+u.Change
 }

@@ -107,6 +107,9 @@ func (c *Coordinator) Event(event any) {
 	case *wallet.Refused:
 		for _, s := range c.open {
 			s.refused(e.TxID)
+			if e.Crowded {
+				s.replaceForChild(e.TxID)
+			}
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/feebump"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/splice"
 	"harborlane.example/spliced/internal/wallet"
 )
@@ -131,4 +132,15 @@ func (s *settlement) buildChild(parent *draft) (tx *wire.MsgTx, coins []wallet.C
 
 func (s *settlement) childWeight(coins int) ln.Weight {
 	return bolt3.TxBaseWeight + ln.Weight(coins)*bolt3.KeyInputWeight + bolt3.OutputWeight(s.Change)
+}
+
+// replaceForChild turns an automatic bump into a replacement, within the budget, when payees have hung so much on the
+// newest transaction that it can have no child of ours.
+func (s *settlement) replaceForChild(child chainhash.Hash) {
+	if s.c.Fees.Deadline == 0 || s.Phase != watching || s.confirmed() != nil || !slices.ContainsFunc(s.Released, func(d *draft) bool { return d.Child.TxID == child }) {
+		return
+	}
+	if rate := min(s.ChildRate, s.affordable(s.Budget, op.BumpReplace)); rate >= splice.ReplacingFeeRate(s.FeeRate) {
+		s.FeeRate, s.dirty = rate, true
+	}
 }

@@ -2,20 +2,18 @@ package settlement_test
 
 import (
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/chain/chaintest"
-	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/lab/simchain"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/settlement"
 )
 
-func TestOpenBugAFullClusterStopsASettlementsAutomaticBump(t *testing.T) {
+func TestASettlementThatCanHaveNoChildIsReplaced(t *testing.T) {
 	const paid = 50_000
 	h := newHarbor(t, 1, rig.Options{Fees: settlement.Fees{Budget: 1_000_000, Deadline: 6}})
 	h.Chain.SetPolicy(simchain.Core31)
@@ -31,13 +29,10 @@ func TestOpenBugAFullClusterStopsASettlementsAutomaticBump(t *testing.T) {
 		output = chaintest.Out(spend, 0)
 	}
 	h.Chain.SetFeeRate(3 * market)
-	h.Mine(12)
-	mined := !h.Chain.Output(funding).Unspent
-	if !mined {
-		h.Must(strings.Contains(h.last().Reason, "refused its child"), "the reason says so", h.last())
-		h.bump(20*market, brief)
+	for range 12 {
+		h.Mine(1)
+		h.Advance(brief)
 	}
 	h.Mine(3)
 	rig.Equal(h.World, "the splice", phone.Splice().Status, op.SpliceLocked)
-	openbugs.Expect(t, "mempool-1", mined, "the settlement is mined without the operator")
 }

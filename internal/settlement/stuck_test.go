@@ -3,6 +3,7 @@ package settlement_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/lab/rig"
@@ -43,4 +44,36 @@ func TestNoRequestWaitsForEverBehindADeadStandardSplice(t *testing.T) {
 	h.Mine(144)
 	rig.Equal(h.World, "status", honest.Splice().Status, op.SpliceFailed)
 	honest.Pay(cheat, some).Succeeds()
+}
+
+func TestAMemberGetsItsCoinBackFromASettlementThatIsWithheld(t *testing.T) {
+	h := newHarbor(t, 1, rig.Options{})
+	p := h.phones[0]
+	before := p.Wallet().Spendable
+	h.request(p)
+	h.hub.Mute = true
+	h.settle(brief)
+	p.Wire.Cut()
+	for range 160 {
+		h.Mine(1)
+		h.Advance(time.Minute)
+	}
+	rig.Equal(h.World, "the cancelled request", rig.Ask[op.Splice](p.Node, &op.CancelSplice{Channel: p.Alias}).Status, op.SpliceCancelled)
+	h.Must(p.Wallet().Spendable > before-2000, "the coin is back", p.Wallet())
+}
+
+func TestAMembersSpliceInShowsOnce(t *testing.T) {
+	h := newHarbor(t, 1, rig.Options{})
+	p := h.phones[0]
+	before := p.Wallet().Spendable
+	h.request(p)
+	h.settle(brief)
+	for range 2 {
+		w, totals := p.Wallet(), p.Groups[1].Ask(&op.GetTotals{}).(*op.Totals)
+		for _, u := range totals.Unshown {
+			w.Show(u)
+		}
+		rig.Equal(h.World, "the sum", w.Spendable+w.Pending+w.Reserved+totals.PendingIn, before-p.Splice().Fee)
+		h.Mine(1)
+	}
 }

@@ -47,11 +47,20 @@ const (
 
 func (w *Wallet) gap() uint32 { return max(gapLimit, w.Gap) }
 
-// LostRecords says that an earlier self may have given out addresses of which there is no record.
+// reach is how far the wallet looks for deposits. A backup may be of a node that was restored from its seed, and so had a hub's gap.
+func (w *Wallet) reach() uint32 {
+	if w.History.Rollbacks > 0 && w.Gap == PhoneGap && !chain.IsLight(w.source) {
+		return HubGap
+	}
+	return w.gap()
+}
+
+// LostRecords says that an earlier self may have given out addresses, and sent transactions, of which there is no record.
 func (w *Wallet) LostRecords() {
 	w.state.Receive.LostFrom = new(w.state.Receive.Issued)
 	w.state.Searching = chain.IsLight(w.source)
 	w.saveState()
+	w.SeekLostSpends()
 }
 
 // pastLostAddresses leaves the lost state half of the addresses that the seed would still find, since an unpaid
@@ -122,7 +131,7 @@ func (w *Wallet) lookAhead() []*address {
 		b := w.branch(change)
 		end := max(b.Seen+gapLimit, b.Issued)
 		if w.wide && !change {
-			end = max(end, b.Seen+w.gap())
+			end = max(end, b.Seen+w.reach())
 		}
 		added = append(added, w.derive(change, end)...)
 	}

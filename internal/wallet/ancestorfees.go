@@ -27,7 +27,7 @@ type bill struct {
 func (w *Wallet) billAt(rate ln.FeeRate, without *published) *bill {
 	b := &bill{rate: rate, lines: map[chainhash.Hash][]*published{}, lacks: map[*published]ln.Sat{}, payer: map[*published]*published{}}
 	for _, p := range slices.Concat(w.live(), w.building) {
-		if p.Own == nil || p == without {
+		if p.Own == nil || p == without || w.strandedBump(p) {
 			continue
 		}
 		var line []*published
@@ -48,6 +48,14 @@ func (w *Wallet) billAt(rate ln.FeeRate, without *published) *bill {
 		b.unpaid = slices.DeleteFunc(b.unpaid, func(p *published) bool { return b.payer[p] != nil })
 	}
 	return b
+}
+
+// strandedBump reports whether p is a bump of a bump that the mempool has refused. A full mempool takes no package of three, so it pays for nothing.
+func (w *Wallet) strandedBump(p *published) bool {
+	refusedBump := func(p *published) bool {
+		return p != nil && p.Own != nil && p.Own.Sweep && !w.sweepsOut(p) && w.refused[p.id]
+	}
+	return refusedBump(p) && refusedBump(w.find(p.tx.TxIn[0].PreviousOutPoint.Hash))
 }
 
 func union(to, more []*published) []*published {

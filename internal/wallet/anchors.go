@@ -79,12 +79,18 @@ func (w *Wallet) uncut() ln.Sat {
 }
 
 // AnchorsToAdd returns how many outputs of AnchorCoin a transaction should add to fill the reserve.
-// They take at most a quarter of what is at hand, so that a small wallet still has a coin for the fee of a settlement.
+// They take at most a quarter of what is at hand and kept for nobody, so that a small wallet still has a coin for the fee of a settlement.
 func (w *Wallet) AnchorsToAdd(atHand ln.Sat) int {
 	if w.AnchorCoin() == 0 {
 		return 0
 	}
-	return int(max(0, min(w.uncut(), atHand/4)/w.AnchorCoin()))
+	uncut := w.uncut()
+	if uncut < w.AnchorCoin() {
+		return 0
+	}
+	_, earmarked := w.prospects("")
+	atHand -= earmarked + w.promisedBesides("")
+	return int(max(0, min(uncut, atHand/4)/w.AnchorCoin()))
 }
 
 // cutsForReserve returns the coins that would make the reserve whole.
@@ -95,28 +101,12 @@ func (w *Wallet) cutsForReserve() (amounts []ln.Sat) {
 	return amounts
 }
 
-// owedToReserve is what owner must leave of the prospects, so that the reserve stays whole.
-// Those still count the coins of transactions that are being built.
-func (w *Wallet) owedToReserve(owner string, n Need) ln.Sat {
+// owedToReserve is what a need must leave of the prospects, so that the reserve stays whole.
+func (w *Wallet) owedToReserve(n Need) ln.Sat {
 	if w.AnchorReserve == 0 || n.ForClose || n.Owed {
 		return 0
 	}
-	lacking := w.AnchorReserve - w.View().AnchorReserve
-	if lacking == 0 {
-		return 0
-	}
-	for _, p := range w.building {
-		if p.owner == owner {
-			continue
-		}
-		lacking += Sum(p.Own.Coins)
-		for _, out := range p.tx.TxOut {
-			if w.scripts[string(out.PkScript)] != nil {
-				lacking -= ln.Sat(out.Value)
-			}
-		}
-	}
-	return lacking
+	return w.AnchorReserve - w.View().AnchorReserve
 }
 
 func errReserve(need, spare ln.Sat) *op.Error {

@@ -49,6 +49,9 @@ func (w *Wallet) newDraft(rate ln.FeeRate) *draft {
 // countWeight is what a count of inputs or outputs adds once it outgrows a byte.
 func countWeight(n int) ln.Weight { return 4 * ln.Weight(wire.VarIntSerializeSize(uint64(n))-1) }
 
+// InputsWeight is what so many coins add to a transaction.
+func InputsWeight(n int) ln.Weight { return ln.Weight(n)*bolt3.KeyInputWeight + countWeight(n) }
+
 func (d *draft) pay(out *wire.TxOut) *op.Error {
 	amount := ln.Sat(out.Value)
 	if dust := bolt3.DustLimit(out.PkScript); amount < dust || amount > ln.MaxMoney-d.paid {
@@ -69,7 +72,7 @@ func (d *draft) addInputs(coins []Coin) {
 	for _, c := range coins {
 		d.tx.AddTxIn(&wire.TxIn{PreviousOutPoint: c.OutPoint, Sequence: replaceable})
 	}
-	d.weight += ln.Weight(len(coins))*bolt3.KeyInputWeight + countWeight(len(coins))
+	d.weight += InputsWeight(len(coins))
 }
 
 // spend adds inputs, and returns what is left of them after the outputs and the arrears of their ancestors.
@@ -189,7 +192,16 @@ func (w *Wallet) gather(n Need, weight ln.Weight) (chosen []*coin, err *op.Error
 			err = tooManyUnconfirmed()
 		}
 	}
+	if _, coming := w.beingBuilt(""); err != nil && err.Code != op.Busy && len(coming) > 0 {
+		if _, never := w.pickFrom(slices.Concat(all, later, coming), n); never == nil {
+			err = errChangeComing()
+		}
+	}
 	return chosen, err
+}
+
+func errChangeComing() *op.Error {
+	return op.Errorf(op.Busy, "it needs the change of an opening that is being signed; try again in a moment")
 }
 
 // pickWithArrears chooses among coins, and adds any of change that spares it from paying an ancestor twice.

@@ -200,6 +200,9 @@ func (w *Wallet) plan(f *family, b *bill, targets []*published) (*raise, *op.Err
 			sweep = p
 		}
 	}
+	if i >= 0 && !w.sweepsOut(line[i]) {
+		sweep = cmp.Or(w.firstBump(f, line[i]), sweep)
+	}
 	if sweep != nil && (i >= 0 || w.sweepsOut(sweep)) {
 		return w.replacement(sweep, b.rate)
 	}
@@ -212,6 +215,29 @@ func (w *Wallet) plan(f *family, b *bill, targets []*published) (*raise, *op.Err
 
 func (w *Wallet) replaceable(p *published) bool {
 	return p.Own != nil && p.Own.Sweep && w.spends[p.id] == 0 && !w.isHeld(wire.OutPoint{Hash: p.id})
+}
+
+// firstBump returns the root's own child, if that and all that hangs on it are bumps, on whose txids nobody relies.
+func (w *Wallet) firstBump(f *family, root *published) *published {
+	needed := func(p *published) bool {
+		return p.Own == nil || !p.Own.Sweep || w.sweepsOut(p) || w.isHeld(wire.OutPoint{Hash: p.id})
+	}
+	for _, p := range f.members {
+		if p.spendsFrom(root.id) && !needed(p) && !slices.ContainsFunc(w.descendants(p), needed) {
+			return p
+		}
+	}
+	return nil
+}
+
+func (w *Wallet) descendants(of *published) (all []*published) {
+	line := []*published{of}
+	for _, p := range w.published {
+		if slices.ContainsFunc(line, func(parent *published) bool { return p.spendsFrom(parent.id) }) {
+			line = append(line, p)
+		}
+	}
+	return line[1:]
 }
 
 func (w *Wallet) child(f *family, b *bill, targets []*published, outputs []Coin) (*raise, *op.Error) {
@@ -253,8 +279,16 @@ func (w *Wallet) replacement(old *published, rate ln.FeeRate) (*raise, *op.Error
 	}
 	d.addInputs(old.Own.Coins)
 	due := w.billAt(rate, old).debtOf(old.Own.Coins, nil).due
-	next := feebump.Tx{Weight: d.weight, Arrears: due, Replaces: feebump.Bid{Fee: old.Own.Fee, Weight: d.weight}}
-	return d.sweep(old.Own.Coins, old.tx.TxOut[0].PkScript, next.Fee(d.rate), old)
+	var below ln.Sat // which a mempool that has them wants outbid too
+	for _, p := range w.descendants(old) {
+		below += p.Own.Fee
+	}
+	bid := feebump.Tx{Weight: d.weight, Arrears: due, Replaces: feebump.Bid{Fee: old.Own.Fee + below, Weight: d.weight}}
+	next, err := d.sweep(old.Own.Coins, old.tx.TxOut[0].PkScript, bid.Fee(d.rate), old)
+	if err == nil {
+		next.added -= below
+	}
+	return next, err
 }
 
 // sweep gives script all that is left after the fee. A replacement keeps the other outputs of the old.
@@ -279,6 +313,11 @@ func (w *Wallet) place(next *raise, patient bool) *published {
 		next.tx.TxOut[0].PkScript = w.NewScript(true)
 	} else if w.sweepsOut(next.replaces) {
 		o.BumpAt, o.Key = 0, w.keyOf(next.replaces)
+	}
+	if next.replaces != nil {
+		for _, p := range w.descendants(next.replaces) {
+			w.Forget(p.id)
+		}
 	}
 	p := w.send(next.tx, next.coins, o)
 	w.answerWith(p)

@@ -156,3 +156,24 @@ func TestNoDescendantOfABeatenTransactionIsCounted(t *testing.T) {
 	r.mine(1)
 	r.shows(0, 8_990_000-fee, 0)
 }
+
+func TestAWithdrawalWithAChainOfBumpsGetsBackIntoAFullMempool(t *testing.T) {
+	r := funded(t, 5_000_000)
+	sent := r.withdraw("k", 1_000_000, 0)
+	for _, rate := range []ln.FeeRate{6, 7, 8, 10, 12, 14} {
+		r.chain.SetFeeRate(250 * rate)
+		r.mine(1)
+	}
+	r.chain.SetFeeRate(250 * 30)
+	r.chain.SetMempoolMinFee(250 * 20)
+	for range 10 {
+		r.mine(1)
+		for _, p := range r.w.live() { // as a chain client does after such a refusal
+			if p.spendsFrom(sent.TxID) {
+				_, _ = r.chain.SubmitPackage(r.w.find(sent.TxID).tx, p.tx)
+			}
+		}
+	}
+	require.True(t, r.mined(sent.TxID))
+	require.Greater(t, r.view().Spendable, ln.Sat(3_950_000))
+}

@@ -42,9 +42,10 @@ func (w *Wallet) Connect(b *chain.Block) (changed bool) {
 		w.Splitter.watch()
 		w.seekHopeless()
 		w.seekMissed()
+		w.seekAtTip()
 	}
 	refunded := w.Refunder.follow()
-	bumped := b.Height >= w.present() && w.chase()
+	bumped := b.Height >= w.present() && w.MayBegin() && w.chase()
 	lifted := b.Height >= w.present() && w.liftCloses()
 	changed = w.endSearch(b) || lifted || undone || received || len(spent) > 0 || kept || ripened || decided || refunded || bumped
 	if changed {

@@ -32,6 +32,23 @@ func (w *Wallet) Earmark(owner string, amount ln.Sat) {
 	w.saveState()
 }
 
+// Lift leaves some earmarks out of a Build that spends their money, until restore. Nothing else may come between the two.
+func (w *Wallet) Lift(owners []string) (restore func()) {
+	lifted := map[string]ln.Sat{}
+	for _, owner := range owners {
+		if w.Earmarked(owner) {
+			lifted[owner] = w.state.Earmarks[owner]
+			delete(w.state.Earmarks, owner)
+		}
+	}
+	return func() {
+		if len(lifted) > 0 {
+			maps.Copy(w.state.Earmarks, lifted)
+			w.saveState()
+		}
+	}
+}
+
 // promise stands in for an earmark, from when its request is admitted until its channel has stored that and written.
 // No clock ends it, since the earmark may be on its way. At Until the channel's shard is asked.
 type promise struct {
@@ -78,6 +95,13 @@ func (w *Wallet) Lapsed(owner string, until time.Time) {
 	}
 }
 
+// Retract ends a promise that is no longer wanted, unless a larger one has taken its place.
+func (w *Wallet) Retract(owner string, amount ln.Sat) {
+	if p, ok := w.state.Promises[owner]; ok && p.Amount <= amount {
+		w.Lapsed(owner, p.Until)
+	}
+}
+
 // promisedBesides leaves out what the same owners have earmarked, which is counted as that.
 func (w *Wallet) promisedBesides(owner string) (sum ln.Sat) {
 	for other, p := range w.state.Promises {
@@ -92,13 +116,33 @@ func errPromised() *op.Error {
 	return op.Errorf(op.Busy, "a splice-in that is being accepted needs the same coins; try again in a moment")
 }
 
+// beingBuilt returns the inputs and the change of the transactions that others than owner have yet to send.
+func (w *Wallet) beingBuilt(owner string) (inputs map[wire.OutPoint]bool, change []*coin) {
+	inputs = map[wire.OutPoint]bool{}
+	for _, p := range w.building {
+		if p.owner == owner {
+			continue
+		}
+		for _, c := range p.Own.Coins {
+			inputs[c.OutPoint] = true
+		}
+		for n, out := range p.tx.TxOut {
+			if w.scripts[string(out.PkScript)] != nil {
+				change = append(change, &coin{Coin: w.OwnCoin(wire.OutPoint{Hash: p.id, Index: uint32(n)}, out)})
+			}
+		}
+	}
+	return inputs, change
+}
+
 // prospects returns the coins that are free or may become so, and how much of them is earmarked for
-// others than owner.
+// others than owner. What others are building counts as sent.
 func (w *Wallet) prospects(owner string) (coins []*coin, earmarked ln.Sat) {
 	listed := map[wire.OutPoint]bool{}
+	leaving, coins := w.beingBuilt(owner)
 	for _, row := range w.View().Coins {
 		listed[row.OutPoint] = true
-		if row.ReservedBy == anchorOwner {
+		if row.ReservedBy == anchorOwner || leaving[row.OutPoint] {
 			continue
 		}
 		c := w.coins[row.OutPoint]
@@ -124,7 +168,7 @@ func (w *Wallet) prospects(owner string) (coins []*coin, earmarked ln.Sat) {
 // shallow, unconfirmed or reserved have become free. It sets none aside.
 func (w *Wallet) Foresee(owner string, n Need) ([]Coin, *op.Error) {
 	chosen, err := w.pick(n)
-	promised, reserve := w.promisedBesides(owner), w.owedToReserve(owner, n)
+	promised, reserve := w.promisedBesides(owner), w.owedToReserve(n)
 	if err == nil && len(w.state.Earmarks) == 0 && promised+reserve == 0 {
 		return plain(chosen), nil
 	}
@@ -137,7 +181,7 @@ func (w *Wallet) Foresee(owner string, n Need) ([]Coin, *op.Error) {
 	}
 	switch spare, cost := total-earmarked, n.Amount+n.FeeRate.Fee(bolt3.KeyInputWeight*ln.Weight(len(chosen))); {
 	case spare < cost && earmarked > 0:
-		return nil, op.Errorf(op.InsufficientFunds, "need %d sat, and the wallet has %d sat besides the %d sat kept for queued splices",
+		return nil, op.Errorf(op.InsufficientFunds, "need %d sat, and the wallet has %d sat besides the %d sat kept for queued splices or owed to peers",
 			n.Amount, max(0, spare), earmarked)
 	case spare-reserve < cost && reserve > 0:
 		return nil, errReserve(cost, spare-reserve)
@@ -152,7 +196,7 @@ func (w *Wallet) Earmarked(owner string) bool { return w.state.Earmarks[owner] >
 
 // CheckSpare refuses a need that would take money which is kept for others than owner, or for closes.
 func (w *Wallet) CheckSpare(owner string, n Need) *op.Error {
-	if len(w.state.Earmarks)+len(w.state.Promises) == 0 && w.owedToReserve(owner, n) == 0 {
+	if len(w.state.Earmarks)+len(w.state.Promises) == 0 && w.owedToReserve(n) == 0 {
 		return nil
 	}
 	_, err := w.Foresee(owner, n)
@@ -195,7 +239,7 @@ func (w *Wallet) checkSweep() *op.Error {
 		}
 	}
 	if waiting > 0 {
-		return op.Errorf(op.InsufficientFunds, "%d sat are kept for queued splices; cancel those, or name an amount", waiting)
+		return op.Errorf(op.InsufficientFunds, "%d sat are kept for queued splices or owed to peers; cancel the splices, or name an amount", waiting)
 	}
 	if w.promisedBesides(withdrawalOwner) > 0 {
 		return errPromised()

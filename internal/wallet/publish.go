@@ -262,7 +262,11 @@ func (w *Wallet) rebroadcast() {
 }
 
 // Refused is posted to the wallet's group when the mempool does not take a published transaction.
-type Refused struct{ TxID chainhash.Hash }
+type Refused struct {
+	TxID chainhash.Hash
+	// Crowded says that it has more unconfirmed relatives than the mempool allows.
+	Crowded bool
+}
 
 func (w *Wallet) broadcast(p *published) {
 	env, source, log, tx, id, followed := w.env, w.source, w.Log, p.tx, p.id, p.Own != nil || p.Close != nil
@@ -270,7 +274,7 @@ func (w *Wallet) broadcast(p *published) {
 		source.Broadcast(tx, func(err error) {
 			if err != nil {
 				log.Warn("transaction refused; trying again after the next block", "txid", id, "error", err)
-				env.Post(&Refused{id})
+				env.Post(&Refused{TxID: id, Crowded: chain.Says(err, "too-long-mempool-chain", "too-large-cluster")})
 			}
 			if followed {
 				env.Post(&relayed{p, err})

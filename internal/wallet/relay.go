@@ -40,6 +40,8 @@ func (w *Wallet) Hear(event any) {
 		w.giveUp(e)
 	case *noClose:
 		w.abandon(e)
+	case *spendsSeen:
+		w.adopt(e)
 	}
 }
 

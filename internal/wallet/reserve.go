@@ -84,7 +84,7 @@ func (w *Wallet) pickFrom(coins []*coin, n Need) ([]*coin, *op.Error) {
 			return chosen, nil
 		}
 	}
-	if n.MaxCoins <= 0 || n.MaxCoins > maxCoins {
+	if n.MaxCoins <= 0 {
 		n.MaxCoins = maxCoins
 	}
 	cost := n.FeeRate.Fee(bolt3.KeyInputWeight)

@@ -22,6 +22,7 @@ import (
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/recovery"
 )
 
 // Path says which of the seed's keys owns a coin.
@@ -112,6 +113,8 @@ type Wallet struct {
 	Restored bool
 	// FromSeed says that the node has lost its records. It may be set after Load.
 	FromSeed bool
+	// History is its group's. It may be set after Load.
+	History *recovery.History
 	// Decided hears that a transaction from Send is final, or can never be mined. It may be set after Load.
 	Decided func(id chainhash.Hash, mined bool)
 	// Feed keeps its mined transactions. It may be set after Load.
@@ -134,6 +137,7 @@ type Wallet struct {
 	// building holds the transactions from Build that are neither sent nor released.
 	building []*published
 	relay
+	lost lostSpends
 	// inherited says that an earlier self may have given out addresses, and wide that they are looked for.
 	inherited, wide bool
 	// young holds the coins that are not yet final.
@@ -147,7 +151,7 @@ type Wallet struct {
 // Load reads the wallet from its group's store, and broadcasts again what is still unconfirmed.
 func Load(env group.Env, ring *keys.Ring, source chain.Source) *Wallet {
 	w := &Wallet{
-		Log: slog.New(slog.DiscardHandler), Decided: func(chainhash.Hash, bool) {}, env: env, ring: ring, source: source,
+		Log: slog.New(slog.DiscardHandler), Decided: func(chainhash.Hash, bool) {}, History: new(recovery.History), env: env, ring: ring, source: source,
 		coins: map[wire.OutPoint]*coin{}, held: map[wire.OutPoint]string{}, scripts: map[string]*address{}, spends: map[chainhash.Hash]int{},
 		relay: relay{map[chainhash.Hash]bool{}, map[chainhash.Hash][]*group.Call{}},
 	}

@@ -18,8 +18,8 @@ import (
 
 const (
 	withdrawalOwner = "withdrawal"
-	// maxSwept is how many coins fit in a standard transaction.
-	maxSwept = 1450
+	// MaxSwept is how many coins fit in a standard transaction.
+	MaxSwept = 1450
 )
 
 func withdrawalKey(key string) []byte { return []byte(keyspace.Withdrawals + key) }
@@ -36,6 +36,9 @@ func (w *Wallet) withdraw(r *op.Withdraw) (*op.Withdrawn, *op.Error) {
 		earlier := codec.Stored[op.Withdrawal](data)
 		if earlier.Amount != r.Amount || !bytes.Equal(earlier.Script, r.Script) {
 			return nil, &op.Error{Code: op.Conflict, Field: "idempotency_key", Message: "was used for another withdrawal"}
+		}
+		if earlier.Lost && earlier.Amount == 0 && w.History.Rollbacks > 0 { // A bump of one of everything replaces it.
+			return nil, op.Errorf(op.OutcomeUnknown, "another transaction has spent the coins of the withdrawal %v, and may be its bump from after the backup", earlier.Answer.TxID)
 		}
 		if earlier.Lost {
 			return nil, op.Errorf(op.Rejected, "the withdrawal %v can never be mined, since another transaction has spent its coins", earlier.Answer.TxID)
@@ -85,7 +88,7 @@ func (w *Wallet) payAll(r *op.Withdraw, rate ln.FeeRate) (*wire.MsgTx, ln.Sat, *
 	d.weight += bolt3.OutputWeight(r.Script)
 	worthless := func(c *coin) bool { return c.Amount <= d.rate.Fee(bolt3.KeyInputWeight) }
 	free := slices.DeleteFunc(w.free(false), worthless)
-	change, later := w.chainable(d.weight+ln.Weight(min(len(free), maxSwept))*bolt3.KeyInputWeight, true)
+	change, later := w.chainable(d.weight+ln.Weight(min(len(free), MaxSwept))*bolt3.KeyInputWeight, true)
 	if len(later) > 0 {
 		return nil, 0, tooManyUnconfirmed()
 	}
@@ -94,7 +97,7 @@ func (w *Wallet) payAll(r *op.Withdraw, rate ln.FeeRate) (*wire.MsgTx, ln.Sat, *
 	}
 	coins := plain(append(free, slices.DeleteFunc(change, worthless)...))
 	slices.SortStableFunc(coins, func(a, b Coin) int { return cmp.Compare(b.Amount, a.Amount) })
-	coins = coins[:min(len(coins), maxSwept)]
+	coins = coins[:min(len(coins), MaxSwept)]
 	kept := w.cutsForReserve()
 	d.weight += ln.Weight(len(kept)) * changeWeight
 	for _, amount := range kept {
@@ -102,6 +105,9 @@ func (w *Wallet) payAll(r *op.Withdraw, rate ln.FeeRate) (*wire.MsgTx, ln.Sat, *
 	}
 	amount := d.spend(coins)
 	if amount -= d.rate.Fee(d.weight); amount < bolt3.DustLimit(r.Script) {
+		if _, coming := w.beingBuilt(""); len(coming) > 0 {
+			return nil, 0, errChangeComing()
+		}
 		return nil, 0, op.Errorf(op.InsufficientFunds, "the wallet's spendable coins leave nothing to send after the fee and the reserve for closes")
 	}
 	// This is the whole fee, with what it pays for its unconfirmed ancestors.

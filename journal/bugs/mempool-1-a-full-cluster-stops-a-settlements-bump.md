@@ -1,9 +1,12 @@
-# mempool-1: a full cluster stops a settlement's automatic bump
+# mempool-1: a full cluster stopped a settlement's automatic bump
 
-**Open.** Found by reading Bitcoin Core 31's rules, and shown by `TestOpenBugAFullClusterStopsASettlementsAutomaticBump`.
+**Found by** reading Bitcoin Core 31's rules. A cluster has at most 64 transactions. The payees of a settlement's splice-outs can fill it, even honestly, and the hub's CPFP child was then refused after every block.
+The limit of 25 descendants did the same before 31, apart from the carve-out.
 
-A cluster has at most 64 transactions. The payees of a settlement's splice-outs can fill it, even honestly, and the hub's CPFP child is then refused after every block.
-The limit of 25 descendants did the same before 31, apart from the carve-out. A replacement by the operator works, as the test also shows.
+**Cause.** Automatic bumps only ever used CPFP.
 
-**Not tried:** replacing automatically once a child is refused. That pauses every member unasked, uses up one of its candidates, and evicts the payees' transactions.
-It also needs their fees, which the coordinator does not read, to know whether the replacement can win.
+**Fix.** When a child is refused for the size of its cluster, the hub replaces the settlement at that rate, within its budget (`settlement.replaceForChild`). It does not read the payees' fees, so a replacement can be refused too. The next block's higher rate then brings another.
+
+**Cost.** Each such replacement pauses the members, uses up one of their candidates, and evicts the payees' transactions.
+
+**Test.** `TestASettlementThatCanHaveNoChildIsReplaced`, which was the open bug's.

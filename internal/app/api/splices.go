@@ -41,8 +41,17 @@ func (p *parser) splice(ctx context.Context, r spliceRequest) *op.RequestSplice 
 	}
 	return &op.RequestSplice{
 		Key: r.GetIdempotencyKey(), Amount: ln.Sat(r.GetAmountSat()), FeeLimit: ln.Sat(r.GetFeeLimitSat()),
-		FeeRate: p.feeRate(r.GetFeeRateSatPerVbyte()), Mode: mode, Channel: p.channel(ctx, r.GetChannel()), All: all && isOut, AllIn: all && !isOut,
+		FeeRate: p.feeRate(r.GetFeeRateSatPerVbyte()), Mode: mode, Channel: p.spliced(ctx, r.GetChannel()), All: all && isOut, AllIn: all && !isOut,
 	}
+}
+
+// spliced is channel for a request that may be the repeat of one which a lost state has carried out.
+func (p *parser) spliced(ctx context.Context, value string) ln.ShortID {
+	alias := p.channel(ctx, value)
+	if p.err != nil {
+		p.err = p.node.UnlessForgotten(ctx, p.err)
+	}
+	return alias
 }
 
 func (s *service) SpliceIn(ctx context.Context, r *pb.SpliceInRequest) (*pb.SpliceInResponse, error) {
@@ -71,7 +80,7 @@ func (s *service) SpliceOut(ctx context.Context, r *pb.SpliceOutRequest) (*pb.Sp
 func (s *service) BuyInbound(ctx context.Context, r *pb.BuyInboundRequest) (*pb.BuyInboundResponse, error) {
 	p := s.parser()
 	splice, err := ask(ctx, p, s.node.BuyInbound, &node.BuyInbound{
-		Key: p.key(r.IdempotencyKey), Channel: p.channel(ctx, r.Channel), Amount: ln.Sat(r.AmountSat),
+		Key: p.key(r.IdempotencyKey), Channel: p.spliced(ctx, r.Channel), Amount: ln.Sat(r.AmountSat),
 		PriceLimit: ln.Sat(r.PriceLimitSat), FeeLimit: ln.Sat(r.FeeLimitSat), Token: r.Token,
 	}, spliceView)
 	return &pb.BuyInboundResponse{Splice: splice}, err

@@ -192,6 +192,20 @@ func (n *Node) ChannelByID(ctx context.Context, id ln.ChannelID) (*op.Channel, e
 	return c, err
 }
 
+// UnlessForgotten takes the failure to find a channel for a splice. A node that is halted may have had the channel, and made the splice.
+func (n *Node) UnlessForgotten(ctx context.Context, missing error) error {
+	if !hasCode(missing, op.NotFound) {
+		return missing
+	}
+	switch r, err := call[op.Recovery](ctx, n, group.Control, &op.GetRecovery{}); {
+	case err != nil:
+		return err
+	case r.Halted:
+		return op.Errorf(op.OutcomeUnknown, "the node runs on a stale backup that lacks this channel, and may have carried out this request in the records that it has lost")
+	}
+	return missing
+}
+
 func (n *Node) oneChannel(ctx context.Context, r *op.ListChannels, name fmt.Stringer) (*op.Channel, error) {
 	channels, err := n.ListChannels(ctx, r)
 	// The opener chooses the funding output, so a stranger can claim any id. But its channel can never be used, or funded.

@@ -21,3 +21,10 @@ func TestAStrangerCannotTakeAChannelsID(t *testing.T) {
 		require.Equal(t, customer, *found)
 	}
 }
+
+func TestAHaltedNodeDoesNotDenyASpliceOfAChannelThatItLacks(t *testing.T) {
+	for halted, want := range map[bool]op.Code{false: op.NotFound, true: op.OutcomeUnknown} {
+		n, _ := scripted(1, 1, func(group.Index, any) any { return &op.Recovery{Halted: halted} })
+		require.True(t, hasCode(n.UnlessForgotten(t.Context(), noChannel("younger")), want))
+	}
+}

@@ -20,7 +20,7 @@ func (n *Node) NewAddress(ctx context.Context, r *op.NewAddress) (*op.Address, e
 	return call[op.Address](ctx, n, group.Control, r)
 }
 
-// checkAddressesRead is for a restored node, which knows only from the chain what its former self gave out.
+// checkAddressesRead is for a rewallet node, which knows only from the chain what its former self gave out.
 func (n *Node) checkAddressesRead(ctx context.Context) error {
 	// A Mark waits for the blocks that are on their way.
 	if _, err := n.ask(ctx, group.Control, &op.Mark{}); err != nil {
@@ -28,14 +28,28 @@ func (n *Node) checkAddressesRead(ctx context.Context) error {
 	}
 	w, err := n.GetWallet(ctx, &op.GetWallet{})
 	if err == nil && w.Stale != "" {
-		return op.Errorf(op.Unavailable, "a restored wallet cannot tell which addresses have been used until it has read the chain: %s", w.Stale)
+		return op.Errorf(op.Unavailable, "a rewallet wallet cannot tell which addresses have been used until it has read the chain: %s", w.Stale)
 	}
 	return err
 }
 
-// GetWallet returns the node's money on chain.
+// GetWallet returns the node's money on chain. Its sums leave out what the channels show as being spliced in.
 func (n *Node) GetWallet(ctx context.Context, r *op.GetWallet) (*op.Wallet, error) {
-	return call[op.Wallet](ctx, n, group.Control, r)
+	wallet, err := call[op.Wallet](ctx, n, group.Control, r)
+	if err != nil || wallet.Reserved == 0 || n.cfg.Coordinator {
+		return wallet, err
+	}
+	shards, err := callShards[op.Totals](ctx, n, &op.GetTotals{})
+	if err != nil {
+		return nil, err
+	}
+	shown := *wallet
+	for _, totals := range shards {
+		for _, splice := range totals.Unshown {
+			shown.Show(splice)
+		}
+	}
+	return &shown, nil
 }
 
 // Withdraw pays from the on-chain wallet.

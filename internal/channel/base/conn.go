@@ -19,6 +19,8 @@ type Conn struct {
 	HangUp string
 	// Riding counts the preimages in Out that wait for a revocation.
 	Riding int
+	// Drafts counts those of settlements that the peer has yet to answer.
+	Drafts DraftWindow
 	// room is what Out usually points to.
 	room [8]lnwire.Message
 }

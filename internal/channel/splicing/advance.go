@@ -49,7 +49,7 @@ func (sp *Splicer) Advance() (wake time.Time) {
 	case *memberSplice:
 		s.signAttempt()
 	case *hubSplice:
-		wake = s.advanceAttempt()
+		wake = group.Sooner(s.resumeAt, s.advanceAttempt())
 	case *standardSplice:
 		s.signFirst()
 		wake = group.Sooner(wake, s.expireLookUp())

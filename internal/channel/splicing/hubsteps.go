@@ -16,6 +16,8 @@ import (
 const (
 	// maxAttempts bounds the pauses of one member for one draft.
 	maxAttempts = 4
+	// draftRetry is how soon a draft that its connection had no room for is tried again.
+	draftRetry = 50 * time.Millisecond
 
 	peerOffline = "its peer is offline"
 	peerSilent  = "it did not answer in time"
@@ -28,6 +30,8 @@ type pursuit struct {
 	raw   []byte
 	draft draftProgress
 	tries int
+	// resumeAt is when to pursue it again, if the draft has been held back.
+	resumeAt time.Time
 	// answerDue is when a member that owes an answer counts as absent.
 	answerDue time.Time
 	// absent says that it has been woken, and not heard since.
@@ -51,6 +55,7 @@ const (
 
 // pursue sends the member what it needs next, besides the attempt.
 func (s *hubSplice) pursue() {
+	s.resumeAt = time.Time{}
 	if !s.sp.isHub() { // the peer has come back without settlements
 		return
 	}
@@ -75,12 +80,14 @@ func (s *hubSplice) pursueDraft() {
 	case k != nil:
 		k.Phase = asked
 		s.ask(&lnwire.AskSignatures{On: sp.host.On(), TxID: s.Draft})
-	case s.inDraft():
+	case !s.inDraft():
+		s.draft = draftOut
+		s.report(&letters.Report{Part: s.layout()})
+	case sp.host.Conn().Drafts.Take(sp.node.Now):
 		s.draft = draftOut
 		s.ask(&lnwire.Draft{On: sp.host.On(), Settlement: s.Roll, Tx: s.rawDraft()})
 	default:
-		s.draft = draftOut
-		s.report(&letters.Report{Part: s.layout()})
+		s.resumeAt = sp.node.Now.Add(draftRetry)
 	}
 }
 
@@ -102,6 +109,7 @@ func (s *hubSplice) rawDraft() []byte {
 
 // receiveDraftAck ignores an answer to a draft that is due to be sent again, since the member will check it afresh.
 func (s *hubSplice) receiveDraftAck(m *lnwire.DraftAck) {
+	s.sp.host.Conn().Drafts.Answered(s.sp.node.Now)
 	if s.Phase != agreed || s.Step <= letters.Call || s.Draft != m.TxID || s.draft != draftOut || !s.inDraft() {
 		return
 	}

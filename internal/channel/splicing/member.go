@@ -22,6 +22,8 @@ type memberSplice struct {
 	part
 	Phase memberPhase
 	Pace  pace
+	// TriedAt is as in a standardCandidate.
+	TriedAt int32
 
 	// accepted says that our own chain has vouched for the Draft's inputs, on this connection.
 	accepted bool
@@ -56,6 +58,11 @@ func (s *memberSplice) leaving(string) { s.setInRound(false) }
 func (s *memberSplice) attemptSigned()                       {}
 func (s *memberSplice) attemptFailed(error, attemptProgress) {}
 func (s *memberSplice) locked()                              {}
+
+func (s *memberSplice) followChain() {
+	s.recall()
+	s.part.followChain()
+}
 
 func (s *memberSplice) forgetSession() {
 	s.part.forgetSession()

@@ -8,6 +8,7 @@ import (
 	"harborlane.example/spliced/internal/channel/base"
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -67,6 +68,7 @@ type partRecord struct {
 	DraftedAt          int32          `cbor:"16,keyasint,omitzero"`
 	Pace               pace           `cbor:"17,keyasint,omitzero"`
 	Push               lnwire.Push    `cbor:"20,keyasint,omitzero"`
+	TriedAt            int32          `cbor:"21,keyasint,omitzero"`
 }
 
 // Encode returns the stored Record, or nil.
@@ -161,12 +163,15 @@ func (s *memberSplice) record(r *Record) {
 	r.putPart(&s.part)
 	r.Part.Member, r.Part.Planned, r.Part.Agreed = s.Own, s.Phase == answered, s.Phase == answered
 	r.Part.Pace = s.Pace
+	if format.Active() >= 8 {
+		r.Part.TriedAt = s.TriedAt
+	}
 }
 
 func (r *Record) member(sp *Splicer) *memberSplice {
 	s := newMemberSplice(sp)
 	r.getPart(&s.part)
-	s.Own, s.Pace = r.Part.Member, r.Part.Pace
+	s.Own, s.Pace, s.TriedAt = r.Part.Member, r.Part.Pace, r.Part.TriedAt
 	if r.Part.Agreed {
 		s.Phase = answered
 	}

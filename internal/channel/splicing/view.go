@@ -10,6 +10,7 @@ import (
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/splice"
+	"harborlane.example/spliced/internal/wallet"
 )
 
 // likeliest returns the candidate that is in a block, or else the newest one that is expected to be, or nil.
@@ -52,6 +53,18 @@ func (sp *Splicer) walletShows(k *Candidate) bool {
 		return s.find(k.OutPoint.Hash).Phase == inputsComplete
 	}
 	return sp.isHub()
+}
+
+// unshown returns the coins of a candidate that the wallet still counts, or nil.
+func (sp *Splicer) unshown(k *Candidate) *op.Unshown {
+	if len(sp.purse.Coins) == 0 || sp.Request == nil || k.Request != sp.Request.ID || sp.walletShows(k) {
+		return nil
+	}
+	u := &op.Unshown{Change: wallet.Sum(sp.purse.Coins) - k.Fee - k.Stake.LocalDelta + sp.pushedToUs(k.Push)}
+	for _, c := range sp.purse.Coins {
+		u.Coins = append(u.Coins, c.OutPoint)
+	}
+	return u
 }
 
 // nextSettlement is zero if the channel has none, or the hub settles only on command.
@@ -117,7 +130,7 @@ func (sp *Splicer) Describe(v *op.Channel) {
 	if likeliest != nil {
 		v.Pending = likeliest.Stake.LocalDelta
 		if format.Active() >= 8 {
-			v.PendingPush = max(0, sp.pushedToUs(likeliest.Push))
+			v.PendingPush, v.Unshown = max(0, sp.pushedToUs(likeliest.Push)), sp.unshown(likeliest)
 		}
 	}
 	locking := likeliest != nil && likeliest.confirmed(sp.node)

@@ -72,7 +72,7 @@ func (s *standardSplice) letGo() {
 func (s *standardSplice) giveUpUnsigned() {
 	sp, k := s.sp, s.withdrawable()
 	switch {
-	case k == nil || !k.Withdrawn && !k.overdue(sp.node):
+	case k == nil || !k.Withdrawn && !k.overdue(sp.node, &k.TriedAt):
 	case sp.Withdraws || k.Withdrawn && k.conflicted(sp.node):
 		s.withdraw(k)
 		sp.Request.finish(op.SpliceFailed, "the peer never finished signing it")
@@ -83,7 +83,7 @@ func (s *standardSplice) giveUpUnsigned() {
 
 // overdue reports whether the peer has had its time to finish signing. That ends only with a block that we were there to see found.
 // A phone may never see one, so it also ends once the peer has been tried in two runs, letGoAfter apart.
-func (k *standardCandidate) overdue(node *base.Node) bool {
+func (k *Candidate) overdue(node *base.Node, triedAt *int32) bool {
 	switch {
 	case k.Height == 0 || node.Height < k.Height+base.StuckBlocks:
 		return false
@@ -92,8 +92,8 @@ func (k *standardCandidate) overdue(node *base.Node) bool {
 	case node.Coordinator || !node.TriedPeers():
 		return false
 	}
-	k.TriedAt = cmp.Or(k.TriedAt, node.Height)
-	return node.Height >= k.TriedAt+letGoAfter
+	*triedAt = cmp.Or(*triedAt, node.Height)
+	return node.Height >= *triedAt+letGoAfter
 }
 
 // recall spends our coins back from a splice that we have signed, once the peer has long kept it from being mined: by
@@ -108,16 +108,35 @@ func (s *standardSplice) recall() {
 		if k.Request != r.ID {
 			continue
 		}
-		if k.Withdrawn || !k.overdue(sp.node) || k.Phase == inputsComplete && (!k.looked || !k.unvouched()) && !s.timeLocked(k) {
+		if k.Withdrawn || !k.overdue(sp.node, &k.TriedAt) || k.Phase == inputsComplete && (!k.looked || !k.unvouched()) && !s.timeLocked(k) {
 			return
 		}
 		held = append(held, k)
 	}
 	if len(held) > 0 {
-		s.spendBack(sp.purse.Coins)
+		sp.spendBack(sp.purse.Coins)
 	}
 	for _, k := range held {
 		k.Withdrawn, k.FeeLimit = true, r.feeLeft()
+	}
+}
+
+// recall is that for a member, whose hub has kept every transaction that it has signed out of blocks. The request stays with them until
+// the return is final. Its fee is too small to put a settlement out of a mempool, so one that is only slow is not harmed.
+func (s *memberSplice) recall() {
+	sp := s.sp
+	if s.request() == nil || len(sp.purse.Coins) == 0 {
+		return
+	}
+	signed := false
+	for _, k := range s.Candidates {
+		if k.fate(sp.node).ConfirmedAt != 0 {
+			return
+		}
+		signed = signed || k.Phase == memberSigned && !k.conflicted(sp.node) && k.overdue(sp.node, &s.TriedAt)
+	}
+	if signed {
+		sp.spendBack(sp.purse.Coins)
 	}
 }
 
@@ -126,10 +145,10 @@ func (s *standardSplice) timeLocked(k *standardCandidate) bool {
 	return slices.ContainsFunc(s.sp.node.Txs.Tx(k.OutPoint.Hash).TxIn, func(in *wire.TxIn) bool { return splice.TimeLocked(in.Sequence) })
 }
 
-func (s *standardSplice) spendBack(coins []wallet.Coin) {
-	*s.sp.purse = base.Purse{Script: s.sp.purse.Script}
-	s.sp.Request.Returns.add(coins, s.sp.node.FeeRate)
-	s.sp.host.Raise(&events.ReleaseCoins{Signed: coins})
+func (sp *Splicer) spendBack(coins []wallet.Coin) {
+	*sp.purse = base.Purse{Script: sp.purse.Script}
+	sp.Request.Returns.add(coins, sp.node.FeeRate)
+	sp.host.Raise(&events.ReleaseCoins{Signed: coins})
 }
 
 // withdrawable returns the candidate whose inputs we have yet to sign, if no other carries our request. One
@@ -158,7 +177,7 @@ func (s *standardSplice) withdraw(k *standardCandidate) {
 
 func (s *standardSplice) takeCoinsBack(k *standardCandidate) {
 	if !k.Withdrawn && len(k.Coins) > 0 {
-		s.spendBack(k.Coins)
+		s.sp.spendBack(k.Coins)
 	}
 	k.Withdrawn, k.FeeLimit = true, s.sp.Request.feeLeft()
 }

@@ -22,6 +22,9 @@ func (c *control) begun(request any) bool {
 func (c *control) checkRead(request any) *op.Error {
 	switch request.(type) {
 	case *op.Open, *op.Withdraw:
+		if c.wallet.Seeking() && !c.begun(request) {
+			return op.Errorf(op.Unavailable, "the wallet is asking the mempool which of its coins were spent after its backup")
+		}
 		blind := c.blocks.Blind()
 		if blind != "" && (c.Birth != 0 || chain.Present(c.Chain, c.env.Now())-c.blocks.Height() >= chain.FinalDepth) && !c.begun(request) {
 			return op.Errorf(op.Unavailable, "the wallet cannot tell which of its coins are unspent: %s", blind)

@@ -126,10 +126,13 @@ func Start(cfg Config) group.Start {
 		c.wallet.Log, c.wallet.AnchorReserve, c.wallet.Feed = cfg.Log, cfg.AnchorReserve, c.feed
 		c.wallet.Pool, c.wallet.Decided = cfg.Pool, c.decided
 		c.wallet.Gap, c.wallet.Restored = cfg.Gap, cfg.Birth != 0 || hasRun
-		c.wallet.FromSeed = cfg.Birth != 0
+		c.wallet.FromSeed, c.wallet.History = cfg.Birth != 0, &c.trust.History
 		c.wallet.Resume(c.blocks.Height())
 		if c.wallet.FromSeed && !hasRun {
 			c.wallet.LostRecords()
+		}
+		if !c.wallet.Seeking() && (c.trust.Halted || c.trust.Epoch() != 0) {
+			c.wallet.SeekLostSpends()
 		}
 		c.coordinator = settlement.Load(settlement.Config{
 			Env: env, Tell: c.tellGroup, Wallet: c.wallet, Ring: cfg.Ring, Chain: cfg.Chain, Slots: c.slots,
@@ -164,8 +167,11 @@ func (c *control) Step(events []any) (wake time.Time) {
 	c.blocks.Look()
 	if !c.blocks.Deliver(events, c.handle) {
 		wake = c.blocks.Retry()
-	} else {
-		wake = group.Sooner(c.coordinator.Tick(), group.Sooner(c.tickOpens(), c.wallet.Splitter.Tick()))
+	} else if !c.wallet.Seeking() {
+		wake = group.Sooner(c.coordinator.Tick(), c.tickOpens())
+		if c.wallet.MayBegin() {
+			wake = group.Sooner(wake, c.wallet.Splitter.Tick())
+		}
 		wake = group.Sooner(wake, group.Sooner(c.wallet.Lender.CutForCloses(), c.wallet.Overdue(c.askLapse)))
 		c.offerSwapIn()
 	}

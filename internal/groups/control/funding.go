@@ -160,7 +160,9 @@ func (c *control) fund(batch []*open) {
 		return
 	}
 	owner := c.freeOwner()
+	restore := c.wallet.Lift(debtsOf(batch))
 	tx, coins, fee, err := c.wallet.Build(owner, outputs, wallet.Terms{Rate: rate, FeeLimit: share * ln.Sat(len(outputs)), Owed: owed})
+	restore()
 	switch {
 	case err == nil:
 	case len(c.fundings) > 0:
@@ -180,7 +182,11 @@ func (c *control) fund(batch []*open) {
 	for _, o := range batch {
 		if err := op.CheckFeeLimit(min(fee, perChannel*ln.Sat(len(o.outputs))), o.feeLimit()); err != nil {
 			c.wallet.Release(owner)
-			c.failOpen(o, err)
+			if len(batch) > 1 { // The fee may be another's doing.
+				c.fund([]*open{o})
+			} else {
+				c.failOpen(o, err)
+			}
 			return
 		}
 	}
@@ -206,6 +212,16 @@ func (o *open) feeLimit() ln.Sat {
 
 // paysCustomer reports whether an opening delivers a payment that the hub has collected, or repays one.
 func (o *open) paysCustomer() bool { return o.Asker != nil && o.Request.Channels[0].Push > 0 }
+
+// debtsOf names the earmarks that a batch is to pay out.
+func debtsOf(batch []*open) (owners []string) {
+	for _, o := range batch {
+		if lost := o.Request.Channels[0].Repays; o.paysCustomer() && lost != 0 {
+			owners = append(owners, channelOwner(lost, false))
+		}
+	}
+	return owners
+}
 
 func (o *opener) freeOwner() string {
 	return fundingOwners[slices.IndexFunc(fundingOwners, func(owner string) bool {

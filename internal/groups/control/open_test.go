@@ -6,8 +6,11 @@ import (
 	"time"
 
 	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/groups/group/grouptest"
 	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 )
@@ -129,4 +132,22 @@ func TestAnOpenSurvivesAFailoverAtEveryTurn(t *testing.T) {
 func TestOnlyAHubSettles(t *testing.T) {
 	b := newBatch(t)
 	rig.Equal(b.World, "code", rig.Ask[op.Error](b.phones[0], &op.Settle{Key: "k"}).Code, op.Unsupported)
+}
+
+func TestALargeOpeningsFeeFailsNoSmallOneBesideIt(t *testing.T) {
+	w := rig.New(t, 1)
+	hub, peer := w.Node("hub", rig.Options{Hub: true}), w.Node("peer", rig.Options{})
+	for range 8 {
+		w.Fund([]*rig.Node{hub}, slices.Repeat([]ln.Sat{50_000}, 15)...)
+	}
+	w.Connect(peer, hub)
+	w.Run()
+	w.Burst = true
+	open := func(capacity ln.Sat) *grouptest.Call {
+		return hub.Call(&op.Open{Key: w.Key(), FeeLimit: 5000, Channels: []op.NewChannel{{Peer: peer.ID, Capacity: capacity}}})
+	}
+	small, large := open(120_000), open(5_000_000)
+	w.Advance(5 * time.Second)
+	require.IsType(t, &op.Opened{}, small.Answer)
+	require.IsType(t, &op.Error{}, large.Answer)
 }

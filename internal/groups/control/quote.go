@@ -39,6 +39,10 @@ func (c *control) price(r *op.PriceSplice) any {
 }
 
 func (c *control) checkFunds(m *letters.CheckFunds) {
+	if m.Void {
+		c.wallet.Retract(channelOwner(m.Channel, false), m.Amount)
+		return
+	}
 	enough := !c.trust.Halted && c.coordinator.CanDraw(m.Channel, m.Amount)
 	if enough && m.Keep {
 		c.wallet.Promise(channelOwner(m.Channel, false), m.Channel, m.Amount)

@@ -7,7 +7,6 @@ import (
 	"harborlane.example/spliced/internal/channel/splicing"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/letters"
-	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/splice"
 	"harborlane.example/spliced/internal/wallet"
@@ -53,11 +52,11 @@ func (c *control) sizeOpen(r op.Open) (op.Open, *op.Error) {
 		return r, nil
 	}
 	rate, channel := cmp.Or(r.FeeRate, c.Chain.FeeRate()), r.Channels[0]
-	sweep, err := c.wallet.Everything(wallet.Need{FeeRate: rate}, wallet.BumpMoney)
+	sweep, err := c.wallet.Everything(wallet.Need{FeeRate: rate, MaxCoins: wallet.MaxSwept}, wallet.BumpMoney)
 	if err != nil {
 		return r, err
 	}
-	channel.Capacity = sweep.Total - rate.Fee(bolt3.TxBaseWeight+2*bolt3.FundingOutputWeight+ln.Weight(len(sweep.Coins))*bolt3.KeyInputWeight)
+	channel.Capacity = sweep.Total - rate.Fee(bolt3.TxBaseWeight+2*bolt3.FundingOutputWeight+wallet.InputsWeight(len(sweep.Coins)))
 	if channel.Capacity.Msat() <= channel.Push {
 		return r, errNothingToSweep("channels[0].capacity_sat")
 	}

@@ -14,6 +14,8 @@ type CheckFunds struct {
 	Amount  ln.Sat     `cbor:"4,keyasint"`
 	// Keep has the wallet promise the amount to that channel, if it has enough.
 	Keep bool `cbor:"5,keyasint,omitzero"`
+	// Void instead ends that promise, and gets no answer. It came with format 8.
+	Void bool `cbor:"6,keyasint,omitzero"`
 }
 
 // FundsChecked answers CheckFunds.

@@ -7,6 +7,7 @@ import (
 
 	"harborlane.example/spliced/internal/channel/splicing"
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/groups/letters"
@@ -48,6 +49,8 @@ type debt struct {
 
 	retryAt time.Time
 	wakes   splicing.Reminder
+	// kept is what this leader has last told the wallet to keep for it, or nil.
+	kept *bool
 }
 
 func (d *debt) key() []byte {
@@ -103,9 +106,34 @@ func (s *repayments) discharge(channel ln.ShortID) {
 	s.debts = slices.DeleteFunc(s.debts, func(d *debt) bool {
 		if d.Channel == channel {
 			s.env.Delete(d.key())
+			s.keepFor(d, false)
 		}
 		return d.Channel == channel
 	})
+}
+
+func (s *repayments) capacityFor(d *debt) ln.Sat {
+	size := d.Amount.Sat() + 1
+	if s.Sell != nil {
+		size += s.Sell.Spare
+	}
+	return liquidity.CapacityFor(size, s.Chain.FeeRate())
+}
+
+// fundingHeadroom is the weight whose fee is kept with a debt: that of a funding with a few inputs, in a market that has quadrupled.
+const fundingHeadroom ln.Weight = 6000
+
+// keepFor has the wallet earmark a debt's money while no channel has it. Before format 8, that would stop the channel's own opening.
+func (s *repayments) keepFor(d *debt, keep bool) {
+	if format.Active() < 8 || d.kept != nil && *d.kept == keep {
+		return
+	}
+	d.kept = &keep
+	m := &letters.Earmark{Channel: d.Lost}
+	if keep {
+		m.Amount = s.capacityFor(d) + s.Chain.FeeRate().Fee(fundingHeadroom)
+	}
+	s.tell(m)
 }
 
 func (s *repayments) tickDebts() (due time.Time) {
@@ -113,6 +141,7 @@ func (s *repayments) tickDebts() (due time.Time) {
 	s.repayAt = time.Time{}
 	for _, d := range slices.Clone(s.debts) {
 		e, r := s.table.Get(d.Channel), s.peers[d.Peer]
+		s.keepFor(d, e == nil)
 		switch {
 		case e != nil && s.shared.Final(e.Opening.Height):
 			s.discharge(d.Channel)
@@ -125,11 +154,7 @@ func (s *repayments) tickDebts() (due time.Time) {
 		case now.Before(d.retryAt):
 			s.repayAt = group.Sooner(s.repayAt, d.retryAt)
 		default:
-			size := d.Amount.Sat() + 1
-			if s.Sell != nil {
-				size += s.Sell.Spare
-			}
-			s.tell(&letters.OpenChannel{Tag: d.tag(), Channel: op.NewChannel{Peer: d.Peer, Capacity: liquidity.CapacityFor(size, s.Chain.FeeRate()), Push: d.Amount, Repays: d.Lost}})
+			s.tell(&letters.OpenChannel{Tag: d.tag(), Channel: op.NewChannel{Peer: d.Peer, Capacity: s.capacityFor(d), Push: d.Amount, Repays: d.Lost}})
 			d.Asked, d.Channel = true, 0
 			s.saveDebt(d)
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ledger"
@@ -35,6 +36,8 @@ type arrival struct {
 	reofferAt time.Time
 	// collectBy is until when the wallet is sure to keep the money.
 	collectBy time.Time
+	// kept is the most that the wallet has been asked to keep.
+	kept ln.Sat
 	// answer waits for the order's next review.
 	answer *lnwire.ArrivalAnswer
 }
@@ -130,6 +133,9 @@ func (s *Seller) prepareOffer(o *order, f *firstPayment, e *channel.Channel) {
 func (s *Seller) checkFunds(o *order) {
 	a := o.arrival
 	amount := a.offer.Added + lsps.Arrival.Cost(s.chain.FeeRate())
+	if a.phase == reserving {
+		a.kept = max(a.kept, amount)
+	}
 	s.shard.Tell(&letters.CheckFunds{Order: o.ID, Ticket: a.offer.Number, Channel: a.channel, Amount: amount, Keep: a.phase == reserving})
 }
 
@@ -192,10 +198,14 @@ func (s *Seller) collect(o *order, f *firstPayment) {
 	s.sendResult(o.Peer, m.ArrivalID, true)
 }
 
-// voidOffer ends an order's offer, if it has one, and tells a payee that has accepted it.
+// voidOffer ends an order's offer, if it has one, and tells a payee that has accepted it. The wallet keeps nothing for it
+// from then on, or a stranger could tie that up by accepting and hanging up.
 func (s *Seller) voidOffer(o *order) {
 	if a := o.arrival; a != nil && a.answer != nil && a.answer.Preimage != nil {
 		s.sendResult(o.Peer, a.offer.ArrivalID, false)
+	}
+	if a := o.arrival; a != nil && a.kept > 0 && format.Active() >= 8 {
+		s.shard.Tell(&letters.CheckFunds{Order: o.ID, Channel: a.channel, Amount: a.kept, Void: true})
 	}
 	o.arrival = nil
 }
