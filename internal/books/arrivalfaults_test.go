@@ -207,3 +207,15 @@ func TestAPhoneThatIsOwedAChannelIsWoken(t *testing.T) {
 	a.Advance(time.Hour)
 	require.InDelta(t, 4, len(rig.Events[op.Wake](a.hub))-before, 2)
 }
+
+func TestOnlyThePeerThatOwesPassesAWalletsRules(t *testing.T) {
+	a := newArrival(t, rig.Options{}, rig.Options{Accept: channel.Acceptance{NoOpens: true}})
+	x := a.Connect(a.payer.Node, a.phone.Node)
+	a.Fund([]*rig.Node{a.payer.Node}, 2_000_000)
+	a.send()
+	require.Equal(t, op.InvoiceArriving, a.status())
+	rig.Edit(x.From(a.payer.Node), func(m *lnwire.OpenChannel) { m.Repays = []lnwire.Repayment{{Hash: a.pay.Hash, Amount: m.Push}} })
+	open := a.payer.Call(&op.Open{Key: a.Key(), Channels: []op.NewChannel{{Peer: a.phone.ID, Capacity: 1_000_000, Push: 1}}})
+	a.Advance(time.Second)
+	require.Equal(t, op.Rejected, rig.Answer[op.Error](a.World, open).Code)
+}

@@ -3,6 +3,7 @@ package channel
 import (
 	"slices"
 
+	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/op"
@@ -30,8 +31,12 @@ func (c *Channel) withdrawHeld() {
 	if c.limits.Review(risk.AssessWith(p, len(signed))) != risk.GiveBack {
 		return
 	}
+	c.giveBackHeld(func(h *commitments.HTLC) bool { return !h.Windowed })
+}
+
+func (c *Channel) giveBackHeld(match func(*commitments.HTLC) bool) {
 	for _, h := range c.commits.HTLCs() {
-		if h.Incoming && !h.Windowed && c.commits.Committed(h) && h.Outcome() == nil {
+		if h.Incoming && match(h) && c.commits.Committed(h) && h.Outcome() == nil {
 			c.raise(&events.Unclaimable{Channel: c.Alias, ID: h.ID, Hash: h.Hash})
 		}
 	}
@@ -40,6 +45,9 @@ func (c *Channel) withdrawHeld() {
 // CheckSettle says why an incoming HTLC must not be settled just now.
 func (c *Channel) CheckSettle(id uint64) *op.Error {
 	h := c.commits.Find(true, id)
+	if h != nil && h.ExtraFee == 0 && c.Opening.paysOnlyOrders() && c.Opening.fundingOverdue() {
+		return op.Errorf(op.Unavailable, "channel %v could not enforce the payment: its funding transaction has not been mined", c.Alias)
+	}
 	onOurs := c.resolver() != nil && c.resolver().closer.ClosedAs() == onchain.Ours
 	if h == nil || !c.awaitsClose() && !onOurs {
 		return nil

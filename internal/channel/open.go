@@ -353,7 +353,7 @@ func (c *Channel) forget(why *op.Error) {
 }
 
 // findFunding looks in a block for the first funding. One with the wrong script or amount, or in a
-// coinbase, counts as never mined, and fails a channel that is in use already.
+// coinbase, counts as never mined, and ends a channel that does not wait for it.
 func (o *opening) findFunding(b *chain.Block) {
 	c := o.c
 	at := c.Funding.OutPoint
@@ -361,15 +361,14 @@ func (o *opening) findFunding(b *chain.Block) {
 	if o.Height >= b.Height {
 		o.Height = 0
 	}
-	if tx := b.Tx(at.Hash); tx != nil && tx.Index > 0 && int(at.Index) < len(tx.TxOut) {
-		if got, want := tx.TxOut[at.Index], c.Funding.TxOut(); got.Value == want.Value && string(got.PkScript) == string(want.PkScript) {
-			o.Height, o.ShortID = b.Height, ln.NewShortID(uint32(b.Height), uint32(tx.Index), uint16(at.Index))
-			if !readBefore {
-				o.Start.At = c.env.Now
-			}
-		} else if o.Unconfirmed() && !o.Unfunded() && c.offChain() {
-			c.fail("the funding transaction does not have the channel's output")
+	if tx := b.Tx(at.Hash); tx != nil && o.fundedBy(tx) {
+		o.Height, o.ShortID = b.Height, ln.NewShortID(uint32(b.Height), uint32(tx.Index), uint16(at.Index))
+		if !readBefore {
+			o.Start.At = c.env.Now
 		}
+	} else if tx != nil && o.Unconfirmed() {
+		o.refuseFunding()
+		return
 	}
 	if o.Undated {
 		o.Since, o.Undated = max(o.Since, b.Height), o.Height == 0 && (c.env.Blind || b.Height < c.env.Tip)
@@ -378,6 +377,11 @@ func (o *opening) findFunding(b *chain.Block) {
 	if c.Opening.Unfunded() && !c.Opener && b.Height > o.Since+forgetAfter && !mayBeHidden {
 		c.Abandon("the funding transaction did not confirm")
 	}
+}
+
+func (o *opening) fundedBy(tx *chain.Tx) bool {
+	index, want := o.c.Funding.OutPoint.Index, o.c.Funding.TxOut()
+	return tx.Index > 0 && int(index) < len(tx.TxOut) && tx.TxOut[index].Value == want.Value && string(tx.TxOut[index].PkScript) == string(want.PkScript)
 }
 
 func (o *opening) advance() {

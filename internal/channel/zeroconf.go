@@ -152,6 +152,20 @@ func (o *opening) LoseFunding(reason string) {
 	c.Closing.Reason = reason + ", so the peer is still owed its balance, which a new channel will bring"
 }
 
+// refuseFunding ends a channel whose funding has been mined without its output. Nothing that it holds can be claimed.
+func (o *opening) refuseFunding() {
+	const reason = "the funding transaction does not have the channel's output"
+	c := o.c
+	if o.Unfunded() {
+		c.Abandon(reason)
+		return
+	}
+	c.giveBackHeld(func(*commitments.HTLC) bool { return true })
+	if c.offChain() {
+		c.fail(reason)
+	}
+}
+
 // MayBeLost reports whether a channel that we have taken on trust has failed with no funding in the chain.
 func (o *opening) MayBeLost() bool {
 	return o.Unconfirmed() && !o.c.Opener && o.Height == 0 && !o.c.offChain()

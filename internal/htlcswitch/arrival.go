@@ -102,13 +102,16 @@ func (sw *Switch) EndArrival(m *lnwire.ArrivalResult, channel ln.ShortID, kept l
 	}
 }
 
-// Awaits reports whether a repayment is for an invoice of this shard's that lacks its money.
-func (sw *Switch) Awaits(r lnwire.Repayment) bool {
-	if sw.shardOf(r.Hash[:]) != sw.env.Self() {
-		return false
+// Lacks returns what an invoice of this shard's is still owed, and the channel by which it was paid.
+func (sw *Switch) Lacks(hash ln.Hash) (ln.Msat, ln.ShortID) {
+	if sw.shardOf(hash[:]) != sw.env.Self() {
+		return 0, 0
 	}
-	inv := sw.invoice(r.Hash)
-	return inv != nil && (inv.Owed > 0 || inv.Reversed > 0)
+	inv := sw.invoice(hash)
+	if inv == nil {
+		return 0, 0
+	}
+	return max(inv.Owed, inv.Reversed), inv.Channel
 }
 
 // creditPush takes money that has reached a channel for an invoice that is arriving.

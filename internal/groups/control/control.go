@@ -131,7 +131,7 @@ func Start(cfg Config) group.Start {
 		if c.wallet.FromSeed && !hasRun {
 			c.wallet.LostRecords()
 		}
-		if !c.wallet.Seeking() && (c.trust.Halted || c.trust.Epoch() != 0) {
+		if !c.wallet.Seeking() && (c.trust.Halted || env.Overrides() > 0) {
 			c.wallet.SeekLostSpends()
 		}
 		c.coordinator = settlement.Load(settlement.Config{

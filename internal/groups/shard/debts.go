@@ -5,6 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
+
+	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/channel/splicing"
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/format"
@@ -177,11 +180,27 @@ func (s *repayments) repaid(m *letters.ChannelOpened) bool {
 	return true
 }
 
-// bringsWhatIsOwed is the other end of a debt. It reports whether a proposal's push pays for an invoice that lacks its money, or
-// comes from a peer whose unconfirmed channel has failed.
+// bringsWhatIsOwed is the other end of a debt. It reports whether a proposal's push is all that an invoice lacks from this
+// peer, or comes from a peer whose unconfirmed channel has failed.
 func (s *shard) bringsWhatIsOwed(r *remote, m *lnwire.OpenChannel) bool {
-	return m.Push > 0 && (slices.ContainsFunc(m.Repays[:min(len(m.Repays), repaymentsRead)], s.htlcSwitch.Awaits) ||
-		slices.ContainsFunc(r.channels, func(e *entry) bool { return e.Opening.MayBeLost() }))
+	repaid := func(part lnwire.Repayment) bool {
+		lacks, by := s.htlcSwitch.Lacks(part.Hash)
+		return lacks > 0 && m.Push >= lacks &&
+			(slices.ContainsFunc(r.channels, func(e *entry) bool { return e.Alias == by }) || channel.PeerOfClosed(s.env, by) == r.id)
+	}
+	return m.Push > 0 && (slices.ContainsFunc(m.Repays[:min(len(m.Repays), repaymentsRead)], repaid) || s.lostChannelOf(r))
+}
+
+func (s *shard) lostChannelOf(r *remote) bool {
+	if !s.buyer.HasOrderedFrom(r.id) {
+		return false
+	}
+	for c := range channel.Closed(s.env, 0) {
+		if c.Peer == r.id && !c.Opener && c.ClosingTx == (chainhash.Hash{}) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(r.channels, func(e *entry) bool { return e.Opening.MayBeLost() })
 }
 
 // repaymentsRead bounds the invoices that one proposal has us read.

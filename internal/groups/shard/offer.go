@@ -86,7 +86,7 @@ func (l *links) Offer(o htlc.Offer) (refusal *op.Error) {
 	}
 	// filled is a channel that is full, but only until its peer has answered.
 	var refuser, filled *entry
-	for _, e := range drainingLast(choices) {
+	for _, e := range unconfirmedLast(drainingLast(choices)) {
 		l.treasurer.yield(e)
 		err := e.Offer(o)
 		if err == nil || e.RegretsStaying() {
@@ -143,6 +143,16 @@ func (s *host) overQuota(payee *remote, o *htlc.Offer) bool {
 		left -= channel.CountForwards(e.Channel, func(by ln.ShortID) bool { return by == from })
 	}
 	return left <= 0
+}
+
+// unconfirmedLast spares the peer's trust, which ends when a funding is overdue.
+func unconfirmedLast(choices []*entry) []*entry {
+	unconfirmed := func(e *entry) bool { return e.Opening.Unconfirmed() }
+	if len(choices) == 1 || !slices.ContainsFunc(choices, unconfirmed) {
+		return choices
+	}
+	confirmed := func(e *entry) bool { return !unconfirmed(e) }
+	return append(slices.DeleteFunc(slices.Clone(choices), unconfirmed), slices.DeleteFunc(slices.Clone(choices), confirmed)...)
 }
 
 // drainingLast spares a channel that is about to be spliced.

@@ -11,6 +11,7 @@ import (
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -83,4 +84,70 @@ func TestOnlyItsSellerKeepsAnInvoicesFee(t *testing.T) {
 			require.Equal(t, c.ours, m.totals().Local > 0)
 		})
 	}
+}
+
+func TestAPaymentThatIsHeldPastTheFundingsTimeIsNotSettled(t *testing.T) {
+	m := newMarket(t)
+	m.hub.Mute = true
+	m.succeeds(m.invoice(firstAmount))
+	end := m.Ends(m.phone, m.hub, m.sold()[0].Funding)
+	held := end.Far.Hold(end, 1_000_000)
+	m.Advance(time.Second)
+	m.Mine(12)
+	require.Equal(t, op.Unavailable, rig.Ask[op.Error](m.phone, &op.SettleInvoice{Preimage: held.Preimage}).Code)
+}
+
+func TestAFundingWithoutTheChannelsOutputEndsItAndItsHeldPayments(t *testing.T) {
+	for _, index := range []uint32{1, 50} {
+		m := newMarket(t)
+		m.succeeds(m.invoice(firstAmount))
+		end := m.Ends(m.phone, m.hub, m.sold()[0].Funding)
+		held := end.Far.Hold(end, 1_000_000)
+		m.Advance(time.Second)
+		m.phone.Tamper(func(c *channel.Channel) { c.Funding.OutPoint.Index = index })
+		m.Mine(1)
+		require.Equal(t, op.ChannelForceClosing, m.phone.Channels()[0].Status)
+		require.Equal(t, op.InvoiceCancelled, rig.Ask[op.Invoice](m.phone, &op.GetInvoice{Hash: held.Preimage.Hash()}).Status)
+	}
+}
+
+func TestAHubPrefersAConfirmedChannelToAnOverdueOne(t *testing.T) {
+	m := newMarket(t)
+	m.succeeds(m.invoice(firstAmount))
+	m.Mine(3)
+	small := m.sold()[0]
+	m.hub.Mute = true
+	large := m.invoice(400_000_000)
+	preimage := ln.Preimage{7}
+	large.Hash = preimage.Hash()
+	rig.Ask[op.Invoice](m.phone, &op.AddInvoice{Hash: large.Hash, Secret: large.Secret, Amount: large.Amount, Seller: &m.hub.ID, OpeningFee: large.Amount / 100})
+	m.payer.Call(large)
+	m.Advance(3 * time.Second)
+	m.phone.Call(&op.SettleInvoice{Preimage: preimage})
+	m.Advance(time.Second)
+	m.Mine(13)
+	require.Len(t, m.sold(), 2)
+	for _, c := range m.sold() {
+		paid := m.payer.Pay(m.Ends(m.phone, m.hub, c.Funding), 1_000_000)
+		m.Advance(time.Second)
+		paid.Succeeds()
+	}
+	require.Equal(t, small.Remote+2_000_000, m.Ends(m.phone, m.hub, small.Funding).View().Local)
+}
+
+func TestAWalletThatHasArchivedALostChannelTakesItsRepayment(t *testing.T) {
+	m := newMarket(t)
+	m.phone = m.Node("strict", rig.Options{Accept: channel.Acceptance{NoOpens: true}})
+	m.wire = m.Connect(m.phone, m.hub)
+	m.succeeds(m.invoice(firstAmount))
+	m.wire.From(m.hub).HoldAt(lnwire.TypeOpenChannel)
+	m.doubleSpend(1)
+	m.Fund([]*rig.Node{m.hub}, 10*rig.Coin)
+	m.wire.Cut()
+	m.Mine(2200)
+	require.Equal(t, op.ChannelClosed, m.phone.Channels()[0].Status)
+	m.Heal()
+	m.Advance(3 * time.Minute)
+	m.Mine(3)
+	require.Equal(t, firstAmount-openingFee, m.totals().Local)
 }

@@ -169,7 +169,7 @@ func TestCapacityIsSoldOnlyToAPeerThatHasShownTheToken(t *testing.T) {
 // doubleSpend has a twin of the hub take the coins of all that the hub has in the mempool.
 func (m *market) doubleSpend(birth int32) {
 	twin := m.Node("hub", rig.Options{})
-	twin.Mute = true
+	twin.Mute, twin.EmptyMempool = true, true
 	twin.RestoreSeed(birth)
 	m.Run()
 	rig.Ask[op.Withdrawn](twin, &op.Withdraw{Key: "all", Script: chaintest.Anyone, All: true})

@@ -13,8 +13,10 @@ const (
 	maxUnfundedPerPeer = 512
 	// A shard has its share of maxUnfunded, since one machine may have to load them all. That binds neither a peer
 	// that we dial, nor the first ownUnfunded of one that has a channel on chain with us.
-	maxUnfunded         = 32_768
+	maxUnfunded         = 49_152
 	maxUnfundedPerShard = 4096
+	// minUnfundedPerShard keeps one peer from filling a shard, even with pushes, or crowding it.
+	minUnfundedPerShard = 2 * maxUnfundedPerPeer
 	ownUnfunded         = 8
 	// maxRepayments bounds what those channels of a shard say that they pay back. One can name 483, which outweigh it tenfold.
 	maxRepayments = 4096
@@ -24,7 +26,9 @@ const (
 	crowdedBlocks = 144
 )
 
-func (s *host) unfundedLimit() int { return min(maxUnfundedPerShard, s.slots.Share(maxUnfunded)) }
+func (s *host) unfundedLimit() int {
+	return min(maxUnfundedPerShard, max(minUnfundedPerShard, s.slots.Share(maxUnfunded)))
+}
 
 // unfunded counts Unproven channels.
 type unfunded struct{ all, pushing, repayments int }

@@ -58,7 +58,7 @@ func TestStrangersCannotKeepOthersFromOpening(t *testing.T) {
 }
 
 func TestWhatStrangersLeaveUnfundedIsBoundedForTheWholeNode(t *testing.T) {
-	w, hub, phones := rig.Star(t, 1, 1, rig.Options{Shards: 32})
+	w, hub, phones := rig.Star(t, 1, 1, rig.Options{Shards: 64})
 	w.Burst = true
 	phones[0].Far.Out.Hold()
 	w.Fund([]*rig.Node{phones[0].Node}, 2*rig.Capacity)
@@ -87,8 +87,9 @@ func TestWhatStrangersLeaveUnfundedIsBoundedForTheWholeNode(t *testing.T) {
 		w.Run()
 		return len(rig.Sent[*lnwire.AcceptChannel](x.From(hub)))
 	}
+	rig.Equal(w, "one peer's, with a push", propose(), 512)
 	open.Push = 0
-	rig.Equal(w, "a shard's share", propose()+propose()+propose(), 32_768/32)
+	rig.Equal(w, "the rest of a shard's share", propose()+propose(), 512)
 	open.Push, open.Repays = some, slices.Repeat([]lnwire.Repayment{{Amount: 1}}, 483)
 	shard = nil
 	rig.Equal(w, "with repayments", propose(), 4096/483)

@@ -41,6 +41,9 @@ func StartBuyer(r *service.Registry, env group.Env, shared *channel.Env, peers P
 // pays no other invoice until it has paid one that ordered it.
 func (s *Buyer) Trusts(peer ln.NodeID) bool { return s.shared.Now.Before(s.trustedUntil(peer)) }
 
+// HasOrderedFrom reports whether we ever have.
+func (s *Buyer) HasOrderedFrom(peer ln.NodeID) bool { return !s.trustedUntil(peer).IsZero() }
+
 func trustKey(id ln.NodeID) []byte { return append([]byte(keyspace.TrustedPeers), id[:]...) }
 
 func (s *Buyer) trustedUntil(id ln.NodeID) (until time.Time) {
