@@ -140,9 +140,9 @@ func (p *Phone) Leave(ctx context.Context) error {
 
 func unfinished(c *pb.Channel) bool { return live(c) && c.Htlcs > 0 }
 
-// live includes a cooperative close, which waits for payments and splices.
+// live includes an opening, which waits for channel_ready, and a cooperative close, which waits for payments and splices.
 func live(c *pb.Channel) bool {
-	return c.Status == pb.ChannelStatus_CHANNEL_STATUS_OPEN || c.Status == pb.ChannelStatus_CHANNEL_STATUS_CLOSING
+	return c.Status == pb.ChannelStatus_CHANNEL_STATUS_OPENING || c.Status == pb.ChannelStatus_CHANNEL_STATUS_OPEN || c.Status == pb.ChannelStatus_CHANNEL_STATUS_CLOSING
 }
 
 func (p *Phone) findSplice(ctx context.Context, channel, key string) (*pb.Splice, error) {

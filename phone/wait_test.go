@@ -102,3 +102,16 @@ func TestAChannelIsNotOpenForPaymentsWhileThePhoneIsBlind(t *testing.T) {
 		return err
 	})
 }
+
+func TestAPhoneHearsTheHubOfAChannelThatIsOpening(t *testing.T) {
+	c := newCustomer(t)
+	info, err := c.GetInfo(c.ctx, &pb.GetInfoRequest{})
+	require.NoError(t, err)
+	opened := clitest.Answer[pb.OpenChannelsResponse](c.hub, "open", info.NodeId, "0.01btc")
+	id := c.hub.Channel(opened.Channels[0]).ChannelId
+	wait := func(ctx context.Context) error { return c.WaitUnneeded(ctx, id) }
+	c.hub.Freeze()
+	c.keepsWaiting(wait)
+	require.NoError(t, syscall.Kill(c.hub.PID(), syscall.SIGCONT))
+	require.NoError(t, wait(c.ctx))
+}

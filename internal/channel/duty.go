@@ -2,10 +2,14 @@ package channel
 
 import (
 	"slices"
+	"time"
 
 	"harborlane.example/spliced/internal/channel/base"
 	"harborlane.example/spliced/internal/channel/commitments"
 )
+
+// confirmTime is long enough to connect to a peer over a slow link, and hear its channel_reestablish.
+const confirmTime = 10 * time.Second
 
 // Duty names what the channel waits for before it can publish a transaction that is due at this height, or is empty.
 // It never names a wait for a block, so an app can afford to stay until it is over.
@@ -17,6 +21,8 @@ func (c *Channel) Duty() string {
 	case r == nil || c.Closed():
 	case r.frozen.Sweep == nil || r.closer.AwaitsCoins():
 		return "a close is waiting for the wallet"
+	case c.Closing.Forced && c.awaitsClose() && !r.closer.Published() && !c.Guard.MayPublish() && c.env.Now.Sub(c.env.Grace.Began()) <= confirmTime:
+		return "a force-close is waiting for the peer to confirm our commitment"
 	case r.searching:
 		return "a revoked commitment is being searched for HTLCs"
 	case r.peeking:

@@ -184,3 +184,16 @@ func TestOldHeadersComeFromOneServer(t *testing.T) {
 		require.Less(w, w.traffic(), old*2*headerSize*5/4)
 	})
 }
+
+func TestALiarDoesNotCoverUpTheHonestServersGap(t *testing.T) {
+	inWorld(t, func(w *world) {
+		f, _ := w.watchFunding()
+		w.fund(output(0))
+		w.mine(1)
+		w.fronts[independent].MaxHistory, w.cfg.Servers[hubs].Independent = 1, true
+		w.fronts[hubs].Tell(simchain.Hide)
+		w.start()
+		f.read(time.Minute)
+		require.Contains(w, w.client.Lookout().Duty(time.Now()), "too long")
+	})
+}
