@@ -33,13 +33,13 @@ func (c *Closer) Watch(f *chain.Filter) {
 	}
 }
 
-// markedKeys is how many of a lost channel's funding keys Marks covers. A splice uses about three.
-const markedKeys = 64
+// Marks covers markedKeys funding keys for all of a peer's lost channels together, and leastMarked for each. A splice uses about three.
+const markedKeys, leastMarked = 1024, 64
 
 // Marks returns scripts of which a commitment of ours in the channel pays at least one, whatever its number: the peer's
-// balance, or our anchor. A node that cannot read whole blocks finds the commitment by them.
-func (k *Backup) Marks(cfg Config) [][]byte {
-	keys := make([]curve.Point, markedKeys)
+// balance, or our anchor. A node that cannot read whole blocks finds the commitment by them. among counts the peer's lost channels.
+func (k *Backup) Marks(cfg Config, among int) [][]byte {
+	keys := make([]curve.Point, max(leastMarked, markedKeys/among))
 	for i := range keys {
 		cfg.Curve.Public(cfg.Ring.Funding(k.Salt, uint64(i)), &keys[i])
 	}

@@ -184,12 +184,17 @@ func TestAReplayKeepsTheDatesOfTheWalletsTransactions(t *testing.T) {
 }
 
 // restoredAfterSplices reports whether a phone's seed finds a channel that it closed, in which the hub has no balance.
-func restoredAfterSplices(t *testing.T, splices int, light bool) bool {
+// The phone has others with that hub too.
+func restoredAfterSplices(t *testing.T, splices, others int, light bool) bool {
 	w := rig.New(t, 1)
 	hub, phone := w.Node("hub", rig.Options{Hub: true}), w.Node("phone", lightPhone)
 	birth := w.Chain.Tip().Height
 	w.Fund([]*rig.Node{phone}, 2*rig.Capacity)
 	e := w.Open(phone, rig.Capacity, 0, hub)[0]
+	for range others {
+		w.Fund([]*rig.Node{hub}, 2*rig.Capacity)
+		w.Open(hub, rig.Capacity, 0, phone)
+	}
 	for range splices {
 		w.Advance(time.Minute)
 		e.Request(-2000, op.SpliceNow)
@@ -208,9 +213,38 @@ func restoredAfterSplices(t *testing.T, splices int, light bool) bool {
 	return slices.ContainsFunc(phone.Channels(), func(c op.Channel) bool { return c.Recovering > 0 })
 }
 
+func TestALightRestoreFindsItsCloseAfterDozensOfSplices(t *testing.T) {
+	t.Parallel()
+	require.True(t, restoredAfterSplices(t, 1, 0, true))
+	require.True(t, restoredAfterSplices(t, 33, 0, true))
+}
+
 func TestOpenBugALightRestoreMissesItsCloseAfterManySplices(t *testing.T) {
 	t.Parallel()
-	require.True(t, restoredAfterSplices(t, 1, true))
-	require.True(t, restoredAfterSplices(t, 33, false))
-	openbugs.Expect(t, "light-2", restoredAfterSplices(t, 33, true), "the seed and the peer's backup find our own commitment")
+	require.True(t, restoredAfterSplices(t, 33, 15, false))
+	openbugs.Expect(t, "light-2", restoredAfterSplices(t, 33, 15, true), "the seed and the peer's backup find our own commitment")
+}
+
+func TestARestoredLightPhoneSkipsAndStillWatchesAFullPhonesAddresses(t *testing.T) {
+	t.Parallel()
+	w := rig.New(t, 1)
+	phone := w.Node("phone", lightPhone)
+	address := func(index uint32) []byte { return bolt3.KeyOutput(curve.Public(phone.Ring.Wallet(false, index))) }
+	w.Mine(2)
+	phone.RestoreSeed(w.Chain.Tip().Height - 5)
+	w.Mine(2)
+	first := rig.Ask[op.Address](phone, &op.NewAddress{}).Script
+	require.Equal(t, address(wallet.PhoneGap/2), first)
+	phone.Crash()
+	_, err := w.Chain.Fund(wire.NewTxOut(54_321, first))
+	require.NoError(t, err)
+	w.Mine(3)
+	require.Len(t, walletRows(phone), 1)
+	for _, index := range []uint32{300, wallet.PhoneGap - 1} {
+		_, err := w.Chain.Fund(wire.NewTxOut(54_321, address(index)))
+		require.NoError(t, err)
+		w.Mine(1)
+	}
+	w.Mine(150)
+	require.Len(t, walletRows(phone), 3)
 }

@@ -67,7 +67,9 @@ func (w *Wallet) LostRecords() {
 // one shows nowhere. A node from the seed has a hub's gap only for as long as it is configured as restored.
 func (w *Wallet) pastLostAddresses() uint32 {
 	b, gap := &w.state.Receive, w.gap()
-	if w.FromSeed {
+	if chain.IsLight(w.source) { // Its seed may have been a full phone's, and every restore looks as far.
+		gap = PhoneGap
+	} else if w.FromSeed {
 		gap = min(gap, PhoneGap)
 	}
 	return (max(*b.LostFrom, b.Seen) + b.Used + gap) / 2
@@ -80,7 +82,14 @@ func (w *Wallet) newAddress(swapIn bool) (*op.Address, *op.Error) {
 	if b.LostFrom != nil {
 		index = max(index, w.pastLostAddresses())
 	}
-	if index >= b.Used+w.gap() {
+	end := b.Used + w.gap()
+	if chain.IsLight(w.source) {
+		if b.LostFrom != nil && index > b.Issued && index < b.Used+PhoneGap {
+			w.state.LostUpTo, w.state.SkippedTo = max(w.state.LostUpTo, b.Issued, LightGap), index
+		}
+		end = max(end, min(w.state.SkippedTo+w.gap(), b.Used+PhoneGap))
+	}
+	if index >= end {
 		return nil, op.Errorf(op.Rejected, "none of the last %d addresses has been paid, and a restore from the seed would look no further; "+
 			"pay any amount to the newest, and ask again once that has 3 confirmations", w.gap())
 	}

@@ -89,6 +89,8 @@ type state struct {
 	Searching bool `cbor:"30,keyasint,omitzero"`
 	// LostUpTo is one past the last receiving address that a light wallet may have given out before it was restored.
 	LostUpTo uint32 `cbor:"31,keyasint,omitzero"`
+	// SkippedTo is the first one that it has given out since.
+	SkippedTo uint32 `cbor:"83,keyasint,omitzero"`
 	// Refiling has the dates of the transactions that a replay has undone, until their blocks bring them again.
 	Refiling []filing `cbor:"32,keyasint,omitzero"`
 }

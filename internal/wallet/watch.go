@@ -10,20 +10,30 @@ import (
 // LightGap is the Gap of a light phone. Each address that it has given out costs it a request at every start.
 const LightGap = 100
 
+// searchEvery is how often, in blocks, a restored light wallet looks at all that a full phone may have given out. A deposit that it
+// finds there causes a replay. Watching those addresses always would cost each start a thousand requests.
+const searchEvery = 144
+
 // Watch adds to a filter all that Connect looks for. Past the addresses that it has given out, a light wallet watches
 // only gapLimit more. But after a restore it reads the chain once with PhoneGap, since its seed may have been a full phone's.
 func (w *Wallet) Watch(f *chain.Filter, b *chain.Block) {
 	for _, change := range []bool{false, true} {
 		branch, gap := w.branch(change), uint32(gapLimit)
-		issued := branch.Issued
-		if !change {
-			issued = max(issued, w.state.LostUpTo)
-		}
-		if w.state.Searching && !change {
-			gap = PhoneGap
+		issued, skipsTo := branch.Issued, uint32(0)
+		switch lost := w.state.LostUpTo; {
+		case change:
+		case w.state.Searching:
+			issued, gap = max(issued, lost), PhoneGap
+		case lost > 0 && w.state.Height%searchEvery == 0:
+			issued = max(issued, lost-LightGap+PhoneGap)
+		default:
+			issued, skipsTo = max(issued, lost), w.state.SkippedTo
 		}
 		for index, end := uint32(0), max(branch.Seen+gap, issued); index < end; index++ {
 			w.derive(change, end)
+			if index >= w.state.LostUpTo && index < skipsTo {
+				continue
+			}
 			script := branch.derived[index].script
 			f.AddScript(script)
 			if b != nil && len(b.Paying(script)) > 0 {
@@ -56,7 +66,7 @@ func (w *Wallet) endSearch(b *chain.Block) bool {
 	if b.Provisional || sight.Blind != "" || sight.Waking {
 		return false
 	}
-	w.state.Searching, w.state.LostUpTo = false, w.state.Receive.Seen+LightGap
+	w.state.Searching, w.state.LostUpTo = false, max(w.state.Receive.Seen, w.state.Receive.Issued)+LightGap
 	return true
 }
 

@@ -7,3 +7,6 @@ It is open. The phone downloads short histories first, so a flood of another scr
 Watching the commitment's own outputs would only raise the price, since the hub can flood those too. A cure needs a look-up by outpoint, which the protocol versions that we speak lack.
 
 Test: `TestOpenBugAFloodOfTheFundingsScriptHidesItsSpend`.
+
+**A second reading** built nothing. `listunspent` would show that the funding is spent, but not by what. The most profitable revoked commitment is the first, which pays the phone nothing, so its only scripts are two that the hub can flood as well.
+What was fixed is that a lying server could cover up the honest one's refusal ([watch-6](watch-6-a-wait-does-not-hear-the-hub.md)).

@@ -6,3 +6,6 @@ the anchor is left. Its key changes with each splice, and the restore tries the 
 It is open. The peer's backup has a fixed format with no key index, and each further key costs a subscription with every server. The money stays in the commitment, and a restore with a Bitcoin node sweeps it.
 
 Test: `TestOpenBugALightRestoreMissesItsCloseAfterManySplices`.
+
+**Narrowed.** A peer's lost channels now share 1,024 keys, so a phone with one channel is safe up to about 340 splices (`TestALightRestoreFindsItsCloseAfterDozensOfSplices`). With 520 splices the restore still missed the close.
+The open test uses 16 channels, which leaves each the old 64 keys, because 520 splices take minutes.
