@@ -20,7 +20,7 @@ type LightSource interface {
 	// NextMatching is Next for the transactions that match a filter. No proof shows that a server has left none out. So if
 	// one turns up later in a block that the reader has passed, that block is delivered again as a Replay.
 	NextMatching(q Query, deliver func(*Block))
-	// OutputsPaying is Outputs for those that a peer has named, with a hint of each one's script, which may be empty or false.
+	// OutputsPaying is Outputs for those that a peer has named, with nil or a hint of each one's script, which may be empty or false.
 	// It finds none while such look-ups have cost too much, or a peer could have the node banned by its servers.
 	OutputsPaying(outpoints []wire.OutPoint, scripts [][]byte, done func([]Output))
 }

@@ -371,3 +371,11 @@ func TestNamingAnOutputInADraftSparesNoWitnessItsCheck(t *testing.T) {
 		f.requireOnly(claim)
 	})
 }
+
+func TestAPeersOutputsAreFoundWithNoHints(t *testing.T) {
+	inWorld(t, func(w *world) {
+		_, funding := w.watchFunding()
+		w.start()
+		require.True(w, await(func(done func([]chain.Output)) { w.client.OutputsPaying([]wire.OutPoint{funding}, nil, done) })[0].Unspent)
+	})
+}

@@ -49,6 +49,9 @@ type draftChecks struct {
 // OutputsPaying implements chain.LightSource. The bumps of a settlement name the same inputs again, and cost nothing until the next block.
 func (c *Client) OutputsPaying(outpoints []wire.OutPoint, scripts [][]byte, done func([]chain.Output)) {
 	outpoints = slices.Clone(outpoints)
+	if scripts == nil {
+		scripts = make([][]byte, len(outpoints))
+	}
 	c.background(func() {
 		for c.ctx.Err() == nil {
 			if outputs, ok := c.checkDraft(outpoints, scripts); ok {

@@ -73,7 +73,7 @@ func (s *inputChecker) start(r *service.Registry) {
 func (s *inputChecker) check(e *entry, check *events.CheckInputs) {
 	r := e.remote
 	if !s.light() || e.Splicer.Kind() != splicing.AsMember || r.conn == nil || !r.conn.Init.Has(lnwire.GivesDraftScripts) {
-		s.lookUp(e.Alias, check, make([][]byte, len(check.Inputs)))
+		s.lookUp(e.Alias, check, nil)
 		return
 	}
 	s.awaiting = append(s.awaiting, awaitedScripts{check, e.Alias, r, r.conn, s.shared.Now})
