@@ -177,3 +177,18 @@ func TestAWithdrawalWithAChainOfBumpsGetsBackIntoAFullMempool(t *testing.T) {
 	require.True(t, r.mined(sent.TxID))
 	require.Greater(t, r.view().Spendable, ln.Sat(3_950_000))
 }
+
+// unpriced is a source whose servers have never given an estimate.
+type unpriced struct{ chain.Source }
+
+func (unpriced) Lookout() *chain.Lookout { return &chain.Lookout{Floating: true} }
+
+func TestAWalletWithNoEstimateDoesNotBump(t *testing.T) {
+	r := funded(t, 1_000_000)
+	sent := r.withdraw("k", 100_000, 0)
+	r.chain.SetFeeRate(3 * market)
+	r.w.source = unpriced{r.w.source}
+	r.mine(2 * bumpAfter)
+	require.False(t, r.mined(sent.TxID))
+	require.Len(t, r.chain.Mempool(), 1)
+}

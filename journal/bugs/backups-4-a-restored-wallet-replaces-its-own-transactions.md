@@ -8,4 +8,4 @@
 
 **Cost.** Each start of a node that is halted, or has been overridden, asks the mempool about its coins, 500 at a time. Openings and withdrawals are `unavailable` for that moment.
 
-**Test.** `TestARestoredWalletReplacesNothingThatItHadSent`.
+**Tests.** `TestARestoredWalletReplacesNothingThatItHadSent` and `TestAWalletWithNoEstimateDoesNotBump`.
