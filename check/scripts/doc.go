@@ -1,2 +1,3 @@
-// Package scripts has the expected-to-fail tests of the open bugs that a script in ../shared shows on the real programs.
+// Package scripts plays the testers' scripts in ../shared on the real programs: those of open bugs, which are expected to
+// fail, and those that a fix has made it necessary to amend.
 package scripts

@@ -1,0 +1,33 @@
+package scripts
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// A fix can take away a script's scene, as when the node now refuses one of its steps. amended.patch sets those scenes
+// another way, in a copy of the scripts. journal/test-changes.md has the reason for each.
+func TestAmendedScripts(t *testing.T) {
+	st := newStage(t)
+	patch, err := filepath.Abs("amended.patch")
+	require.NoError(t, err)
+	root := t.TempDir()
+	require.NoError(t, os.Symlink(filepath.Join(st.scripts, "..", "bugs"), filepath.Join(root, "bugs")))
+	require.NoError(t, os.CopyFS(filepath.Join(root, "bugs-0.4"), os.DirFS(st.scripts)))
+	st.scripts = filepath.Join(root, "bugs-0.4")
+	run(t, st.scripts, "git", "apply", "--unidiff-zero", patch)
+
+	for _, s := range readScenes(t, "amended.tsv") {
+		for _, args := range [][]string{s.args, append(slices.Clone(s.args), "control")} {
+			t.Run(s.bug, func(t *testing.T) {
+				t.Parallel()
+				status, verdict := st.play(t, scene{s.bug, s.script, args})
+				require.Zero(t, status, "%v: %s", args, verdict)
+			})
+		}
+	}
+}
