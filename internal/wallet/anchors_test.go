@@ -22,6 +22,12 @@ func (r *rig) try(request op.Withdraw) (*op.Withdrawn, *op.Error) {
 	return done, err
 }
 
+func requireRefusal(t *testing.T, err *op.Error, words string) {
+	t.Helper()
+	require.NotNil(t, err)
+	require.ErrorContains(t, err, words)
+}
+
 func (r *rig) holds() ln.Sat {
 	v := r.view()
 	return v.Spendable + v.Pending + v.Reserved + v.AnchorReserve
@@ -32,11 +38,11 @@ func TestEverySpendLeavesAReserveThatHasNoCoinsOfItsOwn(t *testing.T) {
 	r.w.AnchorReserve = 200_000
 
 	_, err := r.try(op.Withdraw{Key: "most", Amount: 990_000})
-	require.ErrorContains(t, err, "anchor_reserve_sat")
+	requireRefusal(t, err, "anchor_reserve_sat")
 	r.do(func() {
 		spliceIn := Need{Amount: 990_000, FeeRate: ln.MinFeeRate}
 		_, err := r.w.Foresee("splice", spliceIn)
-		require.ErrorContains(t, err, "anchor_reserve_sat")
+		requireRefusal(t, err, "anchor_reserve_sat")
 		spliceIn.Owed = true
 		require.Nil(t, r.w.CheckSpare("push", spliceIn), "a customer's money comes first")
 	})
@@ -55,7 +61,7 @@ func TestTwoFundingsCannotEachLeaveTheReserveToTheOther(t *testing.T) {
 			return err
 		}
 		require.Nil(t, build("first"))
-		require.ErrorContains(t, build("second"), "anchor_reserve_sat")
+		requireRefusal(t, build("second"), "anchor_reserve_sat")
 	})
 }
 
@@ -81,7 +87,7 @@ func TestAWithdrawalOfAllCountsItsAncestorsTowardItsFeeLimit(t *testing.T) {
 	_, err := r.try(op.Withdraw{Key: "slow", Amount: 1_760_000, FeeRate: 500})
 	require.Nil(t, err)
 	_, err = r.try(op.Withdraw{Key: "all", All: true, FeeRate: 2_500, FeeLimit: 5_000})
-	require.ErrorContains(t, err, "the limit is 5000")
+	requireRefusal(t, err, "the limit is 5000")
 }
 
 func TestCoinsAreCutFromChangeOnlyWhileThatIsCheap(t *testing.T) {
@@ -107,7 +113,7 @@ func TestAWithdrawalHasAFeeLimitByDefault(t *testing.T) {
 	for _, request := range []op.Withdraw{{Amount: 10_000}, {All: true}} {
 		request.Key, request.FeeRate = "dear", 100_000
 		_, err := r.try(request)
-		require.ErrorContains(t, err, "the limit is")
+		requireRefusal(t, err, "the limit is")
 	}
 	_, err := r.try(op.Withdraw{Key: "dear", Amount: 10_000, FeeRate: 100_000, FeeLimit: 60_000})
 	require.Nil(t, err)
@@ -145,4 +151,24 @@ func TestTheReserveIsNotCutFromADepositThatIsToJoinAChannel(t *testing.T) {
 	require.NoError(t, err)
 	r.mine(chain.FinalDepth)
 	r.do(func() { require.Nil(t, r.w.Splitter.toSplit()) })
+}
+
+func TestWhatAWithdrawalPaysForItsAncestorsLeavesTheReserve(t *testing.T) {
+	r := funded(t, slices.Repeat([]int64{200_000}, 18)...)
+	r.chain.SetFeeRate(market)
+	_, err := r.try(op.Withdraw{Key: "slow", Amount: 3_410_000, FeeRate: ln.MinFeeRate})
+	require.Nil(t, err)
+	r.w.AnchorReserve = 100_000
+	_, err = r.try(op.Withdraw{Key: "rest", Amount: r.holds() - 130_000, FeeRate: 10_000, FeeLimit: 200_000})
+	requireRefusal(t, err, "anchor_reserve_sat")
+}
+
+func TestConfirmedCoinsPayWhereAnAncestorWouldPassTheFeeLimit(t *testing.T) {
+	r := funded(t, append(slices.Repeat([]int64{200_000}, 14), 2_000_000, 2_000_000, 2_000_000, 2_000_000, 5_000_000)...)
+	r.w.Pool = 16
+	r.chain.SetFeeRate(2 * market)
+	_, err := r.try(op.Withdraw{Key: "slow", Amount: 7_610_000, FeeRate: ln.MinFeeRate})
+	require.Nil(t, err)
+	_, err = r.try(op.Withdraw{Key: "small", Amount: 5_000})
+	require.Nil(t, err)
 }

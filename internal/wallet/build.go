@@ -120,7 +120,7 @@ func feeOf(tx *wire.MsgTx, coins []Coin) ln.Sat {
 // Terms say what a transaction from Build may cost.
 type Terms struct {
 	Rate ln.FeeRate
-	// FeeLimit, if set, bounds only the coins that are cut for the wallet itself. The caller checks the fee against it.
+	// FeeLimit, if set, guides the choice of coins, and bounds those that are cut for the wallet itself. The caller checks the fee against it.
 	FeeLimit ln.Sat
 	// Owed is as in Need.
 	Owed bool
@@ -156,9 +156,14 @@ func (w *Wallet) Build(owner string, outputs []*wire.TxOut, terms Terms) (tx *wi
 	if err = w.CheckSpare(owner, leaving); err != nil {
 		return nil, nil, 0, err
 	}
-	chosen, err := w.gather(need, d.weight)
+	chosen, arrears, err := w.gather(need, d)
 	if err != nil {
 		return nil, nil, 0, err
+	}
+	if leaving.Amount += arrears; arrears > 0 {
+		if err = w.CheckSpare(owner, leaving); err != nil {
+			return nil, nil, 0, err
+		}
 	}
 	if err = w.checkEarmarks(owner, chosen, need); err != nil {
 		return nil, nil, 0, err
@@ -175,17 +180,29 @@ func (w *Wallet) Build(owner string, outputs []*wire.TxOut, terms Terms) (tx *wi
 
 // gather prefers spare coins, then change that is not final, with the least arrears, and last the coins kept for
 // settlements. It does without change only if it must, since a child of the change is how a transaction is bumped.
-func (w *Wallet) gather(n Need, weight ln.Weight) (chosen []*coin, err *op.Error) {
+// It passes over a choice whose arrears would break the fee limit, if another would not.
+func (w *Wallet) gather(n Need, d *draft) (chosen []*coin, arrears ln.Sat, err *op.Error) {
 	spare, b := w.spare(), w.billAt(n.FeeRate, nil)
-	change, later := w.chainable(weight, false)
+	change, later := w.chainable(d.weight, false)
+	arrearsOf := func(coins []*coin) ln.Sat { return b.debtOf(plain(coins), nil).owed() }
 	paidFor := slices.DeleteFunc(slices.Clone(change), func(c *coin) bool { return len(b.pack(c.OutPoint.Hash)) > 0 })
 	all := slices.Concat(w.free(false), change)
 	withChange := n
 	withChange.Amount += n.FeeRate.Fee(changeWeight) + changeDust
-	for _, coins := range [][]*coin{spare, slices.Concat(spare, paidFor), slices.Concat(spare, change), all} {
-		if chosen, err = w.pickWithArrears(b, coins, change, withChange); err == nil {
-			return chosen, nil
+	var dear []*coin
+	for _, coins := range [][]*coin{spare, slices.Concat(spare, paidFor), slices.Concat(spare, change), all, slices.Concat(w.free(false), paidFor)} {
+		if chosen, err = w.pickWithArrears(b, coins, change, withChange); err != nil {
+			continue
 		}
+		if arrears = arrearsOf(chosen); arrears == 0 || arrears+n.FeeRate.Fee(d.weight+InputsWeight(len(chosen))+changeWeight) <= d.limit {
+			return chosen, arrears, nil
+		}
+		if dear == nil {
+			dear = chosen
+		}
+	}
+	if dear != nil {
+		return dear, arrearsOf(dear), nil
 	}
 	if chosen, err = w.pickWithArrears(b, all, change, n); err != nil && len(later) > 0 {
 		if _, never := w.pickWithArrears(b, slices.Concat(all, later), nil, n); never == nil {
@@ -197,7 +214,7 @@ func (w *Wallet) gather(n Need, weight ln.Weight) (chosen []*coin, err *op.Error
 			err = errChangeComing()
 		}
 	}
-	return chosen, err
+	return chosen, arrearsOf(chosen), err
 }
 
 func errChangeComing() *op.Error {
