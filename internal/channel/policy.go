@@ -102,5 +102,9 @@ func (env *Env) coversDelta(own *htlc.Policies, peer *lnwire.Init, o *htlc.Offer
 	if !htlc.IsForward(o.Origin) || window == 0 && !htlc.IsPart(o.Origin) {
 		return true
 	}
-	return htlc.Slack(o.Origin) >= int32(cmp.Or(own, env.Policies).LeastExpiryDelta(env.Now))+window
+	return htlc.Slack(o.Origin) >= env.leastSlack(own, peer)
+}
+
+func (env *Env) leastSlack(own *htlc.Policies, peer *lnwire.Init) int32 {
+	return int32(cmp.Or(own, env.Policies).LeastExpiryDelta(env.Now)) + risk.Window(commitments.FormatFor(peer).HasWindow())
 }

@@ -47,7 +47,7 @@ func (c *Channel) Offer(o htlc.Offer) *op.Error {
 	case o.Expiry >= txscript.LockTimeThreshold:
 		return op.Errorf(op.Invalid, "the expiry is not a block height")
 	case !c.env.coversDelta(c.Routing.Policies(), c.session.conn.Init, &o):
-		return ErrShortDelta
+		return htlc.ErrShortSlack(c.env.leastSlack(c.Routing.Policies(), c.session.conn.Init))
 	}
 	room := c.Splicer.Room(c.commits.Rate())
 	add := commitments.Add{Amount: o.Amount, Hash: o.Hash, Expiry: o.Expiry, Onion: o.Onion, Fees: c.rates.ClaimFees(o.Amount, room.Send), ExtraFee: o.ExtraFee}

@@ -39,47 +39,51 @@ func (sw *Switch) orderFor(pay *op.Pay, failure *op.Error) (*payer.Order, *op.Er
 	return order, nil
 }
 
-// nearbyFor is orderFor's choice on a node that is no hub.
-func (sw *Switch) nearbyFor(pay *op.Pay, to *payer.Recipient, failure *op.Error) (none payer.Nearby, _ *op.Error) {
+// nearbyFor is orderFor's choice on a node that is no hub. It has the hints on which parts may fit, and the
+// trampolines that may know another way.
+func (sw *Switch) nearbyFor(pay *op.Pay, to *payer.Recipient, failure *op.Error) (nearby payer.Nearby, _ *op.Error) {
 	ours, theirs := failure.Code == op.InsufficientFunds, failure.Code == op.Unavailable && len(pay.Hints) > 1
-	splits := to.MultiPart && (ours || theirs)
-	detours := !insideHub(pay) && len(pay.Hints) > 0 && (failure.Code == op.Unavailable || failure.Code == op.PeerOffline || failure.Code == op.NoRoute)
-	if failure.Code != op.NotFound && !splits && !detours {
-		return none, failure
+	detours := failure.Code == op.NotFound || ours ||
+		!insideHub(pay) && len(pay.Hints) > 0 && (failure.Code == op.Unavailable || failure.Code == op.PeerOffline || failure.Code == op.NoRoute)
+	if !detours && !theirs {
+		return nearby, failure
 	}
 	outlets := sw.outlets(pay)
-	hinted := payer.Hinted(sw.id, to, outlets)
-	switch halved := hinted.Halved(pay.Amount); {
-	case splits && ours && len(outlets) > 1:
-		return hinted, failure
-	case splits && theirs && len(halved.Ways) > 0:
-		return halved, failure
-	case failure.Code != op.NotFound && !detours:
-		return none, failure
+	if ours && len(outlets) < 2 {
+		return nearby, failure
 	}
-	if failure.Code == op.PeerOffline { // That hub would use the same channel once it is back, at its higher price.
-		outlets = slices.DeleteFunc(outlets, func(o op.Outlet) bool { return onlyThrough(pay, o.Peer) })
+	nearby.Outlets = outlets
+	switch {
+	case to.MultiPart && ours:
+		nearby = payer.Hinted(sw.id, to, outlets)
+	case to.MultiPart && theirs:
+		nearby = payer.Hinted(sw.id, to, outlets).Halved(pay.Amount)
+	}
+	if !detours {
+		return nearby, failure
+	}
+	if ours || failure.Code == op.PeerOffline { // That hub would use the same channel, at its higher price.
+		outlets = slices.DeleteFunc(slices.Clone(outlets), func(o op.Outlet) bool { return onlyThrough(pay, o.Peer) })
 	}
 	trampolines, refusal := payer.Trampolines(pay, outlets)
 	if refusal != nil && failure.Code == op.NotFound {
 		failure = refusal
 	}
-	return trampolines, failure
+	nearby.Ways = append(nearby.Ways, trampolines.Ways...)
+	return nearby, failure
 }
 
-// insideHub reports whether all of a payment's hints are a spliced hub's private channels to the payee, so that no detour could help.
+// insideHub reports whether all of a payment's hints are one spliced hub's private channels to the payee, so that no detour could help.
 func insideHub(pay *op.Pay) bool {
-	return len(pay.Hints) > 0 && !slices.ContainsFunc(pay.Hints, func(hint []ln.Hop) bool {
-		if len(hint) != 1 {
-			return true
-		}
-		return !hint[0].Channel.IsAlias() && !hint[0].Channel.IsOrder()
-	})
+	foreign := func(hint []ln.Hop) bool {
+		return len(hint) != 1 || !hint[0].Channel.IsAlias() && !hint[0].Channel.IsOrder()
+	}
+	return len(pay.Hints) > 0 && !slices.ContainsFunc(pay.Hints, foreign) && onlyThrough(pay, pay.Hints[0][0].Node)
 }
 
-// onlyThrough reports whether all of a payment's hints are channels between one node and the payee.
+// onlyThrough reports whether a payment has hints, and all are channels between one node and the payee.
 func onlyThrough(pay *op.Pay, node ln.NodeID) bool {
-	return !slices.ContainsFunc(pay.Hints, func(hint []ln.Hop) bool { return len(hint) != 1 || hint[0].Node != node })
+	return len(pay.Hints) > 0 && !slices.ContainsFunc(pay.Hints, func(hint []ln.Hop) bool { return len(hint) != 1 || hint[0].Node != node })
 }
 
 // outlets lists the channels that a payment may use.

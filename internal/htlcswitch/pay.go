@@ -287,6 +287,10 @@ func (sw *Switch) attemptEnded(a attemptID, o htlc.Outcome) {
 		p.Flight.Request.Hints, p.Flight.Route = hints, a.Route+1
 		routes = sw.routes(p.Flight.Request)
 	} else {
+		if s.Err.Code == op.PeerOffline && sw.payer.Searches() {
+			p.Flight.Request.Hints = routes[a.Route].ruledOut(p.Flight.Request.Hints, s.Hop)
+			routes = sw.routes(p.Flight.Request)
+		}
 		p.skip(s.Err)
 	}
 	sw.tryRoutes(p, routes)

@@ -88,6 +88,21 @@ func (rt hinted) corrected(hints [][]ln.Hop, s payer.Setback) [][]ln.Hop {
 	return slices.Insert(slices.Clone(hints), rt.hint+1, hint)
 }
 
+// ruledOut returns a payment's hints with a fee that nobody pays wherever a hop of the route leads to its next node. That
+// keeps the search from waiting for the same absent node again, and each hint in its place.
+func (rt hinted) ruledOut(hints [][]ln.Hop, hop int) [][]ln.Hop {
+	hints = slices.Clone(hints)
+	for n, hint := range hints {
+		way := payer.Route{Hops: slices.Clone(hint), Payee: rt.Payee}
+		for i := range hint {
+			if way.Node(i) == rt.Node(hop) && way.Node(i+1) == rt.Node(hop+1) {
+				way.Hops[i].Policy.BaseFee, hints[n] = ln.MaxMoney.Msat(), way.Hops
+			}
+		}
+	}
+	return hints
+}
+
 // fee returns what a route charges, unless that or its delay is past the payment's limits.
 func (rt hinted) fee(pay *op.Pay) (ln.Msat, *op.Error) {
 	sent, delta, err := rt.Cost(pay.Amount)

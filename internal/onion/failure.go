@@ -26,6 +26,8 @@ const (
 	CausePaused Cause = iota + 1
 	CauseOffline
 	CauseBusy
+	// CauseOther comes only with a price, and says that a cheaper route is out of use for some other passing reason.
+	CauseOther
 )
 
 // Failure is why a hop turned a payment down. Each Code carries only the fields that BOLT 4 gives it.

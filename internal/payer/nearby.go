@@ -27,7 +27,7 @@ type Way struct {
 	// Parallel says that several hints name these nodes. A node forwards over any of its channels to the next, so
 	// parts may fit where the whole does not.
 	Parallel bool `cbor:"3,keyasint,omitzero"`
-	// Repriced says that a hop has asked for other terms. It may do so once.
+	// Repriced says that a hop has asked for other terms. It may do so once, but a trampoline for as long as its price rises.
 	Repriced bool `cbor:"4,keyasint,omitzero"`
 }
 
@@ -50,15 +50,17 @@ func WaysTo(self ln.NodeID, to *Recipient) (ways []Way) {
 
 // indexOf finds the way through the same nodes as r.
 func indexOf(ways []Way, r Route) int {
-	return slices.IndexFunc(ways, func(w Way) bool {
-		return w.Route.Trampoline == r.Trampoline && slices.EqualFunc(w.Route.Hops, r.Hops, func(a, b ln.Hop) bool { return a.Node == b.Node })
-	})
+	return slices.IndexFunc(ways, func(w Way) bool { return w.Route.sameNodes(r) })
+}
+
+func (r Route) sameNodes(other Route) bool {
+	return r.Trampoline == other.Trampoline && slices.EqualFunc(r.Hops, other.Hops, func(a, b ln.Hop) bool { return a.Node == b.Node })
 }
 
 // halve lowers Most after a part has not fitted, and reports whether smaller ones are worth trying.
 func (w *Way) halve(failed ln.Msat) bool {
 	w.Most = min(w.Most, (failed+1)/2)
-	return w.Parallel && w.Most >= route.MinPart
+	return w.Parallel && w.Most >= leastRest
 }
 
 // learn takes the failure of a part, and reports whether it was only a request for other terms.
@@ -80,6 +82,16 @@ func (n *Nearby) learn(pt *part, s Setback) (repriced bool) {
 	case s.kind == route.NoLiquidity:
 		usable = w.halve(pt.Delivered)
 	case s.Terms == nil:
+	case w.Route.Trampoline: // It forgets each try, so only a price that covers all those so far gets any further.
+		paid := pt.Route.Hops[0].Policy
+		w.Route.Hops = slices.Clone(w.Route.Hops)
+		price := &w.Route.Hops[0].Policy
+		*price = ln.Policy{
+			BaseFee: max(price.BaseFee, s.Terms.BaseFee), FeePPM: max(price.FeePPM, s.Terms.FeePPM), ExpiryDelta: max(price.ExpiryDelta, s.Terms.ExpiryDelta),
+		}
+		if *price != paid {
+			return true
+		}
 	case w.Route.Hops[s.Hop].Policy != pt.Route.Hops[s.Hop].Policy: // Another part has brought the new terms.
 		return true
 	case !w.Repriced:
@@ -99,6 +111,17 @@ func (n *Nearby) plan(amount, feeLimit ln.Msat, maxParts int, inFlight []*part) 
 	if len(n.Ways) == 0 {
 		return nil, nil
 	}
+	// Hints cost less than a trampoline, even in more parts.
+	if hinted := n.without(func(w Way) bool { return w.Route.Trampoline }); len(hinted.Ways) < len(n.Ways) {
+		if legs, refusal := hinted.plan(amount, feeLimit, maxParts, inFlight); legs != nil {
+			return legs, refusal
+		}
+	}
+	return n.planWithin(amount, feeLimit, maxParts, inFlight)
+}
+
+// planWithin leaves out the dearest way, again and again, until the fee fits.
+func (n *Nearby) planWithin(amount, feeLimit ln.Msat, maxParts int, inFlight []*part) ([]leg, *op.Error) {
 	legs, fee := n.divide(amount, maxParts, n.rooms(inFlight, func(o op.Outlet) ln.Msat { return o.Now }))
 	if legs == nil {
 		soon := n.rooms(inFlight, func(o op.Outlet) ln.Msat { return o.Soon })
@@ -111,10 +134,26 @@ func (n *Nearby) plan(amount, feeLimit ln.Msat, maxParts int, inFlight []*part) 
 			return legs, op.Errorf(cmp.Or(waiting.Hindrance, op.Busy), "the payment needs channel %v too, which cannot send its share yet", waiting.Channel)
 		}
 	}
-	if fee > feeLimit {
-		return nil, ErrFeeLimit(fee, feeLimit)
+	if fee <= feeLimit {
+		return legs, nil
 	}
-	return legs, nil
+	dearest := slices.MaxFunc(legs, func(a, b leg) int { return cmp.Compare(a.route.fee(amount), b.route.fee(amount)) })
+	cheaper := n.without(func(w Way) bool { return w.Route.sameNodes(dearest.route) })
+	if len(cheaper.Ways) > 0 {
+		if legs, refusal := cheaper.planWithin(amount, feeLimit, maxParts, inFlight); legs != nil {
+			return legs, refusal
+		}
+	}
+	return nil, ErrFeeLimit(fee, feeLimit)
+}
+
+func (n *Nearby) without(drop func(Way) bool) *Nearby {
+	return &Nearby{Ways: slices.DeleteFunc(slices.Clone(n.Ways), drop), Outlets: n.Outlets}
+}
+
+func (r Route) fee(amount ln.Msat) ln.Msat {
+	sent, _, _ := r.Cost(amount)
+	return sent - amount
 }
 
 func (n *Nearby) errInsufficient(amount ln.Msat, maxParts int) *op.Error {

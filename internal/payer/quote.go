@@ -14,7 +14,10 @@ func (py *Payer) Quote(call *group.Call, o *Order) {
 	case refusal != nil:
 		call.Reply(refusal)
 	default:
-		py.run(&Search{call: call}, py.query(o.payment()))
+		q := py.query(o.payment())
+		unlimited := *q
+		unlimited.FeeLimit = ln.MaxMoney.Msat()
+		py.run(&Search{call: call, unlimited: &unlimited}, q)
 	}
 }
 

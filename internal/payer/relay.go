@@ -1,6 +1,7 @@
 package payer
 
 import (
+	"cmp"
 	"math"
 
 	"harborlane.example/spliced/internal/bolt3"
@@ -94,24 +95,41 @@ func widened(q *route.Query) *route.Query {
 const spareBlocks = 72
 
 // namePrice stops a relay that has no route within its limits, and has its payer told the price of some dearer paths.
-func (py *Payer) namePrice(p *payment, paths []route.Path) {
+// why says what became of the cheaper ones. If that can pass, the payer is told so, and may rather wait.
+func (py *Payer) namePrice(p *payment, paths []route.Path, why *op.Error) {
 	for _, pt := range p.Parts {
 		paths = append(paths, pt.path())
 	}
-	var fees ln.Msat
+	var fees, baseFees ln.Msat
 	var blocks uint32
 	for _, path := range paths {
 		fees, blocks = fees+path.Fee(), max(blocks, path.Delta())
+		for _, hop := range path.Hops {
+			baseFees += hop.Policy.BaseFee
+		}
 	}
-	price := py.cfg.Price
-	if short := p.Relay.In - p.Budget + fees + fees/4 - price.Fee(p.Deliver); short > 0 {
-		price.BaseFee = min(price.BaseFee+short, lnwire.MaxBaseFee)
-	}
+	price := raised(py.cfg.Price, p.Deliver, p.Relay.In-p.Budget+fees+fees/4, baseFees+baseFees/4)
 	blocks += max(py.margin(p)+bolt3.ClaimWindow, p.LeastSlack) + spareBlocks
 	price.ExpiryDelta = max(price.ExpiryDelta, uint16(min(blocks, math.MaxUint16)))
-	p.Relay.Reason = p.Relay.Secrets.Fail(onion.Failure{Code: onion.TrampolineFeeOrExpiry, Price: price})
+	failure := onion.Failure{Code: onion.TrampolineFeeOrExpiry, Price: price}
+	if code := MoreUseful(p.Failure, why).Code; code.Retryable() {
+		failure.Cause = cmp.Or(causes[code], onion.CauseOther)
+	}
+	p.Relay.Reason = p.Relay.Secrets.Fail(failure)
 	py.cfg.Meter.Count(meter.RelayRepriced)
 	py.stop(p, op.Errorf(op.NoRoute, "every route costs more than the payer has paid"))
+}
+
+// raised returns a price that comes to at least fee for an amount. Only the routes' base fees go into its own, since a
+// payer applies it to each of its parts, whatever their sizes.
+func raised(price ln.Policy, amount, fee, baseFees ln.Msat) ln.Policy {
+	if fee <= price.Fee(amount) {
+		return price
+	}
+	ppm := float64(fee-price.BaseFee-baseFees) / float64(amount) * 1e6
+	price.FeePPM = max(price.FeePPM, uint32(min(max(ppm, 0), 1e6)))
+	price.BaseFee = min(price.BaseFee+max(0, fee-price.Fee(amount)), lnwire.MaxBaseFee)
+	return price
 }
 
 // WentBy comes before a part's Result, and notes its channel for the history.

@@ -106,10 +106,14 @@ func (py *Payer) refused(p *payment, pt *part, refusal *op.Error) {
 	switch {
 	case refusal.Code == op.InsufficientFunds:
 		s.kind = route.NoLiquidity
+	case !pt.Searched && p.Relay != nil && !p.Stopped && htlc.SlackNeeded(refusal) > 0:
+		p.LeastSlack = max(p.LeastSlack, htlc.SlackNeeded(refusal))
+		py.namePrice(p, []route.Path{pt.path()}, refusal)
+		return
 	case !pt.Searched:
 	case refusal.Code == op.NoRoute: // for its claim window, or a delta of its own
 		p.Failures++
-		p.LeastSlack = max(p.LeastSlack, py.margin(p)+bolt3.ClaimWindow, p.Horizon-pt.Expiry+1)
+		p.LeastSlack = max(p.LeastSlack, py.margin(p)+bolt3.ClaimWindow, p.Horizon-pt.Expiry+1, htlc.SlackNeeded(refusal))
 		return
 	case refusal.Code.Retryable():
 		p.Failures++
@@ -128,11 +132,15 @@ func (py *Payer) avoid(p *payment, pt *part, s Setback) {
 		p.Stopped = true
 	case pt.Searched:
 		p.Failed = append(p.Failed, p.resultOf(pt, s))
+		if s.Hop != route.OwnHop { // A hint may be a way as well as a path.
+			p.Nearby.learn(pt, s)
+		}
+	case p.rotateHints(pt, s):
 	default:
 		repriced = p.Nearby.learn(pt, s)
 	}
 	switch {
-	case repriced:
+	case repriced && s.failure.Cause == 0: // With a cause, the price is asked only for now.
 	case s.Final:
 		p.Failure = s.Err
 		if p.Relay != nil {
@@ -141,6 +149,21 @@ func (py *Payer) avoid(p *payment, pt *part, s Setback) {
 	case !stopped:
 		p.Failure = MoreUseful(p.Failure, s.Err)
 	}
+}
+
+// rotateHints takes a trampoline's word that it has found no way. If some hints have yet to fit into an onion, it puts
+// those first and reports that another try is worth making.
+func (p *payment) rotateHints(pt *part, s Setback) bool {
+	if !pt.Route.Trampoline || !s.failure.Code.OfTrampoline() || s.Terms != nil {
+		return false
+	}
+	payload := p.To.forTrampoline(pt.Delivered)
+	if p.hintsTried += len(payload.Hints); len(payload.Hints) == 0 || p.hintsTried >= len(p.To.Hints) {
+		p.hintsTried = 0
+		return false
+	}
+	p.To.Hints = slices.Concat(p.To.Hints[len(payload.Hints):], payload.Hints)
+	return true
 }
 
 // conclude ends a payment that is stopped, once no part of it can be paid any more.

@@ -129,21 +129,24 @@ func (to *Recipient) payload(amount ln.Msat) []byte {
 // maxInnerOnion is what a payment's packet has left after the outer payload's other records, at their longest.
 const maxInnerOnion = 1300 - (3 + 32) - (2 + 8) - (2 + 4) - (1 + 3)
 
-// trampolineOnion wraps the payee's details for our peer twice. The secrets are the outer and the inner one.
-func trampolineOnion(env group.Env, o *htlc.Offer, to *Recipient, amount ln.Msat) ([]byte, []onion.Secret, error) {
-	payload := onion.TrampolinePayload{
+// forTrampoline returns the payee's details with as many hints as fit. An invoice lists its best first.
+func (to *Recipient) forTrampoline(amount ln.Msat) *onion.TrampolinePayload {
+	payload := &onion.TrampolinePayload{
 		Amount: amount, Expiry: to.Expiry, Payment: onion.PaymentData{Secret: to.Secret, Total: to.Total},
 		Payee: to.Payee, Metadata: to.Metadata, Hints: to.Hints,
 	}
 	if to.MultiPart {
 		payload.Features = payload.Features.Offer(lnwire.BasicMPP)
 	}
-	hops := []onion.Hop{{Node: o.Peer, Payload: payload.Encode()}}
-	// An invoice lists its best hints first.
-	for onion.SizeFor(hops) > maxInnerOnion && len(payload.Hints) > 0 {
+	for len(payload.Hints) > 0 && onion.SizeFor([]onion.Hop{{Payload: payload.Encode()}}) > maxInnerOnion {
 		payload.Hints = payload.Hints[:len(payload.Hints)-1]
-		hops[0].Payload = payload.Encode()
 	}
+	return payload
+}
+
+// trampolineOnion wraps the payee's details for our peer twice. The secrets are the outer and the inner one.
+func trampolineOnion(env group.Env, o *htlc.Offer, to *Recipient, amount ln.Msat) ([]byte, []onion.Secret, error) {
+	hops := []onion.Hop{{Node: o.Peer, Payload: to.forTrampoline(amount).Encode()}}
 	inner, innerSecrets, err := onion.Build(env.Curve(), onion.SizeFor(hops), curve.NewSecret(env.Rand()), hops, o.Hash[:])
 	if err != nil {
 		return nil, nil, err

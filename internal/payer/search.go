@@ -16,6 +16,8 @@ type Search struct {
 	// A search is for a payment, or else for a call that wants a quote.
 	payment *payment
 	call    *group.Call
+	// unlimited is what a quote asks next, if no route is within the usual fee limit.
+	unlimited *route.Query
 	// next is the payment's when the search began.
 	next uint32
 	// pricing says that its limits were widened, to name a price. Its paths are never sent.
@@ -62,6 +64,8 @@ func (py *Payer) Found(s *Search) {
 	switch {
 	case s.call == nil:
 		py.found = append(py.found, s)
+	case s.unlimited != nil && errors.Is(s.err, route.ErrNoRoute):
+		py.run(&Search{call: s.call}, s.unlimited)
 	case s.err != nil:
 		s.call.Reply(SearchError(s.err))
 	default:
@@ -107,7 +111,7 @@ func (py *Payer) useSearch(p *payment, s *Search) {
 		p.dearer = s.paths
 		py.queue(p)
 	case noRoute && dearer != nil:
-		py.namePrice(p, dearer)
+		py.namePrice(p, dearer, SearchError(s.err))
 	case s.err != nil:
 		py.sendNearby(p, SearchError(s.err), p.Relay != nil && noRoute)
 	default:

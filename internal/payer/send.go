@@ -33,6 +33,8 @@ type attempts struct {
 	// hindered has the refusals by our own channels that may soon pass. A backoff forgets them.
 	hindered []route.Result
 	backoffs int
+	// hintsTried counts those that a trampoline has been given in vain.
+	hintsTried int
 	// resumeAt is zero unless the payment is backing off.
 	resumeAt time.Time
 }

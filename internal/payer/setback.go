@@ -1,6 +1,8 @@
 package payer
 
 import (
+	"strings"
+
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/network/route"
@@ -61,6 +63,9 @@ func kindOf(code onion.Code) route.Kind {
 	return route.ChannelDown
 }
 
+// unknownNext ends the words for unknown_next_peer, which lnd also says of a peer that is only disconnected.
+const unknownNext = "does not have the next channel, or its peer is offline"
+
 // describe turns a hop's failure into an error for the payer.
 func (r Route) describe(to *Recipient, hop int, f onion.Failure) (err *op.Error, final bool) {
 	node, payee := r.Node(hop), hop == len(r.Hops)
@@ -73,8 +78,12 @@ func (r Route) describe(to *Recipient, hop int, f onion.Failure) (err *op.Error,
 		return op.Errorf(op.Rejected, "the payee refused (%v)", f.Code), true
 	case f.Code == onion.UnknownNextTrampoline:
 		return op.Errorf(op.NoRoute, "hub %v knows no route to the payee", node), false
-	case f.Code == onion.TrampolineFeeOrExpiry:
+	case f.Code == onion.TrampolineFeeOrExpiry && f.Cause == 0:
 		return op.Errorf(op.NoRoute, "hub %v has found no route at the price that it was paid", node), false
+	case f.Code == onion.TrampolineFeeOrExpiry && f.Cause >= onion.CauseOther:
+		return op.Errorf(op.Unavailable, "hub %v has found no route that can carry the payment now at the price that it was paid", node), false
+	case f.Code == onion.UnknownNextPeer && !r.Trampoline && !r.Hops[hop].Channel.IsAlias() && !r.Hops[hop].Channel.IsOrder():
+		return op.Errorf(op.Unavailable, "node %v %s", node, unknownNext), false
 	case f.Code.Permanent(), f.Code == onion.FeeInsufficient, f.Code == onion.IncorrectExpiry,
 		f.Code == onion.AmountBelowMinimum, f.Code == onion.ExpiryTooFar:
 		return op.Errorf(op.NoRoute, "node %v would not forward the payment (%v)", node, f.Code), false
@@ -101,8 +110,10 @@ func MoreUseful(earlier, later *op.Error) *op.Error {
 			return 1
 		case !e.Code.Retryable():
 			return 2
+		case strings.HasSuffix(e.Message, unknownNext): // It is the least likely to pass.
+			return 3
 		}
-		return 3
+		return 4
 	}
 	if rank(later) > rank(earlier) {
 		return later

@@ -104,6 +104,10 @@ func (n *Node) QuotePayment(ctx context.Context, r *PayInvoice) (*op.PaymentQuot
 	refusal := htlc.ErrNoChannel
 	var later *op.PaymentQuote
 	for _, way := range htlcswitch.Ways(n.ID(), pay) {
+		if way.Channel.IsOrder() && n.cfg.Coordinator { // The payment opens that channel.
+			later = cmp.Or(later, &op.PaymentQuote{Amount: pay.Amount, Fee: way.Fee, Parts: 1})
+			continue
+		}
 		channels, err := n.ListChannels(ctx, &op.ListChannels{Alias: way.Channel, Peer: way.Peer, Live: true})
 		if err != nil {
 			return nil, err

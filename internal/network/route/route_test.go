@@ -239,3 +239,19 @@ func TestEveryAnswerKeepsEveryLimit(t *testing.T) {
 	require.Greater(t, answered, 500)
 	require.Greater(t, split, 100)
 }
+
+func TestTheFeeOfASplitIsEnoughAsItsLimit(t *testing.T) {
+	g := NewGraph(nodeID(us))
+	g.SetRoom(nodeID(1), 45e7, 45e7, 45e7)
+	policy := ln.Policy{BaseFee: 1000, FeePPM: 100, ExpiryDelta: 40}
+	g.AddChannel(12, nodeID(1), nodeID(2), 100_000_000, policy, policy)
+	q := &Query{Payee: nodeID(2), Amount: 1e9, FeeLimit: 1e7, MaxDelta: 1000, MaxParts: MaxParts}
+	paths, err := g.Find(q, now)
+	require.NoError(t, err)
+	q.FeeLimit = 0
+	for _, path := range paths {
+		q.FeeLimit += path.Fee()
+	}
+	_, err = g.Find(q, now)
+	require.NoError(t, err)
+}

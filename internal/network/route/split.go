@@ -28,7 +28,12 @@ func (g *Graph) Find(q *Query, now time.Time) ([]Path, error) {
 		return nil, ErrNoRoom
 	}
 	s.runsLeft, s.shortOfRoom = maxRuns, false
-	paths := s.plan(limits{amount: q.Amount, fee: min(q.FeeLimit, ln.MaxMoney.Msat()), delta: q.MaxDelta}, min(max(q.MaxParts, 1), MaxParts))
+	all, parts := limits{amount: q.Amount, fee: min(q.FeeLimit, ln.MaxMoney.Msat()), delta: q.MaxDelta}, min(max(q.MaxParts, 1), MaxParts)
+	paths := s.plan(all, parts, false)
+	if paths == nil && parts > 1 && q.Amount >= 2*MinPart { // Base fees and unequal routes cost a part more than its share.
+		s.open(g, q, secondsOf(now))
+		paths = s.plan(all, parts, true)
+	}
 	switch {
 	case paths != nil:
 		return paths, nil
@@ -46,10 +51,10 @@ type limits struct {
 
 // plan takes the part with the highest expected delivery, again and again. If that leads nowhere, it returns the last
 // plan that it saw complete, however unlikely that one is to succeed.
-func (s *search) plan(left limits, parts int) (complete []Path) {
+func (s *search) plan(left limits, parts int, lavish bool) (complete []Path) {
 	var planned []Path
 	for ; left.amount > 0; parts-- {
-		whole, best := s.nextPart(left, parts)
+		whole, best := s.nextPart(left, parts, lavish)
 		if whole != nil {
 			complete = append(slices.Clone(planned), whole.Path)
 		}
@@ -64,11 +69,15 @@ func (s *search) plan(left limits, parts int) (complete []Path) {
 }
 
 // nextPart searches for all that is left, then for a half, a quarter and so on, each with its share of the fee limit.
-func (s *search) nextPart(left limits, parts int) (whole, best *candidate) {
+// If it is lavish, each may have all of that.
+func (s *search) nextPart(left limits, parts int, lavish bool) (whole, best *candidate) {
 	whole = s.bestPath(left)
 	best = whole
 	for share := ln.Msat(2); share <= ln.Msat(parts) && left.amount/share >= MinPart; share *= 2 {
 		part := limits{amount: left.amount / share, fee: left.fee / share, delta: left.delta}
+		if lavish {
+			part.fee = left.fee
+		}
 		if best.expected() >= float64(part.amount) {
 			break
 		}
