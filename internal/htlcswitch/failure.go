@@ -13,7 +13,7 @@ func failureFor(refusal *op.Error, amount ln.Msat) onion.Failure {
 	f := onion.Failure{Code: onion.TemporaryChannelFailure}
 	switch refusal.Code {
 	case op.NotFound:
-		f.Code = onion.UnknownNextPeer
+		f.Code, f.Cause = onion.UnknownNextPeer, onion.CauseGone
 	case op.Rejected, op.Unsupported, op.OutcomeUnknown:
 		f.Code = onion.PermanentChannelFailure
 	case op.Invalid:

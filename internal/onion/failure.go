@@ -28,6 +28,8 @@ const (
 	CauseBusy
 	// CauseOther comes only with a price, and says that a cheaper route is out of use for some other passing reason.
 	CauseOther
+	// CauseGone comes only with UnknownNextPeer, and says that the peer is not merely offline.
+	CauseGone
 )
 
 // Failure is why a hop turned a payment down. Each Code carries only the fields that BOLT 4 gives it.

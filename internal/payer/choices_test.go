@@ -6,10 +6,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/onion"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/payer"
 )
 
 // These tests show that no failure is final while a way is left, and that none is repeated.
@@ -73,10 +76,10 @@ func TestOnePriceServesPartsOfAnySize(t *testing.T) {
 	w := newNetwork(t, setup{})
 	w.charge(0, dear, true)
 	w.charge(1, dear, true)
-	payer := w.Node("two", rig.Options{})
-	w.Open(w.hub, rig.Capacity, 400_000_000, payer)
-	w.Open(w.hub, rig.Capacity, 200_000_000, payer)
-	require.Less(t, w.invoice(w.payee, amount).isPaidBy(payer).Fee, dear.Fee(amount)*13/10)
+	two := w.Node("two", rig.Options{})
+	w.Open(w.hub, rig.Capacity, 400_000_000, two)
+	w.Open(w.hub, rig.Capacity, 200_000_000, two)
+	require.Less(t, w.invoice(w.payee, amount).isPaidBy(two).Fee, dear.Fee(amount)*13/10)
 }
 
 func TestAPhoneFollowsThePriceWhileItRises(t *testing.T) {
@@ -114,17 +117,17 @@ func TestADearHubHidesNoCheapOne(t *testing.T) {
 	t.Parallel()
 	for _, dearFirst := range []bool{false, true} {
 		w := newNetwork(t, setup{})
-		payer, hubs := w.Node("two", rig.Options{}), []*rig.Node{w.hub, w.otherHub(ln.Policy{FeePPM: 30_000, ExpiryDelta: 576})}
+		two, hubs := w.Node("two", rig.Options{}), []*rig.Node{w.hub, w.otherHub(ln.Policy{FeePPM: 30_000, ExpiryDelta: 576})}
 		for _, hub := range hubs {
-			w.Open(hub, rig.Capacity, rig.Half.Msat(), payer)
+			w.Open(hub, rig.Capacity, rig.Half.Msat(), two)
 		}
 		b := w.invoice(w.payee, small)
-		for _, c := range payer.Channels() {
+		for _, c := range two.Channels() {
 			if b.Outlets = append(b.Outlets, c.Outlet()); len(b.Outlets) == 2 && (c.Peer == w.hub.ID) != dearFirst {
 				b.Outlets[0], b.Outlets[1] = b.Outlets[1], b.Outlets[0]
 			}
 		}
-		require.Equal(t, price.Fee(small), b.isPaidBy(payer).Fee)
+		require.Equal(t, price.Fee(small), b.isPaidBy(two).Fee)
 	}
 }
 
@@ -178,9 +181,12 @@ func TestAnUnknownNextPeerOnTheChainMayOnlyBeOffline(t *testing.T) {
 	w := newNetwork(t, setup{})
 	b := w.invoice(w.Node("behind lnd", rig.Options{}), small)
 	b.Hints = [][]ln.Hop{{{Node: w.last[0].ID, Channel: ln.NewShortID(100, 1, 0), Policy: rig.Policy}}}
-	for _, from := range []*rig.Node{w.hub, w.phone.Node} {
-		w.failed(b.paidBy(from), op.Unavailable)
-	}
+	w.failed(b.paidBy(w.phone.Node), op.NoRoute) // A spliced node says that it means it.
+
+	hinted := payer.Route{Hops: b.Hints[0], Payee: b.Payee}
+	secrets := []onion.Secret{{1}, {2}}
+	setback := hinted.Explain(&payer.Recipient{}, secrets, htlc.Outcome{Reason: onion.Fail(secrets[0], onion.Failure{Code: onion.UnknownNextPeer})})
+	require.Equal(t, op.Unavailable, setback.Err.Code)
 }
 
 func TestAQuoteHasNoFeeLimit(t *testing.T) {

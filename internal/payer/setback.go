@@ -82,7 +82,7 @@ func (r Route) describe(to *Recipient, hop int, f onion.Failure) (err *op.Error,
 		return op.Errorf(op.NoRoute, "hub %v has found no route at the price that it was paid", node), false
 	case f.Code == onion.TrampolineFeeOrExpiry && f.Cause >= onion.CauseOther:
 		return op.Errorf(op.Unavailable, "hub %v has found no route that can carry the payment now at the price that it was paid", node), false
-	case f.Code == onion.UnknownNextPeer && !r.Trampoline && !r.Hops[hop].Channel.IsAlias() && !r.Hops[hop].Channel.IsOrder():
+	case f.Code == onion.UnknownNextPeer && f.Cause != onion.CauseGone && !r.Trampoline && !r.Hops[hop].Channel.IsAlias() && !r.Hops[hop].Channel.IsOrder():
 		return op.Errorf(op.Unavailable, "node %v %s", node, unknownNext), false
 	case f.Code.Permanent(), f.Code == onion.FeeInsufficient, f.Code == onion.IncorrectExpiry,
 		f.Code == onion.AmountBelowMinimum, f.Code == onion.ExpiryTooFar:

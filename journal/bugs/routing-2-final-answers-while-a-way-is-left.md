@@ -21,7 +21,7 @@
 | reports-9 | The same hints were cut at each try | They are rotated |
 | suspects-19 | The first hub that fitted was taken, whatever its price | A way that is over the limit is dropped |
 | suspects-30 | A blind hub's refusal was listed as `invalid` | It is `unavailable` |
-| foreign-4 | lnd's `unknown_next_peer` was final | It is `unavailable`, except for a spliced alias. `peer_offline` would have stopped the detour round a closed channel |
+| foreign-4 | lnd's `unknown_next_peer` was final | It is `unavailable`, except for a spliced alias or from a spliced node, which marks it. `peer_offline` would have stopped the detour round a closed channel |
 
 The search still gives `no_route` when only a disabled channel leads to the payee.
 
