@@ -90,6 +90,33 @@ type BeginCall struct {
 	Record AuditRecord `cbor:"1,keyasint"`
 	Nonce  uint64      `cbor:"2,keyasint"`
 	Most   ln.Msat     `cbor:"3,keyasint,omitzero"`
+	// Outflow is set, from format 8 on, if the money may leave long after the call.
+	Outflow *Outflow `cbor:"4,keyasint,omitzero"`
+}
+
+// Outflow names the payment or the splice behind a charge. The charge does not lapse until that is known to have ended.
+type Outflow struct {
+	// A splice has a Key and the Channel as its request gave it. A payment has a Hash or a Key.
+	Hash    ln.Hash `cbor:"1,keyasint,omitzero"`
+	Key     string  `cbor:"2,keyasint,omitzero"`
+	Channel string  `cbor:"3,keyasint,omitzero"`
+	// Charge and Token are those of its last call, which began at Since.
+	Charge []byte    `cbor:"4,keyasint,omitzero"`
+	Token  string    `cbor:"5,keyasint,omitzero"`
+	Since  time.Time `cbor:"6,keyasint,omitzero"`
+	// Left is, in EndOutflows, when the money did. It is zero if none has.
+	Left time.Time `cbor:"7,keyasint,omitzero"`
+}
+
+// ListOutflows asks for Rows of Outflow.
+type ListOutflows struct {
+	After []byte `cbor:"1,keyasint"`
+	Limit int    `cbor:"2,keyasint"`
+}
+
+// EndOutflows lets the charges of some lapse. It answers Done.
+type EndOutflows struct {
+	Ended []Outflow `cbor:"1,keyasint"`
 }
 
 // CallBegun answers BeginCall.
@@ -120,15 +147,17 @@ type PruneAuditLog struct {
 
 func init() {
 	codec.Register(codec.Messages{
-		580: &Token{},
-		581: &CreateToken{},
-		582: &RevokeToken{},
-		583: &CheckToken{},
-		584: &ListTokens{},
-		585: &BeginCall{},
-		586: &RecordCalls{},
-		587: &ListAuditLog{},
-		588: &PruneAuditLog{},
-		589: &CallBegun{},
+		580:  &Token{},
+		581:  &CreateToken{},
+		582:  &RevokeToken{},
+		583:  &CheckToken{},
+		584:  &ListTokens{},
+		585:  &BeginCall{},
+		586:  &RecordCalls{},
+		587:  &ListAuditLog{},
+		588:  &PruneAuditLog{},
+		589:  &CallBegun{},
+		1580: &ListOutflows{},
+		1581: &EndOutflows{},
 	})
 }

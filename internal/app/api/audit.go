@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -64,7 +65,17 @@ func (c *auditedCall) begin(ctx context.Context, named *op.Token) (err error) {
 		}
 	}
 	begin.Record = c.AuditRecord
+	if c.Charge != nil {
+		begin.Outflow = outflowOf(c.request)
+	}
 	begun, err := c.node.BeginCall(ctx, begin)
+	if failure, ok := errors.AsType[*op.Error](err); ok && failure.Code == op.LimitExceeded {
+		if freed, unreviewed := reviewOutflows(ctx, c.node, named.Name); unreviewed != nil {
+			return op.Errorf(op.NoAnswer, "the token's earlier payments cannot be looked up now: %v", unreviewed)
+		} else if freed {
+			begun, err = c.node.BeginCall(ctx, begin)
+		}
+	}
 	if err == nil && begun.Repeat {
 		forbidRoutingFee(c.request)
 	}

@@ -39,6 +39,16 @@ func (n *Node) BeginCall(ctx context.Context, r *op.BeginCall) (*op.CallBegun, e
 	return begun, unheard(err)
 }
 
+// Outflows lists what the limited tokens have begun, and may not have ended.
+func (n *Node) Outflows(ctx context.Context, p Page) (*Listing[op.Outflow], error) {
+	return listControl[op.Outflow](ctx, n, &op.ListOutflows{After: p.After, Limit: p.Size}, p.Size)
+}
+
+// EndOutflows lets the charges of some lapse.
+func (n *Node) EndOutflows(ctx context.Context, r *op.EndOutflows) (*op.Done, error) {
+	return call[op.Done](ctx, n, group.Control, r)
+}
+
 // AuditSpool takes the records for which no call has to wait.
 func (n *Node) AuditSpool() *auditlog.Spool { return n.audit }
 

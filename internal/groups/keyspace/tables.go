@@ -117,6 +117,7 @@ var (
 	Tokens      = local("Kt") // name
 	Charges     = local("Kc") // a hash of the token's name and the request
 	ChargeTimes = local("Kd") // time, that hash
+	Outflows    = local("Ko") // that hash
 	AuditLog    = local("Ka") // inverted time, the call's id
 	Webhooks    = local("Kw") // name
 

@@ -91,6 +91,10 @@ func (r *Registry) settle(call *op.AuditRecord) {
 	case call.Outcome == op.Succeeded:
 		r.addSpent(c.Token, call.Cost-c.Amount)
 		*c = charge{Token: c.Token, At: c.At, Amount: call.Cost, Done: true}
+		if o := r.outflow(call.Charge); o != nil && o.Channel == "" { // A payment's call succeeds only when it has.
+			r.env.Delete(outflowKey(call.Charge))
+			r.date(call.Charge, c, r.env.Now())
+		}
 	case !movedNothing(call.Outcome):
 		c.Unsure = true
 	case len(c.Open) == 0 && !c.Unsure:
@@ -116,6 +120,9 @@ func (r *Registry) addSpent(name string, amount ln.Msat) {
 func (r *Registry) dropCharge(id []byte, c *charge) {
 	r.addSpent(c.Token, -c.Amount)
 	r.env.Delete(chargeKey(id))
+	if r.outflow(id) != nil {
+		r.env.Delete(outflowKey(id))
+	}
 	r.env.Delete(chargeTimeKey(c.At, id))
 }
 
@@ -134,7 +141,11 @@ func (r *Registry) expireCharges() {
 		return true
 	})
 	for _, id := range expired {
-		r.dropCharge(id, load[charge](r.env, chargeKey(id)))
+		if c := load[charge](r.env, chargeKey(id)); r.outflow(id) == nil {
+			r.dropCharge(id, c)
+		} else {
+			r.env.Delete(chargeTimeKey(c.At, id))
+		}
 	}
 	r.expiring = len(expired) == maxExpired
 	r.redateCharges()

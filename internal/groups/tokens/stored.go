@@ -11,6 +11,7 @@ func init() {
 	keyspace.Declare(keyspace.Tokens, new(op.Token))
 	keyspace.Declare(keyspace.Charges, new(charge))
 	keyspace.Declare(keyspace.ChargeTimes, keyspace.Bytes("a 1"))
+	keyspace.Declare(keyspace.Outflows, new(op.Outflow))
 	keyspace.Declare(keyspace.AuditLog, new(op.AuditRecord))
 }
 

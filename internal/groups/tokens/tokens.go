@@ -48,6 +48,12 @@ func (r *Registry) Call(call *group.Call) bool {
 			r.record(&q.Records[i])
 			r.settle(&q.Records[i])
 		}
+	case *op.ListOutflows:
+		answer = feed.Page(r.env, []byte(keyspace.Outflows), q.After, q.Limit)
+	case *op.EndOutflows:
+		for i := range q.Ended {
+			r.endOutflow(&q.Ended[i])
+		}
 	case *op.ListAuditLog:
 		answer = r.list(q)
 	case *op.PruneAuditLog:
@@ -131,5 +137,9 @@ func (r *Registry) begin(q *op.BeginCall) (*op.CallBegun, *op.Error) {
 		return &op.CallBegun{}, nil
 	}
 	c := cmp.Or(load[charge](r.env, chargeKey(q.Record.Charge)), &charge{Token: t.Name})
-	return &op.CallBegun{Repeat: c.Done}, r.reserve(t, c, &q.Record, q.Most)
+	err = r.reserve(t, c, &q.Record, q.Most)
+	if err == nil && !c.Done && q.Outflow != nil {
+		r.await(*q.Outflow, &q.Record)
+	}
+	return &op.CallBegun{Repeat: c.Done}, err
 }

@@ -240,3 +240,21 @@ func TestAChargeThatAFastClockHasDatedLapsesADayAfterThatIsNoticed(t *testing.T)
 	s.Skip(Window + time.Second)
 	require.Zero(t, s.spent())
 }
+
+func TestAChargeCountsUntilADayAfterItsMoneyHasLeft(t *testing.T) {
+	s := newScene(t, 1)
+	call := s.newCall("payout", limit)
+	call.Outflow = &op.Outflow{Key: "payout", Channel: "1x2x3"}
+	require.IsType(t, &op.CallBegun{}, s.control.Ask(call))
+	s.end(call, op.Succeeded, limit)
+	s.Skip(3 * Window)
+	require.Equal(t, op.LimitExceeded, s.refusal(s.newCall("next", 1)))
+
+	ended := codec.Stored[op.Outflow](s.control.Ask(&op.ListOutflows{Limit: 1}).(*op.Rows).Rows[0].Value)
+	ended.Left = s.Now().Add(-Window / 2)
+	s.control.Ask(&op.EndOutflows{Ended: []op.Outflow{*ended}})
+	require.Equal(t, limit, s.spent())
+	s.Skip(Window/2 + time.Second)
+	require.Zero(t, s.spent())
+	require.Empty(t, s.control.Keys(keyspace.Outflows))
+}

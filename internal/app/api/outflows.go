@@ -1,0 +1,130 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"harborlane.example/spliced/internal/app/node"
+	"harborlane.example/spliced/internal/format"
+	"harborlane.example/spliced/internal/groups/tokens"
+	"harborlane.example/spliced/internal/op"
+	pb "harborlane.example/spliced/proto/spliced/v1"
+)
+
+// outflowOf returns nil for a request whose money leaves during its call, if at all.
+func outflowOf(request proto.Message) *op.Outflow {
+	if format.Active() < 8 {
+		return nil
+	}
+	switch r := request.(type) {
+	case *pb.PayInvoiceRequest:
+		if inv, err := node.DecodeInvoice(r.Invoice); err == nil {
+			return &op.Outflow{Hash: inv.Hash}
+		}
+	case *pb.KeysendRequest:
+		return &op.Outflow{Key: r.IdempotencyKey}
+	case *pb.PayLightningAddressRequest:
+		return &op.Outflow{Key: r.IdempotencyKey}
+	case *pb.BuyInboundRequest:
+		return &op.Outflow{Key: r.IdempotencyKey, Channel: r.Channel}
+	case spliceRequest:
+		return &op.Outflow{Key: r.GetIdempotencyKey(), Channel: r.GetChannel()}
+	}
+	return nil
+}
+
+// outflowReview finds out which of the charges that are due to lapse may. It runs only when their sum matters.
+type outflowReview struct {
+	node *node.Node
+	// splices has those of each channel that has been asked about.
+	splices map[string]*op.Splices
+}
+
+// reviewOutflows takes a token's name, or none for all tokens. It reports whether any has ended.
+func reviewOutflows(ctx context.Context, n *node.Node, token string) (freed bool, _ error) {
+	if format.Active() < 8 {
+		return false, nil
+	}
+	review := outflowReview{n, map[string]*op.Splices{}}
+	for page := (node.Page{Size: MaxPageSize}); ; {
+		list, err := n.Outflows(ctx, page)
+		if err != nil {
+			return false, err
+		}
+		var ended []op.Outflow
+		for _, o := range list.Items {
+			if (token == "" || o.Token == token) && time.Since(o.Since) >= tokens.Window && review.hasEnded(ctx, &o) {
+				ended = append(ended, o)
+			}
+		}
+		if len(ended) > 0 {
+			if _, err := n.EndOutflows(ctx, &op.EndOutflows{Ended: ended}); err != nil {
+				return false, err
+			}
+			freed = true
+		}
+		if page.After = list.Next; len(page.After) == 0 {
+			return freed, nil
+		}
+	}
+}
+
+// hasEnded also sets Left. What may have been carried out at an unknown time counts from now.
+func (r outflowReview) hasEnded(ctx context.Context, o *op.Outflow) (ended bool) {
+	ask := r.payment
+	if o.Channel != "" {
+		ask = r.splice
+	}
+	ended, err := ask(ctx, o)
+	failure, refused := errors.AsType[*op.Error](err)
+	switch {
+	case !refused || failure.Code.Retryable() || failure.Code == op.NoAnswer:
+		return ended
+	case failure.Code == op.OutcomeUnknown:
+		o.Left = time.Now()
+	}
+	return true
+}
+
+func (r outflowReview) payment(ctx context.Context, o *op.Outflow) (ended bool, err error) {
+	var p *op.Payment
+	if o.Key != "" {
+		p, err = r.node.GetPaymentByKey(ctx, &op.FindKey{Key: o.Key})
+	} else {
+		p, err = r.node.GetPayment(ctx, &op.GetPayment{Hash: o.Hash})
+	}
+	if err == nil && p.Status != op.PaymentFailed {
+		o.Left = p.Ended
+	}
+	return err == nil && p.Status != op.PaymentPending, err
+}
+
+func (r outflowReview) splice(ctx context.Context, o *op.Outflow) (ended bool, err error) {
+	if r.splices[o.Channel] == nil {
+		p := &parser{node: r.node}
+		alias := p.channel(ctx, o.Channel)
+		if p.err != nil {
+			return false, p.err
+		}
+		// A lock from before then has left the Window.
+		if r.splices[o.Channel], err = r.node.ChannelSplices(ctx, alias, time.Now().Add(-tokens.Window)); err != nil {
+			return false, err
+		}
+	}
+	return spliceEnded(o, r.splices[o.Channel]), nil
+}
+
+func spliceEnded(o *op.Outflow, all *op.Splices) bool {
+	for _, resized := range all.Resizes {
+		if resized.Key == o.Key {
+			o.Left = resized.At
+		}
+	}
+	return !slices.ContainsFunc(all.Splices, func(s op.Splice) bool {
+		return s.Key == o.Key && (s.Status == op.SpliceQueued || s.Status == op.SpliceNegotiating || s.Status == op.SplicePending)
+	})
+}

@@ -1,0 +1,24 @@
+package api
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+func TestAnOutflowEndsWithItsSpliceOrIfNothingWasBegun(t *testing.T) {
+	o, locked := &op.Outflow{Key: "k"}, time.Unix(1e9, 0)
+	require.False(t, spliceEnded(o, &op.Splices{Splices: []op.Splice{{Key: "k", Status: op.SpliceQueued}}}))
+	require.True(t, spliceEnded(o, &op.Splices{Splices: []op.Splice{{Key: "k", Status: op.SpliceLocked}}, Resizes: []op.Resized{{Key: "k", At: locked}}}))
+	require.Equal(t, locked, o.Left)
+
+	_, n := startHub(t)
+	for _, o := range []op.Outflow{{Key: "k"}, {Hash: ln.Hash{1}}, {Key: "k", Channel: "16000000x1x1"}} {
+		require.True(t, outflowReview{n, map[string]*op.Splices{}}.hasEnded(t.Context(), &o))
+		require.Zero(t, o.Left)
+	}
+}
