@@ -3260,7 +3260,7 @@ type GetPaymentRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Give one of the two.
 	PaymentHash string `protobuf:"bytes,1,opt,name=payment_hash,json=paymentHash,proto3" json:"payment_hash,omitempty"`
-	// The key of a keysend or of a payment to a Lightning address, whose hash a caller that got no answer does not know.
+	// The key of any payment, for a caller that got no answer. It does not find an invoice that 0.4.0 paid.
 	IdempotencyKey string `protobuf:"bytes,2,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

@@ -92,7 +92,7 @@ const (
 	InvoiceStatus_INVOICE_STATUS_EXPIRED     InvoiceStatus = 5
 	// It was paid, and reversed_msat has since been taken back on chain, or lost in a close. It may become paid again.
 	InvoiceStatus_INVOICE_STATUS_REVERSED InvoiceStatus = 6
-	// The node runs on an old disk, and the state that it lost may have claimed the payment or given it back.
+	// A state that the node has lost may have claimed the payment or given it back, or its claim on chain pays too little to be mined.
 	InvoiceStatus_INVOICE_STATUS_UNKNOWN InvoiceStatus = 7
 	// The payer has paid, and the hub is splicing the money into the channel. It becomes paid when that splice locks.
 	InvoiceStatus_INVOICE_STATUS_ARRIVING InvoiceStatus = 8

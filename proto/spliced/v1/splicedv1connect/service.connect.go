@@ -326,7 +326,7 @@ type NodeServiceClient interface {
 	DecodeInvoice(context.Context, *v1.DecodeInvoiceRequest) (*v1.DecodeInvoiceResponse, error)
 	// QuotePayment says what paying an invoice would cost now, and changes nothing.
 	QuotePayment(context.Context, *v1.QuotePaymentRequest) (*v1.QuotePaymentResponse, error)
-	// PayInvoice succeeds only if the payment has. A payment hash is never paid twice.
+	// PayInvoice succeeds once the payee has given the preimage. This node never pays a payment hash twice.
 	PayInvoice(context.Context, *v1.PayInvoiceRequest) (*v1.PayInvoiceResponse, error)
 	// DecodeDestination says how to pay what a user has scanned or pasted. It asks no server, and refuses what is for another network.
 	DecodeDestination(context.Context, *v1.DecodeDestinationRequest) (*v1.DecodeDestinationResponse, error)
@@ -337,7 +337,7 @@ type NodeServiceClient interface {
 	// Keysend pays without an invoice, and succeeds only if the payment has.
 	Keysend(context.Context, *v1.KeysendRequest) (*v1.KeysendResponse, error)
 	GetPayment(context.Context, *v1.GetPaymentRequest) (*v1.GetPaymentResponse, error)
-	// ListPayments lists this node's own payments, newest first. Forwarded ones are not recorded.
+	// ListPayments lists this node's own payments, newest first. ListForwards has the forwarded ones.
 	ListPayments(context.Context, *v1.ListPaymentsRequest) (*v1.ListPaymentsResponse, error)
 	// ListForwards searches a hub's history of forwarded payments, newest first.
 	ListForwards(context.Context, *v1.ListForwardsRequest) (*v1.ListForwardsResponse, error)
@@ -1686,7 +1686,7 @@ type NodeServiceHandler interface {
 	DecodeInvoice(context.Context, *v1.DecodeInvoiceRequest) (*v1.DecodeInvoiceResponse, error)
 	// QuotePayment says what paying an invoice would cost now, and changes nothing.
 	QuotePayment(context.Context, *v1.QuotePaymentRequest) (*v1.QuotePaymentResponse, error)
-	// PayInvoice succeeds only if the payment has. A payment hash is never paid twice.
+	// PayInvoice succeeds once the payee has given the preimage. This node never pays a payment hash twice.
 	PayInvoice(context.Context, *v1.PayInvoiceRequest) (*v1.PayInvoiceResponse, error)
 	// DecodeDestination says how to pay what a user has scanned or pasted. It asks no server, and refuses what is for another network.
 	DecodeDestination(context.Context, *v1.DecodeDestinationRequest) (*v1.DecodeDestinationResponse, error)
@@ -1697,7 +1697,7 @@ type NodeServiceHandler interface {
 	// Keysend pays without an invoice, and succeeds only if the payment has.
 	Keysend(context.Context, *v1.KeysendRequest) (*v1.KeysendResponse, error)
 	GetPayment(context.Context, *v1.GetPaymentRequest) (*v1.GetPaymentResponse, error)
-	// ListPayments lists this node's own payments, newest first. Forwarded ones are not recorded.
+	// ListPayments lists this node's own payments, newest first. ListForwards has the forwarded ones.
 	ListPayments(context.Context, *v1.ListPaymentsRequest) (*v1.ListPaymentsResponse, error)
 	// ListForwards searches a hub's history of forwarded payments, newest first.
 	ListForwards(context.Context, *v1.ListForwardsRequest) (*v1.ListForwardsResponse, error)
