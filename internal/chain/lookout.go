@@ -333,3 +333,13 @@ func (l *Lookout) judge(now time.Time) (Blindness, string) {
 	}
 	return "", ""
 }
+
+// TipDate is the time in the server's newest block, or zero before its first Report.
+func (l *Lookout) TipDate() time.Time {
+	if l == nil {
+		return time.Time{}
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.report.Stamp
+}

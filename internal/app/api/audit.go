@@ -46,7 +46,7 @@ func audited(v *visit, n *node.Node, method string, request proto.Message) *audi
 		return nil
 	}
 	return &auditedCall{node: n, request: request, AuditRecord: op.AuditRecord{
-		ID: rand.Uint64(), At: time.Now(), Machine: n.Machine(), Caller: v.caller,
+		ID: rand.Uint64(), At: n.AuditDate(), Machine: n.Machine(), Caller: v.caller,
 		Token: string(v.grant.scope), Method: method, Request: describeFields(request.ProtoReflect()),
 	}}
 }

@@ -4,11 +4,13 @@ import (
 	"context"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/btcsuite/btcd/chaincfg/v2"
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/cluster/replica"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/slot"
@@ -180,4 +182,18 @@ func TestAddressesMustBeHostAndPort(t *testing.T) {
 	for _, addr := range []string{"", "hub.invalid", ":9735", "hub.invalid:0", "hub.invalid:65536", "a\nb:1"} {
 		require.ErrorContains(t, checkAddrs([]string{addr}), "addresses: ", addr)
 	}
+}
+
+type datedChain struct {
+	chain.Source
+	lookout chain.Lookout
+}
+
+func (c *datedChain) Lookout() *chain.Lookout { return &c.lookout }
+
+func TestARecordIsNotDatedDaysBeforeTheNewestBlock(t *testing.T) {
+	n, source, tip := new(Node), new(datedChain), time.Now().AddDate(0, 0, 40)
+	n.cfg.Chain = source
+	source.lookout.Answered(time.Now(), chain.Report{Height: 1, Stamp: tip})
+	require.Equal(t, tip, n.AuditDate())
 }

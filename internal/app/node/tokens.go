@@ -49,6 +49,15 @@ func (n *Node) EndOutflows(ctx context.Context, r *op.EndOutflows) (*op.Done, er
 	return call[op.Done](ctx, n, group.Control, r)
 }
 
+// AuditDate dates a record by the chain while the clock is days behind that, or the next pruning would take it.
+func (n *Node) AuditDate() time.Time {
+	now, tip := time.Now(), n.cfg.Chain.Lookout().TipDate()
+	if tip.Sub(now) > 48*time.Hour {
+		return tip
+	}
+	return now
+}
+
 // AuditSpool takes the records for which no call has to wait.
 func (n *Node) AuditSpool() *auditlog.Spool { return n.audit }
 

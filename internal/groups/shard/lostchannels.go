@@ -452,7 +452,7 @@ func (s *lostChannels) countOpen(r *remote, count int) {
 
 // doubts says why a restored node may have money that its balance lacks.
 func (s *lostChannels) doubts() (d op.Doubts) {
-	if r := (staleChannels{s.host}).progress(); r.Halted || r.Channels > 0 {
+	if r := (staleChannels{s.host, s}).progress(); r.Halted || r.Channels > 0 {
 		d |= op.DoubtStale
 	}
 	if slices.ContainsFunc(s.table.Active(), func(e *entry) bool { return e.LostHTLCs() > 0 }) {

@@ -10,6 +10,7 @@ import (
 
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/peer"
 	"harborlane.example/spliced/internal/risk"
 	"harborlane.example/spliced/internal/stray"
@@ -44,6 +45,8 @@ type remote struct {
 	// readTo counts the messages of the first of those that have been read.
 	readTo int
 	pace   pace
+	// unanswered names the channels that it has resumed while we were halted, and that we do not know.
+	unanswered []*lnwire.ChannelReestablish
 	// turn is when it may go on, after adding to the debt that all peers share.
 	turn time.Time
 	// lines paces what it has us log. It is nil until the first.
@@ -116,7 +119,7 @@ func (s *shard) up(link peer.Link, dialled string) {
 	s.admitter.connect(r)
 	// A deposed leader's channel_reestablish would be out of date, and could close the channel.
 	s.env.Fence()
-	r.disowned, r.vouched = 0, false
+	r.disowned, r.unanswered, r.vouched = 0, nil, false
 	if len(r.addrs) > 0 {
 		s.vouch(r)
 	}

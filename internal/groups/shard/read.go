@@ -136,7 +136,7 @@ func (s *shard) dispatch(r *remote, message lnwire.Message) error {
 		}
 	case *lnwire.ChannelReestablish:
 		s.storage.noteCustody(r)
-		if e := r.find(m.ID); e == nil || e.NeedsPeerToClose(m) {
+		if e := r.find(m.ID); e == nil && !s.lost.spares(m) || e != nil && e.NeedsPeerToClose(m) {
 			s.lost.insist(r, m.ID)
 		}
 	case *lnwire.PaidHTLCs:
@@ -185,10 +185,7 @@ func (s *shard) dispatch(r *remote, message lnwire.Message) error {
 		if passed {
 			return nil
 		}
-		if m, ok := m.(*lnwire.ChannelReestablish); ok {
-			s.lost.disown(r, m)
-		}
-		r.refuse(m.Channel(), "unknown channel")
+		s.lost.answerUnknown(r, m)
 		return nil
 	}
 	s.table.Touch(e)

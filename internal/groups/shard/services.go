@@ -78,7 +78,7 @@ func (s *shard) startServices(old bool) {
 	proposals{&s.host}.start()
 	publicChannels{&s.host}.start(r)
 	rebalancer{&s.host}.start(r)
-	staleChannels{&s.host}.start(r)
+	staleChannels{&s.host, &s.lost}.start(r)
 	s.lost.start(r)
 	s.doubted.start(r)
 

@@ -10,7 +10,10 @@ import (
 var errHalted = op.Errorf(op.Unavailable, "the node opens no channels just now")
 
 // staleChannels is the operator's view of the channels that come from a stale backup.
-type staleChannels struct{ *host }
+type staleChannels struct {
+	*host
+	lost *lostChannels
+}
 
 func (s staleChannels) start(r *service.Registry) {
 	service.Answer(r, func(*op.GetRecovery) *op.Recovery { return s.progress() })
@@ -24,6 +27,7 @@ func (s staleChannels) recover(*op.Recover) *op.Recovery {
 		for e := range s.table.All() {
 			s.table.Touch(e)
 		}
+		s.lost.answerWithheld()
 	}
 	return s.progress()
 }
