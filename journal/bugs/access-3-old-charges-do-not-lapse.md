@@ -4,6 +4,6 @@
 
 **Cause.** Each call cleared at most 1,024 charges, and then judged by what was left.
 
-**Fix.** The control group goes on clearing, a batch in each step. Until it has finished, a call that does not fit is `busy`.
+**Fix.** The control group goes on clearing, a batch in each step. Until it has finished, a call that does not fit waits. Answering `busy` was tried first, and reached the caller as `no_answer`.
 
 **Test.** `TestNoLapsedChargeRefusesACallForGood`.

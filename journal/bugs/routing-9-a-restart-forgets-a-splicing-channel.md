@@ -4,6 +4,6 @@
 
 **Cause.** The height of a funding's spend was not saved, and a spend of unknown height removes a channel at once.
 
-**Fix.** The record of an announcement carries that height, to the file and the other machines, from format 8 on. A channel that is spent while the node is off still goes at once: a long absence would otherwise bring back every channel that had closed meanwhile.
+**Fix.** A second record of the announcement carries that height, to the file and the other machines, from format 8 on. A first version moved the one record instead, and the real programs showed that the updates then came before their channel and were lost. A channel that is spent while the node is off still goes at once: a long absence would otherwise bring back every channel that had closed meanwhile.
 
 **Test.** `TestARestartKeepsAChannelThatMayBeSplicing`.

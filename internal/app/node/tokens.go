@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"harborlane.example/spliced/internal/app/auditlog"
@@ -35,8 +36,13 @@ func (n *Node) Tokens(ctx context.Context, p Page) (*Listing[op.Token], error) {
 
 // BeginCall records a named token's call and charges its limit. The call may go on only if this succeeds.
 func (n *Node) BeginCall(ctx context.Context, r *op.BeginCall) (*op.CallBegun, error) {
-	begun, err := call[op.CallBegun](ctx, n, group.Control, r)
-	return begun, unheard(err)
+	for {
+		begun, err := call[op.CallBegun](ctx, n, group.Control, r)
+		// Each try clears another batch of lapsed charges.
+		if failure, ok := errors.AsType[*op.Error](err); !ok || failure.Code != op.Busy || failure.IsQueueFull() || ctx.Err() != nil {
+			return begun, unheard(err)
+		}
+	}
 }
 
 // Outflows lists what the limited tokens have begun, and may not have ended.

@@ -46,12 +46,15 @@ func TestARestartKeepsAChannelThatMayBeSplicing(t *testing.T) {
 		w.teach(g, channels...)
 		w.wait(time.Minute)
 		w.mine(channels[0])
+		require.NoError(w, os.Remove(path)) // It is then written anew, in another order.
 		w.wait(time.Minute)
+		before := all(g)
 		g.Close()
 		w.locked(func() { w.readers = nil })
 		g = w.start(inFile(path))
 		w.wait(time.Minute)
-		require.Len(w, all(g), 2)
+		require.Len(w, before, 2)
+		require.Equal(w, before, all(g))
 		for range spentDepth {
 			w.mine()
 		}

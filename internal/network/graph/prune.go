@@ -66,6 +66,7 @@ func (s *store) removeIf(gone func(*channel) bool) {
 
 func (s *store) remove(c *channel) {
 	s.forget(&c.announcement)
+	s.forget(&c.spend)
 	for end, n := range c.ends {
 		s.removeUpdate(c, end)
 		n.channels--

@@ -85,7 +85,8 @@ func (s *store) Checked(id ln.ShortID, unspent bool, height int32) {
 	delete(s.unchecked, id)
 	if unspent {
 		if c := s.channels[id]; c != nil && c.spentAt != 0 && c.spentAt <= height { // A reorg has undone what the file says.
-			c.spentAt, s.closed = 0, recentIDs{}
+			s.unspend(c)
+			s.closed = recentIDs{}
 		}
 		return
 	}
@@ -102,7 +103,7 @@ func (s *store) Connect(b *chain.Block) {
 	for _, tx := range b.Txs {
 		for _, in := range tx.TxIn {
 			if c := s.byFunding[in.PreviousOutPoint]; c != nil {
-				c.spentAt = 0 // The chain overrules the file.
+				s.unspend(c) // The chain overrules the file.
 				s.spend(c.id, b.Height, newOrigin())
 			}
 		}
@@ -113,10 +114,16 @@ func (s *store) Connect(b *chain.Block) {
 // spend has the file and the other machines told too, since the chain server cannot say when an output was spent.
 func (s *store) spend(id ln.ShortID, height int32, from origin) {
 	if c := s.channels[id]; c != nil && c.spentAt == 0 {
-		c.spentAt, c.announcement.origin = height, from
+		c.spentAt, c.spend.origin = height, from
 		s.closed.add(id)
-		s.sequence.publish(&c.announcement)
+		s.sequence.set(&c.spend, c.announcement.data)
+		s.sequence.publish(&c.spend)
 	}
+}
+
+func (s *store) unspend(c *channel) {
+	c.spentAt = 0
+	s.forget(&c.spend)
 }
 
 // Undo takes back the blocks from a height on.
@@ -126,7 +133,7 @@ func (s *store) Undo(height int32) {
 	s.closed = recentIDs{}
 	for _, c := range s.channels {
 		if c.spentAt >= height {
-			c.spentAt = 0
+			s.unspend(c)
 		}
 	}
 	s.removeIf(func(c *channel) bool { return c.id.Height() >= height })

@@ -33,9 +33,11 @@ type channel struct {
 	capacity     ln.Sat
 	announcement message
 	updates      [2]message
-	added        uint32 // Unix time
-	spentAt      int32  // the height of the funding's spend, or zero
-	unsupported  bool   // it requires a feature
+	// spend repeats the announcement while spentAt is set. It comes after the updates, which a spent channel would not take.
+	spend       message
+	added       uint32 // Unix time
+	spentAt     int32  // the height of the funding's spend, or zero
+	unsupported bool   // it requires a feature
 }
 
 func (c *channel) updated() bool { return c.updates[0].data != nil || c.updates[1].data != nil }
@@ -176,7 +178,7 @@ func (s *store) addChannel(m *lnwire.ChannelAnnouncement, r record, from origin)
 	c := &channel{id: m.ShortID, funding: r.Funding, capacity: r.Capacity, added: s.now()}
 	_, c.unsupported = m.Features.Unsupported(nil)
 	blank := message{channel: c, own: slices.Contains(m.Nodes[:], s.cfg.Self)}
-	c.announcement, c.updates = blank, [2]message{blank, blank}
+	c.announcement, c.updates, c.spend = blank, [2]message{blank, blank}, blank
 	for i, id := range m.Nodes {
 		c.ends[i] = s.node(id)
 		c.ends[i].channels++
@@ -274,7 +276,7 @@ func (s *store) Records(after cursor, reader origin) (records []record, next cur
 		r := record{Message: m.data}
 		if m.kind() == lnwire.TypeChannelAnnouncement {
 			r.Funding, r.Capacity = m.channel.funding, m.channel.capacity
-			if format.Active() >= 8 {
+			if m == &m.channel.spend && format.Active() >= 8 {
 				r.SpentAt = m.channel.spentAt
 			}
 		}
