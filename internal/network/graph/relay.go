@@ -70,5 +70,5 @@ func passes(m *message, filter *lnwire.GossipTimestampFilter) bool {
 	if m.kind() == lnwire.TypeChannelAnnouncement {
 		return m.channel.relayable() && (passes(&m.channel.updates[0], filter) || passes(&m.channel.updates[1], filter))
 	}
-	return m.data != nil && filter.Covers(m.timestamp)
+	return len(m.data) > 0 && filter.Covers(m.timestamp)
 }

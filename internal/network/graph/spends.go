@@ -116,7 +116,7 @@ func (s *store) spend(id ln.ShortID, height int32, from origin) {
 	if c := s.channels[id]; c != nil && c.spentAt == 0 {
 		c.spentAt, c.spend.origin = height, from
 		s.closed.add(id)
-		s.sequence.set(&c.spend, c.announcement.data)
+		s.sequence.set(&c.spend, []byte{})
 		s.sequence.publish(&c.spend)
 	}
 }

@@ -33,7 +33,7 @@ type channel struct {
 	capacity     ln.Sat
 	announcement message
 	updates      [2]message
-	// spend repeats the announcement while spentAt is set. It comes after the updates, which a spent channel would not take.
+	// spend is an empty message in the sequence while spentAt is set. It comes after the updates, which a spent channel would not take.
 	spend       message
 	added       uint32 // Unix time
 	spentAt     int32  // the height of the funding's spend, or zero
@@ -274,11 +274,14 @@ func (s *store) Read(after cursor, visit func(*message)) (next cursor, more bool
 func (s *store) Records(after cursor, reader origin) (records []record, next cursor, more bool) {
 	next, more = s.Read(after, func(m *message) {
 		r := record{Message: m.data}
-		if m.kind() == lnwire.TypeChannelAnnouncement {
-			r.Funding, r.Capacity = m.channel.funding, m.channel.capacity
-			if m == &m.channel.spend && format.Active() >= 8 {
-				r.SpentAt = m.channel.spentAt
-			}
+		switch c := m.channel; {
+		case m.kind() == lnwire.TypeChannelAnnouncement:
+			r.Funding, r.Capacity = c.funding, c.capacity
+		case len(m.data) > 0:
+		case format.Active() < 8:
+			return
+		default:
+			r = record{Message: c.announcement.data, Funding: c.funding, Capacity: c.capacity, SpentAt: c.spentAt}
 		}
 		if m.origin != reader {
 			records = append(records, r)
