@@ -35,8 +35,14 @@ var errTooManyChannels = errors.New("the peer lists more channels than the graph
 // sync keeps the graph complete with a routing peer's, for as long as the link lasts.
 func (l *link) sync() {
 	g := l.graph
-	l.ask(&lnwire.GossipTimestampFilter{Chain: g.cfg.Chain, First: uint32(g.cfg.Date().Add(-newsMargin).Unix()), Range: math.MaxUint32})
-	if !l.conn.Init().Has(lnwire.GossipQueries) {
+	news := &lnwire.GossipTimestampFilter{Chain: g.cfg.Chain, First: uint32(g.cfg.Date().Add(-newsMargin).Unix()), Range: math.MaxUint32}
+	// The margin comes all at once, and to an empty graph it would be more channels than can wait for the chain.
+	queries := l.conn.Init().Has(lnwire.GossipQueries)
+	if !queries || g.synced.Load() {
+		l.ask(news)
+		news = nil
+	}
+	if !queries {
 		return
 	}
 	var (
@@ -49,6 +55,10 @@ func (l *link) sync() {
 		case since >= syncEvery || since >= syncRetry && (err != nil || l.inbox.lost.Load()):
 			l.inbox.lost.Store(false)
 			err = l.compare()
+			if news != nil {
+				l.ask(news)
+				news = nil
+			}
 			compared = time.Now()
 			if err != nil && l.ctx.Err() == nil {
 				g.cfg.Log.Warn("cannot sync the graph with a routing peer", "peer", l.conn.Peer(), "error", err)
