@@ -29,14 +29,18 @@ func (c *Channel) bookUncollected(hash ln.Hash, amount ln.Msat) {
 	c.raise((*events.Booked)(ledger.Lost(c.env.Now, c.Alias, hash, -amount)))
 }
 
-// settleRisk takes the switch's word on an incoming HTLC. lost says that it brought a preimage too late.
-func (c *Channel) settleRisk(id uint64, lost bool) {
+// settleRisk takes the switch's word on an incoming HTLC. lost says that it brought a preimage too late, and invoiced that an
+// invoice of ours counts it as paid.
+func (c *Channel) settleRisk(id uint64, lost, invoiced bool) {
 	i := slices.IndexFunc(c.Risks, func(l *op.Loss) bool { return l.HTLC == id })
 	if i < 0 {
 		return
 	}
 	if lost {
 		c.bookLoss(c.Risks[i].Hash, c.Risks[i].Amount)
+	}
+	if lost && invoiced {
+		c.raise(&events.Reversed{Hash: c.Risks[i].Hash, Amount: c.Risks[i].Amount})
 	}
 	c.Risks = slices.Delete(c.Risks, i, i+1)
 }

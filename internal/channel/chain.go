@@ -56,7 +56,7 @@ func (c *Channel) checkExpiries() {
 		c.Backing.seekCoin(c, h)
 		// Its forward is stuck on chain. Unless it has a window, the sender can now take the money back whatever
 		// we do, and would close this channel to get it.
-		if c.withSwitch(h) && c.Online() && c.env.BlocksLeft(h) <= deadlines.GiveUpAhead && !c.env.JustResumed() && !c.watch.Outwaits(h) {
+		if c.withSwitch(h) && c.Online() && c.env.BlocksLeft(h) <= deadlines.GiveUpAhead && !c.watch.Outwaits(h) && !c.env.AwaitsResumption() {
 			c.Resolve(h.ID, Outcome{Reason: c.unreadableFailure()})
 			c.Risks = append(c.Risks, c.loss(h))
 		}
@@ -72,7 +72,7 @@ func (c *Channel) unreadableFailure() []byte {
 
 // Reconsider does what was put off for a grace period, and reports whether the channel must be advanced.
 func (c *Channel) Reconsider() (touched bool) {
-	if c.isOpen() && len(c.commits.HTLCs()) > 0 {
+	if c.isOpen() && len(c.commits.HTLCs())+len(c.Doubts.Offers) > 0 {
 		c.checkExpiries()
 		return true
 	}

@@ -210,7 +210,7 @@ func (r *resolver) disownAnswers() {
 }
 
 func (c *Channel) expireDoubted() {
-	if c.env.JustResumed() {
+	if !c.Doubts.HasExpired(c.env.Height) || c.env.AwaitsResumption() {
 		return
 	}
 	for _, o := range c.Doubts.Expire(c.env.Height) {

@@ -54,6 +54,8 @@ type opening struct {
 	Posted bool `cbor:"20,keyasint,omitzero"`
 
 	c *Channel
+	// neverMined says that the accepter has searched enough blocks in vain. It is worked out again at each block.
+	neverMined bool
 }
 
 func newChannel(env *Env, conn *Conn, peer ln.NodeID, alias ln.ShortID, capacity ln.Sat, ours ln.Msat, rate ln.FeeRate) *Channel {
@@ -357,13 +359,13 @@ func (c *Channel) forget(why *op.Error) {
 func (o *opening) findFunding(b *chain.Block) {
 	c := o.c
 	at := c.Funding.OutPoint
-	readBefore := o.Height == b.Height
+	before := o.ShortID
 	if o.Height >= b.Height {
 		o.Height = 0
 	}
 	if tx := b.Tx(at.Hash); tx != nil && o.fundedBy(tx) {
 		o.Height, o.ShortID = b.Height, ln.NewShortID(uint32(b.Height), uint32(tx.Index), uint16(at.Index))
-		if !readBefore {
+		if o.ShortID != before { // or a replay has only read it again
 			o.Start.At = c.env.Now
 		}
 	} else if tx != nil && o.Unconfirmed() {
@@ -374,7 +376,8 @@ func (o *opening) findFunding(b *chain.Block) {
 		o.Since, o.Undated = max(o.Since, b.Height), o.Height == 0 && (c.env.Blind || b.Height < c.env.Tip)
 	}
 	mayBeHidden := b.Filter != nil && c.env.Blind
-	if c.Opening.Unfunded() && !c.Opener && b.Height > o.Since+forgetAfter && !mayBeHidden {
+	o.neverMined = o.Height == 0 && !c.Opener && b.Height > o.Since+forgetAfter && !mayBeHidden
+	if o.neverMined && o.Unfunded() {
 		c.Abandon("the funding transaction did not confirm")
 	}
 }

@@ -31,6 +31,8 @@ type resolver struct {
 	telling telling
 	// dismissed has the origins of the doubted offers whose Ended has been taken back.
 	dismissed [][]byte
+	// askedAt is the tip at the last askForPoint.
+	askedAt int32
 	// outdated says that Outdated has been raised.
 	outdated bool
 	// searching says that the Closer has more of the past to read.
@@ -215,6 +217,9 @@ func (r *resolver) noteProgress(s onchain.Status) {
 	c := r.c
 	cl := &c.Closing
 	before := r.Progress
+	if c.env.Height < c.env.Tip && (before.Final && !s.Final || before.Settled && !s.Settled) {
+		return // A replay undoes a close only until it has read its blocks again, and must change no date or status meanwhile.
+	}
 	r.Progress = s
 	if s.Unaccounted > before.Unaccounted || s.PossibleLoss() > before.PossibleLoss() {
 		c.Lately.prolong(&c.env.Node)

@@ -2,6 +2,7 @@ package channel
 
 import (
 	"cmp"
+	"errors"
 
 	"harborlane.example/spliced/internal/channel/base"
 	"harborlane.example/spliced/internal/ln"
@@ -27,9 +28,13 @@ type greeting struct {
 	conn *Conn
 	// heard says that the peer's channel_reestablish has come, and differs that its numbers do not fit ours.
 	heard, differs bool
+	// forLostState says that they fit a later state of ours. lnd would take our real ones for a lost revocation, and never close.
+	forLostState bool
 }
 
-func (g *greeting) hear(err error) { g.heard, g.differs = true, err != nil }
+func (g *greeting) hear(err error) {
+	g.heard, g.differs, g.forLostState = true, err != nil, errors.Is(err, errUnsigned)
+}
 
 // awaitsRecovery reports whether the peer is left alone until the operator orders the recovery. Where no HTLC has a
 // deadline, the operator chooses when all those closes are paid for.
@@ -42,8 +47,12 @@ func (r *resolver) awaitsRecovery() bool {
 // learns that before our error tempts it to publish.
 func (r *resolver) greet() {
 	c, conn := r.c, r.c.greeting.conn
+	if conn == nil || r.awaitsRecovery() {
+		return
+	}
 	// Core Lightning hangs up on any word about a channel that it knows to be closing, so it must speak first.
-	if conn == nil || base.Foreign(conn.Init) && !c.greeting.heard || r.awaitsRecovery() {
+	if base.Foreign(conn.Init) && !c.greeting.heard {
+		r.askForPoint(conn)
 		return
 	}
 	c.greeting.conn = nil
@@ -60,10 +69,20 @@ func (r *resolver) greet() {
 		conn.Out = append(conn.Out, numbers, failure)
 	case !base.Foreign(conn.Init): // If it has just started, and our numbers agree, it would leave the close to us.
 		conn.Out = append(append(conn.Out, numbers, failure), Disown(c.env, numbers)...)
-	case c.Guard.RolledBack() && !c.greeting.differs:
+	case c.Guard.RolledBack() && (!c.greeting.differs || c.greeting.forLostState):
 		conn.Out = append(append(conn.Out, Disown(c.env, numbers)...), failure)
 	default:
 		conn.Out = append(conn.Out, numbers, failure)
+	}
+}
+
+// askForPoint speaks first to lnd, which repeats the numbers of a closed channel only in answer to ours. A peer that
+// splices is not lnd. One that hangs up all the same is left alone until the next block.
+func (r *resolver) askForPoint(conn *Conn) {
+	c := r.c
+	if r.askedAt != c.env.Tip && !conn.Init.Has(lnwire.Splice) && !c.Recovers() && r.closer.LacksPoint() {
+		r.askedAt = c.env.Tip
+		conn.Out = append(conn.Out, c.numbers())
 	}
 }
 

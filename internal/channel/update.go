@@ -119,7 +119,7 @@ func (c *Channel) Resolve(id uint64, o Outcome) {
 		return
 	}
 	h := c.commits.Find(true, id)
-	c.settleRisk(id, o.Preimage != nil && (h == nil || h.RemovalSent()))
+	c.settleRisk(id, o.Preimage != nil && (h == nil || h.RemovalSent()), o.Invoiced)
 	if o.Preimage != nil && unseen(c, id, h) {
 		c.raise(&events.SettledUnseen{ID: id, Preimage: *o.Preimage})
 	}

@@ -28,6 +28,10 @@ func (c *Channel) View() *op.Channel {
 		v.Owed = c.Opening.ZeroConf.Owed
 	}
 	now := c.commits.Newest()
+	if c.Opening.void() { // no HTLC is in flight, though none was removed
+		paid := c.commits.Paid()
+		now.Ours, now.Theirs = paid.Ours, paid.Theirs
+	}
 	v.Local, v.Remote, v.CommitFeeRate = now.Ours, now.Theirs, now.Rate
 	v.InFlight = v.Capacity.Msat() - v.Local - v.Remote
 	if v.Online {

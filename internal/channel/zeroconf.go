@@ -10,6 +10,7 @@ import (
 	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lsps"
+	"harborlane.example/spliced/internal/onchain"
 )
 
 // This file is the channel that a hub opens for a first payment: it is in use before its funding is mined, as
@@ -171,17 +172,17 @@ func (o *opening) MayBeLost() bool {
 	return o.Unconfirmed() && !o.c.Opener && o.Height == 0 && !o.c.offChain()
 }
 
-// OwedToPeer is what the peer held in a channel of ours whose funding was lost.
+// OwedToPeer is what the peer held in a channel of ours whose funding was lost. As in the books, each HTLC goes by its preimage.
 func (o *opening) OwedToPeer() ln.Msat {
 	if z := o.ZeroConf; z == nil || !z.Beaten || o.Height != 0 {
 		return 0
 	}
-	return o.c.View().Remote
+	return o.c.commits.Paid().Theirs
 }
 
 // void reports whether a closing channel will never reach the chain. The accepter cannot see a double spend,
-// since it is not told the funding's inputs, and so it waits as long as BOLT 2 asks.
+// since it is not told the funding's inputs, and so it waits until findFunding has given up.
 func (o *opening) void() bool {
-	z := o.ZeroConf
-	return z != nil && o.Height == 0 && (z.Beaten || !o.c.Opener && o.c.env.Height > o.Since+forgetAfter)
+	z, p := o.ZeroConf, o.c.Progress()
+	return z != nil && o.Height == 0 && (z.Beaten || o.neverMined || p.Settled && p.Kind == onchain.Unspent)
 }

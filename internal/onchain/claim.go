@@ -43,6 +43,7 @@ func (t *turn) claim() {
 				priced = append(priced, t.purseFor(spend{o, p}))
 			}
 		case t.onlyReveals(spend{o, p}, min(feebump.ClaimBudget(o.Amount), o.Amount-bolt3.DustLimit(t.snap.Sweep))):
+		case t.onlyContests(spend{o, p}):
 		case t.mustLook(spend{o, p}):
 			t.result.Look = true
 		default:
@@ -96,6 +97,13 @@ func (t *turn) onlyReveals(s spend, fee ln.Sat) bool {
 	}
 	small := !t.pays(feebump.CalmRate, s.output, s.path) && !t.piledUp(s.HTLC)
 	return small && fee < t.FeeRate.Fee(bolt3.TxBaseWeight+s.weight()) && !t.acknowledged(s.HTLC) && !t.state.Revealed.has(s.HTLC)
+}
+
+// onlyContests reports whether the first timeout of a small payment of ours could not pay today's market. It would probably
+// bring us nothing, and keep us from taking the payee's word that it was paid. It waits for a dip.
+func (t *turn) onlyContests(s spend) bool {
+	return t.timesOut(s.output) && t.snap.HTLCs[s.HTLC].Own && !t.state.TimingOut.has(s.HTLC) &&
+		!t.pays(min(t.FeeRate, feebump.CalmRate), s.output, s.path)
 }
 
 // mustLook reports whether a spend is a timeout that has to wait for a look into the mempool.

@@ -38,7 +38,9 @@ func (t *turn) report() {
 			t.reportReceived(i, o)
 		case !t.state.HTLCs[i].Reported:
 			t.endRace(i, o)
-			t.reportOffered(i, o)
+			if !t.awaitsDepth(i, o) {
+				t.reportOffered(i, o)
+			}
 		default:
 			t.reportKept(i, o)
 			t.reportForfeited(i, o)

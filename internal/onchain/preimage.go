@@ -6,6 +6,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -33,8 +34,12 @@ func (c *Closer) Acknowledge(id uint64, preimage ln.Preimage) {
 // Learn takes the peer's word that it claims the offered HTLC with that id, unless we are taking that back
 // already. Another of the same hash may be a second payment, which the peer will never claim.
 func (c *Closer) Learn(id uint64, preimage ln.Preimage) {
-	if i := c.find(true, id, preimage); i != noHTLC && !c.state.TimingOut.has(i) && !c.takingBack(preimage.Hash()) && !c.pastConceding(i) {
+	switch i := c.find(true, id, preimage); {
+	case i == noHTLC || c.takingBack(preimage.Hash()) || c.pastConceding(i):
+	case !c.state.TimingOut.has(i):
 		c.accept(i, preimage)
+	case c.snap.HTLCs[i].Own:
+		c.putBy(i, preimage)
 	}
 }
 
@@ -101,13 +106,21 @@ func (c *Closer) Overhear(tx *wire.MsgTx) {
 }
 
 // acceptUnmined takes the preimage from a claim that our own timeout, if that is out, may yet beat. A payment
-// of ours can wait for the winner. A forward can wait only while its incoming HTLC lasts, so its preimage is put by.
+// of ours can wait for the winner. A forward can wait only while its incoming HTLC lasts.
 func (c *Closer) acceptUnmined(index int, preimage ln.Preimage) {
 	switch s := &c.state; {
 	case s.Close.Kind != Revoked && c.pastConceding(index):
 	case !s.TimingOut.has(index) || s.Close.Kind == Revoked:
 		c.accept(index, preimage)
-	case c.snap.HTLCs[index].Own:
+	default:
+		c.putBy(index, preimage)
+	}
+}
+
+// putBy keeps a preimage for endRace. Before format 8 an earlier release may take over, and would concede a payment of ours at once.
+func (c *Closer) putBy(index int, preimage ln.Preimage) {
+	switch s := &c.state; {
+	case c.snap.HTLCs[index].Own && format.Active() < 8:
 	case s.Racing == nil:
 		s.Racing = map[int]ln.Preimage{index: preimage}
 	default:
@@ -119,13 +132,17 @@ func (c *Closer) acceptUnmined(index int, preimage ln.Preimage) {
 const collectAhead = 22
 
 // endRace accepts the preimage of a forward that neither the claim nor our timeout has spent, once it can wait no
-// longer. Both may pay too little to be mined until the incoming HTLC has expired.
+// longer. Both may pay too little to be mined until the incoming HTLC has expired. A payment of ours waits until its output is given up.
 func (t *turn) endRace(index int, o *output) {
 	preimage, racing := t.state.Racing[index]
 	if !racing || o == nil || o.SpentAt != 0 {
 		return
 	}
 	switch h := &t.snap.HTLCs[index]; {
+	case h.Own:
+		if t.givenUp(h, o) {
+			t.accept(index, preimage)
+		}
 	case t.pastConceding(index):
 		delete(t.state.Racing, index)
 	case t.hopeless(h) || t.reached(max(h.target(), h.upstreamExpiry()-collectAhead)):
@@ -133,10 +150,25 @@ func (t *turn) endRace(index int, o *output) {
 	}
 }
 
+// awaitsDepth holds back the success of a payment of ours whose claim has beaten our timeout, until no reorg can swap the two.
+// If one has undone the claim, the race goes on.
+func (t *turn) awaitsDepth(index int, o *output) bool {
+	h, p := &t.snap.HTLCs[index], &t.state.HTLCs[index]
+	switch {
+	case !h.Own || p.Preimage == nil || !t.state.TimingOut.has(index) || t.state.unread() || t.state.Close.Kind == Revoked:
+	case o != nil && o.SpentAt != 0 && !o.TimedOut:
+		return !t.final(o.SpentAt)
+	case !t.givenUp(h, o):
+		t.putBy(index, *p.Preimage)
+		p.Preimage = nil
+	}
+	return false
+}
+
 // conceded reports whether an offered HTLC is the peer's to spend, because we have seen its preimage.
 func (c *Closer) conceded(index int) bool {
 	_, racing := c.state.Racing[index]
-	return racing || c.state.HTLCs[index].Preimage != nil
+	return racing && !c.snap.HTLCs[index].Own || c.state.HTLCs[index].Preimage != nil
 }
 
 // readSpend gives accept each offered HTLC that a spend of an output claims. Only in an unrevoked commitment that

@@ -69,7 +69,7 @@ type state struct {
 	TimingOut    htlcSet `cbor:"18,keyasint,omitempty"`
 	Acknowledged htlcSet `cbor:"19,keyasint,omitempty"`
 	Unclaimable  htlcSet `cbor:"20,keyasint,omitempty"`
-	// Racing has the preimages of forwards that the peer has claimed in the mempool, against a timeout of ours.
+	// Racing has the preimages that the peer has shown against a timeout of ours, outside a block.
 	// Kept has the offered HTLCs that were reported as paid, and have come back to us all the same.
 	Racing map[int]ln.Preimage `cbor:"21,keyasint,omitempty"`
 	Kept   htlcSet             `cbor:"22,keyasint,omitempty"`

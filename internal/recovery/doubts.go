@@ -39,13 +39,22 @@ func (d *Doubts) HasOffer(origin []byte) bool {
 func (d *Doubts) Expire(height int32) (refunded []*htlc.Offer) {
 	before := len(d.Refunded)
 	d.Offers = slices.DeleteFunc(d.Offers, func(o *htlc.Offer) bool {
-		over := htlc.IsForward(o.Origin) && height >= risk.UnrecordedForward(o.Expiry, htlc.Slack(o.Origin)).GiveUpAt()
+		over := expired(o, height)
 		if over {
 			d.Refunded = append(d.Refunded, o)
 		}
 		return over
 	})
 	return d.Refunded[before:]
+}
+
+// HasExpired reports whether Expire would give any up.
+func (d *Doubts) HasExpired(height int32) bool {
+	return slices.ContainsFunc(d.Offers, func(o *htlc.Offer) bool { return expired(o, height) })
+}
+
+func expired(o *htlc.Offer, height int32) bool {
+	return htlc.IsForward(o.Origin) && height >= risk.UnrecordedForward(o.Expiry, htlc.Slack(o.Origin)).GiveUpAt()
 }
 
 // Clear follows the peer's word that the disk is current, and returns the offers that were therefore never made.

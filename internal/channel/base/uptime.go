@@ -111,10 +111,13 @@ func (n *Node) AwaitsGrace(leeway int64) bool {
 	return waits
 }
 
-// JustResumed reports whether the peers have had no block and little time since a gap.
-func (n *Node) JustResumed() bool {
+// AwaitsResumption reports whether something that is due must wait, because the peers have had no block and little time
+// since a gap. The channels then Reconsider, or blocks that keep coming in bunches would put it off for ever.
+func (n *Node) AwaitsResumption() bool {
 	g := &n.Grace
-	return n.Height < n.Tip || n.Height <= g.height && n.Now.Before(g.until)
+	waits := n.Height < n.Tip || n.Height <= g.height && n.Now.Before(g.until)
+	g.awaited = g.awaited || waits
+	return waits
 }
 
 // Seeing reports whether the channels have been given the chain's present.

@@ -47,6 +47,7 @@ func (s *lostChannels) undoStandIn(e *entry) {
 	s.explain(func(u unexplained) bool { return u.Channel == e.Alias })
 	if !s.hasRival(e) {
 		e.remote.disowned++
+		e.remote.lostUse = true
 		s.countOpen(e.remote, s.search.leads.open(e.Peer)+1)
 	}
 }

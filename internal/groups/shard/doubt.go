@@ -119,7 +119,7 @@ func (s *shard) cleared(e *entry, o htlc.Offer) {
 		s.htlcSwitch.Resolved(&o, htlc.Outcome{OnChain: true, Local: errMayBeMade})
 	default:
 		// A routing peer need not be spliced, and says which channels it has only by reestablishing them.
-		if p := s.doubted.repeated(o.Origin); p != nil && o.Origin[0] == htlc.OriginRelay && e.remote.disowned == 0 {
+		if p := s.doubted.repeated(o.Origin); p != nil && o.Origin[0] == htlc.OriginRelay && !e.remote.lostUse {
 			s.doubted.drop(p)
 		}
 		s.ended(e, o.Origin, o.Hash, htlc.Outcome{Local: errInterrupted})

@@ -152,7 +152,7 @@ func (s *doubtedParts) noteGreeted(r *remote, height int32) {
 func (s *doubtedParts) noteLostChannels() {
 	found := slices.ContainsFunc(s.table.Active(), (*entry).Recovers) || s.lost.claims.mayBeElsewhere()
 	for _, p := range s.parts {
-		if r := s.peers[p.Offer.Peer]; p.Offer.Peer != (ln.NodeID{}) && (found || r != nil && r.disowned > 0) {
+		if r := s.peers[p.Offer.Peer]; p.Offer.Peer != (ln.NodeID{}) && (found || r != nil && r.lostUse) {
 			p.Offer.Peer = ln.NodeID{}
 			s.env.Put(p.key(), codec.Marshal(p))
 		}

@@ -30,8 +30,10 @@ type remote struct {
 	payout *stray.Script
 	// disowned counts the channels of its last connection that we have no record of, and have not found closed.
 	disowned int
-	custody  custody
-	blob     blobCopy
+	// lostUse says that one of them may have carried an HTLC.
+	lostUse bool
+	custody custody
+	blob    blobCopy
 	// quota counts its blobs, and sent ours.
 	quota, sent blobQuota
 	// deferredBlob is its latest, while that may not be stored yet.
@@ -119,7 +121,7 @@ func (s *shard) up(link peer.Link, dialled string) {
 	s.admitter.connect(r)
 	// A deposed leader's channel_reestablish would be out of date, and could close the channel.
 	s.env.Fence()
-	r.disowned, r.unanswered, r.vouched = 0, nil, false
+	r.disowned, r.lostUse, r.unanswered, r.vouched = 0, false, nil, false
 	if len(r.addrs) > 0 {
 		s.vouch(r)
 	}

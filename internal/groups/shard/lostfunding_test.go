@@ -1,0 +1,81 @@
+package shard_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
+)
+
+func TestALostFundingIsPaidBackWithThePaymentsThatWereInFlight(t *testing.T) {
+	const amount ln.Msat = 20_000_000
+	for _, received := range []bool{false, true} {
+		m := newMarket(t)
+		m.succeeds(m.invoice(firstAmount))
+		end, want := m.Ends(m.phone, m.hub, m.sold()[0].Funding), firstAmount-openingFee
+		if received {
+			p := m.payer.Hold(end, amount)
+			m.Advance(time.Second)
+			rig.Ask[op.Channel](m.phone, &op.Close{Channel: end.Alias, Force: true})
+			p.Settle()
+			m.Advance(time.Second)
+			p.Succeeds()
+			m.doubleSpend(1)
+			want += amount
+		} else {
+			p := end.Hold(m.payer, amount)
+			m.Advance(time.Second)
+			m.doubleSpend(1)
+			p.Cancel()
+		}
+		m.Fund([]*rig.Node{m.hub}, 10*rig.Coin)
+		for range 2 {
+			m.Advance(3 * time.Minute)
+			m.Mine(3)
+		}
+		open := slices.DeleteFunc(m.phone.Channels(), func(c op.Channel) bool { return c.Status != op.ChannelOpen })
+		m.Must(len(open) == 1 && open[0].Local == want, "one channel holds all the money", open)
+	}
+}
+
+func TestALightPhoneGivesUpNoFundingOnBlocksThatMayHideIt(t *testing.T) {
+	m := newMarket(t)
+	m.phone = m.Node("light", rig.Options{Light: true, Watchful: true})
+	m.wire = m.Connect(m.phone, m.hub)
+	m.Run()
+	m.hub.Mute = true
+	m.succeeds(m.invoice(firstAmount))
+	rig.Ask[op.Channel](m.hub, &op.Close{Channel: m.sold()[0].Alias, Force: true})
+	m.phone.Lose(rig.Dead)
+	m.phone.Sight()
+	m.Advance(10 * time.Minute)
+	for range 2030 {
+		m.Chain.Mine(m.Now())
+	}
+	for range 2030 {
+		m.phone.Reveal()
+		m.Run()
+	}
+	rig.Equal(m.World, "while it is blind", m.phone.Channels()[0].Status, op.ChannelForceClosing)
+	m.phone.See()
+	m.Advance(time.Minute)
+	m.Mine(1)
+	rig.Equal(m.World, "once it sees", m.phone.Channels()[0].Status, op.ChannelClosed)
+}
+
+func TestACrashJustBeforeFundingSignedFailsAFirstPaymentAtOnce(t *testing.T) {
+	f := newFirstHold(t, true)
+	f.wire.Connect()
+	f.Run()
+	f.wire.From(f.phone).HoldAt(lnwire.TypeFundingSigned)
+	f.start()
+	rig.Equal(f.World, "the phone's channels", len(f.phone.Channels()), 1)
+	f.hub.Crash()
+	f.Heal()
+	f.Advance(time.Minute)
+	rig.Equal(f.World, "the payment", f.payment().Status, op.PaymentFailed)
+}

@@ -1,0 +1,143 @@
+package onchain_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
+)
+
+func TestAnInvoiceIsReversedIfItsPreimageComesAfterThePayersRefund(t *testing.T) {
+	t.Parallel()
+	w := newTown(t)
+	hub := w.payer.Far
+	w.hub.Mail.Drop = func(_, to group.Index, _ any) bool { return w.hub.Groups[to] == hub.Shard() }
+	var p *rig.Payment
+	for p == nil || p.Answer != nil { // until the invoice is on the other shard
+		p = w.payer.Pay(hub, 2000_000)
+		w.Advance(time.Second)
+	}
+	w.mineUntil(600, func() bool { return p.Answer != nil })
+	require.Equal(t, op.PaymentFailed, w.status(w.payer, p))
+	w.hub.Mail.Drop = nil
+	w.Advance(time.Minute)
+	require.Equal(t, op.InvoiceReversed, invoiceOf(hub, p).Status)
+}
+
+func TestOurOwnPaymentOutwaitsAReorgThatSwapsTheClaimForOurTimeout(t *testing.T) {
+	t.Parallel()
+	eachCloser(t, func(w *town, closer *rig.End) {
+		r := w.startRace(w.payee.Far, closer)
+		w.force(r.claim)
+		require.Nil(w.t, r.payment.Answer)
+		require.NoError(w.t, w.Chain.Reorg(w.Now(), 1, r.timeout))
+		w.Mine(chain.FinalDepth)
+		r.payment.Fails(op.Rejected)
+		require.Equal(w.t, op.InvoiceReversed, invoiceOf(w.payee, r.payment).Status)
+	})
+}
+
+// unheardByThePayer has the hub close over a small payment, whose payer is away until after its expiry.
+func (w *town) unheardByThePayer(amount ln.Sat) (*rig.Payment, wire.OutPoint) {
+	p, _ := w.hold(amount)
+	amount = rig.Last[*lnwire.UpdateAddHTLC](w.payer.Out).Amount.Sat()
+	w.payer.Wire.Cut()
+	p.Settle()
+	w.forceClose(w.payer.Far)
+	w.Mine(1)
+	output := w.outputOf(w.closedBy(w.payer.Far), amount)
+	w.Chain.Hold(output)
+	return p, output
+}
+
+func TestAPayerPublishesNoHopelessTimeoutAndTakesThePayeesWord(t *testing.T) {
+	t.Parallel()
+	w := newTown(t)
+	p, output := w.unheardByThePayer(600)
+	w.Mine(700)
+	require.Nil(t, lastSpend(w.payer.Node, output))
+	w.reconnect(w.payer)
+	require.Equal(t, op.PaymentSucceeded, w.status(w.payer, p))
+}
+
+func TestAPreimageThatCameAfterOurTimeoutCountsOnceTheOutputIsGivenUp(t *testing.T) {
+	t.Parallel()
+	w := newTown(t)
+	p, output := w.unheardByThePayer(600)
+	w.hub.Mute = true
+	w.Chain.SetFeeRate(ln.MinFeeRate)
+	w.mineUntil(700, func() bool { return lastSpend(w.payer.Node, output) != nil })
+	w.Chain.SetFeeRate(50 * ln.MinFeeRate)
+	w.reconnect(w.payer)
+	require.NotEqual(t, op.PaymentSucceeded, w.status(w.payer, p), "the timeout may yet win")
+	w.Mine(1100)
+	require.Equal(t, op.PaymentSucceeded, w.status(w.payer, p))
+}
+
+func TestAReplayChangesNoRowOrStatusOfAFinishedClose(t *testing.T) {
+	t.Parallel()
+	w := newTownOf(t, lightPhone)
+	w.closeByAgreement()
+	w.Mine(10)
+	unchanged := w.endPeriod(w.payee)
+	w.payee.SetLight(false)
+	w.payee.Crash()
+	w.Mine(1)
+	unchanged()
+}
+
+func TestBlocksInPairsDoNotPutOffTheRefundOfADoubtedForward(t *testing.T) {
+	t.Parallel()
+	for _, gap := range []time.Duration{time.Second, 2 * time.Minute} {
+		w, p, _, _ := copiedMidway(t, rig.Options{Alone: true}, "parked")
+		w.hub.Crash()
+		w.payer.Wire.Connect()
+		for i := 0; i < 300 && w.status(w.payer, p) == op.PaymentPending; i++ {
+			w.Chain.Mine(w.Now())
+			w.Chain.Mine(w.Now())
+			w.Advance(gap)
+		}
+		require.Equal(t, op.PaymentFailed, w.status(w.payer, p))
+		require.Equal(t, op.ChannelOpen, w.payer.View().Status)
+	}
+}
+
+// likeLND has the features of a node that neither splices nor has any extension of ours.
+var likeLND = rig.Options{Features: rig.Standard().Without(lnwire.Splice)}
+
+func TestARestoredHubAsksASilentPeerForThePointOfItsClose(t *testing.T) {
+	t.Parallel()
+	w := newMixedTown(t, rig.Options{Alone: true}, likeLND, rig.Options{})
+	p, old := w.moveSinceACopy()
+	w.closeUnheard(w.payer)
+	w.Mine(6)
+	w.settlesUnheard(p, old)
+	rig.Replace(w.payer.Out, func(*lnwire.PaidHTLCs) []lnwire.Message { return nil })
+	for _, asks := range []int{1, 0} { // once in each block
+		w.payer.Wire.Reconnect()
+		w.Run()
+		require.Len(t, rig.Sent[*lnwire.ChannelReestablish](w.payer.Far.Out), asks)
+	}
+}
+
+func TestARestoredHubDisownsAChannelWhosePeerHasOneSignatureMore(t *testing.T) {
+	t.Parallel()
+	w := newMixedTown(t, rig.Options{Alone: true}, likeLND, rig.Options{})
+	w.Advance(3 * time.Second)
+	old := w.hub.Backup()
+	w.payer.Out.Hold()
+	w.payer.Far.Pay(w.payer, 1000)
+	w.Run()
+	w.hub.RollBack(old)
+	w.hub.Recover()
+	w.reconnect(w.payer)
+	require.Zero(t, rig.Last[*lnwire.ChannelReestablish](w.payer.Far.Out).NextCommitment)
+}
