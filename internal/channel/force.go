@@ -208,6 +208,9 @@ func (r *resolver) hear(m *lnwire.ChannelReestablish, err error) {
 	if errors.Is(err, errBehind) || errors.Is(err, errUnsigned) {
 		r.closer.NameNewer(m.MyCurrentPoint)
 	}
+	if errors.Is(err, errBehind) {
+		r.telling.proved = m.NextRevocation
+	}
 	r.remind(m, err)
 }
 

@@ -1,9 +1,6 @@
 package channel
 
 import (
-	"errors"
-	"slices"
-
 	"github.com/btcsuite/btcd/chainhash/v2"
 
 	"harborlane.example/spliced/internal/channel/commitments"
@@ -25,56 +22,13 @@ type telling struct {
 	// asked says that its own list is unanswered.
 	asked bool
 	// sought says that it has had one since we have lacked the point of its commitment.
-	sought bool
-	// reminded says that it has had the receipts since the state that it now has.
-	reminded bool
+	sought   bool
+	reminder reminder
+	// proved is the number of a commitment of ours that its channel_reestablish has shown us to have lost, or zero.
+	proved uint64
 	// askedAbout is the commitment whose details we have asked it for, and question is its own, while that is unanswered.
 	askedAbout chainhash.Hash
 	question   *lnwire.AskCloseDetails
-}
-
-// maxReminded is more than a channel has in flight, and fits in one message.
-const maxReminded = 600
-
-// remind takes the peer's numbers and what checkNumbers made of them. On a stale disk it may hold the incoming HTLCs of
-// forwards that we have settled. It is told only preimages that it has paid for and been given, so a feigned loss gains nothing.
-func (r *resolver) remind(m *lnwire.ChannelReestablish, err error) {
-	if errors.Is(err, errPeerBehind) && m.NextCommitment != 0 {
-		r.remindSince(m.NextCommitment - 1)
-	}
-}
-
-// remindSince sends the receipts from a commitment number on. If there are many, the first matter, which were in
-// flight in the peer's backup, and the last, which were when it stopped.
-func (r *resolver) remindSince(since uint64) {
-	c := r.c
-	if r.telling.reminded {
-		return
-	}
-	r.telling.reminded = true
-	var first []receipt
-	for paid := range receiptsOf(c).since(&recovery.Fork{Number: since}) {
-		if len(first) == maxReminded {
-			recent := max(since+maxReminded, c.commits.AckedNumber()) - maxReminded
-			last := slices.Collect(receiptsOf(c).since(&recovery.Fork{Number: recent}))
-			r.tellReceipts(last[max(0, len(last)-maxReminded):])
-			break
-		}
-		first = append(first, paid)
-	}
-	r.tellReceipts(first)
-}
-
-func (r *resolver) tellReceipts(receipts []receipt) {
-	if len(receipts) == 0 {
-		return
-	}
-	m := &lnwire.PaidHTLCs{On: r.c.on(), Reply: true}
-	for _, paid := range receipts {
-		m.HTLCs = append(m.HTLCs, lnwire.PaidHTLC{ID: paid.ID, Preimage: paid.Preimage})
-		m.Received = append(m.Received, lnwire.HTLCTerms{ID: paid.ID, Amount: paid.Amount, Hash: paid.Preimage.Hash()})
-	}
-	r.c.raise(&events.Tell{Message: m})
 }
 
 // tellPaid sends our list once on each connection, when it changes, and in reply to the peer's.
@@ -144,10 +98,22 @@ func (r *resolver) needsTestimony() bool {
 
 // takeTestimony keeps what the peer says of HTLCs that our state may lack, or may lack the end of.
 func (r *resolver) takeTestimony(m *lnwire.PaidHTLCs) {
+	preimages, shelved := map[uint64]*ln.Preimage{}, map[uint64]bool{}
+	for i := range m.HTLCs {
+		if h := &m.HTLCs[i]; !h.Offered {
+			preimages[h.ID] = &h.Preimage
+		}
+	}
 	for _, h := range m.Received {
-		r.closer.Hear(onchain.Testimony{Offered: true, ID: h.ID, Hash: h.Hash, Amount: h.Amount, Expiry: h.Expiry})
+		word := onchain.Testimony{Offered: true, ID: h.ID, Hash: h.Hash, Amount: h.Amount, Expiry: h.Expiry}
+		if shelved[h.ID] = r.shelve(&word, preimages[h.ID]); !shelved[h.ID] {
+			r.closer.Hear(word)
+		}
 	}
 	for _, h := range m.HTLCs {
+		if !h.Offered && shelved[h.ID] {
+			continue
+		}
 		r.closer.Hear(onchain.Testimony{Offered: !h.Offered, ID: h.ID, Hash: h.Preimage.Hash(), Preimage: &h.Preimage})
 		// The loss of an unsigned update_fulfill_htlc shows neither in the peer's numbers nor on the chain.
 		if h.Offered && r.c.Guard.RolledBack() {

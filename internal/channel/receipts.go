@@ -81,6 +81,21 @@ func (b receiptBook) since(f *recovery.Fork) iter.Seq[receipt] {
 	}
 }
 
+// page returns whole rows from a commitment number on, and the number of the next row, or zero if there is none.
+func (b receiptBook) page(from uint64, most int) (page []receipt, next uint64) {
+	prefix := aliasKey(keyspace.Receipts, b.alias)
+	b.store.Scan(prefix, numberKey(keyspace.Receipts, b.alias, from), func(key, value []byte) bool {
+		row := *codec.Stored[receiptList](value)
+		if len(page) > 0 && len(page)+len(row) > most {
+			next = binary.BigEndian.Uint64(key[len(prefix):])
+			return false
+		}
+		page = append(page, row...)
+		return true
+	})
+	return page, next
+}
+
 func (b receiptBook) sumSince(f *recovery.Fork) (sum ln.Msat) {
 	for r := range b.since(f) {
 		sum += r.Amount

@@ -128,7 +128,7 @@ func (r *resolver) advance() (wake time.Time) {
 	r.giveDetails()
 	c.coop.ResumeClose()
 	r.noteOutdated()
-	return group.Sooner(wake, r.peek())
+	return group.Sooner(group.Sooner(wake, r.remindFurther()), r.peek())
 }
 
 // scriptPatience is how long the wallet has to name an address for the close, unless a block comes first.

@@ -11,7 +11,7 @@ import (
 func (r *resolver) passYounger(act *onchain.Result) {
 	c := r.c
 	for i := range act.Payouts {
-		c.raise((*events.PaidOut)(&act.Payouts[i]))
+		c.raise(&events.PaidOut{LostPayout: act.Payouts[i]})
 	}
 	for _, y := range append(act.Unpaid, act.Younger...) {
 		c.raise(&events.FoundPayer{ID: htlc.YoungerID + uint64(y.Index), Hash: y.Hash, Amount: y.Amount})

@@ -115,20 +115,37 @@ func (l *lostForwards) add(f *lostForward) {
 	l.byHash[hash] = append(l.byHash[hash], f)
 }
 
-// maxTold bounds the list, for claims that are not on chain. Those cost a peer nothing to make up, and each is
-// tried on every unread close that has an HTLC.
-const maxTold = 50_000
+// maxTold is where the list stops taking the payouts that nobody seeks and no block shows. Those cost a peer nothing
+// to make up, and each is tried against every unread commitment of the hub. maxAlike is the same for one hash that is sought.
+const (
+	maxTold  = 50_000
+	maxAlike = 483
+)
 
-// PaidOut takes a payee's claim of an HTLC that the disk lacks, once. amount is zero if the payee has not given it.
-// mayBeFirst says that we may have kept an opening fee from it. settled is the origin of a forward that is presumed to be its own, or nil.
-func (sw *Switch) PaidOut(peer ln.NodeID, preimage ln.Preimage, amount ln.Msat, onChain, mayBeFirst bool, settled []byte) {
-	hash := preimage.Hash()
-	if !onChain && len(sw.lost.all) >= maxTold {
-		return
-	}
-	claim := &lostForward{
-		Preimage: preimage, Amount: amount, Height: sw.channels.Height(), MayBePart: slices.Contains(sw.cfg.RoutingPeers, peer), MayBeFirst: mayBeFirst,
-	}
+// ListIsFull reports whether the first is reached.
+func (sw *Switch) ListIsFull() bool { return len(sw.lost.all) >= maxTold }
+
+// HasEnoughPayouts reports whether the second is.
+func (sw *Switch) HasEnoughPayouts(hash ln.Hash) bool { return len(sw.lost.byHash[hash]) >= maxAlike }
+
+// Payout is a payee's claim of an HTLC that the disk lacks. Its fields are those of a lostForward.
+type Payout struct {
+	Preimage   ln.Preimage `cbor:"1,keyasint"`
+	Amount     ln.Msat     `cbor:"2,keyasint,omitzero"`
+	Height     int32       `cbor:"3,keyasint"`
+	MayBePart  bool        `cbor:"4,keyasint,omitzero"`
+	MayBeFirst bool        `cbor:"5,keyasint,omitzero"`
+}
+
+// NewPayout takes an amount of zero if the payee has not given it. mayBeFirst says that we may have kept an opening fee from it.
+func (sw *Switch) NewPayout(peer ln.NodeID, preimage ln.Preimage, amount ln.Msat, mayBeFirst bool) Payout {
+	return Payout{preimage, amount, sw.channels.Height(), slices.Contains(sw.cfg.RoutingPeers, peer), mayBeFirst}
+}
+
+// PaidOut takes each once. settled is the origin of a forward that is presumed to be its own, or nil.
+func (sw *Switch) PaidOut(p Payout, settled []byte) {
+	hash, amount := p.Preimage.Hash(), p.Amount
+	claim := &lostForward{Preimage: p.Preimage, Amount: amount, Height: sw.channels.Height(), MayBePart: p.MayBePart, MayBeFirst: p.MayBeFirst}
 	if htlc.IsPlainForward(settled) {
 		claim.Payer, claim.Collected = readForward(settled).htlc, amount
 	} else if settled != nil {

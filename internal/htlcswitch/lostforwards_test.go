@@ -34,7 +34,7 @@ func collected(t *testing.T, claims, payers []ln.Sat, atOnce int, mayBeFirst boo
 	for lot := range slices.Chunk(claims, atOnce) {
 		in.group.Submit(func(s *testShard) {
 			for _, amount := range lot {
-				s.PaidOut(ln.NodeID{}, preimage, amount.Msat(), true, mayBeFirst, nil)
+				s.PaidOut(s.NewPayout(ln.NodeID{}, preimage, amount.Msat(), mayBeFirst), nil)
 			}
 		})
 		n.Run()
@@ -92,7 +92,7 @@ func TestOneClaimCollectsFromOnlyThePayerThatFits(t *testing.T) {
 	for right, payers := range [][]ln.Sat{{25_004, 90_010}, {90_010, 25_004}} {
 		n := newNetwork(t, 1)
 		in, preimage := n.connect(n.newNode(1), n.newNode(1)), ln.Preimage{1}
-		in.group.Submit(func(s *testShard) { s.PaidOut(ln.NodeID{}, preimage, 25_000_000, true, true, nil) })
+		in.group.Submit(func(s *testShard) { s.PaidOut(s.NewPayout(ln.NodeID{}, preimage, 25_000_000, true), nil) })
 		offerAll(n, in, preimage.Hash(), payers)
 		require.NotNil(t, in.outcome(output(right)))
 		require.Nil(t, in.outcome(output(1-right)))

@@ -146,6 +146,16 @@ func (l *lostOffers) watch(id htlcID) {
 	}
 }
 
+// WatchedHashes lists the hashes of those.
+func (sw *Switch) WatchedHashes() (all []ln.Hash) {
+	for _, id := range sw.orphanage.Watched {
+		if in, unanswered := sw.channels.Unanswered(id.Channel, id.ID); unanswered {
+			all = append(all, in.Hash)
+		}
+	}
+	return all
+}
+
 // block offers the watched forwards to the claims that have been found, and forgets those that have ended.
 func (l *lostOffers) block() {
 	sw := l.sw

@@ -79,6 +79,15 @@ func (sw *Switch) leeway(amount ln.Msat) ln.Msat {
 	return 2*max(sw.cfg.Policy.Fee(amount), sw.cfg.Trampoline.Fee(amount)) + htlc.MaxOwnPolicy.Fee(amount)
 }
 
+// PayerRange has every incoming amount that may be collected for a payout.
+func (sw *Switch) PayerRange(p *Payout) (least, most ln.Msat) {
+	least, most = max(0, p.Amount-sw.leeway(p.Amount)), p.Amount+sw.leeway(p.Amount)
+	if p.Amount == 0 || p.MayBeFirst || p.MayBePart {
+		most = ln.MaxMoney.Msat()
+	}
+	return least, most
+}
+
 // mayFit is fits, but also allows for an opening fee, and for the parts of a relay while less is collected than paid.
 func (sw *Switch) mayFit(in ln.Msat, f *lostForward, all []*lostForward) bool {
 	var short ln.Msat

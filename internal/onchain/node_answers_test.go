@@ -78,7 +78,7 @@ func TestAPreimageThatCameAfterOurTimeoutCountsOnceTheOutputIsGivenUp(t *testing
 	w.Chain.SetFeeRate(50 * ln.MinFeeRate)
 	w.reconnect(w.payer)
 	require.NotEqual(t, op.PaymentSucceeded, w.status(w.payer, p), "the timeout may yet win")
-	w.Mine(1100)
+	w.Mine(1200)
 	require.Equal(t, op.PaymentSucceeded, w.status(w.payer, p))
 }
 

@@ -25,7 +25,12 @@ type LostPayout struct {
 	PaidOut
 	// For is the origin of the forward that has been settled for it all the same, or nil.
 	For []byte
+	// ID is the peer's word for the HTLC, if it is Told.
+	ID uint64
 }
+
+// Told reports whether only the peer's word stands behind it, which costs nothing to make up.
+func (p *PaidOut) Told() bool { return p.Output == wire.OutPoint{} }
 
 func mayEqual(a, b ln.Sat) bool { return a == b || a == 0 || b == 0 }
 
@@ -128,7 +133,7 @@ func (t *turn) reportTold(word *Testimony) {
 	if i := t.namedBy(word); i != noHTLC {
 		t.Learn(t.snap.HTLCs[i].ID, p.Preimage)
 	} else if n := t.tally(&p); word.isReceipt() || n.claimedAlike <= n.toldAlike {
-		t.reportUnrecorded(p, n)
+		t.reportUnrecorded(LostPayout{PaidOut: p, ID: word.ID}, n)
 	}
 }
 
@@ -138,12 +143,12 @@ func (t *turn) reportClaimed(p PaidOut) {
 	switch {
 	case n.toldAlike > n.claimedAlike:
 	case i == noHTLC:
-		t.reportUnrecorded(p, n)
+		t.reportUnrecorded(LostPayout{PaidOut: p}, n)
 	default:
 		t.accept(i, p.Preimage)
 		// A retry has the same script as the attempt that the snapshot has.
 		if h := &t.snap.HTLCs[i]; !h.Own && !h.Reported && !t.confirmed(h) && !t.Failed(i) {
-			t.result.Payouts = append(t.result.Payouts, LostPayout{p, h.Origin})
+			t.result.Payouts = append(t.result.Payouts, LostPayout{PaidOut: p, For: h.Origin})
 		}
 	}
 }
@@ -165,12 +170,12 @@ func (c *Closer) claimedHTLC(p *PaidOut) int {
 }
 
 // reportUnrecorded leaves one payout to each offer that has no payer to collect from: a payment of ours, or a forward that has ended.
-func (t *turn) reportUnrecorded(p PaidOut, n tally) {
-	payout, hash, ended := LostPayout{PaidOut: p}, p.Preimage.Hash(), 0
+func (t *turn) reportUnrecorded(payout LostPayout, n tally) {
+	hash, ended := payout.Preimage.Hash(), 0
 	for i := range t.snap.HTLCs {
 		switch h := &t.snap.HTLCs[i]; {
 		case !h.Offered || h.Hash != hash:
-		case h.Own || (h.Preimage != nil || t.Failed(i) && !t.state.NoLoss.has(i)) && t.mayAccountFor(h, &p):
+		case h.Own || (h.Preimage != nil || t.Failed(i) && !t.state.NoLoss.has(i)) && t.mayAccountFor(h, &payout.PaidOut):
 			ended++
 		case !t.needsOwnPayout(h):
 			payout.For = h.Origin
@@ -184,7 +189,7 @@ func (t *turn) reportUnrecorded(p PaidOut, n tally) {
 // mayAccountFor reports whether a payout that names no HTLC of the snapshot can be that of an offer with its hash.
 func (c *Closer) mayAccountFor(h *HTLC, p *PaidOut) bool {
 	if h.ID < UnrecordedID {
-		return p.Output != wire.OutPoint{} && p.Amount == h.Amount.Sat()
+		return !p.Told() && p.Amount == h.Amount.Sat()
 	}
 	return !c.needsOwnPayout(h) || mayEqual(p.Amount, h.Amount.Sat())
 }

@@ -124,7 +124,13 @@ type (
 // The events of a close that has forwards which are younger than the disk.
 type (
 	// PaidOut says that the peer has claimed the outgoing HTLC of one.
-	PaidOut onchain.LostPayout
+	PaidOut struct{ onchain.LostPayout }
+	// Receipt is the peer's word that it was paid for an HTLC which has left the commitments, beyond those that its channel keeps.
+	Receipt struct {
+		ID       uint64
+		Amount   ln.Sat
+		Preimage ln.Preimage
+	}
 	// PayerAbsent names an incoming HTLC that was given a preimage, and that the lost state had removed.
 	PayerAbsent htlc.Unclaimable
 	// TimedOut says that an HTLC of a stale channel has gone back on chain.
@@ -192,6 +198,7 @@ func (*OpenFailed) event()    {}
 func (*Outdated) event()      {}
 func (*Owes) event()          {}
 func (*PayerAbsent) event()   {}
+func (*Receipt) event()       {}
 func (*TimedOut) event()      {}
 func (*PaidOut) event()       {}
 func (*Paused) event()        {}

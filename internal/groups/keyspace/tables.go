@@ -73,6 +73,7 @@ var (
 	StrayCommitments = shared("U")             // txid
 	ShownPreimages   = shared("Rv")            // height, hash
 	DoubtedParts     = owned("Ru", aliasAt(0)) // the order's id, origin
+	ShelvedPayouts   = owned("Rq", aliasAt(0)) // alias, the HTLC's id
 	LostForwards     = shared("hl")            // hash, a number among those of that hash. The hash's owner has the deciding copy
 	StaleTimeouts    = shared("hu")            // txid, index
 	LastCopy         = shared("hc")

@@ -59,7 +59,9 @@ func (s *shard) act(e *entry, event events.Event) {
 	case *events.Untold:
 		s.htlcSwitch.Disown((*htlc.Unclaimable)(ev))
 	case *events.PaidOut:
-		s.htlcSwitch.PaidOut(e.Peer, ev.Preimage, ev.Amount.Msat(), ev.Output != wire.OutPoint{}, mayBeUnpaid(e), ev.For)
+		s.shelf.paidOut(e, ev)
+	case *events.Receipt:
+		s.shelf.keep(e, ev.ID, s.shelf.payout(e, ev.Preimage, ev.Amount))
 	case *events.PayerAbsent:
 		s.htlcSwitch.PayerAbsent(ev.Channel, ev.ID, ev.Hash)
 	case *events.TimedOut:

@@ -32,6 +32,7 @@ type sideJobs struct {
 	market     market
 	lost       lostChannels
 	doubted    doubtedParts
+	shelf      shelf
 	seller     *liquidity.Seller
 	buyer      *liquidity.Buyer
 }
@@ -60,6 +61,7 @@ func (s *shard) makeServices() {
 		shortfalls: newShortfalls(h),
 		lost:       lostChannels{host: h, htlcSwitch: s.htlcSwitch},
 		doubted:    doubtedParts{host: h, htlcSwitch: s.htlcSwitch, lost: &s.lost},
+		shelf:      shelf{host: h, htlcSwitch: s.htlcSwitch, doubted: &s.doubted},
 		loadMeter:  loadMeter{host: h},
 		queries:    queries{host: h, doubts: s.lost.doubts, strangers: &s.strangers},
 		market:     market{host: h, repayments: &s.repayments, liveness: &s.liveness, shortfalls: &s.shortfalls, strangers: &s.strangers},
@@ -81,6 +83,7 @@ func (s *shard) startServices(old bool) {
 	staleChannels{&s.host, &s.lost}.start(r)
 	s.lost.start(r)
 	s.doubted.start(r)
+	s.shelf.start(r)
 
 	s.seller = liquidity.StartSeller(r, liquidity.SellerConfig{
 		Env: s.env, NewID: s.newOrderID, Shared: &s.shared, Chain: &s.market, Shard: &s.market, Switch: s.htlcSwitch, Feed: s.feed, Log: s.Log,

@@ -16,5 +16,6 @@ func init() {
 	keyspace.Declare(keyspace.RecoverySearch, new(progress))
 	keyspace.DeclareMerger(keyspace.RecoverySearch, keyspace.MergerOf((*progress).merge))
 	keyspace.Declare(keyspace.DoubtedParts, new(doubtedPart))
+	keyspace.Declare(keyspace.ShelvedPayouts, new(shelved))
 	keyspace.Declare(keyspace.ShownPreimages, keyspace.Bytes("a preimage"))
 }

@@ -1,0 +1,115 @@
+package onchain_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/htlcswitch"
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
+)
+
+// bustle has the hub pay the payee many small invoices.
+func (w *town) bustle(count int) {
+	for range count / 25 {
+		for range 25 {
+			w.payee.Far.Pay(w.payee, 1000)
+		}
+		w.Advance(100 * time.Millisecond)
+	}
+}
+
+// settledBehindThePayersBack has a forward settled while its payer is away.
+func (w *town) settledBehindThePayersBack() *rig.Payment {
+	p, _ := w.hold(stake)
+	w.payer.Wire.Cut()
+	p.Settle()
+	w.Advance(time.Second)
+	return p
+}
+
+// collectedFromALatePayer has the payer come back only after the payee has left again.
+func (w *town) collectedFromALatePayer(p *rig.Payment) {
+	w.payee.Wire.Cut()
+	w.hub.Crash()
+	w.payer.Wire.Connect()
+	for range 8 {
+		w.Mine(1)
+		w.Advance(2 * time.Second)
+	}
+	require.Equal(w.t, op.PaymentSucceeded, w.status(w.payer, p))
+}
+
+func TestARestoredHubCollectsAForwardFromAmongAllItsPayeesReceipts(t *testing.T) {
+	t.Parallel()
+	for name, closed := range map[string]bool{"open": false, "closed by agreement": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newTownWith(t, rig.Options{Alone: true}, rig.Options{})
+			old := w.hub.Backup()
+			w.bustle(650)
+			p := w.settledBehindThePayersBack()
+			w.bustle(650)
+			if closed {
+				w.closeByAgreement()
+				w.Mine(5)
+			}
+			w.hub.RollBack(old)
+			w.hub.Recover()
+			w.payee.Wire.Connect()
+			w.Advance(5 * time.Second)
+			w.collectedFromALatePayer(p)
+		})
+	}
+}
+
+func TestARestoredHubCollectsAForwardWhenOtherPeersHaveFilledItsList(t *testing.T) {
+	t.Parallel()
+	w := newTownWith(t, rig.Options{Alone: true}, rig.Options{})
+	others := w.crowd(21, 100_000, 0)
+	old := w.hub.Backup()
+	for _, e := range others {
+		e.Far.Pay(e, 1000).Succeeds()
+	}
+	p := w.settledBehindThePayersBack()
+	w.hub.RollBack(old)
+	for i, e := range others {
+		e.Wire.Connect()
+		w.Run()
+		e.Out.Inject(invented(e, 2400*i, 1200), invented(e, 2400*i+1200, 1200))
+	}
+	w.Advance(5 * time.Second)
+	w.payee.Wire.Connect()
+	w.Advance(5 * time.Second)
+	require.NotEmpty(t, w.payee.Far.Shard().Keys(keyspace.ShelvedPayouts))
+	w.collectedFromALatePayer(p)
+}
+
+func TestAPeerShelvesNoMoreReceiptsThanItsCommitmentsCanHaveCarried(t *testing.T) {
+	t.Parallel()
+	w := newTownWith(t, rig.Options{Alone: true}, rig.Options{})
+	old := w.hub.Backup()
+	w.paysPayee(10)
+	w.hub.RollBack(old)
+	w.Heal()
+	for first := 0; first < 6000; first += 600 {
+		m := invented(w.payee, first, 600)
+		for _, h := range m.HTLCs {
+			m.Received = append(m.Received, lnwire.HTLCTerms{ID: h.ID, Amount: ln.Sat(1).Msat(), Hash: h.Preimage.Hash()})
+		}
+		w.payee.Out.Inject(m)
+		w.Advance(time.Second)
+	}
+	shelf := func() []string { return w.payee.Far.Shard().Keys(keyspace.ShelvedPayouts) }
+	require.InDelta(t, 700, len(shelf()), 100, "the ids of four commitments, less those that the channel keeps")
+	for range htlcswitch.MaxExpiry + 2 {
+		w.Chain.Mine(w.Now())
+	}
+	w.Advance(5 * time.Second)
+	require.Empty(t, shelf())
+}

@@ -1,0 +1,75 @@
+package onchain
+
+import (
+	"bytes"
+	"slices"
+
+	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/hashes"
+	"harborlane.example/spliced/internal/ln"
+)
+
+// A payee may have more receipts than a Closer can keep, and nearly all are for forwards that were collected long ago.
+// The rest wait on its shard's shelf, until a close says that it seeks one.
+
+// maxReceipts leaves the other half of the Testimony to the HTLCs that are still in a commitment.
+const maxReceipts = maxTestimony / 2
+
+// Overflows reports whether a word is a receipt that the Closer has neither room nor a use for.
+func (c *Closer) Overflows(word *Testimony) bool {
+	return word.isReceipt() && len(c.state.Testimony) >= maxReceipts && c.testimonyOn(true, word.ID) == noTestimony &&
+		!slices.ContainsFunc(c.snap.HTLCs, func(h HTLC) bool { return h.Hash == word.Hash })
+}
+
+// LastNumber is that of the commitment that has closed the channel, or zero.
+func (c *Closer) LastNumber() uint64 {
+	if s := c.snap; s.Found != nil {
+		return s.Found.Number.Reveal(&s.Us, &s.Them, s.WeOpened)
+	}
+	return c.state.Close.Number
+}
+
+// Sought describes the HTLCs whose preimages might let a stale node collect.
+type Sought struct {
+	// Hashes has the RIPEMD-160 of each payment hash that is known.
+	Hashes  [][20]byte     `cbor:"1,keyasint,omitzero"`
+	Outputs []SoughtOutput `cbor:"2,keyasint,omitzero"`
+}
+
+// AddHash takes a payment hash.
+func (s *Sought) AddHash(hash ln.Hash) { s.Hashes = append(s.Hashes, hashes.RIPEMD160(hash)) }
+
+// SoughtOutput may be an incoming HTLC whose hash is unknown.
+type SoughtOutput struct {
+	Amount ln.Sat     `cbor:"1,keyasint"`
+	Script []byte     `cbor:"2,keyasint"`
+	Keys   bolt3.Keys `cbor:"3,keyasint"`
+}
+
+// Has reports whether it is an HTLC with that hash.
+func (o *SoughtOutput) Has(hash ln.Hash) bool {
+	return bytes.Equal(o.Script, bolt3.ScriptOutput(receivedScript(&o.Keys, hash)))
+}
+
+// Seek adds what a stale channel lacks.
+func (c *Closer) Seek(s *Sought) {
+	for i := range c.snap.HTLCs {
+		if c.state.HTLCs[i].Preimage == nil {
+			s.AddHash(c.snap.HTLCs[i].Hash)
+		}
+	}
+	keys, keyed := c.state.Close.Keys, c.state.Close.Named
+	if !keyed && c.hasUnread() && c.state.NewerPoint != (curve.Point{}) { // with no balance, only the HTLC can prove the point
+		keys, keyed = bolt3.DeriveKeys(c.cfg.Curve, &c.snap.Them.Basepoints, &c.snap.Us.Basepoints, c.state.NewerPoint), true
+	}
+	for i := range c.state.Outputs {
+		switch o := &c.state.Outputs[i]; {
+		case !c.unexplained(o):
+		case c.receivedHash(o) != nil:
+			s.Hashes = append(s.Hashes, [20]byte(c.receivedHash(o)))
+		case o.SpentAt == 0 && keyed && !c.isPeersBalance(o):
+			s.Outputs = append(s.Outputs, SoughtOutput{Amount: o.Amount, Script: c.unreadAt(o).Script, Keys: keys})
+		}
+	}
+}
