@@ -110,6 +110,20 @@ func (c *Channel) limitView(v *op.Channel) (alarm string) {
 	return ""
 }
 
+// largestOffer is the most that Offer takes in one HTLC, whatever the balance. It leaves out the limits that end with the payments in flight.
+func (c *Channel) largestOffer(r *commitments.Room) ln.Msat {
+	most := ln.Msat(min(c.Remote.MaxInFlight, uint64(ln.MaxMoney.Msat())))
+	if len(c.commits.HTLCs()) == 0 && !r.PeerCanPay {
+		most = min(most, min(c.Local.DustLimit, c.Remote.DustLimit).Msat()-1)
+	}
+	if !c.SharesFee { // a spliced peer's allowance is cut to make room
+		p := c.position()
+		p.Outputs.Ours++
+		most = min(most, c.limits.Offerable(p))
+	}
+	return most
+}
+
 const pricedOutAlarm = "the commitment cannot pay the market's fee rate, so until fees fall the channel receives large payments only if the wallet has a free confirmed coin"
 
 const pinnedAlarm = "an old commitment of the peer's could hold up a close in this market, so until fees fall or the channel is spliced it receives over 100,000 sat at a time only if the wallet has a free confirmed coin"

@@ -5,6 +5,7 @@ import (
 
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/channel/events"
+	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/onchain"
@@ -38,7 +39,7 @@ func (r *resolver) tellPaid() {
 	if c.Recovers() || len(c.commits.HTLCs()) == 0 && !t.asked && !seek {
 		return
 	}
-	m := &lnwire.PaidHTLCs{On: c.on(), Reply: t.asked}
+	m := &lnwire.PaidHTLCs{On: c.on(), Reply: t.asked, Stale: r.closer.Behind() || c.Guard.RolledBack()}
 	for _, h := range c.commits.HTLCs() {
 		if preimage := r.proof(h); preimage != nil {
 			m.HTLCs = append(m.HTLCs, lnwire.PaidHTLC{Offered: !h.Incoming, ID: h.ID, Preimage: *preimage})
@@ -79,6 +80,9 @@ func (r *resolver) receivePaid(m *lnwire.PaidHTLCs) {
 		} else {
 			r.learn(h.ID, h.Preimage)
 		}
+	}
+	if m.Point != (curve.Point{}) && !m.Stale { // a list of its own HTLCs, and not of receipts
+		r.closer.Deny()
 	}
 	if r.closer.Behind() {
 		r.closer.NameNewer(m.Point)

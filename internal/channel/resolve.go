@@ -72,6 +72,9 @@ func (r *resolver) advance() (wake time.Time) {
 		wake = r.findSweep()
 	}
 	r.greet()
+	if points := c.greeting.points; points != nil {
+		r.closer.RecallPoints(*points)
+	}
 	r.disownAnswers()
 	r.reviewHold()
 	act := r.closer.Act(onchain.View{

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"harborlane.example/spliced/internal/channel/base"
+	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/onchain"
@@ -30,6 +31,8 @@ type greeting struct {
 	heard, differs bool
 	// forLostState says that they fit a later state of ours. lnd would take our real ones for a lost revocation, and never close.
 	forLostState bool
+	// points are from our backup with the peer.
+	points *[2]curve.Point
 }
 
 func (g *greeting) hear(err error) {
@@ -93,4 +96,18 @@ func StaleBalance(c *Channel) (balance ln.Sat, stale bool) {
 		return 0, false
 	}
 	return c.commits.Paid().Ours.Sat(), true
+}
+
+// PeerPoints returns the per-commitment points of the oldest commitment that the peer may publish, and of the one after it.
+func PeerPoints(c *Channel) [2]curve.Point {
+	_, theirs := c.commits.Unrevoked()
+	if len(theirs) > 1 {
+		return [2]curve.Point{theirs[0].Point, theirs[1].Point}
+	}
+	return [2]curve.Point{theirs[0].Point, c.commits.NextRemotePoint()}
+}
+
+// RecallPoints takes the PeerPoints of a state that may be later than ours.
+func RecallPoints(c *Channel, points [2]curve.Point) {
+	c.greeting.points = &points
 }

@@ -40,8 +40,9 @@ func (c *Channel) View() *op.Channel {
 	}
 	if v.Status == op.ChannelOpen {
 		r := c.Splicer.Room(c.commits.Rate())
-		v.Spendable, v.Receivable = max(0, r.Send), max(0, r.Receive)
-		v.Arriving = max(0, r.Send+pacing.Lingering(&c.commits)) - v.Spendable
+		most := c.largestOffer(&r)
+		v.Spendable, v.Receivable = max(0, min(most, r.Send)), max(0, r.Receive)
+		v.Arriving = max(0, min(most, r.Send+pacing.Lingering(&c.commits))) - v.Spendable
 		v.Alarm = cmp.Or(v.Alarm, c.limitView(v))
 		if c.Opening.Unpaid() {
 			v.Spendable, v.Arriving = 0, 0

@@ -230,7 +230,7 @@ func (sw *Switch) Block(height int32) {
 		sw.abandon(s)
 	}
 	sw.giveUpOrphans(height)
-	sw.payer.Block()
+	sw.payer.Block(height)
 	sw.lostOffers.block()
 	sw.carrier.copyUntold(height)
 	sw.carrier.pruning = (len(sw.cfg.Slots.Spans) > 1 || sw.cfg.Slots.Version > 0) && int64(height) > int64(sw.carrier.firstHorizon)

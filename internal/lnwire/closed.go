@@ -16,6 +16,8 @@ type PaidHTLCs struct {
 	Point curve.Point
 	// Received describes HTLCs that the receiver has offered, for the same.
 	Received []HTLCTerms
+	// Stale says that the sender may have lost a preimage that it was given.
+	Stale bool
 	Extension
 }
 
@@ -52,6 +54,7 @@ func (m *PaidHTLCs) layout(c *Coder) {
 	if c.Record(3, len(m.Received) > 0) {
 		List(c, &m.Received, htlcTermsSize, codeHTLCTerms)
 	}
+	m.Stale = c.Record(5, m.Stale)
 }
 
 const htlcTermsSize = 8 + 8 + len(ln.Hash{}) + 4

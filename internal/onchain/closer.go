@@ -72,6 +72,10 @@ type Closer struct {
 	// tried says that nothing new can be read in an Unread commitment, but with the LostForwards from triedForwards on.
 	tried         bool
 	triedForwards int
+	// disclaimed is set by Deny. The peer repeats it on each connection.
+	disclaimed bool
+	// recalledPoints are set by RecallPoints, on each connection.
+	recalledPoints [2]curve.Point
 	// words is the index of the Testimony.
 	words map[wordID]int
 	// weighedTimeouts counts the Config.Timeouts that have been set against our own.

@@ -141,3 +141,35 @@ func TestARestoredHubDisownsAChannelWhosePeerHasOneSignatureMore(t *testing.T) {
 	w.reconnect(w.payer)
 	require.Zero(t, rig.Last[*lnwire.ChannelReestablish](w.payer.Far.Out).NextCommitment)
 }
+
+func TestAPayeeDoesNotCallAPaymentReversedThatARestoredPayerMayCountAsPaid(t *testing.T) {
+	t.Parallel()
+	for name, restore := range map[string]func(*town, rig.Disk){
+		"from the seed": func(w *town, _ rig.Disk) { w.hub.RestoreSeed(1) },
+		"from a backup": func(w *town, old rig.Disk) { w.hub.RollBack(old); w.hub.Recover() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newPhoneTown(t)
+			p, _ := w.hold(300)
+			w.Advance(3 * time.Second)
+			old := w.hub.Backup()
+			w.halfHeard(p)
+			p.Succeeds()
+			w.forceClose(w.payee)
+			restore(w, old)
+			w.Heal()
+			w.Mine(20)
+			require.Equal(t, op.InvoiceUnknown, invoiceOf(w.payee, p).Status)
+		})
+	}
+}
+
+func TestARestoredHubFindsThePointOfAnotherImplementationInItsBackupWithThatPeer(t *testing.T) {
+	t.Parallel()
+	w := newMixedTown(t, rig.Options{Alone: true}, rig.Options{Features: rig.Standard().Offer(lnwire.ProvideStorage)}, rig.Options{})
+	p, old := w.moveSinceACopy()
+	w.settlesUnheard(p, old)
+	w.payerNames(anotherPoint)
+	require.False(t, w.hubIsShort(p))
+}

@@ -31,6 +31,9 @@ func (c *Closer) Acknowledge(id uint64, preimage ln.Preimage) {
 	}
 }
 
+// Deny takes the word of a peer with a current state that it counts no received HTLC as paid but the Acknowledged.
+func (c *Closer) Deny() { c.disclaimed = true }
+
 // Learn takes the peer's word that it claims the offered HTLC with that id, unless we are taking that back
 // already. Another of the same hash may be a second payment, which the peer will never claim.
 func (c *Closer) Learn(id uint64, preimage ln.Preimage) {

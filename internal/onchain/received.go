@@ -64,14 +64,14 @@ func (t *turn) payerView(index int, o *output) PayerView {
 		return refundedIf(o.TimedOut)
 	case t.acknowledged(index):
 		return PayerPaid
-	case before != PayerPaid:
+	case before == PayerRefunded:
 		return before
-	case o == nil: // the miners have it, and the peer fails it now
-		return refundedIf(t.Height >= t.Tip)
-	case t.leftUnspent(h, o) && t.state.Revealed.has(index):
+	case before == PayerPaid && (o == nil && t.Height < t.Tip || o != nil && !t.leftUnspent(h, o)):
+		return PayerPaid
+	case t.state.Revealed.has(index) || h.Preimage != nil && !t.disclaimed: // it may have had our claim, or our update_fulfill_htlc
 		return PayerUnsure
 	}
-	return refundedIf(t.leftUnspent(h, o)) // the peer fails it as it lies
+	return PayerRefunded // the peer fails it, whether the miners have it or it lies unspent
 }
 
 func refundedIf(refunded bool) PayerView {

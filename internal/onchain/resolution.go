@@ -16,7 +16,7 @@ type Resolution struct {
 // PayerView is the outcome that the peer has passed on toward the payer, as far as we can tell.
 type PayerView uint8
 
-// PayerUnsure follows a claim that was published and never mined, so that the peer may have seen its preimage.
+// PayerUnsure follows a preimage that was sent or published, for which the peer has neither paid nor answered.
 const (
 	PayerPaid PayerView = iota
 	PayerUnsure

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"harborlane.example/spliced/internal/bolt3"
-	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/hashes"
 	"harborlane.example/spliced/internal/ln"
 )
@@ -59,17 +58,23 @@ func (c *Closer) Seek(s *Sought) {
 			s.AddHash(c.snap.HTLCs[i].Hash)
 		}
 	}
-	keys, keyed := c.state.Close.Keys, c.state.Close.Named
-	if !keyed && c.hasUnread() && c.state.NewerPoint != (curve.Point{}) { // with no balance, only the HTLC can prove the point
-		keys, keyed = bolt3.DeriveKeys(c.cfg.Curve, &c.snap.Them.Basepoints, &c.snap.Us.Basepoints, c.state.NewerPoint), true
+	var keys []bolt3.Keys
+	if c.state.Close.Named {
+		keys = append(keys, c.state.Close.Keys)
+	} else if c.hasUnread() { // with no balance, only the HTLC can prove a point
+		for _, point := range c.newerPoints() {
+			keys = append(keys, bolt3.DeriveKeys(c.cfg.Curve, &c.snap.Them.Basepoints, &c.snap.Us.Basepoints, point))
+		}
 	}
 	for i := range c.state.Outputs {
 		switch o := &c.state.Outputs[i]; {
 		case !c.unexplained(o):
 		case c.receivedHash(o) != nil:
 			s.Hashes = append(s.Hashes, [20]byte(c.receivedHash(o)))
-		case o.SpentAt == 0 && keyed && !c.isPeersBalance(o):
-			s.Outputs = append(s.Outputs, SoughtOutput{Amount: o.Amount, Script: c.unreadAt(o).Script, Keys: keys})
+		case o.SpentAt == 0 && !c.isPeersBalance(o):
+			for _, k := range keys {
+				s.Outputs = append(s.Outputs, SoughtOutput{Amount: o.Amount, Script: c.unreadAt(o).Script, Keys: k})
+			}
 		}
 	}
 }

@@ -48,9 +48,25 @@ func (c *Closer) ownCommitment() bool {
 
 // NameNewer takes the peer's word for the point of a commitment that the snapshot lacks. A false one matches no script.
 func (c *Closer) NameNewer(point curve.Point) {
+	if c.state.Close.Named && c.state.Close.Point == c.state.NewerPoint && slices.Contains(c.recalledPoints[:], c.state.NewerPoint) {
+		return
+	}
 	if (point != c.state.NewerPoint || c.state.NewerMute) && bolt3.ValidPoint(point) {
 		c.state.NewerPoint, c.state.NewerMute, c.tried = point, false, false
 	}
+}
+
+// RecallPoints takes the points that a lost state has left with the peer. One that gives a script counts as the peer's word.
+func (c *Closer) RecallPoints(points [2]curve.Point) {
+	if points != c.recalledPoints {
+		c.recalledPoints, c.tried = points, false
+	}
+}
+
+// newerPoints lists those, and the peer's word.
+func (c *Closer) newerPoints() []curve.Point {
+	all := append([]curve.Point{c.state.NewerPoint}, c.recalledPoints[:]...)
+	return slices.DeleteFunc(all, func(p curve.Point) bool { return p == curve.Point{} })
 }
 
 // LacksPoint reports whether NameNewer might yet bring us money, or end an alarm.
@@ -135,10 +151,7 @@ func receivedScript(keys *bolt3.Keys, hash ln.Hash) []byte {
 // name looks for a point that gives one of the scripts. A splice changes none, so the snapshot may have it.
 func (t *turn) name(find func([]byte) []*output, forwards []ln.Preimage) bool {
 	s, closed := t.snap, &t.state.Close
-	var points []curve.Point
-	if t.state.NewerPoint != (curve.Point{}) {
-		points = append(points, t.state.NewerPoint)
-	}
+	points := t.newerPoints()
 	for _, theirs := range s.Theirs {
 		points = append(points, theirs.Point)
 	}
@@ -157,6 +170,9 @@ func (t *turn) name(find func([]byte) []*output, forwards []ln.Preimage) bool {
 		}
 		if fits {
 			closed.Point, closed.Keys, closed.Named = point, keys, true
+			if slices.Contains(t.recalledPoints[:], point) {
+				t.state.NewerPoint, t.state.NewerMute = point, false
+			}
 			return true
 		}
 	}

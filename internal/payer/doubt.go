@@ -22,6 +22,9 @@ const firstPartNumber = 1 << 16
 
 var errInterrupted = op.Errorf(op.Unavailable, "the payment was under way when the node stopped")
 
+// errUnconfirmed is no failure, since the absent peer may have been paid.
+var errUnconfirmed = op.Errorf(op.OutcomeUnknown, "the payment was under way when the node stopped, and a peer that it may have gone to has not been heard since")
+
 // Inquiry asks a shard about a payment's parts.
 type Inquiry struct {
 	Payment htlc.PaymentID `cbor:"1,keyasint,omitzero"`
@@ -94,10 +97,11 @@ func (py *Payer) isFirstPeer(p *payment, peer ln.NodeID) bool {
 }
 
 // Block has the shards asked again about the payments that are in doubt, and each refund tried once.
-func (py *Payer) Block() {
+func (py *Payer) Block(height int32) {
 	py.wakeRefunds(maxBackoffs-1, func(*payment) bool { return true })
 	for _, p := range py.sorted(func(p *payment) bool { return p.Doubted }) {
 		p.inquiry = inquiry{} // A shard that has lost its leader may never answer the last round.
+		p.overdue = int64(height) >= int64(p.Horizon)
 		py.queue(p)
 	}
 }

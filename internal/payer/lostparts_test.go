@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/network/route"
@@ -64,4 +65,45 @@ func TestARelayThatWentByTwoChannelsOfOnePeerIsBookedOnce(t *testing.T) {
 	w.succeeded(b.awaitEnd(w.phone.Node), price.Fee(large))
 	w.pass(1200)
 	w.books(w.hub)
+}
+
+// restartedBesideAnAbsentPeer has a payment held through the first routing peer, and restarts the hub while the second is away.
+func (w *network) restartedBesideAnAbsentPeer(from *rig.Node) *bill {
+	w.out[1].Wire.Cut()
+	w.routes.Graph.SetRoom(w.out[1].Far.ID, 0)
+	b := w.holdInvoice(small)
+	b.begin(from)
+	w.Advance(10 * time.Second)
+	require.Equal(w.t, op.InvoiceHeld, b.status())
+	w.hub.Crash()
+	w.out[0].Wire.Connect()
+	w.phone.Wire.Connect()
+	w.Advance(10 * time.Second)
+	return b
+}
+
+func TestAPaidRelayIsRecordedOnceWhileAnotherRoutingPeerIsAway(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, setup{hub: rig.Options{Alone: true}, windowed: true})
+	b := w.restartedBesideAnAbsentPeer(w.phone.Node)
+	b.accept()
+	w.pass(2)
+	earned := w.books(w.hub)[ledger.Forwarding]
+	require.Positive(t, earned)
+	w.hub.Crash()
+	w.settle()
+	w.pass(2)
+	require.Equal(t, earned, w.books(w.hub)[ledger.Forwarding])
+}
+
+func TestAPaymentThatAnAbsentPeerKeepsInDoubtIsUnknownFromItsHorizon(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, setup{hub: rig.Options{Alone: true}, windowed: true})
+	b := w.restartedBesideAnAbsentPeer(w.hub)
+	b.cancel()
+	w.Mine(2100)
+	require.Equal(t, op.PaymentUnknown, b.at(w.hub).Status)
+	w.settle()
+	w.pass(2)
+	require.Equal(t, op.PaymentFailed, b.at(w.hub).Status)
 }

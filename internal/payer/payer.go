@@ -101,6 +101,8 @@ type payment struct {
 	Booked ln.Msat `cbor:"5,keyasint,omitzero"`
 	// Doubted says that a lost state may have had other parts, or have been told the outcome of these.
 	Doubted bool `cbor:"6,keyasint,omitzero"`
+	// Recorded says that a relay is in the history and the books, as Booked, although it is still Doubted. It came with format 8.
+	Recorded bool `cbor:"30,keyasint,omitzero"`
 
 	Until    time.Time `cbor:"7,keyasint,omitzero"`
 	Failures int       `cbor:"8,keyasint,omitzero"`
@@ -117,6 +119,8 @@ type payment struct {
 	attempts `cbor:"-"`
 	inquiry  inquiry
 	queued   bool
+	// overdue says that it is Doubted past its Horizon, when any part has expired.
+	overdue bool
 }
 
 func init() {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
@@ -175,14 +176,23 @@ func (py *Payer) conclude(p *payment) {
 		return
 	}
 	final := !p.Doubted && !p.has(undecided)
+	due, _ := p.left()
 	switch {
+	case p.Recorded:
+		py.rebook(p)
 	case p.Relay != nil && final:
 		py.endRelay(p)
+	case p.Relay != nil && p.Preimage != nil && due <= 0 && format.Active() >= 8: // any further part is a loss
+		py.endRelay(p)
+		p.Recorded, p.Booked = true, p.spent()
+		py.save(p)
 	case p.Relay != nil:
 	case p.Preimage != nil:
 		py.rebook(p)
 	case final || p.has(undecided):
 		py.host.Ended(p.ID.Hash, Ending{Failure: cmp.Or(p.unknown(), p.Failure)})
+	case p.overdue:
+		py.host.Ended(p.ID.Hash, Ending{Failure: errUnconfirmed})
 	}
 	if final {
 		py.env.Delete(p.key())

@@ -8,7 +8,7 @@ func (py *Payer) Unbooked() (sum ln.Msat) {
 	for _, p := range py.payments {
 		switch {
 		case p.Preimage == nil:
-		case p.Relay != nil:
+		case p.Relay != nil && !p.Recorded:
 			sum += p.spent() - p.Relay.In
 		default:
 			sum += p.spent() - p.Booked

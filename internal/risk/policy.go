@@ -193,6 +193,15 @@ func (l *Policy) Sendable(p *Position, ours Rivals) ln.Msat {
 	return l.pastRivals(p, s, ours, s.Total-s.Incoming)
 }
 
+// Offerable is the most that Admit lets us offer, as far as a close that is held up goes. The offer's output must be counted in the Position.
+func (l *Policy) Offerable(p *Position) ln.Msat {
+	s := p.Pending()
+	if l.MayHoldUp(&p.Commitments, p.Floor) || s.Incoming > l.pinSpare(p.Rivals, p.Market) {
+		return max(0, l.MaxHeldUp.Msat()-s.Total)
+	}
+	return ln.MaxMoney.Msat()
+}
+
 func (l *Policy) pastRivals(p *Position, s Stake, rivals Rivals, paying ln.Msat) ln.Msat {
 	return max(0, l.MaxHeldUp.Msat()-s.Total, l.pinSpare(rivals, p.Market)-paying)
 }

@@ -47,8 +47,9 @@ type keptBlob struct {
 // custody is what we know, on one connection, of the backup that the peer holds.
 type custody struct {
 	// known says that the peer has given it back, or has passed the point at which it would.
-	known bool
-	held  []onchain.Backup
+	known  bool
+	held   []onchain.Backup
+	points []peerPoints
 	// repeatAt, if set, is the height from which held is to be sent again.
 	repeatAt int32
 }
@@ -172,11 +173,11 @@ func (s *peerStorage) retrieved(r *remote, blob []byte) {
 	}
 	s.noteCustody(r)
 	plain, ok := s.Ring.Unseal(r.id, blob)
-	if !ok || codec.Unmarshal(plain, &r.custody.held) != nil {
-		r.custody.held = nil
+	if !ok || !r.custody.decode(plain) {
 		s.Log.Debug("the peer has returned a backup that is not ours", "peer", r.id)
 	}
 	s.learnOfLost(r, r.custody.held)
+	s.recallPoints(r)
 }
 
 // backUp has the peer hold a channel's backup. It only ever adds to what the peer has given back, so a
@@ -200,7 +201,10 @@ func (s *peerStorage) backUp(e *entry) {
 		}
 	}
 	if added && r.conn.Init.Has(lnwire.ProvideStorage) {
-		r.custody = custody{known: true, held: r.trimBackups(held)}
+		r.custody = custody{known: true, held: r.trimBackups(held), points: r.custody.points}
+		if len(held) > maxBackups/2 {
+			r.custody.points = nil
+		}
 		blob := s.sealBackups(r)
 		r.conn.Out = append(r.conn.Out, &lnwire.PeerStorage{Blob: blob})
 		s.noteSent(r, len(blob))
@@ -208,7 +212,7 @@ func (s *peerStorage) backUp(e *entry) {
 }
 
 func (s *peerStorage) sealBackups(r *remote) []byte {
-	return s.Ring.Seal(r.id, codec.Marshal(r.custody.held), s.env.Rand())
+	return s.Ring.Seal(r.id, r.custody.encode(), s.env.Rand())
 }
 
 // trimBackups drops the oldest of too many, and first those of channels that we no longer have.

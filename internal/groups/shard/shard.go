@@ -261,6 +261,7 @@ func (s *shard) save() {
 		if !e.isBackedUp {
 			s.storage.backUp(e)
 		}
+		s.storage.backUpPoints(e)
 		activity{&s.host}.saving(e)
 		if s.waker.saveWatched(e) && e.Listed() {
 			s.viewChanged(e)

@@ -1,0 +1,73 @@
+package shard
+
+import (
+	"slices"
+
+	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/format"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/onchain"
+)
+
+// A node that has lost its state needs the peer's per-commitment point to spend an HTLC. BOLT 2 does not make the peer repeat
+// it, and Core Lightning does not. So while a channel with another implementation has HTLCs, our backup with that peer has the points.
+
+// peerPoints are those of the commitments that the peer holds, or is signed next.
+type peerPoints struct {
+	Channel ln.ChannelID   `cbor:"1,keyasint"`
+	Points  [2]curve.Point `cbor:"2,keyasint"`
+}
+
+// pointedBlob is what a blob holds if it has any. It came with format 8. Any other holds only the list of Backups.
+type pointedBlob struct {
+	Backups []onchain.Backup `cbor:"1,keyasint"`
+	Points  []peerPoints     `cbor:"2,keyasint"`
+}
+
+func (c *custody) encode() []byte {
+	if len(c.points) == 0 {
+		return codec.Marshal(c.held)
+	}
+	return codec.Marshal(&pointedBlob{c.held, c.points})
+}
+
+func (c *custody) decode(plain []byte) (ok bool) {
+	var blob pointedBlob
+	if codec.Unmarshal(plain, &blob.Backups) != nil && codec.Unmarshal(plain, &blob) != nil {
+		return false
+	}
+	c.held, c.points = blob.Backups, blob.Points
+	return true
+}
+
+// maxPointed is how many channels' points fit in a blob, beside half of maxBackups.
+const maxPointed = 200
+
+// backUpPoints follows each advance of a channel.
+func (s *peerStorage) backUpPoints(e *entry) {
+	r := e.remote
+	if !e.Foreign || !e.isBackedUp || !e.Online() || !e.HasHTLCs() || !r.conn.Init.Has(lnwire.ProvideStorage) ||
+		format.Active() < 8 || len(r.custody.held) > maxBackups/2 {
+		return
+	}
+	now, c := peerPoints{e.ID, channel.PeerPoints(e.Channel)}, &r.custody
+	if slices.Contains(c.points, now) {
+		return
+	}
+	c.points = append(slices.DeleteFunc(c.points, func(p peerPoints) bool { return p.Channel == e.ID }), now)
+	c.points = c.points[max(0, len(c.points)-maxPointed):]
+	r.conn.Out = append(r.conn.Out, &lnwire.PeerStorage{Blob: s.sealBackups(r)})
+}
+
+// recallPoints gives the closing channels theirs, from a blob that the peer has returned.
+func (s *peerStorage) recallPoints(r *remote) {
+	for _, p := range r.custody.points {
+		if e := r.find(p.Channel); e != nil {
+			s.table.Touch(e)
+			channel.RecallPoints(e.Channel, p.Points)
+		}
+	}
+}

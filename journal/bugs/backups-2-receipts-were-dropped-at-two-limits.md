@@ -1,0 +1,17 @@
+# backups-2, backups-3, backups-8: a restored hub dropped the preimage that it needed
+
+**Found by** the model that tested backups.
+
+**How it showed.** A forward was settled while its payer was away, and the hub was restored. The payee came back at once, yet the payer was refunded at the hub's cost. It took 650 other payments on each side of that one (backups-2), 50,000 on other channels (backups-3), or a cooperative close by the payee (backups-8).
+
+**Cause.** A payee repeated 1,200 receipts, a channel kept 2,400 words, and the hub kept 50,000 in the memory of every shard. Each limit dropped the rest in silence. In backups-8 the hub did not take a cooperative close for a sign of a lost state, so it never asked. The fix of [suspects-2](suspects-2-invented-preimages.md) mended that.
+
+**Fix.** The payee sends all its receipts, in pages. What passes either of the hub's limits goes on a *shelf* on the disk of the payee's shard (`groups/shard/shelf.go`). At each block that shard asks all shards what they seek: hashes, and the amounts, scripts and keys of unexplained outputs. It searches the shelf a stretch at a time, and only a payout that fits joins the list. A peer can shelve 483 receipts for each commitment that it proves to have been lost, and the rows go after 2,016 blocks.
+
+**Not taken.** The hub could ask each payee for receipts by amount. That tells every peer the amounts of other customers' payments, and needs the payee online after the payer has closed.
+
+**Tests.** `TestARestoredHubCollectsAForwardFromAmongAllItsPayeesReceipts`, `TestARestoredHubCollectsAForwardWhenOtherPeersHaveFilledItsList` and `TestAPeerShelvesNoMoreReceiptsThanItsCommitmentsCanHaveCarried`.
+
+**Cost.** After a restore, one stored row for each payment since the backup, and up to two blocks more before such a forward is collected. The shelf needs format 8.
+
+**Left open.** A payee forgets its receipts 100 blocks after a close or a splice, and one of 0.4.0 sends only 1,200.
