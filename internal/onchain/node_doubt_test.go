@@ -243,3 +243,22 @@ func TestAParkedForwardDoesNotHurryACloseThatBeganBeforeTheRestart(t *testing.T)
 		require.Less(t, record.Fee, ln.Sat(20_000), "the close has no deadline")
 	}
 }
+
+func TestAParkedForwardDoesNotHurryTheCloseOfItsPayeesOnlyChannel(t *testing.T) {
+	t.Parallel()
+	w := newTownWith(t, rig.Options{Alone: true, HoldFor: time.Minute}, rig.Options{})
+	w.payee.Wire.Cut()
+	p := w.payer.Hold(w.payee, stake.Msat())
+	w.Advance(time.Second)
+	w.Chain.Hold(w.payee.View().Funding)
+	w.forceClose(w.payee.Far)
+	require.Equal(t, op.PaymentPending, w.status(w.payer, p))
+	w.hub.Crash()
+	w.payer.Wire.Connect()
+	w.Chain.SetFeeRate(ln.SatPerVByte(20))
+	w.Mine(230)
+	for _, tx := range w.hub.Broadcast {
+		record, _ := w.Chain.Lookup(tx.TxHash())
+		require.Less(t, record.Fee, ln.Sat(20_000), "the close has no deadline")
+	}
+}

@@ -4,6 +4,6 @@
 
 **Cause.** After a move to other disks, the hub gave its parked forwards to all of their payee's channels, since a lost state might have sent them. One of those was already force-closed on the same disk. Its CPFP child then bid for their deadlines.
 
-**Fix.** Such a channel takes a parked forward only if no other does. If it is the payee's only one, it can still overpay so, within the sum of those forwards.
+**Fix.** Such a channel takes a parked forward only if no other does. If it is the payee's only one (unlisted-21), the shard keeps the forward in doubt by itself, until the payee is back or it has expired.
 
-**Test.** `TestAParkedForwardDoesNotHurryACloseThatBeganBeforeTheRestart`.
+**Test.** `TestAParkedForwardDoesNotHurryACloseThatBeganBeforeTheRestart` and `TestAParkedForwardDoesNotHurryTheCloseOfItsPayeesOnlyChannel`.

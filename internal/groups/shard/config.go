@@ -70,6 +70,8 @@ type Config struct {
 	HoldFor time.Duration
 	// RenewAfter is the HTLCs after which a node that forwards splices a channel. Zero means DefaultRenewAfter.
 	RenewAfter uint64
+	// CloseAfter is the HTLCs after which it closes one that has not been renewed. Zero means ten times as many, and DefaultRenewAfter at least.
+	CloseAfter uint64
 	// Deadlines are what the node leaves itself in new channels and invoices.
 	Deadlines Deadlines
 	// PhoneClaim, if set, is what a hub takes its members' invoices to ask for.

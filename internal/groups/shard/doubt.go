@@ -33,13 +33,19 @@ func (s *shard) doubt(choices []*entry, o htlc.Offer) (taken bool) {
 }
 
 // doubtParked is doubt for an offer that the disk has as parked. A channel that the same disk has as force-closed cannot have carried
-// it since, and would raise its fee for the offer's deadline. So that one takes it only if no other does, to keep it from being made.
+// it since, and would raise its fee for the offer's deadline. If there is no other, the shard keeps a forward from being made, and that one keeps any other offer.
 func (s *shard) doubtParked(choices []*entry, o htlc.Offer) bool {
 	if len(o.Origin) > 0 && isReviewed(&o, choices) && s.mayLackChannels(choices) {
 		(*links)(s).Review(o) // It may have gone by a channel that is younger than the disk.
 		return true
 	}
 	open := slices.DeleteFunc(slices.Clone(choices), func(e *entry) bool { return e.Closing.Forced })
+	frozenNow := slices.ContainsFunc(choices, func(e *entry) bool { return e.Guard.RolledBack() })
+	if len(open) == 0 && len(choices) > 0 && !frozenNow && htlc.IsPlainForward(o.Origin) {
+		o.Peer = choices[0].Peer
+		s.doubted.add(&doubtedPart{Offer: o, Repeated: true})
+		return true
+	}
 	return s.doubt(open, o) || s.doubt(choices, o)
 }
 

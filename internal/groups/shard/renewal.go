@@ -19,6 +19,8 @@ const (
 	renewalFeeLimit ln.Sat = 10_000
 	// renewalPeriod is the blocks in which a channel has at most one, so that neither failures nor a flood of HTLCs can run up fees.
 	renewalPeriod = 72
+	// mostOverdue is how many times a channel may pass that number before it is closed.
+	mostOverdue = 10
 )
 
 // renewals is the service that bounds the penalty history of each channel.
@@ -30,16 +32,21 @@ func (s renewals) block() { s.review(s.table.Active()) }
 // disconnecting comes before a peer's channels go offline, since it may be away whenever a block comes.
 func (s renewals) disconnecting(r *remote) { s.review(r.channels) }
 
-// review leaves out a channel that has a candidate, whose lock will renew it. A mere request of the peer's may never be carried out.
+// review renews no channel that has a candidate, whose lock will renew it. A mere request of the peer's may never be carried out.
 func (s renewals) review(channels []*entry) {
 	if !s.forwards() || s.trust.Halted || s.shared.Height < s.shared.Tip {
 		return
 	}
 	limit := cmp.Or(s.RenewAfter, DefaultRenewAfter)
+	most := cmp.Or(s.CloseAfter, max(mostOverdue*limit, DefaultRenewAfter))
 	for _, e := range channels {
-		times := channel.HTLCsOnFunding(e.Channel) / limit
-		if times > 0 && e.Status() == op.ChannelOpen && e.Online() && e.Request == nil && e.Splicer.CandidateCount() == 0 {
-			s.renew(e, renewalFeeLimit*ln.Sat(min(times, 10)))
+		count, status := channel.HTLCsOnFunding(e.Channel), e.Status()
+		switch force := count >= most+most/mostOverdue; { // a peer can leave our shutdown unanswered, and go on adding HTLCs
+		case count >= most && (status == op.ChannelOpen || force && status == op.ChannelClosing):
+			s.table.Touch(e)
+			channel.CloseForHistory(e.Channel, force)
+		case count >= limit && status == op.ChannelOpen && e.Online() && e.Request == nil && e.Splicer.CandidateCount() == 0:
+			s.renew(e, renewalFeeLimit*ln.Sat(min(count/limit, mostOverdue)))
 		}
 	}
 }

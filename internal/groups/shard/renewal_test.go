@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/groups/keyspace"
-	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
@@ -128,16 +127,31 @@ func TestAPeerThatStaysAwayGetsOneRequestForARenewal(t *testing.T) {
 	require.Len(t, rig.Ask[op.Splices](hub, &op.ListSplices{Channel: busy.Far.Alias}).Splices, 1)
 }
 
-func TestOpenBugAPeerThatCannotSpliceGrowsItsPenaltyHistory(t *testing.T) {
-	w, hub, busy, _ := renewingHub(t)
-	busy.Features = lnwire.Offered().Without(lnwire.Splice).Without(lnwire.Settlements)
-	busy.Wire.Reconnect()
-	w.Run()
-	payHub(busy, renewAfter)
-	w.Mine(1)
-	require.Contains(t, hub.Log.String(), "penalty history is past its limit")
-	w.Advance(2 * time.Minute)
-	w.Mine(200)
-	rows := len(busy.Far.Shard().Keys(keyspace.PenaltyHistory))
-	openbugs.Expect(t, "history-1", rows < renewAfter, "the history is brought back under its limit", rows)
+func TestAChannelThatCannotBeRenewedIsClosedAtAHardLimit(t *testing.T) {
+	for _, cooperates := range []bool{true, false} {
+		w, hub, phones := rig.Star(t, 1, 1, rig.Options{RenewAfter: renewAfter, CloseAfter: 2 * renewAfter})
+		busy := phones[0]
+		busy.Features = lnwire.Offered().Without(lnwire.Splice).Without(lnwire.Settlements)
+		busy.Wire.Reconnect()
+		w.Run()
+		payHub(busy, renewAfter)
+		w.Mine(1)
+		require.Contains(t, hub.Log.String(), "penalty history is past its limit")
+		require.Equal(t, op.ChannelOpen, busy.Far.View().Status)
+		payHub(busy, renewAfter)
+		if !cooperates {
+			rig.Replace(busy.Far.Out, func(*lnwire.Shutdown) []lnwire.Message { return nil })
+			w.Mine(1)
+			for range renewAfter / 5 {
+				busy.Pay(busy.Far, 1_000_000)
+				w.Advance(time.Second)
+			}
+		}
+		w.Mine(1)
+		w.Advance(2 * time.Minute)
+		w.Mine(1000)
+		w.Advance(time.Second)
+		require.Contains(t, busy.Far.View().CloseReason, "penalty history")
+		require.Empty(t, busy.Far.Shard().Keys(keyspace.PenaltyHistory))
+	}
 }

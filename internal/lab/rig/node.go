@@ -63,8 +63,8 @@ type Options struct {
 	// PhoneClaim and AlwaysOn are as in shard.Config.
 	PhoneClaim uint32
 	AlwaysOn   bool
-	// RenewAfter is as in shard.Config.
-	RenewAfter uint64
+	// RenewAfter and CloseAfter are as in shard.Config.
+	RenewAfter, CloseAfter uint64
 	// Treasury is as in shard.Config.
 	Treasury treasury.Rules
 	// EvictAfter is as in shard.Config, except that the default is shard.EvictAtOnce.
@@ -171,7 +171,7 @@ func (w *World) Node(name string, o Options) *Node {
 		SettleEvery: o.SettleEvery, Sell: o.Sell, Strangers: o.Strangers, Named: o.Named, Announce: n.announce, PhoneClaim: o.PhoneClaim, AlwaysOn: o.AlwaysOn,
 		Recall: func(_ ln.NodeID, _ []string, served string) { n.Recalled = served },
 		Learn:  func(id ln.NodeID, addrs []string) { n.Learned[id] = addrs }, Saved: n.checkSaved, Skipped: n.checkSkipped, KeepsReserve: o.AnchorReserve > 0,
-		AskHeights: o.Watchful, KeysByPeer: o.KeysByPeer, OldIDs: o.OldIDs, Crowded: o.Crowded, RenewAfter: o.RenewAfter, Treasury: o.Treasury, RecordsForwards: o.Hub, EvictAfter: cmp.Or(o.EvictAfter, shard.EvictAtOnce), Deadlines: o.Deadlines, Trampoline: o.Trampoline,
+		AskHeights: o.Watchful, KeysByPeer: o.KeysByPeer, OldIDs: o.OldIDs, Crowded: o.Crowded, RenewAfter: o.RenewAfter, CloseAfter: o.CloseAfter, Treasury: o.Treasury, RecordsForwards: o.Hub, EvictAfter: cmp.Or(o.EvictAfter, shard.EvictAtOnce), Deadlines: o.Deadlines, Trampoline: o.Trampoline,
 	}
 	n.shard.Moves = n.followMoves()
 	if o.InFlight > 0 {
