@@ -36,7 +36,7 @@ func (c *Channel) Block(b *chain.Block) (touched bool) {
 		return p.block(c, b)
 	case *resolver:
 		p.closer.Connect(b)
-		p.noteLostClose()
+		p.noteLostClose(b)
 		p.noteShortfalls(b)
 		c.coop.KeepMinedClose(b, p.closer)
 	case handshake, confirming, ended:

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 
+	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/htlc"
@@ -139,6 +140,7 @@ func (c *Channel) noteDoubts() {
 	for _, h := range c.commits.HTLCs() {
 		switch {
 		case !c.Guard.MayHaveForked() || !h.Incoming:
+		case !c.commits.Committed(h) && c.offChain() && c.Closing.Sealed() && c.Closing.Guarded: // any later state has refused it
 		case !c.commits.Committed(h):
 			d.Inherit(h.ID)
 		case h.Outcome() == nil && c.isOpen():
@@ -179,11 +181,15 @@ func (r *resolver) provedOld() bool {
 	return c.Guard.Proved || unrecorded && c.Opening.Height != 0
 }
 
-// noteLostClose finds a cooperative close that only a later state can have signed. An HTLC that we have not let in is
-// no sign of that, since the peer can add one while it holds our signature.
-func (r *resolver) noteLostClose() {
-	c := r.c
-	if r.closer.ClosedAs() == onchain.Mutual && (c.Closing.RemoteScript == nil || slices.ContainsFunc(c.commits.HTLCs(), c.commits.LetIn)) {
+// noteLostClose finds a cooperative close that only a later state can have signed. An HTLC alone is no sign of that,
+// since the peer can add one while it holds our signature. But no such HTLC changes what the close pays us.
+func (r *resolver) noteLostClose(b *chain.Block) {
+	c, tx := r.c, b.Tx(r.closer.ClosedBy())
+	if tx == nil || r.closer.ClosedAs() != onchain.Mutual {
+		return
+	}
+	held := slices.ContainsFunc(c.commits.HTLCs(), c.commits.LetIn)
+	if c.Closing.RemoteScript == nil || held && (c.Guard.RolledBack() || !c.coop.FitsBalance(tx)) {
 		r.closer.MarkBehind()
 	}
 }

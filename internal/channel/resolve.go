@@ -31,6 +31,8 @@ type resolver struct {
 	telling telling
 	// dismissed has the origins of the doubted offers whose Ended has been taken back.
 	dismissed [][]byte
+	// lists counts those that ExpectsList has allowed.
+	lists int
 	// askedAt is the tip at the last askForPoint.
 	askedAt int32
 	// outdated says that Outdated has been raised.
@@ -104,6 +106,9 @@ func (r *resolver) advance() (wake time.Time) {
 			r.bookPaid(o.ID, o.Preimage)
 		}
 		c.raise(&events.Ended{Origin: o.Origin, Hash: r.hashOf(o), Outcome: r.outcome(o)})
+	}
+	for i := range act.Late {
+		c.raise((*events.LateWord)(&act.Late[i]))
 	}
 	for _, v := range act.Revisions {
 		r.revise(v)

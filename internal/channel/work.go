@@ -48,6 +48,17 @@ func (c *Channel) Work(m lnwire.Message) int {
 	return len(c.commits.HTLCs())
 }
 
+// ExpectsList reports whether one more paid_htlcs is within what an honest peer sends, and counts it. It sends its whole list for each HTLC
+// that it learns to be paid, and in answer to each of ours.
+func (c *Channel) ExpectsList() bool {
+	r := c.resolver()
+	if r == nil || r.lists >= 3*len(c.commits.HTLCs()) {
+		return false
+	}
+	r.lists++
+	return true
+}
+
 // work counts the testimony too, since any message has the Closer go through all of its state.
 func (r *resolver) work(m lnwire.Message) int {
 	work := len(r.frozen.HTLCs) + r.closer.Heard()

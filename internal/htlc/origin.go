@@ -39,6 +39,15 @@ func CameBy(origin []byte) ln.ShortID {
 	return 0
 }
 
+// Upstream names the incoming HTLC of a forward or a relay.
+func Upstream(origin []byte) PaymentID {
+	if !IsPlainForward(origin) {
+		return ReadPart(origin).Of
+	}
+	f, _ := ReadForward(origin)
+	return PaymentID{Channel: f.Channel, HTLC: f.ID}
+}
+
 // Slack returns by how many blocks a forward's incoming HTLC outlasts the offered one, or zero if its origin does not say.
 func Slack(origin []byte) int32 {
 	if origin[0] == OriginRelay {

@@ -146,11 +146,9 @@ func (sw *Switch) NewPayout(peer ln.NodeID, preimage ln.Preimage, amount ln.Msat
 func (sw *Switch) PaidOut(p Payout, settled []byte) {
 	hash, amount := p.Preimage.Hash(), p.Amount
 	claim := &lostForward{Preimage: p.Preimage, Amount: amount, Height: sw.channels.Height(), MayBePart: p.MayBePart, MayBeFirst: p.MayBeFirst}
-	if htlc.IsPlainForward(settled) {
-		claim.Payer, claim.Collected = readForward(settled).htlc, amount
-	} else if settled != nil {
-		relay := htlc.ReadPart(settled).Of
-		claim.Payer, claim.Collected = htlcID{Channel: relay.Channel, ID: relay.HTLC}, amount
+	if settled != nil {
+		in := htlc.Upstream(settled)
+		claim.Payer, claim.Collected = htlcID{Channel: in.Channel, ID: in.HTLC}, amount
 	}
 	sw.deliver(sw.shardOf(hash[:]), (*lostClaim)(claim.stored()))
 }

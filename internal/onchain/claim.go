@@ -102,8 +102,8 @@ func (t *turn) onlyReveals(s spend, fee ln.Sat) bool {
 // onlyContests reports whether the first timeout of a small payment of ours could not pay today's market. It would probably
 // bring us nothing, and keep us from taking the payee's word that it was paid. It waits for a dip.
 func (t *turn) onlyContests(s spend) bool {
-	return t.timesOut(s.output) && t.snap.HTLCs[s.HTLC].Own && !t.state.TimingOut.has(s.HTLC) &&
-		!t.pays(min(t.FeeRate, feebump.CalmRate), s.output, s.path)
+	return t.timesOut(s.output) && t.snap.HTLCs[s.HTLC].Own && !t.state.TimingOut.has(s.HTLC) && !t.pays(feebump.CalmRate, s.output, s.path) &&
+		min(feebump.ClaimBudget(s.Amount), s.Amount-bolt3.DustLimit(t.snap.Sweep)) < t.FeeRate.Fee(s.weightAlone(t.snap.Sweep))
 }
 
 // mustLook reports whether a spend is a timeout that has to wait for a look into the mempool.

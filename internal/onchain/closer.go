@@ -76,6 +76,8 @@ type Closer struct {
 	disclaimed bool
 	// recalledPoints are set by RecallPoints, on each connection.
 	recalledPoints [2]curve.Point
+	// late is by index in the snapshot. The peer or the mempool shows them again after a restart.
+	late map[int]*lateWord
 	// words is the index of the Testimony.
 	words map[wordID]int
 	// weighedTimeouts counts the Config.Timeouts that have been set against our own.
@@ -201,6 +203,8 @@ type Result struct {
 	// Outcomes has one entry, over the Closer's life, for each offered HTLC not yet Reported. Only one
 	// that is Undecided may be followed by another.
 	Outcomes []Outcome
+	// Late has, at each block, the forwards whose preimages came when their payers may have been refunded. ConcedeLate answers.
+	Late []Outcome
 	// Revisions has the HTLCs whose Resolution has changed.
 	Revisions []Revision
 	// Owed names the forwards that were reported as paid, and have come back to us all the same. The money is the peer's.
@@ -272,6 +276,7 @@ func (t *turn) resolve() {
 	t.findArriving()
 	t.reportStranded()
 	t.report()
+	t.reportLate()
 	t.reportPayers()
 	t.obeyRecall()
 	if t.Height >= t.Tip {

@@ -173,3 +173,30 @@ func TestARestoredHubFindsThePointOfAnotherImplementationInItsBackupWithThatPeer
 	w.payerNames(anotherPoint)
 	require.False(t, w.hubIsShort(p))
 }
+
+func TestAPayeesWordCountsWhileThePayersClaimWindowLasts(t *testing.T) {
+	t.Parallel()
+	for name, late := range map[string]int32{"within it": 5, "after it": 200} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newTown(t)
+			if !w.payer.Windowed() {
+				t.Skip("there is no window")
+			}
+			p, _ := w.hold(stake)
+			expiry := int32(rig.Last[*lnwire.UpdateAddHTLC](w.payer.Out).Expiry)
+			w.unheard(p)
+			w.payee.Mute = true
+			funding := w.payee.View().Funding
+			w.Chain.Hold(funding)
+			w.Mine(int(expiry + late - w.height()))
+			w.reconnect(w.payee)
+			w.Mine(2)
+			require.Equal(t, late == 5, w.status(w.payer, p) == op.PaymentSucceeded)
+			w.force(lastSpend(w.hub, funding))
+			w.Mine(w.window() + 10)
+			timeout := lastSpend(w.hub, w.outputOf(w.closedBy(w.payee.Far), stake))
+			require.Equal(t, late != 5, timeout != nil)
+		})
+	}
+}

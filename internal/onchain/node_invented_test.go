@@ -94,3 +94,54 @@ func TestARestoredHubOutlivesItsOwnTimeoutOfADoubtedForward(t *testing.T) {
 	require.Equal(t, op.PaymentSucceeded, w.status(w.payer, p))
 	require.GreaterOrEqual(t, w.exported(hub)[ledger.Gain], stake.Msat())
 }
+
+func TestAForwardAfterASignedCloseDoesNotMakeACrashedHubStale(t *testing.T) {
+	t.Parallel()
+	w := newTownWith(t, rig.Options{Alone: true, HoldFor: time.Hour}, rig.Options{})
+	stranger, disk := w.payee, w.payee.Backup()
+	w.hub.Mute, stranger.Mute = true, true
+	stranger.Out.HoldAt(lnwire.TypeClosingSigned)
+	w.closeByAgreement()
+	signed := stranger.Broadcast[len(stranger.Broadcast)-1]
+	stranger.Restore(disk)
+	stranger.Out.Release()
+	rig.Replace(stranger.Far.Out, func(*lnwire.Shutdown) []lnwire.Message { return nil })
+	stranger.Out.HoldAt(lnwire.TypeRevokeAndAck)
+	stranger.Wire.Connect()
+	w.payer.Wire.Cut()
+	w.Run()
+	stranger.Pay(w.payer, 1000)
+	w.Advance(time.Second)
+	w.hub.Crash()
+	stranger.Out.Release()
+	rig.Replace(stranger.Far.Out, func(*lnwire.UpdateFailHTLC) []lnwire.Message { return nil })
+	rig.Replace(stranger.Far.Out, func(*lnwire.Shutdown) []lnwire.Message { return nil })
+	stranger.Wire.Connect()
+	w.Advance(time.Second)
+	w.force(signed)
+
+	stranger.Wire.Reconnect()
+	w.Run()
+	stranger.Out.Inject(invented(stranger, 0, 100))
+	w.Advance(time.Second)
+	require.Empty(t, stranger.Far.Shard().Keys(keyspace.LostForwards))
+}
+
+func TestAPeerPaysNothingForTheListsOfThePaymentsThatItSettles(t *testing.T) {
+	t.Parallel()
+	w := newTown(t)
+	var held []*rig.Payment
+	for range 100 {
+		p := w.payee.Far.Hold(w.payee, 3_500_000)
+		if w.Advance(10 * time.Millisecond); p.Answer == nil {
+			held = append(held, p)
+		}
+	}
+	require.Greater(t, len(held), 50)
+	w.forceClose(w.payee)
+	for _, p := range held {
+		p.Settle()
+		w.Run()
+	}
+	held[len(held)-1].Succeeds()
+}

@@ -37,8 +37,8 @@ func (t *turn) report() {
 		case !h.Offered:
 			t.reportReceived(i, o)
 		case !t.state.HTLCs[i].Reported:
-			t.endRace(i, o)
 			if !t.awaitsDepth(i, o) {
+				t.endRace(i, o)
 				t.reportOffered(i, o)
 			}
 		default:

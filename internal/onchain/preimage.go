@@ -38,7 +38,9 @@ func (c *Closer) Deny() { c.disclaimed = true }
 // already. Another of the same hash may be a second payment, which the peer will never claim.
 func (c *Closer) Learn(id uint64, preimage ln.Preimage) {
 	switch i := c.find(true, id, preimage); {
-	case i == noHTLC || c.takingBack(preimage.Hash()) || c.pastConceding(i):
+	case i == noHTLC || c.takingBack(preimage.Hash()):
+	case !c.state.TimingOut.has(i) && c.pastConceding(i):
+		c.noteLate(i, preimage)
 	case !c.state.TimingOut.has(i):
 		c.accept(i, preimage)
 	case c.snap.HTLCs[i].Own:
@@ -54,18 +56,6 @@ func (c *Closer) LearnUnrecorded(preimage ln.Preimage) {
 			c.Learn(h.ID, preimage)
 		}
 	}
-}
-
-// concedeAhead is the least that must be left of an incoming HTLC. Its channel refunds it with one block left, and may
-// read each block before this one does.
-const concedeAhead = 3
-
-// pastConceding reports whether a forward's payer may have been refunded, while the forward can still be taken back.
-// From then on only a mined claim makes it paid. So the peer is never left, or owed, money that we could not collect.
-func (c *Closer) pastConceding(index int) bool {
-	h := &c.snap.HTLCs[index]
-	mayBeGone := c.state.Behind || h.ID >= UnrecordedID || c.isDust(h)
-	return c.cfg.Tip != nil && !h.Own && !mayBeGone && h.upstreamExpiry() > int32(h.Expiry) && h.upstreamExpiry()-c.cfg.Tip() < concedeAhead
 }
 
 func (c *Closer) find(offered bool, id uint64, preimage ln.Preimage) int {
@@ -113,6 +103,7 @@ func (c *Closer) Overhear(tx *wire.MsgTx) {
 func (c *Closer) acceptUnmined(index int, preimage ln.Preimage) {
 	switch s := &c.state; {
 	case s.Close.Kind != Revoked && c.pastConceding(index):
+		c.noteLate(index, preimage)
 	case !s.TimingOut.has(index) || s.Close.Kind == Revoked:
 		c.accept(index, preimage)
 	default:
@@ -148,6 +139,7 @@ func (t *turn) endRace(index int, o *output) {
 		}
 	case t.pastConceding(index):
 		delete(t.state.Racing, index)
+		t.noteLate(index, preimage)
 	case t.hopeless(h) || t.reached(max(h.target(), h.upstreamExpiry()-collectAhead)):
 		t.accept(index, preimage)
 	}
@@ -161,7 +153,7 @@ func (t *turn) awaitsDepth(index int, o *output) bool {
 	case !h.Own || p.Preimage == nil || !t.state.TimingOut.has(index) || t.state.unread() || t.state.Close.Kind == Revoked:
 	case o != nil && o.SpentAt != 0 && !o.TimedOut:
 		return !t.final(o.SpentAt)
-	case !t.givenUp(h, o):
+	default:
 		t.putBy(index, *p.Preimage)
 		p.Preimage = nil
 	}

@@ -33,6 +33,12 @@ func (c *Cooperative) WithheldBy(tx *chain.Tx) ln.Msat {
 	return short
 }
 
+// FitsBalance reports whether a cooperative close is for our present balance, which may be too small for an output.
+func (c *Cooperative) FitsBalance(tx *chain.Tx) bool {
+	dust := max(c.terms.Local.DustLimit, c.terms.Remote.DustLimit)
+	return c.PaysOut(tx, c.commits.Paid().Ours) || len(tx.TxOut) == 1 && c.WithheldBy(tx).Sat() <= dust
+}
+
 // PaysOut reports whether a cooperative close has an output for that balance of ours. Only the lost state knew its address.
 func (c *Cooperative) PaysOut(tx *chain.Tx, balance ln.Msat) bool {
 	least := balance.Sat()

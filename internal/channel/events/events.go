@@ -219,3 +219,8 @@ func (*Unclaimable) event()   {}
 func (*Unpushed) event()      {}
 func (*Untold) event()        {}
 func (*Wake) event()          {}
+
+// LateWord has a preimage for a forward whose incoming HTLC has expired. channel.ConcedeLate answers it, if that can be collected.
+type LateWord onchain.Outcome
+
+func (*LateWord) event() {}

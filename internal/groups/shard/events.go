@@ -60,6 +60,8 @@ func (s *shard) act(e *entry, event events.Event) {
 		s.htlcSwitch.Disown((*htlc.Unclaimable)(ev))
 	case *events.PaidOut:
 		s.shelf.paidOut(e, ev)
+	case *events.LateWord:
+		lateWords{&s.host}.ask(e, ev)
 	case *events.Receipt:
 		s.shelf.keep(e, ev.ID, s.shelf.payout(e, ev.Preimage, ev.Amount))
 	case *events.PayerAbsent:

@@ -95,3 +95,12 @@ func (s *host) newOrderID(peer ln.NodeID) ln.ShortID {
 	}
 	return at.OrderID(random)
 }
+
+// post gives a letter to a service of any shard, this one included.
+func (s *host) post(to group.Index, letter any) {
+	if to == s.env.Self() {
+		s.env.Post(letter)
+	} else {
+		s.box.Send(to, letter)
+	}
+}

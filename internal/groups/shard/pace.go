@@ -106,7 +106,7 @@ func (s *shard) affords(r *remote, message lnwire.Message) bool {
 	if e.free() {
 		s.charge(r, s.priceOf(r, message)+visitPrice)
 	}
-	if message.Type() == lnwire.TypeChannelReestablish || message.Type() == lnwire.TypePaidHTLCs {
+	if kind := message.Type(); kind == lnwire.TypeChannelReestablish || kind == lnwire.TypeAskCloseDetails || kind == lnwire.TypePaidHTLCs && !e.ExpectsList() {
 		r.pace.charge(s.shared.Now, time.Duration(work)*repeatPrice)
 	}
 	if add := newHTLC(message); add != nil {

@@ -12,7 +12,6 @@ import (
 	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/format"
-	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/groups/shard/service"
 	"harborlane.example/spliced/internal/groups/slot"
@@ -126,7 +125,7 @@ func (s *shelf) ask(b *chain.Block) (changed bool) {
 		s.again = s.again || s.expired(first)
 		q := &soughtQuery{Slots: slot.All(), From: s.slots.Mine()[0].First}
 		for _, shard := range s.slots.Owners() {
-			s.send(shard, q.For(s.slots.Slots(shard), s.slots))
+			s.post(shard, q.For(s.slots.Slots(shard), s.slots))
 		}
 	}
 	return false
@@ -134,14 +133,6 @@ func (s *shelf) ask(b *chain.Block) (changed bool) {
 
 func (s *shelf) expired(row *shelved) bool {
 	return s.shared.Height > row.Payout.Height+htlcswitch.MaxExpiry
-}
-
-func (s *shelf) send(to group.Index, letter any) {
-	if to == s.env.Self() {
-		s.env.Post(letter)
-	} else {
-		s.box.Send(to, letter)
-	}
 }
 
 func (s *shelf) answer(q *soughtQuery) {
@@ -157,10 +148,10 @@ func (s *shelf) answer(q *soughtQuery) {
 	}
 	to := s.slots.Owner(q.From)
 	for page := range slices.Chunk(all.Hashes, soughtPage) {
-		s.send(to, &soughtAnswer{q.From, onchain.Sought{Hashes: page}})
+		s.post(to, &soughtAnswer{q.From, onchain.Sought{Hashes: page}})
 	}
 	for page := range slices.Chunk(all.Outputs, soughtPage) {
-		s.send(to, &soughtAnswer{q.From, onchain.Sought{Outputs: page}})
+		s.post(to, &soughtAnswer{q.From, onchain.Sought{Outputs: page}})
 	}
 }
 
