@@ -27,18 +27,18 @@ The last two also applied to an offer that was still in the mail, so every doubt
 An acknowledgement waits for a second, so a sender whose leader outlived the override still had the last offers, and they were taken for new ones. An overridden group now reads
 no letter until its sender has heard of the override, and the sender then marks its waiting offers, as a new leader does.
 
-**Preimages** follow from nothing, so they must be kept. Only the last of these options was built.
+**Preimages** follow from nothing, so they must be kept. The last two of these options were built.
 
 | Option | Why not |
 | --- | --- |
 | Keep every forward's preimage until its expiry | A stored record for each payment, for days |
 | Keep it until the payer has signed | A third letter and two more writes for each payment |
-| Ask the payee again | Only a spliced payee could answer, only when online, and the hub may not know the hash to ask for |
+| **Ask the payee again** | It serves only a spliced payee, and only for an offer that the payer's shard repeats |
 | **Keep it only if the payer is away** | It costs a usual payment nothing, and serves every payee |
 
 ## What is left
 
-A payer that seems present gets no second copy until a block finds it away, or a whole block has passed without its signature. So the hub still loses a forward whose payer never got the preimage, or withholds its signature, if two of that shard's three disks are lost just then.
+A payer that seems present gets no second copy until a block finds it away, or a whole block has passed without its signature. So unless the payee answers, the hub still loses a forward whose payer never got the preimage, or withholds its signature, if two of that shard's three disks are lost just then.
 Only the first two options close that gap. While blocks are seconds apart, a payer in the foreground gets 12 of them, since [copying sooner quadrupled the records](admission.md#holding-off).
 
 ## The books

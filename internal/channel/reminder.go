@@ -77,15 +77,21 @@ func (r *resolver) remindFurther() (wake time.Time) {
 }
 
 func (r *resolver) tellReceipts(receipts []receipt) {
-	if len(receipts) == 0 {
-		return
+	if m := r.c.receiptMessage(receipts); m != nil {
+		r.c.raise(&events.Tell{Message: m})
 	}
-	m := &lnwire.PaidHTLCs{On: r.c.on(), Reply: true}
+}
+
+func (c *Channel) receiptMessage(receipts []receipt) *lnwire.PaidHTLCs {
+	if len(receipts) == 0 {
+		return nil
+	}
+	m := &lnwire.PaidHTLCs{On: c.on(), Reply: true}
 	for _, paid := range receipts {
 		m.HTLCs = append(m.HTLCs, lnwire.PaidHTLC{ID: paid.ID, Preimage: paid.Preimage})
 		m.Received = append(m.Received, lnwire.HTLCTerms{ID: paid.ID, Amount: paid.Amount, Hash: paid.Preimage.Hash()})
 	}
-	r.c.raise(&events.Tell{Message: m})
+	return m
 }
 
 // shelve takes a receipt of the peer's that the Closer has no room for, and reports whether it has. To keep a peer from

@@ -30,6 +30,9 @@ func (c *Channel) signingWork() int { return len(c.commits.HTLCs()) * (1 + c.Spl
 
 // Work is what a message may cost, beyond reading it.
 func (c *Channel) Work(m lnwire.Message) int {
+	if list, ok := m.(*lnwire.PaidHTLCs); ok && len(list.Sought) > 0 {
+		return c.searchWork() + len(list.Sought) + c.Work(&lnwire.PaidHTLCs{HTLCs: list.HTLCs, Received: list.Received})
+	}
 	if r := c.resolver(); r != nil {
 		return r.work(m)
 	}

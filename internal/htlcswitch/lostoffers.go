@@ -129,6 +129,11 @@ func (sw *Switch) Collect(o *htlc.Offer, preimage ln.Preimage) {
 	sw.cfg.Feed.Post(ledger.Lost(sw.env.Now(), o.Channel, o.Hash, -f.amount-f.fee))
 }
 
+// RepeatPreimage settles the incoming HTLC of a forward that this shard has booked already.
+func (sw *Switch) RepeatPreimage(in htlc.PaymentID, preimage ln.Preimage) {
+	sw.answer(upstream{HTLC: htlcID{Channel: in.Channel, ID: in.HTLC}}, htlc.Outcome{Preimage: &preimage})
+}
+
 // ResolvedOffBooks is Resolved for an offer that no channel has a record of. If it was paid, that took nothing from the balances that
 // the books have, which is a gain.
 func (sw *Switch) ResolvedOffBooks(o *htlc.Offer, outcome htlc.Outcome) {

@@ -18,6 +18,8 @@ type PaidHTLCs struct {
 	Received []HTLCTerms
 	// Stale says that the sender may have lost a preimage that it was given.
 	Stale bool
+	// Sought asks for the receipts of those payment hashes, even on an open channel.
+	Sought []ln.Hash
 	Extension
 }
 
@@ -55,6 +57,9 @@ func (m *PaidHTLCs) layout(c *Coder) {
 		List(c, &m.Received, htlcTermsSize, codeHTLCTerms)
 	}
 	m.Stale = c.Record(5, m.Stale)
+	if c.Record(7, len(m.Sought) > 0) {
+		List(c, &m.Sought, len(ln.Hash{}), func(c *Coder, hash *ln.Hash) { c.Fixed(hash[:]) })
+	}
 }
 
 const htlcTermsSize = 8 + 8 + len(ln.Hash{}) + 4

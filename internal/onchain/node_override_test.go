@@ -357,14 +357,12 @@ func TestAHubCollectsAForwardWhosePreimageOnlyThePayersShardHasLost(t *testing.T
 	}
 }
 
-func TestOpenBugAPreimageIsLostWithAShardThatTookItsPayerForPresent(t *testing.T) {
-	t.Parallel()
-	w := newTown(t)
-	p := w.payer.Hold(w.payee, stake.Msat())
+// endsBehindAnOverride has a forward end while its payer seems present, and takes the payer's shard back to before that.
+func (w *town) endsBehindAnOverride(p *rig.Payment, end func()) op.PaymentStatus {
 	w.Advance(time.Second)
 	old := w.hub.Backup()
 	w.payer.Far.Out.Hold()
-	p.Settle()
+	end()
 	w.Advance(time.Second)
 	w.payer.Wire.Cut()
 	w.payer.Far.Out.Release()
@@ -372,8 +370,34 @@ func TestOpenBugAPreimageIsLostWithAShardThatTookItsPayerForPresent(t *testing.T
 	w.hub.OverrideOne(w.payer.Far.Shard(), old)
 	w.Heal()
 	w.Mine(10)
-	status := w.status(w.payer, p)
-	openbugs.Expect(t, "override-2", status == op.PaymentSucceeded, "the hub collects from the payer", status)
+	return w.status(w.payer, p)
+}
+
+func TestAPayeeRepeatsAPreimageThatWasLostWithAShardThatTookItsPayerForPresent(t *testing.T) {
+	t.Parallel()
+	w := newTown(t)
+	p := w.payer.Hold(w.payee, stake.Msat())
+	require.Equal(t, op.PaymentSucceeded, w.endsBehindAnOverride(p, p.Settle))
+}
+
+func TestAnotherPayersReceiptCollectsNoRepeatedForward(t *testing.T) {
+	t.Parallel()
+	w := newTown(t)
+	p := w.anotherPayer("first").Pay(w.payee, stake.Msat())
+	w.Advance(time.Second)
+	p.Succeeds()
+	w.payee.Out.HoldAt(lnwire.TypeUpdateFailHTLC)
+	w.payAgain(w.payer, p, stake)
+	require.NotEqual(t, op.PaymentSucceeded, w.endsBehindAnOverride(p, w.payee.Out.Release))
+	require.NotEmpty(t, rig.Sent[*lnwire.PaidHTLCs](w.payee.Out), "the receipt was given")
+}
+
+func TestOpenBugAPreimageIsLostWithAShardThatTookItsPayerForPresent(t *testing.T) {
+	t.Parallel()
+	w := newMixedTown(t, rig.Options{}, rig.Options{}, rig.Options{Features: rig.Standard()})
+	p := w.payer.Hold(w.payee, stake.Msat())
+	status := w.endsBehindAnOverride(p, p.Settle)
+	openbugs.Expect(t, "override-2", status == op.PaymentSucceeded, "the hub collects from the payer of a payee that is not spliced", status)
 }
 
 func TestAFailureThatThePayersShardHasLostNeedsNoClose(t *testing.T) {

@@ -9,4 +9,6 @@
 | claims-9 | A small paid payment stayed `unknown` | A timeout that could never be mined made the payer discard the preimage | No such timeout is published. A preimage that comes after one is kept, and counts once the output is given up | `TestAPayerPublishesNoHopelessTimeoutAndTakesThePayeesWord`, `TestAPreimageThatCameAfterOurTimeoutCountsOnceTheOutputIsGivenUp` |
 | unlisted-1 | A small payment was `succeeded` and `reversed` | The payee took a missing acknowledgement for a refund, and a restored peer has none to give | It says `unknown` unless a peer with a current state has listed its paid HTLCs without that one | `TestAPayeeDoesNotCallAPaymentReversedThatARestoredPayerMayCountAsPaid` |
 
+The simulator now fails any payment among sound nodes that is `succeeded` and `reversed`, which it used to excuse (checks-9).
+
 **Cost.** A contested payment of ours is answered two blocks later. With a peer that is not spliced, a small invoice that a close has lost stays `unknown`, where it was `reversed`. A payee cannot tell whether its `update_fulfill_htlc` arrived. `paid_htlcs` has a new odd TLV, and a stale peer of 0.4.0, which lacks it, is still believed. Keeping a late preimage needs format 8.

@@ -46,8 +46,12 @@ func (s *lostChannels) undoStandIn(e *entry) {
 	}
 	s.explain(func(u unexplained) bool { return u.Channel == e.Alias })
 	if !s.hasRival(e) {
-		e.remote.disowned++
-		e.remote.lostUse = true
+		e.remote.countDisowned(true)
 		s.countOpen(e.remote, s.search.leads.open(e.Peer)+1)
 	}
+}
+
+func (r *remote) countDisowned(used bool) {
+	r.disowned++
+	r.lostUse = r.lostUse || used
 }

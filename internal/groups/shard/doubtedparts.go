@@ -31,6 +31,12 @@ type doubtedPart struct {
 	Repeated bool `cbor:"2,keyasint,omitzero"`
 	// Collected is set only by 0.4.0. It says that its preimage has been passed on, and that it has yet to be booked.
 	Collected bool `cbor:"3,keyasint,omitzero"`
+	// MayHaveEnded says that only its payer's shard has gone back, so that this one may have finished it. It came with format 8.
+	MayHaveEnded bool `cbor:"4,keyasint,omitzero"`
+
+	// askedOn is the connection on which its payee was last asked for a receipt, and awaited says that none has come.
+	askedOn *channel.Conn
+	awaited bool
 }
 
 func (p *doubtedPart) key() []byte {
@@ -69,6 +75,11 @@ func (s *doubtedParts) hasNews() bool {
 func (s *doubtedParts) tickDoubtedParts() (due time.Time) {
 	if s.hasNews() {
 		s.endDoubtedParts(func(*htlc.Offer) *htlc.Outcome { return nil })
+		for _, p := range s.parts {
+			if p.MayHaveEnded && p.askedOn == nil {
+				s.askForReceipts(s.peers[p.Offer.Peer])
+			}
+		}
 	}
 	return due
 }

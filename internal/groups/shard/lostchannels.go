@@ -434,9 +434,8 @@ func (s *lostChannels) disown(r *remote, m *lnwire.ChannelReestablish) {
 	}
 	r.conn.Out = append(r.conn.Out, answer...)
 	if !slices.ContainsFunc(r.channels, func(e *entry) bool { return e.Recovers() && e.ID == m.ID }) {
-		r.disowned++
+		r.countDisowned(m.NextCommitment > 1 || m.NextRevocation > 0) // the first commitments have no HTLC
 		s.watchForAgreedClose(r, m.ID)
-		r.lostUse = r.lostUse || m.NextCommitment > 1 || m.NextRevocation > 0 // the first commitments have no HTLC
 	}
 	if s.search != nil {
 		s.search.leads.suspect(r.id, s.payout(r))

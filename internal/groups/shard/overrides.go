@@ -32,7 +32,8 @@ func (l *links) Review(o htlc.Offer) {
 		o.Channel = choices[0].Alias
 	}
 	o.Peer = l.payeeOf(o.Channel)
-	l.doubted.add(&doubtedPart{Offer: o, Repeated: true})
+	mayHaveEnded := format.Active() >= 8 && htlc.IsPlainForward(o.Origin) && !l.mayLackChannels(choices)
+	l.doubted.add(&doubtedPart{Offer: o, Repeated: true, MayHaveEnded: mayHaveEnded})
 }
 
 // isReviewed reports whether a doubtful offer is one for Review, which stores it under one of its payee's channels.

@@ -133,6 +133,7 @@ func (s *shard) up(link peer.Link, dialled string) {
 			s.charge(r, greetPrice)
 		}
 	}
+	s.doubted.askForReceipts(r)
 	s.doubted.askDoubtedPayee(r)
 	s.htlcSwitch.Connected(r.id)
 }

@@ -141,6 +141,7 @@ func (s *shard) dispatch(r *remote, message lnwire.Message) error {
 		}
 	case *lnwire.PaidHTLCs:
 		s.lost.heardOfHTLCs(r, m)
+		s.doubted.hearOfReceipts(r, m)
 	case *lnwire.Height:
 		s.storage.noteCustody(r)
 		s.survey.heardHeight(r, m)

@@ -43,6 +43,8 @@ func (p *payment) checkAgreement(status op.PaymentStatus, invoice op.InvoiceStat
 		story("is paid at one end and failed at the other")
 	case forwarded && in == delivered && out == returned:
 		story("stayed with the hub")
+	case status == op.PaymentSucceeded && invoice == op.InvoiceReversed:
+		story("is paid at one end and reversed at the other")
 	case told && (status == op.PaymentUnknown && invoice == op.InvoicePaid && (!forwarded || !last.claimedLate()) || status == op.PaymentSucceeded && invoice != op.InvoicePaid):
 		story("is paid at one end only, though both have heard from the hub since")
 	case forwarded && out == delivered && in != delivered:

@@ -1,0 +1,73 @@
+package shard
+
+import (
+	"slices"
+
+	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+)
+
+// A forward that an overridden payer's shard repeats may have been settled here and forgotten. Its payee still has a receipt.
+
+// maxSought fits in one message.
+const maxSought = 1024
+
+// askForReceipts does so once on each connection, for all of a peer's parts together.
+func (s *doubtedParts) askForReceipts(r *remote) {
+	if r == nil || r.conn == nil || !r.conn.Init.Has(lnwire.Settlements) {
+		return
+	}
+	var sought []ln.Hash
+	for _, p := range s.parts {
+		if p.MayHaveEnded && p.Offer.Peer == r.id && p.askedOn != r.conn && len(sought) < maxSought {
+			p.askedOn, p.awaited, sought = r.conn, true, append(sought, p.Offer.Hash)
+		}
+	}
+	if len(sought) == 0 {
+		return
+	}
+	for _, e := range r.channels {
+		if e.isReal() && !e.Gone() {
+			r.conn.Out = append(r.conn.Out, &lnwire.PaidHTLCs{On: lnwire.On{ID: e.ID}, Reply: true, Sought: sought})
+		}
+	}
+	s.flush(r)
+}
+
+// hearOfReceipts takes such a question, or its answer. Only a peer that we dial may ask, since the search is long.
+func (s *doubtedParts) hearOfReceipts(r *remote, m *lnwire.PaidHTLCs) {
+	e := r.find(m.ID)
+	if e == nil {
+		return
+	}
+	if len(m.Sought) > 0 && (len(r.addrs) > 0 || !s.Coordinator) {
+		if answer := channel.SoughtReceipts(e.Channel, m.Sought); answer != nil {
+			r.conn.Out = append(r.conn.Out, answer)
+		}
+	}
+	for _, p := range slices.Clone(s.parts) {
+		if p.awaited && p.Offer.Peer == r.id {
+			s.settleByReceipt(r, p, m)
+		}
+	}
+}
+
+// settleByReceipt takes a receipt for the part's own only if there is one for every HTLC with its hash. Otherwise the payee
+// may have refused this one, and been paid by another payer.
+func (s *doubtedParts) settleByReceipt(r *remote, p *doubtedPart, m *lnwire.PaidHTLCs) {
+	paid := slices.DeleteFunc(slices.Clone(m.HTLCs), func(h lnwire.PaidHTLC) bool { return h.Offered || h.Preimage.Hash() != p.Offer.Hash })
+	if len(paid) == 0 {
+		return
+	}
+	p.awaited = false
+	var expiries []uint32
+	for _, e := range r.channels {
+		expiries = append(expiries, channel.RecentOffers(e.Channel, p.Offer.Hash)...)
+	}
+	if len(expiries) <= len(paid) && slices.Contains(expiries, p.Offer.Expiry) && len(s.holders(&p.Offer)) == 0 {
+		s.drop(p)
+		s.htlcSwitch.RepeatPreimage(htlc.Upstream(p.Offer.Origin), paid[0].Preimage)
+	}
+}
