@@ -109,6 +109,9 @@ func (r *resolver) reviseReceived(h *commitments.HTLC, v onchain.Revision) {
 		c.raise(&events.Reversed{Hash: h.Hash, Amount: h.Amount})
 	case v.Was.Payer == onchain.PayerRefunded:
 		c.raise(&events.Reversed{Hash: h.Hash, Amount: -h.Amount})
+		if v.Now.Payer == onchain.PayerUnsure {
+			c.raise(&events.Untold{Channel: c.Alias, ID: h.ID, Hash: h.Hash})
+		}
 	case v.Now.Payer == onchain.PayerUnsure:
 		c.raise(&events.Untold{Channel: c.Alias, ID: h.ID, Hash: h.Hash})
 	default:

@@ -211,6 +211,9 @@ func (r *resolver) hear(m *lnwire.ChannelReestablish, err error) {
 	if errors.Is(err, errBehind) {
 		r.telling.proved = m.NextRevocation
 	}
+	if errors.Is(err, errPeerBehind) {
+		r.closer.ExpectNoAcknowledgement()
+	}
 	r.remind(m, err)
 }
 

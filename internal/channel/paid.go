@@ -5,7 +5,6 @@ import (
 
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/channel/events"
-	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/onchain"
@@ -81,8 +80,8 @@ func (r *resolver) receivePaid(m *lnwire.PaidHTLCs) {
 			r.learn(h.ID, h.Preimage)
 		}
 	}
-	if m.Point != (curve.Point{}) && !m.Stale { // a list of its own HTLCs, and not of receipts
-		r.closer.Deny()
+	if m.Stale {
+		r.closer.ExpectNoAcknowledgement()
 	}
 	if r.closer.Behind() {
 		r.closer.NameNewer(m.Point)

@@ -77,6 +77,9 @@ func (r *resolver) advance() (wake time.Time) {
 	if points := c.greeting.points; points != nil {
 		r.closer.RecallPoints(*points)
 	}
+	if !c.Settles {
+		r.closer.ExpectNoAcknowledgement()
+	}
 	r.disownAnswers()
 	r.reviewHold()
 	act := r.closer.Act(onchain.View{

@@ -72,8 +72,8 @@ type Closer struct {
 	// tried says that nothing new can be read in an Unread commitment, but with the LostForwards from triedForwards on.
 	tried         bool
 	triedForwards int
-	// disclaimed is set by Deny. The peer repeats it on each connection.
-	disclaimed bool
+	// peerForgets stands in for state.PeerForgets before format 8.
+	peerForgets bool
 	// recalledPoints are set by RecallPoints, on each connection.
 	recalledPoints [2]curve.Point
 	// late is by index in the snapshot. The peer or the mempool shows them again after a restart.

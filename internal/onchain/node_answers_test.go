@@ -144,9 +144,14 @@ func TestARestoredHubDisownsAChannelWhosePeerHasOneSignatureMore(t *testing.T) {
 
 func TestAPayeeDoesNotCallAPaymentReversedThatARestoredPayerMayCountAsPaid(t *testing.T) {
 	t.Parallel()
-	for name, restore := range map[string]func(*town, rig.Disk){
-		"from the seed": func(w *town, _ rig.Disk) { w.hub.RestoreSeed(1) },
-		"from a backup": func(w *town, old rig.Disk) { w.hub.RollBack(old); w.hub.Recover() },
+	fromBackup := func(w *town, old rig.Disk) { w.hub.RollBack(old); w.hub.Recover() }
+	for name, c := range map[string]struct {
+		restore func(*town, rig.Disk)
+		late    int
+	}{
+		"from the seed":                  {func(w *town, _ rig.Disk) { w.hub.RestoreSeed(1) }, 0},
+		"from a backup":                  {fromBackup, 0},
+		"from a backup, after the close": {fromBackup, 10},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -157,7 +162,8 @@ func TestAPayeeDoesNotCallAPaymentReversedThatARestoredPayerMayCountAsPaid(t *te
 			w.halfHeard(p)
 			p.Succeeds()
 			w.forceClose(w.payee)
-			restore(w, old)
+			w.Mine(c.late)
+			c.restore(w, old)
 			w.Heal()
 			w.Mine(20)
 			require.Equal(t, op.InvoiceUnknown, invoiceOf(w.payee, p).Status)
@@ -199,4 +205,19 @@ func TestAPayeesWordCountsWhileThePayersClaimWindowLasts(t *testing.T) {
 			require.Equal(t, late != 5, timeout != nil)
 		})
 	}
+}
+
+func TestAPayeeDoesNotCallAPaymentReversedThatAnotherImplementationMayCountAsPaid(t *testing.T) {
+	t.Parallel()
+	w := newMixedTown(t, rig.Options{}, rig.Options{Features: rig.Standard()}, rig.Options{})
+	hub := w.payer.Far
+	p := w.payer.Hold(hub, 300_000)
+	w.Run()
+	w.payer.Out.Hold()
+	p.Settle()
+	w.Run()
+	p.Succeeds()
+	w.closeUnheard(hub)
+	w.Mine(10)
+	require.Equal(t, op.InvoiceUnknown, invoiceOf(hub, p).Status)
 }

@@ -31,8 +31,12 @@ func (c *Closer) Acknowledge(id uint64, preimage ln.Preimage) {
 	}
 }
 
-// Deny takes the word of a peer with a current state that it counts no received HTLC as paid but the Acknowledged.
-func (c *Closer) Deny() { c.disclaimed = true }
+// ExpectNoAcknowledgement says that the peer could not give one: it is not spliced, or has lost its state.
+func (c *Closer) ExpectNoAcknowledgement() {
+	settled := slices.ContainsFunc(c.snap.HTLCs, func(h HTLC) bool { return !h.Offered && h.Preimage != nil })
+	c.peerForgets = true
+	c.state.PeerForgets = c.state.PeerForgets || settled && format.Active() >= 8
+}
 
 // Learn takes the peer's word that it claims the offered HTLC with that id, unless we are taking that back
 // already. Another of the same hash may be a second payment, which the peer will never claim.

@@ -19,6 +19,9 @@ func (t *turn) reportReceived(index int, o *output) {
 	}
 	t.reportWrittenOff(index, o)
 	payer := t.payerView(index, o)
+	if payer == PayerRefunded && (o == nil || o.SpentAt == 0) && h.Preimage != nil && (t.peerForgets || t.state.PeerForgets) {
+		payer = PayerUnsure // its silence says nothing of our update_fulfill_htlc
+	}
 	p.Reported = payer == PayerRefunded
 	t.state.Unsure.put(index, payer == PayerUnsure)
 }
@@ -64,14 +67,14 @@ func (t *turn) payerView(index int, o *output) PayerView {
 		return refundedIf(o.TimedOut)
 	case t.acknowledged(index):
 		return PayerPaid
-	case before == PayerRefunded:
+	case before != PayerPaid:
 		return before
-	case before == PayerPaid && (o == nil && t.Height < t.Tip || o != nil && !t.leftUnspent(h, o)):
-		return PayerPaid
-	case t.state.Revealed.has(index) || h.Preimage != nil && !t.disclaimed: // it may have had our claim, or our update_fulfill_htlc
+	case o == nil: // the miners have it, and the peer fails it now
+		return refundedIf(t.Height >= t.Tip)
+	case t.leftUnspent(h, o) && t.state.Revealed.has(index):
 		return PayerUnsure
 	}
-	return PayerRefunded // the peer fails it, whether the miners have it or it lies unspent
+	return refundedIf(t.leftUnspent(h, o)) // the peer fails it as it lies
 }
 
 func refundedIf(refunded bool) PayerView {

@@ -93,6 +93,8 @@ type state struct {
 	Unsure   htlcSet `cbor:"32,keyasint,omitempty"`
 	// NoLoss has the offers that were failed or dismissed beside a payout of their hash, which was another's. It came with format 8.
 	NoLoss htlcSet `cbor:"33,keyasint,omitzero"`
+	// PeerForgets is set by ExpectNoAcknowledgement. It came with format 8.
+	PeerForgets bool `cbor:"34,keyasint,omitzero"`
 	// Testimony is in the order in which it was heard. TakingBack has the short hashes of those whose timeouts we have published.
 	Testimony  []Testimony `cbor:"40,keyasint,omitempty"`
 	TakingBack [][20]byte  `cbor:"41,keyasint,omitempty"`

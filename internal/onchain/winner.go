@@ -56,5 +56,5 @@ func (c *Closer) paysOurSweep(o *output, tx *wire.MsgTx) bool {
 }
 
 func paysAtLeast(out *wire.TxOut, script []byte, amount ln.Sat) bool {
-	return bytes.Equal(out.PkScript, script) && ln.Sat(out.Value) >= amount
+	return len(script) > 0 && bytes.Equal(out.PkScript, script) && ln.Sat(out.Value) >= amount
 }

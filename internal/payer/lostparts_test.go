@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/books"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
@@ -88,7 +89,15 @@ func TestAPaidRelayIsRecordedOnceWhileAnotherRoutingPeerIsAway(t *testing.T) {
 	b := w.restartedBesideAnAbsentPeer(w.phone.Node)
 	b.accept()
 	w.pass(2)
-	earned := w.books(w.hub)[ledger.Forwarding]
+	var earned ln.Msat
+	summary, err := books.Export(source{w.hub}, func(e *ledger.Entry) error {
+		if e.Kind == ledger.Forwarding {
+			earned += e.Channels
+		}
+		return nil
+	})
+	require.NoError(t, err)
+	require.True(t, summary.Reconciled())
 	require.Positive(t, earned)
 	w.hub.Crash()
 	w.settle()

@@ -241,6 +241,10 @@ func (p *payment) checkOutcome() {
 		p.received = true
 		p.checkReversal(invoice)
 	}
+	if status == op.InvoiceUnknown && invoice.Received > 0 && payee.sound() && p.mayBeUnacknowledged() {
+		p.received = true
+		payee.count("invoices that no peer could confirm")
+	}
 	if p.sent {
 		payer.count("payments made")
 	}
@@ -267,6 +271,13 @@ func (p *payment) checkOutcome() {
 	default:
 		p.checkWire(stored.Fee)
 	}
+}
+
+// mayBeUnacknowledged reports whether a close has given a payment to neither end, and the payee's peer cannot say how it counts that.
+func (p *payment) mayBeUnacknowledged() bool {
+	_, out := p.legs()
+	peer := p.to.other().node
+	return (out.fate == burnt || out.fate == unclaimed) && (peer.standard || p.to.node.standard || !peer.sound())
 }
 
 // checkReversal lets only the chain take a claim back, and only from a payee that has an excuse.
