@@ -212,6 +212,9 @@ func (py *Payer) rebook(p *payment) {
 	}
 	// A row of the ledger belongs to the slot that its channel names, and the parts' channels may be in others.
 	here := py.cfg.Slots.OfKey(p.To.Hash[:]).Alias(0)
+	if p.Relay != nil {
+		here = p.ID.Channel
+	}
 	hash := p.To.Hash
 	if p.isRefund() {
 		hash = ln.Hash(p.To.Metadata)
