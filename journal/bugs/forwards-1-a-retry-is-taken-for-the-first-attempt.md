@@ -1,6 +1,6 @@
 # forwards-1: a retry is taken for the first attempt
 
-Open. `TestOpenBugARestoredHubMissesTheRetryOfAForwardInItsBackup` shows it. With real processes the hub lost 40,000 sat in 3 runs of 3.
+Fixed since, with [recorder-3](recorder-3-lost-forwards-were-matched-by-hash.md). With real processes the hub lost 40,000 sat in 3 runs of 3.
 It lost nothing when the backup preceded both attempts, or when the retry came over the same channel.
 
 `Closer.paidOut` counts the outgoing HTLCs of a hash as the largest of three numbers: those in the backup, those that the payee reports, and those that it claims on chain.
