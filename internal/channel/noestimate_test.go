@@ -48,3 +48,28 @@ func TestACloseDoesNotWaitForAServerThatHasNoEstimate(t *testing.T) {
 	tx, _ := w.Chain.Lookup(w.Chain.Mempool()[0])
 	w.Must(tx.Fee > 1000 && tx.Fee < 2000, "it pays 10 sat/vB", tx.Fee)
 }
+
+func TestACoinlessPhoneWithholdsItsCommitmentByTheHighestEstimate(t *testing.T) {
+	for _, name := range []string{"the servers agree", "one says far more", "none has an estimate"} {
+		t.Run(name, func(t *testing.T) {
+			w := rig.New(t, 1)
+			hub, phone := w.Node("hub", rig.Options{Hub: true}), w.Node("phone", rig.Options{Watchful: true})
+			w.Fund([]*rig.Node{hub}, 2*rig.Coin)
+			hubs := w.Open(hub, 5_000_000, 0, phone)[0]
+			held := holdMany(w, hubs, 1, 800_000)[0]
+			hubs.Far.Out.Hold()
+			settling(w, hubs.Far, held)
+			switch name {
+			case "one says far more":
+				phone.Lookout().Dispute(ln.SatPerVByte(150))
+			case "none has an estimate":
+				phone.Lookout().Floating = true
+				phone.Lookout().Guess(true)
+				phone.Lose(rig.Estimating)
+			}
+			asksForClose(w, hubs)
+			w.Advance(2 * time.Minute)
+			rig.Equal(w, "whether it withholds", len(phone.Broadcast) == 0, name != "the servers agree")
+		})
+	}
+}

@@ -164,6 +164,8 @@ type View struct {
 	// Tip is the best height known. Nothing is published, and no fee rises, while Height is below it.
 	Tip     int32
 	FeeRate ln.FeeRate
+	// Dearest is as in chain.Sight.
+	Dearest ln.FeeRate
 	// Hold keeps our commitment unpublished for now. Whatever confirms is still claimed.
 	Hold bool
 	// Unseen says that the mempool has yet to show who spends the Contested outputs at this height. Timeouts

@@ -1,6 +1,7 @@
 package onchain
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -77,5 +78,25 @@ func TestAClaimWithMostOfItsWindowLeftPaysTheEstimate(t *testing.T) {
 	require.Len(t, w.bob.mined(), 2)
 	for _, r := range w.bob.mined() {
 		require.Less(t, r.Fee, (3 * market / 2).Fee(weightOf(r.Tx)))
+	}
+}
+
+func TestAClaimFollowsTheHigherOfTwoEstimatesWithinATwentieth(t *testing.T) {
+	for _, dearest := range []ln.FeeRate{ln.SatPerVByte(40), ln.SatPerVByte(5000)} {
+		t.Run(fmt.Sprint(dearest), func(t *testing.T) {
+			const amount ln.Sat = 200_000
+			w := newWorld(t)
+			w.windowed = true
+			w.alice.offer(amount, 100).reveal()
+			w.bob.watch(w.bob.latest())
+			w.bob.estimate, w.bob.dearest, w.bob.offline = ln.MinFeeRate, dearest, true
+			w.force(w.alice.commitment(1, w.fundings[0]))
+			for range 2 {
+				w.bob.nap(10, ln.SatPerVByte(40), ln.SatPerVByte(40))
+			}
+			w.mine(1)
+			require.Len(t, w.bob.mined(), 1)
+			require.LessOrEqual(t, w.bob.fees(), amount/20)
+		})
 	}
 }

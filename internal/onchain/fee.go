@@ -185,6 +185,10 @@ func (t *turn) raise(q quote, weight ln.Weight) bid {
 	if b.Rate > 0 && t.Height >= b.Height+doubtEstimateAfter && cmp.Or(q.deadline, noDeadline) != noDeadline {
 		rate = max(rate, min(5*b.Rate/4, 2*t.FeeRate, tx.Reaches(max(2*q.limit/cushionShare, q.prepaid))))
 	}
+	// The lower estimate may be the lie. Short of time, or once passed over, a bid follows the higher one, which may cost a twentieth.
+	if t.Dearest > t.FeeRate && cmp.Or(q.deadline, noDeadline) != noDeadline && (q.pressing || b.Rate > 0 && t.Height > b.Height) {
+		rate = max(rate, min(5*t.Dearest/4, tx.Reaches(2*q.limit/cushionShare)))
+	}
 	if rate > b.Rate || voided {
 		b.Rate, b.Height = rate, t.Height
 	}

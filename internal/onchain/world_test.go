@@ -73,6 +73,7 @@ type node struct {
 	lostForwards    []ln.Preimage
 	keepsReserve    bool
 	estimate        ln.FeeRate // zero for the market's
+	dearest         ln.FeeRate
 
 	status   Status
 	outcomes map[uint64]Outcome
@@ -166,7 +167,7 @@ func (n *node) sync() {
 }
 
 func (n *node) act() Result {
-	r := n.closer.Act(View{Height: n.cursor.Height, Tip: n.height(), FeeRate: cmp.Or(n.estimate, n.chain.FeeRate()), Hold: n.hold, KeepsReserve: n.keepsReserve})
+	r := n.closer.Act(View{Height: n.cursor.Height, Tip: n.height(), FeeRate: cmp.Or(n.estimate, n.chain.FeeRate()), Dearest: n.dearest, Hold: n.hold, KeepsReserve: n.keepsReserve})
 	n.younger = append(n.younger, r.Younger...)
 	n.status = r.Status
 	if r.State != nil {

@@ -20,17 +20,28 @@ type excuse struct {
 	// since is when it began to fail.
 	since   time.Time
 	strikes int
+	// throttled says that it is being left alone, at its own request.
+	throttled bool
 }
 
-func (e *excuse) note(err error, connected bool, now time.Time) {
-	if e.since.IsZero() {
+// note takes a failure. online says that the network was up meanwhile.
+func (e *excuse) note(err error, connected, online bool, now time.Time) {
+	timeout, ok := errors.AsType[net.Error](err)
+	silent := ok && timeout.Timeout()
+	if e.since.IsZero() || silent && !online {
 		e.since = now
 	}
-	if timeout, ok := errors.AsType[net.Error](err); ok && timeout.Timeout() || errors.Is(err, errThrottled) {
+	switch e.throttled = errors.Is(err, errThrottled); {
+	case silent && online:
 		e.strikes = maxStrikes
-	} else if connected && now.Sub(e.since) >= redialFor {
+	case e.throttled || connected && now.Sub(e.since) >= redialFor:
 		e.strikes++
 	}
+}
+
+// online reports whether some server has been answering for long enough to show that another's silence is its own.
+func (c *Client) online() bool {
+	return slices.ContainsFunc(c.servers, func(one *server) bool { return one.findings != nil && time.Since(one.heardSince) >= redialFor })
 }
 
 // unheard is the Client's chain.Lookout.Unheard. Any one server may be the only honest one, and the slowest.
@@ -66,5 +77,5 @@ func (c *Client) expects(one *server, now time.Time) bool {
 	if !one.Independent {
 		return one.failure == nil && now.Sub(c.began) < silence
 	}
-	return one.failure == nil || one.excuse.strikes < maxStrikes && (one.session != nil || now.Sub(one.excuse.since) < redialFor)
+	return one.failure == nil || one.excuse.strikes < maxStrikes && (one.session != nil || one.excuse.throttled || now.Sub(one.excuse.since) < redialFor)
 }

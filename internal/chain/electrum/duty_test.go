@@ -197,3 +197,49 @@ func TestALiarDoesNotCoverUpTheHonestServersGap(t *testing.T) {
 		require.Contains(w, w.client.Lookout().Duty(time.Now()), "too long")
 	})
 }
+
+func TestAnOutageOfThePhoneExcusesNoServer(t *testing.T) {
+	inWorld(t, func(w *world) {
+		f, funding := w.watchFunding()
+		cheat := spend(funding, 0, 90_000)
+		require.NoError(w, w.sim.Submit(cheat))
+		w.mine(1)
+		w.cfg.Servers[hubs].Independent, w.cfg.Offline = true, &chain.Offline{After: time.Second}
+		w.fronts[independent].Tell(simchain.Stall)
+		w.fronts[hubs].Tell(simchain.Stall)
+		w.delay(independent, "scripthash", time.Second)
+		w.start()
+		defer w.stop()
+		time.Sleep(silence - 2*time.Second)
+		w.fronts[independent].Tell(simchain.Honest)
+		w.fronts[hubs].Tell(simchain.Hide)
+		f.runUntilOffDuty()
+		f.requireOnly(cheat)
+	})
+}
+
+func TestOneBusyAnswerExcusesNoServer(t *testing.T) {
+	var one server
+	one.Independent, one.failure = true, errThrottled
+	one.excuse.note(errThrottled, true, true, time.Now())
+	require.True(t, new(Client).expects(&one, time.Now().Add(throttledRetry)))
+}
+
+func TestDustDoesNotOutlastAShortRun(t *testing.T) {
+	inWorld(t, func(w *world) {
+		f, funding := w.watchFunding()
+		for range 250 {
+			w.fund(output(0))
+		}
+		w.mine(1)
+		cheat := spend(funding, 0, 90_000)
+		require.NoError(w, w.sim.Submit(cheat))
+		w.mine(1)
+		w.cfg.Servers = w.cfg.Servers[:1]
+		w.delay(independent, "", 300*time.Millisecond)
+		w.start()
+		defer w.stop()
+		require.Less(w, f.runUntilOffDuty(), 10*time.Second)
+		f.requireOnly(cheat)
+	})
+}

@@ -2,6 +2,7 @@ package electrum
 
 import (
 	"slices"
+	"time"
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/ln"
@@ -9,6 +10,13 @@ import (
 
 // rateMemory is the number of blocks after which the last estimate is no better a guess than the one that a node starts with.
 const rateMemory = 144
+
+const (
+	// quotePatience is how long a start or a wake holds payments back for every independent server's estimate.
+	quotePatience = 6 * time.Second
+	// unconfirmedRate, 50 sat/vB, is the most that is believed until they have all given one.
+	unconfirmedRate ln.FeeRate = 12_500
+)
 
 // market is what the Client makes of its servers' estimates.
 type market struct {
@@ -21,10 +29,44 @@ type market struct {
 // readEstimate returns zero if the server has none.
 func (c *conn) readEstimate() (ln.FeeRate, error) {
 	var estimate float64
-	if err := c.batch(newRequest(&estimate, "blockchain.estimatefee", chain.FeeTarget)); err != nil || estimate <= 0 {
-		return 0, err
+	err := c.batch(askEstimate(&estimate))
+	return rateOf(estimate), err
+}
+
+func askEstimate(into *float64) *request {
+	return newRequest(into, "blockchain.estimatefee", chain.FeeTarget)
+}
+
+func rateOf(estimate float64) ln.FeeRate {
+	if estimate <= 0 {
+		return 0
 	}
-	return chain.EstimatedRate(estimate), nil
+	return chain.EstimatedRate(estimate)
+}
+
+// quote is a server's estimate, or zero, with its height then.
+type quote struct {
+	rate   ln.FeeRate
+	height int32
+}
+
+// quoted reports the server's latest. That of its greeting counts until its first pass has ended, which a hub can make slow.
+func (one *server) quoted() (q quote, given bool) {
+	switch {
+	case one.findings != nil:
+		return quote{one.findings.estimate, one.findings.upTo.Height}, true
+	case one.greeting != nil:
+		return *one.greeting, true
+	}
+	return q, false
+}
+
+// awaitsQuote reports whether an independent server has yet to give one, or to fail. The quickest may be the one that lies.
+func (c *Client) awaitsQuote() bool {
+	return c.lookout.Floating && slices.ContainsFunc(c.servers, func(one *server) bool {
+		_, given := one.quoted()
+		return one.Independent && !given && one.failure == nil
+	})
 }
 
 // weighEstimates takes the lower median of all the servers' estimates, within the range of the independent ones.
@@ -35,12 +77,13 @@ func (c *Client) weighEstimates() {
 	}
 	var all, independent []ln.FeeRate
 	for _, one := range c.servers {
-		if one.findings == nil || one.findings.estimate == 0 || c.trails(one) {
+		q, _ := one.quoted()
+		if q.rate == 0 || q.height+chain.FinalDepth <= c.best.tip().Height {
 			continue
 		}
-		all = append(all, one.findings.estimate)
+		all = append(all, q.rate)
 		if one.Independent {
-			independent = append(independent, one.findings.estimate)
+			independent = append(independent, q.rate)
 		}
 	}
 	c.lookout.Guess(len(independent) == 0)
@@ -49,6 +92,9 @@ func (c *Client) weighEstimates() {
 		c.lookout.Dispute(slices.Max(independent))
 		slices.Sort(all)
 		f.rate = min(max(all[(len(all)-1)/2], slices.Min(independent)), slices.Max(independent))
+		if c.awaitsQuote() { // A bid cannot be taken back, and can still be raised.
+			f.rate = min(f.rate, unconfirmedRate)
+		}
 		f.estimatedAt, f.warned = c.best.tip().Height, false
 	case c.best.tip().Height >= f.estimatedAt+rateMemory:
 		f.rate = f.initial

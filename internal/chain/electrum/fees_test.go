@@ -1,7 +1,10 @@
 package electrum
 
 import (
+	"bytes"
+	"net"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -41,4 +44,37 @@ func TestASpikesRateIsForgottenAfterADayWithNoEstimate(t *testing.T) {
 		w.mine(rateMemory + 1)
 		require.Equal(w, ln.SatPerVByte(10), w.client.FeeRate())
 	})
+}
+
+func TestTheQuickestServerDoesNotSetTheRateAlone(t *testing.T) {
+	for _, latency := range []time.Duration{time.Second, 5 * time.Second} {
+		inWorld(t, func(w *world) {
+			w.sim.SetFeeRate(ln.SatPerVByte(60))
+			w.cfg.Servers[hubs].Independent = true
+			// The liar's estimate comes out a hundred times too high.
+			w.link(hubs, func(c net.Conn) net.Conn { return replacing{c, ":0.0006", ":0.0600"} })
+			w.delay(independent, "", latency)
+			w.start()
+			defer w.stop()
+			for range 300 {
+				rate, sight := w.client.FeeRate(), w.sight()
+				require.LessOrEqual(w, rate, ln.SatPerVByte(60))
+				require.True(w, rate == ln.SatPerVByte(60) || sight.Unpriced && (sight.Waking || latency > time.Second))
+				time.Sleep(100 * time.Millisecond)
+			}
+			require.Equal(w, ln.SatPerVByte(6000), w.sight().Dearest)
+		})
+	}
+}
+
+// replacing is a link on which some text arrives as another of the same length.
+type replacing struct {
+	net.Conn
+	from, to string
+}
+
+func (r replacing) Read(into []byte) (int, error) {
+	n, err := r.Conn.Read(into)
+	copy(into, bytes.ReplaceAll(into[:n], []byte(r.from), []byte(r.to)))
+	return n, err
 }

@@ -1,6 +1,7 @@
 package electrum
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -37,6 +38,8 @@ type server struct {
 	// wary says that its histories have overwhelmed a session, so later ones ask for one at a time, and overlong has those that then did.
 	wary     bool
 	overlong map[scriptHash]bool
+	// bulky says the same of its transactions.
+	bulky bool
 	// leanUntil is when its sessions may search for foreign outputs again.
 	leanUntil time.Time
 	// overflowed says that a look into its mempool has been too large, so later ones are only for what the readers watch.
@@ -47,6 +50,9 @@ type server struct {
 	excuse  excuse
 	// findings are those of the session's last pass, or nil.
 	findings *findings
+	// greeting is the session's first quote, and heardSince the end of its first pass.
+	greeting   *quote
+	heardSince time.Time
 	// holding says that a block is waiting for it, and held for how long blocks have lately done so.
 	holding bool
 	held    time.Duration
@@ -136,7 +142,7 @@ func (c *Client) runSession(ctx context.Context, to *server) (subscribed bool, e
 func (c *Client) lose(one *server, err error, dialled time.Time) {
 	c.update(func() {
 		connected := one.session != nil
-		one.session, one.findings = nil, nil
+		one.session, one.findings, one.greeting = nil, nil, nil
 		if errors.Is(err, errWoken) || dialled.Before(c.awake) {
 			return
 		}
@@ -144,7 +150,7 @@ func (c *Client) lose(one *server, err error, dialled time.Time) {
 			c.log.Warn("Electrum server fails; trying again", "server", one.Addr, "error", err)
 		}
 		one.failure = err
-		one.excuse.note(err, connected, time.Now())
+		one.excuse.note(err, connected, c.online(), time.Now())
 	})
 }
 
@@ -153,13 +159,23 @@ func (s *session) greet() error {
 		return err
 	}
 	var genesis chain.Hex
+	var estimate float64
 	tip := new(announcement)
-	if err := s.demand(newRequest(&genesis, "blockchain.block.header", 0), newRequest(tip, subscribeHeaders)); err != nil {
+	first, subscription := newRequest(&genesis, "blockchain.block.header", 0), newRequest(tip, subscribeHeaders)
+	if err := s.batch(first, subscription, askEstimate(&estimate)); err != nil {
+		return err
+	}
+	if err := cmp.Or(first.refusal, subscription.refusal); err != nil {
 		return err
 	}
 	if first := chainhash.DoubleHashH(genesis); first != *s.client.network.GenesisHash {
 		return fmt.Errorf("%w: it does not serve %s; its first block is %v", errWrongNetwork, s.client.network.Name, first)
 	}
+	s.client.update(func() {
+		if s.ctx.Err() == nil {
+			s.server.greeting = &quote{rateOf(estimate), tip.Height}
+		}
+	})
 	s.noticeMu.Lock()
 	defer s.noticeMu.Unlock()
 	if s.tip == nil { // A notification is newer.
@@ -228,6 +244,9 @@ func (c *Client) take(from *session, f findings) {
 		one := from.server
 		if one.failure != nil {
 			c.log.Info("Electrum server is back", "server", one.Addr)
+		}
+		if one.findings == nil {
+			one.heardSince = time.Now()
 		}
 		one.findings, one.failure, one.excuse = &f, nil, excuse{}
 	})

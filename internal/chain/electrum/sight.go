@@ -47,7 +47,7 @@ func (c *Client) noticeSuspension(now time.Time) {
 		if one.session != nil {
 			one.session.end(errWoken)
 		}
-		one.findings, one.failure, one.held, one.excuse = nil, nil, 0, excuse{}
+		one.findings, one.greeting, one.failure, one.held, one.excuse = nil, nil, nil, 0, excuse{}
 		one.redial.Ring()
 	}
 }
@@ -59,13 +59,14 @@ func (c *Client) tellLookout(now time.Time) {
 	c.sighted = slices.ContainsFunc(c.servers, func(one *server) bool {
 		return one.Independent && c.current(one) && c.fault(one) == nil
 	})
-	if !c.sighted {
+	unquoted := c.awaitsQuote()
+	if c.sighted = c.sighted && (!unquoted || now.Sub(c.began) >= quotePatience); !c.sighted {
 		c.lookout.Failed(c.independentFailure())
 		return
 	}
 	report := chain.Report{Height: c.best.Height(), Headers: c.best.Height(), Stamp: c.best.at(c.best.Height()).Timestamp}
 	report.Omission = c.omission()
-	report.Unpriced = c.lookout.Guessing() // A light phone has no blocks to guess from.
+	report.Unpriced = c.lookout.Guessing() || unquoted // A light phone has no blocks to guess from.
 	if c.paced {
 		report.Pace = c.best.pace()
 	}

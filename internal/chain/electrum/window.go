@@ -47,17 +47,18 @@ func (s *session) proveNew(wanted listing, next int32, urgent bool) (until int32
 			first = append(first, tx)
 		}
 	}
+	atOnce := linesAtOnce
 	for done := 0; done < len(first); {
 		// A window has at least one whole block with a transaction for the reader, so that each pass gets it further.
 		if done > 0 && s.bytes > windowBytes && first[done].Height > first[done-1].Height && first[done-1].Height >= next {
 			until = first[done].Height - 1
 			break
 		}
-		some := first[done:min(len(first), done+linesAtOnce)]
+		some := first[done:min(len(first), done+atOnce)]
 		if s.bytes > windowBytes {
 			some = some[:1]
 		}
-		if err := s.hold(some); err != nil {
+		if atOnce, err = s.hold(some); err != nil {
 			return 0, false, err
 		}
 		done += len(some)
@@ -67,27 +68,36 @@ func (s *session) proveNew(wanted listing, next int32, urgent bool) (until int32
 		last = slices.DeleteFunc(last, func(tx chain.Receipt) bool { return tx.Height > until })
 	}
 	slices.SortStableFunc(last, func(a, b chain.Receipt) int { return wanted[a] - wanted[b] })
-	for some := range slices.Chunk(last, linesAtOnce) {
+	for len(last) > 0 {
 		if s.bytes > floodBytes {
 			return until, true, nil
 		}
-		if err := s.hold(some); err != nil {
+		some := last[:min(len(last), atOnce)]
+		if atOnce, err = s.hold(some); err != nil {
 			return 0, false, err
 		}
+		last = last[len(some):]
 	}
 	return until, false, nil
 }
 
-// hold proves transactions, and keeps them.
-func (s *session) hold(wanted []chain.Receipt) error {
+// hold proves transactions, and keeps them. It returns how many to ask for next: more while they are small, or cheap dust would make
+// a pass outlast an app's run. A server's sessions stop doing so once that has brought one too much.
+func (s *session) hold(wanted []chain.Receipt) (atOnce int, err error) {
+	const small, growth, most = 1 << 20, 4, 256
+	before := s.bytes
 	txs, err := s.prove(wanted...)
 	for _, tx := range txs {
 		s.proved[tx.receipt()], s.bytes = tx, s.bytes+tx.size
 	}
 	if s.bytes > maxProvedBytes {
-		return errOversized
+		err = errOversized
 	}
-	return err
+	s.server.bulky = s.server.bulky || errors.Is(err, errOversized)
+	if s.server.bulky || s.bytes-before > small {
+		return linesAtOnce, err
+	}
+	return min(most, growth*len(wanted)), err
 }
 
 // forgetWindow makes room for a reader's next window, once it has read the last.

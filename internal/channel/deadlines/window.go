@@ -20,12 +20,14 @@ func (w *Watch) defersClose(h *commitments.HTLC) bool {
 }
 
 // LacksCoin reports whether our commitment or the HTLC's prepaid claim pays under the market, with no coin to add.
+// Publishing cannot be undone, so that is by the highest estimate, and holds if there is none.
 func (w *Watch) LacksCoin(h *commitments.HTLC) bool {
 	if !w.host.NeedsPrepaid() {
 		return false
 	}
-	p := w.host.Position()
-	return p.Stuck() || p.Underpaid(w.commits.Describe(h)) && !p.Backed()
+	p := *w.host.Position()
+	p.Market = max(p.Market, w.node.Dearest)
+	return p.Stuck() || (w.node.NoEstimate() || p.Underpaid(w.commits.Describe(h))) && !p.Backed()
 }
 
 // ReliesOnWindow reports whether an HTLC would have closed the channel, but for its window.
