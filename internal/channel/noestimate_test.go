@@ -67,6 +67,7 @@ func TestACoinlessPhoneWithholdsItsCommitmentByTheHighestEstimate(t *testing.T) 
 				phone.Lookout().Guess(true)
 				phone.Lose(rig.Estimating)
 			}
+			w.Advance(11 * time.Minute) // until the last estimate has ended
 			asksForClose(w, hubs)
 			w.Advance(2 * time.Minute)
 			rig.Equal(w, "whether it withholds", len(phone.Broadcast) == 0, name != "the servers agree")
