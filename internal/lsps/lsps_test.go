@@ -31,7 +31,7 @@ func TestRequestsAreReadStrictly(t *testing.T) {
 	require.JSONEq(t, buyRequest, string(Ask("a1", Buy, p)))
 
 	for text, want := range map[string]Code{
-		"[]": ParseError, "{} {}": ParseError, buyRequest + "\x00": ParseError, buyRequest + strings.Repeat(" ", maxRequest): ParseError,
+		"[]": ParseError, "{} {}": ParseError, buyRequest + "\x00": ParseError, buyRequest + strings.Repeat(" ", MaxRequest): ParseError,
 		strings.Replace(buyRequest, `"id":"a1",`, "", 1):                 ParseError,
 		strings.Replace(buyRequest, `"42000"`, `42000`, 1):               InvalidParams,
 		strings.Replace(buyRequest, `"promise"`, `"tip":1,"promise"`, 1): InvalidParams,

@@ -12,8 +12,8 @@ import (
 	"unicode/utf8"
 )
 
-// maxRequest is several times the largest that bLIP 52 has. A longer one is refused unread.
-const maxRequest = 4096
+// MaxRequest is several times the largest that bLIP 52 has. A longer one is refused unread.
+const MaxRequest = 4096
 
 // Code is the number of a JSON-RPC error.
 type Code int
@@ -76,7 +76,7 @@ func Ask(id, method string, params any) []byte {
 // ParseRequest returns a refusal, and a Request without an ID, for anything that is not a request.
 func ParseRequest(data []byte) (Request, *Error) {
 	var r Request
-	if len(data) > maxRequest || !utf8.Valid(data) || json.Unmarshal(data, &r) != nil || r.Version != version || r.Method == "" || len(r.ID) == 0 {
+	if len(data) > MaxRequest || !utf8.Valid(data) || json.Unmarshal(data, &r) != nil || r.Version != version || r.Method == "" || len(r.ID) == 0 {
 		return Request{}, &Error{Code: ParseError, Message: "parse error"}
 	}
 	return r, nil

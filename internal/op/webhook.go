@@ -18,7 +18,8 @@ type Webhook struct {
 	// Lease is a fencing token. It changes with each leader of the control group, whose machine does the posting.
 	Lease    uint64          `cbor:"6,keyasint,omitzero"`
 	Progress WebhookProgress `cbor:"7,keyasint"`
-	// Issuer stands for the admin token that last created it, as in a Token. It is zero before format 8, and for an app's own node.
+	// Issuer stands for the admin token that last created it, as in a Token. It is zero for an app's own node, and until
+	// its sender adopts one that is from before format 8 or a restore.
 	Issuer uint64 `cbor:"8,keyasint,omitzero"`
 }
 
@@ -57,13 +58,24 @@ type AdvanceWebhook struct {
 	Progress WebhookProgress `cbor:"3,keyasint"`
 }
 
+// AdoptWebhook gives an Issuer to a webhook that has none. It answers Done, and needs format 8.
+type AdoptWebhook struct {
+	Name   string `cbor:"1,keyasint"`
+	Lease  uint64 `cbor:"2,keyasint"`
+	Issuer uint64 `cbor:"3,keyasint"`
+}
+
+// WebhookRotated is in the Failure of a webhook whose Issuer is no admin token any more.
+const WebhookRotated = "the admin token that created it has been rotated; create it again to go on, or delete it"
+
 func init() {
 	codec.Register(codec.Messages{
-		600: &Webhook{},
-		601: &CreateWebhook{},
-		602: &DeleteWebhook{},
-		603: &GetWebhooks{},
-		604: &Webhooks{},
-		605: &AdvanceWebhook{},
+		600:  &Webhook{},
+		601:  &CreateWebhook{},
+		602:  &DeleteWebhook{},
+		603:  &GetWebhooks{},
+		604:  &Webhooks{},
+		605:  &AdvanceWebhook{},
+		1582: &AdoptWebhook{},
 	})
 }

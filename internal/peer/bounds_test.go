@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/lnwire"
@@ -139,4 +140,17 @@ func TestARelayCountsAgainstTheBoundOnSockets(t *testing.T) {
 	c.say(standardInit())
 	c.hungUp()
 	require.Empty(t, leader.events)
+}
+
+func TestAStrangerWhoseMessageIsLargeOnceDecodedGoesWhenMuchIsWaiting(t *testing.T) {
+	t.Parallel()
+	hub := start(t, hubKey)
+	c := hub.visit(phoneKey)
+	link := next[Up](hub).Link.(*session)
+	link.m.unread.Add(int64(link.m.cfg.Limits.AllInput) + 2*mostExcess)
+	c.say(&lnwire.AskHeight{})
+	next[Received](hub).Done()
+	c.say(&lnwire.TxSignatures{Witnesses: []wire.TxWitness{make(wire.TxWitness, 10_000)}})
+	next[Down](hub)
+	require.ErrorIs(t, link.reason, errTooMuchInput)
 }

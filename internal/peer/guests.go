@@ -96,6 +96,7 @@ func (m *Manager) noteStanding(socket net.Conn, link *session, stranger bool) (n
 
 // noteStanding also tells the machine that relays the peer, whose sockets are at stake too.
 func (s *session) noteStanding(stranger bool) {
+	s.vouched.Store(!stranger)
 	if s.m.noteStanding(s.socket, s, stranger) && s.conn.relayed {
 		s.mu.Lock()
 		defer s.mu.Unlock()

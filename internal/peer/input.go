@@ -46,6 +46,9 @@ func (s *session) read() {
 		in := input{delivery: s.newDelivery()}
 		err := s.gather(&in)
 		s.conn.Rest()
+		if s.crowdsInput(&in) {
+			in.Messages, in.answers, err = nil, false, errTooMuchInput
+		}
 		open, over := s.account(&in)
 		if open && (len(in.Messages) > 0 || in.answers) {
 			s.deliver(s.peer, &in.Received)
@@ -126,6 +129,17 @@ func (m *Manager) inputLimit() int {
 	}
 	return m.cfg.Limits.UnreadInput
 }
+
+var errTooMuchInput = errors.New("strangers have too much input waiting")
+
+// crowdsInput reports whether a stranger must go rather than wait. One message can hold megabytes once it is decoded,
+// so far past the bound on all links, each may have only its small share.
+func (s *session) crowdsInput(in *input) bool {
+	return in.size > 0 && !s.vouched.Load() && s.m.unread.Load() > int64(s.m.cfg.Limits.AllInput)+mostExcess && in.size > s.m.inputLimit()
+}
+
+// mostExcess is how far that is.
+const mostExcess = 96 << 20
 
 // held reports whether reading must wait. The caller holds mu.
 func (s *session) held(now time.Time) bool {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"harborlane.example/spliced/internal/ln"
@@ -19,6 +20,8 @@ var (
 
 // session implements Link. While idle it has one timer, and no goroutine or buffer.
 type session struct {
+	// vouched says that its shard knows the peer for no stranger.
+	vouched atomic.Bool
 	deliver func(peer ln.NodeID, event any)
 	peer    ln.NodeID
 	dialled bool

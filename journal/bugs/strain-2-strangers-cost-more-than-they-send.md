@@ -10,6 +10,6 @@
 
 **A first version was not enough.** On a busy host the case of LSPS requests still showed a gap of 8 s. The strangers' whole credit was read in one step, and JSON cost nearly its price. A step now reads 20 ms of strangers' work, and JSON is four times dearer (`TestAStrangersCreditIsNotSpentInOneStep`).
 
-**Cost.** A message that is not about a funded channel is encoded once more, to measure it. In a flood, a customer that sends such a message waits for one turn of the crowd. The shared bound is for a shard, so a machine's is that times the shards that it leads. Each new connection gets one message before it waits, and only the limits on handshakes bound those.
+**Cost.** A message that is not about a funded channel is encoded once more, to measure it. The shared bound is for a shard, so a machine's is that times the shards that it leads. [gate-1](gate-1-a-crowds-debt-stops-customers.md) has what this version got wrong.
 
 **Tests.** `TestAnUpdateForNoIDChangesNoChannel`, `TestEveryMessageThatCostsAStrangerNothingIsPaced`, `TestACrowdOfStrangersSharesOnePace` and `TestConnectingAgainAndAgainWithUnfundedChannelsIsPaced` all fail without the fix. `TestNoTypeOfMessageIsFreeForAStranger` repeats a blank message of every type, so a new one cannot be free by default.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -47,7 +48,7 @@ func audited(v *visit, n *node.Node, method string, request proto.Message) *audi
 	}
 	return &auditedCall{node: n, request: request, AuditRecord: op.AuditRecord{
 		ID: rand.Uint64(), At: n.AuditDate(), Machine: n.Machine(), Caller: v.caller,
-		Token: string(v.grant.scope), Method: method, Request: describeFields(request.ProtoReflect()),
+		Token: string(v.grant.scope), Method: method, Request: withoutQuery(method, describeFields(request.ProtoReflect())),
 	}}
 }
 
@@ -100,6 +101,16 @@ func (c *auditedCall) end(ctx context.Context, answer any, failure *op.Error, lo
 		defer cancel()
 		_ = c.node.AuditSpool().Flush(ctx) // The spool goes on trying.
 	}
+}
+
+var quotedQuery = regexp.MustCompile(`\?(?:[^"\\]|\\.)*"`)
+
+// withoutQuery hides the secret that a webhook's URL may have there. The records of 0.4.0 have it stored.
+func withoutQuery(method, request string) string {
+	if method != "CreateWebhook" {
+		return request
+	}
+	return quotedQuery.ReplaceAllString(request, `?..."`)
 }
 
 // unrecordedFields are secret, or say nothing about what was asked.
@@ -180,7 +191,7 @@ func (s *service) ListAuditLog(ctx context.Context, r *pb.ListAuditLogRequest) (
 		return s.node.AuditLog(ctx, strings.TrimSpace(r.TokenName), page)
 	}, func(r *op.AuditRecord) *pb.AuditRecord {
 		return &pb.AuditRecord{
-			At: timestamp(r.At), TokenName: r.Token, Method: r.Method, Request: r.Request, Outcome: string(r.Outcome),
+			At: timestamp(r.At), TokenName: r.Token, Method: r.Method, Request: withoutQuery(r.Method, r.Request), Outcome: string(r.Outcome),
 			CostMsat: int64(r.Cost), Reference: r.Reference, Machine: int32(r.Machine), Caller: r.Caller,
 		}
 	})

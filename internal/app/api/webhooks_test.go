@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/op"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
@@ -31,6 +32,22 @@ func TestAWebhookStopsWithTheAdminTokenThatMadeIt(t *testing.T) {
 	seen, err := NewClient(url, unlimitedToken(t, admin, "reader", "read-only"), nil).GetWebhooks(ctx, &pb.GetWebhooksRequest{})
 	require.NoError(t, err)
 	require.NotContains(t, seen.Webhooks[0].Url, "secret")
+	log, err := admin.ListAuditLog(ctx, &pb.ListAuditLogRequest{})
+	require.NoError(t, err)
+	require.Contains(t, log.String(), "127.0.0.1:1/?")
+	require.NotContains(t, log.String(), "key=secret")
+}
+
+func TestAWebhookWithNoIssuerIsAdoptedByTheOlderAdminToken(t *testing.T) {
+	const old = "the-old-admin-token"
+	_, n := startHub(t)
+	_, err := n.CreateWebhook(t.Context(), &op.Webhook{Name: "books", URL: "http://127.0.0.1:1/", Events: []string{"wake"}})
+	require.NoError(t, err)
+	go DeliverWebhooks(t.Context(), n, token, old)
+	require.Eventually(t, func() bool {
+		all, err := n.GetWebhooks(t.Context(), &op.GetWebhooks{})
+		return err == nil && all.Webhooks[0].Issuer == issuer(old).id()
+	}, time.Minute, 20*time.Millisecond)
 }
 
 func TestABackupIsRecorded(t *testing.T) {

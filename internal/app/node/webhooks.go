@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"harborlane.example/spliced/internal/app/webhook"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/op"
 )
@@ -64,11 +66,16 @@ type webhookSource struct {
 	body    WebhookBody
 }
 
-var errRotated = errors.New("the admin token that created it has been rotated; create it again to go on, or delete it")
+var errRotated = errors.New(op.WebhookRotated)
 
 func (s webhookSource) Follow(ctx context.Context, w *op.Webhook, cursor []byte, deliver func([]webhook.Message, []byte) error) error {
 	if w.Issuer != 0 && len(s.issuers) > 0 && !slices.Contains(s.issuers, w.Issuer) {
 		return errRotated
+	}
+	if w.Issuer == 0 && len(s.issuers) > 0 {
+		ctx, stop := context.WithCancel(ctx)
+		defer stop()
+		go s.adopt(ctx, w)
 	}
 	// The stream's other readers may deliver once more after a failure, with a cursor that is past the events which failed.
 	var failure error
@@ -82,6 +89,23 @@ func (s webhookSource) Follow(ctx context.Context, w *op.Webhook, cursor []byte,
 		}
 		return failure
 	})
+}
+
+// adopt has a webhook end with the oldest admin token, which may have read its secret, once the format allows.
+func (s webhookSource) adopt(ctx context.Context, w *op.Webhook) {
+	r := &op.AdoptWebhook{Name: w.Name, Lease: w.Lease, Issuer: s.issuers[len(s.issuers)-1]}
+	for {
+		if format.Active() >= 8 {
+			if _, err := call[op.Done](ctx, s.node, group.Control, r); err == nil {
+				return
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(100 * time.Millisecond):
+		}
+	}
 }
 
 func (s webhookSource) messages(w *op.Webhook, events []Event) (messages []webhook.Message, _ error) {

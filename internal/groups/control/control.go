@@ -143,6 +143,7 @@ func Start(cfg Config) group.Start {
 		c.tokens = tokens.Open(env)
 		c.webhooks = webhooks.Open(env, c.AssignWebhooks)
 		if c.trust.RolledBack {
+			c.webhooks.Restored()
 			c.provedStale()
 		}
 		c.upgrades = upgrade.Open(env, c.moves.Open, cfg.CompleteUpgrade)

@@ -159,7 +159,7 @@ func TestNoTypeOfMessageIsFreeForAStranger(t *testing.T) {
 	w, hub, _ := rig.Star(t, 1, 1, rig.Options{Shards: 1})
 	shard, all := hub.ShardOf(hub.ID[:]), blanks()
 	w.Must(len(all) > 60, "most types are tried", len(all))
-	mostOfItsCredit := slices.Repeat([]lnwire.Message{&lnwire.LSPS{JSON: make([]byte, 61_000)}}, 8)
+	mostOfItsCredit := slices.Repeat([]lnwire.Message{&lnwire.LSPS{JSON: make([]byte, 4000)}}, 122)
 	for _, m := range all {
 		stranger := w.Node(m.Type().String(), rig.Options{})
 		x := w.Connect(stranger, hub)
@@ -175,4 +175,25 @@ func TestNoTypeOfMessageIsFreeForAStranger(t *testing.T) {
 		w.Must(len(shard.Keys("")) <= rows, "it has no row stored", m.Type())
 		x.Cut()
 	}
+}
+
+func TestTheDebtOfStrangersHoldsUpNoCustomer(t *testing.T) {
+	t.Parallel()
+	w, hub, phones := rig.Star(t, 1, 2, rig.Options{Shards: 1})
+	var lanes []*rig.Lane
+	for i := range 12 {
+		stranger := w.Node(fmt.Sprint("stranger", i), rig.Options{})
+		x := w.Connect(stranger, hub)
+		w.Run()
+		x.From(hub).Hold()
+		lanes = append(lanes, x.From(stranger))
+	}
+	for _, lane := range lanes {
+		lane.Slip(slices.Repeat([]lnwire.Message{&lnwire.LSPS{JSON: make([]byte, 4000)}}, 200)...)
+	}
+	w.Run()
+	phones[0].Wire.Reconnect()
+	w.Run()
+	phones[0].Out.Slip(&lnwire.AskHeight{})
+	phones[0].Pay(phones[1], some).Succeeds()
 }

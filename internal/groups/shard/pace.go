@@ -5,6 +5,7 @@ import (
 
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/lsps"
 )
 
 // Some messages cost us far more than their sender, and can be sent again without end. A peer pays for those in
@@ -55,14 +56,18 @@ func (p *pace) owes(now time.Time) bool { return p.until.After(now) && p.until.S
 
 // resting reports whether a peer's messages wait, for its own debt or for its turn among the others.
 func (r *remote) resting(now time.Time) bool {
-	return r.pace.owes(now) || r.turn.After(now) && r.turn.Sub(now) <= mostCrowdDebt
+	return r.pace.owes(now) || !r.customer() && r.turn.After(now) && r.turn.Sub(now) <= mostCrowdDebt
 }
 
 // charge has a peer pay for work that takes no funded channel to cause. Node ids are free, so all such work on a
 // shard also has one pace. Once that is in debt, those that add to it are read in turn, a message at a time.
+// A customer has only its own pace, or strangers could hold up its payments.
 func (s *host) charge(r *remote, price time.Duration) {
 	now := s.shared.Now
 	r.pace.charge(now, price)
+	if r.customer() {
+		return
+	}
 	s.charged += price
 	debt := s.crowdUntil.Sub(now)
 	if debt > mostCrowdDebt { // The clock has gone back.
@@ -73,6 +78,9 @@ func (s *host) charge(r *remote, price time.Duration) {
 		r.turn = s.crowdUntil
 	}
 }
+
+// customer reports whether we dial a peer, or it has a channel that cost something.
+func (r *remote) customer() bool { return r.vouched || r.cameFunded }
 
 // visit touches a channel for a message that may be about any number of them.
 func (s *host) visit(e *entry) {
@@ -86,7 +94,7 @@ func (e *entry) free() bool { return !e.Opener && !e.Recovers() && e.Opening.Unf
 // affords reports whether this Step reads a peer's next message, and charges for it if so. Every message has a
 // price, but for those about a funded channel and those that go with a customer's payments.
 func (s *shard) affords(r *remote, message lnwire.Message) bool {
-	if r.resting(s.shared.Now) || r.payer.waiting != nil || s.charged >= stepPrice && !r.vouched {
+	if r.resting(s.shared.Now) || r.payer.waiting != nil || s.charged >= stepPrice && !r.customer() {
 		return false
 	}
 	var e *entry
@@ -125,7 +133,7 @@ func goesWithPayments(m lnwire.Message) bool {
 
 func (s *shard) priceOf(r *remote, m lnwire.Message) time.Duration {
 	perByte := readPrice
-	if _, isJSON := m.(*lnwire.LSPS); isJSON {
+	if m, isJSON := m.(*lnwire.LSPS); isJSON && len(m.JSON) <= lsps.MaxRequest { // A longer one is refused unread.
 		perByte = jsonPrice
 	}
 	s.encoded = lnwire.Encode(s.encoded[:0], m)

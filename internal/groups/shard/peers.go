@@ -51,6 +51,8 @@ type remote struct {
 	unanswered []*lnwire.ChannelReestablish
 	// turn is when it may go on, after adding to the debt that all peers share.
 	turn time.Time
+	// cameFunded says that it was a customer when it connected.
+	cameFunded bool
 	// lines paces what it has us log. It is nil until the first.
 	lines *rate.Limiter
 	presence
@@ -113,7 +115,8 @@ func (s *shard) up(link peer.Link, dialled string) {
 		s.hangUp(r)
 	}
 	r := s.pager.enter(link.Peer())
-	if r.resting(s.shared.Now) && len(r.addrs) == 0 && !slices.ContainsFunc(r.channels, func(e *entry) bool { return !e.free() }) {
+	r.vouched, r.cameFunded = false, len(r.addrs) > 0 || slices.ContainsFunc(r.channels, func(e *entry) bool { return !e.free() && !e.Closed() })
+	if r.resting(s.shared.Now) && !r.cameFunded && len(r.channels) > 0 {
 		s.turnAway(link) // A connection is work for each channel, and cannot be left unread.
 		return
 	}
@@ -121,7 +124,8 @@ func (s *shard) up(link peer.Link, dialled string) {
 	s.admitter.connect(r)
 	// A deposed leader's channel_reestablish would be out of date, and could close the channel.
 	s.env.Fence()
-	r.disowned, r.lostUse, r.unanswered, r.vouched = 0, false, nil, false
+	r.disowned, r.lostUse, r.unanswered = 0, false, nil
+	r.turn = s.crowdUntil // A stranger that hangs up after one message then adds to no debt.
 	if len(r.addrs) > 0 {
 		s.vouch(r)
 	}

@@ -3,6 +3,7 @@ package webhooks
 
 import (
 	"slices"
+	"strings"
 
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
@@ -33,6 +34,20 @@ func Open(env group.Env, assign func([]op.Webhook)) *Registry {
 	return r
 }
 
+// Restored lets the restored node's new admin token adopt the webhooks, but for those that a rotation had stopped.
+func (r *Registry) Restored() {
+	hooks := r.all()
+	for _, w := range hooks {
+		if !strings.Contains(w.Progress.Failure, op.WebhookRotated) {
+			w.Issuer, w.Lease = 0, r.env.Rand().Uint64()
+			r.save(&w)
+		}
+	}
+	if len(hooks) > 0 {
+		r.announce()
+	}
+}
+
 // Call reports whether a call was the Registry's to answer.
 func (r *Registry) Call(call *group.Call) bool {
 	switch q := call.Request.(type) {
@@ -44,6 +59,12 @@ func (r *Registry) Call(call *group.Call) bool {
 		call.Reply(&op.Webhooks{Webhooks: r.all()})
 	case *op.AdvanceWebhook:
 		call.Reply(r.advance(q))
+	case *op.AdoptWebhook:
+		if w := r.load(q.Name); w != nil && w.Lease == q.Lease && w.Issuer == 0 {
+			w.Issuer = q.Issuer
+			r.save(w)
+		}
+		call.Reply(&op.Done{})
 	default:
 		return false
 	}

@@ -65,6 +65,9 @@ func (w *network) addFlows(all map[ln.Hash]*flows, hub *end) {
 			if all[u.hash] == nil {
 				all[u.hash] = &flows{refunded: peer.node}
 			}
+			if to := all[u.hash].refunded; to != nil && (side != hub.side || to != peer.node) {
+				w.fail("%v has an HTLC for %v, which no client has ordered and which is no refund", hub, u.hash)
+			}
 			if side == hub.side {
 				return &all[u.hash].out
 			}

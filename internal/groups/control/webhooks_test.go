@@ -1,0 +1,20 @@
+package control_test
+
+import (
+	"testing"
+
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/op"
+)
+
+func TestARestoreFreesTheWebhooksThatNoRotationHadStopped(t *testing.T) {
+	w, hub, _ := rig.Star(t, 1, 1, rig.Options{})
+	for name, failure := range map[string]string{"running": "", "stopped": op.WebhookRotated} {
+		hub.Control().Ask(&op.CreateWebhook{Webhook: op.Webhook{Name: name, Issuer: 7, Progress: op.WebhookProgress{Failure: failure}}})
+	}
+	w.Run()
+	hub.RollBack(hub.Backup())
+	w.Heal()
+	hooks := hub.Control().Ask(&op.GetWebhooks{}).(*op.Webhooks).Webhooks
+	rig.Equal(w, "issuers", [2]uint64{hooks[0].Issuer, hooks[1].Issuer}, [2]uint64{0, 7})
+}
