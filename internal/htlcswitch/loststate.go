@@ -112,6 +112,9 @@ func (r *review) until() time.Time {
 // Outdated says that a peer or the chain has proved the disk old.
 func (sw *Switch) Outdated() { sw.beginReview() }
 
+// MayBeOutdated has every shard review its statuses, on evidence that a peer could have forged.
+func (sw *Switch) MayBeOutdated() { sw.tellAll(&outdated{}) }
+
 // Proofs changes with each run in which the disk has proved old, and is zero if it never has.
 func (sw *Switch) Proofs() uint64 {
 	if sw.review == nil {

@@ -64,3 +64,37 @@ func TestTheWaitForALostChannelEndsWithItsCooperativeClose(t *testing.T) {
 	w.Mine(6)
 	require.Zero(t, w.doubts(w.payee.Node)&op.DoubtOpen)
 }
+
+func halted(n *rig.Node) bool { return n.Control().Ask(&op.GetRecovery{}).(*op.Recovery).Halted }
+
+func TestOnlyAYoungerChannelOfOurOwnFundingHalts(t *testing.T) {
+	t.Parallel()
+	for _, ours := range []bool{true, false} {
+		w := newPhoneTown(t)
+		old := w.payee.Backup()
+		if ours {
+			w.Open(w.payee.Node, rig.Capacity/2, 0, w.hub)
+		} else {
+			w.Open(w.hub, rig.Capacity/2, stake.Msat(), w.payee.Node)
+		}
+		w.payee.Restore(old)
+		w.Heal()
+		w.Mine(2)
+		require.Len(t, recovered(w.payee.Node), 1)
+		require.Equal(t, ours, halted(w.payee.Node))
+	}
+}
+
+func TestALateCloseHaltsNoNodeFromTheSeed(t *testing.T) {
+	t.Parallel()
+	w := newPhoneTown(t)
+	w.Open(w.payee.Node, rig.Capacity/2, 0, w.hub)
+	w.payee.RestoreSeed(1)
+	w.Mine(1)
+	w.payee.SetBirth(0)
+	w.payee.Crash()
+	w.Heal()
+	w.Mine(2)
+	require.Len(t, recovered(w.payee.Node), 2)
+	require.False(t, halted(w.payee.Node))
+}

@@ -23,6 +23,8 @@ type Guard struct {
 	Process uint64 `cbor:"10,keyasint,omitzero"`
 	// Testified says that the node has been given this channel's Proof.
 	Testified bool `cbor:"11,keyasint,omitzero"`
+	// Agreed is the last epoch in which the peer agreed, if that came after a Proof. A later state is then that of a further restore.
+	Agreed uint64 `cbor:"12,keyasint,omitzero"`
 
 	trust   *Trust
 	witness witness
@@ -128,6 +130,9 @@ func (g *Guard) Hear(word Word, blind bool) (confirmed bool) {
 		return false
 	}
 	g.witness, g.AskUntil = min(g.witness, thePeer), 0
+	if g.MayHaveForked() && g.trust.Alone && g.trust.proofs != 0 {
+		g.Agreed = g.trust.Epoch()
+	}
 	if g.MayHaveForked() && g.trust.span() != 0 {
 		g.Confirmed = g.trust.span()
 	}

@@ -21,5 +21,5 @@ func (t *Trust) Obey(p Proof) bool {
 // Testify returns the Proof of a channel that has turned out to have had a later state. Each channel gives one at most.
 func (g *Guard) Testify(t *Trust) (p Proof, first bool) {
 	first, g.Testified = !g.Testified, true
-	return Proof{Unexplained: g.Epoch == t.Epoch()}, first
+	return Proof{Unexplained: g.Epoch == t.Epoch() || t.proofs != 0 && (g.Agreed == t.Epoch() || !t.Alone && g.Confirmed == t.Epoch())}, first
 }

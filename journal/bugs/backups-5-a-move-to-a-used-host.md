@@ -7,8 +7,8 @@ and one start without `records/HISTORY` (replicas-9). A copy from before a lone 
 
 **Cause.** Positions order a directory and a mark only within a lineage. `history.judge` answered "stale" for any other.
 
-**Fix.** A directory now keeps the date at which it last served, in `records/SERVED`. If that is after the mark was last written, and the directory has never met the mark's lineage, the mark counts as missing.
-A true backup stopped before the mark did, so it is still stale. No date outweighs a position, and a date in the future counts for nothing. For a directory of 0.3.0 the date is the end of a run that its files prove.
+**Fix.** A directory now keeps the times in which its lineages were in service, in `records/SERVED`. A known restore covers all earlier time. If the mark was last written within one of those, and the directory has never met the mark's lineage, the mark counts as missing.
+A true backup has a gap there, so it is still stale. No date outweighs a position, and a date in the future counts for nothing. For a directory of 0.3.0 the date is the end of a run that its files prove.
 
 `SERVED` also shows that `HISTORY` once existed, so a directory without that is refused. A single machine that is stale by the mark of a cluster is refused until it is declared stale.
 
@@ -18,6 +18,6 @@ A true backup stopped before the mark did, so it is still stale. No date outweig
 
 **What was rejected.** Counting every unknown lineage as a move, which would excuse a backup from before a move. Holding the node for the operator, which adds a step to a documented move.
 
-**A wrong turn.** The first fix took 0.3.0's date only from files that had never been copied. On the real programs fringe-2 still showed, since going back means putting a copy back.
+**Wrong turns.** The first fix kept only the last date of service. The model that attacked it tried a backup out under another `state_dir`, after which it passed for a move, and paid twice (disks-2). The first fix also took 0.3.0's date only from files that had never been copied. On the real programs fringe-2 still showed, since going back means putting a copy back.
 
 **What remains.** A rehearsal that ran after the real node's last stop looks just like a later run of the node, and its mark must be deleted. A directory that 0.4.0 last ran on has no date until it has served once.

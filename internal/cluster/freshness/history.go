@@ -43,7 +43,7 @@ const (
 )
 
 // judge compares the end of the log with the mark, which is zero if the host has none.
-// outlasted says that the directory has served since the mark was last written.
+// outlasted says that the directory was in service when the mark was last written.
 func (h *history) judge(end wal.Position, mark *record, outlasted bool) verdict {
 	reaches := func(p point) bool { return p.Lineage != 0 && p.Lineage == h.Lineage && !end.Before(p.End) }
 	displaced := reaches(mark.superseded) || mark.superseded.Lineage != 0 && mark.Lineage != h.Lineage && h.accountsFor(mark.superseded)

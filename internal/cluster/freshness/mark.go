@@ -1,7 +1,7 @@
 // Package freshness finds out whether a data directory is stale, that is, restored from a backup or snapshot.
 //
 // No disk can show that it is old, so a machine records how far its log has got in a mark outside the directory. A mark
-// that is ahead of the log, or that another copy wrote after this one last served, proves the directory stale. A missing mark is
+// that is ahead of the log, or that another copy wrote while this one was out of service, proves the directory stale. A missing mark is
 // only a sign of a restore. A mark that matches proves nothing, since a snapshot of the whole host has one.
 //
 // The mark is always written after what it speaks of is durable, so no crash can make a sound directory look stale.
@@ -72,6 +72,9 @@ type Mark struct {
 	written time.Time
 	// saving is held while a file of the directory is changed.
 	saving sync.Mutex
+	served served
+	// lineage is the directory's.
+	lineage uint64
 
 	mu      sync.Mutex
 	log     *slog.Logger
@@ -100,7 +103,7 @@ func Open(cfg Config, dir *store.Directory, end wal.Position) (*Mark, error) {
 		return nil, err
 	}
 	cfg.KnownStale = cfg.KnownStale || declared
-	m := &Mark{log: cfg.Log, dir: dir}
+	m := &Mark{log: cfg.Log, dir: dir, served: last}
 	if err := m.open(cfg); err != nil {
 		m.fail(err)
 	}
@@ -179,6 +182,10 @@ func (m *Mark) reconcile(cfg Config, h *history, end wal.Position, outlasted boo
 		if err := dir.Save(historyFile, h); err != nil {
 			return err
 		}
+	}
+	m.lineage = h.Lineage
+	if excused || byThisMark || cfg.KnownStale { // It knows that it lacks what came before, so no earlier mark is news.
+		m.extend(time.Time{})
 	}
 	// A cluster's empty directory may join some groups and wait in others, for which the disk that it stands in for is still current.
 	if byThisMark || cfg.Unused && m.last.Lineage != h.Lineage && m.last.Lineage != 0 {

@@ -1,44 +1,65 @@
 package freshness
 
 import (
+	"slices"
 	"time"
 
 	"harborlane.example/spliced/internal/cluster/store"
 )
 
-// servedFile is in the data directory, and so is restored with it.
-const servedFile = "SERVED"
+const (
+	// servedFile is in the data directory, and so is restored with it.
+	servedFile = "SERVED"
+	maxSpans   = 100
+	// clockSlack is how far one host's clock may be ahead of the next one's.
+	clockSlack = 10 * time.Minute
+)
 
-// served says when the node was last in service on a directory. It orders that directory and a mark of a lineage that it has
-// never met, which positions cannot. A backup stopped before the mark did. A directory that served on after it was preferred to it.
+// served orders a directory and a mark of a lineage that it has never met, which positions cannot. A mark that was last written within one
+// of the spans was left by a trial beside this directory, or by a node that this one is known to have been restored from.
+// A backup has a gap there, even if it has been tried out since.
 type served struct {
-	At time.Time
-	// HasHistory says that the directory had its historyFile by then, so that the lack of it is damage.
+	Spans []span
+	// HasHistory says that the directory has had its historyFile, so that the lack of it is damage.
 	HasHistory bool
 }
 
-// outlasts reports whether the directory served after a mark was last written. A date from a clock that was fast counts for nothing.
-func (s served) outlasts(written time.Time) bool {
-	return !written.IsZero() && s.At.After(written) && !s.At.After(time.Now().Add(clockSlack))
+// span is the time in which a lineage was in service. One with no From stands for all that came before a known restore.
+type span struct {
+	Lineage  uint64
+	From, To time.Time
 }
 
-// clockSlack is how far one host's clock may be ahead of the next one's.
-const clockSlack = 10 * time.Minute
+// outlasts reports whether a mark was last written within a span. A date from a clock that was fast counts for nothing.
+func (s served) outlasts(written time.Time) bool {
+	latest := time.Now().Add(clockSlack)
+	return slices.ContainsFunc(s.Spans, func(p span) bool { return written.After(p.From) && written.Before(p.To) && p.To.Before(latest) })
+}
 
-// NoteEarlierRelease records when a release that kept no mark last ran on these very files.
-func NoteEarlierRelease(dir *store.Directory, at time.Time) error {
-	return dir.Save(servedFile, served{At: at})
+// Succeed records that a directory which has no history yet takes the place of all that ran before a time. It is a restored backup
+// that is labelled as one, or has been run until then by a release that kept no mark.
+func Succeed(dir *store.Directory, at time.Time) error {
+	return dir.Save(servedFile, served{Spans: []span{{To: at}}})
 }
 
 // NoteService records that the node is in service on this directory now, unless it has served nobody yet.
-// A failure only leaves an earlier date, which errs toward stale.
 func (m *Mark) NoteService() {
+	if !m.idle.Load() {
+		m.extend(time.Now())
+	}
+}
+
+// extend brings the lineage's span up to now, or begins it. A failure only leaves it shorter, which errs toward stale.
+func (m *Mark) extend(from time.Time) {
 	m.saving.Lock()
 	defer m.saving.Unlock()
-	if m.idle.Load() {
-		return
+	spans := m.served.Spans
+	if n := len(spans); n == 0 || spans[n-1].Lineage != m.lineage {
+		spans = append(spans[max(0, n+1-maxSpans):], span{Lineage: m.lineage, From: from})
 	}
-	if err := m.dir.Save(servedFile, served{At: time.Now(), HasHistory: true}); err != nil {
+	spans[len(spans)-1].To = time.Now()
+	m.served = served{Spans: spans, HasHistory: true}
+	if err := m.dir.Save(servedFile, m.served); err != nil {
 		m.log.Warn("cannot note in the data directory that it is in service", "error", err)
 	}
 }

@@ -23,7 +23,7 @@ func realState(t *testing.T) func(*freshness.Config) {
 // tick outlasts the coarse clock that dates files.
 func tick() { time.Sleep(30 * time.Millisecond) }
 
-func TestAnUnknownMarkAccusesOnlyADirectoryThatHasNotServedSince(t *testing.T) {
+func TestAnUnknownMarkAccusesOnlyADirectoryThatWasOutOfServiceThen(t *testing.T) {
 	run := func(data *vfs.MemFS, state func(*freshness.Config)) freshness.Findings {
 		tick()
 		return start(t, data, nil, state).finish()
@@ -39,6 +39,10 @@ func TestAnUnknownMarkAccusesOnlyADirectoryThatHasNotServedSince(t *testing.T) {
 	require.NotZero(t, found.Missing)
 	require.NotZero(t, run(durable(backup), standby).Stale, "a backup from before the move")
 
+	tried := durable(backup)
+	run(tried, realState(t))
+	require.NotZero(t, run(tried, standby).Stale, "nor does a trial of that backup excuse it")
+
 	elsewhere := durable(backup)
 	run(elsewhere, realState(t))
 	require.NotZero(t, run(elsewhere, home).Stale, "no date outweighs a mark that is ahead in a lineage that it has met")
@@ -51,7 +55,7 @@ func TestTheDateOfAFastClockExcusesNoBackup(t *testing.T) {
 		tick()
 		dir, err := store.Claim(data, "/data", store.Label{Machines: 1})
 		require.NoError(t, err)
-		require.NoError(t, freshness.NoteEarlierRelease(dir, time.Now().Add(ahead)))
+		require.NoError(t, freshness.Succeed(dir, time.Now().Add(ahead)))
 		require.NoError(t, dir.Close())
 		require.Equal(t, stale, start(t, data, nil, state).finish().Stale != 0)
 	}

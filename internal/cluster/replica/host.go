@@ -145,7 +145,7 @@ func (h *Host) open() (err error) {
 	}
 	h.copied = h.wasCopied()
 	if at := h.dir.EarlierReleaseRan(); !at.IsZero() {
-		if err := freshness.NoteEarlierRelease(h.dir, at); err != nil {
+		if err := freshness.Succeed(h.dir, at); err != nil {
 			return err
 		}
 	}

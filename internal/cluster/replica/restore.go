@@ -2,7 +2,9 @@ package replica
 
 import (
 	"errors"
+	"time"
 
+	"harborlane.example/spliced/internal/cluster/freshness"
 	"harborlane.example/spliced/internal/cluster/replica/core"
 	"harborlane.example/spliced/internal/cluster/store"
 	"harborlane.example/spliced/internal/cluster/wal"
@@ -41,6 +43,9 @@ func Restore(cfg Config, backup Backup) (err error) {
 		return err
 	}
 	if err := dir.Save(catalogFile, groups); err != nil {
+		return err
+	}
+	if err := freshness.Succeed(dir, time.Now()); err != nil {
 		return err
 	}
 	// A state without a log would be taken for a directory that has lost its log.

@@ -20,7 +20,6 @@ import (
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/onchain"
-	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/stray"
 )
 
@@ -38,6 +37,8 @@ type lostChannels struct {
 	search     *search
 	followUps  []*followUp
 	claims     strayClaims
+	// heardAll says that testifyLate has run.
+	heardAll bool
 	// disowned has the peer of each channel that counts toward that peer's disowned, if we dial it.
 	disowned map[ln.ChannelID]ln.NodeID
 }
@@ -48,6 +49,7 @@ func (s *lostChannels) start(r *service.Registry) {
 	r.OnBlock(s.noteTip)
 	r.OnBlock(s.findAgreedCloses)
 	r.OnStep(service.Prepare, s.tickFollowUps)
+	r.OnStep(service.Prepare, s.testifyLate)
 	service.OnEvent(r, s.rescanned)
 	service.OnEvent(r, s.judgeAge)
 	s.claims.start(r, s)
@@ -101,6 +103,8 @@ type progress struct {
 	// Claimed is the last height at which a lost channel was found by a pool key that slots here may have used.
 	// Its stand-in may be on another shard.
 	Claimed int32 `cbor:"10,keyasint,omitzero"`
+	// FromSeed outlasts the setting that says so. Only a single machine stores it.
+	FromSeed bool `cbor:"11,keyasint,omitzero"`
 }
 
 func (p *progress) save(store group.Store) { store.Put(searchKey, codec.Marshal(p)) }
@@ -111,7 +115,7 @@ func (p *progress) merge(other *progress) error {
 		return fmt.Errorf("%w: one is searching earlier blocks for lost channels", keyspace.ErrNotNow)
 	}
 	p.From, p.Claimed = min(cmp.Or(p.From, other.From), cmp.Or(other.From, p.From)), max(p.Claimed, other.Claimed)
-	p.LostHTLCs, p.Lasting = p.LostHTLCs || other.LostHTLCs, p.Lasting || other.Lasting
+	p.LostHTLCs, p.Lasting, p.FromSeed = p.LostHTLCs || other.LostHTLCs, p.Lasting || other.Lasting, p.FromSeed || other.FromSeed
 	p.Unexplained = keyspace.Union(p.Unexplained, other.Unexplained)
 	return nil
 }
@@ -168,6 +172,10 @@ func (s *lostChannels) startSearch() {
 		if from <= height {
 			x.Behind = &blockcursor.Place{Cursor: chain.Cursor{Height: from - 1}}
 		}
+		x.save(s.env)
+	}
+	if s.Birth > 0 && s.trust.Alone && !x.FromSeed {
+		x.FromSeed = true
 		x.save(s.env)
 	}
 	s.rescan()
@@ -333,7 +341,7 @@ func (s *lostChannels) claim(c *stray.Commitment) {
 		if found := onchain.FindOurs(cfg, lost.peer, &lost.Backup, c); found != nil {
 			e := s.standIn(c, found)
 			e.Identify(lost.peer, &lost.Backup) // this backup is certain
-			s.noteYounger(e)
+			s.noteYounger(e, &lost.Backup)
 			return
 		}
 	}
@@ -376,7 +384,7 @@ func (s *lostChannels) identify(e *entry, lost *lostChannel) {
 	s.table.Reassign(e, s.pager.enter(s.holderOf(lost.peer)))
 	s.peers.tidy(from)
 	s.nameUnexplained(e)
-	s.noteYounger(e)
+	s.noteYounger(e, &lost.Backup)
 }
 
 // learnOfLost takes the channels in a backup of ours that a peer has given back.
@@ -448,46 +456,4 @@ func (s *lostChannels) countOpen(r *remote, count int) {
 	if s.search != nil && (s.Birth > 0 || s.trust.Rollbacks > 0) && (len(r.addrs) > 0 || count == 0) {
 		s.search.leads.setOpen(r.id, min(count, maxBackups))
 	}
-}
-
-// doubts says why a restored node may have money that its balance lacks.
-func (s *lostChannels) doubts() (d op.Doubts) {
-	if r := (staleChannels{s.host, s}).progress(); r.Halted || r.Channels > 0 {
-		d |= op.DoubtStale
-	}
-	if slices.ContainsFunc(s.table.Active(), func(e *entry) bool { return e.LostHTLCs() > 0 }) {
-		d |= op.DoubtHTLCs
-	}
-	if slices.ContainsFunc(s.table.Active(), func(e *entry) bool { return e.Untraced() || s.reopened(e) }) {
-		d |= op.DoubtOpen
-	}
-	if (s.Birth > 0 || s.trust.Rollbacks > 0) && s.awaitsClose() { // A channel may be younger than the backup.
-		d |= op.DoubtOpen
-	}
-	if s.Birth == 0 {
-		return d
-	}
-	if s.search.LostHTLCs {
-		d |= op.DoubtHTLCs
-	}
-	if len(s.search.Unexplained) > 0 && d&op.DoubtHTLCs == 0 {
-		d |= op.DoubtOutput
-	}
-	if !s.searchIsCurrent() {
-		d |= op.DoubtUnread
-	}
-	dials := false
-	for _, r := range s.peers {
-		if len(r.addrs) == 0 {
-			continue
-		}
-		dials = true
-		if len(s.search.leads.lost(r.id)) == 0 {
-			d |= op.DoubtBackup
-		}
-	}
-	if s.Coordinator || !dials {
-		d |= op.DoubtPeers
-	}
-	return d
 }

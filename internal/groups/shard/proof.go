@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"time"
+
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/chain"
@@ -10,18 +12,30 @@ import (
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/recovery"
 )
 
 // testify takes a channel that has turned out to have had a later state.
 func (s *lostChannels) testify(e *entry) {
-	if format.Active() < 8 || channel.ClosedByEarlierState(e.Channel) {
+	if format.Active() < 8 || !channel.ProvesDiskOld(e.Channel) {
 		return
 	}
 	if proof, first := e.Guard.Testify(s.trust.Trust); first {
 		s.table.Touch(e)
 		s.prove((*letters.ProvedStale)(&proof))
 	}
+}
+
+// testifyLate takes the proofs that came before the upgrade was finalized, or under the last release.
+func (s *lostChannels) testifyLate() (wake time.Time) {
+	if !s.heardAll && format.Active() >= 8 {
+		s.heardAll = true
+		for _, e := range s.table.Active() {
+			s.testify(e)
+		}
+	}
+	return wake
 }
 
 // prove has every group learn that the node has lost records.
@@ -45,20 +59,12 @@ func (s *lostChannels) noteTip(b *chain.Block) (stored bool) {
 	return false
 }
 
-// awaitsClose reports whether a peer that we dial has been asked to close a channel that the disk has no record of.
-func (s *lostChannels) awaitsClose() bool {
-	for _, r := range s.peers {
-		if len(r.addrs) > 0 && s.search != nil && (r.disowned > 0 || s.search.leads.open(r.id) > 0) {
-			return true
-		}
-	}
-	return false
-}
-
 // identified tells a peer's shard of a stand-in that a backup of our own has identified.
 type identified struct {
 	Peer    ln.NodeID    `cbor:"1,keyasint"`
 	Channel ln.ChannelID `cbor:"2,keyasint"`
+	// Certain says that the close spends a funding of our own making. A peer can pay us in the shape of any other.
+	Certain bool `cbor:"3,keyasint,omitzero"`
 }
 
 func (l *identified) Addressee(d *slot.Directory) (slot.Slot, bool) { return d.OfKey(l.Peer[:]), true }
@@ -66,11 +72,11 @@ func (l *identified) Addressee(d *slot.Directory) (slot.Slot, bool) { return d.O
 func init() { codec.Register(codec.Messages{911: &identified{}}) }
 
 // noteYounger takes such a stand-in. If this disk never had that channel, the disk is old. Only the peer's shard can tell.
-func (s *lostChannels) noteYounger(e *entry) {
-	if !s.trust.Alone || s.Birth > 0 || s.trust.Rollbacks > 0 { // which explains it already
+func (s *lostChannels) noteYounger(e *entry, k *onchain.Backup) {
+	if !s.trust.Alone || s.search.FromSeed || s.trust.Rollbacks > 0 { // which explains it already
 		return
 	}
-	letter := &identified{e.Peer, e.ID}
+	letter := &identified{e.Peer, e.ID, k.WeOpened && ln.NewChannelID(e.View().Funding) == k.ID}
 	if owner := s.slots.OwnerOf(letter); owner == s.env.Self() {
 		s.judgeAge(letter)
 	} else {
@@ -85,7 +91,11 @@ func (s *lostChannels) judgeAge(l *identified) {
 			return
 		}
 	}
-	s.prove(&letters.ProvedStale{Unexplained: s.htlcSwitch.Proofs() == 0})
+	if l.Certain {
+		s.prove(&letters.ProvedStale{Unexplained: s.htlcSwitch.Proofs() == 0})
+	} else { // The disk may have forgotten a channel that was never funded, and no peer may halt a sound node.
+		s.htlcSwitch.MayBeOutdated()
+	}
 }
 
 // archived reports whether the shard has finished with the close of a channel on that funding.

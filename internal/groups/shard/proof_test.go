@@ -66,3 +66,20 @@ func TestOurOwnRevokedCommitmentHaltsNothing(t *testing.T) {
 	require.Len(t, w.Chain.Spenders(phones[0].Far.View().Funding), 1)
 	require.False(t, hub.Control().Ask(&op.GetRecovery{}).(*op.Recovery).Halted)
 }
+
+func TestAProofAgainstAStateThatWasAgreedSinceHaltsAgain(t *testing.T) {
+	for _, alone := range []bool{true, false} {
+		w, hub, phones := rig.Star(t, 1, 2, rig.Options{Shards: 2, Alone: alone})
+		for i, phone := range phones {
+			snapshot := hub.Backup()
+			phone.Pay(phone.Far, 10_000_000).Succeeds()
+			hub.Restore(snapshot)
+			phone.Wire.Connect()
+			w.Advance(5 * time.Second)
+			require.True(t, hub.Control().Ask(&op.GetRecovery{}).(*op.Recovery).Halted, "restore %d", i)
+			hub.Recover()
+			phones[1].Wire.Connect()
+			w.Advance(5 * time.Second)
+		}
+	}
+}
