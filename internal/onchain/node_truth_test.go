@@ -89,7 +89,7 @@ func TestAnOldDiskFollowsLostSplicesToTheirClose(t *testing.T) {
 	w.Run()
 	require.Equal(t, op.DoubtOpen|op.DoubtStale, w.doubts(w.payee.Node), "the lost splice has proved the disk stale")
 	w.payee.Recover()
-	require.NotZero(t, w.doubts(w.payee.Node)&op.DoubtOpen, "the close is not mined yet")
+	require.Equal(t, op.DoubtOpen, w.doubts(w.payee.Node), "the close is not mined yet")
 	w.Mine(3)
 	require.Equal(t, op.ChannelClosed, w.payee.View().Status)
 	require.Zero(t, w.doubts(w.payee.Node))
