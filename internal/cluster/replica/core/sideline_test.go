@@ -45,16 +45,19 @@ func TestAGroupWithOneDeadGoesOnWhenAnotherRestarts(t *testing.T) {
 						if m.restartOn(disks[disk]); both {
 							other.restartOn(other.copyDisk())
 						}
-						served := w.reads(m.number, 6*time.Second)
-						if both && (disk == "empty" || disk == "from before the sideline" && !served) {
-							// The other cannot know that no override passed it over while it was down.
-							require.False(t, served || w.reads(m.number, time.Minute))
+						// These hosts keep no marks. Only machine 0, which led, can have told the others that all three had flushed the first record.
+						knownBad := disk == "empty" || disk == "from before the sideline" && dead != 0
+						if both && knownBad { // The other cannot know that no override passed it over while it was down.
+							require.False(t, w.reads(m.number, time.Minute))
+							require.Zero(t, w.seen["recalled a machine"])
 							w.machines[dead].start()
 							require.True(t, w.reads(m.number, 6*time.Second))
+							require.True(t, w.run(3*time.Second, w.tidy))
+							require.True(t, w.sidelined(core.Nobody)())
 							require.Zero(t, w.groups[0].overrides)
 							return
 						}
-						require.True(t, served)
+						require.True(t, w.reads(m.number, 6*time.Second))
 
 						other.restartEmpty() // The first has caught up, so it can vouch in its turn.
 						require.True(t, w.reads(other.number, 3*time.Second))
