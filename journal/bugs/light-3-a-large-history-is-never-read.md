@@ -8,3 +8,5 @@ It is fixed. A pass proves in the chain's order, and past 16 MB it ends with a w
 long histories last. But only a reader with a channel has a deadline, and the wallet is a reader of its own, so only the former keeps that order.
 
 Test: `TestAHistoryThatASessionCannotHoldIsReadInWindows`.
+
+The first version of that test had only one server. A second reader put back the other, and it failed: a pass that began before the reader had finished a window added one more block to it each time. That is mended.

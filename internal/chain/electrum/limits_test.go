@@ -245,10 +245,11 @@ func TestAHistoryThatASessionCannotHoldIsReadInWindows(t *testing.T) {
 					f.query.Filter.AddScript(out.PkScript)
 					w.mineBulky(out)
 				}
-				w.cfg.Servers = w.cfg.Servers[:1]
 				w.start()
-				w.client.servers[0].session.bytes = maxProvedBytes - 3*bulk/2 // so that it can hold one
-				w.down[0].Store(true)                                         // A new session would lack that head start.
+				for i, one := range w.client.servers {
+					one.session.bytes = maxProvedBytes - 3*bulk/2 // so that it can hold one
+					w.down[i].Store(true)                         // A new session would lack that head start.
+				}
 				f.read(time.Minute)
 				require.Len(w, f.query.Read.Txs, count)
 				require.Empty(w, w.sight().Blind, w.sight().Reason)

@@ -38,17 +38,21 @@ func (s *session) proveNew(wanted listing, next int32, urgent bool) (until int32
 	best := s.client.headers()
 	s.forget(func(tx minedTx) bool { return !best.has(tx.block) })
 	var first, last []chain.Receipt
+	has := func(tx chain.Receipt) bool { return s.proved[tx].Tx != nil || s.withholds(tx.ID) }
 	for _, tx := range slices.SortedFunc(maps.Keys(wanted), func(a, b chain.Receipt) int { return cmp.Compare(a.Height, b.Height) }) {
 		switch {
-		case s.proved[tx].Tx != nil || s.withholds(tx.ID):
-		case urgent && wanted[tx] > shortHistory:
-			last = append(last, tx)
-		default:
+		case !urgent || wanted[tx] <= shortHistory: // Those that it has count too, or each pass would widen an unread window.
 			first = append(first, tx)
+		case !has(tx):
+			last = append(last, tx)
 		}
 	}
 	atOnce := linesAtOnce
 	for done := 0; done < len(first); {
+		if has(first[done]) {
+			done++
+			continue
+		}
 		// A window has at least one whole block with a transaction for the reader, so that each pass gets it further.
 		if done > 0 && s.bytes > windowBytes && first[done].Height > first[done-1].Height && first[done-1].Height >= next {
 			until = first[done].Height - 1
@@ -58,7 +62,7 @@ func (s *session) proveNew(wanted listing, next int32, urgent bool) (until int32
 		if s.bytes > windowBytes {
 			some = some[:1]
 		}
-		if atOnce, err = s.hold(some); err != nil {
+		if atOnce, err = s.hold(slices.DeleteFunc(slices.Clone(some), has)); err != nil {
 			return 0, false, err
 		}
 		done += len(some)
@@ -100,9 +104,9 @@ func (s *session) hold(wanted []chain.Receipt) (atOnce int, err error) {
 	return min(most, growth*len(wanted)), err
 }
 
-// forgetWindow makes room for a reader's next window, once it has read the last.
+// forgetWindow makes room for a reader's next window. Any news can start a pass while it is still in the last.
 func (s *searcher) forgetWindow(q *chain.Query) {
-	if r := s.last[q.Reader]; r != nil && r.until != 0 && q.After.Height >= r.until && !errors.Is(r.gap, errFlooded) {
+	if r := s.last[q.Reader]; r != nil && s.bytes > windowBytes && !errors.Is(r.gap, errFlooded) {
 		read := map[chain.Receipt]bool{}
 		for _, tx := range r.txs {
 			read[tx.receipt()] = !q.Unread(tx.receipt())
