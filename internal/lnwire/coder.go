@@ -230,8 +230,10 @@ func List[T any](c *Coder, list *[]T, least int, each func(*Coder, *T)) {
 			c.Fail(errShort)
 			return
 		}
+		if hold[T](c, int(n)); c.err != nil {
+			return
+		}
 		*list = make([]T, n)
-		hold[T](c, int(n))
 	}
 	for i := range *list {
 		each(c, &(*list)[i])
@@ -293,5 +295,12 @@ func (c *Coder) BigSize(v *uint64) {
 	*v, c.buf = value, c.buf[size:]
 }
 
-// hold counts n elements of a list, each of which may take far more memory than it took bytes.
-func hold[T any](c *Coder, n int) { c.held += n * int(reflect.TypeFor[T]().Size()) }
+// maxHeld is the memory that a message's lists may take. Those of the longest honest one take about 220 KiB.
+const maxHeld = 384 << 10
+
+// hold counts n elements of a list before they are made, since each may take far more memory than it took bytes.
+func hold[T any](c *Coder, n int) {
+	if c.held += n * int(reflect.TypeFor[T]().Size()); c.held > maxHeld {
+		c.Fail(errors.New("its lists have too many items"))
+	}
+}

@@ -39,15 +39,27 @@ func TestADecodedMessageHoldsAboutWhatItIsCountedFor(t *testing.T) {
 		&Init{Coordinator: true, Extension: many},
 		&AskHeight{Extension: many},
 		&ChannelUpdate{Extension: many},
-		&DraftScripts{Scripts: make([][]byte, 30_000)},
-		&ArrivalAnswer{Failures: make([][]byte, 30_000)},
-		&TxSignatures{Witnesses: []wire.TxWitness{make(wire.TxWitness, 60_000)}},
-		&TxSignatures{Witnesses: make([]wire.TxWitness, 20_000)},
+		&DraftScripts{Scripts: make([][]byte, 15_000)},
+		&ArrivalAnswer{Failures: make([][]byte, 15_000)},
+		&TxSignatures{Witnesses: []wire.TxWitness{make(wire.TxWitness, 15_000)}},
+		&TxSignatures{Witnesses: make([]wire.TxWitness, 15_000)},
 	} {
 		data := Encode(nil, m)
 		decoded, size, err := DecodeSized(data)
 		require.NoError(t, err)
 		require.Less(t, held(reflect.ValueOf(decoded)), 2*size, "%v", m.Type())
 		require.Equal(t, data, Encode(nil, decoded), "a signature may cover all of it")
+	}
+}
+
+func TestListsThatWouldTakeMegabytesAreRefused(t *testing.T) {
+	for _, m := range []Message{
+		&DraftScripts{Scripts: make([][]byte, 30_000)},
+		&ArrivalAnswer{Failures: make([][]byte, 30_000)},
+		&TxSignatures{Witnesses: []wire.TxWitness{make(wire.TxWitness, 60_000)}},
+		&TxSignatures{Witnesses: make([]wire.TxWitness, 20_000)},
+	} {
+		_, err := Decode(Encode(nil, m))
+		require.ErrorContains(t, err, "too many items", "%v", m.Type())
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
@@ -225,20 +226,23 @@ func codeWitness(c *Coder, w *wire.TxWitness) {
 	c.Var(&data)
 	if c.reading && c.err == nil {
 		var err error
-		*w, err = parseWitness(data)
-		hold[[]byte](c, len(*w))
+		*w, err = parseWitness(c, data)
 		if err != nil {
 			c.Fail(fmt.Errorf("witness_data: %w", err))
 		}
 	}
 }
 
-func parseWitness(data []byte) (stack wire.TxWitness, err error) {
+func parseWitness(c *Coder, data []byte) (stack wire.TxWitness, err error) {
 	r := bytes.NewReader(data)
 	count, err := wire.ReadVarInt(r, 0)
 	if err != nil {
 		return nil, err
 	}
+	if hold[[]byte](c, int(min(count, uint64(r.Len())))); c.err != nil {
+		return nil, c.err
+	}
+	stack = slices.Grow(stack, int(min(count, uint64(r.Len()))))
 	for range count {
 		item, err := wire.ReadVarBytes(r, 0, uint32(r.Len()), "item")
 		if err != nil {

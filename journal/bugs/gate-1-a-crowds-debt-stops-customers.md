@@ -4,7 +4,7 @@
 
 **Cause.** Customers waited their turn in the crowd's debt too, and cannot avoid priced messages such as `height`. A connection's first message was read at once, and a long request was priced as if it were parsed. Each waiting link could hold one message, which may be 3 MB once decoded.
 
-**Fix.** A peer that we dial, or that has a channel which cost something, has only its own pace. A new stranger waits behind the others before its first message, so one that hangs up adds nothing. Once 128 MiB of input wait, a stranger that brings more than its small share is closed.
+**Fix.** A peer that we dial, or that has a channel which cost something, has only its own pace. A new stranger waits behind the others before its first message, so one that hangs up adds nothing. Once 128 MiB of input wait, a stranger that brings more than its small share is closed. That alone still peaked at 1.2 GB of garbage, so the decoder also refuses lists that would take over 384 KiB, before it makes them.
 
 **Cost.** Peers with funded channels have no bound in sum, only each its own.
 
