@@ -20,7 +20,8 @@ func IsRoutine(request any) bool {
 	case *Scoped:
 		return IsRoutine(r.Request)
 	case *GetCensus, *GetLoad, *GetRecovery, *GetBooks, *LogTransit, *GetTransit, *ListSettlements, *EndHolds, *SetForeground, *ListTokens, *RecordCalls,
-		*Mark, *FindKey, *GetRelay, *ListWithdrawals, *QuotePay, *QuoteSplice, *PriceSplice, *GetWebhooks, *AdvanceWebhook, Routine:
+		*Mark, *FindKey, *GetRelay, *ListWithdrawals, *QuotePay, *QuoteSplice, *PriceSplice, *GetWebhooks, *AdvanceWebhook,
+		*ListOutflows, *EndOutflows, Routine:
 		return true
 	}
 	return Glances(request)
