@@ -17,23 +17,20 @@ const (
 // HeightSince returns a height from before every block that was found after t, or zero if the tip is older than t.
 // If the server fails, it errs toward the past.
 func (c *Client) HeightSince(ctx context.Context, t time.Time) int32 {
-	height, err := SearchDates(c.Tip().Height, t, func(height int32) (time.Time, error) { return c.DateAt(ctx, height) })
+	height, err := SearchDates(c.Tip().Height, t, func(height int32) (time.Time, error) {
+		var hash chainhash.Hash
+		var header struct{ Time int64 }
+		err := c.rpc.Call(ctx, &hash, "getblockhash", height)
+		if err == nil {
+			err = c.rpc.Call(ctx, &header, "getblockheader", &hash, true)
+		}
+		return time.Unix(header.Time, 0), err
+	})
 	if err != nil {
 		c.log.Warn("cannot read the dates of blocks", "error", err)
 		return GuessHeightSince(c.Tip().Height, t)
 	}
 	return height
-}
-
-// DateAt returns the time in a block's header.
-func (c *Client) DateAt(ctx context.Context, height int32) (time.Time, error) {
-	var hash chainhash.Hash
-	var header struct{ Time int64 }
-	err := c.rpc.Call(ctx, &hash, "getblockhash", height)
-	if err == nil {
-		err = c.rpc.Call(ctx, &header, "getblockheader", &hash, true)
-	}
-	return time.Unix(header.Time, 0), err
 }
 
 // GuessHeightSince is HeightSince without a server.

@@ -8,6 +8,7 @@ import (
 	"net"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -79,7 +80,8 @@ type Machine struct {
 	chain Chain
 	// archive is nil unless the node keeps its forwards.
 	archive *archive.Archive
-	tipDate tipDate
+	// lookout is the chain's, for the archive, which starts first.
+	lookout atomic.Pointer[chain.Lookout]
 	// endWait stops what waits for the first start to be complete.
 	endWait func()
 }
@@ -119,9 +121,7 @@ func (s Setup) Start(ctx context.Context, log *slog.Logger, observer op.Observer
 		_ = m.closeHost() // The first error says more.
 		return nil, err
 	}
-	if client, full := m.chain.(*chain.Client); full { // A hub is never light.
-		m.tipDate.client.Store(client)
-	}
+	m.lookout.Store(m.chain.Lookout())
 	m.Node, err = s.startNode(ctx, m, log, observer)
 	if err != nil {
 		m.chain.Close()
