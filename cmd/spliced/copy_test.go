@@ -118,6 +118,7 @@ func sweepsFromBeforeItsFirstStart(t *testing.T, oldTip bool) {
 		m.Stop(syscall.SIGTERM)
 	}
 	clitest.Start(append(hubs, phone)...)
+	hub.Text("recover") // Until then a halted hub has no younger channel closed.
 	w.Until("the phone has closed", func() bool { return len(w.Mempool()) > 0 })
 	w.Mine(1, hub)
 	w.Until("the hub has found its balance", func() bool {
