@@ -1,12 +1,15 @@
 package electrum
 
 import (
+	"net"
 	"testing"
 	"time"
 
+	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/lab/openbugs"
+	"harborlane.example/spliced/internal/ln"
 )
 
 func TestOpenBugAFloodOfTheFundingsScriptHidesItsSpend(t *testing.T) {
@@ -22,5 +25,62 @@ func TestOpenBugAFloodOfTheFundingsScriptHidesItsSpend(t *testing.T) {
 		f.read(time.Minute)
 		require.NotEmpty(w, w.sight().Blind)
 		openbugs.Expect(w.T, "light-1", len(f.query.Read.Txs) > 0, "an honest server shows a close", w.sight().Reason)
+	})
+}
+
+func TestOpenBugEachStartRenewsAPeersAllowance(t *testing.T) {
+	inWorld(t, func(w *world) {
+		var outputs []*wire.TxOut
+		for n := range 450 {
+			outputs = append(outputs, output(n))
+		}
+		inputs, checked := w.fund(outputs...), 0
+		w.mine(1)
+		for range 8 {
+			w.start()
+			checked += w.lookUpForPeer(inputs, 0)
+			w.client.Close()
+		}
+		openbugs.Expect(w.T, "servers-6", checked <= wholeAllowance, "a peer's look-ups are bounded over several runs", checked)
+	})
+}
+
+func TestOpenBugADepositToABusyAddressIsNotFound(t *testing.T) {
+	inWorld(t, func(w *world) {
+		f, _ := w.watchFunding()
+		f.query.Filter.AddScript(output(10).PkScript)
+		for range 4 {
+			w.fund(output(10))
+		}
+		w.mine(1)
+		w.fronts[independent].MaxHistory, w.fronts[hubs].MaxHistory = 3, 3
+		w.start()
+		f.read(time.Minute)
+		require.NotEmpty(w, w.sight().Omission)
+		openbugs.Expect(w.T, "servers-7", len(f.query.Read.Txs) == 4, "every deposit is found", w.sight().Omission)
+	})
+}
+
+func TestOpenBugAFastClockBlindsEachRunUntilItsFirstBlock(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.cfg.MaxTipAge = 3 * time.Hour
+		time.Sleep(4 * time.Hour)
+		w.sim.Mine(time.Now().Add(-4 * time.Hour))
+		w.start()
+		openbugs.Expect(w.T, "servers-16", w.sight().Blind == "", "a phone whose clock is fast sees from its start", w.sight().Reason)
+	})
+}
+
+func TestOpenBugPaymentsDoNotWaitForAVerySlowServersEstimate(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.sim.SetFeeRate(ln.SatPerVByte(60))
+		w.cfg.Servers[hubs].Independent = true
+		w.link(hubs, func(c net.Conn) net.Conn { return replacing{c, ":0.0006", ":0.0001"} })
+		w.delay(independent, "", 5*time.Second)
+		w.start()
+		defer w.stop()
+		time.Sleep(quotePatience + 2*beat)
+		sight := w.sight()
+		openbugs.Expect(w.T, "signal-4", sight.Waking || sight.Guessing || sight.Dearest >= ln.SatPerVByte(60), "no payment is judged by a liar's estimate alone", sight)
 	})
 }
