@@ -244,6 +244,7 @@ func (p *payment) checkOutcome() {
 	if status == op.InvoiceUnknown && invoice.Received > 0 && payee.sound() && p.mayBeUnacknowledged() {
 		p.received = true
 		payee.count("invoices that no peer could confirm")
+		p.checkLostClaim()
 	}
 	if p.sent {
 		payer.count("payments made")
@@ -280,25 +281,31 @@ func (p *payment) mayBeUnacknowledged() bool {
 	return (out.fate == burnt || out.fate == unclaimed) && (peer.standard || p.to.node.standard || !peer.sound())
 }
 
-// checkReversal lets only the chain take a claim back, and only from a payee that has an excuse.
 func (p *payment) checkReversal(invoice *op.Invoice) {
 	payee := p.to.node
 	payee.count("invoices reversed")
 	switch {
 	case !payee.sound():
-	case p.to.sound() && !p.to.forcing:
-		payee.fail("%v was reversed, and its channel was not forced closed", p)
 	case invoice.Reversed != invoice.Received:
 		payee.fail("%v brought %d msat in one part, and %d went back", p, invoice.Received, invoice.Reversed)
 	default:
-		_, out := p.legs()
-		why := out.payeeExcuse(p.releasedAt)
-		if why == inexcusable {
-			payee.fail("%v was claimed, and then taken back: it got %v", p, out)
-		}
-		payee.say(payee, "LOST %v, %v: %s", p, out, why)
-		payee.count(fmt.Sprintf("%s claims lost: %s", p.to.kind(), why))
+		p.checkLostClaim()
 	}
+}
+
+// checkLostClaim lets only the chain take a claim back, and only from a payee that has an excuse.
+func (p *payment) checkLostClaim() {
+	payee := p.to.node
+	if p.to.sound() && !p.to.forcing {
+		payee.fail("%v was lost, and its channel was not forced closed", p)
+	}
+	_, out := p.legs()
+	why := out.payeeExcuse(p.releasedAt)
+	if why == inexcusable {
+		payee.fail("%v was claimed, and then taken back: it got %v", p, out)
+	}
+	payee.say(payee, "LOST %v, %v: %s", p, out, why)
+	payee.count(fmt.Sprintf("%s claims lost: %s", p.to.kind(), why))
 }
 
 func (p *payment) checkWire(fee ln.Msat) {
