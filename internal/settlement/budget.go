@@ -22,9 +22,22 @@ type Fees struct {
 
 func (s *settlement) overBudget(cost ln.Sat) bool { return s.Budget != 0 && cost > s.Budget }
 
-// affordable returns the highest rate to which a budget can bring the newest transaction.
-func (s *settlement) affordable(budget ln.Sat, method op.BumpMethod) ln.FeeRate {
-	if budget == 0 || len(s.Released) == 0 {
+// unkept is the most that a bump may bring the hub's cost to, and leave the money that the wallet keeps for queued splices and debts.
+// The wallet already counts what the newest transaction and its child pay as gone.
+func (s *settlement) unkept() ln.Sat {
+	most, _ := s.c.Wallet.ForBumps()
+	if len(s.Released) > 0 {
+		most += s.newest().HubFee + s.newest().Child.Fee
+	}
+	return min(most, ln.MaxMoney)
+}
+
+// limit is the most that bumps may cost the hub under a budget.
+func (s *settlement) limit(budget ln.Sat) ln.Sat { return min(cmp.Or(budget, ln.MaxMoney), s.unkept()) }
+
+// affordable returns the highest rate to which a cost to the hub can bring the newest transaction.
+func (s *settlement) affordable(cost ln.Sat, method op.BumpMethod) ln.FeeRate {
+	if cost == ln.MaxMoney || len(s.Released) == 0 {
 		return math.MaxInt64
 	}
 	d := s.newest()
@@ -32,16 +45,19 @@ func (s *settlement) affordable(budget ln.Sat, method op.BumpMethod) ln.FeeRate 
 	if method == op.BumpChild {
 		weight += s.childWeight(len(s.ChildCoins) + 2) // the change may need one more coin
 	}
-	return feebump.Bid{Fee: budget + d.Fee - d.HubFee, Weight: weight}.Rate()
+	return feebump.Bid{Fee: cost + d.Fee - d.HubFee, Weight: weight}.Rate()
 }
 
-// checkBudget refuses a bump that would cost more than the budget that it brings, or else the settlement's.
+// checkBudget refuses a bump that would cost more than the budget that it brings, or else the settlement's, or than the wallet can spare.
 func (s *settlement) checkBudget(r *op.BumpSettlement) *op.Error {
-	budget := cmp.Or(r.FeeBudget, s.Budget)
+	budget := cmp.Or(r.FeeBudget, s.Budget, ln.MaxMoney)
 	if most := s.affordable(budget, r.Method); r.FeeRate > most {
 		err := op.Errorf(op.InsufficientFunds, "a budget of %d sat reaches %.2f sat/vB; give a larger one", budget, math.Floor(most.SatPerVByte()*100)/100)
 		err.Field = "fee_budget_sat"
 		return err
+	}
+	if r.FeeRate > s.affordable(s.unkept(), r.Method) {
+		return op.Errorf(op.InsufficientFunds, "the bump needs money that is kept for queued splices or owed to peers; deposit more")
 	}
 	return nil
 }
@@ -56,7 +72,7 @@ func (s *settlement) chase(b *chain.Block) (changed bool) {
 	}
 	least := splice.ReplacingFeeRate(s.highest())
 	rate := feebump.SettlementRate(s.highest(), least, s.c.Chain.FeeRate(), b.Height-s.ReleasedAt, s.c.Fees.Deadline)
-	rate = min(rate, s.affordable(s.Budget, op.BumpChild))
+	rate = min(rate, s.affordable(s.limit(s.Budget), op.BumpChild))
 	if rate < least {
 		return false
 	}

@@ -100,7 +100,7 @@ func (s *settlement) payFor(parent *draft) {
 		s.ChildCoins = append(s.ChildCoins, more...)
 		tx, coins, fee, short = s.buildChild(parent)
 	}
-	if short > 0 || s.overBudget(parent.HubFee+fee) {
+	if short > 0 || parent.HubFee+fee > s.limit(s.Budget) {
 		s.c.Log.Warn("the hub's wallet or fee budget cannot pay for a settlement's child", "settlement", s.ID, "short_sat", short, "budget_sat", s.Budget)
 		s.ChildRate = parent.Child.FeeRate
 		return
@@ -140,7 +140,7 @@ func (s *settlement) replaceForChild(child chainhash.Hash) {
 	if s.c.Fees.Deadline == 0 || s.Phase != watching || s.confirmed() != nil || !slices.ContainsFunc(s.Released, func(d *draft) bool { return d.Child.TxID == child }) {
 		return
 	}
-	if rate := min(s.ChildRate, s.affordable(s.Budget, op.BumpReplace)); rate >= splice.ReplacingFeeRate(s.FeeRate) {
+	if rate := min(s.ChildRate, s.affordable(s.limit(s.Budget), op.BumpReplace)); rate >= splice.ReplacingFeeRate(s.FeeRate) {
 		s.FeeRate, s.dirty = rate, true
 	}
 }

@@ -81,13 +81,17 @@ func (s *settlement) draft() {
 		s.giveUp("the hub's wallet cannot pay the fee")
 		return
 	}
-	if s.overBudget(d.HubFee) && len(s.Released) == 0 && s.FeeRate > s.Quoted {
+	if len(s.Released) == 0 && s.FeeRate > s.Quoted && d.HubFee > s.limit(s.Budget) {
 		s.FeeRate = s.Quoted // a bump came before its cost could be known
 		s.draft()
 		return
 	}
 	if s.overBudget(d.HubFee) {
 		s.giveUp("it would cost the hub more than its fee budget")
+		return
+	}
+	if len(s.Released) > 0 && !s.Rescuing && d.HubFee > s.unkept() {
+		s.giveUp("its fee needs money that is kept for queued splices or owed to peers")
 		return
 	}
 	var raw bytes.Buffer

@@ -177,7 +177,7 @@ func (w *Wallet) raise(f *family, b *bill, targets []*published) (*raise, *op.Er
 	if err != nil || next.replaces != nil && w.sweepsOut(next.replaces) {
 		return next, err
 	}
-	if coins, earmarked := w.prospects(""); earmarked > 0 && Sum(plain(coins))-earmarked < next.added {
+	if spare, earmarked := w.ForBumps(); spare < next.added {
 		return nil, op.Errorf(op.InsufficientFunds, "the bump needs %d sat of the %d sat kept for queued splices", next.added, earmarked)
 	}
 	return next, nil

@@ -191,6 +191,18 @@ func (w *Wallet) Foresee(owner string, n Need) ([]Coin, *op.Error) {
 	return plain(chosen), nil
 }
 
+// ForBumps returns the most that a bump may add to a fee and leave what is earmarked. It is MaxMoney if nothing is.
+func (w *Wallet) ForBumps() (spare, earmarked ln.Sat) {
+	if len(w.state.Earmarks) == 0 {
+		return ln.MaxMoney, 0
+	}
+	coins, earmarked := w.prospects("")
+	if earmarked == 0 {
+		return ln.MaxMoney, 0
+	}
+	return max(0, Sum(plain(coins))-earmarked), earmarked
+}
+
 // Earmarked reports whether the wallet keeps any money for owner.
 func (w *Wallet) Earmarked(owner string) bool { return w.state.Earmarks[owner] > 0 }
 

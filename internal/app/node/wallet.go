@@ -20,7 +20,7 @@ func (n *Node) NewAddress(ctx context.Context, r *op.NewAddress) (*op.Address, e
 	return call[op.Address](ctx, n, group.Control, r)
 }
 
-// checkAddressesRead is for a rewallet node, which knows only from the chain what its former self gave out.
+// checkAddressesRead is for a restored node, which knows only from the chain what its former self gave out.
 func (n *Node) checkAddressesRead(ctx context.Context) error {
 	// A Mark waits for the blocks that are on their way.
 	if _, err := n.ask(ctx, group.Control, &op.Mark{}); err != nil {
@@ -28,7 +28,7 @@ func (n *Node) checkAddressesRead(ctx context.Context) error {
 	}
 	w, err := n.GetWallet(ctx, &op.GetWallet{})
 	if err == nil && w.Stale != "" {
-		return op.Errorf(op.Unavailable, "a rewallet wallet cannot tell which addresses have been used until it has read the chain: %s", w.Stale)
+		return op.Errorf(op.Unavailable, "a restored wallet cannot tell which addresses have been used until it has read the chain: %s", w.Stale)
 	}
 	return err
 }
