@@ -268,9 +268,14 @@ func (sw *Switch) settleUnknown(inv *invoice, preimage ln.Preimage) *op.Error {
 	return op.Errorf(op.OutcomeUnknown, "a state that the node has lost may have settled or cancelled this invoice; any payment that it still holds is claimed on chain")
 }
 
+// Forgetful reports whether a restore is so recent that a missing record proves nothing.
+func (sw *Switch) Forgetful() bool {
+	return sw.review != nil && sw.env.Now().Sub(sw.review.restoredBy()) < forgetfulFor
+}
+
 // missing returns the answer for a payment or an invoice of which there is no record.
 func (sw *Switch) missing(field, message string) *op.Error {
-	if sw.review != nil && sw.env.Now().Sub(sw.review.restoredBy()) < forgetfulFor {
+	if sw.Forgetful() {
 		return errForgotten
 	}
 	return &op.Error{Code: op.NotFound, Field: field, Message: message}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -98,4 +99,22 @@ func TestAPeerIsBelievedOnlyForWhatItPaysBack(t *testing.T) {
 			require.Equal(t, op.InvoiceOpen, rig.Ask[op.Invoice](w.payee.Node, &op.GetInvoice{Hash: unpaid}).Status)
 		})
 	}
+}
+
+func TestRulesDoNotRefuseTheRepaymentOfAnotherShardsInvoice(t *testing.T) {
+	t.Parallel()
+	w := newMixedTown(t, rig.Options{}, rig.Options{}, rig.Options{Shards: 16})
+	p := takenBack(w)
+	w.payee.SetAcceptance(channel.Acceptance{NoOpens: true})
+	w.payee.Crash()
+	hash := invoiceOf(w.payee, p).Hash
+	require.NotSame(t, w.payee.ShardOf(hash[:]), w.payee.ShardOf(w.hub.ID[:]))
+	w.hub.Crash()
+	w.Heal()
+	w.Advance(2 * time.Minute)
+	w.Mine(chain.FinalDepth)
+	require.Equal(t, op.InvoicePaid, invoiceOf(w.payee, p).Status)
+	open := w.hub.Call(&op.Open{Key: w.Key(), Channels: []op.NewChannel{{Peer: w.payee.ID, Capacity: rig.Capacity, Push: stake.Msat()}}})
+	w.Advance(time.Second)
+	require.Equal(t, op.Rejected, rig.Answer[op.Error](w.World, open).Code)
 }

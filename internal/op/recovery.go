@@ -19,9 +19,15 @@ type Recovery struct {
 	// Channels counts the stale ones whose closes have yet to be mined, and Balance is our share of them as the disk has it.
 	Channels int    `cbor:"2,keyasint,omitzero"`
 	Balance  ln.Sat `cbor:"3,keyasint,omitzero"`
+	// Forgetful says that the shard which answers was restored so lately that a missing record proves nothing. It came with format 8.
+	Forgetful bool `cbor:"4,keyasint,omitzero"`
 }
 
-// Add adds another group's.
+// ErrChannelForgotten answers a splice of a channel that a restored node lacks.
+var ErrChannelForgotten = Errorf(OutcomeUnknown,
+	"the node has no such open channel, but was restored from a stale backup, and may have carried out this request in the records that it has lost")
+
+// Add adds another group's, apart from Forgetful.
 func (r *Recovery) Add(o *Recovery) {
 	r.Halted = r.Halted || o.Halted
 	r.Channels += o.Channels

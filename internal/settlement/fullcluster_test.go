@@ -33,6 +33,7 @@ func TestASettlementThatCanHaveNoChildIsReplaced(t *testing.T) {
 		h.Mine(1)
 		h.Advance(brief)
 	}
+	h.Must(!h.Chain.Output(funding).Unspent, "it is mined within 12 blocks")
 	h.Mine(3)
 	rig.Equal(h.World, "the splice", phone.Splice().Status, op.SpliceLocked)
 }

@@ -6,4 +6,8 @@
 
 **Fix.** A halted node answers `outcome_unknown` to a splice of a channel that it lacks. A node that has been restored does so for a withdrawal of `all` whose coins another transaction has spent. No other withdrawal is ever replaced.
 
-**Test.** `TestAHaltedNodeDoesNotDenyASpliceOfAChannelThatItLacks` and `TestARestoredWalletDoesNotDenyAWithdrawalThatItHasBumped`.
+The first fix ended at `recover`, after which the repeat was `not_found` again. A splice of a channel that is missing or closed now stays `outcome_unknown` for the 30 days in which a missing payment does.
+
+**Cost.** In those days a splice of a mistyped channel gets that answer too.
+
+**Test.** `TestASpliceOfAChannelThatTheBackupLacksIsUnknownAfterRecover`, `TestAHaltedNodeDoesNotDenyASpliceOfAChannelThatItLacks` and `TestARestoredWalletDoesNotDenyAWithdrawalThatItHasBumped`.

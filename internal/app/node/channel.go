@@ -192,16 +192,16 @@ func (n *Node) ChannelByID(ctx context.Context, id ln.ChannelID) (*op.Channel, e
 	return c, err
 }
 
-// UnlessForgotten takes the failure to find a channel for a splice. A node that is halted may have had the channel, and made the splice.
+// UnlessForgotten takes the failure to find a channel for a splice. A node that has been restored may have had the channel, and made the splice.
 func (n *Node) UnlessForgotten(ctx context.Context, missing error) error {
 	if !hasCode(missing, op.NotFound) {
 		return missing
 	}
-	switch r, err := call[op.Recovery](ctx, n, group.Control, &op.GetRecovery{}); {
+	switch shards, err := callShards[op.Recovery](ctx, n, &op.GetRecovery{}); {
 	case err != nil:
 		return err
-	case r.Halted:
-		return op.Errorf(op.OutcomeUnknown, "the node runs on a stale backup that lacks this channel, and may have carried out this request in the records that it has lost")
+	case slices.ContainsFunc(shards, func(r *op.Recovery) bool { return r.Halted || r.Forgetful }):
+		return op.ErrChannelForgotten
 	}
 	return missing
 }

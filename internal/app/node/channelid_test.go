@@ -28,3 +28,8 @@ func TestAHaltedNodeDoesNotDenyASpliceOfAChannelThatItLacks(t *testing.T) {
 		require.True(t, hasCode(n.UnlessForgotten(t.Context(), noChannel("younger")), want))
 	}
 }
+
+func TestARecoveredNodeDoesNotDenyASpliceOfAChannelThatItLacks(t *testing.T) {
+	n, _ := scripted(1, 1, func(group.Index, any) any { return &op.Recovery{Forgetful: true} })
+	require.True(t, hasCode(n.UnlessForgotten(t.Context(), noChannel("younger")), op.OutcomeUnknown))
+}

@@ -18,6 +18,10 @@ func (s *shard) call(call *group.Call) {
 		call.Reply(err)
 		return
 	}
+	if s.mayHaveSpliced(call.Request) {
+		call.Reply(op.ErrChannelForgotten)
+		return
+	}
 	if call = s.refusals.Admit(call, s.begun); call == nil || s.htlcSwitch.Call(call) || s.services.Call(call) || s.feed.Call(call) {
 		return
 	}
@@ -83,6 +87,18 @@ func (s *shard) call(call *group.Call) {
 	}
 }
 
+// mayHaveSpliced reports whether a request is a splice that only a lost state could have a record of. Its channel is gone, and
+// not_found would say that nothing was spliced.
+func (s *shard) mayHaveSpliced(request any) bool {
+	if keyed, ok := request.(*op.Keyed); ok {
+		request = keyed.Request
+	}
+	r, ok := request.(*op.RequestSplice)
+	return ok && s.htlcSwitch.Forgetful() && !answersCalls(s.table.Use(r.Channel)) && !s.begun(r)
+}
+
+func answersCalls(e *entry) bool { return e != nil && e.Stored() && !e.Closed() && !e.Recovers() }
+
 // begun is for the ledger of refusals.
 func (s *shard) begun(request any) bool {
 	r, ok := request.(*op.RequestSplice)
@@ -106,7 +122,7 @@ func (s *shard) setForeground(foreground bool) {
 // onChannel replies with what do returns, unless that is nothing because the answer comes later.
 func (s *shard) onChannel(call *group.Call, alias ln.ShortID, do func(*entry) (any, *op.Error)) {
 	e := s.table.Use(alias)
-	if e == nil || !e.Stored() || e.Closed() || e.Recovers() {
+	if !answersCalls(e) {
 		call.Reply(errNoSuchChannel())
 	} else if answer, err := do(e); err != nil {
 		call.Reply(err)

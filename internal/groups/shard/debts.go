@@ -184,11 +184,38 @@ func (s *repayments) repaid(m *letters.ChannelOpened) bool {
 // peer, or comes from a peer whose unconfirmed channel has failed.
 func (s *shard) bringsWhatIsOwed(r *remote, m *lnwire.OpenChannel) bool {
 	repaid := func(part lnwire.Repayment) bool {
+		if taken := s.takenBack(r.id, part.Hash); taken > 0 {
+			return m.Push >= taken
+		}
 		lacks, by := s.htlcSwitch.Lacks(part.Hash)
 		return lacks > 0 && m.Push >= lacks &&
 			(slices.ContainsFunc(r.channels, func(e *entry) bool { return e.Alias == by }) || channel.PeerOfClosed(s.env, by) == r.id)
 	}
 	return m.Push > 0 && (slices.ContainsFunc(m.Repays[:min(len(m.Repays), repaymentsRead)], repaid) || s.lostChannelOf(r))
+}
+
+func takenBackKey(peer ln.NodeID, hash ln.Hash) []byte {
+	return slices.Concat([]byte(keyspace.TakenBack), hash[:], peer[:])
+}
+
+// takenBack is what the chain has given a peer of its payment to an invoice of another shard, less what it has repaid.
+func (s *shard) takenBack(peer ln.NodeID, hash ln.Hash) (amount ln.Msat) {
+	if data := s.env.Get(takenBackKey(peer, hash)); data != nil {
+		codec.StoredIn(data, &amount)
+	}
+	return amount
+}
+
+// noteTakenBack keeps that sum on the peer's shard, which must answer a proposal without asking the invoice's.
+func (s *shard) noteTakenBack(peer ln.NodeID, hash ln.Hash, change ln.Msat) {
+	before := s.takenBack(peer, hash)
+	switch after := before + change; {
+	case format.Active() < 8 || before == 0 && s.slots.OwnsKey(hash[:]):
+	case after > 0:
+		s.env.Put(takenBackKey(peer, hash), codec.Marshal(after))
+	case before > 0:
+		s.env.Delete(takenBackKey(peer, hash))
+	}
 }
 
 func (s *shard) lostChannelOf(r *remote) bool {

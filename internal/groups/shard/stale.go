@@ -2,6 +2,7 @@ package shard
 
 import (
 	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/groups/shard/service"
 	"harborlane.example/spliced/internal/op"
 )
@@ -15,8 +16,12 @@ type staleChannels struct {
 	lost *lostChannels
 }
 
-func (s staleChannels) start(r *service.Registry) {
-	service.Answer(r, func(*op.GetRecovery) *op.Recovery { return s.progress() })
+func (s staleChannels) start(r *service.Registry, forgetful func() bool) {
+	service.Answer(r, func(*op.GetRecovery) *op.Recovery {
+		answer := s.progress()
+		answer.Forgetful = format.Active() >= 8 && forgetful()
+		return answer
+	})
 	service.Answer(r, s.recover)
 }
 

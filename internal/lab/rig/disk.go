@@ -112,3 +112,6 @@ func (n *Node) SetAlone(alone bool) { n.Alone, n.shard.Disk.Alone = alone, alone
 
 // StopSelling turns the node's sales off from its next start.
 func (n *Node) StopSelling() { n.Sell, n.shard.Sell = nil, nil }
+
+// SetAcceptance changes the node's rules for channels, as of its next start.
+func (n *Node) SetAcceptance(a channel.Acceptance) { n.Accept, n.shard.Accept = a, a }
