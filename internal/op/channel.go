@@ -166,7 +166,7 @@ type Channel struct {
 	Receivable ln.Msat `cbor:"17,keyasint"`
 	// Pending is what the newest candidate will add to Local when it locks; negative for a splice-out.
 	Pending ln.Sat `cbor:"18,keyasint"`
-	// Unshown is set while the wallet still counts the coins that are behind Pending. It came with format 8.
+	// Unshown is set while the wallet does not count its side of Pending. It came with format 8.
 	Unshown *Unshown `cbor:"85,keyasint,omitzero"`
 	// PendingPush is the part of that which the hub pushes to us. It came with format 8.
 	PendingPush ln.Sat `cbor:"84,keyasint,omitzero"`

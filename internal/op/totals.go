@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/ln"
@@ -95,15 +96,19 @@ func (t *Totals) Add(o *Totals) {
 	t.Stale = cmp.Or(t.Stale, o.Stale)
 }
 
-// Unshown is a splice-in whose transaction the wallet does not have, as a settlement's member never does.
+// Unshown is a splice from or to the wallet whose transaction the wallet does not have, as a settlement's member never does.
 type Unshown struct {
 	Coins []wire.OutPoint `cbor:"1,keyasint"`
-	// Change is what comes back of them.
-	Change ln.Sat `cbor:"2,keyasint"`
+	// Change is what comes back of them, or what a splice-out pays the wallet.
+	Change ln.Sat         `cbor:"2,keyasint"`
+	TxID   chainhash.Hash `cbor:"3,keyasint"`
 }
 
-// Show has the sums count such a splice as sent, unless the wallet has seen its coins go.
+// Show has the sums count such a splice as sent, unless the wallet has seen its coins go, or its output come.
 func (w *Wallet) Show(u Unshown) {
+	if slices.ContainsFunc(w.Coins, func(c Coin) bool { return c.OutPoint.Hash == u.TxID }) {
+		return
+	}
 	var sum ln.Sat
 	for _, at := range u.Coins {
 		i := slices.IndexFunc(w.Coins, func(c Coin) bool { return c.OutPoint == at && c.ReservedBy != "" })

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"harborlane.example/spliced/internal/chain/chaintest"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/op"
@@ -60,6 +61,26 @@ func TestAMemberGetsItsCoinBackFromASettlementThatIsWithheld(t *testing.T) {
 	}
 	rig.Equal(h.World, "the cancelled request", rig.Ask[op.Splice](p.Node, &op.CancelSplice{Channel: p.Alias}).Status, op.SpliceCancelled)
 	h.Must(p.Wallet().Spendable > before-2000, "the coin is back", p.Wallet())
+}
+
+func TestAMembersSpliceOutToItsWalletShowsOnce(t *testing.T) {
+	h := newHarbor(t, 1, rig.Options{})
+	p := h.phones[0]
+	before := p.Wallet().Spendable
+	for _, script := range [][]byte{nil, chaintest.Anyone, nil} {
+		rig.Ask[op.Splice](p.Node, &op.RequestSplice{Key: h.Key(), Channel: p.Alias, Amount: out / 2, Script: script})
+	}
+	h.settle(brief)
+	// The last answer of a shard may be from before a block that the wallet has read.
+	unshown := p.Groups[1].Ask(&op.GetTotals{}).(*op.Totals).Unshown
+	for range 2 {
+		w := p.Wallet()
+		for _, u := range unshown {
+			w.Show(u)
+		}
+		rig.Equal(h.World, "the wallet", w.Spendable+w.Pending+w.Reserved, before-out)
+		h.Mine(1)
+	}
 }
 
 func TestAMembersSpliceInShowsOnce(t *testing.T) {

@@ -299,7 +299,7 @@ func (n *Node) Params() *chaincfg.Params { return n.cfg.Params }
 
 // Ready waits until every group has answered a request.
 func (n *Node) Ready(ctx context.Context) error {
-	if _, err := n.GetWallet(ctx, &op.GetWallet{}); err != nil {
+	if _, err := call[op.Wallet](ctx, n, group.Control, &op.GetWallet{}); err != nil {
 		return err
 	}
 	_, err := callShards[op.Channels](ctx, n, &op.ListChannels{Limit: 1})

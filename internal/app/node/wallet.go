@@ -26,17 +26,17 @@ func (n *Node) checkAddressesRead(ctx context.Context) error {
 	if _, err := n.ask(ctx, group.Control, &op.Mark{}); err != nil {
 		return err
 	}
-	w, err := n.GetWallet(ctx, &op.GetWallet{})
+	w, err := call[op.Wallet](ctx, n, group.Control, &op.GetWallet{})
 	if err == nil && w.Stale != "" {
 		return op.Errorf(op.Unavailable, "a restored wallet cannot tell which addresses have been used until it has read the chain: %s", w.Stale)
 	}
 	return err
 }
 
-// GetWallet returns the node's money on chain. Its sums leave out what the channels show as being spliced in.
+// GetWallet returns the node's money on chain. Its sums leave out what the channels show as being spliced in, and have what is being spliced out to it.
 func (n *Node) GetWallet(ctx context.Context, r *op.GetWallet) (*op.Wallet, error) {
 	wallet, err := call[op.Wallet](ctx, n, group.Control, r)
-	if err != nil || wallet.Reserved == 0 || n.cfg.Coordinator {
+	if err != nil || n.cfg.Coordinator {
 		return wallet, err
 	}
 	shards, err := callShards[op.Totals](ctx, n, &op.GetTotals{})

@@ -55,12 +55,22 @@ func (sp *Splicer) walletShows(k *Candidate) bool {
 	return sp.isHub()
 }
 
-// unshown returns the coins of a candidate that the wallet still counts, or nil.
+// unshown returns what a candidate takes from the wallet and pays it, if the wallet does not count that yet.
 func (sp *Splicer) unshown(k *Candidate) *op.Unshown {
-	if len(sp.purse.Coins) == 0 || sp.Request == nil || k.Request != sp.Request.ID || sp.walletShows(k) {
+	if sp.Request == nil || k.Request != sp.Request.ID || sp.walletShows(k) {
 		return nil
 	}
-	u := &op.Unshown{Change: wallet.Sum(sp.purse.Coins) - k.Fee - k.Stake.LocalDelta + sp.pushedToUs(k.Push)}
+	u := &op.Unshown{TxID: k.OutPoint.Hash}
+	for r := range sp.unfinished {
+		if r.ID == k.Request && r.Amount < 0 && len(r.Script) == 0 && r.Inbound == 0 {
+			u.Change -= r.Amount
+		}
+	}
+	if len(sp.purse.Coins) > 0 {
+		u.Change = wallet.Sum(sp.purse.Coins) - k.Fee - k.Stake.LocalDelta + sp.pushedToUs(k.Push)
+	} else if u.Change == 0 {
+		return nil
+	}
 	for _, c := range sp.purse.Coins {
 		u.Coins = append(u.Coins, c.OutPoint)
 	}
