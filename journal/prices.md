@@ -27,4 +27,4 @@ a settlement that the operator runs above the market.
 
 ## What the price does not cover
 
-A funding that needs many small inputs, or bumps that more than double its fee, can still cost more than it brought. So can a force-close.
+Bumps that more than double a funding's fee can still cost more than it brought. So can a force-close. Many small inputs [no longer can](bugs/unlisted-15-a-sale-costs-more-than-its-price.md).

@@ -219,3 +219,17 @@ func TestOnlyThePeerThatOwesPassesAWalletsRules(t *testing.T) {
 	a.Advance(time.Second)
 	require.Equal(t, op.Rejected, rig.Answer[op.Error](a.World, open).Code)
 }
+
+func TestTheHubsOwnMoneyIsNotKeptForGoodWithADebt(t *testing.T) {
+	a := newArrival(t, rig.Options{}, rig.Options{})
+	a.owe()
+	allBut := func(sat ln.Sat) any {
+		call := a.hub.Call(&op.Withdraw{Key: a.Key(), Script: chaintest.Anyone, Amount: a.hub.Wallet().Spendable - sat})
+		a.Run()
+		return call.Answer
+	}
+	require.IsType(t, &op.Error{}, allBut(pushed.Sat()+35_000))
+	a.Mine(2020)
+	require.IsType(t, &op.Error{}, allBut(pushed.Sat()))
+	require.IsType(t, &op.Withdrawn{}, allBut(pushed.Sat()+35_000))
+}

@@ -63,6 +63,24 @@ func TestAMemberGetsItsCoinBackFromASettlementThatIsWithheld(t *testing.T) {
 	h.Must(p.Wallet().Spendable > before-2000, "the coin is back", p.Wallet())
 }
 
+func TestARecalledSpliceInShowsOnce(t *testing.T) {
+	h := newHarbor(t, 1, rig.Options{})
+	p := h.phones[0]
+	before := p.Wallet().Spendable
+	h.request(p)
+	h.settle(brief)
+	h.Chain.SetFeeRate(3 * market)
+	h.Chain.Hold(p.View().Funding)
+	p.Mute = true
+	for range 150 {
+		h.Mine(1)
+		h.Advance(time.Minute)
+	}
+	w, totals := p.Wallet(), p.Groups[1].Ask(&op.GetTotals{}).(*op.Totals)
+	h.Must(w.Reserved == 0 && w.Pending > 0, "the coin is on its way back", *w)
+	h.Must(w.Spendable+w.Pending+totals.PendingIn <= before, "it counts once", *w, totals.PendingIn)
+}
+
 func TestAMembersSpliceOutToItsWalletShowsOnce(t *testing.T) {
 	h := newHarbor(t, 1, rig.Options{})
 	p := h.phones[0]

@@ -22,18 +22,30 @@ type inputGone struct {
 func (w *Wallet) seekHopeless() {
 	env, source := w.env, w.source
 	for _, p := range w.published {
-		if p.Since == 0 || w.state.Height <= p.Since+giveUpAfter || p.Fate != (chain.Fate{}) {
+		old := p.Since != 0 && w.state.Height > p.Since+giveUpAfter
+		if !old && !p.ownerless() || p.Fate != (chain.Fate{}) {
 			continue
 		}
 		doubtful := w.doubtfulInputs(p)
 		if len(doubtful) == 0 {
 			continue
 		}
-		source.Outputs(doubtful, func(outputs []chain.Output) {
-			if slices.ContainsFunc(outputs, func(out chain.Output) bool { return !out.Unspent }) {
-				env.Post(&inputGone{p, source.Tip().Height})
+		id := p.id
+		lookUp := func(inMempool []*wire.MsgTx) {
+			if slices.ContainsFunc(inMempool, func(tx *wire.MsgTx) bool { return tx.TxHash() == id }) {
+				return
 			}
-		})
+			source.Outputs(doubtful, func(outputs []chain.Output) {
+				if slices.ContainsFunc(outputs, func(out chain.Output) bool { return !out.Unspent }) {
+					env.Post(&inputGone{p, source.Tip().Height})
+				}
+			})
+		}
+		if old {
+			lookUp(nil)
+		} else { // Its parent may be in the mempool, for as long as it is itself.
+			source.Mempool(doubtful, lookUp)
+		}
 	}
 }
 
@@ -50,8 +62,13 @@ func (w *Wallet) doubtfulInputs(p *published) (inputs []wire.OutPoint) {
 
 // giveUp leaves the matter to any block that is unread, which may hold the transaction itself.
 func (w *Wallet) giveUp(e *inputGone) {
-	if w.state.Height >= e.tip && e.p.Fate == (chain.Fate{}) && w.find(e.p.id) == e.p {
-		w.Forget(e.p.id)
+	if w.state.Height < e.tip || e.p.Fate != (chain.Fate{}) || w.find(e.p.id) != e.p || e.p.ownerless() && !w.MayBegin() {
+		return
+	}
+	coins := slices.DeleteFunc(w.ownInputs(e.p), func(c Coin) bool { return w.Spent(c) || w.followedElsewhere(c) })
+	w.Forget(e.p.id)
+	if e.p.ownerless() && len(coins) > 0 { // Its parent may only have been evicted.
+		w.Refunder.Refund(coins, 0, 0)
 	}
 }
 

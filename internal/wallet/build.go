@@ -122,6 +122,8 @@ type Terms struct {
 	Rate ln.FeeRate
 	// FeeLimit, if set, guides the choice of coins, and bounds those that are cut for the wallet itself. The caller checks the fee against it.
 	FeeLimit ln.Sat
+	// MaxCoins, if set, is the most inputs that it may have, besides any that spare it from paying an ancestor twice.
+	MaxCoins int
 	// Owed is as in Need.
 	Owed bool
 }
@@ -146,7 +148,7 @@ func (w *Wallet) Build(owner string, outputs []*wire.TxOut, terms Terms) (tx *wi
 	if room < 1 {
 		return nil, nil, 0, op.Errorf(op.Invalid, "%d outputs do not fit in one standard transaction", len(outputs))
 	}
-	need := Need{Amount: d.paid + d.rate.Fee(d.weight), FeeRate: d.rate, MaxCoins: room, Owed: terms.Owed}
+	need := Need{Amount: d.paid + d.rate.Fee(d.weight), FeeRate: d.rate, MaxCoins: min(room, cmp.Or(terms.MaxCoins, room)), Owed: terms.Owed}
 	if len(outputs) == 0 {
 		need.Amount += d.rate.Fee(changeWeight) + changeDust
 	}

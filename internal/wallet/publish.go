@@ -229,7 +229,8 @@ func (w *Wallet) live() []*published {
 }
 
 // expected is live without the descendants of superseded transactions. Those are still broadcast, since
-// the mempool may have kept their parents, but their money is in the replacement too. Nor has it the unfunded.
+// the mempool may have kept their parents, but their money is in the replacement too. Nor has it the unfunded,
+// or the ownerless, whose coins show as reserved since their change cannot be counted.
 func (w *Wallet) expected() []*published {
 	live := w.live()
 	superseded := map[chainhash.Hash]bool{}
@@ -237,7 +238,7 @@ func (w *Wallet) expected() []*published {
 		superseded[p.id] = p.Fate.ConfirmedAt == 0 && !slices.Contains(live, p)
 	}
 	return slices.DeleteFunc(live, func(p *published) bool {
-		superseded[p.id] = w.unfunded(p) || slices.ContainsFunc(p.tx.TxIn, func(in *wire.TxIn) bool { return superseded[in.PreviousOutPoint.Hash] })
+		superseded[p.id] = w.unfunded(p) || p.ownerless() || slices.ContainsFunc(p.tx.TxIn, func(in *wire.TxIn) bool { return superseded[in.PreviousOutPoint.Hash] })
 		return superseded[p.id]
 	})
 }

@@ -19,11 +19,17 @@ func (sp *Splicer) likeliest() (best *Candidate, stands Standing) {
 		if k.fate(sp.node).ConfirmedAt != 0 {
 			return k, is
 		}
-		if !is.dead && !is.forsaken && !k.conflicted(sp.node) {
+		if !is.dead && !is.forsaken && !sp.recalled(k) && !k.conflicted(sp.node) {
 			best, stands = k, is
 		}
 	}
 	return best, stands
+}
+
+// recalled reports whether a member is spending back the coins that a candidate needs. The wallet then counts the return.
+func (sp *Splicer) recalled(k *Candidate) bool {
+	r := sp.Request
+	return as[*memberSplice](sp) != nil && r != nil && k.Request == r.ID && len(r.Returns) > 0 && len(sp.purse.Coins) == 0
 }
 
 // Resized says what a candidate does when it locks.

@@ -13,6 +13,7 @@ import (
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lsps"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/wallet"
 )
@@ -161,7 +162,7 @@ func (c *control) fund(batch []*open) {
 	}
 	owner := c.freeOwner()
 	restore := c.wallet.Lift(debtsOf(batch))
-	tx, coins, fee, err := c.wallet.Build(owner, outputs, wallet.Terms{Rate: rate, FeeLimit: share * ln.Sat(len(outputs)), Owed: owed})
+	tx, coins, fee, err := c.wallet.Build(owner, outputs, wallet.Terms{Rate: rate, FeeLimit: share * ln.Sat(len(outputs)), MaxCoins: coinsPaidFor(batch, rate), Owed: owed})
 	restore()
 	switch {
 	case err == nil:
@@ -208,6 +209,17 @@ func (o *open) feeLimit() ln.Sat {
 		return ln.MaxMoney
 	}
 	return cmp.Or(o.Request.FeeLimit, op.DefaultChainFeeLimit(o.capacity()))
+}
+
+// coinsPaidFor is how many inputs the prices of a batch of sales pay for. It is zero, for no limit, if the batch has another opening.
+func coinsPaidFor(batch []*open, rate ln.FeeRate) (coins int) {
+	for _, o := range batch {
+		if o.sold() == nil || o.Asker.Sale.Price == 0 {
+			return 0
+		}
+		coins += 1 + int(max(0, o.Asker.Sale.Price-lsps.FirstChannel.Cost(rate))/max(1, rate.Fee(wallet.InputsWeight(1))))
+	}
+	return coins
 }
 
 // paysCustomer reports whether an opening delivers a payment that the hub has collected, or repays one.

@@ -20,12 +20,14 @@ type OpenChannel struct {
 	Sale *Sale `cbor:"3,keyasint,omitempty"`
 }
 
-// Sale is what the bounds on unpaid channels need to know of one.
+// Sale is what the control group needs to know of a channel that is sold.
 type Sale struct {
 	// Payer is the channel that the payment came in by, or zero if it is our own.
 	Payer ln.ShortID `cbor:"1,keyasint"`
 	// MaxUnpaid is the seller's.
 	MaxUnpaid int `cbor:"2,keyasint"`
+	// Price is the opening fee, from format 8 on.
+	Price ln.Sat `cbor:"3,keyasint,omitzero"`
 }
 
 // Unpaid says that a channel has yet to be paid for, or with no Capacity that it has been, or is closed.

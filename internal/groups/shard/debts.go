@@ -49,11 +49,15 @@ type debt struct {
 	// Asked says that the control group has yet to answer. Channel is then the new one, until its funding is final.
 	Asked   bool       `cbor:"5,keyasint,omitzero"`
 	Channel ln.ShortID `cbor:"6,keyasint,omitzero"`
+	// KeptSince is the height from which the wallet has kept its money.
+	KeptSince int32 `cbor:"7,keyasint,omitzero"`
 
+	// lean says that the wallet could not fund a channel with spare room.
+	lean    bool
 	retryAt time.Time
 	wakes   splicing.Reminder
 	// kept is what this leader has last told the wallet to keep for it, or nil.
-	kept *bool
+	kept *keeping
 }
 
 func (d *debt) key() []byte {
@@ -117,7 +121,7 @@ func (s *repayments) discharge(channel ln.ShortID) {
 
 func (s *repayments) capacityFor(d *debt) ln.Sat {
 	size := d.Amount.Sat() + 1
-	if s.Sell != nil {
+	if s.Sell != nil && !d.lean {
 		size += s.Sell.Spare
 	}
 	return liquidity.CapacityFor(size, s.Chain.FeeRate())
@@ -126,17 +130,38 @@ func (s *repayments) capacityFor(d *debt) ln.Sat {
 // fundingHeadroom is the weight whose fee is kept with a debt: that of a funding with a few inputs, in a market that has quadrupled.
 const fundingHeadroom ln.Weight = 6000
 
+// keeping is how much the wallet keeps for a debt.
+type keeping uint8
+
+const (
+	keepNothing keeping = iota
+	// keepChannel is the smallest channel that can pay it. Most of that may be the hub's own money, so
+	// after keepChannelFor blocks only the debt is kept.
+	keepChannel
+	keepDebt
+)
+
+const keepChannelFor = 2016
+
 // keepFor has the wallet earmark a debt's money while no channel has it. Before format 8, that would stop the channel's own opening.
 func (s *repayments) keepFor(d *debt, keep bool) {
-	if format.Active() < 8 || d.kept != nil && *d.kept == keep {
+	if format.Active() < 8 {
 		return
 	}
-	d.kept = &keep
-	m := &letters.Earmark{Channel: d.Lost}
-	if keep {
-		m.Amount = s.capacityFor(d) + s.Chain.FeeRate().Fee(fundingHeadroom)
+	if keep && d.KeptSince == 0 {
+		d.KeptSince = s.shared.Height
+		s.saveDebt(d)
 	}
-	s.tell(m)
+	what, amount := keepNothing, ln.Sat(0)
+	if rate := s.Chain.FeeRate(); keep && s.shared.Height < d.KeptSince+keepChannelFor {
+		what, amount = keepChannel, liquidity.CapacityFor(d.Amount.Sat()+1, rate)+rate.Fee(fundingHeadroom)
+	} else if keep {
+		what, amount = keepDebt, d.Amount.Sat()+1+rate.Fee(fundingHeadroom)
+	}
+	if d.kept == nil || *d.kept != what {
+		d.kept = new(what)
+		s.tell(&letters.Earmark{Channel: d.Lost, Amount: amount})
+	}
 }
 
 func (s *repayments) tickDebts() (due time.Time) {
@@ -174,7 +199,9 @@ func (s *repayments) repaid(m *letters.ChannelOpened) bool {
 	d := s.debts[i]
 	d.Asked, d.Channel, d.retryAt = false, m.Channel, s.shared.Now.Add(repayAfter)
 	s.saveDebt(d)
-	if m.Failure != nil {
+	if m.Failure != nil && m.Failure.Code == op.InsufficientFunds && !d.lean {
+		d.lean, d.retryAt = true, s.shared.Now
+	} else if m.Failure != nil {
 		s.Log.Warn("could not pay a peer back; trying again", "channel", d.Lost, "owed_msat", d.Amount, "reason", m.Failure.Message)
 	}
 	return true

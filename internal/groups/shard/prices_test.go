@@ -1,11 +1,13 @@
 package shard_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/chain/chaintest"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lsps"
@@ -64,6 +66,26 @@ func TestNoSaleBringsLessThanItCosts(t *testing.T) {
 		m.Must(m.payer.Splice().Status == op.SpliceLocked, "the purchase locks", rate, m.payer.Splice())
 		require.Greater(t, m.hubWorth(), before, "inbound capacity at %d sat/vB", rate)
 	}
+}
+
+func TestASaleSpendsNoMoreCoinsThanItsPricePaysFor(t *testing.T) {
+	m := newMarket(t)
+	rig.Ask[op.Withdrawn](m.hub, &op.Withdraw{Key: m.Key(), Script: chaintest.Anyone, All: true})
+	for range 4 {
+		m.Fund([]*rig.Node{m.hub}, slices.Repeat([]ln.Sat{20_000}, 10)...)
+	}
+	m.setRate(20)
+	pay := m.invoice(200_000_000)
+	rig.Equal(m.World, "status", m.pay(m.payer.Node, pay, 5*time.Second).Status, op.PaymentFailed)
+	require.Empty(t, m.Chain.Mempool())
+	require.Len(t, rig.Events[op.Shortfall](m.hub), 1)
+
+	m.Fund([]*rig.Node{m.hub}, 200_000, 200_000, 200_000)
+	before := m.hubWorth()
+	pay.Key = m.Key()
+	m.succeeds(pay)
+	m.Mine(6)
+	require.Greater(t, m.hubWorth(), before)
 }
 
 func TestAFirstPaymentIsRefusedWhileItsFeeDoesNotPayForTheFunding(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/htlc"
@@ -287,9 +288,13 @@ func (s *Seller) openFor(o *order, f *firstPayment) {
 	if verdict != risk.Fits {
 		return
 	}
+	sale := &letters.Sale{Payer: o.payer(f), MaxUnpaid: s.shared.Sell.MaxUnpaid}
+	if format.Active() >= 8 {
+		sale.Price = f.openingFee.Sat()
+	}
 	s.shard.Tell(&letters.OpenChannel{
 		Tag: Tag(o.ID), Channel: op.NewChannel{Peer: o.Peer, Capacity: s.withinLargest(s.capacityFor(size)), ZeroConf: true},
-		Sale: &letters.Sale{Payer: o.payer(f), MaxUnpaid: s.shared.Sell.MaxUnpaid},
+		Sale: sale,
 	})
 	o.Opening, s.orders.opening[o.Peer] = f.openingFee, true
 	s.saveOrder(o)
