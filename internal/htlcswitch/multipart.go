@@ -43,7 +43,10 @@ func (sw *Switch) orderFor(pay *op.Pay, failure *op.Error) (*payer.Order, *op.Er
 // trampolines that may know another way.
 func (sw *Switch) nearbyFor(pay *op.Pay, to *payer.Recipient, failure *op.Error) (nearby payer.Nearby, _ *op.Error) {
 	ours, theirs := failure.Code == op.InsufficientFunds, failure.Code == op.Unavailable && len(pay.Hints) > 1
-	detours := failure.Code == op.NotFound || ours ||
+	// Our own channel says Rejected while it closes, and PeerOffline until it has opened.
+	lacking := failure.Code == op.NotFound || failure.Code == op.Rejected ||
+		failure.Code == op.PeerOffline && len(payer.Hinted(sw.id, to, sw.outlets(pay)).Ways) == 0
+	detours := lacking || ours ||
 		!insideHub(pay) && len(pay.Hints) > 0 && (failure.Code == op.Unavailable || failure.Code == op.PeerOffline || failure.Code == op.NoRoute)
 	if !detours && !theirs {
 		return nearby, failure
@@ -69,8 +72,28 @@ func (sw *Switch) nearbyFor(pay *op.Pay, to *payer.Recipient, failure *op.Error)
 	if refusal != nil && failure.Code == op.NotFound {
 		failure = refusal
 	}
+	if away := errHubAway(pay, outlets, nearby.Outlets); away != nil && (lacking || ours) {
+		failure = away
+	}
 	nearby.Ways = append(nearby.Ways, trampolines.Ways...)
 	return nearby, failure
+}
+
+// errHubAway returns a retryable failure if all our channels can send a payment only with one to a hub that is offline.
+func errHubAway(pay *op.Pay, toHubs, all []op.Outlet) *op.Error {
+	var online, most ln.Msat
+	for _, o := range all {
+		if most += o.Soon; o.Hindrance != op.PeerOffline {
+			online += o.Soon
+		}
+	}
+	i := slices.IndexFunc(toHubs, func(o op.Outlet) bool {
+		return o.Hindrance == op.PeerOffline && o.Soon > 0 && (pay.MultiPart || o.Soon > pay.Amount)
+	})
+	if i < 0 || pay.Keysend != nil || most <= pay.Amount || online > pay.Amount {
+		return nil
+	}
+	return op.Errorf(op.PeerOffline, "the payment needs channel %v, which is not online", toHubs[i].Channel)
 }
 
 // insideHub reports whether all of a payment's hints are one spliced hub's private channels to the payee, so that no detour could help.

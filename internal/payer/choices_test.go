@@ -200,3 +200,23 @@ func TestAQuoteHasNoFeeLimit(t *testing.T) {
 	w.Run()
 	require.Equal(t, dear.Fee(small), rig.Answer[op.PaymentQuote](w.World, call).Fee)
 }
+
+func TestASecondHubIsUsedWhileTheFirstChannelClosesAndAwaitedWhileItIsOffline(t *testing.T) {
+	t.Parallel()
+	for _, closing := range []bool{false, true} {
+		w := newNetwork(t, setup{windowed: true})
+		shop, far := w.Node("shop", rig.Options{}), w.last[0].Node
+		first := w.Open(far, rig.Capacity, 30_000_000, w.phone.Node)[0].Far
+		b := w.invoice(shop, small)
+		b.Hints = [][]ln.Hop{{w.Open(far, rig.Capacity, 0, shop)[0].Far.Hint()}}
+		if closing {
+			rig.Ask[op.Channel](w.phone.Node, &op.Close{Channel: first.Alias})
+		} else {
+			w.phone.Wire.Cut()
+			w.Advance(time.Minute)
+			w.failed(b.paidBy(w.phone.Node), op.PeerOffline)
+			w.settle()
+		}
+		b.isPaidBy(w.phone.Node)
+	}
+}

@@ -12,6 +12,9 @@ func (py *Payer) Quote(call *group.Call, o *Order) {
 	case legs != nil:
 		call.Reply(quoteOf(legs))
 	case refusal != nil:
+		if o.Failure != nil && o.Failure.Code.Retryable() {
+			refusal = o.Failure
+		}
 		call.Reply(refusal)
 	default:
 		q := py.query(o.payment())

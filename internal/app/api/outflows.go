@@ -57,7 +57,7 @@ func reviewOutflows(ctx context.Context, n *node.Node, token string) (freed bool
 		}
 		var ended []op.Outflow
 		for _, o := range list.Items {
-			if (token == "" || o.Token == token) && time.Since(o.Since) >= tokens.Window && review.hasEnded(ctx, &o) {
+			if (token == "" || o.Token == token) && time.Since(o.Since).Abs() >= tokens.Window && review.hasEnded(ctx, &o) {
 				ended = append(ended, o)
 			}
 		}
@@ -120,7 +120,7 @@ func (r outflowReview) splice(ctx context.Context, o *op.Outflow) (ended bool, e
 
 func spliceEnded(o *op.Outflow, all *op.Splices) bool {
 	for _, resized := range all.Resizes {
-		if resized.Key == o.Key {
+		if resized.Key == o.Key || slices.ContainsFunc(resized.Payouts, func(p op.Payout) bool { return p.Key == o.Key }) {
 			o.Left = resized.At
 		}
 	}

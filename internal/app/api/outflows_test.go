@@ -8,6 +8,7 @@ import (
 
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
+	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
 func TestAnOutflowEndsWithItsSpliceOrIfNothingWasBegun(t *testing.T) {
@@ -16,9 +17,22 @@ func TestAnOutflowEndsWithItsSpliceOrIfNothingWasBegun(t *testing.T) {
 	require.True(t, spliceEnded(o, &op.Splices{Splices: []op.Splice{{Key: "k", Status: op.SpliceLocked}}, Resizes: []op.Resized{{Key: "k", At: locked}}}))
 	require.Equal(t, locked, o.Left)
 
+	o = &op.Outflow{Key: "k"}
+	require.True(t, spliceEnded(o, &op.Splices{Resizes: []op.Resized{{Key: "first", Payouts: []op.Payout{{Key: "k"}}, At: locked}}}))
+	require.Equal(t, locked, o.Left)
+
 	_, n := startHub(t)
 	for _, o := range []op.Outflow{{Key: "k"}, {Hash: ln.Hash{1}}, {Key: "k", Channel: "16000000x1x1"}} {
 		require.True(t, outflowReview{n, map[string]*op.Splices{}}.hasEnded(t.Context(), &o))
 		require.Zero(t, o.Left)
 	}
+}
+
+func TestAKeyOnAnotherChannelHasAChargeOfItsOwn(t *testing.T) {
+	charge := func(channel string) []byte {
+		id, _, err := chargeFor("shop", &pb.SpliceOutRequest{IdempotencyKey: "k", Channel: channel, AmountSat: 10_000})
+		require.NoError(t, err)
+		return id
+	}
+	require.NotEqual(t, charge("1x1x1"), charge("2x2x2"))
 }
