@@ -1,4 +1,4 @@
-# manual-7, 8, 10, 13, 15, 17, 22, 23: pages that contradict each other or the code
+# manual-7, manual-8, manual-10, manual-13, manual-15, manual-17, manual-22, manual-23, fringe-7: pages that contradict each other or the code
 
 **Found by** the model that read the manual against the code.
 
