@@ -3,8 +3,29 @@
 One file for each bug: who found it, how it showed, its cause, the fix and its test. Those that are still open are the README's
 [known issues](../../README.md#known-issues).
 
+## The bugs of 0.4.0
+
+Each ranked bug of 0.4.0 is fixed unless this table names it. Rank 1 is the worst.
+
+| Rank | Bugs | Fixed | Narrowed, and still open | Given up | Not reached |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 41 | 41 |  |  |  |
+| 2 | 122 | 76 | backups-8, unlisted-7, override-2, backups-5, servers-6, servers-16, servers-7, light-2, unlisted-22, servers-10, unlisted-15, resize-3, manual-24, unlisted-19, manual-11 | light-1 | push-1, moves-1, stale-3, reserve-2, unlisted-14, manual-9, known-22, known-25, unlisted-4, unlisted-13, manual-6, unlisted-24, manual-5, known-4, known-21, flakes-4, surge-2, unlisted-27, unlisted-29, unlisted-30, unlisted-31, unlisted-32, window-3, money-5, known-5, relay-1, stale-1, operator-11, unlisted-5, unlisted-8 |
+| 3 | 67 | 53 | unlisted-1 |  | payments-4, suspects-18, unlisted-36, unlisted-37, unlisted-38, merge-1, relay-5, override-6, unlisted-39, field-5, unlisted-40, unlisted-46, manual-17 |
+| 4 | 63 | 35 | shards-5 |  | seams-7, seams-1, joints-2, wallet-11, suspects-22, unlisted-28, unlisted-33, unlisted-47, ci-2, probe-4, vault-5, wicket-1, wicket-3, unlisted-42, unlisted-43, unlisted-48, known-10, known-26, flakes-2, flakes-3, flakes-9, manual-14, manual-16, manual-18, manual-19, manual-21, unlisted-23 |
+
+The models that attacked those fixes named their finds disks, fringe, gate, ledger, paths, purse, restore, signal, trails, trust, watch and witness. Some earlier bugs have the names ledger and restore too.
+Those that are open are in [the known issues](../../docs/known-issues.md). The report of witness-1 was lost before anybody had fixed or recorded it.
+
+## Every file
+
 | Bug | What happened |
 | --- | --- |
+| [access-1](access-1-a-frozen-call-pays-after-its-refusal.md) | a call that lay in a frozen machine pays after its key was refused |
+| [access-2, suspects-23](access-2-a-pruning-breaks-the-event-stream.md) | event streams after a pruning or a restore |
+| [access-3](access-3-old-charges-do-not-lapse.md) | a daily limit stays used up for days |
+| [access-4, suspects-32](access-4-one-token-takes-every-lnurl-turn.md) | one silent server stops all payments to Lightning addresses |
+| [access-5, access-6, access-8, access-9, replicas-12](access-5-answers-that-deny-what-a-key-did.md) | answers that misstate what a key or a call has done |
 | [answers-1](answers-1-a-stream-stalls-unsaid.md) | an event stream goes silent at a machine that is cut off, and never ends |
 | [answers-2](answers-2-a-lesser-token-uses-up-keys.md) | the `channels` token can use up the admin's idempotency keys |
 | [answers-3](answers-3-busy-after-money-has-moved.md) | calls without a key, and calls that name a channel by its id, can say `busy` after money has moved |
@@ -31,8 +52,17 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [apps-9](apps-9-short-runs-reread.md) | a wallet with short runs reads the same blocks for ever |
 | [apps-10](apps-10-bump-takes-a-splices-money.md) | an unasked bump spends what a queued splice-in keeps |
 | [apps-11](apps-11-offline-start-guesses-the-fee.md) | an offline `Start` forgets the market, and prices at 10 sat/vB as if it knew |
+| [backups-1, replicas-1, replicas-4](backups-1-a-start-on-empty-mounts.md) | a directory that served nobody made the real one stale |
+| [backups-2, backups-3, backups-8](backups-2-receipts-were-dropped-at-two-limits.md) | a restored hub dropped the preimage that it needed |
+| [backups-4, suspects-4, roots-8 and roots-9](backups-4-a-restored-wallet-replaces-its-own-transactions.md) | a restored wallet double-spent what it had sent |
+| [backups-5, fringe-2, fringe-4, replicas-9](backups-5-a-move-to-a-used-host.md) | a mark of an unknown lineage was taken for proof |
+| [backups-6, replicas-5](backups-6-a-look-takes-the-mark.md) | a look at a copy made the original stale |
+| [backups-7](backups-7-a-restored-node-denies-what-it-has-paid.md) | a restored node finally refused what it had paid |
+| [backups-9](backups-9-a-second-restore-misses-deposits.md) | a wallet that had been restored from its seed missed deposits after a second restore |
+| [backups-10, suspects-10, suspects-20, stale-4, shards-4, fringe-1](backups-10-one-stale-disk-in-a-move.md) | the restart rule guessed wrong about mixed disks |
 | [batch-1](batch-1-one-claim-voids-all-timeouts.md) | a payee holds up all timeouts by claiming one HTLC in each block |
 | [batch-2](batch-2-a-short-coin-claims-nothing.md) | a coin that is a little short for a batch of claims pays for none |
+| [books-1](books-1-a-doubted-first-payment-is-not-booked.md) | a first payment that went by a lost channel is not booked |
 | [bridges-1](bridges-1-a-cut-under-core-lightnings-floor.md) | in a full mempool, a channel that the hub opens to Core Lightning is dead at once |
 | [bridges-2](bridges-2-a-cut-rides-on-a-payment.md) | a small cut of the fee stops a channel with Core Lightning, with a payment in flight |
 | [bridges-3](bridges-3-a-bump-cancels-the-peers-splice.md) | a bump of Core Lightning's splice cancels it, at the hub's cost |
@@ -43,6 +73,12 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [census-4](census-4-a-close-is-called-a-deposit.md) | while a shard is behind the wallet, the export invents deposits and still reconciles |
 | [census-5](census-5-mined-between-pages.md) | `ListTransactions` omits a transaction that is mined between two pages |
 | [census-6](census-6-warning-of-a-repeat.md) | a repeated `CreateInvoice` warns of an invoice that it does not return |
+| [ci-1](ci-1-allocations-under-the-race-detector.md) | a count of allocations failed under the race detector |
+| [claims-1, suspects-11](claims-1-a-witness-decided-who-was-paid.md) | a witness decided who had an HTLC's money |
+| [claims-2, roots-7](claims-2-a-refunded-forward-was-repaid.md) | a hub repaid or conceded a forward whose payer it had refunded |
+| [claims-3](claims-3-two-spikes-burn-half-a-balance.md) | a phone that was off for a week burnt half of its balance in a short spike |
+| [claims-5](claims-5-the-app-stops-too-soon.md) | a wait let the app stop before its claim or penalty was sent |
+| [claims-6, suspects-12, claims-4, claims-9, unlisted-1](claims-6-payer-and-payee-disagreed.md) | payer and payee disagreed |
 | [clients-2](clients-2-waits-skip-a-closing-channel.md) | `Leave` and `WaitUnneeded` return at once on a closing channel |
 | [clients-3](clients-3-started-twice.md) | a second `phone.Start` by another path is let in |
 | [clients-4](clients-4-unneeded-before-the-hub-has-it.md) | `WaitUnneeded` returns though the hub never got the request |
@@ -82,18 +118,24 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [connectors-10](connectors-10-an-output-under-core-lightnings-dust-limit.md) | a cooperative close is forced if Core Lightning owns 354 to 545 sat |
 | [connectors-11](connectors-11-a-rate-from-a-past-spike.md) | a rate from a past spike stops a channel with Core Lightning |
 | [connectors-12](connectors-12-limited-user.md) | with btcd's limited user the fallback is never used |
+| [core lead](core-crowd-withholds-signatures-in-turn.md) | members that withhold their input signatures in turn use up the others' candidates and the hub's coins |
 | [core-1](core-1-one-txid-with-two-balances.md) | a peer takes a whole standard splice-in |
 | [core-2](core-2-parked-commitment.md) | a peer parks a cheap commitment in the mempool, and an HTLC is both collected and taken back |
 | [core-3](core-3-slow-witnesses.md) | a stranger stops a shard with slow witnesses |
-| [core-4, the splice](core-4-a-peers-splice-holds-up-the-close.md) | a peer's large, cheap splice holds up our close, and it takes back an HTLC |
 | [core-4](core-4-peer-makes-the-close-too-dear.md) | the peer chooses what a close weighs and pays, so that half of an HTLC cannot buy it |
+| [core-4, the splice](core-4-a-peers-splice-holds-up-the-close.md) | a peer's large, cheap splice holds up our close, and it takes back an HTLC |
 | [core-6](core-6-stranger-takes-a-channel-id.md) | a stranger takes a customer's channel id |
 | [core-8](core-8-payer-names-the-claims-fee.md) | a payer names the fee of the hub's own claim |
-| [core lead](core-crowd-withholds-signatures-in-turn.md) | members that withhold their input signatures in turn use up the others' candidates and the hub's coins |
+| [disks-1, 3, 4, 5](disks-1-false-and-missed-proofs.md) | the halt on a proof came when it should not, and failed to when it should |
 | [edges-2](edges-2-a-burst-stops-a-channel.md) | a burst from lnd, or from a phone of 5e3de31, stops its channel in a dear market |
 | [edges-8](edges-8-lnd-closes-to-an-older-address.md) | lnd's close to a P2SH address stops the channel |
 | [edges-9](edges-9-lnd-after-a-reorg-of-its-opening.md) | after a reorg of one block under the hub's opening, lnd cannot pay over the channel |
 | [edges-12](edges-12-core-lightning-locks-at-one-block.md) | a reorg of one block that swaps a splice for its replacement has Core Lightning fail the channel |
+| [embed-1](embed-1-a-replay-announces-deposits-again.md) | a replay announced old deposits again |
+| [embed-3](embed-3-a-dead-node-says-retry.md) | a node that had stopped itself told its app to retry for ever |
+| [embed-5](embed-5-a-replay-moved-a-close.md) | a replay moved a close out of a closed period |
+| [embed-6](embed-6-no-metric-during-a-catch-up.md) | a hub that was catching up had no spliced_blocks_behind |
+| [embed-7](embed-7-a-cut-off-machine-pages.md) | one machine that was cut off paged for blocked groups |
 | [exposure-1](exposure-1-the-bound-leaves-out-a-closes-base.md) | the bound of 200,000 sat leaves out the commitment's own weight, and its child's |
 | [exposure-2, ruses-5](exposure-2-a-restart-puts-off-an-early-close.md) | a restart puts off the close that a rise in fees calls for |
 | [faults-1](faults-1-a-copy-refunds-a-forward-not-yet-locked-in.md) | a restored hub refunds a forward that was not yet locked in when the copy was made |
@@ -127,15 +169,29 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [flakes-9](flakes-9-the-simulations-starve-the-real-clock.md) | without the race detector, CI ran the real-clock tests beside the simulations |
 | [flakes-10](flakes-10-a-cheat-waits-as-long-as-its-test.md) | the tests of penalties on btcd fail now and then |
 | [flakes-11](flakes-11-a-child-keeps-the-lock.md) | a phone that has just stopped cannot start again, if its app is starting another program |
+| [foreign-1, foreign-2, foreign-5](foreign-1-a-restored-hub-and-other-implementations.md) | a restored hub did not get what it needed from lnd and Core Lightning |
+| [foreign-3](foreign-3-a-busy-close-with-lnd-hangs.md) | a cooperative close of a busy channel with lnd hung |
+| [foreign-6](foreign-6-spendable-ignored-two-limits.md) | `spendable_msat` promised what a channel with another implementation refused |
 | [forwards-1](forwards-1-a-retry-is-taken-for-the-first-attempt.md) | a restored hub takes the claim of a retry for that of the attempt in its backup, and loses the forward |
 | [forwards-2](forwards-2-one-claim-collects-twice.md) | a restored hub collects two payers' HTLCs for one claim |
+| [funds-1, returns-1, manual-4](funds-1-fees-past-their-limit.md) | withdrawals and openings paid fees that nobody had allowed |
+| [funds-2](funds-2-a-chain-of-bumps-stays-out-of-a-full-mempool.md) | the wallet's own bumps kept a withdrawal out of a full mempool |
+| [funds-3 and funds-7](funds-3-an-opening-under-way-is-not-counted.md) | a funding that was out for signatures was not counted |
+| [funds-4](funds-4-closing-channels-escape-the-top-up-limit.md) | a merchant drew top-ups past its limit by keeping channels closing |
+| [funds-5 and funds-11](funds-5-own-money-shows-as-a-deposit.md) | unconfirmed outputs were counted twice, or too soon |
+| [funds-6](funds-6-a-withdrawal-takes-only-252-coins.md) | a withdrawal could take only 252 coins |
+| [funds-8](funds-8-a-large-opening-fails-a-small-one.md) | a large opening's fee failed a small one |
+| [gate-1, gate-2](gate-1-a-crowds-debt-stops-customers.md) | faults in the pace that strangers share |
+| [gate-3, gate-4, gate-5](gate-3-a-restore-stops-the-webhooks.md) | faults in ending webhooks with their admin token |
 | [gauze-1](gauze-1-a-stalling-adviser-blames-the-others.md) | while the adviser keeps stalling, no lead moves |
 | [gauze-2](gauze-2-a-spikes-rate-stays.md) | a channel that was opened to lnd in a spike keeps that rate, and carries one payment at a time |
 | [gauze-3](gauze-3-a-claim-collects-another-amount.md) | a payee's claim collects an HTLC of another amount |
 | [gauze-4](gauze-4-quick-blocks-make-a-dispute.md) | with quick blocks, a splice that Core Lightning refuses still keeps the channel offline |
+| [gossip](gossip-an-honest-sync-overflows-its-share.md) | An honest first sync sometimes overflowed its peer's share of the wait for the chain |
 | [grafts-1, grafts-2](grafts-1-an-orderly-stop-leaves-payments-waiting.md) | a lone hub's orderly stop leaves first payments, and those that are arriving, to wait for their payees |
 | [grafts-3](grafts-3-one-payer-keeps-all-out.md) | one payer keeps all new users out of a hub with a small wallet |
 | [grafts-4](grafts-4-closed-unpaid-channels-still-count.md) | closed unpaid channels keep new users out for 100 more blocks |
+| [guile](guile-leads-a-floor-and-a-held-coin.md) | Two leads on what protects a phone with no coin |
 | [guile-2](guile-2-a-bloated-revoked-commitment.md) | a payer parks a bloated revoked commitment, and takes back a forward |
 | [guile-3](guile-3-a-cheap-unrevoked-commitment.md) | a peer robs a phone with a cheap commitment that it has not revoked |
 | [guile-4](guile-4-each-side-gets-the-whole-limit.md) | the peer's outputs and ours each get the whole limit on fees |
@@ -144,15 +200,15 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [guile-7](guile-7-an-unanswered-cut.md) | a peer answers no cut of its allowance, and bloats the commitment after a rise |
 | [guile-8](guile-8-a-parked-cheat-on-a-cheap-splice.md) | a revoked commitment that is parked on a cheap splice takes back a forward |
 | [guile-9](guile-9-a-small-payment-hurries-the-balance.md) | a small payment has the hub spend half of its balance on a close |
-| [guile](guile-leads-a-floor-and-a-held-coin.md) | Two leads on what protects a phone with no coin |
 | [harbor-1](harbor-1-busy-in-a-fee-spike.md) | in the main job's fee spike some payments are `busy` for 24 s |
 | [hazards-1](hazards-1-useless-replacement-after-a-failed-bump.md) | after a failed bump the hub replaces its settlement for nothing, and drops members |
 | [hazards-2](hazards-2-a-phone-with-a-coin-in-a-spike.md) | a phone with a coin cannot receive in a spike, and is told nothing true |
 | [heirs-1](heirs-1-a-dead-start-launders-an-old-disk.md) | a start that dies makes a rolled-back disk pass for intact |
 | [heirs-2](heirs-2-restored-founders-become-a-second-hub.md) | drained founders that are restored become a second hub |
-| [hints-1](hints-1-a-second-wait-after-a-closing-hint.md) | a payment waits twice after a hint to a closing channel |
 | [hint-1](hint-1-an-invoice-just-after-a-first-payment.md) | an invoice that is made just after a first payment can never be paid |
+| [hints-1](hints-1-a-second-wait-after-a-closing-hint.md) | a payment waits twice after a hint to a closing channel |
 | [history-1](history-1-a-peer-that-will-not-splice.md) | a peer that will not splice grows its penalty history without limit |
+| [hunches-3](hunches-3-a-restored-light-phone-repeats-addresses.md) | a restored light phone repeated addresses |
 | [interop](interop-lnds-node-key.md) | A test with lnd fails now and then with `no_route` |
 | [joints-1](joints-1-a-recall-stops-the-channel.md) | a phone that signed first recalls its coin, and its channel then carries nothing |
 | [joints-2](joints-2-a-splice-in-withdrawn-at-its-quote.md) | a withdrawn splice-in whose limit was its quote is never replaced, if its end has no balance |
@@ -178,9 +234,8 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [known-11](known-11-one-source-takes-all-links.md) | one source can take all the links, and eight all the handshakes |
 | [known-12](known-12-shorter-chain-with-more-work.md) | a reorg to a shorter chain with more work is ignored |
 | [known-13](known-13-coins-held-after-a-strangers-spend.md) | the wallet may hold coins for 2,016 blocks after a stranger's input was spent |
-| [known-14, the splice](known-14-a-peer-pins-or-keeps-open-a-splice.md) | a peer can pin a splice, keep it open, or keep its own channel paused |
-| [mempool-1](mempool-1-a-full-cluster-stops-a-settlements-bump.md) | a full cluster stops a settlement's automatic bump |
 | [known-14](known-14-closes-pin-a-shared-funding.md) | closes pin a shared funding |
+| [known-14, the splice](known-14-a-peer-pins-or-keeps-open-a-splice.md) | a peer can pin a splice, keep it open, or keep its own channel paused |
 | [known-15](known-15-a-forward-with-no-onion.md) | a forward whose onion is missing after a failover is left to expire |
 | [known-16](known-16-checkpoints-fall-behind.md) | nothing slows writers when checkpoints fall behind |
 | [known-17](known-17-damaged-last-frame.md) | damage to the log's last flushed frame is taken for a torn write |
@@ -222,6 +277,7 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [leads-13](leads-13-six-small-leads.md) | three errors in the export, a payment that stays `unknown`, a child that is never bumped, and a muster that skips a shard |
 | [leads-stay-uneven](leads-stay-uneven.md) | the adviser can leave one machine with two leads and another with none |
 | [ledger-1](ledger-1-early-copy-misses-deposits.md) | a copy from before the wallet's first address looks only 20 addresses ahead |
+| [ledger-1 to ledger-4](ledger-2-faults-of-two-fixes.md) | faults in the fixes of claims-2 and suspects-2 |
 | [ledger-2](ledger-2-a-pause-waits-for-the-chain.md) | a standard splice waits for the chain server inside its pause |
 | [ledger-3](ledger-3-an-override-stops-the-mail.md) | after an override that lost records, a shard never exchanges another letter |
 | [ledger-4](ledger-4-a-first-pruning-forgets-a-final-failure.md) | a shard's first pruning forgets a final failure, and its key then pays |
@@ -237,12 +293,20 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [links-7](links-7-a-slow-cooperative-close.md) | forcing a slow cooperative close cannot replace it, and ends its alarm |
 | [links-8](links-8-core-lightning-disowns-a-splice.md) | a splice that Core Lightning disowns stops or closes the channel |
 | [links-9](links-9-a-reader-that-goes-away.md) | the program dies of SIGPIPE when the reader of its output or log goes away |
+| [lone-1](lone-1-a-phone-knows-only-a-dead-address.md) | a phone knows only the address of a dead machine |
+| [manual-1, roots-4, shards-1](manual-1-a-proof-that-halted-nothing.md) | a peer's proof of a stale disk halted nothing |
+| [manual-2](manual-2-connect-lifts-the-limits-on-theft.md) | `spliced connect` silently lifts the limits on theft |
+| [manual-7, manual-8, manual-10, manual-13, manual-15, manual-17, manual-22, manual-23, fringe-7](manual-7-pages-that-contradict-each-other.md) | pages that contradict each other or the code |
+| [mempool-1](mempool-1-a-full-cluster-stops-a-settlements-bump.md) | a full cluster stops a settlement's automatic bump |
+| [merge-1](merge-1-an-override-loses-an-emptied-shards-totals.md) | an override loses the forwarding totals of an emptied shard |
 | [money-1](money-1-stranger-freezes-a-balance.md) | a stranger freezes a customer's balance with payments that fail |
 | [money-2](money-2-abort-ends-a-bond.md) | a replacement that is aborted and made again has no bond |
 | [money-3](money-3-a-payer-bloats-its-commitment-after-the-forward.md) | a payer bloats its commitment after the forward, and takes the payment back |
 | [money-4](money-4-cheap-splice-on-a-large-channel.md) | a cheap splice on a large channel still lets a payer take its HTLC back |
 | [money-5](money-5-small-rise-gives-up-payments.md) | a rise from 5 to 6 sat/vB gives up 1,140,000 sat |
 | [money-6](money-6-a-splice-in-lifts-the-limit-on-fees.md) | a splice-in lifts the limit on what a customer can burn |
+| [moves-1](moves-1-an-overridden-target-loses-the-moved-rows.md) | a target that is overridden to before its copy loses the moved rows |
+| [moves-2](moves-2-two-groups-own-a-forgotten-merge.md) | two groups own the slots of a first merge that only its silent target remembers |
 | [olddisk-1](olddisk-1-a-given-up-output-leaves-its-payment-pending.md) | a payment of about 580 sat stays pending for ever |
 | [operator-1](operator-1-add-beside-a-low-disk.md) | with one disk low, `cluster add` makes the hub refuse every payment |
 | [operator-2](operator-2-one-warming-server-stops-the-hub.md) | after a power cut, one chain server that is warming up stops the whole hub |
@@ -264,10 +328,10 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [override-3](override-3-the-payers-shard-forgets-a-failure.md) | a payer closes for a forward whose failure its shard has forgotten |
 | [override-4](override-4-a-preimage-for-a-lost-channel-is-dropped.md) | the hub drops the preimage of a forward whose payer's whole channel is lost |
 | [override-5](override-5-a-parked-forward-goes-by-a-younger-channel.md) | a forward that a backup has as parked is refunded, though a younger channel carried it |
-| [lone-1](lone-1-a-phone-knows-only-a-dead-address.md) | a phone knows only the address of a dead machine |
-| [books-1](books-1-a-doubted-first-payment-is-not-booked.md) | a first payment that went by a lost channel is not booked |
-| [override-7](override-7-a-carried-first-payment-is-refunded.md) | a first payment is refunded while a known channel carries it |
 | [override-6](override-6-a-second-override-loses-a-gain.md) | a second override loses the entry of a collected forward |
+| [override-7](override-7-a-carried-first-payment-is-refunded.md) | a first payment is refunded while a known channel carries it |
+| [paths-1, paths-2, paths-5](paths-1-charges-that-lapse-too-soon-or-never.md) | faults in the charges that wait for a splice |
+| [paths-3, paths-4](paths-3-a-second-hub-is-passed-over.md) | a phone's second hub is passed over |
 | [payments-2](payments-2-a-phone-forwards.md) | a phone forwards any HTLC, so its hub can rob it |
 | [payments-3](payments-3-a-peer-burns-our-balance-as-fees.md) | nothing bounds a commitment's whole fee |
 | [payments-4](payments-4-held-call-pays-after-a-failure.md) | a call that was held up between machines pays after its key has reported a failure |
@@ -309,14 +373,17 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [pulses-1](pulses-1-a-far-machine-keeps-its-leads.md) | a machine whose links have become slow never gives up its leads |
 | [pulses-2](pulses-2-a-link-that-stalls-is-trusted-again.md) | a link that connects and then stalls is never avoided |
 | [pulses-3](pulses-3-a-stalling-machine-gets-its-leads-back.md) | a machine that keeps stalling gets its leads back each time |
+| [purse-1, purse-2](purse-1-the-reserve-waits-in-a-slow-withdrawal.md) | the reserve waited in a slow withdrawal, and was cut from a swap-in |
+| [purse-3, purse-4](purse-3-arrears-were-left-out-of-two-checks.md) | what a spend pays for its ancestors was left out of two checks |
+| [purse-5](purse-5-an-opener-burns-its-bond-as-a-fee.md) | an opener burnt its bond as the commitment's fee |
 | [push-1](push-1-a-restored-hub-forgets-a-push.md) | a restored hub forgets a payment that it has collected and not yet spliced in |
 | [push-2](push-2-no-money-is-kept-for-a-debt.md) | the wallet keeps nothing for a debt that a new channel is to repay |
-| [quota-1](quota-1-unsigned-failures-give-a-fresh-quota.md) | a payee gets a fresh quota for failures that it does not sign |
 | [quorum-1](quorum-1-any-start-wipes-the-last-word.md) | any start wipes the last word |
 | [quorum-2](quorum-2-a-mute-machine-is-never-spared.md) | a machine that can be dialled and sends nothing is never spared |
 | [quorum-3](quorum-3-a-stop-withdraws-the-word.md) | a machine that stops itself withdraws its word |
 | [quorum-4](quorum-4-a-witness-that-never-asked.md) | a machine that restarted while another was away can never vouch for it |
 | [quorum-5](quorum-5-a-second-rollback-leaves-no-sign.md) | a second rollback, to a later snapshot, leaves no sign |
+| [quota-1](quota-1-unsigned-failures-give-a-fresh-quota.md) | a payee gets a fresh quota for failures that it does not sign |
 | [raft-1](raft-1-override-outvotes-the-survivor.md) | an override lets two empty machines outvote the survivor, and the hub comes up with nothing |
 | [raft-2](raft-2-one-cut-link.md) | one cut link between two machines hangs payments, and then loses them |
 | [raft-3](raft-3-copies-flood-a-narrow-link.md) | on links of 100 or 200 Mbit/s a machine that is behind never catches up |
@@ -334,23 +401,49 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [record-7](record-7-abandoned-opening-has-no-last-event.md) | an abandoned opening has no last event |
 | [record-8](record-8-reorg-fails-a-queued-splice-in.md) | a reorg of one block fails an accepted splice-in |
 | [record-9](record-9-standard-splice-never-fits-its-pause.md) | a standard splice-in of a few coins is accepted and never fits its pause |
+| [recorder-1](recorder-1-a-hub-keeps-what-a-payee-did-not-take.md) | a hub keeps what the payee of a trampoline payment did not take |
+| [recorder-2](recorder-2-a-first-payment-joins-two-payers.md) | a first payment joins one payer's part to another's whole payment |
+| [recorder-3, recorder-4, recorder-5, recorder-6, forwards-1, forwards-2, unlisted-7, suspects-7, hunches-1, backups-11](recorder-3-lost-forwards-were-matched-by-hash.md) | lost forwards were matched by their hash |
 | [relay-1](relay-1-a-restored-hub-loses-a-settled-relay.md) | a restored hub loses a relay whose parts settled only in the lost state |
 | [relay-2](relay-2-an-overridden-shard-drops-a-preimage.md) | an overridden shard drops the preimage of an HTLC that it has not locked in |
 | [relay-3](relay-3-an-absent-routing-peer-fails-a-payment-for-good.md) | one offline or drained routing peer fails a payment for good |
 | [relay-4](relay-4-an-unknown-outcome-is-reported-as-failed.md) | a payment with an undecided part is reported as failed |
 | [relay-5](relay-5-the-parts-of-a-lost-relay-are-not-booked.md) | the parts of a relay that an override has lost are not booked |
-| [merge-1](merge-1-an-override-loses-an-emptied-shards-totals.md) | an override loses the forwarding totals of an emptied shard |
-| [moves-1](moves-1-an-overridden-target-loses-the-moved-rows.md) | a target that is overridden to before its copy loses the moved rows |
-| [moves-2](moves-2-two-groups-own-a-forgotten-merge.md) | two groups own the slots of a first merge that only its silent target remembers |
 | [relay-6](relay-6-an-offline-payee-is-retried-by-trampoline.md) | a payment to an offline peer of the hub is retried at the trampoline price |
 | [relics-1](relics-1-a-hair-of-margin.md) | a commitment 1 sat/kw over the market switches off a phone's early close |
 | [relics-2](relics-2-a-phone-with-no-coin-holds-through-a-rise.md) | a phone with no coin holds a payment while the market passes its commitment |
 | [relics-3](relics-3-a-forced-close-is-also-signed.md) | an early closing offer forces the close, and is then signed too |
 | [relics-4](relics-4-a-napping-phone-never-closes-early.md) | a phone that naps never makes the early close for a held payment |
 | [relics-5](relics-5-short-spells-never-recall-a-coin.md) | a phone that runs for seconds at a time never recalls its coin |
+| [replicas-2, replicas-3](replicas-2-founding-for-ever.md) | a founder without the control group counted as new at every start |
+| [replicas-6, suspects-3, replicas-8](replicas-6-an-old-sideline-outlives-an-override.md) | a machine that an override had passed over still vouched |
+| [replicas-7, 10, 11, fringe-3](replicas-7-a-live-replica-is-dropped.md) | an operator's step stopped a group, never ended, or was refused |
+| [reports-1](reports-1-a-light-phone-with-no-estimate.md) | a light phone was robbed if its server had no fee estimate |
+| [reports-3, roots-6](reports-3-a-fast-clock-spoils-later-updates.md) | a moment with a fast clock does lasting damage |
+| [reports-4](reports-4-hard-links-and-other-faults-of-files.md) | reports-4 and other faults of a node's files |
+| [reports-6](reports-6-a-dead-hub-blocks-a-purchase.md) | a channel to a dead hub keeps a wallet from buying one |
+| [reports-7](reports-7-one-deposit-blocks-all-swap-ins.md) | one awkward deposit blocked all later swap-ins |
+| [reports-8](reports-8-an-offer-spoils-a-uri.md) | a BOLT 12 offer in `lightning=` makes a URI unpayable |
 | [reserve-1](reserve-1-pinned-closes-hold-a-small-reserve.md) | pinned closes hold every coin of a small reserve, and another channel's payment is lost |
+| [resize-1, funds-9, funds-10](resize-1-the-reserve-was-never-set-aside.md) | the anchor reserve was only whichever coins had the right size |
+| [resize-2 and push-2](resize-2-anchors-are-cut-from-a-customers-money.md) | the hub used money that it owed |
+| [resize-3](resize-3-accept-rules-refuse-a-repayment.md) | a wallet's `accept` rules refused the channel that repaid it |
+| [resize-4, suspects-14, routing-8](resize-4-two-doubts-that-did-not-end.md) | doubts after a restart that did not end |
+| [resize-5](resize-5-a-push-frees-a-payouts-money.md) | a payment that was spliced in freed the money of the payout beside it |
+| [resize-6](resize-6-a-members-splice-in-shows-twice.md) | a member's balance showed a splice-in twice |
+| [resize-7](resize-7-a-members-coin-is-never-spent-back.md) | a coin that was signed into a withheld settlement never came back |
+| [resize-8](resize-8-one-payouts-fee-fails-the-next.md) | one payout's fee was paid with the next one's money |
+| [resize-9 and suspects-25](resize-9-sales-ignore-the-hubs-settings.md) | sales ignored the largest channel and a channel's own fee |
+| [resize-10](resize-10-a-refused-bump-raises-the-fee-limit.md) | a refused bump still raised the request's fee limit |
+| [resize-11](resize-11-a-splice-in-that-no-settlement-can-fund.md) | a hub accepted a splice-in that no settlement could fund |
+| [resize-12, servers-14](resize-12-a-lost-funding-repaid-too-little.md) | the end of a channel whose funding never came |
+| [resize-13](resize-13-drafts-are-spoiled-in-turn.md) | one peer held a settlement up by spoiling its drafts in turn |
 | [restore-1](restore-1-a-pruned-keysend-is-taken-again.md) | a keysend whose invoice has been pruned is taken a second time |
+| [restore-1, restore-3, restore-4 and restore-6](restore-1-adopted-transactions-are-mishandled.md) | a restored wallet mishandled what it found in the mempool |
 | [restore-2](restore-2-an-override-leaves-a-payment-pending.md) | after an override that lost records, a payment of the hub's stays pending for good |
+| [restore-2](restore-2-a-recalled-splice-in-counts-twice.md) | a member's recalled splice-in counted twice |
+| [restore-5](restore-5-a-debt-freezes-the-hubs-own-money.md) | a small debt froze the hub's own money |
+| [restore-7](restore-7-an-old-receipt-collects-from-a-second-payer.md) | an old receipt collects from a second payer |
 | [review-1](review-1-payments-over-a-signed-close.md) | a restored node takes payments over a close that it had signed |
 | [review-2](review-2-short-spells-never-enforce-a-claim.md) | a phone that runs only in short spells never enforces a claim |
 | [review-3](review-3-a-cheap-close-loses-its-alarm.md) | a close at 1 sat/vB loses its alarm with the connection |
@@ -358,6 +451,11 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [review-7](review-7-each-close-pays-the-settlement.md) | each close on an unmined settlement pays all its arrears again |
 | [review-8](review-8-a-dropped-feature-bit.md) | a hub that drops its feature bit gets HTLCs with no prepaid timeout |
 | [review-9](review-9-hindered-is-never-cleared.md) | two brief hindrances fail a request |
+| [roots-3](roots-3-a-halted-copy-closes-younger-channels.md) | an old directory that is started by mistake closes younger channels |
+| [routing-1](routing-1-a-part-of-an-expired-invoice-crashes-its-payee.md) | a part of a payment to an expired invoice crashes its payee at every start |
+| [routing-2 to 7, 10, 11, 13, reports-5, reports-9, suspects-19, suspects-30, foreign-4](routing-2-final-answers-while-a-way-is-left.md) | payments that can be made fail for good |
+| [routing-9](routing-9-a-restart-forgets-a-splicing-channel.md) | a restart forgets a public channel that is being spliced |
+| [routing-12](routing-12-an-empty-graph-is-called-synced.md) | an empty graph is called synced |
 | [ruses-1](ruses-1-an-opener-makes-the-jump-itself.md) | an opener makes the jump in fees itself, by `update_fee` |
 | [ruses-2](ruses-2-a-forfeit-hidden-in-an-htlc.md) | a payer hides its forfeit in an HTLC, and a parked commitment robs the hub again |
 | [ruses-3](ruses-3-a-held-forward-on-a-cheap-splice.md) | a held forward outlasts a slow rise on a cheap splice |
@@ -373,16 +471,35 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [seams-6](seams-6-link-that-was-slow-once.md) | a link that was slow when it connected has its first standard splice refused |
 | [seams-7](seams-7-withdrawal-stops-the-channel.md) | a phone that wakes after a day withdraws its splice-in, and its channel then carries nothing |
 | [seams-8](seams-8-old-disk-cancels-a-mined-splice.md) | a node on an old disk reports a mined splice as cancelled or failed |
+| [servers-2](servers-2-old-electrs-proofs.md) | no Merkle proof from electrs up to 0.11.0 was accepted |
+| [servers-3](servers-3-short-runs-ignore-the-fallback.md) | a phone ignored its fallback for the first 40 s of each run |
+| [servers-5](servers-5-a-metering-server-bans-the-phone.md) | a restore got a light phone banned by ElectrumX |
+| [servers-7](servers-7-what-a-server-cannot-give.md) | deposits vanished once a server refused an address's history |
+| [servers-10](servers-10-a-server-changes-a-splices-id.md) | a lying server force-closed a channel that was being spliced |
+| [servers-11](servers-11-a-server-one-block-behind.md) | payments hung if the independent server was a block behind at a start |
+| [servers-12](servers-12-the-whole-mempool-at-each-start.md) | as btcd's limited user, a node hung payments after each start |
+| [servers-13](servers-13-a-light-phone-forgets-that-it-is-behind.md) | a light phone that was told it was behind stayed blind for only 27 s |
+| [servers-15](servers-15-padded-witnesses.md) | the hub's server made a light phone hold 1.2 GB |
+| [servers-16](servers-16-a-fast-clock-blinds-a-light-phone.md) | a light phone with a fast clock was blind for good on mainnet |
+| [servers-17](servers-17-a-new-address-is-not-watched.md) | a light phone showed no incoming deposit to its 21st unpaid address |
+| [servers-18](servers-18-a-slow-server-takes-the-others-turns.md) | the hub's server slowed the honest one until a short run saw nothing |
+| [shards-2 to 9, roots-2, roots-5](shards-2-a-move-changes-facts.md) | a move or a wrong clock changed facts |
 | [sieve-1](sieve-1-a-sound-link-is-shunned.md) | after a machine has frozen a few times, its sound links are shunned |
 | [sieve-2](sieve-2-a-drained-opener-keeps-a-phone-from-settling.md) | a phone with no coin cannot settle a held payment, though its hub is honest and connected |
 | [sieve-3](sieve-3-core-lightning-without-splices.md) | bridges-1 remains with a Core Lightning that does not splice |
 | [sieve-4](sieve-4-a-short-stall-is-missed.md) | pulses-3 remains for stalls of 1.1 s |
 | [sieve-5](sieve-5-no-settling-while-a-close-is-unmined.md) | a phone with a coin cannot settle a held payment while its force-close is unmined |
+| [signal-1](signal-1-one-servers-estimate.md) | one lying server's estimate lost a claim, beside an honest server |
+| [signing-1 and signing-2](signing-1-trust-in-one-order-covers-everything.md) | trust in one order covered anything from that hub |
+| [signing-3](signing-3-an-alias-that-names-a-public-channel.md) | a stranger has the hub sign an update for one of its public channels |
+| [signing-4](signing-4-a-repeated-fee-had-no-ceiling.md) | a repeated fee update had no ceiling |
+| [signing-5](signing-5-a-time-lock-keeps-a-coin.md) | a peer's relative time lock kept the coin of a splice-in |
+| [signing-6](signing-6-a-commitment-with-no-output.md) | a commitment with no output was accepted |
+| [sim](sim-a-copy-that-begins-again.md) | a copy that begins again at its source never ends |
 | [sim-1](sim-1-an-uncollected-payment-is-booked-as-a-fee.md) | a payment that a close never brings in is booked as a fee, or as a gain |
 | [sim-2](sim-2-a-first-payment-fails-for-good-when-its-channel-closes.md) | a first payment fails for good when the channel that it waits on closes |
 | [sim-3](sim-3-a-payment-beside-a-signed-close-is-unknown.md) | a payment that never left is called `unknown`, after a crash in a cooperative close |
 | [sim-4](sim-4-a-parked-forward-hurries-an-older-close.md) | a parked forward hurries a close that cannot have carried it |
-| [sim](sim-a-copy-that-begins-again.md) | a copy that begins again at its source never ends |
 | [sim-207](sim-answer-to-an-earlier-roll-call.md) | a hub takes the answer to one roll call for that to the next |
 | [simulator-closes-a-store-under-a-copy](simulator-closes-a-store-under-a-copy.md) | the simulator panics in about one seed of 500 |
 | [spike-1](spike-1-a-member-signs-after-letting-go.md) | a member signs an old draft after letting its part go, and its hub takes its whole balance |
@@ -407,6 +524,13 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [storm-1](storm-1-a-pause-waits-for-its-turn-to-end.md) | a pause passes 2 s while it waits for its turn to end |
 | [storm-2](storm-2-the-audit-reads-during-a-fee-update.md) | the audit finds that the two ends differ in their commitment numbers |
 | [storm-3](storm-3-two-leaks-of-memory.md) | a departed peer keeps its connection, and an unsigned HTLC its closed channel |
+| [strain-1 and roots-1](strain-1-a-failed-splice-is-carried-out.md) | a splice that read `failed` was carried out |
+| [strain-2, strain-6](strain-2-strangers-cost-more-than-they-send.md) | strangers with no money stop a hub's payments |
+| [strain-3](strain-3-long-inits-fill-the-memory.md) | an idle stranger holds nearly 1 MB with its `init` |
+| [strain-4](strain-4-strangers-that-have-left-stop-gossip.md) | strangers that have left stop all gossip |
+| [strain-5](strain-5-a-restored-hub-crashes-on-its-own-timeout.md) | a restored hub crashes at every start once its own timeout is mined |
+| [strain-7](strain-7-drafts-cut-off-a-peer-with-many-channels.md) | a hub cut off a merchant with hundreds of channels in settlements |
+| [strain-8](strain-8-unfunded-channels-fill-the-memory.md) | unfunded channels kept a hub from finishing its start |
 | [stress-1](stress-1-strangers-that-do-not-read.md) | 300 strangers that do not read hold a hub at 8 GB |
 | [stress-2](stress-2-a-copy-is-too-old-on-arrival.md) | a machine that needs a large shard never catches up while the hub is busy |
 | [stress-3](stress-3-a-stall-leaves-every-member-out.md) | a stall of 3 s at the hub leaves every member out of a settlement for good |
@@ -415,6 +539,17 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [stress-7](stress-7-long-address.md) | an address of 1 MB is refused only after 6 s |
 | [stress-8](stress-8-many-outputs-stall-a-machine.md) | a block of small outputs stalls a machine for seconds |
 | [surge-1](surge-1-refusals-lower-goodput.md) | refusing requests lowers an overloaded hub's goodput |
+| [suspects-1](suspects-1-a-splice-out-takes-the-bond.md) | a splice-out took a peer's bond |
+| [suspects-2, claims-7](suspects-2-invented-preimages.md) | strangers' lists of invented preimages stall a hub |
+| [suspects-5](suspects-5-a-fruitless-override.md) | an override on one machine alone outlasted a restart |
+| [suspects-6 and suspects-26](suspects-6-a-debt-ends-too-soon.md) | a debt ended at one confirmation, and woke nobody |
+| [suspects-9](suspects-9-a-split-passes-the-limit-on-strangers.md) | a split lets strangers pass their limit |
+| [suspects-13](suspects-13-payments-that-wait-pass-a-limit.md) | a token passes its daily limit with payments that wait |
+| [suspects-15](suspects-15-a-swap-in-joins-an-unpaid-channel.md) | a swap-in joined a channel that the hub was going to close |
+| [suspects-16](suspects-16-a-replacement-frees-a-splices-money.md) | a replacement freed the money of the hub's splice-in |
+| [suspects-17](suspects-17-a-void-offer-keeps-the-wallets-money.md) | a stranger tied up the hub's wallet for nothing |
+| [suspects-21, access-7, suspects-31, fringe-8](suspects-21-a-strangers-text-is-read-as-a-flag.md) | the command line trusts the text that it is given |
+| [suspects-28](suspects-28-a-slow-clock-has-a-record-pruned.md) | a slow clock has a new audit record pruned |
 | [tailer-1](tailer-1-a-restored-hub-takes-back-what-an-old-phone-has-settled.md) | a restored hub collects a forward, and also takes it back from a phone that runs c30e0fd |
 | [tally-1](tally-1-a-backup-from-before-the-upgrade.md) | a cluster restored from a backup made before the upgrade publishes a revoked commitment |
 | [tally-2](tally-2-every-failover-doubts-after-one-override.md) | after one override, every later failover holds a payment to a sleeping phone until it expires |
@@ -427,6 +562,10 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [tolls-4](tolls-4-a-resumed-muster-guesses-its-rate.md) | a resumed muster settles at the rate that a node starts with |
 | [tolls-5](tolls-5-a-close-is-listed-twice.md) | `ListTransactions` lists an unmined cooperative close twice |
 | [tolls-6](tolls-6-change-of-a-deposit-that-is-gone.md) | the change of a deposit that is gone counts as money |
+| [trails-1 to 8](trails-3-more-ways-to-lose-the-mark.md) | what the fixes of backups-1, replicas-4 and replicas-6 had missed |
+| [unlisted-3](unlisted-3-a-payee-burns-a-hubs-timeouts.md) | a payee made a hub pay half of its timeouts to the miners |
+| [unlisted-15](unlisted-15-a-sale-costs-more-than-its-price.md) | a sale could cost the hub more than its price |
+| [unlisted-25, manual-24](unlisted-25-webhooks-outlast-a-rotation.md) | webhooks outlast a rotation of the admin token |
 | [vault-1](vault-1-a-failed-first-start-forgets-the-past.md) | a first start that fails makes a restored node begin at the tip |
 | [vault-2](vault-2-a-cluster-from-init-sweeps-nothing.md) | a cluster that is restored from its directories as `init` made them has every phone close, and sweeps none |
 | [vault-3](vault-3-a-detour-that-trickles.md) | a detour whose second link trickles is never left |
@@ -451,6 +590,8 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [wallet-14](wallet-14-bump-replaces-another-withdrawal.md) | `bump` of one withdrawal replaces another, and keys then answer wrongly |
 | [wallet-15](wallet-15-reorg-leaves-too-long-a-chain.md) | a reorg leaves a chain that is too long to bump |
 | [wallet-16](wallet-16-smaller-ones.md) | `NewAddress` repeats, `withdraw all` keeps no reserve, and two delays of first payments |
+| [watch-1](watch-1-a-failure-ends-a-wait.md) | a passing failure let an app's last wait succeed |
+| [watch-6](watch-6-a-wait-does-not-hear-the-hub.md) | WaitUnneeded did not hear the hub of an opening or of a withheld force-close |
 | [wicket-1](wicket-1-no-export-after-a-late-claim.md) | after a force-close with a payment in flight, a phone with no network cannot export |
 | [wicket-2](wicket-2-a-dropped-settlements-child.md) | a settlement that is signed again counts the hub's coin twice |
 | [wicket-3](wicket-3-a-repeated-bump-keeps-the-channel-offline.md) | repeating a bump takes a busy Core Lightning channel offline for 30 s |
@@ -458,3 +599,4 @@ One file for each bug: who found it, how it showed, its cause, the fix and its t
 | [wiles-1](wiles-1-spendable-leaves-out-a-parking-bond.md) | `spendable_msat` shows more than the peer will take, after a burst and a rise in fees |
 | [wiles-2](wiles-2-a-parked-commitment-after-a-slow-rise.md) | a revoked, bloated commitment still robs the hub if fees rise after the payment |
 | [wiles-3](wiles-3-an-early-close-gives-a-false-reason.md) | the early close for a rise comes unannounced, for nothing, and with a false reason |
+| [witness-2](witness-2-a-second-copy-drops-relayed-letters.md) | an override that lost nothing dropped letters during a move |
