@@ -58,6 +58,7 @@ func TestAChannelOpensSettlesAndIsForceClosedOnASignet(t *testing.T) {
 	w.Until("the splice is locked", atRest)
 
 	balance := hub.Channel(id).LocalMsat / 1000
+	alice.Text("disconnect", hub.ID) // or the hub would publish its own commitment, which might win
 	alice.Text("close", id, "--force")
 	w.Until("the commitment is sent", func() bool { return len(w.Mempool()) > 0 })
 	w.Until("the hub has swept its balance", func() bool {

@@ -79,7 +79,7 @@ func newStage(t *testing.T) *stage {
 	if os.Getenv("SPLICED_SCRIPTS") == "" || releases == "" {
 		t.Skip("set SPLICED_SCRIPTS=1, and SPLICED_RELEASES to a folder that has COMMIT/spliced for each release")
 	}
-	source, err := filepath.Abs("../..")
+	source, err := filepath.Abs("../../..")
 	require.NoError(t, err)
 	programs := t.TempDir() + "/"
 	run(t, source, "go", "build", "-buildvcs=false", "-o", programs, "./cmd/spliced", "./cmd/splicelab")
