@@ -10,7 +10,6 @@ import (
 
 	"harborlane.example/spliced/internal/chain/chaintest"
 	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -155,16 +154,6 @@ func TestARestoredHubRepaysAPushThatNoSpliceHasDelivered(t *testing.T) {
 	a.send()
 	a.restoreHub(a.hub.Backup())
 	a.paidOnce(2)
-}
-
-func TestOpenBugARestoredHubForgetsAPushThatIsYoungerThanItsBackup(t *testing.T) {
-	a := newArrival(t, rig.Options{}, rig.Options{})
-	backup := a.hub.Backup()
-	a.phone.Far.Out.HoldAt(lnwire.TypeRollCall)
-	a.send()
-	require.Equal(t, op.PaymentSucceeded, a.payment().Status)
-	a.restoreHub(backup)
-	openbugs.Expect(t, "push-1", a.delivered() == pushed, "the phone gets its payment", a.status())
 }
 
 func TestMoneyIsKeptForAPushThatANewChannelIsToRepay(t *testing.T) {

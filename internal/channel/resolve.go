@@ -262,6 +262,7 @@ func (r *resolver) noteProgress(s onchain.Status) {
 	}
 	if s.Final {
 		c.Splicer.Closed(s.Funding.Hash, s.Kind == onchain.Lost)
+		c.Splicer.HandOverForgotten(r.closer.ClosedFunding(c.env.Height))
 		r.reverseUnbacked()
 	}
 	r.noteClosure()

@@ -1,6 +1,10 @@
 package lnwire
 
-import "harborlane.example/spliced/internal/ln"
+import (
+	"github.com/btcsuite/btcd/chainhash/v2"
+
+	"harborlane.example/spliced/internal/ln"
+)
 
 // ArrivalID names one ArrivalOffer.
 type ArrivalID struct {
@@ -51,6 +55,8 @@ type ArrivalAnswer struct {
 	// Failures has the reason of an update_fail_htlc for each part.
 	Failures [][]byte
 	Preimage *ln.Preimage
+	// Note is set if the result has come, and the push has not.
+	Note *DebtNote
 	Extension
 }
 
@@ -60,6 +66,7 @@ func (m *ArrivalAnswer) layout(c *Coder) {
 	if Optional(c, extensionRecord, &m.Preimage) {
 		c.Fixed(m.Preimage[:])
 	}
+	codeNote(c, &m.Note)
 }
 
 // ArrivalResult follows an ArrivalAnswer that has a preimage.
@@ -67,10 +74,37 @@ type ArrivalResult struct {
 	ArrivalID
 	// Collected says that the sender has settled with the payer, and owes the push. Otherwise it never will on that offer.
 	Collected bool
+	Note      *DebtNote
 	Extension
 }
 
 func (m *ArrivalResult) layout(c *Coder) {
 	m.code(c)
 	c.Bool(&m.Collected)
+	codeNote(c, &m.Note)
+}
+
+// DebtNote is a hub's record that it owes a push. The payee keeps it for the hub, which may lose its own.
+type DebtNote struct {
+	// Funding is the txid of the channel's funding when the note was written, and Height the hub's block then.
+	Funding chainhash.Hash `cbor:"1,keyasint"`
+	Height  uint32         `cbor:"2,keyasint"`
+	// Request is the channel's number for the splice that is to deliver it.
+	Request uint64 `cbor:"3,keyasint"`
+	Amount  ln.Sat `cbor:"4,keyasint"`
+	// Seal can be made and checked only with the hub's seed.
+	Seal [32]byte `cbor:"5,keyasint"`
+}
+
+const debtNoteRecord = 41007
+
+func codeNote(c *Coder, note **DebtNote) {
+	if Optional(c, debtNoteRecord, note) {
+		n := *note
+		c.Fixed(n.Funding[:])
+		c.U32(&n.Height)
+		c.U64(&n.Request)
+		c.Sat("amount", &n.Amount)
+		c.Fixed(n.Seal[:])
+	}
 }

@@ -48,6 +48,20 @@ func (c *Closer) LostSplices() (ids []chainhash.Hash) {
 	return append(ids, c.state.Close.TxID)
 }
 
+// ClosedFunding returns the txid of the funding that the channel's last transaction spends, if that is final at a height.
+func (c *Closer) ClosedFunding(height int32) (id chainhash.Hash) {
+	s := &c.state
+	switch end, n := s.lostEnd(), len(s.Trail); {
+	case s.Close.Kind != Lost && len(c.snap.Fundings) > 0 && chain.Depth(s.Close.Height, height) >= chain.FinalDepth:
+		return c.snap.Fundings[s.Close.Funding].OutPoint.Hash
+	case end == nil || chain.Depth(end.At, height) < chain.FinalDepth:
+		return id
+	case n > 1:
+		return s.Trail[n-2].TxID
+	}
+	return s.Close.TxID
+}
+
 // followTrail looks in a block for the next spend of the channel's funding.
 func (c *Closer) followTrail(b *chain.Block) {
 	s := &c.state

@@ -35,6 +35,8 @@ func (w *Wallet) file(b *chain.Block) {
 		row.Height, row.Index, row.At = b.Height, tx.Index, w.takeDate(chain.Receipt{Height: b.Height, ID: tx.ID})
 		if p := w.find(tx.ID); p != nil {
 			row.Order = &p.Order
+		} else if row.Parent == (chainhash.Hash{}) {
+			w.noteLostFunding(tx.MsgTx)
 		}
 		w.Feed.File(row)
 	}

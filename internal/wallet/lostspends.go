@@ -111,6 +111,7 @@ func (w *Wallet) adoptOne(p *published) {
 		return
 	case len(coins) == len(p.tx.TxIn):
 		p.Own = &own{Coins: coins, Fee: feeOf(p.tx, coins), BumpAt: w.adoptedBumpAt(p)}
+		w.noteLostFunding(p.tx)
 	case len(coins) > 0 && !slices.ContainsFunc(coins, func(c Coin) bool { return !w.followedElsewhere(c) }):
 		return
 	default:

@@ -88,7 +88,11 @@ type (
 	// SettleNow asks that coordinator for a settlement.
 	SettleNow letters.SettleNow
 	// Unpushed says that no splice of the channel will deliver a payment that we owe the peer.
-	Unpushed lnwire.Push
+	Unpushed struct {
+		lnwire.Push
+		// ForgottenSince is set if only a lost state knew of the debt, and is the height at which that still owed it.
+		ForgottenSince int32
+	}
 	// Wake asks for the peer's app to be woken.
 	Wake op.Wake
 	// Paused tells of a pause that has ended.

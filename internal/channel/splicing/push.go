@@ -7,6 +7,7 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 
 	"harborlane.example/spliced/internal/channel/events"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -45,6 +46,9 @@ func (sp *Splicer) Push(push lnwire.Push, amount, feeLimit ln.Sat) {
 	sp.Request = &request{
 		Splice: op.Splice{Key: fmt.Sprintf("arrival %v-%d", push.Hash, id), Channel: sp.host.Alias(), Amount: amount, FeeLimit: feeLimit, Created: sp.node.Now},
 		ID:     id, Push: push, FirstFee: lsps.Arrival.Cost(sp.node.Market()), sp: sp,
+	}
+	if format.Active() >= 8 {
+		sp.LastPush = id
 	}
 	sp.Request.earmark()
 }
@@ -108,7 +112,7 @@ func (r *request) handOverPush(v *op.Splice) {
 		v.Status = op.SpliceUnknown
 		v.Reason = fmt.Sprintf("%s; if it was not, the peer is owed %d sat", errSpliceForgotten.Message, r.Push.Amount)
 	default:
-		r.sp.host.Raise((*events.Unpushed)(&r.Push))
+		r.sp.host.Raise(&events.Unpushed{Push: r.Push})
 	}
 }
 

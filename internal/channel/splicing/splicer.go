@@ -62,6 +62,10 @@ type State struct {
 	Missed      missed       `cbor:"27,keyasint,omitzero"`
 	// SoldAt is the height of the last splice by which a hub added capacity that the member paid for.
 	SoldAt int32 `cbor:"37,keyasint,omitzero"`
+	// LastPush is the id of the newest request with a push, from format 8 on.
+	LastPush uint64 `cbor:"39,keyasint,omitzero"`
+	// Forgotten has the pushes that a lost state came to owe, as far as the member has proved them.
+	Forgotten []*forgottenPush `cbor:"38,keyasint,omitzero"`
 	// Schedule is the hub's, as last told. The hub repeats it until the member holds commitment NoticeUntil.
 	Schedule    splice.Schedule `cbor:"28,keyasint,omitzero"`
 	NoticeUntil uint64          `cbor:"29,keyasint,omitzero"`

@@ -275,6 +275,11 @@ func (c *control) publish(f *funding) {
 	}
 	c.env.Put(publishedKey(id), codec.Marshal(&ifLost))
 	for _, o := range f.opens {
+		for _, ch := range o.Request.Channels {
+			if ch.Push > 0 {
+				c.wallet.NotePush(ch.Peer, ch.Push.Sat())
+			}
+		}
 		share := f.fee * ln.Sat(len(o.aliases)) / ln.Sat(channels)
 		f.fee, channels = f.fee-share, channels-len(o.aliases)
 		c.succeed(o, &op.Opened{TxID: id, Fee: share, Channels: o.aliases, Capacity: o.capacity()})

@@ -118,6 +118,12 @@ func (c *control) openFor(m *letters.OpenChannel) {
 			return
 		}
 	}
+	if m.UnlessPaidSince != 0 {
+		if err := c.wallet.CheckUnpaidSince(m.UnlessPaidSince, m.Channel.Peer, m.Channel.Push.Sat()); err != nil {
+			c.tell(&letters.ChannelOpened{Tag: m.Tag, Peer: m.Channel.Peer, Failure: err, Withheld: err.Code == op.OutcomeUnknown})
+			return
+		}
+	}
 	c.begin(&open{openRecord: openRecord{Request: op.Open{Channels: []op.NewChannel{m.Channel}}, Asker: &asker{m.Tag, m.Sale}}})
 }
 

@@ -18,6 +18,8 @@ type OpenChannel struct {
 	Channel op.NewChannel `cbor:"2,keyasint"`
 	// Sale is set if a first payment is to pay for the channel. It then counts as unpaid until an Unpaid says otherwise.
 	Sale *Sale `cbor:"3,keyasint,omitempty"`
+	// UnlessPaidSince, if set, is a height from which an earlier channel may have paid the same debt.
+	UnlessPaidSince int32 `cbor:"4,keyasint,omitzero"`
 }
 
 // Sale is what the control group needs to know of a channel that is sold.
@@ -46,7 +48,7 @@ type ChannelOpened struct {
 	Channel ln.ShortID     `cbor:"3,keyasint"`
 	TxID    chainhash.Hash `cbor:"4,keyasint"`
 	Failure *op.Error      `cbor:"5,keyasint"`
-	// Withheld says that the failure is a bound on unpaid channels.
+	// Withheld says that the failure is a bound on unpaid channels, or comes of UnlessPaidSince.
 	Withheld bool `cbor:"6,keyasint,omitzero"`
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 
 	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/channel/splicing"
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/format"
@@ -51,6 +52,8 @@ type debt struct {
 	Channel ln.ShortID `cbor:"6,keyasint,omitzero"`
 	// KeptSince is the height from which the wallet has kept its money.
 	KeptSince int32 `cbor:"7,keyasint,omitzero"`
+	// ForgottenSince is as in events.Unpushed, until the wallet has found no earlier repayment and has funded one.
+	ForgottenSince int32 `cbor:"8,keyasint,omitzero"`
 
 	// lean says that the wallet could not fund a channel with spare room.
 	lean    bool
@@ -78,12 +81,13 @@ func (s *repayments) channelEnded(e *entry) {
 }
 
 // owePush enters a debt under an unused alias, since a channel may leave several of these.
-func (s *repayments) owePush(peer ln.NodeID, push lnwire.Push) {
+func (s *repayments) owePush(peer ln.NodeID, push *events.Unpushed) {
 	id := s.newAlias(peer)
 	for slices.ContainsFunc(s.debts, func(d *debt) bool { return d.Lost == id }) {
 		id = s.newAlias(peer)
 	}
-	s.owe(id, peer, push.Amount.Msat(), []lnwire.Repayment{{Hash: push.Hash, Amount: push.Amount.Msat()}})
+	amount := push.Amount.Msat()
+	s.enter(&debt{Lost: id, Peer: peer, Amount: amount, Parts: []lnwire.Repayment{{Hash: push.Hash, Amount: amount}}, ForgottenSince: push.ForgottenSince})
 }
 
 // owes reports whether a debt to a peer is for the payment with that hash.
@@ -95,7 +99,10 @@ func (s *repayments) owes(peer ln.NodeID, hash ln.Hash) bool {
 
 // owe enters the one debt that an alias can have.
 func (s *repayments) owe(lost ln.ShortID, peer ln.NodeID, amount ln.Msat, parts []lnwire.Repayment) {
-	d := &debt{Lost: lost, Peer: peer, Amount: amount, Parts: parts}
+	s.enter(&debt{Lost: lost, Peer: peer, Amount: amount, Parts: parts})
+}
+
+func (s *repayments) enter(d *debt) {
 	s.debts = append(s.debts, d)
 	s.repayAt = s.shared.Now
 	s.saveDebt(d)
@@ -110,13 +117,15 @@ func (s *repayments) partsOwed(lost ln.ShortID) []lnwire.Repayment {
 
 // discharge ends the debt that a channel has paid, if any.
 func (s *repayments) discharge(channel ln.ShortID) {
-	s.debts = slices.DeleteFunc(s.debts, func(d *debt) bool {
-		if d.Channel == channel {
-			s.env.Delete(d.key())
-			s.keepFor(d, false)
-		}
-		return d.Channel == channel
-	})
+	if i := slices.IndexFunc(s.debts, func(d *debt) bool { return d.Channel == channel }); i >= 0 {
+		s.drop(s.debts[i])
+	}
+}
+
+func (s *repayments) drop(d *debt) {
+	s.env.Delete(d.key())
+	s.keepFor(d, false)
+	s.debts = slices.DeleteFunc(s.debts, func(other *debt) bool { return other == d })
 }
 
 func (s *repayments) capacityFor(d *debt) ln.Sat {
@@ -182,7 +191,7 @@ func (s *repayments) tickDebts() (due time.Time) {
 		case now.Before(d.retryAt):
 			s.repayAt = group.Sooner(s.repayAt, d.retryAt)
 		default:
-			s.tell(&letters.OpenChannel{Tag: d.tag(), Channel: op.NewChannel{Peer: d.Peer, Capacity: s.capacityFor(d), Push: d.Amount, Repays: d.Lost}})
+			s.tell(&letters.OpenChannel{Tag: d.tag(), Channel: op.NewChannel{Peer: d.Peer, Capacity: s.capacityFor(d), Push: d.Amount, Repays: d.Lost}, UnlessPaidSince: d.ForgottenSince})
 			d.Asked, d.Channel = true, 0
 			s.saveDebt(d)
 		}
@@ -197,6 +206,16 @@ func (s *repayments) repaid(m *letters.ChannelOpened) bool {
 		return false
 	}
 	d := s.debts[i]
+	switch {
+	case d.ForgottenSince == 0:
+	case m.Failure == nil:
+		d.ForgottenSince = 0
+	case m.Withheld:
+		s.Log.Error("a peer shows a debt that the backup lacks, and the lost state may have paid it; if it has not, pay it with open --push",
+			"peer", d.Peer, "hash", d.Parts[0].Hash, "owed_msat", d.Amount, "reason", m.Failure.Message)
+		s.drop(d)
+		return true
+	}
 	d.Asked, d.Channel, d.retryAt = false, m.Channel, s.shared.Now.Add(repayAfter)
 	s.saveDebt(d)
 	if m.Failure != nil && m.Failure.Code == op.InsufficientFunds && !d.lean {

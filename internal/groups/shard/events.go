@@ -11,7 +11,6 @@ import (
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/wallet"
@@ -140,7 +139,7 @@ func (s *shard) act(e *entry, event events.Event) {
 	case *events.Owes:
 		s.repayments.owe(e.Alias, e.Peer, ev.Amount(), ev.Parts)
 	case *events.Unpushed:
-		s.repayments.owePush(e.Peer, lnwire.Push(*ev))
+		s.repayments.owePush(e.Peer, ev)
 	case *events.SettleNow:
 		s.tell((*letters.SettleNow)(ev))
 	case *events.Spent:

@@ -6,6 +6,7 @@ import (
 
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/groups/shard/service"
@@ -17,16 +18,19 @@ import (
 type Invoices interface {
 	JudgeArrival(ln.NodeID, *lnwire.ArrivalOffer) (answer *lnwire.ArrivalAnswer, kept ln.Msat)
 	EndArrival(m *lnwire.ArrivalResult, channel ln.ShortID, kept ln.Msat)
+	Lacks(ln.Hash) (ln.Msat, ln.ShortID)
 }
 
 // acceptance is an offer to which we have given our preimage. We repeat that on each connection until the hub says what came of it.
+// If the hub gives a note, we show that instead, until the invoice has its money.
 type acceptance struct {
 	lnwire.ArrivalID `cbor:"1,keyasint"`
 	Peer             ln.NodeID   `cbor:"2,keyasint"`
 	Preimage         ln.Preimage `cbor:"3,keyasint"`
 	Channel          ln.ShortID  `cbor:"4,keyasint"`
 	// Kept is the hub's fee.
-	Kept ln.Msat `cbor:"5,keyasint"`
+	Kept ln.Msat          `cbor:"5,keyasint"`
+	Note *lnwire.DebtNote `cbor:"6,keyasint,omitzero"`
 
 	sentOn *channel.Conn
 }
@@ -100,10 +104,12 @@ func (s *acceptor) judge(o offerFrom) {
 }
 
 func (s *acceptor) sendAcceptances() (due time.Time) {
-	for _, a := range s.accepted {
-		if conn := s.peers.Conn(a.Peer); conn != nil && conn != a.sentOn {
+	for _, a := range slices.Clone(s.accepted) {
+		if conn := s.peers.Conn(a.Peer); s.delivered(a) {
+			s.forget(a)
+		} else if conn != nil && conn != a.sentOn {
 			a.sentOn = conn
-			send(s.peers, a.Peer, &lnwire.ArrivalAnswer{ArrivalID: a.ArrivalID, Preimage: &a.Preimage})
+			send(s.peers, a.Peer, &lnwire.ArrivalAnswer{ArrivalID: a.ArrivalID, Preimage: &a.Preimage, Note: a.Note})
 			s.peers.Flush(a.Peer)
 		}
 	}
@@ -111,13 +117,30 @@ func (s *acceptor) sendAcceptances() (due time.Time) {
 }
 
 func (s *acceptor) receiveResult(from ln.NodeID, m *lnwire.ArrivalResult) {
-	i := slices.IndexFunc(s.accepted, func(a *acceptance) bool { return a.Peer == from && a.ArrivalID == m.ArrivalID })
+	i := slices.IndexFunc(s.accepted, func(a *acceptance) bool { return a.Peer == from && a.ArrivalID == m.ArrivalID && a.Note == nil })
 	if i < 0 {
 		return
 	}
 	a := s.accepted[i]
-	s.accepted = slices.Delete(s.accepted, i, i+1)
 	s.offers = slices.DeleteFunc(s.offers, func(o offerFrom) bool { return o.ArrivalID == m.ArrivalID })
-	s.env.Delete(a.key())
+	if m.Collected && m.Note != nil && format.Active() >= 8 {
+		a.Note = m.Note
+		s.env.Put(a.key(), codec.Marshal(a))
+	} else {
+		s.forget(a)
+	}
 	s.invoices.EndArrival(m, a.Channel, a.Kept)
+}
+
+func (s *acceptor) delivered(a *acceptance) bool {
+	if a.Note == nil {
+		return false
+	}
+	lacks, _ := s.invoices.Lacks(a.Hash)
+	return lacks == 0
+}
+
+func (s *acceptor) forget(a *acceptance) {
+	s.accepted = slices.DeleteFunc(s.accepted, func(other *acceptance) bool { return other == a })
+	s.env.Delete(a.key())
 }

@@ -170,6 +170,8 @@ func (s *Seller) receiveAnswer(from ln.NodeID, m *lnwire.ArrivalAnswer) {
 	switch o := s.orders.byID[m.Order]; {
 	case m.Preimage != nil && m.Preimage.Hash() != m.Hash:
 		s.shard.Complain(from, "ignoring an arrival_answer with a wrong preimage")
+	case m.Note != nil:
+		s.readNote(from, m)
 	case o != nil && o.Peer == from && o.arrival.stands(m.ArrivalID):
 		// The answer to a repeat may differ, and a payee that has accepted waits for the result.
 		if o.arrival.answer == nil || m.Preimage != nil {
@@ -177,7 +179,18 @@ func (s *Seller) receiveAnswer(from ln.NodeID, m *lnwire.ArrivalAnswer) {
 		}
 		s.orders.activate(o, s.shared.Now)
 	case m.Preimage != nil:
-		send(s.shard, from, &lnwire.ArrivalResult{ArrivalID: m.ArrivalID, Collected: s.shard.Owes(from, m.Hash)})
+		s.sendResult(from, m.ArrivalID, s.shard.Owes(from, m.Hash))
+	}
+}
+
+// readNote looks for a debt that a restore has made us forget.
+func (s *Seller) readNote(from ln.NodeID, m *lnwire.ArrivalAnswer) {
+	for _, e := range s.shard.ChannelsOf(from) {
+		if e.Splicer.HasForgotten(m.Hash, m.Note) {
+			s.log.Warn("a peer shows a debt that the backup lacks; it is paid if the channel closes on that funding",
+				"channel", e.Alias, "hash", m.Hash, "owed_sat", m.Note.Amount, "funding", m.Note.Funding)
+			s.shard.Use(e.Alias).Splicer.Remember(m.Hash, m.Note)
+		}
 	}
 }
 
@@ -212,8 +225,15 @@ func (s *Seller) voidOffer(o *order) {
 
 // sendResult leaves a payee that is offline to ask again.
 func (s *Seller) sendResult(payee ln.NodeID, id lnwire.ArrivalID, collected bool) {
-	if s.shard.Conn(payee) != nil {
-		send(s.shard, payee, &lnwire.ArrivalResult{ArrivalID: id, Collected: collected})
-		s.shard.Flush(payee)
+	if s.shard.Conn(payee) == nil {
+		return
 	}
+	m := &lnwire.ArrivalResult{ArrivalID: id, Collected: collected}
+	for _, e := range s.shard.ChannelsOf(payee) {
+		if collected && m.Note == nil {
+			m.Note = e.Splicer.DebtNote(id.Hash)
+		}
+	}
+	send(s.shard, payee, m)
+	s.shard.Flush(payee)
 }

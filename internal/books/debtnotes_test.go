@@ -1,0 +1,119 @@
+package books_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/lab/openbugs"
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
+)
+
+// collect leaves the hub with a push that it has yet to call the phone for.
+func (a *arrival) collect() {
+	a.phone.Far.Out.HoldAt(lnwire.TypeRollCall)
+	a.send()
+	require.Equal(a.T, op.PaymentSucceeded, a.payment().Status)
+}
+
+// keepShowing has the phone show an edited copy of its last note in every block.
+func (a *arrival) keepShowing(edit func(*lnwire.DebtNote)) (show func()) {
+	results := rig.Sent[*lnwire.ArrivalResult](a.phone.Far.Out)
+	result := results[len(results)-1]
+	note := *result.Note
+	edit(&note)
+	return func() {
+		for range 16 {
+			a.Heal()
+			a.phone.Out.Inject(&lnwire.ArrivalAnswer{ArrivalID: result.ArrivalID, Note: &note})
+			a.Advance(time.Minute)
+			a.Mine(1)
+		}
+	}
+}
+
+func TestARestoredHubRepaysAPushThatIsYoungerThanItsBackup(t *testing.T) {
+	a := newArrival(t, rig.Options{}, rig.Options{})
+	backup := a.hub.Backup()
+	a.collect()
+	show := a.keepShowing(func(*lnwire.DebtNote) {})
+	a.phone.Crash()
+	a.restoreHub(backup)
+	require.Equal(t, op.InvoicePaid, a.status())
+	a.hub.Crash()
+	show()
+	require.Equal(t, pushed, a.delivered())
+	a.export(a.hub)
+}
+
+func TestARestoredHubRepaysAPushThatFollowedALostSplice(t *testing.T) {
+	a := newArrival(t, rig.Options{}, rig.Options{})
+	backup := a.hub.Backup()
+	a.send()
+	a.windDown(4)
+	a.pay = a.invoice(a.phone.Node, largeAmount)
+	a.collect()
+	a.restoreHub(backup)
+	require.Equal(t, op.InvoicePaid, a.status())
+	require.Equal(t, 2*pushed, a.delivered())
+}
+
+func TestANoteGetsNothingThatHasBeenPaid(t *testing.T) {
+	bySplice := func(a *arrival) { a.windDown(4) }
+	byChannel := func(blocks int) func(*arrival) {
+		return func(a *arrival) {
+			a.phone.Wire.Cut()
+			rig.Ask[op.Splice](a.hub, &op.CancelSplice{Channel: a.phone.Far.Alias})
+			a.windDown(blocks)
+			a.Heal()
+			a.Advance(2 * time.Minute)
+			require.Len(t, a.phone.Channels(), 2)
+		}
+	}
+	for name, pay := range map[string]func(*arrival){"a splice": bySplice, "a mined channel": byChannel(5), "a channel in the mempool": byChannel(0)} {
+		for _, restored := range []string{"before the payment", "after the repayment", "the shards alone", "never"} {
+			t.Run(name+", "+restored, func(t *testing.T) {
+				a := newArrival(t, rig.Options{}, rig.Options{})
+				backup := a.hub.Backup()
+				a.collect()
+				show := a.keepShowing(func(*lnwire.DebtNote) {})
+				pay(a)
+				switch restored {
+				case "after the repayment":
+					backup = a.hub.Backup()
+				case "the shards alone":
+					backup[0] = a.hub.Backup()[0]
+				}
+				if restored != "never" {
+					a.hub.RollBack(backup)
+					a.hub.Recover()
+				}
+				show()
+				require.Equal(t, pushed, a.delivered())
+			})
+		}
+	}
+}
+
+func TestAnAlteredNoteGetsNothing(t *testing.T) {
+	a := newArrival(t, rig.Options{}, rig.Options{})
+	backup := a.hub.Backup()
+	a.collect()
+	show := a.keepShowing(func(n *lnwire.DebtNote) { n.Request++ })
+	a.restoreHub(backup)
+	show()
+	require.Equal(t, pushed, a.delivered())
+}
+
+func TestOpenBugARestoredHubForgetsAPushWhoseNoteNeverReachedThePhone(t *testing.T) {
+	a := newArrival(t, rig.Options{}, rig.Options{})
+	backup := a.hub.Backup()
+	a.phone.Far.Out.HoldAt(lnwire.TypeArrivalResult)
+	a.send()
+	require.Equal(t, op.PaymentSucceeded, a.payment().Status)
+	a.restoreHub(backup)
+	openbugs.Expect(t, "push-1", a.delivered() == pushed, "the phone gets its payment", a.status())
+}
