@@ -104,6 +104,33 @@ func TestABreachIsPunishedThatCameWhileTheTargetOfASplitWasLost(t *testing.T) {
 	}
 }
 
+func TestABreachIsPunishedByATargetThatIsRestoredFromBeforeItsMove(t *testing.T) {
+	t.Parallel()
+	for _, merge := range []bool{false, true} {
+		t.Run(fmt.Sprint("a merge: ", merge), func(t *testing.T) {
+			t.Parallel()
+			w := newTown(t)
+			source := w.hub.Slots().OwnerOfKey(w.payee.ID[:])
+			old, target := append(w.hub.Backup(), make(rig.Disk, 1)...), group.Shard(2)
+			w.Mine(40)
+			tx := w.revoke()[0].Tx
+			if merge {
+				target = 3 - source
+				w.hub.Merge(source, target)
+			} else {
+				w.hub.Move(w.hub.SlotsOf(w.payee.Node))
+			}
+			w.Mine(40)
+			w.payee.Stop()
+			w.hub.OverrideOne(w.hub.Groups[target], old)
+			w.Advance(20 * time.Second)
+			w.force(tx)
+			w.punished(tx)
+			w.soleOwner()
+		})
+	}
+}
+
 // The disks are copied while the offer is being relayed or held, and the lost state goes on to make it.
 func TestARestoredHubCollectsAForwardThatWasFollowingAMove(t *testing.T) {
 	t.Parallel()

@@ -18,4 +18,11 @@ func init() {
 		}
 		return nil
 	}))
+	// Where the other choice is to lose them, those that are ahead take the blocks again, as after a reorg.
+	keyspace.DeclareRejoiner(keyspace.BlockCursor, keyspace.MergerOf(func(ours, theirs *Place) error {
+		if theirs.Height < ours.Height {
+			*ours = *theirs
+		}
+		return nil
+	}))
 }

@@ -30,6 +30,8 @@ type Table struct {
 	Rows  map[byte]any
 	owner ownerRule
 	merge Merger
+	// rejoin takes its place in Rejoin.
+	rejoin Merger
 }
 
 // tables is indexed by the first byte of the prefix. Longer prefixes come first.

@@ -23,6 +23,9 @@ type Merger func(ours, theirs []byte) ([]byte, error)
 // DeclareMerger is called from init, like Declare.
 func DeclareMerger(prefix string, merge Merger) { TableOf([]byte(prefix)).merge = merge }
 
+// DeclareRejoiner gives Rejoin another rule than the table's Merger.
+func DeclareRejoiner(prefix string, rejoin Merger) { TableOf([]byte(prefix)).rejoin = rejoin }
+
 // MergerOf returns the Merger for rows of a type. merge changes ours, and is given the zero value for a missing row.
 func MergerOf[T any](merge func(ours, theirs *T) error) Merger {
 	decode := func(row []byte) *T {
@@ -106,12 +109,23 @@ func MergeEarly(ours group.Store, key, value []byte) bool {
 	if t.Prefix != TwinBindings && t.Prefix != Refusals && t.Prefix != PaidParts {
 		return false
 	}
-	if value == nil { // The target drops its copy when that is old.
-		return true
-	}
-	have := ours.Get(key)
-	if merged, _ := mergeRow(key, have, value); !bytes.Equal(merged, have) {
-		ours.Put(key, merged)
+	if value != nil { // Otherwise the target drops its copy when that is old.
+		Rejoin(ours, key, value)
 	}
 	return true
+}
+
+// Rejoin takes one Shared row where no merge can be refused or put off, as of slots whose only copy is from another moment
+// than the group's own rows. Our row stays if the two cannot be merged.
+func Rejoin(ours group.Store, key, theirs []byte) {
+	have, merged := ours.Get(key), theirs
+	var err error
+	if rejoin := TableOf(key).rejoin; have != nil && rejoin != nil {
+		merged, err = rejoin(have, theirs)
+	} else if have != nil {
+		merged, err = mergeRow(key, have, theirs)
+	}
+	if err == nil && !bytes.Equal(merged, have) {
+		ours.Put(key, merged)
+	}
 }

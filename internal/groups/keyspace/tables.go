@@ -152,6 +152,7 @@ var (
 	Placement = local("Ms")
 	MovePlan  = local("Mp")
 	SetAside  = local("Mx") // the key of a shared row
+	KeptRows  = local("Mk") // the number of a copy, the key of a row
 
 	Version   = local("\xffversion")
 	Machines  = local("\xffmachines")

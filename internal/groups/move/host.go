@@ -47,8 +47,6 @@ type host struct {
 	tenant *tenant
 	// queue has the events for the shard's next Step.
 	queue []any
-	// purged says that a sweep has been begun for this survey.
-	purged bool
 }
 
 // resume takes up the group's work, once it knows its slots.
@@ -126,6 +124,7 @@ func (h *host) Step(events []any) (wake time.Time) {
 	} else if h.tenant == nil {
 		h.standIn()
 	}
+	wake = group.Sooner(wake, h.expireCopies())
 	if h.dirty || !h.serving() || h.Out != nil || h.In != nil || h.Sweep != nil || len(h.Survey.Silent) > 0 {
 		wake = group.Sooner(wake, h.advance())
 	}
@@ -152,6 +151,12 @@ func (h *host) sort(event any) {
 			return
 		case *answer:
 			h.hear(e.From, body)
+			return
+		case *fetch:
+			h.lend(e.From, body)
+			return
+		case *fetched:
+			h.takeChunk(body)
 			return
 		}
 		if h.Survey.Open { // Mail is repeated.

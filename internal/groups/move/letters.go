@@ -140,6 +140,7 @@ func init() {
 	keyspace.Declare(keyspace.Placement, new(placement))
 	keyspace.Declare(keyspace.MovePlan, new(Plan))
 	keyspace.Declare(keyspace.SetAside, keyspace.Bytes("a zero byte, and then the row if there is one"))
+	keyspace.Declare(keyspace.KeptRows, keyspace.Bytes("a row of the table that the rest of its key names"))
 	codec.Register(codec.Messages{
 		302: &founded{},
 		303: &instruction{},
@@ -166,5 +167,7 @@ func init() {
 		705: &GetMap{},
 		706: &GroupMap{},
 		707: &declined{},
+		712: &fetch{},
+		713: &fetched{},
 	})
 }

@@ -26,6 +26,7 @@ type placement struct {
 	Out    *departure `cbor:"6,keyasint,omitzero"`
 	In     *arrival   `cbor:"7,keyasint,omitzero"`
 	Sweep  *sweep     `cbor:"8,keyasint,omitzero"`
+	Kept   []kept     `cbor:"9,keyasint,omitempty"`
 }
 
 // epoch is the counts by which a channel tells whether its state may be stale: see group.Env. They belong with the

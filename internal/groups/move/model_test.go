@@ -38,6 +38,8 @@ type hub struct {
 	failure string
 	// lossy says that an override may have lost records.
 	overridden, lossy bool
+	// salvaged says that slots have been joined to rows from another moment, so that some take blocks again.
+	salvaged bool
 	// owners has the group that last loaded each actor, and shown the last state of each lineage that has passed a gate.
 	owners [actors + 1]group.Index
 	shown  map[uint64]uint64
@@ -52,7 +54,7 @@ type hub struct {
 func newHub(seed uint64, shards int) *hub {
 	w := grouptest.New(seed)
 	h := &hub{world: w, rand: w.Rand, mail: w.NewNode(), shown: map[uint64]uint64{}, backups: map[*grouptest.Group][]grouptest.Disk{}}
-	h.node = move.Node{Shards: shards, Hub: true, Log: slog.New(slog.DiscardHandler), Config: move.Config{
+	h.node = move.Node{Shards: shards, Hub: true, Log: slog.New(salvages{slog.DiscardHandler, &h.salvaged}), Config: move.Config{
 		ChunkKeys: 50 + h.rand.IntN(500), Known: h.known, OnPlan: h.found,
 		Audit: movetest.Audit(func(string, ...any) { h.fail("the target adopted other rows") }),
 	}}

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/groups/slot"
 )
 
 // This file has what a shard's group does about its rows and its moves, before and after a survey.
@@ -16,7 +15,7 @@ func (h *host) breakOffMoves() {
 		partners = append(partners, h.Out.Move.To)
 	}
 	if !h.Out.handedOver() {
-		h.Out = nil
+		h.dropDeparture()
 	}
 	if h.In != nil { // It ends with the survey, which may find that this copy is all that is left.
 		partners = append(partners, h.In.from())
@@ -29,33 +28,11 @@ func (h *host) questioned(by group.Index, q *question) {
 		h.source.questioned(by)
 		h.target.questioned(by, q)
 	}
-	a := answer{Moving: h.Out.progress(), Groups: h.Survey.Partners, Used: h.used()}
+	a := answer{Moving: h.Out.progress(), Groups: h.Survey.Partners, Used: h.used(), Kept: h.offered()}
 	if h.Out != nil {
 		a.Groups = []group.Index{h.Out.Move.To}
 	}
 	h.reply(by, q, a)
-}
-
-// salvage readies the rows of slots that the group has forgotten, and reports whether it has a whole copy of them.
-// Part of a channel's rows could not be loaded, so anything less is deleted. The channels are then lost ones.
-func (h *host) salvage(forgotten slot.Set) (whole bool) {
-	if h.purged {
-		return false
-	}
-	in := h.In
-	if in != nil && in.Complete && in.Proposal.Move.Slots.Covers(forgotten) {
-		err := h.target.mergeShared()
-		if err == nil {
-			return true
-		}
-	}
-	if in != nil {
-		in.Complete = false
-	}
-	h.purged = true
-	h.startSweep()
-	h.Sweep.Moves = nil // No letter can be sent yet. The control group asks again.
-	return false
 }
 
 // endSurvey does so if it can. Otherwise it returns when it is next due, or the zero time.
@@ -65,11 +42,9 @@ func (h *host) endSurvey() (wake time.Time) {
 		return wake
 	}
 	if forgotten := h.forgotten(); len(forgotten) > 0 {
-		whole := h.salvage(forgotten)
-		if !whole && h.Sweep != nil {
-			return h.sweepSome()
+		if wake, done := h.salvage(forgotten); !done {
+			return wake
 		}
-		h.Log.Error("this group had adopted slots in records that it has lost", "group", h.self, "slots", forgotten, "has_older_copy", whole)
 		h.Vacant = false
 	}
 	h.decide()

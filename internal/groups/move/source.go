@@ -10,6 +10,7 @@ import (
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/groups/mail"
+	"harborlane.example/spliced/internal/groups/slot"
 )
 
 const (
@@ -43,6 +44,8 @@ type departure struct {
 	Attempt uint64 `cbor:"10,keyasint"`
 	// Declines counts the times that a merge has had to wait.
 	Declines int `cbor:"11,keyasint,omitzero"`
+	// Copy is the number of the one that the source keeps, or zero.
+	Copy uint64 `cbor:"12,keyasint,omitzero"`
 
 	marks mail.MarkReader
 	// retryAt is when that is, or when a declined merge is tried again.
@@ -139,7 +142,11 @@ func (s *source) begin(in *instruction) {
 	case s.Out != nil || s.In != nil:
 		report.Reason = "the source is busy with another move"
 	default:
-		s.propose(&departure{Move: move})
+		out := &departure{Move: move}
+		if keepsCopies() {
+			out.Copy = s.env.Rand().Uint64()>>1 + 1
+		}
+		s.propose(out)
 		s.box.Send(group.Control, s.Out.progress())
 		return
 	}
@@ -172,11 +179,13 @@ func (s *source) accept(from group.Index, a *accepted) {
 	}
 }
 
-// travels reports whether a key's row is one of those to copy.
-func (s *source) travels(key []byte) bool {
-	class, at := keyspace.Place(key, s.dir)
-	return class == keyspace.Shared || class == keyspace.Owned && s.Out.Move.Slots.Has(at)
+// travels reports whether a key's row is one of those to copy with some slots.
+func travels(key []byte, slots slot.Set, dir *slot.Directory) bool {
+	class, at := keyspace.Place(key, dir)
+	return class == keyspace.Shared || class == keyspace.Owned && slots.Has(at)
 }
+
+func (s *source) travels(key []byte) bool { return travels(key, s.Out.Move.Slots, s.dir) }
 
 // mirror precedes each write of the shard's.
 func (s *source) mirror(key, value []byte) {
@@ -255,10 +264,14 @@ func (s *source) toCopy(key, value []byte) (_, _ []byte) {
 	return key, value
 }
 
-// scanChunk visits a bounded number of the group's keys. It returns the first of the rest, or nil if there are none.
+// scanChunk visits a bounded number of the group's keys, and leaps over the copies that it keeps. It returns the first of the rest, or nil if there are none.
 func (m *member) scanChunk(from []byte, visit func(key, value []byte) (more bool)) (next []byte) {
 	left, more := cmp.Or(m.ChunkKeys, chunkKeys), true
 	m.env.Scan(nil, from, func(key, value []byte) bool {
+		if number := copyOf(key); m.keeps(number) {
+			next = keptPrefix(number + 1)
+			return false
+		}
 		if left == 0 || !more {
 			next = bytes.Clone(key)
 			return false
@@ -274,6 +287,7 @@ func (s *source) send(confirm bool) {
 	if confirm {
 		out.Unconfirmed, s.dirty = true, true
 	}
+	s.keepRows()
 	s.box.Send(out.Move.To, &writes{Token: out.Token, Rows: s.rows, Confirm: confirm, Complete: out.Stage >= scanned, Marks: out.marks.Changes(s.box, out.handedOver())})
 	s.rows = nil
 }
@@ -394,6 +408,7 @@ func (s *source) conclude() {
 		s.checkIfAllCut()
 	case len(lost) == 0 && !out.allCut():
 	case len(lost) == 0:
+		s.keepCopy()
 		s.Out = nil
 		s.startSweep()
 		s.Sweep.Moves = append(s.Sweep.Moves, out.Move)
@@ -404,7 +419,7 @@ func (s *source) conclude() {
 		s.cancel("the target lost the slots in an override, and the source has taken them back")
 	default:
 		out.Move.Slots = lost
-		s.propose(&departure{Move: out.Move, Version: out.Version, Uncut: out.Uncut})
+		s.propose(&departure{Move: out.Move, Version: out.Version, Uncut: out.Uncut, Copy: out.Copy})
 	}
 }
 
@@ -419,7 +434,7 @@ func (s *source) cancel(reason string) {
 		s.conclude()
 		return
 	}
-	s.Out = nil
+	s.dropDeparture()
 	s.box.Send(group.Control, &progress{Move: out.Move, Phase: Cancelled, Reason: reason})
 }
 

@@ -49,6 +49,7 @@ type (
 		// Sure is the control group's word that it knows of every handover, except to the Partners of the asker's open moves.
 		Sure     bool          `cbor:"6,keyasint,omitzero"`
 		Partners []group.Index `cbor:"7,keyasint,omitempty"`
+		Kept     []kept        `cbor:"8,keyasint,omitempty"`
 	}
 )
 
@@ -63,6 +64,8 @@ type poll struct {
 	sure           bool
 	partners       []group.Index
 	warned         bool
+	loans          []loan
+	retrieval      *retrieval
 }
 
 // overridden reports whether the group has had an override that no survey has been begun for.
@@ -127,6 +130,9 @@ func (m *member) hear(from group.Index, a *answer) bool {
 	p := &m.poll
 	p.answered, p.named = append(p.answered, from), distinct(p.named, a.Claims.owners(), a.Groups)
 	p.sure, p.partners = p.sure || a.Sure, append(p.partners, a.Partners...)
+	for _, k := range a.Kept {
+		p.loans = append(p.loans, loan{k, from})
+	}
 	if out := a.Moving; out != nil && out.Move.Merge && out.Move.To != m.self && len(out.Move.Slots.Intersect(m.mine())) == 0 {
 		// The source may yet take the slots back, and must have had our broadcasts then. A target that has adopted says so itself.
 		a = &answer{Claims: a.Claims.without(a.Claims.of(out.Move.To).slots().Intersect(out.Move.Slots))}

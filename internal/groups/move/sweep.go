@@ -45,6 +45,8 @@ func (m *member) sweepSome() (wake time.Time) {
 		switch class, at := keyspace.Place(key, m.dir); {
 		case class == keyspace.Owned:
 			return !kept.Has(at)
+		case copyOf(key) != 0: // The scan shows none that is still kept.
+			return true
 		case isAside(key):
 			return !arriving && !m.Out.handedOver()
 		default:

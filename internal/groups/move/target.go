@@ -116,7 +116,7 @@ func (t target) awaitReplicas() (wake time.Time) {
 func (t target) takeWithoutRows() {
 	p := t.In.Proposal
 	if lost := p.Move.Slots.Without(t.mine()); len(lost) > 0 {
-		t.Log.Error("this group had adopted slots in records that it has lost", "group", t.self, "slots", lost, "has_older_copy", false)
+		t.logForgotten(lost, false)
 		t.Offset.Overrides++
 	}
 	t.Claims = t.Claims.merge(claim{Slots: p.Move.Slots, Owner: t.self, Version: max(t.Claims.version(), p.Lost) + outbid})
@@ -171,19 +171,25 @@ func (t target) mergedRows() ([]keyspace.Write, error) {
 	}
 	count := 0
 	rows, err := keyspace.MergeShared(t.env, func(yield func(key, value []byte) bool) {
-		t.env.Scan([]byte(keyspace.SetAside), nil, func(key, value []byte) bool {
-			key, value = fromAside(key, value)
-			if len(key) > len(keyspace.TableOf(key).Prefix) && bytes.Equal(value, t.env.Get(key)) {
-				return true // Every shard of a lone hub has the same index of other people's closes.
-			}
+		t.scanAside(func(key, value []byte) bool {
 			count++
-			return count <= maxMergedRows && (len(value) == 0 || yield(key, value))
+			return count <= maxMergedRows && yield(key, value)
 		})
 	})
 	if count > maxMergedRows {
 		return nil, fmt.Errorf("the source has over %d shared rows that the target lacks", maxMergedRows)
 	}
 	return rows, err
+}
+
+// scanAside visits the source's shared rows, except those that a merge need not look at.
+func (t target) scanAside(visit func(key, value []byte) bool) {
+	t.env.Scan([]byte(keyspace.SetAside), nil, func(key, value []byte) bool {
+		key, value = fromAside(key, value)
+		// Every shard of a lone hub has the same index of other people's closes.
+		same := len(key) > len(keyspace.TableOf(key).Prefix) && bytes.Equal(value, t.env.Get(key))
+		return same || len(value) == 0 || visit(key, value)
+	})
 }
 
 func (t target) mergeShared() error {

@@ -218,7 +218,7 @@ func (t *toy) readBlocks() {
 		if !t.has(a) {
 			continue
 		}
-		if read := t.get(a.key(heightRow)); read != 0 && read != uint64(at.Height) {
+		if read := t.get(a.key(heightRow)); read != 0 && (read < uint64(at.Height) || read > uint64(at.Height) && !t.hub.salvaged) {
 			t.hub.fail("a slot missed a block, or got one twice")
 		}
 		t.put(a.key(heightRow), t.hub.height)
