@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,6 +27,9 @@ func TestAmendedScripts(t *testing.T) {
 			t.Run(s.bug, func(t *testing.T) {
 				t.Parallel()
 				status, verdict := st.play(t, scene{s.bug, s.script, args})
+				if strings.HasSuffix(verdict, "must name the program") { // lnd or Core Lightning
+					t.Skip(verdict)
+				}
 				require.Zero(t, status, "%v: %s", args, verdict)
 			})
 		}

@@ -2,13 +2,16 @@ package scripts
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -20,9 +23,9 @@ import (
 )
 
 const (
-	// The scripts that pick no ports of their own get portsEach from firstPort on, which is below the kernel's range.
-	firstPort, portsEach, slots = 5000, 300, 32
-	scriptLimit                 = 10 * time.Minute
+	// The scripts that pick no ports of their own get portsEach, from FIRST_PORT or defaultPort on. That is below the kernel's range.
+	defaultPort, portsEach, slots = "5000", 300, 32
+	scriptLimit                   = 10 * time.Minute
 	// broken is a script's exit status when it has shown its bug. It exits 0 if the promise held.
 	broken = 1
 )
@@ -85,7 +88,10 @@ func newStage(t *testing.T) *stage {
 	run(t, source, "go", "build", "-buildvcs=false", "-o", programs, "./cmd/spliced", "./cmd/splicelab")
 	st := &stage{scripts: sharedtest.Path(t, "bugs-0.4"), ports: make(chan int, slots)}
 	st.env = append(os.Environ(), "SPLICED_SRC="+source, "SPLICED_BIN="+programs, "SPLICED_OLD_BIN="+filepath.Join(releases, "3576d47a")+"/")
-	for slot := range slots {
+	firstPort, err := strconv.Atoi(cmp.Or(os.Getenv("FIRST_PORT"), defaultPort))
+	require.NoError(t, err)
+	parallel := flag.Lookup("test.parallel").Value.(flag.Getter).Get().(int)
+	for slot := range min(slots, parallel) {
 		st.ports <- firstPort + slot*portsEach
 	}
 	return st
