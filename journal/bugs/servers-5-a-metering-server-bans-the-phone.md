@@ -14,6 +14,8 @@ Peers' look-ups run one at a time, are remembered until the next block, and are 
 
 **Cost.** A batch of over 100 requests takes one more round trip on a link of 100 ms. A phone can join a settlement of 450 inputs six times in a row, and then about every 17 minutes.
 
-**Left.** The allowance starts whole in each process, so a hub that has the app started again and again gets more. ElectrumX also charges for refused broadcasts, which nothing paces.
+The allowance at first started whole in each process, so eight starts gave a hub eight of them. It is now kept in `allowances.cache` (`TestAPeersAllowanceLastsFromRunToRun`).
+
+**Left.** ElectrumX also charges for refused broadcasts, which nothing paces.
 
 The model that attacked this fix measured a woken phone being paid up to 40% later than by 0.4.0 on links of 300 to 600 ms, probably because a lone request shrinks the window.

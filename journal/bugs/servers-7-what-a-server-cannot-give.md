@@ -11,4 +11,6 @@ Blindness for both would let a stranger's dust stop a phone for good. A line tha
 
 **Tests.** `TestWhatAServerCannotGiveHidesNoCloseAndIsReported` and `TestASpendThatIsTooLargeToGiveLeavesThePhoneBlind`.
 
-**Left.** The coins themselves need a server with higher limits, or a Bitcoin node.
+**Later,** the script's unspent outputs stand in for its history, once in each block, so the deposits show (`TestDepositsToABusyAddressAreFound`). They are asked for on a connection of their own, since that list can be too long as well.
+
+**Left.** A spend of such a coin is found only if it pays the wallet too, and a server may refuse both lists. The balance stays `incomplete`. `TestOpenBugASpendFromABusyAddressIsNotFound` shows it.

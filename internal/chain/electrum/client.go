@@ -26,7 +26,7 @@ import (
 const beat = time.Second
 
 // The files in Config.Dir.
-const headersFile, outputsFile = "headers.cache", "outputs.cache"
+const headersFile, outputsFile, allowancesFile = "headers.cache", "outputs.cache", "allowances.cache"
 
 // Config describes a Client.
 type Config struct {
@@ -123,8 +123,10 @@ func (c *Client) openFiles(dir string) (save func() error) {
 	file, outputs := &headerFile{path: filepath.Join(dir, headersFile)}, filepath.Join(dir, outputsFile)
 	c.best = file.load(c.network)
 	c.cache.load(outputs)
+	allowances := &allowanceFile{path: filepath.Join(dir, allowancesFile), servers: c.servers}
+	allowances.load()
 	return func() error {
-		return errors.Join(file.save(c.network, c.headers(), c.lowestReader()), c.cache.save(outputs))
+		return errors.Join(file.save(c.network, c.headers(), c.lowestReader()), c.cache.save(outputs), allowances.save())
 	}
 }
 
@@ -172,7 +174,7 @@ func (c *Client) tick(save func() error) {
 			c.update(func() {})
 		}
 		if err := save(); err != nil {
-			c.log.Warn("cannot keep the chain's headers and outputs for the next start", "error", err)
+			c.log.Warn("cannot keep the chain's caches for the next start", "error", err)
 		}
 	}
 }

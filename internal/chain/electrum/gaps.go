@@ -14,11 +14,15 @@ import (
 // what is missing: a gap in a channel's output makes the node blind, and one in the wallet makes its balance incomplete.
 
 // findGaps says why the server may not have shown the spend of a channel's output, and why not some other transaction of our own.
-func (s *session) findGaps(f *chain.Filter, outputs outputSet) (gap, omission error) {
+func (s *session) findGaps(f *chain.Filter, outputs outputSet, spends spenders) (gap, omission error) {
 	for at := range f.Outputs {
+		spend, answered := spends[at]
 		switch out := outputs[at].Out; {
+		case answered && s.withholds(spend.ID.hash):
+			gap = errTooLarge(spend.ID.hash)
+		case answered:
 		case out == nil && s.withholds(at.Hash):
-			gap = fmt.Errorf("it finds transaction %v too large to give", at.Hash)
+			gap = errTooLarge(at.Hash)
 		case out == nil:
 		case txscript.IsPayToWitnessScriptHash(out.PkScript):
 			gap = cmp.Or(gap, s.gapIn(out.PkScript, at.Hash))
@@ -32,15 +36,19 @@ func (s *session) findGaps(f *chain.Filter, outputs outputSet) (gap, omission er
 	return gap, omission
 }
 
+func errTooLarge(id chainhash.Hash) error {
+	return fmt.Errorf("it finds transaction %v too large to give", id)
+}
+
 // gapIn says what is missing from a script's history, apart from a transaction that is of no interest.
 func (s *session) gapIn(script []byte, apart chainhash.Hash) error {
 	hash := hashScript(script)
-	if s.unlisted[hash] || s.server.overlong[hash] {
+	if s.lacksHistory(hash) {
 		return fmt.Errorf("it finds the history of script %x too long to give", script)
 	}
 	for _, e := range s.histories[hash].entries {
 		if e.ID.hash != apart && s.withholds(e.ID.hash) {
-			return fmt.Errorf("it finds transaction %v too large to give", e.ID.hash)
+			return errTooLarge(e.ID.hash)
 		}
 	}
 	return nil

@@ -189,10 +189,10 @@ func TestWhatAServerCannotGiveHidesNoCloseAndIsReported(t *testing.T) {
 			return map[bool]string{true: tooLarge}[r.is("transaction.get", deposit)]
 		},
 		"a history that it refuses": func(_ chainhash.Hash, r *request) string {
-			return map[bool]string{true: tooLarge}[r.is("get_history", script)]
+			return map[bool]string{true: tooLarge}[r.is("get_history", script) || r.is("listunspent", script)]
 		},
 		"a history that a phone cannot hold": func(_ chainhash.Hash, r *request) string {
-			if r.is("get_history", script) {
+			if r.is("get_history", script) || r.is("listunspent", script) {
 				return `"result":[` + strings.Repeat("{},", maxCommas+1) + "{}]"
 			}
 			return ""
@@ -378,5 +378,27 @@ func TestAPeersOutputsAreFoundWithNoHints(t *testing.T) {
 		_, funding := w.watchFunding()
 		w.start()
 		require.True(w, await(func(done func([]chain.Output)) { w.client.OutputsPaying([]wire.OutPoint{funding}, nil, done) })[0].Unspent)
+	})
+}
+
+func TestAPeersAllowanceLastsFromRunToRun(t *testing.T) {
+	inWorld(t, func(w *world) {
+		var outputs []*wire.TxOut
+		for n := range 450 {
+			outputs = append(outputs, output(n))
+		}
+		inputs, checked := w.fund(outputs...), 0
+		w.mine(1)
+		run := func() int {
+			w.start()
+			defer w.client.Close()
+			return w.lookUpForPeer(inputs, 0)
+		}
+		for range 8 {
+			checked += run()
+		}
+		require.InDelta(w, wholeAllowance-len(inputs)/2, checked, float64(len(inputs)/2))
+		time.Sleep(time.Duration(2*len(inputs)) * unitTime)
+		require.Equal(w, len(inputs), run())
 	})
 }

@@ -5,13 +5,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/ln"
 )
 
+// Its servers cannot look up an outpoint.
 func TestOpenBugAFloodOfTheFundingsScriptHidesItsSpend(t *testing.T) {
 	inWorld(t, func(w *world) {
 		f, funding := w.watchFunding()
@@ -28,36 +28,17 @@ func TestOpenBugAFloodOfTheFundingsScriptHidesItsSpend(t *testing.T) {
 	})
 }
 
-func TestOpenBugEachStartRenewsAPeersAllowance(t *testing.T) {
+func TestOpenBugASpendFromABusyAddressIsNotFound(t *testing.T) {
 	inWorld(t, func(w *world) {
-		var outputs []*wire.TxOut
-		for n := range 450 {
-			outputs = append(outputs, output(n))
-		}
-		inputs, checked := w.fund(outputs...), 0
-		w.mine(1)
-		for range 8 {
-			w.start()
-			checked += w.lookUpForPeer(inputs, 0)
-			w.client.Close()
-		}
-		openbugs.Expect(w.T, "servers-6", checked <= wholeAllowance, "a peer's look-ups are bounded over several runs", checked)
-	})
-}
-
-func TestOpenBugADepositToABusyAddressIsNotFound(t *testing.T) {
-	inWorld(t, func(w *world) {
-		f, _ := w.watchFunding()
-		f.query.Filter.AddScript(output(10).PkScript)
-		for range 4 {
-			w.fund(output(10))
-		}
-		w.mine(1)
-		w.fronts[independent].MaxHistory, w.fronts[hubs].MaxHistory = 3, 3
+		f, coins := w.watchBusyAddress()
 		w.start()
 		f.read(time.Minute)
+		sweep := sweepOf(w, coins[0])
+		require.NoError(w, w.sim.Submit(sweep))
+		w.mine(1)
+		f.read(time.Minute)
 		require.NotEmpty(w, w.sight().Omission)
-		openbugs.Expect(w.T, "servers-7", len(f.query.Read.Txs) == 4, "every deposit is found", w.sight().Omission)
+		openbugs.Expect(w.T, "servers-7", len(f.query.Read.Txs) > len(coins), "a spend with no change is found", w.sight().Omission)
 	})
 }
 

@@ -1,7 +1,10 @@
 package electrum
 
 import (
+	"encoding/json"
 	"errors"
+	"maps"
+	"os"
 	"sync"
 	"time"
 
@@ -69,6 +72,45 @@ func (a *allowance) charge(m message) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.whole = time.Now().Add(max(0, time.Until(a.whole)) + time.Duration(units)*unitTime)
+}
+
+// allowanceFile carries the allowances from run to run, since a hub can have the app started as often as it likes.
+type allowanceFile struct {
+	path    string
+	servers []*server
+	// saved has the Unix time at which each server's is whole again, unless it is so already.
+	saved map[string]int64
+}
+
+// load believes no debt beyond the greatest, which is all that a clock that was wrong can then cost.
+func (f *allowanceFile) load() {
+	if data, err := os.ReadFile(f.path); err != nil || json.Unmarshal(data, &f.saved) != nil {
+		return
+	}
+	for _, one := range f.servers {
+		owed := time.Until(time.Unix(f.saved[one.Addr], 0))
+		one.allowance.whole = time.Now().Add(min(max(0, owed), (wholeAllowance+overdraft)*unitTime))
+	}
+}
+
+func (f *allowanceFile) save() error {
+	owing := map[string]int64{}
+	for _, one := range f.servers {
+		one.allowance.mu.Lock()
+		if whole := one.allowance.whole; time.Until(whole) > 0 {
+			owing[one.Addr] = whole.Unix()
+		}
+		one.allowance.mu.Unlock()
+	}
+	if maps.Equal(owing, f.saved) {
+		return nil
+	}
+	f.saved = owing
+	data, err := json.Marshal(owing)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(f.path, data, 0o600)
 }
 
 // forPeer returns the session as one that can only look things up, at the cost of the peers' allowance.

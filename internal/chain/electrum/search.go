@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/chain"
@@ -31,7 +32,8 @@ type searcher struct {
 	proved   map[chain.Receipt]minedTx
 	bytes    int
 	// last has the results of the last pass.
-	last map[string]*result
+	last  map[string]*result
+	aside aside
 }
 
 type history struct {
@@ -105,7 +107,7 @@ func (s *session) searchFor(q chain.Query, filter *chain.Filter, upTo int32) (*r
 	if err != nil {
 		return nil, err
 	}
-	listed, err := s.listMined(filter, outputs, upTo)
+	listed, spends, err := s.listMined(filter, outputs, upTo)
 	if err != nil {
 		return nil, err
 	}
@@ -117,7 +119,7 @@ func (s *session) searchFor(q chain.Query, filter *chain.Filter, upTo int32) (*r
 		if r.until, flooded, err = s.proveNew(wanted, next, guardsChannel(filter, outputs)); err != nil {
 			return nil, err
 		}
-		if r.gap, r.omission = s.findGaps(filter, outputs); flooded {
+		if r.gap, r.omission = s.findGaps(filter, outputs, spends); flooded {
 			r.gap = errFlooded
 		}
 		r.txs, err = s.proveAll(wanted, filter, outputs)
@@ -164,8 +166,8 @@ func (s *session) resolveFilter(f *chain.Filter) (outputSet, error) {
 // listing gives for each transaction the length of the shortest history that has it.
 type listing map[chain.Receipt]int
 
-// listMined returns the transactions up to a height that the server says may match.
-func (s *session) listMined(f *chain.Filter, outputs outputSet, upTo int32) (listing, error) {
+// listMined returns the transactions up to a height that the server says may match, and the spends that it was asked for by outpoint.
+func (s *session) listMined(f *chain.Filter, outputs outputSet, upTo int32) (listing, spenders, error) {
 	// The transaction that made an output cannot spend it, and may be large. made has it, unless there are other reasons to ask.
 	made := map[scriptHash]chainhash.Hash{}
 	for at, o := range outputs {
@@ -179,18 +181,35 @@ func (s *session) listMined(f *chain.Filter, outputs outputSet, upTo int32) (lis
 		made[hashScript([]byte(script))] = chainhash.Hash{}
 	}
 	if err := s.refresh(slices.Collect(maps.Keys(made))); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	listed := listing{}
-	for script, parent := range made {
-		entries := s.histories[script].entries
+	list := func(entries []entry, length int, apart chainhash.Hash) {
 		for _, e := range entries {
-			if e.Height > 0 && e.Height <= upTo && e.ID.hash != parent {
-				listed[e.receipt()] = min(len(entries), cmp.Or(listed[e.receipt()], len(entries)))
+			if e.Height > 0 && e.Height <= upTo && e.ID.hash != apart {
+				listed[e.receipt()] = min(length, cmp.Or(listed[e.receipt()], length))
 			}
 		}
 	}
-	return listed, nil
+	spends, needed := s.findSpenders(f, outputs), map[scriptHash]bool{}
+	for at, o := range outputs {
+		if spend, found := spends[at]; found {
+			list([]entry{spend}, 1, at.Hash)
+		} else {
+			needed[hashScript(o.Out.PkScript)] = true
+		}
+	}
+	for script := range f.Scripts {
+		hash := hashScript([]byte(script))
+		if needed[hash] = true; s.lacksHistory(hash) && txscript.IsPayToWitnessPubKeyHash([]byte(script)) {
+			list(s.unspentIn(hash), shortHistory+1, chainhash.Hash{})
+		}
+	}
+	for script := range needed {
+		entries := s.histories[script].entries
+		list(entries, len(entries), made[script])
+	}
+	return listed, spends, nil
 }
 
 // proveAll returns the proved ones among the transactions, in the chain's order, with true witnesses.

@@ -155,7 +155,7 @@ func (c *Client) lose(one *server, err error, dialled time.Time) {
 }
 
 func (s *session) greet() error {
-	if err := s.call(new(json.RawMessage), "server.version", "spliced", []string{"1.4", "1.6"}); err != nil {
+	if err := s.call(new(json.RawMessage), "server.version", "spliced", []string{oldestVersion, sessionVersion}); err != nil {
 		return err
 	}
 	var genesis chain.Hex

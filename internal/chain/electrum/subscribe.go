@@ -13,7 +13,7 @@ func (s *session) refresh(scripts []scriptHash) error {
 		return err
 	}
 	changed := slices.DeleteFunc(scripts, func(script scriptHash) bool {
-		return s.unlisted[script] || s.server.overlong[script] || s.histories[script].status == statuses[script]
+		return s.lacksHistory(script) || s.histories[script].status == statuses[script]
 	})
 	atOnce := max(1, len(changed))
 	if s.server.wary {
@@ -50,6 +50,10 @@ func (s *session) readHistories(scripts []scriptHash, statuses map[scriptHash]st
 		return errOversized
 	}
 	return nil
+}
+
+func (s *session) lacksHistory(script scriptHash) bool {
+	return s.unlisted[script] || s.server.overlong[script]
 }
 
 func (s *session) giveUp(script scriptHash) {

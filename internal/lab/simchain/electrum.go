@@ -43,6 +43,8 @@ type Electrum struct {
 	chain *Chain
 	// MaxHistory, if set before it serves, is the longest history that it gives.
 	MaxHistory int
+	// Outpoints, if set before it serves, has it offer version 1.7 as well, of which it has only the look-up by outpoint.
+	Outpoints bool
 	// Bytes counts all that it has read and written.
 	Bytes atomic.Int64
 
@@ -87,6 +89,8 @@ type electrumRequest struct {
 // electrumClient is what one connection has subscribed to, and was last told.
 type electrumClient struct {
 	*Electrum
+	// newer says that it speaks version 1.7.
+	newer    bool
 	tip      *electrumTip
 	statuses map[chainhash.Hash]any
 }

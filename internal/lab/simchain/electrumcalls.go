@@ -44,8 +44,17 @@ func with[A, B any](params []json.RawMessage, answer func(A, B) (any, error)) (a
 }
 
 func (c *electrumClient) answer(method string, params []json.RawMessage) (any, error) {
+	if c.newer {
+		if method != "blockchain.outpoint.get_status" {
+			return nil, fmt.Errorf("unknown method %.80q", method)
+		}
+		return with(params, c.outpointStatus)
+	}
 	switch method {
 	case "server.version":
+		if c.newer = c.Outpoints && len(params) > 1 && bytes.Contains(params[1], []byte(`"1.7"`)); c.newer {
+			return []string{"splicelab", "1.7"}, nil
+		}
 		return []string{"splicelab", "1.6"}, nil
 	case "server.ping":
 		return nil, nil
@@ -186,6 +195,22 @@ func (e *Electrum) unspent(script chainhash.Hash) []any {
 		}
 	}
 	return outputs
+}
+
+func (e *Electrum) outpointStatus(id chainhash.Hash, index uint32) (any, error) {
+	status, at, known := map[string]any{}, wire.OutPoint{Hash: id, Index: index}, e.chain.known[id]
+	if known == nil || int(index) >= len(known.MsgTx().TxOut) {
+		return status, nil
+	}
+	for _, entry := range e.history(chainhash.HashH(known.MsgTx().TxOut[index].PkScript)) {
+		if entry.ID == id {
+			status["funder_height"] = entry.Height
+		}
+		if slices.ContainsFunc(e.chain.known[entry.ID].MsgTx().TxIn, func(in *wire.TxIn) bool { return in.PreviousOutPoint == at }) {
+			status["spender_txhash"], status["spender_height"] = entry.ID, entry.Height
+		}
+	}
+	return status, nil
 }
 
 func (e *Electrum) transaction(id chainhash.Hash, _ any) (any, error) {

@@ -1,0 +1,120 @@
+package electrum
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/btcsuite/btcd/txscript/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/chain"
+)
+
+// Anybody can flood a script's history. This file asks in two other ways, each on a connection of its own: version 1.7 finds
+// a spend by its outpoint but lacks the calls that a session makes, and a list of unspent outputs may be too long for a phone.
+
+const (
+	// A session speaks from oldestVersion to sessionVersion.
+	oldestVersion, sessionVersion, outpointVersion = "1.4", "1.6", "1.7"
+	// asidePatience bounds the delay to a pass.
+	asidePatience = silence
+)
+
+var errOldServer = errors.New("it does not speak version " + outpointVersion)
+
+// aside is what a session has been told in those ways since its server's last block. A failure is not tried again until the next.
+type aside struct {
+	tip     *announcement
+	asked   map[wire.OutPoint]bool
+	spends  spenders
+	unspent map[scriptHash][]entry
+	// old says that the server cannot look up an outpoint.
+	old bool
+}
+
+// spenders has a zero entry for an output that is unspent.
+type spenders map[wire.OutPoint]entry
+
+func (s *session) currentAside() *aside {
+	if tip := s.announced(); tip != s.aside.tip {
+		s.aside = aside{tip: tip, asked: map[wire.OutPoint]bool{}, spends: spenders{}, unspent: map[scriptHash][]entry{}, old: s.aside.old}
+	}
+	return &s.aside
+}
+
+// callAside makes requests on a new connection that speaks at least one version and at most another.
+func (s *session) callAside(least, most string, requests ...*request) error {
+	ctx, cancel := context.WithTimeout(s.ctx, asidePatience)
+	var reading sync.WaitGroup
+	defer reading.Wait()
+	defer cancel()
+	socket, err := s.client.dial(ctx, s.server.Addr)
+	if err != nil {
+		return err
+	}
+	c := newConn(ctx, socket, s.server.secure(socket))
+	reading.Go(func() { c.end(c.read(func(message) {})) })
+	// A server hangs up on a range that it lacks, which would look like any other failure.
+	var agreed [2]string
+	if err := c.call(&agreed, "server.version", "spliced", []string{oldestVersion, most}); err != nil {
+		return err
+	}
+	if agreed[1] < least {
+		return errOldServer
+	}
+	return c.batch(requests...)
+}
+
+// findSpenders looks up the channels' outputs whose scripts are flooded. It leaves out those that the server does not answer for.
+func (s *session) findSpenders(f *chain.Filter, outputs outputSet) spenders {
+	type answer struct {
+		ID     txID  `json:"spender_txhash"`
+		Height int32 `json:"spender_height"`
+	}
+	a, requests := s.currentAside(), map[wire.OutPoint]*request{}
+	for at := range f.Outputs {
+		out := outputs[at].Out
+		if a.old || a.asked[at] || out == nil || !txscript.IsPayToWitnessScriptHash(out.PkScript) {
+			continue
+		}
+		if len(s.histories[hashScript(out.PkScript)].entries) > shortHistory || s.gapIn(out.PkScript, at.Hash) != nil {
+			a.asked[at] = true
+			requests[at] = newRequest(new(answer), "blockchain.outpoint.get_status", at.Hash, at.Index, fmt.Sprintf("%x", out.PkScript))
+		}
+	}
+	if len(requests) == 0 {
+		return a.spends
+	}
+	err := s.callAside(outpointVersion, outpointVersion, slices.Collect(maps.Values(requests))...)
+	a.old = errors.Is(err, errOldServer)
+	for at, r := range requests {
+		if found := r.result.(*answer); err == nil && r.refusal == nil {
+			a.spends[at] = entry{ID: found.ID, Height: found.Height}
+		}
+	}
+	return a.spends
+}
+
+// unspentIn stands in for the history of a wallet's script that is too long to give. It lacks the spends, and what they have spent.
+func (s *session) unspentIn(script scriptHash) []entry {
+	a := s.currentAside()
+	if _, asked := a.unspent[script]; !asked {
+		var unspent list[entry]
+		if s.callAside(oldestVersion, sessionVersion, newRequest(&unspent, "blockchain.scripthash.listunspent", script)) != nil || a.entries()+len(unspent) > maxEntries {
+			unspent = nil
+		}
+		a.unspent[script] = unspent
+	}
+	return a.unspent[script]
+}
+
+func (a *aside) entries() (sum int) {
+	for _, unspent := range a.unspent {
+		sum += len(unspent)
+	}
+	return sum
+}
