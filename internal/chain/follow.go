@@ -97,7 +97,7 @@ func (c *Client) moveTip(ctx context.Context) error {
 	// A suspension must be known before the blocks that it hid are, even one before the first tick.
 	c.lookout.Beat(time.Now())
 	c.lookout.Answered(asked, Report{
-		Height: c.tip.Height, Stamp: c.tipStamp(), Pace: c.dates.pace,
+		Height: c.tip.Height, Stamp: c.tipStamp(), Checked: c.headers, Pace: c.dates.pace,
 		Headers: max(info.Headers, info.Blocks), Claimed: c.inquiry.height, Initial: info.InitialBlockDownload,
 		Unpriced: c.awaitsEstimate(),
 	})

@@ -3,8 +3,6 @@ package chain
 import (
 	"cmp"
 	"fmt"
-	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -26,10 +24,6 @@ const (
 	syncStall = 30 * time.Second
 	// suspendedAfter is how late a Beat must be to show that the process was not running.
 	suspendedAfter = time.Second
-	// hearsayLife is how long a peer's word holds without being repeated.
-	hearsayLife = 30 * time.Second
-	// rumourGaps is how many blocks must be overdue, on a chain that keeps a pace, before peers are believed.
-	rumourGaps = 5
 )
 
 // Lookout weighs all that is known about how current a Source's tip is. It has no clock of its own,
@@ -39,7 +33,7 @@ type Lookout struct {
 	MaxTipAge time.Duration
 	// Period is the time between calls of Beat. If it is zero, only Woke tells of a suspension.
 	Period time.Duration
-	// Quorum is the fewest peers whose word counts.
+	// Quorum is the fewest peers whose word counts. If it is several, no word counts where headers are costly.
 	Quorum int
 	// Floating says that the Source's fee rate comes from its server.
 	Floating bool
@@ -74,6 +68,9 @@ type Lookout struct {
 	hearsay   map[ln.NodeID]claim
 	// rumour is the height that most peers have, and doubt the oldest claim that our tip is short of.
 	rumour, doubt claim
+	// evidence is a peer's proof of blocks that we lack, and evidenceAt the height that it gave.
+	evidence   []byte
+	evidenceAt int32
 }
 
 // claim is somebody's word that a height has been reached.
@@ -209,51 +206,10 @@ func (l *Lookout) Witness(now time.Time, who string, height int32) {
 	l.weigh(now)
 }
 
-// Hearsay takes the height of a peer that we chose to ask, or zero for one that has not answered yet.
-// Only what most of them say is believed, and not for long.
-func (l *Lookout) Hearsay(now time.Time, peer ln.NodeID, height int32) {
-	if l == nil {
-		return
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.hearsay == nil {
-		l.hearsay = map[ln.NodeID]claim{}
-	}
-	maps.DeleteFunc(l.hearsay, func(_ ln.NodeID, c claim) bool { return now.Sub(c.at) > hearsayLife })
-	if _, known := l.hearsay[peer]; height > 0 || !known {
-		l.hearsay[peer] = claim{height: height, at: now}
-	}
-	claims := slices.SortedFunc(maps.Values(l.hearsay), func(a, b claim) int { return cmp.Compare(b.height, a.height) })
-	l.rumour = claim{}
-	if needed := max(len(claims)/2+1, l.Quorum); needed <= len(claims) {
-		l.rumour = claim{"most of the peers asked", claims[needed-1].height, now}
-	}
-	l.weigh(now)
-}
-
-// rumoured reports whether most peers say that the server is behind.
-func (l *Lookout) rumoured() bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return max(l.rumour.height, l.report.Claimed)-maxLag > l.report.Height
-}
-
-// overdue reports whether the tip is old enough for anybody's mere word to count against it.
-func (l *Lookout) overdue(now time.Time) bool {
-	return l.report.Pace == 0 || max(now.Sub(l.report.Stamp), now.Sub(l.moved)) >= rumourGaps*l.report.Pace
-}
-
 // weigh keeps doubt current. It holds on to its first claim, so that a server which keeps up with a
 // fast chain a moment late is not taken for one that has stopped.
 func (l *Lookout) weigh(now time.Time) {
-	if now.Sub(l.rumour.at) > hearsayLife {
-		l.rumour = claim{}
-	}
-	var best claim
-	if l.overdue(now) {
-		best = l.rumour
-	}
+	best := l.peersClaim(now)
 	for who, height := range l.witnesses {
 		if height > best.height || height == best.height && who < best.who {
 			best = claim{who: who, height: height}

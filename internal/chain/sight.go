@@ -3,6 +3,7 @@ package chain
 import (
 	"time"
 
+	"harborlane.example/spliced/internal/chain/consensus"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -56,6 +57,8 @@ type Report struct {
 	// Height and Stamp are those of its tip.
 	Height int32
 	Stamp  time.Time
+	// Checked, if set, has the headers up to there.
+	Checked *consensus.Headers
 	// Pace, if set, is that of the blocks before it.
 	Pace time.Duration
 	// Headers is the best height that it has heard of.

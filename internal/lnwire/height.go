@@ -8,7 +8,14 @@ func (*AskHeight) layout(*Coder) {}
 // Height is the last block that the sender has read.
 type Height struct {
 	Height uint32
+	// Headers, if any, are the last of the sender's best chain.
+	Headers []byte
 	Extension
 }
 
-func (m *Height) layout(c *Coder) { c.U32(&m.Height) }
+func (m *Height) layout(c *Coder) {
+	c.U32(&m.Height)
+	if c.Record(1, len(m.Headers) > 0) {
+		c.Rest(&m.Headers)
+	}
+}

@@ -37,6 +37,8 @@ type Headers struct {
 	// before is the hash of the block below base.
 	before chainhash.Hash
 	links  []link
+	// last has the newest headers whole, for Evidence.
+	last []wire.BlockHeader
 }
 
 // Anchor returns the height from which to check a chain that is said to end at tip. It is the start of a difficulty
@@ -97,6 +99,7 @@ func (h *Headers) Extend(fork int32, headers []wire.BlockHeader, now time.Time) 
 		return nil, invalid(fork+1, ErrUnlinked)
 	}
 	next := *h
+	next.last = h.lastAfter(fork, headers)
 	next.links = slices.Grow(slices.Clip(h.links[:fork-h.base+1]), len(headers))
 	for i := range headers {
 		if err := next.checkNext(&headers[i], now); err != nil {

@@ -65,7 +65,7 @@ func (c *Client) tellLookout(now time.Time) {
 		return
 	}
 	report := chain.Report{Height: c.best.Height(), Headers: c.best.Height(), Stamp: c.best.at(c.best.Height()).Timestamp}
-	report.Omission = c.omission()
+	report.Omission, report.Checked = c.omission(), c.best.Headers
 	report.Unpriced = c.lookout.Guessing() || unquoted // A light phone has no blocks to guess from.
 	if c.paced {
 		report.Pace = c.best.pace()

@@ -118,7 +118,7 @@ func (s *survey) askUnlessResting(r *remote) {
 // tellHeight answers only with what the shard has read, so that nodes cannot talk each other into blocks
 // that do not exist.
 func (s *survey) tellHeight(r *remote) {
-	r.conn.Out = append(r.conn.Out, &lnwire.Height{Height: uint32(s.shared.Height)})
+	r.conn.Out = append(r.conn.Out, &lnwire.Height{Height: uint32(s.shared.Height), Headers: s.Chain.Lookout().Evidence()})
 }
 
 func (s *survey) heardHeight(r *remote, m *lnwire.Height) {
@@ -126,5 +126,6 @@ func (s *survey) heardHeight(r *remote, m *lnwire.Height) {
 		delete(s.open, r)
 		s.heard = max(s.heard, int32(m.Height))
 		s.Chain.Lookout().Hearsay(s.shared.Now, r.id, int32(m.Height))
+		s.Chain.Lookout().Shown(s.shared.Now, int32(m.Height), m.Headers)
 	}
 }
