@@ -120,7 +120,7 @@ func EncodeTx(tx *wire.MsgTx) []byte {
 
 // DecodeTx reverses EncodeTx.
 func DecodeTx(raw []byte) (*wire.MsgTx, error) {
-	if !countsFit(raw) {
+	if !CountsFit(raw) {
 		return nil, errors.New("the transaction is cut short")
 	}
 	tx, r := new(wire.MsgTx), bytes.NewReader(raw)

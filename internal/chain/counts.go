@@ -7,9 +7,9 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 )
 
-// countsFit reports whether raw is long enough for every list that it announces. Package wire allocates
+// CountsFit reports whether raw is long enough for every list that it announces. Package wire allocates
 // a list before it reads it, so 54 bytes from a peer could otherwise cost us 96 MB.
-func countsFit(raw []byte) bool {
+func CountsFit(raw []byte) bool {
 	r, fits := bytes.NewReader(raw), true
 	skip := func(n int) { _, _ = r.Seek(int64(n), io.SeekCurrent) } // the next count fails if that is past the end
 	count := func() int {

@@ -16,7 +16,7 @@ func FuzzCountsFit(f *testing.F) {
 		}))
 	}
 	f.Fuzz(func(t *testing.T, raw []byte) {
-		if !countsFit(raw) && new(wire.MsgTx).Deserialize(bytes.NewReader(raw)) == nil {
+		if !CountsFit(raw) && new(wire.MsgTx).Deserialize(bytes.NewReader(raw)) == nil {
 			t.Fatalf("refused %x", raw)
 		}
 	})

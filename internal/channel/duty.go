@@ -36,3 +36,9 @@ func (c *Channel) asksPeerFirst() bool {
 	overdue := func(h *commitments.HTLC) bool { return h.Incoming && h.Preimage != nil && c.watch.Overdue(h) }
 	return c.env.Now.Sub(c.env.Grace.Began()) <= base.GraceTime && slices.ContainsFunc(c.commits.HTLCs(), overdue)
 }
+
+// BidAgain has a close follow a rise in the feerate before the next block, and reports whether the channel must be advanced.
+func (c *Channel) BidAgain() bool {
+	r := c.resolver()
+	return r != nil && r.closer.BidAgain(c.env.FeeRate)
+}

@@ -2,6 +2,7 @@ package onchain
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -59,8 +60,9 @@ type Closer struct {
 	drafts map[draftID]*draft
 	// fundingKeys has those of ours that a lost state may have used, as far as they have been derived.
 	fundingKeys map[curve.Point]bool
-	// offered holds the claims that have gone out since the last block.
-	offered map[claimID]bool
+	// offered holds the claims that have gone out since the last block, and pricedAt is the market's rate at the first of them, or zero.
+	offered  map[claimID]bool
+	pricedAt ln.FeeRate
 	// Since the last block: watching says that we want to know who spends the fundings in the mempool, and parked
 	// has the closes other than ours that do, by funding.
 	watching bool
@@ -256,6 +258,7 @@ type turn struct {
 // Act decides what to do about everything that the Closer has been told.
 func (c *Closer) Act(view View) Result {
 	t := &turn{Closer: c, View: view}
+	c.pricedAt = cmp.Or(c.pricedAt, view.FeeRate)
 	if view.Void {
 		t.void()
 	} else {

@@ -100,3 +100,24 @@ func TestAClaimFollowsTheHigherOfTwoEstimatesWithinATwentieth(t *testing.T) {
 		})
 	}
 }
+
+func TestASleepersClaimPassesATwentiethOnceBlocksHaveRefutedTheLowerEstimate(t *testing.T) {
+	const amount ln.Sat = 120_000
+	market := ln.SatPerVByte(150)
+	for _, dearest := range []ln.FeeRate{market, ln.SatPerVByte(5000)} {
+		t.Run(fmt.Sprint(dearest), func(t *testing.T) {
+			w := newWorld(t)
+			w.windowed = true
+			w.alice.offer(amount, 100).reveal()
+			w.bob.watch(w.bob.latest())
+			w.bob.estimate, w.bob.dearest, w.bob.offline = ln.MinFeeRate, dearest, true
+			w.force(w.alice.commitment(1, w.fundings[0]))
+			for range 3 {
+				w.bob.nap(24, market, market)
+			}
+			w.mine(1)
+			require.Len(t, w.bob.mined(), 1)
+			require.LessOrEqual(t, w.bob.fees(), amount/5)
+		})
+	}
+}

@@ -32,6 +32,21 @@ type bid struct {
 
 func (b bid) paid() feebump.Bid { return feebump.Bid{Fee: b.Fee, Weight: b.Weight} }
 
+// BidAgain has the next Act price the claims anew, and reports true, if the market has risen by a quarter since they went out.
+// With any less, a server whose estimate swings could have them sent without end.
+func (c *Closer) BidAgain(market ln.FeeRate) bool {
+	if 4*market < 5*c.pricedAt {
+		return false
+	}
+	c.offerAgain()
+	return true
+}
+
+func (c *Closer) offerAgain() {
+	clear(c.offered)
+	c.pricedAt = 0
+}
+
 const noDeadline = math.MaxInt32
 
 func (t *turn) worth(amount ln.Sat, weight ln.Weight) bool {
@@ -167,6 +182,9 @@ func (t *turn) waitingSince(at wire.OutPoint) int32 { return cmp.Or(t.state.Wait
 // Our estimate may be low. It stops at twice that, or at the greater of a twentieth of what it recovers and its prepaid fee.
 const doubtEstimateAfter = 2
 
+// refutedStep is the factor by which a bid may rise toward a disputed estimate. It takes an app from a twentieth to a half in two runs.
+const refutedStep = 4
+
 // raise returns the last bid with its rate brought up to date. A claim starts at the market's rate, or
 // with its cushion. After each block that passes it over, the rate may double toward what is due.
 func (t *turn) raise(q quote, weight ln.Weight) bid {
@@ -187,7 +205,11 @@ func (t *turn) raise(q quote, weight ln.Weight) bid {
 	}
 	// The lower estimate may be the lie. Short of time, or once passed over, a bid follows the higher one, which may cost a twentieth.
 	if t.Dearest > t.FeeRate && cmp.Or(q.deadline, noDeadline) != noDeadline && (q.pressing || b.Rate > 0 && t.Height > b.Height) {
-		rate = max(rate, min(5*t.Dearest/4, tx.Reaches(2*q.limit/cushionShare)))
+		most := tx.Reaches(2 * q.limit / cushionShare)
+		if b.Rate >= t.FeeRate && t.Height >= b.Height+chain.FeeTarget { // The blocks have refuted the lower one.
+			most = max(most, refutedStep*b.Rate)
+		}
+		rate = max(rate, min(5*t.Dearest/4, most))
 	}
 	if rate > b.Rate || voided {
 		b.Rate, b.Height = rate, t.Height

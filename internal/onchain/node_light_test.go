@@ -248,3 +248,27 @@ func TestARestoredLightPhoneSkipsAndStillWatchesAFullPhonesAddresses(t *testing.
 	w.Mine(150)
 	require.Len(t, walletRows(phone), 3)
 }
+
+func TestALightPhoneBidsAgainWhenItsRateRisesBetweenBlocks(t *testing.T) {
+	t.Parallel()
+	w := newTownOf(t, lightPhone)
+	p, _ := w.hold(stake)
+	commitment := w.payee.Far.Commitments()[0].Tx
+	w.hub.Stop()
+	w.payee.Wire.Cut()
+	p.Settle()
+	w.Chain.SetFeeRate(ln.SatPerVByte(100))
+	w.payee.Estimate(ln.SatPerVByte(10))
+	w.force(commitment)
+	w.Run()
+	progress := func() uint64 {
+		call := w.payee.ShardOf(w.hub.ID[:]).Call(&op.GetDuty{})
+		w.Run()
+		return rig.Answer[op.Duty](w.World, call).Progress
+	}
+	before := progress()
+	w.payee.Estimate(ln.SatPerVByte(100))
+	sent := len(w.payee.Broadcast)
+	require.NotEqual(t, before, progress())
+	require.Greater(t, len(w.payee.Broadcast), sent)
+}

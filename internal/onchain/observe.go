@@ -17,7 +17,7 @@ import (
 func (c *Closer) Connect(b *chain.Block) {
 	s := &c.state
 	s.undo(b.Height)
-	clear(c.offered)
+	c.offerAgain()
 	clear(c.parked)
 	clear(c.neighbours)
 	c.watching, c.pooled = false, false

@@ -8,3 +8,5 @@ Found by the model that tested chain servers.
 Refusing such a transaction would have let a miner blind the phone, since consensus allows one.
 
 **Tests.** `TestPaddingIsNotDecodedAndHidesNoWatchedWitness` and `FuzzDropPadding`.
+
+That limit let one block blind a phone, and is now 8 items for each input: see [daily-6](daily-6-padded-dust-blinds-a-light-phone.md).

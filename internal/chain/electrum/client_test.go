@@ -299,9 +299,9 @@ func TestACheapParentGoesInWithItsChild(t *testing.T) {
 	})
 }
 
-func TestTheHubsServerCannotMoveTheFeeRateOutOfTheOthersRange(t *testing.T) {
+func TestTheHubsServerCannotMoveTheFeeRate(t *testing.T) {
 	for _, c := range []struct{ first, second, hubs, want ln.FeeRate }{
-		{1000, 0, 253, 1000}, {1000, 0, 90_000, 1000}, {1000, 90_000, 1100, 1100}, {253, 1000, 1100, 1000}, {0, 0, 90_000, 777},
+		{1000, 0, 253, 1000}, {1000, 0, 90_000, 1000}, {1000, 90_000, 1100, 1000}, {1000, 90_000, 90_000, 1000}, {253, 1000, 1100, 253}, {0, 0, 90_000, 777},
 	} {
 		client := &Client{lookout: &chain.Lookout{Floating: true}, fees: market{rate: 777}}
 		for i, estimate := range []ln.FeeRate{c.first, c.second, c.hubs} {

@@ -122,6 +122,13 @@ func (c *conn) Read(into []byte) (int, error) {
 	return c.stream.Read(into)
 }
 
+// owes reports whether a request has yet to be answered.
+func (c *conn) owes() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.waiting) > 0
+}
+
 func (c *conn) setDeadline() {
 	var deadline time.Time
 	if len(c.waiting) > 0 {

@@ -15,9 +15,11 @@ import (
 )
 
 // An empty witness item has one byte on the wire, and itemBytes in memory. A txid does not cover witnesses, so a server can pad any
-// transaction with millions, and a miner can mine such a one. So those past maxItems are left out, unless they are asked for.
+// transaction with millions, and a miner can mine such a one. So a witness of over maxItems is left out, unless it is
+// asked for. No block then takes more than about 8 MB.
 const (
-	maxItems = 20_000
+	// maxItems is more than any spend of a channel or a wallet has.
+	maxItems = 8
 	// These are about what the parts of a transaction take in memory, besides their bytes.
 	itemBytes, inputBytes, outputBytes = 24, 104, 40
 )
@@ -34,7 +36,7 @@ func footprint(tx *wire.MsgTx) int {
 // decodeTx decodes the transaction with the given id. spent, if set, gives the outputs whose witnesses are needed.
 func decodeTx(id chainhash.Hash, raw []byte, spent func(wire.OutPoint) *wire.TxOut) (*wire.MsgTx, error) {
 	var err error
-	if len(raw) > maxItems && raw[4] == wire.TxFlagMarker {
+	if len(raw) > 4 && raw[4] == wire.TxFlagMarker && chain.CountsFit(raw) {
 		raw, err = dropPadding(raw, spent)
 	}
 	var tx *wire.MsgTx
@@ -63,7 +65,7 @@ func dropPadding(raw []byte, spent func(wire.OutPoint) *wire.TxOut) ([]byte, err
 		return nil, err
 	}
 	begin := body.SerializeSizeStripped() - 4 + flag
-	rest, room, kept := raw[begin:], uint64(maxItems), 0
+	rest, kept := raw[begin:], 0
 	slim := slices.Clone(raw[:begin])
 	for _, in := range body.TxIn {
 		items, size, err := measureWitness(rest)
@@ -72,8 +74,8 @@ func dropPadding(raw []byte, spent func(wire.OutPoint) *wire.TxOut) ([]byte, err
 		}
 		// No witness that passes checkWitnesses has more items than a stack may.
 		needed := spent != nil && spent(in.PreviousOutPoint) != nil && items <= txscript.MaxStackSize+1
-		if items > 0 && (items <= room || needed) {
-			slim, room, kept = append(slim, rest[:size]...), room-min(room, items), kept+1
+		if items > 0 && (items <= maxItems || needed) {
+			slim, kept = append(slim, rest[:size]...), kept+1
 		} else {
 			slim = append(slim, 0)
 		}

@@ -1,6 +1,7 @@
 package electrum
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
@@ -13,35 +14,90 @@ const (
 	redialFor = 4 * time.Second
 	// maxStrikes is how many connections it may lose after that.
 	maxStrikes = 2
+	// Meanwhile the others are pinged every probeEvery. A ping that takes probePatience has met an outage.
+	probeEvery, probePatience = 2 * time.Second, silence / 2
 )
 
 // excuse is the evidence that a server is not worth waiting for, since it last answered all or the process woke.
 type excuse struct {
-	// since is when it began to fail.
+	// since is when it began to fail while another could be heard, or zero.
 	since   time.Time
 	strikes int
 	// throttled says that it is being left alone, at its own request.
 	throttled bool
 }
 
-// note takes a failure. online says that the network was up meanwhile.
-func (e *excuse) note(err error, connected, online bool, now time.Time) {
+// note takes a failure. upFor is how long the phone's own network is known to have worked, or negative if it may not.
+func (e *excuse) note(err error, connected bool, upFor time.Duration, now time.Time) {
 	timeout, ok := errors.AsType[net.Error](err)
 	silent := ok && timeout.Timeout()
-	if e.since.IsZero() || silent && !online {
-		e.since = now
-	}
 	switch e.throttled = errors.Is(err, errThrottled); {
-	case silent && online:
-		e.strikes = maxStrikes
-	case e.throttled || connected && now.Sub(e.since) >= redialFor:
+	case e.throttled:
 		e.strikes++
+	case upFor < 0 || silent && upFor < redialFor:
+		e.since = time.Time{}
+		return
+	case silent:
+		e.strikes = maxStrikes
+	case connected && !e.since.IsZero() && now.Sub(e.since) >= redialFor:
+		e.strikes++
+	}
+	if e.since.IsZero() {
+		e.since = now
 	}
 }
 
-// online reports whether some server has been answering for long enough to show that another's silence is its own.
-func (c *Client) online() bool {
-	return slices.ContainsFunc(c.servers, func(one *server) bool { return one.findings != nil && time.Since(one.heardSince) >= redialFor })
+// upFor is how long some server has been answering without a break, or negative if none is.
+func (c *Client) upFor() time.Duration {
+	longest := time.Duration(-1)
+	for _, one := range c.servers {
+		if one.findings != nil && (one.probing.IsZero() || time.Since(one.probing) < probePatience) {
+			longest = max(longest, time.Since(one.heardSince))
+		}
+	}
+	return longest
+}
+
+// probe pings the server while another is being waited for. An idle connection would not notice that the network has gone.
+func (s *session) probe() error {
+	c, one := s.client, s.server
+	for {
+		select {
+		case <-s.ctx.Done():
+			return nil
+		case <-time.After(probeEvery):
+		}
+		asked := time.Now()
+		if !c.beginProbe(one, asked) {
+			continue
+		}
+		err := s.batch(newRequest(new(json.RawMessage), "server.ping"))
+		c.update(func() {
+			one.probing = time.Time{}
+			if err == nil {
+				one.probed = asked
+			}
+			if time.Since(asked) >= probePatience {
+				one.heardSince = time.Now()
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (c *Client) beginProbe(one *server, now time.Time) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	awaited := func(other *server) bool {
+		return other != one && other.Independent && c.expects(other, now) && (other.findings == nil || other.session.owes())
+	}
+	if one.findings == nil || !slices.ContainsFunc(c.servers, awaited) {
+		return false
+	}
+	one.probing = now
+	return true
 }
 
 // unheard is the Client's chain.Lookout.Unheard. Any one server may be the only honest one, and the slowest.
@@ -77,5 +133,10 @@ func (c *Client) expects(one *server, now time.Time) bool {
 	if !one.Independent {
 		return one.failure == nil && now.Sub(c.began) < silence
 	}
-	return one.failure == nil || one.excuse.strikes < maxStrikes && (one.session != nil || one.excuse.throttled || now.Sub(one.excuse.since) < redialFor)
+	e := &one.excuse
+	if one.failure == nil || e.strikes >= maxStrikes {
+		return one.failure == nil
+	}
+	heardMeanwhile := !e.since.IsZero() && slices.ContainsFunc(c.servers, func(other *server) bool { return other.probed.After(e.since) })
+	return one.session != nil || e.throttled || !heardMeanwhile || now.Sub(e.since) < redialFor
 }

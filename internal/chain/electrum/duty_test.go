@@ -218,10 +218,70 @@ func TestAnOutageOfThePhoneExcusesNoServer(t *testing.T) {
 	})
 }
 
+func TestAnOutageAfterTheLiarHasAnsweredExcusesNoServer(t *testing.T) {
+	for _, lasts := range []time.Duration{silence - 2*time.Second, time.Minute} {
+		inWorld(t, func(w *world) {
+			f, funding := w.watchFunding()
+			cheat := spend(funding, 0, 90_000)
+			require.NoError(w, w.sim.Submit(cheat))
+			w.mine(1)
+			w.cfg.Servers[hubs].Independent = true
+			w.fronts[independent].Tell(simchain.Stall)
+			w.fronts[hubs].Tell(simchain.Hide)
+			begins, ends := time.Now().Add(700*time.Millisecond), time.Now().Add(lasts)
+			w.link(hubs, func(c net.Conn) net.Conn { return tunnel{c, begins, ends} })
+			w.delay(independent, "scripthash", time.Second)
+			w.start()
+			defer w.stop()
+			time.AfterFunc(lasts, func() { w.fronts[independent].Tell(simchain.Honest) })
+			f.runUntilOffDuty()
+			f.requireOnly(cheat)
+		})
+	}
+}
+
+// tunnel is a link that holds back what is written between two times.
+type tunnel struct {
+	net.Conn
+	begins, ends time.Time
+}
+
+func (t tunnel) Write(data []byte) (int, error) {
+	if time.Now().After(t.begins) {
+		time.Sleep(time.Until(t.ends))
+	}
+	return t.Conn.Write(data)
+}
+
+func TestResetsOfEveryConnectionExcuseNoServer(t *testing.T) {
+	inWorld(t, func(w *world) {
+		f, funding := w.watchFunding()
+		cheat := spend(funding, 0, 90_000)
+		require.NoError(w, w.sim.Submit(cheat))
+		w.mine(1)
+		w.cfg.Servers[hubs].Independent, w.cfg.Offline = true, &chain.Offline{After: time.Second}
+		w.fronts[hubs].Tell(simchain.Hide)
+		ends := time.Now().Add(17 * time.Second)
+		for _, server := range []int{independent, hubs} {
+			w.link(server, func(c net.Conn) net.Conn {
+				if time.Now().Before(ends) {
+					c.Close()
+				}
+				return c
+			})
+		}
+		w.delay(independent, "scripthash", time.Second)
+		w.start()
+		defer w.stop()
+		f.runUntilOffDuty()
+		f.requireOnly(cheat)
+	})
+}
+
 func TestOneBusyAnswerExcusesNoServer(t *testing.T) {
 	var one server
 	one.Independent, one.failure = true, errThrottled
-	one.excuse.note(errThrottled, true, true, time.Now())
+	one.excuse.note(errThrottled, true, time.Minute, time.Now())
 	require.True(t, new(Client).expects(&one, time.Now().Add(throttledRetry)))
 }
 

@@ -61,28 +61,26 @@ func (one *server) quoted() (q quote, given bool) {
 	return q, false
 }
 
-// awaitsQuote reports whether an independent server has yet to give one, or to fail. The quickest may be the one that lies.
+// awaitsQuote reports whether an independent server that is worth waiting for has yet to give one. The quickest may be the one that lies.
 func (c *Client) awaitsQuote() bool {
 	return c.lookout.Floating && slices.ContainsFunc(c.servers, func(one *server) bool {
-		_, given := one.quoted()
-		return one.Independent && !given && one.failure == nil
+		q, given := one.quoted()
+		heard := one.findings != nil || given && c.fresh(q)
+		return one.Independent && !heard && c.expects(one, time.Now())
 	})
 }
 
-// weighEstimates takes the lower median of all the servers' estimates, within the range of the independent ones.
-// A server that is behind has no say. With no independent estimate it keeps the last rate, which soon counts as unknown.
+func (c *Client) fresh(q quote) bool { return q.height+chain.FinalDepth > c.best.tip().Height }
+
+// weighEstimates takes the lower median of the independent servers' estimates. The hub's have no say, since it gains by an error
+// either way, and nor has a server that is behind. With no estimate it keeps the last rate, which soon counts as unknown.
 func (c *Client) weighEstimates() {
 	if !c.lookout.Floating {
 		return
 	}
-	var all, independent []ln.FeeRate
+	var independent []ln.FeeRate
 	for _, one := range c.servers {
-		q, _ := one.quoted()
-		if q.rate == 0 || q.height+chain.FinalDepth <= c.best.tip().Height {
-			continue
-		}
-		all = append(all, q.rate)
-		if one.Independent {
+		if q, _ := one.quoted(); one.Independent && q.rate != 0 && c.fresh(q) {
 			independent = append(independent, q.rate)
 		}
 	}
@@ -90,8 +88,8 @@ func (c *Client) weighEstimates() {
 	switch f := &c.fees; {
 	case len(independent) > 0:
 		c.lookout.Dispute(slices.Max(independent))
-		slices.Sort(all)
-		f.rate = min(max(all[(len(all)-1)/2], slices.Min(independent)), slices.Max(independent))
+		slices.Sort(independent)
+		f.rate = independent[(len(independent)-1)/2]
 		if c.awaitsQuote() { // A bid cannot be taken back, and can still be raised.
 			f.rate = min(f.rate, unconfirmedRate)
 		}

@@ -2,6 +2,7 @@ package electrum
 
 import (
 	"bytes"
+	"io"
 	"net"
 	"testing"
 	"time"
@@ -77,4 +78,25 @@ func (r replacing) Read(into []byte) (int, error) {
 	n, err := r.Conn.Read(into)
 	copy(into, bytes.ReplaceAll(into[:n], []byte(r.from), []byte(r.to)))
 	return n, err
+}
+
+func TestOneLostConnectionLeavesNoLiarToSetTheRate(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.sim.SetFeeRate(ln.SatPerVByte(60))
+		w.cfg.Servers[hubs].Independent = true
+		w.link(hubs, func(c net.Conn) net.Conn { return replacing{c, ":0.0006", ":0.0600"} })
+		w.delay(independent, "", time.Second)
+		w.down[independent].Store(true)
+		w.start()
+		defer w.stop()
+		w.down[independent].Store(false)
+		for range 2 {
+			for range 300 {
+				require.LessOrEqual(w, w.client.FeeRate(), ln.SatPerVByte(60))
+				time.Sleep(100 * time.Millisecond)
+			}
+			require.Equal(w, ln.SatPerVByte(60), w.client.FeeRate())
+			w.client.servers[independent].session.end(io.EOF)
+		}
+	})
 }

@@ -264,7 +264,7 @@ func TestPaddingIsNotDecodedAndHidesNoWatchedWitness(t *testing.T) {
 		f, funding := w.watchFunding()
 		claim := spend(funding, 0, 90_000)
 		claim.TxIn = append([]*wire.TxIn{
-			wire.NewTxIn(&anyone[0], nil, make(wire.TxWitness, maxItems)), wire.NewTxIn(&anyone[1], nil, make(wire.TxWitness, 10*maxItems)),
+			wire.NewTxIn(&anyone[0], nil, make(wire.TxWitness, 20_000)), wire.NewTxIn(&anyone[1], nil, make(wire.TxWitness, 200_000)),
 		}, claim.TxIn...)
 		require.NoError(w, w.sim.Force(claim))
 		w.mine(1)
@@ -272,7 +272,27 @@ func TestPaddingIsNotDecodedAndHidesNoWatchedWitness(t *testing.T) {
 		f.read(time.Minute)
 		got := f.txs[w.sim.Tip().Height][0]
 		require.Equal(w, claim.TxIn[2].Witness, got.TxIn[2].Witness)
-		require.Less(w, footprint(got.MsgTx), 2*maxItems*itemBytes)
+		require.Less(w, footprint(got.MsgTx), 1000)
+	})
+}
+
+func TestABlockOfPaddedDustHidesNoClose(t *testing.T) {
+	inWorld(t, func(w *world) {
+		f, funding := w.watchFunding()
+		f.query.Filter.AddScript(output(10).PkScript)
+		coins := w.fund(slices.Repeat([]*wire.TxOut{wire.NewTxOut(200_000, []byte{txscript.OP_2, 2, 1, 1})}, 140)...)
+		w.mine(1)
+		for _, coin := range coins {
+			padded := wire.NewTxIn(&coin, nil, make(wire.TxWitness, 19_900))
+			require.NoError(w, w.sim.Force(&wire.MsgTx{Version: 2, TxIn: []*wire.TxIn{padded}, TxOut: []*wire.TxOut{output(10)}}))
+		}
+		w.mine(1)
+		require.NoError(w, w.sim.Submit(spend(funding, 0, 90_000)))
+		w.mine(1)
+		w.start()
+		f.read(time.Minute)
+		require.Len(w, f.query.Read.Txs, len(coins)+1)
+		require.Empty(w, w.sight().Blind, w.sight().Reason)
 	})
 }
 
@@ -280,7 +300,8 @@ func FuzzDropPadding(f *testing.F) {
 	f.Add(chain.EncodeTx(spend(wire.OutPoint{}, 0, 1)))
 	f.Fuzz(func(t *testing.T, raw []byte) {
 		slim, err := dropPadding(raw, nil)
-		if tx, whole := chain.DecodeTx(raw); whole == nil && tx.HasWitness() && len(raw) < maxItems {
+		padded := func(in *wire.TxIn) bool { return len(in.Witness) > maxItems }
+		if tx, whole := chain.DecodeTx(raw); whole == nil && tx.HasWitness() && !slices.ContainsFunc(tx.TxIn, padded) {
 			require.NoError(t, err)
 			require.Equal(t, raw, slim)
 		}

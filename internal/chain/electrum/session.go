@@ -50,9 +50,10 @@ type server struct {
 	excuse  excuse
 	// findings are those of the session's last pass, or nil.
 	findings *findings
-	// greeting is the session's first quote, and heardSince the end of its first pass.
-	greeting   *quote
-	heardSince time.Time
+	// greeting is its quote while it has no findings: the first of this session, or the last of the one before.
+	greeting *quote
+	// heardSince is the end of the session's first pass, or of its last outage. probing is when the open ping was sent, and probed the last that was answered.
+	heardSince, probing, probed time.Time
 	// holding says that a block is waiting for it, and held for how long blocks have lately done so.
 	holding bool
 	held    time.Duration
@@ -135,6 +136,7 @@ func (c *Client) runSession(ctx context.Context, to *server) (subscribed bool, e
 		return false, s.fail(err)
 	}
 	running.Go(func() { s.end(s.broadcast()) })
+	running.Go(func() { s.end(s.probe()) })
 	return true, s.fail(s.watch())
 }
 
@@ -142,7 +144,10 @@ func (c *Client) runSession(ctx context.Context, to *server) (subscribed bool, e
 func (c *Client) lose(one *server, err error, dialled time.Time) {
 	c.update(func() {
 		connected := one.session != nil
-		one.session, one.findings, one.greeting = nil, nil, nil
+		if q, given := one.quoted(); given {
+			one.greeting = &q
+		}
+		one.session, one.findings = nil, nil
 		if errors.Is(err, errWoken) || dialled.Before(c.awake) {
 			return
 		}
@@ -150,7 +155,7 @@ func (c *Client) lose(one *server, err error, dialled time.Time) {
 			c.log.Warn("Electrum server fails; trying again", "server", one.Addr, "error", err)
 		}
 		one.failure = err
-		one.excuse.note(err, connected, c.online(), time.Now())
+		one.excuse.note(err, connected, c.upFor(), time.Now())
 	})
 }
 
@@ -247,9 +252,19 @@ func (c *Client) take(from *session, f findings) {
 		}
 		if one.findings == nil {
 			one.heardSince = time.Now()
+			c.redialUnexcused(one)
 		}
 		one.findings, one.failure, one.excuse = &f, nil, excuse{}
 	})
+}
+
+// redialUnexcused follows a sign that the network is up, and tries again those that may have failed only for lack of it.
+func (c *Client) redialUnexcused(heard *server) {
+	for _, one := range c.servers {
+		if one != heard && one.Independent && one.session == nil && one.failure != nil && one.excuse.since.IsZero() {
+			one.redial.Ring()
+		}
+	}
 }
 
 func (c *Client) ringSessions() {

@@ -8,6 +8,7 @@ import (
 // duty leaves out the evicted channels, which have nothing to do until a block or their peer has them loaded.
 func (s *queries) duty(*op.GetDuty) *op.Duty {
 	duty := s.blocks.Duty(s.box, group.Control)
+	duty.Progress += s.rises
 	for e := range s.table.All() {
 		if duty.Open != "" {
 			break

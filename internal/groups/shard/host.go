@@ -38,6 +38,8 @@ type host struct {
 	charged time.Duration
 	// started is when this leader took over.
 	started time.Time
+	// rises counts the times that a close has been made to bid again.
+	rises uint64
 }
 
 // owns reports whether a peer belongs to this shard.

@@ -24,11 +24,25 @@ func (s *shard) lookAtChain() {
 	s.blocks.Look()
 	s.shared.Tip, s.shared.Blind = s.blocks.Tip(), s.blocks.Blind() != ""
 	s.shared.Guessing, s.shared.Unpriced = s.blocks.Guessing(), s.blocks.Unpriced()
+	was := s.shared.FeeRate
 	s.shared.FeeRate = s.Chain.FeeRate() // after the look, so that it is no older
+	if s.light() && s.shared.FeeRate > was {
+		s.bidAgain()
+	}
 	s.shared.Dearest = s.blocks.Dearest()
 	s.repricer.noteEstimate()
 	if s.blocks.Awake().After(awake) {
 		s.shared.BeginRun()
+	}
+}
+
+// bidAgain has the closes follow a rise at once. A light phone's first rate of a run may be capped, and the run may see no block.
+func (s *shard) bidAgain() {
+	for _, e := range s.table.Active() {
+		if e.BidAgain() {
+			s.rises++
+			s.table.Touch(e)
+		}
 	}
 }
 

@@ -12,6 +12,9 @@ func (v *view) FeeRate() ln.FeeRate {
 	return v.Source.FeeRate()
 }
 
+// Estimate has a node take a rate for the market's, or with zero the true one again.
+func (n *Node) Estimate(rate ln.FeeRate) { n.estimate = rate }
+
 // Guess has a Watchful node keep a rate, as it does when no server has an estimate.
 func (n *Node) Guess(rate ln.FeeRate) {
 	n.estimate = rate
