@@ -17,12 +17,13 @@ func (c *Channel) View() *op.Channel {
 	if exposed && alarm != "" && !strings.HasSuffix(alarm, deadlines.KeepRunning) {
 		alarm += deadlines.KeepRunning
 	}
+	atRisk := exposed || c.isOpen() && c.watch.AwaitsSettling()
 	v := &op.Channel{
 		Alias: c.Alias, ID: c.ID, Peer: c.Peer, Status: c.Status(), Opener: c.Opener,
 		Online: c.Online(), Funding: c.Funding.OutPoint, Capacity: c.Funding.Capacity,
 		HTLCs: len(c.commits.HTLCs()), Settled: c.commits.Settled(), LocalNumber: c.commits.LocalNumber(), RemoteNumber: c.commits.RemoteNumber(),
 		ClosingTx: c.Closing.TxID, CloseReason: c.Closing.Reason, Alarm: alarm, Unproven: c.Opening.Unproven(),
-		Needed: c.needed() || exposed && !c.env.Coordinator, Unconfirmed: c.Opening.Unconfirmed() && !c.Closed(),
+		Needed: c.needed() || atRisk && !c.env.Coordinator, Unconfirmed: c.Opening.Unconfirmed() && !c.Closed(),
 	}
 	if c.Opening.Unpaid() {
 		v.Owed = c.Opening.ZeroConf.Owed

@@ -456,3 +456,16 @@ func TestAPhoneThatSleptThroughAnExpirySaysThatItMustKeepRunning(t *testing.T) {
 	h.fails()
 	w.Must(!phone.View().Needed, "it may sleep again")
 }
+
+// The payer can start the window at any time, so a run on the next day may be too late.
+func TestAPhoneIsNeededFromTheMomentThatItSettles(t *testing.T) {
+	t.Parallel()
+	w, hub := coinlessPhone(t)
+	held, phone := holdMany(w, hub, 1, 800_000), hub.Far
+	w.Must(!phone.View().Needed, "a held payment is not at risk")
+	fallsSilent(w, hub, held)
+	w.Must(phone.View().Needed && blocksLeft(w, hub) > 36, "the app is told long before the claim is due", phone.View())
+	phone.Stop()
+	phone.Restart()
+	w.Must(phone.View().Needed, "and in its next run", phone.View())
+}

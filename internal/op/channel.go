@@ -185,7 +185,7 @@ type Channel struct {
 
 	// NextSettlement is when the hub's timer next fires, if it has one.
 	NextSettlement time.Time `cbor:"27,keyasint,omitzero"`
-	// Needed says that a splice would have to wait for this node if it stopped now, or that a payment relies on its claim window. A hub never sets it.
+	// Needed says that a splice would have to wait for this node if it stopped now, or that a settled payment may have to be claimed on chain. A hub never sets it.
 	Needed bool `cbor:"28,keyasint,omitzero"`
 	// PeerSplice is the member's request, on a hub.
 	PeerSplice *PeerSplice `cbor:"29,keyasint,omitzero"`

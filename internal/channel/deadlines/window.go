@@ -72,3 +72,11 @@ func (w *Watch) Exposed() bool {
 		return h.Incoming && h.Windowed && h.Preimage != nil && w.callsForClose(h)
 	})
 }
+
+// AwaitsSettling reports whether the payer has a preimage of ours, and can still publish a commitment with its HTLC.
+// It may do so at once, so the time to claim can be a single window from now, whatever the expiry.
+func (w *Watch) AwaitsSettling() bool {
+	return slices.ContainsFunc(w.commits.HTLCs(), func(h *commitments.HTLC) bool {
+		return h.Incoming && h.Preimage != nil && w.WorthWaitingFor(h)
+	})
+}

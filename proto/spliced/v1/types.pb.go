@@ -1266,7 +1266,7 @@ type Channel struct {
 	Alarm string `protobuf:"bytes,25,opt,name=alarm,proto3" json:"alarm,omitempty"`
 	// When the hub's timer next fires. Absent if it settles only on command, or the channel has no hub.
 	NextSettlementAt *timestamppb.Timestamp `protobuf:"bytes,26,opt,name=next_settlement_at,json=nextSettlementAt,proto3" json:"next_settlement_at,omitempty"`
-	// Whether a splice would have to wait for this node if it stopped now, or a payment relies on its claim window.
+	// Whether a splice would have to wait for this node if it stopped now, or the payer has not signed for a settled payment.
 	// An app should run until this is false.
 	Needed bool `protobuf:"varint,27,opt,name=needed,proto3" json:"needed,omitempty"`
 	// What our splice request will add to local_msat, while it has no candidate yet. Negative for a
