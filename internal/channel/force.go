@@ -86,7 +86,7 @@ func (c *Channel) stopIfClosing(txs []*wire.MsgTx) {
 		if _, isCommitment := bolt3.ObscuredNumber(tx); isCommitment {
 			c.Guard.LeaveToPeer()
 			c.fail("a commitment of this channel has been published")
-		} else if !known && !c.Closing.Wanted { // one that is closing takes no payment
+		} else if !known && !slices.Contains(c.Splicer.Buried, id) && !c.Closing.Wanted { // one that is closing takes no payment
 			c.Guard.LeaveToPeer()
 			c.fail("a close or a splice that our state lacks has been published")
 		}

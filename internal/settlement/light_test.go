@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/btcsuite/btcd/wire/v2"
+
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
@@ -76,4 +78,21 @@ func TestALightPhoneCallsACandidateDeadOnlyForASpendThatItSees(t *testing.T) {
 	h.Must(away.View().Candidates[0].Dead, "it has looked for itself")
 	h.Heal()
 	h.waiting(away)
+}
+
+func TestAServerClosesNoChannelByShowingADeadCandidate(t *testing.T) {
+	t.Parallel()
+	h := queuedLight(t, rig.Options{})
+	p := h.phones[0]
+	h.settle(brief)
+	dead, _ := h.Chain.Lookup(p.Splice().TxID)
+	h.takeCoin(h.lastInputs()[0])
+	h.Mine(3)
+	h.waiting(p)
+	p.ShownUnmined = []*wire.MsgTx{dead.Tx}
+	p.SetAlone(true)
+	p.Crash()
+	h.Heal()
+	rig.Equal(h.World, "the channel", p.View().Status, op.ChannelOpen)
+	p.Pay(p.Far, some).Succeeds()
 }

@@ -28,7 +28,7 @@ No fix is possible from the disk and the peer alone:
 A counter outside the disk, such as in a phone's key store, would settle both. That is a new interface for apps.
 
 **A second reading** tried to refute that, and found no way. Never publishing with a sign would rob every phone that was moved, upgraded or had its files relabelled. The peer's backup has no commitment number,
-and comes only from the peer, which is absent or lying here. The chain shows nothing of a revocation. `TestOpenBugAnOldDiskPublishesInAClaimsLastBlocks` shows the first case.
+and comes only from the peer, which is absent or lying here. The chain shows nothing of a revocation. `TestOpenBugASnapshotOfAWholeHostPublishesInAClaimsLastBlocks` shows the first case.
 
 **A third reading** found the sign above, and nothing for the rest. Never publishing once another channel has given proof would be wrong too: this one may not have changed since the copy, and a silent peer would then keep its claim.
 Keeping a commitment unrevoked until its claims have expired would make publishing it harmless, but BOLT 2 allows no further payment until that revocation.

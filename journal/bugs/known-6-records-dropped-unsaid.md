@@ -39,7 +39,7 @@ the group warns, and begins a new era as after an override. Its channels are the
 
 ## Given up
 
-The records are lost all the same, since no disk has them. And two snapshots that are restored with a reboot leave no sign in any disk or memory, for which the argument above stands: `TestOpenBugTwoSlightlyOldDisksAreNotNoticed`.
+The records are lost all the same, since no disk has them. And two snapshots that are restored with a reboot leave no sign in any disk or memory, for which the argument above stands: `TestOpenBugTwoWholeHostsThatGoBackALittleAreNotNoticed`.
 Treating every start of two machines as such a sign would make each upgrade and power cut cost what an override does.
 
 All three founders may also go back to before a group moved to added machines. That was tried, and is [cluster-3](cluster-3-restored-founders-overrule-added-machines.md).

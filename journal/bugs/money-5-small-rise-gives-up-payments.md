@@ -22,7 +22,7 @@ these: its line was lower.
 ## Given up
 
 A market that about triples within a few blocks, and stays there until the expiry. Each claim then costs more than its HTLC, so nothing that we can do afterwards recovers a satoshi. Beforehand, the only remedy is to count more payments as small.
-Any such margin has a jump that passes it, and [harbor-1](harbor-1-busy-in-a-fee-spike.md) shows what that limit costs honest merchants. `TestOpenBugAMarketThatTriplesAtOnceGivesUpAPileOfPayments`.
+Any such margin has a jump that passes it, and [harbor-1](harbor-1-busy-in-a-fee-spike.md) shows what that limit costs honest merchants. `TestOpenBugFeesThatTripleForAWholeWindowLeaveSmallPaymentsUnclaimed`.
 
 A second model tried to refute this, by reading. A claim on the peer's commitment needs no second stage and is cheaper, but only the peer can publish that. A hub that kept its payees' preimages back would still have paid those payees.
 Closing as soon as a pile is unsigned, before any rise, would burn half of it for every honest payer that sleeps for an hour, and a jump within those blocks would still pass it.

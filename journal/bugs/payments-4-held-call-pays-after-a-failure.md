@@ -36,7 +36,7 @@ The first version took the age from one reading of the clock and subtracted it f
 
 ## Given up
 
-A short freeze still hides a call whose connection has brought more since: `TestOpenBugLaterInputOnItsConnectionHidesTheAgeOfACall`. To the caller that is a request which was still in the network, and no node can tell one of those from a retry: the bytes are the same.
+A short freeze still hides a call whose connection has brought more since: `TestOpenBugLaterInputHidesTheAgeOfACallWithNoAttemptToken`. To the caller that is a request which was still in the network, and no node can tell one of those from a retry: the bytes are the same.
 
 | Tried | Result |
 | --- | --- |

@@ -10,6 +10,7 @@ Found by the model that tested chain servers.
 
 **Test.** `TestAFundingsSpendWithAScriptSigIsIgnored`.
 
-**Left.** A server can still show a signed candidate that the phone has dropped as dead. That was not tried.
+**A dead candidate** closed the channel in the same way, if a server showed it as unmined after the phone had dropped it. A member now stores the ids of the last 32 that it has dropped, until its next splice locks.
+`TestAServerClosesNoChannelByShowingADeadCandidate` fails without that. Those that 0.4.0 dropped are not known.
 
 **A sibling,** from the same model's leads: the spend of a watched output escaped the check of its witness if a draft had put that output into the cache. `TestNamingAnOutputInADraftSparesNoWitnessItsCheck` showed it, and it is fixed.

@@ -24,6 +24,6 @@ It also looked for an output that we can spend, or an input that we can conflict
 
 **Narrowed.** The channel has an alarm when 4 blocks have passed over a close whose deadline is near, which leaves time to take the child to a miner.
 
-**Tests.** `TestACloseThatIsHeldUpHasAnAlarm`, and `TestOpenBugAPinnedCommitmentOutlastsAnHTLC`.
+**Tests.** `TestACloseThatIsHeldUpHasAnAlarm`, and `TestOpenBugAPinnedCommitmentOutlastsAPlainHTLC`.
 
 **Later.** Between spliced nodes, [the claim window](../claim-window.md) keeps a delayed close from losing the payment.

@@ -54,7 +54,7 @@ func (w *Watch) urgent(h *commitments.HTLC) bool {
 	// An HTLC that looks urgent in the middle of a catch-up may have expired long ago.
 	switch tip := max(w.node.Height, w.node.Tip); {
 	case h.Incoming:
-		claim := recovery.Claim{Expired: tip >= int32(h.Expiry), LastCall: w.atLastCall(h), Costly: w.claimsAreLarge() || w.risesPast(h)}
+		claim := recovery.Claim{Expired: tip >= int32(h.Expiry), LastCall: w.atLastCall(h), Costly: w.costly(h)}
 		return w.guard.RisksClaim(claim, w.node.Watched)
 	case htlc.IsForward(h.Origin):
 		f := w.forward(h)
@@ -70,6 +70,12 @@ func (w *Watch) atLastCall(h *commitments.HTLC) bool {
 		left -= SpliceLead
 	}
 	return left <= lastCall || w.node.Coordinator && left <= claimLatest
+}
+
+// costly is as in recovery.Claim. A window protects a claim whose close a rise has priced out, so for that alone a phone takes no risk.
+func (w *Watch) costly(h *commitments.HTLC) bool {
+	early := w.node.BlocksLeft(h) > ClaimAhead+SpliceLead
+	return w.risesPast(h) || w.claimsAreLarge() && (!early || !h.Windowed)
 }
 
 // claimsAreLarge weighs what we could lose by waiting against what an old commitment would forfeit.

@@ -212,6 +212,7 @@ func (sp *Splicer) adopt(k *Candidate) {
 		}
 	}
 	sp.host.Adopt(&k.FundingOutput)
+	sp.Buried = nil
 	sp.notePushLocked(k)
 	sp.noteSale(k)
 	sp.Request.countReplacement(k)

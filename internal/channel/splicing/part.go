@@ -8,6 +8,7 @@ import (
 	"github.com/btcsuite/btcd/chainhash/v2"
 
 	"harborlane.example/spliced/internal/channel/base"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
@@ -251,8 +252,25 @@ func (p *part) bury() {
 		p.abortAttempt(errors.New("the transaction can no longer confirm"))
 	}
 	if slices.ContainsFunc(p.Candidates, dead) {
+		p.noteBuried(dead)
 		p.drop(dead)
 		p.sp.Request.requeue(cannotConfirm)
+	}
+}
+
+// maxBuried is more candidates than a settlement has.
+const maxBuried = 32
+
+// noteBuried keeps their ids, since a chain server could show one as unmined, and it would pass for a splice that our disk has lost.
+func (p *part) noteBuried(dead func(*settlementCandidate) bool) {
+	sp := p.sp
+	if sp.node.Coordinator || format.Active() < 8 {
+		return
+	}
+	for _, k := range p.Candidates {
+		if dead(k) {
+			sp.Buried = append(sp.Buried[max(0, len(sp.Buried)+1-maxBuried):], k.OutPoint.Hash)
+		}
 	}
 }
 

@@ -66,6 +66,8 @@ type State struct {
 	LastPush uint64 `cbor:"39,keyasint,omitzero"`
 	// Forgotten has the pushes that a lost state came to owe, as far as the member has proved them.
 	Forgotten []*forgottenPush `cbor:"38,keyasint,omitzero"`
+	// Buried has the last dead candidates that a member has dropped from this funding, from format 8 on.
+	Buried []chainhash.Hash `cbor:"40,keyasint,omitzero"`
 	// Schedule is the hub's, as last told. The hub repeats it until the member holds commitment NoticeUntil.
 	Schedule    splice.Schedule `cbor:"28,keyasint,omitzero"`
 	NoticeUntil uint64          `cbor:"29,keyasint,omitzero"`

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/cluster/replica"
+	"harborlane.example/spliced/internal/lab/openbugs"
 )
 
 func (c *cluster) backUpFounders() (backups []string) {
@@ -116,6 +117,23 @@ func TestDrainedFoundersThatAreRestoredDoNotBecomeASecondHub(t *testing.T) {
 			c.overrideFounders()
 		})
 	}
+}
+
+// With no state directory, they are as on new hosts.
+func TestOpenBugDrainedFoundersThatAreRestoredBecomeASecondHub(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, nil)
+	backups := c.replaceFounders()
+	for m := range backups {
+		c.stop(m)
+	}
+	time.Sleep(20 * time.Second) // twice as long as the others go on dialling them
+	for m, backup := range backups {
+		c.configs[m].Dir = backup
+		c.start(m)
+	}
+	found := call(t, c.hosts[0], shard(0), &get{Key: number(1)})
+	openbugs.Expect(t, "heirs-2", len(found) > 0, "no machine answers from the old records")
 }
 
 // To a founder it is all the same whether the others are stopped, or have drained it while it was down.

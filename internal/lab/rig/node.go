@@ -113,6 +113,8 @@ type Node struct {
 	// Events holds what its Observer has heard.
 	Events []any
 	Log    bytes.Buffer
+	// ShownUnmined is added to all that its server finds in the mempool.
+	ShownUnmined []*wire.MsgTx
 	// Broadcast lists what it has published. While Mute is set, that does not reach the chain.
 	Broadcast []*wire.MsgTx
 	Mute      bool
@@ -474,7 +476,8 @@ func (v *view) Mempool(outpoints []wire.OutPoint, done func([]*wire.MsgTx)) {
 		outpoints = nil
 	}
 	if !v.node.NoMempool {
-		v.whenSeeing(func() { v.Source.Mempool(outpoints, done) })
+		shown := v.node.ShownUnmined
+		v.whenSeeing(func() { v.Source.Mempool(outpoints, func(txs []*wire.MsgTx) { done(append(txs, shown...)) }) })
 	}
 }
 

@@ -107,5 +107,5 @@ func (e *end) riseWith(open [2][]update) rise {
 // riseIsWorthTheRisk reports whether a rise lets a node publish a commitment that its peer has not confirmed since a restart.
 func (e *end) riseIsWorthTheRisk(open [2][]update) bool {
 	r := e.riseWith(open)
-	return r.unsignedCannotWait() && (e.node.anchorReserve > 0 || 8*sumOfSats(r.unsigned) >= e.stored.Channel.Local.Sat())
+	return r.unsignedCannotWait() && (e.node.anchorReserve > 0 || !e.windowed() && 8*sumOfSats(r.unsigned) >= e.stored.Channel.Local.Sat())
 }

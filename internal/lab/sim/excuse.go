@@ -99,7 +99,7 @@ func forwardExcuse(in, out leg) excuse {
 	hub := in.payer.hub
 	preimageAt := min(out.spentAt, in.deadline()-claimAhead)
 	switch undecided := undecidedExcuse(in, out); {
-	case hub.missed(out.expiry-claimAhead, in.expiry) >= claimAhead:
+	case hub.missed(out.expiry-claimAhead, in.expiry) >= claimAhead && !hadTime(in, out):
 		return wasAway
 	case undecided != inexcusable:
 		return undecided
@@ -111,6 +111,18 @@ func forwardExcuse(in, out leg) excuse {
 		return inexcusable
 	}
 	return in.payeeExcuse(preimageAt)
+}
+
+// hadTime reports whether a hub that has missed blocks still ran for the incoming HTLC's last, and for enough before them to decide the outgoing one.
+func hadTime(in, out leg) bool {
+	const toDecide = 24
+	hub, last := in.payer.hub, in.expiry-claimAhead
+	unhindered := func(h int32) bool { return !hub.hindered.idle[h] && !out.payer.censored[h] && !hub.spiked(h) }
+	stretch := toDecide
+	if out.payer.windowed() {
+		stretch += claimWindow
+	}
+	return hub.missed(last, in.expiry) == 0 && hasRun(out.expiry, last, stretch, unhindered)
 }
 
 // undecidedExcuse says why the outgoing HTLC was still open when the incoming one ran out. The hub must have lost

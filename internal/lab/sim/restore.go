@@ -246,7 +246,7 @@ func (e *end) mayRisk(number uint64) bool {
 	}
 	unheard := e.node.silence != nil || e.now-max(e.node.hindered.link, e.hub.hindered.own) < reconnectWithin
 	open := e.contents[number].sheet(e.first.balances, 0).open
-	if unheard && noSign && e.stored != nil && e.riseIsWorthTheRisk(open) {
+	if unheard && noSign && tip >= l.startHeight+recovery.BriefWait && e.stored != nil && e.riseIsWorthTheRisk(open) {
 		return true
 	}
 	return unheard && (noSign || !e.windowed()) && slices.ContainsFunc(open[1-e.side], func(u update) bool {
