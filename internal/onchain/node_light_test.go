@@ -272,3 +272,19 @@ func TestALightPhoneBidsAgainWhenItsRateRisesBetweenBlocks(t *testing.T) {
 	require.NotEqual(t, before, progress())
 	require.Greater(t, len(w.payee.Broadcast), sent)
 }
+
+func TestOpenBugARestoreHeightThatIsTooHighHidesOlderCoins(t *testing.T) {
+	t.Parallel()
+	finds := func(late int32) bool {
+		w := rig.New(t, 1)
+		phone := w.Node("phone", lightPhone)
+		birth := w.Chain.Tip().Height
+		w.Fund([]*rig.Node{phone}, rig.Coin)
+		w.Mine(20)
+		phone.RestoreSeed(birth + late)
+		w.Mine(2)
+		return len(walletRows(phone)) > 0
+	}
+	require.True(t, finds(0))
+	openbugs.Expect(t, "unlisted-22", finds(10), "a restore finds all of the seed's coins")
+}

@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -57,6 +59,20 @@ func TestAPhoneIsSentFewForwardsWithLessThanItAsksFor(t *testing.T) {
 		w.Must(paid(144), "an invoice's payment always does")
 		w.Mine(144)
 	}
+}
+
+func TestOpenBugAStrangersExpiryClosesTheChannelOfAnotherImplementation(t *testing.T) {
+	w := rig.New(t, 1)
+	hub := w.Node("hub", rig.Options{Hub: true, Shards: 1, HoldFor: holdFor, PhoneClaim: 144})
+	payer, payee := w.Node("payer", rig.Options{}), w.Node("payee", rig.Options{Features: rig.Plain().Without(lnwire.Settlements)})
+	w.Fund([]*rig.Node{hub}, 4*rig.Capacity)
+	ends := w.Open(hub, rig.Capacity, rig.Half.Msat(), payer, payee)
+	a, b := ends[0].Far, ends[1].Far
+	b.Pay(a, some).Succeeds()
+	b.Wire.Suspend()
+	keysend(w, a, b, 24)
+	w.Mine(40)
+	openbugs.Expect(t, "unlisted-42", b.Far.View().Status == op.ChannelOpen, "a peer may be away for 40 blocks, whatever a stranger sends it")
 }
 
 func TestOnlyAServerWithAReserveForwards(t *testing.T) {
