@@ -19,7 +19,7 @@ This replaces `guessPart`, `displaced`, `takeClaim`, `Closer.paidOut` and `BookC
 
 ## What cannot be known
 
-Two payers of one invoice look alike. The hub collects from one of them, which may be the one that the payee refused. And if the backup's payer has left its channel, the hub cannot know whether it was refunded or had paid. It takes the commoner case, a retry, and collects the other payer's HTLC if that is still there.
+Two payers of one invoice look alike, unless a spliced payee [gives back the hub's tag](bugs/restore-7-an-old-receipt-collects-from-a-second-payer.md). Otherwise the hub collects from one of them, which may be the one that the payee refused. And if the backup's payer has left its channel, the hub cannot know whether it was refunded or had paid. It takes the commoner case, a retry, and collects the other payer's HTLC if that is still there.
 
 ## Cost
 

@@ -34,11 +34,11 @@ no letter until its sender has heard of the override, and the sender then marks 
 | Keep every forward's preimage until its expiry | A stored record for each payment, for days |
 | Keep it until the payer has signed | A third letter and two more writes for each payment |
 | **Ask the payee again** | It serves only a spliced payee, and only for an offer that the payer's shard repeats |
-| **Keep it only if the payer is away** | It costs a usual payment nothing, and serves every payee |
+| **Keep it only if the payer is away, or the payee cannot be asked** | It costs a usual payment nothing, and serves every payee |
 
 ## What is left
 
-A payer that seems present gets no second copy until a block finds it away, or a whole block has passed without its signature. So unless the payee answers, the hub still loses a forward whose payer never got the preimage, or withholds its signature, if two of that shard's three disks are lost just then.
+A payer that seems present gets no second copy until a block finds it away, or a whole block has passed without its signature. So unless a spliced payee answers, the hub still loses a forward whose payer never got the preimage, or withholds its signature, if two of that shard's three disks are lost just then.
 Only the first two options close that gap. While blocks are seconds apart, a payer in the foreground gets 12 of them, since [copying sooner quadrupled the records](admission.md#holding-off).
 
 ## The books

@@ -1,6 +1,7 @@
 package channel
 
 import (
+	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/bolt3"
@@ -19,6 +20,14 @@ func (r *resolver) askForDetails() {
 	if id, lacks := r.closer.LacksDetails(); lacks && id != r.telling.askedAbout && c.ID != (ln.ChannelID{}) {
 		r.telling.askedAbout = id
 		c.raise(&events.Tell{Message: &lnwire.AskCloseDetails{On: c.on(), TxID: id, Receipts: c.Recovers()}})
+	}
+}
+
+func (r *resolver) takeQuestion(m *lnwire.AskCloseDetails) {
+	if m.Receipts && m.TxID == (chainhash.Hash{}) {
+		r.remindOfAll()
+	} else {
+		r.telling.question = m
 	}
 }
 

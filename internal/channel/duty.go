@@ -24,7 +24,7 @@ func (c *Channel) Duty() string {
 	case c.Closing.Forced && c.awaitsClose() && !r.closer.Published() && !c.Guard.MayPublish() && c.env.Now.Sub(c.env.Grace.Began()) <= confirmTime:
 		return "a force-close is waiting for the peer to confirm our commitment"
 	case r.searching:
-		return "a revoked commitment is being searched for HTLCs"
+		return "a commitment is being searched for HTLCs"
 	case r.peeking:
 		return "a close is waiting for a look into the mempool"
 	}

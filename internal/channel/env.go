@@ -32,7 +32,7 @@ type Env struct {
 	// Strangers is nil if the node has no limit on them.
 	Strangers Strangers
 	// LostForwards and Timeouts are for onchain.Config.
-	LostForwards func() []ln.Preimage
+	LostForwards func() []onchain.LostForward
 	Timeouts     func() []onchain.Timeout
 	// FromSeed says that the node was restored from its seed.
 	FromSeed bool
@@ -43,6 +43,8 @@ type Env struct {
 
 	// Signing is what this Step has signed on heavy channels. The shard empties it.
 	Signing Strain
+	// Matching is for onchain.Config. The shard renews it.
+	Matching onchain.Matching
 
 	key      [32]byte
 	past     pastRow
@@ -51,6 +53,7 @@ type Env struct {
 	digester codec.Digester
 	walker   codec.Walker
 	slabs    slabs
+	tags     tagger
 	position risk.Position
 }
 

@@ -136,7 +136,7 @@ func (r *resolver) startCloser(saved []byte) {
 	env := r.c.env
 	r.closer = onchain.New(onchain.Config{
 		Ring: env.Ring, Curve: env.Curve, Tip: func() int32 { return max(env.Height, env.Tip) }, Past: r.past, Limits: r.c.limits,
-		LostForwards: env.LostForwards, Timeouts: env.Timeouts,
+		LostForwards: env.LostForwards, Timeouts: env.Timeouts, Matching: &env.Matching,
 	}, r.frozen, saved)
 }
 
@@ -191,7 +191,7 @@ func (r *resolver) receive(m lnwire.Message) {
 	case *lnwire.PaidHTLCs:
 		r.receivePaid(m)
 	case *lnwire.AskCloseDetails:
-		r.telling.question = m
+		r.takeQuestion(m)
 	case *lnwire.CloseDetails:
 		r.receiveDetails(m)
 	case *lnwire.ChannelReestablish:

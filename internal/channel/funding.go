@@ -101,7 +101,8 @@ func (c *Channel) forgetRetired(height int32) {
 	if height < forgetAt(c.Retired) || c.fundingReorged() {
 		return
 	}
+	receiptsAt := c.Retired[0].Height + receiptLife
 	c.commits.Drop(&c.Retired[0].Funding)
 	c.Retired = slices.Delete(c.Retired, 0, 1)
-	c.env.Pruner.add(c.Alias, c.fundings()[0].Since)
+	c.env.Pruner.addKeeping(c.Alias, c.fundings()[0].Since, receiptsAt)
 }

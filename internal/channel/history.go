@@ -2,6 +2,7 @@ package channel
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/hashes"
@@ -136,35 +138,75 @@ const (
 type Pruner struct {
 	store  group.Store
 	chores []*chore
-	due    time.Time
+	// later has the chores that wait for a height, in that order.
+	later []*chore
+	due   time.Time
 }
 
 // chore is the stored intention to delete a channel's history below a commitment number.
 type chore struct {
 	Alias ln.ShortID `cbor:"1,keyasint"`
 	Below uint64     `cbor:"2,keyasint"`
+	// KeepsReceipts leaves the receipts and forks to another chore, which has the height At. Both came with format 8.
+	KeepsReceipts bool  `cbor:"3,keyasint,omitzero"`
+	At            int32 `cbor:"4,keyasint,omitzero"`
 	// from spares the next batch a walk over what was just deleted.
 	from []byte
 }
 
+func (c *chore) key() []byte {
+	if c.At != 0 {
+		return numberKey(keyspace.HistoryPruning, c.Alias, c.Below)
+	}
+	return aliasKey(keyspace.HistoryPruning, c.Alias)
+}
+
 // LoadPruner reads what a shard's Pruner has left to do.
 func LoadPruner(store group.Store) *Pruner {
-	return &Pruner{store: store, chores: group.All[chore](store, []byte(keyspace.HistoryPruning))}
+	p := &Pruner{store: store}
+	for _, c := range group.All[chore](store, []byte(keyspace.HistoryPruning)) {
+		p.list(c)
+	}
+	return p
+}
+
+func (p *Pruner) list(c *chore) {
+	if c.At == 0 {
+		p.chores = append(p.chores, c)
+		return
+	}
+	i, _ := slices.BinarySearchFunc(p.later, c.At, func(other *chore, at int32) int { return cmp.Compare(other.At, at) })
+	p.later = slices.Insert(p.later, i, c)
 }
 
 // Keep drops the chores of the channels whose slots have moved to another shard.
 func (p *Pruner) Keep(owns func(ln.ShortID) bool) {
-	p.chores = slices.DeleteFunc(p.chores, func(c *chore) bool { return !owns(c.Alias) })
+	moved := func(c *chore) bool { return !owns(c.Alias) }
+	p.chores, p.later = slices.DeleteFunc(p.chores, moved), slices.DeleteFunc(p.later, moved)
 }
 
-func (p *Pruner) add(alias ln.ShortID, below uint64) {
-	c := &chore{Alias: alias, Below: below}
-	p.chores = append(slices.DeleteFunc(p.chores, func(old *chore) bool { return old.Alias == alias }), c)
-	p.store.Put(aliasKey(keyspace.HistoryPruning, alias), codec.Marshal(c))
+func (p *Pruner) add(c *chore) {
+	if c.At == 0 {
+		p.chores = slices.DeleteFunc(p.chores, func(old *chore) bool { return old.Alias == c.Alias && old.At == 0 })
+	}
+	p.list(c)
+	p.store.Put(c.key(), codec.Marshal(c))
+}
+
+// addKeeping spares the receipts until a height.
+func (p *Pruner) addKeeping(alias ln.ShortID, below uint64, receiptsAt int32) {
+	keep := format.Active() >= 8 && receiptBook{p.store, alias}.hasBelow(below)
+	p.add(&chore{Alias: alias, Below: below, KeepsReceipts: keep})
+	if keep {
+		p.add(&chore{Alias: alias, Below: below, At: receiptsAt})
+	}
 }
 
 // Tick deletes a batch if one is due, and returns when it must be called again, or the zero time.
-func (p *Pruner) Tick(now time.Time) (wake time.Time) {
+func (p *Pruner) Tick(now time.Time, height int32) (wake time.Time) {
+	for len(p.later) > 0 && p.later[0].At <= height {
+		p.chores, p.later = append(p.chores, p.later[0]), p.later[1:]
+	}
 	if len(p.chores) > 0 && !now.Before(p.due) {
 		p.due = now.Add(pruneGap)
 		p.prune(p.chores[0])
@@ -178,7 +220,7 @@ func (p *Pruner) Tick(now time.Time) (wake time.Time) {
 func (p *Pruner) prune(c *chore) {
 	var keys [][]byte
 	for _, prefix := range [...]string{keyspace.PenaltyHistory, keyspace.Receipts, keyspace.Forks} { // in the order of their keys
-		if len(c.from) > 0 && c.from[0] > prefix[0] {
+		if len(c.from) > 0 && c.from[0] > prefix[0] || c.KeepsReceipts && prefix != keyspace.PenaltyHistory {
 			continue
 		}
 		all, end := aliasKey(prefix, c.Alias), numberKey(prefix, c.Alias, c.Below)
@@ -195,7 +237,7 @@ func (p *Pruner) prune(c *chore) {
 		c.from = key
 	}
 	if len(keys) < pruneBatch {
-		p.store.Delete(aliasKey(keyspace.HistoryPruning, c.Alias))
+		p.store.Delete(c.key())
 		p.chores = slices.Delete(p.chores, 0, 1)
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/channel/events"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/onchain"
@@ -45,7 +46,11 @@ func (r *resolver) tellPaid() {
 		}
 		if h.Incoming {
 			m.Received = append(m.Received, lnwire.HTLCTerms{ID: h.ID, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry})
+			m.Sources = append(m.Sources, h.Source)
 		}
+	}
+	if len(m.HTLCs) > receiptPage { // the message has no room for them
+		m.Sources = nil
 	}
 	if !t.sent || t.asked || seek || t.count != len(m.HTLCs) {
 		t.sent, t.asked, t.sought, t.count = true, false, t.sought || seek, len(m.HTLCs)
@@ -107,8 +112,11 @@ func (r *resolver) takeTestimony(m *lnwire.PaidHTLCs) {
 			preimages[h.ID] = &h.Preimage
 		}
 	}
-	for _, h := range m.Received {
+	for i, h := range m.Received {
 		word := onchain.Testimony{Offered: true, ID: h.ID, Hash: h.Hash, Amount: h.Amount, Expiry: h.Expiry}
+		if format.Active() >= 8 {
+			word.From = r.c.env.SourceOf(m.Source(i)).Channel
+		}
 		if shelved[h.ID] = r.shelve(&word, preimages[h.ID]); !shelved[h.ID] {
 			r.closer.Hear(word)
 		}

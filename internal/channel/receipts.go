@@ -1,6 +1,7 @@
 package channel
 
 import (
+	"bytes"
 	"encoding/binary"
 	"iter"
 	"slices"
@@ -16,13 +17,19 @@ import (
 
 // A channel keeps a receipt for each payment of an invoice, in case either end loses its state. If we do, the peer can
 // hold back a close that the lost state has signed, pay us, and then publish it. If the peer does, it lacks the preimages.
+// So a hub also keeps one for each forward that another hub has tagged.
 
-// receipt is an incoming HTLC that has paid an invoice, and left the commitments.
+// receipt is an incoming HTLC that we were paid for, and that has left the commitments.
 type receipt struct {
 	ID       uint64
 	Preimage ln.Preimage
 	Amount   ln.Msat
+	Source   ln.SourceTag
+	// Forwarded says that it has paid no invoice of ours. Such a one has a Source.
+	Forwarded bool
 }
+
+func (r receipt) tagged() bool { return r.Source != ln.SourceTag{} }
 
 // receiptList has those that left together.
 type receiptList []receipt
@@ -33,6 +40,13 @@ func (l *receiptList) Walk(w *codec.Walker) {
 		w.Array(r.Preimage[:])
 		codec.Number(w, &r.Amount)
 	})
+	if !w.More(slices.ContainsFunc(*l, receipt.tagged)) {
+		return
+	}
+	for i := range *l {
+		w.Array((*l)[i].Source[:])
+		w.Flags(&(*l)[i].Forwarded)
+	}
 }
 
 // receiptBook is what the store has of one channel's past: its receipts, and where it stood at its earlier starts.
@@ -59,14 +73,32 @@ func (b receiptBook) forks(since uint64) iter.Seq[*recovery.Fork] {
 func (c *Channel) keepReceipts(removed []*commitments.HTLC) {
 	var list receiptList
 	for _, h := range removed {
-		if h.Incoming && h.Outcome().Invoiced {
-			list = append(list, receipt{ID: h.ID, Preimage: *h.Outcome().Preimage, Amount: h.Amount})
+		if o := h.Outcome(); h.Incoming && o.Preimage != nil && (o.Invoiced || h.Source != ln.SourceTag{}) {
+			list = append(list, receipt{ID: h.ID, Preimage: *o.Preimage, Amount: h.Amount, Source: h.Source, Forwarded: !o.Invoiced})
 		}
 	}
 	if len(list) > 0 {
 		key := binary.BigEndian.AppendUint64(c.prefix(keyspace.Receipts), c.commits.AckedNumber())
 		c.env.Store.Create(key, c.env.record.Flatten(&list))
 	}
+}
+
+// receiptLife is how many blocks receipts outlast their funding. By default a payer can take its HTLC back from the hub
+// after 40 blocks, the hub's 144 and a claim window, and this leaves more than a day beyond that.
+const receiptLife = 504
+
+// owesReceipts reports whether a restored hub may still need those of a channel that closed at a height.
+func (c *Channel) owesReceipts(closedAt int32) bool {
+	peerIsWallet := c.env.Coordinator && c.Settles
+	return !peerIsWallet && c.env.Height < closedAt+receiptLife && receiptsOf(c).hasBelow(allHistory)
+}
+
+func (b receiptBook) hasBelow(number uint64) (has bool) {
+	b.store.Scan(aliasKey(keyspace.Receipts, b.alias), nil, func(key, _ []byte) bool {
+		has = bytes.Compare(key, numberKey(keyspace.Receipts, b.alias, number)) < 0
+		return false
+	})
+	return has
 }
 
 // since leaves out the HTLCs from before the fork's, which the lost state may have collected too.
@@ -78,6 +110,13 @@ func (b receiptBook) since(f *recovery.Fork) iter.Seq[receipt] {
 		b.store.Scan(aliasKey(keyspace.Receipts, b.alias), numberKey(keyspace.Receipts, b.alias, f.Number), func(_, value []byte) bool {
 			return !slices.ContainsFunc(*codec.Stored[receiptList](value), func(r receipt) bool { return r.ID >= f.HTLC && !yield(r) })
 		})
+	}
+}
+
+// invoicedSince is since without the forwards.
+func (b receiptBook) invoicedSince(f *recovery.Fork) iter.Seq[receipt] {
+	return func(yield func(receipt) bool) {
+		b.since(f)(func(r receipt) bool { return r.Forwarded || yield(r) })
 	}
 }
 
@@ -97,7 +136,7 @@ func (b receiptBook) page(from uint64, most int) (page []receipt, next uint64) {
 }
 
 func (b receiptBook) sumSince(f *recovery.Fork) (sum ln.Msat) {
-	for r := range b.since(f) {
+	for r := range b.invoicedSince(f) {
 		sum += r.Amount
 	}
 	return sum
@@ -111,12 +150,12 @@ func (r *resolver) reverseUnbacked() {
 		if *u == (recovery.Unbacked{}) {
 			continue
 		}
-		for paid := range receiptsOf(c).since(u.Perhaps) {
+		for paid := range receiptsOf(c).invoicedSince(u.Perhaps) {
 			if paid.ID < u.Surely.HTLC {
 				c.raise(&events.Untold{Channel: c.Alias, ID: paid.ID, Hash: paid.Preimage.Hash()})
 			}
 		}
-		for paid := range receiptsOf(c).since(u.Surely) {
+		for paid := range receiptsOf(c).invoicedSince(u.Surely) {
 			c.raise(&events.Reversed{Hash: paid.Preimage.Hash(), Amount: paid.Amount})
 		}
 		*u, c.Doubts.Started, c.Doubts.Copied = recovery.Unbacked{}, nil, nil

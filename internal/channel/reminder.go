@@ -61,6 +61,21 @@ func (r *resolver) remindSince(since uint64) {
 	r.tellReceipts(first)
 }
 
+// remindOfAll answers a peer that has lost the channel, and reads no close of it. So the HTLCs that we were paid in the close count too.
+func (r *resolver) remindOfAll() {
+	if r.telling.reminder.begun {
+		return
+	}
+	r.remindSince(0)
+	var closedWith []receipt
+	for _, h := range r.c.commits.HTLCs() {
+		if preimage := r.proof(h); h.Incoming && preimage != nil && r.Progress.Final {
+			closedWith = append(closedWith, receipt{ID: h.ID, Preimage: *preimage, Amount: h.Amount, Source: h.Source})
+		}
+	}
+	r.tellReceipts(closedWith)
+}
+
 // remindFurther sends a page if one is due, and returns when the next is.
 func (r *resolver) remindFurther() (wake time.Time) {
 	c, m := r.c, &r.telling.reminder
@@ -90,6 +105,7 @@ func (c *Channel) receiptMessage(receipts []receipt) *lnwire.PaidHTLCs {
 	for _, paid := range receipts {
 		m.HTLCs = append(m.HTLCs, lnwire.PaidHTLC{ID: paid.ID, Preimage: paid.Preimage})
 		m.Received = append(m.Received, lnwire.HTLCTerms{ID: paid.ID, Amount: paid.Amount, Hash: paid.Preimage.Hash()})
+		m.Sources = append(m.Sources, paid.Source)
 	}
 	return m
 }
@@ -104,7 +120,7 @@ func (r *resolver) shelve(word *onchain.Testimony, preimage *ln.Preimage) bool {
 	known := c.commits.LocalNumber()
 	lost := max(known, r.telling.proved, r.closer.LastNumber()) - known
 	if r.closer.Behind() && word.ID < c.commits.Offered()+min(maxShelved, (lost+2)*maxRepays) {
-		c.raise(&events.Receipt{ID: word.ID, Amount: word.Amount.Sat(), Preimage: *preimage})
+		c.raise(&events.Receipt{PaidOut: onchain.PaidOut{Amount: word.Amount.Sat(), Preimage: *preimage}, ID: word.ID, From: word.From, Receipt: true})
 	}
 	return true
 }

@@ -35,6 +35,8 @@ type resolver struct {
 	lists int
 	// askedAt is the tip at the last askForPoint.
 	askedAt int32
+	// toldClaims says that OwnClaim has been raised.
+	toldClaims bool
 	// outdated says that Outdated has been raised.
 	outdated bool
 	// searching says that the Closer has more of the past to read.
@@ -81,6 +83,7 @@ func (r *resolver) advance() (wake time.Time) {
 		r.closer.ExpectNoAcknowledgement()
 	}
 	r.disownAnswers()
+	r.tellOwnClaims()
 	r.reviewHold()
 	act := r.closer.Act(onchain.View{
 		Height: c.env.Height, Tip: c.env.Tip, FeeRate: c.env.FeeRate, Dearest: c.env.Dearest,
@@ -266,7 +269,7 @@ func (r *resolver) noteProgress(s onchain.Status) {
 		r.reverseUnbacked()
 	}
 	r.noteClosure()
-	if s.Finished && !r.awaitsSwitch() && !c.Lately.showing(&c.env.Node) && !c.stranger.holdsLoss(c) {
+	if s.Finished && !r.awaitsSwitch() && !c.Lately.showing(&c.env.Node) && !c.stranger.holdsLoss(c) && !c.owesReceipts(s.Height) {
 		c.enter(ended{last: r, forgotten: c.Recovers() && !c.Listed()})
 	}
 }

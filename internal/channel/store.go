@@ -96,7 +96,7 @@ func (c *Channel) archive() {
 		store.Delete(key)
 	}
 	if !c.forgotten() {
-		c.env.Pruner.add(c.Alias, allHistory)
+		c.env.Pruner.add(&chore{Alias: c.Alias, Below: allHistory})
 		store.Put(aliasKey(keyspace.ClosedChannels, c.Alias), codec.Marshal(c.View()))
 	}
 }

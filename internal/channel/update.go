@@ -11,6 +11,7 @@ import (
 
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/channel/events"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/lnwire"
@@ -51,8 +52,8 @@ func (c *Channel) Offer(o htlc.Offer) *op.Error {
 	}
 	room := c.Splicer.Room(c.commits.Rate())
 	add := commitments.Add{Amount: o.Amount, Hash: o.Hash, Expiry: o.Expiry, Onion: o.Onion, Fees: c.rates.ClaimFees(o.Amount, room.Send), ExtraFee: o.ExtraFee}
-	format := commitments.FormatFor(c.session.conn.Init)
-	add.Windowed, add.Bonded = format.HasWindow(), format.Bonds() && o.Amount <= room.Bondable && !c.Remote.Trims(o.Amount)
+	kind := commitments.FormatFor(c.session.conn.Init)
+	add.Windowed, add.Bonded = kind.HasWindow(), kind.Bonds() && o.Amount <= room.Bondable && !c.Remote.Trims(o.Amount)
 	if add.Bonded {
 		add.Fees.Success = 0
 	}
@@ -85,7 +86,7 @@ func (s *session) sendAdd(h *commitments.HTLC) {
 	c := s.c
 	m := c.env.slabs.adds.New(lnwire.UpdateAddShort{UpdateAddHTLC: lnwire.UpdateAddHTLC{
 		On: c.on(), HTLC: h.ID, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry, Onion: h.Onion, Fees: h.Fees,
-		Windowed: h.Windowed, Bonded: h.Bonded, ExtraFee: h.ExtraFee,
+		Windowed: h.Windowed, Bonded: h.Bonded, ExtraFee: h.ExtraFee, Source: c.tagFor(h),
 	}})
 	if h.Onion == nil {
 		m.Onion = htlc.LostOnion
@@ -196,6 +197,9 @@ func (s *session) receiveAdd(m *lnwire.UpdateAddHTLC) error {
 		Amount: m.Amount, Hash: m.Hash, Expiry: m.Expiry, Onion: bytes.Clone(m.Onion), Fees: m.Fees,
 		Windowed: m.Windowed, Bonded: m.Bonded, ExtraFee: m.ExtraFee,
 	}
+	if format.Active() >= 8 {
+		add.Source = m.Source
+	}
 	if err := c.commits.ReceiveAdd(m.HTLC, add); err != nil || !c.HasOutput(m.Amount) {
 		return err
 	}
@@ -214,7 +218,7 @@ func (s *session) receiveRemoval(id uint64, o Outcome) error {
 	case h.Preimage == nil:
 		// Even from a message that breaks the rules, since the peer could claim with it on chain.
 		c.claimed(h, o.Preimage)
-		c.raise(c.env.slabs.ended.New(events.Ended{Origin: h.Origin, Hash: h.Hash, Outcome: o}))
+		c.raise(c.env.slabs.ended.New(events.Ended{Origin: h.Origin, Hash: h.Hash, Outcome: o, Expiry: h.Expiry}))
 	}
 	if err := s.mayUpdate(); err != nil {
 		return err

@@ -25,6 +25,20 @@ func (r *resolver) passYounger(act *onchain.Result) {
 	r.bookMissed(shortfall{Height: act.Status.Height, Amount: act.Missed.Msat(), Unrecorded: c.Recovers()})
 }
 
+// tellOwnClaims does so once, before any payout can have brought a preimage.
+func (r *resolver) tellOwnClaims() {
+	c := r.c
+	if r.toldClaims || c.env.LostForwards == nil || !c.Guard.RolledBack() {
+		return
+	}
+	r.toldClaims = true
+	for _, h := range c.commits.HTLCs() {
+		if h.Incoming && h.Preimage != nil {
+			c.raise((*events.OwnClaim)(&h.Hash))
+		}
+	}
+}
+
 // lostRecords is onchain.View.Stale.
 func (r *resolver) lostRecords() bool {
 	c := r.c

@@ -11,6 +11,7 @@ import (
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/onchain"
 )
 
 // A payee may claim an HTLC of ours that an old disk lacks. Every shard then gets its preimage, to look for the payer's HTLC
@@ -43,14 +44,17 @@ type (
 		Nonce uint64 `cbor:"30,keyasint,omitzero"`
 		// Postings counts the changes to Booked, which tells the later of two copies.
 		Postings int `cbor:"31,keyasint,omitzero"`
+		// From is zero before format 8.
+		From Source `cbor:"33,keyasint,omitzero"`
 	}
 )
 
 // lostForwards are stored in keyspace.LostForwards, and forgotten together.
 type lostForwards struct {
-	all       []*lostForward
-	preimages []ln.Preimage
-	byHash    map[ln.Hash][]*lostForward
+	all []*lostForward
+	// listed has the first of them, as the closes take them.
+	listed []onchain.LostForward
+	byHash map[ln.Hash][]*lostForward
 	// changes counts the savings.
 	changes uint64
 	// waiting has the height at which each incoming HTLC was first offered.
@@ -107,7 +111,7 @@ func (sw *Switch) loadLostForwards() {
 }
 
 func (l *lostForwards) add(f *lostForward) {
-	l.all, l.preimages = append(l.all, f), append(l.preimages, f.Preimage)
+	l.all = append(l.all, f)
 	if l.byHash == nil {
 		l.byHash = map[ln.Hash][]*lostForward{}
 	}
@@ -135,17 +139,19 @@ type Payout struct {
 	Height     int32       `cbor:"3,keyasint"`
 	MayBePart  bool        `cbor:"4,keyasint,omitzero"`
 	MayBeFirst bool        `cbor:"5,keyasint,omitzero"`
+	From       Source      `cbor:"6,keyasint,omitzero"`
+	Nonce      uint64      `cbor:"7,keyasint,omitzero"`
 }
 
 // NewPayout takes an amount of zero if the payee has not given it. mayBeFirst says that we may have kept an opening fee from it.
 func (sw *Switch) NewPayout(peer ln.NodeID, preimage ln.Preimage, amount ln.Msat, mayBeFirst bool) Payout {
-	return Payout{preimage, amount, sw.channels.Height(), slices.Contains(sw.cfg.RoutingPeers, peer), mayBeFirst}
+	return Payout{Preimage: preimage, Amount: amount, Height: sw.channels.Height(), MayBePart: slices.Contains(sw.cfg.RoutingPeers, peer), MayBeFirst: mayBeFirst}
 }
 
 // PaidOut takes each once. settled is the origin of a forward that is presumed to be its own, or nil.
 func (sw *Switch) PaidOut(p Payout, settled []byte) {
 	hash, amount := p.Preimage.Hash(), p.Amount
-	claim := &lostForward{Preimage: p.Preimage, Amount: amount, Height: sw.channels.Height(), MayBePart: p.MayBePart, MayBeFirst: p.MayBeFirst}
+	claim := &lostForward{Preimage: p.Preimage, Amount: amount, Height: sw.channels.Height(), MayBePart: p.MayBePart, MayBeFirst: p.MayBeFirst, From: p.From, Nonce: p.Nonce}
 	if settled != nil {
 		in := htlc.Upstream(settled)
 		claim.Payer, claim.Collected = htlcID{Channel: in.Channel, ID: in.HTLC}, amount
@@ -188,8 +194,15 @@ func (l *lostForwards) findKnown(channel ln.ShortID, hash ln.Hash) *lostForward 
 	return nil
 }
 
-// LostForwards lists the preimages of those claims, from all shards. While the Switch lives, the list only grows.
-func (sw *Switch) LostForwards() []ln.Preimage { return sw.lost.preimages }
+// LostForwards lists those claims, from all shards. While the Switch lives, the list only grows.
+func (sw *Switch) LostForwards() []onchain.LostForward {
+	l := &sw.lost
+	for _, f := range l.all[len(l.listed):] {
+		least, most := sw.PayerRange(&Payout{Amount: f.Amount, MayBePart: f.MayBePart, MayBeFirst: f.MayBeFirst})
+		l.listed = append(l.listed, onchain.LostForward{Preimage: f.Preimage, Hash: f.Preimage.Hash(), Least: least.Sat(), Most: most.Sat()})
+	}
+	return l.listed
+}
 
 func (sw *Switch) keepLostForward(f lostForward) {
 	if !f.Relayed {

@@ -19,18 +19,54 @@ type lostPayer struct {
 	Amount ln.Msat `cbor:"3,keyasint"`
 	// Absent says instead that it had left its channel when it was chosen. A retry may have taken its place.
 	Absent bool `cbor:"4,keyasint,omitzero"`
+	// Recovered says that its channel was found on chain, and so has another alias than the lost state knew.
+	Recovered bool `cbor:"5,keyasint,omitzero"`
+}
+
+// Source is what a payee has said of the payer of a payout, by giving back our tag.
+type Source struct {
+	// Channel is zero if it has said nothing.
+	Channel ln.ShortID `cbor:"1,keyasint,omitzero"`
+	// Binding says that no other channel's HTLC is collected for it. That holds only for a receipt, which a dishonest payee could
+	// as well withhold. It cannot withhold a claim on chain, so there a false tag must cost no more than a wait.
+	Binding bool `cbor:"2,keyasint,omitzero"`
+}
+
+// candidate is what decides which payouts an incoming HTLC can have. A channel of zero may be any.
+type candidate struct {
+	amount  ln.Msat
+	channel ln.ShortID
+}
+
+func (p *lostPayer) candidate() candidate {
+	if p.Recovered {
+		return candidate{amount: p.Amount}
+	}
+	return candidate{p.Amount, p.HTLC.Channel}
+}
+
+// payer describes the Payer. One that the payout does not name may have been Recovered.
+func (f *lostForward) payer() candidate {
+	if f.Payer.Channel != f.From.Channel {
+		return candidate{amount: f.Collected}
+	}
+	return candidate{f.Collected, f.Payer.Channel}
+}
+
+func (s Source) allows(in candidate) bool {
+	return s.Channel == 0 || in.channel == 0 || s.Channel == in.channel
 }
 
 // guessWait is how many blocks an HTLC that does not fit a payout leaves to one that does.
 const guessWait = 2
 
 // FoundPayer takes an incoming HTLC with the hash of a lost forward. It must be repeated at each block until it is resolved.
-func (sw *Switch) FoundPayer(channel ln.ShortID, id uint64, hash ln.Hash, amount ln.Msat) {
+func (sw *Switch) FoundPayer(channel ln.ShortID, id uint64, hash ln.Hash, amount ln.Msat, recovered bool) {
 	if preimage := sw.lost.known(channel, hash); preimage != nil {
 		sw.channels.Resolve(channel, id, htlc.Outcome{Preimage: preimage})
 		return
 	}
-	sw.deliver(sw.shardOf(hash[:]), &lostPayer{Hash: hash, HTLC: htlcID{Channel: channel, ID: id}, Amount: amount})
+	sw.deliver(sw.shardOf(hash[:]), &lostPayer{Hash: hash, HTLC: htlcID{Channel: channel, ID: id}, Amount: amount, Recovered: recovered && format.Active() >= 8})
 }
 
 // PayerAbsent takes an incoming HTLC that has been resolved with a preimage, and that its channel turns out to lack.
@@ -58,7 +94,7 @@ func (sw *Switch) PayoutFor(o *htlc.Offer) (preimage *ln.Preimage, pending bool)
 	p := &lostPayer{Hash: o.Hash, HTLC: f.htlc, Amount: cmp.Or(o.Amount, f.amount)}
 	granted := func(l *lostForward) bool { return l.chose(f.htlc) || l.Nonce == 0 } // one of format 6 cannot be revised
 	if !slices.ContainsFunc(all, granted) {
-		pending = sw.findPayout(all, p.Amount, true, map[*lostForward]bool{}) != nil
+		pending = sw.findPayout(all, p.candidate(), true, map[*lostForward]bool{}) != nil
 		sw.deliver(sw.shardOf(o.Hash[:]), p)
 	}
 	if slices.ContainsFunc(all, granted) {
@@ -89,18 +125,21 @@ func (sw *Switch) PayerRange(p *Payout) (least, most ln.Msat) {
 }
 
 // mayFit is fits, but also allows for an opening fee, and for the parts of a relay while less is collected than paid.
-func (sw *Switch) mayFit(in ln.Msat, f *lostForward, all []*lostForward) bool {
+func (sw *Switch) mayFit(in candidate, f *lostForward, all []*lostForward) bool {
 	var short ln.Msat
 	for _, other := range all {
 		short += other.Amount - other.Collected
 	}
-	return sw.fits(in, f.Amount) || f.Amount < in && (f.MayBeFirst || f.MayBePart && short > 0)
+	return (f.From.allows(in) || !f.From.Binding) &&
+		(sw.fits(in.amount, f.Amount) || f.Amount < in.amount && (f.MayBeFirst || f.MayBePart && short > 0))
 }
 
 // findPayout returns a payout that an HTLC can have, then the one that its present payer can have instead, and so on up to
 // one that has no payer. It is the augmenting path of a bipartite matching, so the order of arrival leaves no payout uncollected.
-func (sw *Switch) findPayout(all []*lostForward, in ln.Msat, mayGuess bool, seen map[*lostForward]bool) []*lostForward {
-	exact := func(f *lostForward) bool { return sw.fits(in, f.Amount) && f.Former == htlcID{} }
+func (sw *Switch) findPayout(all []*lostForward, in candidate, mayGuess bool, seen map[*lostForward]bool) []*lostForward {
+	exact := func(f *lostForward) bool {
+		return sw.fits(in.amount, f.Amount) && f.From.allows(in) && f.Former == htlcID{}
+	}
 	var best *lostForward
 	var taken []*lostForward
 	for _, f := range all {
@@ -119,7 +158,7 @@ func (sw *Switch) findPayout(all []*lostForward, in ln.Msat, mayGuess bool, seen
 		if f.Collected == 0 {
 			continue
 		}
-		if rest := sw.findPayout(all, f.Collected, true, seen); rest != nil {
+		if rest := sw.findPayout(all, f.payer(), true, seen); rest != nil {
 			return append([]*lostForward{f}, rest...)
 		}
 	}
@@ -164,7 +203,7 @@ func (sw *Switch) matchLostPayer(p *lostPayer) {
 }
 
 func (sw *Switch) choose(all []*lostForward, p *lostPayer) bool {
-	path := sw.findPayout(all, p.Amount, sw.mayGuess(p.HTLC, all[0]), map[*lostForward]bool{})
+	path := sw.findPayout(all, p.candidate(), sw.mayGuess(p.HTLC, all[0]), map[*lostForward]bool{})
 	payer, amount := p.HTLC, p.Amount
 	for _, f := range path {
 		f.Payer, f.Collected, payer, amount = payer, amount, f.Payer, f.Collected

@@ -10,7 +10,7 @@ import (
 )
 
 // The payee's shard forgets a preimage once the payer's shard has it. If the payer is away, an override of that shard could then
-// lose the hub's only copy. So in that case alone, other shards keep a second copy, as they do for the parts of a relay.
+// lose the hub's only copy. So in that case, or if the payee keeps no receipts, other shards keep a second copy, as they do for the parts of a relay.
 // See journal/one-shard-goes-back.md.
 
 type (
@@ -36,6 +36,15 @@ const copyNumber = math.MaxUint32
 func copyOf(s *htlc.Settled) *secondCopy {
 	part := htlc.Part{Of: htlc.PaymentID{Channel: s.Channel, HTLC: s.ID}, Number: copyNumber, Amount: s.Amount, Horizon: s.Expiry}
 	return &secondCopy{Origin: part.Origin(), Preimage: s.Preimage}
+}
+
+// KeepCopy makes one at once, for a forward whose payee will not repeat the preimage. expiry is that of the outgoing HTLC.
+func (sw *Switch) KeepCopy(origin []byte, expiry uint32, preimage *ln.Preimage) {
+	if htlc.IsPlainForward(origin) {
+		f := readForward(origin)
+		in := htlc.Settled{Channel: f.htlc.Channel, ID: f.htlc.ID, Amount: f.amount + f.fee, Expiry: expiry + uint32(htlc.Slack(origin))}
+		sw.carrier.keep(copyOf(&in).Origin, preimage)
+	}
 }
 
 // resolve takes the outcome of an incoming HTLC.

@@ -164,3 +164,6 @@ type Hop struct {
 	Channel ShortID `cbor:"2,keyasint"`
 	Policy  Policy  `cbor:"3,keyasint"`
 }
+
+// SourceTag is a hub's sealed note of the incoming HTLC behind one that it offers. Zero is none.
+type SourceTag [16]byte

@@ -20,6 +20,8 @@ type PaidHTLCs struct {
 	Stale bool
 	// Sought asks for the receipts of those payment hashes, even on an open channel.
 	Sought []ln.Hash
+	// Sources is empty, or has the tag that came with each of the Received.
+	Sources []ln.SourceTag
 	Extension
 }
 
@@ -60,6 +62,17 @@ func (m *PaidHTLCs) layout(c *Coder) {
 	if c.Record(7, len(m.Sought) > 0) {
 		List(c, &m.Sought, len(ln.Hash{}), func(c *Coder, hash *ln.Hash) { c.Fixed(hash[:]) })
 	}
+	if c.Record(9, len(m.Sources) > 0) {
+		List(c, &m.Sources, len(ln.SourceTag{}), func(c *Coder, tag *ln.SourceTag) { c.Fixed(tag[:]) })
+	}
+}
+
+// Source returns the tag of one of the Received, or zero.
+func (m *PaidHTLCs) Source(index int) (tag ln.SourceTag) {
+	if index < len(m.Sources) {
+		tag = m.Sources[index]
+	}
+	return tag
 }
 
 const htlcTermsSize = 8 + 8 + len(ln.Hash{}) + 4

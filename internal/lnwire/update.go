@@ -22,6 +22,8 @@ const (
 	bondedRecord = 41062
 )
 
+const sourceRecord = 41063
+
 // UpdateAddHTLC offers an HTLC.
 type UpdateAddHTLC struct {
 	On
@@ -35,6 +37,8 @@ type UpdateAddHTLC struct {
 	Windowed bool
 	// Bonded lets the receiver claim it with no second stage. It needs Windowed and FixedKeys.
 	Bonded bool
+	// Source is for the receiver to give back with its receipt.
+	Source ln.SourceTag
 	// ExtraFee is what the sender has kept of the amount in the onion.
 	ExtraFee ln.Msat
 	Extension
@@ -57,6 +61,9 @@ func (m *UpdateAddHTLC) withOnion(c *Coder, size int) {
 	m.Fees.code(c)
 	c.Flag(windowRecord, &m.Windowed)
 	c.Flag(bondedRecord, &m.Bonded)
+	if c.Record(sourceRecord, m.Source != ln.SourceTag{}) {
+		c.Fixed(m.Source[:])
+	}
 	codeExtraFee(c, &m.ExtraFee)
 }
 

@@ -27,7 +27,7 @@ func (t *turn) findArriving() {
 	}
 	forwards := t.cfg.LostForwards()
 	for ; count > 0 && t.arrivals.forwards < len(forwards); t.arrivals.forwards++ {
-		hash := forwards[t.arrivals.forwards].Hash()
+		hash := forwards[t.arrivals.forwards].Hash
 		for _, o := range open[hash] {
 			t.result.Younger = append(t.result.Younger, Younger{o.OutPoint.Index, hash, o.Amount})
 		}

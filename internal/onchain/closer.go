@@ -42,10 +42,12 @@ type Config struct {
 	// it returns false. It goes on from what its last call returned, which is nil at the end. Extra ones do no harm,
 	// and those in the snapshot may be left out. It may be nil.
 	Past func(number uint64, from []byte, visit func(PastHTLC) bool) (next []byte)
-	// LostForwards lists the preimages of the PaidOut of all the node's channels, and only grows. It is nil unless the node forwards.
-	LostForwards func() []ln.Preimage
+	// LostForwards lists the PaidOut of all the node's channels, and only grows. It is nil unless the node forwards.
+	LostForwards func() []LostForward
 	// Timeouts is the same for their Result.Timeouts.
 	Timeouts func() []Timeout
+	// Matching paces the trying of the LostForwards. It may be nil.
+	Matching *Matching
 }
 
 // Closer resolves one channel on the chain. Its methods may wait on Config.Curve.
@@ -233,7 +235,7 @@ type Result struct {
 	WouldBack []chainhash.Hash
 	// Look says that a timeout or a child is waiting only because the mempool is Unseen.
 	Look bool
-	// Searching asks for another Act soon, to read more of the Past.
+	// Searching asks for another Act soon, to read more of the Past or of the LostForwards.
 	Searching bool
 	// Stall, if set, is for wallet.NoteStall.
 	Stall *wallet.Stall

@@ -392,12 +392,33 @@ func TestAnotherPayersReceiptCollectsNoRepeatedForward(t *testing.T) {
 	require.NotEmpty(t, rig.Sent[*lnwire.PaidHTLCs](w.payee.Out), "the receipt was given")
 }
 
-func TestOpenBugAPreimageIsLostWithAShardThatTookItsPayerForPresent(t *testing.T) {
+func TestAnotherShardKeepsThePreimageOfAPayeeThatIsNotSpliced(t *testing.T) {
 	t.Parallel()
-	w := newMixedTown(t, rig.Options{}, rig.Options{}, rig.Options{Features: rig.Standard()})
+	w := newMixedTown(t, rig.Options{}, rig.Options{}, rig.Options{Features: rig.Standard(), AnchorReserve: anchorReserve})
 	p := w.payer.Hold(w.payee, stake.Msat())
-	status := w.endsBehindAnOverride(p, p.Settle)
-	openbugs.Expect(t, "override-2", status == op.PaymentSucceeded, "the hub collects from the payer of a payee that is not spliced", status)
+	require.Equal(t, op.PaymentSucceeded, w.endsBehindAnOverride(p, p.Settle))
+	w.exported(w.payee.Far)
+}
+
+func TestAPayeeRepeatsThePreimageOfAForwardThatWasDust(t *testing.T) {
+	t.Parallel()
+	w := newTown(t)
+	p := w.payer.Hold(w.payee, 50_000)
+	require.Equal(t, op.PaymentSucceeded, w.endsBehindAnOverride(p, p.Settle))
+}
+
+func TestAPayeeRepeatsThePreimageOfAnInvoiceForWhichItHasAlsoRefusedAnHTLC(t *testing.T) {
+	t.Parallel()
+	w := newTown(t)
+	other := w.anotherPayer("other")
+	p := w.payer.Hold(w.payee, stake.Msat())
+	w.Advance(time.Second)
+	w.payee.Out.HoldAt(lnwire.TypeUpdateFailHTLC)
+	w.payAgain(other, p, stake)
+	w.payee.Out.Release()
+	w.Advance(time.Second)
+	require.Equal(t, op.PaymentFailed, w.status(other, p))
+	require.Equal(t, op.PaymentSucceeded, w.endsBehindAnOverride(p, p.Settle))
 }
 
 func TestAFailureThatThePayersShardHasLostNeedsNoClose(t *testing.T) {

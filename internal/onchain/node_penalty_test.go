@@ -196,12 +196,14 @@ func TestHistoryIsPrunedInSmallRecords(t *testing.T) {
 	// The last one left the commitment that was current at the roll call, so it counts as in it.
 	require.LessOrEqual(t, len(shard.Keys("H")), 8)
 	require.GreaterOrEqual(t, len(shard.Keys("H")), 7)
-	require.Empty(t, shard.Keys("D"))
+	require.Len(t, shard.Keys("D"), 1, "only the receipts are left to prune")
 
 	rig.Ask[op.Channel](w.payee.Node, &op.Close{Channel: w.payee.Alias})
-	w.Mine(101)
+	w.Advance(time.Second)
+	w.Mine(505)
 	w.Advance(time.Second)
 	require.Empty(t, shard.Keys("H"))
+	require.Empty(t, shard.Keys("D"))
 	w.balance(gains{hub: -707 * 400, payee: 707 * 400})
 }
 

@@ -97,7 +97,9 @@ func TestReceiptsGoWithTheirChannel(t *testing.T) {
 	require.Len(t, w.payee.Shard().Keys("V"), 520)
 	shard := w.payee.Shard()
 	w.closeByAgreement()
-	w.Mine(101)
+	w.Mine(504)
+	require.Len(t, shard.Keys("V"), 520)
+	w.Mine(1)
 	w.Advance(time.Second)
 	require.Empty(t, shard.Keys("V"))
 }

@@ -1,9 +1,12 @@
 package onchain_test
 
 import (
+	"bytes"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/groups/keyspace"
@@ -112,4 +115,71 @@ func TestAPeerShelvesNoMoreReceiptsThanItsCommitmentsCanHaveCarried(t *testing.T
 	}
 	w.Advance(5 * time.Second)
 	require.Empty(t, shelf())
+}
+
+func TestARestoredHubCollectsAForwardWhosePayeeHasClosedAYoungerChannel(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		force, inCommitment bool
+		blocks              int
+	}{
+		"agreed": {blocks: 8}, "agreed and unmined": {}, "forced and swept": {force: true, blocks: 8},
+		"forced with the HTLC": {force: true, inCommitment: true, blocks: 12},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newTownWith(t, rig.Options{Alone: true}, rig.Options{})
+			old := w.hub.Backup()
+			w.payee = w.anotherPayer("younger")
+			p, _ := w.hold(stake)
+			w.payer.Wire.Cut()
+			if c.inCommitment {
+				w.payee.Wire.Cut()
+			}
+			p.Settle()
+			w.Advance(time.Second)
+			w.payee.Call(&op.Close{Channel: w.payee.Alias, Force: c.force})
+			w.Run()
+			w.Mine(c.blocks)
+			w.hub.RollBack(old)
+			w.hub.Recover()
+			w.dialHub(w.payee)
+			w.payee.Wire.Connect()
+			w.Advance(5 * time.Second)
+			w.collectedFromALatePayer(p)
+		})
+	}
+}
+
+func TestClosesThatSeekTheirPreimagesShareAStepsWork(t *testing.T) {
+	t.Parallel()
+	w := newTownWith(t, rig.Options{Alone: true}, rig.Options{})
+	others := w.crowd(20, 100_000, 0)
+	old := w.hub.Backup()
+	for _, e := range others {
+		e.Far.Pay(e, 1000).Succeeds()
+	}
+	p := w.settledBehindThePayersBack()
+	w.hub.RollBack(old)
+	for i, e := range others {
+		e.Wire.Connect()
+		w.Run()
+		e.Out.Inject(invented(e, 2400*i, 1200), invented(e, 2400*i+1200, 1200)) // with no amounts, so each may fit
+	}
+	w.Advance(5 * time.Second)
+	w.payee.Wire.Connect()
+	w.Advance(5 * time.Second)
+	w.payer.Wire.Connect()
+	w.Advance(time.Second)
+	w.Mine(1)
+	claimed := func() bool {
+		return slices.ContainsFunc(w.hub.Broadcast, func(tx *wire.MsgTx) bool {
+			return slices.ContainsFunc(tx.TxIn, func(in *wire.TxIn) bool { return len(in.Witness) > 1 && bytes.Equal(in.Witness[1], p.Preimage[:]) })
+		})
+	}
+	require.False(t, claimed(), "its preimage is the last of 48,001, which no one Step may try")
+	w.Advance(time.Second)
+	require.True(t, claimed())
+	w.Mine(4)
+	require.Equal(t, op.PaymentSucceeded, w.status(w.payer, p))
 }

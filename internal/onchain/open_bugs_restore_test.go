@@ -113,21 +113,10 @@ func TestOpenBugARestoredNodeLeavesItsOwnCancelledPaymentIfThePeerGivesNoTerms(t
 	openbugs.Expect(t, "stale-1", whole, "the node takes back its payment")
 }
 
-func TestOpenBugAnOldReceiptCollectsFromASecondPayer(t *testing.T) {
+func TestOpenBugAnOldReceiptCollectsFromASecondPayerWhoseChannelIsYoungerThanTheBackup(t *testing.T) {
 	t.Parallel()
 	w := newTownWith(t, rig.Options{Alone: true, HoldFor: time.Minute}, rig.Options{})
-	first := w.anotherPayer("first")
 	old := w.hub.Backup()
-	p := first.Pay(w.payee, stake.Msat())
-	w.Advance(time.Second)
-	p.Succeeds()
-	w.payee.Wire.Cut()
-	w.payAgain(w.payer, p, stake)
-	w.payer.Wire.Cut()
-	w.hub.RollBack(old)
-	w.hub.Recover()
-	w.Heal()
-	w.Mine(10)
-	status := w.status(w.payer, p)
+	status := w.paysASecondTime(w.payer, w.anotherPayer("second"), old)
 	openbugs.Expect(t, "restore-7", status != op.PaymentSucceeded, "one payout collects from one payer", status)
 }

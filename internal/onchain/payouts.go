@@ -27,6 +27,9 @@ type LostPayout struct {
 	For []byte
 	// ID is the peer's word for the HTLC, if it is Told.
 	ID uint64
+	// From is as in Testimony, and Receipt says that the HTLC has left the commitments.
+	From    ln.ShortID
+	Receipt bool
 }
 
 // Told reports whether only the peer's word stands behind it, which costs nothing to make up.
@@ -133,7 +136,7 @@ func (t *turn) reportTold(word *Testimony) {
 	if i := t.namedBy(word); i != noHTLC {
 		t.Learn(t.snap.HTLCs[i].ID, p.Preimage)
 	} else if n := t.tally(&p); word.isReceipt() || n.claimedAlike <= n.toldAlike {
-		t.reportUnrecorded(LostPayout{PaidOut: p, ID: word.ID}, n)
+		t.reportUnrecorded(LostPayout{PaidOut: p, ID: word.ID, From: word.From, Receipt: word.isReceipt()}, n)
 	}
 }
 

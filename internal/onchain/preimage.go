@@ -196,6 +196,9 @@ func (s *state) unread() bool { return s.Close.Kind == Unknown || s.Close.Kind =
 // also tell of one, or another channel's peer may show that an HTLC here was lost.
 func (c *Closer) mayBeAsked() bool {
 	s := &c.state
+	if c.cfg.LostForwards != nil && s.Behind && s.Close.Kind == Mutual {
+		return true // for the peer's receipts
+	}
 	return s.unread() && (c.cfg.LostForwards != nil || len(s.Shown) > 0 ||
 		slices.ContainsFunc(s.Outputs, func(o output) bool { return o.Role == roleOther && o.SpentAt == 0 }))
 }

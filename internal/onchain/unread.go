@@ -112,22 +112,24 @@ func (c *Closer) hasUnread() bool {
 	return slices.ContainsFunc(c.state.Outputs, func(o output) bool { return o.SpentAt == 0 && c.unexplained(&o) })
 }
 
-// readUnread tries each point with each lost forward once.
+// readUnread tries each point with each lost forward once, a slice of them in each Act.
 func (t *turn) readUnread() {
 	if t.state.Unread == nil {
 		return
 	}
-	var forwards []ln.Preimage
+	var forwards []LostForward
 	if t.cfg.LostForwards != nil {
 		forwards = t.cfg.LostForwards()
 	}
-	untried := forwards
-	if t.tried {
-		if untried = forwards[t.triedForwards:]; len(untried) == 0 {
-			return
-		}
+	if !t.tried {
+		t.triedForwards = 0
 	}
-	t.tried, t.triedForwards = true, len(forwards)
+	if t.tried && t.triedForwards == len(forwards) {
+		return
+	}
+	taken, untried := cmp.Or(t.cfg.Matching, new(Matching)).take(forwards[t.triedForwards:], t.youngerAmounts())
+	t.triedForwards += taken
+	t.tried, t.result.Searching = true, t.result.Searching || t.triedForwards < len(forwards)
 	byScript := map[string][]*output{}
 	for i := range t.state.Outputs {
 		if o := &t.state.Outputs[i]; t.unreadAt(o) != nil {
@@ -142,6 +144,16 @@ func (t *turn) readUnread() {
 	}
 	t.placeCosigned()
 	t.findYounger(untried)
+}
+
+// youngerAmounts has those of the outputs that a lost forward could explain.
+func (c *Closer) youngerAmounts() (amounts []ln.Sat) {
+	for i := range c.state.Outputs {
+		if o := &c.state.Outputs[i]; c.unexplained(o) && (c.receivedHash(o) != nil || o.SpentAt == 0 && !c.isPeersBalance(o)) {
+			amounts = append(amounts, o.Amount)
+		}
+	}
+	return amounts
 }
 
 func receivedScript(keys *bolt3.Keys, hash ln.Hash) []byte {

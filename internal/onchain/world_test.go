@@ -136,7 +136,12 @@ func (n *node) watch(s *Snapshot) {
 }
 
 func (n *node) restart() {
-	cfg := Config{Ring: n.ring, Curve: n.curve, LostForwards: func() []ln.Preimage { return n.lostForwards }}
+	cfg := Config{Ring: n.ring, Curve: n.curve, LostForwards: func() (all []LostForward) {
+		for _, preimage := range n.lostForwards {
+			all = append(all, LostForward{Preimage: preimage, Hash: preimage.Hash(), Most: ln.MaxMoney})
+		}
+		return all
+	}}
 	if !n.noHistory {
 		cfg.Past = func(_ uint64, _ []byte, visit func(PastHTLC) bool) []byte {
 			for _, p := range n.payments {

@@ -99,6 +99,25 @@ func TestAnOverriddenShardCollectsForPartsThatItsLostStateSettled(t *testing.T) 
 	w.books(w.hub)
 }
 
+func TestASplicedRoutingPeerRepeatsThePreimagesThatARestoredHubHasLost(t *testing.T) {
+	t.Parallel()
+	for name, backupHasHTLC := range map[string]bool{"in the backup": true, "younger": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newNetwork(t, setup{hub: rig.Options{Alone: true}, windowed: true})
+			b, disk, after := w.settledUnheard()
+			if backupHasHTLC {
+				disk = after
+			}
+			w.hub.RollBack(disk)
+			w.hub.Recover()
+			w.settle()
+			w.pass(10)
+			require.Equal(t, op.PaymentSucceeded, b.awaitEnd(w.phone.Node).Status)
+		})
+	}
+}
+
 func TestOpenBugRelay1ARestoredHubCollectsForPartsThatALostStateSettled(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, setup{hub: rig.Options{Alone: true}})

@@ -17,4 +17,4 @@
 
 **Wrong guesses.** The first version still collected from two payers when they were on different shards: the search of whole blocks took the hub's own claim from the first for a payout. That search now counts only for a hash with no reported payout. Reviewing every relay also kept one waiting until its expiry after an override, so the review ends when the routing peer has reestablished only channels that the hub knows.
 
-**Left open.** Of unlisted-7, a hub still cannot know which of two equal payers it had forwarded. The doubtful offer of a relay that was fully sent still counts as 1 msat in the history of forwards.
+**Left open.** Which of two equal payers was forwarded is [restore-7](restore-7-an-old-receipt-collects-from-a-second-payer.md). The doubtful offer of a relay that was fully sent still counts as 1 msat in the history of forwards.

@@ -1,7 +1,21 @@
-# restore-7: an old receipt collects from a second payer
+# restore-7, unlisted-7: a restored hub collected from the wrong payer
 
-Open. `TestOpenBugAnOldReceiptCollectsFromASecondPayer` shows it. **Found by** the model that tested restores. It is also in 0.4.0.
+**Found by** the model that tested restores (restore-7). unlisted-7 was known. No fix of this round caused either: 0.4.0 has both.
 
-After the backup one payer pays an invoice, and that ends at both ends. A second payer's HTLC for the same invoice is waiting when the hub is restored. The hub takes the payee's receipt of the first payment for the second, and collects it.
+**How it showed.** After the backup one payer paid an invoice, and that ended at both ends. A second payer's HTLC for the same invoice was waiting when the hub was restored. The hub took the payee's receipt of the first payment for the second, and collected it. Of two equal payers that were both still there, it could also choose the one that the payee had refused.
 
-A receipt does not say whether its payer's side has ended, and the hub has lost that. No fix was built. An expiry in the receipt would not be enough, since the script of the second payer's HTLC shows none. The first payer could list what it has paid since the backup, but it may be away, and the hub cannot wait for every peer.
+**Cause.** A receipt did not say whose payment it was, and the hub had lost that.
+
+**Fix.** The hub gives each forward a [source tag](../../docs/protocol.md#source-tags), which is the incoming HTLC's name in one AES block (`channel/sourcetag.go`). The payee returns it with the receipt, and the [matching](../lost-payouts.md) allows only that channel.
+
+**A dishonest payee.** A false tag on a receipt does no more than withholding the receipt would. A claim on chain cannot be withheld, so for an HTLC that is still in a commitment the tag is only a preference.
+
+**A sibling.** The property test found that the hub's own claim from the first payer, seen in a block by another shard, passed for a payout and collected the second payer's waiting HTLC. A stale channel now tells every shard which hashes its disk was already claiming.
+
+**Not taken.** An expiry in the receipt does not tell two payments of one block apart. The payer could give its onion, but a false one would then get it a refund at the hub's cost.
+
+**Tests.** `TestAnOldReceiptCollectsNothingFromASecondPayer`, `TestARestoredHubCollectsFromThePayerThatThePayeeDidNotRefuse`, `TestAFalseTagDoesNotKeepAHubFromCollectingWhatItsPayeeClaimsOnChain`, and the property `TestARestoredHubCollectsFromExactlyThePayerThatPaid`.
+
+**Cost.** 20 bytes in each forwarded `update_add_htlc`, 16 in the payee's HTLC and 17 in its receipt. Both ends need format 8.
+
+**Left open.** A channel that is younger than the backup is found under a new alias, so its HTLC fits any tag: `TestOpenBugAnOldReceiptCollectsFromASecondPayerWhoseChannelIsYoungerThanTheBackup`. A payee that is not spliced keeps no tag, and nothing else that it shows depends on the payer.

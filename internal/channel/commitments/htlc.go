@@ -25,6 +25,8 @@ type Add struct {
 	// ExtraFee is what the offerer has kept of the amount in the onion.
 	ExtraFee ln.Msat
 	Hash     ln.Hash
+	// Source is set only in an HTLC of the peer's.
+	Source ln.SourceTag
 }
 
 // HTLC is a payment from its addition until its removal is irrevocable. The caller may change only

@@ -174,7 +174,11 @@ func (h *addRecord) walkToOnion(w *codec.Walker, origin *[]byte) {
 	success, timeout, signed := h.Fees.Success != 0, h.Fees.Timeout != 0, h.saved.add == whole
 	success, timeout = success && signed, timeout && signed
 	deducted, described := h.ExtraFee != 0, !signed && h.Amount != 0
-	w.Flags(&success, &timeout, &signed, &deducted, &described, &h.Windowed, &h.Bonded)
+	tagged := h.Source != ln.SourceTag{}
+	w.Flags(&success, &timeout, &signed, &deducted, &described, &h.Windowed, &h.Bonded, &tagged)
+	if tagged {
+		w.Array(h.Source[:])
+	}
 	if deducted {
 		codec.Number(w, &h.ExtraFee)
 	}

@@ -36,6 +36,8 @@ type (
 		Outcome htlc.Outcome
 		// Unsigned is set if a disconnection took it back, so that it may be offered again instead.
 		Unsigned *htlc.Offer
+		// Expiry is set only if the peer has settled it off chain.
+		Expiry uint32
 	}
 	// NeedCoins asks the wallet for a script and, if the amount is positive, coins. Granted answers it.
 	NeedCoins letters.CoinRequest
@@ -130,11 +132,9 @@ type (
 	// PaidOut says that the peer has claimed the outgoing HTLC of one.
 	PaidOut struct{ onchain.LostPayout }
 	// Receipt is the peer's word that it was paid for an HTLC which has left the commitments, beyond those that its channel keeps.
-	Receipt struct {
-		ID       uint64
-		Amount   ln.Sat
-		Preimage ln.Preimage
-	}
+	Receipt onchain.LostPayout
+	// OwnClaim has the hash of an incoming HTLC that a stale channel was already claiming on its disk.
+	OwnClaim ln.Hash
 	// PayerAbsent names an incoming HTLC that was given a preimage, and that the lost state had removed.
 	PayerAbsent htlc.Unclaimable
 	// TimedOut says that an HTLC of a stale channel has gone back on chain.
@@ -200,6 +200,7 @@ func (*Lost) event()          {}
 func (*NeedCoins) event()     {}
 func (*OpenFailed) event()    {}
 func (*Outdated) event()      {}
+func (*OwnClaim) event()      {}
 func (*Owes) event()          {}
 func (*PayerAbsent) event()   {}
 func (*Receipt) event()       {}

@@ -12,7 +12,7 @@ var (
 	PenaltyHistory  = owned("H", aliasAt(0))  // alias, the last commitment that could hold the HTLCs, who offered them
 	Receipts        = owned("V", aliasAt(0))  // alias, commitment number
 	Forks           = owned("Y", aliasAt(0))  // alias, commitment number
-	HistoryPruning  = owned("D", aliasAt(0))  // alias
+	HistoryPruning  = owned("D", aliasAt(0))  // alias, and for receipts that wait a commitment number
 	Orders          = owned("J", aliasAt(0))  // the order's id
 	Debts           = owned("Rd", aliasAt(0)) // the alias of the lost channel
 	Proposed        = shared("Of")
@@ -73,7 +73,7 @@ var (
 	RecoveryHistory  = shared("Rh")
 	RecoverySearch   = shared("N")
 	StrayCommitments = shared("U")             // txid
-	ShownPreimages   = shared("Rv")            // height, hash
+	ShownPreimages   = shared("Rv")            // height, "!" for a claim of our own, hash
 	DoubtedParts     = owned("Ru", aliasAt(0)) // the order's id, origin
 	ShelvedPayouts   = owned("Rq", aliasAt(0)) // alias, the HTLC's id
 	LostForwards     = shared("hl")            // hash, a number among those of that hash. The hash's owner has the deciding copy

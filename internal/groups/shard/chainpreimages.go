@@ -3,14 +3,18 @@ package shard
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 	"sync"
 
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/hashes"
 	"harborlane.example/spliced/internal/htlcswitch"
 	"harborlane.example/spliced/internal/ln"
@@ -22,6 +26,36 @@ import (
 
 func shownKey(height int32) []byte {
 	return binary.BigEndian.AppendUint32([]byte(keyspace.ShownPreimages), uint32(max(height, 0)))
+}
+
+// ownClaim tells every shard that we claim an HTLC with that hash ourselves, so that a block which shows it proves no payout.
+type ownClaim struct {
+	Slots slot.Set `cbor:"1,keyasint"`
+	Hash  ln.Hash  `cbor:"2,keyasint"`
+}
+
+func (l *ownClaim) Addressees(*slot.Directory) slot.Set { return l.Slots }
+
+func (l *ownClaim) For(slots slot.Set, _ *slot.Directory) slot.Divisible {
+	return &ownClaim{l.Slots.Intersect(slots), l.Hash}
+}
+
+func init() { codec.Register(codec.Messages{823: &ownClaim{}}) }
+
+// ownMark comes before such a hash in its key, and is its whole value.
+const ownMark = "!"
+
+func (s *doubtedParts) shareOwnClaim(hash ln.Hash) {
+	if format.Active() < 8 {
+		return
+	}
+	for _, shard := range s.slots.Owners() {
+		s.post(shard, &ownClaim{s.slots.Slots(shard), hash})
+	}
+}
+
+func (s *doubtedParts) hearOwnClaim(l *ownClaim) {
+	s.env.Put(slices.Concat(shownKey(max(s.shared.Height, s.shared.Tip)), []byte(ownMark), l.Hash[:]), []byte(ownMark))
 }
 
 // keepShown takes a block, and reports whether it has stored anything.
@@ -67,9 +101,17 @@ func (s *doubtedParts) shownPreimages() map[ln.Hash]ln.Preimage {
 	if len(s.parts) == 0 {
 		return shown
 	}
+	var own []ln.Hash
 	s.env.Scan([]byte(keyspace.ShownPreimages), nil, func(key, value []byte) bool {
-		shown[ln.Hash(key[len(key)-len(ln.Hash{}):])] = ln.Preimage(value)
+		if hash := ln.Hash(key[len(key)-len(ln.Hash{}):]); string(value) == ownMark {
+			own = append(own, hash)
+		} else {
+			shown[hash] = ln.Preimage(value)
+		}
 		return true
 	})
+	for _, hash := range own {
+		delete(shown, hash)
+	}
 	return shown
 }

@@ -64,6 +64,7 @@ func (s *doubtedParts) start(r *service.Registry) {
 		}
 		return due
 	})
+	service.OnEvent(r, s.hearOwnClaim)
 	r.OnBlock(s.keepShown)
 	r.OnBlock(s.reviewDoubtedParts)
 }

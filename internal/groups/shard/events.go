@@ -47,6 +47,9 @@ func (s *shard) act(e *entry, event events.Event) {
 		} else if ev.Unsigned == nil || !s.parking.awaitReconnection(e, *ev.Unsigned) {
 			s.ended(e, ev.Origin, ev.Hash, ev.Outcome)
 		}
+		if ev.Expiry != 0 && !e.Settles { // only a spliced wallet is sure to answer askForReceipts
+			s.htlcSwitch.KeepCopy(ev.Origin, ev.Expiry, ev.Outcome.Preimage)
+		}
 	case *events.Cleared:
 		s.cleared(e, htlc.Offer(*ev))
 	case *events.Reversed:
@@ -63,13 +66,15 @@ func (s *shard) act(e *entry, event events.Event) {
 	case *events.LateWord:
 		lateWords{&s.host}.ask(e, ev)
 	case *events.Receipt:
-		s.shelf.keep(e, ev.ID, s.shelf.payout(e, ev.Preimage, ev.Amount))
+		s.shelf.keep(e.Alias, ev.ID, s.shelf.payout(e, (*onchain.LostPayout)(ev)))
+	case *events.OwnClaim:
+		s.doubted.shareOwnClaim(ln.Hash(*ev))
 	case *events.PayerAbsent:
 		s.htlcSwitch.PayerAbsent(ev.Channel, ev.ID, ev.Hash)
 	case *events.TimedOut:
 		s.htlcSwitch.ShareTimeout(onchain.Timeout(*ev))
 	case *events.FoundPayer:
-		s.htlcSwitch.FoundPayer(e.Alias, ev.ID, ev.Hash, ev.Amount.Msat())
+		s.htlcSwitch.FoundPayer(e.Alias, ev.ID, ev.Hash, ev.Amount.Msat(), e.Recovers())
 	case *events.SettledUnseen:
 		s.htlcSwitch.SettledUnseen(e.Alias, ev.ID, ev.Preimage)
 	case *events.Paused:

@@ -33,7 +33,9 @@ type lead struct {
 type lostChannel struct {
 	Backup onchain.Backup `cbor:"1,keyasint"`
 	First  bolt3.Obscured `cbor:"2,keyasint"`
-	peer   ln.NodeID
+	// Heard is the height at which the backup first came back. It is zero before format 8.
+	Heard int32 `cbor:"3,keyasint,omitzero"`
+	peer  ln.NodeID
 	// marks are the Backup's, once a light phone has needed them.
 	marks [][]byte
 }

@@ -10,6 +10,7 @@ import (
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/groups/blockcursor"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
@@ -37,6 +38,7 @@ type lostChannels struct {
 	search     *search
 	followUps  []*followUp
 	claims     strayClaims
+	receipts   lostReceipts
 	// heardAll says that testifyLate has run.
 	heardAll bool
 	// disowned has the peer of each channel that counts toward that peer's disowned, if we dial it.
@@ -53,6 +55,7 @@ func (s *lostChannels) start(r *service.Registry) {
 	service.OnEvent(r, s.rescanned)
 	service.OnEvent(r, s.judgeAge)
 	s.claims.start(r, s)
+	s.receipts.start(r)
 	remoteStandIns{s}.start(r)
 	s.startSearch()
 }
@@ -396,10 +399,15 @@ func (s *lostChannels) learnOfLost(r *remote, backups []onchain.Backup) {
 	for _, u := range x.Unexplained {
 		s.askAbout(r, u)
 	}
+	defer s.receipts.want(r)
 	var news []*lostChannel
 	for _, k := range backups {
 		if !r.has(&k) && !slices.ContainsFunc(x.leads.lost(r.id), func(lost *lostChannel) bool { return lost.Backup.Salt == k.Salt }) {
-			news = append(news, &lostChannel{Backup: k, First: k.First(s.deriving(), r.id)})
+			lost := &lostChannel{Backup: k, First: k.First(s.deriving(), r.id)}
+			if format.Active() >= 8 {
+				lost.Heard = max(s.shared.Height, s.shared.Tip)
+			}
+			news = append(news, lost)
 		}
 	}
 	if len(news) == 0 {
@@ -444,6 +452,7 @@ func (s *lostChannels) disown(r *remote, m *lnwire.ChannelReestablish) {
 	if !slices.ContainsFunc(r.channels, func(e *entry) bool { return e.Recovers() && e.ID == m.ID }) {
 		r.countDisowned(m.NextCommitment > 1 || m.NextRevocation > 0) // the first commitments have no HTLC
 		s.watchForAgreedClose(r, m.ID)
+		s.receipts.want(r)
 	}
 	if s.search != nil {
 		s.search.leads.suspect(r.id, s.payout(r))

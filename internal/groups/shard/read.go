@@ -36,6 +36,7 @@ func (s *shard) received(e *peer.Received) {
 func (s *shard) read() {
 	arrivals := s.intake.take(s.shared.Now)
 	s.shared.Signing, s.charged = 0, 0
+	s.shared.Matching.Renew()
 	s.warmArrivals(arrivals)
 	for _, a := range arrivals {
 		if a.peer != nil {
@@ -182,8 +183,8 @@ func (s *shard) dispatch(r *remote, message lnwire.Message) error {
 		e = standInFor(r, m)
 	}
 	if e == nil {
-		passed := remoteStandIns{&s.lost}.passOn(r, m)
-		if passed {
+		heard, passed := s.lost.receipts.hear(r, m), remoteStandIns{&s.lost}.passOn(r, m)
+		if heard || passed {
 			return nil
 		}
 		s.lost.answerUnknown(r, m)

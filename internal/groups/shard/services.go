@@ -59,7 +59,7 @@ func (s *shard) makeServices() {
 		treasurer:  treasurer{host: h},
 		repayments: repayments{host: h},
 		shortfalls: newShortfalls(h),
-		lost:       lostChannels{host: h, htlcSwitch: s.htlcSwitch},
+		lost:       lostChannels{host: h, htlcSwitch: s.htlcSwitch, receipts: lostReceipts{host: h, lost: &s.lost, shelf: &s.shelf}},
 		doubted:    doubtedParts{host: h, htlcSwitch: s.htlcSwitch, lost: &s.lost},
 		shelf:      shelf{host: h, htlcSwitch: s.htlcSwitch, doubted: &s.doubted},
 		loadMeter:  loadMeter{host: h},

@@ -199,7 +199,7 @@ func (s *shard) Step(events []any) (wake time.Time) {
 	s.blocks.Rewatch()
 	s.feed.Flush()
 	wake = group.Sooner(wake, s.services.Tick(service.Finish))
-	wake = group.Sooner(wake, s.shared.Pruner.Tick(s.shared.Now))
+	wake = group.Sooner(wake, s.shared.Pruner.Tick(s.shared.Now, s.shared.Height))
 	if len(s.table.ready) > 0 { // loaded since the saving
 		wake = s.shared.Now
 	}

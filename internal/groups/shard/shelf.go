@@ -88,7 +88,7 @@ func (s *shelf) start(r *service.Registry) {
 
 // paidOut passes a channel's payout to the switch, or keeps it if the list is full.
 func (s *shelf) paidOut(e *entry, ev *events.PaidOut) {
-	p := s.payout(e, ev.Preimage, ev.Amount)
+	p := s.payout(e, &ev.LostPayout)
 	switch {
 	case !ev.Told() || !s.htlcSwitch.ListIsFull():
 		s.htlcSwitch.PaidOut(p, ev.For)
@@ -96,16 +96,23 @@ func (s *shelf) paidOut(e *entry, ev *events.PaidOut) {
 	case ev.For != nil: // a relay of the backup's has that hash
 		s.htlcSwitch.PaidOut(p, ev.For)
 	default:
-		s.keep(e, ev.ID, p)
+		s.keep(e.Alias, ev.ID, p)
 	}
 }
 
-func (s *shelf) payout(e *entry, preimage ln.Preimage, amount ln.Sat) htlcswitch.Payout {
-	return s.htlcSwitch.NewPayout(e.Peer, preimage, amount.Msat(), mayBeUnpaid(e))
+func (s *shelf) payout(e *entry, paid *onchain.LostPayout) htlcswitch.Payout {
+	p := s.htlcSwitch.NewPayout(e.Peer, paid.Preimage, paid.Amount.Msat(), mayBeUnpaid(e))
+	if paid.From != 0 {
+		p.From = htlcswitch.Source{Channel: paid.From, Binding: paid.Receipt}
+	}
+	if paid.Receipt && e.Recovers() {
+		p.Nonce = receiptNonce(e.ID, paid.ID)
+	}
+	return p
 }
 
-func (s *shelf) keep(e *entry, id uint64, p htlcswitch.Payout) {
-	key := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte(keyspace.ShelvedPayouts), uint64(e.Alias)), id)
+func (s *shelf) keep(alias ln.ShortID, id uint64, p htlcswitch.Payout) {
+	key := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte(keyspace.ShelvedPayouts), uint64(alias)), id)
 	if s.env.Get(key) == nil {
 		s.env.Put(key, codec.Marshal(&shelved{Payout: p}))
 		s.again = true

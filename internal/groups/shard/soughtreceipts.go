@@ -54,20 +54,28 @@ func (s *doubtedParts) hearOfReceipts(r *remote, m *lnwire.PaidHTLCs) {
 	}
 }
 
-// settleByReceipt takes a receipt for the part's own only if there is one for every HTLC with its hash. Otherwise the payee
-// may have refused this one, and been paid by another payer.
+// settleByReceipt takes the part's own receipt, since the payee may have refused it and been paid by another payer.
 func (s *doubtedParts) settleByReceipt(r *remote, p *doubtedPart, m *lnwire.PaidHTLCs) {
 	paid := slices.DeleteFunc(slices.Clone(m.HTLCs), func(h lnwire.PaidHTLC) bool { return h.Offered || h.Preimage.Hash() != p.Offer.Hash })
 	if len(paid) == 0 {
 		return
 	}
 	p.awaited = false
-	var expiries []uint32
-	for _, e := range r.channels {
-		expiries = append(expiries, channel.RecentOffers(e.Channel, p.Offer.Hash)...)
-	}
-	if len(expiries) <= len(paid) && slices.Contains(expiries, p.Offer.Expiry) && len(s.holders(&p.Offer)) == 0 {
+	if (s.tagged(&p.Offer, m) || allWerePaid(r, &p.Offer, len(paid))) && len(s.holders(&p.Offer)) == 0 {
 		s.drop(p)
 		s.htlcSwitch.RepeatPreimage(htlc.Upstream(p.Offer.Origin), paid[0].Preimage)
 	}
+}
+
+func (s *doubtedParts) tagged(o *htlc.Offer, m *lnwire.PaidHTLCs) bool {
+	return slices.ContainsFunc(m.Sources, func(tag ln.SourceTag) bool { return s.shared.SourceOf(tag) == htlc.Upstream(o.Origin) })
+}
+
+// allWerePaid is for receipts with no tag. It reports whether they cover every HTLC with the offer's hash, and the offer is one.
+func allWerePaid(r *remote, o *htlc.Offer, receipts int) bool {
+	var expiries []uint32
+	for _, e := range r.channels {
+		expiries = append(expiries, channel.RecentOffers(e.Channel, o.Hash)...)
+	}
+	return len(expiries) <= receipts && slices.Contains(expiries, o.Expiry)
 }

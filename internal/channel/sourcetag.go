@@ -1,0 +1,55 @@
+package channel
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"encoding/binary"
+
+	"harborlane.example/spliced/internal/channel/commitments"
+	"harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+)
+
+// Two payers of one invoice look alike to a hub that has lost its records. So it tags each HTLC that it forwards to a spliced
+// peer with the incoming one, and the peer gives that back with its receipt.
+
+// tagger seals and opens the tags. Each is one block, and no two forwards have the same source, so it needs no nonce.
+type tagger struct {
+	cipher cipher.Block
+	block  ln.SourceTag
+}
+
+func (env *Env) tagger() *tagger {
+	t := &env.tags
+	if t.cipher == nil {
+		key := env.Ring.Secret("source tag")
+		t.cipher, _ = aes.NewCipher(key[:]) // the size is right
+	}
+	return t
+}
+
+// tagFor returns zero for a payment of our own. The tag of a relay's part names no channel, since a relay can have several.
+func (c *Channel) tagFor(h *commitments.HTLC) ln.SourceTag {
+	if !c.session.conn.Init.Has(lnwire.Settlements) || !htlc.IsForward(h.Origin) {
+		return ln.SourceTag{}
+	}
+	source, t := htlc.PaymentID{HTLC: h.ID}, c.env.tagger()
+	if htlc.IsPlainForward(h.Origin) {
+		source = htlc.Upstream(h.Origin)
+	}
+	binary.BigEndian.PutUint64(t.block[:], uint64(source.Channel))
+	binary.BigEndian.PutUint64(t.block[8:], source.HTLC)
+	t.cipher.Encrypt(t.block[:], t.block[:])
+	return t.block
+}
+
+// SourceOf returns the incoming HTLC that a tag names. Its Channel is zero if it names none, and nonsense if the tag is false.
+func (env *Env) SourceOf(tag ln.SourceTag) htlc.PaymentID {
+	if tag == (ln.SourceTag{}) {
+		return htlc.PaymentID{}
+	}
+	t := env.tagger()
+	t.cipher.Decrypt(t.block[:], tag[:])
+	return htlc.PaymentID{Channel: ln.ShortID(binary.BigEndian.Uint64(t.block[:])), HTLC: binary.BigEndian.Uint64(t.block[8:])}
+}

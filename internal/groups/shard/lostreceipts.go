@@ -1,0 +1,97 @@
+package shard
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"harborlane.example/spliced/internal/format"
+	"harborlane.example/spliced/internal/groups/shard/service"
+	"harborlane.example/spliced/internal/htlcswitch"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+)
+
+// A stand-in asks its peer for the receipts of a channel that is younger than the backup. But a close gets none if it was
+// agreed, or if the lost state has swept it. So the shard asks too, for each channel in a returned backup that has none.
+
+const (
+	// maxAskedChannels is how many of a peer's newest lost channels count.
+	maxAskedChannels = 16
+	// maxLostReceipts bounds the rows of each on the shelf. The peer sends the likeliest first.
+	maxLostReceipts = 1 << 17
+)
+
+// lostReceipts is the service that does so.
+type lostReceipts struct {
+	*host
+	lost  *lostChannels
+	shelf *shelf
+	// due has the peers to ask, once every close that gets a stand-in has one.
+	due []ln.NodeID
+}
+
+func (s *lostReceipts) start(r *service.Registry) { r.OnStep(service.Review, s.ask) }
+
+// channels lists those of a peer whose forwards a hub that is proved stale may yet collect.
+func (s *lostReceipts) channels(peer ln.NodeID) []*lostChannel {
+	if !s.Coordinator || s.lost.search == nil || s.Birth == 0 && s.trust.Rollbacks == 0 || format.Active() < 8 {
+		return nil
+	}
+	all := s.lost.search.leads.lost(peer)
+	return slices.DeleteFunc(slices.Clone(all[max(0, len(all)-maxAskedChannels):]), func(lost *lostChannel) bool {
+		return lost.Heard == 0 || s.shared.Height > lost.Heard+htlcswitch.MaxExpiry
+	})
+}
+
+// want follows a returned backup, and also our refusal of a channel, since an open one ignores the question.
+func (s *lostReceipts) want(r *remote) {
+	if len(s.channels(r.id)) > 0 && r.conn.Init.Has(lnwire.Settlements) && !slices.Contains(s.due, r.id) {
+		s.due = append(s.due, r.id)
+	}
+}
+
+func (s *lostReceipts) ask() (wake time.Time) {
+	if len(s.due) == 0 || !s.lost.foundAll(0) {
+		return wake
+	}
+	for _, id := range s.due {
+		r := s.peers[id]
+		if r == nil || r.conn == nil {
+			continue
+		}
+		for _, lost := range s.channels(id) {
+			if !slices.ContainsFunc(r.channels, func(e *entry) bool { return e.ID == lost.Backup.ID }) {
+				r.conn.Out = append(r.conn.Out, &lnwire.AskCloseDetails{On: lnwire.On{ID: lost.Backup.ID}, Receipts: true})
+			}
+		}
+		s.flush(r)
+	}
+	s.due = nil
+	return wake
+}
+
+// hear takes a message for a channel that has no entry here, and reports whether it is an answer.
+func (s *lostReceipts) hear(r *remote, message lnwire.ChannelMessage) bool {
+	m, isList := message.(*lnwire.PaidHTLCs)
+	if !isList || !m.Reply || !slices.ContainsFunc(s.channels(r.id), func(lost *lostChannel) bool { return lost.Backup.ID == m.ID }) {
+		return false
+	}
+	alias := s.slots.OfKey(r.id[:]).Alias(binary.BigEndian.Uint64(m.ID[:]))
+	for i, paid := range m.HTLCs[:min(len(m.HTLCs), len(m.Received))] {
+		if terms := m.Received[i]; !paid.Offered && terms.ID == paid.ID && terms.Expiry == 0 {
+			p := s.shelf.htlcSwitch.NewPayout(r.id, paid.Preimage, terms.Amount.Sat().Msat(), true)
+			p.From = htlcswitch.Source{Channel: s.shared.SourceOf(m.Source(i)).Channel, Binding: true}
+			p.Nonce = receiptNonce(m.ID, paid.ID)
+			s.shelf.keep(alias, paid.ID%maxLostReceipts, p)
+		}
+	}
+	return true
+}
+
+// receiptNonce makes one payout of a receipt that is told both to the shard and to a stand-in.
+func receiptNonce(channel ln.ChannelID, id uint64) uint64 {
+	sum := sha256.Sum256(binary.BigEndian.AppendUint64(channel[:], id))
+	return binary.BigEndian.Uint64(sum[:])
+}

@@ -1,0 +1,14 @@
+# keeper-1: a restored hub lost a forward whose payee had closed a younger channel
+
+**Found by** the model that tested restores under load. It is also in 0.4.0.
+
+**How it showed.** A forward was settled while its payer was away. The payee's channel was younger than the backup, and had closed before the restore. The payer was refunded at the hub's cost.
+
+**Cause.** Only a stand-in asked for a lost channel's receipts. An agreed close gets none, and nor does one that the lost state has swept.
+
+**Fix.** A hub that is proved stale asks for the receipts of each channel in a returned backup that has no stand-in (`groups/shard/lostreceipts.go`), and puts them on the shelf. It asks again after refusing the channel, since an open one ignores the question. Once its close is final, the payee also counts the HTLCs that it was paid in that close.
+A receipt that also reaches a stand-in is one payout, because its nonce follows from the channel and the HTLC's id.
+
+**Limits.** The backup is sealed by us, so a peer cannot make a channel up. It can shelve 131,072 rows for each of its newest 16, for 2,016 blocks after that backup first came back.
+
+**Test.** `TestARestoredHubCollectsAForwardWhosePayeeHasClosedAYoungerChannel`. **Cost.** Up to 16 small messages on each such connection. Both ends need this release.
