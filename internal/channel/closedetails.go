@@ -1,7 +1,6 @@
 package channel
 
 import (
-	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/bolt3"
@@ -20,14 +19,6 @@ func (r *resolver) askForDetails() {
 	if id, lacks := r.closer.LacksDetails(); lacks && id != r.telling.askedAbout && c.ID != (ln.ChannelID{}) {
 		r.telling.askedAbout = id
 		c.raise(&events.Tell{Message: &lnwire.AskCloseDetails{On: c.on(), TxID: id, Receipts: c.Recovers()}})
-	}
-}
-
-func (r *resolver) takeQuestion(m *lnwire.AskCloseDetails) {
-	if m.Receipts && m.TxID == (chainhash.Hash{}) {
-		r.remindOfAll()
-	} else {
-		r.telling.question = m
 	}
 }
 

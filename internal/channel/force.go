@@ -191,7 +191,7 @@ func (r *resolver) receive(m lnwire.Message) {
 	case *lnwire.PaidHTLCs:
 		r.receivePaid(m)
 	case *lnwire.AskCloseDetails:
-		r.takeQuestion(m)
+		r.telling.question = m
 	case *lnwire.CloseDetails:
 		r.receiveDetails(m)
 	case *lnwire.ChannelReestablish:

@@ -85,6 +85,9 @@ func (r *resolver) receivePaid(m *lnwire.PaidHTLCs) {
 			r.learn(h.ID, h.Preimage)
 		}
 	}
+	if m.WantsAll {
+		r.remindOfAll()
+	}
 	if m.Stale {
 		r.closer.ExpectNoAcknowledgement()
 	}

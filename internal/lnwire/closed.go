@@ -22,6 +22,8 @@ type PaidHTLCs struct {
 	Sought []ln.Hash
 	// Sources is empty, or has the tag that came with each of the Received.
 	Sources []ln.SourceTag
+	// WantsAll asks a closing channel for all its receipts, since the sender has lost it.
+	WantsAll bool
 	Extension
 }
 
@@ -65,6 +67,7 @@ func (m *PaidHTLCs) layout(c *Coder) {
 	if c.Record(9, len(m.Sources) > 0) {
 		List(c, &m.Sources, len(ln.SourceTag{}), func(c *Coder, tag *ln.SourceTag) { c.Fixed(tag[:]) })
 	}
+	m.WantsAll = c.Record(11, m.WantsAll)
 }
 
 // Source returns the tag of one of the Received, or zero.

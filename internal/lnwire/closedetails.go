@@ -9,7 +9,6 @@ import (
 // AskCloseDetails asks for what it takes to spend the HTLCs of a mined commitment that the sender has no record of.
 type AskCloseDetails struct {
 	On
-	// TxID is zero if only the Receipts are asked for.
 	TxID chainhash.Hash
 	// Receipts says that the sender has lost the whole channel, and so also the preimages that it has paid for.
 	Receipts bool

@@ -79,6 +79,15 @@ func FindTheirs(peer ln.NodeID, key keys.PaymentKey, c *stray.Commitment) *Snaps
 	return &Snapshot{Peer: peer, PaymentKey: key, Behind: true, Found: &Found{Commitment: *c, HTLCs: max(0, htlcs)}}
 }
 
+// TheirsMayHoldHTLC reports whether a commitment in the channel of a backup is the peer's, has more than the two balances,
+// and has one of those outputs or the peer's balance unspent.
+func TheirsMayHoldHTLC(cfg Config, peer ln.NodeID, k *Backup, c *stray.Commitment) bool {
+	ours, theirs := Payout(cfg.Ring, peer, k.PaymentKey), stray.ScriptOf(bolt3.RemoteScript(k.Payment))
+	return count(c, func(o stray.Output) bool { return o.Script == theirs }) == 0 &&
+		count(c, func(o stray.Output) bool { return o.Script != ours }) > 1 &&
+		count(c, func(o stray.Output) bool { return o.Script != ours && o.SpentAt == 0 }) > 0
+}
+
 // Payout returns the script to which a peer's commitments pay our balance.
 func Payout(ring *keys.Ring, peer ln.NodeID, key keys.PaymentKey) stray.Script {
 	return stray.ScriptOf(bolt3.RemoteScript(curve.Public(ring.Payment(peer, key))))

@@ -183,3 +183,17 @@ func TestClosesThatSeekTheirPreimagesShareAStepsWork(t *testing.T) {
 	w.Mine(4)
 	require.Equal(t, op.PaymentSucceeded, w.status(w.payer, p))
 }
+
+func TestARestoredHubCollectsTheFirstPaymentOfAYoungerChannel(t *testing.T) {
+	t.Parallel()
+	w := newTownWith(t, rig.Options{Alone: true}, rig.Options{})
+	old, phone := w.hub.Backup(), w.Node("younger", rig.Options{})
+	w.Fund([]*rig.Node{phone}, 2*rig.Capacity, rig.Coin)
+	w.payer = w.Open(phone, rig.Capacity, 0, w.hub)[0]
+	p := w.settledBehindThePayersBack()
+	w.hub.RollBack(old)
+	w.hub.Recover()
+	w.payee.Wire.Connect()
+	w.Advance(5 * time.Second)
+	w.collectedFromALatePayer(p)
+}

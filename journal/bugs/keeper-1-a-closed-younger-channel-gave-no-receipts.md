@@ -1,4 +1,4 @@
-# keeper-1: a restored hub lost a forward whose payee had closed a younger channel
+# keeper-1, keeper-3: a restored hub lost a forward on a younger channel that had no stand-in
 
 **Found by** the model that tested restores under load. It is also in 0.4.0.
 
@@ -8,6 +8,10 @@
 
 **Fix.** A hub that is proved stale asks for the receipts of each channel in a returned backup that has no stand-in (`groups/shard/lostreceipts.go`), and puts them on the shelf. It asks again after refusing the channel, since an open one ignores the question. Once its close is final, the payee also counts the HTLCs that it was paid in that close.
 A receipt that also reaches a stand-in is one payout, because its nonce follows from the channel and the HTLC's id.
+
+**keeper-3** is the payer's side. A phone opened a channel after the backup and made its first payment, so its close had no balance of the hub's and got no stand-in. A peer's close that fits a returned backup now gets one if it has outputs beyond the balances. See `TestARestoredHubCollectsTheFirstPaymentOfAYoungerChannel`.
+
+**Wrong first.** The question was an `ask_close_details`, which a channel that is still open takes for an error before `channel_reestablish`. Every release ignores `paid_htlcs` there.
 
 **Limits.** The backup is sealed by us, so a peer cannot make a channel up. It can shelve 131,072 rows for each of its newest 16, for 2,016 blocks after that backup first came back.
 

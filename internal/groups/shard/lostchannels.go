@@ -324,7 +324,7 @@ func (s *lostChannels) pool() map[stray.Script]keys.PaymentKey {
 	return s.search.pool
 }
 
-// claim makes a stand-in for a commitment, if it owes us anything.
+// claim makes a stand-in for a commitment, if it owes us anything, or may hold the incoming HTLC of a forward.
 func (s *lostChannels) claim(c *stray.Commitment) {
 	leads, cfg := s.search.leads, s.deriving()
 	for _, o := range c.Outputs {
@@ -347,7 +347,16 @@ func (s *lostChannels) claim(c *stray.Commitment) {
 			s.noteYounger(e, &lost.Backup)
 			return
 		}
+		if s.lostForwards() && c.Number.Follows(lost.First) && onchain.TheirsMayHoldHTLC(cfg, lost.peer, &lost.Backup, c) {
+			s.standIn(c, onchain.FindTheirs(lost.peer, lost.Backup.PaymentKey, c))
+			return
+		}
 	}
+}
+
+// lostForwards reports whether this is a hub that is known to have lost its records.
+func (s *lostChannels) lostForwards() bool {
+	return s.Coordinator && s.search != nil && (s.Birth > 0 || s.trust.Rollbacks > 0)
 }
 
 // slotFor keeps a stand-in with its peer, if that is known or can be guessed.

@@ -21,6 +21,8 @@ const (
 	maxAskedChannels = 16
 	// maxLostReceipts bounds the rows of each on the shelf. The peer sends the likeliest first.
 	maxLostReceipts = 1 << 17
+	// passedAtOnce is how many of them need not wait to be sought, as in a stand-in.
+	passedAtOnce = 1200
 )
 
 // lostReceipts is the service that does so.
@@ -30,13 +32,18 @@ type lostReceipts struct {
 	shelf *shelf
 	// due has the peers to ask, once every close that gets a stand-in has one.
 	due []ln.NodeID
+	// passed counts the receipts that have gone straight to the switch, by their alias on the shelf.
+	passed map[ln.ShortID]int
 }
 
-func (s *lostReceipts) start(r *service.Registry) { r.OnStep(service.Review, s.ask) }
+func (s *lostReceipts) start(r *service.Registry) {
+	s.passed = map[ln.ShortID]int{}
+	r.OnStep(service.Review, s.ask)
+}
 
-// channels lists those of a peer whose forwards a hub that is proved stale may yet collect.
+// channels lists those of a peer whose forwards may yet be collected.
 func (s *lostReceipts) channels(peer ln.NodeID) []*lostChannel {
-	if !s.Coordinator || s.lost.search == nil || s.Birth == 0 && s.trust.Rollbacks == 0 || format.Active() < 8 {
+	if !s.lost.lostForwards() || format.Active() < 8 {
 		return nil
 	}
 	all := s.lost.search.leads.lost(peer)
@@ -63,7 +70,7 @@ func (s *lostReceipts) ask() (wake time.Time) {
 		}
 		for _, lost := range s.channels(id) {
 			if !slices.ContainsFunc(r.channels, func(e *entry) bool { return e.ID == lost.Backup.ID }) {
-				r.conn.Out = append(r.conn.Out, &lnwire.AskCloseDetails{On: lnwire.On{ID: lost.Backup.ID}, Receipts: true})
+				r.conn.Out = append(r.conn.Out, &lnwire.PaidHTLCs{On: lnwire.On{ID: lost.Backup.ID}, Reply: true, WantsAll: true})
 			}
 		}
 		s.flush(r)
@@ -84,10 +91,18 @@ func (s *lostReceipts) hear(r *remote, message lnwire.ChannelMessage) bool {
 			p := s.shelf.htlcSwitch.NewPayout(r.id, paid.Preimage, terms.Amount.Sat().Msat(), true)
 			p.From = htlcswitch.Source{Channel: s.shared.SourceOf(m.Source(i)).Channel, Binding: true}
 			p.Nonce = receiptNonce(m.ID, paid.ID)
-			s.shelf.keep(alias, paid.ID%maxLostReceipts, p)
+			s.take(alias, paid.ID, p)
 		}
 	}
 	return true
+}
+
+func (s *lostReceipts) take(alias ln.ShortID, id uint64, p htlcswitch.Payout) {
+	row := &shelved{Payout: p, Passed: s.passed[alias] < passedAtOnce && !s.shelf.htlcSwitch.ListIsFull()}
+	if s.shelf.put(alias, id%maxLostReceipts, row) && row.Passed {
+		s.passed[alias]++
+		s.shelf.htlcSwitch.PaidOut(p, nil)
+	}
 }
 
 // receiptNonce makes one payout of a receipt that is told both to the shard and to a stand-in.

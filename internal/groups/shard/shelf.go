@@ -112,11 +112,18 @@ func (s *shelf) payout(e *entry, paid *onchain.LostPayout) htlcswitch.Payout {
 }
 
 func (s *shelf) keep(alias ln.ShortID, id uint64, p htlcswitch.Payout) {
+	s.put(alias, id, &shelved{Payout: p})
+}
+
+// put reports whether the row is new.
+func (s *shelf) put(alias ln.ShortID, id uint64, row *shelved) bool {
 	key := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte(keyspace.ShelvedPayouts), uint64(alias)), id)
-	if s.env.Get(key) == nil {
-		s.env.Put(key, codec.Marshal(&shelved{Payout: p}))
-		s.again = true
+	if s.env.Get(key) != nil {
+		return false
 	}
+	s.env.Put(key, codec.Marshal(row))
+	s.again = true
+	return true
 }
 
 func (s *shelf) ask(b *chain.Block) (changed bool) {
