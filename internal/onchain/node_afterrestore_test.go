@@ -52,6 +52,26 @@ func TestABalanceIsIncompleteUntilAChannelYoungerThanTheBackupHasClosed(t *testi
 	require.Zero(t, doubts())
 }
 
+func TestARestoredHubsBalanceIsIncompleteWhileAYoungerChannelsPeerIsAway(t *testing.T) {
+	t.Parallel()
+	w := rig.New(t, 1)
+	hub, phone := w.Node("hub", rig.Options{Hub: true}), w.Node("phone", rig.Options{})
+	w.Fund([]*rig.Node{hub}, rig.Coin, rig.Coin)
+	old := hub.Backup()
+	w.Open(hub, rig.Capacity, 0, phone)
+	phone.Stop()
+	hub.RollBack(old)
+	hub.Recover()
+	w.Mine(10)
+	hub.Crash()
+	w.Mine(1)
+	require.Equal(t, op.DoubtPeers, hub.Wallet().Doubts)
+	phone.Restart()
+	w.Heal()
+	w.Mine(6)
+	require.Zero(t, hub.Wallet().Doubts)
+}
+
 func TestTheWaitForALostChannelEndsWithItsCooperativeClose(t *testing.T) {
 	t.Parallel()
 	w := newPhoneTown(t)

@@ -1,14 +1,18 @@
 package onchain_test
 
 import (
+	"fmt"
+	"reflect"
 	"testing"
 	"time"
 
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -55,42 +59,104 @@ func TestARestoredNodeGivesNoUnpaidAddressAgain(t *testing.T) {
 	}
 }
 
-func TestOpenBugAWithdrawalThatIsRetriedAfterARecoveryIsMadeAgain(t *testing.T) {
+func TestAWithdrawalThatIsRetriedAfterARecoveryIsNotMadeAgain(t *testing.T) {
+	t.Parallel()
+	for _, blocks := range []int{0, 3} {
+		for _, all := range []bool{false, true} {
+			t.Run(fmt.Sprintf("after %d blocks, of all: %t", blocks, all), func(t *testing.T) {
+				t.Parallel()
+				w := newPhoneTown(t)
+				old := w.payer.Backup()
+				request := op.Withdraw{Key: "once", Script: rig.Ask[op.Address](w.hub, &op.NewAddress{}).Script, All: all}
+				if !all {
+					request.Amount = 50_000
+				}
+				first := rig.Ask[op.Withdrawn](w.payer.Node, new(request))
+				w.Mine(blocks)
+				w.payer.RollBack(old)
+				w.Advance(time.Second)
+				w.payer.Recover()
+				w.Fund([]*rig.Node{w.payer.Node}, rig.Coin)
+				w.payer.Crash()
+				w.Advance(time.Second)
+				again := refusal(w.payer.Node, new(request))
+				require.Equal(t, op.OutcomeUnknown, again.Code)
+				require.Contains(t, again.Message, first.TxID.String())
+				rig.Ask[op.Withdrawn](w.payer.Node, &op.Withdraw{Key: "another", Script: request.Script, Amount: 50_001})
+			})
+		}
+	}
+}
+
+func TestAnOpeningThatIsRetriedAfterARecoveryPushesNothingAgain(t *testing.T) {
+	t.Parallel()
+	w := newTown(t)
+	old := w.hub.Backup()
+	request := func(key string, push ln.Msat) *op.Open {
+		return &op.Open{Key: key, Channels: []op.NewChannel{{Peer: w.payee.ID, Capacity: 300_000, Push: push}}}
+	}
+	open := func(r *op.Open) any {
+		call := w.hub.Call(r)
+		w.Advance(2 * time.Second)
+		return call.Answer
+	}
+	require.IsType(t, &op.Opened{}, open(request("once", 100_000_000)))
+	w.Mine(3)
+	w.hub.RollBack(old)
+	w.hub.Recover()
+	w.Heal()
+	w.Mine(6)
+	w.Heal()
+	require.Equal(t, op.OutcomeUnknown, refusal(w.hub, request("once", 100_000_000)).Code)
+	require.IsType(t, &op.Opened{}, open(request("another", 0)))
+}
+
+// The payee cannot know it for a repeat, since a preimage that it has seen must not be sent again.
+func TestOpenBugAKeysendThatIsRetriedAfterARecoveryIsMadeAgain(t *testing.T) {
 	t.Parallel()
 	w := newPhoneTown(t)
 	old := w.payer.Backup()
-	request := op.Withdraw{Key: "once", Script: rig.Ask[op.Address](w.hub, &op.NewAddress{}).Script, Amount: 50_000}
-	first := rig.Ask[op.Withdrawn](w.payer.Node, new(request))
-	w.Mine(3)
+	bind := func(salt byte) any {
+		return w.payer.Groups[group.Shard(0)].Ask(&op.BindKey{Key: "once", Digest: [32]byte{1}, Salt: []byte{salt}})
+	}
+	first := bind(1)
 	w.payer.RollBack(old)
-	w.Mine(1)
-	require.Equal(t, op.OutcomeUnknown, refusal(w.payer.Node, new(request)).Code)
 	w.payer.Recover()
-	second, made := w.payer.Control().Ask(new(request)).(*op.Withdrawn)
-	openbugs.Expect(t, "stale-3", !made || second.TxID == first.TxID, "one key makes one withdrawal")
+	second, bound := bind(2).(*op.Bound)
+	openbugs.Expect(t, "stale-3", !bound || reflect.DeepEqual(first, second), "a keysend's key names one payment hash")
 }
 
-func TestOpenBugARestoredHubPaysADebtAgain(t *testing.T) {
+func TestARestoredHubPaysADebtOnce(t *testing.T) {
 	t.Parallel()
-	w := newTown(t)
-	takenBack(w)
-	old := w.hub.Backup()
-	repayments := func() int {
-		for range 3 {
-			w.Heal()
-			w.Advance(2 * time.Minute)
-			w.Mine(6)
-		}
-		count := 0
-		for _, c := range w.payee.Channels() {
-			if c.Alias != w.payee.Alias {
-				count++
+	for _, paid := range []bool{false, true} {
+		t.Run(fmt.Sprint("the lost state has paid it: ", paid), func(t *testing.T) {
+			t.Parallel()
+			w := newTown(t)
+			takenBack(w)
+			old := w.hub.Backup()
+			w.Open(w.hub, rig.Capacity, 0, w.Node("young", rig.Options{})) // a lost funding that is no repayment
+			repayments := func() int {
+				for range 3 {
+					w.Heal()
+					w.Advance(2 * time.Minute)
+					w.Mine(6)
+				}
+				count := 0
+				for _, c := range w.payee.Channels() {
+					if c.Alias != w.payee.Alias {
+						count++
+					}
+				}
+				return count
 			}
-		}
-		return count
+			if paid {
+				require.Equal(t, 1, repayments())
+			} else {
+				require.Len(t, w.payee.Channels(), 1)
+			}
+			w.hub.RollBack(old)
+			w.hub.Recover()
+			require.Equal(t, 1, repayments())
+		})
 	}
-	require.Equal(t, 1, repayments())
-	w.hub.RollBack(old)
-	w.hub.Recover()
-	openbugs.Expect(t, "stale-3", repayments() == 1, "a debt is paid once")
 }

@@ -34,6 +34,7 @@ func (w *Wallet) Connect(b *chain.Block) (changed bool) {
 		w.file(b)
 	}
 	kept := w.keepMined(b, spent)
+	kept = w.followLost(b) || kept
 	ripened := w.ripen()
 	decided := w.follow(b)
 	// While catching up, the blocks still to come may hold these transactions.

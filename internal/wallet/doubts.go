@@ -20,11 +20,14 @@ func (w *Wallet) missed(c *coin) bool {
 	return w.FromSeed && c.Height == 0 && !c.Abandoned && w.find(c.OutPoint.Hash) == nil
 }
 
-func (w *Wallet) doubts() op.Doubts {
+func (w *Wallet) doubts() (d op.Doubts) {
 	if w.FromSeed && len(w.coinsWhere(w.missed)) > 0 {
-		return op.DoubtUndone
+		d |= op.DoubtUndone
 	}
-	return 0
+	if w.awaitsLostChannel() {
+		d |= op.DoubtPeers
+	}
+	return d
 }
 
 func (w *Wallet) seekMissed() {

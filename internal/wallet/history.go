@@ -32,11 +32,12 @@ func (w *Wallet) file(b *chain.Block) {
 	slices.SortFunc(txs, func(a, b *chain.Tx) int { return a.Index - b.Index })
 	for _, tx := range slices.Compact(txs) {
 		row := w.describe(tx.ID, tx.MsgTx, map[wire.OutPoint]ln.Sat{})
-		row.Height, row.Index, row.At = b.Height, tx.Index, w.takeDate(chain.Receipt{Height: b.Height, ID: tx.ID})
+		at, refiled := w.takeDate(chain.Receipt{Height: b.Height, ID: tx.ID})
+		row.Height, row.Index, row.At = b.Height, tx.Index, at
 		if p := w.find(tx.ID); p != nil {
 			row.Order = &p.Order
-		} else if row.Parent == (chainhash.Hash{}) {
-			w.noteLostFunding(tx.MsgTx)
+		} else if row.Parent == (chainhash.Hash{}) && !refiled {
+			w.noteLost(tx.ID, tx.MsgTx)
 		}
 		w.Feed.File(row)
 	}
@@ -55,14 +56,14 @@ func (w *Wallet) keepDates(from int32) {
 	}
 }
 
-func (w *Wallet) takeDate(tx chain.Receipt) time.Time {
+func (w *Wallet) takeDate(tx chain.Receipt) (at time.Time, refiled bool) {
 	i := slices.IndexFunc(w.state.Refiling, func(f filing) bool { return f.Tx == tx })
 	if i < 0 {
-		return w.env.Now()
+		return w.env.Now(), false
 	}
-	at := w.state.Refiling[i].At
+	at = w.state.Refiling[i].At
 	w.state.Refiling = slices.Delete(w.state.Refiling, i, i+1)
-	return at
+	return at, true
 }
 
 func (w *Wallet) rowsAbove(height int32) (rows []*op.WalletTx) {

@@ -23,6 +23,9 @@ type lostSpends struct {
 	found []*published
 	// again asks for another search at the tip, for the coins that the blocks up to there will bring.
 	again bool
+	// outputs are the rows of keyspace.LostOutputs, once they are loaded.
+	outputs []*lostOutput
+	loaded  bool
 }
 
 // spendsSeen is posted with the mempool's answer for so many outputs.
@@ -111,7 +114,7 @@ func (w *Wallet) adoptOne(p *published) {
 		return
 	case len(coins) == len(p.tx.TxIn):
 		p.Own = &own{Coins: coins, Fee: feeOf(p.tx, coins), BumpAt: w.adoptedBumpAt(p)}
-		w.noteLostFunding(p.tx)
+		w.noteLost(p.id, p.tx)
 	case len(coins) > 0 && !slices.ContainsFunc(coins, func(c Coin) bool { return !w.followedElsewhere(c) }):
 		return
 	default:
@@ -143,16 +146,19 @@ func (w *Wallet) followedElsewhere(c Coin) bool {
 	return record != nil && record.Owner != "" || w.Refunder.of(c) != nil
 }
 
-// adoptedBumpAt is patient, since the caller may have chosen the rate. What leaves the wallet no more than
-// its reserve may be a withdrawal of everything, which is bumped only on request.
+// adoptedBumpAt is patient, since the caller may have chosen the rate. A withdrawal of everything is bumped only on request.
 func (w *Wallet) adoptedBumpAt(p *published) int32 {
-	isChange := func(out *wire.TxOut) bool {
-		return w.scripts[string(out.PkScript)] != nil && ln.Sat(out.Value) > w.AnchorCoin()
-	}
-	if !slices.ContainsFunc(p.tx.TxOut, isChange) {
+	if w.maySweep(p.tx) {
 		return math.MaxInt32
 	}
 	return w.bumpAt(true)
+}
+
+// maySweep reports whether a transaction leaves the wallet no more than its reserve, as a withdrawal of everything does.
+func (w *Wallet) maySweep(tx *wire.MsgTx) bool {
+	return !slices.ContainsFunc(tx.TxOut, func(out *wire.TxOut) bool {
+		return w.scripts[string(out.PkScript)] != nil && ln.Sat(out.Value) > w.AnchorCoin()
+	})
 }
 
 // ownerless reports whether it was adopted with others' inputs, as the CPFP child of a close is. No channel or

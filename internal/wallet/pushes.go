@@ -49,10 +49,17 @@ func (w *Wallet) notePush(p push) {
 	w.saveState()
 }
 
-// CheckUnpaidSince is OutcomeUnknown if a funding from that height on may have given a peer the amount.
-func (w *Wallet) CheckUnpaidSince(height int32, peer ln.NodeID, amount ln.Sat) *op.Error {
+func (w *Wallet) checkCaughtUp() *op.Error {
 	if w.Seeking() || w.state.Height < w.present() {
 		return op.Errorf(op.Unavailable, "the wallet is still looking for the transactions that it sent after the backup")
+	}
+	return nil
+}
+
+// CheckUnpaidSince is OutcomeUnknown if a funding from that height on may have given a peer the amount.
+func (w *Wallet) CheckUnpaidSince(height int32, peer ln.NodeID, amount ln.Sat) *op.Error {
+	if err := w.checkCaughtUp(); err != nil {
+		return err
 	}
 	if height < w.state.Height-pushesKept {
 		return op.Errorf(op.OutcomeUnknown, "the debt is over %d blocks old", pushesKept)

@@ -12,5 +12,6 @@ func init() {
 	keyspace.Declare(keyspace.PublishedTxs, new(published))
 	keyspace.Declare(keyspace.MinedTxs, new(published))
 	keyspace.Declare(keyspace.Withdrawals, new(op.Withdrawal))
+	keyspace.Declare(keyspace.LostOutputs, new(lostOutput))
 	keyspace.Declare(keyspace.Refunds, new(refund))
 }

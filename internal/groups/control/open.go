@@ -96,6 +96,9 @@ func (c *control) open(r *op.Open, call *group.Call) {
 		return
 	}
 	sized, err := c.sizeOpen(*r)
+	if err == nil {
+		err = c.checkNotRepeated(&sized)
+	}
 	if err != nil {
 		call.Reply(err)
 		return
@@ -118,13 +121,37 @@ func (c *control) openFor(m *letters.OpenChannel) {
 			return
 		}
 	}
-	if m.UnlessPaidSince != 0 {
-		if err := c.wallet.CheckUnpaidSince(m.UnlessPaidSince, m.Channel.Peer, m.Channel.Push.Sat()); err != nil {
-			c.tell(&letters.ChannelOpened{Tag: m.Tag, Peer: m.Channel.Peer, Failure: err, Withheld: err.Code == op.OutcomeUnknown})
-			return
-		}
+	if err := c.checkOwed(m); err != nil {
+		c.tell(&letters.ChannelOpened{Tag: m.Tag, Peer: m.Channel.Peer, Failure: err, Withheld: err.Code == op.OutcomeUnknown})
+		return
 	}
 	c.begin(&open{openRecord: openRecord{Request: op.Open{Channels: []op.NewChannel{m.Channel}}, Asker: &asker{m.Tag, m.Sale}}})
+}
+
+// checkOwed refuses a repayment that a lost state may have made.
+func (c *control) checkOwed(m *letters.OpenChannel) *op.Error {
+	switch ch := m.Channel; {
+	case m.UnlessPaidSince != 0:
+		return c.wallet.CheckUnpaidSince(m.UnlessPaidSince, ch.Peer, ch.Push.Sat())
+	case m.UnlessRepaid:
+		return c.wallet.CheckUnfunded(func(capacity ln.Sat) bool {
+			return capacity > ch.Push.Sat() && capacity == letters.SignedFor(ch.Repays, capacity)
+		})
+	}
+	return nil
+}
+
+// checkNotRepeated takes an opening whose key is unknown. One with no push gives nothing away, and is how a restored node gets its channels back.
+func (c *control) checkNotRepeated(r *op.Open) *op.Error {
+	for _, ch := range r.Channels {
+		if ch.Push == 0 {
+			continue
+		}
+		if err := c.wallet.CheckUnfunded(func(capacity ln.Sat) bool { return capacity == ch.Capacity }); err != nil && err.Code == op.OutcomeUnknown {
+			return op.Errorf(err.Code, "%s; if it is another, give it another capacity", err.Message)
+		}
+	}
+	return nil
 }
 
 func (c *control) begin(o *open) {

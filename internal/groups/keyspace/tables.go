@@ -138,6 +138,7 @@ var (
 	PublishedTxs = local("wp") // txid
 	MinedTxs     = local("wm") // height, index in the block
 	Withdrawals  = local("ww") // idempotency key
+	LostOutputs  = local("wl") // outpoint
 	Refunds      = local("sr") // the key of its first coin
 )
 

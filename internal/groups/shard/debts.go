@@ -33,6 +33,12 @@ type repayments struct {
 
 func (s *repayments) start(r *service.Registry) {
 	s.debts = group.All[debt](s.env, []byte(keyspace.Debts))
+	for _, d := range s.debts {
+		if s.trust.RolledBack && format.Active() >= 8 {
+			d.Restored = true
+			s.saveDebt(d)
+		}
+	}
 	r.OnStep(service.Prepare, s.tickDebts)
 	r.OnRelease(func() { s.debts = slices.DeleteFunc(s.debts, func(d *debt) bool { return !s.slots.OwnsID(d.Lost) }) })
 	r.OnStep(service.Review, func() time.Time { return s.repayAt })
@@ -54,6 +60,8 @@ type debt struct {
 	KeptSince int32 `cbor:"7,keyasint,omitzero"`
 	// ForgottenSince is as in events.Unpushed, until the wallet has found no earlier repayment and has funded one.
 	ForgottenSince int32 `cbor:"8,keyasint,omitzero"`
+	// Restored says that it comes from a stale backup, whose lost state may have paid it.
+	Restored bool `cbor:"9,keyasint,omitzero"`
 
 	// lean says that the wallet could not fund a channel with spare room.
 	lean    bool
@@ -133,7 +141,7 @@ func (s *repayments) capacityFor(d *debt) ln.Sat {
 	if s.Sell != nil && !d.lean {
 		size += s.Sell.Spare
 	}
-	return liquidity.CapacityFor(size, s.Chain.FeeRate())
+	return letters.SignedFor(d.Lost, liquidity.CapacityFor(size, s.Chain.FeeRate()))
 }
 
 // fundingHeadroom is the weight whose fee is kept with a debt: that of a funding with a few inputs, in a market that has quadrupled.
@@ -163,7 +171,7 @@ func (s *repayments) keepFor(d *debt, keep bool) {
 	}
 	what, amount := keepNothing, ln.Sat(0)
 	if rate := s.Chain.FeeRate(); keep && s.shared.Height < d.KeptSince+keepChannelFor {
-		what, amount = keepChannel, liquidity.CapacityFor(d.Amount.Sat()+1, rate)+rate.Fee(fundingHeadroom)
+		what, amount = keepChannel, liquidity.CapacityFor(d.Amount.Sat()+1, rate)+letters.SignatureRange+rate.Fee(fundingHeadroom)
 	} else if keep {
 		what, amount = keepDebt, d.Amount.Sat()+1+rate.Fee(fundingHeadroom)
 	}
@@ -191,7 +199,8 @@ func (s *repayments) tickDebts() (due time.Time) {
 		case now.Before(d.retryAt):
 			s.repayAt = group.Sooner(s.repayAt, d.retryAt)
 		default:
-			s.tell(&letters.OpenChannel{Tag: d.tag(), Channel: op.NewChannel{Peer: d.Peer, Capacity: s.capacityFor(d), Push: d.Amount, Repays: d.Lost}, UnlessPaidSince: d.ForgottenSince})
+			ch := op.NewChannel{Peer: d.Peer, Capacity: s.capacityFor(d), Push: d.Amount, Repays: d.Lost}
+			s.tell(&letters.OpenChannel{Tag: d.tag(), Channel: ch, UnlessPaidSince: d.ForgottenSince, UnlessRepaid: d.Restored})
 			d.Asked, d.Channel = true, 0
 			s.saveDebt(d)
 		}
@@ -207,6 +216,11 @@ func (s *repayments) repaid(m *letters.ChannelOpened) bool {
 	}
 	d := s.debts[i]
 	switch {
+	case d.ForgottenSince == 0 && m.Withheld:
+		s.Log.Error("a debt of the backup's seems to have been paid since; if that funding is not this peer's, pay it with open --push",
+			"peer", d.Peer, "owed_msat", d.Amount, "reason", m.Failure.Message)
+		s.drop(d)
+		return true
 	case d.ForgottenSince == 0:
 	case m.Failure == nil:
 		d.ForgottenSince = 0

@@ -1,0 +1,118 @@
+package wallet
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/txscript/v2"
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/format"
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+// A restored node has forgotten the idempotency keys since its backup, but the chain and the mempool show what its wallet has paid.
+// So the wallet notes the outputs of its own transactions that it has no record of making.
+
+// repeatsWithin is for how many blocks a request for such an output may be a retry.
+const repeatsWithin = 2016
+
+// lostOutput is one that pays somebody else, or funds a channel.
+type lostOutput struct {
+	At     wire.OutPoint `cbor:"1,keyasint"`
+	Script []byte        `cbor:"2,keyasint"`
+	Amount ln.Sat        `cbor:"3,keyasint"`
+	Height int32         `cbor:"4,keyasint"`
+	// Sweep says that its transaction may be a withdrawal of everything.
+	Sweep   bool  `cbor:"5,keyasint,omitzero"`
+	SpentAt int32 `cbor:"6,keyasint,omitzero"`
+}
+
+func (o *lostOutput) key() []byte {
+	return binary.BigEndian.AppendUint32(txKey(keyspace.LostOutputs, o.At.Hash), o.At.Index)
+}
+
+func (o *lostOutput) mayFund() bool { return txscript.IsPayToWitnessScriptHash(o.Script) }
+
+func (w *Wallet) lostOutputs() []*lostOutput {
+	if !w.lost.loaded {
+		w.lost.outputs, w.lost.loaded = group.All[lostOutput](w.env, []byte(keyspace.LostOutputs)), true
+	}
+	return w.lost.outputs
+}
+
+// noteLost takes a transaction of the wallet's own coins that this state did not make.
+func (w *Wallet) noteLost(id chainhash.Hash, tx *wire.MsgTx) {
+	w.noteLostFunding(tx)
+	if format.Active() < 8 || w.state.Height < w.present()-pushesKept {
+		return
+	}
+	for n, out := range tx.TxOut {
+		o := &lostOutput{At: wire.OutPoint{Hash: id, Index: uint32(n)}, Script: out.PkScript, Amount: ln.Sat(out.Value), Height: w.state.Height, Sweep: w.maySweep(tx)}
+		if w.scripts[string(out.PkScript)] == nil && w.env.Get(o.key()) == nil {
+			w.lost.outputs = append(w.lostOutputs(), o)
+			w.env.Put(o.key(), codec.Marshal(o))
+		}
+	}
+}
+
+// followLost notes which of the fundings a block spends, and forgets the old outputs.
+func (w *Wallet) followLost(b *chain.Block) (changed bool) {
+	w.lost.outputs = slices.DeleteFunc(w.lostOutputs(), func(o *lostOutput) bool {
+		if o.Height < b.Height-pushesKept {
+			w.env.Delete(o.key())
+			changed = true
+			return true
+		}
+		spentAt := o.SpentAt
+		if o.mayFund() && b.Spender(o.At) != nil {
+			spentAt = b.Height
+		} else if spentAt >= b.Height {
+			spentAt = 0
+		}
+		if spentAt != o.SpentAt {
+			o.SpentAt, changed = spentAt, true
+			w.env.Put(o.key(), codec.Marshal(o))
+		}
+		return false
+	})
+	return changed
+}
+
+// awaitsLostChannel reports whether a node that is known to be stale may have funded a channel since its backup, which is still open.
+// A light phone is not shown that spend. It dials its peers, and so hears of such channels from them.
+func (w *Wallet) awaitsLostChannel() bool {
+	open := func(o *lostOutput) bool { return o.mayFund() && o.SpentAt == 0 }
+	return slices.ContainsFunc(w.lostOutputs(), open) && (w.History.Rollbacks > 0 || w.History.Proved != 0) && !chain.IsLight(w.source)
+}
+
+// checkNotRepeated takes a withdrawal whose key is unknown.
+func (w *Wallet) checkNotRepeated(r *op.Withdraw) *op.Error {
+	for _, o := range w.lostOutputs() {
+		if bytes.Equal(o.Script, r.Script) && (r.All && o.Sweep || !r.All && o.Amount == r.Amount) && o.Height >= w.state.Height-repeatsWithin {
+			return op.Errorf(op.OutcomeUnknown, "a state that the node has lost paid %d sat to this address in %v, perhaps under this key; "+
+				"if this is another withdrawal, give it another amount or address", o.Amount, o.At.Hash)
+		}
+	}
+	return nil
+}
+
+// CheckUnfunded is OutcomeUnknown if a lost state has lately funded a channel whose capacity fits.
+func (w *Wallet) CheckUnfunded(fits func(capacity ln.Sat) bool) *op.Error {
+	if err := w.checkCaughtUp(); err != nil {
+		return err
+	}
+	for _, o := range w.lostOutputs() {
+		if o.mayFund() && fits(o.Amount) {
+			return op.Errorf(op.OutcomeUnknown, "a state that the node has lost funded a channel of %d sat in %v, which may be this one", o.Amount, o.At.Hash)
+		}
+	}
+	return nil
+}
