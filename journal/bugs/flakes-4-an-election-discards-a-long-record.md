@@ -28,4 +28,9 @@ And that copying a long frame under its link's lock held up the pulse: copying o
 The test still has to copy 129 MiB many times, for three machines in one process, within 60 s of a real clock. Beside 12 spinners on one core its call took 13 to 55 s, with up to two elections, and one run of the dropped variant missed the limit.
 No test shows that, since it would have to assert a speed.
 
-A record of under 4 MiB, or one on the first link of a detour, gets no keepalives at the follower, and one on a link of under about 0.5 MB a second gets too few. It must still cross within an election's time. `TestOpenBugAShorterRecordOnASlowerLinkCausesAnElection` shows that.
+## Shorter records and slower links
+
+A record of under 4 MiB got no keepalives, and one on a link of under about 0.5 MB a second got too few. Now any message earns one for each 32 KiB once it has been on its way for 100 ms, so a busy, fast link earns none.
+That serves a link of about 55 kB a second. `TestAShorterRecordOnASlowerLinkIsCommitted` shows it. It costs one reading of the clock for each message of over 32 KiB.
+
+A slower link than that should lose its leads. A record on the first link of a detour still earns nothing at the follower, which matters only if most of a group's followers are reached by detours.

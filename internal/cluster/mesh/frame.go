@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"time"
 )
 
 // A frame is a message behind its size, as a uvarint. Numbers past the largest size begin the other kinds.
@@ -22,9 +23,11 @@ const (
 )
 
 const (
-	// A message of over longMessage is given its memory once a sixteenth of it has come, and each stride of it is reported.
+	// A message of over longMessage is given its memory once a sixteenth of it has come.
 	longMessage = 4 << 20
-	stride      = 256 << 10
+	// Each stride of a message is reported, if that is long, or has been on its way for slowMessage. A link that trickles earns too few reports.
+	stride      = 32 << 10
+	slowMessage = 100 * time.Millisecond
 )
 
 // route is how a message travels on a link.
@@ -75,15 +78,16 @@ func readMessage(in *bufio.Reader, size uint64, advance func()) (message []byte,
 	if size > MaxMessage {
 		return nil, fmt.Errorf("a message of %d bytes is too large", size)
 	}
-	if size <= longMessage {
+	if size <= stride {
 		message = make([]byte, size)
 		_, err = io.ReadFull(in, message)
 		return message, err
 	}
+	began := time.Now()
 	for have, total := 0, int(size); have < total; have = len(message) {
 		if have == cap(message) {
 			room := total
-			for room/16 > max(have, stride) {
+			for total > longMessage && room/16 > max(have, longMessage/16) {
 				room /= 16
 			}
 			message = append(make([]byte, 0, room), message...)
@@ -92,7 +96,9 @@ func readMessage(in *bufio.Reader, size uint64, advance func()) (message []byte,
 		if _, err := io.ReadFull(in, message[have:]); err != nil {
 			return nil, err
 		}
-		advance()
+		if total > longMessage || time.Since(began) >= slowMessage {
+			advance()
+		}
 	}
 	return message, nil
 }

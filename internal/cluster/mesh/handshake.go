@@ -14,8 +14,8 @@ import (
 	"time"
 )
 
-// protocol is negotiated by TLS, and keeps out the releases from before rolling upgrades. It and hello must
-// never change again: later releases are told apart by their Formats.
+// protocol is negotiated by TLS, and keeps out the releases from before rolling upgrades. It and the size
+// of hello must never change again: later releases are told apart by their Formats.
 const protocol = "spliced-mesh/4"
 
 var (
@@ -70,13 +70,15 @@ type hello struct {
 	From, To, Machines uint16
 	Purpose            Purpose
 	Formats            Formats
+	// Address is the addressTag of the one that the sender has for itself.
+	Address uint64
 	// This is more than a jumbo frame, so that a path which drops large packets never counts as a link.
-	_ [9_999]byte
+	_ [9_991]byte
 }
 
 // greet returns the Formats that it has told the other machine.
 func (m *Mesh) greet(conn *tls.Conn, to int, p Purpose) (Formats, error) {
-	h := hello{From: uint16(m.Self), To: uint16(to), Machines: uint16(len(m.Machines)), Purpose: p, Formats: *m.formats.Load()}
+	h := hello{From: uint16(m.Self), To: uint16(to), Machines: uint16(len(m.Machines)), Purpose: p, Formats: *m.formats.Load(), Address: m.address.Load()}
 	return h.Formats, explain(binary.Write(conn, binary.BigEndian, h))
 }
 

@@ -31,15 +31,15 @@ type link struct {
 	advanced         atomic.Bool  // see Mesh.Advanced
 	stalled          atomic.Bool  // see Mesh.Stalled
 
-	mu         sync.Mutex
-	up         bool
-	upSince    time.Time
-	onward     []int // the machines that the far end has links to
-	promptly   []int // and those of them that it does not avoid
-	lag        lag
-	queued     []byte
-	wrote      time.Time // when the last write began
-	endInbound context.CancelFunc
+	mu       sync.Mutex
+	up       bool
+	upSince  time.Time
+	onward   []int // the machines that the far end has links to
+	promptly []int // and those of them that it does not avoid
+	lag      lag
+	queued   []byte
+	wrote    time.Time // when the last write began
+	inbound  *inbound
 }
 
 // queue rings under the lock, so that the write which takes the messages can silence the bell.
@@ -66,31 +66,16 @@ func (l *link) take(used []byte) (queued []byte) {
 	return queued
 }
 
-// replaceInbound ends the machine's previous connection to us, which it has given up.
-func (l *link) replaceInbound(end context.CancelFunc) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.endInbound != nil {
-		l.endInbound()
-	}
-	l.endInbound = end
-	l.hungUp.Store(false)
-}
-
-// loseInbound follows the end of a connection from the machine, whose context tells if it was replaced.
-func (l *link) loseInbound(ctx context.Context) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if ctx.Err() == nil {
-		l.hungUp.Store(true)
-	}
-}
-
 // inbound is a connection from the machine. Part of a long message is a sign of life too.
 type inbound struct {
 	*link
-	conn  io.ReadWriter
-	fresh atomic.Bool // bytes have come since the last echo
+	conn io.ReadWriter
+	ctx  context.Context
+	end  context.CancelFunc
+	// address is as in its hello, and lastRead the mesh's age when its last bytes came.
+	address  uint64
+	lastRead atomic.Int64
+	fresh    atomic.Bool // bytes have come since the last echo
 	// alive counts those frames.
 	alive atomic.Uint64
 }
@@ -98,7 +83,7 @@ type inbound struct {
 func (in *inbound) Read(p []byte) (int, error) {
 	n, err := in.conn.Read(p)
 	if n > 0 {
-		in.hear()
+		in.lastRead.Store(in.hear())
 		in.fresh.Store(true)
 	}
 	return n, err
@@ -118,11 +103,12 @@ func (in *inbound) echo(ctx context.Context) {
 	}
 }
 
-func (l *link) hear() {
-	now := int64(time.Since(l.mesh.born))
+func (l *link) hear() (now int64) {
+	now = int64(time.Since(l.mesh.born))
 	if time.Duration(now-l.heard.Swap(now)) >= Stall {
 		l.stalled.Store(true)
 	}
+	return now
 }
 
 func (l *link) isUp() bool {

@@ -74,6 +74,7 @@ type Mesh struct {
 	allowance *rate.Limiter
 	serveSide sync.Map // Purpose to func(net.Conn)
 	formats   atomic.Pointer[Formats]
+	address   atomic.Uint64 // as in hello
 }
 
 // Start begins to accept and to dial.
@@ -98,6 +99,7 @@ func (m *Mesh) Relist(addrs []string) {
 	m.listed.Store(max(m.listed.Load(), int32(len(addrs))))
 	for machine, addr := range addrs {
 		if machine == m.Self {
+			m.address.Store(addressTag(&addr))
 			continue
 		}
 		if l := m.link(machine); l.addr.Swap(&addr) == nil && m.ctx.Err() == nil {
@@ -163,7 +165,7 @@ func (m *Mesh) Stalled(from int) bool {
 	return m.link(from).stalled.Swap(false) || m.Silence(from) >= Stall
 }
 
-// Advanced reports whether a long message from a machine has come a stride further since the last call. All else from it waits behind that.
+// Advanced reports whether a long or slow message from a machine has come a stride further since the last call. All else from it waits behind that.
 func (m *Mesh) Advanced(from int) bool { return m.link(from).advanced.Swap(false) }
 
 // Close ends all links. Receive is not called after it returns.
@@ -213,6 +215,9 @@ func (m *Mesh) serve(raw net.Conn, handshakes <-chan struct{}) {
 	greeting, err := m.greeted(conn)
 	slow.Stop()
 	<-handshakes
+	if err == nil && m.link(int(greeting.From)).hasRival(greeting.Address) {
+		err = errRival
+	}
 	if err != nil {
 		if m.ctx.Err() == nil {
 			m.refusals.Do(func() { m.Log.Warn("refused a cluster link", "from", raw.RemoteAddr(), "error", err) })
@@ -227,8 +232,9 @@ func (m *Mesh) serve(raw net.Conn, handshakes <-chan struct{}) {
 	}
 	from := int(greeting.From)
 	l := m.link(from)
-	l.replaceInbound(cancel)
-	in := &inbound{link: l, conn: conn}
+	in := &inbound{link: l, conn: conn, ctx: ctx, end: cancel, address: greeting.Address}
+	in.lastRead.Store(int64(time.Since(m.born)))
+	l.replaceInbound(in)
 	m.running.Go(func() { in.echo(ctx) })
 	advance := func(r route) {
 		l.advanced.Store(true)

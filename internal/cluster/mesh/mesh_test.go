@@ -81,6 +81,23 @@ func TestMessagesArriveWholeAndInOrder(t *testing.T) {
 	}
 }
 
+func TestACopyAtAnotherAddressIsHeardOnlyWhileItsOriginalIsNot(t *testing.T) {
+	m := pair(t)
+	heard := func() bool {
+		config, err := newTLS(m[1].Secret)
+		require.NoError(t, err)
+		conn, err := tls.Dial("tcp", m[0].Machines[0], config)
+		require.NoError(t, err)
+		defer conn.Close()
+		require.NoError(t, binary.Write(conn, binary.BigEndian, hello{From: 1, To: 0, Machines: 2, Address: addressTag(new("elsewhere:1"))}))
+		_, err = conn.Read(make([]byte, 1))
+		return err == nil
+	}
+	require.False(t, heard())
+	m[1].Close()
+	require.Eventually(t, heard, time.Minute, 10*time.Millisecond, "the machine may have moved")
+}
+
 func TestOnlyTheRightMachineIsHeard(t *testing.T) {
 	m := pair(t)
 	for name, c := range map[string]struct {

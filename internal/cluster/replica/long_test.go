@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/cluster/replica"
-	"harborlane.example/spliced/internal/lab/openbugs"
 )
 
 // narrow carries about so many bytes a second.
@@ -39,19 +38,10 @@ func TestARecordThatTakesLongerToSendThanAnElectionIsCommitted(t *testing.T) {
 	call(t, c.hosts[leader], shard(0), &put{[]byte("key"), make([]byte, 6<<20)})
 }
 
-// The record takes 7 s to cross. A slow host only makes an election likelier.
-func TestOpenBugAShorterRecordOnASlowerLinkCausesAnElection(t *testing.T) {
+// The record takes 7 s to cross, and an election would discard it every time.
+func TestAShorterRecordOnASlowerLinkIsCommitted(t *testing.T) {
 	t.Parallel()
-	c := onNarrowLinks(t, 5e5)
-	before := c.settled(0)[0]
-	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
-	defer cancel()
-	go func() { _, _ = c.hosts[before.Leader].Call(ctx, shard(0), &put{[]byte("key"), make([]byte, 3500<<10)}) }()
-	elected := false
-	for ; !elected && ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
-		for _, h := range c.hosts {
-			elected = elected || h.Status()[0].Term > before.Term
-		}
-	}
-	openbugs.Expect(t, "flakes-4", !elected, "a record on its way causes no election")
+	c := onNarrowLinks(t, 2e5)
+	leader := c.settled(0)[0].Leader
+	call(t, c.hosts[leader], shard(0), &put{[]byte("key"), make([]byte, 1400<<10)})
 }

@@ -47,20 +47,35 @@ type host struct {
 	tenant *tenant
 	// queue has the events for the shard's next Step.
 	queue []any
+	// founding says that this leader has yet to tell the control group that a vacant group runs, and firstRecord what it waits for.
+	founding    bool
+	firstRecord uint64
 }
 
 // resume takes up the group's work, once it knows its slots.
 func (h *host) resume() {
 	h.react()
-	if h.Vacant {
-		h.box.Send(group.Control, &founded{Used: h.used()})
-	}
+	h.founding = h.Vacant
 	if h.idle() {
 		h.box.BlankStubs()
 		h.remind()
 	} else {
 		h.startTenant()
 	}
+}
+
+// reportFounded waits until every founder has stored something, since no empty disk may found the group after that word.
+// If a second then lost its disk, the group would have to wait for the operator. It returns when it is next due, or the zero time.
+func (h *host) reportFounded() (wake time.Time) {
+	if !h.founding {
+		return wake
+	}
+	if !h.used() && !h.flushedEverywhere(&h.firstRecord) {
+		return h.env.Now().Add(replicasEvery)
+	}
+	h.founding = false
+	h.box.Send(group.Control, &founded{Used: h.used()})
+	return wake
 }
 
 // idle reports whether the group must run no shard. The target of a merge waits for its own last letters to the
@@ -233,7 +248,7 @@ func (h *host) readHistory(call *group.Call) bool {
 
 // advance does the work of moves, after the shard's own.
 func (h *host) advance() (wake time.Time) {
-	wake = h.source.advance()
+	wake = group.Sooner(h.reportFounded(), h.source.advance())
 	wake = group.Sooner(wake, h.target.advance())
 	if h.dirty {
 		h.react()

@@ -283,6 +283,21 @@ func TestSlotsAreNotHandedOverUntilEveryReplicaOfTheTargetHasTheirRows(t *testin
 	}
 }
 
+// Until the control group has heard from a new group, a member that has lost its disk may found it again.
+func TestAGroupIsFoundingUntilEveryMemberHasStoredSomething(t *testing.T) {
+	h := newHub(1, 3)
+	h.control().Call(split())
+	for len(h.groups) <= int(fresh) {
+		require.True(t, h.world.Turn())
+	}
+	h.groups[fresh].Lagging = true
+	h.groups[fresh].Crash() // It has taken its first Step already.
+	h.world.Advance(5 * time.Second)
+	require.True(t, h.plan().Groups[0].Founding)
+	h.groups[fresh].Lagging = false
+	require.Equal(t, move.Done, h.settled(t).Find(moveID).Phase)
+}
+
 // owned counts a group's actors.
 func (h *hub) owned(by group.Index) (count int) {
 	for _, owner := range h.owners {

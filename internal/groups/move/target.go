@@ -95,15 +95,20 @@ func (t target) advance() (wake time.Time) {
 // replicasEvery is how often a target looks whether its replicas have caught up.
 const replicasEvery = 100 * time.Millisecond
 
+// flushedEverywhere reports whether every replica has a record. If that is zero, it becomes the one that this Step writes.
+func (m *member) flushedEverywhere(record *uint64) bool {
+	next, everywhere := m.env.Replication()
+	if *record == 0 {
+		*record, m.dirty = next, true
+	}
+	return everywhere >= *record
+}
+
 // awaitReplicas confirms a complete copy. A majority is not enough for that: the source will delete its rows, and an override
 // that went on from a replica without them would lose whole channels, not just their last records. The source serves meanwhile.
 func (t target) awaitReplicas() (wake time.Time) {
 	in := t.In
-	next, everywhere := t.env.Replication()
-	if in.record == 0 {
-		in.record, t.dirty = next, true
-	}
-	if everywhere < in.record {
+	if !t.flushedEverywhere(&in.record) {
 		return t.env.Now().Add(replicasEvery)
 	}
 	in.Replicating, t.dirty = false, true
