@@ -20,4 +20,8 @@ A true backup has a gap there, so it is still stale. No date outweighs a positio
 
 **Wrong turns.** The first fix kept only the last date of service. The model that attacked it tried a backup out under another `state_dir`, after which it passed for a move, and paid twice (disks-2). The first fix also took 0.3.0's date only from files that had never been copied. On the real programs fringe-2 still showed, since going back means putting a copy back.
 
-**What remains.** A rehearsal that ran after the real node's last stop looks just like a later run of the node, and its mark must be deleted. A directory that 0.4.0 last ran on has no date until it has served once.
+**What a property test found.** `TestOnlyTheDirectoriesThatHaveFallenBehindAreStale` plays random backups, moves, rehearsals, trials, looks, mistaken starts and empty mounts on three hosts. The current directory must never be stale,
+and every backup must be stale on each host that has served since. It failed 4 seeds of 200, for one cause: a cluster's copy that matched the mark carried on its original's lineage. A rehearsal on the hub's last host then made the hub stale when it moved back,
+and the rehearsed directory claimed the time since its backup as service, and so passed elsewhere. Every copy now begins a lineage, as a single machine's did. `TestARehearsalOnAMatchingMarkIsNoRunOfTheHub` pins both.
+
+**What remains.** A rehearsal that ran after the real node's last stop looks just like a later run of the node, and its mark must be deleted (`TestOpenBugARehearsalAfterTheLastRunMakesAMoveLookStale`). A directory that 0.4.0 last ran on has no date until it has served once.

@@ -176,7 +176,8 @@ func (m *Mark) reconcile(cfg Config, h *history, end wal.Position, outlasted boo
 	}
 	// A run that leaves no mark could otherwise carry an old copy of the lineage past the mark of the true one.
 	unwitnessed := h.Marked && m.file == nil
-	if found != unremarkable || h.Lineage == 0 || unwitnessed || cfg.Lazy && h.Imprint != dir.Imprint() {
+	// A copy that carried on its original's lineage would seem to be that one's later runs.
+	if found != unremarkable || h.Lineage == 0 || unwitnessed || h.Imprint != dir.Imprint() {
 		h.Imprint = dir.Imprint()
 		h.branch(cfg.Random()|1, end, m.last.point)
 		if err := dir.Save(historyFile, h); err != nil {

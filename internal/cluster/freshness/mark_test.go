@@ -25,11 +25,15 @@ type process struct {
 }
 
 func start(t *testing.T, data, state vfs.FS, adjust ...func(*freshness.Config)) *process {
+	return startAt(t, data, "/data", state, adjust...)
+}
+
+func startAt(t *testing.T, data vfs.FS, path string, state vfs.FS, adjust ...func(*freshness.Config)) *process {
 	cfg := freshness.Config{Files: state, Path: "/state/mark", Random: rand.Uint64, Log: slog.New(slog.DiscardHandler)}
 	for _, f := range adjust {
 		f(&cfg)
 	}
-	dir, err := store.Claim(data, "/data", store.Label{Machines: 1})
+	dir, err := store.Claim(data, path, store.Label{Machines: 1})
 	require.NoError(t, err)
 	p := &process{t: t, dir: dir}
 	p.log, err = wal.OpenAfter(data, dir.Log, 200, func([]byte) error { return nil }, func(end wal.Position) (err error) {

@@ -1,0 +1,207 @@
+package freshness_test
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/cluster/freshness"
+	"harborlane.example/spliced/internal/lab/openbugs"
+)
+
+var seeds = flag.Uint64("seeds", 12, "how many random histories to play")
+
+// estate is some hosts and the copies of one machine's directory. It knows which of them is current. They are real files,
+// since a copy shows by its imprint and a mark has a date.
+type estate struct {
+	t    *testing.T
+	rand *rand.Rand
+	// alone says that the machine is not one of a cluster.
+	alone bool
+	// current is the only directory that has served, and home its host.
+	current string
+	home    int
+	// marks has each host's state directory, and servedAt the last of the runs that was there.
+	marks    [3]string
+	servedAt [3]int
+	runs     int
+	backups  []backup
+	story    []string
+}
+
+type backup struct {
+	path string
+	// runs counts those that it has all the records of.
+	runs int
+}
+
+func newEstate(t *testing.T, seed uint64) *estate {
+	e := &estate{t: t, rand: rand.New(rand.NewPCG(seed, 0)), alone: seed%2 == 0, current: t.TempDir()}
+	for host := range e.marks {
+		e.marks[host] = t.TempDir()
+	}
+	return e
+}
+
+func (e *estate) tell(format string, args ...any) {
+	e.story = append(e.story, fmt.Sprintf(format, args...))
+}
+
+// copyOf keeps the date of a mark.
+func (e *estate) copyOf(folder string) string {
+	to := e.t.TempDir()
+	require.NoError(e.t, os.CopyFS(to, os.DirFS(folder)))
+	if mark, err := os.Stat(filepath.Join(folder, "mark")); err == nil {
+		require.NoError(e.t, os.Chtimes(filepath.Join(to, "mark"), mark.ModTime(), mark.ModTime()))
+	}
+	return to
+}
+
+func (e *estate) start(data, state string, empty bool) *process {
+	tick()
+	return startAt(e.t, vfs.Default, data, vfs.Default, func(cfg *freshness.Config) {
+		cfg.Path, cfg.Alone = filepath.Join(state, "mark"), e.alone
+		cfg.Lazy, cfg.KnownEmpty, cfg.Unused = e.alone || empty, empty, empty
+	})
+}
+
+// engaged starts a directory, and lets it meet a peer.
+func (e *estate) engaged(data, state string) *process {
+	p := e.start(data, state, false)
+	require.NoError(e.t, p.mark.Engage())
+	return p
+}
+
+// serve runs the current directory, and calls meanwhile while it does.
+func (e *estate) serve(meanwhile func()) freshness.Findings {
+	e.tell("serves on host %d", e.home)
+	p := e.engaged(e.current, e.marks[e.home])
+	require.NoError(e.t, p.mark.Accept())
+	meanwhile()
+	tick()
+	p.mark.NoteService()
+	e.runs++
+	e.servedAt[e.home] = e.runs
+	return p.finish()
+}
+
+func (e *estate) backUp() {
+	e.tell("backup %d is taken", len(e.backups))
+	e.backups = append(e.backups, backup{e.copyOf(e.current), e.runs})
+}
+
+func (e *estate) someBackup() (int, backup) {
+	i := e.rand.IntN(len(e.backups))
+	return i, e.backups[i]
+}
+
+func (e *estate) otherHost() int { return (e.home + 1 + e.rand.IntN(len(e.marks)-1)) % len(e.marks) }
+
+// rehearse restores a backup in full. The directory that this leaves may be restored in its turn.
+func (e *estate) rehearse(host int) {
+	i, b := e.someBackup()
+	e.tell("backup %d is rehearsed on host %d, and becomes backup %d", i, host, len(e.backups))
+	b.path = e.copyOf(b.path)
+	p := e.engaged(b.path, e.marks[host])
+	require.NoError(e.t, p.mark.Accept())
+	p.mark.NoteService()
+	p.finish()
+	e.backups = append(e.backups, b)
+}
+
+// act does one of the things that the manual allows, and then has the current directory serve.
+func (e *estate) act() freshness.Findings {
+	meanwhile, host := func() {}, e.rand.IntN(len(e.marks))
+	switch i, b := e.someBackup(); e.rand.IntN(6) {
+	case 0:
+		e.backUp()
+	case 1:
+		e.current, e.home = e.copyOf(e.current), e.otherHost()
+		e.tell("moves to host %d", e.home)
+	case 2:
+		meanwhile = func() { e.rehearse(e.otherHost()) }
+	case 3:
+		if b.runs < e.servedAt[e.home] {
+			e.tell("backup %d is started at home by mistake", i)
+			e.engaged(e.copyOf(b.path), e.marks[e.home]).finish()
+		}
+	case 4:
+		e.tell("a copy is tried with a state directory of its own")
+		e.engaged(e.copyOf(e.current), e.t.TempDir()).finish()
+	case 5:
+		if e.alone {
+			e.tell("a copy is looked at on host %d", host)
+			e.start(e.copyOf(e.current), e.marks[host], false).finish()
+		} else {
+			e.tell("an empty mount waits on host %d", host)
+			e.start(e.t.TempDir(), e.marks[host], true).finish()
+		}
+	}
+	return e.serve(meanwhile)
+}
+
+// checkRestores tries a backup on a copy of each host that has served since. 0.4.0 noticed all of those.
+func (e *estate) checkRestores() {
+	i, b := e.someBackup()
+	for host, state := range e.marks {
+		if e.servedAt[host] > b.runs {
+			found := e.start(e.copyOf(b.path), e.copyOf(state), false).finish()
+			require.NotZero(e.t, found.Stale, "backup %d passes on host %d after %q", i, host, e.story)
+		}
+	}
+}
+
+func TestOnlyTheDirectoriesThatHaveFallenBehindAreStale(t *testing.T) {
+	t.Parallel()
+	for seed := range *seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			e := newEstate(t, seed)
+			e.serve(func() {})
+			e.backUp()
+			for range 14 {
+				require.Zero(t, e.act().Stale, "the current directory is stale after %q", e.story)
+				e.checkRestores()
+			}
+		})
+	}
+}
+
+func TestARehearsalOnAMatchingMarkIsNoRunOfTheHub(t *testing.T) {
+	e := newEstate(t, 1)
+	move := func(host int) { e.current, e.home = e.copyOf(e.current), host }
+	e.serve(func() {})
+	e.backUp()
+	move(1)
+	e.serve(func() {})
+	move(2)
+	e.serve(func() { e.rehearse(0) })
+	require.NotZero(t, e.start(e.backups[1].path, e.marks[1], false).finish().Stale)
+	move(0)
+	require.Zero(t, e.serve(func() {}).Stale)
+}
+
+// The host has the same mark as if the node had been restored there and had served.
+func TestOpenBugARehearsalAfterTheLastRunMakesAMoveLookStale(t *testing.T) {
+	e := newEstate(t, 0)
+	e.serve(func() {})
+	e.backUp()
+	e.serve(func() {})
+	e.rehearse(1)
+	e.current, e.home = e.copyOf(e.current), 1
+	openbugs.Expect(t, "backups-5", e.serve(func() {}).Stale == 0, "the only directory that has served is not stale")
+}
+
+func TestOpenBugARunThatCannotWriteItsMarkIsMissedByIt(t *testing.T) {
+	h := newHost()
+	h.run(t)
+	backup := durable(h.data)
+	start(t, h.data, vfs.NewCrashableMem(), func(cfg *freshness.Config) { cfg.Path = "" }).finish()
+	openbugs.Expect(t, "unlisted-19", host{backup, h.state}.run(t).Stale != 0, "a backup is stale on a host that has run on since")
+}
