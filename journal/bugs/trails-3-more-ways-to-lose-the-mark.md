@@ -17,4 +17,10 @@ With trails-3, a disk that is put back in that window is doubted in the groups t
 **Not mended: trails-4 and trails-5.** Both are waits beside a dead machine that the fix of replicas-6 brought. A survivor that was alone for 8 s has seen the same packets as one that an override passed over,
 and the machine that returns has the same disk as in suspects-3. Going on, even as after an override, would deny confirmed payments there. A survivor on 0.4.0 cannot say whether it was alone, so it vouches for no empty disk.
 
-**Not mended: trails-8.** An override on one machine still stores its leap once a second machine has reported, though that one may stay out. The channels are then suspect until their peers connect.
+`TestOpenBugASurvivorThatWasAloneVouchesForNobody` has both waits.
+
+A second look tried to have the empty disk's host vouch, by noting each override in its freshness mark. That fails in one history: the machine is replaced on another host, overridden there with the third, and later started on its first host again.
+The two running machines then have the very bytes that they have in the harmless scene, and only the silent one differs. So no rule can go on in one and wait in the other. Four replicas need no such word.
+
+**trails-8.** An override on one machine stored its leap once a second machine had reported, though that one stayed out, and the channels were suspect when the third came back. A report now says that its sender is overridden,
+and in a group of three an override waits until a majority is that, or is in Raft. `TestAnOverrideThatTheSecondMachineLacksLeavesNoTrace` shows it. The field needs format 8, and the group could not have served in that wait.

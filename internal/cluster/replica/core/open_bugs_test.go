@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"harborlane.example/spliced/internal/lab/openbugs"
 )
 
@@ -43,6 +45,39 @@ func TestOpenBugTwoIntactDisksWaitForAThirdMachine(t *testing.T) {
 			w.run(time.Second, nil)
 			scene(w)
 			openbugs.Expect(t, "known-21", w.reads(0, time.Minute), "a group with two running machines answers", w.machines[0].status().Reason)
+		})
+	}
+}
+
+// In each scene machine 2 is dead, no override is given, and every confirmed record is on a running machine.
+func TestOpenBugASurvivorThatWasAloneVouchesForNobody(t *testing.T) {
+	for _, scene := range []struct {
+		bug, name string
+		play      func(*world)
+	}{
+		{"trails-4", "an empty disk comes after a minute", func(w *world) {
+			w.machines[2].crash()
+			w.sideline(2)
+			w.machines[1].crash()
+			w.run(time.Minute, nil)
+			w.machines[1].restartEmpty()
+		}},
+		{"trails-5", "an intact disk comes after a minute, with no sideline", func(w *world) {
+			m := w.machines[1]
+			m.memory = vfs.NewMem()
+			m.restartOn(m.copyDisk())
+			w.run(5*time.Second, nil)
+			w.machines[2].crash()
+			m.crash()
+			w.run(time.Minute, nil)
+			m.start()
+		}},
+	} {
+		t.Run(scene.name, func(t *testing.T) {
+			w := running(t, 1, 1)
+			w.put(0)
+			scene.play(w)
+			openbugs.Expect(t, scene.bug, w.reads(0, time.Minute), "a group with two running machines answers", w.machines[1].status().Reason)
 		})
 	}
 }

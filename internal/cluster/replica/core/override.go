@@ -10,6 +10,7 @@ import (
 
 	"harborlane.example/spliced/internal/cluster/store"
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/groups/keyspace"
 )
 
@@ -174,8 +175,24 @@ func (s *raftGroup) hindrance() string {
 	case !s.membership.majority(func(machine int) bool { return !slices.Contains(silent, machine) }):
 		// The new era would be stored for nothing, and would spread to sound disks that came back.
 		return fmt.Sprintf("an override needs a majority; start more of machines %v, on empty disks if theirs are lost", silent)
+	case len(s.holdouts(silent)) > 0:
+		return fmt.Sprintf("an override needs a majority; override on machines %v too", s.holdouts(silent))
 	}
 	return ""
+}
+
+func reportsOverrides() bool { return format.Active() >= 8 }
+
+// holdouts lists the voters that would go on waiting for a silent one, and so leave this replica alone in its new era.
+// In a larger group they might join behind a fence.
+func (s *raftGroup) holdouts(silent []int) []int {
+	m := s.membership
+	needed := slices.ContainsFunc(silent, func(machine int) bool { return machine != m.Sidelined() })
+	willing := func(r *report) bool { return r.Joined || r.Overridden }
+	if !needed || !reportsOverrides() || m.Voters.Len() > MinReplicas || m.majority(s.polling.whose(willing)) {
+		return nil
+	}
+	return s.votersWhose(func(r *report) bool { return !willing(r) })
 }
 
 // A fork is the last entry of an era that the group went on from. The next era's first entry stores it, since a

@@ -60,6 +60,8 @@ type report struct {
 	Vouches bool   `cbor:"16,keyasint"`
 	// Fence is that of the question, which the sender has obeyed.
 	Fence uint64 `cbor:"18,keyasint,omitzero"`
+	// Overridden says that the operator has let the sender go on, and that it has yet to.
+	Overridden bool `cbor:"19,keyasint,omitzero"`
 }
 
 type polling struct {
@@ -160,6 +162,7 @@ func (s *raftGroup) report(nonce uint64) *report {
 		Copied: s.core.Copied && !s.fresh(), Stale: s.core.Stale && !s.caughtUp && !s.fresh(),
 		Floor: s.floor, Joined: s.trusted, Led: s.leader != Nobody, Settled: s.settled(), Condition: s.core.fitness.condition(),
 		Retiring: s.retiring, Heard: s.heard(), DoubtsSideline: s.doubtsSideline(), Lineage: s.core.lineage(),
+		Overridden: s.override != nil && reportsOverrides(),
 	}
 }
 

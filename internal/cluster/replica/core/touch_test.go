@@ -135,6 +135,21 @@ func TestAnOverrideWithoutAMajorityLeavesNoTrace(t *testing.T) {
 	require.Zero(t, w.groups[0].overrides)
 }
 
+func TestAnOverrideThatTheSecondMachineLacksLeavesNoTrace(t *testing.T) {
+	w := running(t, 1, 1)
+	for _, m := range w.machines {
+		m.crash()
+	}
+	w.machines[0].start()
+	w.machines[1].start()
+	w.run(2*core.SidelineAfter, nil)
+	require.True(t, w.machines[0].life.core.Override(w.groups[0].id))
+	require.False(t, w.reads(0, time.Minute))
+	w.machines[2].start()
+	require.True(t, w.reads(0, 10*time.Second))
+	require.Zero(t, w.groups[0].overrides)
+}
+
 func TestTwoEmptyDisksWaitBesideAMachineThatAnOverridePassedOver(t *testing.T) {
 	w := running(t, 1, 1)
 	w.isolate(2)
