@@ -46,11 +46,13 @@ func newLaggard(t *testing.T) *laggard {
 
 func TestALongStepCostsNoElection(t *testing.T) {
 	t.Parallel()
-	l := newLaggard(t)
-	stalled, before := watchForStalls(t), l.starts.Load()
-	l.delay.Store(new(func() { time.Sleep(longerThanAnElection) }))
-	l.fill(0, 1, 2)
-	requireUnlessStalled(t, stalled.Load(), l.starts.Load() == before, "the leader stays")
+	requireInACalmRun(t, "the leader stays", func(t *testing.T) (bool, bool) {
+		l := newLaggard(t)
+		stalled, before := watchForStalls(t), l.starts.Load()
+		l.delay.Store(new(func() { time.Sleep(longerThanAnElection) }))
+		l.fill(0, 1, 2)
+		return l.starts.Load() == before, stalled.Load()
+	})
 }
 
 func TestAHungWorkerLosesItsLead(t *testing.T) {

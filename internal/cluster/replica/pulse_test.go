@@ -16,6 +16,10 @@ func (l *listener) Relist() { l.relist() }
 
 func TestOnlyAMachineThatLosesBothHeirsAtOnceIsCutOff(t *testing.T) {
 	t.Parallel()
+	requireInACalmRun(t, "it notices, and the others do not", cutOneOff)
+}
+
+func cutOneOff(t *testing.T) (alone, hostStalled bool) {
 	c := newCluster(t, 3, 1, nil)
 	c.allSettled()
 	hosts := slices.Clone(c.hosts)
@@ -35,9 +39,9 @@ func TestOnlyAMachineThatLosesBothHeirsAtOnceIsCutOff(t *testing.T) {
 	c.cut.Store(&c.configs[0].Machines[0])
 	eventually(t, "it notices, or gives up the links", func() bool { return noticed.Load() || !c.hosts[0].Linked(1) && !c.hosts[0].Linked(2) })
 	eventually(t, "the others suspect it", func() bool { return c.hosts[1].Suspect(0) })
-	alone := noticed.Load() && !cutOff(1)
+	alone = noticed.Load() && !cutOff(1)
 
 	c.cut.Store(nil)
 	eventually(t, "it is heard again", func() bool { return !cutOff(0) && !c.hosts[1].Suspect(0) })
-	requireUnlessStalled(t, stalled.Load(), alone, "it notices, and the others do not")
+	return alone, stalled.Load()
 }

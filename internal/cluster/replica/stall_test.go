@@ -26,11 +26,17 @@ func watchForStalls(t *testing.T) *atomic.Bool {
 	return stalled
 }
 
-// requireUnlessStalled ends the test if something has not held. After a stall that proves nothing, so the test is skipped.
-func requireUnlessStalled(t *testing.T, stalled, held bool, what string) {
+// requireInACalmRun plays a scene whose outcome a stall can change. It fails at the first run that does not hold although the host was calm,
+// and also if none holds. So a busy host hides no fault that shows every time.
+func requireInACalmRun(t *testing.T, what string, scene func(t *testing.T) (held, stalled bool)) {
 	t.Helper()
-	if !held && stalled {
-		t.Skip("the host stalled, so this run cannot show that", what)
+	const runs = 20
+	for range runs {
+		var held, stalled bool
+		if !t.Run("run", func(t *testing.T) { held, stalled = scene(t) }) || held {
+			return
+		}
+		require.True(t, stalled, "the host was calm, and it is not so that %s", what)
 	}
-	require.True(t, held, what)
+	require.Failf(t, what, "it has held in none of %d runs", runs)
 }

@@ -36,38 +36,41 @@ func TestASlowMachineSaysSoAndGivesUpItsLeads(t *testing.T) {
 	} {
 		t.Run(string(part), func(t *testing.T) {
 			t.Parallel()
-			var slowDown func()
-			c := newCluster(t, 3, 6, func(cfg *replica.Config) {
-				if cfg.Self == 0 { // which would otherwise be the adviser
-					slowDown = prepare(cfg)
-				}
-			})
-			c.allSettled()
-			// A machine that is slow from its start may lose every election, and have nothing to give up.
-			stalled := watchForStalls(t)
-			var elected int64
-			elections := func() int64 { return c.hosts[1].Meter().Elections.Load() + c.hosts[2].Meter().Elections.Load() }
-			eventually(t, "it leads", func() bool {
-				elected = elections()
-				return c.leads(0, 1) > 0
-			})
-			slowDown()
-			eventually(t, "the others say why, and have its leads", func() bool {
-				c.fill(1, 0, 8)
-				return c.hosts[2].Verdict(0).Slow == part && c.leads(0, 1) == 0
-			})
-			require.Contains(t, c.hosts[2].Verdict(0).Why, "on the others")
-			handedOver := c.hosts[0].Meter().SlowHandovers.Load() > 0
-			require.True(t, handedOver || elections() > elected, "it hands its leads over, or is voted out")
-			defer requireUnlessStalled(t, stalled.Load(), handedOver, "it hands its leads over") // after the checks that no stall excuses
-			require.Zero(t, c.hosts[1].Meter().SlowHandovers.Load()+c.hosts[2].Meter().SlowHandovers.Load())
-			for _, g := range c.settled(1) {
-				eventually(t, "peers would try it last", func() bool {
-					heirs, _ := c.hosts[g.Leader].Heirs(g.ID)
-					return heirs[1] == 0
+			requireInACalmRun(t, "it hands its leads over", func(t *testing.T) (bool, bool) {
+				var slowDown func()
+				c := newCluster(t, 3, 6, func(cfg *replica.Config) {
+					if cfg.Self == 0 { // which would otherwise be the adviser
+						slowDown = prepare(cfg)
+					}
 				})
-			}
-			c.check(1, 8)
+				c.allSettled()
+				// A machine that is slow from its start may lose every election, and have nothing to give up.
+				stalled := watchForStalls(t)
+				var elected int64
+				elections := func() int64 { return c.hosts[1].Meter().Elections.Load() + c.hosts[2].Meter().Elections.Load() }
+				eventually(t, "it leads", func() bool {
+					elected = elections()
+					return c.leads(0, 1) > 0
+				})
+				slowDown()
+				eventually(t, "the others say why, and have its leads", func() bool {
+					c.fill(1, 0, 8)
+					return c.hosts[2].Verdict(0).Slow == part && c.leads(0, 1) == 0
+				})
+				require.Contains(t, c.hosts[2].Verdict(0).Why, "on the others")
+				handedOver := c.hosts[0].Meter().SlowHandovers.Load() > 0
+				require.True(t, handedOver || elections() > elected, "it hands its leads over, or is voted out")
+				hostStalled := stalled.Load()
+				require.Zero(t, c.hosts[1].Meter().SlowHandovers.Load()+c.hosts[2].Meter().SlowHandovers.Load())
+				for _, g := range c.settled(1) {
+					eventually(t, "peers would try it last", func() bool {
+						heirs, _ := c.hosts[g.Leader].Heirs(g.ID)
+						return heirs[1] == 0
+					})
+				}
+				c.check(1, 8)
+				return handedOver, hostStalled
+			})
 		})
 		t.Run(string(part)+" from its start", func(t *testing.T) {
 			t.Parallel()
