@@ -5,7 +5,10 @@
 // It has no I/O, and knows nothing of channels but the values that it is given. docs/recovery.md is the manual.
 package recovery
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+)
 
 // Freshness is how far some stored state can be trusted. A greater value is worse.
 type Freshness uint8
@@ -40,4 +43,6 @@ type Disk struct {
 	Process uint64
 	// Began is when that process did.
 	Began time.Time
+	// Watched, which that process's shards share, counts the blocks that have been found since.
+	Watched *atomic.Int32
 }

@@ -9,4 +9,4 @@ Found by the model that attacked the fix of manual-1.
 | disks-4 | A second restore of a host halted nothing, since its proof passed for a late one of the first | A channel stores that its peer agreed after the first | `TestAProofAgainstAStateThatWasAgreedSinceHaltsAgain` |
 | disks-5 | A proof from before `cluster finalize`, or under 0.4.0, was dropped | Each shard looks for such channels once it runs on format 8 | Only its script |
 
-**What remains.** The peer of disks-1 can still make a lone hub's older open invoices unknown, as in 0.4.0. A proof whose channel has finished closing before the upgrade is finalized halts nothing.
+**What remains.** The peer of disks-1 can still make a lone hub's older open invoices unknown, as in 0.4.0 (`TestOpenBugACloseThatAPeerCouldForgeMakesOpenInvoicesUnknown`). The node has the same records after a real restore, where a paid invoice must not read as open. A proof whose channel has finished closing before the upgrade is finalized halts nothing.

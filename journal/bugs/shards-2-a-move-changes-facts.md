@@ -21,4 +21,4 @@ Found by the models that tested shards, traced the roots, tested suspected losse
 
 **What was rejected.** Capping a restore's date by the clock alone: one start with a slow clock would then let an invoice be paid twice. Changing the date itself, which is part of every channel's epoch.
 
-**What remains.** A channel whose peer has not been back since the start still counts its 144 blocks from the last move.
+**The rest of shards-5.** A channel whose peer had not been back since the start still counted its 144 blocks from the last move. A lone hub's shards now share that count in memory (`TestAMoveOnALoneHubLengthensNoWaitForAPeer`).

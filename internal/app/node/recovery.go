@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"harborlane.example/spliced/internal/groups/group"
@@ -65,7 +66,7 @@ func (n *Node) sumRecovery(ctx context.Context, request any) (*op.Recovery, erro
 func (n *Node) shardsDisk() recovery.Disk {
 	disk := n.cfg.Host.Disk()
 	if disk.Alone && n.cfg.Coordinator {
-		disk.Process, disk.Began = rand.Uint64()|1, time.Now()
+		disk.Process, disk.Began, disk.Watched = rand.Uint64()|1, time.Now(), new(atomic.Int32)
 	}
 	return disk
 }

@@ -11,6 +11,7 @@ import (
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/recovery"
 )
 
 // A hub of one machine doubts its disk whenever its process starts. A move starts a shard too, but can have lost nothing.
@@ -56,6 +57,26 @@ func TestAMoveOnALoneHubKeepsAPeersConfirmation(t *testing.T) {
 	hub.Move(hub.SlotsOf(b.Node))
 	hub.Call(&op.Close{Channel: b.Far.Alias, Force: true})
 	w.Mine(3)
+	rig.Equal(w, "the spends of the funding", len(w.Chain.Spenders(b.Far.View().Funding)), 1)
+}
+
+func TestAMoveOnALoneHubLengthensNoWaitForAPeer(t *testing.T) {
+	t.Parallel()
+	w, hub, _, b := apartOn(t, rig.Options{Shards: 2, Alone: true})
+	b.Stop()
+	hub.Crash()
+	pass := func(blocks int) {
+		for range blocks {
+			w.Advance(2 * time.Second)
+			w.Mine(1)
+		}
+	}
+	pass(recovery.Patience - 10)
+	hub.Move(hub.SlotsOf(b.Node))
+	hub.Call(&op.Close{Channel: b.Far.Alias, Force: true})
+	pass(5)
+	rig.Equal(w, "the spends of the funding before the wait has ended", len(w.Chain.Spenders(b.Far.View().Funding)), 0)
+	pass(10)
 	rig.Equal(w, "the spends of the funding", len(w.Chain.Spenders(b.Far.View().Funding)), 1)
 }
 

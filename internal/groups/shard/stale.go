@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/groups/shard/service"
@@ -23,6 +24,22 @@ func (s staleChannels) start(r *service.Registry, forgetful func() bool) {
 		return answer
 	})
 	service.Answer(r, s.recover)
+	s.shareWatched(r)
+}
+
+// shareWatched keeps a move, which starts a shard anew, from lengthening a channel's wait for its peer.
+func (s staleChannels) shareWatched(r *service.Registry) {
+	watched := s.Disk.Watched
+	if watched == nil {
+		return
+	}
+	s.shared.Watched = watched.Load()
+	r.OnBlock(func(*chain.Block) (stored bool) {
+		for was := watched.Load(); was < s.shared.Watched; was = watched.Load() {
+			watched.CompareAndSwap(was, s.shared.Watched)
+		}
+		return false
+	})
 }
 
 // recover has each of them ask its peer to close.

@@ -1,6 +1,7 @@
 package rig
 
 import (
+	"sync/atomic"
 	"time"
 
 	"harborlane.example/spliced/internal/groups/group"
@@ -17,6 +18,7 @@ type routing struct {
 	slots   *slot.Map
 	plan    *move.Plan
 	began   time.Time
+	watched *atomic.Int32
 	process uint64
 	// calls may yet be sent on to another group.
 	calls []*grouptest.Call
@@ -54,12 +56,12 @@ func (n *Node) addShard() {
 	start := func(env group.Env) group.App {
 		// Any restart stands for that of the whole process.
 		if again || n.routing.process == 0 {
-			n.routing.process, n.routing.began = n.routing.process+1, env.Now()
+			n.routing.process, n.routing.began, n.routing.watched = n.routing.process+1, env.Now(), new(atomic.Int32)
 		}
 		again = true
 		cfg := n.shard
 		if n.Hub && n.Alone {
-			cfg.Disk.Process, cfg.Disk.Began = n.routing.process, n.routing.began
+			cfg.Disk.Process, cfg.Disk.Began, cfg.Disk.Watched = n.routing.process, n.routing.began, n.routing.watched
 		}
 		return shard.Start(cfg)(env)
 	}
