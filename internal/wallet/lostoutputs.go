@@ -93,8 +93,11 @@ func (w *Wallet) awaitsLostChannel() bool {
 	return slices.ContainsFunc(w.lostOutputs(), open) && (w.History.Rollbacks > 0 || w.History.Proved != 0) && !chain.IsLight(w.source)
 }
 
-// checkNotRepeated takes a withdrawal whose key is unknown.
+// checkNotRepeated takes a withdrawal whose key is unknown. A wallet is often restored from its seed only to be emptied, so that is let through.
 func (w *Wallet) checkNotRepeated(r *op.Withdraw) *op.Error {
+	if r.All && w.FromSeed {
+		return nil
+	}
 	for _, o := range w.lostOutputs() {
 		if bytes.Equal(o.Script, r.Script) && (r.All && o.Sweep || !r.All && o.Amount == r.Amount) && o.Height >= w.state.Height-repeatsWithin {
 			return op.Errorf(op.OutcomeUnknown, "a state that the node has lost paid %d sat to this address in %v, perhaps under this key; "+

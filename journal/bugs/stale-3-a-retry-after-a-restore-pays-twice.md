@@ -17,6 +17,8 @@ stale-3 was a known issue of 0.4.0. suspects-18 was found by the model that test
 **Cost.** After a restore, a new request that equals a lost one must differ by a satoshi. A repayment's channel is up to 999 sat larger, and about one in a thousand of the other lost fundings passes for it.
 A lost withdrawal to a P2WSH address keeps the balance `incomplete` for those blocks. Format 8 has a table and two fields for this.
 
+**A wrong turn.** The first version also refused a second withdrawal of `all` by a wallet from its seed, which an older test does. Emptying the wallet is what such a restore is often for.
+
 **What was rejected.**
 
 - A generation in the attempt token. A retry and a new request both begin with `"first"`.
