@@ -161,6 +161,10 @@ func TestMetricsAndPage(t *testing.T) {
 			require.Equal(t, want, status, path)
 		}
 	}
+	for path, want := range map[string]int{"/metrics": 200, "/status": 403, "/funds": 403, "/search": 403} {
+		status, _ := get(hub, path, hub.Text("token", "metrics"))
+		require.Equal(t, want, status, path)
+	}
 }
 
 func TestProbesAndPageWithoutAMajority(t *testing.T) {

@@ -19,8 +19,12 @@ var errPayeesFull = op.Errorf(op.Busy, "the large forwards in flight to stranger
 type payeeStake struct{ sharedStake }
 
 // forwardQuota is what a channel may be forwarded whatever other peers do, so that nobody can jam a customer. It is
-// the money that we have put into the channel, which a thief cannot raise by bringing its own.
+// the money that we have put into the channel, which a thief cannot raise by bringing its own. A closed channel has no
+// customer left to protect, so all that it may lose counts.
 func forwardQuota(c *Channel) ln.Msat {
+	if c.resolver() != nil {
+		return 0
+	}
 	funded := max(0, c.SplicedIn)
 	if c.Opener {
 		funded += c.Opening.Start.Capacity

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -32,6 +33,51 @@ func (m *crowd) payeeStake() ln.Sat {
 	return sum.Sat()
 }
 
+// robByPayees has each of some payees hold a forward, and claim it once its payer is refunded.
+func (m *crowd) robByPayees(count int, amount ln.Sat) (lost ln.Sat) {
+	m.Fund([]*rig.Node{m.customers[0].Node, m.customers[1].Node}, 200_000, 200_000) // for their timeouts
+	var thieves []*rig.End
+	var held []*rig.Payment
+	for i, e := range m.payees(count) {
+		if p := m.hold(m.customers[i%2], e, amount); p != nil {
+			thieves, held = append(thieves, e), append(held, p)
+		}
+	}
+	left := blocksLeft(m.World, m.customers[0])
+	for i, e := range thieves {
+		e.Wire.Cut()
+		e.Mute = true
+		held[i].Settle()
+		m.Chain.Hold(e.View().Funding)
+	}
+	pass(m.World, left+bolt3.ClaimWindow+20)
+	for i, e := range thieves {
+		m.Must(held[i].Failure() != nil, "the payer is refunded")
+		e.Mute = false
+		m.Chain.Release(e.View().Funding)
+	}
+	pass(m.World, 10)
+	for _, e := range thieves {
+		lost += ln.Sat(outcomeOf(m.World, e, amount).claimed) * amount
+	}
+	return lost
+}
+
+func TestWhatPayeesStealWithinTheirQuotasUsesUpTheLimit(t *testing.T) {
+	t.Parallel()
+	m := newCrowd(t, 0, risk.Strangers{PayeeLimit: strangerLimit})
+	rig.Equal(m.World, "the loss", m.robByPayees(2, leastQuota), 2*leastQuota)
+	rig.Equal(m.World, "what counts", m.payeeStake(), 2*leastQuota)
+}
+
+func TestOpenBugPayeesWithManyChannelsStealMoreThanTheLimit(t *testing.T) {
+	t.Parallel()
+	m := newCrowd(t, 0, risk.Strangers{PayeeLimit: strangerLimit})
+	lost := m.robByPayees(6, leastQuota)
+	m.Must(lost <= 6*leastQuota, "each keeps to its quota")
+	openbugs.Expect(t, "unlisted-4", lost <= strangerLimit, "all payees together steal at most risk.payee_limit_sat", lost)
+}
+
 func TestPayeesThatDelayTheirClosesStealNoMoreThanTheLimitAndTheirQuotas(t *testing.T) {
 	t.Parallel()
 	const amount = 600_000
@@ -39,34 +85,10 @@ func TestPayeesThatDelayTheirClosesStealNoMoreThanTheLimitAndTheirQuotas(t *test
 		t.Run(fmt.Sprint("limit ", limit), func(t *testing.T) {
 			t.Parallel()
 			m := newCrowd(t, 0, risk.Strangers{PayeeLimit: limit})
-			m.Fund([]*rig.Node{m.customers[0].Node, m.customers[1].Node}, 200_000, 200_000) // for their timeouts
-			var thieves []*rig.End
-			var held []*rig.Payment
-			for i, e := range m.payees(4) {
-				if p := m.hold(m.customers[i%2], e, amount); p != nil {
-					thieves, held = append(thieves, e), append(held, p)
-				}
-			}
-			left := blocksLeft(m.World, m.customers[0])
-			for i, e := range thieves {
-				e.Wire.Cut()
-				e.Mute = true
-				held[i].Settle()
-				m.Chain.Hold(e.View().Funding)
-			}
-			pass(m.World, left+bolt3.ClaimWindow+20)
-			for i, e := range thieves {
-				m.Must(held[i].Failure() != nil, "the payer is refunded")
-				e.Mute = false
-				m.Chain.Release(e.View().Funding)
-			}
-			pass(m.World, 10)
-			var lost ln.Sat
-			for _, e := range thieves {
-				lost += ln.Sat(outcomeOf(m.World, e, amount).claimed) * (amount - leastQuota)
-			}
-			t.Logf("the hub loses %d sat beyond the quotas", lost)
-			rig.Equal(m.World, "the loss is within the limit", lost <= strangerLimit, limit == strangerLimit)
+			lost := m.robByPayees(4, amount)
+			beyond := lost / amount * (amount - leastQuota)
+			t.Logf("the hub loses %d sat beyond the quotas", beyond)
+			rig.Equal(m.World, "the loss is within the limit", beyond <= strangerLimit, limit == strangerLimit)
 			if limit != strangerLimit {
 				return
 			}

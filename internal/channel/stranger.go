@@ -94,7 +94,7 @@ func (s *sharedStake) set(stake ln.Msat) {
 
 // update follows every change to the channel. It costs nothing where every HTLC has a claim window and fits the quota.
 func (s *strangerStake) update(c *Channel) {
-	if s.windowed.counted > 0 {
+	if s.windowed.counted > 0 || c.resolver() != nil {
 		s.windowed.recount(c)
 	}
 	if s.counted > 0 || !c.Format.HasWindow() {
@@ -124,6 +124,8 @@ func (s *strangerStake) recount(c *Channel, match func(*commitments.HTLC) bool) 
 func mayBeLost(c *Channel, h *commitments.HTLC, match func(*commitments.HTLC) bool) bool {
 	r := c.resolver()
 	switch {
+	case c.Opening.void(): // There is no close to delay.
+		return false
 	case h.Incoming && r == nil:
 		return match(h)
 	case h.Incoming:

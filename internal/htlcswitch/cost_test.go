@@ -43,6 +43,7 @@ func (s *costShard) Put(key, value []byte)                      { s.stored += le
 func (s *costShard) Create(key, value []byte)                   { s.Put(key, value) }
 func (s *costShard) Delete(key []byte)                          { s.Put(key, nil) }
 func (s *costShard) Replication() (_, _ uint64)                 { return 0, 0 }
+func (s *costShard) Overrulings() uint32                        { return 0 }
 func (s *costShard) Rollbacks() uint32                          { return 0 }
 func (s *costShard) Overrides() uint32                          { return 0 }
 func (s *costShard) Height() int32                              { return 1000 }

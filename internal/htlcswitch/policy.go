@@ -17,12 +17,16 @@ import (
 // policy of its own. The check is made once, when the offer first reaches that shard.
 
 // loadPolicies notes a change, if the settings differ from the last leader's.
-func loadPolicies(env group.Env, configured ln.Policy) htlc.Policies {
+func loadPolicies(env group.Env, configured ln.Policy, formerDelta uint16) htlc.Policies {
 	key := []byte(keyspace.Policies)
 	p := load[htlc.Policies](env, key)
 	switch {
 	case p == nil:
 		p = &htlc.Policies{Current: configured}
+		if formerDelta != 0 {
+			p.Current.ExpiryDelta = formerDelta
+			p.Change(configured, env.Now())
+		}
 	case p.Current == configured:
 		return *p
 	default:

@@ -104,6 +104,8 @@ type Config struct {
 	Slots  *slot.Directory
 	Chain  chainhash.Hash
 	Policy ln.Policy
+	// FormerDelta, unless zero, is the expiry delta of the hints that a release which stored no policy has given out.
+	FormerDelta uint16
 	// Forwards says that the node is always running, and has coins to enforce what it forwards.
 	Forwards bool
 	// Hub says that the node is one. Routes, RoutingPeers and the price for a Trampoline payment are as in payer.Config.
@@ -201,7 +203,7 @@ func New(env group.Env, box *mail.Box, channels Channels, cfg Config) *Switch {
 		cfg.Feed.InvoiceText = sw.invoiceText
 	}
 	sw.hasPruned = env.Get([]byte(keyspace.PrunedPayments)) != nil
-	sw.policies = loadPolicies(env, cfg.Policy)
+	sw.policies = loadPolicies(env, cfg.Policy, cfg.FormerDelta)
 	sw.carrier.sw, sw.lostOffers.sw = sw, sw
 	sw.payer = payer.New(env, (*payerHost)(sw), payer.Config{
 		Self: sw.id, Slots: cfg.Slots, Routes: cfg.Routes, RoutingPeers: cfg.RoutingPeers, Price: cfg.Trampoline, Feed: cfg.Feed, Meter: cfg.Meter,

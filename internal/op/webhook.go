@@ -31,6 +31,8 @@ type WebhookProgress struct {
 	// Failure is empty unless the last attempt failed.
 	Failure      string    `cbor:"3,keyasint,omitzero"`
 	FailingSince time.Time `cbor:"4,keyasint,omitzero"`
+	// Lost is when the node found that it had lost records, until the endpoint has accepted a gap for their events.
+	Lost time.Time `cbor:"5,keyasint,omitzero"`
 }
 
 // CreateWebhook answers with the stored Webhook.

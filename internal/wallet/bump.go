@@ -30,6 +30,8 @@ type own struct {
 	Sweep bool `cbor:"4,keyasint,omitzero"`
 	// Key is that of the withdrawal that it carries out.
 	Key string `cbor:"5,keyasint,omitzero"`
+	// Askers has those to whom its unasked bumps are charged. A funding can serve several.
+	Askers []string `cbor:"20,keyasint,omitzero"`
 }
 
 func (w *Wallet) bumpAt(patient bool) int32 {
@@ -114,15 +116,18 @@ func (w *Wallet) chase() (bumped bool) {
 			continue
 		}
 		// What cannot be had for all may be had for one.
-		next, err := w.raiseUnasked(f, b, late)
+		served := late
+		next, err := w.raiseUnasked(f, b, served)
 		for i := 0; err != nil && i < len(late); i++ {
-			next, err = w.raiseUnasked(f, b, late[i:i+1])
+			served = late[i : i+1]
+			next, err = w.raiseUnasked(f, b, served)
 		}
 		if err != nil {
 			w.Log.Warn("a transaction of the wallet is overdue, and was not bumped", "txid", late[len(late)-1].id, "error", err)
 			continue
 		}
 		p := w.place(next, false)
+		w.chargeAskers(served, next.added)
 		w.Log.Info("bumped a transaction of the wallet", "txid", late[0].id, "by", p.id, "fee_sat", p.Own.Fee)
 		bumped = true
 	}

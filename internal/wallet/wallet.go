@@ -121,6 +121,8 @@ type Wallet struct {
 	History *recovery.History
 	// Decided hears that a transaction from Send is final, or can never be mined. It may be set after Load.
 	Decided func(id chainhash.Hash, mined bool)
+	// Bumped hears what an unasked bump has cost for a name from Attribute. It may be set after Load.
+	Bumped func(name string, fee ln.Sat)
 	// Feed keeps its mined transactions. It may be set after Load.
 	Feed *feed.Feed
 	// Stale, if set, says why the blocks that it has been given may not be all.

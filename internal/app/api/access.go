@@ -54,6 +54,7 @@ func newAccess(admins ...string) access {
 		newGrant(config.InvoiceOnly, ScopedRate, newQuota(ScopedCalls, ScopedBytes), receives),
 		newGrant(config.ReadOnly, ScopedRate, newQuota(ScopedCalls, ScopedBytes), reads),
 		newGrant(config.Channels, ScopedRate, newQuota(ScopedCalls, ScopedBytes), opens),
+		newGrant(config.Metrics, ScopedRate, newQuota(ScopedCalls, ScopedBytes), scrapes),
 	} {
 		g.digests = each(admins, func(admin *string) [32]byte { return sha256.Sum256([]byte(g.scope.Token(*admin))) })
 		a.builtIn = append(a.builtIn, g)
@@ -113,7 +114,7 @@ type Route struct {
 	// Pattern is as for http.ServeMux.
 	Pattern string
 	Handler http.Handler
-	// Public routes need no token. The others need one that may read.
+	// Public routes need no token. The others are judged as the method "Get PATH".
 	Public bool
 }
 

@@ -25,7 +25,7 @@ func TestScopedTokensMoveNoMoney(t *testing.T) {
 	all := slices.Concat(invoices, both, reading, admin)
 	for scope, allowed := range map[config.Scope][]string{
 		config.Admin: all, config.InvoiceOnly: slices.Concat(invoices, both), config.ReadOnly: slices.Concat(both, reading),
-		config.Channels: slices.Concat(both, reading, []string{"ConnectPeer", "OpenChannels"}),
+		config.Channels: slices.Concat(both, reading, []string{"ConnectPeer", "OpenChannels"}), config.Metrics: nil,
 	} {
 		for _, method := range all {
 			status, header, _ := post(t, url, "Bearer "+scope.Token(token), method, "{}")

@@ -104,6 +104,8 @@ func (c *connections) share(scope config.Scope) int {
 		return c.most
 	case namedHolders:
 		return c.most / 8
+	case config.Metrics:
+		return c.most / 16
 	}
 	return c.most / 4
 }

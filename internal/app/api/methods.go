@@ -97,3 +97,5 @@ func receives(method string) bool {
 func opens(method string) bool {
 	return reads(method) || method == "ConnectPeer" || method == "OpenChannels"
 }
+
+func scrapes(method string) bool { return method == "Get /metrics" }

@@ -1,6 +1,9 @@
 package api
 
 import (
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
@@ -63,4 +66,23 @@ func TestABackupIsRecorded(t *testing.T) {
 		log, err := admin.ListAuditLog(t.Context(), &pb.ListAuditLogRequest{TokenName: "offsite"})
 		return err == nil && len(log.Records) == 1 && log.Records[0].Method == "Backup"
 	}, time.Minute, 20*time.Millisecond)
+}
+
+func TestAWebhookIsSentOneGapForTheEventsOfALostDisk(t *testing.T) {
+	_, n := startHub(t)
+	bodies := make(chan string, 10)
+	endpoint := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		bodies <- string(body)
+	}))
+	defer endpoint.Close()
+	_, err := n.CreateWebhook(t.Context(), &op.Webhook{Name: "books", URL: endpoint.URL, Events: []string{"wake"}, Progress: op.WebhookProgress{Lost: time.Now()}})
+	require.NoError(t, err)
+	go DeliverWebhooks(t.Context(), n, token)
+	require.Eventually(t, func() bool {
+		all, err := n.GetWebhooks(t.Context(), &op.GetWebhooks{})
+		return err == nil && all.Webhooks[0].Progress.Lost.IsZero()
+	}, time.Minute, 20*time.Millisecond)
+	require.Len(t, bodies, 1)
+	require.Contains(t, <-bodies, `"type":"gap"`)
 }

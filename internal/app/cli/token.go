@@ -14,14 +14,14 @@ import (
 )
 
 func (a *app) tokenCommand() *cobra.Command {
-	c := command("token SCOPE", "Print the API token of a scope: admin, invoice, read-only or channels; or manage named tokens")
+	c := command("token SCOPE", "Print the API token of a scope: admin, invoice, read-only, channels or metrics; or manage named tokens")
 	c.AddCommand(a.tokenCreateCommand(), a.tokenListCommand(), a.tokenRevokeCommand())
 	for _, scope := range config.Scopes {
 		c.ValidArgs = append(c.ValidArgs, string(scope))
 	}
 	c.RunE = func(c *cobra.Command, args []string) error {
 		if !slices.Contains(c.ValidArgs, args[0]) {
-			return op.BadField("SCOPE", "%q must be admin, invoice, read-only or channels", args[0])
+			return op.BadField("SCOPE", "%q must be admin, invoice, read-only, channels or metrics", args[0])
 		}
 		dir, err := a.dir()
 		if err != nil {

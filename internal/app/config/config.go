@@ -59,6 +59,8 @@ type Config struct {
 	NamedPeers []NamedPeer `toml:"named_peer"`
 	// SignetChallenge, in hex, names another signet than the default one.
 	SignetChallenge string `toml:"signet_challenge"`
+
+	formerDelta uint16
 }
 
 // API says how the API is served.
@@ -168,6 +170,7 @@ func Parse(data []byte) (*Config, error) {
 		return nil, err
 	}
 	c.Trim()
+	c.dropOldDefault(data)
 	return c, c.Check()
 }
 

@@ -18,10 +18,11 @@ const (
 	InvoiceOnly Scope = "invoice"
 	ReadOnly    Scope = "read-only"
 	Channels    Scope = "channels"
+	Metrics     Scope = "metrics"
 )
 
 // Scopes lists them all.
-var Scopes = []Scope{Admin, InvoiceOnly, ReadOnly, Channels}
+var Scopes = []Scope{Admin, InvoiceOnly, ReadOnly, Channels, Metrics}
 
 // Token derives this scope's token from the admin token. So every machine has the same ones with no
 // file to copy, and a new admin token revokes them all.

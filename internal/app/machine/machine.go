@@ -185,7 +185,7 @@ func (m *Machine) Close() error {
 func NodeConfig(c *config.Config, seed keys.Root) node.Config {
 	cfg := node.Config{
 		Ring: seed.Ring(c.Consensus()), Params: c.Consensus().Params, Shards: c.Shards, NoAutoSplit: !c.AutoSplit,
-		Policy: c.Policy(), Trampoline: c.TrampolinePrice(), PeerAddrs: c.PeerAddrs(), HoldFor: c.Forwarding.Hold(),
+		Policy: c.Policy(), FormerDelta: c.FormerDelta(), Trampoline: c.TrampolinePrice(), PeerAddrs: c.PeerAddrs(), HoldFor: c.Forwarding.Hold(),
 		Onions: c.Peer.Onions, AlwaysOn: c.Peer.AlwaysOn, Birth: int32(c.Wallet.RestoreHeight), AnchorReserve: ln.Sat(c.Wallet.AnchorReserveSat),
 		Fees:      settlement.Fees{Budget: ln.Sat(c.Settlement.FeeBudgetSat), Deadline: int32(c.Settlement.DeadlineBlocks)},
 		Strangers: c.Risk.Strangers(), RenewAfter: uint64(c.Risk.RenewAfterHTLCs), Named: c.Named(), Announce: c.Peer.Announcement(), StandardOnly: c.Peer.StandardOnly,

@@ -68,7 +68,7 @@ type webhookSource struct {
 
 var errRotated = errors.New(op.WebhookRotated)
 
-func (s webhookSource) Follow(ctx context.Context, w *op.Webhook, cursor []byte, deliver func([]webhook.Message, []byte) error) error {
+func (s webhookSource) Follow(ctx context.Context, w *op.Webhook, from *op.WebhookProgress, deliver func([]webhook.Message, []byte) error) error {
 	if w.Issuer != 0 && len(s.issuers) > 0 && !slices.Contains(s.issuers, w.Issuer) {
 		return errRotated
 	}
@@ -79,7 +79,11 @@ func (s webhookSource) Follow(ctx context.Context, w *op.Webhook, cursor []byte,
 	}
 	// The stream's other readers may deliver once more after a failure, with a cursor that is past the events which failed.
 	var failure error
-	return s.node.SubscribeEvents(ctx, Watch{Cursor: cursor, SpanGaps: true}, func(events []Event, cursor []byte) error {
+	lost := from.Lost
+	return s.node.SubscribeEvents(ctx, Watch{Cursor: from.Cursor, SpanGaps: true}, func(events []Event, cursor []byte) error {
+		if !lost.IsZero() {
+			events, lost = append([]Event{{At: lost, Body: &Gap{}}}, events...), time.Time{}
+		}
 		var messages []webhook.Message
 		if failure == nil {
 			messages, failure = s.messages(w, events)

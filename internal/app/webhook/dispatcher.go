@@ -22,8 +22,8 @@ type Message struct {
 
 // Source is the node whose events are sent.
 type Source interface {
-	// Follow calls deliver with the messages that the webhook wants after a cursor, and the cursor after those, until something fails.
-	Follow(ctx context.Context, w *op.Webhook, cursor []byte, deliver func(messages []Message, cursor []byte) error) error
+	// Follow calls deliver with the messages that the webhook wants after its progress, and the cursor after those, until something fails.
+	Follow(ctx context.Context, w *op.Webhook, from *op.WebhookProgress, deliver func(messages []Message, cursor []byte) error) error
 	// Advance fails with op.NotFound once the lease has ended.
 	Advance(ctx context.Context, r *op.AdvanceWebhook) error
 	// Leads is a cheap guess at whether this machine still holds the leases.

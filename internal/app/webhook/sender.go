@@ -68,7 +68,7 @@ const unread = "no events are read: "
 
 func (s *sender) follow(ctx context.Context) {
 	for {
-		err := s.source.Follow(ctx, s.hook, s.progress.Load().Cursor, func(messages []Message, cursor []byte) error {
+		err := s.source.Follow(ctx, s.hook, s.progress.Load(), func(messages []Message, cursor []byte) error {
 			for _, m := range messages {
 				if !s.deliver(ctx, m) {
 					return ctx.Err()

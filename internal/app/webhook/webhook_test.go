@@ -50,7 +50,8 @@ func (h *history) with(change func()) op.Webhook {
 	return h.hook
 }
 
-func (h *history) Follow(ctx context.Context, _ *op.Webhook, cursor []byte, deliver func([]Message, []byte) error) error {
+func (h *history) Follow(ctx context.Context, _ *op.Webhook, from *op.WebhookProgress, deliver func([]Message, []byte) error) error {
+	cursor := from.Cursor
 	h.with(func() { h.readers++ })
 	defer h.with(func() { h.readers-- })
 	for n := cursor[0]; n < events; n += batch {

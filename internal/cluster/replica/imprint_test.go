@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/cluster/replica"
@@ -25,6 +26,7 @@ func TestAGroupDoubtsItsRecordsIfMostOfItsDisksAreCopies(t *testing.T) {
 		for _, h := range c.hosts {
 			h.Add(shard(0), func(env group.Env) group.App {
 				overrides.Store(env.Overrides())
+				assert.Zero(t, env.Overrulings(), "a move takes no word of the operator")
 				return startDictionary(env)
 			})
 		}

@@ -140,7 +140,8 @@ func Start(cfg Config) group.Start {
 			Owner:  func(alias ln.ShortID) string { return channelOwner(alias, false) },
 			Height: c.blocks.Height, Unpriced: c.blocks.Unpriced, Feed: c.feed, Observer: cfg.Observer, Log: cfg.Log,
 		})
-		c.tokens = tokens.Open(env)
+		c.tokens = tokens.Open(env, c.wallet)
+		c.wallet.Bumped = c.tokens.ChargeBump
 		c.webhooks = webhooks.Open(env, c.AssignWebhooks)
 		if c.trust.RolledBack {
 			c.webhooks.Restored()
@@ -161,6 +162,7 @@ func (c *control) provedStale() {
 	c.wallet.LostRecords()
 	c.coordinator.RolledBack()
 	c.tokens.RevokeAll()
+	c.webhooks.LostEvents()
 }
 
 // Step implements group.App.

@@ -17,4 +17,5 @@ func TestARestoreFreesTheWebhooksThatNoRotationHadStopped(t *testing.T) {
 	w.Heal()
 	hooks := hub.Control().Ask(&op.GetWebhooks{}).(*op.Webhooks).Webhooks
 	rig.Equal(w, "issuers", [2]uint64{hooks[0].Issuer, hooks[1].Issuer}, [2]uint64{0, 7})
+	w.Must(!hooks[0].Progress.Lost.IsZero() && !hooks[1].Progress.Lost.IsZero(), "both are owed a gap")
 }

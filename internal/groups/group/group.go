@@ -50,6 +50,8 @@ type Env interface {
 	Overrides() uint32
 	// Rollbacks counts those of the Overrides in which a freshness mark had proved one of the disks stale.
 	Rollbacks() uint32
+	// Overrulings changes with each of the Overrides that took the operator's word. A move to new hosts takes none.
+	Overrulings() uint32
 	// Now is the time at which this Step began.
 	Now() time.Time
 	// Rand is good enough for keys.

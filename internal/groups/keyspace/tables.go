@@ -121,6 +121,7 @@ var (
 	Charges     = local("Kc") // a hash of the token's name and the request
 	ChargeTimes = local("Kd") // time, that hash
 	Outflows    = local("Ko") // that hash
+	Overrulings = local("Kr")
 	AuditLog    = local("Ka") // inverted time, the call's id
 	Webhooks    = local("Kw") // name
 

@@ -50,7 +50,9 @@ type Config struct {
 	// Disk is what the machine has found out about its data directory.
 	Disk   recovery.Disk
 	Policy ln.Policy
-	Accept channel.Acceptance
+	// FormerDelta is as for the htlcswitch.
+	FormerDelta uint16
+	Accept      channel.Acceptance
 	// Strangers binds only a node that forwards.
 	Strangers risk.Strangers
 	// Named has the peers that the settings name.

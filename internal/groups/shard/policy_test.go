@@ -6,6 +6,7 @@ import (
 
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -63,4 +64,15 @@ func TestASoldChannelOutlivesALargerDelta(t *testing.T) {
 	m.Heal()
 	rig.Equal(m.World, "status", m.pay(m.payer.Node, first, 10*time.Second).Status, op.PaymentSucceeded)
 	rig.Equal(m.World, "tries", len(rig.Sent[*lnwire.UpdateAddHTLC](m.payer.Out)), 1)
+}
+
+func TestOpenBugAHintFromBeforeTheClaimWindowFailsAPayerThatCorrectsNothing(t *testing.T) {
+	w, _, a, b := apart(t)
+	old := b.View().Hint
+	old.Policy.ExpiryDelta -= bolt3.ClaimWindow
+	p, _ := payBy(w, a, b, old, 0)
+	rig.Equal(w, "status", p.Status, op.PaymentSucceeded)
+	tries := len(rig.Sent[*lnwire.UpdateAddHTLC](a.Out))
+	w.Must(tries <= 2, "one correction is enough")
+	openbugs.Expect(t, "manual-6", tries == 1, "the first try passes, which is the only one that a payer of 0.3.0 makes", tries)
 }

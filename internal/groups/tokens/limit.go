@@ -44,7 +44,7 @@ func (r *Registry) reserve(t *op.Token, c *charge, call *op.AuditRecord, most ln
 	if c.Done || slices.Contains(c.Open, call.ID) {
 		return nil
 	}
-	more, left := max(most-c.Amount, 0), t.DailyLimit-t.Spent
+	more, left := max(most-c.Amount, 0), max(t.DailyLimit-t.Spent, 0)
 	if more > left && r.expiring {
 		return op.Errorf(op.Busy, "the charges that have lapsed are still being cleared")
 	}
@@ -91,6 +91,7 @@ func (r *Registry) settle(call *op.AuditRecord) {
 	case call.Outcome == op.Succeeded:
 		r.addSpent(c.Token, call.Cost-c.Amount)
 		*c = charge{Token: c.Token, At: c.At, Amount: call.Cost, Done: true}
+		r.attribute(call)
 		if o := r.outflow(call.Charge); o != nil && o.Channel == "" { // A payment's call succeeds only when it has.
 			r.env.Delete(outflowKey(call.Charge))
 			r.date(call.Charge, c, r.env.Now())

@@ -4,6 +4,7 @@ package tokens
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -16,7 +17,8 @@ import (
 
 // Registry belongs to the control group's App. All its state is in the store.
 type Registry struct {
-	env group.Env
+	env    group.Env
+	spends Spends
 	// oldestCharge is a key below which ChargeTimes is empty. It spares each call a scan over deleted keys.
 	oldestCharge []byte
 	// expiring says that lapsed charges may be left. expired and redated are when those were last looked for.
@@ -24,8 +26,15 @@ type Registry struct {
 	expired, redated time.Time
 }
 
-// Open returns the control group's Registry.
-func Open(env group.Env) *Registry { return &Registry{env: env} }
+// Open returns the control group's Registry. An override may have lost revocations and spending, so it ends every token.
+func Open(env group.Env, spends Spends) *Registry {
+	r, key := &Registry{env: env, spends: spends}, []byte(keyspace.Overrulings)
+	if seen, _ := binary.Uvarint(env.Get(key)); seen != uint64(env.Overrulings()) {
+		env.Put(key, binary.AppendUvarint(nil, uint64(env.Overrulings())))
+		r.RevokeAll()
+	}
+	return r
+}
 
 // Call reports whether a call was the Registry's to answer.
 func (r *Registry) Call(call *group.Call) bool {

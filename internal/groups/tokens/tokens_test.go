@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/codec"
@@ -18,6 +19,10 @@ import (
 )
 
 const limit = 1000
+
+type noSpends struct{}
+
+func (noSpends) Attribute(chainhash.Hash, string) {}
 
 // scene is a Registry with one token.
 type scene struct {
@@ -31,7 +36,7 @@ type scene struct {
 func newScene(t *testing.T, seed uint64) *scene {
 	s := &scene{T: t, World: grouptest.New(seed)}
 	s.control = s.NewNode().Add(group.Control, func(env group.Env) group.App {
-		r := Open(env)
+		r := Open(env, noSpends{})
 		return grouptest.Func(func(events []any) time.Time {
 			for _, e := range events {
 				require.True(t, r.Call(e.(*group.Call)))
@@ -100,6 +105,38 @@ func TestOnlyACertainFailureFreesACharge(t *testing.T) {
 	require.Equal(t, 100, s.spent())
 	s.end(s.begin("b", 100), op.Succeeded, 90)
 	require.Equal(t, 90, s.spent())
+}
+
+func TestAnOverrideEndsTheTokensFromBeforeItAndAMoveDoesNot(t *testing.T) {
+	s := newScene(t, 1)
+	restart := func(overrides, overrulings uint32) {
+		s.control.Stop()
+		s.control.Overrides, s.control.Overrulings = overrides, overrulings
+		s.control.Crash()
+	}
+	restart(1, 0)
+	s.begin("a", 1)
+	restart(2, 1)
+	require.Equal(t, op.Unauthenticated, s.refusal(s.newCall("b", 1)))
+	next := s.control.Ask(&op.CreateToken{Token: op.Token{Name: "next"}}).(*op.Token)
+	restart(2, 1)
+	require.IsType(t, next, s.control.Ask(&op.CheckToken{Name: next.Name, Nonce: next.Nonce}))
+}
+
+func TestAChargeThatAFastClockHasDatedLapsesInADay(t *testing.T) {
+	s := newScene(t, 1)
+	s.Skip(10 * Window)
+	call := s.newCall("a", 700)
+	call.Outflow = &op.Outflow{Channel: "1x1x1"}
+	s.control.Ask(call)
+	s.end(call, op.Succeeded, 700)
+	ended := *codec.Stored[op.Outflow](s.control.Ask(&op.ListOutflows{Limit: 1}).(*op.Rows).Rows[0].Value)
+	s.Skip(-10 * Window)
+	s.control.Ask(&op.EndOutflows{Ended: []op.Outflow{ended}})
+	s.Skip(time.Hour)
+	require.Equal(t, 700, s.spent())
+	s.Skip(Window + time.Second)
+	require.Zero(t, s.spent())
 }
 
 func TestATokenEndsForGood(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/op"
@@ -23,25 +24,33 @@ type Registry struct {
 // Open takes the webhooks over from the last leader. assign, which may be nil, is given them all, then and whenever one is made or deleted.
 func Open(env group.Env, assign func([]op.Webhook)) *Registry {
 	r := &Registry{env: env, assign: assign}
-	hooks := r.all()
-	for i := range hooks {
-		hooks[i].Lease = env.Rand().Uint64()
-		r.save(&hooks[i])
-	}
-	if len(hooks) > 0 {
-		r.announce()
-	}
+	r.changeAll(func(*op.Webhook) {})
 	return r
 }
 
 // Restored lets the restored node's new admin token adopt the webhooks, but for those that a rotation had stopped.
 func (r *Registry) Restored() {
+	r.changeAll(func(w *op.Webhook) {
+		if !strings.Contains(w.Progress.Failure, op.WebhookRotated) {
+			w.Issuer = 0
+		}
+	})
+}
+
+// LostEvents has each webhook sent a gap. Its cursor is as old as the disk, so nothing else would show one.
+func (r *Registry) LostEvents() {
+	if format.Active() >= 8 {
+		r.changeAll(func(w *op.Webhook) { w.Progress.Lost = r.env.Now() })
+	}
+}
+
+// changeAll also ends the leases, so that new senders begin from what is stored.
+func (r *Registry) changeAll(change func(*op.Webhook)) {
 	hooks := r.all()
 	for _, w := range hooks {
-		if !strings.Contains(w.Progress.Failure, op.WebhookRotated) {
-			w.Issuer, w.Lease = 0, r.env.Rand().Uint64()
-			r.save(&w)
-		}
+		change(&w)
+		w.Lease = r.env.Rand().Uint64()
+		r.save(&w)
 	}
 	if len(hooks) > 0 {
 		r.announce()

@@ -150,6 +150,7 @@ func (g *leadership) release() {
 
 func (g *leadership) Self() group.Index   { return g.replica.id.Index }
 func (g *leadership) Overrides() uint32   { return overrides(g.term) }
+func (g *leadership) Overrulings() uint32 { return overrulings(g.term) }
 func (g *leadership) Rollbacks() uint32   { return rollbacks(g.term) }
 func (g *leadership) Now() time.Time      { return g.now }
 func (g *leadership) Rand() *rand.ChaCha8 { return g.rand }

@@ -29,13 +29,13 @@ func init() {
 // truth is all that a group has ever let through its gate, on any machine.
 type truth struct {
 	*world
-	id                   core.GroupID
-	history              map[uint64]uint64
-	longest              uint64
-	leaders              map[uint64]int             // by term
-	overrides, rollbacks uint32                     // as the newest App was told
-	memberships          map[uint32]core.Membership // by epoch
-	membership           core.Membership            // the newest
+	id                                core.GroupID
+	history                           map[uint64]uint64
+	longest                           uint64
+	leaders                           map[uint64]int             // by term
+	overrides, rollbacks, overrulings uint32                     // as the newest App was told
+	memberships                       map[uint32]core.Membership // by epoch
+	membership                        core.Membership            // the newest
 	// nextRecord and everywhere are what Replication said in the last Step.
 	nextRecord, everywhere uint64
 }
@@ -84,7 +84,7 @@ func (tr *truth) start(env group.Env) group.App {
 		tr.t.Fatalf("group %v starts at record %d with the wrong keys", tr.id, h.Length)
 	}
 	tr.seen["leaderships"]++
-	tr.overrides, tr.rollbacks = env.Overrides(), env.Rollbacks()
+	tr.overrides, tr.rollbacks, tr.overrulings = env.Overrides(), env.Rollbacks(), env.Overrulings()
 	return l
 }
 

@@ -24,6 +24,19 @@ const overrideLeap = 1 << 32
 // rollbackLeap takes its place if the records were proved stale. The term thus carries that to every replica and every later leader.
 const rollbackLeap = 1 << 44
 
+// overrulingLeap is added to either if it took the operator's word. Elections use only the bits below it.
+const overrulingLeap = 1 << 24
+
+// overruled marks a leap only from format 8 on, since a group stores the count that it has seen.
+func overruled(leap uint64) uint64 {
+	if leap == 0 || format.Active() < 8 {
+		return leap
+	}
+	return leap + overrulingLeap
+}
+
+func overrulings(term uint64) uint32 { return uint32(term % overrideLeap / overrulingLeap) }
+
 // era names the stretch of terms between two leaps.
 func era(term uint64) uint32 { return uint32(term / overrideLeap) }
 

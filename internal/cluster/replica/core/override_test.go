@@ -80,6 +80,7 @@ func TestEveryLaterAppIsToldOfAnOverride(t *testing.T) {
 	}
 	require.True(t, w.reads(2, 5*time.Second))
 	require.EqualValues(t, 1, tr.overrides)
+	require.EqualValues(t, 1, tr.overrulings)
 }
 
 // The survivor's reports are late, however the operator times the overrides.

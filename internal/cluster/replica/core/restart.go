@@ -327,7 +327,7 @@ func (s *raftGroup) decide() {
 		}
 	}
 	if s.obstacle() != "" {
-		term += s.leapFrom(term, best)
+		term += overruled(s.leapFrom(term, best))
 		s.waive()
 	} else if s.mayHaveLost() {
 		s.core.Log.Warn("several machines have started on copied or empty disks, or on files that an upgrade cannot tell from a copy; if those are old, confirmed records are lost",

@@ -37,6 +37,7 @@ func newEnv(g *Group, store map[string][]byte) *env {
 
 func (e *env) Self() group.Index     { return e.group.index }
 func (e *env) Overrides() uint32     { return e.group.Overrides }
+func (e *env) Overrulings() uint32   { return e.group.Overrulings }
 func (e *env) Rollbacks() uint32     { return e.group.Rollbacks }
 func (e *env) Now() time.Time        { return e.group.node.world.now }
 func (e *env) Rand() *rand.ChaCha8   { return e.rand }

@@ -17,8 +17,8 @@ type Group struct {
 	Lagging bool
 	// Records counts the committed Steps that wrote or fenced, each of which would cost a flush.
 	Records int
-	// Overrides and Rollbacks are what the App is told. Raise them only while the group is stopped.
-	Overrides, Rollbacks uint32
+	// Overrides, Rollbacks and Overrulings are what the App is told. Raise them only while the group is stopped.
+	Overrides, Rollbacks, Overrulings uint32
 	// OnWrite, if set, is shown each write as it is committed.
 	OnWrite func(key string, value []byte)
 

@@ -1,0 +1,13 @@
+# unlisted-24, manual-5: tokens outlast an override, pass their limit by a bump, or see too much
+
+**Found by** the models that listed the journal's open remarks and read the manual against the code. After an override a revoked token worked again. The wallet's own bumps of a token's withdrawal counted toward no limit. Prometheus, a push service and a shop were all told to use the `read-only` token, which shows who has paid whom.
+
+**Cause.** Tokens ended only on proof of a stale disk. The wallet did not know who had asked for a transaction. `/metrics` took no narrower token.
+
+**Fix.** A term now says whether its leap took the operator's word, and the control group revokes every token when that count changes. Revoking at each leap would have ended them at a move to new hosts too. A transaction stores its askers, and each unasked bump is a charge of theirs. `/metrics` takes a token that opens nothing else, and the manual gives the other two a named token.
+
+**Still open.** A `read-only` token that was given out still reads the forwards, since programs of 0.4.0 rely on that. A splice that a token has queued outlasts its revocation.
+
+**Cost.** Named tokens must be made again after an override. A bump can take a token past its limit, which then refuses its next calls. Both need format 8.
+
+**Test.** `TestAnOverrideEndsTheTokensFromBeforeItAndAMoveDoesNot`, `TestEveryLaterAppIsToldOfAnOverride`, `TestAnUnaskedBumpCountsTowardItsTokensLimit`, `TestMetricsAndPage`.
