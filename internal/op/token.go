@@ -96,7 +96,7 @@ type BeginCall struct {
 
 // Outflow names the payment or the splice behind a charge. The charge does not lapse until that is known to have ended.
 type Outflow struct {
-	// A splice has a Key and the Channel as its request gave it. A payment has a Hash or a Key.
+	// A splice has a Key and the alias of its Channel. A payment has a Hash or a Key.
 	Hash    ln.Hash `cbor:"1,keyasint,omitzero"`
 	Key     string  `cbor:"2,keyasint,omitzero"`
 	Channel string  `cbor:"3,keyasint,omitzero"`

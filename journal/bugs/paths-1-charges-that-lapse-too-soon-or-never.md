@@ -4,8 +4,6 @@
 
 **Cause.** The review matched only the first request of a splice. One charge served a key on any channel, and kept the last call's. It passed over what was dated ahead.
 
-**Fix.** It looks at the further payouts too. A charge's id includes the channel. What is dated a day ahead is reviewed as well.
+**Fix.** It looks at the further payouts too. A call whose key waits on another channel is a `conflict` (see [scribe-1](scribe-1-a-repeated-splice-is-charged-again.md)). What is dated a day ahead is reviewed as well.
 
-**Cost.** A retry that names its channel in another form is charged again.
-
-**Test.** `TestAnOutflowEndsWithItsSpliceOrIfNothingWasBegun`, `TestAKeyOnAnotherChannelHasAChargeOfItsOwn`. The fast clock was checked only on the real programs.
+**Test.** `TestAnOutflowEndsWithItsSpliceOrIfNothingWasBegun`, `TestAKeyOnAnotherChannelCannotTakeOverACharge`, `TestAChargeThatAFastClockHasDatedLapsesInADay`.

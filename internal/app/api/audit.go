@@ -67,7 +67,9 @@ func (c *auditedCall) begin(ctx context.Context, named *op.Token) (err error) {
 	}
 	begin.Record = c.AuditRecord
 	if c.Charge != nil {
-		begin.Outflow = outflowOf(c.request)
+		if begin.Outflow, err = outflowOf(ctx, c.node, c.request); err != nil {
+			return err
+		}
 	}
 	begun, err := c.node.BeginCall(ctx, begin)
 	if failure, ok := errors.AsType[*op.Error](err); ok && failure.Code == op.LimitExceeded {

@@ -16,25 +16,31 @@ import (
 )
 
 // outflowOf returns nil for a request whose money leaves during its call, if at all.
-func outflowOf(request proto.Message) *op.Outflow {
+func outflowOf(ctx context.Context, n *node.Node, request proto.Message) (*op.Outflow, error) {
 	if format.Active() < 8 {
-		return nil
+		return nil, nil
 	}
 	switch r := request.(type) {
 	case *pb.PayInvoiceRequest:
 		if inv, err := node.DecodeInvoice(r.Invoice); err == nil {
-			return &op.Outflow{Hash: inv.Hash}
+			return &op.Outflow{Hash: inv.Hash}, nil
 		}
 	case *pb.KeysendRequest:
-		return &op.Outflow{Key: r.IdempotencyKey}
+		return &op.Outflow{Key: r.IdempotencyKey}, nil
 	case *pb.PayLightningAddressRequest:
-		return &op.Outflow{Key: r.IdempotencyKey}
+		return &op.Outflow{Key: r.IdempotencyKey}, nil
 	case *pb.BuyInboundRequest:
-		return &op.Outflow{Key: r.IdempotencyKey, Channel: r.Channel}
+		return spliceOutflow(ctx, n, r.IdempotencyKey, r.Channel)
 	case spliceRequest:
-		return &op.Outflow{Key: r.GetIdempotencyKey(), Channel: r.GetChannel()}
+		return spliceOutflow(ctx, n, r.GetIdempotencyKey(), r.GetChannel())
 	}
-	return nil
+	return nil, nil
+}
+
+func spliceOutflow(ctx context.Context, n *node.Node, key, channel string) (*op.Outflow, error) {
+	p := &parser{node: n}
+	alias := p.channel(ctx, channel)
+	return &op.Outflow{Key: key, Channel: alias.String()}, p.err
 }
 
 // outflowReview finds out which of the charges that are due to lapse may. It runs only when their sum matters.

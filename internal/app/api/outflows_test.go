@@ -1,6 +1,7 @@
 package api
 
 import (
+	"crypto/sha256"
 	"testing"
 	"time"
 
@@ -28,11 +29,11 @@ func TestAnOutflowEndsWithItsSpliceOrIfNothingWasBegun(t *testing.T) {
 	}
 }
 
-func TestAKeyOnAnotherChannelHasAChargeOfItsOwn(t *testing.T) {
-	charge := func(channel string) []byte {
+func TestASplicesChargeHasTheIDOfFormat7HoweverItsChannelIsNamed(t *testing.T) {
+	former := sha256.Sum256([]byte("shop SpliceOutRequest 10000000 k"))
+	for _, channel := range []string{"1x1x1", ln.ChannelID{1}.String()} {
 		id, _, err := chargeFor("shop", &pb.SpliceOutRequest{IdempotencyKey: "k", Channel: channel, AmountSat: 10_000})
 		require.NoError(t, err)
-		return id
+		require.Equal(t, former[:], id)
 	}
-	require.NotEqual(t, charge("1x1x1"), charge("2x2x2"))
 }

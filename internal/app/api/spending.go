@@ -50,9 +50,6 @@ func chargeFor(token string, request proto.Message) (id []byte, most ln.Msat, er
 		}
 	}
 	c, err := worstCase(request)
-	if o := outflowOf(request); o != nil && o.Channel != "" { // A charge waits for a splice on one channel.
-		c.once += " " + o.Channel
-	}
 	sum := sha256.Sum256(fmt.Appendf(nil, "%s %s %d %s", token, name, c.amount, c.once))
 	return sum[:], c.amount + c.feeLimit, err
 }

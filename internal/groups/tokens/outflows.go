@@ -20,6 +20,15 @@ func (r *Registry) outflow(charge []byte) *op.Outflow {
 	return load[op.Outflow](r.env, outflowKey(charge))
 }
 
+// divertsOutflow reports whether a call would have its charge wait for another channel's splice, and so lapse too soon.
+func (r *Registry) divertsOutflow(q *op.BeginCall) bool {
+	if q.Outflow == nil || q.Outflow.Channel == "" {
+		return false
+	}
+	earlier := r.outflow(q.Record.Charge)
+	return earlier != nil && earlier.Channel != q.Outflow.Channel
+}
+
 // endOutflow passes over a word that a later call has overtaken.
 func (r *Registry) endOutflow(ended *op.Outflow) {
 	if o := r.outflow(ended.Charge); o == nil || !o.Since.Equal(ended.Since) {

@@ -145,6 +145,9 @@ func (r *Registry) begin(q *op.BeginCall) (*op.CallBegun, *op.Error) {
 	if t.Unlimited || q.Record.Charge == nil {
 		return &op.CallBegun{}, nil
 	}
+	if r.divertsOutflow(q) {
+		return nil, &op.Error{Code: op.Conflict, Field: "idempotency_key", Message: "has been used for another channel"}
+	}
 	c := cmp.Or(load[charge](r.env, chargeKey(q.Record.Charge)), &charge{Token: t.Name})
 	err = r.reserve(t, c, &q.Record, q.Most)
 	if err == nil && !c.Done && q.Outflow != nil {

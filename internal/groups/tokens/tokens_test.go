@@ -139,6 +139,23 @@ func TestAChargeThatAFastClockHasDatedLapsesInADay(t *testing.T) {
 	require.Zero(t, s.spent())
 }
 
+func TestAKeyOnAnotherChannelCannotTakeOverACharge(t *testing.T) {
+	s := newScene(t, 1)
+	on := func(channel string) *op.BeginCall {
+		call := s.newCall("a", 700)
+		call.Outflow = &op.Outflow{Channel: channel}
+		return call
+	}
+	refused, unanswered := on("2x2x2"), on("1x1x1")
+	s.control.Ask(refused)
+	s.end(refused, op.NotFound, 0)
+	require.IsType(t, &op.CallBegun{}, s.control.Ask(unanswered))
+	s.end(unanswered, op.NoAnswer, 0)
+	require.Equal(t, op.Conflict, s.refusal(on("2x2x2")))
+	require.IsType(t, &op.CallBegun{}, s.control.Ask(on("1x1x1")))
+	require.Equal(t, 700, s.spent())
+}
+
 func TestATokenEndsForGood(t *testing.T) {
 	s := newScene(t, 1)
 	again, wider := &op.CreateToken{Token: *s.token}, &op.CreateToken{Token: *s.token}
