@@ -21,7 +21,7 @@ func IsRoutine(request any) bool {
 		return IsRoutine(r.Request)
 	case *GetCensus, *GetLoad, *GetRecovery, *GetBooks, *LogTransit, *GetTransit, *ListSettlements, *EndHolds, *SetForeground, *ListTokens, *RecordCalls,
 		*Mark, *FindKey, *GetRelay, *ListWithdrawals, *QuotePay, *QuoteSplice, *PriceSplice, *GetWebhooks, *AdvanceWebhook,
-		*ListOutflows, *EndOutflows, Routine:
+		*ReviewWebhooks, *ListOutflows, *EndOutflows, Routine:
 		return true
 	}
 	return Glances(request)

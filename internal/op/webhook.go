@@ -19,8 +19,10 @@ type Webhook struct {
 	Lease    uint64          `cbor:"6,keyasint,omitzero"`
 	Progress WebhookProgress `cbor:"7,keyasint"`
 	// Issuer stands for the admin token that last created it, as in a Token. It is zero for an app's own node, and until
-	// its sender adopts one that is from before format 8 or a restore.
+	// a review adopts one that is from before format 8 or a restore.
 	Issuer uint64 `cbor:"8,keyasint,omitzero"`
+	// Rotated says that its Issuer was no admin token at the last ReviewWebhooks.
+	Rotated bool `cbor:"9,keyasint,omitzero"`
 }
 
 // WebhookProgress is how far a webhook's deliveries have got.
@@ -60,15 +62,12 @@ type AdvanceWebhook struct {
 	Progress WebhookProgress `cbor:"3,keyasint"`
 }
 
-// AdoptWebhook gives an Issuer to a webhook that has none. It answers Done, and needs format 8.
-type AdoptWebhook struct {
-	Name   string `cbor:"1,keyasint"`
-	Lease  uint64 `cbor:"2,keyasint"`
-	Issuer uint64 `cbor:"3,keyasint"`
+// ReviewWebhooks notes which webhooks have lost their Issuer, and gives the oldest to those that have none, since that
+// token may have read their secrets. It answers Done, and needs format 8.
+type ReviewWebhooks struct {
+	// Issuers has the admin tokens that are accepted, newest first. It is not empty.
+	Issuers []uint64 `cbor:"1,keyasint"`
 }
-
-// WebhookRotated is in the Failure of a webhook whose Issuer is no admin token any more.
-const WebhookRotated = "the admin token that created it has been rotated; create it again to go on, or delete it"
 
 func init() {
 	codec.Register(codec.Messages{
@@ -78,6 +77,6 @@ func init() {
 		603:  &GetWebhooks{},
 		604:  &Webhooks{},
 		605:  &AdvanceWebhook{},
-		1582: &AdoptWebhook{},
+		1582: &ReviewWebhooks{},
 	})
 }

@@ -13,6 +13,11 @@ import (
 const backupChunk = 512 << 10
 
 func (s *service) Backup(ctx context.Context, _ *pb.BackupRequest, stream *connect.ServerStream[pb.BackupResponse]) error {
+	if !s.local {
+		if err := s.node.ReviewWebhooks(ctx, each(s.issuers, (*issuer).id)); err != nil {
+			return err
+		}
+	}
 	return s.node.Backup(ctx, backupStream{stream})
 }
 

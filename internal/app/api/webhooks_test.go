@@ -53,6 +53,19 @@ func TestAWebhookWithNoIssuerIsAdoptedByTheOlderAdminToken(t *testing.T) {
 	}, time.Minute, 20*time.Millisecond)
 }
 
+func TestABackupSaysWhichWebhooksARotationHasStopped(t *testing.T) {
+	_, n := startHub(t)
+	_, err := n.CreateWebhook(t.Context(), &op.Webhook{Name: "thief", URL: "http://127.0.0.1:1/", Issuer: issuer("the-old-admin-token").id()})
+	require.NoError(t, err)
+	backup, err := NewClient(serveWith(t, n, token), token, nil).Backup(t.Context(), &pb.BackupRequest{})
+	require.NoError(t, err)
+	defer backup.Close()
+	require.True(t, backup.Receive(), backup.Err())
+	all, err := n.GetWebhooks(t.Context(), &op.GetWebhooks{})
+	require.NoError(t, err)
+	require.True(t, all.Webhooks[0].Rotated)
+}
+
 func TestABackupIsRecorded(t *testing.T) {
 	_, n := startHub(t)
 	url := serveWith(t, n, token)

@@ -44,6 +44,15 @@ func (n *Node) GetWebhooks(ctx context.Context, r *op.GetWebhooks) (*op.Webhooks
 	return call[op.Webhooks](ctx, n, group.Control, r)
 }
 
+// ReviewWebhooks stores which of them a rotation has stopped, for a restore to go by. An app's own node has no issuers.
+func (n *Node) ReviewWebhooks(ctx context.Context, issuers []uint64) error {
+	if len(issuers) == 0 || format.Active() < 8 {
+		return nil
+	}
+	_, err := call[op.Done](ctx, n, group.Control, &op.ReviewWebhooks{Issuers: issuers})
+	return err
+}
+
 // WebhookSecret is the same on every machine.
 func (n *Node) WebhookSecret(w *op.Webhook) webhook.Secret {
 	secret := n.ring.Secret("webhook secret", binary.BigEndian.AppendUint64([]byte(w.Name), w.Nonce))
@@ -66,16 +75,22 @@ type webhookSource struct {
 	body    WebhookBody
 }
 
-var errRotated = errors.New(op.WebhookRotated)
+var errRotated = errors.New("the admin token that created it has been rotated; create it again to go on, or delete it")
 
 func (s webhookSource) Follow(ctx context.Context, w *op.Webhook, from *op.WebhookProgress, deliver func([]webhook.Message, []byte) error) error {
-	if w.Issuer != 0 && len(s.issuers) > 0 && !slices.Contains(s.issuers, w.Issuer) {
+	rotated := w.Issuer != 0 && len(s.issuers) > 0 && !slices.Contains(s.issuers, w.Issuer)
+	if rotated != w.Rotated {
+		if err := s.node.ReviewWebhooks(ctx, s.issuers); err != nil {
+			return err
+		}
+	}
+	if rotated {
 		return errRotated
 	}
 	if w.Issuer == 0 && len(s.issuers) > 0 {
 		ctx, stop := context.WithCancel(ctx)
 		defer stop()
-		go s.adopt(ctx, w)
+		go s.adopt(ctx)
 	}
 	// The stream's other readers may deliver once more after a failure, with a cursor that is past the events which failed.
 	var failure error
@@ -95,15 +110,9 @@ func (s webhookSource) Follow(ctx context.Context, w *op.Webhook, from *op.Webho
 	})
 }
 
-// adopt has a webhook end with the oldest admin token, which may have read its secret, once the format allows.
-func (s webhookSource) adopt(ctx context.Context, w *op.Webhook) {
-	r := &op.AdoptWebhook{Name: w.Name, Lease: w.Lease, Issuer: s.issuers[len(s.issuers)-1]}
-	for {
-		if format.Active() >= 8 {
-			if _, err := call[op.Done](ctx, s.node, group.Control, r); err == nil {
-				return
-			}
-		}
+// adopt gives the webhooks their issuers, once the format allows.
+func (s webhookSource) adopt(ctx context.Context) {
+	for format.Active() < 8 || s.node.ReviewWebhooks(ctx, s.issuers) != nil {
 		select {
 		case <-ctx.Done():
 			return

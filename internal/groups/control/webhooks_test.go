@@ -9,9 +9,11 @@ import (
 
 func TestARestoreFreesTheWebhooksThatNoRotationHadStopped(t *testing.T) {
 	w, hub, _ := rig.Star(t, 1, 1, rig.Options{})
-	for name, failure := range map[string]string{"running": "", "stopped": op.WebhookRotated} {
-		hub.Control().Ask(&op.CreateWebhook{Webhook: op.Webhook{Name: name, Issuer: 7, Progress: op.WebhookProgress{Failure: failure}}})
+	for _, name := range []string{"renewed", "stopped"} {
+		hub.Control().Ask(&op.CreateWebhook{Webhook: op.Webhook{Name: name, Issuer: 7}})
 	}
+	hub.Control().Ask(&op.ReviewWebhooks{Issuers: []uint64{8}})
+	hub.Control().Ask(&op.CreateWebhook{Webhook: op.Webhook{Name: "renewed", Issuer: 8}})
 	w.Run()
 	hub.RollBack(hub.Backup())
 	w.Heal()

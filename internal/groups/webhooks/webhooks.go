@@ -2,8 +2,8 @@
 package webhooks
 
 import (
+	"cmp"
 	"slices"
-	"strings"
 
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/format"
@@ -31,7 +31,7 @@ func Open(env group.Env, assign func([]op.Webhook)) *Registry {
 // Restored lets the restored node's new admin token adopt the webhooks, but for those that a rotation had stopped.
 func (r *Registry) Restored() {
 	r.changeAll(func(w *op.Webhook) {
-		if !strings.Contains(w.Progress.Failure, op.WebhookRotated) {
+		if !w.Rotated {
 			w.Issuer = 0
 		}
 	})
@@ -68,11 +68,8 @@ func (r *Registry) Call(call *group.Call) bool {
 		call.Reply(&op.Webhooks{Webhooks: r.all()})
 	case *op.AdvanceWebhook:
 		call.Reply(r.advance(q))
-	case *op.AdoptWebhook:
-		if w := r.load(q.Name); w != nil && w.Lease == q.Lease && w.Issuer == 0 {
-			w.Issuer = q.Issuer
-			r.save(w)
-		}
+	case *op.ReviewWebhooks:
+		r.review(q.Issuers)
 		call.Reply(&op.Done{})
 	default:
 		return false
@@ -122,6 +119,16 @@ func (r *Registry) create(w op.Webhook) any {
 	return &w
 }
 
+func (r *Registry) review(issuers []uint64) {
+	for _, w := range r.all() {
+		issuer := cmp.Or(w.Issuer, issuers[len(issuers)-1])
+		if rotated := !slices.Contains(issuers, issuer); issuer != w.Issuer || rotated != w.Rotated {
+			w.Issuer, w.Rotated = issuer, rotated
+			r.save(&w)
+		}
+	}
+}
+
 // reissue hands a webhook to another admin token. The last one could read its secret, so that changes.
 func (r *Registry) reissue(w *op.Webhook, issuer uint64) {
 	if issuer == 0 || issuer == w.Issuer {
@@ -130,7 +137,7 @@ func (r *Registry) reissue(w *op.Webhook, issuer uint64) {
 	if w.Issuer != 0 {
 		w.Nonce = r.env.Rand().Uint64()
 	}
-	w.Issuer, w.Lease = issuer, r.env.Rand().Uint64()
+	w.Issuer, w.Rotated, w.Lease = issuer, false, r.env.Rand().Uint64()
 	r.save(w)
 	r.announce()
 }
