@@ -43,9 +43,8 @@ func (sw *Switch) orderFor(pay *op.Pay, failure *op.Error) (*payer.Order, *op.Er
 // trampolines that may know another way.
 func (sw *Switch) nearbyFor(pay *op.Pay, to *payer.Recipient, failure *op.Error) (nearby payer.Nearby, _ *op.Error) {
 	ours, theirs := failure.Code == op.InsufficientFunds, failure.Code == op.Unavailable && len(pay.Hints) > 1
-	// Our own channel says Rejected while it closes, and PeerOffline until it has opened.
-	lacking := failure.Code == op.NotFound || failure.Code == op.Rejected ||
-		failure.Code == op.PeerOffline && len(payer.Hinted(sw.id, to, sw.outlets(pay)).Ways) == 0
+	// Our own channel says Rejected while it closes, and PeerOffline until it has opened and is online.
+	lacking := failure.Code == op.NotFound || failure.Code == op.Rejected || failure.Code == op.PeerOffline && !sw.reachesAHint(pay, to)
 	detours := lacking || ours ||
 		!insideHub(pay) && len(pay.Hints) > 0 && (failure.Code == op.Unavailable || failure.Code == op.PeerOffline || failure.Code == op.NoRoute)
 	if !detours && !theirs {
@@ -77,6 +76,12 @@ func (sw *Switch) nearbyFor(pay *op.Pay, to *payer.Recipient, failure *op.Error)
 	}
 	nearby.Ways = append(nearby.Ways, trampolines.Ways...)
 	return nearby, failure
+}
+
+// reachesAHint reports whether a channel that is online leads to the payee, or to the start of one of its hints.
+func (sw *Switch) reachesAHint(pay *op.Pay, to *payer.Recipient) bool {
+	online := slices.DeleteFunc(sw.outlets(pay), func(o op.Outlet) bool { return o.Hindrance == op.PeerOffline })
+	return len(payer.Hinted(sw.id, to, online).Ways) > 0
 }
 
 // errHubAway returns a retryable failure if all our channels can send a payment only with one to a hub that is offline.

@@ -17,10 +17,17 @@ type Outlet struct {
 	Price ln.Policy `cbor:"6,keyasint,omitzero"`
 }
 
-// Outlet describes a channel that is open.
+// IsOutlet reports whether the channel can send, or will once it has opened.
+func (c *Channel) IsOutlet() bool {
+	return c.Status == ChannelOpen || c.Status == ChannelOpening && c.Local > 0
+}
+
+// Outlet describes a channel that is one.
 func (c *Channel) Outlet() Outlet {
 	o := Outlet{Channel: c.Alias, Peer: c.Peer, Soon: c.Spendable + c.Arriving, Price: c.Trampoline}
 	switch {
+	case c.Status == ChannelOpening:
+		o.Hindrance, o.Soon = PeerOffline, c.Local
 	case !c.Online:
 		o.Hindrance = PeerOffline
 	case c.Paused:

@@ -220,3 +220,35 @@ func TestASecondHubIsUsedWhileTheFirstChannelClosesAndAwaitedWhileItIsOffline(t 
 		b.isPaidBy(w.phone.Node)
 	}
 }
+
+func TestASecondHubIsUsedWhileThePayeesHubIsOutOfReach(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, setup{windowed: true})
+	shop, far := w.Node("shop", rig.Options{}), w.last[0].Node
+	first := w.Open(far, rig.Capacity, 30_000_000, w.phone.Node)[0].Far
+	b := w.invoice(shop, small)
+	b.Hints = [][]ln.Hop{{w.Open(far, rig.Capacity, 0, shop)[0].Far.Hint()}}
+	first.Wire.Cut()
+	w.Advance(time.Minute)
+	b.FeeLimit = b.Hints[0][0].Policy.Fee(small)
+	w.failed(b.paidBy(w.phone.Node), op.PeerOffline)
+	b.FeeLimit = 0
+	b.isPaidBy(w.phone.Node)
+}
+
+func TestAPaymentThatAnOpeningChannelCouldCarryIsRetryable(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, setup{windowed: true})
+	shop, phone, far := w.Node("shop", rig.Options{}), w.Node("newcomer", rig.Options{}), w.last[0].Node
+	w.Open(far, rig.Capacity, 0, phone)
+	b := w.invoice(shop, small)
+	b.Hints = [][]ln.Hop{{w.Open(far, rig.Capacity, 0, shop)[0].Far.Hint()}}
+	near := w.phone.Far.Node
+	w.Connect(near, phone)
+	w.Run()
+	near.Call(&op.Open{Key: w.Key(), FeeLimit: ln.MaxMoney, Channels: []op.NewChannel{{Peer: phone.ID, Capacity: rig.Capacity, Push: 300_000_000}}})
+	w.Run()
+	w.failed(b.paidBy(phone), op.PeerOffline)
+	w.Mine(3)
+	b.isPaidBy(phone)
+}

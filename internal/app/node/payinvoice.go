@@ -91,8 +91,8 @@ func (n *Node) PayInvoice(ctx context.Context, r *PayInvoice) (*op.Payment, erro
 	return n.pay(ctx, arrived, *pay, err)
 }
 
-// QuotePayment prices the first route that one of our channels could begin now, or else once it is online. If no
-// hint will do, it prices the parts, the trampoline or the routes through the network that would be tried next.
+// QuotePayment prices the first route that one of our channels could begin now. If no hint will do, it prices the parts, the
+// trampoline or the routes through the network that would be tried next, or else the hint whose channel is not online yet.
 func (n *Node) QuotePayment(ctx context.Context, r *PayInvoice) (*op.PaymentQuote, error) {
 	pay, err := n.payFor(ctx, r)
 	if err == nil {
@@ -113,21 +113,27 @@ func (n *Node) QuotePayment(ctx context.Context, r *PayInvoice) (*op.PaymentQuot
 			return nil, err
 		}
 		for _, c := range channels {
-			if c.Status == op.ChannelOpen && c.Spendable+c.Arriving >= pay.Amount+way.Fee {
-				quote := &op.PaymentQuote{Amount: pay.Amount, Fee: way.Fee, Parts: 1}
-				if c.Online {
-					return quote, nil
-				}
-				later = cmp.Or(later, quote)
-			} else if c.Status == op.ChannelOpen {
+			switch quote := (&op.PaymentQuote{Amount: pay.Amount, Fee: way.Fee, Parts: 1}); {
+			case !c.IsOutlet():
+			case c.Outlet().Soon < pay.Amount+way.Fee:
 				refusal = op.Errorf(op.InsufficientFunds, "it takes %d msat, and channel %v can send %d", pay.Amount+way.Fee, c.Alias, c.Spendable)
+			case c.Outlet().Hindrance == op.PeerOffline:
+				later = cmp.Or(later, quote)
+			default:
+				return quote, nil
 			}
 		}
 	}
-	if later != nil {
+	if later != nil && n.cfg.Coordinator {
+		return later, nil
+	} else if later != nil {
+		refusal = op.Errorf(op.PeerOffline, "the channel is not online")
+	}
+	detour, err := call[op.PaymentQuote](ctx, n, n.shardOf(pay.Hash[:]), &op.QuotePay{Pay: *pay, Failure: *refusal})
+	if err != nil && later != nil {
 		return later, nil
 	}
-	return call[op.PaymentQuote](ctx, n, n.shardOf(pay.Hash[:]), &op.QuotePay{Pay: *pay, Failure: *refusal})
+	return detour, err
 }
 
 // outlets lists the channels of a node whose payments' shards cannot see them all. A hub needs none.
@@ -137,7 +143,7 @@ func (n *Node) outlets(ctx context.Context) (outlets []op.Outlet, err error) {
 	}
 	channels, err := n.ListChannels(ctx, &op.ListChannels{Live: true})
 	for _, c := range channels {
-		if c.Status == op.ChannelOpen {
+		if c.IsOutlet() {
 			outlets = append(outlets, c.Outlet())
 		}
 	}

@@ -13,8 +13,8 @@ import (
 // Outlets implements htlcswitch.Channels.
 func (l *links) Outlets() (outlets []op.Outlet) {
 	for c := range l.channelsFrom(0) {
-		if c.Status() == op.ChannelOpen {
-			outlets = append(outlets, c.View().Outlet())
+		if view := c.View(); view.IsOutlet() {
+			outlets = append(outlets, view.Outlet())
 		}
 	}
 	return outlets

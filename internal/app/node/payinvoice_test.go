@@ -1,0 +1,34 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/invoice"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+func TestAQuotePricesTheDetourRoundAChannelThatCannotSendYetOrElseThatChannel(t *testing.T) {
+	for _, channel := range []op.Channel{{Status: op.ChannelOpening, Online: true, Local: 9000}, {Status: op.ChannelOpen, Spendable: 9000}} {
+		for fee, detour := range map[ln.Msat]any{0: op.Errorf(op.NoRoute, "there is none"), 7: &op.PaymentQuote{Fee: 7}} {
+			n, _ := scripted(1, 1, func(_ group.Index, request any) any {
+				if _, ok := request.(*op.QuotePay); ok {
+					return detour
+				}
+				return &op.Channels{Channels: []op.Channel{channel}}
+			})
+			text, err := (&invoice.Invoice{
+				Network: invoice.Network(n.cfg.Params), Payee: other.NodeID(), Amount: 1000, Hash: ln.Hash{1}, Secret: [32]byte{1},
+				Created: time.Now(), Expiry: time.Hour, FinalDelta: 200,
+			}).Encode(other.NodeKey())
+			require.NoError(t, err)
+			quote, err := n.QuotePayment(t.Context(), &PayInvoice{Invoice: text})
+			require.NoError(t, err)
+			require.Equal(t, fee, quote.Fee)
+		}
+	}
+}
