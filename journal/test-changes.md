@@ -569,3 +569,79 @@ Every line that was removed from a test, the lab or the outside check was read b
 | `internal/migrate` in the real-clock stages of `.ci/run` | Its test of three machines starved at the lowest priority. No test or limit changed, and the whole package still runs with and without the race detector |
 | `found`, in the tests of added groups, waits for every founder | In 2 of 240 runs one had stored nothing when another was wiped, and the group rightly waited. The reader found it as strict |
 | `electrum`, `auditlog` and `webhook` race on one thread | A precaution against the detector's crash inside synctest, which was seen only in `graph`. The reader found it less strict, since one thread tries fewer interleavings |
+
+## 0.5.0: from 7a9505e0
+
+A model that wrote none of these changes read the difference from 7a9505e0 to 14f71fa2. It read every removed or altered line of the older tests, the simulator and the rig, and the lines that were put into older tests.
+`check/` and the workloads are unchanged, and no test's seeds changed. Where a row reports no run, its verdict comes from reading.
+
+### Looser than it had to be
+
+| Test | What changed | Why | Verdict |
+| --- | --- | --- | --- |
+| `TestAShorterRecordOnASlowerLinkIsCommitted`, which was the expected failure of flakes-4 | It sent 3,500 KiB at 0.5 MB a second and allowed no election. It now sends 1,400 KiB at 0.2 MB a second, and asks only for a commit within 60 s | The bug was fixed, and the record still takes 7 s to cross | It is weaker, since several elections fit in 60 s. The old scene and assertion passed 3 runs of 3 on the new code, so neither had to go. The author has been told |
+
+### The amended scripts
+
+`internal/lab/scripts/amended.patch` alters seven of the scripts that showed the bugs of 0.4.0, and adds one. All eight run real processes. The reader ran their 13 cases once each, with a real lnd for signing-3.
+**All 13 and their controls pass on 14f71fa2, and all 13 show their bug on the program of 0.4.0.** The reader also ran the seven originals on 14f71fa2, and the third column has the results.
+
+| Script | What changed | Why | Verdict |
+| --- | --- | --- | --- |
+| `funds/a_wallet_of_small_coins_cannot_withdraw.py` (funds-6) | The withdrawal names a fee limit of 150,000 sat | **The original still exits as a failure**, now with `invalid` in place of `insufficient_funds`. The fix of funds-1 gives this withdrawal a default limit of 100,000 sat | It is as strict about the number of coins. But that shop's plain withdrawal is still refused until it names a limit |
+| `reports/a_light_phone_without_an_estimate_is_robbed.py` (reports-1) | The server's estimate goes wrong after the payment, and not before it | A phone with no estimate now refuses the payment, so the original cannot set its scene. Its case `low` still passes | It is as strict about the penalty. It no longer covers a phone that has never had an estimate |
+| `reports/a_light_phone_keeps_an_old_feerate.py` (reports-2) | The withdrawal names a limit of 500,000 sat | Both cases of the original pass, but the default limit could hide an overpayment. Its author found that the limit also refuses the control of `rise` | It is as strict, since the limit is far above the wrong fee of 42,225 sat |
+| `servers/a_stalled_servers_estimate_prices_a_withdrawal.py` (servers-9) | The withdrawal names the same limit | In the case `light`, the default limit refuses the right fee of 60 sat/vB. The other two cases of the original pass | It is as strict |
+| `resize/settlement_takes_a_queued_splices_money.py` (resize-2) | The hub begins with 5,250,000 sat in place of 6,500,000, and with no anchor reserve. It restarts with the reserve once the splice is queued | The fix of resize-1 keeps the reserve as an amount, so the original's splice or payment is refused at the start | It is as strict. The same two claims meet on the same money, and the judgement is unchanged |
+| `shards/a_split_disowns_invoices_made_since_a_restore.py` (shards-7) | The operator recovers after the first proof | A peer's proof now halts the node, so the original stops before its split | It is as strict. There is no second recovery, so a second halt would fail it |
+| `signing/a_stranger_has_the_hub_sign_a_public_update.py` (signing-3) | It waits 20 s for the hub's update, and goes on without one. Any update for the public channel is now a failure | The original waits in vain for the very signature that was the bug | It is stricter. The stranger's channel must open, and the control must still get its update |
+| `embed/the_page_for_blocked_groups_is_true.py` (embed-7) | It is new, beside `one_cut_off_machine_pages_for_blocked_groups.py` | The original passes as soon as the rule's text changes | It is stricter about the alert, which must also fire without a majority. It makes one payment where the original made 15. Both compute the rule from real metrics, without Prometheus |
+
+At 14f71fa2, `.ci/run` does not run `TestAmendedScripts`, so these scripts guard against a bug's return only when somebody runs them.
+
+### Looser, with a cause
+
+| Test | What changed | Why | Verdict |
+| --- | --- | --- | --- |
+| `TestAGroupWithOneDeadGoesOnWhenAnotherRestarts` | In 10 of its 48 cases the group must now wait for the dead machine, where it had to go on | In replicas-6, a survivor that had restarted vouched for an old state | It stands, but **the hub is less available than 0.4.0 promised**, as the manual now says. The test requires the wait, and a recovery within 6 s with no override |
+| The simulator's `lacksVoucher` | A group may lack a leader beside a sidelined machine, if one disk was replaced and the third machine restarted or may have been alone for 8 s | It follows the same fix | It stands. It is a little wider than the node's rule, since any 7 s of disturbance without all leaders counts as being alone |
+| The simulator's `mayBeUnacknowledged` | An `unknown` invoice may stand beside a payment that succeeded | In claims-6, a peer that is not spliced, or has lost its state, cannot say how it counts a payment | It stands. The chain must have given the money to neither end, and the payee needs the same excuse as for a reversal |
+| The simulator's `checkRefunds` | The hub may send an HTLC that no client ordered | It now returns what a payee did not take | It stands. The HTLC must go to one payer, and is bounded by what that payer left with the hub. The rule does not require a refund |
+| The simulator's `recoverProved` | Restored nodes get an order to recover every 10 s | A peer's proof now halts a node | It stands. The order does nothing to a node that is not halted. Such a halt is never long in the simulator |
+| The toy model of moves: "a slot missed a block, or got one twice" | A slot may get a block again once a group has gone on from an older copy | That replay is the fix of moves-1 | It stands, and a missed block still fails. The excuse covers every slot for the rest of the run. It arose during the faults of 7 of the 40 seeds with lossy overrides, and in none of the other 80 |
+| The lab's check of a node's own gossip | An update may be dated before the last, if that one was over a day ahead of the true time | A node must get over a clock that was fast | It stands, since the true time decides and not the node's |
+| `TestANamedPeerIsOutsideTheLimit` | The admin's `connect` must now give no trust | The old test asserted manual-2 | It stands. It no longer shows that payments in flight count once their peer loses its trust, which now takes a change of settings |
+| `TestASettlementThatCanHaveNoChildIsReplaced` (mempool-1) | A second passes after each of its 12 blocks. The operator's bump is gone | A replacement needs a round with the members | It stands. It failed without that second, but 12 blocks in no time were no fair scene. The limit of 12 blocks is the same |
+| `TestReceiptsGoWithTheirChannel` and `TestHistoryIsPrunedInSmallRecords` | They mine 505 blocks in place of 101, and the second expects one waiting chore | The fix of backups-8 keeps receipts for 504 blocks | They stand. The first now pins the exact block. The second no longer shows that the penalty history goes after 101 |
+| `collected`, in the switch's tests of lost forwards | The payers' HTLCs are offered at three blocks, and not once | The fix of forwards-2 waits two blocks for a payer that fits | It stands, and every expected count is the same |
+| `TestAChannelOpensSettlesAndIsForceClosedOnASignet` | Alice disconnects before her force-close | The hub's own commitment could win the race, and its output then waits out its delay | The old test was wrong, since either commitment may rightly win. The assertions are the same |
+| The counts of allocations in `codec`, `hashes` and `htlcswitch` | They moved to files that the race detector does not build | Under it, `sync.Pool` drops values at random (ci-1) | The old tests were wrong there. The limits are the same in every other run |
+
+### As strict, or stricter
+
+| Test | What changed | Why | Verdict |
+| --- | --- | --- | --- |
+| The simulator's `forwardExcuse`, `mayRisk`, `riseIsWorthTheRisk` and `checkAgreement` | A hub that had time has no excuse, fewer early closes are allowed, and `succeeded` may not stand beside `reversed` | The node now keeps these rules | They are stricter |
+| The expected failures of stale-4, moves-1, light-3, push-1, push-2, override-2, forwards-1 and forwards-2, and those of stale-3 for a withdrawal and a debt | They became plain tests, and two files were deleted | The bugs were fixed, push-1 and stale-3 only in part | Each has a successor that asserts what was missing. What remains of push-1 and stale-3 has new expected failures |
+| The expected failure of history-1 | `TestAChannelThatCannotBeRenewedIsClosedAtAHardLimit` requires a close at a second, higher limit, where the old test wanted the history under the first | Only a close can free that history | It is as strict about a bound, though the bound is higher. It adds a peer that ignores `shutdown` |
+| The expected failure of light-2 | It has 16 channels in place of one | The fix only narrowed the bug | It stands, since the old scene is now a plain test |
+| `TestALongStepCostsNoElection`, `TestOnlyAMachineThatLosesBothHeirsAtOnceIsCutOff` and `TestASlowMachineSaysSoAndGivesUpItsLeads` | After a stall of the host they play again, up to 20 times, where they were skipped | A busy host could hide a steady fault | They are stricter. They do repeat, but only a run that used to be skipped, and a failure on a calm host is final |
+| `TestTheHubsServerCannotMoveTheFeeRate` | Two expected rates changed, and it gains a row | It asserted that the hub's server breaks a tie, which was part of daily-3 | It is as exact as before |
+| `TestChangeOfAReserveCoinsSizeCanPayForABump` | It withdraws 750,000 sat less the fee, in place of 800,000 | The old amount spent part of the reserve. In a run, the wallet with seven coins rightly refused it | It is as strict, and now asserts the size of the change |
+| `TestOnePartSettlesOnChainWhileAnotherFails` | The same exact sum is split between two kinds of row, and the fee is bounded | An unclaimed part was booked as a fee | It is as strict |
+| `sweepsFromBeforeItsFirstStart`, `TestAnOpenInvoiceThatALostStateMayHaveBeenPaidIsUnknown` and `TestAnOldDiskFollowsLostSplicesToTheirClose` | The operator orders a recovery | These nodes now wait for that order | They keep all their assertions |
+| Openings and withdrawals in the simulator, the rig, the wallet's tests, the test with btcd and `TestAWithdrawalThatNoServerHasTakenSaysSo` | They name a fee limit | There is now a default | They keep their old scenes. The default has its own test, but the simulator's openings never meet it |
+| The tests against older releases | The last release is now 7a9505e0 | There is one more release | Every scene with 3576d47a remains, two also run with 7a9505e0, and a rolling upgrade is new |
+| `doubleSpend` in the tests of sales, and `randomBlock` in `stray` | The hub's twin sees no mempool, and a staged spend has a real HTLC script | A restored wallet now looks in the mempool, and a spend is read by its script | They keep their old scenes and assertions |
+| `TestWhatAServerCannotGiveHidesNoCloseAndIsReported` and `TestARestoreFreesTheWebhooksThatNoRotationHadStopped`, both new since 0.4.0 | They set their scenes another way | Later fixes took the first ways away | The assertions are the same |
+| `TestPaddingIsNotDecodedAndHidesNoWatchedWitness` and `FuzzDropPadding`, both new since 0.4.0 | The bound falls to 1,000 bytes, and the fuzzer's rule follows the limit for each input | That limit was lowered | The first is stricter, and the second matches the new rule |
+| `TestAKeyOnAnotherChannelHasAChargeOfItsOwn`, new since 0.4.0 | `TestAKeyOnAnotherChannelCannotTakeOverACharge` and a test of the charge's id replace it | It asserted the cause of scribe-1 | They are stricter, since they check the refusal and the sum charged, and not only that two ids differ |
+
+The other changes are of names, signatures and set-up.
+
+### What was not read
+
+- The reader did not review new tests, other than the successors above, or the fixes themselves beyond what a verdict needed.
+- A test that was both added and changed since 0.4.0 does not show as changed in this difference. The reader saw only the five that their authors reported.
+- It did not run the simulator, the whole suite or the other scripts of the bugs of 0.4.0. It did not check that the successors in Go fail without their fixes.
+- It read nothing that came after 14f71fa2.
