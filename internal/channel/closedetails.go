@@ -5,6 +5,7 @@ import (
 
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/channel/events"
+	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/onchain"
@@ -48,14 +49,19 @@ func (r *resolver) giveDetails() {
 	}
 }
 
+// RecallBasepoints gives a stand-in those of its peer. Any other channel has them.
+func RecallBasepoints(c *Channel, htlc, delayed curve.Point, delay uint16) {
+	if r := c.resolver(); r != nil && r.closer.TakeBasepoints(htlc, delayed, delay) {
+		r.unsavedFrozen = true
+	}
+}
+
 func (r *resolver) receiveDetails(m *lnwire.CloseDetails) {
 	id, lacks := r.closer.LacksDetails()
 	if !lacks {
 		return
 	}
-	if r.closer.TakeBasepoints(m.HTLCBasepoint, m.DelayedBasepoint, m.Delay) {
-		r.unsavedFrozen = true
-	}
+	RecallBasepoints(r.c, m.HTLCBasepoint, m.DelayedBasepoint, m.Delay)
 	var all []onchain.Cosigned
 	for _, h := range m.HTLCs {
 		all = append(all, onchain.Cosigned{

@@ -65,7 +65,7 @@ func newChannel(env *Env, conn *Conn, peer ln.NodeID, alias ln.ShortID, capacity
 	c.Opening = opening{Since: max(env.Height, env.Tip), Depth: chain.FinalDepth, c: c}
 	c.beginSession(conn)
 	c.session.live = true
-	_, _ = env.Rand.Read(c.Salt[:]) // it cannot fail
+	c.Salt = newSalt(env, alias)
 	c.PaymentKey = env.PaymentKeys.draw(env, peer)
 	c.Funding = &c.firstFunding
 	c.commits.Open(&c.Terms, (*host)(c), &c.Funding.Funding, ours, rate)

@@ -53,3 +53,24 @@ func (env *Env) SourceOf(tag ln.SourceTag) htlc.PaymentID {
 	t.cipher.Decrypt(t.block[:], tag[:])
 	return htlc.PaymentID{Channel: ln.ShortID(binary.BigEndian.Uint64(t.block[:])), HTLC: binary.BigEndian.Uint64(t.block[8:])}
 }
+
+// A stand-in has a new alias, which no tag names. So a channel's salt, which the peer keeps in our backup, begins with the
+// alias and 8 zeros. It need only be unique. Those of 0.4.0 are all random.
+
+func newSalt(env *Env, alias ln.ShortID) (salt [32]byte) {
+	_, _ = env.Rand.Read(salt[:]) // it cannot fail
+	binary.BigEndian.PutUint64(salt[:], uint64(alias))
+	clear(salt[8:16])
+	return salt
+}
+
+// TaggedAlias returns the alias by which tags name a channel, or zero if that is unknown.
+func TaggedAlias(c *Channel) ln.ShortID {
+	if !c.Recovers() {
+		return c.Alias
+	}
+	if salt := c.resolver().frozen.Salt; binary.BigEndian.Uint64(salt[8:]) == 0 {
+		return ln.ShortID(binary.BigEndian.Uint64(salt[:]))
+	}
+	return 0
+}

@@ -18,7 +18,7 @@ func offerAll(n *network, in *end, hash ln.Hash, payers []ln.Sat) {
 	for range guessWait + 1 {
 		for id, amount := range payers {
 			if in.outcome(output(id)) == nil {
-				in.group.Submit(func(s *testShard) { s.FoundPayer(in.alias, output(id), hash, amount.Msat(), false) })
+				in.group.Submit(func(s *testShard) { s.FoundPayer(in.alias, output(id), hash, amount.Msat(), in.alias) })
 			}
 		}
 		n.Run()

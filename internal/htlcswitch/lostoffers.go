@@ -169,7 +169,7 @@ func (l *lostOffers) block() {
 		if !unanswered {
 			l.forget(id)
 		} else if sw.HasPayout(in.Hash) {
-			sw.FoundPayer(id.Channel, id.ID, in.Hash, in.Amount, false)
+			sw.FoundPayer(id.Channel, id.ID, in.Hash, in.Amount, id.Channel)
 		}
 	}
 }

@@ -21,6 +21,8 @@ type lostPayer struct {
 	Absent bool `cbor:"4,keyasint,omitzero"`
 	// Recovered says that its channel was found on chain, and so has another alias than the lost state knew.
 	Recovered bool `cbor:"5,keyasint,omitzero"`
+	// FormerAlias is that one, or zero if it is unknown.
+	FormerAlias ln.ShortID `cbor:"6,keyasint,omitzero"`
 }
 
 // Source is what a payee has said of the payer of a payout, by giving back our tag.
@@ -40,7 +42,7 @@ type candidate struct {
 
 func (p *lostPayer) candidate() candidate {
 	if p.Recovered {
-		return candidate{amount: p.Amount}
+		return candidate{p.Amount, p.FormerAlias}
 	}
 	return candidate{p.Amount, p.HTLC.Channel}
 }
@@ -61,12 +63,17 @@ func (s Source) allows(in candidate) bool {
 const guessWait = 2
 
 // FoundPayer takes an incoming HTLC with the hash of a lost forward. It must be repeated at each block until it is resolved.
-func (sw *Switch) FoundPayer(channel ln.ShortID, id uint64, hash ln.Hash, amount ln.Msat, recovered bool) {
+// tagged is the alias by which a Source would name its channel, or zero if that is unknown.
+func (sw *Switch) FoundPayer(channel ln.ShortID, id uint64, hash ln.Hash, amount ln.Msat, tagged ln.ShortID) {
 	if preimage := sw.lost.known(channel, hash); preimage != nil {
 		sw.channels.Resolve(channel, id, htlc.Outcome{Preimage: preimage})
 		return
 	}
-	sw.deliver(sw.shardOf(hash[:]), &lostPayer{Hash: hash, HTLC: htlcID{Channel: channel, ID: id}, Amount: amount, Recovered: recovered && format.Active() >= 8})
+	p := &lostPayer{Hash: hash, HTLC: htlcID{Channel: channel, ID: id}, Amount: amount}
+	if tagged != channel && format.Active() >= 8 {
+		p.Recovered, p.FormerAlias = true, tagged
+	}
+	sw.deliver(sw.shardOf(hash[:]), p)
 }
 
 // PayerAbsent takes an incoming HTLC that has been resolved with a preimage, and that its channel turns out to lack.

@@ -150,6 +150,7 @@ func TestAPayeeDoesNotCallAPaymentReversedThatARestoredPayerMayCountAsPaid(t *te
 		late    int
 	}{
 		"from the seed":                  {func(w *town, _ rig.Disk) { w.hub.RestoreSeed(1) }, 0},
+		"from the seed, after the close": {func(w *town, _ rig.Disk) { w.hub.RestoreSeed(1) }, 10},
 		"from a backup":                  {fromBackup, 0},
 		"from a backup, after the close": {fromBackup, 10},
 	} {
@@ -178,6 +179,19 @@ func TestARestoredHubFindsThePointOfAnotherImplementationInItsBackupWithThatPeer
 	w.settlesUnheard(p, old)
 	w.payerNames(anotherPoint)
 	require.False(t, w.hubIsShort(p))
+}
+
+func TestARestoredHubCollectsOnAYoungerChannelWithAnotherImplementation(t *testing.T) {
+	t.Parallel()
+	w := newTownWith(t, rig.Options{Alone: true}, rig.Options{})
+	old, other := w.hub.Backup(), w.Node("other", rig.Options{Features: rig.Standard().Offer(lnwire.ProvideStorage)})
+	w.payer = w.Open(w.hub, 8*stake, (4 * stake).Msat(), other)[0].Far
+	p := w.settledBehindThePayersBack()
+	w.hub.RollBack(old)
+	w.hub.Recover()
+	w.payerNames(anotherPoint)
+	w.Advance(5 * time.Second)
+	w.collectedFromALatePayer(p)
 }
 
 func TestAPayeesWordCountsWhileThePayersClaimWindowLasts(t *testing.T) {

@@ -38,6 +38,13 @@ func TestAnOldReceiptCollectsNothingFromASecondPayer(t *testing.T) {
 	require.Zero(t, w.exported(w.payer.Far)[ledger.Loss])
 }
 
+func TestAnOldReceiptCollectsNothingFromASecondPayerWhoseChannelIsYoungerThanTheBackup(t *testing.T) {
+	t.Parallel()
+	w := newTownWith(t, rig.Options{Alone: true, HoldFor: time.Minute}, rig.Options{})
+	old := w.hub.Backup()
+	require.Equal(t, op.PaymentFailed, w.paysASecondTime(w.payer, w.anotherPayer("second"), old))
+}
+
 func TestARestoredHubCollectsFromThePayerThatThePayeeDidNotRefuse(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct{ swapped, inCommitment bool }{

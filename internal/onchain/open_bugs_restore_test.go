@@ -112,11 +112,3 @@ func TestOpenBugARestoredNodeLeavesItsOwnCancelledPaymentIfThePeerGivesNoTerms(t
 	w.requireHubsRows(0, stake)
 	openbugs.Expect(t, "stale-1", whole, "the node takes back its payment")
 }
-
-func TestOpenBugAnOldReceiptCollectsFromASecondPayerWhoseChannelIsYoungerThanTheBackup(t *testing.T) {
-	t.Parallel()
-	w := newTownWith(t, rig.Options{Alone: true, HoldFor: time.Minute}, rig.Options{})
-	old := w.hub.Backup()
-	status := w.paysASecondTime(w.payer, w.anotherPayer("second"), old)
-	openbugs.Expect(t, "restore-7", status != op.PaymentSucceeded, "one payout collects from one payer", status)
-}

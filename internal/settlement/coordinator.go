@@ -9,6 +9,7 @@ import (
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/letters"
@@ -70,6 +71,9 @@ type head struct {
 	Mustering bool `cbor:"5,keyasint"`
 	// Waiting counts each shard's waiting channels.
 	Waiting map[group.Index]int `cbor:"6,keyasint"`
+	// Lost says that a lost state may have used the numbers after LastID. It and Skipped came with format 8.
+	Lost    bool      `cbor:"7,keyasint,omitzero"`
+	Skipped []skipped `cbor:"8,keyasint,omitzero"`
 }
 
 // Load resumes the settlements that were open.
@@ -86,12 +90,6 @@ func Load(cfg Config) *Coordinator {
 }
 
 func (c *Coordinator) saveHead() { c.Env.Put(headKey, codec.Marshal(&c.head)) }
-
-func (c *Coordinator) newID() uint64 {
-	c.head.LastID++
-	c.saveHead()
-	return c.head.LastID
-}
 
 // Event handles what the coordinator or the wallet posted to the group.
 func (c *Coordinator) Event(event any) {
@@ -145,7 +143,11 @@ func (c *Coordinator) Call(call *group.Call) bool {
 	case *op.BumpSettlement:
 		call.Reply(c.bump(r))
 	case *op.ListSettlements:
-		call.Reply(c.list(r))
+		if c.head.mayBeLost(r.ID) {
+			call.Reply(errLost)
+		} else {
+			call.Reply(c.list(r))
+		}
 	default:
 		return false
 	}
@@ -166,6 +168,9 @@ func (c *Coordinator) bump(r *op.BumpSettlement) any {
 	if s == nil {
 		if v := c.view(r.ID); v != nil {
 			return op.Errorf(op.Conflict, "settlement %d is %s", r.ID, v.Status)
+		}
+		if c.head.mayBeLost(r.ID) {
+			return errLost
 		}
 		return &op.Error{Code: op.NotFound, Field: "settlement_id", Message: "there is no such settlement"}
 	}
@@ -191,10 +196,10 @@ func (c *Coordinator) list(r *op.ListSettlements) *op.Settlements {
 		return list
 	}
 	members, after := 0, r.After
-	if r.Newest != 0 && r.Newest < c.head.LastID {
-		after = max(after, c.head.LastID-r.Newest)
+	if r.Newest != 0 {
+		after = max(after, c.head.beforeNewest(r.Newest))
 	}
-	for id := after + 1; id <= c.head.LastID && id != 0; id++ {
+	for id := c.head.following(after); id <= c.head.LastID && id != 0; id = c.head.following(id) {
 		if r.OpenOnly && c.find(id) == nil {
 			continue
 		}
@@ -286,6 +291,8 @@ func (c *Coordinator) shardOf(channel ln.ShortID) group.Index {
 
 // RolledBack says, after Load, that this start has found the disk stale.
 func (c *Coordinator) RolledBack() {
+	c.head.Lost = format.Active() >= 8
+	c.saveHead()
 	for _, s := range c.open {
 		s.Stale, s.dirty = true, true
 		s.save()

@@ -50,3 +50,37 @@ func TestSettlementsPage(t *testing.T) {
 	newest := rig.Ask[op.Settlements](h.hub, &op.ListSettlements{Newest: 2})
 	rig.Equal(h.World, "the newest", newest.Settlements, h.list().Settlements[1:])
 }
+
+func TestARestoredHubGivesNoSettlementTheNumberOfALostOne(t *testing.T) {
+	h := newHarbor(t, 1, rig.Options{})
+	ids := func(r *op.ListSettlements) (all []uint64) {
+		for _, s := range rig.Ask[op.Settlements](h.hub, r).Settlements {
+			all = append(all, s.ID)
+		}
+		return all
+	}
+	settle := func(p *rig.End) uint64 {
+		h.request(p)
+		h.settle(long)
+		h.Mine(4)
+		return ids(&op.ListSettlements{Newest: 1})[0]
+	}
+	kept := settle(h.phones[0])
+	old := h.hub.Backup()
+	lost := settle(h.phones[0])
+	for _, name := range []string{"second", "third"} { // the same backup twice
+		h.hub.RollBack(old)
+		h.hub.Recover()
+		h.Heal()
+		phone := h.Node(name, rig.Options{})
+		h.Fund([]*rig.Node{phone}, rig.Coin, rig.Coin)
+		next := settle(h.Open(h.hub, rig.Capacity, rig.Capacity.Msat()/2, phone)[0].Far)
+		h.Must(next > lost, "the number is new", next, lost)
+		rig.Equal(h.World, "the newest", ids(&op.ListSettlements{Newest: 2}), []uint64{kept, next})
+		rig.Equal(h.World, "those after a lost one", ids(&op.ListSettlements{After: lost}), []uint64{next})
+		for _, r := range []any{&op.ListSettlements{ID: lost}, &op.BumpSettlement{ID: lost}} {
+			rig.Equal(h.World, "the answer about a lost one", rig.Ask[op.Error](h.hub, r).Code, op.OutcomeUnknown)
+		}
+		lost = next
+	}
+}

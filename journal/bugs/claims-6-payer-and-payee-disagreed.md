@@ -11,6 +11,6 @@
 
 The simulator now fails any payment among sound nodes that is `succeeded` and `reversed`, which it used to excuse (checks-9).
 
-**Wrong guess.** The first fix of unlisted-1 said `unknown` until a current peer had denied the payment. That left the usual case, a peer that is merely away, without an answer. So an invoice is still `reversed` until such a peer is back, and stays so if one that was restored from its seed meets the payee only after the close is final.
+**Wrong guess.** The first fix of unlisted-1 said `unknown` until a current peer had denied the payment. That left the usual case, a peer that is merely away, without an answer. So an invoice is still `reversed` until such a peer is back. A node that has lost the whole channel now also says so, in answer to the payee's list. Without that, one that was restored from its seed and came back after the close was final left the invoice `reversed`.
 
 **Cost.** A contested payment of ours is answered two blocks later. With a peer that is not spliced, a small invoice that a close has lost stays `unknown`, where it was `reversed`. A payee cannot tell whether its `update_fulfill_htlc` arrived. `paid_htlcs` has a new odd TLV, which a stale peer of 0.4.0 lacks. Keeping a late preimage needs format 8.

@@ -13,6 +13,6 @@ A receipt that also reaches a stand-in is one payout, because its nonce follows 
 
 **Wrong first.** The question was an `ask_close_details`, which a channel that is still open takes for an error before `channel_reestablish`. Every release ignores `paid_htlcs` there.
 
-**Limits.** The backup is sealed by us, so a peer cannot make a channel up. It can shelve 131,072 rows for each of its newest 16, for 2,016 blocks after that backup first came back.
+**Limits.** The backup is sealed by us, so a peer cannot make a channel up. It can shelve 131,072 rows for each that was funded, for 2,016 blocks after that backup first came back.
 
-**Test.** `TestARestoredHubCollectsAForwardWhosePayeeHasClosedAYoungerChannel`. **Cost.** Up to 16 small messages on each such connection. Both ends need this release.
+**Test.** `TestARestoredHubCollectsAForwardWhosePayeeHasClosedAYoungerChannel`. **Cost.** One small message for each such channel on each connection. Both ends need this release.

@@ -8,14 +8,16 @@
 
 **Fix.** The hub gives each forward a [source tag](../../docs/protocol.md#source-tags), which is the incoming HTLC's name in one AES block (`channel/sourcetag.go`). The payee returns it with the receipt, and the [matching](../lost-payouts.md) allows only that channel.
 
+A channel that is younger than the backup is found under a new alias. So a channel's salt now begins with its alias, and comes back in the backup with the peer, whose layout is unchanged.
+
 **A dishonest payee.** A false tag on a receipt does no more than withholding the receipt would. A claim on chain cannot be withheld, so for an HTLC that is still in a commitment the tag is only a preference.
 
 **A sibling.** The property test found that the hub's own claim from the first payer, seen in a block by another shard, passed for a payout and collected the second payer's waiting HTLC. A stale channel now tells every shard which hashes its disk was already claiming.
 
 **Not taken.** An expiry in the receipt does not tell two payments of one block apart. The payer could give its onion, but a false one would then get it a refund at the hub's cost.
 
-**Tests.** `TestAnOldReceiptCollectsNothingFromASecondPayer`, `TestARestoredHubCollectsFromThePayerThatThePayeeDidNotRefuse`, `TestAFalseTagDoesNotKeepAHubFromCollectingWhatItsPayeeClaimsOnChain`, and the property `TestARestoredHubCollectsFromExactlyThePayerThatPaid`.
+**Tests.** `TestAnOldReceiptCollectsNothingFromASecondPayer`, `TestAnOldReceiptCollectsNothingFromASecondPayerWhoseChannelIsYoungerThanTheBackup`, `TestARestoredHubCollectsFromThePayerThatThePayeeDidNotRefuse`, `TestAFalseTagDoesNotKeepAHubFromCollectingWhatItsPayeeClaimsOnChain`, and the property `TestARestoredHubCollectsFromExactlyThePayerThatPaid`.
 
 **Cost.** 20 bytes in each forwarded `update_add_htlc`, 16 in the payee's HTLC and 17 in its receipt. Both ends need format 8.
 
-**Left open.** A channel that is younger than the backup is found under a new alias, so its HTLC fits any tag: `TestOpenBugAnOldReceiptCollectsFromASecondPayerWhoseChannelIsYoungerThanTheBackup`. A payee that is not spliced keeps no tag, and nothing else that it shows depends on the payer.
+**No fix is possible** if the payee is not spliced or runs 0.4.0. It keeps no tag, and nothing else that it shows depends on the payer.

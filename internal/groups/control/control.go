@@ -147,6 +147,9 @@ func Start(cfg Config) group.Start {
 			c.webhooks.Restored()
 			c.provedStale()
 		}
+		if c.wallet.FromSeed && !hasRun {
+			c.coordinator.RolledBack()
+		}
 		c.upgrades = upgrade.Open(env, c.moves.Open, cfg.CompleteUpgrade)
 		c.moves.Barred = c.upgrades.BarsMoves
 		c.loadUnpaid()

@@ -74,7 +74,7 @@ func (s *shard) act(e *entry, event events.Event) {
 	case *events.TimedOut:
 		s.htlcSwitch.ShareTimeout(onchain.Timeout(*ev))
 	case *events.FoundPayer:
-		s.htlcSwitch.FoundPayer(e.Alias, ev.ID, ev.Hash, ev.Amount.Msat(), e.Recovers())
+		s.htlcSwitch.FoundPayer(e.Alias, ev.ID, ev.Hash, ev.Amount.Msat(), channel.TaggedAlias(e.Channel))
 	case *events.SettledUnseen:
 		s.htlcSwitch.SettledUnseen(e.Alias, ev.ID, ev.Preimage)
 	case *events.Paused:

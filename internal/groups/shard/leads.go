@@ -35,7 +35,9 @@ type lostChannel struct {
 	First  bolt3.Obscured `cbor:"2,keyasint"`
 	// Heard is the height at which the backup first came back. It is zero before format 8.
 	Heard int32 `cbor:"3,keyasint,omitzero"`
-	peer  ln.NodeID
+	// Points is set if the blob had those of this channel.
+	Points *peerPoints `cbor:"4,keyasint,omitzero"`
+	peer   ln.NodeID
 	// marks are the Backup's, once a light phone has needed them.
 	marks [][]byte
 }

@@ -345,6 +345,7 @@ func (s *lostChannels) claim(c *stray.Commitment) {
 			e := s.standIn(c, found)
 			e.Identify(lost.peer, &lost.Backup) // this backup is certain
 			s.noteYounger(e, &lost.Backup)
+			s.recallPoints(e, lost)
 			return
 		}
 		if s.lostForwards() && c.Number.Follows(lost.First) && onchain.TheirsMayHoldHTLC(cfg, lost.peer, &lost.Backup, c) {
@@ -354,10 +355,12 @@ func (s *lostChannels) claim(c *stray.Commitment) {
 	}
 }
 
-// lostForwards reports whether this is a hub that is known to have lost its records.
-func (s *lostChannels) lostForwards() bool {
-	return s.Coordinator && s.search != nil && (s.Birth > 0 || s.trust.Rollbacks > 0)
+// lostRecords reports whether the node is known to have lost some, and lostForwards whether it is also a hub.
+func (s *lostChannels) lostRecords() bool {
+	return s.search != nil && (s.Birth > 0 || s.trust.Rollbacks > 0)
 }
+
+func (s *lostChannels) lostForwards() bool { return s.Coordinator && s.lostRecords() }
 
 // slotFor keeps a stand-in with its peer, if that is known or can be guessed.
 func (s *lostChannels) slotFor(c *stray.Commitment, found *onchain.Snapshot) slot.Slot {
@@ -397,6 +400,14 @@ func (s *lostChannels) identify(e *entry, lost *lostChannel) {
 	s.peers.tidy(from)
 	s.nameUnexplained(e)
 	s.noteYounger(e, &lost.Backup)
+	s.recallPoints(e, lost)
+}
+
+func (s *lostChannels) recallPoints(e *entry, lost *lostChannel) {
+	if lost.Points != nil {
+		s.table.Touch(e)
+		lost.Points.give(e)
+	}
 }
 
 // learnOfLost takes the channels in a backup of ours that a peer has given back.
@@ -414,7 +425,7 @@ func (s *lostChannels) learnOfLost(r *remote, backups []onchain.Backup) {
 		if !r.has(&k) && !slices.ContainsFunc(x.leads.lost(r.id), func(lost *lostChannel) bool { return lost.Backup.Salt == k.Salt }) {
 			lost := &lostChannel{Backup: k, First: k.First(s.deriving(), r.id)}
 			if format.Active() >= 8 {
-				lost.Heard = max(s.shared.Height, s.shared.Tip)
+				lost.Heard, lost.Points = max(s.shared.Height, s.shared.Tip), r.custody.pointsOf(k.ID)
 			}
 			news = append(news, lost)
 		}
@@ -471,7 +482,7 @@ func (s *lostChannels) disown(r *remote, m *lnwire.ChannelReestablish) {
 
 // countOpen stores how many lost channels a peer has yet to close. A new connection lowers that only at its follow-up.
 func (s *lostChannels) countOpen(r *remote, count int) {
-	if s.search != nil && (s.Birth > 0 || s.trust.Rollbacks > 0) && (len(r.addrs) > 0 || count == 0) {
+	if s.lostRecords() && (len(r.addrs) > 0 || count == 0) {
 		s.search.leads.setOpen(r.id, min(count, maxBackups))
 	}
 }

@@ -17,9 +17,7 @@ import (
 // agreed, or if the lost state has swept it. So the shard asks too, for each channel in a returned backup that has none.
 
 const (
-	// maxAskedChannels is how many of a peer's newest lost channels count.
-	maxAskedChannels = 16
-	// maxLostReceipts bounds the rows of each on the shelf. The peer sends the likeliest first.
+	// maxLostReceipts bounds the rows of each such channel on the shelf. The peer sends the likeliest first.
 	maxLostReceipts = 1 << 17
 	// passedAtOnce is how many of them need not wait to be sought, as in a stand-in.
 	passedAtOnce = 1200
@@ -46,8 +44,7 @@ func (s *lostReceipts) channels(peer ln.NodeID) []*lostChannel {
 	if !s.lost.lostForwards() || format.Active() < 8 {
 		return nil
 	}
-	all := s.lost.search.leads.lost(peer)
-	return slices.DeleteFunc(slices.Clone(all[max(0, len(all)-maxAskedChannels):]), func(lost *lostChannel) bool {
+	return slices.DeleteFunc(slices.Clone(s.lost.search.leads.lost(peer)), func(lost *lostChannel) bool {
 		return lost.Heard == 0 || s.shared.Height > lost.Heard+htlcswitch.MaxExpiry
 	})
 }

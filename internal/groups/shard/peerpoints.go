@@ -14,11 +14,22 @@ import (
 
 // A node that has lost its state needs the peer's per-commitment point to spend an HTLC. BOLT 2 does not make the peer repeat
 // it, and Core Lightning does not. So while a channel with another implementation has HTLCs, our backup with that peer has the points.
+// No standard message repeats the basepoints either, which a stand-in lacks, so it has those too.
 
 // peerPoints are those of the commitments that the peer holds, or is signed next.
 type peerPoints struct {
 	Channel ln.ChannelID   `cbor:"1,keyasint"`
 	Points  [2]curve.Point `cbor:"2,keyasint"`
+	// These are what a spliced peer would send in close_details.
+	HTLC    curve.Point `cbor:"3,keyasint"`
+	Delayed curve.Point `cbor:"4,keyasint"`
+	Delay   uint16      `cbor:"5,keyasint"`
+}
+
+// give passes them to their channel, or to its stand-in.
+func (p *peerPoints) give(e *entry) {
+	channel.RecallPoints(e.Channel, p.Points)
+	channel.RecallBasepoints(e.Channel, p.HTLC, p.Delayed, p.Delay)
 }
 
 // pointedBlob is what a blob holds if it has any. It came with format 8. Any other holds only the list of Backups.
@@ -43,8 +54,18 @@ func (c *custody) decode(plain []byte) (ok bool) {
 	return true
 }
 
+// pointsOf returns a copy, or nil.
+func (c *custody) pointsOf(id ln.ChannelID) *peerPoints {
+	for _, p := range c.points {
+		if p.Channel == id {
+			return &p
+		}
+	}
+	return nil
+}
+
 // maxPointed is how many channels' points fit in a blob, beside half of maxBackups.
-const maxPointed = 200
+const maxPointed = 160
 
 // backUpPoints follows each advance of a channel.
 func (s *peerStorage) backUpPoints(e *entry) {
@@ -53,7 +74,7 @@ func (s *peerStorage) backUpPoints(e *entry) {
 		format.Active() < 8 || len(r.custody.held) > maxBackups/2 {
 		return
 	}
-	now, c := peerPoints{e.ID, channel.PeerPoints(e.Channel)}, &r.custody
+	now, c := peerPoints{e.ID, channel.PeerPoints(e.Channel), e.Remote.HTLC, e.Remote.Delayed, e.Remote.Delay}, &r.custody
 	if slices.Contains(c.points, now) {
 		return
 	}
@@ -67,7 +88,7 @@ func (s *peerStorage) recallPoints(r *remote) {
 	for _, p := range r.custody.points {
 		if e := r.find(p.Channel); e != nil {
 			s.table.Touch(e)
-			channel.RecallPoints(e.Channel, p.Points)
+			p.give(e)
 		}
 	}
 }

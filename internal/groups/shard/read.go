@@ -180,6 +180,7 @@ func (s *shard) dispatch(r *remote, message lnwire.Message) error {
 	}
 	e := r.find(m.Channel())
 	if e == nil {
+		s.lost.confessLoss(r, m)
 		e = standInFor(r, m)
 	}
 	if e == nil {

@@ -25,6 +25,13 @@ func (s *lostChannels) answerUnknown(r *remote, message lnwire.ChannelMessage) {
 	}
 }
 
+// confessLoss answers a list of what the peer has received in a channel that we have lost. It would take our silence for a refund.
+func (s *lostChannels) confessLoss(r *remote, message lnwire.ChannelMessage) {
+	if m, isList := message.(*lnwire.PaidHTLCs); isList && !m.Reply && len(m.Received) > 0 && s.lostRecords() {
+		r.tellAboutClose(&lnwire.PaidHTLCs{On: m.On, Reply: true, Stale: true})
+	}
+}
+
 // spares reports whether an unknown channel is left open. While we are halted, the directory that has it may yet be put
 // back. But one that has ever had an update may have HTLCs, which cannot wait.
 func (s *lostChannels) spares(message lnwire.ChannelMessage) bool {
