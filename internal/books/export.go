@@ -48,6 +48,12 @@ type export struct {
 // final before the wallet has read its sweeps for a loss. A shard that changes leader during the snapshot causes it too.
 var ErrApart = op.Errorf(op.Unavailable, "the wallet and a shard have read the chain to different blocks")
 
+// These come after some entries, in place of a difference that would be false.
+var (
+	errPruned     = op.Errorf(op.Unavailable, "history was pruned during the export; run it again")
+	errUnreadLock = op.Errorf(op.Unavailable, "a splice has locked in a block that the wallet has yet to read; run the export again")
+)
+
 // Export takes a snapshot of the balances, and passes write every entry up to that moment, grouped by their kind of record.
 func Export(source Source, write func(*ledger.Entry) error) (*Summary, error) {
 	x := &export{source: source, write: write, peers: map[ln.ShortID]ln.NodeID{}, shardPeers: map[ln.ShortID]ln.NodeID{}}
@@ -64,8 +70,12 @@ func Export(source Source, write func(*ledger.Entry) error) (*Summary, error) {
 		}
 	}
 	x.chain(txs)
+	days := x.prunedDays()
 	x.payments()
-	x.pruned()
+	if !maps.Equal(days, x.prunedDays()) {
+		x.fail(errPruned)
+	}
+	x.enterPruned(days)
 	x.forwards()
 	return &x.summary, x.err
 }
@@ -94,6 +104,8 @@ func mayHaveClosedPast(shard *op.ShardBooks, height int32) bool {
 		return len(b.Closures) > 0 && b.Closures[0].Height >= height+chain.FinalDepth
 	})
 }
+
+func (x *export) fail(err error) { x.err = cmp.Or(x.err, err) }
 
 func (x *export) enter(e ledger.Entry) {
 	if x.err == nil {
@@ -181,13 +193,18 @@ func (x *export) payments() {
 	})
 }
 
-// pruned joins the shards' sums into two entries a day.
-func (x *export) pruned() {
+// prunedDays joins the shards' sums for each day.
+func (x *export) prunedDays() map[int64]op.Pruned {
 	days := map[int64]op.Pruned{}
 	eachShardRow(x, op.PrunedTable, func(_ *op.ShardBooks, p *op.Pruned) {
 		p.Add(days[p.Day.Unix()])
+		p.Day = p.Day.UTC() // so that it can be compared
 		days[p.Day.Unix()] = *p
 	})
+	return days
+}
+
+func (x *export) enterPruned(days map[int64]op.Pruned) {
 	for _, day := range slices.Sorted(maps.Keys(days)) {
 		for _, e := range ledger.OfPruned(new(days[day])) {
 			x.enter(e)

@@ -187,3 +187,19 @@ func TestAPhoneThatHasReadTheEndOfACloseExportsWithNoChainServer(t *testing.T) {
 	phone.Restart()
 	require.ElementsMatch(t, before.entries, h.export(phone.Node).entries)
 }
+
+func TestAnExportShowsNoDifferenceForALockThatTheWalletHasYetToRead(t *testing.T) {
+	h := newHarbor(t, 1)
+	h.phones[0].Far.Request(-100_000, op.SpliceNow)
+	h.Advance(time.Minute)
+	catchUp := h.hub.LagWallet()
+	h.Mine(4)
+	h.Advance(time.Second)
+	require.Equal(t, op.SpliceLocked, h.phones[0].Far.Splice().Status)
+	h.hub.Stop()
+	catchUp()
+	h.hub.Lag(h.Chain.Tip().Height)
+	h.hub.Restart()
+	_, err := h.rowsBefore(h.hub, h.Now())
+	require.ErrorContains(t, err, "the wallet has yet to read")
+}

@@ -8,6 +8,7 @@ import (
 
 	"harborlane.example/spliced/internal/books"
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
@@ -146,4 +147,45 @@ func TestAnExportKeepsTheRowsOfALeaderWhoseClockWasAhead(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnExportCountsNoPaymentTwiceThatIsPrunedUnderIt(t *testing.T) {
+	h := newHarbor(t, 1)
+	h.phones[0].Far.Pay(h.phones[0], 1000).Succeeds()
+	s := busyHub{harbor: h, gaps: map[bool]int{}, before: func(request any) {
+		if r, ok := request.(*op.ListRows); ok && r.Table == op.InvoiceTable {
+			for i := range h.hub.Shards {
+				h.hub.Groups[group.Shard(i)].Ask(&op.Prune{Before: h.Now(), Table: op.PaymentTable})
+			}
+		}
+	}}
+	_, _, err := s.export()
+	require.ErrorContains(t, err, "pruned during the export")
+	summary, counts, err := s.export()
+	require.NoError(t, err)
+	require.True(t, summary.Reconciled())
+	require.Equal(t, []int{0, 1}, []int{counts[ledger.Payment], counts[ledger.PrunedPayments]})
+}
+
+func TestOpenBugAnExportCountsALaterPaymentWhileTheClockIsBehind(t *testing.T) {
+	h := newHarbor(t, 1)
+	pay := func() {
+		for range 10 { // so that each shard has one
+			h.phones[0].Far.Pay(h.phones[0], 1000).Succeeds()
+		}
+	}
+	h.Advance(3 * time.Hour)
+	pay()
+	h.Sim.Skip(-time.Hour)
+	h.hub.Crash()
+	h.Heal()
+	s := busyHub{harbor: h, gaps: map[bool]int{}, before: func(request any) {
+		if _, ok := request.(*op.ListWithdrawals); ok {
+			pay()
+		}
+	}}
+	summary, _, err := s.export()
+	require.NoError(t, err)
+	h.export(h.hub)
+	openbugs.Expect(t, "unlisted-39", summary.Reconciled(), "the export reconciles", summary.Channels-summary.Entries.Channels)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/op"
 )
@@ -12,8 +13,15 @@ import (
 func (c *onChain) locked(shard *op.ShardBooks, r *op.Resized) {
 	a := c.byAlias[r.Channel]
 	if shard.Covers(r.At) && (a == nil || !slices.ContainsFunc(a.Candidates, func(k op.Resized) bool { return k.TxID == r.TxID })) {
+		if c.byID[r.TxID] == nil && !c.connected && shard.Height >= c.summary.Height+chain.FinalDepth && changesWallet(r) {
+			c.fail(errUnreadLock)
+		}
 		c.enterSplice(r)
 	}
+}
+
+func changesWallet(r *op.Resized) bool {
+	return slices.ContainsFunc(r.ByRequest(), func(one op.Resized) bool { return ledger.OfSplice(&one).Wallet != 0 })
 }
 
 // pending takes what a mined splice has done to the wallet out of its balance, since none of it counts before the lock.

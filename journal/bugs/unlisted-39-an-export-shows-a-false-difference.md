@@ -1,0 +1,13 @@
+# unlisted-39: an export showed a difference that was not there
+
+**Found by** the model that listed the known bugs of 0.4.0.
+
+| Case | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| A pruning | A payment was read as a row, and then again in its day's sums | The sums are read before and after the rows. If they differ, the export is `unavailable` | `TestAnExportCountsNoPaymentTwiceThatIsPrunedUnderIt` |
+| A lock | A wallet with no chain server is allowed to be behind, but may then lack a splice that has locked | The export is `unavailable` if such a splice changes the wallet | `TestAnExportShowsNoDifferenceForALockThatTheWalletHasYetToRead` |
+
+Some rows have been sent by then, so the node cannot begin again by itself. **Cost.** One more read of each shard.
+
+**Still open.** While a clock is behind the latest row's date, a payment that ends after the snapshot is counted in its rows: `TestOpenBugAnExportCountsALaterPaymentWhileTheClockIsBehind`. No fix was built.
+Dating rows after the latest would let one fast clock spoil all later dates, and refusing the export would let it stop them all. A serial number in each row would do.
