@@ -123,7 +123,10 @@ func (a *arrival) paidOnce(channels int) {
 	require.Equal(t, -pushed, phone.by[ledger.Arrival].Amount)
 	require.Equal(t, firstAmount+largeAmount, phone.by[ledger.Receipt].Amount)
 	require.Equal(t, hub.by[ledger.OpeningFee].Amount, phone.by[ledger.Receipt].Fee)
-	require.Empty(t, a.phone.Shard().Keys(keyspace.Acceptances))
+	for _, key := range a.phone.Shard().Keys(keyspace.Acceptances) {
+		row := a.phone.Shard().Committed(key)
+		require.Equal(t, make([]byte, 32), row[len(row)-32:], "only a note with no seal is left")
+	}
 	for _, g := range a.hub.Groups {
 		require.Empty(t, g.Keys(keyspace.Debts))
 	}

@@ -101,7 +101,7 @@ func (c *Channel) forgetRetired(height int32) {
 	if height < forgetAt(c.Retired) || c.fundingReorged() {
 		return
 	}
-	receiptsAt := c.Retired[0].Height + receiptLife
+	receiptsAt := c.Retired[0].Height + ReceiptLife
 	c.commits.Drop(&c.Retired[0].Funding)
 	c.Retired = slices.Delete(c.Retired, 0, 1)
 	c.env.Pruner.addKeeping(c.Alias, c.fundings()[0].Since, receiptsAt)

@@ -83,14 +83,14 @@ func (c *Channel) keepReceipts(removed []*commitments.HTLC) {
 	}
 }
 
-// receiptLife is how many blocks receipts outlast their funding. By default a payer can take its HTLC back from the hub
+// ReceiptLife is how many blocks receipts outlast their funding. By default a payer can take its HTLC back from the hub
 // after 40 blocks, the hub's 144 and a claim window, and this leaves more than a day beyond that.
-const receiptLife = 504
+const ReceiptLife = 504
 
 // owesReceipts reports whether a restored hub may still need those of a channel that closed at a height.
 func (c *Channel) owesReceipts(closedAt int32) bool {
 	peerIsWallet := c.env.Coordinator && c.Settles
-	return !peerIsWallet && c.env.Height < closedAt+receiptLife && receiptsOf(c).hasBelow(allHistory)
+	return !peerIsWallet && c.env.Height < closedAt+ReceiptLife && receiptsOf(c).hasBelow(allHistory)
 }
 
 func (b receiptBook) hasBelow(number uint64) (has bool) {

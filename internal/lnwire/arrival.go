@@ -108,3 +108,6 @@ func codeNote(c *Coder, note **DebtNote) {
 		c.Fixed(n.Seal[:])
 	}
 }
+
+// IsReceipt reports whether it has no seal, and so only says that the push was delivered. It takes a nil note.
+func (n *DebtNote) IsReceipt() bool { return n != nil && n.Seal == [32]byte{} }

@@ -94,6 +94,13 @@ func (s *lostReceipts) hear(r *remote, message lnwire.ChannelMessage) bool {
 	return true
 }
 
+// hearOfPush takes a payment that was spliced in. It had no HTLC, so its hash stands for the id.
+func (s *lostReceipts) hearOfPush(payee ln.NodeID, preimage ln.Preimage, amount ln.Sat) {
+	hash, p := preimage.Hash(), s.shelf.htlcSwitch.NewPayout(payee, preimage, amount.Msat(), true)
+	p.Nonce = binary.BigEndian.Uint64(payee[9:])
+	s.take(s.slots.OfKey(payee[:]).Alias(binary.BigEndian.Uint64(payee[1:])), binary.BigEndian.Uint64(hash[:]), p)
+}
+
 func (s *lostReceipts) take(alias ln.ShortID, id uint64, p htlcswitch.Payout) {
 	row := &shelved{Payout: p, Passed: s.passed[alias] < passedAtOnce && !s.shelf.htlcSwitch.ListIsFull()}
 	if s.shelf.put(alias, id%maxLostReceipts, row) && row.Passed {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/groups/shard/liquidity"
 	"harborlane.example/spliced/internal/htlc"
@@ -21,6 +22,7 @@ type market struct {
 	shortfalls *shortfalls
 	strangers  *strangers
 	repayments *repayments
+	receipts   *lostReceipts
 }
 
 func (e *entry) orNil() *channel.Channel {
@@ -87,6 +89,14 @@ func (m *market) JudgeForward(id ln.NodeID, amount ln.Msat) risk.Verdict {
 	verdict := account.Judge(amount)
 	m.strangers.orderWaits = m.strangers.orderWaits || verdict == risk.Wait
 	return verdict
+}
+
+// CollectPush implements liquidity.Shard.
+func (m *market) CollectPush(payee ln.NodeID, preimage ln.Preimage, amount ln.Sat) {
+	stale := slices.ContainsFunc(m.ChannelsOf(payee), func(c *channel.Channel) bool { return c.Guard.RolledBack() })
+	if stale && format.Active() >= 8 || len(m.receipts.channels(payee)) > 0 {
+		m.receipts.hearOfPush(payee, preimage, amount)
+	}
 }
 
 // Owes implements liquidity.Shard.

@@ -64,7 +64,7 @@ func (s *shard) makeServices() {
 		shelf:      shelf{host: h, htlcSwitch: s.htlcSwitch, doubted: &s.doubted},
 		loadMeter:  loadMeter{host: h},
 		queries:    queries{host: h, doubts: s.lost.doubts, strangers: &s.strangers},
-		market:     market{host: h, repayments: &s.repayments, liveness: &s.liveness, shortfalls: &s.shortfalls, strangers: &s.strangers},
+		market:     market{host: h, receipts: &s.lost.receipts, repayments: &s.repayments, liveness: &s.liveness, shortfalls: &s.shortfalls, strangers: &s.strangers},
 	}
 	s.sender = sender{gate: s.env, writing: s.admitter.review}
 }

@@ -12,6 +12,7 @@ import (
 	"harborlane.example/spliced/internal/groups/shard/service"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
 )
 
 // Invoices is the switch, as far as a payment by splice needs it.
@@ -22,7 +23,8 @@ type Invoices interface {
 }
 
 // acceptance is an offer to which we have given our preimage. We repeat that on each connection until the hub says what came of it.
-// If the hub gives a note, we show that instead, until the invoice has its money.
+// If the hub gives a note, we show that instead, until the invoice has its money. Without its seal it is then
+// a receipt, which a restored hub needs to collect from the payer.
 type acceptance struct {
 	lnwire.ArrivalID `cbor:"1,keyasint"`
 	Peer             ln.NodeID   `cbor:"2,keyasint"`
@@ -105,9 +107,13 @@ func (s *acceptor) judge(o offerFrom) {
 
 func (s *acceptor) sendAcceptances() (due time.Time) {
 	for _, a := range slices.Clone(s.accepted) {
-		if conn := s.peers.Conn(a.Peer); s.delivered(a) {
+		if s.delivered(a) {
+			a.Note, a.sentOn = &lnwire.DebtNote{Height: uint32(s.shared.Height), Amount: a.Note.Amount}, nil
+			s.env.Put(a.key(), codec.Marshal(a))
+		}
+		if conn := s.peers.Conn(a.Peer); a.Note.IsReceipt() && s.shared.Height >= int32(a.Note.Height)+channel.ReceiptLife {
 			s.forget(a)
-		} else if conn != nil && conn != a.sentOn {
+		} else if conn != nil && conn != a.sentOn && (!a.Note.IsReceipt() || !s.isOpen(a)) {
 			a.sentOn = conn
 			send(s.peers, a.Peer, &lnwire.ArrivalAnswer{ArrivalID: a.ArrivalID, Preimage: &a.Preimage, Note: a.Note})
 			s.peers.Flush(a.Peer)
@@ -132,8 +138,13 @@ func (s *acceptor) receiveResult(from ln.NodeID, m *lnwire.ArrivalResult) {
 	s.invoices.EndArrival(m, a.Channel, a.Kept)
 }
 
+// isOpen reports whether its channel is, which a restored hub's would not be.
+func (s *acceptor) isOpen(a *acceptance) bool {
+	return slices.ContainsFunc(s.peers.ChannelsOf(a.Peer), func(e *channel.Channel) bool { return e.Alias == a.Channel && e.Status() == op.ChannelOpen })
+}
+
 func (s *acceptor) delivered(a *acceptance) bool {
-	if a.Note == nil {
+	if a.Note == nil || a.Note.IsReceipt() {
 		return false
 	}
 	lacks, _ := s.invoices.Lacks(a.Hash)

@@ -183,14 +183,19 @@ func (s *Seller) receiveAnswer(from ln.NodeID, m *lnwire.ArrivalAnswer) {
 	}
 }
 
-// readNote looks for a debt that a restore has made us forget.
+// readNote looks for a push that a restore has made us forget. Its payer pays only if it has been delivered, or is owed again.
 func (s *Seller) readNote(from ln.NodeID, m *lnwire.ArrivalAnswer) {
+	paid := m.Note.IsReceipt()
 	for _, e := range s.shard.ChannelsOf(from) {
 		if e.Splicer.HasForgotten(m.Hash, m.Note) {
 			s.log.Warn("a peer shows a debt that the backup lacks; it is paid if the channel closes on that funding",
 				"channel", e.Alias, "hash", m.Hash, "owed_sat", m.Note.Amount, "funding", m.Note.Funding)
 			s.shard.Use(e.Alias).Splicer.Remember(m.Hash, m.Note)
+			paid = true
 		}
+	}
+	if paid && m.Preimage != nil {
+		s.shard.CollectPush(from, *m.Preimage, m.Note.Amount)
 	}
 }
 

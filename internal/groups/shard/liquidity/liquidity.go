@@ -40,6 +40,8 @@ type Shard interface {
 	Use(alias ln.ShortID) *channel.Channel
 	// Owes reports whether we have collected a payment for a peer, and have yet to deliver it.
 	Owes(peer ln.NodeID, hash ln.Hash) bool
+	// CollectPush has a restored hub seek the payer of a push. Any other ignores it.
+	CollectPush(payee ln.NodeID, preimage ln.Preimage, amount ln.Sat)
 	// CountPaidOut adds a settled offer to a channel's activity.
 	CountPaidOut(alias ln.ShortID, origin []byte)
 	// Parks reports whether a payment is parked for a channel.
