@@ -6,6 +6,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -47,6 +48,21 @@ func TestABalanceOutlastsWeeksOfHighFees(t *testing.T) {
 	w.chain.SetFeeRate(market)
 	w.settle()
 	w.bob.expectGain(balance)
+}
+
+func TestOpenBugAChannelThatIsClosedClosesAgainWhenFeesFall(t *testing.T) {
+	w := closeOnSleeper(t, 1200)
+	w.chain.SetFeeRate(spike)
+	w.bob.offline = false
+	for range patience + 2*ForgetDepth {
+		if w.mine(1); w.bob.status.Settled {
+			break
+		}
+	}
+	require.True(t, w.bob.status.Settled)
+	w.chain.SetFeeRate(ln.MinFeeRate)
+	w.mine(1)
+	openbugs.Expect(t, "unlisted-40", w.bob.status.Settled, "a channel that is closed stays so")
 }
 
 func TestASweepWaitsOutASpike(t *testing.T) {

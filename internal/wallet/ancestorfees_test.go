@@ -208,7 +208,9 @@ func TestABumpThatTheServerRefusesSaysSo(t *testing.T) {
 	sweep := r.withdraw("k", 0, 0)
 	record, _ := r.chain.Lookup(sweep.TxID)
 	require.NoError(t, r.chain.Force(record.Tx))
-	require.ErrorContains(t, r.group.Ask(&op.BumpTx{TxID: sweep.TxID, FeeRate: 10 * market}).(*op.Error), "refused")
+	refusal := r.group.Ask(&op.BumpTx{TxID: sweep.TxID, FeeRate: 10 * market}).(*op.Error)
+	require.ErrorContains(t, refusal, "refused")
+	require.Equal(t, op.OutcomeUnknown, refusal.Code, "the bump is signed, and is sent again")
 	r.mine(1)
 	require.Equal(t, sweep, r.withdraw("k", 0, 0), "the key answers with the form that was mined")
 }

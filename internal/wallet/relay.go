@@ -55,7 +55,7 @@ func (w *Wallet) hearRelay(e *relayed) {
 		w.taken(e.p)
 		return
 	}
-	w.tellBumps(e.p, op.Errorf(op.Rejected, "the chain server refused the bump %v, which is sent again after each block: %v", e.p.id, e.err))
+	w.tellBumps(e.p, op.Errorf(op.OutcomeUnknown, "the chain server refused the bump %v, which is sent again after each block and may yet be mined: %v", e.p.id, e.err))
 	if w.find(e.p.id) != nil && e.p.unmined() {
 		w.refused[e.p.id] = true
 	}
