@@ -2,6 +2,7 @@ package onchain_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -307,53 +308,69 @@ func TestAnOverrideDoesNotFailAForwardThatIsStillCarried(t *testing.T) {
 	w.exported(w.payer.Far)
 }
 
-// The payee's channel has lost nothing, so it stays open and its peer does not repeat the preimage.
+// collectsLostPreimage overrides the payer's shard alone. The payee's channel has lost nothing, so it stays open and its peer does not repeat the preimage.
+func (w *town) collectsLostPreimage(t *testing.T, payer string, beforeHTLC bool) {
+	old := w.hub.Backup()
+	p := w.payer.Hold(w.payee, stake.Msat())
+	w.Advance(time.Second)
+	if !beforeHTLC {
+		old = w.hub.Backup()
+	}
+	w.payer.Far.Out.Hold()
+	switch payer {
+	case "offline":
+		w.payer.Wire.Cut()
+	case "silent":
+		w.Advance(6 * time.Second)
+	}
+	p.Settle()
+	w.Advance(time.Second)
+	if payer == "not signing" {
+		w.Mine(2)
+	}
+	w.payer.Wire.Cut()
+	if payer == "gone since" {
+		w.Mine(1)
+	}
+	w.payer.Far.Out.Release()
+	w.Advance(time.Minute) // The payee's shard drops its acknowledged letter.
+	require.Equal(t, op.InvoicePaid, invoiceOf(w.payee, p).Status)
+	require.Equal(t, op.PaymentPending, w.status(w.payer, p))
+
+	w.hub.OverrideOne(w.payer.Far.Shard(), old)
+	w.Heal()
+	w.Mine(10)
+	require.Equal(t, op.PaymentSucceeded, w.status(w.payer, p))
+}
+
 func TestAHubCollectsAForwardWhosePreimageOnlyThePayersShardHasLost(t *testing.T) {
 	t.Parallel()
 	for _, beforeHTLC := range []bool{false, true} {
-		for _, payer := range []string{"offline", "silent", "gone since", "not signing"} {
+		for _, payer := range append([]string{"offline", "silent"}, payersThatSeemPresent...) {
 			t.Run(fmt.Sprint("payer ", payer, ", HTLC lost too: ", beforeHTLC), func(t *testing.T) {
 				t.Parallel()
 				w := newTown(t)
-				old := w.hub.Backup()
-				p := w.payer.Hold(w.payee, stake.Msat())
-				w.Advance(time.Second)
-				if !beforeHTLC {
-					old = w.hub.Backup()
+				w.collectsLostPreimage(t, payer, beforeHTLC)
+				if !beforeHTLC || !slices.Contains(payersThatSeemPresent, payer) { // The next test has those exports.
+					w.exported(w.payee.Far)
 				}
-				w.payer.Far.Out.Hold()
-				switch payer {
-				case "offline":
-					w.payer.Wire.Cut()
-				case "silent":
-					w.Advance(6 * time.Second)
-				}
-				p.Settle()
-				w.Advance(time.Second)
-				if payer == "not signing" {
-					w.Mine(2)
-				}
-				w.payer.Wire.Cut()
-				if payer == "gone since" {
-					w.Mine(1)
-				}
-				w.payer.Far.Out.Release()
-				w.Advance(time.Minute) // The payee's shard drops its acknowledged letter.
-				require.Equal(t, op.InvoicePaid, invoiceOf(w.payee, p).Status)
-				require.Equal(t, op.PaymentPending, w.status(w.payer, p))
-
-				w.hub.OverrideOne(w.payer.Far.Shard(), old)
-				w.Heal()
-				w.Mine(10)
-				require.Equal(t, op.PaymentSucceeded, w.status(w.payer, p))
-				if (payer == "gone since" || payer == "not signing") && beforeHTLC {
-					summary, err := books.Export(bookkeeper{w.World, w.hub}, func(*ledger.Entry) error { return nil })
-					require.NoError(t, err)
-					openbugs.Expect(t, "relay-5", summary.Reconciled(), "the export adds up to the balances", *summary)
-				}
-				w.exported(w.payee.Far)
 			})
 		}
+	}
+}
+
+var payersThatSeemPresent = []string{"gone since", "not signing"}
+
+func TestOpenBugAnOverrideThatLosesAForwardsHTLCLeavesADifference(t *testing.T) {
+	t.Parallel()
+	for _, payer := range payersThatSeemPresent {
+		t.Run(payer, func(t *testing.T) {
+			w := newTown(t)
+			w.collectsLostPreimage(t, payer, true)
+			summary, err := books.Export(bookkeeper{w.World, w.hub}, func(*ledger.Entry) error { return nil })
+			require.NoError(t, err)
+			openbugs.Expect(t, "relay-5", summary.Reconciled(), "the export adds up to the balances", *summary)
+		})
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/app/config"
+	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -50,6 +51,13 @@ func TestTheChannelsTokenGivesNothingAway(t *testing.T) {
 		status, _, _ := post(t, url, "Bearer "+config.Channels.Token(token), "OpenChannels", request)
 		require.Equal(t, http.StatusForbidden, status, request)
 	}
+}
+
+func TestOpenBugATokenFromBeforeTheHistoryOfForwardsMayReadIt(t *testing.T) {
+	url, _ := serve(t)
+	status, _, _ := post(t, url, "Bearer "+config.Channels.Token(token), "ListForwards", "{}")
+	require.NotContains(t, []int{http.StatusUnauthorized, http.StatusNotFound}, status)
+	openbugs.Expect(t, "manual-5", status == http.StatusForbidden, "a token for opening channels cannot see who has paid whom", status)
 }
 
 func TestEachTokenHasItsOwnRate(t *testing.T) {

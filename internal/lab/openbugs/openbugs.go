@@ -1,12 +1,18 @@
 // Package openbugs marks the tests of docs/known-issues.md as expected to fail.
 package openbugs
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 // Expect takes the verdict of a test that shows an open bug. While the promise is broken it ends the test as skipped,
 // and once it holds it fails the test. Whatever fails before it, in setting the scene, fails as in any test.
 func Expect(t testing.TB, bug string, holds bool, promise string, details ...any) {
 	t.Helper()
+	if !strings.HasPrefix(t.Name(), "TestOpenBug") {
+		t.Fatalf("the test of %s must be named TestOpenBug..., so that `go test -run TestOpenBug` lists it", bug)
+	}
 	if holds {
 		t.Fatalf("%s no longer shows: %s %+v. Make this a plain test, and take the bug out of docs/known-issues.md", bug, promise, details)
 	}
