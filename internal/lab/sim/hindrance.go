@@ -3,6 +3,8 @@ package sim
 import (
 	"slices"
 	"time"
+
+	"harborlane.example/spliced/internal/groups/group"
 )
 
 // Once blocks pass by the hundred, a fault can rightly cost a channel or a payment. This file notes
@@ -69,8 +71,13 @@ func (n *node) checkLeaders() {
 			m.sidelined = true
 		}
 		sighted := func(m *machine) bool { return m.life != nil && m.server.ailment == well }
-		if slices.ContainsFunc(n.machines, sighted) && !n.led(sighted) {
-			n.fail("a blind machine still leads one of the hub's groups")
+		for index := range n.groups() {
+			// A group with no slots asks for no block, so a server that gives none hides nothing from it.
+			idle := index != group.Control && len(n.slots.Slots(index)) == 0
+			served := func(m *machine) bool { return sighted(m) || idle && m.server.ailment == pruned }
+			if slices.ContainsFunc(n.machines, sighted) && !n.groupLed(index, served) {
+				n.fail("a blind machine still leads one of the hub's groups")
+			}
 		}
 	case n.now-n.hindered.led < handOver:
 	case len(down) == 0 || down[0].sidelined && !n.lacksVoucher():
@@ -91,11 +98,15 @@ func (m *machine) surelyBlind() bool { return m.life == nil || m.life.knownBlind
 // led reports whether each of the node's groups has a leader that is fit.
 func (n *node) led(fit func(*machine) bool) bool {
 	for index := range n.groups() {
-		if !slices.ContainsFunc(n.machines, func(m *machine) bool { return m.life != nil && m.life.leads(index) && fit(m) }) {
+		if !n.groupLed(index, fit) {
 			return false
 		}
 	}
 	return true
+}
+
+func (n *node) groupLed(index group.Index, fit func(*machine) bool) bool {
+	return slices.ContainsFunc(n.machines, func(m *machine) bool { return m.life != nil && m.life.leads(index) && fit(m) })
 }
 
 // surveyBlock notes who misses the block that has just come.
