@@ -16,6 +16,8 @@ const (
 	firstReset, lastReset = time.Second, 30 * time.Second
 	// Each try may cost a peer without resets its connection.
 	firstHangUp, lastHangUp = 30 * time.Second, 10 * time.Minute
+	// Core Lightning can sign wrongly after a pause, and that fault does not come back by itself.
+	firstAfterPause = 4 * time.Second
 	// mendedAfter is how long a channel must work for its faults to be forgotten.
 	mendedAfter = 10 * time.Second
 )
@@ -25,6 +27,9 @@ type dispute struct {
 	reason string
 	// The ends are counted apart, since both may refuse in the same try.
 	ours, theirs int
+	// pauses is how many had begun by the last refusal, and afterPause says that one began since the refusal before.
+	pauses     int
+	afterPause bool
 	// at is when the last one was, or when the channel was re-established after it.
 	at time.Time
 	// conn is the connection on which the channel is sitting out, or nil. hello is what the peer has sent to end that.
@@ -44,6 +49,9 @@ func (d *dispute) retryAt(conn *Conn) time.Time {
 	first, last := firstReset, lastReset
 	if !conn.Init.Has(lnwire.Resets) {
 		first, last = firstHangUp, lastHangUp
+		if d.afterPause {
+			first = firstAfterPause
+		}
 	}
 	if d.tries() < 2 {
 		return d.at
@@ -57,6 +65,7 @@ func (c *Channel) noteDispute(reason string) *dispute {
 	}
 	d := c.dispute
 	d.reason, d.at, c.unsaved.view = reason, c.env.Now, true
+	d.pauses, d.afterPause = c.pause.Begun(), c.pause.Begun() > d.pauses
 	return d
 }
 

@@ -8,9 +8,12 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/chain/chaintest"
 	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/wallet"
 )
 
 // smallReserve is a hub whose reserve would pay for every close and claim, in eight coins that are too small to be split.
@@ -158,4 +161,30 @@ func TestASmallReserveIsNotSpentOnClosesWhoseClaimsItCannotPayFor(t *testing.T) 
 	pass(s.World, blocksLeft(s.World, s.payers[0]))
 	unclaimed := slices.DeleteFunc(slices.Clone(s.payers), s.claimed)
 	s.Must(len(unclaimed) <= 4, "half of the payments are claimed", len(unclaimed))
+}
+
+// The hub starts with money to spare, and its operator withdraws all that it can while the payments are in flight.
+func TestAWithdrawalLeavesWhatTheBusyChannelsNeedToClose(t *testing.T) {
+	t.Parallel()
+	s := newSmallReserve(t, 8)
+	s.Fund([]*rig.Node{s.hub}, 5_000_000)
+	s.payAndVanish(s.payers, false)
+	pass(s.World, 1)
+	withdrawAll := func() {
+		rig.Ask[op.Withdrawn](s.hub, &op.Withdraw{Key: s.Key(), Script: chaintest.Anyone, All: true})
+	}
+	withdrawAll()
+	pass(s.World, 3)
+	s.Chain.SetFeeRate(ln.SatPerVByte(24))
+	pass(s.World, blocksLeft(s.World, s.payers[0]))
+	for i, e := range s.payers {
+		s.Must(s.claimed(e), "each payment is claimed", i)
+	}
+
+	s.Chain.SetFeeRate(ln.SatPerVByte(2))
+	s.Mine(2 * wallet.CloseCostLasts)
+	withdrawAll()
+	s.Mine(3)
+	v := s.hub.Wallet()
+	rig.Equal(s.World, "what is kept once the channels are quiet", v.Spendable+v.AnchorReserve, 100_000)
 }

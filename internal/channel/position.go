@@ -54,3 +54,16 @@ func (c *Channel) position() *risk.Position {
 
 // atStake leaves out the incoming HTLCs that we have failed.
 func atStake(h *commitments.HTLC) bool { return !h.Refused() }
+
+// ToClose is the money that the wallet should keep for a channel. A routing peer can fill its channels at any moment, so they count as full.
+func ToClose(c *Channel) ln.Sat {
+	switch {
+	case c.spent() || c.Gone() || c.Recovers() || c.Opening.Unfunded():
+		return 0
+	case c.env.Named.Routes(c.Peer):
+		return max(min(c.limits.MaxHeldUp, c.Funding.Capacity), c.limits.ToClose(c.position()))
+	case len(c.commits.HTLCs()) == 0:
+		return 0
+	}
+	return c.limits.ToClose(c.position())
+}

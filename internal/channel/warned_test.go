@@ -57,6 +57,28 @@ func TestWarningsThatOurStfuDrawsDoNotKeepTheChannelOffline(t *testing.T) {
 	}
 }
 
+func TestWrongSignaturesAfterPausesKeepAChannelOfflineOnlyBriefly(t *testing.T) {
+	t.Parallel()
+	w, ours := withForeign(t, likeCLN, true, market, 100_000)
+	theirs := ours.Far
+	for try := range 2 {
+		if try == 0 {
+			ours.Request(-100_000, op.SpliceNow)
+		} else {
+			ours.Call(&op.BumpSplice{Channel: ours.Alias, FeeRate: 2 * market})
+		}
+		w.Advance(time.Second)
+		rig.Equal(w, "candidates", len(ours.View().Candidates), try+1)
+		theirs.Out.Slip(&lnwire.CommitmentSigned{On: theirs.On})
+		w.Run()
+		ours.Wire.Reconnect()
+		w.Advance(time.Second)
+	}
+	w.Must(!ours.View().Online, "the channel sits out")
+	w.Advance(4 * time.Second)
+	ours.Pay(theirs, some).Succeeds()
+}
+
 func TestQuickBlocksDoNotMakeADisputeOfARefusedSplice(t *testing.T) {
 	t.Parallel()
 	w, ours := withForeign(t, likeCLN, true, market, 100_000)

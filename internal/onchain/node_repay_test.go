@@ -9,6 +9,7 @@ import (
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -99,6 +100,22 @@ func TestAPeerIsBelievedOnlyForWhatItPaysBack(t *testing.T) {
 			require.Equal(t, op.InvoiceOpen, rig.Ask[op.Invoice](w.payee.Node, &op.GetInvoice{Hash: unpaid}).Status)
 		})
 	}
+}
+
+func TestRulesDoNotRefuseTheRepaymentOfAnInvoiceThatHasMoved(t *testing.T) {
+	t.Parallel()
+	w := newMixedTown(t, rig.Options{}, rig.Options{}, rig.Options{Hub: true, Shards: 1})
+	p := takenBack(w)
+	hash := invoiceOf(w.payee, p).Hash
+	at := w.payee.Slots().OfKey(hash[:])
+	w.payee.Move(slot.Set{{First: at, Last: at}})
+	w.payee.SetAcceptance(channel.Acceptance{NoOpens: true})
+	w.payee.Crash()
+	w.hub.Crash()
+	w.Heal()
+	w.Advance(2 * time.Minute)
+	w.Mine(chain.FinalDepth)
+	require.Equal(t, op.InvoicePaid, invoiceOf(w.payee, p).Status)
 }
 
 func TestRulesDoNotRefuseTheRepaymentOfAnotherShardsInvoice(t *testing.T) {

@@ -112,3 +112,18 @@ func (c Close) Reach(balance ln.Sat, opener bool) ln.FeeRate {
 	coarse := max(0, bits.Len64(uint64(both))-4) // so that it is seldom stored anew
 	return max(c.Rate, both>>coarse<<coarse)
 }
+
+// ToClose is what the wallet should have to get a channel's commitment mined and its HTLCs claimed, at PlannedRate or in a dearer market.
+// A close spends no more than is at stake.
+func (l *Policy) ToClose(p *Position) ln.Sat {
+	rate, outputs := max(p.Market, PlannedRate), p.Outputs.All()
+	child := Close{Outputs: outputs, Rate: p.Lowest}.Cost(rate)
+	claims := rate.Fee(BatchWeight + bolt3.KeyInputWeight + ln.Weight(outputs)*BatchedWeight)
+	var stake ln.Msat
+	for _, h := range p.HTLCs {
+		if h.Output && h.admitted() {
+			stake += h.Amount
+		}
+	}
+	return min(min(child, l.MaxHeldUp)+claims, stake.Sat())
+}

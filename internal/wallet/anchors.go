@@ -98,6 +98,9 @@ func (w *Wallet) cutsForReserve() (amounts []ln.Sat) {
 	for left := w.uncut(); left >= changeDust; left -= w.AnchorCoin() {
 		amounts = append(amounts, min(left, w.AnchorCoin()))
 	}
+	if more := w.forCloses() - w.AnchorReserve; more >= changeDust {
+		amounts = append(amounts, more)
+	}
 	return amounts
 }
 
@@ -106,10 +109,10 @@ func (w *Wallet) owedToReserve(n Need) ln.Sat {
 	if w.AnchorReserve == 0 || n.ForClose || n.Owed {
 		return 0
 	}
-	return w.AnchorReserve - w.View().AnchorReserve
+	return w.forCloses() - w.View().AnchorReserve
 }
 
-func errReserve(need, spare ln.Sat) *op.Error {
-	return op.Errorf(op.InsufficientFunds, "need %d sat, and the wallet can spare %d sat; more is kept for force-closes, by the setting wallet.anchor_reserve_sat",
-		need, max(0, spare))
+func (w *Wallet) errReserve(need, spare ln.Sat) *op.Error {
+	return op.Errorf(op.InsufficientFunds, "need %d sat, and the wallet can spare %d sat; %d sat are kept for force-closes, which is wallet.anchor_reserve_sat or what the channels need",
+		need, max(0, spare), w.forCloses())
 }

@@ -184,7 +184,7 @@ func (w *Wallet) Foresee(owner string, n Need) ([]Coin, *op.Error) {
 		return nil, op.Errorf(op.InsufficientFunds, "need %d sat, and the wallet has %d sat besides the %d sat kept for queued splices or owed to peers",
 			n.Amount, max(0, spare), earmarked)
 	case spare-reserve < cost && reserve > 0:
-		return nil, errReserve(cost, spare-reserve)
+		return nil, w.errReserve(cost, spare-reserve)
 	case spare-reserve-promised < cost && promised > 0:
 		return nil, errPromised()
 	}

@@ -60,7 +60,7 @@ func (w *Wallet) sweep(n Need, keep ln.Sat) Sweep {
 
 // Everything returns what the free coins can give, besides the anchor reserve and a sum that is to be their change.
 func (w *Wallet) Everything(n Need, change ln.Sat) (Sweep, *op.Error) {
-	s := w.sweep(n, w.AnchorReserve)
+	s := w.sweep(n, w.forCloses())
 	s.Total -= change
 	return s, w.checkSweep()
 }

@@ -93,6 +93,8 @@ type state struct {
 	SkippedTo uint32 `cbor:"83,keyasint,omitzero"`
 	// Refiling has the dates of the transactions that a replay has undone, until their blocks bring them again.
 	Refiling []filing `cbor:"32,keyasint,omitzero"`
+	// CloseCosts has the shards' recent reports.
+	CloseCosts []closeCost `cbor:"34,keyasint,omitzero"`
 	// Pushes has the recent fundings that may have paid a debt.
 	Pushes []push `cbor:"33,keyasint,omitzero"`
 }

@@ -13,5 +13,5 @@ A fee limit was the first idea. It would have refused honest sales for the arrea
 
 ## Still open
 
-Automatic bumps of the funding can pass the price. They were not capped, because the customer's money is in that channel, and its wallet stops using a funding that is 12 blocks overdue.
+Automatic bumps of the funding can pass the price (`TestOpenBugABumpMakesASaleCostMoreThanItsPrice`). They were not capped, because the customer's money is in that channel, and its wallet stops using a funding that is 12 blocks overdue.
 A force-close costs what the market then asks. A sale that shares its transaction with another kind of opening, and a splice that sells capacity, have no limit on their inputs.

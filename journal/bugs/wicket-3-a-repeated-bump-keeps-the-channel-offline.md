@@ -14,3 +14,7 @@ Rank 4. **Found by** the model that tested the last fixes of the wallet.
 
 **What the finder's script still meets.** In one run of four, Core Lightning twice in 10 s signed a commitment whose HTLCs were not ours, each time just after a pause. That looks like its known fault of not sending
 a payment that it is given while quiet. We must refuse such a signature, and the second refusal brings the same 30 s, so that run failed. The other three, which waited longer before their last look, had one such refusal at most, and passed.
+
+**A second fix.** If a pause began between two refusals, the wait starts at 4 s, and doubles as before. `TestWrongSignaturesAfterPausesKeepAChannelOfflineOnlyBriefly` fails without it. The finder's script was not run again.
+
+**Wrong first.** Every wait started at 4 s. A fault that lasts then cost the peer's other channels more connections, which three tests of disputes forbid.

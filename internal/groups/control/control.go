@@ -278,6 +278,8 @@ func (c *control) letter(from group.Index, body any) {
 	switch m := body.(letters.ToControl).(type) {
 	case *letters.OpenChannel:
 		c.openFor(m)
+	case *letters.CloseCost:
+		c.wallet.NoteCloseCost(from, m.Amount)
 	case *letters.OldIDs:
 		m.Keep(c.env)
 	case *letters.AnnounceNode:

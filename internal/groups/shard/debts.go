@@ -258,7 +258,7 @@ func takenBackKey(peer ln.NodeID, hash ln.Hash) []byte {
 	return slices.Concat([]byte(keyspace.TakenBack), hash[:], peer[:])
 }
 
-// takenBack is what the chain has given a peer of its payment to an invoice of another shard, less what it has repaid.
+// takenBack is what the chain has given a peer of its payment to an invoice, less what it has repaid.
 func (s *shard) takenBack(peer ln.NodeID, hash ln.Hash) (amount ln.Msat) {
 	if data := s.env.Get(takenBackKey(peer, hash)); data != nil {
 		codec.StoredIn(data, &amount)
@@ -266,11 +266,11 @@ func (s *shard) takenBack(peer ln.NodeID, hash ln.Hash) (amount ln.Msat) {
 	return amount
 }
 
-// noteTakenBack keeps that sum on the peer's shard, which must answer a proposal without asking the invoice's.
+// noteTakenBack keeps that sum on the peer's shard, which must answer a proposal without asking the invoice's. A move can part the two at any time.
 func (s *shard) noteTakenBack(peer ln.NodeID, hash ln.Hash, change ln.Msat) {
 	before := s.takenBack(peer, hash)
 	switch after := before + change; {
-	case format.Active() < 8 || before == 0 && s.slots.OwnsKey(hash[:]):
+	case format.Active() < 8:
 	case after > 0:
 		s.env.Put(takenBackKey(peer, hash), codec.Marshal(after))
 	case before > 0:

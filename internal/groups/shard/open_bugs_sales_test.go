@@ -21,3 +21,14 @@ func TestOpenBugAStrangerHasChannelsOpenedAndKeepsNewUsersOut(t *testing.T) {
 	p := m.pay(m.payer.Node, m.invoice(firstAmount), 91*time.Second)
 	openbugs.Expect(m.T, "known-22", p.Status == op.PaymentSucceeded, "a new user is paid beside a stranger who never pays", len(m.sold()))
 }
+
+func TestOpenBugABumpMakesASaleCostMoreThanItsPrice(t *testing.T) {
+	m := newMarket(t)
+	m.setRate(5)
+	before := m.hubWorth()
+	m.succeeds(m.invoice(200_000_000))
+	m.setRate(40)
+	m.Mine(10)
+	m.Must(len(m.Chain.Mempool()) == 0, "the funding has been bumped and mined")
+	openbugs.Expect(m.T, "unlisted-15", m.hubWorth() > before, "a sale brings more than it costs", m.hubWorth()-before)
+}

@@ -9,6 +9,7 @@ import (
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel/splicing"
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/groups/shard/service"
 	"harborlane.example/spliced/internal/ln"
@@ -31,6 +32,8 @@ type drift struct {
 	Channel ln.ShortID `cbor:"3,keyasint,omitzero"`
 	Key     string     `cbor:"4,keyasint,omitzero"`
 	Asked   time.Time  `cbor:"5,keyasint,omitzero"`
+	// Draining is remote.draining, for the next leader. It came with format 8.
+	Draining ln.ShortID `cbor:"6,keyasint,omitzero"`
 }
 
 func init() { keyspace.Declare(keyspace.Rebalancing, new(drift)) }
@@ -40,6 +43,14 @@ type rebalancer struct{ *host }
 
 func (s rebalancer) start(r *service.Registry) {
 	peers := slices.DeleteFunc(s.Named.Routing(), func(id ln.NodeID) bool { return s.Named[id].Balance == 0 || !s.owns(id) })
+	for _, id := range peers {
+		if r := s.peers[id]; r != nil {
+			alias := s.drift(id).Draining
+			if i := slices.IndexFunc(r.channels, func(e *entry) bool { return e.Alias == alias }); i >= 0 {
+				r.draining = r.channels[i]
+			}
+		}
+	}
 	r.OnBlock(func(b *chain.Block) (changed bool) {
 		// An old block says nothing of the balance at its time, and a stale disk nothing of the splices since.
 		if b.Height < s.blocks.Tip() || s.trust.Halted {
@@ -54,14 +65,19 @@ func (s rebalancer) start(r *service.Registry) {
 	})
 }
 
-func (s rebalancer) review(r *remote, height int32) (changed bool) {
-	key := append([]byte(keyspace.Rebalancing), r.id[:]...)
-	var d drift
-	if stored := s.env.Get(key); stored != nil {
+func driftKey(peer ln.NodeID) []byte { return append([]byte(keyspace.Rebalancing), peer[:]...) }
+
+func (s rebalancer) drift(peer ln.NodeID) (d drift) {
+	if stored := s.env.Get(driftKey(peer)); stored != nil {
 		codec.StoredIn(stored, &d)
 	}
+	return d
+}
+
+func (s rebalancer) review(r *remote, height int32) (changed bool) {
+	d := s.drift(r.id)
 	was, drained := d, r.draining
-	r.draining = nil
+	r.draining, d.Draining = nil, 0
 	switch e, amount := s.plan(r); {
 	case e == nil:
 		d.Since = 0
@@ -74,8 +90,11 @@ func (s rebalancer) review(r *remote, height int32) (changed bool) {
 		r.draining, d.Since = e, height
 		s.splice(e, amount, &d)
 	}
+	if r.draining != nil && format.Active() >= 8 {
+		d.Draining = r.draining.Alias
+	}
 	if d != was {
-		s.env.Put(key, codec.Marshal(&d))
+		s.env.Put(driftKey(r.id), codec.Marshal(&d))
 	}
 	return d != was
 }

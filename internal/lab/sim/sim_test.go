@@ -79,6 +79,28 @@ func TestArrivalsKeepThePromises(t *testing.T) {
 	require.Positive(t, spliced)
 }
 
+func TestPayoutsAndAbsencesKeepThePromises(t *testing.T) {
+	t.Parallel()
+	seeds := uint64(12)
+	if testing.Short() || raceEnabled {
+		seeds = 2
+	}
+	for corner, counts := range map[string][]string{"payouts": {"payouts locked", "swap-ins locked"}, "absences": {"long disconnections"}} {
+		reached := map[string]int{}
+		RunMany(t.Context(), 1, seeds, runtime.GOMAXPROCS(0), Options{Corner: corner}, func(r Result) {
+			if r.Err != nil {
+				t.Errorf("splicelab sim --corner %s --seed %d --trace: %v", corner, r.Seed, r.Err)
+			}
+			for name, n := range r.Counts {
+				reached[name] += n
+			}
+		})
+		for _, name := range counts {
+			require.True(t, reached[name] > 0 || seeds < 12, "%s: %s", corner, name)
+		}
+	}
+}
+
 func TestASeedReplaysExactly(t *testing.T) {
 	t.Parallel()
 	digests := map[uint64]bool{}
