@@ -172,3 +172,22 @@ func TestConfirmedCoinsPayWhereAnAncestorWouldPassTheFeeLimit(t *testing.T) {
 	_, err = r.try(op.Withdraw{Key: "small", Amount: 5_000})
 	require.Nil(t, err)
 }
+
+func TestTheReservesCoinsDoNotBreakALimitOnInputs(t *testing.T) {
+	r := funded(t, slices.Repeat([]int64{500_000}, 18)...)
+	r.w.AnchorReserve = 2_000_000
+	r.do(func() {
+		tx, coins, _, err := r.w.Build("sale", []*wire.TxOut{wire.NewTxOut(285_000, chaintest.Anyone)}, Terms{MaxCoins: 2})
+		require.Nil(t, err)
+		require.Len(t, coins, 2)
+		require.Len(t, tx.TxOut, 4, "the funding, the two coins of the reserve that fit, and change")
+	})
+}
+
+func TestTheReservesCoinsDoNotBreakAFeeLimit(t *testing.T) {
+	r := funded(t, slices.Repeat([]int64{1_000_000}, 18)...)
+	r.w.AnchorReserve = 2_000_000
+	done, err := r.try(op.Withdraw{Key: "small", Amount: 20_000, FeeRate: ln.SatPerVByte(20)})
+	require.Nil(t, err)
+	require.LessOrEqual(t, done.Fee, op.DefaultChainFeeLimit(20_000))
+}

@@ -86,9 +86,6 @@ func (d *draft) finish(owner string, coins []Coin) (fee ln.Sat) {
 	left := d.spend(coins)
 	arrears := Sum(coins) - d.paid - left
 	affords := func(pieces int) bool { return arrears+d.rate.Fee(d.weight+ln.Weight(pieces+1)*changeWeight) <= d.limit }
-	for ; d.anchors > 0 && !affords(0); left += d.w.AnchorCoin() {
-		d.addAnchors(-1)
-	}
 	keep := func(amount ln.Sat) { d.tx.AddTxOut(wire.NewTxOut(int64(amount), d.w.NewScript(true))) }
 	for range d.anchors {
 		keep(d.w.AnchorCoin())
@@ -143,31 +140,15 @@ func (w *Wallet) Build(owner string, outputs []*wire.TxOut, terms Terms) (tx *wi
 	if w.AnchorReserve > 0 {
 		d.addAnchors(w.AnchorsToAdd(w.View().Spendable - d.paid - d.rate.Fee(d.weight)))
 	}
-	d.weight += countWeight(len(outputs) + d.anchors + max(1, w.Pool))
-	room := int((maxStandardWeight - d.weight - ln.Weight(1+w.Pool)*changeWeight) / bolt3.KeyInputWeight)
-	if room < 1 {
-		return nil, nil, 0, op.Errorf(op.Invalid, "%d outputs do not fit in one standard transaction", len(outputs))
+	outputCount := countWeight(len(outputs) + d.anchors + max(1, w.Pool))
+	d.weight += outputCount
+	chosen, dear, err := d.choose(owner, terms)
+	// The reserve can wait for its coins, so they are never the reason for a refusal.
+	for d.anchors > 0 && (err != nil || dear) {
+		d.addAnchors(-1)
+		chosen, dear, err = d.choose(owner, terms)
 	}
-	need := Need{Amount: d.paid + d.rate.Fee(d.weight), FeeRate: d.rate, MaxCoins: min(room, cmp.Or(terms.MaxCoins, room)), Owed: terms.Owed}
-	if len(outputs) == 0 {
-		need.Amount += d.rate.Fee(changeWeight) + changeDust
-	}
-	// The anchors stay in the wallet.
-	leaving := need
-	leaving.Amount -= ln.Sat(d.anchors) * w.AnchorCoin()
-	if err = w.CheckSpare(owner, leaving); err != nil {
-		return nil, nil, 0, err
-	}
-	chosen, arrears, err := w.gather(need, d)
 	if err != nil {
-		return nil, nil, 0, err
-	}
-	if leaving.Amount += arrears; arrears > 0 {
-		if err = w.CheckSpare(owner, leaving); err != nil {
-			return nil, nil, 0, err
-		}
-	}
-	if err = w.checkEarmarks(owner, chosen, need); err != nil {
 		return nil, nil, 0, err
 	}
 	for _, c := range chosen {
@@ -175,9 +156,43 @@ func (w *Wallet) Build(owner string, outputs []*wire.TxOut, terms Terms) (tx *wi
 	}
 	coins = plain(chosen)
 	fee = d.finish(owner, coins)
-	weight := d.weight + ln.Weight(len(d.tx.TxOut)-len(outputs)-d.anchors)*changeWeight - countWeight(len(outputs)+d.anchors+max(1, w.Pool))
+	weight := d.weight + ln.Weight(len(d.tx.TxOut)-len(outputs)-d.anchors)*changeWeight - outputCount
 	w.building = append(w.building, &published{Own: &own{Coins: coins, Fee: fee}, tx: d.tx, id: d.tx.TxHash(), unsigned: weight, owner: owner})
 	return d.tx, coins, fee, nil
+}
+
+// choose finds the coins for a draft, and reports whether they would take its fee over the limit.
+func (d *draft) choose(owner string, terms Terms) (chosen []*coin, dear bool, err *op.Error) {
+	w := d.w
+	room := int((maxStandardWeight - d.weight - ln.Weight(1+w.Pool)*changeWeight) / bolt3.KeyInputWeight)
+	if room < 1 {
+		return nil, false, op.Errorf(op.Invalid, "%d outputs do not fit in one standard transaction", len(d.tx.TxOut))
+	}
+	need := Need{Amount: d.paid + d.rate.Fee(d.weight), FeeRate: d.rate, MaxCoins: min(room, cmp.Or(terms.MaxCoins, room)), Owed: terms.Owed}
+	if len(d.tx.TxOut) == 0 {
+		need.Amount += d.rate.Fee(changeWeight) + changeDust
+	}
+	// The anchors stay in the wallet.
+	leaving := need
+	leaving.Amount -= ln.Sat(d.anchors) * w.AnchorCoin()
+	if err = w.CheckSpare(owner, leaving); err != nil {
+		return nil, false, err
+	}
+	chosen, arrears, err := w.gather(need, d)
+	if err != nil {
+		return nil, false, err
+	}
+	if leaving.Amount += arrears; arrears > 0 {
+		if err = w.CheckSpare(owner, leaving); err != nil {
+			return nil, false, err
+		}
+	}
+	return chosen, d.overLimit(len(chosen), arrears), w.checkEarmarks(owner, chosen, need)
+}
+
+// overLimit reports whether the fee would pass the limit, with so many inputs and with change.
+func (d *draft) overLimit(inputs int, arrears ln.Sat) bool {
+	return arrears+d.rate.Fee(d.weight+InputsWeight(inputs)+changeWeight) > d.limit
 }
 
 // gather prefers spare coins, then change that is not final, with the least arrears, and last the coins kept for
@@ -196,7 +211,7 @@ func (w *Wallet) gather(n Need, d *draft) (chosen []*coin, arrears ln.Sat, err *
 		if chosen, err = w.pickWithArrears(b, coins, change, withChange); err != nil {
 			continue
 		}
-		if arrears = arrearsOf(chosen); arrears == 0 || arrears+n.FeeRate.Fee(d.weight+InputsWeight(len(chosen))+changeWeight) <= d.limit {
+		if arrears = arrearsOf(chosen); arrears == 0 || !d.overLimit(len(chosen), arrears) {
 			return chosen, arrears, nil
 		}
 		if dear == nil {
