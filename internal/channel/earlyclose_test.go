@@ -112,3 +112,15 @@ func TestEarlyClosesThatOutnumberTheCoinsAreAllPaidFor(t *testing.T) {
 		closedEarly(w, end)
 	}
 }
+
+func TestAPhoneWithAReserveDoesNotCloseEarlyForItsOwnPayments(t *testing.T) {
+	t.Parallel()
+	w, phone := cheapPair(t, lnwire.Offered(), true)
+	holdMany(w, phone, 1, 800_000)
+	rig.Equal(w, "small payments", len(holdMany(w, phone, 120, 600)), 120)
+	phone.Far.Stop()
+	phone.Wire.Cut()
+	phone.SetFeeRate(ln.SatPerVByte(100))
+	pass(w, 10)
+	rig.Equal(w, "status", phone.View().Status, op.ChannelOpen)
+}

@@ -34,6 +34,8 @@ type Node struct {
 	Policy   ln.Policy
 	// KeepsReserve says that the wallet keeps coins for the fees of closes.
 	KeepsReserve bool
+	// Forwards says that it passes other nodes' payments on.
+	Forwards bool
 	// Trust says whether the Store may be stale.
 	Trust *recovery.Trust
 

@@ -39,6 +39,7 @@ func (w *Watch) NoteRise() {
 	if w.host.Limits().MuchAtStake(p) && w.terms.Local.MaxHTLCs > w.host.Limits().MaxFixed && p.Allowed > fees.LapsedAllowance(w.host.Limits(), &p.Commitments) {
 		now.Outgrown = cmp.Or(was.Outgrown, w.node.Tip)
 	}
+	p.Forwards = w.node.Forwards // A phone with a reserve keeps to a forwarder's limits, but has no cause to close for its own payments.
 	action := w.host.Limits().Review(risk.Assess(p))
 	if action != risk.CarryOn {
 		now.TooExpensive = cmp.Or(was.TooExpensive, w.node.Tip)
