@@ -10,6 +10,7 @@ import (
 
 	"harborlane.example/spliced/internal/books"
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/op"
@@ -202,4 +203,27 @@ func TestAnExportShowsNoDifferenceForALockThatTheWalletHasYetToRead(t *testing.T
 	h.hub.Restart()
 	_, err := h.rowsBefore(h.hub, h.Now())
 	require.ErrorContains(t, err, "the wallet has yet to read")
+}
+
+func TestOpenBugAHubWithNoChainServerCannotExportJustAfterAClose(t *testing.T) {
+	h := newHarbor(t, 1)
+	phone := h.phones[0]
+	held := phone.Far.Hold(phone, 100_000_000)
+	h.Run()
+	phone.Wire.Cut()
+	phone.Call(&op.Close{Channel: phone.Alias, Force: true})
+	h.Advance(time.Minute)
+	h.Mine(7)
+	held.Settle()
+	for n := 0; phone.Far.View().Status != op.ChannelClosed; n++ {
+		require.Less(t, n, 20)
+		h.Advance(time.Minute)
+		h.Mine(1)
+	}
+	h.export(h.hub)
+	h.hub.Stop()
+	h.hub.Lag(h.Chain.Tip().Height)
+	h.hub.Restart()
+	_, err := books.Export(source{h.hub, h.World}, func(*ledger.Entry) error { return nil })
+	openbugs.Expect(t, "wicket-1", err == nil, "a hub exports what it has read", err)
 }

@@ -61,6 +61,7 @@ type Lookout struct {
 
 	awaited blockWaits
 	missed  int32
+	caveats Caveats
 	// unsearched counts the transactions of the mempool that are being downloaded for a first look.
 	unsearched int
 
@@ -186,6 +187,13 @@ func (l *Lookout) Answered(asked time.Time, r Report) {
 	l.awaited.check(asked, l.awake, r.Height)
 }
 
+// Qualify takes the Caveats of a Source that has several servers.
+func (l *Lookout) Qualify(c Caveats) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.caveats = c
+}
+
 func (l *Lookout) downloading(unsearched int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -236,7 +244,7 @@ func (l *Lookout) Sight(now time.Time) Sight {
 	l.checkBeat(now)
 	s := Sight{Awake: l.awake, Missed: l.missed, Guessing: l.Guessing(), Dearest: ln.FeeRate(l.market.dearest.Load())}
 	s.Blind, s.Reason = l.judge(now)
-	s.Omission = l.report.Omission
+	s.Omission, s.Caveats = l.report.Omission, l.caveats
 	s.Unpriced = l.Floating && (l.priced.IsZero() || now.Sub(l.priced) >= rateLife || l.report.Height-maxLag > l.pricedAt)
 	s.Waking = l.waking && s.Blind != Silent
 	if l.report.Headers-maxLag > l.report.Height && now.Sub(l.moved) < syncStall {

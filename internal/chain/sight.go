@@ -37,6 +37,7 @@ type Sight struct {
 	Unpriced bool
 	// Dearest, if set, is what the market may cost by the highest of several estimates.
 	Dearest ln.FeeRate
+	Caveats Caveats
 	// Blind, if set, says that blocks may exist which we do not have, and Reason says so in words.
 	Blind  Blindness
 	Reason string
@@ -51,6 +52,17 @@ type Sight struct {
 	// Awake is when the process was last known to have been suspended, or the zero time.
 	Awake time.Time
 }
+
+// Caveats say what may rest on a lying server's word, while the honest one has yet to contradict it.
+type Caveats struct {
+	// Backlog is the best height from before every server had shown its chain in this run. The blocks up to it may be old ones, shown late.
+	Backlog int32
+	// Unquoted says that a server has yet to give its fee estimate, and Unseconded that at most one of several has any.
+	Unquoted, Unseconded bool
+}
+
+// UnsecondedRate, 50 sat/vB, is the most that is believed on the word of one among several servers.
+const UnsecondedRate ln.FeeRate = 12_500
 
 // Report is what a chain server says of itself.
 type Report struct {

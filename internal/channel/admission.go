@@ -62,6 +62,10 @@ func (c *Channel) passOn(list []*commitments.HTLC) {
 		if c.Closing.Sealed() || c.fundingReorged() || c.LacksWindow(h) || c.rates.Unenforceable(h) || h.Amount > spare {
 			return false
 		}
+		// The estimate that is still to come may be the only true one, so what is taken meanwhile is taken on trust.
+		if c.env.Caveats.Unquoted && p.Coinless && stake.Incoming+h.Amount > c.limits.MaxAtRisk.Msat() {
+			return false
+		}
 		described := c.commits.Describe(h)
 		next, err := c.limits.Admit(p, stake, described)
 		// A commitment that will soon be raised needs no coin.

@@ -40,5 +40,5 @@ func (c *Channel) asksPeerFirst() bool {
 // BidAgain has a close follow a rise in the feerate before the next block, and reports whether the channel must be advanced.
 func (c *Channel) BidAgain() bool {
 	r := c.resolver()
-	return r != nil && r.closer.BidAgain(c.env.FeeRate)
+	return r != nil && r.closer.BidAgain(c.env.Seconded(), c.env.Dearest)
 }

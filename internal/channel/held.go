@@ -54,18 +54,18 @@ func (c *Channel) CheckSettle(id uint64) *op.Error {
 	}
 	var why string
 	p := c.position()
-	assessment := risk.Assess(p)
+	assessment, unpriced := risk.Assess(p), c.env.Unpriced || c.env.Caveats.Unquoted
 	switch action, phone := c.limits.Review(assessment), c.env.Unreserved(); {
 	case assessment.AtStake <= c.limits.MaxAtRisk.Msat():
 		return nil
 	// A claim on the payer's commitment pays for itself. One on ours may need a coin, so we publish ours only with one.
 	case (h.Windowed || onOurs) && c.onChain() && p.Underpaid(c.commits.Describe(h)) && !p.Backed():
 		why = "it is closing, its claim pays less than the market, and no coin is held for it"
-	case onOurs && phone && c.env.Unpriced:
+	case onOurs && phone && unpriced:
 		why = "the market's fee rate is not known yet"
 	case h.Windowed || onOurs:
 		return nil
-	case phone && c.env.Unpriced:
+	case phone && unpriced:
 		why = "the market's fee rate is not known yet"
 	case action == risk.GiveBack:
 		why = "a close would cost more than it saves"

@@ -74,3 +74,14 @@ func TestACoinlessPhoneWithholdsItsCommitmentByTheHighestEstimate(t *testing.T) 
 		})
 	}
 }
+
+func TestACoinlessPhoneTakesLittleWhileAnEstimateIsToCome(t *testing.T) {
+	w := rig.New(t, 1)
+	hub, phone := w.Node("hub", rig.Options{Hub: true}), w.Node("phone", rig.Options{Watchful: true})
+	w.Fund([]*rig.Node{hub}, 2*rig.Coin)
+	ours := w.Open(hub, 5_000_000, 0, phone)[0]
+	phone.Lookout().Qualify(chain.Caveats{Unquoted: true})
+	rig.Equal(w, "payments taken", len(holdMany(w, ours, 5, 50_000)), 2)
+	phone.Lookout().Qualify(chain.Caveats{})
+	ours.Pay(ours.Far, 400_000_000).Succeeds()
+}

@@ -53,6 +53,15 @@ func (c *Channel) Backup() onchain.Backup {
 	}
 }
 
+// KeyHint returns what a light phone needs besides the Backup.
+func KeyHint(c *Channel) onchain.KeyHint {
+	newest := c.Funding.KeyIndex
+	for k := range c.Splicer.Candidates {
+		newest = max(newest, k.KeyIndex)
+	}
+	return onchain.HintAt(c.Funding.KeyIndex, newest)
+}
+
 // Accounts names the closing transactions that the channel takes care of.
 func (c *Channel) Accounts(add func(chainhash.Hash)) {
 	if r := c.resolver(); r != nil {

@@ -63,8 +63,9 @@ type Closer struct {
 	// fundingKeys has those of ours that a lost state may have used, as far as they have been derived.
 	fundingKeys map[curve.Point]bool
 	// offered holds the claims that have gone out since the last block, and pricedAt is the market's rate at the first of them, or zero.
-	offered  map[claimID]bool
-	pricedAt ln.FeeRate
+	// dearestAt is the first higher estimate that has disputed it.
+	offered             map[claimID]bool
+	pricedAt, dearestAt ln.FeeRate
 	// Since the last block: watching says that we want to know who spends the fundings in the mempool, and parked
 	// has the closes other than ours that do, by funding.
 	watching bool
@@ -168,8 +169,11 @@ type View struct {
 	// Tip is the best height known. Nothing is published, and no fee rises, while Height is below it.
 	Tip     int32
 	FeeRate ln.FeeRate
-	// Dearest is as in chain.Sight.
+	// Dearest and Backlog are as in chain.Sight.
 	Dearest ln.FeeRate
+	Backlog int32
+	// LightRun numbers a light phone's runs, which suspensions divide. It is zero for any other node.
+	LightRun int
 	// Hold keeps our commitment unpublished for now. Whatever confirms is still claimed.
 	Hold bool
 	// Unseen says that the mempool has yet to show who spends the Contested outputs at this height. Timeouts
@@ -261,6 +265,9 @@ type turn struct {
 func (c *Closer) Act(view View) Result {
 	t := &turn{Closer: c, View: view}
 	c.pricedAt = cmp.Or(c.pricedAt, view.FeeRate)
+	if view.Dearest > view.FeeRate {
+		c.dearestAt = cmp.Or(c.dearestAt, view.Dearest)
+	}
 	if view.Void {
 		t.void()
 	} else {

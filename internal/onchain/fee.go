@@ -28,14 +28,24 @@ type bid struct {
 	Fee    ln.Sat    `cbor:"3,keyasint"`
 	Weight ln.Weight `cbor:"4,keyasint"`
 	Claims int       `cbor:"5,keyasint"`
+
+	// run is the LightRun in which the rate last rose, and from the attempt that it rose from.
+	run  int
+	from attempt
+}
+
+// attempt is a rate that has been on offer since a height.
+type attempt struct {
+	rate  ln.FeeRate
+	since int32
 }
 
 func (b bid) paid() feebump.Bid { return feebump.Bid{Fee: b.Fee, Weight: b.Weight} }
 
-// BidAgain has the next Act price the claims anew, and reports true, if the market has risen by a quarter since they went out.
+// BidAgain has the next Act price the claims anew, and reports true, if an estimate has risen by a quarter since they went out.
 // With any less, a server whose estimate swings could have them sent without end.
-func (c *Closer) BidAgain(market ln.FeeRate) bool {
-	if 4*market < 5*c.pricedAt {
+func (c *Closer) BidAgain(market, dearest ln.FeeRate) bool {
+	if 4*market < 5*c.pricedAt && (dearest <= market || 4*dearest < 5*c.dearestAt) {
 		return false
 	}
 	c.offerAgain()
@@ -44,7 +54,7 @@ func (c *Closer) BidAgain(market ln.FeeRate) bool {
 
 func (c *Closer) offerAgain() {
 	clear(c.offered)
-	c.pricedAt = 0
+	c.pricedAt, c.dearestAt = 0, 0
 }
 
 const noDeadline = math.MaxInt32
@@ -185,6 +195,19 @@ const doubtEstimateAfter = 2
 // refutedStep is the factor by which a bid may rise toward a disputed estimate. It takes an app from a twentieth to a half in two runs.
 const refutedStep = 4
 
+// lastAttempt returns the last that blocks can have passed over. A light phone hears its servers one by one, and the first may lie
+// about the fees or the tip. So it prices a run's bid again from the one before, and a liar can neither repeat that step nor use it up.
+func (t *turn) lastAttempt(b bid) attempt {
+	since := max(b.Height, t.Backlog)
+	switch {
+	case b.run == 0 || b.run != t.LightRun:
+		return attempt{b.Rate, b.Height}
+	case t.Height <= since:
+		return b.from
+	}
+	return attempt{b.Rate, since}
+}
+
 // raise returns the last bid with its rate brought up to date. A claim starts at the market's rate, or
 // with its cushion. After each block that passes it over, the rate may double toward what is due.
 func (t *turn) raise(q quote, weight ln.Weight) bid {
@@ -197,22 +220,24 @@ func (t *turn) raise(q quote, weight ln.Weight) bid {
 	if voided {
 		due = 0
 	}
-	if b.Rate > 0 && t.Height > b.Height {
-		rate = max(rate, feebump.ClaimRate(b.Rate, t.FeeRate, due, q.racing))
+	last, hasDeadline := t.lastAttempt(b), cmp.Or(q.deadline, noDeadline) != noDeadline
+	missed := func(blocks int32) bool { return last.rate > 0 && t.Height >= last.since+blocks }
+	if missed(1) {
+		rate = max(rate, feebump.ClaimRate(last.rate, t.FeeRate, due, q.racing))
 	}
-	if b.Rate > 0 && t.Height >= b.Height+doubtEstimateAfter && cmp.Or(q.deadline, noDeadline) != noDeadline {
-		rate = max(rate, min(5*b.Rate/4, 2*t.FeeRate, tx.Reaches(max(2*q.limit/cushionShare, q.prepaid))))
+	if missed(doubtEstimateAfter) && hasDeadline {
+		rate = max(rate, min(5*last.rate/4, 2*t.FeeRate, tx.Reaches(max(2*q.limit/cushionShare, q.prepaid))))
 	}
-	// The lower estimate may be the lie. Short of time, or once passed over, a bid follows the higher one, which may cost a twentieth.
-	if t.Dearest > t.FeeRate && cmp.Or(q.deadline, noDeadline) != noDeadline && (q.pressing || b.Rate > 0 && t.Height > b.Height) {
-		most := tx.Reaches(2 * q.limit / cushionShare)
-		if b.Rate >= t.FeeRate && t.Height >= b.Height+chain.FeeTarget { // The blocks have refuted the lower one.
-			most = max(most, refutedStep*b.Rate)
+	// Either of two estimates may be the lie. A bid follows the higher, up to a ceiling that only blocks can lift.
+	if t.Dearest > t.FeeRate && hasDeadline {
+		ceiling := tx.Reaches(max(2*q.limit/cushionShare, q.cushion))
+		if missed(chain.FeeTarget) {
+			ceiling = max(ceiling, refutedStep*last.rate)
 		}
-		rate = max(rate, min(5*t.Dearest/4, most))
+		rate = max(rate, min(5*t.Dearest/4, ceiling))
 	}
 	if rate > b.Rate || voided {
-		b.Rate, b.Height = rate, t.Height
+		b.Rate, b.Height, b.run, b.from = rate, t.Height, t.LightRun, last
 	}
 	return b
 }

@@ -1,6 +1,8 @@
 package onchain
 
 import (
+	"slices"
+
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/curve"
@@ -36,12 +38,31 @@ func (c *Closer) Watch(f *chain.Filter) {
 // Marks covers markedKeys funding keys for all of a peer's lost channels together, and leastMarked for each. A splice uses about three.
 const markedKeys, leastMarked = 1024, 64
 
+// KeyHint says from which indexes to look for our key in a channel's funding, and in its newest candidate.
+type KeyHint struct {
+	Locked uint64 `cbor:"1,keyasint"`
+	Newest uint64 `cbor:"2,keyasint"`
+}
+
+// HintAt rounds the indexes down, so that few splices change it.
+func HintAt(locked, newest uint64) KeyHint {
+	const step = leastMarked / 2
+	return KeyHint{locked / step * step, newest / step * step}
+}
+
 // Marks returns scripts of which a commitment of ours in the channel pays at least one, whatever its number: the peer's
 // balance, or our anchor. A node that cannot read whole blocks finds the commitment by them. among counts the peer's lost channels.
-func (k *Backup) Marks(cfg Config, among int) [][]byte {
-	keys := make([]curve.Point, max(leastMarked, markedKeys/among))
-	for i := range keys {
-		cfg.Curve.Public(cfg.Ring.Funding(k.Salt, uint64(i)), &keys[i])
+func (k *Backup) Marks(cfg Config, hint KeyHint, among int) [][]byte {
+	var indexes []uint64
+	for i := range uint64(max(leastMarked, markedKeys/among)) {
+		indexes = append(indexes, hint.Locked+i)
+	}
+	for i := max(hint.Newest, slices.Max(indexes)+1); i < hint.Newest+leastMarked; i++ {
+		indexes = append(indexes, i)
+	}
+	keys := make([]curve.Point, len(indexes))
+	for i, index := range indexes {
+		cfg.Curve.Public(cfg.Ring.Funding(k.Salt, index), &keys[i])
 	}
 	cfg.Curve.Wait()
 	scripts := [][]byte{bolt3.ScriptOutput(bolt3.RemoteScript(k.Payment))}

@@ -185,7 +185,7 @@ func TestAReplayKeepsTheDatesOfTheWalletsTransactions(t *testing.T) {
 
 // restoredAfterSplices reports whether a phone's seed finds a channel that it closed, in which the hub has no balance.
 // The phone has others with that hub too.
-func restoredAfterSplices(t *testing.T, splices, others int, light bool) bool {
+func restoredAfterSplices(t *testing.T, splices, others int, light bool, meddle ...func(*rig.End)) bool {
 	w := rig.New(t, 1)
 	hub, phone := w.Node("hub", rig.Options{Hub: true}), w.Node("phone", lightPhone)
 	birth := w.Chain.Tip().Height
@@ -194,6 +194,9 @@ func restoredAfterSplices(t *testing.T, splices, others int, light bool) bool {
 	for range others {
 		w.Fund([]*rig.Node{hub}, 2*rig.Capacity)
 		w.Open(hub, rig.Capacity, 0, phone)
+	}
+	for _, f := range meddle {
+		f(e)
 	}
 	for range splices {
 		w.Advance(time.Minute)
@@ -219,10 +222,19 @@ func TestALightRestoreFindsItsCloseAfterDozensOfSplices(t *testing.T) {
 	require.True(t, restoredAfterSplices(t, 33, 0, true))
 }
 
-func TestOpenBugALightRestoreMissesItsCloseAfterManySplices(t *testing.T) {
+func TestALightRestoreFindsItsCloseAfterManySplices(t *testing.T) {
 	t.Parallel()
 	require.True(t, restoredAfterSplices(t, 33, 15, false))
-	openbugs.Expect(t, "light-2", restoredAfterSplices(t, 33, 15, true), "the seed and the peer's backup find our own commitment")
+	require.True(t, restoredAfterSplices(t, 33, 15, true), "the seed and the peer's backup find our own commitment")
+}
+
+// The backup stays as it was at the opening, as one of 0.4.0's does.
+func TestOpenBugALightRestoreMissesItsCloseIfItsBackupHasNoHint(t *testing.T) {
+	t.Parallel()
+	found := restoredAfterSplices(t, 33, 15, true, func(e *rig.End) {
+		rig.Replace(e.Out, func(*lnwire.PeerStorage) []lnwire.Message { return nil })
+	})
+	openbugs.Expect(t, "light-2", found, "the seed and the peer's backup find our own commitment")
 }
 
 func TestARestoredLightPhoneSkipsAndStillWatchesAFullPhonesAddresses(t *testing.T) {
@@ -287,4 +299,28 @@ func TestOpenBugARestoreHeightThatIsTooHighHidesOlderCoins(t *testing.T) {
 	}
 	require.True(t, finds(0))
 	openbugs.Expect(t, "unlisted-22", finds(10), "a restore finds all of the seed's coins")
+}
+
+func TestAnEstimateThatNoServerSecondsBurnsLittleOfAClaim(t *testing.T) {
+	t.Parallel()
+	phone, lie := lightPhone, ln.SatPerVByte(5000)
+	phone.Watchful = true
+	w := newTownOf(t, phone)
+	p, _ := w.hold(stake)
+	commitment := w.payee.Far.Commitments()[0].Tx
+	w.hub.Stop()
+	w.payee.Wire.Cut()
+	p.Settle()
+	w.Run()
+	w.payee.Lookout().Qualify(chain.Caveats{Unseconded: true})
+	w.payee.Lookout().Dispute(lie)
+	w.payee.Estimate(lie)
+	w.force(commitment)
+	w.Mine(1)
+	index := slices.IndexFunc(commitment.TxOut, func(out *wire.TxOut) bool { return ln.Sat(out.Value) == stake })
+	claims := w.Chain.Spenders(wire.OutPoint{Hash: commitment.TxHash(), Index: uint32(index)})
+	require.NotEmpty(t, claims)
+	for _, claim := range claims {
+		require.LessOrEqual(t, stake-ln.Sat(claim.Tx.TxOut[0].Value), max(stake/20, 2*chain.UnsecondedRate.Fee(600)))
+	}
 }

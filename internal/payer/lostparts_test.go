@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/books"
+	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
@@ -115,4 +116,17 @@ func TestAPaymentThatAnAbsentPeerKeepsInDoubtIsUnknownFromItsHorizon(t *testing.
 	w.settle()
 	w.pass(2)
 	require.Equal(t, op.PaymentFailed, b.at(w.hub).Status)
+}
+
+func TestOpenBugARelayWaitsForAnAbsentRoutingPeerAfterARestart(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, setup{hub: rig.Options{Alone: true}, windowed: true})
+	b := w.restartedBesideAnAbsentPeer(w.phone.Node)
+	b.cancel()
+	w.Mine(12)
+	status := b.at(w.phone.Node).Status
+	w.settle()
+	w.pass(2)
+	require.Equal(t, op.PaymentFailed, b.at(w.phone.Node).Status)
+	openbugs.Expect(t, "unlisted-43", status == op.PaymentFailed, "a payment that its payee has refused fails", status)
 }

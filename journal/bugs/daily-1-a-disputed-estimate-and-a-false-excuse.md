@@ -15,4 +15,4 @@ This also ends daily-3, daily-4 and daily-5. The model that tested a wallet's da
 **Cost.** While one of several independent servers is off, the first payment of a run waits about 4 s. A ping goes out every 2 s during such a wait.
 A liar can cost more than 5% of a claim, but only four times a bid that has failed. The hub's server no longer breaks a tie, so a low liar makes a withdrawal slow.
 
-**Left.** A server that stays out of reach is excused, and the other's estimate then stands alone, as a single server's does.
+These fixes were incomplete: see [the next round](beacon-1-a-liar-that-speaks-first.md).

@@ -13,4 +13,6 @@ Blindness for both would let a stranger's dust stop a phone for good. A line tha
 
 **Later,** the script's unspent outputs stand in for its history, once in each block, so the deposits show (`TestDepositsToABusyAddressAreFound`). They are asked for on a connection of their own, since that list can be too long as well.
 
-**Left.** A spend of such a coin is found only if it pays the wallet too, and a server may refuse both lists. The balance stays `incomplete`. `TestOpenBugASpendFromABusyAddressIsNotFound` shows it.
+A spend that the phone has broadcast is looked for in the history of the first script that it pays, so a withdrawal of all confirms (`TestOurOwnSpendFromABusyAddressIsFound`).
+
+**Left.** A spend that another node publishes is found only if it pays a watched script, and a server may refuse both lists. The balance stays `incomplete`. `TestOpenBugASpendFromABusyAddressIsNotFound` shows it.

@@ -11,3 +11,6 @@ Rank 4. **Found by** the model that tested the last fixes of the wallet. The sec
 **Cost.** One small write a block. A hub stores no more than it did, so one that starts with no chain server within 16 blocks of such a close exports only once it has one.
 
 **Test.** `TestAPhoneThatHasReadTheEndOfACloseExportsWithNoChainServer` fails without the fix.
+
+**Left.** `TestOpenBugAHubWithNoChainServerCannotExportJustAfterAClose` shows the hub's case. Having a hub store its place too ends it, and was undone. The added record changes the course of every seed of the simulator,
+and the one seed of `TestALeaderDiesAtEveryRecordOfARelay` then had too few records and no payment in parts. That test needs a scripted scene first.

@@ -28,10 +28,10 @@ var errOldServer = errors.New("it does not speak version " + outpointVersion)
 
 // aside is what a session has been told in those ways since its server's last block. A failure is not tried again until the next.
 type aside struct {
-	tip     *announcement
-	asked   map[wire.OutPoint]bool
-	spends  spenders
-	unspent map[scriptHash][]entry
+	tip    *announcement
+	asked  map[wire.OutPoint]bool
+	spends spenders
+	lists  map[listID][]entry
 	// old says that the server cannot look up an outpoint.
 	old bool
 }
@@ -41,7 +41,7 @@ type spenders map[wire.OutPoint]entry
 
 func (s *session) currentAside() *aside {
 	if tip := s.announced(); tip != s.aside.tip {
-		s.aside = aside{tip: tip, asked: map[wire.OutPoint]bool{}, spends: spenders{}, unspent: map[scriptHash][]entry{}, old: s.aside.old}
+		s.aside = aside{tip: tip, asked: map[wire.OutPoint]bool{}, spends: spenders{}, lists: map[listID][]entry{}, old: s.aside.old}
 	}
 	return &s.aside
 }
@@ -101,20 +101,51 @@ func (s *session) findSpenders(f *chain.Filter, outputs outputSet) spenders {
 
 // unspentIn stands in for the history of a wallet's script that is too long to give. It lacks the spends, and what they have spent.
 func (s *session) unspentIn(script scriptHash) []entry {
-	a := s.currentAside()
-	if _, asked := a.unspent[script]; !asked {
-		var unspent list[entry]
-		if s.callAside(oldestVersion, sessionVersion, newRequest(&unspent, "blockchain.scripthash.listunspent", script)) != nil || a.entries()+len(unspent) > maxEntries {
-			unspent = nil
+	return s.listAside(listID{"listunspent", script})
+}
+
+// ownSpends finds our transactions that spend from such a script, by the first script that each pays.
+func (s *session) ownSpends(outputs outputSet) (found []entry) {
+	sent := txSet{}
+	for at, o := range outputs {
+		if txscript.IsPayToWitnessPubKeyHash(o.Out.PkScript) && s.lacksHistory(hashScript(o.Out.PkScript)) {
+			maps.Copy(sent, s.client.cache.sentFrom(at))
 		}
-		a.unspent[script] = unspent
 	}
-	return a.unspent[script]
+	for id, tx := range sent {
+		paid := hashScript(tx.TxOut[0].PkScript)
+		entries := s.listAside(listID{"get_history", paid})
+		if entries == nil {
+			entries = s.unspentIn(paid)
+		}
+		if i := slices.IndexFunc(entries, func(e entry) bool { return e.ID.hash == id }); i >= 0 {
+			found = append(found, entries[i])
+		}
+	}
+	return found
+}
+
+type listID struct {
+	method string
+	script scriptHash
+}
+
+// listAside returns nil if the server does not give the list.
+func (s *session) listAside(id listID) []entry {
+	a := s.currentAside()
+	if _, asked := a.lists[id]; !asked {
+		var entries list[entry]
+		if s.callAside(oldestVersion, sessionVersion, newRequest(&entries, "blockchain.scripthash."+id.method, id.script)) != nil || a.entries()+len(entries) > maxEntries {
+			entries = nil
+		}
+		a.lists[id] = entries
+	}
+	return a.lists[id]
 }
 
 func (a *aside) entries() (sum int) {
-	for _, unspent := range a.unspent {
-		sum += len(unspent)
+	for _, entries := range a.lists {
+		sum += len(entries)
 	}
 	return sum
 }

@@ -88,3 +88,25 @@ func TestDepositsToABusyAddressAreFound(t *testing.T) {
 		require.Contains(w, w.sight().Omission, "more coins")
 	})
 }
+
+func TestOurOwnSpendFromABusyAddressIsFound(t *testing.T) {
+	for _, minedFirst := range []bool{false, true} {
+		inWorld(t, func(w *world) {
+			f, coins := w.watchBusyAddress()
+			sweep := sweepOf(w, coins[0])
+			if minedFirst { // while the phone was off
+				require.NoError(w, w.sim.Submit(sweep))
+				w.mine(5)
+			}
+			w.start()
+			f.read(time.Minute)
+			w.client.Broadcast(sweep, nil)
+			f.read(time.Second)
+			w.mine(1)
+			f.read(time.Minute)
+			mined, _ := w.sim.Lookup(sweep.TxHash())
+			require.Len(w, f.txs[mined.Height], 1)
+			require.Equal(w, mined.ID, f.txs[mined.Height][0].ID)
+		})
+	}
+}

@@ -37,6 +37,7 @@ func (c *Client) Broadcast(tx *wire.MsgTx, done func(error)) {
 	if done == nil {
 		done = func(error) {}
 	}
+	c.cache.addSent(tx)
 	c.update(func() {
 		full := len(c.outbox) >= maxOutbox
 		c.outbox = slices.DeleteFunc(c.outbox, func(out *outgoing) bool { return !out.concluded.IsZero() && (full || out.wtxid == wtxid) })

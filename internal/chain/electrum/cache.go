@@ -3,6 +3,7 @@ package electrum
 import (
 	"bytes"
 	"crypto/sha256"
+	"maps"
 	"os"
 	"sync"
 
@@ -26,6 +27,8 @@ type cache struct {
 	order []wire.OutPoint
 	// unsaved says that outputs has changed. They are kept in a file, since the transaction of one may be a whole settlement.
 	unsaved bool
+	// sent has what the node has broadcast, by the outputs that it spends. Any of a series of replacements may be mined.
+	sent map[wire.OutPoint]txSet
 }
 
 // knownOutput is what an outpoint stands for, spent or not.
@@ -38,7 +41,7 @@ type knownOutput struct {
 }
 
 func newCache() *cache {
-	return &cache{txs: map[chainhash.Hash]*wire.MsgTx{}, outputs: map[wire.OutPoint]knownOutput{}}
+	return &cache{txs: map[chainhash.Hash]*wire.MsgTx{}, outputs: map[wire.OutPoint]knownOutput{}, sent: map[wire.OutPoint]txSet{}}
 }
 
 // tx returns a transaction whose witnesses may be false, or nil.
@@ -56,6 +59,27 @@ func (c *cache) addTx(id chainhash.Hash, tx *wire.MsgTx) {
 		c.bytes = 0
 	}
 	c.txs[id], c.bytes = tx, c.bytes+footprint(tx)
+}
+
+func (c *cache) addSent(tx *wire.MsgTx) {
+	id := tx.TxHash()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.sent) > maxCachedOutputs { // What is unmined is sent again at the next block.
+		clear(c.sent)
+	}
+	for _, in := range tx.TxIn {
+		if c.sent[in.PreviousOutPoint] == nil {
+			c.sent[in.PreviousOutPoint] = txSet{}
+		}
+		c.sent[in.PreviousOutPoint][id] = tx
+	}
+}
+
+func (c *cache) sentFrom(at wire.OutPoint) txSet {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return maps.Clone(c.sent[at])
 }
 
 func (c *cache) output(at wire.OutPoint) knownOutput {

@@ -70,6 +70,7 @@ type Client struct {
 	readers map[string]*reader
 	outbox  []*outgoing
 	fees    market
+	caveats chain.Caveats
 	sighted bool
 	// awake is the last suspension that has been acted on, and charged the last call of chargeStragglers.
 	awake, charged time.Time

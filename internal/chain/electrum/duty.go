@@ -12,7 +12,7 @@ import (
 const (
 	// redialFor is how long a server that has begun to fail is still expected. A phone's radio may be waking, or changing cells.
 	redialFor = 4 * time.Second
-	// maxStrikes is how many connections it may lose after that.
+	// maxStrikes is how many tries must fail while the network is up, and how many connections it may lose after that.
 	maxStrikes = 2
 	// Meanwhile the others are pinged every probeEvery. A ping that takes probePatience has met an outage.
 	probeEvery, probePatience = 2 * time.Second, silence / 2
@@ -23,6 +23,10 @@ type excuse struct {
 	// since is when it began to fail while another could be heard, or zero.
 	since   time.Time
 	strikes int
+	// prompted is when another server last proved that the network is up. The next try is onTrial, and misses counts those that have failed.
+	prompted time.Time
+	onTrial  bool
+	misses   int
 	// throttled says that it is being left alone, at its own request.
 	throttled bool
 }
@@ -31,15 +35,18 @@ type excuse struct {
 func (e *excuse) note(err error, connected bool, upFor time.Duration, now time.Time) {
 	timeout, ok := errors.AsType[net.Error](err)
 	silent := ok && timeout.Timeout()
+	if e.onTrial {
+		e.misses, e.onTrial = e.misses+1, false
+	}
 	switch e.throttled = errors.Is(err, errThrottled); {
 	case e.throttled:
 		e.strikes++
 	case upFor < 0 || silent && upFor < redialFor:
-		e.since = time.Time{}
+		e.since, e.misses = time.Time{}, 0
 		return
 	case silent:
 		e.strikes = maxStrikes
-	case connected && !e.since.IsZero() && now.Sub(e.since) >= redialFor:
+	case connected && e.misses >= maxStrikes && now.Sub(e.since) >= redialFor:
 		e.strikes++
 	}
 	if e.since.IsZero() {
@@ -75,7 +82,7 @@ func (s *session) probe() error {
 		c.update(func() {
 			one.probing = time.Time{}
 			if err == nil {
-				one.probed = asked
+				c.retryAwaited(time.Now())
 			}
 			if time.Since(asked) >= probePatience {
 				one.heardSince = time.Now()
@@ -83,6 +90,20 @@ func (s *session) probe() error {
 		})
 		if err != nil {
 			return err
+		}
+	}
+}
+
+// retryAwaited follows the answer to a ping. The failures before it may have been an outage's, however short.
+func (c *Client) retryAwaited(now time.Time) {
+	for _, one := range c.servers {
+		e := &one.excuse
+		if e.since.IsZero() || e.throttled || now.Sub(e.prompted) < probeEvery || !c.expects(one, now) {
+			continue
+		}
+		e.prompted, e.onTrial = now, true
+		if one.session == nil {
+			one.redial.Ring()
 		}
 	}
 }
@@ -137,6 +158,5 @@ func (c *Client) expects(one *server, now time.Time) bool {
 	if one.failure == nil || e.strikes >= maxStrikes {
 		return one.failure == nil
 	}
-	heardMeanwhile := !e.since.IsZero() && slices.ContainsFunc(c.servers, func(other *server) bool { return other.probed.After(e.since) })
-	return one.session != nil || e.throttled || !heardMeanwhile || now.Sub(e.since) < redialFor
+	return one.session != nil || e.throttled || e.misses < maxStrikes || now.Sub(e.since) < redialFor
 }

@@ -303,3 +303,38 @@ func TestDustDoesNotOutlastAShortRun(t *testing.T) {
 		f.requireOnly(cheat)
 	})
 }
+
+func TestAShortOutageExcusesNoServer(t *testing.T) {
+	for lasts := 3 * time.Second; lasts < silence; lasts += time.Second {
+		inWorld(t, func(w *world) {
+			f, funding := w.watchFunding()
+			cheat := spend(funding, 0, 90_000)
+			require.NoError(w, w.sim.Submit(cheat))
+			w.mine(1)
+			w.cfg.Servers[hubs].Independent = true
+			w.down[independent].Store(true)
+			w.fronts[hubs].Tell(simchain.Hide)
+			begins, ends := time.Now().Add(500*time.Millisecond), time.Now().Add(lasts+time.Millisecond)
+			w.link(hubs, func(c net.Conn) net.Conn { return tunnel{c, begins, ends} })
+			w.start()
+			defer w.stop()
+			time.AfterFunc(lasts, func() { w.down[independent].Store(false) })
+			f.runUntilOffDuty()
+			f.requireOnly(cheat)
+		})
+	}
+}
+
+func TestBlocksMayBeOldUntilEveryServerHasShownItsChain(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.cfg.Servers[hubs].Independent = true
+		w.delay(independent, "", time.Second)
+		w.start()
+		defer w.stop()
+		w.mine(6)
+		backlog := w.sim.Tip().Height
+		time.Sleep(silence)
+		w.mine(1)
+		require.Equal(w, backlog, w.sight().Caveats.Backlog)
+	})
+}

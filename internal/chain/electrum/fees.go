@@ -11,16 +11,14 @@ import (
 // rateMemory is the number of blocks after which the last estimate is no better a guess than the one that a node starts with.
 const rateMemory = 144
 
-const (
-	// quotePatience is how long a start or a wake holds payments back for every independent server's estimate.
-	quotePatience = 6 * time.Second
-	// unconfirmedRate, 50 sat/vB, is the most that is believed until they have all given one.
-	unconfirmedRate ln.FeeRate = 12_500
-)
+// quotePatience is how long a start or a wake holds payments back for every independent server's estimate.
+const quotePatience = 6 * time.Second
 
 // market is what the Client makes of its servers' estimates.
 type market struct {
 	rate, initial ln.FeeRate
+	// capped says that rate is less than the estimates so far.
+	capped bool
 	// estimatedAt is the height at which an independent server last had one, and warned says that the lack has been logged.
 	estimatedAt int32
 	warned      bool
@@ -63,12 +61,17 @@ func (one *server) quoted() (q quote, given bool) {
 
 // awaitsQuote reports whether an independent server that is worth waiting for has yet to give one. The quickest may be the one that lies.
 func (c *Client) awaitsQuote() bool {
-	return c.lookout.Floating && slices.ContainsFunc(c.servers, func(one *server) bool {
-		q, given := one.quoted()
-		heard := one.findings != nil || given && c.fresh(q)
-		return one.Independent && !heard && c.expects(one, time.Now())
-	})
+	return slices.ContainsFunc(c.servers, c.owesQuote)
 }
+
+func (c *Client) owesQuote(one *server) bool {
+	q, given := one.quoted()
+	heard := one.findings != nil || given && c.fresh(q)
+	return c.lookout.Floating && one.Independent && !heard && c.expects(one, time.Now())
+}
+
+// quoteIsComing leaves out a server that has asked to be left alone, which takes longer than most runs.
+func (c *Client) quoteIsComing(one *server) bool { return c.owesQuote(one) && !one.excuse.throttled }
 
 func (c *Client) fresh(q quote) bool { return q.height+chain.FinalDepth > c.best.tip().Height }
 
@@ -79,19 +82,25 @@ func (c *Client) weighEstimates() {
 		return
 	}
 	var independent []ln.FeeRate
+	var listed int
 	for _, one := range c.servers {
-		if q, _ := one.quoted(); one.Independent && q.rate != 0 && c.fresh(q) {
+		if !one.Independent {
+			continue
+		}
+		listed++
+		if q, _ := one.quoted(); q.rate != 0 && c.fresh(q) {
 			independent = append(independent, q.rate)
 		}
 	}
 	c.lookout.Guess(len(independent) == 0)
+	c.caveats.Unquoted, c.caveats.Unseconded = slices.ContainsFunc(c.servers, c.quoteIsComing), listed > 1 && len(independent) < 2
 	switch f := &c.fees; {
 	case len(independent) > 0:
 		c.lookout.Dispute(slices.Max(independent))
 		slices.Sort(independent)
 		f.rate = independent[(len(independent)-1)/2]
-		if c.awaitsQuote() { // A bid cannot be taken back, and can still be raised.
-			f.rate = min(f.rate, unconfirmedRate)
+		if f.capped = c.awaitsQuote() && f.rate > chain.UnsecondedRate; f.capped { // A bid cannot be taken back, and can still be raised.
+			f.rate = chain.UnsecondedRate
 		}
 		f.estimatedAt, f.warned = c.best.tip().Height, false
 	case c.best.tip().Height >= f.estimatedAt+rateMemory:

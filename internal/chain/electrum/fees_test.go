@@ -2,6 +2,7 @@ package electrum
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"net"
 	"testing"
@@ -98,5 +99,34 @@ func TestOneLostConnectionLeavesNoLiarToSetTheRate(t *testing.T) {
 			require.Equal(w, ln.SatPerVByte(60), w.client.FeeRate())
 			w.client.servers[independent].session.end(io.EOF)
 		}
+	})
+}
+
+func TestABusyServerLeavesTheRateKnownButUnseconded(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.cfg.Servers[hubs].Independent = true
+		w.cfg.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
+			if addr == w.cfg.Servers[hubs].Addr {
+				return nil, errThrottled
+			}
+			return w.dial(ctx, addr)
+		}
+		w.start()
+		sight := w.sight()
+		require.False(w, sight.Unpriced || sight.Waking)
+		require.True(w, sight.Caveats.Unseconded && !sight.Caveats.Unquoted)
+	})
+}
+
+func TestAVerySlowServersEstimateIsKnownToBeMissing(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.cfg.Servers[hubs].Independent = true
+		w.delay(independent, "", 5*time.Second)
+		w.start()
+		defer w.stop()
+		time.Sleep(quotePatience + 2*beat)
+		require.True(w, w.sight().Caveats.Unquoted)
+		time.Sleep(silence)
+		require.False(w, w.sight().Caveats.Unquoted || w.sight().Caveats.Unseconded)
 	})
 }

@@ -4,8 +4,6 @@ import (
 	"context"
 	"slices"
 	"time"
-
-	"harborlane.example/spliced/internal/chain"
 )
 
 const (
@@ -102,33 +100,4 @@ func (c *Client) sessionsNearTip(ctx context.Context, lag int32) ([]*session, in
 			return nil, 0, ctx.Err()
 		}
 	}
-}
-
-// datesPatience bounds HeightSince, which a start may be waiting for.
-const datesPatience = 20 * time.Second
-
-// HeightSince is as for a chain.Client. It takes the earliest of the servers' answers.
-func (c *Client) HeightSince(ctx context.Context, t time.Time) (earliest int32) {
-	ctx, cancel := context.WithTimeout(ctx, datesPatience)
-	defer cancel()
-	answers, err := gather(ctx, c, 0, func(s *session, tip int32) (int32, error) {
-		return chain.SearchDates(tip, t, func(height int32) (time.Time, error) {
-			raw, err := s.readHeaders(height, 1)
-			if err != nil {
-				return time.Time{}, err
-			}
-			header, _ := decodeHeaders(raw)
-			return header[0].Timestamp, nil
-		})
-	})
-	if err != nil {
-		c.log.Warn("cannot read the dates of blocks", "error", err)
-		return chain.GuessHeightSince(c.Tip().Height, t)
-	}
-	for _, a := range answers {
-		if a.value != 0 && (earliest == 0 || a.value < earliest) {
-			earliest = a.value
-		}
-	}
-	return earliest
 }

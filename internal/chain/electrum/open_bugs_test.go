@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/lab/openbugs"
+	"harborlane.example/spliced/internal/lab/simchain"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -28,6 +29,7 @@ func TestOpenBugAFloodOfTheFundingsScriptHidesItsSpend(t *testing.T) {
 	})
 }
 
+// Somebody else publishes it, as a hub does a settlement.
 func TestOpenBugASpendFromABusyAddressIsNotFound(t *testing.T) {
 	inWorld(t, func(w *world) {
 		f, coins := w.watchBusyAddress()
@@ -63,5 +65,30 @@ func TestOpenBugPaymentsDoNotWaitForAVerySlowServersEstimate(t *testing.T) {
 		time.Sleep(quotePatience + 2*beat)
 		sight := w.sight()
 		openbugs.Expect(w.T, "signal-4", sight.Waking || sight.Guessing || sight.Dearest >= ln.SatPerVByte(60), "no payment is judged by a liar's estimate alone", sight)
+	})
+}
+
+func TestOpenBugServersThatAllHideACloseAreBelieved(t *testing.T) {
+	inWorld(t, func(w *world) {
+		f, funding := w.watchFunding()
+		require.NoError(w, w.sim.Submit(spend(funding, 0, 90_000)))
+		w.mine(1)
+		w.fronts[independent].Tell(simchain.Hide)
+		w.fronts[hubs].Tell(simchain.Hide)
+		w.start()
+		f.read(time.Minute)
+		openbugs.Expect(w.T, "unlisted-10", len(f.query.Read.Txs) > 0 || w.sight().Blind != "", "a phone sees a close, or knows that it cannot")
+	})
+}
+
+func TestOpenBugAVerySlowClockHidesAClose(t *testing.T) {
+	inWorld(t, func(w *world) {
+		f, funding := w.watchFunding()
+		w.start()
+		require.NoError(w, w.sim.Submit(spend(funding, 0, 90_000)))
+		w.sim.Mine(time.Now().Add(72 * time.Hour))
+		f.read(time.Minute)
+		require.NotEmpty(w, w.sight().Blind)
+		openbugs.Expect(w.T, "unlisted-18", len(f.query.Read.Txs) > 0, "a node whose clock is three days slow reads blocks", w.sight().Reason)
 	})
 }

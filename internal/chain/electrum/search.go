@@ -205,6 +205,7 @@ func (s *session) listMined(f *chain.Filter, outputs outputSet, upTo int32) (lis
 			list(s.unspentIn(hash), shortHistory+1, chainhash.Hash{})
 		}
 	}
+	list(s.ownSpends(outputs), 1, chainhash.Hash{})
 	for script := range needed {
 		entries := s.histories[script].entries
 		list(entries, len(entries), made[script])

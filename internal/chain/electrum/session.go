@@ -52,8 +52,8 @@ type server struct {
 	findings *findings
 	// greeting is its quote while it has no findings: the first of this session, or the last of the one before.
 	greeting *quote
-	// heardSince is the end of the session's first pass, or of its last outage. probing is when the open ping was sent, and probed the last that was answered.
-	heardSince, probing, probed time.Time
+	// heardSince is the end of the session's first pass, or of its last outage. probing is when the open ping was sent.
+	heardSince, probing time.Time
 	// holding says that a block is waiting for it, and held for how long blocks have lately done so.
 	holding bool
 	held    time.Duration

@@ -52,6 +52,14 @@ func (c *Client) noticeSuspension(now time.Time) {
 	}
 }
 
+// backlogPatience bounds the time for which a server that never shows its chain can have new blocks taken for old ones.
+const backlogPatience = time.Minute
+
+// awaitsServer reports whether an independent one that is worth waiting for has yet to show its chain.
+func (c *Client) awaitsServer(now time.Time) bool {
+	return slices.ContainsFunc(c.servers, func(one *server) bool { return one.Independent && one.findings == nil && c.expects(one, now) })
+}
+
 // tellLookout leaves the node blind unless an independent server is current. No proof shows that a channel has not
 // been closed, and the hub, which would gain by hiding that, must not be the only witness.
 func (c *Client) tellLookout(now time.Time) {
@@ -59,14 +67,17 @@ func (c *Client) tellLookout(now time.Time) {
 	c.sighted = slices.ContainsFunc(c.servers, func(one *server) bool {
 		return one.Independent && c.current(one) && c.fault(one) == nil
 	})
-	unquoted := c.awaitsQuote()
-	if c.sighted = c.sighted && (!unquoted || now.Sub(c.began) >= quotePatience); !c.sighted {
+	if now.Sub(c.began) < backlogPatience && c.awaitsServer(now) {
+		c.caveats.Backlog = c.best.tip().Height
+	}
+	c.lookout.Qualify(c.caveats)
+	if c.sighted = c.sighted && (!c.caveats.Unquoted || now.Sub(c.began) >= quotePatience); !c.sighted {
 		c.lookout.Failed(c.independentFailure())
 		return
 	}
 	report := chain.Report{Height: c.best.Height(), Headers: c.best.Height(), Stamp: c.best.at(c.best.Height()).Timestamp}
 	report.Omission, report.Checked = c.omission(), c.best.Headers
-	report.Unpriced = c.lookout.Guessing() || unquoted // A light phone has no blocks to guess from.
+	report.Unpriced = c.lookout.Guessing() || c.fees.capped // A light phone has no blocks to guess from.
 	if c.paced {
 		report.Pace = c.best.pace()
 	}

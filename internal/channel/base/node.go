@@ -57,8 +57,11 @@ type Node struct {
 	Guessing bool
 	// Unpriced says that it may be long out of date. What has no deadline waits for a server's answer.
 	Unpriced bool
-	// Dearest is as in chain.Sight.
+	// Dearest and Caveats are as in chain.Sight.
 	Dearest ln.FeeRate
+	Caveats chain.Caveats
+	// LightRun is as in onchain.View.
+	LightRun int
 	// Blind says that what the peers say cannot be checked against the chain just now.
 	Blind bool
 	Grace GracePeriod
@@ -69,6 +72,14 @@ type Node struct {
 
 // Market is the feerate estimate, and at least the lowest that relays.
 func (n *Node) Market() ln.FeeRate { return max(n.FeeRate, ln.MinFeeRate) }
+
+// Seconded is the estimate for a close, whose fees no request limits.
+func (n *Node) Seconded() ln.FeeRate {
+	if n.Caveats.Unseconded {
+		return min(n.FeeRate, chain.UnsecondedRate)
+	}
+	return n.FeeRate
+}
 
 // Surely is what the market is known to cost: an old estimate may be far too high.
 func (n *Node) Surely() ln.FeeRate {

@@ -181,6 +181,9 @@ func (r *Reader) Guessing() bool { return r.sight.Guessing }
 // Dearest is as in chain.Sight.
 func (r *Reader) Dearest() ln.FeeRate { return r.sight.Dearest }
 
+// Caveats is as in chain.Sight.
+func (r *Reader) Caveats() chain.Caveats { return r.sight.Caveats }
+
 // Unpriced is as in chain.Sight.
 func (r *Reader) Unpriced() bool { return r.sight.Unpriced }
 

@@ -50,6 +50,7 @@ type custody struct {
 	known  bool
 	held   []onchain.Backup
 	points []peerPoints
+	hints  []keyHint
 	// repeatAt, if set, is the height from which held is to be sent again.
 	repeatAt int32
 }
@@ -201,9 +202,9 @@ func (s *peerStorage) backUp(e *entry) {
 		}
 	}
 	if added && r.conn.Init.Has(lnwire.ProvideStorage) {
-		r.custody = custody{known: true, held: r.trimBackups(held), points: r.custody.points}
+		r.custody = custody{known: true, held: r.trimBackups(held), points: r.custody.points, hints: r.custody.hints}
 		if len(held) > maxBackups/2 {
-			r.custody.points = nil
+			r.custody.points, r.custody.hints = nil, nil
 		}
 		blob := s.sealBackups(r)
 		r.conn.Out = append(r.conn.Out, &lnwire.PeerStorage{Blob: blob})

@@ -49,7 +49,7 @@ func (s *lostChannels) watch(f *chain.Filter, b *chain.Block) {
 		f.AddScript(d.Payout.Output())
 		for _, lost := range d.Lost {
 			if lost.marks == nil {
-				lost.marks = lost.Backup.Marks(s.deriving(), len(d.Lost))
+				lost.marks = lost.Backup.Marks(s.deriving(), lost.Keys, len(d.Lost))
 			}
 			for _, script := range lost.marks {
 				f.AddScript(script)

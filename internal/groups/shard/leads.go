@@ -37,7 +37,9 @@ type lostChannel struct {
 	Heard int32 `cbor:"3,keyasint,omitzero"`
 	// Points is set if the blob had those of this channel.
 	Points *peerPoints `cbor:"4,keyasint,omitzero"`
-	peer   ln.NodeID
+	// Keys is the blob's hint for this channel, if any.
+	Keys onchain.KeyHint `cbor:"5,keyasint,omitzero"`
+	peer ln.NodeID
 	// marks are the Backup's, once a light phone has needed them.
 	marks [][]byte
 }

@@ -426,6 +426,7 @@ func (s *lostChannels) learnOfLost(r *remote, backups []onchain.Backup) {
 			lost := &lostChannel{Backup: k, First: k.First(s.deriving(), r.id)}
 			if format.Active() >= 8 {
 				lost.Heard, lost.Points = max(s.shared.Height, s.shared.Tip), r.custody.pointsOf(k.ID)
+				lost.Keys = r.custody.hintOf(k.ID)
 			}
 			news = append(news, lost)
 		}

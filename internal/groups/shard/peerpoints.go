@@ -32,17 +32,18 @@ func (p *peerPoints) give(e *entry) {
 	channel.RecallBasepoints(e.Channel, p.HTLC, p.Delayed, p.Delay)
 }
 
-// pointedBlob is what a blob holds if it has any. It came with format 8. Any other holds only the list of Backups.
+// pointedBlob is what a blob holds if it has any, or a keyHint. It came with format 8. Any other holds only the list of Backups.
 type pointedBlob struct {
 	Backups []onchain.Backup `cbor:"1,keyasint"`
 	Points  []peerPoints     `cbor:"2,keyasint"`
+	Hints   []keyHint        `cbor:"3,keyasint,omitempty"`
 }
 
 func (c *custody) encode() []byte {
-	if len(c.points) == 0 {
+	if len(c.points)+len(c.hints) == 0 {
 		return codec.Marshal(c.held)
 	}
-	return codec.Marshal(&pointedBlob{c.held, c.points})
+	return codec.Marshal(&pointedBlob{c.held, c.points, c.hints})
 }
 
 func (c *custody) decode(plain []byte) (ok bool) {
@@ -50,7 +51,7 @@ func (c *custody) decode(plain []byte) (ok bool) {
 	if codec.Unmarshal(plain, &blob.Backups) != nil && codec.Unmarshal(plain, &blob) != nil {
 		return false
 	}
-	c.held, c.points = blob.Backups, blob.Points
+	c.held, c.points, c.hints = blob.Backups, blob.Points, blob.Hints
 	return true
 }
 
@@ -67,11 +68,15 @@ func (c *custody) pointsOf(id ln.ChannelID) *peerPoints {
 // maxPointed is how many channels' points fit in a blob, beside half of maxBackups.
 const maxPointed = 160
 
+func (e *entry) mayAddToBlob() bool {
+	r := e.remote
+	return e.isBackedUp && e.Online() && r.conn.Init.Has(lnwire.ProvideStorage) && format.Active() >= 8 && len(r.custody.held) <= maxBackups/2
+}
+
 // backUpPoints follows each advance of a channel.
 func (s *peerStorage) backUpPoints(e *entry) {
 	r := e.remote
-	if !e.Foreign || !e.isBackedUp || !e.Online() || !e.HasHTLCs() || !r.conn.Init.Has(lnwire.ProvideStorage) ||
-		format.Active() < 8 || len(r.custody.held) > maxBackups/2 {
+	if !e.Foreign || !e.HasHTLCs() || !e.mayAddToBlob() {
 		return
 	}
 	now, c := peerPoints{e.ID, channel.PeerPoints(e.Channel), e.Remote.HTLC, e.Remote.Delayed, e.Remote.Delay}, &r.custody

@@ -262,6 +262,7 @@ func (s *shard) save() {
 			s.storage.backUp(e)
 		}
 		s.storage.backUpPoints(e)
+		s.storage.backUpKeys(e)
 		activity{&s.host}.saving(e)
 		if s.waker.saveWatched(e) && e.Listed() {
 			s.viewChanged(e)

@@ -24,15 +24,19 @@ func (s *shard) lookAtChain() {
 	s.blocks.Look()
 	s.shared.Tip, s.shared.Blind = s.blocks.Tip(), s.blocks.Blind() != ""
 	s.shared.Guessing, s.shared.Unpriced = s.blocks.Guessing(), s.blocks.Unpriced()
-	was := s.shared.FeeRate
+	was, dearest := s.shared.Seconded(), s.shared.Dearest
 	s.shared.FeeRate = s.Chain.FeeRate() // after the look, so that it is no older
-	if s.light() && s.shared.FeeRate > was {
+	s.shared.Dearest, s.shared.Caveats = s.blocks.Dearest(), s.blocks.Caveats()
+	if s.light() && (s.shared.Seconded() > was || s.shared.Dearest > dearest) {
 		s.bidAgain()
 	}
-	s.shared.Dearest = s.blocks.Dearest()
 	s.repricer.noteEstimate()
-	if s.blocks.Awake().After(awake) {
+	woke := s.blocks.Awake().After(awake)
+	if woke {
 		s.shared.BeginRun()
+	}
+	if s.light() && (woke || s.shared.LightRun == 0) {
+		s.shared.LightRun++
 	}
 }
 
