@@ -1,12 +1,14 @@
 package wallet
 
 import (
-	"slices"
+	"encoding/binary"
 
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/format"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -17,12 +19,20 @@ import (
 // pushesKept is for how many blocks it can.
 const pushesKept = 4032
 
-// push is a funding that may have paid a peer up to an amount.
+// push is a funding that may have paid a peer up to an amount. Each is a row, since a hub may have one for every channel.
 type push struct {
 	Height int32  `cbor:"1,keyasint"`
 	Amount ln.Sat `cbor:"2,keyasint"`
 	// Peer is zero if only a lost state knew it.
 	Peer ln.NodeID `cbor:"3,keyasint,omitzero"`
+}
+
+func pushesFrom(height int32) []byte {
+	return binary.BigEndian.AppendUint32([]byte(keyspace.Pushes), uint32(max(height, 0)))
+}
+
+func (p *push) key() []byte {
+	return binary.BigEndian.AppendUint64(append(pushesFrom(p.Height), p.Peer[:]...), uint64(p.Amount))
 }
 
 // NotePush records that a funding which is being sent gives a peer a balance.
@@ -43,10 +53,20 @@ func (w *Wallet) notePush(p push) {
 	if format.Active() < 8 {
 		return
 	}
-	w.state.Pushes = append(slices.DeleteFunc(w.state.Pushes, func(old push) bool {
-		return old.Height < w.state.Height-pushesKept || old.Peer == p.Peer && old.Height <= p.Height && old.Amount <= p.Amount
-	}), p)
-	w.saveState()
+	w.env.Put(p.key(), codec.Marshal(&p))
+	// Each new row takes two old ones away, so that no step deletes many.
+	var old [][]byte
+	w.env.Scan([]byte(keyspace.Pushes), nil, func(_, value []byte) bool {
+		oldest := codec.Stored[push](value)
+		if oldest.Height >= w.state.Height-pushesKept {
+			return false
+		}
+		old = append(old, oldest.key())
+		return len(old) < 2
+	})
+	for _, key := range old {
+		w.env.Delete(key)
+	}
 }
 
 func (w *Wallet) checkCaughtUp() *op.Error {
@@ -64,10 +84,12 @@ func (w *Wallet) CheckUnpaidSince(height int32, peer ln.NodeID, amount ln.Sat) *
 	if height < w.state.Height-pushesKept {
 		return op.Errorf(op.OutcomeUnknown, "the debt is over %d blocks old", pushesKept)
 	}
-	for _, p := range w.state.Pushes {
-		if p.Height >= height && p.Amount >= amount && (p.Peer == peer || p.Peer == ln.NodeID{}) {
-			return op.Errorf(op.OutcomeUnknown, "the wallet funded a channel near block %d that could have paid it", p.Height)
+	var doubt *op.Error
+	w.env.Scan([]byte(keyspace.Pushes), pushesFrom(height), func(_, value []byte) bool {
+		if p := codec.Stored[push](value); p.Amount >= amount && (p.Peer == peer || p.Peer == ln.NodeID{}) {
+			doubt = op.Errorf(op.OutcomeUnknown, "the wallet funded a channel near block %d that could have paid it", p.Height)
 		}
-	}
-	return nil
+		return doubt == nil
+	})
+	return doubt
 }

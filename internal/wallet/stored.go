@@ -13,5 +13,6 @@ func init() {
 	keyspace.Declare(keyspace.MinedTxs, new(published))
 	keyspace.Declare(keyspace.Withdrawals, new(op.Withdrawal))
 	keyspace.Declare(keyspace.LostOutputs, new(lostOutput))
+	keyspace.Declare(keyspace.Pushes, new(push))
 	keyspace.Declare(keyspace.Refunds, new(refund))
 }

@@ -95,8 +95,6 @@ type state struct {
 	Refiling []filing `cbor:"32,keyasint,omitzero"`
 	// CloseCosts has the shards' recent reports.
 	CloseCosts []closeCost `cbor:"34,keyasint,omitzero"`
-	// Pushes has the recent fundings that may have paid a debt.
-	Pushes []push `cbor:"33,keyasint,omitzero"`
 }
 
 func coinKey(o wire.OutPoint) []byte {

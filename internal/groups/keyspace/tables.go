@@ -140,6 +140,7 @@ var (
 	MinedTxs     = local("wm") // height, index in the block
 	Withdrawals  = local("ww") // idempotency key
 	LostOutputs  = local("wl") // outpoint
+	Pushes       = local("wu") // height, node id, amount
 	Refunds      = local("sr") // the key of its first coin
 )
 
