@@ -2,6 +2,7 @@ package channel_test
 
 import (
 	"testing"
+	"time"
 
 	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
@@ -70,4 +71,14 @@ func TestOpenBugNothingReplacesAnUndoneCloseThatAnEarlierReleaseSaw(t *testing.T
 	alice.Broadcast = nil
 	w.Mine(160)
 	openbugs.Expect(t, "pouch-2", len(alice.Broadcast) > 0, "the node sends something that ends the channel", alice.View().Status)
+}
+
+func TestOpenBugAStandardSpliceIsRefusedOnASlowLink(t *testing.T) {
+	t.Parallel()
+	w, alice, _ := standardPair(t)
+	alice.Wire.Delay = 400 * time.Millisecond
+	call := alice.Call(&op.RequestSplice{Key: w.Key(), Channel: alice.Alias, Amount: 300_000, Mode: op.SpliceNow})
+	w.Advance(3 * time.Second)
+	w.Must(call.Answer != nil, "the request is answered")
+	openbugs.Expect(t, "unlisted-45", !isError(call.Answer), "a channel can be spliced on any link", call.Answer)
 }

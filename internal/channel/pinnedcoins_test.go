@@ -188,3 +188,14 @@ func TestAWithdrawalLeavesWhatTheBusyChannelsNeedToClose(t *testing.T) {
 	v := s.hub.Wallet()
 	rig.Equal(s.World, "what is kept once the channels are quiet", v.Spendable+v.AnchorReserve, 100_000)
 }
+
+func TestOpenBugAClaimWaitsForTheControlGroupsCoin(t *testing.T) {
+	t.Parallel()
+	s := newSmallReserve(t, 1)
+	s.payAndVanish(s.payers, false)
+	left := blocksLeft(s.World, s.payers[0])
+	s.hub.Control().Stop()
+	pass(s.World, left)
+	s.Must(s.payers[0].Far.View().Status == op.ChannelForceClosing, "the shard has closed the channel")
+	openbugs.Expect(t, "unlisted-14", s.claimed(s.payers[0]), "a payment is claimed while the control group has no leader")
+}

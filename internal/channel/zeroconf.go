@@ -45,8 +45,11 @@ func (o *opening) Unconfirmed() bool { return o.ZeroConf != nil && !o.ZeroConf.D
 // paysOnlyOrders reports whether the channel may pay only the invoices that trust its opener. An order extends that
 // trust to other invoices for the one channel that its payment comes over, and until the funding is overdue.
 func (o *opening) paysOnlyOrders() bool {
-	return o.Unconfirmed() && !o.c.Opener && format.Active() >= 8 && (!o.ZeroConf.Bought || o.fundingOverdue())
+	return o.Unconfirmed() && !o.c.Opener && format.Active() >= 8 && (!o.bought() || o.fundingOverdue())
 }
+
+// bought also goes by the receipts, since no earlier format stored Bought.
+func (o *opening) bought() bool { return o.ZeroConf.Bought || receiptsOf(o.c).hasBelow(allHistory) }
 
 func (o *opening) noteBought() {
 	if o.paysOnlyOrders() {

@@ -9,7 +9,9 @@ import (
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/groups/slot"
+	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -134,4 +136,23 @@ func TestRulesDoNotRefuseTheRepaymentOfAnotherShardsInvoice(t *testing.T) {
 	open := w.hub.Call(&op.Open{Key: w.Key(), Channels: []op.NewChannel{{Peer: w.payee.ID, Capacity: rig.Capacity, Push: stake.Msat()}}})
 	w.Advance(time.Second)
 	require.Equal(t, op.Rejected, rig.Answer[op.Error](w.World, open).Code)
+}
+
+func TestOpenBugRulesRefuseTheRepaymentOfAReversalUnderFormat7(t *testing.T) {
+	t.Parallel()
+	w := newMixedTown(t, rig.Options{}, rig.Options{}, rig.Options{Shards: 16})
+	p := takenBack(w)
+	g := w.payee.ShardOf(w.hub.ID[:])
+	disk := g.Disk()
+	disk.Drop(keyspace.TakenBack) // That format kept no such row.
+	g.Stop()
+	g.SetDisk(disk)
+	g.Restart()
+	w.payee.SetAcceptance(channel.Acceptance{NoOpens: true})
+	w.payee.Crash()
+	w.hub.Crash()
+	w.Heal()
+	w.Advance(2 * time.Minute)
+	w.Mine(chain.FinalDepth)
+	openbugs.Expect(t, "resize-3", invoiceOf(w.payee, p).Status == op.InvoicePaid, "the invoice is repaid")
 }

@@ -1,6 +1,7 @@
 package settlement_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -76,6 +77,8 @@ func TestARecalledSpliceInShowsOnce(t *testing.T) {
 		h.Mine(1)
 		h.Advance(time.Minute)
 	}
+	h.Must(p.Wallet().Reserved > 0, "the coin stays while the settlement is in the mempool")
+	h.Mine(2016 - 150)
 	w, totals := p.Wallet(), p.Groups[1].Ask(&op.GetTotals{}).(*op.Totals)
 	h.Must(w.Reserved == 0 && w.Pending > 0, "the coin is on its way back", *w)
 	h.Must(w.Spendable+w.Pending+totals.PendingIn <= before, "it counts once", *w, totals.PendingIn)
@@ -115,4 +118,43 @@ func TestAMembersSpliceInShowsOnce(t *testing.T) {
 		rig.Equal(h.World, "the sum", w.Spendable+w.Pending+w.Reserved+totals.PendingIn, before-p.Splice().Fee)
 		h.Mine(1)
 	}
+}
+
+func TestAMemberLeavesItsCoinInASettlementThatIsOnlySlow(t *testing.T) {
+	h := newHarbor(t, 1, rig.Options{})
+	p := h.phones[0]
+	h.request(p)
+	h.settle(brief)
+	sent := h.Chain.Mempool()
+	h.hub.Stop()
+	p.Wire.Cut()
+	h.Chain.SetFeeRate(8 * market)
+	h.Mine(200)
+	h.Must(len(sent) == 1 && slices.Equal(h.Chain.Mempool(), sent), "the settlement still waits")
+	h.Chain.SetFeeRate(market)
+	h.Mine(1)
+	h.Heal()
+	h.Mine(3)
+	rig.Equal(h.World, "status", p.Splice().Status, op.SpliceLocked)
+}
+
+func TestAMembersCoinComesBackWithinItsFeeLimit(t *testing.T) {
+	const limit = 1300
+	h := newHarbor(t, 1, rig.Options{})
+	p := h.phones[0]
+	before := p.Wallet().Spendable
+	rig.Ask[op.Splice](p.Node, &op.RequestSplice{Key: h.Key(), Channel: p.Alias, Amount: 200_000, FeeLimit: limit})
+	h.Run()
+	h.hub.Mute = true
+	h.settle(brief)
+	h.hub.Stop()
+	p.Wire.Cut()
+	h.Chain.SetFeeRate(8 * market)
+	h.Mine(150)
+	h.Must(len(h.Chain.Mempool()) == 1, "the return waits for the market")
+	p.Crash()
+	h.Mine(20)
+	h.Chain.SetFeeRate(market)
+	h.Mine(3)
+	rig.Equal(h.World, "what the wallet has", p.Wallet().Spendable, before-limit)
 }

@@ -33,6 +33,8 @@ type refund struct {
 	Limit ln.Sat `cbor:"6,keyasint,omitzero"`
 	// Rival is set if it ends a claim.
 	Rival *Rival `cbor:"7,keyasint,omitempty"`
+	// Ceiling, if set, bounds one that has no Limit, and so waits out a spike.
+	Ceiling ln.Sat `cbor:"8,keyasint,omitzero"`
 
 	key []byte
 }
@@ -42,6 +44,11 @@ type refund struct {
 // the market's rate, or at least rate, and none is over limit. With no limit it waits out a spike.
 func (f *Refunder) Refund(coins []Coin, rate ln.FeeRate, limit ln.Sat) {
 	f.start(&refund{Coins: coins, Limit: limit}, rate)
+}
+
+// RefundPatiently is a Refund that waits out a spike, and never pays more than a ceiling, unless that is zero.
+func (f *Refunder) RefundPatiently(coins []Coin, ceiling ln.Sat) {
+	f.start(&refund{Coins: coins, Ceiling: ceiling}, 0)
 }
 
 func (f *Refunder) start(r *refund, rate ln.FeeRate) {
@@ -67,7 +74,7 @@ func (r *refund) limit(amount ln.Sat, weight ln.Weight, height int32) ln.Sat {
 	if r.recalled() {
 		return amount - bolt3.DustLimit(r.Change)
 	}
-	return min(cmp.Or(r.Limit, feebump.RefundBudget(amount, weight, height-r.Since)), amount-bolt3.DustLimit(r.Change))
+	return min(cmp.Or(r.Limit, feebump.RefundBudget(amount, weight, height-r.Since)), cmp.Or(r.Ceiling, amount), amount-bolt3.DustLimit(r.Change))
 }
 
 func (r *refund) recalled() bool { return r.Rival != nil && r.Rival.Recalled }

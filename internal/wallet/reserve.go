@@ -107,7 +107,7 @@ func (w *Wallet) pickFrom(coins []*coin, n Need) ([]*coin, *op.Error) {
 		err.Message = fmt.Sprintf("coins of %d sat come from transactions that are too large for a standard splice, so use a settlement or first "+
 			"withdraw them to this wallet; it needs %d sat, and the other coins give %d", leftOut, n.Amount, worth)
 	}
-	if !n.ForClose && len(w.reserve(w.promised())) > 0 {
+	if !n.ForClose && len(coins) <= n.MaxCoins && len(w.reserve(w.promised())) > 0 {
 		err.Message += "; more is kept for force-closes, by the setting wallet.anchor_reserve_sat"
 	}
 	return nil, err

@@ -6,6 +6,6 @@
 
 **Fix.** A member does so too, after 144 blocks in which none of its candidates was mined. The request stays until one of the two is final, so it is carried out at most once.
 
-**Cost.** If a settlement has been out of the mempools for that long, the return can beat it, and the hub must replace it.
+**Cost.** If a settlement has been out of the mempools for that long, the return can beat it, and the hub must replace it. See also [tally-1](tally-1-a-member-recalls-from-a-slow-settlement.md).
 
 **Test.** `TestAMemberGetsItsCoinBackFromASettlementThatIsWithheld`.

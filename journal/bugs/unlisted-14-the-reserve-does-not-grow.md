@@ -19,4 +19,4 @@ That was tried, by lowering the limit on strangers to the wallet's money. A clos
 of 150,000 sat at 2 sat/vB, where the tests beside it show the same hub claiming such payments from nine closes at once. A new hub with an empty wallet would take nothing from lnd. It was undone.
 Pricing at the present estimate would refuse nothing in that scene, and so not help.
 
-An HTLC transaction also still waits for the control group to lend it a coin. Lending each shard one beforehand was not tried.
+An HTLC transaction also still waits for the control group to lend it a coin (`TestOpenBugAClaimWaitsForTheControlGroupsCoin`). Lending each shard one beforehand was not tried.

@@ -47,6 +47,8 @@ type (
 		Only   []wallet.Returned
 		// Signed has the coins of a splice that must be spent back first.
 		Signed []wallet.Coin
+		// FeeLimit is the most that this may cost.
+		FeeLimit ln.Sat
 	}
 	// Stalled tells the wallet that blocks pass over the CPFP child of the close.
 	Stalled wallet.Stall
@@ -60,6 +62,8 @@ type (
 		TxID   chainhash.Hash
 		Inputs []wire.OutPoint
 	}
+	// CheckMempool asks whether an unconfirmed transaction spends a coin. MempoolChecked answers it.
+	CheckMempool struct{ Coin wire.OutPoint }
 	// Publish hands over a complete transaction, to be broadcast until it or a conflict confirms.
 	// Funding is the channel's output that it spends.
 	Publish struct {
@@ -188,6 +192,7 @@ func (*Broadcast) event()     {}
 func (*Bumped) event()        {}
 func (*CameBack) event()      {}
 func (*CheckInputs) event()   {}
+func (*CheckMempool) event()  {}
 func (*Cleared) event()       {}
 func (*Committed) event()     {}
 func (*Earmark) event()       {}

@@ -19,9 +19,9 @@ type coinReturn struct {
 
 type coinReturns []coinReturn
 
-func (rs *coinReturns) add(coins []wallet.Coin, rate ln.FeeRate) {
+func (rs *coinReturns) add(coins []wallet.Coin, rate ln.FeeRate, limit ln.Sat) {
 	weight := bolt3.TxBaseWeight + ln.Weight(len(coins))*bolt3.KeyInputWeight + bolt3.OutputWeight(bolt3.KeyOutput(curve.Point{}))
-	*rs = append(*rs, coinReturn{coins, rate.Fee(weight)})
+	*rs = append(*rs, coinReturn{coins, min(rate.Fee(weight), limit)})
 }
 
 // connect takes the real fee of each return that a block holds. Only a return spends nothing but those coins.

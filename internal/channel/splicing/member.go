@@ -29,6 +29,9 @@ type memberSplice struct {
 	accepted bool
 	// draftRate is what that draft pays.
 	draftRate ln.FeeRate
+	// askedAt is the height at which the mempool was last asked for our coin, and asking says that it has yet to answer.
+	askedAt int32
+	asking  bool
 	// inRound says that the hub is about to ask more of us.
 	inRound bool
 }

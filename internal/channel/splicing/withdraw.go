@@ -121,23 +121,47 @@ func (s *standardSplice) recall() {
 	}
 }
 
+// mempoolLife is for how many blocks a member leaves its coins in a settlement that waits in the mempool.
+const mempoolLife = 2016
+
 // recall is that for a member, whose hub has kept every transaction that it has signed out of blocks. The request stays with them until
-// the return is final. Its fee is too small to put a settlement out of a mempool, so one that is only slow is not harmed.
+// the return is final. That could replace a settlement which only waits for fees to fall, so the mempool is asked first.
 func (s *memberSplice) recall() {
-	sp := s.sp
-	if s.request() == nil || len(sp.purse.Coins) == 0 {
+	sp, height := s.sp, s.sp.node.Height
+	switch {
+	case !s.holdsCoinsLong():
+	case height >= s.Pace.Since+mempoolLife:
+		sp.spendBack(sp.purse.Coins)
+	case !s.asking && s.askedAt != height:
+		s.asking, s.askedAt = true, height
+		sp.host.Raise(&events.CheckMempool{Coin: sp.purse.Coins[0].OutPoint})
+	}
+}
+
+// MempoolChecked answers CheckMempool.
+func (sp *Splicer) MempoolChecked(spent bool) {
+	s := as[*memberSplice](sp)
+	if s == nil || !s.asking {
 		return
 	}
-	signed := false
+	if s.asking = false; !spent && sp.node.Height >= sp.node.Tip && s.holdsCoinsLong() { // an unread block may have it
+		sp.spendBack(sp.purse.Coins)
+	}
+}
+
+// holdsCoinsLong reports whether a candidate with our coins is overdue, and none is mined.
+func (s *memberSplice) holdsCoinsLong() (signed bool) {
+	sp := s.sp
+	if s.request() == nil || len(sp.purse.Coins) == 0 {
+		return false
+	}
 	for _, k := range s.Candidates {
 		if k.fate(sp.node).ConfirmedAt != 0 {
-			return
+			return false
 		}
 		signed = signed || k.Phase == memberSigned && !k.conflicted(sp.node) && k.overdue(sp.node, &s.TriedAt)
 	}
-	if signed {
-		sp.spendBack(sp.purse.Coins)
-	}
+	return signed
 }
 
 // timeLocked finds the candidates that 0.4.0 did not refuse.
@@ -147,8 +171,9 @@ func (s *standardSplice) timeLocked(k *standardCandidate) bool {
 
 func (sp *Splicer) spendBack(coins []wallet.Coin) {
 	*sp.purse = base.Purse{Script: sp.purse.Script}
-	sp.Request.Returns.add(coins, sp.node.FeeRate)
-	sp.host.Raise(&events.ReleaseCoins{Signed: coins})
+	limit := sp.Request.feeLeft()
+	sp.Request.Returns.add(coins, sp.node.FeeRate, limit)
+	sp.host.Raise(&events.ReleaseCoins{Signed: coins, FeeLimit: limit})
 }
 
 // withdrawable returns the candidate whose inputs we have yet to sign, if no other carries our request. One

@@ -346,7 +346,7 @@ func (c *control) release(m *letters.ReleaseCoins) {
 		return
 	}
 	if len(m.Signed) > 0 {
-		c.wallet.Refunder.Refund(m.Signed, 0, 0)
+		c.wallet.Refunder.RefundPatiently(m.Signed, m.FeeLimit)
 	}
 	c.wallet.ReleaseAt(owner, m.Height)
 }

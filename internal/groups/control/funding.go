@@ -217,7 +217,9 @@ func coinsPaidFor(batch []*open, rate ln.FeeRate) (coins int) {
 		if o.sold() == nil || o.Asker.Sale.Price == 0 {
 			return 0
 		}
-		coins += 1 + int(max(0, o.Asker.Sale.Price-lsps.FirstChannel.Cost(rate))/max(1, rate.Fee(wallet.InputsWeight(1))))
+		paid := max(0, o.Asker.Sale.Price-lsps.FirstChannel.Cost(rate)) / max(1, rate.Fee(wallet.InputsWeight(1)))
+		// The wallet itself cuts its money down to coins of the pool's size, so those must always do.
+		coins += 1 + int(max(paid, (o.capacity()+2*o.Asker.Sale.Price)/wallet.PoolCoin))
 	}
 	return coins
 }

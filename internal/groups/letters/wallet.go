@@ -76,6 +76,8 @@ type (
 		Signed []wallet.Coin `cbor:"4,keyasint,omitempty"`
 		// Only, unless it is empty, has the coins of claims that go back. The others stay reserved.
 		Only []wallet.Returned `cbor:"5,keyasint,omitempty"`
+		// FeeLimit, if set, is the most that the return of Signed may pay. It came with format 8.
+		FeeLimit ln.Sat `cbor:"6,keyasint,omitzero"`
 	}
 	// Lapse goes to the shard of a splice-in that the wallet admitted, once that can no longer take it, and is sent
 	// back. Mail keeps its order, so the request's Earmark arrives first if there is one.

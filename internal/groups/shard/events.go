@@ -7,6 +7,7 @@ import (
 
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/channel/events"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ledger"
@@ -100,7 +101,11 @@ func (s *shard) act(e *entry, event events.Event) {
 	case *events.NeedCoins:
 		s.tell(&letters.NeedCoins{Channel: e.Alias, Need: letters.CoinRequest(*ev)})
 	case *events.ReleaseCoins:
-		s.tell(&letters.ReleaseCoins{Channel: e.Alias, Claims: ev.Claims, Height: s.shared.Height, Only: ev.Only, Signed: ev.Signed})
+		m := &letters.ReleaseCoins{Channel: e.Alias, Claims: ev.Claims, Height: s.shared.Height, Only: ev.Only, Signed: ev.Signed}
+		if format.Active() >= 8 {
+			m.FeeLimit = ev.FeeLimit
+		}
+		s.tell(m)
 	case *events.Stalled:
 		s.tell(&letters.Stalled{Channel: e.Alias, Stall: wallet.Stall(*ev)})
 	case *events.Earmark:
@@ -113,6 +118,8 @@ func (s *shard) act(e *entry, event events.Event) {
 		s.tell(&letters.Opening{Ticket: e.Opening.Ticket, Channel: e.Alias})
 	case *events.OpenFailed:
 		s.tell(&letters.Opening{Ticket: e.Opening.Ticket, Channel: e.Alias, Failure: ev.Err})
+	case *events.CheckMempool:
+		s.inputs.checkMempool(e.Alias, ev.Coin)
 	case *events.CheckInputs:
 		s.inputs.check(e, ev)
 	case *events.CameBack:

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel"
@@ -49,6 +50,12 @@ type inputsChecked struct {
 	outputs []chain.Output
 }
 
+// mempoolChecked is the event that answers a channel's CheckMempool.
+type mempoolChecked struct {
+	channel ln.ShortID
+	spent   bool
+}
+
 // scriptsFound is the event that answers a scriptsQuestion.
 type scriptsFound struct {
 	scriptsQuestion
@@ -60,6 +67,11 @@ func (s *inputChecker) start(r *service.Registry) {
 	service.OnEvent(r, func(e *inputsChecked) {
 		if c := s.table.Use(e.channel); c != nil {
 			c.Splicer.InputsChecked(e.id, e.outputs)
+		}
+	})
+	service.OnEvent(r, func(e *mempoolChecked) {
+		if c := s.table.Use(e.channel); c != nil {
+			c.Splicer.MempoolChecked(e.spent)
 		}
 	})
 	service.OnMessage(r, s.findScripts)
@@ -78,6 +90,11 @@ func (s *inputChecker) check(e *entry, check *events.CheckInputs) {
 	}
 	s.awaiting = append(s.awaiting, awaitedScripts{check, e.Alias, r, r.conn, s.shared.Now})
 	r.conn.Out = append(r.conn.Out, &lnwire.AskDraftScripts{TxID: check.TxID})
+}
+
+func (s *inputChecker) checkMempool(alias ln.ShortID, coin wire.OutPoint) {
+	env := s.env
+	s.Chain.Mempool([]wire.OutPoint{coin}, func(txs []*wire.MsgTx) { env.Post(&mempoolChecked{alias, len(txs) > 0}) })
 }
 
 func (s *inputChecker) takeScripts(from ln.NodeID, m *lnwire.DraftScripts) {

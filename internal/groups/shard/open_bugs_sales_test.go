@@ -32,3 +32,11 @@ func TestOpenBugABumpMakesASaleCostMoreThanItsPrice(t *testing.T) {
 	m.Must(len(m.Chain.Mempool()) == 0, "the funding has been bumped and mined")
 	openbugs.Expect(m.T, "unlisted-15", m.hubWorth() > before, "a sale brings more than it costs", m.hubWorth()-before)
 }
+
+func TestOpenBugAHubKeepsAFirstPaymentByWithholdingTheFunding(t *testing.T) {
+	m := newMarket(t)
+	m.hub.Mute = true
+	p := m.pay(m.payer.Node, m.invoice(firstAmount), 91*time.Second)
+	m.Mine(20)
+	openbugs.Expect(m.T, "unlisted-9", p.Status != op.PaymentSucceeded || m.totals().Unconfirmed == 0, "the chain backs a payment that has succeeded", p.Status)
+}

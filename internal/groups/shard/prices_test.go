@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/chain/chaintest"
+	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lsps"
@@ -114,4 +115,23 @@ func TestAPurchaseWaitsWhileItsPriceDoesNotPayTheHubsShare(t *testing.T) {
 	m.setRate(35)
 	m.settle()
 	m.boughtOnce()
+}
+
+func TestASaleMayAlwaysSpendCoinsOfThePoolsSize(t *testing.T) {
+	m := newMarketOn(t, rig.Options{}, func(terms *lsps.Terms) { terms.MaxPayment = 2_000_000_000 })
+	rig.Ask[op.Withdrawn](m.hub, &op.Withdraw{Key: m.Key(), Script: chaintest.Anyone, All: true})
+	m.Fund([]*rig.Node{m.hub}, slices.Repeat([]ln.Sat{1_000_000}, 12)...)
+	m.setRate(40)
+	pay := m.invoice(900_000_000)
+	m.setRate(90)
+	m.succeeds(pay)
+}
+
+func TestAChannelThatWasBoughtUnderFormat7TakesOrdinaryPayments(t *testing.T) {
+	m := newMarket(t)
+	m.succeeds(m.invoice(firstAmount))
+	m.phone.Tamper(func(c *channel.Channel) { c.Opening.ZeroConf.Bought = false })
+	m.Heal()
+	m.Advance(5 * time.Second)
+	require.True(t, m.paysPlainly())
 }
