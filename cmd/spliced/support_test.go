@@ -1,9 +1,12 @@
 package main
 
 import (
+	"bytes"
+	"encoding/hex"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -134,6 +137,36 @@ func TestTheHistoryOutlivesAMachineAndAMerge(t *testing.T) {
 	clitest.Start(hub[1])
 	require.ElementsMatch(t, paid, forwardedHashes(v.completeForwards(hub[1], "--peer", v.bob.ID, "--status", "settled")))
 	require.EqualValues(t, len(paid)*ticketFee, v.hub.Channel(v.channels[1]).Activity.Outgoing.FeesMsat)
+}
+
+func TestTheHistoryOutlivesTheReplacementOfEveryDisk(t *testing.T) {
+	t.Parallel()
+	w, addrs := clitest.NewWorld(t), clitest.FreeAddrs(3)
+	hub := w.InitNode("hub", 3, "--hub", "--shards", "2", "--listen", addrs)
+	v := &village{World: w, hub: hub[0], alice: w.InitNode("alice", 1)[0], bob: w.InitNode("bob", 1)[0], addr: addrs}
+	hub[1].Launch()
+	hub[2].Launch()
+	v.open()
+	paid := v.payBob()
+	hash, err := hex.DecodeString(paid)
+	require.NoError(t, err)
+	v.completeForwards(v.hub, paid)
+	for _, m := range hub {
+		folder := filepath.Join(m.Dir, "forwards")
+		m.Stop(syscall.SIGTERM)
+		require.NoError(t, os.RemoveAll(folder))
+		require.NoError(t, os.RemoveAll(filepath.Join(m.Dir, "data")))
+		clitest.Start(m)
+		m.Text("cluster", "status", "--wait")
+		v.Until("the machine has sealed a copy of the forward", func() bool {
+			indexes, _ := filepath.Glob(filepath.Join(folder, "*.index1"))
+			return slices.ContainsFunc(indexes, func(index string) bool {
+				data, _ := os.ReadFile(strings.TrimSuffix(index, ".index1") + ".log1")
+				return bytes.Contains(data, hash)
+			})
+		})
+	}
+	require.Equal(t, []string{paid}, forwardedHashes(v.completeForwards(v.hub, "--status", "settled")))
 }
 
 func TestTheTreasuryTopsUpAndReclaims(t *testing.T) {

@@ -40,6 +40,12 @@ func (s Spans) Missing(want Span) (gaps Spans) {
 	return gaps
 }
 
+// Overlap reports whether any of them shares some time with n.
+func (s Spans) Overlap(n Span) bool {
+	i := sort.Search(len(s), func(i int) bool { return s[i].Through > n.After })
+	return i < len(s) && s[i].After < n.Through
+}
+
 // Coverage says which of each shard's batches are at hand.
 type Coverage map[group.Index]Spans
 
@@ -50,4 +56,14 @@ func (c Coverage) Merge(other Coverage) {
 			c[shard] = c[shard].With(span)
 		}
 	}
+}
+
+// Overlaps reports whether the two share some time of any shard's.
+func (c Coverage) Overlaps(other Coverage) bool {
+	for shard, spans := range other {
+		if slices.ContainsFunc(spans, c[shard].Overlap) {
+			return true
+		}
+	}
+	return false
 }

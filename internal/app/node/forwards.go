@@ -47,6 +47,8 @@ type ForwardPage struct {
 func (n *Node) serveForwards(running context.Context) {
 	if a := n.cfg.Forwards; a != nil {
 		n.cfg.Host.Side(mesh.Forwards).Handle(func(conn net.Conn) { a.Serve(running, conn) })
+		n.cfg.Host.Side(mesh.OldForwards).Handle(func(conn net.Conn) { a.Lend(running, conn) })
+		go n.keepArchiveWhole(running)
 	}
 }
 
@@ -89,14 +91,18 @@ func (n *Node) Forwards(ctx context.Context, r *ForwardSearch) (*ForwardPage, er
 
 // forwardHeads takes a shard that does not answer to have forwarded just now.
 func (n *Node) forwardHeads(ctx context.Context) map[group.Index]forwards.Stamp {
+	shards := slices.Compact(slices.Sorted(slices.Values(append(n.shards(), n.slots().Owners()...))))
+	return n.headsOf(ctx, shards, func() forwards.Stamp { return forwards.StampOf(time.Now()) })
+}
+
+func (n *Node) headsOf(ctx context.Context, shards []group.Index, unanswered func() forwards.Stamp) map[group.Index]forwards.Stamp {
 	ctx, cancel := context.WithTimeout(ctx, shardPatience)
 	defer cancel()
-	shards := slices.Compact(slices.Sorted(slices.Values(append(n.shards(), n.slots().Owners()...))))
 	return gather(shards, func(shard group.Index) forwards.Stamp {
 		if head, err := call[forwards.Head](ctx, n, shard, &forwards.GetHead{}); err == nil {
 			return head.Through
 		}
-		return forwards.StampOf(time.Now())
+		return unanswered()
 	})
 }
 

@@ -25,6 +25,7 @@ const (
 	Gossip
 	Backup
 	Forwards
+	OldForwards
 )
 
 // Side returns the mesh's Side for a purpose.

@@ -1,10 +1,11 @@
 // Package archive keeps, on one machine, the forwards of the shards that it holds.
 //
 // It appends their batches to segment files, and indexes each segment by hash and by channel. Nothing waits for it:
-// if its disk is slow or fails, it drops batches, and searches then report the gap unless another machine fills it.
+// if its disk is slow or fails, it drops batches, and later copies them from another machine.
 package archive
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"sync"
@@ -50,8 +51,8 @@ type Archive struct {
 	queued []byte
 	news   bell.Bell
 
-	// snapshots takes the requests of searches, and searching has a token while one runs.
-	snapshots     chan chan snapshot
+	// jobs takes what needs the writer, and searching has a token while a search runs.
+	jobs          chan job
 	searching     chan struct{}
 	stop, stopped chan struct{}
 	cfg           Config
@@ -63,15 +64,15 @@ type Archive struct {
 	spare   []byte
 }
 
-type snapshot struct {
-	segments []*segment
-	err      error
+type job struct {
+	do   func(*writer) error
+	done chan error
 }
 
 // New returns an Archive that only queues until Start, so that it can be fed while the write-ahead log is replayed.
 func New() *Archive {
 	return &Archive{
-		news: bell.New(), snapshots: make(chan chan snapshot), searching: make(chan struct{}, 1),
+		news: bell.New(), jobs: make(chan job), searching: make(chan struct{}, 1),
 		stop: make(chan struct{}), stopped: make(chan struct{}),
 	}
 }
@@ -114,19 +115,36 @@ func (a *Archive) run() {
 		case <-timer.C:
 			a.flush()
 			timer.Reset(tidyEvery)
-		case reply := <-a.snapshots:
+		case j := <-a.jobs:
 			a.flush()
-			if a.writer == nil {
-				reply <- snapshot{err: a.failure}
-			} else {
-				reply <- snapshot{segments: a.writer.snapshot()}
+			err := a.failure
+			if a.writer != nil {
+				err = j.do(a.writer)
+				a.check(err)
 			}
+			j.done <- err
 		case <-a.stop:
 			a.flush()
 			if a.writer != nil {
 				a.check(a.writer.close())
 			}
 			return
+		}
+	}
+}
+
+// withWriter has do called once all that was appended is written. After an error it may still be running.
+func (a *Archive) withWriter(ctx context.Context, do func(*writer) error) error {
+	j := job{do, make(chan error, 1)}
+	for jobs := a.jobs; ; jobs = nil {
+		select {
+		case jobs <- j:
+		case err := <-j.done:
+			return err
+		case <-a.stopped:
+			return errClosed
+		case <-ctx.Done():
+			return ctx.Err()
 		}
 	}
 }

@@ -28,11 +28,15 @@ func (a *Archive) Serve(ctx context.Context, conn net.Conn) {
 
 // Ask searches the archive at the other end of a connection, and closes that.
 func Ask(ctx context.Context, conn net.Conn, q *forwards.Query) (*forwards.Found, error) {
+	found := new(forwards.Found)
+	return found, exchange(ctx, conn, q, found)
+}
+
+func exchange(ctx context.Context, conn net.Conn, question, answer any) error {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	if err := gob.NewEncoder(conn).Encode(q); err != nil {
-		return nil, err
+	if err := gob.NewEncoder(conn).Encode(question); err != nil {
+		return err
 	}
-	found := new(forwards.Found)
-	return found, gob.NewDecoder(conn).Decode(found)
+	return gob.NewDecoder(conn).Decode(answer)
 }

@@ -25,12 +25,11 @@ func (a *Archive) Search(ctx context.Context, q *forwards.Query) (*forwards.Foun
 	if err != nil {
 		return nil, err
 	}
-	slices.SortFunc(segments, func(a, b *segment) int { return cmp.Compare(b.Last, a.Last) })
 	best, window, coverage := &best{query: q}, q.Window(math.MaxInt64), forwards.Coverage{}
 	for _, s := range segments {
 		var err error
 		if s.Last > window.After && s.First <= window.Through && s.Last >= best.floor {
-			err = s.search(ctx, best)
+			err = s.search(ctx, q, best.add)
 			best.trim()
 		}
 		switch {
@@ -45,19 +44,17 @@ func (a *Archive) Search(ctx context.Context, q *forwards.Query) (*forwards.Foun
 	return &forwards.Found{Entries: best.entries, Coverage: coverage}, nil
 }
 
+// snapshot puts the newest first.
 func (a *Archive) snapshot(ctx context.Context) ([]*segment, error) {
-	reply := make(chan snapshot, 1)
-	for requests := a.snapshots; ; requests = nil {
-		select {
-		case requests <- reply:
-		case s := <-reply:
-			return s.segments, s.err
-		case <-a.stopped:
-			return nil, errClosed
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
+	var segments []*segment
+	if err := a.withWriter(ctx, func(w *writer) error {
+		segments = w.snapshot()
+		return nil
+	}); err != nil {
+		return nil, err
 	}
+	slices.SortFunc(segments, func(a, b *segment) int { return cmp.Compare(b.Last, a.Last) })
+	return segments, nil
 }
 
 // best keeps the newest matches in bounded memory.
@@ -90,8 +87,9 @@ func (b *best) trim() {
 	}
 }
 
-func (s *segment) search(ctx context.Context, b *best) error {
-	frames, err := s.candidates(b.query)
+// search shows visit the batches that may have a match, as eachBatch does.
+func (s *segment) search(ctx context.Context, q *forwards.Query, visit func(group.Index, *forwards.Batch)) error {
+	frames, err := s.candidates(q)
 	if err != nil || len(frames) == 0 {
 		return err
 	}
@@ -102,7 +100,7 @@ func (s *segment) search(ctx context.Context, b *best) error {
 	defer data.Close()
 	for _, frame := range slices.Backward(frames) {
 		body, err := readFrame(data, int64(frame))
-		if err := cmp.Or(err, ctx.Err(), eachBatch(body, b.add)); err != nil {
+		if err := cmp.Or(err, ctx.Err(), eachBatch(body, visit)); err != nil {
 			return err
 		}
 	}

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"harborlane.example/spliced/internal/forwards"
+	"harborlane.example/spliced/internal/groups/group"
 )
 
 const (
@@ -24,9 +26,11 @@ const (
 // writer owns the files. After an error it must be replaced.
 type writer struct {
 	*Config
-	// sealed is oldest first.
+	// sealed is in the order of their last forwards.
 	sealed []*segment
 	next   uint64
+	// dropped has the end of each shard's newest batch that the limits have taken, so that none is copied back.
+	dropped map[group.Index]forwards.Stamp
 	// open is the segment being written since begun, or nil.
 	open  *segment
 	file  vfs.File
@@ -45,23 +49,29 @@ func openWriter(cfg *Config) (*writer, error) {
 		return nil, err
 	}
 	slices.Sort(names)
-	w := &writer{Config: cfg}
+	w := &writer{Config: cfg, dropped: map[group.Index]forwards.Stamp{}}
 	for _, name := range names {
 		if number, ok := segmentNumber(name); ok {
 			s := newSegment(cfg.FS, cfg.Dir, number)
 			if err := s.load(); err != nil {
 				return nil, err
 			}
-			w.sealed, w.next = append(w.sealed, s), number+1
+			w.shelve(s)
+			w.next = number + 1
 		}
 	}
 	return w, nil
 }
 
+func (w *writer) shelve(s *segment) {
+	at, _ := slices.BinarySearchFunc(w.sealed, s.Last+1, func(other *segment, last forwards.Stamp) int { return cmp.Compare(other.Last, last) })
+	w.sealed = slices.Insert(w.sealed, at, s)
+}
+
 // write takes batches as appendBatch has joined them.
 func (w *writer) write(batches []byte) error {
 	if len(w.sealed) > 0 && w.DiskLow() { // One at a time, since the free space is measured only now and then.
-		if err := w.removeOldest(); err != nil {
+		if err := w.remove(w.oldest()); err != nil {
 			return err
 		}
 	}
@@ -69,15 +79,36 @@ func (w *writer) write(batches []byte) error {
 		if err := w.tidy(); err != nil || len(batches) == 0 {
 			return err
 		}
-		var size int64
-		for size < min(frameBytes, int64(len(batches))) {
-			size += batchSize(batches[size:])
-		}
-		if err := w.writeFrame(batches[:size]); err != nil {
+		if err := w.writeFrame(cutFrame(&batches)); err != nil {
 			return err
 		}
-		batches = batches[size:]
 	}
+}
+
+// writeApart gives old batches a segment of their own, so that they go when their own time is up.
+func (w *writer) writeApart(batches []byte) error {
+	apart := &writer{Config: w.Config, next: w.next}
+	w.next++
+	for len(batches) > 0 {
+		if err := apart.writeFrame(cutFrame(&batches)); err != nil {
+			return errors.Join(err, apart.close())
+		}
+	}
+	if err := apart.seal(); err != nil {
+		return err
+	}
+	w.shelve(apart.sealed[0])
+	return w.tidy()
+}
+
+// cutFrame takes one frame's batches from the front.
+func cutFrame(batches *[]byte) (body []byte) {
+	var size int64
+	for size < min(frameBytes, int64(len(*batches))) {
+		size += batchSize((*batches)[size:])
+	}
+	body, *batches = (*batches)[:size], (*batches)[size:]
+	return body
 }
 
 func (w *writer) writeFrame(body []byte) error {
@@ -98,22 +129,34 @@ func (w *writer) writeFrame(body []byte) error {
 	return w.open.add(body)
 }
 
+func (w *writer) seal() error {
+	s := w.open
+	w.expected = len(s.postings)
+	if err := errors.Join(w.close(), s.seal()); err != nil {
+		return err
+	}
+	w.shelve(s)
+	return nil
+}
+
 // tidy seals the open segment if it is due, and deletes what is past the limits.
 func (w *writer) tidy() error {
 	if s := w.open; s != nil && (s.bytes >= w.segmentBytes() || w.Now().Sub(w.begun) >= segmentLife) {
-		w.expected = len(s.postings)
-		if err := errors.Join(w.close(), s.seal()); err != nil {
+		if err := w.seal(); err != nil {
 			return err
 		}
-		w.sealed = append(w.sealed, s)
 	}
 	total := 2 * w.segmentBytes() // room for the open one and its index
 	for _, s := range w.sealed {
 		total += s.bytes
 	}
 	for len(w.sealed) > 0 && (total > w.MaxBytes || w.expired(w.sealed[0])) {
-		total -= w.sealed[0].bytes
-		if err := w.removeOldest(); err != nil {
+		goes := 0
+		if !w.expired(w.sealed[0]) {
+			goes = w.oldest()
+		}
+		total -= w.sealed[goes].bytes
+		if err := w.remove(goes); err != nil {
 			return err
 		}
 	}
@@ -127,9 +170,21 @@ func (w *writer) expired(s *segment) bool {
 
 func (w *writer) segmentBytes() int64 { return min(maxSegmentBytes, w.MaxBytes/minSegments) }
 
-func (w *writer) removeOldest() error {
-	s := w.sealed[0]
-	w.sealed = w.sealed[1:]
+// oldest is the sealed segment that gives way first. Those that a fast clock has dated would otherwise crowd out all new ones.
+func (w *writer) oldest() int {
+	last := len(w.sealed) - 1
+	if s := w.sealed[last]; s.number < w.sealed[0].number && s.Last > forwards.StampOf(w.Now().Add(segmentLife)) {
+		return last
+	}
+	return 0
+}
+
+func (w *writer) remove(i int) error {
+	s := w.sealed[i]
+	w.sealed = slices.Delete(w.sealed, i, i+1)
+	for shard, spans := range s.Coverage {
+		w.dropped[shard] = max(w.dropped[shard], spans[len(spans)-1].Through)
+	}
 	return s.remove()
 }
 
