@@ -24,4 +24,6 @@ A true backup has a gap there, so it is still stale. No date outweighs a positio
 and every backup must be stale on each host that has served since. It failed 4 seeds of 200, for one cause: a cluster's copy that matched the mark carried on its original's lineage. A rehearsal on the hub's last host then made the hub stale when it moved back,
 and the rehearsed directory claimed the time since its backup as service, and so passed elsewhere. Every copy now begins a lineage, as a single machine's did. `TestARehearsalOnAMatchingMarkIsNoRunOfTheHub` pins both.
 
+`TestNoHistoryOfDisksFreezesTheOnesThatServedOrHidesARestore` does the same for a whole cluster on real files and sockets, with overrides of empty and old disks too, and checks every confirmed key. It passed 40 seeds.
+
 **What remains.** A rehearsal that ran after the real node's last stop looks just like a later run of the node, and its mark must be deleted (`TestOpenBugARehearsalAfterTheLastRunMakesAMoveLookStale`). A directory that 0.4.0 last ran on has no date until it has served once.

@@ -78,7 +78,8 @@ type Mark struct {
 
 	mu      sync.Mutex
 	log     *slog.Logger
-	file    *file // nil if no mark can be kept
+	file    *file // nil while no mark can be kept
+	late    *lateMark
 	last    record
 	failing bool
 	// adopt is set until the mark is this directory's. It records that it is.
@@ -104,9 +105,11 @@ func Open(cfg Config, dir *store.Directory, end wal.Position) (*Mark, error) {
 	}
 	cfg.KnownStale = cfg.KnownStale || declared
 	m := &Mark{log: cfg.Log, dir: dir, served: last}
-	if err := m.open(cfg); err != nil {
-		m.fail(err)
+	unopened := m.open(cfg)
+	if unopened != nil {
+		m.fail(unopened)
 	}
+	judged := m.last
 	if err := m.reconcile(cfg, &h, end, last.outlasts(m.written)); err != nil {
 		return nil, errors.Join(err, m.Close())
 	}
@@ -114,6 +117,9 @@ func Open(cfg Config, dir *store.Directory, end wal.Position) (*Mark, error) {
 		if err := dir.Save(declaredFile, false); err != nil {
 			return nil, errors.Join(err, m.Close())
 		}
+	}
+	if mayPass(unopened) {
+		m.late = &lateMark{files: cfg.Files, path: cfg.Path, judged: judged, history: h}
 	}
 	m.Found, m.Remembered, m.Displaces = h.Findings, m.last.cluster, m.last.superseded != point{}
 	return m, nil
@@ -251,10 +257,11 @@ func (m *Mark) Write(end wal.Position, cluster Cluster, accept bool) (durable bo
 // Accept must succeed before a node signs anything on a stale directory. Until then the directory that
 // it displaced is still current, and if that is put back it only counts as moved.
 func (m *Mark) Accept() error {
-	if m.file == nil {
+	err := errors.Join(m.Engage(), m.update(func(r *record) { r.superseded = point{} }))
+	if errors.Is(err, errNoPlace) {
 		return nil
 	}
-	return errors.Join(m.Engage(), m.update(func(r *record) { r.superseded = point{} }))
+	return err
 }
 
 func (m *Mark) update(change func(*record)) error {
@@ -263,6 +270,9 @@ func (m *Mark) update(change func(*record)) error {
 	change(&m.last)
 	if m.idle.Load() {
 		return errIdle
+	}
+	if m.late != nil {
+		return m.putLate()
 	}
 	return m.put()
 }
@@ -288,7 +298,9 @@ func (m *Mark) fail(err error) {
 
 // Close leaves the mark for the next start.
 func (m *Mark) Close() error {
-	if m.file == nil {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.late = nil; m.file == nil {
 		return nil
 	}
 	return m.file.Close()

@@ -9,6 +9,7 @@ import (
 
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group/grouptest"
+	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/sys/bell"
 )
 
@@ -144,4 +145,10 @@ func TestAnOutvotedClockStaysWrongUntilItIsSetOrAgreedWith(t *testing.T) {
 	require.Equal(t, -time.Hour, c.skew(now))
 	c.compare(grouptest.Slept(t, now, time.Hour), nil)
 	require.False(t, c.wrong.Load())
+}
+
+func TestOpenBugTwoClocksThatDifferLeaveTheDateUnknown(t *testing.T) {
+	now, h := time.Now(), new(Host)
+	h.clock.compare(now, []reading{{date: now.Round(0).Add(-time.Hour), at: now}})
+	openbugs.Expect(t, "unlisted-33", !h.DateUnknown(), "a machine whose clock is right makes invoices beside one whose clock is wrong")
 }

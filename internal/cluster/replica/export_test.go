@@ -24,3 +24,9 @@ func (h *Host) ClaimAndDie(ctx context.Context, mesh, peer string) error {
 	_, _, err := h.claimNumber(ctx, &claim{Mesh: mesh, Peer: peer, From: len(h.Members())})
 	return err
 }
+
+// HasFindings reports whether the directory still has what the mark found at a start.
+func (h *Host) HasFindings() bool {
+	var found freshness.Findings
+	return h.dir.Load("HISTORY", &found) != nil || found != freshness.Findings{}
+}

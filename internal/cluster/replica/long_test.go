@@ -2,7 +2,9 @@ package replica_test
 
 import (
 	"context"
+	"fmt"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -38,10 +40,21 @@ func TestARecordThatTakesLongerToSendThanAnElectionIsCommitted(t *testing.T) {
 	call(t, c.hosts[leader], shard(0), &put{[]byte("key"), make([]byte, 6<<20)})
 }
 
-// The record takes 7 s to cross, and an election would discard it every time.
+// Each record takes 7 s to cross.
 func TestAShorterRecordOnASlowerLinkIsCommitted(t *testing.T) {
 	t.Parallel()
-	c := onNarrowLinks(t, 2e5)
-	leader := c.settled(0)[0].Leader
-	call(t, c.hosts[leader], shard(0), &put{[]byte("key"), make([]byte, 1400<<10)})
+	for size, rate := range map[int]int{3500 << 10: 5e5, 1400 << 10: 2e5} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			t.Parallel()
+			requireInACalmRun(t, "a record on its way causes no election", func(t *testing.T) (bool, bool) {
+				c := onNarrowLinks(t, rate)
+				c.allSettled()
+				stalled, before := watchForStalls(t), c.settled(0)[0]
+				watched := time.After(20 * time.Second)
+				call(t, c.hosts[before.Leader], shard(0), &put{[]byte("key"), make([]byte, size)})
+				<-watched
+				return !slices.ContainsFunc(c.hosts, func(h *replica.Host) bool { return h.Status()[0].Term > before.Term }), stalled.Load()
+			})
+		})
+	}
 }

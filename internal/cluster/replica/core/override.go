@@ -196,11 +196,14 @@ func (s *raftGroup) hindrance() string {
 
 func reportsOverrides() bool { return format.Active() >= 8 }
 
-// holdouts lists the voters that would go on waiting for a silent one, and so leave this replica alone in its new era.
+// holdouts lists the voters that would go on waiting, for a silent one or because two have bad disks, and so leave this replica alone in its new era.
 // In a larger group they might join behind a fence.
 func (s *raftGroup) holdouts(silent []int) []int {
 	m := s.membership
 	needed := slices.ContainsFunc(silent, func(machine int) bool { return machine != m.Sidelined() })
+	floor := s.polling.floor()
+	bad := s.votersWhose(func(r *report) bool { return r.bad(floor) })
+	needed = needed || len(bad) > 1 && !slices.Contains(bad, s.core.Self)
 	willing := func(r *report) bool { return r.Joined || r.Overridden }
 	if !needed || !reportsOverrides() || m.Voters.Len() > MinReplicas || m.majority(s.polling.whose(willing)) {
 		return nil

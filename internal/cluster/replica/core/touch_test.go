@@ -150,6 +150,25 @@ func TestAnOverrideThatTheSecondMachineLacksLeavesNoTrace(t *testing.T) {
 	require.Zero(t, w.groups[0].overrides)
 }
 
+func TestAnOverrideThatTwoEmptyDisksLackLeavesNoTrace(t *testing.T) {
+	w := running(t, 1, 1)
+	w.put(0)
+	for _, m := range w.machines[1:] {
+		m.backup = m.copyDisk()
+		m.restartEmpty()
+	}
+	w.run(5*time.Second, nil)
+	w.machines[0].restartOn(w.machines[0].copyDisk())
+	w.run(5*time.Second, nil)
+	require.True(t, w.machines[0].life.core.Override(w.groups[0].id))
+	require.False(t, w.reads(0, time.Minute))
+	for _, m := range w.machines[1:] {
+		m.restartOn(m.backup)
+	}
+	require.True(t, w.reads(0, 10*time.Second))
+	require.Zero(t, w.groups[0].overrides)
+}
+
 func TestTwoEmptyDisksWaitBesideAMachineThatAnOverridePassedOver(t *testing.T) {
 	w := running(t, 1, 1)
 	w.isolate(2)
