@@ -9,6 +9,7 @@ import (
 	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/halt"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
@@ -22,6 +23,7 @@ var (
 	errMayBeRepeated = op.Errorf(op.OutcomeUnknown, "this payment had failed, and a state that the node has lost may have repeated it")
 	errMayBeFinished = op.Errorf(op.OutcomeUnknown, "this payment was in flight in a stale backup, and may have ended either way since")
 	errForgotten     = op.Errorf(op.OutcomeUnknown, "the node has no record of this, but was restored from a stale backup, and may have lost one")
+	errOverridden    = op.Errorf(op.OutcomeUnknown, "the node has no record of this, but has had an override, and may have lost one")
 	errReviewing     = op.Errorf(op.Unavailable, "the node is going through the payments and invoices of a stale backup")
 )
 
@@ -41,7 +43,15 @@ type lastCopy struct {
 	FirstExpiry time.Time `cbor:"2,keyasint"`
 }
 
+// lastOverride is stored under keyspace.LastOverride. An override may have lost nothing, so it changes no status. But a record that is missing proves nothing after one.
+type lastOverride struct {
+	At time.Time `cbor:"1,keyasint,omitzero"`
+}
+
 func (sw *Switch) noteOutset() {
+	if halt.Overruled(sw.env) {
+		sw.env.Put([]byte(keyspace.LastOverride), codec.Marshal(&lastOverride{sw.env.Now()}))
+	}
 	last := cmp.Or(load[lastCopy](sw.env, []byte(keyspace.LastCopy)), &lastCopy{})
 	if last.Imprint != sw.cfg.Imprint {
 		last = &lastCopy{sw.cfg.Imprint, group.Sooner(sw.nextExpiry, expiryTime(sw.env.Now()))}
@@ -67,8 +77,13 @@ func (sw *Switch) afterAllRecords() time.Time {
 	return slices.MaxFunc(times, time.Time.Compare)
 }
 
-// RolledBack says, before the first call, that this start has found the disk stale.
-func (sw *Switch) RolledBack() { sw.replaceReview(true) }
+// RolledBack says, before the first call, that this start has found the disk stale, and how many have in all.
+func (sw *Switch) RolledBack(count uint32) {
+	if format.Active() < 8 {
+		count = 0
+	}
+	sw.replaceReview(true, count)
+}
 
 // review goes through the payments and invoices from before an outset. It is stored under keyspace.Review.
 type review struct {
@@ -80,8 +95,10 @@ type review struct {
 	Frozen bool `cbor:"4,keyasint,omitzero"`
 	// Newest, if it is after At, is the date of that disk's last record.
 	Newest time.Time `cbor:"5,keyasint,omitzero"`
-	// Ceiling, if set, replaces an At that came from a fast clock. At stays, since it is part of every channel's epoch.
+	// Ceiling, if set, replaces an At that came from a fast clock. At stays, since it may be part of every channel's epoch.
 	Ceiling time.Time `cbor:"6,keyasint,omitzero"`
+	// Rollback, if set, numbers the start that began it, and takes At's place in the epoch. All shards have the same, and so can merge.
+	Rollback uint32 `cbor:"7,keyasint,omitzero"`
 }
 
 // restoredBy is a date that nothing of a lost state comes after.
@@ -117,8 +134,11 @@ func (sw *Switch) MayBeOutdated() { sw.tellAll(&outdated{}) }
 
 // Proofs changes with each run in which the disk has proved old, and is zero if it never has.
 func (sw *Switch) Proofs() uint64 {
-	if sw.review == nil {
+	switch {
+	case sw.review == nil:
 		return 0
+	case sw.review.Rollback != 0:
+		return uint64(sw.review.Rollback) << 32 // clear of the count of overrides, to which it is added
 	}
 	return uint64(sw.review.At.UnixNano())
 }
@@ -126,15 +146,15 @@ func (sw *Switch) Proofs() uint64 {
 func (sw *Switch) beginReview() {
 	// One that was begun since the outset has covered all that came before.
 	if r := sw.review; r == nil || r.At.Before(sw.outset.At) || r.At.After(sw.env.Now()) {
-		sw.replaceReview(sw.reviewing() && sw.review.Frozen)
+		sw.replaceReview(sw.reviewing() && sw.review.Frozen, 0)
 	}
 }
 
-func (sw *Switch) replaceReview(frozen bool) {
+func (sw *Switch) replaceReview(frozen bool, rollback uint32) {
 	if sw.cfg.Feed == nil {
 		return
 	}
-	next := &review{outset: sw.outset, Table: op.PaymentTable, Frozen: frozen}
+	next := &review{outset: sw.outset, Table: op.PaymentTable, Frozen: frozen, Rollback: rollback}
 	if frozen {
 		next.Newest = sw.afterAllRecords()
 	}
@@ -277,6 +297,9 @@ func (sw *Switch) Forgetful() bool {
 func (sw *Switch) missing(field, message string) *op.Error {
 	if sw.Forgetful() {
 		return errForgotten
+	}
+	if o := load[lastOverride](sw.env, []byte(keyspace.LastOverride)); o != nil && sw.env.Now().Sub(o.At).Abs() < forgetfulFor {
+		return errOverridden
 	}
 	return &op.Error{Code: op.NotFound, Field: field, Message: message}
 }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
@@ -12,14 +14,38 @@ import (
 // This file joins the rows that concern all of a shard's slots, when two shards become one.
 
 func init() {
-	keyspace.DeclareMerger(keyspace.Review, keyspace.SameHistory) // Its date is part of every channel's epoch.
+	keyspace.DeclareMerger(keyspace.Review, keyspace.MergerOf((*review).merge))
 	keyspace.DeclareMerger(keyspace.LastCopy, keyspace.MergerOf((*lastCopy).merge))
+	keyspace.DeclareMerger(keyspace.LastOverride, keyspace.MergerOf((*lastOverride).merge))
 	keyspace.DeclareMerger(keyspace.Orphans, keyspace.MergerOf((*orphanage).merge))
 	keyspace.DeclareMerger(keyspace.LostForwards, keyspace.MergerOf((*lostForward).merge))
 }
 
+// merge takes only two that give their channels the same epoch.
+func (r *review) merge(other *review) error {
+	switch {
+	case r.Rollback == 0 || r.Rollback != other.Rollback:
+		return keyspace.ErrOtherHistory
+	case r.Table != 0 || other.Table != 0:
+		return fmt.Errorf("%w: one is going through its payments after a restore", keyspace.ErrNotNow)
+	}
+	newest := slices.MaxFunc([]time.Time{r.until(), other.until()}, time.Time.Compare)
+	if other.restoredBy().After(r.restoredBy()) {
+		*r = *other
+	}
+	r.Newest = newest
+	return nil
+}
+
 func (c *lastCopy) merge(other *lastCopy) error {
 	c.FirstExpiry = group.Sooner(c.FirstExpiry, other.FirstExpiry)
+	return nil
+}
+
+func (o *lastOverride) merge(other *lastOverride) error {
+	if other.At.After(o.At) {
+		o.At = other.At
+	}
 	return nil
 }
 

@@ -229,7 +229,7 @@ func (sw *Switch) prepare(p *payment, rt hinted) (*htlc.Offer, *op.Error) {
 
 // explain reads the failure of a payment's current attempt.
 func (p *payment) explain(rt hinted, o htlc.Outcome) payer.Setback {
-	return rt.Explain(&payer.Recipient{Expiry: p.Flight.FinalExpiry, FinalDelta: finalDelta(p.Flight.Request)}, p.Flight.Secrets, o)
+	return rt.Explain(&payer.Recipient{Expiry: p.Flight.FinalExpiry, FinalDelta: finalDelta(p.Flight.Request), Keysend: p.Flight.Request.Keysend}, p.Flight.Secrets, o)
 }
 
 func (p *payment) skip(err *op.Error) {
@@ -281,7 +281,11 @@ func (sw *Switch) attemptEnded(a attemptID, o htlc.Outcome) {
 	routes := sw.routes(p.Flight.Request)
 	if o.Local != nil {
 		p.refused(routes, o.Local)
-	} else if s := p.explain(routes[a.Route], o); s.Final {
+	} else if s := p.explain(routes[a.Route], o); s.Err.Code == op.OutcomeUnknown {
+		p.Failure = s.Err
+		sw.finish(p, op.PaymentUnknown)
+		return
+	} else if s.Final {
 		p.Failure, routes = s.Err, nil
 	} else if hints := routes[a.Route].corrected(p.Flight.Request.Hints, s); hints != nil {
 		p.Flight.Request.Hints, p.Flight.Route = hints, a.Route+1

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/htlc"
@@ -122,6 +123,13 @@ func (sw *Switch) receive(p *part, seller *ln.NodeID) {
 		sw.fail(p.From, p.rejection())
 		return
 	}
+	tagKey := sw.keysendTagKey(inv)
+	if tagKey != nil && sw.env.Get(tagKey) != nil {
+		repeat := p.rejection()
+		repeat.Cause = onion.CauseRepeated
+		sw.fail(p.From, repeat)
+		return
+	}
 	if seller != nil && !inv.orderedFrom(*seller) { // It may yet be paid another way.
 		sw.fail(p.From, onion.Failure{Code: onion.TemporaryNodeFailure})
 		return
@@ -146,7 +154,9 @@ func (sw *Switch) receive(p *part, seller *ln.NodeID) {
 		sw.giveBack(s, (*part).rejection)
 		return
 	case complete && inv.Preimage != nil:
-		sw.claim(inv, s)
+		if sw.claim(inv, s); tagKey != nil {
+			sw.env.Put(tagKey, []byte{0})
+		}
 		return
 	case complete:
 		_, inv.Received = s.sum()
@@ -168,6 +178,17 @@ func (sw *Switch) keysendInvoice(p *part) *invoice {
 		Hash: p.Hash, Preimage: p.Keysend, Amount: p.Total, FinalDelta: MinFinalDelta,
 		Status: op.InvoiceOpen, Keysend: true, Created: sw.env.Now(),
 	}
+}
+
+// keysendTagKey is nil unless the invoice is a keysend's with a tag that this shard can keep. On a node of one shard that is every tag.
+func (sw *Switch) keysendTagKey(inv *invoice) []byte {
+	if !inv.Keysend || format.Active() < 8 || !inv.Preimage.Tagged(sw.cfg.Ring.NodeID()) {
+		return nil
+	}
+	if tag := inv.Preimage[:len(ln.KeysendTag{})]; sw.shardOf(tag) == sw.env.Self() {
+		return append([]byte(keyspace.KeysendTags), tag...)
+	}
+	return nil
 }
 
 func (inv *invoice) accepts(p *part, blocksLeft int64) bool {

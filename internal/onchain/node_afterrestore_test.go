@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -117,4 +119,66 @@ func TestALateCloseHaltsNoNodeFromTheSeed(t *testing.T) {
 	w.Mine(2)
 	require.Len(t, recovered(w.payee.Node), 2)
 	require.False(t, halted(w.payee.Node))
+}
+
+func TestShardsMergeAfterARestore(t *testing.T) {
+	t.Parallel()
+	w := newTown(t)
+	old := w.hub.Backup()
+	w.payee.Stop()
+	w.hub.Stop()
+	for i, g := range w.hub.Groups {
+		g.Overrides, g.Rollbacks = 1, 1
+		g.SetDisk(old[i])
+		g.Restart()
+	}
+	early, late := w.hub.Groups[group.Shard(0)], w.hub.Groups[group.Shard(1)]
+	for early.Committed(keyspace.Review) == nil {
+		if early, late = late, early; early.Committed(keyspace.Review) == nil {
+			require.True(t, w.Sim.Turn())
+		}
+	}
+	late.Stop() // Real shards never start at the same instant.
+	w.Advance(time.Second)
+	require.Nil(t, late.Committed(keyspace.Review))
+	late.Restart()
+	w.Advance(time.Second)
+	w.hub.Recover()
+	w.payer.Wire.Connect()
+	w.Advance(time.Second)
+	w.Mine(6)
+	young := w.Open(w.hub, rig.Capacity, 0, w.Node("young", rig.Options{}))[0].Far
+	young.Stop()
+	for shard := 1; shard < len(w.hub.Groups)-1; shard++ {
+		w.hub.Merge(group.Shard(shard), group.Shard(0))
+	}
+	first := w.hub.Groups[group.Shard(0)]
+	require.EqualValues(t, 1, first.Ask(&op.GetRecovery{}).(*op.Recovery).Channels, "the absent payee's channel is still stale")
+	require.Equal(t, op.OutcomeUnknown, first.Ask(&op.GetPayment{Hash: ln.Hash{1}}).(*op.Error).Code)
+	w.hub.Call(&op.Close{Channel: young.Far.Alias, Force: true})
+	w.Advance(time.Second)
+	require.Len(t, w.Chain.Spenders(young.Far.View().Funding), 1, "the new channel is still trusted")
+}
+
+func TestAnOverrideDeniesNoPaymentThatItHasLost(t *testing.T) {
+	t.Parallel()
+	w := newTown(t)
+	lookUp := func(hash ln.Hash) op.Code {
+		w.Advance(time.Minute)
+		return w.hub.ShardOf(hash[:]).Ask(&op.GetPayment{Hash: hash}).(*op.Error).Code
+	}
+	w.hub.Override(w.hub.Backup())
+	require.Equal(t, op.NotFound, lookUp(ln.Hash{1}), "after a move to new hosts")
+	w.Heal()
+	old := w.hub.Backup()
+	p := w.payee.Far.Pay(w.payee, stake.Msat())
+	p.Succeeds()
+	w.payee.Stop()
+	for _, g := range w.hub.Groups {
+		g.Overrulings++
+	}
+	w.hub.Override(old)
+	require.Equal(t, op.OutcomeUnknown, lookUp(p.Preimage.Hash()))
+	w.hub.Merge(group.Shard(1), group.Shard(0))
+	require.Equal(t, op.OutcomeUnknown, lookUp(p.Preimage.Hash()))
 }

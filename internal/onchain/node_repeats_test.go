@@ -111,8 +111,8 @@ func TestAnOpeningThatIsRetriedAfterARecoveryPushesNothingAgain(t *testing.T) {
 	require.IsType(t, &op.Opened{}, open(request("another", 0)))
 }
 
-// The payee cannot know it for a repeat, since a preimage that it has seen must not be sent again.
-func TestOpenBugAKeysendThatIsRetriedAfterARecoveryIsMadeAgain(t *testing.T) {
+// The address's server gives a new invoice at each call, and the key's binding, which had the first, is lost.
+func TestOpenBugAPaymentToAnAddressThatIsRetriedAfterARecoveryIsMadeAgain(t *testing.T) {
 	t.Parallel()
 	w := newPhoneTown(t)
 	old := w.payer.Backup()
@@ -123,7 +123,7 @@ func TestOpenBugAKeysendThatIsRetriedAfterARecoveryIsMadeAgain(t *testing.T) {
 	w.payer.RollBack(old)
 	w.payer.Recover()
 	second, bound := bind(2).(*op.Bound)
-	openbugs.Expect(t, "stale-3", !bound || reflect.DeepEqual(first, second), "a keysend's key names one payment hash")
+	openbugs.Expect(t, "stale-3", !bound || reflect.DeepEqual(first, second), "a key names one invoice")
 }
 
 func TestARestoredHubPaysADebtOnce(t *testing.T) {
@@ -159,4 +159,18 @@ func TestARestoredHubPaysADebtOnce(t *testing.T) {
 			require.Equal(t, 1, repayments())
 		})
 	}
+}
+
+func TestOpenBugALostWithdrawalToAScriptLooksLikeAChannel(t *testing.T) {
+	t.Parallel()
+	w := rig.New(t, 1)
+	hub := w.Node("hub", rig.Options{Hub: true})
+	w.Fund([]*rig.Node{hub}, rig.Coin)
+	old := hub.Backup()
+	rig.Ask[op.Withdrawn](hub, &op.Withdraw{Key: "cold", Script: append([]byte{0, 32}, make([]byte, 32)...), Amount: 50_000})
+	w.Mine(3)
+	hub.RollBack(old)
+	hub.Recover()
+	w.Mine(10)
+	openbugs.Expect(t, "steward-4", hub.Wallet().Doubts == 0, "the balance of a hub that never had a channel is complete")
 }

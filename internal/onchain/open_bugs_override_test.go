@@ -1,6 +1,7 @@
 package onchain_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/groups/move"
 	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
@@ -15,22 +17,27 @@ import (
 	"harborlane.example/spliced/internal/op"
 )
 
-func TestOpenBugAnOverrideDeniesAPaymentUntilItsPeerReturns(t *testing.T) {
+// The shard has the same records as after an override that lost nothing, where a failure must stay final.
+func TestOpenBugAnOverrideKeepsAFailureThatItsLostRecordsRepeated(t *testing.T) {
 	t.Parallel()
 	w := newTown(t)
+	preimage := ln.Preimage{1}
+	pay := op.Pay{Key: "once", Payee: w.payee.ID, Hash: preimage.Hash(), Keysend: &preimage, Amount: 1000, FinalDelta: 200}
+	shard := w.hub.ShardOf(pay.Hash[:])
+	w.payee.Wire.Cut()
+	first := shard.Call(new(pay))
+	w.Advance(5 * time.Minute)
+	require.Equal(t, op.PaymentFailed, rig.Answer[op.Payment](w.World, first).Status)
 	old := w.hub.Backup()
-	p := w.payee.Far.Pay(w.payee, stake.Msat())
-	p.Succeeds()
+	w.Heal()
+	second := shard.Call(new(pay))
+	w.Advance(time.Second)
+	require.Equal(t, op.PaymentSucceeded, rig.Answer[op.Payment](w.World, second).Status)
 	w.payee.Stop()
+	shard.Overrulings++
 	w.hub.Override(old)
 	w.Advance(time.Minute)
-	hash := p.Preimage.Hash()
-	lookUp := func() op.Code { return w.hub.ShardOf(hash[:]).Ask(&op.GetPayment{Hash: hash}).(*op.Error).Code }
-	before := lookUp()
-	w.payee.Restart()
-	w.Heal()
-	require.Equal(t, op.OutcomeUnknown, lookUp())
-	openbugs.Expect(t, "unlisted-36", before != op.NotFound, "a payment that was made is not denied")
+	openbugs.Expect(t, "unlisted-36", shard.Ask(&op.GetPayment{Hash: pay.Hash}).(*op.Payment).Status != op.PaymentFailed, "a payment that was made does not read as failed")
 }
 
 func TestOpenBugAnOverriddenShardPunishesNothingWhileItsSurveyWaits(t *testing.T) {
@@ -69,6 +76,22 @@ func TestOpenBugShardsCannotMergeAfterAnOverrideOfOne(t *testing.T) {
 	w.Heal()
 	phase := w.hub.AwaitMove(w.hub.BeginMerge(group.Shard(1), group.Shard(0)))
 	openbugs.Expect(t, "unlisted-47", phase == move.Done, "two shards can be merged")
+}
+
+func TestOpenBugARowThatCannotBeDecodedStopsTheProcess(t *testing.T) {
+	t.Parallel()
+	w := newPhoneTown(t)
+	hash := ln.Hash{1}
+	shard := w.payee.ShardOf(hash[:])
+	disk := w.payee.Backup()
+	disk[slices.Index(w.payee.Groups, shard)].Put(keyspace.Invoices+string(hash[:]), []byte{0xff})
+	w.payee.Restore(disk)
+	var stopped any
+	func() {
+		defer func() { stopped = recover() }()
+		shard.Ask(&op.GetInvoice{Hash: hash})
+	}()
+	openbugs.Expect(t, "unlisted-31", stopped == nil, "one faulty row stops only the call that reads it", stopped)
 }
 
 // The node has the same records as if it had forgotten a channel that was never funded, whose close its peer has forged.

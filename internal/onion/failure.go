@@ -30,6 +30,8 @@ const (
 	CauseOther
 	// CauseGone comes only with UnknownNextPeer, and says that the peer is not merely offline.
 	CauseGone
+	// CauseRepeated comes only with IncorrectDetails, and says that the payee has been paid a keysend with the same ln.KeysendTag.
+	CauseRepeated
 )
 
 // Failure is why a hop turned a payment down. Each Code carries only the fields that BOLT 4 gives it.

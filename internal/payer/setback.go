@@ -70,6 +70,8 @@ const unknownNext = "does not have the next channel, or its peer is offline"
 func (r Route) describe(to *Recipient, hop int, f onion.Failure) (err *op.Error, final bool) {
 	node, payee := r.Node(hop), hop == len(r.Hops)
 	switch {
+	case f.Cause == onion.CauseRepeated && payee && to.Keysend.Tagged(node):
+		return op.Errorf(op.OutcomeUnknown, "the payee says that this keysend was paid before, so a state that the node has lost may have made it"), true
 	case f.Code == onion.IncorrectDetails && payee && int64(f.Height)+int64(to.FinalDelta) > int64(to.Expiry):
 		return op.Errorf(op.Unavailable, "too many blocks were found before the payment arrived"), true
 	case f.Code == onion.IncorrectDetails && payee:

@@ -50,6 +50,7 @@ func (w *Wallet) Connect(b *chain.Block) (changed bool) {
 	lifted := b.Height >= w.present() && w.liftCloses()
 	changed = w.endSearch(b) || lifted || undone || received || len(spent) > 0 || kept || ripened || decided || refunded || bumped
 	if changed {
+		w.beginNotes(b.Height)
 		w.prune()
 		w.saveState()
 	}

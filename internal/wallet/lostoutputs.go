@@ -107,13 +107,13 @@ func (w *Wallet) checkNotRepeated(r *op.Withdraw) *op.Error {
 	return nil
 }
 
-// CheckUnfunded is OutcomeUnknown if a lost state has lately funded a channel whose capacity fits.
-func (w *Wallet) CheckUnfunded(fits func(capacity ln.Sat) bool) *op.Error {
+// CheckUnfunded is OutcomeUnknown if a lost state has funded a channel whose capacity fits, lately and from that height on.
+func (w *Wallet) CheckUnfunded(since int32, fits func(capacity ln.Sat) bool) *op.Error {
 	if err := w.checkCaughtUp(); err != nil {
 		return err
 	}
 	for _, o := range w.lostOutputs() {
-		if o.mayFund() && fits(o.Amount) {
+		if o.mayFund() && o.Height >= since && fits(o.Amount) {
 			return op.Errorf(op.OutcomeUnknown, "a state that the node has lost funded a channel of %d sat in %v, which may be this one", o.Amount, o.At.Hash)
 		}
 	}

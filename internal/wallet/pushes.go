@@ -69,6 +69,17 @@ func (w *Wallet) notePush(p push) {
 	}
 }
 
+// RolledBack comes before a stale backup's wallet reads what its lost state has sent.
+func (w *Wallet) RolledBack() { w.beginNotes(1) }
+
+// beginNotes records from where a restored wallet knows of every lost funding. One that read them before format 8 could store none.
+func (w *Wallet) beginNotes(from int32) {
+	if w.state.NotedFrom == 0 && w.History.Rollbacks > 0 && format.Active() >= 8 {
+		w.state.NotedFrom = from
+		w.saveState()
+	}
+}
+
 func (w *Wallet) checkCaughtUp() *op.Error {
 	if w.Seeking() || w.state.Height < w.present() {
 		return op.Errorf(op.Unavailable, "the wallet is still looking for the transactions that it sent after the backup")
@@ -83,6 +94,9 @@ func (w *Wallet) CheckUnpaidSince(height int32, peer ln.NodeID, amount ln.Sat) *
 	}
 	if height < w.state.Height-pushesKept {
 		return op.Errorf(op.OutcomeUnknown, "the debt is over %d blocks old", pushesKept)
+	}
+	if w.beginNotes(w.state.Height + 1); height < w.state.NotedFrom {
+		return op.Errorf(op.OutcomeUnknown, "the wallet read the blocks after the debt before its upgrade was finalized, and kept no list of their fundings")
 	}
 	var doubt *op.Error
 	w.env.Scan([]byte(keyspace.Pushes), pushesFrom(height), func(_, value []byte) bool {

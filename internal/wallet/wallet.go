@@ -95,6 +95,8 @@ type state struct {
 	Refiling []filing `cbor:"32,keyasint,omitzero"`
 	// CloseCosts has the shards' recent reports.
 	CloseCosts []closeCost `cbor:"34,keyasint,omitzero"`
+	// NotedFrom, on a restored wallet, is the height from which keyspace.Pushes has every funding.
+	NotedFrom int32 `cbor:"41,keyasint,omitzero"`
 }
 
 func coinKey(o wire.OutPoint) []byte {

@@ -7,6 +7,7 @@ Found by the model that attacked the fix of manual-1.
 | disks-1 | A peer halted a sound lone hub. It returned the note of a channel that was never funded, and paid the hub in the shape of its close | A younger channel halts only if its close spends a funding that we made. Any other has the statuses reviewed, as in 0.4.0 | `TestOnlyAYoungerChannelOfOurOwnFundingHalts` |
 | disks-3 | A late phone halted a hub from the seed, once `restore_height` was 0 again | The search stores that it began from the seed | `TestALateCloseHaltsNoNodeFromTheSeed` |
 | disks-4 | A second restore of a host halted nothing, since its proof passed for a late one of the first | A channel stores that its peer agreed after the first | `TestAProofAgainstAStateThatWasAgreedSinceHaltsAgain` |
-| disks-5 | A proof from before `cluster finalize`, or under 0.4.0, was dropped | Each shard looks for such channels once it runs on format 8 | Only its script |
+| disks-5 | A proof from before `cluster finalize`, or under 0.4.0, was dropped | Each shard looks for such channels once it runs on format 8 | `TestAProofFromBeforeAnUpgradeIsFinalHaltsThen` |
 
-**What remains.** The peer of disks-1 can still make a lone hub's older open invoices unknown, as in 0.4.0 (`TestOpenBugACloseThatAPeerCouldForgeMakesOpenInvoicesUnknown`). The node has the same records after a real restore, where a paid invoice must not read as open. A proof whose channel has finished closing before the upgrade is finalized halts nothing.
+**What remains.** The peer of disks-1 can still make a lone hub's older open invoices unknown, as in 0.4.0 (`TestOpenBugACloseThatAPeerCouldForgeMakesOpenInvoicesUnknown`). The node has the same records after a real restore, where a paid invoice must not read as open. A proof whose channel has finished closing before the upgrade is finalized halts nothing
+(`TestOpenBugAProofWhoseChannelHasClosedBeforeAnUpgradeIsFinalHaltsNothing`). Format 7 stores the same for it as for the forged evidence of disks-1, which must halt nothing.

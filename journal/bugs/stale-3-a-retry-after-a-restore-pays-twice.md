@@ -1,4 +1,4 @@
-# stale-3, suspects-18: a restored node forgot what its wallet had paid
+# stale-3, suspects-18, steward-2 to steward-5: a restored node forgot what its wallet had paid
 
 stale-3 was a known issue of 0.4.0. suspects-18 was found by the model that tested suspected losses.
 
@@ -25,5 +25,27 @@ A lost withdrawal to a P2WSH address keeps the balance `incomplete` for those bl
 - Signing a withdrawal with its key in the nonce. That would be exact, but needs a signer of our own, and misses what 0.4.0 sent.
 - Withholding a debt after any lost funding that is large enough. A busy hub would then withhold them all.
 
-**What remains.** A keysend and a payment to a Lightning address leave nothing on chain. A preimage that came from the key alone would stop the repeat, but [a peer that has seen it could steal the payment](known-1-keysend-preimage-after-a-restore.md)
-(`TestOpenBugAKeysendThatIsRetriedAfterARecoveryIsMadeAgain`). An opening with no push is made again, and costs its fee. The wallet does not see a younger channel that the peer funded, or follow one through a splice.
+## Keysends
+
+A keysend leaves nothing on chain, and a preimage that came from the key alone [could be stolen by a peer that has seen it](known-1-keysend-preimage-after-a-restore.md). We first judged that this left no fix.
+But half a preimage is enough for each purpose. One half is now a tag that comes from the request, and the other is salted. The payee stores the tags that it was paid, and refuses a repeat with a cause, which the payer reports as `unknown`.
+`TestAKeysendThatIsRetriedAfterARecoveryIsNotPaidAgain` shows it.
+
+It costs the payee a hash for each keysend, and a row of 19 bytes for each that had a key. Against a peer that saw the first payment, the repeat's preimage has 128 secret bits. Both ends need format 8.
+
+## What an attack on the fix found
+
+These were found by the model that tested restores and debts.
+
+| Bug | How it showed, and why | Fix | Test |
+| --- | --- | --- | --- |
+| steward-3 | A push that the backup had as a queued splice was repaid twice. It became a debt only after the start, under a new alias, so it was neither marked nor given the same digits | The digits come from the payment hash, and whatever a stale channel leaves is marked. Any other debt is checked from its own height, which covers an unnoticed restore | `TestAPushThatTheBackupHasAsASpliceIsRepaidOnce` |
+| steward-2 | A payee's note was paid twice by directories from before `cluster finalize`. They read the lost fundings when they could not list them, and later took the empty list for proof | The wallet stores the height from which the list is whole, and leaves an older note to the operator | `TestANoteGetsNothingIfItsRepaymentWasReadBeforeAnUpgradeWasFinal` |
+| steward-5 | A deposed leader logged that a sound hub was stale, for a record that was never committed | The line follows the commit | `TestAProofIsLoggedOnlyOnceItIsCommitted` |
+| steward-4 | A lost withdrawal to a P2WSH address keeps the balance `incomplete` | None is possible for such a transaction: until it is spent, the output has the same bytes as a funding | `TestOpenBugALostWithdrawalToAScriptLooksLikeAChannel` |
+
+## What remains
+
+A Lightning address's server gives a new invoice at each call, and LNURL has no field by which it would know a repeat. Nothing outside the lost state ties the key to the first invoice
+(`TestOpenBugAPaymentToAnAddressThatIsRetriedAfterARecoveryIsMadeAgain`). A keysend is paid again if its payee is another implementation or an earlier release. So it may be at a hub, where the tag and the hash can belong to different shards.
+An opening with no push is made again, and costs its fee. The wallet does not see a younger channel that the peer funded, or follow one through a splice.

@@ -1,14 +1,29 @@
-# unlisted-19, known-4, known-21, unlisted-29, unlisted-36, unlisted-47: what is left, and why
+# unlisted-19, known-4, known-21, probe-4, unlisted-28, unlisted-29, unlisted-31, unlisted-33, unlisted-36, unlisted-47, disks-6: what is left, and why
 
-These were known in 0.4.0. Each was looked at again, and none of the designs below was built.
+These were known in 0.4.0, except disks-6, which was found by the model that attacked the fixes for disks.
+
+## Mended
+
+| Bug | How it showed, and why | Fix | Test |
+| --- | --- | --- | --- |
+| unlisted-19, in part | A state folder that was full or read-only at a start left the whole run without a mark, so a later restore passed for current | The node tries again at every 16th write. It leaves alone a mark that has news of another copy, so that the next start is judged by it | `TestAMarkIsKeptOnceItsFolderWorks`, `TestAMarkThatCouldNotBeReadKeepsItsProof` |
+| unlisted-36, in part | After an override, a payment in the lost records was `not_found` until its peer returned. A shard could not tell an override from a move to new hosts | Now that it can, a missing record is `outcome_unknown` for 30 days. That is one row of format 8 | `TestAnOverrideDeniesNoPaymentThatItHasLost` |
+| unlisted-47 and disks-6, in part | A restored hub could never merge shards. Each shard's epoch had the nanosecond of its own start | A restore that the start finds is numbered instead, alike on every shard. That is one field of format 8 | `TestShardsMergeAfterARestore` |
+
+## Left
+
+None of these designs was built, unless its row says so.
 
 | Bug | Design | Why not | Test |
 | --- | --- | --- | --- |
 | known-4 | Halt at a missing mark | The documented move to a new host has the same bytes, and must need no new step. A witness off the host is a new feature. A repeated withdrawal [is now caught](stale-3-a-retry-after-a-restore-pays-twice.md) once the first is mined | `TestOpenBugAPaymentThatWasRetriedAfterAnUndeclaredBackupReadsFailed` |
 | known-4, probe-4 | Give a single machine the note in shared memory that a cluster's has | It would catch a snapshot only until the next reboot. Letting it vouch for the disk would trust a directory that was left behind in a move | `TestOpenBugASnapshotOfAWholeHostPublishesInAClaimsLastBlocks` |
-| unlisted-19 | Refuse to start if the mark cannot be written | A node that does not run punishes no cheat. Opening the mark later would overwrite one that the directory was never judged by | `TestOpenBugARunThatCannotWriteItsMarkIsMissedByIt` |
+| unlisted-19 | Refuse to start if the mark cannot be written | A node that does not run punishes no cheat. A folder that fails for the whole run can witness nothing | `TestOpenBugARunThatCannotWriteItsMarkIsMissedByIt` |
 | unlisted-19 | Flush a cluster's mark with its log | A hung state folder would then stop the machine. A snapshot of the last second matters only if two are restored after a power cut | None |
 | known-21 | Let a matching mark vouch for a disk | A snapshot of a whole host matches too, so one restored host could lose confirmed records. Four machines now get four replicas | `TestOpenBugTwoIntactDisksWaitForAThirdMachine` |
-| unlisted-36 | Review all statuses at an override | A cluster's move to new hosts makes the same leap, and would disown every open invoice. The review does now follow the first peer's proof | `TestOpenBugAnOverrideDeniesAPaymentUntilItsPeerReturns` |
+| unlisted-36 | Review all statuses at an override | One that lost nothing leaves the same records, and would then disown every open invoice and take back every failure. The review follows the first peer's proof | `TestOpenBugAnOverrideKeepsAFailureThatItsLostRecordsRepeated` |
 | unlisted-29 | Punish while a survey waits | That needs a shard that reads blocks and signs nothing else, for slots that it may not own | `TestOpenBugAnOverriddenShardPunishesNothingWhileItsSurveyWaits` |
 | unlisted-47 | Merge shards of different histories under a new count | Every channel of both would become suspect, at a step that promises to change nothing | `TestOpenBugShardsCannotMergeAfterAnOverrideOfOne` |
+| unlisted-31 | Stop only the group that reads the row | Its Step shares a batch of signatures with other groups', and would be cut off in the middle of it. No known input makes such a row | `TestOpenBugARowThatCannotBeDecodedStopsTheProcess` |
+| unlisted-28 | Drop a lost zone's voters at once | A short outage of a zone would then copy all its replicas twice, and the group could not lose another zone meanwhile | `TestOpenBugWithAZoneLostARestartStopsTheGroup` |
+| unlisted-33 | Let the newest block's date break the tie | That date is good to about three hours, and a stalled chain server would vouch for the slow clock | `TestOpenBugTwoClocksThatDifferLeaveTheDateUnknown` |

@@ -42,10 +42,12 @@ type machine struct {
 }
 
 func onStage(t *testing.T, play func(s *stage)) {
-	synctest.Test(t, func(t *testing.T) {
-		w, hub, phones := rig.Star(t, 1, 1, rig.Options{Shards: 3})
-		play(&stage{World: w, t: t, hub: hub, phone: phones[0]})
-	})
+	synctest.Test(t, func(t *testing.T) { play(newStage(t)) })
+}
+
+func newStage(t *testing.T) *stage {
+	w, hub, phones := rig.Star(t, 1, 1, rig.Options{Shards: 3})
+	return &stage{World: w, t: t, hub: hub, phone: phones[0]}
 }
 
 func (s *stage) machine() *machine {
@@ -350,6 +352,29 @@ func TestAKeysendKeepsItsHashUntilItsKeyIsForgotten(t *testing.T) {
 		})
 	}
 	require.NotEqual(t, hashes[0], hashes[1], "the peer has seen the first preimage")
+}
+
+func TestAKeysendThatIsRetriedAfterARecoveryIsNotPaidAgain(t *testing.T) {
+	s := newStage(t)
+	send := func(key string) (*op.Payment, error) {
+		return s.machine().Keysend(t.Context(), &Keysend{Key: key, Payee: s.phone.ID, Amount: 1000})
+	}
+	s.Fund([]*rig.Node{s.hub}, rig.Coin)
+	backup := s.hub.Backup()
+	require.NoError(t, paid(send("k")))
+	s.hub.RollBack(backup)
+	s.hub.Recover()
+	s.phone.Crash()
+	s.Heal()
+	s.Mine(6)
+	s.Open(s.hub, rig.Capacity, 0, s.phone.Node)
+	for range 2 {
+		again, err := send("k")
+		require.NoError(t, err)
+		require.Equal(t, op.PaymentUnknown, again.Status)
+		require.Equal(t, op.OutcomeUnknown, again.Failure.Code)
+	}
+	require.NoError(t, paid(send("l")))
 }
 
 func TestAKeysendOfFormat5IsNotPaidAgain(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/groups/shard"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -94,6 +95,10 @@ func (n *Node) Keysend(ctx context.Context, r *Keysend) (*op.Payment, error) {
 	b := payBinding(pay)
 	b.Salt = make([]byte, saltSize)
 	rand.Read(b.Salt)
+	if r.Key != "" && format.Active() >= 8 {
+		tag := ln.NewKeysendTag(n.ring.Secret("keysend tag", b.Digest[:]), r.Payee)
+		b.Salt = append(tag[:], b.Salt...)[:taggedSaltSize]
+	}
 	bound, err := n.storeBinding(ctx, b)
 	if err != nil {
 		return nil, err
@@ -103,7 +108,8 @@ func (n *Node) Keysend(ctx context.Context, r *Keysend) (*op.Payment, error) {
 	return callKeyed[op.Payment](ctx, n, arrived, n.shardOf(pay.Hash[:]), pay, nil)
 }
 
-const saltSize = 16
+// A salt of taggedSaltSize begins with an ln.KeysendTag. It is shorter than a payment hash, which other bindings have in its place.
+const saltSize, taggedSaltSize = 16, 31
 
 // keysendPreimage is the same on every machine and after any crash, so a repeated keysend is a repeated hash, which
 // is never paid twice. The seed keeps it from anyone who guesses the key. The salt is stored with the key, so a node
@@ -112,7 +118,11 @@ func (n *Node) keysendPreimage(key string, salt []byte) ln.Preimage {
 	if len(salt) == 0 {
 		return n.ring.Secret("keysend preimage", []byte(key))
 	}
-	return n.ring.Secret("salted keysend preimage", slices.Concat(salt, []byte(key)))
+	preimage := n.ring.Secret("salted keysend preimage", slices.Concat(salt, []byte(key)))
+	if len(salt) == taggedSaltSize {
+		copy(preimage[:], salt[:len(ln.KeysendTag{})])
+	}
+	return preimage
 }
 
 // GetPaymentByKey is GetPayment for the payment with an idempotency key.

@@ -144,6 +144,7 @@ func Start(cfg Config) group.Start {
 		c.wallet.Bumped = c.tokens.ChargeBump
 		c.webhooks = webhooks.Open(env, c.AssignWebhooks)
 		if c.trust.RolledBack {
+			c.wallet.RolledBack()
 			c.webhooks.Restored()
 			c.provedStale()
 		}

@@ -133,9 +133,9 @@ func (c *control) checkOwed(m *letters.OpenChannel) *op.Error {
 	switch ch := m.Channel; {
 	case m.UnlessPaidSince != 0:
 		return c.wallet.CheckUnpaidSince(m.UnlessPaidSince, ch.Peer, ch.Push.Sat())
-	case m.UnlessRepaid:
-		return c.wallet.CheckUnfunded(func(capacity ln.Sat) bool {
-			return capacity > ch.Push.Sat() && capacity == letters.SignedFor(ch.Repays, capacity)
+	case m.UnlessRepaidSince != 0:
+		return c.wallet.CheckUnfunded(m.UnlessRepaidSince, func(capacity ln.Sat) bool {
+			return capacity > ch.Push.Sat() && letters.Signature(capacity) == letters.Signature(ch.Capacity)
 		})
 	}
 	return nil
@@ -147,7 +147,7 @@ func (c *control) checkNotRepeated(r *op.Open) *op.Error {
 		if ch.Push == 0 {
 			continue
 		}
-		if err := c.wallet.CheckUnfunded(func(capacity ln.Sat) bool { return capacity == ch.Capacity }); err != nil && err.Code == op.OutcomeUnknown {
+		if err := c.wallet.CheckUnfunded(0, func(capacity ln.Sat) bool { return capacity == ch.Capacity }); err != nil && err.Code == op.OutcomeUnknown {
 			return op.Errorf(err.Code, "%s; if it is another, give it another capacity", err.Message)
 		}
 	}

@@ -17,6 +17,7 @@ import (
 )
 
 func init() {
+	keyspace.Declare(keyspace.Overrulings, keyspace.Bytes("a uvarint"))
 	keyspace.Declare(keyspace.RecoveryHistory, new(recovery.History))
 	keyspace.DeclareMerger(keyspace.RecoveryHistory, keyspace.SameHistory)
 	keyspace.DeclareMerger(keyspace.RecoveryEpoch, keyspace.SameHistory)
@@ -55,7 +56,10 @@ func (g Gate) Obey(p recovery.Proof) bool {
 		return false
 	}
 	g.save()
-	g.log.Error("a peer or the chain has proved the data directory stale, so nothing new is begun; see `spliced recover --help`", "group", g.store.Self())
+	self := g.store.Self()
+	g.store.After(func() { // A leader that has been deposed unawares sees such proofs too, but commits nothing.
+		g.log.Error("a peer or the chain has proved the data directory stale, so nothing new is begun; see `spliced recover --help`", "group", self)
+	})
 	return true
 }
 
@@ -110,4 +114,9 @@ func (g Gate) enter(key string, number uint64) bool {
 	}
 	g.store.Put([]byte(key), value)
 	return true
+}
+
+// Overruled reports, once, that the operator has overridden the group's wait since its last start.
+func Overruled(env group.Env) bool {
+	return env.Overrulings() != 0 && Gate{store: env}.enter(keyspace.Overrulings, uint64(env.Overrulings()))
 }

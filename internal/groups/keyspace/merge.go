@@ -42,9 +42,10 @@ func MergerOf[T any](merge func(ours, theirs *T) error) Merger {
 }
 
 // SameHistory is the Merger for a row by which channels are trusted. No one value would be right for both shards' channels.
-func SameHistory(_, _ []byte) ([]byte, error) {
-	return nil, errors.New("the shards have been through different recoveries")
-}
+func SameHistory(_, _ []byte) ([]byte, error) { return nil, ErrOtherHistory }
+
+// ErrOtherHistory is its refusal.
+var ErrOtherHistory = errors.New("the shards have been through different recoveries")
 
 // Union is for a Merger's lists. It adds to ours what only theirs has.
 func Union[T comparable](ours, theirs []T) []T {

@@ -61,6 +61,7 @@ var (
 var (
 	Bindings        = owned("k", hashOfRest)  // idempotency key
 	TwinBindings    = shared("k\x01")         // SHA-512 of an idempotency key, in hex
+	KeysendTags     = owned("hy", hashOfRest) // ln.KeysendTag
 	Refusals        = shared("Rf")            // 'b', 'i' or 'k', idempotency key
 	PaymentRefusals = owned("Rfp", hashAt(0)) // hash
 )
@@ -82,6 +83,7 @@ var (
 	Policies         = shared("hf")
 	Orphans          = shared("ho")
 	Review           = shared("hr")
+	LastOverride     = shared("hv")
 )
 
 // Events, and the listings of the API. A listing's prefix is "Et" and its op.Table. Times are in nanoseconds.

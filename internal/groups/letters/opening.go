@@ -20,18 +20,15 @@ type OpenChannel struct {
 	Sale *Sale `cbor:"3,keyasint,omitempty"`
 	// UnlessPaidSince, if set, is a height from which an earlier channel may have paid the same debt.
 	UnlessPaidSince int32 `cbor:"4,keyasint,omitzero"`
-	// UnlessRepaid says that the debt comes from a stale backup. A lost channel whose capacity is SignedFor it has paid it.
-	UnlessRepaid bool `cbor:"5,keyasint,omitzero"`
+	// UnlessRepaidSince, if set, is a height from which a lost channel whose capacity has the same Signature has paid the debt.
+	UnlessRepaidSince int32 `cbor:"5,keyasint,omitzero"`
 }
 
-// SignatureRange bounds what SignedFor adds.
+// SignatureRange bounds a Signature.
 const SignatureRange ln.Sat = 1000
 
-// SignedFor rounds a capacity up to one whose last digits name a debt. That is all that the chain can show of what a funding was for.
-func SignedFor(debt ln.ShortID, capacity ln.Sat) ln.Sat {
-	digits := 1 + ln.Sat(uint64(debt)%uint64(SignatureRange-3)) // a prime
-	return capacity + (digits-capacity%SignatureRange+SignatureRange)%SignatureRange
-}
+// Signature is the last digits of a repayment's capacity, which name its debt. That is all that the chain can show of what a funding was for.
+func Signature(capacity ln.Sat) ln.Sat { return capacity % SignatureRange }
 
 // Sale is what the control group needs to know of a channel that is sold.
 type Sale struct {
@@ -59,7 +56,7 @@ type ChannelOpened struct {
 	Channel ln.ShortID     `cbor:"3,keyasint"`
 	TxID    chainhash.Hash `cbor:"4,keyasint"`
 	Failure *op.Error      `cbor:"5,keyasint"`
-	// Withheld says that the failure is a bound on unpaid channels, or comes of UnlessPaidSince or UnlessRepaid.
+	// Withheld says that the failure is a bound on unpaid channels, or comes of UnlessPaidSince or UnlessRepaidSince.
 	Withheld bool `cbor:"6,keyasint,omitzero"`
 }
 

@@ -20,6 +20,7 @@ import (
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/recovery"
 )
 
 // repayments is the service that pays a peer back, as the balance of a new channel: what it held in one whose funding was double-spent, a
@@ -60,7 +61,7 @@ type debt struct {
 	KeptSince int32 `cbor:"7,keyasint,omitzero"`
 	// ForgottenSince is as in events.Unpushed, until the wallet has found no earlier repayment and has funded one.
 	ForgottenSince int32 `cbor:"8,keyasint,omitzero"`
-	// Restored says that it comes from a stale backup, whose lost state may have paid it.
+	// Restored says that it, or the channel that left it, comes from a stale backup, whose lost state may have paid it at any time.
 	Restored bool `cbor:"9,keyasint,omitzero"`
 
 	// lean says that the wallet could not fund a channel with spare room.
@@ -78,24 +79,33 @@ func (d *debt) key() []byte {
 // tag differs from every order's, since no order has a channel's alias for its id.
 func (d *debt) tag() ln.Hash { return liquidity.Tag(d.Lost) }
 
+// signature is the same in every history that has the debt. A push gets another alias in each, so it goes by its payment hash.
+func (d *debt) signature() ln.Sat {
+	name := uint64(d.Lost)
+	if len(d.Parts) == 1 {
+		name = binary.BigEndian.Uint64(d.Parts[0].Hash[:])
+	}
+	return 1 + ln.Sat(name%uint64(letters.SignatureRange-3)) // a prime, and no round capacity
+}
+
 func (s *repayments) saveDebt(d *debt) { s.env.Put(d.key(), codec.Marshal(d)) }
 
 // channelEnded is shown each listed channel as it goes.
 func (s *repayments) channelEnded(e *entry) {
 	s.discharge(e.Alias)
 	if owed := e.Opening.OwedToPeer(); owed > 0 {
-		s.owe(e.Alias, e.Peer, owed, nil)
+		s.owe(e, owed, nil)
 	}
 }
 
 // owePush enters a debt under an unused alias, since a channel may leave several of these.
-func (s *repayments) owePush(peer ln.NodeID, push *events.Unpushed) {
-	id := s.newAlias(peer)
+func (s *repayments) owePush(e *entry, push *events.Unpushed) {
+	id := s.newAlias(e.Peer)
 	for slices.ContainsFunc(s.debts, func(d *debt) bool { return d.Lost == id }) {
-		id = s.newAlias(peer)
+		id = s.newAlias(e.Peer)
 	}
 	amount := push.Amount.Msat()
-	s.enter(&debt{Lost: id, Peer: peer, Amount: amount, Parts: []lnwire.Repayment{{Hash: push.Hash, Amount: amount}}, ForgottenSince: push.ForgottenSince})
+	s.enter(e, &debt{Lost: id, Amount: amount, Parts: []lnwire.Repayment{{Hash: push.Hash, Amount: amount}}, ForgottenSince: push.ForgottenSince})
 }
 
 // owes reports whether a debt to a peer is for the payment with that hash.
@@ -106,11 +116,12 @@ func (s *repayments) owes(peer ln.NodeID, hash ln.Hash) bool {
 }
 
 // owe enters the one debt that an alias can have.
-func (s *repayments) owe(lost ln.ShortID, peer ln.NodeID, amount ln.Msat, parts []lnwire.Repayment) {
-	s.enter(&debt{Lost: lost, Peer: peer, Amount: amount, Parts: parts})
+func (s *repayments) owe(e *entry, amount ln.Msat, parts []lnwire.Repayment) {
+	s.enter(e, &debt{Lost: e.Alias, Amount: amount, Parts: parts})
 }
 
-func (s *repayments) enter(d *debt) {
+func (s *repayments) enter(from *entry, d *debt) {
+	d.Peer, d.Restored = from.Peer, format.Active() >= 8 && (from.Guard.Restored() || from.Guard.Freshness() == recovery.Stale)
 	s.debts = append(s.debts, d)
 	s.repayAt = s.shared.Now
 	s.saveDebt(d)
@@ -141,7 +152,19 @@ func (s *repayments) capacityFor(d *debt) ln.Sat {
 	if s.Sell != nil && !d.lean {
 		size += s.Sell.Spare
 	}
-	return letters.SignedFor(d.Lost, liquidity.CapacityFor(size, s.Chain.FeeRate()))
+	least := liquidity.CapacityFor(size, s.Chain.FeeRate())
+	return least + letters.Signature(letters.SignatureRange+d.signature()-letters.Signature(least))
+}
+
+// repayableSince is the first height at which a lost state may have paid a debt, or zero. A restore may not have been noticed yet.
+func (s *repayments) repayableSince(d *debt) int32 {
+	switch {
+	case d.Restored:
+		return 1
+	case s.trust.MayHaveLostRecords():
+		return d.KeptSince
+	}
+	return 0
 }
 
 // fundingHeadroom is the weight whose fee is kept with a debt: that of a funding with a few inputs, in a market that has quadrupled.
@@ -200,7 +223,7 @@ func (s *repayments) tickDebts() (due time.Time) {
 			s.repayAt = group.Sooner(s.repayAt, d.retryAt)
 		default:
 			ch := op.NewChannel{Peer: d.Peer, Capacity: s.capacityFor(d), Push: d.Amount, Repays: d.Lost}
-			s.tell(&letters.OpenChannel{Tag: d.tag(), Channel: ch, UnlessPaidSince: d.ForgottenSince, UnlessRepaid: d.Restored})
+			s.tell(&letters.OpenChannel{Tag: d.tag(), Channel: ch, UnlessPaidSince: d.ForgottenSince, UnlessRepaidSince: s.repayableSince(d)})
 			d.Asked, d.Channel = true, 0
 			s.saveDebt(d)
 		}

@@ -149,9 +149,9 @@ func (s *shard) act(e *entry, event events.Event) {
 	case *events.FindClose:
 		s.tell(&letters.FindClose{Channel: e.Alias, Funding: ev.Funding})
 	case *events.Owes:
-		s.repayments.owe(e.Alias, e.Peer, ev.Amount(), ev.Parts)
+		s.repayments.owe(e, ev.Amount(), ev.Parts)
 	case *events.Unpushed:
-		s.repayments.owePush(e.Peer, ev)
+		s.repayments.owePush(e, ev)
 	case *events.SettleNow:
 		s.tell((*letters.SettleNow)(ev))
 	case *events.Spent:

@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/format"
+	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/op"
 )
@@ -82,4 +84,30 @@ func TestAProofAgainstAStateThatWasAgreedSinceHaltsAgain(t *testing.T) {
 			w.Advance(5 * time.Second)
 		}
 	}
+}
+
+func TestAProofFromBeforeAnUpgradeIsFinalHaltsThen(t *testing.T) {
+	rig.InOwnProcess(t, func() { require.True(t, haltsAtFormat8(t, 0)) })
+}
+
+func TestOpenBugAProofWhoseChannelHasClosedBeforeAnUpgradeIsFinalHaltsNothing(t *testing.T) {
+	rig.InOwnProcess(t, func() {
+		openbugs.Expect(t, "disks-5", haltsAtFormat8(t, 2200), "a node that has been proved stale halts")
+	})
+}
+
+// haltsAtFormat8 has a peer prove a hub stale so many blocks before that.
+func haltsAtFormat8(t *testing.T, blocks int) bool {
+	format.Activate(7)
+	w, hub, phones := rig.Star(t, 1, 1, rig.Options{})
+	snapshot := hub.Backup()
+	phones[0].Pay(phones[0].Far, 10_000_000).Succeeds()
+	hub.Restore(snapshot)
+	phones[0].Wire.Connect()
+	w.Advance(5 * time.Second)
+	w.Mine(min(blocks, 10))
+	w.Mine(blocks)
+	format.Activate(8)
+	w.Mine(1)
+	return hub.Control().Ask(&op.GetRecovery{}).(*op.Recovery).Halted
 }

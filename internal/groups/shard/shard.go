@@ -127,7 +127,7 @@ func Start(cfg Config) group.Start {
 			s.shared.LostForwards, s.shared.Timeouts = s.htlcSwitch.LostForwards, s.htlcSwitch.Timeouts
 		}
 		if s.trust.RolledBack {
-			s.htlcSwitch.RolledBack()
+			s.htlcSwitch.RolledBack(s.trust.Rollbacks)
 		}
 		s.trust.NoteProofs(s.htlcSwitch.Proofs())
 		s.makeServices()

@@ -12,7 +12,6 @@ func init() {
 	keyspace.Declare(keyspace.Charges, new(charge))
 	keyspace.Declare(keyspace.ChargeTimes, keyspace.Bytes("a 1"))
 	keyspace.Declare(keyspace.Outflows, new(op.Outflow))
-	keyspace.Declare(keyspace.Overrulings, keyspace.Bytes("a uvarint"))
 	keyspace.Declare(keyspace.AuditLog, new(op.AuditRecord))
 }
 

@@ -4,13 +4,13 @@ package tokens
 
 import (
 	"cmp"
-	"encoding/binary"
 	"slices"
 	"time"
 
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/groups/halt"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/op"
 )
@@ -28,9 +28,8 @@ type Registry struct {
 
 // Open returns the control group's Registry. An override may have lost revocations and spending, so it ends every token.
 func Open(env group.Env, spends Spends) *Registry {
-	r, key := &Registry{env: env, spends: spends}, []byte(keyspace.Overrulings)
-	if seen, _ := binary.Uvarint(env.Get(key)); seen != uint64(env.Overrulings()) {
-		env.Put(key, binary.AppendUvarint(nil, uint64(env.Overrulings())))
+	r := &Registry{env: env, spends: spends}
+	if halt.Overruled(env) {
 		r.RevokeAll()
 	}
 	return r

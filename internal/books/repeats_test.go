@@ -1,0 +1,50 @@
+package books_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/format"
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/op"
+)
+
+func TestAPushThatTheBackupHasAsASpliceIsRepaidOnce(t *testing.T) {
+	for _, repaid := range []bool{false, true} {
+		a := newArrival(t, rig.Options{}, rig.Options{})
+		a.collect()
+		backup := a.hub.Backup()
+		a.phone.Wire.Cut()
+		a.hub.Call(&op.Close{Channel: a.phone.Far.Alias, Force: true})
+		a.Advance(time.Second)
+		if repaid {
+			a.windDown(12)
+			require.Equal(t, pushed, a.delivered())
+		}
+		a.restoreHub(backup)
+		require.Equal(t, pushed, a.delivered(), "the lost state had repaid it: %t", repaid)
+	}
+}
+
+func TestANoteGetsNothingIfItsRepaymentWasReadBeforeAnUpgradeWasFinal(t *testing.T) {
+	rig.InOwnProcess(t, func() {
+		a := newArrival(t, rig.Options{}, rig.Options{})
+		backup := a.hub.Backup()
+		a.collect()
+		show := a.keepShowing(func(*lnwire.DebtNote) {})
+		a.phone.Wire.Cut()
+		rig.Ask[op.Splice](a.hub, &op.CancelSplice{Channel: a.phone.Far.Alias})
+		a.windDown(8)
+		require.Equal(t, pushed, a.delivered())
+		format.Activate(7)
+		a.hub.RollBack(backup)
+		a.Advance(time.Second)
+		format.Activate(8)
+		a.hub.Recover()
+		show()
+		require.Equal(t, pushed, a.delivered())
+	})
+}
