@@ -25,3 +25,4 @@ The two running machines then have the very bytes that they have in the harmless
 **trails-8.** An override on one machine stored its leap once a second machine had reported, though that one stayed out, and the channels were suspect when the third came back. A report now says that its sender is overridden,
 and in a group of three an override waits until a majority is that, or is in Raft. `TestAnOverrideThatTheSecondMachineLacksLeavesNoTrace` shows it. The field needs format 8, and the group could not have served in that wait.
 A property test then showed the same with no silent machine, when only the survivor of two lost disks was overridden (`TestAnOverrideThatTwoEmptyDisksLackLeavesNoTrace`).
+Our first rule for that also held back a survivor that two stale disks would have followed, which `TestTwoSlightlyStaleDisksWaitForTheOperator` caught.

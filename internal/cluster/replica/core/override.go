@@ -200,15 +200,19 @@ func reportsOverrides() bool { return format.Active() >= 8 }
 // In a larger group they might join behind a fence.
 func (s *raftGroup) holdouts(silent []int) []int {
 	m := s.membership
-	needed := slices.ContainsFunc(silent, func(machine int) bool { return machine != m.Sidelined() })
-	floor := s.polling.floor()
-	bad := s.votersWhose(func(r *report) bool { return r.bad(floor) })
-	needed = needed || len(bad) > 1 && !slices.Contains(bad, s.core.Self)
+	needed := slices.ContainsFunc(silent, func(machine int) bool { return machine != m.Sidelined() }) || s.othersStayBad()
 	willing := func(r *report) bool { return r.Joined || r.Overridden }
 	if !needed || !reportsOverrides() || m.Voters.Len() > MinReplicas || m.majority(s.polling.whose(willing)) {
 		return nil
 	}
 	return s.votersWhose(func(r *report) bool { return !willing(r) })
+}
+
+// othersStayBad reports whether two other disks would go on barring each other. Stale ones follow a leap that calls the group restored.
+func (s *raftGroup) othersStayBad() bool {
+	floor := s.polling.floor()
+	bad, short := s.votersWhose(func(r *report) bool { return r.bad(floor) }), s.votersWhose(func(r *report) bool { return r.short(floor) })
+	return !slices.Contains(bad, s.core.Self) && (len(short) > 1 || len(bad) > 1 && s.leap() != rollbackLeap)
 }
 
 // A fork is the last entry of an era that the group went on from. The next era's first entry stores it, since a
