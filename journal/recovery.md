@@ -89,6 +89,6 @@ In the corner `stale-hub` peers are back within seconds, so no deadline came nea
 | known-4 | A snapshot of a whole host, or an undeclared backup on a new one, is the same input as a restart or a move |
 | leads-7, wakes-1 | Only the absent payee has the preimage, or only the lying peer has its point. No disk of ours has the record, and the chain shows neither. A hub of three machines must lose two disks first. Each has a test of its `loss` row, and an expected failure on the money |
 | stale-1 | Only the peer has its signatures, its basepoints and the terms of our own lost payment, and no standard message asks for them. The backup with the peer [now holds the basepoints](bugs/stale-1-a-younger-channel-with-another-implementation.md) |
-| stale-3, keys | Only the lost state had them, and a keysend, a withdrawal or an opening has no date. Keys with a generation would mend it, and break every client |
-| stale-3, a debt | The backup says that it is owed, and the record of paying it is lost. Dropping it would rob a peer that was never paid, so the hub bears the doubt |
-| stale-4 | Three equal logs are also what is left when the third machine missed the lost records. Going on would risk revoked commitments, where halting costs closes |
+| stale-3, keys | Only the lost state had them, and a keysend, a withdrawal or an opening has no date. Keys with a generation would mend it, and break every client. [Most of it was mended later](bugs/stale-3-a-retry-after-a-restore-pays-twice.md) |
+| stale-3, a debt | The backup says that it is owed, and the record of paying it is lost. Dropping it would rob a peer that was never paid, so the hub bore the doubt, until [the chain could show it](bugs/stale-3-a-retry-after-a-restore-pays-twice.md) |
+| stale-4 | Three equal logs are also what is left when the third machine missed the lost records. Going on would risk revoked commitments, where halting costs closes. [Another group's log now decides](bugs/backups-10-one-stale-disk-in-a-move.md) |

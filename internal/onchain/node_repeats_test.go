@@ -126,6 +126,21 @@ func TestOpenBugAPaymentToAnAddressThatIsRetriedAfterARecoveryIsMadeAgain(t *tes
 	openbugs.Expect(t, "stale-3", !bound || reflect.DeepEqual(first, second), "a key names one invoice")
 }
 
+// repayments lets the hub pay its debts, and counts the payee's new channels.
+func (w *town) repayments() (count int) {
+	for range 3 {
+		w.Heal()
+		w.Advance(2 * time.Minute)
+		w.Mine(6)
+	}
+	for _, c := range w.payee.Channels() {
+		if c.Alias != w.payee.Alias {
+			count++
+		}
+	}
+	return count
+}
+
 func TestARestoredHubPaysADebtOnce(t *testing.T) {
 	t.Parallel()
 	for _, paid := range []bool{false, true} {
@@ -135,30 +150,45 @@ func TestARestoredHubPaysADebtOnce(t *testing.T) {
 			takenBack(w)
 			old := w.hub.Backup()
 			w.Open(w.hub, rig.Capacity, 0, w.Node("young", rig.Options{})) // a lost funding that is no repayment
-			repayments := func() int {
-				for range 3 {
-					w.Heal()
-					w.Advance(2 * time.Minute)
-					w.Mine(6)
-				}
-				count := 0
-				for _, c := range w.payee.Channels() {
-					if c.Alias != w.payee.Alias {
-						count++
-					}
-				}
-				return count
-			}
 			if paid {
-				require.Equal(t, 1, repayments())
+				require.Equal(t, 1, w.repayments())
 			} else {
 				require.Len(t, w.payee.Channels(), 1)
 			}
 			w.hub.RollBack(old)
 			w.hub.Recover()
-			require.Equal(t, 1, repayments())
+			require.Equal(t, 1, w.repayments())
 		})
 	}
+}
+
+func TestAShardThatGoesBackAlonePaysADebtOnce(t *testing.T) {
+	t.Parallel()
+	w := newTown(t)
+	takenBack(w)
+	old := w.hub.Backup()
+	require.Equal(t, 1, w.repayments())
+	w.hub.OverrideOne(w.hub.ShardOf(w.payee.ID[:]), old)
+	require.Equal(t, 1, w.repayments())
+}
+
+func TestNoOtherLostFundingPassesForARepayment(t *testing.T) {
+	t.Parallel()
+	twin := newTown(t)
+	takenBack(twin)
+	twin.repayments()
+	w := newTown(t)
+	takenBack(w)
+	old := w.hub.Backup()
+	for _, c := range twin.payee.Channels() {
+		if c.Alias != twin.payee.Alias {
+			w.Open(w.hub, c.Capacity, 0, w.Node("young", rig.Options{}))
+		}
+	}
+	require.Len(t, w.payee.Channels(), 1)
+	w.hub.RollBack(old)
+	w.hub.Recover()
+	require.Equal(t, 1, w.repayments())
 }
 
 func TestOpenBugALostWithdrawalToAScriptLooksLikeAChannel(t *testing.T) {

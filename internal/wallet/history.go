@@ -36,6 +36,9 @@ func (w *Wallet) file(b *chain.Block) {
 		row.Height, row.Index, row.At = b.Height, tx.Index, at
 		if p := w.find(tx.ID); p != nil {
 			row.Order = &p.Order
+			if hasMark(tx.LockTime, repaymentEra) {
+				w.noteOutputs(tx.ID, tx.MsgTx, true)
+			}
 		} else if row.Parent == (chainhash.Hash{}) && !refiled {
 			w.noteLost(tx.ID, tx.MsgTx)
 		}

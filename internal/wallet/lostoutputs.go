@@ -33,6 +33,9 @@ type lostOutput struct {
 	// Sweep says that its transaction may be a withdrawal of everything.
 	Sweep   bool  `cbor:"5,keyasint,omitzero"`
 	SpentAt int32 `cbor:"6,keyasint,omitzero"`
+	// Known says that it is not lost, but of a repayment that this state has made. A shard that goes back alone forgets that.
+	Known    bool   `cbor:"7,keyasint,omitzero"`
+	LockTime uint32 `cbor:"8,keyasint,omitzero"`
 }
 
 func (o *lostOutput) key() []byte {
@@ -51,16 +54,31 @@ func (w *Wallet) lostOutputs() []*lostOutput {
 // noteLost takes a transaction of the wallet's own coins that this state did not make.
 func (w *Wallet) noteLost(id chainhash.Hash, tx *wire.MsgTx) {
 	w.noteLostFunding(tx)
+	w.noteOutputs(id, tx, false)
+}
+
+func (w *Wallet) noteOutputs(id chainhash.Hash, tx *wire.MsgTx, known bool) {
 	if format.Active() < 8 || w.state.Height < w.present()-pushesKept {
 		return
 	}
-	for n, out := range tx.TxOut {
-		o := &lostOutput{At: wire.OutPoint{Hash: id, Index: uint32(n)}, Script: out.PkScript, Amount: ln.Sat(out.Value), Height: w.state.Height, Sweep: w.maySweep(tx)}
-		if w.scripts[string(out.PkScript)] == nil && w.env.Get(o.key()) == nil {
+	for _, o := range w.paidOut(id, tx) {
+		if o.Known = known; w.env.Get(o.key()) == nil {
 			w.lost.outputs = append(w.lostOutputs(), o)
 			w.env.Put(o.key(), codec.Marshal(o))
 		}
 	}
+}
+
+// paidOut lists the outputs that are not the wallet's.
+func (w *Wallet) paidOut(id chainhash.Hash, tx *wire.MsgTx) (outputs []*lostOutput) {
+	sweep := w.maySweep(tx)
+	for n, out := range tx.TxOut {
+		if w.scripts[string(out.PkScript)] == nil {
+			at := wire.OutPoint{Hash: id, Index: uint32(n)}
+			outputs = append(outputs, &lostOutput{At: at, Script: out.PkScript, Amount: ln.Sat(out.Value), Height: w.state.Height, Sweep: sweep, LockTime: tx.LockTime})
+		}
+	}
+	return outputs
 }
 
 // followLost notes which of the fundings a block spends, and forgets the old outputs.
@@ -89,7 +107,7 @@ func (w *Wallet) followLost(b *chain.Block) (changed bool) {
 // awaitsLostChannel reports whether a node that is known to be stale may have funded a channel since its backup, which is still open.
 // A light phone is not shown that spend. It dials its peers, and so hears of such channels from them.
 func (w *Wallet) awaitsLostChannel() bool {
-	open := func(o *lostOutput) bool { return o.mayFund() && o.SpentAt == 0 }
+	open := func(o *lostOutput) bool { return !o.Known && o.mayFund() && o.SpentAt == 0 }
 	return slices.ContainsFunc(w.lostOutputs(), open) && (w.History.Rollbacks > 0 || w.History.Proved != 0) && !chain.IsLight(w.source)
 }
 
@@ -107,13 +125,17 @@ func (w *Wallet) checkNotRepeated(r *op.Withdraw) *op.Error {
 	return nil
 }
 
-// CheckUnfunded is OutcomeUnknown if a lost state has funded a channel whose capacity fits, lately and from that height on.
-func (w *Wallet) CheckUnfunded(since int32, fits func(capacity ln.Sat) bool) *op.Error {
+// CheckUnfunded is OutcomeUnknown if a lost state has lately funded a channel of that capacity.
+func (w *Wallet) CheckUnfunded(capacity ln.Sat) *op.Error {
+	return w.checkNone(w.lostOutputs(), func(o *lostOutput) bool { return !o.Known && o.Amount == capacity })
+}
+
+func (w *Wallet) checkNone(outputs []*lostOutput, fits func(*lostOutput) bool) *op.Error {
 	if err := w.checkCaughtUp(); err != nil {
 		return err
 	}
-	for _, o := range w.lostOutputs() {
-		if o.mayFund() && o.Height >= since && fits(o.Amount) {
+	for _, o := range outputs {
+		if o.mayFund() && fits(o) {
 			return op.Errorf(op.OutcomeUnknown, "a state that the node has lost funded a channel of %d sat in %v, which may be this one", o.Amount, o.At.Hash)
 		}
 	}

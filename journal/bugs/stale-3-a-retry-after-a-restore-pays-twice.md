@@ -9,12 +9,12 @@ stale-3 was a known issue of 0.4.0. suspects-18 was found by the model that test
 **Fix.** It keeps their outputs for 4,032 blocks (`wallet/lostoutputs.go`).
 
 - A withdrawal under an unknown key is `outcome_unknown` if one has its address and amount. So is an opening with a push, if one has its capacity.
-- A repayment's capacity ends in three digits that come from its debt. A debt of the backup's is dropped, with an error in the log, if a lost funding has them.
+- A repayment's capacity ends in three digits that come from its debt, and its transaction's lock time has six bits that do. A debt is dropped, with an error in the log, if an earlier funding has both.
 - The balance is `incomplete` while one that may be a funding is unspent.
 
 **Tests.** `TestAWithdrawalThatIsRetriedAfterARecoveryIsNotMadeAgain`, `TestAnOpeningThatIsRetriedAfterARecoveryPushesNothingAgain`, `TestARestoredHubPaysADebtOnce` and `TestARestoredHubsBalanceIsIncompleteWhileAYoungerChannelsPeerIsAway`.
 
-**Cost.** After a restore, a new request that equals a lost one must differ by a satoshi. A repayment's channel is up to 999 sat larger, and about one in a thousand of the other lost fundings passes for it.
+**Cost.** After a restore, a new request that equals a lost one must differ by a satoshi. A repayment's channel is up to 999 sat larger, and anyone can tell its transaction for a repayment.
 A lost withdrawal to a P2WSH address keeps the balance `incomplete` for those blocks. Format 8 has a table and two fields for this.
 
 **A wrong turn.** The first version also refused a second withdrawal of `all` by a wallet from its seed, which an older test does. Emptying the wallet is what such a restore is often for.
@@ -41,6 +41,8 @@ These were found by the model that tested restores and debts.
 | --- | --- | --- | --- |
 | steward-3 | A push that the backup had as a queued splice was repaid twice. It became a debt only after the start, under a new alias, so it was neither marked nor given the same digits | The digits come from the payment hash, and whatever a stale channel leaves is marked. Any other debt is checked from its own height, which covers an unnoticed restore | `TestAPushThatTheBackupHasAsASpliceIsRepaidOnce` |
 | steward-2 | A payee's note was paid twice by directories from before `cluster finalize`. They read the lost fundings when they could not list them, and later took the empty list for proof | The wallet stores the height from which the list is whole, and leaves an older note to the operator | `TestANoteGetsNothingIfItsRepaymentWasReadBeforeAnUpgradeWasFinal` |
+| Its first lead | The digits alone let one lost funding in a thousand pass for a repayment, so a busy hub would have dropped most debts | The lock time. Only a channel of a transaction that repays somebody can now match: about once in 10^8 if that has one repayment, and once in 10^3 if it has dozens | `TestNoOtherLostFundingPassesForARepayment` |
+| Its second lead | A shard that went back alone repaid a debt, since the wallet had lost nothing | The wallet lists its own repayments too | `TestAShardThatGoesBackAlonePaysADebtOnce` |
 | steward-5 | A deposed leader logged that a sound hub was stale, for a record that was never committed | The line follows the commit | `TestAProofIsLoggedOnlyOnceItIsCommitted` |
 | steward-4 | A lost withdrawal to a P2WSH address keeps the balance `incomplete` | None is possible for such a transaction: until it is spent, the output has the same bytes as a funding | `TestOpenBugALostWithdrawalToAScriptLooksLikeAChannel` |
 

@@ -191,6 +191,7 @@ func (c *control) fund(batch []*open) {
 			return
 		}
 	}
+	markRepayments(tx, batch)
 	f := &funding{owner: owner, opens: slices.Clone(batch), tx: tx, coins: coins, fee: fee, began: c.env.Now()}
 	c.fundings = append(c.fundings, f)
 	at := wire.OutPoint{Hash: tx.TxHash()}
@@ -226,6 +227,17 @@ func coinsPaidFor(batch []*open, rate ln.FeeRate) (coins int) {
 
 // paysCustomer reports whether an opening delivers a payment that the hub has collected, or repays one.
 func (o *open) paysCustomer() bool { return o.Asker != nil && o.Request.Channels[0].Push > 0 }
+
+// markRepayments takes a transaction that is not signed yet.
+func markRepayments(tx *wire.MsgTx, batch []*open) {
+	var marks uint32
+	for _, o := range batch {
+		if ch := o.Request.Channels[0]; o.paysCustomer() && ch.Repays != 0 {
+			marks |= wallet.RepaymentMark(ch.Peer, ch.Push)
+		}
+	}
+	tx.LockTime = cmp.Or(marks, tx.LockTime)
+}
 
 // debtsOf names the earmarks that a batch is to pay out.
 func debtsOf(batch []*open) (owners []string) {

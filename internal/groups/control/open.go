@@ -16,6 +16,7 @@ import (
 	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/wallet"
 )
 
 const (
@@ -134,7 +135,7 @@ func (c *control) checkOwed(m *letters.OpenChannel) *op.Error {
 	case m.UnlessPaidSince != 0:
 		return c.wallet.CheckUnpaidSince(m.UnlessPaidSince, ch.Peer, ch.Push.Sat())
 	case m.UnlessRepaidSince != 0:
-		return c.wallet.CheckUnfunded(m.UnlessRepaidSince, func(capacity ln.Sat) bool {
+		return c.wallet.CheckUnrepaid(m.UnlessRepaidSince, wallet.RepaymentMark(ch.Peer, ch.Push), func(capacity ln.Sat) bool {
 			return capacity > ch.Push.Sat() && letters.Signature(capacity) == letters.Signature(ch.Capacity)
 		})
 	}
@@ -147,7 +148,7 @@ func (c *control) checkNotRepeated(r *op.Open) *op.Error {
 		if ch.Push == 0 {
 			continue
 		}
-		if err := c.wallet.CheckUnfunded(0, func(capacity ln.Sat) bool { return capacity == ch.Capacity }); err != nil && err.Code == op.OutcomeUnknown {
+		if err := c.wallet.CheckUnfunded(ch.Capacity); err != nil && err.Code == op.OutcomeUnknown {
 			return op.Errorf(err.Code, "%s; if it is another, give it another capacity", err.Message)
 		}
 	}

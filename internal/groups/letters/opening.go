@@ -20,14 +20,14 @@ type OpenChannel struct {
 	Sale *Sale `cbor:"3,keyasint,omitempty"`
 	// UnlessPaidSince, if set, is a height from which an earlier channel may have paid the same debt.
 	UnlessPaidSince int32 `cbor:"4,keyasint,omitzero"`
-	// UnlessRepaidSince, if set, is a height from which a lost channel whose capacity has the same Signature has paid the debt.
+	// UnlessRepaidSince, if set, is a height from which a repayment whose capacity has the same Signature has paid the debt.
 	UnlessRepaidSince int32 `cbor:"5,keyasint,omitzero"`
 }
 
 // SignatureRange bounds a Signature.
 const SignatureRange ln.Sat = 1000
 
-// Signature is the last digits of a repayment's capacity, which name its debt. That is all that the chain can show of what a funding was for.
+// Signature is the last digits of a repayment's capacity, which tell it from the other channels of its transaction.
 func Signature(capacity ln.Sat) ln.Sat { return capacity % SignatureRange }
 
 // Sale is what the control group needs to know of a channel that is sold.

@@ -63,6 +63,8 @@ type debt struct {
 	ForgottenSince int32 `cbor:"8,keyasint,omitzero"`
 	// Restored says that it, or the channel that left it, comes from a stale backup, whose lost state may have paid it at any time.
 	Restored bool `cbor:"9,keyasint,omitzero"`
+	// Push says that its one part is a push, so that Lost is no channel's alias.
+	Push bool `cbor:"10,keyasint,omitzero"`
 
 	// lean says that the wallet could not fund a channel with spare room.
 	lean    bool
@@ -82,7 +84,7 @@ func (d *debt) tag() ln.Hash { return liquidity.Tag(d.Lost) }
 // signature is the same in every history that has the debt. A push gets another alias in each, so it goes by its payment hash.
 func (d *debt) signature() ln.Sat {
 	name := uint64(d.Lost)
-	if len(d.Parts) == 1 {
+	if d.Push {
 		name = binary.BigEndian.Uint64(d.Parts[0].Hash[:])
 	}
 	return 1 + ln.Sat(name%uint64(letters.SignatureRange-3)) // a prime, and no round capacity
@@ -105,7 +107,7 @@ func (s *repayments) owePush(e *entry, push *events.Unpushed) {
 		id = s.newAlias(e.Peer)
 	}
 	amount := push.Amount.Msat()
-	s.enter(e, &debt{Lost: id, Amount: amount, Parts: []lnwire.Repayment{{Hash: push.Hash, Amount: amount}}, ForgottenSince: push.ForgottenSince})
+	s.enter(e, &debt{Lost: id, Push: format.Active() >= 8, Amount: amount, Parts: []lnwire.Repayment{{Hash: push.Hash, Amount: amount}}, ForgottenSince: push.ForgottenSince})
 }
 
 // owes reports whether a debt to a peer is for the payment with that hash.
