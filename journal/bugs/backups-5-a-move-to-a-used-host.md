@@ -22,7 +22,12 @@ A true backup has a gap there, so it is still stale. No date outweighs a positio
 
 **What a property test found.** `TestOnlyTheDirectoriesThatHaveFallenBehindAreStale` plays random backups, moves, rehearsals, trials, looks, mistaken starts and empty mounts on three hosts. The current directory must never be stale,
 and every backup must be stale on each host that has served since. It failed 4 seeds of 200, for one cause: a cluster's copy that matched the mark carried on its original's lineage. A rehearsal on the hub's last host then made the hub stale when it moved back,
-and the rehearsed directory claimed the time since its backup as service, and so passed elsewhere. Every copy now begins a lineage, as a single machine's did. `TestARehearsalOnAMatchingMarkIsNoRunOfTheHub` pins both.
+and the rehearsed directory claimed the time since its backup as service, and so passed elsewhere. We first had every copy begin a lineage, as a single machine's does.
+
+**That fix was undone.** The model that attacked it on clusters found two new faults. A second mistaken start, on a copy of the stale directory, erased the mark's memory of the current one, which was then frozen.
+That is mended, for single machines too (`TestACopyOfAStaleDirectoryLetsTheCurrentOneBePutBack`). And once the hub itself had been copied, a backup on trial passed for a move, and denied a payment that 0.4.0 would not have
+(`TestATrialIsStaleOnAHostWhereACopyOfTheHubHasServed`). That scene has the same files as the move back, so only one of them can come out right, and a missed restore is the worse. Such a copy now keeps its lineage, and only begins a new span of service
+(`TestARehearsalOnAMatchingMarkIsNoRunOfTheHub`). The move back stays open (`TestOpenBugARehearsalOnAMatchingMarkMakesAMoveBackLookStale`), and a long run of the property test meets it.
 
 `TestNoHistoryOfDisksFreezesTheOnesThatServedOrHidesARestore` does the same for a whole cluster on real files and sockets, with overrides of empty and old disks too, and checks every confirmed key. It passed 40 seeds.
 

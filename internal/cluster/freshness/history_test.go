@@ -173,7 +173,8 @@ func TestOnlyTheDirectoriesThatHaveFallenBehindAreStale(t *testing.T) {
 	}
 }
 
-func TestARehearsalOnAMatchingMarkIsNoRunOfTheHub(t *testing.T) {
+// rehearseOnAMatchingMark has a cluster's backup tried out on host 0, which the hub left just after that backup.
+func rehearseOnAMatchingMark(t *testing.T) *estate {
 	e := newEstate(t, 1)
 	move := func(host int) { e.current, e.home = e.copyOf(e.current), host }
 	e.serve(func() {})
@@ -182,9 +183,43 @@ func TestARehearsalOnAMatchingMarkIsNoRunOfTheHub(t *testing.T) {
 	e.serve(func() {})
 	move(2)
 	e.serve(func() { e.rehearse(0) })
+	return e
+}
+
+func TestARehearsalOnAMatchingMarkIsNoRunOfTheHub(t *testing.T) {
+	e := rehearseOnAMatchingMark(t)
 	require.NotZero(t, e.start(e.backups[1].path, e.marks[1], false).finish().Stale)
-	move(0)
-	require.Zero(t, e.serve(func() {}).Stale)
+}
+
+// The files are those of the next test, with the hub and the trial in each other's places.
+func TestOpenBugARehearsalOnAMatchingMarkMakesAMoveBackLookStale(t *testing.T) {
+	e := rehearseOnAMatchingMark(t)
+	e.current, e.home = e.copyOf(e.current), 0
+	openbugs.Expect(t, "backups-5", e.serve(func() {}).Stale == 0, "the only directory that has served is not stale")
+}
+
+func TestATrialIsStaleOnAHostWhereACopyOfTheHubHasServed(t *testing.T) {
+	e := newEstate(t, 1)
+	e.serve(func() {})
+	trial := e.engaged(e.copyOf(e.current), t.TempDir())
+	e.current = e.copyOf(e.current)
+	e.serve(func() {})
+	tick()
+	trial.mark.NoteService()
+	trial.finish()
+	require.NotZero(t, e.start(trial.path, e.marks[0], false).finish().Stale)
+}
+
+func TestACopyOfAStaleDirectoryLetsTheCurrentOneBePutBack(t *testing.T) {
+	for seed := range uint64(2) {
+		e := newEstate(t, seed)
+		e.serve(func() {})
+		old := e.copyOf(e.current)
+		e.serve(func() {})
+		e.engaged(old, e.marks[0]).finish()
+		e.engaged(e.copyOf(old), e.marks[0]).finish()
+		require.Zero(t, e.serve(func() {}).Stale, "alone: %t", e.alone)
+	}
 }
 
 // The host has the same mark as if the node had been restored there and had served.

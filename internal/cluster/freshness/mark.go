@@ -182,22 +182,29 @@ func (m *Mark) reconcile(cfg Config, h *history, end wal.Position, outlasted boo
 	}
 	// A run that leaves no mark could otherwise carry an old copy of the lineage past the mark of the true one.
 	unwitnessed := h.Marked && m.file == nil
-	// A copy that carried on its original's lineage would seem to be that one's later runs.
-	if found != unremarkable || h.Lineage == 0 || unwitnessed || h.Imprint != dir.Imprint() {
-		h.Imprint = dir.Imprint()
+	copied, wroteMark := h.Imprint != dir.Imprint(), m.last.Lineage == h.Lineage
+	// A cluster's copy that matches the mark keeps its lineage, so that positions and not dates judge the backups from before it.
+	branches := found != unremarkable || h.Lineage == 0 || unwitnessed || cfg.Lazy && copied
+	if branches {
 		h.branch(cfg.Random()|1, end, m.last.point)
+	}
+	m.lineage = h.Lineage
+	if copied && !branches {
+		m.beginSpan()
+	}
+	if copied || branches {
+		h.Imprint = dir.Imprint()
 		if err := dir.Save(historyFile, h); err != nil {
 			return err
 		}
 	}
-	m.lineage = h.Lineage
 	if excused || byThisMark || cfg.KnownStale { // It knows that it lacks what came before, so no earlier mark is news.
 		m.extend(time.Time{})
 	}
 	// A cluster's empty directory may join some groups and wait in others, for which the disk that it stands in for is still current.
 	if byThisMark || cfg.Unused && m.last.Lineage != h.Lineage && m.last.Lineage != 0 {
 		m.last.superseded = cmp.Or(m.last.superseded, m.last.point)
-	} else if m.last.Lineage != h.Lineage {
+	} else if !wroteMark {
 		m.last.superseded = point{}
 	}
 	if cfg.Alone {

@@ -19,6 +19,7 @@ import (
 // process is a single machine's log and mark.
 type process struct {
 	t    *testing.T
+	path string
 	dir  *store.Directory
 	log  *wal.Log
 	mark *freshness.Mark
@@ -35,7 +36,7 @@ func startAt(t *testing.T, data vfs.FS, path string, state vfs.FS, adjust ...fun
 	}
 	dir, err := store.Claim(data, path, store.Label{Machines: 1})
 	require.NoError(t, err)
-	p := &process{t: t, dir: dir}
+	p := &process{t: t, path: path, dir: dir}
 	p.log, err = wal.OpenAfter(data, dir.Log, 200, func([]byte) error { return nil }, func(end wal.Position) (err error) {
 		p.mark, err = freshness.Open(cfg, dir, end)
 		return err

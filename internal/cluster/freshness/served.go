@@ -49,6 +49,14 @@ func (m *Mark) NoteService() {
 	}
 }
 
+// beginSpan keeps a copy that carries on its lineage from claiming the time since it was taken.
+func (m *Mark) beginSpan() {
+	if n := len(m.served.Spans); n > 0 {
+		m.served.Spans[n-1].Lineage = 0
+	}
+	m.extend(time.Now())
+}
+
 // extend brings the lineage's span up to now, or begins it. A failure only leaves it shorter, which errs toward stale.
 func (m *Mark) extend(from time.Time) {
 	m.saving.Lock()

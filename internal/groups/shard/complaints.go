@@ -37,5 +37,5 @@ func (s *host) complain(r *remote, text string, args ...any) {
 	if c.omitted > 0 {
 		args, c.omitted = append(args, "lines_omitted", c.omitted), 0
 	}
-	s.Log.Warn(text, args...)
+	s.env.After(func() { s.Log.Warn(text, args...) }) // A leader that has been deposed unawares finds faults that are none.
 }
