@@ -90,6 +90,7 @@ func (c *Client) weighEstimates() {
 		listed++
 		if q, _ := one.quoted(); q.rate != 0 && c.fresh(q) {
 			independent = append(independent, q.rate)
+			c.fees.estimatedAt = max(c.fees.estimatedAt, min(q.height, c.best.tip().Height)) // A greeting may claim any height.
 		}
 	}
 	c.lookout.Guess(len(independent) == 0)
@@ -102,7 +103,7 @@ func (c *Client) weighEstimates() {
 		if f.capped = c.awaitsQuote() && f.rate > chain.UnsecondedRate; f.capped { // A bid cannot be taken back, and can still be raised.
 			f.rate = chain.UnsecondedRate
 		}
-		f.estimatedAt, f.warned = c.best.tip().Height, false
+		f.warned = false
 	case c.best.tip().Height >= f.estimatedAt+rateMemory:
 		f.rate = f.initial
 	}
