@@ -44,6 +44,8 @@ type (
 	outdated   struct{}
 	overridden struct {
 		Slots slot.Set `cbor:"1,keyasint,omitempty"`
+		// Asks is for an overrideHeard in answer. Both came with format 8.
+		Asks bool `cbor:"2,keyasint,omitzero"`
 	}
 )
 
@@ -143,8 +145,10 @@ func (sw *Switch) Receive(from group.Index, letter Letter) {
 	case *overridden:
 		sw.beginSeeking()
 		sw.carrier.beginRepeating(l.Slots)
-		sw.lostOffers.list(l.Slots)
+		sw.lostOffers.hear(l)
 		sw.MayBeRestored()
+	case *overrideHeard:
+		sw.lostOffers.list(l.By)
 	case *partResult:
 		sw.carrier.result(l)
 	case *partInquiry:

@@ -24,8 +24,14 @@ type (
 	unknownChannel struct {
 		HTLC htlcID `cbor:"1,keyasint,omitzero"`
 	}
+	// overrideHeard goes back to the overridden Slots, behind every outcome that was already on its way to them.
+	overrideHeard struct {
+		Slots slot.Set `cbor:"1,keyasint"`
+		By    slot.Set `cbor:"2,keyasint"`
+	}
 )
 
+func (*overrideHeard) betweenSwitches()  {}
 func (*repeatedOffer) betweenSwitches()  {}
 func (*unknownChannel) betweenSwitches() {}
 
@@ -37,7 +43,15 @@ func (l *unknownChannel) Addressee(d *slot.Directory) (slot.Slot, bool) {
 	return d.OfID(l.HTLC.Channel)
 }
 
-func init() { codec.Register(codec.Messages{373: &repeatedOffer{}, 374: &unknownChannel{}}) }
+func (l *overrideHeard) Addressees(*slot.Directory) slot.Set { return l.Slots }
+
+func (l *overrideHeard) For(slots slot.Set, _ *slot.Directory) slot.Divisible {
+	return &overrideHeard{l.Slots.Intersect(slots), l.By}
+}
+
+func init() {
+	codec.Register(codec.Messages{373: &repeatedOffer{}, 374: &unknownChannel{}, 824: &overrideHeard{}})
+}
 
 // awaited is an incoming HTLC that had no answer when a shard was overridden.
 type awaited struct {
@@ -52,12 +66,25 @@ type lostOffers struct {
 	justListed bool
 }
 
-// list has the forwards repeated that cross the border of the overridden slots. Any other has lost both its HTLCs, or neither.
-func (l *lostOffers) list(overridden slot.Set) {
-	sw, across := l.sw, overridden
-	if sw.cfg.Slots.Mine().Covers(overridden) {
-		across = slot.All().Without(overridden)
+// hear has the forwards repeated that cross the border of the overridden slots. Any other has lost both its HTLCs, or neither.
+// Each side waits for a letter from the other, or it might repeat a forward that has ended there, which would be booked again.
+func (l *lostOffers) hear(o *overridden) {
+	slots := l.sw.cfg.Slots
+	if !slots.Mine().Covers(o.Slots) {
+		l.list(o.Slots)
+	} else if !o.Asks {
+		l.list(slot.All().Without(o.Slots))
 	}
+	if others := slots.Mine().Without(o.Slots); o.Asks && len(others) > 0 {
+		for shard, part := range slots.Divide(&overrideHeard{o.Slots, others}) {
+			l.sw.deliver(shard, part.(Letter))
+		}
+	}
+}
+
+// list has the unanswered forwards repeated that went to some slots.
+func (l *lostOffers) list(across slot.Set) {
+	sw := l.sw
 	for _, in := range sw.channels.Awaited() {
 		sw.orphanage.Awaited = append(sw.orphanage.Awaited, awaited{htlcID{Channel: in.Channel, ID: in.ID}, across})
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/htlc"
@@ -37,7 +38,9 @@ type orphan struct {
 }
 
 // Overridden says that this shard's group has begun a new era.
-func (sw *Switch) Overridden() { sw.tellAll(&overridden{Slots: sw.cfg.Slots.Mine()}) }
+func (sw *Switch) Overridden() {
+	sw.tellAll(&overridden{Slots: sw.cfg.Slots.Mine(), Asks: format.Active() >= 8})
+}
 
 // MayBeRestored says that this shard or another may have lost records, once the channels can take offers.
 func (sw *Switch) MayBeRestored() { sw.payer.Doubt() }
