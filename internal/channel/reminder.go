@@ -128,7 +128,7 @@ func (r *resolver) shelve(word *onchain.Testimony, preimage *ln.Preimage) bool {
 // Seek adds the preimages that a stale channel lacks.
 func Seek(c *Channel, s *onchain.Sought) {
 	if r := c.resolver(); r != nil && (r.closer.Behind() || r.lostRecords()) {
-		r.closer.Seek(s)
+		r.closer.Seek(s, TaggedAlias(c))
 	}
 	for _, o := range c.Doubts.Offers {
 		s.AddHash(o.Hash)

@@ -7,6 +7,7 @@ import (
 	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/onchain"
 )
 
 // The shard of a hash alone decides which incoming HTLCs are collected for its lost forwards. Each payout has at most
@@ -34,6 +35,14 @@ type Source struct {
 	Binding bool `cbor:"2,keyasint,omitzero"`
 }
 
+// Only returns the one channel whose HTLC may be collected, or zero for any.
+func (s Source) Only() ln.ShortID {
+	if s.Binding {
+		return s.Channel
+	}
+	return 0
+}
+
 // candidate is what decides which payouts an incoming HTLC can have. A channel of zero may be any.
 type candidate struct {
 	amount  ln.Msat
@@ -55,9 +64,7 @@ func (f *lostForward) payer() candidate {
 	return candidate{f.Collected, f.Payer.Channel}
 }
 
-func (s Source) allows(in candidate) bool {
-	return s.Channel == 0 || in.channel == 0 || s.Channel == in.channel
-}
+func (s Source) allows(in candidate) bool { return onchain.MayBeOn(s.Channel, in.channel) }
 
 // guessWait is how many blocks an HTLC that does not fit a payout leaves to one that does.
 const guessWait = 2

@@ -164,6 +164,8 @@ func (c *Closer) Back(splice chainhash.Hash) {
 
 // View is the chain at the time of an Act.
 type View struct {
+	// Tagged is the alias by which a LostForward would name the channel, or zero if that is unknown.
+	Tagged ln.ShortID
 	// Height is that of the last block connected.
 	Height int32
 	// Tip is the best height known. Nothing is published, and no fee rises, while Height is below it.

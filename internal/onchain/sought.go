@@ -44,6 +44,8 @@ type SoughtOutput struct {
 	Amount ln.Sat     `cbor:"1,keyasint"`
 	Script []byte     `cbor:"2,keyasint"`
 	Keys   bolt3.Keys `cbor:"3,keyasint"`
+	// Channel is View.Tagged.
+	Channel ln.ShortID `cbor:"4,keyasint,omitzero"`
 }
 
 // Has reports whether it is an HTLC with that hash.
@@ -52,7 +54,7 @@ func (o *SoughtOutput) Has(hash ln.Hash) bool {
 }
 
 // Seek adds what a stale channel lacks.
-func (c *Closer) Seek(s *Sought) {
+func (c *Closer) Seek(s *Sought, tagged ln.ShortID) {
 	for i := range c.snap.HTLCs {
 		if c.state.HTLCs[i].Preimage == nil {
 			s.AddHash(c.snap.HTLCs[i].Hash)
@@ -73,7 +75,7 @@ func (c *Closer) Seek(s *Sought) {
 			s.Hashes = append(s.Hashes, [20]byte(c.receivedHash(o)))
 		case o.SpentAt == 0 && !c.isPeersBalance(o):
 			for _, k := range keys {
-				s.Outputs = append(s.Outputs, SoughtOutput{Amount: o.Amount, Script: c.unreadAt(o).Script, Keys: k})
+				s.Outputs = append(s.Outputs, SoughtOutput{Amount: o.Amount, Script: c.unreadAt(o).Script, Keys: k, Channel: tagged})
 			}
 		}
 	}

@@ -127,7 +127,7 @@ func (t *turn) readUnread() {
 	if t.tried && t.triedForwards == len(forwards) {
 		return
 	}
-	taken, untried := cmp.Or(t.cfg.Matching, new(Matching)).take(forwards[t.triedForwards:], t.youngerAmounts())
+	taken, untried := cmp.Or(t.cfg.Matching, new(Matching)).take(forwards[t.triedForwards:], t.Tagged, t.youngerAmounts())
 	t.triedForwards += taken
 	t.tried, t.result.Searching = true, t.result.Searching || t.triedForwards < len(forwards)
 	byScript := map[string][]*output{}

@@ -249,7 +249,11 @@ func (s *shelf) isSought(p *htlcswitch.Payout, work *int) bool {
 	least, most := s.htlcSwitch.PayerRange(p)
 	i, _ := slices.BinarySearchFunc(s.outputs, least.Sat(), func(o onchain.SoughtOutput, amount ln.Sat) int { return cmp.Compare(o.Amount, amount) })
 	for ; i < len(s.outputs) && s.outputs[i].Amount <= most.Sat(); i++ {
-		if *work++; s.outputs[i].Has(hash) {
+		if !onchain.MayBeOn(p.From.Only(), s.outputs[i].Channel) {
+			if i%256 == 255 { // that many cost as much as a script
+				*work++
+			}
+		} else if *work++; s.outputs[i].Has(hash) {
 			return true
 		}
 	}
