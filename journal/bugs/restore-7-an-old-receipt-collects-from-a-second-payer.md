@@ -20,4 +20,4 @@ A channel that is younger than the backup is found under a new alias. So a chann
 
 **Cost.** 20 bytes in each forwarded `update_add_htlc`, 16 in the payee's HTLC and 17 in its receipt. Both ends need format 8.
 
-**No fix is possible** if the payee is not spliced or runs 0.4.0. It keeps no tag, and nothing else that it shows depends on the payer.
+**No fix is possible** if the payee is not spliced or runs 0.4.0. It keeps no tag, and nothing else that it shows depends on the payer: `TestOpenBugAnOldReceiptWithNoTagCollectsFromASecondPayer`.

@@ -9,3 +9,5 @@
 **Fix.** After any proof of lost records, or a restore from the seed, the next number is the Unix time (`settlement/numbers.go`). A call about a skipped number gets `outcome_unknown`. A fixed jump would not do, since the same backup can be restored twice.
 
 **Test.** `TestARestoredHubGivesNoSettlementTheNumberOfALostOne`. **Cost.** The numbers then have ten digits. It needs format 8, because 0.4.0 cannot list numbers with a gap.
+
+**Still open, and not tried.** A lost forward that was too small for an output has no row of its own: `TestOpenBugALostForwardThatWasDustHasNoRow`.
