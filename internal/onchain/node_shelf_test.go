@@ -197,3 +197,21 @@ func TestARestoredHubCollectsTheFirstPaymentOfAYoungerChannel(t *testing.T) {
 	w.Advance(5 * time.Second)
 	w.collectedFromALatePayer(p)
 }
+
+func TestARestoredHubKeepsTheReceiptsOfYoungerChannelsThatShareAFunding(t *testing.T) {
+	t.Parallel()
+	for paid := range 2 {
+		w := newTownWith(t, rig.Options{Alone: true}, rig.Options{})
+		old, phone := w.hub.Backup(), w.Node("younger", rig.Options{})
+		w.Fund([]*rig.Node{phone}, rig.Coin, rig.Coin)
+		ends := w.Open(w.hub, 8*stake, (4 * stake).Msat(), phone, phone)
+		ends[1-paid].Pay(ends[1-paid].Far, 1000).Succeeds()
+		w.payee = ends[paid].Far
+		p := w.settledBehindThePayersBack()
+		w.hub.RollBack(old)
+		w.hub.Recover()
+		w.payee.Wire.Connect()
+		w.Advance(5 * time.Second)
+		w.collectedFromALatePayer(p)
+	}
+}

@@ -62,3 +62,44 @@ func TestOpenBugALostForwardThatWasDustHasNoRow(t *testing.T) {
 	rows := w.exported(w.payer.Far)
 	openbugs.Expect(t, "unlisted-37", rows[ledger.Loss]+rows[ledger.PossibleLoss] < 0, "the export shows the forward that the hub has lost", rows)
 }
+
+func TestOpenBugARestoredHubMissesTheClaimOfAYoungerChannelsOnlyOutput(t *testing.T) {
+	t.Parallel()
+	w := newTownWith(t, rig.Options{Alone: true}, rig.Options{})
+	old, phone := w.hub.Backup(), w.Node("younger", rig.Options{})
+	w.Fund([]*rig.Node{phone}, rig.Coin, rig.Coin)
+	w.payee = w.Open(w.hub, 8*stake, 0, phone)[0].Far
+	p, _ := w.hold(stake)
+	w.payee.Call(&op.Close{Channel: w.payee.Alias, Force: true})
+	w.Run()
+	w.Mine(8)
+	openbugs.Expect(t, "receipt-1", w.collectsWhatIsSettledAfter(old, p), "the hub collects the forward that it has paid")
+}
+
+func TestOpenBugARestoredHubMissesItsOwnCloseThatHasOnlyAnHTLCForIt(t *testing.T) {
+	t.Parallel()
+	w := newTownWith(t, rig.Options{Alone: true}, rig.Options{})
+	old, phone := w.hub.Backup(), w.Node("younger", rig.Options{})
+	w.Fund([]*rig.Node{phone}, 2*rig.Capacity, rig.Coin)
+	w.payer = w.Open(phone, rig.Capacity, 0, w.hub)[0]
+	p, _ := w.hold(stake)
+	w.closeUnheard(w.payer.Far)
+	w.Mine(4)
+	openbugs.Expect(t, "receipt-2", w.collectsWhatIsSettledAfter(old, p), "the hub collects the forward that it has paid")
+}
+
+func (w *town) collectsWhatIsSettledAfter(restore rig.Disk, p *rig.Payment) bool {
+	w.hub.RollBack(restore)
+	w.hub.Recover()
+	w.Heal()
+	w.settleHeld(p)
+	w.Mine(12)
+	return w.status(w.payer, p) == op.PaymentSucceeded
+}
+
+func TestOpenBugTheReceiptOfAHubsOwnPaymentCollectsFromASecondPayer(t *testing.T) {
+	t.Parallel()
+	w := newTownWith(t, rig.Options{Alone: true, HoldFor: time.Minute}, rig.Options{})
+	status := w.paysASecondTime(w.payee.Far, w.payer, w.hub.Backup())
+	openbugs.Expect(t, "receipt-4", status == op.PaymentFailed, "no payer is charged for the hub's own payment", status)
+}

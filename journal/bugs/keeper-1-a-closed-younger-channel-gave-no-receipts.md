@@ -13,6 +13,8 @@ A receipt that also reaches a stand-in is one payout, because its nonce follows 
 
 **Wrong first.** The question was an `ask_close_details`, which a channel that is still open takes for an error before `channel_reestablish`. Every release ignores `paid_htlcs` there.
 
+The first version also named a channel's rows on the shelf by the start of its id, which all channels of one funding share. Their receipts displaced each other, and the restore at 5,004 channels, half of them younger, left about 370 of 450 forwards uncollected. See `TestARestoredHubKeepsTheReceiptsOfYoungerChannelsThatShareAFunding`.
+
 **Limits.** The backup is sealed by us, so a peer cannot make a channel up. It can shelve 131,072 rows for each that was funded, for 2,016 blocks after that backup first came back.
 
 **Test.** `TestARestoredHubCollectsAForwardWhosePayeeHasClosedAYoungerChannel`. **Cost.** One small message for each such channel on each connection. Both ends need this release.

@@ -8,6 +8,8 @@
 
 **Fix.** The closes of a shard share 16,384 scripts in each Step (`onchain.Matching`). Each gets at least 32, so a peer that keeps restarting its own search starves nobody. A close builds a script only for a payout whose amount fits one of its unexplained outputs.
 
+A receipt of a younger channel fits any larger amount, so a tagged one is also tried only on the channel that it names (`TestACloseBuildsNoScriptForAnotherChannelsPayout`).
+
 **Wrong first.** With the bound alone the hub stayed up, but the script mined to the expiry before the search was over. The test of the amount alone would bound nothing when the amounts are equal.
 
 **Test.** `TestClosesThatSeekTheirPreimagesShareAStepsWork`. **Cost.** If all of 50,000 payouts fit, a close still takes about 0.1 s. A new leader still begins it again.

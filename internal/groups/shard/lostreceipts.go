@@ -82,7 +82,7 @@ func (s *lostReceipts) hear(r *remote, message lnwire.ChannelMessage) bool {
 	if !isList || !m.Reply || !slices.ContainsFunc(s.channels(r.id), func(lost *lostChannel) bool { return lost.Backup.ID == m.ID }) {
 		return false
 	}
-	alias := s.slots.OfKey(r.id[:]).Alias(binary.BigEndian.Uint64(m.ID[:]))
+	alias := s.slots.OfKey(r.id[:]).Alias(receiptNonce(m.ID, 0)) // the channels of one funding differ only in their ids' last bytes
 	for i, paid := range m.HTLCs[:min(len(m.HTLCs), len(m.Received))] {
 		if terms := m.Received[i]; !paid.Offered && terms.ID == paid.ID && terms.Expiry == 0 {
 			p := s.shelf.htlcSwitch.NewPayout(r.id, paid.Preimage, terms.Amount.Sat().Msat(), true)
