@@ -19,6 +19,9 @@ import (
 // pushesKept is for how many blocks it can.
 const pushesKept = 4032
 
+// pushesPerPruning keeps a step's record small.
+const pushesPerPruning = 2048
+
 // push is a funding that may have paid a peer up to an amount. Each is a row, since a hub may have one for every channel.
 type push struct {
 	Height int32  `cbor:"1,keyasint"`
@@ -53,8 +56,16 @@ func (w *Wallet) notePush(p push) {
 	if format.Active() < 8 {
 		return
 	}
+	w.prunePushes()
 	w.env.Put(p.key(), codec.Marshal(&p))
-	// Each new row takes two old ones away, so that no step deletes many.
+}
+
+// prunePushes runs once in a block, since a scan sorts all that its step has written.
+func (w *Wallet) prunePushes() {
+	if w.pushesPruned == w.state.Height {
+		return
+	}
+	w.pushesPruned = w.state.Height
 	var old [][]byte
 	w.env.Scan([]byte(keyspace.Pushes), nil, func(_, value []byte) bool {
 		oldest := codec.Stored[push](value)
@@ -62,7 +73,7 @@ func (w *Wallet) notePush(p push) {
 			return false
 		}
 		old = append(old, oldest.key())
-		return len(old) < 2
+		return len(old) < pushesPerPruning
 	})
 	for _, key := range old {
 		w.env.Delete(key)

@@ -146,6 +146,8 @@ type Wallet struct {
 	building []*published
 	relay
 	lost lostSpends
+	// pushesPruned is the height at which old pushes were last deleted.
+	pushesPruned int32
 	// inherited says that an earlier self may have given out addresses, and wide that they are looked for.
 	inherited, wide bool
 	// young holds the coins that are not yet final.

@@ -8,7 +8,9 @@ machines lost their pulse, shards changed leaders, and openings were refused aga
 **Cause.** The wallet notes each funding that pushes money to a peer, so that a restored shard can rule out that it has repaid a debt. The notes were a list in the wallet's one state row,
 which was encoded and written again for each of them. A transaction of 400 channels wrote the whole list 400 times in one step, which is some 90 MB at 5,000 channels.
 
-**Fix.** Each note is a row of its own, ordered by height. A new row deletes up to two that are too old.
+**Fix.** Each note is a row of its own, ordered by height. The first new row in a block deletes up to 2,048 that are too old.
+
+**What failed.** My first fix had each new row look for old ones. A scan sorts all that its step has written, so 6,400 openings in one step still stalled the leader. That passed with 10,000 channels, and only the full size showed it.
 
 **Test.** `TestNoRowGrowsWithThePushes` failed with a row of 17,629 bytes after one such transaction.
 
