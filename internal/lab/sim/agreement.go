@@ -7,6 +7,7 @@ import (
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/recovery"
 )
 
 // lostInClose reports whether the payee has seen its channel close for good, with no output left for the payment.
@@ -56,6 +57,35 @@ func (p *payment) checkAgreement(status op.PaymentStatus, invoice op.InvoiceStat
 		w.count("payments left to the miners")
 	}
 	p.follow(first, last)
+}
+
+// checkAfterRestore is the part of that rule which holds although a node has lost its disk. One that cannot know of
+// that may give the answers of its backup, which is the open bug known-4.
+func (p *payment) checkAfterRestore(stored *op.Payment, invoice op.InvoiceStatus) {
+	var status op.PaymentStatus
+	if stored != nil {
+		status = stored.Status
+	}
+	knows := func(n *node) bool { return n.sound() || n.evidence == recovery.Stale }
+	payer, payee := p.from.node, p.to.node
+	first, last := p.legs()
+	story := func(what string) {
+		payer.fail("%v, of %d msat, %s after a restore: it is %q and its invoice %q; the payer's HTLC was %v, and the payee's %v", p, p.order.Amount, what, status, invoice, first, last)
+	}
+	payer.count("payments compared after a restore")
+	switch {
+	case p.from.cheat() != nil || p.to.cheat() != nil:
+	case status == op.PaymentFailed && first.fate == delivered && knows(payer) && (payer.sound() || p.intent != keysend): // or it is stale-3
+		story("cost its payer the money")
+	case invoice == op.InvoicePaid && last.fate == returned && knows(payee):
+		story("is misreported to its payee")
+	case last.fate == delivered && invoice != op.InvoicePaid && (payee.sound() || knows(payee) && invoice != op.InvoiceUnknown && invoice != ""):
+		story("is denied by its payee")
+	case p.forwarded() && first.fate == delivered && last.fate == returned && payee.sound():
+		story("stayed with the hub")
+	case status == op.PaymentSucceeded && invoice == op.InvoiceReversed && payee.sound():
+		story("is paid at one end and reversed at the other")
+	}
 }
 
 // follow enters where the money went in what each node is due.

@@ -47,14 +47,16 @@ func (n *node) export(write func(*ledger.Entry) error) (summary *books.Summary) 
 	return summary
 }
 
-// checkExports holds each sound node's export to its balances, and to what it was given.
+// checkExports holds each honest node's export to its balances, and a sound one's also to what it was given.
 func (w *world) checkExports() {
-	for _, n := range where(w.nodes, (*node).sound) {
+	for _, n := range where(w.nodes, func(n *node) bool { return n.honest() && !n.gone }) {
 		var deposits ledger.Sums
 		summary := n.export(func(e *ledger.Entry) error {
 			switch e.Kind {
 			case ledger.Unknown:
-				w.fail("%v exports %+v", n, *e)
+				if n.sound() {
+					w.fail("%v exports %+v", n, *e)
+				}
 			case ledger.Deposit:
 				deposits.Add(e.Sums)
 			case ledger.Loss:
@@ -62,7 +64,7 @@ func (w *world) checkExports() {
 			}
 			return nil
 		})
-		if !summary.Reconciled() || deposits.Amount != n.deposited.Msat() {
+		if !summary.Reconciled() || n.sound() && deposits.Amount != n.deposited.Msat() {
 			w.fail("%v was given %d sat, and exports deposits of %d msat and %+v", n, n.deposited, deposits.Amount, *summary)
 		}
 	}

@@ -82,8 +82,6 @@ type end struct {
 	// stale says that the node has been on a disk that it knows to be stale since the channel began, and frozenBefore
 	// that it had force-closed the channel by then.
 	stale, frozenBefore bool
-	// backedUpOn is its funding in the hub's full backup, if that has it.
-	backedUpOn *funding
 	// loot is set if it is a thief's end of a channel that is being robbed.
 	loot *loot
 	// old holds those commitments to cheat with, and revokedTx is the one that it has used.

@@ -87,6 +87,7 @@ func (w *world) end() {
 	w.checkStaleLosses()
 	w.checkStrangerLimit()
 	w.countMoney()
+	w.countExactly()
 	w.checkExports()
 	w.sleep(0)
 }

@@ -22,7 +22,8 @@ func (w *world) checkLosses() {
 		in, out := p.legs()
 		why := forwardExcuse(in, out)
 		if in.payee().stale || out.payer.stale {
-			if !in.payee().recoverable() || !out.payer.recoverable() {
+			if bug := cmp.Or(in.payee().unrecoverable(), out.payer.unrecoverable()); bug != inexcusable {
+				w.count("forwards lost: " + string(bug))
 				continue
 			}
 			why = cmp.Or(why, staleExcuse(in, out))

@@ -249,6 +249,9 @@ func (p *payment) checkOutcome() {
 	if p.sent {
 		payer.count("payments made")
 	}
+	if p.from.honest() && p.to.honest() && (!p.from.sound() || !p.to.sound()) && p.to.proposal != nil {
+		p.checkAfterRestore(stored, status)
+	}
 	switch {
 	case payer.thief || payee.thief || payer.hub.thief:
 		p.checkAmongThieves(stored, status)

@@ -28,7 +28,7 @@ func (w *world) payOut() {
 			Key: w.newKey(), Channel: e.alias, Amount: -ln.Sat(2000 + w.rand.IntN(8000)), Script: chaintest.AnyAddress(len(w.payouts)),
 			FeeLimit: pick(w, feeLimit, feeLimit, feeLimit, 200),
 		}
-		w.payouts = append(w.payouts, payout{e, r})
+		w.payouts, w.outside[string(r.Script)] = append(w.payouts, payout{e, r}), true
 		e.node.call(e.shard(), r, nil)
 		if w.oneIn(6) {
 			w.after(w.upTo(4000*ms), func() { e.node.call(e.shard(), &op.CancelSplice{Channel: e.alias, Key: r.Key}, nil) })

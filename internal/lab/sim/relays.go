@@ -191,6 +191,17 @@ func (w *network) unfinished() string {
 	return w.unanswered(func(*request) bool { return false })
 }
 
+// paidAKeeper reports whether the hub has paid a part to a spliced routing peer, which keeps a receipt, and that has not vanished.
+func (w *network) paidAKeeper(hash ln.Hash) bool {
+	return slices.ContainsFunc(w.channels, func(c *channel) bool {
+		e := c.endOf(w.hub)
+		if e == nil || e.other().node.standard || e.other().node.wasGone {
+			return false
+		}
+		return slices.ContainsFunc(e.other().sheet().paid[e.side], func(u update) bool { return u.hash == hash })
+	})
+}
+
 // checkEnded compares the payer's record, the payee's and the hub's HTLCs.
 func (w *network) checkEnded(p *outsidePayment) {
 	hash := p.order.Hash
@@ -200,8 +211,8 @@ func (w *network) checkEnded(p *outsidePayment) {
 	succeeded := stored != nil && stored.Status == op.PaymentSucceeded
 	switch {
 	case !p.from.sound():
-	case !w.hub.sound() && f.out.paid > f.in.paid && f.out.onChain == 0:
-		w.count("relays whose preimage only a lost state had") // A routing peer keeps none of a finished forward.
+	case !w.hub.sound() && f.out.paid > f.in.paid && f.out.onChain == 0 && !w.paidAKeeper(hash):
+		w.count("relays whose preimage only a lost state had") // This is the open bug relay-1, which costs at most the payment.
 	case f.out.paid > 0 && !succeeded:
 		w.fail("%v did not succeed, and the hub has paid %d msat for it: %+v", p, f.out.paid, *f)
 	case succeeded && invoice.Status != op.InvoicePaid:

@@ -57,9 +57,6 @@ func (w *world) backUpAndRollBack() {
 	for _, m := range hub.machines {
 		backups = append(backups, m.copyDisk())
 	}
-	for _, e := range w.endsOf(hub) {
-		e.backedUpOn = e.fundings[e.stored.Channel.Funding.Hash]
-	}
 	w.burdenLostState()
 	rollBack := func() {
 		if !w.storming || w.anyUnsound() || slices.ContainsFunc(hub.machines, func(m *machine) bool { return !m.whole() }) {
@@ -254,11 +251,18 @@ func (e *end) mayRisk(number uint64) bool {
 	})
 }
 
-// recoverable reports whether a stale hub can learn from its peer what became of the channel's HTLCs.
-func (e *end) recoverable() bool {
-	f, _ := e.current()
-	peer := e.other().node
-	return e.backedUpOn == f && peer.sound() && !peer.standard && !peer.wasGone
+// unrecoverable names the open bug by which a stale hub may not learn from its peer what became of the channel's HTLCs, or is empty.
+// checkStaleLosses bounds those: each costs one output, which the export must show.
+func (e *end) unrecoverable() excuse {
+	switch peer := e.other().node; {
+	case !peer.sound():
+		return "operator-11, its peer has lost its disk too"
+	case peer.standard:
+		return "stale-1 or relay-1, its peer is not spliced"
+	case peer.wasGone:
+		return "leads-7, its peer stayed away"
+	}
+	return inexcusable
 }
 
 // staleExcuse says why a stale hub could not collect a forward. It needs the payee's preimage and the payer's close in time.

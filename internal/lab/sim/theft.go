@@ -155,6 +155,7 @@ func (w *world) makeCoinsScarce() {
 	ask[op.Opened](w.hub, group.Control, batch)
 	w.sleep(12 * theftGap)
 	elsewhere := bolt3.KeyOutput(curve.Public(w.secret()))
+	w.outside[string(elsewhere)] = true
 	w.hub.earned -= ask[op.Withdrawn](w.hub, group.Control, &op.Withdraw{Key: w.newKey(), FeeLimit: ln.MaxMoney, Script: elsewhere, All: true, FeeRate: w.chain.FeeRate()}).Amount.Msat()
 	w.sleep(2 * theftGap)
 	w.count("hubs left with only their reserve")

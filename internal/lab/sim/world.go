@@ -55,6 +55,8 @@ type world struct {
 	byFunding  map[wire.OutPoint]*channel
 	txs        map[chainhash.Hash]*wire.MsgTx
 	publishers map[chainhash.Hash][]*node
+	// outside has the scripts of the clients' payouts and withdrawals.
+	outside map[string]bool
 
 	payments []*payment
 	byHash   map[ln.Hash]*payment
@@ -88,7 +90,7 @@ func newWorld(seed uint64, options Options) *world {
 		Options: options, policy: stormPolicy, rand: rand.New(rand.NewPCG(seed, 0x5b11ced)), curve: curve.NewBatchFrom(rand.NewChaCha8([32]byte{})),
 		counts: map[string]int{}, chain: simchain.New(epoch), market: map[int32]ln.FeeRate{}, minedAt: map[int32]time.Duration{}, byHash: map[ln.Hash]*payment{},
 		byID: map[ln.ChannelID]*channel{}, byFunding: map[wire.OutPoint]*channel{},
-		txs: map[chainhash.Hash]*wire.MsgTx{}, publishers: map[chainhash.Hash][]*node{}, rewinds: map[group.Index][]rows{},
+		txs: map[chainhash.Hash]*wire.MsgTx{}, publishers: map[chainhash.Hash][]*node{}, outside: map[string]bool{}, rewinds: map[group.Index][]rows{},
 	}
 }
 
