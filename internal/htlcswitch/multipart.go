@@ -43,8 +43,14 @@ func (sw *Switch) orderFor(pay *op.Pay, failure *op.Error) (*payer.Order, *op.Er
 // trampolines that may know another way.
 func (sw *Switch) nearbyFor(pay *op.Pay, to *payer.Recipient, failure *op.Error) (nearby payer.Nearby, _ *op.Error) {
 	ours, theirs := failure.Code == op.InsufficientFunds, failure.Code == op.Unavailable && len(pay.Hints) > 1
-	// Our own channel says Rejected while it closes, and PeerOffline until it has opened and is online.
-	lacking := failure.Code == op.NotFound || failure.Code == op.Rejected || failure.Code == op.PeerOffline && !sw.reachesAHint(pay, to)
+	// Our own channel says Rejected while it closes, and PeerOffline until it has opened. One that is only offline
+	// gets no detour, since it may be back long before another hub has given up.
+	lacking := failure.Code == op.NotFound || failure.Code == op.Rejected
+	if failure.Code == op.PeerOffline {
+		open := sw.openToHints(pay, to)
+		lacking = len(open) == 0
+		ours = !lacking && !slices.ContainsFunc(open, func(o op.Outlet) bool { return o.Away() || o.Soon >= pay.Amount })
+	}
 	detours := lacking || ours ||
 		!insideHub(pay) && len(pay.Hints) > 0 && (failure.Code == op.Unavailable || failure.Code == op.PeerOffline || failure.Code == op.NoRoute)
 	if !detours && !theirs {
@@ -78,22 +84,23 @@ func (sw *Switch) nearbyFor(pay *op.Pay, to *payer.Recipient, failure *op.Error)
 	return nearby, failure
 }
 
-// reachesAHint reports whether a channel that is online leads to the payee, or to the start of one of its hints.
-func (sw *Switch) reachesAHint(pay *op.Pay, to *payer.Recipient) bool {
-	online := slices.DeleteFunc(sw.outlets(pay), func(o op.Outlet) bool { return o.Hindrance == op.PeerOffline })
-	return len(payer.Hinted(sw.id, to, online).Ways) > 0
+// openToHints lists the open channels that lead to the payee, or to the start of one of its hints.
+func (sw *Switch) openToHints(pay *op.Pay, to *payer.Recipient) []op.Outlet {
+	return slices.DeleteFunc(sw.outlets(pay), func(o op.Outlet) bool {
+		return o.Opening() || len(payer.Hinted(sw.id, to, []op.Outlet{o}).Ways) == 0
+	})
 }
 
 // errHubAway returns a retryable failure if all our channels can send a payment only with one to a hub that is offline.
 func errHubAway(pay *op.Pay, toHubs, all []op.Outlet) *op.Error {
 	var online, most ln.Msat
 	for _, o := range all {
-		if most += o.Soon; o.Hindrance != op.PeerOffline {
+		if most += o.Soon; !o.Away() {
 			online += o.Soon
 		}
 	}
 	i := slices.IndexFunc(toHubs, func(o op.Outlet) bool {
-		return o.Hindrance == op.PeerOffline && o.Soon > 0 && (pay.MultiPart || o.Soon > pay.Amount)
+		return o.Away() && o.Soon > 0 && (pay.MultiPart || o.Soon > pay.Amount)
 	})
 	if i < 0 || pay.Keysend != nil || most <= pay.Amount || online > pay.Amount {
 		return nil

@@ -27,7 +27,7 @@ func (c *Channel) Outlet() Outlet {
 	o := Outlet{Channel: c.Alias, Peer: c.Peer, Soon: c.Spendable + c.Arriving, Price: c.Trampoline}
 	switch {
 	case c.Status == ChannelOpening:
-		o.Hindrance, o.Soon = PeerOffline, c.Local
+		o.Hindrance, o.Soon = Unavailable, c.Local
 	case !c.Online:
 		o.Hindrance = PeerOffline
 	case c.Paused:
@@ -37,6 +37,12 @@ func (c *Channel) Outlet() Outlet {
 	}
 	return o
 }
+
+// Opening reports whether the channel has yet to open.
+func (o *Outlet) Opening() bool { return o.Hindrance == Unavailable }
+
+// Away reports whether it is opening or offline.
+func (o *Outlet) Away() bool { return o.Opening() || o.Hindrance == PeerOffline }
 
 func (o *Outlet) walk(w *codec.Walker) {
 	codec.Number(w, &o.Channel)

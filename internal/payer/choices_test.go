@@ -221,7 +221,7 @@ func TestASecondHubIsUsedWhileTheFirstChannelClosesAndAwaitedWhileItIsOffline(t 
 	}
 }
 
-func TestASecondHubIsUsedWhileThePayeesHubIsOutOfReach(t *testing.T) {
+func TestNoSecondHubHoldsAPaymentWhileThePayeesHubIsOffline(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, setup{windowed: true})
 	shop, far := w.Node("shop", rig.Options{}), w.last[0].Node
@@ -230,9 +230,8 @@ func TestASecondHubIsUsedWhileThePayeesHubIsOutOfReach(t *testing.T) {
 	b.Hints = [][]ln.Hop{{w.Open(far, rig.Capacity, 0, shop)[0].Far.Hint()}}
 	first.Wire.Cut()
 	w.Advance(time.Minute)
-	b.FeeLimit = b.Hints[0][0].Policy.Fee(small)
 	w.failed(b.paidBy(w.phone.Node), op.PeerOffline)
-	b.FeeLimit = 0
+	w.settle()
 	b.isPaidBy(w.phone.Node)
 }
 
@@ -250,5 +249,18 @@ func TestAPaymentThatAnOpeningChannelCouldCarryIsRetryable(t *testing.T) {
 	w.Run()
 	w.failed(b.paidBy(phone), op.PeerOffline)
 	w.Mine(3)
+	b.isPaidBy(phone)
+}
+
+func TestAnOpeningChannelStopsNoPaymentInParts(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, setup{windowed: true})
+	shop, phone := w.Node("shop", rig.Options{}), w.Node("newcomer", rig.Options{})
+	w.Open(w.hub, 1_000_000, small*3/4, phone, phone)
+	b := w.invoice(shop, small)
+	b.Hints = [][]ln.Hop{{w.Open(w.hub, rig.Capacity, 0, shop)[0].Far.Hint()}}
+	w.hub.Call(&op.Open{Key: w.Key(), FeeLimit: ln.MaxMoney, Channels: []op.NewChannel{{Peer: phone.ID, Capacity: rig.Capacity}}})
+	w.Run()
+	require.Len(t, phone.Channels(), 3)
 	b.isPaidBy(phone)
 }

@@ -43,7 +43,7 @@ func Trampolines(pay *op.Pay, outlets []op.Outlet) (Nearby, *op.Error) {
 		r := Route{Hops: []ln.Hop{{Node: o.Peer, Policy: o.Price}}, Payee: pay.Payee, Trampoline: true}
 		switch {
 		case o.Peer == pay.Payee:
-		case o.Hindrance == op.PeerOffline:
+		case o.Away():
 			offline = op.Errorf(op.PeerOffline, "channel %v is not online, so its peer's price for a payment into the network is not known", o.Channel)
 		case o.Price != ln.Policy{} && indexOf(n.Ways, r) < 0:
 			n.Ways = append(n.Ways, Way{Route: r, Most: pay.Amount})

@@ -16,12 +16,17 @@ func (w *Wallet) Attribute(id chainhash.Hash, name string) {
 	}
 }
 
-// chargeAskers divides a bump evenly among the transactions that it serves, leaving out the earlier bumps among them.
-func (w *Wallet) chargeAskers(served []*published, fee ln.Sat) {
-	asked := slices.DeleteFunc(slices.Clone(served), func(p *published) bool { return p.Own.Sweep })
-	for _, p := range asked {
+// chargeAskers divides a bump among the transactions that it serves, by what each lacks. It leaves out the earlier bumps among them.
+func (w *Wallet) chargeAskers(b *bill, served []*published, fee ln.Sat) {
+	var short []*published
+	for _, p := range served {
+		short = union(short, b.pack(p.id))
+	}
+	short = slices.DeleteFunc(short, func(p *published) bool { return b.lacks[p] <= 0 || p.Own.Sweep && !w.sweepsOut(p) })
+	for _, p := range short {
+		share := ln.Sat(float64(fee) * (float64(b.lacks[p]) / float64(b.lack(short, nil))))
 		for _, name := range p.Own.Askers {
-			w.Bumped(name, fee/ln.Sat(len(asked)*len(p.Own.Askers)))
+			w.Bumped(name, share/ln.Sat(len(p.Own.Askers)))
 		}
 	}
 }

@@ -127,7 +127,7 @@ func (w *Wallet) chase() (bumped bool) {
 			continue
 		}
 		p := w.place(next, false)
-		w.chargeAskers(served, next.added)
+		w.chargeAskers(b, served, next.added)
 		w.Log.Info("bumped a transaction of the wallet", "txid", late[0].id, "by", p.id, "fee_sat", p.Own.Fee)
 		bumped = true
 	}

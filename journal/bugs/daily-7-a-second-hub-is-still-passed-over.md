@@ -4,8 +4,6 @@
 
 **Cause.** An offline channel counted as a way to the hint, which barred the detour. Channels that were opening were in nobody's list.
 
-**Fix.** Only a channel that is online bars a detour. `IsOutlet` is the one rule for payments and quotes, and it counts an opening channel that has our money as offline. A quote prices the detour that the payment would take.
+**Fix.** `IsOutlet` is the one rule for payments and quotes, and it counts an opening channel that has our money. The detour round an offline channel was [tried and undone](porter-1-a-second-hub-holds-a-payment.md), so that payment still fails as `peer_offline`.
 
-**Cost.** A phone may pay its second hub's higher price, within its fee limit, when the first would soon have been back.
-
-**Test.** `TestASecondHubIsUsedWhileThePayeesHubIsOutOfReach`, `TestAPaymentThatAnOpeningChannelCouldCarryIsRetryable`, `TestAQuotePricesTheDetourRoundAChannelThatCannotSendYetOrElseThatChannel`.
+**Test.** `TestAPaymentThatAnOpeningChannelCouldCarryIsRetryable`, `TestAQuotePricesADetourOnlyRoundAChannelThatIsOpening`.

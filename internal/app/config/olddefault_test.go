@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/lab/openbugs"
 )
 
 func TestOnlyTheDeltaThatAnOldInitWroteFollowsTheDefault(t *testing.T) {
@@ -24,4 +26,13 @@ func TestOnlyTheDeltaThatAnOldInitWroteFollowsTheDefault(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, want, [2]uint16{c.Policy().ExpiryDelta, c.FormerDelta()}, text)
 	}
+}
+
+func TestOpenBugAMachineThatWasAddedLaterKeepsTheOldDelta(t *testing.T) {
+	const head = "network = \"regtest\"\nrole = \"hub\"\n[forwarding]\n# The blocks that the node keeps for itself to claim a forwarded payment on chain.\n"
+	founder, err := Parse([]byte(head + "expiry_delta_blocks = 80\n"))
+	require.NoError(t, err)
+	added, err := Parse([]byte(head + "# It asks for 144 more on a channel that has the claim window.\nexpiry_delta_blocks = 80\n"))
+	require.NoError(t, err)
+	openbugs.Expect(t, "porter-5", founder.Policy() == added.Policy(), "machines with the same settings have the same policy")
 }

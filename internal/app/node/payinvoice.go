@@ -91,8 +91,8 @@ func (n *Node) PayInvoice(ctx context.Context, r *PayInvoice) (*op.Payment, erro
 	return n.pay(ctx, arrived, *pay, err)
 }
 
-// QuotePayment prices the first route that one of our channels could begin now. If no hint will do, it prices the parts, the
-// trampoline or the routes through the network that would be tried next, or else the hint whose channel is not online yet.
+// QuotePayment prices the first route that one of our channels could begin now, or else once it is online. If no hint will do, it
+// prices the parts, the trampoline or the routes through the network that would be tried next, or else a channel that is opening.
 func (n *Node) QuotePayment(ctx context.Context, r *PayInvoice) (*op.PaymentQuote, error) {
 	pay, err := n.payFor(ctx, r)
 	if err == nil {
@@ -102,7 +102,7 @@ func (n *Node) QuotePayment(ctx context.Context, r *PayInvoice) (*op.PaymentQuot
 		return nil, err
 	}
 	refusal := htlc.ErrNoChannel
-	var later *op.PaymentQuote
+	var later, opening *op.PaymentQuote
 	for _, way := range htlcswitch.Ways(n.ID(), pay) {
 		if way.Channel.IsOrder() && n.cfg.Coordinator { // The payment opens that channel.
 			later = cmp.Or(later, &op.PaymentQuote{Amount: pay.Amount, Fee: way.Fee, Parts: 1})
@@ -117,21 +117,24 @@ func (n *Node) QuotePayment(ctx context.Context, r *PayInvoice) (*op.PaymentQuot
 			case !c.IsOutlet():
 			case c.Outlet().Soon < pay.Amount+way.Fee:
 				refusal = op.Errorf(op.InsufficientFunds, "it takes %d msat, and channel %v can send %d", pay.Amount+way.Fee, c.Alias, c.Spendable)
-			case c.Outlet().Hindrance == op.PeerOffline:
+			case c.Status == op.ChannelOpening:
+				opening = cmp.Or(opening, quote)
+			case !c.Online:
 				later = cmp.Or(later, quote)
 			default:
 				return quote, nil
 			}
 		}
 	}
-	if later != nil && n.cfg.Coordinator {
+	if later != nil {
 		return later, nil
-	} else if later != nil {
+	}
+	if opening != nil && !n.cfg.Coordinator {
 		refusal = op.Errorf(op.PeerOffline, "the channel is not online")
 	}
 	detour, err := call[op.PaymentQuote](ctx, n, n.shardOf(pay.Hash[:]), &op.QuotePay{Pay: *pay, Failure: *refusal})
-	if err != nil && later != nil {
-		return later, nil
+	if err != nil && opening != nil {
+		return opening, nil
 	}
 	return detour, err
 }

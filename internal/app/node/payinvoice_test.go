@@ -12,7 +12,7 @@ import (
 	"harborlane.example/spliced/internal/op"
 )
 
-func TestAQuotePricesTheDetourRoundAChannelThatCannotSendYetOrElseThatChannel(t *testing.T) {
+func TestAQuotePricesADetourOnlyRoundAChannelThatIsOpening(t *testing.T) {
 	for _, channel := range []op.Channel{{Status: op.ChannelOpening, Online: true, Local: 9000}, {Status: op.ChannelOpen, Spendable: 9000}} {
 		for fee, detour := range map[ln.Msat]any{0: op.Errorf(op.NoRoute, "there is none"), 7: &op.PaymentQuote{Fee: 7}} {
 			n, _ := scripted(1, 1, func(_ group.Index, request any) any {
@@ -28,6 +28,9 @@ func TestAQuotePricesTheDetourRoundAChannelThatCannotSendYetOrElseThatChannel(t 
 			require.NoError(t, err)
 			quote, err := n.QuotePayment(t.Context(), &PayInvoice{Invoice: text})
 			require.NoError(t, err)
+			if channel.Status == op.ChannelOpen {
+				fee = 0
+			}
 			require.Equal(t, fee, quote.Fee)
 		}
 	}

@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -12,11 +13,10 @@ import (
 	"harborlane.example/spliced/internal/op"
 )
 
-func TestAnUnaskedBumpCountsTowardItsTokensLimit(t *testing.T) {
-	w, hub, _ := rig.Star(t, 1, 1, rig.Options{})
-	w.Fund([]*rig.Node{hub}, 5_000_000)
+// bumpedWithdrawal has a limited token withdraw before a rise in fees. left is all that leaves the wallet from then on.
+func bumpedWithdrawal(w *rig.World, hub *rig.Node) (spent func() ln.Sat, left ln.Sat) {
 	token := hub.Control().Ask(&op.CreateToken{Token: op.Token{Name: "payouts", DailyLimit: ln.Sat(2_000_000).Msat()}}).(*op.Token)
-	spent := func() ln.Sat {
+	spent = func() ln.Sat {
 		return codec.Stored[op.Token](hub.Control().Ask(&op.ListTokens{Limit: 1}).(*op.Rows).Rows[0].Value).Spent.Sat()
 	}
 	call := op.AuditRecord{ID: 1, At: w.Now(), Token: token.Name, Charge: []byte("k")}
@@ -32,8 +32,24 @@ func TestAnUnaskedBumpCountsTowardItsTokensLimit(t *testing.T) {
 	for range 10 {
 		w.Mine(1)
 	}
-	left := before - hub.Wallet().Spendable
-	w.Must(left > call.Cost.Sat(), "the withdrawal is bumped")
+	left = before - hub.Wallet().Spendable
+	w.Must(spent() > call.Cost.Sat(), "the withdrawal is bumped")
+	return spent, left
+}
+
+func TestATokenIsChargedOnlyItsShareOfABump(t *testing.T) {
+	w := rig.New(t, 1)
+	node := w.Node("node", rig.Options{})
+	w.Fund([]*rig.Node{node}, slices.Repeat([]ln.Sat{3_000_000}, 18)...)
+	large := node.Control().Ask(&op.Withdraw{Key: "admin", Script: chaintest.Anyone, Amount: 51_500_000}).(*op.Withdrawn)
+	spent, _ := bumpedWithdrawal(w, node)
+	w.Must(spent() < 1_000_000+3*large.Fee, "the admin's many inputs are not charged to the token", spent())
+}
+
+func TestAnUnaskedBumpCountsTowardItsTokensLimit(t *testing.T) {
+	w, hub, _ := rig.Star(t, 1, 1, rig.Options{})
+	w.Fund([]*rig.Node{hub}, 5_000_000)
+	spent, left := bumpedWithdrawal(w, hub)
 	rig.Equal(w, "what counts", spent(), left)
 	w.Advance(tokens.Window + time.Second)
 	rig.Equal(w, "what counts a day later", spent(), 0)
