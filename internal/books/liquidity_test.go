@@ -94,6 +94,20 @@ func TestAChannelInUseWhoseFundingIsDoubleSpentEndsAtBothEnds(t *testing.T) {
 
 func TestADebtOutlastsTheFirstConfirmationOfItsChannel(t *testing.T) {
 	h, phone := newcomer(t, true)
+	h.undoARepayment(phone)
+}
+
+func TestALoneHubTakesNoUndoneRepaymentForALostStates(t *testing.T) {
+	h, phone := newcomer(t, true)
+	h.hub.SetAlone(true)
+	h.hub.Crash()
+	h.Heal()
+	h.undoARepayment(phone)
+}
+
+// undoARepayment has the hub repay a phone, and then again after a reorg.
+func (h *harbor) undoARepayment(phone interface{ Channels() []op.Channel }) {
+	t := h.T
 	h.doubleSpend(h.hub.Broadcast[len(h.hub.Broadcast)-1].TxIn[0])
 	h.hub.Mute = false
 	h.Mine(3)

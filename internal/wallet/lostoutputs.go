@@ -84,7 +84,9 @@ func (w *Wallet) paidOut(id chainhash.Hash, tx *wire.MsgTx) (outputs []*lostOutp
 // followLost notes which of the fundings a block spends, and forgets the old outputs.
 func (w *Wallet) followLost(b *chain.Block) (changed bool) {
 	w.lost.outputs = slices.DeleteFunc(w.lostOutputs(), func(o *lostOutput) bool {
-		if o.Height < b.Height-pushesKept {
+		// A repayment of our own that a reorg has undone counts only while it is still published.
+		undone := o.Known && o.Height >= b.Height && b.Tx(o.At.Hash) == nil && !b.Replay
+		if undone || o.Height < b.Height-pushesKept {
 			w.env.Delete(o.key())
 			changed = true
 			return true
