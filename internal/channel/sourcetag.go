@@ -29,15 +29,12 @@ func (env *Env) tagger() *tagger {
 	return t
 }
 
-// tagFor returns zero for a payment of our own. The tag of a relay's part names no channel, since a relay can have several.
+// tagFor returns zero for a payment of our own. A relay's parts name its first incoming HTLC.
 func (c *Channel) tagFor(h *commitments.HTLC) ln.SourceTag {
 	if !c.session.conn.Init.Has(lnwire.Settlements) || !htlc.IsForward(h.Origin) {
 		return ln.SourceTag{}
 	}
-	source, t := htlc.PaymentID{HTLC: h.ID}, c.env.tagger()
-	if htlc.IsPlainForward(h.Origin) {
-		source = htlc.Upstream(h.Origin)
-	}
+	source, t := htlc.Upstream(h.Origin), c.env.tagger()
 	binary.BigEndian.PutUint64(t.block[:], uint64(source.Channel))
 	binary.BigEndian.PutUint64(t.block[8:], source.HTLC)
 	t.cipher.Encrypt(t.block[:], t.block[:])

@@ -118,6 +118,25 @@ func TestASplicedRoutingPeerRepeatsThePreimagesThatARestoredHubHasLost(t *testin
 	}
 }
 
+func TestARoutingPeersReceiptCollectsNothingFromASecondPayer(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, setup{hub: rig.Options{Alone: true}, windowed: true})
+	second := w.Node("second", rig.Options{})
+	w.Fund([]*rig.Node{second}, rig.Coin, rig.Coin)
+	w.Open(w.hub, rig.Capacity, rig.Half.Msat(), second)
+	old, b := w.hub.Backup(), w.invoice(w.payee, 100_000_000)
+	b.isPaidBy(w.phone.Node)
+	for _, last := range w.last {
+		last.Far.Out.Hold()
+	}
+	require.Equal(t, op.PaymentPending, b.paidBy(second).Status)
+	w.hub.RollBack(old)
+	w.hub.Recover()
+	w.settle()
+	w.pass(10)
+	require.Equal(t, op.PaymentFailed, b.awaitEnd(second).Status)
+}
+
 func TestOpenBugRelay1ARestoredHubCollectsForPartsThatALostStateSettled(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, setup{hub: rig.Options{Alone: true}})
