@@ -68,13 +68,14 @@ func TestARestoredHubGivesNoSettlementTheNumberOfALostOne(t *testing.T) {
 	kept := settle(h.phones[0])
 	old := h.hub.Backup()
 	lost := settle(h.phones[0])
-	for _, name := range []string{"second", "third"} { // the same backup twice
+	for i, name := range []string{"second", "third"} { // the same backup twice
 		h.hub.RollBack(old)
 		h.hub.Recover()
 		h.Heal()
 		phone := h.Node(name, rig.Options{})
 		h.Fund([]*rig.Node{phone}, rig.Coin, rig.Coin)
-		next := settle(h.Open(h.hub, rig.Capacity, rig.Capacity.Msat()/2, phone)[0].Far)
+		// An opening like one of the lost state's would be refused as a retry.
+		next := settle(h.Open(h.hub, rig.Capacity+ln.Sat(i), rig.Capacity.Msat()/2, phone)[0].Far)
 		h.Must(next > lost, "the number is new", next, lost)
 		rig.Equal(h.World, "the newest", ids(&op.ListSettlements{Newest: 2}), []uint64{kept, next})
 		rig.Equal(h.World, "those after a lost one", ids(&op.ListSettlements{After: lost}), []uint64{next})

@@ -26,8 +26,6 @@ const (
 	// The scripts that pick no ports of their own get portsEach, from FIRST_PORT or defaultPort on. That is below the kernel's range.
 	defaultPort, portsEach, slots = "5000", 300, 32
 	scriptLimit                   = 10 * time.Minute
-	// broken is a script's exit status when it has shown its bug. It exits 0 if the promise held.
-	broken = 1
 )
 
 // scene is one line of a table: a bug, its script under ../shared/bugs-0.4, and the script's arguments.
