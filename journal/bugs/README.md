@@ -10,12 +10,12 @@ Each ranked bug of 0.4.0 is fixed unless this table names it. Rank 1 is the wors
 | Rank | Bugs | Fixed | Narrowed, and still open | Given up | Not reached |
 | --- | --- | --- | --- | --- | --- |
 | 1 | 41 | 41 |  |  |  |
-| 2 | 122 | 76 | backups-8, unlisted-7, override-2, backups-5, servers-6, servers-16, servers-7, light-2, unlisted-22, servers-10, unlisted-15, resize-3, manual-24, unlisted-19, manual-11 | light-1 | push-1, moves-1, stale-3, reserve-2, unlisted-14, manual-9, known-22, known-25, unlisted-4, unlisted-13, manual-6, unlisted-24, manual-5, known-4, known-21, flakes-4, surge-2, unlisted-27, unlisted-29, unlisted-30, unlisted-31, unlisted-32, window-3, money-5, known-5, relay-1, stale-1, operator-11, unlisted-5, unlisted-8 |
-| 3 | 67 | 53 | unlisted-1 |  | payments-4, suspects-18, unlisted-36, unlisted-37, unlisted-38, merge-1, relay-5, override-6, unlisted-39, field-5, unlisted-40, unlisted-46, manual-17 |
-| 4 | 63 | 35 | shards-5 |  | seams-7, seams-1, joints-2, wallet-11, suspects-22, unlisted-28, unlisted-33, unlisted-47, ci-2, probe-4, vault-5, wicket-1, wicket-3, unlisted-42, unlisted-43, unlisted-48, known-10, known-26, flakes-2, flakes-3, flakes-9, manual-14, manual-16, manual-18, manual-19, manual-21, unlisted-23 |
+| 2 | 122 | 83 | backups-8, unlisted-7, push-1, stale-3, backups-5, servers-16, light-1, servers-7, light-2, unlisted-22, unlisted-15, resize-3, unlisted-14, known-25, unlisted-4, manual-6, unlisted-24, manual-5, manual-24, unlisted-19, relay-1, stale-1 | reserve-2 | known-22, unlisted-13, known-4, known-21, flakes-4, surge-2, unlisted-27, unlisted-29, unlisted-30, unlisted-31, window-3, money-5, known-5, operator-11, unlisted-5, unlisted-8 |
+| 3 | 67 | 55 | unlisted-36, unlisted-37, unlisted-38, unlisted-39, unlisted-40 |  | payments-4, merge-1, relay-5, override-6, field-5, unlisted-46, manual-17 |
+| 4 | 63 | 36 | replicas-10, suspects-22, unlisted-47 |  | seams-7, seams-1, joints-2, wallet-11, unlisted-28, unlisted-33, ci-2, probe-4, vault-5, wicket-1, unlisted-42, unlisted-43, unlisted-48, known-10, known-26, flakes-2, flakes-3, flakes-9, manual-14, manual-16, manual-18, manual-19, manual-21, unlisted-23 |
 
-The models that attacked those fixes named their finds disks, fringe, gate, ledger, paths, purse, restore, signal, trails, trust, watch and witness. Some earlier bugs have the names ledger and restore too.
-Those that are open are in [the known issues](../../docs/known-issues.md). The report of witness-1 was lost before anybody had fixed or recorded it.
+The models that attacked those fixes named their finds auction, beacon, daily, disks, fringe, gate, keeper, ledger, paths, porter, purse, quorum, receipt, restore, scribe, signal, steward, tally, trails, trust, watch and witness.
+Some earlier bugs have some of those names too. Those that are open are in [the known issues](../../docs/known-issues.md). The report of witness-1 was lost before anybody had fixed or recorded it.
 
 ## Every file
 
@@ -62,6 +62,8 @@ Those that are open are in [the known issues](../../docs/known-issues.md). The r
 | [backups-10, suspects-10, suspects-20, stale-4, shards-4, fringe-1](backups-10-one-stale-disk-in-a-move.md) | the restart rule guessed wrong about mixed disks |
 | [batch-1](batch-1-one-claim-voids-all-timeouts.md) | a payee holds up all timeouts by claiming one HTLC in each block |
 | [batch-2](batch-2-a-short-coin-claims-nothing.md) | a coin that is a little short for a batch of claims pays for none |
+| [beacon-1](beacon-1-a-liar-that-speaks-first.md) | a lying server that speaks first set a light phone's bids |
+| [beacon-7](beacon-7-an-estimate-dated-by-another-servers-tip.md) | an estimate was dated by another server's tip |
 | [books-1](books-1-a-doubted-first-payment-is-not-booked.md) | a first payment that went by a lost channel is not booked |
 | [bridges-1](bridges-1-a-cut-under-core-lightnings-floor.md) | in a full mempool, a channel that the hub opens to Core Lightning is dead at once |
 | [bridges-2](bridges-2-a-cut-rides-on-a-payment.md) | a small cut of the fee stops a channel with Core Lightning, with a payment in flight |
@@ -73,7 +75,11 @@ Those that are open are in [the known issues](../../docs/known-issues.md). The r
 | [census-4](census-4-a-close-is-called-a-deposit.md) | while a shard is behind the wallet, the export invents deposits and still reconciles |
 | [census-5](census-5-mined-between-pages.md) | `ListTransactions` omits a transaction that is mined between two pages |
 | [census-6](census-6-warning-of-a-repeat.md) | a repeated `CreateInvoice` warns of an invoice that it does not return |
+| [checks-1, checks-2 and checks-8](checks-1-the-simulator-excused-restored-nodes.md) | the simulator excused restored nodes |
+| [checks-3, checks-4 and checks-7](checks-3-checks-that-had-been-loosened.md) | checks that had been loosened or deleted |
+| [checks-24](checks-24-an-expected-failure-that-no-list-shows.md) | an expected failure that no list shows |
 | [ci-1](ci-1-allocations-under-the-race-detector.md) | a count of allocations failed under the race detector |
+| [ci-3](ci-3-a-spare-group-is-taken-for-blind.md) | the simulator takes a spare group's leader for blind |
 | [claims-1, suspects-11](claims-1-a-witness-decided-who-was-paid.md) | a witness decided who had an HTLC's money |
 | [claims-2, roots-7](claims-2-a-refunded-forward-was-repaid.md) | a hub repaid or conceded a forward whose payer it had refunded |
 | [claims-3](claims-3-two-spikes-burn-half-a-balance.md) | a phone that was off for a week burnt half of its balance in a short spike |
@@ -126,6 +132,11 @@ Those that are open are in [the known issues](../../docs/known-issues.md). The r
 | [core-4, the splice](core-4-a-peers-splice-holds-up-the-close.md) | a peer's large, cheap splice holds up our close, and it takes back an HTLC |
 | [core-6](core-6-stranger-takes-a-channel-id.md) | a stranger takes a customer's channel id |
 | [core-8](core-8-payer-names-the-claims-fee.md) | a payer names the fee of the hub's own claim |
+| [daily-1](daily-1-a-disputed-estimate-and-a-false-excuse.md) | a second server could hold a claim under the market, or burn a penalty |
+| [daily-2](daily-2-a-settled-payment-asks-for-no-run.md) | a settled payment asked for no early run |
+| [daily-6](daily-6-padded-dust-blinds-a-light-phone.md) | one block of padded dust blinded a light phone for good |
+| [daily-7](daily-7-a-second-hub-is-still-passed-over.md) | a second hub is still passed over |
+| [daily-8](daily-8-a-restore-revives-a-stopped-webhook.md) | a restore revives a webhook that a rotation had stopped |
 | [disks-1, 3, 4, 5](disks-1-false-and-missed-proofs.md) | the halt on a proof came when it should not, and failed to when it should |
 | [edges-2](edges-2-a-burst-stops-a-channel.md) | a burst from lnd, or from a phone of 5e3de31, stops its channel in a dear market |
 | [edges-8](edges-8-lnd-closes-to-an-older-address.md) | lnd's close to a P2SH address stops the channel |
@@ -201,6 +212,7 @@ Those that are open are in [the known issues](../../docs/known-issues.md). The r
 | [guile-8](guile-8-a-parked-cheat-on-a-cheap-splice.md) | a revoked commitment that is parked on a cheap splice takes back a forward |
 | [guile-9](guile-9-a-small-payment-hurries-the-balance.md) | a small payment has the hub spend half of its balance on a close |
 | [harbor-1](harbor-1-busy-in-a-fee-spike.md) | in the main job's fee spike some payments are `busy` for 24 s |
+| [harbor-1](harbor-1-a-list-of-pushes-stops-the-control-group.md) | a list of pushes stops the control group |
 | [hazards-1](hazards-1-useless-replacement-after-a-failed-bump.md) | after a failed bump the hub replaces its settlement for nothing, and drops members |
 | [hazards-2](hazards-2-a-phone-with-a-coin-in-a-spike.md) | a phone with a coin cannot receive in a spike, and is told nothing true |
 | [heirs-1](heirs-1-a-dead-start-launders-an-old-disk.md) | a start that dies makes a rolled-back disk pass for intact |
@@ -221,6 +233,9 @@ Those that are open are in [the known issues](../../docs/known-issues.md). The r
 | [keels-3](keels-3-drained-founders-start-as-new.md) | drained founders start from the directories that `init` made |
 | [keels-4](keels-4-two-false-close-rows.md) | a restored hub's export has a gain that never was, and a second row that takes it back |
 | [keels-6](keels-6-a-second-hangup-kills.md) | a closed terminal's second hangup kills the node |
+| [keeper-1, keeper-3](keeper-1-a-closed-younger-channel-gave-no-receipts.md) | a restored hub lost a forward on a younger channel that had no stand-in |
+| [keeper-2](keeper-2-a-search-for-payers-stops-a-shard.md) | a restored hub never finished its search for payers |
+| [keeper-4](keeper-4-a-restored-cluster-books-a-forward-twice.md) | a restored cluster booked a forward twice |
 | [known-1](known-1-keysend-preimage-after-a-restore.md) | after a restore, a reused keysend key sends an HTLC whose preimage the hub already knows |
 | [known-2](known-2-collected-and-taken-back.md) | a hub both collects an HTLC and takes it back, when neither a late claim nor its timeout is mined for 12 blocks |
 | [known-3](known-3-small-forward-booked-as-a-fee.md) | a forward that the hub pays for itself is booked as a close's fee |
@@ -296,6 +311,7 @@ Those that are open are in [the known issues](../../docs/known-issues.md). The r
 | [lone-1](lone-1-a-phone-knows-only-a-dead-address.md) | a phone knows only the address of a dead machine |
 | [manual-1, roots-4, shards-1](manual-1-a-proof-that-halted-nothing.md) | a peer's proof of a stale disk halted nothing |
 | [manual-2](manual-2-connect-lifts-the-limits-on-theft.md) | `spliced connect` silently lifts the limits on theft |
+| [manual-6](manual-6-an-upgraded-hub-keeps-a-short-delta.md) | an upgraded hub keeps a CLTV delta of 80 |
 | [manual-7, manual-8, manual-10, manual-13, manual-15, manual-17, manual-22, manual-23, fringe-7](manual-7-pages-that-contradict-each-other.md) | pages that contradict each other or the code |
 | [mempool-1](mempool-1-a-full-cluster-stops-a-settlements-bump.md) | a full cluster stops a settlement's automatic bump |
 | [merge-1](merge-1-an-override-loses-an-emptied-shards-totals.md) | an override loses the forwarding totals of an emptied shard |
@@ -351,6 +367,7 @@ Those that are open are in [the known issues](../../docs/known-issues.md). The r
 | [ploys-1](ploys-1-no-margin-no-early-close.md) | an opener that pays just the market switches off a phone's early close |
 | [ploys-2](ploys-2-a-phone-holds-through-a-rise.md) | a phone that holds a payment through a slow rise loses it |
 | [ploys-3](ploys-3-both-sides-fill-the-close.md) | our outputs and the peer's allowance each fill the close |
+| [porter-1, porter-2, porter-3, porter-4, porter-5](porter-1-a-second-hub-holds-a-payment.md) | faults in the fixes of daily-7, unlisted-24 and manual-6 |
 | [pouch-1](pouch-1-a-deep-reorg-goes-unnoticed.md) | a deep reorg goes unnoticed on a server that never saw the old branch |
 | [pouch-2](pouch-2-a-reorg-hides-a-cooperative-close.md) | after a reorg, a cooperative close is in no balance and is never bumped |
 | [pouch-3](pouch-3-a-reorg-hides-a-restored-balance.md) | after a reorg, a restored node shows nothing and has no doubt |
@@ -397,6 +414,8 @@ Those that are open are in [the known issues](../../docs/known-issues.md). The r
 | [raft-11](raft-11-an-unused-override-lingers.md) | an override that came to nothing keeps the second machine from returning |
 | [rates-1](rates-1-closing-offer-before-our-shutdown.md) | a busy node refuses Core Lightning's closing offer after a reconnection |
 | [reader-1](reader-1-quick-blocks-starve-an-export.md) | an export never answers while empty blocks come quickly |
+| [rebalance-1](rebalance-1-restarts-put-off-a-rebalancing.md) | a restart in each block put off a rebalancing for good |
+| [receipt-1 to receipt-4](receipt-1-holes-in-the-receipts.md) | holes in the receipts of a restored hub |
 | [record-4](record-4-splice-fails-if-the-phone-is-a-block-ahead.md) | a newcomer's splice fails for good if the phone reads a block first |
 | [record-7](record-7-abandoned-opening-has-no-last-event.md) | an abandoned opening has no last event |
 | [record-8](record-8-reorg-fails-a-queued-splice-in.md) | a reorg of one block fails an accepted splice-in |
@@ -451,6 +470,7 @@ Those that are open are in [the known issues](../../docs/known-issues.md). The r
 | [review-7](review-7-each-close-pays-the-settlement.md) | each close on an unmined settlement pays all its arrears again |
 | [review-8](review-8-a-dropped-feature-bit.md) | a hub that drops its feature bit gets HTLCs with no prepaid timeout |
 | [review-9](review-9-hindered-is-never-cleared.md) | two brief hindrances fail a request |
+| [rise-9](rise-9-a-phone-closes-early-for-its-own-payments.md) | a phone with a reserve closed its channel early for its own payments |
 | [roots-3](roots-3-a-halted-copy-closes-younger-channels.md) | an old directory that is started by mistake closes younger channels |
 | [routing-1](routing-1-a-part-of-an-expired-invoice-crashes-its-payee.md) | a part of a payment to an expired invoice crashes its payee at every start |
 | [routing-2 to 7, 10, 11, 13, reports-5, reports-9, suspects-19, suspects-30, foreign-4](routing-2-final-answers-while-a-way-is-left.md) | payments that can be made fail for good |
@@ -463,6 +483,8 @@ Those that are open are in [the known issues](../../docs/known-issues.md). The r
 | [ruses-6](ruses-6-an-early-close-is-not-paid-for.md) | the early close for a held forward is published, and never paid for |
 | [ruses-7](ruses-7-an-early-close-is-over-its-own-limit.md) | under about 450,000 sat, an early close already costs more than the hub will pay |
 | [ruses-8](ruses-8-early-closes-wait-for-coins.md) | many early closes wait for coins until the rise has passed them |
+| [scribe-1](scribe-1-a-repeated-splice-is-charged-again.md) | a repeated splice is charged again |
+| [scribe-2 and scribe-3](scribe-2-coins-for-the-reserve-refuse-a-spend.md) | the coins that were to be cut for the reserve had a spend refused |
 | [seams-1](seams-1-cancelled-splice-out-stays.md) | a cancelled splice-out keeps its money if its replacement is over the fee limit |
 | [seams-2](seams-2-lnd-closes-to-dust.md) | lnd's close to a P2SH address never ends if it owns 354 to 539 sat |
 | [seams-3](seams-3-no-balance-to-clear-a-splice.md) | an end with nothing in the channel never clears its withdrawn splice-in |
@@ -520,7 +542,10 @@ Those that are open are in [the known issues](../../docs/known-issues.md). The r
 | [splices-11](splices-11-purchases-and-accept-bounds.md) | purchases are judged by the wrong `accept.*` bound |
 | [splices-12](splices-12-failed-bump-dooms-the-settlement.md) | after a failed bump, one double spend has the settlement abandoned |
 | [splices-13](splices-13-withdrawal-takes-a-splices-coin.md) | a withdrawal takes the only coin that can fund a queued splice-in |
+| [stale-1](stale-1-a-younger-channel-with-another-implementation.md) | a restored node could not spend HTLCs without a spliced peer's help |
 | [stale-1 to stale-4](../recovery.md#what-is-left) | what a node still loses or repeats after a restore that it knows of |
+| [stale-3, suspects-18, steward-2 to steward-5](stale-3-a-retry-after-a-restore-pays-twice.md) | a restored node forgot what its wallet had paid |
+| [steward-1](steward-1-a-push-had-no-receipt.md) | a restored hub paid a push, and refunded its payer |
 | [storm-1](storm-1-a-pause-waits-for-its-turn-to-end.md) | a pause passes 2 s while it waits for its turn to end |
 | [storm-2](storm-2-the-audit-reads-during-a-fee-update.md) | the audit finds that the two ends differ in their commitment numbers |
 | [storm-3](storm-3-two-leaks-of-memory.md) | a departed peer keeps its connection, and an unsigned HTLC its closed channel |
@@ -549,11 +574,15 @@ Those that are open are in [the known issues](../../docs/known-issues.md). The r
 | [suspects-16](suspects-16-a-replacement-frees-a-splices-money.md) | a replacement freed the money of the hub's splice-in |
 | [suspects-17](suspects-17-a-void-offer-keeps-the-wallets-money.md) | a stranger tied up the hub's wallet for nothing |
 | [suspects-21, access-7, suspects-31, fringe-8](suspects-21-a-strangers-text-is-read-as-a-flag.md) | the command line trusts the text that it is given |
+| [suspects-22, unlisted-32](suspects-22-a-trial-copy-takes-a-machines-link.md) | a trial copy took a machine's link, and a new group could not spare a disk |
 | [suspects-28](suspects-28-a-slow-clock-has-a-record-pruned.md) | a slow clock has a new audit record pruned |
 | [tailer-1](tailer-1-a-restored-hub-takes-back-what-an-old-phone-has-settled.md) | a restored hub collects a forward, and also takes it back from a phone that runs c30e0fd |
 | [tally-1](tally-1-a-backup-from-before-the-upgrade.md) | a cluster restored from a backup made before the upgrade publishes a revoked commitment |
+| [tally-1](tally-1-a-member-recalls-from-a-slow-settlement.md) | a member spent its coin back from a settlement that was only slow, and past its fee limit |
 | [tally-2](tally-2-every-failover-doubts-after-one-override.md) | after one override, every later failover holds a payment to a sleeping phone until it expires |
+| [tally-2](tally-2-pool-coins-refuse-a-sale.md) | a quoted first payment was refused for needing two of the hub's own coins |
 | [tally-3](tally-3-a-cluster-never-finds-a-younger-channel.md) | after an override or a restore, a cluster never sweeps a channel that is younger than its records |
+| [tally-3](tally-3-an-upgraded-phone-distrusts-its-bought-channel.md) | a phone that was upgraded while its bought channel was unconfirmed refused ordinary payments |
 | [tiller-1](tiller-1-a-burst-across-the-upgrade.md) | payments that are signed at the upgrade stop a channel for good |
 | [tiller-2](tiller-2-a-restored-hub-loses-a-cancelled-forward.md) | a hub on an old disk loses a forward that its payee cancels |
 | [tolls-1](tolls-1-one-failed-estimate-at-a-wake.md) | one failed estimate at a wake, and a phone pays yesterday's rate again |
@@ -564,8 +593,18 @@ Those that are open are in [the known issues](../../docs/known-issues.md). The r
 | [tolls-6](tolls-6-change-of-a-deposit-that-is-gone.md) | the change of a deposit that is gone counts as money |
 | [trails-1 to 8](trails-3-more-ways-to-lose-the-mark.md) | what the fixes of backups-1, replicas-4 and replicas-6 had missed |
 | [unlisted-3](unlisted-3-a-payee-burns-a-hubs-timeouts.md) | a payee made a hub pay half of its timeouts to the miners |
+| [unlisted-4](unlisted-4-thefts-within-a-quota-count-for-nothing.md) | thefts within a channel's quota count for nothing |
+| [unlisted-5](unlisted-5-losses-that-stay-open.md) | losses to fees, reorgs and servers that stay open |
+| [unlisted-14 and manual-9](unlisted-14-the-reserve-does-not-grow.md) | the anchor reserve did not grow with the channels |
 | [unlisted-15](unlisted-15-a-sale-costs-more-than-its-price.md) | a sale could cost the hub more than its price |
+| [unlisted-19, known-4, known-21, probe-4, unlisted-28, unlisted-29, unlisted-31, unlisted-33, unlisted-36, unlisted-47, disks-6](unlisted-19-what-no-mark-or-rule-could-mend.md) | what is left, and why |
+| [unlisted-22](unlisted-22-a-restore-begins-too-late.md) | a restore that begins too late misses older coins |
+| [unlisted-24, manual-5](unlisted-24-an-override-revives-a-token.md) | tokens outlast an override, pass their limit by a bump, or see too much |
 | [unlisted-25, manual-24](unlisted-25-webhooks-outlast-a-rotation.md) | webhooks outlast a rotation of the admin token |
+| [unlisted-37](unlisted-37-settlement-numbers-are-used-again.md) | a restored hub used settlement numbers again |
+| [unlisted-38](unlisted-38-old-forwards-are-not-copied.md) | the history of forwards lost entries after faults that lost nothing else |
+| [unlisted-39](unlisted-39-an-export-shows-a-false-difference.md) | an export showed a difference that was not there |
+| [unlisted-40](unlisted-40-a-rejected-bump-is-mined.md) | a bump that was rejected is mined |
 | [vault-1](vault-1-a-failed-first-start-forgets-the-past.md) | a first start that fails makes a restored node begin at the tip |
 | [vault-2](vault-2-a-cluster-from-init-sweeps-nothing.md) | a cluster that is restored from its directories as `init` made them has every phone close, and sweeps none |
 | [vault-3](vault-3-a-detour-that-trickles.md) | a detour whose second link trickles is never left |
