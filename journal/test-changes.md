@@ -579,7 +579,7 @@ A model that wrote none of these changes read the difference from 7a9505e0 to 14
 
 | Test | What changed | Why | Verdict |
 | --- | --- | --- | --- |
-| `TestAShorterRecordOnASlowerLinkIsCommitted`, which was the expected failure of flakes-4 | It sent 3,500 KiB at 0.5 MB a second and allowed no election. It now sends 1,400 KiB at 0.2 MB a second, and asks only for a commit within 60 s | The bug was fixed, and the record still takes 7 s to cross | It is weaker, since several elections fit in 60 s. The old scene and assertion passed 3 runs of 3 on the new code, so neither had to go. The author has been told |
+| `TestAShorterRecordOnASlowerLinkIsCommitted`, which was the expected failure of flakes-4 | It sent 3,500 KiB at 0.5 MB a second and allowed no election. At 14f71fa2 it sent 1,400 KiB at 0.2 MB a second, and asked only for a commit within 60 s | The bug was fixed, and the record still takes 7 s to cross | That was weaker, since several elections fit in 60 s, and the old scene passed 3 runs of 3 on the new code. **It has since been mended.** Both scenes now run, and each requires a commit and no election in 20 s. A run with an election is played again only if the host stalled. Both passed for the second reader |
 
 ### The amended scripts
 
@@ -644,4 +644,43 @@ The other changes are of names, signatures and set-up.
 - The reader did not review new tests, other than the successors above, or the fixes themselves beyond what a verdict needed.
 - A test that was both added and changed since 0.4.0 does not show as changed in this difference. The reader saw only the five that their authors reported.
 - It did not run the simulator, the whole suite or the other scripts of the bugs of 0.4.0. It did not check that the successors in Go fail without their fixes.
-- It read nothing that came after 14f71fa2.
+- It read nothing that came after 14f71fa2. The next part covers that.
+
+### After 14f71fa2
+
+A second model, which also wrote none of the changes, read every removed or altered line of the tests and the simulator from 14f71fa2 to 0bcdca05.
+`check/` is unchanged, and no test's seeds changed. **It found no test that became weaker without a cause.** But two fixes were partly undone, and their tests now promise less.
+
+#### Looser, because a fix was undone
+
+| Test | What changed | Why | Verdict |
+| --- | --- | --- | --- |
+| `TestARehearsalOnAMatchingMarkIsNoRunOfTheHub`, new since 0.4.0 | Its second assertion, that a hub which moves back is not stale, became an expected failure of backups-5 | The fix let a backup on trial pass for the hub. The two scenes have the same files, and a missed restore is the worse fault | **The old test was right, and its bug is open again.** The assertion is kept, the known issues list the bug, and the other scene has a plain test |
+| `TestOnlyTheDirectoriesThatHaveFallenBehindAreStale` | It is unchanged | The same fix was undone | **It passes only because its 12 seeds miss that bug.** The reader ran 200, and seeds 85, 153 and 181 took the current directory for stale. None let a backup pass |
+| `TestASecondHubIsUsedWhileThePayeesHubIsOutOfReach` and the test of its quote, both new since 0.4.0 | `TestNoSecondHubHoldsAPaymentWhileThePayeesHubIsOffline` and `TestAQuotePricesADetourOnlyRoundAChannelThatIsOpening` replace them, and forbid the detour that they required | In porter-1, the second hub held such a payment for 28 s | They are as exact about the opposite rule, and the payment must succeed once the first hub is back. That part of daily-7 is open again. The known issues list it, but it has no expected failure |
+
+#### Looser, with a cause
+
+| Test | What changed | Why | Verdict |
+| --- | --- | --- | --- |
+| The simulator's `checkLeaders` (5451b14f) | A machine whose server gives no blocks may go on leading a group that has no slots | Seed 16 of `stale-deadlines` failed (ci-3) | The old rule was wrong. The manual calls a machine blind when it is refused a block that it needs, and such a group needs none. The control group, every group with slots and every other fault of a server are held as before |
+| `paidOnce`, in the tests of arrivals | The phone may keep a row for a delivered push, if the row has no seal | The fix of steward-1 keeps that receipt for 504 blocks | It stands. A new test requires exactly one row, and then that it goes |
+| The expected failure of unlisted-36 | It became `TestAnOverrideDeniesNoPaymentThatItHasLost`, whose scene marks the override as one that took the operator's word. The peer no longer returns in it | The fix tells such an override from a move to new hosts | It stands, since `outcome_unknown` is now required sooner. It no longer checks that answer after the peer's proof, though the old assertion still held in a run. What remains of the bug has a new expected failure |
+
+The reader replayed seed 16 under the old rule, on the code on which it had failed. The machine with the faulty server led one group, which had no slots, and a sound machine led the other five. Under the new rule that run passes to its end.
+At 5451b14f itself the seed passes under either rule, since other changes had altered its course again. So that seed does not pin the exception.
+
+#### As strict, or stricter
+
+| Test | What changed | Why | Verdict |
+| --- | --- | --- | --- |
+| The simulator's `checkExports`, `checkLosses` and `checkEnded` | A restored node's export must add up. A splice since the backup excuses no lost forward, and a lost relay has no excuse if a spliced peer that stayed keeps its receipt | The simulator excused restored nodes too widely (checks-1) | They are stricter, and sound nodes are held to all that they were |
+| The expected failures of light-2, of restore-7, and of stale-3 for a keysend | Each has a plain successor, and a narrower expected failure | The bugs were fixed in part | The first two keep their scenes, and that of restore-7 now requires `failed`. The keysend is now really sent again, and its old scene stays as the expected failure for a Lightning address |
+| `TestAHubCollectsAForwardWhosePreimageOnlyThePayersShardHasLost` | The exports of two of its eight cases moved to a test of their own | They are the expected failure of relay-5, which a search by name did not list | It keeps every case and assertion |
+| `TestARestoredHubGivesNoSettlementTheNumberOfALostOne`, new since 14f71fa2 | Its second new channel is 1 sat larger | A restored hub refuses an opening with a push if its lost state funded that capacity, as the manual says | It is as strict. In a run, the old scene failed at that refusal and not at an assertion about numbers |
+| `TestOpenBugsInScripts` | It was deleted, with its stage in `.ci/run` | Its list of scripts was empty | Nothing is lost, since it ran no script. `.ci/run` still does not run `TestAmendedScripts` |
+| `TestAnUnaskedBumpCountsTowardItsTokensLimit` | It sees the bump in the token's charge, and not in the wallet's balance | A new test shares its scene | It is as strict, since it still requires the two to be equal |
+| `TestABumpThatTheServerRefusesSaysSo` | It also requires the code `outcome_unknown` | A refused bump may yet be mined | It is stricter |
+
+The other changes are of names, signatures and set-up. The second reader ran the changed tests that these tables name, and their successors, once each. It did not run the tests that call `paidOnce`, the whole suite, or the simulator beyond that one seed.
+It did not check that the successors fail without their fixes. A test that was both added and changed after 14f71fa2 does not show in this difference, so it may have missed some.
