@@ -30,7 +30,10 @@ No test shows that, since it would have to assert a speed.
 
 ## Shorter records and slower links
 
-A record of under 4 MiB got no keepalives, and one on a link of under about 0.5 MB a second got too few. Now any message earns one for each 32 KiB once it has been on its way for 100 ms, so a busy, fast link earns none.
-That serves a link of about 55 kB a second. `TestAShorterRecordOnASlowerLinkIsCommitted` shows it. It costs one reading of the clock for each message of over 32 KiB.
+A record of under 4 MiB got no keepalives, and one on a link of under about 0.5 MB a second got too few. Now any message of over 1 MiB earns one for each 32 KiB once it has been on its way for 100 ms, so a busy, fast link earns none.
+That serves a link of about 55 kB a second. `TestAShorterRecordOnASlowerLinkIsCommitted` shows it. It costs one reading of the clock for each such message.
 
 A slower link than that should lose its leads. A record on the first link of a detour still earns nothing at the follower, which matters only if most of a group's followers are reached by detours.
+
+At first every message of over 32 KiB earned them, which kept a slow leader in its place ([majority-3](majority-3-a-backlog-keeps-a-slow-leader.md)).
+So a record of up to 1 MiB must still cross within an election's time, as in 0.4.0. `TestOpenBugARecordOfUpToAMebibyteOnASlowLinkCausesAnElection` shows that.

@@ -25,7 +25,9 @@ const (
 const (
 	// A message of over longMessage is given its memory once a sixteenth of it has come.
 	longMessage = 4 << 20
-	// Each stride of a message is reported, if that is long, or has been on its way for slowMessage. A link that trickles earns too few reports.
+	// A message of up to ordinaryMessage is never reported. A leader's backlog comes in those, and must not put off the election that replaces it.
+	ordinaryMessage = 1 << 20
+	// Each stride of a larger one is reported, if that is long, or has been on its way for slowMessage. A link that trickles earns too few reports.
 	stride      = 32 << 10
 	slowMessage = 100 * time.Millisecond
 )
@@ -78,7 +80,7 @@ func readMessage(in *bufio.Reader, size uint64, advance func()) (message []byte,
 	if size > MaxMessage {
 		return nil, fmt.Errorf("a message of %d bytes is too large", size)
 	}
-	if size <= stride {
+	if size <= ordinaryMessage {
 		message = make([]byte, size)
 		_, err = io.ReadFull(in, message)
 		return message, err

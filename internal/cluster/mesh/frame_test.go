@@ -4,7 +4,10 @@ import (
 	"bufio"
 	"bytes"
 	"crypto/rand"
+	"io"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -23,4 +26,26 @@ func TestALongMessageIsReadWholeAndReportedOnItsWay(t *testing.T) {
 		_, _, err = readFrame(bufio.NewReader(bytes.NewReader(frame[:len(frame)-1])), func(route) {})
 		require.Error(t, err)
 	}
+}
+
+// slowReader gives 150 kB a second.
+type slowReader struct{ io.Reader }
+
+func (r slowReader) Read(p []byte) (int, error) {
+	n, err := r.Reader.Read(p)
+	time.Sleep(time.Duration(n) * time.Second / 150_000)
+	return n, err
+}
+
+// A leader's backlog comes in appends of 256 KiB. Reports of those would keep it in the lead for as long as it is behind.
+func TestOnASlowLinkOnlyAMessageLargerThanABacklogsIsReported(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for size, want := range map[int]bool{64 << 10: false, 257 << 10: false, 1 << 20: false, 1<<20 + 1: true, 3500 << 10: true} {
+			frame, reported := route{}.appendFrame(nil, make([]byte, size)), false
+			_, got, err := readFrame(bufio.NewReader(slowReader{bytes.NewReader(frame)}), func(route) { reported = true })
+			require.NoError(t, err)
+			require.Len(t, got, size)
+			require.Equal(t, want, reported, "%d bytes", size)
+		}
+	})
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/cluster/replica"
+	"harborlane.example/spliced/internal/lab/openbugs"
 )
 
 // narrow carries about so many bytes a second.
@@ -57,4 +58,20 @@ func TestAShorterRecordOnASlowerLinkIsCommitted(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The record takes 7 s to cross. A slow host only makes an election likelier.
+func TestOpenBugARecordOfUpToAMebibyteOnASlowLinkCausesAnElection(t *testing.T) {
+	t.Parallel()
+	c := onNarrowLinks(t, 1.4e5)
+	before := c.settled(0)[0]
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	leader := c.hosts[before.Leader]
+	go func() { _, _ = leader.Call(ctx, shard(0), &put{[]byte("key"), make([]byte, 1000<<10)}) }()
+	elected := false
+	for ; !elected && ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+		elected = slices.ContainsFunc(c.hosts, func(h *replica.Host) bool { return h.Status()[0].Term > before.Term })
+	}
+	openbugs.Expect(t, "flakes-4", !elected, "a record on its way causes no election")
 }
