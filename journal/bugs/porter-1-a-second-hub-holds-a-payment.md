@@ -11,3 +11,4 @@
 | porter-5 | A machine that 0.4.0 added to a hub of 0.3.0 keeps a delta of 80 while the others have 144. Its file looks like an operator's choice | Open. No payment failed, and 80 on every machine was worse, so the fix of manual-6 stays |
 
 **Test.** `TestNoSecondHubHoldsAPaymentWhileThePayeesHubIsOffline`, `TestAnOpeningChannelStopsNoPaymentInParts`, `TestATokenIsChargedOnlyItsShareOfABump`, and `TestOpenBugAMachineThatWasAddedLaterKeepsTheOldDelta` for porter-5.
+porter-4 has `TestOpenBugARestoreBeforeAnUpgradeIsFinalSendsNoGap` and `TestOpenBugAnOverrideBeforeAnUpgradeIsFinalIsNotCountedAsTheOperators`. The second uses no token: it shows that the count which ends tokens stays the same.
