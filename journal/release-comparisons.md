@@ -166,3 +166,21 @@ The quiet hub's three machines are 250 MB resident, and its median latency is 32
 
 Over full channels the hub writes 0.49 of 0.1.0's bytes. Three candidates on every channel cost about 1.5 times the CPU of none.
 With `--no-foreground` the first row took 1,339 us, against 1,258 in runs that alternated with it.
+
+## 0.5.0 against 0.4.0
+
+These are all the runs of `harbor.toml --hub-cores 6` at full size and `load` 1 that got past their set-up, on hosts of 32 cores. Those that did not are [harbor-1](bugs/harbor-1-a-list-of-pushes-stops-the-control-group.md).
+The two releases did not run alternately, so the difference is only an estimate. Each run carried 5,441 payments a second, and every balance was exact.
+
+| Commit | Cores' wait for their host | CPU per payment | p99 clear / splicing | Verdict |
+| --- | --- | --- | --- | --- |
+| 7a9505e0 | 1,095 s | 690 us | 747 / 765 ms | Passed |
+| 7a9505e0 | 3 s | 665 us | 630 / 698 ms | Passed |
+| 7a9505e0 | 6 s | 650 us | 630 / 659 ms | Passed |
+| 7928fb3d | 959 s | 747 us | Not kept / 1,023 ms | **Failed** its splicing p99 |
+| 2db5a4c1 | 11 s | 691 us | 683 / 765 ms | Passed |
+
+On like hosts the fixes thus cost 4 to 8% of the hub's CPU.
+
+unlisted-23: the manual's row for `restart-storm.toml` came from a build with a patch that never landed. It now has one run of 2db5a4c1, which failed its splicing p99 with 1,266 ms.
+0.4.0 has passed that file once. We have not found what makes the difference.

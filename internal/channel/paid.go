@@ -107,6 +107,12 @@ func (r *resolver) needsTestimony() bool {
 	return funded && (c.Guard.MayHaveForked() || r.closer.Behind())
 }
 
+// ToldOfOffer reports whether the peer of a stale channel says that we offered it an HTLC with that hash.
+func ToldOfOffer(c *Channel, hash ln.Hash) bool {
+	r := c.resolver()
+	return r != nil && r.closer.ToldOfOffer(hash)
+}
+
 // takeTestimony keeps what the peer says of HTLCs that our state may lack, or may lack the end of.
 func (r *resolver) takeTestimony(m *lnwire.PaidHTLCs) {
 	preimages, shelved := map[uint64]*ln.Preimage{}, map[uint64]bool{}

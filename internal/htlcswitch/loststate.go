@@ -22,6 +22,7 @@ import (
 var (
 	errMayBeRepeated = op.Errorf(op.OutcomeUnknown, "this payment had failed, and a state that the node has lost may have repeated it")
 	errMayBeFinished = op.Errorf(op.OutcomeUnknown, "this payment was in flight in a stale backup, and may have ended either way since")
+	errMayBeSent     = op.Errorf(op.OutcomeUnknown, "a peer says that a state which the node has lost sent this payment")
 	errForgotten     = op.Errorf(op.OutcomeUnknown, "the node has no record of this, but was restored from a stale backup, and may have lost one")
 	errOverridden    = op.Errorf(op.OutcomeUnknown, "the node has no record of this, but has had an override, and may have lost one")
 	errReviewing     = op.Errorf(op.Unavailable, "the node is going through the payments and invoices of a stale backup")
@@ -307,6 +308,11 @@ func (sw *Switch) missing(field, message string) *op.Error {
 // mayHavePaid reports whether an invoice that we have no record of paying is old enough for a lost state to have paid it.
 func (sw *Switch) mayHavePaid(pay *op.Pay) bool {
 	return sw.review != nil && pay.Issued != 0 && pay.Issued <= sw.review.restoredBy().Unix() && sw.env.Get(hashKey(keyspace.Payments, pay.Hash)) == nil
+}
+
+// sentByLostState goes by the peers' word. It does not depend on an invoice's date, which is too late if the payee's clock is ahead of ours.
+func (sw *Switch) sentByLostState(hash ln.Hash) bool {
+	return sw.Forgetful() && (sw.HasPayout(hash) || sw.channels.ToldOfOffer(hash))
 }
 
 // Disown takes an HTLC that was unanswered on a disk which has proved old. Whatever has been done about its

@@ -102,6 +102,7 @@ func (*testShard) MayBeOld(ln.ShortID, ln.NodeID) bool   { return false }
 
 func (*testShard) Outlets() []op.Outlet                       { return nil }
 func (*testShard) Unknown(ln.ShortID) bool                    { return false }
+func (*testShard) ToldOfOffer(ln.Hash) bool                   { return false }
 func (*testShard) Unseen(ln.ShortID, uint64) bool             { return false }
 func (*testShard) PeerOf(ln.ShortID) (_ ln.NodeID, open bool) { return }
 func (*testShard) MayRelay(ln.ShortID, uint64) bool           { return false }

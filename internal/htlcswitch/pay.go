@@ -118,6 +118,10 @@ func (sw *Switch) pay(c *group.Call, pay *op.Pay) {
 		c.Reply(op.Errorf(op.Conflict, "payment %v was already made under another idempotency key", pay.Hash))
 	case rival != nil && (rival.Status == op.PaymentPending || rival.Status == op.PaymentUnknown):
 		c.Reply(op.Errorf(op.Conflict, "payment %v is already in flight under another idempotency key", pay.Hash))
+	case p.Status == "" && rival == nil && sw.sentByLostState(pay.Hash):
+		sw.await(p, c)
+		p.Failure = errMayBeSent
+		sw.finish(p, op.PaymentUnknown)
 	default:
 		if rival != nil {
 			sw.setAside(rival)

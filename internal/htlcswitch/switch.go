@@ -84,6 +84,8 @@ type Channels interface {
 	Unseen(channel ln.ShortID, id uint64) bool
 	// Unknown reports whether an alias of this shard names no channel, open or closed.
 	Unknown(channel ln.ShortID) bool
+	// ToldOfOffer reports whether the peer of a stale channel says that we offered it an HTLC with that hash.
+	ToldOfOffer(ln.Hash) bool
 	// Recalled answers Recall, unless the incoming HTLC is over.
 	Recalled(*htlc.Recalled)
 	// Outlets lists the open channels. Only a node that is no hub asks.

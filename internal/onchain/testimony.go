@@ -66,6 +66,11 @@ func (c *Closer) Hear(word Testimony) {
 	}
 }
 
+// ToldOfOffer reports whether the peer has named an HTLC of ours with that hash.
+func (c *Closer) ToldOfOffer(hash ln.Hash) bool {
+	return slices.ContainsFunc(c.state.Testimony, func(word Testimony) bool { return word.Offered && word.Hash == hash })
+}
+
 // usePreimages acts on those that need no output of an unread commitment.
 func (t *turn) usePreimages() {
 	s := &t.state

@@ -80,6 +80,16 @@ func (l *links) Unknown(alias ln.ShortID) bool {
 	return l.table.Get(alias) == nil && channel.PeerOfClosed(l.env, alias) == ln.NodeID{}
 }
 
+// ToldOfOffer implements htlcswitch.Channels.
+func (l *links) ToldOfOffer(hash ln.Hash) bool {
+	for _, e := range l.table.Active() {
+		if channel.ToldOfOffer(e.Channel, hash) {
+			return true
+		}
+	}
+	return false
+}
+
 // Untold implements htlcswitch.Channels.
 func (l *links) Untold(height int32) (all []*htlc.Settled) {
 	quick := l.shared.Now.Sub(l.lastBlock).Abs() < longestStay
