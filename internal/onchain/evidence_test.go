@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -118,6 +119,28 @@ func TestASleepersClaimPassesATwentiethOnceBlocksHaveRefutedTheLowerEstimate(t *
 			w.mine(1)
 			require.Len(t, w.bob.mined(), 1)
 			require.LessOrEqual(t, w.bob.fees(), amount/5)
+		})
+	}
+}
+
+func TestASmallOutputIsGivenUpOnTimeHoweverBlocksArrive(t *testing.T) {
+	for name, step := range map[string]int{"one by one": 1, "a day's at once": 144} {
+		t.Run(name, func(t *testing.T) {
+			w, rate := newWorld(t), ln.SatPerVByte(5)
+			w.chain.SetFeeRate(rate)
+			p := w.alice.offer(1500, 18)
+			w.alice.close()
+			w.mineTo(int32(p.expiry))
+			require.Equal(t, Ours, w.alice.status.Kind)
+			for end := int32(p.expiry) + patience; w.height() < end+chain.FinalDepth; {
+				require.False(t, w.alice.status.Settled && w.height() < end, "it waits for lower fees")
+				w.alice.nap(step, rate, rate)
+			}
+			require.True(t, w.alice.status.Settled)
+			for w.height() < w.alice.status.Height+wordPatience {
+				w.alice.nap(step, rate, rate)
+			}
+			require.True(t, w.alice.status.Finished)
 		})
 	}
 }

@@ -156,26 +156,30 @@ func (t *turn) affordable(q quote) bool { return t.marketFee(q, q.weightWith(1))
 
 // patientFee is the limit for spending an output when there is no deadline. It notes whether the market is over that.
 func (t *turn) patientFee(at wire.OutPoint, amount ln.Sat, weight ln.Weight) ln.Sat {
-	if t.FeeRate.Fee(weight) <= feebump.PatientFee(amount, weight, 0) {
+	if first := feebump.PatientFee(amount, weight, 0); t.FeeRate.Fee(weight) <= first {
 		delete(t.state.Waiting, at)
+		delete(t.state.DearSince, at)
 		delete(t.state.DearAt, at)
-	} else {
-		t.seeDear(at)
+		return first
 	}
-	return feebump.PatientFee(amount, weight, t.Height-t.waitingSince(at))
+	return feebump.PatientFee(amount, weight, t.seeDear(at))
 }
 
-// seeDear keeps the blocks that the node has slept through out of an output's wait. Before format 8, which only a cluster can be, all count.
-func (t *turn) seeDear(at wire.OutPoint) {
+// seeDear returns for how long the node has watched a dear market. Before format 8, which only a cluster can be, all blocks count.
+func (t *turn) seeDear(at wire.OutPoint) (blocks int32) {
 	t.wait(at)
 	if format.Active() < 8 {
-		return
+		return t.Height - t.waitingSince(at)
+	}
+	if t.state.DearSince == nil {
+		t.state.DearSince = map[wire.OutPoint]int32{}
 	}
 	if t.state.DearAt == nil {
 		t.state.DearAt = map[wire.OutPoint]int32{}
 	}
-	dear := feebump.Dear{Since: t.state.Waiting[at], Seen: t.state.DearAt[at]}.See(t.Height)
-	t.state.Waiting[at], t.state.DearAt[at] = dear.Since, dear.Seen
+	dear := feebump.Dear{Since: cmp.Or(t.state.DearSince[at], t.waitingSince(at)), Seen: t.state.DearAt[at]}.See(t.Height)
+	t.state.DearSince[at], t.state.DearAt[at] = dear.Since, dear.Seen
+	return t.Height - dear.Since
 }
 
 func (t *turn) wait(at wire.OutPoint) {

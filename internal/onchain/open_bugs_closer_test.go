@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/ln"
 )
@@ -64,29 +63,4 @@ func TestOpenBugAParkedCommitmentWithLittleToPunishOutlastsAnHTLC(t *testing.T) 
 		w.mine(1)
 	}
 	openbugs.Expect(t, "spike-2", w.bob.status.Kind != Unspent, "the channel is closed before a plain HTLC expires")
-}
-
-func TestOpenBugASmallOutputIsGivenUpOnTimeHoweverBlocksArrive(t *testing.T) {
-	for name, step := range map[string]int{"one by one": 1, "a day's at once": 144} {
-		t.Run(name, func(t *testing.T) {
-			w, rate := newWorld(t), ln.SatPerVByte(5)
-			w.chain.SetFeeRate(rate)
-			p := w.alice.offer(1500, 18)
-			w.alice.close()
-			w.mineTo(int32(p.expiry))
-			require.Equal(t, Ours, w.alice.status.Kind)
-			for end := int32(p.expiry) + patience; w.height() < end+chain.FinalDepth; {
-				require.False(t, w.alice.status.Settled && w.height() < end, "it waits for lower fees")
-				w.alice.nap(step, rate, rate)
-			}
-			if step > 1 {
-				openbugs.Expect(t, "porter-6", w.alice.status.Settled, "a small output is given up after 1,008 blocks")
-			}
-			require.True(t, w.alice.status.Settled)
-			for w.height() < w.alice.status.Height+wordPatience {
-				w.alice.nap(step, rate, rate)
-			}
-			require.True(t, w.alice.status.Finished)
-		})
-	}
 }

@@ -62,8 +62,9 @@ type state struct {
 	Resting map[purse]int32 `cbor:"16,keyasint,omitempty"`
 	// Waiting has the height since which we have put off the spend of an output, for a dear market, an unmined funding or another member.
 	Waiting map[wire.OutPoint]int32 `cbor:"17,keyasint,omitempty"`
-	// DearAt has, for those that wait for the market, the height at which that was last seen.
-	DearAt map[wire.OutPoint]int32 `cbor:"83,keyasint,omitzero"`
+	// DearAt and DearSince have the feebump.Dear of those that wait for the market. Only their fee limits go by it.
+	DearAt    map[wire.OutPoint]int32 `cbor:"83,keyasint,omitzero"`
+	DearSince map[wire.OutPoint]int32 `cbor:"84,keyasint,omitzero"`
 	// TimingOut has the offered HTLCs whose timeouts we have published. Of the received ones, Acknowledged
 	// has those that the peer counts as paid, and Unclaimable those reported as that.
 	TimingOut    htlcSet `cbor:"18,keyasint,omitempty"`

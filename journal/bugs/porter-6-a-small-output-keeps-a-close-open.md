@@ -7,6 +7,10 @@
 **Cause.** One stored height served two waits: that for which a patient fee limit doubles, and the 1,008 blocks after which a small output is given up. The fix of claims-3 moved it forward over the blocks that the node had not watched, and meant only the first.
 So a gap counted for 18 blocks in the second too, and a phone that runs once a day needs 56 days. A node that acts on every block is not affected.
 
-**Fix.** It is open.
+**Fix.** `Waiting` again keeps the first sight of a dear market, and the fee limit counts from a height of its own, `DearSince`, which is stored from format 8.
 
-**Test.** `TestOpenBugASmallOutputIsGivenUpOnTimeHoweverBlocksArrive`.
+**Test.** `TestASmallOutputIsGivenUpOnTimeHoweverBlocksArrive`.
+
+**Cost.** As in 0.4.0, two runs 1,008 blocks apart that both find a dear market give up an output, though fees may have been low between them. That touches only one whose claim at 10 sat/vB would cost over half of it.
+
+**A wrong guess.** The report suspected that `abandonAt` and `claim` disagree on what is worth spending. The same close ends on time if blocks come one by one.
