@@ -14,3 +14,5 @@ So a gap counted for 18 blocks in the second too, and a phone that runs once a d
 **Cost.** As in 0.4.0, two runs 1,008 blocks apart that both find a dear market give up an output, though fees may have been low between them. That touches only one whose claim at 10 sat/vB would cost over half of it.
 
 **A wrong guess.** The report suspected that `abandonAt` and `claim` disagree on what is worth spending. The same close ends on time if blocks come one by one.
+
+**What is left.** In the report's second scene, with eight closes by both ends and a restart, every channel now ends as `closed`. But 8,000 sat still counted in `spliced_payee_stake_sat` about 2,750 blocks after the closes. That is not traced, and has no test yet.
