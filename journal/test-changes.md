@@ -579,7 +579,7 @@ A model that wrote none of these changes read the difference from 7a9505e0 to 14
 
 | Test | What changed | Why | Verdict |
 | --- | --- | --- | --- |
-| `TestAShorterRecordOnASlowerLinkIsCommitted`, which was the expected failure of flakes-4 | It sent 3,500 KiB at 0.5 MB a second and allowed no election. At 14f71fa2 it sent 1,400 KiB at 0.2 MB a second, and asked only for a commit within 60 s | The bug was fixed, and the record still takes 7 s to cross | That was weaker, since several elections fit in 60 s, and the old scene passed 3 runs of 3 on the new code. **It has since been mended.** Both scenes now run, and each requires a commit and no election in 20 s. A run with an election is played again only if the host stalled. Both passed for the second reader |
+| `TestAShorterRecordOnASlowerLinkIsCommitted`, which was the expected failure of flakes-4 | It sent 3,500 KiB at 0.5 MB a second and allowed no election. At 14f71fa2 it sent 1,400 KiB at 0.2 MB a second, and asked only for a commit within 60 s | The bug was fixed, and the record still takes 7 s to cross | That was weaker, since several elections fit in 60 s, and the old scene passed 3 runs of 3 on the new code. **It has since been mended.** Both scenes now run, and each requires a commit and no election in 20 s. A run with an election is played again only if the host stalled. Both passed for the second reader, also after the fix of majority-3. That fix opens flakes-4 again for a record of up to 1 MiB, which has a new expected failure |
 
 ### The amended scripts
 
@@ -648,8 +648,8 @@ The other changes are of names, signatures and set-up.
 
 ### After 14f71fa2
 
-A second model, which also wrote none of the changes, read every removed or altered line of the tests and the simulator from 14f71fa2 to 0bcdca05.
-`check/` is unchanged, and no test's seeds changed. **It found no test that became weaker without a cause.** But two fixes were partly undone, and their tests now promise less.
+A second model, which also wrote none of the changes, read every removed or altered line of the tests and the simulator from 14f71fa2 to 321c9da9.
+`check/` is unchanged, and no test's seeds changed. **It found no test that became weaker without a cause.** But two fixes were partly undone, and their tests now promise less. The fix of flakes-4 was narrowed too, though no test changed for that.
 
 #### Looser, because a fix was undone
 
@@ -680,6 +680,7 @@ At 5451b14f itself the seed passes under either rule, since other changes had al
 | `TestARestoredHubGivesNoSettlementTheNumberOfALostOne`, new since 14f71fa2 | Its second new channel is 1 sat larger | A restored hub refuses an opening with a push if its lost state funded that capacity, as the manual says | It is as strict. In a run, the old scene failed at that refusal and not at an assertion about numbers |
 | `TestOpenBugsInScripts` | It was deleted, with its stage in `.ci/run` | Its list of scripts was empty | Nothing is lost, since it ran no script. `.ci/run` still does not run `TestAmendedScripts` |
 | `TestAnUnaskedBumpCountsTowardItsTokensLimit` | It sees the bump in the token's charge, and not in the wallet's balance | A new test shares its scene | It is as strict, since it still requires the two to be equal |
+| The expected failure of porter-6, new since 14f71fa2 | It became `TestASmallOutputIsGivenUpOnTimeHoweverBlocksArrive` | The bug that it showed was fixed | It keeps its scene and every assertion |
 | `TestABumpThatTheServerRefusesSaysSo` | It also requires the code `outcome_unknown` | A refused bump may yet be mined | It is stricter |
 
 The other changes are of names, signatures and set-up. The second reader ran the changed tests that these tables name, and their successors, once each. It did not run the tests that call `paidOnce`, the whole suite, or the simulator beyond that one seed.
