@@ -10,7 +10,7 @@ Each ranked bug of 0.4.0 is fixed unless this table names it. Rank 1 is the wors
 | Rank | Bugs | Fixed | Narrowed, and still open | Given up | Not reached |
 | --- | --- | --- | --- | --- | --- |
 | 1 | 41 | 41 |  |  |  |
-| 2 | 122 | 83 | backups-8, unlisted-7, push-1, stale-3, backups-5, servers-16, light-1, servers-7, light-2, unlisted-22, unlisted-15, resize-3, unlisted-14, known-25, unlisted-4, manual-6, unlisted-24, manual-5, manual-24, unlisted-19, relay-1, stale-1 | reserve-2 | known-22, unlisted-13, known-4, known-21, flakes-4, surge-2, unlisted-27, unlisted-29, unlisted-30, unlisted-31, window-3, money-5, known-5, operator-11, unlisted-5, unlisted-8 |
+| 2 | 122 | 83 | backups-8, unlisted-7, push-1, stale-3, backups-5, servers-16, light-1, servers-7, light-2, unlisted-22, unlisted-15, resize-3, unlisted-14, known-25, unlisted-4, manual-6, unlisted-24, manual-5, manual-24, unlisted-19, flakes-4, relay-1, stale-1 | reserve-2 | known-22, unlisted-13, known-4, known-21, surge-2, unlisted-27, unlisted-29, unlisted-30, unlisted-31, window-3, money-5, known-5, operator-11, unlisted-5, unlisted-8 |
 | 3 | 67 | 55 | unlisted-36, unlisted-37, unlisted-38, unlisted-39, unlisted-40 |  | payments-4, merge-1, relay-5, override-6, field-5, unlisted-46, manual-17 |
 | 4 | 63 | 36 | replicas-10, suspects-22, unlisted-47 |  | seams-7, seams-1, joints-2, wallet-11, unlisted-28, unlisted-33, ci-2, probe-4, vault-5, wicket-1, unlisted-42, unlisted-43, unlisted-48, known-10, known-26, flakes-2, flakes-3, flakes-9, manual-14, manual-16, manual-18, manual-19, manual-21, unlisted-23 |
 
@@ -52,6 +52,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [apps-9](apps-9-short-runs-reread.md) | a wallet with short runs reads the same blocks for ever |
 | [apps-10](apps-10-bump-takes-a-splices-money.md) | an unasked bump spends what a queued splice-in keeps |
 | [apps-11](apps-11-offline-start-guesses-the-fee.md) | an offline `Start` forgets the market, and prices at 10 sat/vB as if it knew |
+| [auction-3, auction-4, auction-5, auction-6 and auction-7](auction-3-five-that-stay-open.md) | five that stay open |
 | [backups-1, replicas-1, replicas-4](backups-1-a-start-on-empty-mounts.md) | a directory that served nobody made the real one stale |
 | [backups-2, backups-3, backups-8](backups-2-receipts-were-dropped-at-two-limits.md) | a restored hub dropped the preimage that it needed |
 | [backups-4, suspects-4, roots-8 and roots-9](backups-4-a-restored-wallet-replaces-its-own-transactions.md) | a restored wallet double-spent what it had sent |
@@ -137,6 +138,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [daily-6](daily-6-padded-dust-blinds-a-light-phone.md) | one block of padded dust blinded a light phone for good |
 | [daily-7](daily-7-a-second-hub-is-still-passed-over.md) | a second hub is still passed over |
 | [daily-8](daily-8-a-restore-revives-a-stopped-webhook.md) | a restore revives a webhook that a rotation had stopped |
+| [dates-1](dates-1-an-invoice-dated-after-the-restore.md) | an invoice that is dated after the restore |
 | [disks-1, 3, 4, 5](disks-1-false-and-missed-proofs.md) | the halt on a proof came when it should not, and failed to when it should |
 | [edges-2](edges-2-a-burst-stops-a-channel.md) | a burst from lnd, or from a phone of 5e3de31, stops its channel in a dear market |
 | [edges-8](edges-8-lnd-closes-to-an-older-address.md) | lnd's close to a P2SH address stops the channel |
@@ -309,6 +311,9 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [links-8](links-8-core-lightning-disowns-a-splice.md) | a splice that Core Lightning disowns stops or closes the channel |
 | [links-9](links-9-a-reader-that-goes-away.md) | the program dies of SIGPIPE when the reader of its output or log goes away |
 | [lone-1](lone-1-a-phone-knows-only-a-dead-address.md) | a phone knows only the address of a dead machine |
+| [majority-3](majority-3-a-backlog-keeps-a-slow-leader.md) | a backlog keeps a slow leader in its place |
+| [majority-4](majority-4-one-override-is-counted-twice.md) | some groups count one override twice |
+| [majority-5](majority-5-an-override-of-many-shards-is-slow.md) | after an override, a hub of many shards serves nothing for a minute |
 | [manual-1, roots-4, shards-1](manual-1-a-proof-that-halted-nothing.md) | a peer's proof of a stale disk halted nothing |
 | [manual-2](manual-2-connect-lifts-the-limits-on-theft.md) | `spliced connect` silently lifts the limits on theft |
 | [manual-6](manual-6-an-upgraded-hub-keeps-a-short-delta.md) | an upgraded hub keeps a CLTV delta of 80 |
@@ -368,6 +373,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [ploys-2](ploys-2-a-phone-holds-through-a-rise.md) | a phone that holds a payment through a slow rise loses it |
 | [ploys-3](ploys-3-both-sides-fill-the-close.md) | our outputs and the peer's allowance each fill the close |
 | [porter-1, porter-2, porter-3, porter-4, porter-5](porter-1-a-second-hub-holds-a-payment.md) | faults in the fixes of daily-7, unlisted-24 and manual-6 |
+| [porter-6](porter-6-a-small-output-keeps-a-close-open.md) | a small output kept a force-close open for months |
 | [pouch-1](pouch-1-a-deep-reorg-goes-unnoticed.md) | a deep reorg goes unnoticed on a server that never saw the old branch |
 | [pouch-2](pouch-2-a-reorg-hides-a-cooperative-close.md) | after a reorg, a cooperative close is in no balance and is never bumped |
 | [pouch-3](pouch-3-a-reorg-hides-a-restored-balance.md) | after a reorg, a restored node shows nothing and has no doubt |
@@ -416,6 +422,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [reader-1](reader-1-quick-blocks-starve-an-export.md) | an export never answers while empty blocks come quickly |
 | [rebalance-1](rebalance-1-restarts-put-off-a-rebalancing.md) | a restart in each block put off a rebalancing for good |
 | [receipt-1 to receipt-4](receipt-1-holes-in-the-receipts.md) | holes in the receipts of a restored hub |
+| [receipt-5](receipt-5-two-channels-with-the-same-keys.md) | two younger channels of one peer get the same identity |
 | [record-4](record-4-splice-fails-if-the-phone-is-a-block-ahead.md) | a newcomer's splice fails for good if the phone reads a block first |
 | [record-7](record-7-abandoned-opening-has-no-last-event.md) | an abandoned opening has no last event |
 | [record-8](record-8-reorg-fails-a-queued-splice-in.md) | a reorg of one block fails an accepted splice-in |
