@@ -52,6 +52,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [apps-9](apps-9-short-runs-reread.md) | a wallet with short runs reads the same blocks for ever |
 | [apps-10](apps-10-bump-takes-a-splices-money.md) | an unasked bump spends what a queued splice-in keeps |
 | [apps-11](apps-11-offline-start-guesses-the-fee.md) | an offline `Start` forgets the market, and prices at 10 sat/vB as if it knew |
+| [auction-1](auction-1-one-server-is-off.md) | with one server off, a light phone bid under the market |
 | [auction-3, auction-4, auction-5, auction-6 and auction-7](auction-3-five-that-stay-open.md) | five that stay open |
 | [backups-1, replicas-1, replicas-4](backups-1-a-start-on-empty-mounts.md) | a directory that served nobody made the real one stale |
 | [backups-2, backups-3, backups-8](backups-2-receipts-were-dropped-at-two-limits.md) | a restored hub dropped the preimage that it needed |
