@@ -1,6 +1,7 @@
 package op
 
 import (
+	"strings"
 	"time"
 
 	"harborlane.example/spliced/internal/codec"
@@ -33,8 +34,30 @@ type WebhookProgress struct {
 	// Failure is empty unless the last attempt failed.
 	Failure      string    `cbor:"3,keyasint,omitzero"`
 	FailingSince time.Time `cbor:"4,keyasint,omitzero"`
-	// Lost is when the node found that it had lost records, until the endpoint has accepted a gap for their events.
-	Lost time.Time `cbor:"5,keyasint,omitzero"`
+}
+
+// gapOwed begins the Failure until the endpoint has accepted a gap. A field of its own could not be stored while an upgrade from format 7 is on trial.
+const gapOwed = "a gap for lost events is yet to be delivered"
+
+// OweGap notes that the node has found that it has lost records.
+func (p *WebhookProgress) OweGap(now time.Time) { p.Failure, p.FailingSince = gapOwed, now }
+
+// Lost is the time from OweGap, or zero once the endpoint has accepted that gap.
+func (p *WebhookProgress) Lost() (at time.Time) {
+	if strings.HasPrefix(p.Failure, gapOwed) {
+		at = p.FailingSince
+	}
+	return at
+}
+
+// Fail notes an attempt that has failed.
+func (p *WebhookProgress) Fail(failure string, now time.Time) {
+	if p.Failure == "" {
+		p.FailingSince = now
+	} else if !p.Lost().IsZero() {
+		failure = gapOwed + ": " + failure
+	}
+	p.Failure = failure
 }
 
 // CreateWebhook answers with the stored Webhook.

@@ -1,17 +1,43 @@
 package wallet
 
 import (
+	"math"
 	"slices"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/ln"
 )
 
-// Attribute has Bumped hear of the unasked bumps of a withdrawal or a funding, under a name. It needs format 8.
-func (w *Wallet) Attribute(id chainhash.Hash, name string) {
-	if p := w.find(id); p != nil && p.Own != nil && !slices.Contains(p.Own.Askers, name) {
-		p.Own.Askers = append(p.Own.Askers, name)
+// Share is one call's part in a transaction.
+type Share struct {
+	// Cost is its amount with its Fee, by which Attribute knows it.
+	Cost ln.Sat `cbor:"1,keyasint"`
+	Fee  ln.Sat `cbor:"2,keyasint"`
+	// Asker, once known, is charged for unasked bumps in proportion to that Fee.
+	Asker string `cbor:"3,keyasint,omitzero"`
+}
+
+// Divide says that a transaction serves several requests, and gives the shares of those that were calls.
+func (w *Wallet) Divide(id chainhash.Hash, shares []Share) {
+	if p := w.find(id); len(shares) > 0 && format.Active() >= 8 {
+		p.Own.Shares = shares
+		w.savePublished(p)
+	}
+}
+
+// Attribute has Bumped hear of a call's part in the unasked bumps of a withdrawal or a funding, under a name. It needs format 8.
+func (w *Wallet) Attribute(id chainhash.Hash, cost ln.Sat, name string) {
+	p := w.find(id)
+	if p == nil || p.Own == nil {
+		return
+	}
+	if len(p.Own.Shares) == 0 {
+		p.Own.Shares = []Share{{Cost: cost, Fee: p.Own.Fee}}
+	}
+	if i := slices.IndexFunc(p.Own.Shares, func(s Share) bool { return s.Cost == cost && s.Asker == "" }); i >= 0 {
+		p.Own.Shares[i].Asker = name
 		w.savePublished(p)
 	}
 }
@@ -24,9 +50,11 @@ func (w *Wallet) chargeAskers(b *bill, served []*published, fee ln.Sat) {
 	}
 	short = slices.DeleteFunc(short, func(p *published) bool { return b.lacks[p] <= 0 || p.Own.Sweep && !w.sweepsOut(p) })
 	for _, p := range short {
-		share := ln.Sat(float64(fee) * (float64(b.lacks[p]) / float64(b.lack(short, nil))))
-		for _, name := range p.Own.Askers {
-			w.Bumped(name, share/ln.Sat(len(p.Own.Askers)))
+		part := float64(fee) * float64(b.lacks[p]) / float64(b.lack(short, nil))
+		for _, s := range p.Own.Shares {
+			if s.Asker != "" {
+				w.Bumped(s.Asker, ln.Sat(math.Round(part*float64(s.Fee)/float64(p.Own.Fee))))
+			}
 		}
 	}
 }

@@ -30,8 +30,8 @@ type own struct {
 	Sweep bool `cbor:"4,keyasint,omitzero"`
 	// Key is that of the withdrawal that it carries out.
 	Key string `cbor:"5,keyasint,omitzero"`
-	// Askers has those to whom its unasked bumps are charged. A funding can serve several.
-	Askers []string `cbor:"20,keyasint,omitzero"`
+	// Shares says who is charged for its unasked bumps.
+	Shares []Share `cbor:"20,keyasint,omitzero"`
 }
 
 func (w *Wallet) bumpAt(patient bool) int32 {

@@ -89,12 +89,15 @@ func TestAWebhookIsSentOneGapForTheEventsOfALostDisk(t *testing.T) {
 		bodies <- string(body)
 	}))
 	defer endpoint.Close()
-	_, err := n.CreateWebhook(t.Context(), &op.Webhook{Name: "books", URL: endpoint.URL, Events: []string{"wake"}, Progress: op.WebhookProgress{Lost: time.Now()}})
+	var progress op.WebhookProgress
+	progress.OweGap(time.Now())
+	progress.Fail("the endpoint was down for the last leader", time.Now())
+	_, err := n.CreateWebhook(t.Context(), &op.Webhook{Name: "books", URL: endpoint.URL, Events: []string{"wake"}, Progress: progress})
 	require.NoError(t, err)
 	go DeliverWebhooks(t.Context(), n, token)
 	require.Eventually(t, func() bool {
 		all, err := n.GetWebhooks(t.Context(), &op.GetWebhooks{})
-		return err == nil && all.Webhooks[0].Progress.Lost.IsZero()
+		return err == nil && all.Webhooks[0].Progress.Lost().IsZero()
 	}, time.Minute, 20*time.Millisecond)
 	require.Len(t, bodies, 1)
 	require.Contains(t, <-bodies, `"type":"gap"`)

@@ -94,7 +94,7 @@ func (s webhookSource) Follow(ctx context.Context, w *op.Webhook, from *op.Webho
 	}
 	// The stream's other readers may deliver once more after a failure, with a cursor that is past the events which failed.
 	var failure error
-	lost := from.Lost
+	lost := from.Lost()
 	return s.node.SubscribeEvents(ctx, Watch{Cursor: from.Cursor, SpanGaps: true}, func(events []Event, cursor []byte) error {
 		if !lost.IsZero() {
 			events, lost = append([]Event{{At: lost, Body: &Gap{}}}, events...), time.Time{}

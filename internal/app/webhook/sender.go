@@ -108,12 +108,7 @@ func (s *sender) deliver(ctx context.Context, m Message) bool {
 func (s *sender) noteFailure(line string, err error) {
 	failure := strings.ToValidUTF8(fmt.Sprintf("%.200s", err), "")
 	s.log.Warn(line, "error", failure)
-	s.update(func(p *op.WebhookProgress) {
-		if p.Failure == "" {
-			p.FailingSince = time.Now()
-		}
-		p.Failure = failure
-	})
+	s.update(func(p *op.WebhookProgress) { p.Fail(failure, time.Now()) })
 }
 
 // sleep returns false if ctx ends first.

@@ -6,9 +6,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/chain/chaintest"
+	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
+	"harborlane.example/spliced/internal/wallet"
 )
 
 func TestTheReserveCoversTheChannelsWithRoutingPeers(t *testing.T) {
@@ -32,4 +34,47 @@ func leftAfterWithdrawingAll(w *rig.World, hub *rig.Node) ln.Sat {
 	w.Mine(3)
 	v := hub.Wallet()
 	return v.Spendable + v.AnchorReserve
+}
+
+func TestMovesLeaveTheReserveAsItWas(t *testing.T) {
+	const each ln.Sat = 2_000_000
+	for _, c := range []struct {
+		name         string
+		merge, third bool
+		blocks       int
+		want         ln.Sat
+	}{
+		{name: "before a block", want: 2 * each},
+		{name: "split", blocks: 3, want: 2 * each},
+		{name: "merged", merge: true, blocks: 3, want: 2 * each},
+		{name: "two days later", merge: true, blocks: 2 * wallet.CloseCostLasts, want: 2 * each},
+		{name: "split and grown", third: true, blocks: 3, want: 3 * each},
+		{name: "merged and grown", merge: true, third: true, blocks: 3, want: 3 * each},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			w := rig.New(t, 1)
+			hub := w.Node("hub", rig.Options{Hub: true, AnchorReserve: each, Named: rig.Routing("a", "b", "c")})
+			w.Fund([]*rig.Node{hub}, 20_000_000, 20_000_000, 20_000_000)
+			route := func(name string) *rig.Node {
+				peer := w.Node(name, rig.Options{Hub: true, Named: rig.Routing("hub")})
+				w.Open(hub, 5_000_000, 0, peer)
+				return peer
+			}
+			moved := route("a")
+			route("b")
+			w.Mine(3)
+			hub.Move(hub.SlotsOf(moved))
+			if c.merge {
+				w.Mine(3)
+				hub.Merge(group.Shard(1), group.Shard(0))
+			}
+			if c.third {
+				route("c")
+			}
+			for range c.blocks {
+				w.Mine(1)
+			}
+			require.Equal(t, c.want, leftAfterWithdrawingAll(w, hub))
+		})
+	}
 }

@@ -280,7 +280,7 @@ func (c *control) letter(from group.Index, body any) {
 	case *letters.OpenChannel:
 		c.openFor(m)
 	case *letters.CloseCost:
-		c.wallet.NoteCloseCost(from, m.Amount)
+		c.wallet.NoteCloseCost(m.Slots, m.Amount)
 	case *letters.OldIDs:
 		m.Keep(c.env)
 	case *letters.AnnounceNode:

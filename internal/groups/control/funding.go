@@ -288,6 +288,7 @@ func (c *control) publish(f *funding) {
 		ifLost = append(ifLost, o.abandonment("another transaction has spent the funding's coins")...)
 	}
 	c.env.Put(publishedKey(id), codec.Marshal(&ifLost))
+	var calls []wallet.Share
 	for _, o := range f.opens {
 		for _, ch := range o.Request.Channels {
 			if ch.Push > 0 {
@@ -297,7 +298,11 @@ func (c *control) publish(f *funding) {
 		share := f.fee * ln.Sat(len(o.aliases)) / ln.Sat(channels)
 		f.fee, channels = f.fee-share, channels-len(o.aliases)
 		c.succeed(o, &op.Opened{TxID: id, Fee: share, Channels: o.aliases, Capacity: o.capacity()})
+		if o.Asker == nil && len(f.opens) > 1 {
+			calls = append(calls, wallet.Share{Cost: o.capacity() + share, Fee: share})
+		}
 	}
+	c.wallet.Divide(id, calls)
 }
 
 // publishedKey holds, until a funding is final, the letters that drop its channels.

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"harborlane.example/spliced/internal/format"
-	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/op"
 )
@@ -21,10 +20,10 @@ func TestARestoreFreesTheWebhooksThatNoRotationHadStopped(t *testing.T) {
 	w.Heal()
 	hooks := hub.Control().Ask(&op.GetWebhooks{}).(*op.Webhooks).Webhooks
 	rig.Equal(w, "issuers", [2]uint64{hooks[0].Issuer, hooks[1].Issuer}, [2]uint64{0, 7})
-	w.Must(!hooks[0].Progress.Lost.IsZero() && !hooks[1].Progress.Lost.IsZero(), "both are owed a gap")
+	w.Must(!hooks[0].Progress.Lost().IsZero() && !hooks[1].Progress.Lost().IsZero(), "both are owed a gap")
 }
 
-func TestOpenBugARestoreBeforeAnUpgradeIsFinalSendsNoGap(t *testing.T) {
+func TestARestoreBeforeAnUpgradeIsFinalOwesAGap(t *testing.T) {
 	rig.InOwnProcess(t, func() {
 		format.Activate(7)
 		w, hub, _ := rig.Star(t, 1, 1, rig.Options{})
@@ -34,6 +33,6 @@ func TestOpenBugARestoreBeforeAnUpgradeIsFinalSendsNoGap(t *testing.T) {
 		w.Heal()
 		hook := hub.Control().Ask(&op.GetWebhooks{}).(*op.Webhooks).Webhooks[0]
 		w.Must(hook.Issuer == 0, "the hub knows that it was restored")
-		openbugs.Expect(t, "porter-4", !hook.Progress.Lost.IsZero(), "a restored hub owes its webhook a gap")
+		w.Must(!hook.Progress.Lost().IsZero(), "a restored hub owes its webhook a gap")
 	})
 }

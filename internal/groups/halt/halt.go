@@ -10,6 +10,7 @@ import (
 	"log/slog"
 
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/op"
@@ -117,6 +118,8 @@ func (g Gate) enter(key string, number uint64) bool {
 }
 
 // Overruled reports, once, that the operator has overridden the group's wait since its last start.
+// A shard does so only from format 8 on, since format 7 cannot move the row. It never reads the control group's.
 func Overruled(env group.Env) bool {
-	return env.Overrulings() != 0 && Gate{store: env}.enter(keyspace.Overrulings, uint64(env.Overrulings()))
+	mayStore := env.Self() == group.Control || format.Active() >= 8
+	return env.Overrulings() != 0 && mayStore && Gate{store: env}.enter(keyspace.Overrulings, uint64(env.Overrulings()))
 }

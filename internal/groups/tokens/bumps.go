@@ -12,14 +12,14 @@ import (
 
 // Spends is the wallet, which may later pay more for a token's transaction than its call did.
 type Spends interface {
-	// Attribute has the unasked bumps of a transaction reported under a name. It ignores one that is not the wallet's own.
-	Attribute(id chainhash.Hash, name string)
+	// Attribute has a call's part in the unasked bumps of a transaction reported under a name. It ignores one that is not the wallet's own.
+	Attribute(id chainhash.Hash, cost ln.Sat, name string)
 }
 
 // attribute follows the success of a call that is charged.
 func (r *Registry) attribute(call *op.AuditRecord) {
 	if id, err := chainhash.NewHashFromStr(call.Reference); err == nil && format.Active() >= 8 {
-		r.spends.Attribute(*id, call.Token)
+		r.spends.Attribute(*id, call.Cost.Sat(), call.Token)
 	}
 }
 

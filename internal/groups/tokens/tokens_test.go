@@ -22,7 +22,7 @@ const limit = 1000
 
 type noSpends struct{}
 
-func (noSpends) Attribute(chainhash.Hash, string) {}
+func (noSpends) Attribute(chainhash.Hash, ln.Sat, string) {}
 
 // scene is a Registry with one token.
 type scene struct {

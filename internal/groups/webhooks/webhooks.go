@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/op"
@@ -39,9 +38,7 @@ func (r *Registry) Restored() {
 
 // LostEvents has each webhook sent a gap. Its cursor is as old as the disk, so nothing else would show one.
 func (r *Registry) LostEvents() {
-	if format.Active() >= 8 {
-		r.changeAll(func(w *op.Webhook) { w.Progress.Lost = r.env.Now() })
-	}
+	r.changeAll(func(w *op.Webhook) { w.Progress.OweGap(r.env.Now()) })
 }
 
 // changeAll also ends the leases, so that new senders begin from what is stored.

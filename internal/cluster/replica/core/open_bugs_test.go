@@ -8,9 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/cluster/replica/core"
-	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/lab/openbugs"
-	"harborlane.example/spliced/internal/lab/rig"
 )
 
 // These hosts have no marks, which is what a snapshot of a whole host comes to.
@@ -116,20 +114,4 @@ func TestOpenBugTheSameOverridesCanBeCountedDifferently(t *testing.T) {
 	}
 	first, second := w.groups[0].overrides, w.groups[1].overrides
 	openbugs.Expect(t, "majority-4", first == second, "groups that have had the same overrides count the same", first, second)
-}
-
-// The control group ends its tokens, which may have been revoked in the lost records, when this count changes.
-func TestOpenBugAnOverrideBeforeAnUpgradeIsFinalIsNotCountedAsTheOperators(t *testing.T) {
-	rig.InOwnProcess(t, func() {
-		format.Activate(7)
-		w := running(t, 1, 1)
-		tr := w.groups[0]
-		w.machines[2].crash()
-		w.machines[1].restartEmpty()
-		require.False(t, w.reads(0, 2*time.Second))
-		require.True(t, w.machines[1].life.core.Override(tr.id))
-		require.True(t, w.reads(0, 5*time.Second))
-		require.EqualValues(t, 1, tr.overrides)
-		openbugs.Expect(t, "porter-4", tr.overrulings == 1, "a group is told that it went on at the operator's word")
-	})
 }

@@ -27,10 +27,9 @@ const rollbackLeap = 1 << 44
 // overrulingLeap is added to either if it took the operator's word. Elections use only the bits below it.
 const overrulingLeap = 1 << 24
 
-// overruled marks a leap only from format 8 on, since a group stores the count that it has seen.
 func overruled(leap uint64) uint64 {
-	if leap == 0 || format.Active() < 8 {
-		return leap
+	if leap == 0 {
+		return 0
 	}
 	return leap + overrulingLeap
 }

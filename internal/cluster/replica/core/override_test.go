@@ -7,6 +7,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/format"
+	"harborlane.example/spliced/internal/lab/rig"
 )
 
 // After an override, the machine that was left out may have records, and have seen elections, that the
@@ -246,4 +249,20 @@ func TestRestoredFoundersDoNotOverruleMachinesThatWereAddedSince(t *testing.T) {
 			w.recover()
 		})
 	}
+}
+
+// The control group ends its tokens, which may have been revoked in the lost records, when this count changes.
+func TestAnOverrideBeforeAnUpgradeIsFinalIsCountedAsTheOperators(t *testing.T) {
+	rig.InOwnProcess(t, func() {
+		format.Activate(7)
+		w := running(t, 1, 1)
+		tr := w.groups[0]
+		w.machines[2].crash()
+		w.machines[1].restartEmpty()
+		require.False(t, w.reads(0, 2*time.Second))
+		require.True(t, w.machines[1].life.core.Override(tr.id))
+		require.True(t, w.reads(0, 5*time.Second))
+		require.EqualValues(t, 1, tr.overrides)
+		require.EqualValues(t, 1, tr.overrulings, "a group is told that it went on at the operator's word")
+	})
 }
