@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/sharedtest"
 )
 
 // A fix can take away a script's scene, as when the node now refuses one of its steps. amended.patch sets those scenes
@@ -16,10 +18,9 @@ func TestAmendedScripts(t *testing.T) {
 	st := newStage(t)
 	patch, err := filepath.Abs("amended.patch")
 	require.NoError(t, err)
-	root := t.TempDir()
-	require.NoError(t, os.Symlink(filepath.Join(st.scripts, "..", "bugs"), filepath.Join(root, "bugs")))
-	require.NoError(t, os.CopyFS(filepath.Join(root, "bugs-0.4"), os.DirFS(st.scripts)))
-	st.scripts = filepath.Join(root, "bugs-0.4")
+	for _, folder := range []string{"bugs", "bugs-0.4"} {
+		require.NoError(t, os.CopyFS(filepath.Join(st.scripts, folder), os.DirFS(sharedtest.Path(t, folder))))
+	}
 	run(t, st.scripts, "git", "apply", "--unidiff-zero", patch)
 
 	for _, s := range readScenes(t, "amended.tsv") {

@@ -18,8 +18,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"harborlane.example/spliced/internal/sharedtest"
 )
 
 const (
@@ -28,7 +26,7 @@ const (
 	scriptLimit                   = 10 * time.Minute
 )
 
-// scene is one line of a table: a bug, its script under ../shared/bugs-0.4, and the script's arguments.
+// scene is one line of a table: a bug, its script under ../shared, and the script's arguments.
 type scene struct {
 	bug, script string
 	args        []string
@@ -84,7 +82,7 @@ func newStage(t *testing.T) *stage {
 	require.NoError(t, err)
 	programs := t.TempDir() + "/"
 	run(t, source, "go", "build", "-buildvcs=false", "-o", programs, "./cmd/spliced", "./cmd/splicelab")
-	st := &stage{scripts: sharedtest.Path(t, "bugs-0.4"), ports: make(chan int, slots)}
+	st := &stage{scripts: t.TempDir(), ports: make(chan int, slots)}
 	st.env = append(os.Environ(), "SPLICED_SRC="+source, "SPLICED_BIN="+programs, "SPLICED_OLD_BIN="+filepath.Join(releases, "3576d47a")+"/")
 	firstPort, err := strconv.Atoi(cmp.Or(os.Getenv("FIRST_PORT"), defaultPort))
 	require.NoError(t, err)
