@@ -55,8 +55,8 @@ type Sight struct {
 
 // Caveats say what may rest on a lying server's word, while the honest one has yet to contradict it.
 type Caveats struct {
-	// Backlog is the best height from before every server had shown its chain in this run. The blocks up to it may be old ones, shown late.
-	Backlog int32
+	// OldTip says that the best block is too old, by our clock, to be the newest.
+	OldTip bool
 	// Unquoted says that a server has yet to give its fee estimate, and Unseconded that at most one of several has any.
 	Unquoted, Unseconded bool
 }

@@ -2,6 +2,7 @@ package channel
 
 import (
 	"errors"
+	"time"
 
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/channel/events"
@@ -46,6 +47,15 @@ func (c *Channel) admitOffer(add *commitments.Add, origin []byte, r *commitments
 	return !p.Small(h), refusal
 }
 
+// quoteWait is longer than a silent server is waited for, so it ends only the wait for one that trickles.
+const quoteWait = 20 * time.Second
+
+// AwaitsQuote reports whether a new payment should stay unread. With no coin we could not raise the fee of its claim,
+// and the estimate that is still to come may be the only true one.
+func (c *Channel) AwaitsQuote() bool {
+	return c.env.Caveats.Unquoted && c.isOpen() && c.rates.NeedsPrepaid() && c.env.Now.Sub(c.env.Began).Abs() < quoteWait
+}
+
 // passOn hands the switch the incoming HTLCs that have just become irrevocable, oldest first. It is too
 // late to keep them out of a commitment, but one that we fail costs us only its output.
 func (c *Channel) passOn(list []*commitments.HTLC) {
@@ -62,7 +72,7 @@ func (c *Channel) passOn(list []*commitments.HTLC) {
 		if c.Closing.Sealed() || c.fundingReorged() || c.LacksWindow(h) || c.rates.Unenforceable(h) || h.Amount > spare {
 			return false
 		}
-		// The estimate that is still to come may be the only true one, so what is taken meanwhile is taken on trust.
+		// What is taken after a vain wait for an estimate is taken on trust.
 		if c.env.Caveats.Unquoted && p.Coinless && stake.Incoming+h.Amount > c.limits.MaxAtRisk.Msat() {
 			return false
 		}

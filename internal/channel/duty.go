@@ -6,6 +6,7 @@ import (
 
 	"harborlane.example/spliced/internal/channel/base"
 	"harborlane.example/spliced/internal/channel/commitments"
+	"harborlane.example/spliced/internal/onchain"
 )
 
 // confirmTime is long enough to connect to a peer over a slow link, and hear its channel_reestablish.
@@ -40,5 +41,5 @@ func (c *Channel) asksPeerFirst() bool {
 // BidAgain has a close follow a rise in the feerate before the next block, and reports whether the channel must be advanced.
 func (c *Channel) BidAgain() bool {
 	r := c.resolver()
-	return r != nil && r.closer.BidAgain(c.env.Seconded(), c.env.Dearest)
+	return r != nil && r.closer.BidAgain(onchain.View{FeeRate: c.env.Seconded(), Dearest: c.env.Dearest, Caveats: c.env.Caveats})
 }

@@ -81,7 +81,34 @@ func TestACoinlessPhoneTakesLittleWhileAnEstimateIsToCome(t *testing.T) {
 	w.Fund([]*rig.Node{hub}, 2*rig.Coin)
 	ours := w.Open(hub, 5_000_000, 0, phone)[0]
 	phone.Lookout().Qualify(chain.Caveats{Unquoted: true})
+	w.Advance(30 * time.Second) // until payments no longer wait for it
 	rig.Equal(w, "payments taken", len(holdMany(w, ours, 5, 50_000)), 2)
 	phone.Lookout().Qualify(chain.Caveats{})
 	ours.Pay(ours.Far, 400_000_000).Succeeds()
+}
+
+func TestAPaymentWaitsForAnEstimateThatIsToCome(t *testing.T) {
+	for name, c := range map[string]struct {
+		amount ln.Msat
+		late   ln.FeeRate
+	}{"the server is excused": {150_000_000, 0}, "it shows that the first has lied": {90_000_000, ln.SatPerVByte(50)}} {
+		t.Run(name, func(t *testing.T) {
+			w := rig.New(t, 1)
+			hub, phone := w.Node("hub", rig.Options{Hub: true}), w.Node("phone", rig.Options{Watchful: true})
+			w.Fund([]*rig.Node{hub}, 2*rig.Coin)
+			ours := w.Open(hub, 5_000_000, 0, phone)[0]
+			phone.Lookout().Qualify(chain.Caveats{Unquoted: true, Unseconded: true})
+			payment := ours.Pay(ours.Far, c.amount)
+			w.Advance(3 * time.Second)
+			phone.Lookout().Dispute(c.late)
+			phone.Lookout().Qualify(chain.Caveats{Unseconded: c.late == 0})
+			w.Advance(10 * time.Second)
+			if c.late == 0 {
+				payment.Succeeds()
+			} else {
+				failure := payment.Failure()
+				w.Must(failure != nil && failure.Code == op.Busy, "it fails as busy", failure)
+			}
+		})
+	}
 }

@@ -32,7 +32,11 @@ func (t *turn) claim() {
 		if p == nil {
 			continue
 		}
-		patient := t.patientFee(o.OutPoint, o.Amount, p.weightAlone(t.snap.Sweep))
+		market := t.FeeRate
+		if t.Height >= p.from(o) { // Until then no block could refute a server's word.
+			market = t.sighted()
+		}
+		patient := t.patientFee(o.OutPoint, o.Amount, p.weightAlone(t.snap.Sweep), market)
 		switch {
 		case t.Height < p.from(o):
 		case t.Height >= t.abandonAt(o, p): // the close may be forgotten before a claim is mined
@@ -130,7 +134,7 @@ func (t *turn) sweep(s spend, patient ln.Sat) {
 	case t.state.Bids[q.id].Fee == 0 && !t.worth(s.Amount, q.weight) && !t.pays(feebump.CalmRate, s.output, s.path):
 		return // it can wait for a cheaper day
 	default:
-		q.limit = max(patient, min(s.share, q.limit))
+		q.limit, q.credit = max(patient, min(s.share, q.limit)), patient
 	}
 	t.spendAlone(s, q)
 }

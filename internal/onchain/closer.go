@@ -2,13 +2,13 @@ package onchain
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/keys"
@@ -63,7 +63,7 @@ type Closer struct {
 	// fundingKeys has those of ours that a lost state may have used, as far as they have been derived.
 	fundingKeys map[curve.Point]bool
 	// offered holds the claims that have gone out since the last block, and pricedAt is the market's rate at the first of them, or zero.
-	// dearestAt is the first higher estimate that has disputed it.
+	// dearestAt is the first doubted estimate since then.
 	offered             map[claimID]bool
 	pricedAt, dearestAt ln.FeeRate
 	// Since the last block: watching says that we want to know who spends the fundings in the mempool, and parked
@@ -171,11 +171,9 @@ type View struct {
 	// Tip is the best height known. Nothing is published, and no fee rises, while Height is below it.
 	Tip     int32
 	FeeRate ln.FeeRate
-	// Dearest and Backlog are as in chain.Sight.
+	// Dearest and Caveats are as in chain.Sight.
 	Dearest ln.FeeRate
-	Backlog int32
-	// LightRun numbers a light phone's runs, which suspensions divide. It is zero for any other node.
-	LightRun int
+	Caveats chain.Caveats
 	// Hold keeps our commitment unpublished for now. Whatever confirms is still claimed.
 	Hold bool
 	// Unseen says that the mempool has yet to show who spends the Contested outputs at this height. Timeouts
@@ -266,10 +264,7 @@ type turn struct {
 // Act decides what to do about everything that the Closer has been told.
 func (c *Closer) Act(view View) Result {
 	t := &turn{Closer: c, View: view}
-	c.pricedAt = cmp.Or(c.pricedAt, view.FeeRate)
-	if view.Dearest > view.FeeRate {
-		c.dearestAt = cmp.Or(c.dearestAt, view.Dearest)
-	}
+	c.notePrices(view)
 	if view.Void {
 		t.void()
 	} else {

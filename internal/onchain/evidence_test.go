@@ -96,8 +96,7 @@ func TestAClaimFollowsTheHigherOfTwoEstimatesWithinATwentieth(t *testing.T) {
 				w.bob.nap(10, ln.SatPerVByte(40), ln.SatPerVByte(40))
 			}
 			w.mine(1)
-			require.Len(t, w.bob.mined(), 1)
-			require.LessOrEqual(t, w.bob.fees(), amount/20)
+			require.LessOrEqual(t, w.bob.feeOfClaim(amount), amount/20)
 		})
 	}
 }

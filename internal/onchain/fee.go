@@ -28,34 +28,9 @@ type bid struct {
 	Fee    ln.Sat    `cbor:"3,keyasint"`
 	Weight ln.Weight `cbor:"4,keyasint"`
 	Claims int       `cbor:"5,keyasint"`
-
-	// run is the LightRun in which the rate last rose, and from the attempt that it rose from.
-	run  int
-	from attempt
-}
-
-// attempt is a rate that has been on offer since a height.
-type attempt struct {
-	rate  ln.FeeRate
-	since int32
 }
 
 func (b bid) paid() feebump.Bid { return feebump.Bid{Fee: b.Fee, Weight: b.Weight} }
-
-// BidAgain has the next Act price the claims anew, and reports true, if an estimate has risen by a quarter since they went out.
-// With any less, a server whose estimate swings could have them sent without end.
-func (c *Closer) BidAgain(market, dearest ln.FeeRate) bool {
-	if 4*market < 5*c.pricedAt && (dearest <= market || 4*dearest < 5*c.dearestAt) {
-		return false
-	}
-	c.offerAgain()
-	return true
-}
-
-func (c *Closer) offerAgain() {
-	clear(c.offered)
-	c.pricedAt, c.dearestAt = 0, 0
-}
 
 const noDeadline = math.MaxInt32
 
@@ -88,6 +63,8 @@ type quote struct {
 	change ln.Sat
 	// cushion is the most that it pays to start at twice the market's rate.
 	cushion ln.Sat
+	// credit is the most that it pays on one server's word.
+	credit ln.Sat
 
 	// An anchor's transaction also pays for the commitment, and for what an unconfirmed funding lacks.
 	parentWeight       ln.Weight
@@ -155,14 +132,17 @@ func (t *turn) marketFee(q quote, weight ln.Weight) ln.Sat {
 func (t *turn) affordable(q quote) bool { return t.marketFee(q, q.weightWith(1)) <= q.limit }
 
 // patientFee is the limit for spending an output when there is no deadline. It notes whether the market is over that.
-func (t *turn) patientFee(at wire.OutPoint, amount ln.Sat, weight ln.Weight) ln.Sat {
-	if first := feebump.PatientFee(amount, weight, 0); t.FeeRate.Fee(weight) <= first {
+func (t *turn) patientFee(at wire.OutPoint, amount ln.Sat, weight ln.Weight, market ln.FeeRate) ln.Sat {
+	first := feebump.PatientFee(amount, weight, 0)
+	if market.Fee(weight) > first {
+		return feebump.PatientFee(amount, weight, t.seeDear(at))
+	}
+	if !t.Caveats.Unquoted && !t.Caveats.OldTip {
 		delete(t.state.Waiting, at)
 		delete(t.state.DearSince, at)
 		delete(t.state.DearAt, at)
-		return first
 	}
-	return feebump.PatientFee(amount, weight, t.seeDear(at))
+	return first
 }
 
 // seeDear returns for how long the node has watched a dear market. Before format 8, which only a cluster can be, all blocks count.
@@ -196,22 +176,6 @@ func (t *turn) waitingSince(at wire.OutPoint) int32 { return cmp.Or(t.state.Wait
 // Our estimate may be low. It stops at twice that, or at the greater of a twentieth of what it recovers and its prepaid fee.
 const doubtEstimateAfter = 2
 
-// refutedStep is the factor by which a bid may rise toward a disputed estimate. It takes an app from a twentieth to a half in two runs.
-const refutedStep = 4
-
-// lastAttempt returns the last that blocks can have passed over. A light phone hears its servers one by one, and the first may lie
-// about the fees or the tip. So it prices a run's bid again from the one before, and a liar can neither repeat that step nor use it up.
-func (t *turn) lastAttempt(b bid) attempt {
-	since := max(b.Height, t.Backlog)
-	switch {
-	case b.run == 0 || b.run != t.LightRun:
-		return attempt{b.Rate, b.Height}
-	case t.Height <= since:
-		return b.from
-	}
-	return attempt{b.Rate, since}
-}
-
 // raise returns the last bid with its rate brought up to date. A claim starts at the market's rate, or
 // with its cushion. After each block that passes it over, the rate may double toward what is due.
 func (t *turn) raise(q quote, weight ln.Weight) bid {
@@ -224,27 +188,20 @@ func (t *turn) raise(q quote, weight ln.Weight) bid {
 	if voided {
 		due = 0
 	}
-	last, hasDeadline := t.lastAttempt(b), cmp.Or(q.deadline, noDeadline) != noDeadline
-	missed := func(blocks int32) bool { return last.rate > 0 && t.Height >= last.since+blocks }
+	missed := func(blocks int32) bool { return b.Rate > 0 && t.Height >= b.Height+blocks }
 	if missed(1) {
-		rate = max(rate, feebump.ClaimRate(last.rate, t.FeeRate, due, q.racing))
+		rate = max(rate, feebump.ClaimRate(b.Rate, t.FeeRate, due, q.racing))
 	}
-	if missed(doubtEstimateAfter) && hasDeadline {
-		rate = max(rate, min(5*last.rate/4, 2*t.FeeRate, tx.Reaches(max(2*q.limit/cushionShare, q.prepaid))))
+	if missed(doubtEstimateAfter) && q.hasDeadline() {
+		rate = max(rate, min(5*b.Rate/4, 2*t.FeeRate, tx.Reaches(max(2*q.limit/cushionShare, q.prepaid))))
 	}
-	// Either of two estimates may be the lie. A bid follows the higher, up to a ceiling that only blocks can lift.
-	if t.Dearest > t.FeeRate && hasDeadline {
-		ceiling := tx.Reaches(max(2*q.limit/cushionShare, q.cushion))
-		if missed(chain.FeeTarget) {
-			ceiling = max(ceiling, refutedStep*last.rate)
-		}
-		rate = max(rate, min(5*t.Dearest/4, ceiling))
-	}
-	if rate > b.Rate || voided {
-		b.Rate, b.Height, b.run, b.from = rate, t.Height, t.LightRun, last
+	if rate = max(rate, t.onCredit(q, tx, missed(1))); rate > b.Rate || voided {
+		b.Rate, b.Height = rate, t.Height
 	}
 	return b
 }
+
+func (q *quote) hasDeadline() bool { return cmp.Or(q.deadline, noDeadline) != noDeadline }
 
 func (q *quote) parent() feebump.Bid { return feebump.Bid{Fee: q.parentFee, Weight: q.parentWeight} }
 

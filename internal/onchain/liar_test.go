@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/ln"
 )
@@ -15,29 +16,75 @@ import (
 func owedToALightPhone(t *testing.T, amount ln.Sat) *world {
 	w := newWorld(t)
 	w.windowed = true
-	w.alice.offer(amount, 400).reveal()
+	w.alice.offer(amount, 100).reveal()
 	w.bob.watch(w.bob.latest())
 	w.bob.offline = true
 	w.force(w.alice.commitment(1, w.fundings[0]))
 	return w
 }
 
-func (n *node) hear(estimate, dearest ln.FeeRate) {
-	n.estimate, n.dearest = estimate, dearest
-	if n.closer.BidAgain(estimate, dearest) {
+const phoneDelay = 2016
+
+// cheatedLightPhone has an output of that amount for Alice in her revoked commitment, which is mined while Bob is off.
+func cheatedLightPhone(t *testing.T, amount ln.Sat) *world {
+	w := newWorld(t)
+	w.alice.party.Delay = phoneDelay
+	fee := aliceStart + bobStart
+	for _, out := range w.alice.commitment(0, w.fundings[0]).TxOut {
+		fee -= ln.Sat(out.Value)
+	}
+	balance := amount + fee + 2*bolt3.AnchorAmount
+	w.states[0].of = [2]ln.Sat{balance, aliceStart + bobStart - balance}
+	w.alice.offer(amount/2, 8).fulfil()
+	w.bob.watch(w.bob.latest())
+	w.bob.offline = true
+	w.force(w.alice.commitment(0, w.fundings[0]))
+	return w
+}
+
+// weigh takes the estimates of a light phone's two servers as its node does. Zero stands for none.
+func (n *node) weigh(one, other ln.FeeRate) {
+	n.caveats.Unseconded = one == 0 || other == 0
+	switch {
+	case !n.caveats.Unseconded:
+		n.estimate, n.dearest = min(one, other), max(one, other)
+	case one+other > 0:
+		n.estimate, n.dearest = min(one+other, chain.UnsecondedRate), one+other
+	}
+}
+
+func (n *node) hear(one, other ln.FeeRate) {
+	n.weigh(one, other)
+	if n.closer.BidAgain(View{FeeRate: n.estimate, Dearest: n.dearest, Caveats: n.caveats}) {
 		n.act()
 	}
 }
 
-// feeOfClaim fails unless that of an output is mined.
-func (n *node) feeOfClaim(amount ln.Sat) ln.Sat {
+// show has a server give the chain up to a height, and call that the tip.
+func (n *node) show(tip int32) {
+	for n.cursor.Height < tip {
+		b := n.chain.Block(n.cursor.Height + 1)
+		n.cursor = b.Cursor
+		n.closer.Connect(b)
+	}
+	n.shownTip = tip
+	n.act()
+}
+
+// paidFor returns the fee of the mined claim of an output of that amount, or zero.
+func (n *node) paidFor(amount ln.Sat) ln.Sat {
 	for _, m := range n.mined() {
 		if ln.Sat(m.Tx.TxOut[0].Value)+m.Fee == amount {
 			return m.Fee
 		}
 	}
-	require.FailNow(n.t, "the claim is not mined")
 	return 0
+}
+
+func (n *node) feeOfClaim(amount ln.Sat) ln.Sat {
+	fee := n.paidFor(amount)
+	require.NotZero(n.t, fee, "the claim is not mined")
+	return fee
 }
 
 func (n *node) highestBid() (highest bid) {
@@ -56,12 +103,10 @@ func TestALiarThatSpeaksFirstAndJustOutbidsUsLosesNoClaim(t *testing.T) {
 			w := owedToALightPhone(t, 120_000)
 			for range 3 {
 				lie := max(ln.MinFeeRate, w.bob.highestBid().Rate*51/50)
-				w.bob.estimate, w.bob.dearest = lie, market
-				if first {
-					w.bob.dearest = lie
+				if w.bob.weigh(lie, market); first {
+					w.bob.weigh(lie, 0)
 				}
-				w.bob.lightRun++
-				w.bob.nap(24, market, market)
+				w.bob.nap(claimGap, market, market)
 				w.bob.hear(lie, market)
 			}
 			w.mine(1)
@@ -70,64 +115,122 @@ func TestALiarThatSpeaksFirstAndJustOutbidsUsLosesNoClaim(t *testing.T) {
 	}
 }
 
-func TestOldBlocksThatAreShownLateRaiseNoBid(t *testing.T) {
+func TestNeitherOldBlocksNorNewRunsRaiseABid(t *testing.T) {
 	const amount ln.Sat = 900_000
-	w := owedToALightPhone(t, amount)
-	w.bob.estimate, w.bob.dearest = ln.SatPerVByte(5), ln.SatPerVByte(5000)
-	w.bob.lightRun, w.bob.backlog = 1, w.height()+5*chain.FeeTarget
-	for range 5 {
-		w.bob.nap(chain.FeeTarget, w.bob.dearest, w.bob.dearest)
-	}
-	require.LessOrEqual(t, w.bob.highestBid().Fee, amount/20)
-	w.mine(chain.FeeTarget)
-	require.Greater(t, w.bob.highestBid().Fee, amount/20, "new blocks do")
-}
-
-// In each run the liar shows as much of the chain as it likes, in any steps and with any estimates, before and after the honest server is heard.
-func TestNoLiarLosesAClaimOrHasItPayFarOverTheMarket(t *testing.T) {
-	for seed := range uint64(200) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			r := rand.New(rand.NewPCG(seed, 0))
-			const claimWeight = 600
-			market := ln.SatPerVByte(float64(10 + r.IntN(40<<r.IntN(4))))
-			amount := market.Fee(claimWeight) * ln.Sat(3+r.IntN(40))
-			w := owedToALightPhone(t, amount)
-			phone := w.bob
-			favourite := r.IntN(10)
-			lie := func() ln.FeeRate {
-				lies := []ln.FeeRate{ln.MinFeeRate, ln.SatPerVByte(5000), phone.highestBid().Rate * 51 / 50, market * 9 / 10, ln.FeeRate(r.Int64N(int64(market)))}
-				pick := favourite
-				if pick >= len(lies) {
-					pick = r.IntN(len(lies))
-				}
-				return max(ln.MinFeeRate, lies[pick])
-			}
-			w.chain.SetFeeRate(market)
-			for range 3 { // a twentieth, a fifth, and half
-				w.mine(chain.FeeTarget + r.IntN(30))
-				phone.lightRun++
-				read := func(upTo int32) {
-					for phone.backlog = upTo; phone.cursor.Height < upTo; {
-						b := w.chain.Block(phone.cursor.Height + 1)
-						phone.cursor = b.Cursor
-						phone.closer.Connect(b)
-					}
-					phone.shownTip = upTo
-					phone.act()
-				}
-				for range r.IntN(8) {
-					said := lie()
-					phone.estimate, phone.dearest = min(said, chain.UnsecondedRate), said
-					read(min(w.height(), phone.cursor.Height+r.Int32N(12)))
-				}
-				read(w.height())
-				for range 1 + r.IntN(4) {
-					said := lie()
-					phone.hear(min(said, market), max(said, market))
-				}
+	for name, honest := range map[string]ln.FeeRate{"alone": 0, "contradicted": ln.SatPerVByte(5)} {
+		t.Run(name, func(t *testing.T) {
+			w := cheatedLightPhone(t, amount)
+			w.mine(100)
+			w.bob.weigh(honest, ln.SatPerVByte(5000))
+			for w.bob.cursor.Height < w.height() {
+				w.bob.show(min(w.height(), w.bob.cursor.Height+chain.FeeTarget))
+				w.bob.restart()
+				w.bob.act()
 			}
 			w.mine(1)
-			require.LessOrEqual(t, phone.feeOfClaim(amount), max(amount/20, max(2*chain.UnsecondedRate, refutedStep*market).Fee(claimWeight)))
+			require.LessOrEqual(t, w.bob.feeOfClaim(amount), amount/20)
 		})
+	}
+}
+
+func TestALateClaimFollowsOnlyAnEstimateThatNobodyContradicts(t *testing.T) {
+	const amount ln.Sat = 400_000
+	fee := func(t *testing.T, market, other ln.FeeRate) ln.Sat {
+		w := owedToALightPhone(t, amount)
+		w.bob.weigh(market, other)
+		w.bob.nap(1000, market, market)
+		w.mine(1)
+		return w.bob.feeOfClaim(amount)
+	}
+	t.Run("contradicted", func(t *testing.T) { require.LessOrEqual(t, fee(t, ln.SatPerVByte(5), ln.SatPerVByte(5000)), amount/20) })
+	t.Run("alone", func(t *testing.T) { require.Greater(t, fee(t, ln.SatPerVByte(500), 0), amount/10) })
+}
+
+// otherServers say what one estimates, or zero if it is off, behind or has no estimate.
+var otherServers = []func(r *rand.Rand, market, lastBid ln.FeeRate) ln.FeeRate{
+	func(_ *rand.Rand, market, _ ln.FeeRate) ln.FeeRate { return market },
+	func(*rand.Rand, ln.FeeRate, ln.FeeRate) ln.FeeRate { return 0 },
+	func(*rand.Rand, ln.FeeRate, ln.FeeRate) ln.FeeRate { return ln.MinFeeRate },
+	func(*rand.Rand, ln.FeeRate, ln.FeeRate) ln.FeeRate { return ln.SatPerVByte(50_000) },
+	func(_ *rand.Rand, market, _ ln.FeeRate) ln.FeeRate { return market * 9 / 10 },
+	func(_ *rand.Rand, _, lastBid ln.FeeRate) ln.FeeRate { return max(ln.MinFeeRate, lastBid*51/50) },
+	func(r *rand.Rand, market, _ ln.FeeRate) ln.FeeRate {
+		return ln.MinFeeRate + ln.FeeRate(r.Int64N(int64(4*market)))
+	},
+}
+
+// truthfulServers is how many of those come before the liars.
+const truthfulServers = 2
+
+// In each run the other server shows as much of the chain as it likes, in any steps and with any estimates, before and after the slow
+// honest one is heard. The app runs as often as the manual asks, or more often, and the market may move until its last two runs.
+func TestALightPhoneGetsItsMoneyAtABoundedFeeBesideAnyServer(t *testing.T) {
+	for seed := range uint64(300) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			r := rand.New(rand.NewPCG(seed, 0))
+			const weight = 600
+			peak := ln.SatPerVByte(float64(20 + r.IntN(40<<r.IntN(5))))
+			amount := min(peak.Fee(weight)*ln.Sat(3+r.IntN(5<<r.IntN(5))), 900_000)
+			scene, gap, window := owedToALightPhone, claimGap, int32(143)
+			if seed%5 == 0 {
+				scene, gap, window = cheatedLightPhone, penaltyGap, phoneDelay-1
+			}
+			w := scene(t, amount)
+			phone, lastSafe := w.bob, w.height()+window
+			kind, moves := r.IntN(len(otherServers)+2), r.IntN(3) == 0
+			market, others := peak, func(market ln.FeeRate) ln.FeeRate {
+				pick := kind
+				if pick >= len(otherServers) {
+					pick = r.IntN(len(otherServers))
+				}
+				return otherServers[pick](r, market, phone.highestBid().Rate)
+			}
+			w.chain.SetFeeRate(market)
+			var lastRun int32
+			for w.mine(1 + r.IntN(gap)); w.height() < lastSafe && phone.paidFor(amount) == 0; {
+				if moves && lastSafe-w.height() > int32(2*gap) {
+					market = max(ln.MinFeeRate, peak>>r.IntN(3))
+					w.chain.SetFeeRate(market)
+				}
+				lastRun = w.height()
+				phone.restart()
+				for range r.IntN(8) {
+					if said := others(market); said != 0 {
+						phone.hear(0, said)
+						phone.show(min(w.height(), phone.cursor.Height+r.Int32N(12)))
+					}
+				}
+				phone.hear(market, others(market))
+				phone.show(w.height())
+				for range r.IntN(4) {
+					phone.hear(market, others(market))
+				}
+				if moves && r.IntN(2) == 0 {
+					market = peak
+					w.chain.SetFeeRate(market)
+				}
+				w.mine(min(gap, r.IntN(2*gap), int(lastSafe-w.height())))
+			}
+			most := 2 * peak.Fee(weight)
+			if kind >= truthfulServers {
+				most = max(most, amount/20, 2*chain.UnsecondedRate.Fee(weight))
+			}
+			if percent := []ln.Sat{50, 50, 40, 20, 10, 5}; kind >= truthfulServers && moves { // A rise has used up runs.
+				most = max(most, amount*percent[min((lastSafe+1-lastRun)/int32(gap), 5)]/100)
+			}
+			require.LessOrEqual(t, phone.feeOfClaim(amount), most, "amount %d, peak %d, server %d, moves %t", amount, peak, kind, moves)
+		})
+	}
+}
+
+func TestAHighLiarBurnsLittleOfABalanceHoweverLongItsDelay(t *testing.T) {
+	w := newWorld(t)
+	w.alice.party.Delay = 600
+	w.alice.weigh(market, ln.SatPerVByte(5000))
+	w.alice.close()
+	w.mine(605)
+	require.Len(t, w.alice.mined(), 3, "the commitment, its child and the sweep")
+	for _, m := range w.alice.mined() {
+		require.LessOrEqual(t, m.Fee, chain.UnsecondedRate.Fee(2000))
 	}
 }

@@ -38,6 +38,9 @@ func (t *turn) borrows(q quote) bool {
 				s.Resting = map[purse]int32{}
 			}
 			s.Resting[p] = t.Height + restBlocks
+			if t.doubted() > q.tx(q.weightWith(1)).Reaches(q.credit) { // It may lack only its credit's next doubling.
+				s.Resting[p] -= maxTries
+			}
 			return false
 		}
 		held.UsedAt = t.Height

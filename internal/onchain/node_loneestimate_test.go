@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -59,7 +58,7 @@ func (w *town) minedSpendOf(out wire.OutPoint) bool {
 	return false
 }
 
-func TestOpenBugOneEarlyRunOnALoneEstimateBidsUnderTheMarket(t *testing.T) {
+func TestOneEarlyRunOnALoneEstimatePaysTheMarket(t *testing.T) {
 	t.Parallel()
 	w := newTownWithServers(t)
 	htlc := w.sleepOnAClaim(100)
@@ -67,10 +66,10 @@ func TestOpenBugOneEarlyRunOnALoneEstimateBidsUnderTheMarket(t *testing.T) {
 	w.payee.Restart()
 	w.Run()
 	require.NotEmpty(t, w.Chain.Spenders(htlc))
-	openbugs.Expect(t, "auction-1", w.nextBlockSpends(htlc), "a claim starts at the only estimate")
+	require.True(t, w.nextBlockSpends(htlc), "a claim starts at the only estimate")
 }
 
-func TestOpenBugAForceCloseStaysUnminedOnALoneEstimate(t *testing.T) {
+func TestAForceCloseIsMinedOnALoneEstimate(t *testing.T) {
 	t.Parallel()
 	w := newTownWithServers(t)
 	funding := w.payee.Commitments()[0].Tx.TxIn[0].PreviousOutPoint
@@ -82,5 +81,5 @@ func TestOpenBugAForceCloseStaysUnminedOnALoneEstimate(t *testing.T) {
 		w.Mine(1)
 		require.False(t, blocks < 144 && w.minedSpendOf(funding), "it first waits out a spike")
 	}
-	openbugs.Expect(t, "auction-2", w.minedSpendOf(funding), "a force-close is mined once its limit has doubled")
+	require.True(t, w.minedSpendOf(funding), "a force-close is mined once its limit has doubled")
 }

@@ -85,6 +85,7 @@ func (t *turn) stake(q quote) quote {
 	for h := range t.atStake {
 		due := q.due
 		q.add(h.Amount.Sat(), h.target()-commitmentLead, t.Height)
+		q.credit += t.stakeCredit(h)
 		if h.Windowed && !h.lostByDelay() {
 			q.due, q.wanted = due, q.wanted+q.due-due
 		}
@@ -158,6 +159,7 @@ func (t *turn) bump(funding int, d *draft) {
 		if !t.limitPatiently(&q, funding, d.balance) || t.leftToOthers(funding, q) {
 			return
 		}
+		q.credit = q.limit
 	} else {
 		q.limit = max(q.limit, t.lastResort())
 		q.due += min(q.wanted, max(0, (maxOverMarket*t.FeeRate).Fee(q.weightWith(1)+d.weight)-d.fee))
@@ -167,7 +169,8 @@ func (t *turn) bump(funding int, d *draft) {
 		if !t.addArrears(&q, funding) {
 			return
 		}
-		q.limit += t.patientFee(q.id.Output, d.balance, q.weightWith(1)+q.parentWeight) + d.forfeit // the balance is in no hurry
+		patient := t.patientFee(q.id.Output, d.balance, q.weightWith(1)+q.parentWeight, t.sighted()) // the balance is in no hurry
+		q.limit, q.credit = q.limit+patient+d.forfeit, q.credit+patient
 		t.outpriced = t.outpriced || q.pressing && t.FeeRate > q.parent().Rate() && !t.affordable(q)
 		if t.KeepsReserve {
 			q.change = risk.ClaimFee(t.FeeRate)
@@ -193,13 +196,13 @@ const (
 func (t *turn) limitPatiently(q *quote, funding int, balance ln.Sat) bool {
 	f, weight := &t.snap.Fundings[funding], q.weightWith(1)+q.parentWeight
 	if t.state.ConfirmedAt[funding] != 0 {
-		q.limit = t.patientFee(q.id.Output, balance, weight)
+		q.limit = t.patientFee(q.id.Output, balance, weight, t.sighted())
 		return true
 	}
 	if !t.passedOver(spliceGrace) || t.FeeRate.Fee(f.Weight) <= f.Fee {
 		return false
 	}
-	q.limit = t.patientFee(q.id.Output, balance, weight+min(f.Weight, smallSplice))
+	q.limit = t.patientFee(q.id.Output, balance, weight+min(f.Weight, smallSplice), t.sighted())
 	return t.addArrears(q, funding)
 }
 

@@ -56,6 +56,7 @@ func (t *turn) worthSpending(s spend) bool { return t.worth(s.Amount, s.weight()
 func (t *turn) addSpend(q *quote, s spend) {
 	q.add(s.Amount, s.deadline, t.Height)
 	q.cushion += t.cushion(s)
+	q.credit += t.spendCredit(s)
 	if t.piledUp(s.HTLC) {
 		q.limit += s.Amount - feebump.ClaimBudget(s.Amount)
 	}

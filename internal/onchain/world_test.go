@@ -60,22 +60,22 @@ type node struct {
 	slowWallet bool          // Needs wait for grant
 	needs      []wallet.Need
 
-	snapshot, saved   []byte
-	closer            *Closer
-	cursor            chain.Cursor
-	arrived           *chain.Block
-	offline           bool
-	forgetful         bool                   // it restarts before everything that it does
-	censor            func(*wire.MsgTx) bool // true: the transaction never reaches the mempool
-	falsePoints       map[int]curve.Point    // that it announces, by number
-	noHistory         bool
-	younger           []Younger
-	lostForwards      []ln.Preimage
-	keepsReserve      bool
-	estimate          ln.FeeRate // zero for the market's
-	dearest           ln.FeeRate
-	backlog, shownTip int32
-	lightRun          int
+	snapshot, saved []byte
+	closer          *Closer
+	cursor          chain.Cursor
+	arrived         *chain.Block
+	offline         bool
+	forgetful       bool                   // it restarts before everything that it does
+	censor          func(*wire.MsgTx) bool // true: the transaction never reaches the mempool
+	falsePoints     map[int]curve.Point    // that it announces, by number
+	noHistory       bool
+	younger         []Younger
+	lostForwards    []ln.Preimage
+	keepsReserve    bool
+	estimate        ln.FeeRate // zero for the market's
+	dearest         ln.FeeRate
+	shownTip        int32
+	caveats         chain.Caveats
 
 	status   Status
 	outcomes map[uint64]Outcome
@@ -174,7 +174,7 @@ func (n *node) sync() {
 }
 
 func (n *node) act() Result {
-	r := n.closer.Act(View{Height: n.cursor.Height, Tip: cmp.Or(n.shownTip, n.height()), FeeRate: cmp.Or(n.estimate, n.chain.FeeRate()), Dearest: n.dearest, Backlog: n.backlog, LightRun: n.lightRun, Hold: n.hold, KeepsReserve: n.keepsReserve})
+	r := n.closer.Act(View{Height: n.cursor.Height, Tip: cmp.Or(n.shownTip, n.height()), FeeRate: cmp.Or(n.estimate, n.chain.FeeRate()), Dearest: n.dearest, Caveats: n.caveats, Hold: n.hold, KeepsReserve: n.keepsReserve})
 	n.younger = append(n.younger, r.Younger...)
 	n.status = r.Status
 	if r.State != nil {

@@ -325,16 +325,19 @@ func TestAShortOutageExcusesNoServer(t *testing.T) {
 	}
 }
 
-func TestBlocksMayBeOldUntilEveryServerHasShownItsChain(t *testing.T) {
+func TestOldBlocksThatArriveOneByOneAreKnownToBeOld(t *testing.T) {
 	inWorld(t, func(w *world) {
-		w.cfg.Servers[hubs].Independent = true
-		w.delay(independent, "", time.Second)
+		w.cfg.MaxTipAge = 3 * time.Hour
+		before := time.Now()
+		time.Sleep(24 * time.Hour)
 		w.start()
 		defer w.stop()
-		w.mine(6)
-		backlog := w.sim.Tip().Height
-		time.Sleep(silence)
+		for range 5 {
+			w.sim.Mine(before)
+			time.Sleep(time.Second)
+			require.True(w, w.sight().Caveats.OldTip)
+		}
 		w.mine(1)
-		require.Equal(w, backlog, w.sight().Caveats.Backlog)
+		require.False(w, w.sight().Caveats.OldTip)
 	})
 }

@@ -100,7 +100,7 @@ func (c *Client) weighEstimates() {
 		c.lookout.Dispute(slices.Max(independent))
 		slices.Sort(independent)
 		f.rate = independent[(len(independent)-1)/2]
-		if f.capped = c.awaitsQuote() && f.rate > chain.UnsecondedRate; f.capped { // A bid cannot be taken back, and can still be raised.
+		if f.capped = c.caveats.Unseconded && c.awaitsQuote() && f.rate > chain.UnsecondedRate; f.capped { // A bid cannot be taken back, and can still be raised.
 			f.rate = chain.UnsecondedRate
 		}
 		f.warned = false

@@ -52,9 +52,6 @@ func (c *Client) noticeSuspension(now time.Time) {
 	}
 }
 
-// backlogPatience bounds the time for which a server that never shows its chain can have new blocks taken for old ones.
-const backlogPatience = time.Minute
-
 // awaitsServer reports whether an independent one that is worth waiting for has yet to show its chain.
 func (c *Client) awaitsServer(now time.Time) bool {
 	return slices.ContainsFunc(c.servers, func(one *server) bool { return one.Independent && one.findings == nil && c.expects(one, now) })
@@ -67,9 +64,7 @@ func (c *Client) tellLookout(now time.Time) {
 	c.sighted = slices.ContainsFunc(c.servers, func(one *server) bool {
 		return one.Independent && c.current(one) && c.fault(one) == nil
 	})
-	if now.Sub(c.began) < backlogPatience && c.awaitsServer(now) {
-		c.caveats.Backlog = c.best.tip().Height
-	}
+	c.caveats.OldTip = c.lookout.MaxTipAge > 0 && c.best != nil && now.Sub(c.best.at(c.best.Height()).Timestamp) > c.lookout.MaxTipAge
 	c.lookout.Qualify(c.caveats)
 	if c.sighted = c.sighted && (!c.caveats.Unquoted || now.Sub(c.began) >= quotePatience); !c.sighted {
 		c.lookout.Failed(c.independentFailure())

@@ -60,8 +60,6 @@ type Node struct {
 	// Dearest and Caveats are as in chain.Sight.
 	Dearest ln.FeeRate
 	Caveats chain.Caveats
-	// LightRun is as in onchain.View.
-	LightRun int
 	// Blind says that what the peers say cannot be checked against the chain just now.
 	Blind bool
 	Grace GracePeriod

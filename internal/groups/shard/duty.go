@@ -13,7 +13,13 @@ func (s *queries) duty(*op.GetDuty) *op.Duty {
 		if duty.Open != "" {
 			break
 		}
-		duty.Open = e.Duty()
+		if duty.Open = e.Duty(); duty.Open == "" && e.remote.offersPayment() {
+			duty.Open = "a peer's payment has yet to be read"
+		}
 	}
 	return duty
+}
+
+func (r *remote) offersPayment() bool {
+	return r != nil && len(r.unread) > 0 && r.readTo < len(r.unread[0].Messages) && newHTLC(r.unread[0].Messages[r.readTo]) != nil
 }

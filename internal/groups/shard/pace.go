@@ -26,6 +26,8 @@ const (
 	greetPrice, writePrice = 200 * time.Microsecond, 250 * time.Nanosecond
 	// A Step that has charged stepPrice reads no more from strangers, so that their credit is not spent in one.
 	stepPrice = 20 * time.Millisecond
+	// quoteRest is how often a payment that waits for a fee estimate looks again.
+	quoteRest = 100 * time.Millisecond
 	// mostDebt bounds what a peer owes. A later time comes from a clock that has gone back.
 	mostDebt = 2 * time.Second
 	// crowdCredit and mostCrowdDebt are for all of a shard's peers together.
@@ -106,6 +108,10 @@ func (s *shard) affords(r *remote, message lnwire.Message) bool {
 			s.charge(r, s.priceOf(r, message))
 		}
 		return true
+	}
+	if newHTLC(message) != nil && e.AwaitsQuote() {
+		r.pace.until = s.shared.Now.Add(quoteRest)
+		return false
 	}
 	work := e.Work(message)
 	if !s.intake.strain.Admits(work) {

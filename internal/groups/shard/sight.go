@@ -24,19 +24,15 @@ func (s *shard) lookAtChain() {
 	s.blocks.Look()
 	s.shared.Tip, s.shared.Blind = s.blocks.Tip(), s.blocks.Blind() != ""
 	s.shared.Guessing, s.shared.Unpriced = s.blocks.Guessing(), s.blocks.Unpriced()
-	was, dearest := s.shared.Seconded(), s.shared.Dearest
+	was, dearest, caveats := s.shared.Seconded(), s.shared.Dearest, s.shared.Caveats
 	s.shared.FeeRate = s.Chain.FeeRate() // after the look, so that it is no older
 	s.shared.Dearest, s.shared.Caveats = s.blocks.Dearest(), s.blocks.Caveats()
-	if s.light() && (s.shared.Seconded() > was || s.shared.Dearest > dearest) {
+	if s.light() && (s.shared.Seconded() > was || s.shared.Dearest > dearest || s.shared.Caveats != caveats) {
 		s.bidAgain()
 	}
 	s.repricer.noteEstimate()
-	woke := s.blocks.Awake().After(awake)
-	if woke {
+	if s.blocks.Awake().After(awake) {
 		s.shared.BeginRun()
-	}
-	if s.light() && (woke || s.shared.LightRun == 0) {
-		s.shared.LightRun++
 	}
 }
 

@@ -1,0 +1,103 @@
+package onchain
+
+import (
+	"cmp"
+
+	"harborlane.example/spliced/internal/feebump"
+	"harborlane.example/spliced/internal/ln"
+)
+
+// A light phone cannot tell which of its servers is honest, so the market is anywhere from View.FeeRate to View.Dearest.
+// A bid follows the dearest as far as its credit. That depends on the amount, the deadline and the height, and on no
+// earlier bid. A server can show a lower height but never a higher one, so nothing that it says, in any order, adds to it.
+// See journal/bidding-on-credit.md.
+
+const (
+	// The blocks between two runs of an app that follows the manual: while a payment needs it, and otherwise.
+	claimGap, penaltyGap = 24, 144
+	// risingRuns is in how many of the last runs a credit doubles. The last two have the whole budget, since one may find no network.
+	risingRuns = 5
+)
+
+// leastCredit is for an amount that is in no danger yet.
+func leastCredit(amount ln.Sat) ln.Sat { return amount / cushionShare }
+
+// credit is the most that we pay on one server's word, for an amount that the peer can take after the block lastSafe.
+// It doubles from run to run. A peer that has let that block pass is not racing us, so a contradicted estimate then gets the least.
+func (t *turn) credit(amount ln.Sat, lastSafe int32) ln.Sat {
+	left, gap := lastSafe-t.Height, int32(claimGap)
+	if t.state.Close.Kind == Revoked {
+		gap = penaltyGap
+	}
+	if left < 0 && !t.Caveats.Unseconded {
+		return leastCredit(amount)
+	}
+	runsLeft := min(max(0, left+1)/gap, risingRuns)
+	return min(leastCredit(amount)<<(risingRuns-runsLeft), feebump.ClaimBudget(amount))
+}
+
+// spendCredit is zero for a spend with no deadline, whose patientFee serves instead.
+func (t *turn) spendCredit(s spend) ln.Sat {
+	switch {
+	case s.deadline == noDeadline:
+		return 0
+	case t.timesOut(s.output):
+		return leastCredit(s.Amount)
+	}
+	return t.credit(s.Amount, t.lostAfter(s))
+}
+
+// stakeCredit is for the commitment that an HTLC waits for.
+func (t *turn) stakeCredit(h *HTLC) ln.Sat {
+	if !h.lostByDelay() {
+		return leastCredit(h.Amount.Sat())
+	}
+	return t.credit(h.Amount.Sat(), h.upstreamExpiry())
+}
+
+// doubted is the dearest estimate if that rests on one server's word, and otherwise zero.
+func (v View) doubted() ln.FeeRate {
+	if v.Dearest > v.FeeRate || v.Caveats.Unseconded {
+		return v.Dearest
+	}
+	return 0
+}
+
+// onCredit is the rate that a transaction pays for the doubted estimate. Its margin covers a rise that is too small for BidAgain.
+// What has no deadline saves that until it has missed a block.
+func (t *turn) onCredit(q quote, tx feebump.Tx, missed bool) ln.FeeRate {
+	rate := t.doubted()
+	if missed || q.hasDeadline() {
+		rate = withMargin(rate)
+	}
+	return min(rate, tx.Reaches(q.credit))
+}
+
+func withMargin(rate ln.FeeRate) ln.FeeRate { return 5 * rate / 4 }
+
+// BidAgain has the next Act price the claims anew, and reports true, if an estimate has risen by a margin since they went out.
+// With any less, a server whose estimate creeps could have them sent without end.
+func (c *Closer) BidAgain(v View) bool {
+	if v.FeeRate < withMargin(c.pricedAt) && v.doubted() <= withMargin(c.dearestAt) {
+		return false
+	}
+	c.offerAgain()
+	return true
+}
+
+func (c *Closer) offerAgain() {
+	clear(c.offered)
+	c.pricedAt, c.dearestAt = 0, 0
+}
+
+func (c *Closer) notePrices(v View) {
+	c.pricedAt, c.dearestAt = cmp.Or(c.pricedAt, v.FeeRate), cmp.Or(c.dearestAt, v.doubted())
+}
+
+// sighted is the rate by which an unmined transaction with no deadline finds the market dear. One server's word counts only for new blocks.
+func (v View) sighted() ln.FeeRate {
+	if v.Caveats.OldTip {
+		return v.FeeRate
+	}
+	return max(v.FeeRate, v.Dearest)
+}
