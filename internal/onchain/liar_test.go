@@ -229,7 +229,7 @@ func TestAHighLiarBurnsLittleOfABalanceHoweverLongItsDelay(t *testing.T) {
 	w.alice.weigh(market, ln.SatPerVByte(5000))
 	w.alice.close()
 	w.mine(605)
-	require.Len(t, w.alice.mined(), 3, "the commitment, its child and the sweep")
+	require.Len(t, w.alice.mined(), 2, "the commitment's child and the sweep")
 	for _, m := range w.alice.mined() {
 		require.LessOrEqual(t, m.Fee, chain.UnsecondedRate.Fee(2000))
 	}
