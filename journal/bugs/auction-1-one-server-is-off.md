@@ -4,7 +4,9 @@ This also covers auction-2. The model that tested the fixes of [beacon-1](beacon
 
 **Cause.** An estimate that no server seconded was cut to 50 sat/vB, whatever was due. So was one that two servers agreed on, while a third was awaited.
 
-**Open.** A fix was written, but the simulator did not finish on it in time. `TestOpenBugOneEarlyRunOnALoneEstimateBidsUnderTheMarket` and `TestOpenBugAForceCloseStaysUnminedOnALoneEstimate` are expected to fail.
+**Fix.** A bid follows the highest estimate as far as [a credit that only the height can lift](../bidding-on-credit.md). An estimate that two servers give is not capped.
+A commitment's child that lacks only credit gets its coin again when its limit doubles. An earlier attempt missed that, and its force-close stayed unmined.
 
-**What was tried.** That fix did not cap an estimate which two servers give. Once no other estimate was coming, it let a bid follow the only one up to what is due. The tester's scripts then passed,
-except for a single run with 45 blocks left, and the test of the force-close still failed. It would let a liar burn up to half of the amount while the honest server is off.
+**Tests.** `TestOneEarlyRunOnALoneEstimatePaysTheMarket`, `TestAForceCloseIsMinedOnALoneEstimate` and the seeded `TestALightPhoneGetsItsMoneyAtABoundedFeeBesideAnyServer`.
+
+**Cost.** With one server off, a claim pays up to a quarter over the estimate. A high liar can now make a sweep or a commitment pay its patient limit, which is 50 sat/vB at first.

@@ -1,14 +1,14 @@
-# auction-3, auction-4, auction-5, auction-6 and auction-7: five that stay open
+# auction-3, auction-4, auction-5, auction-6 and auction-7: overpaid bids, a refused payment and a reserve counted twice
 
-**Found by** the model that tested the latest fixes to a light phone's bids and to a hub's reserve. **All five are open.** They were found too late for a fix, and none was tried. The remedies below are that model's leads.
+**Found by** the model that tested the latest fixes to a light phone's bids and to a hub's reserve. [One model](../bidding-on-credit.md) has since replaced the rules behind auction-3, auction-4 and auction-6.
 
 ## auction-3: a lone liar still burns half of a penalty with old blocks
 
 With the honest server off, a liar showed 6 old blocks a second. A penalty's bid rose to 498,265 of 996,530 sat, with no block mined. This is the rest of lantern-1 and beacon-1, and 0.4.0 has it too.
 
-**Cause.** `Backlog` advances only while a server is awaited, and for a minute at most. While one server alone is heard, a step within a run should also take real time.
+**Cause.** `Backlog` advances only while a server is awaited, and for a minute at most.
 
-**Test.** `TestOpenBugALoneServerPassesOldBlocksOffAsNew` shows the cause in the Electrum client, and not the fee. A fix that is made in the bidding would need another test.
+**Fix.** A ceiling no longer depends on the blocks since the last bid. **Test.** `TestNeitherOldBlocksNorNewRunsRaiseABid`.
 
 ## auction-4: opening the app again quadruples a bid that missed no block
 
@@ -16,7 +16,7 @@ The first bid was made at the liar's old height, and the run then caught up. The
 
 **Cause.** `lastAttempt` discounts the backlog only within a run. The stored bid keeps the liar's height, and should take the backlog's.
 
-**Test.** `TestOpenBugASecondRunQuadruplesABidThatMissedNoBlock`.
+**Fix and test.** As for auction-3.
 
 ## auction-5: a woken payment of over 100,000 sat fails when one server is off or hangs
 
@@ -24,7 +24,12 @@ The payer of a coinless phone got `busy`. A retry worked 9 to 15 seconds into th
 
 **Cause.** Payments are let in after `quotePatience`, and `passOn` refuses them while `Unquoted`, which lasts longer. The HTLC should wait until the server answers or is excused.
 
-**Test.** `TestOpenBugAPaymentFailsWhileAnEstimateIsToCome`.
+**Fix.** A phone with no reserve leaves `update_add_htlc` unread until the estimate comes or its server is excused, for at most 20 s of a run. The waits count that as a duty.
+Keeping the committed HTLC instead would have needed a stored state. This also ends signal-4 for an honest server that answers at all.
+
+**Test.** `TestAPaymentWaitsForAnEstimateThatIsToCome`.
+
+**Cost.** Beside a server that hangs, a woken payment of any size takes 17 s, and the hub's later messages wait with it.
 
 ## auction-6: a high liar burns half of a late claim at its first bid
 
@@ -32,7 +37,10 @@ The app first ran after the deadline of an unspent HTLC. The honest server said 
 
 **Cause.** `lastChance` holds for ever past the deadline, and its cushion is now the ceiling for `Dearest`. It is partly a trade-off, since the hub could take the HTLC in any block.
 
-**Test.** `TestOpenBugAHighLiarBurnsHalfOfALateClaim`.
+**Fix.** Past the deadline, an estimate that another server contradicts has a credit of 5%. **Test.** `TestALateClaimFollowsOnlyAnEstimateThatNobodyContradicts`.
+
+**Left.** A first run in the last 48 blocks still pays half, as does one to which the liar speaks first. No fix is possible there: the same two estimates could be a true high one and a false low one.
+`TestOpenBugAHighLiarBurnsHalfOfALateClaim` shows it.
 
 ## auction-7: each move between shards counts a channel's close again
 

@@ -11,6 +11,8 @@ This also ends beacon-2 to beacon-6. The model that attacked the fixes of [daily
 | beacon-5 | One busy server stopped withdrawals for a whole run | The rate was unknown while any estimate was awaited | It is unknown only if it is over 50 sat/vB, and payments do not wait for a server that throttles |
 | beacon-6 | The penalty burnt half while the honest server had no estimate, or was behind | The liar's estimate was then the only one | A close believes one of several servers only up to 50 sat/vB, or 5% of what it claims |
 
+[A later model](../bidding-on-credit.md) has replaced the rule and some of the tests below.
+
 **The rule** (`onchain/fee.go`). A bid with a deadline follows the highest estimate, up to a ceiling that only blocks can lift. That replaces four conditions on when the higher estimate counted, each of which a liar could steer.
 
 **Tests.** `TestNoLiarLosesAClaimOrHasItPayFarOverTheMarket` plays 200 seeded liars. The directed ones are `TestOldBlocksThatAreShownLateRaiseNoBid`, `TestBlocksMayBeOldUntilEveryServerHasShownItsChain`, `TestALiarThatSpeaksFirstAndJustOutbidsUsLosesNoClaim`, `TestAShortOutageExcusesNoServer`,

@@ -19,7 +19,7 @@ This also ends signal-2 to signal-7. The model that attacked the fixes for fees 
 
 **Cost.** A second independent server that hangs delays the first payment of a run by 6 s, and not 3. One that throttles us makes the waits of short runs fail.
 
-**Left.** If the honest server takes over 6 s to greet, payments of up to 100,000 sat in all can be accepted on the liar's estimate. Larger ones are `busy` until it is heard (`TestACoinlessPhoneTakesLittleWhileAnEstimateIsToCome`), unless it has throttled the phone or is out of reach.
-Refusing all would fail every payment that wakes the phone while one server hangs.
+**Left.** Payments now [wait for a slow server](auction-3-five-that-stay-open.md) for up to 20 s. If the honest server throttles the phone or is out of reach, they are accepted on the liar's estimate.
+That cannot be told from a lone honest estimate, so refusing them would let one server's outage stop all payments.
 
 Some of these fixes were incomplete: see [daily-1](daily-1-a-disputed-estimate-and-a-false-excuse.md).

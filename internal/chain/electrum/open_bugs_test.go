@@ -54,17 +54,17 @@ func TestOpenBugAFastClockBlindsEachRunUntilItsFirstBlock(t *testing.T) {
 	})
 }
 
-func TestOpenBugPaymentsDoNotWaitForAVerySlowServersEstimate(t *testing.T) {
+func TestOpenBugALiarsEstimateStandsWhileTheHonestServerIsOff(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.sim.SetFeeRate(ln.SatPerVByte(60))
 		w.cfg.Servers[hubs].Independent = true
 		w.link(hubs, func(c net.Conn) net.Conn { return replacing{c, ":0.0006", ":0.0001"} })
-		w.delay(independent, "", 5*time.Second)
+		w.down[independent].Store(true)
 		w.start()
 		defer w.stop()
-		time.Sleep(quotePatience + 2*beat)
+		time.Sleep(silence)
 		sight := w.sight()
-		openbugs.Expect(w.T, "signal-4", sight.Waking || sight.Guessing || sight.Dearest >= ln.SatPerVByte(60), "no payment is judged by a liar's estimate alone", sight)
+		openbugs.Expect(w.T, "signal-4", sight.Waking || sight.Guessing || sight.Caveats.Unquoted || sight.Dearest >= ln.SatPerVByte(60), "no payment is judged by a liar's estimate alone", sight)
 	})
 }
 
