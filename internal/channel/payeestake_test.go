@@ -70,6 +70,21 @@ func TestWhatPayeesStealWithinTheirQuotasUsesUpTheLimit(t *testing.T) {
 	rig.Equal(m.World, "what counts", m.payeeStake(), 2*leastQuota)
 }
 
+func TestALostForwardStopsCountingWhileOurBalanceStillWaits(t *testing.T) {
+	t.Parallel()
+	m := newCrowd(t, 0, risk.Strangers{PayeeLimit: strangerLimit})
+	payee := m.customers[1]
+	m.Must(m.hold(m.customers[0], payee, 100) != nil, "the forward is held")
+	payee.Wire.Cut()
+	payee.Far.Call(&op.Close{Channel: payee.Far.Alias, Force: true})
+	pass(m.World, 6)
+	m.hub.Mute = true // so that its balance stays unswept
+	m.Mine(2000)
+	rig.Equal(m.World, "what still counts", m.payeeStake(), 100)
+	m.Mine(20)
+	rig.Equal(m.World, "what counts after two weeks", m.payeeStake(), 0)
+}
+
 func TestOpenBugPayeesWithManyChannelsStealMoreThanTheLimit(t *testing.T) {
 	t.Parallel()
 	m := newCrowd(t, 0, risk.Strangers{PayeeLimit: strangerLimit})

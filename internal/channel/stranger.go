@@ -3,6 +3,7 @@ package channel
 import (
 	"time"
 
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/channel/deadlines"
 	"harborlane.example/spliced/internal/htlc"
@@ -125,6 +126,9 @@ func mayBeLost(c *Channel, h *commitments.HTLC, match func(*commitments.HTLC) bo
 	r := c.resolver()
 	switch {
 	case c.Opening.void(): // There is no close to delay.
+		return false
+	// The close may stay on record for much longer, while our balance waits for its delay or for lower fees.
+	case r != nil && c.env.Lasted(r.Progress.Height, lossBlocks) && c.env.BlocksLeft(h) < -bolt3.ClaimWindow:
 		return false
 	case h.Incoming && r == nil:
 		return match(h)

@@ -15,4 +15,5 @@ So a gap counted for 18 blocks in the second too, and a phone that runs once a d
 
 **A wrong guess.** The report suspected that `abandonAt` and `claim` disagree on what is worth spending. The same close ends on time if blocks come one by one.
 
-**What is left.** In the report's second scene, with eight closes by both ends and a restart, every channel now ends as `closed`. But 8,000 sat still counted in `spliced_payee_stake_sat` about 2,750 blocks after the closes. That is not traced, and has no test yet.
+**A second cause.** In the report's second scene, 8,000 sat still counted in `spliced_payee_stake_sat` about 2,750 blocks after the closes. A lost forward counted for as long as its close was on record.
+The hub had published those commitments, so that lasted until 100 blocks after the sweep of its balance, which itself waits 2,016. It now stops counting 2,016 blocks after the close, once it has expired (`TestALostForwardStopsCountingWhileOurBalanceStillWaits`).
