@@ -269,7 +269,7 @@ func (l *Lookout) Doubt(now time.Time) string {
 
 func (l *Lookout) judge(now time.Time) (Blindness, string) {
 	r, waited := l.report, now.Sub(l.open)
-	switch age := now.Sub(r.Stamp); {
+	switch age := now.Sub(r.Stamp) - r.ClockAhead; {
 	case l.failure != nil && waited >= failingFor:
 		return Silent, fmt.Sprintf("the chain server fails: %v", l.failure)
 	case !l.open.IsZero() && waited >= hangingFor:
@@ -284,6 +284,8 @@ func (l *Lookout) judge(now time.Time) (Blindness, string) {
 		return Starved, l.awaited.reason
 	case l.doubt.who != "" && now.Sub(l.doubt.at) >= catchUpTime:
 		return Behind, l.behind()
+	case r.Checked != nil && r.Checked.Ahead(now.Add(SlowClock)):
+		return Stale, fmt.Sprintf("the chain server's newest block, %d, is dated %s, so this device's clock is slow", r.Height, r.Stamp.UTC().Format(time.RFC3339))
 	case l.MaxTipAge > 0 && age > l.MaxTipAge && !l.ByArrival:
 		return Stale, fmt.Sprintf("the chain server's newest block, %d, is dated %s", r.Height, r.Stamp.UTC().Format(time.RFC3339))
 	case l.MaxTipAge > 0 && min(age, now.Sub(l.watched)) > l.MaxTipAge:

@@ -9,6 +9,7 @@ import (
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/chain/chaintest"
 	"harborlane.example/spliced/internal/lab/openbugs"
+	"harborlane.example/spliced/internal/lab/simchain"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -39,4 +40,13 @@ func TestOpenBugARiseThatNeitherAServerNorABlockShowsIsMissed(t *testing.T) {
 		at = next(t, c, at).Cursor
 	}
 	openbugs.Expect(t, "field-5", c.FeeRate() >= r.FeeRate(), "the node's rate follows the market", c.FeeRate())
+}
+
+func TestOpenBugAVerySlowClockHidesNewBlocks(t *testing.T) {
+	network := chaintest.Miniature(simchain.Signet)
+	sim := simchain.NewOn(network, time.Now())
+	c := dial(t, chain.Config{Network: network, URL: serve(t, sim).url})
+	sim.Mine(time.Now().Add(72 * time.Hour))
+	require.Eventually(t, func() bool { return c.Tip() == sim.Tip() || c.Lookout().Doubt(time.Now()) != "" }, patience, time.Millisecond)
+	openbugs.Expect(t, "unlisted-18", c.Tip() == sim.Tip(), "a node whose clock is three days slow reads blocks")
 }

@@ -20,7 +20,7 @@ const (
 	Starved Blindness = "blocks_missing"
 	// Behind is a server that lacks blocks which other servers, other machines or most peers have.
 	Behind Blindness = "behind"
-	// Stale is a server whose newest block is too old.
+	// Stale is a server whose newest block is too old, or too new for our clock.
 	Stale Blindness = "stale"
 	// Unsearched is a server that cannot search its mempool, while the node downloads all of that after a start.
 	Unsearched Blindness = "mempool"
@@ -69,6 +69,8 @@ type Report struct {
 	// Height and Stamp are those of its tip.
 	Height int32
 	Stamp  time.Time
+	// ClockAhead is how fast our own clock is known to be.
+	ClockAhead time.Duration
 	// Checked, if set, has the headers up to there.
 	Checked *consensus.Headers
 	// Pace, if set, is that of the blocks before it.

@@ -8,4 +8,8 @@ Found by the model that tested chain servers.
 
 **Test.** `TestABlockThatIsSeenToArriveIsNewWhateverOurClockSays`.
 
-**Left.** Each run is blind until its first block. The hub's word cannot end that, since the check is there for a stalled server beside a cheating hub.
+**Short runs** see no block arrive, so each was still blind. The phone now keeps the least age that a tip has had (`electrum/clock.go`). If the chain has gone on for 3 hours at that age, the clock is fast.
+A stall still shows 3 hours later. `TestShortRunsTellAFastClockFromAStall` fails without it. The cost is that two stalls of the same length, with no sound run between them, pass for a fast clock.
+
+**Given up.** The first runs with such a clock have exactly the inputs of a stall, so no fix is possible for them (`TestOpenBugANewlyFastClockBlindsARunUntilItsFirstBlock`).
+The hub's word cannot decide, since the check is there for a stalled server beside a cheating hub.

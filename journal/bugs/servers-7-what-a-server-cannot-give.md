@@ -15,4 +15,7 @@ Blindness for both would let a stranger's dust stop a phone for good. A line tha
 
 A spend that the phone has broadcast is looked for in the history of the first script that it pays, so a withdrawal of all confirms (`TestOurOwnSpendFromABusyAddressIsFound`).
 
-**Left.** A spend that another node publishes is found only if it pays a watched script, and a server may refuse both lists. The balance stays `incomplete`. `TestOpenBugASpendFromABusyAddressIsNotFound` shows it.
+A coin that the unspent outputs lack is looked up by its outpoint, if the server speaks version 1.7 (`TestAnothersSpendFromABusyAddressIsFoundByItsOutpoint`). That is done for up to 100 coins in a block.
+
+**Given up for older servers.** They name a spend only in a history, so one that another node publishes is found only if it pays a watched script. To drop a coin because a list lacks it would let one server erase a wallet with no proof.
+The balance stays `incomplete`. `TestOpenBugASpendFromABusyAddressIsNotFound` shows it.

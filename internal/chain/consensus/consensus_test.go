@@ -216,3 +216,14 @@ func FuzzSignetSolution(f *testing.F) {
 		}
 	})
 }
+
+func TestDatesFromTheFutureCannotLowerTheDifficulty(t *testing.T) {
+	chain := grow(nil, 3*period, 5*time.Minute)
+	run, clock := checked(t, chain, period), chain[len(chain)-1].Timestamp.Add(-24*time.Hour)
+	extend := func(gap time.Duration) error {
+		_, err := run.ExtendAhead(run.Height(), grow(chain, 3*period, gap)[len(chain):], clock)
+		return err
+	}
+	require.NoError(t, extend(10*time.Minute))
+	require.ErrorContains(t, extend(time.Hour), "in the future")
+}

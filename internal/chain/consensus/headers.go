@@ -3,6 +3,7 @@ package consensus
 import (
 	"errors"
 	"fmt"
+	"math"
 	"math/big"
 	"slices"
 	"time"
@@ -110,6 +111,36 @@ func (h *Headers) Extend(fork int32, headers []wire.BlockHeader, now time.Time) 
 	return &next, nil
 }
 
+// ExtendAhead is Extend for a clock that may be slow by any time. A late date gains a forger only an easier target, so it takes
+// headers from the future as long as none from there on has a target over a quarter easier.
+func (h *Headers) ExtendAhead(fork int32, headers []wire.BlockHeader, now time.Time) (*Headers, error) {
+	next, err := h.Extend(fork, headers, time.Unix(math.MaxUint32, 0))
+	if err != nil {
+		return nil, err
+	}
+	first := slices.IndexFunc(next.links, func(l link) bool { return l.after(now) })
+	if first < 0 {
+		return next, nil
+	}
+	easiest, period := blockchain.CompactToBig(next.links[first].bits), int(h.network.Period())
+	easiest.Add(easiest, new(big.Int).Rsh(easiest, 2))
+	for i := first - first%period + period; i < len(next.links); i += period {
+		if blockchain.CompactToBig(next.links[i].bits).Cmp(easiest) > 0 {
+			return nil, invalid(next.base+int32(first), errFuture(time.Unix(int64(next.links[first].time), 0)))
+		}
+	}
+	return next, nil
+}
+
+// Ahead reports whether the last header is from the future.
+func (h *Headers) Ahead(now time.Time) bool { return h.links[len(h.links)-1].after(now) }
+
+func (l link) after(now time.Time) bool { return int64(l.time) > now.Add(maxFuture).Unix() }
+
+func errFuture(dated time.Time) error {
+	return fmt.Errorf("it is dated %s, which is in the future unless this machine's clock is wrong", dated.UTC().Format(time.RFC3339))
+}
+
 func (h *Headers) checkNext(header *wire.BlockHeader, now time.Time) error {
 	switch bits := h.nextBits(); {
 	case header.PrevBlock != h.Hash(h.Height()):
@@ -118,8 +149,8 @@ func (h *Headers) checkNext(header *wire.BlockHeader, now time.Time) error {
 		return fmt.Errorf("its target is %08x, and must be %08x", header.Bits, bits)
 	case header.Timestamp.Unix() <= h.medianTime():
 		return errors.New("it is dated no later than the median of the blocks before it")
-	case header.Timestamp.After(now.Add(maxFuture)):
-		return fmt.Errorf("it is dated %s, which is in the future unless this machine's clock is wrong", header.Timestamp.UTC().Format(time.RFC3339))
+	case linkOf(header).after(now):
+		return errFuture(header.Timestamp)
 	}
 	return h.network.checkWork(header)
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
@@ -22,6 +23,8 @@ const (
 	oldestVersion, sessionVersion, outpointVersion = "1.4", "1.6", "1.7"
 	// asidePatience bounds the delay to a pass.
 	asidePatience = silence
+	// maxCoinsAsked is for each block, so that dust cannot have a server throttle us.
+	maxCoinsAsked = 100
 )
 
 var errOldServer = errors.New("it does not speak version " + outpointVersion)
@@ -69,21 +72,17 @@ func (s *session) callAside(least, most string, requests ...*request) error {
 	return c.batch(requests...)
 }
 
-// findSpenders looks up the channels' outputs whose scripts are flooded. It leaves out those that the server does not answer for.
+// findSpenders looks up the outputs whose scripts are flooded. It leaves out those that the server does not answer for.
 func (s *session) findSpenders(f *chain.Filter, outputs outputSet) spenders {
 	type answer struct {
 		ID     txID  `json:"spender_txhash"`
 		Height int32 `json:"spender_height"`
 	}
 	a, requests := s.currentAside(), map[wire.OutPoint]*request{}
-	for at := range f.Outputs {
-		out := outputs[at].Out
-		if a.old || a.asked[at] || out == nil || !txscript.IsPayToWitnessScriptHash(out.PkScript) {
-			continue
-		}
-		if len(s.histories[hashScript(out.PkScript)].entries) > shortHistory || s.gapIn(out.PkScript, at.Hash) != nil {
+	for _, at := range s.hidden(f, outputs) {
+		if !a.old && !a.asked[at] {
 			a.asked[at] = true
-			requests[at] = newRequest(new(answer), "blockchain.outpoint.get_status", at.Hash, at.Index, fmt.Sprintf("%x", out.PkScript))
+			requests[at] = newRequest(new(answer), "blockchain.outpoint.get_status", at.Hash, at.Index, fmt.Sprintf("%x", outputs[at].Out.PkScript))
 		}
 	}
 	if len(requests) == 0 {
@@ -97,6 +96,41 @@ func (s *session) findSpenders(f *chain.Filter, outputs outputSet) spenders {
 		}
 	}
 	return a.spends
+}
+
+// hidden returns the outputs whose spends a history may not show: a channel's with a flooded script, and some of the wallet's
+// that their script's list of unspent outputs lacks.
+func (s *session) hidden(f *chain.Filter, outputs outputSet) (all []wire.OutPoint) {
+	type deposit struct {
+		script scriptHash
+		id     chainhash.Hash
+	}
+	coins := map[deposit][]wire.OutPoint{}
+	for at := range f.Outputs {
+		out := outputs[at].Out
+		if out == nil {
+			continue
+		}
+		switch d := (deposit{hashScript(out.PkScript), at.Hash}); {
+		case txscript.IsPayToWitnessPubKeyHash(out.PkScript) && s.lacksHistory(d.script):
+			coins[d] = append(coins[d], at)
+		case txscript.IsPayToWitnessScriptHash(out.PkScript) && (len(s.histories[d.script].entries) > shortHistory || s.gapIn(out.PkScript, at.Hash) != nil):
+			all = append(all, at)
+		}
+	}
+	unspent, counted := map[deposit]int{}, map[scriptHash]bool{}
+	for d, ours := range coins {
+		if !counted[d.script] {
+			counted[d.script] = true
+			for _, e := range s.unspentIn(d.script) {
+				unspent[deposit{d.script, e.ID.hash}]++
+			}
+		}
+		if unspent[d] < len(ours) && len(s.aside.asked)+len(all) < maxCoinsAsked {
+			all = append(all, ours...)
+		}
+	}
+	return all
 }
 
 // unspentIn stands in for the history of a wallet's script that is too long to give. It lacks the spends, and what they have spent.

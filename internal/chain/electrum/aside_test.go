@@ -110,3 +110,16 @@ func TestOurOwnSpendFromABusyAddressIsFound(t *testing.T) {
 		})
 	}
 }
+
+func TestAnothersSpendFromABusyAddressIsFoundByItsOutpoint(t *testing.T) {
+	inWorld(t, func(w *world) {
+		f, coins := w.watchBusyAddress()
+		w.fronts[independent].Outpoints = true
+		w.start()
+		f.read(time.Minute)
+		require.NoError(w, w.sim.Submit(sweepOf(w, coins[0])))
+		w.mine(1)
+		f.read(time.Minute)
+		require.Len(w, f.query.Read.Txs, len(coins)+1)
+	})
+}

@@ -26,7 +26,7 @@ import (
 const beat = time.Second
 
 // The files in Config.Dir.
-const headersFile, outputsFile, allowancesFile = "headers.cache", "outputs.cache", "allowances.cache"
+const headersFile, outputsFile, allowancesFile, leadFile = "headers.cache", "outputs.cache", "allowances.cache", "clock.cache"
 
 // Config describes a Client.
 type Config struct {
@@ -71,6 +71,7 @@ type Client struct {
 	outbox  []*outgoing
 	fees    market
 	caveats chain.Caveats
+	lead    clockLead
 	sighted bool
 	// awake is the last suspension that has been acted on, and charged the last call of chargeStragglers.
 	awake, charged time.Time
@@ -126,8 +127,10 @@ func (c *Client) openFiles(dir string) (save func() error) {
 	c.cache.load(outputs)
 	allowances := &allowanceFile{path: filepath.Join(dir, allowancesFile), servers: c.servers}
 	allowances.load()
+	clock := &clockFile{path: filepath.Join(dir, leadFile)}
+	c.lead = clock.load()
 	return func() error {
-		return errors.Join(file.save(c.network, c.headers(), c.lowestReader()), c.cache.save(outputs), allowances.save())
+		return errors.Join(file.save(c.network, c.headers(), c.lowestReader()), c.cache.save(outputs), allowances.save(), clock.save(c.clockLead()))
 	}
 }
 

@@ -18,6 +18,8 @@ func (s *session) findGaps(f *chain.Filter, outputs outputSet, spends spenders) 
 	for at := range f.Outputs {
 		spend, answered := spends[at]
 		switch out := outputs[at].Out; {
+		case answered && s.withholds(spend.ID.hash) && !txscript.IsPayToWitnessScriptHash(out.PkScript):
+			omission = errTooLarge(spend.ID.hash)
 		case answered && s.withholds(spend.ID.hash):
 			gap = errTooLarge(spend.ID.hash)
 		case answered:

@@ -40,7 +40,7 @@ func (h *headers) extend(fork int32, raw []byte) (*headers, error) {
 	if err != nil {
 		return nil, err
 	}
-	checked, err := h.Extend(fork, more, time.Now().Add(chain.SlowClock))
+	checked, err := h.ExtendAhead(fork, more, time.Now().Add(chain.SlowClock))
 	if err != nil {
 		return nil, err
 	}

@@ -29,7 +29,7 @@ func TestOpenBugAFloodOfTheFundingsScriptHidesItsSpend(t *testing.T) {
 	})
 }
 
-// Somebody else publishes it, as a hub does a settlement.
+// Somebody else publishes it, and no server can look up an outpoint.
 func TestOpenBugASpendFromABusyAddressIsNotFound(t *testing.T) {
 	inWorld(t, func(w *world) {
 		f, coins := w.watchBusyAddress()
@@ -44,7 +44,7 @@ func TestOpenBugASpendFromABusyAddressIsNotFound(t *testing.T) {
 	})
 }
 
-func TestOpenBugAFastClockBlindsEachRunUntilItsFirstBlock(t *testing.T) {
+func TestOpenBugANewlyFastClockBlindsARunUntilItsFirstBlock(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.cfg.MaxTipAge = 3 * time.Hour
 		time.Sleep(4 * time.Hour)
@@ -78,17 +78,5 @@ func TestOpenBugServersThatAllHideACloseAreBelieved(t *testing.T) {
 		w.start()
 		f.read(time.Minute)
 		openbugs.Expect(w.T, "unlisted-10", len(f.query.Read.Txs) > 0 || w.sight().Blind != "", "a phone sees a close, or knows that it cannot")
-	})
-}
-
-func TestOpenBugAVerySlowClockHidesAClose(t *testing.T) {
-	inWorld(t, func(w *world) {
-		f, funding := w.watchFunding()
-		w.start()
-		require.NoError(w, w.sim.Submit(spend(funding, 0, 90_000)))
-		w.sim.Mine(time.Now().Add(72 * time.Hour))
-		f.read(time.Minute)
-		require.NotEmpty(w, w.sight().Blind)
-		openbugs.Expect(w.T, "unlisted-18", len(f.query.Read.Txs) > 0, "a node whose clock is three days slow reads blocks", w.sight().Reason)
 	})
 }

@@ -64,14 +64,14 @@ func (c *Client) tellLookout(now time.Time) {
 	c.sighted = slices.ContainsFunc(c.servers, func(one *server) bool {
 		return one.Independent && c.current(one) && c.fault(one) == nil
 	})
-	c.caveats.OldTip = c.lookout.MaxTipAge > 0 && c.best != nil && now.Sub(c.best.at(c.best.Height()).Timestamp) > c.lookout.MaxTipAge
+	ahead := c.judgeClock(now)
 	c.lookout.Qualify(c.caveats)
 	if c.sighted = c.sighted && (!c.caveats.Unquoted || now.Sub(c.began) >= quotePatience); !c.sighted {
 		c.lookout.Failed(c.independentFailure())
 		return
 	}
 	report := chain.Report{Height: c.best.Height(), Headers: c.best.Height(), Stamp: c.best.at(c.best.Height()).Timestamp}
-	report.Omission, report.Checked = c.omission(), c.best.Headers
+	report.Omission, report.Checked, report.ClockAhead = c.omission(), c.best.Headers, ahead
 	report.Unpriced = c.lookout.Guessing() || c.fees.capped // A light phone has no blocks to guess from.
 	if c.paced {
 		report.Pace = c.best.pace()
