@@ -47,10 +47,12 @@ func (r *resolver) tellPaid() {
 		if h.Incoming {
 			m.Received = append(m.Received, lnwire.HTLCTerms{ID: h.ID, Amount: h.Amount, Hash: h.Hash, Expiry: h.Expiry})
 			m.Sources = append(m.Sources, h.Source)
+		} else if !m.Stale {
+			m.Offered, m.NextOffer = append(m.Offered, h.ID), c.commits.NextOutgoing()
 		}
 	}
 	if len(m.HTLCs) > receiptPage { // the message has no room for them
-		m.Sources = nil
+		m.Sources, m.Offered, m.NextOffer = nil, nil, 0
 	}
 	if !t.sent || t.asked || seek || t.count != len(m.HTLCs) {
 		t.sent, t.asked, t.sought, t.count = true, false, t.sought || seek, len(m.HTLCs)
@@ -115,6 +117,9 @@ func ToldOfOffer(c *Channel, hash ln.Hash) bool {
 
 // takeTestimony keeps what the peer says of HTLCs that our state may lack, or may lack the end of.
 func (r *resolver) takeTestimony(m *lnwire.PaidHTLCs) {
+	if len(m.Offered) <= receiptPage {
+		r.closer.HearOfOffers(onchain.OpenOffers{IDs: m.Offered, Next: m.NextOffer})
+	}
 	preimages, shelved := map[uint64]*ln.Preimage{}, map[uint64]bool{}
 	for i := range m.HTLCs {
 		if h := &m.HTLCs[i]; !h.Offered {
@@ -124,7 +129,7 @@ func (r *resolver) takeTestimony(m *lnwire.PaidHTLCs) {
 	for i, h := range m.Received {
 		word := onchain.Testimony{Offered: true, ID: h.ID, Hash: h.Hash, Amount: h.Amount, Expiry: h.Expiry}
 		if format.Active() >= 8 {
-			word.From = r.c.env.SourceOf(m.Source(i)).Channel
+			word.From = r.c.env.SourceOf(m, i)
 		}
 		if shelved[h.ID] = r.shelve(&word, preimages[h.ID]); !shelved[h.ID] {
 			r.closer.Hear(word)

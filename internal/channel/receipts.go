@@ -6,11 +6,13 @@ import (
 	"iter"
 	"slices"
 
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/recovery"
 )
@@ -83,9 +85,9 @@ func (c *Channel) keepReceipts(removed []*commitments.HTLC) {
 	}
 }
 
-// ReceiptLife is how many blocks receipts outlast their funding. By default a payer can take its HTLC back from the hub
-// after 40 blocks, the hub's 144 and a claim window, and this leaves more than a day beyond that.
-const ReceiptLife = 504
+// ReceiptLife is how many blocks receipts outlast their funding. A payee cannot know when its payer's HTLC expires, so this is
+// the furthest expiry that a hub accepts, and a claim window.
+const ReceiptLife = htlc.MaxExpiry + bolt3.ClaimWindow
 
 // owesReceipts reports whether a restored hub may still need those of a channel that closed at a height.
 func (c *Channel) owesReceipts(closedAt int32) bool {

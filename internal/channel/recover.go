@@ -5,7 +5,6 @@ import (
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 
-	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel/base"
 	"harborlane.example/spliced/internal/channel/closing"
@@ -14,6 +13,7 @@ import (
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/onchain"
+	"harborlane.example/spliced/internal/stray"
 )
 
 // Recover returns a stand-in for a channel that we have no record of. It sweeps the commitment that
@@ -33,9 +33,12 @@ func Recover(env *Env, alias ln.ShortID, s *onchain.Snapshot) *Channel {
 // Recovers reports whether the channel came from Recover.
 func (c *Channel) Recovers() bool { return c.resolved().Rescan != nil }
 
-// MayBe reports whether a stand-in's commitment fits the channel of a backup, which began with first.
-func (c *Channel) MayBe(k *onchain.Backup, first bolt3.Obscured) bool {
-	return c.Recovers() && c.resolver().frozen.Found != nil && c.PaymentKey == k.PaymentKey && c.resolver().frozen.Found.Number.Follows(first)
+// StandsFor returns the commitment of a stand-in, or nil.
+func StandsFor(c *Channel) *stray.Commitment {
+	if !c.Recovers() || c.resolver().frozen.Found == nil {
+		return nil
+	}
+	return &c.resolver().frozen.Found.Commitment
 }
 
 // Identify tells a stand-in which channel it stands for.

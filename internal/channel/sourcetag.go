@@ -3,21 +3,33 @@ package channel
 import (
 	"crypto/aes"
 	"crypto/cipher"
+	"crypto/subtle"
 	"encoding/binary"
 
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/onchain"
 )
 
 // Two payers of one invoice look alike to a hub that has lost its records. So it tags each HTLC that it forwards to a spliced
 // peer with the incoming one, and the peer gives that back with its receipt.
 
-// tagger seals and opens the tags. Each is one block, and no two forwards have the same source, so it needs no nonce.
+// tagger seals and opens the tags. Each is one block, and no two HTLCs have the same source, so it needs no nonce. It is
+// masked by its encrypted payment hash, so that it opens to nonsense beside any other.
 type tagger struct {
-	cipher cipher.Block
-	block  ln.SourceTag
+	cipher      cipher.Block
+	block, mask ln.SourceTag
+}
+
+// ownPayment marks the id in a tag that names the offered HTLC itself. The bits above it are zero, which exposes a false tag.
+const ownPayment = 1 << 40
+
+func (t *tagger) applyMask(hash *ln.Hash) {
+	copy(t.mask[:], hash[:])
+	t.cipher.Encrypt(t.mask[:], t.mask[:])
+	subtle.XORBytes(t.block[:], t.block[:], t.mask[:])
 }
 
 func (env *Env) tagger() *tagger {
@@ -29,26 +41,41 @@ func (env *Env) tagger() *tagger {
 	return t
 }
 
-// tagFor returns zero for a payment of our own. A relay's parts name its first incoming HTLC.
+// tagFor returns zero unless we forward.
 func (c *Channel) tagFor(h *commitments.HTLC) ln.SourceTag {
-	if !c.session.conn.Init.Has(lnwire.Settlements) || !htlc.IsForward(h.Origin) {
+	source := htlc.PaymentID{Channel: c.Alias, HTLC: ownPayment | h.ID}
+	switch {
+	case !c.session.conn.Init.Has(lnwire.Settlements):
+		return ln.SourceTag{}
+	case htlc.IsForward(h.Origin):
+		source = htlc.Upstream(h.Origin)
+	case c.env.LostForwards == nil:
 		return ln.SourceTag{}
 	}
-	source, t := htlc.Upstream(h.Origin), c.env.tagger()
+	t := c.env.tagger()
 	binary.BigEndian.PutUint64(t.block[:], uint64(source.Channel))
 	binary.BigEndian.PutUint64(t.block[8:], source.HTLC)
+	t.applyMask(&h.Hash)
 	t.cipher.Encrypt(t.block[:], t.block[:])
 	return t.block
 }
 
-// SourceOf returns the incoming HTLC that a tag names. Its Channel is zero if it names none, and nonsense if the tag is false.
-func (env *Env) SourceOf(tag ln.SourceTag) htlc.PaymentID {
+// SourceOf opens the tag of one of a list's Received. A false tag counts as none.
+func (env *Env) SourceOf(m *lnwire.PaidHTLCs, index int) onchain.Source {
+	tag := m.Source(index)
 	if tag == (ln.SourceTag{}) {
-		return htlc.PaymentID{}
+		return onchain.Source{}
 	}
 	t := env.tagger()
 	t.cipher.Decrypt(t.block[:], tag[:])
-	return htlc.PaymentID{Channel: ln.ShortID(binary.BigEndian.Uint64(t.block[:])), HTLC: binary.BigEndian.Uint64(t.block[8:])}
+	t.applyMask(&m.Received[index].Hash)
+	switch id := binary.BigEndian.Uint64(t.block[8:]); id / ownPayment {
+	case 0:
+		return onchain.Source{Channel: ln.ShortID(binary.BigEndian.Uint64(t.block[:])), HTLC: id}
+	case 1:
+		return onchain.Source{Channel: onchain.NoPayer}
+	}
+	return onchain.Source{}
 }
 
 // A stand-in has a new alias, which no tag names. So a channel's salt, which the peer keeps in our backup, begins with the

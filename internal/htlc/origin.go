@@ -25,6 +25,9 @@ func IsForward(origin []byte) bool {
 	return origin[0] == OriginForward || origin[0] == OriginForward4 || origin[0] == OriginRelay
 }
 
+// MaxExpiry is how many blocks away the expiry of an HTLC that we pass on may be.
+const MaxExpiry = 2016
+
 // YoungerID, plus the index of its output, is the id of an incoming HTLC that is known only from its channel's close.
 const YoungerID = 1 << 63
 

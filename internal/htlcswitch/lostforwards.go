@@ -45,7 +45,7 @@ type (
 		// Postings counts the changes to Booked, which tells the later of two copies.
 		Postings int `cbor:"31,keyasint,omitzero"`
 		// From is zero before format 8.
-		From Source `cbor:"33,keyasint,omitzero"`
+		From onchain.Source `cbor:"33,keyasint,omitzero"`
 	}
 )
 
@@ -134,13 +134,13 @@ func (sw *Switch) HasEnoughPayouts(hash ln.Hash) bool { return len(sw.lost.byHas
 
 // Payout is a payee's claim of an HTLC that the disk lacks. Its fields are those of a lostForward.
 type Payout struct {
-	Preimage   ln.Preimage `cbor:"1,keyasint"`
-	Amount     ln.Msat     `cbor:"2,keyasint,omitzero"`
-	Height     int32       `cbor:"3,keyasint"`
-	MayBePart  bool        `cbor:"4,keyasint,omitzero"`
-	MayBeFirst bool        `cbor:"5,keyasint,omitzero"`
-	From       Source      `cbor:"6,keyasint,omitzero"`
-	Nonce      uint64      `cbor:"7,keyasint,omitzero"`
+	Preimage   ln.Preimage    `cbor:"1,keyasint"`
+	Amount     ln.Msat        `cbor:"2,keyasint,omitzero"`
+	Height     int32          `cbor:"3,keyasint"`
+	MayBePart  bool           `cbor:"4,keyasint,omitzero"`
+	MayBeFirst bool           `cbor:"5,keyasint,omitzero"`
+	From       onchain.Source `cbor:"6,keyasint,omitzero"`
+	Nonce      uint64         `cbor:"7,keyasint,omitzero"`
 }
 
 // NewPayout takes an amount of zero if the payee has not given it. mayBeFirst says that we may have kept an opening fee from it.
@@ -199,7 +199,7 @@ func (sw *Switch) LostForwards() []onchain.LostForward {
 	l := &sw.lost
 	for _, f := range l.all[len(l.listed):] {
 		least, most := sw.PayerRange(&Payout{Amount: f.Amount, MayBePart: f.MayBePart, MayBeFirst: f.MayBeFirst})
-		l.listed = append(l.listed, onchain.LostForward{Preimage: f.Preimage, Hash: f.Preimage.Hash(), Least: least.Sat(), Most: most.Sat(), Only: f.From.Only()})
+		l.listed = append(l.listed, onchain.LostForward{Preimage: f.Preimage, Hash: f.Preimage.Hash(), Least: least.Sat(), Most: most.Sat(), From: f.From})
 	}
 	return l.listed
 }

@@ -7,7 +7,6 @@ import (
 	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/onchain"
 )
 
 // The shard of a hash alone decides which incoming HTLCs are collected for its lost forwards. Each payout has at most
@@ -26,45 +25,29 @@ type lostPayer struct {
 	FormerAlias ln.ShortID `cbor:"6,keyasint,omitzero"`
 }
 
-// Source is what a payee has said of the payer of a payout, by giving back our tag.
-type Source struct {
-	// Channel is zero if it has said nothing.
-	Channel ln.ShortID `cbor:"1,keyasint,omitzero"`
-	// Binding says that no other channel's HTLC is collected for it. That holds only for a receipt, which a dishonest payee could
-	// as well withhold. It cannot withhold a claim on chain, so there a false tag must cost no more than a wait.
-	Binding bool `cbor:"2,keyasint,omitzero"`
-}
-
-// Only returns the one channel whose HTLC may be collected, or zero for any.
-func (s Source) Only() ln.ShortID {
-	if s.Binding {
-		return s.Channel
-	}
-	return 0
-}
-
 // candidate is what decides which payouts an incoming HTLC can have. A channel of zero may be any.
 type candidate struct {
 	amount  ln.Msat
 	channel ln.ShortID
+	id      uint64
 }
 
 func (p *lostPayer) candidate() candidate {
 	if p.Recovered {
-		return candidate{p.Amount, p.FormerAlias}
+		return candidate{p.Amount, p.FormerAlias, p.HTLC.ID}
 	}
-	return candidate{p.Amount, p.HTLC.Channel}
+	return candidate{p.Amount, p.HTLC.Channel, p.HTLC.ID}
 }
 
 // payer describes the Payer. One that the payout does not name may have been Recovered.
 func (f *lostForward) payer() candidate {
 	if f.Payer.Channel != f.From.Channel {
-		return candidate{amount: f.Collected}
+		return candidate{f.Collected, 0, f.Payer.ID}
 	}
-	return candidate{f.Collected, f.Payer.Channel}
+	return candidate{f.Collected, f.Payer.Channel, f.Payer.ID}
 }
 
-func (s Source) allows(in candidate) bool { return onchain.MayBeOn(s.Channel, in.channel) }
+func (f *lostForward) allows(in candidate) bool { return f.From.MayBe(in.channel, in.id) }
 
 // guessWait is how many blocks an HTLC that does not fit a payout leaves to one that does.
 const guessWait = 2
@@ -144,15 +127,14 @@ func (sw *Switch) mayFit(in candidate, f *lostForward, all []*lostForward) bool 
 	for _, other := range all {
 		short += other.Amount - other.Collected
 	}
-	return (f.From.allows(in) || !f.From.Binding) &&
-		(sw.fits(in.amount, f.Amount) || f.Amount < in.amount && (f.MayBeFirst || f.MayBePart && short > 0))
+	return f.allows(in) && (sw.fits(in.amount, f.Amount) || f.Amount < in.amount && (f.MayBeFirst || f.MayBePart && short > 0))
 }
 
 // findPayout returns a payout that an HTLC can have, then the one that its present payer can have instead, and so on up to
 // one that has no payer. It is the augmenting path of a bipartite matching, so the order of arrival leaves no payout uncollected.
 func (sw *Switch) findPayout(all []*lostForward, in candidate, mayGuess bool, seen map[*lostForward]bool) []*lostForward {
 	exact := func(f *lostForward) bool {
-		return sw.fits(in.amount, f.Amount) && f.From.allows(in) && f.Former == htlcID{}
+		return sw.fits(in.amount, f.Amount) && f.allows(in) && f.Former == htlcID{}
 	}
 	var best *lostForward
 	var taken []*lostForward

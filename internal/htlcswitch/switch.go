@@ -40,7 +40,7 @@ const (
 	// at once for an HTLC that is settled any earlier.
 	HoldMargin = 14
 	// MaxExpiry is the longest that we let an HTLC tie up money.
-	MaxExpiry = 2016
+	MaxExpiry = htlc.MaxExpiry
 	// minOfferDelta is the least that must be left on an HTLC that we offer.
 	minOfferDelta = 4
 )

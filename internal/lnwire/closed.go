@@ -24,6 +24,9 @@ type PaidHTLCs struct {
 	Sources []ln.SourceTag
 	// WantsAll asks a closing channel for all its receipts, since the sender has lost it.
 	WantsAll bool
+	// Offered is empty, or has the ids of the sender's HTLCs that are still in a commitment. NextOffer is then its next id.
+	Offered   []uint64
+	NextOffer uint64
 	Extension
 }
 
@@ -68,6 +71,10 @@ func (m *PaidHTLCs) layout(c *Coder) {
 		List(c, &m.Sources, len(ln.SourceTag{}), func(c *Coder, tag *ln.SourceTag) { c.Fixed(tag[:]) })
 	}
 	m.WantsAll = c.Record(11, m.WantsAll)
+	if c.Record(13, len(m.Offered) > 0) {
+		List(c, &m.Offered, 8, func(c *Coder, id *uint64) { c.U64(id) })
+		c.U64(&m.NextOffer)
+	}
 }
 
 // Source returns the tag of one of the Received, or zero.

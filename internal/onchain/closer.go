@@ -61,7 +61,7 @@ type Closer struct {
 
 	drafts map[draftID]*draft
 	// fundingKeys has those of ours that a lost state may have used, as far as they have been derived.
-	fundingKeys map[curve.Point]bool
+	fundingKeys FundingKeys
 	// offered holds the claims that have gone out since the last block, and pricedAt is the market's rate at the first of them, or zero.
 	// dearestAt is the first doubted estimate since then.
 	offered             map[claimID]bool
@@ -102,7 +102,7 @@ type Closer struct {
 // may be repeated. The Closer keeps snapshot, and changes only one that was Found.
 func New(cfg Config, snapshot *Snapshot, saved []byte) *Closer {
 	c := &Closer{cfg: cfg, snap: snapshot, saved: saved, drafts: map[draftID]*draft{}, offered: map[claimID]bool{}, parked: map[int]*wire.MsgTx{}}
-	c.fundingKeys, c.neighbours = map[curve.Point]bool{}, map[wire.OutPoint]bool{}
+	c.neighbours = map[wire.OutPoint]bool{}
 	c.secrets = cfg.Ring.Channel(snapshot.Peer, snapshot.Salt, snapshot.PaymentKey)
 	payment := snapshot.Us.Payment
 	if len(snapshot.Fundings) == 0 {

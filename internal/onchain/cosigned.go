@@ -68,15 +68,7 @@ func (c *Closer) TakeCosigned(all []Cosigned) {
 	}
 	for _, k := range all {
 		i := slices.IndexFunc(s.Outputs, func(o output) bool { return o.OutPoint == k.Output && o.Amount == k.Terms.Amount.Sat() })
-		if i < 0 || c.cosigned(&s.Outputs[i]) != nil {
-			continue
-		}
-		u := c.unreadAt(&s.Outputs[i])
-		fit := func(keys *bolt3.Keys) bool {
-			return u != nil && bytes.Equal(u.Script, bolt3.ScriptOutput(keys.HTLCScript(k.Terms)))
-		}
-		c.tryFixedKeys(fit)
-		if !fit(keys) {
+		if i < 0 || c.cosigned(&s.Outputs[i]) != nil || !c.keyFor(&s.Outputs[i], k.Terms) {
 			continue
 		}
 		// No script holds the expiry of our own offer, and a timeout that is signed for a far day would keep the close open.
@@ -93,6 +85,16 @@ func (c *Closer) TakeCosigned(all []Cosigned) {
 			c.Hear(Testimony{Offered: true, ID: k.ID, Hash: k.Terms.Hash, Amount: k.Terms.Amount, Expiry: k.Terms.Expiry})
 		}
 	}
+}
+
+// keyFor reports whether an unread output of our commitment has those terms, and gives the close the keys by which it does.
+func (c *Closer) keyFor(o *output, terms bolt3.HTLC) bool {
+	u := c.unreadAt(o)
+	fit := func(keys *bolt3.Keys) bool {
+		return u != nil && bytes.Equal(u.Script, bolt3.ScriptOutput(keys.HTLCScript(terms)))
+	}
+	c.tryFixedKeys(fit)
+	return fit(&c.state.Close.Keys)
 }
 
 func (c *Closer) cosigned(o *output) *Cosigned {
@@ -119,7 +121,7 @@ func (t *turn) placeCosigned() {
 	for i := range s.Outputs {
 		o := &s.Outputs[i]
 		k := t.cosigned(o)
-		if k == nil || !t.unexplained(o) {
+		if k == nil || !t.unexplained(o) || !t.keyFor(o, k.Terms) { // a reorg takes the keys back
 			continue
 		}
 		o.Terms = new(k.Terms)

@@ -6,6 +6,7 @@ import (
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/keys"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/stray"
@@ -40,6 +41,11 @@ func (k *Backup) First(cfg Config, peer ln.NodeID) bolt3.Obscured {
 	return bolt3.First(&s.Us, &s.Them, s.WeOpened)
 }
 
+// IsTwin reports whether another channel with the same peer has the same First.
+func (k *Backup) IsTwin(other Backup) bool {
+	return other.PaymentKey == k.PaymentKey && other.Payment == k.Payment && other.WeOpened == k.WeOpened && other.Salt != k.Salt
+}
+
 // Found is a commitment that pays us, of a channel that we have no record of.
 type Found struct {
 	stray.Commitment `cbor:"1,keyasint"`
@@ -49,27 +55,40 @@ type Found struct {
 	Keys  bolt3.Keys  `cbor:"4,keyasint"`
 	// HTLCs counts the outputs that surely are HTLCs, but for those of ours that were spent.
 	HTLCs int `cbor:"5,keyasint"`
+	// IfFixed is the other Point that ours may have, if no delayed output shows which. It came with format 8.
+	IfFixed curve.Point `cbor:"6,keyasint,omitzero"`
 }
 
 // FindOurs returns the snapshot that sweeps a commitment, if it is ours in the channel of the backup and
 // has a delayed output left. Otherwise it returns nil.
 func FindOurs(cfg Config, peer ln.NodeID, k *Backup, c *stray.Commitment) *Snapshot {
-	s, secrets := k.snapshot(cfg, peer)
-	secret := bolt3.CommitmentSecret(secrets.Seed, c.Number.Reveal(&s.Us, &s.Them, s.WeOpened))
-	for _, scheme := range bolt3.Schemes {
-		point := scheme.Point(secret)
-		f := &Found{Commitment: *c, Ours: true, Point: point, Keys: bolt3.DeriveKeys(cfg.Curve, &s.Us.Basepoints, &s.Them.Basepoints, point)}
-		ours := stray.ScriptOf(f.Keys.DelayedScript(k.Delay))
-		if !c.Owes(ours) {
-			continue
-		}
-		theirs := stray.ScriptOf(bolt3.RemoteScript(k.Payment))
-		f.HTLCs = count(c, func(o stray.Output) bool { return o.SpentAt == 0 && o.Script != ours && o.Script != theirs })
-		s.Found = f
+	if s, delayed := k.asOurs(cfg, peer, c); c.Owes(delayed) {
 		return s
 	}
 	return nil
 }
+
+// asOurs returns the snapshot and the delayed outputs' script that a commitment has if it is ours.
+func (k *Backup) asOurs(cfg Config, peer ln.NodeID, c *stray.Commitment) (s *Snapshot, delayed stray.Script) {
+	s, secrets := k.snapshot(cfg, peer)
+	secret := bolt3.CommitmentSecret(secrets.Seed, c.Number.Reveal(&s.Us, &s.Them, s.WeOpened))
+	f := &Found{Commitment: *c, Ours: true}
+	try := func(scheme bolt3.Scheme) bool {
+		f.Point = scheme.Point(secret)
+		f.Keys = bolt3.DeriveKeys(cfg.Curve, &s.Us.Basepoints, &s.Them.Basepoints, f.Point)
+		delayed = stray.ScriptOf(f.Keys.DelayedScript(k.Delay))
+		return c.Pays(delayed)
+	}
+	if !try(bolt3.FixedKeys) && !try(bolt3.DerivedKeys) && format.Active() >= 8 {
+		f.IfFixed = bolt3.FixedKeys.Point(secret)
+	}
+	theirs := k.peersPayout()
+	f.HTLCs = count(c, func(o stray.Output) bool { return o.SpentAt == 0 && o.Script != delayed && o.Script != theirs })
+	s.Found = f
+	return s, delayed
+}
+
+func (k *Backup) peersPayout() stray.Script { return stray.ScriptOf(bolt3.RemoteScript(k.Payment)) }
 
 // FindTheirs returns the snapshot that sweeps what a peer's commitment pays to one of our payment keys.
 // The peer may be zero unless the key is keys.ByPeer.
@@ -79,13 +98,22 @@ func FindTheirs(peer ln.NodeID, key keys.PaymentKey, c *stray.Commitment) *Snaps
 	return &Snapshot{Peer: peer, PaymentKey: key, Behind: true, Found: &Found{Commitment: *c, HTLCs: max(0, htlcs)}}
 }
 
-// TheirsMayHoldHTLC reports whether a commitment in the channel of a backup is the peer's, has more than the two balances,
-// and has one of those outputs or the peer's balance unspent.
-func TheirsMayHoldHTLC(cfg Config, peer ln.NodeID, k *Backup, c *stray.Commitment) bool {
-	ours, theirs := Payout(cfg.Ring, peer, k.PaymentKey), stray.ScriptOf(bolt3.RemoteScript(k.Payment))
-	return count(c, func(o stray.Output) bool { return o.Script == theirs }) == 0 &&
-		count(c, func(o stray.Output) bool { return o.Script != ours }) > 1 &&
-		count(c, func(o stray.Output) bool { return o.Script != ours && o.SpentAt == 0 }) > 0
+// FindHTLCs returns the snapshot for either side's commitment in the channel of a backup, if it has an output that may be an
+// HTLC, and is unspent or has shown a preimage. Otherwise it returns nil.
+func FindHTLCs(cfg Config, peer ln.NodeID, k *Backup, c *stray.Commitment) *Snapshot {
+	s, ours := k.asOurs(cfg, peer, c)
+	theirs := k.peersPayout()
+	if !c.Pays(ours) && !c.Pays(theirs) {
+		s, ours = FindTheirs(peer, k.PaymentKey, c), Payout(cfg.Ring, peer, k.PaymentKey)
+	}
+	mayMatter := func(o stray.Output) bool {
+		return o.Script != ours && o.Script != theirs && (o.SpentAt == 0 || o.Spend.Preimage != nil)
+	}
+	// An unspent balance has a stand-in on the shard of its key. Only a certain HTLC is worth a second.
+	if count(c, mayMatter) == 0 || c.Owes(ours) && s.Found.HTLCs == 0 {
+		return nil
+	}
+	return s
 }
 
 // Payout returns the script to which a peer's commitments pay our balance.
@@ -106,7 +134,7 @@ func count(c *stray.Commitment, match func(stray.Output) bool) (n int) {
 // foundClose describes the found commitment, in a block at that height.
 func (c *Closer) foundClose(height int32) closing {
 	f := c.snap.Found
-	closed := closing{Kind: Theirs, TxID: f.TxID, Height: height, Point: f.Point, Keys: f.Keys}
+	closed := closing{Kind: Theirs, TxID: f.TxID, Height: height, Point: f.Point, Keys: f.Keys, IfFixed: f.IfFixed}
 	if f.Ours {
 		closed.Kind = Ours
 	}
@@ -115,10 +143,15 @@ func (c *Closer) foundClose(height int32) closing {
 
 // foundScript returns the witness script of what the found commitment pays us.
 func (c *Closer) foundScript() ([]byte, role) {
-	if f := c.snap.Found; f.Ours {
-		return f.Keys.DelayedScript(c.snap.Us.Delay), roleOurDelayed
+	f := c.snap.Found
+	if !f.Ours {
+		return c.toRemote, roleToRemote
 	}
-	return c.toRemote, roleToRemote
+	keys := &f.Keys
+	if closed := &c.state.Close; closed.TxID == f.TxID { // an HTLC may have shown other keys
+		keys = &closed.Keys
+	}
+	return keys.DelayedScript(c.snap.Us.Delay), roleOurDelayed
 }
 
 // startFound takes over the outputs from where the index of strays has left them.
@@ -177,8 +210,8 @@ func (c *Closer) TakeBasepoints(htlc, delayed curve.Point, delay uint16) (change
 	}
 	s.Them, c.tried = them, false
 	if f := s.Found; f.Ours {
-		f.Keys = bolt3.DeriveKeys(c.cfg.Curve, &s.Us.Basepoints, &s.Them.Basepoints, f.Point)
-		closed.Keys = f.Keys
+		f.Keys = c.ourKeys(f.Point)
+		closed.Point, closed.Keys, closed.IfFixed = f.Point, f.Keys, f.IfFixed
 	}
 	return true
 }

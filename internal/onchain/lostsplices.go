@@ -1,7 +1,6 @@
 package onchain
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -9,7 +8,7 @@ import (
 
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/stray"
 )
 
 // The funding that a lost splice made is known only once it is spent, by our key in the witness. Our funding
@@ -108,25 +107,5 @@ func (c *Closer) watchLostCommitment(tx *chain.Tx, height int32) {
 
 // spendsLostFunding reports whether an input spends a funding output with one of the channel's next keys.
 func (c *Closer) spendsLostFunding(in *wire.TxIn, reach int) bool {
-	const items, size = 4, 71 // of the witness, and of its script: 2 <key> <key> 2 CHECKMULTISIG
-	if len(in.Witness) != items || len(in.Witness[items-1]) != size {
-		return false
-	}
-	script := in.Witness[items-1]
-	a, b := curve.Point(script[2:35]), curve.Point(script[36:69])
-	if !bytes.Equal(script, bolt3.FundingScript(a, b)) {
-		return false
-	}
-	if more := reach - len(c.fundingKeys); more > 0 {
-		first := c.snap.Fundings[len(c.snap.Fundings)-1].OurKey + uint64(len(c.fundingKeys))
-		points := make([]curve.Point, more)
-		for i := range points {
-			c.cfg.Curve.Public(c.cfg.Ring.Funding(c.snap.Salt, first+uint64(i)), &points[i])
-		}
-		c.cfg.Curve.Wait()
-		for _, point := range points {
-			c.fundingKeys[point] = true
-		}
-	}
-	return c.fundingKeys[a] || c.fundingKeys[b]
+	return c.fundingKeys.include(c.cfg, c.snap.Salt, c.snap.Fundings[len(c.snap.Fundings)-1].OurKey, reach, stray.Signers(in))
 }

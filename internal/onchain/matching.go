@@ -14,12 +14,8 @@ type LostForward struct {
 	Preimage    ln.Preimage
 	Hash        ln.Hash
 	Least, Most ln.Sat
-	// Only is the one channel that can have that HTLC, or zero for any.
-	Only ln.ShortID
+	From        Source
 }
-
-// MayBeOn reports whether a payout for only one channel can be collected on another. Zero stands for any.
-func MayBeOn(only, channel ln.ShortID) bool { return only == 0 || channel == 0 || only == channel }
 
 // Work is counted in comparisons of amounts. A Step makes some 16,000 scripts, of about 2 µs each, and beyond that
 // 32 for each close, so that none is starved.
@@ -43,8 +39,8 @@ func (m *Matching) Renew() {
 	}
 }
 
-// take goes through a close's share of some forwards. It returns how many that is, and those that fit its channel and one of the amounts.
-func (m *Matching) take(forwards []LostForward, channel ln.ShortID, amounts []ln.Sat) (taken int, fitting []ln.Preimage) {
+// take goes through a close's share of some forwards. It returns how many that is, and those that it may hold with one of the amounts.
+func (m *Matching) take(forwards []LostForward, mayHold func(Source) bool, amounts []ln.Sat) (taken int, fitting []ln.Preimage) {
 	if len(forwards) == 0 || len(amounts) == 0 {
 		return len(forwards), nil
 	}
@@ -52,7 +48,7 @@ func (m *Matching) take(forwards []LostForward, channel ln.ShortID, amounts []ln
 	share, work := max(leastMatching, min(matchWork-m.spent, matchWork/max(1, m.earlier))), 0
 	for ; taken < len(forwards) && work < share; taken, work = taken+1, work+1 {
 		f := &forwards[taken]
-		if !MayBeOn(f.Only, channel) {
+		if !mayHold(f.From) {
 			continue
 		}
 		if i, _ := slices.BinarySearch(amounts, f.Least); i < len(amounts) && amounts[i] <= f.Most {

@@ -11,13 +11,13 @@ import (
 
 func TestACloseBuildsNoScriptForAnotherChannelsPayout(t *testing.T) {
 	const ours, other ln.ShortID = 1, 2
-	forwards := slices.Repeat([]LostForward{{Most: ln.MaxMoney, Only: other}}, 50_000)
-	forwards = append(forwards, LostForward{Preimage: ln.Preimage{1}, Most: ln.MaxMoney, Only: ours}, LostForward{Preimage: ln.Preimage{2}, Most: ln.MaxMoney})
-	taken, fitting := new(Matching).take(forwards, ours, []ln.Sat{5000})
+	forwards := slices.Repeat([]LostForward{{Most: ln.MaxMoney, From: Source{Channel: other}}}, 50_000)
+	forwards = append(forwards, LostForward{Preimage: ln.Preimage{1}, Most: ln.MaxMoney, From: Source{Channel: ours}}, LostForward{Preimage: ln.Preimage{2}, Most: ln.MaxMoney})
+	taken, fitting := new(Matching).take(forwards, func(s Source) bool { return s.MayBeOn(ours) }, []ln.Sat{5000})
 	require.Equal(t, len(forwards), taken)
 	require.Equal(t, []ln.Preimage{{1}, {2}}, fitting)
 
-	taken, fitting = new(Matching).take(forwards, 0, []ln.Sat{5000})
+	taken, fitting = new(Matching).take(forwards, func(Source) bool { return true }, []ln.Sat{5000})
 	require.Len(t, fitting, taken, "a channel of unknown alias tries all")
 	require.Less(t, taken, len(forwards))
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -200,7 +201,7 @@ func TestHistoryIsPrunedInSmallRecords(t *testing.T) {
 
 	rig.Ask[op.Channel](w.payee.Node, &op.Close{Channel: w.payee.Alias})
 	w.Advance(time.Second)
-	w.Mine(505)
+	w.Mine(channel.ReceiptLife + 1)
 	w.Advance(time.Second)
 	require.Empty(t, shard.Keys("H"))
 	require.Empty(t, shard.Keys("D"))

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/books"
+	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/lnwire"
@@ -97,7 +98,7 @@ func TestReceiptsGoWithTheirChannel(t *testing.T) {
 	require.Len(t, w.payee.Shard().Keys("V"), 520)
 	shard := w.payee.Shard()
 	w.closeByAgreement()
-	w.Mine(504)
+	w.Mine(channel.ReceiptLife)
 	require.Len(t, shard.Keys("V"), 520)
 	w.Mine(1)
 	w.Advance(time.Second)

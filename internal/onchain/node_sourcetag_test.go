@@ -1,11 +1,13 @@
 package onchain_test
 
 import (
+	"crypto/sha256"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ledger"
@@ -125,9 +127,113 @@ func TestAPayeeKeepsItsReceiptsWhileAPayersHTLCCanBeCollected(t *testing.T) {
 			w.payee.Wire.Connect()
 			w.Advance(5 * time.Second)
 			w.collectedFromALatePayer(p)
-			w.Mine(400)
+			w.Mine(channel.ReceiptLife - 104)
 			w.Advance(time.Second)
 			require.LessOrEqual(t, len(w.payee.Shard().Keys(keyspace.Receipts)), 1, "only a row of the last commitment may be left")
 		})
 	}
+}
+
+func TestTheReceiptOfAClosedChannelOutlastsAPayersLongHTLC(t *testing.T) {
+	t.Parallel()
+	w, _, p := sleepingPayee(t, rig.Options{Alone: true})
+	w.Heal()
+	old := w.hub.Backup()
+	w.payer.Call(&op.Pay{
+		Key: w.Key(), Payee: w.payee.ID, Hash: p.Preimage.Hash(), Secret: sha256.Sum256(p.Preimage[1:]), Amount: stake.Msat(), FinalDelta: 600,
+		Hints: [][]ln.Hop{{w.payee.Hint()}},
+	})
+	w.Advance(time.Second)
+	w.payer.Wire.Cut()
+	w.settleHeld(p)
+	w.closeByAgreement()
+	w.Mine(510)
+	require.Equal(t, op.PaymentPending, w.status(w.payer, p))
+	w.hub.RollBack(old)
+	w.hub.Recover()
+	w.Heal()
+	w.Advance(5 * time.Second)
+	w.Mine(10)
+	require.Equal(t, op.PaymentSucceeded, w.status(w.payer, p))
+}
+
+func TestTheReceiptOfAHubsOwnPaymentCollectsFromNoPayer(t *testing.T) {
+	t.Parallel()
+	w := newTownWith(t, rig.Options{Alone: true, HoldFor: time.Minute}, rig.Options{})
+	require.Equal(t, op.PaymentFailed, w.paysASecondTime(w.payee.Far, w.payer, w.hub.Backup()))
+}
+
+func TestAPaidHTLCThatItsPayeeStillHasCollectsNothingFromASecondPayer(t *testing.T) {
+	t.Parallel()
+	w := newTownWith(t, rig.Options{Alone: true, HoldFor: time.Minute}, rig.Options{})
+	first := w.anotherPayer("first")
+	old := w.hub.Backup()
+	p := first.Hold(w.payee, stake.Msat())
+	w.Advance(3 * time.Second)
+	w.payee.Out.HoldAt(lnwire.TypeCommitmentSigned)
+	p.Settle()
+	w.Advance(time.Second)
+	p.Succeeds()
+	w.payee.Wire.Cut()
+	w.payee.Out.Release()
+	w.Advance(15 * time.Second)
+	w.payAgain(w.payer, p, stake)
+	w.payer.Wire.Cut()
+	w.hub.RollBack(old)
+	w.hub.Recover()
+	w.Heal()
+	w.Mine(10)
+	w.Mine(320 + 2*w.window())
+	require.Equal(t, op.PaymentFailed, w.status(w.payer, p))
+}
+
+func TestAnotherPaymentsTagDoesNotKeepAHubFromCollecting(t *testing.T) {
+	t.Parallel()
+	w := newTownWith(t, rig.Options{Alone: true}, rig.Options{})
+	var tags []ln.SourceTag
+	rig.Edit(w.payee.Far.Out, func(m *lnwire.UpdateAddHTLC) { tags = append(tags, m.Source) })
+	w.anotherPayer("other").Pay(w.payee, stake.Msat())
+	w.Advance(15 * time.Second)
+	old := w.hub.Backup()
+	p := w.settledBehindThePayersBack()
+	w.hub.RollBack(old)
+	w.hub.Recover()
+	lies := 0
+	rig.Edit(w.payee.Out, func(m *lnwire.PaidHTLCs) {
+		for i := range m.Sources {
+			m.Sources[i], lies = tags[0], lies+1
+		}
+	})
+	w.payee.Wire.Connect()
+	w.payer.Wire.Connect()
+	w.Mine(10)
+	require.Positive(t, lies)
+	require.Equal(t, op.PaymentSucceeded, w.status(w.payer, p))
+}
+
+func TestAReceiptCollectsNothingFromASecondPayerOnTheSameChannel(t *testing.T) {
+	t.Parallel()
+	w := newTownWith(t, rig.Options{Alone: true, HoldFor: time.Minute}, rig.Options{})
+	router, second := w.Node("router", rig.Options{Hub: true, AnchorReserve: anchorReserve}), w.Node("second", rig.Options{})
+	w.Fund([]*rig.Node{router}, 3*rig.Capacity, 3*rig.Capacity, rig.Coin, rig.Coin)
+	w.Fund([]*rig.Node{second}, rig.Coin)
+	link := w.Open(router, rig.Capacity, 0, w.hub)[0]
+	behind := w.Open(router, rig.Capacity, rig.Half.Msat(), second)[0].Far
+	old := w.hub.Backup()
+	p := link.Pay(w.payee, stake.Msat())
+	w.Advance(15 * time.Second)
+	p.Succeeds()
+	w.payee.Wire.Cut()
+	second.Call(&op.Pay{
+		Key: w.Key(), Payee: w.payee.ID, Hash: p.Preimage.Hash(), Secret: sha256.Sum256(p.Preimage[1:]), Amount: stake.Msat(), FinalDelta: 200,
+		Hints: [][]ln.Hop{{link.Far.Hint(), w.payee.Hint()}},
+	})
+	w.Advance(time.Second)
+	require.Equal(t, 1, link.View().HTLCs)
+	w.hub.RollBack(old)
+	w.hub.Recover()
+	w.Heal()
+	w.Mine(10)
+	w.Mine(520 + 2*w.window())
+	require.Equal(t, op.PaymentFailed, w.status(behind, p))
 }

@@ -26,9 +26,9 @@ type LostPayout struct {
 	// For is the origin of the forward that has been settled for it all the same, or nil.
 	For []byte
 	// ID is the peer's word for the HTLC, if it is Told.
-	ID uint64
-	// From is as in Testimony, and Receipt says that the HTLC has left the commitments.
-	From    ln.ShortID
+	ID   uint64
+	From Source
+	// Receipt says that the HTLC has left the commitments.
 	Receipt bool
 }
 

@@ -21,8 +21,8 @@ type Testimony struct {
 	Expiry uint32  `cbor:"6,keyasint,omitzero"`
 	// Used says that the preimage has been acted on.
 	Used bool `cbor:"7,keyasint,omitzero"`
-	// From is the channel of its payer, if the peer has given back our tag. It came with format 8.
-	From ln.ShortID `cbor:"8,keyasint,omitzero"`
+	// From came with format 8.
+	From Source `cbor:"8,keyasint,omitzero"`
 }
 
 // isReceipt reports whether the HTLC is known to have left the commitments.

@@ -127,7 +127,8 @@ func (t *turn) readUnread() {
 	if t.tried && t.triedForwards == len(forwards) {
 		return
 	}
-	taken, untried := cmp.Or(t.cfg.Matching, new(Matching)).take(forwards[t.triedForwards:], t.Tagged, t.youngerAmounts())
+	mayHold := func(s Source) bool { return s.MayBeOn(t.Tagged) && t.state.PeersOffers.mayHold(s) }
+	taken, untried := cmp.Or(t.cfg.Matching, new(Matching)).take(forwards[t.triedForwards:], mayHold, t.youngerAmounts())
 	t.triedForwards += taken
 	t.tried, t.result.Searching = true, t.result.Searching || t.triedForwards < len(forwards)
 	byScript := map[string][]*output{}

@@ -14,6 +14,8 @@ import (
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/ln"
@@ -41,6 +43,8 @@ type Commitment struct {
 	Number  bolt3.Obscured `cbor:"4,keyasint"`
 	// Outputs are its own but for the anchors, and then those of its HTLC transactions.
 	Outputs []Output `cbor:"5,keyasint"`
+	// Signers are those of its funding. They came with format 8.
+	Signers []curve.Point `cbor:"6,keyasint,omitzero"`
 }
 
 // Output is a confirmed output. SpentAt is 0 while it is unspent.
@@ -51,6 +55,11 @@ type Output struct {
 	At       int32         `cbor:"4,keyasint"`
 	SpentAt  int32         `cbor:"5,keyasint"`
 	Spend    Spend         `cbor:"6,keyasint,omitzero"`
+}
+
+// Pays reports whether one of the outputs pays to the script.
+func (c *Commitment) Pays(script Script) bool {
+	return slices.ContainsFunc(c.Outputs, func(o Output) bool { return o.Script == script })
 }
 
 // Owes reports whether one of the outputs pays to the script, and is unspent.
@@ -169,6 +178,9 @@ func read(tx *chain.Tx, height int32) *Commitment {
 		return nil
 	}
 	c := &Commitment{TxID: tx.ID, Funding: tx.TxIn[0].PreviousOutPoint, Height: height, Number: number}
+	if format.Active() >= 8 {
+		c.Signers = Signers(tx.TxIn[0])
+	}
 	for i := range tx.TxOut {
 		c.Outputs = appendOutput(c.Outputs, tx, i, height)
 	}

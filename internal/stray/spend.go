@@ -1,12 +1,14 @@
 package stray
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -47,4 +49,18 @@ func SpendsHTLC(in *wire.TxIn) bool {
 	script := bolt3.WitnessScript(in.Witness)
 	_, isHTLC := bolt3.ReadHTLCScript(script)
 	return isHTLC && len(script) <= bolt3.MaxScript && !bolt3.PunishesHTLC(in.Witness)
+}
+
+// Signers returns the two keys of the funding output that an input spends, or nil if it spends none.
+func Signers(in *wire.TxIn) []curve.Point {
+	const items, size = 4, 71 // of the witness, and of its script: 2 <key> <key> 2 CHECKMULTISIG
+	if len(in.Witness) != items || len(in.Witness[items-1]) != size {
+		return nil
+	}
+	script := in.Witness[items-1]
+	a, b := curve.Point(script[2:35]), curve.Point(script[36:69])
+	if !bytes.Equal(script, bolt3.FundingScript(a, b)) {
+		return nil
+	}
+	return []curve.Point{a, b}
 }

@@ -10,7 +10,7 @@
 
 A channel that is younger than the backup is found under a new alias. So a channel's salt now begins with its alias, and comes back in the backup with the peer, whose layout is unchanged.
 
-**A dishonest payee.** A false tag on a receipt does no more than withholding the receipt would. A claim on chain cannot be withheld, so for an HTLC that is still in a commitment the tag is only a preference.
+**Later.** [receipt-4](receipt-1-holes-in-the-receipts.md#the-wrong-payer) made the tag name one HTLC, and made a false tag harmless.
 
 **A sibling.** The property test found that the hub's own claim from the first payer, seen in a block by another shard, passed for a payout and collected the second payer's waiting HTLC. A stale channel now tells every shard which hashes its disk was already claiming.
 
@@ -21,3 +21,4 @@ A channel that is younger than the backup is found under a new alias. So a chann
 **Cost.** 20 bytes in each forwarded `update_add_htlc`, 16 in the payee's HTLC and 17 in its receipt. Both ends need format 8.
 
 **No fix is possible** if the payee is not spliced or runs 0.4.0. It keeps no tag, and nothing else that it shows depends on the payer: `TestOpenBugAnOldReceiptWithNoTagCollectsFromASecondPayer`.
+The same holds if the hub reads a payee's claim on chain before that payee has connected. Waiting for its word would let an absent payee cost the hub the forward.

@@ -142,6 +142,9 @@ func (s *State) HasUnackedOffer() bool {
 // Offered counts the HTLCs that both ends have ever offered.
 func (s *State) Offered() uint64 { return s.nextIDs.own + s.nextIDs.peer }
 
+// NextOutgoing is the id of our next HTLC.
+func (s *State) NextOutgoing() uint64 { return s.nextIDs.own }
+
 // NextIncoming is the id of the peer's next HTLC.
 func (s *State) NextIncoming() uint64 { return s.nextIDs.peer }
 

@@ -39,9 +39,17 @@ type lostChannel struct {
 	Points *peerPoints `cbor:"4,keyasint,omitzero"`
 	// Keys is the blob's hint for this channel, if any.
 	Keys onchain.KeyHint `cbor:"5,keyasint,omitzero"`
-	peer ln.NodeID
+	// Twin says that another channel in the blob has the same two payment keys, and so the same First.
+	Twin        bool `cbor:"6,keyasint,omitzero"`
+	peer        ln.NodeID
+	fundingKeys onchain.FundingKeys
 	// marks are the Backup's, once a light phone has needed them.
 	marks [][]byte
+}
+
+// fits reports whether a commitment is one of the channel's, as far as the chain shows.
+func (l *lostChannel) fits(cfg onchain.Config, c *stray.Commitment) bool {
+	return c.Number.Follows(l.First) && (!l.Twin || l.fundingKeys.MayFund(cfg, &l.Backup, c))
 }
 
 // leads finds them by what a commitment shows.
@@ -109,9 +117,9 @@ func (l *leads) lost(peer ln.NodeID) []*lostChannel {
 }
 
 // fitting returns a lost channel that a commitment to a payment key may be of, or nil.
-func (l *leads) fitting(c *stray.Commitment, key keys.PaymentKey) *lostChannel {
+func (l *leads) fitting(cfg onchain.Config, c *stray.Commitment, key keys.PaymentKey) *lostChannel {
 	for _, lost := range l.byHint[c.Number.Hint()] {
-		if lost.Backup.PaymentKey == key && c.Number.Follows(lost.First) {
+		if lost.Backup.PaymentKey == key && lost.fits(cfg, c) {
 			return lost
 		}
 	}

@@ -324,7 +324,7 @@ func (s *lostChannels) pool() map[stray.Script]keys.PaymentKey {
 	return s.search.pool
 }
 
-// claim makes a stand-in for a commitment, if it owes us anything, or may hold the incoming HTLC of a forward.
+// claim makes a stand-in for a commitment, if it owes us anything, or may hold an HTLC.
 func (s *lostChannels) claim(c *stray.Commitment) {
 	leads, cfg := s.search.leads, s.deriving()
 	for _, o := range c.Outputs {
@@ -341,15 +341,12 @@ func (s *lostChannels) claim(c *stray.Commitment) {
 		}
 	}
 	for _, lost := range leads.byHint[c.Number.Hint()] {
-		if found := onchain.FindOurs(cfg, lost.peer, &lost.Backup, c); found != nil {
-			e := s.standIn(c, found)
-			e.Identify(lost.peer, &lost.Backup) // this backup is certain
-			s.noteYounger(e, &lost.Backup)
-			s.recallPoints(e, lost)
-			return
+		found := onchain.FindOurs(cfg, lost.peer, &lost.Backup, c)
+		if found == nil && s.lostRecords() && lost.fits(cfg, c) {
+			found = onchain.FindHTLCs(cfg, lost.peer, &lost.Backup, c)
 		}
-		if s.lostForwards() && c.Number.Follows(lost.First) && onchain.TheirsMayHoldHTLC(cfg, lost.peer, &lost.Backup, c) {
-			s.standIn(c, onchain.FindTheirs(lost.peer, lost.Backup.PaymentKey, c))
+		if found != nil {
+			s.standInAs(c, found, lost)
 			return
 		}
 	}
@@ -367,13 +364,18 @@ func (s *lostChannels) slotFor(c *stray.Commitment, found *onchain.Snapshot) slo
 	if found.Peer != (ln.NodeID{}) {
 		return s.slots.OfKey(found.Peer[:])
 	}
-	if lost := s.search.leads.fitting(c, found.PaymentKey); lost != nil {
+	if lost := s.search.leads.fitting(s.deriving(), c, found.PaymentKey); lost != nil {
 		return s.slots.OfKey(lost.peer[:])
 	}
 	return s.paymentKeys(true).Slots(found.PaymentKey).Intersect(s.slots.Mine())[0].First
 }
 
-func (s *lostChannels) standIn(c *stray.Commitment, found *onchain.Snapshot) *entry {
+func (s *lostChannels) standIn(c *stray.Commitment, found *onchain.Snapshot) {
+	s.standInAs(c, found, nil)
+}
+
+// standInAs takes the commitment's channel too, if that is known.
+func (s *lostChannels) standInAs(c *stray.Commitment, found *onchain.Snapshot, known *lostChannel) {
 	s.search.strays.Remove(c)
 	e := s.adopt(channel.Recover(&s.shared, s.newAliasIn(s.slotFor(c, found)), found))
 	if e.LostHTLCs() > 0 {
@@ -381,20 +383,28 @@ func (s *lostChannels) standIn(c *stray.Commitment, found *onchain.Snapshot) *en
 		s.search.save(s.env)
 	}
 	s.noteOthers(e, found)
+	if known != nil {
+		s.name(e, known)
+	}
 	for _, lost := range s.search.leads.byHint[c.Number.Hint()] {
 		s.identify(e, lost)
 	}
 	s.countClosed(e)
 	s.Log.Info("found money of a channel that this disk has no record of", "channel", e.Alias, "txid", c.TxID)
-	return e
 }
 
 // identify gives a stand-in its peer and id, which the chain does not show.
 func (s *lostChannels) identify(e *entry, lost *lostChannel) {
-	from := e.remote
-	if e.ID != (ln.ChannelID{}) || e.Peer != lost.peer && e.Peer != (ln.NodeID{}) || !e.MayBe(&lost.Backup, lost.First) {
+	if e.ID != (ln.ChannelID{}) || e.Peer != lost.peer && e.Peer != (ln.NodeID{}) || e.PaymentKey != lost.Backup.PaymentKey {
 		return
 	}
+	if c := channel.StandsFor(e.Channel); c != nil && lost.fits(s.deriving(), c) {
+		s.name(e, lost)
+	}
+}
+
+func (s *lostChannels) name(e *entry, lost *lostChannel) {
+	from := e.remote
 	e.Identify(lost.peer, &lost.Backup)
 	s.table.Reassign(e, s.pager.enter(s.holderOf(lost.peer)))
 	s.peers.tidy(from)
@@ -426,7 +436,7 @@ func (s *lostChannels) learnOfLost(r *remote, backups []onchain.Backup) {
 			lost := &lostChannel{Backup: k, First: k.First(s.deriving(), r.id)}
 			if format.Active() >= 8 {
 				lost.Heard, lost.Points = max(s.shared.Height, s.shared.Tip), r.custody.pointsOf(k.ID)
-				lost.Keys = r.custody.hintOf(k.ID)
+				lost.Keys, lost.Twin = r.custody.hintOf(k.ID), slices.ContainsFunc(backups, k.IsTwin)
 			}
 			news = append(news, lost)
 		}

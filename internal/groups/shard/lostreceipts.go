@@ -86,7 +86,7 @@ func (s *lostReceipts) hear(r *remote, message lnwire.ChannelMessage) bool {
 	for i, paid := range m.HTLCs[:min(len(m.HTLCs), len(m.Received))] {
 		if terms := m.Received[i]; !paid.Offered && terms.ID == paid.ID && terms.Expiry == 0 {
 			p := s.shelf.htlcSwitch.NewPayout(r.id, paid.Preimage, terms.Amount.Sat().Msat(), true)
-			p.From = htlcswitch.Source{Channel: s.shared.SourceOf(m.Source(i)).Channel, Binding: true}
+			p.From = s.shared.SourceOf(m, i)
 			p.Nonce = receiptNonce(m.ID, paid.ID)
 			s.take(alias, paid.ID, p)
 		}

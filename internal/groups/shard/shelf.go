@@ -102,9 +102,7 @@ func (s *shelf) paidOut(e *entry, ev *events.PaidOut) {
 
 func (s *shelf) payout(e *entry, paid *onchain.LostPayout) htlcswitch.Payout {
 	p := s.htlcSwitch.NewPayout(e.Peer, paid.Preimage, paid.Amount.Msat(), mayBeUnpaid(e))
-	if paid.From != 0 {
-		p.From = htlcswitch.Source{Channel: paid.From, Binding: paid.Receipt}
-	}
+	p.From = paid.From
 	if paid.Receipt && e.Recovers() {
 		p.Nonce = receiptNonce(e.ID, paid.ID)
 	}
@@ -249,7 +247,7 @@ func (s *shelf) isSought(p *htlcswitch.Payout, work *int) bool {
 	least, most := s.htlcSwitch.PayerRange(p)
 	i, _ := slices.BinarySearchFunc(s.outputs, least.Sat(), func(o onchain.SoughtOutput, amount ln.Sat) int { return cmp.Compare(o.Amount, amount) })
 	for ; i < len(s.outputs) && s.outputs[i].Amount <= most.Sat(); i++ {
-		if !onchain.MayBeOn(p.From.Only(), s.outputs[i].Channel) {
+		if !p.From.MayBeOn(s.outputs[i].Channel) {
 			if i%256 == 255 { // that many cost as much as a script
 				*work++
 			}

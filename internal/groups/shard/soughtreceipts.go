@@ -7,6 +7,7 @@ import (
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/onchain"
 )
 
 // A forward that an overridden payer's shard repeats may have been settled here and forgotten. Its payee still has a receipt.
@@ -68,7 +69,13 @@ func (s *doubtedParts) settleByReceipt(r *remote, p *doubtedPart, m *lnwire.Paid
 }
 
 func (s *doubtedParts) tagged(o *htlc.Offer, m *lnwire.PaidHTLCs) bool {
-	return slices.ContainsFunc(m.Sources, func(tag ln.SourceTag) bool { return s.shared.SourceOf(tag) == htlc.Upstream(o.Origin) })
+	in := htlc.Upstream(o.Origin)
+	for i := range m.Received {
+		if s.shared.SourceOf(m, i) == (onchain.Source{Channel: in.Channel, HTLC: in.HTLC}) {
+			return true
+		}
+	}
+	return false
 }
 
 // allWerePaid is for receipts with no tag. It reports whether they cover every HTLC with the offer's hash, and the offer is one.

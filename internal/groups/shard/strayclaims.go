@@ -147,7 +147,7 @@ func (s *strayClaims) queryFor(claim *strayClaim) *strayQuery {
 	c := claim.commitment
 	return &strayQuery{
 		Slots: s.others(claim.key), From: s.slots.Mine()[0].First, Ticket: s.env.Rand().Uint64(),
-		TxID: c.TxID, Funding: c.Funding, Height: c.Height, HasBackup: s.lost.search.leads.fitting(c, claim.key) != nil,
+		TxID: c.TxID, Funding: c.Funding, Height: c.Height, HasBackup: s.lost.search.leads.fitting(s.lost.deriving(), c, claim.key) != nil,
 	}
 }
 

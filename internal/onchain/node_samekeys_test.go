@@ -7,17 +7,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/lab/openbugs"
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
 
-func TestOpenBugARestoredHubConfusesSomeOfOverAHundredYoungerChannels(t *testing.T) {
+func TestARestoredHubTellsApartYoungerChannelsWithTheSamePaymentKeys(t *testing.T) {
 	t.Parallel()
 	uncollected, confused := restoreBesideManyChannels(t, true)
-	require.Subset(t, confused, uncollected, "every channel that the hub lists once is collected")
-	openbugs.Expect(t, "receipt-5", len(uncollected) == 0, "the hub collects every forward that it has paid", uncollected)
+	require.Empty(t, uncollected)
+	require.Empty(t, confused)
 }
 
 func TestARestoredHubCollectsOnOverAHundredChannelsThatItsBackupHas(t *testing.T) {
@@ -44,7 +44,9 @@ func restoreBesideManyChannels(t *testing.T, younger bool) (uncollected, confuse
 	payees := w.Open(w.hub, rig.Capacity, 0, phones...)
 	old := w.hub.Backup()
 	ends := w.Open(w.hub, capacity, capacity.Msat()/2, slices.Repeat([]*rig.Node{payer}, channels)...)
-	if !younger {
+	if younger {
+		w.spliceSomeTwins(ends)
+	} else {
 		old = w.hub.Backup()
 	}
 	var payments []*rig.Payment
@@ -80,4 +82,26 @@ func restoreBesideManyChannels(t *testing.T, younger bool) (uncollected, confuse
 		}
 	}
 	return uncollected, confused
+}
+
+// spliceSomeTwins leaves four pairs of channels that share their keys with ids that do not follow from their fundings.
+func (w *town) spliceSomeTwins(all []*rig.End) {
+	var ends []*rig.End
+	alike := map[bolt3.Obscured][]*rig.End{}
+	for _, e := range all {
+		number, _ := bolt3.ObscuredNumber(e.Commitments()[0].Tx)
+		if alike[number] = append(alike[number], e); len(alike[number]) == 2 && len(ends) < 8 {
+			ends = append(ends, alike[number]...)
+		}
+	}
+	require.Len(w.t, ends, 8)
+	for _, e := range ends {
+		e.Far.Request(-20_000, op.SpliceNow)
+		w.Advance(time.Second)
+	}
+	w.Advance(time.Minute)
+	w.Mine(6)
+	for _, e := range ends {
+		require.NotEqual(w.t, e.On.ID, ln.NewChannelID(e.View().Funding))
+	}
 }

@@ -1,0 +1,48 @@
+package onchain
+
+import (
+	"math"
+	"slices"
+
+	"harborlane.example/spliced/internal/format"
+	"harborlane.example/spliced/internal/htlc"
+	"harborlane.example/spliced/internal/ln"
+)
+
+// Source is the incoming HTLC that a payout was made for, by the tag that its payee has given back. The zero one may be any.
+type Source struct {
+	Channel ln.ShortID `cbor:"1,keyasint,omitzero"`
+	HTLC    uint64     `cbor:"2,keyasint,omitzero"`
+}
+
+// NoPayer is the Channel of a payment of our own.
+const NoPayer ln.ShortID = math.MaxUint64
+
+// MayBeOn takes zero for a channel whose alias is unknown.
+func (s Source) MayBeOn(channel ln.ShortID) bool {
+	return s.Channel == 0 || s.Channel == channel || channel == 0 && s.Channel != NoPayer
+}
+
+// MayBe takes an id from htlc.YoungerID on for an HTLC whose own is unknown.
+func (s Source) MayBe(channel ln.ShortID, id uint64) bool {
+	return s.MayBeOn(channel) && (s.Channel == 0 || id == s.HTLC || id >= htlc.YoungerID)
+}
+
+// OpenOffers is the peer's word on which of its HTLCs a close can hold, since that shows no ids. A lie spares it an HTLC that
+// the snapshot lacks. So does withholding its point, or closing on a commitment from before that HTLC.
+type OpenOffers struct {
+	IDs []uint64 `cbor:"1,keyasint,omitzero"`
+	// Next is the first id on which it says nothing.
+	Next uint64 `cbor:"2,keyasint,omitzero"`
+}
+
+func (o *OpenOffers) mayHold(s Source) bool {
+	return s.Channel == 0 || s.HTLC >= o.Next || slices.Contains(o.IDs, s.HTLC)
+}
+
+// HearOfOffers keeps the first such word. The peer's HTLCs no longer change.
+func (c *Closer) HearOfOffers(o OpenOffers) {
+	if format.Active() >= 8 && c.cfg.LostForwards != nil && c.state.PeersOffers.Next == 0 && o.Next != 0 {
+		c.state.PeersOffers = o
+	}
+}
