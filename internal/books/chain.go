@@ -203,7 +203,7 @@ func (c *onChain) postings() {
 			}
 		})
 		readShard(c.export, i, others[i], rowsOf(op.LedgerTable, pageRows), func(shard *op.ShardBooks, p *ledger.Posting) {
-			if shard.Covers(p.At) {
+			if shard.Covers(p.At) && shard.Covers(p.Filed) {
 				c.enter(p.Entry())
 			}
 		})

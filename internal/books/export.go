@@ -182,12 +182,12 @@ func readOn[T any](x *export, from group.Index, page *op.Rows, request pager, vi
 
 func (x *export) payments() {
 	eachShardRow(x, op.PaymentTable, func(shard *op.ShardBooks, p *op.Payment) {
-		if e, moved := ledger.OfPayment(p); moved && shard.Covers(e.At) {
+		if e, moved := ledger.OfPayment(p); moved && shard.Covers(e.At) && shard.Covers(p.Filed) {
 			x.enter(e)
 		}
 	})
 	eachShardRow(x, op.InvoiceTable, func(shard *op.ShardBooks, inv *op.Invoice) {
-		if e, moved := ledger.OfInvoice(inv); moved && shard.Covers(e.At) {
+		if e, moved := ledger.OfInvoice(inv); moved && shard.Covers(e.At) && shard.Covers(inv.Filed) {
 			x.enter(e)
 		}
 	})

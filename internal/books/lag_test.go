@@ -10,7 +10,6 @@ import (
 
 	"harborlane.example/spliced/internal/books"
 	"harborlane.example/spliced/internal/chain"
-	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/op"
@@ -205,7 +204,7 @@ func TestAnExportShowsNoDifferenceForALockThatTheWalletHasYetToRead(t *testing.T
 	require.ErrorContains(t, err, "the wallet has yet to read")
 }
 
-func TestOpenBugAHubWithNoChainServerCannotExportJustAfterAClose(t *testing.T) {
+func TestAHubThatHasReadTheEndOfACloseExportsWithNoChainServer(t *testing.T) {
 	h := newHarbor(t, 1)
 	phone := h.phones[0]
 	held := phone.Far.Hold(phone, 100_000_000)
@@ -220,10 +219,9 @@ func TestOpenBugAHubWithNoChainServerCannotExportJustAfterAClose(t *testing.T) {
 		h.Advance(time.Minute)
 		h.Mine(1)
 	}
-	h.export(h.hub)
+	before := h.export(h.hub)
 	h.hub.Stop()
 	h.hub.Lag(h.Chain.Tip().Height)
 	h.hub.Restart()
-	_, err := books.Export(source{h.hub, h.World}, func(*ledger.Entry) error { return nil })
-	openbugs.Expect(t, "wicket-1", err == nil, "a hub exports what it has read", err)
+	require.ElementsMatch(t, before.entries, h.export(h.hub).entries)
 }

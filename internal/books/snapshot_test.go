@@ -8,7 +8,6 @@ import (
 
 	"harborlane.example/spliced/internal/books"
 	"harborlane.example/spliced/internal/groups/group"
-	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
@@ -167,11 +166,12 @@ func TestAnExportCountsNoPaymentTwiceThatIsPrunedUnderIt(t *testing.T) {
 	require.Equal(t, []int{0, 1}, []int{counts[ledger.Payment], counts[ledger.PrunedPayments]})
 }
 
-func TestOpenBugAnExportCountsALaterPaymentWhileTheClockIsBehind(t *testing.T) {
+func TestAnExportCountsNoLaterPaymentWhileTheClockIsBehind(t *testing.T) {
 	h := newHarbor(t, 1)
 	pay := func() {
 		for range 10 { // so that each shard has one
 			h.phones[0].Far.Pay(h.phones[0], 1000).Succeeds()
+			h.phones[0].Pay(h.phones[0].Far, 3000).Succeeds()
 		}
 	}
 	h.Advance(3 * time.Hour)
@@ -187,5 +187,5 @@ func TestOpenBugAnExportCountsALaterPaymentWhileTheClockIsBehind(t *testing.T) {
 	summary, _, err := s.export()
 	require.NoError(t, err)
 	h.export(h.hub)
-	openbugs.Expect(t, "unlisted-39", summary.Reconciled(), "the export reconciles", summary.Channels-summary.Entries.Channels)
+	require.Zero(t, summary.Channels-summary.Entries.Channels)
 }

@@ -2,6 +2,7 @@ package channel
 
 import (
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/splice"
 )
 
@@ -10,8 +11,8 @@ const (
 	// MinCapacity leaves room for reserves and the commitment fee.
 	MinCapacity ln.Sat = 50_000
 
-	dustLimit    ln.Sat = 354
-	maxDustLimit        = splice.MinOutput
+	dustLimit    = onchain.DustLimit
+	maxDustLimit = splice.MinOutput
 	// The reserve is 1% of the capacity, up to maxReserve. Past that, a cheat already has enough to
 	// lose, and 1% of a lopsided channel could be more than the smaller side owns.
 	maxReserve ln.Sat = 100_000

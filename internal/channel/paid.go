@@ -20,6 +20,8 @@ type telling struct {
 	// sent says that it has had a list, which held count HTLCs.
 	sent  bool
 	count int
+	// dust counts the onchain.PaidDust that it has had.
+	dust int
 	// asked says that its own list is unanswered.
 	asked bool
 	// sought says that it has had one since we have lacked the point of its commitment.
@@ -61,6 +63,20 @@ func (r *resolver) tellPaid() {
 		}
 		c.raise(&events.Tell{Message: m})
 	}
+}
+
+// tellPaidDust gives a payer the preimages that no claim of ours will show it.
+func (r *resolver) tellPaidDust() {
+	all := r.closer.PaidDust()
+	if len(all) <= r.telling.dust {
+		return
+	}
+	r.telling.dust = len(all)
+	m := &lnwire.PaidHTLCs{On: r.c.on(), Reply: true, Stale: true}
+	for _, h := range all {
+		m.HTLCs = append(m.HTLCs, lnwire.PaidHTLC{ID: h.ID, Preimage: h.Preimage})
+	}
+	r.c.raise(&events.Tell{Message: m})
 }
 
 // proof returns the preimage to show for an HTLC, or nil. If an invoice's money may never reach us, its

@@ -199,7 +199,7 @@ func (sw *Switch) LostForwards() []onchain.LostForward {
 	l := &sw.lost
 	for _, f := range l.all[len(l.listed):] {
 		least, most := sw.PayerRange(&Payout{Amount: f.Amount, MayBePart: f.MayBePart, MayBeFirst: f.MayBeFirst})
-		l.listed = append(l.listed, onchain.LostForward{Preimage: f.Preimage, Hash: f.Preimage.Hash(), Least: least.Sat(), Most: most.Sat(), From: f.From})
+		l.listed = append(l.listed, onchain.LostForward{Preimage: f.Preimage, Hash: f.Preimage.Hash(), Paid: f.Amount.Sat(), Least: least.Sat(), Most: most.Sat(), From: f.From})
 	}
 	return l.listed
 }

@@ -75,6 +75,8 @@ type Posting struct {
 	From    Account    `cbor:"5,keyasint"`
 	To      Account    `cbor:"6,keyasint"`
 	Amount  ln.Msat    `cbor:"7,keyasint"`
+	// Filed is as in an op.Payment.
+	Filed time.Time `cbor:"8,keyasint,omitzero"`
 }
 
 // Lost books an HTLC that has left a channel with less than its payment, invoice or forward was booked at.

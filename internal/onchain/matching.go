@@ -13,6 +13,7 @@ import (
 type LostForward struct {
 	Preimage    ln.Preimage
 	Hash        ln.Hash
+	Paid        ln.Sat
 	Least, Most ln.Sat
 	From        Source
 }

@@ -7,6 +7,7 @@ import (
 
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ledger"
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -66,4 +67,30 @@ func TestARestoredPhoneTakesBackItsPaymentFromAYoungerCloseThatItHadSwept(t *tes
 	w.Mine(10)
 	w.Mine(320 + 2*w.window())
 	require.InDelta(t, float64(stake), float64(w.worth(phone)-before), 5000)
+}
+
+func TestALostForwardThatWasDustIsALossAndSucceedsAtItsPayer(t *testing.T) {
+	t.Parallel()
+	for name, younger := range map[string]bool{"known channel": false, "younger channel": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newTownWith(t, rig.Options{Alone: true}, rig.Options{})
+			old := w.hub.Backup()
+			if younger {
+				w.payer = w.anotherPayer("younger")
+			}
+			p, _ := w.hold(300)
+			w.payer.Wire.Cut()
+			w.settleHeld(p)
+			w.hub.RollBack(old)
+			w.hub.Recover()
+			w.Heal()
+			w.Mine(10)
+			w.hub.Crash()
+			w.Heal()
+			w.Mine(10)
+			require.Equal(t, op.PaymentSucceeded, w.status(w.payer, p))
+			require.Equal(t, ln.Msat(-300_000), w.exported(w.payee.Far)[ledger.Loss])
+		})
+	}
 }

@@ -43,6 +43,6 @@ func (o *OpenOffers) mayHold(s Source) bool {
 // HearOfOffers keeps the first such word. The peer's HTLCs no longer change.
 func (c *Closer) HearOfOffers(o OpenOffers) {
 	if format.Active() >= 8 && c.cfg.LostForwards != nil && c.state.PeersOffers.Next == 0 && o.Next != 0 {
-		c.state.PeersOffers = o
+		c.state.PeersOffers, c.tried = o, false
 	}
 }

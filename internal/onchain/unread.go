@@ -22,6 +22,8 @@ type unread struct {
 	Outputs []unreadOutput `cbor:"3,keyasint"`
 	// Ours says that we published it.
 	Ours bool `cbor:"4,keyasint,omitzero"`
+	// Dust came with format 8.
+	Dust []PaidDust `cbor:"5,keyasint,omitzero"`
 }
 
 type unreadOutput struct {
@@ -129,6 +131,7 @@ func (t *turn) readUnread() {
 	}
 	mayHold := func(s Source) bool { return s.MayBeOn(t.Tagged) && t.state.PeersOffers.mayHold(s) }
 	taken, untried := cmp.Or(t.cfg.Matching, new(Matching)).take(forwards[t.triedForwards:], mayHold, t.youngerAmounts())
+	t.findPaidDust(forwards[t.triedForwards:][:taken])
 	t.triedForwards += taken
 	t.tried, t.result.Searching = true, t.result.Searching || t.triedForwards < len(forwards)
 	byScript := map[string][]*output{}

@@ -66,7 +66,8 @@ type ShardBooks struct {
 	Received []uint64 `cbor:"7,keyasint,omitempty"`
 }
 
-// Covers reports whether a row of that date was booked before the balances were read.
+// Covers reports whether a row of that date was booked before the balances were read. A row that was booked while
+// the clock was behind has a second date, which is past At. Both must be covered.
 func (b *ShardBooks) Covers(date time.Time) bool { return !date.After(b.At) }
 
 // Forwards adds up the payments that one shard sent on, with success, in one hour.

@@ -68,8 +68,8 @@ func (p *Payment) Walk(w *codec.Walker) {
 	codec.Number(w, &p.Attempts)
 	w.Time(&p.Created)
 	ended, counted := !p.Ended.IsZero(), p.Failure != nil && p.Failure.Refusals != 0
-	split := p.Parts != 0
-	w.Flags(new(bool), &ended, &counted, &split) // the first is unused
+	split, filed := p.Parts != 0, !p.Filed.IsZero()
+	w.Flags(new(bool), &ended, &counted, &split, &filed) // the first is unused
 	if split {
 		codec.Number(w, &p.Parts)
 	}
@@ -78,6 +78,9 @@ func (p *Payment) Walk(w *codec.Walker) {
 	}
 	if counted && p.Failure != nil {
 		codec.Number(w, &p.Failure.Refusals)
+	}
+	if filed {
+		w.Time(&p.Filed)
 	}
 }
 
@@ -89,8 +92,8 @@ func (i *Invoice) Walk(w *codec.Walker) {
 	codec.Number(w, &i.Received)
 	codec.Bytes(w, &i.Description)
 	codec.Bytes(w, &i.Status)
-	kept, arrived := i.FeeKept != 0, i.Channel != 0
-	w.Flags(&i.Keysend, &kept, &arrived)
+	kept, arrived, filed := i.FeeKept != 0, i.Channel != 0, !i.Filed.IsZero()
+	w.Flags(&i.Keysend, &kept, &arrived, &filed)
 	w.Time(&i.Created)
 	w.Time(&i.Expires)
 	w.Time(&i.Paid)
@@ -104,6 +107,9 @@ func (i *Invoice) Walk(w *codec.Walker) {
 	}
 	if arrived {
 		codec.Number(w, &i.Channel)
+	}
+	if filed {
+		w.Time(&i.Filed)
 	}
 }
 

@@ -74,6 +74,8 @@ type Payment struct {
 	Ended time.Time `cbor:"11,keyasint,omitzero"`
 	// Parts is how many HTLCs carried one that has succeeded, or zero if it was one.
 	Parts int `cbor:"12,keyasint,omitzero"`
+	// Filed is set only in a row that was booked while the clock was behind an earlier row. See ShardBooks.Covers.
+	Filed time.Time `cbor:"13,keyasint,omitzero"`
 }
 
 // BookedAt is when a payment that succeeded took effect, as nearly as its record says.
@@ -162,6 +164,8 @@ type Invoice struct {
 	ExternalID string  `cbor:",omitempty"`
 	// Channel is our alias of the one that brought the first part of its payment. A hub need not use the one in the hint.
 	Channel ln.ShortID `cbor:",omitempty"`
+	// Filed is as in a Payment.
+	Filed time.Time `cbor:",omitzero"`
 	// Warning says why it cannot be paid now. Only CreateInvoice gives it, and it is not stored.
 	Warning string `cbor:"-"`
 }

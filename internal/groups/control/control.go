@@ -214,8 +214,8 @@ func (c *control) handle(event any) {
 		if inWallet {
 			c.tellSpends(e.Height)
 		}
-		// A phone may start again with no chain server, and its export must then know that the wallet has read each close.
-		c.blocks.Done(e, inWallet || inSettlements || !c.Coordinator && e.Height >= c.blocks.Tip())
+		// A node may start again with no chain server, and its export must then know that the wallet has read each close.
+		c.blocks.Done(e, inWallet || inSettlements || e.Height >= c.blocks.Tip())
 	case *group.Message:
 		c.box.Receive(e, c.letter)
 	case *group.Call:

@@ -4,7 +4,9 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -42,3 +44,36 @@ func (f *Feed) noteDate(logged bool) {
 
 // Horizon returns a date that no row is after. Unless a clock has gone back, that is now.
 func (f *Feed) Horizon() time.Time { return later(f.latest, f.env.Now()) }
+
+// stamped gives a row that is booked now, while the clock is behind, a second date that is past every Horizon so far.
+func (f *Feed) stamped(value any) any {
+	if !f.latest.After(f.env.Now()) || format.Active() < 8 {
+		return value
+	}
+	switch v := value.(type) {
+	case *op.Payment:
+		row := *v
+		f.stamp(&row.Filed, v.Ended)
+		return &row
+	case *op.Invoice:
+		row := *v
+		f.stamp(&row.Filed, v.Paid)
+		return &row
+	case *op.Opening:
+		row := *v
+		f.stamp(&row.PostedAt, v.PostedAt)
+		return &row
+	case *ledger.Posting:
+		row := *v
+		f.stamp(&row.Filed, v.At)
+		return &row
+	}
+	return value
+}
+
+func (f *Feed) stamp(filed *time.Time, booked time.Time) {
+	if booked.Equal(f.env.Now()) {
+		f.latest = f.latest.Add(time.Nanosecond)
+		*filed = f.latest
+	}
+}

@@ -65,7 +65,7 @@ func (f *Feed) File(value any) {
 
 func (f *Feed) file(value any) {
 	if key := rowKey(value); key != nil {
-		f.env.Put(key, codec.Marshal(brief(value)))
+		f.env.Put(key, codec.Marshal(f.stamped(brief(value))))
 	}
 }
 
@@ -74,11 +74,12 @@ func (f *Feed) Post(p *ledger.Posting) {
 	if f == nil {
 		return
 	}
+	row := f.stamped(p)
 	f.noteDate(false)
 	alike := slices.Concat(prefixOf(op.LedgerTable), oldestFirst(p.At), number(uint64(p.Channel)), p.Hash[:])
 	for n := uint64(0); ; n++ {
 		if key := slices.Concat(alike, number(n)); f.env.Get(key) == nil {
-			f.env.Put(key, codec.Marshal(p))
+			f.env.Put(key, codec.Marshal(row))
 			return
 		}
 	}
