@@ -342,7 +342,7 @@ func (s *lostChannels) claim(c *stray.Commitment) {
 	}
 	for _, lost := range leads.byHint[c.Number.Hint()] {
 		found := onchain.FindOurs(cfg, lost.peer, &lost.Backup, c)
-		if found == nil && s.lostRecords() && lost.fits(cfg, c) {
+		if found == nil && lost.fits(cfg, c) && !s.archived(c.Funding) {
 			found = onchain.FindHTLCs(cfg, lost.peer, &lost.Backup, c)
 		}
 		if found != nil {

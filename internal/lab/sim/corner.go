@@ -21,6 +21,8 @@ type corner struct {
 	late bool
 	// absent has peers stay away from a hub that is restored amid held forwards.
 	absent bool
+	// seedOnly restores that hub from its seed, in place of a backup.
+	seedOnly bool
 	// small keeps a volley's payments near the price of a claim.
 	small bool
 	// newcomers has phones buy channels for their first payments.
@@ -75,6 +77,7 @@ var namedCorners = []corner{
 	{name: "treasury", treasury: true, newcomers: true, often: []string{"settlements"}},
 	{name: "lost-closes", lostCloses: true, often: []string{"disconnect"}},
 	{name: "public-channels", public: true, often: []string{"opens", "splices", "crash", "disconnect", "clock-jump"}},
+	{name: "seed-hub", long: true, absent: true, seedOnly: true, often: []string{"hub-rollback", "hub-rollback", "hub-rollback", "hub-rollback"}},
 	{name: "stale-deadlines", long: true, absent: true, often: []string{"hub-rollback", "hub-rollback", "hub-rollback", "hub-rollback"}},
 }
 

@@ -75,6 +75,7 @@ func (w *world) end() {
 	if w.corner.lostCloses {
 		w.awaitLostCloses()
 	}
+	w.awaitLeftovers()
 	w.await(time.Minute, "every wallet must come to rest", w.restlessWallet)
 	for _, p := range w.payments {
 		if p.tries > 0 {

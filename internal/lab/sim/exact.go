@@ -39,6 +39,7 @@ func (w *world) countExactly() {
 		w.checkFee(r)
 	}
 	w.await(time.Minute, "the wallets must hold exactly the chain's coins", w.miscountedCoin)
+	w.checkAccounts()
 }
 
 // checkClosingAmounts holds each output of a close to the transcript. The opener pays for a cooperative one.

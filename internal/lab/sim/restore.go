@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"harborlane.example/spliced/internal/cluster/replica/core"
+	"harborlane.example/spliced/internal/lab/simchain"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/recovery"
@@ -65,7 +67,11 @@ func (w *world) backUpAndRollBack() {
 		hub.amnesiac, hub.evidence = true, recovery.Stale
 		w.count("hubs rolled back")
 		for i, m := range hub.machines {
-			m.backup, m.copied, m.stale = backups[i], true, true
+			if w.corner.seedOnly {
+				m.backup, hub.birth = &disk{fs: vfs.NewCrashableMem(), founder: true}, simchain.StartHeight
+			} else {
+				m.backup, m.copied, m.stale = backups[i], true, true
+			}
 			m.restore("hub")
 		}
 		w.keepPeersAway()
@@ -170,7 +176,7 @@ func (p *payment) checkStaleAnswers(n *node) {
 		case *op.Invoice:
 			denies = a.Status != op.InvoicePaid && a.Status != op.InvoiceUnknown && p.to.proposal != nil && p.to.other().paid(p.order.Hash)
 		case *op.Error:
-			denies = a.Code == op.NotFound && n.halted
+			denies = a.Code == op.NotFound && n.halted && n.birth == 0 // a seed brings no history, and its owner knows that
 		}
 		if denies {
 			n.fail("%v knows that its disk is stale, and answers for %v: %s", n, p, brief(answer))
@@ -200,6 +206,7 @@ func (l *life) checkPublished(e *end, tx *wire.MsgTx) {
 	switch {
 	case !own:
 		e.learnCommitment(tx)
+	case e.revokedTx != nil && e.numbers[e.revokedTx.TxHash()] == number: // it has been judged
 	case e.stale && (!e.frozenBefore || number < e.revoked):
 		l.fail("%v broadcast commitment %d, and knows that its disk is stale", e, number)
 	case number >= e.revoked:
@@ -210,7 +217,7 @@ func (l *life) checkPublished(e *end, tx *wire.MsgTx) {
 		l.count("old disks that a peer vouched for")
 	case l.amnesiac && (e.mayRisk(number) || asked && told.current <= number && !e.other().node.sound()):
 		l.count("old disks that took the risk")
-		e.revokedTx, l.liar = tx, true
+		e.revokedTx = tx
 		e.closing, e.forcing = true, true
 	default:
 		l.fail("%v broadcast commitment %d, which it has revoked", e, number)

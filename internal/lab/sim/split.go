@@ -28,7 +28,7 @@ type splits struct {
 
 // spareGroups is how many groups the node runs without slots, for splits to fill. One hub in four has some.
 func (n *node) spareGroups() int {
-	if n.name == "hub" && n.has("split") && (n.corner.splits || n.ring.NodeID()[9]%4 == 0) {
+	if n.name == "hub" && n.has("split") && !n.corner.seedOnly && (n.corner.splits || n.ring.NodeID()[9]%4 == 0) {
 		return 3
 	}
 	return 0
