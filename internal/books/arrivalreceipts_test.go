@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/books"
+	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ledger"
@@ -60,7 +61,7 @@ func TestAPhoneForgetsADeliveredPushAndShowsItOnNoOpenChannel(t *testing.T) {
 	a.windDown(4)
 	a.phone.Crash()
 	a.Heal()
-	a.Mine(500)
+	a.Mine(channel.ReceiptLife - 4)
 	require.Len(t, rig.Sent[*lnwire.ArrivalAnswer](a.phone.Out), 1)
 	require.Len(t, a.phone.Shard().Keys(keyspace.Acceptances), 1)
 	a.Mine(4)

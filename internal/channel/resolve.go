@@ -16,6 +16,7 @@ import (
 	"harborlane.example/spliced/internal/channel/splicing"
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onchain"
@@ -39,6 +40,8 @@ type resolver struct {
 	toldClaims bool
 	// outdated says that Outdated has been raised.
 	outdated bool
+	// pruned says that the Pruner has been given the penalty history.
+	pruned bool
 	// searching says that the Closer has more of the past to read.
 	searching bool
 	// peeking says that a Peek is unanswered. The last was sent at the height peekedAt, and the next is due at nextPeek.
@@ -270,8 +273,19 @@ func (r *resolver) noteProgress(s onchain.Status) {
 		r.reverseUnbacked()
 	}
 	r.noteClosure()
-	if s.Finished && !r.awaitsSwitch() && !c.Lately.showing(&c.env.Node) && !c.stranger.holdsLoss(c) && !c.owesReceipts(s.Height) {
+	if s.Finished && !r.awaitsSwitch() && !c.Lately.showing(&c.env.Node) && !c.stranger.holdsLoss(c) {
+		r.end()
+	}
+}
+
+// end waits for the receipts to expire, but frees the penalty history meanwhile.
+func (r *resolver) end() {
+	switch c := r.c; {
+	case !c.owesReceipts(r.Progress.Height):
 		c.enter(ended{last: r, forgotten: c.Recovers() && !c.Listed()})
+	case !r.pruned && format.Active() >= 8:
+		r.pruned = true
+		c.env.Pruner.add(&chore{Alias: c.Alias, Below: allHistory, KeepsReceipts: true})
 	}
 }
 

@@ -29,25 +29,25 @@ type lostPayer struct {
 type candidate struct {
 	amount  ln.Msat
 	channel ln.ShortID
-	id      uint64
 }
 
 func (p *lostPayer) candidate() candidate {
 	if p.Recovered {
-		return candidate{p.Amount, p.FormerAlias, p.HTLC.ID}
+		return candidate{p.Amount, p.FormerAlias}
 	}
-	return candidate{p.Amount, p.HTLC.Channel, p.HTLC.ID}
+	return candidate{p.Amount, p.HTLC.Channel}
 }
 
 // payer describes the Payer. One that the payout does not name may have been Recovered.
 func (f *lostForward) payer() candidate {
 	if f.Payer.Channel != f.From.Channel {
-		return candidate{f.Collected, 0, f.Payer.ID}
+		return candidate{amount: f.Collected}
 	}
-	return candidate{f.Collected, f.Payer.Channel, f.Payer.ID}
+	return candidate{f.Collected, f.Payer.Channel}
 }
 
-func (f *lostForward) allows(in candidate) bool { return f.From.MayBe(in.channel, in.id) }
+// allows does not compare ids, since a retry takes the place of the backup's HTLC in a close.
+func (f *lostForward) allows(in candidate) bool { return f.From.MayBeOn(in.channel) }
 
 // guessWait is how many blocks an HTLC that does not fit a payout leaves to one that does.
 const guessWait = 2

@@ -182,3 +182,19 @@ func TestAnOverrideDeniesNoPaymentThatItHasLost(t *testing.T) {
 	w.hub.Merge(group.Shard(1), group.Shard(0))
 	require.Equal(t, op.OutcomeUnknown, lookUp(p.Preimage.Hash()))
 }
+
+func TestACloseEndsTheWaitForAPeerThatKeepsNoBackup(t *testing.T) {
+	t.Parallel()
+	w := rig.New(t, 1)
+	hub, phone := w.Node("hub", rig.Options{Features: rig.Standard()}), w.Node("phone", rig.Options{Alone: true})
+	birth := w.Chain.Tip().Height
+	w.Fund([]*rig.Node{hub}, rig.Coin, rig.Coin)
+	w.Open(hub, rig.Capacity, stake.Msat(), phone)
+	phone.RestoreSeed(birth)
+	rig.Ask[op.Done](phone, &op.Connect{Peer: hub.ID, Addrs: []string{"hub:1"}})
+	w.Heal()
+	waits := func() bool { return (&town{World: w}).doubts(phone)&op.DoubtOpen != 0 }
+	require.True(t, waits())
+	w.Mine(6)
+	require.False(t, waits())
+}

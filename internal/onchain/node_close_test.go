@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
@@ -33,8 +34,9 @@ func TestForceCloseShowsItsMoneyUntilItIsHome(t *testing.T) {
 
 	require.NotEmpty(t, w.payee.Shard().Keys("c"), "a reorg could still call for the records")
 	w.Mine(100)
-	require.Empty(t, w.payee.Shard().Keys("c"))
 	require.Empty(t, w.payee.Shard().Keys("H"))
+	w.Mine(channel.ReceiptLife - int(w.height()-w.start) + 10) // the close came within 10 blocks
+	require.Empty(t, w.payee.Shard().Keys("c"))
 	require.Equal(t, op.ChannelClosed, w.payee.View().Status)
 }
 

@@ -49,26 +49,6 @@ func (w *town) collectsWhatIsSettledAfter(restore rig.Disk, p *rig.Payment) {
 	require.Equal(w.t, op.PaymentSucceeded, w.status(w.payer, p))
 }
 
-func TestARestoredPhoneTakesBackItsPaymentFromAYoungerCloseThatItHadSwept(t *testing.T) {
-	t.Parallel()
-	w := newTownWith(t, rig.Options{}, rig.Options{})
-	phone := w.Node("younger", rig.Options{})
-	w.Fund([]*rig.Node{phone}, 2*rig.Capacity, rig.Coin)
-	old := phone.Backup()
-	w.payer = w.Open(phone, rig.Capacity, 0, w.hub)[0]
-	w.hold(stake)
-	w.hub.Call(&op.Close{Channel: w.payer.Far.Alias, Force: true})
-	w.Run()
-	w.Mine(8)
-	before := w.worth(phone)
-	phone.RollBack(old)
-	phone.Recover()
-	w.Heal()
-	w.Mine(10)
-	w.Mine(320 + 2*w.window())
-	require.InDelta(t, float64(stake), float64(w.worth(phone)-before), 5000)
-}
-
 func TestALostForwardThatWasDustIsALossAndSucceedsAtItsPayer(t *testing.T) {
 	t.Parallel()
 	for name, younger := range map[string]bool{"known channel": false, "younger channel": true} {
@@ -91,6 +71,31 @@ func TestALostForwardThatWasDustIsALossAndSucceedsAtItsPayer(t *testing.T) {
 			w.Mine(10)
 			require.Equal(t, op.PaymentSucceeded, w.status(w.payer, p))
 			require.Equal(t, ln.Msat(-300_000), w.exported(w.payee.Far)[ledger.Loss])
+		})
+	}
+}
+
+func TestARestoredPhoneTakesBackItsPaymentFromAYoungerCloseThatItHadSwept(t *testing.T) {
+	t.Parallel()
+	for name, restore := range map[string]func(*rig.Node, rig.Disk){"known to be stale": (*rig.Node).RollBack, "only suspect": (*rig.Node).RestoreCopy} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newTownWith(t, rig.Options{}, rig.Options{})
+			phone := w.Node("younger", rig.Options{Alone: true})
+			w.Fund([]*rig.Node{phone}, 2*rig.Capacity, rig.Coin)
+			old := phone.Backup()
+			w.payer = w.Open(phone, rig.Capacity, 0, w.hub)[0]
+			w.hold(stake)
+			w.hub.Call(&op.Close{Channel: w.payer.Far.Alias, Force: true})
+			w.Run()
+			w.Mine(8)
+			before := w.worth(phone)
+			restore(phone, old)
+			phone.Recover()
+			w.Heal()
+			w.Mine(10)
+			w.Mine(320 + 2*w.window())
+			require.InDelta(t, float64(stake), float64(w.worth(phone)-before), 5000)
 		})
 	}
 }

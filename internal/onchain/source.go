@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"harborlane.example/spliced/internal/format"
-	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -21,11 +20,6 @@ const NoPayer ln.ShortID = math.MaxUint64
 // MayBeOn takes zero for a channel whose alias is unknown.
 func (s Source) MayBeOn(channel ln.ShortID) bool {
 	return s.Channel == 0 || s.Channel == channel || channel == 0 && s.Channel != NoPayer
-}
-
-// MayBe takes an id from htlc.YoungerID on for an HTLC whose own is unknown.
-func (s Source) MayBe(channel ln.ShortID, id uint64) bool {
-	return s.MayBeOn(channel) && (s.Channel == 0 || id == s.HTLC || id >= htlc.YoungerID)
 }
 
 // OpenOffers is the peer's word on which of its HTLCs a close can hold, since that shows no ids. A lie spares it an HTLC that

@@ -16,6 +16,7 @@ Any commitment that fits a returned backup now gets a stand-in, whoever publishe
 Our own commitment with no delayed output does not show which scheme its keys follow, so its first HTLC decides that.
 
 **A sibling.** The old rule was only for hubs. A phone that had swept its balance from a younger close, and was then restored, left its expired payment there: `TestARestoredPhoneTakesBackItsPaymentFromAYoungerCloseThatItHadSwept`.
+My first version served only a node that knew itself to be stale. The simulator's new rule on unspent outputs found a phone on a merely suspect disk that left its payment.
 
 **Cost.** The peer's unswept balance looks like an HTLC. So such a close is a `possible_loss` until the peer gives its point or sweeps, as other closes are.
 
@@ -26,6 +27,8 @@ A tag now binds the payout to one HTLC, where it bound only a receipt, and only 
 **A sibling.** A payee that went to sleep just after settling still had the HTLC in its commitment. Its tag was then only a preference, so the second payer was charged 2 blocks later: `TestAPaidHTLCThatItsPayeeStillHasCollectsNothingFromASecondPayer`.
 That was meant to stop a false tag. Tags are now bound to their payment hash and have 23 zero bits, so a false one counts as none: `TestAnotherPaymentsTagDoesNotKeepAHubFromCollecting`.
 
+**Wrong first.** I also refused an HTLC of the backup's whose id differed from the tag's. But a retry has the same script, and takes that HTLC's place in the close, so the hub lost it. The property test found that.
+
 **Dishonest peers.** The payer's word had been rejected, since a lie gets it a refund. But it counts only for an HTLC that the backup lacks, and that payer can already withhold its point, or close on a commitment from before the HTLC.
 A payee can give the tag of an attempt with the same hash that it has refused, and the hub then refunds the payer. That gains the payee nothing unless it is in league with the payer.
 
@@ -35,4 +38,4 @@ A payee can give the tag of an attempt with the same hash that it has refused, a
 
 They now last 2,160 blocks after their funding is spent, which is the furthest expiry that a hub accepts plus a claim window. The payee's own expiry gives no smaller bound, since a relay's incoming HTLC may outlast it by any amount.
 
-**Cost.** A payee keeps the receipts of a replaced funding, and the record of a closed channel, about four times as long.
+**Cost.** A payee keeps the receipts of a replaced funding, and the record of a closed channel, about four times as long. That channel's penalty history no longer waits for the receipts.

@@ -9,5 +9,10 @@
 
 Some rows have been sent by then, so the node cannot begin again by itself. **Cost.** One more read of each shard.
 
-**Still open.** While a clock is behind the latest row's date, a payment that ends after the snapshot is counted in its rows: `TestOpenBugAnExportCountsALaterPaymentWhileTheClockIsBehind`. No fix was built.
-Dating rows after the latest would let one fast clock spoil all later dates, and refusing the export would let it stop them all. A serial number in each row would do.
+## A clock that is behind
+
+While a clock was behind the latest row's date, a payment that ended after the snapshot was counted in the export's rows. Dating rows after the latest would let one fast clock spoil all later dates, and refusing the export would let it stop them all.
+
+So a row that is booked at such a time gets a second date, one nanosecond past the latest (`Feed.stamped`). Only the export's snapshot reads it. **Cost.** About 10 bytes in each such row, from format 8 on. **Test.** `TestAnExportCountsNoLaterPaymentWhileTheClockIsBehind`.
+
+An export that meets a merge still ends as `unavailable`. That is a true answer, and the next export works.

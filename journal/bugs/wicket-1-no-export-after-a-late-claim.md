@@ -6,11 +6,8 @@ Rank 4. **Found by** the model that tested the last fixes of the wallet. The sec
 
 **Cause.** The wallet had read the close's last block, but had stored its place only at its own sweep. So it resumed behind the close.
 
-**Fix** (`control/control.go`). A node that is no hub stores its wallet's place at each block that is the tip.
+**Fix** (`control/control.go`). A node stores its wallet's place at each block that is the tip. At first only a phone did, because the added record changed the course of the simulator's seeds.
 
-**Cost.** One small write a block. A hub stores no more than it did, so one that starts with no chain server within 16 blocks of such a close exports only once it has one.
+**Cost.** One small write a block.
 
-**Test.** `TestAPhoneThatHasReadTheEndOfACloseExportsWithNoChainServer` fails without the fix.
-
-**Left.** `TestOpenBugAHubWithNoChainServerCannotExportJustAfterAClose` shows the hub's case. Having a hub store its place too ends it, and was undone. The added record changes the course of every seed of the simulator,
-and the one seed of `TestALeaderDiesAtEveryRecordOfARelay` then had too few records and no payment in parts. That test needs a scripted scene first.
+**Tests.** `TestAPhoneThatHasReadTheEndOfACloseExportsWithNoChainServer` and `TestAHubThatHasReadTheEndOfACloseExportsWithNoChainServer` fail without the fix.

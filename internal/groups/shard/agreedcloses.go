@@ -32,18 +32,26 @@ func (s *lostChannels) findAgreedCloses(b *chain.Block) (changed bool) {
 		if len(tx.TxIn) != 1 {
 			continue
 		}
-		id := ln.NewChannelID(tx.TxIn[0].PreviousOutPoint)
-		peer, lost := s.disowned[id]
-		if !lost {
-			continue
-		}
-		delete(s.disowned, id)
 		// Commitments and splices have such outputs, and the channel's money is still in them.
 		toScript := func(out *wire.TxOut) bool { return txscript.IsPayToWitnessScriptHash(out.PkScript) }
-		if r := s.peers[peer]; r != nil && !slices.ContainsFunc(tx.TxOut, toScript) {
-			r.disowned, changed = max(0, r.disowned-1), true
-			s.countOpen(r, max(r.disowned, s.search.leads.open(peer)-1))
+		if slices.ContainsFunc(tx.TxOut, toScript) {
+			continue
+		}
+		if r := s.takeDisowned(tx.TxIn[0].PreviousOutPoint); r != nil {
+			s.countOneLess(r, r.id)
+			changed = true
 		}
 	}
 	return changed
+}
+
+// takeDisowned ends the watch on a funding, and returns the peer that has named its channel, or nil.
+func (s *lostChannels) takeDisowned(funding wire.OutPoint) *remote {
+	id := ln.NewChannelID(funding)
+	peer, lost := s.disowned[id]
+	if !lost {
+		return nil
+	}
+	delete(s.disowned, id)
+	return s.peers[peer]
 }

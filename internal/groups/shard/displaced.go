@@ -29,10 +29,18 @@ func (s *lostChannels) reopened(e *entry) bool {
 
 // countClosed takes a new stand-in's channel from its peer's open ones, unless a rival has done so.
 func (s *lostChannels) countClosed(e *entry) {
-	if !s.hasRival(e) {
-		e.remote.disowned = max(0, e.remote.disowned-1)
-		s.countOpen(e.remote, max(e.remote.disowned, s.search.leads.open(e.Peer)-1))
+	switch r := s.takeDisowned(e.Funding.OutPoint); {
+	case s.hasRival(e):
+	case r != nil: // with no backup, the stand-in does not know its peer
+		s.countOneLess(r, r.id)
+	default:
+		s.countOneLess(e.remote, e.Peer)
 	}
+}
+
+func (s *lostChannels) countOneLess(r *remote, peer ln.NodeID) {
+	r.disowned = max(0, r.disowned-1)
+	s.countOpen(r, max(r.disowned, s.search.leads.open(peer)-1))
 }
 
 func (s *lostChannels) hasRival(e *entry) bool {

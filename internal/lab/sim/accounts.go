@@ -33,6 +33,7 @@ func (w *world) checkAccounts() {
 		}
 		if a := w.accounts()[n]; has < a.least || has > a.most { // a block may have come with the answer
 			w.fail("%v ends with %d msat, where the wire and the chain give from %d to %d", n, has, a.least, a.most)
+			return
 		}
 		if w.count("wallets held to their accounts"); n.amnesiac {
 			w.count("restored wallets held to their accounts")

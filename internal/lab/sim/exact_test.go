@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/lab/simchain"
+	"harborlane.example/spliced/internal/ln"
 )
 
 func TestTheExactCountCanFail(t *testing.T) {
@@ -30,6 +31,12 @@ func TestTheExactCountCanFail(t *testing.T) {
 	claim := where(w.minedTxs(), func(r simchain.Record) bool { return w.claims(r.Tx) })[0]
 	claim.Fee *= 100
 	require.ErrorContains(t, verdict(func() { w.checkFee(claim) }), "where the dearest market asked")
+
+	for _, change := range []ln.Sat{1_000_000, -1_000_000} {
+		w.hub.deposited += change
+		require.ErrorContains(t, verdict(w.checkAccounts), "where the wire and the chain give")
+		w.hub.deposited -= change
+	}
 
 	f, _ := w.channels[0].current()
 	f.balances[1] += 1000_000

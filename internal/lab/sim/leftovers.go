@@ -61,7 +61,7 @@ func (c *channel) leftIn(tx *wire.MsgTx, htlcs []update) (all []leftover) {
 	return all
 }
 
-// excuse names an open bug, unless the output is not worth its claim in the market as it stands. Only the first bug can cost a balance.
+// excuse names an open bug, unless the output is not worth its claim in the market as it stands. Each bug is bounded by what it may cost: one close, or only its HTLCs.
 func (l leftover) excuse() excuse {
 	hub, peer := l.hub, l.endOf(l.hub).other().node
 	switch {
@@ -71,10 +71,17 @@ func (l leftover) excuse() excuse {
 		return "its channel was funded too late"
 	case hub.amnesiac && peer.amnesiac:
 		return "operator-11, both ends have lost their disks"
+	case peer.standard && l.closer().birth > 0:
+		return "stale-1, a seed alone cannot find its own commitment unless the peer keeps a backup"
 	case !l.isHTLC || l.sound():
 		return inexcusable
 	case peer.standard:
 		return "stale-1, an end is not spliced"
 	}
 	return inexcusable
+}
+
+func (c *channel) closer() *node {
+	_, tx := c.current()
+	return c.ownerOf(tx).node
 }

@@ -176,7 +176,7 @@ func (p *payment) checkStaleAnswers(n *node) {
 		case *op.Invoice:
 			denies = a.Status != op.InvoicePaid && a.Status != op.InvoiceUnknown && p.to.proposal != nil && p.to.other().paid(p.order.Hash)
 		case *op.Error:
-			denies = a.Code == op.NotFound && n.halted && n.birth == 0 // a seed brings no history, and its owner knows that
+			denies = a.Code == op.NotFound && n.halted
 		}
 		if denies {
 			n.fail("%v knows that its disk is stale, and answers for %v: %s", n, p, brief(answer))
