@@ -50,4 +50,5 @@ A forward changes two channels' balances and one hourly total, often on two shar
 | Book the difference as an `unknown` row | The export would agree by construction ever after an override, and hide any later fault |
 | Book it once, at the override | Forwards that were in flight go on changing it for days |
 | Have both ends of each link between shards store the sum that has crossed it | It would explain the difference independently, but adds stored bytes to every record with a forward, and a move would have to hand over a share of it |
+| Keep one clearing sum on each shard, for the money that has crossed its border | It costs a write on the payer's shard too. Its gap has no date, so its row would change a period that is over. After a move it is wrong by whatever the moved channels carried |
 | Book each scene where it is noticed | That is how relays and doubted forwards are booked. Each needs its own guard against counting twice, and a forward that has ended leaves nothing to notice |

@@ -16,4 +16,4 @@
 
 **The rest of backups-8.** A payee forgot its receipts 100 blocks after a close or a splice, while a payer's HTLC lasts for about 330. It now keeps them for 504, and a closed channel stays on its record for as long. A hub that caught up over an agreed close also archived the channel before it could ask, and now keeps it. See `TestAPayeeKeepsItsReceiptsWhileAPayersHTLCCanBeCollected`. That costs the payee 75 bytes for each payment for 3 more days.
 
-**Left open.** A payee of 0.4.0 sends only 1,200 receipts, and forgets them after 100 blocks. An HTLC whose expiry is far beyond the default can outlast the 504: `TestOpenBugAPayersHTLCOutlastsTheReceiptOfAClosedChannel`.
+**Left open.** A payee of 0.4.0 sends only 1,200 receipts, and forgets them after 100 blocks. Those of this release [now outlast any HTLC](receipt-1-holes-in-the-receipts.md#receipts).

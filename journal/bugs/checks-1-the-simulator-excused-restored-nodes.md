@@ -1,4 +1,4 @@
-# checks-1, checks-2 and checks-8: the simulator excused restored nodes
+# checks-1, checks-2, checks-3, checks-7 and checks-8: the simulator excused restored nodes
 
 **Found by** the model that listed what was known to be wrong with 0.4.0.
 
@@ -7,9 +7,13 @@
 | checks-1 | A restored node's wallet, export and statuses were not checked | Its coins and its export are, and both ends' statuses are held to where the money went (`checkAfterRestore`) |
 | checks-2 | A restored hub could lose any forward on a channel or a splice that was younger than its backup, and any relay that was settled off chain | Only a peer that is not spliced, has vanished or has lost its own disk excuses that |
 | checks-8 | The count of money had only a floor, and allowed any fee | `exact.go` holds each close's outputs to the wire, each claim's fee to the market, and the wallets to the chain |
+| checks-1, checks-8 | A restored wallet could end with any sum, and a sound one with too much | `accounts.go` bounds each wallet from both sides, by the wire and the chain alone |
+| checks-2, checks-7 | Any output of up to 3,000 sat could stay unspent, and so could any of a restored node's or of an HTLC transaction | `leftovers.go` excuses only one that the market makes worthless, or that stale-1 or operator-11 explains |
+| checks-3 | A restored phone that published a revoked commitment counted as a liar. It was then not checked, and even began to lie on the wire | It stays honest, so its wallet, account and export are checked |
 
-**Test.** `TestTheExactCountCanFail`. The stricter rules found no bug in the node.
+**Test.** `TestTheExactCountCanFail`. The rule on unspent outputs found [a payment that a restored phone left in a close](receipt-1-holes-in-the-receipts.md#closes-with-no-balance).
 
 **Still open.** The simulator never restores a hub from its seed, and no peer cheats a stale one. It still allows the fees of merge-1 (checks-5), and plays an override that loses records in only one corner (checks-10).
 It retries no forward whose payee's channel is closing, and gives no invoice two payers (checks-6). `TestARestoredHubCollectsFromExactlyThePayerThatPaid` plays those around a restore, but with no other fault.
 Of checks-9, `succeeded` beside an `unknown` invoice still passes if one end is not spliced or has vanished.
+Of checks-7, a payee's loss of an HTLC of up to 3,000 sat to its payer is still excused, within 100,000 sat for a channel. That limit is not checked for forwards once fees have spiked.

@@ -10,4 +10,4 @@
 
 **Test.** `TestARestoredHubGivesNoSettlementTheNumberOfALostOne`. **Cost.** The numbers then have ten digits. It needs format 8, because 0.4.0 cannot list numbers with a gap.
 
-**Still open, and not tried.** A lost forward that was too small for an output has no row of its own: `TestOpenBugALostForwardThatWasDustHasNoRow`.
+A lost forward that was dust has [its own entry](unlisted-37-a-lost-forward-that-was-dust.md).
