@@ -26,11 +26,11 @@ func TestRowsAndEventsReadBack(t *testing.T) {
 	for _, sample := range []any{
 		&Payment{
 			Key: "key", Hash: ln.Hash{1}, Payee: ln.NodeID{2}, Amount: 3, Fee: 4, Status: PaymentFailed, Preimage: ln.Preimage{5},
-			Failure: failure, Parts: 3, Attempts: 6, Created: at, Ended: at.Add(1),
+			Failure: failure, Parts: 3, Attempts: 6, Created: at, Ended: at.Add(1), Filed: at.Add(2),
 		},
 		&Invoice{
 			Hash: ln.Hash{1}, Amount: 2, Received: 3, Description: "tea", Status: InvoicePaid, Keysend: true, Created: at,
-			Expires: at.Add(1), Paid: at.Add(2), Text: "text", Reversed: 4, OpeningFee: 5, FeeKept: 300, Channel: 6, Key: "key", ExternalID: "order",
+			Expires: at.Add(1), Paid: at.Add(2), Filed: at.Add(3), Text: "text", Reversed: 4, OpeningFee: 5, FeeKept: 300, Channel: 6, Key: "key", ExternalID: "order",
 		},
 		&Event{At: at, Body: []byte{1, 2}},
 	} {
