@@ -253,14 +253,17 @@ func TestAnOldDiskDoesNotWithdrawASpliceThatHasBeenMined(t *testing.T) {
 	rig.Equal(w, "status", alice.Splice().Status, op.SpliceLocked)
 }
 
-// withdrawnAtItsQuote leaves an end with no balance and a withdrawn splice-in, whose fee limit no replacement can keep.
-func withdrawnAtItsQuote(t *testing.T) (*rig.World, *rig.End) {
+// withdrawnAtItsQuote leaves an end with no balance and a withdrawn splice-in, whose fee limit allows no higher rate.
+// A strict peer wants one all the same, as 0.4.0 does.
+func withdrawnAtItsQuote(t *testing.T, rate ln.FeeRate, strict bool) (*rig.World, *rig.End) {
 	t.Helper()
 	w := rig.New(t, 1)
 	hub, phone := w.Node("hub", rig.Options{Hub: true}), w.Node("phone", rig.Options{})
 	w.Fund([]*rig.Node{hub}, 4*rig.Coin, 4*rig.Coin)
 	w.Fund([]*rig.Node{phone}, 900_000, 900_000)
 	e := w.Open(hub, rig.Capacity, 0, phone)[0].Far
+	w.Chain.SetFeeRate(rate)
+	w.Mine(1)
 	request := op.RequestSplice{Key: w.Key(), Channel: e.Alias, Amount: 300_000, Mode: op.SpliceNow}
 	request.FeeLimit = rig.Ask[op.SpliceQuote](phone, rig.Ask[op.PriceSplice](phone, &op.QuoteSplice{Request: request})).Fee
 	e.Far.Out.HoldAt(lnwire.TypeTxSignatures)
@@ -269,13 +272,50 @@ func withdrawnAtItsQuote(t *testing.T) (*rig.World, *rig.End) {
 	e.Wire.Cut()
 	w.Mine(150)
 	rig.Equal(w, "status", e.Splice().Status, op.SpliceFailed)
+	w.Heal()
+	if strict {
+		rig.Edit(e.Out, func(m *lnwire.TxInitRBF) { m.FeeRate = m.FeeRate * 24 / 25 })
+		w.Advance(rest)
+		w.Must(strings.Contains(e.View().Alarm, "too low"), "the peer has refused", e.View().Alarm)
+	}
 	reunite(w)
 	return w, e
 }
 
+func TestASpliceInThatIsWithdrawnAtItsQuoteIsReplacedAtThatPrice(t *testing.T) {
+	t.Parallel()
+	for _, rate := range []ln.FeeRate{ln.MinFeeRate, market, 2501, 7777} {
+		w, e := withdrawnAtItsQuote(t, rate, false)
+		e.Agree(0)
+		limit := rig.Events[op.Splice](e.Node)[0].FeeLimit
+		rig.Equal(w, "all that it has cost", 1_800_000-e.Wallet().Spendable-e.View().Local.Sat(), limit)
+	}
+}
+
+func TestTheNextSpliceTakesThePlaceOfAReplacementThatPaysUnderTheMarket(t *testing.T) {
+	t.Parallel()
+	dear := ln.SatPerVByte(150)
+	for _, amount := range []ln.Sat{-50_000, 50_000} {
+		w, alice, _ := rig.Pair(t, rig.Options{})
+		cancelHalfSigned(w, alice, 0)
+		w.Chain.SetFeeRate(dear)
+		reunite(w)
+		alice.Agree(2)
+		request := op.RequestSplice{Key: w.Key(), Channel: alice.Alias, Amount: amount, Mode: op.SpliceNow, FeeLimit: dear.Fee(1000)}
+		rig.Ask[op.Splice](alice.Node, &request)
+		reunite(w)
+		alice.Agree(0)
+		rig.Equal(w, "the new request", alice.Splice().Status, op.SpliceLocked)
+		if amount < 0 {
+			amount -= alice.Splice().Fee
+		}
+		rig.Equal(w, "capacity", alice.View().Capacity, rig.Capacity+amount)
+	}
+}
+
 func TestTheNextSpliceInEndsOneThatWasWithdrawnAtItsQuote(t *testing.T) {
 	t.Parallel()
-	w, e := withdrawnAtItsQuote(t)
+	w, e := withdrawnAtItsQuote(t, market, true)
 	e.Request(200_000, op.SpliceAuto)
 	reunite(w)
 	e.Agree(0)
@@ -284,7 +324,7 @@ func TestTheNextSpliceInEndsOneThatWasWithdrawnAtItsQuote(t *testing.T) {
 
 func TestABumpBringsACoinToEndAWithdrawnSplice(t *testing.T) {
 	t.Parallel()
-	w, e := withdrawnAtItsQuote(t)
+	w, e := withdrawnAtItsQuote(t, market, true)
 	e.Call(&op.Close{Channel: e.Alias})
 	w.Mine(200)
 	w.Must(e.View().Alarm != "", "there is an alarm")

@@ -39,23 +39,6 @@ func TestOpenBugAPeerKeepsASignedSpliceOpen(t *testing.T) {
 	openbugs.Expect(t, "known-14", len(alice.View().Candidates) == 0, "a splice that the peer withholds ends without a force-close", alice.View().Alarm)
 }
 
-func TestOpenBugAWithdrawnSpliceInPausesAnotherImplementation(t *testing.T) {
-	t.Parallel()
-	w, alice := halfSignedSpliceIn(t, rig.Options{Features: rig.Standard()})
-	w.Mine(36)
-	rig.Equal(w, "status", rig.Ask[op.Splice](alice.Node, &op.CancelSplice{Channel: alice.Alias}).Status, op.SpliceCancelled)
-	w.Heal()
-	w.Advance(rest)
-	v := alice.View()
-	openbugs.Expect(t, "seams-7", v.Online && !v.Paused, "the channel carries payments before the coin's return is final", v.Paused)
-}
-
-func TestOpenBugASpliceInThatIsWithdrawnAtItsQuoteIsNotReplaced(t *testing.T) {
-	t.Parallel()
-	_, e := withdrawnAtItsQuote(t)
-	openbugs.Expect(t, "joints-2", len(e.View().Candidates) == 0, "a withdrawn splice-in ends by itself", e.View().Alarm)
-}
-
 func TestOpenBugACancelledSpliceOutHoldsItsMoneyInAMarketOverItsLimit(t *testing.T) {
 	t.Parallel()
 	w, alice, _ := rig.Pair(t, rig.Options{})

@@ -4,57 +4,52 @@ import (
 	"testing"
 	"time"
 
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 )
 
+// cancelling returns the code of a cancel's refusal.
+func cancelling(w *rig.World, e *rig.End) op.Code {
+	call := e.Call(&op.CancelSplice{Channel: e.Alias})
+	w.Run()
+	return rig.Answer[op.Error](w, call).Code
+}
+
 func TestAHalfSignedSpliceInIsWithdrawnWithoutThePeer(t *testing.T) {
 	t.Parallel()
 	for _, lost := range []lnwire.Type{lnwire.TypeCommitmentSigned, lnwire.TypeTxSignatures} {
-		for _, cancel := range []bool{false, true} {
-			for _, early := range []bool{false, true} {
-				if early && !cancel {
-					continue // TestASpliceInWhoseCoinIsOnItsWayBackCanStillBeSigned
-				}
-				w, alice, bob := standardPair(t)
-				before := alice.Wallet().Spendable
-				bob.Out.HoldAt(lost)
-				alice.Request(300_000, op.SpliceNow)
-				w.Run()
-				alice.Wire.Cut()
-				w.Run()
-				want := op.SpliceFailed
-				if cancel {
-					w.Mine(35)
-					tooSoon := alice.Call(&op.CancelSplice{Channel: alice.Alias})
-					w.Run()
-					w.Must(isError(tooSoon.Answer), "a peer that has only dropped out has time to finish")
-					w.Mine(1)
-					want = rig.Ask[op.Splice](alice.Node, &op.CancelSplice{Channel: alice.Alias}).Status
-				} else {
-					w.Mine(144)
-				}
-				alice.Crash()
-				if early { // Bob is back while the splice could still confirm
-					w.Heal()
-					w.Advance(3 * time.Second)
-					w.Must(len(rig.Sent[*lnwire.TxSignatures](alice.Out)) == 0, "Alice has not signed")
-				}
-				w.Mine(4)
-				wallet := alice.Wallet()
-				w.Must(alice.Splice().Status == want && wallet.Reserved+wallet.Pending == 0 && wallet.Spendable > before-1000, "her coin is free", alice.Splice(), wallet)
-
-				for range 5 {
-					w.Heal()
-					w.Advance(time.Minute)
-					w.Mine(1)
-				}
-				alice.Agree(0)
-				w.Must(alice.View().Capacity < rig.Capacity && alice.View().Capacity > rig.Capacity-2000, "a replacement without her coin has ended it", alice.View())
-				paysBothWays(alice)
+		for _, want := range []op.SpliceStatus{op.SpliceFailed, op.SpliceCancelled} {
+			w, alice, bob := standardPair(t)
+			before := alice.Wallet().Spendable
+			bob.Out.HoldAt(lost)
+			alice.Request(300_000, op.SpliceNow)
+			w.Run()
+			alice.Wire.Cut()
+			w.Run()
+			if want == op.SpliceCancelled {
+				w.Mine(35)
+				rig.Equal(w, "a cancel while the peer has time to finish", cancelling(w, alice), op.Conflict)
+				w.Mine(1)
+				rig.Equal(w, "a cancel after that", cancelling(w, alice), op.NoAnswer)
+			} else {
+				w.Mine(144)
 			}
+			alice.Crash()
+			w.Mine(4)
+			wallet := alice.Wallet()
+			w.Must(alice.Splice().Status == want && wallet.Reserved+wallet.Pending == 0 && wallet.Spendable > before-1000, "her coin is free", alice.Splice(), wallet)
+
+			for range 5 {
+				w.Heal()
+				w.Advance(time.Minute)
+				w.Mine(1)
+			}
+			alice.Agree(0)
+			w.Must(alice.View().Capacity < rig.Capacity && alice.View().Capacity > rig.Capacity-2000, "a replacement without her coin has ended it", alice.View())
+			paysBothWays(alice)
 		}
 	}
 }
@@ -91,18 +86,49 @@ func TestASpliceInWhoseCoinIsOnItsWayBackCanStillBeSigned(t *testing.T) {
 	}
 }
 
-func TestASpliceInCanBeCancelledWhileItsCoinIsOnItsWayBack(t *testing.T) {
+// The peer is not spliced, and returns just after the cancel, or just after the coin's return is mined. After 144 blocks that had begun already.
+func TestACancelledSpliceInPausesNoOtherImplementation(t *testing.T) {
 	t.Parallel()
-	w, alice := halfSignedSpliceIn(t, rig.Options{Features: rig.Standard()})
-	w.Mine(144)
-	rig.Equal(w, "status", rig.Ask[op.Splice](alice.Node, &op.CancelSplice{Channel: alice.Alias}).Status, op.SpliceCancelled)
-	w.Heal()
-	w.Advance(3 * time.Second)
-	w.Must(len(rig.Sent[*lnwire.TxSignatures](alice.Out)) == 0, "Alice has not signed")
-	reunite(w)
-	reunite(w)
-	alice.Agree(0)
-	w.Must(alice.View().Capacity < rig.Capacity, "her coin has stayed out", alice.View())
+	for _, blocks := range []int{36, 144} {
+		for _, want := range []op.SpliceStatus{op.SpliceCancelled, op.SpliceLocked} {
+			w, alice := halfSignedSpliceIn(t, rig.Options{Features: rig.Standard()})
+			w.Mine(blocks)
+			rig.Equal(w, "the cancel", cancelling(w, alice), op.NoAnswer)
+			if want == op.SpliceCancelled {
+				w.Mine(1)
+			}
+			alice.Crash()
+			w.Heal()
+			w.Advance(rest)
+			paysBothWays(alice)
+			rig.Equal(w, "its repeat", cancelling(w, alice), op.NoAnswer)
+			reunite(w)
+			reunite(w)
+			alice.Agree(0)
+			rig.Equal(w, "status", alice.Splice().Status, want)
+			rig.Equal(w, "whether her coin has stayed out", alice.View().Capacity < rig.Capacity, want == op.SpliceCancelled)
+			rig.Equal(w, "what her wallet holds back", alice.Wallet().Reserved+alice.Wallet().Pending, 0)
+		}
+	}
+}
+
+func TestASpliceInThatFormat7HasCancelledIsNotSignedWhileItCanConfirm(t *testing.T) {
+	rig.InOwnProcess(t, func() {
+		format.Activate(7)
+		for _, blocks := range []int{36, 144} {
+			w, alice := halfSignedSpliceIn(t, rig.Options{Features: rig.Standard()})
+			w.Mine(blocks)
+			rig.Equal(w, "status", rig.Ask[op.Splice](alice.Node, &op.CancelSplice{Channel: alice.Alias}).Status, op.SpliceCancelled)
+			alice.Crash()
+			w.Heal()
+			w.Advance(3 * time.Second)
+			w.Must(len(rig.Sent[*lnwire.TxSignatures](alice.Out)) == 0, "Alice has not signed")
+			reunite(w)
+			reunite(w)
+			alice.Agree(0)
+			w.Must(alice.View().Capacity < rig.Capacity, "her coin has stayed out", alice.View())
+		}
+	})
 }
 
 func TestABumpWithoutARequestKeepsToItsLimit(t *testing.T) {

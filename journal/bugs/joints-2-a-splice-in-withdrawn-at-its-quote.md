@@ -4,16 +4,18 @@
 
 **Cause.** The replacement needs a coin, so it weighs what the original did, and BOLT 2 wants 25/24 of the rate. The node made its own request for that coin before it looked at the limit. That request stood in the user's way, and was made only once.
 
-**Fix**, in part (`channel/clearing.go`). The node makes no request that cannot pay, so the user's next splice-in ends the old one. `BumpSplice` brings a coin itself, also on a channel that is closing.
+**First fix** (`channel/clearing.go`). The node makes no request that cannot pay, so the user's next splice-in ends the old one. `BumpSplice` brings a coin itself, also on a channel that is closing.
 
 **Tests.** `TestTheNextSpliceInEndsOneThatWasWithdrawnAtItsQuote`, `TestABumpBringsACoinToEndAWithdrawnSplice`. **Cost.** None.
 
-## Given up
+## It now ends by itself
 
-It does not end by itself (`TestOpenBugASpliceInThatIsWithdrawnAtItsQuoteIsNotReplaced`, and the tester's script). That would break the user's fee limit, by 4% or more. The only weight that can be left out is the change,
-which would put the whole coin into the channel unasked.
+BOLT 2's step of 25/24 is there so that a replacement relays, and no mempool holds a candidate that one end never signed. So between spliced ends an aborted candidate may be replaced at its own feerate, which fits the quote
+(`splicing/replacewithdrawn.go`, `TestASpliceInThatIsWithdrawnAtItsQuoteIsReplacedAtThatPrice`).
+
+The node asks for that only if its limit allows no more. A peer of 0.4.0 refuses, at the cost of one pause, and is then left with the first fix, as another implementation is.
 
 **Tried, and undone.** The first splice paid 24/25 of the market, to leave room under the limit for its replacement. That harms plain use: an ordinary splice-in at its quote paid 1,195 sat for 1,247, and was still unmined after 20 blocks of the lab's chain.
 The bug's test showed it all the same, and at the least rate there is no room to leave.
 
-**Not built.** Two spliced ends could agree to drop a candidate whose coin has been spent back, as they do in a settlement. That is a change of protocol, for a case that the next splice-in ends.
+**Not built.** Two spliced ends could agree to drop a candidate whose coin has been spent back. That needs a new message, and still pays for a transaction.

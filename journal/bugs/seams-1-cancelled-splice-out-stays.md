@@ -11,10 +11,16 @@ If the peer had joined, we owed its share of the fee too, though it brings that 
 
 **Cost.** In a dear market the replacement pays the whole limit.
 
+## The next splice no longer waits
+
+In a market over the old limit, the user's next standard splice waited behind the cheap replacement and failed after a day, though its own limit paid the market. It now takes the replacement's place, for the fee of a splice of its own,
+and so frees the money (`overtakeClearing`, `TestTheNextSpliceTakesThePlaceOfAReplacementThatPaysUnderTheMarket`). That is the only further budget that a user has agreed to.
+
 ## Given up
 
 In a market over what the limit pays for, the replacement waits in the mempool, and the money with it (`TestOpenBugACancelledSpliceOutHoldsItsMoneyInAMarketOverItsLimit`, and the script's `rise`). It ends when fees fall, or by `BumpSplice`.
 The peer has signed, so it must keep a commitment on the cancelled splice until the funding is spent, and that commitment cannot pay out money that the splice removes. To get the spend mined we would have to break the user's fee limit.
 
 **A second model tried to refute this**, by reading. The peer cannot drop the candidate on our word: we could sign it later, and all its commitments on it would be revoked. A cooperative close beside it would pay the market's rate, as `BumpSplice` does already.
-The argument stood. A splice-in meets the same limit in a steady market: [joints-2](joints-2-a-splice-in-withdrawn-at-its-quote.md).
+The argument stood.
+We could revoke the candidate by giving the peer our key of its funding. The peer would then have to watch for it for the channel's whole life, and a restored copy of ours that signed it would lose the whole channel. That was not built.

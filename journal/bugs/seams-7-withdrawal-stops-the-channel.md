@@ -16,10 +16,14 @@ The coins are spent back, and the request fails only once that is final. Until t
 It fails 3 blocks later than it did, or more in a spike. `TestASpliceInWhoseCoinIsOnItsWayBackCanStillBeSigned`, `TestASpliceInCanBeCancelledWhileItsCoinIsOnItsWayBack`.
 See also [joints-1](joints-1-a-recall-stops-the-channel.md) and [joints-6](joints-6-a-suspended-phone-withdraws.md).
 
-## Given up
+## A cancel
 
-After a cancel, an older or foreign peer that returns before the coin's return is final still finds the channel paused until then (`TestOpenBugAWithdrawnSpliceInPausesAnotherImplementation`).
-It has signed, so BOLT 2 gives it no abort, and it takes no update before our signatures. To give those while the splice can confirm would carry out a request that we have answered as cancelled.
+After a cancel, a foreign peer that returned before the coin's return was final still found the channel paused until then. It has signed, so BOLT 2 gives it no abort, and we could not sign for a request that we had answered as cancelled.
+
+**Fix** (`splicing/withdraw.go`). A cancel now goes the way of the timeout. It begins the return and answers `no_answer`, and the request is `cancelled` once the return is final. A peer that comes back gets our signatures.
+No later transaction carries the request out. `TestACancelledSpliceInPausesNoOtherImplementation`.
+
+**Cost.** Such a cancel takes 3 blocks, and is lost if the peer is back before the return is mined. It needs format 8. `busy` was the first idea for the answer, but that promises that nothing has changed.
 
 ## The return's fee
 

@@ -28,6 +28,9 @@ func (r *request) share(rate ln.FeeRate, common ln.Weight) (splice.Share, error)
 		s, _ := splice.Plan(0, nil, nil, rate, common)
 		return s, nil
 	}
+	if r.Cancelling {
+		return splice.Share{}, errRequestCancelled
+	}
 	if r.Inbound != 0 {
 		return r.purchase(rate, common)
 	}

@@ -11,7 +11,6 @@ import (
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
-	"harborlane.example/spliced/internal/splice"
 )
 
 // negotiator speaks BOLT 2's stfu, splice_init, tx_init_rbf and tx_abort on one connection. Those can come
@@ -305,7 +304,7 @@ func (g *negotiator) consider(n *negotiation, replace bool) error {
 		return err
 	case !replace && sp.node.Accept.NoStandardSplices:
 		return errOnlySettlements
-	case n.rate < ln.MinFeeRate || replace && n.rate < splice.NextFeeRate(as[*standardSplice](sp).last().Tx.FeeRate):
+	case n.rate < ln.MinFeeRate || replace && n.rate < as[*standardSplice](sp).leastRate():
 		return errRateTooLow
 	case int64(n.lockTime) > int64(sp.node.Height)+maxLockAhead:
 		return errLockedAhead

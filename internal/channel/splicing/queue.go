@@ -103,7 +103,9 @@ func (r *request) review() (wake time.Time) {
 		return wake
 	}
 	sp := r.sp
-	if r.Sale.withdrawn(sp) {
+	if r.Cancelling {
+		r.finish(op.SpliceCancelled, "")
+	} else if r.Sale.withdrawn(sp) {
 		r.finish(op.SpliceCancelled, "the member no longer wants it")
 	} else if r.Clears && sp.splice.candidateCount() == 0 {
 		r.finish(op.SpliceCancelled, "the withdrawn splice has ended without it")

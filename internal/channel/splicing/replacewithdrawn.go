@@ -1,6 +1,7 @@
 package splicing
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -34,9 +35,12 @@ func (s *standardSplice) clearWithdrawn() {
 		payer = sp.coinBringer(fmt.Sprintf("replace %v", k.OutPoint.Hash), k.FeeLimit)
 	}
 	if payer != nil {
-		weight += bolt3.KeyInputWeight
-		least = max(next, rateThatPays(owed, weight)+1)
-		most = rateThatPays(payer.FeeLimit, weight+bolt3.OutputWeight(bolt3.KeyOutput(curve.Point{})))
+		least = max(next, rateThatPays(owed, weight+bolt3.KeyInputWeight)+1) // which is enough with no change
+		weight += bolt3.KeyInputWeight + bolt3.OutputWeight(bolt3.KeyOutput(curve.Point{}))
+		most = rateThatPays(payer.FeeLimit, weight)
+		if least > most {
+			least = max(s.leastRate(), rateThatPays(owed, weight))
+		}
 	}
 	if least > most { // the peer may have chosen that fee, and never pays it
 		s.notCleared(fmt.Sprintf("a replacement would pay %d sat, which is over the fee limit", least.Fee(weight)))
@@ -44,6 +48,15 @@ func (s *standardSplice) clearWithdrawn() {
 	}
 	payer.bringCoin()
 	s.bump = &bump{rate: min(max(sp.node.FeeRate, least), most), limit: k.FeeLimit, clears: true}
+}
+
+// leastRate is the lowest for a replacement. Between spliced ends, that of an aborted candidate needs no step up.
+func (s *standardSplice) leastRate() ln.FeeRate {
+	k := s.last()
+	if k.Aborted && s.sp.Withdraws {
+		return k.Tx.FeeRate
+	}
+	return splice.NextFeeRate(k.Tx.FeeRate)
 }
 
 // rateThatPays is the highest at which that weight pays no more than the fee.
@@ -86,6 +99,10 @@ func (r *request) bringCoin() {
 
 func (s *standardSplice) notCleared(why string) {
 	s.last().uncleared = why
+	// 0.4.0 insists on the step, and the request for a coin must not then stay in the user's way.
+	if r := s.sp.Request; r != nil && r.Clears && s.bumping() && s.bump.rate < splice.NextFeeRate(s.last().Tx.FeeRate) {
+		r.finish(op.SpliceFailed, why)
+	}
 	s.sp.host.ViewChanged()
 }
 
@@ -96,9 +113,28 @@ func (s *standardSplice) clearingAlarm() string {
 	case k == nil:
 	case k.uncleared != "":
 		return advice + k.uncleared
-	case !k.Withdrawn && k.Tx.FeeRate < s.sp.node.FeeRate && s.sp.node.Height > k.Height &&
-		slices.ContainsFunc(s.Candidates, func(old *standardCandidate) bool { return old.Withdrawn }):
+	case s.clearingLags():
 		return advice + "its replacement pays under the market"
 	}
 	return ""
+}
+
+// clearingLags reports whether the replacement of a withdrawn candidate has missed a block, and pays under the market.
+func (s *standardSplice) clearingLags() bool {
+	k := s.last()
+	return k != nil && !k.Withdrawn && k.Tx.FeeRate < s.sp.node.FeeRate && s.sp.node.Height > k.Height &&
+		slices.ContainsFunc(s.Candidates, func(old *standardCandidate) bool { return old.Withdrawn })
+}
+
+// overtakeClearing has the next request take the place of such a replacement. It pays no more than a splice of its own would.
+func (s *standardSplice) overtakeClearing() {
+	sp, k, r := s.sp, s.last(), s.sp.Request
+	if !s.clearingLags() || !r.queued() || r.Mode != op.SpliceNow || r.awaitsPrice() || k.clearedAt == sp.node.Height ||
+		s.bumping() || !sp.host.Online() || sp.session.negotiator.obstacle(true) != nil {
+		return
+	}
+	k.clearedAt = sp.node.Height
+	if rate := cmp.Or(r.FeeRate, sp.node.FeeRate); rate >= splice.ReplacingFeeRate(k.Tx.FeeRate) {
+		s.bump = &bump{rate: rate, limit: 1} // so that none is made without the request
+	}
 }

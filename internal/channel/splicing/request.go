@@ -39,6 +39,8 @@ type request struct {
 	OutputFee ln.Sat `cbor:"16,keyasint,omitzero"`
 	// RefusedOutputs counts the outputs of the last answer that the hub refused. Together they may have left the channel too small.
 	RefusedOutputs int `cbor:"17,keyasint,omitzero"`
+	// Cancelling says that a cancel waits for the return of its coins. No further transaction carries it out.
+	Cancelling bool `cbor:"21,keyasint,omitzero"`
 	// Push is the part of a hub's splice-in that it owes the member. Tries then counts its settlements, of which calledIn is the last.
 	Push     lnwire.Push `cbor:"20,keyasint,omitzero"`
 	calledIn uint64
@@ -182,6 +184,9 @@ func (sp *Splicer) CancelSplice(key string) (*op.Splice, *op.Error) {
 	if r == sp.Request {
 		r.release()
 	}
+	if r.bound() && r.Cancelling {
+		return nil, op.Errorf(op.NoAnswer, "the splice's coins are being spent back to the wallet; it is cancelled when that has 3 confirmations, unless the peer gets the splice mined first")
+	}
 	if r.bound() {
 		return nil, op.Errorf(op.Conflict, "the splice of channel %v is signed, and may still confirm", sp.host.Alias())
 	}
@@ -209,6 +214,9 @@ func (r *request) finish(status op.SpliceStatus, reason string) *op.Splice {
 		return new(r.describe())
 	}
 	r.detach()
+	if r.Cancelling && status == op.SpliceFailed {
+		status, reason = op.SpliceCancelled, ""
+	}
 	sp, v := r.sp, r.Splice
 	v.Status, v.Reason = status, reason
 	r.handOverPush(&v)

@@ -11,6 +11,7 @@ import (
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel/base"
 	"harborlane.example/spliced/internal/channel/events"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/recovery"
 	"harborlane.example/spliced/internal/splice"
@@ -24,7 +25,7 @@ import (
 const letGoAfter = 6
 
 // cancelAfter is the blocks that a peer has to finish signing before a cancel takes our coins back. That costs two
-// transactions, and a peer that returns meanwhile finds the channel paused, so a dropped connection must not be enough.
+// transactions, so a dropped connection must not be enough.
 const cancelAfter = 36
 
 func (k *Candidate) longDead(node *base.Node) bool {
@@ -58,13 +59,14 @@ func (s *standardSplice) letGo() {
 			k.disowned = true
 			sp.host.Raise(&events.Lost{TxIDs: []chainhash.Hash{k.OutPoint.Hash}})
 		}
-		if k.Request != 0 && k.longDead(sp.node) {
+		if k.Request != 0 && (k.longDead(sp.node) || k.conflicted(sp.node) && sp.Request != nil && sp.Request.Cancelling) {
 			k.Request = 0
 			sp.Request.requeue(cannotConfirm)
 		}
 	}
 	s.recall()
 	s.clearWithdrawn()
+	s.overtakeClearing()
 }
 
 // giveUpUnsigned fails our request once the peer has had its time. One that does not let us refuse would keep the channel paused
@@ -212,8 +214,13 @@ func (r *request) release() {
 	sp := r.sp
 	switch s := sp.splice.(type) {
 	case *standardSplice:
-		if k := s.withdrawable(); k != nil && sp.node.Height >= k.Height+cancelAfter {
+		switch k := s.withdrawable(); {
+		case k == nil || sp.node.Height < k.Height+cancelAfter:
+		case sp.Withdraws || format.Active() < 8:
 			s.withdraw(k)
+		default: // as in giveUpUnsigned
+			r.Cancelling = true
+			s.takeCoinsBack(k)
 		}
 	case *memberSplice, *hubSplice:
 		if p := sp.part(); p.holds(r.ID) {
