@@ -49,6 +49,41 @@ func TestARestoredHubRepaysAPushThatIsYoungerThanItsBackup(t *testing.T) {
 	a.export(a.hub)
 }
 
+func TestARestoredHubRepaysAPushThoughItsLostStateHasSoldOtherChannels(t *testing.T) {
+	a := newArrival(t, rig.Options{}, rig.Options{})
+	backup := a.hub.Backup()
+	a.collect()
+	other := a.Node("other", rig.Options{})
+	a.Connect(other, a.hub)
+	a.payer.Call(a.invoice(other, largeAmount))
+	a.Advance(3 * time.Second)
+	require.Len(t, other.Channels(), 1)
+	a.restoreHub(backup)
+	require.Equal(t, op.InvoicePaid, a.status())
+	require.Equal(t, pushed, a.delivered())
+}
+
+func TestARestoredHubRepaysAPushToAChannelThatItsBackupLacks(t *testing.T) {
+	for _, spliced := range []bool{false, true} {
+		var backup rig.Disk
+		a := newArrival(t, rig.Options{}, rig.Options{}, func(hub *rig.Node) { backup = hub.Backup() })
+		a.collect()
+		show := a.keepShowing(func(*lnwire.DebtNote) {})
+		if spliced {
+			a.windDown(4)
+		}
+		a.restoreHub(backup)
+		require.Equal(t, op.InvoicePaid, a.status())
+		for range 2 {
+			a.Mine(2100)
+			show()
+			a.restoreHub(backup)
+			show()
+			require.Equal(t, pushed, a.delivered())
+		}
+	}
+}
+
 func TestARestoredHubRepaysAPushThatFollowedALostSplice(t *testing.T) {
 	a := newArrival(t, rig.Options{}, rig.Options{})
 	backup := a.hub.Backup()

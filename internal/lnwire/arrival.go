@@ -1,7 +1,7 @@
 package lnwire
 
 import (
-	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/ln"
 )
@@ -86,9 +86,9 @@ func (m *ArrivalResult) layout(c *Coder) {
 
 // DebtNote is a hub's record that it owes a push. The payee keeps it for the hub, which may lose its own.
 type DebtNote struct {
-	// Funding is the txid of the channel's funding when the note was written, and Height the hub's block then.
-	Funding chainhash.Hash `cbor:"1,keyasint"`
-	Height  uint32         `cbor:"2,keyasint"`
+	// Funding is the channel's when the note was written, and Height the hub's block then.
+	Funding wire.OutPoint `cbor:"1,keyasint"`
+	Height  uint32        `cbor:"2,keyasint"`
 	// Request is the channel's number for the splice that is to deliver it.
 	Request uint64 `cbor:"3,keyasint"`
 	Amount  ln.Sat `cbor:"4,keyasint"`
@@ -101,7 +101,8 @@ const debtNoteRecord = 41007
 func codeNote(c *Coder, note **DebtNote) {
 	if Optional(c, debtNoteRecord, note) {
 		n := *note
-		c.Fixed(n.Funding[:])
+		c.Fixed(n.Funding.Hash[:])
+		c.U32(&n.Funding.Index)
 		c.U32(&n.Height)
 		c.U64(&n.Request)
 		c.Sat("amount", &n.Amount)

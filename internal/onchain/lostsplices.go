@@ -51,6 +51,8 @@ func (c *Closer) LostSplices() (ids []chainhash.Hash) {
 func (c *Closer) ClosedFunding(height int32) (id chainhash.Hash) {
 	s := &c.state
 	switch end, n := s.lostEnd(), len(s.Trail); {
+	case c.snap.Found != nil && chain.Depth(s.Close.Height, height) >= chain.FinalDepth && s.Close.TxID == c.snap.Found.TxID:
+		return c.snap.Found.Funding.Hash
 	case s.Close.Kind != Lost && len(c.snap.Fundings) > 0 && chain.Depth(s.Close.Height, height) >= chain.FinalDepth:
 		return c.snap.Fundings[s.Close.Funding].OutPoint.Hash
 	case end == nil || chain.Depth(end.At, height) < chain.FinalDepth:

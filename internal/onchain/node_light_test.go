@@ -289,7 +289,7 @@ func TestOpenBugARestoreHeightThatIsTooHighHidesOlderCoins(t *testing.T) {
 	t.Parallel()
 	finds := func(late int32) bool {
 		w := rig.New(t, 1)
-		phone := w.Node("phone", lightPhone)
+		phone := w.Node("phone", rig.Options{})
 		birth := w.Chain.Tip().Height
 		w.Fund([]*rig.Node{phone}, rig.Coin)
 		w.Mine(20)

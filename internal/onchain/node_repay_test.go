@@ -9,9 +9,8 @@ import (
 
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/channel"
-	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/groups/slot"
-	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -138,21 +137,18 @@ func TestRulesDoNotRefuseTheRepaymentOfAnotherShardsInvoice(t *testing.T) {
 	require.Equal(t, op.Rejected, rig.Answer[op.Error](w.World, open).Code)
 }
 
-func TestOpenBugRulesRefuseTheRepaymentOfAReversalUnderFormat7(t *testing.T) {
-	t.Parallel()
-	w := newMixedTown(t, rig.Options{}, rig.Options{}, rig.Options{Shards: 16})
-	p := takenBack(w)
-	g := w.payee.ShardOf(w.hub.ID[:])
-	disk := g.Disk()
-	disk.Drop(keyspace.TakenBack) // That format kept no such row.
-	g.Stop()
-	g.SetDisk(disk)
-	g.Restart()
-	w.payee.SetAcceptance(channel.Acceptance{NoOpens: true})
-	w.payee.Crash()
-	w.hub.Crash()
-	w.Heal()
-	w.Advance(2 * time.Minute)
-	w.Mine(chain.FinalDepth)
-	openbugs.Expect(t, "resize-3", invoiceOf(w.payee, p).Status == op.InvoicePaid, "the invoice is repaid")
+func TestRulesDoNotRefuseTheRepaymentOfAReversalUnderFormat7(t *testing.T) {
+	rig.InOwnProcess(t, func() {
+		format.Activate(7)
+		w := newMixedTown(t, rig.Options{}, rig.Options{}, rig.Options{Shards: 16})
+		p := takenBack(w)
+		format.Activate(8)
+		w.payee.SetAcceptance(channel.Acceptance{NoOpens: true})
+		w.payee.Crash()
+		w.hub.Crash()
+		w.Heal()
+		w.Advance(2 * time.Minute)
+		w.Mine(chain.FinalDepth)
+		require.Equal(t, op.InvoicePaid, invoiceOf(w.payee, p).Status)
+	})
 }

@@ -94,6 +94,9 @@ func (d *draft) finish(owner string, coins []Coin) (fee ln.Sat) {
 	if d.rate > cheapRate && owner != splitOwner { // They may at most double the fee of a payment.
 		pieces = min(pieces, int(d.weight/changeWeight))
 	}
+	if handle := d.handle(); pieces+d.anchors == 0 && handle > 0 && left >= 4*handle {
+		pieces, each = 1, handle
+	}
 	for pieces > 0 && (!affords(pieces) || d.rate.Fee(ln.Weight(pieces)*changeWeight) > left/splitShare) {
 		pieces--
 	}
@@ -104,6 +107,18 @@ func (d *draft) finish(owner string, coins []Coin) (fee ln.Sat) {
 		keep(change)
 	}
 	return feeOf(d.tx, coins)
+}
+
+// handleRate, 50 sat/vB, is the market for which a handle is sized.
+const handleRate ln.FeeRate = 12_500
+
+// handle is the size of a second change for a transaction under the market, or zero for any other. A full mempool may drop that one, and
+// takes it back only with a child of its own. A funding that has spent its only change could not give way to such a child.
+func (d *draft) handle() ln.Sat {
+	if d.rate >= d.w.source.FeeRate() {
+		return 0
+	}
+	return handleRate.Fee(2 * (d.weight + 2*changeWeight))
 }
 
 func feeOf(tx *wire.MsgTx, coins []Coin) ln.Sat {

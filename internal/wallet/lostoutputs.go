@@ -53,7 +53,6 @@ func (w *Wallet) lostOutputs() []*lostOutput {
 
 // noteLost takes a transaction of the wallet's own coins that this state did not make.
 func (w *Wallet) noteLost(id chainhash.Hash, tx *wire.MsgTx) {
-	w.noteLostFunding(tx)
 	w.noteOutputs(id, tx, false)
 }
 

@@ -1,10 +1,8 @@
 package wallet
 
 import (
+	"cmp"
 	"encoding/binary"
-
-	"github.com/btcsuite/btcd/txscript/v2"
-	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/format"
@@ -22,12 +20,11 @@ const pushesKept = 4032
 // pushesPerPruning keeps a step's record small.
 const pushesPerPruning = 2048
 
-// push is a funding that may have paid a peer up to an amount. Each is a row, since a hub may have one for every channel.
+// push is a funding that has paid a peer an amount. Each is a row, since a hub may have one for every channel.
 type push struct {
-	Height int32  `cbor:"1,keyasint"`
-	Amount ln.Sat `cbor:"2,keyasint"`
-	// Peer is zero if only a lost state knew it.
-	Peer ln.NodeID `cbor:"3,keyasint,omitzero"`
+	Height int32     `cbor:"1,keyasint"`
+	Amount ln.Sat    `cbor:"2,keyasint"`
+	Peer   ln.NodeID `cbor:"3,keyasint,omitzero"`
 }
 
 func pushesFrom(height int32) []byte {
@@ -41,15 +38,6 @@ func (p *push) key() []byte {
 // NotePush records that a funding which is being sent gives a peer a balance.
 func (w *Wallet) NotePush(peer ln.NodeID, amount ln.Sat) {
 	w.notePush(push{w.present(), amount, peer})
-}
-
-// noteLostFunding takes a transaction of the wallet's own coins that this state did not make.
-func (w *Wallet) noteLostFunding(tx *wire.MsgTx) {
-	for _, out := range tx.TxOut {
-		if txscript.IsPayToWitnessScriptHash(out.PkScript) {
-			w.notePush(push{Height: w.state.Height, Amount: ln.Sat(out.Value)})
-		}
-	}
 }
 
 func (w *Wallet) notePush(p push) {
@@ -111,10 +99,10 @@ func (w *Wallet) CheckUnpaidSince(height int32, peer ln.NodeID, amount ln.Sat) *
 	}
 	var doubt *op.Error
 	w.env.Scan([]byte(keyspace.Pushes), pushesFrom(height), func(_, value []byte) bool {
-		if p := codec.Stored[push](value); p.Amount >= amount && (p.Peer == peer || p.Peer == ln.NodeID{}) {
+		if p := codec.Stored[push](value); p.Amount >= amount && p.Peer == peer {
 			doubt = op.Errorf(op.OutcomeUnknown, "the wallet funded a channel near block %d that could have paid it", p.Height)
 		}
 		return doubt == nil
 	})
-	return doubt
+	return cmp.Or(doubt, w.CheckUnrepaid(height, RepaymentMark(peer, amount.Msat()), func(capacity ln.Sat) bool { return capacity > amount }))
 }

@@ -10,19 +10,26 @@ A dishonest phone keeps its notes, so the hub pays only with three proofs.
 | --- | --- |
 | By a state that we still have | The channel is stale, and the note's number is past that of its last push |
 | By a lost splice | A final close has spent the very funding that the note names |
-| By a lost repayment in a new channel | The wallet has made no funding since the note that could have held it. That also covers a shard which is rolled back alone |
+| By a lost repayment in a new channel | The wallet has no record of such a push since the note, and no lost funding has that debt's mark in its lock time. That also covers a shard which is rolled back alone |
 
 **Wrong first.** The note's number was compared with the channel's serial, which a frozen channel goes on using for its wallet tickets.
 The debt was also booked as an `arrival`, though the `close` row of the payer's channel already has that money.
 
-**Cost.** 88 bytes in the result, a row on the phone until the lock, and a short list in the wallet's record. It begins with format 8 at both ends.
+**Cost.** 92 bytes in the result, a row on the phone until the lock, and a short list in the wallet's record. It begins with format 8 at both ends.
 
 **Tests.** `TestARestoredHubRepaysAPushThatIsYoungerThanItsBackup`, which was the open bug's, `TestARestoredHubRepaysAPushThatFollowedALostSplice`, `TestANoteGetsNothingThatHasBeenPaid` and `TestAnAlteredNoteGetsNothing`.
 
+## Two more cases
+
+**A lost state that sold channels.** Any large lost funding used to count as a possible repayment, so a hub that sells channels would almost never have paid. Repayments have since been marked for stale-3, and the mark now decides.
+`TestARestoredHubRepaysAPushThoughItsLostStateHasSoldOtherChannels`.
+
+**A channel that the backup lacks.** Its stand-in now takes the note, which the phone repeats at each block because the stand-in comes only after the close. The wallet's record keeps a note from counting twice.
+A stand-in's commitment can be forged on any output, so the note had to name the funding's output and not only its txid. `TestARestoredHubRepaysAPushToAChannelThatItsBackupLacks`.
+
 ## Given up
 
-A phone that went offline before the result has no note: `TestOpenBugARestoredHubForgetsAPushWhoseNoteNeverReachedThePhone`. Neither end then has anything that differs from an offer which was dropped, and a note
-in the offer would be good for a payment that was never collected.
+A phone that went offline before the result has no note: `TestOpenBugARestoredHubForgetsAPushWhoseNoteNeverReachedThePhone`. No fix is possible. The phone and the backup then hold the same bytes as after an offer that was dropped,
+so a hub that paid in the one case would pay in the other, and a stranger can collect dropped offers for nothing. To wait for the phone's acknowledgement before settling with the payer only moves the doubt to that message.
 
-If the lost state funded a large enough channel after the note, the chain does not show for whom. The hub logs the debt, and leaves it to the operator. It ignores a note for a channel that its backup lacks,
-since it has no record there of which notes it has taken.
+A lost channel whose close pays the hub nothing has no stand-in, and its note is ignored.

@@ -10,7 +10,12 @@ Found by the model that listed what was known to be wrong with 0.4.0. [hunches-3
 
 **Cost.** Beside a server that hangs, `init --restore` takes up to 30 s longer. A liar can make the restore download more headers.
 
+## A height that is too high
+
+A light phone now asks its independent servers for the history of the seed's first 20 addresses and change addresses, and begins at the earliest entry if that is before the given height (`machine/birthday.go`).
+`TestALightRestoreFindsCoinsFromBeforeItsHeight`. Such a restore waits up to 30 s for the servers, and keeps the given height if they do not answer.
+
 ## Given up
 
-A `--restore-height` that is too high still hides older coins: `TestOpenBugARestoreHeightThatIsTooHighHidesOlderCoins`. The option exists so that earlier blocks are not read, as on a pruned server, and a Bitcoin node has no index of addresses by which to check it.
-A light phone could check it, and does not. Nor can any node know how many unpaid addresses its lost self gave out, since they leave no trace.
+With a Bitcoin node, a `--restore-height` that is too high still hides older coins: `TestOpenBugARestoreHeightThatIsTooHighHidesOlderCoins`. The option exists so that earlier blocks are not read, as on a pruned server.
+Only Bitcoin Core can search its UTXO set, by `scantxoutset`, and we cannot run it. Nor can any node know how many unpaid addresses its lost self gave out, since they leave no trace.

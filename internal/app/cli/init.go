@@ -107,7 +107,7 @@ func (a *app) initialize(ctx context.Context, p *plan) error {
 	if err := root.CheckUnused(); err != nil {
 		return err
 	}
-	if p.restore != "" && p.fromBackup == "" && p.restoreHeight == 0 {
+	if p.restore != "" && p.fromBackup == "" {
 		height, err := machine.RestoreHeight(ctx, configs[0], secrets.Seed)
 		if err != nil {
 			return op.BadField("--restore-height", "is needed: %v", err)

@@ -1,12 +1,15 @@
 package machine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"time"
 
 	"harborlane.example/spliced/internal/app/config"
+	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/keys"
 )
 
@@ -15,11 +18,46 @@ const (
 	birthdaySlack = 48 * time.Hour
 	// birthdayPatience bounds the wait for the chain server.
 	birthdayPatience = 2 * time.Minute
+	// A given height is checked against the firstAddresses of each branch, for at most firstUsePatience.
+	firstAddresses, firstUsePatience = 20, 30 * time.Second
 )
 
-// RestoreHeight returns the height from which a restored seed's money is to be looked for. On a public network it asks the
-// chain server for the height of the seed's birthday. A seed without one must be searched for from the first block.
+// RestoreHeight returns the height from which a restored seed's money is to be looked for. The settings may name one.
 func RestoreHeight(ctx context.Context, cfg *config.Config, seed keys.Root) (int64, error) {
+	switch given := cfg.Wallet.RestoreHeight; {
+	case given == 0:
+		return birthHeight(ctx, cfg, seed)
+	case given > 1 && cfg.Chain.Light():
+		return min(given, cmp.Or(int64(firstUse(ctx, cfg, seed)), given)), nil
+	default:
+		return given, nil
+	}
+}
+
+// firstUse asks a light phone's servers when the seed's first addresses were paid. It returns zero if they do not say,
+// since a height is also given for a restore with no server in reach.
+func firstUse(ctx context.Context, cfg *config.Config, seed keys.Root) int32 {
+	ctx, cancel := context.WithTimeout(ctx, firstUsePatience)
+	defer cancel()
+	source, err := dialElectrum(ctx, cfg, chainConfig(cfg, nil, nil), "")
+	if err != nil {
+		return 0
+	}
+	defer source.Close()
+	var scripts [][]byte
+	ring := seed.Ring(cfg.Consensus())
+	for index := range uint32(firstAddresses) {
+		for _, change := range []bool{false, true} {
+			scripts = append(scripts, bolt3.KeyOutput(curve.Public(ring.Wallet(change, index))))
+		}
+	}
+	height, _ := source.FirstUse(ctx, scripts) // One server's answer is better than none.
+	return height
+}
+
+// birthHeight asks the chain server for the height of the seed's birthday, on a public network. A seed without one must be
+// searched for from the first block.
+func birthHeight(ctx context.Context, cfg *config.Config, seed keys.Root) (int64, error) {
 	born := seed.Birthday()
 	if born.IsZero() || !cfg.Consensus().Public() {
 		return 1, nil

@@ -78,7 +78,7 @@ func dialNode(ctx context.Context, cfg *config.Config, settings chain.Config) (C
 	return source, nil
 }
 
-func dialElectrum(ctx context.Context, cfg *config.Config, s chain.Config, dir config.Dir) (Chain, error) {
+func dialElectrum(ctx context.Context, cfg *config.Config, s chain.Config, dir config.Dir) (*electrum.Client, error) {
 	servers, err := cfg.ElectrumServers()
 	if err != nil {
 		return nil, err

@@ -13,9 +13,7 @@ const datesPatience = 2 * silence
 
 // HeightSince is as for a chain.Client. It takes the earliest of the independent servers' answers, since a late one would hide coins.
 func (c *Client) HeightSince(ctx context.Context, t time.Time) int32 {
-	ctx, cancel := context.WithTimeout(ctx, datesPatience)
-	defer cancel()
-	height, err := c.earliestSince(ctx, t)
+	height, err := c.earliest(ctx, func(s *session, tip int32) (int32, error) { return chain.SearchDates(tip, t, s.readDate) })
 	if err != nil {
 		c.log.Warn("cannot read the dates of blocks", "error", err)
 		return chain.GuessHeightSince(c.Tip().Height, t)
@@ -23,7 +21,39 @@ func (c *Client) HeightSince(ctx context.Context, t time.Time) int32 {
 	return height
 }
 
-func (c *Client) earliestSince(ctx context.Context, t time.Time) (earliest int32, err error) {
+// FirstUse returns the lowest height at which an independent server lists a transaction of the scripts, or zero.
+// With an error, it has that of the servers which have answered.
+func (c *Client) FirstUse(ctx context.Context, scripts [][]byte) (int32, error) {
+	hashes := make([]scriptHash, len(scripts))
+	for i, script := range scripts {
+		hashes[i] = hashScript(script)
+	}
+	return c.earliest(ctx, func(s *session, _ int32) (first int32, err error) {
+		histories, err := s.readLists("get_history", hashes)
+		if err != nil {
+			return 0, err
+		}
+		for _, entries := range histories {
+			for _, e := range *entries {
+				first = lowerHeight(first, e.Height)
+			}
+		}
+		return first, nil
+	})
+}
+
+// lowerHeight ignores a number that is no height.
+func lowerHeight(known, other int32) int32 {
+	if other <= 0 {
+		return known
+	}
+	return min(cmp.Or(known, other), other)
+}
+
+// earliest asks each independent server for a height.
+func (c *Client) earliest(ctx context.Context, ask func(s *session, tip int32) (int32, error)) (earliest int32, err error) {
+	ctx, cancel := context.WithTimeout(ctx, datesPatience)
+	defer cancel()
 	if err := c.meetAll(ctx); err != nil {
 		return 0, err
 	}
@@ -37,7 +67,7 @@ func (c *Client) earliestSince(ctx context.Context, t time.Time) (earliest int32
 		if s.server.Independent {
 			asked++
 			go func() {
-				height, err := chain.SearchDates(min(tip, s.announced().Height), t, s.readDate)
+				height, err := ask(s, min(tip, s.announced().Height))
 				coming <- answer[int32]{value: height, err: err}
 			}()
 		}
@@ -45,15 +75,14 @@ func (c *Client) earliestSince(ctx context.Context, t time.Time) (earliest int32
 	for range asked {
 		select {
 		case <-ctx.Done():
-			return 0, ctx.Err()
+			return earliest, ctx.Err()
 		case a := <-coming:
-			if a.err != nil {
-				return 0, a.err
+			if err = cmp.Or(err, a.err); a.err == nil {
+				earliest = lowerHeight(earliest, a.value)
 			}
-			earliest = min(cmp.Or(earliest, a.value), cmp.Or(a.value, earliest))
 		}
 	}
-	return earliest, nil
+	return earliest, err
 }
 
 // meetAll waits for every independent server that is worth it.

@@ -31,7 +31,7 @@ func (sp *Splicer) DebtNote(hash ln.Hash) *lnwire.DebtNote {
 	if push.Amount == 0 || push.Hash != hash || sp.Request.ID != sp.LastPush {
 		return nil
 	}
-	n := &lnwire.DebtNote{Funding: sp.host.Funding().OutPoint.Hash, Height: uint32(sp.node.Height), Request: sp.Request.ID, Amount: push.Amount}
+	n := &lnwire.DebtNote{Funding: sp.host.Funding().OutPoint, Height: uint32(sp.node.Height), Request: sp.Request.ID, Amount: push.Amount}
 	n.Seal = sp.seal(hash, n)
 	return n
 }
@@ -39,15 +39,19 @@ func (sp *Splicer) DebtNote(hash ln.Hash) *lnwire.DebtNote {
 // seal covers the channel's id, so a note is good on no other channel.
 func (sp *Splicer) seal(hash ln.Hash, n *lnwire.DebtNote) [32]byte {
 	var numbers []byte
-	for _, number := range []uint64{uint64(n.Height), n.Request, uint64(n.Amount)} {
+	for _, number := range []uint64{uint64(n.Funding.Index), uint64(n.Height), n.Request, uint64(n.Amount)} {
 		numbers = binary.BigEndian.AppendUint64(numbers, number)
 	}
 	id := sp.host.On().ID
-	return sp.node.Ring.Secret("arrival/debt", id[:], hash[:], n.Funding[:], numbers)
+	return sp.node.Ring.Secret("arrival/debt", id[:], hash[:], n.Funding.Hash[:], numbers)
 }
 
 // HasForgotten reports whether a note is this channel's, and for a push of which its stale state has never known.
 func (sp *Splicer) HasForgotten(hash ln.Hash, n *lnwire.DebtNote) bool {
+	// A stand-in's commitment may be the peer's forgery, on another output of the same transaction.
+	if at := sp.host.Funding().OutPoint; at.Hash == n.Funding.Hash && at != n.Funding {
+		return false
+	}
 	seal := sp.seal(hash, n)
 	return format.Active() >= 8 && hmac.Equal(seal[:], n.Seal[:]) && sp.host.Condition().Freshness == recovery.Stale && n.Request > sp.LastPush &&
 		!slices.ContainsFunc(sp.Forgotten, func(f *forgottenPush) bool { return f.Note.Request == n.Request })
@@ -61,7 +65,7 @@ func (sp *Splicer) Remember(hash ln.Hash, n *lnwire.DebtNote) {
 // HandOverForgotten is told the funding that a final close has spent. It may be one that this state lacks.
 func (sp *Splicer) HandOverForgotten(funding chainhash.Hash) {
 	for _, f := range sp.Forgotten {
-		if !f.HandedOver && f.Note.Funding == funding {
+		if !f.HandedOver && f.Note.Funding.Hash == funding {
 			f.HandedOver = true
 			sp.host.Raise(&events.Unpushed{Push: lnwire.Push{Hash: f.Hash, Amount: f.Note.Amount}, ForgottenSince: int32(f.Note.Height)})
 		}

@@ -212,17 +212,26 @@ func (o *open) feeLimit() ln.Sat {
 	return cmp.Or(o.Request.FeeLimit, op.DefaultChainFeeLimit(o.capacity()))
 }
 
-// coinsPaidFor is how many inputs the prices of a batch of sales pay for. It is zero, for no limit, if the batch has another opening.
+// coinsPaidFor is how many inputs the prices of a batch's sales pay for, or zero for no limit if it has none. They share the
+// fee of every input, so another opening that needs many gets a transaction of its own.
 func coinsPaidFor(batch []*open, rate ln.FeeRate) (coins int) {
+	if !slices.ContainsFunc(batch, func(o *open) bool { return o.price() > 0 }) {
+		return 0
+	}
 	for _, o := range batch {
-		if o.sold() == nil || o.Asker.Sale.Price == 0 {
-			return 0
-		}
-		paid := max(0, o.Asker.Sale.Price-lsps.FirstChannel.Cost(rate)) / max(1, rate.Fee(wallet.InputsWeight(1)))
+		paid := max(0, o.price()-lsps.FirstChannel.Cost(rate)) / max(1, rate.Fee(wallet.InputsWeight(1)))
 		// The wallet itself cuts its money down to coins of the pool's size, so those must always do.
-		coins += 1 + int(max(paid, (o.capacity()+2*o.Asker.Sale.Price)/wallet.PoolCoin))
+		coins += 1 + int(max(paid, (o.capacity()+2*o.price())/wallet.PoolCoin))
 	}
 	return coins
+}
+
+// price is zero unless the opening is a sale.
+func (o *open) price() ln.Sat {
+	if o.sold() == nil {
+		return 0
+	}
+	return o.Asker.Sale.Price
 }
 
 // paysCustomer reports whether an opening delivers a payment that the hub has collected, or repays one.

@@ -34,8 +34,6 @@ var (
 	StrangerLease = shared("Rs")
 	PayeeLease    = shared("Rw")
 
-	TakenBack = owned("Rb", aliasOrNodeAt(32)) // payment hash, node id
-
 	NodeAnnouncement = shared("Gn")
 	PublicChannels   = shared("Gp")            // the short channel id of a funding
 	Rebalancing      = owned("Gr", hashOfRest) // node id

@@ -5,9 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/btcsuite/btcd/chainhash/v2"
-
-	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/channel/splicing"
 	"harborlane.example/spliced/internal/codec"
@@ -264,56 +261,3 @@ func (s *repayments) repaid(m *letters.ChannelOpened) bool {
 	}
 	return true
 }
-
-// bringsWhatIsOwed is the other end of a debt. It reports whether a proposal's push is all that an invoice lacks from this
-// peer, or comes from a peer whose unconfirmed channel has failed.
-func (s *shard) bringsWhatIsOwed(r *remote, m *lnwire.OpenChannel) bool {
-	repaid := func(part lnwire.Repayment) bool {
-		if taken := s.takenBack(r.id, part.Hash); taken > 0 {
-			return m.Push >= taken
-		}
-		lacks, by := s.htlcSwitch.Lacks(part.Hash)
-		return lacks > 0 && m.Push >= lacks &&
-			(slices.ContainsFunc(r.channels, func(e *entry) bool { return e.Alias == by }) || channel.PeerOfClosed(s.env, by) == r.id)
-	}
-	return m.Push > 0 && (slices.ContainsFunc(m.Repays[:min(len(m.Repays), repaymentsRead)], repaid) || s.lostChannelOf(r))
-}
-
-func takenBackKey(peer ln.NodeID, hash ln.Hash) []byte {
-	return slices.Concat([]byte(keyspace.TakenBack), hash[:], peer[:])
-}
-
-// takenBack is what the chain has given a peer of its payment to an invoice, less what it has repaid.
-func (s *shard) takenBack(peer ln.NodeID, hash ln.Hash) (amount ln.Msat) {
-	if data := s.env.Get(takenBackKey(peer, hash)); data != nil {
-		codec.StoredIn(data, &amount)
-	}
-	return amount
-}
-
-// noteTakenBack keeps that sum on the peer's shard, which must answer a proposal without asking the invoice's. A move can part the two at any time.
-func (s *shard) noteTakenBack(peer ln.NodeID, hash ln.Hash, change ln.Msat) {
-	before := s.takenBack(peer, hash)
-	switch after := before + change; {
-	case format.Active() < 8:
-	case after > 0:
-		s.env.Put(takenBackKey(peer, hash), codec.Marshal(after))
-	case before > 0:
-		s.env.Delete(takenBackKey(peer, hash))
-	}
-}
-
-func (s *shard) lostChannelOf(r *remote) bool {
-	if !s.buyer.HasOrderedFrom(r.id) {
-		return false
-	}
-	for c := range channel.Closed(s.env, 0) {
-		if c.Peer == r.id && !c.Opener && c.ClosingTx == (chainhash.Hash{}) {
-			return true
-		}
-	}
-	return slices.ContainsFunc(r.channels, func(e *entry) bool { return e.Opening.MayBeLost() })
-}
-
-// repaymentsRead bounds the invoices that one proposal has us read.
-const repaymentsRead = 16

@@ -54,7 +54,6 @@ func (s *shard) act(e *entry, event events.Event) {
 	case *events.Cleared:
 		s.cleared(e, htlc.Offer(*ev))
 	case *events.Reversed:
-		s.noteTakenBack(e.Peer, ev.Hash, ev.Amount)
 		s.htlcSwitch.Reverse((*htlc.Reversal)(ev))
 	case *events.Unclaimable:
 		s.htlcSwitch.Withdraw((*htlc.Unclaimable)(ev))

@@ -65,6 +65,8 @@ type remote struct {
 	lapses        []lapse
 	shortExpiries shortExpiries
 	payer         payer
+	// owes is the last answer to askForCredits, until a proposal uses it.
+	owes *credit
 	// overload is nil unless it has said that it is overloaded.
 	overload *overload
 	// fellShort is when the last Shortfall about it was reported.

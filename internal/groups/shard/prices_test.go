@@ -9,6 +9,7 @@ import (
 
 	"harborlane.example/spliced/internal/chain/chaintest"
 	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/groups/group/grouptest"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lsps"
@@ -87,6 +88,27 @@ func TestASaleSpendsNoMoreCoinsThanItsPricePaysFor(t *testing.T) {
 	m.succeeds(pay)
 	m.Mine(6)
 	require.Greater(t, m.hubWorth(), before)
+}
+
+func TestASaleDoesNotPayForAnotherOpeningsManyCoins(t *testing.T) {
+	m := newMarket(t)
+	rig.Ask[op.Withdrawn](m.hub, &op.Withdraw{Key: m.Key(), Script: chaintest.Anyone, All: true})
+	for range 4 {
+		m.Fund([]*rig.Node{m.hub}, slices.Repeat([]ln.Sat{500_000}, 10)...)
+	}
+	open := func(capacity ln.Sat) *grouptest.Call {
+		return m.hub.Call(&op.Open{Key: m.Key(), Channels: []op.NewChannel{{Peer: m.payer.ID, Capacity: capacity}}})
+	}
+	// The openings that come while one waits for a signature are put together.
+	slow := m.Node("slow", rig.Options{})
+	m.Connect(slow, m.hub).Delay = 500 * time.Millisecond
+	pay := m.invoice(firstAmount)
+	m.Advance(5 * time.Second)
+	m.hub.Call(&op.Open{Key: m.Key(), Channels: []op.NewChannel{{Peer: slow.ID, Capacity: 400_000}}})
+	m.Advance(1100 * time.Millisecond)
+	large := open(15_000_000)
+	m.succeeds(pay)
+	require.NotEqual(t, rig.Answer[op.Opened](m.World, large).TxID, m.phone.Channels()[0].Funding.Hash)
 }
 
 func TestAFirstPaymentIsRefusedWhileItsFeeDoesNotPayForTheFunding(t *testing.T) {

@@ -212,6 +212,7 @@ func (s *shard) accept(r *remote, m *lnwire.OpenChannel) error {
 	}
 	if c, err := channel.Accept(&s.shared, r.conn, s.newAlias(r.id), r.id, m, channel.Expected{Ordered: s.buyer.Trusts(r.id), Owed: s.bringsWhatIsOwed(r, m)}); err != nil {
 		r.refuse(m.ID, err.Error())
+		s.askForCredits(r, m)
 	} else {
 		s.unfundedNow().count(s.adopt(c))
 		s.charge(r, openPrice)

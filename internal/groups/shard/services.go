@@ -88,6 +88,7 @@ func (s *shard) startServices(old bool) {
 	s.doubted.start(r)
 	s.shelf.start(r)
 	lateWords{&s.host}.start(r)
+	service.OnEvent(r, s.receiveCredit)
 
 	s.seller = liquidity.StartSeller(r, liquidity.SellerConfig{
 		Env: s.env, NewID: s.newOrderID, Shared: &s.shared, Chain: &s.market, Shard: &s.market, Switch: s.htlcSwitch, Feed: s.feed, Log: s.Log,

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"harborlane.example/spliced/internal/groups/keyspace"
-	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -12,7 +11,6 @@ func init() {
 	keyspace.Declare(keyspace.Parked, new(parked))
 	keyspace.Declare(keyspace.PeerBlobs, new(keptBlob))
 	keyspace.Declare(keyspace.Debts, new(debt))
-	keyspace.Declare(keyspace.TakenBack, new(ln.Msat))
 	keyspace.Declare(keyspace.PeerLeads, new(lead))
 	keyspace.Declare(keyspace.RecoveryEpoch, keyspace.Bytes("a uvarint"))
 	keyspace.Declare(keyspace.RecoverySearch, new(progress))

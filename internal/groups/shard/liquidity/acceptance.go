@@ -35,6 +35,7 @@ type acceptance struct {
 	Note *lnwire.DebtNote `cbor:"6,keyasint,omitzero"`
 
 	sentOn *channel.Conn
+	sentAt int32
 }
 
 func (a *acceptance) key() []byte { return append([]byte(keyspace.Acceptances), a.Hash[:]...) }
@@ -111,10 +112,14 @@ func (s *acceptor) sendAcceptances() (due time.Time) {
 			a.Note, a.sentOn = &lnwire.DebtNote{Height: uint32(s.shared.Height), Amount: a.Note.Amount}, nil
 			s.env.Put(a.key(), codec.Marshal(a))
 		}
+		// A hub whose backup lacks the channel can use the note only once it has found the close.
+		if a.Note != nil && !a.Note.IsReceipt() && a.sentAt < s.shared.Tip && !s.isOpen(a) {
+			a.sentOn = nil
+		}
 		if conn := s.peers.Conn(a.Peer); a.Note.IsReceipt() && s.shared.Height >= int32(a.Note.Height)+channel.ReceiptLife {
 			s.forget(a)
 		} else if conn != nil && conn != a.sentOn && (!a.Note.IsReceipt() || !s.isOpen(a)) {
-			a.sentOn = conn
+			a.sentOn, a.sentAt = conn, s.shared.Tip
 			send(s.peers, a.Peer, &lnwire.ArrivalAnswer{ArrivalID: a.ArrivalID, Preimage: &a.Preimage, Note: a.Note})
 			s.peers.Flush(a.Peer)
 		}
