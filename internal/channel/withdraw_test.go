@@ -178,6 +178,7 @@ func TestAProposalThatIsRefusedForNowIsMadeAgain(t *testing.T) {
 	w.Mine(1)
 	w.Advance(rest)
 	alice.Agree(1)
+	rig.Equal(w, "its reason once it is signed", alice.Splice().Reason, "")
 }
 
 func TestManyCoinsFitThePauseOfASlowLink(t *testing.T) {

@@ -90,10 +90,16 @@ func TestAWithdrawalThatIsRetriedAfterARecoveryIsNotMadeAgain(t *testing.T) {
 
 func TestAnOpeningThatIsRetriedAfterARecoveryPushesNothingAgain(t *testing.T) {
 	t.Parallel()
+	retryOpening(t, 300_000)
+	retryOpening(t, 0)
+}
+
+// retryOpening takes a capacity of zero for the whole wallet.
+func retryOpening(t *testing.T, capacity ln.Sat) {
 	w := newTown(t)
 	old := w.hub.Backup()
 	request := func(key string, push ln.Msat) *op.Open {
-		return &op.Open{Key: key, Channels: []op.NewChannel{{Peer: w.payee.ID, Capacity: 300_000, Push: push}}}
+		return &op.Open{Key: key, All: capacity == 0, Channels: []op.NewChannel{{Peer: w.payee.ID, Capacity: capacity, Push: push}}}
 	}
 	open := func(r *op.Open) any {
 		call := w.hub.Call(r)

@@ -93,13 +93,16 @@ func (w *Wallet) AnchorsToAdd(atHand ln.Sat) int {
 	return int(max(0, min(uncut, atHand/4)/w.AnchorCoin()))
 }
 
+// reserveStep divides the coin for what the channels need beyond the setting, so that a restored wallet can tell that from change.
+const reserveStep ln.Sat = 10_000
+
 // cutsForReserve returns the coins that would make the reserve whole.
 func (w *Wallet) cutsForReserve() (amounts []ln.Sat) {
 	for left := w.uncut(); left >= changeDust; left -= w.AnchorCoin() {
 		amounts = append(amounts, min(left, w.AnchorCoin()))
 	}
 	if more := w.forCloses() - w.AnchorReserve; more >= changeDust {
-		amounts = append(amounts, more)
+		amounts = append(amounts, (more+reserveStep-1)/reserveStep*reserveStep)
 	}
 	return amounts
 }

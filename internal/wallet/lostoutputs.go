@@ -126,9 +126,9 @@ func (w *Wallet) checkNotRepeated(r *op.Withdraw) *op.Error {
 	return nil
 }
 
-// CheckUnfunded is OutcomeUnknown if a lost state has lately funded a channel of that capacity.
-func (w *Wallet) CheckUnfunded(capacity ln.Sat) *op.Error {
-	return w.checkNone(w.lostOutputs(), func(o *lostOutput) bool { return !o.Known && o.Amount == capacity })
+// CheckUnfunded is OutcomeUnknown if a lost state has lately funded a channel whose capacity fits.
+func (w *Wallet) CheckUnfunded(fits func(capacity ln.Sat) bool) *op.Error {
+	return w.checkNone(w.lostOutputs(), func(o *lostOutput) bool { return !o.Known && fits(o.Amount) })
 }
 
 func (w *Wallet) checkNone(outputs []*lostOutput, fits func(*lostOutput) bool) *op.Error {

@@ -163,7 +163,9 @@ func (r *request) noteStatus() {
 	}
 	r.followDraw()
 	if v := r.describe(); v.Status != r.Status {
-		r.Status = v.Status
+		if r.Status = v.Status; r.Status == op.SplicePending {
+			r.Reason, v.Reason = "", ""
+		}
 		r.sp.host.Raise(new(events.SpliceChanged(v)))
 	}
 }

@@ -78,3 +78,20 @@ func TestMovesLeaveTheReserveAsItWas(t *testing.T) {
 		})
 	}
 }
+
+func TestARestoredHubWithAGrownReserveDoesNotEmptyItsWalletAgain(t *testing.T) {
+	w := rig.New(t, 1)
+	hub := w.Node("hub", rig.Options{Hub: true, AnchorReserve: 200_000, Named: rig.Routing("a")})
+	w.Fund([]*rig.Node{hub}, 20_000_000)
+	w.Open(hub, 1_234_567, 0, w.Node("a", rig.Options{Hub: true, Named: rig.Routing("hub")}))
+	w.Mine(3)
+	backup, request := hub.Backup(), op.Withdraw{Key: "once", Script: chaintest.Anyone, All: true}
+	rig.Ask[op.Withdrawn](hub, new(request))
+	w.Mine(3)
+	hub.RollBack(backup)
+	hub.Recover()
+	w.Fund([]*rig.Node{hub}, 20_000_000)
+	again := hub.Call(new(request))
+	w.Run()
+	require.Equal(t, op.OutcomeUnknown, rig.Answer[op.Error](w, again).Code)
+}

@@ -148,7 +148,9 @@ func (c *control) checkNotRepeated(r *op.Open) *op.Error {
 		if ch.Push == 0 {
 			continue
 		}
-		if err := c.wallet.CheckUnfunded(ch.Capacity); err != nil && err.Code == op.OutcomeUnknown {
+		// The whole wallet was another sum then.
+		fits := func(capacity ln.Sat) bool { return capacity == ch.Capacity || r.All && capacity > ch.Push.Sat() }
+		if err := c.wallet.CheckUnfunded(fits); err != nil && err.Code == op.OutcomeUnknown {
 			return op.Errorf(err.Code, "%s; if it is another, give it another capacity", err.Message)
 		}
 	}
