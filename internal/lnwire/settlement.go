@@ -137,6 +137,8 @@ type SettlementNotice struct {
 	Request, Period, Offset uint64
 	// Refusal, if not empty, says why the hub would never carry out the request.
 	Refusal string
+	// Behind says that the request must wait for a splice of the hub's own.
+	Behind bool
 	Extension
 }
 
@@ -146,6 +148,7 @@ func (m *SettlementNotice) layout(c *Coder) {
 	c.U64(&m.Period)
 	c.U64(&m.Offset)
 	c.Text(&m.Refusal)
+	c.Flag(41001, &m.Behind)
 }
 
 // RollCall invites a channel into a settlement.

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"math"
 
+	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/feebump"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/splice"
+	"harborlane.example/spliced/internal/wallet"
 )
 
 // Fees says what the hub spends to get a settlement confirmed. The zero value sets no limit, and
@@ -37,15 +39,32 @@ func (s *settlement) limit(budget ln.Sat) ln.Sat { return min(cmp.Or(budget, ln.
 
 // affordable returns the highest rate to which a cost to the hub can bring the newest transaction.
 func (s *settlement) affordable(cost ln.Sat, method op.BumpMethod) ln.FeeRate {
-	if cost == ln.MaxMoney || len(s.Released) == 0 {
+	if cost == ln.MaxMoney {
 		return math.MaxInt64
 	}
-	d := s.newest()
+	d := s.newestOrExpected()
 	weight := d.Weight
 	if method == op.BumpChild {
 		weight += s.childWeight(len(s.ChildCoins) + 2) // the change may need one more coin
 	}
 	return feebump.Bid{Fee: cost + d.Fee - d.HubFee, Weight: weight}.Rate()
+}
+
+// newestOrExpected stands in for the newest transaction until there is one. A member that has yet to answer is taken to bring a coin and change.
+func (s *settlement) newestOrExpected() *draft {
+	if len(s.Released) > 0 {
+		return s.newest()
+	}
+	var parts ln.Weight
+	for _, m := range s.present() {
+		if m.Part != nil {
+			parts += m.Part.Weight()
+		} else {
+			parts += splice.ChannelWeight + bolt3.KeyInputWeight + bolt3.FundingOutputWeight
+		}
+	}
+	own := bolt3.TxBaseWeight + wallet.InputsWeight(max(1, len(s.Coins))) + bolt3.FundingOutputWeight
+	return &draft{Weight: parts + own, Fee: s.Quoted.Fee(parts + own), HubFee: s.Quoted.Fee(own)}
 }
 
 // checkBudget refuses a bump that would cost more than the budget that it brings, or else the settlement's, or than the wallet can spare.

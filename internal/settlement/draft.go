@@ -82,7 +82,9 @@ func (s *settlement) draft() {
 		return
 	}
 	if len(s.Released) == 0 && s.FeeRate > s.Quoted && d.HubFee > s.limit(s.Budget) {
-		s.FeeRate = s.Quoted // a bump came before its cost could be known
+		// A bump came before its cost could be known.
+		most := feebump.Bid{Fee: max(0, s.limit(s.Budget)) + d.Fee - d.HubFee, Weight: d.Weight}.Rate()
+		s.FeeRate = max(s.Quoted, min(most, s.FeeRate-1))
 		s.draft()
 		return
 	}

@@ -85,11 +85,21 @@ func TestAnEarlyBumpPastTheBudgetCostsNoMemberItsPlace(t *testing.T) {
 	call := h.hub.Call(&op.Settle{Key: h.Key(), FeeBudget: 5_000})
 	h.Advance(brief)
 	rig.Equal(h.World, "the budget", rig.Answer[op.Settlements](h.World, call).Settlements[0].FeeBudget, 5_000)
-	h.bump(100*market, 0)
+	var accepted ln.FeeRate
+	for rate := 2 * market; rate <= 100*market; rate += market {
+		bump := h.hub.Control().Ask(&op.BumpSettlement{ID: 1, FeeRate: rate})
+		if refusal, refused := bump.(*op.Error); refused {
+			rig.Equal(h.World, "the field at fault", refusal.Field, "fee_budget_sat")
+		} else {
+			accepted = rate
+		}
+	}
 	h.Heal()
 	h.Advance(brief)
 	h.released(2)
-	rig.Equal(h.World, "the rate", h.last().FeeRate, market)
+	tx := h.last().Released[0]
+	h.Must(accepted < 15*market && tx.HubFee <= 5_000, "bumps keep to the budget", accepted, tx)
+	h.Must(tx.FeeRate == accepted || tx.HubFee > 4_900, "the last that was accepted is made as far as the budget goes", accepted, tx)
 }
 
 func TestSplicesThatThePolicyRefuses(t *testing.T) {

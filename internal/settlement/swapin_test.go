@@ -170,3 +170,12 @@ func TestSmallDepositsDoNotKeepALargeOneOut(t *testing.T) {
 	require.Equal(t, op.SpliceLocked, s.end.Splice().Status)
 	require.Greater(t, s.end.Splice().Amount, 9*deposit)
 }
+
+func TestASwapInThatMovesToAnotherChannelGetsAnotherKey(t *testing.T) {
+	s := newShop(t, rig.Options{})
+	small := s.Open(s.end.Far.Node, rig.Capacity/2, 0, s.end.Node)[0].Far
+	s.deposit(deposit)
+	s.end.Call(&op.Close{Channel: s.end.Alias})
+	s.Mine(2)
+	require.NotEqual(t, s.splices()[0].Key, small.Splice().Key)
+}

@@ -90,7 +90,7 @@ func (s *hubSplice) release() {
 
 // noteLeftOut records why the member's request is not in the newest transaction.
 func (s *hubSplice) noteLeftOut(reason string) {
-	if r := s.sp.PeerRequest; r != nil {
+	if r := s.sp.PeerRequest; r != nil && !s.sp.purchaseIsBehind() {
 		r.LeftOut = reason
 	}
 }

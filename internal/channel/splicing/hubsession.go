@@ -12,9 +12,9 @@ type hubSession struct {
 	sp *Splicer
 	// request is the last that the member has sent.
 	request uint64
-	// noticed says that we have sent settlement_notice.
-	noticed     bool
-	lastAttempt uint32
+	// noticed says that we have sent settlement_notice, and behind is what the last has said.
+	noticed, behind bool
+	lastAttempt     uint32
 }
 
 func (e *hubSession) receive(m lnwire.Message) error {
@@ -90,7 +90,8 @@ func (e *hubSession) sendNotice() {
 	if r := sp.PeerRequest; r != nil {
 		m.Request, m.Refusal = r.ID, e.objection(r)
 	}
-	e.noticed = true
+	m.Behind = sp.purchaseIsBehind()
+	e.noticed, e.behind = true, m.Behind
 	sp.send(m)
 }
 
@@ -98,6 +99,9 @@ func (e *hubSession) sendNotice() {
 func (e *hubSession) announceSchedule() {
 	sp := e.sp
 	if e.noticed {
+		if sp.PeerRequest != nil && e.behind != sp.purchaseIsBehind() {
+			e.sendNotice()
+		}
 		return
 	}
 	if sp.Schedule != sp.node.Schedule {

@@ -67,6 +67,13 @@ func (sp *Splicer) peerRequestDue() bool {
 	return sp.Request.Sale != nil && !sp.Request.Sale.withdrawn(sp)
 }
 
+// purchaseIsBehind reports whether the member buys capacity while the hub's one request is taken by something else.
+func (sp *Splicer) purchaseIsBehind() bool {
+	return sp.PeerRequest != nil && sp.PeerRequest.Inbound != 0 && sp.Request != nil && sp.Request.Sale == nil
+}
+
+const behindHub = "waiting for another splice of this channel, which the hub has requested"
+
 func admittedKey(peer ln.NodeID) []byte { return append([]byte(keyspace.AdmittedPeers), peer[:]...) }
 
 // AdmitBuyer notes that a peer has shown the seller's token, as it does for the price before each purchase. The request has no room for one.

@@ -23,6 +23,8 @@ type memberSession struct {
 	// request is the last that we have sent. awaitsNotice is set while we wait for the hub to confirm it.
 	request      uint64
 	awaitsNotice bool
+	// behind is the request that waits for one of the hub's, if any.
+	behind uint64
 	// call is the attempt that we have not answered yet.
 	call        *lnwire.AttemptStart
 	lastAttempt uint32
@@ -87,7 +89,12 @@ func (e *memberSession) receiveNotice(m *lnwire.SettlementNotice) {
 	case m.Refusal != "" && sp.part() == nil:
 		r.finish(op.SpliceFailed, "the hub refuses it: "+base.PeerText(m.Refusal))
 	default:
-		e.awaitsNotice = false
+		e.awaitsNotice, e.behind = false, 0
+		if m.Behind {
+			e.behind = r.ID
+		} else if r.Reason == behindHub {
+			r.Hindered, r.Reason = 0, ""
+		}
 		sp.host.ViewChanged()
 	}
 }

@@ -111,6 +111,8 @@ func (r *request) review() (wake time.Time) {
 		r.finish(op.SpliceCancelled, "the withdrawn splice has ended without it")
 	} else if why := sp.Stuck(); why != "" {
 		r.hinder(why)
+	} else if e := roleAs[*memberSession](sp); e != nil && e.behind == r.ID {
+		r.hinder(behindHub)
 	} else if r.Amount < 0 {
 		if err := sp.couldAfford(r.Amount, r.FirstFee, r.Mode == op.SpliceAuto); err != nil {
 			r.fail(err.Error())

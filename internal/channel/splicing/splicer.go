@@ -156,5 +156,5 @@ func (sp *Splicer) Block(b *chain.Block, aliased bool) {
 
 // FollowsBlocks reports whether the channel must be advanced after each block.
 func (sp *Splicer) FollowsBlocks() bool {
-	return sp.splice.candidateCount() > 0 || sp.Request.direct() != nil
+	return sp.splice.candidateCount() > 0 || sp.Request.direct() != nil || sp.Request != nil && sp.Request.Reason == behindHub
 }

@@ -35,7 +35,7 @@ func (sp *Splicer) SwapIn(m *letters.SwapIn) {
 // swapInKey returns an unused key, or "" if the last request for these deposits has failed lately. The wallet remembers a cancel.
 func (sp *Splicer) swapInKey(m *letters.SwapIn) string {
 	for try := 1; ; try++ {
-		key := fmt.Sprintf("swap-in-%v-%d", m.Newest, try)
+		key := fmt.Sprintf("swap-in-%v-%v-%d", m.Newest, sp.host.Alias(), try)
 		switch done := FinishedSplice(sp.node.Store, sp.host.Alias(), key); {
 		case done == nil:
 			return key

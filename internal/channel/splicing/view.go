@@ -101,6 +101,9 @@ func (sp *Splicer) peerSplice() *op.PeerSplice {
 		return nil
 	}
 	v := &op.PeerSplice{Amount: r.Amount, FeeLimit: r.FeeLimit, Inbound: r.Inbound, Received: r.Received, Status: op.SpliceQueued, LeftOut: r.LeftOut, Missed: sp.Missed.Count}
+	if sp.purchaseIsBehind() {
+		v.LeftOut = behindHub
+	}
 	if p != nil && p.PeerRequest == r.ID {
 		v.Status, v.Settlement = op.SpliceNegotiating, p.Roll
 		if slices.ContainsFunc(p.Candidates, func(k *settlementCandidate) bool { return k.Phase == memberSigned }) {

@@ -105,6 +105,30 @@ func TestAMemberPaysOnlyForWhatTheHubAdds(t *testing.T) {
 	m.soldNothing()
 }
 
+func TestAPurchaseBehindTheHubsOwnRequestSaysSoAndEnds(t *testing.T) {
+	for _, cancelled := range []bool{false, true} {
+		m := newMarket(t)
+		m.payer.Far.Request(-50_000, op.SpliceJoin)
+		m.buy(inbound, inboundPrice)
+		m.Mine(100)
+		m.Must(m.payer.Splice().Status == op.SpliceQueued && m.payer.Splice().Reason != "", "it waits, and says so", m.payer.Splice())
+		if cancelled {
+			rig.Ask[op.Splice](m.hub, &op.CancelSplice{Channel: m.payer.Far.Alias})
+			m.Run()
+			rig.Equal(m.World, "its reason", m.payer.Splice().Reason, "")
+		}
+		m.payer.Crash()
+		m.Heal()
+		m.Mine(45)
+		m.settle()
+		if cancelled {
+			m.boughtOnce()
+		} else {
+			rig.Equal(m.World, "status", m.payer.Splice().Status, op.SpliceFailed)
+		}
+	}
+}
+
 func TestAPurchaseThatMustWaitHoldsUpNoSettlement(t *testing.T) {
 	m := newMarket(t)
 	m.payer.Far.Request(-20_000, op.SpliceJoin)
