@@ -105,6 +105,24 @@ func (m *market) Owes(id ln.NodeID, hash ln.Hash) bool {
 	return slices.ContainsFunc(m.ChannelsOf(id), pushes) || m.repayments.owes(id, hash)
 }
 
+// NewDebtID implements liquidity.Shard.
+func (m *market) NewDebtID(peer ln.NodeID) ln.ShortID { return m.repayments.newID(peer) }
+
+// OweChannel implements liquidity.Shard.
+func (m *market) OweChannel(peer ln.NodeID, id ln.ShortID, push lnwire.Push) {
+	d := debtOf(id, push)
+	d.Peer = peer
+	m.repayments.add(d)
+}
+
+// OweChannelAgain implements liquidity.Shard.
+func (m *market) OweChannelAgain(peer ln.NodeID, preimage ln.Preimage, note *lnwire.DebtNote) {
+	d := debtOf(m.NewDebtID(peer), lnwire.Push{Hash: preimage.Hash(), Amount: note.Amount})
+	d.Peer, d.ForgottenSince = peer, int32(note.Height)
+	m.repayments.add(d)
+	m.receipts.hearOfPush(peer, preimage, note.Amount)
+}
+
 // CountPaidOut implements liquidity.Shard.
 func (m *market) CountPaidOut(alias ln.ShortID, origin []byte) {
 	activity{m.host}.paidOut(m.table.Use(alias), origin)
