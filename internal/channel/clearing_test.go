@@ -220,7 +220,8 @@ func TestASpliceThatCannotConfirmIsNotPending(t *testing.T) {
 		w, alice := halfSignedSpliceIn(t, rig.Options{Features: features})
 		w.Mine(36)
 		rig.Equal(w, "pending", alice.View().Pending, 300_000)
-		rig.Ask[op.Splice](alice.Node, &op.CancelSplice{Channel: alice.Alias})
+		alice.Call(&op.CancelSplice{Channel: alice.Alias})
+		w.Run()
 		rig.Equal(w, "pending after a cancel", alice.View().Pending, 0)
 	}
 

@@ -189,13 +189,40 @@ func TestAWithdrawalLeavesWhatTheBusyChannelsNeedToClose(t *testing.T) {
 	rig.Equal(s.World, "what is kept once the channels are quiet", v.Spendable+v.AnchorReserve, 100_000)
 }
 
-func TestOpenBugAClaimWaitsForTheControlGroupsCoin(t *testing.T) {
+func TestClaimsAreMadeWhileTheControlGroupHasNoLeader(t *testing.T) {
 	t.Parallel()
-	s := newSmallReserve(t, 1)
-	s.payAndVanish(s.payers, false)
-	left := blocksLeft(s.World, s.payers[0])
-	s.hub.Control().Stop()
-	pass(s.World, left)
-	s.Must(s.payers[0].Far.View().Status == op.ChannelForceClosing, "the shard has closed the channel")
-	openbugs.Expect(t, "unlisted-14", s.claimed(s.payers[0]), "a payment is claimed while the control group has no leader")
+	for _, payers := range []int{1, 4} {
+		s := newSmallReserve(t, payers)
+		s.payAndVanish(s.payers, false)
+		left := blocksLeft(s.World, s.payers[0])
+		s.hub.Crash()
+		s.hub.Control().Stop()
+		s.Chain.SetFeeRate(ln.SatPerVByte(10))
+		pass(s.World, left)
+		for i, e := range s.payers {
+			s.Must(s.claimed(e), "each payment is claimed", i)
+		}
+		s.hub.Control().Restart()
+		pass(s.World, 10)
+		v := s.hub.Wallet()
+		s.Must(v.Reserved+v.Pending == 0 && len(s.Chain.Mempool()) == 0, "the wallet has all its coins back", v)
+		s.Must(!s.hub.Control().Ask(&op.GetRecovery{}).(*op.Recovery).Halted, "it takes those spends for no lost state's")
+	}
+}
+
+func TestAControlGroupThatReturnsInAnyBlockSpoilsNoClaim(t *testing.T) {
+	t.Parallel()
+	for early := uint32(10); early < 18; early++ {
+		s := newSmallReserve(t, 4)
+		s.payAndVanish(s.payers, false)
+		left := blocksLeft(s.World, s.payers[0])
+		s.hub.Control().Stop()
+		s.Chain.SetFeeRate(ln.SatPerVByte(10))
+		pass(s.World, left-early)
+		s.hub.Control().Restart()
+		pass(s.World, early)
+		for i, e := range s.payers {
+			s.Must(s.claimed(e), "each payment is claimed", early, i)
+		}
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/groups/letters"
+	"harborlane.example/spliced/internal/wallet"
 )
 
 // Granted takes the wallet's answer.
@@ -39,6 +40,15 @@ func RecallCoins(c *Channel) {
 		r.closer.Recall()
 	}
 }
+
+// LacksAnswer reports whether a close with HTLCs needs a coin that a silent wallet has not given it. TakeCoin may follow.
+func LacksAnswer(c *Channel) bool {
+	r := c.resolver()
+	return r != nil && len(c.commits.HTLCs()) > 0 && r.closer.Unanswered(c.env.Height)
+}
+
+// TakeCoin gives that close one.
+func TakeCoin(c *Channel, coin wallet.Coin) { c.resolver().closer.Take(coin) }
 
 // CloseFound answers FindClose.
 func (c *Channel) CloseFound(id chainhash.Hash) { c.coop.CloseFound(id) }

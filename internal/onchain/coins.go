@@ -67,6 +67,18 @@ func (c *Closer) Grant(coins []wallet.Coin, height int32) {
 		c.state.RefusedAt = height
 	}
 	for _, coin := range coins {
+		c.Take(coin)
+	}
+}
+
+// Unanswered reports whether the close has no coin, and the wallet has let a whole block pass without an answer.
+func (c *Closer) Unanswered(height int32) bool { return c.state.walletSilent(height) && c.Coins() == 0 }
+
+func (s *state) walletSilent(height int32) bool { return s.Asking > 0 && s.AskedAt+1 < height }
+
+// Take adds a coin. A late Grant may bring one that was taken meanwhile.
+func (c *Closer) Take(coin wallet.Coin) {
+	if !slices.ContainsFunc(c.state.Coins, func(held heldCoin) bool { return held.Coin == coin && held.SpentAt == 0 }) {
 		c.state.Coins = append(c.state.Coins, heldCoin{Coin: coin})
 	}
 }
@@ -263,7 +275,7 @@ func (t *turn) ask() {
 // denied reports whether the wallet has refused what a purse lacks, or has let a whole block pass without an answer.
 func (t *turn) denied(p purse) bool {
 	s := &t.state
-	return (s.RefusedAt == t.Height || s.Asking > 0 && s.AskedAt+1 < t.Height) &&
+	return (s.RefusedAt == t.Height || s.walletSilent(t.Height)) &&
 		slices.ContainsFunc(t.shortages, func(short shortage) bool { return short.purse == p })
 }
 

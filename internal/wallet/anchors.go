@@ -61,6 +61,12 @@ func (w *Wallet) reserve(promised map[wire.OutPoint]*published) map[wire.OutPoin
 	return w.fillReserve(w.mayReserve(promised))
 }
 
+// ReserveCoins returns those of the reserve that a close could have now.
+func (w *Wallet) ReserveCoins() []Coin {
+	reserve := w.reserve(w.promised())
+	return plain(w.coinsWhere(func(c *coin) bool { return reserve[c.OutPoint] && c.ripe(w.state.Height) }))
+}
+
 // forReserve returns the change that the reserve has, or lacks and will have once it is mined.
 func (w *Wallet) forReserve(change []*coin) map[wire.OutPoint]bool {
 	unmined := slices.DeleteFunc(slices.Clone(change), func(c *coin) bool { return c.Height != 0 })

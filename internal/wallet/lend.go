@@ -89,6 +89,17 @@ func (l *Lender) Lend(owner string, n Need) (Loan, *op.Error) {
 	return loan, nil
 }
 
+// Confirm lends a coin that a close has taken unasked, unless something else has it.
+func (l *Lender) Confirm(owner string, claimant ln.ShortID, at wire.OutPoint) bool {
+	c := l.wallet.coins[at]
+	if c == nil || !c.unspent() || c.Owner != owner && (c.Owner != "" || l.wallet.promised()[at] != nil) {
+		return false
+	}
+	c.Claimant = claimant
+	l.wallet.hold(owner, c)
+	return true
+}
+
 // pickMost is for a need that cannot be met in full. Coins are short then, so it lends none to outbid the market.
 func (l *Lender) pickMost(coins []*coin, n Need) ([]*coin, *op.Error) {
 	if market := l.wallet.source.FeeRate(); market < n.FeeRate {

@@ -11,6 +11,17 @@ A channel counts for no more than its HTLCs, so 50,000 idle channels keep nothin
 
 **Tests.** `TestAWithdrawalLeavesWhatTheBusyChannelsNeedToClose`, which loses payments without the fix, and `TestTheReserveCoversTheChannelsWithRoutingPeers`.
 
+## A claim waited for the control group
+
+Only that group lends coins, so a shard that was well could lose every payment on its closing channels while that group had no leader.
+
+**Fix** (`shard/reservecoins.go`). The control group tells each shard the reserve's coins whenever they change, and the shard stores them. A close that has had no answer for two blocks takes one at random, and says so by mail.
+The wallet later makes a loan of it, or has the close drop it. Two shards that take one coin only race for a block. To lend each shard a coin of its own would have taken 48 coins, of which most would never be needed.
+
+**Cost.** A letter to each shard in a block in which the reserve changes. Eight coins pay for eight transactions, so a mass close still needs the control group. It begins with format 8.
+
+**Tests.** `TestClaimsAreMadeWhileTheControlGroupHasNoLeader` and `TestAControlGroupThatReturnsInAnyBlockSpoilsNoClaim`.
+
 ## Given up: reserve-2
 
 Keeping money adds none. A wallet that was already bare when the HTLCs came can still run out (`TestOpenBugClosesThatBeginInASpikeUseUpASmallReserve`), and only refusing those HTLCs would prevent that.
@@ -18,5 +29,3 @@ Keeping money adds none. A wallet that was already bare when the HTLCs came can 
 That was tried, by lowering the limit on strangers to the wallet's money. A close spends about what it recovers at most, so that is the bound which holds in any spike. The hub of that test then refused its very first payment,
 of 150,000 sat at 2 sat/vB, where the tests beside it show the same hub claiming such payments from nine closes at once. A new hub with an empty wallet would take nothing from lnd. It was undone.
 Pricing at the present estimate would refuse nothing in that scene, and so not help.
-
-An HTLC transaction also still waits for the control group to lend it a coin (`TestOpenBugAClaimWaitsForTheControlGroupsCoin`). Lending each shard one beforehand was not tried.

@@ -100,7 +100,8 @@ type control struct {
 	// lentBy is the map by which the limits on strangers were last shared out.
 	lentBy *slot.Map
 	// swapInAt is the height at which deposits were last offered to the shard.
-	swapInAt int32
+	swapInAt    int32
+	toldReserve toldReserve
 	opener
 }
 
@@ -211,6 +212,7 @@ func (c *control) handle(event any) {
 		c.expireUnpaid(e.Height)
 		c.announceNode(false)
 		c.wallet.Lender.CutForCloses()
+		c.tellReserve(e.Height)
 		if inWallet {
 			c.tellSpends(e.Height)
 		}
@@ -281,6 +283,8 @@ func (c *control) letter(from group.Index, body any) {
 		c.openFor(m)
 	case *letters.CloseCost:
 		c.wallet.NoteCloseCost(m.Slots, m.Amount)
+	case *letters.CoinTaken:
+		c.coinTaken(m)
 	case *letters.OldIDs:
 		m.Keep(c.env)
 	case *letters.AnnounceNode:

@@ -15,6 +15,7 @@ var (
 	HistoryPruning  = owned("D", aliasAt(0))  // alias, and for receipts that wait a commitment number
 	Orders          = owned("J", aliasAt(0))  // the order's id
 	Debts           = owned("Rd", aliasAt(0)) // the alias of the lost channel
+	ReserveCoins    = local("Rc")
 	Proposed        = shared("Of")
 	OldIDs          = shared("Ga") // the founding shard
 	WatchedTxs      = shared("t")  // txid

@@ -55,6 +55,8 @@ func (s *shard) letter(from group.Index, body any) {
 		if e := s.table.Use(m.Channel); e != nil {
 			e.CoinSpent(m.Coin, m.Height)
 		}
+	case *letters.ReserveCoins:
+		reserveCoins{&s.host}.keep(m)
 	case *letters.RecallCoins:
 		if e := s.table.Use(m.Channel); e != nil {
 			channel.RecallCoins(e.Channel)

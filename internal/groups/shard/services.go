@@ -79,6 +79,7 @@ func (s *shard) startServices(old bool) {
 	s.parking.start(r, func(choices []*entry, o htlc.Offer) bool { return old && s.doubtParked(choices, o) })
 	s.repayments.start(r)
 	r.OnBlock(s.closeCosts.block)
+	r.OnBlock(reserveCoins{&s.host}.block)
 
 	proposals{&s.host}.start()
 	publicChannels{&s.host}.start(r)

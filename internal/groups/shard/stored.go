@@ -2,10 +2,12 @@ package shard
 
 import (
 	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/op"
 )
 
 func init() {
+	keyspace.Declare(keyspace.ReserveCoins, new(letters.ReserveCoins))
 	keyspace.Declare(keyspace.PeerAddresses, new(whereabouts))
 	keyspace.Declare(keyspace.DialledPeers, new(op.Connect))
 	keyspace.Declare(keyspace.Parked, new(parked))

@@ -27,12 +27,13 @@ func (p *payment) checkAgreement(status op.PaymentStatus, invoice op.InvoiceStat
 	w, forwarded := p.from.world, p.forwarded()
 	first, last := p.legs()
 	in, out := first.fate, last.fate
-	payee := p.to.node
 	story := func(what string) {
 		w.fail("%v, of %d msat, %s: it is %s and its invoice %q; the payer's HTLC was %s, and the payee's %s", p, p.order.Amount, what, status, invoice, in, out)
 	}
 	// What the chain cannot show, the ends of a closed channel tell each other, unless one is not spliced or stays away.
-	told := !slices.ContainsFunc([]*node{p.from.node, payee}, func(n *node) bool { return n.standard || n.wasGone })
+	told := func(e *end) bool {
+		return !slices.ContainsFunc([]*node{e.node, e.other().node}, func(n *node) bool { return n.standard || n.wasGone })
+	}
 	switch {
 	case status == op.PaymentFailed && in == delivered:
 		story("cost its payer the money")
@@ -46,8 +47,9 @@ func (p *payment) checkAgreement(status op.PaymentStatus, invoice op.InvoiceStat
 		story("stayed with the hub")
 	case status == op.PaymentSucceeded && invoice == op.InvoiceReversed:
 		story("is paid at one end and reversed at the other")
-	case told && (status == op.PaymentUnknown && invoice == op.InvoicePaid && (!forwarded || !last.claimedLate()) || status == op.PaymentSucceeded && invoice != op.InvoicePaid):
-		story("is paid at one end only, though both have heard from the hub since")
+	case told(p.from) && status == op.PaymentUnknown && invoice == op.InvoicePaid && (!forwarded || !last.claimedLate()),
+		told(p.to) && status == op.PaymentSucceeded && invoice != op.InvoicePaid:
+		story("is paid at one end only, though the other has heard from its peer since")
 	case forwarded && out == delivered && in != delivered:
 		w.count("forwards at the hub's cost") // checkLosses judges those
 	case invoice == op.InvoicePaid && status == op.PaymentFailed:

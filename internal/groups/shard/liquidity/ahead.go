@@ -41,7 +41,7 @@ func (s *Seller) noteAhead(payee ln.NodeID, push lnwire.Push) *lnwire.DebtNote {
 }
 
 // history changes whenever the shard finds that it may have lost records.
-func (s *Seller) history() uint64 { return s.shared.Trust.Epoch() ^ uint64(s.shared.Trust.Proved)<<16 }
+func (s *Seller) history() uint64 { return s.shared.Trust.Epoch() + s.shared.Trust.Proved }
 
 func (s *Seller) sealAhead(payee ln.NodeID, hash ln.Hash, n *lnwire.DebtNote) [32]byte {
 	return s.shared.Ring.Secret("arrival/channel", payee[:], hash[:], n.Sealed())

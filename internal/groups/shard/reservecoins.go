@@ -1,0 +1,51 @@
+package shard
+
+import (
+	"slices"
+
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/groups/letters"
+	"harborlane.example/spliced/internal/wallet"
+)
+
+// reserveCoins is the service that pays for closes while the control group, which lends the wallet's coins, is silent.
+// Every shard knows all of the reserve's coins. Two that take the same one only race, and the loser takes another.
+type reserveCoins struct{ *host }
+
+var reserveCoinsKey = []byte(keyspace.ReserveCoins)
+
+func (s reserveCoins) keep(m *letters.ReserveCoins) { s.env.Put(reserveCoinsKey, codec.Marshal(m)) }
+
+func (s reserveCoins) block(b *chain.Block) (changed bool) {
+	stored := s.env.Get(reserveCoinsKey)
+	if stored == nil {
+		return false
+	}
+	known := codec.Stored[letters.ReserveCoins](stored)
+	before := len(known.Coins)
+	known.Coins = slices.DeleteFunc(known.Coins, func(c wallet.Coin) bool { return b.Spender(c.OutPoint) != nil })
+	if s.KeepsReserve && !s.trust.Halted && b.Height >= s.blocks.Tip() {
+		known.Coins = s.lend(known.Coins, b.Height)
+	}
+	if changed = len(known.Coins) < before; changed {
+		s.keep(known)
+	}
+	return changed
+}
+
+// lend returns the coins that are left.
+func (s reserveCoins) lend(coins []wallet.Coin, height int32) []wallet.Coin {
+	for _, e := range s.table.Active() {
+		if len(coins) > 0 && channel.LacksAnswer(e.Channel) {
+			i := int(s.env.Rand().Uint64() % uint64(len(coins)))
+			s.table.Touch(e)
+			channel.TakeCoin(e.Channel, coins[i])
+			s.tell(&letters.CoinTaken{Channel: e.Alias, Coin: coins[i].OutPoint, Height: height})
+			coins = slices.Delete(coins, i, i+1)
+		}
+	}
+	return coins
+}
