@@ -93,7 +93,7 @@ type state struct {
 	SkippedTo uint32 `cbor:"83,keyasint,omitzero"`
 	// Refiling has the dates of the transactions that a replay has undone, until their blocks bring them again.
 	Refiling []filing `cbor:"32,keyasint,omitzero"`
-	// CloseCosts has the shards' recent reports.
+	// CloseCosts has the day's peak, and the lower ones that will follow it.
 	CloseCosts []closeCost `cbor:"34,keyasint,omitzero"`
 	// NotedFrom, on a restored wallet, is the height from which keyspace.Pushes has every funding.
 	NotedFrom int32 `cbor:"41,keyasint,omitzero"`
@@ -148,6 +148,8 @@ type Wallet struct {
 	lost lostSpends
 	// pushesPruned is the height at which old pushes were last deleted.
 	pushesPruned int32
+	// closeReports are those of the last few blocks.
+	closeReports []closeReport
 	// inherited says that an earlier self may have given out addresses, and wide that they are looked for.
 	inherited, wide bool
 	// young holds the coins that are not yet final.

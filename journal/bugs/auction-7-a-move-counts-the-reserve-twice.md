@@ -1,12 +1,12 @@
-# auction-7: each move between shards counted a channel's close again
+# auction-7 and gleaner-3: the reserve counted the same money once for each shard
 
-**Found by** the model that tested the hub's growing reserve. A hub that kept 4,000,000 sat kept 8,000,000 after `cluster isolate`, and refused withdrawals and first payments for a day. No release had it.
+**Found by** two models that tested the hub's growing reserve. A hub that kept 4,000,000 sat kept 8,000,000 after `cluster isolate` (auction-7). A stranger that had 900,000 sat held in each of 8 shards in turn made it keep 6,191,460 (gleaner-3).
+Withdrawals and first payments were then refused for a day. No release had either.
 
-**Cause.** The wallet added up each shard's peak, and the source's report outlived the move, and even the shard.
+**Cause.** The wallet added up each shard's own peak, though those were from different blocks.
 
-**Fix** (`wallet/closecosts.go`). A report names its slots and not its shard, and replaces every report that overlaps it. The sum from before the move stays as a floor for a day, so the reserve does not dip while the other shard has yet to report.
-The tester suggested the peak of the sum of the latest reports. That needs a letter from each shard in each block, and still counts twice if the target reads a block after the source has.
+**Fix** (`wallet/closecosts.go`). Each shard reports at every block, and the wallet keeps the peak of the blocks' sums. A report names its slots, and replaces any for that block which overlaps it.
 
-**Wrong first.** The source of a split does not restart, so it took its smaller sum for no news, and was not counted at all.
+**Wrong first.** To spare those letters, the first fix kept the shards' peaks and only replaced them after a move. That ended auction-7, with more code than there is now, and left gleaner-3.
 
-**Test.** `TestMovesLeaveTheReserveAsItWas`. **Cost.** A few bytes in each report.
+**Tests.** `TestMovesLeaveTheReserveAsItWas` and `TestMoneyThatVisitsEachShardInTurnCountsOnce`. **Cost.** A letter in each block from each shard that has HTLCs or a routing peer.

@@ -2,6 +2,7 @@ package control_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -94,4 +95,24 @@ func TestARestoredHubWithAGrownReserveDoesNotEmptyItsWalletAgain(t *testing.T) {
 	again := hub.Call(new(request))
 	w.Run()
 	require.Equal(t, op.OutcomeUnknown, rig.Answer[op.Error](w, again).Code)
+}
+
+func TestMoneyThatVisitsEachShardInTurnCountsOnce(t *testing.T) {
+	const reserve, held, parts = 100_000, 20_000, 8
+	w, hub, phones := rig.Star(t, 1, 9, rig.Options{Shards: 16, AnchorReserve: reserve})
+	for _, payee := range phones[1:] {
+		var payments []*rig.Payment
+		for range parts {
+			payments = append(payments, phones[0].Hold(payee, ln.Sat(held).Msat()))
+		}
+		w.Advance(time.Second)
+		w.Mine(1)
+		for _, p := range payments {
+			payee.Call(&op.CancelInvoice{Hash: p.Preimage.Hash()})
+		}
+		w.Advance(time.Second)
+	}
+	kept := leftAfterWithdrawingAll(w, hub)
+	require.Greater(t, kept, ln.Sat(parts*held))
+	require.LessOrEqual(t, kept, ln.Sat(2*parts*held))
 }

@@ -282,7 +282,7 @@ func (c *control) letter(from group.Index, body any) {
 	case *letters.OpenChannel:
 		c.openFor(m)
 	case *letters.CloseCost:
-		c.wallet.NoteCloseCost(m.Slots, m.Amount)
+		c.wallet.NoteCloseCost(m.Slots, m.Height, m.Amount)
 	case *letters.CoinTaken:
 		c.coinTaken(m)
 	case *letters.OldIDs:

@@ -22,7 +22,6 @@ type sideJobs struct {
 	inputs     inputChecker
 	firstHops  firstHops
 	repayments repayments
-	closeCosts closeCosts
 	shortfalls shortfalls
 	queries    queries
 	loadMeter  loadMeter
@@ -59,7 +58,6 @@ func (s *shard) makeServices() {
 		repricer:   repricer{host: h},
 		treasurer:  treasurer{host: h},
 		repayments: repayments{host: h},
-		closeCosts: closeCosts{host: h},
 		shortfalls: newShortfalls(h),
 		lost:       lostChannels{host: h, htlcSwitch: s.htlcSwitch, receipts: lostReceipts{host: h, lost: &s.lost, shelf: &s.shelf}},
 		doubted:    doubtedParts{host: h, htlcSwitch: s.htlcSwitch, lost: &s.lost},
@@ -78,7 +76,7 @@ func (s *shard) startServices(old bool) {
 	s.storage.start(r)
 	s.parking.start(r, func(choices []*entry, o htlc.Offer) bool { return old && s.doubtParked(choices, o) })
 	s.repayments.start(r)
-	r.OnBlock(s.closeCosts.block)
+	r.OnBlock(closeCosts{&s.host}.block)
 	r.OnBlock(reserveCoins{&s.host}.block)
 
 	proposals{&s.host}.start()
