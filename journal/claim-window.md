@@ -87,3 +87,5 @@ That is the limit which every Lightning node has: a claim can cost more than it 
 **A fee output that the phone can spend at once.** A third cure would move part of the phone's balance into an undelayed output of its own commitment. No penalty reaches that output, so it can safely hold only the
 channel's reserve, which is 20,000 sat of 2,000,000. We stood in a wallet coin for it, in the scene of the table, once [short coins](scarce-coins.md) could pay for part of a batch. Coins of 10,000 and 20,000 sat claimed nothing.
 One of 50,000 claimed the payment in 1 part, and 1 of 10 parts; 100,000 claimed 3 of 10. So a safe output is too small to help, and it was not built.
+
+**A cap on what a phone with no coin settles.** We had it admit 100,000 sat at a time unless it held a coin. That bounds window-3, and refused an honest payment of 150,000 sat at every try, as it would a first payment. It was not kept.

@@ -50,3 +50,6 @@ It would take a negotiated type of channel, which is a feature, and a bond, sinc
 So it stays open for a jump. `TestOpenBugAPhoneWithNoCoinLosesAPaymentWhenTheMarketQuadruples` shows it, and takes the place of a script.
 
 **Later.** Between spliced nodes, [the claim window](../claim-window.md) keeps a delayed close from losing the payment.
+
+**A cap on plain HTLCs was tried,** in a copy of the tree. A phone with no coin took at most 100,000 sat of them at a time, which does bound the loss. It then refused an honest payment of 150,000 sat from a hub of 0.3.0 at every try, in a steady market.
+One that had a coin refused the first try. Parts do not help, since one preimage settles them all. So every such wallet would lose all its larger payments, to spare it a theft that needs a dishonest hub and a lasting jump. It was not kept.

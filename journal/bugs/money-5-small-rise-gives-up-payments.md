@@ -30,3 +30,16 @@ Closing as soon as a pile is unsigned, before any rise, would burn half of it fo
 **Later.** Between spliced nodes, [the claim window](../claim-window.md) keeps a delayed close from losing the payment.
 
 [Leaving claims out of a batch](../scarce-coins.md) cannot help here, since every one of them costs more than it brings. To claim them anyway from the wallet would deny the payer its gain, and increase our loss. Neither was built.
+
+## Three limits on admission were tried
+
+Each was built in a copy of the tree. A thief offered 200 payments at 5 sat/vB, and fees then stayed up for the whole window. The last column is an honest burst of 25,000 sat payments in a steady market of 30 sat/vB.
+
+| The payee admits | Lost of 2,910 sat payments, at 25 sat/vB | Lost of 6,000 sat payments, at 35 | Honest payments in flight |
+| --- | --- | --- | --- |
+| As now | 582,000 | 1,200,000 | 65 |
+| At most 114 HTLCs | 331,740 | 684,000 | 65 |
+| 100,000 sat of those that a threefold rise would lose | 98,940 | 1,200,000 | 65 |
+| The same for a fivefold rise | 98,940 | 1,200,000 | 4 |
+
+The last two would pass the bug's test, and stop no thief that sends slightly larger payments. The ceiling only scales the loss, and would refuse three quarters of the 483 HTLCs that a channel is promised. None was kept.

@@ -29,3 +29,6 @@ Keeping money adds none. A wallet that was already bare when the HTLCs came can 
 That was tried, by lowering the limit on strangers to the wallet's money. A close spends about what it recovers at most, so that is the bound which holds in any spike. The hub of that test then refused its very first payment,
 of 150,000 sat at 2 sat/vB, where the tests beside it show the same hub claiming such payments from nine closes at once. A new hub with an empty wallet would take nothing from lnd. It was undone.
 Pricing at the present estimate would refuse nothing in that scene, and so not help.
+
+A third rule was tried in a copy of the tree: admit an HTLC only while the wallet covers all the busy channels at the planned 100 sat/vB. That hub then served one payer of nine, at 2 sat/vB, where it now loses one payment only after eight pins in a spike.
+No order of lending can help instead. Only a bid at the market's rate tells a pinned close from one that can be mined, the reserve pays for eight such bids, and the thief chooses which close comes ninth.

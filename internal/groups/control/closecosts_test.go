@@ -114,5 +114,5 @@ func TestMoneyThatVisitsEachShardInTurnCountsOnce(t *testing.T) {
 	}
 	kept := leftAfterWithdrawingAll(w, hub)
 	require.Greater(t, kept, ln.Sat(parts*held))
-	require.LessOrEqual(t, kept, ln.Sat(2*parts*held))
+	require.Less(t, kept, ln.Sat(3*parts*held), "each forward has two HTLCs")
 }
