@@ -94,7 +94,7 @@ func (d *draft) finish(owner string, coins []Coin) (fee ln.Sat) {
 	if d.rate > cheapRate && owner != splitOwner { // They may at most double the fee of a payment.
 		pieces = min(pieces, int(d.weight/changeWeight))
 	}
-	if handle := d.handle(); pieces+d.anchors == 0 && handle > 0 && left >= 4*handle {
+	if handle := d.handle(); pieces+d.anchors == 0 && handle > 0 && left-d.rate.Fee(d.weight+2*changeWeight) >= (1+handleShare)*handle {
 		pieces, each = 1, handle
 	}
 	for pieces > 0 && (!affords(pieces) || d.rate.Fee(ln.Weight(pieces)*changeWeight) > left/splitShare) {
@@ -107,18 +107,6 @@ func (d *draft) finish(owner string, coins []Coin) (fee ln.Sat) {
 		keep(change)
 	}
 	return feeOf(d.tx, coins)
-}
-
-// handleRate, 50 sat/vB, is the market for which a handle is sized.
-const handleRate ln.FeeRate = 12_500
-
-// handle is the size of a second change for a transaction under the market, or zero for any other. A full mempool may drop that one, and
-// takes it back only with a child of its own. A funding that has spent its only change could not give way to such a child.
-func (d *draft) handle() ln.Sat {
-	if d.rate >= d.w.source.FeeRate() {
-		return 0
-	}
-	return handleRate.Fee(2 * (d.weight + 2*changeWeight))
 }
 
 func feeOf(tx *wire.MsgTx, coins []Coin) ln.Sat {
@@ -210,19 +198,20 @@ func (d *draft) overLimit(inputs int, arrears ln.Sat) bool {
 	return arrears+d.rate.Fee(d.weight+InputsWeight(inputs)+changeWeight) > d.limit
 }
 
-// gather prefers spare coins, then change that is not final, with the least arrears, and last the coins kept for
+// gather prefers spare coins, then change that is not final, with the least arrears, and last the handles and the coins kept for
 // settlements. It does without change only if it must, since a child of the change is how a transaction is bumped.
 // It passes over a choice whose arrears would break the fee limit, if another would not.
 func (w *Wallet) gather(n Need, d *draft) (chosen []*coin, arrears ln.Sat, err *op.Error) {
 	spare, b := w.spare(), w.billAt(n.FeeRate, nil)
 	change, later := w.chainable(d.weight, false)
 	arrearsOf := func(coins []*coin) ln.Sat { return b.debtOf(plain(coins), nil).owed() }
-	paidFor := slices.DeleteFunc(slices.Clone(change), func(c *coin) bool { return len(b.pack(c.OutPoint.Hash)) > 0 })
+	ordinary := slices.DeleteFunc(slices.Clone(change), func(c *coin) bool { return w.isHandle(c.Coin) })
+	paidFor := slices.DeleteFunc(slices.Clone(ordinary), func(c *coin) bool { return len(b.pack(c.OutPoint.Hash)) > 0 })
 	all := slices.Concat(w.free(false), change)
 	withChange := n
 	withChange.Amount += n.FeeRate.Fee(changeWeight) + changeDust
 	var dear []*coin
-	for _, coins := range [][]*coin{spare, slices.Concat(spare, paidFor), slices.Concat(spare, change), all, slices.Concat(w.free(false), paidFor)} {
+	for _, coins := range [][]*coin{spare, slices.Concat(spare, paidFor), slices.Concat(spare, ordinary), all, slices.Concat(w.free(false), paidFor)} {
 		if chosen, err = w.pickWithArrears(b, coins, change, withChange); err != nil {
 			continue
 		}

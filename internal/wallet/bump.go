@@ -211,7 +211,11 @@ func (w *Wallet) plan(f *family, b *bill, targets []*published) (*raise, *op.Err
 	if sweep != nil && (i >= 0 || w.sweepsOut(sweep)) {
 		return w.replacement(sweep, b.rate)
 	}
-	next, err := w.child(f, b, targets, outputs)
+	// A child of a handle alone is too small to be replaced often.
+	next, err := w.child(f, b, targets, slices.DeleteFunc(slices.Clone(outputs), w.isHandle))
+	if err != nil {
+		next, err = w.child(f, b, targets, outputs)
+	}
 	if err != nil && err.Code == op.Rejected && sweep != nil {
 		return w.replacement(sweep, b.rate)
 	}

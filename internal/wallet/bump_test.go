@@ -73,10 +73,19 @@ func TestNoBumpIsMadeUnaskedAtAnyPrice(t *testing.T) {
 }
 
 func TestAFullChainCanStillBeBumped(t *testing.T) {
+	bumpFullChain(t, funded(t, 90_000_000), 0)
+}
+
+func TestAFullChainUnderTheMarketCanStillBeBumped(t *testing.T) {
 	r := funded(t, 90_000_000)
+	r.chain.SetFeeRate(market)
+	bumpFullChain(t, r, market/2)
+}
+
+func bumpFullChain(t *testing.T, r *rig, rate ln.FeeRate) {
 	var sent []*op.Withdrawn
 	for i := range maxFamily {
-		sent = append(sent, r.withdraw(fmt.Sprint(i), 10_000, 0))
+		sent = append(sent, r.withdraw(fmt.Sprint(i), 10_000, rate))
 	}
 	require.Equal(t, op.Busy, r.group.Ask(&op.Withdraw{Key: "more", Script: chaintest.Anyone, Amount: 10_000}).(*op.Error).Code)
 	for i := range ln.FeeRate(10) {

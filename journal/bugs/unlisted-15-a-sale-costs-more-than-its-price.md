@@ -9,9 +9,16 @@ A fee limit was the first idea. It would have refused honest sales for the arrea
 
 **Cost.** A hub with only small coins refuses a sale that it made before, and raises a `shortfall`.
 
-**Test.** `TestASaleSpendsNoMoreCoinsThanItsPricePaysFor`.
+**Tests.** `TestASaleSpendsNoMoreCoinsThanItsPricePaysFor`. The limit at first lapsed if the batch had another kind of opening: `TestASaleDoesNotPayForAnotherOpeningsManyCoins`.
 
-## Still open
+## Given up
 
-Automatic bumps of the funding can pass the price (`TestOpenBugABumpMakesASaleCostMoreThanItsPrice`). They were not capped, because the customer's money is in that channel, and its wallet stops using a funding that is 12 blocks overdue.
-A force-close costs what the market then asks. A sale that shares its transaction with another kind of opening, and a splice that sells capacity, have no limit on their inputs.
+Automatic bumps of the funding can pass the price (`TestOpenBugABumpMakesASaleCostMoreThanItsPrice`). A cap at the price was tried in a copy of the tree, on a sale of 2,000 sat whose market went from 5 to 40 sat/vB.
+
+| After 30 blocks | The hub's result | The funding | The hub's change | A further payment to the customer |
+| --- | --- | --- | --- | --- |
+| As now | A loss of 8,486 sat | Mined | Free | Succeeds |
+| Capped | A gain of 1,238 sat | Unmined | 1,560,472 sat wait | Fails |
+
+That breaks what was sold, so it was not kept. A force-close likewise costs what the market then asks.
+A splice that sells capacity has no limit on its inputs, which it shares with the whole settlement.

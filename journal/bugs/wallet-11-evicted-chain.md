@@ -11,10 +11,16 @@ in the following block. It builds nothing new on a refused one. `bump` answers o
 
 **Tests.** `TestALineThatTheMempoolDroppedIsBumpedFromItsRoot`, `TestABumpThatTheServerRefusesSaysSo`.
 
+## A handle for cheap transactions
+
+A transaction that is made under the market is the one that a full mempool will drop. It now gets a second, small change, which other spends take last (`wallet/handle.go`). That costs 31 vB at its own low rate, and an input later.
+`TestACheapFundingThatIsDroppedUnderAnotherCanBeBumped`.
+
+**Wrong first.** The next small payment took the handle, since it was the smallest coin that would do. A full chain of those left too little change for a bump (`TestAFullChainUnderTheMarketCanStillBeBumped`).
+
+A handle for every transaction was tried, and ends the bug. It adds 99 vB to a withdrawal of 141 at any feerate, and a coin to the wallet each time, against a wait that loses nothing. It was not kept.
+
 ## Given up
 
-A dropped root whose only change a cheap funding has spent cannot be bumped. It has no output for a child. A child of the funding would make a package of three, which a full mempool does not take. To replace either changes
+A dropped root that had paid the market, and whose only change a funding has spent, cannot be bumped. It has no output for a child. A child of the funding would make a package of three, which a full mempool does not take. To replace either changes
 the funding's txid, on which a peer has signed its commitment and may have been paid. Both wait for the mempool's minimum to fall, and `bump` says why. `TestOpenBugADroppedFundingUnderAnotherCannotBeBumped`.
-
-**A second model tried to refute this**, by reading. A second change output in every transaction would leave one for a child, but the next funding of a crowd would want that too, and every transaction would pay for it.
-Never to fund from unconfirmed change would hold a hub to one funding for each coin in a block. Neither frees a pair that is stuck already, and no money is at risk from the wait itself. The argument stood.
