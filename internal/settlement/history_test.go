@@ -85,3 +85,15 @@ func TestARestoredHubGivesNoSettlementTheNumberOfALostOne(t *testing.T) {
 		lost = next
 	}
 }
+
+func TestANewHubThatStartsLateHasLostNoSettlement(t *testing.T) {
+	h := newHarbor(t, 1, rig.Options{})
+	h.hub = h.Node("new", rig.Options{Hub: true})
+	first := &op.ListSettlements{ID: 1}
+	h.hub.BeginLate(1)
+	h.Run()
+	rig.Equal(h.World, "a new hub's settlements", len(rig.Ask[op.Settlements](h.hub, first).Settlements), 0)
+	h.hub.RestoreSeed(1)
+	h.Run()
+	rig.Equal(h.World, "one from its seed", rig.Ask[op.Error](h.hub, first).Code, op.OutcomeUnknown)
+}

@@ -77,7 +77,9 @@ type Config struct {
 	// AssignWebhooks, if set, is told which webhooks this machine is to deliver. It must not block.
 	AssignWebhooks func([]op.Webhook)
 	// Birth is the height to scan from. Zero means the tip at the first start.
-	Birth    int32
+	Birth int32
+	// FromSeed says that the node was restored from its seed. A new node that starts late has a Birth too.
+	FromSeed bool
 	Observer op.Observer
 	Log      *slog.Logger
 }
@@ -149,7 +151,7 @@ func Start(cfg Config) group.Start {
 			c.webhooks.Restored()
 			c.provedStale()
 		}
-		if c.wallet.FromSeed && !hasRun {
+		if cfg.FromSeed && !hasRun {
 			c.coordinator.RolledBack()
 		}
 		c.upgrades = upgrade.Open(env, c.moves.Open, cfg.CompleteUpgrade)

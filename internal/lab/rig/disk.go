@@ -47,6 +47,12 @@ func (n *Node) RestoreSeed(birth int32) {
 	n.Restore(make(Disk, len(n.Groups)))
 }
 
+// BeginLate restarts the node with an empty disk, as a new one that was made at that height and has never run.
+func (n *Node) BeginLate(made int32) {
+	n.shard.FirstHeight, n.shard.MayBeCopy = made, true
+	n.Restore(make(Disk, len(n.Groups)))
+}
+
 // RestoreCopy is Restore by copying files, which the node can tell from a restart.
 func (n *Node) RestoreCopy(d Disk) {
 	n.shard.Disk.Imprint++
