@@ -22,6 +22,9 @@ and the machine that returns has the same disk as in suspects-3. Going on, even 
 A second look tried to have the empty disk's host vouch, by noting each override in its freshness mark. That fails in one history: the machine is replaced on another host, overridden there with the third, and later started on its first host again.
 The two running machines then have the very bytes that they have in the harmless scene, and only the silent one differs. So no rule can go on in one and wait in the other. Four replicas need no such word.
 
+A third look built the only rule that ends the waits, by which a survivor that stayed up vouches however long it was alone. The two tests of replicas-6 and suspects-3 then failed, for a survivor that was cut off and for one that was frozen,
+since the group served without a confirmed record. The waits are the price of that fix, and we gave them up.
+
 **trails-8.** An override on one machine stored its leap once a second machine had reported, though that one stayed out, and the channels were suspect when the third came back. A report now says that its sender is overridden,
 and in a group of three an override waits until a majority is that, or is in Raft. `TestAnOverrideThatTheSecondMachineLacksLeavesNoTrace` shows it. The field needs format 8, and the group could not have served in that wait.
 A property test then showed the same with no silent machine, when only the survivor of two lost disks was overridden (`TestAnOverrideThatTwoEmptyDisksLackLeavesNoTrace`).

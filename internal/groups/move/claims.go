@@ -2,6 +2,8 @@ package move
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 
 	"harborlane.example/spliced/internal/groups/group"
@@ -28,10 +30,35 @@ func foundingClaims(shards int) (all claims) {
 	return all
 }
 
+// byRank is the order of merged claims, and of founding ones.
+func byRank(a, b claim) int {
+	return cmp.Or(cmp.Compare(b.Version, a.Version), cmp.Compare(a.Owner, b.Owner))
+}
+
+// newTo leaves out the claims that some merged ones have too.
+func (c claims) newTo(known claims) claims {
+	return slices.DeleteFunc(slices.Clone(c), func(one claim) bool {
+		i, found := slices.BinarySearchFunc(known, one, byRank)
+		return found && slices.Equal(known[i].Slots, one.Slots)
+	})
+}
+
+func (c claims) digest() []byte {
+	b := make([]byte, 0, 12*len(c))
+	for _, one := range c {
+		b = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(b, one.Version), uint64(one.Owner)), uint64(len(one.Slots)))
+		for _, r := range one.Slots {
+			b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(r.First)), uint64(r.Last))
+		}
+	}
+	sum := sha256.Sum256(b)
+	return sum[:16]
+}
+
 // merge keeps the newest claim to each slot.
 func (c claims) merge(other ...claim) (merged claims) {
 	all := slices.Concat(c, other)
-	slices.SortStableFunc(all, func(a, b claim) int { return cmp.Or(cmp.Compare(b.Version, a.Version), cmp.Compare(a.Owner, b.Owner)) })
+	slices.SortStableFunc(all, byRank)
 	var taken slot.Set
 	for _, next := range all {
 		next.Slots = next.Slots.Without(taken)

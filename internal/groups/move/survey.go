@@ -1,10 +1,12 @@
 package move
 
 import (
+	"bytes"
 	"reflect"
 	"slices"
 	"time"
 
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/slot"
 )
@@ -15,6 +17,8 @@ import (
 
 const (
 	askEvery = 250 * time.Millisecond
+	// lull is how long a void round waits for more rivals, unless all have answered. A new round for each would be cubic in the groups.
+	lull = time.Second
 	// patience is how long a survey waits for a silent group that cannot have slots of ours. It may have lost all its
 	// disks, which must not stop the rest of the hub.
 	patience = 10 * time.Second
@@ -37,6 +41,8 @@ type (
 	question struct {
 		Survey uint64 `cbor:"1,keyasint"`
 		Round  uint64 `cbor:"2,keyasint"`
+		// Known is the digest of the asker's claims. A group that has the same ones answers with only its own.
+		Known []byte `cbor:"3,keyasint,omitempty"`
 	}
 	answer struct {
 		Round  uint64 `cbor:"1,keyasint"`
@@ -56,16 +62,26 @@ type (
 // poll is one leader's progress with a survey. The next leader asks again.
 type poll struct {
 	// round is random. Only the answers to its questions count.
-	round           uint64
-	began, askedAt  time.Time
+	round          uint64
+	began, askedAt time.Time
+	// named and answered are sorted.
 	named, answered []group.Index
-	// heard merges all that the answers say, and claimed what each group says of itself.
+	// voidedAt is when a new rival last asked, or zero. Such a round decides nothing.
+	voidedAt time.Time
+	// heard merges what the answers add to our claims. claimed lists what each group says of itself, and is not merged.
 	heard, claimed claims
 	sure           bool
 	partners       []group.Index
 	warned         bool
 	loans          []loan
 	retrieval      *retrieval
+}
+
+func (p *poll) void() bool { return !p.voidedAt.IsZero() }
+
+func (p *poll) has(g group.Index) bool {
+	_, answered := slices.BinarySearch(p.answered, g)
+	return answered
 }
 
 // overridden reports whether the group has had an override that no survey has been begun for.
@@ -80,13 +96,17 @@ func (m *member) silent() []group.Index {
 	if !m.Survey.Open {
 		return m.Survey.Silent
 	}
-	all := distinct(m.Claims.owners(), m.Survey.Partners, m.poll.named, m.known(), []group.Index{group.Control})
-	return except(except(all, m.poll.answered...), m.self)
+	all := slices.Concat(m.Claims.owners(), m.Survey.Partners, m.poll.named, m.known(), []group.Index{group.Control})
+	return distinct(slices.DeleteFunc(all, func(g group.Index) bool { return g == m.self || m.poll.has(g) }))
 }
 
 // ask returns when it is next due, or the zero time once all have answered.
 func (m *member) ask() (wake time.Time) {
 	silent, now := m.silent(), m.env.Now()
+	if p := &m.poll; p.void() && (len(silent) == 0 || p.began.IsZero() || now.Sub(p.voidedAt).Abs() >= lull) {
+		*p = poll{named: p.named}
+		silent = m.silent()
+	}
 	if len(silent) == 0 {
 		return wake
 	}
@@ -95,8 +115,12 @@ func (m *member) ask() (wake time.Time) {
 	}
 	if now.Sub(m.poll.askedAt).Abs() >= askEvery {
 		m.poll.askedAt = now
+		q := question{Survey: m.Survey.ID, Round: m.poll.round}
+		if format.Active() >= 8 {
+			q.Known = m.Claims.digest()
+		}
 		for _, g := range silent {
-			m.env.Send(g, &question{Survey: m.Survey.ID, Round: m.poll.round})
+			m.env.Send(g, new(q))
 		}
 	}
 	return m.poll.askedAt.Add(askEvery)
@@ -106,11 +130,14 @@ func (m *member) reply(to group.Index, q *question, a answer) {
 	if m.Survey.Open && !slices.Contains(m.rivals, q.Survey) {
 		// What the asker told us before its override may no longer hold. And it is about to hear that we lack some slots,
 		// so we must not take them on the strength of that.
-		m.rivals, m.poll = append(m.rivals, q.Survey), poll{named: m.poll.named}
+		m.rivals, m.poll.voidedAt, m.poll.retrieval = append(m.rivals, q.Survey), m.env.Now(), nil
 	}
 	a.Round, a.Claims = q.Round, m.working()
 	if m.Out != nil && m.Out.Move.To == to { // If it has lost the slots, it must wait for our rows.
 		a.Claims = m.Claims
+	}
+	if q.Known != nil && bytes.Equal(q.Known, a.Claims.digest()) {
+		a.Claims = a.Claims.of(m.self)
 	}
 	m.env.Fence() // A deposed leader would not know of the last handover.
 	m.env.Send(to, &a)
@@ -118,8 +145,12 @@ func (m *member) reply(to group.Index, q *question, a answer) {
 
 // hear reports whether the answer is news.
 func (m *member) hear(from group.Index, a *answer) bool {
+	p := &m.poll
+	if a.Round != p.round || m.Survey.Open && p.has(from) {
+		return false
+	}
 	silent := m.silent()
-	if a.Round != m.poll.round || !slices.Contains(silent, from) {
+	if !slices.Contains(silent, from) {
 		return false
 	}
 	if !m.Survey.Open {
@@ -127,8 +158,7 @@ func (m *member) hear(from group.Index, a *answer) bool {
 		m.Survey.Silent = except(silent, from)
 		return true
 	}
-	p := &m.poll
-	p.answered, p.named = append(p.answered, from), distinct(p.named, a.Claims.owners(), a.Groups)
+	p.answered, p.named = distinct(p.answered, []group.Index{from}), distinct(p.named, a.Claims.owners(), a.Groups)
 	p.sure, p.partners = p.sure || a.Sure, append(p.partners, a.Partners...)
 	for _, k := range a.Kept {
 		p.loans = append(p.loans, loan{k, from})
@@ -137,7 +167,10 @@ func (m *member) hear(from group.Index, a *answer) bool {
 		// The source may yet take the slots back, and must have had our broadcasts then. A target that has adopted says so itself.
 		a = &answer{Claims: a.Claims.without(a.Claims.of(out.Move.To).slots().Intersect(out.Move.Slots))}
 	}
-	p.heard, p.claimed = p.heard.merge(a.Claims...), p.claimed.merge(a.Claims.of(from)...)
+	if news := a.Claims.newTo(m.Claims); len(news) > 0 {
+		p.heard = p.heard.merge(news...)
+	}
+	p.claimed = append(p.claimed, a.Claims.of(from)...)
 	if len(m.silent()) >= len(silent) { // it has named another group
 		p.askedAt = time.Time{}
 	}
@@ -146,6 +179,9 @@ func (m *member) hear(from group.Index, a *answer) bool {
 
 // heardEnough reports whether the group can decide what it owns.
 func (m *member) heardEnough() bool {
+	if m.poll.void() {
+		return false
+	}
 	silent := m.silent()
 	if len(silent) == 0 {
 		return true
@@ -164,7 +200,7 @@ func (m *member) heardEnough() bool {
 
 // warnIfStuck tells the operator, once, whom a survey still waits for when its patience has run out.
 func (m *member) warnIfStuck() {
-	if p := &m.poll; !p.warned && !p.began.IsZero() && m.env.Now().Sub(p.began).Abs() >= patience {
+	if p := &m.poll; !p.warned && !p.void() && !p.began.IsZero() && m.env.Now().Sub(p.began).Abs() >= patience {
 		p.warned = true
 		m.Log.Error("this group has had an override, and serves nothing until the groups that may have its slots answer; start their machines, on empty disks if need be",
 			"group", m.self, "silent", m.silent())

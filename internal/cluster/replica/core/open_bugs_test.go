@@ -7,7 +7,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/cluster/replica/core"
 	"harborlane.example/spliced/internal/lab/openbugs"
 )
 
@@ -94,24 +93,4 @@ func TestOpenBugWithAZoneLostARestartStopsTheGroup(t *testing.T) {
 	w.put(0)
 	w.machines[3].crash()
 	openbugs.Expect(t, "unlisted-28", w.reads(0, 5*time.Second), "a group that has lost a zone answers while one more machine restarts")
-}
-
-// Each group is overridden once on each of two machines. The replicas of the first decide at once, and those of the second in turn.
-func TestOpenBugTheSameOverridesCanBeCountedDifferently(t *testing.T) {
-	w := running(t, 1, 2)
-	for _, m := range w.machines {
-		m.crash()
-	}
-	w.machines[0].start()
-	w.machines[1].start()
-	w.run(2*core.SidelineAfter, nil)
-	for g, gap := range []time.Duration{0, 3 * time.Second} {
-		for _, m := range w.machines[:2] {
-			require.True(t, m.life.core.Override(w.groups[g].id))
-			w.run(gap, nil)
-		}
-		require.True(t, w.run(time.Minute, w.call(w.machines[0], w.groups[g], &read{})))
-	}
-	first, second := w.groups[0].overrides, w.groups[1].overrides
-	openbugs.Expect(t, "majority-4", first == second, "groups that have had the same overrides count the same", first, second)
 }

@@ -44,11 +44,12 @@ func rollbacks(term uint64) uint32 { return uint32(term / rollbackLeap) }
 func overrides(term uint64) uint32 { return rollbacks(term) + era(term%rollbackLeap) }
 
 // leapFrom is what a polling replica adds to the highest term if the group may have lost records. One start leaps once, since
-// groups with different counts cannot merge. But a silent member may have entries in the era that another has leapt to.
+// groups with different counts cannot merge. But if another had leapt before this replica began to poll, it may have served
+// in that era with a silent member, and have forgotten.
 func (s *raftGroup) leapFrom(term uint64, best position) uint64 {
 	leap := s.leap()
 	silent := slices.ContainsFunc(s.membership.Members(), func(machine int) bool { return s.polling.reports[machine] == nil })
-	if !silent && term/leap > best.Term/leap {
+	if term/leap > best.Term/leap && (!silent || term/leap > s.polling.outset/leap) {
 		return 0
 	}
 	return leap

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/cluster/replica/core"
 	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/lab/rig"
 )
@@ -265,4 +266,43 @@ func TestAnOverrideBeforeAnUpgradeIsFinalIsCountedAsTheOperators(t *testing.T) {
 		require.EqualValues(t, 1, tr.overrides)
 		require.EqualValues(t, 1, tr.overrulings, "a group is told that it went on at the operator's word")
 	})
+}
+
+// Each group is overridden once on each of two machines. The replicas of the first decide at once, and those of the second in turn.
+func TestAnOverrideOnTwoMachinesCountsOnceInAnyOrder(t *testing.T) {
+	w := running(t, 1, 2)
+	for _, m := range w.machines {
+		m.crash()
+	}
+	w.machines[0].start()
+	w.machines[1].start()
+	w.run(2*core.SidelineAfter, nil)
+	for g, gap := range []time.Duration{0, 3 * time.Second} {
+		for _, m := range w.machines[:2] {
+			require.True(t, m.life.core.Override(w.groups[g].id))
+			w.run(gap, nil)
+		}
+		require.True(t, w.run(time.Minute, w.call(w.machines[0], w.groups[g], &read{})))
+		require.EqualValues(t, 1, w.groups[g].overrides)
+	}
+}
+
+// Machine 0 has leapt and has no entry of that era. For all that the empty disk knows, it has served in that with machine 2.
+func TestAnOverrideLeapsPastAnEraThatBeganBeforeItsStart(t *testing.T) {
+	w := running(t, 1, 1)
+	id := w.groups[0].id
+	for _, m := range w.machines {
+		m.crash()
+	}
+	w.machines[0].start()
+	w.machines[1].start()
+	w.run(2*core.SidelineAfter, nil)
+	require.True(t, w.machines[0].life.core.Override(id))
+	require.True(t, w.machines[1].life.core.Override(id))
+	require.True(t, w.run(time.Minute, func() bool { return min(w.machines[0].status().Term, w.machines[1].status().Term) >= 1<<32 }))
+	w.machines[1].restartEmpty()
+	w.run(2*core.SidelineAfter, nil)
+	require.True(t, w.machines[1].life.core.Override(id))
+	require.True(t, w.reads(1, time.Minute))
+	require.EqualValues(t, 2, w.groups[0].overrides)
 }

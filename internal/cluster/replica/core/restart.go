@@ -72,6 +72,8 @@ type polling struct {
 	forgetful int
 	// fence is the term of the second round, or zero before it.
 	fence uint64
+	// outset is the highest term of any member's first report.
+	outset uint64
 }
 
 // whose turns a test of reports into one of machines, which the silent ones fail.
@@ -140,7 +142,7 @@ func (s *raftGroup) ranAlone() bool {
 
 func (s *raftGroup) poll() {
 	s.leave()
-	s.trusted, s.polling = false, &polling{nonce: s.core.rand.Uint64(), reports: map[int]*report{}}
+	s.trusted, s.polling = false, &polling{nonce: s.core.rand.Uint64(), reports: map[int]*report{}, outset: s.term}
 	s.ask()
 }
 
@@ -193,7 +195,9 @@ func (s *raftGroup) onReport(from int, r *report) error {
 	c.report, c.reported = r, s.ticks
 	s.witnessReport(from, r)
 	if p := s.polling; p != nil && p.nonce == r.Nonce {
-		if last := p.reports[from]; last != nil && last.Fence > r.Fence {
+		if last := p.reports[from]; last == nil {
+			p.outset = max(p.outset, r.Term)
+		} else if last.Fence > r.Fence {
 			return nil // It is a late one of the first round.
 		}
 		p.reports[from] = r
