@@ -13,13 +13,13 @@ func Glances(request any) bool {
 // Routine is a request of another package for which IsRoutine holds.
 type Routine interface{ IsRoutine() }
 
-// IsRoutine reports whether a request is one that a node gets without serving anybody: as it starts, is looked at, and stops.
-// Any other makes every other copy of a single machine's directory stale, so a new read belongs here: see TestNoReadTakesTheMark.
+// IsRoutine reports whether a request is one that a node gets without serving anybody: as it starts, is looked at, rehearses a recovery, and stops.
+// Any other makes every other copy of its directory stale, so a new read belongs here: see TestNoReadTakesTheMark.
 func IsRoutine(request any) bool {
 	switch r := request.(type) {
 	case *Scoped:
 		return IsRoutine(r.Request)
-	case *GetCensus, *GetLoad, *GetRecovery, *GetBooks, *LogTransit, *GetTransit, *ListSettlements, *EndHolds, *SetForeground, *ListTokens, *RecordCalls,
+	case *GetCensus, *GetLoad, *GetRecovery, *Recover, *GetBooks, *LogTransit, *GetTransit, *ListSettlements, *EndHolds, *SetForeground, *ListTokens, *RecordCalls,
 		*Mark, *FindKey, *GetRelay, *ListWithdrawals, *QuotePay, *QuoteSplice, *PriceSplice, *GetWebhooks, *AdvanceWebhook,
 		*ReviewWebhooks, *ListOutflows, *EndOutflows, Routine:
 		return true

@@ -27,8 +27,26 @@ and the rehearsed directory claimed the time since its backup as service, and so
 **That fix was undone.** The model that attacked it on clusters found two new faults. A second mistaken start, on a copy of the stale directory, erased the mark's memory of the current one, which was then frozen.
 That is mended, for single machines too (`TestACopyOfAStaleDirectoryLetsTheCurrentOneBePutBack`). And once the hub itself had been copied, a backup on trial passed for a move, and denied a payment that 0.4.0 would not have
 (`TestATrialIsStaleOnAHostWhereACopyOfTheHubHasServed`). That scene has the same files as the move back, so only one of them can come out right, and a missed restore is the worse. Such a copy now keeps its lineage, and only begins a new span of service
-(`TestARehearsalOnAMatchingMarkIsNoRunOfTheHub`). The move back stays open (`TestOpenBugARehearsalOnAMatchingMarkMakesAMoveBackLookStale`), and a long run of the property test meets it.
+(`TestARehearsalOnAMatchingMarkIsNoRunOfTheHub`).
 
 `TestNoHistoryOfDisksFreezesTheOnesThatServedOrHidesARestore` does the same for a whole cluster on real files and sockets, with overrides of empty and old disks too, and checks every confirmed key. It passed 40 seeds.
 
-**What remains.** A rehearsal that ran after the real node's last stop looks just like a later run of the node, and its mark must be deleted (`TestOpenBugARehearsalAfterTheLastRunMakesAMoveLookStale`). A directory that 0.4.0 last ran on has no date until it has served once.
+## The rest: a rehearsal serves nobody
+
+Two scenes still froze a hub: a move to a host where a backup had been rehearsed after the hub's last stop, and a move back to one whose mark the rehearsed backup had matched.
+We had held that each has the same files as a real restore. That was true only because the mark did not record the one difference, which is that a rehearsal meets no peer and takes no request.
+
+**Fix** (`freshness/interlude.go`). Until a run serves, the mark keeps what it said before, and the point at which the running directory last served. A directory that the mark would accuse is judged by those two instead, and counts as moved if it passes both.
+`recover` no longer counts as serving. A cluster's machines tell each other at once when one of them serves.
+A run that serves nobody also adds nothing to the directory's times of service. That ends a restore which the first fix had let through: a backup from before a move, on trial as the hub stopped, passed on the hub's new host.
+
+**Tests.** The two expected failures are now `TestAHubMovesBackToAHostWhereABackupMatchedTheMark` and `TestARestoreAfterTheLastRunMakesItStaleOnlyIfItServes`. `TestATrialThatOutlastsAMovedNodeIsStaleOnItsHost` has the missed restore.
+`TestAHostWhereTheNodeHasOnlyIdledStillKnowsItsBackups` and `TestARequestToOneMachineOfACopyMakesEveryOriginalStale` guard the other side.
+Both property tests now also rehearse on the host that the hub then moves to, and look at copies on its own. The first also looks at directories that were left behind, and keeps a trial running past the hub's stop.
+
+**Cost.** 118 more bytes in each slot of the mark, which 0.4.0 ignores and voids, and one field of format 8 in a machine's report. A backup that lacks only runs which served nobody can count as moved, where 0.4.0 called it stale.
+It holds no revoked commitment. And a host where a backup file has only been rehearsed knows no more than a new one.
+
+**What was rejected.** Holding the node for the operator in every doubtful case, which would have it punish no cheat meanwhile. Halting without freezing there, which would trust a dishonest peer after a real restore.
+
+**What remains.** If a rehearsal has met a peer or taken a request, two directories have served, and the later one wins. The same holds for any rehearsal under 0.4.0, or of a cluster that is not finalized.

@@ -16,12 +16,17 @@ import (
 // The mark's file has two slots, in blocks of their own, which are written in turn. A power cut can tear one write,
 // and the other slot then holds the record before it.
 //
-//	slot:  sequence u64, point, superseded point, machines u32, drained u8, checksum u32
-//	point: lineage u64, segment u64, offset u64
+//	slot:      sequence u64, standing, machines u32, drained u8, checksum u32, interlude, checksum u32
+//	interlude: standing, date u64, standing, date u64, open u8, by a copy u8
+//	standing:  point, superseded point
+//	point:     lineage u64, segment u64, offset u64
+//
+// Each checksum covers all the fields before it. 0.4.0 writes only as far as the first, which voids the rest.
 const (
 	slots      = 2
 	slotStride = 4096
-	slotSize   = 65
+	headSize   = 65
+	slotSize   = headSize + 118
 
 	// Category is the one in which the file is opened. Unlike others, it is overwritten in place.
 	Category vfs.DiskWriteCategory = "freshness-mark"
@@ -32,20 +37,45 @@ var le = binary.LittleEndian
 // record is what a slot holds.
 type record struct {
 	sequence uint64
+	standing
+	cluster   Cluster
+	interlude interlude
+}
+
+// standing is what a directory is judged by.
+type standing struct {
 	point
 	// superseded is the mark that proved the running directory stale, until the node has gone on from that directory for good.
 	superseded point
-	cluster    Cluster
 }
 
 func (r *record) appendTo(b []byte) []byte {
-	b = appendPoint(appendPoint(le.AppendUint64(b, r.sequence), r.point), r.superseded)
-	b = append(le.AppendUint32(b, uint32(r.cluster.Machines)), 0)
-	if r.cluster.Drained {
-		b[len(b)-1] = 1
-	}
-	return le.AppendUint32(b, crc32.ChecksumIEEE(b))
+	b = appendStanding(le.AppendUint64(b, r.sequence), r.standing)
+	b = appendBool(le.AppendUint32(b, uint32(r.cluster.Machines)), r.cluster.Drained)
+	sum, i := crc32.ChecksumIEEE(b), &r.interlude
+	b = appendDated(appendDated(le.AppendUint32(b, sum), i.before), i.origin)
+	b = appendBool(appendBool(b, i.open), i.byCopy)
+	return le.AppendUint32(b, crc32.Update(sum, crc32.IEEETable, b[headSize:]))
 }
+
+func appendBool(b []byte, set bool) []byte {
+	if set {
+		return append(b, 1)
+	}
+	return append(b, 0)
+}
+
+func appendStanding(b []byte, s standing) []byte {
+	return appendPoint(appendPoint(b, s.point), s.superseded)
+}
+
+func appendDated(b []byte, d dated) []byte {
+	return le.AppendUint64(appendStanding(b, d.standing), uint64(d.date))
+}
+
+func parseDated(b []byte) dated { return dated{parseStanding(b), int64(le.Uint64(b[48:]))} }
+
+func parseStanding(b []byte) standing { return standing{parsePoint(b), parsePoint(b[24:])} }
 
 func appendPoint(b []byte, p point) []byte {
 	return le.AppendUint64(le.AppendUint64(le.AppendUint64(b, p.Lineage), p.End.Segment), uint64(p.End.Offset))
@@ -56,8 +86,12 @@ func parsePoint(b []byte) point {
 }
 
 func parseSlot(b *[slotSize]byte) (r record, whole bool) {
-	r = record{le.Uint64(b[:]), parsePoint(b[8:]), parsePoint(b[32:]), Cluster{Machines: int(le.Uint32(b[56:])), Drained: b[60] != 0}}
-	return r, le.Uint32(b[61:]) == crc32.ChecksumIEEE(b[:61])
+	r = record{sequence: le.Uint64(b[:]), standing: parseStanding(b[8:]), cluster: Cluster{Machines: int(le.Uint32(b[56:])), Drained: b[60] != 0}}
+	sum, i := crc32.ChecksumIEEE(b[:61]), b[headSize:]
+	if le.Uint32(i[114:]) == crc32.Update(sum, crc32.IEEETable, i[:114]) {
+		r.interlude = interlude{before: parseDated(i), origin: parseDated(i[56:]), open: i[112] != 0, byCopy: i[113] != 0}
+	}
+	return r, le.Uint32(b[61:]) == sum
 }
 
 // readRecord returns the newest whole record, or the zero record if there is none.

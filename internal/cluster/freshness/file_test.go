@@ -10,8 +10,9 @@ import (
 )
 
 func TestATornWriteLeavesTheRecordBeforeIt(t *testing.T) {
-	before := record{1, point{7, wal.Position{Segment: 3, Offset: 100}}, point{5, wal.Position{Segment: 9, Offset: 70}}, Cluster{Machines: 4, Drained: true}}
-	after := record{2, point{7, wal.Position{Segment: 4, Offset: 44}}, point{}, Cluster{Machines: 5}}
+	first := standing{point{7, wal.Position{Segment: 3, Offset: 100}}, point{5, wal.Position{Segment: 9, Offset: 70}}}
+	before := record{1, first, Cluster{Machines: 4, Drained: true}, interlude{true, dated{first, -6}, dated{standing{point: point{Lineage: 8}}, 2}, true}}
+	after := record{2, standing{point: point{7, wal.Position{Segment: 4, Offset: 44}}}, Cluster{Machines: 5}, interlude{open: true}}
 	for torn := range int64(slotSize) {
 		files := vfs.NewMem()
 		holds := func(want record) {
@@ -27,6 +28,10 @@ func TestATornWriteLeavesTheRecordBeforeIt(t *testing.T) {
 		holds(after)
 		_, err = f.WriteAt([]byte{^f.slot[torn]}, torn)
 		require.NoError(t, err)
-		holds(before)
+		if torn < headSize {
+			holds(before)
+		} else { // That is what a write by 0.4.0 leaves.
+			holds(record{after.sequence, after.standing, after.cluster, interlude{}})
+		}
 	}
 }

@@ -21,6 +21,11 @@ type point struct {
 	End     wal.Position
 }
 
+// reaches reports whether p is at or past another point of its lineage.
+func (p point) reaches(other point) bool {
+	return other.Lineage != 0 && other.Lineage == p.Lineage && !p.End.Before(other.End)
+}
+
 // history is the data directory's half of the mark.
 type history struct {
 	Lineage uint64
@@ -44,8 +49,8 @@ const (
 
 // judge compares the end of the log with the mark, which is zero if the host has none.
 // outlasted says that the directory was in service when the mark was last written.
-func (h *history) judge(end wal.Position, mark *record, outlasted bool) verdict {
-	reaches := func(p point) bool { return p.Lineage != 0 && p.Lineage == h.Lineage && !end.Before(p.End) }
+func (h *history) judge(end wal.Position, mark standing, outlasted bool) verdict {
+	reaches := point{h.Lineage, end}.reaches
 	displaced := reaches(mark.superseded) || mark.superseded.Lineage != 0 && mark.Lineage != h.Lineage && h.accountsFor(mark.superseded)
 	switch absent := h.accountsFor(mark.point); {
 	case absent && h.Marked, displaced:

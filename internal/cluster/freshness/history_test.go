@@ -28,17 +28,20 @@ type estate struct {
 	current string
 	home    int
 	// marks has each host's state directory, and servedAt the last of the runs that was there.
-	marks    [3]string
-	servedAt [3]int
-	runs     int
-	backups  []backup
-	story    []string
+	marks      [3]string
+	servedAt   [3]int
+	leftBehind [3]string
+	runs       int
+	backups    []backup
+	story      []string
 }
 
 type backup struct {
 	path string
 	// runs counts those that it has all the records of.
 	runs int
+	// tried says that it has been started.
+	tried bool
 }
 
 func newEstate(t *testing.T, seed uint64) *estate {
@@ -71,6 +74,25 @@ func (e *estate) start(data, state string, empty bool) *process {
 	})
 }
 
+// open starts a directory that meets no peer, and takes no request but that for a recovery.
+func (e *estate) open(data, state string) *process {
+	tick()
+	p := openAt(e.t, vfs.Default, data, vfs.Default, func(cfg *freshness.Config) {
+		cfg.Path, cfg.Alone, cfg.Lazy = filepath.Join(state, "mark"), e.alone, e.alone
+	})
+	require.NoError(e.t, p.mark.Accept())
+	return p
+}
+
+func (e *estate) end(p *process) {
+	require.NoError(e.t, p.mark.Accept())
+	tick()
+	p.mark.NoteService()
+	p.finish()
+}
+
+func (e *estate) look(data string, host int) { e.end(e.open(data, e.marks[host])) }
+
 // engaged starts a directory, and lets it meet a peer.
 func (e *estate) engaged(data, state string) *process {
 	p := e.start(data, state, false)
@@ -93,7 +115,7 @@ func (e *estate) serve(meanwhile func()) freshness.Findings {
 
 func (e *estate) backUp() {
 	e.tell("backup %d is taken", len(e.backups))
-	e.backups = append(e.backups, backup{e.copyOf(e.current), e.runs})
+	e.backups = append(e.backups, backup{e.copyOf(e.current), e.runs, false})
 }
 
 func (e *estate) someBackup() (int, backup) {
@@ -107,23 +129,25 @@ func (e *estate) otherHost() int { return (e.home + 1 + e.rand.IntN(len(e.marks)
 func (e *estate) rehearse(host int) {
 	i, b := e.someBackup()
 	e.tell("backup %d is rehearsed on host %d, and becomes backup %d", i, host, len(e.backups))
-	b.path = e.copyOf(b.path)
-	p := e.engaged(b.path, e.marks[host])
-	require.NoError(e.t, p.mark.Accept())
-	p.mark.NoteService()
-	p.finish()
+	b.path, b.tried = e.copyOf(b.path), true
+	e.look(b.path, host)
 	e.backups = append(e.backups, b)
+}
+
+func (e *estate) move(host int) {
+	e.tell("moves to host %d", host)
+	e.leftBehind[e.home] = e.current
+	e.current, e.home = e.copyOf(e.current), host
 }
 
 // act does one of the things that the manual allows, and then has the current directory serve.
 func (e *estate) act() freshness.Findings {
 	meanwhile, host := func() {}, e.rand.IntN(len(e.marks))
-	switch i, b := e.someBackup(); e.rand.IntN(6) {
+	switch i, b := e.someBackup(); e.rand.IntN(11) {
 	case 0:
 		e.backUp()
 	case 1:
-		e.current, e.home = e.copyOf(e.current), e.otherHost()
-		e.tell("moves to host %d", e.home)
+		e.move(e.otherHost())
 	case 2:
 		meanwhile = func() { e.rehearse(e.otherHost()) }
 	case 3:
@@ -141,6 +165,30 @@ func (e *estate) act() freshness.Findings {
 		} else {
 			e.tell("an empty mount waits on host %d", host)
 			e.start(e.t.TempDir(), e.marks[host], true).finish()
+		}
+	case 6:
+		e.rehearse(host)
+		e.move(host)
+	case 7:
+		if left := e.leftBehind[host]; left != "" {
+			e.tell("the directory that was left on host %d is looked at", host)
+			e.look(left, host)
+		}
+	case 8:
+		e.tell("a copy is rehearsed on host %d", host)
+		e.look(e.copyOf(e.current), host)
+	case 9:
+		e.tell("backup %d is on trial as the node stops, and becomes backup %d", i, len(e.backups))
+		trial := e.open(e.copyOf(b.path), e.t.TempDir())
+		e.backups = append(e.backups, backup{trial.path, b.runs, true})
+		defer e.end(trial)
+	case 10:
+		// A cluster's copy that matches the mark and serves has taken the hub's place there.
+		if host := e.otherHost(); e.alone || !b.tried && b.runs != e.servedAt[host] {
+			e.tell("backup %d takes requests on host %d, and becomes backup %d", i, host, len(e.backups))
+			b = backup{e.copyOf(b.path), b.runs, true}
+			e.backups = append(e.backups, b)
+			meanwhile = func() { e.end(e.engaged(b.path, e.marks[host])) }
 		}
 	}
 	return e.serve(meanwhile)
@@ -176,12 +224,11 @@ func TestOnlyTheDirectoriesThatHaveFallenBehindAreStale(t *testing.T) {
 // rehearseOnAMatchingMark has a cluster's backup tried out on host 0, which the hub left just after that backup.
 func rehearseOnAMatchingMark(t *testing.T) *estate {
 	e := newEstate(t, 1)
-	move := func(host int) { e.current, e.home = e.copyOf(e.current), host }
 	e.serve(func() {})
 	e.backUp()
-	move(1)
+	e.move(1)
 	e.serve(func() {})
-	move(2)
+	e.move(2)
 	e.serve(func() { e.rehearse(0) })
 	return e
 }
@@ -191,11 +238,39 @@ func TestARehearsalOnAMatchingMarkIsNoRunOfTheHub(t *testing.T) {
 	require.NotZero(t, e.start(e.backups[1].path, e.marks[1], false).finish().Stale)
 }
 
-// The files are those of the next test, with the hub and the trial in each other's places.
-func TestOpenBugARehearsalOnAMatchingMarkMakesAMoveBackLookStale(t *testing.T) {
+func TestAHubMovesBackToAHostWhereABackupMatchedTheMark(t *testing.T) {
 	e := rehearseOnAMatchingMark(t)
-	e.current, e.home = e.copyOf(e.current), 0
-	openbugs.Expect(t, "backups-5", e.serve(func() {}).Stale == 0, "the only directory that has served is not stale")
+	e.move(0)
+	require.Zero(t, e.serve(func() {}).Stale)
+}
+
+func TestARestoreAfterTheLastRunMakesItStaleOnlyIfItServes(t *testing.T) {
+	for seed := range uint64(4) {
+		e, serves := newEstate(t, seed), seed > 1
+		e.serve(func() {})
+		e.backUp()
+		e.serve(func() {})
+		e.rehearse(1)
+		if serves {
+			e.engaged(e.backups[1].path, e.marks[1]).finish()
+		}
+		e.move(1)
+		require.Equal(t, serves, e.serve(func() {}).Stale != 0, "alone: %t", e.alone)
+	}
+}
+
+func TestAHostWhereTheNodeHasOnlyIdledStillKnowsItsBackups(t *testing.T) {
+	for host := range 2 {
+		e := newEstate(t, 1)
+		e.serve(func() {})
+		e.backUp()
+		if host != e.home {
+			e.serve(func() {})
+			e.move(host)
+		}
+		e.look(e.current, host)
+		require.NotZero(t, e.start(e.backups[0].path, e.marks[host], false).finish().Stale, "host %d", host)
+	}
 }
 
 func TestATrialIsStaleOnAHostWhereACopyOfTheHubHasServed(t *testing.T) {
@@ -210,6 +285,18 @@ func TestATrialIsStaleOnAHostWhereACopyOfTheHubHasServed(t *testing.T) {
 	require.NotZero(t, e.start(trial.path, e.marks[0], false).finish().Stale)
 }
 
+func TestATrialThatOutlastsAMovedNodeIsStaleOnItsHost(t *testing.T) {
+	for seed := range uint64(2) {
+		e := newEstate(t, seed)
+		e.serve(func() {})
+		trial := e.open(e.copyOf(e.current), t.TempDir())
+		e.move(1)
+		e.serve(func() {})
+		e.end(trial)
+		require.NotZero(t, e.start(trial.path, e.marks[1], false).finish().Stale, "alone: %t", e.alone)
+	}
+}
+
 func TestACopyOfAStaleDirectoryLetsTheCurrentOneBePutBack(t *testing.T) {
 	for seed := range uint64(2) {
 		e := newEstate(t, seed)
@@ -220,17 +307,6 @@ func TestACopyOfAStaleDirectoryLetsTheCurrentOneBePutBack(t *testing.T) {
 		e.engaged(e.copyOf(old), e.marks[0]).finish()
 		require.Zero(t, e.serve(func() {}).Stale, "alone: %t", e.alone)
 	}
-}
-
-// The host has the same mark as if the node had been restored there and had served.
-func TestOpenBugARehearsalAfterTheLastRunMakesAMoveLookStale(t *testing.T) {
-	e := newEstate(t, 0)
-	e.serve(func() {})
-	e.backUp()
-	e.serve(func() {})
-	e.rehearse(1)
-	e.current, e.home = e.copyOf(e.current), 1
-	openbugs.Expect(t, "backups-5", e.serve(func() {}).Stale == 0, "the only directory that has served is not stale")
 }
 
 func TestOpenBugARunThatCannotWriteItsMarkIsMissedByIt(t *testing.T) {

@@ -50,7 +50,7 @@ type Config struct {
 	Unused bool
 	// KnownStale says that another witness has proved the directory stale.
 	KnownStale bool
-	// Lazy has a directory that is new to this mark leave it alone until Engage. A copy that serves nobody then does not make the original stale.
+	// Lazy has a directory that is new to this mark leave it alone until Take.
 	Lazy bool
 	// Alone says that the directory is that of a single machine.
 	Alone  bool
@@ -86,6 +86,9 @@ type Mark struct {
 	adopt func() error
 	// idle says that the mark is not to be written yet.
 	idle atomic.Bool
+	// serving says that Serve has been called.
+	serving atomic.Bool
+	serve   sync.Once
 }
 
 var (
@@ -110,7 +113,7 @@ func Open(cfg Config, dir *store.Directory, end wal.Position) (*Mark, error) {
 		m.fail(unopened)
 	}
 	judged := m.last
-	if err := m.reconcile(cfg, &h, end, last.outlasts(m.written)); err != nil {
+	if err := m.reconcile(cfg, &h, end); err != nil {
 		return nil, errors.Join(err, m.Close())
 	}
 	if declared {
@@ -165,8 +168,11 @@ func (m *Mark) open(cfg Config) (err error) {
 	return nil
 }
 
-func (m *Mark) reconcile(cfg Config, h *history, end wal.Position, outlasted bool) error {
-	dir, found := m.dir, h.judge(end, &m.last, outlasted)
+func (m *Mark) reconcile(cfg Config, h *history, end wal.Position) error {
+	dir, here, found := m.dir, point{h.Lineage, end}, h.judge(end, m.last.standing, m.served.outlasts(m.written))
+	if found == stale && m.last.interlude.excuses(h, here, m.last.Lineage, m.served) {
+		found = missing
+	}
 	excused := cfg.KnownEmpty && (end == wal.Position{} || cfg.Unused)
 	byThisMark := found == stale && !excused
 	switch {
@@ -190,14 +196,17 @@ func (m *Mark) reconcile(cfg Config, h *history, end wal.Position, outlasted boo
 	}
 	m.lineage = h.Lineage
 	if copied && !branches {
-		m.beginSpan()
+		m.endSpan()
 	}
 	if copied || branches {
 		h.Imprint = dir.Imprint()
 		if err := dir.Save(historyFile, h); err != nil {
 			return err
 		}
+		m.served.noteOrigin(here)
+		m.saveServed()
 	}
+	m.joinInterlude(found != stale, copied)
 	if excused || byThisMark || cfg.KnownStale { // It knows that it lacks what came before, so no earlier mark is news.
 		m.extend(time.Time{})
 	}
@@ -220,12 +229,11 @@ func (m *Mark) reconcile(cfg Config, h *history, end wal.Position, outlasted boo
 	if cfg.Lazy && foreign && !byThisMark { // which must record whom it has superseded
 		return nil
 	}
-	return m.Engage()
+	return m.Take()
 }
 
-// Engage must come before the node takes any input from a peer, or any request that changes something.
-// Only the data directory can make it fail.
-func (m *Mark) Engage() error {
+// Take makes the mark this directory's. Only the data directory can make it fail.
+func (m *Mark) Take() error {
 	if !m.idle.Load() {
 		return nil
 	}
@@ -264,7 +272,7 @@ func (m *Mark) Write(end wal.Position, cluster Cluster, accept bool) (durable bo
 // Accept must succeed before a node signs anything on a stale directory. Until then the directory that
 // it displaced is still current, and if that is put back it only counts as moved.
 func (m *Mark) Accept() error {
-	err := errors.Join(m.Engage(), m.update(func(r *record) { r.superseded = point{} }))
+	err := errors.Join(m.Take(), m.update(func(r *record) { r.superseded = point{} }))
 	if errors.Is(err, errNoPlace) {
 		return nil
 	}

@@ -20,6 +20,7 @@ import (
 type process struct {
 	t    *testing.T
 	path string
+	lazy bool
 	dir  *store.Directory
 	log  *wal.Log
 	mark *freshness.Mark
@@ -29,14 +30,23 @@ func start(t *testing.T, data, state vfs.FS, adjust ...func(*freshness.Config)) 
 	return startAt(t, data, "/data", state, adjust...)
 }
 
+// startAt has a directory serve at once, unless it is lazy.
 func startAt(t *testing.T, data vfs.FS, path string, state vfs.FS, adjust ...func(*freshness.Config)) *process {
+	p := openAt(t, data, path, state, adjust...)
+	if !p.lazy {
+		p.mark.Serve()
+	}
+	return p
+}
+
+func openAt(t *testing.T, data vfs.FS, path string, state vfs.FS, adjust ...func(*freshness.Config)) *process {
 	cfg := freshness.Config{Files: state, Path: "/state/mark", Random: rand.Uint64, Log: slog.New(slog.DiscardHandler)}
 	for _, f := range adjust {
 		f(&cfg)
 	}
 	dir, err := store.Claim(data, path, store.Label{Machines: 1})
 	require.NoError(t, err)
-	p := &process{t: t, path: path, dir: dir}
+	p := &process{t: t, path: path, lazy: cfg.Lazy, dir: dir}
 	p.log, err = wal.OpenAfter(data, dir.Log, 200, func([]byte) error { return nil }, func(end wal.Position) (err error) {
 		p.mark, err = freshness.Open(cfg, dir, end)
 		return err

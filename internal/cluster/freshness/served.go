@@ -22,6 +22,24 @@ type served struct {
 	Spans []span
 	// HasHistory says that the directory has had its historyFile, so that the lack of it is damage.
 	HasHistory bool
+	// Origin is set while the directory has served nobody since it was copied or moved.
+	Origin *origin `json:",omitempty"`
+}
+
+// origin is where a directory's log ended then, and when it had last been in service, in Unix nanoseconds.
+type origin struct {
+	At   point
+	Date int64
+}
+
+func (s *served) noteOrigin(here point) {
+	if s.Origin != nil {
+		return
+	}
+	s.Origin = &origin{At: here}
+	if n := len(s.Spans); n > 0 {
+		s.Origin.Date = s.Spans[n-1].To.UnixNano()
+	}
 }
 
 // span is the time in which a lineage was in service. One with no From stands for all that came before a known restore.
@@ -31,7 +49,7 @@ type span struct {
 }
 
 // outlasts reports whether a mark was last written within a span. A date from a clock that was fast counts for nothing.
-func (s served) outlasts(written time.Time) bool {
+func (s *served) outlasts(written time.Time) bool {
 	latest := time.Now().Add(clockSlack)
 	return slices.ContainsFunc(s.Spans, func(p span) bool { return written.After(p.From) && written.Before(p.To) && p.To.Before(latest) })
 }
@@ -44,17 +62,23 @@ func Succeed(dir *store.Directory, at time.Time) error {
 
 // NoteService records that the node is in service on this directory now, unless it has served nobody yet.
 func (m *Mark) NoteService() {
-	if !m.idle.Load() {
+	switch {
+	case m.idle.Load():
+	case m.serving.Load():
 		m.extend(time.Now())
+	default:
+		m.saving.Lock()
+		defer m.saving.Unlock()
+		m.served.HasHistory = true
+		m.saveServed()
 	}
 }
 
-// beginSpan keeps a copy that carries on its lineage from claiming the time since it was taken.
-func (m *Mark) beginSpan() {
+// endSpan keeps a copy that carries on its lineage from claiming the time since it was taken.
+func (m *Mark) endSpan() {
 	if n := len(m.served.Spans); n > 0 {
 		m.served.Spans[n-1].Lineage = 0
 	}
-	m.extend(time.Now())
 }
 
 // extend brings the lineage's span up to now, or begins it. A failure only leaves it shorter, which errs toward stale.
@@ -66,7 +90,11 @@ func (m *Mark) extend(from time.Time) {
 		spans = append(spans[max(0, n+1-maxSpans):], span{Lineage: m.lineage, From: from})
 	}
 	spans[len(spans)-1].To = time.Now()
-	m.served = served{Spans: spans, HasHistory: true}
+	m.served.Spans, m.served.HasHistory = spans, true
+	m.saveServed()
+}
+
+func (m *Mark) saveServed() {
 	if err := m.dir.Save(servedFile, m.served); err != nil {
 		m.log.Warn("cannot note in the data directory that it is in service", "error", err)
 	}

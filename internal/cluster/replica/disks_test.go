@@ -91,6 +91,21 @@ var acts = []struct {
 			cfg.StateDir = state
 		}, e.allSettled)
 	}},
+	{"a rehearsal on the hosts that it then moves to", func(e *estate) {
+		restore, host := e.someRestore(), e.states[e.rand.IntN(len(e.states))]
+		for m := range e.configs {
+			e.configs[m].StateDir = host
+		}
+		e.withFounders(restore, func() {
+			e.allSettled()
+			for _, h := range e.hosts {
+				require.NoError(e.t, h.AcceptDisk())
+			}
+		})
+	}},
+	{"a look at a copy", func(e *estate) {
+		e.withFounders(func(cfg *replica.Config) { cfg.Dir = e.copyOf(cfg.Dir) }, e.allSettled)
+	}},
 	{"one old disk", func(e *estate) { e.restart(e.rand.Perm(3)[:1], e.someRestore()) }},
 	{"an override of empty disks", func(e *estate) { e.override(e.empty) }},
 	{"an override of old disks", func(e *estate) { e.override(e.someRestore()) }},

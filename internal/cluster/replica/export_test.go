@@ -30,3 +30,5 @@ func (h *Host) HasFindings() bool {
 	var found freshness.Findings
 	return h.dir.Load("HISTORY", &found) != nil || found != freshness.Findings{}
 }
+
+func (h *Host) Serving() bool { return h.gossip.serving.Load() }

@@ -38,6 +38,8 @@ type gossip struct {
 	height    atomic.Int32
 	estimate  atomic.Int64
 	born      time.Time
+	// serving says that this machine has met a peer or taken a request that changes something, or has heard that another has.
+	serving atomic.Bool
 	// announcing has this machine's own handovers to come, and announced those of all.
 	announcing announcements
 	announced  atomic.Pointer[[]core.Wish]
@@ -77,6 +79,8 @@ type report struct {
 	Echoes map[int]time.Duration `cbor:"17,keyasint"`
 	// Handovers are those that the sender has announced.
 	Handovers []core.Wish `cbor:"18,keyasint,omitzero"`
+	// Serving is as in gossip.
+	Serving bool `cbor:"19,keyasint,omitzero"`
 	// Catalog is sent only while some machine reports another CatalogSum.
 	Catalog    []AddedGroup `cbor:"50,keyasint,omitzero"`
 	CatalogSum uint64       `cbor:"51,keyasint,omitzero"`
@@ -188,6 +192,9 @@ func (h *Host) receiveRoster(from int, body []byte) {
 		h.cfg.Log.Error("dropped a bad list of machines", "machine", from, "error", err)
 		return
 	}
+	if theirs.Serving {
+		h.noteServing()
+	}
 	heard := hearsay{report: theirs, at: time.Now()}
 	echo, echoed := theirs.Echoes[h.cfg.Self]
 	if echoed {
@@ -278,7 +285,7 @@ func (h *Host) report() report {
 		}
 	}
 	mine.Handovers = h.gossip.announcing.wishes(time.Now())
-	mine.Version = h.Version(h.cfg.Self)
+	mine.Version, mine.Serving = h.Version(h.cfg.Self), h.gossip.serving.Load() && h.reportsServing()
 	mine.Catalog, mine.CatalogSum = h.catalogToReport()
 	if d := h.gossip.door.Load(); d != nil {
 		mine.Map, mine.Bulletin = (*d).Map(), (*d).Bulletin()

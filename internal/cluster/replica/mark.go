@@ -14,6 +14,7 @@ import (
 
 	"harborlane.example/spliced/internal/cluster/freshness"
 	"harborlane.example/spliced/internal/cluster/wal"
+	"harborlane.example/spliced/internal/sys/bell"
 )
 
 // hostName is the name of what the machine keeps on its host. It is the same for every copy of the directory.
@@ -64,18 +65,28 @@ func (h *Host) AcceptDisk() error {
 func (h *Host) joining() {
 	h.marker.mu.Lock()
 	defer h.marker.mu.Unlock()
-	h.marker.state.engaged = true
+	h.marker.state.entered = true
 }
 
-// engageMark precedes any input that could make another copy of a single machine's directory stale.
+// engageMark precedes any input that could make another copy of the directory stale.
 func (h *Host) engageMark() {
 	if h.cfg.clustered() {
-		return
-	}
-	if err := h.mark.Engage(); err != nil {
+		h.noteServing()
+	} else if err := h.mark.Engage(); err != nil {
 		h.cfg.Log.Warn("cannot note in the data directory that it has a freshness mark", "error", err)
 	}
 }
+
+// noteServing says that some machine of the cluster has taken such an input. All the marks must have that at once.
+func (h *Host) noteServing() {
+	if !h.gossip.serving.Load() && !h.gossip.serving.Swap(true) {
+		h.marker.noteServing()
+		h.gossip.due.Ring()
+	}
+}
+
+// reportsServing is false while a machine may run 0.4.0, which does not. Every run then counts as one that serves.
+func (h *Host) reportsServing() bool { return h.Version(h.cfg.Self).Format >= 8 }
 
 // serviceEvery is how old the directory's date of service can be after a crash.
 const serviceEvery = time.Hour
@@ -117,14 +128,15 @@ type markWriter struct {
 	mu    sync.Mutex
 	state markState
 
+	urgent         bell.Bell
 	stopping, done chan struct{}
 }
 
 type markState struct {
 	end     wal.Position
 	cluster freshness.Cluster
-	// engaged says that the machine has entered a group.
-	engaged bool
+	// entered says that the machine has entered a group, and serving is as in gossip.
+	entered, serving bool
 	// joined says that the machine has, at some time in this run, been in all its groups.
 	joined bool
 	// accepted says that no group waits for a recovery.
@@ -133,7 +145,7 @@ type markState struct {
 
 // startMarkWriter takes over the mark, and closes it in the end.
 func startMarkWriter(mark *freshness.Mark, log *wal.Log) *markWriter {
-	w := &markWriter{state: markState{cluster: mark.Remembered}, stopping: make(chan struct{}), done: make(chan struct{})}
+	w := &markWriter{state: markState{cluster: mark.Remembered}, urgent: bell.New(), stopping: make(chan struct{}), done: make(chan struct{})}
 	log.Watch(w.noteFlush)
 	// Any backup from before this start is then known to be stale, however soon the power fails.
 	mark.Advance(w.state.end)
@@ -145,6 +157,13 @@ func (w *markWriter) noteFlush(end wal.Position) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.state.end = end
+}
+
+func (w *markWriter) noteServing() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.state.serving = true
+	w.urgent.Ring()
 }
 
 // noteCluster forgets nothing until the machine has joined its groups. If it then knows less, the operator has overridden the wait.
@@ -166,6 +185,7 @@ func (w *markWriter) run(mark *freshness.Mark) {
 	for last := false; !last; {
 		select {
 		case <-due.C:
+		case <-w.urgent:
 		case <-w.stopping:
 			last = true
 		}
@@ -175,8 +195,11 @@ func (w *markWriter) run(mark *freshness.Mark) {
 		if state == written {
 			continue
 		}
-		if state.engaged {
-			_ = mark.Engage() // Only the data directory can fail it, and that stops the machine.
+		if state.serving {
+			mark.Serve()
+		}
+		if state.entered {
+			_ = mark.Take() // Only the data directory can fail it, and that stops the machine.
 		}
 		durable := mark.Write(state.end, state.cluster, state.joined && state.accepted)
 		if durable {

@@ -210,3 +210,17 @@ func TestAFounderWithoutTheControlGroupFoundsOnlyOnce(t *testing.T) {
 	c.start(3)
 	require.False(t, c.hosts[3].Founding())
 }
+
+func TestARequestToOneMachineOfACopyMakesEveryOriginalStale(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, marked(t))
+	c.fill(0, 0, 1)
+	c.allSettled()
+	c.withFounders(func(cfg *replica.Config) { cfg.Dir = c.copyOf(cfg.Dir) }, func() {
+		c.fill(0, 1, 2)
+		for _, h := range c.hosts {
+			eventually(t, "it has heard of the request", h.Serving)
+		}
+	})
+	require.NotZero(t, c.settled(0)[0].Term>>44)
+}

@@ -43,6 +43,9 @@ func (h *Host) openLog(judge func(end wal.Position) error) (err error) {
 	}
 	if h.cfg.clustered() {
 		h.log.Recycle()
+		if !h.reportsServing() {
+			h.mark.Serve()
+		}
 		h.marker = startMarkWriter(h.mark, h.log)
 	} else {
 		h.log.GiveReceipts()
