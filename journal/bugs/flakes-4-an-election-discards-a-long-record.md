@@ -36,4 +36,6 @@ That serves a link of about 55 kB a second. `TestAShorterRecordOnASlowerLinkIsCo
 A slower link than that should lose its leads. A record on the first link of a detour still earns nothing at the follower, which matters only if most of a group's followers are reached by detours.
 
 At first every message of over 32 KiB earned them, which kept a slow leader in its place ([majority-3](majority-3-a-backlog-keeps-a-slow-leader.md)).
-So a record of up to 1 MiB must still cross within an election's time, as in 0.4.0. `TestOpenBugARecordOfUpToAMebibyteOnASlowLinkCausesAnElection` shows that.
+Size cannot tell a backlog from one record, but repetition can. A message of up to 1 MiB now earns them if no message on its link has been slow in the last 5 s. So one record crosses, and a backlog puts off its election only for its first message.
+If a second record follows at once and is discarded, it is the first on the next leader's links. `TestAShorterRecordOnASlowerLinkIsCommitted` has the scene of the expected failure, and `TestOnASlowLinkABacklogIsReportedOnlyForItsFirstMessage` the other side.
+The cost is that a slow leader can keep its lead for as long as that first message takes.

@@ -9,10 +9,10 @@ A handover could not take its place, since its invitation waits behind the same 
 
 **Fix** (`mesh/frame.go`). Only a message of over 1 MiB earns keepalives. An append of several records has about 256 KiB at most.
 
-**Test.** `TestOnASlowLinkOnlyAMessageLargerThanABacklogsIsReported` failed before. It covers the reader, and not the whole scene.
+**Test.** `TestOnASlowLinkABacklogIsReportedOnlyForItsFirstMessage` has replaced the one that failed before. It covers the reader, and not the whole scene.
 On the real programs the scene failed again without the fix. With it, another machine served after 19, 4 and 2 s at 110, 150 and 200 kB a second, in one run each on a busy host.
 
-**Cost.** flakes-4 is open again for a record of up to 1 MiB.
+**Cost.** flakes-4 was open again for a record of up to 1 MiB, until the first slow message of a run was let through.
 
 **What was rejected.** Giving no keepalives to a machine that calls itself slow, since that word waits behind the backlog too.
 

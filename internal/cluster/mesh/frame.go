@@ -25,9 +25,11 @@ const (
 const (
 	// A message of over longMessage is given its memory once a sixteenth of it has come.
 	longMessage = 4 << 20
-	// A message of up to ordinaryMessage is never reported. A leader's backlog comes in those, and must not put off the election that replaces it.
+	// A leader's backlog is a run of messages of up to ordinaryMessage, and must not put off the election that replaces it.
+	// So one of those is reported only if none has been slow for calmTime.
 	ordinaryMessage = 1 << 20
-	// Each stride of a larger one is reported, if that is long, or has been on its way for slowMessage. A link that trickles earns too few reports.
+	calmTime        = 5 * time.Second
+	// Each stride of a message is reported, if that is long, or has been on its way for slowMessage. A link that trickles earns too few reports.
 	stride      = 32 << 10
 	slowMessage = 100 * time.Millisecond
 )
@@ -49,7 +51,17 @@ func (r route) appendFrame(data, message []byte) []byte {
 	return append(binary.AppendUvarint(data, uint64(len(message))), message...)
 }
 
-func readFrame(in *bufio.Reader, advance func(route)) (r route, message []byte, err error) {
+// frameReader reads one connection.
+type frameReader struct {
+	in *bufio.Reader
+	// advance is told of the progress of a message that holds up the heartbeats behind it.
+	advance func(route)
+	// slowAt is when a message was last slow.
+	slowAt time.Time
+}
+
+func (f *frameReader) next() (r route, message []byte, err error) {
+	in := f.in
 	size, err := binary.ReadUvarint(in)
 	switch kind := frameKind(size); {
 	case err != nil:
@@ -64,7 +76,7 @@ func readFrame(in *bufio.Reader, advance func(route)) (r route, message []byte, 
 	if err != nil {
 		return r, nil, err
 	}
-	message, err = readMessage(in, size, func() { advance(r) })
+	message, err = f.readMessage(r, size)
 	return r, message, err
 }
 
@@ -76,16 +88,17 @@ func readMachine(in *bufio.Reader) (int, error) {
 	return int(machine), err
 }
 
-func readMessage(in *bufio.Reader, size uint64, advance func()) (message []byte, err error) {
+func (f *frameReader) readMessage(r route, size uint64) (message []byte, err error) {
 	if size > MaxMessage {
 		return nil, fmt.Errorf("a message of %d bytes is too large", size)
 	}
-	if size <= ordinaryMessage {
+	if size <= stride {
 		message = make([]byte, size)
-		_, err = io.ReadFull(in, message)
+		_, err = io.ReadFull(f.in, message)
 		return message, err
 	}
 	began := time.Now()
+	reported := size > ordinaryMessage || began.Sub(f.slowAt) >= calmTime
 	for have, total := 0, int(size); have < total; have = len(message) {
 		if have == cap(message) {
 			room := total
@@ -95,11 +108,13 @@ func readMessage(in *bufio.Reader, size uint64, advance func()) (message []byte,
 			message = append(make([]byte, 0, room), message...)
 		}
 		message = message[:have+min(stride, cap(message)-have)]
-		if _, err := io.ReadFull(in, message[have:]); err != nil {
+		if _, err := io.ReadFull(f.in, message[have:]); err != nil {
 			return nil, err
 		}
-		if total > longMessage || time.Since(began) >= slowMessage {
-			advance()
+		if now := time.Now(); total > longMessage || now.Sub(began) >= slowMessage {
+			if f.slowAt = now; reported {
+				f.advance(r)
+			}
 		}
 	}
 	return message, nil

@@ -12,6 +12,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func readFrame(in *bufio.Reader, advance func(route)) (route, []byte, error) {
+	return (&frameReader{in: in, advance: advance}).next()
+}
+
 func TestALongMessageIsReadWholeAndReportedOnItsWay(t *testing.T) {
 	for _, size := range []int{longMessage, longMessage + 1, 2*longMessage + 17} {
 		sent, strides := make([]byte, size), 0
@@ -38,14 +42,21 @@ func (r slowReader) Read(p []byte) (int, error) {
 }
 
 // A leader's backlog comes in appends of 256 KiB. Reports of those would keep it in the lead for as long as it is behind.
-func TestOnASlowLinkOnlyAMessageLargerThanABacklogsIsReported(t *testing.T) {
+func TestOnASlowLinkABacklogIsReportedOnlyForItsFirstMessage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		for size, want := range map[int]bool{64 << 10: false, 257 << 10: false, 1 << 20: false, 1<<20 + 1: true, 3500 << 10: true} {
-			frame, reported := route{}.appendFrame(nil, make([]byte, size)), false
-			_, got, err := readFrame(bufio.NewReader(slowReader{bytes.NewReader(frame)}), func(route) { reported = true })
-			require.NoError(t, err)
-			require.Len(t, got, size)
-			require.Equal(t, want, reported, "%d bytes", size)
+		for size, large := range map[int]bool{64 << 10: false, 257 << 10: false, 1 << 20: false, 1<<20 + 1: true, 3500 << 10: true} {
+			const run = 16
+			backlog, reported := bytes.Repeat(route{}.appendFrame(nil, make([]byte, size)), run+1), false
+			frames := frameReader{in: bufio.NewReader(slowReader{bytes.NewReader(backlog)}), advance: func(route) { reported = true }}
+			for i := range run + 1 {
+				if reported = false; i == run {
+					time.Sleep(calmTime)
+				}
+				_, got, err := frames.next()
+				require.NoError(t, err)
+				require.Len(t, got, size)
+				require.Equal(t, large || i%run == 0, reported, "message %d of %d bytes", i, size)
+			}
 		}
 	})
 }

@@ -242,10 +242,11 @@ func (m *Mesh) serve(raw net.Conn, handshakes <-chan struct{}) {
 			m.link(r.machine).advanced.Store(true)
 		}
 	}
-	for frames := bufio.NewReaderSize(in, 64<<10); ; {
-		r, message, err := readFrame(frames, advance)
+	frames := frameReader{in: bufio.NewReaderSize(in, 64<<10), advance: advance}
+	for {
+		r, message, err := frames.next()
 		if r.kind == risen {
-			err = m.meetRise(frames)
+			err = m.meetRise(frames.in)
 		}
 		if err != nil {
 			l.loseInbound(ctx)

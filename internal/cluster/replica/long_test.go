@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/cluster/replica"
-	"harborlane.example/spliced/internal/lab/openbugs"
 )
 
 // narrow carries about so many bytes a second.
@@ -44,7 +43,7 @@ func TestARecordThatTakesLongerToSendThanAnElectionIsCommitted(t *testing.T) {
 // Each record takes 7 s to cross.
 func TestAShorterRecordOnASlowerLinkIsCommitted(t *testing.T) {
 	t.Parallel()
-	for size, rate := range map[int]int{3500 << 10: 5e5, 1400 << 10: 2e5} {
+	for size, rate := range map[int]int{3500 << 10: 5e5, 1400 << 10: 2e5, 1000 << 10: 1.4e5} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			t.Parallel()
 			requireInACalmRun(t, "a record on its way causes no election", func(t *testing.T) (bool, bool) {
@@ -58,20 +57,4 @@ func TestAShorterRecordOnASlowerLinkIsCommitted(t *testing.T) {
 			})
 		})
 	}
-}
-
-// The record takes 7 s to cross. A slow host only makes an election likelier.
-func TestOpenBugARecordOfUpToAMebibyteOnASlowLinkCausesAnElection(t *testing.T) {
-	t.Parallel()
-	c := onNarrowLinks(t, 1.4e5)
-	before := c.settled(0)[0]
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
-	defer cancel()
-	leader := c.hosts[before.Leader]
-	go func() { _, _ = leader.Call(ctx, shard(0), &put{[]byte("key"), make([]byte, 1000<<10)}) }()
-	elected := false
-	for ; !elected && ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
-		elected = slices.ContainsFunc(c.hosts, func(h *replica.Host) bool { return h.Status()[0].Term > before.Term })
-	}
-	openbugs.Expect(t, "flakes-4", !elected, "a record on its way causes no election")
 }
