@@ -6,6 +6,7 @@ import (
 
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/channel/events"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onchain"
@@ -47,9 +48,10 @@ func (c *Channel) settleRisk(id uint64, lost, invoiced bool) {
 
 // awaitsSwitch reports whether an incoming HTLC has yet to get the switch's word. A forward can outlast
 // the close of this channel by far, and only this channel can enter what its preimage brings or loses.
+// A proof of an old disk waits too, for the format in which it can be told.
 func (r *resolver) awaitsSwitch() bool {
 	c := r.c
-	return len(c.Risks) > 0 || slices.ContainsFunc(c.commits.HTLCs(), c.withSwitch)
+	return len(c.Risks) > 0 || slices.ContainsFunc(c.commits.HTLCs(), c.withSwitch) || format.Active() < 8 && ProvesDiskOld(c)
 }
 
 func (c *Channel) withSwitch(h *commitments.HTLC) bool {

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/format"
-	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/op"
 )
@@ -90,10 +89,8 @@ func TestAProofFromBeforeAnUpgradeIsFinalHaltsThen(t *testing.T) {
 	rig.InOwnProcess(t, func() { require.True(t, haltsAtFormat8(t, 0)) })
 }
 
-func TestOpenBugAProofWhoseChannelHasClosedBeforeAnUpgradeIsFinalHaltsNothing(t *testing.T) {
-	rig.InOwnProcess(t, func() {
-		openbugs.Expect(t, "disks-5", haltsAtFormat8(t, 2200), "a node that has been proved stale halts")
-	})
+func TestAProofOutlastsItsChannelsCloseUntilAnUpgradeIsFinal(t *testing.T) {
+	rig.InOwnProcess(t, func() { require.True(t, haltsAtFormat8(t, 2200)) })
 }
 
 // haltsAtFormat8 has a peer prove a hub stale so many blocks before that.
@@ -107,6 +104,10 @@ func haltsAtFormat8(t *testing.T, blocks int) bool {
 	w.Advance(5 * time.Second)
 	w.Mine(min(blocks, 10))
 	w.Mine(blocks)
+	if blocks > 0 {
+		hub.Restore(hub.Backup())
+		w.Mine(1)
+	}
 	format.Activate(8)
 	w.Mine(1)
 	return hub.Control().Ask(&op.GetRecovery{}).(*op.Recovery).Halted
