@@ -59,8 +59,11 @@ func Unmarshal(data []byte, v any) error {
 	return decoder.Unmarshal(data, v)
 }
 
+// ErrUnreadable marks the panic of Stored.
+var ErrUnreadable = errors.New("record is unreadable")
+
 // Stored decodes a record that this program wrote and the store has checksummed. Carrying on
-// without such a record could lose money, so a failure stops the process.
+// without such a record could lose money, so a failure panics with ErrUnreadable.
 func Stored[T any](data []byte) *T {
 	v := new(T)
 	StoredIn(data, v)
@@ -70,7 +73,7 @@ func Stored[T any](data []byte) *T {
 // StoredIn is Stored for a value that exists.
 func StoredIn[T any](data []byte, v *T) {
 	if err := Unmarshal(data, v); err != nil {
-		panic(fmt.Errorf("stored %T record is unreadable: %w", *v, err))
+		panic(fmt.Errorf("stored %T %w: %w", *v, ErrUnreadable, err))
 	}
 }
 

@@ -24,6 +24,12 @@ type TaskPanic struct {
 
 func (p *TaskPanic) Error() string { return fmt.Sprintf("%v\n\ntask's %s", p.Value, p.Stack) }
 
+// Unwrap returns the Value, if that is an error.
+func (p *TaskPanic) Unwrap() error {
+	err, _ := p.Value.(error)
+	return err
+}
+
 // Each calls task(0) to task(n-1) and returns when all have finished. The tasks are coroutines: they
 // start in order, only one runs at a time, and control moves only inside Wait, in the same way on
 // every run. Up to 256 are under way at once. A task may call Each.

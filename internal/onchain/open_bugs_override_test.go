@@ -78,7 +78,7 @@ func TestOpenBugShardsCannotMergeAfterAnOverrideOfOne(t *testing.T) {
 	openbugs.Expect(t, "unlisted-47", phase == move.Done, "two shards can be merged")
 }
 
-func TestOpenBugARowThatCannotBeDecodedStopsTheProcess(t *testing.T) {
+func TestOpenBugARowThatCannotBeDecodedStopsItsGroup(t *testing.T) {
 	t.Parallel()
 	w := newPhoneTown(t)
 	hash := ln.Hash{1}

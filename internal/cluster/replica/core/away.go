@@ -148,7 +148,11 @@ func (g *leadership) comeBack() (records int) {
 		return 0 // An App may have been told that a key is absent when it could not be read.
 	}
 	before := g.proposed
-	g.finishStep()
+	if g.unreadable == nil {
+		g.finishStep()
+	} else {
+		g.abandonStep()
+	}
 	records = int(g.proposed - before)
 	for _, do := range putOff {
 		do()

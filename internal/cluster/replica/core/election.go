@@ -6,7 +6,7 @@ import "slices"
 // leader has invited it. A vote is not stored, only its term: see join.
 
 func (s *raftGroup) mayLead() bool {
-	return s.membership.votes(s.core.Self) && !s.sidelines(s.core.Self)
+	return s.membership.votes(s.core.Self) && !s.sidelines(s.core.Self) && !s.benched()
 }
 
 // rewind restarts the election timer.

@@ -48,6 +48,8 @@ type leadership struct {
 	effects []func()
 	fenced  bool
 	next    time.Time
+	// unreadable is why it did not finish, or nil.
+	unreadable error
 
 	followers    []progress
 	flushed      uint64 // the last entry that this disk has

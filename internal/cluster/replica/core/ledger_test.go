@@ -16,6 +16,8 @@ type head struct{ Length, History, Contents uint64 }
 type (
 	write struct{ Size int }
 	read  struct{}
+	// misread writes, and then meets a row that cannot be decoded, with curve work under way.
+	misread struct{}
 )
 
 func init() {
@@ -23,6 +25,7 @@ func init() {
 		60000: &head{},
 		60001: &write{},
 		60002: &read{},
+		60009: &misread{},
 	})
 }
 
@@ -115,6 +118,9 @@ func (l *ledger) Step(events []any) time.Time {
 			}
 			h := l.head()
 			e.Reply(&h)
+			if _, ok := e.Request.(*misread); ok {
+				l.misread()
+			}
 			l.env.Send(l.groups[l.rand.IntN(len(l.groups))].id.Index, &h)
 			l.expectCurrent(h)
 		}

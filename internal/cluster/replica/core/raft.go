@@ -68,6 +68,8 @@ type raftGroup struct {
 	waiver   waiver
 	ordered  int // the tick at which the waiver was
 	inTouch  touch
+	// benchedUntil is a tick: see unreadable.go.
+	benchedUntil int
 
 	vote       int   // in this term
 	supporters []int // of its campaign

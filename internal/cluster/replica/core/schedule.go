@@ -163,6 +163,7 @@ func (g *leadership) beginStep() {
 }
 
 func (g *leadership) step() {
+	defer g.catchUnreadable()
 	if r := g.replica; g.app == nil {
 		g.app = r.start(g)
 		r.core.Outside.SetLeader(r.id, r.core.Self)

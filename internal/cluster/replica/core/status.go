@@ -86,6 +86,8 @@ func (r *replica) status() Status {
 		status.Blocked = r.leader == Nobody && s.waited > sidelineGraceTicks
 	case s.state == outside:
 		status.Role, status.Reason = Copying, s.waiting()
+	case s.benched() && r.leader == Nobody:
+		status.Reason, status.Blocked = "no leader: the group has a row that cannot be decoded; see the log", true
 	case s.stranded() != "":
 		status.Reason, status.Blocked = s.stranded(), s.missesPartner(sidelineGraceTicks)
 	case s.sidelines(r.core.Self):

@@ -26,6 +26,8 @@ type world struct {
 	founders int
 	groups   []*truth
 	retain   int
+	// expectedError is the one that the Cores may log.
+	expectedError string
 	// hasty has every machine take all others for stopped, so that a second's silence sidelines one.
 	hasty bool
 	// threaded has Steps run apart from their Core, and late.
@@ -209,7 +211,7 @@ func (w *world) WithAttrs([]slog.Attr) slog.Handler       { return w }
 func (w *world) WithGroup(string) slog.Handler            { return w }
 
 func (w *world) Handle(_ context.Context, r slog.Record) error {
-	if r.Level >= slog.LevelError {
+	if r.Level >= slog.LevelError && r.Message != w.expectedError {
 		w.t.Fatal(r.Message)
 	}
 	w.seen[r.Message]++

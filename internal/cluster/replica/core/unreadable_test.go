@@ -1,0 +1,43 @@
+package core_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/cluster/replica/core"
+	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/curve"
+)
+
+func (l *ledger) misread() {
+	l.write(1)
+	batch := l.env.Curve()
+	batch.Each(3, func(i int) {
+		batch.Public(curve.Scalar{1}, new(curve.Point))
+		if i == 1 {
+			codec.Stored[head]([]byte{0xff})
+		}
+		batch.Wait()
+	})
+}
+
+func TestARowThatCannotBeDecodedStopsNoOtherGroup(t *testing.T) {
+	w := running(t, 1, 4)
+	w.expectedError = "a group has met a row that it cannot decode, and starts anew"
+	m, faulty := w.machines[0], w.groups[0]
+	before := w.readHead(0)
+	call := &core.Call{Group: faulty.id, Request: &misread{}, Answer: func(any) { t.Error("a Step that did not finish has answered") }}
+	call.Enter(m.life.core)
+	for range 10 {
+		for _, other := range w.groups[1:] {
+			require.True(t, w.run(time.Second, w.call(m, other, &write{1})))
+		}
+		w.run(time.Second, nil)
+	}
+	require.True(t, w.run(time.Minute, func() bool { return m.status().Blocked }))
+	m.life.core.Cancel(call)
+	require.True(t, w.reads(0, time.Minute))
+	require.Equal(t, before, w.readHead(0))
+}
