@@ -19,7 +19,7 @@ func (s Setup) newArchive() (*archive.Archive, core.Tap) {
 		return nil, core.Tap{}
 	}
 	a := archive.New()
-	return a, core.Tap{Key: keyspace.LatestForwards[0], Take: func(id replica.GroupID, batch []byte) { a.Append(id.Index, batch) }}
+	return a, core.Tap{Key: keyspace.LatestForwards[0], Take: func(id replica.GroupID, batch []byte) { a.Append(id.Index, batch) }, Flush: a.Sync}
 }
 
 // startArchive has the archive give up its space well before the machine would refuse payments for want of it.

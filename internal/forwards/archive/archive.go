@@ -1,6 +1,6 @@
 // Package archive keeps, on one machine, the forwards of the shards that it holds.
 //
-// It appends their batches to segment files, and indexes each segment by hash and by channel. Nothing waits for it:
+// It appends their batches to segment files, and indexes each segment by hash and by channel. No payment waits for it:
 // if its disk is slow or fails, it drops batches, and later copies them from another machine.
 package archive
 
@@ -23,6 +23,8 @@ const (
 	// Batches gather for gatherFor before they are written. An idle archive looks for expired segments every tidyEvery.
 	gatherFor = 250 * time.Millisecond
 	tidyEvery = time.Minute
+	// syncPatience bounds a Sync.
+	syncPatience = 2 * time.Second
 	// retryAfter is the pause after a failure of the disk.
 	retryAfter = 10 * time.Second
 )
@@ -102,6 +104,17 @@ func (a *Archive) Append(shard group.Index, batch []byte) {
 	if len(a.queued)+batchHeader+len(batch) <= maxQueued {
 		a.queued = appendBatch(a.queued, shard, batch)
 	}
+}
+
+// Sync makes all that has been appended durable, unless the disk is slow or fails.
+func (a *Archive) Sync() {
+	ctx, cancel := context.WithTimeout(context.Background(), syncPatience)
+	defer cancel()
+	go func() {
+		defer cancel()
+		_ = a.withWriter(context.WithoutCancel(ctx), (*writer).sync) // A failure is logged, and a late flush is better than none.
+	}()
+	<-ctx.Done()
 }
 
 func (a *Archive) run() {

@@ -300,3 +300,15 @@ func BenchmarkArchive(b *testing.B) {
 		})
 	}
 }
+
+func TestWhatIsSyncedOutlastsAPowerCut(t *testing.T) {
+	f, disk := newFixture(t, 1<<30), vfs.NewCrashableMem()
+	f.restart(func() { f.settings.FS = disk })
+	for range 20 {
+		f.Append(f.batch())
+	}
+	require.NoError(t, f.withWriter(t.Context(), (*writer).sync))
+	left := disk.CrashClone(vfs.CrashCloneCfg{})
+	f.restart(func() { f.settings.FS = left })
+	require.Zero(t, f.lost())
+}

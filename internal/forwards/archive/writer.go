@@ -8,6 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"harborlane.example/spliced/internal/cluster/store"
+	"harborlane.example/spliced/internal/cluster/wal"
 	"harborlane.example/spliced/internal/forwards"
 	"harborlane.example/spliced/internal/groups/group"
 )
@@ -41,7 +43,7 @@ type writer struct {
 }
 
 func openWriter(cfg *Config) (*writer, error) {
-	if err := cfg.FS.MkdirAll(cfg.Dir, 0o700); err != nil {
+	if err := store.MakeDurably(cfg.FS, cfg.Dir); err != nil {
 		return nil, err
 	}
 	names, err := cfg.FS.List(cfg.Dir)
@@ -186,6 +188,16 @@ func (w *writer) remove(i int) error {
 		w.dropped[shard] = max(w.dropped[shard], spans[len(spans)-1].Through)
 	}
 	return s.remove()
+}
+
+// sync flushes the open segment, and the names of all the files.
+func (w *writer) sync() error {
+	if w.open != nil {
+		if err := w.file.Sync(); err != nil {
+			return err
+		}
+	}
+	return wal.SyncDir(w.FS, w.Dir)
 }
 
 // close flushes the open segment, and leaves it unsealed.

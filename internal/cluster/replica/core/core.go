@@ -341,7 +341,8 @@ func (c *Core) Checkpoint(saved func()) {
 	}
 	outside, replicas := c.Outside, c.changed
 	c.changed = nil
-	c.background(func() error {
+	save := func() error {
+		c.Tap.flush()
 		// Each group gives its memory back as soon as it can, since the next segment is filling meanwhile.
 		for i, checkpoint := range checkpoints {
 			if err := checkpoint.Save(); err != nil {
@@ -351,5 +352,6 @@ func (c *Core) Checkpoint(saved func()) {
 			outside.Resume(Routine(func(*Core) { replicas[i].whenBack(checkpoint.Release) }))
 		}
 		return nil
-	}, saved)
+	}
+	c.whenShown(func() { c.background(save, saved) })
 }

@@ -13,6 +13,31 @@ type Tap struct {
 	Key byte
 	// Take must not block, or keep the value. Several goroutines may call it at once.
 	Take func(GroupID, []byte)
+	// Flush, if set, is called in the background before a checkpoint, after which no restart repeats what has been shown.
+	Flush func()
+}
+
+func (t *Tap) flush() {
+	if t.Flush != nil {
+		t.Flush()
+	}
+}
+
+// whenShown runs then once the Tap has been shown all that is applied now. A single replica applies records before they pass the gate.
+func (c *Core) whenShown(then func()) {
+	if c.Tap.Flush == nil || !c.alone() {
+		then()
+		return
+	}
+	w := c.nextWrite()
+	w.then = append(w.then, func() {
+		c.Outside.Resume(Do(func(*Core) {
+			if c.Err() == nil {
+				c.openGates()
+				then()
+			}
+		}))
+	})
 }
 
 // applied leaves out what a single replica applies as it leads, since that has not been flushed yet.
