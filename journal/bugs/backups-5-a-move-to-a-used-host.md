@@ -37,14 +37,14 @@ Two scenes still froze a hub: a move to a host where a backup had been rehearsed
 We had held that each has the same files as a real restore. That was true only because the mark did not record the one difference, which is that a rehearsal meets no peer and takes no request.
 
 **Fix** (`freshness/interlude.go`). Until a run serves, the mark keeps what it said before, and the point at which the running directory last served. A directory that the mark would accuse is judged by those two instead, and counts as moved if it passes both.
-`recover` no longer counts as serving. A cluster's machines tell each other at once when one of them serves.
+`recover` no longer counts as serving. It still gives up the directory that last served on that host, which our first version forgot, and `TestAClustersCurrentDisksCanBePutBackOnlyBeforeTheRecovery` caught. A cluster's machines tell each other at once when one of them serves.
 A run that serves nobody also adds nothing to the directory's times of service. That ends a restore which the first fix had let through: a backup from before a move, on trial as the hub stopped, passed on the hub's new host.
 
 **Tests.** The two expected failures are now `TestAHubMovesBackToAHostWhereABackupMatchedTheMark` and `TestARestoreAfterTheLastRunMakesItStaleOnlyIfItServes`. `TestATrialThatOutlastsAMovedNodeIsStaleOnItsHost` has the missed restore.
 `TestAHostWhereTheNodeHasOnlyIdledStillKnowsItsBackups` and `TestARequestToOneMachineOfACopyMakesEveryOriginalStale` guard the other side.
 Both property tests now also rehearse on the host that the hub then moves to, and look at copies on its own. The first also looks at directories that were left behind, and keeps a trial running past the hub's stop.
 
-**Cost.** 118 more bytes in each slot of the mark, which 0.4.0 ignores and voids, and one field of format 8 in a machine's report. A backup that lacks only runs which served nobody can count as moved, where 0.4.0 called it stale.
+**Cost.** 119 more bytes in each slot of the mark, which 0.4.0 ignores and voids, and one field of format 8 in a machine's report. A backup that lacks only runs which served nobody can count as moved, where 0.4.0 called it stale.
 It holds no revoked commitment. And a host where a backup file has only been rehearsed knows no more than a new one.
 
 **What was rejected.** Holding the node for the operator in every doubtful case, which would have it punish no cheat meanwhile. Halting without freezing there, which would trust a dishonest peer after a real restore.

@@ -74,13 +74,13 @@ func (e *estate) start(data, state string, empty bool) *process {
 	})
 }
 
-// open starts a directory that meets no peer, and takes no request but that for a recovery.
+// open starts a directory that meets no peer, and takes no request.
 func (e *estate) open(data, state string) *process {
 	tick()
 	p := openAt(e.t, vfs.Default, data, vfs.Default, func(cfg *freshness.Config) {
 		cfg.Path, cfg.Alone, cfg.Lazy = filepath.Join(state, "mark"), e.alone, e.alone
 	})
-	require.NoError(e.t, p.mark.Accept())
+	require.NoError(e.t, p.mark.Take())
 	return p
 }
 
@@ -91,7 +91,14 @@ func (e *estate) end(p *process) {
 	p.finish()
 }
 
-func (e *estate) look(data string, host int) { e.end(e.open(data, e.marks[host])) }
+// look orders no recovery on the node's own host, where that would be the operator's word that its directory is lost.
+func (e *estate) look(data string, host int) {
+	if p := e.open(data, e.marks[host]); host == e.home {
+		p.finish()
+	} else {
+		e.end(p)
+	}
+}
 
 // engaged starts a directory, and lets it meet a peer.
 func (e *estate) engaged(data, state string) *process {

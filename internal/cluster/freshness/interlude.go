@@ -14,6 +14,8 @@ type interlude struct {
 	origin dated
 	// byCopy says that one of those was a copy. Its original is then behind the mark, and is no backup.
 	byCopy bool
+	// replaced says that the node has gone on for good from one that had not, and so has given up the directory that last served here.
+	replaced bool
 }
 
 // dated has its date in Unix nanoseconds.
@@ -28,8 +30,20 @@ func (i interlude) excuses(h *history, here point, lineage uint64, s served) boo
 	if !i.open || here.Lineage == lineage && !i.byCopy {
 		return false
 	}
+	servedIn := here.Lineage
+	if s.Origin != nil {
+		servedIn = s.Origin.At.Lineage
+	}
+	if i.replaced && (servedIn == i.before.Lineage || servedIn == i.before.superseded.Lineage) {
+		return false
+	}
 	passes := func(d dated) bool { return h.judge(here.End, d.standing, s.outlasts(time.Unix(0, d.date))) != stale }
 	return passes(i.before) && passes(i.origin)
+}
+
+func (r *record) accept() {
+	r.interlude.replaced = r.interlude.replaced || r.superseded != point{}
+	r.superseded = point{}
 }
 
 // joinInterlude comes before a start changes the record.

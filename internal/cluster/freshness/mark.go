@@ -264,7 +264,7 @@ func (m *Mark) Write(end wal.Position, cluster Cluster, accept bool) (durable bo
 	return m.update(func(r *record) {
 		r.End, r.cluster = end, cluster
 		if accept {
-			r.superseded = point{}
+			r.accept()
 		}
 	}) == nil
 }
@@ -272,7 +272,7 @@ func (m *Mark) Write(end wal.Position, cluster Cluster, accept bool) (durable bo
 // Accept must succeed before a node signs anything on a stale directory. Until then the directory that
 // it displaced is still current, and if that is put back it only counts as moved.
 func (m *Mark) Accept() error {
-	err := errors.Join(m.Take(), m.update(func(r *record) { r.superseded = point{} }))
+	err := errors.Join(m.Take(), m.update((*record).accept))
 	if errors.Is(err, errNoPlace) {
 		return nil
 	}

@@ -93,13 +93,17 @@ var acts = []struct {
 	}},
 	{"a rehearsal on the hosts that it then moves to", func(e *estate) {
 		restore, host := e.someRestore(), e.states[e.rand.IntN(len(e.states))]
+		var visitors []int // On a machine's own host, a recovery is the operator's word that its directory is lost.
 		for m := range e.configs {
+			if e.configs[m].StateDir != host {
+				visitors = append(visitors, m)
+			}
 			e.configs[m].StateDir = host
 		}
 		e.withFounders(restore, func() {
 			e.allSettled()
-			for _, h := range e.hosts {
-				require.NoError(e.t, h.AcceptDisk())
+			for _, m := range visitors {
+				require.NoError(e.t, e.hosts[m].AcceptDisk())
 			}
 		})
 	}},
