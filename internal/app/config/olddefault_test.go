@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"harborlane.example/spliced/internal/lab/openbugs"
 )
 
 func TestOnlyTheDeltaThatAnOldInitWroteFollowsTheDefault(t *testing.T) {
@@ -20,7 +18,7 @@ func TestOnlyTheDeltaThatAnOldInitWroteFollowsTheDefault(t *testing.T) {
 		strings.ReplaceAll(written, "\n", "\r\n"): {144, 80},
 		"expiry_delta_blocks = 80\n":              {80, 0},
 		comment + "expiry_delta_blocks = 800\n":   {800, 0},
-		comment + "# It asks for 144 more on a channel that has the claim window.\nexpiry_delta_blocks = 80\n": {80, 0},
+		comment + "# On a channel that has the claim window, it asks for 144 more.\nexpiry_delta_blocks = 80\n": {80, 0},
 	} {
 		c, err := Parse([]byte(head + text))
 		require.NoError(t, err)
@@ -28,11 +26,11 @@ func TestOnlyTheDeltaThatAnOldInitWroteFollowsTheDefault(t *testing.T) {
 	}
 }
 
-func TestOpenBugAMachineThatWasAddedLaterKeepsTheOldDelta(t *testing.T) {
+func TestAMachineThatWasAddedLaterHasTheFoundersDelta(t *testing.T) {
 	const head = "network = \"regtest\"\nrole = \"hub\"\n[forwarding]\n# The blocks that the node keeps for itself to claim a forwarded payment on chain.\n"
 	founder, err := Parse([]byte(head + "expiry_delta_blocks = 80\n"))
 	require.NoError(t, err)
 	added, err := Parse([]byte(head + "# It asks for 144 more on a channel that has the claim window.\nexpiry_delta_blocks = 80\n"))
 	require.NoError(t, err)
-	openbugs.Expect(t, "porter-5", founder.Policy() == added.Policy(), "machines with the same settings have the same policy")
+	require.Equal(t, founder.Policy(), added.Policy())
 }
