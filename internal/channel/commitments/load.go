@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/htlc"
 )
 
 // Read takes one record that Save wrote, with its key after the prefix. They must come in the order of their keys.
@@ -21,7 +22,9 @@ func (s *State) Read(key, value []byte) {
 		s.add(h)
 	case ownEndKind, peerEndKind:
 		id, _ := binary.Uvarint(key[1:])
-		codec.StoredIn(value, (*endRecord)(s.Find(kind == peerEndKind, id)))
+		h := s.Find(kind == peerEndKind, id)
+		codec.StoredIn(value, (*endRecord)(h))
+		h.saved.end.uncut = len(value) > 2*htlc.MaxReason
 	case txidsKind:
 		for _, id := range *codec.Stored[txidsRecord](value) {
 			s.addSigs(Signatures{TxID: id})
@@ -100,7 +103,7 @@ func (s *State) Compare(restored *State) error {
 	return nil
 }
 
-// records returns what Save would write to an empty store.
+// records returns what Save would write to an empty store, less the places of removals that no signature covers.
 func (s *State) records() records {
 	fresh := *s
 	fresh.saved, fresh.htlcs = saved{}, nil
@@ -109,6 +112,7 @@ func (s *State) records() records {
 		unsaved.saved = savedHTLC{}
 		fresh.htlcs = append(fresh.htlcs, &unsaved)
 	}
+	fresh.rewindRemovals()
 	all := records{}
 	fresh.Save(new(Writer), all, nil)
 	return all

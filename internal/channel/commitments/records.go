@@ -234,6 +234,8 @@ type end struct {
 	removal removal
 	// paid says that the removal has a preimage, and known that the HTLC has.
 	paid, known bool
+	// uncut says that an earlier release has stored a long reason, so that the record must be written again.
+	uncut bool
 }
 
 // endRecord holds h.saved.end, and a preimage only once.

@@ -83,10 +83,25 @@ func (h *HTLC) lasting(signed cut) savedHTLC {
 	if !h.Incoming && !e.paid && !h.removedBy(signed) {
 		e.seq, e.removal = 0, notRemoved
 	}
+	// A disconnection rewrites nothing that a restart would take back in the same way, or it could make one very large record.
+	if stored := h.saved.end; stored.removal == logged && e == h.rewound(stored, signed) {
+		e = stored
+	}
 	if !h.addedBy(signed) {
 		return savedHTLC{add: originOnly, end: e}
 	}
 	return savedHTLC{add: whole, end: e}
+}
+
+// rewound returns what Rewind makes of an end that is in the log.
+func (h *HTLC) rewound(e end, signed cut) end {
+	switch {
+	case h.Incoming && e.seq >= signed.own:
+		e.seq, e.removal = 0, decided
+	case !h.Incoming && e.seq >= signed.peer:
+		e = end{known: e.known}
+	}
+	return e
 }
 
 func (s *State) firstPoints() (first points) {

@@ -208,9 +208,18 @@ func (s *State) Rewind() {
 	signed := s.signed()
 	s.next, s.nextIDs, s.fees = signed, s.signedIDs, s.feesBy(signed)
 	for _, h := range s.htlcs {
-		switch {
-		case !h.addedBy(signed) && !h.Incoming:
+		if !h.addedBy(signed) && !h.Incoming {
 			s.host.Withdrawn(h)
+		}
+	}
+	s.rewindRemovals()
+	s.erase(func(h *HTLC) bool { return !h.addedBy(signed) })
+}
+
+func (s *State) rewindRemovals() {
+	signed := s.signed()
+	for _, h := range s.htlcs {
+		switch {
 		case h.removal != logged || h.removedBy(signed):
 		case h.Incoming:
 			h.removal, h.removeSeq = decided, 0
@@ -218,5 +227,4 @@ func (s *State) Rewind() {
 			h.removal, h.removeSeq, h.outcome = notRemoved, 0, htlc.Outcome{}
 		}
 	}
-	s.erase(func(h *HTLC) bool { return !h.addedBy(signed) })
 }

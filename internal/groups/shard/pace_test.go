@@ -80,6 +80,31 @@ func TestSignaturesInOneWriteDoNotMakeOneRecord(t *testing.T) {
 	rig.Equal(w, "revocations", len(rig.Sent[*lnwire.RevokeAndAck](ends[0].Far.Out)), 14)
 }
 
+// largestRecordOfACut counts rows.
+func largestRecordOfACut(w *rig.World, e *rig.End) (most int) {
+	shard, rows := e.Shard(), map[int]int{}
+	shard.OnWrite = func(string, []byte) {
+		rows[shard.Records]++
+		most = max(most, rows[shard.Records])
+	}
+	e.Wire.Cut()
+	w.Run()
+	return most
+}
+
+func TestADisconnectionRewritesNoUnsignedRemoval(t *testing.T) {
+	t.Parallel()
+	w, ends := manyChannels(t, 14)
+	ends[0].Far.Out.HoldAt(lnwire.TypeUpdateFulfillHTLC)
+	fill(ends)
+	w.Run()
+	answers := ends[0].Far.Out
+	answers.Slip(slices.DeleteFunc(answers.Take(), func(m lnwire.Message) bool { return m.Type() == lnwire.TypeCommitmentSigned })...)
+	w.Run()
+	most := largestRecordOfACut(w, ends[0])
+	w.Must(most < 483, "the record grows with the channels, and not with their HTLCs", most)
+}
+
 func TestAPeerThatHasUsSignAgainAndAgainWaits(t *testing.T) {
 	t.Parallel()
 	w, ends := manyChannels(t, 1)
