@@ -197,16 +197,25 @@ func TestNoOtherLostFundingPassesForARepayment(t *testing.T) {
 	require.Equal(t, 1, w.repayments())
 }
 
-func TestOpenBugALostWithdrawalToAScriptLooksLikeAChannel(t *testing.T) {
+func TestALostWithdrawalToAScriptIsTakenForNoChannel(t *testing.T) {
 	t.Parallel()
-	w := rig.New(t, 1)
-	hub := w.Node("hub", rig.Options{Hub: true})
-	w.Fund([]*rig.Node{hub}, rig.Coin)
-	old := hub.Backup()
-	rig.Ask[op.Withdrawn](hub, &op.Withdraw{Key: "cold", Script: append([]byte{0, 32}, make([]byte, 32)...), Amount: 50_000})
-	w.Mine(3)
-	hub.RollBack(old)
-	hub.Recover()
-	w.Mine(10)
-	openbugs.Expect(t, "steward-4", hub.Wallet().Doubts == 0, "the balance of a hub that never had a channel is complete")
+	cold := append([]byte{0, 32}, make([]byte, 32)...)
+	for name, request := range map[string]op.Withdraw{
+		"an amount":  {Key: "cold", Script: cold, Amount: 50_000},
+		"everything": {Key: "cold", Script: cold, All: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := rig.New(t, 1)
+			hub := w.Node("hub", rig.Options{Hub: true})
+			w.Fund([]*rig.Node{hub}, rig.Coin)
+			old := hub.Backup()
+			rig.Ask[op.Withdrawn](hub, new(request))
+			w.Mine(3)
+			hub.RollBack(old)
+			hub.Recover()
+			w.Mine(10)
+			require.Zero(t, hub.Wallet().Doubts)
+			require.Equal(t, op.OutcomeUnknown, refusal(hub, new(request)).Code)
+		})
+	}
 }

@@ -280,6 +280,9 @@ func (w *Wallet) Send(tx *wire.MsgTx, coins []Coin, patient bool) {
 }
 
 func (w *Wallet) send(tx *wire.MsgTx, coins []Coin, o own) *published {
+	if o.Key != "" {
+		markWithdrawal(tx)
+	}
 	w.SignBuilt(tx, coins)
 	o.Coins, o.Fee = coins, feeOf(tx, coins)
 	p := &published{Own: &o}

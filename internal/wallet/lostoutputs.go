@@ -36,13 +36,33 @@ type lostOutput struct {
 	// Known says that it is not lost, but of a repayment that this state has made. A shard that goes back alone forgets that.
 	Known    bool   `cbor:"7,keyasint,omitzero"`
 	LockTime uint32 `cbor:"8,keyasint,omitzero"`
+	// Withdrawn says that its transaction has the mark of a withdrawal.
+	Withdrawn bool `cbor:"9,keyasint,omitzero"`
 }
 
 func (o *lostOutput) key() []byte {
 	return binary.BigEndian.AppendUint32(txKey(keyspace.LostOutputs, o.At.Hash), o.At.Index)
 }
 
-func (o *lostOutput) mayFund() bool { return txscript.IsPayToWitnessScriptHash(o.Script) }
+func (o *lostOutput) mayFund() bool {
+	return !o.Withdrawn && txscript.IsPayToWitnessScriptHash(o.Script)
+}
+
+// withdrawalMark is the sequence of every input of a withdrawal to a P2WSH address, which would otherwise look like a funding.
+// Like replaceable, it sets no relative lock.
+const withdrawalMark = 0xfe000000
+
+func markWithdrawal(tx *wire.MsgTx) {
+	if txscript.IsPayToWitnessScriptHash(tx.TxOut[0].PkScript) {
+		for _, in := range tx.TxIn {
+			in.Sequence = withdrawalMark
+		}
+	}
+}
+
+func isMarkedWithdrawal(tx *wire.MsgTx) bool {
+	return !slices.ContainsFunc(tx.TxIn, func(in *wire.TxIn) bool { return in.Sequence != withdrawalMark })
+}
 
 func (w *Wallet) lostOutputs() []*lostOutput {
 	if !w.lost.loaded {
@@ -70,11 +90,13 @@ func (w *Wallet) noteOutputs(id chainhash.Hash, tx *wire.MsgTx, known bool) {
 
 // paidOut lists the outputs that are not the wallet's.
 func (w *Wallet) paidOut(id chainhash.Hash, tx *wire.MsgTx) (outputs []*lostOutput) {
-	sweep := w.maySweep(tx)
+	sweep, withdrawn := w.maySweep(tx), isMarkedWithdrawal(tx)
 	for n, out := range tx.TxOut {
 		if w.scripts[string(out.PkScript)] == nil {
 			at := wire.OutPoint{Hash: id, Index: uint32(n)}
-			outputs = append(outputs, &lostOutput{At: at, Script: out.PkScript, Amount: ln.Sat(out.Value), Height: w.state.Height, Sweep: sweep, LockTime: tx.LockTime})
+			outputs = append(outputs, &lostOutput{
+				At: at, Script: out.PkScript, Amount: ln.Sat(out.Value), Height: w.state.Height, Sweep: sweep, LockTime: tx.LockTime, Withdrawn: withdrawn,
+			})
 		}
 	}
 	return outputs

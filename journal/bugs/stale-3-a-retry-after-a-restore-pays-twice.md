@@ -15,7 +15,7 @@ stale-3 was a known issue of 0.4.0. suspects-18 was found by the model that test
 **Tests.** `TestAWithdrawalThatIsRetriedAfterARecoveryIsNotMadeAgain`, `TestAnOpeningThatIsRetriedAfterARecoveryPushesNothingAgain`, `TestARestoredHubPaysADebtOnce` and `TestARestoredHubsBalanceIsIncompleteWhileAYoungerChannelsPeerIsAway`.
 
 **Cost.** After a restore, a new request that equals a lost one must differ by a satoshi. A repayment's channel is up to 999 sat larger, and anyone can tell its transaction for a repayment.
-A lost withdrawal to a P2WSH address keeps the balance `incomplete` for those blocks. Format 8 has a table and two fields for this.
+Anyone can also tell a marked withdrawal for one of spliced's. Format 8 has a table and its fields for this.
 
 **A wrong turn.** The first version also refused a second withdrawal of `all` by a wallet from its seed, which an older test does. Emptying the wallet is what such a restore is often for.
 
@@ -44,7 +44,7 @@ These were found by the model that tested restores and debts.
 | Its first lead | The digits alone let one lost funding in a thousand pass for a repayment, so a busy hub would have dropped most debts | The lock time. Only a channel of a transaction that repays somebody can now match: about once in 10^8 if that has one repayment, and once in 10^3 if it has dozens | `TestNoOtherLostFundingPassesForARepayment` |
 | Its second lead | A shard that went back alone repaid a debt, since the wallet had lost nothing | The wallet lists its own repayments too. At first it kept one that a reorg had undone, and dropped the debt, which the script of suspects-6 caught | `TestAShardThatGoesBackAlonePaysADebtOnce` |
 | steward-5 | A deposed leader logged that a sound hub was stale, for a record that was never committed | That line, and every complaint about a peer, follows the commit | `TestAProofIsLoggedOnlyOnceItIsCommitted` |
-| steward-4 | A lost withdrawal to a P2WSH address keeps the balance `incomplete` | None is possible for such a transaction: until it is spent, the output has the same bytes as a funding | `TestOpenBugALostWithdrawalToAScriptLooksLikeAChannel` |
+| steward-4 | A lost withdrawal to a P2WSH address keeps the balance `incomplete` | We first saw none, since the output has the same bytes as a funding. But the inputs need not: they now have a sequence of their own. An unmarked one of 0.4.0 may really be a funding, so `incomplete` is the true answer there | `TestALostWithdrawalToAScriptIsTakenForNoChannel` |
 
 ## What remains
 
