@@ -24,7 +24,7 @@ func TestOpenBugAPeerBurnsOurMoneyAsTheFeeOfACloseAtNoCost(t *testing.T) {
 	}
 	idle := fee()
 	holdMany(w, theirs, 40, 600)
-	openbugs.Expect(t, "unlisted-13", fee()-idle <= 40*600, "a peer burns no more of our money than it puts at stake", idle, fee())
+	openbugs.ExpectOver(t, "unlisted-13", fee()-idle, 40*600, 103_200, "a peer burns no more of our money than it puts at stake")
 }
 
 func TestOpenBugAPayeeThatSleepsThroughItsWindowLosesThePayment(t *testing.T) {

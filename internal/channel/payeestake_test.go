@@ -89,8 +89,7 @@ func TestOpenBugPayeesWithManyChannelsStealMoreThanTheLimit(t *testing.T) {
 	t.Parallel()
 	m := newCrowd(t, 0, risk.Strangers{PayeeLimit: strangerLimit})
 	lost := m.robByPayees(6, leastQuota)
-	m.Must(lost <= 6*leastQuota, "each keeps to its quota")
-	openbugs.Expect(t, "unlisted-4", lost <= strangerLimit, "all payees together steal at most risk.payee_limit_sat", lost)
+	openbugs.ExpectOver(t, "unlisted-4", lost, strangerLimit, 6*leastQuota, "all payees together steal at most risk.payee_limit_sat")
 }
 
 func TestPayeesThatDelayTheirClosesStealNoMoreThanTheLimitAndTheirQuotas(t *testing.T) {

@@ -22,8 +22,8 @@ func TestOpenBugAHubChargesMoreThanThePriceThatItHasQuoted(t *testing.T) {
 	quoted := w.phone.View().Trampoline.Fee(small)
 	p := w.invoice(w.payee, small).paidBy(w.phone.Node)
 	require.NotEqual(t, op.PaymentPending, p.Status)
-	require.LessOrEqual(t, p.Fee, small/100, "the default fee limit")
-	openbugs.Expect(t, "unlisted-35", p.Fee <= quoted, "a payment costs no more than its quote", p.Fee, quoted)
+	const feeLimit = small / 100
+	openbugs.ExpectOver(t, "unlisted-35", p.Fee, quoted, feeLimit, "a payment costs no more than its quote")
 }
 
 func TestOpenBugTwoPayersSucceedThoughTheInvoiceIsPaidOnce(t *testing.T) {

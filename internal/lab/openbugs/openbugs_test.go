@@ -27,3 +27,11 @@ func TestAnExpectedFailureMustShowAndBeListed(t *testing.T) {
 	require.True(t, fails("TestOpenBugAnything", true))
 	require.True(t, fails("TestAnything", false))
 }
+
+func TestAnExpectedFailureMustNotGrow(t *testing.T) {
+	for got, fails := range map[int]bool{10: true, 11: false, 20: false, 21: true} {
+		o := &observed{TB: t, name: "TestOpenBugAnything"}
+		ExpectOver(o, "some-1", got, 10, 20, "it is at most 10")
+		require.Equal(t, fails, o.failed, got)
+	}
+}
