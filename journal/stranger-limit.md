@@ -43,8 +43,7 @@ the stake of a peer that was trusted at the restart. Our model of the leases had
 It also took 594,000 sat under a limit of 400,000: small forwards that the hub had given up and refunded were claimed before the incoming expiry, which we took for harmless.
 And at the limit, the hub opened a channel for an old phone's first payment and then refused that payment. It now judges the payment first.
 
-**Left open.** A first payment reserves no room while its channel is opened, so one that loses a race for the last room gets a channel and is then refused.
-Two strangers can fill the limit for as long as their HTLCs last, and so stop old phones.
+**Left open.** Two strangers can fill the limit for as long as their HTLCs last, and so stop old phones.
 
 ## Payees that have the window
 

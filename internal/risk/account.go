@@ -4,8 +4,9 @@ import "harborlane.example/spliced/internal/ln"
 
 // Account is what one stranger has at stake, on all its channels.
 type Account struct {
-	lease *Lease
-	stake ln.Msat
+	lease    *Lease
+	stake    ln.Msat
+	released bool
 }
 
 // NewAccount returns an empty Account that draws on the lease.
@@ -34,6 +35,16 @@ func (a *Account) Count(change ln.Msat) {
 	a.lease.used += change
 }
 
+// Reserve counts an amount until the function that it returns is called.
+func (a *Account) Reserve(amount ln.Msat) (free func()) {
+	a.Count(amount)
+	return func() {
+		if !a.released {
+			a.Count(-amount)
+		}
+	}
+}
+
 // Release ends an Account, if there is one, whose peer has moved to another shard. Its part of the lease goes with it.
 func (a *Account) Release() {
 	if a == nil {
@@ -42,6 +53,7 @@ func (a *Account) Release() {
 	l := a.lease
 	l.held -= min(a.stake, l.held)
 	a.Count(-a.stake)
+	a.released = true
 	if l.asking() { // A Grant that is on its way would give that part back.
 		l.request, l.stalled, l.owed, l.news = Report{}, false, true, true
 	}

@@ -5,7 +5,7 @@
 **Cause.** The hub now holds the first try on the payee's other channel, and remembers the wait under that channel. The second hint names the same
 channel, so `heldElsewhere` takes it for the start of a new attempt.
 
-**Fix.** A parked payment keeps the channel that its hint named, and the wait is remembered under that. Like the list of lapses, it is not stored, so a failover can still cost a second wait.
+**Fix.** A parked payment keeps the channel that its hint named, and the wait is remembered under that. Since unlisted-46 it is stored too.
 
 **The first fix lost money.** It put the hinted channel back into the offer before deleting the parked row, whose key holds the channel. So the row stayed, and the next leader
 failed a payment that the payee had been given. Seed 232 of the simulator found that through the export, before any release. `TestAPaymentThatWaitedForAnotherChannelThanItsHintLeavesNoRow` holds it.

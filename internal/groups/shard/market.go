@@ -80,15 +80,17 @@ func (m *market) Probe(id ln.NodeID) liquidity.Presence {
 	return liquidity.Pinged
 }
 
-// JudgeForward implements liquidity.Shard.
-func (m *market) JudgeForward(id ln.NodeID, amount ln.Msat) risk.Verdict {
+// ReserveForward implements liquidity.Shard.
+func (m *market) ReserveForward(id ln.NodeID, amount ln.Msat) (verdict risk.Verdict, free func()) {
 	account := m.strangers.Account(id, risk.Plain)
 	if account == nil || m.Conn(id).Init.Has(lnwire.ClaimWindow) {
-		return risk.Fits
+		return risk.Fits, nil
 	}
-	verdict := account.Judge(amount)
+	if verdict = account.Judge(amount); verdict == risk.Fits {
+		return verdict, account.Reserve(amount)
+	}
 	m.strangers.orderWaits = m.strangers.orderWaits || verdict == risk.Wait
-	return verdict
+	return verdict, nil
 }
 
 // CollectPush implements liquidity.Shard.

@@ -6,6 +6,7 @@ import (
 
 	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 )
@@ -35,6 +36,27 @@ func TestOpenBugABumpMakesASaleCostMoreThanItsPrice(t *testing.T) {
 	m.Mine(10)
 	m.Must(len(m.Chain.Mempool()) == 0, "the funding has been bumped and mined")
 	openbugs.Expect(m.T, "unlisted-15", m.hubWorth() > before, "a sale brings more than it costs", m.hubWorth()-before)
+}
+
+func TestAHoldInvoiceKeepsAFirstPaymentUntilItsChannelIsMined(t *testing.T) {
+	for _, withheld := range []bool{false, true} {
+		m := newMarket(t)
+		m.hub.Mute = withheld
+		order, preimage := m.order(op.OrderChannel{Amount: firstAmount, FeeLimit: firstAmount}).(*op.ChannelOrder), ln.Preimage{1}
+		pay := &op.Pay{Key: m.Key(), Payee: m.phone.ID, Hash: preimage.Hash(), Amount: firstAmount, FinalDelta: 200, Hints: [][]ln.Hop{{order.Hint}}}
+		rig.Ask[op.Invoice](m.phone, &op.AddInvoice{Hash: pay.Hash, Amount: firstAmount, Seller: &m.hub.ID, OpeningFee: order.Fee})
+		call := m.payer.Call(pay)
+		m.Advance(91 * time.Second)
+		m.Mine(3)
+		rig.Equal(m.World, "whether the channel is unconfirmed", m.phone.Channels()[0].Unconfirmed, withheld)
+		if withheld {
+			m.phone.Call(&op.CancelInvoice{Hash: pay.Hash})
+		} else {
+			m.phone.Call(&op.SettleInvoice{Preimage: preimage})
+		}
+		m.Advance(time.Second)
+		rig.Equal(m.World, "whether the payer has paid", rig.Answer[op.Payment](m.World, call).Status == op.PaymentSucceeded, !withheld)
+	}
 }
 
 func TestOpenBugAHubKeepsAFirstPaymentByWithholdingTheFunding(t *testing.T) {

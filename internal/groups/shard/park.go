@@ -1,12 +1,14 @@
 package shard
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
 
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/groups/shard/service"
@@ -49,6 +51,9 @@ func (p *parked) Walk(w *codec.Walker) {
 	codec.Number(w, &p.serial)
 	w.Time(&p.until)
 	p.offer.Walk(w)
+	if w.More(p.hinted != p.offer.Channel && format.Active() >= 8) {
+		codec.Number(w, &p.hinted)
+	}
 }
 
 func (p *parked) key() []byte {
@@ -105,7 +110,7 @@ func (s *parking) start(registry *service.Registry, doubt func([]*entry, htlc.Of
 		if latest := s.holdEnds(); p.until.After(latest) {
 			p.until = latest
 		}
-		p.hinted = p.offer.Channel
+		p.hinted = cmp.Or(p.hinted, p.offer.Channel)
 		s.addParked(p, r)
 	}
 	// The serial numbers of two merged shards are in no common order.

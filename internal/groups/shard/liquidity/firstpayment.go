@@ -282,7 +282,8 @@ func (s *Seller) openFor(o *order, f *firstPayment) {
 	}
 	verdict := risk.Fits
 	if o.payer(f) != 0 { // We open no channel for a forward that we would then refuse ourselves.
-		verdict = s.shard.JudgeForward(o.Peer, f.amount-f.openingFee)
+		o.freeRoom()
+		verdict, o.free = s.shard.ReserveForward(o.Peer, f.amount-f.openingFee)
 	}
 	if verdict == risk.Full {
 		s.refuseParts(o, channel.ErrStrangersFull, f.members())

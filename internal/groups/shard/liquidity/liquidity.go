@@ -53,8 +53,9 @@ type Shard interface {
 	Parks(alias ln.ShortID) bool
 	// Probe pings a peer if it may have been suspended.
 	Probe(ln.NodeID) Presence
-	// JudgeForward says whether the limit on strangers has room for a forward to a connected peer.
-	JudgeForward(peer ln.NodeID, amount ln.Msat) risk.Verdict
+	// ReserveForward says whether the limit on strangers has room for a forward to a connected peer.
+	// If it returns a function, that room is kept until it is called.
+	ReserveForward(peer ln.NodeID, amount ln.Msat) (_ risk.Verdict, free func())
 	// Tell mails the control group.
 	Tell(letters.ToControl)
 	// Wake asks the operator to start a peer's app.

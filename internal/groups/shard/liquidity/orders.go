@@ -55,6 +55,15 @@ type order struct {
 	withheld string
 	// arrival is set while its payment is being offered as the push of a splice.
 	arrival *arrival
+	// free is set while the limit on strangers keeps room for its payment.
+	free func()
+}
+
+func (o *order) freeRoom() {
+	if o.free != nil {
+		o.free()
+		o.free = nil
+	}
 }
 
 // orderPart is an HTLC that waits, until then at the latest.
@@ -190,6 +199,7 @@ func (s *Seller) takeParts(o *order, match func(*orderPart) bool) (taken []htlc.
 	if len(taken) > 0 {
 		s.orders.parts -= len(taken)
 		s.voidOffer(o)
+		o.freeRoom()
 		o.hindered = time.Time{}
 		s.saveOrder(o)
 	}
@@ -234,6 +244,7 @@ func (s *Seller) tickOrders() {
 }
 
 func (b *orderBook) forget(o *order) {
+	o.freeRoom()
 	delete(b.byID, o.ID)
 	b.perPeer[o.Peer]--
 	if b.perPeer[o.Peer] == 0 {
