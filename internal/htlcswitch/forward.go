@@ -200,10 +200,10 @@ func (sw *Switch) doubtful(o *htlc.Offer) bool {
 
 // offerHere takes an offer that has been admitted, now or before it was held back.
 func (sw *Switch) offerHere(o *htlc.Offer) *op.Error {
-	if !sw.cfg.Forwards && htlc.IsForward(o.Origin) {
+	o.Doubtful = sw.doubtful(o)
+	if (!sw.cfg.Forwards || sw.cfg.NoForwards && !o.Doubtful) && htlc.IsForward(o.Origin) {
 		return op.Errorf(op.NotFound, "this node does not forward")
 	}
-	o.Doubtful = sw.doubtful(o)
 	answered := o.Doubtful && sw.carrier.repeatKept(o)
 	if answered {
 		return nil

@@ -52,7 +52,7 @@ func (sw *Switch) Begun(request any) bool {
 	switch r := request.(type) {
 	case *op.Pay:
 		p, rival := sw.paymentFor(r)
-		return p.final() || p.Status == op.PaymentPending || rival != nil && rival.Status != op.PaymentFailed || sw.prunedPayment(r.Hash) != nil || sw.mayHavePaid(r)
+		return p.final() || p.Status == op.PaymentPending || rival.blocksHash() || sw.prunedPayment(r.Hash) != nil || sw.mayHavePaid(r)
 	case *op.BindKey:
 		stored := sw.env.Get(bindingKey(r.Key))
 		return stored != nil && !bytes.Equal(stored, r.Former[:])

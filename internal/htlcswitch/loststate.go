@@ -310,6 +310,29 @@ func (sw *Switch) mayHavePaid(pay *op.Pay) bool {
 	return sw.review != nil && pay.Issued != 0 && pay.Issued <= sw.review.restoredBy().Unix() && sw.env.Get(hashKey(keyspace.Payments, pay.Hash)) == nil
 }
 
+// payeeClockSlack is how far ahead of ours a payee's clock is allowed to be.
+const payeeClockSlack = 30 * time.Minute
+
+// mayPredate reports whether an invoice that is dated after a restore may have been made before it.
+// It is safe to try, since a payee refuses a paid invoice. But a failure does not show that it is unpaid.
+func (sw *Switch) mayPredate(pay *op.Pay) bool {
+	return sw.review != nil && pay.Issued != 0 && pay.Issued <= sw.review.restoredBy().Add(payeeClockSlack).Unix()
+}
+
+// predatesField marks the failure of a payment that is unknown only because its invoice mayPredate a restore.
+const predatesField = "invoice"
+
+func errMayPredate(failure *op.Error) *op.Error {
+	err := op.Errorf(op.OutcomeUnknown, "this try has failed (%s: %s), but the invoice is dated so soon after the node's restore that its lost state may have paid it", failure.Code, failure.Message)
+	err.Field = predatesField
+	return err
+}
+
+// blocksHash reports whether no other key may try the hash of a payment, which may be nil.
+func (p *payment) blocksHash() bool {
+	return p != nil && p.Status != op.PaymentFailed && (p.Status != op.PaymentUnknown || p.Failure == nil || p.Failure.Field != predatesField)
+}
+
 // sentByLostState goes by the peers' word. It does not depend on an invoice's date, which is too late if the payee's clock is ahead of ours.
 func (sw *Switch) sentByLostState(hash ln.Hash) bool {
 	return sw.Forgetful() && (sw.HasPayout(hash) || sw.channels.ToldOfOffer(hash))

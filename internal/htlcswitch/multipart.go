@@ -2,6 +2,7 @@ package htlcswitch
 
 import (
 	"slices"
+	"time"
 
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
@@ -15,41 +16,55 @@ import (
 // file decides whether the Payer takes over after that, and joins the two.
 
 // orderFor returns what the Payer should try for a payment that no hint has carried, or else the failure to report.
-func (sw *Switch) orderFor(pay *op.Pay, failure *op.Error) (*payer.Order, *op.Error) {
+// age is for how long it has been retried.
+func (sw *Switch) orderFor(pay *op.Pay, failure *op.Error, age time.Duration) (*payer.Order, *op.Error) {
 	to := recipient(pay, sw.channels.Height())
 	to.ShortOnion = false
 	var nearby payer.Nearby
 	search := sw.payer.Searches() && pay.Channel == 0 && (failure.Code == op.NotFound || !insideHub(pay) || pay.Hints[0][0].Node != sw.id)
 	switch {
 	case search:
+		if sw.cfg.Hub && len(pay.Outlets) > 0 {
+			nearby = payer.Hinted(sw.id, &to, pay.Outlets)
+		}
 	case sw.cfg.Hub:
 		if failure.Code == op.InsufficientFunds && to.MultiPart && pay.Channel == 0 {
 			nearby = payer.Nearby{Ways: payer.WaysTo(sw.id, &to)}.Halved(pay.Amount)
 		}
 	default:
-		nearby, failure = sw.nearbyFor(pay, &to, failure)
+		nearby, failure = sw.nearbyFor(pay, &to, failure, age)
 	}
 	if !search && len(nearby.Ways) == 0 {
 		return nil, reported(failure)
 	}
-	order := &payer.Order{To: to, FeeLimit: feeLimit(pay), MaxExpiry: uint32(sw.channels.Height()) + MaxExpiry, Nearby: nearby}
+	order := &payer.Order{To: to, FeeLimit: feeLimit(pay), MaxExpiry: uint32(sw.channels.Height()) + MaxExpiry, Nearby: nearby, Age: age}
 	if failure.Code != op.InsufficientFunds || sw.cfg.Hub {
 		order.Failure = failure
 	}
 	return order, nil
 }
 
+// outageAfter is for how long a payment is retried before it goes round a channel that is offline.
+// One that has only dropped its link is back long before another hub would give the payment up.
+const outageAfter = 20 * time.Second
+
 // nearbyFor is orderFor's choice on a node that is no hub. It has the hints on which parts may fit, and the
 // trampolines that may know another way.
-func (sw *Switch) nearbyFor(pay *op.Pay, to *payer.Recipient, failure *op.Error) (nearby payer.Nearby, _ *op.Error) {
+func (sw *Switch) nearbyFor(pay *op.Pay, to *payer.Recipient, failure *op.Error, age time.Duration) (nearby payer.Nearby, _ *op.Error) {
 	ours, theirs := failure.Code == op.InsufficientFunds, failure.Code == op.Unavailable && len(pay.Hints) > 1
-	// Our own channel says Rejected while it closes, and PeerOffline until it has opened. One that is only offline
-	// gets no detour, since it may be back long before another hub has given up.
+	// Our own channel says Rejected while it closes, and PeerOffline until it has opened.
 	lacking := failure.Code == op.NotFound || failure.Code == op.Rejected
 	if failure.Code == op.PeerOffline {
 		open := sw.openToHints(pay, to)
+		if age >= outageAfter {
+			open = slices.DeleteFunc(open, func(o op.Outlet) bool { return o.Away() })
+		}
 		lacking = len(open) == 0
 		ours = !lacking && !slices.ContainsFunc(open, func(o op.Outlet) bool { return o.Away() || o.Soon >= pay.Amount })
+	}
+	// Only one hint's failure is reported. It may hide that another lacked only our funds, or that parts would cost less.
+	if failure.Code == op.NoRoute || failure.Code == op.Unavailable || failure.Code == op.Rejected {
+		ours = sw.outgrowsAChannel(pay)
 	}
 	detours := lacking || ours ||
 		!insideHub(pay) && len(pay.Hints) > 0 && (failure.Code == op.Unavailable || failure.Code == op.PeerOffline || failure.Code == op.NoRoute)
@@ -84,6 +99,20 @@ func (sw *Switch) nearbyFor(pay *op.Pay, to *payer.Recipient, failure *op.Error)
 	return nearby, failure
 }
 
+// outgrowsAChannel reports whether a route begins at a peer to which we have channels, all too small for the payment.
+func (sw *Switch) outgrowsAChannel(pay *op.Pay) bool {
+	outlets := sw.outlets(pay)
+	return len(outlets) > 1 && slices.ContainsFunc(ways(sw.id, pay), func(w way) bool {
+		var most ln.Msat
+		for _, o := range outlets {
+			if o.Peer == w.Peer {
+				most = max(most, o.Soon, 1)
+			}
+		}
+		return 0 < most && most < pay.Amount+w.Fee
+	})
+}
+
 // openToHints lists the open channels that lead to the payee, or to the start of one of its hints.
 func (sw *Switch) openToHints(pay *op.Pay, to *payer.Recipient) []op.Outlet {
 	return slices.DeleteFunc(sw.outlets(pay), func(o op.Outlet) bool {
@@ -116,6 +145,12 @@ func insideHub(pay *op.Pay) bool {
 	return len(pay.Hints) > 0 && !slices.ContainsFunc(pay.Hints, foreign) && onlyThrough(pay, pay.Hints[0][0].Node)
 }
 
+// MayStraddle reports whether a hub may have to split a payment between its own channels to the payee and the network.
+// The request should then have those as its Outlets.
+func MayStraddle(hub ln.NodeID, pay *op.Pay) bool {
+	return pay.MultiPart && !onlyThrough(pay, hub) && slices.ContainsFunc(pay.Hints, func(hint []ln.Hop) bool { return len(hint) == 1 && hint[0].Node == hub })
+}
+
 // onlyThrough reports whether a payment has hints, and all are channels between one node and the payee.
 func onlyThrough(pay *op.Pay, node ln.NodeID) bool {
 	return len(pay.Hints) > 0 && !slices.ContainsFunc(pay.Hints, func(hint []ln.Hop) bool { return len(hint) != 1 || hint[0].Node != node })
@@ -138,7 +173,7 @@ func reported(failure *op.Error) *op.Error {
 }
 
 func (sw *Switch) quote(c *group.Call, q *op.QuotePay) {
-	order, refusal := sw.orderFor(&q.Pay, &q.Failure)
+	order, refusal := sw.orderFor(&q.Pay, &q.Failure, 0)
 	if refusal != nil {
 		c.Reply(refusal)
 		return

@@ -116,9 +116,9 @@ func (sw *Switch) pay(c *group.Call, pay *op.Pay) {
 		sw.await(p, c)
 	case rival != nil && rival.Status == op.PaymentSucceeded:
 		c.Reply(op.Errorf(op.Conflict, "payment %v was already made under another idempotency key", pay.Hash))
-	case rival != nil && (rival.Status == op.PaymentPending || rival.Status == op.PaymentUnknown):
+	case rival.blocksHash():
 		c.Reply(op.Errorf(op.Conflict, "payment %v is already in flight under another idempotency key", pay.Hash))
-	case p.Status == "" && rival == nil && sw.sentByLostState(pay.Hash):
+	case p.Status == "" && (rival == nil || rival.Status == op.PaymentUnknown) && sw.sentByLostState(pay.Hash):
 		sw.await(p, c)
 		p.Failure = errMayBeSent
 		sw.finish(p, op.PaymentUnknown)
@@ -128,7 +128,10 @@ func (sw *Switch) pay(c *group.Call, pay *op.Pay) {
 		}
 		sw.await(p, c)
 		request := *pay
-		request.Key, request.Bind, request.Issued = "", nil, 0
+		request.Key, request.Bind = "", nil
+		if !sw.mayPredate(pay) {
+			request.Issued = 0
+		}
 		p.Status, p.Failure, p.Ended, p.Flight = op.PaymentPending, nil, time.Time{}, &flight{Request: &request}
 		p.Rounds++
 		sw.tryRoutes(p, sw.routes(pay))
@@ -182,11 +185,10 @@ func (sw *Switch) tryRoutes(p *payment, routes []hinted) {
 		}
 	}
 	if len(routes) > 0 {
-		order, failure := sw.orderFor(p.Flight.Request, p.Failure)
+		order, failure := sw.orderFor(p.Flight.Request, p.Failure, sw.age(p))
 		if order != nil {
 			p.Fee, p.Flight.Secrets, p.Flight.FinalExpiry = order.Fee(), nil, order.To.Expiry
 			sw.env.Put(hashKey(keyspace.Payments, p.Hash), codec.Marshal(p))
-			order.Age = sw.age(p)
 			sw.payer.Pay(order)
 			return
 		}
@@ -305,12 +307,14 @@ func (sw *Switch) attemptEnded(a attemptID, o htlc.Outcome) {
 }
 
 func (sw *Switch) finish(p *payment, status op.PaymentStatus) {
-	repeated := sw.mayBeRepeated(p)
+	repeated, predates := sw.mayBeRepeated(p), p.Flight != nil && sw.mayPredate(p.Flight.Request)
 	p.Status, p.Ended, p.Flight = status, sw.env.Now(), nil
 	if status == op.PaymentFailed {
 		p.Fee = 0
 		if repeated {
 			p.Status, p.Failure = op.PaymentUnknown, errMayBeRepeated
+		} else if predates && !p.Failure.Code.Retryable() {
+			p.Status, p.Failure = op.PaymentUnknown, errMayPredate(p.Failure)
 		} else if len(sw.waiting[p.Hash]) == 0 {
 			sw.cfg.Refusals.Failed(p.Hash, p.Failure)
 		}

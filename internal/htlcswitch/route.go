@@ -117,21 +117,21 @@ func (rt hinted) fee(pay *op.Pay) (ln.Msat, *op.Error) {
 	return sent - pay.Amount, nil
 }
 
-// Way is where a route begins, and what it charges. Channel is zero if any to the Peer will do.
-type Way struct {
+// way is where a route begins, and what it charges. Channel is zero if any to the Peer will do.
+type way struct {
 	Channel ln.ShortID
 	Peer    ln.NodeID
 	Fee     ln.Msat
 }
 
-// Ways lists the routes that a node would try for a payment with no fee limit, in order.
-func Ways(self ln.NodeID, pay *op.Pay) (ways []Way) {
+// ways lists the routes that a node would try for a payment with no fee limit, in order.
+func ways(self ln.NodeID, pay *op.Pay) (all []way) {
 	unlimited := *pay
 	unlimited.FeeLimit, unlimited.NoFee = ln.MaxMoney.Msat(), false
 	for _, rt := range routesFrom(self, pay) {
 		if fee, err := rt.fee(&unlimited); err == nil {
-			ways = append(ways, Way{rt.Channel, rt.Node(0), fee})
+			all = append(all, way{rt.Channel, rt.Node(0), fee})
 		}
 	}
-	return ways
+	return all
 }

@@ -110,6 +110,8 @@ type Config struct {
 	FormerDelta uint16
 	// Forwards says that the node is always running, and has coins to enforce what it forwards.
 	Forwards bool
+	// NoForwards says that it takes no new ones all the same.
+	NoForwards bool
 	// Hub says that the node is one. Routes, RoutingPeers and the price for a Trampoline payment are as in payer.Config.
 	Hub          bool
 	Routes       route.Finder

@@ -8,13 +8,14 @@ import (
 
 	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
 
-// retryLateInvoice restores the payer, and repeats a payment whose payee's clock is ten minutes ahead.
-func (w *town) retryLateInvoice(old rig.Disk, p *rig.Payment) op.PaymentStatus {
+// retryLateInvoice restores the payer, and repeats a payment whose payee's clock is ahead.
+func (w *town) retryLateInvoice(old rig.Disk, p *rig.Payment, ahead time.Duration) op.PaymentStatus {
 	pay := *p.Request.(*op.Pay)
-	pay.Issued = w.Now().Add(10 * time.Minute).Unix()
+	pay.Issued = w.Now().Add(ahead).Unix()
 	w.payer.RollBack(old)
 	w.payer.Recover()
 	w.Heal()
@@ -27,19 +28,49 @@ func TestARetryOfAPaymentThatThePeerNamesIsUnknownWhateverItsInvoicesDate(t *tes
 	w := newPhoneTown(t)
 	old := w.payer.Backup()
 	p, _ := w.hold(stake)
-	require.Equal(t, op.PaymentUnknown, w.retryLateInvoice(old, p))
+	require.Equal(t, op.PaymentUnknown, w.retryLateInvoice(old, p, 10*time.Hour))
 	p.Settle()
 	w.Mine(20)
 	require.NotEqual(t, op.PaymentFailed, w.status(w.payer, p))
 }
 
-func TestOpenBugARetryOfAFinishedPaymentFailsIfItsInvoiceIsDatedAfterTheRestore(t *testing.T) {
+func TestARetryOfAFinishedPaymentIsUnknownIfItsPayeesClockIsALittleAhead(t *testing.T) {
 	t.Parallel()
 	w := newPhoneTown(t)
 	old := w.payer.Backup()
 	p := w.payer.Pay(w.payee, stake.Msat())
 	p.Succeeds()
 	w.Run()
-	status := w.retryLateInvoice(old, p)
+	require.Equal(t, op.PaymentUnknown, w.retryLateInvoice(old, p, 10*time.Minute))
+}
+
+func TestAnInvoiceFromJustAfterARestoreCanBeTriedAgain(t *testing.T) {
+	t.Parallel()
+	w := newPhoneTown(t)
+	w.payer.RollBack(w.payer.Backup())
+	w.payer.Recover()
+	w.Heal()
+	w.Sim.Skip(time.Minute)
+	preimage := ln.Preimage{1}
+	pay := op.Pay{
+		Key: "first", Payee: w.payee.ID, Hash: preimage.Hash(), Amount: 1000, FinalDelta: 200, Hints: [][]ln.Hop{{w.payee.Hint()}}, Issued: w.Now().Unix(),
+	}
+	rig.Ask[op.Invoice](w.payee.Node, &op.AddInvoice{Hash: pay.Hash, Preimage: &preimage, Amount: pay.Amount})
+	require.Equal(t, op.PaymentUnknown, rig.Ask[op.Payment](w.payer.Node, new(pay)).Status)
+	w.Open(w.hub, rig.Capacity, rig.Half.Msat(), w.payer.Node)
+	pay.Key = "second"
+	call := w.payer.Call(&pay)
+	w.Advance(time.Second)
+	require.Equal(t, op.PaymentSucceeded, rig.Answer[op.Payment](w.World, call).Status)
+}
+
+func TestOpenBugARetryOfAFinishedPaymentFailsIfItsPayeesClockIsHoursAhead(t *testing.T) {
+	t.Parallel()
+	w := newPhoneTown(t)
+	old := w.payer.Backup()
+	p := w.payer.Pay(w.payee, stake.Msat())
+	p.Succeeds()
+	w.Run()
+	status := w.retryLateInvoice(old, p, 10*time.Hour)
 	openbugs.Expect(t, "dates-1", status != op.PaymentFailed, "a payment that was made does not read as failed", status)
 }

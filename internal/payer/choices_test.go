@@ -235,6 +235,22 @@ func TestNoSecondHubHoldsAPaymentWhileThePayeesHubIsOffline(t *testing.T) {
 	b.isPaidBy(w.phone.Node)
 }
 
+func TestARetryGoesRoundAHubThatStaysOffline(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, setup{windowed: true})
+	shop, far := w.Node("shop", rig.Options{}), w.last[0].Node
+	first := w.Open(far, rig.Capacity, rig.Half.Msat(), w.phone.Node)[0].Far
+	b := w.invoice(shop, small)
+	b.Hints = [][]ln.Hop{{w.Open(far, rig.Capacity, 0, shop)[0].Far.Hint()}}
+	first.Wire.Cut()
+	w.Advance(time.Minute)
+	for range 3 {
+		w.failed(b.paidBy(w.phone.Node), op.PeerOffline)
+		w.Advance(5 * time.Second)
+	}
+	w.succeeded(b.paidBy(w.phone.Node), price.Fee(small))
+}
+
 func TestAPaymentThatAnOpeningChannelCouldCarryIsRetryable(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, setup{windowed: true})

@@ -3,7 +3,6 @@ package payer
 import (
 	"cmp"
 	"slices"
-	"sort"
 
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/network/route"
@@ -34,10 +33,12 @@ type Way struct {
 // WaysTo lists what a recipient's hints offer, and then the payee as a direct peer.
 func WaysTo(self ln.NodeID, to *Recipient) (ways []Way) {
 	for _, hint := range to.Hints {
-		us := slices.IndexFunc(hint, func(hop ln.Hop) bool { return hop.Node == self })
-		r := Route{Hops: hint[us+1:], Payee: to.Payee}
+		r := Route{Hops: beyond(self, hint), Payee: to.Payee}
 		if i := indexOf(ways, r); i >= 0 {
 			ways[i].Parallel = true
+			if r.cheaperThan(ways[i].Route, to.Total) {
+				ways[i].Route = r
+			}
 		} else {
 			ways = append(ways, Way{Route: r, Most: ln.MaxMoney.Msat()})
 		}
@@ -46,6 +47,11 @@ func WaysTo(self ln.NodeID, to *Recipient) (ways []Way) {
 		ways = append(ways, Way{Route: direct, Most: ln.MaxMoney.Msat()})
 	}
 	return ways
+}
+
+// beyond returns the hops of a hint that follow our own, or all if we are not among them.
+func beyond(self ln.NodeID, hint []ln.Hop) []ln.Hop {
+	return hint[1+slices.IndexFunc(hint, func(hop ln.Hop) bool { return hop.Node == self }):]
 }
 
 // indexOf finds the way through the same nodes as r.
@@ -120,40 +126,26 @@ func (n *Nearby) plan(amount, feeLimit ln.Msat, maxParts int, inFlight []*part) 
 	return n.planWithin(amount, feeLimit, maxParts, inFlight)
 }
 
-// planWithin leaves out the dearest way, again and again, until the fee fits.
+// planWithin prefers what our channels can send now to what they soon can.
 func (n *Nearby) planWithin(amount, feeLimit ln.Msat, maxParts int, inFlight []*part) ([]leg, *op.Error) {
-	legs, fee := n.divide(amount, maxParts, n.rooms(inFlight, func(o op.Outlet) ln.Msat { return o.Now }))
-	if legs == nil {
-		soon := n.rooms(inFlight, func(o op.Outlet) ln.Msat { return o.Soon })
-		legs, fee = n.divide(amount, maxParts, soon)
-		switch {
-		case legs == nil:
-			return nil, n.errInsufficient(amount, maxParts)
-		case len(legs) > 1: // A single channel can say for itself what it waits for.
-			waiting := n.Outlets[slices.IndexFunc(n.Outlets, func(o op.Outlet) bool { return o.Now < o.Soon })]
-			return legs, op.Errorf(cmp.Or(waiting.Hindrance, op.Busy), "the payment needs channel %v too, which cannot send its share yet", waiting.Channel)
-		}
-	}
-	if fee <= feeLimit {
+	if legs := divide(n.Ways, n.rooms(inFlight, func(o op.Outlet) ln.Msat { return o.Now }), amount, feeLimit, maxParts); legs != nil {
 		return legs, nil
 	}
-	dearest := slices.MaxFunc(legs, func(a, b leg) int { return cmp.Compare(a.route.fee(amount), b.route.fee(amount)) })
-	cheaper := n.without(func(w Way) bool { return w.Route.sameNodes(dearest.route) })
-	if len(cheaper.Ways) > 0 {
-		if legs, refusal := cheaper.planWithin(amount, feeLimit, maxParts, inFlight); legs != nil {
-			return legs, refusal
-		}
+	soon := n.rooms(inFlight, func(o op.Outlet) ln.Msat { return o.Soon })
+	if legs := divide(n.Ways, soon, amount, feeLimit, maxParts); len(legs) > 1 {
+		waiting := n.Outlets[slices.IndexFunc(n.Outlets, func(o op.Outlet) bool { return o.Now != o.Soon })]
+		return legs, op.Errorf(cmp.Or(waiting.Hindrance, op.Busy), "the payment needs channel %v too, which cannot send its share yet", waiting.Channel)
+	} else if legs != nil { // A single channel can say for itself what it waits for.
+		return legs, nil
 	}
-	return nil, ErrFeeLimit(fee, feeLimit)
+	if dear := divide(n.Ways, soon, amount, ln.MaxMoney.Msat(), maxParts); dear != nil {
+		return nil, ErrFeeLimit(quoteOf(dear).Fee, feeLimit)
+	}
+	return nil, n.errInsufficient(amount, maxParts)
 }
 
 func (n *Nearby) without(drop func(Way) bool) *Nearby {
 	return &Nearby{Ways: slices.DeleteFunc(slices.Clone(n.Ways), drop), Outlets: n.Outlets}
-}
-
-func (r Route) fee(amount ln.Msat) ln.Msat {
-	sent, _, _ := r.Cost(amount)
-	return sent - amount
 }
 
 func (n *Nearby) errInsufficient(amount ln.Msat, maxParts int) *op.Error {
@@ -195,48 +187,4 @@ func (n *Nearby) rooms(inFlight []*part, of func(op.Outlet) ln.Msat) (rooms []ro
 		rooms = append(rooms, r)
 	}
 	return rooms
-}
-
-// leastRest keeps the last part from being too small for a hop to forward.
-const leastRest ln.Msat = 1_000_000
-
-// divide takes the largest part that fits, again and again, so that there are few. It returns nil if they do not add up.
-func (n *Nearby) divide(amount ln.Msat, maxParts int, rooms []room) (legs []leg, fee ln.Msat) {
-	for amount > 0 {
-		var best leg
-		var from *room
-		for _, w := range n.Ways {
-			for i, r := range rooms {
-				if r.peer != w.Route.Node(0) {
-					continue
-				}
-				if fits := w.Route.largest(min(amount, w.Most), r.left); fits > best.amount {
-					best, from = leg{route: w.Route, amount: fits}, &rooms[i]
-				}
-			}
-		}
-		if from == nil || len(legs) == maxParts {
-			return nil, 0
-		}
-		if best.amount < amount && amount > 2*leastRest {
-			best.amount = min(best.amount, amount-leastRest)
-		}
-		sent, _, _ := best.route.Cost(best.amount)
-		best.route.Channel = from.channel
-		from.left -= sent
-		legs, amount, fee = append(legs, best), amount-best.amount, fee+sent-best.amount
-	}
-	return legs, fee
-}
-
-// largest returns the most, up to amount, that the route delivers for what a channel can send.
-func (r Route) largest(amount, room ln.Msat) ln.Msat {
-	tooMuch := func(amount ln.Msat) bool {
-		sent, _, err := r.Cost(amount)
-		return err != nil || sent > room
-	}
-	if !tooMuch(amount) {
-		return amount
-	}
-	return ln.Msat(sort.Search(int(amount), func(i int) bool { return tooMuch(ln.Msat(i) + 1) }))
 }

@@ -11,7 +11,7 @@ func (py *Payer) Quote(call *group.Call, o *Order) {
 	switch legs, refusal := o.firstLegs(); {
 	case legs != nil:
 		call.Reply(quoteOf(legs))
-	case refusal != nil:
+	case refusal != nil && !py.Searches():
 		if o.Failure != nil && o.Failure.Code.Retryable() {
 			refusal = o.Failure
 		}

@@ -80,6 +80,9 @@ func (py *Payer) passOn(id htlc.PaymentID, e Ending) {
 func (py *Payer) partFailed(p *payment, pt *part, o htlc.Outcome) {
 	p.drop(func(other *part) bool { return other == pt })
 	py.cfg.Meter.Count(meter.PartFailed)
+	if !py.Searches() && !p.resumeAt.IsZero() { // It has waited only for its other parts.
+		p.resumeAt = py.env.Now()
+	}
 	switch {
 	case o.OnChain: // It is too late to try another route.
 		p.Stopped, p.Failure = true, o.Local
@@ -137,6 +140,10 @@ func (py *Payer) avoid(p *payment, pt *part, s Setback) {
 			p.Nearby.learn(pt, s)
 		}
 	case p.rotateHints(pt, s):
+	case p.replaceHint(py.cfg.Self, pt, s):
+		if p.has(open) && p.backoffs == 0 { // Those may be about to fail too, and cost less if they are planned together.
+			py.backOff(p, s.Err)
+		}
 	default:
 		repriced = p.Nearby.learn(pt, s)
 	}
@@ -165,6 +172,24 @@ func (p *payment) rotateHints(pt *part, s Setback) bool {
 	}
 	p.To.Hints = slices.Concat(p.To.Hints[len(payload.Hints):], payload.Hints)
 	return true
+}
+
+// replaceHint takes a hop's word that a hinted channel is gone. If another hint names the same nodes, the way goes on with that.
+func (p *payment) replaceHint(self ln.NodeID, pt *part, s Setback) bool {
+	i := indexOf(p.Nearby.Ways, pt.Route)
+	if i < 0 || pt.Route.Trampoline || s.kind != route.ChannelDown || !s.failure.Code.Permanent() {
+		return false
+	}
+	left := p.To
+	left.Hints = slices.DeleteFunc(slices.Clone(left.Hints), func(hint []ln.Hop) bool {
+		return slices.EqualFunc(beyond(self, hint), pt.Route.Hops, func(a, b ln.Hop) bool { return a.Node == b.Node && a.Channel == b.Channel })
+	})
+	ways := WaysTo(self, &left)
+	j := indexOf(ways, pt.Route)
+	if j >= 0 {
+		p.To, p.Nearby.Ways[i].Route = left, ways[j].Route
+	}
+	return j >= 0
 }
 
 // conclude ends a payment that is stopped, once no part of it can be paid any more.

@@ -40,6 +40,9 @@ func (py *Payer) query(p *payment) *route.Query {
 	for _, pt := range p.Parts {
 		q.InFlight = append(q.InFlight, pt.path())
 	}
+	for _, o := range p.Nearby.Outlets {
+		q.Direct = append(q.Direct, o.Now)
+	}
 	return q
 }
 

@@ -80,27 +80,40 @@ func (py *Payer) advance(p *payment) {
 		py.backOff(p, unable)
 	case answer != nil:
 		py.useSearch(p, answer)
-	case py.Searches():
+	case py.Searches() && !p.fitsOutlets():
 		py.find(p, py.query(p), false)
 	default:
 		py.sendNearby(p, ErrNoWay, false)
 	}
 }
 
+// fitsOutlets reports whether channels that are known to have the room can carry all that is due.
+func (p *payment) fitsOutlets() bool {
+	if len(p.Nearby.Outlets) == 0 {
+		return false
+	}
+	legs, refusal := p.planNearby()
+	return legs != nil && refusal == nil
+}
+
+func (p *payment) planNearby() ([]leg, *op.Error) {
+	due, budget := p.left()
+	return p.Nearby.plan(due, budget-due, p.maxParts(), p.Parts)
+}
+
 // sendNearby uses the routes that need no graph. why says what became of the search for others, and
 // mayReprice that a relay's payer could be asked to pay for a dearer one.
 func (py *Payer) sendNearby(p *payment, why *op.Error, mayReprice bool) {
-	due, budget := p.left()
-	legs, refusal := p.Nearby.plan(due, budget-due, p.maxParts(), p.Parts)
+	legs, refusal := p.planNearby()
 	switch {
-	case refusal != nil && !py.Searches():
-		py.stop(p, refusal)
 	case refusal == nil && legs != nil:
 		py.send(p, py.wrap(p, legs))
 	case len(p.hindered) > 0:
 		py.backOff(p, why)
-	case py.Searches() && p.has(open) && p.backoffs < maxBackoffs: // One of those may yet fail, and leave room for another split.
+	case p.has(open) && p.backoffs < maxBackoffs: // One of those may yet fail, and leave room for another split.
 		py.backOff(p, why)
+	case refusal != nil && !py.Searches():
+		py.stop(p, refusal)
 	case mayReprice:
 		py.find(p, widened(py.query(p)), true)
 	default:

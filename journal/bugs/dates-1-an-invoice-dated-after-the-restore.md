@@ -10,8 +10,11 @@
 
 **Test.** `TestARetryOfAPaymentThatThePeerNamesIsUnknownWhateverItsInvoicesDate`. Its first version passed without the fix, because no time went by between the restore and the retry.
 
-**Still open.** No peer names a payment that had finished, and a retry can come before the peer is back. On a node of several shards, an HTLC that is still in flight counts only on its hash's shard.
-`TestOpenBugARetryOfAFinishedPaymentFailsIfItsInvoiceIsDatedAfterTheRestore` shows the first. A margin on the date would cover all three for small errors of a clock, but it would refuse
-every new invoice for that long. I did not try it.
+**A second fix.** No peer names a payment that had finished, and a retry can come before the peer is back. A margin on the date would refuse every new invoice for that long.
+So an invoice that is dated within half an hour after the restore is tried, which is safe because its payee refuses a paid one. Only its final failure becomes `unknown`, and another key may try it again.
+See `TestARetryOfAFinishedPaymentIsUnknownIfItsPayeesClockIsALittleAhead` and `TestAnInvoiceFromJustAfterARestoreCanBeTriedAgain`.
 
-**Cost.** For those 30 days, each new payment of the node's own looks through its shard's active channels.
+**Still open.** A payee's clock can be further ahead (`TestOpenBugARetryOfAFinishedPaymentFailsIfItsPayeesClockIsHoursAhead`). No margin covers every clock, and such an invoice has the bytes of a new one.
+A retryable failure also stays `failed`, so that clients go on to the final answer.
+
+**Cost.** For those 30 days, each new payment of the node's own looks through its shard's active channels. A new invoice of that half hour reads `unknown` where it has only failed.

@@ -99,6 +99,8 @@ type Forwarding struct {
 	ExpiryDeltaBlocks int64 `toml:"expiry_delta_blocks"`
 	// HoldFor is how long a payment waits for a peer that is offline.
 	HoldFor Period `toml:"hold_for"`
+	// Refuse is for a server that only pays and is paid.
+	Refuse bool `toml:"refuse"`
 }
 
 // Hold returns HoldFor as node.Config takes it, which is negative for Never.

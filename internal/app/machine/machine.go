@@ -99,6 +99,10 @@ func (s Setup) Start(ctx context.Context, log *slog.Logger, observer op.Observer
 	if s.Dir.Contains(settings.StateDir) {
 		log.Warn("state_dir is inside the node's directory, so the freshness mark cannot show a restore of all of it", "state_dir", settings.StateDir)
 	}
+	if old := s.Config.FormerDelta(); old != 0 && s.Config.Role == config.Hub {
+		log.Warn("forwarding.expiry_delta_blocks has its former default, so the present one is used; to keep the number, remove the comment above it",
+			"in_file", old, "used", s.Config.Forwarding.ExpiryDeltaBlocks)
+	}
 	if s.Config.Role == config.Hub {
 		gctuner.Keep(gctuner.ForHub(runtime.GOMAXPROCS(0)))
 	}
@@ -186,7 +190,7 @@ func NodeConfig(c *config.Config, seed keys.Root) node.Config {
 	cfg := node.Config{
 		Ring: seed.Ring(c.Consensus()), Params: c.Consensus().Params, Shards: c.Shards, NoAutoSplit: !c.AutoSplit,
 		Policy: c.Policy(), FormerDelta: c.FormerDelta(), Trampoline: c.TrampolinePrice(), PeerAddrs: c.PeerAddrs(), HoldFor: c.Forwarding.Hold(),
-		Onions: c.Peer.Onions, AlwaysOn: c.Peer.AlwaysOn, Birth: int32(c.Wallet.RestoreHeight), AnchorReserve: ln.Sat(c.Wallet.AnchorReserveSat),
+		Onions: c.Peer.Onions, AlwaysOn: c.Peer.AlwaysOn, NoForwards: c.Forwarding.Refuse, Birth: int32(c.Wallet.RestoreHeight), AnchorReserve: ln.Sat(c.Wallet.AnchorReserveSat),
 		Fees:      settlement.Fees{Budget: ln.Sat(c.Settlement.FeeBudgetSat), Deadline: int32(c.Settlement.DeadlineBlocks)},
 		Strangers: c.Risk.Strangers(), RenewAfter: uint64(c.Risk.RenewAfterHTLCs), Named: c.Named(), Announce: c.Peer.Announcement(), StandardOnly: c.Peer.StandardOnly,
 		PrivateLNURLHosts: c.LNURL.PrivateHosts,

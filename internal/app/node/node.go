@@ -73,6 +73,8 @@ type Config struct {
 	Coordinator bool
 	// AlwaysOn says that the node is a server, and so starts as if in the foreground. A hub always does.
 	AlwaysOn bool
+	// NoForwards is as for a shard.
+	NoForwards bool
 	// SettleEvery is the period of the settlement timer. Zero means only on command.
 	SettleEvery time.Duration
 	// SettleWait is how long a settlement waits for a member that has to be woken. Zero means
@@ -226,7 +228,7 @@ func Start(cfg Config) (*Node, error) {
 	}))
 	startShard := n.expectingPeers(shard.Start(n.withGraph(shard.Config{
 		Ring: n.ring, Params: cfg.Params, Shards: cfg.Shards, Moves: moves, Chain: cfg.Chain, Dialer: n.peers, Prefer: n.peers.Prefer, Learn: n.peers.Learn,
-		Recall: n.peers.Recall, Strangers: cfg.Strangers, RenewAfter: cfg.RenewAfter, Named: cfg.Named, Sell: cfg.Sell, Admission: &n.admission, Clock: time.Now, AlwaysOn: cfg.AlwaysOn,
+		Recall: n.peers.Recall, Strangers: cfg.Strangers, RenewAfter: cfg.RenewAfter, Named: cfg.Named, Sell: cfg.Sell, Admission: &n.admission, Clock: time.Now, AlwaysOn: cfg.AlwaysOn, NoForwards: cfg.NoForwards,
 		Coordinator: cfg.Coordinator, Policy: cfg.Policy, FormerDelta: cfg.FormerDelta, Trampoline: cfg.Trampoline, HoldFor: cfg.HoldFor, Birth: cfg.Birth, FirstHeight: cfg.FirstHeight, MayBeCopy: cfg.MayBeCopy,
 		Disk: n.shardsDisk(), PhoneClaim: shard.PhoneDeadlines.Claim, Treasury: cfg.Treasury, RecordsForwards: cfg.Forwards != nil,
 		Deadlines: n.deadlines(), AskHeights: cfg.Chain.Lookout() != nil, ShortOfSpace: cfg.Host.ShortOfSpace, DateUnknown: cfg.Host.DateUnknown, Glances: cfg.Glances,

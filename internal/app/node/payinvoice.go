@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/bip21"
-	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/htlcswitch"
 	"harborlane.example/spliced/internal/invoice"
 	"harborlane.example/spliced/internal/ln"
@@ -91,8 +90,7 @@ func (n *Node) PayInvoice(ctx context.Context, r *PayInvoice) (*op.Payment, erro
 	return n.pay(ctx, arrived, *pay, err)
 }
 
-// QuotePayment prices the first route that one of our channels could begin now, or else once it is online. If no hint will do, it
-// prices the parts, the trampoline or the routes through the network that would be tried next, or else a channel that is opening.
+// QuotePayment says what a payment would cost, and changes nothing.
 func (n *Node) QuotePayment(ctx context.Context, r *PayInvoice) (*op.PaymentQuote, error) {
 	pay, err := n.payFor(ctx, r)
 	if err == nil {
@@ -101,50 +99,25 @@ func (n *Node) QuotePayment(ctx context.Context, r *PayInvoice) (*op.PaymentQuot
 	if err != nil {
 		return nil, err
 	}
-	refusal := htlc.ErrNoChannel
-	var later, opening *op.PaymentQuote
-	for _, way := range htlcswitch.Ways(n.ID(), pay) {
-		if way.Channel.IsOrder() && n.cfg.Coordinator { // The payment opens that channel.
-			later = cmp.Or(later, &op.PaymentQuote{Amount: pay.Amount, Fee: way.Fee, Parts: 1})
-			continue
-		}
-		channels, err := n.ListChannels(ctx, &op.ListChannels{Alias: way.Channel, Peer: way.Peer, Live: true})
-		if err != nil {
-			return nil, err
-		}
-		for _, c := range channels {
-			switch quote := (&op.PaymentQuote{Amount: pay.Amount, Fee: way.Fee, Parts: 1}); {
-			case !c.IsOutlet():
-			case c.Outlet().Soon < pay.Amount+way.Fee:
-				refusal = op.Errorf(op.InsufficientFunds, "it takes %d msat, and channel %v can send %d", pay.Amount+way.Fee, c.Alias, c.Spendable)
-			case c.Status == op.ChannelOpening:
-				opening = cmp.Or(opening, quote)
-			case !c.Online:
-				later = cmp.Or(later, quote)
-			default:
-				return quote, nil
-			}
-		}
+	quoter := htlcswitch.Quoter{
+		Self: n.ID(), Hub: n.cfg.Coordinator,
+		Channels: func(q *op.ListChannels) ([]op.Channel, error) { return n.ListChannels(ctx, q) },
+		Detour: func(q *op.QuotePay) (*op.PaymentQuote, error) {
+			return call[op.PaymentQuote](ctx, n, n.shardOf(pay.Hash[:]), q)
+		},
 	}
-	if later != nil {
-		return later, nil
-	}
-	if opening != nil && !n.cfg.Coordinator {
-		refusal = op.Errorf(op.PeerOffline, "the channel is not online")
-	}
-	detour, err := call[op.PaymentQuote](ctx, n, n.shardOf(pay.Hash[:]), &op.QuotePay{Pay: *pay, Failure: *refusal})
-	if err != nil && opening != nil {
-		return opening, nil
-	}
-	return detour, err
+	return quoter.Quote(pay)
 }
 
-// outlets lists the channels of a node whose payments' shards cannot see them all. A hub needs none.
-func (n *Node) outlets(ctx context.Context) (outlets []op.Outlet, err error) {
-	if n.cfg.Coordinator || n.cfg.Shards == 1 {
+// outlets lists the channels of a node whose payments' shards cannot see them all. A hub needs at most those to the payee.
+func (n *Node) outlets(ctx context.Context, pay *op.Pay) (outlets []op.Outlet, err error) {
+	list := &op.ListChannels{Live: true}
+	if n.cfg.Coordinator && htlcswitch.MayStraddle(n.ID(), pay) {
+		list.Peer = pay.Payee
+	} else if n.cfg.Coordinator || n.cfg.Shards == 1 {
 		return nil, nil
 	}
-	channels, err := n.ListChannels(ctx, &op.ListChannels{Live: true})
+	channels, err := n.ListChannels(ctx, list)
 	for _, c := range channels {
 		if c.IsOutlet() {
 			outlets = append(outlets, c.Outlet())
@@ -188,7 +161,7 @@ func (n *Node) payFor(ctx context.Context, r *PayInvoice) (*op.Pay, error) {
 		pay.LocalOnion = pay.ShortOnion && inv.TakesLocalOnions()
 	}
 	if err == nil {
-		pay.Outlets, err = n.outlets(ctx)
+		pay.Outlets, err = n.outlets(ctx, pay)
 	}
 	return pay, err
 }

@@ -43,6 +43,8 @@ type Config struct {
 	Coordinator bool
 	// AlwaysOn says that the node is a server, as a hub is.
 	AlwaysOn bool
+	// NoForwards has a server refuse new forwards. It keeps a forwarder's limits, and sees those in flight to their end.
+	NoForwards bool
 	// KeepsReserve says that the wallet keeps coins for the fees of closes.
 	KeepsReserve bool
 	// SettleEvery is the period of their timer, if it has one.

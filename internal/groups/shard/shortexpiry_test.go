@@ -83,6 +83,7 @@ func TestOnlyAServerWithAReserveForwards(t *testing.T) {
 		"a phone":                 {rig.Options{}, false},
 		"a phone with a reserve":  {rig.Options{AnchorReserve: 100_000}, false},
 		"a server with none":      {rig.Options{AlwaysOn: true}, false},
+		"a shop":                  {rig.Options{AlwaysOn: true, AnchorReserve: 100_000, NoForwards: true}, false},
 		"a server with a reserve": {rig.Options{AlwaysOn: true, AnchorReserve: 100_000}, true},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -60,9 +60,10 @@ type Options struct {
 	// Watchful has it judge its chain server, and ask its peers where the chain is.
 	Watchful  bool
 	Deadlines shard.Deadlines
-	// PhoneClaim and AlwaysOn are as in shard.Config.
+	// PhoneClaim, AlwaysOn and NoForwards are as in shard.Config.
 	PhoneClaim uint32
 	AlwaysOn   bool
+	NoForwards bool
 	// RenewAfter and CloseAfter are as in shard.Config.
 	RenewAfter, CloseAfter uint64
 	// Treasury is as in shard.Config.
@@ -170,7 +171,7 @@ func (w *World) Node(name string, o Options) *Node {
 	n.shard = shard.Config{
 		Ring: ring, Params: &chaincfg.RegressionNetParams, Shards: o.Shards, Chain: n.shardView.source(), Dialer: noDialer{}, Prefer: n.prefer,
 		Coordinator: o.Hub, Policy: Policy, HoldFor: o.HoldFor, Accept: o.Accept, Disk: recovery.Disk{Alone: o.Alone}, Observer: n.observe, Log: log,
-		SettleEvery: o.SettleEvery, Sell: o.Sell, Strangers: o.Strangers, Named: o.Named, Announce: n.announce, PhoneClaim: o.PhoneClaim, AlwaysOn: o.AlwaysOn,
+		SettleEvery: o.SettleEvery, Sell: o.Sell, Strangers: o.Strangers, Named: o.Named, Announce: n.announce, PhoneClaim: o.PhoneClaim, AlwaysOn: o.AlwaysOn, NoForwards: o.NoForwards,
 		Recall: func(_ ln.NodeID, _ []string, served string) { n.Recalled = served },
 		Learn:  func(id ln.NodeID, addrs []string) { n.Learned[id] = addrs }, Saved: n.checkSaved, Skipped: n.checkSkipped, KeepsReserve: o.AnchorReserve > 0,
 		AskHeights: o.Watchful, KeysByPeer: o.KeysByPeer, OldIDs: o.OldIDs, Crowded: o.Crowded, RenewAfter: o.RenewAfter, CloseAfter: o.CloseAfter, Treasury: o.Treasury, RecordsForwards: o.Hub, EvictAfter: cmp.Or(o.EvictAfter, shard.EvictAtOnce), Deadlines: o.Deadlines, Trampoline: o.Trampoline,

@@ -135,7 +135,7 @@ func (g *Graph) SetRoom(peer ln.NodeID, room ...ln.Msat) {
 	former := g.nodes[n].own
 	own := make([]edge, len(room))
 	for i, amount := range room {
-		own[i] = edge{from: self, maxHTLC: amount, liquidity: knownLiquidity(amount)}
+		own[i] = ownEdge(amount)
 		if len(former) > 0 {
 			own[i].reliability, own[i].learnedAt = former[0].reliability, former[0].learnedAt
 		}
@@ -144,6 +144,10 @@ func (g *Graph) SetRoom(peer ln.NodeID, room ...ln.Msat) {
 	if len(former) == 0 {
 		g.peers = append(g.peers, n)
 	}
+}
+
+func ownEdge(room ln.Msat) edge {
+	return edge{from: self, maxHTLC: room, liquidity: knownLiquidity(room)}
 }
 
 func (g *Graph) intern(id ln.NodeID) nodeIndex {

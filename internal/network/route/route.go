@@ -75,6 +75,8 @@ type Query struct {
 	MaxDelta uint32
 	// MaxParts is the most paths to return. Below 2 the amount is not split.
 	MaxParts int
+	// Direct is what each of our channels to the payee can send. The graph has those only of a routing peer.
+	Direct []ln.Msat
 	// InFlight is the payment's open parts.
 	InFlight []Path
 	// Failed is the payment's failures, oldest first. Unlike what other payments have taught, they are binding.

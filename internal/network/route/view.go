@@ -16,11 +16,13 @@ type view struct {
 	copies map[nodeIndex]*node
 	arena  []edge // memory for the copies' edges
 	barred []Path
+	peers  []nodeIndex // those at which a path can begin
 }
 
 // open begins a view, in the memory of the last one.
 func (v *view) open(g *Graph, q *Query, now seconds) {
-	*v = view{graph: g, now: now, payee: q.Payee, hinted: map[ln.NodeID]nodeIndex{}, copies: map[nodeIndex]*node{}, arena: v.arena[:0]}
+	*v = view{graph: g, now: now, payee: q.Payee, hinted: map[ln.NodeID]nodeIndex{}, copies: map[nodeIndex]*node{}, arena: v.arena[:0], peers: g.peers}
+	v.addDirect(q.Direct)
 	for _, hint := range q.Hints {
 		v.addHint(hint)
 	}
@@ -86,6 +88,19 @@ func (v *view) edges(l leg) []edge {
 		return end.in[at : at+1]
 	}
 	return nil
+}
+
+func (v *view) addDirect(rooms []ln.Msat) {
+	if len(rooms) == 0 {
+		return
+	}
+	if payee := v.intern(v.payee); !slices.Contains(v.peers, payee) {
+		v.peers = append(slices.Clip(v.peers), payee)
+		end := v.writable(payee)
+		for _, room := range rooms {
+			end.own = append(end.own, ownEdge(room))
+		}
+	}
 }
 
 // addHint believes that a hinted channel can carry the payment. If the channel is public, its signed terms stand.
@@ -173,7 +188,7 @@ func (v *view) isBarred(p Path) bool {
 
 // room returns what the roomiest of our channels can send, and what all of them can.
 func (v *view) room() (largest, total ln.Msat) {
-	for _, peer := range v.graph.peers {
+	for _, peer := range v.peers {
 		own := v.node(peer).own
 		for i := range own {
 			room := min(own[i].capacity, own[i].maxHTLC)

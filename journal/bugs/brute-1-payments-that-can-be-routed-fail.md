@@ -1,0 +1,19 @@
+# brute-1 to brute-5: payments that can be routed within their fee limit fail for good
+
+**Found by** a new property test. It builds small random networks, and has a brute-force search find the cheapest way to pay in up to four equal shares. It then pays with that fee as the limit, or three times that.
+About a fifth of its first 200 networks had a final failure. Some payments also failed at the price of their own quote.
+
+| Bug | Cause | Fix |
+| --- | --- | --- |
+| brute-1 | Only one hint's failure was kept. A hint that was too dear hid that another could carry the payment in parts | The phone looks at its channels' sizes, and not only at that failure |
+| brute-2 | Parts were cut by size alone. If they cost too much, the dearest way was dropped whole, though it was needed for the rest | One search, in `payer/divide.go`, goes back on its choices until the fee fits |
+| brute-3 | Of several hints at one hub, parts used only the first, even if it was dear or gone | They use the cheapest, and the next if that is gone |
+| brute-4 | A hub never combined its own channels to a payee with each other or with the network, if the invoice named a second hub | Such a request brings those channels, and the route search can begin with them |
+| brute-5 | A failed part was planned again while the others were about to fail too. That took one more base fee than the limit had. Seed 847 found it | The payer waits for them first |
+
+**Test.** `TestAPaymentThatBruteForceCanRouteNeverFailsForGood` and `TestAQuoteIsAPriceAtWhichAPaymentIsMade`. They take `-networks N` for a longer search.
+
+**What they do not show.** All channels are online, and a route has at most two hubs. A retryable failure passes where another node's channel may lack the funds, or where the payer is a hub.
+A quote is judged only where every hub can reach the payee at its stated price (see unlisted-35).
+
+**Cost.** A division looks at up to about 10,000 pairs of a way and a channel, so with dozens of channels it can still miss a set that fits. A hub's payment to a customer with two hubs takes one more call to a shard.
