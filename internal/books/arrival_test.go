@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/fxamacker/cbor/v2"
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/channel"
@@ -124,8 +125,11 @@ func (a *arrival) paidOnce(channels int) {
 	require.Equal(t, firstAmount+largeAmount, phone.by[ledger.Receipt].Amount)
 	require.Equal(t, hub.by[ledger.OpeningFee].Amount, phone.by[ledger.Receipt].Fee)
 	for _, key := range a.phone.Shard().Keys(keyspace.Acceptances) {
-		row := a.phone.Shard().Committed(key)
-		require.Equal(t, make([]byte, 32), row[len(row)-32:], "only a note with no seal is left")
+		var row struct {
+			Note *lnwire.DebtNote `cbor:"6,keyasint"`
+		}
+		require.NoError(t, cbor.Unmarshal(a.phone.Shard().Committed(key), &row))
+		require.True(t, row.Note.IsReceipt(), "only a note with no seal is left")
 	}
 	for _, g := range a.hub.Groups {
 		require.Empty(t, g.Keys(keyspace.Debts))

@@ -12,6 +12,7 @@ import (
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ledger"
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 )
@@ -66,4 +67,54 @@ func TestAPhoneForgetsADeliveredPushAndShowsItOnNoOpenChannel(t *testing.T) {
 	require.Len(t, a.phone.Shard().Keys(keyspace.Acceptances), 1)
 	a.Mine(4)
 	require.Empty(t, a.phone.Shard().Keys(keyspace.Acceptances))
+}
+
+// addPayer opens a channel to a new phone for each of its balances.
+func (a *arrival) addPayer(name string, balances ...ln.Msat) (end *rig.End) {
+	phone := a.Node(name, rig.Options{})
+	a.Fund([]*rig.Node{phone}, rig.Coin, rig.Coin)
+	for _, balance := range balances {
+		a.Fund([]*rig.Node{a.hub}, 2*rig.Capacity)
+		end = a.Open(a.hub, rig.Capacity, balance, phone)[0].Far
+	}
+	return end
+}
+
+func TestARestoredHubCollectsEachPartOfAPush(t *testing.T) {
+	a := newArrival(t, rig.Options{}, rig.Options{})
+	a.payer, a.pay.MultiPart = a.addPayer("in parts", largeAmount*2/3, largeAmount*2/3), true
+	backup := a.hub.Backup()
+	a.phone.Out.HoldAt(lnwire.TypeArrivalAnswer)
+	a.send()
+	require.Len(t, rig.Sent[*lnwire.ArrivalOffer](a.phone.Far.Out)[0].Parts, 2)
+	a.payer.Wire.Cut()
+	a.phone.Out.Release()
+	a.Advance(3 * time.Second)
+	a.Mine(4)
+	require.Equal(t, op.InvoicePaid, a.status())
+	a.restoreHub(backup)
+	require.Equal(t, op.PaymentSucceeded, a.payment().Status)
+	var possible ln.Msat
+	_, err := books.Export(source{a.hub, a.World}, func(e *ledger.Entry) error {
+		possible += e.PossibleLoss
+		return nil
+	})
+	require.NoError(t, err)
+	require.Zero(t, possible, "both parts are claimed")
+}
+
+func TestThePushOfOnePayerCollectsNothingFromASecond(t *testing.T) {
+	a := newArrival(t, rig.Options{}, rig.Options{})
+	second := a.addPayer("second", rig.Half.Msat())
+	backup := a.hub.Backup()
+	a.send()
+	a.windDown(4)
+	a.payer = second
+	second.Far.Out.HoldAt(lnwire.TypeUpdateFailHTLC)
+	a.send()
+	require.Equal(t, 1, second.View().HTLCs)
+	second.Wire.Cut()
+	a.restoreHub(backup)
+	a.Mine(600)
+	require.Equal(t, op.PaymentFailed, a.payment().Status)
 }

@@ -43,32 +43,39 @@ func (env *Env) tagger() *tagger {
 
 // tagFor returns zero unless we forward.
 func (c *Channel) tagFor(h *commitments.HTLC) ln.SourceTag {
-	source := htlc.PaymentID{Channel: c.Alias, HTLC: ownPayment | h.ID}
-	switch {
-	case !c.session.conn.Init.Has(lnwire.Settlements):
-		return ln.SourceTag{}
-	case htlc.IsForward(h.Origin):
-		source = htlc.Upstream(h.Origin)
-	case c.env.LostForwards == nil:
+	if !c.session.conn.Init.Has(lnwire.Settlements) || c.env.LostForwards == nil {
 		return ln.SourceTag{}
 	}
-	t := c.env.tagger()
+	return c.env.TagOf(h.Origin, c.Alias, h.ID, &h.Hash)
+}
+
+// TagOf names the incoming HTLC of an offer. A payment of our own has none, so its channel and a number make its tag unlike others.
+func (env *Env) TagOf(origin []byte, channel ln.ShortID, number uint64, hash *ln.Hash) ln.SourceTag {
+	source := htlc.PaymentID{Channel: channel, HTLC: ownPayment | number%ownPayment}
+	if htlc.IsForward(origin) {
+		source = htlc.Upstream(origin)
+	}
+	t := env.tagger()
 	binary.BigEndian.PutUint64(t.block[:], uint64(source.Channel))
 	binary.BigEndian.PutUint64(t.block[8:], source.HTLC)
-	t.applyMask(&h.Hash)
+	t.applyMask(hash)
 	t.cipher.Encrypt(t.block[:], t.block[:])
 	return t.block
 }
 
-// SourceOf opens the tag of one of a list's Received. A false tag counts as none.
+// SourceOf opens the tag of one of a list's Received.
 func (env *Env) SourceOf(m *lnwire.PaidHTLCs, index int) onchain.Source {
-	tag := m.Source(index)
+	return env.OpenTag(m.Source(index), &m.Received[index].Hash)
+}
+
+// OpenTag undoes TagOf. A false tag counts as none.
+func (env *Env) OpenTag(tag ln.SourceTag, hash *ln.Hash) onchain.Source {
 	if tag == (ln.SourceTag{}) {
 		return onchain.Source{}
 	}
 	t := env.tagger()
 	t.cipher.Decrypt(t.block[:], tag[:])
-	t.applyMask(&m.Received[index].Hash)
+	t.applyMask(hash)
 	switch id := binary.BigEndian.Uint64(t.block[8:]); id / ownPayment {
 	case 0:
 		return onchain.Source{Channel: ln.ShortID(binary.BigEndian.Uint64(t.block[:])), HTLC: id}

@@ -31,6 +31,8 @@ type ArrivalOffer struct {
 	Via         ln.ChannelID
 	Added, Push ln.Sat
 	Parts       []ArrivalPart
+	// Sources is empty, or has a tag for each of the Parts.
+	Sources []ln.SourceTag
 	Extension
 }
 
@@ -49,6 +51,7 @@ func (m *ArrivalOffer) layout(c *Coder) {
 		c.U32(&p.Expiry)
 		c.Var(&p.Onion)
 	})
+	codeSources(c, sourceRecord, &m.Sources)
 }
 
 // ArrivalAnswer accepts an ArrivalOffer with a Preimage, or fails its payment with Failures. With neither it
@@ -60,6 +63,8 @@ type ArrivalAnswer struct {
 	Preimage *ln.Preimage
 	// Note is set if the result has come, and the push has not.
 	Note *DebtNote
+	// Sources are those of the offer.
+	Sources []ln.SourceTag
 	Extension
 }
 
@@ -70,6 +75,7 @@ func (m *ArrivalAnswer) layout(c *Coder) {
 		c.Fixed(m.Preimage[:])
 	}
 	codeNote(c, &m.Note)
+	codeSources(c, sourceRecord, &m.Sources)
 }
 
 // ArrivalResult follows an ArrivalAnswer that has a preimage.

@@ -67,13 +67,17 @@ func (m *PaidHTLCs) layout(c *Coder) {
 	if c.Record(7, len(m.Sought) > 0) {
 		List(c, &m.Sought, len(ln.Hash{}), func(c *Coder, hash *ln.Hash) { c.Fixed(hash[:]) })
 	}
-	if c.Record(9, len(m.Sources) > 0) {
-		List(c, &m.Sources, len(ln.SourceTag{}), func(c *Coder, tag *ln.SourceTag) { c.Fixed(tag[:]) })
-	}
+	codeSources(c, 9, &m.Sources)
 	m.WantsAll = c.Record(11, m.WantsAll)
 	if c.Record(13, len(m.Offered) > 0) {
 		List(c, &m.Offered, 8, func(c *Coder, id *uint64) { c.U64(id) })
 		c.U64(&m.NextOffer)
+	}
+}
+
+func codeSources(c *Coder, record uint64, tags *[]ln.SourceTag) {
+	if c.Record(record, len(*tags) > 0) {
+		List(c, tags, len(ln.SourceTag{}), func(c *Coder, tag *ln.SourceTag) { c.Fixed(tag[:]) })
 	}
 }
 

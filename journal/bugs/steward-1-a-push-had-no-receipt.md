@@ -8,6 +8,6 @@
 
 **Fix.** A note that the hub accepts is also a payout. Once the push is delivered, the payee keeps the note without its seal for 504 blocks, and shows it when the channel is not open. A note that the hub cannot honour collects nothing, or the hub would keep the money.
 
-**Limits.** A payee can make such receipts up, as it can others. They count only if it has a stale or lost channel, and take at most 131,072 rows. They have no source tag.
+**Limits.** A payee can make such receipts up, as it can others. They count only if it has a stale or lost channel, and take at most 131,072 rows. They [now have source tags](archive-3-a-push-had-one-receipt-and-no-tag.md).
 
 **Tests.** `TestARestoredHubCollectsAPushFromAPayerThatWasAway`, `TestAPhoneForgetsADeliveredPushAndShowsItOnNoOpenChannel`. **Cost.** One row on the phone for each push, for 504 blocks.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"harborlane.example/spliced/internal/channel/fees"
 	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/groups/shard/service"
 	"harborlane.example/spliced/internal/htlcswitch"
@@ -94,11 +95,22 @@ func (s *lostReceipts) hear(r *remote, message lnwire.ChannelMessage) bool {
 	return true
 }
 
-// hearOfPush takes a payment that was spliced in. It had no HTLC, so its hash stands for the id.
-func (s *lostReceipts) hearOfPush(payee ln.NodeID, preimage ln.Preimage, amount ln.Sat) {
-	hash, p := preimage.Hash(), s.shelf.htlcSwitch.NewPayout(payee, preimage, amount.Msat(), true)
-	p.Nonce = binary.BigEndian.Uint64(payee[9:])
-	s.take(s.slots.OfKey(payee[:]).Alias(binary.BigEndian.Uint64(payee[1:])), binary.BigEndian.Uint64(hash[:]), p)
+// hearOfPush takes a payment that was spliced in, as one payout for each of its tags. It had no HTLC, so its hash stands for the id.
+func (s *lostReceipts) hearOfPush(payee ln.NodeID, m *lnwire.ArrivalAnswer) {
+	alias := s.slots.OfKey(payee[:]).Alias(binary.BigEndian.Uint64(payee[1:]))
+	tags := m.Sources[:min(len(m.Sources), fees.MaxHTLCs)]
+	if len(tags) == 0 {
+		tags = []ln.SourceTag{{}}
+	}
+	for _, tag := range tags {
+		p := s.shelf.htlcSwitch.NewPayout(payee, *m.Preimage, m.Note.Amount.Msat(), true)
+		var part uint64
+		if p.From = s.shared.OpenTag(tag, &m.Hash); p.From.Channel != 0 {
+			p.Amount, part = 0, binary.BigEndian.Uint64(tag[:]) // the payee does not say how the amount was divided
+		}
+		p.Nonce = binary.BigEndian.Uint64(payee[9:]) ^ part
+		s.take(alias, binary.BigEndian.Uint64(m.Hash[:])^part, p)
+	}
 }
 
 func (s *lostReceipts) take(alias ln.ShortID, id uint64, p htlcswitch.Payout) {

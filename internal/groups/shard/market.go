@@ -94,10 +94,10 @@ func (m *market) ReserveForward(id ln.NodeID, amount ln.Msat) (verdict risk.Verd
 }
 
 // CollectPush implements liquidity.Shard.
-func (m *market) CollectPush(payee ln.NodeID, preimage ln.Preimage, amount ln.Sat) {
+func (m *market) CollectPush(payee ln.NodeID, receipt *lnwire.ArrivalAnswer) {
 	stale := slices.ContainsFunc(m.ChannelsOf(payee), func(c *channel.Channel) bool { return c.Guard.RolledBack() })
 	if stale && format.Active() >= 8 || len(m.receipts.channels(payee)) > 0 {
-		m.receipts.hearOfPush(payee, preimage, amount)
+		m.receipts.hearOfPush(payee, receipt)
 	}
 }
 
@@ -118,11 +118,11 @@ func (m *market) OweChannel(peer ln.NodeID, id ln.ShortID, push lnwire.Push) {
 }
 
 // OweChannelAgain implements liquidity.Shard.
-func (m *market) OweChannelAgain(peer ln.NodeID, preimage ln.Preimage, note *lnwire.DebtNote) {
-	d := debtOf(m.NewDebtID(peer), lnwire.Push{Hash: preimage.Hash(), Amount: note.Amount})
-	d.Peer, d.ForgottenSince = peer, int32(note.Height)
+func (m *market) OweChannelAgain(peer ln.NodeID, shown *lnwire.ArrivalAnswer) {
+	d := debtOf(m.NewDebtID(peer), lnwire.Push{Hash: shown.Hash, Amount: shown.Note.Amount})
+	d.Peer, d.ForgottenSince = peer, int32(shown.Note.Height)
 	m.repayments.add(d)
-	m.receipts.hearOfPush(peer, preimage, note.Amount)
+	m.receipts.hearOfPush(peer, shown)
 }
 
 // CountPaidOut implements liquidity.Shard.

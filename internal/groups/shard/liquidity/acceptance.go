@@ -33,6 +33,8 @@ type acceptance struct {
 	// Kept is the hub's fee.
 	Kept ln.Msat          `cbor:"5,keyasint"`
 	Note *lnwire.DebtNote `cbor:"6,keyasint,omitzero"`
+	// Sources are the offer's. They came with format 8.
+	Sources []ln.SourceTag `cbor:"7,keyasint,omitzero"`
 
 	sentOn *channel.Conn
 	sentAt int32
@@ -105,6 +107,9 @@ func (s *acceptor) judge(o offerFrom) {
 		send(s.peers, o.peer, answer)
 	default:
 		a := &acceptance{ArrivalID: o.ArrivalID, Peer: o.peer, Preimage: *answer.Preimage, Channel: by, Kept: kept}
+		if format.Active() >= 8 && len(o.Sources) == len(o.Parts) {
+			a.Sources = o.Sources
+		}
 		s.accepted = append(s.accepted, a)
 		s.env.Put(a.key(), codec.Marshal(a))
 	}
@@ -124,7 +129,7 @@ func (s *acceptor) sendAcceptances() (due time.Time) {
 			s.forget(a)
 		} else if conn != nil && conn != a.sentOn && (!a.Note.IsReceipt() || !s.isOpen(a)) {
 			a.sentOn, a.sentAt = conn, s.shared.Tip
-			send(s.peers, a.Peer, &lnwire.ArrivalAnswer{ArrivalID: a.ArrivalID, Preimage: &a.Preimage, Note: a.Note})
+			send(s.peers, a.Peer, &lnwire.ArrivalAnswer{ArrivalID: a.ArrivalID, Preimage: &a.Preimage, Note: a.Note, Sources: a.Sources})
 			s.peers.Flush(a.Peer)
 		}
 	}

@@ -54,5 +54,5 @@ func (s *Seller) readNoteAhead(from ln.NodeID, m *lnwire.ArrivalAnswer) {
 		return
 	}
 	s.notesRead[seal] = true
-	s.shard.OweChannelAgain(from, *m.Preimage, m.Note)
+	s.shard.OweChannelAgain(from, m)
 }

@@ -131,6 +131,7 @@ func (s *Seller) prepareOffer(o *order, f *firstPayment, alias ln.ShortID, via l
 	for _, p := range o.Parts {
 		if member(&p) {
 			m.Parts = append(m.Parts, lnwire.ArrivalPart{Expiry: p.Expiry, Onion: p.Onion})
+			m.Sources = append(m.Sources, s.shared.TagOf(p.Origin, a.channel, m.Number, &f.hash))
 		}
 	}
 	s.checkFunds(o)
@@ -203,7 +204,7 @@ func (s *Seller) readNote(from ln.NodeID, m *lnwire.ArrivalAnswer) {
 		}
 	}
 	if paid && m.Preimage != nil {
-		s.shard.CollectPush(from, *m.Preimage, m.Note.Amount)
+		s.shard.CollectPush(from, m)
 	}
 }
 

@@ -44,9 +44,9 @@ type Shard interface {
 	NewDebtID(peer ln.NodeID) ln.ShortID
 	OweChannel(peer ln.NodeID, id ln.ShortID, push lnwire.Push)
 	// OweChannelAgain takes the note of such a debt, which a lost state may have paid.
-	OweChannelAgain(peer ln.NodeID, preimage ln.Preimage, note *lnwire.DebtNote)
+	OweChannelAgain(peer ln.NodeID, shown *lnwire.ArrivalAnswer)
 	// CollectPush has a restored hub seek the payer of a push. Any other ignores it.
-	CollectPush(payee ln.NodeID, preimage ln.Preimage, amount ln.Sat)
+	CollectPush(payee ln.NodeID, receipt *lnwire.ArrivalAnswer)
 	// CountPaidOut adds a settled offer to a channel's activity.
 	CountPaidOut(alias ln.ShortID, origin []byte)
 	// Parks reports whether a payment is parked for a channel.
