@@ -73,13 +73,13 @@ func (s *session) callAside(least, most string, requests ...*request) error {
 }
 
 // findSpenders looks up the outputs whose scripts are flooded. It leaves out those that the server does not answer for.
-func (s *session) findSpenders(f *chain.Filter, outputs outputSet) spenders {
+func (s *session) findSpenders(q *chain.Query, f *chain.Filter, outputs outputSet) spenders {
 	type answer struct {
 		ID     txID  `json:"spender_txhash"`
 		Height int32 `json:"spender_height"`
 	}
 	a, requests := s.currentAside(), map[wire.OutPoint]*request{}
-	for _, at := range s.hidden(f, outputs) {
+	for _, at := range s.hidden(q, f, outputs) {
 		if !a.old && !a.asked[at] {
 			a.asked[at] = true
 			requests[at] = newRequest(new(answer), "blockchain.outpoint.get_status", at.Hash, at.Index, fmt.Sprintf("%x", outputs[at].Out.PkScript))
@@ -100,7 +100,7 @@ func (s *session) findSpenders(f *chain.Filter, outputs outputSet) spenders {
 
 // hidden returns the outputs whose spends a history may not show: a channel's with a flooded script, and some of the wallet's
 // that their script's list of unspent outputs lacks.
-func (s *session) hidden(f *chain.Filter, outputs outputSet) (all []wire.OutPoint) {
+func (s *session) hidden(q *chain.Query, f *chain.Filter, outputs outputSet) (all []wire.OutPoint) {
 	type deposit struct {
 		script scriptHash
 		id     chainhash.Hash
@@ -114,7 +114,7 @@ func (s *session) hidden(f *chain.Filter, outputs outputSet) (all []wire.OutPoin
 		switch d := (deposit{hashScript(out.PkScript), at.Hash}); {
 		case txscript.IsPayToWitnessPubKeyHash(out.PkScript) && s.lacksHistory(d.script):
 			coins[d] = append(coins[d], at)
-		case txscript.IsPayToWitnessScriptHash(out.PkScript) && (len(s.histories[d.script].entries) > shortHistory || s.gapIn(out.PkScript, at.Hash) != nil):
+		case txscript.IsPayToWitnessScriptHash(out.PkScript) && (len(s.histories[d.script].entries) > shortHistory || s.gapIn(q, out.PkScript, at.Hash) != nil):
 			all = append(all, at)
 		}
 	}

@@ -27,8 +27,9 @@ type outgoing struct {
 	wtxid chainhash.Hash
 	done  []func(error)
 	// verdicts has nil for a server that has taken it.
-	verdicts  map[*server]error
-	concluded time.Time
+	verdicts map[*server]error
+	// judged is when the first independent server gave one.
+	judged, concluded time.Time
 }
 
 // Broadcast implements chain.Source. Every server is given every transaction, in order, since any may only pretend to relay it.
@@ -59,7 +60,10 @@ func (c *Client) Broadcast(tx *wire.MsgTx, done func(error)) {
 
 func (c *Client) concludeBroadcasts(now time.Time) {
 	c.outbox = slices.DeleteFunc(c.outbox, func(out *outgoing) bool {
-		if by := c.decider(out); by != nil && out.concluded.IsZero() {
+		if out.judged.IsZero() && c.hasIndependentVerdict(out) {
+			out.judged = now
+		}
+		if by := c.decider(out, now); by != nil && out.concluded.IsZero() {
 			out.concluded = now
 			verdict := out.verdicts[by]
 			for _, done := range out.done {
@@ -70,9 +74,13 @@ func (c *Client) concludeBroadcasts(now time.Time) {
 	})
 }
 
+func (c *Client) hasIndependentVerdict(out *outgoing) bool {
+	return slices.ContainsFunc(c.servers, func(one *server) bool { _, given := out.verdicts[one]; return given && one.Independent })
+}
+
 // decider returns the server whose verdict counts, or nil if a better one may come. An independent server's counts before the
-// hub's, and then an acceptance before a refusal.
-func (c *Client) decider(out *outgoing) (best *server) {
+// hub's, and then an acceptance before a refusal. The wait for a better one is bounded, or one server could fill the outbox of all.
+func (c *Client) decider(out *outgoing, now time.Time) (best *server) {
 	awaited := false
 	for _, one := range c.servers {
 		switch verdict, given := out.verdicts[one]; {
@@ -84,7 +92,7 @@ func (c *Client) decider(out *outgoing) (best *server) {
 			best = one
 		}
 	}
-	if awaited {
+	if awaited && (out.judged.IsZero() || now.Sub(out.judged) < silence) {
 		return nil
 	}
 	return best

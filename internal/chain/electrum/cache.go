@@ -17,11 +17,33 @@ const (
 	maxCachedOutputs = 8192
 )
 
-// cache holds what any server has given, so that no other is asked for it. It is safe for concurrent use.
+// txCache holds the transactions that one server has given. It is safe for concurrent use. No other server's session may use
+// them: a txid does not cover witnesses, so that session would be charged for their padding, and blamed for their forgery.
+type txCache struct {
+	mu    sync.Mutex
+	byID  txSet
+	bytes int
+}
+
+// get returns a transaction whose witnesses may be false, or nil.
+func (c *txCache) get(id chainhash.Hash) *wire.MsgTx {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.byID[id]
+}
+
+func (c *txCache) add(id chainhash.Hash, tx *wire.MsgTx) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.byID == nil || c.bytes > maxCachedBytes {
+		c.byID, c.bytes = txSet{}, 0
+	}
+	c.byID[id], c.bytes = tx, c.bytes+footprint(tx)
+}
+
+// cache is what all sessions share. Only the node's own questions add to it. It is safe for concurrent use.
 type cache struct {
 	mu      sync.Mutex
-	txs     map[chainhash.Hash]*wire.MsgTx
-	bytes   int
 	outputs map[wire.OutPoint]knownOutput
 	// order has their keys, oldest first.
 	order []wire.OutPoint
@@ -41,24 +63,7 @@ type knownOutput struct {
 }
 
 func newCache() *cache {
-	return &cache{txs: map[chainhash.Hash]*wire.MsgTx{}, outputs: map[wire.OutPoint]knownOutput{}, sent: map[wire.OutPoint]txSet{}}
-}
-
-// tx returns a transaction whose witnesses may be false, or nil.
-func (c *cache) tx(id chainhash.Hash) *wire.MsgTx {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.txs[id]
-}
-
-func (c *cache) addTx(id chainhash.Hash, tx *wire.MsgTx) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.bytes > maxCachedBytes {
-		clear(c.txs)
-		c.bytes = 0
-	}
-	c.txs[id], c.bytes = tx, c.bytes+footprint(tx)
+	return &cache{outputs: map[wire.OutPoint]knownOutput{}, sent: map[wire.OutPoint]txSet{}}
 }
 
 func (c *cache) addSent(tx *wire.MsgTx) {

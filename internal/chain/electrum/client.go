@@ -54,7 +54,7 @@ type Client struct {
 	paced   bool
 	lookout *chain.Lookout
 	cache   *cache
-	// downloading is held by the session whose turn it is.
+	// downloading is held by the session whose turn it is to download headers.
 	downloading chan struct{}
 	// drafts is what the look-ups for peers share.
 	drafts draftChecks

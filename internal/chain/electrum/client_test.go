@@ -278,7 +278,9 @@ func TestASettlementsInputsAreCheckedWithoutTheirTransactions(t *testing.T) {
 			}
 			w.Logf("%s: %d bytes", round, w.traffic())
 			w.client.Close()
-			require.Empty(w, w.client.cache.txs)
+			for _, one := range w.client.servers {
+				require.Empty(w, one.txs.byID)
+			}
 			require.NoError(w, w.sim.Submit(settlement))
 		}
 	})

@@ -67,6 +67,11 @@ func (c *Client) ask(r *reader) {
 			c.lookout.Expected(time.Now())
 		}
 		c.readers[r.Reader] = r
+		for _, one := range c.servers { // What the reader has just been given may be what a server lacked.
+			if found := c.resultFor(one, r); found != nil && (found.gap != nil || found.omission != nil) && r.After == c.best.tip() {
+				one.session.news.Ring()
+			}
+		}
 	})
 }
 

@@ -141,7 +141,7 @@ func (c *Client) unheard(now time.Time) string {
 		return "no independent Electrum server has answered for all that the node watches"
 	}
 	for _, out := range c.outbox {
-		if !slices.ContainsFunc(c.servers, func(one *server) bool { _, given := out.verdicts[one]; return given && one.Independent }) {
+		if !c.hasIndependentVerdict(out) {
 			return "no independent Electrum server has answered for a transaction"
 		}
 	}

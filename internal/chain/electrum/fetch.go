@@ -3,6 +3,7 @@ package electrum
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -15,22 +16,15 @@ import (
 
 type txSet map[chainhash.Hash]*wire.MsgTx
 
-// fetch is download for those that are not in the cache.
+// fetch is download for those that are not in the server's cache.
 func (s *session) fetch(ids ...chainhash.Hash) (txSet, error) {
 	found := txSet{}
 	cached := func(id chainhash.Hash) bool {
-		found[id] = s.client.cache.tx(id)
+		found[id] = s.server.txs.get(id)
 		return found[id] != nil
 	}
-	ids = slices.DeleteFunc(slices.Clone(ids), cached)
-	if len(ids) == 0 {
-		return found, nil
-	}
-	defer s.takeTurn()()
-	rest, err := s.download(nil, slices.DeleteFunc(ids, cached)...)
-	for id, tx := range rest {
-		found[id] = tx
-	}
+	rest, err := s.download(nil, slices.DeleteFunc(slices.Clone(ids), cached)...)
+	maps.Copy(found, rest)
 	return found, err
 }
 
@@ -60,7 +54,7 @@ func (s *session) download(spent func(wire.OutPoint) *wire.TxOut, ids ...chainha
 			return nil, s.fail(err)
 		}
 		txs[ids[i]] = tx
-		s.client.cache.addTx(ids[i], tx)
+		s.server.txs.add(ids[i], tx)
 	}
 	return txs, nil
 }
@@ -71,7 +65,7 @@ func (c *conn) withholds(id chainhash.Hash) bool {
 	return refused
 }
 
-// withTrueWitnesses returns tx if it passes checkWitnesses. If not, it may be another server's copy, so this one's is tried.
+// withTrueWitnesses returns tx if it passes checkWitnesses. If not, it is downloaded again, since decodeTx may have left one out.
 func (s *session) withTrueWitnesses(id chainhash.Hash, tx *wire.MsgTx, spent func(wire.OutPoint) *wire.TxOut) (*wire.MsgTx, error) {
 	forgery := checkWitnesses(tx, spent)
 	if forgery == nil {
@@ -171,11 +165,12 @@ func (set outputSet) certain(at wire.OutPoint) *wire.TxOut {
 }
 
 // resolve finds what outpoints stand for, from the cache or else from their transactions. It leaves out those that do not exist.
-func (s *session) resolve(outpoints []wire.OutPoint) (outputSet, error) {
+// hearsay says for which of them the servers' word will do. A peer can have any output cached so, by naming it in a draft.
+func (s *session) resolve(outpoints []wire.OutPoint, hearsay func(wire.OutPoint) bool) (outputSet, error) {
 	set := outputSet{}
 	var ids []chainhash.Hash
 	for _, at := range outpoints {
-		if o := s.client.cache.output(at); o.Out != nil {
+		if o := s.client.cache.output(at); o.Certain || o.Out != nil && hearsay(at) {
 			set[at] = o
 		} else {
 			ids = append(ids, at.Hash)
@@ -190,6 +185,8 @@ func (s *session) resolve(outpoints []wire.OutPoint) (outputSet, error) {
 	}
 	return set, err
 }
+
+func anyOutput(wire.OutPoint) bool { return true }
 
 func (txs txSet) output(at wire.OutPoint) *wire.TxOut {
 	if tx := txs[at.Hash]; tx != nil && at.Index < uint32(len(tx.TxOut)) {

@@ -3,6 +3,7 @@ package electrum
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/txscript/v2"
@@ -14,28 +15,33 @@ import (
 // what is missing: a gap in a channel's output makes the node blind, and one in the wallet makes its balance incomplete.
 
 // findGaps says why the server may not have shown the spend of a channel's output, and why not some other transaction of our own.
-func (s *session) findGaps(f *chain.Filter, outputs outputSet, spends spenders) (gap, omission error) {
+func (s *session) findGaps(q *chain.Query, f *chain.Filter, outputs outputSet, spends spenders) (gap, omission error) {
 	for at := range f.Outputs {
 		spend, answered := spends[at]
 		switch out := outputs[at].Out; {
-		case answered && s.withholds(spend.ID.hash) && !txscript.IsPayToWitnessScriptHash(out.PkScript):
+		case answered && s.keepsFrom(q, spend) && !txscript.IsPayToWitnessScriptHash(out.PkScript):
 			omission = errTooLarge(spend.ID.hash)
-		case answered && s.withholds(spend.ID.hash):
+		case answered && s.keepsFrom(q, spend):
 			gap = errTooLarge(spend.ID.hash)
 		case answered:
 		case out == nil && s.withholds(at.Hash):
 			gap = errTooLarge(at.Hash)
 		case out == nil:
 		case txscript.IsPayToWitnessScriptHash(out.PkScript):
-			gap = cmp.Or(gap, s.gapIn(out.PkScript, at.Hash))
+			gap = cmp.Or(gap, s.gapIn(q, out.PkScript, at.Hash))
 		default:
-			omission = cmp.Or(omission, s.gapIn(out.PkScript, at.Hash))
+			omission = cmp.Or(omission, s.gapIn(q, out.PkScript, at.Hash))
 		}
 	}
 	for script := range f.Scripts {
-		omission = cmp.Or(omission, s.gapIn([]byte(script), chainhash.Hash{}))
+		omission = cmp.Or(omission, s.gapIn(q, []byte(script), chainhash.Hash{}))
 	}
 	return gap, omission
+}
+
+// keepsFrom reports whether the server withholds a transaction that no other has given the reader.
+func (s *session) keepsFrom(q *chain.Query, e entry) bool {
+	return s.withholds(e.ID.hash) && !slices.Contains(q.Read.Txs, e.receipt())
 }
 
 func errTooLarge(id chainhash.Hash) error {
@@ -43,13 +49,13 @@ func errTooLarge(id chainhash.Hash) error {
 }
 
 // gapIn says what is missing from a script's history, apart from a transaction that is of no interest.
-func (s *session) gapIn(script []byte, apart chainhash.Hash) error {
+func (s *session) gapIn(q *chain.Query, script []byte, apart chainhash.Hash) error {
 	hash := hashScript(script)
 	if s.lacksHistory(hash) {
 		return fmt.Errorf("it finds the history of script %x too long to give", script)
 	}
 	for _, e := range s.histories[hash].entries {
-		if e.ID.hash != apart && s.withholds(e.ID.hash) {
+		if e.ID.hash != apart && s.keepsFrom(q, e) {
 			return errTooLarge(e.ID.hash)
 		}
 	}

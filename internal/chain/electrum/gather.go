@@ -17,10 +17,12 @@ func (one *server) answering() bool { return one.findings != nil && !one.late() 
 
 // answer is one server's to a question.
 type answer[T any] struct {
-	value       T
-	independent bool
-	err         error
+	value T
+	from  *server
+	err   error
 }
+
+func (a answer[T]) independent() bool { return a.from.Independent }
 
 // background runs a look-up, unless the Client has been closed.
 func (c *Client) background(lookUp func()) {
@@ -32,55 +34,68 @@ func (c *Client) background(lookUp func()) {
 }
 
 // gather asks every server that is within lag blocks of the best tip, and returns their answers once an independent one has given its own.
-// It tries until then, and fails only with ctx.
+// Until then each is tried again by itself, so none can keep the question from another. It fails only with ctx.
 func gather[T any](ctx context.Context, c *Client, lag int32, ask func(s *session, tip int32) (T, error)) ([]answer[T], error) {
-	for wait := firstRetry; ; wait = min(2*wait, lastLookUpRetry) {
-		sessions, tip, err := c.sessionsNearTip(ctx, lag)
-		if err != nil {
-			return nil, err
-		}
-		coming := make(chan answer[T], len(sessions))
-		for _, s := range sessions {
-			go func() {
-				value, err := ask(s, tip)
-				coming <- answer[T]{value, s.server.Independent, err}
-			}()
-		}
-		answers, failure := collect(coming, len(sessions))
-		if slices.ContainsFunc(answers, func(a answer[T]) bool { return a.independent }) {
-			return answers, ctx.Err()
-		}
-		c.log.Debug("no independent server has answered a look-up; trying again", "error", failure)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	awaited, _, err := c.sessionsNearTip(ctx, lag, (*session).independent)
+	if err != nil {
+		return nil, err
+	}
+	coming := make(chan answer[T])
+	for _, one := range c.servers {
+		go keepAsking(ctx, c, one, lag, ask, coming)
+	}
+	var answers []answer[T]
+	for enough := (<-chan time.Time)(nil); enough == nil || len(awaited) > 0; {
 		select {
 		case <-ctx.Done():
 			return nil, ctx.Err()
+		case <-enough:
+			awaited = nil
+		case a := <-coming:
+			awaited = slices.DeleteFunc(awaited, func(s *session) bool { return s.server == a.from })
+			if a.err != nil {
+				c.log.Debug("Electrum server has failed a look-up", "server", a.from.Addr, "error", a.err)
+				continue
+			}
+			answers = append(answers, a)
+			if a.independent() && enough == nil {
+				enough = time.After(lookUpPatience)
+			}
+		}
+	}
+	return answers, ctx.Err()
+}
+
+// keepAsking sends each of a server's answers, until one is no failure or ctx ends.
+func keepAsking[T any](ctx context.Context, c *Client, one *server, lag int32, ask func(*session, int32) (T, error), to chan<- answer[T]) {
+	its := func(s *session) bool { return s.server == one }
+	for wait := firstRetry; ; wait = min(2*wait, lastLookUpRetry) {
+		sessions, tip, err := c.sessionsNearTip(ctx, lag, its)
+		if err != nil {
+			return
+		}
+		value, err := ask(sessions[slices.IndexFunc(sessions, its)], tip)
+		select {
+		case <-ctx.Done():
+		case to <- answer[T]{value, one, err}:
+		}
+		if err == nil {
+			return
+		}
+		select {
+		case <-ctx.Done():
+			return
 		case <-time.After(wait):
 		}
 	}
 }
 
-func collect[T any](coming <-chan answer[T], count int) (answers []answer[T], failure error) {
-	var enough <-chan time.Time
-	for range count {
-		select {
-		case <-enough:
-			return answers, failure
-		case a := <-coming:
-			if a.err != nil {
-				failure = a.err
-				continue
-			}
-			answers = append(answers, a)
-			if a.independent && enough == nil {
-				enough = time.After(lookUpPatience)
-			}
-		}
-	}
-	return answers, failure
-}
+func (s *session) independent() bool { return s.server.Independent }
 
-// sessionsNearTip waits until an independent server is among them.
-func (c *Client) sessionsNearTip(ctx context.Context, lag int32) ([]*session, int32, error) {
+// sessionsNearTip waits until one that is needed is among them.
+func (c *Client) sessionsNearTip(ctx context.Context, lag int32, needed func(*session) bool) ([]*session, int32, error) {
 	for {
 		var sessions []*session
 		c.mu.Lock()
@@ -91,7 +106,7 @@ func (c *Client) sessionsNearTip(ctx context.Context, lag int32) ([]*session, in
 			}
 		}
 		c.mu.Unlock()
-		if slices.ContainsFunc(sessions, func(s *session) bool { return s.server.Independent }) {
+		if slices.ContainsFunc(sessions, needed) {
 			return sessions, tip.Height, nil
 		}
 		select {

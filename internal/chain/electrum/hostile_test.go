@@ -179,7 +179,7 @@ func TestAForeignWitnessIsCheckedThoughItsSearchIsPutOff(t *testing.T) {
 			w.start()
 			forged := claim.Copy()
 			clear(forged.TxIn[1].Witness)
-			w.client.cache.addTx(claim.TxHash(), forged) // as a server that answers first does
+			w.plant(forged)
 			f.read(time.Minute)
 			f.requireOnly(claim)
 		})

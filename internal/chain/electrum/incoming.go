@@ -38,7 +38,7 @@ func (c *Client) Incoming(ctx context.Context, scripts [][]byte) (found []chain.
 		s.prefetch(ctx, slices.Collect(maps.Keys(ids)))
 	}
 	for id := range ids {
-		tx := c.cache.tx(id)
+		tx := s.server.txs.get(id)
 		if tx == nil {
 			continue
 		}
@@ -62,7 +62,7 @@ func (c *Client) firstIndependent() (*session, map[scriptHash][]chainhash.Hash) 
 	return nil, nil
 }
 
-// prefetch brings transactions into the cache, and goes on doing so after its caller has stopped waiting.
+// prefetch brings transactions into the server's cache, and goes on doing so after its caller has stopped waiting.
 func (s *session) prefetch(ctx context.Context, ids []chainhash.Hash) {
 	select {
 	case <-s.prefetching.DoChan("", func() (any, error) { return s.fetch(ids...) }):

@@ -3,7 +3,6 @@ package electrum
 import (
 	"bufio"
 	"bytes"
-	"context"
 	"encoding/json"
 	"fmt"
 	"net"
@@ -29,34 +28,33 @@ type rule func(r *request) (answer string)
 // behind puts the only server behind a rule. It must come before start.
 func (w *world) behind(apply rule) {
 	w.cfg.Servers = w.cfg.Servers[:1]
-	w.cfg.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
-		far, err := w.dial(ctx, addr)
-		if err != nil {
-			return nil, err
-		}
-		ours, near := net.Pipe()
-		writing := make(chan struct{}, 1)
-		reply := func(line string) error {
-			writing <- struct{}{}
-			defer func() { <-writing }()
-			_, err := near.Write([]byte(line + "\n"))
-			return err
-		}
-		go eachLine(far, func(line []byte) error { return reply(string(line)) })
-		go func() {
-			defer far.Close()
-			eachLine(near, func(line []byte) error {
-				var r request
-				_ = json.Unmarshal(line, &r)
-				if answer := apply(&r); answer != "" {
-					return reply(fmt.Sprintf(`{"id":%d,%s}`, r.ID, answer))
-				}
-				_, err := far.Write(append(slices.Clone(line), '\n'))
-				return err
-			})
-		}()
-		return ours, nil
+	w.overrule(independent, apply)
+}
+
+// before returns a link that passes on to another what the rule does not answer.
+func (apply rule) before(far net.Conn) net.Conn {
+	ours, near := net.Pipe()
+	writing := make(chan struct{}, 1)
+	reply := func(line string) error {
+		writing <- struct{}{}
+		defer func() { <-writing }()
+		_, err := near.Write([]byte(line + "\n"))
+		return err
 	}
+	go eachLine(far, func(line []byte) error { return reply(string(line)) })
+	go func() {
+		defer far.Close()
+		eachLine(near, func(line []byte) error {
+			var r request
+			_ = json.Unmarshal(line, &r)
+			if answer := apply(&r); answer != "" {
+				return reply(fmt.Sprintf(`{"id":%d,%s}`, r.ID, answer))
+			}
+			_, err := far.Write(append(slices.Clone(line), '\n'))
+			return err
+		})
+	}()
+	return ours
 }
 
 func eachLine(from net.Conn, take func([]byte) error) {
@@ -388,7 +386,7 @@ func TestNamingAnOutputInADraftSparesNoWitnessItsCheck(t *testing.T) {
 		w.mine(1)
 		forged := claim.Copy()
 		clear(forged.TxIn[0].Witness)
-		w.client.cache.addTx(claim.TxHash(), forged)
+		w.plant(forged)
 		f.read(time.Minute)
 		f.requireOnly(claim)
 	})

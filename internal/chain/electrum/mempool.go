@@ -52,7 +52,7 @@ func (c *Client) watchedAmong(outpoints []wire.OutPoint) []wire.OutPoint {
 }
 
 func (s *session) readSpenders(outpoints []wire.OutPoint) (txSet, error) {
-	outputs, err := s.resolve(outpoints)
+	outputs, err := s.resolve(outpoints, anyOutput)
 	if err != nil {
 		return nil, err
 	}

@@ -104,7 +104,7 @@ func (c *Client) lookUpAt(tip chain.Cursor, outpoints []wire.OutPoint, read func
 	if err != nil || tip != c.Tip() {
 		return nil, false
 	}
-	return c.agreed(outpoints, slices.DeleteFunc(answers, func(a answer[map[wire.OutPoint]chain.Output]) bool { return !a.independent })), true
+	return c.agreed(outpoints, slices.DeleteFunc(answers, func(a answer[map[wire.OutPoint]chain.Output]) bool { return !a.independent() })), true
 }
 
 func (c *Client) agreed(outpoints []wire.OutPoint, answers []answer[map[wire.OutPoint]chain.Output]) []chain.Output {
@@ -171,7 +171,7 @@ func (s *session) resolveFew(outpoints []wire.OutPoint) (outputSet, error) {
 	if len(outpoints)-len(cached) > maxParents {
 		outpoints = cached
 	}
-	return s.resolve(outpoints)
+	return s.resolve(outpoints, anyOutput)
 }
 
 // readUnlisted shows unspent the outputs that no mined transaction in their scripts' histories spends.

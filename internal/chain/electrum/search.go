@@ -107,7 +107,7 @@ func (s *session) searchFor(q chain.Query, filter *chain.Filter, upTo int32) (*r
 	if err != nil {
 		return nil, err
 	}
-	listed, spends, err := s.listMined(filter, outputs, upTo)
+	listed, spends, err := s.listMined(&q, filter, outputs, upTo)
 	if err != nil {
 		return nil, err
 	}
@@ -119,7 +119,7 @@ func (s *session) searchFor(q chain.Query, filter *chain.Filter, upTo int32) (*r
 		if r.until, flooded, err = s.proveNew(wanted, next, guardsChannel(filter, outputs)); err != nil {
 			return nil, err
 		}
-		if r.gap, r.omission = s.findGaps(filter, outputs, spends); flooded {
+		if r.gap, r.omission = s.findGaps(&q, filter, outputs, spends); flooded {
 			r.gap = errFlooded
 		}
 		r.txs, err = s.proveAll(wanted, filter, outputs)
@@ -154,7 +154,10 @@ func (s *session) resolveFilter(f *chain.Filter) (outputSet, error) {
 		}
 	}
 	all := slices.AppendSeq(slices.Collect(maps.Keys(f.Outputs)), maps.Keys(f.Foreign))
-	outputs, err := s.resolve(slices.DeleteFunc(all, func(at wire.OutPoint) bool { return f.Outputs[at] != nil }))
+	outputs, err := s.resolve(slices.DeleteFunc(all, func(at wire.OutPoint) bool { return f.Outputs[at] != nil }), func(at wire.OutPoint) bool {
+		_, own := f.Outputs[at]
+		return !own && !f.Witnessed[at]
+	})
 	for at, out := range f.Outputs {
 		if out != nil {
 			outputs[at] = knownOutput{At: at, Out: out, Certain: true}
@@ -167,7 +170,7 @@ func (s *session) resolveFilter(f *chain.Filter) (outputSet, error) {
 type listing map[chain.Receipt]int
 
 // listMined returns the transactions up to a height that the server says may match, and the spends that it was asked for by outpoint.
-func (s *session) listMined(f *chain.Filter, outputs outputSet, upTo int32) (listing, spenders, error) {
+func (s *session) listMined(q *chain.Query, f *chain.Filter, outputs outputSet, upTo int32) (listing, spenders, error) {
 	// The transaction that made an output cannot spend it, and may be large. made has it, unless there are other reasons to ask.
 	made := map[scriptHash]chainhash.Hash{}
 	for at, o := range outputs {
@@ -191,7 +194,7 @@ func (s *session) listMined(f *chain.Filter, outputs outputSet, upTo int32) (lis
 			}
 		}
 	}
-	spends, needed := s.findSpenders(f, outputs), map[scriptHash]bool{}
+	spends, needed := s.findSpenders(q, f, outputs), map[scriptHash]bool{}
 	for at, o := range outputs {
 		if spend, found := spends[at]; found {
 			list([]entry{spend}, 1, at.Hash)
@@ -228,8 +231,7 @@ func (s *session) proveAll(wanted listing, f *chain.Filter, outputs outputSet) (
 			switch _, watched := f.Outputs[at]; {
 			case all.output(at) != nil && f.Scripts[string(all.output(at).PkScript)]:
 				spent[at] = all.output(at)
-			// A peer can have any output cached on the servers' word, by naming it in a draft. That must not spare its spend the check.
-			case outputs.certain(at) != nil || watched && outputs[at].Out != nil:
+			case outputs.certain(at) != nil:
 				spent[at] = outputs[at].Out
 			case (watched || f.Foreign[at] || f.Parents[at.Hash]) && outputs[at].Out == nil:
 				return nil, withheld(at)

@@ -33,6 +33,7 @@ type server struct {
 	// redial cuts the wait for a new connection short.
 	redial bell.Bell
 	turns  patience
+	txs    txCache
 	// allowance is the peers'.
 	allowance allowance
 	// wary says that its histories have overwhelmed a session, so later ones ask for one at a time, and overlong has those that then did.

@@ -58,7 +58,7 @@ func (c *Client) earliest(ctx context.Context, ask func(s *session, tip int32) (
 		return 0, err
 	}
 	const lag = chain.FinalDepth - 1
-	sessions, tip, err := c.sessionsNearTip(ctx, lag)
+	sessions, tip, err := c.sessionsNearTip(ctx, lag, (*session).independent)
 	if err != nil {
 		return 0, err
 	}

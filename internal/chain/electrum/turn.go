@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// turnPatience is how long a server waits for the others' downloads, which would probably spare it its own. That is in all,
+// turnPatience is how long a server waits for the others' headers, which would probably spare it their download. That is in all,
 // and it earns the time back as a straggler does, so a server that is slow in its turns cannot slow another by much.
 const turnPatience = 2 * time.Second
 

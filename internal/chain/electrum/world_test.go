@@ -73,6 +73,13 @@ func (w *world) mine(blocks int) {
 
 func (w *world) sight() chain.Sight { return w.client.Lookout().Sight(time.Now()) }
 
+// plant has every session take this copy of a transaction first.
+func (w *world) plant(tx *wire.MsgTx) {
+	for _, one := range w.client.servers {
+		one.txs.add(tx.TxHash(), tx)
+	}
+}
+
 // traffic returns the bytes since its last call.
 func (w *world) traffic() (bytes int64) {
 	synctest.Wait()
