@@ -162,3 +162,18 @@ func FuzzParse(f *testing.F) {
 		require.Equal(t, c.Chain, again.Chain)
 	})
 }
+
+// 0.4.0 refuses a file with a key that it does not know, and a machine may go back to it.
+func TestTheKeyThatRefusesForwardsIsWrittenOnlyIfItIsSet(t *testing.T) {
+	for _, refuse := range []bool{false, true} {
+		c, err := Parse([]byte("network = \"regtest\"\nrole = \"phone\"\n"))
+		require.NoError(t, err)
+		c.Forwarding.Refuse = refuse
+		text, err := c.Text()
+		require.NoError(t, err)
+		require.Equal(t, refuse, strings.Contains(string(text), "\nrefuse = "))
+		c, err = Parse(text)
+		require.NoError(t, err)
+		require.Equal(t, refuse, c.Forwarding.Refuse)
+	}
+}
