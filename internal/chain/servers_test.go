@@ -67,7 +67,10 @@ func TestTheClientNoticesWhatIsWrongWithItsServer(t *testing.T) {
 			f, old := chaintest.NewFaulty(t, r.url), r.Tip()
 			c := dial(t, chain.Config{URL: f.URL})
 			if test.fault.Syncing {
+				// It falls behind first, or a poll could find it syncing with no block missing, which has another reason.
 				test.fault.StuckAt = old
+				f.Set(chaintest.Fault{StuckAt: old})
+				r.mine(10)
 			}
 			f.Set(test.fault)
 			r.mine(10)
