@@ -45,6 +45,10 @@ type corner struct {
 	network bool
 	// splits has every run split the hub's shards, and override groups meanwhile.
 	splits bool
+	// repeats has clients retry forwards that a close has yet to decide, and others pay invoices that are paid.
+	repeats bool
+	// lossy takes one shard back, amid all its traffic, in place of a restore of the whole hub.
+	lossy bool
 }
 
 // AnyCorner has each seed draw its own corner.
@@ -73,6 +77,8 @@ var corners = []corner{
 var namedCorners = []corner{
 	{name: "arrivals", newcomers: true, arrivals: true, often: []string{"reorg", "bumps", "double-spend"}},
 	{name: "splits", splits: true, often: []string{"payments"}},
+	{name: "repeats", long: true, late: true, repeats: true, often: []string{"payments", "opens", "force-close", "hub-rollback"}},
+	{name: "lossy-overrides", long: true, lossy: true, often: []string{"hub-rollback", "hub-rollback", "hub-rollback", "hub-rollback"}},
 	{name: "payouts", payouts: true, often: []string{"bumps", "market"}},
 	{name: "treasury", treasury: true, newcomers: true, often: []string{"settlements"}},
 	{name: "lost-closes", lostCloses: true, often: []string{"disconnect"}},

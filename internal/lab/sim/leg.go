@@ -133,3 +133,16 @@ func (w *world) heightOf(tx *wire.MsgTx) int32 {
 	r, _ := w.chain.Lookup(tx.TxHash())
 	return r.Height
 }
+
+// checkFormerTries is the rule that a forward reaches its payee by one channel at most, however often it is tried.
+func (p *payment) checkFormerTries() {
+	for _, e := range p.formerTo {
+		switch {
+		case e == p.to || e.proposal == nil || !e.honest() || !p.to.honest() || e.other().legOf(p.order.Hash).fate != delivered:
+		case p.to.other().legOf(p.order.Hash).fate != delivered:
+			p.to = e
+		case e.node.sound():
+			e.fail("%v was delivered on both %v and %v", p, e.channel, p.to.channel)
+		}
+	}
+}

@@ -133,7 +133,7 @@ func (w *network) feesOf(index group.Index) ln.Msat {
 	return feed.ForwardingFees(store.NewDraft(&w.hub.histories[index].state))
 }
 
-func (w *network) takeBack(index group.Index, earlier rows) {
+func (w *world) takeBack(index group.Index, earlier rows) {
 	w.say(w.hub, "has group %d TAKEN BACK", index)
 	w.count("shards overridden")
 	w.rewinds[index] = append(w.rewinds[index], earlier)

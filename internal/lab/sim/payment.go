@@ -46,6 +46,10 @@ type payment struct {
 	sent, received bool
 	// followed says that its money has been followed on the wire and the chain instead.
 	followed bool
+	// formerTo has the payee's other ends that earlier tries were offered to.
+	formerTo []*end
+	// rival is the end of a second payer of its invoice, if any.
+	rival *end
 	// purchase is set if its invoice has ordered a channel.
 	purchase *purchase
 }
@@ -178,13 +182,18 @@ func (p *payment) send() {
 		if before != nil && before.Status == op.PaymentSucceeded && got.Status != before.Status && payer.sound() {
 			payer.fail("%v succeeded, and was then reported %s", p, got.Status)
 		}
-		p.answer = got
+		if p.answer = got; got.Status == op.PaymentSucceeded {
+			p.payAgain()
+		}
 		again := payer.oneIn(10)
 		if got.Status == op.PaymentFailed {
-			// A retry could go by another channel, and only one HTLC of each payment is followed through the chain.
 			_, offered := p.to.other().offered[p.order.Hash]
 			undecided := p.forwarded() && offered && (p.to.forcing || !p.to.sound())
-			again = got.Failure.Code.Retryable() && !undecided
+			again = got.Failure.Code.Retryable()
+			if undecided { // Only one corner retries these, since the others' seeds are pinned.
+				again = payer.corner.repeats
+				payer.count("failures on a closing channel")
+			}
 			p.checkFailure(got.Failure)
 		}
 		if got.Status == op.PaymentUnknown && p.from.sound() && !p.from.forcing {
@@ -221,6 +230,8 @@ func (p *payment) checkFailure(failure *op.Error) {
 
 // checkOutcome compares the payer's record, the payee's, what the client was told, and the wire.
 func (p *payment) checkOutcome() {
+	p.checkFormerTries()
+	p.checkRival()
 	payer, payee, hash := p.from.node, p.to.node, p.order.Hash
 	var stored *op.Payment
 	var invoice *op.Invoice

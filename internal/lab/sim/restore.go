@@ -45,10 +45,13 @@ func (w *world) rollBackHub() {
 		return
 	}
 	hub.backedUp = true
-	if w.corner.absent {
+	switch {
+	case w.corner.lossy:
+		w.overrideAmidTraffic()
+	case w.corner.absent:
 		w.burdenLostState()
 		w.after(w.upTo(time.Second), w.backUpAndRollBack)
-	} else {
+	default:
 		w.backUpAndRollBack()
 	}
 }

@@ -2,8 +2,11 @@ package sim
 
 import (
 	"bytes"
+	"time"
 
+	"harborlane.example/spliced/internal/cluster/store"
 	"harborlane.example/spliced/internal/groups/group"
+	"harborlane.example/spliced/internal/recovery"
 )
 
 // This file takes one of the hub's groups back while the others keep what they have, as an override can.
@@ -59,3 +62,18 @@ type overridden struct {
 }
 
 func (o overridden) Overrides() uint32 { return o.Env.Overrides() + o.times }
+
+// overrideAmidTraffic loses some seconds of one shard's records, while its peers have gone on. Only they can prove that.
+func (w *world) overrideAmidTraffic() {
+	hub, n := w.hub, pick(w, w.peers()...)
+	index := hub.shardOfPeer(n)
+	earlier := rowsOf(store.NewDraft(&hub.histories[index].state))
+	takeBack := func() {
+		if !w.storming || w.anyUnsound() || hub.splitting() {
+			return
+		}
+		hub.amnesiac, hub.evidence = true, recovery.Suspect
+		w.takeBack(index, earlier)
+	}
+	w.after(w.upTo(10*time.Second), func() { w.amidPayments(n, func(*link) { w.after(0, takeBack) }) })
+}

@@ -81,11 +81,21 @@ func TestArrivalsKeepThePromises(t *testing.T) {
 
 func TestPayoutsAndAbsencesKeepThePromises(t *testing.T) {
 	t.Parallel()
+	playCorners(t, map[string][]string{"payouts": {"payouts locked", "swap-ins locked"}, "absences": {"long disconnections"}})
+}
+
+func TestRepeatsAndLossyOverridesKeepThePromises(t *testing.T) {
+	t.Parallel()
+	playCorners(t, map[string][]string{"repeats": {"failures on a closing channel", "second payers"}, "lossy-overrides": {"shards overridden"}})
+}
+
+// playCorners takes the counts that each corner must reach.
+func playCorners(t *testing.T, corners map[string][]string) {
 	seeds := uint64(12)
 	if testing.Short() || raceEnabled {
 		seeds = 2
 	}
-	for corner, counts := range map[string][]string{"payouts": {"payouts locked", "swap-ins locked"}, "absences": {"long disconnections"}} {
+	for corner, counts := range corners {
 		reached := map[string]int{}
 		RunMany(t.Context(), 1, seeds, runtime.GOMAXPROCS(0), Options{Corner: corner}, func(r Result) {
 			if r.Err != nil {

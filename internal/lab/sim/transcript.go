@@ -78,7 +78,7 @@ func (e *end) noteOtherChannel(m *lnwire.UpdateAddHTLC) {
 	if p == nil || e.node != e.hub || !p.forwarded() || p.to == e.other() || p.to.node != e.other().node {
 		return
 	}
-	p.to = e.other()
+	p.formerTo, p.to = append(p.formerTo, p.to), e.other()
 	e.count("forwards by another channel")
 	if !slices.Contains(e.payments, p) {
 		e.payments = append(e.payments, p)
