@@ -1,9 +1,6 @@
 package lnwire
 
 import (
-	"encoding/binary"
-	"slices"
-
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/ln"
@@ -117,15 +114,6 @@ func codeNote(c *Coder, note **DebtNote) {
 		c.Sat("amount", &n.Amount)
 		c.Fixed(n.Seal[:])
 	}
-}
-
-// Sealed returns the fields that its Seal covers.
-func (n *DebtNote) Sealed() []byte {
-	fields := slices.Clone(n.Funding.Hash[:])
-	for _, number := range []uint64{uint64(n.Funding.Index), uint64(n.Height), n.Request, uint64(n.Amount)} {
-		fields = binary.BigEndian.AppendUint64(fields, number)
-	}
-	return fields
 }
 
 // IsReceipt reports whether it has no seal, and so only says that the push was delivered. It takes a nil note.

@@ -114,6 +114,10 @@ func retryOpening(t *testing.T, capacity ln.Sat) {
 	w.Mine(6)
 	w.Heal()
 	require.Equal(t, op.OutcomeUnknown, refusal(w.hub, request("once", 100_000_000)).Code)
+	catchUp := w.hub.LagWallet()
+	w.Mine(1)
+	require.IsType(t, &op.Error{}, open(request("once", 100_000_000)), "with a block unread")
+	catchUp()
 	require.IsType(t, &op.Opened{}, open(request("another", 0)))
 }
 

@@ -154,13 +154,10 @@ func (w *Wallet) CheckUnfunded(fits func(capacity ln.Sat) bool) *op.Error {
 }
 
 func (w *Wallet) checkNone(outputs []*lostOutput, fits func(*lostOutput) bool) *op.Error {
-	if err := w.checkCaughtUp(); err != nil {
-		return err
-	}
 	for _, o := range outputs {
 		if o.mayFund() && fits(o) {
 			return op.Errorf(op.OutcomeUnknown, "a state that the node has lost funded a channel of %d sat in %v, which may be this one", o.Amount, o.At.Hash)
 		}
 	}
-	return nil
+	return w.checkCaughtUp()
 }

@@ -13,7 +13,5 @@
 
 **Test.** `TestTheExactCountCanFail`. The rule on unspent outputs found [a payment that a restored phone left in a close](receipt-1-holes-in-the-receipts.md#closes-with-no-balance).
 
-**Still open.** The simulator never restores a hub from its seed, and no peer cheats a stale one. It still allows the fees of merge-1 (checks-5), and plays an override that loses records in only one corner (checks-10).
-It retries no forward whose payee's channel is closing, and gives no invoice two payers (checks-6). `TestARestoredHubCollectsFromExactlyThePayerThatPaid` plays those around a restore, but with no other fault.
-Of checks-9, `succeeded` beside an `unknown` invoice still passes if one end is not spliced or has vanished.
+**Still open.** The simulator never restores a hub from its seed, and no peer cheats a stale one. [Another entry](checks-6-repeats-and-overrides.md) has checks-5, 6, 9 and 10.
 Of checks-7, a payee's loss of an HTLC of up to 3,000 sat to its payer is still excused, within 100,000 sat for a channel. That limit is not checked for forwards once fees have spiked.

@@ -19,7 +19,7 @@ One record and one letter for each sale, and a letter a second for each payment 
 
 ## Given up
 
-The stranger still ties up its eighth for nothing, and keeps out those users who are paid through the same node and cannot [pay ahead](#paying-ahead): `TestOpenBugAStrangerHasChannelsOpenedAndKeepsNewUsersOut`. The tester's script, which wants nothing tied up, still fails.
+The stranger still ties up its eighth for nothing, and keeps out the users who are paid through the same node: `TestOpenBugAStrangerHasChannelsOpenedAndKeepsNewUsersOut`. The tester's script, which wants nothing tied up, still fails.
 The bounds were built. The designs below were reasoned about by three models, and one was tried in part.
 
 Until the preimage comes, a stranger and a new user look the same: a fresh key, and a payment that may come over the same channel. A phone of 5e3de31, as any of bLIP 52, shows the preimage only for an HTLC in a channel whose
@@ -37,17 +37,7 @@ fundings had reserved all 800,000,000. That is worse than the bug, so the rest o
 Other ideas do not reach the cause. Asking the payee first stops only an honest program. So does holding the funding back for a few seconds: a first payment may be for a hold invoice, so one that is only held must be funded in the end,
 and the stranger refuses then. Closing the oldest unpaid channel to make room frees nothing for 720 blocks if its peer is away, and lets the stranger make the hub pay for two transactions as often as it likes.
 
-## Paying ahead
-
-A phone already trusts the hub until 3 confirmations, so it can show the preimage before any channel exists. The parts for that came with splice on arrival: an offer, and a debt that a new channel pays.
-After 30 s behind a bound, the hub offers the payment by no channel (`liquidity/ahead.go`). Nothing is spent until it has collected, so no bound applies, and a stranger cannot keep such phones out.
-It frees no coin, since the stranger still poses as a wallet of bLIP 52, and it cannot serve a hold invoice.
-
-**Cost.** That user's money takes 3 blocks, which is why this is not the first choice. It needs format 8 at the hub, and this release on the phone.
-
-**Wrong first.** With no channel there was no note, so a restore would have lost the debt, as in push-1. The first note was then read by any hub that might have lost records, which every lone hub might. It now names the hub's history.
-
-**Tests.** `TestANewcomerPaysAheadForItsChannelThroughACrashAnywhere`, `TestANewcomerWhoseRulesWouldRefuseTheChannelDoesNotPayAhead` and `TestARestoredHubOpensAChannelThatWasPaidForAheadOnce`.
+**A spliced phone could show its preimage before any channel exists.** That was built, and did keep such phones from being locked out. It brought two ways to lose money, and [was undone](cashier-1-paying-ahead.md).
 
 ## A bound on the fees
 

@@ -2,6 +2,7 @@ package splicing
 
 import (
 	"crypto/hmac"
+	"encoding/binary"
 	"slices"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -37,8 +38,12 @@ func (sp *Splicer) DebtNote(hash ln.Hash) *lnwire.DebtNote {
 
 // seal covers the channel's id, so a note is good on no other channel.
 func (sp *Splicer) seal(hash ln.Hash, n *lnwire.DebtNote) [32]byte {
+	var numbers []byte
+	for _, number := range []uint64{uint64(n.Funding.Index), uint64(n.Height), n.Request, uint64(n.Amount)} {
+		numbers = binary.BigEndian.AppendUint64(numbers, number)
+	}
 	id := sp.host.On().ID
-	return sp.node.Ring.Secret("arrival/debt", id[:], hash[:], n.Sealed())
+	return sp.node.Ring.Secret("arrival/debt", id[:], hash[:], n.Funding.Hash[:], numbers)
 }
 
 // HasForgotten reports whether a note is this channel's, and for a push of which its stale state has never known.

@@ -99,22 +99,12 @@ func (s *repayments) channelEnded(e *entry) {
 
 // owePush enters a debt under an unused alias, since a channel may leave several of these.
 func (s *repayments) owePush(e *entry, push *events.Unpushed) {
-	d := debtOf(s.newID(e.Peer), push.Push)
-	d.ForgottenSince = push.ForgottenSince
-	s.enter(e, d)
-}
-
-func (s *repayments) newID(peer ln.NodeID) ln.ShortID {
-	id := s.newAlias(peer)
+	id := s.newAlias(e.Peer)
 	for slices.ContainsFunc(s.debts, func(d *debt) bool { return d.Lost == id }) {
-		id = s.newAlias(peer)
+		id = s.newAlias(e.Peer)
 	}
-	return id
-}
-
-func debtOf(id ln.ShortID, push lnwire.Push) *debt {
 	amount := push.Amount.Msat()
-	return &debt{Lost: id, Push: format.Active() >= 8, Amount: amount, Parts: []lnwire.Repayment{{Hash: push.Hash, Amount: amount}}}
+	s.enter(e, &debt{Lost: id, Push: format.Active() >= 8, Amount: amount, Parts: []lnwire.Repayment{{Hash: push.Hash, Amount: amount}}, ForgottenSince: push.ForgottenSince})
 }
 
 // owes reports whether a debt to a peer is for the payment with that hash.
@@ -131,10 +121,6 @@ func (s *repayments) owe(e *entry, amount ln.Msat, parts []lnwire.Repayment) {
 
 func (s *repayments) enter(from *entry, d *debt) {
 	d.Peer, d.Restored = from.Peer, format.Active() >= 8 && (from.Guard.Restored() || from.Guard.Freshness() == recovery.Stale)
-	s.add(d)
-}
-
-func (s *repayments) add(d *debt) {
 	s.debts = append(s.debts, d)
 	s.repayAt = s.shared.Now
 	s.saveDebt(d)

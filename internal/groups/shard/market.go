@@ -107,24 +107,6 @@ func (m *market) Owes(id ln.NodeID, hash ln.Hash) bool {
 	return slices.ContainsFunc(m.ChannelsOf(id), pushes) || m.repayments.owes(id, hash)
 }
 
-// NewDebtID implements liquidity.Shard.
-func (m *market) NewDebtID(peer ln.NodeID) ln.ShortID { return m.repayments.newID(peer) }
-
-// OweChannel implements liquidity.Shard.
-func (m *market) OweChannel(peer ln.NodeID, id ln.ShortID, push lnwire.Push) {
-	d := debtOf(id, push)
-	d.Peer = peer
-	m.repayments.add(d)
-}
-
-// OweChannelAgain implements liquidity.Shard.
-func (m *market) OweChannelAgain(peer ln.NodeID, shown *lnwire.ArrivalAnswer) {
-	d := debtOf(m.NewDebtID(peer), lnwire.Push{Hash: shown.Hash, Amount: shown.Note.Amount})
-	d.Peer, d.ForgottenSince = peer, int32(shown.Note.Height)
-	m.repayments.add(d)
-	m.receipts.hearOfPush(peer, shown)
-}
-
 // CountPaidOut implements liquidity.Shard.
 func (m *market) CountPaidOut(alias ln.ShortID, origin []byte) {
 	activity{m.host}.paidOut(m.table.Use(alias), origin)

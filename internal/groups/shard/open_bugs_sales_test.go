@@ -7,7 +7,6 @@ import (
 	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -19,12 +18,9 @@ func TestOpenBugAStrangerHasChannelsOpenedAndKeepsNewUsersOut(t *testing.T) {
 		refused.Hash[0]++
 		rig.Equal(m.World, "status", m.pay(m.payer.Node, refused, 91*time.Second).Status, op.PaymentFailed)
 	}
-	m.join("spliced")
-	rig.Equal(m.World, "a spliced user's payment", m.pay(m.payer.Node, m.invoice(firstAmount), 91*time.Second).Status, op.PaymentSucceeded)
-	m.phone = m.Node("other", rig.Options{Features: lnwire.Offered().Without(lnwire.SpliceOnArrival)})
-	m.Connect(m.phone, m.hub)
+	m.join("honest")
 	p := m.pay(m.payer.Node, m.invoice(firstAmount), 91*time.Second)
-	openbugs.Expect(m.T, "known-22", p.Status == op.PaymentSucceeded, "any new user is paid beside a stranger who never pays", len(m.sold()))
+	openbugs.Expect(m.T, "known-22", p.Status == op.PaymentSucceeded, "a new user is paid beside a stranger who never pays", len(m.sold()))
 }
 
 func TestOpenBugABumpMakesASaleCostMoreThanItsPrice(t *testing.T) {

@@ -89,16 +89,12 @@ func (s *acceptor) judgeOffers() (due time.Time) {
 func (s *acceptor) judge(o offerFrom) {
 	channels := s.peers.ChannelsOf(o.peer)
 	i := slices.IndexFunc(channels, func(e *channel.Channel) bool { return e.Named(o.Via) })
-	by := o.Order
-	switch {
-	case o.Via == ln.ChannelID{} && s.shared.Accept.CheckOpen(o.peer, o.Added) == nil:
-	case i < 0 || s.shared.Accept.CheckSize(channels[i].Funding.Capacity+o.Added, o.Added) != nil:
+	if i < 0 || s.shared.Accept.CheckSize(channels[i].Funding.Capacity+o.Added, o.Added) != nil {
 		send(s.peers, o.peer, &lnwire.ArrivalAnswer{ArrivalID: o.ArrivalID})
 		return
-	case !channels[i].Online(): // The offer came on an earlier connection.
+	}
+	if !channels[i].Online() { // The offer came on an earlier connection.
 		return
-	default:
-		by = channels[i].Alias
 	}
 	answer, kept := s.invoices.JudgeArrival(o.peer, o.ArrivalOffer)
 	switch {
@@ -106,7 +102,7 @@ func (s *acceptor) judge(o offerFrom) {
 	case answer.Preimage == nil:
 		send(s.peers, o.peer, answer)
 	default:
-		a := &acceptance{ArrivalID: o.ArrivalID, Peer: o.peer, Preimage: *answer.Preimage, Channel: by, Kept: kept}
+		a := &acceptance{ArrivalID: o.ArrivalID, Peer: o.peer, Preimage: *answer.Preimage, Channel: channels[i].Alias, Kept: kept}
 		if format.Active() >= 8 && len(o.Sources) == len(o.Parts) {
 			a.Sources = o.Sources
 		}

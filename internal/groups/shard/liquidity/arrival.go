@@ -91,18 +91,10 @@ func (s *Seller) channelToSplice(o *order, f *firstPayment) (best *channel.Chann
 
 // pursueArrival takes the next step toward a push over that channel.
 func (s *Seller) pursueArrival(o *order, f *firstPayment, e *channel.Channel) {
-	switch {
-	case !e.Online(): // It is being re-established, which may show it to be stale.
-	case o.arrival == nil:
-		grown := s.withinLargest(e.Funding.Capacity + f.push() + max(0, f.spare-e.SoonSpendable().Sat()))
-		s.prepareOffer(o, f, e.Alias, e.ID, grown-e.Funding.Capacity)
-	default:
-		s.pursueOffer(o, f)
-	}
-}
-
-func (s *Seller) pursueOffer(o *order, f *firstPayment) {
 	switch a := o.arrival; {
+	case !e.Online(): // It is being re-established, which may show it to be stale.
+	case a == nil:
+		s.prepareOffer(o, f, e)
 	case a.phase == checkingFunds || a.phase == reserving:
 	case a.answer == nil:
 		s.sendOffer(o)
@@ -121,12 +113,13 @@ func (s *Seller) pursueOffer(o *order, f *firstPayment) {
 }
 
 // prepareOffer asks the wallet first, so that we take no preimage for a payment that we could not deliver.
-func (s *Seller) prepareOffer(o *order, f *firstPayment, alias ln.ShortID, via ln.ChannelID, added ln.Sat) {
-	a := &arrival{channel: alias}
+func (s *Seller) prepareOffer(o *order, f *firstPayment, e *channel.Channel) {
+	a := &arrival{channel: e.Alias}
 	o.arrival = a
 	m := &a.offer
-	m.ArrivalID, m.Via = lnwire.ArrivalID{Order: o.ID, Number: s.env.Rand().Uint64(), Hash: f.hash}, via
-	m.Push, m.Added = f.push(), added
+	m.ArrivalID, m.Via = lnwire.ArrivalID{Order: o.ID, Number: s.env.Rand().Uint64(), Hash: f.hash}, e.ID
+	m.Push = f.push()
+	m.Added = s.withinLargest(e.Funding.Capacity+m.Push+max(0, f.spare-e.SoonSpendable().Sat())) - e.Funding.Capacity
 	member := f.members()
 	for _, p := range o.Parts {
 		if member(&p) {
@@ -187,13 +180,12 @@ func (s *Seller) receiveAnswer(from ln.NodeID, m *lnwire.ArrivalAnswer) {
 		}
 		s.orders.activate(o, s.shared.Now)
 	case m.Preimage != nil:
-		s.sendResult(from, m.ArrivalID, s.shard.Owes(from, m.Hash), nil)
+		s.sendResult(from, m.ArrivalID, s.shard.Owes(from, m.Hash))
 	}
 }
 
 // readNote looks for a push that a restore has made us forget. Its payer pays only if it has been delivered, or is owed again.
 func (s *Seller) readNote(from ln.NodeID, m *lnwire.ArrivalAnswer) {
-	s.readNoteAhead(from, m)
 	paid := m.Note.IsReceipt()
 	for _, e := range s.shard.ChannelsOf(from) {
 		if e.Splicer.HasForgotten(m.Hash, m.Note) {
@@ -215,28 +207,21 @@ func (s *Seller) collect(o *order, f *firstPayment) {
 	o.arrival, o.Opened = nil, true
 	for _, p := range s.takeParts(o, f.members()) {
 		p.Channel = a.channel
-		if !a.ahead() {
-			s.shard.CountPaidOut(a.channel, p.Origin)
-		}
+		s.shard.CountPaidOut(a.channel, p.Origin)
 		s.htlcSwitch.Resolved(&p, htlc.Outcome{Preimage: a.answer.Preimage})
 	}
-	var note *lnwire.DebtNote
-	if push := (lnwire.Push{Hash: m.Hash, Amount: m.Push}); a.ahead() {
-		s.shard.OweChannel(o.Peer, a.channel, push)
-		note = s.noteAhead(o.Peer, push)
-	} else {
-		s.shard.Use(a.channel).Splicer.Push(push, m.Added, max(op.DefaultChainFeeLimit(m.Added), pushFeeFactor*f.openingFee.Sat()))
-	}
+	feeLimit := max(op.DefaultChainFeeLimit(m.Added), pushFeeFactor*f.openingFee.Sat())
+	s.shard.Use(a.channel).Splicer.Push(lnwire.Push{Hash: m.Hash, Amount: m.Push}, m.Added, feeLimit)
 	s.feed.Post(ledger.Owed(now, a.channel, m.Hash, m.Push.Msat()))
 	s.feed.Post(ledger.FeeKept(now, a.channel, m.Hash, f.amount-m.Push.Msat()))
-	s.sendResult(o.Peer, m.ArrivalID, true, note)
+	s.sendResult(o.Peer, m.ArrivalID, true)
 }
 
 // voidOffer ends an order's offer, if it has one, and tells a payee that has accepted it. The wallet keeps nothing for it
 // from then on, or a stranger could tie that up by accepting and hanging up.
 func (s *Seller) voidOffer(o *order) {
 	if a := o.arrival; a != nil && a.answer != nil && a.answer.Preimage != nil {
-		s.sendResult(o.Peer, a.offer.ArrivalID, false, nil)
+		s.sendResult(o.Peer, a.offer.ArrivalID, false)
 	}
 	if a := o.arrival; a != nil && a.kept > 0 && format.Active() >= 8 {
 		s.shard.Tell(&letters.CheckFunds{Order: o.ID, Channel: a.channel, Amount: a.kept, Void: true})
@@ -244,12 +229,12 @@ func (s *Seller) voidOffer(o *order) {
 	o.arrival = nil
 }
 
-// sendResult leaves a payee that is offline to ask again. With no note, it gives that of a channel's push.
-func (s *Seller) sendResult(payee ln.NodeID, id lnwire.ArrivalID, collected bool, note *lnwire.DebtNote) {
+// sendResult leaves a payee that is offline to ask again.
+func (s *Seller) sendResult(payee ln.NodeID, id lnwire.ArrivalID, collected bool) {
 	if s.shard.Conn(payee) == nil {
 		return
 	}
-	m := &lnwire.ArrivalResult{ArrivalID: id, Collected: collected, Note: note}
+	m := &lnwire.ArrivalResult{ArrivalID: id, Collected: collected}
 	for _, e := range s.shard.ChannelsOf(payee) {
 		if collected && m.Note == nil {
 			m.Note = e.Splicer.DebtNote(id.Hash)

@@ -133,7 +133,7 @@ func (s *Seller) pursue(o *order, asks *int) {
 		paid = nil
 	}
 	spliced := s.channelToSplice(o, f)
-	if o.arrival != nil && o.arrival.phase != declined && (spliced == nil && !s.paysAhead(o, f) || unpaid != nil) {
+	if o.arrival != nil && o.arrival.phase != declined && (spliced == nil || unpaid != nil) {
 		s.voidOffer(o)
 	}
 	switch {
@@ -155,8 +155,6 @@ func (s *Seller) pursue(o *order, asks *int) {
 	case s.awaitsLock(o, f):
 	case s.awaitsRoom(o, f):
 		o.hinder(now)
-	case s.paysAhead(o, f):
-		s.pursueAhead(o, f)
 	case *asks > 0 && s.shared.Sell != nil && !now.Before(o.retryAt):
 		*asks--
 		s.openFor(o, f)

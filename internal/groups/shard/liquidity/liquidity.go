@@ -40,11 +40,6 @@ type Shard interface {
 	Use(alias ln.ShortID) *channel.Channel
 	// Owes reports whether we have collected a payment for a peer, and have yet to deliver it.
 	Owes(peer ln.NodeID, hash ln.Hash) bool
-	// NewDebtID returns an alias for OweChannel, which has a payment delivered as the push of a new channel.
-	NewDebtID(peer ln.NodeID) ln.ShortID
-	OweChannel(peer ln.NodeID, id ln.ShortID, push lnwire.Push)
-	// OweChannelAgain takes the note of such a debt, which a lost state may have paid.
-	OweChannelAgain(peer ln.NodeID, shown *lnwire.ArrivalAnswer)
 	// CollectPush has a restored hub seek the payer of a push. Any other ignores it.
 	CollectPush(payee ln.NodeID, receipt *lnwire.ArrivalAnswer)
 	// CountPaidOut adds a settled offer to a channel's activity.

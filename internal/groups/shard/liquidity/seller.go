@@ -28,8 +28,6 @@ type Seller struct {
 	log        *slog.Logger
 
 	orders orderBook
-	// notesRead keeps a peer from having the wallet check one note again and again.
-	notesRead map[[32]byte]bool
 	// closed says that the node is about to stop.
 	closed bool
 }
@@ -51,7 +49,6 @@ type SellerConfig struct {
 // StartSeller loads a shard's orders. Only a hub takes new ones.
 func StartSeller(r *service.Registry, cfg SellerConfig) *Seller {
 	s := &Seller{env: cfg.Env, newID: cfg.NewID, shared: cfg.Shared, chain: cfg.Chain, shard: cfg.Shard, htlcSwitch: cfg.Switch, feed: cfg.Feed, log: cfg.Log}
-	s.notesRead = map[[32]byte]bool{}
 	s.loadOrders()
 	r.OnStep(service.Prepare, func() (due time.Time) {
 		s.tickOrders()

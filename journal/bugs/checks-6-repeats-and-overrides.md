@@ -1,0 +1,16 @@
+# checks-5, checks-6, checks-9 and checks-10: the simulator played no second payer, and few overrides
+
+**Found by** the model that listed what was known to be wrong with 0.4.0.
+
+| Gap | What got through | Now |
+| --- | --- | --- |
+| checks-6 | No forward was retried while its payee's channel closed, and no invoice had two payers | The corner `repeats` plays both, also around a restore. A payment may reach its payee by one channel only, and a second payer never pays |
+| checks-9 | The two ends could disagree if either was not spliced or had vanished | Only an end's own channel excuses its `unknown` |
+| checks-10 | An override lost records only while its shard's peers were cut off | The corner `lossy-overrides` takes a shard back amid all its traffic |
+
+The corners are new, and not changes to old ones, so that pinned seeds keep their scenes. **Test.** `TestRepeatsAndLossyOverridesKeepThePromises`.
+
+**Results.** `repeats` passed 112 seeds, with 215 second payers. `lossy-overrides` passed 167 of 168, with 88 overrides. In seed 115 the hub had no row for a lost forward of 88 sat from a payer with no claim window, which is the rest of unlisted-37.
+
+**Still open.** After 21 of those overrides the hub's export differed in its channels. That is override-6, which the corner counts and allows, as the simulator does the fees of merge-1 (checks-5). Both allowances must stay until the node is mended.
+A second payer comes only once the first has succeeded, since the judge follows one payer for each hash.
