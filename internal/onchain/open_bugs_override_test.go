@@ -93,21 +93,3 @@ func TestOpenBugARowThatCannotBeDecodedStopsItsGroup(t *testing.T) {
 	}()
 	openbugs.Expect(t, "unlisted-31", stopped == nil, "one faulty row stops only the call that reads it", stopped)
 }
-
-// The node has the same records as if it had forgotten a channel that was never funded, whose close its peer has forged.
-func TestOpenBugACloseThatAPeerCouldForgeMakesOpenInvoicesUnknown(t *testing.T) {
-	t.Parallel()
-	w := newPhoneTown(t)
-	preimage := ln.Preimage{1}
-	hash := preimage.Hash()
-	shard := w.payee.ShardOf(hash[:])
-	require.IsType(t, &op.Invoice{}, shard.Ask(&op.AddInvoice{Hash: hash, Preimage: &preimage, Amount: 1000, Expires: w.Now().Add(time.Hour)}))
-	old := w.payee.Backup()
-	w.Open(w.hub, rig.Capacity/2, stake.Msat(), w.payee.Node)
-	w.payee.Restore(old)
-	w.Heal()
-	w.Mine(2)
-	require.False(t, halted(w.payee.Node))
-	status := shard.Ask(&op.GetInvoice{Hash: hash}).(*op.Invoice).Status
-	openbugs.Expect(t, "disks-1", status == op.InvoiceOpen, "evidence that a peer could forge changes no invoice", status)
-}

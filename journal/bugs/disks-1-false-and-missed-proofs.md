@@ -9,7 +9,10 @@ Found by the model that attacked the fix of manual-1.
 | disks-4 | A second restore of a host halted nothing, since its proof passed for a late one of the first | A channel stores that its peer agreed after the first | `TestAProofAgainstAStateThatWasAgreedSinceHaltsAgain` |
 | disks-5 | A proof from before `cluster finalize`, or under 0.4.0, was dropped | Each shard looks for such channels once it runs on format 8 | `TestAProofFromBeforeAnUpgradeIsFinalHaltsThen` |
 
-**What remains.** The peer of disks-1 can still make a lone hub's older open invoices unknown, as in 0.4.0 (`TestOpenBugACloseThatAPeerCouldForgeMakesOpenInvoicesUnknown`). The node has the same records after a real restore, where a paid invoice must not read as open.
+**The rest of disks-1.** That peer could still make a lone node's older open invoices unknown, as in 0.4.0. We had held that the node has the same records after a real restore. It had, only because it kept no trace of a channel that it forgot.
+It now lists those whose backup a peer may hold (`shard/forgotten.go`), and the close of one of them shows nothing. A stranger's unfunded channel gets no backup, and so costs no row. The list is one row of format 8 for each such peer, with 64 channels at most.
+A peer that fills it is no longer a witness of a younger channel. `TestTheCloseOfAChannelThatWasForgottenUnfundedChangesNoInvoice` failed before. The former expected failure played a real restore,
+and is now `TestTheCloseOfAYoungerChannelMakesOpenInvoicesUnknown`. A channel that 0.4.0 has forgotten is on no list.
 
 **The rest of disks-5.** A proof was still dropped if its channel was archived before `cluster finalize`, since only the channel has it. Such a channel now stays until then, which needs no new field (`TestAProofOutlastsItsChannelsCloseUntilAnUpgradeIsFinal`).
 Nothing can be done about one that 0.4.0 itself has archived. All that it leaves is the row of a review, which the forged evidence of disks-1 and the false proof of shards-1 leave too.

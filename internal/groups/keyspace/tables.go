@@ -35,6 +35,8 @@ var (
 	StrangerLease = shared("Rs")
 	PayeeLease    = shared("Rw")
 
+	ForgottenChannels = owned("Rg", hashOfRest) // node id
+
 	NodeAnnouncement = shared("Gn")
 	PublicChannels   = shared("Gp")            // the short channel id of a funding
 	Rebalancing      = owned("Gr", hashOfRest) // node id

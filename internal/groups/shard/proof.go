@@ -86,6 +86,9 @@ func (s *lostChannels) noteYounger(e *entry, k *onchain.Backup) {
 
 // judgeAge allows for a peer that pays us in the shape of a channel that the disk did have.
 func (s *lostChannels) judgeAge(l *identified) {
+	if s.forgottenWith(l.Peer).mayHave(l.Channel) {
+		return
+	}
 	for closed := range channel.Closed(s.env, 0) {
 		if closed.ID == l.Channel {
 			return
@@ -93,7 +96,7 @@ func (s *lostChannels) judgeAge(l *identified) {
 	}
 	if l.Certain {
 		s.prove(&letters.ProvedStale{Unexplained: s.htlcSwitch.Proofs() == 0})
-	} else { // The disk may have forgotten a channel that was never funded, and no peer may halt a sound node.
+	} else { // 0.4.0 kept no list of the channels that it forgot, and no peer may halt a sound node.
 		s.htlcSwitch.MayBeOutdated()
 	}
 }

@@ -149,6 +149,7 @@ func Start(cfg Config) group.Start {
 
 func (s *shard) remove(e *entry) {
 	s.lost.undoStandIn(e)
+	s.lost.noteRemoval(e)
 	s.table.Remove(e)
 	s.storage.reviewBlob(e)
 	s.peers.tidy(e.remote)

@@ -11,6 +11,7 @@ func init() {
 	keyspace.Declare(keyspace.PeerAddresses, new(whereabouts))
 	keyspace.Declare(keyspace.DialledPeers, new(op.Connect))
 	keyspace.Declare(keyspace.Parked, new(parked))
+	keyspace.Declare(keyspace.ForgottenChannels, new(forgottenChannels))
 	keyspace.Declare(keyspace.PeerBlobs, new(keptBlob))
 	keyspace.Declare(keyspace.Debts, new(debt))
 	keyspace.Declare(keyspace.PeerLeads, new(lead))
