@@ -313,6 +313,7 @@ func (m *Mark) fail(err error) {
 
 // Close leaves the mark for the next start.
 func (m *Mark) Close() error {
+	m.serve.Do(func() {}) // A late request must write nothing in a directory that is no longer locked.
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.late = nil; m.file == nil {

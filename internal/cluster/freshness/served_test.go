@@ -122,3 +122,13 @@ func TestAnEmptyDirectoryThatOnlyWaitsLeavesNoMarkOnANewHost(t *testing.T) {
 	start(t, vfs.NewCrashableMem(), moved, func(cfg *freshness.Config) { cfg.KnownEmpty, cfg.Unused, cfg.Lazy = true, true, true }).finish()
 	require.Zero(t, host{h.data, moved}.run(t).Stale)
 }
+
+func TestARequestAfterTheStopWritesNothing(t *testing.T) {
+	h := newHost()
+	p := openAt(t, h.data, "/data", h.state)
+	p.finish()
+	require.NoError(t, h.data.Remove("/data/SERVED"))
+	require.NoError(t, p.mark.Engage())
+	_, err := h.data.Stat("/data/SERVED")
+	require.Error(t, err)
+}
