@@ -6,6 +6,8 @@
 
 **Fix.** `Expect` fails in a test of any other name, and relay-5 has a test of its own.
 
-**Still open.** An expected failure passes however much worse its bug gets, unless its test first asserts a bound.
+`ExpectOver` takes a bug that has a size, and also fails if that has grown.
 
-**Test.** `TestAnExpectedFailureMustShowAndBeListed`.
+**Still open.** Most expected failures say only yes or no, and so pass however much worse their bugs get.
+
+**Test.** `TestAnExpectedFailureMustShowAndBeListed`, `TestAnExpectedFailureMustNotGrow`.

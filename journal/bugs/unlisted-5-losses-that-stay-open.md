@@ -1,6 +1,6 @@
 # unlisted-5: losses to fees, reorgs and servers that stay open
 
-The model that listed what was known to be wrong with 0.4.0 found these. Each now has a test that is expected to fail. They were weighed by reading, and no cure was built.
+The model that listed what was known to be wrong with 0.4.0 found these. Each now has a test that is expected to fail. They were weighed by reading. Cures for unlisted-5, unlisted-13 and unlisted-42 were [built later, and dropped](unlisted-13-cures-that-were-worse.md).
 
 | Bug | What stays wrong | Why it was not fixed | Test |
 | --- | --- | --- | --- |
