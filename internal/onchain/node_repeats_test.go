@@ -114,10 +114,10 @@ func retryOpening(t *testing.T, capacity ln.Sat) {
 	w.Mine(6)
 	w.Heal()
 	require.Equal(t, op.OutcomeUnknown, refusal(w.hub, request("once", 100_000_000)).Code)
-	catchUp := w.hub.LagWallet()
-	w.Mine(1)
-	require.IsType(t, &op.Error{}, open(request("once", 100_000_000)), "with a block unread")
-	catchUp()
+	atBlock := w.hub.Call(request("once", 100_000_000))
+	w.Chain.Mine(w.Now())
+	w.Advance(2 * time.Second)
+	require.IsType(t, &op.Error{}, atBlock.Answer, "with a block unread")
 	require.IsType(t, &op.Opened{}, open(request("another", 0)))
 }
 
