@@ -32,5 +32,6 @@ This replaced `Backlog`, `LightRun`, `refutedStep`, `lastAttempt` and a bid's re
 
 - A high estimate first counted toward a patient limit only while a bid was out. A commitment's child gives its coin back after 24 blocks and forgets its bid, so the count began again for ever. It now counts from when the output can be spent.
   Counting it earlier would let a liar double the limit 14 times during a `to_self_delay`.
-- A patient limit grows with sightings, which old blocks could fake. So the dearest estimate counts only while the tip is under `chain.max_tip_age` old. A test network has no such age unless it is set.
+- A patient limit grows with sightings, which old blocks could fake. So the dearest estimate counts only while the tip is dated within 3 hours of our clock.
 - The first bound in the property test left out a rising market, which uses up runs at no cost to the liar.
+- The model first ignored where a fee comes from. A high lie does gain the hub something if it empties the coin that a claim needs: see [bidder-1](bugs/bidder-1-a-high-liar-empties-the-coin.md).

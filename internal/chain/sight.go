@@ -55,7 +55,7 @@ type Sight struct {
 
 // Caveats say what may rest on a lying server's word, while the honest one has yet to contradict it.
 type Caveats struct {
-	// OldTip says that the best block is too old, by our clock, to be the newest.
+	// OldTip says that our clock does not show the best block to be new.
 	OldTip bool
 	// Unquoted says that a server has yet to give its fee estimate, and Unseconded that at most one of several has any.
 	Unquoted, Unseconded bool

@@ -80,7 +80,7 @@ func (c *Channel) passOn(list []*commitments.HTLC) {
 		next, err := c.limits.Admit(p, stake, described)
 		// A commitment that will soon be raised needs no coin.
 		if errors.Is(err, risk.ErrNeedsCoin) && (c.rates.LeftBehind() || p.MayBePinned()) {
-			c.Backing.reserve(c, p)
+			c.Backing.reserve(c, p.CoinsNeeded())
 		}
 		if err != nil || !h.Windowed && c.stranger.take(c, h.Amount) != risk.Fits {
 			return false

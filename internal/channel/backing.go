@@ -8,7 +8,6 @@ import (
 	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/ln"
-	"harborlane.example/spliced/internal/risk"
 	"harborlane.example/spliced/internal/wallet"
 )
 
@@ -31,13 +30,13 @@ type backing struct {
 	Until int32 `cbor:"3,keyasint"`
 }
 
-func (b *backing) reserve(c *Channel, p *risk.Position) {
+func (b *backing) reserve(c *Channel, needed ln.Sat) {
 	if b.Ticket != 0 || !c.isOpen() {
 		return
 	}
 	b.Ticket, b.Until = c.serial(), c.env.Height+backingBlocks
 	// Half as much again allows for more payments, and for a rise.
-	need := wallet.Need{Amount: 3*p.CoinsNeeded()/2 - b.Worth, FeeRate: c.env.Market(), MaxCoins: backingCoins}
+	need := wallet.Need{Amount: 3*needed/2 - b.Worth, FeeRate: c.env.Market(), MaxCoins: backingCoins}
 	c.raise(&events.NeedCoins{Ticket: b.Ticket, Need: need, Claims: true})
 }
 
@@ -72,7 +71,7 @@ func (b *backing) returnSpare(c *Channel) {
 // seekCoin asks the wallet, once in a block, for the coin that would let a deferred close go ahead.
 func (b *backing) seekCoin(c *Channel, h *commitments.HTLC) {
 	if b.Until < c.env.Height+backingBlocks && b.Ticket == 0 && c.watch.ReliesOnWindow(h) && !c.Guard.Restored() {
-		b.reserve(c, c.position())
+		b.reserve(c, c.watch.CoinsToClose(h))
 		c.env.RecheckBy(c.env.Now.Add(base.BlindRecheck)) // a phone may not be running at the next block
 	}
 }

@@ -34,19 +34,23 @@ func (r *resolver) standby() ln.Sat {
 	if !c.rates.NeedsPrepaid() || !r.mayCloseOnOurs() {
 		return 0
 	}
+	var toPublish, toSettle ln.Sat
 	p := c.position()
 	for i, h := range c.commits.HTLCs() {
 		if !h.Incoming || !c.commits.Committed(h) || !c.watch.WorthWaitingFor(h) {
 			continue
 		}
-		underpaid := p.Underpaid(p.HTLCs[i])
-		toPublish := h.Windowed && h.Preimage != nil && !r.closer.Published() && !c.spent() && (underpaid || p.Held < p.Market)
-		toSettle := h.Outcome() == nil && underpaid && risk.Assess(p).AtStake > c.limits.MaxAtRisk.Msat()
-		if toPublish || toSettle {
-			return p.CoinsNeeded()
+		if h.Windowed && h.Preimage != nil && !r.closer.Published() && !c.spent() {
+			toPublish = max(toPublish, c.watch.CoinsToClose(h))
+		}
+		if h.Outcome() == nil && p.Underpaid(p.HTLCs[i]) && risk.Assess(p).AtStake > c.limits.MaxAtRisk.Msat() {
+			toSettle = p.CoinsNeeded()
 		}
 	}
-	return 0
+	if toSettle > p.Coins { // It comes first, since the wallet may refuse the larger sum.
+		return toSettle
+	}
+	return max(toPublish, toSettle)
 }
 
 func (r *resolver) mayCloseOnOurs() bool {

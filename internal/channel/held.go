@@ -73,7 +73,7 @@ func (c *Channel) CheckSettle(id uint64) *op.Error {
 		why = "fees are rising, and it cannot close early until its peer has confirmed its state"
 	case p.Stuck():
 		why = "its commitment pays less than the market, and no coin is held for it"
-		c.Backing.reserve(c, p)
+		c.Backing.reserve(c, p.CoinsNeeded())
 	default:
 		return nil
 	}

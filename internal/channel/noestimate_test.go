@@ -4,7 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -111,4 +114,33 @@ func TestAPaymentWaitsForAnEstimateThatIsToCome(t *testing.T) {
 			}
 		})
 	}
+}
+
+// publishesBeside reports whether a phone with a coin closes for a settled payment, while one of its servers has that estimate.
+func publishesBeside(t *testing.T, dearest ln.FeeRate, asked bool) bool {
+	w := rig.New(t, 1)
+	hub, phone := w.Node("hub", rig.Options{Hub: true}), w.Node("phone", rig.Options{Watchful: true})
+	w.Fund([]*rig.Node{hub}, 2*rig.Coin)
+	w.Fund([]*rig.Node{phone}, 300_000)
+	hubs := w.Open(hub, 5_000_000, 0, phone)[0]
+	held := holdMany(w, hubs, 1, 800_000)[0]
+	hubs.Far.Out.Hold()
+	settling(w, hubs.Far, held)
+	phone.Lookout().Dispute(dearest)
+	if asked {
+		asksForClose(w, hubs)
+	} else {
+		pass(w, blocksLeft(w, hubs)-9)
+	}
+	w.Advance(2 * time.Minute)
+	return len(phone.Broadcast) > 0
+}
+
+func TestAPhoneWithACoinPublishesThoughItsEstimatesDiffer(t *testing.T) {
+	require.True(t, publishesBeside(t, ln.SatPerVByte(150), true), "when its peer asks")
+	require.True(t, publishesBeside(t, ln.SatPerVByte(150), false), "when the payment is about to expire")
+}
+
+func TestOpenBugAHighLiarKeepsAPhoneFromPublishing(t *testing.T) {
+	openbugs.Expect(t, "bidder-2", publishesBeside(t, ln.SatPerVByte(5000), false), "a phone whose coin pays the market closes")
 }

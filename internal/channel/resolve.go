@@ -89,7 +89,7 @@ func (r *resolver) advance() (wake time.Time) {
 	r.tellOwnClaims()
 	r.reviewHold()
 	act := r.closer.Act(onchain.View{
-		Height: c.env.Height, Tip: c.env.Tip, FeeRate: c.env.Seconded(), Dearest: c.env.Dearest, Caveats: c.env.Caveats,
+		Height: c.env.Height, Tip: c.env.Tip, FeeRate: c.env.Seconded(), Dearest: c.env.Dearest, Caveats: c.env.Caveats, Now: c.env.Now,
 		Hold: r.holding(), Unseen: r.unseen(), Void: c.Opening.void(), KeepsReserve: c.env.KeepsReserve, SharesFunding: c.Splicer.Kind() == splicing.AsHub, Stays: c.env.Stays,
 		Held: r.heldIDs(), MaySleep: c.env.Unreserved(), Standby: r.standby(), Identified: c.ID != (ln.ChannelID{}),
 		Stale: r.lostRecords(), Arriving: r.arrivingIDs(), ExpiryDelta: c.env.Policy.ExpiryDelta, Tagged: TaggedAlias(c),

@@ -3,6 +3,7 @@ package onchain
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
@@ -174,6 +175,7 @@ type View struct {
 	// Dearest and Caveats are as in chain.Sight.
 	Dearest ln.FeeRate
 	Caveats chain.Caveats
+	Now     time.Time
 	// Hold keeps our commitment unpublished for now. Whatever confirms is still claimed.
 	Hold bool
 	// Unseen says that the mempool has yet to show who spends the Contested outputs at this height. Timeouts

@@ -156,6 +156,7 @@ func (t *turn) pay(tx *wire.MsgTx, q quote, f funds) *bolt3.Hasher {
 	if len(coins) == 0 || total-q.headroom(len(coins)) < q.prepaid && t.state.Bids[q.id].Claims == 0 {
 		return nil
 	}
+	q.credit = q.creditWithin(f)
 	next := t.nextBid(q, q.weightWith(len(coins)), t.mayBid(q, f))
 	if next.Fee == 0 {
 		return nil
@@ -198,7 +199,7 @@ func (t *turn) gather(q quote, surplus ln.Sat) funds {
 		if overbids {
 			wanted = 2 * next.Fee
 		}
-		lacks := max(wanted, q.prepaid) - available
+		lacks := max(wanted, q.prepaid) + t.keptBack(q, max(1, len(coins))) - available
 		if next.Fee == 0 || lacks <= 0 {
 			return funds{coins, total, true}
 		}
@@ -238,6 +239,9 @@ func (t *turn) leastFee(q quote, coins int) ln.Sat {
 // need asks for no more coins than the limit can carry at the market's rate.
 func (t *turn) need(q quote, next bid, lacks ln.Sat) wallet.Need {
 	n := wallet.Need{Amount: lacks, FeeRate: min(next.Rate, next.paid().Rate()), MaxCoins: 1, ForClose: true, Pressing: q.pressing || q.racing}
+	if t.doubted() > 0 { // At a liar's rate, a coin could seem worth less than its own fee.
+		n.FeeRate = min(n.FeeRate, t.FeeRate)
+	}
 	for n.MaxCoins < maxCoinsPerNeed && t.marketFee(q, q.weightWith(n.MaxCoins+1)) <= q.limit {
 		n.MaxCoins++
 	}

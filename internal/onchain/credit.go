@@ -2,6 +2,7 @@ package onchain
 
 import (
 	"cmp"
+	"time"
 
 	"harborlane.example/spliced/internal/feebump"
 	"harborlane.example/spliced/internal/ln"
@@ -41,7 +42,7 @@ func (t *turn) spendCredit(s spend) ln.Sat {
 	switch {
 	case s.deadline == noDeadline:
 		return 0
-	case t.timesOut(s.output):
+	case t.timesOut(s.output), t.state.Close.Kind == Revoked && s.Role == roleHTLC && s.Terms.HasSecondStage(): // A delay loses neither.
 		return leastCredit(s.Amount)
 	}
 	return t.credit(s.Amount, t.lostAfter(s))
@@ -71,6 +72,28 @@ func (t *turn) onCredit(q quote, tx feebump.Tx, missed bool) ln.FeeRate {
 		rate = withMargin(rate)
 	}
 	return min(rate, tx.Reaches(q.credit))
+}
+
+// blockGap is the least time in which blocks can pass over a bid that was made on one server's word. That server could have held old ones back.
+const blockGap = 5 * time.Minute
+
+// doubtedAt is the time, if a bid that rises now does so on one server's word, and otherwise zero.
+func (v View) doubtedAt() (at time.Time) {
+	if v.doubted() > 0 || v.Caveats.Unquoted || v.Caveats.OldTip {
+		at = v.Now.Round(0) // A phone's monotonic clock stops while it sleeps.
+	}
+	return at
+}
+
+// keptBack is what a child that bids on credit wants besides, so that its claims can pay the same rate.
+func (t *turn) keptBack(q quote, coins int) ln.Sat {
+	return t.onCredit(q, q.tx(q.weightWith(coins)), false).Fee(q.follows)
+}
+
+// creditWithin is the credit of a child whose coins may be too few for that. The claims can then pay whatever rate gets it mined.
+func (q *quote) creditWithin(f funds) ln.Sat {
+	weight := q.weightWith(len(f.coins))
+	return min(q.credit, q.tx(weight).Needs(q.tx(weight+q.follows).Reaches(f.available-q.arrears))-q.arrears)
 }
 
 func withMargin(rate ln.FeeRate) ln.FeeRate { return 5 * rate / 4 }

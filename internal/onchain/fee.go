@@ -3,6 +3,7 @@ package onchain
 import (
 	"cmp"
 	"math"
+	"time"
 
 	"github.com/btcsuite/btcd/wire/v2"
 
@@ -28,6 +29,9 @@ type bid struct {
 	Fee    ln.Sat    `cbor:"3,keyasint"`
 	Weight ln.Weight `cbor:"4,keyasint"`
 	Claims int       `cbor:"5,keyasint"`
+
+	// doubtedAt is the View's at that rise. It is not stored.
+	doubtedAt time.Time
 }
 
 func (b bid) paid() feebump.Bid { return feebump.Bid{Fee: b.Fee, Weight: b.Weight} }
@@ -65,6 +69,8 @@ type quote struct {
 	cushion ln.Sat
 	// credit is the most that it pays on one server's word.
 	credit ln.Sat
+	// follows is the weight of the claims that will need what a CPFP child leaves of its coins.
+	follows ln.Weight
 
 	// An anchor's transaction also pays for the commitment, and for what an unconfirmed funding lacks.
 	parentWeight       ln.Weight
@@ -188,7 +194,8 @@ func (t *turn) raise(q quote, weight ln.Weight) bid {
 	if voided {
 		due = 0
 	}
-	missed := func(blocks int32) bool { return b.Rate > 0 && t.Height >= b.Height+blocks }
+	stood := b.Rate > 0 && (b.doubtedAt.IsZero() || t.Now.Sub(b.doubtedAt).Abs() >= blockGap)
+	missed := func(blocks int32) bool { return stood && t.Height >= b.Height+blocks }
 	if missed(1) {
 		rate = max(rate, feebump.ClaimRate(b.Rate, t.FeeRate, due, q.racing))
 	}
@@ -196,7 +203,7 @@ func (t *turn) raise(q quote, weight ln.Weight) bid {
 		rate = max(rate, min(5*b.Rate/4, 2*t.FeeRate, tx.Reaches(max(2*q.limit/cushionShare, q.prepaid))))
 	}
 	if rate = max(rate, t.onCredit(q, tx, missed(1))); rate > b.Rate || voided {
-		b.Rate, b.Height = rate, t.Height
+		b.Rate, b.Height, b.doubtedAt = rate, t.Height, t.doubtedAt()
 	}
 	return b
 }

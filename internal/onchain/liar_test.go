@@ -3,13 +3,17 @@ package onchain
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
+	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/wallet"
 )
 
 // owedToALightPhone has a settled payment to Bob in Alice's mined commitment, while he is off.
@@ -232,5 +236,67 @@ func TestAHighLiarBurnsLittleOfABalanceHoweverLongItsDelay(t *testing.T) {
 	require.Len(t, w.alice.mined(), 2, "the commitment's child and the sweep")
 	for _, m := range w.alice.mined() {
 		require.LessOrEqual(t, m.Fee, chain.UnsecondedRate.Fee(2000))
+	}
+}
+
+// takeChange gives the wallet that of the last block's transactions.
+func (n *node) takeChange() {
+	for _, m := range n.mined() {
+		if last := len(m.Tx.TxOut) - 1; m.Height == n.height() {
+			at := wire.OutPoint{Hash: m.ID, Index: uint32(last)}
+			n.free = append(n.free, wallet.Coin{OutPoint: at, Amount: ln.Sat(m.Tx.TxOut[last].Value), Path: wallet.Path{Change: true}, Key: curve.Public(n.ring.Wallet(true, 0))})
+		}
+	}
+}
+
+func TestCoinsThatPayTheMarketClaimAPaymentOnOurCommitmentBesideAnyServer(t *testing.T) {
+	for seed := range uint64(100) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			r := rand.New(rand.NewPCG(seed, 1))
+			const amount, weightOfAll = 2_000_000, 3600
+			w, market := newWorld(t), ln.SatPerVByte(float64(20+r.IntN(150)))
+			phone, coins := w.bob, 1+r.IntN(2)
+			worth := market.Fee(weightOfAll) * ln.Sat(10+r.IntN(20)) / 10
+			phone.free = nil
+			phone.receive(slices.Repeat([]ln.Sat{worth / ln.Sat(coins)}, coins)...)
+			w.mine(1)
+			w.windowed = r.IntN(2) == 0
+			w.alice.offer(amount, 18).reveal()
+			w.chain.SetFeeRate(market)
+			others := func() ln.FeeRate { return otherServers[r.IntN(len(otherServers))](r, market, market/2) }
+			phone.weigh(market, others())
+			phone.close()
+			for range 6 {
+				for range r.IntN(4) {
+					phone.hear(market, others())
+				}
+				w.mine(1)
+				phone.takeChange()
+			}
+			claimed := func(o output) bool { return o.Role == roleHTLC && o.SpentAt != 0 }
+			require.True(t, slices.ContainsFunc(phone.closer.state.Outputs, claimed), "market %d, %d sat in %d coins", market, worth, coins)
+		})
+	}
+}
+
+func TestAHighLiarBurnsLittleOfAPunishedPaymentOfOurs(t *testing.T) {
+	const amount ln.Sat = 800_000
+	for _, blocks := range []int{12, 100} {
+		t.Run(fmt.Sprint(blocks), func(t *testing.T) {
+			w := newWorld(t)
+			phone := w.alice
+			phone.offer(amount, 50)
+			phone.offer(1000, 50).fulfil()
+			phone.watch(phone.latest())
+			phone.offline = true
+			w.force(w.bob.commitment(1, w.fundings[0]))
+			w.mine(blocks)
+			phone.weigh(market, ln.SatPerVByte(5000))
+			for phone.cursor.Height < w.height() {
+				phone.show(phone.cursor.Height + 1)
+			}
+			w.mine(1)
+			require.LessOrEqual(t, phone.feeOfClaim(amount), amount/20)
+		})
 	}
 }

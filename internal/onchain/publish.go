@@ -86,6 +86,9 @@ func (t *turn) stake(q quote) quote {
 		due := q.due
 		q.add(h.Amount.Sat(), h.target()-commitmentLead, t.Height)
 		q.credit += t.stakeCredit(h)
+		if !h.Own {
+			q.follows = cmp.Or(q.follows, risk.BatchWeight+bolt3.KeyInputWeight) + risk.BatchedWeight
+		}
 		if h.Windowed && !h.lostByDelay() {
 			q.due, q.wanted = due, q.wanted+q.due-due
 		}

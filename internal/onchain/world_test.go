@@ -174,7 +174,7 @@ func (n *node) sync() {
 }
 
 func (n *node) act() Result {
-	r := n.closer.Act(View{Height: n.cursor.Height, Tip: cmp.Or(n.shownTip, n.height()), FeeRate: cmp.Or(n.estimate, n.chain.FeeRate()), Dearest: n.dearest, Caveats: n.caveats, Hold: n.hold, KeepsReserve: n.keepsReserve})
+	r := n.closer.Act(View{Height: n.cursor.Height, Tip: cmp.Or(n.shownTip, n.height()), FeeRate: cmp.Or(n.estimate, n.chain.FeeRate()), Dearest: n.dearest, Caveats: n.caveats, Now: n.now, Hold: n.hold, KeepsReserve: n.keepsReserve})
 	n.younger = append(n.younger, r.Younger...)
 	n.status = r.Status
 	if r.State != nil {

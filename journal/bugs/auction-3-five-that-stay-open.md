@@ -29,7 +29,7 @@ Keeping the committed HTLC instead would have needed a stored state. This also e
 
 **Test.** `TestAPaymentWaitsForAnEstimateThatIsToCome`.
 
-**Cost.** Beside a server that hangs, a woken payment of any size takes 17 s, and the hub's later messages wait with it.
+**Cost.** Beside a server that hangs, a woken payment of any size takes 17 s, and the hub's later messages wait with it. That can leave the phone out of a settlement.
 
 ## auction-6: a high liar burns half of a late claim at its first bid
 

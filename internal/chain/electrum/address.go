@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"time"
 )
 
 // Server says how to reach an Electrum server.
@@ -60,15 +62,28 @@ func (s Server) secure(socket net.Conn) net.Conn {
 	if !s.TLS {
 		return socket
 	}
-	cfg := &tls.Config{ServerName: s.Host()}
+	return tls.Client(socket, &tls.Config{ServerName: s.Host(), InsecureSkipVerify: true, VerifyConnection: func(state tls.ConnectionState) error {
+		return s.verify(state.PeerCertificates, nil)
+	}})
+}
+
+// verify replaces the usual check, which would keep a phone whose clock is slow from every server. It differs only in taking
+// a certificate that has yet to begin. Nil roots are the system's.
+func (s Server) verify(certificates []*x509.Certificate, roots *x509.CertPool) error {
+	leaf := certificates[0]
 	if s.Fingerprint != nil {
-		cfg.InsecureSkipVerify = true // The fingerprint replaces the authorities.
-		cfg.VerifyConnection = func(state tls.ConnectionState) error {
-			if sum := sha256.Sum256(state.PeerCertificates[0].Raw); !bytes.Equal(sum[:], s.Fingerprint) {
-				return fmt.Errorf("its certificate has another fingerprint, %x", sum)
-			}
-			return nil
+		if sum := sha256.Sum256(leaf.Raw); !bytes.Equal(sum[:], s.Fingerprint) {
+			return fmt.Errorf("its certificate has another fingerprint, %x", sum)
 		}
+		return nil
 	}
-	return tls.Client(socket, cfg)
+	options := x509.VerifyOptions{Roots: roots, Intermediates: x509.NewCertPool()}
+	if time.Now().Before(leaf.NotBefore) {
+		options.CurrentTime = leaf.NotBefore
+	}
+	for _, c := range certificates[1:] {
+		options.Intermediates.AddCert(c)
+	}
+	_, err := leaf.Verify(options)
+	return errors.Join(err, leaf.VerifyHostname(s.Host()))
 }

@@ -9,18 +9,20 @@ import (
 // clockLead tells a fast clock from a stalled server, across runs that are too short to see a block arrive. Under a fast clock the
 // tip stays as old as it was, while the chain goes on. Under a stall it ages.
 type clockLead struct {
-	// Least is the least age that a tip has had, from the one that is dated Since.
-	Least time.Duration
-	Since int64
+	// Since is when a tip was First old, and Least is the least age that one has had from then on.
+	Since        int64
+	First, Least time.Duration
 }
 
-// see takes the tip that all servers have shown, and returns how far ahead our clock is known to be. The age may vary by maxAge.
+// see takes the tip that all servers have shown, and returns how far ahead our clock is known to be. The age may vary by maxAge,
+// and both the clock and the chain must have gone on for longer than that.
 func (l *clockLead) see(now, dated time.Time, maxAge time.Duration) time.Duration {
 	age := now.Sub(dated).Truncate(time.Minute)
-	if l.Since == 0 || (age-l.Least).Abs() > maxAge {
-		*l = clockLead{Least: age, Since: dated.Unix()}
+	if l.Since == 0 || (age-l.First).Abs() > maxAge {
+		*l = clockLead{Since: now.Unix(), First: age, Least: age}
 	}
-	if l.Least = min(l.Least, age); l.Least < maxAge/2 || dated.Sub(time.Unix(l.Since, 0)) <= maxAge {
+	since := time.Unix(l.Since, 0)
+	if l.Least = min(l.Least, age); l.Least < maxAge/2 || min(now.Sub(since), dated.Sub(since)+l.First) <= maxAge {
 		return 0
 	}
 	return l.Least
@@ -51,7 +53,7 @@ func (f *clockFile) save(l clockLead) error {
 	return os.WriteFile(f.path, data, 0o600)
 }
 
-// judgeClock returns how far ahead our clock is known to be, and notes whether the tip is old all the same.
+// judgeClock returns how far ahead our clock is known to be.
 func (c *Client) judgeClock(now time.Time) (ahead time.Duration) {
 	maxAge := c.lookout.MaxTipAge
 	if maxAge <= 0 || c.best == nil {
@@ -61,7 +63,6 @@ func (c *Client) judgeClock(now time.Time) (ahead time.Duration) {
 	if ahead = lead.see(now, dated, maxAge); c.sighted && !c.awaitsServer(now) {
 		c.lead = lead
 	}
-	c.caveats.OldTip = now.Sub(dated)-ahead > maxAge
 	return ahead
 }
 

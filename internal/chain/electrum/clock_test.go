@@ -48,3 +48,21 @@ func TestShortRunsTellAFastClockFromAStall(t *testing.T) {
 		}
 	})
 }
+
+func TestOldBlocksInSmallStepsDoNotPassForAFastClock(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.cfg.MaxTipAge, w.cfg.Dir = 3*time.Hour, w.TempDir()
+		dated := time.Now()
+		time.Sleep(8 * 24 * time.Hour)
+		w.start()
+		for range 10 {
+			dated = dated.Add(160 * time.Minute)
+			w.sim.Mine(dated)
+			time.Sleep(2 * time.Second)
+			require.True(w, w.sight().Caveats.OldTip)
+		}
+		w.stop()
+		w.start()
+		require.Equal(w, chain.Stale, w.sight().Blind)
+	})
+}

@@ -57,6 +57,9 @@ func (c *Client) awaitsServer(now time.Time) bool {
 	return slices.ContainsFunc(c.servers, func(one *server) bool { return one.Independent && one.findings == nil && c.expects(one, now) })
 }
 
+// newTipAge is how near to our clock a block's date must be, to show that it is new.
+const newTipAge = 3 * time.Hour
+
 // tellLookout leaves the node blind unless an independent server is current. No proof shows that a channel has not
 // been closed, and the hub, which would gain by hiding that, must not be the only witness.
 func (c *Client) tellLookout(now time.Time) {
@@ -65,6 +68,7 @@ func (c *Client) tellLookout(now time.Time) {
 		return one.Independent && c.current(one) && c.fault(one) == nil
 	})
 	ahead := c.judgeClock(now)
+	c.caveats.OldTip = c.best != nil && now.Sub(c.best.Time()).Abs() > newTipAge
 	c.lookout.Qualify(c.caveats)
 	if c.sighted = c.sighted && (!c.caveats.Unquoted || now.Sub(c.began) >= quotePatience); !c.sighted {
 		c.lookout.Failed(c.independentFailure())

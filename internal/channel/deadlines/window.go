@@ -6,6 +6,7 @@ import (
 
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/channel/commitments"
+	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/risk"
 )
@@ -19,15 +20,24 @@ func (w *Watch) defersClose(h *commitments.HTLC) bool {
 	return h.Incoming && h.Windowed && (w.guard.Restored() || w.LacksCoin(h))
 }
 
-// LacksCoin reports whether our commitment or the HTLC's prepaid claim pays under the market, with no coin to add.
-// Publishing cannot be undone, so that is by the highest estimate, and holds if there is none.
+// LacksCoin reports whether the channel holds less than its CoinsToClose.
 func (w *Watch) LacksCoin(h *commitments.HTLC) bool {
+	needed := w.CoinsToClose(h)
+	return needed > 0 && w.host.Position().Coins < needed
+}
+
+// CoinsToClose is zero unless our commitment or the HTLC's prepaid claim pays under the market. Publishing cannot be undone,
+// so that is by the highest estimate, and holds if there is none.
+func (w *Watch) CoinsToClose(h *commitments.HTLC) ln.Sat {
 	if !w.host.NeedsPrepaid() {
-		return false
+		return 0
 	}
 	p := *w.host.Position()
 	p.Market = max(p.Market, w.node.Dearest)
-	return p.Stuck() || (w.node.NoEstimate() || p.Underpaid(w.commits.Describe(h))) && !p.Backed()
+	if p.Coinless && p.Held < p.Market || w.node.NoEstimate() || p.Underpaid(w.commits.Describe(h)) {
+		return p.CoinsNeeded()
+	}
+	return 0
 }
 
 // ReliesOnWindow reports whether an HTLC would have closed the channel, but for its window.

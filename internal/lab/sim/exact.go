@@ -85,15 +85,26 @@ func (w *world) checkFee(r simchain.Record) {
 		return
 	}
 	n, dearest := publishers[0], floor
+	payer := w.prepayer(r.Tx, n)
 	for height := range w.market {
 		if height <= r.Height {
-			dearest = max(dearest, n.priceAt(height))
+			dearest = max(dearest, n.priceAt(height), payer.priceAt(height))
 		}
 	}
 	w.count("fees of claims checked")
 	if fair := dearest.Fee(weightOf(r.Tx)); r.Fee > margin*fair {
 		w.fail("%v paid %d sat for claim %v, where the dearest market asked %d", n, r.Fee, r.ID, fair)
 	}
+}
+
+// prepayer returns the node whose estimate has priced a claim of n's. For a prepaid one that is the payer.
+func (w *world) prepayer(tx *wire.MsgTx, n *node) *node {
+	parent, _ := w.chain.Lookup(tx.TxIn[0].PreviousOutPoint.Hash)
+	c, witness := w.byFunding[parent.Tx.TxIn[0].PreviousOutPoint], tx.TxIn[0].Witness
+	if c == nil || len(tx.TxIn) > 1 || len(witness) != htlcWitness || len(witness[3]) != len(ln.Preimage{}) {
+		return n
+	}
+	return c.ends[1-c.endOf(n).side].node
 }
 
 // claims reports whether a transaction spends an output of a commitment or of an HTLC transaction, and no anchor.
