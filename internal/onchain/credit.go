@@ -90,8 +90,12 @@ func (t *turn) keptBack(q quote, coins int) ln.Sat {
 	return t.onCredit(q, q.tx(q.weightWith(coins)), false).Fee(q.follows)
 }
 
-// creditWithin is the credit of a child whose coins may be too few for that. The claims can then pay whatever rate gets it mined.
+// creditWithin is the credit of a transaction whose coins may be too few for that. Another close may need them, so a batch spends
+// the same share of them as of its budget. A child leaves enough for its claims to pay whatever rate gets it mined.
 func (q *quote) creditWithin(f funds) ln.Sat {
+	if q.claims > 0 {
+		return min(q.credit, f.available*(1000*q.credit/max(1, q.limit))/1000)
+	}
 	weight := q.weightWith(len(f.coins))
 	return min(q.credit, q.tx(weight).Needs(q.tx(weight+q.follows).Reaches(f.available-q.arrears))-q.arrears)
 }

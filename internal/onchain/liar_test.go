@@ -266,14 +266,16 @@ func TestCoinsThatPayTheMarketClaimAPaymentOnOurCommitmentBesideAnyServer(t *tes
 			others := func() ln.FeeRate { return otherServers[r.IntN(len(otherServers))](r, market, market/2) }
 			phone.weigh(market, others())
 			phone.close()
-			for range 6 {
+			for range 7 {
 				for range r.IntN(4) {
 					phone.hear(market, others())
 				}
 				w.mine(1)
-				phone.takeChange()
+				if phone.takeChange(); w.windowed {
+					phone.nap(claimGap-1, market, market)
+				}
 			}
-			claimed := func(o output) bool { return o.Role == roleHTLC && o.SpentAt != 0 }
+			claimed := func(o output) bool { return o.Role == roleHTLC && o.SpentAt != 0 && o.SpentAt <= o.lastSafeBlock() }
 			require.True(t, slices.ContainsFunc(phone.closer.state.Outputs, claimed), "market %d, %d sat in %d coins", market, worth, coins)
 		})
 	}
@@ -299,4 +301,18 @@ func TestAHighLiarBurnsLittleOfAPunishedPaymentOfOurs(t *testing.T) {
 			require.LessOrEqual(t, phone.feeOfClaim(amount), amount/20)
 		})
 	}
+}
+
+func TestAHighLiarLeavesMostOfAClaimsCoinForOtherCloses(t *testing.T) {
+	const coin ln.Sat = 100_000
+	w := newWorld(t)
+	phone := w.bob
+	phone.free, w.windowed = nil, true
+	phone.receive(coin)
+	w.alice.offer(2_000_000, 18).reveal()
+	phone.close()
+	phone.weigh(market, ln.SatPerVByte(5000))
+	w.mine(1)
+	require.Positive(t, phone.highestBid().Claims)
+	require.LessOrEqual(t, phone.highestBid().Fee, coin/10)
 }
