@@ -23,7 +23,7 @@ var (
 	errMayBeRepeated = op.Errorf(op.OutcomeUnknown, "this payment had failed, and a state that the node has lost may have repeated it")
 	errMayBeFinished = op.Errorf(op.OutcomeUnknown, "this payment was in flight in a stale backup, and may have ended either way since")
 	errMayBeSent     = op.Errorf(op.OutcomeUnknown, "a peer says that a state which the node has lost sent this payment")
-	errForgotten     = op.Errorf(op.OutcomeUnknown, "the node has no record of this, but was restored from a stale backup, and may have lost one")
+	errForgotten     = op.Errorf(op.OutcomeUnknown, "the node has no record of this, but was restored from a stale backup or its seed, and may have lost one")
 	errOverridden    = op.Errorf(op.OutcomeUnknown, "the node has no record of this, but has had an override, and may have lost one")
 	errReviewing     = op.Errorf(op.Unavailable, "the node is going through the payments and invoices of a stale backup")
 )
@@ -86,6 +86,14 @@ func (sw *Switch) RolledBack(count uint32) {
 	sw.replaceReview(true, count)
 }
 
+// RestoredFromSeed says, before the first call, that this start is the first after such a restore.
+func (sw *Switch) RestoredFromSeed() {
+	if sw.review == nil && format.Active() >= 8 {
+		sw.review = &review{outset: sw.outset, FromSeed: true}
+		sw.env.Put([]byte(keyspace.Review), codec.Marshal(sw.review))
+	}
+}
+
 // review goes through the payments and invoices from before an outset. It is stored under keyspace.Review.
 type review struct {
 	outset `cbor:"1,keyasint"`
@@ -100,6 +108,8 @@ type review struct {
 	Ceiling time.Time `cbor:"6,keyasint,omitzero"`
 	// Rollback, if set, numbers the start that began it, and takes At's place in the epoch. All shards have the same, and so can merge.
 	Rollback uint32 `cbor:"7,keyasint,omitzero"`
+	// FromSeed says that the disk was empty, and not old. No channel is in doubt then, so it is no part of the epoch.
+	FromSeed bool `cbor:"8,keyasint,omitzero"`
 }
 
 // restoredBy is a date that nothing of a lost state comes after.
@@ -136,7 +146,7 @@ func (sw *Switch) MayBeOutdated() { sw.tellAll(&outdated{}) }
 // Proofs changes with each run in which the disk has proved old, and is zero if it never has.
 func (sw *Switch) Proofs() uint64 {
 	switch {
-	case sw.review == nil:
+	case sw.review == nil || sw.review.FromSeed:
 		return 0
 	case sw.review.Rollback != 0:
 		return uint64(sw.review.Rollback) << 32 // clear of the count of overrides, to which it is added

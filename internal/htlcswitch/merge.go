@@ -24,7 +24,7 @@ func init() {
 // merge takes only two that give their channels the same epoch.
 func (r *review) merge(other *review) error {
 	switch {
-	case r.Rollback == 0 || r.Rollback != other.Rollback:
+	case r.Rollback == 0 && !r.FromSeed, r.Rollback != other.Rollback, r.FromSeed != other.FromSeed:
 		return keyspace.ErrOtherHistory
 	case r.Table != 0 || other.Table != 0:
 		return fmt.Errorf("%w: one is going through its payments after a restore", keyspace.ErrNotNow)

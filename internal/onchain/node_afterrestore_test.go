@@ -198,3 +198,27 @@ func TestACloseEndsTheWaitForAPeerThatKeepsNoBackup(t *testing.T) {
 	w.Mine(6)
 	require.False(t, waits())
 }
+
+func TestAPaymentThatIsRetriedAfterARestoreFromTheSeedIsUnknown(t *testing.T) {
+	t.Parallel()
+	w := newTown(t)
+	phone, issued := w.payer.Node, w.Now()
+	p := w.payer.Pay(w.payee, stake.Msat())
+	w.Advance(time.Minute)
+	p.Succeeds()
+	phone.RestoreSeed(w.start - 10)
+	w.Heal()
+	w.Mine(6)
+	w.Sim.Skip(2 * time.Hour)
+	later := w.Now()
+	phone.Crash()
+	w.Heal()
+
+	pay := func(issued time.Time, hash ln.Hash) *op.Pay {
+		return &op.Pay{Key: w.Key(), Payee: w.payee.ID, Hash: hash, Amount: stake.Msat(), FinalDelta: 200, Issued: issued.Unix()}
+	}
+	hash := p.Preimage.Hash()
+	require.Equal(t, op.OutcomeUnknown, phone.ShardOf(hash[:]).Ask(&op.GetPayment{Hash: hash}).(*op.Error).Code)
+	require.Equal(t, op.OutcomeUnknown, refusal(phone, pay(issued, hash)).Code)
+	require.Equal(t, op.PaymentFailed, rig.Ask[op.Payment](phone, pay(later, ln.Hash{1})).Status, "a later invoice is tried, though no channel is left")
+}

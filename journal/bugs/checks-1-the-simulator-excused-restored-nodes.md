@@ -11,7 +11,7 @@
 | checks-2, checks-7 | Any output of up to 3,000 sat could stay unspent, and so could any of a restored node's or of an HTLC transaction | `leftovers.go` excuses only one that the market makes worthless, or that stale-1 or operator-11 explains |
 | checks-3 | A restored phone that published a revoked commitment counted as a liar. It was then not checked, and even began to lie on the wire | It stays honest, so its wallet, account and export are checked |
 
-**Test.** `TestTheExactCountCanFail`. The rule on unspent outputs found [a payment that a restored phone left in a close](receipt-1-holes-in-the-receipts.md#closes-with-no-balance).
+**Test.** `TestTheExactCountCanFail`. The rule on unspent outputs found [a payment that a restored phone left in a close](receipt-1-holes-in-the-receipts.md#closes-with-no-balance). The new corner `seed-hub` restores a hub from its seed, and found [seed-retry-1](seed-retry-1-a-paid-invoice-read-failed.md).
 
-**Still open.** The simulator never restores a hub from its seed, and no peer cheats a stale one. [Another entry](checks-6-repeats-and-overrides.md) has checks-5, 6, 9 and 10.
+**Still open.** No peer cheats a stale hub. [Another entry](checks-6-repeats-and-overrides.md) has checks-5, 6, 9 and 10.
 Of checks-7, a payee's loss of an HTLC of up to 3,000 sat to its payer is still excused, within 100,000 sat for a channel. That limit is not checked for forwards once fees have spiked.

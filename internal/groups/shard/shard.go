@@ -128,6 +128,8 @@ func Start(cfg Config) group.Start {
 		}
 		if s.trust.RolledBack {
 			s.htlcSwitch.RolledBack(s.trust.Rollbacks)
+		} else if s.shared.FromSeed && s.blocks.New {
+			s.htlcSwitch.RestoredFromSeed()
 		}
 		s.trust.NoteProofs(s.htlcSwitch.Proofs())
 		s.makeServices()

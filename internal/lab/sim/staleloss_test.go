@@ -22,3 +22,19 @@ func TestAStaleHubKeepsThePromisesAtItsDeadlines(t *testing.T) {
 	})
 	require.True(t, lost > 0 || seeds < 32, "the corner still reaches a loss")
 }
+
+func TestAHubThatIsRestoredFromItsSeedKeepsThePromises(t *testing.T) {
+	t.Parallel()
+	seeds := uint64(8)
+	if testing.Short() || raceEnabled {
+		seeds = 1
+	}
+	restored := 0
+	RunMany(t.Context(), 1, seeds, runtime.GOMAXPROCS(0), Options{Corner: "seed-hub"}, func(r Result) {
+		if r.Err != nil {
+			t.Errorf("splicelab sim --corner seed-hub --seed %d --trace: %v", r.Seed, r.Err)
+		}
+		restored += r.Counts["hubs rolled back"]
+	})
+	require.True(t, restored > 0 || seeds < 8, "the corner still reaches a restore")
+}
