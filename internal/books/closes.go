@@ -85,11 +85,16 @@ func (c *onChain) finish(a *account) {
 		return
 	}
 	stood := op.Closure{At: a.ClosedAt, Taken: a.Taken, Unrecorded: a.Unrecorded}
+	var at time.Time
 	for i := range a.Closures {
-		if k := &a.Closures[i]; i == 0 {
+		k := &a.Closures[i]
+		if k.At.After(at) { // a clock that has stepped back must not change their order
+			at = k.At
+		}
+		if i == 0 {
 			stood = *k
 		} else {
-			a.late = append(a.late, revision{k.At, k.Balance - a.Closures[i-1].Balance, k})
+			a.late = append(a.late, revision{at, k.Balance - a.Closures[i-1].Balance, k})
 		}
 	}
 	slices.SortStableFunc(a.late, func(x, y revision) int { return x.at.Compare(y.at) })

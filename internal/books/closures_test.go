@@ -1,0 +1,29 @@
+package books
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/ledger"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
+)
+
+func TestAClosesLastWordCountsThoughTheClockHasSteppedBack(t *testing.T) {
+	at := func(minute int64) time.Time { return time.Unix(60*minute, 0) }
+	var loss, possible ln.Msat
+	c := &onChain{export: &export{write: func(e *ledger.Entry) error {
+		if possible += e.PossibleLoss; e.Kind == ledger.Loss || e.Kind == ledger.Gain {
+			loss -= e.Amount
+		}
+		return nil
+	}}}
+	c.finish(&account{ChannelBooks: op.ChannelBooks{ClosedAt: at(1), Closures: []op.Closure{
+		{At: at(1), PossibleLoss: 9000},
+		{At: at(9), PossibleLoss: 5000},
+		{At: at(3), Taken: 5000, Unrecorded: true},
+	}}})
+	require.Equal(t, []ln.Msat{5000, 0}, []ln.Msat{loss, possible})
+}
