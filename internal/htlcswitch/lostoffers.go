@@ -154,6 +154,7 @@ func (sw *Switch) Collect(o *htlc.Offer, preimage ln.Preimage) {
 	f := readForward(o.Origin)
 	sw.answer(upstream{HTLC: f.htlc}, htlc.Outcome{Preimage: &preimage})
 	sw.cfg.Feed.Post(ledger.Lost(sw.env.Now(), o.Channel, o.Hash, -f.amount-f.fee))
+	sw.KeepCopy(o.Origin, o.Expiry, &preimage) // or a repeat of the offer that crosses the preimage would be booked again
 }
 
 // RepeatPreimage settles the incoming HTLC of a forward that this shard has booked already.

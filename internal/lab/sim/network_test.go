@@ -42,7 +42,12 @@ func TestALeaderDiesAtEveryRecordOfARelay(t *testing.T) {
 		t.Run(fmt.Sprint(n), func(t *testing.T) {
 			t.Parallel()
 			r := Run(1, Options{Corner: "trampoline", Without: Faults(), sabotage: func(w *world) {
-				w.network.diesAt = func(record int) bool { return record == n }
+				w.network.diesAt = func(record int) bool {
+					if record == 1 { // The storm's own payments may all be too small for parts.
+						w.after(0, func() { w.network.pay(w.network.phones[0], 400_000_000, accept) })
+					}
+					return record == n
+				}
 			}})
 			require.NoError(t, r.Err)
 			require.Equal(t, 1, r.Counts["leaders killed at a relay's record"])
