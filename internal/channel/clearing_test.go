@@ -254,9 +254,8 @@ func TestAnOldDiskDoesNotWithdrawASpliceThatHasBeenMined(t *testing.T) {
 	rig.Equal(w, "status", alice.Splice().Status, op.SpliceLocked)
 }
 
-// withdrawnAtItsQuote leaves an end with no balance and a withdrawn splice-in, whose fee limit allows no higher rate.
-// A strict peer wants one all the same, as 0.4.0 does.
-func withdrawnAtItsQuote(t *testing.T, rate ln.FeeRate, strict bool) (*rig.World, *rig.End) {
+// failedAtItsQuote leaves an end with no balance and a withdrawn splice-in, whose fee limit allows no higher rate.
+func failedAtItsQuote(t *testing.T, rate ln.FeeRate) (*rig.World, *rig.End) {
 	t.Helper()
 	w := rig.New(t, 1)
 	hub, phone := w.Node("hub", rig.Options{Hub: true}), w.Node("phone", rig.Options{})
@@ -273,6 +272,13 @@ func withdrawnAtItsQuote(t *testing.T, rate ln.FeeRate, strict bool) (*rig.World
 	e.Wire.Cut()
 	w.Mine(150)
 	rig.Equal(w, "status", e.Splice().Status, op.SpliceFailed)
+	return w, e
+}
+
+// withdrawnAtItsQuote brings its peer back. A strict one wants a higher rate all the same, as 0.4.0 does.
+func withdrawnAtItsQuote(t *testing.T, rate ln.FeeRate, strict bool) (*rig.World, *rig.End) {
+	t.Helper()
+	w, e := failedAtItsQuote(t, rate)
 	w.Heal()
 	if strict {
 		rig.Edit(e.Out, func(m *lnwire.TxInitRBF) { m.FeeRate = m.FeeRate * 24 / 25 })

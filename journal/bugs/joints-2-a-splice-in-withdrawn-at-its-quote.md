@@ -13,7 +13,7 @@
 BOLT 2's step of 25/24 is there so that a replacement relays, and no mempool holds a candidate that one end never signed. So between spliced ends an aborted candidate may be replaced at its own feerate, which fits the quote
 (`splicing/replacewithdrawn.go`, `TestASpliceInThatIsWithdrawnAtItsQuoteIsReplacedAtThatPrice`).
 
-The node asks for that only if its limit allows no more. A peer of 0.4.0 refuses, at the cost of one pause, and is then left with the first fix, as another implementation is.
+The node asks for that only if its limit allows no more. A peer of 0.4.0 refuses, at the cost of one pause, and is then left with the first fix, as another implementation is (`TestOpenBugAStrictPeerKeepsASpliceInThatIsWithdrawnAtItsQuote`).
 
 **Tried, and undone.** The first splice paid 24/25 of the market, to leave room under the limit for its replacement. That harms plain use: an ordinary splice-in at its quote paid 1,195 sat for 1,247, and was still unmined after 20 blocks of the lab's chain.
 The bug's test showed it all the same, and at the least rate there is no room to leave.

@@ -24,5 +24,3 @@ The peer has signed, so it must keep a commitment on the cancelled splice until 
 **A second model tried to refute this**, by reading. The peer cannot drop the candidate on our word: we could sign it later, and all its commitments on it would be revoked. A cooperative close beside it would pay the market's rate, as `BumpSplice` does already.
 The argument stood.
 We could revoke the candidate by giving the peer our key of its funding. The peer would then have to watch for it for the channel's whole life, and a restored copy of ours that signed it would lose the whole channel. That was not built.
-
-If the replacement had to bring a coin, its own request holds the channel's one place, so the next splice is still a `conflict` until `BumpSplice` (cashier-6, found by the model that attacked this fix).
