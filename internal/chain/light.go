@@ -98,11 +98,16 @@ type Filter struct {
 	Witnessed map[wire.OutPoint]bool
 	// Parents adds to Witnessed the P2WSH outputs of these transactions.
 	Parents map[chainhash.Hash]bool
+	// Marks has scripts that the spend of one of Outputs probably pays. They match nothing, and only help a source to find it.
+	Marks map[wire.OutPoint][][]byte
 }
 
 // NewFilter returns one that matches nothing.
 func NewFilter() *Filter {
-	return &Filter{map[string]bool{}, map[wire.OutPoint]*wire.TxOut{}, map[wire.OutPoint]bool{}, map[wire.OutPoint]bool{}, map[chainhash.Hash]bool{}}
+	return &Filter{
+		map[string]bool{}, map[wire.OutPoint]*wire.TxOut{}, map[wire.OutPoint]bool{}, map[wire.OutPoint]bool{},
+		map[chainhash.Hash]bool{}, map[wire.OutPoint][][]byte{},
+	}
 }
 
 // AddScript asks for the payments to a script.
@@ -114,6 +119,9 @@ func (f *Filter) AddOutput(at wire.OutPoint, out *wire.TxOut) {
 		f.Outputs[at] = out
 	}
 }
+
+// AddMarks follows AddOutput.
+func (f *Filter) AddMarks(at wire.OutPoint, scripts ...[]byte) { f.Marks[at] = scripts }
 
 // AddForeign asks for the spend of an output that may be anybody's. Its witness may be false.
 func (f *Filter) AddForeign(at wire.OutPoint) { f.Foreign[at] = true }
@@ -135,7 +143,7 @@ func (f *Filter) ResolveParent(id chainhash.Hash, tx *wire.MsgTx) {
 
 // Clone returns a Filter that may be added to.
 func (f *Filter) Clone() *Filter {
-	return &Filter{maps.Clone(f.Scripts), maps.Clone(f.Outputs), maps.Clone(f.Foreign), maps.Clone(f.Witnessed), maps.Clone(f.Parents)}
+	return &Filter{maps.Clone(f.Scripts), maps.Clone(f.Outputs), maps.Clone(f.Foreign), maps.Clone(f.Witnessed), maps.Clone(f.Parents), maps.Clone(f.Marks)}
 }
 
 // Covers reports whether f matches all that the other does.

@@ -187,3 +187,25 @@ func TestAServerThatTricklesHoldsUpNoOthersVerdicts(t *testing.T) {
 		require.LessOrEqual(w, time.Since(began), silence+beat)
 	})
 }
+
+func TestAServerThatLeadsAReaderPastALargeHistoryEndsNoOthersSession(t *testing.T) {
+	inWorld(t, func(w *world) {
+		f, _ := w.watchFunding()
+		f.query.Filter = chain.NewFilter() // as a wallet's, which has no channel
+		f.query.Filter.AddScript(output(10).PkScript)
+		const deposits = 20
+		for range deposits {
+			w.fund(output(10))
+			w.mine(2)
+		}
+		w.fronts[hubs].Tell(simchain.Hide)
+		w.delay(independent, "get_merkle", 2*stragglerPatience)
+		w.start()
+		defer w.stop()
+		w.client.servers[independent].session.bytes = maxProvedBytes - 2000 // so that it can hold a few
+		w.down[independent].Store(true)
+		f.read(10 * time.Minute)
+		require.Len(w, f.query.Read.Txs, deposits)
+		require.Empty(w, w.sight().Blind, w.sight().Reason)
+	})
+}

@@ -147,16 +147,20 @@ func (s *session) ownSpends(outputs outputSet) (found []entry) {
 		}
 	}
 	for id, tx := range sent {
-		paid := hashScript(tx.TxOut[0].PkScript)
-		entries := s.listAside(listID{"get_history", paid})
-		if entries == nil {
-			entries = s.unspentIn(paid)
-		}
+		entries := s.paymentsTo(hashScript(tx.TxOut[0].PkScript))
 		if i := slices.IndexFunc(entries, func(e entry) bool { return e.ID.hash == id }); i >= 0 {
 			found = append(found, entries[i])
 		}
 	}
 	return found
+}
+
+// paymentsTo returns a script's history, or else its unspent outputs.
+func (s *session) paymentsTo(script scriptHash) []entry {
+	if entries := s.listAside(listID{"get_history", script}); entries != nil {
+		return entries
+	}
+	return s.unspentIn(script)
 }
 
 type listID struct {

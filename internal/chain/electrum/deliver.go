@@ -148,7 +148,7 @@ func (c *Client) blockFor(r *reader) *chain.Block {
 		if one.Independent && found != nil {
 			independents = append(independents, found)
 		}
-		if found != nil && one.findings.upTo.Height >= height {
+		if found != nil && found.reaches(height) && one.findings.upTo.Height >= height {
 			searched, vouched = true, vouched || one.Independent
 		} else if one.failure == nil && !one.late() {
 			stragglers = append(stragglers, one)
@@ -160,7 +160,7 @@ func (c *Client) blockFor(r *reader) *chain.Block {
 		replayers = independents
 	}
 	for _, found := range replayers {
-		if missed := firstMissed(&r.Query, filter, found.txs); missed > max(0, found.after) {
+		if missed := firstMissed(&r.Query, filter, found.txs).Height; missed > max(0, found.after) {
 			height = min(height, missed)
 		}
 	}

@@ -12,12 +12,16 @@ import (
 	"harborlane.example/spliced/internal/ln"
 )
 
-// Its servers cannot look up an outpoint.
+// Its server cannot look up an outpoint, and gives neither list of any script that the spend pays.
 func TestOpenBugAFloodOfTheFundingsScriptHidesItsSpend(t *testing.T) {
 	inWorld(t, func(w *world) {
 		f, funding := w.watchFunding()
+		f.query.Filter.AddMarks(funding, output(1).PkScript)
+		w.behind(func(r *request) string {
+			return map[bool]string{true: refusedForSize}[r.is("listunspent", hashScript(output(1).PkScript))]
+		})
 		for range 3 {
-			w.fund(output(0))
+			w.fund(output(0), output(1))
 		}
 		require.NoError(w, w.sim.Submit(spend(funding, 0, 90_000)))
 		w.mine(1)

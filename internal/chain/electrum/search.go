@@ -34,6 +34,8 @@ type searcher struct {
 	// last has the results of the last pass.
 	last  map[string]*result
 	aside aside
+	// suspects has those that are left to sift, each with the length of the shortest list that has it.
+	suspects map[suspect]int
 }
 
 type history struct {
@@ -42,7 +44,9 @@ type history struct {
 }
 
 func newSearcher() searcher {
-	return searcher{histories: map[scriptHash]history{}, unlisted: map[scriptHash]bool{}, proved: map[chain.Receipt]minedTx{}}
+	return searcher{
+		histories: map[scriptHash]history{}, unlisted: map[scriptHash]bool{}, proved: map[chain.Receipt]minedTx{}, suspects: map[suspect]int{},
+	}
 }
 
 // result is what one server has proved for a Query. It also serves the reader's later ones, until the filter grows.
@@ -55,10 +59,14 @@ type result struct {
 	// txs has all that may match above the height after, and any below that were unread. If until is set, they end at that height.
 	after, until int32
 	txs          []minedTx
+	// missed is the first that the reader has passed, or zero. The result serves for its replay, though it may end below the reader.
+	missed chain.Receipt
 }
 
+func (r *result) reaches(height int32) bool { return r.until == 0 || height <= r.until }
+
 func (r *result) serves(q *chain.Query) bool {
-	return r != nil && r.after <= q.After.Height && (r.until == 0 || q.After.Height < r.until) && r.filter.Covers(q.Filter)
+	return r != nil && r.after <= q.After.Height && (r.reaches(q.After.Height+1) || q.Unread(r.missed)) && r.filter.Covers(q.Filter)
 }
 
 func (s *session) search(queries []chain.Query, upTo int32) (results map[string]*result, err error) {
@@ -111,34 +119,36 @@ func (s *session) searchFor(q chain.Query, filter *chain.Filter, upTo int32) (*r
 	if err != nil {
 		return nil, err
 	}
-	for next := q.After.Height + 1; ; {
-		r := &result{filter: q.Filter, foreign: filter.Foreign, after: q.After.Height}
+	for missed := (chain.Receipt{}); ; {
+		r := &result{filter: q.Filter, foreign: filter.Foreign, after: q.After.Height, missed: missed}
 		wanted := maps.Clone(listed)
 		maps.DeleteFunc(wanted, func(tx chain.Receipt, _ int) bool { return !q.Unread(tx) })
 		var flooded bool
-		if r.until, flooded, err = s.proveNew(wanted, next, guardsChannel(filter, outputs)); err != nil {
+		if r.until, flooded, err = s.proveNew(&q, filter, wanted, guardsChannel(filter, outputs)); err != nil {
 			return nil, err
 		}
 		if r.gap, r.omission = s.findGaps(&q, filter, outputs, spends); flooded {
 			r.gap = errFlooded
 		}
 		r.txs, err = s.proveAll(wanted, filter, outputs)
-		missed := firstMissed(&q, filter, r.txs)
-		if err != nil || missed == 0 {
+		missed = firstMissed(&q, filter, r.txs)
+		if err != nil || missed.Height == 0 {
 			return r, err
 		}
-		q.After = chain.Cursor{Height: missed - 1} // A replay needs all from there on, read or not.
+		q.After = chain.Cursor{Height: missed.Height - 1} // A replay needs all from there on, read or not.
 	}
 }
 
-// firstMissed returns the lowest height at which the reader has passed a transaction that matches, or zero.
-func firstMissed(q *chain.Query, filter *chain.Filter, txs []minedTx) int32 {
-	for _, tx := range txs {
-		if tx.block.Height <= q.After.Height && q.Unread(tx.receipt()) && filter.Select([]*chain.Tx{tx.Tx}) != nil {
-			return tx.block.Height
-		}
+// firstMissed returns the first transaction that matches and that the reader has passed, or zero.
+func firstMissed(q *chain.Query, filter *chain.Filter, txs []minedTx) chain.Receipt {
+	if i := slices.IndexFunc(txs, func(tx minedTx) bool { return tx.missedBy(q, filter) }); i >= 0 {
+		return txs[i].receipt()
 	}
-	return 0
+	return chain.Receipt{}
+}
+
+func (m minedTx) missedBy(q *chain.Query, filter *chain.Filter) bool {
+	return m.Tx != nil && m.block.Height <= q.After.Height && q.Unread(m.receipt()) && filter.Select([]*chain.Tx{m.Tx}) != nil
 }
 
 // resolveFilter finds the scripts of the outputs that a filter names, since a server can be asked only about scripts.
@@ -194,7 +204,7 @@ func (s *session) listMined(q *chain.Query, f *chain.Filter, outputs outputSet, 
 			}
 		}
 	}
-	spends, needed := s.findSpenders(q, f, outputs), map[scriptHash]bool{}
+	spends, needed := s.addSifted(s.findSpenders(q, f, outputs), f, outputs), map[scriptHash]bool{}
 	for at, o := range outputs {
 		if spend, found := spends[at]; found {
 			list([]entry{spend}, 1, at.Hash)

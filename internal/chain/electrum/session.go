@@ -41,6 +41,8 @@ type server struct {
 	overlong map[scriptHash]bool
 	// bulky says the same of its transactions.
 	bulky bool
+	// sifted says of each suspect that it has given whether that is the spend.
+	sifted map[suspect]bool
 	// leanUntil is when its sessions may search for foreign outputs again.
 	leanUntil time.Time
 	// overflowed says that a look into its mempool has been too large, so later ones are only for what the readers watch.
@@ -232,6 +234,9 @@ func (s *session) watch() error {
 		}
 		last.announced, last.waiting = tip, s.listWaiting()
 		s.client.take(s, last)
+		if err := s.sift(); err != nil {
+			return err
+		}
 		select {
 		case <-s.ctx.Done():
 			return context.Cause(s.ctx)

@@ -32,9 +32,9 @@ func guardsChannel(f *chain.Filter, outputs outputSet) bool {
 	return false
 }
 
-// proveNew proves what this session has yet to, in the chain's order. If there is too much it stops at a height, until, which is no lower
-// than next, and takes the rest out of wanted. For an urgent reader long histories go last, so that a flood of one script hides no other's.
-func (s *session) proveNew(wanted listing, next int32, urgent bool) (until int32, flooded bool, err error) {
+// proveNew proves what this session has yet to, in the chain's order. If there is too much it stops at a height, until,
+// and takes the rest out of wanted. For an urgent reader long histories go last, so that a flood of one script hides no other's.
+func (s *session) proveNew(q *chain.Query, f *chain.Filter, wanted listing, urgent bool) (until int32, flooded bool, err error) {
 	best := s.client.headers()
 	s.forget(func(tx minedTx) bool { return !best.has(tx.block) })
 	var first, last []chain.Receipt
@@ -47,14 +47,15 @@ func (s *session) proveNew(wanted listing, next int32, urgent bool) (until int32
 			last = append(last, tx)
 		}
 	}
-	atOnce := linesAtOnce
+	atOnce, useful := linesAtOnce, false
 	for done := 0; done < len(first); {
-		if has(first[done]) {
+		if tx := first[done]; has(tx) {
+			useful = useful || tx.Height > q.After.Height || s.proved[tx].missedBy(q, f)
 			done++
 			continue
 		}
 		// A window has at least one whole block with a transaction for the reader, so that each pass gets it further.
-		if done > 0 && s.bytes > windowBytes && first[done].Height > first[done-1].Height && first[done-1].Height >= next {
+		if useful && s.bytes > windowBytes && first[done].Height > first[done-1].Height {
 			until = first[done].Height - 1
 			break
 		}
@@ -65,7 +66,6 @@ func (s *session) proveNew(wanted listing, next int32, urgent bool) (until int32
 		if atOnce, err = s.hold(slices.DeleteFunc(slices.Clone(some), has)); err != nil {
 			return 0, false, err
 		}
-		done += len(some)
 	}
 	if until != 0 {
 		maps.DeleteFunc(wanted, func(tx chain.Receipt, _ int) bool { return tx.Height > until })
@@ -73,7 +73,7 @@ func (s *session) proveNew(wanted listing, next int32, urgent bool) (until int32
 	}
 	slices.SortStableFunc(last, func(a, b chain.Receipt) int { return wanted[a] - wanted[b] })
 	for len(last) > 0 {
-		if s.bytes > floodBytes {
+		if s.full() {
 			return until, true, nil
 		}
 		some := last[:min(len(last), atOnce)]
@@ -85,10 +85,10 @@ func (s *session) proveNew(wanted listing, next int32, urgent bool) (until int32
 	return until, false, nil
 }
 
-// hold proves transactions, and keeps them. It returns how many to ask for next: more while they are small, or cheap dust would make
-// a pass outlast an app's run. A server's sessions stop doing so once that has brought one too much.
+func (s *searcher) full() bool { return s.bytes > floodBytes }
+
+// hold proves transactions, and keeps them. It returns how many to ask for next.
 func (s *session) hold(wanted []chain.Receipt) (atOnce int, err error) {
-	const small, growth, most = 1 << 20, 4, 256
 	before := s.bytes
 	txs, err := s.prove(wanted...)
 	for _, tx := range txs {
@@ -97,11 +97,21 @@ func (s *session) hold(wanted []chain.Receipt) (atOnce int, err error) {
 	if s.bytes > maxProvedBytes {
 		err = errOversized
 	}
-	s.server.bulky = s.server.bulky || errors.Is(err, errOversized)
-	if s.server.bulky || s.bytes-before > small {
-		return linesAtOnce, err
+	if before <= floodBytes && s.full() {
+		s.news.Ring() // The next pass names the suspects.
 	}
-	return min(most, growth*len(wanted)), err
+	return s.nextBatch(len(wanted), s.bytes-before, err), err
+}
+
+// nextBatch follows a download of that count and size. It asks for more while they are small, or cheap dust would make a pass outlast
+// an app's run. A server's sessions stop doing so once that has brought one too much.
+func (s *session) nextBatch(count, size int, err error) int {
+	const small, growth, most = 1 << 20, 4, 256
+	s.server.bulky = s.server.bulky || errors.Is(err, errOversized)
+	if s.server.bulky || size > small {
+		return linesAtOnce
+	}
+	return min(most, growth*count)
 }
 
 // forgetWindow makes room for a reader's next window. Any news can start a pass while it is still in the last.
