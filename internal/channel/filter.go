@@ -24,7 +24,7 @@ func Watch(c *Channel, f *chain.Filter) {
 		// Until a block has shown it, the first outpoint is only the opener's word, and could be anybody's coin.
 		if c.Opening.Height != 0 {
 			f.AddOutput(funding.OutPoint, &out)
-			// Every commitment has an anchor, and pays the balance of the side that does not own it to a fixed script.
+			// Every commitment pays at least one of these.
 			f.AddMarks(funding.OutPoint,
 				bolt3.ScriptOutput(bolt3.AnchorScript(funding.RemoteKey)), bolt3.ScriptOutput(bolt3.AnchorScript(funding.LocalKey)),
 				bolt3.ScriptOutput(bolt3.RemoteScript(c.Local.Payment)))

@@ -25,6 +25,23 @@ var lightPhone = rig.Options{Light: true, Alone: true}
 
 func hideAll(*chain.Tx) bool { return true }
 
+func TestALightPhonePunishesAHubThatHasFloodedTheFundingsScript(t *testing.T) {
+	t.Parallel()
+	w := rig.New(t, 1)
+	hub, phone := w.Node("hub", rig.Options{Hub: true}), w.Node("phone", lightPhone)
+	w.Fund([]*rig.Node{hub}, 3*rig.Capacity, rig.Coin)
+	ours := w.Open(hub, rig.Capacity, 0, phone)[0]
+	first := ours.Commitments()[0] // It pays the phone nothing.
+	ours.Pay(ours.Far, stake.Msat()).Succeeds()
+	hub.Stop()
+	ours.Far.Wire.Cut()
+	phone.Flooded = map[wire.OutPoint]bool{first.Funding: true}
+	require.NoError(t, w.Chain.Force(first.Tx))
+	w.Mine(8)
+	require.Contains(t, ours.Far.View().CloseReason, "revoked")
+	require.Equal(t, op.ChannelClosed, ours.Far.View().Status)
+}
+
 func TestALightPhonePunishesItsHub(t *testing.T) {
 	t.Parallel()
 	for _, hiddenFor := range []int{0, 1, 200} {

@@ -8,13 +8,14 @@ Its server gave the dust with 34 MB of false witnesses. The phone blamed the hon
 **Fix.** Each server has its own cache (`txCache`), and sessions no longer take turns to download transactions. Dropping large witnesses from a shared cache would have left
 the liar able to flush it, and to plant a forgery in it.
 
-A reading of all that sessions share found five more faults of this kind. Each has a test in `electrum/apart_test.go` that failed before.
+A reading of all that sessions share found six more faults of this kind. Each has a test in `electrum/apart_test.go` that failed before.
 
 | Fault | Fix |
 | --- | --- |
 | The same padding passed `maxProvedBytes`, and ended the honest session | The same |
 | A forged copy of a transaction that the honest server finds too large ended each of that server's sessions | The same |
 | An independent liar, alone for a moment, confirmed a false script for an outpoint in the hub's draft. Every session then watched that script, also after a restart, and missed the spend | An output of our own, or one whose witness matters, is taken only from its transaction. That also mends a poisoned `outputs.cache` |
+| A server that hid all led the wallet's reader to the tip. The honest session then had to hold all that the reader had passed, and ended if that was over 64 MB | A replay is read in windows too |
 | After one failure of the honest server, a look-up waited for a server that trickled, for 3 minutes or more | `gather` tries each server again by itself |
 | A server that trickled its verdicts kept refused transactions in the outbox, which all share | A verdict waits 15 s for a better one |
 

@@ -15,5 +15,20 @@ What was fixed is that a lying server could cover up the honest one's refusal ([
 and ignores the history. That version drops the calls that a session makes, so the question goes on a connection of its own. The spend is proved like any other.
 `TestAFloodOfTheFundingsScriptHidesNothingFromAServerThatFindsOutpoints` fails without it. It was written from the protocol's text, and has met only the lab's server.
 
-**Given up for older servers.** They find a transaction only by its id, its script or its position. The phone keeps no ids of revoked commitments, and reading two weeks of blocks by position is 16 million calls.
-Subtracting `listunspent` from the history would find the spend in a flood of 32 MB, but a hub can as well have the history refused. The open test now stands for these servers.
+**Narrowed for older servers** (`electrum/sift.go`). Between its passes, a session downloads the transactions that may be the spend, and keeps only whether each is.
+
+- A flood of over 32 MB, in a history that the server gives, now only delays the penalty. The order is random, so short runs add up. A server that meters its clients can still make it too slow.
+- If the history is refused, the suspects come from the *marks*: the scripts of both anchors and of the phone's balance, by their histories or else their unspent outputs.
+  The hub must have both lists refused for every mark that its commitment pays. That is two floods where it needed one, or four if the phone had a balance.
+
+With the real programs, a phone punished the first commitment behind a refused history, and behind 45 MB. It punished neither before.
+The tests are `TestASpendIsSiftedFromAFloodThatASessionCannotHold`, `TestASpendFromAScriptWithNoHistoryIsFoundByItsMarks` and `TestALightPhonePunishesAHubThatHasFloodedTheFundingsScript`.
+It costs nothing without a flood. With one, each server gives all of it in each run, and takes up to six more connections in each block for each funding.
+
+**Given up for a hub that floods the marks too**, for which the open test now stands. These servers find a transaction only by its script, its position or its id. The last two ways were weighed, and not built.
+
+- The hub knows every script that its commitment pays, and can flood each.
+- Reading two weeks of blocks by position is 16 million calls.
+- The phone could store the id of each commitment that it signs, and ask for them all. But the hub makes revoked commitments for nothing, with HTLCs that fail, and each wrong guess is a refusal.
+  ElectrumX bans a client after 100 of those, and forgives about 12,000 in two weeks. To find the right one first by its delayed script takes a call for each commitment, which the hub can outnumber too.
+  It would also store a record for each payment, and do nothing for the commitments signed so far.

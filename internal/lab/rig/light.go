@@ -24,7 +24,8 @@ func (v *groupView) source() chain.Source {
 		return v
 	}
 	hidden := func(_ *chain.Block, tx *chain.Tx) bool { return n.Hidden != nil && n.Hidden(tx) }
-	return lightView{simchain.Light{Source: v, Chain: n.world.Chain, Hidden: hidden, Replayed: func() { n.Replays++ }}, n}
+	flooded := func(at wire.OutPoint) bool { return n.Flooded[at] }
+	return lightView{simchain.Light{Source: v, Chain: n.world.Chain, Hidden: hidden, Flooded: flooded, Replayed: func() { n.Replays++ }}, n}
 }
 
 // SetLight takes effect at the node's next start.

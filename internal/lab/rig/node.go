@@ -130,6 +130,8 @@ type Node struct {
 	Hidden  func(*chain.Tx) bool
 	Replays int
 	Hints   [][]byte
+	// Flooded has the outputs whose scripts have histories too long for those servers.
+	Flooded map[wire.OutPoint]bool
 	// Skipped counts the times that an idle channel has not been given a block.
 	Skipped int
 	// Preferred holds the peers that its shards say are mid-splice.

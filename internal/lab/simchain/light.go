@@ -14,6 +14,8 @@ type Light struct {
 	Chain *Chain
 	// Hidden picks the transactions that its servers leave out for now.
 	Hidden func(*chain.Block, *chain.Tx) bool
+	// Flooded, if set, picks the outputs whose spends they find only by a filter's Marks.
+	Flooded func(wire.OutPoint) bool
 	// Replayed hears of each replay.
 	Replayed func()
 }
@@ -59,8 +61,17 @@ func (l Light) filter(b *chain.Block, f *chain.Filter) *chain.Block {
 			resolved.ResolveParent(id, parent.Tx)
 		}
 	}
-	shown := slices.DeleteFunc(slices.Clone(b.Txs), func(tx *chain.Tx) bool { return l.Hidden(b, tx) })
+	shown := slices.DeleteFunc(slices.Clone(b.Txs), func(tx *chain.Tx) bool { return l.Hidden(b, tx) || l.drowned(tx, f) })
 	return chain.NewFilteredBlock(b.Height, l.Chain.Header(b.Hash), f, resolved.Select(shown))
+}
+
+func (l Light) drowned(tx *chain.Tx, f *chain.Filter) bool {
+	paid := func(script []byte) bool {
+		return slices.ContainsFunc(tx.TxOut, func(out *wire.TxOut) bool { return slices.Equal(out.PkScript, script) })
+	}
+	return l.Flooded != nil && slices.ContainsFunc(tx.TxIn, func(in *wire.TxIn) bool {
+		return l.Flooded(in.PreviousOutPoint) && !slices.ContainsFunc(f.Marks[in.PreviousOutPoint], paid)
+	})
 }
 
 // OutputsPaying implements chain.LightSource.
