@@ -70,3 +70,11 @@ func (r *resolver) work(m lnwire.Message) int {
 	}
 	return work
 }
+
+// UnsignedOffers counts the HTLCs that a disconnection would take back.
+func UnsignedOffers(c *Channel) int {
+	if !c.Online() {
+		return 0
+	}
+	return c.commits.UnsignedOffers()
+}

@@ -35,3 +35,16 @@ func TestAQuotePricesADetourOnlyRoundAChannelThatIsOpening(t *testing.T) {
 		}
 	}
 }
+
+func TestAHubListsItsChannelsOnlyToAPayeeThatHasASecondHub(t *testing.T) {
+	n, _ := scripted(1, 1, func(_ group.Index, request any) any {
+		require.Equal(t, other.NodeID(), request.(*op.ListChannels).Peer)
+		return &op.Channels{Channels: []op.Channel{{Status: op.ChannelOpen}}}
+	})
+	n.cfg.Coordinator = true
+	for second, want := range map[ln.NodeID]int{n.ID(): 0, {2}: 1} {
+		outlets, err := n.outlets(t.Context(), &op.Pay{Payee: other.NodeID(), MultiPart: true, Hints: [][]ln.Hop{{{Node: n.ID()}}, {{Node: second}}}})
+		require.NoError(t, err)
+		require.Len(t, outlets, want)
+	}
+}

@@ -142,6 +142,9 @@ func (s *State) HasUnackedOffer() bool {
 // Offered counts the HTLCs that both ends have ever offered.
 func (s *State) Offered() uint64 { return s.nextIDs.own + s.nextIDs.peer }
 
+// UnsignedOffers counts our HTLCs that no signature covers yet.
+func (s *State) UnsignedOffers() int { return int(s.nextIDs.own - s.signedIDs.own) }
+
 // NextOutgoing is the id of our next HTLC.
 func (s *State) NextOutgoing() uint64 { return s.nextIDs.own }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/channel/fees"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -74,6 +75,9 @@ func (l *links) Offer(o htlc.Offer) (refusal *op.Error) {
 	if l.overQuota(choices[0].remote, &o) {
 		return htlc.ErrOverQuota
 	}
+	if choices[0].remote.backedUp() {
+		return errBackedUp
+	}
 	shortExpiry, refusal := (*shard)(l).judgeExpiry(choices[0], &o)
 	if refusal != nil {
 		return refusal
@@ -125,6 +129,25 @@ func (l *links) Offer(o htlc.Offer) (refusal *op.Error) {
 		l.waker.wakeFor(refuser, op.Wake{Reason: op.WakePayment, Hash: o.Hash, Amount: o.Amount, Until: l.shared.Now.Add(max(0, l.HoldFor))})
 	}
 	return refusal
+}
+
+// maxUnsigned bounds the offers that wait for a signature on all of a peer's channels, since its disconnection fails them in one record.
+const maxUnsigned = 1024
+
+var errBackedUp = op.Errorf(op.Busy, "too many payments are waiting for the peer to answer")
+
+// backedUp leaves out the channels that are about to sign.
+func (r *remote) backedUp() bool {
+	if len(r.channels)*fees.MaxHTLCs < maxUnsigned {
+		return false
+	}
+	waiting := 0
+	for _, e := range r.channels {
+		if e.isActive && (!e.isReady || e.MidRound()) {
+			waiting += channel.UnsignedOffers(e.Channel)
+		}
+	}
+	return waiting >= maxUnsigned
 }
 
 // overQuota reports whether a payee already holds its share of the public channel that a forward came by.

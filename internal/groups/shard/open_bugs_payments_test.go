@@ -6,21 +6,29 @@ import (
 
 	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/risk"
 )
 
-func TestOpenBugADisconnectionTakesBackAllUnsignedOffersInOneRecord(t *testing.T) {
+func TestOpenBugABlockClosesAllItsChannelsInOneRecord(t *testing.T) {
 	t.Parallel()
 	w, ends := manyChannels(t, 14)
 	ends[0].Far.Out.Hold()
-	for _, e := range ends {
-		e.Pay(e.Far, 1)
-	}
-	w.Run()
 	fill(ends)
 	w.Run()
-	most := largestRecordOfACut(w, ends[0])
-	openbugs.ExpectOver(t, "unlisted-30", most, 10*483-1, 14*483*4, "a record has the HTLCs of nine channels at most")
+	ends[0].Far.Stop()
+	shard, snapshots, most := ends[0].Shard(), map[int]int{}, 0
+	shard.OnWrite = func(_ string, value []byte) {
+		if len(value) > 483*len(ln.Hash{}) {
+			snapshots[shard.Records]++
+			most = max(most, snapshots[shard.Records])
+		}
+	}
+	for ends[0].View().Status == op.ChannelOpen {
+		w.Mine(1)
+	}
+	openbugs.ExpectOver(t, "unlisted-30", most, 9, 14, "a record has the HTLCs of nine channels at most")
 }
 
 func TestOpenBugTwoStrangersStopEveryPeerThatHasNoClaimWindow(t *testing.T) {

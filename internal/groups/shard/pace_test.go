@@ -105,6 +105,20 @@ func TestADisconnectionRewritesNoUnsignedRemoval(t *testing.T) {
 	w.Must(most < 483, "the record grows with the channels, and not with their HTLCs", most)
 }
 
+func TestADisconnectionTakesBackABoundedNumberOfOffers(t *testing.T) {
+	t.Parallel()
+	w, ends := manyChannels(t, 14)
+	ends[0].Far.Out.Hold()
+	for _, e := range ends {
+		e.Pay(e.Far, 1)
+	}
+	w.Run()
+	fill(ends)
+	w.Run()
+	most := largestRecordOfACut(w, ends[0])
+	w.Must(483 <= most && most < 10*483, "a record has the HTLCs of nine channels at most", most)
+}
+
 func TestAPeerThatHasUsSignAgainAndAgainWaits(t *testing.T) {
 	t.Parallel()
 	w, ends := manyChannels(t, 1)
