@@ -24,7 +24,14 @@ type division struct {
 // divide returns parts that add up to an amount within a fee limit, or nil. It tries the largest first, so that there are few.
 func divide(ways []Way, rooms []room, amount, feeLimit ln.Msat, maxParts int) []leg {
 	d := division{ways: ways, rooms: rooms}
-	return d.parts(amount, feeLimit, amount, maxParts)
+	legs := d.parts(amount, feeLimit, amount, maxParts)
+	// A dear first part can take all the effort. Each of the cheaper sets of ways then still gets one try.
+	for legs == nil && d.effort > maxEffort && len(d.ways) > 1 {
+		dearest := slices.MaxFunc(d.ways, func(a, b Way) int { return cmp.Compare(a.Route.fee(amount), b.Route.fee(amount)) })
+		d.ways = slices.DeleteFunc(slices.Clone(d.ways), func(w Way) bool { return w.Route.sameNodes(dearest.Route) })
+		legs = d.parts(amount, feeLimit, amount, maxParts)
+	}
+	return legs
 }
 
 // choice is the largest part that one way can take from one channel.
@@ -34,14 +41,16 @@ type choice struct {
 	amount ln.Msat
 }
 
-// choices lists them, the largest first. It is empty if they cannot carry the amount within the limit.
+// choices lists them, the largest first. Of equal channels it has only the first. It is empty if they cannot carry the amount within the limit.
 func (d *division) choices(amount, feeLimit ln.Msat, maxParts int) (choices []choice) {
 	affordable := false
 	for _, w := range d.ways {
 		for i, r := range d.rooms {
-			if d.effort++; r.peer != w.Route.Node(0) {
+			alike := func(other room) bool { return other.left == r.left && other.peer == r.peer }
+			if r.peer != w.Route.Node(0) || slices.ContainsFunc(d.rooms[:i], alike) {
 				continue
 			}
+			d.effort++
 			if fits := w.Route.largest(min(amount, w.Most), r.left); fits > 0 {
 				choices = append(choices, choice{w.Route, &d.rooms[i], fits})
 				rounding := ln.Msat(maxParts * len(w.Route.Hops))

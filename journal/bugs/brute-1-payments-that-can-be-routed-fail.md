@@ -1,4 +1,4 @@
-# brute-1 to brute-5: payments that can be routed within their fee limit fail for good
+# brute-1 to brute-5, warden-2: payments that can be routed within their fee limit fail for good
 
 **Found by** a new property test. It builds small random networks, and has a brute-force search find the cheapest way to pay in up to four equal shares. It then pays with that fee as the limit, or three times that.
 About a fifth of its first 200 networks had a final failure. Some payments also failed at the price of their own quote.
@@ -10,10 +10,12 @@ About a fifth of its first 200 networks had a final failure. Some payments also 
 | brute-3 | Of several hints at one hub, parts used only the first, even if it was dear or gone | They use the cheapest, and the next if that is gone |
 | brute-4 | A hub never combined its own channels to a payee with each other or with the network, if the invoice named a second hub | Such a request brings those channels, and the route search can begin with them |
 | brute-5 | A failed part was planned again while the others were about to fail too. That took one more base fee than the limit had. Seed 847 found it | The payer waits for them first |
+| warden-2 | The model that attacked these fixes found it. The new search tried equal channels in every order, and with eight it spent all its effort under a dear first part | Equal channels count once. If the effort still runs out, the dearest way is left out, as before |
 
 **Test.** `TestAPaymentThatBruteForceCanRouteNeverFailsForGood` and `TestAQuoteIsAPriceAtWhichAPaymentIsMade`. They take `-networks N` for a longer search.
+`TestOneDearChannelHidesNoManyCheapOnes` and `TestAnySplitOverAFewChannelsIsMatchedAtItsOwnFee` try the division alone, with more channels.
 
 **What they do not show.** All channels are online, and a route has at most two hubs. A retryable failure passes where another node's channel may lack the funds, or where the payer is a hub.
 A quote is judged only where every hub can reach the payee at its stated price (see unlisted-35).
 
-**Cost.** A division looks at up to about 10,000 pairs of a way and a channel, so with dozens of channels it can still miss a set that fits. A hub's payment to a customer with two hubs takes one more call to a shard.
+**Cost.** A division looks at up to about 10,000 pairs of a way and a channel, so with over nine channels it may miss a set that fits a tight limit. A hub's payment to a customer with two hubs takes one more call to a shard.
