@@ -51,7 +51,7 @@ func newWeb(t *testing.T, seed uint64) *web {
 		w.policies[hubs[i]] = ln.Policy{BaseFee: pick[ln.Msat](r, 0, 1000, 25_000), FeePPM: pick[uint32](r, 0, 100, 4000), ExpiryDelta: rig.Policy.ExpiryDelta}
 	}
 	w.payee, w.payer = w.Node("payee", rig.Options{}), hubs[0]
-	w.Fund(append(slices.Clone(hubs), w.payee), 8*rig.Coin, rig.Coin)
+	w.Fund(append(slices.Clone(hubs), w.payee), 12*rig.Coin, rig.Coin)
 	if r.IntN(4) > 0 {
 		w.payer = w.Node("payer", rig.Options{})
 		for range 1 + r.IntN(4) {
@@ -79,6 +79,9 @@ func newWeb(t *testing.T, seed uint64) *web {
 
 func (w *web) link(from, to *rig.Node) *rig.End {
 	capacity := rig.Capacity
+	if w.ample && from != w.payer {
+		capacity *= 4 // more than all the bills together
+	}
 	if (!w.ample || from == w.payer) && w.rand.IntN(3) > 0 {
 		capacity = ln.Sat(100_000 + w.rand.IntN(300_000))
 	}

@@ -15,6 +15,8 @@ About a fifth of its first 200 networks had a final failure. Some payments also 
 **Test.** `TestAPaymentThatBruteForceCanRouteNeverFailsForGood` and `TestAQuoteIsAPriceAtWhichAPaymentIsMade`. They take `-networks N` for a longer search.
 `TestOneDearChannelHidesNoManyCheapOnes` and `TestAnySplitOverAFewChannelsIsMatchedAtItsOwnFee` try the division alone, with more channels.
 
+Of 1,500 networks, only seed 1088 then failed, by a fault of the test: its earlier payments had drained a channel that it took for ample. Those channels are now larger than all its bills.
+
 **What they do not show.** All channels are online, and a route has at most two hubs. A retryable failure passes where another node's channel may lack the funds, or where the payer is a hub.
 A quote is judged only where every hub can reach the payee at its stated price (see unlisted-35).
 
