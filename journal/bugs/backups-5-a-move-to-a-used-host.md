@@ -34,19 +34,29 @@ That is mended, for single machines too (`TestACopyOfAStaleDirectoryLetsTheCurre
 ## The rest: a rehearsal serves nobody
 
 Two scenes still froze a hub: a move to a host where a backup had been rehearsed after the hub's last stop, and a move back to one whose mark the rehearsed backup had matched.
-We had held that each has the same files as a real restore. That was true only because the mark did not record the one difference, which is that a rehearsal meets no peer and takes no request.
+The second had the same files as a real restore only because the mark did not record the one difference, which is that a rehearsal meets no peer and takes no request.
 
 **Fix** (`freshness/interlude.go`). Until a run serves, the mark keeps what it said before, and the point at which the running directory last served. A directory that the mark would accuse is judged by those two instead, and counts as moved if it passes both.
+It must also have served since, or be the directory that those runs stood in for.
 `recover` no longer counts as serving. It still gives up the directory that last served on that host, which our first version forgot, and `TestAClustersCurrentDisksCanBePutBackOnlyBeforeTheRecovery` caught. A cluster's machines tell each other at once when one of them serves.
 A run that serves nobody also adds nothing to the directory's times of service. That ends a restore which the first fix had let through: a backup from before a move, on trial as the hub stopped, passed on the hub's new host.
 
-**Tests.** The two expected failures are now `TestAHubMovesBackToAHostWhereABackupMatchedTheMark` and `TestARestoreAfterTheLastRunMakesItStaleOnlyIfItServes`. `TestATrialThatOutlastsAMovedNodeIsStaleOnItsHost` has the missed restore.
+**Tests.** The expected failure of the move back is now `TestAHubMovesBackToAHostWhereABackupMatchedTheMark`. `TestATrialThatOutlastsAMovedNodeIsStaleOnItsHost` has the missed restore.
 `TestAHostWhereTheNodeHasOnlyIdledStillKnowsItsBackups` and `TestARequestToOneMachineOfACopyMakesEveryOriginalStale` guard the other side.
-Both property tests now also rehearse on the host that the hub then moves to, and look at copies on its own. The first also looks at directories that were left behind, and keeps a trial running past the hub's stop.
+Both property tests now also rehearse on the host that the hub later moves to, and look at copies on its own. The first also looks at directories that were left behind, and keeps a trial running past the hub's stop.
 
 **Cost.** 119 more bytes in each slot of the mark, which 0.4.0 ignores and voids, and one field of format 8 in a machine's report. A backup that lacks only runs which served nobody can count as moved, where 0.4.0 called it stale.
-It holds no revoked commitment. And a host where a backup file has only been rehearsed knows no more than a new one.
 
 **What was rejected.** Holding the node for the operator in every doubtful case, which would have it punish no cheat meanwhile. Halting without freezing there, which would trust a dishonest peer after a real restore.
 
-**What remains.** If a rehearsal has met a peer or taken a request, two directories have served, and the later one wins. The same holds for any rehearsal under 0.4.0, or of a cluster that is not finalized.
+**What failed.** Our first version mended the first scene too, and the model that attacked it found three faults.
+
+| Bug | How it showed | Fix | Test |
+| --- | --- | --- | --- |
+| warden-4 | A copy was restored on a new host, and a newer one put in its place before any peer had come. That passed as moved, published a revoked commitment, and lost 397,100 sat | Only a directory that has served since, or is put back, is excused | `TestASecondRestoreOnANewHostIsNoticed` |
+| warden-1 | After a quiet growth to three machines, the single directory started as a second hub | No single directory is excused where a cluster has run | `TestASingleMachinesCopyDoesNotStartWhereItsClusterHasIdled` |
+| warden-3 | A trial took a request while the moved hub was still idle, and froze it later | A span begins when the directory took the mark, once it has served | `TestAClusterThatServesHasBeenInServiceSinceItsMove` |
+
+**What remains.** The first scene is open again, and no rule can mend it (`TestOpenBugARehearsalAfterTheLastRunMakesAMoveLookStale`). The new host has the very bytes of warden-4, and only the old host knows whether the node ran once more.
+A missed restore is the worse. warden-5 is the same scene, with a look at a directory that was left behind. A single machine takes the mark only as it serves, so it still has warden-3.
+If a rehearsal has met a peer or taken a request, two directories have served, and the later one wins. The same holds for any rehearsal under 0.4.0, or of a cluster that is not finalized.

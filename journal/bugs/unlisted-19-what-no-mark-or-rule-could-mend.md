@@ -12,8 +12,6 @@ These were known in 0.4.0, except disks-6, which was found by the model that att
 
 ## Left
 
-None of these designs was built, unless its row says so.
-
 | Bug | Design | Why not | Test |
 | --- | --- | --- | --- |
 | known-4 | Halt at a missing mark | The documented move to a new host has the same bytes, and must need no new step. A witness off the host is a new feature. A repeated withdrawal [is now caught](stale-3-a-retry-after-a-restore-pays-twice.md) once the first is mined | `TestOpenBugAPaymentThatWasRetriedAfterAnUndeclaredBackupReadsFailed` |
@@ -25,3 +23,18 @@ None of these designs was built, unless its row says so.
 | unlisted-29 | Punish while a survey waits | That needs a shard that reads blocks and signs nothing else, for slots that it may not own | `TestOpenBugAnOverriddenShardPunishesNothingWhileItsSurveyWaits` |
 | unlisted-47 | Merge shards of different histories under a new count | Every channel of both would become suspect, at a step that promises to change nothing | `TestOpenBugShardsCannotMergeAfterAnOverrideOfOne` |
 | unlisted-28 | Drop a lost zone's voters at once | A short outage of a zone would then copy all its replicas twice, and the group could not lose another zone meanwhile | `TestOpenBugWithAZoneLostARestartStopsTheGroup` |
+
+## Built and dropped
+
+We built the least form of each rule below, and ran the tests of its bug and of the opposite fault. The other designs above were only weighed.
+
+| Bug | What we built | What happened |
+| --- | --- | --- |
+| known-21 | Two disks that show no sign of a restore go on after 10 s | Two of the three waits ended. But one old disk then gave two leaders in one term, and an answer from before a confirmed record |
+| probe-4, unlisted-43 | In the tests' rig, a lone hub's restart counts as the same process, as a note in memory would let it | Both expected failures passed. But three tests of a quick rollback failed, since a disk that is wrongly vouched for refunds or repeats a forward. A directory that was left behind in a move has such a note |
+| unlisted-29 | A survey ends after 10 s, unless it knows of a silent group that may have its slots | The cheat was punished. But the source of a forgotten merge served the slots of its target |
+| unlisted-47, disks-6 | The target of a merge takes its source's higher count of overrides | The merge was done. But the sound shard then refused to force-close on an absent peer, because its commitment "may be revoked" |
+| unlisted-19 | A cluster's mark is flushed with its log | A hung state folder stopped the cluster |
+| unlisted-19 | A start fails if the mark cannot be opened | A fault of that folder kept a sound node from running |
+| known-4, host-snapshot | A missing mark counts as proof | A move to a new host was taken for a restore. A snapshot of a whole host has its mark, and would still pass |
+| suspects-22 | A machine at another address than the listed one is never heard | A machine that had moved was locked out. Its hello is the same as a trial copy's |

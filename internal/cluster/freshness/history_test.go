@@ -3,6 +3,7 @@ package freshness_test
 import (
 	"flag"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -12,6 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/cluster/freshness"
+	"harborlane.example/spliced/internal/cluster/store"
+	"harborlane.example/spliced/internal/cluster/wal"
 	"harborlane.example/spliced/internal/lab/openbugs"
 )
 
@@ -174,7 +177,9 @@ func (e *estate) act() freshness.Findings {
 			e.start(e.t.TempDir(), e.marks[host], true).finish()
 		}
 	case 6:
-		e.rehearse(host)
+		if e.rehearse(host); host != e.home { // Without this run, that is the open rest of backups-5.
+			require.Zero(e.t, e.serve(func() {}).Stale)
+		}
 		e.move(host)
 	case 7:
 		if left := e.leftBehind[host]; left != "" {
@@ -251,19 +256,62 @@ func TestAHubMovesBackToAHostWhereABackupMatchedTheMark(t *testing.T) {
 	require.Zero(t, e.serve(func() {}).Stale)
 }
 
-func TestARestoreAfterTheLastRunMakesItStaleOnlyIfItServes(t *testing.T) {
+func TestASecondRestoreOnANewHostIsNoticed(t *testing.T) {
 	for seed := range uint64(4) {
-		e, serves := newEstate(t, seed), seed > 1
-		e.serve(func() {})
-		e.backUp()
-		e.serve(func() {})
-		e.rehearse(1)
-		if serves {
-			e.engaged(e.backups[1].path, e.marks[1]).finish()
+		e := newEstate(t, seed)
+		for range 2 {
+			e.serve(func() {})
+			e.backUp()
 		}
-		e.move(1)
-		require.Equal(t, serves, e.serve(func() {}).Stale != 0, "alone: %t", e.alone)
+		e.serve(func() {})
+		if seed > 1 {
+			require.NoError(t, freshness.Declare(e.backups[0].path))
+		}
+		e.look(e.backups[0].path, 1)
+		require.NotZero(t, e.start(e.backups[1].path, e.marks[1], false).finish().Stale, "seed %d", seed)
 	}
+}
+
+// The new host has the same files as in the last test, where the node had one more run.
+func TestOpenBugARehearsalAfterTheLastRunMakesAMoveLookStale(t *testing.T) {
+	e := newEstate(t, 0)
+	e.serve(func() {})
+	e.backUp()
+	e.serve(func() {})
+	e.rehearse(1)
+	e.move(1)
+	openbugs.Expect(t, "backups-5", e.serve(func() {}).Stale == 0, "the only directory that has served is not stale")
+}
+
+func TestAClusterThatServesHasBeenInServiceSinceItsMove(t *testing.T) {
+	e := newEstate(t, 1)
+	e.serve(func() {})
+	e.backUp()
+	e.move(1)
+	e.look(e.current, 1)
+	e.end(e.engaged(e.backups[0].path, e.marks[2]))
+	e.serve(func() {})
+	e.move(2)
+	require.Zero(t, e.serve(func() {}).Stale)
+}
+
+func TestASingleMachinesCopyDoesNotStartWhereItsClusterHasIdled(t *testing.T) {
+	e := newEstate(t, 0)
+	e.serve(func() {})
+	e.alone = false
+	grown := e.open(e.copyOf(e.current), e.marks[0])
+	require.True(t, grown.mark.Write(wal.Position{Segment: 99}, freshness.Cluster{Machines: 3}, false))
+	grown.finish()
+
+	dir, err := store.Claim(vfs.Default, e.current, store.Label{Machines: 1})
+	require.NoError(t, err)
+	defer dir.Close()
+	cfg := freshness.Config{Files: vfs.Default, Path: filepath.Join(e.marks[0], "mark"), Alone: true, Random: rand.Uint64, Log: slog.New(slog.DiscardHandler)}
+	_, err = wal.OpenAfter(vfs.Default, dir.Log, 200, func([]byte) error { return nil }, func(end wal.Position) error {
+		_, err := freshness.Open(cfg, dir, end)
+		return err
+	})
+	require.ErrorContains(t, err, "second hub")
 }
 
 func TestAHostWhereTheNodeHasOnlyIdledStillKnowsItsBackups(t *testing.T) {

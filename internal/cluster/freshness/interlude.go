@@ -14,7 +14,7 @@ type interlude struct {
 	origin dated
 	// byCopy says that one of those was a copy. Its original is then behind the mark, and is no backup.
 	byCopy bool
-	// replaced says that the node has gone on for good from one that had not, and so has given up the directory that last served here.
+	// replaced says that the operator has declared one stale, or that the node has gone on for good from a stale one.
 	replaced bool
 }
 
@@ -24,21 +24,20 @@ type dated struct {
 	date int64
 }
 
-// excuses reports whether a directory lacks only the runs of the interlude. lineage is the mark's.
-func (i interlude) excuses(h *history, here point, lineage uint64, s served) bool {
+// excuses reports whether a directory lacks only the runs of the interlude. lineage is the mark's, and written its date.
+func (i interlude) excuses(h *history, here point, s served, lineage uint64, written time.Time) bool {
 	// A directory that has gone back in its own lineage has been restored, whatever it lacks.
 	if !i.open || here.Lineage == lineage && !i.byCopy {
 		return false
 	}
-	servedIn := here.Lineage
+	last := here
 	if s.Origin != nil {
-		servedIn = s.Origin.At.Lineage
+		last = s.Origin.At
 	}
-	if i.replaced && (servedIn == i.before.Lineage || servedIn == i.before.superseded.Lineage) {
-		return false
-	}
+	// Any other directory, if it has not served since, may be a second backup in the place of a first.
+	putBack := !i.replaced && last.Lineage != 0 && (last == i.origin.point || last.Lineage == i.before.Lineage)
 	passes := func(d dated) bool { return h.judge(here.End, d.standing, s.outlasts(time.Unix(0, d.date))) != stale }
-	return passes(i.before) && passes(i.origin)
+	return (putBack || s.outlasts(written)) && passes(i.before) && passes(i.origin)
 }
 
 func (r *record) accept() {
@@ -65,7 +64,9 @@ func (m *Mark) Serve() {
 		m.last.interlude = interlude{}
 		m.mu.Unlock()
 		m.saving.Lock()
-		m.served.Origin = nil
+		if o := m.served.Origin; o != nil {
+			m.taken, m.served.Origin = o.Taken, nil
+		}
 		m.saving.Unlock()
 		m.serving.Store(true)
 		m.NoteService()

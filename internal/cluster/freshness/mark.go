@@ -89,6 +89,8 @@ type Mark struct {
 	// serving says that Serve has been called.
 	serving atomic.Bool
 	serve   sync.Once
+	// taken is the Taken of the origin that it has ended.
+	taken time.Time
 }
 
 var (
@@ -170,13 +172,14 @@ func (m *Mark) open(cfg Config) (err error) {
 
 func (m *Mark) reconcile(cfg Config, h *history, end wal.Position) error {
 	dir, here, found := m.dir, point{h.Lineage, end}, h.judge(end, m.last.standing, m.served.outlasts(m.written))
-	if found == stale && m.last.interlude.excuses(h, here, m.last.Lineage, m.served) {
+	wasCluster := cfg.Alone && m.last.cluster.Machines > 1
+	if found == stale && !wasCluster && m.last.interlude.excuses(h, here, m.served, m.last.Lineage, m.written) {
 		found = missing
 	}
 	excused := cfg.KnownEmpty && (end == wal.Position{} || cfg.Unused)
 	byThisMark := found == stale && !excused
 	switch {
-	case byThisMark && cfg.Alone && m.last.cluster.Machines > 1 && !cfg.KnownStale && h.Lineage != 0: // A restore by init has none.
+	case byThisMark && wasCluster && !cfg.KnownStale && h.Lineage != 0: // A restore by init has none.
 		return errWasCluster
 	case excused:
 	case byThisMark || cfg.KnownStale:
@@ -207,6 +210,9 @@ func (m *Mark) reconcile(cfg Config, h *history, end wal.Position) error {
 		m.saveServed()
 	}
 	m.joinInterlude(found != stale, copied)
+	if cfg.KnownStale && !byThisMark {
+		m.last.interlude.replaced = true
+	}
 	if excused || byThisMark || cfg.KnownStale { // It knows that it lacks what came before, so no earlier mark is news.
 		m.extend(time.Time{})
 	}

@@ -1,6 +1,7 @@
 package freshness
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -30,10 +31,13 @@ type served struct {
 type origin struct {
 	At   point
 	Date int64
+	// Taken is when it has first had the mark since. Its span begins there, if it goes on to serve.
+	Taken time.Time `json:",omitzero"`
 }
 
 func (s *served) noteOrigin(here point) {
 	if s.Origin != nil {
+		s.Origin.Taken = time.Time{}
 		return
 	}
 	s.Origin = &origin{At: here}
@@ -65,10 +69,13 @@ func (m *Mark) NoteService() {
 	switch {
 	case m.idle.Load():
 	case m.serving.Load():
-		m.extend(time.Now())
+		m.extend(cmp.Or(m.taken, time.Now()))
 	default:
 		m.saving.Lock()
 		defer m.saving.Unlock()
+		if o := m.served.Origin; o != nil {
+			o.Taken = cmp.Or(o.Taken, time.Now())
+		}
 		m.served.HasHistory = true
 		m.saveServed()
 	}

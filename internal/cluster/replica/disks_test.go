@@ -91,21 +91,17 @@ var acts = []struct {
 			cfg.StateDir = state
 		}, e.allSettled)
 	}},
-	{"a rehearsal on the hosts that it then moves to", func(e *estate) {
-		restore, host := e.someRestore(), e.states[e.rand.IntN(len(e.states))]
-		var visitors []int // On a machine's own host, a recovery is the operator's word that its directory is lost.
-		for m := range e.configs {
-			if e.configs[m].StateDir != host {
-				visitors = append(visitors, m)
-			}
-			e.configs[m].StateDir = host
+	{"a rehearsal on hosts that it later moves to", func(e *estate) {
+		restore, host := e.someRestore(), e.t.TempDir()
+		e.withFounders(func(cfg *replica.Config) {
+			restore(cfg)
+			cfg.StateDir = host
+		}, e.allSettled)
+		e.serve()
+		for _, h := range e.hosts {
+			eventually(e.t, "it has heard of the request", h.Serving)
 		}
-		e.withFounders(restore, func() {
-			e.allSettled()
-			for _, m := range visitors {
-				require.NoError(e.t, e.hosts[m].AcceptDisk())
-			}
-		})
+		e.restart([]int{0, 1, 2}, func(cfg *replica.Config) { cfg.Dir, cfg.StateDir = e.copyOf(cfg.Dir), host })
 	}},
 	{"a look at a copy", func(e *estate) {
 		e.withFounders(func(cfg *replica.Config) { cfg.Dir = e.copyOf(cfg.Dir) }, e.allSettled)
