@@ -20,8 +20,8 @@ type telling struct {
 	// sent says that it has had a list, which held count HTLCs.
 	sent  bool
 	count int
-	// dust counts the onchain.PaidDust that it has had.
-	dust int
+	// uncollected counts the HTLCs that tellUncollected has given it.
+	uncollected int
 	// asked says that its own list is unanswered.
 	asked bool
 	// sought says that it has had one since we have lacked the point of its commitment.
@@ -65,13 +65,13 @@ func (r *resolver) tellPaid() {
 	}
 }
 
-// tellPaidDust gives a payer the preimages that no claim of ours will show it.
-func (r *resolver) tellPaidDust() {
-	all := r.closer.PaidDust()
-	if len(all) <= r.telling.dust {
+// tellUncollected gives a payer the preimages that no claim of ours will show it.
+func (r *resolver) tellUncollected() {
+	all := r.closer.Uncollected()
+	if len(all) <= r.telling.uncollected {
 		return
 	}
-	r.telling.dust = len(all)
+	r.telling.uncollected = len(all)
 	m := &lnwire.PaidHTLCs{On: r.c.on(), Reply: true, Stale: true}
 	for _, h := range all {
 		m.HTLCs = append(m.HTLCs, lnwire.PaidHTLC{ID: h.ID, Preimage: h.Preimage})

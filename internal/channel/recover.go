@@ -92,14 +92,14 @@ func (c *Channel) LostHTLCs() int {
 	return c.resolver().frozen.Found.HTLCs
 }
 
-// Listed reports whether the operator is shown the channel. A stand-in is while it has found money, and
+// Listed reports whether the operator is shown the channel. A stand-in is while it has found or lost money, and
 // one that its opener has given up is once its funding is mined.
 func (c *Channel) Listed() bool {
 	p := c.Progress()
 	if c.forgotten() || c.Opening.GivenUp != "" && c.Opening.Unfunded() {
 		return false
 	}
-	return c.Stored() && (!c.Recovers() || p.Pending+p.Swept > 0)
+	return c.Stored() && (!c.Recovers() || p.Pending+p.Swept > 0 || len(c.resolved().Shortfalls) > 0)
 }
 
 // PaymentKeys deals the first Size keys of the key ring's pool out to a node's founding shards. A commitment that

@@ -128,7 +128,7 @@ func (r *resolver) advance() (wake time.Time) {
 	}
 	r.passYounger(&act)
 	r.tellPaid()
-	r.tellPaidDust()
+	r.tellUncollected()
 	if len(act.Returned) > 0 {
 		c.raise(&events.ReleaseCoins{Claims: true, Only: act.Returned})
 	}

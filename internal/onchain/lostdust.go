@@ -1,6 +1,7 @@
 package onchain
 
 import (
+	"bytes"
 	"slices"
 
 	"harborlane.example/spliced/internal/ln"
@@ -9,46 +10,62 @@ import (
 // A lost forward may be too small for an output in its payer's close. Its payee's tag and its payer's OpenOffers still
 // show that it was paid and never collected. So it is a loss, and the payer is owed the preimage.
 
-// PaidDust is the incoming HTLC of such a forward.
-type PaidDust struct {
+// PaidIncoming is the incoming HTLC of a lost forward that was paid.
+type PaidIncoming struct {
 	ID       uint64      `cbor:"1,keyasint,omitzero"`
 	Preimage ln.Preimage `cbor:"2,keyasint"`
+	Dust     bool        `cbor:"3,keyasint,omitzero"`
 }
 
-// PaidDust lists those that have been found.
-func (c *Closer) PaidDust() []PaidDust {
-	if c.state.Unread == nil {
-		return nil
+// Uncollected lists those that have no output, or one that we have given up.
+func (c *Closer) Uncollected() (all []PaidIncoming) {
+	var missed []ln.Preimage
+	if u := c.state.Unread; u != nil && len(c.state.PaidIncoming) > 0 {
+		for i := range u.Outputs {
+			if o := &u.Outputs[i]; o.Missed {
+				missed = append(missed, *o.Preimage)
+			}
+		}
 	}
-	return c.state.Unread.Dust
+	for _, h := range c.state.PaidIncoming {
+		if h.Dust || slices.Contains(missed, h.Preimage) {
+			all = append(all, h)
+		}
+	}
+	return all
 }
 
-func (t *turn) findPaidDust(forwards []LostForward) {
-	u, open := t.state.Unread, t.state.PeersOffers.IDs
-	if len(open) == 0 || t.Tagged == 0 {
+func (t *turn) findPaidIncoming(forwards []LostForward) {
+	s, u := &t.state, t.state.Unread
+	if len(s.PeersOffers.IDs) == 0 || t.Tagged == 0 {
 		return
 	}
 	for i := range forwards {
-		f := &forwards[i]
-		if f.From.Channel != t.Tagged || !slices.Contains(open, f.From.HTLC) || !t.hasNoOutput(f) || t.knowsIncoming(f.From.HTLC) {
+		f, id := &forwards[i], forwards[i].From.HTLC
+		if f.From.Channel != t.Tagged || !slices.Contains(s.PeersOffers.IDs, id) {
 			continue
 		}
-		u.Dust, t.result.Missed = append(u.Dust, PaidDust{f.From.HTLC, f.Preimage}), t.result.Missed+f.Paid
+		at := slices.IndexFunc(s.PaidIncoming, func(h PaidIncoming) bool { return h.ID == id })
+		if at < 0 && !t.knowsIncoming(id) {
+			at, s.PaidIncoming = len(s.PaidIncoming), append(s.PaidIncoming, PaidIncoming{ID: id, Preimage: f.Preimage})
+		}
+		if at >= 0 && t.hasNoOutput(f) && !slices.Contains(u.Dust, id) {
+			s.PaidIncoming[at].Dust, u.Dust, t.result.Missed = true, append(u.Dust, id), t.result.Missed+f.Paid
+		}
 	}
 }
 
-// hasNoOutput allows for a fee that has lifted the incoming HTLC over the limit.
+// hasNoOutput allows for a fee that has lifted the incoming HTLC over the limit. With no keys, it can only go by amounts.
 func (c *Closer) hasNoOutput(f *LostForward) bool {
 	return f.Paid > 0 && f.Paid < DustLimit && !slices.ContainsFunc(c.state.Outputs, func(o output) bool {
-		return c.unreadAt(&o) != nil && o.Amount >= f.Paid && o.Amount-f.Paid <= f.Paid-f.Least
+		u := c.unreadAt(&o)
+		return u != nil && o.Amount >= f.Paid && o.Amount-f.Paid <= f.Paid-f.Least && (!c.state.Close.Named || bytes.Equal(u.Script, c.marks(f.Hash)[0]))
 	})
 }
 
 // knowsIncoming reports whether an HTLC is booked in another way, or may be in our balance, since its payer has the preimage.
 func (c *Closer) knowsIncoming(id uint64) bool {
-	return c.testimonyOn(false, id) != noTestimony ||
-		slices.ContainsFunc(c.snap.HTLCs, func(h HTLC) bool { return !h.Offered && h.ID == id }) ||
-		slices.ContainsFunc(c.state.Unread.Dust, func(d PaidDust) bool { return d.ID == id })
+	return c.testimonyOn(false, id) != noTestimony || slices.ContainsFunc(c.snap.HTLCs, func(h HTLC) bool { return !h.Offered && h.ID == id })
 }
 
 // DustLimit is that of a spliced node's commitments.

@@ -49,32 +49,6 @@ func (w *town) collectsWhatIsSettledAfter(restore rig.Disk, p *rig.Payment) {
 	require.Equal(w.t, op.PaymentSucceeded, w.status(w.payer, p))
 }
 
-func TestALostForwardThatWasDustIsALossAndSucceedsAtItsPayer(t *testing.T) {
-	t.Parallel()
-	for name, younger := range map[string]bool{"known channel": false, "younger channel": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			w := newTownWith(t, rig.Options{Alone: true}, rig.Options{})
-			old := w.hub.Backup()
-			if younger {
-				w.payer = w.anotherPayer("younger")
-			}
-			p, _ := w.hold(300)
-			w.payer.Wire.Cut()
-			w.settleHeld(p)
-			w.hub.RollBack(old)
-			w.hub.Recover()
-			w.Heal()
-			w.Mine(10)
-			w.hub.Crash()
-			w.Heal()
-			w.Mine(10)
-			require.Equal(t, op.PaymentSucceeded, w.status(w.payer, p))
-			require.Equal(t, ln.Msat(-300_000), w.exported(w.payee.Far)[ledger.Loss])
-		})
-	}
-}
-
 func TestARestoredPhoneTakesBackItsPaymentFromAYoungerCloseThatItHadSwept(t *testing.T) {
 	t.Parallel()
 	for name, restore := range map[string]func(*rig.Node, rig.Disk){"known to be stale": (*rig.Node).RollBack, "only suspect": (*rig.Node).RestoreCopy} {
@@ -98,4 +72,56 @@ func TestARestoredPhoneTakesBackItsPaymentFromAYoungerCloseThatItHadSwept(t *tes
 			require.InDelta(t, float64(stake), float64(w.worth(phone)-before), 5000)
 		})
 	}
+}
+
+func TestALostForwardThatWasDustIsALossAndSucceedsAtItsPayer(t *testing.T) {
+	t.Parallel()
+	for _, scene := range []string{"known channel", "younger channel", "no balance", "beside a small output", "after a reorg"} {
+		t.Run(scene, func(t *testing.T) {
+			t.Parallel()
+			w := newTownWith(t, rig.Options{Alone: true}, rig.Options{})
+			old := w.hub.Backup()
+			switch scene {
+			case "younger channel":
+				w.payer = w.anotherPayer("younger")
+			case "no balance":
+				phone := w.Node("younger", rig.Options{})
+				w.Fund([]*rig.Node{phone}, 2*rig.Capacity, rig.Coin)
+				w.payer = w.Open(phone, rig.Capacity, 0, w.hub)[0]
+			case "beside a small output":
+				w.hold(360)
+			}
+			p := w.losesSettledForward(old, 345)
+			if scene == "after a reorg" {
+				require.NoError(t, w.Chain.Reorg(w.Now(), 10))
+				w.Mine(11)
+			}
+			w.hub.Crash()
+			w.Heal()
+			w.Mine(1100)
+			require.Equal(t, op.PaymentSucceeded, w.status(w.payer, p))
+			require.Equal(t, ln.Msat(-345_000), w.exported(w.payee.Far)[ledger.Loss])
+		})
+	}
+}
+
+func TestALostForwardThatIsNotWorthItsClaimIsALossAndSucceedsAtItsPayer(t *testing.T) {
+	t.Parallel()
+	w := newTownWith(t, rig.Options{Alone: true}, rig.Options{})
+	w.Chain.SetFeeRate(ln.SatPerVByte(5))
+	p := w.losesSettledForward(w.hub.Backup(), 400)
+	w.Mine(1100)
+	require.Equal(t, op.PaymentSucceeded, w.status(w.payer, p))
+	require.Equal(t, ln.Msat(-401_000), w.exported(w.payee.Far)[ledger.Loss])
+}
+
+func (w *town) losesSettledForward(old rig.Disk, amount ln.Sat) *rig.Payment {
+	p, _ := w.hold(amount)
+	w.payer.Wire.Cut()
+	w.settleHeld(p)
+	w.hub.RollBack(old)
+	w.hub.Recover()
+	w.Heal()
+	w.Mine(10)
+	return p
 }

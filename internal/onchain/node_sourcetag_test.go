@@ -211,24 +211,54 @@ func TestAnotherPaymentsTagDoesNotKeepAHubFromCollecting(t *testing.T) {
 	require.Equal(t, op.PaymentSucceeded, w.status(w.payer, p))
 }
 
-func TestAReceiptCollectsNothingFromASecondPayerOnTheSameChannel(t *testing.T) {
-	t.Parallel()
-	w := newTownWith(t, rig.Options{Alone: true, HoldFor: time.Minute}, rig.Options{})
+// addRouter returns a routing peer's end of its channel with the hub, and that of a phone behind it.
+func (w *town) addRouter() (link, behind *rig.End) {
 	router, second := w.Node("router", rig.Options{Hub: true, AnchorReserve: anchorReserve}), w.Node("second", rig.Options{})
 	w.Fund([]*rig.Node{router}, 3*rig.Capacity, 3*rig.Capacity, rig.Coin, rig.Coin)
 	w.Fund([]*rig.Node{second}, rig.Coin)
-	link := w.Open(router, rig.Capacity, 0, w.hub)[0]
-	behind := w.Open(router, rig.Capacity, rig.Half.Msat(), second)[0].Far
+	return w.Open(router, rig.Capacity, 0, w.hub)[0], w.Open(router, rig.Capacity, rig.Half.Msat(), second)[0].Far
+}
+
+func (w *town) payAgainThrough(link, behind *rig.End, p *rig.Payment) {
+	behind.Call(&op.Pay{
+		Key: w.Key(), Payee: w.payee.ID, Hash: p.Preimage.Hash(), Secret: sha256.Sum256(p.Preimage[1:]), Amount: stake.Msat(), FinalDelta: 200,
+		Hints: [][]ln.Hop{{link.Far.Hint(), w.payee.Hint()}},
+	})
+	w.Advance(time.Second)
+}
+
+func TestOneReceiptCollectsOneOfTwoHTLCsInAClose(t *testing.T) {
+	t.Parallel()
+	w := newTownWith(t, rig.Options{Alone: true}, rig.Options{})
+	link, behind := w.addRouter()
+	old := w.hub.Backup()
+	p := link.Hold(w.payee, stake.Msat())
+	w.Advance(3 * time.Second)
+	w.payee.Out.HoldAt(lnwire.TypeUpdateFailHTLC)
+	w.payAgainThrough(link, behind, p)
+	require.Equal(t, 2, link.View().HTLCs)
+	link.Wire.Cut()
+	w.payee.Out.Release()
+	w.Advance(time.Second)
+	w.settleHeld(p)
+	w.hub.RollBack(old)
+	w.hub.Recover()
+	w.Heal()
+	w.Mine(10)
+	w.Mine(520 + 2*w.window())
+	require.ElementsMatch(t, []op.PaymentStatus{op.PaymentSucceeded, op.PaymentFailed}, []op.PaymentStatus{w.status(link, p), w.status(behind, p)})
+}
+
+func TestAReceiptCollectsNothingFromASecondPayerOnTheSameChannel(t *testing.T) {
+	t.Parallel()
+	w := newTownWith(t, rig.Options{Alone: true, HoldFor: time.Minute}, rig.Options{})
+	link, behind := w.addRouter()
 	old := w.hub.Backup()
 	p := link.Pay(w.payee, stake.Msat())
 	w.Advance(15 * time.Second)
 	p.Succeeds()
 	w.payee.Wire.Cut()
-	second.Call(&op.Pay{
-		Key: w.Key(), Payee: w.payee.ID, Hash: p.Preimage.Hash(), Secret: sha256.Sum256(p.Preimage[1:]), Amount: stake.Msat(), FinalDelta: 200,
-		Hints: [][]ln.Hop{{link.Far.Hint(), w.payee.Hint()}},
-	})
-	w.Advance(time.Second)
+	w.payAgainThrough(link, behind, p)
 	require.Equal(t, 1, link.View().HTLCs)
 	w.hub.RollBack(old)
 	w.hub.Recover()

@@ -99,8 +99,9 @@ type state struct {
 	// Testimony is in the order in which it was heard. TakingBack has the short hashes of those whose timeouts we have published.
 	Testimony  []Testimony `cbor:"40,keyasint,omitempty"`
 	TakingBack [][20]byte  `cbor:"41,keyasint,omitempty"`
-	// PeersOffers came with format 8.
-	PeersOffers OpenOffers `cbor:"42,keyasint,omitzero"`
+	// PeersOffers and PaidIncoming came with format 8.
+	PeersOffers  OpenOffers     `cbor:"42,keyasint,omitzero"`
+	PaidIncoming []PaidIncoming `cbor:"43,keyasint,omitzero"`
 	// Stranded has the indexes of the outputs that have been written off as that.
 	Stranded []uint32 `cbor:"50,keyasint,omitempty"`
 	// Cosigned has the peer's signatures for a commitment of ours that the snapshot lacks.

@@ -116,13 +116,22 @@ func (t *turn) takeTestified(find func([]byte) []*output) {
 		word := &s.Testimony[i]
 		for _, terms := range word.scripts() {
 			outputs := find(s.Close.Keys.HTLCScript(terms))
-			at := slices.IndexFunc(outputs, t.unexplained)
+			at := slices.IndexFunc(outputs, t.collectedForPayout) // our own claim may have given the peer its preimage
+			if at < 0 {
+				at = slices.IndexFunc(outputs, t.unexplained)
+			}
 			if at < 0 || slices.ContainsFunc(s.Unread.Outputs, func(u unreadOutput) bool { return u.Terms != nil && u.Testimony == i }) {
 				continue
 			}
 			t.explain(outputs[at], terms, i)
 		}
 	}
+}
+
+// collectedForPayout reports whether an output has its preimage from CollectYounger alone.
+func (c *Closer) collectedForPayout(o *output) bool {
+	u := c.unreadAt(o)
+	return u.Preimage != nil && u.Terms == nil
 }
 
 const noTestimony = -1

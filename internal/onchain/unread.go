@@ -22,8 +22,8 @@ type unread struct {
 	Outputs []unreadOutput `cbor:"3,keyasint"`
 	// Ours says that we published it.
 	Ours bool `cbor:"4,keyasint,omitzero"`
-	// Dust came with format 8.
-	Dust []PaidDust `cbor:"5,keyasint,omitzero"`
+	// Dust has the ids of the PaidIncoming that have been reported as Missed for having no output. It came with format 8.
+	Dust []uint64 `cbor:"5,keyasint,omitzero"`
 }
 
 type unreadOutput struct {
@@ -131,7 +131,6 @@ func (t *turn) readUnread() {
 	}
 	mayHold := func(s Source) bool { return s.MayBeOn(t.Tagged) && t.state.PeersOffers.mayHold(s) }
 	taken, untried := cmp.Or(t.cfg.Matching, new(Matching)).take(forwards[t.triedForwards:], mayHold, t.youngerAmounts())
-	t.findPaidDust(forwards[t.triedForwards:][:taken])
 	t.triedForwards += taken
 	t.tried, t.result.Searching = true, t.result.Searching || t.triedForwards < len(forwards)
 	byScript := map[string][]*output{}
@@ -148,6 +147,7 @@ func (t *turn) readUnread() {
 	}
 	t.placeCosigned()
 	t.findYounger(untried)
+	t.findPaidIncoming(forwards[t.triedForwards-taken : t.triedForwards])
 }
 
 // youngerAmounts has those of the outputs that a lost forward could explain.

@@ -133,10 +133,22 @@ func (t *turn) reportYounger() {
 		if u.Deadline == 0 {
 			u.Deadline = max(t.Height, t.Tip) + youngerWindow
 		}
-		if o.TimedOut && t.final(o.SpentAt) && !u.Missed {
+		switch final := t.final(o.SpentAt); {
+		case !u.Missed && (final && o.TimedOut || t.abandoned(o)):
 			u.Missed, t.result.Missed = true, t.result.Missed+o.Amount
+		case u.Missed && final && !o.TimedOut: // fees have fallen, and we have claimed it after all
+			u.Missed, t.result.Missed = false, t.result.Missed-o.Amount
 		}
 	}
+}
+
+// abandoned reports whether we could spend an output, and no longer try to.
+func (t *turn) abandoned(o *output) bool {
+	if o.SpentAt != 0 {
+		return false
+	}
+	p := t.path(o)
+	return p != nil && t.reached(t.abandonAt(o, p))
 }
 
 // youngerPath is path for an output with roleOther.

@@ -71,7 +71,7 @@ func (l leftover) excuse() excuse {
 		return "its channel was funded too late"
 	case hub.amnesiac && peer.amnesiac:
 		return "operator-11, both ends have lost their disks"
-	case peer.standard && l.closer().birth > 0:
+	case l.unfindable():
 		return "stale-1, a seed alone cannot find its own commitment unless the peer keeps a backup"
 	case !l.isHTLC || l.sound():
 		return inexcusable
@@ -81,7 +81,9 @@ func (l leftover) excuse() excuse {
 	return inexcusable
 }
 
-func (c *channel) closer() *node {
+// unfindable reports whether the node that closed the channel has only its seed left, and no backup with its peer.
+func (c *channel) unfindable() bool {
 	_, tx := c.current()
-	return c.ownerOf(tx).node
+	owner := c.ownerOf(tx)
+	return owner != nil && owner.node.birth > 0 && c.endOf(c.hub).other().node.standard
 }
