@@ -325,6 +325,8 @@ func (c *Channel) alarm() string {
 		return "the wallet has too few confirmed coins to pay for the close"
 	case c.Progress().Outpriced:
 		return "an HTLC's deadline is near, and getting the close mined would cost more than its limit"
+	case c.Progress().HeldUp && c.Progress().Kind == onchain.Revoked:
+		return "a penalty on an HTLC of the peer's revoked commitment is not being mined: it may be pinned, or wait for lower fees"
 	case c.Progress().HeldUp || c.forcedInVain():
 		return "the close is not being mined: it may be below the mempool's minimum feerate, be pinned, or wait for a cheap transaction. Any HTLC in it is at risk"
 	case c.resolver() != nil && c.Closing.Forced && !c.Guard.MayPublish() && !c.Recovers() && !c.Closed() && !c.spent():

@@ -128,7 +128,10 @@ func (t *turn) sweep(s spend, patient ln.Sat) {
 		q.prepaid = t.fairPrepaid() // it may rise as far as the prepaid claim that it replaces
 	}
 	q.due = max(q.due, min(s.share, s.Amount/contestShare))
-	t.heldUp = t.heldUp || s.share > 0 && t.Height >= s.At+penaltyPatience
+	if s.share > 0 { // However late the cheat was found, a block must have had the chance to take the penalty.
+		t.penalizedAt[s.OutPoint] = cmp.Or(t.penalizedAt[s.OutPoint], t.state.Bids[q.id].Height, t.Height)
+		t.heldUp = t.heldUp || t.Height >= s.At+penaltyPatience && t.Height > t.penalizedAt[s.OutPoint]
+	}
 	switch {
 	case s.deadline != noDeadline:
 	case t.state.Bids[q.id].Fee == 0 && !t.worth(s.Amount, q.weight) && !t.pays(feebump.CalmRate, s.output, s.path):

@@ -67,6 +67,8 @@ type Closer struct {
 	// dearestAt is the first doubted estimate since then.
 	offered             map[claimID]bool
 	pricedAt, dearestAt ln.FeeRate
+	// penalizedAt has a height at which each penalty on an HTLC had been offered.
+	penalizedAt map[wire.OutPoint]int32
 	// Since the last block: watching says that we want to know who spends the fundings in the mempool, and parked
 	// has the closes other than ours that do, by funding.
 	watching bool
@@ -103,7 +105,7 @@ type Closer struct {
 // may be repeated. The Closer keeps snapshot, and changes only one that was Found.
 func New(cfg Config, snapshot *Snapshot, saved []byte) *Closer {
 	c := &Closer{cfg: cfg, snap: snapshot, saved: saved, drafts: map[draftID]*draft{}, offered: map[claimID]bool{}, parked: map[int]*wire.MsgTx{}}
-	c.neighbours = map[wire.OutPoint]bool{}
+	c.neighbours, c.penalizedAt = map[wire.OutPoint]bool{}, map[wire.OutPoint]int32{}
 	c.secrets = cfg.Ring.Channel(snapshot.Peer, snapshot.Salt, snapshot.PaymentKey)
 	payment := snapshot.Us.Payment
 	if len(snapshot.Fundings) == 0 {

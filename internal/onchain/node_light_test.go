@@ -42,6 +42,31 @@ func TestALightPhonePunishesAHubThatHasFloodedTheFundingsScript(t *testing.T) {
 	require.Equal(t, op.ChannelClosed, ours.Far.View().Status)
 }
 
+func TestACheatThatIsFoundLateHasNoAlarmUntilABlockPassesOverAPenalty(t *testing.T) {
+	t.Parallel()
+	w := newTownOf(t, lightPhone)
+	p, _ := w.hold(stake)
+	cheat := w.payee.Far.Commitments()[0].Tx
+	p.Settle()
+	p.Succeeds()
+	w.hub.Stop()
+	w.payee.Wire.Cut()
+	w.payer.Wire.Cut()
+	w.payee.Hidden = hideAll
+	w.force(cheat)
+	w.Mine(150)
+	for n := range cheat.TxOut {
+		w.Chain.Hold(wire.OutPoint{Hash: cheat.TxHash(), Index: uint32(n)})
+	}
+	w.payee.Hidden = nil
+	w.payee.Crash()
+	w.Advance(time.Second)
+	require.Contains(t, w.payee.View().CloseReason, "revoked")
+	require.Empty(t, w.payee.View().Alarm)
+	w.Mine(1)
+	require.Contains(t, w.payee.View().Alarm, "a penalty")
+}
+
 func TestALightPhonePunishesItsHub(t *testing.T) {
 	t.Parallel()
 	for _, hiddenFor := range []int{0, 1, 200} {
