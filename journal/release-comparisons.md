@@ -179,6 +179,7 @@ The two releases did not run alternately, so the difference is only an estimate.
 | 7a9505e0 | 6 s | 650 us | 630 / 659 ms | Passed |
 | 7928fb3d | 959 s | 747 us | Not kept / 1,023 ms | **Failed** its splicing p99 |
 | 2db5a4c1 | 11 s | 691 us | 683 / 765 ms | Passed |
+| 6f66fcc8 | 43 s | 683 us | 716 / 895 ms | Passed |
 
 On like hosts the fixes thus cost 4 to 8% of the hub's CPU.
 

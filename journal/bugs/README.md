@@ -10,11 +10,13 @@ Each ranked bug of 0.4.0 is fixed unless this table names it. Rank 1 is the wors
 | Rank | Bugs | Fixed | Narrowed, and still open | Given up | Not reached |
 | --- | --- | --- | --- | --- | --- |
 | 1 | 41 | 41 |  |  |  |
-| 2 | 122 | 83 | backups-8, unlisted-7, push-1, stale-3, backups-5, servers-16, light-1, servers-7, light-2, unlisted-22, unlisted-15, resize-3, unlisted-14, known-25, unlisted-4, manual-6, unlisted-24, manual-5, manual-24, unlisted-19, flakes-4, relay-1, stale-1 | reserve-2 | known-22, unlisted-13, known-4, known-21, surge-2, unlisted-27, unlisted-29, unlisted-30, unlisted-31, window-3, money-5, known-5, operator-11, unlisted-5, unlisted-8 |
-| 3 | 67 | 55 | unlisted-36, unlisted-37, unlisted-38, unlisted-39, unlisted-40 |  | payments-4, merge-1, relay-5, override-6, field-5, unlisted-46, manual-17 |
-| 4 | 63 | 36 | replicas-10, suspects-22, unlisted-47 |  | seams-7, seams-1, joints-2, wallet-11, unlisted-28, unlisted-33, ci-2, probe-4, vault-5, wicket-1, unlisted-42, unlisted-43, unlisted-48, known-10, known-26, flakes-2, flakes-3, flakes-9, manual-14, manual-16, manual-18, manual-19, manual-21, unlisted-23 |
+| 2 | 122 | 85 | backups-8, unlisted-7, push-1, stale-3, backups-5, servers-16, light-1, servers-7, light-2, unlisted-22, unlisted-15, known-25, unlisted-4, manual-6, unlisted-24, manual-5, manual-24, unlisted-19, flakes-4, unlisted-30, unlisted-31, relay-1, stale-1 | reserve-2, known-22, unlisted-13, known-4, known-21, surge-2, unlisted-29, window-3, money-5, known-5, unlisted-5 | unlisted-27, operator-11, unlisted-8 |
+| 3 | 67 | 55 | unlisted-36, unlisted-37, unlisted-38, unlisted-39, unlisted-40, unlisted-46 |  | payments-4, merge-1, relay-5, override-6, field-5, manual-17 |
+| 4 | 63 | 38 | seams-1, joints-2, wallet-11, replicas-10, suspects-22, unlisted-33, unlisted-47 | probe-4, unlisted-42, unlisted-43 | unlisted-28, ci-2, vault-5, unlisted-48, known-10, known-26, flakes-2, flakes-3, flakes-9, manual-14, manual-16, manual-18, manual-19, manual-21, unlisted-23 |
 
-The models that attacked those fixes named their finds auction, beacon, daily, disks, fringe, gate, keeper, ledger, paths, porter, purse, quorum, receipt, restore, scribe, signal, steward, tally, trails, trust, watch and witness.
+A bug is given up if a cure was built and was worse than the bug. Most such cures were small, so a larger design may still work.
+
+The models that attacked those fixes named their finds archive, auction, beacon, bidder, cashier, courier, daily, disks, fringe, gate, gleaner, keeper, ledger, majority, notary, paths, porter, purse, receipt, restore, scribe, sifter, signal, steward, tally, trails, trust, usher, warden, watch and witness.
 Some earlier bugs have some of those names too. Those that are open are in [the known issues](../../docs/known-issues.md). The report of witness-1 was lost before anybody had fixed or recorded it.
 
 ## Every file
@@ -52,8 +54,11 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [apps-9](apps-9-short-runs-reread.md) | a wallet with short runs reads the same blocks for ever |
 | [apps-10](apps-10-bump-takes-a-splices-money.md) | an unasked bump spends what a queued splice-in keeps |
 | [apps-11](apps-11-offline-start-guesses-the-fee.md) | an offline `Start` forgets the market, and prices at 10 sat/vB as if it knew |
+| [archive-1 and archive-2](archive-1-retries-of-all.md) | a restored hub repeated an opening or a withdrawal of `all` |
+| [archive-3, archive-4](archive-3-a-push-had-one-receipt-and-no-tag.md) | the receipt of a spliced-in payment did not name its payers |
 | [auction-1](auction-1-one-server-is-off.md) | with one server off, a light phone bid under the market |
 | [auction-3, auction-4, auction-5, auction-6 and auction-7](auction-3-five-that-stay-open.md) | five that stay open |
+| [auction-7 and gleaner-3](auction-7-a-move-counts-the-reserve-twice.md) | the reserve counted the same money once for each shard |
 | [backups-1, replicas-1, replicas-4](backups-1-a-start-on-empty-mounts.md) | a directory that served nobody made the real one stale |
 | [backups-2, backups-3, backups-8](backups-2-receipts-were-dropped-at-two-limits.md) | a restored hub dropped the preimage that it needed |
 | [backups-4, suspects-4, roots-8 and roots-9](backups-4-a-restored-wallet-replaces-its-own-transactions.md) | a restored wallet double-spent what it had sent |
@@ -66,11 +71,17 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [batch-2](batch-2-a-short-coin-claims-nothing.md) | a coin that is a little short for a batch of claims pays for none |
 | [beacon-1](beacon-1-a-liar-that-speaks-first.md) | a lying server that speaks first set a light phone's bids |
 | [beacon-7](beacon-7-an-estimate-dated-by-another-servers-tip.md) | an estimate was dated by another server's tip |
+| [bidder-1](bidder-1-a-high-liar-empties-the-coin.md) | a high liar had a commitment's child burn the coin that its claim needed |
+| [birth-1](birth-1-a-new-hub-says-it-has-lost-settlements.md) | a new hub said that it had lost settlements |
 | [books-1](books-1-a-doubted-first-payment-is-not-booked.md) | a first payment that went by a lost channel is not booked |
 | [bridges-1](bridges-1-a-cut-under-core-lightnings-floor.md) | in a full mempool, a channel that the hub opens to Core Lightning is dead at once |
 | [bridges-2](bridges-2-a-cut-rides-on-a-payment.md) | a small cut of the fee stops a channel with Core Lightning, with a payment in flight |
 | [bridges-3](bridges-3-a-bump-cancels-the-peers-splice.md) | a bump of Core Lightning's splice cancels it, at the hub's cost |
 | [bridges-4](bridges-4-a-cheap-splice-keeps-the-channel-offline.md) | a splice under Core Lightning's mempool minimum takes the channel offline for 90 s |
+| [brute-1 to brute-5, warden-2](brute-1-payments-that-can-be-routed-fail.md) | payments that can be routed within their fee limit fail for good |
+| [cashier-1, cashier-2, cashier-4 and cashier-5](cashier-1-paying-ahead.md) | paying ahead for a channel lost money, and was undone |
+| [cashier-3](cashier-3-a-retry-during-a-block.md) | a restored hub repeated an opening's push if the retry came while it read a block |
+| [cashier-6](cashier-6-a-replacements-request-is-in-the-way.md) | the next splice cannot take the place of a replacement that has brought a coin |
 | [census-1](census-1-an-open-row-leaves-its-period.md) | an `open` row moves out of a finished period |
 | [census-2](census-2-an-expired-invoice-answers-another-amount.md) | once its invoice has expired, a key says `succeeded` to another amount |
 | [census-3](census-3-unneeded-while-a-standard-splice-waits.md) | `WaitUnneeded` returns while a standard splice waits for the app |
@@ -79,6 +90,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [census-6](census-6-warning-of-a-repeat.md) | a repeated `CreateInvoice` warns of an invoice that it does not return |
 | [checks-1, checks-2 and checks-8](checks-1-the-simulator-excused-restored-nodes.md) | the simulator excused restored nodes |
 | [checks-3, checks-4 and checks-7](checks-3-checks-that-had-been-loosened.md) | checks that had been loosened or deleted |
+| [checks-5, checks-6, checks-9 and checks-10](checks-6-repeats-and-overrides.md) | the simulator played no second payer, and few overrides |
 | [checks-24](checks-24-an-expected-failure-that-no-list-shows.md) | an expected failure that no list shows |
 | [ci-1](ci-1-allocations-under-the-race-detector.md) | a count of allocations failed under the race detector |
 | [ci-3](ci-3-a-spare-group-is-taken-for-blind.md) | the simulator takes a spare group's leader for blind |
@@ -134,6 +146,8 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [core-4, the splice](core-4-a-peers-splice-holds-up-the-close.md) | a peer's large, cheap splice holds up our close, and it takes back an HTLC |
 | [core-6](core-6-stranger-takes-a-channel-id.md) | a stranger takes a customer's channel id |
 | [core-8](core-8-payer-names-the-claims-fee.md) | a payer names the fee of the hub's own claim |
+| [courier-3 to courier-6](courier-3-an-echo-collected-a-second-htlc.md) | holes in what a restored hub collects and books |
+| [crossing-1](crossing-1-a-repeat-crosses-the-preimage.md) | an overridden shard booked a collected forward twice |
 | [daily-1](daily-1-a-disputed-estimate-and-a-false-excuse.md) | a second server could hold a claim under the market, or burn a penalty |
 | [daily-2](daily-2-a-settled-payment-asks-for-no-run.md) | a settled payment asked for no early run |
 | [daily-6](daily-6-padded-dust-blinds-a-light-phone.md) | one block of padded dust blinded a light phone for good |
@@ -201,6 +215,9 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [gauze-2](gauze-2-a-spikes-rate-stays.md) | a channel that was opened to lnd in a spike keeps that rate, and carries one payment at a time |
 | [gauze-3](gauze-3-a-claim-collects-another-amount.md) | a payee's claim collects an HTLC of another amount |
 | [gauze-4](gauze-4-quick-blocks-make-a-dispute.md) | with quick blocks, a splice that Core Lightning refuses still keeps the channel offline |
+| [gleaner-1](gleaner-1-one-server-spoils-anothers-session.md) | the hub's Electrum server hid a revoked commitment from the honest server's session |
+| [gleaner-2](gleaner-2-a-false-alarm-after-a-late-penalty.md) | a phone that found a cheat over 144 blocks deep said that the close was not being mined |
+| [gleaner-4](gleaner-4-a-close-without-a-backup-never-counted.md) | a balance said that a swept close had not confirmed |
 | [gossip](gossip-an-honest-sync-overflows-its-share.md) | An honest first sync sometimes overflowed its peer's share of the wait for the chain |
 | [grafts-1, grafts-2](grafts-1-an-orderly-stop-leaves-payments-waiting.md) | a lone hub's orderly stop leaves first payments, and those that are arriving, to wait for their payees |
 | [grafts-3](grafts-3-one-payer-keeps-all-out.md) | one payer keeps all new users out of a hub with a small wallet |
@@ -319,6 +336,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [manual-2](manual-2-connect-lifts-the-limits-on-theft.md) | `spliced connect` silently lifts the limits on theft |
 | [manual-6](manual-6-an-upgraded-hub-keeps-a-short-delta.md) | an upgraded hub keeps a CLTV delta of 80 |
 | [manual-7, manual-8, manual-10, manual-13, manual-15, manual-17, manual-22, manual-23, fringe-7](manual-7-pages-that-contradict-each-other.md) | pages that contradict each other or the code |
+| [manual-24](manual-24-a-merchant-forwards.md) | a merchant's settings turn on forwarding |
 | [mempool-1](mempool-1-a-full-cluster-stops-a-settlements-bump.md) | a full cluster stops a settlement's automatic bump |
 | [merge-1](merge-1-an-override-loses-an-emptied-shards-totals.md) | an override loses the forwarding totals of an emptied shard |
 | [money-1](money-1-stranger-freezes-a-balance.md) | a stranger freezes a customer's balance with payments that fail |
@@ -329,6 +347,11 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [money-6](money-6-a-splice-in-lifts-the-limit-on-fees.md) | a splice-in lifts the limit on what a customer can burn |
 | [moves-1](moves-1-an-overridden-target-loses-the-moved-rows.md) | a target that is overridden to before its copy loses the moved rows |
 | [moves-2](moves-2-two-groups-own-a-forgotten-merge.md) | two groups own the slots of a first merge that only its silent target remembers |
+| [notary-1](notary-1-a-signed-splice-says-it-waits.md) | a signed splice still said what it had waited for |
+| [notary-2](notary-2-an-early-bump-is-dropped.md) | a bump past the budget succeeded, and was dropped together with a good one |
+| [notary-3](notary-3-a-purchase-waits-in-silence.md) | a purchase of capacity waited behind the hub's own request, with no reason and no end |
+| [notary-4](notary-4-one-key-for-two-swap-ins.md) | one key named two swap-ins |
+| [notary-5](notary-5-a-power-cut-after-a-checkpoint-loses-forwards.md) | a power cut soon after a checkpoint took forwards out of the history |
 | [olddisk-1](olddisk-1-a-given-up-output-leaves-its-payment-pending.md) | a payment of about 580 sat stays pending for ever |
 | [operator-1](operator-1-add-beside-a-low-disk.md) | with one disk low, `cluster add` makes the hub refuse every payment |
 | [operator-2](operator-2-one-warming-server-stops-the-hub.md) | after a power cut, one chain server that is warming up stops the whole hub |
@@ -374,6 +397,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [ploys-2](ploys-2-a-phone-holds-through-a-rise.md) | a phone that holds a payment through a slow rise loses it |
 | [ploys-3](ploys-3-both-sides-fill-the-close.md) | our outputs and the peer's allowance each fill the close |
 | [porter-1, porter-2, porter-3, porter-4, porter-5](porter-1-a-second-hub-holds-a-payment.md) | faults in the fixes of daily-7, unlisted-24 and manual-6 |
+| [porter-3 and porter-4](porter-3-tokens-and-webhooks.md) | a token paid for others' channels, and two fixes waited for `cluster finalize` |
 | [porter-6](porter-6-a-small-output-keeps-a-close-open.md) | a small output kept a force-close open for months |
 | [pouch-1](pouch-1-a-deep-reorg-goes-unnoticed.md) | a deep reorg goes unnoticed on a server that never saw the old branch |
 | [pouch-2](pouch-2-a-reorg-hides-a-cooperative-close.md) | after a reorg, a cooperative close is in no balance and is never bumped |
@@ -501,6 +525,9 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [seams-6](seams-6-link-that-was-slow-once.md) | a link that was slow when it connected has its first standard splice refused |
 | [seams-7](seams-7-withdrawal-stops-the-channel.md) | a phone that wakes after a day withdraws its splice-in, and its channel then carries nothing |
 | [seams-8](seams-8-old-disk-cancels-a-mined-splice.md) | a node on an old disk reports a mined splice as cancelled or failed |
+| [seed-retry-1](seed-retry-1-a-paid-invoice-read-failed.md) | after a restore from the seed, a paid invoice read `failed` |
+| [seed-retry-2](seed-retry-2-a-clock-step-hid-a-loss.md) | a clock that stepped back hid a close's loss from the export |
+| [seeds-9100082](seeds-9100082-a-prepaid-claim-is-the-payers-price.md) | the simulator held a prepaid claim to the wrong node's estimate |
 | [servers-2](servers-2-old-electrs-proofs.md) | no Merkle proof from electrs up to 0.11.0 was accepted |
 | [servers-3](servers-3-short-runs-ignore-the-fallback.md) | a phone ignored its fallback for the first 40 s of each run |
 | [servers-5](servers-5-a-metering-server-bans-the-phone.md) | a restore got a light phone banned by ElectrumX |
@@ -553,6 +580,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [stale-1](stale-1-a-younger-channel-with-another-implementation.md) | a restored node could not spend HTLCs without a spliced peer's help |
 | [stale-1 to stale-4](../recovery.md#what-is-left) | what a node still loses or repeats after a restore that it knows of |
 | [stale-3, suspects-18, steward-2 to steward-5](stale-3-a-retry-after-a-restore-pays-twice.md) | a restored node forgot what its wallet had paid |
+| [stale-5](stale-5-one-simulated-claim-paid-too-much.md) | one simulated claim paid too much |
 | [steward-1](steward-1-a-push-had-no-receipt.md) | a restored hub paid a push, and refunded its payer |
 | [storm-1](storm-1-a-pause-waits-for-its-turn-to-end.md) | a pause passes 2 s while it waits for its turn to end |
 | [storm-2](storm-2-the-audit-reads-during-a-fee-update.md) | the audit finds that the two ends differ in their commitment numbers |
@@ -572,6 +600,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [stress-7](stress-7-long-address.md) | an address of 1 MB is refused only after 6 s |
 | [stress-8](stress-8-many-outputs-stall-a-machine.md) | a block of small outputs stalls a machine for seconds |
 | [surge-1](surge-1-refusals-lower-goodput.md) | refusing requests lowers an overloaded hub's goodput |
+| [surge-2](surge-2-full-links-between-machines.md) | a follower behind a full link copies its group over it |
 | [suspects-1](suspects-1-a-splice-out-takes-the-bond.md) | a splice-out took a peer's bond |
 | [suspects-2, claims-7](suspects-2-invented-preimages.md) | strangers' lists of invented preimages stall a hub |
 | [suspects-5](suspects-5-a-fruitless-override.md) | an override on one machine alone outlasted a restart |
@@ -603,16 +632,23 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [unlisted-3](unlisted-3-a-payee-burns-a-hubs-timeouts.md) | a payee made a hub pay half of its timeouts to the miners |
 | [unlisted-4](unlisted-4-thefts-within-a-quota-count-for-nothing.md) | thefts within a channel's quota count for nothing |
 | [unlisted-5](unlisted-5-losses-that-stay-open.md) | losses to fees, reorgs and servers that stay open |
+| [unlisted-13, unlisted-4, unlisted-5, unlisted-9, unlisted-24, unlisted-26, unlisted-35, unlisted-42, manual-5, manual-6](unlisted-13-cures-that-were-worse.md) | cures that were worse than their bugs |
 | [unlisted-14 and manual-9](unlisted-14-the-reserve-does-not-grow.md) | the anchor reserve did not grow with the channels |
 | [unlisted-15](unlisted-15-a-sale-costs-more-than-its-price.md) | a sale could cost the hub more than its price |
+| [unlisted-18](unlisted-18-a-slow-clock-hides-a-cheat.md) | a light phone whose clock was over two days slow punished no cheat |
 | [unlisted-19, known-4, known-21, probe-4, unlisted-28, unlisted-29, unlisted-31, unlisted-33, unlisted-36, unlisted-47, disks-6](unlisted-19-what-no-mark-or-rule-could-mend.md) | what is left, and why |
 | [unlisted-22](unlisted-22-a-restore-begins-too-late.md) | a restore that begins too late misses older coins |
 | [unlisted-24, manual-5](unlisted-24-an-override-revives-a-token.md) | tokens outlast an override, pass their limit by a bump, or see too much |
 | [unlisted-25, manual-24](unlisted-25-webhooks-outlast-a-rotation.md) | webhooks outlast a rotation of the admin token |
+| [unlisted-30](unlisted-30-a-disconnection-makes-one-large-record.md) | a disconnection rewrites all its channels' HTLCs in one record |
+| [unlisted-31](unlisted-31-one-faulty-row-stops-every-machine.md) | one row that cannot be decoded stopped every machine in turn |
+| [unlisted-33](unlisted-33-two-clocks-that-differ.md) | with one machine down, two clocks that differ stop invoices |
 | [unlisted-37](unlisted-37-settlement-numbers-are-used-again.md) | a restored hub used settlement numbers again |
+| [unlisted-37](unlisted-37-a-lost-forward-that-was-dust.md) | a lost forward that was dust had no row |
 | [unlisted-38](unlisted-38-old-forwards-are-not-copied.md) | the history of forwards lost entries after faults that lost nothing else |
 | [unlisted-39](unlisted-39-an-export-shows-a-false-difference.md) | an export showed a difference that was not there |
 | [unlisted-40](unlisted-40-a-rejected-bump-is-mined.md) | a bump that was rejected is mined |
+| [unlisted-46](unlisted-46-a-first-payment-loses-its-room.md) | a first payment loses its room, and a failover doubles a wait |
 | [vault-1](vault-1-a-failed-first-start-forgets-the-past.md) | a first start that fails makes a restored node begin at the tip |
 | [vault-2](vault-2-a-cluster-from-init-sweeps-nothing.md) | a cluster that is restored from its directories as `init` made them has every phone close, and sweeps none |
 | [vault-3](vault-3-a-detour-that-trickles.md) | a detour whose second link trickles is never left |
