@@ -239,7 +239,7 @@ func freezeDoubted(list []onchain.HTLC, d *recovery.Doubts) []onchain.HTLC {
 // learn takes the peer's word that it claims an HTLC of ours. Only the lost state knew the id of a doubted one.
 func (r *resolver) learn(id uint64, preimage ln.Preimage) {
 	if r.c.commits.Find(false, id) == nil {
-		r.closer.LearnUnrecorded(preimage)
+		r.closer.LearnUnrecorded(id, preimage)
 	}
 	r.closer.Learn(id, preimage)
 }

@@ -85,6 +85,9 @@ func (sw *Switch) PayoutFor(o *htlc.Offer) (preimage *ln.Preimage, pending bool)
 		return nil, false
 	}
 	if !htlc.IsPlainForward(o.Origin) {
+		if !slices.ContainsFunc(all, func(f *lostForward) bool { return f.From.MayBeFor(o.Origin) }) {
+			return nil, false
+		}
 		return &all[0].Preimage, false
 	}
 	f := readForward(o.Origin)

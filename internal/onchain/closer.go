@@ -134,7 +134,7 @@ func (c *Closer) Extend() {
 	for i := len(c.state.HTLCs); i < len(c.snap.HTLCs); i++ {
 		h := &c.snap.HTLCs[i]
 		c.state.HTLCs = append(c.state.HTLCs, progress{Preimage: h.Preimage, Reported: h.Reported})
-		if preimage := c.shownPreimage(h.Hash); preimage != nil && h.Offered && !c.needsOwnPayout(h) {
+		if preimage := c.shownPreimage(h.Hash, h.Origin); preimage != nil && h.Offered && !c.needsOwnPayout(h) {
 			c.accept(i, *preimage)
 		}
 	}

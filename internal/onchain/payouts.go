@@ -44,16 +44,17 @@ func (c *Closer) needsOwnPayout(h *HTLC) bool {
 }
 
 // HasPaid reports whether the peer has shown a preimage for an HTLC that the snapshot may lack.
-func (c *Closer) HasPaid(hash ln.Hash) bool { return c.shownPreimage(hash) != nil }
+func (c *Closer) HasPaid(hash ln.Hash) bool { return c.shownPreimage(hash, nil) != nil }
 
-func (c *Closer) shownPreimage(hash ln.Hash) *ln.Preimage {
+// shownPreimage leaves out a payout that was for another origin, unless that is nil.
+func (c *Closer) shownPreimage(hash ln.Hash, origin []byte) *ln.Preimage {
 	for _, preimage := range c.state.Shown {
 		if preimage.Hash() == hash {
 			return &preimage
 		}
 	}
 	for i := range c.state.Testimony {
-		if word := &c.state.Testimony[i]; word.Offered && word.Preimage != nil && word.Hash == hash {
+		if word := &c.state.Testimony[i]; word.Offered && word.Preimage != nil && word.Hash == hash && word.From.MayBeFor(origin) {
 			return word.Preimage
 		}
 	}
@@ -177,7 +178,7 @@ func (t *turn) reportUnrecorded(payout LostPayout, n tally) {
 	hash, ended := payout.Preimage.Hash(), 0
 	for i := range t.snap.HTLCs {
 		switch h := &t.snap.HTLCs[i]; {
-		case !h.Offered || h.Hash != hash:
+		case !h.Offered || h.Hash != hash || !t.needsOwnPayout(h) && !payout.From.MayBeFor(h.Origin):
 		case h.Own || (h.Preimage != nil || t.Failed(i) && !t.state.NoLoss.has(i)) && t.mayAccountFor(h, &payout.PaidOut):
 			ended++
 		case !t.needsOwnPayout(h):

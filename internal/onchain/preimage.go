@@ -53,10 +53,14 @@ func (c *Closer) Learn(id uint64, preimage ln.Preimage) {
 }
 
 // LearnUnrecorded is Learn for an id that only a lost state knew.
-func (c *Closer) LearnUnrecorded(preimage ln.Preimage) {
+func (c *Closer) LearnUnrecorded(id uint64, preimage ln.Preimage) {
+	var from Source
+	if i := c.testimonyOn(true, id); i != noTestimony {
+		from = c.state.Testimony[i].From
+	}
 	hash := preimage.Hash()
 	for i := range c.snap.HTLCs {
-		if h := &c.snap.HTLCs[i]; h.ID >= UnrecordedID && h.Hash == hash && !c.needsOwnPayout(h) {
+		if h := &c.snap.HTLCs[i]; h.ID >= UnrecordedID && h.Hash == hash && !c.needsOwnPayout(h) && from.MayBeFor(h.Origin) {
 			c.Learn(h.ID, preimage)
 		}
 	}

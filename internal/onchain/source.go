@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"harborlane.example/spliced/internal/format"
+	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -39,4 +40,16 @@ func (c *Closer) HearOfOffers(o OpenOffers) {
 	if format.Active() >= 8 && c.cfg.LostForwards != nil && c.state.PeersOffers.Next == 0 && o.Next != 0 {
 		c.state.PeersOffers, c.tried = o, false
 	}
+}
+
+// MayBeFor reports whether the payout may be that of an offer with this origin. Ids are not compared, since a retry takes
+// the place of the backup's HTLC in a close.
+func (s Source) MayBeFor(origin []byte) bool {
+	switch {
+	case s.Channel == 0 || len(origin) == 0:
+		return true
+	case !htlc.IsForward(origin):
+		return s.Channel == NoPayer
+	}
+	return s.Channel == htlc.Upstream(origin).Channel
 }

@@ -137,6 +137,52 @@ func TestARoutingPeersReceiptCollectsNothingFromASecondPayer(t *testing.T) {
 	require.Equal(t, op.PaymentFailed, b.awaitEnd(second).Status)
 }
 
+func TestAFailedAttemptInTheBackupIsNotTakenForTheOneThatPaid(t *testing.T) {
+	t.Parallel()
+	for name, own := range map[string]bool{"a relay": false, "the hub's own": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newNetwork(t, setup{hub: rig.Options{Alone: true}, windowed: true})
+			first, leave := w.hub, func() {}
+			if !own {
+				first = w.Node("first", rig.Options{})
+				w.Fund([]*rig.Node{first}, rig.Coin, rig.Coin)
+				leave = w.Open(w.hub, rig.Capacity, rig.Half.Msat(), first)[0].Wire.Cut
+			}
+			b := w.holdInvoice(100_000_000)
+			for _, last := range w.last {
+				last.Wire.Cut()
+			}
+			for _, e := range w.out {
+				e.Far.Out.Hold()
+			}
+			require.Equal(t, op.PaymentPending, b.paidBy(first).Status)
+			old := w.hub.Backup()
+			leave()
+			for _, e := range w.out {
+				e.Far.Out.Release()
+			}
+			w.Advance(3 * time.Minute)
+			for _, last := range w.last {
+				last.Wire.Connect()
+			}
+			w.Advance(10 * time.Minute)
+			require.Equal(t, op.PaymentPending, b.paidBy(w.phone.Node).Status)
+			w.phone.Wire.Cut()
+			b.accept()
+			w.Advance(time.Minute)
+			require.Equal(t, op.InvoicePaid, b.status())
+
+			w.hub.RollBack(old)
+			w.hub.Recover()
+			w.settle()
+			w.pass(10)
+			require.Equal(t, op.PaymentSucceeded, b.awaitEnd(w.phone.Node).Status)
+			require.NotEqual(t, op.PaymentSucceeded, b.at(first).Status)
+		})
+	}
+}
+
 func TestOpenBugRelay1ARestoredHubCollectsForPartsThatALostStateSettled(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, setup{hub: rig.Options{Alone: true}})
