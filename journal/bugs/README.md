@@ -146,6 +146,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [core-4, the splice](core-4-a-peers-splice-holds-up-the-close.md) | a peer's large, cheap splice holds up our close, and it takes back an HTLC |
 | [core-6](core-6-stranger-takes-a-channel-id.md) | a stranger takes a customer's channel id |
 | [core-8](core-8-payer-names-the-claims-fee.md) | a payer names the fee of the hub's own claim |
+| [courier-1 and courier-2](courier-1-a-failed-attempt-takes-the-payout.md) | a failed attempt in the backup was taken for the payment that succeeded |
 | [courier-3 to courier-6](courier-3-an-echo-collected-a-second-htlc.md) | holes in what a restored hub collects and books |
 | [crossing-1](crossing-1-a-repeat-crosses-the-preimage.md) | an overridden shard booked a collected forward twice |
 | [daily-1](daily-1-a-disputed-estimate-and-a-false-excuse.md) | a second server could hold a claim under the market, or burn a penalty |

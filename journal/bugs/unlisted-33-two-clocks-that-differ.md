@@ -1,12 +1,10 @@
-# unlisted-33: with one machine down, two clocks that differ stop invoices
+# unlisted-33, warden-6: with one machine down, two clocks that differ stop invoices
 
-**Known** in 0.4.0, as the price of the fix of field-8.
+**Known** in 0.4.0, as the price of the fix of field-8. It is still open (`TestOpenBugTwoClocksThatDifferLeaveTheDateUnknown`).
 
-**Cause.** After a restart, neither of two clocks has been confirmed, and nothing else had a say.
+**Cause.** After a restart, neither of two clocks has been confirmed, and nothing else has a say.
 
-**Fix, in part** (`blockFavours` in `replica/clock.go`). A block decides if its date is within 3 hours of one clock, and over 6 from the other. That covers a dead battery, a wrong year and a host that was paused for a night.
-A stalled chain server must not vouch for a slow clock. So the block must have come in the last 2 hours of this run, while no other machine knew a later one.
+**What was tried.** In 2e9dd720, a new block decided if its date was within 3 hours of one clock, and over 6 from the other. Its unit test passed.
+The model that tested disks and clocks then found that it had no effect on the real programs, in nine runs with a clock that was a day off (warden-6). We did not trace why, and undid it.
 
-**Test.** `TestANewBlockSettlesTwoClocksThatAreFarApart`. **Cost.** None in any packet or file. The hub waits for one block.
-
-**What remains.** Clocks that differ by less (`TestOpenBugTwoClocksThatDifferLeaveTheDateUnknown`). Consensus lets a block's date be hours off, so the chain allows both, and each machine sees the same whichever is wrong.
+Even a working form would leave clocks that differ by less. Consensus lets a block's date be hours off, so the chain allows both.

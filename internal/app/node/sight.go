@@ -23,18 +23,11 @@ func (n *Node) Unread() int32 { return n.cfg.Chain.Lookout().Unread() }
 func (n *Node) compareViews(ctx context.Context) {
 	host, ticker := n.cfg.Host, time.NewTicker(compareEvery)
 	defer ticker.Stop()
-	var lastDate time.Time
 	for {
-		tip, date, behind := n.cfg.Chain.Tip().Height, n.cfg.Chain.Lookout().TipDate(), false
-		host.SetHeight(tip)
+		host.SetHeight(n.cfg.Chain.Tip().Height)
 		for machine, height := range host.Heights() {
-			behind = behind || height > tip
 			n.cfg.Chain.Lookout().Witness(time.Now(), fmt.Sprint("machine ", machine), height)
 		}
-		if !behind && !lastDate.IsZero() && !date.Equal(lastDate) {
-			host.NoteBlock(date)
-		}
-		lastDate = date
 		doubt, estimate := n.cfg.Chain.Lookout().Doubt(time.Now()), n.cfg.Chain.Lookout().Estimate()
 		if doubt != "" {
 			estimate = 0 // It may be an old one.

@@ -25,8 +25,6 @@ type clock struct {
 	disputed atomic.Bool
 	// earned is the credit that the last comparisons have left it.
 	earned atomic.Uint32
-	// block is the date of the newest block, as of when that came.
-	block atomic.Pointer[reading]
 	// met has, by machine, this one's age at its first packet, and then a negative number once their clocks are compared.
 	met [MaxMachines]atomic.Int64
 }
@@ -79,7 +77,6 @@ func (c *clock) credit(now time.Time) credit {
 
 // compare takes the other machines' readings. The median of them counts if most of all the clocks are near it, and else one that
 // is near this clock on the same terms. Of just two clocks that differ, a confirmed one outvotes an unproven one.
-// Failing that, a new block may tell them apart.
 func (c *clock) compare(now time.Time, others []reading) {
 	slices.SortFunc(others, func(a, b reading) int { return cmp.Compare(a.ahead(now), b.ahead(now)) })
 	near := func(ahead time.Duration) []reading {
@@ -104,13 +101,6 @@ func (c *clock) compare(now time.Time, others []reading) {
 	default:
 		disputed = mine != confirmed
 	}
-	if disputed && len(others) == 1 {
-		mine := reading{date: now.Round(0), at: now}
-		if c.blockFavours(now, others[0], mine) {
-			agreed = &others[0]
-		}
-		disputed = agreed == nil && !c.blockFavours(now, mine, others[0])
-	}
 	if agreed == nil && c.wrong.Load() && c.skew(now) != 0 {
 		return // It is no less wrong for the others' absence.
 	}
@@ -124,23 +114,6 @@ func (c *clock) compare(now time.Time, others []reading) {
 		c.earned.Store(uint32(confirmed))
 	}
 }
-
-const (
-	// blockSlack is how far the date of a block may be from the time at which it is found.
-	blockSlack = 3 * time.Hour
-	// A block counts for blockLife. One that no other follows may have come from a server that was catching up, and then stalled.
-	blockLife = 2 * time.Hour
-)
-
-// blockFavours reports whether the newest block allows one clock and rules out another.
-func (c *clock) blockFavours(now time.Time, one, other reading) bool {
-	b := c.block.Load()
-	off := func(r reading) time.Duration { return (b.ahead(now) - r.ahead(now)).Abs() }
-	return b != nil && now.Sub(b.at) < blockLife && off(one) <= blockSlack && off(other) > 2*blockSlack
-}
-
-// NoteBlock takes the date of a block that has just come, and that no machine knows a later one than.
-func (h *Host) NoteBlock(date time.Time) { h.clock.block.Store(&reading{date: date, at: time.Now()}) }
 
 // Date returns the time of day, by the other machines' clocks if they outvote this one's. It is not for measuring a wait.
 func (h *Host) Date() time.Time {

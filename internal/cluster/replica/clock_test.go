@@ -152,27 +152,3 @@ func TestOpenBugTwoClocksThatDifferLeaveTheDateUnknown(t *testing.T) {
 	h.clock.compare(now, []reading{{date: now.Round(0).Add(-time.Hour), at: now}})
 	openbugs.Expect(t, "unlisted-33", !h.DateUnknown(), "a machine whose clock is right makes invoices beside one whose clock is wrong")
 }
-
-func TestANewBlockSettlesTwoClocksThatAreFarApart(t *testing.T) {
-	const far = 7 * time.Hour
-	for _, c := range []struct {
-		other, block, age time.Duration // The first two are ahead of this clock by so much.
-		unknown           bool
-		skew              time.Duration
-	}{
-		{other: far},
-		{other: -far, block: time.Hour},
-		{other: far, block: far, skew: -far},
-		{other: -far, block: -far, skew: far},
-		{other: far, block: far / 2, unknown: true},
-		{other: far, block: -far, unknown: true},
-		{other: -far, block: -far, age: blockLife, unknown: true},
-	} {
-		now, h := time.Now(), new(Host)
-		came := now.Add(-c.age)
-		h.clock.block.Store(&reading{date: came.Round(0).Add(c.block), at: came})
-		h.clock.compare(now, []reading{{date: now.Round(0).Add(c.other), at: now}})
-		require.Equal(t, c.unknown, h.DateUnknown(), "%+v", c)
-		require.Equal(t, c.skew, h.clock.skew(now), "%+v", c)
-	}
-}
