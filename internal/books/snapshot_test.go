@@ -187,5 +187,5 @@ func TestAnExportCountsNoLaterPaymentWhileTheClockIsBehind(t *testing.T) {
 	summary, _, err := s.export()
 	require.NoError(t, err)
 	h.export(h.hub)
-	require.Zero(t, summary.Channels-summary.Entries.Channels)
+	require.True(t, summary.Reconciled(), "%+v", *summary)
 }

@@ -220,8 +220,11 @@ func TestASpliceThatCannotConfirmIsNotPending(t *testing.T) {
 		w, alice := halfSignedSpliceIn(t, rig.Options{Features: features})
 		w.Mine(36)
 		rig.Equal(w, "pending", alice.View().Pending, 300_000)
-		alice.Call(&op.CancelSplice{Channel: alice.Alias})
-		w.Run()
+		if features == nil {
+			rig.Ask[op.Splice](alice.Node, &op.CancelSplice{Channel: alice.Alias})
+		} else {
+			rig.Equal(w, "the cancel", cancelling(w, alice), op.NoAnswer)
+		}
 		rig.Equal(w, "pending after a cancel", alice.View().Pending, 0)
 	}
 

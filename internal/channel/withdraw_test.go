@@ -115,18 +115,30 @@ func TestACancelledSpliceInPausesNoOtherImplementation(t *testing.T) {
 func TestASpliceInThatFormat7HasCancelledIsNotSignedWhileItCanConfirm(t *testing.T) {
 	rig.InOwnProcess(t, func() {
 		format.Activate(7)
-		for _, blocks := range []int{36, 144} {
-			w, alice := halfSignedSpliceIn(t, rig.Options{Features: rig.Standard()})
-			w.Mine(blocks)
-			rig.Equal(w, "status", rig.Ask[op.Splice](alice.Node, &op.CancelSplice{Channel: alice.Alias}).Status, op.SpliceCancelled)
-			alice.Crash()
-			w.Heal()
-			w.Advance(3 * time.Second)
-			w.Must(len(rig.Sent[*lnwire.TxSignatures](alice.Out)) == 0, "Alice has not signed")
-			reunite(w)
-			reunite(w)
-			alice.Agree(0)
-			w.Must(alice.View().Capacity < rig.Capacity, "her coin has stayed out", alice.View())
+		for _, lost := range []lnwire.Type{lnwire.TypeCommitmentSigned, lnwire.TypeTxSignatures} {
+			for _, blocks := range []int{36, 144} {
+				w, alice, bob := standardPair(t)
+				before := alice.Wallet().Spendable
+				bob.Out.HoldAt(lost)
+				alice.Request(300_000, op.SpliceNow)
+				w.Run()
+				alice.Wire.Cut()
+				w.Run()
+				w.Mine(blocks)
+				rig.Equal(w, "status", rig.Ask[op.Splice](alice.Node, &op.CancelSplice{Channel: alice.Alias}).Status, op.SpliceCancelled)
+				alice.Crash()
+				w.Heal()
+				w.Advance(3 * time.Second)
+				w.Must(len(rig.Sent[*lnwire.TxSignatures](alice.Out)) == 0, "Alice has not signed")
+				w.Mine(4)
+				wallet := alice.Wallet()
+				w.Must(alice.Splice().Status == op.SpliceCancelled && wallet.Reserved+wallet.Pending == 0 && wallet.Spendable > before-1000, "her coin is free", alice.Splice(), wallet)
+				reunite(w)
+				reunite(w)
+				alice.Agree(0)
+				w.Must(alice.View().Capacity < rig.Capacity && alice.View().Capacity > rig.Capacity-2000, "a replacement without her coin has ended it", alice.View())
+				paysBothWays(alice)
+			}
 		}
 	})
 }

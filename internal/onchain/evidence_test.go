@@ -97,6 +97,8 @@ func TestAClaimFollowsTheHigherOfTwoEstimatesWithinATwentieth(t *testing.T) {
 			}
 			w.mine(1)
 			require.LessOrEqual(t, w.bob.feeOfClaim(amount), amount/20)
+			require.Len(t, w.bob.mined(), 2, "the claim and the balance's sweep")
+			require.LessOrEqual(t, w.bob.fees()-w.bob.feeOfClaim(amount), amount/20)
 		})
 	}
 }

@@ -173,7 +173,7 @@ func TestALightPhoneGetsItsMoneyAtABoundedFeeBesideAnyServer(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			r := rand.New(rand.NewPCG(seed, 0))
 			const weight = 600
-			peak := ln.SatPerVByte(float64(20 + r.IntN(40<<r.IntN(5))))
+			peak := ln.SatPerVByte(float64(10 + r.IntN(40<<r.IntN(5))))
 			amount := min(peak.Fee(weight)*ln.Sat(3+r.IntN(5<<r.IntN(5))), 900_000)
 			scene, gap, window := owedToALightPhone, claimGap, int32(143)
 			if seed%5 == 0 {

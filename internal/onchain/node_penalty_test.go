@@ -201,9 +201,11 @@ func TestHistoryIsPrunedInSmallRecords(t *testing.T) {
 
 	rig.Ask[op.Channel](w.payee.Node, &op.Close{Channel: w.payee.Alias})
 	w.Advance(time.Second)
-	w.Mine(channel.ReceiptLife + 1)
+	w.Mine(505)
 	w.Advance(time.Second)
 	require.Empty(t, shard.Keys("H"))
+	w.Mine(channel.ReceiptLife + 1 - 505)
+	w.Advance(time.Second)
 	require.Empty(t, shard.Keys("D"))
 	w.balance(gains{hub: -707 * 400, payee: 707 * 400})
 }

@@ -97,7 +97,7 @@ func (w *world) checkStaleLosses() {
 		w.say(hub, "LOST THE OUTPUT of %v: %v", p, l)
 		w.count("outputs that a stale hub lost")
 	}
-	for _, c := range where(w.channels, func(c *channel) bool { return costs[c].lost > 0 && !c.unfindable() }) {
+	for _, c := range where(w.channels, func(c *channel) bool { return costs[c].lost > 0 && (hub.birth == 0 || !c.unfindable()) }) {
 		k, id := costs[c], c.closingID()
 		if sure := booked[id] + k.bookedByHash; sure < k.shown || sure+possible[id] < k.lost {
 			w.fail("the close of %v cost the stale hub %d msat, of which it was shown %d, and it exports a loss of %d and a possible loss of %d", c, k.lost, k.shown, sure, possible[id])
