@@ -685,3 +685,49 @@ At 5451b14f itself the seed passes under either rule, since other changes had al
 
 The other changes are of names, signatures and set-up. The second reader ran the changed tests that these tables name, and their successors, once each. It did not run the tests that call `paidOnce`, the whole suite, or the simulator beyond that one seed.
 It did not check that the successors fail without their fixes. A test that was both added and changed after 14f71fa2 does not show in this difference, so it may have missed some.
+
+### After 26666844
+
+A model that did not write the changes read them: every removed or altered line of the tests and the lab from 26666844 to dcb47d28. `check/` is unchanged.
+**Seven tests and checks were looser than they had to be.** The reader made them strict again, and they pass, so none had hidden a fault in those runs.
+
+#### Looser than they had to be, and now strict again
+
+| Test | What it had lost |
+| --- | --- |
+| The simulator's `checkStaleLosses` | Its new excuse was meant for a hub that is restored from its seed. It also covered the close of a standard peer that was restored in that way |
+| `TestASpliceThatCannotConfirmIsNotPending` | It ignored the answer to its cancel. It now requires success with a spliced peer, and `no_answer` with another |
+| `TestASpliceInThatFormat7HasCancelledIsNotSignedWhileItCanConfirm` | It took over the early return of seams-7 without the lost `commitment_signed`, the freed coin, the bound on the fee and the payments afterward |
+| `TestALightPhoneGetsItsMoneyAtABoundedFeeBesideAnyServer` | Its markets began at 20 sat/vB, and not at 10 |
+| `TestAClaimFollowsTheHigherOfTwoEstimatesWithinATwentieth` | It no longer counted the transactions, or bounded any fee but the claim's. The balance's sweep, which is now mined too, has a bound of its own |
+| `TestHistoryIsPrunedInSmallRecords` | It gave the penalty history as long as the receipts, and not 505 blocks |
+| `TestAnExportCountsNoLaterPaymentWhileTheClockIsBehind` | It reconciled the channels, and no longer the wallet |
+
+#### Looser, with a cause
+
+| Test | What changed | Verdict |
+| --- | --- | --- |
+| `commitments.State.Compare` | It takes back unsigned removals on both sides before it compares them | It stands, since a disconnection no longer rewrites them and a reconnection takes them back. Preimages and our own decided outcomes are still compared, and so is a removal's place once it is signed |
+| The successor of `TestNoLiarLosesAClaimOrHasItPayFarOverTheMarket` | A claim must be mined by its deadline, and not in three runs. A neighbouring test no longer requires new blocks to raise a bid | It stands, since a bid now rises with the blocks that are left. In a steady market the fee's bound is tighter. In a moving one, which is new, a liar may cost up to half of a late claim, which is auction-6 |
+| The simulator's `checkFee` | A prepaid claim is held to four times the estimate of either end | The old rule was wrong, since the payer sets that fee. Every other claim is held as before |
+| `TestOnlyTheDirectoriesThatHaveFallenBehindAreStale` | It has 11 acts in place of 6, so its seeds play other histories. A cluster's backup no longer takes requests if it matches the host's mark or has been started before | Its rules are the same, and a copy that serves now wins by design. **It and the replicas' test of disks both avoid a move just after a rehearsal on that host.** That is the rest of backups-5, which has an expected failure |
+| The other tests of seams-7 | From format 8, a cancel beside another implementation answers `no_answer`, and the splice may still lock | That is the fix. Both endings are checked exactly, and the old promise is checked at format 7 |
+| The tests of receipts, of a slow link's backlog and of an early bump | Receipts last 2,160 blocks, a backlog's first message is reported, and a bump past the budget is refused | Each is as exact about its new rule |
+| The simulator's `checkExports` | In the new corner `lossy-overrides`, the hub's channels need not reconcile. Its author did not report this | It is the open bug override-6, which has an expected failure. The difference has no bound, but no older corner is excused |
+| The scripts of wallet-1, wallet-3 and field-10 | Their withdrawals name a fee limit | They keep every assertion, and wallet-1's limit is too high to hide its overpayment. They no longer show that those withdrawals work with no limit named |
+
+#### As strict, or stricter
+
+The other changes are as strict. Each expected failure that was removed has a plain successor, or one that shows what is left of its bug.
+The simulator's accounts and `checkAgreement` are stricter. `TestALeaderDiesAtEveryRecordOfARelay` gains one payment, so that it still meets a relay in parts, and keeps its seed and assertions.
+The payer's new property test has larger ample channels. One seed had drained such a channel, so the test's premise was false, and no assertion changed.
+
+#### The check of an Electrum server's certificate
+
+`Server.verify` checks the chain, its authorities, expiry, key usage and the host's name as Go's own check does, and Go still checks the keys and the handshake's signature.
+**It does not check all that Go's does.** On purpose, it judges a certificate that has yet to begin, and its chain, at the date when it begins, however far ahead that is. No expired certificate can pass in that way. It also leaves out the limits on chains that Go adds in FIPS mode.
+
+#### What was not read
+
+The reader did not review new tests, or the fixes beyond what a verdict needed. It matched some successors by name alone, and did not check that they fail without their fixes.
+It may have missed a test that was both added to an older file and changed after 26666844. It ran the tests that it changed, the freshness property test, the certificate's test and the corners `seed-hub` and `stale-deadlines`, but not the scripts or the whole suite.
