@@ -688,7 +688,7 @@ It did not check that the successors fail without their fixes. A test that was b
 
 ### After 26666844
 
-A model that did not write the changes read them: every removed or altered line of the tests and the lab from 26666844 to dcb47d28. `check/` is unchanged.
+A model that did not write the changes read them: every removed or altered line of the tests and the lab from 26666844 to d4d68c42. `check/` is unchanged.
 **Seven tests and checks were looser than they had to be.** The reader made them strict again, and they pass, so none had hidden a fault in those runs.
 
 #### Looser than they had to be, and now strict again
@@ -721,6 +721,7 @@ A model that did not write the changes read them: every removed or altered line 
 The other changes are as strict. Each expected failure that was removed has a plain successor, or one that shows what is left of its bug.
 The simulator's accounts and `checkAgreement` are stricter. `TestALeaderDiesAtEveryRecordOfARelay` gains one payment, so that it still meets a relay in parts, and keeps its seed and assertions.
 The payer's new property test has larger ample channels. One seed had drained such a channel, so the test's premise was false, and no assertion changed.
+Two fixes were undone, those of paying ahead and of two clocks, and their new tests went with them. `.ci/run` now runs the tests of backups with the others that keep to the real clock.
 
 #### The check of an Electrum server's certificate
 
