@@ -325,8 +325,9 @@ const payeeClockSlack = 30 * time.Minute
 
 // mayPredate reports whether an invoice that is dated after a restore may have been made before it.
 // It is safe to try, since a payee refuses a paid invoice. But a failure does not show that it is unpaid.
+// A node from its seed is left out: it has no channel yet, so its user would meet that doubt at every first payment.
 func (sw *Switch) mayPredate(pay *op.Pay) bool {
-	return sw.review != nil && pay.Issued != 0 && pay.Issued <= sw.review.restoredBy().Add(payeeClockSlack).Unix()
+	return sw.review != nil && !sw.review.FromSeed && pay.Issued != 0 && pay.Issued <= sw.review.restoredBy().Add(payeeClockSlack).Unix()
 }
 
 // predatesField marks the failure of a payment that is unknown only because its invoice mayPredate a restore.

@@ -222,3 +222,15 @@ func TestAPaymentThatIsRetriedAfterARestoreFromTheSeedIsUnknown(t *testing.T) {
 	require.Equal(t, op.OutcomeUnknown, refusal(phone, pay(issued, hash)).Code)
 	require.Equal(t, op.PaymentFailed, rig.Ask[op.Payment](phone, pay(later, ln.Hash{1})).Status, "a later invoice is tried, though no channel is left")
 }
+
+func TestANewInvoiceFailsPlainlyJustAfterARestoreFromTheSeed(t *testing.T) {
+	t.Parallel()
+	w := newTown(t)
+	phone := w.payer.Node
+	phone.RestoreSeed(w.start - 10)
+	w.Heal()
+	w.Mine(6)
+	w.Advance(time.Minute)
+	pay := &op.Pay{Key: w.Key(), Payee: w.payee.ID, Hash: ln.Hash{1}, Amount: stake.Msat(), FinalDelta: 200, Issued: w.Now().Unix()}
+	require.Equal(t, op.PaymentFailed, rig.Ask[op.Payment](phone, pay).Status)
+}

@@ -650,6 +650,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [unlisted-39](unlisted-39-an-export-shows-a-false-difference.md) | an export showed a difference that was not there |
 | [unlisted-40](unlisted-40-a-rejected-bump-is-mined.md) | a bump that was rejected is mined |
 | [unlisted-46](unlisted-46-a-first-payment-loses-its-room.md) | a first payment loses its room, and a failover doubles a wait |
+| [usher-1, usher-2, usher-3](usher-1-payments-after-a-restore-from-the-seed.md) | payments after a restore from the seed, and one more rehearsal |
 | [vault-1](vault-1-a-failed-first-start-forgets-the-past.md) | a first start that fails makes a restored node begin at the tip |
 | [vault-2](vault-2-a-cluster-from-init-sweeps-nothing.md) | a cluster that is restored from its directories as `init` made them has every phone close, and sweeps none |
 | [vault-3](vault-3-a-detour-that-trickles.md) | a detour whose second link trickles is never left |
