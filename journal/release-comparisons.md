@@ -183,5 +183,5 @@ The two releases did not run alternately, so the difference is only an estimate.
 
 On like hosts the fixes thus cost 4 to 8% of the hub's CPU.
 
-unlisted-23: the manual's row for `restart-storm.toml` came from a build with a patch that never landed. It now has one run of 2db5a4c1, which failed its splicing p99 with 1,266 ms.
+unlisted-23: the manual's row for `restart-storm.toml` came from a build with a patch that never landed. It now has one run of 2db5a4c1, which failed its splicing p99 with 1,266 ms. A run of 0415f1d5 failed it too, with 1,261 ms.
 0.4.0 has passed that file once. We have not found what makes the difference.

@@ -151,6 +151,9 @@ func (t *turn) mayBid(q quote, f funds) ln.Sat {
 
 // pay is the part of fund that follows gather.
 func (t *turn) pay(tx *wire.MsgTx, q quote, f funds) *bolt3.Hasher {
+	if t.doubted() > 0 && !f.enough {
+		f = q.strongest(f)
+	}
 	coins, total := f.coins, f.available+bolt3.DustLimit(t.snap.Sweep)
 	// Coins that cannot match the prepaid claims would only keep those out of the mempool.
 	if len(coins) == 0 || total-q.headroom(len(coins)) < q.prepaid && t.state.Bids[q.id].Claims == 0 {

@@ -2,10 +2,12 @@ package onchain
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"harborlane.example/spliced/internal/feebump"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/wallet"
 )
 
 // A light phone cannot tell which of its servers is honest, so the market is anywhere from View.FeeRate to View.Dearest.
@@ -90,14 +92,20 @@ func (t *turn) keptBack(q quote, coins int) ln.Sat {
 	return t.onCredit(q, q.tx(q.weightWith(coins)), false).Fee(q.follows)
 }
 
-// creditWithin is the credit of a transaction whose coins may be too few for that. Another close may need them, so a batch spends
-// the same share of them as of its budget. A child leaves enough for its claims to pay whatever rate gets it mined.
+// creditWithin is the credit of a child whose coins may be too few for that. The claims can then pay whatever rate gets it mined.
 func (q *quote) creditWithin(f funds) ln.Sat {
-	if q.claims > 0 {
-		return min(q.credit, f.available*(1000*q.credit/max(1, q.limit))/1000)
-	}
 	weight := q.weightWith(len(f.coins))
 	return min(q.credit, q.tx(weight).Needs(q.tx(weight+q.follows).Reaches(f.available-q.arrears))-q.arrears)
+}
+
+// strongest leaves out the coins that lower the rate which the rest can pay. They were lent at the lower estimate, at which they were of use.
+func (q *quote) strongest(f funds) funds {
+	reach := func(coins int, available ln.Sat) ln.FeeRate { return q.tx(q.weightWith(coins)).Reaches(available) }
+	f.coins = slices.SortedStableFunc(slices.Values(f.coins), func(a, b wallet.Coin) int { return cmp.Compare(b.Amount, a.Amount) })
+	for n := len(f.coins); n > 1 && reach(n-1, f.available-f.coins[n-1].Amount) > reach(n, f.available); n-- {
+		f.coins, f.available = f.coins[:n-1], f.available-f.coins[n-1].Amount
+	}
+	return f
 }
 
 func withMargin(rate ln.FeeRate) ln.FeeRate { return 5 * rate / 4 }

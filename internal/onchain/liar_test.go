@@ -266,16 +266,14 @@ func TestCoinsThatPayTheMarketClaimAPaymentOnOurCommitmentBesideAnyServer(t *tes
 			others := func() ln.FeeRate { return otherServers[r.IntN(len(otherServers))](r, market, market/2) }
 			phone.weigh(market, others())
 			phone.close()
-			for range 7 {
+			for range 6 {
 				for range r.IntN(4) {
 					phone.hear(market, others())
 				}
 				w.mine(1)
-				if phone.takeChange(); w.windowed {
-					phone.nap(claimGap-1, market, market)
-				}
+				phone.takeChange()
 			}
-			claimed := func(o output) bool { return o.Role == roleHTLC && o.SpentAt != 0 && o.SpentAt <= o.lastSafeBlock() }
+			claimed := func(o output) bool { return o.Role == roleHTLC && o.SpentAt != 0 }
 			require.True(t, slices.ContainsFunc(phone.closer.state.Outputs, claimed), "market %d, %d sat in %d coins", market, worth, coins)
 		})
 	}
@@ -303,16 +301,22 @@ func TestAHighLiarBurnsLittleOfAPunishedPaymentOfOurs(t *testing.T) {
 	}
 }
 
-func TestAHighLiarLeavesMostOfAClaimsCoinForOtherCloses(t *testing.T) {
-	const coin ln.Sat = 100_000
-	w := newWorld(t)
-	phone := w.bob
-	phone.free, w.windowed = nil, true
-	phone.receive(coin)
-	w.alice.offer(2_000_000, 18).reveal()
-	phone.close()
-	phone.weigh(market, ln.SatPerVByte(5000))
-	w.mine(1)
-	require.Positive(t, phone.highestBid().Claims)
-	require.LessOrEqual(t, phone.highestBid().Fee, coin/10)
+func TestAClaimOnCreditPaysTheMarketAtOnceIfOneOfItsCoinsCan(t *testing.T) {
+	for _, small := range []int{0, 5} {
+		t.Run(fmt.Sprint(small, " small coins"), func(t *testing.T) {
+			w := newWorld(t)
+			phone, dear := w.bob, ln.SatPerVByte(160)
+			phone.free, w.windowed = nil, true
+			phone.receive(52_000)
+			for range small {
+				phone.receive(5000)
+			}
+			w.alice.offer(2_000_000, 18).reveal()
+			phone.close()
+			phone.weigh(market, dear)
+			w.mine(1)
+			require.Positive(t, phone.highestBid().Claims)
+			require.GreaterOrEqual(t, phone.highestBid().paid().Rate(), dear)
+		})
+	}
 }

@@ -547,6 +547,7 @@ Some earlier bugs have some of those names too. Those that are open are in [the 
 | [sieve-3](sieve-3-core-lightning-without-splices.md) | bridges-1 remains with a Core Lightning that does not splice |
 | [sieve-4](sieve-4-a-short-stall-is-missed.md) | pulses-3 remains for stalls of 1.1 s |
 | [sieve-5](sieve-5-no-settling-while-a-close-is-unmined.md) | a phone with a coin cannot settle a held payment while its force-close is unmined |
+| [sifter-1, sifter-2](sifter-1-small-coins-weigh-a-claim-down.md) | a light phone's coins kept its claim under the market |
 | [signal-1](signal-1-one-servers-estimate.md) | one lying server's estimate lost a claim, beside an honest server |
 | [signing-1 and signing-2](signing-1-trust-in-one-order-covers-everything.md) | trust in one order covered anything from that hub |
 | [signing-3](signing-3-an-alias-that-names-a-public-channel.md) | a stranger has the hub sign an update for one of its public channels |

@@ -10,8 +10,7 @@ This also ends bidder-2 to bidder-5. The model that attacked [bidding on credit]
 | bidder-4 | The penalty on a payment of ours paid half at once | Its deadline is only the payment's, yet set the credit | What the peer cannot take for good has a credit of 5% |
 | bidder-5 | A slow clock still hid a cheat over TLS | The certificate had yet to begin | Such a certificate is checked as of its first moment. Its authority, name and expiry count as before |
 
-**Siblings.** A claim could burn the coins that another channel's claim needed, so its credit is also a share of its coins.
-It asked the wallet for coins at the liar's rate, at which a coin can seem worth less than its own input. The new property test found that, and it now asks at the believed rate.
+**Siblings.** A claim asked the wallet for coins at the liar's rate, at which a coin can seem worth less than its own input. The new property test found that, and it now asks at the believed rate.
 Past a deadline, each old block that a server showed could double a bid. One that was made on a single server's word must now stand for 5 minutes, or until the next run.
 
 **Tests.** `TestCoinsThatPayTheMarketClaimAPaymentOnOurCommitmentBesideAnyServer`, `TestAPhoneWithACoinPublishesThoughItsEstimatesDiffer`, `TestOldBlocksInSmallStepsDoNotPassForAFastClock`,

@@ -19,7 +19,7 @@ and ignores the history. That version drops the calls that a session makes, so t
 
 - A flood of over 32 MB, in a history that the server gives, now only delays the penalty. The order is random, so short runs add up. A server that meters its clients can still make it too slow.
 - If the history is refused, the suspects come from the *marks*: the scripts of both anchors and of the phone's balance, by their histories or else their unspent outputs.
-  The hub must have both lists refused for every mark that its commitment pays. That is two floods where it needed one, or four if the phone had a balance.
+  The hub must have both lists refused for every mark that its commitment pays. That is two floods where it needed one, or four if the phone had a balance. Once an anchor is swept, only its history need be refused (sifter-3, which has no test of its own).
 
 With the real programs, a phone punished the first commitment behind a refused history, and behind 45 MB. It punished neither before.
 The tests are `TestASpendIsSiftedFromAFloodThatASessionCannotHold`, `TestASpendFromAScriptWithNoHistoryIsFoundByItsMarks` and `TestALightPhonePunishesAHubThatHasFloodedTheFundingsScript`.
