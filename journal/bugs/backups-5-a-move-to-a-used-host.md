@@ -59,4 +59,6 @@ Both property tests now also rehearse on the host that the hub later moves to, a
 
 **What remains.** The first scene is open again, and no rule can mend it (`TestOpenBugARehearsalAfterTheLastRunMakesAMoveLookStale`). The new host has the very bytes of warden-4, and only the old host knows whether the node ran once more.
 A missed restore is the worse. warden-5 is the same scene, with a look at a directory that was left behind. A single machine takes the mark only as it serves, so it still has warden-3.
+`TestOpenBugARehearsalBesideAnIdleLoneHubMakesALaterMoveLookStale` shows warden-3, and `TestOpenBugALookAtADirectoryThatWasLeftBehindMakesAMoveLookStale` shows warden-5.
+The tester's control for warden-5, in which the old directory is not started before it is copied, is the first scene and is now stale too. So the test's control has the hub serve once more.
 If a rehearsal has met a peer or taken a request, two directories have served, and the later one wins. The same holds for any rehearsal under 0.4.0, or of a cluster that is not finalized.

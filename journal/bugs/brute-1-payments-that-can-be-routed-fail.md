@@ -21,3 +21,4 @@ Of 1,500 networks, only seed 1088 then failed, by a fault of the test: its earli
 A quote is judged only where every hub can reach the payee at its stated price (see unlisted-35).
 
 **Cost.** A division looks at up to about 10,000 pairs of a way and a channel, so with over nine channels it may miss a set that fits a tight limit. A hub's payment to a customer with two hubs takes one more call to a shard.
+That miss is the open rest of warden-2, and `TestOpenBugASplitOverManyChannelsIsMissedAtItsOwnFee` shows it with twelve channels. A split is found with nine, or with a limit that is 2 sat higher.

@@ -24,7 +24,8 @@ After a cancel, a foreign peer that returned before the coin's return was final 
 No later transaction carries the request out. `TestACancelledSpliceInPausesNoOtherImplementation`.
 
 **Cost.** Such a cancel takes 3 blocks, and is lost if the peer is back before the return is mined. It needs format 8. `busy` was the first idea for the answer, but that promises that nothing has changed.
-A splice whose cancel was lost cannot be bumped, since the request offers no share to a later transaction. A tester pointed that out, and it has no fix or test yet.
+A splice whose cancel was lost cannot be bumped, since the request offers no share to a later transaction. A tester pointed that out, and it has no fix yet.
+`TestOpenBugASpliceInWhoseCancelWasLostCannotBeBumped` shows it. With no cancel, the same bump is made and locks.
 
 ## The return's fee
 

@@ -6,8 +6,10 @@
 The fix of seed-retry-1 had brought in the half hour that dates-1 allows for a payee's clock. `mayPredate` now leaves out a node from its seed.
 `TestANewInvoiceFailsPlainlyJustAfterARestoreFromTheSeed` shows it. The cost is that dates-1 stays whole for such a node.
 
-**usher-1 is open, and has no test.** A phone's clock is 5 hours fast at its restore, and is then put right. For those hours it refuses every invoice as `outcome_unknown`, since `NoteTip` corrects a restore's date only if that is over 6 hours ahead.
+**usher-1 is open.** A phone's clock is 5 hours fast at its restore, and is then put right. For those hours it refuses every invoice as `outcome_unknown`, since `NoteTip` corrects a restore's date only if that is over 6 hours ahead.
 A restore from a backup has long done so, and seed-retry-1 extends it to the seed. We kept that fix, because a paid invoice that reads `failed` can be paid twice.
+`TestOpenBugAFastClockAtARestoreFromTheSeedRefusesNewInvoices` shows it. The invoice is tried if the clock was right, or 7 hours fast.
 
-**usher-3 is open, and has no test.** Exact copies of a stopped cluster are started with `--declare-stale` on its own hosts, and the real directories are then put back. They are taken for stale, as in 0.4.0.
+**usher-3 is open.** Exact copies of a stopped cluster are started with `--declare-stale` on its own hosts, and the real directories are then put back. They are taken for stale, as in 0.4.0.
 By reading, `reconcile` gives up the earlier directory at that start, and not at the recovery.
+`TestOpenBugAnExactCopyThatIsDeclaredStaleMakesItsClusterLookStale` shows it on one machine's mark. A lone hub passes, and so does a cluster whose copy was not declared stale.
