@@ -12,7 +12,7 @@ Each ranked bug of 0.4.0 is fixed unless this table names it. Rank 1 is the wors
 | 1 | 41 | 41 |  |  |  |
 | 2 | 122 | 85 | backups-8, unlisted-7, push-1, stale-3, backups-5, servers-16, light-1, servers-7, light-2, unlisted-22, unlisted-15, known-25, unlisted-4, manual-6, unlisted-24, manual-5, manual-24, unlisted-19, flakes-4, unlisted-30, unlisted-31, relay-1, stale-1 | reserve-2, known-22, unlisted-13, known-4, known-21, surge-2, unlisted-29, window-3, money-5, known-5, unlisted-5 | unlisted-27, operator-11, unlisted-8 |
 | 3 | 67 | 55 | unlisted-36, unlisted-37, unlisted-38, unlisted-39, unlisted-40, unlisted-46 |  | payments-4, merge-1, relay-5, override-6, field-5, manual-17 |
-| 4 | 63 | 38 | seams-1, joints-2, wallet-11, replicas-10, suspects-22, unlisted-47 | unlisted-33, probe-4, unlisted-42, unlisted-43 | unlisted-28, ci-2, vault-5, unlisted-48, known-10, known-26, flakes-2, flakes-3, flakes-9, manual-14, manual-16, manual-18, manual-19, manual-21, unlisted-23 |
+| 4 | 63 | 37 | seams-7, seams-1, joints-2, wallet-11, replicas-10, suspects-22, unlisted-47 | unlisted-33, probe-4, unlisted-42, unlisted-43 | unlisted-28, ci-2, vault-5, unlisted-48, known-10, known-26, flakes-2, flakes-3, flakes-9, manual-14, manual-16, manual-18, manual-19, manual-21, unlisted-23 |
 
 A bug is given up if a cure was built and failed, or was worse than the bug. Most such cures were small, so a larger design may still work.
 
