@@ -24,8 +24,11 @@ After a cancel, a foreign peer that returned before the coin's return was final 
 No later transaction carries the request out. `TestACancelledSpliceInPausesNoOtherImplementation`.
 
 **Cost.** Such a cancel takes 3 blocks, and is lost if the peer is back before the return is mined. It needs format 8. `busy` was the first idea for the answer, but that promises that nothing has changed.
-A splice whose cancel was lost cannot be bumped, since the request offers no share to a later transaction. A tester pointed that out, and it has no fix yet.
-`TestOpenBugASpliceInWhoseCancelWasLostCannotBeBumped` shows it. With no cancel, the same bump is made and locks.
+
+**A regression.** A tester saw that a splice whose cancel was lost could not be bumped by either end, since the request offered no share to a later transaction. That was never released.
+Our own bump of the signed splice now takes the cancel back, once we sign its replacement (`splicing/rbf.go`). The peer's goes ahead without our request, so the cancel wins if that locks.
+To clear the flag at our first signature would have been shorter, but the return can still win then, and the request would have been carried out in the replacement.
+`TestASpliceInWhoseCancelWasLostCanBeBumped`, `TestARefusedBumpLeavesACancelStanding`, `TestThePeersBumpLeavesOutACancelledSpliceIn`.
 
 ## The return's fee
 

@@ -76,7 +76,7 @@ func (g *negotiator) plan() *negotiation {
 		n.lockTime = 0
 	}
 	if err == nil {
-		restore := s.underBumpLimit(r)
+		restore := s.underBump(r)
 		err = n.contribute(r, initiatorWeight)
 		restore()
 		if err != nil && !errors.Is(err, errWaiting) && s.bumping() && s.bump.clears && !r.carried() {
@@ -310,9 +310,9 @@ func (g *negotiator) consider(n *negotiation, replace bool) error {
 		return errLockedAhead
 	}
 	if r := sp.Request.direct(); r != nil {
-		// What we put in an earlier candidate is carried over, or the replacement is refused.
+		// What we put in an earlier candidate is carried over, or the replacement is refused. A cancel is glad to be left out.
 		err := n.contribute(r, 0)
-		if err != nil && r.carried() {
+		if err != nil && r.carried() && !r.Cancelling {
 			return fmt.Errorf("our contribution cannot follow: %w", err)
 		}
 	}

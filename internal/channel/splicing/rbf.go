@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/channel/events"
@@ -65,19 +66,37 @@ func (sp *Splicer) Bump(rate ln.FeeRate, feeLimit ln.Sat) (done bool, err *op.Er
 	return false, nil
 }
 
-// underBumpLimit lends a request the limit of our own replacement, which must not outlast its refusal or serve the peer's.
-func (s *standardSplice) underBumpLimit(r *request) (restore func()) {
-	if r == nil || !s.bumping() || !s.bump.named {
+// underBump lends a request the terms of our own replacement, which must not outlast its refusal or serve the peer's.
+// To bump a splice that has gone ahead despite a cancel is to take the cancel back.
+func (s *standardSplice) underBump(r *request) (restore func()) {
+	if r == nil || !s.bumping() {
 		return func() {}
 	}
-	limit := r.FeeLimit
-	r.FeeLimit = s.bump.limit
-	return func() { r.FeeLimit = limit }
+	limit, cancelling := r.FeeLimit, r.Cancelling
+	if s.bump.named {
+		r.FeeLimit = s.bump.limit
+	}
+	if !s.bump.clears && s.goesAhead(r) {
+		r.Cancelling = false
+	}
+	return func() { r.FeeLimit, r.Cancelling = limit, cancelling }
 }
 
-// adoptBumpLimit gives a request the limit of the replacement that we are signing for it.
-func (s *standardSplice) adoptBumpLimit(n *negotiation) {
-	if r := s.sp.Request; n.initiator && s.bumping() && s.bump.named && r != nil && r.ID == n.request {
+// goesAhead reports whether we have signed a candidate for the request, and no block has a conflict with that.
+func (s *standardSplice) goesAhead(r *request) bool {
+	return slices.ContainsFunc(s.Candidates, func(k *standardCandidate) bool {
+		return k.Request == r.ID && k.Phase != inputsUnsigned && k.fate(s.sp.node).ConflictAt == 0
+	})
+}
+
+// adoptBump gives a request the terms of the replacement that we are signing for it.
+func (s *standardSplice) adoptBump(n *negotiation) {
+	r := s.sp.Request
+	if !n.initiator || !s.bumping() || r == nil || r.ID != n.request {
+		return
+	}
+	r.Cancelling = false
+	if s.bump.named {
 		s.bump.replaced, r.FeeLimit = cmp.Or(s.bump.replaced, r.FeeLimit), s.bump.limit
 	}
 }

@@ -39,7 +39,7 @@ type request struct {
 	OutputFee ln.Sat `cbor:"16,keyasint,omitzero"`
 	// RefusedOutputs counts the outputs of the last answer that the hub refused. Together they may have left the channel too small.
 	RefusedOutputs int `cbor:"17,keyasint,omitzero"`
-	// Cancelling says that a cancel waits for the return of its coins. No further transaction carries it out.
+	// Cancelling says that a cancel waits for the return of its coins. No further transaction carries it out, unless it is bumped.
 	Cancelling bool `cbor:"21,keyasint,omitzero"`
 	// Push is the part of a hub's splice-in that it owes the member. Tries then counts its settlements, of which calledIn is the last.
 	Push     lnwire.Push `cbor:"20,keyasint,omitzero"`

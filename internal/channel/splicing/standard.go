@@ -173,7 +173,7 @@ func (s *standardSplice) signCommitment(n *negotiation) error {
 	if err := s.Given.admit(k.OutPoint.Hash, k.Stake.LocalDelta); err != nil {
 		return err
 	}
-	s.adoptBumpLimit(n)
+	s.adoptBump(n)
 	s.negotiation = nil
 	s.add(k)
 	s.lookUpCoins()
