@@ -357,3 +357,15 @@ func TestAWithdrawnSpliceIsReplacedOnAChannelOfTheLeastSize(t *testing.T) {
 	reunite(w)
 	rig.Equal(w, "capacity after a splice-out", alice.View().Capacity, size)
 }
+
+func TestASpliceOutIsNotSpendableWhileItIsNegotiated(t *testing.T) {
+	t.Parallel()
+	w, alice, bob := standardPair(t)
+	before := alice.View().Spendable
+	bob.Out.HoldAt(lnwire.TypeSpliceAck)
+	alice.Request(-300_000, op.SpliceNow)
+	w.Run()
+	rig.Equal(w, "status", alice.Splice().Status, op.SpliceNegotiating)
+	v := alice.View()
+	w.Must(v.Queued == -300_000 && v.Spendable < before && v.Spendable.Sat() < v.Local.Sat()-300_000, "its amount is left out", v)
+}

@@ -45,17 +45,6 @@ func TestOpenBugAStrictPeerKeepsASpliceInThatIsWithdrawnAtItsQuote(t *testing.T)
 	openbugs.Expect(t, "joints-2", len(e.View().Candidates) == 0, "a withdrawn splice-in ends by itself with any peer", e.View().Alarm)
 }
 
-func TestOpenBugAReplacementThatHasBroughtACoinKeepsTheNextSpliceOut(t *testing.T) {
-	t.Parallel()
-	w, e := failedAtItsQuote(t, market)
-	w.Chain.SetFeeRate(10 * market)
-	reunite(w)
-	e.Agree(2)
-	next := e.Call(&op.RequestSplice{Key: w.Key(), Channel: e.Alias, Amount: 500_000, Mode: op.SpliceNow})
-	w.Run()
-	openbugs.Expect(t, "cashier-6", !isError(next.Answer), "the next splice takes the place of a cheap replacement", next.Answer)
-}
-
 func TestOpenBugACancelledSpliceOutHoldsItsMoneyInAMarketOverItsLimit(t *testing.T) {
 	t.Parallel()
 	w, alice, _ := rig.Pair(t, rig.Options{})

@@ -219,6 +219,8 @@ func (sp *Splicer) adopt(k *Candidate) {
 	for r := range sp.unfinished {
 		if r.ID == k.Request {
 			r.finish(op.SpliceLocked, "")
+		} else if r.Clears {
+			r.finish(op.SpliceCancelled, clearedWithout)
 		}
 	}
 }

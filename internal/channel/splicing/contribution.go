@@ -129,8 +129,12 @@ func (sp *Splicer) returnCoins() {
 	standard := r != nil && r.Mode != op.SpliceAuto && sp.host.Online()
 	is := sp.host.Condition()
 	closing := is.Closing && p.Ticket != 0 && !is.Gone
-	if !inSettlement && !standard && !closing && !r.carried() {
-		*p = base.Purse{Script: p.Script}
-		sp.host.Raise(&events.ReleaseCoins{})
+	if !inSettlement && !standard && !closing && !r.carried() && !sp.Displaced.carried() {
+		sp.emptyPurse()
 	}
+}
+
+func (sp *Splicer) emptyPurse() {
+	*sp.purse = base.Purse{Script: sp.purse.Script}
+	sp.host.Raise(&events.ReleaseCoins{})
 }

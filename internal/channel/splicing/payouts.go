@@ -25,8 +25,11 @@ func (sp *Splicer) mayQueue(r *op.RequestSplice) bool {
 	return sp.isMember() && r.Mode == op.SpliceAuto && r.Amount <= 0 && r.Inbound == 0
 }
 
-// unfinished yields the payouts and then the request, each of which the loop may finish.
+// unfinished yields every request, and the channel's own last. The loop may finish each.
 func (sp *Splicer) unfinished(yield func(*request) bool) {
+	if sp.Displaced != nil && !yield(sp.Displaced) {
+		return
+	}
 	for _, r := range slices.Clone(sp.Payouts) {
 		if !yield(r) {
 			return
@@ -58,16 +61,23 @@ func (sp *Splicer) Splices() []op.Splice {
 	for _, r := range sp.Payouts {
 		list = append(list, r.describe())
 	}
+	if sp.Displaced != nil {
+		list = slices.Insert(list, 0, sp.Displaced.describe())
+	}
 	slices.SortStableFunc(list, func(a, b op.Splice) int { return a.Created.Compare(b.Created) })
 	return list
 }
 
-// remove takes a request out of the queue. The first payout takes the place of the one that the hub knows.
+// remove takes a request out of the queue. The one that it had displaced takes its place, or else the first payout.
 func (sp *Splicer) remove(r *request) {
-	if r == sp.Request {
+	switch r {
+	case sp.Displaced:
+		sp.Displaced = nil
+		sp.emptyPurse()
+	case sp.Request:
 		sp.unbatch()
-		sp.Request = nil
-		if len(sp.Payouts) > 0 {
+		sp.Request, sp.Displaced = sp.Displaced, nil
+		if sp.Request == nil && len(sp.Payouts) > 0 {
 			sp.Request = sp.Payouts[0]
 		}
 	}

@@ -86,10 +86,10 @@ func (r *request) followDraw() {
 // queued reports whether no negotiation or candidate has fixed what the request takes.
 func (r *request) queued() bool { return r != nil && !r.sp.splice.fixes(r.ID) && !r.carried() }
 
-// queuedStake is the funding that the splice-outs will need while any is queued, or nil. Payments must fit it too.
+// queuedStake is the funding that the splice-outs will need while any is queued or in a standard negotiation, or nil. Payments must fit it too.
 func (sp *Splicer) queuedStake() *stake {
 	for r := range sp.unfinished {
-		if r.Amount <= 0 && r.queued() {
+		if r.Amount <= 0 && (r.queued() || as[*standardSplice](sp).holds(r.ID) && !r.carried()) {
 			return new(sp.ownStake(-sp.promised(), sp.Request.Mode == op.SpliceAuto))
 		}
 	}
@@ -108,7 +108,7 @@ func (r *request) review() (wake time.Time) {
 	} else if r.Sale.withdrawn(sp) {
 		r.finish(op.SpliceCancelled, "the member no longer wants it")
 	} else if r.Clears && sp.splice.candidateCount() == 0 {
-		r.finish(op.SpliceCancelled, "the withdrawn splice has ended without it")
+		r.finish(op.SpliceCancelled, clearedWithout)
 	} else if why := sp.Stuck(); why != "" {
 		r.hinder(why)
 	} else if e := roleAs[*memberSession](sp); e != nil && e.behind == r.ID {

@@ -124,7 +124,7 @@ func (sp *Splicer) admit(r *op.RequestSplice, p *op.PriceSplice) (ln.Sat, *op.Er
 		return 0, op.Errorf(op.Unsupported, "the peer of channel %v does not support splicing", sp.host.Alias())
 	case len(sp.Payouts) >= MaxPayouts:
 		return 0, op.Errorf(op.Conflict, "channel %v has %d unfinished splices, which is the limit", sp.host.Alias(), 1+MaxPayouts)
-	case sp.Request != nil && !sp.mayQueue(r):
+	case sp.Request != nil && !sp.mayQueue(r) && !sp.mayDisplace(r):
 		return 0, op.Errorf(op.Conflict, "channel %v has an unfinished splice", sp.host.Alias())
 	case r.Inbound != 0 && !sp.isMember():
 		return 0, op.Errorf(op.Unsupported, "the peer of channel %v is not our hub", sp.host.Alias())

@@ -7,6 +7,7 @@ import (
 
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/splice"
@@ -95,6 +96,15 @@ func (r *request) bringCoin() {
 	case r.settling() != nil: // no settlement can take the channel before this is over
 		r.Mode = op.SpliceNow
 	}
+}
+
+const clearedWithout = "the withdrawn splice has ended without it"
+
+// mayDisplace reports whether a new splice-in can take the place of a signed request that only brings a coin. Either may then
+// lock. They share the purse, so one whose amount depends on its coins cannot.
+func (sp *Splicer) mayDisplace(r *op.RequestSplice) bool {
+	return sp.Request.Clears && sp.Request.carriedBy(func(is Standing) bool { return is.signed }) && !sp.Signing() && !sp.splice.holds(sp.Request.ID) &&
+		r.Amount > 0 && r.Inbound == 0 && r.Total == 0 && !r.AllIn && format.Active() >= 8
 }
 
 func (s *standardSplice) notCleared(why string) {

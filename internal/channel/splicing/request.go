@@ -80,9 +80,12 @@ func (sp *Splicer) RequestSplice(r *op.RequestSplice) (*op.Splice, *op.Error) {
 	if r.Mode == op.SpliceAuto && !sp.Settles {
 		made.Mode = op.SpliceNow
 	}
-	if sp.Request == nil {
+	switch {
+	case sp.Request == nil:
 		sp.Request = made
-	} else {
+	case sp.mayDisplace(r):
+		sp.Request, sp.Displaced = made, sp.Request
+	default:
 		sp.Payouts = append(sp.Payouts, made)
 	}
 	made.earmark()
@@ -223,7 +226,7 @@ func (r *request) finish(status op.SpliceStatus, reason string) *op.Splice {
 	v.Status, v.Reason = status, reason
 	r.handOverPush(&v)
 	sp.node.Store.Put(requestKey(sp.host.Alias(), v.Key), codec.Marshal(&v))
-	if v.Amount > 0 {
+	if v.Amount > 0 && r != sp.Displaced {
 		sp.host.Raise(&events.Earmark{Declined: r.SwapIn && status == op.SpliceCancelled})
 	}
 	sp.remove(r)

@@ -57,6 +57,8 @@ type State struct {
 	Request   *request `cbor:"22,keyasint,omitzero"`
 	// Payouts are a member's further splice-outs. There are none without a Request.
 	Payouts []*request `cbor:"36,keyasint,omitzero"`
+	// Displaced is a signed request that only Clears, while the user's has its place. It came with format 8.
+	Displaced *request `cbor:"45,keyasint,omitzero"`
 	// PeerRequest and Missed are a hub's notes on the member.
 	PeerRequest *peerRequest `cbor:"26,keyasint,omitzero"`
 	Missed      missed       `cbor:"27,keyasint,omitzero"`

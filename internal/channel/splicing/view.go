@@ -40,6 +40,9 @@ func (sp *Splicer) Resized(k *Candidate) *op.Resized {
 		Payouts: sp.payoutsIn(k),
 		Pushed:  sp.pushedToUs(k.Push),
 	}
+	if r := sp.Displaced; r != nil && r.ID == k.Request {
+		change.Key = r.Key
+	}
 	if r := sp.Request; r != nil && r.ID == k.Request {
 		change.Sent, change.Key, change.Script = -r.Sale.price(), r.Key, r.Script
 		if len(r.Script) > 0 || r.Inbound != 0 {
