@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"harborlane.example/spliced/internal/app/cli/clitest"
+	"harborlane.example/spliced/internal/chain/chaintest"
 	"harborlane.example/spliced/internal/lab/simchain"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
@@ -85,6 +86,15 @@ func TestARestoreBeginsAtTheSeedsBirthday(t *testing.T) {
 	w.Mine(3, lost)
 	lost.Kill()
 
+	for given, want := range map[int32]int32{2: 2, w.Sim.Tip().Height: 4} {
+		n := w.InitNode(fmt.Sprint("from", given), 1, "--restore", filepath.Join(lost.Dir, "seed"), "--restore-height", fmt.Sprint(given))[0]
+		require.Contains(t, n.Read("spliced.toml"), fmt.Sprintf("restore_height = %d\n", want), "a given height is lowered to it, and never raised")
+	}
+	pruned := chaintest.NewFaulty(t, w.Server.URL)
+	pruned.Set(chaintest.Fault{Pruned: true})
+	late := w.InitNode("late", 1, "--restore", filepath.Join(lost.Dir, "seed"), "--restore-height", "10", "--chain-url", pruned.URL)[0]
+	require.Contains(t, late.Read("spliced.toml"), "restore_height = 10\n", "a server without the birthday's block leaves it")
+
 	found := w.InitNode("found", 1, "--restore", filepath.Join(lost.Dir, "seed"))[0]
 	require.Equal(t, lost.ID, found.ID)
 	require.Contains(t, found.Read("spliced.toml"), "restore_height = 4\n", "12 blocks before the first of the last days")
@@ -132,5 +142,5 @@ func TestInitForMainnet(t *testing.T) {
 	require.Regexp(t, "restore-height.*another network", try("--restore", made, "--chain-url", w.Server.URL, "--chain-user", w.Server.User,
 		"--chain-password-file", filepath.Join(w.Root, "password")).Stderr)
 	require.Contains(t, node.Try("init", "--restore", made).Stderr, "is needed to restore a phrase")
-	require.Zero(t, try("--restore", made, "--plain-seed", "--restore-height", "900000").Status)
+	require.Zero(t, try("--restore", made, "--plain-seed", "--restore-height", "900000", "--chain-url", w.Server.URL).Status)
 }

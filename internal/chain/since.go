@@ -33,6 +33,12 @@ func (c *Client) HeightSince(ctx context.Context, t time.Time) int32 {
 	return height
 }
 
+// Serves reports whether the server gives the block at a height, which a pruned one may not.
+func (c *Client) Serves(ctx context.Context, height int32) bool {
+	var hash chainhash.Hash
+	return c.rpc.Call(ctx, &hash, "getblockhash", height) == nil && c.rpc.Call(ctx, new(Hex), "getblock", &hash, 0) == nil
+}
+
 // GuessHeightSince is HeightSince without a server.
 func GuessHeightSince(tip int32, t time.Time) int32 {
 	return int32(max(1, int64(tip)-misdated-int64(max(0, time.Since(t))/quickestPace)))

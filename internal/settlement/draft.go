@@ -66,7 +66,7 @@ func (s *settlement) draft() {
 		s.Anchors, s.AnchorCoin = s.c.Wallet.AnchorsToAdd(s.c.Wallet.View().Spendable+wallet.Sum(s.Coins)-s.drawn()), s.c.Wallet.AnchorCoin()
 	}
 	d, short := s.build(present)
-	if short > 0 && s.cover(short) == nil {
+	if short > 0 && s.cover(short, splice.MaxCoins) == nil {
 		d, short = s.build(present)
 	}
 	if short > 0 && s.Anchors > 0 {

@@ -25,10 +25,11 @@ func (c *Coordinator) draw(r *letters.Report) {
 			continue
 		}
 		grant.Refusal = ""
-		err := s.grant(m, r.Draw)
+		most := min(cmp.Or(r.MaxCoins, splice.MaxCoins), splice.MaxCoins)
+		err := s.grant(m, r.Draw, most)
 		if err != nil {
 			m.Draws, grant.Refusal = 0, err.Message
-			grant.Passing = c.Wallet.MayPass(c.Owner(r.Channel), wallet.Need{Amount: r.Draw + splice.MinHubChange, FeeRate: s.FeeRate, MaxCoins: splice.MaxCoins})
+			grant.Passing = c.Wallet.MayPass(c.Owner(r.Channel), wallet.Need{Amount: r.Draw + splice.MinHubChange, FeeRate: s.FeeRate, MaxCoins: most})
 		}
 		s.saveMember(m)
 	}
@@ -37,14 +38,14 @@ func (c *Coordinator) draw(r *letters.Report) {
 
 // grant finds the coins for a draw. The wallet keeps nothing for a queued sale or top-up, so those get only what the
 // other splice-ins can spare. The settlement then earmarks their sum, until its coins have left the wallet.
-func (s *settlement) grant(m *member, amount ln.Sat) *op.Error {
+func (s *settlement) grant(m *member, amount ln.Sat, mostCoins int) *op.Error {
 	unmarked := func(m *member) bool {
 		return m.LeftOut == "" && !m.Released && !s.c.Wallet.Earmarked(s.c.Owner(m.Channel))
 	}
 	m.Draws = amount
 	short := s.drawn() + splice.MinHubChange - wallet.Sum(s.Coins)
 	if !unmarked(m) {
-		return s.cover(short)
+		return s.cover(short, mostCoins)
 	}
 	var sum ln.Sat
 	for _, other := range s.where(unmarked) {
@@ -52,7 +53,7 @@ func (s *settlement) grant(m *member, amount ln.Sat) *op.Error {
 	}
 	err := s.c.Wallet.CheckSpare(s.owner(), wallet.Need{Amount: sum, FeeRate: s.FeeRate})
 	if err == nil {
-		err = s.cover(short)
+		err = s.cover(short, mostCoins)
 	}
 	if err == nil {
 		s.c.Wallet.Earmark(s.owner(), sum)
@@ -75,16 +76,16 @@ func (m *member) takePart(p *splice.Part) { m.Part, m.Draws = p, p.Hub.Drawn }
 
 // cover reserves what the settlement is short of. It tries for as much again as has been drawn, so that
 // hundreds of draws need few coins.
-func (s *settlement) cover(short ln.Sat) *op.Error {
+func (s *settlement) cover(short ln.Sat, mostCoins int) *op.Error {
 	switch {
 	case short <= 0:
 		return nil
 	case len(s.Coins) >= maxCoins:
 		return op.Errorf(op.InsufficientFunds, "the settlement has as many of the hub's coins as it can take")
-	case s.reserve(max(short+short/4, s.drawn()), 1) == nil, s.reserve(short+short/4, splice.MaxCoins) == nil:
+	case s.reserve(max(short+short/4, s.drawn()), 1) == nil, s.reserve(short+short/4, mostCoins) == nil:
 		return nil
 	}
-	return s.reserve(short, splice.MaxCoins)
+	return s.reserve(short, mostCoins)
 }
 
 // dropLargestDraw follows the loss of a coin, or a fee that has grown. It reports whether there was one to drop.

@@ -135,3 +135,10 @@ func (s *Splitter) Tick() (wake time.Time) {
 	s.wallet.Log.Info("splitting a large coin, to have free ones for openings and settlements", "txid", d.tx.TxHash(), "fee_sat", fee)
 	return s.splitAt
 }
+
+// CoinsForSale is how many inputs may fund an amount that is sold at a price, if it costs that much with one.
+func CoinsForSale(amount, price, cost ln.Sat, rate ln.FeeRate) int {
+	paid := max(0, price-cost) / max(1, rate.Fee(InputsWeight(1)))
+	// The wallet itself cuts its money down to coins of the pool's size, so those must always do.
+	return 1 + int(max(paid, (amount+2*price)/PoolCoin))
+}

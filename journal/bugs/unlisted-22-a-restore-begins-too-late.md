@@ -15,7 +15,14 @@ Found by the model that listed what was known to be wrong with 0.4.0. [hunches-3
 A light phone now asks its independent servers for the history of the seed's first 20 addresses and change addresses, and begins at the earliest entry if that is before the given height (`machine/birthday.go`).
 `TestALightRestoreFindsCoinsFromBeforeItsHeight`. Such a restore waits up to 30 s for the servers, and keeps the given height if they do not answer.
 
-## Given up
+With a Bitcoin node, a given height is lowered to that of the seed's birthday if the server has that block (`TestARestoreBeginsAtTheSeedsBirthday`). The earlier argument had looked only for a way to search the server,
+and missed that the seed bounds the search. Such a restore reads the blocks since the birthday, as one with no height does, and `init` waits up to 30 s for the server.
 
-With a Bitcoin node, a `--restore-height` that is too high still hides older coins: `TestOpenBugARestoreHeightThatIsTooHighHidesOlderCoins`. The option exists so that earlier blocks are not read, as on a pruned server.
-Only Bitcoin Core can search its UTXO set, by `scantxoutset`, and we cannot run it. Nor can any node know how many unpaid addresses its lost self gave out, since they leave no trace.
+## No fix is possible for the rest
+
+A height that is too high still hides older coins if the Bitcoin node has pruned the birthday's block or is out of reach at `init`, or if the seed has no birthday (`TestOpenBugARestoreHeightThatIsTooHighHidesOlderCoins`).
+An unspent coin leaves no trace in later blocks, so only the earlier ones can show it. A pruned server lacks them. With no birthday the only bound is block 1, which is the default: a height is the user's order not to read so far.
+Bitcoin Core's `scantxoutset` could warn of such coins, but we cannot run that program.
+
+Nor can a node know how many unpaid addresses its lost self gave out. Histories with 500 and with 1,000 of them leave the same chain and seed. To skip the whole gap limit would put the next deposit where the next restore does not look,
+and two restores with no deposit between them would still skip to the same address.

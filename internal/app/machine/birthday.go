@@ -22,16 +22,38 @@ const (
 	firstAddresses, firstUsePatience = 20, 30 * time.Second
 )
 
-// RestoreHeight returns the height from which a restored seed's money is to be looked for. The settings may name one.
+// RestoreHeight returns the height from which a restored seed's money is to be looked for. The settings may name one,
+// which is lowered if the chain servers show that it may be too high.
 func RestoreHeight(ctx context.Context, cfg *config.Config, seed keys.Root) (int64, error) {
 	switch given := cfg.Wallet.RestoreHeight; {
 	case given == 0:
 		return birthHeight(ctx, cfg, seed)
 	case given > 1 && cfg.Chain.Light():
 		return min(given, cmp.Or(int64(firstUse(ctx, cfg, seed)), given)), nil
+	case given > 1 && hasBirthday(cfg, seed):
+		return min(given, cmp.Or(int64(servedBirthday(ctx, cfg, seed)), given)), nil
 	default:
 		return given, nil
 	}
+}
+
+func hasBirthday(cfg *config.Config, seed keys.Root) bool {
+	return !seed.Birthday().IsZero() && cfg.Consensus().Public()
+}
+
+// servedBirthday returns the height of the seed's birthday, or zero if the Bitcoin node is out of reach or has pruned that block.
+func servedBirthday(ctx context.Context, cfg *config.Config, seed keys.Root) int32 {
+	ctx, cancel := context.WithTimeout(ctx, firstUsePatience)
+	defer cancel()
+	source, err := dialNode(ctx, cfg, chainConfig(cfg, nil, nil))
+	if err != nil {
+		return 0
+	}
+	defer source.Close()
+	if height := source.HeightSince(ctx, seed.Birthday().Add(-birthdaySlack)); source.Serves(ctx, height) {
+		return height
+	}
+	return 0
 }
 
 // firstUse asks a light phone's servers when the seed's first addresses were paid. It returns zero if they do not say,
@@ -58,10 +80,10 @@ func firstUse(ctx context.Context, cfg *config.Config, seed keys.Root) int32 {
 // birthHeight asks the chain server for the height of the seed's birthday, on a public network. A seed without one must be
 // searched for from the first block.
 func birthHeight(ctx context.Context, cfg *config.Config, seed keys.Root) (int64, error) {
-	born := seed.Birthday()
-	if born.IsZero() || !cfg.Consensus().Public() {
+	if !hasBirthday(cfg, seed) {
 		return 1, nil
 	}
+	born := seed.Birthday()
 	since := born.Add(-birthdaySlack)
 	if since.After(time.Now()) {
 		return 0, fmt.Errorf("the seed's birthday, %s, is in the future, so this clock is wrong or the one that made it was", born.Format(time.DateOnly))

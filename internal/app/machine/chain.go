@@ -66,7 +66,7 @@ func chainConfig(cfg *config.Config, log *slog.Logger, offline *chain.Offline) c
 	return settings
 }
 
-func dialNode(ctx context.Context, cfg *config.Config, settings chain.Config) (Chain, error) {
+func dialNode(ctx context.Context, cfg *config.Config, settings chain.Config) (*chain.Client, error) {
 	source, err := chain.Dial(ctx, settings)
 	if err != nil {
 		return nil, fmt.Errorf("chain.url: %w", err)

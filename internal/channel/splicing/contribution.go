@@ -8,6 +8,7 @@ import (
 	"harborlane.example/spliced/internal/channel/base"
 	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lsps"
 	"harborlane.example/spliced/internal/op"
@@ -41,7 +42,7 @@ func (r *request) share(rate ln.FeeRate, common ln.Weight) (splice.Share, error)
 		} else if err := lsps.Inbound.Covered(r.Sale.Price.Msat(), rate); err != nil {
 			return splice.Share{}, err
 		}
-		return r.draw(h.Roll, splice.Draw(r.Amount, rate, common))
+		return r.draw(h.Roll, rate, splice.Draw(r.Amount, rate, common))
 	}
 	p, script := sp.purse, r.Script
 	if r.Amount > 0 || len(script) == 0 {
@@ -101,14 +102,18 @@ func (r *request) feeLeft() ln.Sat { return max(1, r.FeeLimit-r.Returns.fees()) 
 func (r *request) draws() bool { return r.sp.node.Coordinator && r.settling() != nil && r.Amount > 0 }
 
 // draw is share for such a request.
-func (r *request) draw(roll uint64, s splice.Share) (splice.Share, error) {
+func (r *request) draw(roll uint64, rate ln.FeeRate, s splice.Share) (splice.Share, error) {
 	sp, p := r.sp, r.sp.purse
 	switch err := r.checkFee(s); {
 	case err != nil:
 		return s, err
 	case p.Roll != roll:
 		p.Roll, p.Ticket, p.Refusal = roll, sp.host.Serial(), ""
-		sp.host.Raise(&events.Report{Roll: roll, Channel: sp.host.Alias(), Draw: s.Drawn, Ticket: p.Ticket})
+		report := &events.Report{Roll: roll, Channel: sp.host.Alias(), Draw: s.Drawn, Ticket: p.Ticket}
+		if r.Sale != nil && format.Active() >= 8 {
+			report.MaxCoins = wallet.CoinsForSale(s.Drawn+splice.MinHubChange, r.Sale.Price, lsps.Inbound.Cost(rate), rate)
+		}
+		sp.host.Raise(report)
 		return s, errWaiting
 	case p.Ticket != 0:
 		return s, errWaiting

@@ -219,9 +219,7 @@ func coinsPaidFor(batch []*open, rate ln.FeeRate) (coins int) {
 		return 0
 	}
 	for _, o := range batch {
-		paid := max(0, o.price()-lsps.FirstChannel.Cost(rate)) / max(1, rate.Fee(wallet.InputsWeight(1)))
-		// The wallet itself cuts its money down to coins of the pool's size, so those must always do.
-		coins += 1 + int(max(paid, (o.capacity()+2*o.price())/wallet.PoolCoin))
+		coins += wallet.CoinsForSale(o.capacity(), o.price(), lsps.FirstChannel.Cost(rate), rate)
 	}
 	return coins
 }

@@ -97,6 +97,8 @@ type Report struct {
 	// Draw takes no step. It asks the settlement for that much of its coins, and Granted answers it under Ticket.
 	Draw   ln.Sat `cbor:"5,keyasint,omitempty"`
 	Ticket uint64 `cbor:"6,keyasint,omitempty"`
+	// MaxCoins, if set, is how many more coins the settlement may take for that. It came with format 8.
+	MaxCoins int `cbor:"16,keyasint,omitempty"`
 	// Part answers Call, or a later step if the member had to be called again.
 	Part *splice.Part `cbor:"7,keyasint,omitempty"`
 	// Witnesses answer Ask: the funding's, then one for each of Part.Coins.

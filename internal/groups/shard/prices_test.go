@@ -90,6 +90,27 @@ func TestASaleSpendsNoMoreCoinsThanItsPricePaysFor(t *testing.T) {
 	require.Greater(t, m.hubWorth(), before)
 }
 
+func TestASaleOfInboundCapacitySpendsNoMoreCoinsThanItsPricePaysFor(t *testing.T) {
+	m := newMarket(t)
+	rig.Ask[op.Withdrawn](m.hub, &op.Withdraw{Key: m.Key(), Script: chaintest.Anyone, All: true})
+	for range 2 {
+		m.Fund([]*rig.Node{m.hub}, slices.Repeat([]ln.Sat{70_000}, 10)...)
+	}
+	m.setRate(20)
+	before := m.hubWorth()
+	m.buyAtTheQuote()
+	m.settle()
+	require.GreaterOrEqual(t, m.hubWorth(), before)
+	rig.Equal(m.World, "status", m.payer.Splice().Status, op.SpliceQueued)
+
+	m.Fund([]*rig.Node{m.hub}, 200_000, 200_000, 200_000)
+	m.Mine(3)
+	before = m.hubWorth()
+	m.settle()
+	rig.Equal(m.World, "status with larger coins", m.payer.Splice().Status, op.SpliceLocked)
+	require.Greater(t, m.hubWorth(), before)
+}
+
 func TestASaleDoesNotPayForAnotherOpeningsManyCoins(t *testing.T) {
 	m := newMarket(t)
 	rig.Ask[op.Withdrawn](m.hub, &op.Withdraw{Key: m.Key(), Script: chaintest.Anyone, All: true})
