@@ -1,6 +1,6 @@
-# notary-6: a splice-out counts as spendable while it is negotiated
+# miller-7: a splice-out counts as spendable while it is negotiated
 
-**Found by** the model that checked a record of clients' requests, once. A paused channel's `spendable_msat` included a splice-out that its `queued_sat` showed.
+**Found by** the model that checked a record of clients' requests, and traced by the one that tested settlements. A paused channel's `spendable_msat` included a splice-out that its `queued_sat` showed.
 
 **Cause.** The money was kept back while the request was queued, planned in a settlement, or in a candidate. A standard splice is none of those between `splice_init` and its first signature.
 No payment could take the money, since the channel is paused then.
