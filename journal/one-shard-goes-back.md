@@ -43,12 +43,30 @@ Only the first two options close that gap. While blocks are seconds apart, a pay
 
 ## The books
 
-A forward changes two channels' balances and one hourly total, often on two shards. If one of them goes back, the export does not add up. merge-1, relay-5 and override-6 are scenes of that one fault, and it is open. None of these cures was built.
+A forward changes two channels' balances and one hourly total, often on two shards. If one of them went back, the export did not add up. merge-1, relay-5 and override-6 were scenes of that one fault.
 
-| Option | Why not |
+**The model** is a clearing account (`htlcswitch/clearing.go`). Every letter with a preimage has a *voucher*, which says what its sender has paid or booked. The sending slot subtracts that from a stored sum, and the receiving slot adds it.
+The sums cancel over the hub, unless an override has taken back one side. The export enters what is left as an `unknown` row. That row comes from the sums alone, so a balance that changes with no entry still shows as a difference.
+
+| Problem | Answer |
 | --- | --- |
-| Book the difference as an `unknown` row | The export would agree by construction ever after an override, and hide any later fault |
+| A moved channel keeps what its source then loses | The sums are kept by slot, and move with it. The hourly fees and pruned days stay behind, so they have a sum of their own |
+| A gap has no date, and a second override would move it to another period | A voucher names the latest override that its sender knew of. The sums are kept by those eras, and each is dated by the override that ended it |
+| After an override a preimage can find its HTLC gone, or a repeat can settle one | The receiver also counts, by the hour, what it has taken in beyond the voucher. A half that is lost and soon made good leaves no row |
+| A letter is in the mail while an upgrade is finalized | It has no voucher, and neither side counts it |
+| The row could hide a lost letter | A hub that has had no override gets no such row |
+
+| Option not taken | Why not |
+| --- | --- |
+| Book the difference itself | The export would agree by construction ever after an override, and hide any later fault |
 | Book it once, at the override | Forwards that were in flight go on changing it for days |
-| Have both ends of each link between shards store the sum that has crossed it | It would explain the difference independently, but adds stored bytes to every record with a forward, and a move would have to hand over a share of it |
-| Keep one clearing sum on each shard, for the money that has crossed its border | It costs a write on the payer's shard too. Its gap has no date, so its row would change a period that is over. After a move it is wrong by whatever the moved channels carried |
-| Book each scene where it is noticed | That is how relays and doubted forwards are booked. Each needs its own guard against counting twice, and a forward that has ended leaves nothing to notice |
+| Keep a sum for each link, or for each shard | After a move it is wrong by whatever the moved channels carried |
+| Book each scene where it is noticed | Each needs its own guard against counting twice, and a forward that has ended leaves nothing to notice |
+
+**Cost.** On a cluster, a forward writes two more small rows, and each Step that forwards writes one more. `BenchmarkForward`, which gives a forward Steps of its own, stores 192 bytes instead of 155 if its shards are made `Replicated`.
+It allocates no more, and its time did not change by more than its noise. This was not measured at full size. A lone hub and a phone count nothing.
+
+**Results.** The simulator had two allowances for this fault, and has none now. The corner `lossy-overrides` reconciled after all 60 overrides of 120 seeds, where a quarter used to differ.
+A trial build reported any letter that was taken in for another amount than its voucher's without an override. The tests of five packages and 210 seeds had none.
+
+Records that were lost before format 8 was final have no sums, so their difference stays.

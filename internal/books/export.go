@@ -39,7 +39,9 @@ type export struct {
 	// peers has those of the accounts, and shardPeers those of one shard's other channels.
 	peers, shardPeers map[ln.ShortID]ln.NodeID
 	summary           Summary
-	err               error
+	// clearings has those of all shards, and of the letters between them.
+	clearings op.Clearings
+	err       error
 	// connected says that the wallet has a chain server. Without one it stays where it resumed, which matters only to a close.
 	connected bool
 }
@@ -77,6 +79,7 @@ func Export(source Source, write func(*ledger.Entry) error) (*Summary, error) {
 	}
 	x.enterPruned(days)
 	x.forwards()
+	x.halves()
 	return &x.summary, x.err
 }
 

@@ -2,6 +2,7 @@ package books_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,7 +13,6 @@ import (
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/move"
 	"harborlane.example/spliced/internal/groups/slot"
-	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/op"
@@ -41,10 +41,7 @@ func TestAnExportWaitsWhileASwitchHoldsLetters(t *testing.T) {
 	h := newHarbor(t, 8)
 	h.BeforeTurn = func() { h.Sim.Skip(time.Nanosecond) }
 	shardOf := func(n *rig.Node) group.Index { return h.hub.Slots().Owner(h.hub.SlotsOf(n)[0].First) }
-	payee, payer := h.phones[0], h.phones[1]
-	for i := 2; shardOf(payer.Node) == shardOf(payee.Node); i++ {
-		payer = h.phones[i]
-	}
+	payer, payee := h.apart()
 	source, bystander, slots := shardOf(payee.Node), shardOf(payer.Node), h.hub.SlotsOf(payee.Node)
 	s := scopedHub{busyHub{h, func(any) {}, map[bool]int{}}, h.hub.Slots().Move(slots, group.Shard(h.hub.Shards))}
 	held := payer.Hold(payee, 5_000_000)
@@ -71,7 +68,7 @@ func TestAnExportWaitsWhileASwitchHoldsLetters(t *testing.T) {
 type mergedHub struct{ source }
 
 func (s mergedHub) AskShards(request any) ([]any, error) {
-	answers := make([]any, s.Shards)
+	answers := make([]any, max(s.Shards, int(slices.Max(s.Slots().Owners()))))
 	for i := range answers {
 		if len(s.Slots().Slots(group.Shard(i))) > 0 || feed.ReadsSums(request) {
 			answers[i], _ = s.Ask(group.Shard(i), request)
@@ -80,7 +77,7 @@ func (s mergedHub) AskShards(request any) ([]any, error) {
 	return answers, nil
 }
 
-func TestOpenBugAnOverrideOfAnEmptiedShardLosesItsForwardingFees(t *testing.T) {
+func TestTheFeesThatAnEmptiedShardLosesInAnOverrideAreExported(t *testing.T) {
 	h := newHarbor(t, 2)
 	export := func() *books.Summary {
 		h.Heal()
@@ -103,5 +100,65 @@ func TestOpenBugAnOverrideOfAnEmptiedShardLosesItsForwardingFees(t *testing.T) {
 	h.hub.OverrideOne(h.hub.Groups[emptied], beforeForward)
 	summary := export()
 	require.Equal(t, whole.Channels, summary.Channels, "no money is lost")
-	openbugs.Expect(t, "merge-1", summary.Reconciled(), "the export reconciles", summary.Channels-summary.Entries.Channels)
+	require.True(t, summary.Reconciled(), "%+v", summary)
+}
+
+// unknownRows exports the hub, which must reconcile.
+func unknownRows(t *testing.T, h *harbor) (rows []ledger.Entry) {
+	h.Heal()
+	h.Advance(time.Minute)
+	summary, err := books.Export(mergedHub{source{h.hub, h.World}}, func(e *ledger.Entry) error {
+		if e.Kind == ledger.Unknown {
+			rows = append(rows, *e)
+		}
+		return nil
+	})
+	require.NoError(t, err)
+	require.True(t, summary.Reconciled(), "%+v", summary)
+	return rows
+}
+
+func TestASourceThatGoesBackToBeforeASplitExportsOnlyTheFeeThatItHasLost(t *testing.T) {
+	h := newHarbor(t, 8)
+	payer, payee := h.apart()
+	source, old := payee.Far.Shard(), h.hub.Backup()
+	paid := payer.Pay(payee, 1_000_000)
+	paid.Succeeds()
+	h.Advance(time.Minute)
+	require.Equal(t, move.Done, h.hub.AwaitMove(h.hub.BeginMove(h.hub.SlotsOf(payee.Node))))
+	h.hub.OverrideOne(source, old)
+	rows := unknownRows(t, h)
+	require.Len(t, rows, 1)
+	require.Equal(t, paid.Answer.(*op.Payment).Fee, rows[0].Channels)
+}
+
+func TestEachOverrideHasItsOwnRow(t *testing.T) {
+	h := newHarbor(t, 8)
+	payer, payee := h.apart()
+	payer.Pay(payee, 1_000_000).Succeeds()
+	h.hub.OverrideOne(payee.Far.Shard(), h.hub.Backup())
+	require.Empty(t, unknownRows(t, h), "it has lost nothing")
+
+	h.Sim.Skip(2 * time.Hour)
+	old := h.hub.Backup()
+	paid := payer.Pay(payee, 2_000_000)
+	paid.Succeeds()
+	h.Advance(time.Minute)
+	h.Sim.Skip(2 * time.Hour)
+	h.hub.OverrideOne(payer.Far.Shard(), old)
+	at := h.Sim.Now().Truncate(time.Hour)
+	rows := unknownRows(t, h)
+	require.Len(t, rows, 1)
+	require.Equal(t, -2_000_000-paid.Answer.(*op.Payment).Fee, rows[0].Channels)
+	require.WithinDuration(t, at, rows[0].At, 0)
+
+	h.Sim.Skip(2 * time.Hour)
+	h.hub.OverrideOne(payer.Far.Shard(), old)
+	require.Equal(t, rows, unknownRows(t, h), "a period that is over does not change")
+}
+
+// apart returns two phones on different shards.
+func (h *harbor) apart() (one, other *rig.End) {
+	i := slices.IndexFunc(h.phones, func(e *rig.End) bool { return e.Far.Shard() != h.phones[0].Far.Shard() })
+	return h.phones[i], h.phones[0]
 }

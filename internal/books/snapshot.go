@@ -9,6 +9,7 @@ func (x *export) snapshot() {
 	request := new(op.GetTransit)
 	for from, sender := range x.shards {
 		x.summary.Channels += sender.Others + sender.Unbooked
+		x.clearings.Add(sender.Clearings...)
 		for to, sent := range sender.Sent {
 			if to >= len(x.shards) || from >= len(x.shards[to].Received) {
 				continue // A shard without slots is sent no money.
@@ -20,6 +21,7 @@ func (x *export) snapshot() {
 	}
 	for _, transit := range askShards[op.Transit](x, request) {
 		x.summary.Channels += transit.Amount
+		x.clearings.Add(transit.Clearings...)
 		if transit.Unknown {
 			x.err = ErrApart
 		}

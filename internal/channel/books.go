@@ -121,17 +121,19 @@ func (r *resolver) reviseReceived(h *commitments.HTLC, v onchain.Revision) {
 	}
 }
 
-// bookPaid takes an offer of ours out of the balance. A doubted one is in no commitment that could show that.
-func (r *resolver) bookPaid(id uint64, preimage *ln.Preimage) {
+// bookPaid takes an offer of ours out of the balance, and returns its amount before any opening fee.
+// A doubted one is in no commitment that could show that.
+func (r *resolver) bookPaid(id uint64, preimage *ln.Preimage) ln.Msat {
 	if h := r.c.commits.Find(false, id); h != nil {
 		r.c.claimed(h, preimage)
-	} else {
-		offer := r.offer(id)
-		r.Forfeited += offer.Amount
-		if offer.ExtraFee != 0 {
-			r.c.raise((*events.Booked)(ledger.FeeKept(r.c.env.Now, r.c.Alias, offer.Hash, offer.ExtraFee)))
-		}
+		return h.Amount + h.ExtraFee
 	}
+	offer := r.offer(id)
+	r.Forfeited += offer.Amount
+	if offer.ExtraFee != 0 {
+		r.c.raise((*events.Booked)(ledger.FeeKept(r.c.env.Now, r.c.Alias, offer.Hash, offer.ExtraFee)))
+	}
+	return offer.Amount + offer.ExtraFee
 }
 
 // unbookPaid takes such an offer back into the balance, as a gain.

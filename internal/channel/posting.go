@@ -19,14 +19,14 @@ func PostedBalance(c *Channel) (balance ln.Msat, posted bool) {
 	return c.booked(), c.isOpen() && c.Opening.Posted && c.Splicer.CandidateCount() == 0 && !c.Closing.Wanted
 }
 
-// AwaitedAmount returns the amount of an incoming HTLC that has yet to get the switch's word, or else zero.
+// AwaitedAmount returns the amount of an incoming HTLC whose preimage would change the books, or else zero.
 func AwaitedAmount(c *Channel, id uint64) ln.Msat {
 	for _, givenBack := range c.Risks {
 		if givenBack.HTLC == id {
 			return givenBack.Amount
 		}
 	}
-	if h := c.commits.Find(true, id); h != nil && c.withSwitch(h) {
+	if h := c.commits.Find(true, id); h != nil && c.commits.Committed(h) && !h.RemovalSent() && (h.Outcome() == nil || h.Outcome().Preimage == nil) {
 		return h.Amount
 	}
 	return 0

@@ -111,10 +111,11 @@ func (r *resolver) advance() (wake time.Time) {
 		}
 	}
 	for _, o := range act.Outcomes {
+		var paid ln.Msat
 		if o.Preimage != nil {
-			r.bookPaid(o.ID, o.Preimage)
+			paid = r.bookPaid(o.ID, o.Preimage)
 		}
-		c.raise(&events.Ended{Origin: o.Origin, Hash: r.hashOf(o), Outcome: r.outcome(o)})
+		c.raise(&events.Ended{Origin: o.Origin, Hash: r.hashOf(o), Outcome: r.outcome(o), Paid: paid})
 	}
 	for i := range act.Late {
 		c.raise((*events.LateWord)(&act.Late[i]))

@@ -218,7 +218,7 @@ func (s *session) receiveRemoval(id uint64, o Outcome) error {
 	case h.Preimage == nil:
 		// Even from a message that breaks the rules, since the peer could claim with it on chain.
 		c.claimed(h, o.Preimage)
-		c.raise(c.env.slabs.ended.New(events.Ended{Origin: h.Origin, Hash: h.Hash, Outcome: o, Expiry: h.Expiry}))
+		c.raise(c.env.slabs.ended.New(events.Ended{Origin: h.Origin, Hash: h.Hash, Outcome: o, Expiry: h.Expiry, Paid: h.Amount + h.ExtraFee}))
 	}
 	if err := s.mayUpdate(); err != nil {
 		return err

@@ -31,6 +31,7 @@ func (l *recalled) Addressee(d *slot.Directory) (slot.Slot, bool)    { return d.
 func (l *part) Addressee(d *slot.Directory) (slot.Slot, bool)          { return ofHash(d, &l.Hash) }
 func (l *orderedPart) Addressee(d *slot.Directory) (slot.Slot, bool)   { return l.Part.Addressee(d) }
 func (l *result) Addressee(d *slot.Directory) (slot.Slot, bool)        { return ofHash(d, &l.Attempt.Hash) }
+func (l *paidResult) Addressee(d *slot.Directory) (slot.Slot, bool)    { return l.Result.Addressee(d) }
 func (l *reversal) Addressee(d *slot.Directory) (slot.Slot, bool)      { return ofHash(d, &l.Hash) }
 func (l *unclaimable) Addressee(d *slot.Directory) (slot.Slot, bool)   { return ofHash(d, &l.Hash) }
 func (l *untold) Addressee(d *slot.Directory) (slot.Slot, bool)        { return ofHash(d, &l.Hash) }

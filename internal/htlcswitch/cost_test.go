@@ -48,9 +48,9 @@ func (s *costShard) Rollbacks() uint32                          { return 0 }
 func (s *costShard) Overrides() uint32                          { return 0 }
 func (s *costShard) Height() int32                              { return 1000 }
 func (s *costShard) Blind() string                              { return "" }
-func (s *costShard) Resolve(ln.ShortID, uint64, htlc.Outcome) *htlc.Settled {
+func (s *costShard) Resolve(ln.ShortID, uint64, htlc.Outcome) (ln.Msat, *htlc.Settled) {
 	s.settled++
-	return nil
+	return 0, nil
 }
 
 func (s *costShard) Send(_ group.Index, body any) {

@@ -102,7 +102,7 @@ func (sw *Switch) dispatch(from upstream, in *htlc.Incoming, peeled *peeling) *o
 		return &onion.Failure{Code: onion.UnknownNextPeer}
 	case doubtful:
 		if preimage := sw.lost.known(in.Channel, in.Hash); preimage != nil {
-			sw.answer(from, htlc.Outcome{Preimage: preimage})
+			sw.repeatPreimage(from.HTLC, preimage)
 			return nil
 		}
 		if refusal := sw.offerDoubtful(sw.onward(from, in, layer, p, nil)); refusal != nil {
@@ -243,8 +243,10 @@ func (sw *Switch) forwardEnded(offered *htlc.Offer, o htlc.Outcome, refuser ln.S
 	delete(sw.offeredAt, f.htlc)
 	switch {
 	case o.Preimage != nil:
-		sw.sendResolution(resolution{HTLC: f.htlc, Outcome: htlc.Outcome{Preimage: o.Preimage}, Amount: f.amount, Fee: f.fee})
+		here := sw.slotOf(offered.Channel)
+		sw.sendResolution(resolution{HTLC: f.htlc, Outcome: htlc.Outcome{Preimage: o.Preimage}, Amount: f.amount, Fee: f.fee, Voucher: sw.clearer.remit(here, f.amount+f.fee)})
 		sw.cfg.Feed.Forwarded(f.amount, f.fee)
+		sw.clearer.fold(here, f.fee)
 	case len(f.secret) == 0, o.Local != nil && carriesUpdate(failureFor(o.Local, f.amount).Code): // only the onion names the payer's channel
 		sw.sendErrand(&unsealed{HTLC: f.htlc, Amount: f.amount, Outcome: o, Terms: sw.ownTerms(refuser)})
 	default:

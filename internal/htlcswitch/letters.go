@@ -25,12 +25,18 @@ type (
 		Outcome htlc.Outcome
 		// Amount and Fee are set once for each settled forward, and not in a repeat.
 		Amount, Fee ln.Msat
+		Voucher     voucher
 	}
 	// result goes to the shard of one of our own payments.
 	result struct {
 		_       struct{} `cbor:",toarray"`
 		Attempt attemptID
 		Outcome htlc.Outcome
+	}
+	// paidResult is a result with a voucher.
+	paidResult struct {
+		Result  result  `cbor:"1,keyasint"`
+		Voucher voucher `cbor:"2,keyasint"`
 	}
 	// void takes the place of an offer that has no reason left to be made.
 	void struct{}
@@ -54,6 +60,7 @@ func (*void) betweenSwitches()         {}
 func (*part) betweenSwitches()         {}
 func (*resolution) betweenSwitches()   {}
 func (*result) betweenSwitches()       {}
+func (*paidResult) betweenSwitches()   {}
 func (*recall) betweenSwitches()       {}
 func (*recalled) betweenSwitches()     {}
 func (*unsealed) betweenSwitches()     {}
@@ -92,6 +99,7 @@ func init() {
 		338: &staleTimeout{},
 		722: &lostClaim{},
 		723: &publicNaming{},
+		825: &paidResult{},
 		840: &orderedPart{},
 	})
 }
@@ -113,7 +121,7 @@ func (sw *Switch) Receive(from group.Index, letter Letter) {
 	case *orderedPart:
 		sw.receiveIfSeeing(l.Part, &l.Seller)
 	case *resolution:
-		sw.carrier.resolve(from, l)
+		sw.clearer.redeem(l.Voucher, sw.slotOf(l.HTLC.Channel), htlc.PaymentID{}, func() { sw.carrier.resolve(from, l) })
 	case *secondCopy:
 		sw.carrier.keep(l.Origin, &l.Preimage)
 	case *lateCopy:
@@ -150,7 +158,9 @@ func (sw *Switch) Receive(from group.Index, letter Letter) {
 	case *overrideHeard:
 		sw.lostOffers.list(l.By)
 	case *partResult:
-		sw.carrier.result(l)
+		id := htlc.ReadPart(l.Origin).Of
+		at, _ := ofPayment(sw.cfg.Slots, id)
+		sw.clearer.redeem(l.Voucher, at, id, func() { sw.carrier.result(l) })
 	case *partInquiry:
 		sw.carrier.inquiries = append(sw.carrier.inquiries, payer.Inquiry(*l))
 	case *partReply:
@@ -165,6 +175,9 @@ func (sw *Switch) Receive(from group.Index, letter Letter) {
 		sw.matchLostPayer(l)
 	case *result:
 		sw.attemptEnded(l.Attempt, l.Outcome)
+	case *paidResult:
+		at, _ := l.Addressee(sw.cfg.Slots)
+		sw.clearer.redeem(l.Voucher, at, htlc.PaymentID{}, func() { sw.Receive(from, &l.Result) })
 	}
 }
 

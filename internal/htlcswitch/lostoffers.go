@@ -152,14 +152,18 @@ func (l *lostOffers) review(o *htlc.Offer) {
 // Collect settles the incoming HTLC of a doubted forward, and enters it as a gain, since the outgoing one is in none of our books.
 func (sw *Switch) Collect(o *htlc.Offer, preimage ln.Preimage) {
 	f := readForward(o.Origin)
-	sw.answer(upstream{HTLC: f.htlc}, htlc.Outcome{Preimage: &preimage})
+	sw.sendResolution(resolution{HTLC: f.htlc, Outcome: htlc.Outcome{Preimage: &preimage}, Voucher: sw.clearer.remit(sw.slotOf(o.Channel), f.amount+f.fee)})
 	sw.cfg.Feed.Post(ledger.Lost(sw.env.Now(), o.Channel, o.Hash, -f.amount-f.fee))
 	sw.KeepCopy(o.Origin, o.Expiry, &preimage) // or a repeat of the offer that crosses the preimage would be booked again
 }
 
 // RepeatPreimage settles the incoming HTLC of a forward that this shard has booked already.
 func (sw *Switch) RepeatPreimage(in htlc.PaymentID, preimage ln.Preimage) {
-	sw.answer(upstream{HTLC: htlcID{Channel: in.Channel, ID: in.HTLC}}, htlc.Outcome{Preimage: &preimage})
+	sw.repeatPreimage(htlcID{Channel: in.Channel, ID: in.HTLC}, &preimage)
+}
+
+func (sw *Switch) repeatPreimage(in htlcID, preimage *ln.Preimage) {
+	sw.sendResolution(resolution{HTLC: in, Outcome: htlc.Outcome{Preimage: preimage}, Voucher: sw.clearer.repeat()})
 }
 
 // ResolvedOffBooks is Resolved for an offer that no channel has a record of. If it was paid, that took nothing from the balances that

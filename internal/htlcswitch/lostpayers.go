@@ -56,7 +56,7 @@ const guessWait = 2
 // tagged is the alias by which a Source would name its channel, or zero if that is unknown.
 func (sw *Switch) FoundPayer(channel ln.ShortID, id uint64, hash ln.Hash, amount ln.Msat, tagged ln.ShortID) {
 	if preimage := sw.lost.known(channel, hash); preimage != nil {
-		sw.channels.Resolve(channel, id, htlc.Outcome{Preimage: preimage})
+		sw.clearer.redeem(sw.clearer.repeat(), sw.slotOf(channel), htlc.PaymentID{}, func() { sw.resolve(channel, id, htlc.Outcome{Preimage: preimage}) })
 		return
 	}
 	p := &lostPayer{Hash: hash, HTLC: htlcID{Channel: channel, ID: id}, Amount: amount}
@@ -180,8 +180,7 @@ func (sw *Switch) mayGuess(in htlcID, first *lostForward) bool {
 
 func (sw *Switch) matchLostPayer(p *lostPayer) {
 	all := sw.lost.byHash[p.Hash]
-	to, ok := sw.shardOfAlias(p.HTLC.Channel)
-	if !ok || len(all) == 0 {
+	if _, ok := sw.shardOfAlias(p.HTLC.Channel); !ok || len(all) == 0 {
 		return
 	}
 	if p.Absent {
@@ -198,7 +197,7 @@ func (sw *Switch) matchLostPayer(p *lostPayer) {
 	} else if !sw.choose(all, p) {
 		return
 	}
-	sw.deliver(to, &resolution{HTLC: p.HTLC, Outcome: htlc.Outcome{Preimage: &all[0].Preimage}})
+	sw.repeatPreimage(p.HTLC, &all[0].Preimage)
 }
 
 func (sw *Switch) choose(all []*lostForward, p *lostPayer) bool {

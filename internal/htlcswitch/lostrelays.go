@@ -52,7 +52,7 @@ func (c *carrier) repeat() {
 			next = bytes.Clone(key)
 			return false
 		}
-		results = append(results, storedResult(key, value))
+		results = append(results, c.storedResult(key, value))
 		return true
 	})
 	for _, result := range results {
@@ -69,8 +69,8 @@ func (c *carrier) repeat() {
 }
 
 // storedResult reads a record of keyspace.PaidParts.
-func storedResult(key, value []byte) *partResult {
-	return &partResult{Origin: bytes.Clone(key[len(paidPartsAt(0)):]), Outcome: htlc.Outcome{Preimage: new(ln.Preimage(value))}}
+func (c *carrier) storedResult(key, value []byte) *partResult {
+	return &partResult{Origin: bytes.Clone(key[len(paidPartsAt(0)):]), Outcome: htlc.Outcome{Preimage: new(ln.Preimage(value))}, Voucher: c.sw.clearer.repeat()}
 }
 
 // lostRelays books the paid parts of relays whose incoming HTLCs this shard has lost. Each is a loss, and the close that collects
@@ -105,7 +105,7 @@ func (l *lostRelays) unbook(in *htlc.Incoming) {
 		return part.Of.HTLC == in.ID
 	})
 	if sum > 0 {
-		l.post(f, -sum)
+		l.clearer.redeem(l.clearer.repeat(), (*Switch)(l).slotOf(in.Channel), htlc.PaymentID{}, func() { l.post(f, -sum) })
 	}
 }
 

@@ -215,7 +215,7 @@ func (h *payerHost) KeysendTerms() (delta, expiry uint32) {
 }
 
 func (h *payerHost) Resolve(channel ln.ShortID, id uint64, o htlc.Outcome) {
-	h.channels.Resolve(channel, id, o)
+	(*Switch)(h).resolve(channel, id, o)
 }
 
 func (h *payerHost) Inquire(q payer.Inquiry) {

@@ -141,11 +141,11 @@ func (s *testShard) Offer(o htlc.Offer) *op.Error {
 	}
 }
 
-func (s *testShard) Resolve(channel ln.ShortID, id uint64, o htlc.Outcome) *htlc.Settled {
+func (s *testShard) Resolve(channel ln.ShortID, id uint64, o htlc.Outcome) (ln.Msat, *htlc.Settled) {
 	if o.Local != nil || !s.once(s.end(channel, ln.NodeID{}).key(resolved, id), &o) {
 		s.node.net.t.Fatalf("HTLC %d of %v was resolved twice, or with a local error", id, channel)
 	}
-	return nil
+	return 0, nil
 }
 
 func (*testShard) Untold(int32) []*htlc.Settled { return nil }

@@ -64,7 +64,7 @@ func (a attemptID) origin() []byte {
 
 // Resolved takes the end of an HTLC that was offered: a preimage as soon as it is known, or a failure
 // once that is irrevocable. It must be called once, in the Step that stores the fact. Only a payment of
-// ours that was given op.OutcomeUnknown may have one more. Of the offer it reads only Origin, Hash and Channel.
+// ours that was given op.OutcomeUnknown may have one more. Of the offer it reads only Origin, Hash, Channel and Amount.
 func (sw *Switch) Resolved(offered *htlc.Offer, o htlc.Outcome) {
 	origin := offered.Origin
 	switch kind, data := origin[0], origin[1:]; kind {
@@ -72,7 +72,12 @@ func (sw *Switch) Resolved(offered *htlc.Offer, o htlc.Outcome) {
 		sw.forwardEnded(offered, o, 0)
 	case htlc.OriginPayment:
 		a := attemptID{Hash: ln.Hash(data), Round: binary.BigEndian.Uint32(data[32:]), Route: binary.BigEndian.Uint32(data[36:])}
-		sw.deliver(sw.shardOf(a.Hash[:]), &result{Attempt: a, Outcome: o})
+		r := result{Attempt: a, Outcome: o}
+		if o.Preimage != nil && sw.clearer.counts() {
+			sw.deliver(sw.shardOf(a.Hash[:]), &paidResult{r, sw.clearer.remit(sw.slotOf(offered.Channel), offered.Amount)})
+		} else {
+			sw.deliver(sw.shardOf(a.Hash[:]), &r)
+		}
 	case htlc.OriginRelay, htlc.OriginPart:
 		sw.carrier.ended(origin, offered.Channel, o)
 	default:

@@ -23,6 +23,7 @@ type (
 		Outcome htlc.Outcome
 		// Channel is the one that it went by. It is zero in a repeat.
 		Channel ln.ShortID
+		Voucher voucher
 	}
 	// partInquiry goes to every shard, and partReply answers it.
 	partInquiry payer.Inquiry
@@ -36,9 +37,10 @@ func (*partReply) betweenSwitches()   {}
 func (r *partResult) Walk(w *codec.Walker) {
 	codec.Bytes(w, &r.Origin)
 	r.Outcome.Walk(w)
-	if w.More(r.Channel != 0) {
+	if w.More(r.Channel != 0 || r.Voucher.Counted) {
 		codec.Number(w, &r.Channel)
 	}
+	r.Voucher.walkLast(w)
 }
 
 func init() {
@@ -73,10 +75,12 @@ func paidPartsAt(horizon uint32) []byte {
 }
 
 func (c *carrier) ended(origin []byte, channel ln.ShortID, o htlc.Outcome) {
+	sw, part, r := c.sw, htlc.ReadPart(origin), &partResult{Origin: origin, Outcome: o, Channel: channel}
 	if o.Preimage != nil {
 		c.keep(origin, o.Preimage)
+		r.Voucher = sw.clearer.remit(sw.slotOf(channel), part.Amount)
 	}
-	c.sw.deliver(c.sw.shardOfPayment(htlc.ReadPart(origin).Of), &partResult{Origin: origin, Outcome: o, Channel: channel})
+	sw.deliver(sw.shardOfPayment(part.Of), r)
 }
 
 // keep stores a preimage until its payment expires, since an override may take back the payment's shard.
@@ -106,7 +110,7 @@ func (c *carrier) behind() bool { return len(c.inquiries) > 0 || c.pruning || c.
 func (c *carrier) repeatFor(id htlc.PaymentID, horizon uint32) int {
 	var results []*partResult
 	c.sw.env.Scan(append(paidPartsAt(horizon), id.Prefix()...), nil, func(key, value []byte) bool {
-		results = append(results, storedResult(key, value))
+		results = append(results, c.storedResult(key, value))
 		return true
 	})
 	for _, r := range results {

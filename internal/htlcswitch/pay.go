@@ -309,6 +309,9 @@ func (sw *Switch) attemptEnded(a attemptID, o htlc.Outcome) {
 func (sw *Switch) finish(p *payment, status op.PaymentStatus) {
 	repeated, predates := sw.mayBeRepeated(p), p.Flight != nil && sw.mayPredate(p.Flight.Request)
 	p.Status, p.Ended, p.Flight = status, sw.env.Now(), nil
+	if status == op.PaymentSucceeded {
+		sw.clearer.received += p.Amount + p.Fee
+	}
 	if status == op.PaymentFailed {
 		p.Fee = 0
 		if repeated {

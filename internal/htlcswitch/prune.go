@@ -67,6 +67,7 @@ func (sw *Switch) prunePayment(row *op.Payment, before time.Time) bool {
 		sw.mark(earlierPaymentKey(row.Hash, row.Key), codec.Marshal(p))
 	}
 	sw.cfg.Feed.Fold(row, row.BookedAt(), moved)
+	sw.clearer.fold(sw.cfg.Slots.OfKey(row.Hash[:]), -moved.Paid-moved.Fees)
 	return true
 }
 
@@ -105,6 +106,7 @@ func (sw *Switch) pruneInvoice(row *op.Invoice, before time.Time) bool {
 	}
 	sw.env.Delete(hashKey(keyspace.Invoices, row.Hash))
 	sw.cfg.Feed.Fold(row, row.Paid, op.Pruned{Received: row.Received, FeesKept: row.FeeKept})
+	sw.clearer.fold(sw.cfg.Slots.OfKey(row.Hash[:]), row.Received)
 	return true
 }
 

@@ -201,7 +201,8 @@ func (inv *invoice) accepts(p *part, blocksLeft int64) bool {
 
 func (sw *Switch) claim(inv *invoice, s *set) {
 	for _, p := range s.Parts {
-		sw.answer(p.From, htlc.Outcome{Preimage: inv.Preimage, Invoiced: true, Split: len(s.Parts) > 1})
+		paid := htlc.Outcome{Preimage: inv.Preimage, Invoiced: true, Split: len(s.Parts) > 1}
+		sw.sendResolution(resolution{HTLC: p.From.HTLC, Outcome: paid, Voucher: sw.clearer.remit(sw.cfg.Slots.OfKey(inv.Hash[:]), p.Amount)})
 	}
 	sw.forget(s)
 	_, inv.Received = s.sum()

@@ -12,10 +12,11 @@ func (r *resolution) Walk(w *codec.Walker) {
 	codec.Number(w, &r.HTLC.Channel)
 	codec.Number(w, &r.HTLC.ID)
 	r.Outcome.Walk(w)
-	if w.More(r.Amount != 0) {
+	if w.More(r.Amount != 0 || r.Voucher.Counted) {
 		codec.Number(w, &r.Amount)
 		codec.Number(w, &r.Fee)
 	}
+	r.Voucher.walkLast(w)
 }
 
 func (p *payment) Walk(w *codec.Walker) {

@@ -57,7 +57,7 @@ func (c *carrier) resolve(from group.Index, r *resolution) {
 	if r.Amount != 0 {
 		sw.cfg.PaidIn(r.HTLC.Channel, r.Amount, r.Fee)
 	}
-	untold := sw.channels.Resolve(r.HTLC.Channel, r.HTLC.ID, r.Outcome)
+	untold := sw.resolve(r.HTLC.Channel, r.HTLC.ID, r.Outcome)
 	if untold != nil && from != sw.env.Self() {
 		sw.box.Send(from, copyOf(untold))
 	}
@@ -71,7 +71,7 @@ func (c *carrier) result(r *partResult) {
 		c.sw.keepIfForgotten(htlcID{Channel: part.Of.Channel, ID: part.Of.HTLC}, r.Outcome.Preimage)
 	}
 	if part.Number == copyNumber {
-		c.sw.channels.Resolve(part.Of.Channel, part.Of.HTLC, r.Outcome)
+		c.sw.resolve(part.Of.Channel, part.Of.HTLC, r.Outcome)
 	} else {
 		c.sw.payer.WentBy(part.Of, r.Channel)
 		c.sw.payer.Result(part, r.Outcome)

@@ -66,9 +66,9 @@ type Channels interface {
 	// Bars refuses one of our own payments before an onion is built for it: with NotFound, or with
 	// Busy if the peer has asked for fewer. The arguments are as in an Offer.
 	Bars(channel ln.ShortID, peer ln.NodeID, age time.Duration) *op.Error
-	// Resolve durably settles or fails an incoming HTLC. The Outcome is never Local. It returns the HTLC if that is
-	// settled, and its payer is away.
-	Resolve(channel ln.ShortID, id uint64, o htlc.Outcome) (untold *htlc.Settled)
+	// Resolve durably settles or fails an incoming HTLC. The Outcome is never Local. It returns the amount that a preimage has
+	// brought into the channel's books, and the HTLC if that is settled and its payer is away.
+	Resolve(channel ln.ShortID, id uint64, o htlc.Outcome) (collected ln.Msat, untold *htlc.Settled)
 	// Untold lists such HTLCs that were settled at a height, and any that are still there from the height before.
 	Untold(height int32) []*htlc.Settled
 	// Awaited has the Channel and ID of each incoming HTLC that is locked in and unanswered.
@@ -117,6 +117,8 @@ type Config struct {
 	Routes       route.Finder
 	RoutingPeers []ln.NodeID
 	Trampoline   ln.Policy
+	// Replicated says that it is a hub whose shards can go back one by one.
+	Replicated bool
 	// Shed, if set, is told the incoming channel of each forward that is refused for a full channel without asking it.
 	Shed func(ln.ShortID)
 	// PaidIn, if set, is told of each settled forward, on the shard of its incoming channel.
@@ -154,6 +156,7 @@ type Switch struct {
 	payer         *payer.Payer
 	carrier       carrier
 	lostOffers    lostOffers
+	clearer       clearer
 
 	// waiting holds the Pay calls that await each pending payment.
 	waiting map[ln.Hash][]*group.Call
@@ -208,10 +211,10 @@ func New(env group.Env, box *mail.Box, channels Channels, cfg Config) *Switch {
 	}
 	sw.hasPruned = env.Get([]byte(keyspace.PrunedPayments)) != nil
 	sw.policies = loadPolicies(env, cfg.Policy, cfg.FormerDelta)
-	sw.carrier.sw, sw.lostOffers.sw = sw, sw
+	sw.carrier.sw, sw.lostOffers.sw, sw.clearer.sw = sw, sw, sw
 	sw.payer = payer.New(env, (*payerHost)(sw), payer.Config{
 		Self: sw.id, Slots: cfg.Slots, Routes: cfg.Routes, RoutingPeers: cfg.RoutingPeers, Price: cfg.Trampoline, Feed: cfg.Feed, Meter: cfg.Meter,
-		History: cfg.History, PaidIn: cfg.PaidIn, Log: cfg.Log,
+		History: cfg.History, PaidIn: sw.relayed, Log: cfg.Log,
 	})
 	sw.loadPublic()
 	sw.loadSets()
@@ -258,6 +261,7 @@ func (sw *Switch) Call(c *group.Call) bool {
 
 // Tick runs once in each Step, before the mail is flushed. It returns when it next needs one.
 func (sw *Switch) Tick() (wake time.Time) {
+	sw.clearer.learn(sw.box.LatestEra())
 	sw.expireInvoices()
 	sw.reviewSome()
 	sw.seekOrphans()

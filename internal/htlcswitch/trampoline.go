@@ -44,6 +44,12 @@ func (sw *Switch) relay(from upstream, in *htlc.Incoming, outer *onion.Payload, 
 	return nil
 }
 
+// relayed takes one that has been booked as a forward.
+func (sw *Switch) relayed(in ln.ShortID, amount, fee ln.Msat) {
+	sw.cfg.PaidIn(in, amount, fee)
+	sw.clearer.fold(sw.slotOf(in), fee)
+}
+
 // malformedRelay returns the failure that every state of the node gives a request, or nil.
 func (sw *Switch) malformedRelay(r *payer.Request, outer *onion.Payload) *onion.Failure {
 	switch in, asked := r.In, r.Payload; {

@@ -7,22 +7,29 @@ import (
 	"harborlane.example/spliced/internal/op"
 )
 
-// InTransit returns by how much the node's balances fall short of its books until a letter is received. The sender of
+// Cargo has as its Worth by how much the node's balances fall short of its books until a letter is received. The sender of
 // a preimage has either booked a payment that a channel has yet to get, or paid one that has yet to be booked.
-// incoming returns the amount of an HTLC.
-func (sw *Switch) InTransit(letter any, incoming func(channel ln.ShortID, id uint64) ln.Msat) ln.Msat {
-	if l, ok := letter.(*resolution); ok && l.Outcome.Preimage != nil {
-		return incoming(l.HTLC.Channel, l.HTLC.ID)
-	}
-	if l, ok := letter.(*result); ok && l.Outcome.Preimage != nil {
-		if p := load[payment](sw.env, hashKey(keyspace.Payments, l.Attempt.Hash)); p != nil && p.Status != op.PaymentSucceeded {
-			return p.Amount + p.Fee
+type Cargo voucher
+
+// InTransit describes a letter. incoming returns the amount of an HTLC, for one that has no voucher.
+func (sw *Switch) InTransit(letter any, incoming func(channel ln.ShortID, id uint64) ln.Msat) (c Cargo) {
+	switch l := letter.(type) {
+	case *resolution:
+		if c = Cargo(l.Voucher); !c.Counted && l.Outcome.Preimage != nil {
+			c.Worth = incoming(l.HTLC.Channel, l.HTLC.ID)
+		}
+	case *partResult:
+		if c = Cargo(l.Voucher); !c.Counted && l.Outcome.Preimage != nil {
+			c.Worth = htlc.ReadPart(l.Origin).Amount
+		}
+	case *paidResult:
+		c = Cargo(l.Voucher)
+	case *result:
+		if p := load[payment](sw.env, hashKey(keyspace.Payments, l.Attempt.Hash)); l.Outcome.Preimage != nil && p != nil && p.Status != op.PaymentSucceeded {
+			c.Worth = p.Amount + p.Fee
 		}
 	}
-	if l, ok := letter.(*partResult); ok && l.Outcome.Preimage != nil {
-		return htlc.ReadPart(l.Origin).Amount
-	}
-	return 0
+	return c
 }
 
 // Unbooked is InTransit for the payments of which only some parts are paid.

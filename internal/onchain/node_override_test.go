@@ -2,14 +2,11 @@ package onchain_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/books"
-	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
@@ -346,31 +343,14 @@ func (w *town) collectsLostPreimage(t *testing.T, payer string, beforeHTLC bool)
 func TestAHubCollectsAForwardWhosePreimageOnlyThePayersShardHasLost(t *testing.T) {
 	t.Parallel()
 	for _, beforeHTLC := range []bool{false, true} {
-		for _, payer := range append([]string{"offline", "silent"}, payersThatSeemPresent...) {
+		for _, payer := range []string{"offline", "silent", "gone since", "not signing"} {
 			t.Run(fmt.Sprint("payer ", payer, ", HTLC lost too: ", beforeHTLC), func(t *testing.T) {
 				t.Parallel()
 				w := newTown(t)
 				w.collectsLostPreimage(t, payer, beforeHTLC)
-				if !beforeHTLC || !slices.Contains(payersThatSeemPresent, payer) { // The next test has those exports.
-					w.exported(w.payee.Far)
-				}
+				w.exported(w.payee.Far)
 			})
 		}
-	}
-}
-
-var payersThatSeemPresent = []string{"gone since", "not signing"}
-
-func TestOpenBugAnOverrideThatLosesAForwardsHTLCLeavesADifference(t *testing.T) {
-	t.Parallel()
-	for _, payer := range payersThatSeemPresent {
-		t.Run(payer, func(t *testing.T) {
-			w := newTown(t)
-			w.collectsLostPreimage(t, payer, true)
-			summary, err := books.Export(bookkeeper{w.World, w.hub}, func(*ledger.Entry) error { return nil })
-			require.NoError(t, err)
-			openbugs.Expect(t, "relay-5", summary.Reconciled(), "the export adds up to the balances", *summary)
-		})
 	}
 }
 

@@ -1,6 +1,7 @@
 package op
 
 import (
+	"slices"
 	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -64,6 +65,33 @@ type ShardBooks struct {
 	// Sent and Received count its messages to and from each shard.
 	Sent     []uint64 `cbor:"6,keyasint,omitempty"`
 	Received []uint64 `cbor:"7,keyasint,omitempty"`
+	// Clearings came with format 8.
+	Clearings Clearings `cbor:"9,keyasint,omitempty"`
+}
+
+// Clearing is the money that has entered some of a hub's slots from the others in a period, less what has left them.
+// Over all slots it is zero, unless an override has lost records.
+type Clearing struct {
+	// Since begins the period, in Unix milliseconds. That is an era, which runs from zero or an override to the next override.
+	Since uint64 `cbor:"1,keyasint,omitzero"`
+	// Unmatched says that the period is an hour, and the Amount what the slots have taken in beyond what they were sent.
+	Unmatched bool    `cbor:"2,keyasint,omitzero"`
+	Amount    ln.Msat `cbor:"3,keyasint,omitzero"`
+}
+
+// Clearings has one for each period.
+type Clearings []Clearing
+
+// Add adds each to that of its period.
+func (all *Clearings) Add(more ...Clearing) {
+	for _, c := range more {
+		i := slices.IndexFunc(*all, func(other Clearing) bool { return other.Since == c.Since && other.Unmatched == c.Unmatched })
+		if i < 0 {
+			*all = append(*all, c)
+		} else {
+			(*all)[i].Amount += c.Amount
+		}
+	}
 }
 
 // Covers reports whether a row of that date was booked before the balances were read. A row that was booked while

@@ -30,6 +30,8 @@ type Transit struct {
 	Amount ln.Msat `cbor:"1,keyasint"`
 	// Unknown says that the shard has not noted all of their messages, as when its leader has changed.
 	Unknown bool `cbor:"2,keyasint,omitzero"`
+	// Clearings has the part of the Amount that the senders have counted. It came with format 8.
+	Clearings Clearings `cbor:"3,keyasint,omitempty"`
 }
 
 func init() { codec.Register(codec.Messages{250: &LogTransit{}, 251: &GetTransit{}, 252: &Transit{}}) }

@@ -12,5 +12,5 @@ The corners are new, and not changes to old ones, so that pinned seeds keep thei
 
 **Results.** `repeats` passed 112 seeds, with 215 second payers. `lossy-overrides` passed 167 of 168, with 88 overrides. In seed 115 the hub had no row for a lost forward of 88 sat from a payer with no claim window, which is the rest of unlisted-37.
 
-**Still open.** After 21 of those overrides the hub's export differed in its channels. That is override-6, which the corner counts and allows, as the simulator does the fees of merge-1 (checks-5). Both allowances must stay until the node is mended.
+After 21 of those overrides the hub's export differed in its channels. That was override-6. It is [mended](../one-shard-goes-back.md#the-books), and its allowance has gone, like that for merge-1 (checks-5).
 A second payer comes only once the first has succeeded, since the judge follows one payer for each hash.

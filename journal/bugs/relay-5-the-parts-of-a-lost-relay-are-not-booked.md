@@ -7,4 +7,5 @@ are noted beside the preimage. And the relay is made again if its HTLC was only 
 
 **Tests.** `TestThePartsOfALostRelayAreBookedOnce`, `TestARelayThatIsMadeAgainIsBookedOnce`.
 
-**Still open for plain forwards.** Their preimage travels in a letter that has no amount, so the payer's shard has nothing to book. To add one would cost every payment some stored bytes.
+**Plain forwards** were mended later, by [counting the money that crosses between slots](../one-shard-goes-back.md#the-books). That also ended merge-1 and override-6.
+See `TestAHubCollectsAForwardWhosePreimageOnlyThePayersShardHasLost`.

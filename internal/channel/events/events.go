@@ -38,6 +38,8 @@ type (
 		Unsigned *htlc.Offer
 		// Expiry is set only if the peer has settled it off chain.
 		Expiry uint32
+		// Paid is the amount of a settled one, before any opening fee.
+		Paid ln.Msat
 	}
 	// NeedCoins asks the wallet for a script and, if the amount is positive, coins. Granted answers it.
 	NeedCoins letters.CoinRequest

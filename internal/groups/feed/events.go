@@ -12,6 +12,7 @@ import (
 	"harborlane.example/spliced/internal/codec"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
+	"harborlane.example/spliced/internal/groups/slot"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
 )
@@ -51,13 +52,15 @@ type Feed struct {
 	forwards  op.Forwards
 	unflushed bool
 	record    codec.Walker
+	clearing  clearing
+	entered   ln.Msat
 	// latest is the latest date of any row, and storedLatest what the store has for that.
 	latest, storedLatest time.Time
 }
 
 // Open resumes a group's Feed.
 func Open(env group.Env) *Feed {
-	f := &Feed{env: env}
+	f := &Feed{env: env, clearing: clearing{slots: map[slot.Slot]*clearingRow{}}}
 	if data := env.Get(nextKey); data != nil {
 		f.next = binary.BigEndian.Uint64(data)
 	}

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/codec"
-	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/op"
@@ -37,6 +36,7 @@ func (f *Feed) Forwarded(amount, fee ln.Msat) {
 	f.forwards.Count++
 	f.forwards.Amount += amount
 	f.forwards.Fees += fee
+	f.entered += fee
 }
 
 func (f *Feed) hour() time.Time { return f.env.Now().Truncate(time.Hour) }
@@ -59,25 +59,14 @@ func (f *Feed) Forwards() op.Forwards {
 	return row
 }
 
-// Flush writes the forwards of a Step, however many, as one small record.
+// Flush writes the forwards of a Step, however many, as one small record, and the clearing rows that it has changed.
 func (f *Feed) Flush() {
-	if f != nil && f.unflushed {
+	if f == nil {
+		return
+	}
+	f.flushClearing()
+	if f.unflushed {
 		f.unflushed = false
 		f.env.Put(runningKey, f.record.Flatten((*running)(&f.forwards)))
 	}
-}
-
-// ForwardingFees reads a group's rows, and adds up the fees of all hours.
-func ForwardingFees(s group.Store) ln.Msat {
-	var latest running
-	if data := s.Get(runningKey); data != nil {
-		codec.StoredIn(data, &latest)
-	}
-	sum := latest.Fees
-	for _, row := range group.All[op.Forwards](s, []byte(keyspace.ForwardRows)) {
-		if !row.Hour.Equal(latest.Hour) {
-			sum += row.Fees
-		}
-	}
-	return sum
 }

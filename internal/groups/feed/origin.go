@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/op"
@@ -63,8 +64,14 @@ func (f *Feed) loadOrigins() {
 	}
 }
 
-// Books is what an export needs of a shard that a merge has emptied.
-func (f *Feed) Books() *op.ShardBooks { return &op.ShardBooks{At: f.Horizon(), Forwards: f.Forwards()} }
+// Books is what an export needs of a shard that a merge has emptied. era is the latest override that its mail knows of.
+func (f *Feed) Books(era uint64) *op.ShardBooks {
+	books := &op.ShardBooks{At: f.Horizon(), Forwards: f.Forwards(), Clearings: f.staying().Sums}
+	if format.Active() >= 8 {
+		books.Clearings.Add(op.Clearing{Since: era})
+	}
+	return books
+}
 
 // ReadsSums reports whether a request of an export is for such a shard too.
 func ReadsSums(request any) bool {

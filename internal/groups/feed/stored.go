@@ -15,6 +15,8 @@ func init() {
 	keyspace.Declare(keyspace.EventOrigin, new(origins))
 	keyspace.Declare(keyspace.LatestDate, new(time.Time))
 	keyspace.Declare(keyspace.RunningForwards, new(running))
+	keyspace.Declare(keyspace.GroupClearing, new(clearingRow))
+	keyspace.Declare(keyspace.SlotClearing, new(clearingRow))
 	keyspace.Declare(keyspace.PaymentRows, new(op.Payment))
 	keyspace.Declare(keyspace.InvoiceRows, new(op.Invoice))
 	keyspace.Declare(keyspace.SpliceRows, new(op.Splice))

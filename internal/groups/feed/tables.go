@@ -75,6 +75,7 @@ func (f *Feed) Post(p *ledger.Posting) {
 		return
 	}
 	row := f.stamped(p)
+	f.entered += ledger.Move(p.Amount, p.From, p.To).Channels
 	f.noteDate(false)
 	alike := slices.Concat(prefixOf(op.LedgerTable), oldestFirst(p.At), number(uint64(p.Channel)), p.Hash[:])
 	for n := uint64(0); ; n++ {

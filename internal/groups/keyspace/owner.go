@@ -26,6 +26,10 @@ func aliasAt(offset int) ownerRule {
 	}
 }
 
+func slotFirst(key []byte, prefix int) Owner {
+	return Owner{Alias: ln.SlotAlias(binary.BigEndian.Uint16(key[prefix:]), 0)}
+}
+
 func hashAt(offset int) ownerRule {
 	return func(key []byte, prefix int) Owner { return Owner{Hashed: key[prefix+offset:][:len(ln.Hash{})]} }
 }

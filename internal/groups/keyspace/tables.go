@@ -95,6 +95,8 @@ var (
 	EventOrigin     = local("Ea")
 	LatestDate      = local("Ed")
 	RunningForwards = local("Ef")
+	GroupClearing   = local("Eg")
+	SlotClearing    = owned("Ec", slotFirst) // slot
 	LatestForwards  = local("L")
 	ForwardsEpoch   = local("Eh")
 	PaymentRows     = owned("Etp", hashAt(8))  // inverted time, hash, idempotency key

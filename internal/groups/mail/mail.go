@@ -62,6 +62,8 @@ type Box struct {
 	env group.Env
 	// overrides is the group's count of them, once its links have been loaded.
 	overrides uint32
+	// latestEra is the latest of either end of any link.
+	latestEra uint64
 	// links is by group, and nil for one that there has been no mail with.
 	links []*link
 	// busy lists the links that have something to do, now or later.
@@ -116,6 +118,7 @@ func Open(env group.Env) *Box {
 	b.overrides = env.Overrides()
 	for _, e := range b.busy {
 		e.link.past.begin(b.overrides, e.link.end(), env.Now())
+		b.noteEras(e.link)
 	}
 	b.markUnacknowledged()
 	return b
@@ -129,6 +132,7 @@ func (b *Box) touch(peer group.Index) *link {
 	if l == nil {
 		l = newLink(b.env.Self(), peer, b.env.Now())
 		l.past.begin(b.overrides, 0, b.env.Now())
+		b.noteEras(l)
 		b.links[peer] = l
 	}
 	prefetch.Value(l)
@@ -236,6 +240,7 @@ func (b *Box) Receive(m *group.Message, handle func(from group.Index, body any))
 	fresh := l.receive(p, b.env.Now())
 	if l.past.stored.Theirs != era { // That group may have acted on our letters in records that it has lost.
 		b.markUnacknowledged()
+		b.noteEras(l)
 	}
 	for i, letter := range fresh {
 		b.wrote = true

@@ -66,6 +66,11 @@ func (p *past) begin(count uint32, next uint64, now time.Time) {
 	}
 }
 
+// LatestEra names the latest override of this group or of any that it has heard from, or is zero.
+func (b *Box) LatestEra() uint64 { return b.latestEra }
+
+func (b *Box) noteEras(l *link) { b.latestEra = max(b.latestEra, l.past.era(), l.past.stored.Theirs) }
+
 func (p *past) eras() eras {
 	e := eras{Mine: p.era(), Yours: p.stored.Theirs}
 	if p.heard != e.Mine {

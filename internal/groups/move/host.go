@@ -236,7 +236,7 @@ func (h *host) readHistory(call *group.Call) bool {
 	}
 	switch r := call.Request.(type) {
 	case *op.GetBooks:
-		call.Reply(feed.Open(h.env).Books())
+		call.Reply(feed.Open(h.env).Books(h.box.LatestEra()))
 		return true
 	case *op.ListRows:
 		return !feed.Moves(r.Table) && feed.Open(h.env).Call(call)

@@ -31,7 +31,7 @@ type bookkeeper struct {
 // transitLog has what each message from one shard carried. end is the number of the next.
 type transitLog struct {
 	end     uint64
-	amounts []ln.Msat
+	amounts []htlcswitch.Cargo
 }
 
 // maxTransitLog bounds the logs of all links together, in case exports overlap without end.
@@ -121,11 +121,13 @@ func (s *bookkeeper) transit(gaps []op.Gap) (t *op.Transit, complete bool) {
 		if to > l.end {
 			return nil, false
 		}
-		for _, amount := range l.amounts[from-first : to-first] {
-			if gap.Sent > gap.Received {
-				t.Amount += amount
-			} else {
-				t.Amount -= amount
+		for _, cargo := range l.amounts[from-first : to-first] {
+			if gap.Sent < gap.Received {
+				cargo.Worth = -cargo.Worth
+			}
+			t.Amount += cargo.Worth
+			if cargo.Counted {
+				t.Clearings.Add(op.Clearing{Since: cargo.Era, Amount: cargo.Worth})
 			}
 		}
 	}
@@ -135,7 +137,7 @@ func (s *bookkeeper) transit(gaps []op.Gap) (t *op.Transit, complete bool) {
 func (s *bookkeeper) snapshot() *op.ShardBooks {
 	books := &op.ShardBooks{
 		At: s.feed.Horizon(), Height: s.blocks.Height(), Forwards: s.feed.Forwards(), Others: s.pager.evicted.Totals().Local, Unbooked: s.htlcSwitch.Unbooked(),
-		Sent: make([]uint64, s.shards()), Received: make([]uint64, s.shards()),
+		Sent: make([]uint64, s.shards()), Received: make([]uint64, s.shards()), Clearings: s.feed.Clearings(),
 	}
 	for i := range books.Sent {
 		books.Sent[i], books.Received[i] = s.box.Counts(group.Shard(i))

@@ -50,7 +50,7 @@ func (s *shard) doubtParked(choices []*entry, o htlc.Offer) bool {
 }
 
 // ended passes on how an offer ended in one channel. The failure of a doubted forward waits for the peer's others, known or lost.
-func (s *shard) ended(e *entry, origin []byte, hash ln.Hash, o htlc.Outcome) {
+func (s *shard) ended(e *entry, origin []byte, hash ln.Hash, paid ln.Msat, o htlc.Outcome) {
 	if channel.Dismissed(e.Channel, origin) {
 		return
 	}
@@ -68,7 +68,7 @@ func (s *shard) ended(e *entry, origin []byte, hash ln.Hash, o htlc.Outcome) {
 	}
 	elsewhere := func(other *entry) bool { return other != e && channel.MayHavePaid(other.Channel, origin) }
 	if o.Preimage != nil || !htlc.IsForward(origin) || !slices.ContainsFunc(e.remote.channels, elsewhere) {
-		s.htlcSwitch.Resolved(&htlc.Offer{Origin: origin, Hash: hash, Channel: e.Alias}, o)
+		s.htlcSwitch.Resolved(&htlc.Offer{Origin: origin, Hash: hash, Channel: e.Alias, Amount: paid}, o)
 	}
 }
 
@@ -128,6 +128,6 @@ func (s *shard) cleared(e *entry, o htlc.Offer) {
 		if p := s.doubted.repeated(o.Origin); p != nil && o.Origin[0] == htlc.OriginRelay && !e.remote.lostUse {
 			s.doubted.drop(p)
 		}
-		s.ended(e, o.Origin, o.Hash, htlc.Outcome{Local: errInterrupted})
+		s.ended(e, o.Origin, o.Hash, 0, htlc.Outcome{Local: errInterrupted})
 	}
 }

@@ -46,7 +46,7 @@ func (s *shard) act(e *entry, event events.Event) {
 		if ev.Unsigned != nil && ev.Unsigned.Bare() {
 			s.htlcSwitch.Describe(ev.Origin)
 		} else if ev.Unsigned == nil || !s.parking.awaitReconnection(e, *ev.Unsigned) {
-			s.ended(e, ev.Origin, ev.Hash, ev.Outcome)
+			s.ended(e, ev.Origin, ev.Hash, ev.Paid, ev.Outcome)
 		}
 		if ev.Expiry != 0 && !e.Settles { // only a spliced wallet is sure to answer askForReceipts
 			s.htlcSwitch.KeepCopy(ev.Origin, ev.Expiry, ev.Outcome.Preimage)
@@ -168,20 +168,22 @@ func (l *links) Height() int32 { return l.blocks.Tip() }
 func (l *links) Blind() string { return l.blocks.Blind() }
 
 // Resolve implements htlcswitch.Channels.
-func (l *links) Resolve(alias ln.ShortID, id uint64, o htlc.Outcome) (untold *htlc.Settled) {
+func (l *links) Resolve(alias ln.ShortID, id uint64, o htlc.Outcome) (collected ln.Msat, untold *htlc.Settled) {
 	l.admitter.end(paymentKey{alias, id})
 	e := l.table.Use(alias)
 	if e == nil {
-		return nil
+		return 0, nil
 	}
+	awaited := channel.AwaitedAmount(e.Channel, id)
 	e.Resolve(id, o)
-	if o.Preimage != nil {
-		activity{&l.host}.used(e)
+	if o.Preimage == nil {
+		return 0, nil
 	}
-	if o.Preimage == nil || !l.needsCopy(e) {
-		return nil
+	activity{&l.host}.used(e)
+	if l.needsCopy(e) {
+		untold = channel.Settled(e.Channel, id)
 	}
-	return channel.Settled(e.Channel, id)
+	return awaited - channel.AwaitedAmount(e.Channel, id), untold
 }
 
 // Unanswered implements htlcswitch.Channels.

@@ -64,11 +64,6 @@ func (w *world) checkExports() {
 			}
 			return nil
 		})
-		// This is the open bug override-6: one shard has lost its halves of some forwards. The wallet must agree all the same.
-		if n == w.hub && w.corner.lossy && n.amnesiac && summary.Entries.Channels != summary.Channels {
-			w.count("exports that differ after an override")
-			summary.Entries.Channels = summary.Channels
-		}
 		if !summary.Reconciled() || n.sound() && deposits.Amount != n.deposited.Msat() {
 			w.fail("%v was given %d sat, and exports deposits of %d msat and %+v", n, n.deposited, deposits.Amount, *summary)
 		}

@@ -238,11 +238,6 @@ func (w *network) checkEnded(p *outsidePayment) {
 func (w *network) checkBooks() {
 	for _, n := range where(append(slices.Clip(w.phones), w.hub), (*node).sound) {
 		summary := n.export(func(*ledger.Entry) error { return nil })
-		// This is the open bug merge-1. Some of those fees may have been booked again, for peers that did not move.
-		if unbooked := summary.Channels - summary.Entries.Channels; n == w.hub && unbooked > 0 && unbooked <= w.lostFees {
-			w.count("exports that lack a moved channel's fees")
-			summary.Entries.Channels += unbooked
-		}
 		if !summary.Reconciled() {
 			w.fail("%v exports %+v", n, *summary)
 		}
