@@ -109,6 +109,41 @@ func TestAClusterThatIsRestoredOnNewHostsCanBeDeclaredStale(t *testing.T) {
 	require.False(t, recoveryOf(machines[2]).Needed)
 }
 
+func TestAHubThatMovesToWhereARestoreWasJustRehearsedAsksItsOperator(t *testing.T) {
+	t.Parallel()
+	v := newVillage(t)
+	v.open()
+	data, backup, current := filepath.Join(v.hub.Dir, "data"), filepath.Join(v.Root, "backup"), filepath.Join(v.Root, "current")
+	bobs := clitest.Answer[pb.ListChannelsResponse](v.bob, "channels").Channels[0].ChannelId
+	pay := func() {
+		v.Until("bob's channel works", func() bool { return clitest.AtRest(v.hub.Channel(bobs)) })
+		v.hub.Text("keysend", v.bob.ID, "1000sat")
+	}
+	v.hub.Stop(syscall.SIGTERM)
+	require.NoError(t, os.CopyFS(backup, os.DirFS(data)))
+	clitest.Start(v.hub)
+	pay()
+	for _, m := range []*clitest.Machine{v.alice, v.bob, v.hub} {
+		m.Stop(syscall.SIGTERM)
+	}
+
+	v.hub.LoseMark()
+	require.NoError(t, os.Rename(data, current))
+	require.NoError(t, os.Rename(backup, data))
+	v.hub.Text("recover", "--declare-stale")
+	clitest.Start(v.hub)
+	v.hub.Text("recover")
+	v.hub.Stop(syscall.SIGTERM)
+
+	require.NoError(t, os.RemoveAll(data))
+	require.NoError(t, os.CopyFS(data, os.DirFS(current)))
+	require.Contains(t, v.hub.Try("run").Stderr, "--declare-current")
+	v.hub.Text("recover", "--declare-current")
+	clitest.Start(v.hub, v.bob)
+	require.False(t, recoveryOf(v.hub).Needed)
+	pay()
+}
+
 func TestACopyThatIsOnlyLookedAtLeavesItsOriginalCurrent(t *testing.T) {
 	t.Parallel()
 	w := clitest.NewWorld(t)

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"harborlane.example/spliced/internal/app/api"
+	"harborlane.example/spliced/internal/app/config"
 	pb "harborlane.example/spliced/proto/spliced/v1"
 )
 
@@ -19,10 +20,12 @@ asks each peer to close its channel, and lets the node take new requests and new
 forgotten the idempotency keys since the backup, so first make sure that no client still retries an older call.
 
 On a node whose directory is not stale, it does nothing. A node on a new host cannot tell a backup from
-a move, so use --declare-stale on each of its machines before you start them.`
+a move, so use --declare-stale on each of its machines before you start them. Where another copy has
+run, a machine may refuse to start until it is given either that or --declare-current.`
 	status := c.Flags().Bool("status", false, "only show whether a recovery is needed, and how far it has come")
-	declare := c.Flags().Bool("declare-stale", false, "only tell this stopped machine that its directory is a restored backup; all its channels will have to close")
-	c.MarkFlagsMutuallyExclusive("status", "declare-stale")
+	stale := c.Flags().Bool("declare-stale", false, "only tell this stopped machine that its directory is a restored backup; all its channels will have to close")
+	current := c.Flags().Bool("declare-current", false, "only tell a machine that has refused to start that its directory is no backup; if it is one, its channels can be forfeited")
+	c.MarkFlagsMutuallyExclusive("status", "declare-stale", "declare-current")
 	ask := remote(a, c,
 		func(ctx context.Context, node api.Client, _ []string) (*pb.GetRecoveryResponse, error) {
 			if *status {
@@ -37,8 +40,11 @@ a move, so use --declare-stale on each of its machines before you start them.`
 			p.field("Our share of them", sat(r.Recovery.StaleBalanceSat))
 		}).RunE
 	c.RunE = func(c *cobra.Command, args []string) error {
-		if *declare {
-			return a.declareStale()
+		switch {
+		case *stale:
+			return a.declare(config.Dir.DeclareStale, "The next start will treat this directory as a stale backup. Then run `spliced recover`.")
+		case *current:
+			return a.declare(config.Dir.DeclareCurrent, "The next start will treat this directory as current, unless its host has proof that it is stale.")
 		}
 		return ask(c, args)
 	}
@@ -56,14 +62,14 @@ func recoveryStage(r *pb.Recovery) string {
 	}
 }
 
-func (a *app) declareStale() error {
+func (a *app) declare(tell func(config.Dir) error, effect string) error {
 	dir, err := a.dir()
 	if err != nil {
 		return err
 	}
-	if err := dir.DeclareStale(); err != nil {
+	if err := tell(dir); err != nil {
 		return err
 	}
-	_, err = fmt.Fprintln(a.stderr, "The next start will treat this directory as a stale backup. Then run `spliced recover`.")
+	_, err = fmt.Fprintln(a.stderr, effect)
 	return err
 }

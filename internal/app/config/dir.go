@@ -124,7 +124,10 @@ func realPath(path string) string {
 }
 
 // DeclareStale tells a stopped machine that its data has been restored from a backup.
-func (d Dir) DeclareStale() error { return freshness.Declare(d.records()) }
+func (d Dir) DeclareStale() error { return freshness.DeclareStale(d.records()) }
+
+// DeclareCurrent tells a machine that cannot tell a move from a restore that its data has only been moved.
+func (d Dir) DeclareCurrent() error { return freshness.DeclareCurrent(d.records()) }
 
 // GossipFile is the cache of the public graph. It may be deleted at any time.
 func (d Dir) GossipFile() string { return d.Path("gossip.cache") }

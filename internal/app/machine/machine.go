@@ -95,7 +95,7 @@ func (s Setup) Start(ctx context.Context, log *slog.Logger, observer op.Observer
 	settings := s.Dir.Replica(s.Config, s.seed)
 	hw := s.Hardware
 	settings.FS, settings.Listener, settings.Dial, settings.Workers, settings.Log = hw.Disk, hw.Mesh, hw.DialMesh, hw.Workers, log
-	settings.StateFS, settings.Release = hw.StateDisk, release.Version()
+	settings.StateFS, settings.Release, settings.Unattended = hw.StateDisk, release.Version(), s.InApp
 	if s.Dir.Contains(settings.StateDir) {
 		log.Warn("state_dir is inside the node's directory, so the freshness mark cannot show a restore of all of it", "state_dir", settings.StateDir)
 	}

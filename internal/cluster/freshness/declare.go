@@ -10,11 +10,26 @@ import (
 	"harborlane.example/spliced/internal/cluster/store"
 )
 
-// declaredFile is in the data directory. It holds true from Declare until the next start has stored that finding.
-const declaredFile = "DECLARED-STALE"
+// These are in the data directory. Each holds true from a declaration until the next start has stored its finding.
+const (
+	staleFile   = "DECLARED-STALE"
+	currentFile = "DECLARED-CURRENT"
+)
 
-// Declare has the next start on a data directory find it stale. It is for a backup on a host that has no mark to show that.
-func Declare(path string) error {
+// declaration is what the operator has said of a directory since its last start.
+type declaration struct{ stale, current bool }
+
+func (d declaration) save(dir *store.Directory) error {
+	return errors.Join(dir.Save(currentFile, d.current), dir.Save(staleFile, d.stale))
+}
+
+// DeclareStale has the next start on a data directory find it stale. It is for a backup on a host that has no mark to show that.
+func DeclareStale(path string) error { return declare(path, declaration{stale: true}) }
+
+// DeclareCurrent has the next start take the directory for moved, where it would fail with ErrUndecided. It outweighs no proof.
+func DeclareCurrent(path string) error { return declare(path, declaration{current: true}) }
+
+func declare(path string, d declaration) error {
 	if _, err := os.Stat(path); err != nil {
 		return fmt.Errorf("the node has never run on this directory: %w", err)
 	}
@@ -22,5 +37,5 @@ func Declare(path string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(dir.Save(declaredFile, true), dir.Close())
+	return errors.Join(d.save(dir), dir.Close())
 }

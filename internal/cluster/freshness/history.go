@@ -39,17 +39,19 @@ type history struct {
 	Findings
 }
 
+// verdict is what a start finds. A greater one is worse.
 type verdict int
 
 const (
 	unremarkable verdict = iota
 	missing
+	// undecided is for evidence that a move and a restore both leave.
+	undecided
 	stale
 )
 
-// judge compares the end of the log with the mark, which is zero if the host has none.
-// outlasted says that the directory was in service when the mark was last written.
-func (h *history) judge(end wal.Position, mark standing, outlasted bool) verdict {
+// judge compares the end of the log with the mark, which is zero if the host has none. byDate counts if their positions do not compare.
+func (h *history) judge(end wal.Position, mark standing, byDate verdict) verdict {
 	reaches := point{h.Lineage, end}.reaches
 	displaced := reaches(mark.superseded) || mark.superseded.Lineage != 0 && mark.Lineage != h.Lineage && h.accountsFor(mark.superseded)
 	switch absent := h.accountsFor(mark.point); {
@@ -57,10 +59,10 @@ func (h *history) judge(end wal.Position, mark standing, outlasted bool) verdict
 		return missing
 	case absent, reaches(mark.point):
 		return unremarkable
-	case outlasted && !h.hasMet(mark.Lineage):
-		return missing
+	case h.hasMet(mark.Lineage):
+		return stale
 	}
-	return stale
+	return byDate
 }
 
 // hasMet reports whether a lineage's positions compare with some that the directory knows. No date outweighs those.

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -33,10 +34,12 @@ type estate struct {
 	// marks has each host's state directory, and servedAt the last of the runs that was there.
 	marks      [3]string
 	servedAt   [3]int
-	leftBehind [3]string
-	runs       int
-	backups    []backup
-	story      []string
+	leftBehind [3]backup
+	// visits has the runs of the other directories that have had each host's mark since it last served.
+	visits  [3][]int
+	runs    int
+	backups []backup
+	story   []string
 }
 
 type backup struct {
@@ -45,6 +48,8 @@ type backup struct {
 	runs int
 	// tried says that it has been started.
 	tried bool
+	// served says that it has taken requests on trial.
+	served bool
 }
 
 func newEstate(t *testing.T, seed uint64) *estate {
@@ -69,22 +74,52 @@ func (e *estate) copyOf(folder string) string {
 	return to
 }
 
-func (e *estate) start(data, state string, empty bool) *process {
+// try returns nil if the start is refused.
+func (e *estate) try(data, state string, empty bool) *process {
 	tick()
-	return startAt(e.t, vfs.Default, data, vfs.Default, func(cfg *freshness.Config) {
+	return tryAt(e.t, vfs.Default, data, vfs.Default, func(cfg *freshness.Config) {
 		cfg.Path, cfg.Alone = filepath.Join(state, "mark"), e.alone
 		cfg.Lazy, cfg.KnownEmpty, cfg.Unused = e.alone || empty, empty, empty
 	})
 }
 
+// insist answers a refusal with the truth. The current directory may meet one only where another has run in its absence, or was declared stale.
+func (e *estate) insist(data, state string, empty bool) *process {
+	if p := e.try(data, state, empty); p != nil {
+		return p
+	}
+	e.tell("the start is refused")
+	declare := freshness.DeclareStale
+	if data == e.current {
+		require.NotEmpty(e.t, e.visits[e.home], "a needless refusal after %q", e.story)
+		declare = freshness.DeclareCurrent
+	}
+	require.NoError(e.t, declare(data))
+	p := e.try(data, state, empty)
+	require.NotNil(e.t, p, "the operator is not heard after %q", e.story)
+	return p
+}
+
+func (e *estate) start(data, state string, empty bool) *process {
+	p := e.insist(data, state, empty)
+	if !p.lazy {
+		p.mark.Serve()
+	}
+	return p
+}
+
 // open starts a directory that meets no peer, and takes no request.
 func (e *estate) open(data, state string) *process {
-	tick()
-	p := openAt(e.t, vfs.Default, data, vfs.Default, func(cfg *freshness.Config) {
-		cfg.Path, cfg.Alone, cfg.Lazy = filepath.Join(state, "mark"), e.alone, e.alone
-	})
+	p := e.insist(data, state, false)
 	require.NoError(e.t, p.mark.Take())
 	return p
+}
+
+// noteVisit excuses no refusal at home, where the current directory is only put back.
+func (e *estate) noteVisit(host int, b backup) {
+	if host != e.home {
+		e.visits[host] = append(e.visits[host], b.runs)
+	}
 }
 
 func (e *estate) end(p *process) {
@@ -119,13 +154,13 @@ func (e *estate) serve(meanwhile func()) freshness.Findings {
 	tick()
 	p.mark.NoteService()
 	e.runs++
-	e.servedAt[e.home] = e.runs
+	e.servedAt[e.home], e.visits[e.home] = e.runs, nil
 	return p.finish()
 }
 
 func (e *estate) backUp() {
 	e.tell("backup %d is taken", len(e.backups))
-	e.backups = append(e.backups, backup{e.copyOf(e.current), e.runs, false})
+	e.backups = append(e.backups, backup{path: e.copyOf(e.current), runs: e.runs})
 }
 
 func (e *estate) someBackup() (int, backup) {
@@ -141,19 +176,20 @@ func (e *estate) rehearse(host int) {
 	e.tell("backup %d is rehearsed on host %d, and becomes backup %d", i, host, len(e.backups))
 	b.path, b.tried = e.copyOf(b.path), true
 	e.look(b.path, host)
+	e.noteVisit(host, b)
 	e.backups = append(e.backups, b)
 }
 
 func (e *estate) move(host int) {
 	e.tell("moves to host %d", host)
-	e.leftBehind[e.home] = e.current
+	e.leftBehind[e.home] = backup{path: e.current, runs: e.runs, tried: true}
 	e.current, e.home = e.copyOf(e.current), host
 }
 
 // act does one of the things that the manual allows, and then has the current directory serve.
 func (e *estate) act() freshness.Findings {
 	meanwhile, host := func() {}, e.rand.IntN(len(e.marks))
-	switch i, b := e.someBackup(); e.rand.IntN(11) {
+	switch i, b := e.someBackup(); e.rand.IntN(14) {
 	case 0:
 		e.backUp()
 	case 1:
@@ -177,42 +213,63 @@ func (e *estate) act() freshness.Findings {
 			e.start(e.t.TempDir(), e.marks[host], true).finish()
 		}
 	case 6:
-		if e.rehearse(host); host != e.home { // Without this run, that is the open rest of backups-5.
+		if e.rehearse(host); e.rand.IntN(2) == 0 {
 			require.Zero(e.t, e.serve(func() {}).Stale)
 		}
 		e.move(host)
 	case 7:
-		if left := e.leftBehind[host]; left != "" {
-			e.tell("the directory that was left on host %d is looked at", host)
-			e.look(left, host)
+		if left := e.leftBehind[host]; left.path != "" {
+			e.tell("the directory that was left on host %d is looked at, and a copy becomes backup %d", host, len(e.backups))
+			e.look(left.path, host)
+			e.noteVisit(host, left)
+			left.path = e.copyOf(left.path)
+			e.backups = append(e.backups, left)
 		}
 	case 8:
 		e.tell("a copy is rehearsed on host %d", host)
 		e.look(e.copyOf(e.current), host)
+		e.noteVisit(host, backup{runs: e.runs})
 	case 9:
 		e.tell("backup %d is on trial as the node stops, and becomes backup %d", i, len(e.backups))
 		trial := e.open(e.copyOf(b.path), e.t.TempDir())
-		e.backups = append(e.backups, backup{trial.path, b.runs, true})
+		e.backups = append(e.backups, backup{trial.path, b.runs, true, b.served})
 		defer e.end(trial)
 	case 10:
 		// A cluster's copy that matches the mark and serves has taken the hub's place there.
 		if host := e.otherHost(); e.alone || !b.tried && b.runs != e.servedAt[host] {
 			e.tell("backup %d takes requests on host %d, and becomes backup %d", i, host, len(e.backups))
-			b = backup{e.copyOf(b.path), b.runs, true}
+			b = backup{e.copyOf(b.path), b.runs, true, true}
+			e.noteVisit(host, b)
 			e.backups = append(e.backups, b)
 			meanwhile = func() { e.end(e.engaged(b.path, e.marks[host])) }
 		}
+	case 11:
+		e.tell("a copy is declared stale, and rehearsed on host %d", host)
+		trial := e.copyOf(e.current)
+		require.NoError(e.t, freshness.DeclareStale(trial))
+		e.look(trial, host)
+		e.visits[host] = append(e.visits[host], e.runs)
+	case 12, 13:
+		host = e.otherHost()
+		e.rehearse(host)
+		e.move(host)
 	}
 	return e.serve(meanwhile)
 }
 
-// checkRestores tries a backup on a copy of each host that has served since. 0.4.0 noticed all of those.
+// checkRestores tries a backup on a copy of each host that has served since, or has had only other backups. 0.4.0 noticed all of those.
 func (e *estate) checkRestores() {
 	i, b := e.someBackup()
 	for host, state := range e.marks {
-		if e.servedAt[host] > b.runs {
-			found := e.start(e.copyOf(b.path), e.copyOf(state), false).finish()
-			require.NotZero(e.t, found.Stale, "backup %d passes on host %d after %q", i, host, e.story)
+		marked, proved := e.visits[host], e.servedAt[host] > b.runs
+		second := len(marked) > 0 && !slices.Contains(marked, b.runs) && e.servedAt[host] != b.runs && !b.tried
+		if !proved && !second {
+			continue
+		}
+		if p := e.try(e.copyOf(b.path), e.copyOf(state), false); p != nil {
+			require.NotZero(e.t, p.finish().Stale, "backup %d passes on host %d after %q", i, host, e.story)
+		} else {
+			require.True(e.t, second || b.served, "backup %d is not proved stale on host %d after %q", i, host, e.story)
 		}
 	}
 }
@@ -265,33 +322,25 @@ func TestASecondRestoreOnANewHostIsNoticed(t *testing.T) {
 		}
 		e.serve(func() {})
 		if seed > 1 {
-			require.NoError(t, freshness.Declare(e.backups[0].path))
+			require.NoError(t, freshness.DeclareStale(e.backups[0].path))
 		}
 		e.look(e.backups[0].path, 1)
+		require.Nil(t, e.try(e.backups[1].path, e.marks[1], false), "seed %d", seed)
 		require.NotZero(t, e.start(e.backups[1].path, e.marks[1], false).finish().Stale, "seed %d", seed)
 	}
 }
 
 // The new host has the same files as in the last test, where the node had one more run.
-func TestOpenBugARehearsalAfterTheLastRunMakesAMoveLookStale(t *testing.T) {
+func TestAMoveAfterARehearsalWaitsForTheOperator(t *testing.T) {
 	e := newEstate(t, 0)
 	e.serve(func() {})
 	e.backUp()
 	e.serve(func() {})
 	e.rehearse(1)
 	e.move(1)
-	openbugs.Expect(t, "backups-5", e.serve(func() {}).Stale == 0, "the only directory that has served is not stale")
-}
-
-func TestAClusterThatServesHasBeenInServiceSinceItsMove(t *testing.T) {
-	e := newEstate(t, 1)
-	e.serve(func() {})
-	e.backUp()
-	e.move(1)
-	e.look(e.current, 1)
-	e.end(e.engaged(e.backups[0].path, e.marks[2]))
-	e.serve(func() {})
-	e.move(2)
+	for range 2 {
+		require.Nil(t, e.try(e.current, e.marks[1], false))
+	}
 	require.Zero(t, e.serve(func() {}).Stale)
 }
 

@@ -14,46 +14,62 @@ type interlude struct {
 	origin dated
 	// byCopy says that one of those was a copy. Its original is then behind the mark, and is no backup.
 	byCopy bool
-	// replaced says that the operator has declared one stale, or that the node has gone on for good from a stale one.
-	replaced bool
+	// word is what the operator has said of the directory that last served here.
+	word word
 }
 
-// dated has its date in Unix nanoseconds.
+type word uint8
+
+const (
+	noWord word = iota
+	// replaced says that the node has gone on for good from a stale directory.
+	replaced
+	// disputed says that it has yet to, and that the mark alone would have let that directory pass.
+	disputed
+)
+
+// dated has its date in Unix microseconds.
 type dated struct {
 	standing
 	date int64
 }
 
-// excuses reports whether a directory lacks only the runs of the interlude. lineage is the mark's, and written its date.
-func (i interlude) excuses(h *history, here point, s served, lineage uint64, written time.Time) bool {
-	// A directory that has gone back in its own lineage has been restored, whatever it lacks.
-	if !i.open || here.Lineage == lineage && !i.byCopy {
-		return false
+// judge reconsiders a directory that the mark accuses, and that may lack only the runs of the interlude. lineage is the mark's, and written its date.
+func (i interlude) judge(h *history, here point, s served, lineage uint64, written time.Time) verdict {
+	by := func(d dated) verdict { return h.judge(here.End, d.standing, s.judge(time.UnixMicro(d.date))) }
+	found, last := max(missing, by(i.before), by(i.origin)), *s.Origin
+	servedHere := last.Lineage != 0 && last.Lineage == i.before.Lineage
+	switch {
+	case here == point{}, here.Lineage == lineage && !i.byCopy: // It has gone back, whatever it lacks.
+		return stale
+	case i.word == noWord && (servedHere || last.Lineage != 0 && last == i.origin.point):
+		return found
+	case i.word == replaced && servedHere:
+		return stale
 	}
-	last := here
-	if s.Origin != nil {
-		last = s.Origin.At
-	}
-	// Any other directory, if it has not served since, may be a second backup in the place of a first.
-	putBack := !i.replaced && last.Lineage != 0 && (last == i.origin.point || last.Lineage == i.before.Lineage)
-	passes := func(d dated) bool { return h.judge(here.End, d.standing, s.outlasts(time.Unix(0, d.date))) != stale }
-	return (putBack || s.outlasts(written)) && passes(i.before) && passes(i.origin)
+	// It is the node's own after a rehearsal, or a second backup in the place of a first.
+	return max(found, undecided)
 }
 
-func (r *record) accept() {
-	r.interlude.replaced = r.interlude.replaced || r.superseded != point{}
+// accept changes the record of a node that goes on for good.
+func (m *Mark) accept(r *record) {
+	if m.Found.Stale != 0 || r.interlude.word == disputed || r.superseded != (point{}) {
+		r.interlude.word = replaced
+	}
 	r.superseded = point{}
 }
 
-// joinInterlude comes before a start changes the record.
-func (m *Mark) joinInterlude(passed, copied bool) {
+// joinInterlude comes before a start changes the record. resumes says that the directory has written the mark.
+func (m *Mark) joinInterlude(passed, copied, resumes bool) {
 	i := &m.last.interlude
+	known := i.open && resumes // A stale directory passes at its second start.
 	if !i.open {
-		*i = interlude{open: true, before: dated{m.last.standing, m.written.UnixNano()}}
+		*i = interlude{open: true, before: dated{m.last.standing, m.written.UnixMicro()}}
 	}
-	if o := m.served.Origin; passed && o != nil && o.At.Lineage != 0 {
-		i.origin, i.byCopy = dated{standing{point: o.At}, o.Date}, i.byCopy || copied
+	if s := m.served; passed && !known && s.Origin.Lineage != 0 {
+		i.origin = dated{standing{point: *s.Origin}, s.Until.UnixMicro()}
 	}
+	i.byCopy = i.byCopy || passed && copied
 }
 
 // Serve must come before the node takes any input from a peer, or any request that changes something.
@@ -63,11 +79,6 @@ func (m *Mark) Serve() {
 		m.mu.Lock()
 		m.last.interlude = interlude{}
 		m.mu.Unlock()
-		m.saving.Lock()
-		if o := m.served.Origin; o != nil {
-			m.taken, m.served.Origin = o.Taken, nil
-		}
-		m.saving.Unlock()
 		m.serving.Store(true)
 		m.NoteService()
 	})

@@ -1,8 +1,9 @@
 // Package freshness finds out whether a data directory is stale, that is, restored from a backup or snapshot.
 //
 // No disk can show that it is old, so a machine records how far its log has got in a mark outside the directory. A mark
-// that is ahead of the log, or that another copy wrote while this one was out of service, proves the directory stale. A missing mark is
-// only a sign of a restore. A mark that matches proves nothing, since a snapshot of the whole host has one.
+// that is ahead of the log, or is that of a copy which has served since this one did, proves the directory stale. A missing mark is
+// only a sign of a restore. A mark that matches proves nothing, since a snapshot of the whole host has one. If another copy's mark
+// fits both a move and a restore, the start is refused until the operator says which it is.
 //
 // The mark is always written after what it speaks of is durable, so no crash can make a sound directory look stale.
 // A mark that cannot be read or written stops nothing. See journal/freshness-mark.md.
@@ -53,9 +54,11 @@ type Config struct {
 	// Lazy has a directory that is new to this mark leave it alone until Take.
 	Lazy bool
 	// Alone says that the directory is that of a single machine.
-	Alone  bool
-	Random func() uint64
-	Log    *slog.Logger
+	Alone bool
+	// Unattended says that there is no operator to ask, so that a directory is stale where it would be undecided.
+	Unattended bool
+	Random     func() uint64
+	Log        *slog.Logger
 }
 
 // Mark is one machine's.
@@ -73,8 +76,6 @@ type Mark struct {
 	// saving is held while a file of the directory is changed.
 	saving sync.Mutex
 	served served
-	// lineage is the directory's.
-	lineage uint64
 
 	mu      sync.Mutex
 	log     *slog.Logger
@@ -89,9 +90,12 @@ type Mark struct {
 	// serving says that Serve has been called.
 	serving atomic.Bool
 	serve   sync.Once
-	// taken is the Taken of the origin that it has ended.
-	taken time.Time
 }
+
+// ErrUndecided refuses a start. It leaves the mark and the directory's findings as they were.
+var ErrUndecided = errors.New("another copy of the node has run on this host, so this data directory may be the current one or an old backup; " +
+	"if the node last served on this very directory, and it has only been moved or put back, run spliced recover --declare-current; " +
+	"if it is a backup, run spliced recover --declare-stale; then start it again")
 
 var (
 	errNoPlace = errors.New("this host has no state directory; set state_dir")
@@ -108,25 +112,25 @@ func Open(cfg Config, dir *store.Directory, end wal.Position) (*Mark, error) {
 	if err != nil {
 		return nil, err
 	}
-	cfg.KnownStale = cfg.KnownStale || declared
+	cfg.KnownStale = cfg.KnownStale || declared.stale
 	m := &Mark{log: cfg.Log, dir: dir, served: last}
 	unopened := m.open(cfg)
 	if unopened != nil {
 		m.fail(unopened)
 	}
 	judged := m.last
-	if err := m.reconcile(cfg, &h, end); err != nil {
+	if err := m.reconcile(cfg, &h, end, declared.current); err != nil {
 		return nil, errors.Join(err, m.Close())
 	}
-	if declared {
-		if err := dir.Save(declaredFile, false); err != nil {
+	if declared != (declaration{}) {
+		if err := (declaration{}).save(dir); err != nil {
 			return nil, errors.Join(err, m.Close())
 		}
 	}
 	if mayPass(unopened) {
 		m.late = &lateMark{files: cfg.Files, path: cfg.Path, judged: judged, history: h}
 	}
-	m.Found, m.Remembered, m.Displaces = h.Findings, m.last.cluster, m.last.superseded != point{}
+	m.Found, m.Remembered, m.Displaces = h.Findings, m.last.cluster, m.last.superseded != point{} || m.last.interlude.word == disputed
 	return m, nil
 }
 
@@ -136,14 +140,14 @@ func Verify(dir *store.Directory) error {
 	return err
 }
 
-func load(dir *store.Directory) (h history, last served, declared bool, err error) {
+func load(dir *store.Directory) (h history, last served, declared declaration, err error) {
 	optional := func(name string, into any) error {
 		if err := dir.Load(name, into); !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 		return nil
 	}
-	err = cmp.Or(optional(historyFile, &h), optional(servedFile, &last), optional(declaredFile, &declared))
+	err = cmp.Or(optional(historyFile, &h), optional(servedFile, &last), optional(staleFile, &declared.stale), optional(currentFile, &declared.current))
 	if err == nil && last.HasHistory && h.Lineage == 0 { // Without it, the directory would not know its own mark.
 		err = fmt.Errorf("%w: its %s file is gone", wal.ErrCorrupt, historyFile)
 	}
@@ -170,13 +174,33 @@ func (m *Mark) open(cfg Config) (err error) {
 	return nil
 }
 
-func (m *Mark) reconcile(cfg Config, h *history, end wal.Position) error {
-	dir, here, found := m.dir, point{h.Lineage, end}, h.judge(end, m.last.standing, m.served.outlasts(m.written))
-	wasCluster := cfg.Alone && m.last.cluster.Machines > 1
-	if found == stale && !wasCluster && m.last.interlude.excuses(h, here, m.served, m.last.Lineage, m.written) {
-		found = missing
+// weigh returns what the mark shows. Where a cluster has run, it makes no difference to a single machine whether that served.
+func (m *Mark) weigh(h *history, here point, wasCluster bool) verdict {
+	if m.served.succeeds(m.written) {
+		return h.judge(here.End, m.last.standing, missing)
 	}
+	found := h.judge(here.End, m.last.standing, m.served.judge(m.written))
+	if i := m.last.interlude; found >= undecided && i.open && !wasCluster {
+		return i.judge(h, here, m.served, m.last.Lineage, m.written)
+	}
+	return found
+}
+
+func (m *Mark) reconcile(cfg Config, h *history, end wal.Position, declaredCurrent bool) error {
+	dir, here := m.dir, point{h.Lineage, end}
+	m.served.Origin = cmp.Or(m.served.Origin, &here)
+	wasCluster := cfg.Alone && m.last.cluster.Machines > 1
 	excused := cfg.KnownEmpty && (end == wal.Position{} || cfg.Unused)
+	found := m.weigh(h, here, wasCluster)
+	switch {
+	case found != undecided:
+	case declaredCurrent && !cfg.KnownStale:
+		found = missing
+	case excused, cfg.KnownStale, cfg.Unattended, h.Stale != 0 && !m.served.Succeeds.IsZero(): // The last has no channel left to save.
+		found = stale
+	default:
+		return ErrUndecided
+	}
 	byThisMark := found == stale && !excused
 	switch {
 	case byThisMark && wasCluster && !cfg.KnownStale && h.Lineage != 0: // A restore by init has none.
@@ -197,24 +221,18 @@ func (m *Mark) reconcile(cfg Config, h *history, end wal.Position) error {
 	if branches {
 		h.branch(cfg.Random()|1, end, m.last.point)
 	}
-	m.lineage = h.Lineage
-	if copied && !branches {
-		m.endSpan()
-	}
 	if copied || branches {
 		h.Imprint = dir.Imprint()
 		if err := dir.Save(historyFile, h); err != nil {
 			return err
 		}
-		m.served.noteOrigin(here)
-		m.saveServed()
 	}
-	m.joinInterlude(found != stale, copied)
+	m.joinInterlude(found != stale, copied, wroteMark)
 	if cfg.KnownStale && !byThisMark {
-		m.last.interlude.replaced = true
+		m.last.interlude.word = cmp.Or(m.last.interlude.word, disputed)
 	}
 	if excused || byThisMark || cfg.KnownStale { // It knows that it lacks what came before, so no earlier mark is news.
-		m.extend(time.Time{})
+		m.served.Succeeds = time.Now()
 	}
 	// A cluster's empty directory may join some groups and wait in others, for which the disk that it stands in for is still current.
 	if byThisMark || cfg.Unused && m.last.Lineage != h.Lineage && m.last.Lineage != 0 {
@@ -232,7 +250,10 @@ func (m *Mark) reconcile(cfg Config, h *history, end wal.Position) error {
 		m.adopt = func() error { return m.amend(func(h *history) { h.Marked = true }) }
 	}
 	m.idle.Store(true)
-	if cfg.Lazy && foreign && !byThisMark { // which must record whom it has superseded
+	waits := cfg.Lazy && foreign && !byThisMark // which must record whom it has superseded
+	m.served.HasHistory = m.served.HasHistory || !waits
+	m.saveServed()
+	if waits {
 		return nil
 	}
 	return m.Take()
@@ -270,7 +291,7 @@ func (m *Mark) Write(end wal.Position, cluster Cluster, accept bool) (durable bo
 	return m.update(func(r *record) {
 		r.End, r.cluster = end, cluster
 		if accept {
-			r.accept()
+			m.accept(r)
 		}
 	}) == nil
 }
@@ -278,7 +299,7 @@ func (m *Mark) Write(end wal.Position, cluster Cluster, accept bool) (durable bo
 // Accept must succeed before a node signs anything on a stale directory. Until then the directory that
 // it displaced is still current, and if that is put back it only counts as moved.
 func (m *Mark) Accept() error {
-	err := errors.Join(m.Take(), m.update((*record).accept))
+	err := errors.Join(m.Take(), m.update(m.accept))
 	if errors.Is(err, errNoPlace) {
 		return nil
 	}

@@ -40,6 +40,13 @@ func startAt(t *testing.T, data vfs.FS, path string, state vfs.FS, adjust ...fun
 }
 
 func openAt(t *testing.T, data vfs.FS, path string, state vfs.FS, adjust ...func(*freshness.Config)) *process {
+	p := tryAt(t, data, path, state, adjust...)
+	require.NotNil(t, p, "the start is refused")
+	return p
+}
+
+// tryAt returns nil if the start is refused as undecided.
+func tryAt(t *testing.T, data vfs.FS, path string, state vfs.FS, adjust ...func(*freshness.Config)) *process {
 	cfg := freshness.Config{Files: state, Path: "/state/mark", Random: rand.Uint64, Log: slog.New(slog.DiscardHandler)}
 	for _, f := range adjust {
 		f(&cfg)
@@ -51,6 +58,10 @@ func openAt(t *testing.T, data vfs.FS, path string, state vfs.FS, adjust ...func
 		p.mark, err = freshness.Open(cfg, dir, end)
 		return err
 	})
+	if errors.Is(err, freshness.ErrUndecided) {
+		require.NoError(t, dir.Close())
+		return nil
+	}
 	require.NoError(t, err)
 	p.log.GiveReceipts()
 	p.log.Witness(p.mark.Advance)

@@ -23,29 +23,29 @@ func realState(t *testing.T) func(*freshness.Config) {
 // tick outlasts the coarse clock that dates files.
 func tick() { time.Sleep(30 * time.Millisecond) }
 
-func TestAnUnknownMarkAccusesOnlyADirectoryThatWasOutOfServiceThen(t *testing.T) {
-	run := func(data *vfs.MemFS, state func(*freshness.Config)) freshness.Findings {
-		tick()
-		return start(t, data, nil, state).finish()
-	}
-	hub, home, standby := vfs.NewCrashableMem(), realState(t), realState(t)
-	run(hub, home)
-	backup := durable(hub)
-	run(durable(backup), standby) // a rehearsal
-	run(hub, home)
+func TestAnUnknownMarkAccusesOnlyADirectoryThatHasNotServedSince(t *testing.T) {
+	play(t, func(s stage, hub string) {
+		backup := s.copyOf(hub)
+		s.serve(s.copyOf(backup), 1) // a rehearsal
+		s.serve(hub, 0)
+		s.vouchFor(hub, 1)
+		require.NotZero(s.t, s.open(s.copyOf(backup), 1).finish().Stale, "a backup from before the move")
 
-	found := run(hub, standby)
-	require.Zero(t, found.Stale)
-	require.NotZero(t, found.Missing)
-	require.NotZero(t, run(durable(backup), standby).Stale, "a backup from before the move")
+		tried := s.copyOf(backup)
+		s.serve(tried, 2)
+		require.Nil(s.t, s.try(tried, 1), "nor does a trial of that backup excuse it")
+		require.NotZero(s.t, s.open(tried, 0).finish().Stale, "no date outweighs a mark that is ahead in a lineage that it has met")
+	})
+}
 
-	tried := durable(backup)
-	run(tried, realState(t))
-	require.NotZero(t, run(tried, standby).Stale, "nor does a trial of that backup excuse it")
-
-	elsewhere := durable(backup)
-	run(elsewhere, realState(t))
-	require.NotZero(t, run(elsewhere, home).Stale, "no date outweighs a mark that is ahead in a lineage that it has met")
+func TestALaterBackupDoesNotPassWhereARestoreWasRehearsed(t *testing.T) {
+	play(t, func(s stage, hub string) {
+		s.rehearse(hub, 1)
+		s.serve(hub, 0)
+		backup := s.copyOf(hub)
+		s.serve(hub, 0)
+		require.Nil(s.t, s.try(backup, 1))
+	})
 }
 
 func TestTheDateOfAFastClockExcusesNoBackup(t *testing.T) {

@@ -50,6 +50,8 @@ type Config struct {
 	StateFS  vfs.FS
 	// FromSeed says that the node was made again from its seed, and so knows that it has lost its records.
 	FromSeed bool
+	// Unattended says that no operator could answer a start that is refused with [freshness.ErrUndecided].
+	Unattended bool
 	// Listener, which the Host closes, defaults to listening on this machine's address.
 	Listener net.Listener
 	// Dial defaults to TCP.

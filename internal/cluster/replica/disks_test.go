@@ -22,6 +22,8 @@ type estate struct {
 	backups [][]string
 	// states has each host's state directory.
 	states [3]string
+	// replaced has the machines that have gone on from another disk, which may not know the marks on their earlier hosts.
+	replaced [3]bool
 }
 
 // serve waits until every machine has a new key, and is done with its start.
@@ -32,6 +34,7 @@ func (e *estate) serve() {
 	applied := e.hosts[e.settled(0)[0].Leader].Status()[0].Applied
 	for _, h := range e.hosts {
 		require.NoError(e.t, h.AcceptDisk())
+		eventually(e.t, "it has heard of the request", h.Serving)
 		eventually(e.t, "it has caught up", func() bool { return h.OwnsItsDirectory() && !h.HasFindings() && h.Status()[0].Applied >= applied })
 	}
 }
@@ -62,10 +65,27 @@ func (e *estate) someRestore() func(*replica.Config) {
 
 func (e *estate) empty(cfg *replica.Config) { cfg.Dir = e.t.TempDir() }
 
+func (e *estate) replace(machines []int, disk func(*replica.Config)) {
+	e.restart(machines, disk)
+	for _, m := range machines {
+		e.replaced[m] = true
+	}
+}
+
+// rehearse starts a backup on new hosts, and returns their state directory.
+func (e *estate) rehearse() string {
+	restore, state := e.someRestore(), e.t.TempDir()
+	e.withFounders(func(cfg *replica.Config) {
+		restore(cfg)
+		cfg.StateDir = state
+	}, e.allSettled)
+	return state
+}
+
 // override goes on from one disk, after the other two have been lost.
-func (e *estate) override(replace func(*replica.Config)) {
+func (e *estate) override(disk func(*replica.Config)) {
 	order := e.rand.Perm(3)
-	e.restart(order[:2], replace)
+	e.replace(order[:2], disk)
 	e.waitsFor(order[0], "old or empty disks")
 	require.True(e.t, e.hosts[order[0]].Override(shard(0)))
 }
@@ -78,35 +98,27 @@ var acts = []struct {
 	{"a backup", (*estate).backUp},
 	{"a move", func(e *estate) {
 		host := e.states[e.rand.IntN(len(e.states))]
-		e.restart(e.rand.Perm(3)[e.rand.IntN(3):], func(cfg *replica.Config) { cfg.Dir, cfg.StateDir = e.copyOf(cfg.Dir), host })
+		e.restart(e.rand.Perm(3)[e.rand.IntN(3):], func(cfg *replica.Config) {
+			if cfg.Dir, cfg.StateDir = e.copyOf(cfg.Dir), host; e.replaced[cfg.Self] {
+				require.NoError(e.t, freshness.DeclareCurrent(cfg.Dir))
+			}
+		})
 	}},
 	{"empty mounts", func(e *estate) { e.withFounders(e.empty, func() { e.waitsFor(0, "old or empty disks") }) }},
 	{"a mistaken start", func(e *estate) {
 		e.withFounders(e.someRestore(), func() { require.True(e.t, e.frozen(), "the restore is noticed") })
 	}},
-	{"a rehearsal", func(e *estate) {
-		restore, state := e.someRestore(), e.t.TempDir()
-		e.withFounders(func(cfg *replica.Config) {
-			restore(cfg)
-			cfg.StateDir = state
-		}, e.allSettled)
-	}},
+	{"a rehearsal", func(e *estate) { e.rehearse() }},
 	{"a rehearsal on hosts that it later moves to", func(e *estate) {
-		restore, host := e.someRestore(), e.t.TempDir()
-		e.withFounders(func(cfg *replica.Config) {
-			restore(cfg)
-			cfg.StateDir = host
-		}, e.allSettled)
+		host := e.rehearse()
 		e.serve()
-		for _, h := range e.hosts {
-			eventually(e.t, "it has heard of the request", h.Serving)
-		}
-		e.restart([]int{0, 1, 2}, func(cfg *replica.Config) { cfg.Dir, cfg.StateDir = e.copyOf(cfg.Dir), host })
+		e.moveAfterRehearsal(host)
 	}},
+	{"a rehearsal on hosts that it moves to at once", func(e *estate) { e.moveAfterRehearsal(e.rehearse()) }},
 	{"a look at a copy", func(e *estate) {
 		e.withFounders(func(cfg *replica.Config) { cfg.Dir = e.copyOf(cfg.Dir) }, e.allSettled)
 	}},
-	{"one old disk", func(e *estate) { e.restart(e.rand.Perm(3)[:1], e.someRestore()) }},
+	{"one old disk", func(e *estate) { e.replace(e.rand.Perm(3)[:1], e.someRestore()) }},
 	{"an override of empty disks", func(e *estate) { e.override(e.empty) }},
 	{"an override of old disks", func(e *estate) { e.override(e.someRestore()) }},
 }

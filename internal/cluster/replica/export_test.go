@@ -32,3 +32,6 @@ func (h *Host) HasFindings() bool {
 }
 
 func (h *Host) Serving() bool { return h.gossip.serving.Load() }
+
+// StartedStale reports whether the start found the directory stale.
+func (h *Host) StartedStale() bool { return h.mark.Found.Stale != 0 }

@@ -36,7 +36,7 @@ func (h *Host) openMark(end wal.Position, knownStale bool) (err error) {
 	h.mark, err = freshness.Open(freshness.Config{
 		Files: cmp.Or(cfg.StateFS, vfs.Default), Path: cfg.MarkPath(), Random: rand.Uint64, Log: cfg.Log,
 		KnownEmpty: cfg.FromSeed || cfg.clustered() && !h.dir.Founder, KnownStale: knownStale, Lazy: !cfg.clustered() || !h.used(),
-		Unused: cfg.clustered() && !h.used(), Alone: !cfg.clustered(),
+		Unused: cfg.clustered() && !h.used(), Alone: !cfg.clustered(), Unattended: cfg.Unattended,
 	}, h.dir, end)
 	return err
 }
@@ -66,6 +66,7 @@ func (h *Host) joining() {
 	h.marker.mu.Lock()
 	defer h.marker.mu.Unlock()
 	h.marker.state.entered = true
+	h.marker.state.serving = h.marker.state.serving || !h.reportsServing()
 }
 
 // engageMark precedes any input that could make another copy of the directory stale.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/cluster/freshness"
 	"harborlane.example/spliced/internal/cluster/replica"
 	"harborlane.example/spliced/internal/lab/disk"
 	"harborlane.example/spliced/internal/recovery"
@@ -192,8 +193,13 @@ func TestATrialWithItsOwnStateDirectoryLeavesTheOriginalCurrent(t *testing.T) {
 	c.fill(0, 0, 1)
 	c.allSettled()
 	trial := t.TempDir()
-	for range 2 { // The second copy meets the first one's marks.
-		c.withFounders(func(cfg *replica.Config) { cfg.Dir, cfg.StateDir = c.copyOf(cfg.Dir), trial }, func() { c.allSettled() })
+	for round := range 2 {
+		c.withFounders(func(cfg *replica.Config) {
+			cfg.Dir, cfg.StateDir = c.copyOf(cfg.Dir), trial
+			if round > 0 { // The second copy meets the first one's marks.
+				require.NoError(t, freshness.DeclareStale(cfg.Dir))
+			}
+		}, c.allSettled)
 		require.Zero(t, c.settled(0)[0].Term>>44)
 		c.fill(0, 0, 1)
 		c.allSettled()
@@ -223,4 +229,59 @@ func TestARequestToOneMachineOfACopyMakesEveryOriginalStale(t *testing.T) {
 		}
 	})
 	require.NotZero(t, c.settled(0)[0].Term>>44)
+}
+
+// moveAfterRehearsal moves a cluster to hosts where a copy has run, so that each machine asks its operator.
+func (c *cluster) moveAfterRehearsal(state string) {
+	for m := range c.hosts {
+		c.stop(m)
+	}
+	for m := range c.hosts {
+		cfg := &c.configs[m]
+		cfg.Dir, cfg.StateDir = c.copyOf(cfg.Dir), state
+		require.ErrorIs(c.t, c.tryStart(m), freshness.ErrUndecided, "machine %d", m)
+		require.NoError(c.t, freshness.DeclareCurrent(cfg.Dir))
+	}
+	c.restartFounders()
+}
+
+func TestAnEmptyDiskThatJoinsARehearsalHasNotServed(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, marked(t))
+	c.fill(0, 0, 1)
+	c.allSettled()
+	spare := t.TempDir()
+	c.withFounders(func(cfg *replica.Config) {
+		cfg.Dir, cfg.StateDir = c.copyOf(cfg.Dir), spare
+		require.NoError(t, freshness.DeclareStale(cfg.Dir))
+		if cfg.Self == 2 {
+			cfg.Dir = t.TempDir()
+		}
+	}, c.allSettled)
+	c.moveAfterRehearsal(spare)
+	require.Zero(t, c.settled(0)[0].Term>>44)
+}
+
+func TestAnOldDiskWhoseRecordsAreAllInACheckpointIsStale(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, marked(t))
+	c.fill(0, 0, 1)
+	c.allSettled()
+	c.stop(2)
+	c.wipe(2) // It is then no founder, so an empty disk would be no surprise.
+	c.start(2)
+	c.allSettled()
+	for m := range c.hosts {
+		c.stop(m)
+	}
+	c.start(2)
+	require.NoError(t, c.hosts[2].Checkpoint())
+	c.stop(2)
+	backup := c.copyOf(c.configs[2].Dir)
+	c.restartFounders()
+	c.fill(2, 1, 2)
+	c.stop(2)
+	c.configs[2].Dir = backup
+	c.start(2)
+	require.True(t, c.hosts[2].StartedStale())
 }

@@ -43,7 +43,7 @@ func (h *Host) openLog(judge func(end wal.Position) error) (err error) {
 	}
 	if h.cfg.clustered() {
 		h.log.Recycle()
-		if !h.reportsServing() {
+		if !h.reportsServing() && h.used() { // An empty directory learns the format from the others.
 			h.mark.Serve()
 		}
 		h.marker = startMarkWriter(h.mark, h.log)

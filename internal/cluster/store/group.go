@@ -66,6 +66,21 @@ func (db *DB) Group(id uint64) (g *Group, mark []byte) {
 	return g, mark
 }
 
+// Groups lists those that have had a checkpoint.
+func (db *DB) Groups() (ids []uint64) {
+	marks, err := db.pebble.NewIter(&pebble.IterOptions{LowerBound: []byte{'m'}, UpperBound: []byte{'m' + 1}})
+	if err == nil {
+		for marks.First(); marks.Valid(); marks.Next() {
+			ids = append(ids, binary.BigEndian.Uint64(marks.Key()[1:]))
+		}
+		err = marks.Close()
+	}
+	if err != nil {
+		db.fail(err)
+	}
+	return ids
+}
+
 // Apply carries out a record that a Draft made. It keeps the record, which must never change.
 func (g *Group) Apply(record []byte) error {
 	_, err := g.ApplyAndFind(record, 0)

@@ -1,6 +1,10 @@
 package core
 
-import "harborlane.example/spliced/internal/groups/group"
+import (
+	"slices"
+
+	"harborlane.example/spliced/internal/groups/group"
+)
 
 // A group that is added to a running cluster starts on disks that have nothing of it, and so do its members after
 // they have lost their disks. Only Found tells the two apart. See journal/founding-groups.md.
@@ -40,12 +44,18 @@ func (s *raftGroup) mayNeverBegin() bool {
 	return s.addedLater && s.log.lastIndex() == 0 && s.leader == Nobody
 }
 
-// Used reports whether the disk has ever held an entry of one of this Core's groups. One that has moved away leaves its membership.
+// Used reports whether the disk has ever held an entry of a group that this Core has replayed, or that has a checkpoint.
 func (c *Core) Used() bool {
 	for _, r := range c.groups {
-		if r.log.lastIndex() > 0 || r.raft != nil && r.term > 0 && !r.raft.member() {
+		if r.used() {
 			return true
 		}
 	}
-	return false
+	reader := New(Config{Self: c.Self, Machines: c.Machines, DB: c.DB, Log: c.Log})
+	return slices.ContainsFunc(c.DB.Groups(), func(number uint64) bool { return reader.group(groupNumbered(number)).used() })
+}
+
+// used is true of a replica that has moved away too, since that leaves its membership.
+func (r *replica) used() bool {
+	return r.log.lastIndex() > 0 || r.raft != nil && r.term > 0 && !r.raft.member()
 }
