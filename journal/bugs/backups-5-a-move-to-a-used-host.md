@@ -1,6 +1,6 @@
-# backups-5, fringe-2, fringe-4, replicas-9: a mark of an unknown lineage was taken for proof
+# backups-5, fringe-2, fringe-4, replicas-9, warden-3, warden-5, usher-3: a mark of an unknown lineage was taken for proof
 
-Found by the models that tested backups, replicas and the operator's tools.
+Found by the models that tested backups, replicas and the operator's tools. **Fixed.** The last section has the rule that stands, and the others say how we came to it.
 
 **How it showed.** A hub that moved back to its old hosts, or to hosts where a restore had been rehearsed, froze every channel. So did an upgrade from 0.3.0 that followed a failed or rehearsed one (fringe-2),
 and one start without `records/HISTORY` (replicas-9). A copy from before a lone hub became a cluster ran as a second hub (fringe-4).
@@ -57,8 +57,31 @@ Both property tests now also rehearse on the host that the hub later moves to, a
 | warden-1 | After a quiet growth to three machines, the single directory started as a second hub | No single directory is excused where a cluster has run | `TestASingleMachinesCopyDoesNotStartWhereItsClusterHasIdled` |
 | warden-3 | A trial took a request while the moved hub was still idle, and froze it later | A span begins when the directory took the mark, once it has served | `TestAClusterThatServesHasBeenInServiceSinceItsMove` |
 
-**What remains.** The first scene is open again, and no rule can mend it (`TestOpenBugARehearsalAfterTheLastRunMakesAMoveLookStale`). The new host has the very bytes of warden-4, and only the old host knows whether the node ran once more.
-A missed restore is the worse. warden-5 is the same scene, with a look at a directory that was left behind. A single machine takes the mark only as it serves, so it still has warden-3.
-`TestOpenBugARehearsalBesideAnIdleLoneHubMakesALaterMoveLookStale` shows warden-3, and `TestOpenBugALookAtADirectoryThatWasLeftBehindMakesAMoveLookStale` shows warden-5.
-The tester's control for warden-5, in which the old directory is not started before it is copied, is the first scene and is now stale too. So the test's control has the hub serve once more.
-If a rehearsal has met a peer or taken a request, two directories have served, and the later one wins. The same holds for any rehearsal under 0.4.0, or of a cluster that is not finalized.
+That left the first scene open, with warden-5 (a look at a directory that was left behind), warden-3 on a single machine, and usher-3 (an exact copy that was declared stale).
+
+## The end: the operator decides what no rule can
+
+The new host has the very bytes of warden-4, so no rule can be right in both. Our mistake through three fixes was to look for one, and to allow only two answers.
+
+**Fix.** A start has a fourth verdict, *undecided*. It is refused before anything is stored, until the operator runs `recover --declare-current` or `--declare-stale`.
+A directory is stale only if the mark shows a run that served and that it lacks, if it has gone back in its own lineage, or if `recover` has given it up on its own host.
+It passes unasked only if it is put back, or if the mark is one that it knows. All other marks leave it undecided. A node in an app has no operator, and takes that for stale, as in 0.4.0.
+
+The times of service are gone, and one date takes their place. They had guessed the other way, and so hid two restores that 0.4.0 noticed: a later backup on a host where an earlier one was rehearsed, and a trial that served as the hub stopped.
+
+| Also mended | Cause | Test |
+| --- | --- | --- |
+| warden-5 | The point of last service was noted only at a copy, and so included idle runs. Every start notes it now | `TestAHubMovesToAHostWhereADirectoryThatItLeftWasLookedAt` |
+| usher-3 | The declaration gave up the earlier directory. Only the recovery does now | `TestAHubCanBePutBackAfterAnExactCopyWasDeclaredStale` |
+| A start on an empty disk counted as serving | It begins at format 7. That is now asked when it joins a group | `TestAnEmptyDiskThatJoinsARehearsalHasNotServed` |
+| A backup passed after two starts on a copy of it | The second start matched its own mark, and made that backup the one that could be put back | `TestAStaleDirectorysSecondStartClearsNoCopyOfItsBackup` |
+| An old disk of an added or replaced machine was not judged at all, unlike in 0.4.0 | If all its records were in a checkpoint, `Core.Used` took it for an empty one. The cluster's property test found this once it had the scene back | `TestAnOldDiskWhoseRecordsAreAllInACheckpointIsStale` |
+
+**Tests.** Both property tests now rehearse after the hub's last stop, and answer a refusal with the truth. The first also checks that no backup passes where another was rehearsed, and that a refusal has a cause.
+`freshness/undecided_test.go` has each scene, and `TestAHubThatMovesToWhereARestoreWasJustRehearsedAsksItsOperator` plays one on the real programs.
+
+**Cost.** One more command on each machine that moves to a host where another copy has run, and for a second restore on a new host. The node watches no chain until then, but its operator has just put that directory there.
+
+**What was rejected.** Running halted until the operator answers. Every channel and group would need a fifth state, for a wait that begins only while the operator is at the keyboard.
+
+**By design.** A copy that has met a peer or taken a request after the hub's last service has confirmed something that the hub lacks, so the hub is stale on that host. A run of 0.4.0, or of a cluster that is not finalized, counts as such.

@@ -10,6 +10,4 @@ The fix of seed-retry-1 had brought in the half hour that dates-1 allows for a p
 A restore from a backup has long done so, and seed-retry-1 extends it to the seed. We kept that fix, because a paid invoice that reads `failed` can be paid twice.
 `TestOpenBugAFastClockAtARestoreFromTheSeedRefusesNewInvoices` shows it. The invoice is tried if the clock was right, or 7 hours fast.
 
-**usher-3 is open.** Exact copies of a stopped cluster are started with `--declare-stale` on its own hosts, and the real directories are then put back. They are taken for stale, as in 0.4.0.
-By reading, `reconcile` gives up the earlier directory at that start, and not at the recovery.
-`TestOpenBugAnExactCopyThatIsDeclaredStaleMakesItsClusterLookStale` shows it on one machine's mark. A lone hub passes, and so does a cluster whose copy was not declared stale.
+**usher-3 is fixed.** Exact copies of a stopped cluster were started with `--declare-stale` on its own hosts, and the real directories were then taken for stale. See [backups-5](backups-5-a-move-to-a-used-host.md#the-end-the-operator-decides-what-no-rule-can).

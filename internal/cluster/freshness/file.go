@@ -17,7 +17,7 @@ import (
 // and the other slot then holds the record before it.
 //
 //	slot:      sequence u64, standing, machines u32, drained u8, checksum u32, interlude, checksum u32
-//	interlude: standing, date u64, standing, date u64, open u8, by a copy u8, word u8
+//	interlude: standing, date u64, point, open u8, by a copy u8, word u8
 //	standing:  point, superseded point
 //	point:     lineage u64, segment u64, offset u64
 //
@@ -26,7 +26,7 @@ const (
 	slots      = 2
 	slotStride = 4096
 	headSize   = 65
-	slotSize   = headSize + 119
+	slotSize   = headSize + 87
 
 	// Category is the one in which the file is opened. Unlike others, it is overwritten in place.
 	Category vfs.DiskWriteCategory = "freshness-mark"
@@ -53,7 +53,7 @@ func (r *record) appendTo(b []byte) []byte {
 	b = appendStanding(le.AppendUint64(b, r.sequence), r.standing)
 	b = appendBool(le.AppendUint32(b, uint32(r.cluster.Machines)), r.cluster.Drained)
 	sum, i := crc32.ChecksumIEEE(b), &r.interlude
-	b = appendDated(appendDated(le.AppendUint32(b, sum), i.before), i.origin)
+	b = appendPoint(appendDated(le.AppendUint32(b, sum), i.before), i.origin)
 	b = append(appendBool(appendBool(b, i.open), i.byCopy), byte(i.word))
 	return le.AppendUint32(b, crc32.Update(sum, crc32.IEEETable, b[headSize:]))
 }
@@ -88,8 +88,8 @@ func parsePoint(b []byte) point {
 func parseSlot(b *[slotSize]byte) (r record, whole bool) {
 	r = record{sequence: le.Uint64(b[:]), standing: parseStanding(b[8:]), cluster: Cluster{Machines: int(le.Uint32(b[56:])), Drained: b[60] != 0}}
 	sum, i := crc32.ChecksumIEEE(b[:61]), b[headSize:]
-	if le.Uint32(i[115:]) == crc32.Update(sum, crc32.IEEETable, i[:115]) {
-		r.interlude = interlude{before: parseDated(i), origin: parseDated(i[56:]), open: i[112] != 0, byCopy: i[113] != 0, word: word(i[114])}
+	if le.Uint32(i[83:]) == crc32.Update(sum, crc32.IEEETable, i[:83]) {
+		r.interlude = interlude{before: parseDated(i), origin: parsePoint(i[56:]), open: i[80] != 0, byCopy: i[81] != 0, word: word(i[82])}
 	}
 	return r, le.Uint32(b[61:]) == sum
 }

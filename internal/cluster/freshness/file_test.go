@@ -11,7 +11,7 @@ import (
 
 func TestATornWriteLeavesTheRecordBeforeIt(t *testing.T) {
 	first := standing{point{7, wal.Position{Segment: 3, Offset: 100}}, point{5, wal.Position{Segment: 9, Offset: 70}}}
-	before := record{1, first, Cluster{Machines: 4, Drained: true}, interlude{true, dated{first, -6}, dated{standing{point: point{Lineage: 8}}, 2}, true, disputed}}
+	before := record{1, first, Cluster{Machines: 4, Drained: true}, interlude{true, dated{first, -6}, point{Lineage: 8}, true, disputed}}
 	after := record{2, standing{point: point{7, wal.Position{Segment: 4, Offset: 44}}}, Cluster{Machines: 5}, interlude{open: true}}
 	for torn := range int64(slotSize) {
 		files := vfs.NewMem()

@@ -11,7 +11,7 @@ type interlude struct {
 	// before is the mark as they found it.
 	before dated
 	// origin is where the last of their directories that passed had served until, or zero if that is unknown.
-	origin dated
+	origin point
 	// byCopy says that one of those was a copy. Its original is then behind the mark, and is no backup.
 	byCopy bool
 	// word is what the operator has said of the directory that last served here.
@@ -36,13 +36,13 @@ type dated struct {
 
 // judge reconsiders a directory that the mark accuses, and that may lack only the runs of the interlude. lineage is the mark's, and written its date.
 func (i interlude) judge(h *history, here point, s served, lineage uint64, written time.Time) verdict {
-	by := func(d dated) verdict { return h.judge(here.End, d.standing, s.judge(time.UnixMicro(d.date))) }
-	found, last := max(missing, by(i.before), by(i.origin)), *s.Origin
+	before := h.judge(here.End, i.before.standing, s.judge(time.UnixMicro(i.before.date)))
+	found, last := max(missing, before, h.judge(here.End, standing{point: i.origin}, undecided)), *s.Origin
 	servedHere := last.Lineage != 0 && last.Lineage == i.before.Lineage
 	switch {
 	case here == point{}, here.Lineage == lineage && !i.byCopy: // It has gone back, whatever it lacks.
 		return stale
-	case i.word == noWord && (servedHere || last.Lineage != 0 && last == i.origin.point):
+	case i.word == noWord && (servedHere || last.Lineage != 0 && last == i.origin):
 		return found
 	case i.word == replaced && servedHere:
 		return stale
@@ -66,8 +66,8 @@ func (m *Mark) joinInterlude(passed, copied, resumes bool) {
 	if !i.open {
 		*i = interlude{open: true, before: dated{m.last.standing, m.written.UnixMicro()}}
 	}
-	if s := m.served; passed && !known && s.Origin.Lineage != 0 {
-		i.origin = dated{standing{point: *s.Origin}, s.Until.UnixMicro()}
+	if origin := *m.served.Origin; passed && !known && origin.Lineage != 0 {
+		i.origin = origin
 	}
 	i.byCopy = i.byCopy || passed && copied
 }
