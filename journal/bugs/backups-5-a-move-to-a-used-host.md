@@ -55,7 +55,7 @@ Both property tests now also rehearse on the host that the hub later moves to, a
 | --- | --- | --- | --- |
 | warden-4 | A copy was restored on a new host, and a newer one put in its place before any peer had come. That passed as moved, published a revoked commitment, and lost 397,100 sat | Only a directory that has served since, or is put back, is excused | `TestASecondRestoreOnANewHostIsNoticed` |
 | warden-1 | After a quiet growth to three machines, the single directory started as a second hub | No single directory is excused where a cluster has run | `TestASingleMachinesCopyDoesNotStartWhereItsClusterHasIdled` |
-| warden-3 | A trial took a request while the moved hub was still idle, and froze it later | A span begins when the directory took the mark, once it has served | `TestAClusterThatServesHasBeenInServiceSinceItsMove` |
+| warden-3 | A trial took a request while the moved hub was still idle, and froze it later | A span begins when the directory took the mark, once it has served | `TestAHubMovesToAHostWhereATrialServedWhileItIdled` |
 
 That left the first scene open, with warden-5 (a look at a directory that was left behind), warden-3 on a single machine, and usher-3 (an exact copy that was declared stale).
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/cluster/freshness"
 	"harborlane.example/spliced/internal/cluster/replica"
 )
 

@@ -31,7 +31,9 @@ func (id GroupID) Compare(other GroupID) int { return cmp.Compare(id.number(), o
 
 func (id GroupID) number() uint64 { return uint64(id.Node)<<16 | uint64(id.Index) }
 
-func groupNumbered(n uint64) GroupID { return GroupID{Node: uint32(n >> 16), Index: group.Index(n & 0xffff)} }
+func groupNumbered(n uint64) GroupID {
+	return GroupID{Node: uint32(n >> 16), Index: group.Index(n & 0xffff)}
+}
 
 // Nobody stands for the leader of a group that has none.
 const Nobody = -1

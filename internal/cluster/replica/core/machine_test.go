@@ -115,6 +115,7 @@ func (l *life) openMark(end wal.Position) {
 	cfg := freshness.Config{Files: l.state, Path: "/mark", KnownEmpty: !l.dir.Founder, Random: l.rand.Uint64, Log: slog.New(slog.DiscardHandler)}
 	l.mark, err = freshness.Open(cfg, l.dir, end)
 	require.NoError(l.t, err)
+	l.mark.Serve()
 	l.core.Stale = l.mark.Found.Stale != 0
 	l.core.Copied = l.core.Copied || l.mark.Found != freshness.Findings{}
 }
