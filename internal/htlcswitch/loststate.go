@@ -110,23 +110,45 @@ type review struct {
 	Rollback uint32 `cbor:"7,keyasint,omitzero"`
 	// FromSeed says that the disk was empty, and not old. No channel is in doubt then, so it is no part of the epoch.
 	FromSeed bool `cbor:"8,keyasint,omitzero"`
+	// FirstTip is the height of the first newest block since the outset. Mined is the date of the next, which was found after the restore.
+	FirstTip int32     `cbor:"9,keyasint,omitzero"`
+	Mined    time.Time `cbor:"10,keyasint,omitzero"`
 }
 
 // restoredBy is a date that nothing of a lost state comes after.
 func (r *review) restoredBy() time.Time { return group.Sooner(r.Ceiling, r.At) }
 
-// blockSlack is how far the date of the newest block may be from the true time.
-const blockSlack = 3 * time.Hour
-
-// NoteTip takes the date of the chain's newest block. If the clock agrees with it, a restore that is dated later was dated wrongly.
-// The clock alone is not enough: a slow one would let an invoice be paid twice.
-func (sw *Switch) NoteTip(stamp time.Time) {
-	r, now := sw.review, sw.env.Now()
-	if r == nil || format.Active() < 8 || now.Sub(stamp).Abs() > blockSlack || r.restoredBy().Sub(now) <= 2*blockSlack {
+// NoteTip takes the chain's newest block.
+func (sw *Switch) NoteTip(height int32, stamp time.Time) {
+	r := sw.review
+	if r == nil || format.Active() < 8 {
 		return
 	}
-	r.Ceiling = slices.MaxFunc([]time.Time{now, stamp}, time.Time.Compare)
-	sw.env.Put([]byte(keyspace.Review), codec.Marshal(r))
+	if r.Mined.IsZero() && height > r.FirstTip {
+		switch now := sw.env.Now(); {
+		case r.FirstTip == 0:
+			r.FirstTip = height
+		case now.Sub(stamp).Abs() <= clockJitter: // The clock is the more exact.
+			r.Mined = now
+		default:
+			r.Mined = stamp
+		}
+		sw.env.Put([]byte(keyspace.Review), codec.Marshal(r))
+	}
+	sw.redateRestore()
+}
+
+// clockJitter is how far two clocks can differ with neither of them wrong.
+const clockJitter = 2 * time.Minute
+
+// redateRestore gives a restore the chain's date, once the clock too says that it was fast then.
+// The clock alone is not enough, since a slow one would let an invoice be paid twice. Nor is a block, which its miner can backdate.
+func (sw *Switch) redateRestore() {
+	r := sw.review
+	if r != nil && !r.Mined.IsZero() && r.Mined.Before(r.restoredBy()) && r.At.Sub(sw.env.Now()) > clockJitter {
+		r.Ceiling = r.Mined
+		sw.env.Put([]byte(keyspace.Review), codec.Marshal(r))
+	}
 }
 
 // until is the last date that the review covers.

@@ -6,8 +6,10 @@
 The fix of seed-retry-1 had brought in the half hour that dates-1 allows for a payee's clock. `mayPredate` now leaves out a node from its seed.
 `TestANewInvoiceFailsPlainlyJustAfterARestoreFromTheSeed` shows it. The cost is that dates-1 stays whole for such a node.
 
-**usher-1 is open.** A phone's clock is 5 hours fast at its restore, and is then put right. For those hours it refuses every invoice as `outcome_unknown`, since `NoteTip` corrects a restore's date only if that is over 6 hours ahead.
-A restore from a backup has long done so, and seed-retry-1 extends it to the seed. We kept that fix, because a paid invoice that reads `failed` can be paid twice.
-`TestOpenBugAFastClockAtARestoreFromTheSeedRefusesNewInvoices` shows it. The invoice is tried if the clock was right, or 7 hours fast.
+**usher-1 is fixed.** A phone's clock was 5 hours fast at its restore, and was then put right. For those hours it refused every invoice as `outcome_unknown`, since `NoteTip` corrected a restore's date only if that was over 6 hours ahead.
+It needed that margin because it went by the newest block, which may be older than the restore. A block that is found after the restore needs none. The node now stores the date of the first such block,
+and takes it once its clock has gone back behind the restore. A slow clock alone changes nothing, and nor does a backdated block. This replaces the rule of roots-2.
+The first version passed its test and failed the tester's script, whose quick blocks were dated a few seconds ahead. So the clock's own reading counts if the block agrees with it.
+`TestAFastClockAtARestoreFromTheSeedRefusesNoNewInvoice` fails without the fix, and `TestASlowClockDoesNotRedateARestore` guards the other side. It costs two small records for each shard after a restore, and needs format 8.
 
 **usher-3 is fixed.** Exact copies of a stopped cluster were started with `--declare-stale` on its own hosts, and the real directories were then taken for stale. See [backups-5](backups-5-a-move-to-a-used-host.md#the-end-the-operator-decides-what-no-rule-can).

@@ -54,7 +54,7 @@ func (s *lostChannels) obey(proof *letters.ProvedStale) {
 // noteTip lets the chain correct the date of a restore.
 func (s *lostChannels) noteTip(b *chain.Block) (stored bool) {
 	if b.Height >= s.shared.Tip && !s.shared.Blind {
-		s.htlcSwitch.NoteTip(b.Stamp)
+		s.htlcSwitch.NoteTip(b.Height, b.Stamp)
 	}
 	return false
 }
