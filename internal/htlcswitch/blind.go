@@ -1,7 +1,6 @@
 package htlcswitch
 
 import (
-	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onion"
 	"harborlane.example/spliced/internal/op"
 )
@@ -27,10 +26,10 @@ func (sw *Switch) unable() *op.Error {
 	return sw.blind()
 }
 
-func (sw *Switch) receiveIfSeeing(p *part, seller *ln.NodeID) {
+func (sw *Switch) receiveIfSeeing(p *part, terms partTerms) {
 	if sw.channels.Blind() != "" {
 		sw.fail(p.From, blindFailure)
 		return
 	}
-	sw.receive(p, seller)
+	sw.receive(p, terms)
 }

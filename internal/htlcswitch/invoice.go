@@ -9,6 +9,7 @@ import (
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/onion"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -45,6 +46,8 @@ type invoice struct {
 	Channel ln.ShortID
 	// Owed is what the hub has yet to push to us for it. See arrival.go.
 	Owed ln.Msat
+	// Set is the tag of the parts that wait for it, or that last did. Their own row cannot grow.
+	Set onion.SetTag
 }
 
 func (inv *invoice) view() *op.Invoice {

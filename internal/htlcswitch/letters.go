@@ -100,7 +100,7 @@ func init() {
 		722: &lostClaim{},
 		723: &publicNaming{},
 		825: &paidResult{},
-		840: &orderedPart{},
+		840: &termedPart{},
 	})
 }
 
@@ -117,9 +117,9 @@ func (sw *Switch) Receive(from group.Index, letter Letter) {
 	case *laneFull:
 		sw.hearOfFullLane(l)
 	case *part:
-		sw.receiveIfSeeing(l, nil)
-	case *orderedPart:
-		sw.receiveIfSeeing(l.Part, &l.Seller)
+		sw.receiveIfSeeing(l, partTerms{})
+	case *termedPart:
+		sw.receiveIfSeeing(l.Part, l.Terms)
 	case *resolution:
 		sw.clearer.redeem(l.Voucher, sw.slotOf(l.HTLC.Channel), htlc.PaymentID{}, func() { sw.carrier.resolve(from, l) })
 	case *secondCopy:

@@ -1,30 +1,12 @@
 package htlcswitch
 
 import (
-	"harborlane.example/spliced/internal/format"
 	bolt11 "harborlane.example/spliced/internal/invoice"
 	"harborlane.example/spliced/internal/ln"
 )
 
 // An invoice that orders a channel trusts one peer, its seller, with its own payment. Only that peer may keep a fee of it,
 // pay it by a splice, or pay it over an unconfirmed channel that has yet to be bought.
-
-// orderedPart is a part that only an invoice with that seller may take.
-type orderedPart struct {
-	_      struct{} `cbor:",toarray"`
-	Part   *part
-	Seller ln.NodeID
-}
-
-func (*orderedPart) betweenSwitches() {}
-
-// letterFor returns what takes a part to its invoice. seller is as in htlc.Incoming.
-func letterFor(p *part, seller *ln.NodeID) Letter {
-	if seller == nil || format.Active() < 8 {
-		return p
-	}
-	return &orderedPart{Part: p, Seller: *seller}
-}
 
 // orderedFrom reports whether that peer is the invoice's seller.
 func (inv *invoice) orderedFrom(peer ln.NodeID) bool {

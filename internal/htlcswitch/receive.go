@@ -36,6 +36,28 @@ type part struct {
 	Height uint32
 }
 
+// partTerms are what format 8 adds to a part on its way to the invoice.
+type partTerms struct {
+	// Seller is as in htlc.Incoming. Only an invoice with that seller may take the part.
+	Seller *ln.NodeID   `cbor:"1,keyasint,omitzero"`
+	Set    onion.SetTag `cbor:"2,keyasint,omitzero"`
+}
+
+// termedPart is the letter for a part that has terms.
+type termedPart struct {
+	Part  *part     `cbor:"1,keyasint"`
+	Terms partTerms `cbor:"2,keyasint"`
+}
+
+func (*termedPart) betweenSwitches() {}
+
+func (p *part) letter(terms partTerms) Letter {
+	if terms == (partTerms{}) || format.Active() < 8 {
+		return p
+	}
+	return &termedPart{Part: p, Terms: terms}
+}
+
 // rejection is the same whatever was wrong, so that nobody can probe for our invoices.
 func (p *part) rejection() onion.Failure {
 	return onion.Failure{Code: onion.IncorrectDetails, Amount: uint64(p.Amount), Height: p.Height}
@@ -108,12 +130,12 @@ func (sw *Switch) arrive(from upstream, in *htlc.Incoming, payload *onion.Payloa
 	if data := payload.Payment; data != nil {
 		p.Secret, p.Total = &data.Secret, data.Total
 	}
-	sw.deliver(to, letterFor(p, in.Seller))
+	sw.deliver(to, p.letter(partTerms{Seller: in.Seller, Set: payload.Set}))
 	return nil
 }
 
-// receive runs on the shard of the part's hash. seller is as in htlc.Incoming.
-func (sw *Switch) receive(p *part, seller *ln.NodeID) {
+// receive runs on the shard of the part's hash.
+func (sw *Switch) receive(p *part, terms partTerms) {
 	p.Height = uint32(sw.channels.Height())
 	inv := sw.invoice(p.Hash)
 	if inv == nil {
@@ -130,7 +152,7 @@ func (sw *Switch) receive(p *part, seller *ln.NodeID) {
 		sw.fail(p.From, repeat)
 		return
 	}
-	if seller != nil && !inv.orderedFrom(*seller) { // It may yet be paid another way.
+	if terms.Seller != nil && !inv.orderedFrom(*terms.Seller) { // It may yet be paid another way.
 		sw.fail(p.From, onion.Failure{Code: onion.TemporaryNodeFailure})
 		return
 	}
@@ -144,6 +166,10 @@ func (sw *Switch) receive(p *part, seller *ln.NodeID) {
 		// A whole payment has no other parts, so those that wait are another payer's.
 		sw.giveBack(s, (*part).rejection)
 		known = false
+	}
+	if known && terms.Set != inv.Set { // Its payer may try again once the other's parts have ended.
+		sw.fail(p.From, p.timeout())
+		return
 	}
 	if !known {
 		s = &set{Deadline: sw.env.Now().Add(setTimeout)}
@@ -163,6 +189,10 @@ func (sw *Switch) receive(p *part, seller *ln.NodeID) {
 		sw.setStatus(inv, op.InvoiceHeld)
 	case !known:
 		sw.incomplete = append(sw.incomplete, s)
+		if inv.Set != terms.Set {
+			inv.Set = terms.Set
+			sw.env.Put(hashKey(keyspace.Invoices, inv.Hash), codec.Marshal(inv))
+		}
 	}
 	sw.sets[p.Hash] = s
 	sw.env.Put(hashKey(keyspace.InvoiceParts, p.Hash), codec.Marshal(s))

@@ -125,6 +125,21 @@ func TestAWholePaymentDoesNotCompleteAnotherPayersParts(t *testing.T) {
 	}
 }
 
+func TestPartsWithDifferentTagsAreNotJoined(t *testing.T) {
+	for _, tags := range [][2]onion.SetTag{{1, 2}, {1, 0}, {0, 2}} {
+		n, hub, a, b := twoPhones(t)
+		pay, _ := hub.bill(nil)
+		half := func(from *end, tag onion.SetTag) injected {
+			defer restart(hub)
+			return sendPart(from.far, pay, pay.Amount/2, func(_ *htlc.Incoming, p *onion.Payload) { p.Set = tag })
+		}
+		expect(t, []injected{half(a, tags[0]), half(b, tags[1])}, "[pending mpp_timeout]")
+		n.pass(2 * setTimeout)
+		expect(t, []injected{half(b, tags[1]), half(a, tags[0]), half(b, tags[1])}, "[claimed mpp_timeout claimed]")
+		expect(t, leftovers(hub.shard(pay.Hash[:])), "[]")
+	}
+}
+
 func TestAPaymentHasAtMost128Parts(t *testing.T) {
 	for count, want := range map[int]string{128: "claimed", 129: rejected} {
 		_, hub, a, _ := twoPhones(t)

@@ -71,8 +71,11 @@ func (inv *invoice) Walk(w *codec.Walker) {
 	codec.Number(w, &inv.FinalDelta)
 	codec.Bytes(w, &inv.Status)
 	reversed, buys, named := inv.Reversed != 0, inv.OpeningFee != 0, inv.Key != "" || inv.ExternalID != ""
-	owed, sold := inv.Owed != 0, inv.Seller != nil
-	w.Flags(&inv.Keysend, &reversed, &buys, &named, &inv.Inherited, &owed, &sold)
+	owed, sold, tagged := inv.Owed != 0, inv.Seller != nil, inv.Set != 0
+	w.Flags(&inv.Keysend, &reversed, &buys, &named, &inv.Inherited, &owed, &sold, &tagged)
+	if tagged {
+		codec.Number(w, &inv.Set)
+	}
 	if sold && codec.Present(w, &inv.Seller) {
 		w.Array(inv.Seller[:])
 	}

@@ -8,6 +8,12 @@ import (
 // keysendRecord is where other implementations put the preimage of a payment without an invoice.
 const keysendRecord = 5482373484
 
+// setRecord is ours, and odd.
+const setRecord = 41003
+
+// SetTag is the same in all parts of one payer's payment, so that a payee does not join them to another payer's. Zero is no tag.
+type SetTag uint32
+
 // Payload is what a payer tells one hop.
 type Payload struct {
 	// Amount and Expiry are those of the next HTLC or, at the last hop, the least that should arrive.
@@ -18,6 +24,7 @@ type Payload struct {
 	Payment  *PaymentData
 	Metadata []byte
 	Keysend  *ln.Preimage
+	Set      SetTag
 	// Trampoline is an inner onion, for a last hop that is to pay someone else.
 	Trampoline *[]byte
 }
@@ -66,6 +73,9 @@ func (p *Payload) layout(c *lnwire.Coder, room *ln.ShortID) error {
 	}
 	if lnwire.Optional(c, 20, &p.Trampoline) {
 		c.Rest(p.Trampoline)
+	}
+	if c.Record(setRecord, p.Set != 0) {
+		c.U32((*uint32)(&p.Set))
 	}
 	if lnwire.Optional(c, keysendRecord, &p.Keysend) {
 		c.Fixed(p.Keysend[:])

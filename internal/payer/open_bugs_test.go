@@ -26,18 +26,12 @@ func TestOpenBugAHubChargesMoreThanThePriceThatItHasQuoted(t *testing.T) {
 	openbugs.ExpectOver(t, "unlisted-35", p.Fee, quoted, feeLimit, "a payment costs no more than its quote")
 }
 
-func TestOpenBugTwoPayersSucceedThoughTheInvoiceIsPaidOnce(t *testing.T) {
+func TestOpenBugTwoPayersWithNoTagsSucceedThoughTheInvoiceIsPaidOnce(t *testing.T) {
 	t.Parallel()
 	w := newNetwork(t, setup{})
-	other := w.Open(w.hub, rig.Capacity, rig.Half.Msat(), w.Node("other", rig.Options{}))[0].Far
-	for _, peer := range w.out {
-		w.routes.Graph.SetRoom(peer.Far.ID, small)
-	}
-	b := w.invoice(w.payee, small*19/10)
-	w.last[1].Out.Hold() // so that the payee joins the first parts of both
-	b.paidBy(w.phone.Node)
-	b.paidBy(other.Node)
-	w.last[1].Out.Release()
+	other := w.secondPhone()
+	b, release := w.payTogether(other, false)
+	release()
 	w.Advance(2 * time.Minute)
 	require.Less(t, rig.Ask[op.Invoice](w.payee, &op.GetInvoice{Hash: b.Hash}).Received, 2*b.Amount)
 	both := b.at(w.phone.Node).Status == op.PaymentSucceeded && b.at(other.Node).Status == op.PaymentSucceeded

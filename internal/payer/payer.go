@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/forwards"
 	"harborlane.example/spliced/internal/groups/feed"
 	"harborlane.example/spliced/internal/groups/group"
@@ -31,6 +32,7 @@ import (
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/meter"
 	"harborlane.example/spliced/internal/network/route"
+	"harborlane.example/spliced/internal/onion"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -199,8 +201,16 @@ func (py *Payer) begin(p *payment) {
 	// A lost state may have had a payment of this name. The failure of one of its parts must not end one of these.
 	p.Next = firstPartNumber + uint32(py.env.Rand().Uint64()>>33)
 	p.Until = py.env.Now().Add(tryFor)
+	if p.To.MultiPart && p.wrapsEveryPart() && format.Active() >= 8 {
+		p.To.Set = onion.SetTag(p.Next)
+	}
 	py.env.Create(p.key(), codec.Marshal(p))
 	py.enter(p)
+}
+
+// wrapsEveryPart reports whether we build all the onions that reach the payee. A trampoline builds its own.
+func (p *payment) wrapsEveryPart() bool {
+	return p.Deliver >= p.To.Total && !slices.ContainsFunc(p.Nearby.Ways, func(w Way) bool { return w.Route.Trampoline })
 }
 
 func (py *Payer) enter(p *payment) {

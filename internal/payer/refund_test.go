@@ -7,10 +7,62 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"harborlane.example/spliced/internal/curve"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ledger"
+	"harborlane.example/spliced/internal/lnwire"
+	"harborlane.example/spliced/internal/onion"
 	"harborlane.example/spliced/internal/op"
 )
+
+// secondPhone also has the hub split every payment that is larger than small.
+func (w *network) secondPhone() *rig.End {
+	other := w.Open(w.hub, rig.Capacity, rig.Half.Msat(), w.Node("other", rig.Options{}))[0].Far
+	for _, peer := range w.out {
+		w.routes.Graph.SetRoom(peer.Far.ID, small)
+	}
+	w.began = w.held()
+	return other
+}
+
+// untag stands for a payee that ignores the tags of parts. It gives each part an onion with none.
+func (b *bill) untag(add *lnwire.UpdateAddHTLC) []lnwire.Message {
+	payload := onion.Payload{Amount: add.Amount, Expiry: add.Expiry, Payment: &onion.PaymentData{Secret: b.Secret, Total: b.Amount}}
+	packet, _, err := onion.Build(curve.NewBatch(), onion.PaymentSize, curve.Scalar{1}, []onion.Hop{{Node: b.Payee, Payload: payload.Encode()}}, b.Hash[:])
+	require.NoError(b.w.t, err)
+	add.Onion = packet
+	return []lnwire.Message{add}
+}
+
+// payTogether has both phones pay one invoice. The payee gets the second part of each only after release.
+func (w *network) payTogether(other *rig.End, tagged bool) (b *bill, release func()) {
+	b, held := w.invoice(w.payee, small*19/10), w.last[1].Out
+	release = held.Release
+	if !tagged {
+		rig.Replace(w.last[0].Out, b.untag)
+		release = func() {
+			held.Release()
+			rig.Replace(held, b.untag)
+		}
+	}
+	held.Hold()
+	b.paidBy(w.phone.Node)
+	b.paidBy(other.Node)
+	return b, release
+}
+
+func TestOnlyOneOfTwoPayersInPartsSucceeds(t *testing.T) {
+	t.Parallel()
+	w := newNetwork(t, setup{})
+	other := w.secondPhone()
+	before := other.View().Local
+	b, release := w.payTogether(other, true)
+	release()
+	w.Advance(2 * time.Minute)
+	w.succeeded(b.at(w.phone.Node), price.Fee(b.Amount))
+	require.Equal(t, op.PaymentFailed, b.at(other.Node).Status)
+	require.Equal(t, before, other.View().Local)
+}
 
 func TestEachOfTwoPayersGetsBackWhatThePayeeDidNotTake(t *testing.T) {
 	t.Parallel()
@@ -18,20 +70,13 @@ func TestEachOfTwoPayersGetsBackWhatThePayeeDidNotTake(t *testing.T) {
 		t.Run(fmt.Sprint("away ", away), func(t *testing.T) {
 			t.Parallel()
 			w := newNetwork(t, setup{})
-			other := w.Open(w.hub, rig.Capacity, rig.Half.Msat(), w.Node("other", rig.Options{}))[0].Far
-			for _, peer := range w.out {
-				w.routes.Graph.SetRoom(peer.Far.ID, small)
-			}
-			w.began = w.held()
+			other := w.secondPhone()
 			before := w.phone.View().Local + other.View().Local
-			b := w.invoice(w.payee, small*19/10)
-			w.last[1].Out.Hold() // so that the payee joins the first parts of both
-			b.paidBy(w.phone.Node)
-			b.paidBy(other.Node)
+			b, release := w.payTogether(other, false)
 			if away {
 				w.phone.Wire.Cut()
 			}
-			w.last[1].Out.Release()
+			release()
 			w.Advance(2 * time.Minute)
 			if away {
 				w.hub.Crash()

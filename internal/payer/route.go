@@ -31,6 +31,8 @@ type Recipient struct {
 	// Expiry is that of the HTLCs which reach the payee, and FinalDelta the blocks that it wants left of them.
 	Expiry     uint32 `cbor:"10,keyasint,omitzero"`
 	FinalDelta uint32 `cbor:"11,keyasint,omitzero"`
+	// Set goes into each HTLC that is only a part. It needs format 8.
+	Set onion.SetTag `cbor:"12,keyasint,omitzero"`
 }
 
 // Route leads from one of our channels through Hops, which may be none, to the payee.
@@ -122,6 +124,9 @@ func (to *Recipient) payload(amount ln.Msat) []byte {
 	last := onion.Payload{Amount: amount, Expiry: to.Expiry, Metadata: to.Metadata, Keysend: to.Keysend}
 	if to.Keysend == nil {
 		last.Payment = &onion.PaymentData{Secret: to.Secret, Total: to.Total}
+	}
+	if amount < to.Total {
+		last.Set = to.Set
 	}
 	return last.Encode()
 }

@@ -19,6 +19,6 @@ We built the most direct cure for each, in a few lines, and ran it. None was kep
 
 The last two could be kept by a release that may break the programs of 0.4.0.
 
-**Not built.** We built nothing for unlisted-35's seven days of a former delta, which 0.4.0 also promises. Nor for unlisted-16, since BOLT 4 gives a payee nothing by which to tell two payers' parts apart.
+**Not built.** We built nothing for unlisted-35's seven days of a former delta, which 0.4.0 also promises.
 
 **Test.** Each bug keeps its expected failure.
