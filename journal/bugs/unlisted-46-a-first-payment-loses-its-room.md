@@ -9,6 +9,9 @@ A parked payment's row lacked the channel that its hint named, so after a failov
 
 **Test.** `TestAFirstPaymentKeepsItsRoomWhileItsChannelOpens`, `TestAPaymentWaitsOnceThroughAFailover`.
 
-**Cost.** A stranger's order can keep that room for 90 s, but only while a real HTLC waits for it. Leases are not stored, so a failover during the opening still loses the reservation.
+**Cost.** A stranger's order can keep that room for 90 s, but only while a real HTLC waits for it.
+
+**Through a failover.** Leases are not stored, so at first a new leader lost the reservation. The order now stores its amount, from format 8 on, and a new leader counts that with its channels' stakes before its first report.
+`TestAFirstPaymentKeepsItsRoomThroughAFailover` fails without that.
 
 The third part of this bug is the price of the fix of relay-6: a payee that has left its hub must write a new invoice.

@@ -80,17 +80,23 @@ func (m *market) Probe(id ln.NodeID) liquidity.Presence {
 	return liquidity.Pinged
 }
 
-// ReserveForward implements liquidity.Shard.
-func (m *market) ReserveForward(id ln.NodeID, amount ln.Msat) (verdict risk.Verdict, free func()) {
+// JudgeForward implements liquidity.Shard.
+func (m *market) JudgeForward(id ln.NodeID, amount ln.Msat) risk.Verdict {
 	account := m.strangers.Account(id, risk.Plain)
-	if account == nil || m.Conn(id).Init.Has(lnwire.ClaimWindow) {
-		return risk.Fits, nil
+	if account == nil {
+		return risk.Fits
 	}
-	if verdict = account.Judge(amount); verdict == risk.Fits {
-		return verdict, account.Reserve(amount)
-	}
+	verdict := account.Judge(amount)
 	m.strangers.orderWaits = m.strangers.orderWaits || verdict == risk.Wait
-	return verdict, nil
+	return verdict
+}
+
+// Reserve implements liquidity.Shard.
+func (m *market) Reserve(id ln.NodeID, amount ln.Msat) (free func()) {
+	if account := m.strangers.Account(id, risk.Plain); account != nil {
+		return account.Reserve(amount)
+	}
+	return nil
 }
 
 // CollectPush implements liquidity.Shard.

@@ -13,6 +13,15 @@ import (
 
 func TestAFirstPaymentKeepsItsRoomWhileItsChannelOpens(t *testing.T) {
 	t.Parallel()
+	keepsRoom(t, false)
+}
+
+func TestAFirstPaymentKeepsItsRoomThroughAFailover(t *testing.T) {
+	t.Parallel()
+	keepsRoom(t, true)
+}
+
+func keepsRoom(t *testing.T, failover bool) {
 	m := newMarketOn(t, rig.Options{Strangers: risk.Strangers{Limit: 1_000_000}})
 	old := func(name string) *rig.Node { return m.Node(name, rig.Options{Features: rig.Plain()}) }
 	ends := m.Open(m.hub, rig.Capacity, rig.Half.Msat(), old("a"), old("b"))
@@ -22,9 +31,17 @@ func TestAFirstPaymentKeepsItsRoomWhileItsChannelOpens(t *testing.T) {
 	out.HoldAt(lnwire.TypeFundingSigned)
 	call := m.payer.Call(m.invoice(firstAmount))
 	m.Advance(time.Second)
+	if failover {
+		m.hub.Failover(m.hub.ShardOf(m.phone.ID[:]))
+		m.Advance(time.Second)
+		ends[0].Wire.Connect()
+		ends[1].Wire.Connect()
+		m.Run()
+	}
 	ends[0].Far.Hold(ends[1].Far, 499_000_000)
 	m.Advance(3 * time.Second)
 	out.Release()
+	m.Heal()
 	m.Advance(2 * time.Minute)
 	rig.Equal(m.World, "the newcomer's channels", len(m.phone.Channels()), 1)
 	p := rig.Answer[op.Payment](m.World, call)

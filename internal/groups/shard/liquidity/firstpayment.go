@@ -14,6 +14,7 @@ import (
 	"harborlane.example/spliced/internal/htlc"
 	"harborlane.example/spliced/internal/htlcswitch"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/lsps"
 	"harborlane.example/spliced/internal/op"
 	"harborlane.example/spliced/internal/risk"
@@ -278,16 +279,16 @@ func (s *Seller) openFor(o *order, f *firstPayment) {
 		s.refuseParts(o, htlc.ErrNoChannel, f.members())
 		return
 	}
-	verdict := risk.Fits
-	if o.payer(f) != 0 { // We open no channel for a forward that we would then refuse ourselves.
-		o.freeRoom()
-		verdict, o.free = s.shard.ReserveForward(o.Peer, f.amount-f.openingFee)
-	}
-	if verdict == risk.Full {
-		s.refuseParts(o, channel.ErrStrangersFull, f.members())
-	}
-	if verdict != risk.Fits {
-		return
+	// We open no channel for a forward that we would then refuse ourselves.
+	if o.payer(f) != 0 && o.free == nil && !s.shard.Conn(o.Peer).Init.Has(lnwire.ClaimWindow) {
+		verdict := s.shard.JudgeForward(o.Peer, f.amount-f.openingFee)
+		if verdict == risk.Full {
+			s.refuseParts(o, channel.ErrStrangersFull, f.members())
+		}
+		if verdict != risk.Fits {
+			return
+		}
+		s.keepRoom(o, f.amount-f.openingFee)
 	}
 	sale := &letters.Sale{Payer: o.payer(f), MaxUnpaid: s.shared.Sell.MaxUnpaid}
 	if format.Active() >= 8 {

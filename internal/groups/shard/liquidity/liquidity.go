@@ -48,9 +48,10 @@ type Shard interface {
 	Parks(alias ln.ShortID) bool
 	// Probe pings a peer if it may have been suspended.
 	Probe(ln.NodeID) Presence
-	// ReserveForward says whether the limit on strangers has room for a forward to a connected peer.
-	// If it returns a function, that room is kept until it is called.
-	ReserveForward(peer ln.NodeID, amount ln.Msat) (_ risk.Verdict, free func())
+	// JudgeForward says whether the limit on strangers has room for a forward to a peer with no claim window.
+	JudgeForward(peer ln.NodeID, amount ln.Msat) risk.Verdict
+	// Reserve keeps that room until free is called. It returns nil for a peer that has no limit.
+	Reserve(peer ln.NodeID, amount ln.Msat) (free func())
 	// Tell mails the control group.
 	Tell(letters.ToControl)
 	// Wake asks the operator to start a peer's app.

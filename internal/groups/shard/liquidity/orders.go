@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"harborlane.example/spliced/internal/codec"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/keyspace"
 	"harborlane.example/spliced/internal/htlc"
@@ -46,6 +47,8 @@ type order struct {
 	Opened bool `cbor:"7,keyasint,omitzero"`
 	// Epoch is the shard's when the order was taken.
 	Epoch uint64 `cbor:"8,keyasint,omitzero"`
+	// Room is what the limit on strangers keeps for its payment. It came with format 8.
+	Room ln.Msat `cbor:"9,keyasint,omitzero"`
 
 	expires, retryAt time.Time
 	// hindered is since when its payment has waited for another order's.
@@ -63,6 +66,14 @@ func (o *order) freeRoom() {
 	if o.free != nil {
 		o.free()
 		o.free = nil
+	}
+	o.Room = 0
+}
+
+func (s *Seller) keepRoom(o *order, amount ln.Msat) {
+	o.free = s.shard.Reserve(o.Peer, amount)
+	if format.Active() >= 8 {
+		o.Room = amount
 	}
 }
 
@@ -100,6 +111,9 @@ func (s *Seller) loadOrders() {
 		}
 		if o.Opening != 0 {
 			b.opening[o.Peer] = true
+		}
+		if o.Room != 0 {
+			s.keepRoom(o, o.Room)
 		}
 		if len(o.Parts) > 0 {
 			b.parts += len(o.Parts)
