@@ -10,6 +10,7 @@ import (
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ledger"
 	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
 	"harborlane.example/spliced/internal/op"
 )
 
@@ -108,6 +109,37 @@ func TestAPaymentWhoseOutputIsGivenUpInACheapMarketIsUnknown(t *testing.T) {
 	w.hub.Restart()
 	w.Mine(5)
 	require.Equal(t, op.PaymentUnknown, w.status(hub, p))
+}
+
+func TestAClosedChannelStaysClosedWhenFeesFall(t *testing.T) {
+	t.Parallel()
+	for name, phone := range map[string]rig.Options{"one stage": {}, "two stages": {Features: lnwire.Offered().Without(lnwire.FixedKeys)}} {
+		t.Run(name, func(t *testing.T) {
+			w := newMixedTown(t, rig.Options{}, phone, phone)
+			hub := w.payee.Far
+			p := hub.Hold(w.payee, 2_500_000)
+			w.Run()
+			w.payee.Stop()
+			w.forceClose(hub)
+			w.Mine(1)
+			w.Chain.SetFeeRate(20_000)
+			w.mineUntil(2000, func() bool { return hub.View().Status == op.ChannelClosed })
+			require.Equal(t, op.PaymentUnknown, w.status(hub, p))
+			before := w.worth(w.hub)
+			w.Chain.SetFeeRate(ln.MinFeeRate)
+			w.mineUntil(2000, func() bool {
+				require.Equal(t, op.ChannelClosed, hub.View().Status)
+				return w.worth(w.hub) > before
+			})
+			w.hub.Crash()
+			for range 5 {
+				w.Mine(1)
+				require.Equal(t, op.ChannelClosed, hub.View().Status)
+				w.exported(hub)
+			}
+			require.Equal(t, op.PaymentFailed, w.status(hub, p))
+		})
+	}
 }
 
 func TestAPaymentThatACloseGaveToTheMinersIsUnknown(t *testing.T) {

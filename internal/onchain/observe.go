@@ -136,6 +136,9 @@ func (c *Closer) spent(o *output, tx *chain.Tx, height int32) {
 		return
 	}
 	if input < len(tx.TxOut) && bytes.Equal(tx.TxOut[input].PkScript, bolt3.ScriptOutput(c.state.Close.Keys.DelayedScript(delay))) {
-		c.watch(tx, input, height, next)
+		left := slices.Contains(c.state.Left, o.OutPoint)
+		if second := c.watch(tx, input, height, next); left {
+			c.state.leave(second)
+		}
 	}
 }

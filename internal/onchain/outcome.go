@@ -9,6 +9,7 @@ import (
 	"harborlane.example/spliced/internal/bolt3"
 	"harborlane.example/spliced/internal/chain"
 	"harborlane.example/spliced/internal/feebump"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/risk"
 )
@@ -208,32 +209,54 @@ func (t *turn) status() Status {
 	} else if closed.Height != 0 {
 		status.Funding = t.snap.Fundings[closed.Funding].OutPoint
 	}
-	// last is the height of all that we waited for, and lastSpend takes in what the peer has done since.
+	// last is the height of all that we waited for, and lastSpend takes in what either end does after that.
 	last, lastSpend := closed.Height, int32(0)
 	if end := s.lostEnd(); end != nil {
 		status.EndedBy, last = end.TxID, end.At
 	}
 	for i := range s.Outputs {
-		o := &s.Outputs[i]
+		o, end := &s.Outputs[i], int32(0)
 		if o.SpentAt != 0 {
 			status.Swept += o.Swept
-			last, lastSpend = max(last, t.resolvedAt(o)), max(lastSpend, o.SpentAt)
-			continue
+			end = t.resolvedAt(o)
+		} else {
+			p := t.path(o)
+			if p != nil {
+				status.Pending += o.Amount
+			}
+			end = t.abandonAt(o, p)
 		}
-		p := t.path(o)
-		if p != nil {
-			status.Pending += o.Amount
+		lastSpend = max(lastSpend, o.SpentAt, end)
+		if !slices.Contains(s.Left, o.OutPoint) {
+			last = max(last, end)
 		}
-		last = max(last, t.abandonAt(o, p))
 	}
 	status.Unaccounted, status.Ambiguous = t.unaccounted()
 	status.Settled = t.final(last) && (closed.Kind != Lost || len(s.Outputs) > 0 || s.lostEnd() != nil)
 	for i, h := range t.snap.HTLCs {
 		status.Settled = status.Settled && (!h.Offered || s.HTLCs[i].Reported || s.HTLCs[i].Undecided)
 	}
+	if status.Settled && format.Active() >= 8 {
+		t.noteLeft()
+	}
 	status.Finished = status.Settled && !t.lostSplice() && chain.Depth(max(last, lastSpend), t.Height) >= ForgetDepth && len(s.Coins) == 0 && s.Asking == 0 &&
 		!t.awaitsWord() || t.foundNothing()
 	return status
+}
+
+// noteLeft is for a close that is settled. If fees fall, we still claim what it has given up, but that does not unsettle it.
+func (t *turn) noteLeft() {
+	for i := range t.state.Outputs {
+		if o := &t.state.Outputs[i]; o.SpentAt == 0 && t.path(o) != nil {
+			t.state.leave(o)
+		}
+	}
+}
+
+func (s *state) leave(o *output) {
+	if !slices.Contains(s.Left, o.OutPoint) {
+		s.Left = append(s.Left, o.OutPoint)
+	}
 }
 
 // awaitsWord reports whether the two ends may yet have to tell each other what became of an HTLC, or how to spend it.

@@ -6,7 +6,6 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
 
-	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/ln"
 )
 
@@ -50,7 +49,7 @@ func TestABalanceOutlastsWeeksOfHighFees(t *testing.T) {
 	w.bob.expectGain(balance)
 }
 
-func TestOpenBugAChannelThatIsClosedClosesAgainWhenFeesFall(t *testing.T) {
+func TestAChannelStaysClosedWhileItClaimsWhatItHadGivenUp(t *testing.T) {
 	w := closeOnSleeper(t, 1200)
 	w.chain.SetFeeRate(spike)
 	w.bob.offline = false
@@ -61,8 +60,13 @@ func TestOpenBugAChannelThatIsClosedClosesAgainWhenFeesFall(t *testing.T) {
 	}
 	require.True(t, w.bob.status.Settled)
 	w.chain.SetFeeRate(ln.MinFeeRate)
-	w.mine(1)
-	openbugs.Expect(t, "unlisted-40", w.bob.status.Settled, "a channel that is closed stays so")
+	for range ForgetDepth {
+		w.mine(1)
+		require.True(t, w.bob.status.Settled)
+		require.False(t, w.bob.status.Finished, "the claim is watched like any other")
+	}
+	w.settle()
+	w.bob.expectGain(1200)
 }
 
 func TestASweepWaitsOutASpike(t *testing.T) {

@@ -113,6 +113,8 @@ type state struct {
 	PassedOver int32 `cbor:"61,keyasint,omitzero"`
 	// Pinned says that they have passed over a child that paid the market.
 	Pinned bool `cbor:"62,keyasint,omitzero"`
+	// Left has the outputs that were not worth claiming when the close was settled, and their second stages. It came with format 8.
+	Left []wire.OutPoint `cbor:"95,keyasint,omitzero"`
 }
 
 // htlcSet holds indexes into Snapshot.HTLCs, in order.
