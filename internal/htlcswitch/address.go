@@ -29,7 +29,7 @@ func (l *recalled) Addressee(d *slot.Directory) (slot.Slot, bool)    { return d.
 
 // These go to the invoice or the payment of a hash.
 func (l *part) Addressee(d *slot.Directory) (slot.Slot, bool)          { return ofHash(d, &l.Hash) }
-func (l *termedPart) Addressee(d *slot.Directory) (slot.Slot, bool)   { return l.Part.Addressee(d) }
+func (l *termedPart) Addressee(d *slot.Directory) (slot.Slot, bool)    { return l.Part.Addressee(d) }
 func (l *result) Addressee(d *slot.Directory) (slot.Slot, bool)        { return ofHash(d, &l.Attempt.Hash) }
 func (l *paidResult) Addressee(d *slot.Directory) (slot.Slot, bool)    { return l.Result.Addressee(d) }
 func (l *reversal) Addressee(d *slot.Directory) (slot.Slot, bool)      { return ofHash(d, &l.Hash) }

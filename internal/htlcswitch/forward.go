@@ -109,6 +109,8 @@ func (sw *Switch) dispatch(from upstream, in *htlc.Incoming, peeled *peeling) *o
 			return new(failureFor(refusal, p.Amount))
 		}
 		return nil
+	case !sw.cfg.Hub && sw.onlyLeadsBack(in.Channel, sw.aliasOf(*p.Channel)):
+		return &onion.Failure{Code: onion.UnknownNextPeer}
 	case in.Refuse || in.OnTrust:
 		return &onion.Failure{Code: onion.TemporaryChannelFailure, Cause: refusalCause(in)}
 	}
@@ -116,6 +118,19 @@ func (sw *Switch) dispatch(from upstream, in *htlc.Incoming, peeled *peeling) *o
 		return new(failureFor(refusal, p.Amount))
 	}
 	return nil
+}
+
+// onlyLeadsBack reports whether a forward could reach no peer but the one that it came from.
+// That is true of every forward through a merchant of one hub, which must not take a hub's risks unasked.
+func (sw *Switch) onlyLeadsBack(in, out ln.ShortID) bool {
+	if to, alias := sw.shardOfAlias(out); !alias || to != sw.env.Self() {
+		return false
+	}
+	from, _ := sw.channels.PeerOf(in)
+	if next, _ := sw.channels.PeerOf(out); next != (ln.NodeID{}) && next != from {
+		return false
+	}
+	return !slices.ContainsFunc(sw.channels.Outlets(), func(o op.Outlet) bool { return o.Peer != from })
 }
 
 // onward is the HTLC that an incoming one asks us to offer. Its origin is made in room.

@@ -100,13 +100,12 @@ func (*testShard) OwnPolicies(ln.ShortID) *htlc.Policies { return nil }
 func (*testShard) OwnTerms(ln.ShortID) *htlc.Terms       { return nil }
 func (*testShard) MayBeOld(ln.ShortID, ln.NodeID) bool   { return false }
 
-func (*testShard) Outlets() []op.Outlet                       { return nil }
-func (*testShard) Unknown(ln.ShortID) bool                    { return false }
-func (*testShard) ToldOfOffer(ln.Hash) bool                   { return false }
-func (*testShard) Unseen(ln.ShortID, uint64) bool             { return false }
-func (*testShard) PeerOf(ln.ShortID) (_ ln.NodeID, open bool) { return }
-func (*testShard) MayRelay(ln.ShortID, uint64) bool           { return false }
-func (*testShard) CarriesPartOf(htlc.PaymentID) bool          { return false }
+func (*testShard) Outlets() []op.Outlet              { return nil }
+func (*testShard) Unknown(ln.ShortID) bool           { return false }
+func (*testShard) ToldOfOffer(ln.Hash) bool          { return false }
+func (*testShard) Unseen(ln.ShortID, uint64) bool    { return false }
+func (*testShard) MayRelay(ln.ShortID, uint64) bool  { return false }
+func (*testShard) CarriesPartOf(htlc.PaymentID) bool { return false }
 
 func (*testShard) HoldForOrder(htlc.Offer) *op.Error {
 	return op.Errorf(op.NotFound, "there is no such order")
@@ -123,6 +122,13 @@ func (s *testShard) end(alias ln.ShortID, peer ln.NodeID) *end {
 		}
 	}
 	return nil
+}
+
+func (s *testShard) PeerOf(alias ln.ShortID) (peer ln.NodeID, open bool) {
+	if e := s.end(alias, peer); e != nil {
+		return e.far.node.id, true
+	}
+	return peer, false
 }
 
 func (s *testShard) Offer(o htlc.Offer) *op.Error {
@@ -206,7 +212,7 @@ func newNetwork(t *testing.T, seed uint64) *network {
 func (n *network) newNode(shards int) *node {
 	ring := keys.NewRing(keys.Seed{byte(len(n.nodes) + 1)})
 	nd := &node{Node: n.NewNode(), net: n, id: ring.NodeID()}
-	cfg := Config{Ring: ring, Policy: testPolicy, Forwards: true, Observer: func(event any) { nd.events = append(nd.events, event) }}
+	cfg := Config{Ring: ring, Policy: testPolicy, Forwards: true, Hub: shards > 1, Observer: func(event any) { nd.events = append(nd.events, event) }}
 	cfg.DateUnknown = func() bool { return nd.dateUnknown }
 	cfg.ShortOfSpace = func() bool { return nd.shortOfSpace }
 	for i := range shards {

@@ -14,7 +14,7 @@ import (
 // tries reports whether a restored phone, which has no channel left, tries an invoice of that date.
 func (w *town) tries(issued time.Time) bool {
 	key := w.Key()
-	call := w.payer.Node.Call(&op.Pay{Key: key, Payee: w.payee.ID, Hash: sha256.Sum256([]byte(key)), Amount: stake.Msat(), FinalDelta: 200, Issued: issued.Unix()})
+	call := w.payer.Call(&op.Pay{Key: key, Payee: w.payee.ID, Hash: sha256.Sum256([]byte(key)), Amount: stake.Msat(), FinalDelta: 200, Issued: issued.Unix()})
 	w.Run()
 	if err, refused := call.Answer.(*op.Error); refused {
 		w.Must(err.Code == op.OutcomeUnknown, "the refusal is outcome_unknown")

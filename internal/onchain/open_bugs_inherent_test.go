@@ -32,6 +32,23 @@ func TestOpenBugAnInvoiceIsReversedThoughItsPayerHasSucceeded(t *testing.T) {
 	openbugs.Expect(t, "unlisted-17", status == op.InvoicePaid, "the invoice of a payment that has succeeded is paid", status)
 }
 
+// The hub sees the same if its update_fulfill_htlc is lost, and the payer then fails the payment.
+func TestOpenBugAPaidInvoiceBecomesUnknownWithNoRestore(t *testing.T) {
+	t.Parallel()
+	w := newMixedTown(t, rig.Options{}, rig.Options{Features: rig.Standard()}, rig.Options{})
+	hub := w.payer.Far
+	p := w.payer.Hold(hub, 300_000)
+	w.Run()
+	w.payer.Out.Hold()
+	p.Settle()
+	w.Run()
+	rig.Equal(w.World, "the invoice", invoiceOf(hub, p).Status, op.InvoicePaid)
+	w.closeUnheard(hub)
+	w.Mine(10)
+	status := invoiceOf(hub, p).Status
+	openbugs.Expect(t, "manual-17", status == op.InvoicePaid, "a paid invoice stays paid", status)
+}
+
 // punishesForgotten has the payee publish a commitment that was both signed and revoked in the records that the hub loses.
 func (w *town) punishesForgotten(lose func(rig.Disk)) bool {
 	old := w.hub.Backup()

@@ -215,7 +215,8 @@ func (t *turn) status() Status {
 		status.EndedBy, last = end.TxID, end.At
 	}
 	for i := range s.Outputs {
-		o, end := &s.Outputs[i], int32(0)
+		o := &s.Outputs[i]
+		var end int32
 		if o.SpentAt != 0 {
 			status.Swept += o.Swept
 			end = t.resolvedAt(o)

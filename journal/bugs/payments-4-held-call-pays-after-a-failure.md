@@ -49,3 +49,15 @@ A refusal at the API's door reaches no group, and speaks of that one call.
 ## Since then
 
 A caller that sends an [attempt token](../attempt-tokens.md) has no such gap. The expected failure stays for a call without one.
+
+## No fix is possible for a call with no token
+
+Take two callers that send the same bytes under one key, through a proxy that opens a new connection for each call.
+
+| | First call | Second call | Then |
+| --- | --- | --- | --- |
+| Ann | The proxy holds it | It gets `peer_offline` | She pays another way, and the proxy sends her first call on |
+| Bob | The proxy drops it | It gets `peer_offline` | He retries, as the manual tells him to |
+
+The node receives the same packets at the same times. It must do nothing for Ann, and 0.4.0 promises to pay for Bob. No dating can help, since the delay is outside the host.
+That leaves changing the answer to the second call. A final code ends Bob's retries. `no_answer` is true for both, but 0.4.0 promises `paused` and `peer_offline`, and a caller could then never learn that it may pay another way.

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"harborlane.example/spliced/internal/lab/openbugs"
 	"harborlane.example/spliced/internal/lab/rig"
 	"harborlane.example/spliced/internal/ln"
@@ -73,6 +75,34 @@ func TestOpenBugAStrangersExpiryClosesTheChannelOfAnotherImplementation(t *testi
 	keysend(w, a, b, 24)
 	w.Mine(40)
 	openbugs.Expect(t, "unlisted-42", b.Far.View().Status == op.ChannelOpen, "a peer may be away for 40 blocks, whatever a stranger sends it")
+}
+
+// shopForwards has a hub send a payment through a shop that has only the two settings of a server. It is for a second hub, or else for the same one.
+func shopForwards(t *testing.T, twoHubs bool) bool {
+	w := rig.New(t, 1)
+	shop, first := w.Node("shop", rig.Options{AlwaysOn: true, AnchorReserve: 100_000}), w.Node("hub", rig.Options{Hub: true})
+	second := first
+	if twoHubs {
+		second = w.Node("second hub", rig.Options{Hub: true})
+	}
+	w.Fund([]*rig.Node{shop}, 2*rig.Capacity, 2*rig.Capacity)
+	in, out := w.Open(shop, rig.Capacity, rig.Half.Msat(), first)[0], w.Open(shop, rig.Capacity, rig.Half.Msat(), second)[0]
+	preimage := ln.Preimage{7}
+	// The shop cannot see that the payee is made up.
+	route := []ln.Hop{{Node: first.ID, Channel: in.Far.Alias}, {Node: shop.ID, Channel: out.Alias, Policy: ln.Policy{BaseFee: 1000, FeePPM: 100, ExpiryDelta: 300}}, {Node: second.ID, Channel: 1, Policy: rig.Policy}}
+	call := first.Call(&op.Pay{Key: "k", Payee: rig.IDOf("nobody"), Hash: preimage.Hash(), Keysend: &preimage, Amount: some, FeeLimit: some, Hints: [][]ln.Hop{route}})
+	w.Advance(time.Minute)
+	rig.Equal(w, "the status", rig.Answer[op.Payment](w, call).Status, op.PaymentFailed)
+	w.Must(adds(in) > 0, "the shop is asked to forward", rig.Answer[op.Payment](w, call).Failure)
+	return adds(out.Far) > 0
+}
+
+func TestAShopOfOneHubForwardsNothing(t *testing.T) {
+	require.False(t, shopForwards(t, false))
+}
+
+func TestOpenBugAShopOfTwoHubsForwardsBetweenThem(t *testing.T) {
+	openbugs.Expect(t, "manual-24", !shopForwards(t, true), "a shop takes none of a forward's risks")
 }
 
 func TestOnlyAServerWithAReserveForwards(t *testing.T) {
