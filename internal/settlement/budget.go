@@ -29,7 +29,7 @@ func (s *settlement) overBudget(cost ln.Sat) bool { return s.Budget != 0 && cost
 func (s *settlement) unkept() ln.Sat {
 	most, _ := s.c.Wallet.ForBumps()
 	if len(s.Released) > 0 {
-		most += s.newest().HubFee + s.newest().Child.Fee
+		most += s.standing().HubFee + s.standing().Child.Fee
 	}
 	return min(most, ln.MaxMoney)
 }
@@ -46,6 +46,8 @@ func (s *settlement) affordable(cost ln.Sat, method op.BumpMethod) ln.FeeRate {
 	weight := d.Weight
 	if method == op.BumpChild {
 		weight += s.childWeight(len(s.ChildCoins) + 2) // the change may need one more coin
+	} else if cost+d.Fee-d.HubFee < s.outbid(weight) {
+		return d.FeeRate
 	}
 	return feebump.Bid{Fee: cost + d.Fee - d.HubFee, Weight: weight}.Rate()
 }
@@ -53,7 +55,7 @@ func (s *settlement) affordable(cost ln.Sat, method op.BumpMethod) ln.FeeRate {
 // newestOrExpected stands in for the newest transaction until there is one. A member that has yet to answer is taken to bring a coin and change.
 func (s *settlement) newestOrExpected() *draft {
 	if len(s.Released) > 0 {
-		return s.newest()
+		return s.standing()
 	}
 	var parts ln.Weight
 	for _, m := range s.present() {
@@ -86,7 +88,7 @@ func (s *settlement) checkBudget(r *op.BumpSettlement) *op.Error {
 func (s *settlement) chase(b *chain.Block) (changed bool) {
 	// A block that we have yet to read may hold it.
 	if s.c.Fees.Deadline == 0 || s.Phase != watching || b.Height < s.c.present() || b.Height <= s.ReleasedAt ||
-		s.confirmed() != nil || s.newest().Fate.ConflictAt != 0 {
+		s.confirmed() != nil || s.standing().Fate.ConflictAt != 0 {
 		return false
 	}
 	least := splice.ReplacingFeeRate(s.highest())

@@ -40,7 +40,7 @@ func (s *settlement) refused(id chainhash.Hash) {
 	if slices.ContainsFunc(s.Released, func(d *draft) bool { return d.Child.TxID == id }) {
 		s.Refusal, s.dirty = "the mempool has refused its child, which is sent again after each block", true
 	}
-	if len(s.Released) == 0 || s.newest().TxID != id {
+	if len(s.Released) == 0 || s.standing().TxID != id {
 		return
 	}
 	s.Refusal, s.dirty = "the mempool has refused its newest transaction, which is sent again after each block", true
@@ -84,11 +84,16 @@ func (s *settlement) mempoolSeen(txs []*wire.MsgTx) {
 			return
 		}
 	}
-	parent := s.newest()
+	if len(txs) == 0 && s.rivalled { // A child would only add to what the replacement must outbid.
+		s.ChildRate = s.standing().Child.FeeRate
+		return
+	}
+	parent := s.standing()
 	for _, tx := range txs {
 		parent = cmp.Or(s.released(tx), parent)
 	}
-	if s.confirmed() == nil && parent.Fate.ConflictAt == 0 && s.highest() > max(parent.FeeRate, parent.Child.FeeRate) {
+	paid := feebump.Bid{Fee: parent.Fee, Weight: parent.Weight}.Rate() // a replacement can pay far more than was ordered
+	if s.confirmed() == nil && parent.Fate.ConflictAt == 0 && s.highest() > max(paid, parent.FeeRate, parent.Child.FeeRate) {
 		s.payFor(parent)
 	}
 }

@@ -139,14 +139,7 @@ func (s *settlement) build(members []*member) (d *draft, short ln.Sat) {
 	}
 	weight += ln.Weight(s.Anchors+pieces) * bolt3.OutputWeight(s.Change)
 	rate := cmp.Or(s.RoundRate, s.FeeRate)
-	fee := max(rate.Fee(weight), paid)
-	for _, old := range s.Released {
-		if old.Fate.ConflictAt == 0 && !s.unopposed {
-			// It may be smaller than the one that it replaces, but must still pay more than that and its child.
-			alone, withChild := feebump.Bid{Fee: old.Fee, Weight: old.Weight}, feebump.Bid{Fee: old.Fee + old.Child.Fee}
-			fee = max(fee, alone.Outbid(weight), withChild.Outbid(weight))
-		}
-	}
+	fee := max(rate.Fee(weight), paid, s.outbid(weight))
 	change := funds + paid - fee - ln.Sat(s.Anchors)*s.AnchorCoin
 	if least := ln.Sat(pieces) * splice.MinOutput; change < least {
 		return nil, least - change
@@ -157,6 +150,17 @@ func (s *settlement) build(members []*member) (d *draft, short ln.Sat) {
 		change -= piece
 	}
 	return &draft{TxID: tx.TxHash(), Members: len(members), FeeRate: rate, Fee: fee, HubFee: fee - paid, Weight: weight, tx: tx}, 0
+}
+
+// outbid is the least fee of a replacement. That may be smaller than the one that it replaces, but must still pay more than that and its child.
+func (s *settlement) outbid(weight ln.Weight) (fee ln.Sat) {
+	for _, old := range s.Released {
+		if old.Fate.ConflictAt == 0 && !s.unopposed {
+			alone, withChild := feebump.Bid{Fee: old.Fee, Weight: old.Weight}, feebump.Bid{Fee: old.Fee + old.Child.Fee}
+			fee = max(fee, alone.Outbid(weight), withChild.Outbid(weight))
+		}
+	}
+	return fee
 }
 
 // spend starts a transaction with coins of the hub's.

@@ -145,20 +145,24 @@ func TestAbandonmentSpendsTheHubsCoin(t *testing.T) {
 	h.finish()
 }
 
+// loseThreeInTurn has one more member drop out in each of three rounds.
+func (h *harbor) loseThreeInTurn(step lnwire.Type) {
+	bad, lost, round := h.phones[:3], 0, map[[32]byte]bool{}
+	h.BeforeMessage = func(p *rig.Packet) {
+		if lost < len(bad) && p.From == bad[lost].Node && p.Message.Type() == step {
+			if id := rig.Last[*lnwire.DraftAck](bad[lost].Out).TxID; !round[id] {
+				round[id] = true
+				bad[lost].Wire.Cut()
+				lost++
+			}
+		}
+	}
+}
+
 func TestRepeatedFailuresSplitTheBatch(t *testing.T) {
 	for _, step := range steps[3:] {
 		h := queued(t, 9)
-		// In each of three rounds, one more member drops out.
-		bad, lost, round := h.phones[:3], 0, map[[32]byte]bool{}
-		h.BeforeMessage = func(p *rig.Packet) {
-			if lost < len(bad) && p.From == bad[lost].Node && p.Message.Type() == step {
-				if id := rig.Last[*lnwire.DraftAck](bad[lost].Out).TxID; !round[id] {
-					round[id] = true
-					bad[lost].Wire.Cut()
-					lost++
-				}
-			}
-		}
+		h.loseThreeInTurn(step)
 		h.settle(long)
 		all := h.list().Settlements
 		h.Must(len(all) == 2 && all[0].Released[0].Members == 3 && all[1].Released[0].Members == 3, "each half went on alone", all)

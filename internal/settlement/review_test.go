@@ -22,7 +22,19 @@ func TestAMemberCannotOverpay(t *testing.T) {
 	rig.Equal(h.World, "drafts that it was sent", len(rig.Sent[*lnwire.Draft](h.phones[0].Far.Out)), 0)
 }
 
-// The member's own spend of its coin keeps the settlement out of the mempool, and is never mined.
+// pin has a member's own spend of its coin keep the settlement out of the mempool. It is never mined.
+func (h *harbor) pin(p *rig.End) {
+	offered := rig.Last[*lnwire.RollAnswer](p.Out).Inputs[0]
+	coin := wallet.Coin{OutPoint: offered.OutPoint, Amount: offered.Amount, Key: offered.Key}
+	for curve.Public(p.Ring.Wallet(false, coin.Path.Index)) != coin.Key {
+		coin.Path.Index++
+	}
+	pin := chaintest.Spend([]wire.OutPoint{coin.OutPoint}, int64(coin.Amount-50_000))
+	pin.TxIn[0].Witness = wallet.Sign(curve.NewBatch(), p.Ring, bolt3.NewHasher(pin), 0, coin)
+	h.Chain.Hold(coin.OutPoint)
+	h.Must(h.Chain.Submit(pin) == nil, "the mempool takes the member's spend")
+}
+
 func TestAMemberCannotPinASettlement(t *testing.T) {
 	for name, step := range map[string]lnwire.Type{"before the broadcast": lnwire.TypeTxSignatures, "after it": lnwire.TypeSpliceLocked} {
 		t.Run(name, func(t *testing.T) {
@@ -30,15 +42,7 @@ func TestAMemberCannotPinASettlement(t *testing.T) {
 			p := h.phones[0]
 			p.Out.HoldAt(step)
 			h.settle(brief)
-			offered := rig.Last[*lnwire.RollAnswer](p.Out).Inputs[0]
-			coin := wallet.Coin{OutPoint: offered.OutPoint, Amount: offered.Amount, Key: offered.Key}
-			for curve.Public(p.Ring.Wallet(false, coin.Path.Index)) != coin.Key {
-				coin.Path.Index++
-			}
-			pin := chaintest.Spend([]wire.OutPoint{coin.OutPoint}, int64(coin.Amount-50_000))
-			pin.TxIn[0].Witness = wallet.Sign(curve.NewBatch(), p.Ring, bolt3.NewHasher(pin), 0, coin)
-			h.Chain.Hold(coin.OutPoint)
-			h.Must(h.Chain.Submit(pin) == nil, "the mempool takes the member's spend")
+			h.pin(p)
 			h.Heal()
 			for range 6 {
 				h.Advance(long)

@@ -12,9 +12,12 @@ type rivalsSeen struct {
 	txs        []*wire.MsgTx
 }
 
-// included returns the members that the newest transaction holds, or that the next one may.
+// invited reports whether the next replacement may hold the member.
+func (m *member) invited() bool { return m.Released && (m.LeftOut == "" || m.Offline) }
+
+// included returns the members that the standing transaction holds, or that the next one may.
 func (s *settlement) included() []*member {
-	return s.where(func(m *member) bool { return m.Released && (m.LeftOut == "" || m.Offline) })
+	return s.where(func(m *member) bool { return m.invited() || m.Released && s.standing().holds(m) })
 }
 
 // seekRivals asks the mempool why it refuses the newest transaction. The wallet tries that one again
@@ -42,14 +45,18 @@ func (s *settlement) rivalsSeen(txs []*wire.MsgTx) {
 			}
 		}
 	}
-	found := false
+	s.rivalled = false
 	for _, m := range s.included() {
-		if slices.ContainsFunc(m.Part.Inputs(), func(o wire.OutPoint) bool { return taken[o] }) {
+		if !slices.ContainsFunc(m.Part.Inputs(), func(o wire.OutPoint) bool { return taken[o] }) {
+			continue
+		}
+		if s.rivalled = true; m.invited() {
 			s.leaveOut(m, "the mempool holds another spend of one of its inputs", false)
-			found = true
+			s.retryAt = 0
 		}
 	}
-	if found {
+	if s.rivalled && s.c.Height() >= s.retryAt {
+		s.retryAt = s.c.Height() + resendEvery
 		s.replace()
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/wallet"
@@ -193,14 +194,24 @@ func (s *settlement) release() {
 	}
 	// Also if an earlier one is in a block. The wallet then keeps this one back, in case of a reorg.
 	s.publish(tx)
-	s.order(letters.Sent, present)
+	if format.Active() < 8 {
+		s.order(letters.Sent, present)
+	}
 	if len(s.Released) == 0 {
 		s.ReleasedAt = s.c.present()
 	}
-	d.At, s.RoundRate, s.Rescuing, s.Refusal = s.c.Env.Now(), 0, false, ""
+	d.At, s.RoundRate, s.Rescuing, s.rivalled, s.Refusal = s.c.Env.Now(), 0, false, false, ""
 	s.Released, s.Draft, s.Reason = append(slices.Clip(s.Released), d), nil, ""
 	s.ChildDue = s.ChildRate > d.FeeRate
 	s.c.Log.Info("settlement released", "settlement", s.ID, "txid", d.TxID, "members", d.Members, "fee_sat", d.Fee)
+	s.rest()
+}
+
+// rest ends a round, and tells every channel that may hold a candidate which transaction the wallet now counts.
+func (s *settlement) rest() {
+	if format.Active() >= 8 {
+		s.c.order(letters.Order{Step: letters.Sent, Roll: s.Roll, TxID: s.standing().TxID}, s.where(func(m *member) bool { return m.Part != nil }))
+	}
 	s.enter(watching)
 }
 

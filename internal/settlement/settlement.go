@@ -10,6 +10,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/groups/group"
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/ln"
@@ -171,6 +172,9 @@ type settlement struct {
 	// this round is such a try, and has nothing in the mempool to outbid.
 	resendAt  int32
 	unopposed bool
+	// rivalled says that the mempool last held another spend of a member's input. retryAt is the first height for a further round without that member.
+	rivalled bool
+	retryAt  int32
 }
 
 // fundingBlocks is how long a settlement waits for the hub to have a free coin, while no other gets one either.
@@ -211,6 +215,9 @@ func (s *settlement) present() []*member {
 
 func (s *settlement) order(step letters.Step, members []*member) {
 	o := letters.Order{Step: step, Roll: s.Roll}
+	if s.ID != s.Roll && format.Active() >= 8 {
+		o.Half = s.ID
+	}
 	if s.c.Wait > 0 {
 		// A member that can no longer be waited for is still woken, to hear that.
 		o.Wait = max(s.waitUntil.Sub(s.c.Env.Now()), time.Millisecond)
@@ -241,6 +248,16 @@ func (s *settlement) confirmed() *draft {
 }
 
 func (s *settlement) newest() *draft { return s.Released[len(s.Released)-1] }
+
+// standing returns the released transaction that the wallet counts: the newest that no block has beaten, if there is one.
+func (s *settlement) standing() *draft {
+	for _, d := range slices.Backward(s.Released) {
+		if d.Fate.ConflictAt == 0 {
+			return d
+		}
+	}
+	return s.newest()
+}
 
 func (s *settlement) block(b *chain.Block) (changed bool) {
 	// An answer from before this block would hide a spend that no draft is yet watching for.
@@ -368,6 +385,8 @@ func (s *settlement) watch() {
 		alive := func(d *draft) bool { return chain.Depth(d.Fate.ConflictAt, s.c.Height()) < chain.FinalDepth }
 		if !slices.ContainsFunc(s.Released, alive) {
 			s.finish(s.Reason)
+		} else {
+			s.seekParent()
 		}
 		return
 	}
@@ -398,7 +417,7 @@ func (s *settlement) giveUp(reason string) {
 		s.ChildRate, s.ChildDue = s.highest(), true // which needs none
 	}
 	s.FeeRate, s.RoundRate, s.Reason = s.newest().FeeRate, 0, "not replaced: "+reason
-	s.enter(watching)
+	s.rest()
 }
 
 // finish ends the settlement: locked, or abandoned for the given reason.

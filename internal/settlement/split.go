@@ -29,7 +29,7 @@ func (s *settlement) split(moved []*member) {
 	}
 	s.members = s.where(func(m *member) bool { return s.byChannel[m.Channel] != nil })
 	half := s.c.begin(moved, s.Quoted, s.Budget)
-	half.Roll, half.FeeRate, half.Asks, half.Rounds = s.Roll, s.FeeRate, s.Asks, s.Rounds
+	half.Roll, half.FeeRate, half.ChildRate, half.Asks, half.Rounds = s.Roll, s.FeeRate, s.ChildRate, s.Asks, s.Rounds
 }
 
 // rationed reports whether a half of a batch that keeps being spoiled must wait for its coin. Those take one

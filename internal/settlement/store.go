@@ -2,9 +2,9 @@ package settlement
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"fmt"
+	"strings"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
@@ -112,11 +112,11 @@ func (s *settlement) view() *op.Settlement {
 	} else if s.Phase == queued && s.called() {
 		v.Status = op.SettlementDrafting
 	}
-	if s.Phase == watching && s.confirmed() == nil {
-		v.Reason = cmp.Or(v.Reason, s.Refusal)
+	if s.Phase == watching && s.confirmed() == nil && s.Refusal != "" {
+		v.Reason = strings.TrimPrefix(v.Reason+"; "+s.Refusal, "; ")
 	}
 	for _, m := range s.members {
-		v.Members = append(v.Members, op.Member{Channel: m.Channel, Peer: m.Peer, LeftOut: m.LeftOut})
+		v.Members = append(v.Members, op.Member{Channel: m.Channel, Peer: m.Peer, LeftOut: s.whyLeftOut(m)})
 	}
 	for _, d := range s.Released {
 		v.Released = append(v.Released, op.SettlementTx{
@@ -130,4 +130,12 @@ func (s *settlement) view() *op.Settlement {
 		v.Status, v.Reason = op.SettlementUnknown, "it was open in a stale backup, and a state that the hub has lost may have finished it"
 	}
 	return v
+}
+
+// whyLeftOut passes over a round that came to nothing.
+func (s *settlement) whyLeftOut(m *member) string {
+	if m.LeftOut != "" && m.Released && s.Phase >= watching && s.newest().Fate.ConflictAt == 0 && s.newest().holds(m) {
+		return ""
+	}
+	return m.LeftOut
 }

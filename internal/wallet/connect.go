@@ -37,6 +37,7 @@ func (w *Wallet) Connect(b *chain.Block) (changed bool) {
 	kept = w.followLost(b) || kept
 	ripened := w.ripen()
 	decided := w.follow(b)
+	decided = w.adoptChildren() || decided
 	// While catching up, the blocks still to come may hold these transactions.
 	if b.Height >= w.source.Tip().Height {
 		w.rebroadcast()

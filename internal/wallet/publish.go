@@ -80,6 +80,26 @@ func (w *Wallet) recognise(p *published) {
 	p.Own = &own{Coins: coins, Fee: feeOf(p.tx, coins), BumpAt: p.Since + bumpAfter}
 }
 
+// adoptChildren takes over the bumps of a settlement's child whose parent has become final without it.
+func (w *Wallet) adoptChildren() (changed bool) {
+	for _, p := range w.published {
+		if p.Own != nil || len(p.Signed) == 0 || !p.unmined() {
+			continue
+		}
+		var coins []Coin
+		for _, in := range p.tx.TxIn {
+			if c := w.coins[in.PreviousOutPoint]; c != nil && chain.Depth(c.Height, w.state.Height) >= chain.FinalDepth {
+				coins = append(coins, c.Coin)
+			}
+		}
+		if len(coins) == len(p.tx.TxIn) {
+			p.Own, changed = &own{Coins: coins, Fee: feeOf(p.tx, coins), BumpAt: w.state.Height, Sweep: true}, true
+			w.savePublished(p)
+		}
+	}
+	return changed
+}
+
 func (w *Wallet) savePublished(p *published) {
 	w.env.Put(txKey(keyspace.PublishedTxs, p.id), codec.Marshal(p))
 }

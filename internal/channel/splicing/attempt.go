@@ -76,7 +76,14 @@ func (p *part) listAttempt() error {
 	if k.Capacity != sp.host.Funding().Capacity+k.Stake.LocalDelta+k.Stake.RemoteDelta {
 		return errors.New("the balances do not add up to the new funding")
 	}
-	if err := sp.checkStake(k.Stake); err != nil {
+	need := k.Stake
+	// Every payment since was held to the reserves of such a candidate, and may have spent them on its fee.
+	if slices.ContainsFunc(p.Candidates, func(old *settlementCandidate) bool {
+		return old.Phase == memberSigned && old.Dead == 0 && old.Stake == k.Stake
+	}) {
+		need.LocalReserve, need.RemoteReserve = 0, 0
+	}
+	if err := sp.checkStake(need); err != nil {
 		return err
 	}
 	if !slices.Contains(p.Candidates, k) {

@@ -14,6 +14,7 @@ import (
 	"harborlane.example/spliced/internal/channel/base"
 	"harborlane.example/spliced/internal/channel/events"
 	"harborlane.example/spliced/internal/curve"
+	"harborlane.example/spliced/internal/format"
 	"harborlane.example/spliced/internal/groups/letters"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/lnwire"
@@ -36,6 +37,10 @@ type hubSplice struct {
 	Place place
 	// DraftedAt is a height at which the inputs of every draft so far were in the chain.
 	DraftedAt int32
+	// Superseded says that the wallet counts a transaction of the settlement which lacks this channel.
+	Superseded bool
+	// Half is the settlement that has taken the channel over from Roll, if any. Both came with format 8.
+	Half uint64
 
 	pursuit
 }
@@ -71,6 +76,9 @@ func newHubSplice(sp *Splicer) *hubSplice {
 func (s *hubSplice) layout() *splice.Part { return s.layoutWith(s.Member, s.Own) }
 
 func (s *hubSplice) fixes(request uint64) bool { return s.Phase != planning && s.holds(request) }
+
+// superseded takes a nil splice.
+func (s *hubSplice) superseded() bool { return s != nil && s.Superseded }
 
 func (s *hubSplice) locked() { s.sp.withdraw(s.PeerRequest) }
 
@@ -131,7 +139,14 @@ func (s *hubSplice) obey(o *letters.Order) {
 		s.abortAttempt(why)
 		s.abortUnasked(func(k *settlementCandidate) bool { return k.OutPoint.Hash == o.TxID }, why)
 	case letters.Sent:
+		outside := s.find(o.TxID) == nil
+		s.Superseded = outside && format.Active() >= 8
+		sp.host.ViewChanged()
+		if outside {
+			return
+		}
 		s.release()
+		s.noteLeftOut("")
 		s.raw = nil
 		if sp.host.Online() {
 			sp.send(&lnwire.CandidateSent{On: sp.host.On(), TxID: o.TxID})
@@ -163,7 +178,7 @@ func (s *hubSplice) step(o *letters.Order) {
 		sp.host.Raise((*events.Report)(Refusal(o, sp.host.Alias(), "it lost its place in the round")))
 		return
 	}
-	s.Step, s.Place, s.Until = o.Step, held, time.Time{}
+	s.Step, s.Place, s.Until, s.Half = o.Step, held, time.Time{}, o.Half
 	if o.Wait > 0 {
 		s.Until = sp.node.Now.Add(o.Wait)
 	}

@@ -50,6 +50,7 @@ func (e *memberSession) receive(m lnwire.Message) error {
 	case *lnwire.CandidateSent:
 		if s != nil {
 			s.setInRound(false) // whether it confirms, only our own view of the chain can say
+			e.sp.Request.explain("")
 		}
 	default:
 		return fmt.Errorf("%v from the hub", m.Type())

@@ -64,14 +64,15 @@ func (r *request) earmark() {
 	}
 }
 
-// followDraw lifts a draw's earmark for just as long as a transaction that may be mined has its money. The wallet cannot see that.
+// followDraw lifts a draw's earmark for just as long as the transaction that the wallet counts has its money. The wallet cannot see that.
 func (r *request) followDraw() {
 	if !r.draws() || r.Sale != nil || r.drawn == nil && r.Status != op.SplicePending && !r.carriedBy(func(is Standing) bool { return is.signed }) {
 		return
 	}
 	drawn := false
 	for k, is := range r.sp.Candidates {
-		drawn = drawn || k.Request == r.ID && is.signed && k.fate(r.sp.node).ConflictAt == 0
+		fate := k.fate(r.sp.node)
+		drawn = drawn || k.Request == r.ID && is.signed && fate.ConflictAt == 0 && (fate.ConfirmedAt != 0 || !as[*hubSplice](r.sp).superseded())
 	}
 	switch {
 	case r.drawn != nil && *r.drawn == drawn:

@@ -69,6 +69,8 @@ type partRecord struct {
 	Pace               pace           `cbor:"17,keyasint,omitzero"`
 	Push               lnwire.Push    `cbor:"20,keyasint,omitzero"`
 	TriedAt            int32          `cbor:"21,keyasint,omitzero"`
+	Superseded         bool           `cbor:"22,keyasint,omitzero"`
+	Half               uint64         `cbor:"23,keyasint,omitzero"`
 }
 
 // Encode returns the stored Record, or nil.
@@ -183,7 +185,7 @@ func (s *hubSplice) record(r *Record) {
 	p := r.Part
 	p.Hub, p.Member, p.PeerRequest, p.Step, p.Until = s.Own, s.Member, s.PeerRequest, s.Step, s.Until
 	p.Planned, p.Agreed, p.Held, p.Dropped = s.Phase != planning, s.Phase == agreed, s.Place == held, s.Place == dropped
-	p.DraftedAt = s.DraftedAt
+	p.DraftedAt, p.Superseded, p.Half = s.DraftedAt, s.Superseded, s.Half
 	for _, k := range r.Candidates {
 		k.Asked = k.Asked || k.Signed
 	}
@@ -193,7 +195,7 @@ func (r *Record) hub(sp *Splicer) *hubSplice {
 	s, p := newHubSplice(sp), r.Part
 	r.getPart(&s.part)
 	s.Own, s.Member, s.PeerRequest, s.Step, s.Until = p.Hub, p.Member, p.PeerRequest, p.Step, p.Until
-	s.DraftedAt = p.DraftedAt
+	s.DraftedAt, s.Superseded, s.Half = p.DraftedAt, p.Superseded, p.Half
 	if p.Agreed {
 		s.Phase = agreed
 	} else if p.Planned {

@@ -186,7 +186,7 @@ func (sp *Splicer) CancelSplice(key string) (*op.Splice, *op.Error) {
 	if sp.host.Condition().Freshness == recovery.Stale {
 		return nil, errSpliceForgotten
 	}
-	if r == sp.Request {
+	if r == sp.Request || r.batched() {
 		r.release()
 	}
 	if r.bound() && r.Cancelling {

@@ -18,6 +18,8 @@ type session struct {
 	member memberSession
 	// announced is the funding that we last told the peer is locked.
 	announced chainhash.Hash
+	// onlineAt is the tip at which the channel came online.
+	onlineAt int32
 }
 
 // role is the channel's end of settlements on one connection: a *memberSession or a *hubSession.
@@ -46,7 +48,7 @@ func (sp *Splicer) BeginSession(conn *base.Conn) {
 	if sp.terms.Splices && !sp.isHub() {
 		conn.Link.RoundTrip()
 	}
-	sp.session = session{negotiator: negotiator{sp: sp}, hub: hubSession{sp: sp}, member: memberSession{sp: sp}}
+	sp.session = session{negotiator: negotiator{sp: sp}, hub: hubSession{sp: sp}, member: memberSession{sp: sp}, onlineAt: max(sp.node.Height, sp.node.Tip)}
 	if sp.isHub() {
 		sp.session.role = &sp.session.hub
 	} else if sp.isMember() {

@@ -19,7 +19,7 @@ func (sp *Splicer) likeliest() (best *Candidate, stands Standing) {
 		if k.fate(sp.node).ConfirmedAt != 0 {
 			return k, is
 		}
-		if !is.dead && !is.forsaken && !sp.recalled(k) && !k.conflicted(sp.node) {
+		if !is.dead && !is.forsaken && !sp.recalled(k) && !as[*hubSplice](sp).superseded() && !k.conflicted(sp.node) {
 			best, stands = k, is
 		}
 	}
@@ -97,6 +97,17 @@ func (sp *Splicer) nextSettlement() time.Time {
 	return time.Time{}
 }
 
+// settlement is the number of the one that the channel is in, or zero. A member knows only the one that called it.
+func (sp *Splicer) settlement() uint64 {
+	if h := as[*hubSplice](sp); h != nil && h.Half != 0 {
+		return h.Half
+	}
+	if p := sp.part(); p != nil {
+		return p.Roll
+	}
+	return 0
+}
+
 // peerSplice describes the member's request, or returns nil.
 func (sp *Splicer) peerSplice() *op.PeerSplice {
 	r, p := sp.PeerRequest, as[*hubSplice](sp)
@@ -108,7 +119,7 @@ func (sp *Splicer) peerSplice() *op.PeerSplice {
 		v.LeftOut = behindHub
 	}
 	if p != nil && p.PeerRequest == r.ID {
-		v.Status, v.Settlement = op.SpliceNegotiating, p.Roll
+		v.Status, v.Settlement = op.SpliceNegotiating, sp.settlement()
 		if slices.ContainsFunc(p.Candidates, func(k *settlementCandidate) bool { return k.Phase == memberSigned }) {
 			v.Status = op.SplicePending
 		}
@@ -144,10 +155,7 @@ func (sp *Splicer) Describe(v *op.Channel) {
 		}
 		v.NextSettlement = sp.nextSettlement()
 	}
-	locks, roll := sp.splice.locks(), uint64(0)
-	if p := sp.part(); p != nil {
-		roll = p.Roll
-	}
+	locks, roll := sp.splice.locks(), sp.settlement()
 	likeliest, _ := sp.likeliest()
 	if likeliest != nil {
 		v.Pending = likeliest.Stake.LocalDelta

@@ -61,7 +61,7 @@ const (
 	Ask
 	// Abort drops it. It is never ordered after Ask.
 	Abort
-	// Sent says that it has been broadcast.
+	// Sent says that it has been broadcast. From format 8 on it ends every round, and also goes to the channels that it lacks.
 	Sent
 	// End says that no more drafts will come.
 	End
@@ -86,6 +86,8 @@ type Order struct {
 	Height int32 `cbor:"9,keyasint,omitempty"`
 	// Missed goes with End, for a member that did not come.
 	Missed bool `cbor:"10,keyasint,omitempty"`
+	// Half is the settlement's number, if that is not Roll. It came with format 8.
+	Half uint64 `cbor:"11,keyasint,omitempty"`
 }
 
 // Report says that a channel has taken a step, and that this is durable; or that it cannot go on.
