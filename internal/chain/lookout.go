@@ -250,6 +250,9 @@ func (l *Lookout) Sight(now time.Time) Sight {
 	if l.report.Headers-maxLag > l.report.Height && now.Sub(l.moved) < syncStall {
 		s.Coming = l.report.Headers
 	}
+	if l.report.Headers > l.report.Height {
+		s.Announced = min(l.report.Headers, l.report.Height+maxLag)
+	}
 	return s
 }
 

@@ -47,6 +47,8 @@ type Sight struct {
 	Waking bool
 	// Coming is the height that a syncing server is on its way to, and otherwise zero.
 	Coming int32
+	// Announced is the height of a header whose block the server is about to give, and otherwise zero.
+	Announced int32
 	// Missed is the best height that was reached while we were blind or suspended.
 	Missed int32
 	// Awake is when the process was last known to have been suspended, or the zero time.

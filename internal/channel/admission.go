@@ -2,7 +2,6 @@ package channel
 
 import (
 	"errors"
-	"time"
 
 	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/channel/events"
@@ -47,14 +46,11 @@ func (c *Channel) admitOffer(add *commitments.Add, origin []byte, r *commitments
 	return !p.Small(h), refusal
 }
 
-// quoteWait is longer than a silent server is waited for, so it ends only the wait for one that trickles.
-const quoteWait = 20 * time.Second
-
 // AwaitsQuote reports whether a new payment should stay unread. With no coin we could not raise the fee of its claim,
 // and the estimate that is still to come may be the only true one.
-func (c *Channel) AwaitsQuote() bool {
-	return c.env.Caveats.Unquoted && c.isOpen() && c.rates.NeedsPrepaid() && c.env.Now.Sub(c.env.Began).Abs() < quoteWait
-}
+func (c *Channel) AwaitsQuote() bool { return c.quoteIsComing() && c.isOpen() }
+
+func (c *Channel) quoteIsComing() bool { return c.env.AwaitsQuote() && c.rates.NeedsPrepaid() }
 
 // passOn hands the switch the incoming HTLCs that have just become irrevocable, oldest first. It is too
 // late to keep them out of a commitment, but one that we fail costs us only its output.

@@ -1,6 +1,8 @@
 package channel
 
 import (
+	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/channel/commitments"
 	"harborlane.example/spliced/internal/ln"
 	"harborlane.example/spliced/internal/onchain"
 	"harborlane.example/spliced/internal/risk"
@@ -10,7 +12,15 @@ import (
 // fee out of the HTLC. So a thief wants ours mined in a spike, and can ask for it with an error or a protocol fault.
 
 // awaitsCoin reports whether our commitment must stay secret until we could pay for it and for its windowed claims.
-func (r *resolver) awaitsCoin() (waits bool) {
+func (r *resolver) awaitsCoin() bool { return r.withholdsFor(r.c.watch.LacksCoin) }
+
+// awaitsQuote reports whether it must stay secret until an estimate has come, which may show that we could not.
+func (r *resolver) awaitsQuote() bool {
+	return r.withholdsFor(func(*commitments.HTLC) bool { return r.c.quoteIsComing() })
+}
+
+// withholdsFor reports whether our commitment can wait, and one of its claims has a reason to.
+func (r *resolver) withholdsFor(reason func(*commitments.HTLC) bool) (waits bool) {
 	c := r.c
 	if !c.Closing.Forced || c.Closing.Ordered || c.spent() || r.closer.Published() || !c.Guard.MayPublish() {
 		return false
@@ -21,7 +31,7 @@ func (r *resolver) awaitsCoin() (waits bool) {
 		case !h.Windowed: // waiting would lose this one
 			return false
 		default:
-			waits = waits || c.watch.WorthWaitingFor(h) && c.watch.LacksCoin(h)
+			waits = waits || c.watch.WorthWaitingFor(h) && reason(h)
 		}
 	}
 	return waits
@@ -56,4 +66,31 @@ func (r *resolver) standby() ln.Sat {
 func (r *resolver) mayCloseOnOurs() bool {
 	kind := r.closer.ClosedAs()
 	return !r.c.Recovers() && (kind == onchain.Unspent || kind == onchain.Ours)
+}
+
+// Share adds what the channel may need of the wallet's coins, to claim its payments on our own commitment.
+func (c *Channel) Share(all *onchain.Sharers) {
+	var claims int
+	for _, h := range c.commits.HTLCs() {
+		if h.Incoming && atStake(h) && c.watch.WorthWaitingFor(h) {
+			claims++
+		}
+	}
+	weight, coins := risk.Close{Outputs: len(c.commits.HTLCs())}.PackageWeight(), c.Backing.Worth
+	if r := c.resolver(); r != nil {
+		if coins += r.closer.Coins(); r.closer.ClosedAs() != onchain.Unspent {
+			weight, claims = 0, r.closer.UnclaimedOnOurs()
+		}
+	}
+	if claims > 0 {
+		all.Weight += weight + risk.BatchWeight + bolt3.KeyInputWeight + ln.Weight(claims)*risk.BatchedWeight
+		all.Coins += coins
+	}
+}
+
+func (c *Channel) sharers() (others onchain.Sharers) {
+	if c.env.Sharers != nil {
+		others = c.env.Sharers(c)
+	}
+	return others
 }

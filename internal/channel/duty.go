@@ -24,6 +24,8 @@ func (c *Channel) Duty() string {
 		return "a close is waiting for the wallet"
 	case c.Closing.Forced && c.awaitsClose() && !r.closer.Published() && !c.Guard.MayPublish() && c.env.Now.Sub(c.env.Grace.Began()) <= confirmTime:
 		return "a force-close is waiting for the peer to confirm our commitment"
+	case r.unquoted:
+		return "a force-close is waiting for a server's fee estimate"
 	case r.searching:
 		return "a commitment is being searched for HTLCs"
 	case r.peeking:
@@ -41,5 +43,6 @@ func (c *Channel) asksPeerFirst() bool {
 // BidAgain has a close follow a rise in the feerate before the next block, and reports whether the channel must be advanced.
 func (c *Channel) BidAgain() bool {
 	r := c.resolver()
-	return r != nil && r.closer.BidAgain(onchain.View{FeeRate: c.env.Seconded(), Dearest: c.env.Dearest, Caveats: c.env.Caveats})
+	v := onchain.View{FeeRate: c.env.Seconded(), Dearest: c.env.Dearest, Caveats: c.env.Caveats}
+	return r != nil && (r.closer.BidAgain(v) || r.unquoted && !r.awaitsQuote())
 }

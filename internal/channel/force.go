@@ -258,7 +258,7 @@ func (r *resolver) reviewHold() {
 // holding reports whether our commitment must stay unpublished for now: because a cooperative close
 // is signed, because it may be revoked, or for want of a coin.
 func (r *resolver) holding() bool {
-	return !r.c.Closing.Forced || !r.c.Guard.MayPublish() || r.awaitsCoin()
+	return !r.c.Closing.Forced || !r.c.Guard.MayPublish() || r.awaitsCoin() || r.awaitsQuote()
 }
 
 // holdAlarm says why a forced close has published nothing, and when it will.

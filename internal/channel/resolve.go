@@ -42,6 +42,8 @@ type resolver struct {
 	outdated bool
 	// pruned says that the Pruner has been given the penalty history.
 	pruned bool
+	// unquoted is what awaitsQuote said at the last advance.
+	unquoted bool
 	// searching says that the Closer has more of the past to read.
 	searching bool
 	// peeking says that a Peek is unanswered. The last was sent at the height peekedAt, and the next is due at nextPeek.
@@ -88,8 +90,11 @@ func (r *resolver) advance() (wake time.Time) {
 	r.disownAnswers()
 	r.tellOwnClaims()
 	r.reviewHold()
+	if r.unquoted = r.awaitsQuote(); r.unquoted {
+		wake = group.Sooner(wake, c.env.Began.Add(base.QuoteWait))
+	}
 	act := r.closer.Act(onchain.View{
-		Height: c.env.Height, Tip: c.env.Tip, FeeRate: c.env.Seconded(), Dearest: c.env.Dearest, Caveats: c.env.Caveats, Now: c.env.Now,
+		Height: c.env.Height, Tip: c.env.Tip, Announced: c.env.Announced, FeeRate: c.env.Seconded(), Dearest: c.env.Dearest, Caveats: c.env.Caveats, Sharers: c.sharers(), Now: c.env.Now,
 		Hold: r.holding(), Unseen: r.unseen(), Void: c.Opening.void(), KeepsReserve: c.env.KeepsReserve, SharesFunding: c.Splicer.Kind() == splicing.AsHub, Stays: c.env.Stays,
 		Held: r.heldIDs(), MaySleep: c.env.Unreserved(), Standby: r.standby(), Identified: c.ID != (ln.ChannelID{}),
 		Stale: r.lostRecords(), Arriving: r.arrivingIDs(), ExpiryDelta: c.env.Policy.ExpiryDelta, Tagged: TaggedAlias(c),

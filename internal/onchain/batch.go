@@ -70,6 +70,7 @@ func (t *turn) addToBatch(q *quote, s spend) {
 	if s.Terms.Fee > 0 {
 		q.fallback.Fee, q.fallback.Weight = q.fallback.Fee+s.Terms.Fee, q.fallback.Weight+bolt3.TxBaseWeight+s.weight()
 	}
+	q.lastRun = q.lastRun || !t.timesOut(s.output) && t.lostAfter(s)-t.Height <= claimGap
 	t.addSpend(q, s)
 	t.hasten(q, s)
 }

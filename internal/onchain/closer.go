@@ -67,6 +67,8 @@ type Closer struct {
 	// dearestAt is the first doubted estimate since then.
 	offered             map[claimID]bool
 	pricedAt, dearestAt ln.FeeRate
+	// askedOnWord is the rate of the last Needs that rested on a lone estimate.
+	askedOnWord ln.FeeRate
 	// penalizedAt has a height at which each penalty on an HTLC had been offered.
 	penalizedAt map[wire.OutPoint]int32
 	// Since the last block: watching says that we want to know who spends the fundings in the mempool, and parked
@@ -172,11 +174,14 @@ type View struct {
 	// Height is that of the last block connected.
 	Height int32
 	// Tip is the best height known. Nothing is published, and no fee rises, while Height is below it.
-	Tip     int32
-	FeeRate ln.FeeRate
+	Tip int32
+	// Announced is as in chain.Sight. The blocks up to there were mined before any bid that is made now.
+	Announced int32
+	FeeRate   ln.FeeRate
 	// Dearest and Caveats are as in chain.Sight.
 	Dearest ln.FeeRate
 	Caveats chain.Caveats
+	Sharers Sharers
 	Now     time.Time
 	// Hold keeps our commitment unpublished for now. Whatever confirms is still claimed.
 	Hold bool

@@ -159,7 +159,7 @@ func (t *turn) pay(tx *wire.MsgTx, q quote, f funds) *bolt3.Hasher {
 	if len(coins) == 0 || total-q.headroom(len(coins)) < q.prepaid && t.state.Bids[q.id].Claims == 0 {
 		return nil
 	}
-	q.credit = q.creditWithin(f)
+	q.credit, q.shared = q.creditWithin(f), t.sharedRate(q, f)
 	next := t.nextBid(q, q.weightWith(len(coins)), t.mayBid(q, f))
 	if next.Fee == 0 {
 		return nil
@@ -217,6 +217,8 @@ func (t *turn) gather(q quote, surplus ln.Sat) funds {
 			need.Further, need.Overbids, need.PassedOver = paysMarket, overbids, t.blocksPassedOver()
 			if !paysMarket {
 				need.Budget, need.Least = q.limit, max(1, t.leastFee(q, len(coins))-total)
+			} else if t.doubted() > 0 { // The market may be higher, so any coin may help.
+				need.Least = 1
 			}
 			t.lack(q.id.Purse, need)
 			return funds{coins, total, false}
@@ -276,7 +278,9 @@ func (t *turn) ask() {
 		}
 		t.result.Needs, t.state.AskedAt = append(t.result.Needs, s.need), t.Height
 	}
-	t.state.Asking = len(t.result.Needs)
+	if t.state.Asking = len(t.result.Needs); t.state.Asking > 0 && t.Caveats.Unseconded {
+		t.askedOnWord = t.FeeRate
+	}
 }
 
 // denied reports whether the wallet has refused what a purse lacks, or has let a whole block pass without an answer.

@@ -66,6 +66,14 @@ func (v View) doubted() ln.FeeRate {
 	return 0
 }
 
+// seconded is the rate that rests on more than one server's word, or zero.
+func (v View) seconded() ln.FeeRate {
+	if v.Caveats.Unseconded {
+		return 0
+	}
+	return v.FeeRate
+}
+
 // onCredit is the rate that a transaction pays for the doubted estimate. Its margin covers a rise that is too small for BidAgain.
 // What has no deadline saves that until it has missed a block.
 func (t *turn) onCredit(q quote, tx feebump.Tx, missed bool) ln.FeeRate {
@@ -87,15 +95,49 @@ func (v View) doubtedAt() (at time.Time) {
 	return at
 }
 
-// keptBack is what a child that bids on credit wants besides, so that its claims can pay the same rate.
+// keptBack is what a transaction that bids on credit wants besides, so that its claims and the Sharers can pay the same rate.
 func (t *turn) keptBack(q quote, coins int) ln.Sat {
-	return t.onCredit(q, q.tx(q.weightWith(coins)), false).Fee(q.follows)
+	return t.onCredit(q, q.tx(q.weightWith(coins)), false).Fee(q.follows + t.Sharers.Weight)
 }
 
 // creditWithin is the credit of a child whose coins may be too few for that. The claims can then pay whatever rate gets it mined.
 func (q *quote) creditWithin(f funds) ln.Sat {
 	weight := q.weightWith(len(f.coins))
 	return min(q.credit, q.tx(weight).Needs(q.tx(weight+q.follows).Reaches(f.available-q.arrears))-q.arrears)
+}
+
+// Sharers are a phone's other channels that may need its coins for their claims.
+type Sharers struct {
+	// Weight is what they have yet to get mined, and Coins what they hold for it.
+	Weight ln.Weight
+	Coins  ln.Sat
+}
+
+// UnclaimedOnOurs counts the unspent outputs of received HTLCs in our own mined commitment.
+func (c *Closer) UnclaimedOnOurs() (count int) {
+	for _, o := range c.state.Outputs {
+		if c.state.Close.Kind == Ours && o.Role == roleHTLC && !o.Terms.Offered && o.SpentAt == 0 {
+			count++
+		}
+	}
+	return count
+}
+
+// sharedRate is the highest rate that the coins can also pay for all that follows, or zero if a bid need not keep to that. One server's word
+// lifts no bid over it. A block does, by passing over a bid at that rate: the coins are then too few for all, and can still save one.
+func (t *turn) sharedRate(q quote, f funds) ln.FeeRate {
+	switch {
+	case t.doubted() == 0 || q.follows+t.Sharers.Weight == 0 || q.lastRun:
+		return 0
+	case q.follows > 0 && t.seconded() > 0 && !t.passedOver(1): // No window has begun, so the lower estimate gets its try.
+		return t.seconded()
+	}
+	all := q.tx(q.weightWith(len(f.coins)) + q.follows + t.Sharers.Weight)
+	rate := max(ln.MinFeeRate, all.Reaches(f.available+t.Sharers.Coins-q.arrears))
+	if last := t.state.Bids[q.id]; t.missed(last, 1) && last.Rate >= rate {
+		return 0
+	}
+	return rate
 }
 
 // strongest leaves out the coins that lower the rate which the rest can pay. They were lent at the lower estimate, at which they were of use.
@@ -114,7 +156,7 @@ func withMargin(rate ln.FeeRate) ln.FeeRate { return 5 * rate / 4 }
 // With any less, a server whose estimate creeps could have them sent without end.
 func (c *Closer) BidAgain(v View) bool {
 	if v.FeeRate < withMargin(c.pricedAt) && v.doubted() <= withMargin(c.dearestAt) {
-		return false
+		return c.askedAmiss(v)
 	}
 	c.offerAgain()
 	return true
@@ -125,7 +167,15 @@ func (c *Closer) offerAgain() {
 	c.pricedAt, c.dearestAt = 0, 0
 }
 
+// askedAmiss reports whether the wallet has answered at a rate that one server gave, and that is no longer believed.
+func (c *Closer) askedAmiss(v View) bool {
+	return c.askedOnWord != 0 && c.askedOnWord != v.FeeRate && c.state.Asking == 0
+}
+
 func (c *Closer) notePrices(v View) {
+	if c.askedAmiss(v) {
+		c.askedOnWord, c.state.RefusedAt = 0, 0
+	}
 	c.pricedAt, c.dearestAt = cmp.Or(c.pricedAt, v.FeeRate), cmp.Or(c.dearestAt, v.doubted())
 }
 

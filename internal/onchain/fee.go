@@ -71,6 +71,9 @@ type quote struct {
 	credit ln.Sat
 	// follows is the weight of the claims that will need what a CPFP child leaves of its coins.
 	follows ln.Weight
+	// shared, if set, is the highest rate that it bids on one server's word. lastRun says that the next run may be too late for it.
+	shared  ln.FeeRate
+	lastRun bool
 
 	// An anchor's transaction also pays for the commitment, and for what an unconfirmed funding lacks.
 	parentWeight       ln.Weight
@@ -194,18 +197,25 @@ func (t *turn) raise(q quote, weight ln.Weight) bid {
 	if voided {
 		due = 0
 	}
-	stood := b.Rate > 0 && (b.doubtedAt.IsZero() || t.Now.Sub(b.doubtedAt).Abs() >= blockGap)
-	missed := func(blocks int32) bool { return stood && t.Height >= b.Height+blocks }
-	if missed(1) {
+	if t.missed(b, 1) {
 		rate = max(rate, feebump.ClaimRate(b.Rate, t.FeeRate, due, q.racing))
 	}
-	if missed(doubtEstimateAfter) && q.hasDeadline() {
+	if t.missed(b, doubtEstimateAfter) && q.hasDeadline() {
 		rate = max(rate, min(5*b.Rate/4, 2*t.FeeRate, tx.Reaches(max(2*q.limit/cushionShare, q.prepaid))))
 	}
-	if rate = max(rate, t.onCredit(q, tx, missed(1))); rate > b.Rate || voided {
-		b.Rate, b.Height, b.doubtedAt = rate, t.Height, t.doubtedAt()
+	if rate = max(rate, t.onCredit(q, tx, t.missed(b, 1))); q.shared > 0 {
+		rate = max(min(rate, q.shared), b.Rate, tx.Parent.Rate(), t.seconded())
+	}
+	if rate > b.Rate || voided {
+		b.Rate, b.Height, b.doubtedAt = rate, max(t.Height, t.Announced), t.doubtedAt()
 	}
 	return b
+}
+
+// missed reports whether that many blocks have passed over a bid.
+func (t *turn) missed(b bid, blocks int32) bool {
+	stood := b.doubtedAt.IsZero() || t.Now.Sub(b.doubtedAt).Abs() >= blockGap
+	return b.Rate > 0 && stood && t.Height >= b.Height+blocks
 }
 
 func (q *quote) hasDeadline() bool { return cmp.Or(q.deadline, noDeadline) != noDeadline }

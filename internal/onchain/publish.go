@@ -87,6 +87,7 @@ func (t *turn) stake(q quote) quote {
 		q.add(h.Amount.Sat(), h.target()-commitmentLead, t.Height)
 		q.credit += t.stakeCredit(h)
 		if !h.Own {
+			q.lastRun = q.lastRun || h.lostByDelay()
 			q.follows = cmp.Or(q.follows, risk.BatchWeight+bolt3.KeyInputWeight) + risk.BatchedWeight
 		}
 		if h.Windowed && !h.lostByDelay() {

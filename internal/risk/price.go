@@ -77,6 +77,9 @@ func rateOf(fee ln.Sat, weight ln.Weight) ln.FeeRate {
 
 func (c Close) weight() ln.Weight { return bolt3.CommitmentWeight + ln.Weight(c.Outputs)*outputWeight }
 
+// PackageWeight is that of the commitment and its CPFP child.
+func (c Close) PackageWeight() ln.Weight { return c.weight() + childWeight }
+
 // Cost is what its CPFP child must pay for the whole package to reach the market's rate.
 func (c Close) Cost(market ln.FeeRate) ln.Sat {
 	return max(0, market-c.Rate).Fee(c.weight()) + market.Fee(childWeight) + c.Arrears

@@ -50,7 +50,9 @@ type Node struct {
 	Late time.Duration
 	// Height is the last block that the channels were given, and Tip the best one known.
 	Height, Tip int32
-	FeeRate     ln.FeeRate
+	// Announced is as in chain.Sight.
+	Announced int32
+	FeeRate   ln.FeeRate
 	// Climbing says that FeeRate has been rising step after step, so that it is likely to rise further.
 	Climbing bool
 	// Guessing says that no chain server vouches for FeeRate.
@@ -89,6 +91,12 @@ func (n *Node) Surely() ln.FeeRate {
 
 // NoEstimate reports whether the rate is unknown although the servers answer, which may last.
 func (n *Node) NoEstimate() bool { return n.Unpriced && n.Guessing && !n.Blind }
+
+// QuoteWait is longer than a silent server is waited for, so it ends only the wait for one that trickles.
+const QuoteWait = 20 * time.Second
+
+// AwaitsQuote reports whether a server's estimate is still worth waiting for.
+func (n *Node) AwaitsQuote() bool { return n.Caveats.Unquoted && n.Now.Sub(n.Began).Abs() < QuoteWait }
 
 // Final reports whether something mined at that height is past any reorg that we allow for.
 func (n *Node) Final(height int32) bool { return chain.Depth(height, n.Height) >= chain.FinalDepth }

@@ -27,14 +27,14 @@ func (w *Watch) LacksCoin(h *commitments.HTLC) bool {
 }
 
 // CoinsToClose is zero unless our commitment or the HTLC's prepaid claim pays under the market. Publishing cannot be undone,
-// so that is by the highest estimate, and holds if there is none.
+// so that is by the highest estimate, and holds if there is none, or one is overdue.
 func (w *Watch) CoinsToClose(h *commitments.HTLC) ln.Sat {
 	if !w.host.NeedsPrepaid() {
 		return 0
 	}
 	p := *w.host.Position()
 	p.Market = max(p.Market, w.node.Dearest)
-	if p.Coinless && p.Held < p.Market || w.node.NoEstimate() || p.Underpaid(w.commits.Describe(h)) {
+	if p.Coinless && p.Held < p.Market || w.node.NoEstimate() || w.node.Caveats.Unquoted && !w.node.AwaitsQuote() || p.Underpaid(w.commits.Describe(h)) {
 		return p.CoinsNeeded()
 	}
 	return 0

@@ -178,6 +178,9 @@ func (r *Reader) Awake() time.Time { return r.sight.Awake }
 // Guessing is as in chain.Sight.
 func (r *Reader) Guessing() bool { return r.sight.Guessing }
 
+// Announced is as in chain.Sight.
+func (r *Reader) Announced() int32 { return r.sight.Announced }
+
 // Dearest is as in chain.Sight.
 func (r *Reader) Dearest() ln.FeeRate { return r.sight.Dearest }
 

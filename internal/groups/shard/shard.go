@@ -126,6 +126,9 @@ func Start(cfg Config) group.Start {
 		if cfg.forwards() {
 			s.shared.LostForwards, s.shared.Timeouts = s.htlcSwitch.LostForwards, s.htlcSwitch.Timeouts
 		}
+		if cfg.light() {
+			s.shared.Sharers = s.sharers
+		}
 		if s.trust.RolledBack {
 			s.htlcSwitch.RolledBack(s.trust.Rollbacks)
 		} else if s.shared.FromSeed && s.blocks.New {

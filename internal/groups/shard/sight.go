@@ -3,6 +3,7 @@ package shard
 import (
 	"harborlane.example/spliced/internal/channel"
 	"harborlane.example/spliced/internal/htlcswitch"
+	"harborlane.example/spliced/internal/onchain"
 )
 
 // Deadlines are the blocks that a node leaves itself to act on chain.
@@ -22,12 +23,12 @@ var (
 func (s *shard) lookAtChain() {
 	awake := s.blocks.Awake()
 	s.blocks.Look()
-	s.shared.Tip, s.shared.Blind = s.blocks.Tip(), s.blocks.Blind() != ""
+	s.shared.Tip, s.shared.Announced, s.shared.Blind = s.blocks.Tip(), s.blocks.Announced(), s.blocks.Blind() != ""
 	s.shared.Guessing, s.shared.Unpriced = s.blocks.Guessing(), s.blocks.Unpriced()
 	was, dearest, caveats := s.shared.Seconded(), s.shared.Dearest, s.shared.Caveats
 	s.shared.FeeRate = s.Chain.FeeRate() // after the look, so that it is no older
 	s.shared.Dearest, s.shared.Caveats = s.blocks.Dearest(), s.blocks.Caveats()
-	if s.light() && (s.shared.Seconded() > was || s.shared.Dearest > dearest || s.shared.Caveats != caveats) {
+	if s.light() && (s.shared.Seconded() != was || s.shared.Dearest > dearest || s.shared.Caveats != caveats) {
 		s.bidAgain()
 	}
 	s.repricer.noteEstimate()
@@ -44,6 +45,15 @@ func (s *shard) bidAgain() {
 			s.table.Touch(e)
 		}
 	}
+}
+
+func (s *shard) sharers(of *channel.Channel) (others onchain.Sharers) {
+	for _, e := range s.table.Active() {
+		if e.Channel != of {
+			e.Share(&others)
+		}
+	}
+	return others
 }
 
 // reconsider has the channels do what they had put off until their peers could be heard.

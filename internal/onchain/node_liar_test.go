@@ -1,0 +1,239 @@
+package onchain_test
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/stretchr/testify/require"
+
+	"harborlane.example/spliced/internal/bolt3"
+	"harborlane.example/spliced/internal/chain"
+	"harborlane.example/spliced/internal/channel"
+	"harborlane.example/spliced/internal/lab/rig"
+	"harborlane.example/spliced/internal/ln"
+	"harborlane.example/spliced/internal/lnwire"
+)
+
+var sieges = flag.Int("sieges", 120, "how many seeds of a light phone beside a false server to play")
+
+// siege is a light phone whose hubs have all turned thieves. One of its two servers is honest.
+type siege struct {
+	*town
+	phone  *rig.Node
+	prizes []*prize
+	// lie is the other server's estimate, or zero while it stalls.
+	lie func() ln.FeeRate
+}
+
+// prize is an output that a hub takes unless the phone spends it first.
+type prize struct {
+	end     *rig.End
+	funding wire.OutPoint
+	// The hub can take it once expiry has passed, and the commitment is delay blocks old.
+	expiry, delay int32
+	// theirs is the commitment that the hub publishes, if any.
+	theirs *wire.MsgTx
+}
+
+// theft is how a hub goes about it.
+type theft int
+
+const (
+	vanishes theft = iota
+	closes
+	cheats
+)
+
+const (
+	// booty is the largest output of its commitment.
+	booty ln.Sat = 1_500_000
+	// claimWeight covers a claim with two coins, and closeWeight its commitment and such a child too.
+	claimWeight, closeWeight ln.Weight = 1500, 3600
+	// The manual asks for a run every runGap blocks while a payment needs the phone, and otherwise every dayGap.
+	runGap, dayGap = 24, 144
+)
+
+var siegeCalm = ln.SatPerVByte(5)
+
+func newSiege(t *testing.T, coins []ln.Sat, thefts ...theft) *siege {
+	w := &siege{town: &town{World: rig.New(t, 1), t: t}}
+	w.lie = w.Chain.FeeRate
+	w.Chain.SetFeeRate(siegeCalm)
+	w.phone = w.Node("phone", rig.Options{Light: true, Alone: true, Watchful: true})
+	if len(coins) > 0 {
+		w.Fund([]*rig.Node{w.phone}, coins...)
+	}
+	for i := range thefts {
+		hub := w.Node(fmt.Sprint("hub ", i), rig.Options{Hub: true})
+		w.Fund([]*rig.Node{hub}, rig.Coin)
+		end := w.Open(hub, rig.Capacity, 0, w.phone)[0].Far
+		w.prizes = append(w.prizes, &prize{end: end, funding: end.View().Funding, delay: bolt3.ClaimWindow})
+	}
+	for i, p := range w.prizes {
+		hubs := p.end.Far
+		first := hubs.Commitments()[0].Tx
+		payment := hubs.Hold(p.end, booty.Msat())
+		w.Run()
+		p.expiry = int32(rig.Last[*lnwire.UpdateAddHTLC](hubs.Out).Expiry)
+		switch thefts[i] {
+		case vanishes:
+			p.end.Out.Hold()
+		case closes:
+			p.end.Out.Hold()
+			p.theirs = hubs.Commitments()[0].Tx
+		case cheats:
+			p.theirs, p.delay = first, channel.ServerDelay
+		}
+		payment.Settle()
+		w.Run()
+		hubs.Stop()
+		hubs.Wire.Cut()
+	}
+	w.phone.Stop()
+	for _, p := range w.prizes {
+		if p.theirs != nil {
+			require.NoError(t, w.Chain.Force(p.theirs))
+		}
+	}
+	return w
+}
+
+// hear weighs two estimates as the Electrum client does. Zero stands for none.
+func (w *siege) hear(honest, other ln.FeeRate) {
+	believed, lone := min(honest, other), honest == 0 || other == 0
+	if lone {
+		believed = honest + other
+	}
+	w.phone.Lookout().Qualify(chain.Caveats{Unseconded: lone, Unquoted: honest == 0})
+	w.phone.Lookout().Dispute(max(honest, other))
+	w.phone.Estimate(believed)
+}
+
+// runBriefly is one run of the app. early says that the other server is heard before the honest one.
+func (w *siege) runBriefly(early bool, meanwhile func()) {
+	w.hear(w.Chain.FeeRate(), w.lie())
+	if lie := w.lie(); early && lie != 0 {
+		w.hear(0, lie)
+	}
+	w.phone.Restart()
+	for range 3 {
+		w.Advance(6 * time.Second)
+		meanwhile()
+		w.hear(w.Chain.FeeRate(), w.lie())
+		w.phone.Channels() // A request has the shard look at the estimates.
+	}
+	w.Run()
+	w.phone.Stop()
+	for _, id := range w.Chain.Mempool() {
+		r, _ := w.Chain.Lookup(id)
+		w.t.Logf("block %d, market %d: %.6s spends %.6s and %d coins, for %d sat", w.height(), w.Chain.FeeRate(), id, r.Tx.TxIn[0].PreviousOutPoint, len(r.Tx.TxIn)-1, r.Fee)
+	}
+}
+
+// sleep ends early, rather than miss all of a payment's last blocks. The phone would then leave the close to its hub.
+func (w *siege) sleep(blocks int32) {
+	if left := w.prizes[0].expiry - 2 - w.height(); left > 0 && w.prizes[0].theirs == nil {
+		blocks = min(blocks, left)
+	}
+	w.Mine(int(blocks))
+}
+
+func (w *siege) published(p *prize) bool { return len(w.Chain.Spenders(p.funding)) > 0 }
+
+func (w *siege) mined(p *prize) bool { return w.minedSpendOf(p.funding) }
+
+// won reports whether the phone has its prize, and fails the test if the hub could take it.
+func (w *siege) won(p *prize) bool {
+	for _, r := range w.Chain.Spenders(p.funding) {
+		if r.Height == 0 {
+			continue
+		}
+		if w.minedSpendOf(wire.OutPoint{Hash: r.ID, Index: uint32(len(r.Tx.TxOut) - 1)}) {
+			return true
+		}
+		require.Less(w.t, w.height()+1, max(p.expiry, r.Height+p.delay), "the hub can take its prize")
+	}
+	return false
+}
+
+func (w *siege) all(holds func(*prize) bool) (all bool) {
+	all = true
+	for _, p := range w.prizes {
+		all = holds(p) && all
+	}
+	return all
+}
+
+var lies = []func(r *rand.Rand, market ln.FeeRate) ln.FeeRate{
+	func(_ *rand.Rand, market ln.FeeRate) ln.FeeRate { return market },
+	func(*rand.Rand, ln.FeeRate) ln.FeeRate { return 0 },
+	func(*rand.Rand, ln.FeeRate) ln.FeeRate { return ln.MinFeeRate },
+	func(_ *rand.Rand, market ln.FeeRate) ln.FeeRate { return market * 9 / 10 },
+	func(*rand.Rand, ln.FeeRate) ln.FeeRate { return ln.SatPerVByte(5000) },
+	func(_ *rand.Rand, market ln.FeeRate) ln.FeeRate { return 3 * market },
+	func(r *rand.Rand, _ ln.FeeRate) ln.FeeRate { return ln.FeeRate(r.IntN(4)) * ln.MinFeeRate << r.IntN(10) },
+}
+
+// modestLies is how many of those are never over the market.
+const modestLies = 4
+
+// The lie and the spike each begin at any stage of the closes. Only a spike that the coins could not pay must come before the
+// first commitment, since it would lose a payment beside honest servers too (window-3).
+func TestALightPhoneInBriefRunsLosesNothingBesideAnyServer(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(*sieges) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			r := rand.New(rand.NewPCG(seed, 3))
+			thefts := [][]theft{{vanishes}, {closes}, {cheats}, {vanishes, vanishes}, {vanishes, closes}, {vanishes, cheats}}[r.IntN(6)]
+			spikeFrom, lieFrom := r.IntN(5), r.IntN(5)
+			if seed%2 == 1 { // The hardest corner gets half of the seeds.
+				thefts, spikeFrom, lieFrom = []theft{vanishes, vanishes}, 2+r.IntN(2), 2+r.IntN(2)
+			}
+			peak := siegeCalm * ln.FeeRate(1+r.IntN(8<<r.IntN(3)))
+			// The later the spike, the less there is to pay for. A phone that has yet to publish wants half as much to spare.
+			weight := []ln.Weight{8 * closeWeight / 5, 8 * closeWeight / 5, closeWeight, claimWeight, claimWeight}[spikeFrom]
+			enough := ln.Sat(len(thefts)) * peak.Fee(weight) * ln.Sat(10+r.IntN(10)) / 10
+			purses := [][]ln.Sat{nil, {enough / 20}, {enough}, {enough}, {enough / 2, enough / 2}, {enough, enough / 20, enough / 20, enough / 20}}
+			purse, lie, early := r.IntN(len(purses)), r.IntN(len(lies)), r.IntN(2) == 0
+			funded := purse >= 2
+			if !funded {
+				spikeFrom = 0
+			}
+			t.Logf("thefts %v, peak %d from stage %d, coins %v, lie %d from stage %d, early %t", thefts, peak, spikeFrom, purses[purse], lie, lieFrom, early)
+
+			w := newSiege(t, purses[purse], thefts...)
+			reached := func(stage int) bool {
+				return []bool{true, slices.ContainsFunc(w.prizes, w.published), w.all(w.published), w.all(w.mined), slices.ContainsFunc(w.prizes, w.won)}[stage]
+			}
+			move := func() {
+				if reached(spikeFrom) {
+					w.Chain.SetFeeRate(peak)
+				}
+				if reached(lieFrom) {
+					w.lie = func() ln.FeeRate { return lies[lie](r, w.Chain.FeeRate()) }
+				}
+			}
+			gap := int32(runGap)
+			if thefts[0] == cheats {
+				gap = dayGap
+			}
+			move()
+			w.sleep(1 + r.Int32N(gap))
+			for runs := 0; !w.all(w.won) && runs < 16; runs++ {
+				w.runBriefly(early, move)
+				w.sleep(gap)
+				move()
+			}
+			for _, p := range w.prizes {
+				mayWait := !w.published(p) && (!funded && peak > siegeCalm || lie >= modestLies)
+				require.True(t, w.won(p) || mayWait, "a close that could be paid for is not over")
+			}
+		})
+	}
+}
